@@ -17,11 +17,11 @@ The UE could not open those messages, and was not served. Keystream may also hav
 | **Take no first message from a copy that had a standby, until its core serves it or every other edge has denied having it** | Chosen. A UE that nobody has rescued waits for its core's answer, which it needs anyway. |
 | **A cause of its own for a session that has moved on** | Chosen too. The edge drops that copy, and says nothing. |
 
-**What is left.** A core that is cut off from the home serves the old epoch until its lease ends, so its edge trusts the copy. That was not played. An edge that was only cut off has the same fault, as bug 483 below.
+The first of those has since gone: the fix of bug 483, below, covers it.
 
-**Tests.** `TestAnEdgeThatRestartsUsesNoCopyOfAUEThatWasRescuedMeanwhile` fails without the first part, and `TestAnEdgeThatLearnsFromTheHomeThatItsUEHasGoneDoesNotPageIt` without the second.
+**Tests.** `TestAnEdgeThatRestartsUsesNoCopyOfAUEThatWasRescuedMeanwhile`, `TestAnEdgeThatLearnsFromTheHomeThatItsUEHasGoneDoesNotPageIt`.
 
-## Bug 483: the same after a cut (open)
+## Bug 483: the same after a cut
 
 An edge that is cut off keeps its copy, and its core has no reason to speak to an idle UE's phone. It lets go only at the rescuer's next word of the commit, whose pause grows to half of the time since.
 After a cut of 30 s, a UE that came back within 3 s of the healing was sent a message under a used COUNT. After cuts of 2 and 5 s it had to come at once. In each case it was served within 5 s, in its own session.
@@ -30,6 +30,7 @@ After a cut of 30 s, a UE that came back within 3 s of the healing was sent a me
 |---|---|
 | Ask the standby edge at every first message | It adds a round trip between satellites to nearly every service request. |
 | The rescuer repeats its word as soon as the link is back | It narrows the span to a handshake, and closes nothing. |
-| An edge that has lost its standby edge for a second doubts those copies, as after a restart | This looks right. It needs a way for an idle phone to have its core confirm its epoch. |
+| An edge that has lost its standby edge for a second doubts those copies, as after a restart | A timer would decide, and a one-way cut escapes it. |
+| **A rescuer gives the UE a new key** | Chosen: see [one-sealer.md](one-sealer.md). |
 
-None is built. **Test.** `TestAnEdgeThatWasCutOffUsesNoCopyOfAUEThatWasRescuedMeanwhile`, expected to fail.
+**Test.** `TestAnEdgeThatWasCutOffUsesNoCopyOfAUEThatWasRescuedMeanwhile`.

@@ -32,7 +32,7 @@ func (e *Edge) incoming(event *proxy.Event) {
 }
 
 func (e *Edge) adopt(event *proxy.Event, x context) *ue {
-	u := &ue{context: x, service: event.Service, noCredit: event.NoCredit}
+	u := &ue{context: x, sessionID: event.Session, service: event.Service, noCredit: event.NoCredit}
 	e.setPhone(u, event.UE)
 	return u
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/model/federation"
 )
 
@@ -69,7 +68,7 @@ func TestARestoredUEThatNobodyHasRescuedIsServedAtOnce(t *testing.T) {
 	r.requireUnbroken(p)
 }
 
-// The target of an idle move commits with no UE, and is cut off before anybody hears of that. The source takes the UE back.
+// Bug 482. The target of an idle move commits with no UE, and is cut off before anybody hears of that. The source takes the UE back.
 func TestALateCommitOfAnIdleMoveTakesNoUEFromItsCall(t *testing.T) {
 	var wrong error
 	for wait := 10; wait < 20; wait++ {
@@ -95,14 +94,14 @@ func TestALateCommitOfAnIdleMoveTakesNoUEFromItsCall(t *testing.T) {
 			wrong = errors.Join(wrong, fmt.Errorf("with the cut at %d ms, the call is silent for %v", wait, gap))
 		}
 	}
-	known.Bug(t, 482, wrong)
+	if wrong != nil {
+		t.Error(wrong)
+	}
 }
 
-// The rescuer repeats its word ever more slowly, so the old edge hears it some seconds after its links are back.
+// Bug 483. The rescuer repeats its word ever more slowly, so the old edge hears it some seconds after its links are back.
 func TestAnEdgeThatWasCutOffUsesNoCopyOfAUEThatWasRescuedMeanwhile(t *testing.T) {
-	var wrong error
 	r := newRig(t, federation.Access{}, nil)
-	r.network.Fault = func(err error) { wrong = errors.Join(wrong, err) }
 	p := r.sleepers(1, 7)[0]
 	r.announce(r.a, r.b, 7, 2*time.Minute, 5*second)
 	r.wait(2 * second)
@@ -117,5 +116,6 @@ func TestAnEdgeThatWasCutOffUsesNoCopyOfAUEThatWasRescuedMeanwhile(t *testing.T)
 	p.Camp(r.a1.GNB)
 	r.sendUp(p, false)
 	r.Await(5*second, "the UE is served by its old edge", p.Serving)
-	known.Bug(t, 483, wrong)
+	r.ping(p)
+	r.requireUnbroken(p)
 }

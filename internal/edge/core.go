@@ -28,6 +28,9 @@ func (e *Edge) hearCore() (heard bool) {
 			e.heard(event.Edge, notes.Decode(event.Data))
 		case event.Kind == proxy.Planned:
 			e.planned(event.Plan)
+		case event.Kind == proxy.Vector:
+			e.challengeStranger(event.Vector)
+			e.vectorGiven(u, event.Vector)
 		case u != nil:
 			e.hear(u, &event)
 		}
@@ -63,8 +66,10 @@ func (e *Edge) hear(u *ue, event *proxy.Event) {
 		}
 	case proxy.Failed:
 		e.targetFailed(u, event)
-	case proxy.Vector:
-		e.vectorGiven(u, event.Vector)
+	case proxy.Returned:
+		u.lentTo = e.proxy.LentTo(u.phone)
+		e.fetched(u)
+		e.resume(u)
 	case proxy.Left:
 		e.left(u)
 	}
@@ -102,8 +107,9 @@ func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
 	if event.Kind == proxy.Attached && u.window.to != 0 {
 		e.proxy.Standby(e.now, u.phone, u.window.to) // the proxy takes none while a commit waits
 	}
-	if event.Kind == proxy.Attached && u.mayBeRescued {
-		e.notRescued(u)
+	if event.Kind == proxy.Attached {
+		u.sessionID, u.attached = event.Session, true
+		e.fetched(u)
 	}
 	e.acceptOnceReady(u)
 	e.resume(u)
@@ -112,7 +118,7 @@ func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
 // ended tells a UE, with the standard's cause, that the core has refused it or has ended its session.
 func (e *Edge) ended(u *ue, cause session.Cause) {
 	switch {
-	case cause == session.CauseMovedOn: // the other edge has used this copy's NAS COUNTs, so nothing may be said under them
+	case cause == session.CauseMovedOn: // the UE is another edge's, so it is told nothing
 		e.forget(u)
 	case u.registered && (cause == session.CauseBarred || cause == session.CauseUnknownSubscriber):
 		e.end(u, ending{cause: ie.Cause5GMM_5GSSvcNotAllowed})

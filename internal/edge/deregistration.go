@@ -30,8 +30,8 @@ func (e *Edge) end(u *ue, why ending) {
 	e.counters[Deregistrations]++
 	e.failDeparture(u, n2.OtherProcedure)
 	u.ending = &why
-	if u.inHandover() {
-		e.forget(u) // it is between two gNBs, and will learn at its next request
+	if u.inHandover() || !u.maySeal() {
+		e.forget(u) // it may be under another gNB, and will learn at its next request
 		return
 	}
 	e.dropPhone(u)

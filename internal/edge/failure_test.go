@@ -191,6 +191,9 @@ var failureStories = []story{
 		r.wait(2 * second)
 		r.cutOff(r.b.id)
 		r.ping(p)
+		r.a.kill() // or the standby edge would catch up, once it is back
+		r.Drop = nil
+		r.wait(second)
 		other.IgnoresNAS = true
 		other.Camp(r.b1.GNB)
 		other.SendNAS(p.LastNAS())
@@ -198,7 +201,9 @@ var failureStories = []story{
 		r.require(r.b1.Heard["DownlinkNASTransport"] == 1 && other.Connected(), "the sender is not challenged")
 		other.SendNAS(p.LastNAS())
 		r.wait(3 * second)
-		r.Drop = nil
+		r.a.start()
+		r.a1.Retains = true
+		r.a1.connect()
 		r.wait(5 * second)
 		r.require(r.b.count(edge.Rescues) == 0 && p.Serving(), "the UE was taken from its edge")
 		r.ping(p)

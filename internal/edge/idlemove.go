@@ -15,9 +15,10 @@ import (
 //	           -- frozen ---->  arrivedIdle: the commit
 //	left       <- committed --
 //
-// Until it has frozen, the source may cancel, and does if the UE shows itself. After that the UE's context is the target's.
+// Until it has frozen, the source may cancel, and does if the UE shows itself. After that the UE is lent to the target, and the
+// source has it back only by the target's word, or by a rescue.
 
-// frozenWait is how long a target waits for a source to freeze. It ends before moveWait, after which the source takes the UE back.
+// frozenWait is how long a target waits for a source to freeze. It ends before moveWait, after which the source pages the UE again.
 const frozenWait = prepareWait + 2*time.Second
 
 // moveIdle offers an idle UE to another edge.
@@ -25,7 +26,9 @@ func (e *Edge) moveIdle(u *ue, to session.NodeID) {
 	e.finish(u) // the target pages it, if packets wait
 	u.departure = &departure{to: to, began: e.now, idle: true}
 	e.after(&u.timer, prepareWait, func() { e.idleMoveFailed(u) })
-	e.proxy.Prepare(e.now, u.phone, to, notes.Append(nil, &idleNote{context: u.context, idleFor: e.now.Sub(u.idleSince)}))
+	note := &idleNote{context: u.context, idleFor: e.now.Sub(u.idleSince)}
+	note.context.shared = !u.maySeal()
+	e.proxy.Prepare(e.now, u.phone, to, notes.Append(nil, note))
 }
 
 func (u *ue) isMovingIdle() bool { return u.departure != nil && u.departure.idle }
@@ -37,7 +40,7 @@ func (e *Edge) sendIdle(u *ue) {
 	u.departure.commanded = true
 	e.touch(u)
 	e.after(&u.timer, moveWait, func() { e.idleMoveFailed(u) })
-	e.proxy.Freeze(e.now, u.phone, nil)
+	e.lend(u)
 }
 
 func (e *Edge) idleMoveFailed(u *ue) {

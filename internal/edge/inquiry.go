@@ -29,6 +29,7 @@ import (
 type inquiry struct {
 	asker  session.NodeID
 	conn   n2.AMFID // the asker's
+	inUse  uint8    // the ngKSI of the keys that the UE has
 	number uint64
 	at     mono.Time
 	vector *peer.Vector // once the home has answered
@@ -51,8 +52,8 @@ func (u *ue) inquiryBy(asker session.NodeID) *inquiry {
 }
 
 // inquire starts or goes on with the inquiry for a fetch, and reports whether it may still succeed.
-func (e *Edge) inquire(u *ue, asker session.NodeID, conn n2.AMFID) bool {
-	q := u.inquiryBy(asker)
+func (e *Edge) inquire(u *ue, asker session.NodeID, note *fetchNote) bool {
+	q, conn := u.inquiryBy(asker), note.conn
 	switch {
 	case q == nil:
 		q = &inquiry{}
@@ -62,21 +63,22 @@ func (e *Edge) inquire(u *ue, asker session.NodeID, conn n2.AMFID) bool {
 	case e.now.Sub(q.at) < inquiryEvery || (q.conn == conn && q.vector != nil && e.now.Sub(q.at) < proofWait):
 		return true
 	}
-	*q = inquiry{asker: asker, conn: conn, number: uint64(e.random())<<32 | uint64(e.random()), at: e.now}
-	e.proxy.AskVector(e.now, u.phone, q.number)
+	*q = inquiry{asker: asker, conn: conn, inUse: u.verifier(note.pdu).ksi, number: uint64(e.random())<<32 | uint64(e.random()), at: e.now}
+	e.proxy.AskVector(e.now, u.sessionID, q.number)
 	return true
 }
 
-// vectorGiven passes the home's challenge to the edge that asked.
+// vectorGiven passes the home's challenge to the edge that asked. u may be nil.
 func (e *Edge) vectorGiven(u *ue, v *peer.Vector) {
+	if u == nil || v.Cause != session.CauseNone {
+		return
+	}
 	for _, q := range u.inquiries {
 		if q.number != v.Number || q.vector != nil {
 			continue
 		}
 		q.vector = v
-		// A UE refuses the ngKSI of its keys, and some that of its last challenge.
-		u.challenges++
-		ksi := (u.security.ksi + 1 + u.challenges%(noKeySet-1)) % noKeySet
+		ksi := u.nextKeySet(q.inUse)
 		e.touch(u)
 		e.proxy.Say(e.now, q.asker, notes.Append(nil, &challengeNote{conn: q.conn, ksi: ksi, rand: v.RAND, autn: v.AUTN}))
 	}
@@ -99,8 +101,8 @@ func authenticationRequest(ksi uint8, rand, autn [16]byte) *nas.AuthReq {
 func (e *Edge) strangerSpoke(c *connection, pdu []byte) {
 	switch f := c.fetch; {
 	case f == nil:
-	case f.rescue != nil:
-		e.proved(f, pdu)
+	case f.rescue.isUnderWay(e.now):
+		e.rescueAnswered(f, pdu)
 	case f.challenger != 0 && len(pdu) <= maxFirstMessage:
 		e.proxy.Say(e.now, f.challenger, notes.Append(nil, &answerNote{fetchNote{conn: c.AMF, name: f.name, pdu: pdu}}))
 	}
@@ -116,26 +118,34 @@ func (e *Edge) inquiryAnswered(asker session.NodeID, note *answerNote) {
 	if q == nil || q.conn != note.conn || q.vector == nil || q.failed {
 		return
 	}
-	trial := u.security
-	plain, _ := trial.open(note.pdu)
-	m, _ := parseMM(plain)
-	if m == nil || (m.MsgType() != nas.MsgTypeAuthRsp && m.MsgType() != nas.MsgTypeAuthFailure) {
-		return // a request that crossed the challenge
-	}
-	response, _ := m.(*nas.AuthRsp)
-	if response == nil || response.AuthRspParam == nil || !isRight(response.AuthRspParam.Res, q.vector) {
+	switch answered, resStar := answerIn(*u.verifier(note.pdu), note.pdu, q.vector); {
+	case !answered:
+	case resStar == nil:
 		e.counters[AuthenticationsFailed]++
 		q.failed = true
-		return
+	default:
+		u.inquiries = nil
+		e.surrender(u, asker)
 	}
-	u.inquiries = nil
-	e.surrender(u, asker)
 }
 
-func isRight(resStar []byte, v *peer.Vector) bool {
-	if len(resStar) != 16 {
-		return false
+// answerIn reports whether a message answers a challenge, and returns its RES* if that is right. A request that has crossed
+// the challenge is no answer. Nor is a refusal of its ngKSI, since the next challenge has another.
+func answerIn(trial security, pdu []byte, v *peer.Vector) (answered bool, resStar *[16]byte) {
+	plain, _ := trial.open(pdu)
+	m, _ := parseMM(plain)
+	switch m := m.(type) {
+	case *nas.AuthFailure:
+		return m.Cause5GMM.Value != ie.Cause5GMM_NgksiAlreadyInUse, nil
+	case *nas.AuthRsp:
+		if m.AuthRspParam == nil || len(m.AuthRspParam.Res) != len(resStar) {
+			return true, nil
+		}
+		resStar = (*[16]byte)(m.AuthRspParam.Res)
+		if hashed := aka.HRESStar(v.RAND, *resStar); subtle.ConstantTimeCompare(hashed[:], v.HXRESStar[:]) != 1 {
+			return true, nil
+		}
+		return true, resStar
 	}
-	hashed := aka.HRESStar(v.RAND, [16]byte(resStar))
-	return subtle.ConstantTimeCompare(hashed[:], v.HXRESStar[:]) == 1
+	return false, nil
 }

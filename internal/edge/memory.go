@@ -24,8 +24,6 @@ type record struct {
 	idleSince mono.Time
 	// leavesByUnixMs is when the window closes by which it must leave, or zero.
 	leavesByUnixMs int64
-	// sentTo is the edge that may have committed its handover, or zero.
-	sentTo session.NodeID
 
 	// Its connection, if that carries its session. Otherwise downlink is none.
 	gnb      n2.GNBID
@@ -41,7 +39,6 @@ func (r *record) Code(c *wire.Codec) {
 	r.service.Code(c)
 	wire.Int(c, &r.idleSince)
 	wire.Int(c, &r.leavesByUnixMs)
-	wire.Int(c, &r.sentTo)
 	wire.Int(c, &r.gnb)
 	wire.Int(c, &r.ids.AMF)
 	wire.Int(c, &r.ids.RAN)
@@ -93,9 +90,7 @@ func (e *Edge) keep(u *ue) {
 		r.idleSince = u.idleSince
 	}
 	switch c, d := u.conn, u.departure; {
-	case d != nil && d.commanded && !d.local:
-		r.sentTo = d.to
-	case c == nil:
+	case c == nil || d != nil && d.commanded && !d.local:
 	case c.downlink.Exists():
 		r.gnb, r.ids, r.teid, r.downlink, r.flows = n2.GNBID(c.gnb.ID), c.IDs, c.teid, c.downlink, c.flows
 	}
@@ -125,18 +120,13 @@ func (e *Edge) restore(event *proxy.Event) {
 		return
 	}
 	u := e.adopt(event, r.context)
-	u.mayBeRescued = r.leavesByUnixMs != 0 // the edge that it is due at stands by
+	u.lentTo = e.proxy.LentTo(u.phone)
 	e.enrol(u)
 	g := e.findGNB(r.gnb)
 	if !r.downlink.Exists() || g == nil || g.tunnel.Addr() != r.downlink.Addr || e.connections[r.ids.AMF] != nil || e.tunnels[r.teid] != nil {
 		u.idleSince = e.now
 		if r.idleSince != 0 {
 			u.idleSince = min(r.idleSince, e.now)
-		}
-		if r.sentTo != 0 {
-			// The target may be serving it, with the same counts. This copy is used only once that has had time to say so.
-			u.departure = &departure{to: r.sentTo, idle: true, commanded: true}
-			e.after(&u.timer, doubtWait, func() { e.idleMoveFailed(u) })
 		}
 		e.rest(u, 0)
 		return
@@ -148,9 +138,6 @@ func (e *Edge) restore(event *proxy.Event) {
 	e.connect(u, c)
 	e.steer(u)
 }
-
-// doubtWait outlasts two of the repeats by which a target tells a source of its commit.
-const doubtWait = 3 * time.Second
 
 // retainWait is how long the connections of a gNB that has no association go on carrying packets. If it sets up again by then,
 // and says that it has retained its UEs, they hear nothing (TS 38.413 8.7.1.1).

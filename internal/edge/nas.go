@@ -33,6 +33,9 @@ func (e *Edge) sealed(u *ue, m nas.Message) []byte {
 
 func (e *Edge) sealedAs(u *ue, header nas.SecHdrType, m nas.Message) []byte {
 	e.touch(u)
+	if e.OnSeal != nil {
+		e.OnSeal(u.security.kint, u.security.downlink)
+	}
 	pdu, err := u.security.seal(header, e.plain(m))
 	if err != nil {
 		e.counters[CodingFaults]++
@@ -62,13 +65,13 @@ func (e *Edge) initialMessage(g *gnb, m *n2.InitialUEMessage) {
 	e.name(c, m.RAN)
 	claimed, _ := parseMM(unverified(m.NAS))
 	name := nameIn(claimed, m.TMSI)
-	if u, plain := e.recognise(name, m.NAS); u != nil {
-		e.returned(u, c, m.Cell, plain)
+	if u, first := e.recognise(name, m.NAS); u != nil {
+		e.returned(u, c, m.Cell, first)
 		return
 	}
 	request, _ := claimed.(*nas.RegReq)
 	startsAfresh := request != nil && request.RegType5GS.Value == ie.RegType_InitialReg
-	if name == 0 || startsAfresh || !isProtected(m.NAS) || len(m.NAS) > maxFirstMessage || len(e.topology.Edges()) < 2 {
+	if name == 0 || startsAfresh || !isProtected(m.NAS) || len(m.NAS) > maxFirstMessage {
 		e.stranger(c, m)
 		return
 	}
@@ -116,31 +119,31 @@ func nameIn(claimed nas.Message, given *n2.TMSI) n2.TMSI {
 	return 0
 }
 
-// recognise returns the registered UE of that name that protected a connection's first message, and the message in plain.
-func (e *Edge) recognise(name n2.TMSI, pdu []byte) (*ue, []byte) {
+// recognise returns the registered UE of that name that protected a connection's first message, and the message, if this edge may answer it.
+func (e *Edge) recognise(name n2.TMSI, pdu []byte) (*ue, nas.Message) {
 	for _, u := range e.byTMSI[name] {
-		if !u.registered || u.security.usedUp() || u.isGivenUp() || u.mayBeRescued {
+		if !u.registered || u.security.usedUp() || u.isGivenUp() || !u.maySeal() {
 			continue
 		}
 		if plain, ok := u.security.open(pdu); ok {
 			if name == u.tmsi {
 				e.confirmName(u)
 			}
-			return u, plain
+			u.former = nil
+			return u, u.security.firstMessage(plain)
 		}
 	}
 	return nil, nil
 }
 
 // returned takes the first message of a known UE on a new connection.
-func (e *Edge) returned(u *ue, c *connection, cell n2.Cell, plain []byte) {
+func (e *Edge) returned(u *ue, c *connection, cell n2.Cell, first nas.Message) {
 	u.cell = session.Cell(cell)
 	e.abandonDeparture(u)
 	e.finish(u)
 	e.connect(u, c)
 	e.steer(u)
-	m, _ := parseMM(plain)
-	switch m := e.whole(u, m).(type) {
+	switch m := first.(type) {
 	case *nas.RegReq:
 		e.updateRegistration(u, m)
 	case *nas.SvcReq:
@@ -153,9 +156,10 @@ func (e *Edge) returned(u *ue, c *connection, cell n2.Cell, plain []byte) {
 	}
 }
 
-// whole returns the message in m's ciphered container, which has the elements that are not sent in clear (TS 24.501 4.4.6).
-// Without a container that holds such a message, it returns m.
-func (e *Edge) whole(u *ue, m nas.Message) nas.Message {
+// firstMessage parses the message that open last took. If that has a ciphered container with such a message, it returns the one
+// inside, which has the elements that are not sent in clear (TS 24.501 4.4.6).
+func (s *security) firstMessage(opened []byte) nas.Message {
+	m, _ := parseMM(opened)
 	var container *ie.NASMsgCntr
 	switch m := m.(type) {
 	case *nas.RegReq:
@@ -166,7 +170,7 @@ func (e *Edge) whole(u *ue, m nas.Message) nas.Message {
 	if container == nil {
 		return m
 	}
-	plain, _ := u.security.decipher(container.Contents)
+	plain, _ := s.decipher(container.Contents)
 	if inner, _ := parseMM(plain); inner != nil && inner.MsgType() == m.MsgType() {
 		return inner
 	}
@@ -192,6 +196,13 @@ func (e *Edge) uplinkMessage(u *ue, pdu []byte) {
 	if !ok {
 		e.counters[NASRefused]++
 		return
+	}
+	if u.lentTo != 0 {
+		e.proxy.Heard(e.now, u.phone)
+		u.lentTo = e.proxy.LentTo(u.phone)
+	}
+	if !u.maySeal() {
+		return // it may have been sent just before the UE left, in a handover that was cancelled too late
 	}
 	m, cause := parseMM(plain)
 	if u.departure != nil && isAnswer(m) {

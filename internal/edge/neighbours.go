@@ -22,7 +22,8 @@ type fetch struct {
 	rounds     int
 	silent     []session.NodeID // the edges that have not answered in this round
 	coming     bool             // one has said that it has the UE
-	rescue     *rescue          // once its holder has not answered, and a dormant record has verified it
+	rescue     *rescue          // once none has, and a copy here has verified it
+	refused    bool             // the home has said that this copy is old
 	challenger session.NodeID   // the edge that has challenged it
 }
 
@@ -60,17 +61,25 @@ func (e *Edge) askAround(f *fetch) {
 	for _, edge := range f.silent {
 		e.proxy.Say(e.now, edge, question)
 	}
-	e.after(&f.conn.timer, fetchWait, func() {
-		switch {
-		case e.challenge(f):
-		case f.rounds < silentRounds, f.rounds < fetchRounds && (f.coming || e.sender(f.name, f.message.NAS) != nil):
-			e.askAround(f)
-		case f.coming:
-			e.release(f.conn, n2.NASUnspecified) // its session lives, so it is not told to give that up
-		default:
-			e.notFetched(f)
-		}
-	})
+	e.after(&f.conn.timer, fetchWait, func() { e.endRound(f) })
+	e.concludeFetch(f)
+}
+
+func (e *Edge) endRound(f *fetch) {
+	if f.rescue.isUnderWay(e.now) {
+		e.after(&f.conn.timer, fetchWait, func() { e.endRound(f) })
+		return
+	}
+	failed := f.rescue != nil && f.rescue.vector != nil
+	lives := failed || f.coming || e.startRescue(f)
+	switch {
+	case !failed && (f.rounds < silentRounds || lives && f.rounds < fetchRounds):
+		e.askAround(f)
+	case lives:
+		e.release(f.conn, n2.NASUnspecified) // it is not told to give its session up
+	default:
+		e.notFetched(f)
+	}
 }
 
 // heard takes a note from another edge that is not part of a handover.
@@ -79,13 +88,13 @@ func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 	case *fetchNote:
 		e.proxy.Say(e.now, from, notes.Append(nil, &holderNote{conn: note.conn, holds: e.fetchAsked(from, note)}))
 	case *challengeNote:
-		if c := e.connections[note.conn]; c != nil && c.fetch != nil && c.fetch.rescue == nil {
+		if c := e.connections[note.conn]; c != nil && c.fetch != nil && !c.fetch.rescue.isUnderWay(e.now) {
 			e.relayChallenge(from, c.fetch, note)
 		}
 	case *answerNote:
 		e.inquiryAnswered(from, note)
 	case *holderNote:
-		if c := e.connections[note.conn]; c != nil && c.fetch != nil && c.fetch.rescue == nil {
+		if c := e.connections[note.conn]; c != nil && c.fetch != nil && !c.fetch.rescue.isUnderWay(e.now) {
 			e.fetchAnswered(c.fetch, from, note.holds)
 		}
 	case *pageNote:
@@ -98,8 +107,7 @@ func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 // sender returns the UE whose context verifies a message, or nil. The message's count is left for whichever edge acts on it.
 func (e *Edge) sender(name n2.TMSI, pdu []byte) *ue {
 	for _, u := range e.byTMSI[name] {
-		trial := u.security
-		if _, verified := trial.open(pdu); verified && u.ending == nil && !trial.usedUp() {
+		if u.ending == nil && u.verifier(pdu) != nil {
 			return u
 		}
 	}
@@ -116,7 +124,7 @@ func (e *Edge) fetchAsked(asker session.NodeID, note *fetchNote) bool {
 		e.surrender(u, asker)
 		return true
 	}
-	return u.isGivenUp() || e.inquire(u, asker, note.conn)
+	return u.isGivenUp() || e.inquire(u, asker, note)
 }
 
 // surrender moves a UE to the edge under which it has spoken.
@@ -140,36 +148,39 @@ func (e *Edge) surrender(u *ue, to session.NodeID) {
 func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, holds bool) {
 	f.silent = slices.DeleteFunc(f.silent, func(n session.NodeID) bool { return n == from })
 	f.coming = f.coming || holds
-	if len(f.silent) > 0 || f.coming {
-		return
-	}
-	switch u := e.sender(f.name, f.message.NAS); {
-	case u != nil && u.isGivenUp():
-		u.mayBeRescued = false
-		e.idleMoveFailed(u) // the edge that it was given to does not have it
-	case u != nil && u.mayBeRescued:
-		e.notRescued(u)
-	default:
+	e.concludeFetch(f)
+}
+
+// concludeFetch acts as soon as every other edge has denied having the UE.
+func (e *Edge) concludeFetch(f *fetch) {
+	if len(f.silent) == 0 && !f.coming && !e.startRescue(f) {
 		e.notFetched(f)
 	}
 }
 
-// notRescued lets a restored UE's copy be used.
-func (e *Edge) notRescued(u *ue) {
-	u.mayBeRescued = false
-	e.fetched(u)
-}
-
-// fetched takes up the messages that may be from a UE that has just come.
+// fetched takes up the messages that may be from a UE that has just come, has been given back, or has been served by its core.
 func (e *Edge) fetched(u *ue) {
 	for _, f := range slices.Concat(e.fetches[u.tmsi], e.fetches[u.formerTMSI]) {
-		if f.conn.fetch != f || f.rescue != nil {
-			continue
+		if f.conn.fetch == f {
+			e.takeUp(f)
 		}
-		if sender, plain := e.recognise(f.name, f.message.NAS); sender != nil {
-			e.endFetch(f.conn)
-			e.returned(sender, f.conn, f.message.Cell, plain)
-		}
+	}
+}
+
+func (e *Edge) takeUp(f *fetch) {
+	if f.rescue != nil && f.rescue.ue != nil {
+		e.changeKey(f)
+		return
+	}
+	u, first := e.recognise(f.name, f.message.NAS)
+	if u != nil {
+		e.endFetch(f.conn)
+		e.returned(u, f.conn, f.message.Cell, first)
+		return
+	}
+	if u = e.sender(f.name, f.message.NAS); u != nil && u.lentTo == 0 && f.rescue == nil { // it needs only a new key
+		f.coming = false
+		e.startRescue(f)
 	}
 }
 

@@ -118,7 +118,11 @@ func (e *Edge) planMove(u *ue, wait time.Duration) {
 	percent := func(n time.Duration) mono.Time { return opens.Add(closes.Sub(opens) / 100 * n) }
 	first := max(percent(idleMovesFrom), e.now.Add(wait))
 	e.after(&u.moveTimer, first.Sub(e.now)+e.within(max(percent(idleMovesUntil).Sub(first), idleRetry)), func() {
-		if !u.inHandover() {
+		switch {
+		case u.inHandover():
+		case u.lentTo != 0 && u.lentTo != u.window.to: // a third edge could take the session from one that has the UE
+			e.planMove(u, idleRetry)
+		default:
 			e.moveIdle(u, u.window.to)
 		}
 	})

@@ -25,7 +25,6 @@ import (
 //
 // To the core, a registration is a whole attach. So a registered UE has an address before it asks for a PDU session.
 type registration struct {
-	replayed *ie.UESecCapability
 	resynced bool // the UE has refused one challenge's SQN
 	keyed    bool // the core has given K_AMF
 	secured  bool // the UE has taken the security context into use
@@ -42,7 +41,7 @@ const noKeySet = 7
 
 // register takes a Registration Request from a UE that the edge does not know, or cannot verify.
 func (e *Edge) register(c *connection, cell n2.Cell, m *nas.RegReq) {
-	u := &ue{registration: &registration{replayed: m.UESecCapability}}
+	u := &ue{registration: &registration{}}
 	u.cell = session.Cell(cell)
 	e.registering++
 	e.connect(u, c)
@@ -170,16 +169,22 @@ func (e *Edge) keyed(u *ue, kamf [32]byte) {
 	u.registration.keyed = true
 	u.security.kamf = kamf
 	u.security.deriveKeys()
-	command := &nas.SecModeCmd{
-		SelectedNASSecAlgos:       &ie.NASSecAlgos{CipheringAlgo: ie.AlgCiphering(u.security.nea), MsgIntAlgo: ie.AlgIntegrity(u.security.nia)},
-		Ngksi:                     &ie.NASKeySetId{Ksi: u.security.ksi},
-		ReplayedUESecCapabilities: u.registration.replayed,
-		Additional5GSecInfo:       &ie.Additional5GSecInfo{RINMR: true},
-	}
+	command := u.securityModeCommand()
+	command.Additional5GSecInfo = &ie.Additional5GSecInfo{RINMR: true}
 	ask := func() {
 		e.transport(u.conn, e.sealedAs(u, nas.SecHdrTypeIntegrityProtectedWithNew5gNasSecCtx, command))
 	}
 	e.begin(u, securing, ask, func() { e.forget(u) })
+}
+
+func (x *context) securityModeCommand() *nas.SecModeCmd {
+	replayed := new(ie.UESecCapability)
+	_ = replayed.UnmarshalBinary(x.capabilities) // they were coded from such an element
+	return &nas.SecModeCmd{
+		SelectedNASSecAlgos:       &ie.NASSecAlgos{CipheringAlgo: ie.AlgCiphering(x.security.nea), MsgIntAlgo: ie.AlgIntegrity(x.security.nia)},
+		Ngksi:                     &ie.NASKeySetId{Ksi: x.security.ksi},
+		ReplayedUESecCapabilities: replayed,
+	}
 }
 
 func (e *Edge) securityModeAnswered(u *ue, m nas.Message) {

@@ -1,131 +1,197 @@
 package edge
 
 import (
-	"slices"
 	"time"
 
-	"github.com/free5gc/nas/ie"
 	nas "github.com/free5gc/nas/message"
 
-	"baton/internal/base/wire"
+	"baton/internal/base/mono"
 	"baton/internal/edge/n2"
-	"baton/internal/edge/proxy"
 	"baton/internal/model/session"
+	"baton/internal/protocol/aka"
+	"baton/internal/protocol/peer"
 )
 
-// A UE whose edge has died, or is cut off, is rescued by the edge that it was due at, which has a dormant copy of its record.
+// Only one edge at a time seals under a UE's NAS key, so no NAS COUNT is used twice. An edge whose copy of the context may not be the
+// latest only opens messages with it. That is a dormant record of an edge that does not answer, or a UE of its own that it has lent to one.
+// When no other edge has the UE, it is rescued from such a copy, with a new epoch and a new key. spec/contexts.pml is the model.
 //
-// The copy may be behind, so a message that it verifies could be a replay. The UE is therefore first asked for its identity
-// under its own keys. No edge asks that at any other time, so nobody can have recorded the answer.
+//	UE                            edge                 home
+//	its first message        ->   AskVector       ->   refuses a copy that the session has outrun
+//	Authentication Request   <-                   <-   Vector
+//	Authentication Response  ->   proxy.Rescue    ->   from here it refuses every other copy
+//	Security Mode Command    <-                   <-   an epoch
+//	Security Mode Complete   ->   answers the first message
+//
+// The UE keeps its session and its address. Afterwards no old copy can verify what it says, so its old edge takes it for a stranger.
 
-// dormant is the record of a UE that another edge has.
-type dormant struct {
+// rescue is that procedure, as part of a fetch.
+type rescue struct {
 	session session.ID
-	holder  session.NodeID
+	number  uint64 // of the request for a vector. Its low half names the connection.
 	context context
 	service session.Service
-	timer   timer
+	first   nas.Message
+	after   security // the context that verifies that message, as it left it
+	ksi     uint8    // of the new key
+
+	vector *peer.Vector // once the UE has been challenged
+	endsAt mono.Time    // likewise
+	ue     *ue          // once it has answered rightly
+	kamf   [32]byte     // likewise
+	keyed  bool         // it has been sent Security Mode Command
 }
 
-const (
-	// countsAhead is how many downlink NAS COUNTs the holder may have used beyond its copy. They are skipped.
-	countsAhead = 32
-	// proofWait is how long a UE has to answer.
-	proofWait = 3 * time.Second
-	// A UE that is still dormant when its window has closed is paged, at some time within lateSpread, so that it shows itself.
-	lateSpread = 2 * time.Second
-)
+// proofWait is how long a UE has to answer.
+const proofWait = 3 * time.Second
 
-// rescue is the attempt to verify a stranger by a dormant record.
-type rescue struct {
-	dormant *dormant
-	first   []byte   // its first message, in plain
-	after   security // as that left it
-}
+// maySeal reports whether no other edge can have sealed under a UE's key since this copy of it was made.
+func (u *ue) maySeal() bool { return !u.shared && u.lentTo == 0 }
 
-func (e *Edge) keepDormant(event *proxy.Event) {
-	e.dropDormant(event.Session)
-	var r record
-	if wire.Decode(event.Data, &r) != nil {
-		return // its edge has kept nothing of it yet
-	}
-	d := &dormant{session: event.Session, holder: event.Edge, context: r.context, service: r.service}
-	e.dormants[d.session] = d
-	for _, name := range d.context.names() {
-		e.dormantNames[name] = append(e.dormantNames[name], d)
-	}
-	if r.leavesByUnixMs != 0 && e.plan.toldAt != 0 {
-		late := max(e.plan.at(r.leavesByUnixMs).Sub(e.now), 0) + fetchWait + e.within(lateSpread)
-		e.after(&d.timer, late, func() { e.callLate(d, pagingTries) })
-	}
-}
-
-func (e *Edge) callLate(d *dormant, tries int) {
-	for _, g := range e.gnbs {
-		e.pageAt(g, &pageNote{d.context.tmsi, d.context.formerTMSI})
-	}
-	if tries > 1 {
-		e.after(&d.timer, pagingWait, func() { e.callLate(d, tries-1) })
-	}
-}
-
-func (e *Edge) dropDormant(id session.ID) {
-	d := e.dormants[id]
-	if d == nil {
-		return
-	}
-	e.stop(&d.timer)
-	delete(e.dormants, id)
-	for _, name := range d.context.names() {
-		remove(e.dormantNames, name, d)
-	}
-}
-
-// challenge asks a stranger to prove itself, if a dormant record whose holder has not answered verifies it. It reports whether one does.
-func (e *Edge) challenge(f *fetch) bool {
-	for _, d := range e.dormantNames[f.name] {
-		after := d.context.security
-		first, verified := after.open(f.message.NAS)
-		if !verified || after.usedUp() || !slices.Contains(f.silent, d.holder) {
+// verifier returns the one of a UE's security contexts that verifies a message, or nil. The message's count is not taken.
+func (x *context) verifier(pdu []byte) *security {
+	for _, s := range [...]*security{&x.security, x.former} {
+		if s == nil {
 			continue
 		}
-		after.downlink += countsAhead
-		pdu, err := after.seal(nas.SecHdrTypeIntegrityProtectedAndCiphered, e.plain(&nas.IdReq{IdType: &ie.IdType5GS{IdType: ie.IdType_5GS_SUCI}}))
-		if err != nil {
-			e.counters[CodingFaults]++
+		trial := *s
+		if _, verified := trial.open(pdu); verified && !trial.usedUp() {
+			return s
 		}
-		d.context.security = after
-		f.rescue = &rescue{dormant: d, first: first, after: after}
-		e.transport(f.conn, pdu)
-		e.after(&f.conn.timer, proofWait, func() { e.release(f.conn, n2.NASUnspecified) })
-		return true
 	}
-	return false
+	return nil
 }
 
-// proved takes a stranger's answer to challenge. If it is right, the UE is this edge's.
-func (e *Edge) proved(f *fetch, pdu []byte) {
-	c := f.conn
-	d, latest := f.rescue.dormant, f.rescue.after
-	plain, _ := latest.open(pdu)
-	if m, _ := parseMM(plain); m == nil || m.MsgType() != nas.MsgTypeIdRsp {
+// nextKeySet returns the ngKSI for a challenge. A UE refuses that of its keys, and some that of their last challenge.
+func (x *context) nextKeySet(inUse uint8) uint8 {
+	x.challenges++
+	return (inUse + 1 + x.challenges%(noKeySet-1)) % noKeySet
+}
+
+// copyFor returns the copy from which a stranger could be rescued, or a nil context.
+func (e *Edge) copyFor(f *fetch) (session.ID, *context, session.Service) {
+	for _, d := range e.dormantNames[f.name] {
+		if e.proxy.PrefersDormant(d.session) && d.context.verifier(f.message.NAS) != nil {
+			return d.session, &d.context, d.service
+		}
+	}
+	if u := e.sender(f.name, f.message.NAS); u != nil {
+		return u.sessionID, &u.context, u.service
+	}
+	return 0, nil, session.Service{}
+}
+
+// startRescue asks the home for a challenge, if some copy verifies a stranger. It reports whether one does.
+func (e *Edge) startRescue(f *fetch) bool {
+	id, x, service := e.copyFor(f)
+	if x == nil || f.refused {
+		return false
+	}
+	if f.rescue == nil {
+		r := &rescue{session: id, number: uint64(e.random()|1)<<32 | uint64(f.conn.AMF), service: service, after: *x.verifier(f.message.NAS)}
+		r.ksi = x.nextKeySet(r.after.ksi)
+		r.context = *x
+		plain, _ := r.after.open(f.message.NAS)
+		r.first = r.after.firstMessage(plain)
+		f.rescue = r
+	}
+	e.proxy.AskVector(e.now, f.rescue.session, f.rescue.number)
+	return true
+}
+
+// isUnderWay reports whether a rescue, which may be nil, has challenged its UE and may yet succeed.
+func (r *rescue) isUnderWay(now mono.Time) bool {
+	return r != nil && r.vector != nil && now < r.endsAt && (r.ue == nil || !r.ue.gone)
+}
+
+// challengeStranger takes the home's answer, if it is for a rescue.
+func (e *Edge) challengeStranger(v *peer.Vector) {
+	c := e.connections[n2.AMFID(uint32(v.Number))]
+	if c == nil || c.fetch == nil {
+		return
+	}
+	switch f, r := c.fetch, c.fetch.rescue; {
+	case r == nil || r.number != v.Number || r.vector != nil:
+	case v.Cause != session.CauseNone:
+		f.rescue, f.refused = nil, true
+		e.concludeFetch(f)
+	case f.coming: // its holder has answered after all
+		f.rescue = nil
+	default:
+		r.vector, r.endsAt = v, e.now.Add(proofWait)
+		e.transport(c, e.plain(authenticationRequest(r.ksi, v.RAND, v.AUTN)))
+	}
+}
+
+// rescueAnswered takes a later message of a stranger that has been challenged.
+func (e *Edge) rescueAnswered(f *fetch, pdu []byte) {
+	r := f.rescue
+	if r.ue != nil {
+		e.keyTaken(f, pdu)
+		return
+	}
+	answered, resStar := answerIn(r.after, pdu, r.vector)
+	switch {
+	case !answered:
+		e.counters[NASRefused]++
+	case resStar == nil:
+		e.counters[AuthenticationsFailed]++
+		e.notFetched(f)
+	default:
+		r.kamf, r.endsAt = aka.LockKAMF(r.vector.LockedKAMF, *resStar), e.now.Add(coreWait)
+		e.takeOver(f)
+	}
+}
+
+// takeOver makes a UE whose SIM has answered this edge's.
+func (e *Edge) takeOver(f *fetch) {
+	r := f.rescue
+	phone := e.proxy.Rescue(e.now, r.session)
+	if phone == 0 {
+		e.release(f.conn, n2.NASUnspecified) // its next try fetches it, or has it register again
+		return
+	}
+	r.ue = e.byPhone[phone]
+	if r.ue == nil {
+		e.counters[Rescues]++
+		r.ue = &ue{context: r.context, sessionID: r.session, service: r.service, idleSince: e.now}
+		r.ue.shared = true
+		e.setPhone(r.ue, phone)
+		e.enrol(r.ue)
+		e.rest(r.ue, proofWait)
+	}
+	e.changeKey(f)
+}
+
+// changeKey sends Security Mode Command, once the core serves the UE. So a rescue that the home refuses leaves the UE its old key.
+func (e *Edge) changeKey(f *fetch) {
+	r, u := f.rescue, f.rescue.ue
+	if r.keyed || !u.attached || u.gone || u.lentTo != 0 {
+		return
+	}
+	if u.conn != nil {
+		e.release(u.conn, n2.CoreDetectedMobility)
+	}
+	e.abandonDeparture(u)
+	r.keyed, r.endsAt = true, e.now.Add(proofWait)
+	u.former, u.shared = new(r.after), false
+	u.security = security{kamf: r.kamf, ksi: r.ksi, nea: r.after.nea, nia: r.after.nia}
+	u.security.deriveKeys()
+	e.transport(f.conn, e.sealedAs(u, nas.SecHdrTypeIntegrityProtectedWithNew5gNasSecCtx, u.securityModeCommand()))
+	e.rest(u, proofWait)
+}
+
+// keyTaken takes Security Mode Complete, from whose count the gNB's key is derived (TS 33.501 6.8.1.2.2).
+func (e *Edge) keyTaken(f *fetch, pdu []byte) {
+	r, u := f.rescue, f.rescue.ue
+	after := u.security
+	plain, _ := after.open(pdu)
+	m, _ := parseMM(plain)
+	if _, complete := m.(*nas.SecModeComplete); !complete || !r.keyed || u.gone || !u.maySeal() {
 		e.counters[NASRefused]++
 		return
 	}
-	var phone proxy.UE
-	if e.dormants[d.session] == d { // or else its holder has been heard from since, and the UE's next try fetches it
-		phone = e.proxy.Rescue(e.now, d.session)
-	}
-	if phone == 0 {
-		e.release(c, n2.NASUnspecified)
-		return
-	}
-	e.counters[Rescues]++
-	e.endFetch(c)
-	u := &ue{context: d.context, service: d.service}
-	u.security = f.rescue.after // the gNB's key is from the first message's count
-	e.setPhone(u, phone)
-	e.enrol(u)
-	e.returned(u, c, f.message.Cell, f.rescue.first)
-	u.security.uplink = latest.uplink
+	u.security, u.former = after, nil
+	e.endFetch(f.conn)
+	e.returned(u, f.conn, f.message.Cell, r.first)
 }

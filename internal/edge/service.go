@@ -159,7 +159,7 @@ func (e *Edge) admission(u *ue) n2.Admission {
 
 // resume starts whatever a connected UE is due, now that it may be free for another procedure.
 func (e *Edge) resume(u *ue) {
-	if u.gone || !u.registered || u.conn == nil || u.procedure != noProcedure || u.inHandover() {
+	if u.gone || !u.registered || u.conn == nil || u.procedure != noProcedure || u.inHandover() || !u.maySeal() {
 		return
 	}
 	switch {

@@ -14,20 +14,28 @@ import (
 
 // context is all that must last of a registered UE. Another edge, or another process, can serve the UE from it.
 type context struct {
-	security     security
+	security security
+	// former is the security context before, while the UE may not have taken the newest. It only verifies, and is never changed.
+	former *security
+	// shared says that another edge may have sealed under the key of security. Nothing more is: see rescue.go.
+	shared       bool
 	capabilities capabilities
 	// tmsi is the UE's newest temporary name. formerTMSI is the one before, until the UE has confirmed the newest
 	// (TS 24.501 5.4.4.6); from then on they are the same. Zero is none.
 	tmsi, formerTMSI n2.TMSI
 	address          session.Address
 	cell             session.Cell // where it last opened a connection
-	challenges       uint8        // how many inquiries it has had
+	challenges       uint8        // how many it has had since it registered
 	session          pduSession
 }
 
 // Code implements wire.Coder.
 func (x *context) Code(c *wire.Codec) {
 	x.security.Code(c)
+	if wire.Optional(c, &x.former) {
+		x.former.Code(c)
+	}
+	c.Bool(&x.shared)
 	c.Bytes((*[]byte)(&x.capabilities))
 	wire.Int(c, &x.tmsi)
 	wire.Int(c, &x.formerTMSI)
@@ -43,11 +51,13 @@ func (x *context) Code(c *wire.Codec) {
 // ue is a UE that this edge serves, or that is registering or being handed over to it.
 type ue struct {
 	context
-	phone    proxy.UE // its stand-in towards the core, if hasPhone
-	hasPhone bool
-	service  session.Service
-	noCredit bool
-	waiting  bool // the proxy keeps packets for it
+	phone     proxy.UE // its stand-in towards the core, if hasPhone
+	hasPhone  bool
+	sessionID session.ID
+	attached  bool // its core has served it, since it came to this process
+	service   session.Service
+	noCredit  bool
+	waiting   bool // the proxy keeps packets for it
 
 	registered bool
 	place      int         // in Edge.residents, if it is registered
@@ -72,8 +82,7 @@ type ue struct {
 	window  window // by which it has to leave
 
 	inquiries []*inquiry
-	// mayBeRescued is set from a restart until its core serves it, or no other edge has it. This copy takes no first message meanwhile.
-	mayBeRescued bool
+	lentTo    session.NodeID // the target of a handover, while that may be using its context
 
 	// These matter while it is idle.
 	idleSince          mono.Time

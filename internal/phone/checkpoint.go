@@ -4,6 +4,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
+	"baton/internal/protocol/peer"
 )
 
 // A checkpoint is a relayed phone's state, taken seldom. Another edge goes on from it if this one dies, as a target that lacks the last
@@ -52,6 +53,15 @@ func (b *Beam) noteSealed(p *phone) {
 // Checkpoint appends a phone's checkpoint to buf. It has keys. It changes nothing, so a Relay may call it.
 func (b *Beam) Checkpoint(buf []byte, i Index) []byte {
 	return b.phones[i].appendState(buf, b.now, false)
+}
+
+// AskVector returns the request with which an edge that has a phone's state asks for a challenge, or nil if the state is malformed.
+func AskVector(state []byte, edge session.NodeID, number uint64) *peer.AskVector {
+	p, err := readState(state, 0)
+	if err != nil {
+		return nil
+	}
+	return &peer.AskVector{Held: session.Ref{ID: p.id, Epoch: p.epoch}, Number: number, Tag: p.relayed.secret.SecretTag(edge, number)}
 }
 
 // Adopt creates a phone from another edge's checkpoint, which came at some time. It seeks a new epoch at this edge's core.

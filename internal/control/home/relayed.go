@@ -67,7 +67,7 @@ func (g *GiveSecret) Code(c *wire.Codec) {
 
 // AskSecret takes an edge's request.
 func (l *Leader) AskSecret(g *GiveSecret) {
-	_, cause := l.state.vetSecret(g)
+	_, cause := l.state.vetHolder(g.Edge, g.Held, g.Number, g.Tag)
 	if cause != session.CauseNone {
 		l.post.ToNode(g.Edge, g.refusal(cause))
 		return
@@ -79,14 +79,15 @@ func (g *GiveSecret) refusal(cause session.Cause) *peer.Secret {
 	return &peer.Secret{Grant: session.Ref{ID: g.Held.ID}, Number: g.Number, Cause: cause}
 }
 
-func (s *State) vetSecret(g *GiveSecret) (*live, session.Cause) {
-	l := s.sessions.Get(g.Held.ID)
+// vetHolder returns the session of an edge's request, if the edge has shown the secret of the latest epoch in use.
+func (s *State) vetHolder(edge session.NodeID, held session.Ref, number uint64, tag session.Tag) (*live, session.Cause) {
+	l := s.sessions.Get(held.ID)
 	switch {
 	case l == nil || l.isOver():
 		return nil, session.CauseSessionGone
-	case l.secrets == nil || !session.Same(g.Tag, s.secret(l, g.Held.Epoch).SecretTag(g.Edge, g.Number)):
+	case l.secrets == nil || !session.Same(tag, s.secret(l, held.Epoch).SecretTag(edge, number)):
 		return nil, session.CauseAuthentication
-	case g.Held.Epoch < l.proved, g.Held.Epoch < l.secrets.rescued && g.Edge != l.secrets.rescuer:
+	case held.Epoch < l.proved, held.Epoch < l.secrets.rescued && edge != l.secrets.rescuer:
 		return nil, session.CauseMovedOn
 	}
 	return l, session.CauseNone
@@ -94,7 +95,7 @@ func (s *State) vetSecret(g *GiveSecret) (*live, session.Cause) {
 
 // GiveSecret applies the command, and returns the answer for the edge.
 func (s *State) GiveSecret(g *GiveSecret) *peer.Secret {
-	l, cause := s.vetSecret(g)
+	l, cause := s.vetHolder(g.Edge, g.Held, g.Number, g.Tag)
 	if cause != session.CauseNone {
 		return g.refusal(cause)
 	}

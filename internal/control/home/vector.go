@@ -7,7 +7,7 @@ import (
 	"baton/internal/protocol/peer"
 )
 
-// GiveVector uses up an SQN for an edge that must know whether it is its UE's SIM that has spoken under another edge.
+// GiveVector uses up an SQN for an edge that must know whether it is a UE's SIM that has spoken, or that needs a new NAS key for it.
 type GiveVector struct {
 	peer.AskVector
 	Edge session.NodeID
@@ -21,31 +21,28 @@ func (g *GiveVector) Code(c *wire.Codec) {
 	c.Fixed(g.RAND[:])
 }
 
-// AskVector takes the request of an edge in front of a core. An edge of any other core than the owner gets no answer.
-func (l *Leader) AskVector(edge session.NodeID, core session.CoreID, m *peer.AskVector) {
-	if held := l.state.relayedSession(m.Session); held != nil && (held.owner == 0 || held.owner.Core() == core) {
-		l.post.Propose(&GiveVector{AskVector: *m, Edge: edge, RAND: l.random16()}, true)
+// AskVector takes an edge's request.
+func (l *Leader) AskVector(edge session.NodeID, m *peer.AskVector) {
+	_, cause := l.state.vetHolder(edge, m.Held, m.Number, m.Tag)
+	if cause != session.CauseNone {
+		l.post.ToNode(edge, &peer.Vector{AskVector: *m, Cause: cause})
+		return
 	}
+	l.post.Propose(&GiveVector{AskVector: *m, Edge: edge, RAND: l.random16()}, true)
 }
 
-func (s *State) relayedSession(id session.ID) *live {
-	if l := s.sessions.Get(id); l != nil && l.secrets != nil && !l.isOver() {
-		return l
-	}
-	return nil
-}
-
-// GiveVector applies the command, and returns the answer for the edge, or nil if the session or the SQN's range has ended.
+// GiveVector applies the command, and returns the answer for the edge.
 func (s *State) GiveVector(g *GiveVector, servingNetwork string) *peer.Vector {
-	l := s.relayedSession(g.Session)
-	if l == nil {
-		return nil
+	l, cause := s.vetHolder(g.Edge, g.Held, g.Number, g.Tag)
+	if cause != session.CauseNone {
+		return &peer.Vector{AskVector: g.AskVector, Cause: cause}
 	}
 	sub := s.subscribers.at(l.row)
 	sqn := sub.nextSQN(0)
 	if sqn == 0 {
-		return nil
+		return &peer.Vector{AskVector: g.AskVector, Cause: session.CauseAuthentication}
 	}
 	v := aka.NewVector(sub.keys(), sqn, g.RAND, servingNetwork)
-	return &peer.Vector{AskVector: g.AskVector, RAND: v.RAND, AUTN: v.AUTN, HXRESStar: aka.HRESStar(v.RAND, v.XRESStar)}
+	kamf := aka.KAMF(aka.KSEAF(v.KAUSF, servingNetwork), sub.imsi)
+	return &peer.Vector{AskVector: g.AskVector, RAND: v.RAND, AUTN: v.AUTN, HXRESStar: aka.HRESStar(v.RAND, v.XRESStar), LockedKAMF: aka.LockKAMF(kamf, v.XRESStar)}
 }

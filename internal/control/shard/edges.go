@@ -67,8 +67,8 @@ func (s *Shard) applyGiveSecret(c *home.GiveSecret) {
 
 // askedForVector takes an edge's request at the leader of the session's home.
 func (s *Shard) askedForVector(edge session.NodeID, m *peer.AskVector) {
-	if s.status.Quorum && m.Session.Home() == s.cfg.Self.Shard() {
-		s.lead.home.AskVector(edge, s.cfg.Topology.CoreOfEdge(edge), m)
+	if s.status.Quorum && m.Held.ID.Home() == s.cfg.Self.Shard() {
+		s.lead.home.AskVector(edge, m)
 	}
 }
 

@@ -121,7 +121,7 @@ func (p *post) ToNode(to session.NodeID, m wire.Coder) {
 		return
 	}
 	switch m.(type) {
-	case *peer.Authenticated, *peer.Secret:
+	case *peer.Authenticated, *peer.Secret, *peer.Vector:
 		p.toEdge(to, m)
 		return
 	}

@@ -45,7 +45,10 @@ const (
 	// DormantDropped has no UE. It says that Session can no longer be rescued.
 	DormantDropped
 
-	// Vector gives the Vector that AskVector asked for.
+	// Returned says that a target which had the last state never took the UE: see LentTo.
+	Returned
+
+	// Vector gives the Vector that AskVector asked for. It has no UE if the session is only dormant here.
 	Vector
 
 	// Heard gives the Data that Edge passed to Say. It is about no UE.

@@ -9,7 +9,7 @@ import (
 	"baton/internal/protocol/peer"
 )
 
-// What an edge needs to move its idle UEs: a word with other edges, the coverage plan, and challenges from the homes.
+// What an edge needs to move its idle UEs: a word with other edges, and the coverage plan.
 
 const (
 	formatNeighbour = 0x45
@@ -23,15 +23,6 @@ const (
 func (p *Proxy) Say(now mono.Time, edge session.NodeID, data []byte) {
 	if p.topology.CoreOfEdge(edge) != 0 && edge != p.self && p.mesh.Backlog(edge, urgent) <= maxSayBacklogBytes {
 		p.mesh.Send(now, edge, urgent, append([]byte{formatNeighbour}, data...))
-	}
-}
-
-// AskVector asks a UE's home for a challenge to its SIM. Vector follows, with that number, unless a message is lost.
-func (p *Proxy) AskVector(now mono.Time, id UE, number uint64) {
-	if u := p.at(now, id); u != nil && u.phase == resident {
-		m := &peer.AskVector{Session: p.beam.Standing(id.index()).ID, Number: number}
-		home := m.Session.Home()
-		p.mesh.Send(now, p.mesh.Pick(now, home, p.leaders[home]), urgent, peer.EdgeMessage(m))
 	}
 }
 

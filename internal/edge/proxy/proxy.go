@@ -5,7 +5,8 @@
 //	source.go     a handover, at the edge that the UE leaves
 //	target.go     and at the one that it goes to
 //	messages.go   what those two say
-//	standby.go    the rescue of a UE whose edge has died
+//	standby.go    the checkpoints that edges keep of each other's UEs
+//	rescue.go     going on from a copy that may be old
 //	restart.go    what the edge's next process goes on from, which slate.go keeps
 //
 // A Proxy is a pure state machine for one goroutine. It owns the mesh and the radio, which share the edge's one socket.
@@ -58,6 +59,7 @@ type ue struct {
 	refusal  session.Cause // the latest
 	deadline mono.Time     // of its phase or its departure, or zero
 	closeBy  mono.Time     // if it is closing
+	checkAt  mono.Time     // see checkWithHome
 	standby  attempt       // zero unless another edge is sent its checkpoints
 	data     []byte        // see Remember
 	blocks   [parts]block
@@ -252,9 +254,7 @@ func (p *Proxy) Send(now mono.Time, id UE, ip []byte) {
 	if u == nil {
 		return
 	}
-	if u.thawedAt != 0 && !u.frozen && now.Sub(u.thawedAt) >= uplinkProves {
-		p.endDoubt(u)
-	}
+	p.heard(u)
 	p.sendUp(u, ip)
 }
 
@@ -318,9 +318,9 @@ func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 			p.authenticated(m)
 		}
 	case *peer.Vector:
-		if u := p.withSession(m.Session); u != nil && m.Session.Home() == from.Shard() {
+		if m.Held.ID.Home() == from.Shard() {
 			p.leaders[from.Shard()] = from.Replica()
-			p.emitUnlessClosing(u, Event{Kind: Vector, Vector: m})
+			p.vectorGiven(m)
 		}
 	case *peer.Coverage:
 		if from.Core() == p.core {

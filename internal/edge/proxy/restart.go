@@ -43,22 +43,24 @@ func (r *stateRecord) Code(c *wire.Codec) {
 
 // ownRecord is what the proxy and the edge know of a UE.
 type ownRecord struct {
-	imsi     session.IMSI
-	over     bool      // only its counts matter
-	attempts []attempt // that may have been committed, the latest last
-	doubts   bool      // the UE has been sent to the target of that one
-	data     []byte
+	imsi   session.IMSI
+	over   bool      // only its counts matter
+	lent   []attempt // see departure
+	source attempt   // the edge that it comes from, and that move, until that edge has let it go
+	data   []byte
 }
 
 func (r *ownRecord) Code(c *wire.Codec) {
 	c.Fixed(r.imsi[:])
 	c.Bool(&r.over)
-	wire.List(c, &r.attempts, func(a *attempt, c *wire.Codec) {
-		wire.Int(c, &a.target)
-		a.move.Code(c)
-	})
-	c.Bool(&r.doubts)
+	wire.List(c, &r.lent, (*attempt).code)
+	r.source.code(c)
 	c.Bytes(&r.data)
+}
+
+func (a *attempt) code(c *wire.Codec) {
+	wire.Int(c, &a.target)
+	a.move.Code(c)
 }
 
 // Remember keeps what the edge needs to go on with a UE, for a Restored event and for the UE's standby edge.
@@ -83,9 +85,9 @@ func (p *Proxy) keepOwn(u *ue) {
 	if p.slate.memory == nil {
 		return
 	}
-	r := ownRecord{imsi: u.imsi, over: u.phase == departed || u.phase == closing, attempts: u.cancelled, doubts: u.frozen || u.thawedAt != 0, data: u.data}
-	if u.frozen {
-		r.attempts = append(slices.Clone(u.cancelled), u.attempt)
+	r := ownRecord{imsi: u.imsi, over: u.phase == departed || u.phase == closing, lent: u.lent, data: u.data}
+	if a := u.arrival; a != nil && !a.answered {
+		r.source = attempt{a.source, a.move}
 	}
 	p.record = wire.Append(p.record[:0], &r)
 	p.keep(u, ownPart, p.record)
@@ -164,11 +166,15 @@ func (p *Proxy) readSlate(m Memory) (all []*left) {
 
 // restore takes a UE over, with its records, and reports whether it is to be served.
 func (p *Proxy) restore(l *left, wait time.Duration) bool {
+	from := l.own.source
+	if from.target != 0 && !l.own.over && len(l.own.data) == 0 { // it was only staged
+		p.send(from.target, &rejected{told{move: from.move}, session.CauseTargetNotReady})
+	}
 	var r stateRecord
 	var i phone.Index
 	err := wire.Decode(p.slate.read(l.blocks[statePart]), &r)
 	if err == nil {
-		remains := phone.Remains{State: r.state, TakenAt: min(r.takenAt, p.now), Books: p.slate.read(l.blocks[booksPart]), Frozen: l.own.doubts}
+		remains := phone.Remains{State: r.state, TakenAt: min(r.takenAt, p.now), Books: p.slate.read(l.blocks[booksPart]), Frozen: len(l.own.lent) > 0}
 		i, err = p.beam.Restore(p.now, remains, p.core, wait)
 	}
 	if err != nil {
@@ -176,17 +182,22 @@ func (p *Proxy) restore(l *left, wait time.Duration) bool {
 		return false
 	}
 	u := p.addAs(l.serial, i, resident)
-	u.blocks, u.imsi, u.data, u.cancelled = l.blocks, l.own.imsi, l.own.data, l.own.attempts
+	u.blocks, u.imsi, u.data = l.blocks, l.own.imsi, l.own.data
+	u.lent, u.cancelled = l.own.lent, slices.Clone(l.own.lent)
 	p.beam.Outdate(i) // it has skipped numbers, and so must the next process
 	if l.isOver() {
 		p.retire(u)
 		return false
 	}
 	p.figures[restored]++
-	if l.own.doubts && len(u.cancelled) > 0 {
-		last := u.cancelled[len(u.cancelled)-1]
+	if len(u.lent) > 0 {
+		last := u.lent[len(u.lent)-1]
 		p.send(last.target, &cancel{last.move})
 		p.beginDoubt(u)
+	}
+	if from.target != 0 {
+		u.arrival = &arrival{source: from.target, move: from.move}
+		p.tellSource(u)
 	}
 	p.emitStanding(u, Event{Kind: Restored, Data: slices.Clone(u.data)})
 	return true

@@ -9,6 +9,9 @@ import (
 
 // The source of a handover decides nothing. It goes on serving the UE whenever its gNB says so, since only the target's
 // commit ends its epoch. It lets the UE go when it hears of that commit, even if it has cancelled the handover since.
+//
+// From Freeze on the UE is lent: the target may be using it. No timer ends that, but only the target's word that it has given up,
+// the UE's own uplink, or a rescue. spec/contexts.pml is the model.
 
 // maxAttempts is how many of a UE's cancelled handovers may still turn out to have been committed.
 const maxAttempts = 8
@@ -26,7 +29,36 @@ type departure struct {
 	frozen    bool     // the target has been sent the last state, and the phone has not changed since
 	returned  [][]byte // uplink that the target has sent back ahead of its rejection
 	cancelled []attempt
-	thawedAt  mono.Time // unless it is zero, the last of those was frozen, and its target has not said that it gave up
+	lent      []attempt // those that were frozen, the present one included, and whose targets may have the UE
+	thawedAt  mono.Time // when the last of those was cancelled
+}
+
+func (d *departure) lentTo() session.NodeID {
+	if len(d.lent) == 0 {
+		return 0
+	}
+	return d.lent[len(d.lent)-1].target
+}
+
+// LentTo returns the last edge that was sent a UE's last state and may be serving it, or zero.
+func (p *Proxy) LentTo(id UE) session.NodeID {
+	if u := p.find(id); u != nil {
+		return u.lentTo()
+	}
+	return 0
+}
+
+// Heard says that a UE has spoken on the connection that it had before any handover. Send says so too.
+func (p *Proxy) Heard(now mono.Time, id UE) {
+	if u := p.at(now, id); u != nil {
+		p.heard(u)
+	}
+}
+
+func (p *Proxy) heard(u *ue) {
+	if len(u.lent) > 0 && !u.frozen && p.now.Sub(u.thawedAt) >= uplinkProves {
+		p.returned(u, nil)
+	}
 }
 
 // Prepare asks another edge to take a UE, in place of any that has been asked. Prepared or Failed follows. The UE is served meanwhile.
@@ -56,7 +88,11 @@ func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) {
 	if u == nil || !u.prepared || u.frozen {
 		return
 	}
-	u.frozen = true
+	u.frozen, u.lent = true, append(u.lent, u.attempt)
+	if len(u.lent) > maxAttempts { // no rejection will match the oldest that is left, so it stands for those before it
+		u.lent = u.lent[1:]
+		u.lent[0].move.Number = 0
+	}
 	p.keepOwn(u)
 	p.send(u.target, &frozen{told{u.move, data}, p.beam.Freeze(now, id.index())})
 	p.beam.ForwardKept(id.index())
@@ -109,8 +145,9 @@ func (p *Proxy) fromTarget(u *ue, received message) {
 		u.returned = append(u.returned[:min(len(u.returned), maxKeptUplink-1)], m.Packet)
 	case *rejected:
 		if u.phase == resident {
+			this := u.attempt
 			p.fail(u, m.Cause, m.Data)
-			p.endDoubt(u)
+			p.gaveUp(u, this, m.Cause)
 		}
 	}
 }
@@ -121,9 +158,7 @@ func (p *Proxy) fromFormerTarget(u *ue, this attempt, received message) {
 	case *uplink:
 		p.sendUp(u, m.Packet)
 	case *rejected:
-		if this == u.cancelled[len(u.cancelled)-1] {
-			p.endDoubt(u)
-		}
+		p.gaveUp(u, this, m.Cause)
 	}
 }
 
@@ -132,17 +167,34 @@ func (p *Proxy) beginDoubt(u *ue) {
 	p.beam.Doubt(p.now, u.id.index(), p.now.Add(doubtFor))
 }
 
-func (p *Proxy) endDoubt(u *ue) {
-	u.thawedAt = 0
+// gaveUp takes a target's word that it has not committed, and never will.
+func (p *Proxy) gaveUp(u *ue, this attempt, cause session.Cause) {
+	if i := slices.Index(u.lent, this); i >= 0 {
+		p.returned(u, slices.Delete(u.lent, i, i+1))
+	}
+	if cause == session.CauseMovedOn || cause == session.CauseSessionGone {
+		p.checkWithHome(u)
+	}
+}
+
+// returned leaves a UE lent only to some targets, or to none.
+func (p *Proxy) returned(u *ue, stillLent []attempt) {
+	u.lent = stillLent
 	p.keepOwn(u)
-	p.beam.Doubt(p.now, u.id.index(), 0)
+	p.emitUnlessClosing(u, Event{Kind: Returned})
+	if len(u.lent) == 0 {
+		p.beam.Doubt(p.now, u.id.index(), 0)
+	}
 }
 
 // committedAt takes a target's word that it has a UE, which may be nil. It always answers, so that the target stops repeating.
 func (p *Proxy) committedAt(from session.NodeID, u *ue, m *committed) {
-	this := attempt{from, m.move}
-	if u != nil && u.phase == resident && (u.attempt == this || u.standby == this || slices.Contains(u.cancelled, this)) {
+	switch this := (attempt{from, m.move}); {
+	case u == nil || u.phase != resident:
+	case u.attempt == this || u.standby == this || slices.Contains(u.cancelled, this):
 		p.depart(u, this)
+	default:
+		p.checkWithHome(u)
 	}
 	p.send(from, &gone{m.move})
 }

@@ -117,28 +117,3 @@ func (p *Proxy) expireDormants() {
 		p.dropDormant(oldest)
 	}
 }
-
-// Rescue takes a UE that has turned up here, whether or not its edge is alive. The caller must know that it is the UE, and no replay.
-// It returns zero if the session is not dormant here, or this edge has the UE already. Otherwise Attached or Ended follows.
-func (p *Proxy) Rescue(now mono.Time, id session.ID) UE {
-	p.now = now
-	held := p.dormants.bySession[id]
-	if held == nil {
-		return 0
-	}
-	d := p.dropDormant(held)
-	if u := p.withSession(id); u != nil {
-		p.makeWay(u, d.from, phone.SessionOf(d.State).Epoch)
-	}
-	i, err := p.beam.Adopt(now, d.State, d.at, p.core)
-	if err != nil {
-		return 0
-	}
-	u := p.add(i, resident)
-	u.imsi, u.data, u.arrival = d.IMSI, d.Data, &arrival{source: d.from, move: d.move}
-	p.figures[rescued]++
-	p.keepOwn(u)
-	p.beam.Outdate(i)
-	p.tellSource(u)
-	return u.id
-}

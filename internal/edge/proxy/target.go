@@ -56,9 +56,9 @@ func (p *Proxy) makeWay(held *ue, from session.NodeID, epoch session.Epoch) {
 		p.cancel(held)
 		p.retire(held)
 	case !held.attached: // it was rescued or restored from a checkpoint that the UE has outrun
-		p.emit(held, Event{Kind: Ended, Cause: session.CauseSessionGone})
-		p.cancel(held)
-		p.retire(held)
+		p.dropCopy(held, session.CauseMovedOn)
+	default:
+		p.checkWithHome(held)
 	}
 }
 
@@ -72,6 +72,7 @@ func (p *Proxy) Accept(now mono.Time, id UE, data []byte) {
 
 func (p *Proxy) answerIfReady(u *ue) {
 	if a := u.arrival; a.offered && a.accepted {
+		p.keepOwn(u)
 		p.send(a.source, &prepared{told{a.move, a.data}})
 		a.data = nil
 	}
@@ -119,6 +120,7 @@ func (p *Proxy) fromSource(u *ue, received message) {
 	case *gone:
 		if a.endsAt != 0 && !a.answered {
 			a.answered, a.endsAt = true, p.wake(u, lingerFor)
+			p.keepOwn(u)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package aka
 import (
 	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/subtle"
 	"encoding/binary"
 	"hash"
 
@@ -35,6 +36,13 @@ func HRESStar(rand, resStar [16]byte) [16]byte {
 	copy(in[16:], resStar[:])
 	sum := sha256.Sum256(in[:])
 	return [16]byte(sum[16:])
+}
+
+// LockKAMF hides a challenge's K_AMF from whoever lacks the SIM's answer. Applied again with that answer, it gives the key back.
+func LockKAMF(kamf [32]byte, resStar [16]byte) [32]byte {
+	pad := sha256.Sum256(append([]byte("baton locked K_AMF"), resStar[:]...))
+	subtle.XORBytes(kamf[:], kamf[:], pad[:])
+	return kamf
 }
 
 // homeKeys derives RES* and K_AUSF (TS 33.501 Annexes A.4 and A.2).

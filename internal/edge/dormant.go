@@ -1,0 +1,59 @@
+package edge
+
+import (
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/edge/proxy"
+	"baton/internal/model/session"
+)
+
+// dormant is the record of a UE that another edge has. This edge can rescue the UE from it: see rescue.go.
+type dormant struct {
+	session session.ID
+	holder  session.NodeID
+	context context
+	service session.Service
+	timer   timer
+}
+
+// A UE that is still dormant when its window has closed is paged, at some time within lateSpread, so that it shows itself.
+const lateSpread = 2 * time.Second
+
+func (e *Edge) keepDormant(event *proxy.Event) {
+	e.dropDormant(event.Session)
+	var r record
+	if wire.Decode(event.Data, &r) != nil {
+		return // its edge has kept nothing of it yet
+	}
+	d := &dormant{session: event.Session, holder: event.Edge, context: r.context, service: r.service}
+	e.dormants[d.session] = d
+	for _, name := range d.context.names() {
+		e.dormantNames[name] = append(e.dormantNames[name], d)
+	}
+	if r.leavesByUnixMs != 0 && e.plan.toldAt != 0 {
+		late := max(e.plan.at(r.leavesByUnixMs).Sub(e.now), 0) + fetchWait + e.within(lateSpread)
+		e.after(&d.timer, late, func() { e.callLate(d, pagingTries) })
+	}
+}
+
+func (e *Edge) callLate(d *dormant, tries int) {
+	for _, g := range e.gnbs {
+		e.pageAt(g, &pageNote{d.context.tmsi, d.context.formerTMSI})
+	}
+	if tries > 1 {
+		e.after(&d.timer, pagingWait, func() { e.callLate(d, tries-1) })
+	}
+}
+
+func (e *Edge) dropDormant(id session.ID) {
+	d := e.dormants[id]
+	if d == nil {
+		return
+	}
+	e.stop(&d.timer)
+	delete(e.dormants, id)
+	for _, name := range d.context.names() {
+		remove(e.dormantNames, name, d)
+	}
+}

@@ -1,0 +1,135 @@
+package proxy
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/phone"
+	"baton/internal/protocol/peer"
+)
+
+// An edge may have a copy of a session without knowing that it is the latest: another edge's checkpoint, or a UE of its own that it
+// has lent to a target. It goes on from such a copy in only one way, with a new epoch. So the home decides between the two edges.
+
+// checkEvery bounds the SQNs and the log entries that other edges' claims to one UE can cost its home.
+const checkEvery = time.Second
+
+// latestCopy returns the copy of a session that has the latest epoch here: a dormant one, or else a resident UE, or neither.
+func (p *Proxy) latestCopy(id session.ID) (*dormant, *ue) {
+	u := p.withSession(id)
+	if u != nil && u.phase != resident {
+		u = nil
+	}
+	held := p.dormants.bySession[id]
+	if held == nil {
+		return nil, u
+	}
+	d := held.Value.(*dormant)
+	if u != nil && p.beam.Standing(u.id.index()).Epoch >= phone.SessionOf(d.State).Epoch {
+		return nil, u
+	}
+	return d, nil
+}
+
+// PrefersDormant reports whether Rescue would go on from the session's dormant copy.
+func (p *Proxy) PrefersDormant(id session.ID) bool {
+	d, _ := p.latestCopy(id)
+	return d != nil
+}
+
+// AskVector asks a session's home for a challenge to its SIM. Vector follows, with that number, unless a message is lost.
+// If the home refuses it because the session has moved on or ended, a UE that this edge has of it ends too.
+func (p *Proxy) AskVector(now mono.Time, id session.ID, number uint64) {
+	p.now = now
+	var state []byte
+	switch d, u := p.latestCopy(id); {
+	case d != nil:
+		state = d.State
+	case u != nil:
+		state = p.beam.Checkpoint(nil, u.id.index())
+	}
+	if m := phone.AskVector(state, p.self, number); m != nil {
+		p.mesh.Send(now, p.mesh.Pick(now, id.Home(), p.leaders[id.Home()]), urgent, peer.EdgeMessage(m))
+	}
+}
+
+// checkWithHome follows another edge's claim that a UE's session has moved on. An edge that was never sent the UE is not believed.
+func (p *Proxy) checkWithHome(u *ue) {
+	if p.now >= u.checkAt {
+		u.checkAt = p.now.Add(checkEvery)
+		p.AskVector(p.now, p.beam.Standing(u.id.index()).ID, 0)
+	}
+}
+
+// vectorGiven takes the home's answer to AskVector.
+func (p *Proxy) vectorGiven(m *peer.Vector) {
+	u := p.withSession(m.Held.ID)
+	if u == nil || u.phase != resident {
+		p.events.add(Event{Kind: Vector, Vector: m})
+		return
+	}
+	p.emit(u, Event{Kind: Vector, Vector: m})
+	epoch := p.beam.Standing(u.id.index()).Epoch
+	movedOn := m.Cause == session.CauseMovedOn && m.Held.Epoch >= epoch || m.Cause == session.CauseNone && m.Held.Epoch > epoch
+	switch {
+	case movedOn && u.frozen:
+		p.depart(u, u.attempt)
+	case movedOn:
+		p.dropCopy(u, session.CauseMovedOn)
+	case m.Cause == session.CauseSessionGone:
+		p.dropCopy(u, m.Cause)
+	}
+}
+
+// dropCopy ends a UE that is out of date, with no word to any core: its session may live on elsewhere.
+func (p *Proxy) dropCopy(u *ue, cause session.Cause) {
+	p.emit(u, Event{Kind: Ended, Cause: cause})
+	p.beam.Hold(u.id.index())
+	p.cancel(u)
+	p.retire(u)
+}
+
+// Rescue makes a session this edge's, whether or not another that has it is alive. Its SIM must just have answered a challenge here.
+// It returns zero if the edge has no copy. It returns the UE that the edge has, if that is the latest and is lent to nobody.
+// Otherwise it ends any such UE, and returns a new one, for which Attached or Ended follows.
+func (p *Proxy) Rescue(now mono.Time, id session.ID) UE {
+	p.now = now
+	d, own := p.latestCopy(id)
+	switch {
+	case d != nil:
+		p.dropDormant(p.dormants.bySession[id])
+	case own == nil:
+		return 0
+	case own.lentTo() == 0:
+		return own.id
+	case !p.beam.MayGoOnBlind(own.id.index()):
+		p.dropCopy(own, session.CauseMovedOn)
+		return 0
+	default:
+		last := own.lent[len(own.lent)-1]
+		d = &dormant{&standby{prepare{last.move, own.imsi, p.beam.Checkpoint(nil, own.id.index()), nil}}, last.target, now}
+	}
+	switch held := p.withSession(id); {
+	case held == nil:
+	case held.phase == resident:
+		p.dropCopy(held, session.CauseMovedOn)
+	default:
+		p.makeWay(held, d.from, phone.SessionOf(d.State).Epoch)
+	}
+	return p.adopt(d)
+}
+
+func (p *Proxy) adopt(d *dormant) UE {
+	i, err := p.beam.Adopt(p.now, d.State, d.at, p.core)
+	if err != nil {
+		return 0
+	}
+	u := p.add(i, resident)
+	u.imsi, u.arrival = d.IMSI, &arrival{source: d.from, move: d.move}
+	p.figures[rescued]++
+	p.keepOwn(u)
+	p.beam.Outdate(i)
+	p.tellSource(u)
+	return u.id
+}
