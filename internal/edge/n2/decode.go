@@ -10,6 +10,13 @@ import (
 
 // Decode returns the message that a gNB sent as b, or a *Malformed. The message may refer to b.
 func Decode(b []byte) Message {
+	if m := decodeDirectly(b); m != nil {
+		return m
+	}
+	return decodeByLibrary(b)
+}
+
+func decodeByLibrary(b []byte) Message {
 	parsed, err := parse(b)
 	if err != nil {
 		return &Malformed{Reply: refusal(parsed, err)}

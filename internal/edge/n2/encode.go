@@ -11,6 +11,9 @@ import (
 
 // Encode returns the NGAP for a message that an edge sends.
 func Encode(m Message) ([]byte, error) {
+	if b := encodeDirectly(m); b != nil {
+		return b, nil
+	}
 	var w writer
 	built := w.message(m)
 	if w.err != nil {
@@ -46,23 +49,14 @@ func (w *writer) message(m Message) ngap.Message {
 		return &ngap.RANConfigurationUpdateFailure{Cause: m.Cause.ie(), CriticalityDiagnostics: m.diagnostics}
 	case *NGResetAcknowledge:
 		return resetAcknowledge(m)
+	case *OverloadStart:
+		return &ngap.OverloadStart{AMFOverloadResponse: &ie.OverloadResponse{Choice: &ie.OverloadAction{Value: ie.OverloadActionPresentRejectRrcCrSignalling}}}
+	case *OverloadStop:
+		return &ngap.OverloadStop{}
 	case *ErrorIndication:
 		amf, ran := m.PartialIDs.ie()
 		return &ngap.ErrorIndication{AMFUENGAPID: amf, RANUENGAPID: ran, Cause: m.Cause.ie(), CriticalityDiagnostics: m.diagnostics}
 
-	case *DownlinkNASTransport:
-		return &ngap.DownlinkNASTransport{AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), NASPDU: nasPDU(m.NAS)}
-	case *InitialContextSetupRequest:
-		return w.contextSetup(m)
-	case *PDUSessionResourceSetupRequest:
-		item := ie.PDUSessionResourceSetupItemSUReq{
-			PDUSessionID: m.Session.ID.ie(), SNSSAI: m.Session.Slice.ie(), PDUSessionNASPDU: nasPDU(m.NAS),
-			PDUSessionResourceSetupRequestTransfer: w.setupTransfer(m.Session),
-		}
-		return &ngap.PDUSessionResourceSetupRequest{
-			AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), UEAggregateMaximumBitRate: ueAMBR(),
-			PDUSessionResourceSetupListSUReq: &ie.PDUSessionResourceSetupListSUReq{List: []ie.PDUSessionResourceSetupItemSUReq{item}},
-		}
 	case *PDUSessionResourceModifyRequest:
 		item := ie.PDUSessionResourceModifyItemModReq{PDUSessionID: m.Session.ie(), NASPDU: nasPDU(m.NAS), PDUSessionResourceModifyRequestTransfer: w.modifyTransfer(m)}
 		return &ngap.PDUSessionResourceModifyRequest{
@@ -130,32 +124,12 @@ func resetAcknowledge(m *NGResetAcknowledge) ngap.Message {
 	return &ngap.NGResetAcknowledge{UEAssociatedLogicalNGConnectionList: list}
 }
 
-func (w *writer) contextSetup(m *InitialContextSetupRequest) ngap.Message {
-	out := &ngap.InitialContextSetupRequest{
-		AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), GUAMI: m.GUAMI.ie(), AllowedNSSAI: m.Slice.allowed(),
-		UESecurityCapabilities: m.Algorithms.ie(), SecurityKey: key(m.KgNB), NASPDU: nasPDU(m.NAS),
-	}
-	if len(m.RadioCapability) > 0 {
-		out.UERadioCapability = &ie.UERadioCapability{Value: m.RadioCapability}
-	}
-	if len(m.Sessions) == 0 {
-		return out
-	}
-	out.UEAggregateMaximumBitRate = ueAMBR()
-	list := new(ie.PDUSessionResourceSetupListCxtReq)
-	for _, s := range m.Sessions {
-		list.List = append(list.List, ie.PDUSessionResourceSetupItemCxtReq{
-			PDUSessionID: s.ID.ie(), SNSSAI: s.Slice.ie(), PDUSessionResourceSetupRequestTransfer: w.setupTransfer(s),
-		})
-	}
-	out.PDUSessionResourceSetupListCxtReq = list
-	return out
-}
-
 func (w *writer) handoverRequest(m *HandoverRequest) ngap.Message {
 	list := new(ie.PDUSessionResourceSetupListHOReq)
 	for _, s := range m.Sessions {
-		list.List = append(list.List, ie.PDUSessionResourceSetupItemHOReq{PDUSessionID: s.ID.ie(), SNSSAI: s.Slice.ie(), HandoverRequestTransfer: w.setupTransfer(s)})
+		var transfer per
+		transfer.setupTransfer(s)
+		list.List = append(list.List, ie.PDUSessionResourceSetupItemHOReq{PDUSessionID: s.ID.ie(), SNSSAI: s.Slice.ie(), HandoverRequestTransfer: new(aper.OctetString(transfer.b))})
 	}
 	return &ngap.HandoverRequest{
 		AMFUENGAPID: m.AMF.ie(), HandoverType: intra5GS(), Cause: m.Cause.ie(), GUAMI: m.GUAMI.ie(), AllowedNSSAI: m.Slice.allowed(),

@@ -163,6 +163,10 @@ type (
 	}
 	// NGResetAcknowledge answers NGReset, with the connections that it named (9.2.6.12).
 	NGResetAcknowledge struct{ Some []PartialIDs }
+	// OverloadStart has the gNB refuse the connections that UEs ask for, but for answers to pages (9.2.6.14).
+	OverloadStart struct{}
+	// OverloadStop ends that (9.2.6.15).
+	OverloadStop struct{}
 
 	// DownlinkNASTransport carries a NAS message to the UE (9.2.5.2).
 	DownlinkNASTransport struct {

@@ -165,11 +165,14 @@ func (q QFI) FiveQI() uint8 {
 	return 9
 }
 
+// retentionPriority is that of every flow (9.3.1.19).
+const retentionPriority = 9
+
 func (q QFI) parameters() *ie.QosFlowLevelQosParameters {
 	p := &ie.QosFlowLevelQosParameters{
 		QosCharacteristics: &ie.QosCharacteristics{Choice: &ie.NonDynamic5QIDescriptor{FiveQI: &ie.FiveQI{Value: int64(q.FiveQI())}}},
 		AllocationAndRetentionPriority: &ie.AllocationAndRetentionPriority{
-			PriorityLevelARP:        &ie.PriorityLevelARP{Value: 9},
+			PriorityLevelARP:        &ie.PriorityLevelARP{Value: retentionPriority},
 			PreEmptionCapability:    &ie.PreEmptionCapability{Value: ie.PreEmptionCapabilityPresentShallNotTriggerPreEmption},
 			PreEmptionVulnerability: &ie.PreEmptionVulnerability{Value: ie.PreEmptionVulnerabilityPresentNotPreEmptable},
 		},
@@ -181,21 +184,6 @@ func (q QFI) parameters() *ie.QosFlowLevelQosParameters {
 		}
 	}
 	return p
-}
-
-func (w *writer) setupTransfer(s SessionSetup) *aper.OctetString {
-	flows := new(ie.QosFlowSetupRequestList)
-	for _, q := range s.Flows.list() {
-		flows.List = append(flows.List, ie.QosFlowSetupRequestItem{QosFlowIdentifier: q.ie(), QosFlowLevelQosParameters: q.parameters()})
-	}
-	return w.transfer(&ie.PDUSessionResourceSetupRequestTransfer{ProtocolIEs: &ie.ProtocolIEContainerPDUSessionResourceSetupRequestTransferIEs{
-		List: []ie.PDUSessionResourceSetupRequestTransferIEs{
-			{PDUSessionAggregateMaximumBitRate: sessionAMBR(s.BitsPerS)},
-			{ULNGUUPTNLInformation: s.Uplink.ie()},
-			{PDUSessionType: &ie.PDUSessionType{Value: ie.PDUSessionTypePresentIpv4}},
-			{QosFlowSetupRequestList: flows},
-		},
-	}})
 }
 
 func (w *writer) modifyTransfer(m *PDUSessionResourceModifyRequest) *aper.OctetString {
