@@ -21,7 +21,8 @@ import (
 )
 
 // startWithEdges starts a federation in which each of two planes has an edge, with one gNB. Its N2 is in UDP, which needs no root.
-func startWithEdges(s *site) *site {
+// Any changes are made to the first edge's settings.
+func startWithEdges(s *site, changes ...func(*federation.EdgeConfig)) *site {
 	port := freePorts(s.t)
 	own := func(last int) string { return fmt.Sprintf("127.%d.%d.%d", port>>8, port&255, last) } // GTP-U's port is fixed
 	s.ok("init", "--port", strconv.Itoa(port), "--ground", "1", "--planes", "2", "--replicas", "1", "--no-orbit",
@@ -29,6 +30,9 @@ func startWithEdges(s *site) *site {
 	t := s.topology()
 	for _, id := range t.Edges() {
 		t.EdgeOf(id).SCTPOverUDP = 9899
+	}
+	for _, change := range changes {
+		change(t.EdgeOf(t.Edges()[0]))
 	}
 	must(s.t, t.Save(filepath.Join(s.dir, federation.FileName)))
 	s.t.Cleanup(func() { // of edges that were stopped with UEs
