@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton/internal/base/cpu"
+	"baton/internal/base/memory"
 	"baton/internal/edge/host"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -54,6 +55,7 @@ func edgeCommand() *cobra.Command {
 			}
 		}
 		cpu.AskForShortSlices()
+		memory.AskForHugePages(memory.LargeHeap)
 		e := host.Edge{File: filepath.Join(*dir, federation.FileName), Health: &host.Health{}}
 		e.Topology, err = deploy.Load(*dir)
 		if err != nil {

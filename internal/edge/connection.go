@@ -12,26 +12,27 @@ import (
 // A connected UE has one, and a second during a handover. A connection that is being released has no UE, so that a gNB
 // that is slow to answer holds up nobody.
 type connection struct {
-	n2.IDs
-	gnb      *gnb
-	hasRANID bool // false at a handover's target, until it acknowledges
-	ue       *ue
-	secured  bool // the gNB has been given a key
-	// sessionInContext is set if the request that gave it the key also asked for the session.
-	sessionInContext bool
-	timer            timer
-
+	gnb *gnb
+	ue  *ue
 	// teid is where the edge takes the session's uplink, from when the gNB is asked for its resources. Otherwise it is zero.
 	teid  n2.TEID
 	phone proxy.UE // whose uplink that is. It outlasts ue, for packets that a handover's source sends late.
 	// downlink is where the gNB takes the session's packets, once it has said so. flows are those it has resources for.
 	downlink n2.Tunnel
 	flows    n2.Flows
+
+	n2.IDs
+	hasRANID bool // false at a handover's target, until it acknowledges
+	secured  bool // the gNB has been given a key
+	// sessionInContext is set if the request that gave it the key also asked for the session.
+	sessionInContext bool
+	timer            timer
 	// settling holds the downlink of a UE that has answered a page, until settleBy at the latest.
 	settling bool
 	settleBy timer
 
 	fetch      *fetch // until another edge has said whose it is
+	queued     bool   // its first message has joined the entrance, and it has not been released
 	handedOver bool   // its UE has reached a handover's target
 	xn         *xnSwitch
 	relay      *relay      // at a handover's source, if forwarded packets go through the edge
@@ -50,7 +51,7 @@ func (e *Edge) newConnection(g *gnb, u *ue) *connection {
 		e.lastID = e.lastID%maxAMFID + 1
 	}
 	c := &connection{IDs: n2.IDs{AMF: e.lastID}, gnb: g, ue: u}
-	e.connections[c.AMF] = c
+	e.connections[c.AMF], g.unnamed[c.AMF] = c, c
 	return c
 }
 
@@ -64,6 +65,7 @@ func (e *Edge) name(c *connection, id n2.RANID) {
 	}
 	c.RAN, c.hasRANID = id, true
 	c.gnb.connections[id] = c
+	delete(c.gnb.unnamed, c.AMF)
 }
 
 func (e *Edge) send(c *connection, m n2.Message) { e.tellAbout(c.gnb, c.AMF, m) }
@@ -105,6 +107,7 @@ func (e *Edge) closed(c *connection) {
 	e.stop(&c.timer)
 	e.stop(&c.settleBy)
 	delete(e.connections, c.AMF)
+	delete(c.gnb.unnamed, c.AMF)
 	if c.gnb.connections[c.RAN] == c {
 		delete(c.gnb.connections, c.RAN)
 	}
@@ -119,11 +122,13 @@ func (e *Edge) closed(c *connection) {
 
 // part takes a connection from its UE.
 func (e *Edge) part(c *connection) {
+	c.queued = false
 	u := c.ue
 	if u == nil {
 		return
 	}
 	c.ue = nil
+	e.touch(u)
 	if u.conn == c {
 		u.conn = nil
 		e.disconnected(u)

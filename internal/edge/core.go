@@ -85,6 +85,9 @@ func (e *Edge) unsetPhone(u *ue) {
 	if u.hasPhone {
 		delete(e.byPhone, u.phone)
 	}
+	if e.receiver(u.phone) == u {
+		e.receivers[u.phone.Slot()] = nil
+	}
 	u.hasPhone = false
 }
 

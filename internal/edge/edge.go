@@ -17,6 +17,7 @@ import (
 	"github.com/free5gc/nas/ie"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/table"
 	"baton/internal/base/udp"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
@@ -53,7 +54,9 @@ type Edge struct {
 	associations map[Association]*association
 	connections  map[n2.AMFID]*connection
 	lastID       n2.AMFID
-	tunnels      map[n2.TEID]*connection // those for uplink, and those for forwarded packets
+	tunnels      table.Table[n2.TEID, *connection] // those for uplink, and those for forwarded packets
+	wanted       table.Batch[n2.TEID, *connection]
+	receivers    []*ue // by the slot of its phone, each UE whose downlink has been released
 	byDownlink   map[n2.Tunnel]*connection
 	byPhone      map[proxy.UE]*ue
 	byTMSI       map[n2.TMSI][]*ue
@@ -61,6 +64,8 @@ type Edge struct {
 	dormants     map[session.ID]*dormant
 	dormantNames map[n2.TMSI][]*dormant
 	fetches      map[n2.TMSI][]*fetch
+	entrance     entrance
+	census       census
 	plan         plan
 	timers       timers
 	datagram     []byte // the one that is being sent on N3
@@ -95,7 +100,6 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 		self: cfg.Credentials.Node, rand: cfg.Rand, out: out,
 		associations: map[Association]*association{},
 		connections:  map[n2.AMFID]*connection{},
-		tunnels:      map[n2.TEID]*connection{},
 		byDownlink:   map[n2.Tunnel]*connection{},
 		fetches:      map[n2.TMSI][]*fetch{},
 		dormants:     map[session.ID]*dormant{},
@@ -145,6 +149,7 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 	e.now = now
 	e.hearCore()
 	e.runTimers()
+	admitAt := e.tendEntrance()
 	if now >= e.plan.askAt {
 		e.plan.askAt = e.proxy.AskForPlan(now)
 	}
@@ -152,7 +157,7 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 		e.keepAndSend()
 		next := e.proxy.Flush(now)
 		if !e.hearCore() {
-			return min(next, e.nextTimer(), e.plan.askAt)
+			return min(next, e.nextTimer(), e.plan.askAt, admitAt)
 		}
 	}
 }

@@ -19,9 +19,9 @@ func (e *Edge) MoveIdle(now mono.Time, to session.NodeID) {
 
 // Holds lists what the edge keeps for UEs. It is empty if that is nothing.
 func (e *Edge) Holds() string {
-	counts := [...]int{len(e.connections), len(e.tunnels), len(e.byDownlink), len(e.byPhone), len(e.byTMSI), len(e.timers), len(e.dormants), len(e.dormantNames), len(e.fetches), e.registering, len(e.residents)}
+	counts := [...]int{len(e.connections), e.tunnels.Len(), len(e.byDownlink), len(e.byPhone), len(e.byTMSI), len(e.timers), len(e.dormants), len(e.dormantNames), len(e.fetches), e.registering, len(e.residents), e.census.connected, e.census.sessions, len(e.entrance.queue)}
 	if counts == [len(counts)]int{} {
 		return ""
 	}
-	return fmt.Sprint("connections, tunnels, downlinks, phones, TMSIs, timers, dormants, their names, fetches, registering and registered UEs: ", counts)
+	return fmt.Sprint("connections, tunnels, downlinks, phones, TMSIs, timers, dormants, their names, fetches, registering, registered and connected UEs, sessions and applicants: ", counts)
 }

@@ -78,7 +78,7 @@ func (e *Edge) closeRelay(c *connection) {
 		return
 	}
 	for _, t := range c.relay.tunnels {
-		delete(e.tunnels, t.here)
+		e.tunnels.Delete(t.here)
 	}
 	c.relay = nil
 }

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"net/netip"
 	"slices"
@@ -29,7 +30,8 @@ type gnb struct {
 	name        string
 	association *association // nil until NG Setup, and after that association ends
 	connections map[n2.RANID]*connection
-	timer       timer // runs while it has connections and no association
+	unnamed     map[n2.AMFID]*connection // those to which it has yet to give an ID
+	timer       timer                    // runs while it has connections and no association
 }
 
 // AssociationUp takes a new association, and reports false if no listed gNB has its address. The host then aborts it.
@@ -69,14 +71,13 @@ func (e *Edge) abort(a *association) {
 // a session and need nothing of N2.
 func (e *Edge) dropConnections(g *gnb, spareCarriers bool) {
 	e.stop(&g.timer)
-	for _, id := range slices.Sorted(maps.Keys(e.connections)) {
-		c := e.connections[id]
-		if c == nil || c.gnb != g {
-			continue
-		}
-		if carries := c.ue != nil && !c.ue.inHandover() && c.downlink.Exists(); !carries || !spareCarriers {
-			e.closed(c)
-		}
+	lost := slices.AppendSeq(slices.Collect(maps.Values(g.connections)), maps.Values(g.unnamed))
+	if spareCarriers {
+		lost = slices.DeleteFunc(lost, func(c *connection) bool { return c.ue != nil && !c.ue.inHandover() && c.downlink.Exists() })
+	}
+	slices.SortFunc(lost, func(a, b *connection) int { return cmp.Compare(a.AMF, b.AMF) })
+	for _, c := range lost {
+		e.closed(c)
 	}
 }
 
@@ -85,7 +86,7 @@ func (e *Edge) listGNBs(listed []federation.GNB) {
 	former := e.gnbs
 	e.gnbs = nil
 	for _, entry := range listed {
-		g := &gnb{GNB: entry, tunnel: entry.Tunnel(), connections: map[n2.RANID]*connection{}}
+		g := &gnb{GNB: entry, tunnel: entry.Tunnel(), connections: map[n2.RANID]*connection{}, unnamed: map[n2.AMFID]*connection{}}
 		if i := slices.IndexFunc(former, func(old *gnb) bool { return old.GNB == entry }); i >= 0 {
 			g = former[i]
 		}
@@ -136,6 +137,9 @@ func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
 	}
 	a.gnb, g.association, g.name = g, a, m.Name
 	e.tell(g, &n2.NGSetupResponse{Name: e.network.name, GUAMI: e.network.guami, Slice: e.network.slice, Retains: m.Retains})
+	if e.entrance.overloaded {
+		e.tell(g, &n2.OverloadStart{})
+	}
 }
 
 // checkAreas reports whether a gNB serves the federation's tracking area and slice, and if not, which it lacks.

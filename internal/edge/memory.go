@@ -70,6 +70,7 @@ func (e *Edge) touch(u *ue) {
 func (e *Edge) keepAndSend() {
 	for _, u := range e.touched {
 		u.touched = false
+		e.recount(u)
 		if u.registered && u.hasPhone {
 			e.keep(u)
 		}
@@ -123,7 +124,7 @@ func (e *Edge) restore(event *proxy.Event) {
 	u.lentTo = e.proxy.LentTo(u.phone)
 	e.enrol(u)
 	g := e.findGNB(r.gnb)
-	if !r.downlink.Exists() || g == nil || g.tunnel.Addr() != r.downlink.Addr || e.connections[r.ids.AMF] != nil || e.tunnels[r.teid] != nil {
+	if !r.downlink.Exists() || g == nil || g.tunnel.Addr() != r.downlink.Addr || e.connections[r.ids.AMF] != nil || e.tunnels.Get(r.teid) != nil {
 		u.idleSince = e.now
 		if r.idleSince != 0 {
 			u.idleSince = min(r.idleSince, e.now)
@@ -132,7 +133,8 @@ func (e *Edge) restore(event *proxy.Event) {
 		return
 	}
 	c := &connection{IDs: r.ids, gnb: g, secured: true, teid: r.teid, phone: u.phone}
-	e.connections[c.AMF], e.tunnels[c.teid], e.lastID = c, c, max(e.lastID, c.AMF)
+	e.connections[c.AMF], e.lastID = c, max(e.lastID, c.AMF)
+	e.tunnels.Put(c.teid, c)
 	e.name(c, c.RAN)
 	e.setDownlink(c, r.downlink, r.flows)
 	e.connect(u, c)

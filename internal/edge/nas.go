@@ -63,6 +63,10 @@ func mmCause(value uint8) *ie.Cause5GMM { return &ie.Cause5GMM{Value: value} }
 func (e *Edge) initialMessage(g *gnb, m *n2.InitialUEMessage) {
 	c := e.newConnection(g, nil)
 	e.name(c, m.RAN)
+	if !isProtected(m.NAS) {
+		e.stranger(c, m)
+		return
+	}
 	claimed, _ := parseMM(unverified(m.NAS))
 	name := nameIn(claimed, m.TMSI)
 	if u, first := e.recognise(name, m.NAS); u != nil {
@@ -71,7 +75,7 @@ func (e *Edge) initialMessage(g *gnb, m *n2.InitialUEMessage) {
 	}
 	request, _ := claimed.(*nas.RegReq)
 	startsAfresh := request != nil && request.RegType5GS.Value == ie.RegType_InitialReg
-	if name == 0 || startsAfresh || !isProtected(m.NAS) || len(m.NAS) > maxFirstMessage {
+	if name == 0 || startsAfresh || len(m.NAS) > maxFirstMessage {
 		e.stranger(c, m)
 		return
 	}
@@ -83,6 +87,14 @@ const maxFirstMessage = 1024
 
 // stranger takes the first message of a UE that no edge can verify.
 func (e *Edge) stranger(c *connection, m *n2.InitialUEMessage) {
+	if isInitialRegistration(unverified(m.NAS)) {
+		e.apply(c, m)
+		return
+	}
+	e.answerStranger(c, m)
+}
+
+func (e *Edge) answerStranger(c *connection, m *n2.InitialUEMessage) {
 	claimed, _ := parseMM(unverified(m.NAS))
 	switch claimed := claimed.(type) {
 	case *nas.RegReq:

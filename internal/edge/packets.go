@@ -23,7 +23,7 @@ func (e *Edge) N3(now mono.Time, from netip.AddrPort, datagram []byte) {
 		e.counters[BadDatagrams]++
 		return
 	}
-	c := e.tunnels[n2.TEID(m.TEID)]
+	c := e.tunnels.Get(n2.TEID(m.TEID))
 	switch {
 	case c == nil || m.Unsupported || (m.Type != gtpu.GPDU && m.Type != gtpu.EndMarker):
 		e.signalled(from, m)
@@ -49,7 +49,7 @@ func (e *Edge) uplink(c *connection, packet []byte) {
 // downlink sends a packet that the proxy has billed. steer sees to it that there is a tunnel for it.
 func (e *Edge) downlink(now mono.Time, phone proxy.UE, packet []byte) {
 	e.now = now
-	u := e.byPhone[phone]
+	u := e.receiver(phone)
 	if u == nil || u.conn == nil || !u.conn.downlink.Exists() {
 		e.counters[DownlinkLost]++
 		return
@@ -66,6 +66,14 @@ func (e *Edge) downlink(now mono.Time, phone proxy.UE, packet []byte) {
 	e.sendN3(c.gnb.tunnel, gtpu.AppendDownlink(e.datagram[:0], uint32(c.downlink.TEID), uint8(flow), packet))
 }
 
+// receiver returns the UE for which steer has released a phone's downlink, or nil.
+func (e *Edge) receiver(phone proxy.UE) *ue {
+	if slot := phone.Slot(); slot >= 0 && slot < len(e.receivers) && e.receivers[slot] != nil && e.receivers[slot].phone == phone {
+		return e.receivers[slot]
+	}
+	return nil
+}
+
 func (e *Edge) sendN3(to netip.AddrPort, datagram []byte) {
 	e.datagram = datagram
 	e.out.N3(to, datagram)
@@ -73,16 +81,18 @@ func (e *Edge) sendN3(to netip.AddrPort, datagram []byte) {
 
 // steer has the proxy deliver a UE's downlink exactly while a gNB can take it. Every change of that calls steer.
 func (e *Edge) steer(u *ue) {
+	e.touch(u)
 	if !u.hasPhone {
 		return
 	}
-	e.touch(u)
 	betweenGNBs := u.departure != nil && u.departure.commanded
 	if u.conn == nil || !u.conn.downlink.Exists() || u.conn.settling || betweenGNBs {
 		e.proxy.Hold(u.phone)
 		return
 	}
 	u.waiting = false
+	e.receivers = append(e.receivers, make([]*ue, max(u.phone.Slot()+1-len(e.receivers), 0))...)
+	e.receivers[u.phone.Slot()] = u
 	e.proxy.Release(e.now, u.phone)
 }
 
@@ -110,10 +120,10 @@ func (e *Edge) discardWaiting(u *ue) {
 // newTEID draws the name of a tunnel that ends here. It is random, since it and the gNB's address are all that guard the tunnel.
 func (e *Edge) newTEID(c *connection) n2.TEID {
 	var teid n2.TEID
-	for teid == 0 || e.tunnels[teid] != nil {
+	for teid == 0 || e.tunnels.Get(teid) != nil {
 		teid = n2.TEID(e.random())
 	}
-	e.tunnels[teid] = c
+	e.tunnels.Put(teid, c)
 	return teid
 }
 
@@ -127,7 +137,7 @@ func (e *Edge) openTunnel(c *connection, u *ue) n2.SessionSetup {
 }
 
 func (e *Edge) closeTunnel(c *connection) {
-	delete(e.tunnels, c.teid)
+	e.tunnels.Delete(c.teid)
 	c.teid, c.sessionInContext = 0, false
 	e.setDownlink(c, n2.Tunnel{}, 0)
 }
@@ -142,6 +152,9 @@ func (e *Edge) gnbAt(n3 netip.Addr) *gnb {
 // signalled takes a datagram that is for no tunnel. Only a listed gNB is answered, so the edge reflects nothing at others.
 func (e *Edge) signalled(from netip.AddrPort, m gtpu.Message) {
 	g := e.gnbAt(from.Addr())
+	if i := slices.IndexFunc(e.gnbs, func(g *gnb) bool { return g.tunnel == from }); i >= 0 {
+		g = e.gnbs[i] // of several at one address
+	}
 	switch {
 	case g == nil:
 		e.counters[WrongPeers]++

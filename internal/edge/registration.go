@@ -33,9 +33,6 @@ type registration struct {
 // coreWait is how long the core has for each step. It is within the UE's own 15 s for the whole (T3510).
 const coreWait = 12 * time.Second
 
-// maxRegistering bounds the UEs that have yet to prove who they are. Any more are told to back off.
-const maxRegistering = 20_000
-
 // noKeySet is the ngKSI of a UE that has no security context (TS 24.501 9.11.3.32).
 const noKeySet = 7
 
@@ -57,8 +54,6 @@ func (e *Edge) register(c *connection, cell n2.Cell, m *nas.RegReq) {
 		e.reject(u, refusal{cause: ie.Cause5GMM_UEIdCannotBeDerivedByTheNw}) // it then registers afresh (TS 24.501 5.5.1.3.5)
 	case !agreed:
 		e.reject(u, refusal{cause: ie.Cause5GMM_UESecCapabilitiesMismatch})
-	case e.registering > maxRegistering:
-		e.reject(u, refusal{cause: ie.Cause5GMM_Congestion, backOff: true})
 	case m.MobileId5GS.TypeOfId == ie.IdType_5GS_SUCI:
 		e.identified(u, m.MobileId5GS)
 	default:
@@ -281,12 +276,16 @@ type refusal struct {
 }
 
 func (e *Edge) reject(u *ue, why refusal) {
+	e.say(u, e.rejection(why))
+	e.forget(u)
+}
+
+func (e *Edge) rejection(why refusal) *nas.RegRej {
 	const leastBackOff, backOffs = 2, 14 // in units of 2 s
 	m := &nas.RegRej{Cause5GMM: mmCause(why.cause)}
 	if why.backOff {
 		m.T3346Value = &ie.GPRSTimer2{Value: uint8(leastBackOff + e.random()%backOffs)}
 	}
 	e.counters[RegistrationsRejected]++
-	e.say(u, m)
-	e.forget(u)
+	return m
 }

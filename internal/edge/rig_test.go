@@ -58,6 +58,7 @@ type site struct {
 	n3     netip.Addr
 	wake   func()
 	memory memory
+	behind bool // its host always has more input
 	links  map[edge.Association]*cell
 }
 
@@ -68,6 +69,7 @@ type cell struct {
 	address netip.Addr
 	link    edge.Association    // zero while it has none
 	garble  func([]byte) []byte // if set, it changes what the gNB sends on N2
+	floods  bool                // it has begun connections for no UE, so what it is sent is dropped unread
 	deaf    bool                // it hears no N2
 }
 
@@ -133,6 +135,9 @@ func (r *rig) newSite(id session.NodeID) *site {
 		if s.Edge == nil {
 			return mono.Never
 		}
+		if s.behind {
+			s.Behind(r.Now())
+		}
 		defer s.Proxy().Sent()
 		return s.Flush(r.Now())
 	})
@@ -182,6 +187,9 @@ func (s *site) count(c edge.Counter) uint64 { return s.Status().Counters[c] }
 type output struct{ *site }
 
 func (o output) N2(a edge.Association, _ uint16, m n2.Message) {
+	if c := o.links[a]; c != nil && c.floods {
+		return
+	}
 	b, err := n2.Encode(m)
 	o.r.require(err == nil, "%v", err)
 	o.r.capture.ngap(b)

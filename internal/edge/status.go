@@ -33,21 +33,30 @@ type Refusal struct {
 	Why     string
 }
 
-// Status returns the edge's status. It reads every UE, so it is not for each turn of the loop.
+// Status returns the edge's status. Its counts of connections and sessions are those of the last Flush.
 func (e *Edge) Status() Status {
-	s := Status{Registered: len(e.residents), Refusal: e.refusal, Counters: e.counters}
+	s := Status{Registered: len(e.residents), Connected: e.census.connected, Sessions: e.census.sessions, Refusal: e.refusal, Counters: e.counters}
 	for _, g := range e.gnbs {
 		s.GNBs = append(s.GNBs, GNBStatus{ID: g.ID, Name: g.name, Address: g.Address, Up: g.association != nil, UEs: len(g.connections)})
 	}
-	for _, u := range e.residents {
-		if u.conn != nil {
-			s.Connected++
-		}
-		if u.session.exists() {
-			s.Sessions++
-		}
-	}
 	return s
+}
+
+// census counts registered UEs.
+type census struct{ connected, sessions int }
+
+// recount brings a UE's part of the census up to date.
+func (e *Edge) recount(u *ue) {
+	var part census
+	if u.registered && u.conn != nil {
+		part.connected = 1
+	}
+	if u.registered && u.session.exists() {
+		part.sessions = 1
+	}
+	e.census.connected += part.connected - u.counted.connected
+	e.census.sessions += part.sessions - u.counted.sessions
+	u.counted = part
 }
 
 // explain says what to do about a failed NG Setup.
@@ -80,6 +89,8 @@ const (
 	Registrations
 	RegistrationUpdates
 	RegistrationsRejected
+	RegistrationsQueued
+	Overloads // times that the gNBs were sent Overload Start
 	AuthenticationsFailed
 	Resynchronisations
 	Deregistrations
@@ -121,6 +132,7 @@ var counterNames = [counterCount]string{
 	GNBsRefused: "gnbs_refused", BadMessages: "bad_messages", ErrorsIndicated: "errors_indicated", NASRefused: "nas_refused",
 	CodingFaults: "coding_faults", ProceduresTimedOut: "procedures_timed_out",
 	Registrations: "registrations", RegistrationUpdates: "registration_updates", RegistrationsRejected: "registrations_rejected",
+	RegistrationsQueued: "registrations_queued", Overloads: "overloads",
 	AuthenticationsFailed: "authentications_failed", Resynchronisations: "resynchronisations", Deregistrations: "deregistrations",
 	SessionsEstablished: "sessions_established", SessionsRejected: "sessions_rejected",
 	ServiceRequests: "service_requests", Pages: "pages", PagesUnanswered: "pages_unanswered",

@@ -102,14 +102,14 @@ func dissect(t *testing.T, messages []byte, headers ...string) string {
 func TestTsharkFindsNothingMalformed(t *testing.T) {
 	c := &capture{seen: map[string]bool{}}
 	t.Run("stories", func(t *testing.T) {
-		play(t, slices.Concat(gnbStories, registrationStories, sessionStories, idleStories, handoverStories, failureStories), federation.Access{NullCiphering: true, SD: "00a1b2"}, c)
+		play(t, slices.Concat(gnbStories, registrationStories, sessionStories, idleStories, handoverStories, failureStories, overloadStories), federation.Access{NullCiphering: true, SD: "00a1b2"}, c)
 	})
 	shown := dissect(t, c.n2.Bytes(), "-S", "38412,38412,60") + dissect(t, c.n3.Bytes(), "-u", "2152,2152")
 	for _, want := range []string{
 		"NGSetupResponse", "NGSetupFailure", "RANConfigurationUpdateAcknowledge", "RANConfigurationUpdateFailure", "NGResetAcknowledge", "ErrorIndication",
 		"InitialContextSetupRequest", "PDUSessionResourceSetupRequest", "PDUSessionResourceModifyRequest", "PDUSessionResourceReleaseCommand",
 		"UEContextReleaseCommand", "Paging", "HandoverRequest", "HandoverCommandTransfer", "HandoverPreparationFailure", "HandoverCancelAcknowledge",
-		"DownlinkRANStatusTransfer", "ues-retained", "PathSwitchRequestAcknowledge", "PathSwitchRequestFailure",
+		"DownlinkRANStatusTransfer", "ues-retained", "OverloadStart", "OverloadStop", "PathSwitchRequestAcknowledge", "PathSwitchRequestFailure",
 		"Identity request", "Authentication request", "Authentication reject", "Security mode command", "Registration accept", "Registration reject",
 		"Service accept", "Service reject", "Configuration update command", "Deregistration accept (UE originating)", "Deregistration request (UE terminated)",
 		"5GMM status", "PDU session establishment accept", "PDU session establishment reject", "PDU session modification command", "PDU session release command",

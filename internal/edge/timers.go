@@ -60,8 +60,11 @@ func (e *Edge) nextTimer() mono.Time {
 	return e.timers[0].at
 }
 
+// timersPerFlush bounds the timers that one Flush runs, so that voice never waits long behind them.
+const timersPerFlush = 64
+
 func (e *Edge) runTimers() {
-	for e.nextTimer() <= e.now {
+	for left := timersPerFlush; left > 0 && e.nextTimer() <= e.now; left-- {
 		heap.Pop(&e.timers).(*timer).expire()
 	}
 }

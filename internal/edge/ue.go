@@ -50,8 +50,11 @@ func (x *context) Code(c *wire.Codec) {
 
 // ue is a UE that this edge serves, or that is registering or being handed over to it.
 type ue struct {
+	phone proxy.UE    // its stand-in towards the core, if hasPhone
+	conn  *connection // nil while it is idle
+	voice voiceWatch
+
 	context
-	phone     proxy.UE // its stand-in towards the core, if hasPhone
 	hasPhone  bool
 	sessionID session.ID
 	attached  bool // its core has served it, since it came to this process
@@ -60,10 +63,9 @@ type ue struct {
 	waiting   bool // the proxy keeps packets for it
 
 	registered bool
-	place      int         // in Edge.residents, if it is registered
-	gone       bool        // the edge has forgotten it
-	conn       *connection // nil while it is idle
-	lastGNB    *gnb        // where it is paged first
+	place      int  // in Edge.residents, if it is registered
+	gone       bool // the edge has forgotten it
+	lastGNB    *gnb // where it is paged first
 
 	// A UE is in one procedure at a time, or in one handover.
 	procedure    procedure
@@ -75,8 +77,8 @@ type ue struct {
 	// ending is set once the core has ended its session, until the UE has been told.
 	ending          *ending
 	radioCapability []byte
-	voice           voiceWatch
 
+	counted census // its part of the edge's
 	touched bool   // its record may have changed
 	kept    []byte // the last that the proxy was given
 	window  window // by which it has to leave
@@ -157,6 +159,7 @@ func (e *Edge) connect(u *ue, c *connection) {
 	}
 	u.conn, u.lastGNB, c.ue = c, c.gnb, u
 	u.hereSince, u.cameFrom = e.now, 0
+	e.touch(u)
 	e.stop(&u.unheard)
 	e.stop(&u.moveTimer)
 	if u.registered {
@@ -239,6 +242,7 @@ func (e *Edge) disenrol(u *ue) {
 	e.residents[u.place], e.residents[last].place = e.residents[last], u.place
 	e.residents[last], e.residents = nil, e.residents[:last]
 	u.registered = false
+	e.touch(u)
 }
 
 // All edges are one AMF to a UE, so that no move causes a registration, and a UE keeps its 5G-TMSI as it moves. Edges

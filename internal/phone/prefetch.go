@@ -52,6 +52,7 @@ func (p *phone) prefetchFlows(size uintptr) {
 	radio.PrefetchCipher(p.cipher.Packets)
 	memory.Prefetch(p.flows, size)
 	memory.Prefetch(unsafe.SliceData(p.outlays), unsafe.Offsetof(outlay{}.mark))
+	memory.PrefetchAll(p.relayed)
 }
 
 func (t *timers) prefetch(due, link int) {
@@ -92,6 +93,10 @@ func (b *Beam) prefetchReceiver(p *phone, link int) {
 		return
 	case 1:
 		p.prefetchFlows(heardBytes)
+		if p.relayed != nil { // for its books
+			memory.PrefetchAll(p.flows)
+			memory.PrefetchAll(&p.counts)
+		}
 		for i := 0; p.takesData && i < len(p.streams.inUse); i++ {
 			p.streams.inUse[i].records.Prefetch()
 		}
@@ -101,6 +106,9 @@ func (b *Beam) prefetchReceiver(p *phone, link int) {
 				memory.PrefetchAll(from[0])
 			}
 			memory.PrefetchAll(p.flows.received)
+		}
+		if p.relayed != nil {
+			memory.PrefetchAll(unsafe.SliceData(p.counts))
 		}
 		if len(p.outlays) > 0 { // for the acknowledgements that ride on voice
 			memory.PrefetchAll(p.outlays[0].flow)

@@ -48,12 +48,18 @@ const (
 // each goroutine that allocates, for the whole collection if a snapshot has
 // just taken the room. It starts fewer while pressed, which it calls from another goroutine, reports true.
 func PrepareHeap(ctx context.Context, hugeBytes int, pressed func() bool) {
-	space := claim(hugeBytes)
-	_ = unix.Madvise(space, unix.MADV_HUGEPAGE)
-	start, size := uintptr(unsafe.Pointer(unsafe.SliceData(space))), uintptr(len(space))
-	debug.FreeOSMemory()
+	start, size := AskForHugePages(hugeBytes)
 	debug.SetGCPercent(backstopPercent)
 	go keepHeap(ctx, start, size, pressed)
+}
+
+// AskForHugePages is the first step of PrepareHeap alone, for a process that makes too much garbage for the rest. It returns the space that it has advised.
+func AskForHugePages(bytes int) (start, size uintptr) {
+	space := claim(bytes)
+	_ = unix.Madvise(space, unix.MADV_HUGEPAGE)
+	start, size = uintptr(unsafe.Pointer(unsafe.SliceData(space))), uintptr(len(space))
+	debug.FreeOSMemory()
+	return start, size
 }
 
 func keepHeap(ctx context.Context, start, size uintptr, pressed func() bool) {

@@ -96,6 +96,14 @@ func Parse(b []byte) (m Message, ok bool) {
 	return m, true
 }
 
+// TEIDOf returns the tunnel that a datagram names, if it is GTP-U. It checks nothing.
+func TEIDOf(b []byte) uint32 {
+	if len(b) < headerLen {
+		return 0
+	}
+	return binary.BigEndian.Uint32(b[4:])
+}
+
 func appendHeader(b []byte, flags byte, t Type, teid uint32, length int) []byte {
 	b = append(b, version1|flags, byte(t))
 	b = binary.BigEndian.AppendUint16(b, uint16(length))

@@ -15,7 +15,9 @@ import (
 
 const (
 	// gather is how long packets may wait to share a system call and a datagram.
-	gather = 250 * time.Microsecond
+	gather = time.Millisecond
+	// readsPerTurn is how many batches a turn may take from N3. They are more than come during its signalling, so that never leaves voice behind.
+	readsPerTurn = 8
 	// eventsPerTurn bounds how long signalling keeps the loop from packets.
 	eventsPerTurn = 64
 	// waitingEvents is the most that the readers may have decoded. Beyond it they wait, and SCTP's window holds the gNBs back.
@@ -56,8 +58,11 @@ func newLoop(e Edge) *loop {
 // turn waits for input, until limit at most, acts on it, and sends what follows.
 func (l *loop) turn(limit mono.Time) {
 	notBefore, until := l.turnedAt.Add(gather), min(l.dueAt, limit)
+	if l.n3.Backlog() || len(l.events) >= eventsPerTurn {
+		notBefore = 0
+	}
 	if l.n3.Backlog() || len(l.events) > 0 {
-		notBefore, until = 0, 0
+		until = notBefore
 	}
 	fromCore := l.core.Read(notBefore, until)
 	now := mono.Now()
@@ -65,15 +70,18 @@ func (l *loop) turn(limit mono.Time) {
 		l.topology = t
 		l.edge.SetTopology(now, t)
 	}
-	for _, d := range fromCore {
-		d.Waited += now.Sub(l.core.ReadAt()) // the process may have been paused since
-		l.edge.Proxy().Receive(now, d)
+	for i := range fromCore {
+		fromCore[i].Waited += now.Sub(l.core.ReadAt()) // the process may have been paused since
 	}
+	l.edge.FromCore(now, fromCore)
 	for range min(len(l.events), eventsPerTurn) {
 		l.take(now, <-l.events)
 	}
-	for _, d := range l.n3.Read(0, 0) {
-		l.edge.N3(now, d.From, d.Data)
+	if len(l.events) >= eventsPerTurn {
+		l.edge.Behind(now)
+	}
+	for reads := 0; reads == 0 || reads < readsPerTurn && l.n3.Backlog(); reads++ {
+		l.edge.FromGNBs(now, l.n3.Read(0, 0))
 	}
 	if now >= l.reportAt {
 		l.report(now)

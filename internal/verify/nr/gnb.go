@@ -52,11 +52,14 @@ type GNB struct {
 	Refusal *ie.Cause
 	// Heard counts the NGAP messages that it has taken, by the name of their type, and the GTP-U ones other than packets.
 	Heard map[string]int
+	// TurnedAway counts the connections that it has refused while its edge was overloaded.
+	TurnedAway int
 
 	network   *Network
 	n3        netip.Addr
 	link      Link
 	retained  bool // its last NG Setup said so
+	overloaded bool // its edge is
 	lastID    int64
 	rrcs      map[int64]*rrc // by RAN UE NGAP ID
 	tunnels   map[uint32]*rrc
@@ -165,7 +168,7 @@ func (g *GNB) take(b []byte, parsed ngap.Message, malformed error) {
 	g.Heard[nameOf(parsed)]++
 	switch m := parsed.(type) {
 	case *ngap.NGSetupResponse:
-		g.Ready = true
+		g.Ready, g.overloaded = true, false
 		if g.retained && m.UERetentionInformation == nil {
 			g.dropAll()
 		}
@@ -179,6 +182,10 @@ func (g *GNB) take(b []byte, parsed ngap.Message, malformed error) {
 	case *ngap.ErrorIndication:
 		g.Refusal = m.Cause
 		g.dropIfUnknown(m)
+	case *ngap.OverloadStart:
+		g.overloaded = true
+	case *ngap.OverloadStop:
+		g.overloaded = false
 	case *ngap.Paging:
 		name := m.UEPagingIdentity.Choice.(*ie.FiveGSTMSI).FiveGTMSI.Value
 		for _, u := range g.listeners[binary.BigEndian.Uint32(name)] {

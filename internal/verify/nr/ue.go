@@ -272,6 +272,9 @@ func (u *UE) retry(d time.Duration, again func()) {
 
 func (u *UE) register(kind uint8) {
 	u.state = registering
+	if u.turnedAway(func() { u.register(kind) }) {
+		return
+	}
 	open := nas.RegReq{RegType5GS: &ie.RegType5GS{Value: kind, FOR_Pending: kind == ie.RegType_InitialReg}, Ngksi: u.keySet(), MobileId5GS: u.guti, UESecCapability: u.capabilities()}
 	if u.guti == nil {
 		open.MobileId5GS = u.suci()
@@ -307,10 +310,14 @@ func (u *UE) wake(kind ie.ConstSvcType) {
 	if kind == ie.SvcType_Data {
 		whole.UplinkDataStatus = &ie.UplinkDataStatus{Psi: u.sessions()}
 	}
-	u.retry(retryWait, func() {
+	again := func() {
 		u.rrc, u.state = nil, registered
 		u.wake(kind)
-	})
+	}
+	if !u.answering && u.turnedAway(again) {
+		return
+	}
+	u.retry(retryWait, again)
 	if u.rrc != nil {
 		u.say(&whole)
 		return

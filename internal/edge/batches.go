@@ -1,0 +1,67 @@
+package edge
+
+import (
+	"unsafe"
+
+	"baton/internal/base/memory"
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/edge/gtpu"
+	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
+)
+
+// A call's state has left the cache by its next frame. So packets are taken in batches, and each one's state is fetched
+// while those before it are worked on.
+
+// FromGNBs takes a batch of GTP-U datagrams, which it does not keep.
+func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram) {
+	for _, d := range batch {
+		e.wanted.Want(n2.TEID(gtpu.TEIDOf(d.Data)))
+	}
+	found := e.wanted.Find(&e.tunnels)
+	prefetch := func(i, link int) { e.prefetchSender(found[i], link) }
+	for i, d := range batch {
+		memory.Ahead(i, len(batch), 1+proxy.SenderLinks, 2, prefetch)
+		e.N3(now, d.From, d.Data)
+	}
+}
+
+func (e *Edge) prefetchSender(c *connection, link int) {
+	switch {
+	case c == nil:
+		return
+	case link == 0:
+		memory.Prefetch(c, connectionHotBytes)
+		return
+	case link == 1:
+		memory.Prefetch(c.ue, ueHotBytes)
+	}
+	e.proxy.PrefetchSender(c.phone, link-1)
+}
+
+// FromCore takes a batch of datagrams of the radio and the mesh. It changes them, and does not keep them.
+func (e *Edge) FromCore(now mono.Time, batch []udp.Datagram) {
+	e.proxy.ExpectDatagrams(batch, e.prefetchReceiver)
+	for _, d := range batch {
+		e.proxy.Receive(now, d)
+	}
+}
+
+func (e *Edge) prefetchReceiver(slot, link int) {
+	switch {
+	case slot >= len(e.receivers):
+	case link == 0:
+		memory.PrefetchAll(&e.receivers[slot])
+	case link == 1:
+		memory.Prefetch(e.receivers[slot], ueHotBytes)
+	case e.receivers[slot] != nil:
+		memory.Prefetch(e.receivers[slot].conn, connectionHotBytes)
+	}
+}
+
+// A packet needs only the first fields of its UE and its connection.
+const (
+	ueHotBytes         = unsafe.Offsetof(ue{}.voice) + unsafe.Offsetof(voiceWatch{}.timer)
+	connectionHotBytes = unsafe.Offsetof(connection{}.IDs)
+)

@@ -1,0 +1,125 @@
+package edge
+
+import (
+	"time"
+
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/base/mono"
+	"baton/internal/edge/n2"
+)
+
+// A new registration is the only work that can come in any amount, so it is the only work that waits. Its first message joins
+// a queue, unread, and the edge takes from that with the time that packets and other procedures leave (TS 23.501 5.19.5).
+//
+//	the queue                 a new registration
+//	is short                  waits its turn
+//	is half full, or slow     is refused by its gNB, which has had Overload Start. The UE tries again within 16 s.
+//	is full, or too slow      is rejected with cause 22
+//
+// A rejection comes last because the UE has no keys yet, and may not trust its T3346: it then stays away for 15 to 30 minutes.
+const (
+	// admitEvery bounds what one edge asks of its core and the homes. admitBurst is how far admission may catch up at once.
+	admitEvery = time.Second / 10_000
+	admitBurst = 2 * time.Millisecond
+	// maxRegistering bounds the UEs that have been admitted, and have yet to prove who they are.
+	maxRegistering = 20_000
+
+	maxQueued = 1 << 16
+	// queueWait leaves a registration a third of the UE's 15 s (T3510).
+	queueWait = 10 * time.Second
+	// dismissedPerFlush bounds those that leave the queue in one Flush without being admitted.
+	dismissedPerFlush = 64
+)
+
+// entrance is the queue of new registrations.
+type entrance struct {
+	queue  []applicant // oldest first
+	nextAt mono.Time   // when the next may be admitted
+	// overloaded is set from Overload Start until the queue is no longer than relievedAt.
+	overloaded bool
+	relievedAt int
+}
+
+type applicant struct {
+	conn    *connection
+	message *n2.InitialUEMessage
+	since   mono.Time
+}
+
+// isInitialRegistration reports whether a plain message begins as an initial Registration Request (TS 24.501 8.2.6).
+func isInitialRegistration(b []byte) bool {
+	return len(b) > 3 && nas.MsgType(b[2]) == nas.MsgTypeRegReq && b[3]&7 == ie.RegType_InitialReg
+}
+
+// apply takes the first message of a new registration.
+func (e *Edge) apply(c *connection, m *n2.InitialUEMessage) {
+	switch q := &e.entrance; {
+	case len(q.queue) == 0 && e.mayAdmit():
+		e.admit(c, m)
+	case len(q.queue) == maxQueued || len(m.NAS) > maxFirstMessage:
+		e.turnAway(c)
+	default:
+		e.counters[RegistrationsQueued]++
+		c.queued = true
+		q.queue = append(q.queue, applicant{c, m, e.now})
+	}
+}
+
+func (e *Edge) mayAdmit() bool { return e.entrance.nextAt <= e.now && e.registering < maxRegistering }
+
+func (e *Edge) admit(c *connection, m *n2.InitialUEMessage) {
+	e.entrance.nextAt = max(e.entrance.nextAt, e.now.Add(-admitBurst)).Add(admitEvery)
+	e.answerStranger(c, m)
+}
+
+func (e *Edge) turnAway(c *connection) {
+	e.transport(c, e.plain(e.rejection(refusal{cause: ie.Cause5GMM_Congestion, backOff: true})))
+	e.release(c, n2.NormalRelease)
+}
+
+// Behind says that the host has left input for its next turn. Until then the edge admits one registration at most.
+func (e *Edge) Behind(now mono.Time) { e.entrance.nextAt = max(e.entrance.nextAt, now) }
+
+// tendEntrance admits or rejects those whose time has come, and returns when to call it again.
+func (e *Edge) tendEntrance() mono.Time {
+	defer e.tellOfLoad()
+	q := &e.entrance
+	for dismissed := 0; len(q.queue) > 0; q.queue = q.queue[1:] {
+		switch first := q.queue[0]; {
+		case dismissed == dismissedPerFlush:
+			return e.now
+		case !first.conn.queued:
+			dismissed++
+		case e.now.Sub(first.since) >= queueWait:
+			dismissed++
+			e.turnAway(first.conn)
+		case e.mayAdmit():
+			e.admit(first.conn, first.message)
+		default:
+			return e.now.Add(admitBurst / 2)
+		}
+		q.queue[0] = applicant{}
+	}
+	return mono.Never
+}
+
+// tellOfLoad is Overload Start and Overload Stop (TS 38.413 8.7.7, 8.7.8).
+func (e *Edge) tellOfLoad() {
+	var notice n2.Message
+	switch q := &e.entrance; {
+	case !q.overloaded && len(q.queue) > 0 && (len(q.queue) >= maxQueued/2 || e.now.Sub(q.queue[0].since) >= queueWait/2):
+		e.counters[Overloads]++
+		q.overloaded, q.relievedAt = true, len(q.queue)/2
+		notice = &n2.OverloadStart{}
+	case q.overloaded && len(q.queue) <= q.relievedAt:
+		q.overloaded = false
+		notice = &n2.OverloadStop{}
+	default:
+		return
+	}
+	for _, g := range e.gnbs {
+		e.tell(g, notice)
+	}
+}

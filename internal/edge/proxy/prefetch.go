@@ -1,0 +1,46 @@
+package proxy
+
+import (
+	"unsafe"
+
+	cache "baton/internal/base/memory"
+	"baton/internal/base/udp"
+	"baton/internal/phone"
+)
+
+// Nothing here changes a UE. It only brings what packets will need into the cache, link by link: see memory.Ahead.
+
+// SenderLinks is how many links PrefetchSender has.
+const SenderLinks = phone.SenderLinks
+
+// PrefetchSender fetches one link of what Send will need.
+func (p *Proxy) PrefetchSender(id UE, link int) {
+	i := id.Slot()
+	if i < 0 || i >= len(p.ues) {
+		return
+	}
+	switch {
+	case link == 0:
+		cache.PrefetchAll(&p.ues[i])
+	case p.ues[i] == nil:
+		return
+	case link == 1:
+		cache.PrefetchAll(p.ues[i])
+	}
+	p.beam.PrefetchSender(id.index(), link)
+}
+
+// ExpectDatagrams says which datagrams Receive will be given next. It then calls also for three links of each receiver's slot.
+func (p *Proxy) ExpectDatagrams(datagrams []udp.Datagram, also func(slot, link int)) {
+	p.beam.Expect(datagrams, func(i phone.Index, link int) {
+		switch {
+		case link == 0:
+			cache.PrefetchAll(&p.ues[i])
+		case link == 1:
+			cache.Prefetch(p.ues[i], unsafe.Offsetof(ue{}.departure))
+		case p.ues[i] != nil && p.ues[i].blocks[booksPart] != 0:
+			cache.PrefetchBytes(p.slate.bytes[p.ues[i].blocks[booksPart]-1:][:1<<leastClass])
+		}
+		also(int(i), link)
+	})
+}
