@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"flag"
 	"fmt"
 	"net/netip"
 	"os"
@@ -19,6 +20,8 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/verify/nr"
 )
+
+var profiles = flag.String("perf", "", "have perf record each phase of the edge's benchmarks, in this directory")
 
 // loadedEdge is an edge with two processors to itself, under a footprint.
 type loadedEdge struct {
@@ -82,7 +85,7 @@ func (e *loadedEdge) stat() procfs.ProcStat {
 
 func (e *loadedEdge) measure(name string, work func()) {
 	e.listen()
-	if dir := os.Getenv("PERF"); dir != "" {
+	if dir := *profiles; dir != "" {
 		perf := exec.Command("perf", "record", "-q", "-F", "1999", "-g", "-o", filepath.Join(dir, name+".perf"), "-p", strconv.Itoa(e.pid()))
 		must(e.b, perf.Start())
 		defer func() { _ = perf.Process.Signal(syscall.SIGINT); _ = perf.Wait() }()
@@ -135,7 +138,6 @@ func BenchmarkEdgeFootprint(b *testing.B) {
 	e.page(e.others, 1000)
 	e.measure("pages", func() { time.Sleep(4 * time.Second) })
 	e.counters()
-	os.Unsetenv("PERF")
 	e.measure("stop", func() {
 		e.site.under([]string{"taskset", "-c", e.processors}, "restart", "edge-1")
 		time.Sleep(3 * time.Second)
@@ -149,9 +151,6 @@ func BenchmarkEdgeFootprint(b *testing.B) {
 		time.Sleep(3 * time.Second)
 	})
 	e.counters()
-	if os.Getenv("LOG") != "" {
-		fmt.Println(read(b, filepath.Join(e.site.dir, "run", "edge-1.0.0.log")))
-	}
 }
 
 func BenchmarkEdgeSurge(b *testing.B) {

@@ -55,17 +55,17 @@ type GNB struct {
 	// TurnedAway counts the connections that it has refused while its edge was overloaded.
 	TurnedAway int
 
-	network   *Network
-	n3        netip.Addr
-	link      Link
-	retained  bool // its last NG Setup said so
+	network    *Network
+	n3         netip.Addr
+	link       Link
+	retained   bool // its last NG Setup said so
 	overloaded bool // its edge is
-	lastID    int64
-	rrcs      map[int64]*rrc // by RAN UE NGAP ID
-	tunnels   map[uint32]*rrc
-	listeners map[uint32][]*UE // by 5G-TMSI
-	byAMFID   map[int64]*rrc
-	byUplink  map[tunnel]*rrc
+	lastID     int64
+	rrcs       map[int64]*rrc // by RAN UE NGAP ID
+	tunnels    map[uint32]*rrc
+	listeners  map[uint32][]*UE // by 5G-TMSI
+	byAMFID    map[int64]*rrc
+	byUplink   map[tunnel]*rrc
 
 	dials       bool         // Connect has been called
 	association *association // nil while it has none

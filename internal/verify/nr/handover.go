@@ -145,7 +145,7 @@ func (r *rrc) commanded(m *ngap.HandoverCommand) {
 	}
 	r.retune(mv.target, func(u *UE) *rrc {
 		there := mv.target.rrcs[prepared]
-		if there == nil || mv.how == Vanishes {
+		if there == nil || there.nextHop == nil || mv.how == Vanishes { // a garbled command may name another UE's context
 			return nil
 		}
 		u.followChain(there.nextHop.NextHopChainingCount.Value, there.nextHop.NextHopNH.Value.Bytes)
