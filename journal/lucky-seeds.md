@@ -31,7 +31,9 @@ A site's loss took one gateway node and that sibling together. For 6 ms the fram
 
 A guess now displaces no route that has carried something since the peer's trouble began. The first form did so for all peers. It left the mesh test above failing as often (4 of 80 against 3), but in one of its own three seeds. The rule was then kept to peers that can have no alternate, which is where the fault was seen.
 
-## Bug 475: pauses in three cores at once (open)
+## Bug 475: pauses in three cores at once
+
+[Its own entry](bug-475-pauses-in-three-cores.md) has the cause and the fix. This is what was known before.
 
 The source, the target and the anchor each pause a node for 400 ms in every 600. On average 0.7% of frames are lost, with a deviation of 0.2 between seeds, and the test allowed 1% for each. In 3% of seeds a call is silent for 300 to 320 ms.
 

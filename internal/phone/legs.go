@@ -138,7 +138,7 @@ func (b *Beam) tendLegs(p *phone) bool {
 	case !a.listened(b.now): // it cannot tell whether the replica that it left is back
 	case call && !up.Has(second) && !b.bringsVoice(p): // its one leg is broken, and probably both ways
 		b.useLegs(p, wanted)
-		b.repeatOnce(p, p.second(), b.now.Add(-overtaking), b.stationOf(p.second()).hasRoom())
+		b.repeatLost(p, p.second(), b.now.Add(-overtaking), b.stationOf(p.second()).hasRoom())
 	case p.turnAt != 0 && b.now >= p.turnAt && a.hasRoom(p.replicas, wanted):
 		b.useLegs(p, wanted)
 	case b.now >= p.turnAt:
@@ -160,7 +160,7 @@ func (b *Beam) mendOnlyLeg(p *phone, a *air) {
 	s := &a.stations[p.node.Replica()]
 	if b.now.Sub(p.sentOnAt) > time.Second && b.now.Sub(s.reroutedAt) < overtaking && s.reroutedAt.Sub(p.repeatedAt[0]) > 0 {
 		p.repeatedAt[0] = b.now.Add(radio.BeaconEvery) // the next beacon may put the same event a little later
-		b.repeatOnce(p, p.node, s.reroutedAt.Add(-s.GroundTrip-overtaking-a.roundTrip()), s.hasRoom())
+		b.repeatLost(p, p.node, s.reroutedAt.Add(-s.GroundTrip-overtaking-a.roundTrip()), s.hasRoom())
 	}
 }
 
@@ -189,7 +189,7 @@ func (b *Beam) replaceFirst(p *phone, r session.Replicas, failedAt mono.Time, vo
 	if unused && voiceLost { // if it once had a leg, it still lacks a report, and would hold the downlink for one
 		b.report(p)
 	}
-	b.repeatOnce(p, p.node, failedAt, voiceLost && b.stationOf(p.node).hasRoom())
+	b.repeatLost(p, p.node, failedAt, voiceLost && b.stationOf(p.node).hasRoom())
 	b.reportSoon(p)
 }
 

@@ -21,6 +21,8 @@ const (
 	// overtaking is how far the target's way to a receiver may be ahead of the source's. The receiver
 	// fences what the source still has in flight then, so the phone repeats even packets that the source took.
 	overtaking = 130 * time.Millisecond
+	// mostSends lets a voice frame be repeated once for a serving replica that has failed, and once for an anchor replica.
+	mostSends = 3
 	// lastCounters is how many records are left to a key when the phone starts asking for a new epoch.
 	lastCounters = 1 << 16
 )
@@ -71,7 +73,7 @@ type sent struct {
 	credit     session.Version // that paid for it
 	flow       *flow.Flow
 	packet     frame.Packet
-	sends      uint8              // how often it has been transmitted, up to two
+	sends      uint8              // how often it has been transmitted, up to mostSends
 	refused    [session.Legs]bool // see Beam.refused
 }
 
@@ -191,7 +193,7 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 
 // transmit sends voice by both legs, and data by the first.
 func (b *Beam) transmit(p *phone, kind radio.Kind, s *sent) {
-	s.sends = min(s.sends+1, 2)
+	s.sends = min(s.sends+1, mostSends)
 	first := b.offer(p, p.node, 0, kind, &s.packet)
 	if s.packet.Class != frame.Voice {
 		return
@@ -245,16 +247,16 @@ func (b *Beam) repeatThrough(p *phone, to session.NodeID, since mono.Time) {
 	b.repeatSome(p, to, since, func(*sent) bool { return true })
 }
 
-// repeatOnce does so for a leg that has failed, with or without the voice. It leaves out voice that has been repeated
-// before: an anchor that is overloaded fails one leg after another, and each repeat would add to its load.
-func (b *Beam) repeatOnce(p *phone, to session.NodeID, since mono.Time, voice bool) {
-	b.repeatSome(p, to, since, func(s *sent) bool { return voice && s.sends < 2 })
+// repeatLost does so for a leg that has failed, with or without the voice. It leaves out voice that has been sent
+// mostSends times: an anchor that is overloaded fails one leg after another, and each repeat would add to its load.
+func (b *Beam) repeatLost(p *phone, to session.NodeID, since mono.Time, voice bool) {
+	b.repeatSome(p, to, since, func(s *sent) bool { return voice && s.sends < mostSends })
 }
 
 func (b *Beam) repeatSome(p *phone, to session.NodeID, since mono.Time, voice func(*sent) bool) {
 	b.eachRecent(p, since, func(s *sent) {
 		if s.packet.Class == frame.Voice && voice(s) || s.packet.Class == frame.Data && to == p.node {
-			s.sends = min(s.sends+1, 2)
+			s.sends = min(s.sends+1, mostSends)
 			b.transmitTo(p, to, radio.KindRepeat, &s.packet)
 		}
 	})

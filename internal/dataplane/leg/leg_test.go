@@ -63,3 +63,18 @@ func TestNoSiteIsOnBothLegsOfAGroundCall(t *testing.T) {
 		}
 	}
 }
+
+func TestAPlanesReplicaKeepsItsAnchorReplicaWhenTheLegsChangePlaces(t *testing.T) {
+	a := pathtest.Address(0)
+	for first := range 3 {
+		for _, second := range []int{(first + 1) % 3, (first + 2) % 3} {
+			used := session.NewReplicas(first, second)
+			for l := range session.Leg(session.Legs) {
+				links, _ := pathtest.Links(pathtest.Plane.Node(used.Of(l)))
+				if got := links.VoiceAnchor(pathtest.Ground, a, used, l); got != pathtest.Ground.Node(used.Of(l)) {
+					t.Errorf("with replicas %d and %d, leg %d goes to %v", first, second, l, got)
+				}
+			}
+		}
+	}
+}

@@ -89,6 +89,22 @@ func (l *Links) swapsLegs(shard session.ShardID, a session.Address, usual sessio
 		l.Usable(shard.Node(usual.Of(1))) && l.Topology.AnchorOf(a) == shard
 }
 
+// VoiceAnchor returns the anchor replica to which this serving replica sends one leg of a call. used is the phone's replicas here, if known.
+//
+// In a plane, each replica sends to the anchor replica of its own index, whichever leg the phone has made it. That link already carries frames,
+// so a fault of it is known or soon will be. On another link the wait for a verdict would begin anew, just when the call has lost its other leg.
+func (l *Links) VoiceAnchor(anchor session.ShardID, a session.Address, used session.Replicas, leg session.Leg) session.NodeID {
+	serving, n := l.Self.Shard(), l.Topology.Replicas(anchor)
+	switch {
+	case l.Topology.Is(serving.Core(), federation.Ground):
+		return l.Pick(anchor, a, 0, l.Across(serving, anchor, a, used, leg))
+	case n != l.Topology.Replicas(serving) || used == a.Replicas(n) || used.Of(0) == used.Of(1):
+		return l.Pick(anchor, a, 0, leg)
+	default:
+		return l.Pick(anchor, a, used, leg)
+	}
+}
+
 // Across returns the leg on the far side of the hop between a serving shard and an anchor. That is the same leg, unless
 // both are on the ground and their sites overlap so that one site would be on both legs. used is the phone's replicas, if known.
 func (l *Links) Across(serving, anchor session.ShardID, a session.Address, used session.Replicas, leg session.Leg) session.Leg {

@@ -24,7 +24,7 @@ func (p *Path) claim(b *bearer, target session.ShardID) {
 	case !p.first(b):
 		f.Leg = 1
 	case target == 0 && b.wokeAt == p.now() && b.traffic != nil && b.traffic.hasVoice():
-		skipped = p.links.Pick(b.anchor, b.Address, 0, p.links.Across(p.links.Self.Shard(), b.anchor, b.Address, b.replicas, 1))
+		skipped = p.links.VoiceAnchor(b.anchor, b.Address, b.replicas, 1)
 	}
 	for replica := range p.links.Topology.Replicas(b.anchor) {
 		if b.anchor.Node(replica) != skipped {

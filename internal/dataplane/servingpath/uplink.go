@@ -178,13 +178,14 @@ func (p *Path) toAnchor(b *bearer, f *frame.Frame) {
 	if data || p.within(ticketFor, b.wokeAt) || f.Packet.Number%ticketEvery == 0 {
 		f.Ticket, f.Renounced = b.Ticket, b.renounced
 	}
-	far := f.Leg
-	if !data {
-		far = p.links.Across(p.links.Self.Shard(), b.anchor, b.Address, f.Replicas, f.Leg)
+	var to session.NodeID
+	if data {
+		to = p.links.Pick(b.anchor, b.Address, 0, f.Leg)
+	} else {
+		to = p.links.VoiceAnchor(b.anchor, b.Address, f.Replicas, f.Leg)
 	}
-	to := p.links.Pick(b.anchor, b.Address, 0, far)
 	if !p.links.Send(to, f) {
-		p.shedForAnchor(b, f, far)
+		p.shedForAnchor(b, f)
 	}
 	// The anchor replica that sends the downlink may get none of the uplink. The claim is then all that it knows
 	// of the phone's replicas, and that can be lost, or followed by the last frames from the old ones.

@@ -15,7 +15,7 @@ func showBug(t *testing.T, number int, promise string, l layout, script func(sce
 func showBugWithin(t *testing.T, number int, seeds uint64, promise string, l layout, script func(scene)) {
 	t.Parallel()
 	var v *Violation
-	for seed := uint64(0); seed < seeds && v == nil; seed++ {
+	for seed := uint64(0); seed < max(seeds, *takes) && v == nil; seed++ {
 		w := newWorld(seed, steps())
 		v = w.play(func() { w.build(l); script(scene{w}) })
 	}

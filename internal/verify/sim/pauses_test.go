@@ -43,7 +43,7 @@ func TestCallsLoseLittleWhileThreeCoresEachPauseANode(t *testing.T) {
 // One seed's loss is largely chance, so the sum of many is judged too. So is the number of those that drop a call, which is bug 475.
 func TestCallsLoseLittleOnAverageWhileThreeCoresEachPauseANode(t *testing.T) {
 	t.Parallel()
-	const seeds, mostDropping = 24, 4
+	const seeds, mostDropping = 24, 2
 	var frames, lost, dropping atomic.Int64
 	t.Run("again and again", func(t *testing.T) {
 		for seed := range uint64(seeds) {
@@ -60,7 +60,7 @@ func TestCallsLoseLittleOnAverageWhileThreeCoresEachPauseANode(t *testing.T) {
 			})
 		}
 	})
-	if 1000*lost.Load() >= 9*frames.Load() || dropping.Load() > mostDropping {
+	if 1000*lost.Load() >= 5*frames.Load() || dropping.Load() > mostDropping {
 		t.Errorf("%d of %d frames were lost, and %d seeds dropped a call", lost.Load(), frames.Load(), dropping.Load())
 	}
 }
@@ -71,6 +71,7 @@ func (s scene) requireNoDrops(phones []*subscriber) {
 	}
 }
 
+// About one seed in 200 drops a call, so it takes -takes 2000 to be sure of one.
 func TestNoCallDropsOrLosesMuchWhileThreeCoresEachPauseANode(t *testing.T) {
 	showBugWithin(t, 475, 30, "test", withRelay(), scene.requireLittleLossInPauses)
 }
