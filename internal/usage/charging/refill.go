@@ -12,13 +12,14 @@ import (
 	"baton/internal/protocol/admin"
 )
 
-// A store that is rolled back past a take-over has forgotten which tenures were its own. The records since the latest are taken to be, since the
-// operator refills this place. So are those of the tenure that it remembers. Any between may be in another place, or in none, and only the operator knows.
+// A store that is rolled back past a take-over has forgotten which tenures were its own. Only the one that it remembers is certain.
+// The records of any other may be in another place, or in none, and only the operator knows.
 
 // rollback is what a store has lost of one ledger.
 type rollback struct {
 	ledger   string
 	position uint64
+	cursor   uint64
 	from     uint64           // where the tenure that it remembers ended, or its position if that is later
 	lost     []admin.TakeOver // since then
 }
@@ -34,9 +35,14 @@ func (l *rollback) upTo(tenure uint64) uint64 {
 
 // before names the records that going on from the take-over of a tenure would leave out.
 func before(all []rollback, tenure uint64) string {
+	return nameRecords(all, func(l rollback) uint64 { return l.upTo(tenure) })
+}
+
+// nameRecords names those from the end of the tenure that the store remembers.
+func nameRecords(all []rollback, until func(rollback) uint64) string {
 	var runs []string
 	for _, l := range all {
-		if to := l.upTo(tenure); to > l.from {
+		if to := until(l); to > l.from {
 			runs = append(runs, fmt.Sprintf("the records %d to %d of %s", l.from, to-1, l.ledger))
 		}
 	}
@@ -54,7 +60,7 @@ func (r *round) rollbacks(ctx context.Context, s store, surveyed map[session.Sha
 		if !answered {
 			return nil, fmt.Errorf("%s may have been rolled back past a take-over, so --refill needs every home, and %s does not answer", r.store, t.ShardName(home))
 		}
-		l := rollback{ledger: t.LedgerName(home)}
+		l := rollback{ledger: t.LedgerName(home), cursor: r.cursor(at).Position}
 		l.lost = slices.DeleteFunc(slices.Clone(r.cursor(at).TakeOvers), func(t admin.TakeOver) bool { return t.Tenure <= remembered })
 		if len(l.lost) == 0 {
 			continue
@@ -99,6 +105,12 @@ func (r *round) movedHere(all []rollback) (uint64, error) {
 	options = distinct(options)
 	if len(options) > 1 && options[0].leftOut == "" && !r.fresh { // a store with a position may have been left by the first
 		options = options[1:]
+	}
+	taken := nameRecords(all, func(l rollback) uint64 { return l.cursor })
+	if len(options) == 1 && options[0].leftOut == "" && !r.fresh && taken != "" && !r.SinceTakeOver {
+		return 0, fmt.Errorf("%s lacks %s, which went to the place that took over at %[3]s. Say which that was:"+
+			"\n  --refill --since %[3]s   takes them, if it was this place, before a rollback"+
+			"\n  --take-over --force   moves billing back here without them, if it was another; to leave billing there, stop this job", r.store, taken, options[0].since)
 	}
 	if r.Since == "" && len(options) == 1 && (options[0].leftOut == "" || r.SinceTakeOver) {
 		return tenures[len(tenures)-1], nil

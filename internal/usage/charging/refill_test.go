@@ -132,3 +132,11 @@ func TestAStoreOfAnotherFederationGetsEveryRecordOnceItTakesOver(t *testing.T) {
 	all.delivers(3, dir, Consumer{TakeOver: true})
 	all.delivers(0, dir, Consumer{})
 }
+
+// Bug 500. A store that was left looks the same as one that was rolled back past a take-over of its own.
+func TestAStoreThatWasLeftIsNotRefilledWithItsSuccessorsRecordsUnasked(t *testing.T) {
+	all, first := moved(t)
+	all.refuses("another place took over", first)
+	all.refusesRefill("the records 2 to 3", first, Consumer{})
+	hasPositions(t, first, 0, 1)
+}

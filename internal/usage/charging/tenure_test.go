@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"baton/internal/model/session"
@@ -45,7 +46,11 @@ func TestAStoreThatIsRolledBackToBeforeItsTakeOverCanBeRefilled(t *testing.T) {
 	h.bill(h.one, 3)
 	all.delivers(3, dir, Consumer{TakeOver: true})
 	all.refuses("--refill if that was rolled back", copied)
-	all.delivers(3, copied, Consumer{Refill: true})
+	all.refusesRefill("the records 0 to 2", copied, Consumer{})
+	_, asked := all.export(copied, Consumer{Refill: true})
+	since := regexp.MustCompile(`--refill --since (\S+)`).FindStringSubmatch(asked.Error())[1]
+	all.delivers(3, copied, Consumer{Refill: true, Since: since})
+	hasPositions(t, copied, 0, 1, 2)
 }
 
 // overtaken has something happen just before a cursor of the first home moves.
