@@ -124,9 +124,15 @@ func printEdges(cmd *cobra.Command, edges []model.EdgeStatus) error {
 }
 
 // diagnoseEdges takes a gNB that is not connected for no trouble of the federation's: it may be switched off, or yet to be set up.
-func diagnoseEdges(t *federation.Topology, edges []model.EdgeStatus) (troubles, notes []string) {
-	for _, e := range edges {
-		if id, _ := t.NodeNamed(e.Name); t.Revoked(id) { // that is said already
+func diagnoseEdges(t *federation.Topology, status model.Status) (troubles, notes []string) {
+	leaders := status.Leaders()
+	for _, e := range status.Edges {
+		id, _ := t.NodeNamed(e.Name)
+		if t.Revoked(id) { // that is said already
+			continue
+		}
+		if leaders[t.CoreOfEdge(id).Shard(0)] == nil {
+			notes = append(notes, fmt.Sprintf("nothing is known of %s while %s does not answer", e.Name, e.Core))
 			continue
 		}
 		if e.Report == nil {

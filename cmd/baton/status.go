@@ -36,7 +36,7 @@ func statusCommand() *cobra.Command {
 		t, answers := c.Topology(), askNodes(cmd.Context(), c, status)
 		machines, releases := machineFindings(t, *dir, answers), releaseGroups(t, status, answers)
 		troubles, notes := diagnose(t, status, machines)
-		ofEdges, edgeNotes := diagnoseEdges(t, status.Edges)
+		ofEdges, edgeNotes := diagnoseEdges(t, status)
 		troubles, notes = append(troubles, ofEdges...), append(notes, edgeNotes...)
 		if note := upgradeNote(t, releases); note != "" {
 			notes = append(notes, note)

@@ -9,6 +9,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
 )
 
 // Bug 332.
@@ -27,6 +28,26 @@ func TestASilentSiteIsLostUnlessARepairHasPutOnlyRevokedNodesThere(t *testing.T)
 		troubles, _ := diagnose(topology, model.Status{Sites: []model.SiteStatus{{Name: "spare", Lost: true}}}, nil)
 		if slices.ContainsFunc(troubles, func(line string) bool { return strings.Contains(line, "spare is lost") }) != c.lost {
 			t.Errorf("%+v: the troubles are %q", c, troubles)
+		}
+	}
+}
+
+// Bug 503.
+func TestAnEdgeIsCalledDownOnlyByACoreThatAnswers(t *testing.T) {
+	f := federationtest.File(64, federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 3})
+	core := f.Cores[0]
+	edge := federationtest.AddEdge(&f, core.ID, 1)
+	topology, err := federation.New(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, leader := range []*admin.NodeStatus{nil, {Node: core.ID.Shard(0).Node(0)}} {
+		troubles, notes := diagnoseEdges(topology, model.Status{
+			Shards: []model.ShardStatus{{Leader: leader}},
+			Edges:  []model.EdgeStatus{{Name: topology.NodeName(edge), Core: core.Name}},
+		})
+		if len(troubles)+len(notes) != 1 || (len(troubles) == 1) != (leader != nil) {
+			t.Errorf("with the leader %v, the troubles are %q and the notes %q", leader, troubles, notes)
 		}
 	}
 }
