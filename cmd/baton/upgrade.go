@@ -93,7 +93,8 @@ func finaliseCommand(dir *string) *cobra.Command {
 		if err := nameUnboundTokens(cmd, *dir); err != nil {
 			return err
 		}
-		return say(cmd, "The federation is at level %d. Give phones of the earlier release the output of `baton upgrade phone-file`.", level.Newest)
+		return say(cmd, "The federation is at level %d. Give phones of the earlier release the output of `baton upgrade phone-file`.\n"+
+			"A billing job of the earlier release now delivers nothing, so restart any that is left with this one.", level.Newest)
 	})
 	return cmd
 }

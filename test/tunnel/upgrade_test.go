@@ -213,7 +213,10 @@ func TestTheLastReleaseGoesForwardBackForwardAndIsFinalisedUnderCalls(t *testing
 		t.Errorf("a second run says: %s", again)
 	}
 	r.baton = r.new
-	r.operate("upgrade", "finalise")
+	r.operate("backup", "before")
+	if said := r.operate("upgrade", "finalise"); !strings.Contains(said, "billing job") { // bug 502
+		t.Errorf("finalise does not say that old billing jobs stop: %s", said)
+	}
 	for _, shard := range r.awaitUpgraded(11).Shards {
 		if shard.Leader.Level != level.Newest {
 			t.Errorf("%s is at level %d", shard.Name, shard.Leader.Level)
@@ -232,6 +235,22 @@ func TestTheLastReleaseGoesForwardBackForwardAndIsFinalisedUnderCalls(t *testing
 	r.write("old-phones/federation.yaml", r.operate("upgrade", "phone-file"))
 	late := r.startCaller(r.old, imsi, "--dir", "old-phones")
 	late.call.says("bytes from", 10)
+
+	r.goBackBy("before")
+}
+
+// goBackBy takes the manual's way back from a finalised federation (bug 501).
+func (r *rollout) goBackBy(backup string) {
+	r.core.run("mkdir", "keys")
+	r.core.run("cp", "-a", "federation/secrets", "keys")
+	r.write("keys/federation.yaml", r.operate("upgrade", "phone-file"))
+	spare := r.internet // a machine on which none of its nodes runs
+	spare.run(r.old, "init", "--dir", "back", "--from-backup", backup, "--keys-from", "keys", "--stopped-at", "now", "--pool", "10.64.0.0/10")
+	r.t.Cleanup(func() { spare.run(r.old, "down", "--dir", "back") })
+	spare.run(r.old, "up", "--dir", "back")
+	if said := spare.run(r.old, "restore", "--dir", "back", backup); !strings.Contains(said, "Restored 2 subscribers") {
+		r.t.Errorf("the earlier release says: %s", said)
+	}
 }
 
 // wantBalance waits until a caller that has hung up has that credit left, less the bytes that arrived.
