@@ -8,8 +8,12 @@ import (
 
 // maySend pays for a packet that is about to be numbered in a flow, and reports whether it could.
 func (b *Beam) maySend(p *phone, to *flow.Flow, class frame.Class, ip session.Packet) bool {
-	bytes := len(ip)
-	if !p.flows.pace.Allows(b.now, &p.profile.Service, class, ip) || !b.pay(p, to, class, bytes) {
+	bytes, pace := len(ip), p.flows.pace
+	if !p.flows.pace.Allows(b.now, &p.profile.Service, class, ip) {
+		return false
+	}
+	if !b.pay(p, to, class, bytes) {
+		p.flows.pace = pace // what is not sent uses none of the plan's rate
 		return false
 	}
 	if p.profile.Prepaid {

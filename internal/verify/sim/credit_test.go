@@ -367,3 +367,20 @@ func TestIdlePhoneWhoseCountsAreNotSavedLooksForAnotherCore(t *testing.T) {
 		s.requireExactBills()
 	})
 }
+
+func TestPacketsThatHadNoCreditUseUpNoRate(t *testing.T) {
+	stage(t, "a call on a slow plan without voice, and then a top-up", 2, usual(), func(s scene) {
+		a, call := s.attached(planeA), &talk{}
+		s.subscribe(a, session.Service{Data: true, RateBitsPerS: 1000})
+		s.edit(a, admin.Change{Action: admin.SetBalance})
+		s.run(second)
+		s.stream(call, a, nil, voiceFlow)
+		s.run(100 * ms)
+		call.over = true
+		s.edit(a, admin.Change{Action: admin.TopUp, Bytes: 5000, Key: "a"})
+		s.within(second, "the phone has credit", func() bool { return !a.handset.noCredit })
+		s.send(a, nil, flow{bytes: 100})
+		s.run(second)
+		s.require(a.up.taken == 100, "%d bytes have gone up", a.up.taken)
+	})
+}
