@@ -147,7 +147,7 @@ func waiting(ctx context.Context, c *client.Client) (map[string]uint64, error) {
 		return nil, err
 	}
 	records := map[string]uint64{}
-	for _, home := range c.Topology().GroundShards {
+	for _, home := range c.Topology().Homes {
 		page, err := c.ReadLedger(ctx, home, 0, 1)
 		if err != nil {
 			return nil, err
@@ -182,7 +182,7 @@ func billingForgetCommand(dir *string) *cobra.Command {
 			if _, known := records[args[0]]; !known {
 				return cmp.Or(err, fmt.Errorf("no consumer is named %q", args[0]))
 			}
-			for _, home := range c.Topology().GroundShards {
+			for _, home := range c.Topology().Homes {
 				if err := c.ForgetConsumer(cmd.Context(), home, args[0]); err != nil {
 					return err
 				}
@@ -201,7 +201,7 @@ func billingShowCommand(dir *string) *cobra.Command {
 			var records, up, down uint64
 			units := map[session.UsageKind]uint64{}
 			// Every home is read: a deleted subscriber has none, and may still have records.
-			for _, ground := range c.Topology().Grounds {
+			for _, ground := range c.Topology().Realms {
 				err := charging.Peek(cmd.Context(), c, c.Topology().HomeShard(ground, imsi), func(page admin.LedgerPage) error {
 					for i := range page.Records {
 						if u := &page.Records[i].Usage; u.IMSI == imsi {

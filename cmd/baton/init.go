@@ -135,8 +135,12 @@ func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.H
 	if err == nil && cmd.Flags().Changed("pool") {
 		err = deploy.SharePool(&f, o.layout.Pool)
 	}
-	if err != nil || b == nil {
+	if err != nil {
 		return f, keys, err
+	}
+	f.Refound()
+	if b == nil {
+		return f, keys, nil
 	}
 	return f, keys, o.succeed(cmd, b, keys, &f)
 }

@@ -75,9 +75,6 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
 	g.counts.tellsAges = cfg.Topology.AtLevel(level.V4)
 	g.phones = newPhones(cfg.Credentials.Node, random)
 	g.links = leg.Links{Self: cfg.Credentials.Node, Topology: cfg.Topology, Mesh: g.mesh}
-	for _, anchor := range cfg.Topology.GroundShards {
-		g.links.Keep(anchor, 1)
-	}
 	g.keepPeers()
 	g.mesh.SetReady(true)
 	return g, nil
@@ -114,8 +111,11 @@ func (g *Gateway) Counters(byName map[string]uint64) {
 	g.mesh.Counters(byName)
 }
 
-// keepPeers opens links to the nodes that this one would hand its phones to.
+// keepPeers opens links to the anchors, and to the nodes that this one would hand its phones to.
 func (g *Gateway) keepPeers() {
+	for _, anchor := range g.links.Topology.GroundShards {
+		g.links.Keep(anchor, 1)
+	}
 	for _, other := range g.links.Topology.GatewayPeers(g.links.Self) {
 		g.links.Keep(other.Shard(), 1)
 	}

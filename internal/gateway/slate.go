@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
@@ -40,7 +39,7 @@ func (g *Gateway) KeepCountsIn(now mono.Time, m Memory) (left int) {
 	*s = slate{memory: m, bytes: m.Bytes()}
 	for n := s.slots(); n > 0; n-- {
 		t := s.read(n, g.links.Self)
-		if t.Taken == 0 || !slices.Contains(g.links.Topology.GroundShards, t.session.Home()) {
+		if t.Taken == 0 || !g.links.Topology.IsHome(t.session.Home()) {
 			s.erase(&t)
 			continue
 		}

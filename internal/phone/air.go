@@ -67,7 +67,7 @@ func (b *Beam) shardAt(p *phone, core session.CoreID) session.ShardID {
 	if core == p.node.Core() {
 		return p.node.Shard()
 	}
-	return b.cfg.Topology.ServingShard(core, p.id)
+	return b.shardToAsk(p, core, p.id)
 }
 
 // listen keeps the beacons of a call's cores coming.

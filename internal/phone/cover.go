@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"slices"
 
 	"baton/internal/base/mono"
@@ -65,7 +66,10 @@ func (p *phone) otherCores(yield func(session.CoreID) bool) {
 }
 
 // tune points the radio at a core, and at the replicas that should carry the phone there.
-func (b *Beam) tune(p *phone, core session.CoreID) {
+func (b *Beam) tune(p *phone, core session.CoreID) { b.tuneTo(p, core, 0) }
+
+// tuneTo is tune for one shard of the core, unless that is zero.
+func (b *Beam) tuneTo(p *phone, core session.CoreID, shard session.ShardID) {
 	if p.node != 0 && p.node.Core() != core && b.cfg.Retune > 0 {
 		p.deafUntil = b.now.Add(b.cfg.Retune)
 	}
@@ -77,5 +81,5 @@ func (b *Beam) tune(p *phone, core session.CoreID) {
 		address = session.Address(id)
 	}
 	p.shunned = 0
-	b.chooseLegs(p, b.cfg.Topology.ServingShard(core, id), address)
+	b.chooseLegs(p, cmp.Or(shard, b.shardToAsk(p, core, id)), address)
 }

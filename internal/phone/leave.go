@@ -126,6 +126,7 @@ func (b *Beam) prepare(p *phone) {
 		p.preparedAt = b.now
 	}
 	m := &radio.Prepare{Target: p.nextTarget()}
+	m.Shard = b.shardToName(p, m.Target)
 	if until := p.beacons[p.beacon(p.node.Core())].Until; until != mono.Never {
 		m.CoveredFor = until.Sub(b.now)
 	}

@@ -137,6 +137,7 @@ func (b *Beam) holdsBack(p *phone, target session.CoreID) bool {
 // askToMove asks for a handover, or in the last moment for a surrender. A phone whose trial costs nothing makes one first.
 func (b *Beam) askToMove(p *phone) {
 	m := &radio.Heard{Target: p.nextTarget()}
+	m.Shard = b.shardToName(p, m.Target)
 	switch {
 	case b.holdsBack(p, m.Target):
 		p.asks++

@@ -251,6 +251,8 @@ func (b *Beam) doAsAsked(p *phone, by session.NodeID, m *radio.Status) {
 	case want == radio.WantGone && !p.unwelcome:
 		p.unwelcome = true
 		b.plan(p)
+	case want == radio.WantOtherShard:
+		b.askForOtherShard(p)
 	case want == radio.WantReport:
 		b.report(p, by)
 	case want == radio.WantOtherReplica:

@@ -61,7 +61,7 @@ func (b *Beam) leave(p *phone, e Event) {
 
 // released takes a ticket, and uses it at once or just behind the call's next frame.
 func (b *Beam) released(p *phone, from Stamp, m *radio.Release) {
-	if p.ticket != nil || p.relayed != nil || m.Grant.Epoch <= p.epoch || b.cfg.Topology.ServingShard(m.Grant.Target.Core(), p.id) != m.Grant.Target {
+	if p.ticket != nil || p.relayed != nil || m.Grant.Epoch <= p.epoch || !b.cfg.Topology.MayServe(m.Grant.Target) {
 		return
 	}
 	p.ticket = &ticket{from: from, release: m}
@@ -113,7 +113,7 @@ func (b *Beam) moveTo(p *phone, g session.Grant, pass radio.Pass) {
 	case b.now.Sub(b.silentSince(p, target)) >= beaconPatience && b.steady(p, source) && b.able(p, source) && p.covered(p.node.Core()):
 		b.flee(p, p.node.Core()) // it takes its way back without having gone
 	default:
-		b.tune(p, g.Target.Core())
+		b.tuneTo(p, g.Target.Core(), g.Target)
 		b.enter(p, moving)
 	}
 }

@@ -288,9 +288,7 @@ func Pools(t *federation.Topology, but ...session.CoreID) *netipx.IPSetBuilder {
 		if slices.Contains(but, id) {
 			continue
 		}
-		pool := t.Core(id).Pool
-		last := session.AddressOf(pool.First) + session.Address(pool.Size-1)
-		set.AddRange(netipx.IPRangeFrom(pool.First, last.Addr()))
+		set.AddSet(Built(t.Core(id).Addresses()))
 	}
 	return &set
 }

@@ -59,7 +59,7 @@ func newLoader(b *testing.B, dir string, t *federation.Topology, anchor session.
 	l.mesh.SetReady(true)
 	l.links = leg.Links{Self: anchor.Node(0), Topology: t, Mesh: l.mesh}
 	for i := range session.Address(benchPhones) {
-		l.ips = append(l.ips, pathtest.UDP(t.PoolOf(anchor).First+i, pathtest.FarEnd, 5004, 5004, 88, class == frame.Voice))
+		l.ips = append(l.ips, pathtest.UDP(t.PoolsOf(anchor)[0].First+i, pathtest.FarEnd, 5004, 5004, 88, class == frame.Voice))
 	}
 	return l
 }

@@ -67,7 +67,8 @@ func (l *Leader) Acknowledged(now mono.Time, by session.ShardID) {
 }
 
 func (l *Leader) probeAnchors(now mono.Time) {
-	for _, anchor := range l.state.grounds.GroundShards {
+	for _, share := range l.state.addresses.shares {
+		anchor := share.anchor
 		c := l.anchorClock(anchor)
 		if anchor == l.state.self || now.Sub(max(c.heardAt, c.probedAt)) < probeEvery {
 			continue

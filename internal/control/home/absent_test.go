@@ -13,7 +13,7 @@ func TestASilentAnchorGetsNoNewSession(t *testing.T) {
 	anchorNow := func() any {
 		l := f.attach(source)
 		f.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
-		return f.grounds.AnchorOf(l.address)
+		return f.founding.AnchorOf(l.address)
 	}
 	f.run(2*time.Second, source, otherGround)
 	f.require(anchorNow() == otherGround, "the source's usual anchor is not the other ground core")
@@ -21,7 +21,7 @@ func TestASilentAnchorGetsNoNewSession(t *testing.T) {
 	f.require(f.reopened().silent[otherGround], "a snapshot forgets the silence")
 	f.require(anchorNow() == self, "an attach keeps an address at a silent anchor")
 	f.run(time.Second, source, otherGround)
-	f.require(f.poolFor(f.sub(), source) == &f.pools[1], "an anchor that is back gets no sessions")
+	f.require(f.poolFor(f.sub(), source) == f.addresses.logged[1], "an anchor that is back gets no sessions")
 }
 
 func TestSessionsOfAnOwnerThatStaysAwayAreParkedAndThenFreed(t *testing.T) {
@@ -42,7 +42,7 @@ func TestADeletedSubscribersSessionIsParkedWhenItsOwnersLeaseEnds(t *testing.T) 
 	f := newFixture(t)
 	l := f.attach(source)
 	f.Change(&admin.Change{IMSI: imsi, Action: admin.Delete}, 0)
-	f.run(f.grounds.Lease + 2*time.Second)
+	f.run(f.founding.Lease + 2*time.Second)
 	f.require(l.owner == 0, "it is at %v", l.owner)
 }
 

@@ -16,7 +16,7 @@ import (
 // pool allocates one block in constant time, however full it is: first the
 // addresses never used, then those that have been free the longest.
 type pool struct {
-	federation.Block
+	federation.Allotment
 	held  uint32
 	fresh uint32   // offsets from here on have never been handed out
 	freed []uint32 // may list offsets that were since reserved
@@ -67,16 +67,6 @@ func (p *pool) code(c *wire.Codec) {
 	wire.Ints(c, &p.taken)
 }
 
-// poolOf returns the pool of an address, or nil if this shard does not allocate it.
-func (s *State) poolOf(a session.Address) *pool {
-	for i := range s.pools {
-		if s.pools[i].Contains(a) {
-			return &s.pools[i]
-		}
-	}
-	return nil
-}
-
 // poolFor returns a pool with room, or nil. It is a silent anchor's only if no other has room.
 func (s *State) poolFor(sub *subscriber, at session.ShardID) *pool {
 	return cmp.Or(s.poolAmong(sub, at, false), s.poolAmong(sub, at, true))
@@ -89,30 +79,29 @@ func (sub *subscriber) mayAnchorAt(anchor session.ShardID) bool {
 // poolAmong chooses among the anchors that are silent, or those that are not. It starts at the
 // leader's choice. For a log entry that has none, the serving shard says where to start.
 func (s *State) poolAmong(sub *subscriber, at session.ShardID, silent bool) *pool {
-	anchors := s.grounds.GroundShards
-	first := slices.Index(anchors, cmp.Or(s.chosenAnchor, at))
+	shares, wanted := s.addresses.shares, cmp.Or(s.chosenAnchor, at)
+	first := slices.IndexFunc(shares, func(share anchorShare) bool { return share.anchor == wanted })
 	if first < 0 {
 		first = int(at.Core()) + at.Index()
 	}
-	for i := range anchors {
-		j := (first + i) % len(anchors)
-		p := &s.pools[j]
-		if p.held < p.Size && sub.mayAnchorAt(anchors[j]) && s.silent[anchors[j]] == silent {
+	for i := range shares {
+		share := &shares[(first+i)%len(shares)]
+		if p := share.withRoom(); p != nil && sub.mayAnchorAt(share.anchor) && s.silent[share.anchor] == silent {
 			return p
 		}
 	}
 	return nil
 }
 
-// warnOfFullAnchors names each ground core at which this home has no address left. The totals hide that, and a subscriber may be bound to one core.
-func (s *State) warnOfFullAnchors(st *admin.NodeStatus) {
-	free := map[session.CoreID]uint32{}
-	for i, anchor := range s.grounds.GroundShards {
-		free[anchor.Core()] += s.pools[i].Size - s.pools[i].held
+// WarnOfFullAnchors names each ground core at which this home has no address left. The totals hide that, and a subscriber may be bound to one core.
+func (s *State) WarnOfFullAnchors(st *admin.NodeStatus, t *federation.Topology) {
+	free := map[session.CoreID]int{}
+	for _, share := range s.addresses.shares {
+		free[share.anchor.Core()] += share.size - share.held()
 	}
-	for _, core := range s.grounds.Grounds {
-		if free[core] == 0 {
-			text := "it has no address left at " + s.grounds.Core(core).Name + ", and refuses the attaches of subscribers that can have no other anchor"
+	for _, core := range t.Grounds {
+		if left, anchors := free[core]; anchors && left == 0 {
+			text := "it has no address left at " + t.Core(core).Name + ", and refuses the attaches of subscribers that can have no other anchor"
 			st.Warnings = append(st.Warnings, admin.Warning{Code: "anchor_full", Text: text})
 		}
 	}
@@ -120,7 +109,7 @@ func (s *State) warnOfFullAnchors(st *admin.NodeStatus) {
 
 // retire frees an address once its anchor has applied everything fed to it so far. Serving cores may be awaited too.
 func (s *State) retire(a session.Address) {
-	h := s.holder(s.grounds.AnchorOf(a))
+	h := s.holder(s.anchorOf(a))
 	h.closing = append(h.closing, closing{s.streams.To(feedKey(h.shard)).End(), a})
 	left := s.quota()
 	if s.AtLevel(level.V4) { // one command may retire many

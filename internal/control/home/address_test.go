@@ -11,7 +11,7 @@ import (
 )
 
 func TestPoolNeverHandsOutAHeldAddress(t *testing.T) {
-	random, p := rand.New(rand.NewPCG(1, 2)), pool{Block: federation.Block{First: 1000, Size: 70}}
+	random, p := rand.New(rand.NewPCG(1, 2)), pool{Allotment: federation.Allotment{Block: federation.Block{First: 1000, Size: 70}}}
 	var held []session.Address
 	for range 50_000 {
 		a := p.First + session.Address(random.Uint32N(p.Size))
@@ -38,7 +38,7 @@ func TestPoolNeverHandsOutAHeldAddress(t *testing.T) {
 }
 
 func TestPoolReusesTheAddressThatHasBeenFreeLongest(t *testing.T) {
-	p := pool{Block: federation.Block{First: 10, Size: 3}}
+	p := pool{Allotment: federation.Allotment{Block: federation.Block{First: 10, Size: 3}}}
 	a, b := p.allocate(), p.allocate()
 	p.free(b)
 	p.free(a)
@@ -51,7 +51,7 @@ func TestPoolReusesTheAddressThatHasBeenFreeLongest(t *testing.T) {
 func BenchmarkAllocate(b *testing.B) {
 	for _, c := range []struct{ size, held uint32 }{{256, 0}, {1 << 22, 0}, {1 << 22, 1<<22 - 1}} {
 		b.Run(fmt.Sprintf("%d of %d held", c.held, c.size), func(b *testing.B) {
-			p := pool{Block: federation.Block{First: 1, Size: c.size}}
+			p := pool{Allotment: federation.Allotment{Block: federation.Block{First: 1, Size: c.size}}}
 			for range c.held {
 				p.allocate()
 			}

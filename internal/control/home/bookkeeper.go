@@ -43,7 +43,7 @@ func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
 	b.tendBarrier(now, t)
 	owners, _ := b.state.AwaitedOwners()
 	for _, owner := range owners {
-		if t.Is(owner.Core(), federation.Retired) {
+		if t.Gone(owner) {
 			b.post.Propose(&Retired{owner}, false)
 		}
 	}

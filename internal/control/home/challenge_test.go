@@ -16,7 +16,7 @@ const farAhead = 1 << 40
 var doors = map[string]func(f *fixture, a Attach) Challenge{
 	"radio": (*fixture).challenge,
 	"AMF": func(f *fixture, a Attach) Challenge {
-		q := &admin.NewVector{IMSI: imsi, ServingNetwork: f.grounds.ServingNetwork(), Resync: a.Resync, RAND: a.RAND, AUTS: a.AUTS}
+		q := &admin.NewVector{IMSI: imsi, ServingNetwork: f.founding.ServingNetwork(), Resync: a.Resync, RAND: a.RAND, AUTS: a.AUTS}
 		f.leader.VetVector(f.now, q)
 		v := f.NewVector(q, f.leader.random16())
 		f.leader.VectorMade(f.now, imsi, &v)
@@ -108,7 +108,7 @@ func TestNewKeysEndTheOldSIMsSession(t *testing.T) {
 	f.Provision(&admin.Subscriber{IMSI: imsi, KeepKeys: true}, 0)
 	f.require(!l.recalled, "importing the same SIM again has ended its session")
 	f.Provision(&admin.Subscriber{IMSI: imsi, K: [16]byte{9}, Terms: admin.ReplaceKeys}, 0)
-	bars := fed[*peer.Bar](f, f.grounds.AnchorOf(l.address))
+	bars := fed[*peer.Bar](f, f.founding.AnchorOf(l.address))
 	f.require(len(fed[*peer.Recall](f, source)) == 1 && len(bars) == 1 && bars[0].Barred, "the old SIM is served on")
 	f.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
 	f.Claim(f.resume(l, l.epoch, source), 0)

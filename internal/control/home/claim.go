@@ -160,7 +160,7 @@ func (s *State) begin(k *Claim, old *live, unixMs int64) {
 	sub.latest = l.id
 	s.sessions.Put(l.id, l)
 	s.parked++
-	s.feed(s.grounds.AnchorOf(address), &peer.Open{ID: l.id, Address: address, TicketKey: l.ticketKey, Barred: sub.barred}, true)
+	s.feed(s.anchorOf(address), &peer.Open{ID: l.id, Address: address, TicketKey: l.ticketKey, Barred: sub.barred}, true)
 	s.own(l, k, admin.ByAttach, unixMs)
 }
 
@@ -183,7 +183,7 @@ func (s *State) addressInHand(sub *subscriber, old *live, at session.ShardID) se
 	if sub.fixed != 0 || old == nil {
 		return sub.fixed
 	}
-	anchor := s.grounds.AnchorOf(old.address)
+	anchor := s.anchorOf(old.address)
 	if s.isAwaited(old.address) || !sub.mayAnchorAt(anchor) || s.silent[anchor] && s.poolAmong(sub, at, false) != nil {
 		return 0
 	}

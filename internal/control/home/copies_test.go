@@ -12,7 +12,7 @@ func TestASnapshotKeepsWhoMayBeDoubled(t *testing.T) {
 	f := newFixture(t)
 	check := func(when string, want int) {
 		t.Helper()
-		restored := New(f.self, f.grounds, f.key, &stream.Set{})
+		restored := New(f.self, f.founding, f.key, &stream.Set{})
 		f.require(wire.Decode(wire.Append(nil, f.State), restored) == nil, "%s, the snapshot does not open", when)
 		for _, s := range []*State{f.State, restored} {
 			listed := s.Scan(&admin.ScanSubscribers{Limit: admin.MaxBatch, MaybeDoubled: true}, 0, admin.KeySealer{}).Subscribers

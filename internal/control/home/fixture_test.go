@@ -144,7 +144,7 @@ func (f *fixture) challenge(a Attach) Challenge {
 
 // answer is what a SIM with the first keys and that SQN makes of a challenge.
 func (f *fixture) answer(c Challenge, sqn uint64) aka.Response {
-	return aka.Respond(keys, sqn, c.RAND, c.AUTN, f.grounds.ServingNetwork())
+	return aka.Respond(keys, sqn, c.RAND, c.AUTN, f.founding.ServingNetwork())
 }
 
 // attach returns the subscriber's session, after an attach at a shard.
@@ -195,7 +195,7 @@ func (f *fixture) reopened() *State {
 	f.Code(&w)
 	f.CodeSilent(&w)
 	f.CodeLongestLease(&w)
-	s, r := New(self, f.grounds, f.key, f.streams), wire.Reader(w.Buffer())
+	s, r := New(self, f.founding, f.key, f.streams), wire.Reader(w.Buffer())
 	s.Code(&r)
 	s.CodeSilent(&r)
 	s.CodeLongestLease(&r)

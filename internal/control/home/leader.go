@@ -30,7 +30,7 @@ type Leader struct {
 // NewLeader begins a term. random must be unpredictable.
 func NewLeader(now mono.Time, term uint64, s *State, post peer.Post, phones Phones, random *rand.ChaCha8) *Leader {
 	return &Leader{
-		state: s, post: post, phones: phones, random: random, network: s.grounds.ServingNetwork(), term: term, since: now,
+		state: s, post: post, phones: phones, random: random, network: s.founding.ServingNetwork(), term: term, since: now,
 		leases:     map[session.ShardID]*leaseClock{},
 		lengths:    newLeaseLengths(now, s),
 		anchors:    map[session.ShardID]*anchorClock{},

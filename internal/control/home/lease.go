@@ -73,8 +73,8 @@ type leaseLengths struct {
 }
 
 func newLeaseLengths(now mono.Time, s *State) leaseLengths {
-	end := leaseEnd(now, cmp.Or(s.longestLease, s.grounds.Lease)) // the first release logged no length, and gave its file's
-	return leaseLengths{wanted: s.grounds.Lease, proposed: s.longestLease, inheritedEnd: end, lastEnd: end}
+	end := leaseEnd(now, cmp.Or(s.longestLease, s.founding.Lease)) // the first release logged no length, and gave its file's
+	return leaseLengths{wanted: s.founding.Lease, proposed: s.longestLease, inheritedEnd: end, lastEnd: end}
 }
 
 // WantLease says how long renewals should be. A shorter length holds at once, and a longer one when it has been logged.

@@ -35,7 +35,7 @@ func TestALeaseOfTheFirstReleaseOutlastsTheUpgrade(t *testing.T) {
 	f.attach(source)
 	f.longestLease = 0
 	f.elect(2)
-	f.run(f.grounds.Lease)
+	f.run(f.founding.Lease)
 	f.require(!f.holder(source).expired, "the session can be taken from a core that may still serve it")
 	f.run(2 * time.Second)
 	f.require(f.holder(source).expired, "the lease never ends")

@@ -40,10 +40,10 @@ func (s *State) Logged(unixMs int64) {
 // foundingSerial skips the sessions that a home can have begun since its federation's file was made. One whose data
 // has been deleted may be founded again with that file, and a gateway node may still have counts of the last one's sessions.
 func (s *State) foundingSerial(unixMs int64) uint64 {
-	if s.grounds.Generation == 0 { // the file does not say when
+	if s.founding.Generation == 0 { // the file does not say when
 		return 0
 	}
-	return uint64(max(unixMs-s.grounds.Made().UnixMilli(), 0)) * admin.SessionsPerSecond / 1000 % foundingSerials
+	return uint64(max(unixMs-s.founding.Made().UnixMilli(), 0)) * admin.SessionsPerSecond / 1000 % foundingSerials
 }
 
 // SkipAhead applies the command.

@@ -176,7 +176,7 @@ func (s *State) setOwner(l *live, owner session.ShardID, e session.Epoch, how ad
 	}
 	copy(l.recent[:], l.recent[1:])
 	l.recent[len(l.recent)-1] = admin.Transfer{To: owner.Core(), How: how, Epoch: e, UnixMs: unixMs}
-	s.feed(s.grounds.AnchorOf(l.address), &peer.Route{Ref: l.ref(), Owner: owner}, how != admin.ByHandover)
+	s.feed(s.anchorOf(l.address), &peer.Route{Ref: l.ref(), Owner: owner}, how != admin.ByHandover)
 }
 
 // park needs the owner to have stopped without releasing, or to have been dismissed. It uses up an epoch to raise the fence.
@@ -239,7 +239,7 @@ func (s *State) take(l *live, unixMs int64) bool {
 // end closes a parked session. Its address is retired, unless it is fixed or is keep.
 func (s *State) end(l *live, keep session.Address, how ending) {
 	s.withdraw(l, &l.spare)
-	s.feed(s.grounds.AnchorOf(l.address), &peer.Close{ID: l.id}, false)
+	s.feed(s.anchorOf(l.address), &peer.Close{ID: l.id}, false)
 	s.endTab(l, how)
 	s.sessions.Delete(l.id)
 	s.parked--

@@ -67,33 +67,31 @@ func (l *Leader) Placed(p *Placed) {
 
 // chooseAnchor returns zero if every anchor that the subscriber may use is silent or full.
 func (l *Leader) chooseAnchor(sub *subscriber, at session.ShardID) session.ShardID {
-	s, anchors := l.state, l.state.grounds.GroundShards
-	load := func(i int) int { return int(s.pools[i].held) + l.anchorClock(anchors[i]).placing }
+	s, shares := l.state, l.state.addresses.shares
+	load := func(i int) int { return shares[i].held() + l.anchorClock(shares[i].anchor).placing }
 	usable := func(i int) bool {
-		return sub.mayAnchorAt(anchors[i]) && !s.silent[anchors[i]] && load(i) < int(s.pools[i].Size)
+		return sub.mayAnchorAt(shares[i].anchor) && !s.silent[shares[i].anchor] && load(i) < shares[i].size
 	}
 	var sum, count int
-	for i, anchor := range anchors {
+	for i := range shares {
 		switch {
 		case !usable(i):
-		case anchor == at: // its packets then cross no link
-			return anchor
+		case shares[i].anchor == at: // its packets then cross no link
+			return at
 		default:
 			sum, count = sum+load(i), count+1
 		}
 	}
 	// All homes agree on a shard's first anchor, and a core's shards have different ones.
-	first, _ := bits.Mul64(uint64(at.Core())*goldenStep, uint64(len(anchors)))
-	for step := range anchors {
-		i := (int(first) + at.Index() + step) % len(anchors)
-		if usable(i) && (load(i) < s.shareOfAnchor(i) || load(i) <= (sum+sum/shareMargin)/count+shareSlack) {
-			return anchors[i]
+	first, _ := bits.Mul64(uint64(at.Core())*goldenStep, uint64(len(shares)))
+	for step := range shares {
+		i := (int(first) + at.Index() + step) % len(shares)
+		if usable(i) && (load(i) < shares[i].sessions() || load(i) <= (sum+sum/shareMargin)/count+shareSlack) {
+			return shares[i].anchor
 		}
 	}
 	return 0
 }
 
-// shareOfAnchor returns this home's part of anchorSessions, which is as its part of that anchor's pool.
-func (s *State) shareOfAnchor(i int) int {
-	return int(anchorSessions * uint64(s.pools[i].Size) / uint64(s.grounds.PoolOf(s.grounds.GroundShards[i]).Size))
-}
+// sessions returns this home's part of anchorSessions, which is as its part of the anchor's addresses.
+func (a *anchorShare) sessions() int { return anchorSessions * a.size / a.anchored }

@@ -49,7 +49,7 @@ func (f *fixture) arrive(at session.ShardID, anchor session.CoreID) session.ID {
 }
 
 func (f *fixture) anchorOf(id session.ID) session.ShardID {
-	return f.grounds.AnchorOf(f.sessions.Get(id).address)
+	return f.founding.AnchorOf(f.sessions.Get(id).address)
 }
 
 func plane(n int) session.ShardID { return session.CoreID(7 + n).Shard(0) }
@@ -135,7 +135,7 @@ func TestAnAttachWithNoChoiceGetsItsServingShardsAnchor(t *testing.T) {
 	for i := range 100 {
 		a := f.newcomer(plane(i%2), 0)
 		f.Authenticated(a, 0)
-		want := f.pools[1+i%2].First + session.Address(i/2)
+		want := f.addresses.logged[1+i%2].First + session.Address(i/2)
 		f.require(f.sessions.Get(a.ID).address == want, "attach %d has %v, not %v", i, f.sessions.Get(a.ID).address, want)
 	}
 }

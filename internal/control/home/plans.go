@@ -35,7 +35,7 @@ func (s *State) Plans() []admin.Plan { return slices.Clone(s.plans) }
 // DefinePlan creates or changes a plan, and feeds it to the other homes. It does so even
 // if nothing changes here, which mends homes that an earlier release has left different.
 func (s *State) DefinePlan(r *admin.DefinePlan) (*admin.PlanDefined, error) {
-	if s.self != s.grounds.GroundShards[0] {
+	if s.self != s.layout.Keeper {
 		return nil, admin.Refusal{Reason: "only the first home shard sets plans"}
 	}
 	p, was := r.Plan, session.Service{Voice: true, Data: true}
@@ -59,7 +59,7 @@ func (s *State) DefinePlan(r *admin.DefinePlan) (*admin.PlanDefined, error) {
 	}
 	s.desk.planRevision++
 	entry := &peer.Plan{Name: p.Name, Service: p.Service, Revision: s.desk.planRevision}
-	for _, other := range s.grounds.GroundShards[1:] {
+	for _, other := range s.founding.Homes[1:] {
 		s.feed(other, entry, true)
 	}
 	return &admin.PlanDefined{Plan: p, Revision: entry.Revision}, nil
@@ -67,7 +67,7 @@ func (s *State) DefinePlan(r *admin.DefinePlan) (*admin.PlanDefined, error) {
 
 // FedPlan takes what the first home shard has set. That shard alone counts the plans, so none is refused here.
 func (s *State) FedPlan(from session.ShardID, e *peer.Plan) {
-	if from == s.grounds.GroundShards[0] {
+	if from == s.layout.Keeper {
 		s.storePlan(admin.Plan{Name: e.Name, Service: e.Service})
 		s.desk.planRevision = e.Revision
 	}

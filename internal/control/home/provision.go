@@ -145,7 +145,9 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 		return admin.Result{Outcome: admin.NoPlan}
 	case fresh && in.KeepKeys:
 		return admin.Result{Outcome: admin.NoSubscriber}
-	case in.IMSI.Key() == 0 || in.SQN > aka.MaxSQN || in.BalanceBytes > math.MaxInt64 || in.Anchor != 0 && !slices.Contains(s.grounds.Grounds, in.Anchor):
+	case in.IMSI.Key() == 0 || in.SQN > aka.MaxSQN || in.BalanceBytes > math.MaxInt64 || in.Anchor != 0 && !slices.Contains(s.layout.Grounds, in.Anchor):
+		return admin.Result{Outcome: admin.Invalid}
+	case !known && !s.holdsSlotOf(in.IMSI):
 		return admin.Result{Outcome: admin.Invalid}
 	case !fresh && s.feedFull(s.subscribers.at(row)):
 		return admin.Result{Outcome: admin.FeedFull}
@@ -277,7 +279,7 @@ func (s *State) setBarred(sub *subscriber, barred bool) admin.Outcome {
 	}
 	s.newProfile(sub)
 	if l := s.sessions.Get(sub.latest); l != nil && !flaw.On(flaw.Revocation) {
-		s.feed(s.grounds.AnchorOf(l.address), &peer.Bar{ID: l.id, Barred: barred || l.doomed}, true)
+		s.feed(s.anchorOf(l.address), &peer.Bar{ID: l.id, Barred: barred || l.doomed}, true)
 	}
 	return admin.Updated
 }
@@ -300,7 +302,7 @@ func (s *State) doom(sub *subscriber, unixMs int64) {
 		return
 	}
 	if !sub.barred {
-		s.feed(s.grounds.AnchorOf(l.address), &peer.Bar{ID: l.id, Barred: true}, true)
+		s.feed(s.anchorOf(l.address), &peer.Bar{ID: l.id, Barred: true}, true)
 	}
 	l.doomed, l.waiter = true, nil
 	s.withdraw(l, &l.spare)
@@ -311,7 +313,7 @@ func (s *State) doom(sub *subscriber, unixMs int64) {
 // fenceIfDoomed tells the anchor of a session that is parked for good, so that those who send to it hear that it has gone.
 func (s *State) fenceIfDoomed(l *live) {
 	if l.doomed && l.owner == 0 && !s.old {
-		s.feed(s.grounds.AnchorOf(l.address), &peer.Route{Ref: session.Ref{ID: l.id, Epoch: session.EveryEpoch}}, false)
+		s.feed(s.anchorOf(l.address), &peer.Route{Ref: session.Ref{ID: l.id, Epoch: session.EveryEpoch}}, false)
 	}
 }
 

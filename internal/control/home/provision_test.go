@@ -20,7 +20,7 @@ func TestATopUpCountsOnceAcrossABackup(t *testing.T) {
 	saved := admin.Subscriber{IMSI: imsi, Prepaid: true, BalanceBytes: uint64(info.BalanceBytes)}
 	f.require(sealer.OpenKeys(&saved, info.SealedKeys) == nil, "the keys do not open")
 
-	restored := New(self, f.grounds, f.key, f.streams)
+	restored := New(self, f.founding, f.key, f.streams)
 	restored.Provision(&saved, 0)
 	got := fmt.Sprint(topUp(restored, "first"), topUp(restored, "second"), topUp(restored, "since"), restored.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi}})[0].BalanceBytes)
 	f.require(got == fmt.Sprint(admin.Unchanged, admin.Unchanged, admin.Updated, 15), "the outcomes and the balance are %s", got)

@@ -159,7 +159,7 @@ func TestAnElectionDoesNotPutOffParking(t *testing.T) {
 	for term := uint64(2); l.owner != 0; term++ {
 		f.require(term < 20, "it is still owned after %v", time.Duration(term-2)*40*time.Second)
 		f.elect(term)
-		f.run(40*time.Second + f.grounds.Lease*time.Duration(2/term))
+		f.run(40*time.Second + f.founding.Lease*time.Duration(2/term))
 	}
 	for term := range uint64(60) {
 		f.elect(100 + term)

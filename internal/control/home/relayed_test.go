@@ -63,7 +63,7 @@ func TestAnEdgeIsGivenKeysOnlyForTheRightAnswerToItsOwnChallenge(t *testing.T) {
 	answer := f.answer(relayed, 0)
 	f.leader.Respond(relayed.Session, 0, answer.RESStar, nil, Place{Shard: source})
 	got := f.sent[0].(*peer.Authenticated)
-	f.require(got.IMSI == imsi && got.KAMF == aka.KAMF(aka.KSEAF(answer.KAUSF, f.grounds.ServingNetwork()), imsi), "the edge does not get the UE's K_AMF")
+	f.require(got.IMSI == imsi && got.KAMF == aka.KAMF(aka.KSEAF(answer.KAUSF, f.founding.ServingNetwork()), imsi), "the edge does not get the UE's K_AMF")
 }
 
 func TestNoAttachIsRelayedBeforeTheUpgradeIsFinalised(t *testing.T) {

@@ -14,8 +14,8 @@ func TestLoadsGiveOneStateInAnyOrderAndAgain(t *testing.T) {
 	deleted := admin.Saved{Subscriber: admin.Subscriber{IMSI: gone, SQN: 7, TopUps: []admin.PastTopUp{{Key: session.Tag{1}}}}, Deleted: true}
 	for _, order := range [][]admin.Saved{{living, floors, deleted}, {deleted, floors, living, living, deleted}} {
 		f := newFixture(t)
-		f.grounds.Restore.StartsClosed = true
-		f.State = New(self, f.grounds, f.key, f.streams)
+		f.founding.Restore.StartsClosed = true
+		f.State = New(self, f.founding, f.key, f.streams)
 		_, err := f.Load(&admin.Load{Subscribers: order})
 		f.require(err == nil && f.reopened().Closed(), "the load ended in %v", err)
 		f.Open(&admin.Open{Serial: 40}, 1)

@@ -79,7 +79,7 @@ func TestAProfileGoesToOwnerAndGranteeAndABarToTheAnchor(t *testing.T) {
 		updates := fed[*peer.Update](f, to)
 		f.require(len(updates) == 1 && updates[0].Profile.Barred, "%v was fed %v", to, updates)
 	}
-	f.require(len(fed[*peer.Bar](f, f.grounds.AnchorOf(l.address))) == 1, "the anchor was not told")
+	f.require(len(fed[*peer.Bar](f, f.founding.AnchorOf(l.address))) == 1, "the anchor was not told")
 }
 
 func TestAnExpiredSourcesGrantIsCompletedFirst(t *testing.T) {
@@ -111,7 +111,7 @@ func TestALeaseHasAMargin(t *testing.T) {
 	f := newFixture(t)
 	f.attach(source)
 	f.run(time.Second, source)
-	renewedAt, lease := f.now, f.grounds.Lease
+	renewedAt, lease := f.now, f.founding.Lease
 	f.leader.Tick(renewedAt.Add(lease + lease/1000 + time.Second))
 	f.commit()
 	f.require(!f.holder(source).expired, "it has expired within the margin")
@@ -123,9 +123,9 @@ func TestALeaseHasAMargin(t *testing.T) {
 func TestANewLeaderTakesEveryLeaseAsJustRenewed(t *testing.T) {
 	f := newFixture(t)
 	f.attach(source)
-	f.run(f.grounds.Lease)
+	f.run(f.founding.Lease)
 	f.elect(2)
-	f.run(f.grounds.Lease)
+	f.run(f.founding.Lease)
 	f.require(!f.holder(source).expired, "the last leader may have renewed it")
 }
 
@@ -188,7 +188,7 @@ func TestParkingRaisesTheFence(t *testing.T) {
 	l := f.staged()
 	highest := l.grant.Epoch
 	f.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
-	routes := fed[*peer.Route](f, f.grounds.AnchorOf(l.address))
+	routes := fed[*peer.Route](f, f.founding.AnchorOf(l.address))
 	last := routes[len(routes)-1]
 	f.require(last.Owner == 0 && last.Epoch > highest, "the anchor was last told %+v", last)
 	f.require(len(fed[*peer.Drop](f, target)) == 1, "the grant is still open")
@@ -197,7 +197,7 @@ func TestParkingRaisesTheFence(t *testing.T) {
 func TestAnAddressIsFreeOnlyOnceItsAnchorHasDroppedIt(t *testing.T) {
 	f := newFixture(t)
 	l := f.attach(source)
-	pool, anchor := f.poolOf(l.address), f.grounds.AnchorOf(l.address)
+	pool, anchor := f.poolOf(l.address), f.founding.AnchorOf(l.address)
 	f.Report(source, &peer.Surrender{Ref: l.ref(), Detach: true}, 0)
 	f.require(pool.held == 1, "it is free while the anchor may route it")
 	feed := f.streams.To(feedKey(anchor))

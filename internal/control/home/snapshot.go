@@ -1,8 +1,6 @@
 package home
 
 import (
-	"slices"
-
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -28,9 +26,7 @@ func (s *State) Code(c *wire.Codec) {
 		p.ref.Code(c)
 		wire.Int(c, &p.minute)
 	})
-	for i := range s.pools {
-		s.pools[i].code(c)
-	}
+	s.codeLayout(c)
 	wire.List(c, &s.holders, s.codeHolder)
 	if c.Since(2) {
 		s.codeAwaited(c)
@@ -65,7 +61,12 @@ func (s *State) Code(c *wire.Codec) {
 
 // CodeSilent writes or reads which anchors are silent.
 func (s *State) CodeSilent(c *wire.Codec) {
-	silent := slices.DeleteFunc(slices.Clone(s.grounds.GroundShards), func(anchor session.ShardID) bool { return !s.silent[anchor] })
+	var silent []session.ShardID
+	for _, share := range s.addresses.shares {
+		if s.silent[share.anchor] {
+			silent = append(silent, share.anchor)
+		}
+	}
 	wire.Ints(c, &silent)
 	for _, anchor := range silent {
 		s.silent[anchor] = true

@@ -115,7 +115,7 @@ func TestAnAddressWaitsForEveryCoreThatMayStillServeIt(t *testing.T) {
 			f.streams.Code(&snapshot)
 			f.Code(&snapshot)
 			reader := wire.Reader(snapshot.Buffer())
-			f.State = New(self, f.grounds, f.key, streams)
+			f.State = New(self, f.founding, f.key, streams)
 			streams.Code(&reader)
 			f.Code(&reader)
 			f.require(reader.Err() == nil && f.addressesHeld() == 1, "%s: the address is free", name)

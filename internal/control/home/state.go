@@ -104,12 +104,13 @@ type parking struct {
 
 // State is a home shard's replicated state.
 type State struct {
-	self    session.ShardID
-	grounds *federation.Topology // only its ground cores, which never change, may be consulted
-	key     [32]byte
-	streams *stream.Set
-	old     bool // it is applying the log of an earlier release: see upgrade.go
-	level   level.Logged
+	self     session.ShardID
+	founding *federation.Topology  // only what is the same in every revision may be consulted
+	layout   federation.HomeLayout // as the log has it
+	key      [32]byte
+	streams  *stream.Set
+	old      bool // it is applying the log of an earlier release: see upgrade.go
+	level    level.Logged
 
 	subscribers  subscribers
 	deleted      int
@@ -119,18 +120,18 @@ type State struct {
 	desk         desk
 	books        books
 
-	serial   uint64
-	sessions table.Table[session.ID, *live]
-	parked   int
-	parkings []parking // oldest first; stale ones are skipped
-	minute   uint64
-	elapsed  time.Duration // of that minute
-	pools    []pool        // by anchor, in the order of GroundShards
-	awaited  map[session.Address]awaited
-	ended    succession
-	holders  []*holder
-	holderOf map[session.ShardID]*holder
-	silent   map[session.ShardID]bool // by anchor
+	serial    uint64
+	sessions  table.Table[session.ID, *live]
+	parked    int
+	parkings  []parking // oldest first; stale ones are skipped
+	minute    uint64
+	elapsed   time.Duration // of that minute
+	addresses addresses
+	awaited   map[session.Address]awaited
+	ended     succession
+	holders   []*holder
+	holderOf  map[session.ShardID]*holder
+	silent    map[session.ShardID]bool // by anchor
 
 	longestLease time.Duration // zero until the first leader has logged it
 
@@ -144,18 +145,16 @@ type State struct {
 // New returns the state of a home shard with no subscribers. key is the homes' private key.
 func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *stream.Set) *State {
 	s := &State{
-		self: self, grounds: t, key: key, streams: streams,
+		self: self, founding: t, key: key, streams: streams,
 		plans:    []admin.Plan{{Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}}},
 		books:    books{open: true, upgraded: true, ledger: &billing.Ledger{}},
-		desk:     desk{closed: t.Restore.StartsClosed},
+		desk:     desk{closed: t.Restore.StartsClosed && t.IsHome(self)},
 		awaited:  map[session.Address]awaited{},
 		holderOf: map[session.ShardID]*holder{},
 		silent:   map[session.ShardID]bool{},
 	}
 	s.numberPlans()
-	for _, block := range t.Blocks(self) {
-		s.pools = append(s.pools, pool{Block: block})
-	}
+	s.SetLayout(t.FoundingLayout(self))
 	return s
 }
 
@@ -204,9 +203,8 @@ func (s *State) Describe(st *admin.NodeStatus) {
 		st.Warnings = append(st.Warnings, admin.Warning{Code: "not_restored", Text: "it takes no attach and no change until `baton restore` has finished"})
 	}
 	st.FeedBacklog = s.streams.Backlog(stream.Feed) + s.desk.refresh.backlog()
-	for i := range s.pools {
-		st.AddressesHeld += int(s.pools[i].held)
-		st.AddressesFree += int(s.pools[i].Size - s.pools[i].held)
+	for _, share := range s.addresses.shares {
+		st.AddressesHeld += share.held()
+		st.AddressesFree += share.size - share.held()
 	}
-	s.warnOfFullAnchors(st)
 }

@@ -10,8 +10,8 @@ import (
 func TestAnAddressNeverGoesToASessionThatIsEarlierThanItsLast(t *testing.T) {
 	for name, offer := range map[string]func(*till, session.Address){
 		"it is the only one free": func(h *till, _ session.Address) {
-			for i := range h.pools {
-				for p := &h.pools[i]; p.fresh < p.Size; {
+			for i := range h.addresses.logged {
+				for p := h.addresses.logged[i]; p.fresh < p.Size; {
 					p.allocate()
 				}
 			}

@@ -142,7 +142,7 @@ func (l *Leader) refuse(e *entry, cause session.Cause) {
 
 // Heard takes one step towards the release. The phone repeats itself until it has its ticket.
 func (l *Leader) Heard(now mono.Time, t *federation.Topology, m *Heard) {
-	e, target := l.state.in(Serving, m.Ref), t.ServingShard(m.Target, m.ID)
+	e, target := l.state.in(Serving, m.Ref), t.TargetShard(m.Target, m.Shard, m.ID)
 	if e == nil || target == 0 || target == l.state.self.Shard() {
 		return
 	}
@@ -220,7 +220,7 @@ func (l *Leader) Flush(now mono.Time) mono.Time {
 func (l *Leader) ReadyRequest(now mono.Time, from session.NodeID, m *peer.ReadyRequest) {
 	answer := &peer.Ready{ID: m.ID, Versions: make([]session.Version, len(m.Grants)), SinceArrival: l.scouts.sinceArrival(now)}
 	for i, ref := range fetched(l.state, m.Grants, (*session.Ref).Session) {
-		if e := l.state.in(Staged, *ref); e != nil && !l.state.Draining && l.leases.Recent(now, ref.ID.Home()) {
+		if e := l.state.in(Staged, *ref); e != nil && !l.state.Refuses() && l.leases.Recent(now, ref.ID.Home()) {
 			answer.Versions[i] = e.Profile.Version
 		}
 	}

@@ -126,7 +126,7 @@ func (e *entry) spare() *Held {
 // It offers nothing that a surrender is about to close: the proof of one closes every grant, and its report the planned one.
 func (s *State) Offer(m *radio.Resume) *radio.Offer {
 	e := s.sessions.Get(m.Held.ID)
-	if e == nil || s.Draining || m.Proof != (session.Tag{}) {
+	if e == nil || s.Refuses() || m.Proof != (session.Tag{}) {
 		return nil
 	}
 	grant := cmp.Or(e.Spare, e.Held)
@@ -139,8 +139,8 @@ func (s *State) Offer(m *radio.Resume) *radio.Offer {
 
 // Prepare asks for the grant that a call will need, and for a way back. No release waits for the way back.
 func (l *Leader) Prepare(now mono.Time, t *federation.Topology, m *Prepare) {
-	e, target := l.state.in(Serving, m.Ref), t.ServingShard(m.Target, m.ID)
-	if e == nil || target == 0 || target == l.state.self.Shard() || l.state.Draining || !l.leases.Recent(now, e.ID.Home()) {
+	e, target := l.state.in(Serving, m.Ref), t.TargetShard(m.Target, m.Shard, m.ID)
+	if e == nil || target == 0 || target == l.state.self.Shard() || l.state.Refuses() || !l.leases.Recent(now, e.ID.Home()) {
 		return
 	}
 	l.notes(e).heardAt, l.notes(e).spareUntil = now, max(l.notes(e).spareUntil, now.Add(min(m.CoveredFor, mostSpareLife)))

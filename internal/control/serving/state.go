@@ -55,6 +55,7 @@ type Edge interface {
 // State is a serving shard's replicated state.
 type State struct {
 	Draining bool
+	Closed   bool // by the layout: see closing.go
 
 	self    session.NodeID
 	streams *stream.Set

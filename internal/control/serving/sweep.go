@@ -98,6 +98,10 @@ func (l *Leader) tend(now mono.Time, unixMs int64, t *federation.Topology, e *en
 	if l.state.Draining {
 		l.askPhone(t, e, radio.WantGone)
 	}
+	if l.state.Closed {
+		l.handToSibling(now, t, e)
+		return
+	}
 	if move.To == 0 || e.asked || move.OpensUnixMs-unixMs > stageAheadMs || n.heardAt != 0 && now.Sub(n.heardAt) < phoneChoice {
 		return
 	}

@@ -8,7 +8,6 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/control/home"
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/aka"
 	"baton/internal/protocol/peer"
@@ -50,7 +49,7 @@ func (s *Shard) Relay(r *peer.Relay) {
 	case s.namesForeignEdge(r.Message):
 		s.refuse(r, session.CauseAuthentication)
 		return
-	case s.machine.serving.Draining && !isAboutCounts(r.Message):
+	case s.machine.serving.Refuses() && !isAboutCounts(r.Message):
 		s.refuse(r, session.CauseDraining)
 		return
 	}
@@ -76,8 +75,8 @@ func isAboutCounts(m wire.Coder) bool {
 
 // LostHomes lists the homes whose phones Relay would refuse.
 func (s *Shard) LostHomes() (lost []session.ShardID) {
-	for _, home := range s.cfg.Topology.GroundShards {
-		if s.machine.serving.Draining || !s.leases.Recent(s.now, home) {
+	for _, home := range s.cfg.Topology.Homes {
+		if s.machine.serving.Refuses() || !s.leases.Recent(s.now, home) {
 			lost = append(lost, home)
 		}
 	}
@@ -114,8 +113,8 @@ func (s *Shard) homesFor(r *peer.Relay) []session.ShardID {
 	var home session.ShardID
 	switch m := r.Message.(type) {
 	case *radio.Attach:
-		homes := t.GroundShards
-		if t.Is(m.Home, federation.Ground) {
+		homes := t.Homes
+		if t.IsRealm(m.Home) {
 			homes = slices.DeleteFunc(slices.Clone(homes), func(h session.ShardID) bool { return h.Core() != m.Home })
 		}
 		first := m.Transaction >> 32 % uint64(len(homes))
@@ -127,18 +126,14 @@ func (s *Shard) homesFor(r *peer.Relay) []session.ShardID {
 	case *radio.LateReport:
 		home = m.Session.Home()
 	case *radio.Resume:
-		if home = m.Held.ID.Home(); !s.isHome(home) { // any can prove that such a session has ended
-			return t.GroundShards
+		if home = m.Held.ID.Home(); !t.IsHome(home) { // any can prove that such a session has ended
+			return t.Homes
 		}
 	}
-	if !s.isHome(home) {
+	if !t.IsHome(home) {
 		return nil
 	}
 	return []session.ShardID{home}
-}
-
-func (s *Shard) isHome(shard session.ShardID) bool {
-	return s.cfg.Topology.Is(shard.Core(), federation.Ground) && s.cfg.Topology.Replicas(shard) > 0
 }
 
 func (s *Shard) relayTo(home session.ShardID, r *peer.Relay) {
@@ -183,7 +178,7 @@ func (s *Shard) reveal() mono.Time {
 		}
 		attach.SUCI = nil
 		m := peer.Identified{Relay: *r, IMSI: imsi}
-		if t.Is(attach.Home, federation.Ground) {
+		if t.IsRealm(attach.Home) {
 			s.post.ToLeader(t.HomeShard(attach.Home, imsi), &m)
 		} else {
 			s.search(m)
@@ -207,7 +202,7 @@ func (s *Shard) proveEnded(r *peer.Relay, m *radio.Resume) {
 func (s *Shard) search(m peer.Identified) {
 	t := s.cfg.Topology
 	m.Purpose = peer.Offer
-	for _, core := range t.Grounds {
+	for _, core := range t.Realms {
 		s.post.ToLeader(t.HomeShard(core, m.IMSI), &m)
 	}
 	m.Purpose = peer.RollCall
@@ -230,9 +225,9 @@ func (s *Shard) identified(m *peer.Identified) {
 		})
 	case m.Purpose == peer.Named:
 		s.search(*m)
-	case int(m.Tried)+1 < len(t.Grounds):
+	case int(m.Tried)+1 < len(t.Realms):
 		m.Tried++
-		next := t.Grounds[(slices.Index(t.Grounds, s.cfg.Self.Core())+1)%len(t.Grounds)]
+		next := t.Realms[(slices.Index(t.Realms, s.cfg.Self.Core())+1)%len(t.Realms)]
 		s.post.ToLeader(t.HomeShard(next, m.IMSI), m)
 	default:
 		s.refuse(&m.Relay, session.CauseUnknownSubscriber)
@@ -241,8 +236,8 @@ func (s *Shard) identified(m *peer.Identified) {
 
 // claimed takes a phone's Response or Resume at its home's leader.
 func (s *Shard) claimed(r *peer.Relay) {
-	place := func(id session.ID, cell session.Cell) home.Place {
-		return home.Place{Shard: s.cfg.Topology.ServingShard(r.Node.Core(), id), Whereabouts: session.Whereabouts{Cell: cell, Radio: r.Radio}}
+	place := func(cell session.Cell) home.Place { // any shard can serve it, so the phone's own file decides
+		return home.Place{Shard: r.Node.Shard(), Whereabouts: session.Whereabouts{Cell: cell, Radio: r.Radio}}
 	}
 	var cause session.Cause
 	switch m := r.Message.(type) {
@@ -253,11 +248,11 @@ func (s *Shard) claimed(r *peer.Relay) {
 	case *radio.LateReport:
 		s.reportedLate(r, m)
 	case *radio.Response:
-		cause = s.lead.home.Respond(m.Session, m.Transaction, m.RESStar, m.Last, place(m.Session, m.Cell))
+		cause = s.lead.home.Respond(m.Session, m.Transaction, m.RESStar, m.Last, place(m.Cell))
 	case *radio.Resume:
 		resume := &home.Resume{Held: m.Held, Attempt: m.Attempt, Tag: m.Tag, Proof: m.Proof, Spent: m.Spent, Voucher: m.Voucher}
-		cause = s.lead.home.Resume(resume, place(m.Held.ID, m.Cell))
-		if home := m.Held.ID.Home(); cause == session.CauseSessionGone && len(m.Doubt) > 0 && (home == s.cfg.Self.Shard() || !s.isHome(home)) {
+		cause = s.lead.home.Resume(resume, place(m.Cell))
+		if home := m.Held.ID.Home(); cause == session.CauseSessionGone && len(m.Doubt) > 0 && (home == s.cfg.Self.Shard() || !s.cfg.Topology.IsHome(home)) {
 			s.queueReveal(r)
 			return
 		}

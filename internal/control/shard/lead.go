@@ -9,7 +9,6 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/control/home"
 	"baton/internal/control/serving"
-	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/stream"
@@ -58,6 +57,7 @@ type lead struct {
 	bulkReads   []waitingRead
 	longReplies longReplies
 	followers   followers
+	layout      layoutWatch
 	releases    releases
 	unreadable  string // says which batch was last refused for that
 }
@@ -84,6 +84,7 @@ func (s *Shard) newLead() *lead {
 			l.add(&home.SkipSessions{}, false)
 		}
 	}
+	l.tendLayout() // a restored home needs its blocks before its first request
 	return l
 }
 
@@ -141,7 +142,9 @@ func (l *lead) tick() {
 	if l.congested() {
 		return
 	}
-	if l.serving.Sweep(s.now, s.agreedUnixMs(), s.cfg.Topology); s.ground {
+	l.tendLayout()
+	l.serving.Sweep(s.now, s.agreedUnixMs(), s.cfg.Topology)
+	if s.cfg.Topology.IsHome(s.cfg.Self.Shard()) {
 		l.home.WantLease(s.cfg.Topology.Lease)
 		l.home.Tick(s.now)
 		l.books.Tick(s.now, s.cfg.Topology)
@@ -168,9 +171,7 @@ func (l *lead) tick() {
 }
 
 // retired reports whether a shard is gone for good. No node has its name, so its streams are thrown away.
-func (l *lead) retired(shard session.ShardID) bool {
-	return l.s.cfg.Topology.Is(shard.Core(), federation.Retired)
-}
+func (l *lead) retired(shard session.ShardID) bool { return l.s.cfg.Topology.Gone(shard) }
 
 func of[T any](m map[stream.Key]*T, k stream.Key) *T {
 	if m[k] == nil {

@@ -46,6 +46,7 @@ var commands = wire.NewUnion(
 	&serving.Chore{},
 	&gatewayPlaces{},
 	&home.GiveVector{},
+	&setLayout{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -82,6 +83,7 @@ type machine struct {
 
 	outOfStep []session.ShardID // see witness.go
 	places    gatewayPlaces
+	layout    uint64 // the version: see layout.go
 
 	logged       loggedTime // see time.go
 	agreedUnixMs int64      // of the entry that is being applied
@@ -201,6 +203,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.streams.Pass(c.home, c.before)
 	case *gatewayPlaces:
 		m.places.apply(c)
+	case *setLayout:
+		m.setLayout(c)
 	case *outOfStep:
 		m.fallOutOfStep(c.peer)
 	case *anchor.Shown:
@@ -408,6 +412,8 @@ func (m *machine) code(c *wire.Codec) {
 	if c.Since(4) {
 		m.logged.code(c)
 		m.places.Code(c)
+		wire.Int(c, &m.layout)
+		c.Bool(&m.serving.Closed)
 	}
 	if m.home != nil {
 		m.home.Code(c)

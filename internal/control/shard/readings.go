@@ -8,7 +8,6 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/control/serving"
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -89,11 +88,7 @@ func (s *Shard) SaveReading(r session.Reading) {
 
 // withKnownHomes drops the counts that name no home of the federation.
 func (s *Shard) withKnownHomes(counts []session.Count) []session.Count {
-	t := s.cfg.Topology
-	return slices.DeleteFunc(counts, func(n session.Count) bool {
-		home := n.Session.Home()
-		return !home.Valid() || !t.Is(home.Core(), federation.Ground) || t.Replicas(home) == 0
-	})
+	return slices.DeleteFunc(counts, func(n session.Count) bool { return !s.cfg.Topology.IsHome(n.Session.Home()) })
 }
 
 // ReadingsSaved reports whether every reading that SaveReading was given is in the log.

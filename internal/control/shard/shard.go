@@ -149,7 +149,7 @@ func (s *Shard) SetTopology(t *federation.Topology) {
 	s.cfg.Topology = t
 	s.replica.Prefer(t.PreferredLeaders(s.cfg.Self.Shard()))
 	s.leases.SetSiblings(t.Siblings(s.cfg.Self))
-	for _, home := range t.GroundShards { // a call whose core has died has no time to wait for a first lease
+	for _, home := range t.Homes { // a call whose core has died has no time to wait for a first lease
 		s.leases.Want(home)
 	}
 }
@@ -183,6 +183,9 @@ func (s *Shard) offerForwarding() {
 	}
 	if s.now >= s.forwardUntil && s.machine.places.outdates(s.cfg.Topology) {
 		return
+	}
+	if s.lacksLayout() {
+		until = min(until, s.forwardUntil)
 	}
 	returning := s.now >= s.forwardUntil && s.now.Sub(s.returnedAt) < returnPatience
 	if until < s.forwardUntil || until > s.forwardUntil && (!returning || s.leases.AllHeld(s.now)) {
@@ -235,6 +238,7 @@ func (s *Shard) Status() admin.NodeStatus {
 	r, m := s.status, s.machine
 	st := admin.NodeStatus{
 		Node: s.cfg.Self, Leader: r.Leader, Term: r.Term, Applied: r.Applied, Suspect: r.Suspect, UnixMs: s.agreedUnixMs(), Release: level.This(), Level: m.level,
+		LayoutLogged: m.layout, LayoutInForce: s.layoutInForce(),
 		Forgotten:  s.now < r.ForwardUntil && s.leases.Forgotten() || !s.ground && len(m.outOfStep) > 0,
 		Forwarding: s.now < s.forwardUntil, Anchored: m.anchor.Len(), LedgerRecords: m.ledger.Backlog(),
 		Counters: map[string]uint64{
@@ -258,6 +262,7 @@ func (s *Shard) Status() admin.NodeStatus {
 	s.replica.Counters(st.Counters)
 	if m.serving.Describe(&st); s.ground {
 		m.home.Describe(&st)
+		m.home.WarnOfFullAnchors(&st, s.cfg.Topology)
 	}
 	s.census.Describe(s.now, m.serving, &st)
 	s.leases.Describe(s.now, &st)

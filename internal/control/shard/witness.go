@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"baton/internal/base/wire"
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/stream"
 )
@@ -51,7 +50,7 @@ func (s *Shard) witness(home session.ShardID) (stream.Witness, bool) {
 func (s *Shard) lossWarning() string {
 	var names []string
 	for _, peer := range s.machine.outOfStep {
-		if !s.cfg.Topology.Is(peer.Core(), federation.Retired) {
+		if !s.cfg.Topology.Gone(peer) {
 			names = append(names, s.cfg.Topology.ShardName(peer))
 		}
 	}

@@ -49,7 +49,7 @@ func (p *Path) Frame(from session.NodeID, f *frame.Frame) {
 	case frame.Inbound:
 		p.Inbound(from, f)
 	case frame.Claim:
-		if p.routes.pool.Contains(f.Address) {
+		if p.routes.anchors(f.Address) {
 			p.Claim(from.Shard(), f)
 		}
 	case frame.Fence:

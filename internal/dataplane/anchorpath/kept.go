@@ -53,7 +53,7 @@ func (p *Path) Dropped(from session.NodeID, f *frame.Frame) {
 // keepAck keeps the Ack in an Inbound, if it has one. r may be nil, or of a later session.
 func (p *Path) keepAck(from session.NodeID, r *route, f *frame.Frame) {
 	ack, a, now := f.GatewayAck(), f.Packet.Destination, p.links.Now
-	if ack.By == 0 || ack.By.Gateway() != from || !p.routes.pool.Contains(a) {
+	if ack.By == 0 || ack.By.Gateway() != from || !p.routes.anchors(a) {
 		return
 	}
 	l := p.kept.lifeOf(now, ack.By)

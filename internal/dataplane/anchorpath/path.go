@@ -41,8 +41,13 @@ type Path struct {
 
 // New returns a Path with no routes. save takes a reading to its home.
 func New(links *leg.Links, counts *stats.Counts, save func(session.Reading)) *Path {
-	return &Path{links: links, counts: counts, kept: keptAcks{save: save}, gateways: map[session.ShardID]bool{}, routes: newRoutes(links.Topology.PoolOf(links.Self.Shard()))}
+	p := &Path{links: links, counts: counts, kept: keptAcks{save: save}, gateways: map[session.ShardID]bool{}}
+	p.FollowLayout()
+	return p
 }
+
+// FollowLayout takes up the pools that the links' topology has added to this anchor.
+func (p *Path) FollowLayout() { p.routes.grow(p.links.Topology.PoolsOf(p.links.Self.Shard())) }
 
 // Prefetch brings an address's route into the cache.
 func (p *Path) Prefetch(a session.Address) { memory.PrefetchAll(p.routes.place(a)) }
@@ -65,6 +70,9 @@ func (p *Path) Flush() mono.Time { return min(p.handAcks(), p.logTickets()) }
 
 // Closed forgets the route of a session.
 func (p *Path) Closed(id session.ID, a session.Address) {
+	if p.routes.early[a].ID == id {
+		delete(p.routes.early, a)
+	}
 	r := p.routes.at(a)
 	if r != nil && r.ID == id {
 		*r = route{}

@@ -24,26 +24,54 @@ type route struct {
 // routes is an anchor's table, laid out by address: a packet finds its route
 // with one cache miss, and the garbage collector has nothing to trace.
 type routes struct {
-	pool  federation.Block
+	pools []poolRoutes // in the layout's order, which only grows
+	// early has the logged routes whose pool this node's file has yet to list. The log may be ahead of the file.
+	early map[session.Address]session.Route
+}
+
+type poolRoutes struct {
+	federation.Block
 	pages []*[pageRoutes]route // made on first use
 }
 
-func newRoutes(pool federation.Block) routes {
-	return routes{pool: pool, pages: make([]*[pageRoutes]route, pool.Size/pageRoutes+1)}
+// grow adds the pools that are new, with their early routes.
+func (t *routes) grow(pools []federation.Block) {
+	if len(pools) <= len(t.pools) {
+		return
+	}
+	for _, pool := range pools[len(t.pools):] {
+		t.pools = append(t.pools, poolRoutes{pool, make([]*[pageRoutes]route, pool.Size/pageRoutes+1)})
+	}
+	early := t.early
+	t.early = nil
+	for _, r := range early { // the order does not matter
+		t.put(r)
+	}
 }
 
-// offset returns an address's place in the pool, if it has one.
-func (t *routes) offset(a session.Address) (session.Address, bool) {
-	return a - t.pool.First, t.pool.Contains(a)
+// page returns where the page of an address is kept, and its place in that page. The first is nil unless it is in a pool of this anchor.
+func (t *routes) page(a session.Address) (**[pageRoutes]route, session.Address) {
+	for i := range t.pools {
+		if pool := &t.pools[i]; pool.Contains(a) {
+			offset := a - pool.First
+			return &pool.pages[offset/pageRoutes], offset % pageRoutes
+		}
+	}
+	return nil, 0
+}
+
+func (t *routes) anchors(a session.Address) bool {
+	page, _ := t.page(a)
+	return page != nil
 }
 
 // place returns where an address's route is kept, or nil.
 func (t *routes) place(a session.Address) *route {
-	offset, ours := t.offset(a)
-	if !ours || t.pages[offset/pageRoutes] == nil {
+	page, i := t.page(a)
+	if page == nil || *page == nil {
 		return nil
 	}
-	return &t.pages[offset/pageRoutes][offset%pageRoutes]
+	return &(*page)[i]
 }
 
 // at returns the route of an address, or nil.
@@ -55,15 +83,17 @@ func (t *routes) at(a session.Address) *route {
 	return r
 }
 
-// put stores a route, if its address is of this anchor.
 func (t *routes) put(r session.Route) {
-	offset, ours := t.offset(r.Address)
-	if !ours {
+	page, i := t.page(r.Address)
+	if page == nil {
+		if t.early == nil {
+			t.early = map[session.Address]session.Route{}
+		}
+		t.early[r.Address] = r
 		return
 	}
-	page := &t.pages[offset/pageRoutes]
 	if *page == nil {
 		*page = new([pageRoutes]route)
 	}
-	(*page)[offset%pageRoutes] = route{Route: r}
+	(*page)[i] = route{Route: r}
 }

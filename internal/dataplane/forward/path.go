@@ -85,7 +85,14 @@ func (p *Path) Turn() (t triage.Turn) {
 }
 
 // SetTopology takes a federation that has grown.
-func (p *Path) SetTopology(t *federation.Topology) { p.links.Topology = t }
+func (p *Path) SetTopology(t *federation.Topology) {
+	grown := t.LayoutVersion() > p.links.Topology.LayoutVersion()
+	p.links.Topology = t
+	if grown {
+		p.Anchor.FollowLayout()
+		p.Serving.FollowLayout()
+	}
+}
 
 // Topology returns the federation.
 func (p *Path) Topology() *federation.Topology { return p.links.Topology }

@@ -52,7 +52,7 @@ var Topology = Index(File())
 // Address returns the nth of the addresses whose legs are on replicas 0 and 1.
 func Address(n int) session.Address {
 	const period = 48
-	return (Topology.PoolOf(Ground).First/period + 1 + session.Address(n)) * period
+	return (Topology.PoolsOf(Ground)[0].First/period + 1 + session.Address(n)) * period
 }
 
 // UDP returns a datagram of that size between two ports, marked as voice or not.

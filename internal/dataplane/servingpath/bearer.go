@@ -276,3 +276,13 @@ func (p *Path) log(b *bearer) {
 	}
 	p.control.Activated(b.Ref(), b.Ticket, b.Radio, b.spent())
 }
+
+// FollowLayout finds the anchors of the sessions that the log brought before this node's file had their pools.
+func (p *Path) FollowLayout() {
+	for b := range p.bearers.Values() {
+		if b.anchor == 0 {
+			b.anchor = p.links.Topology.AnchorOf(b.Address)
+			p.links.Keep(b.anchor, 1)
+		}
+	}
+}

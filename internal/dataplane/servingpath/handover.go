@@ -36,12 +36,12 @@ type transit struct {
 // heard is the source's first step. For a call it first has the anchor copy
 // voice to the target, so that the frames of the gap are waiting there.
 func (p *Path) heard(b *bearer, m radio.Heard) {
-	t, shard := b.traffic, p.links.Topology.ServingShard(m.Target, b.ID)
+	t, shard := b.traffic, p.links.Topology.TargetShard(m.Target, m.Shard, b.ID)
 	if t != nil {
 		t.leavingAt = p.now()
 	}
 	if t != nil && p.within(inCall, t.voiceAt) {
-		p.prepare(b, m.Target)
+		p.prepare(b, m)
 	}
 	if shard != 0 && t != nil && p.within(inCall, t.voiceAt) && !p.inCallOnBoard(b) {
 		p.claim(b, shard)

@@ -67,9 +67,9 @@ func (p *Path) unlock(b *bearer, m *radio.Activate) bool {
 }
 
 // prepare asks for a way back for a call that is about to move, unless it has one.
-func (p *Path) prepare(b *bearer, target session.CoreID) {
-	if !b.HasWayBack() || b.Grant.Target.Core() != target {
-		p.control.Prepare(b.Ref(), radio.Prepare{Target: target})
+func (p *Path) prepare(b *bearer, m radio.Heard) {
+	if !b.HasWayBack() || b.Grant.Target.Core() != m.Target {
+		p.control.Prepare(b.Ref(), radio.Prepare{Target: m.Target, Shard: m.Shard})
 	}
 }
 

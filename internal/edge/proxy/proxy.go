@@ -179,7 +179,7 @@ func (p *Proxy) keepLinks() {
 		return
 	}
 	p.warmAt = p.now.Add(warmEvery)
-	for _, home := range p.topology.GroundShards {
+	for _, home := range p.topology.Homes {
 		p.mesh.Warm(p.now, home)
 	}
 	p.mesh.Warm(p.now, p.core.Shard(0))

@@ -122,8 +122,10 @@ func (e *Egress) suspects() bool {
 func poolsIn(t *federation.Topology, routes []netip.Prefix) (pools []pool) {
 	for _, id := range t.Grounds {
 		core := t.Core(id)
-		if first := session.AddressOf(core.Pool.First); holding(routes, core.Pool.First) >= 0 {
-			pools = append(pools, pool{core.Name, first, first + session.Address(core.Pool.Size-1)})
+		for _, p := range core.Pools() {
+			if first := session.AddressOf(p.First); holding(routes, p.First) >= 0 {
+				pools = append(pools, pool{core.Name, first, first + session.Address(p.Size-1)})
+			}
 		}
 	}
 	return pools

@@ -24,7 +24,9 @@ func (b Block) part(from, to, whole uint64) Block {
 	return Block{b.First + session.Address(lo), uint32(hi - lo)}
 }
 
-func (p Pool) block() Block { return Block{session.AddressOf(p.First), p.Size} }
+func (b Block) ipRange() netipx.IPRange {
+	return netipx.IPRangeFrom(b.First.Addr(), (b.First + session.Address(b.Size-1)).Addr())
+}
 
 type route struct {
 	prefix netip.Prefix
@@ -44,7 +46,6 @@ func (t *Topology) index(c *Core) {
 	t.Grounds = append(t.Grounds, c.ID)
 	for s := range c.Shards {
 		t.GroundShards = append(t.GroundShards, c.ID.Shard(s))
-		t.pools = append(t.pools, c.Pool.block().part(uint64(s), uint64(s+1), uint64(len(c.Shards))))
 	}
 }
 
@@ -73,8 +74,8 @@ type stretch struct {
 // divide cuts the address space wherever a pool or a route begins or ends. The routes must be in order.
 func (t *Topology) divide() {
 	cuts := []session.Address{0}
-	for _, pool := range t.pools {
-		cuts = append(cuts, pool.First, pool.First+session.Address(pool.Size))
+	for _, r := range t.layout.Ranges {
+		cuts = append(cuts, r.Block().First, r.Block().First+session.Address(r.Size))
 	}
 	for _, r := range t.routes {
 		cuts = append(cuts, session.AddressOf(r.prefix.Addr()), session.AddressOf(netipx.PrefixLastIP(r.prefix))+1)
@@ -82,9 +83,9 @@ func (t *Topology) divide() {
 	slices.Sort(cuts)
 	for _, first := range slices.Compact(cuts) {
 		s := stretch{first: first}
-		pool := slices.IndexFunc(t.pools, func(b Block) bool { return b.Contains(first) })
+		pool := slices.IndexFunc(t.layout.Ranges, func(r Range) bool { return r.Block().Contains(first) })
 		if pool >= 0 {
-			s.anchor = t.GroundShards[pool]
+			s.anchor = t.layout.Ranges[pool].Anchor()
 		}
 		longest := slices.IndexFunc(t.routes, func(r route) bool { return r.prefix.Contains(first.Addr()) })
 		if longest >= 0 {
@@ -128,12 +129,14 @@ func (t *Topology) WayTo(a session.Address) (session.ShardID, []session.NodeID) 
 	return s.anchor, s.gateways
 }
 
-// PoolOf returns the addresses that a shard anchors: none, unless it is on the ground.
-func (t *Topology) PoolOf(s session.ShardID) Block {
-	if i := slices.Index(t.GroundShards, s); i >= 0 {
-		return t.pools[i]
+// PoolsOf returns the addresses that a shard anchors, oldest first.
+func (t *Topology) PoolsOf(s session.ShardID) (blocks []Block) {
+	for _, r := range t.layout.Ranges {
+		if r.Anchor() == s {
+			blocks = append(blocks, r.Block())
+		}
 	}
-	return Block{}
+	return blocks
 }
 
 // GatewayNodes returns the nodes of the gateways with the longest route to a, in file order. The caller must not change the list.
@@ -171,25 +174,6 @@ func (t *Topology) GatewayPeers(id session.NodeID) []session.NodeID {
 		}
 	}
 	return peers
-}
-
-// Blocks returns the addresses that only this home shard allocates: one block
-// of each anchor's pool, in the order of GroundShards.
-func (t *Topology) Blocks(home session.ShardID) []Block {
-	var before, whole uint64
-	for _, id := range t.Grounds {
-		if id == home.Core() {
-			before = whole
-		}
-		whole += t.Core(id).weight()
-	}
-	c := t.Core(home.Core())
-	blocks := make([]Block, len(t.pools))
-	for i, pool := range t.pools {
-		share := pool.part(before, before+c.weight(), whole)
-		blocks[i] = share.part(uint64(home.Index()), uint64(home.Index()+1), uint64(len(c.Shards)))
-	}
-	return blocks
 }
 
 func (c *Core) weight() uint64 { return uint64(max(c.Weight, 1)) }

@@ -3,6 +3,7 @@ package federation
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/session"
@@ -76,4 +77,9 @@ func (t *Topology) keepsOut(old *Topology) error {
 		}
 	}
 	return nil
+}
+
+// dropCredentials removes the entries of the nodes whose names begin so.
+func (f *File) dropCredentials(prefix string) {
+	f.Credentials = slices.DeleteFunc(slices.Clone(f.Credentials), func(of Credential) bool { return strings.HasPrefix(of.Node, prefix) })
 }

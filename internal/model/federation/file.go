@@ -55,6 +55,7 @@ type File struct {
 	TopUpsKnownFrom time.Time    `yaml:"top_ups_known_from,omitempty"`
 	Credentials     []Credential `yaml:"credentials,omitempty"` // written by `baton credentials`
 	Cores           []Core       `yaml:"cores"`
+	Layout          *Layout      `yaml:"layout,omitempty"` // written by `baton apply`, once the federation has grown
 }
 
 // Restore is set in a federation that was made from a backup.
@@ -87,14 +88,15 @@ const (
 
 // Core describes one core. Cores are numbered from 1 in file order, so new ones go last.
 type Core struct {
-	ID     session.CoreID `yaml:"id"`
-	Name   string         `yaml:"name"`
-	Kind   Kind           `yaml:"kind"`
-	Pool   Pool           `yaml:"pool,omitempty"`                    // ground: the addresses that it anchors
-	Weight int            `yaml:"weight,omitempty" number:"nonzero"` // ground: its share, as a home, of every pool (default 1)
-	Routes []netip.Prefix `yaml:"routes,omitempty"`                  // gateway: the destinations behind it
-	Retire bool           `yaml:"retire,omitempty"`                  // plane: asks `baton apply` to retire it
-	Edge   *EdgeConfig    `yaml:"edge,omitempty"`                    // edge: its core and its gNBs
+	ID        session.CoreID `yaml:"id"`
+	Name      string         `yaml:"name"`
+	Kind      Kind           `yaml:"kind"`
+	Pool      Pool           `yaml:"pool,omitempty"`                    // ground: the addresses that it anchors
+	MorePools []Pool         `yaml:"more_pools,omitempty"`              // ground: further such addresses
+	Weight    int            `yaml:"weight,omitempty" number:"nonzero"` // ground: its share, as a home, of every pool (default 1)
+	Routes    []netip.Prefix `yaml:"routes,omitempty"`                  // gateway: the destinations behind it
+	Retire    bool           `yaml:"retire,omitempty"`                  // plane: asks `baton apply` to retire it
+	Edge      *EdgeConfig    `yaml:"edge,omitempty"`                    // edge: its core and its gNBs
 	// Capacity bounds the calls that a plane or a ground core admits.
 	Capacity Capacity `yaml:"capacity,omitempty"`
 	Shards   []Shard  `yaml:"shards,omitempty"`
@@ -108,7 +110,9 @@ type Pool struct {
 
 // Shard lists the replicas of one Raft group.
 type Shard struct {
-	Nodes []Node `yaml:"nodes"`
+	Nodes []Node `yaml:"nodes,omitempty"`
+	// Retire asks `baton apply` to retire a plane's shard. It then loses its nodes, and keeps its place, since that is its name.
+	Retire bool `yaml:"retire,omitempty"`
 }
 
 // Node says where one process is reached, and where it listens if that differs.

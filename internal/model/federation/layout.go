@@ -1,139 +1,148 @@
 package federation
 
 import (
-	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io/fs"
-	"path/filepath"
+	"net/netip"
 	"slices"
-	"strings"
+
+	"baton/internal/base/yamlfile"
+	"baton/internal/model/level"
+	"baton/internal/model/session"
 )
 
-// A federation's layout is the part of its file that stored state rests on. With another
-// pool or weight, two homes would give out one address; with another number of replicas, two majorities need not meet. So a layout
-// changes only in the ways that Succeeds lists. Three things hold it to that: a node's disk keeps the last
-// file that it accepted, the commands compare a file with those, and nodes whose
-// layouts differ cannot shake hands, which stops one that has no disk to remember with.
+// Layout says which shard holds each subscriber, anchors each address and serves each session.
+//
+// A federation that has never grown has no Layout in its file: formulas over its cores give one. The first change writes
+// that down, and so moves no data. From then on only `baton apply` changes it, by the steps in growth.go.
+type Layout struct {
+	// Version counts those steps. Each shard logs every version: see control/shard/layout.go.
+	Version uint64  `yaml:"version"`
+	Realms  []Realm `yaml:"realms"`
+	// Ranges only grows. Homes allocate from the first OpenRanges; the others are routed, and wait until everybody knows of them.
+	Ranges     []Range `yaml:"ranges"`
+	OpenRanges int     `yaml:"open_ranges"`
+	// Serving lists the cores whose shards have changed. Every shard of any other core serves phones.
+	Serving []Serving `yaml:"serving,omitempty"`
+}
 
-// setting is one value of a layout.
-type setting struct{ name, value string }
+// Realm is a founding ground core, as the name of a set of subscribers. SIMs name it, so it never changes.
+type Realm struct {
+	Core  session.CoreID `yaml:"core"`
+	Homes int            `yaml:"homes"`           // how many shards it was founded with
+	Pools []Pool         `yaml:"pools,omitempty"` // that it was founded with
+}
 
-// shared lists the settings that every node acts on, whatever planes and gateways it knows of.
-func (f *File) shared() []setting {
-	var grounds []string
-	var ofGrounds []setting
+// Range is a run of addresses that one shard anchors.
+type Range struct {
+	First netip.Addr     `yaml:"first"`
+	Size  uint32         `yaml:"size"`
+	Core  session.CoreID `yaml:"core"`
+	Shard int            `yaml:"shard"`
+}
+
+// Anchor returns the shard that anchors the range.
+func (r Range) Anchor() session.ShardID { return r.Core.Shard(r.Shard) }
+
+// Block returns the range's addresses.
+func (r Range) Block() Block { return Pool{r.First, r.Size}.Block() }
+
+// Serving says which of a core's shards take sessions, by their places in the core.
+type Serving struct {
+	Core   session.CoreID `yaml:"core"`
+	Shards []int          `yaml:"shards,flow"`           // new sessions and grants go to these
+	Closed []int          `yaml:"closed,flow,omitempty"` // these are being retired, and refuse new sessions
+	// Lasting is how many of its first shards have served without a break since the core was added. Every phone's file has those.
+	Lasting int `yaml:"lasting"`
+}
+
+// LayoutInForce returns the file's layout, or else the one that the formulas give. The caller must not change its lists.
+func (f *File) LayoutInForce() Layout {
+	if f.Layout != nil {
+		return *f.Layout
+	}
+	var realms []Realm
 	for _, c := range f.Cores {
 		if c.Kind == Ground {
-			grounds = append(grounds, fmt.Sprintf("%d: %s", c.ID, c.Name))
-			ofGrounds = append(ofGrounds, c.settings()...)
+			realms = append(realms, Realm{c.ID, len(c.Shards), c.Pools()})
 		}
 	}
-	return append([]setting{
-		{"the network", f.MCC + "-" + f.MNC},
-		{"home_public_key", strings.ToLower(f.HomePublicKey)},
-		{"the generation", fmt.Sprint(f.Generation)},
-		{"restore", fmt.Sprint(f.Restore)},
-		{"the list of ground cores", "[" + strings.Join(grounds, ", ") + "]"},
-	}, ofGrounds...)
+	return foundedWith(realms)
 }
 
-func (c *Core) settings() []setting {
-	replicas := make([]int, len(c.Shards))
-	for i, shard := range c.Shards {
-		replicas[i] = len(shard.Nodes)
+// foundedWith returns version zero, in which each realm's shards anchor equal parts of its pools.
+func foundedWith(realms []Realm) Layout {
+	l := Layout{Realms: realms}
+	for _, realm := range realms {
+		l.Ranges = append(l.Ranges, cutEqually(realm.Core, realm.Homes, realm.Pools)...)
 	}
-	settings := []setting{{fmt.Sprint("core ", c.ID), fmt.Sprintf("the %s %s", c.Kind, c.Name)}}
-	if c.Kind.Stateless() { // its nodes store nothing, and need no majority
-		return settings
-	}
-	settings = append(settings, setting{"the number of nodes in each shard of " + c.Name, fmt.Sprint(replicas)})
-	if c.Kind != Ground {
-		return settings
-	}
-	return append(settings,
-		setting{"the pool of " + c.Name, fmt.Sprintf("%d addresses from %v", c.Pool.Size, c.Pool.First)},
-		setting{"the weight of " + c.Name, fmt.Sprint(c.weight())})
+	l.OpenRanges = len(l.Ranges)
+	return l
 }
 
-// compare names the first difference. A setting that decides which others follow comes before them.
-func compare(was, is []setting) error {
-	for i := range min(len(was), len(is)) {
-		if was[i] != is[i] {
-			return fmt.Errorf("%s cannot change from %s to %s, except by restoring a backup into a new federation", was[i].name, was[i].value, is[i].value)
+func cutEqually(core session.CoreID, shards int, pools []Pool) (ranges []Range) {
+	for _, pool := range pools {
+		for s := range shards {
+			part := pool.Block().part(uint64(s), uint64(s+1), uint64(shards))
+			ranges = append(ranges, Range{part.First.Addr(), part.Size, core, s})
+		}
+	}
+	return ranges
+}
+
+// serving returns a core's entry, or the one that it would have. Its lists must not be changed.
+func (l *Layout) serving(c *Core) Serving {
+	if i := slices.IndexFunc(l.Serving, func(s Serving) bool { return s.Core == c.ID }); i >= 0 {
+		return l.Serving[i]
+	}
+	all := Serving{Core: c.ID, Lasting: len(c.Shards)}
+	for s := range c.Shards {
+		all.Shards = append(all.Shards, s)
+	}
+	return all
+}
+
+var errNeedsLevel = fmt.Errorf("more pools, and changes of shards or of ground cores, need level %d: run `baton upgrade finalise` first", level.V4)
+
+// validateLayout runs after each core has passed Core.validate. The layout may lack what an operator has just added to the cores.
+func (f *File) validateLayout() error {
+	usesLayout := func(c Core) bool {
+		return len(c.MorePools) > 0 || slices.ContainsFunc(c.Shards, func(s Shard) bool { return s.Retire })
+	}
+	if !f.AtLevel(level.V4) && (f.Layout != nil || slices.ContainsFunc(f.Cores, usesLayout)) {
+		return errNeedsLevel
+	}
+	if f.Layout == nil {
+		return nil
+	}
+	return yamlfile.At(f.Layout.validate(&Topology{File: *f}), "layout")
+}
+
+func (l *Layout) validate(t *Topology) error {
+	missing := func(list string, i int) error {
+		return yamlfile.At(errors.New("the layout names a shard that the cores lack. Leave `layout` as `baton apply` wrote it, and delete no core or shard"), list, i)
+	}
+	has := func(core session.CoreID, shard int) bool {
+		return shard >= 0 && shard < MaxShards && t.Replicas(core.Shard(shard)) > 0
+	}
+	if l.Version == 0 || len(l.Realms) == 0 || l.OpenRanges < 0 || l.OpenRanges > len(l.Ranges) {
+		return errors.New("the layout is not as `baton apply` wrote it")
+	}
+	for i, r := range l.Realms {
+		if !t.Is(r.Core, Ground) || !has(r.Core, r.Homes-1) || slices.ContainsFunc(r.Pools, func(p Pool) bool { return !p.valid() }) {
+			return missing("realms", i)
+		}
+	}
+	for i, r := range l.Ranges {
+		if !t.Is(r.Core, Ground) || !has(r.Core, r.Shard) || !r.First.Is4() {
+			return missing("ranges", i)
+		}
+	}
+	for i, s := range l.Serving {
+		lacks := func(shard int) bool { return !has(s.Core, shard) }
+		if len(s.Shards) == 0 || slices.ContainsFunc(s.Shards, lacks) || lacks(s.Lasting-1) {
+			return missing("serving", i)
 		}
 	}
 	return nil
-}
-
-// ErrBehind means that a file is a copy from before a step of `baton apply`.
-var ErrBehind = errors.New("the file is out of date")
-
-// Succeeds fails unless nodes that have run with old may run with t. Any file may add planes, gateways and edges, add
-// and retire gateway nodes, retire edges, and move nodes. What must be prepared for needs a higher revision, which only `baton apply` writes.
-func (t *Topology) Succeeds(old *Topology) error {
-	if t.Revision < old.Revision {
-		return fmt.Errorf("%w: it has revision %d, and %d is in force", ErrBehind, t.Revision, old.Revision)
-	}
-	if err := compare(old.shared(), t.shared()); err != nil {
-		return err
-	}
-	applied := t.Revision > old.Revision
-	if t.Lease != old.Lease && !applied {
-		return fmt.Errorf("the lease cannot change from %v to %v by hand: run `baton apply`", old.Lease, t.Lease)
-	}
-	for _, was := range old.Cores {
-		is := t.Core(was.ID)
-		switch {
-		case is == nil && was.Kind != Plane:
-			return fmt.Errorf("%s cannot be removed", was.Name)
-		case is == nil, is.Kind == Retired && was.Kind == Plane && !applied:
-			return fmt.Errorf("%s cannot be removed by hand: keep it, add `retire: true` to it, and run `baton apply`", was.Name)
-		case is.Kind == Retired && was.Kind == Plane && is.Name == was.Name:
-			continue
-		}
-		if err := compare(was.settings(), is.settings()); err != nil {
-			return err
-		}
-		if t.Replicas(was.ID.Shard(0)) < old.Replicas(was.ID.Shard(0)) {
-			return fmt.Errorf("a node of %s cannot be deleted, since those after it would change names: keep it, and add `retire: true` to it", was.Name)
-		}
-	}
-	return cmp.Or(t.keepsLevel(old), t.keepsOut(old), t.keepsIncarnations(old))
-}
-
-// Fingerprint is the same for a topology and all that succeed it.
-func (t *Topology) Fingerprint() [sha256.Size]byte { return t.fingerprint }
-
-func (f *File) hashLayout() [sha256.Size]byte {
-	var values []byte
-	for _, s := range f.shared() {
-		values = fmt.Appendln(values, s.value)
-	}
-	return sha256.Sum256(values)
-}
-
-// RememberedPath is where a node's disk keeps the last federation file that it accepted.
-func RememberedPath(dataDir string) string { return filepath.Join(dataDir, FileName) }
-
-// Remembered reads that file. It returns nil if the disk has none yet.
-func Remembered(dataDir string) (*Topology, error) {
-	t, err := Load(RememberedPath(dataDir))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
-	return t, err
-}
-
-// KeepingPlanesOf returns t with its retired planes as old had them, for a phone that may still be tuned to one.
-func (t *Topology) KeepingPlanesOf(old *Topology) *Topology {
-	kept := *t
-	kept.Cores = slices.Clone(t.Cores)
-	for _, c := range old.Cores {
-		if t.Is(c.ID, Retired) {
-			kept.Cores[c.ID-1] = c
-		}
-	}
-	return &kept
 }

@@ -3,10 +3,10 @@ package federation
 import (
 	"errors"
 	"fmt"
-	"slices"
-	"strings"
+	"net/netip"
 
 	"baton/internal/model/level"
+	"baton/internal/model/session"
 )
 
 // LevelInForce returns the level that the file states, or else the one from before files stated any.
@@ -39,18 +39,35 @@ func (t *Topology) keepsLevel(old *Topology) error {
 
 // ForOldPhones returns the file without the keys and kinds that came with level 4, since a phone of level 3 refuses those.
 // An edge stays as a retired core, so that the cores after it keep their ids. A sky that such a phone cannot work out is left out whole.
+// A core has only its lasting shards, which is where a source sends a phone that names none.
 func (f *File) ForOldPhones() File {
 	old := f.Clone()
 	old.Level, old.Access = 0, Access{}
 	if old.Orbit != nil && old.Orbit.Level() > level.V3 {
 		old.Orbit = nil
 	}
-	for i, c := range old.Cores {
+	old.Layout = nil
+	layout := f.LayoutInForce()
+	for i, c := range f.Cores {
 		old.Cores[i].Capacity = Capacity{}
-		if c.Kind == Edge {
-			old.Cores[i] = Core{ID: c.ID, Name: c.Name, Kind: Retired}
-			old.Credentials = slices.DeleteFunc(slices.Clone(old.Credentials), func(of Credential) bool { return strings.HasPrefix(of.Node, c.Name+".") })
+		switch {
+		case c.Kind == Edge:
+			old.BuryCore(c.ID)
+		case c.Kind.Serves():
+			old.Cores[i].Shards, old.Cores[i].MorePools = old.Cores[i].Shards[:layout.serving(&c).Lasting], nil
+		}
+		for _, pool := range c.MorePools {
+			old.addPoolAsCore(pool)
 		}
 	}
 	return old
+}
+
+// addPoolAsCore tells a phone of level 3 that some addresses are phones', in the only way that it understands. The core covers no phone.
+func (f *File) addPoolAsCore(pool Pool) {
+	id := session.CoreID(len(f.Cores) + 1)
+	f.Cores = append(f.Cores, Core{
+		ID: id, Name: fmt.Sprintf("more-pools-%d", id), Kind: Ground, Pool: pool,
+		Shards: []Shard{{Nodes: []Node{{Address: netip.AddrPortFrom(Nowhere, uint16(id))}}}},
+	})
 }

@@ -18,11 +18,17 @@ type Topology struct {
 	File
 	HomeKey      [32]byte          // HomePublicKey, decoded
 	Grounds      []session.CoreID  // in file order
-	GroundShards []session.ShardID // in file order
+	GroundShards []session.ShardID // in file order. Each may anchor addresses.
+	Realms       []session.CoreID  // the Grounds that a subscriber's home can be
+	Homes        []session.ShardID // the GroundShards that hold subscribers and ledgers
 
 	fingerprint [sha256.Size]byte
 
-	pools     []Block // of GroundShards, in the same order
+	layout  Layout
+	slots   []Slots   // by core
+	serving []Serving // by core
+	homes   map[session.ShardID]bool
+
 	gateways  []session.NodeID
 	routes    []route // longest prefix first
 	stretches []stretch
@@ -47,6 +53,7 @@ func New(f File) (*Topology, error) {
 		t.index(&t.Cores[i])
 	}
 	slices.SortStableFunc(t.routes, func(a, b route) int { return b.prefix.Bits() - a.prefix.Bits() })
+	t.indexLayout()
 	t.divide()
 	t.indexEdges()
 	if err := t.indexCredentials(); err != nil {
@@ -140,24 +147,4 @@ func (t *Topology) NodeNamed(name string) (session.NodeID, error) {
 // ServingNetwork returns the serving network name of TS 33.501 clause 6.1.1.4.
 func (t *Topology) ServingNetwork() string {
 	return fmt.Sprintf("5G:mnc%03s.mcc%s.3gppnetwork.org", t.MNC, t.MCC)
-}
-
-// HomeShard returns the shard that holds the subscriber if that ground core is its home.
-func (t *Topology) HomeShard(home session.CoreID, imsi session.IMSI) session.ShardID {
-	return home.Shard(int(uint32(imsi.Hash()) % uint32(len(t.Core(home).Shards))))
-}
-
-// DefaultHome returns the home of a subscriber who was provisioned without one.
-func (t *Topology) DefaultHome(imsi session.IMSI) session.CoreID {
-	return t.Grounds[(imsi.Hash()>>32)%uint64(len(t.Grounds))]
-}
-
-// ServingShard returns the shard of that core that would serve the session,
-// or zero if the core serves no phones.
-func (t *Topology) ServingShard(core session.CoreID, id session.ID) session.ShardID {
-	c := t.Core(core)
-	if c == nil || !c.Kind.Serves() {
-		return 0
-	}
-	return core.Shard(id.Shard(len(c.Shards)))
 }

@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
 	"slices"
 	"time"
 
 	"baton/internal/base/yamlfile"
-	"baton/internal/model/session"
 )
 
 // Limits of a federation.
@@ -70,7 +68,7 @@ func (f *File) validate() error {
 	if len(grounds) == 0 {
 		return errors.New("a federation needs at least one ground core")
 	}
-	return cmp.Or(f.validateSites(), f.validateEdges())
+	return cmp.Or(f.validateSites(), f.validateEdges(), f.validateLayout())
 }
 
 func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) error {
@@ -91,9 +89,14 @@ func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) erro
 		return yamlfile.At(fmt.Errorf("weight %d must be from 1 to %d", c.Weight, MaxWeight), "weight")
 	case c.Kind != Gateway && len(c.Routes) > 0:
 		return yamlfile.At(errors.New("only a gateway has routes"), "routes")
+	case c.Kind != Ground && len(c.MorePools) > 0:
+		return yamlfile.At(errors.New("only a ground core has pools"), "more_pools")
 	}
 	for s, shard := range c.Shards {
-		if len(shard.Nodes) == 0 || len(shard.Nodes) > MaxReplicas {
+		if shard.Retire && (c.Kind != Plane || s == 0) {
+			return yamlfile.At(errors.New("only a plane's shards can be retired, and not its first"), "shards", s, "retire")
+		}
+		if len(shard.Nodes) == 0 && !shard.Retire || len(shard.Nodes) > MaxReplicas {
 			err := fmt.Errorf("a shard has %d nodes; it must have 1 to %d", len(shard.Nodes), MaxReplicas)
 			if retired := slices.IndexFunc(shard.Nodes, func(n Node) bool { return n.Retire }); retired >= 0 {
 				return yamlfile.At(fmt.Errorf("%w. Write the new node in place of this retired one", err), "shards", s, "nodes", retired)
@@ -114,19 +117,7 @@ func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) erro
 			return yamlfile.At(fmt.Errorf("route %v is not IPv4", r), "routes", i)
 		}
 	}
-	if c.Kind != Ground {
-		return nil
-	}
-	if !c.Pool.First.Is4() || c.Pool.First.IsUnspecified() || c.Pool.Size == 0 ||
-		uint64(session.AddressOf(c.Pool.First))+uint64(c.Pool.Size) > math.MaxUint32 {
-		return yamlfile.At(errors.New("a ground core needs a pool: a first IPv4 address and a size that fits after it"), "pool")
-	}
-	for _, other := range grounds {
-		if a, b := c.Pool.block(), other.Pool.block(); a.Contains(b.First) || b.Contains(a.First) {
-			return yamlfile.At(fmt.Errorf("its pool overlaps that of %q", other.Name), "pool")
-		}
-	}
-	return nil
+	return c.validatePools(grounds)
 }
 
 func (n Node) validate(addresses map[writtenAddress]bool) error {

@@ -41,3 +41,9 @@ func (n NodeID) String() string { return fmt.Sprintf("%v.%d", n.Shard(), n.Repli
 
 // Cell is a patch of ground. Its phones share their coverage.
 type Cell uint32
+
+// ShardChoice is the shard of a core that a phone asks for: its index, plus one. Zero leaves the choice to the cores.
+type ShardChoice uint8
+
+// Choice returns the ShardChoice that names s.
+func (s ShardID) Choice() ShardChoice { return ShardChoice(s.Index() + 1) }

@@ -152,6 +152,9 @@ func (c *chart) ends(peer session.NodeID) (lead, other session.NodeID) {
 func (c *chart) relayIn(core session.CoreID, peer session.NodeID, turn int) session.NodeID {
 	lead, other := c.ends(peer)
 	shard := core.Shard((lead.Shard().Index() + int(other.Core())) % len(c.topology.Core(core).Shards))
+	if c.topology.Gone(shard) {
+		shard = core.Shard(0)
+	}
 	replicas, first := c.topology.Replicas(shard), lead.Replica()
 	for step := range replicas {
 		site := c.topology.Site(shard.Node((first + step) % replicas))

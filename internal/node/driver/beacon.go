@@ -29,7 +29,7 @@ func (c *ControlLoop) publishLostHomes(now mono.Time) {
 // writeBeacon is called only while phones listen. It keeps its word fresh of the anchors that this replica has sessions or grants of.
 func (l *PacketLoop) writeBeacon(m *radio.Beacon) {
 	grounds := l.path.Topology().GroundShards
-	m.Busy, m.LostHomes, m.LostAnchors, m.GroundTrip = uint8(100*min(l.pressure.Busy(), 1)), grounds, m.LostAnchors[:0], 0
+	m.Busy, m.LostHomes, m.LostAnchors, m.GroundTrip = uint8(100*min(l.pressure.Busy(), 1)), l.path.Topology().Homes, m.LostAnchors[:0], 0
 	if homes := l.control.lostHomes.Load(); homes != nil && l.now.Sub(homes.at) < homesLast {
 		m.LostHomes = homes.list
 	}

@@ -25,7 +25,7 @@ func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Res
 	candidates := places{}
 	for i, c := range changes {
 		b.results[i].Outcome = admin.NoSubscriber
-		for _, ground := range t.Grounds {
+		for _, ground := range t.Realms {
 			if c.Home == 0 || c.Home == ground {
 				candidates.add(t, ground, c.IMSI, i)
 			}

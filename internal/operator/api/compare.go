@@ -40,7 +40,7 @@ func (s *server) compare(ctx context.Context, shard session.ShardID) (doubled []
 		}
 		imsi, others := func(i int) session.IMSI { return page.Subscribers[i].IMSI }, places{}
 		for i := range page.Subscribers {
-			for _, ground := range t.Grounds {
+			for _, ground := range t.Realms {
 				if ground != shard.Core() {
 					others.add(t, ground, imsi(i), i)
 				}

@@ -37,7 +37,7 @@ func livingOf(copies []aCopy) []aCopy {
 func (b *batch) changeCopies(ctx context.Context, changes model.Changes, suspects map[int]bool, mustWait bool) error {
 	t, everywhere := b.node.Topology(), places{}
 	for i := range changes {
-		for _, ground := range t.Grounds {
+		for _, ground := range t.Realms {
 			everywhere.add(t, ground, b.imsi(i), i)
 		}
 	}

@@ -11,7 +11,6 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
@@ -76,7 +75,7 @@ func (s *server) status(ctx context.Context, _ *nothing) (*reply[model.Status], 
 	var shards []session.ShardID
 	for i := range t.Cores {
 		if c := &t.Cores[i]; !c.Kind.Stateless() {
-			shards = append(shards, shardsOf(c)...)
+			shards = append(shards, c.ShardIDs()...)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusLimit)
@@ -141,7 +140,7 @@ func (s *server) tellCore(ctx context.Context, name string, request admin.Reques
 	if c == nil || c.Kind.Stateless() {
 		return huma.Error404NotFound(fmt.Sprintf("no core that serves phones is named %.70q", name))
 	}
-	return s.tell(ctx, shardsOf(c), request)
+	return s.tell(ctx, c.ShardIDs(), request)
 }
 
 // tell makes the same request of several shards at once.
@@ -154,12 +153,4 @@ func (s *server) tell(ctx context.Context, shards []session.ShardID, request adm
 		})
 	}
 	return group.Wait()
-}
-
-func shardsOf(c *federation.Core) []session.ShardID {
-	shards := make([]session.ShardID, len(c.Shards))
-	for i := range shards {
-		shards[i] = c.ID.Shard(i)
-	}
-	return shards
 }

@@ -22,12 +22,12 @@ type ShardPath struct {
 }
 
 func (p ShardPath) home(t *federation.Topology) (session.ShardID, error) {
-	for _, shard := range t.GroundShards {
+	for _, shard := range t.Homes {
 		if t.ShardName(shard) == p.Shard {
 			return shard, nil
 		}
 	}
-	return 0, huma.Error404NotFound(fmt.Sprintf("%.70q is not a home shard, such as %s", p.Shard, t.ShardName(t.GroundShards[0])))
+	return 0, huma.Error404NotFound(fmt.Sprintf("%.70q is not a home shard, such as %s", p.Shard, t.ShardName(t.Homes[0])))
 }
 
 // ledger is home for a request that may say which ledger it means.

@@ -27,7 +27,7 @@ type searchRequest struct {
 func (s *server) search(ctx context.Context, in *searchRequest) (*reply[model.SubscriberList], error) {
 	t := s.node.Topology()
 	list := model.SubscriberList{Subscribers: []model.SubscriberView{}}
-	var place, cursor uint32 // the shard's place in GroundShards, and the cursor within it
+	var place, cursor uint32 // the shard's place in Homes, and the cursor within it
 	if in.Cursor != "" {
 		if _, err := fmt.Sscanf(in.Cursor, "%d-%d", &place, &cursor); err != nil {
 			return nil, invalid(fmt.Errorf("cursor %.70q is not the `next` of a page", in.Cursor))
@@ -39,12 +39,12 @@ func (s *server) search(ctx context.Context, in *searchRequest) (*reply[model.Su
 			return &reply[model.SubscriberList]{list}, nil
 		}
 	}
-	for began := time.Now(); int(place) < len(t.GroundShards); {
+	for began := time.Now(); int(place) < len(t.Homes); {
 		if len(list.Subscribers) >= in.Limit || time.Since(began) > searchLimit {
 			list.Next = fmt.Sprintf("%d-%d", place, cursor)
 			break
 		}
-		shard := t.GroundShards[place]
+		shard := t.Homes[place]
 		page, err := s.searchShard(ctx, shard, admin.ScanSubscribers{Cursor: cursor, Prefix: in.Prefix, Limit: in.Limit - len(list.Subscribers)})
 		switch {
 		case errors.Is(err, admin.ErrUnavailable) && in.Prefix != "" && ctx.Err() == nil:

@@ -60,10 +60,10 @@ func (s *server) withdraw(ctx context.Context, in *someMoves) (*nothing, error) 
 	}
 	audit(ctx, map[string]any{"to": in.To, "opens": in.Opens, "cells": in.Cells})
 	if !s.node.Topology().AtLevel(level.V4) {
-		return nil, s.tell(ctx, shardsOf(core), admin.Withdraw{Filter: filter})
+		return nil, s.tell(ctx, core.ShardIDs(), admin.Withdraw{Filter: filter})
 	}
 	var group errgroup.Group
-	for _, shard := range shardsOf(core) {
+	for _, shard := range core.ShardIDs() {
 		group.Go(func() error { return s.withdrawAt(ctx, shard, filter) })
 	}
 	return nil, group.Wait()
@@ -115,7 +115,7 @@ func (s *server) listMoves(ctx context.Context, in *someMoves) (*reply[model.Cov
 		shards int
 	}
 	var all []held
-	for _, shard := range shardsOf(core) {
+	for _, shard := range core.ShardIDs() {
 		moves, err := s.movesOf(ctx, shard, filter)
 		if err != nil {
 			return nil, err
@@ -134,7 +134,7 @@ func (s *server) listMoves(ctx context.Context, in *someMoves) (*reply[model.Cov
 	plan := model.CoveragePlan{Moves: []model.PlannedMove{}}
 	for _, m := range all {
 		move := model.Move{Cells: m.Cells, To: t.Core(m.To).Name, Opens: shownTime(m.OpensUnixMs), Closes: shownTime(m.ClosesUnixMs)}
-		plan.Moves = append(plan.Moves, model.PlannedMove{Move: move, Partial: m.shards < len(core.Shards)})
+		plan.Moves = append(plan.Moves, model.PlannedMove{Move: move, Partial: m.shards < len(core.ShardIDs())})
 	}
 	return &reply[model.CoveragePlan]{plan}, nil
 }

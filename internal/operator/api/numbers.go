@@ -17,7 +17,7 @@ func (r *round) renumbers(i int) bool {
 // findTakenNumbers asks every home shard, since no table says where a number's holder lives.
 func (r *round) findTakenNumbers(ctx context.Context, items []int) error {
 	everywhere := places{}
-	for _, shard := range r.node.Topology().GroundShards {
+	for _, shard := range r.node.Topology().Homes {
 		everywhere[shard] = items
 	}
 	r.taken = map[int]bool{}

@@ -48,18 +48,18 @@ func (s *server) definePlan(ctx context.Context, definition admin.DefinePlan) (a
 	}
 	t := s.node.Topology()
 	if !repeatOf(ctx).firstSent.IsZero() { // a survey of nobody, which refuses a repeat from before a restore
-		if _, err := s.newBatch(ctx, 0, nil).survey(ctx, t.GroundShards[0], nil, false); err != nil {
+		if _, err := s.newBatch(ctx, 0, nil).survey(ctx, t.PlansKeeper(), nil, false); err != nil {
 			return admin.Plan{}, err
 		}
 	}
-	defined, err := ask(ctx, s, t.GroundShards[0], definition)
+	defined, err := ask(ctx, s, t.PlansKeeper(), definition)
 	if err != nil {
 		return admin.Plan{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	var group errgroup.Group
-	for _, home := range t.GroundShards[1:] {
+	for _, home := range t.Homes[1:] {
 		group.Go(func() error {
 			for ; ctx.Err() == nil; time.Sleep(askEvery) {
 				if info, err := admin.Do(ctx, s.node, home, admin.GetHome{}); err == nil && info.PlanRevision >= defined.Revision {
@@ -72,9 +72,13 @@ func (s *server) definePlan(ctx context.Context, definition admin.DefinePlan) (a
 	return defined.Plan, group.Wait()
 }
 
-// plans lists the plans of this node's own shard. Every home shard has the same.
+// plans lists the plans of this node's own shard, if that is a home. Every home shard has the same.
 func (s *server) plans(ctx context.Context, _ *nothing) (*reply[model.Plans], error) {
-	plans, err := ask(ctx, s, s.node.Status().Node.Shard(), admin.ListPlans{})
+	home := s.node.Status().Node.Shard()
+	if t := s.node.Topology(); !t.IsHome(home) {
+		home = t.PlansKeeper()
+	}
+	plans, err := ask(ctx, s, home, admin.ListPlans{})
 	list := make([]model.Plan, len(plans))
 	for i, p := range plans {
 		list[i] = model.PlanOf(p)
@@ -85,11 +89,15 @@ func (s *server) plans(ctx context.Context, _ *nothing) (*reply[model.Plans], er
 
 // warnOfOtherPlans adds a warning to each home whose plans are not the first home's. One that is ahead has only answered later.
 func warnOfOtherPlans(t *federation.Topology, shards []model.ShardStatus) {
-	name := t.ShardName(t.GroundShards[0])
+	name := t.ShardName(t.PlansKeeper())
 	first := shards[slices.IndexFunc(shards, func(s model.ShardStatus) bool { return s.Name == name })].Leader
+	homes := map[string]bool{}
+	for _, home := range t.Homes {
+		homes[t.ShardName(home)] = true
+	}
 	for _, shard := range shards {
 		home := shard.Leader
-		if first == nil || home == nil || shard.Kind != string(federation.Ground) || first.Closed || home.Closed {
+		if first == nil || home == nil || !homes[shard.Name] || first.Closed || home.Closed {
 			continue
 		}
 		if home.PlanDigest != first.PlanDigest && home.PlanRevision <= first.PlanRevision {

@@ -30,7 +30,7 @@ func (r *round) locate(ctx context.Context, items []int) error {
 	t, candidates, found := r.node.Topology(), places{}, r.found
 	for _, i := range items {
 		found[i] = located{}
-		for _, ground := range t.Grounds {
+		for _, ground := range t.Realms {
 			candidates.add(t, ground, r.imsi(i), i)
 		}
 	}
@@ -131,13 +131,13 @@ func (r *round) claimAndLook(ctx context.Context, items []int) error {
 	for _, i := range items {
 		if r.found[i].home == 0 {
 			absent = append(absent, i)
-			for _, ground := range t.Grounds {
+			for _, ground := range t.Realms {
 				wanted.add(t.HomeShard(ground, r.imsi(i)), admin.ClaimedIMSI(r.imsi(i)))
 			}
 		}
 		if r.renumbers(i) {
 			numbered = append(numbered, i)
-			for _, shard := range t.GroundShards {
+			for _, shard := range t.Homes {
 				wanted.add(shard, admin.ClaimedNumber(r.subscribers[i].MSISDN))
 			}
 		}

@@ -61,7 +61,7 @@ func (r *rationed) Call(ctx context.Context, shard session.ShardID, request any)
 		case r.answers[shard] != answers:
 			answers = r.answers[shard]
 			timer.Reset(silentAfter)
-		case r.waiting[who] >= max(allowances[token.Role].atOnce/len(r.Topology().Grounds), 1):
+		case r.waiting[who] >= max(allowances[token.Role].atOnce/len(r.Topology().Realms), 1):
 			cancel(errCrowded)
 		default:
 			r.silent[shard], seated = true, true

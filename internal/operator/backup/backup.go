@@ -182,7 +182,7 @@ func claim(dir string) error {
 func eachHome(ctx context.Context, t *federation.Topology, visit func(context.Context, session.ShardID) error) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(8)
-	for _, home := range t.GroundShards {
+	for _, home := range t.Homes {
 		group.Go(func() error { return visit(ctx, home) })
 	}
 	return group.Wait()
@@ -227,7 +227,7 @@ func (w *writer) home(ctx context.Context, home session.ShardID) error {
 func hasOlderDisks(ctx context.Context, c *client.Client) bool {
 	status, err := c.Status(ctx)
 	leaders := status.Leaders()
-	return err != nil || slices.ContainsFunc(c.Topology().GroundShards, func(home session.ShardID) bool {
+	return err != nil || slices.ContainsFunc(c.Topology().Homes, func(home session.ShardID) bool {
 		l := leaders[home]
 		return l == nil || slices.Contains(l.ReplicasUp, false) || len(l.Behind)+len(l.DisksStuck) > 0
 	})

@@ -50,7 +50,7 @@ func (b *Backup) merge(emit func(*model.Provisioned) error) (Losses, error) {
 			return Losses{}, err
 		}
 	}
-	for _, home := range b.Topology.GroundShards {
+	for _, home := range b.Topology.Homes {
 		// What no edit has touched was the same throughout, so these pages are all of one age.
 		err := b.pages(b.Topology.ShardName(home)+subscribersExt, func(page []model.Provisioned) error { return m.take(page, 1+len(edits)) })
 		if err != nil {

@@ -74,7 +74,7 @@ func Open(dir string, keys Keys) (*Backup, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, home := range b.Topology.GroundShards {
+	for _, home := range b.Topology.Homes {
 		name := b.Topology.ShardName(home)
 		if err := errors.Join(b.verify(name+subscribersExt), b.verify(name+recordsExt)); err != nil {
 			return nil, err
@@ -136,7 +136,7 @@ func (b *Backup) readAll(name string) (text []byte, err error) {
 
 // WriteRecords writes every charging record of the backup, as JSON Lines.
 func (b *Backup) WriteRecords(out io.Writer) error {
-	for _, home := range b.Topology.GroundShards {
+	for _, home := range b.Topology.Homes {
 		err := b.read(b.Topology.ShardName(home)+recordsExt, func(content io.Reader) error {
 			_, err := io.Copy(out, content)
 			return err

@@ -87,7 +87,7 @@ func writePage(out io.Writer, page *model.SubscriberPage) error {
 // allPlans returns every plan that some home has, as the first such home has it. Plans are
 // never deleted, so those of a home's last page cover every subscriber that was read there.
 func (w *writer) allPlans() (all []model.Plan) {
-	for _, home := range w.client.Topology().GroundShards {
+	for _, home := range w.client.Topology().Homes {
 		earlier := all
 		for _, p := range w.plans[home] {
 			if !slices.ContainsFunc(earlier, func(has model.Plan) bool { return has.Name == p.Name }) {

@@ -75,7 +75,7 @@ func (b *Backup) Stage(ctx context.Context, c *client.Client, dir string) (Stage
 	}
 	var open int
 	var empty []string
-	for _, home := range t.GroundShards {
+	for _, home := range t.Homes {
 		info, err := c.Home(ctx, home)
 		if err != nil {
 			return 0, err
@@ -87,7 +87,7 @@ func (b *Backup) Stage(ctx context.Context, c *client.Client, dir string) (Stage
 		}
 	}
 	switch {
-	case open == len(t.GroundShards):
+	case open == len(t.Homes):
 		return Restored, nil
 	case open == 0 && !bytes.Equal(mark, markOf(t)):
 		return Closed, nil
@@ -174,7 +174,7 @@ func (b *Backup) Load(ctx context.Context, c *client.Client, progress func(subsc
 // loadConsumers has the new ledgers keep their records for each old consumer, whichever runs first.
 // A shard that the backup does not have gets those that all its shards had.
 func (b *Backup) loadConsumers(ctx context.Context, c *client.Client) error {
-	common := slices.Clone(b.Consumers[b.Topology.ShardName(b.Topology.GroundShards[0])])
+	common := slices.Clone(b.Consumers[b.Topology.ShardName(b.Topology.Homes[0])])
 	for _, consumers := range b.Consumers {
 		common = slices.DeleteFunc(common, func(name string) bool { return !slices.Contains(consumers, name) })
 	}

@@ -46,6 +46,12 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 			return fmt.Errorf("the new federation has no ground core %s, which is a home in the backup", name)
 		}
 	}
+	realms := f.LayoutInForce().Realms
+	for _, id := range old.Realms {
+		if name := old.Core(id).Name; !slices.ContainsFunc(realms, func(r federation.Realm) bool { return f.Cores[r.Core-1].Name == name }) {
+			return fmt.Errorf("%s is a home in the backup, and is not among the realms of the new federation's layout", name)
+		}
+	}
 	// The margins lie above those of any federation that was restored before, from whichever backup.
 	var lost uint64
 	made := now
@@ -96,13 +102,15 @@ func (was forerunner) leavePools(f *federation.File, stopped, now time.Time) err
 	}
 	held := slices.Clone(was.FormerPools)
 	for _, id := range was.Grounds {
-		held = append(held, federation.FormerPool{Pool: was.Core(id).Pool, Until: stopped.Add(lasts + time.Second - 1).Truncate(time.Second).UTC()})
+		for _, pool := range was.Core(id).Pools() {
+			held = append(held, federation.FormerPool{Pool: pool, Until: stopped.Add(lasts + time.Second - 1).Truncate(time.Second).UTC()})
+		}
 	}
 	for _, pool := range held {
 		if !now.Before(pool.Until) {
 			continue
 		}
-		if slices.ContainsFunc(f.Cores, func(c federation.Core) bool { return overlap(c.Pool, pool.Pool) }) {
+		if slices.ContainsFunc(f.Cores, func(c federation.Core) bool { return slices.ContainsFunc(c.Pools(), pool.Pool.Overlaps) }) {
 			return fmt.Errorf("phones may hold addresses of the old pool of %d from %v until %s; %s", pool.Pool.Size, pool.Pool.First, pool.Until.UTC().Format(time.RFC3339), remedy)
 		}
 		if !slices.Contains(f.FormerPools, pool) {
@@ -110,14 +118,6 @@ func (was forerunner) leavePools(f *federation.File, stopped, now time.Time) err
 		}
 	}
 	return nil
-}
-
-func overlap(a, b federation.Pool) bool {
-	if !a.First.Is4() || !b.First.Is4() {
-		return false
-	}
-	x, y := session.AddressOf(a.First), session.AddressOf(b.First)
-	return federation.Block{First: x, Size: a.Size}.Contains(y) || federation.Block{First: y, Size: b.Size}.Contains(x)
 }
 
 // CheckStopped fails if anything still listens at the API address of a ground node of one of the old federations.

@@ -60,8 +60,8 @@ func overviewOf(t *federation.Topology, self session.NodeID) overview {
 			continue
 		}
 		var replicas []int
-		for _, shard := range c.Shards {
-			replicas = append(replicas, len(shard.Nodes))
+		for _, shard := range c.ShardIDs() {
+			replicas = append(replicas, t.Replicas(shard))
 		}
 		view.Cores = append(view.Cores, core{c.ID, c.Name, c.Kind, replicas})
 	}

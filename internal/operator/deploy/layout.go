@@ -115,7 +115,7 @@ func SharePool(f *federation.File, pool netip.Prefix) error {
 	for i, c := range grounds {
 		size := (1<<(32-pool.Bits()) - 2) / len(grounds)
 		first := session.AddressOf(pool.Masked().Addr()) + session.Address(1+i*size)
-		c.Pool = federation.Pool{First: first.Addr(), Size: uint32(size)}
+		c.Pool, c.MorePools = federation.Pool{First: first.Addr(), Size: uint32(size)}, nil
 	}
 	return nil
 }
@@ -128,7 +128,7 @@ func WithPlane(t *federation.Topology, name string, hosts []netip.Addr) (*federa
 	for _, c := range t.Cores {
 		switch c.Kind {
 		case federation.Plane:
-			like, planes = c.Shards, planes+1
+			like, planes = slices.DeleteFunc(slices.Clone(c.Shards), func(s federation.Shard) bool { return s.Retire }), planes+1
 		case federation.Retired:
 			planes++
 		}

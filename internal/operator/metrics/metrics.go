@@ -152,8 +152,8 @@ func (s scrape) otherShards(self session.NodeID) {
 	t := s.topology
 	for _, core := range t.Cores {
 		if core.Kind == federation.Ground || core.Kind == federation.Plane && t.Is(self.Core(), federation.Ground) {
-			for i := range core.Shards {
-				s.gaugeBy("expected_shard", "1 for a shard that the federation file has.", "expected", t.ShardName(core.ID.Shard(i)), 1)
+			for _, shard := range core.ShardIDs() {
+				s.gaugeBy("expected_shard", "1 for a shard that the federation file has.", "expected", t.ShardName(shard), 1)
 			}
 		}
 	}

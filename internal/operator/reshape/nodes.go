@@ -21,7 +21,7 @@ func (r *Reshaper) starts(id session.NodeID) bool {
 
 // converge brings the processes into line with the file in force. It starts this machine's nodes that
 // do not go by it, waits until the awaited ones are ready, and returns the others that are still behind.
-func (r *Reshaper) converge(ctx context.Context, awaited []session.NodeID, founded []session.CoreID) (behind []session.NodeID, err error) {
+func (r *Reshaper) converge(ctx context.Context, awaited, founded []session.NodeID) (behind []session.NodeID, err error) {
 	t := r.topology()
 	behind, err = r.lagging(ctx)
 	if err != nil {
@@ -30,7 +30,7 @@ func (r *Reshaper) converge(ctx context.Context, awaited []session.NodeID, found
 	awaited = slices.Compact(slices.Sorted(slices.Values(awaited)))
 	for _, id := range awaited {
 		if (slices.Contains(behind, id) || t.Node(id).API == "") && !r.starts(id) {
-			r.askToStart(id, slices.Contains(founded, id.Core()))
+			r.askToStart(id, slices.Contains(founded, id))
 		}
 	}
 	absent := slices.Concat(behind, awaited)
@@ -83,7 +83,7 @@ func (r *Reshaper) ready(ctx context.Context, id session.NodeID) error {
 
 // start starts this machine's share of the nodes. It first stops any process of theirs that is
 // behind and still at an address that it had: one that its shard does not hear, or whose API is not where the file says.
-func (r *Reshaper) start(ctx context.Context, nodes, behind []session.NodeID, founded []session.CoreID) error {
+func (r *Reshaper) start(ctx context.Context, nodes, behind, founded []session.NodeID) error {
 	nodes = slices.DeleteFunc(nodes, func(id session.NodeID) bool { return !r.starts(id) })
 	if len(nodes) == 0 {
 		return nil
@@ -97,7 +97,7 @@ func (r *Reshaper) start(ctx context.Context, nodes, behind []session.NodeID, fo
 	for _, id := range nodes {
 		leader := leaders[id.Shard()]
 		switch {
-		case slices.Contains(founded, id.Core()):
+		case slices.Contains(founded, id):
 			fresh = append(fresh, id)
 		case leader != nil && slices.Contains(behind, id) && (!leader.Hears(id) || r.apiHasMoved(ctx, leader, id, stale)):
 			old, stale = append(old, id), append(stale, id)

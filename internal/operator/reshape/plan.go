@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
-	"strings"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -20,7 +19,7 @@ type Plan struct {
 	ShutsOut bool
 
 	from, wish *federation.Topology
-	founded    []session.CoreID // new cores, whose shards get a first start
+	founded    []session.CoreID // new cores
 }
 
 // Plan compares a wish with the file in force, and refuses what cannot be done or would cost a promise. It changes nothing.
@@ -33,9 +32,9 @@ func (r *Reshaper) Plan(ctx context.Context, wished *federation.Topology) (*Plan
 	if err != nil {
 		return nil, err
 	}
-	wish, err := federation.New(carryOver(from, wished))
+	wish, err := carryOver(from, wished)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}
 	r.Client.Revoking = slices.DeleteFunc(r.Client.Revoking, func(id session.NodeID) bool { return !wish.Revoked(id) })
 	p := &Plan{from: from, wish: wish}
@@ -49,13 +48,14 @@ func (r *Reshaper) Plan(ctx context.Context, wished *federation.Topology) (*Plan
 		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}
 	if p.describe(); !r.LeaveRetiring {
+		p.describeLayout()
 		p.describeRetiring(r.Abandoned)
 	}
 	return p, nil
 }
 
 // carryOver returns the wish with what earlier steps have recorded, so that one copy can be applied again and again.
-func carryOver(from, wish *federation.Topology) federation.File {
+func carryOver(from, wish *federation.Topology) (*federation.Topology, error) {
 	f := wish.Clone()
 	f.Revision, f.Level = from.Revision, max(f.Level, from.Level)
 	f.RaiseIncarnations(from)
@@ -66,16 +66,19 @@ func carryOver(from, wish *federation.Topology) federation.File {
 	}
 	for _, c := range wish.Cores {
 		if c.Retire && from.Is(c.ID, federation.Retired) {
-			bury(&f, c)
+			f.BuryCore(c.ID)
+			continue
+		}
+		for s, shard := range c.Shards {
+			if shard.Retire && from.Gone(c.ID.Shard(s)) {
+				f.BuryShard(c.ID.Shard(s))
+			}
 		}
 	}
-	return f
-}
-
-// bury leaves only a plane's id and name in f.
-func bury(f *federation.File, c federation.Core) {
-	f.Cores[c.ID-1] = federation.Core{ID: c.ID, Name: c.Name, Kind: federation.Retired}
-	f.Credentials = slices.DeleteFunc(slices.Clone(f.Credentials), func(of federation.Credential) bool { return strings.HasPrefix(of.Node, c.Name+".") })
+	if err := f.Announce(from); err != nil {
+		return nil, err
+	}
+	return federation.New(f)
 }
 
 // afterRetiring returns t without the planes that it asks to have retired.
@@ -83,7 +86,7 @@ func afterRetiring(t *federation.Topology) federation.File {
 	f := t.Clone()
 	for _, c := range t.Cores {
 		if c.Retire {
-			bury(&f, c)
+			f.BuryCore(c.ID)
 		}
 	}
 	return f
@@ -95,6 +98,11 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 			return fmt.Errorf("%s must be drained first: keep its kind and nodes, and add `retire: true`", c.Name)
 		}
 	}
+	for _, shard := range shardsOf(p.from) {
+		if p.wish.Gone(shard) {
+			return fmt.Errorf("%s must be drained first: keep its nodes, and add `retire: true`", p.from.ShardName(shard))
+		}
+	}
 	next := *p.wish
 	next.Revision++
 	if err := next.Succeeds(p.from); err != nil {
@@ -104,6 +112,9 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 		return err
 	}
 	if err := p.wish.CheckOutsidePools(placedAnew(p.from, p.wish)); err != nil {
+		return err
+	}
+	if err := r.checkLayout(p); err != nil {
 		return err
 	}
 	if err := checkOrder(p.from, p.wish); err != nil {
@@ -120,7 +131,7 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 	}
 	for _, shard := range p.wish.GroundShards {
 		site := p.wish.CriticalSite(shard)
-		if site != 0 && p.from.CriticalSite(shard) == 0 {
+		if site != 0 && p.from.Replicas(shard) > 0 && p.from.CriticalSite(shard) == 0 {
 			return fmt.Errorf("%s survives the loss of any site now, and would not survive that of %s", p.wish.ShardName(shard), p.wish.SiteName(site))
 		}
 	}

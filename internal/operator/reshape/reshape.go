@@ -54,8 +54,8 @@ func (r *Reshaper) Apply(ctx context.Context, p *Plan) (behind []session.NodeID,
 	if err := r.resume(ctx, restarts(p.from, p.wish)); err != nil {
 		return nil, err
 	}
-	awaited := slices.DeleteFunc(servers(p.wish), func(id session.NodeID) bool { return !slices.Contains(p.founded, id.Core()) })
-	for founded := p.founded; ; founded, awaited = nil, nil {
+	awaited := slices.DeleteFunc(servers(p.wish), func(id session.NodeID) bool { return p.from.Node(id) != nil })
+	for founded := slices.Clone(awaited); ; founded, awaited = nil, nil {
 		next, restarted, err := r.nextStep(ctx, p.wish)
 		if err != nil {
 			return nil, err

@@ -17,26 +17,37 @@ import (
 // for three seconds after its shard has let a session go, and then has a reading to save.
 const lastReadings = 4 * time.Second
 
-// retire drains the planes that the file asks to have retired, and takes them out of it.
+// retire finishes any change of the layout. It then drains the planes that the file asks to have retired, and takes them out of it.
 func (r *Reshaper) retire(ctx context.Context, behind []session.NodeID) ([]session.NodeID, error) {
+	if r.LeaveRetiring {
+		return behind, nil
+	}
+	if err := r.finishLayout(ctx); err != nil {
+		return nil, err
+	}
 	t := r.topology()
 	leaving := slices.DeleteFunc(slices.Clone(t.Cores), func(c federation.Core) bool { return !c.Retire })
-	if len(leaving) == 0 || r.LeaveRetiring {
+	if len(leaving) == 0 {
 		return behind, nil
 	}
 	draining := slices.DeleteFunc(leaving, func(c federation.Core) bool { return slices.Contains(r.Abandoned, c.Name) })
 	if err := drain(ctx, r.Client, draining, r.Machine.Patience, lastReadings, r.Say); err != nil {
 		return nil, err
 	}
-	machine := *r.Machine // it knows the nodes that go
-	if err := r.Publish(ctx, afterRetiring(t)); err != nil {
-		return nil, err
-	}
-	gone := slices.DeleteFunc(t.Nodes(), func(id session.NodeID) bool { return !t.Core(id.Core()).Retire })
-	if _, err := machine.Down(ctx, gone); err != nil {
+	if err := r.remove(ctx, afterRetiring(t)); err != nil {
 		return nil, err
 	}
 	return r.lagging(ctx)
+}
+
+// remove publishes a file that lacks some nodes, and stops those of them that run on this machine.
+func (r *Reshaper) remove(ctx context.Context, without federation.File) error {
+	t, machine := r.topology(), *r.Machine // which knows the nodes that go
+	if err := r.Publish(ctx, without); err != nil {
+		return err
+	}
+	_, err := machine.Down(ctx, slices.DeleteFunc(t.Nodes(), func(id session.NodeID) bool { return r.topology().Node(id) != nil }))
+	return err
 }
 
 // Drain has a core hand its sessions over and take no more, and waits until its usage has reached the homes.
@@ -49,18 +60,23 @@ func drain(ctx context.Context, c *client.Client, cores []federation.Core, patie
 	if len(cores) == 0 {
 		return nil
 	}
+	var shards []session.ShardID
 	for _, core := range cores {
 		if err := c.Drain(ctx, core.ID, true); err != nil {
 			return err
 		}
+		shards = append(shards, core.ShardIDs()...)
 	}
+	return awaitEmpty(ctx, c, shards, patience, quiet, say)
+}
+
+// awaitEmpty waits until some shards, which take no more sessions, have held no session and no usage for a while.
+func awaitEmpty(ctx context.Context, c *client.Client, shards []session.ShardID, patience, quiet time.Duration, say func(string, ...any)) error {
 	busyAt := time.Now()
 	return await(ctx, patience+quiet, say, func() error {
-		for _, core := range cores {
-			if err := checkEmpty(ctx, c, &core); err != nil {
-				busyAt = time.Now()
-				return fmt.Errorf("%s is still draining: %w", core.Name, err)
-			}
+		if err := checkEmpty(ctx, c, shards); err != nil {
+			busyAt = time.Now()
+			return err
 		}
 		if time.Since(busyAt) < quiet {
 			return fmt.Errorf("no session is left, and the last readings have %v to arrive", quiet)
@@ -69,34 +85,37 @@ func drain(ctx context.Context, c *client.Client, cores []federation.Core, patie
 	})
 }
 
-// checkEmpty says what a core still holds.
-func checkEmpty(ctx context.Context, c *client.Client, core *federation.Core) error {
+// checkEmpty says what the first core still holds in those shards.
+func checkEmpty(ctx context.Context, c *client.Client, shards []session.ShardID) error {
 	status, err := c.Status(ctx)
 	if err != nil {
 		return err
 	}
-	leaders, err := leadersOf(core, status)
-	if err != nil {
-		return err
-	}
+	leaders := status.Leaders()
 	var sessions, records int
-	for _, leader := range leaders {
+	for i, shard := range shards {
+		core, leader := c.Topology().Core(shard.Core()), leaders[shard]
+		if leader == nil {
+			return fmt.Errorf("%s is still draining: %s does not answer", core.Name, c.Topology().ShardName(shard))
+		}
 		sessions += leader.Serving + leader.Released
 		records += leader.OutboxRecords
-	}
-	if sessions+records > 0 {
-		return fmt.Errorf("%d sessions and %d usage records are left", sessions, records)
+		lastOfCore := i+1 == len(shards) || shards[i+1].Core() != core.ID
+		if lastOfCore && sessions+records > 0 {
+			return fmt.Errorf("%s is still draining: %d sessions and %d usage records are left", core.Name, sessions, records)
+		}
 	}
 	return nil
 }
 
 // leadersOf fails unless each shard that the file gives a core has answered. A node with an earlier file may list none of them.
-func leadersOf(core *federation.Core, status model.Status) ([]*admin.NodeStatus, error) {
-	all, own := status.Leaders(), make([]*admin.NodeStatus, len(core.Shards))
-	for i := range own {
-		if own[i] = all[core.ID.Shard(i)]; own[i] == nil {
-			return nil, fmt.Errorf("%s.%d does not answer", core.Name, i)
+func leadersOf(core *federation.Core, status model.Status) (own []*admin.NodeStatus, err error) {
+	all := status.Leaders()
+	for _, shard := range core.ShardIDs() {
+		if all[shard] == nil {
+			return nil, fmt.Errorf("%s.%d does not answer", core.Name, shard.Index())
 		}
+		own = append(own, all[shard])
 	}
 	return own, nil
 }

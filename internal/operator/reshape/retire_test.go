@@ -42,7 +42,7 @@ func TestAPlaneThatANodeDoesNotListIsNotTakenForEmpty(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(c.Close)
-		if err := checkEmpty(t.Context(), c, c.Topology().CoreNamed("plane-1")); !strings.Contains(fmt.Sprint(err), want) {
+		if err := checkEmpty(t.Context(), c, c.Topology().CoreNamed("plane-1").ShardIDs()); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("with %d cores listed: got %v, want %s", listed, err, want)
 		}
 	}

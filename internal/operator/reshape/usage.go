@@ -55,7 +55,7 @@ func recordsMade(ctx context.Context, c *client.Client, t *federation.Topology) 
 	if err != nil {
 		return 0, err
 	}
-	for _, home := range t.GroundShards {
+	for _, home := range t.Homes {
 		page, err := c.ReadLedger(ctx, home, 0, 1)
 		if err != nil {
 			return 0, err

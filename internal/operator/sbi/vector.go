@@ -8,7 +8,6 @@ import (
 	"regexp"
 	"time"
 
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -73,7 +72,7 @@ func (s *Server) vector(from *http.Request, supiOrSuci string, r vectorRequest) 
 	}
 	request.IMSI = imsi
 	// Many SIMs carry a routing indicator that means nothing here, so it is only a hint.
-	if t.Is(routing, federation.Ground) {
+	if t.IsRealm(routing) {
 		hinted, cancel := context.WithTimeout(ctx, hintLimit)
 		home := t.HomeShard(routing, imsi)
 		made, err := admin.Do(hinted, s.node, home, request)

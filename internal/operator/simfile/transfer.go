@@ -92,7 +92,7 @@ func resolve(t *federation.Topology, plans []model.Plan, rows []Row) (map[*Label
 		errs[0] = model.CheckNetwork(t, row.IMSI)
 		if s, known := resolved[row.Labels]; !known {
 			s.Plan = row.Plan
-			s.Home, errs[1] = model.GroundNamed(t, "home", row.Home)
+			s.Home, errs[1] = model.RealmNamed(t, row.Home)
 			s.Anchor, errs[2] = model.GroundNamed(t, "anchor", row.Anchor)
 			if s.Plan != "" && !slices.ContainsFunc(plans, func(p model.Plan) bool { return p.Name == s.Plan }) {
 				name := strconv.Quote(s.Plan)
@@ -119,7 +119,7 @@ func Export(ctx context.Context, c *client.Client, w io.Writer, prefixes bool) (
 	if err := out.Write([]string{"imsi", "k", "opc", "msisdn", "plan", "home", "anchor", "barred", "balance_bytes", "fixed_address"}); err != nil {
 		return 0, err
 	}
-	for _, shard := range t.GroundShards {
+	for _, shard := range t.Homes {
 		err := c.Scan(ctx, shard, func(page *model.SubscriberPage) error {
 			for i := range page.Subscribers {
 				if err := out.Write(cellsOf(t, &page.Subscribers[i], prefixes)); err != nil {

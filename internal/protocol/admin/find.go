@@ -18,15 +18,15 @@ func Find(ctx context.Context, c Caller, t *federation.Topology, imsi session.IM
 		held  []SubscriberInfo
 		err   error
 	}
-	replies := make(chan reply, len(t.Grounds))
-	for _, core := range t.Grounds {
+	replies := make(chan reply, len(t.Realms))
+	for _, core := range t.Realms {
 		go func() {
 			r := reply{shard: t.HomeShard(core, imsi)}
 			r.held, r.err = Do(ctx, c, r.shard, GetSubscribers{IMSIs: []session.IMSI{imsi}})
 			replies <- r
 		}()
 	}
-	for range t.Grounds {
+	for range t.Realms {
 		switch r := <-replies; {
 		case len(r.held) > 0:
 			return r.held[0], r.shard, nil

@@ -56,6 +56,8 @@ type NodeStatus struct {
 	Release          level.Release     `json:"release,omitzero"`            // that it runs
 	Releases         []level.Release   `json:"releases,omitempty"`          // as a leader, by replica index
 	Level            level.Level       `json:"level,omitempty"`             // that its log has reached
+	LayoutLogged     uint64            `json:"layout_logged,omitempty"`     // the version of the layout in its log
+	LayoutInForce    uint64            `json:"layout_in_force,omitempty"`   // from a leader: the version that every replica which can forward has
 	Draining         bool              `json:"draining"`
 	Warnings         []Warning         `json:"warnings"`
 

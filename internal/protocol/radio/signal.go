@@ -89,13 +89,24 @@ const (
 // Heard tells the source that the phone hears a target and wants to go there.
 type Heard struct {
 	Target session.CoreID
+	Shard  session.ShardChoice
 	Trial  Trial
 }
 
 // Code implements wire.Coder.
 func (m *Heard) Code(c *wire.Codec) {
-	wire.Int(c, &m.Target)
+	codeTarget(c, &m.Target, &m.Shard)
 	wire.Int(c, &m.Trial)
+}
+
+// codeTarget codes a core, and the shard there that a phone asks for, as one number. The shard is zero unless
+// the core has been resized, which needs level 4. So the previous release is sent only the core, as it expects.
+func codeTarget(c *wire.Codec, core *session.CoreID, shard *session.ShardChoice) {
+	both := uint64(*shard)<<16 | uint64(*core)
+	wire.Int(c, &both)
+	if c.Reading() {
+		*core, *shard = session.CoreID(both), session.ShardChoice(both>>16)
+	}
 }
 
 // Here answers a Status: one that wants an answer, or the first after a handover in a call.
@@ -163,6 +174,7 @@ const (
 	WantReport            // a Report now
 	WantOtherReplica      // data through another replica: this one has no way to the anchor
 	WantScout             // a trial of its target's radio, unless it is in a call
+	WantOtherShard        // a handover to another shard of this core: this one is being retired. A phone of level 3 ignores it.
 )
 
 // Status says that the core serves the phone.

@@ -25,12 +25,13 @@ func (m *Offer) Code(c *wire.Codec) {
 // Prepare says that a call will soon move to a target, and asks for a way back from there.
 type Prepare struct {
 	Target     session.CoreID
+	Shard      session.ShardChoice
 	CoveredFor time.Duration // by its present core, or zero if that is not known
 }
 
 // Code implements wire.Coder.
 func (m *Prepare) Code(c *wire.Codec) {
-	wire.Int(c, &m.Target)
+	codeTarget(c, &m.Target, &m.Shard)
 	wire.Int(c, &m.CoveredFor)
 }
 

@@ -113,7 +113,7 @@ func (c *Consumer) run(ctx context.Context, src Source, s store, called string, 
 	if err := r.learnTenure(ctx, s, surveyed); err != nil {
 		return 0, err
 	}
-	r.unbound = !r.fresh && !slices.ContainsFunc(src.Topology().GroundShards, r.hasPosition)
+	r.unbound = !r.fresh && !slices.ContainsFunc(src.Topology().Homes, r.hasPosition)
 	if r.unbound && !c.TakeOver && !c.Refill && r.latest == r.tenure { // one that knows of a later place is told of that
 		return 0, fmt.Errorf("%s has only the records of another federation, as after a restore, which does not know where billing had moved since its backup; "+
 			"if this is the place for the consumer %s now, run this once with --take-over", called, c.name())
@@ -190,7 +190,7 @@ func (r *round) hasPosition(home session.ShardID) bool {
 
 // outlivesForgetting reports whether the store has begun in this federation, and no ledger that it is in says that it has since been forgotten.
 func (r *round) outlivesForgetting(surveyed map[session.ShardID]admin.LedgerPage) bool {
-	homes := r.src.Topology().GroundShards
+	homes := r.src.Topology().Homes
 	return r.began || slices.ContainsFunc(homes, r.hasPosition) &&
 		!slices.ContainsFunc(homes, func(home session.ShardID) bool { return r.hasPosition(home) && surveyed[home].Forgotten })
 }

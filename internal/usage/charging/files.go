@@ -241,7 +241,7 @@ func (f *Files) release(src Source) error {
 	t := src.Topology()
 	for _, l := range found {
 		switch {
-		case slices.ContainsFunc(t.GroundShards, func(home session.ShardID) bool { return t.LedgerName(home) == l.ledger }):
+		case slices.ContainsFunc(t.Homes, func(home session.ShardID) bool { return t.LedgerName(home) == l.ledger }):
 		case l.state == part:
 			err = os.Remove(f.hidden(l.name, part))
 		case l.state == ready:

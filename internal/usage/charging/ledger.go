@@ -35,8 +35,8 @@ func eachLedger(src Source, deliver func(home session.ShardID) (records uint64, 
 	var total atomic.Uint64
 	var group errgroup.Group
 	group.SetLimit(ledgersAtOnce)
-	failures := make([]error, len(src.Topology().GroundShards))
-	for i, home := range src.Topology().GroundShards {
+	failures := make([]error, len(src.Topology().Homes))
+	for i, home := range src.Topology().Homes {
 		group.Go(func() error {
 			n, err := deliver(home)
 			total.Add(n)

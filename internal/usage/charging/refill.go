@@ -55,7 +55,7 @@ func (r *round) rollbacks(ctx context.Context, s store, surveyed map[session.Sha
 	if r.fresh {
 		remembered = firstTenure
 	}
-	for _, home := range t.GroundShards {
+	for _, home := range t.Homes {
 		at, answered := surveyed[home]
 		if !answered {
 			return nil, fmt.Errorf("%s may have been rolled back past a take-over, so --refill needs every home, and %s does not answer", r.store, t.ShardName(home))

@@ -29,7 +29,7 @@ type ledger struct {
 
 // takeLedgers gives this host its share of the ledgers.
 func (r *run) takeLedgers() {
-	for i, shard := range r.topology.GroundShards {
+	for i, shard := range r.topology.Homes {
 		if r.crowdHosts[i%len(r.crowdHosts)] == r.HostIndex {
 			r.ledgers = append(r.ledgers, &ledger{shard: shard})
 		}

@@ -90,7 +90,7 @@ func (r *run) operate(ctx context.Context, step *scenario.Step) error {
 		r.sayAt("%s %d subscribers", step.Action.Name(), count)
 	}
 	// Each shard is timed by itself, so that one that is down does not hide when the others answered.
-	return inParallel(r.topology.GroundShards, func(shard session.ShardID) error {
+	return inParallel(r.topology.Homes, func(shard session.ShardID) error {
 		changes, action := byShard[shard], action
 		if len(changes) == 0 {
 			return nil

@@ -80,7 +80,7 @@ func (r *run) describeCore(id session.CoreID) history.Core {
 			core.Sites = append(core.Sites, fed.SiteOf(id.Shard(0).Node(replica)))
 		}
 		for shard := range core.Shards {
-			pool := r.topology.PoolOf(id.Shard(shard))
+			pool := r.topology.PoolsOf(id.Shard(shard))[0]
 			core.Pools = append(core.Pools, history.Pool{First: pool.First, Size: pool.Size})
 		}
 	}

@@ -142,7 +142,7 @@ func (c *chaos) drawLayout() layout {
 func (c *chaos) populate() {
 	cells := []session.CoreID{c.anyCore(), c.anyCore()}
 	for range 2 + c.random.IntN(4) {
-		s := c.newSubscriber(oneOf(c.world, c.topology.Grounds...), oneOf(c.world, cells...))
+		s := c.newSubscriber(oneOf(c.world, c.topology.Realms...), oneOf(c.world, cells...))
 		if c.chance(0.2) {
 			s.sim.Home = 0 // for its next phone, which the homes must then search for
 		}

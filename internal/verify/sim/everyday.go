@@ -136,4 +136,4 @@ func (c *chaos) drainCore() {
 	c.later(c.awhile(), func() { c.tellCore(core, admin.Drain{}) })
 }
 
-func (c *chaos) exportBills() { c.export(oneOf(c.world, c.topology.GroundShards...)) }
+func (c *chaos) exportBills() { c.export(oneOf(c.world, c.topology.Homes...)) }

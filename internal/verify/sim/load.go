@@ -97,7 +97,7 @@ func (c *chaos) gatherCrowd() {
 	under := []session.CoreID{c.anyCore(), c.anyCore(), session.CoreID(len(c.layout.cores))}
 	first := len(c.subscribers)
 	for range 12 + c.random.IntN(13) {
-		c.provision(c.newSubscriber(oneOf(c.world, c.topology.Grounds...), oneOf(c.world, append(under, under[2], under[2])...)))
+		c.provision(c.newSubscriber(oneOf(c.world, c.topology.Realms...), oneOf(c.world, append(under, under[2], under[2])...)))
 	}
 	c.finishCalls()
 	crowd := c.subscribers[first:]

@@ -134,7 +134,7 @@ func (w *world) change(s *subscriber, ch admin.Change) *admin.Result {
 
 // putPlan gives every home a plan.
 func (w *world) putPlan(name string, service session.Service) {
-	for _, home := range w.topology.GroundShards {
+	for _, home := range w.topology.Homes {
 		call(w, home, admin.PutPlan{Plan: admin.Plan{Name: name, Service: service}}, func(admin.Done) {})
 	}
 }

@@ -141,7 +141,7 @@ func (w *world) checkAgreement() {
 // checkBills demands every saved record, and the bytes that are owed.
 func (w *world) checkBills() {
 	billed := func() bool {
-		for _, home := range w.topology.GroundShards {
+		for _, home := range w.topology.Homes {
 			w.export(home)
 		}
 		w.finishCalls()
@@ -162,7 +162,7 @@ func (w *world) checkBills() {
 
 // checkAddresses compares each home's allocator with the sessions and fixed addresses that it knows of.
 func (w *world) checkAddresses() {
-	for _, home := range w.topology.GroundShards {
+	for _, home := range w.topology.Homes {
 		var imsis []session.IMSI
 		for _, s := range w.subscribers {
 			imsis = append(imsis, s.sim.IMSI)

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/base/wire"
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -53,7 +52,7 @@ func bulk[T any](ctx context.Context, c *Client, path string, items []T, lanes i
 	places := map[session.ShardID][]int{}
 	for i := range items {
 		home, imsi := key(&items[i])
-		if home = cmp.Or(home, c.Topology().DefaultHome(imsi)); !c.Topology().Is(home, federation.Ground) {
+		if home = cmp.Or(home, c.Topology().DefaultHome(imsi)); !c.Topology().IsRealm(home) {
 			return nil, fmt.Errorf("the home of %v, core %d, is not a ground core", imsi, home)
 		}
 		shard := c.Topology().HomeShard(home, imsi)

@@ -108,13 +108,22 @@ func GroundNamed(t *federation.Topology, what, name string) (session.CoreID, err
 	return c.ID, nil
 }
 
+// RealmNamed is GroundNamed for a subscriber's home.
+func RealmNamed(t *federation.Topology, name string) (session.CoreID, error) {
+	id, err := GroundNamed(t, "home", name)
+	if id != 0 && !t.IsRealm(id) {
+		return 0, fmt.Errorf("%s was added later, and can be an anchor but no home; choose one such as %s", name, t.Core(t.Realms[0]).Name)
+	}
+	return id, err
+}
+
 // Check says what is wrong with a subscriber, if anything. The plan's name
 // is left to the home, which knows only plans with valid names.
 func (s *Subscriber) Check(t *federation.Topology) error {
 	switch {
 	case !digitsOnly(s.IMSI) || !digitsOnly(s.MSISDN):
 		return errors.New("an IMSI or MSISDN holds something other than digits")
-	case s.Home != 0 && !t.Is(s.Home, federation.Ground), s.Anchor != 0 && !t.Is(s.Anchor, federation.Ground):
+	case s.Home != 0 && !t.IsRealm(s.Home), s.Anchor != 0 && !t.Is(s.Anchor, federation.Ground):
 		return fmt.Errorf("the home and anchor of %v must be ground cores", s.IMSI)
 	case len(s.Plan) > MaxPlanName:
 		return CheckPlanName(s.Plan)
@@ -129,7 +138,7 @@ func (c *Change) Check(t *federation.Topology) error {
 	switch {
 	case ActionName(c.Action) == "":
 		return fmt.Errorf("action %d is unknown", c.Action)
-	case c.Home != 0 && !t.Is(c.Home, federation.Ground):
+	case c.Home != 0 && !t.IsRealm(c.Home):
 		return fmt.Errorf("the home of %v must be a ground core", c.IMSI)
 	case c.Bytes > MaxBytes:
 		return fmt.Errorf("%d bytes are more than the most, 2^53", c.Bytes)

@@ -72,7 +72,7 @@ func (j NamedSIM) Parse(t *federation.Topology) (s Subscriber, err error) {
 	var errs [5]error
 	s.IMSI, errs[0] = session.ParseIMSI(j.IMSI)
 	s.MSISDN, errs[1] = ParseNumber(value(j.MSISDN))
-	s.Home, errs[2] = GroundNamed(t, "home", j.Home)
+	s.Home, errs[2] = RealmNamed(t, j.Home)
 	s.Anchor, errs[3] = GroundNamed(t, "anchor", j.Anchor)
 	if s.KeepKeys = j.K+j.OP+j.OPc == ""; !s.KeepKeys {
 		s.K, s.OPc, errs[4] = ParseKeys(j.K, j.OP, j.OPc)

@@ -107,7 +107,7 @@ func (r *run) closeBooks(ctx context.Context) error {
 	for n := 1; n < len(r.office.accounts); n++ {
 		r.office.read(ctx, n, n, record.Shown)
 	}
-	for _, home := range r.topology.GroundShards {
+	for _, home := range r.topology.Homes {
 		for replica := range r.topology.Replicas(home) {
 			status, err := r.api.NodeStatus(ctx, home.Node(replica))
 			if err != nil {

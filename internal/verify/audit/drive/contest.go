@@ -41,7 +41,7 @@ func (r *run) newContest(ctx context.Context) (*contest, error) {
 	}
 	var all []model.Subscriber
 	for i := r.Phones; len(all) <= int(r.For/c.every); i++ {
-		if imsi := r.imsi(i); r.topology.DefaultHome(imsi) == r.topology.Grounds[0] {
+		if imsi := r.imsi(i); r.topology.DefaultHome(imsi) == r.topology.Realms[0] {
 			all = append(all, model.Subscriber{Subscriber: admin.Subscriber{IMSI: imsi, K: [16]byte{1}, OPc: [16]byte{1}, Barred: true}})
 			c.subscribers = append(c.subscribers, imsi)
 		}

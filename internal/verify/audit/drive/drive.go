@@ -106,7 +106,7 @@ func Run(ctx context.Context, cfg Config, log *record.Log) (h record.Header, err
 	for desk := range desks {
 		players.Go(func() error { r.operate(playing, desk); return nil })
 	}
-	for _, home := range r.topology.GroundShards {
+	for _, home := range r.topology.Homes {
 		players.Go(func() error { return r.consume(playing, home, &quiet) })
 	}
 	if err := players.Wait(); err != nil {

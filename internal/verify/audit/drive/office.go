@@ -114,7 +114,7 @@ func (o *office) draw(random *rand.Rand, n int) errand {
 	e := record.Event{Account: n, Bytes: 1 + random.Int64N(1_000_000), Plan: plans[random.IntN(len(plans))].Name}
 	actions := []string{record.Bar, record.Unbar, record.SetPlan, record.SetBalance, record.TopUp, record.Delete, record.Delete}
 	if e.Text = actions[random.IntN(len(actions))]; o.accounts[n].home == 0 {
-		e.Text, e.Core = record.Create, o.topology.Grounds[random.IntN(len(o.topology.Grounds))]
+		e.Text, e.Core = record.Create, o.topology.Realms[random.IntN(len(o.topology.Realms))]
 	}
 	return o.errandFor(e)
 }

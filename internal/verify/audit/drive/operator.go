@@ -132,7 +132,7 @@ func (r *run) operate(ctx context.Context, desk int) {
 			if movesHome(i) && !deny {
 				moves[i]++
 			}
-			grounds := r.topology.Grounds
+			grounds := r.topology.Realms
 			e.Core = grounds[(slices.Index(grounds, r.sims[i].Home)+moves[i])%len(grounds)]
 		case replanning:
 			plan := plans[random.IntN(len(plans))]

@@ -110,7 +110,7 @@ func (r *run) joinSuccessor(ctx context.Context) (err error) {
 	if r.web, err = newWeb(r.Dir, r.api); err != nil {
 		return err
 	}
-	for _, home := range r.topology.GroundShards {
+	for _, home := range r.topology.Homes {
 		if err := r.api.WaitReady(ctx, home.Node(0)); err != nil {
 			return err
 		}

@@ -56,7 +56,7 @@ func TestWhatALayoutMayGainAndLose(t *testing.T) {
 		{"the generation", true, func(f *federation.File) { f.Generation++ }},
 		{"restore", true, func(f *federation.File) { f.Restore.LostSeconds++ }},
 		{"the list of ground cores", true, func(f *federation.File) { addCore(f, federation.Ground) }},
-		{"the list of ground cores", true, func(f *federation.File) { f.Cores[1].Name = "other" }},
+		{"core 2 cannot change", true, func(f *federation.File) { f.Cores[1].Name = "other" }},
 		{"the pool of ground-2", true, func(f *federation.File) { f.Cores[1].Pool.Size++ }},
 		{"the weight of ground-2", true, func(f *federation.File) { f.Cores[1].Weight++ }},
 		{"shard of ground-1 cannot change from [3 3 3] to [3 3]", true, func(f *federation.File) { f.Cores[0].Shards = f.Cores[0].Shards[:2] }},

@@ -1,0 +1,30 @@
+package serving
+
+import (
+	"baton/internal/base/mono"
+	"baton/internal/model/federation"
+	"baton/internal/protocol/radio"
+)
+
+// A shard that is being retired hands its sessions to the other shards of its core. Those are ordinary handovers, but for who starts them.
+
+// closingGrants is how many grants a closed shard asks for in one step of its sweep: 2,000 a second, which is less than a storm.
+const closingGrants = 100
+
+// Refuses reports whether the shard takes no more sessions.
+func (s *State) Refuses() bool { return s.Draining || s.Closed }
+
+// handToSibling takes one step with a session of a closed shard. It pages the phone too, so that one which has gone is parked.
+func (l *Leader) handToSibling(now mono.Time, t *federation.Topology, e *entry) {
+	self := l.state.self.Shard()
+	sibling := t.ServingShard(self.Core(), e.ID)
+	switch {
+	case e.Grant.Target.Core() == self.Core():
+		l.askPhone(t, e, radio.WantOtherShard)
+		l.page(now, t, e)
+	case e.asked || within(phoneChoice, now, l.notes(e).heardAt): // it is on its way to another core
+	case sibling != self && l.sweep.staged < closingGrants:
+		l.sweep.staged++
+		l.post.Propose(&Ask{Ref: e.Ref(), Target: sibling}, false)
+	}
+}

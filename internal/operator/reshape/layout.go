@@ -1,0 +1,205 @@
+package reshape
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// This file takes a layout that has been announced through its other steps, which model/federation/growth.go lists.
+
+// checkLayout refuses a change of the layout that the running federation could not follow.
+func (r *Reshaper) checkLayout(p *Plan) error {
+	if p.wish.LayoutVersion() == p.from.LayoutVersion() {
+		return nil
+	}
+	if r.WithoutMajority {
+		return errors.New("pools and shards cannot change without a majority, since two operators could then give out one address twice")
+	}
+	for _, edge := range p.wish.Edges() {
+		c, was := p.wish.Core(p.wish.CoreOfEdge(edge)), p.from.Core(p.wish.CoreOfEdge(edge))
+		sameFate := func(a, b federation.Shard) bool { return a.Retire == b.Retire }
+		if was != nil && c.Kind == federation.Plane && !slices.EqualFunc(c.Shards, was.Shards, sameFate) {
+			return fmt.Errorf("%s cannot be resized while %s stands in front of it, since standard UEs do not move between a core's shards", c.Name, p.wish.Core(edge.Core()).Name)
+		}
+	}
+	outside := slices.DeleteFunc(p.wish.Nodes(), func(id session.NodeID) bool {
+		return p.from.Node(id) != nil && p.from.CheckOutsidePools([]session.NodeID{id}) != nil
+	})
+	return p.wish.CheckOutsidePools(outside)
+}
+
+// describeLayout lists what is new, and what a run that was killed has left to do.
+func (p *Plan) describeLayout() {
+	t, l := p.wish, p.wish.LayoutInForce()
+	line := func(format string, args ...any) { p.Lines = append(p.Lines, fmt.Sprintf(format, args...)) }
+	for _, shard := range shardsOf(t) {
+		c, name := t.Core(shard.Core()), t.ShardName(shard)
+		added := p.from.Core(c.ID) != nil && p.from.Replicas(shard) == 0
+		switch {
+		case c.Shards[shard.Index()].Retire:
+			line("Retire %s: hand its sessions to the plane's other shards, wait for its usage, and remove it.", name)
+		case c.Kind == federation.Plane && !t.TakesSessions(shard):
+			line("Give %s its share of the sessions that come to %s from now on.", name, c.Name)
+		case added && len(t.PoolsOf(shard)) == 0:
+			line("Add the shard %s. It anchors nothing until %s gets more addresses, since none moves.", name, c.Name)
+		case added:
+			line("Add the shard %s, as an anchor.", name)
+		}
+	}
+	for _, r := range l.Ranges[l.OpenRanges:] {
+		line("Anchor %d addresses from %v at %s. Your routers must send them to the gateways.", r.Size, r.First, t.ShardName(r.Anchor()))
+	}
+}
+
+// shardsOf lists the shards of ground cores and planes.
+func shardsOf(t *federation.Topology) (shards []session.ShardID) {
+	for _, c := range t.Cores {
+		if c.Kind.Serves() {
+			shards = append(shards, c.ShardIDs()...)
+		}
+	}
+	return shards
+}
+
+// finishLayout opens what the file in force has announced, and removes the shards that this closes.
+func (r *Reshaper) finishLayout(ctx context.Context) error {
+	if opened := r.topology().Clone(); opened.Open() {
+		if err := r.open(ctx, opened); err != nil {
+			return err
+		}
+	}
+	t := r.topology()
+	if t.LayoutVersion() == 0 {
+		return nil
+	}
+	if err := r.awaitHomes(ctx); err != nil {
+		return err
+	}
+	closed := slices.DeleteFunc(t.ClosedShards(), r.abandons)
+	if len(closed) == 0 {
+		return nil
+	}
+	if err := r.awaitLayout(ctx, closed); err != nil {
+		return err
+	}
+	if err := awaitEmpty(ctx, r.Client, closed, r.Machine.Patience, lastReadings, r.Say); err != nil {
+		return err
+	}
+	without := t.Clone()
+	without.RemoveClosed()
+	return r.remove(ctx, without)
+}
+
+func (r *Reshaper) abandons(shard session.ShardID) bool {
+	return slices.Contains(r.Abandoned, r.topology().Core(shard.Core()).Name)
+}
+
+// open publishes the second step, once nobody who carries packets can lack the first.
+func (r *Reshaper) open(ctx context.Context, opened federation.File) error {
+	if err := r.awaitLayout(ctx, slices.DeleteFunc(shardsOf(r.topology()), r.abandons)); err != nil {
+		return err
+	}
+	if err := r.awaitGateways(ctx); err != nil {
+		return err
+	}
+	if err := r.briefNewShards(ctx); err != nil {
+		return err
+	}
+	r.Say("Every shard and gateway has version %d of the layout, so it can be used.", r.topology().LayoutVersion())
+	return r.Publish(ctx, opened)
+}
+
+// awaitLayout waits until the file's layout is in force at some shards. It stays so, and they need not all answer at once.
+func (r *Reshaper) awaitLayout(ctx context.Context, shards []session.ShardID) error {
+	t, left := r.topology(), slices.Clone(shards)
+	return await(ctx, r.Machine.Patience, r.Say, func() error {
+		status, err := r.Client.Status(ctx)
+		leaders := status.Leaders()
+		left = slices.DeleteFunc(left, func(s session.ShardID) bool {
+			return leaders[s] != nil && leaders[s].LayoutInForce >= t.LayoutVersion()
+		})
+		if err != nil || len(left) == 0 {
+			return err
+		}
+		if silent := slices.IndexFunc(left, func(s session.ShardID) bool { return leaders[s] == nil }); silent >= 0 {
+			return fmt.Errorf("%s does not answer, and must learn of the new layout before that is used", t.ShardName(left[silent]))
+		}
+		return fmt.Errorf("the new layout is in force at %d of %d shards, and not yet at %s", len(shards)-len(left), len(shards), t.ShardName(left[0]))
+	})
+}
+
+// awaitHomes waits until each home that has a leader has logged the file's layout. Any other does so once it has one.
+func (r *Reshaper) awaitHomes(ctx context.Context) error {
+	t := r.topology()
+	return await(ctx, r.Machine.Patience, r.Say, func() error {
+		status, err := r.Client.Status(ctx)
+		leaders := status.Leaders()
+		for _, home := range t.Homes {
+			if leaders[home] != nil && leaders[home].LayoutLogged < t.LayoutVersion() {
+				return fmt.Errorf("%s has yet to log the new layout", t.ShardName(home))
+			}
+		}
+		return err
+	})
+}
+
+// awaitGateways waits until every gateway node and edge that runs goes by the file in force.
+func (r *Reshaper) awaitGateways(ctx context.Context) error {
+	t := r.topology()
+	return await(ctx, r.Machine.Patience, r.Say, func() error {
+		h := r.askAboutGateways(ctx, t)
+		r.askAboutEdges(ctx, t, h)
+		for _, id := range t.Nodes() {
+			if h.up[id] && h.revision[id] < t.Revision {
+				return fmt.Errorf("%s does not have revision %d; copy %s to its machine", t.NodeName(id), t.Revision, federation.FileName)
+			}
+		}
+		return nil
+	})
+}
+
+// briefNewShards gives the shards that a core has gained what its others were told before: their coverage plan, and whether to drain.
+func (r *Reshaper) briefNewShards(ctx context.Context) error {
+	t := r.topology()
+	return await(ctx, r.Machine.Patience, r.Say, func() error {
+		status, err := r.Client.Status(ctx)
+		for _, resized := range t.LayoutInForce().Serving {
+			if first := resized.Core.Shard(0); err == nil && !r.abandons(first) {
+				err = r.brief(ctx, resized.Core, status.Leaders()[first])
+			}
+		}
+		return err
+	})
+}
+
+// movesAtOnce is well within what one request may announce.
+const movesAtOnce = 1000
+
+func (r *Reshaper) brief(ctx context.Context, core session.CoreID, first *admin.NodeStatus) error {
+	t := r.topology()
+	if first == nil {
+		return fmt.Errorf("%s does not answer", t.ShardName(core.Shard(0)))
+	}
+	if first.Draining {
+		if err := r.Client.Drain(ctx, core, true); err != nil {
+			return err
+		}
+	}
+	plan, err := r.Client.Moves(ctx, core, admin.MoveFilter{})
+	var lacking []session.Move
+	for _, m := range plan.Moves {
+		if to := t.CoreNamed(m.To); m.Partial && to != nil {
+			lacking = append(lacking, session.Move{Cells: m.Cells, To: to.ID, OpensUnixMs: m.Opens.UnixMilli(), ClosesUnixMs: m.Closes.UnixMilli()})
+		}
+	}
+	for moves := range slices.Chunk(lacking, movesAtOnce) {
+		err = errors.Join(err, r.Client.Announce(ctx, core, moves))
+	}
+	return err
+}

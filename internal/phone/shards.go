@@ -1,0 +1,33 @@
+package phone
+
+import (
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+// A plane may be resized, and a phone's federation file may be older or newer than its core's. Any shard can serve any session,
+// so the two need not agree: a home puts a session where its phone asks, and a phone goes where its ticket says.
+
+// shardToAsk returns the shard of a core that a phone turns to when it has no ticket.
+func (b *Beam) shardToAsk(p *phone, core session.CoreID, id session.ID) session.ShardID {
+	if p.epoch != 0 && p.servedBy.Core() == core && b.cfg.Topology.LayoutVersion() > 0 && b.cfg.Topology.TakesSessions(p.servedBy) {
+		return p.servedBy
+	}
+	return b.cfg.Topology.ServingShard(core, id)
+}
+
+// shardToName returns the shard that a phone asks to be moved to, or zero if its source would assume that one.
+func (b *Beam) shardToName(p *phone, core session.CoreID) session.ShardChoice {
+	shard := b.cfg.Topology.ServingShard(core, p.id)
+	if shard == b.cfg.Topology.LastingShard(core, p.id) {
+		return 0
+	}
+	return shard.Choice()
+}
+
+// askForOtherShard answers a shard that is being retired. The radio stays on its core, so it needs no trial.
+func (b *Beam) askForOtherShard(p *phone) {
+	if p.state == served && p.ticket == nil && p.relayed == nil && p.requestedAt == 0 {
+		b.signalLegs(p, p.inCall(b.now), &radio.Heard{Target: p.node.Core(), Shard: b.shardToName(p, p.node.Core())})
+	}
+}
