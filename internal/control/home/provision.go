@@ -83,6 +83,9 @@ func (sub *subscriber) lacks(n session.MSISDN) bool {
 
 // Provision is Put on the request's terms. It ends a session that was begun under keys that the subscriber no longer has.
 func (s *State) Provision(in *admin.Subscriber, unixMs int64) admin.Result {
+	if !s.holdsSlotOf(in.IMSI) {
+		return admin.Result{Outcome: admin.Invalid}
+	}
 	_, sub := s.find(in.IMSI)
 	if sub == nil {
 		return s.Put(in)
@@ -146,8 +149,6 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 	case fresh && in.KeepKeys:
 		return admin.Result{Outcome: admin.NoSubscriber}
 	case in.IMSI.Key() == 0 || in.SQN > aka.MaxSQN || in.BalanceBytes > math.MaxInt64 || in.Anchor != 0 && !slices.Contains(s.layout.Grounds, in.Anchor):
-		return admin.Result{Outcome: admin.Invalid}
-	case !known && !s.holdsSlotOf(in.IMSI):
 		return admin.Result{Outcome: admin.Invalid}
 	case !fresh && s.feedFull(s.subscribers.at(row)):
 		return admin.Result{Outcome: admin.FeedFull}

@@ -28,3 +28,17 @@ func (l *Leader) handToSibling(now mono.Time, t *federation.Topology, e *entry) 
 		l.post.Propose(&Ask{Ref: e.Ref(), Target: sibling}, false)
 	}
 }
+
+// replaceGrant asks for another shard in place of a grant's target that is being retired, and reports whether it has.
+func (l *Leader) replaceGrant(t *federation.Topology, e *entry) bool {
+	if e.asked || t.TakesSessions(e.Grant.Target) || l.sweep.staged >= closingGrants {
+		return false
+	}
+	other := t.ServingShard(e.Grant.Target.Core(), e.ID)
+	if other == 0 || other == l.state.self.Shard() {
+		return false
+	}
+	l.sweep.staged++
+	l.post.Propose(&Ask{Ref: e.Ref(), Target: other}, false)
+	return true
+}

@@ -102,6 +102,9 @@ func (l *Leader) tend(now mono.Time, unixMs int64, t *federation.Topology, e *en
 		l.handToSibling(now, t, e)
 		return
 	}
+	if e.Grant.Epoch != 0 && t.LayoutVersion() > 0 && l.replaceGrant(t, e) {
+		return
+	}
 	if move.To == 0 || e.asked || move.OpensUnixMs-unixMs > stageAheadMs || n.heardAt != 0 && now.Sub(n.heardAt) < phoneChoice {
 		return
 	}

@@ -155,7 +155,7 @@ func (p *post) flush() mono.Time {
 			p.s.Receive(self, e.data)
 			next = p.s.now
 		case p.s.cfg.Topology.Node(e.node) == nil:
-			p.s.malformed++
+			p.s.unlisted++
 		case e.anyReplica && e.node.Shard() != self.Shard():
 			p.s.cfg.Network.ToShard(e.node.Shard(), e.node.Replica(), e.bulk, e.data)
 		default:

@@ -59,9 +59,6 @@ func (s *Shard) Signal(m wire.Coder) {
 // entitled reports whether a node may say this. A core can act only as itself.
 func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 	t := s.cfg.Topology
-	if t.Node(from) == nil {
-		return false
-	}
 	if t.Is(from.Core(), federation.Edge) {
 		return s.edgeMaySay(from, message)
 	}
@@ -100,6 +97,10 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 }
 
 func (s *Shard) take(from session.NodeID, message wire.Coder, mayPassOn bool) {
+	if s.cfg.Topology.Node(from) == nil { // a sibling whose file is older or newer has passed it on
+		s.unlisted++
+		return
+	}
 	if !s.entitled(from, message) {
 		s.malformed++
 		return

@@ -108,6 +108,7 @@ type Shard struct {
 	pastCounts pastCounts
 
 	malformed, shed uint64
+	unlisted        uint64 // messages to or from a node that the federation file lacks
 	calls           callReports
 	gatewayFiles    gatewayFiles
 	edgeReports     edgeReports
@@ -242,7 +243,7 @@ func (s *Shard) Status() admin.NodeStatus {
 		Forgotten:  s.now < r.ForwardUntil && s.leases.Forgotten() || !s.ground && len(m.outOfStep) > 0,
 		Forwarding: s.now < s.forwardUntil, Anchored: m.anchor.Len(), LedgerRecords: m.ledger.Backlog(),
 		Counters: map[string]uint64{
-			"log_writes": s.post.logWrites, "messages_malformed": s.malformed, "messages_shed": s.shed,
+			"log_writes": s.post.logWrites, "messages_malformed": s.malformed, "messages_shed": s.shed, "messages_of_unlisted_nodes": s.unlisted,
 			"usage_without_warrant": m.unwarranted, "usage_repeats": m.repeated,
 		},
 	}

@@ -109,6 +109,9 @@ func (f *flood) relayFor(core session.CoreID, origin session.NodeID, turn int) s
 	shards := f.topology.Core(core).Shards
 	spread := int(origin.Core()) + origin.Shard().Index() + turn
 	shard := spread % len(shards)
+	if f.topology.Gone(core.Shard(shard)) {
+		shard = 0
+	}
 	return core.Shard(shard).Node((spread/len(shards) + origin.Replica()) % len(shards[shard].Nodes))
 }
 

@@ -37,6 +37,7 @@ func (c *chaos) result() Result {
 type chaos struct {
 	*world
 	loaded    bool
+	growing   bool      // its layout changes
 	standard  bool      // it has edges
 	aimedEdge *edgeNode // like aim
 	over      bool
@@ -88,10 +89,18 @@ func (c *chaos) script() {
 	if c.standard {
 		c.troubleEdges()
 	}
+	if c.growing {
+		c.keepReshaping()
+		lengths = []time.Duration{8 * second, 16 * second, 24 * second}
+	}
 	c.schedule(everyday, oneOf(c.world, 100*ms, 200*ms, 500*ms))
 	c.ambush(c.schedule(faults, oneOf(c.world, 300*ms, second, 4*second)), oneOf(c.world, 0, 0.05, 0.3))
 	c.run(oneOf(c.world, lengths...))
-	if c.heal(); c.chance(0.2) {
+	c.heal()
+	if c.growing {
+		c.finishReshaping()
+	}
+	if c.chance(0.2) {
 		c.outliveMinorities()
 	}
 	c.settle()
@@ -116,7 +125,7 @@ func (c *chaos) drawLayout() layout {
 	add := func(kind federation.Kind, count int) {
 		for range count {
 			drawn := coreOf(kind, 1, oneOf(w, 1, 3, 3))
-			if w.chance(0.1) {
+			if w.chance(0.1) || c.growing && kind == federation.Plane && w.chance(0.5) {
 				drawn.Shards = 2
 			} else if w.chance(0.03) {
 				drawn.Replicas = oneOf(w, 2, 5)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/phone"
 )
@@ -37,6 +38,9 @@ type cover struct {
 // handset is one phone from switching on to switching off. It has a Beam to
 // itself, so that it has its own radio link.
 type handset struct {
+	firstFile *federation.Topology // that it was switched on with
+	revision  uint64               // of the latest that it has
+
 	w        *world
 	sub      *subscriber
 	endpoint netip.AddrPort
@@ -90,7 +94,7 @@ func (w *world) switchOn(s *subscriber) *handset {
 
 // newHandset has no Beam yet.
 func (w *world) newHandset(s *subscriber, c clock) *handset {
-	h := &handset{w: w, sub: s, clock: c, up: link{delay: radioDelay}, down: link{delay: radioDelay}}
+	h := &handset{w: w, firstFile: w.topology, revision: w.topology.Revision, sub: s, clock: c, up: link{delay: radioDelay}, down: link{delay: radioDelay}}
 	w.handsets, s.handset = append(w.handsets, h), h
 	h.endpoint = netip.AddrPortFrom(phonesAddress, uint16(len(w.handsets)))
 	h.counter = newCounter(h.String(), w.unbilledPerPhone)
@@ -161,7 +165,7 @@ func (h *handset) Send(to netip.AddrPort, data []byte) {
 	if h.recalling {
 		return
 	}
-	n, data := h.w.nodes[h.w.places[to]], slices.Clone(data)
+	n, data := h.w.nodeByID[h.w.stations[h.w.places[to]].id], slices.Clone(data)
 	if h.w.onlooker != nil {
 		h.w.onlooker.onAir(h, n, true, data)
 	}

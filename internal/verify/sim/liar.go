@@ -19,7 +19,7 @@ type input struct {
 
 // makeBeam gives the handset the phone that its inputs so far lead to.
 func (h *handset) makeBeam() {
-	h.beam = phone.NewBeam(phone.Config{Topology: h.w.topology, Retune: h.w.layout.retune, KeepAlive: h.w.layout.keepAlive, Rand: rand.NewChaCha8(h.seed)}, h, h)
+	h.beam = phone.NewBeam(phone.Config{Topology: h.firstFile, Retune: h.w.layout.retune, KeepAlive: h.w.layout.keepAlive, Rand: rand.NewChaCha8(h.seed)}, h, h)
 	h.beam.Add(h.sim, h.sub.cell)
 	h.recalling = true
 	for _, in := range h.inputs {
@@ -42,7 +42,7 @@ func (w *world) split(s *subscriber) (original *handset) {
 	s.lies, s.mayLoseSession = true, true
 	h := w.newHandset(s, original.clock)
 	h.sim, h.seed, h.inputs, h.view, h.wanted = original.sim, original.seed, original.inputs[:len(original.inputs):len(original.inputs)], original.view, original.wanted
-	h.events = nil
+	h.events, h.firstFile, h.revision = nil, original.firstFile, original.revision
 	h.makeBeam()
 	h.alarm.wake()
 	return original

@@ -37,6 +37,9 @@ type life struct {
 
 func (n *node) start() {
 	w := n.w
+	if w.topology.Node(n.id) == nil { // its shard was retired while it was down
+		return
+	}
 	l := &life{node: n, handedOn: handedOn{}, witness: newWitness()}
 	l.loop = n.host.newLoop(n.clock, func(ds []udp.Datagram) (notBefore, next mono.Time) {
 		l.noteRecords(ds)
@@ -51,7 +54,7 @@ func (n *node) start() {
 	w.log("%v starts", n.id)
 	var err error
 	l.driver, err = driver.New(driver.Config{
-		Topology: w.topology, Credentials: credentialsOf(n.id), FirstStart: n.lives == 1, KnownNew: n.lives == 1,
+		Topology: w.fileOf(n.id), Credentials: credentialsOf(n.id), FirstStart: n.lives == 1, KnownNew: n.lives == 1,
 		ViaHome: w.layout.viaHome, LogBytes: w.layout.logBytes, MaxTasks: w.layout.maxTasks, PacketWeight: w.layout.weight,
 		Now: l.loop.now, UnixMs: func() int64 { return startUnixMs + (w.now + n.wallError).Milliseconds() },
 		Rand: w.entropy, Socket: l, Disk: l, Tap: l, Asymmetric: cheapKeys{},
@@ -172,7 +175,7 @@ func (l *life) reportWritten(ids ...uint64) {
 func (l *life) markCounters() {
 	for name, count := range l.shard.Status().Counters {
 		l.w.marks[name] += int(count)
-		if count > 0 && (strings.Contains(name, "malformed") || name == "usage_without_warrant") {
+		if count > 0 && (strings.Contains(name, "malformed") || name == "usage_without_warrant" || name == "messages_of_unlisted_nodes" && l.w.files == nil) {
 			l.w.fail("agreement", "%v counts %d %s among honest peers", l.id, count, name)
 		}
 	}

@@ -55,7 +55,7 @@ var phonesAddress = netip.AddrFrom4([4]byte{192, 0, 2, 1})
 
 // network is the links between machines, and the air.
 type network struct {
-	stations []station // by place; the gateways and then the edges are last
+	stations []station // by place: the first nodes, the gateways, the edges, and nodes that were added
 	places   map[netip.AddrPort]int
 	links    [][]link // by place
 	mesh     weather
@@ -77,16 +77,28 @@ func (w *world) plugIn(id session.NodeID, arrive func(netip.AddrPort, []byte)) i
 	return len(w.stations) - 1
 }
 
-func (w *world) connect() {
-	w.probes = maxPerLink * len(w.stations) * len(w.stations)
-	w.recordLimit, w.places = 512, map[netip.AddrPort]int{}
+// spareStations is how many may be added to a world. Faults point at links, so those must stay in place.
+const spareStations = 64
+
+// layLinks links the stations that are new to all.
+func (w *world) layLinks() {
+	had := len(w.links)
+	w.probes += maxPerLink * (len(w.stations)*len(w.stations) - had*had)
 	for i, from := range w.stations {
-		w.places[from.address] = i
-		w.links = append(w.links, make([]link, len(w.stations)))
-		for j, to := range w.stations {
-			w.links[i][j].delay = w.delay(from.id, to.id)
+		if i >= had {
+			w.places[from.address] = i
+			w.links = append(w.links, make([]link, 0, len(w.stations)+spareStations))
+		}
+		for j := len(w.links[i]); j < len(w.stations); j++ {
+			w.links[i] = w.links[i][:j+1]
+			w.links[i][j].delay = w.delay(from.id, w.stations[j].id)
 		}
 	}
+}
+
+func (w *world) connect() {
+	w.recordLimit, w.places = 512, map[netip.AddrPort]int{}
+	w.layLinks()
 	for _, n := range w.nodes {
 		if w.topology.Site(n.id) != w.topology.CoreSite(n.id.Core()) { // its phones are at the core's own site
 			w.afflict(n.radioLinks(), trouble{delay: w.stretched(terrestrialDelay)})

@@ -57,7 +57,10 @@ func call[A any](w *world, to session.ShardID, request admin.Request[A], then fu
 	doors := w.nodesWhere(func(n *node) bool { return w.topology.Is(n.id.Core(), federation.Ground) })
 	try := func() bool {
 		l := oneOf(w, doors...).life
-		if l != nil && w.calls[id] != nil {
+		if w.topology.Gone(to) {
+			delete(w.calls, id)
+		}
+		if l != nil && w.calls[id] != nil && w.fileOf(l.id).Replicas(to) > 0 {
 			l.driver.Submit(func(s *shard.Shard) { s.Call(to, id, encoded) })
 		}
 		return w.calls[id] != nil
@@ -142,8 +145,8 @@ func (w *world) putPlan(name string, service session.Service) {
 // tellCore sends a request to every shard of a core.
 func (w *world) tellCore(c session.CoreID, request admin.Request[admin.Done]) {
 	w.log("core %d is told %T%+[2]v", c, request)
-	for i := range w.topology.Core(c).Shards {
-		call(w, c.Shard(i), request, func(admin.Done) {})
+	for _, shard := range w.topology.Core(c).ShardIDs() {
+		call(w, shard, request, func(admin.Done) {})
 	}
 }
 

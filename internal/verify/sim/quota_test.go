@@ -82,6 +82,7 @@ func TestWork(t *testing.T) {
 		s.playEveryMove(phones)
 		s.playEveryAttach(phones)
 		s.playLateReports(phones)
+		s.reshape(func(f *federation.File) { federationtest.AddPool(f, ground, 8) })
 		s.playLongAbsence(phones)
 	})
 	for _, kind := range slices.Sorted(maps.Keys(loops.Applied)) {

@@ -82,6 +82,7 @@ type world struct {
 	packets     []packet
 	operator
 	checker
+	growth
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
@@ -159,9 +160,7 @@ func (w *world) build(l layout) {
 			g.place = w.plugIn(id, g.arrive)
 			w.gateways = append(w.gateways, g)
 		} else {
-			n := &node{w: w, id: id, clock: w.newClock(), host: w.newHost()}
-			n.place = w.plugIn(id, n.arrive)
-			w.nodes, w.nodeByID[id] = append(w.nodes, n), n
+			w.addNode(id)
 		}
 	}
 	w.connect()
@@ -174,6 +173,13 @@ func (w *world) build(l layout) {
 	for _, e := range w.edges {
 		e.start()
 	}
+}
+
+func (w *world) addNode(id session.NodeID) *node {
+	n := &node{w: w, id: id, clock: w.newClock(), host: w.newHost()}
+	n.place = w.plugIn(id, n.arrive)
+	w.nodes, w.nodeByID[id] = append(w.nodes, n), n
+	return n
 }
 
 // newClock returns a clock whose rate is within the one part in a thousand that two may differ by.

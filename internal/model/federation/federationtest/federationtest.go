@@ -33,22 +33,8 @@ func File(pool uint32, cores ...Core) federation.File {
 	f := federation.File{
 		Format: federation.Format, Level: level.Newest, MCC: "001", MNC: "01", HomePublicKey: hex.EncodeToString(homePublicKey[:]), Lease: federation.MinLease,
 	}
-	for i, c := range append(cores[:len(cores):len(cores)], Core{federation.Gateway, 1, 1}) {
-		out := federation.Core{ID: session.CoreID(i + 1), Name: fmt.Sprintf("%s-%d", c.Kind, i+1), Kind: c.Kind}
-		switch c.Kind {
-		case federation.Ground:
-			out.Pool = federation.Pool{First: netip.AddrFrom4([4]byte{100, 64 + byte(i), 0, 1}), Size: pool}
-		case federation.Gateway:
-			out.Routes = []netip.Prefix{netip.MustParsePrefix("0.0.0.0/0")}
-		}
-		out.Shards = make([]federation.Shard, c.Shards)
-		for s := range out.Shards {
-			for r := range c.Replicas {
-				address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(out.ID), byte(s), byte(r)}), 1)
-				out.Shards[s].Nodes = append(out.Shards[s].Nodes, federation.Node{Address: address})
-			}
-		}
-		f.Cores = append(f.Cores, out)
+	for _, c := range append(cores[:len(cores):len(cores)], Core{federation.Gateway, 1, 1}) {
+		AddCore(&f, c, pool)
 	}
 	return f
 }
