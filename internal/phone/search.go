@@ -158,7 +158,7 @@ func (b *Beam) askToResume(p *phone) {
 	case len(p.beacons) == 0:
 		b.retry(p, p.heardAt.Add(session.AddressLifetime))
 		return
-	case b.moveOn(p):
+	case b.moveOn(p), b.turnToOtherShard(p):
 		return
 	case p.askedAt == 0:
 		p.askedAt, p.attemptAt = b.now, b.now

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -30,4 +31,24 @@ func (b *Beam) askForOtherShard(p *phone) {
 	if p.state == served && p.ticket == nil && p.relayed == nil && p.requestedAt == 0 {
 		b.signalLegs(p, p.inCall(b.now), &radio.Heard{Target: p.node.Core(), Shard: b.shardToName(p, p.node.Core())})
 	}
+}
+
+// turnToOtherShard takes a searching phone from a shard that has been retired, and reports whether it has. Its file may not
+// say so, and it gets no later one until it is served. So after a long visit it tries the core's first shard, which is never retired.
+func (b *Beam) turnToOtherShard(p *phone) bool {
+	core, here := p.node.Core(), p.node.Shard()
+	next := b.shardToAsk(p, core, p.id)
+	switch {
+	case !b.cfg.Topology.TakesSessions(here):
+	case p.renewals < answerableAttempts || p.relayed != nil || !b.cfg.Topology.AtLevel(level.V4):
+		return false
+	case here == next:
+		next = core.Shard(0)
+	}
+	if next == here {
+		return false
+	}
+	b.tuneTo(p, core, next)
+	b.beginVisit(p, 0, p.visits)
+	return true
 }
