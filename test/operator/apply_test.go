@@ -177,7 +177,7 @@ func TestApplyRefusesAndChangesNothing(t *testing.T) {
 	s.reports("ground-1.0.2 is down")
 	before := read(t, filepath.Join(s.dir, federation.FileName))
 	for refusal, change := range map[string]func(*federation.File){
-		"the pool of ground-1 cannot change": enlargePool,
+		"the pool of ground-1 cannot change": func(f *federation.File) { f.Cores[0].Pool.Size-- },
 		"gateway cannot be removed":          func(f *federation.File) { f.Cores = f.Cores[:2] },
 		"only a plane can be retired":        func(f *federation.File) { f.Cores[0].Retire = true },
 		"--abandon plane-1":                  func(f *federation.File) { f.Cores[1].Retire = true },

@@ -25,6 +25,9 @@ func (c *chart) setTopology(t *federation.Topology) {
 
 func (c *chart) is(n session.NodeID, kind federation.Kind) bool { return c.topology.Is(n.Core(), kind) }
 
+// lacks reports whether the file has no such node. An honest peer with another revision may name one.
+func (c *chart) lacks(n session.NodeID) bool { return c.topology.Node(n) == nil }
+
 // together reports whether two nodes are of one core and at one site.
 func (c *chart) together(a, b session.NodeID) bool {
 	return a.Core() == b.Core() && c.topology.Site(a) == c.topology.Site(b)

@@ -116,7 +116,7 @@ func (c *courier) relayHop(now mono.Time, data []byte) {
 		return subtle.ConstantTimeCompare(data[6:hopHeader], k.pass(c.self, target, sealed)) == 1
 	}
 	switch {
-	case c.topology.Revoked(origin), c.topology.Gone(target.Shard()):
+	case c.topology.Revoked(origin), c.lacks(origin), c.lacks(target):
 		c.count[unknownNode]++
 	case !c.genuine(now, origin, fits):
 		c.count[forged]++

@@ -304,6 +304,9 @@ func (m *Mesh) takeReached(now mono.Time, p *peer, value []byte) bool {
 		return false
 	}
 	via, _, ok := readPath(nil, value[reachedHeader:])
+	if ok && slices.ContainsFunc(via, m.chart.lacks) { // the frames behind this chunk are still good
+		return true
+	}
 	if !ok || !m.chart.allows(p.id, via) {
 		return false
 	}

@@ -249,7 +249,11 @@ func (m *Mesh) takeEnvelope(now mono.Time, data []byte) {
 	default:
 		ok = false
 	}
-	if !ok {
+	switch {
+	case ok:
+	case m.chart.lacks(e.origin) || m.chart.lacks(e.target) || slices.ContainsFunc(e.via, m.chart.lacks):
+		m.count[unknownNode]++
+	default:
 		m.count[malformed]++
 	}
 }
