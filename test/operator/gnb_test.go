@@ -267,6 +267,7 @@ func TestAnEdgeIsAddedRestartedAndRevoked(t *testing.T) {
 	c.talk()
 
 	s.says(0, "edge-1.0.0 is back", "restart", "edge-1")
+	s.says(2, "edge-1.0.0 is running", "credentials", "renew", "edge-1") // bug 511
 	s.ok("credentials", "revoke", "edge-1")
 	s.shows(`edge-1.0.0 +plane-1 +silent`)
 	s.says(2, "edge-1.0.0 is revoked", "edge", "edge-1")

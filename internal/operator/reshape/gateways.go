@@ -63,7 +63,7 @@ func (r *Reshaper) askAboutEdges(ctx context.Context, t *federation.Topology, h 
 	}
 }
 
-// checkGatewayChanges refuses a change that would give traffic to gateway nodes that do not run or have no way for it, or cut one off with its last counts unsaved.
+// checkGatewayChanges refuses a change that would give traffic to gateway nodes that do not run or have no way for it, or cut one or an edge off with its last counts unsaved.
 func (r *Reshaper) checkGatewayChanges(ctx context.Context, from, wish *federation.Topology) error {
 	for _, id := range from.GatewaysInService() {
 		for _, route := range wish.Core(id.Core()).Routes {
@@ -77,15 +77,17 @@ func (r *Reshaper) checkGatewayChanges(ctx context.Context, from, wish *federati
 	}
 	var why error
 	_ = await(ctx, gatewayPatience, func(string, ...any) {}, func() error { // why has the outcome
-		why = r.askAboutGateways(ctx, from).allows(from, wish)
+		h := r.askAboutGateways(ctx, from)
+		r.askAboutEdges(ctx, from, h)
+		why = h.allows(from, wish)
 		return why
 	})
 	return errors.Join(why, ctx.Err())
 }
 
-// displaced lists the gateway nodes that need a new process to get from one file to the other.
+// displaced lists the gateway nodes and edges that need a new process to get from one file to the other.
 func displaced(from, wish *federation.Topology) []session.NodeID {
-	return slices.DeleteFunc(slices.Clone(from.GatewaysInService()), func(id session.NodeID) bool { return !needsRestart(from, wish, id) })
+	return slices.DeleteFunc(slices.Concat(from.GatewaysInService(), from.Edges()), func(id session.NodeID) bool { return !needsRestart(from, wish, id) })
 }
 
 func (h hearsay) allows(from, wish *federation.Topology) error {
