@@ -37,10 +37,13 @@ func (e *Edge) adopt(event *proxy.Event, x context) *ue {
 	return u
 }
 
-// commit makes a UE that has come from another edge this one's, and its session this edge's core's.
-func (e *Edge) commit(u *ue) {
-	e.enrol(u)
-	e.proxy.Commit(e.now, u.phone)
+// commit makes a UE that has come from another edge this one's, and its session this edge's core's. It reports whether it could.
+func (e *Edge) commit(u *ue) bool {
+	committed := e.proxy.Commit(e.now, u.phone)
+	if committed {
+		e.enrol(u)
+	}
+	return committed
 }
 
 // prepare sends HandoverRequest (TS 38.413 8.4.2).
@@ -136,7 +139,7 @@ func (e *Edge) arrived(u *ue) {
 		e.leaveSource(u)
 	} else {
 		e.counters[HandoversIn]++
-		e.commit(u)
+		e.commit(u) // N2 has taken every event first, so the handover is not off
 	}
 	e.connect(u, c)
 	if u.session.flows.Has(n2.VoiceFlow) {

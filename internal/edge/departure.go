@@ -195,6 +195,7 @@ func (e *Edge) abandonDeparture(u *ue) {
 	if d == nil {
 		return
 	}
+	e.steer(u) // it may just have lost its tunnel, and the proxy is about to deliver what it has kept
 	u.departure = nil
 	e.touch(u)
 	e.finish(u)

@@ -65,9 +65,11 @@ func (e *Edge) incomingIdle(event *proxy.Event, note *idleNote) {
 }
 
 func (e *Edge) arrivedIdle(u *ue) {
+	if !e.commit(u) {
+		return
+	}
 	e.counters[IdleMovesIn]++
 	e.finish(u)
 	u.arrival = nil
-	e.commit(u)
 	e.wakeOrRest(u, 0)
 }

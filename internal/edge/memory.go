@@ -108,6 +108,9 @@ func (e *Edge) Retain(now mono.Time, m proxy.Memory) (restored int) {
 	e.now = now
 	e.proxy.KeepUEsIn(now, m)
 	e.hearCore()
+	if len(m.Bytes()) > 0 {
+		e.lastID = n2.AMFID(e.random()) // a gNB may still have connections that were not kept
+	}
 	for _, g := range e.gnbs {
 		e.awaitSetUp(g)
 	}
@@ -133,7 +136,7 @@ func (e *Edge) restore(event *proxy.Event) {
 		return
 	}
 	c := &connection{IDs: r.ids, gnb: g, secured: true, teid: r.teid, phone: u.phone}
-	e.connections[c.AMF], e.lastID = c, max(e.lastID, c.AMF)
+	e.connections[c.AMF] = c
 	e.tunnels.Put(c.teid, c)
 	e.name(c, c.RAN)
 	e.setDownlink(c, r.downlink, r.flows)

@@ -47,9 +47,9 @@ func (e *Edge) transport(c *connection, pdu []byte) {
 	e.send(c, &n2.DownlinkNASTransport{IDs: c.IDs, NAS: pdu})
 }
 
-// say sends a message to a connected UE, protected if the UE has taken the security context into use.
+// say sends a message to a connected UE, protected from Security Mode Command on. The UE takes nothing plain behind that.
 func (e *Edge) say(u *ue, m nas.Message) {
-	if u.registration != nil && !u.registration.secured {
+	if u.registration != nil && !u.registration.keyed {
 		e.transport(u.conn, e.plain(m))
 		return
 	}

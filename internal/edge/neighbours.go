@@ -22,6 +22,8 @@ type fetch struct {
 	rounds     int
 	silent     []session.NodeID // the edges that have not answered in this round
 	coming     bool             // one has said that it has the UE
+	claimed    bool             // in any round
+	denied     bool             // all have said that they do not, and none has claimed it since
 	rescue     *rescue          // once none has, and a copy here has verified it
 	refused    bool             // the home has said that this copy is old
 	challenger session.NodeID   // the edge that has challenged it
@@ -51,6 +53,9 @@ func (e *Edge) startFetch(c *connection, m *n2.InitialUEMessage, name n2.TMSI) {
 	e.fetching++
 	c.fetch = &fetch{conn: c, message: m, name: name}
 	e.fetches[name] = append(e.fetches[name], c.fetch)
+	if u := e.sender(name, m.NAS); u != nil && u.departure != nil && !u.departure.idle {
+		e.neverArrived(u) // so that its target gives it back
+	}
 	e.askAround(c.fetch)
 }
 
@@ -71,7 +76,7 @@ func (e *Edge) endRound(f *fetch) {
 		return
 	}
 	failed := f.rescue != nil && f.rescue.vector != nil
-	lives := failed || f.coming || e.startRescue(f)
+	lives := failed || f.coming || e.startRescue(f) || f.claimed
 	switch {
 	case !failed && (f.rounds < silentRounds || lives && f.rounds < fetchRounds):
 		e.askAround(f)
@@ -147,14 +152,22 @@ func (e *Edge) surrender(u *ue, to session.NodeID) {
 
 func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, holds bool) {
 	f.silent = slices.DeleteFunc(f.silent, func(n session.NodeID) bool { return n == from })
-	f.coming = f.coming || holds
+	if holds {
+		f.coming, f.claimed, f.denied = true, true, false
+	}
 	e.concludeFetch(f)
 }
 
-// concludeFetch acts as soon as every other edge has denied having the UE.
+// concludeFetch acts as soon as every other edge has denied having the UE. They must do so twice, since two edges
+// that it is moving between may both have answered while the other had it.
 func (e *Edge) concludeFetch(f *fetch) {
-	if len(f.silent) == 0 && !f.coming && !e.startRescue(f) {
+	switch {
+	case len(f.silent) > 0 || f.coming || e.startRescue(f):
+	case f.denied:
 		e.notFetched(f)
+	default:
+		f.denied = true
+		e.askAround(f)
 	}
 }
 

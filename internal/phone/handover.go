@@ -255,10 +255,10 @@ func (b *Beam) beginEpoch(p *phone) {
 const ampleCredit = 64 << 20
 
 // MayGoOnBlind reports whether another edge may go on from a phone's present state, though this one spends on.
-// With little credit it may not, since both would spend it. Such a UE registers again, and its home holds what the old session may have spent.
+// With little credit it may not, since both would spend it.
 func (b *Beam) MayGoOnBlind(i Index) bool {
 	p := b.phones[i]
-	if r := p.relayed; r.offered && r.offer.Version != p.version { // it may have a new balance
+	if r := p.relayed; r.staged && r.offered && (r.balance > p.version || r.offer.Version > r.least) { // it may have a new balance
 		return false
 	}
 	return !p.profile.Prepaid || p.credit.Left(&p.profile) >= ampleCredit+p.open

@@ -228,10 +228,12 @@ func (b *Beam) takeStatus(p *phone, from Stamp, m *radio.Status, newEpoch bool) 
 	if p.state == served && p.profile.Prepaid && p.profile.CreditVersion != credit { // its core has refused what was on the air meanwhile
 		b.repeat(p, b.now.Add(-legsFirst))
 	}
+	if changed {
+		b.outdate(p)
+	}
 	if p.state != served {
 		b.arrive(p, from, m.Address, newEpoch)
 	} else if changed {
-		b.outdate(p)
 		b.emit(p, Event{Kind: Told, Stamp: from, Barred: barred, NoCredit: noCredit})
 	}
 	if p.state == served && p.away == 0 {

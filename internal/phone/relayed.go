@@ -59,6 +59,7 @@ type keyring struct {
 	next       session.Epoch   // a later one, or zero
 	nextSecret session.RootKey // of that, or of the first epoch during an attach
 	least      session.Version // of the profile in an offer of next
+	balance    session.Version // see peer.Secret
 	request    uint64          // the number of the request that the home has yet to answer, or zero
 	requests   uint8           // since the phone last changed epoch
 	askAt      mono.Time       // it makes no other request before then
@@ -242,12 +243,12 @@ func (b *Beam) TakeSecret(now mono.Time, m *peer.Secret) {
 	case p.state != searching || r.frozen:
 	case m.Cause == session.CauseMovedOn:
 		b.end(p, m.Cause)
-	case m.Cause == session.CauseSessionGone, r.adopted && m.Version > p.version: // it may have a new balance, and have spent from that
+	case m.Cause == session.CauseSessionGone, r.adopted && m.Balance > p.version: // it has a new balance, and may have spent from that
 		b.startAfresh(p)
 	case m.Grant.Epoch <= p.epoch:
 		b.emit(p, Event{Kind: Refused, Cause: m.Cause})
 	default:
-		r.next, r.nextSecret, r.least, r.offered = m.Grant.Epoch, m.Secret, m.Version, false
+		r.next, r.nextSecret, r.least, r.balance, r.offered = m.Grant.Epoch, m.Secret, m.Version, m.Balance, false
 		r.askAt = b.now.Add(secretRetry << (r.requests - 1)) // its core needs time for the offer
 		b.useSecret(p)
 	}

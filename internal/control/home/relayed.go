@@ -113,7 +113,12 @@ func (s *State) GiveSecret(g *GiveSecret) *peer.Secret {
 			k.rescuer, k.rescued = g.Edge, e
 		}
 	}
-	return &peer.Secret{Grant: session.Ref{ID: l.id, Epoch: k.latest}, Number: g.Number, Secret: *s.secret(l, k.latest), Version: s.subscribers.at(l.row).version}
+	sub := s.subscribers.at(l.row)
+	answer := &peer.Secret{Grant: session.Ref{ID: l.id, Epoch: k.latest}, Number: g.Number, Secret: *s.secret(l, k.latest), Version: sub.version}
+	if sub.prepaid {
+		answer.Balance = sub.creditVersion
+	}
+	return answer
 }
 
 // latestAt returns the epoch that a shard would offer, or zero.

@@ -15,6 +15,8 @@ import (
 //	source                           target
 //	prepare  --------------------->
 //	         <---------------------  prepared, or rejected
+//	lastState ------------------->  only if the target cannot do without it
+//	         <---------------------  hasLastState
 //	frozen, uplink, downlink ----->
 //	cancel   --------------------->  ignored after the commit
 //	         <---------------------  the uplink that it has kept, and rejected
@@ -28,7 +30,7 @@ const (
 	maxBacklogBytes = 4 << 20
 )
 
-var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{})
+var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &lastState{}, &hasLastState{})
 
 // move names one attempt at a handover.
 type move struct {
@@ -78,7 +80,21 @@ func (m *told) Code(c *wire.Codec) {
 }
 
 // prepared has the Data of Accept.
-type prepared struct{ told }
+type prepared struct {
+	told
+	NeedsLastState bool
+}
+
+func (m *prepared) Code(c *wire.Codec) {
+	m.told.Code(c)
+	c.Bool(&m.NeedsLastState)
+}
+
+// lastState has the phone's last state as its Data, ahead of frozen, which then has none. The UE has not been told to go.
+type lastState struct{ told }
+
+// hasLastState answers it.
+type hasLastState struct{ move }
 
 // rejected says that the target has not committed, and never will.
 type rejected struct {

@@ -126,10 +126,10 @@ func (p *Proxy) end(u *ue, cause session.Cause) {
 
 // letGo keeps a UE's phone only until its session has ended and its counts are saved.
 func (p *Proxy) letGo(u *ue, cause session.Cause) {
-	if u.phase == committing && p.beam.MayGoOnBlind(u.id.index()) {
+	if u.phase == committing {
 		p.commit(u)
 	}
-	if u.phase == incoming || u.phase == committing {
+	if u.phase == incoming {
 		p.reject(u, cause, nil)
 		return
 	}

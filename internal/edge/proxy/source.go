@@ -24,8 +24,10 @@ type attempt struct {
 
 // departure is a UE's handover from this edge.
 type departure struct {
-	attempt            // zero unless one is under way, or has been committed
-	prepared  bool     // the target has accepted
+	attempt        // zero unless one is under way, or has been committed
+	prepared  bool // the target has accepted
+	askedAt   mono.Time
+	answer    []byte   // the Data of Accept, while the target has yet to confirm the last state
 	frozen    bool     // the target has been sent the last state, and the phone has not changed since
 	returned  [][]byte // uplink that the target has sent back ahead of its rejection
 	cancelled []attempt
@@ -78,6 +80,7 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 		return
 	}
 	u.attempt = attempt{target, move{p.beam.Standing(id.index()).ID, p.random.Uint64() | 1}}
+	u.askedAt = now
 	p.setDeadline(u, preparePatience)
 	p.send(target, &prepare{move: u.move, IMSI: u.imsi, State: state, Data: data})
 }
@@ -85,17 +88,44 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 // Freeze follows Prepared, when the UE is sent to the target. From then on its packets are passed to the target, in both directions.
 func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) {
 	u := p.at(now, id)
-	if u == nil || !u.prepared || u.frozen {
+	if u == nil || !u.prepared || slices.Contains(u.lent, u.attempt) {
 		return
 	}
-	u.frozen, u.lent = true, append(u.lent, u.attempt)
+	u.lent = append(u.lent, u.attempt)
 	if len(u.lent) > maxAttempts { // no rejection will match the oldest that is left, so it stands for those before it
 		u.lent = u.lent[1:]
 		u.lent[0].move.Number = 0
 	}
 	p.keepOwn(u)
-	p.send(u.target, &frozen{told{u.move, data}, p.beam.Freeze(now, id.index())})
-	p.beam.ForwardKept(id.index())
+	if u.frozen {
+		p.send(u.target, &frozen{told: told{u.move, data}})
+		return
+	}
+	p.freeze(u, func(state []byte) message { return &frozen{told{u.move, data}, state} })
+}
+
+// freeze stops a UE's phone, and sends the target its last state in some message.
+func (p *Proxy) freeze(u *ue, in func(state []byte) message) {
+	u.frozen = true
+	p.send(u.target, in(p.beam.Freeze(p.now, u.id.index())))
+	p.beam.ForwardKept(u.id.index())
+}
+
+// accepted takes the target's answer. A target that could not go on from the snapshot must have the last state before the UE is
+// told to go. The UE is silent meanwhile, so the source waits little longer than that answer took.
+func (p *Proxy) accepted(u *ue, m *prepared) {
+	if !m.NeedsLastState && p.beam.MayGoOnBlind(u.id.index()) {
+		p.ready(u, m.Data)
+		return
+	}
+	u.answer = m.Data
+	p.setDeadline(u, p.now.Sub(u.askedAt)+lastStatePatience)
+	p.freeze(u, func(state []byte) message { return &lastState{told{u.move, state}} })
+}
+
+func (p *Proxy) ready(u *ue, data []byte) {
+	u.prepared, u.deadline, u.answer = true, 0, nil
+	p.emit(u, Event{Kind: Prepared, Edge: u.target, Data: data})
 }
 
 // Cancel gives up a UE's handover, and serves it here again. Left still follows if the target has committed.
@@ -114,7 +144,7 @@ func (p *Proxy) cancel(u *ue) {
 	if u.prepared {
 		u.cancelled = append(u.cancelled[max(len(u.cancelled)+1-maxAttempts, 0):], u.attempt)
 	}
-	if u.frozen {
+	if slices.Contains(u.lent, u.attempt) {
 		p.beginDoubt(u)
 	}
 	u.attempt, u.prepared, u.frozen, u.deadline = attempt{}, false, false, 0
@@ -137,9 +167,12 @@ func (p *Proxy) fromTarget(u *ue, received message) {
 	case *told:
 		p.emit(u, Event{Kind: Told, Edge: u.target, Data: m.Data})
 	case *prepared:
-		if u.phase == resident && !u.prepared {
-			u.prepared, u.deadline = true, 0
-			p.emit(u, Event{Kind: Prepared, Edge: u.target, Data: m.Data})
+		if u.phase == resident && !u.prepared && !u.frozen {
+			p.accepted(u, m)
+		}
+	case *hasLastState:
+		if u.phase == resident && !u.prepared && u.frozen {
+			p.ready(u, u.answer)
 		}
 	case *uplink:
 		u.returned = append(u.returned[:min(len(u.returned), maxKeptUplink-1)], m.Packet)

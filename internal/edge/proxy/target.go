@@ -73,7 +73,7 @@ func (p *Proxy) Accept(now mono.Time, id UE, data []byte) {
 func (p *Proxy) answerIfReady(u *ue) {
 	if a := u.arrival; a.offered && a.accepted {
 		p.keepOwn(u)
-		p.send(a.source, &prepared{told{a.move, a.data}})
+		p.send(a.source, &prepared{told{a.move, a.data}, !p.beam.MayGoOnBlind(u.id.index())})
 		a.data = nil
 	}
 }
@@ -101,11 +101,16 @@ func (p *Proxy) fromSource(u *ue, received message) {
 		p.emitUnlessClosing(u, Event{Kind: Told, Edge: a.source, Data: m.Data})
 	case *frozen:
 		p.emitUnlessClosing(u, Event{Kind: Frozen, Edge: a.source, Data: m.Data})
-		if u.phase == incoming || u.phase == committing {
+		if a.last == nil && (u.phase == incoming || u.phase == committing) {
 			a.last = m.State
 		}
 		if u.phase == committing {
 			p.commit(u)
+		}
+	case *lastState:
+		if u.phase == incoming {
+			a.last = m.Data
+			p.send(a.source, &hasLastState{a.move})
 		}
 	case *cancel:
 		if u.phase == incoming {
@@ -140,19 +145,19 @@ func (p *Proxy) keepUplink(u *ue, ip []byte) {
 }
 
 // Commit takes a UE that has been accepted, when it has reached this edge's gNB. Attached follows, and Left at the source.
-func (p *Proxy) Commit(now mono.Time, id UE) {
+// It reports false if the handover is off, though the edge has yet to take that event. The UE is then its source's.
+func (p *Proxy) Commit(now mono.Time, id UE) bool {
 	u := p.at(now, id)
 	switch {
 	case u == nil || u.phase != incoming:
+		return false
 	case u.arrival.last != nil:
 		p.commit(u)
-	case p.beam.MayGoOnBlind(id.index()):
-		u.phase = committing
-		p.setDeadline(u, lastStatePatience)
 	default:
 		u.phase = committing
-		p.setDeadline(u, preparePatience)
+		p.setDeadline(u, lastStatePatience)
 	}
+	return true
 }
 
 func (p *Proxy) commit(u *ue) {

@@ -98,11 +98,7 @@ func (p *Proxy) overdue(u *ue) {
 	case incoming:
 		p.end(u, cmp.Or(u.refusal, session.CauseAwaitingGrant))
 	case committing:
-		if p.beam.MayGoOnBlind(u.id.index()) {
-			p.commit(u)
-		} else {
-			p.end(u, session.CauseSessionGone)
-		}
+		p.commit(u)
 	case departed:
 		p.retire(u)
 	case closing:

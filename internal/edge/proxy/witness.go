@@ -13,3 +13,9 @@ func (p *Proxy) IMSIOf(id UE) (imsi session.IMSI, present bool) {
 
 // Slot returns a small number that no two UEs of one edge have at once.
 func (u UE) Slot() int { return int(u.index()) }
+
+// Holds reports whether a UE of that session is this edge's.
+func (p *Proxy) Holds(id session.ID) bool {
+	u := p.withSession(id)
+	return u != nil && u.phase == resident
+}

@@ -65,7 +65,9 @@ type Secret struct {
 	Secret session.RootKey
 	// Version is the profile's. An edge whose state is old takes no offer under an earlier one.
 	Version session.Version
-	// Cause is CauseSessionGone if the session has ended, or has gone on under a later epoch than the one held.
+	// Balance is the version at which a prepaid balance was set, or zero if the subscriber is postpaid.
+	Balance session.Version
+	// Cause is CauseSessionGone if the session has ended, and CauseMovedOn if it has gone on under a later epoch than the one held.
 	Cause session.Cause
 }
 
@@ -75,5 +77,6 @@ func (m *Secret) Code(c *wire.Codec) {
 	wire.Int(c, &m.Number)
 	c.Fixed(m.Secret[:])
 	wire.Int(c, &m.Version)
+	wire.Int(c, &m.Balance)
 	wire.Int(c, &m.Cause)
 }

@@ -39,6 +39,7 @@ type chaos struct {
 	loaded    bool
 	growing   bool      // its layout changes
 	standard  bool      // it has edges
+	whole     bool      // see layout.wholeEdges
 	aimedEdge *edgeNode // like aim
 	over      bool
 	repairs   []func()
@@ -143,7 +144,7 @@ func (c *chaos) drawLayout() layout {
 		for i := range l.cores {
 			l.edges = append(l.edges, session.CoreID(i+1))
 		}
-		l.edges = append(l.edges, oneOf(w, l.edges...))
+		l.edges, l.wholeEdges = append(l.edges, oneOf(w, l.edges...)), c.whole
 	}
 	return l
 }

@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
+	"baton/internal/edge"
 	"baton/internal/edge/proxy"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
@@ -16,11 +17,13 @@ import (
 	"baton/internal/protocol/radio"
 )
 
-// edgeNode is a machine that runs an edge's proxy. ue.go plays the rest of the edge, its gNBs and their UEs.
+// edgeNode is a machine that runs an edge's proxy. ue.go plays the rest of the edge, its gNBs and their UEs,
+// unless the whole edge runs: see nr_edge.go.
 type edgeNode struct {
 	w        *world
 	id       session.NodeID
 	core     session.CoreID
+	site     *site // nil unless it is whole
 	place    int
 	clock    clock
 	host     host
@@ -73,10 +76,20 @@ func (c *ueContext) do(act func(p *proxy.Proxy, now mono.Time)) {
 func (e *edgeNode) start() {
 	e.loop, e.contexts, e.all = e.host.newLoop(e.clock, e.turn), map[proxy.UE]*ueContext{}, nil
 	cfg := mesh.Config{Topology: e.w.topology, Credentials: credentialsOf(e.id), Rand: e.w.entropy, Asymmetric: cheapKeys{}}
-	var err error
+	start := e.startProxy
+	if e.site != nil {
+		start = e.site.startWhole
+	}
+	if err := start(cfg); err != nil {
+		e.w.fail("crash", "%v does not start: %v", e.id, err)
+	}
+	e.alarm.wake()
+}
+
+func (e *edgeNode) startProxy(cfg mesh.Config) (err error) {
 	e.proxy, err = proxy.New(cfg, e, func(mono.Time, proxy.UE, []byte) {})
 	if err != nil {
-		e.w.fail("crash", "%v does not start: %v", e.id, err)
+		return err
 	}
 	e.proxy.SetWitness(e)
 	e.dormant = map[session.ID]*handset{}
@@ -87,13 +100,34 @@ func (e *edgeNode) start() {
 			c.lose()
 		}
 	}
-	e.alarm.wake()
+	return nil
+}
+
+// twin returns another edge of the same core, or nil.
+func (e *edgeNode) twin() *edgeNode {
+	for _, other := range e.w.edges {
+		if other.core == e.core && other != e {
+			return other
+		}
+	}
+	return nil
+}
+
+func (e *edgeNode) tookStep() {
+	if e.w.ran.onStep != nil {
+		e.w.ran.onStep(e)
+	}
 }
 
 // kill ends the process with its machine's memory. Each of its UEs loses as much as a phone that is switched off.
 func (e *edgeNode) kill() {
 	e.w.log("edge %v is killed", e.id)
 	e.w.mark("an edge dies")
+	for _, s := range e.w.subscribers {
+		if e.proxy.Holds(s.handset.session) {
+			s.lostWithEdge = s.handset.session
+		}
+	}
 	e.stop()
 	for _, c := range e.counted {
 		c.lostAt = e.w.now
@@ -129,6 +163,13 @@ func (c *ueContext) lose() {
 func (e *edgeNode) markCounters() {
 	counters := map[string]uint64{}
 	e.proxy.Counters(counters)
+	if e.site != nil {
+		own := e.site.whole.Status().Counters
+		counters["idle moves"], counters["fetches"] = own[edge.IdleMovesIn], own[edge.Fetches]
+		if own[edge.CodingFaults]+own[edge.DownlinkLost] > 0 {
+			e.w.fail("usage_exactly_once", "edge %v has miscoded a message, or billed a packet that it could not send: %v", e.id, own)
+		}
+	}
 	for name, n := range counters {
 		if n > 0 {
 			e.w.marks[name] += int(n)
@@ -154,12 +195,20 @@ func (e *edgeNode) turn(datagrams []udp.Datagram) (notBefore, next mono.Time) {
 	for _, d := range datagrams {
 		e.proxy.Receive(now, d)
 	}
+	next = e.finishTurn(now)
+	e.proxy.Sent()
+	return now, next
+}
+
+func (e *edgeNode) finishTurn(now mono.Time) (next mono.Time) {
+	if e.site != nil {
+		return e.site.whole.Flush(now)
+	}
 	for more := true; more; {
 		next = e.proxy.Flush(now)
 		more = e.takeEvents()
 	}
-	e.proxy.Sent()
-	return now, next
+	return next
 }
 
 func (e *edgeNode) takeEvents() (some bool) {
@@ -239,9 +288,14 @@ func (e *edgeNode) Packet(now mono.Time, ue proxy.UE, from phone.Stamp, carried 
 		c.h.Packet(now, 0, from, carried, ip)
 		return
 	}
-	e.w.mark("a packet is sent to a gNB that the UE has left")
-	p := e.w.packetIn(ip)
-	c.h.sub.down.take(delivery{at: e.w.now, bytes: uint64(p.bytes), receiver: c.counter, by: c.h.sub})
+	e.w.strand(c.h.sub, c.counter, ip)
+}
+
+// strand books a packet that an edge has sent to a gNB which its UE has left.
+func (w *world) strand(to *subscriber, c *counter, ip []byte) {
+	w.mark("a packet is sent to a gNB that the UE has left")
+	p := w.packetIn(ip)
+	to.down.take(delivery{at: w.now, bytes: uint64(p.bytes), receiver: c, by: to})
 	if p.from != nil && p.takenBy == nil && !p.stranded {
 		p.stranded = true
 		p.from.up.stranded += uint64(p.bytes)

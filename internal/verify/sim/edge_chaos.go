@@ -9,6 +9,11 @@ func RunEdges(seed uint64, trace io.Writer) Result {
 	return (&chaos{world: newWorld(seed, trace), standard: true}).result()
 }
 
+// RunWholeEdges is RunEdges with each edge's NAS, NGAP and GTP-U too, against the gNBs and UEs of package nr.
+func RunWholeEdges(seed uint64, trace io.Writer) Result {
+	return (&chaos{world: newWorld(seed, trace), standard: true, whole: true}).result()
+}
+
 var (
 	edgeDeeds  = []deed{{4, (*chaos).moveCell}, {2, (*chaos).releaseUE}, {1, (*chaos).changeEdge}}
 	edgeFaults = []deed{{2, (*chaos).restartEdge}, {2, (*chaos).killEdge}, {2, (*chaos).stallEdge}, {3, (*chaos).troubleEdge}, {1, (*chaos).fadeEdge}}
@@ -18,6 +23,12 @@ var (
 func (c *chaos) troubleEdges() {
 	w := c.world
 	c.ran = ran{standsBy: w.chance(0.6), rejected: oneOf(w, 0, 0.1), returned: oneOf(w, 0, 0.2), raced: oneOf(w, 0, 0.3), airTime: oneOf(w, 5*ms, 30*ms, 100*ms)}
+	for _, e := range c.edges {
+		if e.site != nil {
+			g := e.site.gnb
+			g.Forwards, g.Direct, g.Retains = w.chance(0.5), w.chance(0.5), w.chance(0.5)
+		}
+	}
 	c.schedule(edgeDeeds, oneOf(w, 200*ms, second))
 	urn, share := c.schedule(edgeFaults, oneOf(w, second, 4*second)), oneOf(w, 0, 0.05, 0.2)
 	c.ran.onStep = func(e *edgeNode) {
@@ -43,23 +54,14 @@ func (c *chaos) anyEdge() *edgeNode {
 }
 
 func (c *chaos) releaseUE() {
-	if h := c.anyone().handset; h.ue != nil {
-		h.goIdle()
+	if r := c.anyone().handset.radio; r != nil {
+		r.goIdle()
 	}
 }
 
-// changeEdge hands a UE to another edge of the same core, if there is one.
 func (c *chaos) changeEdge() {
-	h := c.anyone().handset
-	if h.ue == nil || h.ue.at == nil || h.ue.at.asking || h.ue.inAir || h.address == 0 {
-		return
-	}
-	for _, e := range c.edges {
-		if e.core == h.ue.at.edge.core && e != h.ue.at.edge {
-			c.mark("a handover within a core")
-			h.handOverTo(e)
-			return
-		}
+	if r := c.anyone().handset.radio; r != nil {
+		r.changeEdge()
 	}
 }
 

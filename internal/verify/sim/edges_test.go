@@ -19,6 +19,14 @@ var edgeBranches = []string{
 
 func TestEdgeSeeds(t *testing.T) { playSeeds(t, RunEdges, usualEdgeSeeds, edgeBranches, nil) }
 
+var wholeEdgeBranches = []string{
+	"handed over between edges", "idle moves", "fetches", "a UE is paged", "an edge dies", "proxy_ues_restored", "proxy_ues_rescued", "edge_packets_forwarded",
+}
+
+func TestWholeEdgeSeeds(t *testing.T) {
+	playSeeds(t, RunWholeEdges, usualEdgeSeeds, wholeEdgeBranches, nil)
+}
+
 func withEdges() layout {
 	l := usual()
 	l.edges = []session.CoreID{ground, planeA, planeB, planeA}
@@ -161,7 +169,7 @@ func TestAnEdgeThatIsKilledAndRestartedDropsNoCallAndBillsExactly(t *testing.T) 
 	for _, kind := range []string{"to the network", "to a phone", "prepaid"} {
 		stage(t, kind, 3, withEdges(), func(s scene) {
 			a, idle := s.registered(planeA), s.registered(planeA)
-			idle.handset.goIdle()
+			idle.handset.radio.goIdle()
 			var b *subscriber
 			switch kind {
 			case "to a phone":

@@ -23,6 +23,9 @@ type subscriber struct {
 	handset  *handset // the one that its owner uses now
 	talk     *talk
 	standard bool // its phones are standard UEs
+	// lostWithEdge is the last session that a whole edge had when its machine died.
+	lostWithEdge session.ID
+	holder       *site // the whole edge that has its latest epoch, or nil
 
 	busy    bool // the operator awaits an answer about it
 	deleted bool
@@ -46,8 +49,9 @@ type handset struct {
 	endpoint netip.AddrPort
 	clock    clock
 	alarm    alarm
-	beam     *phone.Beam // nil for a standard UE
-	ue       *standardUE // nil for any other
+	beam     *phone.Beam   // nil for a standard UE
+	radio    standardRadio // nil for any other
+	ue       *standardUE   // that radio, if its edges are only proxies
 	up, down link
 	counter  *counter
 	wanted   bool // it should have a session
@@ -108,7 +112,7 @@ func (w *world) newHandset(s *subscriber, c clock) *handset {
 
 // do has no effect on a standard UE.
 func (h *handset) do(act func(*phone.Beam, mono.Time)) {
-	if h.ue != nil {
+	if h.radio != nil {
 		return
 	}
 	h.give(act)
@@ -118,9 +122,8 @@ func (h *handset) do(act func(*phone.Beam, mono.Time)) {
 func (h *handset) attach() {
 	h.w.log("%v attaches", h)
 	h.wanted = true
-	if h.ue != nil {
-		h.abandonContext()
-		h.ue.lostAddress = 0
+	if h.radio != nil {
+		h.radio.losePower()
 	}
 	h.do(func(b *phone.Beam, now mono.Time) { b.Attach(now, 0) })
 }
@@ -128,8 +131,8 @@ func (h *handset) attach() {
 func (h *handset) detach() {
 	h.w.log("%v detaches", h)
 	h.wanted = false
-	if h.ue != nil {
-		h.deregister()
+	if h.radio != nil {
+		h.radio.deregister()
 	}
 	h.do(func(b *phone.Beam, now mono.Time) { b.Detach(now, 0) })
 }
@@ -137,8 +140,8 @@ func (h *handset) detach() {
 func (h *handset) switchOff() {
 	h.w.log("%v is switched off", h)
 	h.wanted, h.served, h.address = false, false, 0
-	if h.ue != nil { // its edge still has its counts
-		h.abandonContext()
+	if h.radio != nil { // its edge still has its counts
+		h.radio.losePower()
 		return
 	}
 	h.counter.lostAt = cmp.Or(h.counter.lostAt, h.w.now)
@@ -147,7 +150,7 @@ func (h *handset) switchOff() {
 
 // submit hands in a usage record, if the phone takes one.
 func (h *handset) submit() {
-	if h.ue != nil {
+	if h.radio != nil {
 		return
 	}
 	kind, units := oneOf(h.w, session.UsageCall, session.UsageEvent), h.w.random.Uint32N(1000)

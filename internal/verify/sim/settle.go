@@ -30,7 +30,11 @@ func (w *world) demandService() {
 		w.stream(pings, nil, s, pingFlow)
 	}
 	var waiting string
-	if !w.await(serviceLimit, func() bool {
+	limit := serviceLimit
+	if w.layout.wholeEdges {
+		limit = standardServiceLimit
+	}
+	if !w.await(limit, func() bool {
 		for _, s := range w.subscribers {
 			if waiting = w.lack(s, since); waiting != "" {
 				waiting = fmt.Sprintf("%v %s; its last refusal: %v", s.handset, waiting, s.handset.refusal)

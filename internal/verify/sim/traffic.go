@@ -104,10 +104,10 @@ func (w *world) sendFrom(h *handset, to *subscriber, f flow) {
 	ip := w.newPacket(h.address, addressOf(to), f)
 	w.packets = append(w.packets, packet{
 		number: len(w.packets), from: h.sub, to: to, sender: h.counter, version: h.stamp.Version, ip: ip, bytes: f.bytes, sentAt: w.now,
-		excessive: f.excessive() || f.voice && (w.voiceIsScarce || h.uplinkMayBunch()),
+		excessive: f.excessive() || f.voice && (w.voiceIsScarce || h.radio != nil && h.radio.uplinkMayBunch()),
 	})
-	if h.ue != nil {
-		h.sendAsUE(slices.Clone(ip))
+	if h.radio != nil {
+		h.radio.send(slices.Clone(ip))
 		return
 	}
 	h.do(func(b *phone.Beam, now mono.Time) { b.SendPacket(now, 0, slices.Clone(ip)) })

@@ -21,7 +21,26 @@ const (
 	relocationTimer = 2 * second
 )
 
-// standardUE is what a handset has in place of a Beam.
+// standardRadio is what a handset has in place of a Beam: a played, or an nrUE.
+type standardRadio interface {
+	// measure is called every measureEvery.
+	measure()
+	// losePower has the UE forget its session, with no word to the network.
+	losePower()
+	deregister()
+	// goIdle releases the UE's radio. A packet in either direction brings it back.
+	goIdle()
+	// changeEdge takes the UE to another edge of the same core, if there is one.
+	changeEdge()
+	send(ip session.Packet)
+	// uplinkMayBunch reports whether the UE's packets wait somewhere, so that they may pass the allowance for voice all at once.
+	uplinkMayBunch() bool
+}
+
+// played is a handset whose UE this file plays.
+type played struct{ *handset }
+
+// standardUE is the state of such a UE.
 type standardUE struct {
 	at         *ueContext // that its radio is at, or was at last; nil if it is not registered
 	inAir      bool       // it is between two gNBs
@@ -45,21 +64,25 @@ type ran struct {
 // switchOnStandard gives a subscriber a new standard UE.
 func (w *world) switchOnStandard(s *subscriber) *handset {
 	h := w.newHandset(s, w.newClock())
-	h.sim, h.ue = s.sim, &standardUE{}
+	h.sim = s.sim
+	if w.layout.wholeEdges {
+		h.radio = w.newNRUE(h)
+	} else {
+		h.radio, h.ue = played{h}, &standardUE{}
+	}
 	w.every(measureEvery, func() bool {
-		h.measure()
+		h.radio.measure()
 		return s.handset == h || h.wanted
 	})
 	return h
 }
 
-// bestEdge returns an edge that is running, of the core that covers the UE for longest, or nil.
-func (h *handset) bestEdge() (best *edgeNode) {
+// bestEdge returns an edge that is running, of the core that covers the UE for longest, or nil. It prefers the one that the UE is at.
+func (h *handset) bestEdge(at *edgeNode) (best *edgeNode) {
 	var until time.Duration
 	for _, v := range h.sub.cover {
 		for _, e := range h.w.edges {
-			stays := h.ue.at != nil && h.ue.at.edge == e
-			if e.core == v.core && e.proxy != nil && (v.until > until || v.until == until && stays) {
+			if e.core == v.core && e.proxy != nil && (v.until > until || v.until == until && e == at) {
 				best, until = e, v.until
 			}
 		}
@@ -72,8 +95,11 @@ func (h *handset) coveredBy(e *edgeNode) bool {
 }
 
 // measure registers a UE that wants service, and hands over one whose cover is ending. One that has lost its gNB's cover registers again.
-func (h *handset) measure() {
-	u, best := h.ue, h.bestEdge()
+func (h played) measure() {
+	u, best := h.ue, h.bestEdge(nil)
+	if u.at != nil {
+		best = h.bestEdge(u.at.edge)
+	}
 	switch {
 	case !h.wanted || u.inAir:
 	case u.at == nil:
@@ -119,8 +145,20 @@ func (h *handset) abandonContext() {
 	}
 }
 
+func (h played) losePower() {
+	h.abandonContext()
+	h.ue.lostAddress = 0
+}
+
+func (h played) changeEdge() {
+	if c := h.ue.at; c != nil && !c.asking && !h.ue.inAir && h.address != 0 && c.edge.twin() != nil {
+		h.w.mark("a handover within a core")
+		h.handOverTo(c.edge.twin())
+	}
+}
+
 // deregister ends the UE's context, and any handover of it.
-func (h *handset) deregister() {
+func (h played) deregister() {
 	if c := h.ue.at; c != nil {
 		c.do(func(p *proxy.Proxy, now mono.Time) {
 			c.gone = true
@@ -145,8 +183,7 @@ func (c *ueContext) release() {
 	})
 }
 
-// goIdle releases the UE's radio. A packet in either direction brings it back.
-func (h *handset) goIdle() {
+func (h played) goIdle() {
 	if u := h.ue; u.at != nil && !u.at.asking && h.address != 0 {
 		u.idle = true
 		u.at.hold()
@@ -160,12 +197,11 @@ func (h *handset) requestService() {
 	}
 }
 
-// uplinkMayBunch reports whether a UE's packets wait somewhere, so that they may pass the allowance for voice all at once.
-func (h *handset) uplinkMayBunch() bool {
-	return h.ue != nil && h.ue.at != nil && (h.ue.at.edge.stalls > 0 || h.ue.at.asking)
+func (h played) uplinkMayBunch() bool {
+	return h.ue.at != nil && (h.ue.at.edge.stalls > 0 || h.ue.at.asking)
 }
 
-func (h *handset) sendAsUE(ip session.Packet) {
+func (h played) send(ip session.Packet) {
 	h.requestService()
 	if c := h.ue.at; c != nil && !h.ue.inAir && !h.ue.idle {
 		c.do(func(p *proxy.Proxy, now mono.Time) { p.Send(now, c.ue, ip) })
@@ -214,8 +250,8 @@ func (e *edgeNode) take(event *proxy.Event) {
 		c.end(event)
 	default:
 	}
-	if w.ran.onStep != nil && event.Kind >= proxy.Incoming && event.Kind <= proxy.Left {
-		w.ran.onStep(e)
+	if event.Kind >= proxy.Incoming && event.Kind <= proxy.Left {
+		e.tookStep()
 	}
 }
 

@@ -19,6 +19,7 @@ import (
 type layout struct {
 	cores        []federationtest.Core // numbered from 1; a gateway is added last
 	edges        []session.CoreID      // an edge is added in front of each
+	wholeEdges   bool                  // those run whole, and not only their proxies
 	pool         uint32                // addresses at each ground core
 	lease        time.Duration
 	logBytes     int
@@ -74,6 +75,7 @@ type world struct {
 	gateways    []*gatewayNode
 	edges       []*edgeNode
 	ran         ran
+	radios      *radioNetwork           // nil unless the edges are whole
 	contexts    []*ueContext            // every one that any edge has had
 	sealers     map[session.Ref]*sealer // who has sealed under each epoch
 	nodeByID    map[session.NodeID]*node
@@ -164,6 +166,9 @@ func (w *world) build(l layout) {
 		}
 	}
 	w.connect()
+	if l.wholeEdges {
+		w.buildSites()
+	}
 	for _, n := range w.nodes {
 		n.start()
 	}

@@ -1,0 +1,86 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/edge/proxy"
+	"baton/internal/protocol/admin"
+)
+
+// Bug 550. The target learns of the new balance as the UE arrives, and its next process goes on from its checkpoint.
+func TestAnEdgeThatRestartsBillsExactlyUnderABalanceThatCameWithAnArrival(t *testing.T) {
+	stage(t, "data", 2, withEdges(), func(s scene) {
+		a, download, target := s.registered(planeA), &talk{}, s.edges[2]
+		s.stream(download, nil, a, flow{bytes: 100, every: 20 * ms})
+		s.run(second)
+		s.onPrepared(a, func(*edgeNode) {
+			s.change(a, admin.Change{Action: admin.SetBalance, Bytes: 1 << 30})
+			s.after(150*ms, s.afflict([]*link{&target.up}, trouble{cuts: 1}))
+		})
+		s.move(a, 2*second, planeB)
+		s.servedBy(a, planeB, 2*second)
+		s.run(100 * ms)
+		target.killProcess()
+		target.start()
+		s.run(second)
+		s.hush(download)
+		s.requireExactBills()
+	})
+}
+
+// Bug 551. Its target cannot go on from a snapshot, since both edges would spend the same credit.
+func TestAUEWithLittleCreditKeepsItsSessionWheneverItsSourceIsCutOff(t *testing.T) {
+	stage(t, "call", 12, withEdges(), func(s scene) {
+		a := s.registered(planeA)
+		s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 1 << 20})
+		call, was, source := s.converse(a, nil, voiceFlow), a.handset.session, a.handset.ue.at.edge
+		s.run(time.Second)
+		cut := func(*edgeNode) { s.after(6*second, s.cutOff(source)) }
+		if s.chance(0.5) {
+			s.onPrepared(a, cut)
+		} else {
+			s.after(s.between(0, 300*ms), func() { cut(nil) })
+		}
+		s.move(a, 10*second, planeB)
+		s.run(10 * second)
+		s.hush(call)
+		s.require(a.handset.session == was && a.handset.stamp.Node.Core() == planeB, "the UE has a new session, or has not moved")
+		s.requireExactBills()
+	})
+}
+
+// Bug 552. The target reads the last state and the cancel in one turn.
+func TestATargetThatWasPausedDoesNotAnswerAUEThatItHasGivenBack(t *testing.T) {
+	l := withEdges()
+	l.wholeEdges = true
+	stage(t, "idle", 2, l, func(s scene) {
+		a := s.registered(planeA)
+		a.handset.radio.goIdle()
+		source, target := a.holder, s.edges[2]
+		s.announce(planeA, planeB, a.cell, second, second)
+		for end := s.now + 5*second; source.lent() == 0; s.run(ms) {
+			s.require(s.now < end, "the idle UE is not moved")
+		}
+		resume := target.stall()
+		source.proxy.Cancel(source.now(), source.lent())
+		source.wake()
+		s.setCover(a, cover{planeB, never})
+		s.run(100 * ms)
+		s.send(a, nil, pingFlow)
+		s.run(100 * ms)
+		resume()
+		s.within(5*second, "the UE's packet arrives", func() bool { return a.up.taken > 0 })
+		s.require(a.handset.radio.(*nrUE).Sessions == 1, "the UE has a new session")
+	})
+}
+
+// lent returns a UE that the edge has lent, or zero.
+func (s *site) lent() proxy.UE {
+	for ue := range s.copies {
+		if s.proxy.LentTo(ue) != 0 {
+			return ue
+		}
+	}
+	return 0
+}

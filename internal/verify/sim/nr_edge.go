@@ -1,0 +1,241 @@
+package sim
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/edge"
+	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
+	"baton/internal/phone"
+	"baton/internal/verify/nr"
+)
+
+// This file runs a whole edge, with its NAS, NGAP and GTP-U, against a gNB of package nr. nr_ue.go has the UEs.
+
+// site is a whole edge and its one gNB. It is the edge's edge.Output, and its proxy.Witness.
+type site struct {
+	*edgeNode
+	whole       *edge.Edge // of its latest life
+	gnb         *nr.GNB
+	n3, gnbAt   netip.Addr
+	association edge.Association // the latest, which ends with the edge's life
+	associated  *loop            // that life
+	copies      map[proxy.UE]*ueCopy
+}
+
+// ueCopy is what the checker knows of one UE at one edge.
+type ueCopy struct {
+	counter *counter
+	stamp   phone.Stamp
+}
+
+// nasCount is one downlink NAS COUNT under one key.
+type nasCount struct {
+	key   [16]byte
+	count uint32
+}
+
+// radioNetwork is a world's standard gNBs.
+type radioNetwork struct {
+	nr.Network
+	nowhere *nr.GNB // at which a UE with no cover camps
+	sealed  map[nasCount]session.NodeID
+}
+
+// After implements nr.Clock.
+func (w *world) After(d time.Duration, f func()) { w.after(d, f) }
+
+func (w *world) buildSites() {
+	t, r := w.topology, &radioNetwork{sealed: map[nasCount]session.NodeID{}}
+	r.Network = nr.Network{
+		MCC: t.MCC, MNC: t.MNC, Access: t.AccessOrDefault(), HomeKey: t.HomeKey, Clock: w, Rand: w.entropy, Radio: radioDelay, Retune: w.layout.retune,
+		Fault: func(err error) { w.fail("standard", "%v", err) },
+	}
+	r.nowhere, w.radios = r.NewGNB(0, netip.Addr{}, noLink{}), r
+	for _, e := range w.edges {
+		settings := t.EdgeOf(e.id)
+		e.site = &site{edgeNode: e, n3: settings.N3.Addr(), gnbAt: settings.GNBs[0].Address}
+		e.site.gnb = r.NewGNB(settings.GNBs[0].ID, e.site.gnbAt, gnbLink{e.site})
+	}
+}
+
+// startWhole starts the edge's process. Its gNB notices after a while.
+func (s *site) startWhole(cfg mesh.Config) (err error) {
+	w := s.w
+	s.whole, err = edge.New(cfg, s.edgeNode, s)
+	if err != nil {
+		return err
+	}
+	s.proxy, s.copies, s.whole.OnSeal = s.whole.Proxy(), map[proxy.UE]*ueCopy{}, s.checkCount
+	s.proxy.SetWitness(s)
+	s.whole.Retain(s.clock.read(), &s.slate)
+	life := s.loop
+	w.after(w.between(ms, oneOf(w, 10*ms, 500*ms)), func() {
+		s.input(life, func(now mono.Time) {
+			s.association, s.associated = s.association+1, life
+			s.whole.AssociationUp(now, s.association, s.gnbAt, 2)
+			s.gnb.SetUp()
+		})
+	})
+	return nil
+}
+
+// input has one life of the edge take something in its next turn.
+func (s *site) input(life *loop, take func(now mono.Time)) {
+	if life == s.loop && !life.dead {
+		s.waiting = append(s.waiting, func() { take(s.now()) })
+		s.alarm.wake()
+	}
+}
+
+func (s *site) checkCount(key [16]byte, count uint32) {
+	sealed, this := s.w.radios.sealed, nasCount{key, count}
+	if other, used := sealed[this]; used {
+		s.w.fail("single_owner", "edge %v seals under NAS COUNT %d, as %v has", s.id, count, other)
+	}
+	sealed[this] = s.id
+}
+
+// N2 implements edge.Output.
+func (s *site) N2(a edge.Association, _ uint16, m n2.Message) {
+	s.w.log("edge %v says %T %v", s.id, m, connectionOf(m))
+	coded, err := n2.Encode(m)
+	if err != nil {
+		s.w.fail("crash", "%v", err)
+	}
+	s.w.after(edgeDelay, func() {
+		if a == s.association {
+			s.gnb.N2(coded)
+		}
+	})
+	s.tookStep()
+}
+
+func connectionOf(m n2.Message) (ids n2.IDs) {
+	if about, ok := m.(interface{ Connection() n2.IDs }); ok {
+		return about.Connection()
+	}
+	return ids
+}
+
+// N3 implements edge.Output.
+func (s *site) N3(to netip.AddrPort, datagram []byte) {
+	s.w.carryOnN3(s.n3, to.Addr(), slices.Clone(datagram))
+}
+
+// Abort implements edge.Output.
+func (s *site) Abort(edge.Association) {
+	s.w.fail("standard", "edge %v aborts its gNB's association", s.id)
+}
+
+func (w *world) carryOnN3(from, to netip.Addr, datagram []byte) {
+	w.after(edgeDelay, func() {
+		for _, e := range w.edges {
+			switch s := e.site; to {
+			case s.gnbAt:
+				s.gnb.N3(from, datagram)
+			case s.n3:
+				s.input(s.loop, func(now mono.Time) { s.whole.N3(now, netip.AddrPortFrom(from, federation.GTPPort), datagram) })
+			}
+		}
+	})
+}
+
+// gnbLink is a site as its gNB's nr.Link.
+type gnbLink struct{ *site }
+
+func (l gnbLink) N2(_ uint16, coded []byte) {
+	life, a := l.associated, l.association
+	l.w.after(edgeDelay, func() {
+		l.input(life, func(now mono.Time) {
+			m := n2.Decode(coded)
+			l.w.log("edge %v hears %T %v", l.id, m, connectionOf(m))
+			l.whole.N2(now, a, m)
+		})
+	})
+}
+
+func (l gnbLink) N3(to netip.Addr, datagram []byte) { l.w.carryOnN3(l.gnbAt, to, datagram) }
+
+// noLink is an nr.Link to nobody.
+type noLink struct{}
+
+func (noLink) N2(uint16, []byte)     {}
+func (noLink) N3(netip.Addr, []byte) {}
+
+// copyOf returns whose a UE is, or nil until the home has said, and what is known of it here.
+func (s *site) copyOf(ue proxy.UE) (*subscriber, *ueCopy) {
+	imsi, _ := s.proxy.IMSIOf(ue)
+	sub := s.w.byIMSI[imsi]
+	if sub != nil && s.copies[ue] == nil {
+		c := &ueCopy{counter: newCounter(fmt.Sprintf("%v at edge %v as %x", imsi, s.id, ue), s.w.unbilledPerPhone)}
+		s.copies[ue], s.counted = c, append(s.counted, c.counter)
+	}
+	return sub, s.copies[ue]
+}
+
+// Event implements proxy.Witness. The checker follows the copy that has the latest epoch.
+func (s *site) Event(_ mono.Time, ue proxy.UE, e phone.Event) {
+	sub, c := s.copyOf(ue)
+	if sub == nil {
+		return
+	}
+	s.w.log("%s sees %+v", c.counter.name, e)
+	h := sub.handset
+	switch e.Kind {
+	case phone.Attached, phone.Arrived, phone.Told:
+		s.checkStamp(sub, c, e.Stamp)
+		sub.mayLoseSession = sub.mayLoseSession || e.Barred // a bar deregisters a standard UE
+		if e.Stamp.Epoch >= max(h.fence, sub.renouncedBelow) {
+			h.session, h.stamp, h.fence, h.barred, h.noCredit = e.Session, e.Stamp, e.Stamp.Epoch, e.Barred, e.NoCredit
+			h.counter, sub.holder = c.counter, s
+		}
+	case phone.Left:
+		if e.Renounced && e.NextEpoch > sub.renouncedBelow {
+			sub.renouncedBelow, h.counter, sub.holder = e.NextEpoch, c.counter, s
+		}
+	case phone.Ended:
+		if e.Cause == session.CauseSessionGone && c.stamp.Epoch == 0 && sub.prepaid != nil {
+			s.w.mark("a checkpoint is too old for a rescue")
+			sub.mayLoseSession = true
+		}
+	default:
+	}
+	s.tookStep()
+}
+
+func (s *site) checkStamp(sub *subscriber, c *ueCopy, stamp phone.Stamp) {
+	t := sub.tenures[stamp.Epoch]
+	switch {
+	case t == nil || t.shard != stamp.Node.Shard():
+		s.w.fail("single_owner", "%s accepts %+v, which was never granted", c.counter.name, stamp)
+	case stamp.Epoch < c.stamp.Epoch:
+		s.w.fail("stale_rejected", "%s accepts %+v after %+v", c.counter.name, stamp, c.stamp)
+	case stamp.Version < c.stamp.Version:
+		s.w.fail("profile_order", "%s is served by %+v after %+v", c.counter.name, stamp, c.stamp)
+	}
+	c.stamp = stamp
+	sub.carriedBy[t.shard], sub.carriedBy[s.w.topology.AnchorOf(t.address)] = true, true
+}
+
+// Packet implements proxy.Witness.
+func (s *site) Packet(_ mono.Time, ue proxy.UE, from phone.Stamp, carried session.Epoch, ip []byte) {
+	sub, c := s.copyOf(ue)
+	s.checkStamp(sub, c, from)
+	here := slices.ContainsFunc(s.w.handsets, func(h *handset) bool {
+		u, whole := h.radio.(*nrUE)
+		return whole && h.sub == sub && u.Connected() && !u.inAir && u.Cell() == s.gnb
+	})
+	if here {
+		s.w.taken(sub, c.counter, carried, ip)
+	} else {
+		s.w.strand(sub, c.counter, ip)
+	}
+}

@@ -1,0 +1,18 @@
+# Bugs 550 to 554: what whole edges in the simulation found
+
+The simulation had run only an edge's proxy, under a model of the rest. The edge's own tests had two edges, sound nodes and no cuts. `TestWholeEdgeSeeds` runs the product's NAS, NGAP and GTP-U
+against `verify/nr`, among all the other faults. A seed costs 0.4 s of a processor, no more than before: the nodes are most of it.
+
+| bug | seeds | what happened | cause | now |
+|---|---|---|---|---|
+| 550 | 1 of 1,500 | 17 packets went unbilled after an edge's restart. | A profile that came with a core's first answer took no new checkpoint. The next process began the new balance's count again. | Every change of profile takes one. |
+| 551 | The lab, 1 of 3,162 handovers | A UE with little credit lost its session when its source was cut off. | Its target may not go on without the last state, and the UE had been sent there all the same. It was a stated limit. | The target confirms the last state first, for such UEs only. |
+| 552 | About 1 in 200 | Two edges sealed under one NAS COUNT, or a UE was told to register again. | The proxy took a last state and its cancel in one turn. The edge then acted on the first event, which was no longer true. | `Commit` says whether it did. |
+| 553 | 22 of 300 | A UE dropped a Registration Reject, and waited out its timer. | It was sent plain behind Security Mode Command. | It is protected. |
+| 554 | 3 of 1,500 | A UE was stuck at its gNB after a restart, or was told to register again though an edge had it. | The new process used the last one's NGAP IDs again. One silent round ended a search, though the holder had claimed the UE before. | IDs begin at random. A claim counts for every round, and all must deny twice. |
+
+For 551 the source could instead have kept to half of the credit from its snapshot on. That costs no gap, but the other half would stay held for as long as the source was cut off.
+
+A rescue also gave the session up whenever the profile had changed since the checkpoint. Only a new prepaid balance calls for that, so the home now says when the balance was set.
+
+**The checker's own mistakes** were as many: a UE that stayed "between gNBs" after a failed handover, an idle UE that kept its address after a bar that it had not heard of, and a gNB with no timer for a handover.
