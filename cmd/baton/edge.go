@@ -2,12 +2,14 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -85,9 +87,21 @@ func edgeCommand() *cobra.Command {
 		server := &http.Server{Handler: metrics.EdgeHandler(e.Topology, node, e.Health), ReadTimeout: 10 * time.Second}
 		go func() { _ = server.Serve(listener) }() // it ends only when it is closed
 		defer func() { err = errors.Join(err, server.Close()) }()
-		return e.Run(cmd.Context())
+		return e.Run(untilRestart(cmd.Context()))
 	}
 	return cmd
+}
+
+// untilRestart returns a context that also ends, with host.ErrRestart, at the signal for that.
+func untilRestart(parent context.Context) context.Context {
+	ctx, end := context.WithCancelCause(parent)
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, deploy.EdgeRestartSignal)
+	go func() {
+		<-signals
+		end(host.ErrRestart)
+	}()
+	return ctx
 }
 
 func edgeNode(t *federation.Topology, names []string) (session.NodeID, error) {

@@ -142,8 +142,6 @@ func (e *Edge) arrived(u *ue) {
 		e.commit(u) // N2 has taken every event first, so the handover is not off
 	}
 	e.connect(u, c)
-	if u.session.flows.Has(n2.VoiceFlow) {
-		e.voiceHeard(u) // the call has come with it
-	}
+	e.keepCall(u)
 	e.stay(u)
 }

@@ -103,18 +103,16 @@ func (e *Edge) keep(u *ue) {
 }
 
 // Retain gives a new edge the memory in which it keeps its UEs, before any other call. It takes over those that an earlier process
-// has left there, and returns how many. Their tunnels carry packets at once.
-func (e *Edge) Retain(now mono.Time, m proxy.Memory) (restored int) {
+// has left there, and returns how many. Calls go first, and their tunnels carry packets at once. The host must give it no
+// association while its proxy is Restoring.
+func (e *Edge) Retain(now mono.Time, m proxy.Memory) (left int) {
 	e.now = now
-	e.proxy.KeepUEsIn(now, m)
+	left = e.proxy.KeepUEsIn(now, m)
 	e.hearCore()
 	if len(m.Bytes()) > 0 {
 		e.lastID = n2.AMFID(e.random()) // a gNB may still have connections that were not kept
 	}
-	for _, g := range e.gnbs {
-		e.awaitSetUp(g)
-	}
-	return len(e.residents)
+	return left
 }
 
 func (e *Edge) restore(event *proxy.Event) {
@@ -141,7 +139,9 @@ func (e *Edge) restore(event *proxy.Event) {
 	e.name(c, c.RAN)
 	e.setDownlink(c, r.downlink, r.flows)
 	e.connect(u, c)
+	e.keepCall(u)
 	e.steer(u)
+	e.awaitSetUp(g)
 }
 
 // retainWait is how long the connections of a gNB that has no association go on carrying packets. If it sets up again by then,

@@ -163,7 +163,7 @@ func (e *Edge) signalled(from netip.AddrPort, m gtpu.Message) {
 		e.sendN3(g.tunnel, gtpu.AppendSupportedExtensions(e.datagram[:0]))
 	case m.Type == gtpu.EchoRequest:
 		e.sendN3(from, gtpu.AppendEchoResponse(e.datagram[:0], m.Sequence))
-	case m.Type == gtpu.GPDU && m.TEID != 0:
+	case m.Type == gtpu.GPDU && m.TEID != 0 && !e.proxy.Restoring():
 		e.counters[UnknownTunnels]++
 		e.sendN3(g.tunnel, gtpu.AppendErrorIndication(e.datagram[:0], m.TEID, e.network.n3))
 	case m.Type == gtpu.ErrorIndication:

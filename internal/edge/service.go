@@ -157,12 +157,17 @@ func (e *Edge) admission(u *ue) n2.Admission {
 	return n2.Admission{GUAMI: e.network.guami, Slice: e.network.slice, Algorithms: u.capabilities.forGNB()}
 }
 
+// setUpPoll is how often a UE whose gNB has no association looks whether its procedures can go on.
+const setUpPoll = time.Second
+
 // resume starts whatever a connected UE is due, now that it may be free for another procedure.
 func (e *Edge) resume(u *ue) {
 	if u.gone || !u.registered || u.conn == nil || u.procedure != noProcedure || u.inHandover() || !u.maySeal() {
 		return
 	}
 	switch {
+	case u.conn.gnb.association == nil:
+		e.after(&u.timer, setUpPoll, func() { e.resume(u) })
 	case u.ending != nil:
 		e.tellEnding(u)
 	case u.session.exists() && u.whyNotServed() != 0:

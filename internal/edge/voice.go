@@ -46,6 +46,13 @@ func (e *Edge) voiceHeard(u *ue) {
 	}
 }
 
+// keepCall takes a UE that has come with a voice flow, from another gNB or an earlier process, to be in its call still.
+func (e *Edge) keepCall(u *ue) {
+	if u.session.flows.Has(n2.VoiceFlow) {
+		e.voiceHeard(u)
+	}
+}
+
 func (e *Edge) watchVoice(u *ue) {
 	u.voice.inCall = e.now.Sub(u.voice.heard) < voiceQuiet
 	if u.voice.inCall {

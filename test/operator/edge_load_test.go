@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"net/netip"
@@ -70,6 +71,18 @@ func newLoadedEdge(b *testing.B, subscribers int) *loadedEdge {
 
 func (e *loadedEdge) start() { e.site.under([]string{"taskset", "-c", e.processors}, "up", "edge-1") }
 
+// supervise ends the edge, and starts it again as soon as it has exited.
+func (e *loadedEdge) supervise(signal syscall.Signal) {
+	pidFile, err := os.OpenFile(filepath.Join(e.site.dir, "run", "edge-1.0.0.pid"), os.O_WRONLY, 0)
+	must(e.b, err)
+	must(e.b, syscall.Kill(e.pid(), signal))
+	must(e.b, syscall.Flock(int(pidFile.Fd()), syscall.LOCK_EX))
+	next := exec.Command("taskset", "-c", e.processors, binary, "edge", "--dir", e.site.dir, "--pid-file-fd", "3")
+	next.ExtraFiles = []*os.File{pidFile}
+	must(e.b, errors.Join(next.Start(), pidFile.Close()))
+	go func() { _ = next.Wait() }()
+}
+
 func (e *loadedEdge) pid() int {
 	pid, _ := strconv.Atoi(strings.TrimSpace(read(e.b, filepath.Join(e.site.dir, "run", "edge-1.0.0.pid"))))
 	return pid
@@ -138,16 +151,16 @@ func BenchmarkEdgeFootprint(b *testing.B) {
 	e.page(e.others, 1000)
 	e.measure("pages", func() { time.Sleep(4 * time.Second) })
 	e.counters()
-	e.measure("stop", func() {
+	e.measure("restart", func() {
 		e.site.under([]string{"taskset", "-c", e.processors}, "restart", "edge-1")
 		time.Sleep(3 * time.Second)
 	})
+	e.measure("stop", func() {
+		e.supervise(syscall.SIGTERM)
+		time.Sleep(3 * time.Second)
+	})
 	e.measure("kill", func() {
-		pid := e.pid()
-		e.site.signal("edge-1.0.0", syscall.SIGKILL)
-		for e.pid() == pid {
-			e.start()
-		}
+		e.supervise(syscall.SIGKILL)
 		time.Sleep(3 * time.Second)
 	})
 	e.counters()

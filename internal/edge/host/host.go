@@ -33,6 +33,10 @@ const (
 	mostMemoryBytes = 1 << 30
 )
 
+// ErrRestart, as the cause for which the context of Run ends, says that another process follows at once. The last counts are left to
+// that, since the calls would be silent while they were saved.
+var ErrRestart = errors.New("the edge is being restarted")
+
 // Edge is one edge's process.
 type Edge struct {
 	Topology    *federation.Topology
@@ -79,9 +83,13 @@ func (e Edge) Run(ctx context.Context) (err error) {
 		e.Log.Warn("if it is restarted, its UEs lose their sessions", "why", unusable)
 	} else {
 		defer func() { err = errors.Join(err, memory.Close(l.stopping && l.leavesNothing())) }()
+		l.keepsUEs = true
 		if left := l.edge.Retain(mono.Now(), memory); left > 0 {
 			e.Log.Info("it goes on with the UEs of its last process", "ues", left)
 		}
+	}
+	for ctx.Err() == nil && l.edge.Proxy().Restoring() {
+		l.turn(0)
 	}
 	var tags []byte // without them, a gNB is slower to learn that the edge was killed
 	if memory, unusable := e.memory("sctp1", 2*sctp.MemoryBytes); unusable == nil {
@@ -107,6 +115,9 @@ func (e Edge) Run(ctx context.Context) (err error) {
 		l.turn(mono.Never)
 	}
 	l.stop()
+	if !l.keepsUEs || !errors.Is(context.Cause(ctx), ErrRestart) {
+		l.save()
+	}
 	if ctx.Err() == nil {
 		err = fmt.Errorf("N2: %w", context.Cause(serving))
 	}
@@ -124,16 +135,20 @@ func (e Edge) memory(name string, mostBytes int) (*shm.File, error) {
 
 // leavesNothing reports whether a next process would have no use for the memory of the UEs, which has their keys.
 func (l *loop) leavesNothing() bool {
-	return l.edge.Proxy().Saved() && (l.edge.Status().Registered == 0 || l.topology.EdgeOf(l.self) == nil)
+	return (l.edge.Status().Registered == 0 || l.topology.EdgeOf(l.self) == nil) && l.edge.Proxy().Saved()
 }
 
 // stop does not tell the Edge that its associations have ended, so the next process finds each UE as it was.
 func (l *loop) stop() {
-	now, proxy := mono.Now(), l.edge.Proxy()
 	l.stopping = true
 	for id := range l.associations {
 		l.Abort(id)
 	}
+}
+
+// save hands in the last counts.
+func (l *loop) save() {
+	now, proxy := mono.Now(), l.edge.Proxy()
 	// A gateway's last acknowledgements change the counts after they were first reported, so they are asked for again and again.
 	for giveUp, again := now.Add(savePatience), now; now < giveUp; now = mono.Now() {
 		if now >= again {

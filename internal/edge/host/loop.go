@@ -16,8 +16,10 @@ import (
 const (
 	// gather is how long packets may wait to share a system call and a datagram.
 	gather = time.Millisecond
-	// readsPerTurn is how many batches a turn may take from N3. They are more than come during its signalling, so that never leaves voice behind.
-	readsPerTurn = 8
+	// readsPerTurn is how many batches a turn may take from each socket. They are more than come during its signalling, so that never leaves voice behind.
+	readsPerTurn = 32
+	// A batch of fullBatch datagrams may have left some behind.
+	fullBatch = 64
 	// eventsPerTurn bounds how long signalling keeps the loop from packets.
 	eventsPerTurn = 64
 	// waitingEvents is the most that the readers may have decoded. Beyond it they wait, and SCTP's window holds the gNBs back.
@@ -42,6 +44,7 @@ type loop struct {
 	turnedAt     mono.Time
 	dueAt        mono.Time
 	reportAt     mono.Time
+	keepsUEs     bool // in shared memory
 	stopping     bool
 	figures      figures
 }
@@ -70,10 +73,17 @@ func (l *loop) turn(limit mono.Time) {
 		l.topology = t
 		l.edge.SetTopology(now, t)
 	}
-	for i := range fromCore {
-		fromCore[i].Waited += now.Sub(l.core.ReadAt()) // the process may have been paused since
+	for reads := 1; ; reads++ {
+		for i := range fromCore {
+			fromCore[i].Waited += now.Sub(l.core.ReadAt()) // the process may have been paused since
+		}
+		l.edge.FromCore(now, fromCore)
+		if len(fromCore) < fullBatch || reads == readsPerTurn {
+			break
+		}
+		fromCore = l.core.Read(0, 0)
+		now = mono.Now()
 	}
-	l.edge.FromCore(now, fromCore)
 	for range min(len(l.events), eventsPerTurn) {
 		l.take(now, <-l.events)
 	}

@@ -88,6 +88,8 @@ type Proxy struct {
 	timers        timers
 	leaders       map[session.ShardID]int // the replica of each home that last answered
 	warmAt        mono.Time
+	unrestored    []*left
+	resumeAt      mono.Time // when the next of those is to ask its core
 	slate         slate
 	dormants      dormants
 	state, record []byte // room for a checkpoint, and for a record
@@ -142,7 +144,9 @@ func (p *Proxy) Receive(now mono.Time, d udp.Datagram) {
 	switch {
 	case len(d.Data) == 0:
 	case d.Data[0]&udp.ProtocolMask == udp.ProtocolMesh:
-		p.mesh.Receive(now, d)
+		if !p.Restoring() {
+			p.mesh.Receive(now, d)
+		}
 	default:
 		p.beam.Receive(now, d.Data)
 	}
@@ -152,11 +156,15 @@ func (p *Proxy) Receive(now mono.Time, d udp.Datagram) {
 // Flush runs the timers, sends what has gathered, and returns when to call it again. Events may follow from it.
 func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	p.now = now
+	p.restoreSome()
 	p.keepLinks()
 	p.runTimers()
 	p.expireDormants()
 	p.doChores()
 	next = p.beam.Flush(now)
+	if p.Restoring() {
+		return now
+	}
 	if len(p.chores) > 0 {
 		next = now
 	}

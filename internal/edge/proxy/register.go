@@ -169,7 +169,7 @@ func (p *Proxy) tendClosing(u *ue) {
 
 // Saved reports whether a core is known to have saved every UE's counts of bytes.
 func (p *Proxy) Saved() bool {
-	return !slices.ContainsFunc(p.ues, func(u *ue) bool { return u != nil && u.holdsBooks() && p.beam.Unsaved(u.id.index()) })
+	return !p.Restoring() && !slices.ContainsFunc(p.ues, func(u *ue) bool { return u != nil && u.holdsBooks() && p.beam.Unsaved(u.id.index()) })
 }
 
 // holdsBooks reports whether it is this edge that has to report the UE's counts.

@@ -2,10 +2,12 @@ package proxy
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/table"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/phone"
@@ -16,6 +18,9 @@ import (
 
 // restoreEvery paces the UEs that are not in calls, so that their core has time for those that are. One that sends a packet goes at once.
 const restoreEvery = time.Second / 25_000
+
+// restoredPerFlush bounds how long the calls that have been restored wait for the other UEs.
+const restoredPerFlush = 256
 
 // part is one of a UE's records.
 type part uint8
@@ -114,50 +119,64 @@ func (p *Proxy) Sent() {
 
 // left is the records of one UE of an earlier process.
 type left struct {
-	serial uint32
-	blocks [parts]block
-	own    ownRecord
+	serial  uint32
+	blocks  [parts]block
+	version uint64 // of the latest
+	own     ownRecord
 }
 
-// KeepUEsIn gives a new Proxy its slate, before any UE. A Restored event follows for each UE that an earlier process has left there.
-func (p *Proxy) KeepUEsIn(now mono.Time, m Memory) {
+// KeepUEsIn gives a new Proxy its slate, before any UE, and returns how many UEs an earlier process has left there to be served.
+// A Restored event follows for each: at once for a few, and for the rest in later calls of Flush. The most lately active go first.
+func (p *Proxy) KeepUEsIn(now mono.Time, m Memory) (served int) {
 	p.now = now
-	all := p.readSlate(m)
-	// Those that are over go first, since a UE that has come back has the same session as one of them.
-	slices.SortStableFunc(all, func(a, b *left) int { return cmp.Compare(a.rank(), b.rank()) })
-	var wait time.Duration
-	for _, l := range all {
-		if p.restore(l, wait) {
-			wait += restoreEvery
+	p.unrestored = p.readSlate(m)
+	for _, l := range p.unrestored {
+		if l.isOver() { // these go before all others, since a UE that has come back has the same session as one of them
+			l.version = math.MaxUint64
+		} else {
+			served++
 		}
+	}
+	slices.SortFunc(p.unrestored, func(a, b *left) int {
+		return cmp.Or(cmp.Compare(b.version, a.version), cmp.Compare(a.serial, b.serial))
+	})
+	p.restoreSome()
+	return served
+}
+
+// Restoring reports whether some UEs have yet to be restored. Until then the Proxy is deaf on the mesh, so that it denies none of them.
+func (p *Proxy) Restoring() bool { return len(p.unrestored) > 0 }
+
+func (p *Proxy) restoreSome() {
+	for range min(len(p.unrestored), restoredPerFlush) {
+		p.resumeAt = max(p.resumeAt, p.now)
+		if p.restore(p.unrestored[0], p.resumeAt.Sub(p.now)) {
+			p.resumeAt = p.resumeAt.Add(restoreEvery)
+		}
+		p.unrestored[0] = nil
+		p.unrestored = p.unrestored[1:]
 	}
 }
 
 func (l *left) isOver() bool { return l.own.over || len(l.own.data) == 0 }
 
-func (l *left) rank() int {
-	if l.isOver() {
-		return 0
-	}
-	return 1
-}
-
+// readSlate returns what an earlier process has left. The data of each is still in the slate.
 func (p *Proxy) readSlate(m Memory) (all []*left) {
-	bySerial := map[uint32]*left{}
+	var bySerial table.Table[uint32, *left]
 	for _, r := range p.slate.open(m) {
 		serial, which := uint32(r.key>>partBits), part(r.key&(1<<partBits-1))
 		if which >= parts {
 			p.slate.erase(&r.block)
 			continue
 		}
-		if bySerial[serial] == nil {
-			bySerial[serial] = &left{serial: serial}
-			all = append(all, bySerial[serial])
+		l := bySerial.Get(serial)
+		if l == nil {
+			l = &left{serial: serial}
+			bySerial.Put(serial, l)
+			all = append(all, l)
 		}
-		bySerial[serial].blocks[which], p.serial = r.block, max(p.serial, serial)
-	}
-	for _, l := range all {
-		if wire.Decode(slices.Clone(p.slate.read(l.blocks[ownPart])), &l.own) != nil {
+		l.blocks[which], l.version, p.serial = r.block, max(l.version, p.slate.versionOf(r.block)), max(p.serial, serial)
+		if which == ownPart && wire.Decode(p.slate.read(r.block), &l.own) != nil {
 			l.own = ownRecord{}
 		}
 	}
@@ -182,7 +201,7 @@ func (p *Proxy) restore(l *left, wait time.Duration) bool {
 		return false
 	}
 	u := p.addAs(l.serial, i, resident)
-	u.blocks, u.imsi, u.data = l.blocks, l.own.imsi, l.own.data
+	u.blocks, u.imsi, u.data = l.blocks, l.own.imsi, slices.Clone(l.own.data)
 	u.lent, u.cancelled = l.own.lent, slices.Clone(l.own.lent)
 	p.beam.Outdate(i) // it has skipped numbers, and so must the next process
 	if l.isOver() {

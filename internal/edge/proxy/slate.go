@@ -4,6 +4,9 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"math/bits"
+	"slices"
+
+	"baton/internal/base/table"
 )
 
 // A slate keeps records in memory that outlives the process, which may be killed between any two instructions.
@@ -56,7 +59,7 @@ var (
 func (s *slate) open(m Memory) []found {
 	*s = slate{memory: m, bytes: m.Bytes()}
 	var all []found
-	latest := map[uint64]block{}
+	var latest table.Table[uint64, block]
 	for s.end < len(s.bytes) {
 		class := s.bytes[s.end+classAt]
 		if class < leastClass || class > mostClass || s.end+1<<class > len(s.bytes) {
@@ -70,20 +73,14 @@ func (s *slate) open(m Memory) []found {
 		}
 		key := order.Uint64(s.at(b)[keyAt:])
 		all, s.version = append(all, found{key, b}), max(s.version, s.versionOf(b))
-		if other := latest[key]; other == 0 || s.versionOf(other) < s.versionOf(b) {
-			latest[key] = b
+		newest := latest.At(^key) // a table has no key zero
+		if *newest == 0 || s.versionOf(*newest) < s.versionOf(b) {
+			b, *newest = *newest, b
 		}
+		s.erase(&b)
 	}
 	clear(s.bytes[s.end:])
-	records := all[:0]
-	for _, r := range all {
-		if latest[r.key] == r.block {
-			records = append(records, r)
-		} else {
-			s.erase(&r.block)
-		}
-	}
-	return records
+	return slices.DeleteFunc(all, func(r found) bool { return s.versionOf(r.block) == 0 })
 }
 
 func (s *slate) at(b block) []byte {

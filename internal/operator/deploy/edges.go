@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"strings"
+	"syscall"
 	"time"
 
 	"baton/internal/model/federation"
@@ -83,9 +84,12 @@ func (m *Machine) edgeReady(ctx context.Context, id session.NodeID) (err error) 
 	return errors.New(strings.TrimSpace(string(why)))
 }
 
-// restartEdge has no shard to spare it.
+// EdgeRestartSignal has an edge exit at once, and leave its last counts to the process that follows.
+const EdgeRestartSignal = syscall.SIGUSR1
+
+// restartEdge has no shard to spare it, and its calls are silent meanwhile.
 func (m *Machine) restartEdge(ctx context.Context, id session.NodeID) error {
-	if _, err := m.process(id).stop(context.WithoutCancel(ctx)); err != nil {
+	if _, err := m.process(id).stopBy(context.WithoutCancel(ctx), EdgeRestartSignal, time.Millisecond); err != nil {
 		return err
 	}
 	if err := m.start(id); err != nil {

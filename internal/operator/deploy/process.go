@@ -120,8 +120,11 @@ func WritePid(fd, pid int) error {
 
 // stop ends the node, and reports whether it was running.
 func (p process) stop(ctx context.Context) (was bool, err error) {
-	signal, again := syscall.SIGTERM, time.Now()
-	for {
+	return p.stopBy(ctx, syscall.SIGTERM, pollEvery)
+}
+
+func (p process) stopBy(ctx context.Context, signal syscall.Signal, lookEvery time.Duration) (was bool, err error) {
+	for again := time.Now(); ; {
 		pid, err := p.pid()
 		if err != nil || pid == 0 {
 			return was, err
@@ -132,7 +135,7 @@ func (p process) stop(ctx context.Context) (was bool, err error) {
 			}
 			signal, again = syscall.SIGKILL, time.Now().Add(stopGrace)
 		}
-		if err := pause(ctx, pollEvery); err != nil {
+		if err := pause(ctx, lookEvery); err != nil {
 			return was, err
 		}
 	}

@@ -12,7 +12,11 @@ import (
 // Recycle stops a process that a supervisor such as systemd runs, and waits until that has started one from m.Executable.
 func (m *Machine) Recycle(ctx context.Context, id session.NodeID, old *Running) (next *Running, err error) {
 	name := m.Topology.NodeName(id)
-	if err := syscall.Kill(old.PID, syscall.SIGTERM); err != nil {
+	signal := syscall.SIGTERM
+	if m.isEdge(id) {
+		signal = EdgeRestartSignal
+	}
+	if err := syscall.Kill(old.PID, signal); err != nil {
 		return nil, fmt.Errorf("stopping %s: %w", name, err)
 	}
 	err = m.Poll(ctx, func() (why error) {
