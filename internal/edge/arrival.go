@@ -76,7 +76,7 @@ func (e *Edge) targetReady(u *ue, m *n2.HandoverRequestAcknowledge) {
 		return
 	}
 	e.setDownlink(c, s.Downlink, s.Flows)
-	ready := &readyNote{forwarding: e.takeForwarding(c, s.Forwarding), container: m.Container}
+	ready := &readyNote{conn: lostNote{n2.GNBID(c.gnb.ID), c.IDs}, forwarding: e.takeForwarding(c, s.Forwarding), container: m.Container}
 	if u.departure != nil {
 		e.command(u, ready)
 		return

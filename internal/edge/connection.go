@@ -97,7 +97,10 @@ func (e *Edge) unexpected(c *connection, ids n2.IDs) {
 func (e *Edge) release(c *connection, cause n2.Cause) {
 	e.endFetch(c)
 	e.send(c, &n2.UEContextReleaseCommand{IDs: c.IDs, OnlyAMF: !c.hasRANID, Cause: cause})
-	e.after(&c.timer, releaseWait, func() { e.closed(c) })
+	e.stop(&c.timer)
+	if c.gnb.association != nil { // or else keepCarriers will ask again
+		e.after(&c.timer, releaseWait, func() { e.closed(c) })
+	}
 	e.part(c)
 }
 

@@ -26,10 +26,11 @@ import (
 type departure struct {
 	to        session.NodeID // the target's edge
 	began     mono.Time
-	idle      bool // there is no gNB in it: see idlemove.go
-	local     bool // the target is this edge's too
-	direct    bool // forwarded packets go straight from gNB to gNB
-	commanded bool // the UE has been told to go. From here its downlink is kept for the target.
+	target    lostNote // its connection there, once it is commanded
+	idle      bool     // there is no gNB in it: see idlemove.go
+	local     bool     // the target is this edge's too
+	direct    bool     // forwarded packets go straight from gNB to gNB
+	commanded bool     // the UE has been told to go. From here its downlink is kept for the target.
 }
 
 // A target has prepareWait to get ready, and the UE has moveWait to reach it. Both are beyond the gNB's own timers.
@@ -78,7 +79,7 @@ func (e *Edge) command(u *ue, ready *readyNote) {
 	if d == nil || d.commanded || c == nil {
 		return
 	}
-	d.commanded = true
+	d.commanded, d.target = true, ready.conn
 	e.after(&u.timer, moveWait, func() { e.neverArrived(u) })
 	e.steer(u)
 	if !d.local {
@@ -147,6 +148,13 @@ func (e *Edge) cancelled(c *connection) {
 func (e *Edge) targetFailed(u *ue, event *proxy.Event) {
 	if u.isMovingIdle() {
 		e.idleMoveFailed(u) // also once frozen: the target has not committed
+		return
+	}
+	if d := u.departure; d != nil && d.commanded && event.Cause == session.CauseTargetNotReady {
+		// The target has restarted. Its gNB probably has the UE by now, and must let it go for it to be paged there.
+		e.proxy.Say(e.now, d.to, notes.Append(nil, &d.target))
+		u.cameFrom, u.hereSince = d.to, e.now
+		e.neverArrived(u)
 		return
 	}
 	cause := n2.FailureInTarget

@@ -3,6 +3,7 @@ package edge
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"maps"
 	"net/netip"
 	"slices"
@@ -27,6 +28,7 @@ type association struct {
 type gnb struct {
 	federation.GNB
 	tunnel      netip.AddrPort
+	path        path
 	name        string
 	association *association // nil until NG Setup, and after that association ends
 	connections map[n2.RANID]*connection
@@ -57,7 +59,8 @@ func (e *Edge) dropAssociation(a *association) {
 	delete(e.associations, a.id)
 	if g := a.gnb; g != nil {
 		g.association = nil
-		e.dropConnections(g, true)
+		e.doubtPath(g)
+		e.keepCarriers(g)
 		e.awaitSetUp(g)
 	}
 }
@@ -67,17 +70,39 @@ func (e *Edge) abort(a *association) {
 	e.out.Abort(a.id)
 }
 
-// dropConnections forgets a gNB's connections, also those to which it has not yet given an ID. It may spare those that carry
-// a session and need nothing of N2.
-func (e *Edge) dropConnections(g *gnb, spareCarriers bool) {
-	e.stop(&g.timer)
-	lost := slices.AppendSeq(slices.Collect(maps.Values(g.connections)), maps.Values(g.unnamed))
-	if spareCarriers {
-		lost = slices.DeleteFunc(lost, func(c *connection) bool { return c.ue != nil && !c.ue.inHandover() && c.downlink.Exists() })
+// inOrder lists some of a gNB's connections, also those to which it has not yet given an ID.
+func (g *gnb) inOrder(wanted func(*connection) bool) (list []*connection) {
+	for _, some := range [...]iter.Seq[*connection]{maps.Values(g.connections), maps.Values(g.unnamed)} {
+		for c := range some {
+			if wanted(c) {
+				list = append(list, c)
+			}
+		}
 	}
-	slices.SortFunc(lost, func(a, b *connection) int { return cmp.Compare(a.AMF, b.AMF) })
-	for _, c := range lost {
+	slices.SortFunc(list, func(a, b *connection) int { return cmp.Compare(a.AMF, b.AMF) })
+	return list
+}
+
+// dropConnections forgets all of a gNB's connections.
+func (e *Edge) dropConnections(g *gnb) {
+	e.stop(&g.timer)
+	for _, c := range g.inOrder(func(*connection) bool { return true }) {
 		e.closed(c)
+	}
+}
+
+// keepCarriers releases a gNB's connections, but for those that carry a session and need nothing of N2. It is called when the
+// gNB's association ends, and again when the gNB has set up, since only then does that hear of the releases.
+func (e *Edge) keepCarriers(g *gnb) {
+	for _, c := range g.inOrder(func(c *connection) bool { return c.ue == nil || c.ue.inHandover() || !c.downlink.Exists() }) {
+		switch u := c.ue; {
+		case u != nil && u.conn == c && c.downlink.Exists() && (u.departure == nil || !u.departure.commanded):
+			e.failDeparture(u, n2.TransportUnavailable)
+		case c.hasRANID:
+			e.release(c, n2.ReleasedByCore)
+		default:
+			e.closed(c)
+		}
 	}
 }
 
@@ -99,7 +124,7 @@ func (e *Edge) listGNBs(listed []federation.GNB) {
 		if g.association != nil {
 			e.abort(g.association)
 		}
-		e.dropConnections(g, false)
+		e.dropConnections(g)
 	}
 }
 
@@ -131,12 +156,17 @@ func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
 	if g.association != nil && g.association != a {
 		e.abort(g.association) // the gNB has restarted
 	}
-	e.dropConnections(g, m.Retains)
 	if e.refusal != nil && e.refusal.Address == a.peer {
 		e.refusal = nil
 	}
 	a.gnb, g.association, g.name = g, a, m.Name
 	e.tell(g, &n2.NGSetupResponse{Name: e.network.name, GUAMI: e.network.guami, Slice: e.network.slice, Retains: m.Retains})
+	if !m.Retains {
+		e.dropConnections(g)
+	}
+	e.stop(&g.timer)
+	e.keepCarriers(g)
+	e.trustPath(g)
 	if e.entrance.overloaded {
 		e.tell(g, &n2.OverloadStart{})
 	}
@@ -182,7 +212,7 @@ func (e *Edge) updateConfiguration(g *gnb, m *n2.RANConfigurationUpdate) {
 // reset is NG Reset from the gNB (TS 38.413 8.7.4.2.2).
 func (e *Edge) reset(g *gnb, m *n2.NGReset) {
 	if m.All {
-		e.dropConnections(g, false)
+		e.dropConnections(g)
 	}
 	for _, ids := range m.Some {
 		if c := e.named(g, ids); c != nil {

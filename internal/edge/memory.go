@@ -25,7 +25,7 @@ type record struct {
 	// leavesByUnixMs is when the window closes by which it must leave, or zero.
 	leavesByUnixMs int64
 
-	// Its connection, if that carries its session. Otherwise downlink is none.
+	// Its connection, if it has one. Unless that carries its session, downlink is none.
 	gnb      n2.GNBID
 	ids      n2.IDs
 	teid     n2.TEID
@@ -90,10 +90,11 @@ func (e *Edge) keep(u *ue) {
 	if u.conn == nil {
 		r.idleSince = u.idleSince
 	}
-	switch c, d := u.conn, u.departure; {
-	case c == nil || d != nil && d.commanded && !d.local:
-	case c.downlink.Exists():
-		r.gnb, r.ids, r.teid, r.downlink, r.flows = n2.GNBID(c.gnb.ID), c.IDs, c.teid, c.downlink, c.flows
+	if c, d := u.conn, u.departure; c != nil {
+		r.gnb, r.ids = n2.GNBID(c.gnb.ID), c.IDs
+		if c.downlink.Exists() && (d == nil || !d.commanded) {
+			r.teid, r.downlink, r.flows = c.teid, c.downlink, c.flows
+		}
 	}
 	e.record = wire.Append(e.record[:0], &r)
 	if !bytes.Equal(e.record, u.kept) {
@@ -107,6 +108,9 @@ func (e *Edge) keep(u *ue) {
 // association while its proxy is Restoring.
 func (e *Edge) Retain(now mono.Time, m proxy.Memory) (left int) {
 	e.now = now
+	if len(m.Bytes()) > 0 { // far from the IDs of connections that the last process has left no record of
+		e.lastID = n2.AMFID(now) >> 12 % maxAMFID
+	}
 	left = e.proxy.KeepUEsIn(now, m)
 	e.hearCore()
 	if len(m.Bytes()) > 0 {
@@ -123,6 +127,7 @@ func (e *Edge) restore(event *proxy.Event) {
 	}
 	u := e.adopt(event, r.context)
 	u.lentTo = e.proxy.LentTo(u.phone)
+	u.cameFrom = u.lentTo
 	e.enrol(u)
 	g := e.findGNB(r.gnb)
 	if !r.downlink.Exists() || g == nil || g.tunnel.Addr() != r.downlink.Addr || e.connections[r.ids.AMF] != nil || e.tunnels.Get(r.teid) != nil {
@@ -130,6 +135,7 @@ func (e *Edge) restore(event *proxy.Event) {
 		if r.idleSince != 0 {
 			u.idleSince = min(r.idleSince, e.now)
 		}
+		e.releaseLost(r.gnb, r.ids)
 		e.rest(u, 0)
 		return
 	}
@@ -144,12 +150,28 @@ func (e *Edge) restore(event *proxy.Event) {
 	e.awaitSetUp(g)
 }
 
+// releaseLost has a gNB release a connection that the edge's last process had, and this one does not go on with. A gNB that
+// retains its UEs would otherwise keep that UE connected, and deaf to pages.
+func (e *Edge) releaseLost(at n2.GNBID, ids n2.IDs) {
+	g := e.findGNB(at)
+	if g == nil || ids.AMF == 0 || e.connections[ids.AMF] != nil || g.connections[ids.RAN] != nil {
+		return
+	}
+	c := &connection{IDs: ids, gnb: g}
+	e.connections[c.AMF] = c
+	e.name(c, c.RAN)
+	e.release(c, n2.ReleasedByCore)
+	if g.association == nil {
+		e.awaitSetUp(g)
+	}
+}
+
 // retainWait is how long the connections of a gNB that has no association go on carrying packets. If it sets up again by then,
 // and says that it has retained its UEs, they hear nothing (TS 38.413 8.7.1.1).
 const retainWait = 10 * time.Second
 
 func (e *Edge) awaitSetUp(g *gnb) {
-	if len(g.connections) > 0 {
-		e.after(&g.timer, retainWait, func() { e.dropConnections(g, false) })
+	if len(g.connections)+len(g.unnamed) > 0 && !g.timer.runs() {
+		e.after(&g.timer, retainWait, func() { e.dropConnections(g) })
 	}
 }

@@ -102,6 +102,8 @@ func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 		if c := e.connections[note.conn]; c != nil && c.fetch != nil && !c.fetch.rescue.isUnderWay(e.now) {
 			e.fetchAnswered(c.fetch, from, note.holds)
 		}
+	case *lostNote:
+		e.releaseLost(note.gnb, note.ids)
 	case *pageNote:
 		for _, g := range e.gnbs {
 			e.pageAt(g, note)

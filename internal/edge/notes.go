@@ -10,7 +10,7 @@ import (
 
 // A note is what one edge says to another. The proxy carries it, unread, over the mesh. In a handover within one edge it is
 // passed by a call, so both kinds of handover are one procedure.
-var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{})
+var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{}, &lostNote{})
 
 // requestNote asks the target side to prepare a gNB. The context already has the next hop's key.
 type requestNote struct {
@@ -22,11 +22,18 @@ type requestNote struct {
 
 // readyNote says that the gNB is prepared.
 type readyNote struct {
+	conn       lostNote // which the source sends back if the target side restarts
 	forwarding n2.Forwarding
 	container  []byte
 }
 
-// failureNote says that it will not be.
+// lostNote names the connection that a target side had prepared.
+type lostNote struct {
+	gnb n2.GNBID
+	ids n2.IDs
+}
+
+// failureNote says that the gNB will not be prepared.
 type failureNote struct{ cause n2.Cause }
 
 // statusNote carries the source gNB's PDCP counts.
@@ -105,7 +112,14 @@ func (n *requestNote) Code(c *wire.Codec) {
 	c.Bytes(&n.container)
 }
 
+func (n *lostNote) Code(c *wire.Codec) {
+	wire.Int(c, &n.gnb)
+	wire.Int(c, &n.ids.AMF)
+	wire.Int(c, &n.ids.RAN)
+}
+
 func (n *readyNote) Code(c *wire.Codec) {
+	n.conn.Code(c)
 	codeTunnel(c, &n.forwarding.Tunnel)
 	wire.Int(c, &n.forwarding.Flows)
 	wire.List(c, &n.forwarding.DRBs, func(d *n2.DRBForwarding, c *wire.Codec) {

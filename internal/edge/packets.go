@@ -31,6 +31,7 @@ func (e *Edge) N3(now mono.Time, from netip.AddrPort, datagram []byte) {
 		e.relayForwarded(c, from.Addr(), m, datagram)
 	case m.Type != gtpu.GPDU:
 	case from.Addr() == c.gnb.tunnel.Addr():
+		c.gnb.path.heard = true
 		e.uplink(c, m.Payload)
 	default:
 		e.uplinkFromAnother(c, from.Addr(), m.Payload)
@@ -61,6 +62,7 @@ func (e *Edge) downlink(now mono.Time, phone proxy.UE, packet []byte) {
 			flow = n2.VoiceFlow
 		}
 	}
+	e.usePath(c.gnb)
 	e.counters[DownlinkPackets]++
 	e.counters[DownlinkBytes] += uint64(len(packet))
 	e.sendN3(c.gnb.tunnel, gtpu.AppendDownlink(e.datagram[:0], uint32(c.downlink.TEID), uint8(flow), packet))
@@ -82,11 +84,16 @@ func (e *Edge) sendN3(to netip.AddrPort, datagram []byte) {
 // steer has the proxy deliver a UE's downlink exactly while a gNB can take it. Every change of that calls steer.
 func (e *Edge) steer(u *ue) {
 	e.touch(u)
+	e.steerDownlink(u)
+}
+
+// steerDownlink is steer for a change that is not in the UE's record.
+func (e *Edge) steerDownlink(u *ue) {
 	if !u.hasPhone {
 		return
 	}
 	betweenGNBs := u.departure != nil && u.departure.commanded
-	if u.conn == nil || !u.conn.downlink.Exists() || u.conn.settling || betweenGNBs {
+	if u.conn == nil || !u.conn.downlink.Exists() || u.conn.settling || u.conn.gnb.path.down || betweenGNBs {
 		e.proxy.Hold(u.phone)
 		return
 	}
@@ -163,6 +170,8 @@ func (e *Edge) signalled(from netip.AddrPort, m gtpu.Message) {
 		e.sendN3(g.tunnel, gtpu.AppendSupportedExtensions(e.datagram[:0]))
 	case m.Type == gtpu.EchoRequest:
 		e.sendN3(from, gtpu.AppendEchoResponse(e.datagram[:0], m.Sequence))
+	case m.Type == gtpu.EchoResponse:
+		e.echoed(g)
 	case m.Type == gtpu.GPDU && m.TEID != 0 && !e.proxy.Restoring():
 		e.counters[UnknownTunnels]++
 		e.sendN3(g.tunnel, gtpu.AppendErrorIndication(e.datagram[:0], m.TEID, e.network.n3))

@@ -70,6 +70,7 @@ type cell struct {
 	link    edge.Association    // zero while it has none
 	garble  func([]byte) []byte // if set, it changes what the gNB sends on N2
 	floods  bool                // it has begun connections for no UE, so what it is sent is dropped unread
+	dead    bool                // it hears no N3
 	deaf    bool                // it hears no N2
 }
 
@@ -221,7 +222,9 @@ func (r *rig) carry(from, to netip.Addr, datagram []byte) {
 			}
 		}
 		r.require(r.cells[to] != nil, "a datagram goes to %v, which is no gNB", to)
-		r.cells[to].GNB.N3(from, datagram)
+		if !r.cells[to].dead {
+			r.cells[to].GNB.N3(from, datagram)
+		}
 	})
 }
 

@@ -121,6 +121,7 @@ const (
 	BadDatagrams
 	WrongPeers
 	UnknownTunnels
+	PathsLost // times that a gNB's downlink was held, since it was not heard on N3
 
 	counterCount
 )
@@ -141,7 +142,7 @@ var counterNames = [counterCount]string{
 	IdleMovesIn: "idle_moves_in", IdleMovesOut: "idle_moves_out", IdleMovesFailed: "idle_moves_failed", Rescues: "rescues", Fetches: "fetches",
 	UplinkPackets: "uplink_packets", UplinkBytes: "uplink_bytes", DownlinkPackets: "downlink_packets", DownlinkBytes: "downlink_bytes",
 	DownlinkLost: "downlink_lost", ForwardedPackets: "forwarded_packets",
-	BadDatagrams: "bad_datagrams", WrongPeers: "wrong_peers", UnknownTunnels: "unknown_tunnels",
+	BadDatagrams: "bad_datagrams", WrongPeers: "wrong_peers", UnknownTunnels: "unknown_tunnels", PathsLost: "paths_lost",
 }
 
 // String returns the counter's name in metrics.

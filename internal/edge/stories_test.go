@@ -113,7 +113,7 @@ func TestTsharkFindsNothingMalformed(t *testing.T) {
 		"Identity request", "Authentication request", "Authentication reject", "Security mode command", "Registration accept", "Registration reject",
 		"Service accept", "Service reject", "Configuration update command", "Deregistration accept (UE originating)", "Deregistration request (UE terminated)",
 		"5GMM status", "PDU session establishment accept", "PDU session establishment reject", "PDU session modification command", "PDU session release command",
-		"Echo response", "Error indication", "End Marker", "QoS Flow Identifier (QFI): 2", "5QI: 1", "IPv4 link MTU size: ", dns.Prev().String(), dns.String(), "DNN: internet",
+		"Echo request", "Echo response", "Error indication", "End Marker", "QoS Flow Identifier (QFI): 2", "5QI: 1", "IPv4 link MTU size: ", dns.Prev().String(), dns.String(), "DNN: internet",
 	} {
 		if !strings.Contains(strings.ToLower(shown), strings.ToLower(want)) {
 			t.Errorf("tshark saw no %q", want)

@@ -14,6 +14,8 @@ type timer struct {
 	expire func()
 }
 
+func (t *timer) runs() bool { return t.place != 0 }
+
 // timers is a heap of the timers that run, earliest first. A UE or a connection has a fixed number, which bounds it.
 type timers []*timer
 
@@ -46,7 +48,7 @@ func (e *Edge) after(t *timer, d time.Duration, expire func()) {
 }
 
 func (e *Edge) stop(t *timer) {
-	if t.place != 0 {
+	if t.runs() {
 		heap.Remove(&e.timers, t.place-1)
 	}
 	t.expire = nil

@@ -89,7 +89,7 @@ type ue struct {
 	// These matter while it is idle.
 	idleSince          mono.Time
 	hereSince          mono.Time      // when it last opened a connection here, or its context came
-	cameFrom           session.NodeID // the edge that its context came from, unless it has connected since
+	cameFrom           session.NodeID // the edge that its context came from, or came back from, unless it has connected since
 	unheard, moveTimer timer
 }
 

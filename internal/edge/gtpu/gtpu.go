@@ -134,6 +134,11 @@ func appendSignal(b []byte, t Type, sequence uint16, length int) []byte {
 	return append(b, 0, 0)
 }
 
+// AppendEchoRequest appends the message that asks whether a peer is there (7.2.1).
+func AppendEchoRequest(b []byte, sequence uint16) []byte {
+	return appendSignal(b, EchoRequest, sequence, 0)
+}
+
 // AppendEchoResponse appends the answer to an Echo Request (7.2.2).
 func AppendEchoResponse(b []byte, sequence uint16) []byte {
 	return append(appendSignal(b, EchoResponse, sequence, 2), ieRecovery, 0)

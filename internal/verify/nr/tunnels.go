@@ -72,6 +72,8 @@ func (g *GNB) N3(from netip.Addr, b []byte) {
 	teid := binary.BigEndian.Uint32(b[4:])
 	r := g.tunnels[teid]
 	switch b[1] {
+	case echoRequest:
+		g.link.N3(from, gtp(2, echoResponse, 0, b[8:], []byte{14, 0}))
 	case echoResponse:
 		g.Heard["EchoResponse"]++
 	case errorIndication:

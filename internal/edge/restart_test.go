@@ -1,0 +1,131 @@
+package edge_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/edge"
+	"baton/internal/model/federation"
+	"baton/internal/protocol/admin"
+	"baton/internal/verify/nr"
+)
+
+func TestGNBsThatFail(t *testing.T) { play(t, pathStories, federation.Access{}, nil) }
+func TestRestarts(t *testing.T)     { play(t, restartStories, federation.Access{}, nil) }
+
+// download sends a UE a packet every 10 ms, for a while, and returns how many of them its edge has sent on N3.
+func (r *rig) download(p *phone, d time.Duration) int {
+	before := len(r.onN3)
+	for range d / (10 * ms) {
+		r.sendDown(p, p.Address, false)
+		r.wait(10 * ms)
+	}
+	r.wait(20 * ms)
+	return len(r.onN3) - before
+}
+
+var pathStories = []story{
+	{"nothing is billed for a gNB that has died and ended its association", func(r *rig) {
+		p := r.served(r.a1)
+		r.download(p, second)
+		r.a1.dead = true
+		r.a.do(func() { r.a.AssociationDown(r.Now(), r.a1.link) })
+		sent := r.download(p, 3*second)
+		r.require(sent == 0, "%d packets were sent to it", sent)
+		r.a1.dead = false
+		r.a1.connect()
+		r.wait(100 * ms)
+		r.ping(p)
+		r.requireWhole(p, 4*second)
+		r.requireExactBills()
+	}},
+	{"and under a second's worth for one that has died without a word", func(r *rig) {
+		p := r.served(r.a1)
+		r.download(p, second)
+		r.a1.dead = true
+		sent := r.download(p, 3*second)
+		r.require(sent <= 70, "%d packets were sent to it", sent)
+		r.a1.dead = false
+		r.wait(200 * ms)
+		r.require(len(p.down.heard) == p.down.sent-sent, "of %d packets %d were lost, and %d came", p.down.sent, sent, len(p.down.heard))
+		r.requireExactBills()
+	}},
+	{"a gNB that has lost only its association keeps its downlink", func(r *rig) {
+		r.a1.Retains = true
+		p := r.served(r.a1)
+		r.a.do(func() { r.a.AssociationDown(r.Now(), r.a1.link) })
+		r.download(p, 3*second)
+		r.a1.connect()
+		r.sendUp(p, false)
+		r.requireWhole(p, 30*ms)
+	}},
+}
+
+var restartStories = []story{
+	{"a call goes on before the other UEs have been restored, and none of those is denied", func(r *rig) {
+		r.a1.Retains = true
+		crowd := r.provisioned(600, admin.Subscriber{})
+		for _, p := range crowd {
+			p.SwitchOn(r.a1.GNB)
+		}
+		r.wait(second)
+		first, caller := crowd[0], crowd[300]
+		hangUp := r.call(caller)
+		r.wait(second)
+		r.a.kill()
+		r.require(r.a.start() == 600 && r.a.Proxy().Restoring(), "they are restored all at once, or not all")
+		for _, p := range []*phone{first, caller} {
+			r.a.Edge.N3(r.Now(), r.Topology.EdgeOf(r.a.id).GNBs[0].Tunnel(), nr.Uplink(p.Tunnel(), 1, nil))
+		}
+		r.require(r.a.count(edge.UplinkPackets) == 1 && r.a.count(edge.UnknownTunnels) == 0, "the edge counts %v", r.a.Status().Counters)
+		r.wait(500 * ms)
+		r.a1.connect()
+		r.wait(second)
+		r.requireCall(caller, 150*ms)
+		hangUp()
+		r.require(r.a.Status().Connected == 600, "%d UEs are connected", r.a.Status().Connected)
+		r.ping(first)
+	}},
+	{"a call keeps its voice flow, though its core answers before its next frame", func(r *rig) {
+		r.a1.Retains = true
+		p := r.served(r.a1)
+		hangUp := r.call(p)
+		r.wait(second)
+		hangUp()
+		r.wait(50 * ms)
+		r.restart(300 * ms)
+		var flows []uint8
+		r.a1.OnDownlink = func(_ *nr.UE, qfi uint8, _ []byte) { flows = append(flows, qfi) }
+		hangUp = r.call(p)
+		r.wait(second)
+		hangUp()
+		r.require(slices.Equal(slices.Compact(flows), []uint8{2}), "its voice is not all on flow 2")
+	}},
+	{"a UE whose handover a restart has cut short is reached again within a second", func(r *rig) {
+		r.a1.Retains, r.b1.Retains = true, true
+		p := r.served(r.a1)
+		for i := range 80 {
+			cells := map[*nr.GNB][]*cell{r.a1.GNB: {r.a1, r.b1}, r.b1.GNB: {r.b1, r.a1}}[p.Cell()]
+			r.require(p.Cell().HandOver(p.UE, cells[1].GNB, nr.Completes), "the UE cannot be handed over")
+			r.wait(time.Duration(i/2) * 3 * ms / 2)
+			victim := cells[i%2]
+			victim.site.kill()
+			victim.site.start()
+			r.wait(100 * ms)
+			victim.connect()
+			r.wait(100 * ms)
+			p.Cell().Cancel(p.UE) // its gNB's own timer would
+			r.sendDown(p, p.Address, false)
+			r.Await(second, fmt.Sprint("packet ", i, " arrives"), func() bool { return len(p.down.heard) == i+1 })
+			r.wait(3 * second)
+			r.requireUnbroken(p)
+		}
+		r.a2.connect()
+		r.a1.Reset()
+		r.b1.Reset()
+		r.wait(20 * second)
+		r.requireExactBills()
+	}},
+}
