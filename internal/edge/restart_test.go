@@ -75,7 +75,9 @@ var restartStories = []story{
 		hangUp := r.call(caller)
 		r.wait(second)
 		r.a.kill()
-		r.require(r.a.start() == 600 && r.a.Proxy().Restoring(), "they are restored all at once, or not all")
+		r.require(r.a.start() == 600, "not all are to be restored")
+		r.a.Flush(r.Now())
+		r.require(r.a.Proxy().Restoring(), "they are restored in one turn")
 		for _, p := range []*phone{first, caller} {
 			r.a.Edge.N3(r.Now(), r.Topology.EdgeOf(r.a.id).GNBs[0].Tunnel(), nr.Uplink(p.Tunnel(), 1, nil))
 		}

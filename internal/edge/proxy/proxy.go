@@ -89,6 +89,7 @@ type Proxy struct {
 	leaders       map[session.ShardID]int // the replica of each home that last answered
 	warmAt        mono.Time
 	unrestored    []*left
+	restoredAt    mono.Time
 	resumeAt      mono.Time // when the next of those is to ask its core
 	slate         slate
 	dormants      dormants

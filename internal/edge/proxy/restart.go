@@ -19,8 +19,8 @@ import (
 // restoreEvery paces the UEs that are not in calls, so that their core has time for those that are. One that sends a packet goes at once.
 const restoreEvery = time.Second / 25_000
 
-// restoredPerFlush bounds how long the calls that have been restored wait for the other UEs.
-const restoredPerFlush = 256
+// restoredPerTurn bounds how long the calls that have been restored wait for the other UEs.
+const restoredPerTurn = 256
 
 // part is one of a UE's records.
 type part uint8
@@ -147,8 +147,13 @@ func (p *Proxy) KeepUEsIn(now mono.Time, m Memory) (served int) {
 // Restoring reports whether some UEs have yet to be restored. Until then the Proxy is deaf on the mesh, so that it denies none of them.
 func (p *Proxy) Restoring() bool { return len(p.unrestored) > 0 }
 
+// restoreSome does nothing the second time in one turn.
 func (p *Proxy) restoreSome() {
-	for range min(len(p.unrestored), restoredPerFlush) {
+	if p.restoredAt == p.now {
+		return
+	}
+	p.restoredAt = p.now
+	for range min(len(p.unrestored), restoredPerTurn) {
 		p.resumeAt = max(p.resumeAt, p.now)
 		if p.restore(p.unrestored[0], p.resumeAt.Sub(p.now)) {
 			p.resumeAt = p.resumeAt.Add(restoreEvery)
