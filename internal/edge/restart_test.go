@@ -66,7 +66,7 @@ var pathStories = []story{
 var restartStories = []story{
 	{"a call goes on before the other UEs have been restored, and none of those is denied", func(r *rig) {
 		r.a1.Retains = true
-		crowd := r.provisioned(600, admin.Subscriber{})
+		crowd := r.provisioned(3500, admin.Subscriber{})
 		for _, p := range crowd {
 			p.SwitchOn(r.a1.GNB)
 		}
@@ -75,7 +75,7 @@ var restartStories = []story{
 		hangUp := r.call(caller)
 		r.wait(second)
 		r.a.kill()
-		r.require(r.a.start() == 600, "not all are to be restored")
+		r.require(r.a.start() == 3500, "not all are to be restored")
 		r.a.Flush(r.Now())
 		r.require(r.a.Proxy().Restoring(), "they are restored in one turn")
 		for _, p := range []*phone{first, caller} {
@@ -87,7 +87,7 @@ var restartStories = []story{
 		r.wait(second)
 		r.requireCall(caller, 150*ms)
 		hangUp()
-		r.require(r.a.Status().Connected == 600, "%d UEs are connected", r.a.Status().Connected)
+		r.require(r.a.Status().Connected == 3500, "%d UEs are connected", r.a.Status().Connected)
 		r.ping(first)
 	}},
 	{"a call keeps its voice flow, though its core answers before its next frame", func(r *rig) {

@@ -83,6 +83,9 @@ func (c *stateCoder) someCounts(list *[]*count) {
 // codeMap codes a map in the order of its keys. An empty one is read as nil.
 func codeMap[K comparable, V any](c *wire.Codec, m *map[K]V, compare func(a, b K) int, code func(*K, *V)) {
 	n := c.Count(len(*m))
+	if n == 0 && !c.Reading() { // sorting even no keys allocates
+		return
+	}
 	if !c.Reading() {
 		for _, key := range slices.SortedFunc(maps.Keys(*m), compare) {
 			value := (*m)[key]

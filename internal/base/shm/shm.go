@@ -15,6 +15,8 @@ const (
 	// dir is in memory. A mapped file on a disk would stall a packet loop whenever its pages were written back.
 	dir        = "/dev/shm"
 	firstBytes = 4 << 10
+	// stepBytes takes the kernel under a millisecond to allocate.
+	stepBytes = 1 << 20
 )
 
 // File is a mapped file that one process has at a time.
@@ -65,9 +67,9 @@ func (s *File) take(mostBytes int) (err error) {
 // Bytes returns all of it. It is zero where it has never been written.
 func (s *File) Bytes() []byte { return s.mapped[:s.size] }
 
-// Grow doubles it, and reports whether it could. It allocates the pages at once, since a write to one that there was no room for would kill the process.
+// Grow doubles it, by stepBytes at most, and reports whether it could. It allocates the pages at once, since a write to one that there was no room for would kill the process.
 func (s *File) Grow() bool {
-	size := max(2*s.size, firstBytes)
+	size := s.size + min(max(s.size, firstBytes), stepBytes)
 	if size > len(s.mapped) {
 		return false
 	}

@@ -157,7 +157,7 @@ func (p *Proxy) Receive(now mono.Time, d udp.Datagram) {
 // Flush runs the timers, sends what has gathered, and returns when to call it again. Events may follow from it.
 func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	p.now = now
-	p.restoreSome()
+	p.restoreSome(restoredPerTurn)
 	p.keepLinks()
 	p.runTimers()
 	p.expireDormants()

@@ -19,8 +19,8 @@ import (
 // restoreEvery paces the UEs that are not in calls, so that their core has time for those that are. One that sends a packet goes at once.
 const restoreEvery = time.Second / 25_000
 
-// restoredPerTurn bounds how long the calls that have been restored wait for the other UEs.
-const restoredPerTurn = 256
+// The first UEs to be restored are more than an edge has calls. The rest take a small part of each turn from those.
+const restoredFirst, restoredPerTurn = 3072, 128
 
 // part is one of a UE's records.
 type part uint8
@@ -126,7 +126,7 @@ type left struct {
 }
 
 // KeepUEsIn gives a new Proxy its slate, before any UE, and returns how many UEs an earlier process has left there to be served.
-// A Restored event follows for each: at once for a few, and for the rest in later calls of Flush. The most lately active go first.
+// A Restored event follows for each: at once for some, and for the rest in later calls of Flush. The most lately active go first.
 func (p *Proxy) KeepUEsIn(now mono.Time, m Memory) (served int) {
 	p.now = now
 	p.unrestored = p.readSlate(m)
@@ -140,7 +140,7 @@ func (p *Proxy) KeepUEsIn(now mono.Time, m Memory) (served int) {
 	slices.SortFunc(p.unrestored, func(a, b *left) int {
 		return cmp.Or(cmp.Compare(b.version, a.version), cmp.Compare(a.serial, b.serial))
 	})
-	p.restoreSome()
+	p.restoreSome(restoredFirst)
 	return served
 }
 
@@ -148,12 +148,12 @@ func (p *Proxy) KeepUEsIn(now mono.Time, m Memory) (served int) {
 func (p *Proxy) Restoring() bool { return len(p.unrestored) > 0 }
 
 // restoreSome does nothing the second time in one turn.
-func (p *Proxy) restoreSome() {
+func (p *Proxy) restoreSome(most int) {
 	if p.restoredAt == p.now {
 		return
 	}
 	p.restoredAt = p.now
-	for range min(len(p.unrestored), restoredPerTurn) {
+	for range min(len(p.unrestored), most) {
 		p.resumeAt = max(p.resumeAt, p.now)
 		if p.restore(p.unrestored[0], p.resumeAt.Sub(p.now)) {
 			p.resumeAt = p.resumeAt.Add(restoreEvery)
@@ -180,7 +180,7 @@ func (p *Proxy) readSlate(m Memory) (all []*left) {
 			bySerial.Put(serial, l)
 			all = append(all, l)
 		}
-		l.blocks[which], l.version, p.serial = r.block, max(l.version, p.slate.versionOf(r.block)), max(p.serial, serial)
+		l.blocks[which], l.version, p.serial = r.block, max(l.version, r.version), max(p.serial, serial)
 		if which == ownPart && wire.Decode(p.slate.read(r.block), &l.own) != nil {
 			l.own = ownRecord{}
 		}

@@ -5,8 +5,6 @@ import (
 	"hash/crc32"
 	"math/bits"
 	"slices"
-
-	"baton/internal/base/table"
 )
 
 // A slate keeps records in memory that outlives the process, which may be killed between any two instructions.
@@ -46,8 +44,9 @@ type slate struct {
 
 // found is a record that an earlier process has left.
 type found struct {
-	key   uint64
-	block block
+	key     uint64
+	version uint64
+	block   block
 }
 
 var (
@@ -58,8 +57,8 @@ var (
 // open takes over a Memory, and returns the latest version of each of its records, in the order of their blocks.
 func (s *slate) open(m Memory) []found {
 	*s = slate{memory: m, bytes: m.Bytes()}
-	var all []found
-	var latest table.Table[uint64, block]
+	all := make([]found, 0, len(s.bytes)>>leastClass/2)
+	var latest found
 	for s.end < len(s.bytes) {
 		class := s.bytes[s.end+classAt]
 		if class < leastClass || class > mostClass || s.end+1<<class > len(s.bytes) {
@@ -71,16 +70,19 @@ func (s *slate) open(m Memory) []found {
 			s.erase(&b)
 			continue
 		}
-		key := order.Uint64(s.at(b)[keyAt:])
-		all, s.version = append(all, found{key, b}), max(s.version, s.versionOf(b))
-		newest := latest.At(^key) // a table has no key zero
-		if *newest == 0 || s.versionOf(*newest) < s.versionOf(b) {
-			b, *newest = *newest, b
+		r := found{order.Uint64(s.at(b)[keyAt:]), s.versionOf(b), b}
+		all = append(all, r)
+		if r.version > latest.version {
+			latest = r
 		}
-		s.erase(&b)
 	}
-	clear(s.bytes[s.end:])
-	return slices.DeleteFunc(all, func(r found) bool { return s.versionOf(r.block) == 0 })
+	s.version = latest.version
+	// Only the last write can have been cut short, and left two versions.
+	if i := slices.IndexFunc(all, func(r found) bool { return r.key == latest.key && r != latest }); i >= 0 {
+		s.erase(&all[i].block)
+		return slices.Delete(all, i, i+1)
+	}
+	return all
 }
 
 func (s *slate) at(b block) []byte {
@@ -141,6 +143,7 @@ func (s *slate) take(class int) block {
 		}
 		s.bytes = s.memory.Bytes()
 	}
+	clear(s.bytes[s.end:min(s.end+1<<class+1, len(s.bytes))]) // the run of blocks ends at a class of zero, whatever lies beyond
 	s.bytes[s.end+classAt] = byte(class)
 	s.end += 1 << class
 	return block(s.end - 1<<class + 1)
