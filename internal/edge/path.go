@@ -46,7 +46,7 @@ func (e *Edge) watchPath(g *gnb) {
 func (e *Edge) lookAtPath(g *gnb) {
 	p := &g.path
 	switch {
-	case p.heard && !(p.down && p.answers): // uplink may have been on its way when the gNB died
+	case p.heard && (!p.down || !p.answers): // uplink may have been on its way when the gNB died
 		p.misses = 0
 	case p.answers || g.association == nil:
 		p.misses++

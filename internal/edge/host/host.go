@@ -33,7 +33,7 @@ const (
 	mostMemoryBytes = 1 << 30
 )
 
-// ErrRestart, as the cause for which the context of Run ends, says that another process follows at once. The last counts are left to
+// ErrRestart is the cause with which to end the context of Run if another process follows at once. The last counts are left to
 // that, since the calls would be silent while they were saved.
 var ErrRestart = errors.New("the edge is being restarted")
 
