@@ -108,9 +108,6 @@ func (e *Edge) keep(u *ue) {
 // association while its proxy is Restoring.
 func (e *Edge) Retain(now mono.Time, m proxy.Memory) (left int) {
 	e.now = now
-	if len(m.Bytes()) > 0 { // far from the IDs of connections that the last process has left no record of
-		e.lastID = n2.AMFID(now) >> 12 % maxAMFID
-	}
 	left = e.proxy.KeepUEsIn(now, m)
 	e.hearCore()
 	if len(m.Bytes()) > 0 {
