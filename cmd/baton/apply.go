@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"path/filepath"
 	"strings"
@@ -27,7 +28,7 @@ func reshapeFlags(cmd *cobra.Command) {
 }
 
 func withoutMajorityFlag(cmd *cobra.Command) {
-	cmd.Flags().Bool("without-majority", false, "go ahead although most ground nodes do not answer; a revocation and a repair always do")
+	cmd.Flags().Bool("without-majority", false, "go ahead although the first ground shard, which numbers the revisions, does not answer; a revocation never needs it")
 }
 
 // withReshaper runs a command that changes the federation file, while no other does.
@@ -50,6 +51,17 @@ func withReshaper(dir *string, run func(*cobra.Command, *reshape.Reshaper) error
 		}
 		return errors.Join(run(cmd, r), lock.Close())
 	})
+}
+
+// readyToPublish is for a command that publishes a change of its own making, whether or not the federation runs.
+func readyToPublish(ctx context.Context, r *reshape.Reshaper) error {
+	if err := checkUnedited(ctx, r.Machine.Dir, r.Client); err != nil {
+		return err
+	}
+	if _, err := r.Client.FileInForce(ctx); err != nil { // a federation that is stopped takes the file as it starts
+		r.WithoutMajority = true
+	}
+	return r.CheckUnedited(ctx)
 }
 
 // narrate returns what prints a line of progress.
@@ -84,6 +96,8 @@ func applyCommand() *cobra.Command {
 	reshapeFlags(cmd)
 	check := cmd.Flags().Bool("check", false, "only check the file, and print what would be done")
 	abandoned := cmd.Flags().StringSlice("abandon", nil, "retire these planes without draining them; the usage that they hold is lost")
+	atOnce := cmd.Flags().Bool("at-once", false, "publish the file in one step, with no majority and whatever it costs calls: for a stopped federation or a stalled shard")
+	cmd.MarkFlagsMutuallyExclusive("at-once", "check")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		path := append(args, filepath.Join(*dir, federation.FileName))[0]
 		return withReshaper(dir, func(cmd *cobra.Command, r *reshape.Reshaper) error {
@@ -92,10 +106,20 @@ func applyCommand() *cobra.Command {
 				return err
 			}
 			r.Abandoned, r.InPlace = *abandoned, deploy.SameFile(path, filepath.Join(*dir, federation.FileName))
+			if *atOnce {
+				return applyAtOnce(cmd, r, wish)
+			}
 			return apply(cmd, r, wish, *check)
 		})(cmd, nil)
 	}
 	return cmd
+}
+
+func applyAtOnce(cmd *cobra.Command, r *reshape.Reshaper, wish *federation.Topology) error {
+	if err := r.PublishAtOnce(cmd.Context(), wish); err != nil {
+		return err
+	}
+	return say(cmd, "Wrote revision %d, and started nothing. Give each node that it moves a `baton bundle`, start the nodes, and run `baton apply`.", r.Client.Topology().Revision)
 }
 
 // apply prints the plan for a wish, and carries it out unless it is only to check.
@@ -114,18 +138,18 @@ func apply(cmd *cobra.Command, r *reshape.Reshaper, wish *federation.Topology, c
 	}
 	t := r.Client.Topology()
 	for _, id := range behind {
-		cmd.PrintErrf("%s, at %s, has not taken the file. Copy the file there, or run this again when the node is up. "+
-			"If it is new, moved or renewed, copy %s too and start it; a plane that has never run needs --first-start.\n", t.NodeName(id), t.Node(id).Reached(), deploy.NodeDir("", t.NodeName(id)))
+		cmd.PrintErrf("%s, at %s, has not taken the file. It gets it from its peers when it is back. If it is new, moved or renewed, "+
+			"give its machine what `baton bundle %[1]s` writes, and start it; a plane that has never run needs --first-start.\n", t.NodeName(id), t.Node(id).Reached())
 	}
 	untold := r.Untold()
 	for _, id := range untold {
-		cmd.PrintErrf("%s, at %s, has no `api`, so it cannot be asked whether it has the file. Copy the file there.\n", t.NodeName(id), t.Node(id).Reached())
+		cmd.PrintErrf("%s, at %s, has no `api`, so it cannot be asked whether its peers have given it the file.\n", t.NodeName(id), t.Node(id).Reached())
 	}
 	if plan.ShutsOut {
 		time.Sleep(mesh.MemberKeyGrace)
 		for _, id := range r.GatewaysBehind(cmd.Context(), plan) {
 			untold = append(untold, id)
-			cmd.PrintErrf("%s, at %s, may still trust credentials that have ended. Copy the file there.\n", t.NodeName(id), t.Node(id).Reached())
+			cmd.PrintErrf("%s, at %s, may still trust credentials that have ended, until it next reaches a ground node.\n", t.NodeName(id), t.Node(id).Reached())
 		}
 	}
 	if err := offerTokens(cmd, r); err != nil {

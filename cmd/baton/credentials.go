@@ -37,7 +37,7 @@ func credentialsCommand(verb, short string, revoke bool) func(*string) *cobra.Co
 					return err
 				}
 				r.LeaveRetiring, r.MayStopShards = true, mayStop
-				r.WithoutMajority = r.WithoutMajority || revoke
+				r.Revokes = revoke
 				f := t.File
 				for _, id := range nodes {
 					c := t.Credential(id)

@@ -50,6 +50,7 @@ func edgeCommand() *cobra.Command {
 	for _, flag := range []string{"pid-file-fd", "lab", "history"} {
 		cobra.CheckErr(cmd.Flags().MarkHidden(flag))
 	}
+	data := cacheFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if *pidFile != 0 {
 			if err := deploy.WritePid(*pidFile, os.Getpid()); err != nil {
@@ -58,21 +59,14 @@ func edgeCommand() *cobra.Command {
 		}
 		cpu.AskForShortSlices()
 		memory.AskForHugePages(memory.LargeHeap)
-		e := host.Edge{File: filepath.Join(*dir, federation.FileName), Health: &host.Health{}}
-		e.Topology, err = deploy.Load(*dir)
+		p, err := deploy.OpenStateless(*dir, *data, func(t *federation.Topology) (session.NodeID, error) { return edgeNode(t, args) })
 		if err != nil {
 			return err
 		}
-		node, err := edgeNode(e.Topology, args)
-		if err != nil {
-			return err
-		}
+		e := host.Edge{State: p.State, File: filepath.Join(*dir, federation.FileName), DataDir: p.DataDir, Credentials: p.Credentials, Health: &host.Health{}}
+		node := e.Credentials.Node
 		name := e.Topology.NodeName(node)
 		e.Log = slog.New(slog.NewJSONHandler(spooled(os.Stderr, `{"level":"WARN","msg":"lines of this log were lost","count":%d}`), nil)).With("node", name)
-		e.Credentials, err = deploy.Credentials(*dir, name)
-		if err != nil {
-			return err
-		}
 		if *rigFile != "" {
 			plan, err := scenario.Load(filepath.Join(*historyDir, history.ScenarioFile))
 			if err != nil {
@@ -154,7 +148,7 @@ func diagnoseEdges(t *federation.Topology, status model.Status) (troubles, notes
 			continue
 		}
 		if e.Report.Revision < t.Revision {
-			troubles = append(troubles, fmt.Sprintf("%s goes by an earlier federation file; copy %s to its machine, or see its log", e.Name, federation.FileName))
+			troubles = append(troubles, fmt.Sprintf("%s goes by an earlier federation file; if that lasts, see its log", e.Name))
 		}
 		if e.Report.Refusal != "" {
 			notes = append(notes, e.Name+": "+e.Report.Refusal)

@@ -40,6 +40,7 @@ func gatewayCommand() *cobra.Command {
 	listen := cmd.Flags().String("listen", "", "serve /healthz, /readyz and /metrics at this HOST:PORT (default 127.0.0.1, and the number of the node's UDP port)")
 	reach := cmd.Flags().StringSlice("reach", nil, "private or link-local `prefixes`, and addresses of this machine as /32, that phones may send to besides those in the gateway's routes")
 	reachFederation := cmd.Flags().Bool("reach-federation", false, "let phones send to the addresses of the federation's own nodes")
+	data := cacheFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		g := host.Gateway{File: filepath.Join(*dir, federation.FileName), Place: *place, ReachFederation: *reachFederation, Health: &host.Health{}, Log: narrator(cmd)}
 		if *address != "" {
@@ -50,19 +51,12 @@ func gatewayCommand() *cobra.Command {
 		if g.Reach, err = parsePrefixes("reach", *reach); err != nil {
 			return err
 		}
-		if g.Topology, err = deploy.Load(*dir); err != nil {
-			return err
-		}
-		node, err := gatewayNode(g.Topology, args)
+		p, err := deploy.OpenStateless(*dir, *data, func(t *federation.Topology) (session.NodeID, error) { return gatewayNode(t, args) })
 		if err != nil {
 			return err
 		}
-		if err := g.Topology.CheckBound(node); err != nil {
-			return err
-		}
-		if g.Credentials, err = deploy.Credentials(*dir, g.Topology.NodeName(node)); err != nil {
-			return err
-		}
+		g.State, g.Credentials, g.DataDir = p.State, p.Credentials, p.DataDir
+		node := g.Credentials.Node
 		listener, err := net.Listen("tcp", cmp.Or(*listen, fmt.Sprint("127.0.0.1:", g.Topology.Node(node).Address.Port())))
 		if err != nil {
 			return fmt.Errorf("%w; is this gateway node running already? If not, choose another place for its metrics with --listen", err)
@@ -86,4 +80,8 @@ func gatewayNode(t *federation.Topology, names []string) (session.NodeID, error)
 		return 0, fmt.Errorf("the federation has no gateway node %q, or it is retired; a name is core.shard.replica, such as gateway.0.0", names[0])
 	}
 	return 0, errors.New("the federation file has no core of kind gateway, or all their nodes are retired")
+}
+
+func cacheFlag(cmd *cobra.Command) *string {
+	return cmd.Flags().String("data", "", "where it keeps the latest federation file (default DIR/cache/NODE)")
 }

@@ -84,7 +84,7 @@ func initCommand() *cobra.Command {
 		in := dirGiven(cmd)
 		next := "baton up" + in
 		if here := (deploy.Machine{Topology: t}); slices.ContainsFunc(t.Nodes(), func(id session.NodeID) bool { return !t.Is(id.Core(), federation.Gateway) && !here.Has(id) }) {
-			next = "copy the files to the machines, and on each, at about the same time: baton up --first-start" + in
+			next = "give each machine what `baton bundle HOST` writes, and on each, at about the same time: baton up --first-start" + in
 		}
 		if o.fromBackup != "" {
 			next += ", and then baton restore " + o.fromBackup + in + trustGiven(cmd)
@@ -191,7 +191,7 @@ func parseAddresses(flag string, texts []string) ([]netip.Addr, error) {
 }
 
 func addPlaneCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "add-plane [NAME]", Short: "Add a plane to the federation file, which running nodes read again", Args: cobra.MaximumNArgs(1)}
+	cmd := &cobra.Command{Use: "add-plane [NAME]", Short: "Add a plane to the federation", Args: cobra.MaximumNArgs(1)}
 	dir := dirFlag(cmd)
 	hostTexts := cmd.Flags().StringSlice("host", nil, "IPv4 addresses for its nodes (default: the hosts that the federation has)")
 	sky := cmd.Flags().String("sky", "", "a YAML file of the sky with the new plane in it; the ring needs none")
@@ -202,14 +202,8 @@ func addPlaneCommand() *cobra.Command {
 			return err
 		}
 		return withReshaper(dir, func(cmd *cobra.Command, r *reshape.Reshaper) error {
-			if err := checkFiles(cmd.Context(), *dir, r.Client); err != nil {
+			if err := readyToPublish(cmd.Context(), r); err != nil {
 				return err
-			}
-			if err := r.CheckUnedited(cmd.Context()); err != nil {
-				return err
-			}
-			if _, err := r.Client.FileInForce(cmd.Context()); err != nil { // a federation that is stopped takes the file as it starts
-				r.WithoutMajority = true
 			}
 			t := new(*r.Client.Topology())
 			if *sky != "" {
@@ -227,10 +221,10 @@ func addPlaneCommand() *cobra.Command {
 			}
 			plane := t.Cores[len(t.Cores)-1]
 			if slices.ContainsFunc(t.Nodes(), func(id session.NodeID) bool { return id.Core() == plane.ID && !r.Machine.Has(id) }) {
-				return say(cmd, "Added %[1]s. Copy %[2]s to every machine, and nodes/%[1]s.* to their own. A new machine needs tokens.yaml and api-ca.pem too.\nNext, on each of those, at about the same time: baton up --first-start %[1]s%[3]s",
-					plane.Name, federation.FileName, dirGiven(cmd))
+				return say(cmd, "Added %[1]s. Give each of its machines what `baton bundle HOST` writes.\nNext, on each of those, at about the same time: baton up --first-start %[1]s%[2]s",
+					plane.Name, dirGiven(cmd))
 			}
-			return say(cmd, "Added %[1]s. Copy %[2]s to the other machines, if there are any.\nNext: baton up %[1]s%[3]s", plane.Name, federation.FileName, dirGiven(cmd))
+			return say(cmd, "Added %[1]s.\nNext: baton up %[1]s%[2]s", plane.Name, dirGiven(cmd))
 		})(cmd, nil)
 	}
 	return cmd

@@ -31,12 +31,9 @@ func init() { commands = append(commands, nodeCommand) }
 
 const acceptLossUsage = "fill an empty disk though most of its shard's are empty, and lose what only those had held"
 
-const takeEditUsage = "take an edit of the federation file that running nodes would refuse; only if every node was stopped for it"
-
 type nodeFlags struct {
 	dir, name, data, rigFile string
 	firstStart, acceptLoss   bool
-	takeEdit                 bool
 }
 
 func nodeCommand() *cobra.Command {
@@ -47,7 +44,6 @@ func nodeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&f.data, "data", "", "its disk (default DIR/data/NODE)")
 	cmd.Flags().BoolVar(&f.firstStart, "first-start", false, "allow an empty disk to found the shard; only for a shard's very first start")
 	cmd.Flags().BoolVar(&f.acceptLoss, "accept-loss", false, acceptLossUsage)
-	cmd.Flags().BoolVar(&f.takeEdit, "take-edit", false, takeEditUsage)
 	cmd.Flags().StringVar(&f.rigFile, "lab", "", "the lab's rig file")
 	pidFile := cmd.Flags().Int("pid-file-fd", 0, "an inherited file to write the process id to")
 	cobra.CheckErr(cmd.Flags().MarkHidden("lab"))
@@ -93,10 +89,9 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Wait(ctx) })
 	g.Go(func() error {
-		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Warn: n.Warn, Offer: n.OfferSigned, Relay: n.Tokens()})
+		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Warn: n.Warn, Take: n.Take, Relay: n.Tokens()})
 	})
-	g.Go(func() error { return n.FollowFile(ctx, filepath.Join(f.dir, federation.FileName), f.data) })
-	go n.SwapFiles(ctx)
+	g.Go(func() error { return n.FollowFiles(ctx) })
 	go api.CompareHomes(ctx, n, o.Log)
 	if noMemory != nil && !f.firstStart {
 		g.Go(func() error { return n.InheritFile(ctx) })
@@ -137,10 +132,10 @@ func (f *nodeFlags) leaveMachine(ctx context.Context, t *federation.Topology, se
 
 func (f *nodeFlags) options() (o node.Options, err error) {
 	o = node.Options{
-		DataDir: f.data, FirstStart: f.firstStart, AcceptLoss: f.acceptLoss, FS: vfs.Default, WallClock: time.Now,
+		File: filepath.Join(f.dir, federation.FileName), DataDir: f.data, FirstStart: f.firstStart, AcceptLoss: f.acceptLoss, FS: vfs.Default, WallClock: time.Now,
 		Log: slog.New(slog.NewJSONHandler(spooled(os.Stderr, `{"level":"WARN","msg":"lines of this log were lost","count":%d}`), nil)).With("node", f.name),
 	}
-	o.Topology, err = node.StartingTopology(filepath.Join(f.dir, federation.FileName), f.data, f.takeEdit)
+	o.Topology, err = node.StartingTopology(o.File, f.data)
 	if err != nil {
 		return o, err
 	}

@@ -38,6 +38,7 @@ func dirGiven(cmd *cobra.Command) string {
 
 // connect returns a client with the token in $BATON_TOKEN, or else the administrator's in dir.
 func connect(dir string) (*client.Client, error) {
+	_ = deploy.Refresh(dir) // a user who may not write there goes by the file as it is
 	if _, err := deploy.Load(dir); err != nil {
 		return nil, err
 	}

@@ -59,6 +59,10 @@ func phoneCommand() *cobra.Command {
 		if p.Topology, err = deploy.Load(*dir); err != nil {
 			return err
 		}
+		p.Topology, err = tunnel.StartingTopology(p.Topology, p.File)
+		if err != nil {
+			return err
+		}
 		if p.SIM, err = o.sim(p.Topology, args[0]); err != nil {
 			return err
 		}

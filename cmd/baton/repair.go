@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
@@ -31,7 +32,7 @@ func repairCommand() *cobra.Command {
 		Use:   "repair SITE",
 		Short: "Move a lost site's nodes to other sites, or back again",
 		Long: "Repair gives each ground node of a lost site a place at another, in the federation file. It starts those that land on\n" +
-			"this machine, says what to copy and run for the rest, and waits until all have caught up. It is safe to run again.",
+			"this machine, says what to do for the rest, and waits until all have caught up. It is safe to run again.",
 		Example: "  baton repair site-1\n  baton repair site-1 --to site-4=10.0.4.1,site-4=10.0.4.2\n  baton repair site-1 --return",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -68,7 +69,8 @@ func (r *repair) run(cmd *cobra.Command, reshaper *reshape.Reshaper) error {
 		leaving, _ := r.nodes(reshaper.Client.Topology())
 		reshaper.Emptied = append(reshaper.Emptied, leaving...)
 	}
-	reshaper.LeaveRetiring, reshaper.WithoutMajority = true, true
+	reshaper.LeaveRetiring = true
+	reshaper.WithoutMajority = reshaper.WithoutMajority || !wish.AtLevel(level.V4) // there a majority is of all ground nodes
 	plan, err := reshaper.Plan(ctx, wish)
 	if err != nil {
 		return err
@@ -119,7 +121,7 @@ func (r *repair) wish(ctx context.Context, c *client.Client) (*federation.Topolo
 		if err := reshape.CanSpare(t, leader, id); err != nil {
 			if leader == nil && !r.back {
 				err = fmt.Errorf("%w. If a restarted node only waits for the lost one, you need neither: "+
-					"move the lost one by hand, as docs/sites.md says under \"What two lost sites cost\"", err)
+					"move the lost one with `baton apply --at-once`, as docs/sites.md says under \"What two lost sites cost\"", err)
 			}
 			return nil, err
 		}

@@ -14,6 +14,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/orbit"
 	"baton/internal/operator/deploy"
+	"baton/internal/operator/reshape"
 	"baton/internal/operator/skyfile"
 )
 
@@ -78,7 +79,7 @@ func (g *groundFiles) under(name string, present *orbit.Config) (*orbit.Config, 
 
 func skySetCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "set [SKY]", Short: "Write a sky, satellites, cells or stations into the federation file, which running nodes read again", Args: cobra.MaximumNArgs(1),
+		Use: "set [SKY]", Short: "Write a sky, satellites, cells or stations into the federation file", Args: cobra.MaximumNArgs(1),
 		Example: "  baton sky set --cells cells.geojson\n  baton sky set --satellites oneweb.tle\n  baton sky set my-sky.yaml --cells cells.csv --stations stations.csv",
 	}
 	cmd.Long = cmd.Short + ".\n" + aSky
@@ -87,24 +88,24 @@ func skySetCommand(dir *string) *cobra.Command {
 		if len(args) == 0 && !ground.given() {
 			return errors.New("give a sky, --satellites, --cells or --stations")
 		}
-		t, err := loadChecked(cmd.Context(), *dir)
-		if err != nil {
-			return err
-		}
-		f := t.File
-		f.Orbit, err = ground.toFly(append(args, "")[0], f.Orbit)
-		if err != nil {
-			return err
-		}
-		sky, err := f.Sky()
-		if err != nil {
-			return err
-		}
-		if err := f.Save(filepath.Join(*dir, federation.FileName)); err != nil {
-			return err
-		}
-		return say(cmd, "The sky has %d planes, %d cells and %d stations. Copy %s to the other machines, if there are any.\nNext: baton sky report%s",
-			sky.Planes(), len(sky.Cells()), len(sky.Stations()), federation.FileName, dirGiven(cmd))
+		return withReshaper(dir, func(cmd *cobra.Command, r *reshape.Reshaper) (err error) {
+			if err := readyToPublish(cmd.Context(), r); err != nil {
+				return err
+			}
+			f := r.Client.Topology().File
+			f.Orbit, err = ground.toFly(append(args, "")[0], f.Orbit)
+			if err != nil {
+				return err
+			}
+			sky, err := f.Sky()
+			if err != nil {
+				return err
+			}
+			if err := r.Publish(cmd.Context(), f); err != nil {
+				return err
+			}
+			return say(cmd, "The sky has %d planes, %d cells and %d stations.\nNext: baton sky report%s", sky.Planes(), len(sky.Cells()), len(sky.Stations()), dirGiven(cmd))
+		})(cmd, nil)
 	}
 	return cmd
 }

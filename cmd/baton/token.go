@@ -127,11 +127,11 @@ func withTokens(dir *string, run func(cmd *cobra.Command, r *reshape.Reshaper, n
 func offerTokens(cmd *cobra.Command, r *reshape.Reshaper) error {
 	behind, err := r.OfferTokens(cmd.Context())
 	if err != nil {
-		return fmt.Errorf("no node was offered %s, so copy it to every machine: %w", access.TokensFile, err)
+		return fmt.Errorf("no node was offered %s: %w", access.TokensFile, err)
 	}
 	t := r.Client.Topology()
 	for _, id := range behind {
-		cmd.PrintErrf("%s, at %s, has not taken %s. Copy the file there, or run `baton apply` when the node is up.\n", t.NodeName(id), t.Node(id).Reached(), access.TokensFile)
+		cmd.PrintErrf("%s, at %s, has not taken %s. It gets them from any peer that has, when it is back. If none has, run `baton apply`.\n", t.NodeName(id), t.Node(id).Reached(), access.TokensFile)
 	}
 	if len(behind) > 0 {
 		return errVerdict

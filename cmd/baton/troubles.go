@@ -60,7 +60,7 @@ func machineFindings(t *federation.Topology, dir string, answers []*nodeAnswer) 
 		// A plane is shown the reader's token, which may have been revoked on purpose.
 		unknownToken := refused && refusal.Status == http.StatusUnauthorized && t.Is(a.id.Core(), federation.Ground)
 		if unknownToken || a.Tokens.Digest != "" && a.Tokens.Digest != latest.Digest {
-			add("tokens_missed", "it goes by other tokens, and may take one that was revoked; run `baton apply`, or copy "+access.TokensFile+" there")
+			add("tokens_missed", "it goes by other tokens, and may take one that was revoked; run `baton apply`")
 		}
 		if distrust, ok := errors.AsType[*tls.CertificateVerificationError](a.err); ok {
 			add("certificate_refused", "its API's certificate is refused: "+distrust.Err.Error())

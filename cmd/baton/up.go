@@ -37,14 +37,9 @@ func machineCommand(use, short string, run func(*cobra.Command, *deploy.Machine,
 			return err
 		}
 		if cmd.Name() != "down" { // every other command starts nodes
-			lastGood, err := lastGoodFile(cmd.Context(), *dir, c)
-			if err == nil {
-				err = deploy.CheckEdit(cmd.Context(), c.Topology(), lastGood, c)
-			}
-			if err != nil {
+			if err := checkUnedited(cmd.Context(), *dir, c); err != nil {
 				return err
 			}
-			m.TakeEdit = true // it has been judged here, with more to go by than a node has
 		}
 		nodes, err := m.Select(names)
 		if err != nil {
@@ -96,14 +91,23 @@ func lastGoodFile(ctx context.Context, dir string, c *client.Client) (*federatio
 	return deploy.CheckLayout(ctx, dir, c.Topology(), c)
 }
 
-// loadChecked reads the federation file, and refuses one that the nodes would.
-func loadChecked(ctx context.Context, dir string) (*federation.Topology, error) {
+// checkUnedited is checkFiles, and also fails if the federation file has an edit that is not in force.
+func checkUnedited(ctx context.Context, dir string, c *client.Client) error {
+	lastGood, err := lastGoodFile(ctx, dir, c)
+	if err != nil {
+		return err
+	}
+	return deploy.CheckUnedited(c.Topology(), lastGood)
+}
+
+// loadUnedited reads the federation file, and refuses one that the nodes would.
+func loadUnedited(ctx context.Context, dir string) (*federation.Topology, error) {
 	c, err := connectAsAnybody(dir)
 	if err != nil {
 		return nil, err
 	}
 	defer c.Close()
-	return c.Topology(), checkFiles(ctx, dir, c)
+	return c.Topology(), checkUnedited(ctx, dir, c)
 }
 
 func upCommand() *cobra.Command {

@@ -17,9 +17,11 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/network/gossip"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
+	"baton/internal/protocol/signed"
 )
 
 // Deliver is given each packet from a phone once, with the epoch under which it was carried. The packet is valid only during the call.
@@ -29,6 +31,7 @@ type Deliver func(now mono.Time, carried session.Epoch, ip []byte)
 type Gateway struct {
 	mesh     *mesh.Mesh
 	links    leg.Links
+	gossip   *gossip.MeshPeer // nil until Gossip
 	deliver  Deliver
 	phones   phones
 	counts   *counts
@@ -96,6 +99,12 @@ func (g *Gateway) SetTopology(t *federation.Topology) {
 	g.keepPeers()
 }
 
+// Gossip has the gateway pull the federation's signed documents from now on. See gossip.Config for fetched.
+func (g *Gateway) Gossip(s gossip.State, fetched func(signed.Document)) *gossip.Peer {
+	g.gossip = gossip.OnMesh(g.mesh, g.links.Self, s, fetched)
+	return g.gossip.Peer
+}
+
 // SetStranded says whether the node has lost its way to the data network. The anchors then turn to another, if there is one.
 func (g *Gateway) SetStranded(stranded bool) {
 	g.stranded = stranded
@@ -135,6 +144,9 @@ func (g *Gateway) Receive(now mono.Time, d udp.Datagram) {
 type handler struct{ *Gateway }
 
 func (g handler) Message(now mono.Time, from session.NodeID, msg []byte) {
+	if g.gossip.Takes(now, from, msg) {
+		return
+	}
 	switch m := peer.ReadGatewayMessage(msg).(type) {
 	case *peer.Talkers:
 		g.toldOfTalkers(now.Add(-g.waited), from, m)
@@ -148,5 +160,5 @@ func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
 	g.links.Now, g.loggedUpTo = now, min(now, g.counts.unloggedSince())
 	g.noteOutages(now)
 	g.resendVoice(now)
-	return min(g.phones.sweep(now, g.acknowledgeAgain), g.freeHeld(now), g.payDebts(now), g.counts.flush(now, g.phones.current), g.tellTalkers(now), g.reportCalls(now), g.links.Flush(), g.mesh.Flush(now))
+	return min(g.phones.sweep(now, g.acknowledgeAgain), g.freeHeld(now), g.payDebts(now), g.counts.flush(now, g.phones.current), g.tellTalkers(now), g.reportCalls(now), g.gossip.Flush(now), g.links.Flush(), g.mesh.Flush(now))
 }

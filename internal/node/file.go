@@ -5,192 +5,140 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
-	"slices"
+	"sync"
 	"time"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/session"
-	"baton/internal/network/probe"
+	"baton/internal/network/gossip"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/signed"
 )
 
-// StartingTopology returns the federation file at path, unless that is unreadable or is one that a running
-// node would refuse. Then it returns what the disk remembers, so that a bad file keeps no node from coming back.
-// takeEdit is the operator's word that no node goes by that any more, so an edit by hand can cut nobody off.
-func StartingTopology(path, dataDir string, takeEdit bool) (*federation.Topology, error) {
+// StartingTopology returns the federation file that the disk remembers, unless the one at path is a later revision of it.
+// So no bad file keeps a node from coming back, and no edit by hand takes effect.
+func StartingTopology(path, dataDir string) (*federation.Topology, error) {
 	remembered, err := federation.Remembered(dataDir)
 	if err != nil {
 		return nil, fmt.Errorf("the disk's copy of the federation file is damaged; put another node's in its place: %w", err)
 	}
 	t, err := federation.Load(path)
-	if remembered != nil && (err != nil || t.Succeeds(remembered) != nil || !takeEdit && t.CheckHandEdit(remembered, probe.Running) != nil) {
+	if remembered != nil && (err != nil || t.Revision <= remembered.Revision || t.Succeeds(remembered) != nil) {
 		return remembered, nil
 	}
 	return t, err
 }
 
-// follower keeps a node, and its disk's memory, in step with the federation file.
-type follower struct {
-	node    *Node
-	dataDir string
-	self    session.NodeID
-	started federation.Node
+// files keeps a node, and its disk's memory, in step with the federation's signed documents.
+type files struct {
+	*gossip.Follower
+	node      *Node
+	dataDir   string
+	started   federation.Node
+	dismissed chan error // why the process must stop; has room for one
 
-	member     bool // the disk has been part of its shard
+	mu         sync.Mutex // orders the writes of the federation file
+	member     bool       // the disk has been part of its shard
 	remembered *federation.Topology
-	dismissal  error     // why the process must stop
-	heardAt    time.Time // a peer that an edit by hand would move, or else when that edit was first seen
 }
 
-// offer is a file that did not come by the node's own machine.
-type offer struct {
-	topology *federation.Topology
-	taken    chan error
+func newFiles(n *Node, o *Options, state gossip.State) *files {
+	f := &files{node: n, dataDir: o.DataDir, started: *o.Topology.Node(n.self), dismissed: make(chan error, 1)}
+	f.Follower = gossip.NewFollower(gossip.Host{File: o.File, DataDir: o.DataDir, Verify: o.Credentials.VerifyFile, Adopted: f.adopt}, state)
+	return f
 }
 
-// offer has the node adopt a later revision of the federation file, and returns once its disk has it.
-// The caller vouches for its source. FollowFile must be running.
-func (n *Node) offer(ctx context.Context, t *federation.Topology) error {
-	t, _ = t.Resolve(ctx, net.DefaultResolver, n.Topology()) // FollowFile warns of names that fail
-	o := offer{t, make(chan error, 1)}
-	select {
-	case n.offers <- o:
-		return <-o.taken
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// FollowFile adopts each new federation file until ctx ends. A bad one raises a warning and changes nothing.
-// It returns an error, and the node must stop, when a file has no place for this process.
-func (n *Node) FollowFile(ctx context.Context, path, dataDir string) error {
-	f := follower{node: n, dataDir: dataDir, self: n.Status().Node}
-	watcher := federation.Watcher{Path: path, InForce: n.Topology(), Running: f.runningElsewhere}
-	started := n.Topology().Node(f.self)
-	if started == nil { // a node that has stopped has no status
-		return nil
-	}
-	f.started = *started
-	heard := gatewayKeeper{warnings: &n.warnings, path: filepath.Join(dataDir, heardFile)}
-	heard.load()
-	for ctx.Err() == nil && f.dismissal == nil {
-		f.warn(watcher.Check(f.adopt))
-		if f.dismissal != nil {
-			break
-		}
-		n.Warn(admin.NameUnresolved, watcher.Unresolved)
-		n.Warn(admin.FileNotSaved, cmp.Or(f.remember(n.Topology()), heard.save()))
-		wait := federation.RereadEvery
-		if !f.member {
-			wait /= 50
-		}
+// adopt gives the state in force to the node's loops, unless it has no place for this process. The disk keeps it either way.
+func (f *files) adopt() {
+	n, s := f.node, *f.State()
+	if dismissal := f.checkPlace(s.Topology); dismissal != nil {
 		select {
-		case <-ctx.Done():
-		case <-time.After(wait):
-		case o := <-n.offers:
-			o.taken <- f.take(o.topology)
-			watcher = federation.Watcher{Path: path, InForce: n.Topology(), Running: f.runningElsewhere}
+		case f.dismissed <- dismissal:
+		default:
 		}
+		return
 	}
-	n.Warn(admin.FileNotSaved, heard.save())
-	return f.dismissal
+	if n.topology.Swap(s.Topology) != s.Topology {
+		n.driver.SetTopology(s.Topology)
+	}
+	n.driver.SetDocuments(s)
+	n.tokens.take(s.Documents)
 }
 
-func (f *follower) warn(rejection error) {
-	var behind error
-	if errors.Is(rejection, federation.ErrBehind) {
-		behind, rejection = rejection, nil
-	}
-	f.node.Warn(admin.FileRejected, rejection)
-	f.node.Warn(admin.FileBehind, behind)
-}
-
-// take passes over a revision that the node has already, so that an offer cannot undo a later edit.
-func (f *follower) take(t *federation.Topology) error {
-	if t.Revision == f.node.Topology().Revision {
-		return nil
-	}
-	if err := f.adopt(t); err != nil {
+// Take has the node adopt a document that the authority has signed, and pass it on. It returns once its disk has it.
+func (n *Node) Take(ctx context.Context, d signed.Document) error {
+	if err := n.files.Take(ctx, d); err != nil {
 		return err
 	}
-	return f.remember(t)
+	return n.files.remember()
 }
 
-func (f *follower) adopt(t *federation.Topology) error {
-	if err := t.Succeeds(f.node.Topology()); err != nil {
-		return err
+// FollowFiles adopts each new document until ctx ends. A bad one raises a warning and changes nothing.
+// It returns an error, and the node must stop, when the federation file has no place for this process.
+func (n *Node) FollowFiles(ctx context.Context) (dismissal error) {
+	f := n.files
+	heard := gatewayKeeper{warnings: &n.warnings, path: filepath.Join(f.dataDir, heardFile)}
+	heard.load()
+	following, stop := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() { f.rememberOnJoining(following) })
+	running.Go(func() { n.swapWithLeaders(following) })
+	running.Go(func() {
+		f.Run(following, func(t gossip.Troubles) {
+			n.Warn(admin.FileRejected, t.Rejected)
+			n.Warn(admin.NameUnresolved, t.Unresolved)
+			n.Warn(admin.FileNotSaved, cmp.Or(t.NotSaved, f.remember(), heard.save()))
+		})
+	})
+	select {
+	case <-ctx.Done():
+	case dismissal = <-f.dismissed:
 	}
-	if t.EditedByHand(f.node.Topology()) {
-		if err := f.checkMovedAreDown(t); err != nil {
-			return err
-		}
-	}
-	f.heardAt, f.dismissal = time.Time{}, f.checkPlace(t)
-	if f.dismissal != nil {
-		return f.remember(t)
-	}
-	return f.node.SetTopology(t)
+	stop()
+	running.Wait()
+	n.Warn(admin.FileNotSaved, cmp.Or(f.remember(), heard.save()))
+	return dismissal
 }
 
-// runningElsewhere probes nodes of other shards. Of its own, a node knows more: whether a successor has joined.
-func (f *follower) runningElsewhere(t *federation.Topology, nodes []session.NodeID) session.NodeID {
-	return probe.Running(t, slices.DeleteFunc(nodes, func(id session.NodeID) bool { return id.Shard() == f.self.Shard() }))
-}
-
-// checkMovedAreDown fails if an edit by hand would take a running node out of this node's shard, which may not be able to spare it.
-func (f *follower) checkMovedAreDown(t *federation.Topology) error {
-	if f.checkPlace(t) != nil {
-		return fmt.Errorf("%s %w", t.NodeName(f.self), federation.ErrStillRuns)
-	}
-	var moved session.NodeID
-	for r := range t.Replicas(f.self.Shard()) {
-		id := f.self.Shard().Node(r)
-		if id == f.self || !t.Displaces(f.node.Topology(), id) {
-			continue
-		}
-		status := f.node.Status()
-		successor := r < len(status.Incarnations) && status.Incarnations[r] > f.node.Topology().Node(id).Incarnation
-		if moved = id; f.heardAt.IsZero() || status.Hears(id) && !successor {
-			f.heardAt = time.Now()
-			break
-		}
-	}
-	if moved != 0 && time.Since(f.heardAt) < probe.DownAfter {
-		return fmt.Errorf("%s %w", t.NodeName(moved), federation.ErrStillRuns)
-	}
-	return nil
-}
-
-// Moved is FollowFile's error when a file has given the node another place.
+// Moved is FollowFiles's error when a file has given the node another place.
 type Moved struct {
 	By *federation.Topology
 	error
 }
 
 // checkPlace fails if the peers that go by t would no longer talk to this process.
-func (f *follower) checkPlace(t *federation.Topology) error {
-	now, was, inForce := t.Node(f.self), &f.started, f.node.Topology()
-	switch {
+func (f *files) checkPlace(t *federation.Topology) error {
+	self := f.node.self
+	switch now, was := t.Node(self), &f.started; {
 	case now == nil:
 		return errors.New("this node's plane has been retired")
-	case !t.Admits(f.self, f.node.serial):
+	case !t.Admits(self, f.node.serial):
 		return errors.New("this node's credentials have been revoked or renewed")
 	case now.Reached() != was.Reached() && (now.Bound() != was.Bound() || now.MovedFrom != nil || was.MovedFrom != nil):
 		return Moved{t, fmt.Errorf("the federation file has moved this node to %s; start it there", now.Reached())}
 	case now.Incarnation != was.Incarnation:
 		return Moved{t, fmt.Errorf("the federation file has moved this node since this process started; start it again at %s", now.Reached())}
-	case t.Revision > inForce.Revision && (now.Listen != inForce.Node(f.self).Listen || now.API != inForce.Node(f.self).API):
+	case now.Listen != was.Listen || now.API != was.API:
 		return errors.New("the federation file has changed where this node listens; start it again")
 	}
 	return nil
 }
 
-// remember waits until an empty disk has joined its shard. One that was started with
+// rememberOnJoining has the disk remember the file as soon as it may, since the node could be stopped at once.
+func (f *files) rememberOnJoining(ctx context.Context) {
+	for f.node.Status().Term == 0 && ctx.Err() == nil {
+		time.Sleep(federation.RereadEvery / 50)
+	}
+	f.node.Warn(admin.FileNotSaved, f.remember())
+}
+
+// remember saves the file in force, once an empty disk has joined its shard. One that was started with
 // the wrong layout never can, and must not hold on to that layout.
-func (f *follower) remember(t *federation.Topology) error {
+func (f *files) remember() error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	f.member = f.member || f.node.Status().Term > 0
+	t := f.State().Topology
 	if !f.member || t == f.remembered {
 		return nil
 	}

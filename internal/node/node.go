@@ -21,6 +21,7 @@ import (
 	"baton/internal/control/shard"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/gossip"
 	"baton/internal/network/pki"
 	"baton/internal/node/driver"
 	"baton/internal/protocol/admin"
@@ -37,6 +38,7 @@ const resignPatience = 500 * time.Millisecond
 type Options struct {
 	Topology    *federation.Topology
 	Credentials *pki.Credentials
+	File        string // the federation file of its machine
 	DataDir     string
 	FirstStart  bool
 	AcceptLoss  bool // see replica.Config
@@ -57,10 +59,9 @@ type Node struct {
 	self     session.NodeID
 	serial   uint32 // of its credentials
 	warnings warnings
-	offers   chan offer
 
-	revisions *revisions
-	tokens    *TokenRelay
+	files  *files
+	tokens *TokenRelay
 
 	loops       sync.WaitGroup
 	controlWake chan struct{}
@@ -84,9 +85,10 @@ func Start(o Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{self: self, socket: o.Socket, disk: disk, serial: o.Credentials.Serial, offers: make(chan offer), controlWake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	n := &Node{self: self, socket: o.Socket, disk: disk, serial: o.Credentials.Serial, controlWake: make(chan struct{}, 1), stopped: make(chan struct{})}
 	n.topology.Store(o.Topology)
-	n.revisions, n.tokens = newRevisions(&o), tokens
+	recalled := gossip.Recall(o.Topology, o.DataDir, o.Credentials.VerifyFile)
+	n.files, n.tokens = newFiles(n, &o, recalled), tokens
 	n.warnings = warnings{log: o.Log, texts: map[string]string{}}
 	if socket, ok := o.Socket.(interface{ CheckBuffer() error }); ok {
 		n.Warn(admin.ShortBuffer, socket.CheckBuffer())
@@ -95,11 +97,12 @@ func Start(o Options) (*Node, error) {
 		Topology: o.Topology, Credentials: o.Credentials, FirstStart: o.FirstStart, AcceptLoss: o.AcceptLoss, ViaHome: o.ViaHome,
 		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log,
 		Socket: o.Socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
-		DescribeHost: n.describe, SwapFile: n.swap,
+		DescribeHost: n.describe, SwapFile: n.swap, Fetched: n.files.Fetched, Documents: recalled,
 	}, saved)
 	if err != nil {
 		return nil, errors.Join(err, n.close())
 	}
+	n.files.adopt()
 	n.loops.Go(func() {
 		if o.Topology.HasMachine(self) {
 			cpu.RunFirst()
@@ -175,16 +178,6 @@ func (n *Node) close() error {
 
 // Topology returns the federation as the node knows it.
 func (n *Node) Topology() *federation.Topology { return n.topology.Load() }
-
-// SetTopology takes a federation file that succeeds the one in force.
-func (n *Node) SetTopology(t *federation.Topology) error {
-	if err := t.Succeeds(n.Topology()); err != nil {
-		return err
-	}
-	n.topology.Store(t)
-	n.driver.SetTopology(t)
-	return nil
-}
 
 // Status describes this node. It is empty once the node has stopped.
 func (n *Node) Status() admin.NodeStatus {

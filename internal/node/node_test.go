@@ -113,7 +113,7 @@ func TestConcurrentChangesThroughEveryNodeOutlastARestart(t *testing.T) {
 		n, imsi := c.nodes[i%3], c.imsi(i)
 		imsis = append(imsis, imsi)
 		callers.Go(func() {
-			err := errors.Join(put(c.ctx, n, imsi), n.SetTopology(n.Topology()))
+			err := put(c.ctx, n, imsi)
 			got := n.Status().Node
 			if err != nil || got != home.Node(i%3) {
 				t.Errorf("node %d says that it is %v: %v", i%3, got, err)

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,47 +8,35 @@ import (
 	"path/filepath"
 	"sync"
 
-	"go.yaml.in/yaml/v4"
-
 	"baton/internal/base/durable"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/signed"
 	"baton/internal/replica/store"
 )
 
-// Files in a node's data directory.
-const (
-	signedTokensFile = "tokens.signed"
-	doubtFile        = "tokens.doubted" // from a start with an empty disk until the doubt is settled
-)
+// doubtFile is in a node's data directory from a start with an empty disk until the doubt is settled.
+const doubtFile = "tokens.doubted"
 
-// TokenRelay passes the API's tokens from node to node, along with the federation file: see revisions.go.
-// So a node that was away when a token was revoked learns of it from its peers. Only lists that the authority has signed travel.
+// TokenRelay gives the API the signed tokens and revocations that reach the node.
 //
 // A node with an empty disk has only its machine's list, which may be of any age. It is in doubt until a peer that is not
 // has named the revision in force, and it goes by that or a later one.
 type TokenRelay struct {
-	verify  func(text string, signature []byte) error
 	dataDir string
-	handed  chan admin.SignedTokens // by a peer, and not yet checked
 	arrived chan struct{}
 
-	taking sync.Mutex // orders the writes to the disk
-
-	mu      sync.Mutex
-	latest  admin.SignedTokens
-	inForce uint64 // as the API last said; with no API, that of latest
-	hasAPI  bool
-	doubts  bool
-	heard   bool   // while it doubts: a peer has named a revision
-	vouched uint64 // the highest that one has
+	mu        sync.Mutex
+	documents signed.Set
+	inForce   uint64 // as the API last said; with no API, that of the signed list
+	hasAPI    bool
+	doubts    bool
+	heard     bool   // while it doubts: a peer has named a revision
+	vouched   uint64 // the highest that one has
 }
 
 // newTokenRelay must run before the disk is opened. A first start, or accepting a loss, is the operator's word that no peer knows better.
 func newTokenRelay(o *Options) (*TokenRelay, error) {
-	r := &TokenRelay{
-		verify: o.Credentials.VerifyFile, dataDir: o.DataDir, hasAPI: o.Topology.Node(o.Credentials.Node).API != "",
-		handed: make(chan admin.SignedTokens, 1), arrived: make(chan struct{}, 1),
-	}
+	r := &TokenRelay{dataDir: o.DataDir, hasAPI: o.Topology.Node(o.Credentials.Node).API != "", arrived: make(chan struct{}, 1)}
 	if o.FirstStart || o.AcceptLoss {
 		return r, nil
 	}
@@ -68,56 +54,27 @@ func newTokenRelay(o *Options) (*TokenRelay, error) {
 // Tokens returns the node's relay.
 func (n *Node) Tokens() *TokenRelay { return n.tokens }
 
-// PassOn keeps a signed list, unless the node has a later one, and gives it to peers that lack it. It returns when the disk has it.
-func (r *TokenRelay) PassOn(text string, signature []byte) error {
-	if err := r.verify(text, signature); err != nil {
-		return err
-	}
-	var list struct {
-		Revision uint64
-		Cores    []any // the authority signs federation files too
-	}
-	if err := yaml.Unmarshal([]byte(text), &list); err != nil || list.Cores != nil {
-		return errors.New("it is not a list of tokens")
-	}
-	r.taking.Lock()
-	defer r.taking.Unlock()
-	signed := admin.SignedTokens{Revision: list.Revision, YAML: []byte(text), Signature: signature}
-	if !r.take(signed) {
-		return nil
-	}
-	stored, err := json.Marshal(signed)
-	if err != nil {
-		return err
-	}
-	return durable.WriteFile(filepath.Join(r.dataDir, signedTokensFile), stored, 0o644)
-}
-
-func (r *TokenRelay) take(signed admin.SignedTokens) bool {
+func (r *TokenRelay) take(documents signed.Set) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if signed.Revision <= r.latest.Revision {
-		return false
-	}
-	r.latest = signed
+	r.documents = documents
 	if !r.hasAPI {
-		r.inForce = signed.Revision
+		r.inForce = documents.Latest(signed.Tokens).Revision
 	}
 	select {
 	case r.arrived <- struct{}{}:
 	default:
 	}
-	return true
 }
 
 // Arrived signals that Latest has changed.
 func (r *TokenRelay) Arrived() <-chan struct{} { return r.arrived }
 
-// Latest returns the text of the latest signed list.
-func (r *TokenRelay) Latest() []byte {
+// Latest returns the node's documents, which have been checked.
+func (r *TokenRelay) Latest() signed.Set {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.latest.YAML
+	return r.documents
 }
 
 // Doubt takes the revision that the API goes by, and says why that may lack a revocation, or returns nil.
@@ -150,60 +107,31 @@ func (r *TokenRelay) doubt() error {
 	case !r.heard:
 		return errTokensUnheard
 	case r.inForce < r.vouched:
-		return fmt.Errorf("its disk was empty, and it has revision %d of the tokens where its shard has %d; run `baton apply`, or copy tokens.yaml to its machine", r.inForce, r.vouched)
+		return fmt.Errorf("its disk was empty, and it has revision %d of the tokens where its shard has %d; run `baton apply`", r.inForce, r.vouched)
 	}
 	r.doubts = false
 	return nil
 }
 
-// word returns what to say to a peer whose signed list has some revision.
-func (r *TokenRelay) word(theirs uint64) admin.TokensWord {
+// word returns what to say to a peer.
+func (r *TokenRelay) word() admin.TokensWord {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	w := admin.TokensWord{InForce: r.inForce, Doubts: r.doubt() != nil, Signed: r.latest}
-	if theirs >= w.Signed.Revision {
-		w.Signed.YAML, w.Signed.Signature = nil, nil
-	}
-	return w
+	return admin.TokensWord{InForce: r.inForce, Doubts: r.doubt() != nil}
 }
 
-// hear takes a peer's word, and never waits. Only a sibling or a ground node may settle a doubt.
-func (r *TokenRelay) hear(w admin.TokensWord, mayVouch bool) {
-	if len(w.Signed.YAML) > 0 {
-		select {
-		case r.handed <- w.Signed:
-		default: // the peer says it again
-		}
-	}
+// hear takes the word of a sibling or a ground node.
+func (r *TokenRelay) hear(w admin.TokensWord) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if mayVouch && !w.Doubts {
+	if !w.Doubts {
 		r.heard, r.vouched = true, max(r.vouched, w.InForce)
-	}
-}
-
-// run takes the list on the disk, and then those that peers hand over, until ctx ends.
-func (r *TokenRelay) run(ctx context.Context, refused func(error)) {
-	var signed admin.SignedTokens
-	if stored, err := os.ReadFile(filepath.Join(r.dataDir, signedTokensFile)); err == nil {
-		_ = json.Unmarshal(stored, &signed) // its peers have what is damaged
-	}
-	for ctx.Err() == nil {
-		if len(signed.YAML) > 0 {
-			if err := r.PassOn(string(signed.YAML), signed.Signature); err != nil {
-				refused(err)
-			}
-		}
-		select {
-		case <-ctx.Done():
-		case signed = <-r.handed:
-		}
 	}
 }
 
 // noteSettled has the disk forget a doubt that is over. If that fails, the next start only asks again.
 func (r *TokenRelay) noteSettled() {
-	if !r.word(0).Doubts {
+	if !r.word().Doubts {
 		_ = os.Remove(filepath.Join(r.dataDir, doubtFile))
 	}
 }

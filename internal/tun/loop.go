@@ -3,7 +3,6 @@ package tun
 import (
 	"context"
 	"fmt"
-	"log"
 	"sync/atomic"
 	"time"
 
@@ -11,7 +10,6 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
-	"baton/internal/network/probe"
 )
 
 const (
@@ -92,29 +90,10 @@ func (l *Loop) Totals() traffic {
 	return t
 }
 
-// Follow passes on each new federation file that succeeds t, until ctx ends, so that nodes are found where they have moved.
-func (l *Loop) Follow(ctx context.Context, path string, t *federation.Topology, succeeds func(next, old *federation.Topology) error, story *log.Logger) {
-	watcher := federation.Watcher{Path: path, InForce: t, Running: probe.Running}
-	adopt := func(next *federation.Topology) error {
-		err := succeeds(next, t)
-		if err == nil {
-			t = next
-			l.topology.Store(t)
-		}
-		return err
-	}
-	for failing := false; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(federation.RereadEvery):
-		}
-		err := watcher.Check(adopt)
-		if err != nil && !failing {
-			story.Print(err)
-		}
-		failing = err != nil
-	}
+// SetTopology has the loop give its endpoint a new federation file. Any goroutine may call it.
+func (l *Loop) SetTopology(t *federation.Topology) {
+	l.topology.Store(t)
+	l.Socket.Wake()
 }
 
 // Run turns the loop until ctx ends, or the interface first fails. It may then be run again, since counts are saved through the socket.

@@ -14,7 +14,7 @@ func TestCommandsSayWhatToDoNext(t *testing.T) {
 	operator, moved := s.copyFiles(), onPort(freePorts(t))
 	wish := s.wish(func(f *federation.File) { f.Cores[0].Shards[0].Nodes[2] = moved })
 	for range 2 {
-		operator.says(1, "nodes/ground-1.0.2", "apply", "--no-start", "--wait", "1s", wish)
+		operator.says(1, "baton bundle ground-1.0.2", "apply", "--no-start", "--wait", "1s", wish)
 	}
 	operator.says(0, "Next: baton up plane-1 --dir "+operator.dir, "add-plane", "--dir", operator.dir)
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -208,8 +207,8 @@ func TestApplyReachesNodesOnOtherMachines(t *testing.T) {
 	if !deploy.Enrolled(operator.dir, "peering.0.0") {
 		t.Error("the gateway has no credentials")
 	}
-	s.says(0, "it has revision 0, and 1 is in force", "status")
-	s.says(2, "the file is out of date", "apply")
+	s.says(0, "All is well", "status")
+	s.says(2, "it has revision 0, and 1 is in force", "apply")
 
 	api, err := client.Open(operator.dir)
 	must(t, err)
@@ -231,7 +230,7 @@ func TestApplyReachesNodesOnOtherMachines(t *testing.T) {
 		}
 		return err
 	})
-	must(t, os.WriteFile(filepath.Join(s.dir, federation.FileName), []byte(read(t, filepath.Join(operator.dir, federation.FileName))), 0o600))
+	s.ok("pull")
 	s.says(0, "Nothing to change.", "apply", "--check")
 }
 

@@ -31,7 +31,7 @@ func TestNoStartAdoptsAnEditThatRunningNodesRefuse(t *testing.T) {
 	t.Parallel()
 	s := start(t, "--ground", "1", "--planes", "0")
 	s.edit(func(f *federation.File) { f.Cores[1].Shards[0].Nodes[0].Retire = true })
-	const refusal = "cannot be taken from gateway.0.0 by hand"
+	const refusal = "has an edit that is not in force"
 	s.says(2, refusal, "restart")
 	s.ok("down", "ground-1.0.2")
 	s.says(2, refusal, "up")
@@ -41,28 +41,35 @@ func TestNoStartAdoptsAnEditThatRunningNodesRefuse(t *testing.T) {
 
 	stop()
 	s.ok("down")
-	// With every node stopped it cuts nobody off, also where some have started already and there is no token to ask them with. Bug 340.
-	// The first has its disk elsewhere, as on another machine, so no disk here remembers the edit.
+	s.says(2, refusal, "up")
+
+	// With every node stopped it can be published all the same, and then reaches a machine whose file lacks it. Bug 340.
+	other := s.copyFiles()
+	other.edit(func(f *federation.File) { f.Cores[1].Shards[0].Nodes[0].Retire = false })
+	s.says(0, "Wrote revision 1", "apply", "--at-once")
 	disk := filepath.Join(t.TempDir(), "disk")
 	must(t, os.Rename(deploy.DataDir(s.dir, "ground-1.0.0"), disk))
-	s.copyFiles().supervise("ground-1.0.0", "--take-edit", "--data", disk)
-	s.goesBy("ground-1.0.0", "retire: true", true)
+	other.supervise("ground-1.0.0", "--data", disk)
 	s.env = []string{"BATON_TOKEN=none"}
 	s.ok("up", "ground-1.0.1", "ground-1.0.2", "--wait", "40s")
 	s.goesBy("ground-1.0.2", "retire: true", true)
+	s.env = nil
+	s.says(0, "Revision 1 is in force", "apply", "--no-start")
+	s.goesBy("ground-1.0.0", "retire: true", true)
 }
 
 // Bug 299.
-func TestOtherShardsFollowAMoveByHandOnlyOnceTheNodeIsDown(t *testing.T) {
+func TestNoShardFollowsAMoveUntilItIsPublished(t *testing.T) {
 	t.Parallel()
 	s := start(t, "--ground", "1", "--planes", "1", "--replicas", "1")
 	moved := onPort(freePorts(t)).Address
 	s.edit(func(f *federation.File) { f.Cores[1].Shards[0].Nodes[0].Address = moved })
-	s.reports("ground-1.0.0 and 1 more: it keeps the last good federation file: plane-1.0.0 cannot move by hand while it runs")
-	s.ok("down", "ground-1")
+	s.reports("ground-1.0.0 and 1 more: it keeps the last good federation file: it has an edit that is not in force")
+	s.ok("down")
 	s.supervise("ground-1.0.0")
+	s.reports("ground-1.0.0: it keeps the last good federation file")
 	s.goesBy("ground-1.0.0", moved.String(), false)
-	s.ok("down", "plane-1")
+	s.ok("apply", "--at-once")
 	s.goesBy("ground-1.0.0", moved.String(), true)
 	s.ok("up", "plane-1", "--wait", "40s")
 	s.allIsWell()

@@ -11,8 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"baton/internal/model/federation"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
+	"baton/internal/operator/deploy"
 	"baton/internal/usage/charging"
 )
 
@@ -40,7 +42,10 @@ func goldenSite(t *testing.T, golden string) *site {
 		was := topology.Node(id).Address
 		text = strings.ReplaceAll(text, was.String(), netip.AddrPortFrom(was.Addr(), uint16(first+i)).String())
 	}
-	must(t, os.WriteFile(path, []byte(text), 0o600))
+	remembered, _ := filepath.Glob(federation.RememberedPath(deploy.DataDir(s.dir, "*"))) // the pattern is sound
+	for _, path := range append(remembered, path) {
+		must(t, os.WriteFile(path, []byte(text), 0o600))
+	}
 	t.Cleanup(func() { s.ok("down") })
 	return s
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -86,13 +87,22 @@ func TestOfTwoDirectoriesOneGetsARevision(t *testing.T) {
 	s := start(t, "--ground", "1", "--planes", "0")
 	first, second := s.copyFiles(), s.copyFiles()
 	longer := s.wish(func(f *federation.File) { f.Lease *= 2 })
-	// The first stops between its claim and its offer, for want of a key.
-	key := filepath.Join(first.dir, "secrets", "home.key")
-	must(t, os.Rename(key, key+".away"))
-	first.says(2, "home.key", "apply", "--no-start", longer)
-	second.says(2, "is publishing revision 1", "apply", "--no-start", s.wish(func(f *federation.File) { f.Lease *= 3 }))
-	must(t, os.Rename(key+".away", key))
-	first.says(0, "Revision 1 is in force", "apply", "--no-start", longer)
+	// The first has made its plan, and waits for a key while the second goes by.
+	path := filepath.Join(first.dir, "secrets", "home.key")
+	key := read(t, path)
+	must(t, errors.Join(os.Remove(path), syscall.Mkfifo(path, 0o600)))
+	var overtaken sync.WaitGroup
+	overtaken.Go(func() { first.says(2, "another command has published revision 1", "apply", "--no-start", longer) })
+	pipe, err := os.OpenFile(path, os.O_WRONLY, 0)
+	must(t, err)
+	must(t, errors.Join(os.Remove(path), os.WriteFile(path, []byte(key), 0o600)))
+	second.says(0, "Revision 1 is in force", "apply", "--no-start", s.wish(func(f *federation.File) { f.Lease *= 3 }))
+	_, err = pipe.WriteString(key)
+	must(t, errors.Join(err, pipe.Close()))
+	overtaken.Wait()
+	first.says(2, "`baton pull`", "apply", "--no-start", longer)
+	first.says(0, "revision 1 of the federation file", "pull")
+	first.says(0, "Revision 2 is in force", "apply", "--no-start", longer)
 }
 
 func TestAddPlanePublishesNoUncheckedEdit(t *testing.T) {

@@ -125,7 +125,7 @@ func TestANodeCanMoveAndABadFileStopsNothing(t *testing.T) {
 		address := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), uint16(freePorts(t)))
 		f.Cores[0].Shards[0].Nodes[2] = federation.Node{Address: address, API: address.String(), Site: "annex"}
 	})
-	s.ok("enrol")
+	s.ok("apply", "--at-once", "--no-start")
 
 	// It is on another machine now, whose files are then spoilt. Only that node can tell.
 	annex := s.copyFiles()
@@ -172,18 +172,19 @@ func TestAnEditInPlaceTakesNoRunningNodeFromItsShard(t *testing.T) {
 	s.statusShows("plane-1.0.0 is down, and has been voted out")
 	moved := onPort(freePorts(t))
 	s.edit(func(f *federation.File) { f.Cores[1].Shards[0].Nodes[1].Address = moved.Address })
-	s.reports("ground-1.0.0 and 4 more: it keeps the last good federation file: plane-1.0.1 cannot move by hand while it runs")
+	s.reports("ground-1.0.0 and 4 more: it keeps the last good federation file: it has an edit that is not in force")
 	s.says(2, "cannot spare plane-1.0.1", "apply", "--no-start")
 	s.says(0, "Move plane-1.0.1", "apply", "--wait", "60s")
 	s.allIsWell()
 }
 
-func TestANodeThatIsMovedByHandMayStartAtOnce(t *testing.T) {
+func TestANodeThatIsMovedAtOnceMayStartAtOnce(t *testing.T) {
 	t.Parallel()
 	s := start(t, "--ground", "1", "--planes", "0")
 	s.kill("ground-1.0.2")
 	s.statusShows("ground-1.0.2 is down, and has been voted out")
 	s.edit(func(f *federation.File) { f.Cores[0].Shards[0].Nodes[2].Incarnation++ })
+	s.ok("apply", "--at-once")
 	s.ok("up", "--wait", "40s")
 	api := s.client()
 	for _, id := range s.topology().Nodes()[:2] {

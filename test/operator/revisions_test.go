@@ -76,25 +76,23 @@ func TestOperatorsWhoReachNoNodeInCommonWriteOneFileForARevision(t *testing.T) {
 	t.Parallel()
 	s := start(t, "--ground", "1", "--planes", "0")
 	first, second := s.copyFiles(), s.copyFiles()
-	s.ok("down", "ground-1.0.1", "ground-1.0.2")
-	first.says(2, "only 1 of 3 ground nodes answer", "apply", "--no-start", s.wish(func(f *federation.File) { f.Lease *= 2 }))
+	s.ok("down", "ground-1.0.0")
+	second.says(1, "has not taken the file", "apply", "--no-start", s.wish(func(f *federation.File) { f.Lease *= 3 }))
 	s.ok("down")
+	s.supervise("ground-1.0.0")
+	s.awaitRevision(s.topology().Nodes()[:1], 0)
+	first.says(2, "ground-1.0 does not answer", "apply", "--no-start", s.wish(func(f *federation.File) { f.Lease *= 2 }))
 	s.supervise("ground-1.0.1")
 	s.supervise("ground-1.0.2")
-	s.awaitRevision(s.topology().Nodes()[1:3], 0)
-	second.says(1, "has not taken the file", "apply", "--no-start", s.wish(func(f *federation.File) { f.Lease *= 3 }))
-	s.supervise("ground-1.0.0")
 	s.awaitRevision(s.topology().Nodes()[:3], 1)
-	if taken, err := federation.Remembered(deploy.DataDir(s.dir, "ground-1.0.0")); err != nil || taken.Lease == 2*s.topology().Lease {
-		t.Errorf("a node has the first operator's file, or none: %v", err)
-	}
+	s.goesBy("ground-1.0.0", "lease: 3m", true)
 }
 
 // Bug 380, for a revision that was published without a majority.
 func TestTwoFilesOfOneRevisionRaiseAWarning(t *testing.T) {
 	t.Parallel()
 	s, second, wish := afterOneNodeTookARevision(t)
-	second.says(1, "has not taken the file", "apply", "--no-start", wish)
+	second.says(1, "has not taken the file", "apply", "--no-start", "--without-majority", wish)
 	s.supervise("ground-1.0.0")
 	s.statusShows("has another federation file as revision 1")
 	second.ok("apply", "--no-start", wish)

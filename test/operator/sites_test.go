@@ -253,5 +253,6 @@ func TestStatusWarnsOfWhatOneSiteHolds(t *testing.T) {
 	f.Cores[1].Shards[0].Nodes[2].Site = "site-2"
 	f.Cores[3].Shards[0].Nodes[1].Site = "site-1"
 	must(t, f.Save(filepath.Join(s.dir, "federation.yaml")))
+	s.ok("apply", "--at-once")
 	s.statusShows("the loss of site-2 would leave no majority of ground-2.0;", "site-1 holds the only gateway to 0.0.0.0/0")
 }

@@ -131,7 +131,7 @@ func (st *street) turn(socket udp.Socket, nextFrame mono.Time) mono.Time {
 	}
 	if now >= st.rereadAt {
 		st.rereadAt = now.Add(federation.RereadEvery)
-		_ = st.watcher.Check(func(t *federation.Topology) error { // some tests spoil the file
+		_ = st.watcher.Check(st.topology, func(t *federation.Topology) error { // some tests spoil the file
 			err := t.Succeeds(st.topology)
 			if err == nil {
 				st.beam.SetTopology(t)

@@ -11,6 +11,7 @@ import (
 	"baton/internal/control/serving"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/protocol/signed"
 	"baton/internal/protocol/stream"
 	"baton/internal/replica"
 )
@@ -59,7 +60,8 @@ type lead struct {
 	followers   followers
 	layout      layoutWatch
 	releases    releases
-	unreadable  string // says which batch was last refused for that
+	proposed    map[signed.Version]bool // the documents that it has put in the log
+	unreadable  string                  // says which batch was last refused for that
 }
 
 func (s *Shard) newLead() *lead {
@@ -71,6 +73,7 @@ func (s *Shard) newLead() *lead {
 		passed:      map[stream.Key]*stream.Position{},
 		awaited:     awaited{},
 		releases:    releases{},
+		proposed:    map[signed.Version]bool{},
 		operating:   map[uint64]bool{},
 		longReplies: longReplies{},
 		bulk:        bulk{logging: map[uint64]int{}, feeds: map[session.ShardID]*bulkFeed{}},

@@ -12,6 +12,7 @@ import (
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
+	"baton/internal/protocol/signed"
 	"baton/internal/protocol/stream"
 	"baton/internal/usage/billing"
 )
@@ -47,6 +48,7 @@ var commands = wire.NewUnion(
 	&gatewayPlaces{},
 	&home.GiveVector{},
 	&setLayout{},
+	&keepDocument{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -84,6 +86,7 @@ type machine struct {
 	outOfStep []session.ShardID // see witness.go
 	places    gatewayPlaces
 	layout    uint64 // the version: see layout.go
+	documents signed.Set
 
 	logged       loggedTime // see time.go
 	agreedUnixMs int64      // of the entry that is being applied
@@ -205,6 +208,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.places.apply(c)
 	case *setLayout:
 		m.setLayout(c)
+	case *keepDocument:
+		s.keepDocument(c.Document)
 	case *outOfStep:
 		m.fallOutOfStep(c.peer)
 	case *anchor.Shown:
@@ -414,6 +419,7 @@ func (m *machine) code(c *wire.Codec) {
 		m.places.Code(c)
 		wire.Int(c, &m.layout)
 		c.Bool(&m.serving.Closed)
+		m.documents.Code(c)
 	}
 	if m.home != nil {
 		m.home.Code(c)

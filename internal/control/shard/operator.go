@@ -113,7 +113,7 @@ var (
 func needsOpenHome(request any) bool {
 	switch request.(type) {
 	case admin.Load, admin.Open, admin.GetHome, admin.CountOperations, admin.ReadLedger, admin.CommitLedger,
-		admin.GetStatus, admin.GetFile, admin.SwapFile, admin.ListMoves, admin.Inspect, admin.Announce, admin.Withdraw, admin.WithdrawPart, admin.Drain:
+		admin.GetStatus, admin.GetFile, admin.SwapFile, admin.Publish, admin.ListMoves, admin.Inspect, admin.Announce, admin.Withdraw, admin.WithdrawPart, admin.Drain:
 		return false
 	}
 	return true
@@ -282,6 +282,8 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 		m.serving.Withdraw(r.Filter)
 	case *admin.WithdrawPart:
 		return m.serving.WithdrawPart(r)
+	case *admin.Publish:
+		err = m.publish(r.Document)
 	case *admin.Drain:
 		m.serving.Draining = r.On
 	default:

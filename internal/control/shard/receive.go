@@ -8,6 +8,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
+	"baton/internal/protocol/signed"
 	"baton/internal/protocol/stream"
 )
 
@@ -30,6 +31,8 @@ func (s *Shard) Receive(from session.NodeID, msg []byte) {
 		s.take(from, peer.ReadEdgeMessage(msg), true)
 	case len(msg) > 0 && msg[0] == peer.FormatEdgeReport:
 		s.takeEdgeReport(from, msg[1:])
+	case signed.IsMessage(msg) && s.documents.peer != nil:
+		s.documents.peer.Receive(s.now, from, msg)
 	default:
 		s.malformed++
 	}
@@ -134,6 +137,7 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		s.leases.TakeShared(s.now, m)
 	case *peer.GoesBy:
 		s.gatewayFiles[from] = gatewayFile{s.now, *m}
+		s.tellGateway(from, m)
 	case *peer.Calls:
 		s.calls.take(s.now, from, m)
 	case *peer.Reckoned: // it is for the leader that asked

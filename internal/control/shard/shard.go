@@ -22,7 +22,9 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/network/gossip"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/signed"
 	"baton/internal/protocol/stream"
 	"baton/internal/replica"
 )
@@ -70,6 +72,9 @@ type Config struct {
 	DescribeEdge func(*admin.NodeStatus)
 	// SwapFile, unless it is nil, answers for the process, which keeps the signed federation file.
 	SwapFile func(admin.SwapFile) admin.SignedFile
+	// Fetched is gossip.Config's, and Documents what the process starts with. If Fetched is nil, the node neither passes on nor logs any.
+	Fetched   func(signed.Document)
+	Documents gossip.State
 }
 
 const (
@@ -112,6 +117,7 @@ type Shard struct {
 	calls           callReports
 	gatewayFiles    gatewayFiles
 	edgeReports     edgeReports
+	documents       documents
 }
 
 // New starts a replica from what its disk held.
@@ -132,6 +138,7 @@ func New(now mono.Time, cfg Config, saved replica.Saved) (*Shard, error) {
 		return nil, err
 	}
 	s.SetTopology(cfg.Topology)
+	s.startGossip()
 	return s, nil
 }
 
@@ -200,6 +207,7 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 	if s.now >= s.tickAt {
 		s.tickAt = s.now.Add(tickEvery)
 		s.keepTime()
+		s.spreadDocuments()
 		s.pastCounts.note(s.now, s.machine.answers.count())
 		if s.lead != nil {
 			s.lead.tick()
@@ -273,6 +281,7 @@ func (s *Shard) Status() admin.NodeStatus {
 	s.cfg.DescribeEdge(&st)
 	s.warn(&st)
 	s.warnOfClocks(&st)
+	s.describeGossip(&st)
 	return st
 }
 

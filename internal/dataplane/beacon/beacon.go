@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -56,6 +57,9 @@ type Sender struct {
 	heardAt     mono.Time
 	describedAt mono.Time
 	beacon      radio.Beacon
+
+	revision uint64
+	file     []byte // the public part of the federation file, of that revision
 }
 
 // NewSender returns a Sender with no listeners.
@@ -68,6 +72,19 @@ func NewSender(cfg Config) *Sender {
 
 // Heard notes a phone's record, other than a Listen.
 func (s *Sender) Heard(now mono.Time) { s.heardAt = now }
+
+// SetFile takes the file that radio.AskFile is answered from.
+func (s *Sender) SetFile(revision uint64, file []byte) { s.revision, s.file = revision, file }
+
+// Answer takes what radio.Reader.CellRequest has returned.
+func (s *Sender) Answer(now mono.Time, from session.Endpoint, request wire.Coder) {
+	switch m := request.(type) {
+	case *radio.Listen:
+		s.Listen(now, from, m)
+	case *radio.AskFile:
+		s.cfg.Writer.Clear(radio.Path{To: from, Node: s.cfg.Self}, m.Answer(s.revision, s.file))
+	}
+}
 
 // Listen answers a request for beacons, and grants it if it has the cookie.
 func (s *Sender) Listen(now mono.Time, from session.Endpoint, m *radio.Listen) {

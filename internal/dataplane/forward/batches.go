@@ -55,8 +55,8 @@ func (p *Path) Radio(d *udp.Datagram) {
 		return
 	}
 	for r.Next() {
-		if m := r.Listen(); m != nil {
-			p.beacons.Listen(p.links.Now, from, m)
+		if m := r.CellRequest(); m != nil {
+			p.beacons.Answer(p.links.Now, from, m)
 			continue
 		}
 		if p.beacons.Heard(p.links.Now); r.Sheddable() {

@@ -94,6 +94,9 @@ func (p *Path) SetTopology(t *federation.Topology) {
 	}
 }
 
+// SetPublicFile takes what phones may fetch: see radio.AskFile.
+func (p *Path) SetPublicFile(revision uint64, file []byte) { p.beacons.SetFile(revision, file) }
+
 // Topology returns the federation.
 func (p *Path) Topology() *federation.Topology { return p.links.Topology }
 

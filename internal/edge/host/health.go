@@ -10,6 +10,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/edge"
 	"baton/internal/model/level"
+	"baton/internal/network/gossip"
 	"baton/internal/protocol/peer"
 )
 
@@ -78,6 +79,8 @@ func (l *loop) unready(now mono.Time) error {
 		return errors.New("it is retired or revoked")
 	case !l.edge.Proxy().HearsCore(now):
 		return fmt.Errorf("%s does not answer it", l.topology.EdgeOf(l.self).Core)
+	case !l.peer.CaughtUp():
+		return gossip.ErrNotCaughtUp
 	}
 	return nil
 }

@@ -19,10 +19,9 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/edge"
 	"baton/internal/edge/sctp"
-	"baton/internal/model/federation"
+	"baton/internal/network/gossip"
 	"baton/internal/network/mesh"
 	"baton/internal/network/pki"
-	"baton/internal/network/probe"
 )
 
 const (
@@ -39,12 +38,13 @@ var ErrRestart = errors.New("the edge is being restarted")
 
 // Edge is one edge's process.
 type Edge struct {
-	Topology    *federation.Topology
-	File        string // that Topology came from
-	Credentials *pki.Credentials
-	Health      *Health
-	Log         *slog.Logger
-	Lab         Lab // nil outside the lab
+	gossip.State        // that it starts with
+	File         string // the federation file of its machine
+	DataDir      string // where it keeps the later revisions
+	Credentials  *pki.Credentials
+	Health       *Health
+	Log          *slog.Logger
+	Lab          Lab // nil outside the lab
 }
 
 // Run serves the edge's gNBs until ctx ends. Then it aborts their associations, hands in its last counts, and leaves its UEs to its next process.
@@ -79,6 +79,8 @@ func (e Edge) Run(ctx context.Context) (err error) {
 		return err
 	}
 	lab.Watch(l.edge.Proxy(), l.n3)
+	l.files = gossip.NewFollower(gossip.Host{File: e.File, DataDir: e.DataDir, Verify: e.Credentials.VerifyFile, Adopted: l.adopt}, e.State)
+	l.peer, l.state = l.edge.Proxy().Gossip(e.State, l.files.Fetched), l.files.State()
 	if memory, unusable := e.memory("ues", mostMemoryBytes); unusable != nil {
 		e.Log.Warn("if it is restarted, its UEs lose their sessions", "why", unusable)
 	} else {
@@ -109,7 +111,7 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	serving, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	go func() { fail(l.accept(serving, listener)) }()
-	go l.follow(serving, e.File)
+	go l.files.Run(serving, gossip.Logging(func(trouble string) { e.Log.Warn(trouble) }))
 	defer context.AfterFunc(serving, l.core.Wake)()
 	for serving.Err() == nil {
 		l.turn(mono.Never)
@@ -165,31 +167,13 @@ func (l *loop) save() {
 	}
 }
 
-// follow passes on each new federation file that succeeds the last.
-func (l *loop) follow(ctx context.Context, path string) {
-	watcher := federation.Watcher{Path: path, InForce: l.latest.Load(), Running: probe.Running}
-	adopt := func(next *federation.Topology) error {
-		last := l.latest.Load()
-		if err := next.Succeeds(last); err != nil {
-			return err
-		}
-		if err := next.CheckEdgeStays(last, l.self); err != nil {
-			return err
-		}
-		l.latest.Store(next)
-		l.core.Wake()
-		return nil
+// adopt passes on the federation file that the Follower has taken. The edge keeps the core and the addresses that it started with.
+func (l *loop) adopt() {
+	next, last := l.files.State().Topology, l.latest.Load()
+	if err := next.CheckEdgeStays(last, l.self); err != nil {
+		l.log.Warn(err.Error())
+		next = next.KeepingEdgeOf(last, l.self)
 	}
-	for failing := false; ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(federation.RereadEvery):
-		}
-		err := watcher.Check(adopt)
-		if err != nil && !failing {
-			l.log.Warn(err.Error())
-		}
-		failing = err != nil
-	}
+	l.latest.Store(next)
+	l.core.Wake()
 }

@@ -11,6 +11,7 @@ import (
 	"baton/internal/edge"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/gossip"
 )
 
 const (
@@ -26,7 +27,7 @@ const (
 	waitingEvents = 1024
 )
 
-// loop owns the Edge, and is its edge.Output. Other goroutines use only events, latest, stranger and core.Wake.
+// loop owns the Edge, and is its edge.Output. Other goroutines use only events, files, latest, stranger and core.Wake.
 type loop struct {
 	self   session.NodeID
 	log    *slog.Logger
@@ -38,6 +39,10 @@ type loop struct {
 	events   chan event
 	latest   atomic.Pointer[federation.Topology]
 	stranger atomic.Pointer[stranger]
+
+	files *gossip.Follower
+	peer  *gossip.Peer
+	state *gossip.State // that the peer has
 
 	topology     *federation.Topology // that the Edge has
 	associations map[edge.Association]*association
@@ -72,6 +77,10 @@ func (l *loop) turn(limit mono.Time) {
 	if t := l.latest.Load(); t != l.topology {
 		l.topology = t
 		l.edge.SetTopology(now, t)
+	}
+	if s := l.files.State(); s != l.state {
+		l.state = s
+		l.peer.SetState(*s)
 	}
 	for reads := 1; ; reads++ {
 		for i := range fromCore {

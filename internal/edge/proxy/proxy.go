@@ -21,9 +21,11 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/gossip"
 	"baton/internal/network/mesh"
 	"baton/internal/phone"
 	"baton/internal/protocol/peer"
+	"baton/internal/protocol/signed"
 )
 
 // UE names a UE at one edge. It is never zero, and never used again. A call for a UE that has gone does nothing.
@@ -75,6 +77,7 @@ type Proxy struct {
 	core     session.CoreID
 	topology *federation.Topology
 	mesh     *mesh.Mesh
+	gossip   *gossip.MeshPeer // nil until Gossip
 	beam     *phone.Beam
 	deliver  Deliver
 	random   *rand.Rand
@@ -136,6 +139,12 @@ func (p *Proxy) SetTopology(t *federation.Topology) {
 	p.beam.SetTopology(t)
 }
 
+// Gossip has the edge pull the federation's signed documents from now on. See gossip.Config for fetched.
+func (p *Proxy) Gossip(s gossip.State, fetched func(signed.Document)) *gossip.Peer {
+	p.gossip = gossip.OnMesh(p.mesh, p.self, s, fetched)
+	return p.gossip.Peer
+}
+
 // Mesh returns the edge's end of the mesh, for its status.
 func (p *Proxy) Mesh() *mesh.Mesh { return p.mesh }
 
@@ -169,7 +178,7 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	if len(p.chores) > 0 {
 		next = now
 	}
-	return min(next, p.timers.next(), p.warmAt, p.mesh.Flush(now))
+	return min(next, p.timers.next(), p.warmAt, p.gossip.Flush(now), p.mesh.Flush(now))
 }
 
 func (p *Proxy) later(chore func()) { p.chores = append(p.chores, chore) }
@@ -307,8 +316,9 @@ type handler struct{ *Proxy }
 
 func (p handler) Frame(mono.Time, session.NodeID, []byte) { p.figures[malformed]++ }
 
-func (p handler) Message(_ mono.Time, from session.NodeID, msg []byte) {
+func (p handler) Message(now mono.Time, from session.NodeID, msg []byte) {
 	switch {
+	case p.gossip.Takes(now, from, msg):
 	case p.topology.CoreOfEdge(from) == 0:
 		p.fromHome(from, msg)
 	case len(msg) > 0 && msg[0] == formatNeighbour:

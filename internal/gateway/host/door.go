@@ -13,6 +13,7 @@ import (
 	"baton/internal/gateway/egress"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/gossip"
 	"baton/internal/tun"
 )
 
@@ -26,6 +27,7 @@ const (
 // Health is what a running gateway says of itself. Any goroutine may read it.
 type Health struct {
 	way      atomic.Pointer[egress.Status]
+	caughtUp atomic.Bool
 	hearing  atomic.Pointer[hearing]
 	counters atomic.Pointer[map[string]uint64]
 }
@@ -37,6 +39,9 @@ func (h *Health) Ready() error {
 	}
 	if heard := h.hearing.Load(); heard == nil || heard.none() {
 		return errNoGround
+	}
+	if !h.caughtUp.Load() {
+		return gossip.ErrNotCaughtUp
 	}
 	return nil
 }
@@ -58,6 +63,10 @@ type door struct {
 	health   *Health
 	topology atomic.Pointer[federation.Topology] // the device's goroutine reads it too
 	heard    chan struct{}                       // Health.hearing has changed
+
+	files *gossip.Follower
+	peer  *gossip.Peer
+	state *gossip.State // that the Gateway has
 
 	device      *tun.Device
 	routing     sync.Mutex                   // orders the changes to its routes
@@ -144,7 +153,21 @@ func (d *door) SetTopology(t *federation.Topology) {
 	d.Gateway.SetTopology(t)
 }
 
+// followFiles gives the Gateway what the Follower has taken.
+func (d *door) followFiles() {
+	if s := d.files.State(); s != d.state {
+		if s.Topology.Revision > d.state.Topology.Revision {
+			d.config.Log.Printf("it goes by revision %d of the federation file", s.Topology.Revision)
+		}
+		d.state = s
+		d.SetTopology(s.Topology)
+		d.peer.SetState(*s)
+	}
+	d.health.caughtUp.Store(d.peer.CaughtUp())
+}
+
 func (d *door) Flush(now mono.Time) mono.Time {
+	d.followFiles()
 	way := d.health.way.Load()
 	d.SetLacks(way.Lacks)
 	d.SetStranded(way.Cause != nil)

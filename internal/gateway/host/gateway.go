@@ -16,8 +16,8 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/gateway"
 	"baton/internal/gateway/egress"
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/gossip"
 	"baton/internal/network/mesh"
 	"baton/internal/network/pki"
 	"baton/internal/tun"
@@ -28,11 +28,12 @@ const maxLanes = 8
 
 // Gateway is the anchors' door to a data network, through a TUN interface.
 type Gateway struct {
-	Topology    *federation.Topology
-	File        string // that Topology came from
-	Credentials *pki.Credentials
-	Place       tun.Place
-	Address     netip.Addr // of the interface, if it is to have one
+	gossip.State        // that it starts with
+	File         string // the federation file of its machine
+	DataDir      string // where it keeps the later revisions
+	Credentials  *pki.Credentials
+	Place        tun.Place
+	Address      netip.Addr // of the interface, if it is to have one
 	// Reach opens private and link-local networks, and addresses of the machine, to phones.
 	Reach []netip.Prefix
 	// ReachFederation lets phones send to the addresses of the federation's own nodes.
@@ -83,6 +84,8 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	door.files = gossip.NewFollower(gossip.Host{File: g.File, DataDir: g.DataDir, Verify: g.Credentials.VerifyFile, Adopted: socket.Wake}, g.State)
+	door.peer, door.state = door.Gossip(g.State, door.files.Fetched), door.files.State()
 	if counts, unusable := g.slate(); unusable != nil {
 		g.Log.Printf("if it is killed, its last counts are lost: %v", unusable)
 	} else {
@@ -108,7 +111,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 			g.Log.Printf("%s is up on %s, with routes to the phones' addresses", g.Topology.NodeName(g.Credentials.Node), g.Place.Name)
 		})
 	})
-	go l.Follow(ctx, g.File, g.Topology, (*federation.Topology).Succeeds, g.Log)
+	go door.files.Run(ctx, gossip.Logging(func(trouble string) { g.Log.Print(trouble) }))
 	l.Run(ctx, door)
 	g.stop(ctx, l, door)
 	if !door.Saved() {

@@ -83,3 +83,23 @@ func (t *Topology) keepsOut(old *Topology) error {
 func (f *File) dropCredentials(prefix string) {
 	f.Credentials = slices.DeleteFunc(slices.Clone(f.Credentials), func(of Credential) bool { return strings.HasPrefix(of.Node, prefix) })
 }
+
+// WithRevoked returns t with the revocations in a list that it has neither taken nor ended by a later renewal. It is t itself if there are none.
+func (t *Topology) WithRevoked(list []Credential) *Topology {
+	for _, c := range list {
+		if !c.Revoked || slices.Contains(t.Credentials, c) {
+			continue
+		}
+		id, err := t.NodeNamed(c.Node)
+		had := t.credentials[id]
+		if err != nil || had.Serial > c.Serial || had.Serial == c.Serial && had.Revoked {
+			continue
+		}
+		next := *t
+		next.SetCredential(c)
+		next.revoked = nil
+		_ = next.indexCredentials() // every name is a node's, and is listed once
+		t = &next
+	}
+	return t
+}

@@ -163,6 +163,16 @@ func (t *Topology) CheckEdgeStays(old *Topology, n session.NodeID) error {
 	return nil
 }
 
+// KeepingEdgeOf returns t with an edge as old has it, for a process that has yet to be restarted. It returns old if that edge no longer fits.
+func (t *Topology) KeepingEdgeOf(old *Topology, n session.NodeID) *Topology {
+	f := t.Clone()
+	f.Cores[n.Core()-1] = *old.Core(n.Core())
+	if kept, err := New(f); err == nil {
+		return kept
+	}
+	return old
+}
+
 var (
 	sdPattern  = regexp.MustCompile(`^([0-9a-fA-F]{6})?$`)
 	dnnPattern = regexp.MustCompile(`^[a-zA-Z0-9-]{1,62}(\.[a-zA-Z0-9-]{1,62})*$`)

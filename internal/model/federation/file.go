@@ -41,7 +41,8 @@ type File struct {
 	Level         level.Level   `yaml:"level,omitempty"`    // see LevelInForce. Only `baton upgrade finalise` raises it.
 	MCC           string        `yaml:"mcc"`
 	MNC           string        `yaml:"mnc"`
-	HomePublicKey string        `yaml:"home_public_key"` // X25519, in hex, for SUCI profile A
+	HomePublicKey string        `yaml:"home_public_key"`         // X25519, in hex, for SUCI profile A
+	AuthorityKey  string        `yaml:"authority_key,omitempty"` // a pki.PublicKey, by which phones check later revisions. It is written from level 4 on.
 	Lease         time.Duration `yaml:"lease"`
 	Bundle        time.Duration `yaml:"bundle,omitempty"`     // how long frames wait to share a datagram (default DefaultBundle)
 	Unmarked      bool          `yaml:"unmarked,omitempty"`   // nodes and gateways send every datagram with DSCP 0

@@ -63,3 +63,9 @@ func (n *Node) hashPlace() []byte {
 	hash := sha256.Sum256(binary.BigEndian.AppendUint32([]byte(n.Reached()), n.Incarnation))
 	return hash[:PlaceBytes-8]
 }
+
+// Displaces reports whether t leaves a node's process under old out of reach, or shuts it out.
+func (t *Topology) Displaces(old *Topology, id session.NodeID) bool {
+	was, is := old.Node(id), t.Node(id)
+	return was != nil && is != nil && (was.Reached() != is.Reached() || was.Incarnation != is.Incarnation)
+}

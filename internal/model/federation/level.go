@@ -42,7 +42,7 @@ func (t *Topology) keepsLevel(old *Topology) error {
 // A core has only its lasting shards, which is where a source sends a phone that names none.
 func (f *File) ForOldPhones() File {
 	old := f.Clone()
-	old.Level, old.Access = 0, Access{}
+	old.Level, old.Access, old.AuthorityKey = 0, Access{}, ""
 	if old.Orbit != nil && old.Orbit.Level() > level.V3 {
 		old.Orbit = nil
 	}

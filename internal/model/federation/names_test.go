@@ -31,7 +31,10 @@ func TestANodeFollowsItsNameAndOutlastsTheNameServer(t *testing.T) {
 	if err := os.WriteFile(watcher.Path, []byte(strings.Replace(written, "10.0.0.2:", "sky.example:", 1)), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	var last *federation.Topology
+	last, err := federation.Parse("file", []byte(written))
+	if err != nil {
+		t.Fatal(err)
+	}
 	adopt := func(next *federation.Topology) error {
 		last = next
 		return nil
@@ -46,7 +49,7 @@ func TestANodeFollowsItsNameAndOutlastsTheNameServer(t *testing.T) {
 		{[]string{"192.0.2.2", "192.0.2.1"}, "192.0.2.1:17000"},
 	} {
 		watcher.LookUpNow(nameServer{"sky.example": step.answer})
-		if err := watcher.Check(adopt); err != nil {
+		if err := watcher.Check(last, adopt); err != nil {
 			t.Fatal(err)
 		}
 		if got := last.Node(last.Nodes()[1]).Address.String(); got != step.want || (watcher.Unresolved == nil) != (step.answer != nil) {

@@ -18,73 +18,59 @@ const RereadEvery = time.Second
 // resolveEvery is how often it looks up the file's names.
 const resolveEvery = 10 * time.Second
 
-// Watcher notices changes to a federation file, and to the addresses of its names.
+// ErrEdited refuses a file that differs from the one in force, and has its revision. Only `baton apply` can tell
+// whether the running federation can bear a change, and bring it to every process.
+var ErrEdited = errors.New("it has an edit that is not in force: run `baton apply`, or undo it")
+
+// Watcher notices changes to a federation file, and to the addresses of the names in the one in force.
 type Watcher struct {
 	Path string
-	// InForce is what the process goes by. A name that fails keeps the address that it has there.
-	InForce *Topology
-	// Running, unless it is nil, is asked about the nodes that an edit by hand moves.
-	Running Prober
 	// Unresolved lists the names that failed when they were last looked up.
 	Unresolved error
 
 	text      []byte    // as last read
 	rejection error     // of that text
-	unedited  *Topology // what was in force before this revision's edits by hand; nil if it has had none
+	beside    *Topology // what was in force when it was rejected
 	resolveAt time.Time
 	resolver  Resolver // nil outside tests
 }
 
-// Check gives the file to adopt if it has changed. It fails for as long as the file is unreadable, bad or refused by adopt.
-func (w *Watcher) Check(adopt func(*Topology) error) error {
-	err := w.reread(adopt)
+// Check gives adopt the file if it has changed, and inForce if a name in it has moved. A name that fails keeps the address that it has in force.
+// It fails for as long as the file is unreadable, bad or refused by adopt.
+func (w *Watcher) Check(inForce *Topology, adopt func(*Topology) error) error {
+	adopted, err := w.reread(inForce, adopt)
+	if !adopted && time.Now().After(w.resolveAt) {
+		if moved := w.resolve(inForce, inForce); moved != inForce {
+			_ = adopt(moved) // the next look-up tries again
+		}
+	}
 	if err != nil {
 		return fmt.Errorf("it keeps the last good federation file: %w", err)
 	}
 	return nil
 }
 
-func (w *Watcher) reread(adopt func(*Topology) error) error {
+func (w *Watcher) reread(inForce *Topology, adopt func(*Topology) error) (adopted bool, err error) {
 	text, err := yamlfile.ReadFile(w.Path)
 	if err != nil {
-		return err
+		return false, err
 	}
-	if w.text == nil || !bytes.Equal(text, w.text) || errors.Is(w.rejection, ErrStillRuns) {
-		w.text, w.rejection = text, w.take(text, adopt)
+	if w.text != nil && bytes.Equal(text, w.text) && (w.rejection == nil || w.beside == inForce) {
+		return false, w.rejection
 	}
-	if w.InForce != nil && time.Now().After(w.resolveAt) {
-		if moved := w.resolve(w.InForce); moved != w.InForce && adopt(moved) == nil {
-			w.InForce = moved
-		}
-	}
-	return w.rejection
-}
-
-func (w *Watcher) take(text []byte, adopt func(*Topology) error) error {
 	t, err := Parse(FileName, text)
+	if err == nil {
+		err = adopt(w.resolve(t, inForce))
+	}
 	if err != nil {
-		return err
+		w.resolveAt = time.Time{} // Unresolved must be of the file in force
 	}
-	var unedited *Topology
-	if w.InForce != nil && t.EditedByHand(w.InForce) {
-		unedited = cmp.Or(w.unedited, w.InForce)
-		if err := t.checkHandEdit(w.InForce, unedited); err != nil {
-			return err
-		}
-		if err := t.checkMovedAreDown(w.InForce, w.Running); err != nil {
-			return err
-		}
-	}
-	t = w.resolve(t)
-	if err := adopt(t); err != nil {
-		return err
-	}
-	w.InForce, w.unedited = t, unedited
-	return nil
+	w.text, w.rejection, w.beside = text, err, inForce
+	return err == nil, err
 }
 
-func (w *Watcher) resolve(t *Topology) *Topology {
+func (w *Watcher) resolve(t, inForce *Topology) *Topology {
 	w.resolveAt = time.Now().Add(resolveEvery)
-	t, w.Unresolved = t.Resolve(context.Background(), cmp.Or[Resolver](w.resolver, net.DefaultResolver), cmp.Or(w.InForce, t))
+	t, w.Unresolved = t.Resolve(context.Background(), cmp.Or[Resolver](w.resolver, net.DefaultResolver), inForce)
 	return t
 }

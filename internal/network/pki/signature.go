@@ -2,8 +2,10 @@ package pki
 
 import (
 	"crypto/ecdsa"
+	"crypto/elliptic"
 	"crypto/sha256"
 	"crypto/x509"
+	"encoding/hex"
 	"errors"
 )
 
@@ -19,7 +21,29 @@ func (a *Authority) SignFile(text string) ([]byte, error) {
 // VerifyFile fails unless this federation's authority gave that signature to the text.
 func (c *Credentials) VerifyFile(text string, signature []byte) error {
 	if c.Authority.CheckSignature(x509.ECDSAWithSHA256, []byte(fileLabel+text), signature) != nil {
-		return errors.New("the file is not signed by this federation's authority")
+		return errNotSigned
+	}
+	return nil
+}
+
+var errNotSigned = errors.New("the file is not signed by this federation's authority")
+
+// PublicKey is an authority's key for those who have no credentials: a P-256 point, uncompressed, in hex.
+type PublicKey string
+
+// PublicKey returns the authority's.
+func (a *Authority) PublicKey() PublicKey {
+	point, _ := a.key.PublicKey.Bytes() // the key is on its curve
+	return PublicKey(hex.EncodeToString(point))
+}
+
+// VerifyFile is as Credentials.VerifyFile.
+func (k PublicKey) VerifyFile(text string, signature []byte) error {
+	point, _ := hex.DecodeString(string(k)) // what is left of bad hex does not parse
+	key, err := ecdsa.ParseUncompressedPublicKey(elliptic.P256(), point)
+	digest := sha256.Sum256([]byte(fileLabel + text))
+	if err != nil || !ecdsa.VerifyASN1(key, digest[:], signature) {
+		return errNotSigned
 	}
 	return nil
 }

@@ -16,11 +16,14 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
+	"baton/internal/base/wire"
 	"baton/internal/control/shard"
 	"baton/internal/model/federation"
+	"baton/internal/network/gossip"
 	"baton/internal/network/mesh"
 	"baton/internal/network/pki"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/signed"
 	"baton/internal/replica"
 )
 
@@ -60,8 +63,10 @@ type Config struct {
 	Answered func(id uint64, answer []byte)
 	// DescribeHost, unless it is nil, adds to each status what the process knows of its files and machine.
 	DescribeHost func(*admin.NodeStatus)
-	// SwapFile is shard.Config's.
-	SwapFile func(admin.SwapFile) admin.SignedFile
+	// These are shard.Config's.
+	SwapFile  func(admin.SwapFile) admin.SignedFile
+	Fetched   func(signed.Document)
+	Documents gossip.State
 }
 
 // Driver is one life of a node. Any goroutine may call its own methods.
@@ -84,6 +89,7 @@ func New(cfg Config, saved replica.Saved) (*Driver, error) {
 		FirstStart: cfg.FirstStart, AcceptLoss: cfg.AcceptLoss, KnownNew: cfg.KnownNew,
 		ViaHome: cfg.ViaHome, LogBytes: cfg.LogBytes, Rand: cfg.Rand, UnixMs: cfg.UnixMs, Log: cfg.Log,
 		Edge: control.edge, Network: control.edge, Disk: cfg.Disk, Answered: cfg.Answered, SwapFile: cfg.SwapFile,
+		Fetched: cfg.Fetched, Documents: cfg.Documents,
 		DescribeEdge: func(st *admin.NodeStatus) {
 			packets.describe(st)
 			if cfg.DescribeHost != nil {
@@ -112,6 +118,14 @@ func (d *Driver) SetTopology(t *federation.Topology) {
 		l.path.SetTopology(t)
 	})
 	d.Submit(func(s *shard.Shard) { s.SetTopology(t) })
+}
+
+// SetDocuments gives both loops the signed documents that the process has. It follows SetTopology, and needs Config.Fetched.
+func (d *Driver) SetDocuments(state gossip.State) {
+	public := state.Documents.Latest(signed.PublicFile)
+	encoded := wire.Append(nil, &public)
+	d.Packets.order(func(l *PacketLoop) { l.path.SetPublicFile(public.Revision, encoded) })
+	d.Submit(func(s *shard.Shard) { s.SetDocuments(state) })
 }
 
 // Retire stops forwarding for good, which peers learn at once.

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"time"
 
@@ -9,8 +11,12 @@ import (
 
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
+	"baton/internal/network/gossip"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/signed"
 )
 
 // fileRoutes show and replace the node's federation file, and its tokens. The right to replace them lies in
@@ -23,16 +29,26 @@ func (s *server) fileRoutes(cfg Config) {
 		})
 	route(s, monitors, http.MethodPut, "/v1/node/file", "put-node-file", "Give this node a later revision of the federation file, signed by the authority",
 		func(ctx context.Context, in *struct{ Body model.SignedFile }) (*nothing, error) {
-			if _, err := signedTopology(cfg, in.Body); err != nil {
+			t, err := signedTopology(cfg, in.Body)
+			if err != nil {
 				return nil, err
 			}
-			if err := cfg.Offer(ctx, in.Body.YAML, in.Body.Signature); err != nil {
-				return nil, huma.Error409Conflict(err.Error())
+			if inForce := s.node.Topology(); t.Revision < inForce.Revision {
+				return nil, huma.Error409Conflict(t.Succeeds(inForce).Error())
 			}
-			return nil, nil
+			return nil, take(ctx, cfg, signed.New(signed.File, t.Revision, []byte(in.Body.YAML), in.Body.Signature))
+		})
+	route(s, monitors, http.MethodPut, "/v1/node/documents", "put-node-documents", "Give this node documents that the authority has signed",
+		func(ctx context.Context, in *struct{ Body model.Documents }) (*nothing, error) {
+			return nil, take(ctx, cfg, in.Body.Documents...)
+		})
+	route(s, changes, http.MethodGet, "/v1/tokens/backup", "back-up-tokens", "Show the hashes of the tokens that this node goes by",
+		func(context.Context, *nothing) (*reply[model.NodeFile], error) {
+			text, err := yamlfile.Encode(s.guard.tokens.inForce.Load())
+			return &reply[model.NodeFile]{model.NodeFile{YAML: string(text)}}, err
 		})
 	var claim fileClaim
-	route(s, monitors, http.MethodPut, "/v1/node/file/claim", "claim-node-file", "Have this node keep a revision of the federation file for one writer",
+	route(s, monitors, http.MethodPut, "/v1/node/file/claim", "claim-node-file", "Have this node keep a revision of the federation file for one writer, below level 4",
 		func(_ context.Context, in *struct{ Body model.FileClaim }) (*nothing, error) {
 			t, err := signedTopology(cfg, in.Body.SignedFile)
 			if err != nil {
@@ -44,7 +60,7 @@ func (s *server) fileRoutes(cfg Config) {
 			return nil, nil
 		})
 	route(s, monitors, http.MethodPut, "/v1/node/tokens", "put-node-tokens", "Give this node a later revision of the tokens, signed by the authority",
-		func(ctx context.Context, in *struct{ Body model.SignedFile }) (*nothing, error) {
+		func(ctx context.Context, in *struct{ Body model.SignedTokens }) (*nothing, error) {
 			if err := cfg.Credentials.VerifyFile(in.Body.YAML, in.Body.Signature); err != nil {
 				return nil, huma.Error403Forbidden(err.Error())
 			}
@@ -52,16 +68,39 @@ func (s *server) fileRoutes(cfg Config) {
 			if err != nil {
 				return nil, invalid(err)
 			}
-			err = s.guard.tokens.offered(ctx, tokens)
-			if err == nil && cfg.Relay != nil {
-				_ = s.guard.stale() // as in Serve
-				err = cfg.Relay.PassOn(in.Body.YAML, in.Body.Signature)
+			refusal := s.guard.tokens.offered(ctx, tokens)
+			_ = s.guard.stale()                          // as in Serve
+			err = take(ctx, cfg, in.Body.Revocations...) // they hold even if another list has won
+			if refusal != nil {
+				return nil, huma.Error409Conflict(refusal.Error())
 			}
-			if err != nil {
+			return nil, cmp.Or(err, take(ctx, cfg, signed.New(signed.Tokens, tokens.Revision, []byte(in.Body.YAML), in.Body.Signature)))
+		})
+}
+
+// publishRoute is a ground node's. One shard's log gives out the revisions, so no two files share one.
+func (s *server) publishRoute(cfg Config) {
+	route(s, monitors, http.MethodPut, "/v1/node/file/publish", "publish-file", "Commit the next revision of the federation file, signed by the authority",
+		func(ctx context.Context, in *struct{ Body signed.Document }) (*nothing, error) {
+			t := s.node.Topology()
+			if in.Body.Kind != signed.File || !t.AtLevel(level.V4) {
+				return nil, invalid(errors.New("only a federation file can be published, and only at level 4"))
+			}
+			if _, err := gossip.NewState(t).With(in.Body, cfg.Credentials.VerifyFile); err != nil {
 				return nil, huma.Error409Conflict(err.Error())
 			}
-			return nil, nil
+			_, err := ask(ctx, s, t.GroundShards[0], admin.Publish{Document: in.Body})
+			return nil, err
 		})
+}
+
+func take(ctx context.Context, cfg Config, documents ...signed.Document) error {
+	for _, d := range documents {
+		if err := cfg.Take(ctx, d); err != nil {
+			return huma.Error409Conflict(err.Error())
+		}
+	}
+	return nil
 }
 
 func signedTopology(cfg Config, file model.SignedFile) (*federation.Topology, error) {

@@ -20,6 +20,7 @@ import (
 	"baton/internal/network/pki"
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/signed"
 )
 
 // Node is the process that the API runs in.
@@ -29,18 +30,17 @@ type Node interface {
 	Topology() *federation.Topology
 }
 
-// TokenRelay passes signed lists of tokens between nodes, as node.TokenRelay does.
+// TokenRelay has the signed tokens and revocations that reach the node, as node.TokenRelay does.
 type TokenRelay interface {
-	PassOn(text string, signature []byte) error
 	Arrived() <-chan struct{}
-	Latest() []byte
+	Latest() signed.Set
 	Doubt(inForce uint64) error
 }
 
 // Config is what Serve needs.
 type Config struct {
-	// Offer gives the node a federation file that the authority has signed.
-	Offer func(ctx context.Context, text string, signature []byte) error
+	// Take gives the node a document, which it checks.
+	Take func(context.Context, signed.Document) error
 	// Relay is nil for an API that has no peers.
 	Relay TokenRelay
 
@@ -69,6 +69,9 @@ func Serve(ctx context.Context, cfg Config) error {
 	s, err := newServer(cfg)
 	if err != nil {
 		return err
+	}
+	if cfg.Relay != nil { // before the first request
+		s.guard.tokens.relayed(cfg.Relay.Latest())
 	}
 	server := &http.Server{
 		Handler:           s,
@@ -115,13 +118,11 @@ func Serve(ctx context.Context, cfg Config) error {
 		case <-arrived:
 			s.guard.tokens.relayed(cfg.Relay.Latest())
 		case <-reload.C:
-			var behind error
 			rejected := s.guard.tokens.reload()
-			if errors.Is(rejected, errTokensBehind) {
-				behind, rejected = rejected, nil
+			if errors.Is(rejected, errTokensBehind) { // as every machine's is, once a token has changed
+				rejected = nil
 			}
 			cfg.Warn(admin.TokensRejected, rejected)
-			cfg.Warn(admin.TokensBehind, behind)
 			cfg.Warn(admin.CertificateEnds, certificate.reload())
 		case err := <-ended:
 			return errors.Join(err, s.guard.audit.close())

@@ -54,8 +54,10 @@ func newServer(cfg Config) (*server, error) {
 
 	s.nodeRoutes()
 	s.fileRoutes(cfg)
+	s.targetsRoute()
 	counting := []metrics.Counting{g}
 	if cfg.Node.Topology().Is(cfg.Credentials.Node.Core(), federation.Ground) {
+		s.publishRoute(cfg)
 		s.subscriberRoutes()
 		s.bulkRoutes()
 		s.homeRoutes()

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"baton/internal/operator/api/access"
+	"baton/internal/protocol/signed"
 )
 
 // tokenKeeper holds the tokens that a node goes by: the latest revision that its machine's file or the operator has given it.
@@ -21,6 +23,7 @@ type tokenKeeper struct {
 	doubted atomic.Bool
 
 	mu         sync.Mutex
+	revoked    []string // hashes that no list brings back
 	unreadable fileMark // of the file as it was last seen, if it could not be read
 
 	saving chan struct{}  // has room for one
@@ -57,17 +60,14 @@ func (k *tokenKeeper) reload() error {
 		return fmt.Errorf("it keeps the old tokens, which may work only for monitoring until the file is mended: %w", err)
 	}
 	k.mu.Lock()
-	err = k.adopt(tokens)
+	behind := k.adopt(tokens)
 	k.mu.Unlock()
-	if err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	if err := k.remember(ctx); ctx.Err() == nil {
-		return err
+		return cmp.Or(err, behind)
 	}
-	return nil // a slow disk is the replica's to report, and the next reload tries again
+	return behind // a slow disk is the replica's to report, and the next reload tries again
 }
 
 func (k *tokenKeeper) noteFile(unreadable error) {
@@ -96,9 +96,14 @@ func (k *tokenKeeper) offered(ctx context.Context, tokens *access.Tokens) error 
 	return k.remember(ctx)
 }
 
-// relayed takes a signed list from a peer. One that does not succeed the list in force changes nothing, and the next reload saves any that does.
-func (k *tokenKeeper) relayed(text []byte) {
-	if tokens, err := access.ParseTokens(text); err == nil {
+// relayed takes the signed list and revocations that the node has. A list that does not succeed the one in force changes nothing.
+// The next reload saves the outcome.
+func (k *tokenKeeper) relayed(documents signed.Set) {
+	k.mu.Lock()
+	k.revoked = documents.Revoked().Tokens
+	k.inForce.Store(k.inForce.Load().Without(k.revoked))
+	k.mu.Unlock()
+	if tokens, err := access.ParseTokens(documents.Latest(signed.Tokens).Text()); err == nil {
 		_ = k.takeOffer(tokens)
 	}
 }
@@ -108,7 +113,7 @@ func (k *tokenKeeper) takeOffer(tokens *access.Tokens) error {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	old := k.inForce.Load()
-	if tokens.Revision == old.Revision && tokens.Edition() != old.Edition() {
+	if tokens.Revision == old.Revision && tokens.Without(k.revoked).Edition() != old.Edition() {
 		return fmt.Errorf("another list of revision %d is in force", old.Revision)
 	}
 	err := k.adopt(tokens)
@@ -120,6 +125,7 @@ func (k *tokenKeeper) takeOffer(tokens *access.Tokens) error {
 
 // adopt needs the lock.
 func (k *tokenKeeper) adopt(tokens *access.Tokens) error {
+	tokens = tokens.Without(k.revoked)
 	if old := k.inForce.Load(); old != nil {
 		if err := tokens.Succeeds(old); err != nil {
 			return fmt.Errorf("%w: %w", errTokensBehind, err)

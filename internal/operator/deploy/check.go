@@ -11,14 +11,11 @@ import (
 	"strings"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/session"
-	"baton/internal/network/probe"
 )
 
 // Witness asks a running node for the federation file that it goes by, as the API's client does.
 type Witness interface {
 	FileInForce(ctx context.Context) (*federation.Topology, error)
-	RunningWithout(ctx context.Context, old *federation.Topology) session.NodeID
 }
 
 // CheckLayout fails if t changes the layout that a disk in dir remembers. A machine with no such disk asks the
@@ -37,7 +34,7 @@ func CheckLayout(ctx context.Context, dir string, t *federation.Topology, runnin
 		if err != nil || old == nil {
 			continue // a damaged copy stops its own node, which can then be replaced
 		}
-		if err := t.Succeeds(old); err != nil {
+		if err := succeeds(t, old); err != nil {
 			return nil, fmt.Errorf("%s is refused: %w; the last good file is %s", federation.FileName, err, federation.RememberedPath(dataDir))
 		}
 		if lastGood == nil || cmp.Or(cmp.Compare(old.Revision, lastGood.Revision), len(old.Cores)-len(lastGood.Cores)) > 0 {
@@ -51,27 +48,25 @@ func CheckLayout(ctx context.Context, dir string, t *federation.Topology, runnin
 	if err != nil {
 		return nil, ctx.Err()
 	}
-	if err := t.Succeeds(old); err != nil {
+	if err := succeeds(t, old); err != nil {
 		return nil, fmt.Errorf("%s is refused: %w; every node's data directory has the last good file", federation.FileName, err)
 	}
 	return old, nil
 }
 
-// CheckEdit fails if t is an edit by hand of lastGood, which CheckLayout has found, that a node which runs refuses.
-// With every node stopped, nothing else could carry out such an edit, and it cuts nobody off.
-func CheckEdit(ctx context.Context, t, lastGood *federation.Topology, running Witness) error {
-	if lastGood == nil {
+// CheckUnedited fails if t is an edit by hand of lastGood, which CheckLayout has found. No node would take it.
+func CheckUnedited(t, lastGood *federation.Topology) error {
+	if lastGood == nil || t.Revision > lastGood.Revision || t.WithRevoked(lastGood.Credentials).Digest() == lastGood.WithRevoked(t.Credentials).Digest() {
 		return nil
 	}
-	refusal := t.CheckHandEdit(lastGood, probe.Running)
-	if refusal == nil {
-		return nil
+	return fmt.Errorf("%s is refused: %w", federation.FileName, federation.ErrEdited)
+}
+
+// succeeds is Topology.Succeeds for two copies of which either may lack a revocation, since those need no revision.
+func succeeds(t, old *federation.Topology) error {
+	err := t.WithRevoked(old.Credentials).Succeeds(old.WithRevoked(t.Credentials))
+	if errors.Is(err, federation.ErrBehind) {
+		return fmt.Errorf("%w; `baton pull` brings it up to date", err)
 	}
-	if errors.Is(refusal, federation.ErrStillRuns) {
-		return fmt.Errorf("%s is refused: %w", federation.FileName, refusal)
-	}
-	if id := running.RunningWithout(ctx, lastGood); id != 0 { // other machines may have started with it
-		return fmt.Errorf("%s is refused while %s runs without that edit: %w", federation.FileName, lastGood.NodeName(id), refusal)
-	}
-	return ctx.Err()
+	return err
 }

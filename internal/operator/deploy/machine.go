@@ -33,7 +33,6 @@ type Machine struct {
 	Prober     Prober
 	Patience   time.Duration // for one node to become ready
 	AcceptLoss bool          // Up passes it to the nodes that it starts
-	TakeEdit   bool          // and this
 	// Revived are nodes that Restart starts whenever it finds them stopped.
 	Revived []session.NodeID
 }
@@ -136,9 +135,6 @@ func (m *Machine) Up(ctx context.Context, nodes []session.NodeID, firstStart boo
 		}
 		if m.AcceptLoss {
 			flags = append(flags, "--accept-loss")
-		}
-		if m.TakeEdit {
-			flags = append(flags, "--take-edit")
 		}
 		if err := m.start(id, flags...); err != nil {
 			return started, err

@@ -22,10 +22,11 @@ type hearsay struct {
 	up, joined map[session.NodeID]bool
 	revision   map[session.NodeID]uint64
 	reports    []admin.GatewayFile
+	files      []admin.PeerFile
 }
 
 func (r *Reshaper) askAboutGateways(ctx context.Context, t *federation.Topology) hearsay {
-	h := hearsay{map[session.NodeID]bool{}, map[session.NodeID]bool{}, map[session.NodeID]uint64{}, nil}
+	h := hearsay{up: map[session.NodeID]bool{}, joined: map[session.NodeID]bool{}, revision: map[session.NodeID]uint64{}}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, id := range reachableGround(t) {
@@ -36,7 +37,7 @@ func (r *Reshaper) askAboutGateways(ctx context.Context, t *federation.Topology)
 			for _, g := range status.Gateways {
 				h.up[g.Gateway], h.joined[g.Gateway] = h.up[g.Gateway] || g.Up, h.joined[g.Gateway] || g.Joined
 			}
-			h.reports = append(h.reports, status.GatewayFiles...)
+			h.reports, h.files = append(h.reports, status.GatewayFiles...), append(h.files, status.PeerFiles...)
 			for _, f := range status.GatewayFiles {
 				h.joined[f.Gateway], h.revision[f.Gateway] = true, max(h.revision[f.Gateway], f.Revision)
 			}
@@ -142,14 +143,14 @@ func (h hearsay) reaches(t *federation.Topology, id session.NodeID, routes []net
 }
 
 // GatewaysBehind returns the gateway nodes that have joined, and the edges that run, which are not known to go by the file in force.
-// They learn of it from their own machines only, and until then trust whomever it revokes. One that the plan has shut out trusts nobody.
+// Until they do, they trust whomever it revokes. One that the plan has shut out trusts nobody.
 func (r *Reshaper) GatewaysBehind(ctx context.Context, p *Plan) (behind []session.NodeID) {
-	t := r.topology()
+	t, digest := r.topology(), r.topology().Digest()
 	_ = await(ctx, gatewayPatience, func(string, ...any) {}, func() error { // behind has the outcome
 		h := r.askAboutGateways(ctx, t)
 		r.askAboutEdges(ctx, t, h)
 		behind = slices.DeleteFunc(t.Nodes(), func(id session.NodeID) bool {
-			return !h.joined[id] || t.Revoked(id) || h.revision[id] >= t.Revision || needsRestart(p.from, t, id)
+			return !h.joined[id] || t.Revoked(id) || h.goesBy(id, t.Revision, digest, r.unnumbered) || needsRestart(p.from, t, id)
 		})
 		if slices.ContainsFunc(behind, func(id session.NodeID) bool { return h.up[id] }) {
 			return federation.ErrBehind
@@ -157,6 +158,14 @@ func (r *Reshaper) GatewaysBehind(ctx context.Context, p *Plan) (behind []sessio
 		return nil
 	})
 	return behind
+}
+
+// goesBy reports whether a gateway or an edge has a file. Its revision does not show a revocation that has had no number.
+func (h hearsay) goesBy(id session.NodeID, revision uint64, digest string, unnumbered bool) bool {
+	if unnumbered || slices.ContainsFunc(h.files, func(f admin.PeerFile) bool { return f.Node == id }) {
+		return slices.Contains(h.files, admin.PeerFile{Node: id, Digest: digest})
+	}
+	return h.revision[id] >= revision
 }
 
 // checkGateways fails if a gateway that a shard's leader reaches has yet to be given the file.
@@ -168,7 +177,7 @@ func checkGateways(t *federation.Topology, leader *admin.NodeStatus) error {
 		}
 		files := slices.DeleteFunc(slices.Clone(leader.GatewayFiles), func(f admin.GatewayFile) bool { return f.Gateway.Core() != link.Core })
 		if len(files) == 0 || slices.ContainsFunc(files, func(f admin.GatewayFile) bool { return f.Revision < t.Revision }) {
-			return fmt.Errorf("%s does not have revision %d; copy %s to its machine", t.Core(link.Core).Name, t.Revision, federation.FileName)
+			return fmt.Errorf("%s does not have revision %d yet", t.Core(link.Core).Name, t.Revision)
 		}
 	}
 	return nil

@@ -157,7 +157,7 @@ func (r *Reshaper) awaitGateways(ctx context.Context) error {
 		r.askAboutEdges(ctx, t, h)
 		for _, id := range t.Nodes() {
 			if h.up[id] && h.revision[id] < t.Revision {
-				return fmt.Errorf("%s does not have revision %d; copy %s to its machine", t.NodeName(id), t.Revision, federation.FileName)
+				return fmt.Errorf("%s does not have revision %d yet", t.NodeName(id), t.Revision)
 			}
 		}
 		return nil

@@ -60,8 +60,7 @@ func (r *Reshaper) askToStart(id session.NodeID, firstStart bool) {
 	if firstStart {
 		what += " with --first-start"
 	}
-	r.Say("At %s, put the new file, %s, %s and %s in place, and start %s.",
-		t.Node(id).Reached(), access.TokensFile, access.AuthorityFile, deploy.NodeDir("", t.NodeName(id)), what)
+	r.Say("At %s, unpack what `baton bundle %s` writes, and start %s.", t.Node(id).Reached(), t.NodeName(id), what)
 }
 
 // ready is not fooled by a process that has been told to stop, and has yet to: that keeps its old file.
@@ -72,7 +71,7 @@ func (r *Reshaper) ready(ctx context.Context, id session.NodeID) error {
 	case err != nil:
 		return fmt.Errorf("%s does not answer", t.NodeName(id))
 	case !r.hasTokens(ctx, id, status.Tokens):
-		return fmt.Errorf("%s has not taken %s; copy it to its machine", t.NodeName(id), access.TokensFile)
+		return fmt.Errorf("%s has not taken %s", t.NodeName(id), access.TokensFile)
 	case status.Revision < t.Revision:
 		return fmt.Errorf("%s has revision %d of the file", t.NodeName(id), status.Revision)
 	case r.Client.Ready(ctx, id) != nil:

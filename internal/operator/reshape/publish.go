@@ -14,6 +14,7 @@ import (
 
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
@@ -64,7 +65,7 @@ func (r *Reshaper) CheckUnedited(ctx context.Context) error {
 		return err
 	}
 	theirs, theirErr := textOf(inForce.File)
-	ours, ourErr := textOf(r.topology().File)
+	ours, ourErr := textOf(r.topology().WithRevoked(inForce.Credentials).File)
 	if theirs != ours {
 		return fmt.Errorf("%s has an edit that is not in force; run `baton apply` first, or undo it", federation.FileName)
 	}
@@ -72,7 +73,7 @@ func (r *Reshaper) CheckUnedited(ctx context.Context) error {
 }
 
 // inForce returns the latest revision that a ground node has, or that a run which was killed had saved and not yet offered.
-// Where nodes differ within a revision, some have read an edit in place. It returns the file of the others.
+// It has every revocation that any of them knows of. Where they differ otherwise within a revision, it is a file that is not the wish.
 func (r *Reshaper) inForce(ctx context.Context, wish *federation.Topology) (*federation.Topology, error) {
 	saved := r.topology()
 	wished, err := textOf(wish.File)
@@ -80,11 +81,9 @@ func (r *Reshaper) inForce(ctx context.Context, wish *federation.Topology) (*fed
 		return nil, err
 	}
 	texts := r.survey(ctx, reachableGround(saved))
-	if r.InPlace && slices.Max(append(texts, "")) != "" { // a plane's own nodes are the last to take a move of one of them
-		texts = append(texts, r.survey(ctx, slices.DeleteFunc(reachable(saved), func(id session.NodeID) bool { return saved.Is(id.Core(), federation.Ground) }))...)
-	}
 	slices.Sort(texts)
 	var latest *federation.Topology
+	var credentials []federation.Credential
 	for _, text := range slices.Compact(texts) {
 		if text == "" {
 			continue
@@ -93,6 +92,7 @@ func (r *Reshaper) inForce(ctx context.Context, wish *federation.Topology) (*fed
 		if err != nil {
 			return nil, err
 		}
+		credentials = append(credentials, t.Credentials...)
 		if latest == nil || t.Revision > latest.Revision || t.Revision == latest.Revision && text != wished {
 			latest = t
 		}
@@ -101,19 +101,24 @@ func (r *Reshaper) inForce(ctx context.Context, wish *federation.Topology) (*fed
 	case latest == nil:
 		return nil, errNoGround
 	case saved.Revision > latest.Revision:
+		saved = saved.WithRevoked(credentials)
 		return saved, saved.Succeeds(latest)
-	case saved.Revision < latest.Revision:
-		return nil, fmt.Errorf("this machine's %s is refused: %w; every node's data directory has the last good file", federation.FileName, saved.Succeeds(latest))
+	case saved.Revision < latest.Revision && !r.drafted(latest):
+		return nil, fmt.Errorf("this machine's %s is refused: %w; `baton pull` brings it up to date", federation.FileName, saved.Succeeds(latest))
 	}
-	latest, _ = latest.Resolve(ctx, net.DefaultResolver, saved) // a node whose name fails is not started
+	latest, _ = latest.WithRevoked(credentials).Resolve(ctx, net.DefaultResolver, saved) // a node whose name fails is not started
 	return latest, nil
 }
 
-// Publish makes f the next revision: it enrols its nodes, saves it, and offers it to those that run.
+// Publish makes f the next revision: it enrols its nodes, commits it, saves it, and offers it to those that run.
 // A file that every node has already keeps its revision.
 func (r *Reshaper) Publish(ctx context.Context, f federation.File) error {
 	old := r.topology()
-	f.Revision = old.Revision
+	authority, err := deploy.Authority(r.Machine.Dir)
+	if err != nil {
+		return err
+	}
+	f.Revision, f.AuthorityKey = old.Revision, deploy.AuthorityKey(&f, authority)
 	text, err := textOf(f)
 	if err != nil {
 		return err
@@ -136,7 +141,12 @@ func (r *Reshaper) Publish(ctx context.Context, f federation.File) error {
 	if err != nil {
 		return err
 	}
-	if t.Revision > old.Revision {
+	return r.publish(ctx, t)
+}
+
+func (r *Reshaper) publish(ctx context.Context, t *federation.Topology) (err error) {
+	old := r.topology()
+	if t.Revision > old.Revision && !old.AtLevel(level.V4) {
 		if err := r.claim(ctx, t); err != nil {
 			return err
 		}
@@ -149,7 +159,13 @@ func (r *Reshaper) Publish(ctx context.Context, f federation.File) error {
 			return err
 		}
 	}
-	if r.InPlace && f.Revision == old.Revision {
+	if t.Revision > old.Revision && old.AtLevel(level.V4) {
+		t, err = r.commit(ctx, old, t)
+		if err != nil {
+			return err
+		}
+	}
+	if own, err := deploy.Load(r.Machine.Dir); r.InPlace && err == nil && own.Digest() == t.Digest() {
 		return nil // the operator's comments stay
 	}
 	if err := t.Save(filepath.Join(r.Machine.Dir, federation.FileName)); err != nil {
@@ -157,14 +173,13 @@ func (r *Reshaper) Publish(ctx context.Context, f federation.File) error {
 	}
 	err = r.offer(ctx, t, reachable(old)) // where they are now, so that those which t moves or retires stop
 	r.goBy(t)
-	elsewhere := slices.ContainsFunc(t.Nodes(), func(id session.NodeID) bool { return !r.Machine.Has(id) })
-	if f.Revision > old.Revision && elsewhere {
-		r.Say("Wrote revision %d. Copy %s to every machine: gateways, and nodes that are down, learn of it in no other way.", t.Revision, federation.FileName)
+	if t.Revision > old.Revision && !t.AtLevel(level.V4) {
+		r.Say("Wrote revision %d. Copy %s to any gateway of the earlier release, which learns of it in no other way.", t.Revision, federation.FileName)
 	}
 	return err
 }
 
-// claim has the ground nodes that answer keep t's revision for this directory. Every
+// claim is commit for a federation below level 4. It has the ground nodes that answer keep t's revision for this directory. Every
 // command asks them in the same order and needs a majority, so of two that want one revision, one gets it.
 func (r *Reshaper) claim(ctx context.Context, t *federation.Topology) error {
 	text, err := textOf(t.File)
@@ -209,7 +224,7 @@ func (r *Reshaper) checkMajority(next *federation.Topology, have []session.NodeI
 		api, _ := federation.ParseEndpoint(t.Node(id).API) // the file has been checked
 		return api.Loopback && !r.Machine.Has(id) && !slices.Contains(have, id)
 	})
-	if r.WithoutMajority || 2*len(have) > len(voters) || 2*len(have) == len(voters) && (len(have) == 0 || have[0] == voters[0]) {
+	if r.WithoutMajority || r.Revokes || 2*len(have) > len(voters) || 2*len(have) == len(voters) && (len(have) == 0 || have[0] == voters[0]) {
 		return nil
 	}
 	return fmt.Errorf("revision %d was not written: only %d of %d ground nodes answer, and another operator could give the others another file. "+
@@ -231,7 +246,10 @@ func (r *Reshaper) offer(ctx context.Context, t *federation.Topology, nodes []se
 		offering.Go(func() { _ = r.Client.OfferFile(ctx, id, file) })
 	}
 	offering.Wait()
-	return ctx.Err()
+	if t.AtLevel(level.V4) {
+		err = r.offerWithFile(ctx, t, nodes)
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
 // lagging offers the file in force to every node, and returns those that do not go by it afterwards.

@@ -41,11 +41,15 @@ type Reshaper struct {
 	Emptied []session.NodeID
 	// MayStopShards lets a revocation go ahead although a ground shard needs the node.
 	MayStopShards bool
-	// WithoutMajority publishes a revision although most ground nodes do not answer, as a revocation or a repair must.
+	// WithoutMajority publishes a revision although no quorum answers. Another operator may then give its number to another file.
 	WithoutMajority bool
+	// Revokes says that the wish only revokes credentials, which needs no quorum.
+	Revokes bool
 	// LeaveRetiring does not wait for the planes that the file asks to have retired: a later `baton apply` does.
 	LeaveRetiring bool
 	Say           func(format string, args ...any)
+
+	unnumbered bool // it has published a revocation with no new revision
 }
 
 // Apply carries out a plan. It returns the nodes that it had no need of and that have not taken the new file.
@@ -151,7 +155,7 @@ func spareable(t, wish *federation.Topology, status model.Status, waiting []sess
 func checkOtherShards(t *federation.Topology, status model.Status) error {
 	for _, shard := range status.Shards {
 		if shard.Leader != nil && shard.Leader.Revision < t.Revision {
-			return fmt.Errorf("%s does not have revision %d; copy %s to its machines", shard.Name, t.Revision, federation.FileName)
+			return fmt.Errorf("%s does not have revision %d yet", shard.Name, t.Revision)
 		}
 	}
 	return nil
@@ -181,7 +185,7 @@ func checkOrder(from, wish *federation.Topology) error {
 // checkLastStep fails until a shard's leader has seen the earlier steps take effect. Before that, a node that it hears may be a process that is to stop.
 func checkLastStep(t *federation.Topology, leader *admin.NodeStatus, next session.NodeID) error {
 	if leader.Revision < t.Revision {
-		return fmt.Errorf("%s does not have revision %d; copy %s to its machine", t.NodeName(leader.Node), t.Revision, federation.FileName)
+		return fmt.Errorf("%s does not have revision %d yet", t.NodeName(leader.Node), t.Revision)
 	}
 	for r, incarnation := range leader.Incarnations {
 		if id := next.Shard().Node(r); id != next && incarnation < t.Node(id).Incarnation {

@@ -5,17 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"baton/internal/base/yamlfile"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/signed"
 )
 
 // CheckTokens fails if a node has tokens that this directory has not seen, whose edit could then revive one that was revoked.
@@ -31,7 +35,7 @@ func (r *Reshaper) CheckTokens(ctx context.Context) error {
 		}), nil
 	})
 	if len(ahead) > 0 {
-		return fmt.Errorf("this machine's %s is out of date; the data directory of %s has the one in force. "+
+		return fmt.Errorf("this machine's %s is out of date; %s has the one in force, which `baton pull` fetches. "+
 			"To replace that with a file that you have edited or merged by hand, raise its `revision`", access.TokensFile, r.topology().NodeName(ahead[0]))
 	}
 	return err
@@ -83,15 +87,32 @@ func (r *Reshaper) offerTokens(ctx context.Context, tokens *access.Tokens, nodes
 	if err != nil {
 		return nil, err
 	}
-	return failing(nodes, func(id session.NodeID) bool {
-		err := r.Client.OfferTokens(ctx, id, file)
+	offer := model.SignedTokens{SignedFile: file}
+	if r.topology().AtLevel(level.V4) {
+		offer.Revocations, err = r.signRevoked(signed.Revoked{Tokens: tokens.Revoked})
+		if err != nil {
+			return nil, err
+		}
+	}
+	var accepted atomic.Bool
+	var unauthorised sync.Map
+	behind = failing(nodes, func(id session.NodeID) bool {
+		err := r.Client.OfferTokens(ctx, id, offer)
 		switch refusal, answered := errors.AsType[*client.Error](err); {
+		case err == nil:
+			accepted.Store(true)
 		case answered && refusal.Status == http.StatusUnauthorized: // this command's own token may be the one that has ended
+			unauthorised.Store(id, true)
 			return !r.comesToRemember(ctx, id, tokens)
 		case errors.Is(err, syscall.ECONNREFUSED): // one that has run from this directory reads the file as it starts
 			return r.rememberedBy(id) == nil
 		}
 		return err != nil
+	})
+	// If the token was good a moment ago, a node that refuses it has had the list from a peer.
+	return slices.DeleteFunc(behind, func(id session.NodeID) bool {
+		_, refused := unauthorised.Load(id)
+		return refused && accepted.Load() && !r.Client.IsListed(tokens)
 	}), ctx.Err()
 }
 

@@ -16,7 +16,9 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/gossip"
 	"baton/internal/phone"
+	"baton/internal/protocol/signed"
 	"baton/internal/tun"
 )
 
@@ -68,7 +70,9 @@ func (p Phone) Run(ctx context.Context) (err error) {
 	}
 	h.covered.Store(new([]netip.Addr))
 	h.switchOn()
-	go h.loop.Follow(running, p.File, p.Topology, p.prepareToFollow, p.Log)
+	files := &fileFollower{Phone: p, loop: h.loop, fetched: make(chan signed.Document, 1)}
+	h.download = gossip.NewDownload(socket, files.offer)
+	go files.run(running)
 	device.KeepMended(p.Log, func(error) {
 		h.keepWays()
 		h.lookAtAddress()
@@ -83,12 +87,13 @@ func (p Phone) Run(ctx context.Context) (err error) {
 // handset is a running Phone: the loop's endpoint and the beam's observer.
 type handset struct {
 	Phone
-	device *tun.Device
-	loop   *tun.Loop
-	beam   *phone.Beam
-	index  phone.Index
-	fail   func() // ends the loop, after err is set
-	err    error
+	device   *tun.Device
+	loop     *tun.Loop
+	beam     *phone.Beam
+	download *gossip.Download
+	index    phone.Index
+	fail     func() // ends the loop, after err is set
+	err      error
 
 	way         atomic.Pointer[underlay] // shared with lookAtAddress, like readdressed
 	readdressed atomic.Bool
@@ -114,28 +119,6 @@ func (h *handset) switchOn() {
 	h.heard, h.listenAt, h.attachAt = nil, 0, mono.Now()
 }
 
-// restores reports whether next is a federation that was made from a backup, in place of old. Its SIMs work as they are.
-func restores(next, old *federation.Topology) bool {
-	return next.Generation > old.Generation && next.HomeKey == old.HomeKey && next.MCC == old.MCC && next.MNC == old.MNC
-}
-
-// prepareToFollow is mayFollow, and readies the coverage for a file that passes. It runs beside the loop.
-func (p Phone) prepareToFollow(next, old *federation.Topology) error {
-	if err := mayFollow(next, old); err != nil {
-		return err
-	}
-	p.Coverage.Prepare(next)
-	return nil
-}
-
-// mayFollow is Succeeds for a phone, which has no credentials to tie it to one generation.
-func mayFollow(next, old *federation.Topology) error {
-	if restores(next, old) {
-		return nil
-	}
-	return next.Succeeds(old)
-}
-
 // stop has the phone's counts saved, and then detaches it.
 func (h *handset) stop(ctx context.Context) {
 	h.stopping, h.attachAt = true, mono.Never
@@ -157,7 +140,10 @@ func (h *handset) SendPacket(now mono.Time, ip []byte) {
 	}
 }
 
-func (h *handset) Receive(now mono.Time, d udp.Datagram) { h.beam.Receive(now, d.Data) }
+func (h *handset) Receive(now mono.Time, d udp.Datagram) {
+	h.download.Receive(now, d.Data)
+	h.beam.Receive(now, d.Data)
+}
 
 func (h *handset) SetTopology(t *federation.Topology) {
 	restored := restores(t, h.Topology)
@@ -199,7 +185,11 @@ func (h *handset) Flush(now mono.Time) mono.Time {
 		h.Log.Printf("attaching at %s", h.Topology.Core(h.heard[0].Core).Name)
 		h.beam.Attach(now, h.index)
 	}
-	return min(h.beam.Flush(now), h.listenAt, h.attachAt)
+	next := min(h.beam.Flush(now), h.listenAt, h.attachAt)
+	if len(h.heard) > 0 {
+		next = min(next, h.download.Flush(now, h.Topology, h.Topology.ServingShard(h.heard[0].Core, session.ID(h.SIM.IMSI.Hash()))))
+	}
+	return next
 }
 
 func (h *handset) Packet(now mono.Time, _ phone.Index, _ phone.Stamp, carried session.Epoch, ip []byte) {

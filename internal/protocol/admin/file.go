@@ -4,6 +4,8 @@ import (
 	"encoding/gob"
 
 	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/protocol/signed"
 )
 
 func init() {
@@ -11,6 +13,7 @@ func init() {
 	gob.Register(File{})
 	gob.Register(SwapFile{})
 	gob.Register(SignedFile{})
+	gob.Register(Publish{})
 }
 
 // GetFile asks a shard for the federation file that its leader goes by, if that has a later revision.
@@ -26,8 +29,6 @@ type SignedFile struct {
 	Revision  uint64 `json:"revision"`
 	YAML      []byte `json:"yaml"`
 	Signature []byte `json:"signature"`
-	// Digest is of the file, in an answer from a node that goes by it with no edit.
-	Digest string `json:"-"`
 	// Release is that of the node which sends a SwapFile.
 	Release level.Release `json:"-"`
 	Tokens  TokensWord    `json:"-"`
@@ -42,12 +43,15 @@ func (SwapFile) answer() (a SignedFile) { return a }
 type TokensWord struct {
 	InForce uint64 // the revision that it goes by
 	Doubts  bool   // its disk was empty, so it may go by a list from before a revocation
-	Signed  SignedTokens
 }
 
-// SignedTokens is a list of tokens with the authority's signature. Only the revision is sent to a node that needs no more.
-type SignedTokens struct {
-	Revision  uint64 `json:"revision"`
-	YAML      []byte `json:"yaml"`
-	Signature []byte `json:"signature"`
+// Publish commits a revision of the federation file in the log of the first ground shard. It is refused if another file has that revision, or a later one.
+type Publish struct{ signed.Document }
+
+func (Publish) answer() (a Done) { return a }
+
+// PeerFile is a gateway's or an edge's word of the federation file that it goes by, revocations included. Each tells a few ground nodes only.
+type PeerFile struct {
+	Node   session.NodeID `json:"node"`
+	Digest string         `json:"digest"`
 }

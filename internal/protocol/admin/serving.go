@@ -89,6 +89,7 @@ type NodeStatus struct {
 	Gateways     []GatewayNode  `json:"gateways,omitempty"` // of the cores that it has had dealings with
 	Calls        []GatewayCalls `json:"calls,omitempty"`    // at a ground core's first shard
 	GatewayFiles []GatewayFile  `json:"gateway_files,omitempty"`
+	PeerFiles    []PeerFile     `json:"peer_files,omitempty"`
 	Edges        []HeardEdge    `json:"edges,omitempty"` // at a core's first shard
 
 	Links    []Link            `json:"links"`

@@ -13,6 +13,7 @@ var (
 		&Part{}, &DefinePlan{}, &Load{}, &Open{}, &Claim{}, &RememberTopUps{},
 	).Since(4,
 		&WithdrawPart{},
+		&Publish{},
 	)
 	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{}, &PartDone{}, &PlanDefined{}).Since(4,
 		&Withdrawn{},
@@ -37,6 +38,8 @@ func AsChange(request any) wire.Coder {
 	case Withdraw:
 		return &r
 	case WithdrawPart:
+		return &r
+	case Publish:
 		return &r
 	case Drain:
 		return &r

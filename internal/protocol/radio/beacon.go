@@ -77,11 +77,14 @@ func (m *Welcome) Code(c *wire.Codec) {
 	c.Fixed(m.Cookie[:])
 }
 
-// Listen returns the current record's message if that is a Listen, and otherwise nil.
-func (r *Reader) Listen() *Listen {
-	if r.Kind != KindClear || len(r.bytes) < listenPadding {
+// CellRequest returns the current record's message if that is a Listen or an AskFile, which are of no phone's session, and otherwise nil.
+func (r *Reader) CellRequest() wire.Coder {
+	if r.Kind != KindClear || len(r.bytes) < askFilePadding {
 		return nil
 	}
-	m, _ := r.Clear().(*Listen)
-	return m
+	switch m := r.Clear(); m.(type) {
+	case *Listen, *AskFile:
+		return m
+	}
+	return nil
 }

@@ -7,7 +7,10 @@ import (
 	"baton/internal/model/session"
 )
 
-var clearMessages = wire.NewUnion(&Attach{}, &Challenge{}, &Response{}, &Resume{}, &Refusal{}, &Ping{}, &LateReport{}, &LateCounted{}, &Question{}, &CountIs{}, &Offer{}, &Listen{}, &Welcome{}, &Beacon{}, &Page{})
+var clearMessages = wire.NewUnion(&Attach{}, &Challenge{}, &Response{}, &Resume{}, &Refusal{}, &Ping{}, &LateReport{}, &LateCounted{}, &Question{}, &CountIs{}, &Offer{}, &Listen{}, &Welcome{}, &Beacon{}, &Page{}).Since(4,
+	&AskFile{},
+	&FilePart{},
+)
 
 // maxSUCIBytes fits either profile's scheme output for any IMSI.
 const maxSUCIBytes = 64

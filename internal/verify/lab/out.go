@@ -138,6 +138,7 @@ func (r *run) alignSky(start time.Time) error {
 	}
 	f, sky := r.topology.File, *r.topology.Orbit
 	sky.Start, f.Orbit = start, &sky
+	f.Revision++ // its nodes read this directory, and take only a later revision
 	return f.Save(filepath.Join(r.federationDir(), federation.FileName))
 }
 

@@ -94,12 +94,18 @@ func (c *chaos) script() {
 		c.keepReshaping()
 		lengths = []time.Duration{8 * second, 16 * second, 24 * second}
 	}
+	if c.published != nil {
+		c.schedule(publishing, oneOf(c.world, 200*ms, second))
+	}
 	c.schedule(everyday, oneOf(c.world, 100*ms, 200*ms, 500*ms))
 	c.ambush(c.schedule(faults, oneOf(c.world, 300*ms, second, 4*second)), oneOf(c.world, 0, 0.05, 0.3))
 	c.run(oneOf(c.world, lengths...))
 	c.heal()
 	if c.growing {
 		c.finishReshaping()
+	}
+	if c.published != nil {
+		c.demandDocuments()
 	}
 	if c.chance(0.2) {
 		c.outliveMinorities()

@@ -31,7 +31,7 @@ type gatewayNode struct {
 func (g *gatewayNode) start() {
 	g.loop = g.host.newLoop(g.clock, g.turn)
 	g.counter = newCounter(g.id.String(), unbilledPerGateway)
-	cfg := mesh.Config{Topology: g.w.topology, Credentials: credentialsOf(g.id), Rand: g.w.entropy, Asymmetric: cheapKeys{}}
+	cfg := mesh.Config{Topology: g.w.recall(g.id).Topology, Credentials: credentialsOf(g.id), Rand: g.w.entropy, Asymmetric: cheapKeys{}}
 	var err error
 	g.gateway, err = gateway.New(cfg, g, func(_ mono.Time, carried session.Epoch, ip []byte) { g.w.taken(nil, g.counter, carried, ip) })
 	if err != nil {
@@ -39,6 +39,7 @@ func (g *gatewayNode) start() {
 	}
 	g.gateway.KeepCountsIn(g.clock.read(), &g.slate)
 	g.gateway.SetPacketWeight(g.w.layout.weight)
+	g.startGossip()
 	g.alarm.wake()
 }
 

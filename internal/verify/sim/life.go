@@ -52,9 +52,11 @@ func (n *node) start() {
 	l.controlAlarm = alarm{clock: n.clock, ring: l.turnControl}
 	n.life, n.lives = l, n.lives+1
 	w.log("%v starts", n.id)
+	recalled := w.recall(n.id)
 	var err error
 	l.driver, err = driver.New(driver.Config{
-		Topology: w.fileOf(n.id), Credentials: credentialsOf(n.id), FirstStart: n.lives == 1, KnownNew: n.lives == 1,
+		Topology: recalled.Topology, Documents: recalled, Fetched: l.fetcher(),
+		Credentials: credentialsOf(n.id), FirstStart: n.lives == 1, KnownNew: n.lives == 1,
 		ViaHome: w.layout.viaHome, LogBytes: w.layout.logBytes, MaxTasks: w.layout.maxTasks, PacketWeight: w.layout.weight,
 		Now: l.loop.now, UnixMs: func() int64 { return startUnixMs + (w.now + n.wallError).Milliseconds() },
 		Rand: w.entropy, Socket: l, Disk: l, Tap: l, Asymmetric: cheapKeys{},

@@ -56,8 +56,10 @@ func (n *node) kill(fate diskFate) {
 		n.disk.Crash(n.w.random.IntN(n.disk.Pending() + 1))
 	case diskOld:
 		n.disk, n.wiped = *n.oldDisk.Clone(), true
+		n.w.forgetDocuments(n.id)
 	case diskEmpty:
 		n.disk, n.wiped = memdisk.Disk{}, true
+		n.w.forgetDocuments(n.id)
 	}
 }
 

@@ -22,6 +22,7 @@ func init() {
 		admin.PutPlan{}, admin.PutSubscribers{}, admin.ChangeSubscribers{}, admin.GetSubscribers{}, admin.NewVector{},
 		admin.ReadLedger{}, admin.CommitLedger{}, admin.Announce{}, admin.Drain{}, admin.Inspect{},
 		admin.Done{}, admin.Refusal{}, []admin.Result{}, []admin.SubscriberInfo{}, admin.Vector{}, admin.LedgerPage{}, admin.Holding{},
+		admin.Publish{},
 	} {
 		if _, err := admin.Encode(v); err != nil {
 			panic(err)
@@ -40,20 +41,25 @@ func newOperator() operator {
 	return operator{calls: map[uint64]func(any){}, cursors: map[session.ShardID]uint64{}}
 }
 
-// call repeats a request, through any ground node, until it is answered.
+// call is request for one that must not be refused.
 func call[A any](w *world, to session.ShardID, request admin.Request[A], then func(A)) {
-	encoded, err := admin.Encode(request)
-	if err != nil {
-		w.fail("crash", "%v", err)
-	}
-	id := w.random.Uint64()
-	w.calls[id] = func(got any) {
+	w.request(to, request, func(got any) {
 		answer, ok := got.(A)
 		if !ok {
 			w.fail("agreement", "%v answered %+v with %+v", to, request, got)
 		}
 		then(answer)
+	})
+}
+
+// request repeats a request, through any ground node, until it is answered.
+func (w *world) request(to session.ShardID, request any, then func(answer any)) {
+	encoded, err := admin.Encode(request)
+	if err != nil {
+		w.fail("crash", "%v", err)
 	}
+	id := w.random.Uint64()
+	w.calls[id] = then
 	doors := w.nodesWhere(func(n *node) bool { return w.topology.Is(n.id.Core(), federation.Ground) })
 	try := func() bool {
 		l := oneOf(w, doors...).life

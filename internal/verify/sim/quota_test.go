@@ -16,6 +16,7 @@ import (
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/signed"
 	"baton/internal/protocol/stream"
 	"baton/internal/verify/sim/loops"
 )
@@ -44,6 +45,7 @@ var neverPlayed = map[string]string{
 	"shard.outOfStep":        "it needs an accepted loss too, and lists one peer",
 	"home.GiveSecret":        "it needs an edge, and the simulation has none",
 	"shard.gatewayPlaces":    "it needs a revision of the file, and the simulation has none; it lists the gateway nodes",
+	"shard.keepDocument":     "it needs a signed document, and touches no table but the few others",
 	"admin.Withdraw":         earlierLevel,
 	"home.Delivered":         earlierLevel,
 	"home.Upgrade":           earlierLevel,
@@ -180,6 +182,7 @@ func (s scene) playEveryChange() {
 	ask(w, home, admin.ChangeSubscribers{Changes: []admin.Change{{IMSI: unusedIMSI(1), Action: admin.Delete}}})
 	ask(w, home, admin.RememberTopUps{IMSI: a.sim.IMSI, TopUps: []admin.PastTopUp{{Bytes: 1}}})
 	ask(w, home, admin.Open{})
+	ask(w, home, admin.Publish{Document: signed.New(signed.File, 1, nil, nil)})
 	for _, filter := range []admin.MoveFilter{{To: otherGround}, {Cells: []session.Cell{100}, OpensUnixMs: 1}, {Cells: []session.Cell{102, 103}}} {
 		ask(w, planeA.Shard(0), admin.WithdrawPart{Filter: filter})
 	}

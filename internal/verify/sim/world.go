@@ -62,7 +62,8 @@ type world struct {
 	agenda
 	layout      layout
 	topology    *federation.Topology
-	unfinalised bool // it is built at the oldest level
+	unfinalised bool       // it is built at the oldest level
+	published   *published // nil unless documents are published in it
 	entropy     *rand.ChaCha8
 	random      *rand.Rand
 	trace       io.Writer // may be nil

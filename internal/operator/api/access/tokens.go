@@ -154,7 +154,26 @@ func (t *Tokens) Save(dir string) error {
 
 // EditTokens changes a federation directory's tokens. It holds a lock, so that
 // a token made at the same moment cannot undo a revocation.
-func EditTokens(dir string, edit func(*Tokens) error) (err error) {
+func EditTokens(dir string, edit func(*Tokens) error) error {
+	return rewriteTokens(dir, func(t *Tokens) error {
+		t.Revision++
+		return edit(t)
+	})
+}
+
+// CatchUp replaces a federation directory's tokens with the list in force, unless that is earlier, and returns the revision that it then has. No revocation is lost.
+func CatchUp(dir string, later *Tokens) (revision uint64, err error) {
+	err = rewriteTokens(dir, func(t *Tokens) error {
+		if later.Revision >= t.Revision {
+			*t = *later.Without(t.Revoked)
+		}
+		revision = t.Revision
+		return nil
+	})
+	return revision, err
+}
+
+func rewriteTokens(dir string, edit func(*Tokens) error) (err error) {
 	lock := flock.New(filepath.Join(dir, "."+TokensFile+".lock"))
 	if err := lock.Lock(); err != nil {
 		return err
@@ -167,7 +186,6 @@ func EditTokens(dir string, edit func(*Tokens) error) (err error) {
 	if err := edit(t); err != nil {
 		return err
 	}
-	t.Revision++
 	return t.Save(dir)
 }
 
@@ -203,6 +221,27 @@ func (t *Tokens) Revoke(name string) error {
 		return fmt.Errorf("%w %q", ErrNoSuchToken, name)
 	}
 	return nil
+}
+
+// Without returns the list with those hashes revoked too. It is t itself if they all are.
+func (t *Tokens) Without(hashes []string) *Tokens {
+	revoked := map[string]bool{}
+	for _, hash := range t.Revoked {
+		revoked[hash] = true
+	}
+	next := *t
+	next.Revoked = slices.Clip(t.Revoked)
+	for _, hash := range hashes {
+		if !revoked[hash] {
+			revoked[hash] = true
+			next.Revoked = append(next.Revoked, hash)
+		}
+	}
+	if len(next.Revoked) == len(t.Revoked) {
+		return t
+	}
+	next.Tokens = slices.DeleteFunc(slices.Clone(t.Tokens), func(k Token) bool { return revoked[k.SHA256] })
+	return &next
 }
 
 // Find returns the token that has this secret. It compares hashes, so its

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,8 +11,10 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/signed"
 )
 
 // oneNodeLimit bounds a question that only one node can answer.
@@ -87,27 +88,31 @@ func (c *Client) ClaimFile(ctx context.Context, node session.NodeID, claim model
 }
 
 // OfferTokens gives one node, once, a later revision of the tokens.
-func (c *Client) OfferTokens(ctx context.Context, node session.NodeID, file model.SignedFile) error {
+func (c *Client) OfferTokens(ctx context.Context, node session.NodeID, file model.SignedTokens) error {
 	return c.send(ctx, node, request{method: http.MethodPut, path: "/v1/node/tokens", body: file}, oneNodeLimit)
 }
 
-// RunningWithout returns a node that answers where old has it, and goes by another file than the client's, or zero. It needs no token. No request may be under way.
-func (c *Client) RunningWithout(ctx context.Context, old *federation.Topology) session.NodeID {
-	t := c.Topology()
-	c.SetTopology(old)
-	defer c.SetTopology(t)
-	nodes, digest := old.Nodes(), t.Digest()
-	var asking sync.WaitGroup
-	for i, node := range nodes {
-		asking.Go(func() {
-			var header http.Header
-			if c.send(ctx, node, request{method: http.MethodGet, path: "/healthz", answer: &header}, oneNodeLimit) != nil || header.Get(model.FileHeader) == digest {
-				nodes[i] = 0
-			}
-		})
-	}
-	asking.Wait()
-	return cmp.Or(nodes...)
+// IsListed reports whether the client's token is in a list.
+func (c *Client) IsListed(tokens *access.Tokens) bool {
+	_, listed := tokens.Find(c.token)
+	return listed
+}
+
+// OfferDocuments gives one node, once, documents that the authority has signed.
+func (c *Client) OfferDocuments(ctx context.Context, node session.NodeID, documents ...signed.Document) error {
+	return c.send(ctx, node, request{method: http.MethodPut, path: "/v1/node/documents", body: model.Documents{Documents: documents}}, oneNodeLimit)
+}
+
+// Publish commits a revision of the federation file.
+func (c *Client) Publish(ctx context.Context, file signed.Document) error {
+	return c.do(ctx, request{method: http.MethodPut, path: "/v1/node/file/publish", near: c.Topology().GroundShards[0], body: file})
+}
+
+// Tokens returns the text of the tokens that a ground node goes by.
+func (c *Client) Tokens(ctx context.Context) (string, error) {
+	var file model.NodeFile
+	err := c.do(ctx, request{method: http.MethodGet, path: "/v1/tokens/backup", answer: &file})
+	return file.YAML, err
 }
 
 // FileInForce returns the latest federation file that a running ground node goes by. It asks each once.

@@ -1,0 +1,33 @@
+package federation
+
+import (
+	"net/netip"
+	"time"
+)
+
+// hiddenHost stands for every gateway node's address. It is on loopback, so no phone makes a route to it.
+var hiddenHost = netip.AddrFrom4([4]byte{127, 255, 255, 254})
+
+// Public returns the part of the file that a phone goes by, which any node gives to whoever asks by radio.
+// It has the serving nodes' radio addresses, the pools, the routes and the sky. It does not say where APIs, sites, gateways,
+// edges and gNBs are, or whose credentials have ended. A key that is not cleared here is public.
+func (f *File) Public() File {
+	public := f.Clone()
+	public.Access, public.Restore, public.FormerPools, public.TopUpsKnownFrom, public.Credentials = Access{}, Restore{}, nil, time.Time{}, nil
+	var hidden uint16 // gateway nodes, each of which needs an address of its own
+	for i, c := range public.Cores {
+		if c.Kind == Edge {
+			public.Cores[i] = Core{ID: c.ID, Name: c.Name, Kind: Retired}
+		}
+		for _, shard := range c.Shards {
+			for r, n := range shard.Nodes {
+				shard.Nodes[r] = Node{Address: n.Address, Host: n.Host}
+				if c.Kind == Gateway {
+					hidden++
+					shard.Nodes[r] = Node{Address: netip.AddrPortFrom(hiddenHost, hidden), Retire: n.Retire}
+				}
+			}
+		}
+	}
+	return public
+}

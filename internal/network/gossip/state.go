@@ -1,0 +1,94 @@
+// Package gossip brings the federation's signed documents to every node, gateway and edge: the federation
+// file, its public part, the tokens and the revocations. Each process pulls what it lacks, so none needs a quorum.
+//
+// State and Peer are pure, and the simulation runs them. Follower gives a process's State a goroutine, a disk and name look-ups.
+package gossip
+
+import (
+	"errors"
+	"fmt"
+
+	"go.yaml.in/yaml/v4"
+
+	"baton/internal/model/federation"
+	"baton/internal/protocol/signed"
+)
+
+// State is what a process goes by. It is immutable, and its Topology has every revocation of its Documents.
+type State struct {
+	Topology  *federation.Topology
+	Documents signed.Set
+	digest    string // of Topology; it takes too long to work out on a packet loop
+}
+
+// NewState returns the state of a process that has only its machine's file.
+func NewState(t *federation.Topology) State { return State{Topology: t, digest: t.Digest()} }
+
+// With checks a document, and returns the state that has it. It may take tens of milliseconds.
+func (s State) With(d signed.Document, verify signed.Verifier) (State, error) {
+	text, err := d.Open(verify)
+	if err != nil || !s.Documents.Lacks(d.Version) {
+		return s, err
+	}
+	t, err := parse(d.Version, text)
+	if err != nil {
+		return s, err
+	}
+	next := s
+	next.Documents = s.Documents.With(d)
+	switch {
+	case d.Kind == signed.Revocations:
+		return next.goingBy(s.Topology), nil
+	case d.Kind == signed.File && t.Revision > s.Topology.Revision:
+		next, err = next.WithFile(t)
+	}
+	if err != nil {
+		return s, err
+	}
+	return next, nil
+}
+
+// WithFile returns the state that goes by another federation file. The caller vouches for its source.
+func (s State) WithFile(t *federation.Topology) (State, error) {
+	next := s.goingBy(t)
+	if err := next.Topology.Succeeds(s.Topology); err != nil {
+		return s, err
+	}
+	if t.Revision == s.Topology.Revision && next.digest != s.digest {
+		return s, federation.ErrEdited
+	}
+	return next, nil
+}
+
+func (s State) goingBy(t *federation.Topology) State {
+	t = t.WithRevoked(s.Documents.Revoked().Nodes)
+	if t != s.Topology {
+		s.Topology, s.digest = t, t.Digest()
+	}
+	return s
+}
+
+// parse fails unless a signed text is of the kind and revision that its unsigned header gives. It returns the federation file, if it is one.
+func parse(v signed.Version, text []byte) (t *federation.Topology, err error) {
+	var stated struct {
+		Revision uint64
+		Cores    []any
+	}
+	switch v.Kind {
+	case signed.File, signed.PublicFile:
+		t, err = federation.Parse(federation.FileName, text)
+		if err != nil {
+			return nil, err
+		}
+		stated.Revision = t.Revision
+	case signed.Tokens:
+		if yaml.Unmarshal(text, &stated) != nil || stated.Cores != nil {
+			return nil, errors.New("it is not a list of tokens")
+		}
+	case signed.Revocations:
+	}
+	if stated.Revision != v.Revision {
+		return nil, fmt.Errorf("it has revision %d, and was sent as %d", stated.Revision, v.Revision)
+	}
+	return t, nil
+}

@@ -1,0 +1,110 @@
+package tunnel
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/network/gossip"
+	"baton/internal/protocol/signed"
+	"baton/internal/tun"
+)
+
+// A phone goes by the public part of the federation file. Later revisions reach it by radio. It also follows
+// its machine's file, since only that can tell it of a restored federation, which has another authority.
+
+// heardFile is beside the phone's federation file, and holds the latest that came by radio.
+const heardFile = "federation.heard.yaml"
+
+func heardPath(file string) string { return filepath.Join(filepath.Dir(file), heardFile) }
+
+// StartingTopology returns the public part of t, which came from a file, or a later revision that a phone has kept beside that.
+func StartingTopology(t *federation.Topology, file string) (*federation.Topology, error) {
+	t, err := federation.New(t.Public())
+	if err != nil {
+		return nil, err
+	}
+	heard, err := federation.Load(heardPath(file))
+	if err == nil && heard.Revision > t.Revision && heard.Succeeds(t) == nil {
+		t = heard
+	}
+	return t, nil
+}
+
+// fileFollower checks each new federation file beside the loop, and then gives it to the loop.
+type fileFollower struct {
+	Phone
+	loop    *tun.Loop
+	fetched chan signed.Document // has room for one
+}
+
+// offer never waits. A file that it drops is fetched again.
+func (f *fileFollower) offer(d signed.Document) {
+	select {
+	case f.fetched <- d:
+	default:
+	}
+}
+
+func (f *fileFollower) run(ctx context.Context) {
+	watcher, report := federation.Watcher{Path: f.File}, gossip.Logging(func(trouble string) { f.Log.Print(trouble) })
+	var troubles gossip.Troubles
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case d := <-f.fetched:
+			troubles.NotSaved = f.takeFetched(ctx, d)
+		case <-time.After(federation.RereadEvery):
+			troubles.Rejected = watcher.Check(f.Topology, f.adopt)
+		}
+		if errors.Is(troubles.Rejected, federation.ErrBehind) {
+			troubles.Rejected = nil
+		}
+		report(troubles)
+	}
+}
+
+func (f *fileFollower) takeFetched(ctx context.Context, d signed.Document) error {
+	t, err := gossip.OpenPublic(d, f.Topology)
+	if err == nil {
+		t, _ = t.Resolve(ctx, net.DefaultResolver, f.Topology) // the watcher tries again
+		err = f.adopt(t)
+	}
+	if err != nil {
+		return fmt.Errorf("it refuses a federation file that came by radio: %w", err)
+	}
+	f.Log.Printf("it has revision %d of the federation file, by radio", t.Revision)
+	return t.Save(heardPath(f.File))
+}
+
+func (f *fileFollower) adopt(t *federation.Topology) error {
+	t, err := federation.New(t.Public())
+	if err != nil {
+		return err
+	}
+	if err := mayFollow(t, f.Topology); err != nil {
+		return err
+	}
+	f.Coverage.Prepare(t)
+	f.Topology = t
+	f.loop.SetTopology(t)
+	return nil
+}
+
+// restores reports whether next is a federation that was made from a backup, in place of old. Its SIMs work as they are.
+func restores(next, old *federation.Topology) bool {
+	return next.Generation > old.Generation && next.HomeKey == old.HomeKey && next.MCC == old.MCC && next.MNC == old.MNC
+}
+
+// mayFollow is Succeeds for a phone, which has no credentials to tie it to one generation.
+func mayFollow(next, old *federation.Topology) error {
+	if restores(next, old) {
+		return nil
+	}
+	return next.Succeeds(old)
+}
