@@ -330,7 +330,7 @@ func TestChecksums(t *testing.T) {
 	}
 	paper := newStationery()
 	for size := headerBytes + noteBytes; size <= len(paper); size++ {
-		want := packet{note{1, history.Nobody, 3, 4, 5, 6, mono.Time(size) << 40, 7}, 0xc6120001, 0x0a000002, size%2 == 0, size}
+		want := packet{note{1, history.Nobody, 3, 4, 5, 6, mono.Time(size) << 40, 7}, 0xc6120001, 0x0a000002, size%2 == 0, false, size}
 		ip := paper.write(&want)
 		pseudo := slices.Concat(ip[12:20], []byte{0, udpNumber}, ip[24:26], ip[ipBytes:])
 		var got packet

@@ -41,6 +41,7 @@ type packet struct {
 	note
 	source, destination session.Address
 	voice               bool
+	unmarked            bool // it is voice that was carried as data, and so has lost DSCP 46
 	size                int
 }
 
@@ -96,7 +97,8 @@ func (p *packet) read(ip []byte) bool {
 	p.crowd, p.from, p.to, p.seq = be.Uint32(n[0:]), int32(be.Uint32(n[4:])), int32(be.Uint32(n[8:])), be.Uint32(n[12:])
 	p.epoch, p.version, p.due, p.stream = session.Epoch(be.Uint32(n[16:])), session.Version(be.Uint32(n[20:])), mono.Time(be.Uint64(n[24:])), be.Uint32(n[32:])
 	p.source, p.destination = session.Address(be.Uint32(ip[12:])), session.Address(be.Uint32(ip[16:]))
-	p.voice, p.size = ip[1]&^3 == expedited, len(ip)
+	p.voice, p.size = be.Uint16(ip[ipBytes:]) == voicePort, len(ip)
+	p.unmarked = p.voice && ip[1]&^3 != expedited
 	return true
 }
 

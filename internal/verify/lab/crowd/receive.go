@@ -168,7 +168,7 @@ func (c *Crowd) creditSender(now mono.Time, carried carriage, pkt *packet, first
 // arriveVoice counts a copy of a frame or a tone, and reports whether it is the first.
 func (c *Crowd) arriveVoice(now mono.Time, pkt *packet) bool {
 	s, delay := &c.streams[pkt.stream], now.Sub(pkt.due)
-	first, heard := s.isFirst(pkt.due), delay <= history.HeardWithin
+	first, heard := s.isFirst(pkt.due), delay <= history.HeardWithin && !pkt.unmarked
 	s.arrived = max(s.arrived, pkt.seq)
 	switch {
 	case pkt.seq == 0:
