@@ -23,7 +23,10 @@ const (
 )
 
 // figures are the host's own counts.
-type figures struct{ strangers, uncoded, overflows atomic.Uint64 }
+type figures struct {
+	strangers, uncoded, overflows atomic.Uint64
+	late                          uint64 // packets; only the loop uses it
+}
 
 // Health is what the loop last said of itself. Any goroutine may read it.
 type Health struct{ last atomic.Pointer[reading] }
@@ -98,6 +101,7 @@ func (l *loop) refusal(now mono.Time, ofSetup *edge.Refusal) string {
 func (l *loop) counters(ofEdge edge.Counters) map[string]uint64 {
 	counters := map[string]uint64{
 		"edge_addresses_refused": l.figures.strangers.Load(),
+		"edge_packets_late":      l.figures.late,
 		"edge_ngap_faults":       l.figures.uncoded.Load(),
 		"edge_gnbs_not_reading":  l.figures.overflows.Load(),
 	}

@@ -17,8 +17,10 @@ import (
 const (
 	// gather is how long packets may wait to share a system call and a datagram.
 	gather = time.Millisecond
-	// readsPerTurn is how many batches a turn may take from each socket. They are more than come during its signalling, so that never leaves voice behind.
-	readsPerTurn = 32
+	// A turn reads each socket until it has datagramsPerTurn. They are more than come during its signalling, so that never leaves voice behind.
+	datagramsPerTurn = 2048
+	// A packet is late if it has waited lateAfter to be read.
+	lateAfter = 10 * time.Millisecond
 	// A batch of fullBatch datagrams may have left some behind.
 	fullBatch = 64
 	// eventsPerTurn bounds how long signalling keeps the loop from packets.
@@ -46,6 +48,7 @@ type loop struct {
 
 	topology     *federation.Topology // that the Edge has
 	associations map[edge.Association]*association
+	spokenTo     []*association // in this turn
 	turnedAt     mono.Time
 	dueAt        mono.Time
 	reportAt     mono.Time
@@ -82,12 +85,13 @@ func (l *loop) turn(limit mono.Time) {
 		l.state = s
 		l.peer.SetState(*s)
 	}
-	for reads := 1; ; reads++ {
+	for taken := 0; ; {
 		for i := range fromCore {
 			fromCore[i].Waited += now.Sub(l.core.ReadAt()) // the process may have been paused since
 		}
 		l.edge.FromCore(now, fromCore)
-		if len(fromCore) < fullBatch || reads == readsPerTurn {
+		taken += len(fromCore)
+		if len(fromCore) < fullBatch || taken >= datagramsPerTurn {
 			break
 		}
 		fromCore = l.core.Read(0, 0)
@@ -99,9 +103,7 @@ func (l *loop) turn(limit mono.Time) {
 	if len(l.events) >= eventsPerTurn {
 		l.edge.Behind(now)
 	}
-	for reads := 0; reads == 0 || reads < readsPerTurn && l.n3.Backlog(); reads++ {
-		l.edge.FromGNBs(now, l.n3.Read(0, 0))
-	}
+	l.readN3(now)
 	if now >= l.reportAt {
 		l.report(now)
 	}
@@ -109,6 +111,19 @@ func (l *loop) turn(limit mono.Time) {
 	l.n3.Flush()
 	l.edge.Proxy().Sent()
 	l.core.Flush()
+	l.flushN2()
+}
+
+func (l *loop) readN3(now mono.Time) {
+	for taken, more := 0, true; more && taken < datagramsPerTurn; more = l.n3.Backlog() {
+		batch := l.n3.Read(0, 0)
+		for i := 0; i < len(batch) && batch[i].Waited >= lateAfter; i++ {
+			l.figures.late++
+			l.edge.Behind(now)
+		}
+		l.edge.FromGNBs(now, batch)
+		taken += len(batch)
+	}
 }
 
 // N3 implements edge.Output.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 
 	"baton/internal/base/mono"
 	"baton/internal/edge"
@@ -21,8 +22,10 @@ var errNotReading = errors.New("it does not read what it is sent")
 // association is a gNB's, with the queue of its writer.
 type association struct {
 	sctp.Association
-	id    edge.Association
-	queue chan outgoing // the loop makes it, and closes it
+	id      edge.Association
+	queue   chan []outgoing // a batch for each turn. The loop makes it, and closes it.
+	batch   []outgoing      // of this turn
+	waiting atomic.Int64    // the messages in both
 }
 
 type outgoing struct {
@@ -89,18 +92,28 @@ func (l *loop) read(ctx context.Context, a *association) {
 }
 
 func (l *loop) write(a *association) {
-	for out := range a.queue {
+	for batch := range a.queue {
+		if l.writeBatch(a, batch) != nil {
+			a.Abort() // its reader tells the loop
+			return
+		}
+		a.waiting.Add(-int64(len(batch)))
+	}
+}
+
+func (l *loop) writeBatch(a *association, batch []outgoing) error {
+	for _, out := range batch {
 		data, err := n2.Encode(out.message)
 		if err != nil {
 			l.figures.uncoded.Add(1)
 			l.log.Error("a message for a gNB could not be coded", "error", err)
 			continue
 		}
-		if a.Write(sctp.Message{Stream: out.stream, PPID: n2.PPID, Data: data}) != nil {
-			a.Abort() // its reader tells the loop
-			return
+		if err := a.Write(sctp.Message{Stream: out.stream, PPID: n2.PPID, Data: data}); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 func (l *loop) take(now mono.Time, e event) {
@@ -115,7 +128,7 @@ func (l *loop) take(now mono.Time, e event) {
 		l.edge.AssociationDown(now, a.id)
 	case l.edge.AssociationUp(now, a.id, a.Peer().Addr(), a.Streams()):
 		l.log.Info("an association is up", "gnb", a.Peer(), "streams", a.Streams())
-		a.queue = make(chan outgoing, waitingMessages)
+		a.queue = make(chan []outgoing, waitingMessages)
 		l.associations[a.id] = a
 		go l.write(a)
 	default:
@@ -129,13 +142,29 @@ func (l *loop) N2(id edge.Association, stream uint16, m n2.Message) {
 	if a == nil {
 		return
 	}
-	select {
-	case a.queue <- outgoing{stream, m}:
-	default:
+	if a.waiting.Load() == waitingMessages {
 		l.log.Warn("a gNB is aborted", "gnb", a.Peer(), "why", errNotReading)
 		l.figures.overflows.Add(1)
 		l.Abort(id)
+		return
 	}
+	if len(a.batch) == 0 {
+		l.spokenTo = append(l.spokenTo, a)
+	}
+	a.batch = append(a.batch, outgoing{stream, m})
+	a.waiting.Add(1)
+}
+
+// flushN2 gives each writer its turn's messages at once. They then cost one wake-up, and share packets.
+func (l *loop) flushN2() {
+	for _, a := range l.spokenTo {
+		if l.associations[a.id] == a {
+			a.queue <- a.batch
+		}
+		a.batch = nil
+	}
+	clear(l.spokenTo)
+	l.spokenTo = l.spokenTo[:0]
 }
 
 // Abort implements edge.Output.
