@@ -58,7 +58,7 @@ func edgeCommand() *cobra.Command {
 			}
 		}
 		cpu.AskForShortSlices()
-		memory.AskForHugePages(memory.LargeHeap)
+		memory.PrepareRoomyHeap(cmd.Context(), memory.LargeHeap)
 		p, err := deploy.OpenStateless(*dir, *data, func(t *federation.Topology) (session.NodeID, error) { return edgeNode(t, args) })
 		if err != nil {
 			return err

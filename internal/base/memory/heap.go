@@ -48,21 +48,24 @@ const (
 // each goroutine that allocates, for the whole collection if a snapshot has
 // just taken the room. It starts fewer while pressed, which it calls from another goroutine, reports true.
 func PrepareHeap(ctx context.Context, hugeBytes int, pressed func() bool) {
-	start, size := AskForHugePages(hugeBytes)
-	debug.SetGCPercent(backstopPercent)
-	go keepHeap(ctx, start, size, pressed)
+	prepareHeap(ctx, hugeBytes, 1, pressed)
 }
 
-// AskForHugePages is the first step of PrepareHeap alone, for a process that makes too much garbage for the rest. It returns the space that it has advised.
-func AskForHugePages(bytes int) (start, size uintptr) {
-	space := claim(bytes)
+// PrepareRoomyHeap is PrepareHeap with four times the garbage, for a process that makes much.
+func PrepareRoomyHeap(ctx context.Context, hugeBytes int) {
+	prepareHeap(ctx, hugeBytes, 4, func() bool { return true })
+}
+
+func prepareHeap(ctx context.Context, hugeBytes int, times float64, pressed func() bool) {
+	space := claim(hugeBytes)
 	_ = unix.Madvise(space, unix.MADV_HUGEPAGE)
-	start, size = uintptr(unsafe.Pointer(unsafe.SliceData(space))), uintptr(len(space))
+	start, size := uintptr(unsafe.Pointer(unsafe.SliceData(space))), uintptr(len(space))
 	debug.FreeOSMemory()
-	return start, size
+	debug.SetGCPercent(backstopPercent)
+	go keepHeap(ctx, start, size, times, pressed)
 }
 
-func keepHeap(ctx context.Context, start, size uintptr, pressed func() bool) {
+func keepHeap(ctx context.Context, start, size uintptr, times float64, pressed func() bool) {
 	var pressedAt time.Time
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	ticker := time.NewTicker(lookEvery)
@@ -73,7 +76,7 @@ func keepHeap(ctx context.Context, start, size uintptr, pressed func() bool) {
 		if pressed() {
 			pressedAt = time.Now()
 		}
-		limit := func(share float64) uint64 { return live + uint64(share*max(float64(live), leastLive)) }
+		limit := func(share float64) uint64 { return live + uint64(times*share*max(float64(live), leastLive)) }
 		if held >= limit(share) && (time.Since(pressedAt) > pressedFor || held >= live+uint64(share/mostShare*pressedBytes)) {
 			runtime.GC()
 			share = leastShare + rand.Float64()*(mostShare-leastShare)
