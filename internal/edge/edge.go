@@ -72,7 +72,8 @@ type Edge struct {
 
 	outbox  []outgoing
 	touched []*ue
-	record  []byte // the one that is being coded
+	keeping record // the one that is being kept,
+	record  []byte // and its coding
 
 	registering, fetching int
 	counters              Counters

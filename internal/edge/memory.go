@@ -86,7 +86,8 @@ func (e *Edge) keepAndSend() {
 }
 
 func (e *Edge) keep(u *ue) {
-	r := record{context: u.context, service: u.service, leavesByUnixMs: u.window.closesUnixMs}
+	r := &e.keeping
+	*r = record{context: u.context, service: u.service, leavesByUnixMs: u.window.closesUnixMs}
 	if u.conn == nil {
 		r.idleSince = u.idleSince
 	}
@@ -96,7 +97,7 @@ func (e *Edge) keep(u *ue) {
 			r.teid, r.downlink, r.flows = c.teid, c.downlink, c.flows
 		}
 	}
-	e.record = wire.Append(e.record[:0], &r)
+	e.record = wire.Append(e.record[:0], r)
 	if !bytes.Equal(e.record, u.kept) {
 		u.kept = append(u.kept[:0], e.record...)
 		e.proxy.Remember(e.now, u.phone, u.kept)

@@ -79,28 +79,42 @@ func parse(t nas.MsgType, b []byte) (nas.Message, uint8) {
 	if end > len(b) {
 		return nil, ie.Cause5GMM_InvalidMandatoryInfo
 	}
-	kept, rest, wanted := slices.Clone(b[:end]), b[end:], slices.Clone(l.read)
+	elements := l.wanted(t, b[end:])
+	kept := append(make([]byte, 0, len(b)), b[:end]...)
+	for _, element := range elements {
+		kept = append(kept, element...)
+	}
+	if m, err := nas.Parse(kept, nil); err == nil {
+		return m, 0
+	}
+	kept = kept[:end]
 	m, err := nas.Parse(kept, nil)
 	if err != nil {
 		return nil, ie.Cause5GMM_InvalidMandatoryInfo
 	}
-	for len(wanted) > 0 && len(rest) > 0 && elementSize(t, rest) <= len(rest) {
-		element, id := rest[:elementSize(t, rest)], rest[0]
-		rest = rest[len(element):]
-		if id >= 0x80 {
-			id &= 0xf0
-		}
-		i := slices.Index(wanted, id)
-		if i < 0 {
-			continue
-		}
-		wanted = slices.Delete(wanted, i, i+1) // only the first counts (TS 24.501 7.6.3)
+	for _, element := range elements {
 		longer := append(kept, element...)
 		if fuller, err := nas.Parse(longer, nil); err == nil {
 			m, kept = fuller, longer
 		}
 	}
 	return m, 0
+}
+
+// wanted returns those of a message's optional elements that the edge reads.
+func (l layout) wanted(t nas.MsgType, rest []byte) (elements [][]byte) {
+	for wanted := slices.Clone(l.read); len(wanted) > 0 && len(rest) > 0 && elementSize(t, rest) <= len(rest); {
+		element, id := rest[:elementSize(t, rest)], rest[0]
+		rest = rest[len(element):]
+		if id >= 0x80 {
+			id &= 0xf0
+		}
+		if i := slices.Index(wanted, id); i >= 0 {
+			wanted = slices.Delete(wanted, i, i+1) // only the first counts (TS 24.501 7.6.3)
+			elements = append(elements, element)
+		}
+	}
+	return elements
 }
 
 // parseMM is parse for what should be a plain 5GMM message.
