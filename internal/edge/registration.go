@@ -162,8 +162,7 @@ func (e *Edge) keyed(u *ue, kamf [32]byte) {
 		return
 	}
 	u.registration.keyed = true
-	u.security.kamf = kamf
-	u.security.deriveKeys()
+	u.security.setKey(kamf)
 	command := u.securityModeCommand()
 	command.Additional5GSecInfo = &ie.Additional5GSecInfo{RINMR: true}
 	ask := func() {

@@ -176,7 +176,6 @@ func (e *Edge) changeKey(f *fetch) {
 	r.keyed, r.endsAt = true, e.now.Add(proofWait)
 	u.former, u.shared = new(r.after), false
 	u.security = security{kamf: r.kamf, ksi: r.ksi, nea: r.after.nea, nia: r.after.nia}
-	u.security.deriveKeys()
 	e.transport(f.conn, e.sealedAs(u, nas.SecHdrTypeIntegrityProtectedWithNew5gNasSecCtx, u.securityModeCommand()))
 	e.rest(u, proofWait)
 }

@@ -27,7 +27,7 @@ type security struct {
 	// handover, in which the UE uses any NH that its gNB was given at a path switch.
 	hopsAhead, hopsAheadOfXn uint8
 
-	kenc, kint [16]byte // derived from the above
+	kenc, kint [16]byte // derived from the above when first needed, since most copies of a context are never used
 }
 
 const (
@@ -57,10 +57,9 @@ func (s *security) Code(c *wire.Codec) {
 	if s.nea > 3 || s.nia < 1 || s.nia > 3 || s.hop.NCC > 7 {
 		c.Fail()
 	}
-	s.deriveKeys()
 }
 
-func (s *security) deriveKeys() { s.kenc, s.kint = aka.NASKeys(s.kamf, s.nea, s.nia) }
+func (s *security) setKey(kamf [32]byte) { s.kamf, s.kint = kamf, [16]byte{} }
 
 // capabilities is the value of a UE security capability element (TS 24.501 9.11.3.54): an octet each for NEA, NIA, and
 // perhaps EEA and EIA, whose highest bit is algorithm 0.
@@ -98,6 +97,9 @@ func (c capabilities) forGNB() n2.Algorithms {
 
 // at returns the library's view of the context, for one message.
 func (s *security) at(count uint32) *nas.SecCtx {
+	if s.kint == [16]byte{} {
+		s.kenc, s.kint = aka.NASKeys(s.kamf, s.nea, s.nia)
+	}
 	c := &nas.Count{Count: count}
 	return &nas.SecCtx{
 		Bearer: nas.Bearer3GPP, UplinkCount: c, DownlinkCount: c,

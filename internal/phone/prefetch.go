@@ -93,22 +93,14 @@ func (b *Beam) prefetchReceiver(p *phone, link int) {
 		return
 	case 1:
 		p.prefetchFlows(heardBytes)
-		if p.relayed != nil { // for its books
-			memory.PrefetchAll(p.flows)
-			memory.PrefetchAll(&p.counts)
-		}
 		for i := 0; p.takesData && i < len(p.streams.inUse); i++ {
 			p.streams.inUse[i].records.Prefetch()
 		}
 	case 2:
 		if p.flows != nil {
-			if from := p.flows.sources.fromGateways; len(from) > 0 {
-				memory.PrefetchAll(from[0])
-			}
+			from := p.flows.sources.fromGateways // each epoch has added one
+			memory.PrefetchEach(from[max(len(from)-3, 0):], unsafe.Sizeof(source{}))
 			memory.PrefetchAll(p.flows.received)
-		}
-		if p.relayed != nil {
-			memory.PrefetchAll(unsafe.SliceData(p.counts))
 		}
 		if len(p.outlays) > 0 { // for the acknowledgements that ride on voice
 			memory.PrefetchAll(p.outlays[0].flow)
@@ -116,4 +108,19 @@ func (b *Beam) prefetchReceiver(p *phone, link int) {
 		}
 	}
 	b.alsoFetch(p.index, link-1)
+}
+
+// prefetchBooks fetches what TakeBooks needs of a phone, and its packet did not.
+func (b *Beam) prefetchBooks(dirty, link int) {
+	switch p := b.dirty[dirty]; link {
+	case 0:
+		memory.PrefetchAll(&p.counts)
+		if p.flows != nil {
+			memory.PrefetchAll(&p.flows.sentToPhones)
+		}
+	case 1:
+		memory.PrefetchAll(unsafe.SliceData(p.counts))
+	default:
+		memory.PrefetchEach(p.counts, unsafe.Sizeof(count{}))
+	}
 }

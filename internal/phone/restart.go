@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -103,7 +104,8 @@ func (b *Beam) noteBooks(p *phone) {
 // TakeBooks gives keep the books of each relayed phone whose books have changed since it was last called. They are valid only during
 // the call. With a nil keep it only forgets those changes.
 func (b *Beam) TakeBooks(keep func(i Index, books []byte)) {
-	for _, p := range b.dirty {
+	for i, p := range b.dirty {
+		memory.Ahead(i, len(b.dirty), 3, 2, b.prefetchBooks)
 		p.relayed.booksDirty = false
 		if keep != nil && p.state != off {
 			b.bookRecord.fill(p)

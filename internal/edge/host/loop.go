@@ -26,10 +26,11 @@ const (
 	// eventsPerTurn bounds how long signalling keeps the loop from packets.
 	eventsPerTurn = 64
 	// waitingEvents is the most that the readers may have decoded. Beyond it they wait, and SCTP's window holds the gNBs back.
-	waitingEvents = 1024
+	waitingEvents = 1 << 14
+	waitingUrgent = 256
 )
 
-// loop owns the Edge, and is its edge.Output. Other goroutines use only events, files, latest, stranger and core.Wake.
+// loop owns the Edge, and is its edge.Output. Other goroutines use only events, urgent, files, latest, stranger and core.Wake.
 type loop struct {
 	self   session.NodeID
 	log    *slog.Logger
@@ -38,9 +39,9 @@ type loop struct {
 	core   Socket
 	n3     *udp.Conn
 
-	events   chan event
-	latest   atomic.Pointer[federation.Topology]
-	stranger atomic.Pointer[stranger]
+	events, urgent chan event
+	latest         atomic.Pointer[federation.Topology]
+	stranger       atomic.Pointer[stranger]
 
 	files *gossip.Follower
 	peer  *gossip.Peer
@@ -60,7 +61,7 @@ type loop struct {
 func newLoop(e Edge) *loop {
 	l := &loop{
 		self: e.Credentials.Node, log: e.Log, health: e.Health, topology: e.Topology,
-		events: make(chan event, waitingEvents), associations: map[edge.Association]*association{},
+		events: make(chan event, waitingEvents), urgent: make(chan event, waitingUrgent), associations: map[edge.Association]*association{},
 	}
 	l.latest.Store(e.Topology)
 	return l
@@ -72,7 +73,7 @@ func (l *loop) turn(limit mono.Time) {
 	if l.n3.Backlog() || len(l.events) >= eventsPerTurn {
 		notBefore = 0
 	}
-	if l.n3.Backlog() || len(l.events) > 0 {
+	if l.n3.Backlog() || len(l.events)+len(l.urgent) > 0 {
 		until = notBefore
 	}
 	fromCore := l.core.Read(notBefore, until)
@@ -97,7 +98,11 @@ func (l *loop) turn(limit mono.Time) {
 		fromCore = l.core.Read(0, 0)
 		now = mono.Now()
 	}
-	for range min(len(l.events), eventsPerTurn) {
+	ordinary := min(len(l.events), eventsPerTurn) // counted first, so that none passes an urgent one
+	for range len(l.urgent) {
+		l.take(now, <-l.urgent)
+	}
+	for range ordinary {
 		l.take(now, <-l.events)
 	}
 	if len(l.events) >= eventsPerTurn {

@@ -75,7 +75,7 @@ func (l *loop) read(ctx context.Context, a *association) {
 	defer a.Abort()
 	for next := (event{from: a}); ; {
 		select {
-		case l.events <- next:
+		case l.queueFor(next.message) <- next:
 			l.core.Wake()
 		case <-ctx.Done():
 			return
@@ -89,6 +89,16 @@ func (l *loop) read(ctx context.Context, a *association) {
 			next.message = n2.Decode(m.Data)
 		}
 	}
+}
+
+// queueFor lets the messages that end a handover pass all others, since its call is silent until then. Each follows an answer
+// of the edge's, so it passes nothing that it depends on.
+func (l *loop) queueFor(m n2.Message) chan<- event {
+	switch m.(type) {
+	case *n2.HandoverNotify, *n2.UplinkRANStatusTransfer:
+		return l.urgent
+	}
+	return l.events
 }
 
 func (l *loop) write(a *association) {
