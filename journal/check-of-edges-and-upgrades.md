@@ -68,7 +68,7 @@ At 88f3133, once each:
 - A killed gNB is sent 47 kB, where it was 5.8 MB.
 - The scenarios of 506, 507 and 508 break no promise. An edge that is away for 1 s still drops its calls.
 - PacketRusher's first run holds as before.
-- 509, 510 and 512 still show.
+- 509, 510 and 512 still show. 506 came back in the scenario of 510 at 4f49f60, so it is not known to be fixed.
 
 ## Seen, and left
 
