@@ -139,7 +139,7 @@ func (r *rig) newSite(id session.NodeID) *site {
 		if s.behind {
 			s.Behind(r.Now())
 		}
-		defer s.Proxy().Sent()
+		defer s.Proxy().KeepBooks()
 		return s.Flush(r.Now())
 	})
 	s.start()
@@ -160,7 +160,7 @@ func (s *site) start() int {
 
 // kill ends the process, at the end of a turn.
 func (s *site) kill() {
-	s.Proxy().Sent()
+	s.Proxy().KeepBooks()
 	s.Edge = nil
 }
 

@@ -36,11 +36,14 @@ func (b *Beam) deliver(p *phone, from Stamp, s *source, origin *frame.Origin, pa
 	u := &b.unwritten
 	u.phone, u.source, u.origin, u.receiver, u.class = p, s, *origin, packet.Receiver, packet.Class
 	u.packets, u.bytes = append(u.packets, delivery{packet.Size, paid}), u.bytes+uint64(packet.Size)
-	if b.cfg.Write == nil {
+	if b.cfg.Write == nil && p.relayed == nil {
 		b.Written(b.now, []bool{true})
 	}
 	ip = packet.Unpack(&b.unpacked)
 	b.observer.Packet(b.now, p.index, from, origin.Epoch, ip)
+	if p.relayed != nil { // so that no checkpoint counts a packet which its edge has yet to queue
+		b.Written(b.now, []bool{true})
+	}
 	if packet.Class == frame.Voice {
 		b.settle()
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -47,9 +48,20 @@ func Open(path string, mostBytes int) (*File, error) {
 	return s, nil
 }
 
+// lock waits a moment for the file, since the kernel may free a killed process's mappings, and so its lock, after it has been reaped.
+func lock(fd int) error {
+	const patience, every = 500 * time.Millisecond, time.Millisecond
+	for began := time.Now(); ; time.Sleep(every) {
+		err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB)
+		if !errors.Is(err, unix.EWOULDBLOCK) || time.Since(began) > patience {
+			return err
+		}
+	}
+}
+
 func (s *File) take(mostBytes int) (err error) {
 	fd := int(s.file.Fd())
-	if err := unix.Flock(fd, unix.LOCK_EX|unix.LOCK_NB); err != nil {
+	if err := lock(fd); err != nil {
 		return fmt.Errorf("another process of this node has it: %w", err)
 	}
 	var stat unix.Stat_t

@@ -42,7 +42,7 @@ func (c *Conn) testPaths() {
 		}
 		t.tested[test] = true
 		c.setFragmenting(unix.IP_PMTUDISC_WANT)
-		c.sendSingly(r.spans[:1], m.Msghdr)
+		c.sendSingly(i, 1)
 		c.setFragmenting(unix.IP_PMTUDISC_DONT)
 		r.datagrams = copy(r.spans[:], r.spans[1:r.datagrams])
 		m.SetIovlen(r.datagrams)

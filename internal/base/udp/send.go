@@ -28,14 +28,34 @@ type transmitter struct {
 	data     []byte
 	count    int
 	queuedAt time.Time // of the first. This clock is read with no system call, at which a process is most likely to be stopped.
-	messages [sendMessages]message
-	runs     [sendMessages]run
+	*receipts
+	runs [sendMessages]run
 
 	tested   map[pathTest]bool // since testedAt
 	testedAt mono.Time
 
 	unmarked      bool
 	sent, refused uint64
+	beforeFull    func() // see BeforeFullFlush
+}
+
+// receipts are the messages of a batch, in which the kernel notes the length of each that it has sent.
+type receipts struct {
+	messages [sendMessages]message
+	singly   [sendMessages]singles
+}
+
+// singles is how far a run has been sent one datagram at a time.
+type singles struct {
+	last message
+	// The first done datagrams have been sent. So have the first tried, if last has a length.
+	done, tried uint8
+}
+
+// sent reports whether a run's datagram has gone to the kernel.
+func (r *receipts) sent(run int, ordinal uint8) bool {
+	s := &r.singly[run]
+	return r.messages[run].length != 0 || ordinal < s.done || ordinal < s.tried && s.last.length != 0
 }
 
 type run struct {
@@ -51,8 +71,8 @@ type run struct {
 	spans     [maxRun]unix.Iovec // one for each datagram
 }
 
-func (t *transmitter) init() {
-	t.data = make([]byte, 0, sendBytes)
+func (t *transmitter) init(in *receipts) {
+	t.receipts, t.data = in, make([]byte, 0, sendBytes)
 	for i := range t.runs {
 		r, m := &t.runs[i], &t.messages[i]
 		r.control.Level, r.control.Type = unix.SOL_UDP, unix.UDP_SEGMENT
@@ -68,16 +88,42 @@ func (t *transmitter) init() {
 // longer than MaxPayload or not for an IPv4 address.
 func (c *Conn) Send(to netip.AddrPort, data []byte) {
 	t := &c.out
-	if len(data) == 0 || len(data) > MaxPayload || !to.Addr().Is4() {
-		t.refused++
+	if !t.takes(to, data) {
 		return
 	}
 	if t.data == nil {
-		t.init()
+		t.init(new(receipts))
 	}
-	if t.count == sendMessages || len(t.data)+len(data) > sendBytes {
+	if t.isFull(len(data)) {
+		t.warnOfFlush()
 		c.Flush()
 	}
+	t.queue(to, data)
+}
+
+// BeforeFullFlush has Send call f whenever it must flush for want of room.
+func (c *Conn) BeforeFullFlush(f func()) { c.out.beforeFull = f }
+
+func (t *transmitter) warnOfFlush() {
+	if t.beforeFull != nil {
+		t.beforeFull()
+	}
+}
+
+func (t *transmitter) takes(to netip.AddrPort, data []byte) bool {
+	if len(data) == 0 || len(data) > MaxPayload || !to.Addr().Is4() {
+		t.refused++
+		return false
+	}
+	return true
+}
+
+func (t *transmitter) isFull(size int) bool {
+	return t.count == sendMessages || len(t.data)+size > sendBytes
+}
+
+// queue adds a datagram to a batch that has room. It returns its run, and its place in that.
+func (t *transmitter) queue(to netip.AddrPort, data []byte) (run, ordinal int) {
 	if t.count == 0 {
 		t.queuedAt = time.Now()
 	}
@@ -96,6 +142,7 @@ func (c *Conn) Send(to netip.AddrPort, data []byte) {
 	r.datagrams++
 	m.SetIovlen(r.datagrams)
 	m.SetControllen(unix.CmsgSpace(4) + min(r.datagrams-1, 1)*unix.CmsgSpace(2))
+	return i, r.datagrams - 1
 }
 
 // runFor returns the run that a datagram joins. Only the latest of that receiver and mark can take it, which keeps their order.
@@ -111,6 +158,7 @@ func (t *transmitter) runFor(to unix.RawSockaddrInet4, mark Mark, size int) int 
 	r := &t.runs[t.count]
 	r.to, r.size, r.datagrams = to, uint16(size), 0
 	r.mark, r.service = mark, mark.codePoint()<<2
+	t.messages[t.count].length, t.singly[t.count].done, t.singly[t.count].tried = 0, 0, 0
 	t.count++
 	return t.count - 1
 }
@@ -123,7 +171,7 @@ func (c *Conn) Flush() {
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(c.fd),
 			uintptr(unsafe.Pointer(&t.messages[next])), uintptr(t.count-next), 0, 0, 0)
 		if errno != 0 {
-			c.sendSingly(t.runs[next].spans[:t.runs[next].datagrams], t.messages[next].Msghdr)
+			c.sendSingly(next, t.runs[next].datagrams)
 			next++
 			continue
 		}
@@ -140,14 +188,18 @@ func (t *transmitter) stale() bool { return time.Since(t.queuedAt) > heldAtMost 
 // Discard implements Socket.
 func (c *Conn) Discard() { c.out.count, c.out.data = 0, c.out.data[:0] }
 
-// sendSingly sends datagrams of a run one by one. The kernel will
+// sendSingly sends the first datagrams of a run one by one. The kernel will
 // not segment for a path with a smaller MTU, but it will fragment.
-func (c *Conn) sendSingly(datagrams []unix.Iovec, m unix.Msghdr) {
-	m.SetIovlen(1)
-	m.SetControllen(unix.CmsgSpace(4))
-	for i := 0; i < len(datagrams) && !c.out.stale(); i++ {
-		m.Iov = &datagrams[i]
-		_, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(c.fd), uintptr(unsafe.Pointer(&m)), 0)
+func (c *Conn) sendSingly(run, datagrams int) {
+	s := &c.out.singly[run]
+	s.last.Msghdr = c.out.messages[run].Msghdr
+	s.last.SetIovlen(1)
+	s.last.SetControllen(unix.CmsgSpace(4))
+	for i := 0; i < datagrams && !c.out.stale(); i++ {
+		s.last.Iov, s.last.length = &c.out.runs[run].spans[i], 0
+		s.tried++
+		_, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(c.fd), uintptr(unsafe.Pointer(&s.last)), 1, 0, 0, 0)
+		s.done = s.tried
 		if errno == 0 {
 			c.out.sent++
 		} else {

@@ -18,6 +18,7 @@ import (
 	"baton/internal/base/shm"
 	"baton/internal/base/udp"
 	"baton/internal/edge"
+	"baton/internal/edge/proxy"
 	"baton/internal/edge/sctp"
 	"baton/internal/network/gossip"
 	"baton/internal/network/mesh"
@@ -64,13 +65,13 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	l.n3, err = udp.Listen(lab.Bound(settings.N3))
+	n3, err := udp.Listen(lab.Bound(settings.N3))
 	if err != nil {
 		return fmt.Errorf("N3: %w", err)
 	}
-	defer func() { err = errors.Join(err, l.n3.Close()) }()
-	l.n3.IgnoreMarks()
-	core.WatchSocket(l.n3)
+	defer func() { err = errors.Join(err, n3.Close()) }()
+	n3.IgnoreMarks()
+	core.WatchSocket(n3)
 	if short := core.CheckBuffer(); short != nil {
 		e.Log.Warn(short.Error())
 	}
@@ -78,15 +79,25 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	lab.Watch(l.edge.Proxy(), l.n3)
 	l.files = gossip.NewFollower(gossip.Host{File: e.File, DataDir: e.DataDir, Verify: e.Credentials.VerifyFile, Adopted: l.adopt}, e.State)
 	l.peer, l.state = l.edge.Proxy().Gossip(e.State, l.files.Fetched), l.files.State()
+	var ues, unsent udp.Memory
 	if memory, unusable := e.memory("ues", mostMemoryBytes); unusable != nil {
 		e.Log.Warn("if it is restarted, its UEs lose their sessions", "why", unusable)
 	} else {
 		defer func() { err = errors.Join(err, memory.Close(l.stopping && l.leavesNothing())) }()
-		l.keepsUEs = true
-		if left := l.edge.Retain(mono.Now(), memory); left > 0 {
+		ues, l.keepsUEs = memory, true
+	}
+	if memory, unusable := e.memory("outbox1", mostMemoryBytes); unusable == nil {
+		defer func() { err = errors.Join(err, memory.Close(true)) }()
+		unsent = memory
+	}
+	l.n3 = udp.NewOutbox(n3, unsent, proxy.WasCounted(ues))
+	n3.BeforeFullFlush(l.edge.Proxy().KeepBooks)
+	core.BeforeFullFlush(l.edge.Proxy().KeepBooks)
+	lab.Watch(l.edge.Proxy(), l.n3)
+	if ues != nil {
+		if left := l.edge.Retain(mono.Now(), ues); left > 0 {
 			e.Log.Info("it goes on with the UEs of its last process", "ues", left)
 		}
 	}

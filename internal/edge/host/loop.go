@@ -37,7 +37,7 @@ type loop struct {
 	health *Health
 	edge   *edge.Edge
 	core   Socket
-	n3     *udp.Conn
+	n3     *udp.Outbox
 
 	events, urgent chan event
 	latest         atomic.Pointer[federation.Topology]
@@ -113,8 +113,8 @@ func (l *loop) turn(limit mono.Time) {
 		l.report(now)
 	}
 	l.turnedAt, l.dueAt = now, min(l.edge.Flush(now), l.reportAt)
+	l.edge.Proxy().KeepBooks()
 	l.n3.Flush()
-	l.edge.Proxy().Sent()
 	l.core.Flush()
 	l.flushN2()
 }
@@ -132,4 +132,6 @@ func (l *loop) readN3(now mono.Time) {
 }
 
 // N3 implements edge.Output.
-func (l *loop) N3(to netip.AddrPort, datagram []byte) { l.n3.Send(to, datagram) }
+func (l *loop) N3(to netip.AddrPort, datagram []byte) {
+	l.n3.SendLabelled(to, datagram, l.edge.Proxy().Delivery())
+}

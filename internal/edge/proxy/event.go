@@ -138,7 +138,9 @@ func (p observer) Packet(now mono.Time, i phone.Index, from phone.Stamp, carried
 	if p.witness != nil {
 		p.witness.Packet(now, p.ues[i].id, from, carried, ip)
 	}
-	p.deliver(now, p.ues[i].id, ip)
+	p.delivering = p.ues[i].id
+	p.deliver(now, p.delivering, ip)
+	p.delivering = 0
 }
 
 func (p observer) Challenge(i phone.Index, rand, autn [16]byte) {

@@ -8,6 +8,7 @@
 //	standby.go    the checkpoints that edges keep of each other's UEs
 //	rescue.go     going on from a copy that may be old
 //	restart.go    what the edge's next process goes on from, which slate.go keeps
+//	books.go      how a packet and its count stay together through a kill
 //
 // A Proxy is a pure state machine for one goroutine. It owns the mesh and the radio, which share the edge's one socket.
 package proxy
@@ -95,6 +96,7 @@ type Proxy struct {
 	restoredAt    mono.Time
 	resumeAt      mono.Time // when the next of those is to ask its core
 	slate         slate
+	delivering    UE // see Delivery
 	dormants      dormants
 	state, record []byte // room for a checkpoint, and for a record
 	figures       figures

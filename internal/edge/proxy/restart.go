@@ -107,16 +107,6 @@ func (p *Proxy) keepState(u *ue) {
 	p.keep(u, statePart, p.record)
 }
 
-// Sent says that every packet given to Deliver so far has left on N3, and keeps their counts. Call it at the end of each turn.
-// A process that is killed between the two leaves that turn's packets unbilled.
-func (p *Proxy) Sent() {
-	if p.slate.memory == nil {
-		p.beam.TakeBooks(nil)
-		return
-	}
-	p.beam.TakeBooks(func(i phone.Index, books []byte) { p.keep(p.ues[i], booksPart, books) })
-}
-
 // left is the records of one UE of an earlier process.
 type left struct {
 	serial  uint32

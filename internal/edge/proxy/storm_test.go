@@ -137,7 +137,7 @@ func (s *site) turn() (next mono.Time) {
 	}
 	began := time.Now()
 	next = s.proxy.Flush(s.Now())
-	s.proxy.Sent()
+	s.proxy.KeepBooks()
 	s.busy += time.Since(began)
 	return next
 }

@@ -67,7 +67,7 @@ func (c *ueContext) do(act func(p *proxy.Proxy, now mono.Time)) {
 	default:
 		act(e.proxy, e.clock.read())
 		if !e.turning {
-			e.proxy.Sent()
+			e.proxy.KeepBooks()
 		}
 		e.alarm.wake()
 	}
@@ -196,7 +196,7 @@ func (e *edgeNode) turn(datagrams []udp.Datagram) (notBefore, next mono.Time) {
 		e.proxy.Receive(now, d)
 	}
 	next = e.finishTurn(now)
-	e.proxy.Sent()
+	e.proxy.KeepBooks()
 	return now, next
 }
 

@@ -1,0 +1,131 @@
+package udp
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"unsafe"
+)
+
+// Memory outlives a process.
+type Memory interface {
+	// Bytes returns all of it, always at the same address. It is zero where it has never been written.
+	Bytes() []byte
+	// Grow makes it longer, and reports whether it could.
+	Grow() bool
+}
+
+// Label is its sender's note on a datagram, for the next process.
+type Label [2]uint64
+
+// Outbox is a Conn whose datagrams wait for Flush in a Memory. Each is sent once, even if the process is killed: the system call
+// that sends one also writes its length there, and the next process sends those that have none.
+type Outbox struct {
+	*Conn
+	memory Memory
+	bytes  []byte
+	head   *outboxHead
+}
+
+// outboxHead begins the memory. Each store to it leaves a state from which the next process can go on.
+type outboxHead struct {
+	receipts receipts
+	// The entries from done to end are in the Conn's batch, or wait for one. Both count from the end of the head.
+	done, end uint32
+}
+
+// An entry is a header and a datagram. Its run is one more than the place of its message in the Conn's batch, or zero.
+//
+//	length(2) port(2) address(4) run(2) place in the run(1) unused(5) label(16)
+const (
+	portAt, addressAt, runAt, ordinalAt, labelAt, entryHeader = 2, 4, 8, 10, 16, 32
+	headBytes                                                 = int(unsafe.Sizeof(outboxHead{}))
+)
+
+var native = binary.NativeEndian
+
+// NewOutbox takes over a Conn that has sent nothing. It first sends what an earlier process has left, if owed says so of its label.
+// With a nil Memory, or a full one, it leaves nothing to the next.
+func NewOutbox(c *Conn, m Memory, owed func(Label) bool) *Outbox {
+	o := &Outbox{Conn: c, memory: m}
+	if !o.makeRoom(sendBytes) {
+		o.memory, o.bytes = nil, make([]byte, headBytes+sendBytes)
+	}
+	o.head = (*outboxHead)(unsafe.Pointer(&o.bytes[0]))
+	for at := o.head.done; at < o.head.end; {
+		entry, next := o.entryAt(at)
+		run := int(native.Uint16(entry[runAt:]))
+		if run != 0 && o.head.receipts.sent(run-1, entry[ordinalAt]) || !owed(Label{native.Uint64(entry[labelAt:]), native.Uint64(entry[labelAt+8:])}) {
+			native.PutUint16(entry[portAt:], 0)
+		}
+		native.PutUint16(entry[runAt:], 0)
+		at = next
+	}
+	clear(o.bytes[:unsafe.Sizeof(receipts{})]) // as bytes, since the collector must not see another process's pointers
+	c.out.init(&o.head.receipts)
+	o.Flush()
+	return o
+}
+
+func (o *Outbox) makeRoom(bytes int) bool {
+	for len(o.bytes) < headBytes+bytes {
+		if o.memory == nil || len(o.memory.Bytes()) == len(o.bytes) && !o.memory.Grow() {
+			return false
+		}
+		o.bytes = o.memory.Bytes()
+	}
+	return true
+}
+
+func (o *Outbox) entryAt(at uint32) (entry []byte, next uint32) {
+	entry = o.bytes[headBytes+int(at):]
+	entry = entry[:entryHeader+int(native.Uint16(entry))]
+	return entry, at + uint32(len(entry))
+}
+
+// Send implements Socket, with the zero Label.
+func (o *Outbox) Send(to netip.AddrPort, data []byte) { o.SendLabelled(to, data, Label{}) }
+
+// SendLabelled queues a datagram. It refuses what a Conn does. If the memory is full, it first flushes as a full Conn does.
+func (o *Outbox) SendLabelled(to netip.AddrPort, data []byte, label Label) {
+	if !o.out.takes(to, data) {
+		return
+	}
+	if !o.makeRoom(int(o.head.end) + entryHeader + len(data)) {
+		o.out.warnOfFlush()
+		o.Flush()
+	}
+	entry := o.bytes[headBytes+int(o.head.end):]
+	native.PutUint16(entry, uint16(len(data)))
+	native.PutUint16(entry[portAt:], to.Port())
+	*(*[4]byte)(entry[addressAt:]) = to.Addr().As4()
+	native.PutUint16(entry[runAt:], 0)
+	native.PutUint64(entry[labelAt:], label[0])
+	native.PutUint64(entry[labelAt+8:], label[1])
+	copy(entry[entryHeader:], data)
+	o.head.end += uint32(entryHeader + len(data))
+}
+
+// Flush implements Socket.
+func (o *Outbox) Flush() {
+	for at := o.head.done; at < o.head.end; {
+		entry, next := o.entryAt(at)
+		if o.out.isFull(len(entry) - entryHeader) {
+			o.Conn.Flush()
+			o.head.done = at
+		}
+		if port := native.Uint16(entry[portAt:]); port != 0 {
+			run, ordinal := o.out.queue(netip.AddrPortFrom(netip.AddrFrom4([4]byte(entry[addressAt:])), port), entry[entryHeader:])
+			entry[ordinalAt] = byte(ordinal)
+			native.PutUint16(entry[runAt:], uint16(run+1))
+		}
+		at = next
+	}
+	o.Conn.Flush()
+	o.Discard()
+}
+
+// Discard implements Socket.
+func (o *Outbox) Discard() {
+	o.head.end = 0
+	o.head.done = 0
+}
