@@ -38,8 +38,8 @@ type Output interface {
 
 // Edge serves the gNBs that the federation's file lists for one node, and their UEs.
 type Edge struct {
-	// OnSeal, if it is set, is shown the integrity key and the NAS COUNT of each message that the edge protects, for a checker.
-	OnSeal func(key [16]byte, count uint32)
+	// OnSeal, if it is set, is shown K_AMF and the NAS COUNT of each message that the edge protects, for a checker.
+	OnSeal func(key [32]byte, count uint32)
 
 	self  session.NodeID
 	rand  io.Reader

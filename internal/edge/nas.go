@@ -34,7 +34,7 @@ func (e *Edge) sealed(u *ue, m nas.Message) []byte {
 func (e *Edge) sealedAs(u *ue, header nas.SecHdrType, m nas.Message) []byte {
 	e.touch(u)
 	if e.OnSeal != nil {
-		e.OnSeal(u.security.kint, u.security.downlink)
+		e.OnSeal(u.security.kamf, u.security.downlink)
 	}
 	pdu, err := u.security.seal(header, e.plain(m))
 	if err != nil {

@@ -339,7 +339,7 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 		Row: c.row, ID: id, Shard: at.Shard, Whereabouts: at.Whereabouts, Attach: true, Root: c.kamf.Fresh(transaction), TicketKey: l.random16(),
 	}}
 	if c.caller.Edge != 0 { // its keys come from the home, so no recorded challenge can make it use one twice
-		a.Relayed, a.Root = true, c.kamf.Fresh(0)
+		a.Edge, a.Root = c.caller.Edge, c.kamf.Fresh(0)
 		l.post.ToNode(c.caller.Edge, &peer.Authenticated{Session: id, IMSI: sub.imsi, KAMF: c.kamf, Secret: session.NewEpochSecret(&l.state.key, &a.Root, 0)})
 	}
 	a.Last = last.Open(&a.Root)

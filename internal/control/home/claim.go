@@ -16,7 +16,7 @@ type Claim struct {
 	session.Whereabouts
 
 	Attach    bool
-	Relayed   bool              // attach: an edge speaks for the phone
+	Edge      session.NodeID    // attach: the one that speaks for the phone, or zero
 	Root      session.RootKey   // attach
 	TicketKey session.TicketKey // attach
 	Last      session.LastSpend // attach
@@ -38,7 +38,7 @@ func (k *Claim) Code(c *wire.Codec) {
 			k.Last.Code(c)
 		}
 		if c.Since(4) {
-			c.Bool(&k.Relayed)
+			wire.Int(c, &k.Edge)
 		}
 		return
 	}
@@ -195,8 +195,8 @@ func (s *State) own(l *live, k *Claim, how admin.How, unixMs int64) {
 		s.noteSpend(l.row, l.id, k.Spent, billing.Source{})
 	}
 	e := s.issueEpoch(l)
-	if k.Relayed {
-		l.secrets = &secrets{first: e, latest: e}
+	if k.Edge != 0 {
+		l.secrets = &secrets{first: e, latest: e, givenTo: [givenKept]given{{e, k.Edge}}}
 	}
 	s.setOwner(l, k.Shard, e, how, unixMs)
 	own := &peer.Own{Context: s.context(l, e, k.Shard), Ticket: l.ticketKey.Ticket(e, k.Shard)}

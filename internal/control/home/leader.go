@@ -25,6 +25,7 @@ type Leader struct {
 	challenges challenges
 	elapsedAt  mono.Time
 	reclaimRow Row
+	shutOutRow Row
 }
 
 // NewLeader begins a term. random must be unpredictable.

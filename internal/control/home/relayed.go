@@ -19,10 +19,31 @@ type secrets struct {
 	edge   session.NodeID // that did
 	number uint64         // of its request, whose repeats get the same answer
 	// superseded says that the UE has registered anew. Its old edge cannot know, and would keep resuming ahead of the attach.
+	// It is also set when that edge is shut out.
 	superseded bool
 	// rescuer was given the epoch rescued for a UE that had turned up there. The edge that had the UE cannot know, and gets no other.
 	rescuer session.NodeID
 	rescued session.Epoch
+	givenTo [givenKept]given
+}
+
+// given says which edge has an epoch's secret.
+type given struct {
+	epoch session.Epoch
+	edge  session.NodeID
+}
+
+// givenKept is room for the owner's epoch, the grant's and the spare's.
+const givenKept = 3
+
+// noteGiven notes a secret of the grant or the spare, in place of one whose epoch has ended.
+func (l *live) noteGiven(g given) {
+	for i, old := range l.secrets.givenTo {
+		if old.epoch == 0 || old.epoch != l.epoch && old.epoch != l.grant.Epoch && old.epoch != l.spare.Epoch {
+			l.secrets.givenTo[i] = g
+			return
+		}
+	}
 }
 
 func (k *secrets) code(c *wire.Codec) {
@@ -34,6 +55,10 @@ func (k *secrets) code(c *wire.Codec) {
 	c.Bool(&k.superseded)
 	wire.Int(c, &k.rescuer)
 	wire.Int(c, &k.rescued)
+	for i := range k.givenTo {
+		wire.Int(c, &k.givenTo[i].epoch)
+		wire.Int(c, &k.givenTo[i].edge)
+	}
 }
 
 // isOver reports whether a session will never have another owner.
@@ -109,6 +134,7 @@ func (s *State) GiveSecret(g *GiveSecret) *peer.Secret {
 			return g.refusal(session.CauseHomeBusy)
 		}
 		k.latest, k.shown, k.edge, k.number = e, g.Held.Epoch, g.Edge, g.Number
+		l.noteGiven(given{e, g.Edge})
 		if g.Rescue {
 			k.rescuer, k.rescued = g.Edge, e
 		}

@@ -150,6 +150,7 @@ func (l *lead) tick() {
 	if s.cfg.Topology.IsHome(s.cfg.Self.Shard()) {
 		l.home.WantLease(s.cfg.Topology.Lease)
 		l.home.Tick(s.now)
+		l.home.ShutOutRevokedEdges(s.cfg.Topology)
 		l.books.Tick(s.now, s.cfg.Topology)
 	}
 	if s.now >= l.ageDraftsAt && s.machine.serving.HasDrafts() {

@@ -49,6 +49,7 @@ var commands = wire.NewUnion(
 	&home.GiveVector{},
 	&setLayout{},
 	&keepDocument{},
+	&home.ShutOut{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -242,6 +243,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.home.Resync(c)
 	case *home.SetSilent:
 		m.home.SetSilent(c)
+	case *home.ShutOut:
+		m.home.ShutOut(c, unixMs)
 	case *home.Reclaim:
 		m.home.Reclaim(c, unixMs)
 	case *home.SetExpired:

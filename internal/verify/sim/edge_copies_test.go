@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/edge/proxy"
+	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
 )
 
@@ -72,6 +73,41 @@ func TestATargetThatWasPausedDoesNotAnswerAUEThatItHasGivenBack(t *testing.T) {
 		resume()
 		s.within(5*second, "the UE's packet arrives", func() bool { return a.up.taken > 0 })
 		s.require(a.handset.radio.(*nrUE).Sessions == 1, "the UE has a new session")
+	})
+}
+
+// Bug 512. The edge runs on, as a stolen one would.
+func TestARevokedEdgeCarriesNothingMoreAndItsUEsAreServedElsewhere(t *testing.T) {
+	l := withEdges()
+	l.wholeEdges = true
+	stage(t, "two have it, and one its twin", 2, l, func(s scene) {
+		stayed, came, bystander, stolen := s.registered(planeA), s.registered(planeB), s.registered(planeA), s.edges[1]
+		s.handOverUE(came, planeA)
+		bystander.handset.radio.changeEdge()
+		s.run(second)
+		s.require(stayed.holder == stolen.site && came.holder == stolen.site && bystander.holder == stolen.twin().site, "the UEs are elsewhere")
+		talks := []*talk{s.converse(stayed, nil, voiceFlow), s.converse(came, nil, voiceFlow), s.converse(bystander, nil, voiceFlow)}
+
+		revoked := s.topology.WithRevoked([]federation.Credential{{Node: s.topology.NodeName(stolen.id), Revoked: true}})
+		for _, n := range s.nodes {
+			n.life.driver.SetTopology(revoked)
+		}
+		for _, e := range s.edges {
+			if e != stolen {
+				e.site.whole.SetTopology(e.now(), revoked)
+			}
+		}
+		s.run(2 * second)
+		since := s.now
+		s.run(2 * second)
+		for _, sub := range []*subscriber{stayed, came} {
+			s.require(s.heardBytes(sub, nil, since)+s.heardBytes(nil, sub, since) == 0, "the edge still carries packets")
+			sub.mayLoseSession = true
+			s.setCover(sub, cover{planeB, never})
+		}
+		s.within(5*second, "they are served elsewhere", func() bool { return min(stayed.lastDownlink, came.lastDownlink) > since })
+		s.hush(talks...)
+		s.requireNoSilence(bystander, nil, 100*ms)
 	})
 }
 

@@ -38,7 +38,7 @@ type ueCopy struct {
 
 // nasCount is one downlink NAS COUNT under one key.
 type nasCount struct {
-	key   [16]byte
+	key   [32]byte
 	count uint32
 }
 
@@ -95,7 +95,7 @@ func (s *site) input(life *loop, take func(now mono.Time)) {
 	}
 }
 
-func (s *site) checkCount(key [16]byte, count uint32) {
+func (s *site) checkCount(key [32]byte, count uint32) {
 	sealed, this := s.w.radios.sealed, nasCount{key, count}
 	if other, used := sealed[this]; used {
 		s.w.fail("single_owner", "edge %v seals under NAS COUNT %d, as %v has", s.id, count, other)

@@ -41,6 +41,7 @@ var neverPlayed = map[string]string{
 	"admin.Refusal":          "it is an answer",
 	"admin.Load":             "only a closed shard takes it, and that serves nobody",
 	"home.GiveVector":        "it needs an edge with NAS, and the simulation has none; it touches one subscriber",
+	"home.ShutOut":           "it needs an edge, and the script has none; it touches one session",
 	"home.SkipAhead":         "it does walk the subscribers, as the first entry after an accepted loss",
 	"shard.outOfStep":        "it needs an accepted loss too, and lists one peer",
 	"home.GiveSecret":        "it needs an edge, and the simulation has none",

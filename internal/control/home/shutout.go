@@ -1,0 +1,43 @@
+package home
+
+import (
+	"slices"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+// The radio knows no certificates, so an edge whose credentials are revoked could go on using the epochs whose secrets it has.
+// The home therefore ends those sessions. Their UEs register again, at another edge.
+
+// ShutOut ends a relayed session, if it is still under that epoch.
+type ShutOut struct{ session.Ref }
+
+// ShutOutRevokedEdges takes one step of a round of all sessions, while any edge is revoked.
+func (l *Leader) ShutOutRevokedEdges(t *federation.Topology) {
+	if !slices.ContainsFunc(t.Edges(), t.Revoked) {
+		return
+	}
+	st := l.state
+	for range min(reclaimRows, st.subscribers.rows) {
+		l.shutOutRow = (l.shutOutRow + 1) % Row(st.subscribers.rows)
+		s := st.sessions.Get(st.subscribers.at(l.shutOutRow).latest)
+		if s == nil || s.secrets == nil || s.isOver() {
+			continue
+		}
+		if slices.ContainsFunc(s.secrets.givenTo[:], func(g given) bool { return g.epoch == s.epoch && t.Revoked(g.edge) }) {
+			l.post.Propose(&ShutOut{s.ref()}, false)
+		}
+	}
+}
+
+// ShutOut applies the command.
+func (s *State) ShutOut(c *ShutOut, unixMs int64) {
+	l := s.sessions.Get(c.ID)
+	if l == nil || l.secrets == nil || l.epoch != c.Epoch {
+		return
+	}
+	l.secrets.superseded = true
+	s.withdraw(l, &l.spare)
+	s.take(l, unixMs)
+}
