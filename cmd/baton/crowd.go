@@ -1,10 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"fmt"
+	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -69,9 +72,10 @@ func rigCrowd(ctx context.Context, cfg *crowd.Config, dir, rigFile string) error
 	if cfg.Index < 0 || cfg.Index >= len(cfg.Plan.Crowds) || topology.Core(cfg.Plan.Crowds[cfg.Index].Gateway) == nil {
 		return fmt.Errorf("the scenario and the federation have no crowd %d", cfg.Index)
 	}
+	revisions := followRevisions(ctx, dir, topology)
 	var nodes []crowd.RouteNode
 	for replica := range cfg.Plan.Federation.Gateways {
-		node, err := rigGateway(topology, cfg.Plan.Crowds[cfg.Index].Gateway.Shard(0).Node(replica), dir, rigFile)
+		node, err := rigGateway(revisions, cfg.Plan.Crowds[cfg.Index].Gateway.Shard(0).Node(replica), dir, rigFile)
 		if err != nil {
 			return err
 		}
@@ -106,19 +110,40 @@ func rigCrowd(ctx context.Context, cfg *crowd.Config, dir, rigFile string) error
 	phones := phone.Config{Topology: topology, Retune: cfg.Plan.Links.Retune, Rand: rand.Reader}
 	cfg.Connect = func(observer phone.Observer, farEnds crowd.FarEnds) (crowd.Beam, crowd.Gateway, error) {
 		door, err := nodes[0].Start(farEnds)
-		return phone.NewBeam(phones, cfg.Radio, observer), door, err
+		return revisions.Beam(phone.NewBeam(phones, cfg.Radio, observer), topology), door, err
 	}
 	cfg.Alone = func(observer phone.Observer) (crowd.Beam, udp.Socket, error) {
 		own, err := rig.OpenAlone(rigFile, topology, self)
 		if err != nil {
 			return nil, nil, err
 		}
-		return phone.NewBeam(phones, own.Socket, observer), own.Socket, nil
+		return revisions.Beam(phone.NewBeam(phones, own.Socket, observer), topology), own.Socket, nil
 	}
 	return nil
 }
 
-func rigGateway(topology *federation.Topology, self session.NodeID, dir, rigFile string) (crowd.RouteNode, error) {
+// followRevisions reads the federation file whenever a reshape has replaced it.
+func followRevisions(ctx context.Context, dir string, first *federation.Topology) *crowd.Revisions {
+	revisions := new(crowd.Revisions)
+	revisions.Store(first)
+	go func() {
+		var had []byte
+		for ; ctx.Err() == nil; time.Sleep(federation.RereadEvery) {
+			text, err := os.ReadFile(filepath.Join(dir, federation.FileName))
+			if err != nil || bytes.Equal(text, had) {
+				continue
+			}
+			had = text
+			if t, err := federation.Parse(federation.FileName, text); err == nil && t.IsLaterThan(revisions.Load()) {
+				revisions.Store(t)
+			}
+		}
+	}()
+	return revisions
+}
+
+func rigGateway(revisions *crowd.Revisions, self session.NodeID, dir, rigFile string) (crowd.RouteNode, error) {
+	topology := revisions.Load()
 	credentials, err := deploy.Credentials(dir, topology.NodeName(self))
 	if err != nil {
 		return crowd.RouteNode{}, err
@@ -128,7 +153,9 @@ func rigGateway(topology *federation.Topology, self session.NodeID, dir, rigFile
 		return crowd.RouteNode{}, err
 	}
 	start := func(farEnds crowd.FarEnds) (crowd.Retiring, error) {
-		return gateway.New(mesh.Config{Topology: topology, Credentials: credentials, Rand: rand.Reader}, surroundings.Socket, gateway.Deliver(farEnds))
+		latest := revisions.Load()
+		g, err := gateway.New(mesh.Config{Topology: latest, Credentials: credentials, Rand: rand.Reader}, surroundings.Socket, gateway.Deliver(farEnds))
+		return revisions.Gateway(g, latest), err
 	}
 	return crowd.RouteNode{Socket: surroundings.Socket, Start: start, Struck: surroundings.Struck, Rules: surroundings.Rules}, nil
 }

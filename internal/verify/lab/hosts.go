@@ -18,6 +18,7 @@ import (
 
 	"github.com/klauspost/compress/gzhttp"
 
+	"baton/internal/base/durable"
 	"baton/internal/model/federation"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/deploy"
@@ -212,28 +213,22 @@ type files map[string][]byte
 // handOut gives each other host the files that all need, and the credentials of its own processes.
 func (r *run) handOut(ctx context.Context, t *federation.Topology) error {
 	paths := map[string][]string{"files": {
-		federation.FileName, access.TokensFile, access.AuthorityFile, access.SecretPath("", access.Admin), access.SecretPath("", access.Reader),
+		federation.FileName, wholeFile, access.TokensFile, access.AuthorityFile, access.SecretPath("", access.Admin), access.SecretPath("", access.Reader),
 	}}
 	for id, host := range r.place(t) {
+		if !deploy.Enrolled(r.federationDir(), t.NodeName(id)) { // a reshape adds it
+			continue
+		}
 		paths[noteOf("files", host)] = append(paths[noteOf("files", host)], deploy.NodeDir("", t.NodeName(id)))
 	}
 	names := []string{"files"}
 	for host := range r.Hosts[1:] {
 		names = append(names, noteOf("files", host+1))
 	}
-	dir := os.DirFS(r.federationDir())
 	for _, name := range slices.Backward(names) {
-		bundle := files{}
-		for _, root := range paths[name] {
-			err := fs.WalkDir(dir, root, func(path string, entry fs.DirEntry, err error) error {
-				if err == nil && !entry.IsDir() {
-					bundle[path], err = fs.ReadFile(dir, path)
-				}
-				return err
-			})
-			if err != nil {
-				return err
-			}
+		bundle, err := r.readFiles(paths[name])
+		if err != nil {
+			return err
 		}
 		if err := meet.Post(ctx, r.board, name, bundle); err != nil {
 			return err
@@ -249,14 +244,39 @@ func (r *run) fetchFiles(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for path, content := range bundle {
-			if !filepath.IsLocal(path) {
-				return fmt.Errorf("the first host sent a file outside the federation's directory: %q", path)
+		if err := r.writeFiles(bundle); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readFiles returns all that is at or under some paths of the federation's directory.
+func (r *run) readFiles(paths []string) (files, error) {
+	dir, bundle := os.DirFS(r.federationDir()), files{}
+	for _, root := range paths {
+		err := fs.WalkDir(dir, root, func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() {
+				bundle[path], err = fs.ReadFile(dir, path)
 			}
-			path = filepath.Join(r.federationDir(), path)
-			if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, content, 0o600)); err != nil {
-				return err
-			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return bundle, nil
+}
+
+// writeFiles replaces each file in a single step, since processes may be reading it.
+func (r *run) writeFiles(bundle files) error {
+	for path, content := range bundle {
+		if !filepath.IsLocal(path) {
+			return fmt.Errorf("the first host sent a file outside the federation's directory: %q", path)
+		}
+		path = filepath.Join(r.federationDir(), path)
+		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), durable.WriteFile(path, content, 0o600)); err != nil {
+			return err
 		}
 	}
 	return nil

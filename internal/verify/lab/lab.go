@@ -23,7 +23,6 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
-	"baton/internal/operator/deploy"
 	"baton/internal/verify/lab/check"
 	"baton/internal/verify/lab/crowd"
 	"baton/internal/verify/lab/history"
@@ -169,7 +168,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 			err = r.handOut(ctx, r.topology)
 		}
 	} else if err = r.fetchFiles(ctx); err == nil {
-		r.topology, err = deploy.Load(r.federationDir())
+		r.topology, err = federation.Load(r.wholePath())
 	}
 	if err != nil {
 		return err
@@ -218,6 +217,9 @@ func (r *run) takeShare(processors []int) {
 		}
 		own = append(own, id)
 		n := &node{run: r, id: id, name: r.topology.NodeName(id)}
+		if r.api.Topology().Node(id) == nil {
+			n.unlisted, n.unborn = true, true
+		}
 		switch {
 		case r.topology.Is(id.Core(), federation.Edge):
 			r.edges[id] = n

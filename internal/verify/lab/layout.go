@@ -31,32 +31,15 @@ func describe(p *scenario.Plan) federation.File {
 	if p.Orbit != nil {
 		f.Orbit = new(p.Orbit.Config)
 	}
-	add := func(c federation.Core, shards, replicas int) {
-		c.ID = session.CoreID(len(f.Cores) + 1)
-		c.Name = fed.CoreName(c.ID)
-		for shard := range shards {
-			nodes := make([]federation.Node, replicas)
-			for replica := range nodes {
-				if c.Kind == federation.Ground {
-					nodes[replica].Site = federation.NumberedSite(fed.SiteOf(c.ID.Shard(shard).Node(replica)))
-				}
-			}
-			c.Shards = append(c.Shards, federation.Shard{Nodes: nodes})
-		}
-		f.Cores = append(f.Cores, c)
-	}
-	// The pools lie in 240.0.0.0/4, which is reserved, so that they hold no host's address.
-	nextPool := session.AddressOf(netip.AddrFrom4([4]byte{240, 0, 0, 1}))
 	for i, size := range p.CoreSizes() {
 		c := federation.Core{Kind: federation.Plane}
 		if i < fed.Ground {
-			c = federation.Core{Kind: federation.Ground, Weight: size.Weight, Pool: federation.Pool{First: nextPool.Addr(), Size: size.Pool}}
-			nextPool += session.Address(size.Pool)
+			c = federation.Core{Kind: federation.Ground, Weight: size.Weight, Pool: nextPool(&f, size.Pool)}
 		}
-		add(c, size.Shards, fed.Replicas)
+		addCore(&f, fed, c, size.Shards, fed.Replicas)
 	}
 	for _, crowd := range p.Crowds {
-		add(federation.Core{Kind: federation.Gateway, Routes: []netip.Prefix{crowd.FarEnds}}, 1, fed.Gateways)
+		addCore(&f, fed, federation.Core{Kind: federation.Gateway, Routes: []netip.Prefix{crowd.FarEnds}}, 1, fed.Gateways)
 	}
 	f.Cores = append(f.Cores, describeEdges(p)...)
 	return f
@@ -100,9 +83,9 @@ func (r *run) place(t *federation.Topology) map[session.NodeID]int {
 	return placed
 }
 
-// createFederation gives every process a port of its own, for both UDP and TCP, and writes the federation's directory.
+// createFederation gives every process a port of its own, for both UDP and TCP, and writes the federation's directory. It returns the whole file.
 func (r *run) createFederation(ctx context.Context) (*federation.Topology, error) {
-	t := &federation.Topology{File: describe(r.Plan)}
+	t := &federation.Topology{File: describeWhole(r.Plan)}
 	ids, port := t.Nodes(), r.Port+1
 	ports := len(ids) + len(r.Plan.Crowds) + edgePorts*len(r.Plan.Edges)
 	if t.Bundle == 0 && crowded(len(ids), runtime.NumCPU()*len(r.Hosts)) {
@@ -136,7 +119,18 @@ func (r *run) createFederation(ctx context.Context) (*federation.Topology, error
 		}
 	}
 	addressEdges(r.Plan, t)
-	return deploy.Create(r.federationDir(), t.File)
+	first := describe(r.Plan)
+	first.Bundle = t.Bundle
+	addressAsIn(t, &first)
+	made, err := deploy.Create(r.federationDir(), first)
+	if err != nil {
+		return nil, err
+	}
+	whole, err := grow(r.Plan, made, t)
+	if err != nil {
+		return nil, err
+	}
+	return whole, whole.Save(r.wholePath())
 }
 
 // freeLoopback picks one of 16 million loopback addresses, which keeps runs

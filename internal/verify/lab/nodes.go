@@ -33,6 +33,8 @@ type node struct {
 
 	mu      sync.Mutex
 	process *process // nil while it is down
+	// A node that a reshape adds is unlisted until then, and unborn until its first start. One that is retired is unlisted again.
+	unlisted, unborn bool
 	// Faults can overlap, so these count them.
 	kills, pauses, brokenDisks int
 	cost                       nodeCost
@@ -59,20 +61,21 @@ func inParallel[T any](items []T, do func(T) error) error {
 func (n *node) start(firstStart bool) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.process != nil || n.kills > 0 {
+	if n.process != nil || n.kills > 0 || n.unlisted {
 		return nil
 	}
 	args := []string{"node", "--name", n.name, "--data", n.dataDir()}
 	if n.isEdge() {
 		args = []string{"edge", n.name, "--history", history.Dir(n.run.Out), "--listen", rig.Bound(n.run.topology.Node(n.id).Address).String()}
-	} else if firstStart {
+	} else if firstStart || n.unborn {
 		args = append(args, "--first-start")
 	}
 	p, err := n.run.spawn(n.id, n.name, n.run.command(args...))
 	if err != nil {
 		return err
 	}
-	if n.process = p; n.pauses > 0 {
+	n.process, n.unborn = p, false
+	if n.pauses > 0 {
 		p.signal(syscall.SIGSTOP)
 	}
 	go n.watch(p)
@@ -87,7 +90,8 @@ func (n *node) watch(p *process) {
 	if unasked {
 		n.bury()
 	}
-	expected := n.brokenDisks > 0
+	n.unlisted = n.unlisted || unasked && n.isRetired()
+	expected := n.brokenDisks > 0 || n.unlisted
 	n.mu.Unlock()
 	switch {
 	case !unasked || expected:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/verify/lab/rig"
 	"baton/internal/verify/lab/scenario"
@@ -41,7 +42,8 @@ type player struct {
 	stopped      map[session.NodeID]int // on the first host; run.mu guards it
 	tasks        sync.WaitGroup
 	requests     sync.WaitGroup
-	reshaping    sync.Mutex // one waits for the one before
+	reshaping    sync.Mutex      // one waits for the one before
+	wish         federation.File // as the reshapes so far have edited it; reshaping guards it
 }
 
 // in runs a task. Unless its context has ended, an error of the task ends the run.
@@ -68,7 +70,7 @@ func (p *player) every(period time.Duration, task func(context.Context)) {
 func (r *run) play(ctx context.Context, wallStart time.Time) (from, to tally, err error) {
 	timed, end := context.WithCancel(ctx)
 	whole, giveUp := context.WithCancel(ctx)
-	p := &player{run: r, whole: whole, timed: timed, wallStart: wallStart, joinedAt: r.clock(), stopped: map[session.NodeID]int{}}
+	p := &player{run: r, wish: r.api.Topology().Clone(), whole: whole, timed: timed, wallStart: wallStart, joinedAt: r.clock(), stopped: map[session.NodeID]int{}}
 	defer func() {
 		end()
 		p.tasks.Wait()

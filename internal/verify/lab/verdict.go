@@ -57,8 +57,8 @@ func (r *run) describeRun(settled, finish mono.Time, cost history.Cost) history.
 	for _, c := range r.crowds {
 		run.Crowds = append(run.Crowds, c.index)
 	}
-	for id := range session.CoreID(p.Federation.Cores()) {
-		run.Cores = append(run.Cores, r.describeCore(id+1))
+	for _, id := range p.Federation.CoreIDs() {
+		run.Cores = append(run.Cores, r.describeCore(id))
 	}
 	finite := func(v float64) *float64 {
 		if math.IsInf(v, 0) {
@@ -80,8 +80,15 @@ func (r *run) describeCore(id session.CoreID) history.Core {
 			core.Sites = append(core.Sites, fed.SiteOf(id.Shard(0).Node(replica)))
 		}
 		for shard := range core.Shards {
-			pool := r.topology.PoolsOf(id.Shard(shard))[0]
-			core.Pools = append(core.Pools, history.Pool{First: pool.First, Size: pool.Size})
+			var anchored history.Pool
+			for i, pool := range r.topology.PoolsOf(id.Shard(shard)) {
+				if i == 0 {
+					anchored.First, anchored.Size = pool.First, pool.Size
+				} else {
+					anchored.More = append(anchored.More, history.Pool{First: pool.First, Size: pool.Size})
+				}
+			}
+			core.Pools = append(core.Pools, anchored)
 		}
 	}
 	return core

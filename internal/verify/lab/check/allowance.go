@@ -59,7 +59,7 @@ func (l *life) carriers() map[session.ShardID]periods {
 func (w *world) anchorOf(a session.Address) session.ShardID {
 	for _, c := range w.run.Cores {
 		for shard, pool := range c.Pools {
-			if uint32(a-pool.First) < pool.Size {
+			if pool.Contains(a) {
 				return c.ID.Shard(shard)
 			}
 		}

@@ -63,7 +63,14 @@ type reach struct {
 
 func newWorld(run *history.Run) (*world, error) {
 	w := &world{run: run, end: run.End - run.Start, settled: cmp.Or(run.Settled, run.Finish) - run.Start, finish: run.Finish - run.Start, lossy: run.Loss > 0}
-	w.cores = make([]coreState, len(run.Cores)+1)
+	w.cores = make([]coreState, 1)
+	for _, c := range run.Cores { // the crowds' ids lie before those of cores that were added
+		if int(c.ID) < len(w.cores) {
+			return nil, fmt.Errorf("core %q has id %d after %d; ids count from 1 in order", c.Name, c.ID, len(w.cores)-1)
+		}
+		w.cores = append(w.cores, make([]coreState, int(c.ID)+1-len(w.cores))...)
+		w.cores[c.ID].name = c.Name
+	}
 	w.homes = make([]func() []reach, len(w.cores))
 	for _, f := range run.Faults {
 		f.From, f.Until = f.From-run.Start, min(f.Until, run.Finish)-run.Start
@@ -79,10 +86,7 @@ func newWorld(run *history.Run) (*world, error) {
 		w.faults = append(w.faults, f)
 		w.lossy = w.lossy || f.Phones && (f.Loss > 0 || f.Kind == history.Cut)
 	}
-	for i, c := range run.Cores {
-		if int(c.ID) != i+1 {
-			return nil, fmt.Errorf("core %q has id %d in place %d; ids count from 1 in order", c.Name, c.ID, i+1)
-		}
+	for _, c := range run.Cores {
 		w.cores[c.ID] = w.stateOf(c)
 		w.homes[c.ID] = sync.OnceValue(func() []reach { return w.reachOf(c.ID) })
 	}
@@ -90,7 +94,9 @@ func newWorld(run *history.Run) (*world, error) {
 	return w, nil
 }
 
-func (w *world) has(c session.CoreID) bool { return c > 0 && int(c) < len(w.cores) }
+func (w *world) has(c session.CoreID) bool {
+	return c > 0 && int(c) < len(w.cores) && w.cores[c].name != ""
+}
 
 func (w *world) name(c session.CoreID) string { return w.cores[c].name }
 

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -88,6 +89,12 @@ type Core struct {
 type Pool struct {
 	First session.Address `json:"first"`
 	Size  uint32          `json:"size"`
+	More  []Pool          `json:"more,omitempty"` // that reshapes have given the same shard
+}
+
+// Contains reports whether an address is in the pool, or in More.
+func (p Pool) Contains(a session.Address) bool {
+	return uint32(a-p.First) < p.Size || slices.ContainsFunc(p.More, func(more Pool) bool { return more.Contains(a) })
 }
 
 // Cost is what this host's nodes used between Start and End. Memory is over the whole run.

@@ -42,6 +42,7 @@ type Setup struct {
 	Seed       uint64
 	Links      scenario.Links
 	Federation scenario.Federation
+	WholeFile  string                 // the path of a federation file that has the nodes of all reshapes too, or empty
 	WatchDisk  bool                   // some fault needs the disk that knows what was synced
 	Profiles   string                 // the directory for CPU and heap profiles, or empty for none
 	Timed      bool                   // the scenario's clock runs
@@ -147,6 +148,11 @@ func Surround(rigFile string, t *federation.Topology, self session.NodeID, conn 
 			return nil, err
 		}
 		r.FS = r.disk
+	}
+	if setup.WholeFile != "" {
+		if t, err = federation.Load(setup.WholeFile); err != nil {
+			return nil, err
+		}
 	}
 	r.Socket = links.Shape(conn, links.Config{Topology: t, Self: self, SiteOf: setup.Federation.SiteOf, Seed: setup.Seed, Rules: setup.rules()})
 	if err := r.apply(setup); err != nil {

@@ -166,12 +166,13 @@ func (c *compiler) move(step *Step, m Move) {
 // targets returns where a move sends the phones of one core: never back to it.
 func (f Federation) targets(m Move, from session.CoreID) []Weight {
 	targets := slices.Clone(m.To)
-	switch {
-	case m.To != nil:
-	case f.IsGround(from):
-		targets = []Weight{{session.CoreID(int(from)%f.Ground + 1), 1}}
-	default:
-		targets = []Weight{{f.Plane((int(from)-f.Ground)%f.Planes + 1), 1}}
+	if m.To == nil {
+		ring := slices.Clone(m.ring)
+		if ring == nil {
+			ring = coreRange(1, f.Cores())
+		}
+		ring = slices.DeleteFunc(ring, func(c session.CoreID) bool { return f.IsGround(c) != f.IsGround(from) })
+		targets = []Weight{{ring[(slices.Index(ring, from)+1)%len(ring)], 1}}
 	}
 	return slices.DeleteFunc(targets, func(w Weight) bool { return w.Core == from })
 }

@@ -43,6 +43,8 @@ type Move struct {
 	To     []Weight // nil: the next core of the same kind
 	Window time.Duration
 	Notice time.Duration // Forever: from before the clock starts
+
+	ring []session.CoreID // the cores in service, if a reshape that is listed earlier has changed them
 }
 
 // Side is the cores and sites at one end of some links.
@@ -170,9 +172,6 @@ type Credit struct {
 	Selection
 	Bytes uint64
 }
-
-// Reshape changes the running federation with `baton apply`.
-type Reshape struct{ Lease time.Duration }
 
 // Attach makes phones attach, those with a session too.
 type Attach struct {

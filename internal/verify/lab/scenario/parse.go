@@ -30,7 +30,16 @@ func Load(path string, overrides ...string) (*Plan, error) {
 
 // Parse is Load for text in memory. Its errors begin "path:line:".
 func Parse(path string, text []byte, overrides ...string) (*Plan, error) {
-	r := reader{Scenario: &Scenario{Path: path, Text: text}}
+	// The ids of the cores that reshapes add follow the crowds', which only a compiled plan knows.
+	p, err := parse(path, text, 2*maxCoresOfKind+maxCrowds+1, overrides)
+	if err != nil || len(p.Federation.Added) == 0 {
+		return p, err
+	}
+	return parse(path, text, session.CoreID(p.Federation.Cores()+len(p.Crowds)+1), overrides)
+}
+
+func parse(path string, text []byte, firstAdded session.CoreID, overrides []string) (*Plan, error) {
+	r := reader{Scenario: &Scenario{Path: path, Text: text, Federation: Federation{FirstAdded: firstAdded}}}
 	root := r.readTree(text)
 	root.name = "a scenario"
 	for _, setting := range overrides {
@@ -49,7 +58,7 @@ func Parse(path string, text []byte, overrides ...string) (*Plan, error) {
 
 func (r *reader) scenario(root *node) {
 	const ms = time.Millisecond
-	r.Federation = Federation{Ground: 1, Replicas: 3, Gateways: 1, Lease: time.Minute, Spread: true}
+	r.Federation = Federation{Ground: 1, Replicas: 3, Gateways: 1, Lease: time.Minute, Spread: true, FirstAdded: r.Federation.FirstAdded}
 	r.Links = Links{Radio: 4 * ms, Feeder: 25 * ms, Crosslink: 15 * ms, Terrestrial: 10 * ms, InPlane: 3 * ms, Jitter: ms}
 	r.Sizing = Sizing{ShardFrames: 500_000, ShardSessions: 450_000, CrowdFrames: 150_000, CrowdPhones: 25_000}
 	// These depend on other sections, wherever those stand in the file.

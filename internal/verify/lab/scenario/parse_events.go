@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
 
@@ -62,6 +61,7 @@ func (r *reader) event(n *node) {
 		e.For = 0
 	}
 	r.checkTiming(n, e)
+	r.checkReshapeOrder(n, e)
 	r.Events = append(r.Events, e)
 }
 
@@ -130,6 +130,9 @@ func (r *reader) which(n *node) Which {
 
 func (r *reader) move(n *node) Action {
 	m := Move{Window: defaultWindow, Notice: Forever}
+	if len(r.Federation.Added)+len(r.retired) > 0 {
+		m.ring = r.inService(r.Federation.CoreIDs())
+	}
 	m.Selection = r.selection(n, fields{
 		"from": into(&m.From, r.cores), "window": into(&m.Window, r.duration), "notice": into(&m.Notice, r.duration),
 		"to": func(n *node) {
@@ -253,16 +256,6 @@ func (r *reader) credit(n *node) Action {
 	}
 	r.fail(n, "credit: none of these phones is prepaid")
 	return c
-}
-
-func (r *reader) reshape(n *node) Action {
-	var a Reshape
-	known := fields{"lease": into(&a.Lease, r.atLeast(federation.MinLease))}
-	for _, key := range []string{"ground", "planes", "replicas", "shards", "address_pool"} {
-		known[key] = func(n *node) { r.fail(n, "reshape: the lab cannot change `%s` while it runs, only `lease`", key) }
-	}
-	r.read(n, known, "lease")
-	return a
 }
 
 func (r *reader) attach(n *node) Attach {

@@ -43,6 +43,10 @@ type Federation struct {
 	ViaHome                   bool
 	AddressPool               int  // zero: ample
 	Spread                    bool // with three ground cores or more, each has its replicas at different sites
+
+	// Added lists the cores that reshapes add. Their ids count from FirstAdded, which follows those of the crowds.
+	Added      []AddedCore
+	FirstAdded session.CoreID
 }
 
 // minSpreadSites is the fewest sites of which any one can be lost.
@@ -54,6 +58,9 @@ func (f Federation) Spreads() bool { return f.Spread && f.Ground >= minSpreadSit
 // SiteOf returns a ground node's site, from 1, and zero for any other. Site i is ground-i's own.
 func (f Federation) SiteOf(n session.NodeID) int {
 	own := int(n.Core())
+	if added := f.added(n.Core()); added != nil && added.Ground { // it is spread over the sites that there are with its own
+		own, f.Ground = added.Number, added.Number
+	}
 	switch {
 	case own > f.Ground:
 		return 0
@@ -68,14 +75,20 @@ func (f Federation) SiteOf(n session.NodeID) int {
 func (f Federation) Cores() int { return f.Ground + f.Planes }
 
 // IsGround reports whether c is a ground core.
-func (f Federation) IsGround(c session.CoreID) bool { return int(c) <= f.Ground }
+func (f Federation) IsGround(c session.CoreID) bool {
+	return int(c) <= f.Ground || f.added(c) != nil && f.added(c).Ground
+}
 
 // Plane returns the id of plane-n.
 func (f Federation) Plane(n int) session.CoreID { return session.CoreID(f.Ground + n) }
 
 // CoreName returns a name such as "plane-1". The crowds' gateways follow the planes.
 func (f Federation) CoreName(c session.CoreID) string {
-	switch n := int(c); {
+	switch n, added := int(c), f.added(c); {
+	case added != nil && added.Ground:
+		return fmt.Sprintf("ground-%d", added.Number)
+	case added != nil:
+		return fmt.Sprintf("plane-%d", added.Number)
 	case n <= f.Ground:
 		return fmt.Sprintf("ground-%d", n)
 	case n <= f.Cores():

@@ -74,7 +74,8 @@ func (p *Plan) peakServing() []load {
 			add(c.At, c.Covers, l)
 		}
 	}
-	now, peak := make([]load, p.Federation.Cores()), make([]load, p.Federation.Cores())
+	last := slices.Max(p.Federation.CoreIDs())
+	now, peak := make([]load, last), make([]load, last)
 	for _, t := range slices.Sorted(maps.Keys(changes)) {
 		for core, change := range changes[t] {
 			l := &now[core-1]

@@ -19,7 +19,8 @@ import (
 type reader struct {
 	*Scenario
 	err       error
-	rewritten bool // the tree no longer matches the text
+	rewritten bool             // the tree no longer matches the text
+	retired   []session.CoreID // by the events read so far
 }
 
 // maxDuration keeps sums of times far from overflow.
@@ -203,35 +204,27 @@ func (r *reader) cores(n *node) []session.CoreID {
 
 func (r *reader) coresNamed(n *node, name string) []session.CoreID {
 	f := r.Federation
-	first, last := 1, f.Cores()
 	switch m := corePattern.FindStringSubmatch(name); {
 	case name == "all":
+		return r.inService(f.CoreIDs())
 	case name == "sky":
 		return r.underSky(n)
-	case name == "ground":
-		last = f.Ground
-	case name == "planes":
-		first = f.Ground + 1
+	case name == "ground" || name == "planes":
+		return r.inService(f.coresOfKind(name == "ground"))
 	case m == nil || m[3] != "" && m[3] != m[1]:
 		r.fail(n, "%s: %q is not a core; write ground-1, plane-2, plane-1..4, ground, planes or all", n.name, name)
 		return nil
 	default:
-		// The pattern admits only digits; an absent end reads as zero.
-		first, _ = strconv.Atoi(m[2])
-		if last, _ = strconv.Atoi(m[4]); last == 0 {
-			last = first
-		}
-		offset, count := 0, f.Ground
-		if m[1] == "plane" {
-			offset, count = f.Ground, f.Planes
-		}
-		if max(first, last) > count {
-			r.fail(n, "%s: there is no %s-%d in %q; the federation has %d of that kind", n.name, m[1], max(first, last), name, count)
+		// The pattern admits only digits.
+		first, _ := strconv.Atoi(m[2])
+		last, _ := strconv.Atoi(cmp.Or(m[4], m[2]))
+		cores := f.coresOfKind(m[1] == "ground")
+		if max(first, last) > len(cores) {
+			r.fail(n, "%s: there is no %s-%d in %q; the federation has %d of that kind", n.name, m[1], max(first, last), name, len(cores))
 			return nil
 		}
-		first, last = first+offset, last+offset
+		return cores[min(first-1, last):last]
 	}
-	return coreRange(first, last)
 }
 
 var sitePattern = regexp.MustCompile(`^site-([1-9]\d{0,3})(?:\.\.(?:site-)?([1-9]\d{0,3}))?$`)

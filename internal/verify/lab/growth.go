@@ -1,0 +1,159 @@
+package lab
+
+import (
+	"cmp"
+	"net/netip"
+	"path/filepath"
+	"slices"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/verify/lab/scenario"
+)
+
+// A run lays out at its start every node that its reshapes will add. The file that has them all is the whole file: the runner and
+// the links go by it. The federation starts with a part of it, and each reshape gives `baton apply` a larger part.
+
+// wholeFile is in the federation's directory.
+const wholeFile = "whole.yaml"
+
+// firstPool is in 240.0.0.0/4, which is reserved, so that the pools hold no host's address.
+var firstPool = netip.AddrFrom4([4]byte{240, 0, 0, 1})
+
+// nextPool returns a pool that follows all of a file's.
+func nextPool(f *federation.File, size uint32) federation.Pool {
+	first := session.AddressOf(firstPool)
+	for _, c := range f.Cores {
+		for _, pool := range c.Pools() {
+			first = max(first, session.AddressOf(pool.First)+session.Address(pool.Size))
+		}
+	}
+	return federation.Pool{First: first.Addr(), Size: size}
+}
+
+// addCore appends a core, as yet without addresses.
+func addCore(f *federation.File, fed scenario.Federation, c federation.Core, shards, replicas int) {
+	c.ID = session.CoreID(len(f.Cores) + 1)
+	c.Name = fed.CoreName(c.ID)
+	addShards(&c, fed, shards, replicas)
+	f.Cores = append(f.Cores, c)
+}
+
+func addShards(c *federation.Core, fed scenario.Federation, shards, replicas int) {
+	for range shards {
+		nodes := make([]federation.Node, replicas)
+		for replica := range nodes {
+			if c.Kind == federation.Ground {
+				nodes[replica].Site = federation.NumberedSite(fed.SiteOf(c.ID.Shard(len(c.Shards)).Node(replica)))
+			}
+		}
+		c.Shards = append(c.Shards, federation.Shard{Nodes: nodes})
+	}
+}
+
+// edit makes a reshape's changes in a file, as an operator would. A core that it adds is like the first of its kind.
+func edit(f *federation.File, fed scenario.Federation, a scenario.Reshape) {
+	f.Lease = cmp.Or(a.Lease, f.Lease)
+	for _, id := range a.Added {
+		switch {
+		case fed.IsGround(id):
+			pool := nextPool(f, addressesOf(&f.Cores[0]))
+			addCore(f, fed, federation.Core{Kind: federation.Ground, Pool: pool}, len(f.Cores[0].Shards), fed.Replicas)
+		case fed.Planes > 0:
+			addCore(f, fed, federation.Core{Kind: federation.Plane}, len(stayingShards(&f.Cores[fed.Plane(1)-1])), fed.Replicas)
+		default:
+			addCore(f, fed, federation.Core{Kind: federation.Plane}, 1, fed.Replicas)
+		}
+	}
+	for i := range f.Cores {
+		c := &f.Cores[i]
+		c.Retire = c.Retire || slices.Contains(a.Retired, c.ID)
+		switch {
+		case c.Kind == federation.Ground:
+			growGround(f, c, fed, a)
+		case c.Kind == federation.Plane && !c.Retire && a.PlaneShards != 0:
+			resizePlane(c, fed, a.PlaneShards, slices.Contains(a.Added, c.ID))
+		}
+	}
+}
+
+// growGround keeps the pool ample for each shard, unless the scenario sets its size.
+func growGround(f *federation.File, c *federation.Core, fed scenario.Federation, a scenario.Reshape) {
+	has, added := addressesOf(c), max(a.GroundShards-len(c.Shards), 0)
+	wanted := uint32(a.AddressPool)
+	if wanted == 0 && fed.AddressPool == 0 {
+		wanted = has + has/uint32(len(c.Shards))*uint32(added)
+	}
+	addShards(c, fed, added, fed.Replicas)
+	if wanted > has {
+		c.MorePools = append(slices.Clone(c.MorePools), nextPool(f, wanted-has))
+	}
+}
+
+func addressesOf(c *federation.Core) (n uint32) {
+	for _, pool := range c.Pools() {
+		n += pool.Size
+	}
+	return n
+}
+
+func stayingShards(c *federation.Core) []session.ShardID {
+	return slices.DeleteFunc(c.ShardIDs(), func(s session.ShardID) bool { return c.Shards[s.Index()].Retire })
+}
+
+func resizePlane(c *federation.Core, fed scenario.Federation, shards int, isNew bool) {
+	if isNew {
+		c.Shards = nil
+	}
+	staying := stayingShards(c)
+	for _, shard := range staying[min(shards, len(staying)):] {
+		c.Shards[shard.Index()].Retire = true
+	}
+	addShards(c, fed, shards-len(staying), fed.Replicas)
+}
+
+// describeWhole returns the whole file, as yet without addresses.
+func describeWhole(p *scenario.Plan) federation.File {
+	f := describe(p)
+	for _, a := range reshapesOf(p) {
+		edit(&f, p.Federation, a)
+	}
+	return f
+}
+
+func reshapesOf(p *scenario.Plan) (reshapes []scenario.Reshape) {
+	for _, step := range p.Steps {
+		if a, ok := step.Action.(scenario.Reshape); ok {
+			reshapes = append(reshapes, a)
+		}
+	}
+	return reshapes
+}
+
+// addressAsIn gives each node and edge of f its place in the whole file.
+func addressAsIn(whole *federation.Topology, f *federation.File) {
+	part := &federation.Topology{File: *f}
+	for _, id := range part.Nodes() {
+		*part.Node(id) = *whole.Node(id)
+		part.Core(id.Core()).Edge = whole.Core(id.Core()).Edge
+	}
+}
+
+// grow returns the whole file of a federation that has been made, with the ranges that `baton apply` will give it.
+func grow(p *scenario.Plan, t, addressed *federation.Topology) (*federation.Topology, error) {
+	for _, a := range reshapesOf(p) {
+		f := t.Clone()
+		edit(&f, p.Federation, a)
+		addressAsIn(addressed, &f)
+		err := f.Announce(t)
+		if err == nil {
+			t, err = federation.New(f)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return t, nil
+}
+
+func (r *run) wholePath() string { return filepath.Join(r.federationDir(), wholeFile) }
