@@ -2,9 +2,11 @@ package lab
 
 import (
 	"cmp"
+	"context"
 	"net/netip"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -157,3 +159,13 @@ func grow(p *scenario.Plan, t, addressed *federation.Topology) (*federation.Topo
 }
 
 func (r *run) wholePath() string { return filepath.Join(r.federationDir(), wholeFile) }
+
+// awaitCoresOf waits until the reshapes have added the cores between which a storm moves phones, and the ground knows them.
+func (r *run) awaitCoresOf(ctx context.Context, s *scenario.Storm) error {
+	for s.LastCore() >= r.Plan.Federation.FirstAdded && int64(s.LastCore()) > r.coresInForce.Load() {
+		if err := sleep(ctx, 100*time.Millisecond); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -80,6 +80,8 @@ type run struct {
 	inbox       inbox
 	start       atomic.Int64 // the mono.Time at which the scenario's clock reads zero
 
+	coresInForce atomic.Int64 // as of the last reshape that has finished
+
 	rigMu    sync.Mutex
 	rigSaved func() error // waits for the batch of changes that is open, if any
 	rig      rig.Setup

@@ -124,6 +124,9 @@ func (r *run) announce(ctx context.Context, storms []*scenario.Storm, start time
 	var cores []session.CoreID
 	moves := map[session.CoreID][]session.Move{}
 	for _, s := range storms {
+		if err := r.awaitCoresOf(ctx, s); err != nil {
+			return err
+		}
 		if s.Phones > 0 && moves[s.From] == nil {
 			cores = append(cores, s.From)
 		}

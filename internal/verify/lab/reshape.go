@@ -49,6 +49,7 @@ func (p *player) reshape(ctx context.Context, step *scenario.Step, a scenario.Re
 		err = nil
 	case err == nil:
 		record.Until = mono.Now()
+		p.coresInForce.Store(int64(len(p.wish.Cores)))
 		p.sayAt("the reshape has finished")
 	}
 	p.mu.Lock()

@@ -70,6 +70,7 @@ func Compile(s *Scenario) (*Plan, error) {
 		}
 	}
 	c.numberCells()
+	c.shortenNotices()
 	return c.Plan, cmp.Or(c.listEdges(), c.checkWipes())
 }
 

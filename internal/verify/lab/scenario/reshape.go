@@ -115,3 +115,24 @@ func (r *reader) checkReshapeOrder(n *node, e Event) {
 		r.fail(n, "reshape: list those that change more than the lease once each, in the order of their `at`")
 	}
 }
+
+// LastCore returns the highest id of the cores between which the storm moves phones.
+func (s *Storm) LastCore() session.CoreID {
+	last := s.From
+	for _, leg := range s.Legs {
+		last = max(last, leg.To)
+	}
+	return last
+}
+
+// shortenNotices has no core told of a move before the reshape that adds one of its ends.
+func (c *compiler) shortenNotices() {
+	for _, step := range c.Steps {
+		a, _ := step.Action.(Reshape)
+		for i := 0; len(a.Added) > 0 && i < len(c.Storms); i++ {
+			if s := &c.Storms[i]; slices.Contains(a.Added, s.LastCore()) {
+				s.Notice = min(s.Notice, max(s.Opens-step.At-time.Millisecond, 0))
+			}
+		}
+	}
+}
