@@ -168,6 +168,7 @@ func skyToReport(dir, name string, ground *groundFiles, planes int) (*orbit.Sky,
 		}
 		present = t.Orbit
 		if ground.satellites == "" {
+			present = t.FlownOrbit()
 			planes = cmp.Or(planes, flown.Planes())
 		}
 	}

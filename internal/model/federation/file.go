@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 	"time"
 
 	"baton/internal/base/yamlfile"
@@ -98,6 +97,8 @@ type Core struct {
 	Routes    []netip.Prefix `yaml:"routes,omitempty"`                  // gateway: the destinations behind it
 	Retire    bool           `yaml:"retire,omitempty"`                  // plane: asks `baton apply` to retire it
 	Edge      *EdgeConfig    `yaml:"edge,omitempty"`                    // edge: its core and its gNBs
+	// OrbitalPlane is where a plane flies, from 1, in a sky with shells or real satellites (default: the first that is vacant).
+	OrbitalPlane int `yaml:"orbital_plane,omitempty"`
 	// Capacity bounds the calls that a plane or a ground core admits.
 	Capacity Capacity `yaml:"capacity,omitempty"`
 	Shards   []Shard  `yaml:"shards,omitempty"`
@@ -158,36 +159,6 @@ func Parse(path string, text []byte) (t *Topology, err error) {
 		return nil, err
 	}
 	return t, nil
-}
-
-// Sky returns the constellation that the planes fly in, or nil if the file describes none.
-func (f *File) Sky() (*orbit.Sky, error) {
-	if f.Orbit == nil {
-		return nil, nil
-	}
-	if needed := f.Orbit.Level(); !f.AtLevel(needed) {
-		return nil, fmt.Errorf("real satellites, and more than 20,000 cells, need level %d: run `baton upgrade finalise` first", needed)
-	}
-	grounds := slices.DeleteFunc(slices.Clone(f.Cores), func(c Core) bool { return c.Kind != Ground })
-	return orbit.New(*f.Orbit, len(f.Flying()), len(grounds))
-}
-
-// Flying returns the planes as the sky numbers them. One that is being retired has left the ring, so that
-// no satellite sets into it while it takes no session. It stays in a sky that would not fit the others.
-func (f *File) Flying() []session.CoreID {
-	var all, staying []session.CoreID
-	for _, c := range f.Cores {
-		if c.Kind == Plane {
-			all = append(all, c.ID)
-		}
-		if c.Kind == Plane && !c.Retire {
-			staying = append(staying, c.ID)
-		}
-	}
-	if f.Orbit != nil && f.Orbit.Planes() == 0 && len(staying) >= orbit.MinPlanes {
-		return staying
-	}
-	return all
 }
 
 // Digest is the same for two files if they say the same.

@@ -43,13 +43,13 @@ func (t *Topology) keepsLevel(old *Topology) error {
 func (f *File) ForOldPhones() File {
 	old := f.Clone()
 	old.Level, old.Access, old.AuthorityKey = 0, Access{}, ""
-	if old.Orbit != nil && old.Orbit.Level() > level.V3 {
+	if old.Orbit != nil && (old.Orbit.Level() > level.V3 || f.namesOrbitalPlanes()) {
 		old.Orbit = nil
 	}
 	old.Layout = nil
 	layout := f.LayoutInForce()
 	for i, c := range f.Cores {
-		old.Cores[i].Capacity = Capacity{}
+		old.Cores[i].Capacity, old.Cores[i].OrbitalPlane = Capacity{}, 0
 		switch {
 		case c.Kind == Edge:
 			old.BuryCore(c.ID)

@@ -51,6 +51,8 @@ type Config struct {
 	Stations []Place       `yaml:"stations,omitempty"`
 	// PackedCells takes the place of Cells when they are many. See SetCells.
 	PackedCells string `yaml:"packed_cells,omitempty"`
+	// Vacant lists the planes of the shells or the fleet, from 0, in which no core flies. The sky numbers the others without gaps.
+	Vacant []int `yaml:"-"`
 }
 
 // Level returns the first level at which every program can read the sky.

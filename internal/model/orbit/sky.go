@@ -106,7 +106,7 @@ func (s *Sky) placePlanes(planes int) error {
 }
 
 func (s *Sky) checkPlanes(planes int) error {
-	if s.config.Planes() != planes {
+	if s.config.Planes()-len(s.config.Vacant) != planes {
 		return fmt.Errorf("the sky has %d planes, and the federation has %d", s.config.Planes(), planes)
 	}
 	return nil
@@ -125,11 +125,13 @@ func (s *Sky) placeShells(planes int) error {
 		s.planes = append(s.planes, shell.planes(*s.config.MinElevationDeg, *s.config.FeederElevationDeg)...)
 		s.longestPass = max(s.longestPass, s.planes[len(s.planes)-1].longestPass())
 	}
+	s.planes, s.config.Shells = flown(s.planes, s.config.Vacant), flownShells(s.config.Shells, s.config.Vacant)
 	s.motion = walker(s.planes)
 	return nil
 }
 
 func (s *Sky) placeFleet(planes int) error {
+	s.config.Fleet, s.config.Vacant = flown(s.config.Fleet, s.config.Vacant), nil
 	f, circles, err := newFleet(s.config)
 	if err != nil {
 		return err

@@ -75,6 +75,7 @@ func carryOver(from, wish *federation.Topology) (*federation.Topology, error) {
 			}
 		}
 	}
+	f.KeepOrbitalPlanes(from)
 	if err := f.Announce(from); err != nil {
 		return nil, err
 	}
@@ -123,6 +124,9 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 	last := afterRetiring(p.wish)
 	if _, err := last.Sky(); err != nil {
 		return fmt.Errorf("the orbit does not fit the planes that would be left: %w", err)
+	}
+	if err := r.checkCover(p); err != nil {
+		return err
 	}
 	for _, name := range r.Abandoned {
 		if !slices.ContainsFunc(last.Cores, func(c federation.Core) bool { return c.Name == name && c.Kind == federation.Retired }) {

@@ -1,12 +1,14 @@
 package reshape
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/orbit"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
@@ -118,4 +120,31 @@ func leadersOf(core *federation.Core, status model.Status) (own []*admin.NodeSta
 		own = append(own, all[shard])
 	}
 	return own, nil
+}
+
+// checkCover refuses to leave an orbital plane vacant if a cell would then lose its cover at some time of the day. One that is lost for good covers nobody anyway.
+func (r *Reshaper) checkCover(p *Plan) error {
+	leaving := slices.DeleteFunc(p.from.Flying(), func(id session.CoreID) bool {
+		return !p.wish.Core(id).Retire || slices.Contains(r.Abandoned, p.wish.Core(id).Name)
+	})
+	if len(leaving) == 0 || p.from.Orbit == nil || p.wish.Orbit == nil || p.wish.Orbit.Planes() == 0 {
+		return nil
+	}
+	var days [2]orbit.Survey
+	for i, t := range []*federation.Topology{p.from, p.wish} {
+		f := t.File
+		f.Orbit = t.FlownOrbit()
+		f.Orbit.Speed = 1
+		sky, err := f.Sky()
+		if err != nil {
+			return err
+		}
+		days[i] = sky.Survey(24 * time.Hour)
+	}
+	if days[1].Gaps.Sum <= days[0].Gaps.Sum {
+		return nil
+	}
+	worst := slices.MaxFunc(days[1].Cells, func(a, b orbit.CellSurvey) int { return cmp.Compare(a.Gaps.Most, b.Gaps.Most) })
+	return fmt.Errorf("without %[1]s, the cell %[2]q would have no satellite for up to %[3]v, and its calls would drop. "+
+		"Add a plane in its place in the same change, take out such cells, or give --abandon %[1]s", p.from.Core(leaving[0]).Name, worst.Name, worst.Gaps.Most.Round(time.Second))
 }
