@@ -28,7 +28,8 @@ func (b *Beam) shardToName(p *phone, core session.CoreID) session.ShardChoice {
 
 // askForOtherShard answers a shard that is being retired. The radio stays on its core, so it needs no trial.
 func (b *Beam) askForOtherShard(p *phone) {
-	if p.state == served && p.ticket == nil && p.relayed == nil && p.requestedAt == 0 {
+	leaving := p.requestedAt != 0 && b.now.Sub(p.requestedAt) < 2*heardRetry // for another core
+	if p.state == served && p.ticket == nil && p.relayed == nil && !leaving {
 		b.signalLegs(p, p.inCall(b.now), &radio.Heard{Target: p.node.Core(), Shard: b.shardToName(p, p.node.Core())})
 	}
 }

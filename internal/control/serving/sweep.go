@@ -111,7 +111,7 @@ func (l *Leader) tend(now mono.Time, unixMs int64, t *federation.Topology, e *en
 	steps := max((move.OpensUnixMs-unixMs-stageReserveMs)/SweepEvery.Milliseconds(), 1)
 	budget := min(max(len(l.state.list)/int(steps), stageLeast), stageMost)
 	target := t.ServingShard(move.To, e.ID)
-	if target != 0 && target != e.Grant.Target && target != l.state.self.Shard() && l.sweep.staged < budget {
+	if target != 0 && target != e.Grant.Target && move.To != l.state.self.Core() && l.sweep.staged < budget {
 		l.sweep.staged++
 		n.quietUntil = now.Add(proposalPatience)
 		l.post.Propose(&Ask{Ref: e.Ref(), Target: target}, false)

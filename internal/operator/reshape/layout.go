@@ -15,6 +15,11 @@ import (
 
 // checkLayout refuses a change of the layout that the running federation could not follow.
 func (r *Reshaper) checkLayout(p *Plan) error {
+	for _, shard := range shardsOf(p.wish) {
+		if name := p.wish.ShardName(shard); slices.Contains(r.Abandoned, name) && r.gainsShard(p.wish, p.wish.Core(shard.Core())) {
+			return fmt.Errorf("abandon %s first, and then add shards to its plane: they need the coverage plan of all the others", name)
+		}
+	}
 	if p.wish.LayoutVersion() == p.from.LayoutVersion() {
 		return nil
 	}
@@ -35,13 +40,15 @@ func (r *Reshaper) checkLayout(p *Plan) error {
 }
 
 // describeLayout lists what is new, and what a run that was killed has left to do.
-func (p *Plan) describeLayout() {
+func (p *Plan) describeLayout(abandoned []string) {
 	t, l := p.wish, p.wish.LayoutInForce()
 	line := func(format string, args ...any) { p.Lines = append(p.Lines, fmt.Sprintf(format, args...)) }
 	for _, shard := range shardsOf(t) {
 		c, name := t.Core(shard.Core()), t.ShardName(shard)
 		added := p.from.Core(c.ID) != nil && p.from.Replicas(shard) == 0
 		switch {
+		case slices.Contains(abandoned, name):
+			line("Retire %s as it is: its calls drop, and the usage that it holds is lost.", name)
 		case c.Shards[shard.Index()].Retire:
 			line("Retire %s: hand its sessions to the plane's other shards, wait for its usage, and remove it.", name)
 		case c.Kind == federation.Plane && !t.TakesSessions(shard):
@@ -81,10 +88,10 @@ func (r *Reshaper) finishLayout(ctx context.Context) error {
 	if err := r.awaitHomes(ctx); err != nil {
 		return err
 	}
-	closed := slices.DeleteFunc(t.ClosedShards(), r.abandons)
-	if len(closed) == 0 {
+	if len(t.ClosedShards()) == 0 {
 		return nil
 	}
+	closed := slices.DeleteFunc(t.ClosedShards(), r.abandons)
 	if err := r.awaitLayout(ctx, closed); err != nil {
 		return err
 	}
@@ -96,8 +103,19 @@ func (r *Reshaper) finishLayout(ctx context.Context) error {
 	return r.remove(ctx, without)
 }
 
+// abandons reports whether a shard is to be retired without a drain, alone or with its plane.
 func (r *Reshaper) abandons(shard session.ShardID) bool {
-	return slices.Contains(r.Abandoned, r.topology().Core(shard.Core()).Name)
+	t := r.Machine.Topology
+	return slices.Contains(r.Abandoned, t.Core(shard.Core()).Name) || slices.Contains(r.Abandoned, t.ShardName(shard))
+}
+
+// unused reports whether a shard has been added, and has yet to be given anything to hold. If it cannot start, its addresses may be corrected.
+func unused(t *federation.Topology, shard session.ShardID) bool {
+	if c := t.Core(shard.Core()); c.Kind == federation.Plane {
+		return !t.TakesSessions(shard) && !c.Shards[shard.Index()].Retire
+	}
+	l := t.LayoutInForce()
+	return !t.IsHome(shard) && !slices.ContainsFunc(l.Ranges[:l.OpenRanges], func(r federation.Range) bool { return r.Anchor() == shard })
 }
 
 // open publishes the second step, once nobody who carries packets can lack the first.
@@ -170,12 +188,16 @@ func (r *Reshaper) briefNewShards(ctx context.Context) error {
 	return await(ctx, r.Machine.Patience, r.Say, func() error {
 		status, err := r.Client.Status(ctx)
 		for _, resized := range t.LayoutInForce().Serving {
-			if first := resized.Core.Shard(0); err == nil && !r.abandons(first) {
-				err = r.brief(ctx, resized.Core, status.Leaders()[first])
+			if err == nil && r.gainsShard(t, t.Core(resized.Core)) {
+				err = r.brief(ctx, resized.Core, status.Leaders()[resized.Core.Shard(0)])
 			}
 		}
 		return err
 	})
+}
+
+func (r *Reshaper) gainsShard(t *federation.Topology, c *federation.Core) bool {
+	return !slices.Contains(r.Abandoned, c.Name) && slices.ContainsFunc(c.ShardIDs(), func(s session.ShardID) bool { return unused(t, s) })
 }
 
 // movesAtOnce is well within what one request may announce.

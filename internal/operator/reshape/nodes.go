@@ -16,7 +16,7 @@ import (
 
 // starts reports whether it falls to this command to start a node.
 func (r *Reshaper) starts(id session.NodeID) bool {
-	return !r.NoStart && r.Machine.Keeps(id) && !r.Machine.Topology.Revoked(id) && !slices.Contains(r.Abandoned, r.Machine.Topology.Core(id.Core()).Name)
+	return !r.NoStart && r.Machine.Keeps(id) && !r.Machine.Topology.Revoked(id) && !r.abandons(id.Shard())
 }
 
 // converge brings the processes into line with the file in force. It starts this machine's nodes that

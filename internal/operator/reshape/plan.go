@@ -48,7 +48,7 @@ func (r *Reshaper) Plan(ctx context.Context, wished *federation.Topology) (*Plan
 		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}
 	if p.describe(); !r.LeaveRetiring {
-		p.describeLayout()
+		p.describeLayout(r.Abandoned)
 		p.describeRetiring(r.Abandoned)
 	}
 	return p, nil
@@ -93,6 +93,21 @@ func afterRetiring(t *federation.Topology) federation.File {
 	return f
 }
 
+// retiredIn names the planes that a file has retired, and the shards that it has or asks to.
+func retiredIn(f *federation.File) (names []string) {
+	for _, c := range f.Cores {
+		if c.Kind == federation.Retired {
+			names = append(names, c.Name)
+		}
+		for s, shard := range c.Shards {
+			if shard.Retire {
+				names = append(names, fmt.Sprintf("%s.%d", c.Name, s))
+			}
+		}
+	}
+	return names
+}
+
 func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 	for _, c := range p.wish.Cores {
 		if c.Kind == federation.Retired && p.from.Is(c.ID, federation.Plane) {
@@ -129,8 +144,8 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 		return err
 	}
 	for _, name := range r.Abandoned {
-		if !slices.ContainsFunc(last.Cores, func(c federation.Core) bool { return c.Name == name && c.Kind == federation.Retired }) {
-			return fmt.Errorf("%.70q is to be abandoned, but is no plane with `retire: true`", name)
+		if !slices.Contains(retiredIn(&last), name) {
+			return fmt.Errorf("%.70q is to be abandoned, but is no plane with `retire: true`, nor such a shard", name)
 		}
 	}
 	for _, shard := range p.wish.GroundShards {

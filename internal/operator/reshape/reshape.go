@@ -201,6 +201,9 @@ func spareableOf(t, wish *federation.Topology, leader *admin.NodeStatus, waiting
 	if leader != nil && 2*model.ReplicasUp(leader) <= len(leader.ReplicasUp) {
 		leader = nil
 	}
+	if leader == nil && unused(t, waiting[0].Shard()) {
+		return waiting, nil
+	}
 	down := slices.DeleteFunc(slices.Clone(waiting), func(id session.NodeID) bool {
 		return !t.Revoked(id) && (leader == nil || leader.Hears(id))
 	})

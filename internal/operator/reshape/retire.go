@@ -24,13 +24,18 @@ func (r *Reshaper) retire(ctx context.Context, behind []session.NodeID) ([]sessi
 	if r.LeaveRetiring {
 		return behind, nil
 	}
+	before := r.topology().Revision
 	if err := r.finishLayout(ctx); err != nil {
 		return nil, err
 	}
 	t := r.topology()
 	leaving := slices.DeleteFunc(slices.Clone(t.Cores), func(c federation.Core) bool { return !c.Retire })
-	if len(leaving) == 0 {
+	switch {
+	case len(leaving) > 0:
+	case t.Revision == before:
 		return behind, nil
+	default:
+		return r.lagging(ctx)
 	}
 	draining := slices.DeleteFunc(leaving, func(c federation.Core) bool { return slices.Contains(r.Abandoned, c.Name) })
 	if err := drain(ctx, r.Client, draining, r.Machine.Patience, lastReadings, r.Say); err != nil {

@@ -48,6 +48,9 @@ func (r *Reshaper) checkShards(ctx context.Context, p *Plan) error {
 			return fmt.Errorf("the nodes of %s must move one at a time, and each step rewrites %s; apply a copy of it", p.from.ShardName(id.Shard()), federation.FileName)
 		}
 		leader := leaders[id.Shard()]
+		if leader == nil && unused(p.from, id.Shard()) {
+			continue
+		}
 		err := CanSpare(p.from, leader, id)
 		if (errors.Is(err, errShort) || errors.Is(err, errSilent)) && r.willMend(p.from, id.Shard(), leader, restarting) {
 			continue

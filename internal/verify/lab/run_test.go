@@ -231,3 +231,10 @@ func (r *labRun) children(words ...string) (pids []int) {
 	}
 	return pids
 }
+
+func TestAFederationGrowsUnderItsPhones(t *testing.T) {
+	t.Parallel()
+	r := start(t, "growth.yaml")
+	r.report(0)
+	checkAgain(t, r)
+}

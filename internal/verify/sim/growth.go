@@ -32,6 +32,8 @@ type growth struct {
 	// A revision takes up to toNodes to reach a node or a gateway that runs, and up to toPhones to reach a phone.
 	toNodes, toPhones time.Duration
 	applying          bool
+	// unfounded has the added shards that have yet to commit anything. If one loses power, the operator gives it a first start again.
+	unfounded map[session.ShardID]bool
 	// needed is the version of the layout without which no replica may forward any more.
 	needed uint64
 }
@@ -176,6 +178,7 @@ func (w *world) publish(f federation.File) {
 	w.log("revision %d has the layout %+v", t.Revision, t.Layout)
 	if w.files == nil {
 		w.files = map[session.NodeID]*federation.Topology{}
+		w.unfounded = map[session.ShardID]bool{}
 		w.every(20*ms, w.checkForwarders)
 	}
 	for _, s := range w.stations {
@@ -203,6 +206,7 @@ func (w *world) addNodes() {
 	for _, id := range w.topology.Nodes() {
 		if w.nodeByID[id] == nil && !w.topology.Stateless(id) {
 			added = append(added, w.addNode(id))
+			w.unfounded[id.Shard()] = true
 		}
 	}
 	w.layLinks()

@@ -53,10 +53,11 @@ func (n *node) start() {
 	n.life, n.lives = l, n.lives+1
 	w.log("%v starts", n.id)
 	recalled := w.recall(n.id)
+	first := n.lives == 1 || w.unfounded[n.id.Shard()]
 	var err error
 	l.driver, err = driver.New(driver.Config{
 		Topology: recalled.Topology, Documents: recalled, Fetched: l.fetcher(),
-		Credentials: credentialsOf(n.id), FirstStart: n.lives == 1, KnownNew: n.lives == 1,
+		Credentials: credentialsOf(n.id), FirstStart: first, KnownNew: first,
 		ViaHome: w.layout.viaHome, LogBytes: w.layout.logBytes, MaxTasks: w.layout.maxTasks, PacketWeight: w.layout.weight,
 		Now: l.loop.now, UnixMs: func() int64 { return startUnixMs + (w.now + n.wallError).Milliseconds() },
 		Rand: w.entropy, Socket: l, Disk: l, Tap: l, Asymmetric: cheapKeys{},
@@ -93,6 +94,9 @@ func (l *life) turnControl() {
 	}
 	l.written = l.written[:0]
 	l.commits().note(l.w.now, l.shard.Applied())
+	if len(l.w.unfounded) > 0 && l.shard.Applied() > 1 {
+		delete(l.w.unfounded, l.id.Shard())
+	}
 	l.controlAlarm.notBefore = l.w.now + l.host.time(&l.host.processor, turnCost, messageCost, l.messageBytes)
 	l.messageBytes = 0
 	l.controlAlarm.set(next)
