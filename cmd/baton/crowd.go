@@ -41,10 +41,11 @@ func crowdCommand() *cobra.Command {
 		Args:   cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			cpu.AskForShortSlices()
-			memory.PrepareHeap(cmd.Context(), memory.LargeHeap, func() bool { return false })
 			if cfg.Plan, err = scenario.Load(filepath.Join(cfg.HistoryDir, history.ScenarioFile)); err != nil {
 				return err
 			}
+			// NGAP's coding makes much garbage, so where there are edges the collections are kept few.
+			memory.PrepareHeap(cmd.Context(), memory.LargeHeap, func() bool { return len(cfg.Plan.Edges) > 0 })
 			if err := rigCrowd(cmd.Context(), &cfg, dir, rigFile); err != nil {
 				return err
 			}

@@ -266,7 +266,9 @@ func (l link) N2(_ uint16, b []byte) {
 	s.r.After(hop, func() { s.do(func() { s.Edge.N2(s.r.Now(), a, n2.Decode(b)) }) })
 }
 
-func (l link) N3(to netip.Addr, datagram []byte) { l.site.r.carry(l.address, to, datagram) }
+func (l link) N3(to netip.Addr, datagram []byte) {
+	l.site.r.carry(l.address, to, slices.Clone(datagram))
+}
 
 // provisioned returns UEs that are switched off.
 func (r *rig) provisioned(n int, terms admin.Subscriber) []*phone {

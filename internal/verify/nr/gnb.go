@@ -12,7 +12,7 @@ import (
 	ngap "github.com/free5gc/ngap/message"
 )
 
-// Link is a gNB's way to its edge. It may keep what it is given, and must not call the gNB.
+// Link is a gNB's way to its edge. It may keep a message but no datagram, and must not call the gNB.
 type Link interface {
 	N2(stream uint16, message []byte)
 	// N3 sends a datagram to the GTP-U port at an address: an edge's, or another gNB's.
@@ -43,7 +43,7 @@ type GNB struct {
 	Retains bool
 	// Full has it refuse handovers and voice flows.
 	Full bool
-	// OnDownlink is given each packet that it takes from an edge, but for forwarded ones. It may be nil.
+	// OnDownlink is given each packet that it takes from an edge, but for forwarded ones, and does not keep it. It may be nil.
 	OnDownlink func(u *UE, qfi uint8, packet []byte)
 
 	// Ready is whether the edge has taken its NG Setup.

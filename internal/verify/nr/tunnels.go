@@ -53,16 +53,6 @@ func (g *GNB) Echo(to netip.Addr) { g.link.N3(to, gtp(2, echoRequest, 0, []byte{
 // LoseTunnel has the gNB forget a connected UE's downlink tunnel, as when a part of it restarts.
 func (g *GNB) LoseTunnel(u *UE) { delete(g.tunnels, u.rrc.teid) }
 
-func (r *rrc) sendPacket(packet []byte, qfi uint8) {
-	datagram := Uplink(0, qfi, packet)
-	r.gnb.cross(true, len(packet), func() {
-		if !r.dropped && r.teid != 0 {
-			binary.BigEndian.PutUint32(datagram[4:], r.uplink.teid)
-			r.gnb.link.N3(r.uplink.addr, datagram)
-		}
-	})
-}
-
 // N3 takes a GTP-U datagram, which it does not keep.
 func (g *GNB) N3(from netip.Addr, b []byte) {
 	if len(b) < 8 || b[0]&0xf0 != 0x30 || int(binary.BigEndian.Uint16(b[2:])) != len(b)-8 {
@@ -92,7 +82,7 @@ func (g *GNB) N3(from netip.Addr, b []byte) {
 		} else if r == nil {
 			g.link.N3(from, gtp(2, errorIndication, 0, []byte{0, 0, 0, 0, 16}, b[4:8], []byte{133, 0, byte(g.n3.BitLen() / 8)}, g.n3.AsSlice()))
 		} else {
-			r.downlink(teid, b[14], bytes.Clone(b[16:]))
+			r.downlink(teid, b[14], b[16:])
 		}
 	}
 }
@@ -106,7 +96,7 @@ func (g *GNB) uplinkLost(lost tunnel) {
 
 func (r *rrc) downlink(teid uint32, qfi uint8, packet []byte) {
 	if teid == r.forwardsAt {
-		r.forwarded = append(r.forwarded, packet)
+		r.forwarded = append(r.forwarded, bytes.Clone(packet))
 		r.deliver()
 		return
 	}
@@ -123,16 +113,8 @@ func (r *rrc) downlink(teid uint32, qfi uint8, packet []byte) {
 	case r.ue != nil && (r.forwardsAt == 0 || !r.gnb.keepsOrderOf(qfi)):
 		r.transmit(packet)
 	default:
-		r.fresh = append(r.fresh, packet)
+		r.fresh = append(r.fresh, bytes.Clone(packet))
 	}
-}
-
-func (r *rrc) transmit(packet []byte) {
-	r.gnb.cross(false, len(packet), func() {
-		if r.hasUE() && r.ue.OnPacket != nil {
-			r.ue.OnPacket(packet)
-		}
-	})
 }
 
 // deliver sends the UE what it may have by now, in order.

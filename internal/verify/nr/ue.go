@@ -32,7 +32,7 @@ type UE struct {
 	DNN string
 	// IgnoresNAS has it answer nothing, as one that only replays what it has overheard.
 	IgnoresNAS bool
-	// OnPacket is given each IP packet that it receives. It may be nil.
+	// OnPacket is given each IP packet that it receives, and does not keep it. It may be nil.
 	OnPacket func(packet []byte)
 	// OnEvent is told what happens to it. It may be nil, and must not call the UE's procedures.
 	OnEvent func(Event)

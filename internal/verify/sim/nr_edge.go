@@ -162,7 +162,9 @@ func (l gnbLink) N2(_ uint16, coded []byte) {
 	})
 }
 
-func (l gnbLink) N3(to netip.Addr, datagram []byte) { l.w.carryOnN3(l.gnbAt, to, datagram) }
+func (l gnbLink) N3(to netip.Addr, datagram []byte) {
+	l.w.carryOnN3(l.gnbAt, to, slices.Clone(datagram))
+}
 
 // noLink is an nr.Link to nobody.
 type noLink struct{}

@@ -1,0 +1,45 @@
+package nr
+
+import "encoding/binary"
+
+// transit is a packet on the air. Each is used again and again, since a footprint's voice would otherwise make 50 MB of garbage a second.
+type transit struct {
+	rrc    *rrc
+	uplink bool
+	bytes  []byte // of the uplink, its G-PDU but for the TEID
+	arrive func() // made once
+}
+
+// launch puts a packet on the air, behind a header.
+func (r *rrc) launch(uplink bool, header, packet []byte) {
+	n := r.gnb.network
+	if len(n.spare) == 0 {
+		t := new(transit)
+		t.arrive = t.land
+		n.spare = append(n.spare, t)
+	}
+	t := n.spare[len(n.spare)-1]
+	n.spare = n.spare[:len(n.spare)-1]
+	t.rrc, t.uplink, t.bytes = r, uplink, append(append(t.bytes[:0], header...), packet...)
+	r.gnb.cross(uplink, len(packet), t.arrive)
+}
+
+func (t *transit) land() {
+	r := t.rrc
+	switch {
+	case t.uplink && !r.dropped && r.teid != 0:
+		binary.BigEndian.PutUint16(t.bytes[2:], uint16(len(t.bytes)-8))
+		binary.BigEndian.PutUint32(t.bytes[4:], r.uplink.teid)
+		r.gnb.link.N3(r.uplink.addr, t.bytes)
+	case !t.uplink && r.hasUE() && r.ue.OnPacket != nil:
+		r.ue.OnPacket(t.bytes)
+	}
+	r.gnb.network.spare = append(r.gnb.network.spare, t)
+}
+
+func (r *rrc) sendPacket(packet []byte, qfi uint8) {
+	header := [...]byte{0x34, gPDU, 11: 0x85, 1, 0x10, qfi, 0}
+	r.launch(true, header[:], packet)
+}
+
+func (r *rrc) transmit(packet []byte) { r.launch(false, nil, packet) }
