@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 
 	"baton/internal/model/federation"
@@ -25,12 +26,20 @@ func (c *chart) setTopology(t *federation.Topology) {
 
 func (c *chart) is(n session.NodeID, kind federation.Kind) bool { return c.topology.Is(n.Core(), kind) }
 
+// coreOf returns the core whose links a node has. An edge has those of the core that it stands in front of.
+func (c *chart) coreOf(n session.NodeID) session.CoreID {
+	return cmp.Or(c.topology.CoreOfEdge(n), n.Core())
+}
+
+// flies reports whether a node is on a plane.
+func (c *chart) flies(n session.NodeID) bool { return c.topology.Is(c.coreOf(n), federation.Plane) }
+
 // lacks reports whether the file has no such node. An honest peer with another revision may name one.
 func (c *chart) lacks(n session.NodeID) bool { return c.topology.Node(n) == nil }
 
 // together reports whether two nodes are of one core and at one site.
 func (c *chart) together(a, b session.NodeID) bool {
-	return a.Core() == b.Core() && c.topology.Site(a) == c.topology.Site(b)
+	return c.coreOf(a) == c.coreOf(b) && c.topology.Site(a) == c.topology.Site(b)
 }
 
 // mayRelay reports whether a node may relay between two others. Gateways and edges never
@@ -85,7 +94,7 @@ func (c *chart) standing(peer session.NodeID, via path) standing {
 	}
 	lead, other := c.ends(peer)
 	replicated, first := c.topology.Replicas(lead.Shard()) > 1, via[0] == c.relayIn(via[0].Core(), peer, 0)
-	flies := func(n session.NodeID) bool { return c.is(n, federation.Plane) }
+	flies := c.flies
 	roundabout := flies(via[0]) != flies(lead) && flies(via[0]) != flies(other)
 	site := c.topology.Site
 	thirdSite := !flies(via[0]) && site(via[0]) != site(lead) && site(via[0]) != site(other)
@@ -120,14 +129,14 @@ func (c *chart) thirdCores(peer session.NodeID) (fit, others []session.CoreID) {
 	}
 	lead, _ := c.ends(peer)
 	fit, others = c.grounds, c.planes
-	if c.is(lead, federation.Plane) {
+	if c.flies(lead) {
 		fit, others = others, fit
 	}
-	start := slices.Index(fit, lead.Core()) + 2 + lead.Shard().Index()
+	start := slices.Index(fit, c.coreOf(lead)) + 2 + lead.Shard().Index()
 	arrange := func(cores []session.CoreID) []session.CoreID {
 		first := start % max(len(cores), 1)
 		return slices.DeleteFunc(slices.Concat(cores[first:], cores[:first]), func(core session.CoreID) bool {
-			return core == c.self.Core() || core == peer.Core()
+			return core == c.coreOf(c.self) || core == c.coreOf(peer)
 		})
 	}
 	fit, others = arrange(fit), arrange(others)
@@ -144,7 +153,7 @@ func (c *chart) thirdCores(peer session.NodeID) (fit, others []session.CoreID) {
 // ends orders this node and a peer as both would: a plane's node first, or else the lower.
 func (c *chart) ends(peer session.NodeID) (lead, other session.NodeID) {
 	lead, other = min(c.self, peer), max(c.self, peer)
-	if c.is(other, federation.Plane) && !c.is(lead, federation.Plane) {
+	if c.flies(other) && !c.flies(lead) {
 		return other, lead
 	}
 	return lead, other

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
 
@@ -151,7 +150,7 @@ func (m *Mesh) searchRound(now mono.Time, s *shard) {
 func (m *Mesh) nearlyCutOff(now mono.Time, s *search) bool {
 	f := m.flood
 	missed := s.witness != 0 && f.called >= s.troubleAt && f.present[s.witness] < f.called && now.Sub(f.called) >= s.witnessTrip
-	if !missed || !m.chart.is(m.self, federation.Plane) || m.overloaded(now) || now < f.deep.readyAt() {
+	if !missed || !m.chart.flies(m.self) || m.overloaded(now) || now < f.deep.readyAt() {
 		return false
 	}
 	present := 0
