@@ -46,12 +46,18 @@ func (p *phone) staged() bool { return p.relayed != nil && p.relayed.staged }
 
 // Snapshot returns a relayed phone's state for Stage, or nil if it has no session to hand over. The state has keys.
 // One that has been adopted has none until it has taken an epoch, since the home gives its next secret to no other edge.
-func (b *Beam) Snapshot(now mono.Time, i Index) []byte {
+func (b *Beam) Snapshot(now mono.Time, i Index) []byte { return b.snapshot(now, i, false) }
+
+// InCall reports whether a phone has lately sent or received voice.
+func (b *Beam) InCall(now mono.Time, i Index) bool { return b.phones[i].inCall(now) }
+
+// snapshot includes the packets that may be repeated only in a last state. A target that lacks that repeats none.
+func (b *Beam) snapshot(now mono.Time, i Index, last bool) []byte {
 	p := b.at(now, i)
 	if p.address == 0 || p.relayed.staged || p.relayed.adopted {
 		return nil
 	}
-	state := p.appendState(nil, now, true)
+	state := p.appendState(nil, now, last)
 	p.attempt, p.wishes = p.attempt+skippedAttempts, p.wishes+skippedWishes
 	return state
 }
@@ -63,7 +69,7 @@ func (b *Beam) Freeze(now mono.Time, i Index) []byte {
 		b.report(p)
 	}
 	p.relayed.frozen = true
-	return b.Snapshot(now, i)
+	return b.snapshot(now, i, true)
 }
 
 // ForwardKept passes on what a phone had kept before it was frozen.

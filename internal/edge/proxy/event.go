@@ -173,6 +173,5 @@ func (p observer) Outdated(i phone.Index) {
 }
 
 func (p observer) Forward(i phone.Index, body []byte) {
-	u := p.ues[i]
-	p.forward(u, &downlink{move: u.move, Body: body})
+	p.forwardDownlink(p.ues[i], body)
 }

@@ -316,7 +316,7 @@ func (p *Proxy) Discard(id UE) {
 // handler is the Proxy as a mesh.Handler.
 type handler struct{ *Proxy }
 
-func (p handler) Frame(mono.Time, session.NodeID, []byte) { p.figures[malformed]++ }
+func (p handler) Frame(_ mono.Time, from session.NodeID, coded []byte) { p.expressed(from, coded) }
 
 func (p handler) Message(now mono.Time, from session.NodeID, msg []byte) {
 	switch {

@@ -107,8 +107,14 @@ func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) {
 // freeze stops a UE's phone, and sends the target its last state in some message.
 func (p *Proxy) freeze(u *ue, in func(state []byte) message) {
 	u.frozen = true
-	p.send(u.target, in(p.beam.Freeze(p.now, u.id.index())))
+	p.sendLastState(u, in(p.beam.Freeze(p.now, u.id.index())))
 	p.beam.ForwardKept(u.id.index())
+}
+
+// IsFrozen reports whether a UE's packets are being passed to a target. That can be so from before Prepared.
+func (p *Proxy) IsFrozen(id UE) bool {
+	u := p.find(id)
+	return u != nil && u.frozen
 }
 
 // accepted takes the target's answer. A target that could not go on from the snapshot must have the last state before the UE is

@@ -1,0 +1,54 @@
+package proxy
+
+import (
+	"slices"
+
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
+	"baton/internal/protocol/frame"
+)
+
+// Messages take one route, in order and at a pace, so a cut holds all of them up until it is noticed. What lies inside a call's gap
+// therefore goes as its voice does: in frames, on both legs. That is the last state, which is also sent as a message, and forwarded
+// downlink voice. A target takes either any number of times, and neither can overtake the prepare that it has answered.
+
+// express sends a message in frames, and reports whether it fits one.
+func (p *Proxy) express(to session.NodeID, m message) bool {
+	coded := messages.Append([]byte{formatHandover}, m)
+	if len(coded) > mesh.MaxFrame {
+		return false
+	}
+	for leg := range session.Leg(2) {
+		copy(p.mesh.Carry(p.now, to, session.Carriage{Route: leg, Voice: true, Rank: session.NeverShed}, len(coded)), coded)
+	}
+	return true
+}
+
+func (p *Proxy) sendLastState(u *ue, m message) {
+	p.send(u.target, m)
+	if p.beam.InCall(p.now, u.id.index()) {
+		p.express(u.target, m)
+	}
+}
+
+// forwardDownlink passes on the body of a record that has come for a frozen UE.
+func (p *Proxy) forwardDownlink(u *ue, body []byte) {
+	var origin frame.Origin
+	var packet frame.Packet
+	m := &downlink{move: u.move, Body: body}
+	voice := packet.Parse(origin.Parse(body)) && !packet.Note() && packet.Class == frame.Voice
+	if voice && p.express(u.target, m) {
+		p.figures[packetsForwarded]++
+		return
+	}
+	p.forward(u, m)
+}
+
+// expressed takes a frame, which it does not keep.
+func (p *Proxy) expressed(from session.NodeID, coded []byte) {
+	if p.topology.CoreOfEdge(from) == 0 {
+		p.figures[malformed]++
+		return
+	}
+	p.fromEdge(from, slices.Clone(coded))
+}
