@@ -78,7 +78,7 @@ func (e *Edge) targetReady(u *ue, m *n2.HandoverRequestAcknowledge) {
 	e.setDownlink(c, s.Downlink, s.Flows)
 	ready := &readyNote{conn: lostNote{n2.GNBID(c.gnb.ID), c.IDs}, forwarding: e.takeForwarding(c, s.Forwarding), container: m.Container}
 	if u.departure != nil {
-		e.command(u, ready)
+		e.commandInTurn(u, ready)
 		return
 	}
 	e.proxy.Accept(e.now, u.phone, notes.Append(nil, ready))

@@ -26,11 +26,12 @@ import (
 type departure struct {
 	to        session.NodeID // the target's edge
 	began     mono.Time
-	target    lostNote // its connection there, once it is commanded
-	idle      bool     // there is no gNB in it: see idlemove.go
-	local     bool     // the target is this edge's too
-	direct    bool     // forwarded packets go straight from gNB to gNB
-	commanded bool     // the UE has been told to go. From here its downlink is kept for the target.
+	target    lostNote   // its connection there, once it is commanded
+	ready     *readyNote // once the target is. The UE may then wait for its turn: see turns.go.
+	idle      bool       // there is no gNB in it: see idlemove.go
+	local     bool       // the target is this edge's too
+	direct    bool       // forwarded packets go straight from gNB to gNB
+	commanded bool       // the UE has been told to go. From here its downlink is kept for the target.
 }
 
 // A target has prepareWait to get ready, and the UE has moveWait to reach it. Both are beyond the gNB's own timers.

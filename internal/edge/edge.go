@@ -67,6 +67,7 @@ type Edge struct {
 	entrance     entrance
 	census       census
 	plan         plan
+	callers      map[session.Address]*ue // those that are in a call
 	timers       timers
 	datagram     []byte // the one that is being sent on N3
 
@@ -106,6 +107,7 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 		dormants:     map[session.ID]*dormant{},
 		dormantNames: map[n2.TMSI][]*dormant{},
 		byPhone:      map[proxy.UE]*ue{},
+		callers:      map[session.Address]*ue{},
 		byTMSI:       map[n2.TMSI][]*ue{},
 	}
 	p, err := proxy.New(cfg, core, e.downlink)

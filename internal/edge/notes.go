@@ -153,7 +153,7 @@ func codeTunnel(c *wire.Codec, t *n2.Tunnel) {
 func (e *Edge) noted(u *ue, note wire.Coder) {
 	switch note := note.(type) {
 	case *readyNote:
-		e.command(u, note)
+		e.commandInTurn(u, note)
 	case *statusNote:
 		if c := u.target(); c != nil && c.hasRANID {
 			e.send(c, &n2.DownlinkRANStatusTransfer{IDs: c.IDs, Container: note.container})

@@ -8,6 +8,7 @@ import (
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
+	"baton/internal/model/session"
 )
 
 // The UPF. Packets are not copied or queued here: the proxy keeps a UE's downlink, unbilled, whenever no gNB can take it.
@@ -42,6 +43,7 @@ func (e *Edge) uplink(c *connection, packet []byte) {
 	e.counters[UplinkPackets]++
 	e.counters[UplinkBytes] += uint64(len(packet))
 	if c.ue != nil && isVoice(packet) {
+		c.ue.voice.peer = session.Packet(packet).Destination()
 		e.voiceHeard(c.ue)
 	}
 	e.proxy.Send(e.now, c.phone, packet)

@@ -45,6 +45,12 @@ func (p *plan) at(unixMs int64) mono.Time {
 	return p.toldAt.Add(time.Duration(unixMs-p.toldUnixMs) * time.Millisecond)
 }
 
+// partWay returns when that share of a window has passed.
+func (p *plan) partWay(w window, percent time.Duration) mono.Time {
+	opens, closes := p.at(w.opensUnixMs), p.at(w.closesUnixMs)
+	return opens.Add(closes.Sub(opens) / 100 * percent)
+}
+
 // planned takes the core's plan.
 func (e *Edge) planned(told *peer.Coverage) {
 	p := &e.plan
@@ -114,10 +120,8 @@ func (e *Edge) planMove(u *ue, wait time.Duration) {
 		e.stop(&u.moveTimer)
 		return
 	}
-	opens, closes := e.plan.at(u.window.opensUnixMs), e.plan.at(u.window.closesUnixMs)
-	percent := func(n time.Duration) mono.Time { return opens.Add(closes.Sub(opens) / 100 * n) }
-	first := max(percent(idleMovesFrom), e.now.Add(wait))
-	e.after(&u.moveTimer, first.Sub(e.now)+e.within(max(percent(idleMovesUntil).Sub(first), idleRetry)), func() {
+	first := max(e.plan.partWay(u.window, idleMovesFrom), e.now.Add(wait))
+	e.after(&u.moveTimer, first.Sub(e.now)+e.within(max(e.plan.partWay(u.window, idleMovesUntil).Sub(first), idleRetry)), func() {
 		switch {
 		case u.inHandover():
 		case u.lentTo != 0 && u.lentTo != u.window.to: // a third edge could take the session from one that has the UE

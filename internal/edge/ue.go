@@ -53,6 +53,7 @@ type ue struct {
 	phone proxy.UE    // its stand-in towards the core, if hasPhone
 	conn  *connection // nil while it is idle
 	voice voiceWatch
+	turn  turn
 
 	context
 	hasPhone  bool
@@ -213,6 +214,7 @@ func (e *Edge) forgetBecause(u *ue, cause n2.Cause) {
 	e.stop(&u.unheard)
 	e.stop(&u.moveTimer)
 	e.stop(&u.voice.timer)
+	e.setInCall(u, false)
 	if u.conn != nil {
 		e.release(u.conn, cause)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/edge/n2"
+	"baton/internal/model/session"
 )
 
 // A session has its 5QI 1 flow only while it carries voice, since a gNB sets radio aside for each such flow. Baton has no
@@ -22,7 +23,8 @@ const voiceQuiet = 10 * time.Second
 type voiceWatch struct {
 	heard  mono.Time
 	inCall bool
-	timer  timer // runs while inCall
+	peer   session.Address // that it last sent voice to
+	timer  timer           // runs while inCall
 	// refused is the change that the UE or its gNB last refused, or did not answer. It is not asked for again during this call.
 	refused pduSession
 	// asked is the change that is being made, and modified whether the gNB has answered for its part.
@@ -41,7 +43,7 @@ func isVoice(packet []byte) bool {
 func (e *Edge) voiceHeard(u *ue) {
 	u.voice.heard = e.now
 	if !u.voice.inCall {
-		u.voice.inCall = true
+		e.setInCall(u, true)
 		e.after(&u.voice.timer, 0, func() { e.watchVoice(u) })
 	}
 }
@@ -54,7 +56,7 @@ func (e *Edge) keepCall(u *ue) {
 }
 
 func (e *Edge) watchVoice(u *ue) {
-	u.voice.inCall = e.now.Sub(u.voice.heard) < voiceQuiet
+	e.setInCall(u, e.now.Sub(u.voice.heard) < voiceQuiet)
 	if u.voice.inCall {
 		e.after(&u.voice.timer, voiceQuiet, func() { e.watchVoice(u) })
 	} else {
