@@ -126,6 +126,8 @@ func (e *Edge) planMove(u *ue, wait time.Duration) {
 		case u.inHandover():
 		case u.lentTo != 0 && u.lentTo != u.window.to: // a third edge could take the session from one that has the UE
 			e.planMove(u, idleRetry)
+		case e.proxy.Congested(u.window.to):
+			e.planMove(u, 0)
 		default:
 			e.moveIdle(u, u.window.to)
 		}

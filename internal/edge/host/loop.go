@@ -115,6 +115,7 @@ func (l *loop) turn(limit mono.Time) {
 	l.turnedAt, l.dueAt = now, min(l.edge.Flush(now), l.reportAt)
 	l.edge.Proxy().KeepBooks()
 	l.n3.Flush()
+	l.dueAt = min(l.dueAt, l.edge.Proxy().FlushMesh(mono.Now()))
 	l.core.Flush()
 	l.flushN2()
 }

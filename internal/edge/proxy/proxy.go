@@ -66,8 +66,9 @@ type ue struct {
 	standby  attempt       // zero unless another edge is sent its checkpoints
 	data     []byte        // see Remember
 	blocks   [parts]block
-	unkept   bool // the slate has had no room for it
-	standsBy bool // the standby edge has been sent a checkpoint
+	unkept   bool           // the slate has had no room for it
+	standsBy bool           // the standby edge has been sent a checkpoint
+	owedTo   session.NodeID // the standby edge for which its next checkpoint waits, or zero
 	departure
 	arrival *arrival // nil unless it has come from another edge, and that may have more to say
 }
@@ -101,6 +102,8 @@ type Proxy struct {
 	state, record []byte // room for a checkpoint, and for a record
 	figures       figures
 	witness       Witness
+	owed          []owed
+	meshApart     bool
 }
 
 // Witness is shown all that the UEs' phones see, for a checker. It may not call the Proxy.
@@ -172,6 +175,7 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	p.keepLinks()
 	p.runTimers()
 	p.expireDormants()
+	p.sendOwedCheckpoints()
 	p.doChores()
 	next = p.beam.Flush(now)
 	if p.Restoring() {
@@ -180,7 +184,21 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	if len(p.chores) > 0 {
 		next = now
 	}
-	return min(next, p.timers.next(), p.warmAt, p.gossip.Flush(now), p.mesh.Flush(now))
+	next = min(next, p.gossip.Flush(now))
+	if !p.meshApart {
+		next = min(next, p.mesh.Flush(now))
+	}
+	return min(next, p.timers.next(), p.warmAt, p.checkpointsDueAt())
+}
+
+// FlushMesh does the mesh's part of Flush, which from then on leaves that out. A host calls it just before it flushes the socket, with
+// a new reading of the clock. The mesh times its links by that, and would otherwise take the length of a busy turn for a queue on them.
+func (p *Proxy) FlushMesh(now mono.Time) (next mono.Time) {
+	p.meshApart = true
+	if p.Restoring() {
+		return now
+	}
+	return p.mesh.Flush(now)
 }
 
 func (p *Proxy) later(chore func()) { p.chores = append(p.chores, chore) }

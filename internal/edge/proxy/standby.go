@@ -57,12 +57,13 @@ func (p *Proxy) refreshStandby(u *ue) {
 		p.withdraw(u)
 		return
 	}
-	// A checkpoint that is dropped for want of room is followed by another, or the UE registers again.
-	if p.mesh.Backlog(u.standby.target, urgent) <= maxBacklogBytes {
-		u.standsBy = true
-		p.state = p.beam.Checkpoint(p.state[:0], u.id.index())
-		p.send(u.standby.target, &standby{prepare{u.standby.move, u.imsi, p.state, u.data}})
+	if !p.hasRoomForCheckpoint(u.standby.target) {
+		p.oweCheckpoint(u)
+		return
 	}
+	u.standsBy, u.owedTo = true, 0
+	p.state = p.beam.Checkpoint(p.state[:0], u.id.index())
+	p.send(u.standby.target, &standby{prepare{u.standby.move, u.imsi, p.state, u.data}})
 }
 
 func (p *Proxy) endStandby(u *ue) {

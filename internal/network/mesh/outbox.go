@@ -140,6 +140,14 @@ func (m *Mesh) Backlog(to session.NodeID, lane Lane) int {
 	return 0
 }
 
+// Unsent returns how many messages on that lane wait for their turn. Unlike Backlog, it does not grow with the round trip.
+func (m *Mesh) Unsent(to session.NodeID, lane Lane) int {
+	if p := m.peer(to); p != nil && p.streams != nil && lane < lanes {
+		return p.streams.out[lane].waiting.len
+	}
+	return 0
+}
+
 // dropMessages gives up the messages under way, and those that were queued up to then.
 func (m *Mesh) dropMessages(p *peer, upTo mono.Time) {
 	if p.streams == nil {

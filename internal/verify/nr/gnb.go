@@ -61,6 +61,7 @@ type GNB struct {
 	retained   bool // its last NG Setup said so
 	overloaded bool // its edge is
 	lastID     int64
+	spare      []*transit
 	rrcs       map[int64]*rrc // by RAN UE NGAP ID
 	tunnels    map[uint32]*rrc
 	listeners  map[uint32][]*UE // by 5G-TMSI

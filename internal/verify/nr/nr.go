@@ -33,8 +33,6 @@ type Network struct {
 	Fault func(error)
 	// Radio is the delay between a UE and its gNB, each way. Retune is how long a UE is deaf as it changes gNB.
 	Radio, Retune time.Duration
-
-	spare []*transit
 }
 
 func (n *Network) fault(format string, args ...any) { n.Fault(fmt.Errorf(format, args...)) }

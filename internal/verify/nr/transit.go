@@ -12,14 +12,14 @@ type transit struct {
 
 // launch puts a packet on the air, behind a header.
 func (r *rrc) launch(uplink bool, header, packet []byte) {
-	n := r.gnb.network
-	if len(n.spare) == 0 {
+	g := r.gnb
+	if len(g.spare) == 0 {
 		t := new(transit)
 		t.arrive = t.land
-		n.spare = append(n.spare, t)
+		g.spare = append(g.spare, t)
 	}
-	t := n.spare[len(n.spare)-1]
-	n.spare = n.spare[:len(n.spare)-1]
+	t := g.spare[len(g.spare)-1]
+	g.spare = g.spare[:len(g.spare)-1]
 	t.rrc, t.uplink, t.bytes = r, uplink, append(append(t.bytes[:0], header...), packet...)
 	r.gnb.cross(uplink, len(packet), t.arrive)
 }
@@ -34,7 +34,7 @@ func (t *transit) land() {
 	case !t.uplink && r.hasUE() && r.ue.OnPacket != nil:
 		r.ue.OnPacket(t.bytes)
 	}
-	r.gnb.network.spare = append(r.gnb.network.spare, t)
+	r.gnb.spare = append(r.gnb.spare, t)
 }
 
 func (r *rrc) sendPacket(packet []byte, qfi uint8) {
