@@ -34,6 +34,7 @@ const (
 
 // ue is a subscriber as its gNB sees it.
 type ue struct {
+	dormant []byte // what its standby edge was last sent
 	imsi    session.IMSI
 	keys    aka.Keys
 	sqn     uint64
@@ -177,6 +178,8 @@ func (s *site) take(e proxy.Event) {
 			u.at, u.id, u.served = s.b, u.next, false
 			s.b.do(func(now mono.Time) { s.b.proxy.Commit(now, u.id) })
 		})
+	case proxy.Dormant:
+		s.named(e.IMSI[:]).dormant = e.Data
 	case proxy.Failed:
 		s.t.Fatalf("the handover of %v fails: %v", u.imsi, e.Cause)
 	case proxy.Ended:

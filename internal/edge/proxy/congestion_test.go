@@ -1,0 +1,35 @@
+package proxy_test
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/base/mono"
+)
+
+func TestAHandoverDoesNotWaitBehindCheckpoints(t *testing.T) {
+	const changes = 200
+	f := newFootprint(t, 100)
+	for _, u := range f.all {
+		f.register(u, f.profileA(u))
+	}
+	f.awaitServedAt(f.a, 10*time.Second)
+	f.a.do(func(now mono.Time) { f.a.proxy.Expect(now, f.b.id) })
+	f.Run(time.Second)
+	f.a.do(func(now mono.Time) {
+		for change := range changes {
+			for _, u := range f.all {
+				f.a.proxy.Standby(now, u.id, f.b.id)
+				f.a.proxy.Remember(now, u.id, []byte{byte(change)})
+			}
+		}
+		f.a.proxy.Prepare(now, f.all[0].id, f.b.id, numberOf(f.all[0]))
+	})
+	f.Await(60*time.Millisecond, "the UE is handed over", func() bool { return f.all[0].served && f.all[0].at == f.b })
+	f.Run(time.Second)
+	for _, u := range f.all[1:] {
+		if len(u.dormant) != 1 || u.dormant[0] != changes-1 {
+			t.Fatalf("the standby edge has %v of %v, and not the latest", u.dormant, u.imsi)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package check
+
+import (
+	"testing"
+
+	"baton/internal/model/session"
+	"baton/internal/verify/lab/history"
+)
+
+// ue adds a standard UE that attached at plane-1 before the clock started.
+func (s *tale) ue() *actor {
+	s.run.Standard = []int{0}
+	return s.phone()
+}
+
+func (s *tale) endEdge(kind history.FaultKind, from, until float64, c session.CoreID) {
+	s.run.Faults = append(s.run.Faults, history.Fault{Kind: kind, From: at(from), Until: at(until), A: []session.CoreID{c}})
+}
+
+func TestAStandardUEsMoveIsCompleteOnlyOnceItHasSeenItWork(t *testing.T) {
+	moved := func(completed float64) figuresWanted {
+		return figuresWanted{"handovers.due": 1, "handovers.completed": completed, "storm_s.max": 2.009}
+	}
+	tales(t, map[string]func(*tale) figuresWanted{
+		"a commit alone": func(s *tale) figuresWanted {
+			s.ue().hop(12_000)
+			return moved(0)
+		},
+		"paged after the window": func(s *tale) figuresWanted {
+			a := s.ue()
+			a.hop(12_000)
+			a.do(history.Paged, 21_000)
+			a.do(history.Served, 21_020)
+			want := moved(1)
+			want["nr.pages"], want["nr.handovers"] = 1, 0
+			return want
+		},
+		"served only within the window": func(s *tale) figuresWanted {
+			a := s.ue()
+			a.hop(12_000)
+			a.do(history.Served, 19_000)
+			return moved(0)
+		},
+		"served on another address, or by the old core": func(s *tale) figuresWanted {
+			a := s.ue()
+			a.hop(12_000)
+			a.do(history.Served, 21_000).Address++
+			a.do(history.Served, 22_000).Epoch--
+			return moved(0)
+		},
+		"served after an N2 handover": func(s *tale) figuresWanted {
+			a := s.ue()
+			a.hop(12_000)
+			a.do(history.HandedOver, 12_005)
+			a.do(history.Served, 12_020)
+			want := moved(1)
+			want["nr.handovers"] = 1
+			return want
+		},
+		"detached before it could be paged": func(s *tale) figuresWanted {
+			a := s.ue()
+			a.hop(12_000)
+			a.do(history.Detach, 21_000)
+			return figuresWanted{"handovers.due": 0}
+		},
+	})
+}
+
+func TestWhatElseIsAskedOfAStandardUE(t *testing.T) {
+	barred := func(s *tale) *actor {
+		a := s.ue()
+		a.operate(history.Revoke, 1000)
+		a.told(1100).Barred = true
+		return a
+	}
+	unbilled := func(kind history.FaultKind, c session.CoreID, bytes uint64, violations float64) func(*tale) figuresWanted {
+		return func(s *tale) figuresWanted {
+			s.ue().talk(false, 1000, 1000-bytes)
+			s.endEdge(kind, 5000, 6000, c)
+			return figuresWanted{"promises.usage_exactly_once.violations": violations}
+		}
+	}
+	tales(t, map[string]func(*tale) figuresWanted{
+		"a bar that only its edge hears of": func(s *tale) figuresWanted {
+			barred(s)
+			return figuresWanted{"promises.revocation.violations": 1}
+		},
+		"a bar that deregisters it": func(s *tale) figuresWanted {
+			barred(s).do(history.Ended, 1200)
+			return figuresWanted{"revocation_ms.max": 200}
+		},
+		"a bar while its edge is down": func(s *tale) figuresWanted {
+			barred(s).do(history.Ended, 9000)
+			s.endEdge(history.StopEdge, 1150, 8000, plane1)
+			return figuresWanted{"revocation_ms.count": 0}
+		},
+		"100 ms unbilled as its edge dies": unbilled(history.KillEdge, plane1, 150, 0),
+		"more than that":                   unbilled(history.KillEdge, plane1, 250, 1),
+		"as another edge dies":             unbilled(history.KillEdge, plane2, 1, 1),
+		"as its edge stops":                unbilled(history.StopEdge, plane1, 1, 1),
+	})
+}
