@@ -21,7 +21,11 @@ const (
 
 // Say sends another edge some bytes, which it is given as Heard. They are in order with all else, unless too much waits: then they are dropped.
 func (p *Proxy) Say(now mono.Time, edge session.NodeID, data []byte) {
-	if p.topology.CoreOfEdge(edge) != 0 && edge != p.self && p.mesh.Backlog(edge, urgent) <= maxSayBacklogBytes {
+	limit := maxSayBacklogBytes
+	if p.mesh.Reachable(edge) {
+		limit = maxBacklogBytes // a storm has more than the other on its way
+	}
+	if p.topology.CoreOfEdge(edge) != 0 && edge != p.self && p.mesh.Backlog(edge, urgent) <= limit {
 		p.mesh.Send(now, edge, urgent, append([]byte{formatNeighbour}, data...))
 	}
 }
