@@ -24,10 +24,11 @@ func (p *Proxy) express(to session.NodeID, m message) bool {
 	return true
 }
 
-func (p *Proxy) sendLastState(u *ue, m message) {
-	p.send(u.target, m)
-	if p.beam.InCall(p.now, u.id.index()) {
-		p.express(u.target, m)
+// sendLastState sends a frozen UE's state in some message. If that does not fit a frame, the frames' copy leaves out the packets that the target could repeat.
+func (p *Proxy) sendLastState(u *ue, state []byte, in func(state []byte) message) {
+	p.send(u.target, in(state))
+	if p.beam.InCall(p.now, u.id.index()) && !p.express(u.target, in(state)) {
+		p.express(u.target, in(p.beam.Snapshot(p.now, u.id.index())))
 	}
 }
 

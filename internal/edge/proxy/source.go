@@ -107,7 +107,7 @@ func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) {
 // freeze stops a UE's phone, and sends the target its last state in some message.
 func (p *Proxy) freeze(u *ue, in func(state []byte) message) {
 	u.frozen = true
-	p.sendLastState(u, in(p.beam.Freeze(p.now, u.id.index())))
+	p.sendLastState(u, p.beam.Freeze(p.now, u.id.index()), in)
 	p.beam.ForwardKept(u.id.index())
 }
 
