@@ -371,6 +371,9 @@ func (u *UE) released() {
 	case requestingService:
 		u.state = registered
 		u.attempt++
+		if !u.Address.IsValid() && !u.answering { // it had connected to ask for a session
+			u.retry(reconnectWait, u.askForSession)
+		}
 	case registering:
 		kind := u.request.RegType5GS.Value
 		u.retry(reconnectWait, func() { u.register(kind) })
