@@ -329,7 +329,7 @@ func (e *edgeNode) admit(event *proxy.Event) *ueContext {
 func (c *ueContext) command(event *proxy.Event) {
 	h, w := c.h, c.h.w
 	target := w.contextIn(event.Data)
-	if c != h.ue.at {
+	if c != h.ue.at || target.source != c { // a gNB commands only the connection for which it asked
 		c.cancel()
 		return
 	}
