@@ -25,6 +25,8 @@ const (
 	fullBatch = 64
 	// eventsPerTurn bounds how long signalling keeps the loop from packets.
 	eventsPerTurn = 64
+	// The edge is behind if behindAt are left over. It takes about as long over them as a packet may wait.
+	behindAt = 512
 	// waitingEvents is the most that the readers may have decoded. Beyond it they wait, and SCTP's window holds the gNBs back.
 	waitingEvents = 1 << 14
 	waitingUrgent = 256
@@ -105,7 +107,7 @@ func (l *loop) turn(limit mono.Time) {
 	for range ordinary {
 		l.take(now, <-l.events)
 	}
-	if len(l.events) >= eventsPerTurn {
+	if len(l.events) >= behindAt {
 		l.edge.Behind(now)
 	}
 	l.readN3(now)
