@@ -39,17 +39,19 @@ func identify(text string, homeKey [32]byte) (imsi session.IMSI, routing session
 	}
 	mcc, mnc, scheme, output := parts[1], parts[2], parts[4], parts[5]
 	indicator, _ := strconv.Atoi(parts[3]) // four digits at most, by the pattern
-	var err error
+	concealed, err := hex.DecodeString(output)
+	if err != nil { // only the null scheme may have an odd number of digits
+		concealed = nil
+	}
 	switch scheme {
 	case "0":
 		imsi, err = session.ParseIMSI(mcc + mnc + output)
 	case "1":
-		var concealed []byte
-		if concealed, err = hex.DecodeString(output); err == nil {
-			imsi, err = aka.Reveal(mcc, mnc, concealed, homeKey)
-		}
+		imsi, err = aka.Reveal(mcc, mnc, concealed, homeKey)
+	case "2":
+		imsi, err = aka.RevealB(mcc, mnc, concealed, aka.ProfileBKey(homeKey))
 	default:
-		return imsi, 0, refuse(http.StatusNotImplemented, "UNSUPPORTED_PROTECTION_SCHEME", "this home reads profile A and the null scheme")
+		return imsi, 0, refuse(http.StatusNotImplemented, "UNSUPPORTED_PROTECTION_SCHEME", "this home reads profiles A and B, and the null scheme")
 	}
 	if err != nil {
 		return imsi, 0, refuse(http.StatusForbidden, "INVALID_SCHEME_OUTPUT", session.CauseBadSUCI.String())

@@ -44,7 +44,7 @@ func TestRefusalsNameTheirCause(t *testing.T) {
 		"short AUTS":         {body: resyncBody("00"), status: 400, cause: "MANDATORY_IE_INCORRECT"},
 		"false AUTS":         {body: resyncBody(strings.Repeat("0", 28)), status: 403, cause: "AUTHENTICATION_REJECTED"},
 		"damaged SUCI":       {body: startBody(strings.Replace(exampleSUCI(0), "cb02", "cb03", 1)), status: 403, cause: "INVALID_SCHEME_OUTPUT"},
-		"profile B":          {body: startBody("suci-0-274-012-0-2-2-" + exampleOutput), status: 501, cause: "UNSUPPORTED_PROTECTION_SCHEME"},
+		"another scheme":     {body: startBody("suci-0-274-012-0-c-2-" + exampleOutput), status: 501, cause: "UNSUPPORTED_PROTECTION_SCHEME"},
 		"unknown subscriber": {body: startBody("imsi-274012000000001"), status: 404, cause: "USER_NOT_FOUND"},
 		"barred":             {prepare: func(h *homes) { h.barred = true }, body: startBody(exampleSUPI), status: 403, cause: "AUTHENTICATION_REJECTED"},
 		"home down":          {prepare: func(h *homes) { h.down = 2 }, body: startBody(exampleSUPI), status: 503},
@@ -138,5 +138,14 @@ func TestAWrongMethodOrCodingIsAnsweredWithTheRightOne(t *testing.T) {
 	s.ServeHTTP(w, r)
 	if w.Code != http.StatusUnsupportedMediaType || w.Header().Get("Accept-Encoding") != "identity" {
 		t.Errorf("gzip is answered %d, with %v", w.Code, w.Header())
+	}
+}
+
+// The scheme output was made with Python's cryptography, for the profile B key that follows from exampleKey.
+func TestASUCIOfProfileBIsRead(t *testing.T) {
+	const output = "0201740079a4e2f45df28b2371488b977d4b69847dd94a60ee68873fccdb5e2c53546a828b36eeaf732930524dce"
+	s, _ := newServer(t)
+	if w := send(s, http.MethodPost, ausfRoot, startBody("suci-0-274-012-0-2-2-"+output)); w.Code != http.StatusCreated {
+		t.Errorf("got %d %s", w.Code, w.Body)
 	}
 }
