@@ -38,7 +38,7 @@ func (u *Upgrader) restartStateless(ctx context.Context, id session.NodeID) erro
 		return err
 	}
 	u.Say("Stopping %s, for its supervisor to start it again. If you ran it by hand, start it with %s.", m.Topology.NodeName(id), m.Executable)
-	if _, err := m.Recycle(ctx, id, old); err != nil || !isGateway {
+	if _, err := m.Recycle(ctx, id, old); err != nil || !isGateway && m.Topology.EdgeOf(id) == nil {
 		return err
 	}
 	return m.Poll(ctx, func() error { return gatewayReady(ctx, m, id) })
@@ -59,7 +59,7 @@ func (u *Upgrader) canSpare(ctx context.Context, id session.NodeID) error {
 	return fmt.Errorf("calls would drop while %s restarts, since no other node of its core is up. Start one, or add --even-if-calls-drop", t.NodeName(id))
 }
 
-// gatewayReady asks a gateway of this machine, wherever it listens, whether it can carry its phones' packets.
+// gatewayReady asks a gateway or an edge of this machine, wherever it listens, whether it can carry its phones' packets.
 func gatewayReady(ctx context.Context, m *deploy.Machine, id session.NodeID) error {
 	name := m.Topology.NodeName(id)
 	running, err := m.Find(id)
