@@ -52,3 +52,13 @@ func (c Costs) Floor(l Load) Floor {
 	}
 	return f
 }
+
+// EdgeFloor is an edge's processor time for each second of a call, in microseconds. Its gNBs send each packet by itself, and are
+// sent runs. It pays for one end of each datagram.
+func (c Costs) EdgeFloor(calls int, turn time.Duration) float64 {
+	const framesPerS, runsPerEdgeTurn = 50, 4
+	n3 := framesPerS * (2*c.Line + c.Run/2 + c.Datagram/2)
+	radio := copiesPerS * (c.Line + c.Record + c.Datagram/2/recordsEach)
+	turns := (c.Turn + runsPerEdgeTurn*c.Run) / turn.Seconds() / float64(calls)
+	return (n3 + radio + turns) / 1e3
+}
