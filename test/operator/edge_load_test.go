@@ -4,11 +4,9 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strconv"
 	"strings"
 	"syscall"
@@ -18,7 +16,7 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
-	"baton/internal/model/federation"
+	"baton/internal/operator/deploy"
 	"baton/internal/verify/nr"
 )
 
@@ -47,19 +45,13 @@ func newLoadedEdge(b *testing.B, subscribers int) *loadedEdge {
 	confine := func(to []string) {
 		must(b, exec.Command("taskset", "-acp", strings.Join(to, ","), strconv.Itoa(os.Getpid())).Run())
 	}
-	if len(all) < 8 {
-		b.Skip("it needs eight processors")
+	if len(all) < 10 {
+		b.Skip("it needs ten processors")
 	}
 	confine(all[2:])
 	b.Cleanup(func() { confine(all) })
 	e := &loadedEdge{b: b, processors: strings.Join(all[:2], ",")}
-	s := startWithEdges(newSite(b), func(settings *federation.EdgeConfig) {
-		for i := range 5 {
-			address := settings.GNBs[0].Address.As4()
-			address[3] = byte(20 + i)
-			settings.GNBs = append(settings.GNBs, federation.GNB{ID: uint32(10 + i), Address: netip.AddrFrom4(address)})
-		}
-	})
+	s := startWithEdgesOf(newSite(b), 3, 6)
 	s.ok("down", "edge-1")
 	e.footprint = &footprint{site: s}
 	e.start()
@@ -96,36 +88,47 @@ func (e *loadedEdge) stat() procfs.ProcStat {
 	return stat
 }
 
-func (e *loadedEdge) measure(name string, work func()) {
+// measure logs what the edge took for some work, and what the calls heard of it. It fails if one was silent for longer than limit.
+func (e *loadedEdge) measure(name string, limit time.Duration, work func()) {
 	e.listen()
 	if dir := *profiles; dir != "" {
 		perf := exec.Command("perf", "record", "-q", "-F", "1999", "-g", "-o", filepath.Join(dir, name+".perf"), "-p", strconv.Itoa(e.pid()))
 		must(e.b, perf.Start())
-		defer func() { _ = perf.Process.Signal(syscall.SIGINT); _ = perf.Wait() }()
+		defer func() {
+			_ = perf.Process.Signal(syscall.SIGINT) // it may have ended with the edge
+			_ = perf.Wait()
+		}()
 	}
 	began, before := time.Now(), e.stat()
 	work()
-	took, after := time.Since(began), e.stat()
+	took, after := time.Since(began).Seconds(), e.stat()
+	if after.PID != before.PID {
+		before = procfs.ProcStat{}
+	}
 	heard, sent := e.listen()
-	fmt.Printf("%-10s %5.2f s, %4.2f processors, %4d MB; frames %d of %d, delay p50 %d p99.9 %d max %d ms, silence %v\n", name, took.Seconds(), (after.CPUTime()-before.CPUTime())/took.Seconds(),
-		after.ResidentMemory()>>20, heard.frames, sent, heard.delayMs(0.5), heard.delayMs(0.999), heard.delayMs(1), heard.silence.Round(time.Millisecond))
+	fmt.Printf("%-10s %5.2f s, %4.2f processors, %4d MB; %d of %d frames, delay p50 %d ms, p99.9 %d ms; longest silence %v\n", name, took,
+		(after.CPUTime()-before.CPUTime())/took, after.ResidentMemory()>>20, heard.frames, sent, heard.delayMs(0.5), heard.delayMs(0.999), heard.silence.Round(time.Millisecond))
+	if heard.silence > limit {
+		e.b.Errorf("%s: a call was silent for %v", name, heard.silence)
+	}
 }
 
+// register switches n UEs on, and prints how many get a session in each second.
 func (e *loadedEdge) register(n int, over time.Duration, masts []*mast) {
-	before := count(masts, hasSession)
+	done := count(masts, hasSession)
+	all := done + n
 	e.switchOn(n, over, masts)
-	began, last := time.Now(), 0
-	for second := 1; second < 60; time.Sleep(100 * time.Millisecond) {
-		have := count(masts, hasSession) - before
-		if time.Since(began) > time.Duration(second)*time.Second || have == n {
-			fmt.Printf("%d@%.1f ", have-last, time.Since(began).Seconds())
-			second, last = int(time.Since(began).Seconds())+1, have
+	var perSecond []int
+	for began := time.Now(); done < all; time.Sleep(100 * time.Millisecond) {
+		second, have := int(time.Since(began).Seconds()), count(masts, hasSession)
+		if second == 60 {
+			e.b.Fatalf("%d UEs have no session", all-have)
 		}
-		if have == n {
-			break
-		}
+		perSecond = append(perSecond, make([]int, second+1-len(perSecond))...)
+		perSecond[second] += have - done
+		done = have
 	}
-	fmt.Println()
+	fmt.Println("sessions in each second:", perSecond)
 }
 
 func (e *loadedEdge) startCalls() {
@@ -136,39 +139,44 @@ func (e *loadedEdge) startCalls() {
 	time.Sleep(time.Second)
 }
 
-func (e *loadedEdge) counters() {
-	for _, line := range regexp.MustCompile(`(?m)^baton_(\w+)_total ([1-9].*)$`).FindAllStringSubmatch(e.site.edgeMetrics(0), -1) {
-		fmt.Printf("%s=%s ", strings.TrimPrefix(line[1], "edge_"), line[2])
-	}
-	fmt.Println()
-}
+// callLimit is the longest silence that a call survives.
+const callLimit = 300 * time.Millisecond
 
+// BenchmarkEdgeFootprint gives an edge 25,000 UEs, 2,500 calls and 1,000 pages a second, and ends its process in each way.
 func BenchmarkEdgeFootprint(b *testing.B) {
 	e := newLoadedEdge(b, 25_000)
-	e.measure("register", func() { e.register(22_500, 4500*time.Millisecond, e.others) })
+	settle := func() { time.Sleep(4 * time.Second) }
+	after := func(signal syscall.Signal) func() {
+		return func() {
+			e.supervise(signal)
+			settle()
+		}
+	}
+	e.measure("register", callLimit, func() { e.register(22_500, time.Second, e.others) })
 	e.startCalls()
-	e.measure("calls", func() { time.Sleep(4 * time.Second) })
+	e.measure("calls", callLimit, settle)
 	e.page(e.others, 1000)
-	e.measure("pages", func() { time.Sleep(4 * time.Second) })
-	e.counters()
-	e.measure("restart", func() {
-		e.site.under([]string{"taskset", "-c", e.processors}, "restart", "edge-1")
-		time.Sleep(3 * time.Second)
-	})
-	e.measure("stop", func() {
-		e.supervise(syscall.SIGTERM)
-		time.Sleep(3 * time.Second)
-	})
-	e.measure("kill", func() {
-		e.supervise(syscall.SIGKILL)
-		time.Sleep(3 * time.Second)
-	})
-	e.counters()
+	e.measure("pages", callLimit, settle)
+	e.measure("restart", callLimit, after(deploy.EdgeRestartSignal))
+	e.measure("kill", callLimit, after(syscall.SIGKILL))
+	e.measure("stop", 5*time.Second, after(syscall.SIGTERM))
+	for _, m := range e.masts {
+		m.do(func() { m.Retains = false })
+	}
+	e.measure("unretained", 5*time.Second, after(syscall.SIGKILL))
+	if lost := count(e.masts, func(u *nr.UE) bool { return !hasSession(u) || u.Registrations+u.Sessions != 2 }); lost > 0 {
+		b.Errorf("%d UEs lost their session", lost)
+	}
 }
 
+// BenchmarkEdgeSurge switches 100,000 UEs on within a second, beside 2,500 calls.
 func BenchmarkEdgeSurge(b *testing.B) {
 	e := newLoadedEdge(b, 102_500)
 	e.startCalls()
-	e.measure("surge", func() { e.register(100_000, 4*time.Second, e.others) })
-	e.counters()
+	e.measure("surge", callLimit, func() { e.register(100_000, time.Second, e.others) })
+	for line := range strings.Lines(e.site.edgeMetrics(0)) {
+		if strings.HasPrefix(line, "baton_edge_registrations") || strings.HasPrefix(line, "baton_edge_overloads") {
+			fmt.Print(line)
+		}
+	}
 }

@@ -86,7 +86,6 @@ type mast struct {
 	ues     []*nr.UE
 	ear     ear
 	sent    int
-	paged   int
 }
 
 type mastLink struct{ *mast }
@@ -247,10 +246,7 @@ func (f *footprint) page(masts []*mast, perS int) {
 			for i, u := range m.ues {
 				addresses = append(addresses, session.AddressOf(u.Address))
 				m.After(time.Duration(i)*200*time.Microsecond, func() { m.Release(u) })
-				u.OnPacket = func([]byte) {
-					m.paged++
-					m.After(100*time.Millisecond, func() { m.Release(u) })
-				}
+				u.OnPacket = func([]byte) { m.After(100*time.Millisecond, func() { m.Release(u) }) }
 			}
 		})
 	}
@@ -268,6 +264,9 @@ func (f *footprint) page(masts []*mast, perS int) {
 func (f *footprint) listen() (all ear, sent int) {
 	take := func(e *ear, n *int) {
 		all.frames, all.silence, sent = all.frames+e.frames, max(all.silence, e.silence), sent+*n
+		for _, at := range e.heardAt { // a call may be silent still
+			all.silence = max(all.silence, mono.Now().Sub(at))
+		}
 		for ms, frames := range e.delaysMs {
 			all.delaysMs[ms] += frames
 		}

@@ -177,6 +177,7 @@ func TestStandardPhonesChangeCoreInACallAndAreBilledExactly(t *testing.T) {
 	c := a.calls(ues, towers[0])
 	c.talk()
 	s.shows(`edge-1.0.0 +plane-1 +up +1/1 +8 +8 +8\n`)
+	a.await("the voice flow is marked on N3, and not all else", func() bool { return towers[0].marks[46] > 0 && towers[0].marks[0] > 0 })
 
 	for n := 1; n <= handovers; n++ {
 		from, to := towers[(n+1)%2], towers[n%2]

@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"baton/internal/base/shm"
 	"baton/internal/edge/sctp"
 	"baton/internal/model/federation"
@@ -21,18 +23,21 @@ import (
 )
 
 // startWithEdges starts a federation in which each of two planes has an edge, with one gNB. Its N2 is in UDP, which needs no root.
-// Any changes are made to the first edge's settings.
-func startWithEdges(s *site, changes ...func(*federation.EdgeConfig)) *site {
+func startWithEdges(s *site) *site { return startWithEdgesOf(s, 1, 1) }
+
+// startWithEdgesOf gives each shard that many replicas, and the first edge that many gNBs.
+func startWithEdgesOf(s *site, replicas, gnbs int) *site {
 	port := freePorts(s.t)
 	own := func(last int) string { return fmt.Sprintf("127.%d.%d.%d", port>>8, port&255, last) } // GTP-U's port is fixed
-	s.ok("init", "--port", strconv.Itoa(port), "--ground", "1", "--planes", "2", "--replicas", "1", "--no-orbit",
+	s.ok("init", "--port", strconv.Itoa(port), "--ground", "1", "--planes", "2", "--replicas", strconv.Itoa(replicas), "--no-orbit",
 		"--edge", own(1)+","+own(2), "--gnb", own(11)+","+own(12))
 	t := s.topology()
 	for _, id := range t.Edges() {
 		t.EdgeOf(id).SCTPOverUDP = 9899
 	}
-	for _, change := range changes {
-		change(t.EdgeOf(t.Edges()[0]))
+	for first := t.EdgeOf(t.Edges()[0]); len(first.GNBs) < gnbs; {
+		id := 20 + len(first.GNBs)
+		first.GNBs = append(first.GNBs, federation.GNB{ID: uint32(id), Address: netip.MustParseAddr(own(id))})
 	}
 	must(s.t, t.Save(filepath.Join(s.dir, federation.FileName)))
 	s.t.Cleanup(func() { // of edges that were stopped with UEs
@@ -91,7 +96,8 @@ type tower struct {
 	*nr.GNB
 	n2    sctp.Association
 	n3    *net.UDPConn
-	ended error // why its association has
+	marks [64]int // how many datagrams it has had with each DSCP
+	ended error   // why its association has
 }
 
 func dialEdge(settings *federation.EdgeConfig, from netip.Addr) (sctp.Association, error) {
@@ -109,15 +115,22 @@ func (a *air) tower(id uint32) *tower {
 	g.n3, err = net.ListenUDP("udp4", net.UDPAddrFromAddrPort(listed.Tunnel()))
 	must(a.site.t, err)
 	a.site.t.Cleanup(func() { _ = g.n3.Close() })
+	raw, err := g.n3.SyscallConn()
+	must(a.site.t, err)
+	must(a.site.t, raw.Control(func(fd uintptr) { must(a.site.t, unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_RECVTOS, 1)) }))
 	g.GNB = a.network.NewGNB(id, listed.Address, towerLink{g})
 	go func() {
 		for {
 			datagram := make([]byte, 2048)
-			n, from, err := g.n3.ReadFromUDPAddrPort(datagram)
+			control := make([]byte, unix.CmsgSpace(1))
+			n, _, _, from, err := g.n3.ReadMsgUDPAddrPort(datagram, control)
 			if err != nil {
 				return
 			}
-			a.loop.Post(func() { g.N3(from.Addr(), datagram[:n]) })
+			a.loop.Post(func() {
+				g.marks[control[unix.CmsgLen(0)]>>2]++
+				g.N3(from.Addr(), datagram[:n])
+			})
 		}
 	}()
 	a.connect(g)

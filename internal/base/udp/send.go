@@ -34,7 +34,7 @@ type transmitter struct {
 	tested   map[pathTest]bool // since testedAt
 	testedAt mono.Time
 
-	unmarked      bool
+	markOf        func(datagram []byte) Mark // in place of MarkOf, unless it is nil
 	sent, refused uint64
 	beforeFull    func() // see BeforeFullFlush
 }
@@ -132,8 +132,8 @@ func (t *transmitter) queue(to netip.AddrPort, data []byte) (run, ordinal int) {
 	memory.PrefetchBytes(t.data[len(t.data):min(len(t.data)+len(data), sendBytes)]) // the next one's room
 	name := unix.RawSockaddrInet4{Family: unix.AF_INET, Port: swapPort(to.Port()), Addr: to.Addr().As4()}
 	mark := MarkOf(data)
-	if t.unmarked {
-		mark = MarkNone
+	if t.markOf != nil {
+		mark = t.markOf(data)
 	}
 	i := t.runFor(name, mark, len(data))
 	r, m := &t.runs[i], &t.messages[i]

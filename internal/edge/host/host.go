@@ -70,7 +70,7 @@ func (e Edge) Run(ctx context.Context) (err error) {
 		return fmt.Errorf("N3: %w", err)
 	}
 	defer func() { err = errors.Join(err, n3.Close()) }()
-	n3.IgnoreMarks()
+	n3.MarkBy(l.markOf)
 	core.WatchSocket(n3)
 	if short := core.CheckBuffer(); short != nil {
 		e.Log.Warn(short.Error())

@@ -9,6 +9,8 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/edge"
+	"baton/internal/edge/gtpu"
+	"baton/internal/edge/n2"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/gossip"
@@ -137,4 +139,12 @@ func (l *loop) readN3(now mono.Time) {
 // N3 implements edge.Output.
 func (l *loop) N3(to netip.AddrPort, datagram []byte) {
 	l.n3.SendLabelled(to, datagram, l.edge.Proxy().Delivery())
+}
+
+// markOf asks routers to expedite the voice flow (TS 23.501 5.8.2.7). It goes by the flow, since the data network can mark any packet.
+func (l *loop) markOf(datagram []byte) udp.Mark {
+	if m, _ := gtpu.Parse(datagram); n2.QFI(m.QFI) == n2.VoiceFlow && !l.topology.Unmarked {
+		return udp.MarkVoice
+	}
+	return udp.MarkNone
 }
