@@ -82,11 +82,11 @@ func (s *Store) get(key []byte) ([]byte, error) {
 func (s *Store) claim(keys [][32]byte, owner string) error {
 	value, err := s.get(ownerKey)
 	if errors.Is(err, pebble.ErrNotFound) {
-		seal, err := newSealer(keys[0])
+		seal, err := NewSealer(keys[0])
 		if err != nil {
 			return err
 		}
-		record := ownerRecord{owner, seal.seal(nil, []byte(owner), nil)}
+		record := ownerRecord{owner, seal.Seal(nil, []byte(owner), nil)}
 		return s.db.Set(ownerKey, wire.Append([]byte{formatVersion}, &record), pebble.Sync)
 	}
 	if err != nil {
@@ -106,14 +106,14 @@ func checkOwner(value []byte, keys [][32]byte, owner string) error {
 	if record.owner != owner {
 		return fmt.Errorf("it belongs to %q, not to %q: give each node a directory of its own", record.owner, owner)
 	}
-	if _, err := (&opener{keys: keys}).open(nil, []byte(owner), record.proof); err != nil {
+	if _, err := (&Opener{keys: keys}).Open(nil, []byte(owner), record.proof); err != nil {
 		return fmt.Errorf("it was sealed with another storage key, so it belongs to another federation or to earlier credentials of %q", owner)
 	}
 	return nil
 }
 
-func openRecord(o *opener, key, value []byte, into wire.Coder) error {
-	plain, err := o.open(nil, key, value)
+func openRecord(o *Opener, key, value []byte, into wire.Coder) error {
+	plain, err := o.Open(nil, key, value)
 	if err != nil {
 		return err
 	}
@@ -121,7 +121,7 @@ func openRecord(o *opener, key, value []byte, into wire.Coder) error {
 }
 
 // loadState returns the zero State if none was ever written.
-func (s *Store) loadState(o *opener) (state replica.State, err error) {
+func (s *Store) loadState(o *Opener) (state replica.State, err error) {
 	value, err := s.get(stateKey)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return state, nil
@@ -132,7 +132,7 @@ func (s *Store) loadState(o *opener) (state replica.State, err error) {
 	return state, err
 }
 
-func (s *Store) load(o *opener) (saved replica.Saved, err error) {
+func (s *Store) load(o *Opener) (saved replica.Saved, err error) {
 	saved.State, err = s.loadState(o)
 	if err == nil {
 		saved.Entries, err = s.loadEntries(o, saved.State)
@@ -150,7 +150,7 @@ func damaged(err error) error {
 	return fmt.Errorf("%w; if the shard's other replicas are sound, empty the directory and start again", err)
 }
 
-func (s *Store) loadEntries(o *opener, state replica.State) (entries []replica.Entry, err error) {
+func (s *Store) loadEntries(o *Opener, state replica.State) (entries []replica.Entry, err error) {
 	iter, err := s.db.NewIter(nil)
 	if err != nil {
 		return nil, err
@@ -174,7 +174,7 @@ func (s *Store) loadEntries(o *opener, state replica.State) (entries []replica.E
 // logWriter is the state of the goroutine that commits log writes.
 type logWriter struct {
 	*Store
-	seal          *sealer
+	seal          *Sealer
 	base          uint64
 	commits       uint64
 	tally         vfs.File
@@ -183,7 +183,7 @@ type logWriter struct {
 }
 
 func (s *Store) runLog(key [32]byte, state replica.State) error {
-	seal, err := newSealer(key)
+	seal, err := NewSealer(key)
 	if err != nil {
 		return err
 	}
@@ -199,7 +199,7 @@ func (s *Store) runLog(key [32]byte, state replica.State) error {
 
 func (w *logWriter) put(batch *pebble.Batch, key []byte, record wire.Coder) error {
 	w.plain = wire.Append(w.plain[:0], record)
-	w.sealed = w.seal.seal(w.sealed[:0], key, w.plain)
+	w.sealed = w.seal.Seal(w.sealed[:0], key, w.plain)
 	return batch.Set(key, w.sealed, nil)
 }
 

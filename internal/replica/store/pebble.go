@@ -11,9 +11,16 @@ import (
 )
 
 func (s *Store) openPebble(log *slog.Logger, readOnly bool) (*pebble.DB, error) {
+	options := PebbleOptions(s.fs, log, s.fail)
+	options.ReadOnly = readOnly
+	return pebble.Open(s.logDir(), options)
+}
+
+// PebbleOptions suits a database of sealed values that is seldom read. At its first failure to write it calls fail, and halts.
+func PebbleOptions(fs vfs.FS, log *slog.Logger, fail func(error)) *pebble.Options {
+	s := halter(fail)
 	options := &pebble.Options{
-		FS:                          haltingFS{s.fs, s},
-		ReadOnly:                    readOnly,
+		FS:                          haltingFS{fs, s},
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		CacheSize:                   1 << 20, // the log is read only at start-up
 		MemTableSize:                2 << 20,
@@ -27,19 +34,22 @@ func (s *Store) openPebble(log *slog.Logger, readOnly bool) (*pebble.DB, error) 
 	}
 	options.Experimental.FileCacheShards = 1
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	return pebble.Open(s.logDir(), options)
+	return options
 }
 
 func (s *Store) logDir() string { return s.fs.PathJoin(s.dir, "log") }
 
-// haltOn turns an error into the store's failure, and then never returns.
+// halter is told of a database's failure.
+type halter func(error)
+
+// haltOn reports an error as that, and then never returns.
 //
 // Pebble must not see a failed write. It answers one by retrying without end,
 // by a Fatalf that may not return, or by a panic that unlocks an unlocked mutex
 // and so cannot be recovered. Halted, it leaves the disk as a crash would.
-func (s *Store) haltOn(err error) {
+func (fail halter) haltOn(err error) {
 	if err != nil {
-		s.fail(err)
+		fail(err)
 		select {}
 	}
 }
@@ -47,7 +57,7 @@ func (s *Store) haltOn(err error) {
 // haltingFS halts the caller at the first failure to create, write or sync a file.
 type haltingFS struct {
 	vfs.FS
-	store *Store
+	store halter
 }
 
 func (fs haltingFS) wrap(file vfs.File, err error) (vfs.File, error) {
@@ -76,7 +86,7 @@ func (fs haltingFS) OpenDir(name string) (vfs.File, error) { return fs.wrap(fs.F
 
 type haltingFile struct {
 	vfs.File
-	store *Store
+	store halter
 }
 
 func (f haltingFile) check(err error) error {
@@ -115,7 +125,7 @@ func syncDir(fs vfs.FS, name string) error {
 
 // pebbleLogger passes on Pebble's errors, and drops its chatter.
 type pebbleLogger struct {
-	store *Store
+	store halter
 	log   *slog.Logger
 }
 

@@ -20,10 +20,10 @@ const (
 
 var errDamaged = errors.New("a record is damaged")
 
-// sealer encrypts records with AES-256-GCM, for one goroutine. Each sealer
+// Sealer encrypts records with AES-256-GCM, for one goroutine. Each Sealer
 // derives a key of its own from a random salt and counts its nonces, so neither
 // a restart nor an old disk repeats one.
-type sealer struct {
+type Sealer struct {
 	salt  []byte
 	aead  cipher.AEAD
 	count uint64
@@ -41,8 +41,9 @@ func derive(key [32]byte, salt []byte) (cipher.AEAD, error) {
 	return cipher.NewGCM(block)
 }
 
-func newSealer(key [32]byte) (*sealer, error) {
-	s := &sealer{salt: make([]byte, saltSize)}
+// NewSealer returns a Sealer with a salt of its own.
+func NewSealer(key [32]byte) (*Sealer, error) {
+	s := &Sealer{salt: make([]byte, saltSize)}
 	_, err := rand.Read(s.salt)
 	if err == nil {
 		s.aead, err = derive(key, s.salt)
@@ -50,23 +51,26 @@ func newSealer(key [32]byte) (*sealer, error) {
 	return s, err
 }
 
-// seal appends to dst a record that opens only under the same name.
-func (s *sealer) seal(dst, name, plain []byte) []byte {
+// Seal appends to dst a record that opens only under the same name.
+func (s *Sealer) Seal(dst, name, plain []byte) []byte {
 	s.count++
 	dst = append(slices.Grow(dst, sealOverhead+len(plain)), s.salt...)
 	dst = binary.BigEndian.AppendUint64(append(dst, 0, 0, 0, 0), s.count)
 	return s.aead.Seal(dst, dst[len(dst)-nonceSize:], plain, name)
 }
 
-// opener decrypts the records of any sealer that had one of its keys.
-type opener struct {
+// Opener decrypts the records of any Sealer that had one of its keys.
+type Opener struct {
 	keys [][32]byte
 	salt []byte // of the latest record
 	aead cipher.AEAD
 }
 
-// open appends the content of record to dst.
-func (o *opener) open(dst, name, record []byte) ([]byte, error) {
+// NewOpener returns an Opener for one goroutine.
+func NewOpener(keys [][32]byte) *Opener { return &Opener{keys: keys} }
+
+// Open appends the content of record to dst.
+func (o *Opener) Open(dst, name, record []byte) ([]byte, error) {
 	if len(record) < sealOverhead {
 		return nil, errDamaged
 	}

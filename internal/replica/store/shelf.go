@@ -34,7 +34,7 @@ type shelf struct {
 
 	// These belong to the goroutine that writes.
 	key    [32]byte
-	seal   *sealer
+	seal   *Sealer
 	log    *slog.Logger
 	files  uint64
 	failed bool
@@ -110,7 +110,7 @@ func (s *Store) moveOut(c *chunk.Chunk) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(s.shelf.seal.seal(nil, []byte(name), data))
+	_, err = file.Write(s.shelf.seal.Seal(nil, []byte(name), data))
 	if err = errors.Join(err, file.Close()); err != nil {
 		return errors.Join(err, s.fs.Remove(path))
 	}
@@ -134,7 +134,7 @@ func (s *Store) readShelved(name string) ([]byte, error) {
 	if err = errors.Join(err, file.Close()); err != nil {
 		return nil, err
 	}
-	return (&opener{keys: [][32]byte{s.shelf.key}}).open(nil, []byte(name), sealed)
+	return (&Opener{keys: [][32]byte{s.shelf.key}}).Open(nil, []byte(name), sealed)
 }
 
 // clearShelf removes what an earlier process has left, from among the directory's names.

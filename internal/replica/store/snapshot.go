@@ -47,7 +47,7 @@ func (s *chunkSizes) Code(c *wire.Codec) { wire.Ints(c, (*[]uint32)(s)) }
 // runSnapshots writes snapshots. A write without one comes from the log's
 // goroutine, and says that those before its base are no longer needed.
 func (s *Store) runSnapshots(key [32]byte) error {
-	seal, err := newSealer(key)
+	seal, err := NewSealer(key)
 	if err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func (s *Store) runSnapshots(key [32]byte) error {
 	})
 }
 
-func (s *Store) saveSnapshot(seal *sealer, snapshot *replica.Snapshot) error {
+func (s *Store) saveSnapshot(seal *Sealer, snapshot *replica.Snapshot) error {
 	partial := s.fs.PathJoin(s.dir, partialName)
 	file, err := s.fs.Create(partial, vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -84,7 +84,7 @@ func (s *Store) saveSnapshot(seal *sealer, snapshot *replica.Snapshot) error {
 // blockWriter seals what it is given, in blocks of at most blockBytes.
 type blockWriter struct {
 	file     vfs.File
-	seal     *sealer
+	seal     *Sealer
 	at       replica.Position
 	number   uint64
 	unsynced int
@@ -103,7 +103,7 @@ func (w *blockWriter) Write(data []byte) (int, error) {
 
 func (w *blockWriter) writeBlock(plain []byte) error {
 	w.block = binary.BigEndian.AppendUint32(w.block[:0], uint32(len(plain)+sealOverhead))
-	w.block = w.seal.seal(w.block, blockName(w.at, w.number), plain)
+	w.block = w.seal.Seal(w.block, blockName(w.at, w.number), plain)
 	w.number++
 	if _, err := w.file.Write(w.block); err != nil {
 		return err
@@ -115,7 +115,7 @@ func (w *blockWriter) writeBlock(plain []byte) error {
 	return w.file.SyncData()
 }
 
-func writeSnapshot(file vfs.File, seal *sealer, snapshot *replica.Snapshot) error {
+func writeSnapshot(file vfs.File, seal *Sealer, snapshot *replica.Snapshot) error {
 	sizes := make(chunkSizes, len(snapshot.Chunks))
 	for i, c := range snapshot.Chunks {
 		if sizes[i] = uint32(c.Len()); int(sizes[i]) != c.Len() {
@@ -142,7 +142,7 @@ func writeSnapshot(file vfs.File, seal *sealer, snapshot *replica.Snapshot) erro
 	return file.Sync()
 }
 
-func (s *Store) loadSnapshot(o *opener, at replica.Position) ([]*chunk.Chunk, error) {
+func (s *Store) loadSnapshot(o *Opener, at replica.Position) ([]*chunk.Chunk, error) {
 	file, err := s.fs.Open(s.snapshotPath(at.Index))
 	if err != nil {
 		return nil, err
@@ -157,7 +157,7 @@ func (s *Store) loadSnapshot(o *opener, at replica.Position) ([]*chunk.Chunk, er
 // blockReader yields the content of one block after another.
 type blockReader struct {
 	file   io.Reader
-	opener *opener
+	opener *Opener
 	at     replica.Position
 	number uint64
 	sealed bytes.Buffer
@@ -174,7 +174,7 @@ func (r *blockReader) readBlock() (err error) {
 	if _, err := io.CopyN(&r.sealed, r.file, int64(size)); err != nil {
 		return err
 	}
-	r.plain, err = r.opener.open(r.plain[:0], blockName(r.at, r.number), r.sealed.Bytes())
+	r.plain, err = r.opener.Open(r.plain[:0], blockName(r.at, r.number), r.sealed.Bytes())
 	r.number++
 	return err
 }
@@ -193,7 +193,7 @@ func (r *blockReader) Read(into []byte) (int, error) {
 }
 
 // readSnapshot shelves the chunks as it goes, so it never has them all in memory.
-func (s *Store) readSnapshot(file io.Reader, o *opener, at replica.Position) ([]*chunk.Chunk, error) {
+func (s *Store) readSnapshot(file io.Reader, o *Opener, at replica.Position) ([]*chunk.Chunk, error) {
 	blocks := &blockReader{file: file, opener: o, at: at}
 	if err := blocks.readBlock(); err != nil {
 		return nil, err

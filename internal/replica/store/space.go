@@ -38,7 +38,7 @@ func (s *Store) inspect(keys [][32]byte, owner string, log *slog.Logger) (err er
 	if err := checkOwner(record, keys, owner); err != nil {
 		return err
 	}
-	state, err := s.loadState(&opener{keys: keys})
+	state, err := s.loadState(&Opener{keys: keys})
 	if err != nil {
 		return damaged(err)
 	}

@@ -92,7 +92,7 @@ func Open(fs vfs.FS, dir string, key [32]byte, owner string, log *slog.Logger, f
 		fs: fs, dir: dir, done: make(chan Completion, 64), closing: make(chan struct{}), failed: make(chan struct{}),
 		logs: queue{ready: make(chan struct{}, 1)}, snapshots: queue{ready: make(chan struct{}, 1)},
 	}
-	seal, err := newSealer(key)
+	seal, err := NewSealer(key)
 	if err != nil {
 		return nil, replica.Saved{}, err
 	}
@@ -119,7 +119,7 @@ func (s *Store) open(keys [][32]byte, owner string, log *slog.Logger) (saved rep
 		return saved, err
 	}
 	if err = s.claim(keys, owner); err == nil {
-		saved, err = s.load(&opener{keys: keys})
+		saved, err = s.load(&Opener{keys: keys})
 	}
 	if err != nil {
 		return saved, errors.Join(err, s.db.Close())

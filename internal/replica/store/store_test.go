@@ -371,19 +371,19 @@ func TestOneProcessAtATime(t *testing.T) {
 func FuzzRecords(f *testing.F) {
 	f.Add([]byte{formatVersion, 1, 'x', 0})
 	f.Add([]byte{1, 2, 3, 4, 5})
-	seal, err := newSealer(key)
+	seal, err := NewSealer(key)
 	must(f, err)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		o := &opener{keys: [][32]byte{key}}
+		o := &Opener{keys: [][32]byte{key}}
 		_, snapshotErr := new(Store).readSnapshot(bytes.NewReader(data), o, replica.Position{})
 		if snapshotErr == nil || checkOwner(data, [][32]byte{key}, owner) == nil || openRecord(o, stateKey, data, new(stateRecord)) == nil {
 			t.Error("accepted a record that was never sealed")
 		}
 		var e entryRecord
-		if openRecord(o, stateKey, seal.seal(nil, stateKey, data), &e) == nil && !bytes.HasSuffix(data, e.Data) {
+		if openRecord(o, stateKey, seal.Seal(nil, stateKey, data), &e) == nil && !bytes.HasSuffix(data, e.Data) {
 			t.Error("an entry is not part of its record")
 		}
-		if openRecord(o, ownerKey, seal.seal(nil, stateKey, data), new(stateRecord)) == nil {
+		if openRecord(o, ownerKey, seal.Seal(nil, stateKey, data), new(stateRecord)) == nil {
 			t.Error("accepted a record under another key")
 		}
 	})
