@@ -33,6 +33,7 @@ const acceptLossUsage = "fill an empty disk though most of its shard's are empty
 
 type nodeFlags struct {
 	dir, name, data, rigFile string
+	history                  string
 	firstStart, acceptLoss   bool
 }
 
@@ -44,6 +45,7 @@ func nodeCommand() *cobra.Command {
 	cmd.Flags().StringVar(&f.data, "data", "", "its disk (default DIR/data/NODE)")
 	cmd.Flags().BoolVar(&f.firstStart, "first-start", false, "allow an empty disk to found the shard; only for a shard's very first start")
 	cmd.Flags().BoolVar(&f.acceptLoss, "accept-loss", false, acceptLossUsage)
+	cmd.Flags().StringVar(&f.history, "history-size", "8GiB", "the most disk that a ground node gives to subscribers' histories; 0 keeps none")
 	cmd.Flags().StringVar(&f.rigFile, "lab", "", "the lab's rig file")
 	pidFile := cmd.Flags().Int("pid-file-fd", 0, "an inherited file to write the process id to")
 	cobra.CheckErr(cmd.Flags().MarkHidden("lab"))
@@ -89,7 +91,7 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Wait(ctx) })
 	g.Go(func() error {
-		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Warn: n.Warn, Take: n.Take, Relay: n.Tokens()})
+		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Warn: n.Warn, Take: n.Take, Relay: n.Tokens(), CallNode: n.CallNode})
 	})
 	g.Go(func() error { return n.FollowFiles(ctx) })
 	go api.CompareHomes(ctx, n, o.Log)
@@ -134,6 +136,10 @@ func (f *nodeFlags) options() (o node.Options, err error) {
 	o = node.Options{
 		File: filepath.Join(f.dir, federation.FileName), DataDir: f.data, FirstStart: f.firstStart, AcceptLoss: f.acceptLoss, FS: vfs.Default, WallClock: time.Now,
 		Log: slog.New(slog.NewJSONHandler(spooled(os.Stderr, `{"level":"WARN","msg":"lines of this log were lost","count":%d}`), nil)).With("node", f.name),
+	}
+	o.HistoryBytes, err = parseBytes(f.history)
+	if err != nil {
+		return o, err
 	}
 	o.Topology, err = node.StartingTopology(o.File, f.data)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -65,7 +66,7 @@ func withClient(dir *string, run runner) func(*cobra.Command, []string) error {
 		}
 		err = run(cmd, c, args)
 		// A show is a question, and "there is none" answers it. A change to what is not there is an error.
-		if answer, ok := errors.AsType[*client.Error](err); ok && answer.Status == http.StatusNotFound && cmd.Name() == "show" {
+		if answer, ok := errors.AsType[*client.Error](err); ok && answer.Status == http.StatusNotFound && slices.Contains([]string{"show", "history", "who-had"}, cmd.Name()) {
 			cmd.PrintErrln("baton:", err)
 			return errVerdict
 		}

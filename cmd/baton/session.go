@@ -18,8 +18,13 @@ func init() {
 func sessionShowCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{Use: "show IMSI", Short: "Show who serves a subscriber, what is staged, and its recent handovers", Args: cobra.ExactArgs(1)}
 	asJSON := cmd.Flags().Bool("json", false, "print JSON")
+	withCell := cmd.Flags().Bool("cell", false, "show the phone's cell, which takes the role places and is audited")
 	cmd.RunE = withIMSI(dir, func(cmd *cobra.Command, c *client.Client, imsi session.IMSI, _ []string) error {
-		s, err := c.Session(cmd.Context(), imsi)
+		read := c.Session
+		if *withCell {
+			read = c.SessionWithCell
+		}
+		s, err := read(cmd.Context(), imsi)
 		if err != nil {
 			return err
 		}
@@ -48,7 +53,10 @@ func sessionTable(s model.SessionView) *table {
 		t.row("staged at", fmt.Sprintf("%s for epoch %d", s.Target, s.TargetEpoch))
 	}
 	for _, h := range s.Holdings {
-		word := fmt.Sprintf("%s, epoch %d, profile version %d, cell %d", h.State, h.Epoch, h.Version, h.Cell)
+		word := fmt.Sprintf("%s, epoch %d, profile version %d", h.State, h.Epoch, h.Version)
+		if h.Cell != nil {
+			word += ", cell " + cellText(h.Cell)
+		}
 		if h.Error != "" {
 			word = "nothing: " + h.Error
 		}

@@ -13,7 +13,7 @@ import (
 
 const (
 	// A silence of over dropAfter in a call is a drop. After overAfter the call has ended, and the next frame begins another, unless it is awaited.
-	dropAfter = 300 * time.Millisecond
+	dropAfter = session.DropsAfter
 	overAfter = time.Minute
 	// A silence may never end. So it counts once the far end has talked on for lostAfter, which is longer than one takes to hang up.
 	lostAfter = 5 * time.Second
@@ -26,12 +26,14 @@ const (
 
 // call is what a gateway knows of one phone's voice.
 type call struct {
+	session session.ID
 	heardAt mono.Time // the last first copy from the phone
 	high    frame.Number
 	// The far end has sent voice without a pause from farFrom to farUntil.
 	farFrom, farUntil mono.Time
 	// pausedAt is when the phone's last silence began, if that is a drop only should another node say that the far end talked through it.
-	pausedAt mono.Time
+	pausedAt  mono.Time
+	pausedFor time.Duration
 	// The seconds, as calls counts them, in which it was last counted as talking and as silent.
 	talkingIn, silentIn uint32
 	// Of the present silence: it has been counted as a drop, or another node should be hearing the phone.
@@ -59,6 +61,7 @@ func (c *call) invited(now mono.Time) {
 type calls struct {
 	total           peer.Voice
 	past            [dropSeconds]peer.Voice // total, at the end of each of the last seconds
+	drops           []drop                  // of this second
 	second          uint32
 	talking, silent uint32 // in this second
 	reportAt        mono.Time
@@ -76,10 +79,12 @@ func (cs *calls) heard(now mono.Time, c *call, n frame.Number) {
 	}
 	switch {
 	case silence <= dropAfter || c.dropped:
-	case n > c.high+1 || c.awaited(now):
-		cs.total.Drops++
+	case n > c.high+1:
+		cs.dropped(drop{session: c.session, from: c.heardAt, length: silence, symptom: session.SymptomUplinkLost})
+	case c.awaited(now):
+		cs.dropped(drop{session: c.session, from: c.heardAt, length: silence, symptom: session.SymptomUnheard})
 	case !c.elsewhere:
-		c.pausedAt = c.heardAt
+		c.pausedAt, c.pausedFor = c.heardAt, silence
 	}
 	if n > c.high {
 		cs.total.Sent += uint64(n - c.high)
@@ -91,9 +96,10 @@ func (cs *calls) heard(now mono.Time, c *call, n frame.Number) {
 }
 
 // interrupted notes a phone's word of what its call lost before it came here.
-func (cs *calls) interrupted(m *frame.Interrupted) {
+func (cs *calls) interrupted(now mono.Time, id session.ID, m *frame.Interrupted) {
 	if m.Silence > dropAfter {
-		cs.total.Drops++
+		silence := min(m.Silence, overAfter)
+		cs.dropped(drop{session: id, from: now.Add(-silence), length: silence, symptom: session.SymptomGatewayLost})
 	}
 	cs.total.Sent += uint64(min(m.Lost, mostSkipped))
 }
@@ -115,7 +121,7 @@ func (cs *calls) told(now mono.Time, c *call, talked time.Duration, belongsElsew
 	}
 	c.farFrom, c.farUntil = min(c.farFrom, from), max(c.farUntil, now)
 	if c.pausedAt != 0 && from <= c.pausedAt {
-		cs.total.Drops++
+		cs.dropped(drop{session: c.session, from: c.pausedAt, length: c.pausedFor, symptom: session.SymptomUnheard})
 	}
 	c.pausedAt = 0
 	cs.judge(now, c, belongsElsewhere)
@@ -134,7 +140,7 @@ func (cs *calls) judge(now mono.Time, c *call, belongsElsewhere func() bool) {
 	cs.count(&c.silentIn, &cs.silent)
 	if silence > lostAfter && !c.dropped {
 		c.dropped = true
-		cs.total.Drops++
+		cs.dropped(drop{session: c.session, from: c.heardAt, length: silence, symptom: session.SymptomUnheard, lasting: true})
 	}
 }
 
@@ -180,6 +186,7 @@ func (g *Gateway) reportCalls(now mono.Time) mono.Time {
 	if report == nil {
 		return next
 	}
+	g.reportDrops(now)
 	report.Life = uint32(g.phones.current.Life())
 	t, message := g.links.Topology, peer.GatewayMessage(report)
 	for _, core := range t.Grounds {

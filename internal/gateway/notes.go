@@ -25,7 +25,7 @@ func (g *Gateway) takeNote(p *phone, f *frame.Frame) {
 	case *frame.Interrupted:
 		if f.Packet.Receiver == g.phones.current && *m != p.interrupted { // it comes by both legs
 			p.interrupted = *m
-			g.calls.interrupted(m)
+			g.calls.interrupted(g.links.Now, session.ID(f.Origin.ID), m)
 		}
 	case *frame.Use:
 		if m.To.SameReceiver(frame.PhoneIncarnation(session.ID(f.Origin.ID), 0)) {

@@ -91,6 +91,7 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, heard bool) {
 	ip := f.Packet.Unpack(&g.unpacked)
 	if f.Packet.Class == frame.Voice {
 		p.classifier.Heard(ip)
+		p.call.session = session.ID(f.Origin.ID)
 		g.calls.heard(now, &p.call, f.Packet.Number)
 	} else {
 		ip.Unmark()

@@ -26,6 +26,15 @@ func random64() uint64 {
 
 // Call implements admin.Caller.
 func (n *Node) Call(ctx context.Context, to session.ShardID, request any) (any, error) {
+	return n.call(ctx, request, func(s *shard.Shard, id uint64, encoded []byte) { s.Call(to, id, encoded) })
+}
+
+// CallNode is Call for a request that one replica answers.
+func (n *Node) CallNode(ctx context.Context, to session.NodeID, request any) (any, error) {
+	return n.call(ctx, request, func(s *shard.Shard, id uint64, encoded []byte) { s.CallNode(to, id, encoded) })
+}
+
+func (n *Node) call(ctx context.Context, request any, send func(s *shard.Shard, id uint64, encoded []byte)) (any, error) {
 	encoded, err := admin.Encode(request)
 	switch {
 	case err != nil:
@@ -39,7 +48,7 @@ func (n *Node) Call(ctx context.Context, to session.ShardID, request any) (any, 
 	retry := time.NewTicker(callRetry + time.Duration(len(encoded))*callRetryPerByte)
 	defer retry.Stop()
 	for {
-		n.driver.Submit(func(s *shard.Shard) { s.Call(to, id, encoded) })
+		n.driver.Submit(func(s *shard.Shard) { send(s, id, encoded) })
 		select {
 		case <-retry.C:
 		case <-ctx.Done():

@@ -19,6 +19,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/control/shard"
+	"baton/internal/history/eventstore"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/gossip"
@@ -47,6 +48,8 @@ type Options struct {
 	FS          vfs.FS
 	WallClock   func() time.Time
 	Log         *slog.Logger
+	// HistoryBytes bounds the disk that a ground node gives to subscribers' histories. With zero it keeps none.
+	HistoryBytes uint64
 }
 
 // Node is a running node.
@@ -55,7 +58,8 @@ type Node struct {
 	driver   *driver.Driver
 	socket   udp.Socket
 	disk     *store.Store
-	calls    sync.Map // of chan []byte, by call identifier
+	history  *eventstore.Store // or nil
+	calls    sync.Map          // of chan []byte, by call identifier
 	self     session.NodeID
 	serial   uint32 // of its credentials
 	warnings warnings
@@ -98,6 +102,7 @@ func Start(o Options) (*Node, error) {
 		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log,
 		Socket: o.Socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
 		DescribeHost: n.describe, SwapFile: n.swap, Fetched: n.files.Fetched, Documents: recalled,
+		History: n.openHistory(&o), Spawn: func(work func()) { go work() },
 	}, saved)
 	if err != nil {
 		return nil, errors.Join(err, n.close())
@@ -169,6 +174,9 @@ func (n *Node) close() error {
 	n.wakeControl()
 	n.socket.Wake()
 	n.loops.Wait()
+	if n.history != nil {
+		n.history.Close()
+	}
 	closeErr := errors.Join(n.disk.Close(), n.socket.Close())
 	if n.failure != nil {
 		return n.failure

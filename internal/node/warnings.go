@@ -40,6 +40,9 @@ func (n *Node) describe(st *admin.NodeStatus) {
 	defer w.mu.Unlock()
 	st.Revision = n.Topology().Revision
 	n.tokens.describe(st)
+	if n.history != nil {
+		st.Counters["history_events_shed"] = n.history.Shed()
+	}
 	w.gateways.describe(n.Topology(), st)
 	for _, code := range slices.Sorted(maps.Keys(w.texts)) {
 		st.Warnings = append(st.Warnings, admin.Warning{Code: code, Text: w.texts[code]})

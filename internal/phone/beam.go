@@ -55,15 +55,16 @@ type phone struct {
 	usage
 	*attaching
 
-	alarms  alarms
-	gateway frame.Incarnation // of the main route, until its first packet
-	retryAt mono.Time         // of whatever its state is waiting for
-	tries   uint8
-	quit    bool // Detach was called in mid-handover
-	root    session.RootKey
-	cell    session.Cell
-	sim     SIM
-	ousters ousters
+	alarms   alarms
+	gateway  frame.Incarnation // of the main route, until its first packet
+	retryAt  mono.Time         // of whatever its state is waiting for
+	tries    uint8
+	quit     bool // Detach was called in mid-handover
+	root     session.RootKey
+	cell     session.Cell
+	sim      SIM
+	ousters  ousters
+	troubles *troubles
 
 	abandoned  bool      // its attach follows a session that it dropped without a word
 	withdrawBy mono.Time // zero unless it is withdrawing: see detach.go
@@ -154,6 +155,7 @@ func (b *Beam) emit(p *phone, e Event) {
 	if p.withdrawBy != 0 && e.Kind != Saved && !e.Renounced {
 		return
 	}
+	b.noteEvent(p, &e)
 	e.Session = p.id
 	b.observer.Event(b.now, p.index, e)
 }
@@ -231,7 +233,7 @@ func (b *Beam) step(p *phone) {
 // stepServed takes each part's step, for as long as the phone stays with its core.
 func (b *Beam) stepServed(p *phone) {
 	b.stepTrial(p)
-	for _, step := range [...]func(*Beam, *phone){(*Beam).stepTicket, (*Beam).stepContact, (*Beam).stepTransfer, (*Beam).stepUsage, (*Beam).stepOutlays, (*Beam).stepReport} {
+	for _, step := range [...]func(*Beam, *phone){(*Beam).stepTicket, (*Beam).stepContact, (*Beam).stepTransfer, (*Beam).stepUsage, (*Beam).stepOutlays, (*Beam).stepReport, (*Beam).stepTroubles} {
 		if p.state != served || p.away != 0 {
 			return
 		}

@@ -115,6 +115,9 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	if terms == turnedAway || terms == takenPaid && !b.affords(p, packet.Size) || p.closed {
 		return
 	}
+	if packet.Class == frame.Voice {
+		b.takingVoice(p, s, packet.Number)
+	}
 	s.Take(b.now, origin.Epoch, &packet)
 	b.noteBooks(p)
 	p.spell.take(b.now, from.Node)

@@ -12,7 +12,7 @@ import (
 // core it stays. A stall looks like a death, so leaving decides nothing: the phone keeps its epoch while it asks. See search.go.
 const (
 	// dropsAfter is the silence that ends a call.
-	dropsAfter = 300 * time.Millisecond
+	dropsAfter = session.DropsAfter
 	// A call waits beaconPatience for a silent core, or as little as leastPatience if its move is slow. It keeps as much in hand.
 	leastPatience = 30 * time.Millisecond
 	// beaconDue is the most between two beacons of a sound core. A call leaves for one that it has heard as lately as that, when its patience ends.

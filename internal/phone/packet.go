@@ -35,6 +35,7 @@ type flows struct {
 	// any packet these,
 	voiceAt      mono.Time // when it last sent voice
 	voiceTakenAt mono.Time // and last took a first copy of voice
+	talk         talk
 	classifier   flow.Classifier
 	// and one that is sent the rest.
 	standing       triage.Call
@@ -105,6 +106,9 @@ func (b *Beam) SendPacket(now mono.Time, i Index, packet []byte) {
 	}
 	if p.state == served && p.away == 0 && now >= p.deafUntil {
 		b.tendLegs(p)
+	}
+	if ip.Voice() {
+		b.offeredVoice(p)
 	}
 	s := b.stamp(p, ip)
 	if s != nil && s.packet.Class == frame.Voice {

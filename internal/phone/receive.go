@@ -212,6 +212,8 @@ func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool
 	case *radio.Saved:
 		b.heardFrom(p, from.Node)
 		b.saved(p, from, m.ID)
+	case *radio.Noted:
+		p.troubleNoted(m.Number)
 	case *radio.Denied:
 		b.heardFrom(p, from.Node)
 		b.emit(p, Event{Kind: Refused, Stamp: from, Cause: m.Cause})

@@ -19,7 +19,10 @@ const prefix = "baton/internal/"
 var layers = []string{"base", "model", "protocol", "replica", "network", "control", "dataplane", "node", "gateway", "tun", "phone", "edge", "operator", "verify"}
 
 // strays gives the layer of each package that is filed by its subject, and not with the others of its layer.
-var strays = map[string]string{"usage/billing": "control", "usage/meter": "dataplane", "usage/charging": "operator", "gateway/host": "tun", "gateway/egress": "tun"}
+var strays = map[string]string{
+	"usage/billing": "control", "usage/meter": "dataplane", "usage/charging": "operator", "gateway/host": "tun", "gateway/egress": "tun",
+	"history/event": "protocol", "history/assignment": "protocol", "history/eventstore": "node", "history/timeline": "operator",
+}
 
 type edge struct{ file, from, to string }
 

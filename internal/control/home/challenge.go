@@ -155,6 +155,7 @@ func (s *State) Confirm(q *admin.Confirm) admin.Confirmed {
 
 // Caller is a phone that awaits a challenge. Only the home's Phones look inside Relay.
 type Caller struct {
+	IMSI        session.IMSI
 	Relay       peer.Relay
 	Transaction uint64
 	Edge        session.NodeID // that speaks for it, or zero
@@ -163,7 +164,6 @@ type Caller struct {
 // Attach is a phone's request for a challenge. After a synchronisation failure it has the RAND that the SIM refused, and its AUTS.
 type Attach struct {
 	Caller
-	IMSI   session.IMSI
 	Resync bool
 	RAND   [16]byte
 	AUTS   [14]byte

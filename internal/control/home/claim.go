@@ -2,6 +2,7 @@ package home
 
 import (
 	"baton/internal/base/wire"
+	"baton/internal/history/assignment"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
@@ -161,6 +162,7 @@ func (s *State) begin(k *Claim, old *live, unixMs int64) {
 	s.sessions.Put(l.id, l)
 	s.parked++
 	s.feed(s.anchorOf(address), &peer.Open{ID: l.id, Address: address, TicketKey: l.ticketKey, Barred: sub.barred}, true)
+	s.register(assignment.Assigned, l, k.Shard.Core())
 	s.own(l, k, admin.ByAttach, unixMs)
 }
 

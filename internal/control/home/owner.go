@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"baton/internal/base/wire"
+	"baton/internal/history/assignment"
+	"baton/internal/history/event"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
@@ -170,6 +172,7 @@ func (s *State) setOwner(l *live, owner session.ShardID, e session.Epoch, how ad
 	if owner == 0 {
 		s.parked++
 	}
+	s.noteMove(l, owner, e, how)
 	l.owner, l.epoch, l.recalled = owner, e, false
 	if l.spare.Epoch < e {
 		s.withdraw(l, &l.spare)
@@ -240,6 +243,8 @@ func (s *State) take(l *live, unixMs int64) bool {
 func (s *State) end(l *live, keep session.Address, how ending) {
 	s.withdraw(l, &l.spare)
 	s.feed(s.anchorOf(l.address), &peer.Close{ID: l.id}, false)
+	s.register(assignment.Released, l, 0)
+	s.note(s.subscribers.at(l.row), event.Event{Kind: event.Ended, Detached: how == detached, Address: l.address})
 	s.endTab(l, how)
 	s.sessions.Delete(l.id)
 	s.parked--

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton/internal/base/flaw"
+	"baton/internal/history/event"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -177,6 +178,7 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 			s.desk.past(sub.imsi).movedAt = s.desk.clock
 		}
 		sub.edited = s.desk.operation
+		s.notePut(sub, event.Created)
 		return admin.Result{Outcome: admin.Created, Version: sub.version}
 	case *sub == before:
 		return admin.Result{Outcome: admin.Unchanged, Version: sub.version}
@@ -184,6 +186,7 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 		s.newProfile(sub)
 	}
 	sub.edited = s.desk.operation
+	s.notePut(sub, event.Edited)
 	return admin.Result{Outcome: admin.Updated, Version: sub.version}
 }
 
@@ -222,6 +225,9 @@ func (s *State) Change(ch *admin.Change, unixMs int64) admin.Result {
 func (s *State) apply(sub *subscriber, ch *admin.Change, unixMs int64) admin.Result {
 	sub.edited = s.desk.operation
 	outcome := s.edit(sub, ch, unixMs)
+	if outcome == admin.Updated {
+		s.noteChange(sub, ch)
+	}
 	return admin.Result{Outcome: outcome, Version: sub.version}
 }
 

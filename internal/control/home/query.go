@@ -59,9 +59,13 @@ func (s *State) Scan(q *admin.ScanSubscribers, operations uint64, sealer admin.K
 		editedFrom = 0
 	}
 	row, topUps := int(q.Cursor), 0
+	number, numbered := q.Number.International(), q.Number.Key() != 0
+	if numbered && s.subscribers.holdersOf(number) == 0 {
+		row = s.subscribers.rows
+	}
 	for stop := min(s.subscribers.rows, row+scanRows); row < stop && topUps < admin.TopUpsAtOnce && len(page.Subscribers) < min(q.Limit, admin.MaxBatch); row++ {
 		sub := s.subscribers.at(Row(row))
-		if q.MaybeDoubled && !sub.maybeDoubled || sub.deleted && !q.WithKeys && !q.MaybeDoubled || sub.edited < editedFrom || !sub.begins(prefix) {
+		if q.MaybeDoubled && !sub.maybeDoubled || sub.deleted && !q.WithKeys && !q.MaybeDoubled || sub.edited < editedFrom || !sub.begins(prefix) || numbered && sub.msisdn.International() != number {
 			continue
 		}
 		info := s.info(sub)

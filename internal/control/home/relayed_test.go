@@ -69,7 +69,7 @@ func TestAnEdgeIsGivenKeysOnlyForTheRightAnswerToItsOwnChallenge(t *testing.T) {
 func TestNoAttachIsRelayedBeforeTheUpgradeIsFinalised(t *testing.T) {
 	f := newFixture(t)
 	f.SetLevel(level.V3)
-	f.leader.Attach(f.now, &Attach{Caller: Caller{Edge: sourceEdge}, IMSI: imsi})
+	f.leader.Attach(f.now, &Attach{Caller: Caller{Edge: sourceEdge, IMSI: imsi}})
 	f.require(len(f.proposed) == 0 && len(f.refusals) == 1, "it is taken")
 }
 

@@ -8,13 +8,15 @@ import (
 // A closed shard has no sessions, and nothing but Load writes its subscribers. So a load needs none of
 // provisioning's checks, and one that is repeated after a kill finds only what the same backup has put there.
 
+var errRestored = admin.Refusal{Reason: "it has been restored already, and is in use"}
+
 // Closed reports whether the shard waits for the end of a restore.
 func (s *State) Closed() bool { return s.desk.closed }
 
 // Load applies a part of a backup.
 func (s *State) Load(r *admin.Load) (*admin.Results, error) {
 	if !s.desk.closed {
-		return nil, admin.Refusal{Reason: "it has been restored already, and is in use"}
+		return nil, errRestored
 	}
 	s.desk.loaded = true
 	if s.desk.planRevision == 0 { // or else the first home is open, and has set a plan since

@@ -11,6 +11,7 @@ import (
 
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
+	"baton/internal/history/event"
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -119,6 +120,8 @@ type State struct {
 	topUps       topUps
 	desk         desk
 	books        books
+	assignments  assignments
+	history      event.Recorder // not replicated, and may be nil
 
 	serial    uint64
 	sessions  table.Table[session.ID, *live]

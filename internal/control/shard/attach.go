@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/control/home"
+	"baton/internal/history/event"
 	"baton/internal/model/session"
 	"baton/internal/protocol/aka"
 	"baton/internal/protocol/peer"
@@ -220,8 +221,8 @@ func (s *Shard) identified(m *peer.Identified) {
 	case held:
 		m.Message = &radio.Attach{Transaction: attach.Transaction} // all that a refusal needs
 		s.lead.home.Attach(s.now, &home.Attach{
-			Caller: home.Caller{Relay: m.Relay, Transaction: attach.Transaction, Edge: attach.Edge},
-			IMSI:   m.IMSI, Resync: attach.Resync, RAND: attach.RAND, AUTS: attach.AUTS,
+			Caller: home.Caller{Relay: m.Relay, Transaction: attach.Transaction, Edge: attach.Edge, IMSI: m.IMSI},
+			Resync: attach.Resync, RAND: attach.RAND, AUTS: attach.AUTS,
 		})
 	case m.Purpose == peer.Named:
 		s.search(*m)
@@ -249,6 +250,7 @@ func (s *Shard) claimed(r *peer.Relay) {
 		s.reportedLate(r, m)
 	case *radio.Response:
 		cause = s.lead.home.Respond(m.Session, m.Transaction, m.RESStar, m.Last, place(m.Cell))
+		s.noteRefusal(s.lead.home.Challenged(m.Session), r.Node.Core(), m.Cell, cause)
 	case *radio.Resume:
 		resume := &home.Resume{Held: m.Held, Attempt: m.Attempt, Tag: m.Tag, Proof: m.Proof, Spent: m.Spent, Voucher: m.Voucher}
 		cause = s.lead.home.Resume(resume, place(m.Cell))
@@ -269,4 +271,7 @@ func (p phones) Challenge(to *home.Caller, c home.Challenge) {
 	p.post.ToNode(to.Relay.Node, to.Relay.Reply(&radio.Challenge{Transaction: to.Transaction, Session: c.Session, RAND: c.RAND, AUTN: c.AUTN}))
 }
 
-func (p phones) Refuse(to *home.Caller, cause session.Cause) { p.refuse(&to.Relay, cause) }
+func (p phones) Refuse(to *home.Caller, cause session.Cause) {
+	p.noteRefusal(to.IMSI, to.Relay.Node.Core(), event.NoCell, cause)
+	p.refuse(&to.Relay, cause)
+}

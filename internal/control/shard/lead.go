@@ -59,6 +59,7 @@ type lead struct {
 	longReplies longReplies
 	followers   followers
 	layout      layoutWatch
+	cores       coreWatch
 	releases    releases
 	proposed    map[signed.Version]bool // the documents that it has put in the log
 	unreadable  string                  // says which batch was last refused for that
@@ -151,6 +152,7 @@ func (l *lead) tick() {
 		l.home.WantLease(s.cfg.Topology.Lease)
 		l.home.Tick(s.now)
 		l.home.ShutOutRevokedEdges(s.cfg.Topology)
+		l.watchCores()
 		l.books.Tick(s.now, s.cfg.Topology)
 	}
 	if s.now >= l.ageDraftsAt && s.machine.serving.HasDrafts() {

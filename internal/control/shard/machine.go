@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"baton/internal/base/chunk"
 	"baton/internal/base/wire"
@@ -120,6 +121,11 @@ func (s *Shard) newMachine() *machine {
 		m.home = home.New(s.cfg.Self.Shard(), s.cfg.Topology, s.cfg.HomeKey, m.streams)
 		m.home.SetLedger(&m.ledger)
 		m.ledger.Shelve = func(page *chunk.Chunk) { s.cfg.Disk.Shelve(page) }
+		m.home.Assignments().Shelve = m.ledger.Shelve
+	}
+	if s.cfg.History != nil {
+		m.home.SetHistory(s.cfg.History)
+		m.ledger.Added = s.cfg.History.Billed
 	}
 	m.setLevel(level.Oldest)
 	return m
@@ -143,6 +149,9 @@ func (r replicated) Apply(index uint64, entry []byte) {
 	if m.home != nil {
 		m.home.BeginEntry(unixMs)
 	}
+	if r.cfg.History != nil {
+		r.cfg.History.BeginEntry(unixMs)
+	}
 	for c.More() && m.failure == nil {
 		rest := c.Buffer()
 		batch := readSome(commands, &c, r.ahead.commands[:])
@@ -158,8 +167,10 @@ func (r replicated) Apply(index uint64, entry []byte) {
 	}
 	if m.home != nil {
 		m.home.RecordEnded(&m.ledger, unixMs)
+		m.home.TendAssignments()
 		m.home.Logged(m.agreedUnixMs)
 		m.halt(index, m.home.Unreadable())
+		m.halt(index, m.home.Assignments().Unreadable)
 	}
 	m.halt(index, c.Err())
 }
@@ -429,6 +440,9 @@ func (m *machine) code(c *wire.Codec) {
 		m.anchor.Code(c)
 		m.ledger.Code(c)
 	}
+	if m.home != nil && c.Since(4) {
+		m.home.CodeAssignments(c)
+	}
 	// A snapshot of format 1 may end before any of these.
 	if !c.Reading() || c.More() {
 		m.answers.code(c)
@@ -467,7 +481,7 @@ func (r replicated) Snapshot(pause func()) []*chunk.Chunk {
 	m.otherBytes = max(len(c.Buffer())-m.tableBytes(), 0)
 	chunks := chunk.List(c.Buffer())
 	if m.home != nil {
-		chunks = append(chunks, m.home.ArchivePages()...)
+		chunks = slices.Concat(chunks, m.home.ArchivePages(), m.home.Assignments().Pages())
 	}
 	return append(chunks, m.ledger.Pages()...)
 }
@@ -502,6 +516,9 @@ func (r replicated) Restore(chunks []*chunk.Chunk) error {
 	pages := chunks[1:]
 	if m.home != nil {
 		pages, err = m.home.SetArchivePages(pages)
+		if err == nil {
+			pages, err = m.home.Assignments().SetPages(pages)
+		}
 		if err != nil {
 			return err
 		}

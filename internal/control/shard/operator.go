@@ -66,11 +66,19 @@ func (s *Shard) Call(to session.ShardID, id uint64, request []byte) {
 }
 
 func (s *Shard) answer(to session.NodeID, id uint64, answer any) {
+	if read, slow := answer.(slowRead); slow {
+		s.answerSlowly(id, read, func(r *reply) { s.sendReply(to, r) })
+		return
+	}
+	s.sendReply(to, &reply{id, encodeAnswer(answer)})
+}
+
+func encodeAnswer(answer any) []byte {
 	encoded, err := admin.Encode(answer)
 	if err != nil {
 		encoded, _ = admin.Encode(admin.Refusal{Reason: err.Error()}) // a Refusal always encodes
 	}
-	s.sendReply(to, &reply{id, encoded})
+	return encoded
 }
 
 func (s *Shard) called(from session.NodeID, c *call) {
@@ -112,7 +120,7 @@ var (
 // needsOpenHome need only be asked before a request is logged, since a home that is open stays so.
 func needsOpenHome(request any) bool {
 	switch request.(type) {
-	case admin.Load, admin.Open, admin.GetHome, admin.CountOperations, admin.ReadLedger, admin.CommitLedger,
+	case admin.Load, admin.LoadAssignments, admin.Open, admin.GetHome, admin.CountOperations, admin.ReadLedger, admin.CommitLedger,
 		admin.GetStatus, admin.GetFile, admin.SwapFile, admin.Publish, admin.ListMoves, admin.Inspect, admin.Announce, admin.Withdraw, admin.WithdrawPart, admin.Drain:
 		return false
 	}
@@ -200,6 +208,12 @@ func (s *Shard) read(request any) any {
 		return m.home.Get(&r)
 	case admin.GetTopUps:
 		return m.home.TopUps(&r)
+	case admin.FindAssignments:
+		view := m.home.Assignments().View()
+		return slowRead(func() (any, error) { return view.Find(r.Address) })
+	case admin.ReadAssignments:
+		view := m.home.Assignments().View()
+		return slowRead(func() (any, error) { return view.Read(r) })
 	case admin.CheckNumbers:
 		return m.home.NumbersTaken(&r)
 	case admin.ScanSubscribers:
@@ -267,6 +281,8 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 		answer, err = m.home.DefinePlan(r)
 	case *admin.Load:
 		answer, err = m.home.Load(r)
+	case *admin.LoadAssignments:
+		err = m.home.LoadAssignments(r)
 	case *admin.Open:
 		m.home.Open(r, m.agreedUnixMs)
 	case *admin.NewVector:

@@ -37,6 +37,8 @@ var messages = wire.NewUnion(
 	&peer.AskSecret{},
 	&peer.LateReceipts{},
 	&peer.AskVector{},
+	&nodeCall{},
+	&nodeReply{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.
@@ -85,7 +87,7 @@ func isBulk(m wire.Coder) bool {
 	switch m := m.(type) {
 	case *stream.Batch:
 		return m.Lane == stream.Usage || m.Lane == stream.Counts
-	case *peer.Receipts, *peer.LateReceipts:
+	case *peer.Receipts, *peer.LateReceipts, *nodeReply:
 		return true
 	case *call:
 		return len(m.request) > envelopeBytes/8

@@ -4,6 +4,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/control/anchor"
 	"baton/internal/control/serving"
+	"baton/internal/history/event"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
@@ -33,6 +34,8 @@ func (s *Shard) Receive(from session.NodeID, msg []byte) {
 		s.takeEdgeReport(from, msg[1:])
 	case signed.IsMessage(msg) && s.documents.peer != nil:
 		s.documents.peer.Receive(s.now, from, msg)
+	case len(msg) > 0 && msg[0] == event.FormatSightings:
+		s.takeSightings(from, msg[1:])
 	default:
 		s.malformed++
 	}
@@ -78,7 +81,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return s.ground
 	case *peer.Relay:
 		return s.ground && m.Node == from
-	case *peer.Identified:
+	case *peer.Identified, *nodeCall, *nodeReply:
 		return s.ground && fromGround
 	case *peer.LeaseAnswer:
 		return fromGround
@@ -152,6 +155,10 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		s.tellWarnings(from)
 	case *serving.Tell:
 		s.cfg.Edge.Tell(m.ID, m.Signal())
+	case *nodeCall:
+		s.nodeCalled(from, m)
+	case *nodeReply:
+		s.cfg.Answered(m.id, m.answer)
 	case *reply:
 		s.cfg.Answered(m.id, m.answer)
 	case *tracer:
@@ -176,6 +183,7 @@ func (s *Shard) takeAsLeader(from session.NodeID, message wire.Coder) {
 	case *stream.Ack:
 		l.acknowledged(from.Shard(), m)
 	case *peer.LeaseRequest:
+		l.heardCore(from.Core())
 		if s.status.Quorum && s.bearsOut(stream.Home, from.Shard(), m.Witness) {
 			l.home.Renew(s.now, from, m)
 		}

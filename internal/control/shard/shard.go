@@ -75,6 +75,10 @@ type Config struct {
 	// Fetched is gossip.Config's, and Documents what the process starts with. If Fetched is nil, the node neither passes on nor logs any.
 	Fetched   func(signed.Document)
 	Documents gossip.State
+	// History is nil at a node that keeps none. A plane has no use for it.
+	History History
+	// Aside runs work beside the control loop, and then has the loop call what that returns. If it is nil, the loop does both at once.
+	Aside func(work func() (finish func()))
 }
 
 const (
@@ -111,6 +115,8 @@ type Shard struct {
 	returnedAt   mono.Time // when the replica last gained a forwarding lease
 
 	pastCounts pastCounts
+	sightings  sightings
+	slowReads  map[uint64]bool // the calls that are being answered aside
 
 	malformed, shed uint64
 	unlisted        uint64 // messages to or from a node that the federation file lacks
@@ -122,7 +128,10 @@ type Shard struct {
 
 // New starts a replica from what its disk held.
 func New(now mono.Time, cfg Config, saved replica.Saved) (*Shard, error) {
-	s := &Shard{calls: callReports{}, gatewayFiles: gatewayFiles{}, cfg: cfg, now: now, random: session.NewRandom(cfg.Rand), ground: cfg.Topology.Is(cfg.Self.Core(), federation.Ground)}
+	s := &Shard{slowReads: map[uint64]bool{}, calls: callReports{}, gatewayFiles: gatewayFiles{}, cfg: cfg, now: now, random: session.NewRandom(cfg.Rand), ground: cfg.Topology.Is(cfg.Self.Core(), federation.Ground)}
+	if !s.ground {
+		s.cfg.History = nil
+	}
 	s.boot, s.status.Leader = s.random.Uint64(), -1
 	s.calendar = calendar.New(now, cfg.UnixMs(), cfg.Topology.Replicas(cfg.Self.Shard()))
 	s.post = newPost(s)
@@ -231,6 +240,7 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 	if s.lead != nil {
 		next = min(next, s.lead.flush())
 	}
+	next = min(next, s.tendHistory())
 	if s.needsTicks() {
 		next = min(next, s.tickAt)
 	}

@@ -47,6 +47,8 @@ type Control interface {
 	Here(r session.Ref, waited time.Duration)
 	// Leave asks for a surrender.
 	Leave(r session.Ref, detach bool, spent session.Spend)
+	// Troubled is a phone's report for its history.
+	Troubled(id session.ID, m *radio.Trouble)
 	Submit(b peer.Bill)
 	Save(r session.Reading)
 }

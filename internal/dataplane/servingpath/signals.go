@@ -104,6 +104,9 @@ func (p *Path) takeRequest(b *bearer, signal wire.Coder) {
 		p.control.Leave(b.Ref(), m.Detach, b.spent().Max(m.Spent))
 	case *radio.Here:
 		p.control.Here(b.Ref(), m.Waited)
+	case *radio.Trouble:
+		p.control.Troubled(b.ID, m)
+		p.signal(b, &radio.Noted{Number: m.Number})
 	case *radio.Submit:
 		if m.ID == 0 || m.Kind != session.UsageCall && m.Kind != session.UsageEvent {
 			p.counts.Add(stats.Malformed)

@@ -22,33 +22,52 @@ const (
 	CauseDraining
 	CauseLeaseExpired
 	CauseFull
-	CauseMovedOn // only an edge is told this
+	CauseMovedOn  // only an edge is told this
+	CauseNoCredit // only a phone's Trouble has this
 )
 
-var causeTexts = [...]string{
-	CauseNone:              "none",
-	CauseHomeUnreachable:   "no recent word from the subscriber's home",
-	CauseHomeBusy:          "the home's attach queue is full",
-	CauseUnknownSubscriber: "no home has this IMSI; check that it was provisioned",
-	CauseBadSUCI:           "the SUCI does not decrypt; check the SIM's home network key",
-	CauseAuthentication:    "authentication failed; check K, and that OP was not given as OPc",
-	CauseChallengeExpired:  "the challenge has expired",
-	CauseBarred:            "the subscriber is barred",
-	CausePoolExhausted:     "no address is free in the anchor's pool",
-	CauseAwaitingOwner:     "waiting for the last owner to surrender, or for its lease to end",
-	CauseSessionGone:       "the session has ended",
-	CauseAwaitingGrant:     "waiting for the home's grant",
-	CauseTargetNotReady:    "the target is not ready",
-	CauseOutboxFull:        "the usage outbox is full",
-	CauseDraining:          "the core is draining",
-	CauseLeaseExpired:      "the lease from the subscriber's home has ended",
-	CauseFull:              "the core has no room for another call",
-	CauseMovedOn:           "another edge has the session",
+var causeTexts = [...]struct{ name, text string }{
+	CauseNone:              {"none", "none"},
+	CauseHomeUnreachable:   {"home_unreachable", "no recent word from the subscriber's home"},
+	CauseHomeBusy:          {"home_busy", "the home's attach queue is full"},
+	CauseUnknownSubscriber: {"unknown_subscriber", "no home has this IMSI; check that it was provisioned"},
+	CauseBadSUCI:           {"bad_suci", "the SUCI does not decrypt; check the SIM's home network key"},
+	CauseAuthentication:    {"authentication", "authentication failed; check K, and that OP was not given as OPc"},
+	CauseChallengeExpired:  {"challenge_expired", "the challenge has expired"},
+	CauseBarred:            {"barred", "the subscriber is barred"},
+	CausePoolExhausted:     {"pool_exhausted", "no address is free in the anchor's pool"},
+	CauseAwaitingOwner:     {"awaiting_owner", "waiting for the last owner to surrender, or for its lease to end"},
+	CauseSessionGone:       {"session_gone", "the session has ended"},
+	CauseAwaitingGrant:     {"awaiting_grant", "waiting for the home's grant"},
+	CauseTargetNotReady:    {"target_not_ready", "the target is not ready"},
+	CauseOutboxFull:        {"outbox_full", "the usage outbox is full"},
+	CauseDraining:          {"draining", "the core is draining"},
+	CauseLeaseExpired:      {"lease_expired", "the lease from the subscriber's home has ended"},
+	CauseFull:              {"full", "the core has no room for another call"},
+	CauseMovedOn:           {"moved_on", "another edge has the session"},
+	CauseNoCredit:          {"no_credit", "the prepaid balance is used up"},
+}
+
+// Passing reports whether a cause only has a phone wait, or ask again, in the ordinary course of an attach or a move.
+func (c Cause) Passing() bool {
+	switch c {
+	case CauseNone, CauseChallengeExpired, CauseAwaitingOwner, CauseAwaitingGrant, CauseTargetNotReady, CauseMovedOn:
+		return true
+	}
+	return false
 }
 
 func (c Cause) String() string {
 	if int(c) >= len(causeTexts) {
 		return "unknown cause"
 	}
-	return causeTexts[c]
+	return causeTexts[c].text
+}
+
+// Name returns the API's word for a cause.
+func (c Cause) Name() string {
+	if int(c) >= len(causeTexts) {
+		return "unknown"
+	}
+	return causeTexts[c].name
 }

@@ -65,6 +65,17 @@ func (i IMSI) Key() (key uint64) {
 	return key
 }
 
+// IMSIOfKey is the inverse of IMSI.Key.
+func IMSIOfKey(key uint64) (i IMSI) {
+	for place := len(i) - 1; place >= 0; place-- {
+		if digit := byte(key & 0xf); digit != 0 {
+			i[place] = '0' + digit - 1
+		}
+		key >>= 4
+	}
+	return i
+}
+
 // Hash spreads subscribers over shards. It is part of the stored format.
 func (i IMSI) Hash() uint64 {
 	return mix(mix(binary.LittleEndian.Uint64(i[:8])) ^ binary.LittleEndian.Uint64(i[7:]))

@@ -38,6 +38,19 @@ func (c *ControlLoop) submit(tasks ...task) {
 	c.wake()
 }
 
+// aside returns shard.Config's Aside, given Config's Spawn.
+func (c *ControlLoop) aside(spawn func(func())) func(func() func()) {
+	if spawn == nil {
+		return nil
+	}
+	return func(work func() func()) {
+		spawn(func() {
+			finish := work()
+			c.submit(func(*shard.Shard) { finish() })
+		})
+	}
+}
+
 // Turn takes the writes that have become durable and the tasks that wait, and a part of the signals.
 // It returns when the next turn is due. An error is fatal.
 func (c *ControlLoop) Turn(written ...uint64) (next mono.Time, err error) {

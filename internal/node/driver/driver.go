@@ -67,6 +67,9 @@ type Config struct {
 	SwapFile  func(admin.SwapFile) admin.SignedFile
 	Fetched   func(signed.Document)
 	Documents gossip.State
+	History   shard.History
+	// Spawn runs work that may wait for a disk. If it is nil, the control loop does that itself.
+	Spawn func(work func())
 }
 
 // Driver is one life of a node. Any goroutine may call its own methods.
@@ -90,6 +93,7 @@ func New(cfg Config, saved replica.Saved) (*Driver, error) {
 		ViaHome: cfg.ViaHome, LogBytes: cfg.LogBytes, Rand: cfg.Rand, UnixMs: cfg.UnixMs, Log: cfg.Log,
 		Edge: control.edge, Network: control.edge, Disk: cfg.Disk, Answered: cfg.Answered, SwapFile: cfg.SwapFile,
 		Fetched: cfg.Fetched, Documents: cfg.Documents,
+		History: cfg.History, Aside: control.aside(cfg.Spawn),
 		DescribeEdge: func(st *admin.NodeStatus) {
 			packets.describe(st)
 			if cfg.DescribeHost != nil {

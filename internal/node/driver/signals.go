@@ -106,6 +106,10 @@ func (l signals) Leave(r session.Ref, detach bool, spent session.Spend) {
 	l.signal(&serving.Surrender{Ref: r, Detach: detach, Spent: spent}, signalEvery)
 }
 
+func (l signals) Troubled(id session.ID, m *radio.Trouble) {
+	l.after(signalEvery, func(s *shard.Shard) { s.Troubled(id, m) })
+}
+
 func (l signals) Submit(b peer.Bill) {
 	l.signal(&serving.Submit{Bill: b, Carrier: l.replica()}, l.usageWait())
 }

@@ -25,6 +25,7 @@ const maxBodyBytes = 4 << 20
 var allowances = map[access.Role]struct{ perSecond, burst, atOnce int }{
 	access.Monitor:  {perSecond: 200, burst: 400, atOnce: 32},
 	access.Reader:   {perSecond: 200, burst: 400, atOnce: 32},
+	access.Places:   {perSecond: 20, burst: 400, atOnce: 8},
 	access.Billing:  {perSecond: 1000, burst: 2000, atOnce: 32},
 	access.AMF:      {perSecond: 5000, burst: 5000, atOnce: 256},
 	access.LocalAMF: {perSecond: 5000, burst: 5000, atOnce: 256},
@@ -35,6 +36,8 @@ var allowances = map[access.Role]struct{ perSecond, burst, atOnce int }{
 type rule struct {
 	role    access.Role // empty: anybody
 	audited bool
+	// locatesWith names a parameter with which the route shows a place, and so has the rule locates.
+	locatesWith string
 }
 
 // guard stands before every route. It checks the token, the role, the size
@@ -117,6 +120,9 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	rule := g.rules[pattern]
+	if rule.locatesWith != "" && r.URL.Query().Has(rule.locatesWith) {
+		rule = locates
+	}
 	if rule.role == "" {
 		g.mux.ServeHTTP(w, r)
 		return

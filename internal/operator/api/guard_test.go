@@ -50,17 +50,21 @@ func TestEveryRouteHasItsRoleItsAuditLineAndItsLimits(t *testing.T) {
 	for _, route := range routes {
 		method, path, _ := strings.Cut(route, " ")
 		allowed := []access.Role{access.Admin}
+		locates := path == "/v1/history" || path == "/v1/drops" || strings.HasPrefix(path, "/v1/addresses/")
+		backsUp := strings.HasSuffix(path, "/backup") || strings.HasSuffix(path, "/assignments")
 		switch {
+		case locates:
+			allowed = append(allowed, access.Places)
 		case slices.Contains([]string{"/healthz", "/readyz", "/", "/console/token"}, path), slices.Contains(console.Patterns(), route):
-			allowed = append(allowed, "", access.Monitor, access.Reader, access.Billing, access.AMF, access.LocalAMF)
+			allowed = append(allowed, "", access.Monitor, access.Reader, access.Billing, access.Places, access.AMF, access.LocalAMF)
 		case strings.HasPrefix(path, "/n"):
 			allowed = append(allowed, access.AMF, access.LocalAMF)
 		case path == "/metrics", strings.HasPrefix(path, "/v1/node"): // no token lets an unsigned file in
-			allowed = append(allowed, access.Monitor, access.Reader, access.Billing)
+			allowed = append(allowed, access.Monitor, access.Reader, access.Billing, access.Places)
 		case strings.HasSuffix(path, "/cursor"):
 			allowed = append(allowed, access.Billing)
-		case method == http.MethodGet && !strings.HasSuffix(path, "/backup"), path == "/console/tickets":
-			allowed = append(allowed, access.Reader, access.Billing)
+		case method == http.MethodGet && !backsUp, path == "/console/tickets":
+			allowed = append(allowed, access.Reader, access.Billing, access.Places)
 		}
 		for _, role := range append([]access.Role{""}, access.Roles...) {
 			before := auditLines(t, f)
@@ -70,7 +74,7 @@ func TestEveryRouteHasItsRoleItsAuditLineAndItsLimits(t *testing.T) {
 				t.Errorf("%s as %q got %d", route, role, code)
 			}
 			// The authority's signature is the record of a file, a vector changes nothing but an SQN, and a ticket nothing.
-			changes := method != http.MethodGet && strings.HasPrefix(path, "/v1/") && !strings.HasPrefix(path, "/v1/node/") || strings.HasSuffix(path, "/backup")
+			changes := method != http.MethodGet && strings.HasPrefix(path, "/v1/") && !strings.HasPrefix(path, "/v1/node/") || backsUp || locates
 			if audited := auditLines(t, f) > before; audited != (role != "" && (refused || changes)) {
 				t.Errorf("%s as %q got %d, and audited is %t", route, role, code, audited)
 			}

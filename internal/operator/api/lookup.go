@@ -90,8 +90,13 @@ func (s *server) getSubscriber(ctx context.Context, in *SubscriberPath) (*reply[
 	return &reply[model.SubscriberView]{subscriberView(s.node.Topology(), &info, home)}, nil
 }
 
-func (s *server) getSession(ctx context.Context, in *SubscriberPath) (*reply[*model.SessionView], error) {
-	info, _, err := s.lookUp(ctx, in)
+type sessionRequest struct {
+	SubscriberPath
+	Cell bool `query:"cell" doc:"Show the phone's cell. That takes the role places, and is audited"`
+}
+
+func (s *server) getSession(ctx context.Context, in *sessionRequest) (*reply[*model.SessionView], error) {
+	info, _, err := s.lookUp(ctx, &in.SubscriberPath)
 	if err != nil {
 		return nil, err
 	}
@@ -110,15 +115,18 @@ func (s *server) getSession(ctx context.Context, in *SubscriberPath) (*reply[*mo
 	view.Holdings = make([]model.Holding, len(holders))
 	var group sync.WaitGroup
 	for i, shard := range holders {
-		group.Go(func() { view.Holdings[i] = s.holding(ctx, shard, info.Session.ID) })
+		group.Go(func() { view.Holdings[i] = s.holding(ctx, shard, info.Session.ID, in.Cell) })
 	}
 	group.Wait()
 	return &reply[*model.SessionView]{view}, nil
 }
 
-func (s *server) holding(ctx context.Context, shard session.ShardID, id session.ID) model.Holding {
+func (s *server) holding(ctx context.Context, shard session.ShardID, id session.ID, withCell bool) model.Holding {
 	h, err := ask(ctx, s, shard, admin.Inspect{Session: id})
-	view := model.Holding{Shard: s.node.Topology().ShardName(shard), State: h.State, Epoch: uint32(h.Epoch), Version: uint32(h.Version), Cell: uint32(h.Cell)}
+	view := model.Holding{Shard: s.node.Topology().ShardName(shard), State: h.State, Epoch: uint32(h.Epoch), Version: uint32(h.Version)}
+	if withCell {
+		view.Cell = new(uint32(h.Cell))
+	}
 	if h.LastRefusal != session.CauseNone {
 		view.LastRefusal = h.LastRefusal.String()
 	}
@@ -143,8 +151,6 @@ func subscriberView(t *federation.Topology, info *admin.SubscriberInfo, home ses
 	return view
 }
 
-var howNames = map[admin.How]string{admin.ByAttach: "attach", admin.ByHandover: "handover", admin.ByResume: "resume", admin.ByParking: "parking", admin.ByRenunciation: "renunciation"}
-
 func sessionView(t *federation.Topology, info admin.SessionInfo) *model.SessionView {
 	if info.ID == 0 {
 		return nil
@@ -155,7 +161,7 @@ func sessionView(t *federation.Topology, info admin.SessionInfo) *model.SessionV
 		Parked: info.Owner == 0, Recalled: info.Recalled, Recent: make([]model.Transfer, len(info.Recent)),
 	}
 	for i, r := range info.Recent {
-		view.Recent[i] = model.Transfer{To: coreName(t, r.To), How: howNames[r.How], Epoch: uint32(r.Epoch), At: time.UnixMilli(r.UnixMs).UTC()}
+		view.Recent[i] = model.Transfer{To: coreName(t, r.To), How: model.HowName(r.How), Epoch: uint32(r.Epoch), At: time.UnixMilli(r.UnixMs).UTC()}
 	}
 	return view
 }

@@ -43,6 +43,8 @@ type Config struct {
 	Take func(context.Context, signed.Document) error
 	// Relay is nil for an API that has no peers.
 	Relay TokenRelay
+	// CallNode reads histories.
+	CallNode NodeCaller
 
 	Dir         string // the federation's directory
 	DataDir     string // the node's; the audit log goes in its folder "audit"

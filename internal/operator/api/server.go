@@ -28,11 +28,12 @@ const (
 
 // server holds the routes of one node.
 type server struct {
-	node   Node
-	sealer admin.KeySealer
-	guard  *guard
-	api    huma.API
-	pulse  pulse
+	node     Node
+	callNode NodeCaller
+	sealer   admin.KeySealer
+	guard    *guard
+	api      huma.API
+	pulse    pulse
 
 	imports   importGate
 	decoders  decoders
@@ -50,7 +51,7 @@ func newServer(cfg Config) (*server, error) {
 	config.Transformers = []huma.Transformer{shortRefusals}
 	config.Formats = map[string]huma.Format{"application/json": boundedJSON, "json": boundedJSON}
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
-	s := &server{node: newOnceOnly(newRationed(cfg.Node)), sealer: admin.NewKeySealer(cfg.Credentials.BackupKey), guard: g, api: humago.New(g.mux, config), imports: newImportGate(), decoders: newDecoders()}
+	s := &server{node: newOnceOnly(newRationed(cfg.Node)), sealer: admin.NewKeySealer(cfg.Credentials.BackupKey), callNode: cfg.CallNode, guard: g, api: humago.New(g.mux, config), imports: newImportGate(), decoders: newDecoders()}
 
 	s.nodeRoutes()
 	s.fileRoutes(cfg)
@@ -66,6 +67,7 @@ func newServer(cfg Config) (*server, error) {
 		s.coreRoutes()
 		s.moveRoutes()
 		s.ledgerRoutes()
+		s.historyRoutes()
 		doors := sbi.New(s.node, cfg.Credentials.HomeKey, func(r *http.Request, name string) bool {
 			return g.mayServeAs(r, name, s.node.Topology().ServingNetwork())
 		})
@@ -89,6 +91,7 @@ var (
 	public   = rule{}
 	monitors = rule{role: access.Monitor}
 	looks    = rule{role: access.Reader}
+	locates  = rule{role: access.Places, audited: true}
 	changes  = rule{role: access.Admin, audited: true}
 )
 

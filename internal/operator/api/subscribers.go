@@ -9,6 +9,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
@@ -51,7 +52,7 @@ func (s *server) subscriberRoutes() {
 	const one = "/v1/subscribers/{imsi}"
 	route(s, looks, http.MethodGet, "/v1/subscribers", "search-subscribers", "List subscribers by a prefix of the IMSI or MSISDN", s.search)
 	route(s, looks, http.MethodGet, one, "get-subscriber", "Show a subscriber", s.getSubscriber)
-	route(s, looks, http.MethodGet, one+"/session", "get-session", "Show who serves a subscriber, and what is staged", s.getSession)
+	route(s, rule{role: access.Reader, locatesWith: "cell"}, http.MethodGet, one+"/session", "get-session", "Show who serves a subscriber, and what is staged", s.getSession)
 	route(s, changes, http.MethodPut, one, "put-subscriber", "Create or update a subscriber", s.putSubscriber)
 
 	s.actionRoute(http.MethodDelete, one, admin.Delete, "End the session and erase the subscriber")

@@ -80,6 +80,11 @@ func Open(dir string, keys Keys) (*Backup, error) {
 			return nil, err
 		}
 	}
+	for _, name := range b.assignmentFiles() {
+		if err := b.verify(name); err != nil {
+			return nil, err
+		}
+	}
 	if b.Format == format {
 		err = b.verify(editsFile)
 	}

@@ -155,6 +155,9 @@ func (b *Backup) Load(ctx context.Context, c *client.Client, progress func(subsc
 	if err := b.loadConsumers(ctx, c); err != nil {
 		return Loaded{}, err
 	}
+	if err := b.loadAssignments(ctx, c); err != nil {
+		return Loaded{}, err
+	}
 	l.sending, ctx = errgroup.WithContext(ctx)
 	l.sending.SetLimit(loadsAtOnce)
 	losses, err := b.merge(func(s *model.Provisioned) error { return l.add(ctx, s) })

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/history/event"
 	"baton/internal/model/federation"
 	"baton/internal/model/orbit"
 	"baton/internal/model/session"
@@ -88,7 +89,7 @@ func (f *fake) serve(t *testing.T, node string) (stop func()) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
-	config := api.Config{Dir: f.dir, DataDir: t.TempDir(), Node: f, Credentials: credentials, Log: slog.New(slog.DiscardHandler), Warn: func(string, error) {}}
+	config := api.Config{Dir: f.dir, DataDir: t.TempDir(), Node: f, CallNode: func(context.Context, session.NodeID, any) (any, error) { return event.Page{}, nil }, Credentials: credentials, Log: slog.New(slog.DiscardHandler), Warn: func(string, error) {}}
 	serving.Go(func() {
 		if err := api.Serve(ctx, config); err != nil {
 			t.Error(err)

@@ -86,6 +86,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Phones in calls went unserved for over 300 ms on their way to {{ $labels.core }}."
+          description: "`baton subscriber drops` lists their subscribers, and why."
       - alert: BatonCallsSilent
         expr: >-
           max by (gateway) (baton_gateway_calls_silent) >= 0.2 * max by (gateway) (baton_gateway_calls_talking)
@@ -94,11 +95,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} calls through {{ $labels.gateway }} are silent now."
+          description: "`baton subscriber drops` lists their subscribers, and why."
       - alert: BatonCallsDropping
         expr: max by (gateway) (increase(baton_gateway_call_drops_total[5m])) > 0
         labels: {severity: critical}
         annotations:
           summary: "Calls through {{ $labels.gateway }} fell silent for over 300 ms in the last five minutes."
+          description: "`baton subscriber drops` lists their subscribers, and why."
       - alert: BatonVoiceFramesLost
         expr: max by (gateway) (1 - rate(baton_gateway_frames_heard_total[3m]) / rate(baton_gateway_frames_sent_total[3m])) > 0.01
         labels: {severity: warning}
@@ -119,6 +122,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.shard }} has ended calls for want of processor time. Give its nodes more processors, or its core more shards."
+          description: "`baton subscriber drops` lists their subscribers, and why."
       - alert: BatonCallsRefused
         expr: >-
           max by (core, shard) (increase(baton_refusing_calls_seconds_total[5m])) > 0

@@ -143,7 +143,8 @@ type GetSubscribers struct {
 // request looks at a bounded stretch, so a page may be empty before the end.
 type ScanSubscribers struct {
 	Cursor uint32
-	Prefix string // of the IMSI or the MSISDN
+	Prefix string         // of the IMSI or the MSISDN
+	Number session.MSISDN // unless it is empty, leaves out all but its holder; from level 4
 	Limit  int
 	// WithKeys is for a backup. It fills SealedKeys, and adds the subscribers that were deleted.
 	WithKeys bool

@@ -14,6 +14,7 @@ var (
 	).Since(4,
 		&WithdrawPart{},
 		&Publish{},
+		&LoadAssignments{},
 	)
 	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{}, &PartDone{}, &PlanDefined{}).Since(4,
 		&Withdrawn{},
@@ -24,6 +25,8 @@ var (
 func AsChange(request any) wire.Coder {
 	switch r := request.(type) {
 	case PutSubscribers:
+		return &r
+	case LoadAssignments:
 		return &r
 	case ChangeSubscribers:
 		return &r

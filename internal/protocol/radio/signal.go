@@ -12,6 +12,9 @@ var signals = wire.NewUnion(
 	&Status{}, &Release{}, &Surrendered{}, &Saved{}, &Denied{},
 	&Restarted{}, &Live{}, &Counted{}, &Report{}, &Away{}, &Dormant{}, &Prepare{},
 	&Muted{},
+).Since(4,
+	&Trouble{},
+	&Noted{},
 )
 
 // Pass is what a phone carries from the source to the target.

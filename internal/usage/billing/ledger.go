@@ -48,6 +48,8 @@ type Page struct {
 type Ledger struct {
 	// Shelve, unless it is nil, is given each page that has filled: see replica.Disk.
 	Shelve func(*chunk.Chunk)
+	// Added, unless it is nil, is shown each new record.
+	Added func(served session.ShardID, u session.Usage)
 	// Unreadable says why a page could not be read back. The replica must then halt, and not pass on what Read returned.
 	Unreadable error
 
@@ -83,6 +85,9 @@ func (l *Ledger) Prefetch(row uint32) {
 func (l *Ledger) Add(row uint32, from session.ShardID, u *session.Usage) bool {
 	if u.Kind != session.UsageMetered && !l.seen.add(row, u.ID) && !flaw.On(flaw.Deduplication) {
 		return false
+	}
+	if l.Added != nil {
+		l.Added(from, *u)
 	}
 	c := wire.Writer(l.open)
 	codeCharge(&c, &Charge{Usage: *u, Served: from})

@@ -61,7 +61,7 @@ func (n *node) start() {
 		ViaHome: w.layout.viaHome, LogBytes: w.layout.logBytes, MaxTasks: w.layout.maxTasks, PacketWeight: w.layout.weight,
 		Now: l.loop.now, UnixMs: func() int64 { return startUnixMs + (w.now + n.wallError).Milliseconds() },
 		Rand: w.entropy, Socket: l, Disk: l, Tap: l, Asymmetric: cheapKeys{},
-		WakePackets: l.loop.wake, WakeControl: l.controlAlarm.wake, Answered: w.answered,
+		WakePackets: l.loop.wake, WakeControl: l.controlAlarm.wake, Answered: w.answered, History: w.layout.history,
 	}, n.disk.Saved())
 	if err != nil {
 		w.fail("crash", "%v does not start: %v", n.id, err)

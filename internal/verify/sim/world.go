@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"baton/internal/control/shard"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
@@ -25,6 +26,7 @@ type layout struct {
 	logBytes     int
 	maxTasks     int
 	viaHome      bool
+	history      shard.History // that all the homes' replicas share, or nil
 	retune       time.Duration
 	keepAlive    time.Duration
 	stretch      float64 // of the delays between cores

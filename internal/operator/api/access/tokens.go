@@ -30,16 +30,17 @@ const (
 	Monitor  Role = "monitor"   // see one node's own status and metrics, and nothing of any subscriber
 	Reader   Role = "reader"    // look, but change nothing
 	Billing  Role = "billing"   // look, and move the ledgers' cursors
+	Places   Role = "places"    // look, and read histories, which say where phones have been
 	AMF      Role = "amf"       // authenticate subscribers through the standard doors, and nothing else
 	LocalAMF Role = "local-amf" // the same, also in the name of the federation's own network
 	Admin    Role = "admin"     // everything
 )
 
 // Roles lists them all.
-var Roles = []Role{Monitor, Reader, Billing, AMF, LocalAMF, Admin}
+var Roles = []Role{Monitor, Reader, Billing, Places, AMF, LocalAMF, Admin}
 
 // includes has the next lesser role of each that has one.
-var includes = map[Role]Role{Billing: Reader, Reader: Monitor, LocalAMF: AMF}
+var includes = map[Role]Role{Billing: Reader, Places: Reader, Reader: Monitor, LocalAMF: AMF}
 
 // Allows reports whether r may do what needs the other role.
 func (r Role) Allows(needed Role) bool {

@@ -105,13 +105,13 @@ type Transfer struct {
 
 // Holding is a serving shard's word on a session.
 type Holding struct {
-	Shard       string `json:"shard"`
-	State       string `json:"state,omitempty"`
-	Epoch       uint32 `json:"epoch,omitempty"`
-	Version     uint32 `json:"version,omitempty"`
-	Cell        uint32 `json:"cell,omitempty"`
-	LastRefusal string `json:"last_refusal,omitempty" doc:"Why it last refused a handover"`
-	Error       string `json:"error,omitempty" doc:"Set if the shard did not answer"`
+	Shard       string  `json:"shard"`
+	State       string  `json:"state,omitempty"`
+	Epoch       uint32  `json:"epoch,omitempty"`
+	Version     uint32  `json:"version,omitempty"`
+	Cell        *uint32 `json:"cell,omitempty"`
+	LastRefusal string  `json:"last_refusal,omitempty" doc:"Why it last refused a handover"`
+	Error       string  `json:"error,omitempty" doc:"Set if the shard did not answer"`
 }
 
 // Move is one line of a core's coverage plan.

@@ -91,7 +91,7 @@ async function start(reason = "") {
     who = await call("GET", "v1/whoami");
   } catch (error) {
     if (error.status === 401) return askForToken(error.message);
-    if (error.status === 403) return askForToken("That token's role cannot use the console, which takes reader, billing or admin.");
+    if (error.status === 403) return askForToken("That token's role cannot use the console, which takes reader, billing, places or admin.");
     const trouble = error.status ? `${location.host} cannot check the token now (${error.status})` : `No answer from ${location.host}`;
     showHealth("bad", trouble);
     byId("sign-in-error").textContent = `${trouble}. The page goes on trying.`;

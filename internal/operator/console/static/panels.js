@@ -9,6 +9,7 @@ const baseline = chartHeight - 20;
 export function drawPanels(overview, fleet) {
   const gaps = gapBuckets(overview, fleet.cores);
   drawTroubles(fleet.troubles);
+  byId("whose-drops").hidden = !fleet.calls.drops;
   drawTiles(overview, fleet, gaps);
   drawStorms(fleet.history);
   drawGaps(gaps);

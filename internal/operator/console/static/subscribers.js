@@ -2,6 +2,7 @@
 
 import { call } from "./api.js";
 import { byId, count, html } from "./dom.js";
+import { hideHistory, holderRows, showHistory, startHistory } from "./history.js";
 import { beginTopUp, putAside, settleTopUp, unanswered } from "./topups.js";
 
 const mostFound = 20;
@@ -21,6 +22,7 @@ const sending = new Set(); // the keys of the top-ups that are on their way
 
 export function startSubscribers(role) {
   mayChange = role === "admin";
+  startHistory(role, choose);
   byId("search").value = sessionStorage.getItem(searchKey) ?? "";
   byId("search").addEventListener("input", () => {
     sessionStorage.setItem(searchKey, byId("search").value);
@@ -62,6 +64,7 @@ function forgetSearch() {
   searchFailed = false;
   shown = null;
   byId("subscriber").hidden = true;
+  hideHistory();
   byId("found").replaceChildren();
   byId("found-at").textContent = "";
 }
@@ -71,6 +74,7 @@ async function search() {
   const mine = searches;
   const prefix = byId("search").value.normalize("NFKC").replace(/[\s().\p{Pd}\p{Cf}]/gu, "").replace(/^(\+|imsi|msisdn)/i, "");
   const note = (text) => (byId("search-note").textContent = text);
+  if (/^\d{1,3}(\.\d{1,3}){3}$/.test(byId("search").value.trim())) return searchAddress(mine, note);
   if (/\D/.test(prefix)) return note("An IMSI or a phone number has digits only.");
   if (prefix.length > 15) return note("An IMSI or a phone number has 15 digits at most.");
   note("Searching…");
@@ -95,6 +99,17 @@ async function search() {
     if (mine !== searches) return;
     searchFailed = true;
     note(`${error.status === 503 ? "A home did not answer, so some subscribers may be missing." : error.message} The page will try again.`);
+  }
+}
+
+async function searchAddress(mine, note) {
+  try {
+    const rows = await holderRows(byId("search").value.trim());
+    if (mine !== searches) return;
+    byId("found").replaceChildren(...rows);
+    note("These have had that address in the last week.");
+  } catch (error) {
+    if (mine === searches) note(error.status === 404 ? "Nobody has had that address in the last week." : error.message);
   }
 }
 
@@ -127,6 +142,7 @@ async function choose(imsi) {
   } catch (error) {
     if (mine !== choices) return;
     putAway(imsi, error);
+    showHistory({ imsi }); // it outlasts the subscriber, and needs no leader
   }
 }
 
@@ -147,6 +163,7 @@ function select(subscriber) {
   byId("out-of-date").textContent = "";
   clearOutcome();
   show(subscriber);
+  showHistory(subscriber);
 }
 
 function show(subscriber) {

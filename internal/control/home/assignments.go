@@ -1,0 +1,65 @@
+package home
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/history/assignment"
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// assignments is a home's register of addresses, which begins at level 4.
+type assignments struct {
+	assignment.Register
+	// The sessions from before that are entered a few subscribers at a time, up to listed, until all have been.
+	listed Row
+	whole  bool
+}
+
+// listedAtOnce is how many subscribers one log entry looks at for that.
+const listedAtOnce = 256
+
+// Assignments returns the register.
+func (s *State) Assignments() *assignment.Register { return &s.assignments.Register }
+
+// register records a session's hold on its address.
+func (s *State) register(kind assignment.Kind, l *live, at session.CoreID) {
+	if s.AtLevel(level.V4) {
+		s.assignments.Add(&assignment.Record{
+			Kind: kind, Address: l.address, IMSI: s.subscribers.at(l.row).imsi, Session: l.id, UnixMs: s.books.unixMs, Core: at, Cell: l.whereabouts.Cell,
+		}, s.minute)
+	}
+}
+
+// TendAssignments follows each log entry, and does a bounded part of the register's chores.
+func (s *State) TendAssignments() {
+	if !s.AtLevel(level.V4) {
+		return
+	}
+	a := &s.assignments
+	for stop := a.listed + listedAtOnce; !a.whole && a.listed < stop; a.listed++ {
+		a.whole = int(a.listed) >= s.subscribers.rows
+		if a.whole {
+			break
+		}
+		if l := s.sessions.Get(s.subscribers.at(a.listed).latest); l != nil {
+			s.register(assignment.Held, l, l.owner.Core())
+		}
+	}
+	a.Expire(s.minute, func(id session.ID) bool { return s.sessions.Get(id) != nil })
+}
+
+// CodeAssignments writes or reads the register, but for its pages.
+func (s *State) CodeAssignments(c *wire.Codec) {
+	s.assignments.Code(c)
+	wire.Int(c, &s.assignments.listed)
+	c.Bool(&s.assignments.whole)
+}
+
+// LoadAssignments applies a part of a backup. Its records are kept as if they were new.
+func (s *State) LoadAssignments(r *admin.LoadAssignments) error {
+	if !s.desk.closed {
+		return errRestored
+	}
+	return assignment.Each(r.Records, func(record *assignment.Record) { s.assignments.Add(record, s.minute) })
+}

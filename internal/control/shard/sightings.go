@@ -1,0 +1,194 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/history/event"
+	"baton/internal/model/federation"
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+// The events of a history that no log has travel as sightings, to every replica of the subscriber's home. None of this is replicated.
+
+const (
+	// Sightings gather for sightingsEvery. While a home is out of reach, maxSighted wait for it, and more are shed.
+	sightingsEvery = 250 * time.Millisecond
+	maxSighted     = 1 << 15
+	// A replica records sightingsEach of one subscriber in a minute, and those of maxSightedSubscribers. So nobody can flush out the others' histories.
+	sightingsEach         = 60
+	maxSightedSubscribers = 1 << 17
+	// A core whose nodes ask a home for no lease for outageAfter has an outage. One that lasts is recorded again in each outageAgain.
+	outageAfter = time.Second
+	outageAgain = 30 * time.Second
+)
+
+type sightings struct {
+	waiting map[session.ShardID][]sighted // by home
+	sendAt  mono.Time
+
+	recorded map[uint64]uint8         // in this minute, by IMSI.Key
+	refused  map[uint64]session.Cause // likewise, by the leader
+	resetAt  mono.Time
+	touched  mono.Time // the end of the forwarding lease, when the history was last told of it
+}
+
+type sighted struct {
+	event.Sighting
+	at mono.Time
+}
+
+// Troubled takes a phone's report from this node's packet path.
+func (s *Shard) Troubled(id session.ID, m *radio.Trouble) {
+	e := event.Event{Kind: event.Refused, Core: m.Core, Cell: m.Cell, Cause: m.Cause}
+	if m.Symptom.OfPhone() {
+		e = event.Event{Kind: event.Silence, Core: m.Core, Other: m.Target, Cell: m.Cell, Symptom: m.Symptom, LengthMs: event.Milliseconds(m.Length), Lasting: m.Lasting}
+	}
+	e.Serial = uint32(s.now.Add(-m.Ago)) | 1
+	s.sight(id.Home(), event.Sighting{Session: id, Ago: m.Ago, Event: e})
+}
+
+func (s *Shard) sight(home session.ShardID, seen event.Sighting) {
+	ss := &s.sightings
+	if len(ss.waiting[home]) >= maxSighted || s.level() < level.V4 {
+		return
+	}
+	if len(ss.waiting) == 0 {
+		ss.waiting, ss.sendAt = map[session.ShardID][]sighted{}, s.now.Add(sightingsEvery)
+	}
+	ss.waiting[home] = append(ss.waiting[home], sighted{seen, s.now})
+}
+
+// sightHere has this home's replicas record what its leader has seen.
+func (s *Shard) sightHere(e event.Event, ago time.Duration) {
+	e.UnixMs = s.agreedUnixMs() - ago.Milliseconds()
+	s.sight(s.cfg.Self.Shard(), event.Sighting{Event: e})
+}
+
+// noteRefusal records that this home has refused one of its subscribers an attach. The phone may never be served, and so never say.
+func (s *Shard) noteRefusal(imsi session.IMSI, at session.CoreID, cell session.Cell, cause session.Cause) {
+	ss := &s.sightings
+	if cause.Passing() || imsi.Key() == 0 || ss.refused[imsi.Key()] == cause || len(ss.refused) >= maxSightedSubscribers {
+		return
+	}
+	if ss.refused == nil {
+		ss.refused = map[uint64]session.Cause{}
+	}
+	ss.refused[imsi.Key()] = cause
+	s.sightHere(event.Event{Kind: event.Refused, IMSI: imsi, Core: at, Cell: cell, Cause: cause}, 0)
+}
+
+// tendHistory sends the sightings that are due, and returns when to call it again.
+func (s *Shard) tendHistory() mono.Time {
+	ss := &s.sightings
+	if until := s.status.ForwardUntil; s.cfg.History != nil && until > ss.touched {
+		ss.touched = until
+		s.cfg.History.InTouch(s.agreedUnixMs())
+	}
+	if s.now >= ss.resetAt {
+		ss.recorded, ss.refused, ss.resetAt = nil, nil, s.now.Add(time.Minute)
+	}
+	if len(ss.waiting) == 0 {
+		return mono.Never
+	}
+	if s.now >= ss.sendAt {
+		ss.sendAt = s.now.Add(sightingsEvery)
+		for _, home := range slices.Sorted(maps.Keys(ss.waiting)) {
+			if home == s.cfg.Self.Shard() || s.leases.Recent(s.now, home) {
+				s.sendSightings(home)
+			}
+		}
+	}
+	return ss.sendAt
+}
+
+// sendSightings sends one message's worth, so that a core which has been cut off does not crowd its feeder as it returns.
+func (s *Shard) sendSightings(home session.ShardID) {
+	waiting, m := s.sightings.waiting, &event.Sightings{}
+	for _, w := range waiting[home][:min(len(waiting[home]), event.MaxSightings)] {
+		w.Ago += s.now.Sub(w.at)
+		m.List = append(m.List, w.Sighting)
+	}
+	waiting[home] = waiting[home][len(m.List):]
+	if len(waiting[home]) == 0 {
+		delete(waiting, home)
+	}
+	message := m.Message()
+	for replica := range s.cfg.Topology.Replicas(home) {
+		s.post.envelopes = append(s.post.envelopes, envelope{destination{node: home.Node(replica), bulk: true}, slices.Clone(message)})
+	}
+}
+
+// takeSightings records them at a replica of their home. Another shard speaks only of silences and refusals, in sessions that it can name.
+func (s *Shard) takeSightings(from session.NodeID, encoded []byte) {
+	var m event.Sightings
+	if t := s.cfg.Topology; wire.Decode(encoded, &m) != nil || !s.ground || t.Node(from) == nil || t.Is(from.Core(), federation.Edge) {
+		s.malformed++
+		return
+	}
+	if s.cfg.History == nil {
+		return
+	}
+	ss, unixMs := &s.sightings, s.agreedUnixMs()
+	if ss.recorded == nil {
+		ss.recorded = map[uint64]uint8{}
+	}
+	for i := range m.List {
+		seen, e := &m.List[i], &m.List[i].Event
+		if seen.Session == 0 && from.Shard() == s.cfg.Self.Shard() {
+			s.cfg.History.Record(*e)
+			continue
+		}
+		e.UnixMs = unixMs - int64(event.Milliseconds(seen.Ago))
+		if e.Kind != event.Silence && e.Kind != event.Refused || !s.machine.home.Identify(seen.Session, e) {
+			continue
+		}
+		if ss.recorded[e.IMSI.Key()] < sightingsEach && len(ss.recorded) < maxSightedSubscribers {
+			ss.recorded[e.IMSI.Key()]++
+			s.cfg.History.Record(*e)
+		}
+	}
+}
+
+// coreWatch is when a home's leader last heard each core. It tells a core that is down from one whose radio is: to a phone they are alike.
+type coreWatch []heardCore // by CoreID
+
+type heardCore struct {
+	at      mono.Time // zero if it has not been in this term
+	notedAt mono.Time // when its present outage was last recorded, or zero
+}
+
+func (l *lead) heardCore(core session.CoreID) {
+	for int(core) >= len(l.cores) {
+		l.cores = append(l.cores, heardCore{})
+	}
+	if l.cores[core].notedAt != 0 {
+		l.noteOutage(core, false)
+	}
+	l.cores[core] = heardCore{at: l.s.now}
+}
+
+func (l *lead) watchCores() {
+	for core, heard := range l.cores {
+		due := heard.at.Add(outageAfter)
+		if heard.notedAt != 0 {
+			due = heard.notedAt.Add(outageAgain)
+		}
+		if heard.at != 0 && l.s.now >= due && l.s.status.Quorum {
+			l.noteOutage(session.CoreID(core), true)
+		}
+	}
+}
+
+// noteOutage records the part of an outage that has not been.
+func (l *lead) noteOutage(core session.CoreID, lasting bool) {
+	heard := &l.cores[core]
+	length := l.s.now.Sub(max(heard.at, heard.notedAt))
+	heard.notedAt = l.s.now
+	l.s.sightHere(event.Event{Kind: event.Outage, Core: core, LengthMs: event.Milliseconds(length), Lasting: lasting}, length)
+}

@@ -1,0 +1,73 @@
+package assignment
+
+import (
+	"testing"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+func holders(t *testing.T, g *Register, address session.Address, unixMs int64) (ids []session.ID) {
+	t.Helper()
+	page, err := g.View().Find(address)
+	var records []Record
+	if err != nil || Each(page.Records, func(r *Record) { records = append(records, *r) }) != nil {
+		t.Fatal(err)
+	}
+	for _, a := range Assignments(records) {
+		if a.Overlaps(unixMs, unixMs) {
+			ids = append(ids, a.Latest().Session)
+		}
+	}
+	return ids
+}
+
+// Session 1 keeps address 1 throughout. In each minute another has address 65, of the same lane, for 30 s.
+func TestARegisterKeepsAWeekAndEveryLiveSessionThroughASnapshot(t *testing.T) {
+	const minutes, minuteMs = 3 * KeepMinutes, 60_000
+	g := &Register{}
+	g.Add(&Record{Kind: Assigned, Address: 1, Session: 1, UnixMs: 5}, 0)
+	for minute := uint64(2); minute < minutes; minute++ {
+		g.Add(&Record{Kind: Assigned, Address: 65, Session: session.ID(minute), UnixMs: int64(minute) * minuteMs}, minute)
+		g.Add(&Record{Kind: Released, Address: 65, Session: session.ID(minute), UnixMs: int64(minute)*minuteMs + 30_000}, minute)
+		g.Expire(minute, func(id session.ID) bool { return id == 1 })
+	}
+	restored := &Register{}
+	if err := wire.Decode(wire.Append(nil, g), restored); err != nil {
+		t.Fatal(err)
+	}
+	if rest, err := restored.SetPages(g.Pages()); err != nil || len(rest) > 0 {
+		t.Fatal(rest, err)
+	}
+	const oldest = minutes - KeepMinutes
+	for _, c := range []struct {
+		address session.Address
+		unixMs  int64
+		want    session.ID
+	}{{1, 4, 0}, {1, 5, 1}, {1, minutes * minuteMs, 1}, {65, oldest*minuteMs + 1, oldest}, {65, oldest*minuteMs + 30_001, 0}, {65, KeepMinutes*minuteMs + 1, 0}} {
+		if got := append(holders(t, restored, c.address, c.unixMs), 0); got[0] != c.want || len(got) > 2 {
+			t.Errorf("%v at %d: got %v, want %v", c.address, c.unixMs, got, c.want)
+		}
+	}
+	records, pages := 0, 0
+	for next := new(admin.ReadAssignments); next != nil; pages++ {
+		page, err := restored.View().Read(*next)
+		if err != nil || Each(page.Records, func(*Record) { records++ }) != nil {
+			t.Fatal(err)
+		}
+		next = page.Next
+	}
+	if pages < 2 || records < 2*KeepMinutes || records > 2*KeepMinutes+1500 {
+		t.Errorf("a backup would have %d records in %d pages", records, pages)
+	}
+}
+
+func TestASessionFromBeforeTheRegisterDidNotHaveAnothersAddress(t *testing.T) {
+	g := &Register{}
+	g.Add(&Record{Kind: Released, Address: 1, Session: 1, UnixMs: 100}, 0)
+	g.Add(&Record{Kind: Held, Address: 1, Session: 2, UnixMs: 300}, 0)
+	if early, late := holders(t, g, 1, 50), holders(t, g, 1, 400); len(early) != 1 || early[0] != 1 || len(late) != 1 || late[0] != 2 {
+		t.Errorf("got %v and then %v", early, late)
+	}
+}

@@ -1,0 +1,42 @@
+package event
+
+import (
+	"encoding/gob"
+
+	"baton/internal/model/session"
+)
+
+// Span is the time from From up to Until, in Unix milliseconds.
+type Span struct{ From, Until int64 }
+
+// Has reports whether a time is in the span.
+func (s Span) Has(unixMs int64) bool { return s.From <= unixMs && unixMs < s.Until }
+
+// Widened returns the span with a margin at both ends.
+func (s Span) Widened(ms int64) Span { return Span{s.From - ms, s.Until + ms} }
+
+// Query asks one replica for the events of a span, and for the outages in it. It is answered with a Page.
+type Query struct {
+	Span
+	// IMSI names a subscriber. The answer has whole hours from the latest back, until it has Limit events.
+	IMSI session.IMSI
+	// With no IMSI, the answer has the silences of the first Limit subscribers above After that have any.
+	After session.IMSI
+	Limit int
+}
+
+// Page answers a Query. Its events are in no order, and may be repeated.
+type Page struct {
+	Events []Event
+	// More says that the Limit was reached. Events before Floor, or of subscribers above Last, are then left out.
+	More  bool
+	Floor int64
+	Last  session.IMSI
+	// Whole lists the times of which the replica has every event, oldest first.
+	Whole []Span
+}
+
+func init() {
+	gob.RegisterName("event.Query", Query{})
+	gob.RegisterName("event.Page", Page{})
+}

@@ -1,0 +1,165 @@
+package timeline
+
+import (
+	"slices"
+
+	"baton/internal/history/event"
+	"baton/internal/model/session"
+)
+
+// Cause is why a call was silent, as the API names it.
+type Cause string
+
+// The causes.
+const (
+	CoreDown    Cause = "core_down"
+	Radio       Cause = "radio"
+	NoCover     Cause = "no_cover"
+	CutOff      Cause = "cut_off"
+	Handover    Cause = "handover"
+	NoCredit    Cause = "no_credit"
+	Barred      Cause = "barred"
+	Overload    Cause = "overload"
+	Surrendered Cause = "surrendered"
+	Gateway     Cause = "gateway"
+	Access      Cause = "access"
+	Loss        Cause = "loss"
+	Unheard     Cause = "unheard"
+	Muted       Cause = "muted" // which is no drop
+)
+
+const (
+	// Two witnesses' dates for one silence differ by up to slackMs.
+	slackMs = 250
+	// A home learns that the credit has run out within creditMs, and a bar takes effect within barMs.
+	creditMs = 15_000
+	barMs    = 5_000
+	// mutedMs is how long a phone's report of a pause stands for its later ones.
+	mutedMs = 20_000
+
+	// MarginMs is how far beyond a span the events must go, for its drops to be told rightly.
+	MarginMs = 60_000
+)
+
+// Drop is one silence of a call, as all its witnesses saw it.
+type Drop struct {
+	event.Event // the best witness's, with the time and the length of the whole
+	Cause       Cause
+	Culprit     session.CoreID // the core that the cause speaks of
+}
+
+// Drops finds the silences in events that Merge has returned.
+func Drops(events []event.Event) (drops []Drop) {
+	var outages []event.Event
+	for len(events) > 0 {
+		n := 1
+		for n < len(events) && events[n].IMSI == events[0].IMSI {
+			n++
+		}
+		if events[0].Kind == event.Outage { // they have no IMSI, and so come first
+			outages = events[:n]
+		}
+		drops = append(drops, evidence{events[:n], outages}.drops()...)
+		events = events[n:]
+	}
+	return drops
+}
+
+// evidence is one subscriber's events, and the cores' outages.
+type evidence struct{ own, outages []event.Event }
+
+func (v evidence) drops() (drops []Drop) {
+	for _, e := range v.own {
+		if e.Kind != event.Silence {
+			continue
+		}
+		if len(drops) == 0 || e.UnixMs > drops[len(drops)-1].EndUnixMs()+slackMs {
+			drops = append(drops, Drop{Event: e})
+			continue
+		}
+		drops[len(drops)-1].join(e)
+	}
+	for i := range drops {
+		drops[i].Cause, drops[i].Culprit = v.cause(&drops[i].Event)
+	}
+	return drops
+}
+
+// join adds a later report of the same silence.
+func (d *Drop) join(e event.Event) {
+	from, until, lasting := d.UnixMs, d.EndUnixMs(), d.Lasting
+	if e.EndUnixMs() > until {
+		until, lasting = e.EndUnixMs(), e.Lasting
+	}
+	if weight(e.Symptom) > weight(d.Symptom) {
+		d.Event = e
+	}
+	d.UnixMs, d.LengthMs, d.Lasting = from, uint32(until-from), lasting
+}
+
+// weight says how much a symptom tells.
+func weight(s session.Symptom) int {
+	vague := []session.Symptom{session.SymptomUnheard, session.SymptomMuted, session.SymptomUplinkLost, session.SymptomDownlinkLost}
+	if i := slices.Index(vague, s); i >= 0 {
+		return i
+	}
+	return len(vague)
+}
+
+// plainCauses has the symptoms that need no other evidence.
+var plainCauses = map[session.Symptom]Cause{
+	session.SymptomNoCover: NoCover, session.SymptomNoAnchor: CutOff, session.SymptomNoCredit: NoCredit, session.SymptomBarred: Barred,
+	session.SymptomNoRoom: Overload, session.SymptomSurrendered: Surrendered, session.SymptomMuted: Muted,
+	session.SymptomUESilent: Access, session.SymptomGatewayLost: Gateway,
+}
+
+func (v evidence) cause(silence *event.Event) (Cause, session.CoreID) {
+	symptom, core := silence.Symptom, silence.Core
+	switch down := v.wasUnheard(core, silence); {
+	case plainCauses[symptom] != "":
+		return plainCauses[symptom], core
+	case down && symptom == session.SymptomDownlinkLost: // its phone still heard it
+		return CutOff, core
+	case down:
+		return CoreDown, core
+	case symptom == session.SymptomHandover && v.wasUnheard(silence.Other, silence):
+		return CoreDown, silence.Other
+	case symptom == session.SymptomHandover:
+		return Handover, core
+	case symptom == session.SymptomCoreSilent:
+		return Radio, core
+	}
+	return v.causeWithoutPhone(silence), core
+}
+
+// causeWithoutPhone goes by what else happened at the time, where the phone has seen no cause or has not said.
+func (v evidence) causeWithoutPhone(silence *event.Event) Cause {
+	near := func(beforeMs, afterMs int64, is func(*event.Event) bool) bool {
+		span := event.Span{From: silence.UnixMs - beforeMs, Until: silence.UnixMs + afterMs}
+		first, _ := slices.BinarySearchFunc(v.own, span.From, func(e event.Event, from int64) int { return int(e.UnixMs - from) })
+		for i := first; i < len(v.own) && span.Has(v.own[i].UnixMs); i++ {
+			if is(&v.own[i]) {
+				return true
+			}
+		}
+		return false
+	}
+	switch {
+	case near(barMs, slackMs, (*event.Event).Bars):
+		return Barred
+	case silence.Symptom == session.SymptomUnheard && near(creditMs, creditMs, func(e *event.Event) bool { return e.Kind == event.CreditOut }):
+		return NoCredit
+	case silence.Symptom != session.SymptomUnheard:
+		return Loss
+	case !silence.Lasting && near(mutedMs+slackMs, 0, func(e *event.Event) bool { return e.Symptom == session.SymptomMuted }):
+		return Muted
+	}
+	return Unheard
+}
+
+// wasUnheard reports whether a home had stopped hearing a core when a silence began.
+func (v evidence) wasUnheard(core session.CoreID, silence *event.Event) bool {
+	return slices.ContainsFunc(v.outages, func(o event.Event) bool {
+		return o.Core == core && o.UnixMs <= silence.UnixMs+slackMs && silence.UnixMs <= o.EndUnixMs()
+	})
+}

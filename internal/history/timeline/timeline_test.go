@@ -1,0 +1,66 @@
+package timeline
+
+import (
+	"slices"
+	"testing"
+
+	"baton/internal/history/event"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+var somebody = session.IMSI{'1'}
+
+func silence(at int64, lengthMs uint32, symptom session.Symptom) event.Event {
+	return event.Event{Kind: event.Silence, IMSI: somebody, UnixMs: at, LengthMs: lengthMs, Symptom: symptom, Core: 1, Other: 2, Serial: uint32(at)}
+}
+
+func TestEachDropIsToldOnceWithItsCause(t *testing.T) {
+	const at = 100_000
+	outage := func(core session.CoreID, from int64) event.Event {
+		return event.Event{Kind: event.Outage, Core: core, UnixMs: from, LengthMs: 1000}
+	}
+	lost, unheard, silent := silence(at+30, 800, session.SymptomUplinkLost), silence(at+30, 800, session.SymptomUnheard), silence(at, 800, session.SymptomCoreSilent)
+	datedLate := silent
+	datedLate.UnixMs += 5000
+	for name, c := range map[string]struct {
+		events []event.Event
+		want   []Cause
+	}{
+		"a core that the ground heard":   {[]event.Event{lost, silent, outage(2, at-100), outage(1, at-5000), outage(1, at+500)}, []Cause{Radio}},
+		"one that it did not":            {[]event.Event{lost, silent, outage(1, at-100)}, []Cause{CoreDown}},
+		"a phone that never came back":   {[]event.Event{unheard, outage(1, at-100)}, []Cause{CoreDown}},
+		"a dead target":                  {[]event.Event{silence(at, 400, session.SymptomHandover), outage(2, at-100)}, []Cause{CoreDown}},
+		"a paused replica's late copy":   {[]event.Event{datedLate, silent}, []Cause{Radio}},
+		"two in one call":                {[]event.Event{silent, silence(at+2000, 400, session.SymptomUplinkLost)}, []Cause{Radio, Loss}},
+		"pauses":                         {[]event.Event{unheard, silence(at, 800, session.SymptomMuted), silence(at+9000, 500, session.SymptomUnheard)}, []Cause{Muted, Muted}},
+		"a pause in which frames go":     {[]event.Event{lost, silence(at, 800, session.SymptomMuted)}, []Cause{Loss}},
+		"an old phone without credit":    {[]event.Event{unheard, {Kind: event.CreditOut, IMSI: somebody, UnixMs: at + 900}}, []Cause{NoCredit}},
+		"an old phone that was barred":   {[]event.Event{unheard, {Kind: event.Changed, Action: admin.Bar, IMSI: somebody, UnixMs: at - 50}}, []Cause{Barred}},
+		"another's bar explains nothing": {[]event.Event{unheard, {Kind: event.Changed, Action: admin.Bar, IMSI: session.IMSI{'2'}, UnixMs: at - 50}}, []Cause{Unheard}},
+	} {
+		var got []Cause
+		for _, d := range Drops(Merge(slices.Concat(c.events, c.events))) {
+			got = append(got, d.Cause)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestAPartOfASumIsNotAddedToTheWhole(t *testing.T) {
+	whole := event.Event{Kind: event.Used, IMSI: somebody, UnixMs: 10, Serial: 3, Usage: event.Usage{UplinkBytes: 900}}
+	part := whole
+	part.UnixMs, part.Usage.UplinkBytes = 20, 400
+	if got := Merge([]event.Event{part, whole}); len(got) != 1 || got[0] != whole {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAGapIsWhatNoReplicaHas(t *testing.T) {
+	whole := []event.Span{{From: 40, Until: 60}, {From: 0, Until: 20}, {From: 15, Until: 30}, {From: 45, Until: 50}, {From: 200, Until: 300}}
+	if got, want := Gaps(event.Span{From: 10, Until: 100}, whole), []event.Span{{From: 30, Until: 40}, {From: 60, Until: 100}}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

@@ -1,0 +1,160 @@
+package timeline
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"baton/internal/history/event"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+// sameRefusalMs is how far apart a home's record of a refusal and its phone's may be.
+const sameRefusalMs = 2000
+
+// Lines returns one subscriber's history within a span, latest first, from events that Merge has returned.
+func Lines(t *federation.Topology, events []event.Event, within event.Span) []model.Event {
+	lines := []model.Event{}
+	var refused event.Event
+	for i := range events {
+		e := &events[i]
+		repeat := e.Kind == event.Refused && e.Cause == refused.Cause && e.UnixMs-refused.UnixMs < sameRefusalMs
+		if e.Kind == event.Refused {
+			refused = *e
+		}
+		if e.Kind != event.Silence && e.Kind != event.Outage && !repeat && within.Has(e.UnixMs) {
+			lines = append(lines, line(t, e))
+		}
+	}
+	for _, d := range Drops(events) {
+		if within.Has(d.UnixMs) {
+			lines = append(lines, d.Line(t))
+		}
+	}
+	slices.SortStableFunc(lines, func(a, b model.Event) int { return a.At.Compare(b.At) })
+	slices.Reverse(lines)
+	return lines
+}
+
+// Time converts a date for the API.
+func Time(unixMs int64) time.Time { return time.UnixMilli(unixMs).UTC() }
+
+func nameOf(t *federation.Topology, id session.CoreID) string {
+	if core := t.Core(id); core != nil {
+		return core.Name
+	}
+	return ""
+}
+
+func placed(t *federation.Topology, e *event.Event) model.Event {
+	l := model.Event{At: Time(e.UnixMs), Core: nameOf(t, e.Core)}
+	if e.Core != 0 && e.Kind != event.Used && e.Cell != event.NoCell {
+		l.Cell = new(uint32(e.Cell))
+	}
+	if e.Address != 0 {
+		l.Address = e.Address.String()
+	}
+	return l
+}
+
+// causeTexts has CORE in place of the culprit.
+var causeTexts = map[Cause]string{
+	CoreDown:    "CORE was down, or out of everybody's reach",
+	Radio:       "the radio between the phone and CORE failed, while CORE ran",
+	NoCover:     "the phone lost CORE's cover before it could move",
+	CutOff:      "CORE was cut off from the phone's anchor on the ground",
+	Handover:    "the handover from CORE took too long",
+	NoCredit:    "the prepaid balance ran out",
+	Barred:      "the subscriber was barred, or its plan allows nothing",
+	Overload:    "the network had no room, and shed the call",
+	Surrendered: "CORE had given up the session",
+	Gateway:     "its gateway node failed",
+	Access:      "no voice came from the gNB: the UE lost its radio, or was muted",
+	Loss:        "frames were lost on the way, though CORE ran",
+	Unheard:     "the phone sent nothing while the far end talked, and has not said why",
+	Muted:       "the phone had no voice to send",
+}
+
+// Line describes a drop.
+func (d *Drop) Line(t *federation.Topology) model.Event {
+	l := placed(t, &d.Event)
+	l.Kind, l.Cause, l.LengthMs, l.Lasting = "drop", string(d.Cause), d.LengthMs, d.Lasting
+	length := (time.Duration(d.LengthMs) * time.Millisecond).Round(10 * time.Millisecond)
+	why := strings.ReplaceAll(causeTexts[d.Cause], "CORE", cmp.Or(nameOf(t, d.Culprit), "its core"))
+	switch {
+	case d.Cause == Muted:
+		l.Kind, l.Text = "pause", fmt.Sprintf("Call paused for %s: %s", length, why)
+	case d.Lasting:
+		l.Text = "Call dropped: " + why
+	default:
+		l.Text = fmt.Sprintf("Call dropped, silent for %s: %s", length, why)
+	}
+	return l
+}
+
+func line(t *federation.Topology, e *event.Event) model.Event {
+	l := placed(t, e)
+	switch e.Kind {
+	case event.Moved:
+		l.From, l.Cause = nameOf(t, e.Other), model.HowName(e.How)
+		l.Kind, l.Text = moveWords(e.How, &l)
+	case event.Ended:
+		l.Kind, l.Cause, l.Text = "end", "ended", "Session replaced or expired, and gave up "+l.Address
+		if e.Detached {
+			l.Cause, l.Text = "detach", "Detached, and gave up "+l.Address
+		}
+	case event.Refused:
+		l.Kind, l.Cause, l.Text = "refusal", e.Cause.Name(), "Refused: "+e.Cause.String()
+	case event.Created:
+		l.Kind, l.Cause, l.Text = "change", "create", "Created, on plan "+e.Plan
+	case event.Edited:
+		l.Kind, l.Cause, l.Text = "change", "update", "Updated, on plan "+e.Plan
+	case event.Changed:
+		l.Kind, l.Cause, l.Text = "change", model.ActionName(e.Action), changeText(e)
+	case event.Used:
+		l.Kind, l.Usage, l.Text = "usage", new(model.Usage(e.Usage)), usageText(&e.Usage)
+	case event.CreditOut:
+		l.Kind, l.Cause, l.Text = "credit", string(NoCredit), "The bill reached the end of the prepaid balance"
+	}
+	return l
+}
+
+func moveWords(how admin.How, l *model.Event) (kind, text string) {
+	switch {
+	case how == admin.ByAttach:
+		return "attach", "Attached, with address " + l.Address
+	case how == admin.ByParking:
+		return "park", "No longer served by " + cmp.Or(l.From, "any core")
+	case how == admin.ByHandover:
+		return "move", "Handed over from " + l.From
+	case l.From != "":
+		return "move", "Moved from " + l.From
+	}
+	return "move", "Served again"
+}
+
+func changeText(e *event.Event) string {
+	return map[admin.Action]string{
+		admin.Bar: "Barred", admin.Unbar: "Unbarred", admin.SetPlan: "Put on plan " + e.Plan, admin.SetPostpaid: "Made postpaid",
+		admin.SetBalance: "Balance set to " + humanize.Bytes(e.Bytes), admin.TopUp: "Topped up by " + humanize.Bytes(e.Bytes),
+		admin.FixAddress: "Address fixed at " + e.Address.String(), admin.UnfixAddress: "Address no longer fixed", admin.Delete: "Deleted",
+	}[e.Action]
+}
+
+func usageText(u *event.Usage) string {
+	text := fmt.Sprintf("Used %s up and %s down", humanize.Bytes(u.UplinkBytes), humanize.Bytes(u.DownlinkBytes))
+	if u.CallSeconds > 0 {
+		text += fmt.Sprintf(", %d s of calls", u.CallSeconds)
+	}
+	if u.Events > 0 {
+		text += fmt.Sprintf(", %d events", u.Events)
+	}
+	return text
+}

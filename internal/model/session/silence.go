@@ -1,0 +1,37 @@
+package session
+
+import "time"
+
+// DropsAfter is the longest silence that a call survives.
+const DropsAfter = 300 * time.Millisecond
+
+// Symptom is what the witness of a call's silence saw of its cause.
+type Symptom uint8
+
+// The symptoms. Their numbers are part of the wire format.
+const (
+	SymptomNone Symptom = iota
+
+	// A phone sees these.
+
+	SymptomDownlinkLost // frames did not come, though its core seemed well
+	SymptomHandover     // it was on its way to another core
+	SymptomCoreSilent   // its core did not answer
+	SymptomNoCover      // its core's cover had ended
+	SymptomNoAnchor     // its core said that it had no way to the anchor
+	SymptomNoCredit
+	SymptomBarred
+	SymptomNoRoom      // some hop was overloaded, and the call was held back
+	SymptomSurrendered // its core had given the session up
+	SymptomMuted       // its user gave it no voice
+	SymptomUESilent    // likewise at an edge, where the gNB's radio may have lost it
+
+	// A gateway sees these.
+
+	SymptomUplinkLost  // the frames' numbers have a gap
+	SymptomUnheard     // no frame came while the far end talked
+	SymptomGatewayLost // the call had to change gateway node
+)
+
+// OfPhone reports whether phones report that symptom.
+func (s Symptom) OfPhone() bool { return s > SymptomNone && s < SymptomUplinkLost }

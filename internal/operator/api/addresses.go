@@ -1,0 +1,129 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"baton/internal/history/assignment"
+	"baton/internal/history/timeline"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+type addressRequest struct {
+	Address string    `path:"address" json:"address"`
+	At      time.Time `query:"at" json:"at,omitzero" doc:"A time in whole seconds stands for that second. Default: any time"`
+}
+
+type laneRequest struct {
+	ShardPath
+	Lane int    `query:"lane"`
+	Page uint64 `query:"page"`
+}
+
+type assignmentsLoad struct {
+	ShardPath
+	Body admin.LoadAssignments
+}
+
+func (s *server) addressRoutes() {
+	route(s, locates, http.MethodGet, "/v1/addresses/{address}", "get-address", "Show who has had an address in the last week",
+		func(ctx context.Context, in *addressRequest) (*reply[model.Assignments], error) {
+			audit(ctx, in)
+			found, err := s.assignments(ctx, in)
+			return &reply[model.Assignments]{found}, err
+		})
+	const path = "/v1/compact/homes/{shard}/assignments"
+	route(s, changes, http.MethodGet, path, "back-up-assignments", "Page through a home shard's address assignments, for the CLI",
+		func(ctx context.Context, in *laneRequest) (*reply[admin.AssignmentPage], error) {
+			page, err := askHome(ctx, s, in.ShardPath, admin.ReadAssignments{Lane: in.Lane, Page: in.Page})
+			return &reply[admin.AssignmentPage]{page}, err
+		})
+	route(s, changes, http.MethodPost, path, "load-assignments", "Give a closed home shard address assignments from a backup, for the CLI",
+		func(ctx context.Context, in *assignmentsLoad) (*nothing, error) {
+			_, err := askHome(ctx, s, in.ShardPath, in.Body)
+			return nil, err
+		})
+}
+
+// askHomes asks every home shard at once. It returns what they have found, and the names of those that did not answer.
+func askHomes[T any](ctx context.Context, s *server, ask func(context.Context, session.ShardID) ([]T, error)) (found []T, silent []string) {
+	ctx, cancel := context.WithTimeout(ctx, searchLimit)
+	defer cancel()
+	t := s.node.Topology()
+	answers, failures := make([][]T, len(t.Homes)), make([]error, len(t.Homes))
+	var group sync.WaitGroup
+	for i, home := range t.Homes {
+		group.Go(func() { answers[i], failures[i] = ask(ctx, home) })
+	}
+	group.Wait()
+	for i, home := range t.Homes {
+		found = append(found, answers[i]...)
+		if failures[i] != nil {
+			silent = append(silent, t.ShardName(home))
+		}
+	}
+	return found, silent
+}
+
+// assignments asks every home, since a restore may have left an address's records at any.
+func (s *server) assignments(ctx context.Context, in *addressRequest) (found model.Assignments, err error) {
+	t := s.node.Topology()
+	address, err := netip.ParseAddr(in.Address)
+	if err != nil || !address.Is4() {
+		return found, invalid(fmt.Errorf("%.50q is not an IPv4 address", in.Address))
+	}
+	if err := needsLevel4(t); err != nil {
+		return found, err
+	}
+	var records []assignment.Record
+	records, found.Unreachable = askHomes(ctx, s, func(ctx context.Context, home session.ShardID) (some []assignment.Record, err error) {
+		page, err := admin.Do(ctx, s.node, home, admin.FindAssignments{Address: session.AddressOf(address)})
+		err = cmp.Or(err, assignment.Each(page.Records, func(r *assignment.Record) { some = append(some, *r) }))
+		return some, err
+	})
+	from, to := in.At.UnixMilli(), in.At.UnixMilli()
+	if in.At.Nanosecond() == 0 {
+		to += 999
+	}
+	for _, a := range assignment.Assignments(records) {
+		if in.At.IsZero() || a.Overlaps(from, to) {
+			found.Assignments = append(found.Assignments, assignmentView(t, &a))
+		}
+	}
+	if len(found.Assignments) == 0 {
+		return found, notFoundUnless(found.Unreachable, "no session is known to have had that address then; records are kept for eight days")
+	}
+	return found, nil
+}
+
+func assignmentView(t *federation.Topology, a *assignment.Assignment) model.Assignment {
+	view := model.Assignment{IMSI: a.Latest().IMSI.String(), Session: fmt.Sprintf("%016x", uint64(a.Latest().Session)), BackedUp: a.Ended.Kind == assignment.BackedUp}
+	if a.Began.Kind == assignment.Assigned {
+		view.From, view.Core, view.Cell = timeline.Time(a.Began.UnixMs), coreName(t, a.Began.Core), new(uint32(a.Began.Cell))
+	}
+	if a.Ended.Kind != 0 {
+		view.Until = timeline.Time(a.Ended.UnixMs)
+	}
+	return view
+}
+
+// holderOfAddress refuses to guess between two subscribers who had it within one second.
+func (s *server) holderOfAddress(ctx context.Context, in *addressRequest) (imsi session.IMSI, err error) {
+	found, err := s.assignments(ctx, in)
+	if err != nil {
+		return imsi, err
+	}
+	latest, earliest := found.Assignments[0], found.Assignments[len(found.Assignments)-1]
+	if !in.At.IsZero() && latest.IMSI != earliest.IMSI {
+		return imsi, invalid(fmt.Errorf("both %s and %s had that address then; ask by IMSI", earliest.IMSI, latest.IMSI))
+	}
+	return session.ParseIMSI(latest.IMSI)
+}

@@ -1,0 +1,198 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"baton/internal/history/event"
+	"baton/internal/history/timeline"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+// longestDrops bounds the span of a list of drops, each page of which reads all that the span has.
+const longestDrops = 24 * time.Hour
+
+// Period is the part of a request that names a span of time.
+type Period struct {
+	Since time.Time `query:"since" json:"since,omitzero"`
+	Until time.Time `query:"until" json:"until,omitzero" doc:"Not included. Default: now"`
+}
+
+// span reaches back by usual, unless it is told how far.
+func (p Period) span(usual time.Duration) (event.Span, error) {
+	until := time.Now().Add(time.Second)
+	if !p.Until.IsZero() && p.Until.Before(until) {
+		until = p.Until
+	}
+	since := cmp.Or(p.Since, until.Add(-usual))
+	if !since.Before(until) {
+		return event.Span{}, invalid(errors.New("since must be in the past, and before until"))
+	}
+	return event.Span{From: max(since.UnixMilli(), 0), Until: until.UnixMilli()}, nil
+}
+
+type historyRequest struct {
+	IMSI    string    `query:"imsi" json:"imsi"`
+	Number  string    `query:"number" json:"number,omitempty" doc:"The MSISDN that the subscriber has now"`
+	Address string    `query:"address" json:"address,omitempty"`
+	At      time.Time `query:"at" json:"at,omitzero" doc:"When the subscriber had the address. Default: last"`
+	Period
+	Limit int `query:"limit" json:"-" default:"200" minimum:"1" maximum:"5000"`
+}
+
+type dropsRequest struct {
+	Period
+	Cursor string `query:"cursor" json:"cursor,omitempty" pattern:"^[0-9]{6,15}$" patternDescription:"the last page's next"`
+	Limit  int    `query:"limit" json:"-" default:"200" minimum:"1" maximum:"1000" doc:"Of subscribers"`
+}
+
+func (s *server) historyRoutes() {
+	route(s, locates, http.MethodGet, "/v1/history", "get-history", "Show a subscriber's last week, by its IMSI, its number or an address", s.history)
+	route(s, locates, http.MethodGet, "/v1/drops", "list-drops", "List dropped calls and their subscribers; by default, of the last 15 minutes", s.drops)
+	s.addressRoutes()
+}
+
+func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.History], error) {
+	audit(ctx, in)
+	t := s.node.Topology()
+	span, err := in.span(event.Kept)
+	if err := cmp.Or(err, needsLevel4(t)); err != nil {
+		return nil, err
+	}
+	imsi, err := s.whose(ctx, in)
+	if err != nil {
+		return nil, err
+	}
+	in.IMSI = imsi.String()
+	history := model.History{IMSI: in.IMSI}
+	pages := s.askReplicas(ctx, t, event.Query{Span: span.Widened(timeline.MarginMs), IMSI: imsi, Limit: in.Limit})
+	homes, floor := map[session.ShardID]bool{}, span.From
+	pages.each(t, func(shard session.ShardID, page *event.Page) {
+		if len(page.Events) > 0 {
+			homes[shard] = true
+		}
+		if page.More {
+			floor = max(floor, page.Floor+timeline.MarginMs)
+		}
+	})
+	limited, cancel := context.WithTimeout(ctx, statusLimit)
+	defer cancel()
+	info, home, err := s.find(limited, imsi)
+	switch {
+	case err == nil:
+		history.MSISDN, homes[t.HomeShard(home, imsi)] = info.MSISDN.String(), true
+	case len(homes) == 0: // one that has been deleted, or whose home has no leader, may still have a history
+		return nil, err
+	}
+
+	lines := timeline.Lines(t, pages.merged(t), event.Span{From: floor, Until: span.Until})
+	if len(lines) > in.Limit {
+		floor = lines[in.Limit-1].At.UnixMilli()
+		lines = slices.DeleteFunc(lines, func(l model.Event) bool { return l.At.UnixMilli() < floor })
+	}
+	if floor > span.From {
+		history.Next, span.From = timeline.Time(floor), floor
+	}
+	history.Events, history.Coverage = lines, pages.coverage(t, span, func(shard session.ShardID) bool { return homes[shard] })
+	return &reply[model.History]{history}, nil
+}
+
+// whose finds the subscriber that a request names.
+func (s *server) whose(ctx context.Context, in *historyRequest) (imsi session.IMSI, err error) {
+	given := slices.DeleteFunc([]string{in.IMSI, in.Number, in.Address}, func(value string) bool { return value == "" })
+	switch {
+	case len(given) != 1:
+		return imsi, invalid(errors.New("give one of imsi, number and address"))
+	case in.Address != "":
+		return s.holderOfAddress(ctx, &addressRequest{in.Address, in.At})
+	case !in.At.IsZero():
+		return imsi, invalid(errors.New("at goes only with address; for a part of a history, give since and until"))
+	case in.Number != "":
+		return s.holderOfNumber(ctx, in.Number)
+	}
+	imsi, err = session.ParseIMSI(in.IMSI)
+	if err != nil {
+		return imsi, invalid(err)
+	}
+	return imsi, nil
+}
+
+func (s *server) holderOfNumber(ctx context.Context, written string) (imsi session.IMSI, err error) {
+	number, err := session.ParseMSISDN(strings.TrimLeft(written, "+ ")) // a + that was not escaped arrives as a space
+	if err != nil || number.Key() == 0 {
+		return imsi, invalid(cmp.Or(err, errors.New("the number has no digits")))
+	}
+	ctx, found := context.WithCancel(ctx)
+	defer found()
+	holders, silent := askHomes(ctx, s, func(ctx context.Context, home session.ShardID) ([]admin.SubscriberInfo, error) {
+		scan := admin.ScanSubscribers{Number: number, Limit: 1}
+		for {
+			page, err := admin.Do(ctx, s.node, home, scan)
+			if len(page.Subscribers) > 0 {
+				found()
+			}
+			if err != nil || page.End || len(page.Subscribers) > 0 {
+				return page.Subscribers, err
+			}
+			scan.Cursor = page.Next
+		}
+	})
+	if len(holders) == 0 {
+		return imsi, notFoundUnless(silent, "no subscriber has that number")
+	}
+	return holders[0].IMSI, nil
+}
+
+// notFoundUnless answers 404, but 503 if a silent home may have what was sought.
+func notFoundUnless(silent []string, text string) error {
+	if len(silent) > 0 {
+		return huma.Error503ServiceUnavailable(strings.Join(silent, ", ") + ": " + admin.ErrUnavailable.Error())
+	}
+	return huma.Error404NotFound(text)
+}
+
+func (s *server) drops(ctx context.Context, in *dropsRequest) (*reply[model.Drops], error) {
+	audit(ctx, in)
+	t := s.node.Topology()
+	span, err := in.span(15 * time.Minute)
+	if err := cmp.Or(err, needsLevel4(t)); err != nil {
+		return nil, err
+	}
+	if span.Until-span.From > (longestDrops + time.Minute).Milliseconds() {
+		return nil, invalid(errors.New("ask for 24 hours at most"))
+	}
+	q := event.Query{Span: span.Widened(timeline.MarginMs), Limit: in.Limit}
+	copy(q.After[:], in.Cursor)
+	pages := s.askReplicas(ctx, t, q)
+	list := model.Drops{Drops: []model.Drop{}, Coverage: pages.coverage(t, span, func(session.ShardID) bool { return true })}
+	pages.each(t, func(_ session.ShardID, page *event.Page) {
+		if last := page.Last.String(); page.More && (list.Next == "" || last < list.Next) {
+			list.Next = last
+		}
+	})
+	var last session.IMSI
+	subscribers := 0
+	for _, d := range timeline.Drops(pages.merged(t)) {
+		if d.Cause == timeline.Muted || !span.Has(d.UnixMs) || list.Next != "" && d.IMSI.String() > list.Next {
+			continue
+		}
+		if d.IMSI != last {
+			subscribers++
+		}
+		if subscribers > in.Limit {
+			list.Next = last.String()
+			break
+		}
+		last, list.Drops = d.IMSI, append(list.Drops, model.Drop{IMSI: d.IMSI.String(), Event: d.Line(t)})
+	}
+	return &reply[model.Drops]{list}, nil
+}

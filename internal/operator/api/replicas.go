@@ -1,0 +1,107 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"baton/internal/history/event"
+	"baton/internal/history/timeline"
+	"baton/internal/model/federation"
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+)
+
+// A subscriber's events stay at the home that it had at the time, and each replica has its own copy. So a reader asks them all.
+
+const (
+	// replicaGrace is how long the other replicas have, once one of every shard has answered.
+	replicaGrace = 200 * time.Millisecond
+	// lagMs is how far a replica that is recording may be behind the latest of them.
+	lagMs = 3000
+)
+
+// NodeCaller carries a request to one replica, as node.Node.CallNode does.
+type NodeCaller func(ctx context.Context, to session.NodeID, request any) (any, error)
+
+// replicaPages has the answers of each home shard's replicas.
+type replicaPages map[session.ShardID][]event.Page
+
+func needsLevel4(t *federation.Topology) error {
+	if t.AtLevel(level.V4) {
+		return nil
+	}
+	return huma.Error409Conflict("histories can be read once `baton upgrade finalise` has run")
+}
+
+func (s *server) askReplicas(ctx context.Context, t *federation.Topology, q event.Query) replicaPages {
+	ctx, cancel := context.WithTimeout(ctx, searchLimit)
+	defer cancel()
+	type answer struct {
+		from session.ShardID
+		page any
+	}
+	answers, awaited := make(chan answer), 0
+	for _, shard := range t.Homes {
+		for replica := range t.Replicas(shard) {
+			awaited++
+			go func() {
+				page, _ := s.callNode(ctx, shard.Node(replica), q) // one that fails is as one that is silent
+				answers <- answer{shard, page}
+			}()
+		}
+	}
+	pages := replicaPages{}
+	for ; awaited > 0; awaited-- {
+		a := <-answers
+		page, answered := a.page.(event.Page)
+		if answered {
+			pages[a.from] = append(pages[a.from], page)
+		}
+		if answered && len(pages) == len(t.Homes) {
+			time.AfterFunc(replicaGrace, cancel)
+		}
+	}
+	return pages
+}
+
+func (p replicaPages) each(t *federation.Topology, visit func(session.ShardID, *event.Page)) {
+	for _, shard := range t.Homes {
+		for i := range p[shard] {
+			visit(shard, &p[shard][i])
+		}
+	}
+}
+
+func (p replicaPages) merged(t *federation.Topology) (events []event.Event) {
+	p.each(t, func(_ session.ShardID, page *event.Page) { events = append(events, page.Events...) })
+	return timeline.Merge(events)
+}
+
+// coverage says what the pages lack of a span. It leaves out the gaps of shards that do not matter.
+func (p replicaPages) coverage(t *federation.Topology, span event.Span, matters func(session.ShardID) bool) (c model.Coverage) {
+	whole, nowMs := map[session.ShardID][]event.Span{}, int64(0)
+	p.each(t, func(shard session.ShardID, page *event.Page) {
+		for _, s := range page.Whole {
+			whole[shard], nowMs = append(whole[shard], s), max(nowMs, s.Until)
+		}
+	})
+	for _, shard := range t.Homes {
+		if len(p[shard]) == 0 {
+			c.Unreachable = append(c.Unreachable, t.ShardName(shard))
+			continue
+		}
+		for _, gap := range timeline.Gaps(event.Span{Until: span.Until}, whole[shard]) {
+			switch until := timeline.Time(gap.Until); {
+			case !matters(shard) || gap.Until <= span.From || len(whole[shard]) > 0 && gap.From > nowMs-lagMs:
+			case gap.From > 0 || len(whole[shard]) == 0:
+				c.Gaps = append(c.Gaps, model.Gap{Shard: t.ShardName(shard), From: timeline.Time(max(gap.From, span.From)), Until: until})
+			case until.After(c.KeptSince):
+				c.KeptSince = until
+			}
+		}
+	}
+	return c
+}

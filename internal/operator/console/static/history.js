@@ -1,0 +1,86 @@
+// A subscriber's timeline, and the list of dropped calls. Each read is audited, so the page makes none by itself.
+
+import { call } from "./api.js";
+import { byId, html } from "./dom.js";
+
+const levels = { drop: "bad", refusal: "warn", credit: "warn", usage: "muted", pause: "muted" };
+const needsRole = "Histories say where phones have been, so they take a token with the role places or admin.";
+
+let mayLocate = false;
+let reads = 0; // an answer to any read but the latest is dropped
+let open = () => {};
+
+export function startHistory(role, openSubscriber) {
+  mayLocate = role === "places" || role === "admin";
+  open = openSubscriber;
+  byId("show-drops").onclick = byId("whose-drops").onclick = showDrops;
+  byId("only-trouble").onchange = () => byId("timeline").classList.toggle("only-trouble", byId("only-trouble").checked);
+}
+
+export function hideHistory() {
+  reads++;
+  byId("history").hidden = true;
+  byId("timeline").replaceChildren();
+}
+
+const when = (at) => new Date(at).toLocaleString("en-GB", { weekday: "short", day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", second: "2-digit", fractionalSecondDigits: 1 });
+
+function row({ at, kind, core, cell, cause, text, imsi }) {
+  const name = imsi ? Object.assign(html("button", { class: "plain" }, imsi), { onclick: () => open(imsi) }) : kind;
+  const place = [core, cell !== undefined && `cell ${cell}`].filter(Boolean).join(", ");
+  return html("tr", { class: levels[kind] ?? "", "data-kind": kind, "data-cause": cause ?? "" },
+    ...[html("time", { datetime: at }, when(at)), name, place, text].map((content) => html("td", {}, content)));
+}
+
+const lacks = ({ kept_since, gaps = [], unreachable }) => [
+  ...gaps.map(({ shard, from, until }) => html("li", { class: "warn" }, `${shard} may lack events from ${when(from)} to ${when(until)}.`)),
+  unreachable && html("li", { class: "warn" }, `${unreachable.join(", ")} did not answer, and may have more.`),
+  kept_since && html("li", { class: "muted" }, `Nothing is kept from before ${when(kept_since)}.`),
+].filter(Boolean);
+
+// show fills the card from a route, a page at a time. nextQuery gives the query that follows a page.
+function show(title, route, query, nextQuery) {
+  hideHistory();
+  const mine = reads;
+  const note = (text) => (byId("history-note").textContent = text);
+  byId("history").hidden = false;
+  byId("history-title").textContent = title;
+  byId("history-zone").textContent = `times in ${Intl.DateTimeFormat().resolvedOptions().timeZone}`;
+  byId("history-lacks").replaceChildren();
+  byId("history-again").onclick = () => show(title, route, query, nextQuery);
+  byId("history-tools").hidden = !mayLocate;
+  if (!mayLocate) return note(needsRole);
+
+  async function read(pageQuery) {
+    byId("history-more").hidden = true;
+    note("Reading…");
+    try {
+      const page = await call("GET", `${route}?${new URLSearchParams(pageQuery)}`);
+      if (mine !== reads) return;
+      byId("timeline").append(...(page.events ?? page.drops).map(row));
+      byId("history-lacks").append(...lacks(page).filter((item) => !byId("history-lacks").textContent.includes(item.textContent)));
+      Object.assign(byId("history-more"), { hidden: !page.next, onclick: () => read(nextQuery(page)) });
+      note(byId("timeline").rows.length ? "" : "There is nothing to show.");
+    } catch (error) {
+      if (mine === reads) note(error.message);
+    }
+  }
+  read(query);
+}
+
+export const showHistory = ({ imsi, msisdn }) =>
+  show(`History of ${msisdn ? `+${msisdn}` : imsi}`, "v1/history", { imsi }, (page) => ({ imsi, until: page.next }));
+
+function showDrops() {
+  show("Dropped calls of the last 15 minutes", "v1/drops", {}, (page) => ({ cursor: page.next }));
+  byId("history").scrollIntoView({ block: "nearest" });
+}
+
+// holderRows returns a row for each session that has had an address.
+export async function holderRows(address) {
+  if (!mayLocate) throw new Error(needsRole);
+  const { assignments } = await call("GET", `v1/addresses/${address}`);
+  return assignments.map(({ imsi, from, until, backed_up }) => html("tr", {},
+    html("td", {}, Object.assign(html("button", { class: "plain" }, imsi), { onclick: () => open(imsi) })),
+    html("td", {}, `${from ? when(from) : "earlier"} to ${until ? when(until) : "now"}${backed_up ? " or later" : ""}`)));
+}
