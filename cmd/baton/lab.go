@@ -68,7 +68,10 @@ func labRunCommand() *cobra.Command {
 	flags.StringSliceVar(&hosts, "hosts", nil, "the machines that share the run: NAME, NAME=nodes, NAME=phones or NAME=site-N")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "this machine's place in --hosts, from 0")
 	flags.IntVar(&options.Port, "port", 7400, "with --hosts: the first host's port; each process takes one of those after it")
+	flags.BoolVar(&options.Complaints, "complaints", false, "give the subscribers numbers, and fail unless their histories have just the drops that the lab heard")
+	flags.DurationVar(&options.Stay, "stay", 0, "keep the federation up for this long afterwards, for its console")
 	cmd.MarkFlagsRequiredTogether("hosts", "host-index")
+	cmd.MarkFlagsMutuallyExclusive("hosts", "complaints")
 	return cmd
 }
 

@@ -39,6 +39,9 @@ type Options struct {
 	Binary   string    // the baton executable
 	Progress io.Writer // lines for a person to follow
 	Profile  bool      // have every process profile the timed part
+	// Complaints has the run fail unless the subscribers' histories have just the drops that the lab heard. It needs all crowds on one host.
+	Complaints bool
+	Stay       time.Duration // for which the federation runs on before it is judged
 
 	Hosts     []Host // empty for one machine
 	HostIndex int
@@ -154,6 +157,10 @@ func (r *run) phases(ctx context.Context) (*check.Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := r.compareDrops(ctx); err != nil {
+		return nil, err
+	}
+	r.stay(ctx)
 	return r.judge(ctx, r.describeRun(settled, finish, r.cost(from, to)))
 }
 

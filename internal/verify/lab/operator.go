@@ -38,6 +38,9 @@ func (r *run) provision(ctx context.Context) error {
 	for n := from; n < to; n++ {
 		s := r.Plan.Subscriber(n)
 		put := admin.Subscriber{IMSI: s.IMSI, K: s.K, OPc: s.OPc, Anchor: s.Anchor, Prepaid: s.Prepaid}
+		if r.Complaints {
+			put.MSISDN = NumberOf(s.IMSI)
+		}
 		if s.Prepaid {
 			put.BalanceBytes = scenario.AmpleBalance
 		}
