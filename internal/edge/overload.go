@@ -29,17 +29,21 @@ const (
 	maxQueued = 1 << 16
 	// queueWait leaves a registration a third of the UE's 15 s (T3510).
 	queueWait = 10 * time.Second
+	// returnEvery is a rate that an edge keeps up beside a footprint's calls.
+	returnEvery = time.Second / 5000
 	// dismissedPerFlush bounds those that leave the queue in one Flush without being admitted.
 	dismissedPerFlush = 64
 )
 
 // entrance is the queue of new registrations.
 type entrance struct {
-	queue  []applicant // oldest first
-	nextAt mono.Time   // when the next may be admitted
-	// overloaded is set from Overload Start until the queue is no longer than relievedAt.
+	queue    []applicant // oldest first
+	nextAt   mono.Time   // when the next may be admitted
+	bookedTo mono.Time   // when the last that was rejected is to come back
+	// overloaded is set from Overload Start until the queue is no longer than relief. That was last so at relievedAt.
 	overloaded bool
-	relievedAt int
+	relief     int
+	relievedAt mono.Time
 }
 
 type applicant struct {
@@ -74,8 +78,14 @@ func (e *Edge) admit(c *connection, m *n2.InitialUEMessage) {
 	e.answerStranger(c, m)
 }
 
+// turnAway rejects a registration. Each is given a later T3346 than the last, so that they come back as fast as the edge can take them.
 func (e *Edge) turnAway(c *connection) {
-	e.transport(c, e.plain(e.rejection(refusal{cause: ie.Cause5GMM_Congestion, backOff: true})))
+	const unit, mostUnits = 2 * time.Second, 31 // TS 24.008 10.5.7.4
+	q := &e.entrance
+	q.bookedTo = min(max(q.bookedTo, e.now.Add(queueWait)).Add(returnEvery), e.now.Add(mostUnits*unit))
+	m := e.rejection(refusal{cause: ie.Cause5GMM_Congestion})
+	m.T3346Value = &ie.GPRSTimer2{Value: uint8(q.bookedTo.Sub(e.now) / unit)}
+	e.transport(c, e.plain(m))
 	e.release(c, n2.NormalRelease)
 }
 
@@ -105,16 +115,21 @@ func (e *Edge) tendEntrance() mono.Time {
 	return mono.Never
 }
 
+// isSlow reports whether one that has come since the last Overload Stop has waited for half of queueWait.
+func (q *entrance) isSlow(now mono.Time) bool {
+	return len(q.queue) > 0 && q.queue[0].since >= q.relievedAt && now.Sub(q.queue[0].since) >= queueWait/2
+}
+
 // tellOfLoad is Overload Start and Overload Stop (TS 38.413 8.7.7, 8.7.8).
 func (e *Edge) tellOfLoad() {
 	var notice n2.Message
 	switch q := &e.entrance; {
-	case !q.overloaded && len(q.queue) > 0 && (len(q.queue) >= maxQueued/2 || e.now.Sub(q.queue[0].since) >= queueWait/2):
+	case !q.overloaded && (len(q.queue) >= maxQueued/2 || q.isSlow(e.now)):
 		e.counters[Overloads]++
-		q.overloaded, q.relievedAt = true, len(q.queue)/2
+		q.overloaded, q.relief = true, min(len(q.queue)/2, maxQueued/4)
 		notice = &n2.OverloadStart{}
-	case q.overloaded && len(q.queue) <= q.relievedAt:
-		q.overloaded = false
+	case q.overloaded && len(q.queue) <= q.relief:
+		q.overloaded, q.relievedAt = false, e.now
 		notice = &n2.OverloadStop{}
 	default:
 		return
