@@ -71,6 +71,9 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, n3.Close()) }()
 	n3.MarkBy(l.markOf)
+	if e.Lab != nil {
+		n3.IgnoreMarks() // datagrams of different marks pass each other, and the lab's notes must precede the packets that they are about
+	}
 	core.WatchSocket(n3)
 	if short := core.CheckBuffer(); short != nil {
 		e.Log.Warn(short.Error())
