@@ -92,6 +92,7 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, heard bool) {
 	if f.Packet.Class == frame.Voice {
 		p.classifier.Heard(ip)
 		p.call.session = session.ID(f.Origin.ID)
+		p.standing.Answered(&f.Packet)
 		g.calls.heard(now, &p.call, f.Packet.Number)
 	} else {
 		ip.Unmark()

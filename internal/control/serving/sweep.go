@@ -44,7 +44,8 @@ type sweep struct {
 	next   int // in State.list
 	staged int // in this step
 	// outlooks holds those of this step, since many sessions share a cell.
-	outlooks map[session.Cell]outlook
+	outlooks   map[session.Cell]outlook
+	departures departures
 }
 
 // Sweep takes one step of the rounds that stage grants, chase releases and park silent phones.
@@ -66,6 +67,7 @@ func (l *Leader) Sweep(now mono.Time, unixMs int64, t *federation.Topology) {
 			l.tend(now, unixMs, t, e)
 		}
 	}
+	l.sweep.departures.step()
 }
 
 func (l *Leader) chase(now mono.Time, e *entry) {
@@ -91,6 +93,7 @@ func (l *Leader) tend(now mono.Time, unixMs int64, t *federation.Topology, e *en
 		l.sweep.outlooks[e.Cell] = planned
 	}
 	move := &planned.next
+	l.sweep.departures.count(t.ServingShard(move.To, e.ID), move.OpensUnixMs-unixMs)
 	if planned.closedUnixMs > n.knownUnixMs || now.Sub(n.knownAt) > pageIdle {
 		l.page(now, t, e)
 		return

@@ -3,6 +3,7 @@ package anchorpath
 import (
 	"baton/internal/base/flaw"
 	"baton/internal/dataplane/stats"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -54,6 +55,8 @@ func (p *Path) Frame(from session.NodeID, f *frame.Frame) {
 		}
 	case frame.Fence:
 		p.Fence(from.Shard(), f)
+	case frame.Place:
+		p.takePlace(from.Shard(), f)
 	default:
 	}
 }
@@ -67,6 +70,9 @@ func (p *Path) Uplink(from session.ShardID, f *frame.Frame) {
 	if r.Barred && !f.Packet.Note() {
 		p.counts.Add(stats.Policy)
 		return
+	}
+	if r.refused && f.Packet.Class == frame.Voice {
+		p.takeVoiceAsAdmission(r)
 	}
 	p.count(f)
 	f.Become(frame.Outbound)
@@ -130,11 +136,18 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 		p.introduce(from, r, f, &frame.Ask{Instead: f.Packet.Receiver})
 	case r.Barred && !note:
 		p.counts.Add(stats.Policy)
+	case f.Packet.Class == frame.Voice && p.withholds(r, r.Owner):
+		p.counts.Add(stats.NoPlace)
+		if f.Leg == 0 && (f.Packet.Unproved() || triage.WorthRefusing(&f.Packet)) {
+			p.answer(from, r, f, &frame.Full{})
+		}
 	default:
 		p.count(f)
 		f.Become(frame.Downlink)
 		if f.Packet.Class == frame.Voice && p.links.Now < r.copyUntil {
-			p.sendDown(r.copyTo, 0, f)
+			if !p.withholds(r, r.copyTo) {
+				p.sendDown(r.copyTo, 0, f)
+			}
 			f.Copied = !r.copyUnasked
 		}
 		if to, sent := p.sendDown(r.Owner, r.replicas, f); !sent {

@@ -36,12 +36,14 @@ type Path struct {
 	page        func(session.ID)
 	kept        keptAcks
 	tickets     tickets
+	refusals    refusals
 	note        [frame.MaxHeader + frame.MaxNote]byte
 }
 
 // New returns a Path with no routes. save takes a reading to its home.
 func New(links *leg.Links, counts *stats.Counts, save func(session.Reading)) *Path {
 	p := &Path{links: links, counts: counts, kept: keptAcks{save: save}, gateways: map[session.ShardID]bool{}}
+	p.refusals.at = map[refusal]mono.Time{}
 	p.FollowLayout()
 	return p
 }

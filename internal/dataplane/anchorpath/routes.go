@@ -14,6 +14,7 @@ type route struct {
 	replicas    session.Replicas // that the phone uses at its owner
 	copyUnasked bool             // by the owner, whose own target copyTo may not be
 	unlogged    bool             // its epoch is ahead of the log's
+	refused     bool             // some shard has refused a call of it: see refusals
 	doublings   uint8            // of the wait for its next page
 	former      session.ShardID  // the owner before, until it has been told of a renunciation
 	copyTo      session.ShardID

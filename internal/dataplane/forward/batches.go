@@ -89,7 +89,7 @@ func (p *Path) Frame(from session.NodeID, b []byte, waited time.Duration) {
 	switch {
 	case !a.Parse(b) || kind == frame.Outbound:
 		p.counts.Add(stats.Malformed)
-	case kind == frame.Claim || kind == frame.Fence: // a ticket may always raise the fence
+	case kind == frame.Claim || kind == frame.Fence || a.Kind == frame.Place: // a ticket may always raise the fence
 		*p.anchor.next() = *a
 		p.add(&p.anchor)
 		p.add(&p.serving)

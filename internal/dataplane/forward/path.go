@@ -113,6 +113,9 @@ func (p *Path) Flush() mono.Time {
 	return next
 }
 
+// DatagramsSent returns how many have gone to phones.
+func (p *Path) DatagramsSent() uint64 { return p.writer.Datagrams }
+
 // Counters adds the packet path's counts to others of the same names.
 func (p *Path) Counters(byName map[string]uint64) {
 	p.counts.AddTo(byName)

@@ -24,6 +24,9 @@ func (l *Links) Triage(f *frame.Frame, waited time.Duration) (cause stats.Counte
 
 // Drops is Triage, and counts what it drops.
 func (l *Links) Drops(f *frame.Frame, waited time.Duration) bool {
+	if f.Packet.Class == frame.Data {
+		l.Turn.DataBytes += len(f.Packet.Bytes)
+	}
 	if l.Level == 0 && waited <= triage.Prompt {
 		return false
 	}

@@ -28,6 +28,7 @@ const (
 type bearer struct {
 	cipher   radio.PacketCipher // made for its first packet
 	traffic  *traffic           // made on first use: most replicas never need it
+	call     *call              // likewise
 	lease    *mono.Time
 	records  radio.Window // the phone's counters
 	counter  uint32       // of the last record sealed
@@ -241,7 +242,8 @@ func (p *Path) forget(b *bearer) {
 		p.byAddress.Delete(b.Address)
 	}
 	p.keepLinks(b, -1)
-	b.Held, b.cipher, b.traffic = forgotten, nil, nil
+	p.freePlace(b)
+	b.Held, b.cipher, b.traffic, b.call = forgotten, nil, nil, nil
 }
 
 // beginNotices lets the replicas that the phone uses speak first. A phone that learned the

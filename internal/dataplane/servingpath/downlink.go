@@ -71,6 +71,8 @@ func (p *Path) frame(b *bearer, from session.NodeID, f *frame.Frame) {
 		}
 	case frame.Fence:
 		p.Fence(from.Shard(), f)
+	case frame.Place:
+		p.takePlace(from, f)
 	default:
 	}
 }
@@ -113,6 +115,9 @@ func (p *Path) maySend(from session.ShardID, b *bearer, f *frame.Frame) bool {
 }
 
 func (p *Path) downlink(b *bearer, f *frame.Frame) {
+	if f.Packet.Class == frame.Voice && !p.admits(b, p.replicasOf(b), &f.Packet) {
+		return
+	}
 	switch {
 	case b.Phase == session.Staged || b.Phase == session.Serving && b.traffic != nil && p.now() < b.traffic.awayUntil:
 		p.keep(b, f)

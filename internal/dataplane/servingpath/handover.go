@@ -42,6 +42,9 @@ func (p *Path) heard(b *bearer, m radio.Heard) {
 	}
 	if t != nil && p.within(inCall, t.voiceAt) {
 		p.prepare(b, m)
+		if m.Target == b.Grant.Target.Core() {
+			p.askToReserve(b)
+		}
 	}
 	if shard != 0 && t != nil && p.within(inCall, t.voiceAt) && !p.inCallOnBoard(b) {
 		p.claim(b, shard)
@@ -56,7 +59,7 @@ func (p *Path) heard(b *bearer, m radio.Heard) {
 func (p *Path) voiceFromAnchor(b *bearer, copied bool) {
 	t := b.active()
 	t.anchorAt = p.now()
-	if t.wanted.Target != 0 && (copied || !p.within(copyPatience, t.copyAskedAt)) {
+	if t.wanted.Target != 0 && (copied && !p.awaitsAnswer(b) || !p.within(copyPatience, t.copyAskedAt)) {
 		p.passHeard(b, t.wanted)
 	}
 }
@@ -65,6 +68,9 @@ func (p *Path) passHeard(b *bearer, m radio.Heard) {
 	var partner session.ID
 	if b.traffic != nil {
 		b.traffic.wanted = radio.Heard{}
+		if p.diverts(b, m.Target) {
+			return
+		}
 		if p.inCallOnBoard(b) {
 			partner = b.traffic.partner.id
 			p.Tell(partner, &radio.Status{Want: radio.WantHeard, Target: m.Target})
@@ -83,6 +89,7 @@ func (p *Path) inCallOnBoard(b *bearer) bool {
 // hands over the ticket and serves on for a moment, and the phone leaves just behind the next frame. That makes the replica a
 // laggard by choice, which the protocol allows for: whatever lets the home act on the release reaches it first, and ends the wait.
 func (p *Path) stop(b *bearer, was session.Phase) {
+	p.freePlace(b)
 	t := b.traffic
 	if t != nil {
 		releasedAt := t.releasedAt // a saved spend or a way back that the log brings meanwhile does not end the wait

@@ -27,8 +27,13 @@ func (p *Path) shedsUnread(b *bearer, r *Record) bool {
 // shedForAnchor follows a frame that its anchor replica has no room for. If the other leg's has none either, the phone is told.
 func (p *Path) shedForAnchor(b *bearer, f *frame.Frame) {
 	if p.links.Refuses(p.links.VoiceAnchor(b.anchor, b.Address, f.Replicas, 1-f.Leg), f) {
-		p.counts.Add(stats.Refusals)
-		note := frame.PackNote(nil, f.Packet.Destination, b.Address, 0, &frame.Full{})
-		p.sendNote(b, &frame.Origin{}, &note)
+		p.sayFull(b, f.Packet.Destination)
 	}
+}
+
+// sayFull tells a phone that there is no room for its voice to an address.
+func (p *Path) sayFull(b *bearer, far session.Address) {
+	p.counts.Add(stats.Refusals)
+	note := frame.PackNote(nil, far, b.Address, 0, &frame.Full{})
+	p.sendNote(b, &frame.Origin{}, &note)
 }

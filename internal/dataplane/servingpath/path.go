@@ -11,6 +11,7 @@
 //	spare.go     a phone wakes a grant by itself, having lost its core
 //	renounced.go the core that it has left is told, and stops
 //	readings.go  the phones' counts, on their way to the log
+//	admit.go     a call is given a place, or refused
 //	overload.go  what is shed when this replica, or an anchor, has no room
 //	bearer.go    one session, following the replicated state
 //
@@ -23,6 +24,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/table"
+	"baton/internal/dataplane/admission"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/session"
@@ -59,9 +61,11 @@ type Path struct {
 	counts  *stats.Counts
 	control Control
 	writer  *radio.Writer
+	book    *admission.Book
 
 	forwardUntil mono.Time
 	caughtUp     bool                           // it has had a forwarding lease
+	caughtUpAt   mono.Time                      // since when
 	leases       map[session.ShardID]*mono.Time // when each home's lease ends
 	renewedAt    map[session.ShardID]mono.Time  // and when it last grew
 
@@ -94,7 +98,9 @@ func (p *Path) within(span time.Duration, at mono.Time) bool {
 // SetForwardUntil sets the end of the forwarding lease.
 func (p *Path) SetForwardUntil(until mono.Time) {
 	p.forwardUntil = until
-	p.caughtUp = p.caughtUp || until > p.now()
+	if !p.caughtUp && until > p.now() {
+		p.caughtUp, p.caughtUpAt = true, p.now()
+	}
 }
 
 // ForwardUntil returns the end of the forwarding lease.

@@ -41,6 +41,7 @@ func (b *bearer) fetchForPacket(trafficBytes uintptr) {
 		memory.Prefetch(b.Held, heldBytes)
 		radio.PrefetchCipher(b.cipher)
 		memory.Prefetch(b.traffic, trafficBytes)
+		memory.Prefetch(b.call, 1)
 	}
 }
 

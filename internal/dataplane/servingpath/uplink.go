@@ -16,7 +16,7 @@ import (
 //
 //  1. Find each record's bearer. Its other state and its key are fetched a few records ahead of their use.
 //  2. Fence the record by its epoch, open it, and check that it is no replay. A signal leaves here, for signals.go.
-//  3. Shed the packet if this replica has no room for it, and hold it to the plan and the balance.
+//  3. Drop the packet if its call has no place or this replica no room, and hold it to the plan and the balance.
 //  4. Send it to its anchor. One for another phone is first offered to this core: see onboard.go.
 //
 // The first stage changes nothing, and lets the batch's waits for memory overlap. The others take one record at a time, in order.
@@ -146,7 +146,7 @@ func (p *Path) uplink(b *bearer, r *Record, body []byte) {
 		p.noteUp(b, &f)
 		return
 	}
-	if p.links.Drops(&f, r.Waited) {
+	if voice && !p.admits(b, f.Replicas, &f.Packet) || p.links.Drops(&f, r.Waited) {
 		return
 	}
 	t := b.active()
@@ -163,6 +163,9 @@ func (p *Path) uplink(b *bearer, r *Record, body []byte) {
 		t.voiceAt, t.far, t.receiver = p.now(), f.Packet.Destination, nil
 	}
 	if toPhone && p.switchOnBoard(b, &f) {
+		if voice {
+			p.routePlace(b, 0)
+		}
 		return
 	}
 	p.toAnchor(b, &f)
@@ -183,6 +186,9 @@ func (p *Path) toAnchor(b *bearer, f *frame.Frame) {
 		to = p.links.Pick(b.anchor, b.Address, 0, f.Leg)
 	} else {
 		to = p.links.VoiceAnchor(b.anchor, b.Address, f.Replicas, f.Leg)
+	}
+	if !data && f.Leg == 0 {
+		p.routePlace(b, to)
 	}
 	if !p.links.Send(to, f) {
 		p.shedForAnchor(b, f)

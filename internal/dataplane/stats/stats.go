@@ -29,6 +29,9 @@ const (
 	shedNewCall
 	shedCall
 	Refusals
+	NoPlace
+	CallsRefused
+	CallsDisplaced
 	counters
 )
 
@@ -53,6 +56,9 @@ var names = [counters]string{
 	shedNewCall:    "dropped_new_call",
 	shedCall:       "dropped_established_call",
 	Refusals:       "call_refusals_sent",
+	NoPlace:        "dropped_no_place",
+	CallsRefused:   "calls_refused",
+	CallsDisplaced: "calls_displaced",
 	Doubted:        "radio_records_doubted",
 }
 

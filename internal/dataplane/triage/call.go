@@ -42,6 +42,13 @@ func (c *Call) Speak(now mono.Time, p *frame.Packet) {
 	}
 }
 
+// Answered notes a voice packet from the call's other end. If that has dialled again and got through, this end waits no longer.
+func (c *Call) Answered(p *frame.Packet) {
+	if p.Unproved() {
+		c.heldUntil = 0
+	}
+}
+
 // Refused notes that some hop has no room for the call by either leg. It reports whether the call is
 // now held back, for wait. It will then try again as a new one. Origins must vary wait, so that they do not all return together.
 func (c *Call) Refused(now mono.Time, wait time.Duration) (held bool) {

@@ -14,6 +14,8 @@ const (
 	windows = 3
 	// Capacity is an average over this time. A real host is three times slower than its average for 200 ms now and then.
 	remembered = 2 * time.Second
+	// A loop has shown its capacity once it has shed for this much of that time.
+	shownAfter = 300 * time.Millisecond
 	// A stall counts against capacity up to this long. Repeated ones then show, and a single pause does not.
 	longestTurn = Prompt
 	// leastCapacity is in packets a second. A loop that cannot carry so many is slow for some reason that shedding would not cure.
@@ -32,6 +34,8 @@ type Turn struct {
 	Late    int           // of those, how many it dropped for their wait
 	Unread  int           // how many of the late it dropped with no look at their rank
 	Shed    int           // and how many it dropped for its own level
+	// DataBytes is the size of the packets that are not voice.
+	DataBytes int
 }
 
 // tally is the turns of one window.
@@ -51,9 +55,10 @@ type Gauge struct {
 	last           Turn
 	lastAt, readTo mono.Time // when the last turn began, and when its oldest datagram had arrived
 	open           tally
-	closed         [windows]tally // the latest first
-	losingFor      time.Duration  // for how long first legs have been dropped as late
-	carried, busy  float64        // fading sums, in packets and seconds
+	closed         [windows]tally                        // the latest first
+	losingFor      time.Duration                         // for how long first legs have been dropped as late
+	carried, busy  float64                               // fading sums, in packets and seconds
+	shedding       struct{ carried, busy, span float64 } // the same, of the windows in which it had a level
 }
 
 // reading is what the last windows show. A load is a count of packets over a capacity.
@@ -86,13 +91,13 @@ func (q *Gauge) Turned(g *Governor, now mono.Time, t Turn) {
 			shed := int(float64(w.unread) * max(1-share(float64(g.Level()))/share(float64(obeyed)), 0)) // as the level would have
 			w.offered, w.late, w.shed = w.offered-shed, w.late-shed, w.shed+shed
 		}
-		q.close(g.settling(now))
+		q.close(g.settling(now), g.Level() > 0)
 		g.adjust(now, q.read())
 	}
 }
 
 // close ends a window. What is still being shed once the senders know the level is a lasting cost, and no part of the capacity.
-func (q *Gauge) close(settling bool) {
+func (q *Gauge) close(settling, sheds bool) {
 	w := q.open
 	w.carried = w.offered - w.late + w.late/dropsPerCarry
 	if settling {
@@ -108,6 +113,11 @@ func (q *Gauge) close(settling bool) {
 		keep = 0.5
 	}
 	q.carried, q.busy = q.carried*keep, q.busy*keep
+	s := &q.shedding
+	s.carried, s.busy, s.span = s.carried*keep, s.busy*keep, s.span*keep
+	if sheds {
+		s.carried, s.busy, s.span = s.carried+float64(w.carried), s.busy+w.busy.Seconds(), s.span+min(w.span, longestTurn).Seconds()
+	}
 	if perSecond(w.offered, w.span) >= leastCapacity/2 { // an idle loop sleeps for longer than it says
 		q.carried, q.busy = q.carried+float64(w.carried), q.busy+w.busy.Seconds()
 	}
@@ -136,6 +146,16 @@ func (q *Gauge) read() reading {
 		r.stood = 0
 	}
 	return r
+}
+
+// Capacity returns the packets a second that the loop can carry, or zero unless it has had to shed for a while.
+// One with time to spare spends that on more turns, or waiting for its processor, and would seem far slower than it is.
+func (q *Gauge) Capacity() float64 {
+	if q.shedding.span < shownAfter.Seconds() {
+		return 0
+	}
+	usually, shedding := q.carried/max(q.busy, window.Seconds()), q.shedding.carried/max(q.shedding.busy, window.Seconds())
+	return max(usually, shedding, leastCapacity) / float64(max(q.Weight, 1))
 }
 
 // Busy returns the count of packets over the capacity, in the busiest of the last few windows.

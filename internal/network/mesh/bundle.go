@@ -109,7 +109,7 @@ func (m *Mesh) Carry(now mono.Time, to session.NodeID, c session.Carriage, size 
 		kind = forVoice
 	}
 	switch t := &p.table; {
-	case c.Route == 0 && t.throttle != nil && !t.throttle.admit(now, c, size, p.level):
+	case c.Route == 0 && t.throttle != nil && !t.throttle.admit(now, c, size, p.room.level):
 		m.count[framesThrottled]++
 		return nil
 	case c.Route == 0:
@@ -117,12 +117,12 @@ func (m *Mesh) Carry(now mono.Time, to session.NodeID, c session.Carriage, size 
 		m.count[framesShed]++
 		return m.spare[:size]
 	default:
-		apart := t.second(now) != nil
+		apart := t.second(now) != nil && !t.gate.staysOnPrimary(now)
 		if apart {
 			kind = forSecond
 		}
 		if t.throttle != nil && (!apart || t.secondTwice()) {
-			t.throttle.mixed = true
+			t.throttle.mixed += size
 		}
 	}
 	b := p.bundle(kind)
@@ -173,7 +173,7 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 		flags |= flagAnswer
 	}
 	if b.frames == 0 || now >= min(p.answerAt, p.alsoAt) || now.Sub(r.reportedAt) >= reportEvery && !p.table.cramped() {
-		p.addReport(now, r, b, m.troubles(now), max(m.level, p.table.callsShedBelow(now)))
+		p.addReport(now, r, b, m.troubles(now), m.roomFor(now, p))
 	}
 	if b.full {
 		b.pad(now)
@@ -216,13 +216,11 @@ func (m *Mesh) transmitTwice(now mono.Time, p *peer, b *bundle) {
 	m.count[frameDatagramsSent]++
 }
 
-func (p *peer) addReport(now mono.Time, r *route, b *bundle, flags byte, level uint8) {
-	var room [maxRoutes*entrySize + 1]byte
-	report := p.arrivals.appendReport(room[:0], now, flags)
+func (p *peer) addReport(now mono.Time, r *route, b *bundle, flags byte, left room) {
+	var buffer [maxRoutes*entrySize + roomSize]byte
+	report := p.arrivals.appendReport(buffer[:0], now, flags)
 	if len(report) > 0 {
-		if level != 0 {
-			report = append(report, level)
-		}
+		report = left.append(report)
 		if !b.fits(chunkReport, len(report)) {
 			return
 		}
@@ -234,18 +232,6 @@ func (p *peer) addReport(now mono.Time, r *route, b *bundle, flags byte, level u
 	} else if r == p.table.backup() {
 		p.alsoAt = mono.Never
 	}
-}
-
-// takeLevel notes the level with which a report ends, unless it is zero, and returns the rest.
-func (p *peer) takeLevel(s stamp, report []byte) []byte {
-	var said uint8
-	if end := len(report) - 1; end%entrySize == 0 {
-		said, report = report[end], report[:end]
-	}
-	if s == p.latest.stamp {
-		p.level, p.table.peerSheds = said, said > 0
-	}
-	return report
 }
 
 // sendBundles sends what has gathered for a peer, and the reports and probes that are due. It returns when more will be.
@@ -344,7 +330,7 @@ func (m *Mesh) takeChunk(now mono.Time, p *peer, s stamp, kind int, value []byte
 	case kind == chunkPadding:
 		return true
 	case kind == chunkReport:
-		return m.takeReport(now, p, s, p.takeLevel(s, value))
+		return m.takeReport(now, p, s, p.takeRoom(s, value))
 	case kind == chunkReached:
 		return m.takeReached(now, p, value)
 	case kind < chunkAck:

@@ -27,8 +27,11 @@ type gate struct {
 	state gateState
 	since mono.Time // when it last shut, or began to open
 	// filledAt is when either route last filled. For a while after that, any queue shuts a gate that is opening.
-	filledAt mono.Time
-	owed     float64 // the part of a frame that it has yet to admit
+	filledAt   mono.Time
+	shares     bool      // leg 1 has turned to the primary, since the alternate has filled
+	returnedAt mono.Time // when it last began to turn back
+	owed       float64   // the part of a frame that it has yet to admit
+	owedBack   float64   // and to turn back
 	// warnedAt is when this node or the peer last found a link overfull, on the way to anybody: see spills.
 	// Calls are periodic, so a short queue may spare one sender while it drops the frames of others.
 	warnedAt mono.Time
@@ -45,7 +48,8 @@ func (t *table) measure(now mono.Time, r *route, oneWay stamp, lost bool) {
 	incurable := g.state == shut && now.Sub(g.since) > reopening/2 && !overfull && !t.throttle.sheds(now)
 	r.delay.take(now, oneWay, losing || r.loss.lately(rebaseClean), !shedding || incurable)
 	// A route that was first measured behind a queue shows no delay, only its loss.
-	if r.fills() || shedding && r.delay.swells() || lost && overfull {
+	tried := shedding || r == t.alternate && g.returning(now)
+	if r.fills() || tried && r.delay.swells() || lost && overfull {
 		r.fullAt, r.probation.thin = now, r.probation.on
 	}
 }
@@ -74,11 +78,12 @@ func (t *table) setGate(now mono.Time) {
 	default:
 		thin = second.fills() || first.fills() && (second.delay.swells() || second.wasFull(now))
 	}
+	turned := t.turnSecond(now)
 	switch {
 	case thin && g.state != shut:
 		g.state, g.since = shut, now
 	case thin:
-	case g.state == shut:
+	case g.state == shut, turned: // the primary may be nearly as full as the alternate
 		g.state, g.since = opening, now
 	case g.state == opening && t.peerSheds: // leg 1 is not sent, so it has yet to show anything
 		g.since = max(g.since, now.Add(-reopening))
@@ -97,15 +102,42 @@ func (t *table) spills() bool {
 // cramped reports whether even leg 0 waits in a queue.
 func (t *table) cramped() bool { return t.gate.state == shut && t.primary.delay.queues() }
 
-// admit reports whether one more frame may pass. The share grows slowly at first, so a link that is still thin is overfilled by little.
-func (g *gate) admit(now mono.Time) bool {
-	if g.state != opening {
-		return g.state == open
+// turnSecond notes whether leg 1 is to share the primary, and reports whether it has only now begun to, because of a queue that its own load has built up.
+func (t *table) turnSecond(now mono.Time) (begun bool) {
+	g, shares := &t.gate, t.onlyDetourFull(now)
+	begun = shares && !g.shares && !g.returning(now) && t.alternate.delay.builtUp()
+	switch {
+	case t.primary.wasFull(now):
+		g.returnedAt = 0
+	case g.shares && !shares && g.state == open:
+		g.returnedAt = now
 	}
-	part := min(float64(now.Sub(g.since))/float64(reopening), 1)
-	if g.owed += part * part; g.owed < 1 {
+	g.shares = shares
+	return begun
+}
+
+// returning reports whether leg 1 is on its way back from the primary, or has yet to show its effect on the alternate.
+func (g *gate) returning(now mono.Time) bool {
+	return g.state == open && within(now, g.returnedAt, reopening+reopening/3)
+}
+
+// admit reports whether one more frame may pass.
+func (g *gate) admit(now mono.Time) bool {
+	return g.state == open || g.state == opening && ramp(&g.owed, now.Sub(g.since))
+}
+
+// staysOnPrimary reports whether one more frame is to keep off an alternate that has had its rest. That is another plane's feeder, and may still be thin.
+func (g *gate) staysOnPrimary(now mono.Time) bool {
+	return g.returning(now) && !ramp(&g.owedBack, now.Sub(g.returnedAt))
+}
+
+// ramp picks a share of the frames that reaches all after reopening. It grows slowly at first, so a link that is still thin is overfilled by little.
+func ramp(owed *float64, since time.Duration) bool {
+	part := min(float64(since)/float64(reopening), 1)
+	*owed += part * part
+	if *owed < 1 {
 		return false
 	}
-	g.owed--
+	*owed--
 	return true
 }

@@ -239,14 +239,20 @@ func (m *Mesh) warnSiblings(now mono.Time, p *peer) {
 		}
 		q.table.pingLive(now)
 		m.touch(q)
-		// One that answers by a detour has already found its own way.
-		settled := q.answering && q.table.primary != q.table.direct()
+		// One that answers by a detour has already found its own way, unless that may cross a cut which p's does not.
+		settled := q.answering && q.table.primary != q.table.direct() && (!p.table.first().standsBy || !m.sharesCuts(q))
 		// With no alternate the detour is a guess, whose relay may have died with p. It displaces no route that has outlasted p's.
 		outlasted := p.thirdCores == 0 && p.table.first().state == untried && q.table.primary.echoed >= p.table.troubleAt
 		if !settled && !outlasted && p.table.direct().state == silent && now.Sub(since) < maxRoundTrip {
 			m.lend(now, q, now.Add(-markEvery), via)
 		}
 	}
+}
+
+// sharesCuts reports whether a peer's primary is a detour that a cut of the direct link is likely to take too, as a plane's through another ground core is.
+func (m *Mesh) sharesCuts(p *peer) bool {
+	r := p.table.primary
+	return !r.standsBy && !r.via.crosses(m.self.Core()) && !r.via.crosses(p.id.Core())
 }
 
 // lendToLostSiblings passes on a path that has just reached p, to the replicas that frames are waiting for.

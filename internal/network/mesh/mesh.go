@@ -12,6 +12,7 @@
 //	table.go steer.go probation.go which route each leg takes
 //	gate.go                        when leg 1 is shed
 //	throttle.go overflow.go        when leg 0 is, so that messages keep their room
+//	room.go                        how many calls a link has room for
 //	marks.go                       which marks the network lets through
 //	chart.go seek.go               the likely detours
 //	search.go flood.go             any other detour
@@ -101,9 +102,9 @@ type Mesh struct {
 	announced        bool      // the readiness that peers are being told
 	unsureUntil      mono.Time // see longStall
 	promised         mono.Time // what the last Flush returned
-	spilledAt        mono.Time // when a full link last lost datagrams for any peer
-	floodedAt        mono.Time // when one was last flooded
+	floodedAt        mono.Time // when a link was last flooded
 	siblingFloodedAt mono.Time // and when another replica of this shard last said so
+	spilledAt        mono.Time // when a full link last lost datagrams for any peer
 	stalledFor       time.Duration
 	stalledUntil     mono.Time
 	stalls           [starvedStalls]mono.Time // when the last few ended, oldest first
@@ -199,7 +200,7 @@ func (m *Mesh) SetLevel(level uint8) { m.level = level }
 // Level returns how overloaded another node last said that it was, or that its link to this one is.
 func (m *Mesh) Level(id session.NodeID) uint8 {
 	if p := m.peer(id); p != nil {
-		return p.level
+		return p.room.level
 	}
 	return 0
 }

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
@@ -28,9 +29,13 @@ const (
 	framesShare = 15.0 / 16
 	drainIn     = 2 * time.Second
 	// One that spares voice leaves less, so that the queue drains though other senders have no data to give up.
-	dataShare = 0.5
+	dataShare    = 0.5
+	dataDrainsIn = 400 * time.Millisecond
 	// A queue that outlasts vainCuts cuts of voice is not this node's doing. It is left alone until it has gone.
 	vainCuts = 6
+
+	// mostPassed bounds overflow.passes.
+	mostPassed = 16
 
 	maxSpans = int(maxRoundTrip / throttleStep)
 )
@@ -40,6 +45,9 @@ type overflow struct {
 	route    *route
 	spans    queue[span] // the steps that no report has covered yet
 	reported reading     // at the end of the last that one has
+
+	// passes is what the route delivers, over the first legs of voice that are offered to it. It is zero while there is no queue.
+	passes float64
 
 	bytesPerS                   float64   // the limit
 	cutAt                       mono.Time // when it was set
@@ -55,11 +63,12 @@ type overflow struct {
 	floodedAt, warnedAt mono.Time
 }
 
-// span is one step's sending.
+// span is one step's sending, in bytes a second.
 type span struct {
 	from, to  mono.Time
-	bytesPerS float64
-	mixed     bool // with leg 1, which the gate sheds first
+	bytesPerS float64 // of leg 0, that passed the throttle
+	voice     float64 // of leg 0, that was offered to it
+	mixed     float64 // of leg 1, which the gate sheds first
 }
 
 // reading is what a report says of a route.
@@ -99,7 +108,7 @@ func (o *overflow) sent(s span) {
 	o.spans.push(s)
 }
 
-// take learns from a report. If that ends a step in which the route was overfull, it cuts the limit and returns true.
+// take learns from a report. If that ends a step in which the route was overfull, it sets the limit anew and returns true.
 func (o *overflow) take(now mono.Time, e entry) (cut bool) {
 	r := o.route
 	var sent span
@@ -114,18 +123,21 @@ func (o *overflow) take(now mono.Time, e entry) (cut bool) {
 	if o.limits(now) && o.cutsVoice(now) { // the flood is only being held back
 		o.floodedAt = now
 	}
+	took, growth := after.left.Sub(before.left), after.delay.sub(before.delay)
+	arrived := float64(after.count-before.count) / float64(max(after.number-before.number, 1))
+	passed := min(arrived*float64(took)/float64(max(took+growth, 1)), 2) // as a share of what was sent: over the whole while the queue drains
+	measured := before.left != 0 && after.number != before.number
+	o.measure(now, sent, passed, measured)
 	switch {
 	case !o.queues(now):
 		o.cuts, o.fullFor = 0, o.fullFor*7/8
 		return false
-	case before.left == 0, after.number == before.number, sent.mixed, o.cuts > vainCuts:
+	case !measured, sent.mixed > 0, o.cuts > vainCuts:
 		return false
 	case o.limits(now):
 		o.queuedAt = now
 	}
-	took, growth := after.left.Sub(before.left), after.delay.sub(before.delay)
-	arrived := float64(after.count-before.count) / float64(after.number-before.number)
-	delivered := min(arrived*float64(took)/float64(max(took+growth, 1)), 1) // as a share of what was sent
+	delivered := min(passed, 1)
 	if min(1-arrived, r.loss.atLeast()) > o.floodLoss() || delivered < keepsUp && r.delay.queued() > floodQueue {
 		o.floodedAt = now
 	}
@@ -134,7 +146,7 @@ func (o *overflow) take(now mono.Time, e entry) (cut bool) {
 		o.firstVoiceCutAt, o.voiceCutAt, o.fullFor = now, now, 0
 	case drains(took, growth):
 		o.cuts = 0
-		return false
+		return !voice && o.regain(now, sent, passed)
 	case sent.from < o.cutAt: // the last cut has yet to show
 		return false
 	case voice:
@@ -152,6 +164,27 @@ func (o *overflow) take(now mono.Time, e entry) (cut bool) {
 	return true
 }
 
+// measure takes a step in which the route passed so much of what was sent, if that is known.
+func (o *overflow) measure(now mono.Time, sent span, passed float64, known bool) {
+	switch passes := min(passed*(sent.bytesPerS+sent.mixed)/max(sent.voice, 1), mostPassed); {
+	case !o.mayQueue(now):
+		o.passes = 0
+	case known:
+		o.passes = (passes + cmp.Or(o.passes, passes)) / 2
+	}
+}
+
+// regain follows a step in which a cut of data was draining the queue, and so shows the link's rate.
+// Once the queue is short, it raises the limit to just under that rate, so that the link does not fall idle.
+func (o *overflow) regain(now mono.Time, sent span, passed float64) (raised bool) {
+	room := sent.bytesPerS * passed * framesShare * (1 - float64(o.route.delay.queued())/float64(dataDrainsIn))
+	if !o.limits(now) || room <= o.bytesPerS {
+		return false
+	}
+	o.bytesPerS = room
+	return true
+}
+
 func (o *overflow) floodLoss() float64 {
 	if o.route.delay.queues() {
 		return floodLoss
@@ -162,8 +195,16 @@ func (o *overflow) floodLoss() float64 {
 // queues reports whether the route's delay is that of a queue.
 func (o *overflow) queues(now mono.Time) bool {
 	r := o.route
+	if !r.tripShowsQueue() {
+		return false
+	}
 	flooded := r.delay.swells() && r.loss.atLeast() > o.floodLoss() || within(now, o.warnedAt, floodNews) && r.full()
 	return r.delay.grows() || flooded || o.limits(now) && (r.delay.queues() || o.cutsVoice(now) && r.overflows())
+}
+
+// mayQueue is queues with no allowance for jitter. A link that is nearly full has much, which would hide its queue until that overflowed.
+func (o *overflow) mayQueue(now mono.Time) bool {
+	return o.queues(now) || o.route.delay.builtUp() && o.route.tripShowsQueue()
 }
 
 // lasts takes a step with a queue, and reports whether the route has overflowed for overflowFor.

@@ -39,7 +39,7 @@ type peer struct {
 	seeker  seeker
 	streams *streams // nil until there is a message either way
 	reached reached
-	level   uint8  // of overload, as it last said
+	room    room   // as it last said
 	half    []byte // the first part of a datagram that was split for a long path
 
 	held    []heldBundle

@@ -69,6 +69,7 @@ type route struct {
 	// roundTrip is the least sample of this step and the last, so that a few slow answers delay no verdict.
 	roundTrip, lastSample, leastSample time.Duration
 	stepAt                             mono.Time
+	baseTrip                           time.Duration // the least of late: it creeps up as the least delay does
 	loss                               lossMeter
 	delay                              delayMeter
 	passages                           [marks]passage
@@ -128,10 +129,15 @@ func (r *route) take(now mono.Time, e entry, reported stamp, t *table) bool {
 // time takes a sample of the round trip.
 func (r *route) time(now mono.Time, sample time.Duration) {
 	if r.leastSample == 0 || now.Sub(r.stepAt) >= reportFor {
+		r.baseTrip = cmp.Or(r.baseTrip, sample) + min(now.Sub(r.stepAt), time.Minute)/baseCreep
 		r.roundTrip, r.leastSample, r.stepAt = cmp.Or(r.leastSample, sample), sample, now
 	}
 	r.roundTrip, r.leastSample, r.lastSample = min(r.roundTrip, sample), min(r.leastSample, sample), sample
+	r.baseTrip = min(r.baseTrip, sample)
 }
+
+// tripShowsQueue reports whether the round trip bears out the one-way delay. That rests on two clocks, and also rises when one of them runs fast.
+func (r *route) tripShowsQueue() bool { return r.lastSample-r.baseTrip >= r.delay.queued()/2 }
 
 // enough returns how many unanswered datagrams make the route silent.
 func (r *route) enough() int {
@@ -231,6 +237,13 @@ func (r *route) overflows() bool {
 
 // fills reports whether the route is given more than it can carry.
 func (r *route) fills() bool { return r.delay.grows() || r.overflows() }
+
+// creeps reports whether the route has a queue that has grown slowly, and has lost nothing yet.
+func (r *route) creeps(now mono.Time) bool {
+	const slowly = 4 // it is given at most a quarter more than it carries
+	d := &r.delay
+	return d.builtUp() && now.Sub(d.clearAt) > slowly*(d.queued()-queueLimit) && !r.loss.lately(reportFor)
+}
 
 func (r *route) full() bool { return r.delay.queues() || r.overflows() }
 

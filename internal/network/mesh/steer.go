@@ -41,7 +41,8 @@ func (t *table) displaces(now mono.Time, r, best *route) bool {
 		return better && (trusted || best.congested()) || t.gate.state != open && !r.congested()
 	default:
 		// Where there is no room for leg 1, leg 0 on a detour would only push other calls off their own links.
-		return better && trusted && t.gate.state == open && !r.wasFull(now) && (!best.wasFull(now) || !r.delay.swells())
+		// A link that is only just full is no worse than a detour that would have to carry both legs.
+		return better && trusted && !best.creeps(now) && t.gate.state == open && !r.wasFull(now) && (!best.wasFull(now) || !r.delay.swells())
 	}
 }
 

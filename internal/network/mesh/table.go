@@ -159,13 +159,19 @@ func (t *table) second(now mono.Time) *route {
 	if t.alternate == nil && t.primary.standsBy && t.first() != t.primary {
 		return t.primary
 	}
-	if t.alternate != nil && t.alternate.wasFull(now) && !t.primary.wasFull(t.alternate.fullAt) {
-		return nil // only the detour is short of room
+	if t.onlyDetourFull(now) {
+		return nil
 	}
 	if t.alternate != nil && t.primary.own && !t.apart(t.alternate) && t.first() == t.primary && t.up() {
 		return nil // the alternate's relay is a sibling's own, and may carry leg 0 of the same call
 	}
 	return t.alternate
+}
+
+// onlyDetourFull reports whether the alternate is short of room, and the primary has not been.
+func (t *table) onlyDetourFull(now mono.Time) bool {
+	const rest = relapse - reopening // so leg 1 is wholly back on it after relapse
+	return t.alternate != nil && within(now, t.alternate.fullAt, rest) && !t.primary.wasFull(t.alternate.fullAt)
 }
 
 // secondTwice reports whether leg 1 takes the primary as well as the alternate: see standing.linkOnly.
@@ -211,6 +217,7 @@ func (t *table) take(now mono.Time, e entry, reported stamp) bool {
 	if news && first && (t.direct().wasFull(now) || t.direct().delay.queues()) {
 		// This route may begin behind the same queue, which must not pass for its own delay.
 		r.delay.base = lesser(r.delay.base, t.direct().delay.base.add(time.Duration(len(r.via))*hopGuess/2))
+		r.baseTrip = min(r.baseTrip, t.direct().baseTrip+time.Duration(len(r.via))*hopGuess/2)
 	}
 	if news && t.throttle != nil {
 		t.throttle.take(now, r, e)

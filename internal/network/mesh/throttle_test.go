@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 )
@@ -218,9 +217,29 @@ func TestDataThatOverfillsALinkWithALongQueueStillFillsIt(t *testing.T) {
 		a.wakeAt(n.now)
 	})
 	n.run(seconds * time.Second)
-	var wrong error
 	if share := 100 * passed / (roomForCalls * callBitsPerS / 8 * seconds); share < 90 {
-		wrong = fmt.Errorf("it carries %d%% of what it could", share)
+		t.Errorf("it carries %d%% of what it could", share)
 	}
-	known.Bug(t, 495, wrong)
+}
+
+// A peer whose clock runs fast seems ever further away. NTP slews by up to a twelfth.
+func TestADelayThatTheRoundTripLacksIsNoQueue(t *testing.T) {
+	for _, isQueue := range []bool{false, true} {
+		routes := &table{}
+		routes.reset(0)
+		r, h := routes.primary, &throttle{}
+		routes.throttle = h
+		h.overflow.watch(r)
+		for at := time.Duration(0); at < 10*time.Second; at += reportEvery {
+			now, trip := mono.Time(time.Hour+at), 70*ms
+			if isQueue {
+				trip += at / 12
+			}
+			r.time(now, trip)
+			routes.measure(now, r, stamp(0).add(at/12), false)
+			if at > time.Second && (h.overflow.queues(now) != isQueue || (routes.passes(now) != 0) != isQueue) {
+				t.Fatalf("after %v, a delay of %v is misjudged with a round trip of %v", at, r.delay.queued(), trip)
+			}
+		}
+	}
 }

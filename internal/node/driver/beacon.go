@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/control/serving"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -14,15 +15,19 @@ const (
 	homesLast  = 5 * homesEvery
 )
 
-// lostHomes is the control loop's word for the beacons.
-type lostHomes struct {
-	at   mono.Time
-	list []session.ShardID
+// controlWord is what the control loop says for the beacons and the forecasts.
+type controlWord struct {
+	at         mono.Time
+	lostHomes  []session.ShardID
+	leads      bool
+	departures []serving.Departure
 }
 
-func (c *ControlLoop) publishLostHomes(now mono.Time) {
-	if last := c.lostHomes.Load(); last == nil || now.Sub(last.at) >= homesEvery {
-		c.lostHomes.Store(&lostHomes{now, c.shard.LostHomes()})
+func (c *ControlLoop) publishWord(now mono.Time) {
+	if last := c.word.Load(); last == nil || now.Sub(last.at) >= homesEvery {
+		word := &controlWord{at: now, lostHomes: c.shard.LostHomes()}
+		word.departures, word.leads = c.shard.Departures()
+		c.word.Store(word)
 	}
 }
 
@@ -30,8 +35,8 @@ func (c *ControlLoop) publishLostHomes(now mono.Time) {
 func (l *PacketLoop) writeBeacon(m *radio.Beacon) {
 	grounds := l.path.Topology().GroundShards
 	m.Busy, m.LostHomes, m.LostAnchors, m.GroundTrip = uint8(100*min(l.pressure.Busy(), 1)), l.path.Topology().Homes, m.LostAnchors[:0], 0
-	if homes := l.control.lostHomes.Load(); homes != nil && l.now.Sub(homes.at) < homesLast {
-		m.LostHomes = homes.list
+	if word := l.control.word.Load(); word != nil && l.now.Sub(word.at) < homesLast {
+		m.LostHomes = word.lostHomes
 	}
 	var answering int
 	for _, anchor := range grounds {

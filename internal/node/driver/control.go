@@ -30,7 +30,7 @@ type ControlLoop struct {
 	signals backlog[task] // from the packet path, in order
 	retired func()        // to call once the byte counts are saved
 
-	lostHomes atomic.Pointer[lostHomes]
+	word atomic.Pointer[controlWord]
 }
 
 func (c *ControlLoop) submit(tasks ...task) {
@@ -72,7 +72,7 @@ func (c *ControlLoop) Turn(written ...uint64) (next mono.Time, err error) {
 		next = min(next, c.clock())
 	}
 	c.edge.flush()
-	c.publishLostHomes(c.clock())
+	c.publishWord(c.clock())
 	if c.retired != nil && c.shard.ReadingsSaved() {
 		c.retired()
 		c.retired = nil

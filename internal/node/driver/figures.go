@@ -29,6 +29,7 @@ func (l *PacketLoop) publish() {
 		text := fmt.Sprintf("the network drops what is marked %s on the way to node %v, so that is sent unmarked", mark, to)
 		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.MarkDropped, Text: text})
 	}
+	l.forecast(st)
 	l.figures.Store(st)
 	l.logLoad()
 }
@@ -53,6 +54,7 @@ func (l *PacketLoop) describe(st *admin.NodeStatus) {
 	}
 	st.Links, st.ReplicasUp = append(st.Links, figures.Links...), append(st.ReplicasUp, figures.ReplicasUp...)
 	st.Warnings, st.Doubtful = append(st.Warnings, figures.Warnings...), figures.Doubtful
+	st.Admission = figures.Admission
 	for name, n := range figures.Counters {
 		st.Counters[name] += n
 	}

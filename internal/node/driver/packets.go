@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/memory"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
+	"baton/internal/dataplane/admission"
 	"baton/internal/dataplane/forward"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/triage"
@@ -60,6 +61,7 @@ type PacketLoop struct {
 	waited   time.Duration // of the datagram that the mesh is reading
 	pace     pace
 	anchors  anchors
+	places   places
 	pressure triage.Gauge
 	governor triage.Governor
 	logged   triage.Level
@@ -91,6 +93,8 @@ func newPacketLoop(cfg *Config, control *ControlLoop) (l *PacketLoop, err error)
 	path := forward.Config{Self: self, Topology: t, Incarnation: random.Uint64() | 1, Radio: cfg.Socket, Mesh: links, Control: signals{l}, Describe: l.writeBeacon}
 	_, _ = random.Read(path.CookieKey[:]) // ChaCha8 never fails
 	l.path = forward.New(path)
+	l.places.book = admission.NewBook(self, bookHost{l})
+	l.path.Serving.SetBook(l.places.book)
 	return l, nil
 }
 
@@ -104,6 +108,7 @@ func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) 
 	l.advance(began)
 	l.obey()
 	l.sendLetters()
+	l.tickBook()
 	left := datagrams
 	for ; len(left) > datagramsPerFlush; left = left[datagramsPerFlush:] {
 		l.receive(left[:datagramsPerFlush], l.now.Sub(began))
@@ -205,7 +210,7 @@ func (l *PacketLoop) Frame(_ mono.Time, from session.NodeID, frame []byte) {
 
 // Message implements mesh.Handler.
 func (l *PacketLoop) Message(_ mono.Time, from session.NodeID, msg []byte) {
-	if l.takeFences(from, msg) {
+	if l.takeFences(from, msg) || l.takePlaces(from, msg) {
 		return
 	}
 	if l.tap == nil || l.tap.MessageArrived(from, msg) {
@@ -229,6 +234,8 @@ func (l *PacketLoop) measure(datagrams []udp.Datagram, worked time.Duration) {
 		}
 	}
 	turn := l.path.Turn()
+	l.places.received += len(datagrams)
+	l.places.dataBytes += turn.DataBytes
 	turn.Queue, turn.Spare = queue, l.pace.turn-worked
 	l.pace.count(l.now, turn.Packets+relayed*packetsPerRelayed, bytes, worked)
 	l.pressure.Turned(&l.governor, l.now, turn)

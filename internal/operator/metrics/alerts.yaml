@@ -118,10 +118,12 @@ groups:
     interval: 5s
     rules:
       - alert: BatonCallsShed
-        expr: max by (core, shard) (increase(baton_shedding_calls_seconds_total[5m])) > 0.3
+        expr: >-
+          max by (core, shard) (increase(baton_shedding_calls_seconds_total[5m])) > 0.3
+          or max by (core, shard) (increase(baton_calls_displaced_total[5m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.shard }} has ended calls for want of processor time. Give its nodes more processors, or its core more shards."
+          summary: "{{ $labels.shard }} has ended calls. Its link to an anchor is too thin, or if a node has the warning `overloaded`, it is short of processor time."
           description: "`baton subscriber drops` lists their subscribers, and why."
       - alert: BatonCallsRefused
         expr: >-
@@ -129,7 +131,12 @@ groups:
           or max by (core, shard) (increase(baton_call_refusals_sent_total[5m])) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.shard }} has refused calls. If no node has the warning `overloaded`, a gateway is short of processor time."
+          summary: "{{ $labels.shard }} has refused calls. It is at its budget, or an anchor or a gateway is short of processor time."
+      - alert: BatonMoveWillNotFit
+        expr: max by (core, shard) (baton_warnings{code="move_will_not_fit"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.shard }} is about to be handed more calls than it has room for. Announce a move of some of those cells to another core."
       - alert: BatonOverloaded
         expr: max by (core, shard) (increase(baton_overloaded_seconds_total[5m])) > 30
         labels: {severity: warning}

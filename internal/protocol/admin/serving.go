@@ -68,6 +68,8 @@ type NodeStatus struct {
 	Granted       int     `json:"granted"` // of Serving, those with an open grant
 	OutboxRecords int     `json:"outbox_records"`
 	Leases        []Lease `json:"leases"`
+	// Admission is set at a leader, from level 4.
+	Admission *Admission `json:"admission,omitempty"`
 
 	// As a home.
 	HomeInfo

@@ -62,9 +62,9 @@ func edit(f *federation.File, fed scenario.Federation, a scenario.Reshape) {
 			pool := nextPool(f, addressesOf(&f.Cores[0]))
 			addCore(f, fed, federation.Core{Kind: federation.Ground, Pool: pool}, len(f.Cores[0].Shards), fed.Replicas)
 		case fed.Planes > 0:
-			addCore(f, fed, federation.Core{Kind: federation.Plane}, len(stayingShards(&f.Cores[fed.Plane(1)-1])), fed.Replicas)
+			addCore(f, fed, federation.Core{Kind: federation.Plane, Capacity: fed.Capacity}, len(stayingShards(&f.Cores[fed.Plane(1)-1])), fed.Replicas)
 		default:
-			addCore(f, fed, federation.Core{Kind: federation.Plane}, 1, fed.Replicas)
+			addCore(f, fed, federation.Core{Kind: federation.Plane, Capacity: fed.Capacity}, 1, fed.Replicas)
 		}
 	}
 	for i := range f.Cores {

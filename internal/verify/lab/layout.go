@@ -32,7 +32,7 @@ func describe(p *scenario.Plan) federation.File {
 		f.Orbit = new(p.Orbit.Config)
 	}
 	for i, size := range p.CoreSizes() {
-		c := federation.Core{Kind: federation.Plane}
+		c := federation.Core{Kind: federation.Plane, Capacity: fed.Capacity}
 		if i < fed.Ground {
 			c = federation.Core{Kind: federation.Ground, Weight: size.Weight, Pool: nextPool(&f, size.Pool)}
 		}

@@ -39,6 +39,7 @@ type link struct {
 	straggle  time.Duration // one datagram in 20 comes this much later, out of order
 	cuts      int
 	lossPct   int
+	pipe      *pipe         // nil unless its rate is capped
 	heldUntil time.Duration // nothing arrives before this
 	last      time.Duration // when the last thing sent in order arrives
 }
@@ -167,7 +168,12 @@ func (w *world) sendOnMesh(from int, address netip.AddrPort, data []byte) {
 	const recordedShare = 0.05 // the rest of the sample is messages and the radio, which have more to fear
 	to := w.places[address]
 	deliver := func() { w.stations[to].arrive(w.stations[from].address, data) }
-	w.carry(&w.links[from][to], &w.mesh, data, deliver)
+	l := &w.links[from][to]
+	if l.pipe == nil {
+		w.carry(l, &w.mesh, data, deliver)
+	} else if wait, fits := l.pipe.enter(w.now, data); fits {
+		w.after(wait, func() { w.carry(l, &w.mesh, data, deliver) })
+	}
 	if w.links[from][to].cuts == 0 && w.chance(recordedShare) {
 		w.record(deliver)
 	}

@@ -31,11 +31,12 @@ type layout struct {
 	keepAlive    time.Duration
 	stretch      float64 // of the delays between cores
 	mnc          string
-	spareGateway bool // a second gateway node has the same route
-	thirdGateway bool // and so has a third
-	anyIngress   bool // the data network gives each packet to any gateway node, and not to the first
-	weight       int  // how many real phones each stands for, or zero if work takes no time: see host.go
-	sites        int  // over which the ground shards are spread, or zero for a site to each core
+	spareGateway bool                // a second gateway node has the same route
+	thirdGateway bool                // and so has a third
+	anyIngress   bool                // the data network gives each packet to any gateway node, and not to the first
+	weight       int                 // how many real phones each stands for, or zero if work takes no time: see host.go
+	capacity     federation.Capacity // of the last core
+	sites        int                 // over which the ground shards are spread, or zero for a site to each core
 }
 
 func coreOf(kind federation.Kind, shards, replicas int) federationtest.Core {
@@ -136,6 +137,7 @@ func (w *world) build(l layout) {
 	w.log("layout %+v", l)
 	file := federationtest.File(l.pool, l.cores...)
 	file.MNC, file.Lease = l.mnc, l.lease
+	file.Cores[len(l.cores)-1].Capacity = l.capacity
 	if w.unfinalised {
 		file.Level = 0
 	}

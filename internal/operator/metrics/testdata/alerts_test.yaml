@@ -40,6 +40,7 @@ tests:
       - {series: 'baton_refusing_calls_seconds_total{core="ill", shard="ill.0"}', values: 0+0.1x140}
       - {series: 'baton_shedding_calls_seconds_total{core="well", shard="well.0"}', values: 0.9x140}
       - {series: 'baton_shedding_calls_seconds_total{core="ill", shard="ill.0"}', values: 0+1x140}
+      - {series: 'baton_warnings{core="ill", shard="ill.0", code="move_will_not_fit"}', values: _x139 1 1}
       - {series: 'baton_outbox_records{core="well", shard="well.0"}', values: 0x138 200000 200000}
       - {series: 'baton_outbox_records{core="ill", shard="ill.0"}', values: 0+10000x140}
       - {series: 'baton_ledger_records{core="well", shard="well.0"}', values: 5000x140}
@@ -57,7 +58,7 @@ tests:
       - expr: count by (core) (count by (core, alertname) (ALERTS{alertstate="firing", gateway=""}))
         eval_time: 140m
         exp_samples:
-          - {labels: '{core="ill"}', value: 16}
+          - {labels: '{core="ill"}', value: 17}
 
   - name: one old dropped call, and then a clean storm
     interval: 17s # out of step with the rules, as scrapes are, so that Prometheus extrapolates

@@ -107,6 +107,13 @@ func (r *reader) federation(n *node) {
 				r.fail(n, "bundle: %v is more than the most, %v", f.Bundle, federation.MaxBundle)
 			}
 		},
+		"capacity": func(n *node) {
+			c, figure := &f.Capacity, r.between(1, federation.MaxCapacity)
+			r.read(n, fields{
+				"calls": into(&c.Calls, figure), "datagrams": into(&c.Datagrams, figure),
+				"feeder_mbit": into(&c.FeederMbit, figure), "radio_mbit": into(&c.RadioMbit, figure),
+			})
+		},
 		"spread":       into(&f.Spread, r.flag),
 		"address_pool": into(&f.AddressPool, r.between(1, maxAddresses)),
 		"transfer":     func(n *node) { f.ViaHome = oneOf(r, "prestaged", "via_home")(n) == "via_home" },

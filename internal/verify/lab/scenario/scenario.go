@@ -9,6 +9,7 @@ import (
 	"math"
 	"time"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
 
@@ -39,7 +40,8 @@ type Federation struct {
 	Gateways                  int // nodes that share each crowd's route
 	GroundShards, PlaneShards int // zero: chosen for the load
 	Lease                     time.Duration
-	Bundle                    time.Duration // zero: chosen for the machines
+	Bundle                    time.Duration       // zero: chosen for the machines
+	Capacity                  federation.Capacity // of each plane
 	ViaHome                   bool
 	AddressPool               int  // zero: ample
 	Spread                    bool // with three ground cores or more, each has its replicas at different sites

@@ -1,0 +1,184 @@
+package admission
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+const (
+	anchor, plane session.ShardID = 1 << 8, 2 << 8
+	replicas                      = 3
+)
+
+// caller redials about 2 s after each refusal.
+type caller struct {
+	place    Place
+	speaksAt mono.Time
+	refusals int
+}
+
+// shard is three books, whose reports take a tick to arrive, and their callers.
+type shard struct {
+	now     mono.Time
+	random  *rand.Rand
+	books   [replicas]*Book
+	callers []*caller // by session
+	post    []func()
+	// These are given a replica, and the calls that it carries.
+	supply func(calls int) Supply
+	passes func(replica, calls int) (share float64, queued bool)
+}
+
+type replica struct {
+	*shard
+	index int
+}
+
+func (replica) Gone(session.NodeID) bool     { return false }
+func (replica) Replicas(session.ShardID) int { return replicas }
+func (r replica) Displace(id session.ID)     { r.refuse(r.callers[id]) }
+
+func (r replica) Passes(session.NodeID) (float64, bool) {
+	return r.passes(r.index, r.books[r.index].calls)
+}
+
+func (r replica) Tell(sibling session.NodeID, report *Report) {
+	var copied Report
+	if err := wire.Decode(wire.Append(nil, report), &copied); err != nil {
+		panic(err)
+	}
+	r.post = append(r.post, func() { r.books[sibling.Replica()].Take(r.now, plane.Node(r.index), &copied) })
+}
+
+func newShard() *shard {
+	s := &shard{now: mono.Time(time.Hour), random: rand.New(rand.NewPCG(1, 2))}
+	s.supply = func(int) Supply { return Supply{} }
+	s.passes = func(int, int) (float64, bool) { return 0, false }
+	for i := range s.books {
+		s.books[i] = NewBook(plane.Node(i), replica{s, i})
+	}
+	return s
+}
+
+func (s *shard) refuse(c *caller) {
+	c.refusals++
+	c.speaksAt = s.now.Add(2*time.Second + time.Duration(s.random.Int64N(int64(time.Second))))
+}
+
+// dial adds callers, who begin at random over a span.
+func (s *shard) dial(count int, over time.Duration) []*caller {
+	for range count {
+		s.callers = append(s.callers, &caller{place: Place{Session: session.ID(len(s.callers))}, speaksAt: s.now.Add(time.Duration(s.random.Int64N(int64(over))))})
+	}
+	return s.callers[len(s.callers)-count:]
+}
+
+// run gives each call a packet in each tick, which is one each way in 20 ms.
+func (s *shard) run(span time.Duration) {
+	for end := s.now.Add(span); s.now < end; s.now = s.now.Add(TickEvery) {
+		post := s.post
+		s.post = nil
+		for _, deliver := range post {
+			deliver()
+		}
+		for _, b := range s.books {
+			supply := s.supply(b.calls)
+			supply.Shards, supply.Replicas = 1, replicas
+			b.Tick(s.now, supply)
+		}
+		for i, c := range s.callers {
+			switch {
+			case s.now < c.speaksAt:
+			case c.place.Held():
+				c.place.Carry(s.now, usualPacketBytes)
+			case s.books[i%replicas].Admit(s.now, &c.place, Arriving, anchor.Node(i%replicas)) == Refused:
+				s.refuse(c)
+			}
+		}
+	}
+}
+
+func neverRefused(callers []*caller) int {
+	return len(slices.DeleteFunc(slices.Clone(callers), func(c *caller) bool { return c.refusals > 0 }))
+}
+
+func (s *shard) calls() int { return s.books[0].calls + s.books[1].calls + s.books[2].calls }
+
+func TestEachKindOfLimitGivesABudgetThatHoldsHoweverManyCall(t *testing.T) {
+	const budget = 900
+	for name, supply := range map[string]func(calls int) Supply{
+		"calls":     func(int) Supply { return Supply{Capacity: federation.Capacity{Calls: budget}} },
+		"processor": func(int) Supply { return Supply{PacketsPerS: 50_000} },
+		"feeder":    func(int) Supply { return Supply{Capacity: federation.Capacity{FeederMbit: 38}} },
+		"radio":     func(int) Supply { return Supply{Capacity: federation.Capacity{RadioMbit: 103}} },
+		"datagrams": func(calls int) Supply {
+			return Supply{Capacity: federation.Capacity{Datagrams: 10_000}, DatagramsPerS: 20 * float64(calls)}
+		},
+	} {
+		for _, times := range []int{2, 4, 10} {
+			t.Run(fmt.Sprint(name, "/", times), func(t *testing.T) {
+				s := newShard()
+				s.supply = supply
+				settled := s.dial(budget/3, time.Second)
+				s.run(2 * time.Second)
+				more := s.dial(times*budget, time.Second)
+				s.run(6 * time.Second)
+				if kept := neverRefused(s.callers); neverRefused(settled) < len(settled) || kept < budget*95/100 || s.calls() > budget*105/100 {
+					t.Fatalf("it has %d calls, and kept %d whole, %d of them settled", s.calls(), kept, neverRefused(settled))
+				}
+				for _, c := range more {
+					c.speaksAt = mono.Never
+				}
+				s.run(2 * time.Second)
+				later := s.dial(budget/2, TickEvery)
+				if s.run(time.Second); neverRefused(later) < len(later) {
+					t.Errorf("2 s after the end, it took only %d calls of %d", neverRefused(later), len(later))
+				}
+			})
+		}
+	}
+}
+
+func TestASurgeThatOutrunsAMeasuredBudgetIsTakenBack(t *testing.T) {
+	const budget = 900
+	s := newShard()
+	settled := s.dial(budget/3, TickEvery)
+	s.run(time.Second)
+	s.dial(10*budget, TickEvery)
+	s.run(300 * time.Millisecond)
+	s.supply = func(int) Supply { return Supply{PacketsPerS: 50_000} }
+	s.run(200 * time.Millisecond)
+	if neverRefused(settled) < len(settled) || s.calls() < budget*95/100 || s.calls() > budget {
+		t.Errorf("%d calls are left, %d of them settled", s.calls(), neverRefused(settled))
+	}
+}
+
+func TestOnlyAQueueThatReplicasShareEndsCalls(t *testing.T) {
+	const calls, room = 900, 150 // for each replica
+	for thin, least := range map[int]int{1: calls, replicas: 3 * room * 8 / 10} {
+		s := newShard()
+		older := s.dial(calls/3, TickEvery)
+		s.run(time.Second)
+		s.dial(2*calls/3, TickEvery)
+		s.run(3 * time.Second)
+		s.passes = func(replica, calls int) (float64, bool) {
+			return room / float64(calls), replica < thin && calls > room
+		}
+		s.run(2 * time.Second)
+		if neverRefused(older) < len(older) || s.calls() < least || thin == replicas && s.calls() > 3*room {
+			t.Errorf("with %d thin, %d calls are left, %d of them older", thin, s.calls(), neverRefused(older))
+		}
+		s.passes = func(int, int) (float64, bool) { return 0, false }
+		if s.run(2 * firstSpan); s.calls() < calls {
+			t.Errorf("with room again, it has %d calls", s.calls())
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package admission
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+const (
+	// A replica reports at each Tick at which its figures have changed, and otherwise every reportEvery.
+	reportEvery = 100 * time.Millisecond
+	// reportTakes is how long after a change the siblings go by it.
+	reportTakes = 3 * TickEvery
+	// A report holds for reportLasts. By then the calls of a replica that has died are in its siblings' books.
+	reportLasts = 400 * time.Millisecond
+)
+
+// Report is a replica's word to its siblings.
+type Report struct {
+	// Pressing says that the sender is near a limit, and so wants the others' reports. A shard with room to spare sends none.
+	Pressing bool
+	Budget   int
+	Ways     []Way
+}
+
+// Way is the first legs between one serving replica and one anchor replica.
+type Way struct {
+	Via   session.NodeID // zero for the calls that are switched on board
+	Calls int
+	// These are as from Host.Passes, with the share in passesUnit.
+	Queued bool
+	Passes int
+}
+
+const passesUnit = 1000
+
+// Code implements wire.Coder.
+func (r *Report) Code(c *wire.Codec) {
+	c.Bool(&r.Pressing)
+	wire.Int(c, &r.Budget)
+	wire.List(c, &r.Ways, func(w *Way, c *wire.Codec) {
+		wire.Int(c, &w.Via)
+		wire.Int(c, &w.Calls)
+		c.Bool(&w.Queued)
+		wire.Int(c, &w.Passes)
+	})
+}
+
+func callsIn(reports []*Report) (calls int) {
+	for _, r := range reports {
+		for _, w := range r.Ways {
+			calls += w.Calls
+		}
+	}
+	return calls
+}
+
+// siblings is the latest report of each replica, and the one that this replica last sent.
+type siblings struct {
+	latest  [federation.MaxReplicas]Report
+	heardAt [federation.MaxReplicas]mono.Time
+	fresh   []*Report
+	told    Report
+	toldAt  mono.Time
+}
+
+// Take takes a sibling's report, and keeps it.
+func (b *Book) Take(now mono.Time, from session.NodeID, r *Report) {
+	b.siblings.latest[from.Replica()], b.siblings.heardAt[from.Replica()] = *r, now
+}
+
+// reports returns this replica's present report, and then those of its siblings that still hold.
+func (b *Book) reports(now mono.Time) []*Report {
+	s := &b.siblings
+	own := &s.latest[b.self.Replica()]
+	nearBudget := 2*b.calls*b.host.Replicas(b.self.Shard()) >= b.own
+	*own = Report{Pressing: nearBudget, Budget: b.own, Ways: own.Ways[:0]}
+	for _, l := range b.links {
+		own.Ways = b.appendWays(own.Ways, l)
+	}
+	own.Pressing = own.Pressing || slices.ContainsFunc(own.Ways, func(w Way) bool { return w.Queued })
+	s.fresh = append(s.fresh[:0], own)
+	for replica, at := range s.heardAt {
+		if at != 0 && now.Sub(at) < reportLasts {
+			s.fresh = append(s.fresh, &s.latest[replica])
+		}
+	}
+	return s.fresh
+}
+
+// sharedBudget returns the middle one of the replicas' budgets. Each allows for a dead replica, so one that is slow need not lower it.
+func sharedBudget(reports []*Report) int {
+	budgets := make([]int, 0, federation.MaxReplicas)
+	for _, r := range reports {
+		budgets = append(budgets, r.Budget)
+	}
+	slices.Sort(budgets)
+	return budgets[len(budgets)/2]
+}
+
+func (b *Book) tellSiblings(now mono.Time, own *Report) {
+	s := &b.siblings
+	wanted := slices.ContainsFunc(s.fresh, func(r *Report) bool { return r.Pressing })
+	due := now.Sub(s.toldAt) >= reportEvery || !slices.Equal(own.Ways, s.told.Ways)
+	if !wanted || !due {
+		return
+	}
+	s.told.Ways, s.toldAt = append(s.told.Ways[:0], own.Ways...), now
+	for replica := range b.host.Replicas(b.self.Shard()) {
+		if id := b.self.Shard().Node(replica); id != b.self && !b.host.Gone(id) {
+			b.host.Tell(id, own)
+		}
+	}
+}

@@ -1,0 +1,231 @@
+package servingpath
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/admission"
+	"baton/internal/dataplane/stats"
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// Baton has no call set-up, so a call asks for its place with its packets, and the replica of its first leg answers.
+// A refusal goes to all who would send its voice here: the phone, the replica of its second leg, and its anchor.
+// Each is told again if it goes on sending, so any of those words may be lost.
+//
+// Before a handover the source asks the target to reserve a place. If it has none, the source keeps back the
+// phone's request for a while, and the phone turns to any other core that covers it. After that it moves without its call.
+const (
+	// arrivingFor is how long after a handover a call that has no place counts as an arrival, and not as settled.
+	arrivingFor = time.Second
+	// A phone's call is given up after 300 ms of refusals, if they are less than 150 ms apart.
+	tellPhoneEvery = 60 * time.Millisecond
+	// The siblings and the anchor are told every tellNodesEvery, or every tellAnchorEvery while the anchor goes on sending.
+	tellNodesEvery  = time.Second
+	tellAnchorEvery = 250 * time.Millisecond
+	// reservePatience is how long a source waits for its target's answer, which should come before the anchor's copies do.
+	reservePatience = 80 * time.Millisecond
+	// divertFor is a little longer than a phone asks for one target before it tries another.
+	divertFor = 1500 * time.Millisecond
+)
+
+// call is what a replica knows of the admission of a session's call.
+type call struct {
+	place admission.Place
+	// refusedAt is when the call was last refused, or zero if it has had a place since.
+	refusedAt, phoneToldAt, nodesToldAt mono.Time
+
+	// These are the source's, in a handover.
+	answerFrom session.ShardID // the target that last answered
+	noRoom     bool            // what it said
+	firstFull  session.ShardID // the first target that had no room
+	fullSince  mono.Time
+}
+
+func (b *bearer) callState() *call {
+	if b.call == nil {
+		b.call = &call{place: admission.Place{Session: b.ID}}
+	}
+	return b.call
+}
+
+// SetBook gives the Path the book that it admits calls by. With none, or below level 4, it carries every call.
+func (p *Path) SetBook(book *admission.Book) { p.book = book }
+
+func (p *Path) keepsBook() bool { return p.book != nil && p.links.Topology.AtLevel(level.V4) }
+
+// admits reports whether a voice packet, either way, is of a call that this shard carries. replicas are the phone's.
+func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet) bool {
+	c := b.call
+	switch {
+	case replicas.Of(0) != p.links.Self.Replica():
+		return c == nil || p.admitsSecondLeg(b)
+	case c != nil && c.place.Held():
+		c.place.Carry(p.now(), len(packet.Bytes))
+		return true
+	case !p.keepsBook() || b.Phase > session.Serving:
+		return true
+	}
+	why := admission.Settled
+	switch {
+	case b.Phase == session.Staged:
+		why = admission.Reserving
+	case packet.Unproved(), c != nil && c.refusedAt != 0, b.wokeAt > p.caughtUpAt && p.within(arrivingFor, b.wokeAt):
+		why = admission.Arriving
+	}
+	verdict := p.askForPlace(b, why)
+	if verdict != admission.Refused && b.call.refusedAt == 0 {
+		return true
+	}
+	p.counts.Add(stats.NoPlace)
+	switch {
+	case verdict == admission.Undecided: // its next frame asks again
+	case packet.Source == b.Address:
+		p.tellPhoneFull(b, packet.Destination)
+		p.refuse(b, tellNodesEvery)
+	default:
+		p.refuse(b, tellAnchorEvery)
+	}
+	return false
+}
+
+func (p *Path) admitsSecondLeg(b *bearer) bool {
+	if b.Phase == session.Serving { // or this replica stands in for the first, and holds a reservation
+		p.freePlace(b)
+	}
+	refused := p.within(admission.RefusalLasts, b.call.refusedAt)
+	if refused {
+		p.counts.Add(stats.NoPlace)
+	}
+	return !refused
+}
+
+// askForPlace asks the book, and takes back an earlier refusal if the call is admitted.
+func (p *Path) askForPlace(b *bearer, why admission.Request) admission.Verdict {
+	c := b.callState()
+	verdict := p.book.Admit(p.now(), &c.place, why, p.links.Pick(b.anchor, b.Address, 0, 0))
+	if verdict == admission.Admitted && c.refusedAt != 0 {
+		c.refusedAt, c.nodesToldAt = 0, 0
+		p.tellNodes(b, frame.Admitted)
+	}
+	return verdict
+}
+
+func (p *Path) freePlace(b *bearer) {
+	if b.call != nil && b.call.place.Held() {
+		p.book.Free(&b.call.place)
+	}
+}
+
+// routePlace notes the anchor replica that a call's first leg goes by, or zero for none.
+func (p *Path) routePlace(b *bearer, via session.NodeID) {
+	if b.call != nil && b.call.place.Held() {
+		p.book.Route(&b.call.place, via)
+	}
+}
+
+// refuse notes that a call has no place, and tells the other nodes unless it has within that time.
+func (p *Path) refuse(b *bearer, every time.Duration) {
+	c := b.call
+	if c.refusedAt == 0 {
+		p.counts.Add(stats.CallsRefused)
+	}
+	c.refusedAt = p.now()
+	if !p.within(every, c.nodesToldAt) {
+		c.nodesToldAt = p.now()
+		p.tellNodes(b, frame.Refused)
+	}
+}
+
+func (p *Path) tellNodes(b *bearer, a frame.Admission) {
+	f := frame.Frame{Kind: frame.Place, Address: b.Address, Admission: a}
+	p.links.SendToAll(b.anchor, &f)
+	if b.anchor != p.links.Self.Shard() {
+		p.links.SendToAll(p.links.Self.Shard(), &f)
+	}
+}
+
+func (p *Path) tellPhoneFull(b *bearer, far session.Address) {
+	if !p.within(tellPhoneEvery, b.call.phoneToldAt) {
+		b.call.phoneToldAt = p.now()
+		p.sayFull(b, far)
+	}
+}
+
+// Displace ends the call of a session that has lost its place. The phone is told in answer to its next frame.
+func (p *Path) Displace(id session.ID) {
+	if b := p.bearers.Get(id); b != nil && b.call != nil {
+		p.counts.Add(stats.CallsDisplaced)
+		b.call.refusedAt = p.now()
+		p.refuse(b, 0)
+	}
+}
+
+// takePlace takes a Place frame.
+func (p *Path) takePlace(from session.NodeID, f *frame.Frame) {
+	b := p.byAddress.Get(f.Address)
+	switch {
+	case b == nil || from == p.links.Self || !p.keepsBook():
+	case f.Admission == frame.Reserve:
+		p.reserveFor(from, b)
+	case from.Shard() != p.links.Self.Shard():
+		p.takeAnswer(from.Shard(), b, f.Admission)
+	case f.Admission == frame.Refused:
+		b.callState().refusedAt = p.now()
+	case b.call != nil:
+		b.call.refusedAt = 0
+	}
+}
+
+// askToReserve is a source's request for a place at the target of a call's grant.
+func (p *Path) askToReserve(b *bearer) {
+	if p.keepsBook() {
+		p.links.Send(p.links.Pick(b.Grant.Target, b.Address, 0, 0), &frame.Frame{Kind: frame.Place, Address: b.Address, Admission: frame.Reserve})
+	}
+}
+
+// reserveFor is the target's step.
+func (p *Path) reserveFor(source session.NodeID, b *bearer) {
+	if b.Phase != session.Staged || source.Shard() != b.Source {
+		return
+	}
+	answer := frame.Frame{Kind: frame.Place, Address: b.Address, Admission: frame.Admitted}
+	if place := &b.callState().place; place.Held() {
+		place.Keep(p.now())
+	} else if p.askForPlace(b, admission.Reserving) == admission.Refused {
+		answer.Admission = frame.Refused
+		p.refuse(b, tellNodesEvery)
+	}
+	p.links.Send(source, &answer)
+}
+
+// takeAnswer is the source's again.
+func (p *Path) takeAnswer(target session.ShardID, b *bearer, a frame.Admission) {
+	if target != b.Grant.Target {
+		return
+	}
+	c := b.callState()
+	c.answerFrom, c.noRoom = target, a == frame.Refused
+	if c.noRoom && !p.within(admission.RefusalLasts, c.fullSince) {
+		c.firstFull, c.fullSince = target, p.now()
+	}
+}
+
+// awaitsAnswer reports whether a source is still to wait for its target's word of a place.
+func (p *Path) awaitsAnswer(b *bearer) bool {
+	t := b.traffic
+	asked := p.keepsBook() && b.Grant.Target.Core() == t.wanted.Target
+	return asked && (b.call == nil || b.call.answerFrom != b.Grant.Target) && p.within(reservePatience, t.copyAskedAt)
+}
+
+// diverts reports whether a source keeps back a call's request to move, since the target has no room.
+// It does so until the phone asks for the first such target after divertFor: it then has no other, or has tried them all.
+func (p *Path) diverts(b *bearer, target session.CoreID) bool {
+	c := b.call
+	if c == nil || !c.noRoom || c.answerFrom.Core() != target || !p.within(admission.RefusalLasts, c.fullSince) {
+		return false
+	}
+	return c.answerFrom != c.firstFull || p.within(divertFor, c.fullSince)
+}

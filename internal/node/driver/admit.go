@@ -1,0 +1,84 @@
+package driver
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/dataplane/admission"
+	"baton/internal/model/session"
+	"baton/internal/network/mesh"
+)
+
+// These messages pass between packet loops, as fences do.
+const (
+	formatPlaces = 0x4a // an admission.Report, from a sibling
+	formatMove   = 0x4b // an admission.Move, from its source
+)
+
+// datagramsEvery is the span over which a node's datagrams are counted.
+const datagramsEvery = 100 * time.Millisecond
+
+// places is the packet loop's part in admitting calls.
+type places struct {
+	book               *admission.Book
+	tickAt, forecastAt mono.Time
+
+	// The datagrams since countedAt, and their rate before then.
+	received, dataBytes int
+	sentBefore          uint64
+	countedAt           mono.Time
+	datagramsPerS       float64
+}
+
+// bookHost is the packet loop as its book sees it: an admission.Host.
+type bookHost struct{ *PacketLoop }
+
+func (l bookHost) Gone(id session.NodeID) bool              { return l.mesh.Gone(l.now, id) }
+func (l bookHost) Replicas(shard session.ShardID) int       { return l.path.Topology().Replicas(shard) }
+func (l bookHost) Passes(id session.NodeID) (float64, bool) { return l.mesh.Passes(l.now, id) }
+func (l bookHost) Displace(id session.ID)                   { l.path.Serving.Displace(id) }
+
+func (l bookHost) Tell(sibling session.NodeID, r *admission.Report) {
+	l.mesh.Send(l.now, sibling, mesh.Urgent, wire.Append([]byte{formatPlaces}, r))
+}
+
+// tickBook gives the book its Tick if that is due. It needs no timer: a call's frames bring turns, and with none nothing asks for a place.
+func (l *PacketLoop) tickBook() {
+	p := &l.places
+	if l.now < p.tickAt {
+		return
+	}
+	p.tickAt = l.now.Add(admission.TickEvery)
+	if span := l.now.Sub(p.countedAt); span >= datagramsEvery {
+		sent := l.mesh.DatagramsSent() + l.path.DatagramsSent()
+		count := max(p.received, int(sent-p.sentBefore)) - p.dataBytes/session.MTU
+		p.datagramsPerS = float64(max(count, 0)) / span.Seconds()
+		p.received, p.dataBytes, p.sentBefore, p.countedAt = 0, 0, sent, l.now
+	}
+	core := l.path.Topology().Core(l.self.Core())
+	p.book.Tick(l.now, admission.Supply{
+		Capacity: core.Capacity, Shards: max(len(core.ShardIDs()), 1), Replicas: l.replicas,
+		PacketsPerS: l.pressure.Capacity(), DatagramsPerS: p.datagramsPerS,
+	})
+}
+
+// takePlaces reports whether a message is one of those, and acts on it. The control loop counts any that is malformed.
+func (l *PacketLoop) takePlaces(from session.NodeID, msg []byte) bool {
+	switch {
+	case len(msg) == 0:
+	case msg[0] == formatPlaces && from.Shard() == l.self.Shard():
+		var r admission.Report
+		if wire.Decode(msg[1:], &r) == nil {
+			l.places.book.Take(l.now, from, &r)
+			return true
+		}
+	case msg[0] == formatMove && !l.path.Topology().Stateless(from):
+		var m admission.Move
+		if wire.Decode(msg[1:], &m) == nil {
+			l.places.book.Expect(l.now, from.Shard(), m)
+			return true
+		}
+	}
+	return false
+}
