@@ -163,7 +163,7 @@ func (p *Path) Hold(h *session.Held) {
 		p.stop(b, was)
 	case h.Phase != was:
 		p.wake(b)
-	case h.Profile != oldProfile && p.serves(b):
+	case h.Profile != oldProfile && h.Phase == session.Serving: // a core that was cut off has its feed before its lease
 		p.beginNotices(b)
 	}
 }
@@ -249,7 +249,7 @@ func (p *Path) forget(b *bearer) {
 // beginNotices lets the replicas that the phone uses speak first. A phone that learned the
 // version from another would lose frames both ways until they had applied it too.
 func (p *Path) beginNotices(b *bearer) {
-	if p.inUse(b) {
+	if p.inUse(b) && p.leased(b) {
 		p.signal(b, &radio.Status{Want: radio.WantEcho})
 	}
 	p.notices = append(p.notices, timer{b: b, at: p.now().Add(noticeEvery)})

@@ -237,7 +237,8 @@ func (g *GNB) about(amf *ie.AMFUENGAPID, ran *ie.RANUENGAPID, f func(*rrc)) {
 // dropIfUnknown drops a UE context that the edge says it does not have (TS 38.413 10.6).
 func (g *GNB) dropIfUnknown(m *ngap.ErrorIndication) {
 	cause, _ := m.Cause.Choice.(*ie.CauseRadioNetwork)
-	if cause == nil || cause.Value != ie.CauseRadioNetworkPresentUnknownLocalUENGAPID || m.RANUENGAPID == nil || m.AMFUENGAPID == nil {
+	unknown := cause != nil && (cause.Value == ie.CauseRadioNetworkPresentUnknownLocalUENGAPID || cause.Value == ie.CauseRadioNetworkPresentInconsistentRemoteUENGAPID)
+	if !unknown || m.RANUENGAPID == nil || m.AMFUENGAPID == nil {
 		return
 	}
 	if r := g.rrcs[m.RANUENGAPID.Value]; r != nil && r.amf != nil && r.amf.Value == m.AMFUENGAPID.Value {

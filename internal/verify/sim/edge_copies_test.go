@@ -53,9 +53,7 @@ func TestAUEWithLittleCreditKeepsItsSessionWheneverItsSourceIsCutOff(t *testing.
 
 // Bug 552. The target reads the last state and the cancel in one turn.
 func TestATargetThatWasPausedDoesNotAnswerAUEThatItHasGivenBack(t *testing.T) {
-	l := withEdges()
-	l.wholeEdges = true
-	stage(t, "idle", 2, l, func(s scene) {
+	stage(t, "idle", 2, withWholeEdges(), func(s scene) {
 		a := s.registered(planeA)
 		a.handset.radio.goIdle()
 		source, target := a.holder, s.edges[2]
@@ -78,9 +76,7 @@ func TestATargetThatWasPausedDoesNotAnswerAUEThatItHasGivenBack(t *testing.T) {
 
 // Bug 512. The edge runs on, as a stolen one would.
 func TestARevokedEdgeCarriesNothingMoreAndItsUEsAreServedElsewhere(t *testing.T) {
-	l := withEdges()
-	l.wholeEdges = true
-	stage(t, "two have it, and one its twin", 2, l, func(s scene) {
+	stage(t, "two have it, and one its twin", 2, withWholeEdges(), func(s scene) {
 		stayed, came, bystander, stolen := s.registered(planeA), s.registered(planeB), s.registered(planeA), s.edges[1]
 		s.handOverUE(came, planeA)
 		bystander.handset.radio.changeEdge()
