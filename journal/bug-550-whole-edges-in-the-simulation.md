@@ -16,3 +16,6 @@ For 551 the source could instead have kept to half of the credit from its snapsh
 A rescue also gave the session up whenever the profile had changed since the checkpoint. Only a new prepaid balance calls for that, so the home now says when the balance was set.
 
 **The checker's own mistakes** were as many: a UE that stayed "between gNBs" after a failed handover, an idle UE that kept its address after a bar that it had not heard of, and a gNB with no timer for a handover.
+
+**Bug 556** came from the lab, since the simulation excuses a UE whose holder is out of reach. An edge whose own core was dead heard no other edge for 3 s, and told 8 to 19 of 800 UEs to register again, which it could not do for them.
+It now only releases them. `TestAnEdgeThatIsCutOffTellsNoStrangerToGiveUpItsSession`.

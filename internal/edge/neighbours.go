@@ -76,7 +76,8 @@ func (e *Edge) endRound(f *fetch) {
 		return
 	}
 	failed := f.rescue != nil && f.rescue.vector != nil
-	lives := failed || f.coming || e.startRescue(f) || f.claimed
+	// An edge that is itself cut off learns nothing from the others' silence, and could give the UE no new session.
+	lives := failed || f.coming || e.startRescue(f) || f.claimed || !e.proxy.CanRegister(e.now)
 	switch {
 	case !failed && (f.rounds < silentRounds || lives && f.rounds < fetchRounds):
 		e.askAround(f)

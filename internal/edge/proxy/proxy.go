@@ -17,6 +17,7 @@ import (
 	"container/list"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
@@ -226,6 +227,13 @@ func (p *Proxy) keepLinks() {
 // HearsCore reports whether some node of the first shard of the edge's core answers on the mesh, and is ready.
 func (p *Proxy) HearsCore(now mono.Time) bool {
 	return p.mesh.Usable(now, p.mesh.Pick(now, p.core.Shard(0), 0))
+}
+
+// CanRegister reports whether the edge hears its core and some home.
+func (p *Proxy) CanRegister(now mono.Time) bool {
+	return p.HearsCore(now) && slices.ContainsFunc(p.topology.Homes, func(home session.ShardID) bool {
+		return p.mesh.Usable(now, p.mesh.Pick(now, home, p.leaders[home]))
+	})
 }
 
 // Report sends a message to each node of that shard, unless the last is still waiting for it.

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"testing"
-	"time"
 
 	"baton/internal/protocol/admin"
 )
@@ -27,26 +26,16 @@ func TestAnIdlePhoneIsToldOfABarThatCameWhileItsCoreHadNoLease(t *testing.T) {
 	})
 }
 
-func TestAUEKeepsItsSessionUnderAnEdgeWhoseCoreIsDead(t *testing.T) {
-	l := withWholeEdges()
-	l.lease = 10 * second
-	stage(t, "twice", 4, l, func(s scene) {
+// Bug 556. No edge answers the one under which the UE has turned up.
+func TestAnEdgeThatIsCutOffTellsNoStrangerToGiveUpItsSession(t *testing.T) {
+	stage(t, "for 8 s", 2, withWholeEdges(), func(s scene) {
 		a := s.registered(planeA)
-		a.handset.radio.goIdle()
-		s.announce(planeA, planeB, a.cell, second, 6*second)
-		s.run(1700 * ms)
-		s.after(5*second, func() { s.setCover(a, cover{planeB, never}) })
-		pings := &talk{}
-		s.after(6*second, func() { s.stream(pings, a, nil, pingFlow); s.stream(pings, nil, a, pingFlow) })
-		for _, down := range []time.Duration{14 * second, 5 * second} {
-			for _, n := range s.nodesOfCore(planeB) {
-				n.kill(diskPowerCut)
-				s.after(down, n.start)
-			}
-			s.run(down)
-			since := s.now
-			s.within(5*second, "the UE is served", func() bool { return a.lastUplink > since })
-		}
+		s.after(8*second, s.cutOff(s.edges[2]))
+		s.setCover(a, cover{planeB, never})
+		s.stream(&talk{}, a, nil, pingFlow)
+		s.run(8 * second)
+		since := s.now
+		s.within(5*second, "the UE is served", func() bool { return a.lastUplink > since })
 		s.require(a.handset.radio.(*nrUE).Sessions == 1, "the UE has a new session")
 	})
 }

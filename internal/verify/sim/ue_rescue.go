@@ -41,7 +41,7 @@ func (h *handset) askForRescue(e *edgeNode) bool {
 	}
 	id := e.proxy.Rescue(e.clock.read(), u.lost)
 	e.alarm.wake()
-	if id == 0 {
+	if id == 0 || e.contexts[id] != nil { // a UE that has lost its gNB does not find its old context again
 		return false
 	}
 	h.w.mark("a UE is rescued")
