@@ -72,6 +72,9 @@ func (r *RAN) sessionAnswered(u *ue) {
 	if !u.attached {
 		kind, u.attached = phone.Attached, true
 	}
+	if kind == phone.Told && u.standing.Stamp.Epoch < u.fence {
+		return // its new edge has answered it, and no core has: the arrival will say so, under its own stamp
+	}
 	r.tell(u, kind)
 }
 
