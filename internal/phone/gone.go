@@ -17,6 +17,9 @@ const doubtFor = 10 * time.Minute
 
 // replaced takes word of a receiver in place of another, which may prove that the other has gone.
 func (b *Beam) replaced(p *phone, far session.Address, m *frame.Use) {
+	if m.To.Phone() != m.Instead.Phone() { // the address is a phone's, which says nothing of any gateway
+		return
+	}
 	restarted := m.To.SameReceiver(m.Instead) && m.To != m.Instead
 	if m.To.Phone() && m.To.SameReceiver(m.Instead) || !m.To.Phone() && !restarted {
 		return

@@ -170,6 +170,7 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 		return nil
 	}
 	if class = f.classifier.Class(b.now, ip); !b.maySend(p, to, class, ip) {
+		to.Far = ip.Destination() // a flow to a gateway is for many addresses, and its Closes may not get through to the first
 		return nil
 	}
 	if class == frame.Voice && p.state == served && p.away == 0 && b.now.Sub(p.heardAt) < steadyGap && b.now.Sub(p.lameAt) > overtaking {

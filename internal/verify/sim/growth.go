@@ -211,6 +211,7 @@ func (w *world) addNodes() {
 	}
 	w.layLinks()
 	for _, n := range added {
+		n.wiped = true // until it has joined, its disk cannot stand in for a sibling's
 		n.start()
 	}
 }

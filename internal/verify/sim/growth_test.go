@@ -115,3 +115,22 @@ func TestANewPoolWaitsForACoreThatIsCutOff(t *testing.T) {
 		s.settle()
 	})
 }
+
+func TestAPhoneThatTookANewPoolForTheDataNetworkCanStillSendData(t *testing.T) {
+	small := usual()
+	small.pool = 2
+	stage(t, "bug 570", 2, small, func(s scene) {
+		stale := s.attached(planeA)
+		s.attached(planeA)
+		s.toPhones = 1000 * time.Hour
+		s.reshape(func(f *federation.File) { federationtest.AddPool(f, ground, 8) })
+		newcomer := s.attached(planeA)
+		unheard := &talk{}
+		s.stream(unheard, stale, newcomer, dataFlow)
+		s.run(6 * second)
+		stale.handset.takeFile(s.topology)
+		s.run(2 * second)
+		s.hush(unheard)
+		s.settle()
+	})
+}
