@@ -32,6 +32,7 @@ type growth struct {
 	// A revision takes up to toNodes to reach a node or a gateway that runs, and up to toPhones to reach a phone.
 	toNodes, toPhones time.Duration
 	applying          bool
+	withheld          map[session.NodeID]bool // these get no revision for the present
 	// unfounded has the added shards that have yet to commit anything. If one loses power, the operator gives it a first start again.
 	unfounded map[session.ShardID]bool
 	// needed is the version of the layout without which no replica may forward any more.
@@ -223,7 +224,7 @@ func (w *world) spread(t *federation.Topology) {
 			if w.topology.Node(id) == nil || w.files[id].Revision >= t.Revision {
 				return false
 			}
-			if take() {
+			if !w.withheld[id] && take() {
 				w.files[id] = t
 			}
 			return w.files[id] != t

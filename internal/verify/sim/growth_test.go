@@ -12,7 +12,7 @@ import (
 const usualGrowthSeeds = 60
 
 func TestGrowthSeeds(t *testing.T) {
-	playSeeds(t, RunGrowth, usualGrowthSeeds, []string{"a layout is opened", "a shard is removed", "a replica waits for the layout", "replica_snapshots_installed"}, nil)
+	playSeeds(t, RunGrowth, usualGrowthSeeds, []string{"a layout is opened", "a shard is removed", "replica_snapshots_installed"}, nil)
 }
 
 // reshape applies an edit of the federation file, to its end.
@@ -132,5 +132,31 @@ func TestAPhoneThatTookANewPoolForTheDataNetworkCanStillSendData(t *testing.T) {
 		s.run(2 * second)
 		s.hush(unheard)
 		s.settle()
+	})
+}
+
+func TestAReplicaWhoseFileLacksAPoolWaitsAndThenCarriesIt(t *testing.T) {
+	small := usual()
+	small.pool = 2
+	stage(t, "its log has brought the session first", 2, small, func(s scene) {
+		s.attached(planeA)
+		s.attached(planeA)
+		anchor, serving := s.nodeByID[ground.Shard(0).Node(2)], s.nodeByID[planeA.Shard(0).Node(2)]
+		s.withheld = map[session.NodeID]bool{anchor.id: true, serving.id: true}
+		s.reshape(func(f *federation.File) { federationtest.AddPool(f, ground, 8) })
+		a := s.attached(planeA)
+		s.require(!anchor.ready() && !serving.ready(), "a replica forwards without the pool")
+
+		clear(s.withheld)
+		s.within(5*second, "both forward again", func() bool { return anchor.ready() && serving.ready() })
+		call := s.converse(a, nil, voiceFlow)
+		s.run(second)
+		for replica := range 2 {
+			s.nodeByID[ground.Shard(0).Node(replica)].kill(diskKept)
+			s.nodeByID[planeA.Shard(0).Node(replica)].kill(diskKept)
+		}
+		alone := s.now + 200*ms
+		s.within(2*second, "the two carry the call alone", func() bool { return a.lastUplink > alone && a.lastDownlink > alone })
+		s.hush(call)
 	})
 }
