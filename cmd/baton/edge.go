@@ -81,6 +81,7 @@ func edgeCommand() *cobra.Command {
 		server := &http.Server{Handler: metrics.EdgeHandler(e.Topology, node, e.Health), ReadTimeout: 10 * time.Second}
 		go func() { _ = server.Serve(listener) }() // it ends only when it is closed
 		defer func() { err = errors.Join(err, server.Close()) }()
+		e.Flight = openFlight(*dir, name, func(text string) { e.Log.Warn(text) })
 		return e.Run(untilRestart(cmd.Context()))
 	}
 	return cmd

@@ -65,6 +65,7 @@ func gatewayCommand() *cobra.Command {
 		go func() { _ = server.Serve(listener) }() // it ends only when it is closed
 		defer func() { err = errors.Join(err, server.Close()) }()
 		context.AfterFunc(cmd.Context(), func() { signal.Reset(os.Interrupt, syscall.SIGTERM) }) // a second signal ends it at once
+		g.Flight = openFlight(*dir, g.Topology.NodeName(node), func(text string) { g.Log.Print(text) })
 		return g.Run(cmd.Context())
 	}
 	return cmd

@@ -77,6 +77,7 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	var started atomic.Pointer[node.Node]
 	memory.PrepareHeap(ctx, heap, func() bool { return started.Load() != nil && started.Load().Pressed() })
 	_, noMemory := os.Stat(federation.RememberedPath(f.data))
+	o.Flight = openFlight(f.dir, o.Topology.NodeName(o.Credentials.Node), func(text string) { o.Log.Warn(text) })
 	n, err := node.Start(o)
 	if err != nil {
 		return err
@@ -91,7 +92,7 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Wait(ctx) })
 	g.Go(func() error {
-		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Warn: n.Warn, Take: n.Take, Relay: n.Tokens(), CallNode: n.CallNode})
+		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Flight: o.Flight, Warn: n.Warn, Take: n.Take, Relay: n.Tokens(), CallNode: n.CallNode})
 	})
 	g.Go(func() error { return n.FollowFiles(ctx) })
 	go api.CompareHomes(ctx, n, o.Log)

@@ -72,6 +72,7 @@ func phoneCommand() *cobra.Command {
 		if p.Coverage, err = o.coverage(cmd, p.Topology, p.Log); err != nil {
 			return err
 		}
+		p.Flight = openFlight(*dir, phoneRing(p.SIM.IMSI), func(text string) { p.Log.Print(text) })
 		return p.Run(cmd.Context())
 	}
 	return cmd

@@ -17,6 +17,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 	"baton/internal/network/gossip"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
@@ -46,6 +47,9 @@ type Gateway struct {
 	resender resender
 	figures  struct{ stale, held, resent uint64 }
 
+	recorder *flight.Recorder
+	drops    flight.Sampler
+
 	writesLater bool
 	unwritten   []outcome // oldest first
 	// The homes have logged all that was counted before loggedUpTo.
@@ -68,6 +72,7 @@ type Gateway struct {
 // New returns a Gateway.
 func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
 	g := newGateway(deliver)
+	g.recorder = cfg.Flight
 	var err error
 	g.mesh, err = mesh.New(cfg, out, handler{g})
 	if err != nil {
@@ -158,6 +163,7 @@ func (g handler) Message(now mono.Time, from session.NodeID, msg []byte) {
 // Flush sends the bundles and the counts that are due, and returns when to call it again.
 func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
 	g.links.Now, g.loggedUpTo = now, min(now, g.counts.unloggedSince())
+	g.drops.Sample(g.recorder, now, g.Counters)
 	g.noteOutages(now)
 	g.resendVoice(now)
 	return min(g.phones.sweep(now, g.acknowledgeAgain), g.freeHeld(now), g.payDebts(now), g.counts.flush(now, g.phones.current), g.tellTalkers(now), g.reportCalls(now), g.gossip.Flush(now), g.links.Flush(), g.mesh.Flush(now))

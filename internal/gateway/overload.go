@@ -6,6 +6,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 	"baton/internal/protocol/frame"
 )
 
@@ -48,5 +49,8 @@ func (g *Gateway) sendLegs(p *phone, anchor session.ShardID, f *frame.Frame) boo
 
 // refused follows word that there is no room for the voice to a phone.
 func (g *Gateway) refused(p *phone) {
-	p.standing.Refused(g.links.Now, triage.RedialAfter/2+time.Duration(g.phones.random.Int64N(int64(triage.RedialAfter))))
+	held := p.standing.Refused(g.links.Now, triage.RedialAfter/2+time.Duration(g.phones.random.Int64N(int64(triage.RedialAfter))))
+	if held {
+		g.recorder.Tally(flight.Event{At: g.links.Now, Kind: flight.Refusal, Reason: flight.NoRoom})
+	}
 }

@@ -4,13 +4,14 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/network/flight"
 )
 
 // runPackets gives the packet loop its turns, until the node stops.
-func (n *Node) runPackets() {
+func (n *Node) runPackets(loop flight.Loop) {
 	var notBefore, next mono.Time
 	for !n.stopping.Load() {
-		notBefore, next = n.driver.Packets.Turn(n.socket.Read(notBefore, next))
+		notBefore, next = n.driver.Packets.Turn(loop.Read(n.socket, notBefore, next))
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"baton/internal/history/eventstore"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 	"baton/internal/network/gossip"
 	"baton/internal/network/pki"
 	"baton/internal/node/driver"
@@ -50,6 +51,7 @@ type Options struct {
 	Log         *slog.Logger
 	// HistoryBytes bounds the disk that a ground node gives to subscribers' histories. With zero it keeps none.
 	HistoryBytes uint64
+	Flight       *flight.Recorder // may be nil
 }
 
 // Node is a running node.
@@ -99,7 +101,7 @@ func Start(o Options) (*Node, error) {
 	}
 	n.driver, err = driver.New(driver.Config{
 		Topology: o.Topology, Credentials: o.Credentials, FirstStart: o.FirstStart, AcceptLoss: o.AcceptLoss, ViaHome: o.ViaHome,
-		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log,
+		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log, Flight: o.Flight,
 		Socket: o.Socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
 		DescribeHost: n.describe, SwapFile: n.swap, Fetched: n.files.Fetched, Documents: recalled,
 		History: n.openHistory(&o), Spawn: func(work func()) { go work() },
@@ -112,7 +114,7 @@ func Start(o Options) (*Node, error) {
 		if o.Topology.HasMachine(self) {
 			cpu.RunFirst()
 		}
-		n.runPackets()
+		n.runPackets(flight.Loop{Recorder: o.Flight})
 	})
 	n.loops.Go(func() {
 		defer close(n.stopped)

@@ -119,6 +119,7 @@ func (b *Beam) takeBeacon(from session.NodeID, m *radio.Beacon) {
 	if s.askedAt == 0 || m.Cookie != s.Cookie || m.SentAt <= s.SentAt {
 		return
 	}
+	b.recordBeacon(from, a, m)
 	if b.now.Sub(s.heardAt) > steadyGap { // what silenced it may have deafened it too, and is over
 		s.spokenSince = b.now
 	}

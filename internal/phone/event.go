@@ -10,6 +10,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 )
 
 // Config is what the phones of a Beam share.
@@ -23,6 +24,8 @@ type Config struct {
 	// Whoever runs the Beam must do the same after Receive, before any other call but Receive.
 	Write func()
 	Rand  io.Reader
+	// Flight may be nil.
+	Flight *flight.Recorder
 }
 
 // SIM is what a phone knows before it attaches.

@@ -169,6 +169,7 @@ func (b *Beam) bringsVoice(p *phone) bool { return b.now.Sub(p.flows.voiceTakenA
 
 // useLegs changes the replicas of a phone that is served. A call's next frame tells them, and any other phone says so.
 func (b *Beam) useLegs(p *phone, r session.Replicas) {
+	b.recordLegs(p, r)
 	was := p.node
 	p.use(p.node.Shard(), r)
 	if !p.inCall(b.now) {

@@ -96,6 +96,7 @@ func (b *Beam) told(p *phone, origin *frame.Origin, far session.Address, m *fram
 	if p.flows == nil {
 		return
 	}
+	b.recordInvitation(m)
 	b.replaced(p, far, m)
 	for _, ip := range p.flows.uplink.Told(b.now, b.cfg.Topology.PeerOf(far), far, m) {
 		b.SendPacket(b.now, p.index, ip)

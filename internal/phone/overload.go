@@ -38,6 +38,7 @@ func (b *Beam) offer(p *phone, to session.NodeID, leg session.Leg, kind radio.Ki
 // callRefused follows word that some hop has no room for the phone's call.
 func (b *Beam) callRefused(p *phone) {
 	if p.flows != nil && p.flows.standing.Refused(b.now, b.vary(triage.RedialAfter)) {
+		b.recordRefusal()
 		b.emit(p, Event{Kind: Refused, Cause: session.CauseFull})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 )
 
 const (
@@ -55,6 +56,7 @@ type Loop struct {
 	traffic
 	lanes   []*lane
 	Socket  *udp.Conn
+	Stalls  flight.Loop
 	gather  time.Duration
 	Turned  func(now mono.Time, queue, spare time.Duration) // may be nil
 	Written func(now mono.Time, taken []bool)               // may be nil
@@ -135,7 +137,7 @@ func (l *Loop) exchange(now mono.Time, e endpoint) (datagrams []udp.Datagram, re
 		e.Flush(now)
 		l.Socket.Flush()
 		l.spare = 0
-		return l.Socket.Read(0, 0), [...]*shift{l.Filling, nil}
+		return l.Stalls.Read(l.Socket, 0, 0), [...]*shift{l.Filling, nil}
 	}
 	l.Settle(now)
 	until, notBefore := e.Flush(now), now.Add(l.gather)
@@ -147,7 +149,7 @@ func (l *Loop) exchange(now mono.Time, e endpoint) (datagrams []udp.Datagram, re
 		notBefore, until = 0, 0
 	}
 	l.spare = notBefore.Sub(mono.Now())
-	datagrams = l.Socket.Read(notBefore, until)
+	datagrams = l.Stalls.Read(l.Socket, notBefore, until)
 	l.Filling.read()
 	return datagrams, [...]*shift{l.other, l.Filling}
 }

@@ -20,6 +20,7 @@ import (
 	"baton/internal/edge"
 	"baton/internal/edge/proxy"
 	"baton/internal/edge/sctp"
+	"baton/internal/network/flight"
 	"baton/internal/network/gossip"
 	"baton/internal/network/mesh"
 	"baton/internal/network/pki"
@@ -45,7 +46,8 @@ type Edge struct {
 	Credentials  *pki.Credentials
 	Health       *Health
 	Log          *slog.Logger
-	Lab          Lab // nil outside the lab
+	Flight       *flight.Recorder // may be nil
+	Lab          Lab              // nil outside the lab
 }
 
 // Run serves the edge's gNBs until ctx ends. Then it aborts their associations, hands in its last counts, and leaves its UEs to its next process.
@@ -78,7 +80,7 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	if short := core.CheckBuffer(); short != nil {
 		e.Log.Warn(short.Error())
 	}
-	l.edge, err = edge.New(mesh.Config{Topology: e.Topology, Credentials: e.Credentials, Rand: rand.Reader}, l.core, l)
+	l.edge, err = edge.New(mesh.Config{Topology: e.Topology, Credentials: e.Credentials, Rand: rand.Reader, Flight: e.Flight}, l.core, l)
 	if err != nil {
 		return err
 	}

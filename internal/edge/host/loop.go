@@ -13,6 +13,7 @@ import (
 	"baton/internal/edge/n2"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 	"baton/internal/network/gossip"
 )
 
@@ -42,6 +43,7 @@ type loop struct {
 	edge   *edge.Edge
 	core   Socket
 	n3     *udp.Outbox
+	stalls flight.Loop
 
 	events, urgent chan event
 	latest         atomic.Pointer[federation.Topology]
@@ -64,7 +66,7 @@ type loop struct {
 
 func newLoop(e Edge) *loop {
 	l := &loop{
-		self: e.Credentials.Node, log: e.Log, health: e.Health, topology: e.Topology,
+		self: e.Credentials.Node, log: e.Log, health: e.Health, topology: e.Topology, stalls: flight.Loop{Recorder: e.Flight},
 		events: make(chan event, waitingEvents), urgent: make(chan event, waitingUrgent), associations: map[edge.Association]*association{},
 	}
 	l.latest.Store(e.Topology)
@@ -80,7 +82,7 @@ func (l *loop) turn(limit mono.Time) {
 	if l.n3.Backlog() || len(l.events)+len(l.urgent) > 0 {
 		until = notBefore
 	}
-	fromCore := l.core.Read(notBefore, until)
+	fromCore := l.stalls.Read(l.core, notBefore, until)
 	now := mono.Now()
 	if t := l.latest.Load(); t != l.topology {
 		l.topology = t

@@ -17,6 +17,7 @@ import (
 	"baton/internal/gateway"
 	"baton/internal/gateway/egress"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 	"baton/internal/network/gossip"
 	"baton/internal/network/mesh"
 	"baton/internal/network/pki"
@@ -40,6 +41,7 @@ type Gateway struct {
 	ReachFederation bool
 	Health          *Health
 	Log             *log.Logger
+	Flight          *flight.Recorder // may be nil
 }
 
 // Run routes the phones' addresses into the interface, and carries packets until ctx ends. Then it hands its phones to the other nodes, and hands in its last counts.
@@ -80,7 +82,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 		return err
 	}
 	door.loop, door.device, door.neededUntil = l, device, map[session.CoreID]mono.Time{}
-	door.Gateway, err = gateway.New(mesh.Config{Topology: g.Topology, Credentials: g.Credentials, Rand: rand.Reader}, socket, door.deliver)
+	door.Gateway, err = gateway.New(mesh.Config{Topology: g.Topology, Credentials: g.Credentials, Rand: rand.Reader, Flight: g.Flight}, socket, door.deliver)
 	if err != nil {
 		return err
 	}
@@ -95,6 +97,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 		}
 	}
 	door.CountWhenWritten()
+	l.Stalls.Recorder = g.Flight
 	l.Turned, l.Written = door.Turned, door.written
 	if door.egress, err = egress.Open(device, g.policy(g.Topology)); err != nil {
 		return err

@@ -299,6 +299,7 @@ func (m *Mesh) unbundle(now mono.Time, p *peer, mark udp.Mark, plain []byte, via
 		m.count[replayed]++
 		return
 	}
+	m.recordArrival(now, p, s)
 	for body := plain[plainHeader:]; len(body) > 0; {
 		kind, value, rest, ok := readChunk(body)
 		if !ok || !m.takeChunk(now, p, s, kind, value) {

@@ -185,6 +185,7 @@ func (m *Mesh) steer(now mono.Time, p *peer) {
 	old, hadAlternate := t.primary, t.alternate != nil
 	t.gate.warnedAt = max(t.gate.warnedAt, m.spilledAt)
 	t.steer(now)
+	m.recordSteering(now, p, old)
 	if t.throttle != nil {
 		m.shareFlood(&t.throttle.overflow)
 	}

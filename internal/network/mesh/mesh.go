@@ -20,6 +20,7 @@
 //	courier.go                     envelopes, and relaying for others
 //	cards.go envelopekey.go        the keys that show who sent an envelope
 //	errand.go                      how they are had over a one-way link
+//	record.go                      what the flight recorder is told
 //
 // format.go lays out every datagram.
 package mesh
@@ -40,6 +41,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	flightrec "baton/internal/network/flight"
 	"baton/internal/network/pki"
 )
 
@@ -67,6 +69,7 @@ type Config struct {
 	Rand io.Reader
 	// Asymmetric is nil in a real node. The simulation gives a cheap stand-in, as handshakes would be half its cost.
 	Asymmetric Asymmetric
+	Flight     *flightrec.Recorder // may be nil
 }
 
 // Handler receives what peers send. It may call any method of the Mesh but Receive and Flush.
@@ -88,6 +91,8 @@ type Mesh struct {
 	courier     *courier
 	flood       *flood
 	handler     Handler
+	recorder    *flightrec.Recorder
+	recorded    selfState
 
 	shards [][]*shard // by core and index; nil for those not talked to
 	sought []*shard   // those that are being searched for
@@ -145,6 +150,7 @@ func New(cfg Config, out udp.Sender, h Handler) (*Mesh, error) {
 		rand:        rand.New(rand.NewChaCha8(seed)),
 		chart:       &chart{self: cfg.Credentials.Node},
 		handler:     h,
+		recorder:    cfg.Flight,
 		promised:    mono.Never,
 		handshakes:  bucket{burst: handshakeBurst, perSecond: handshakesPerSecond},
 	}
@@ -312,6 +318,7 @@ func (m *Mesh) claimsReady(now mono.Time) bool { return m.ready && now >= m.unsu
 // else has been called, and no later than the time that it returns.
 func (m *Mesh) Flush(now mono.Time) (next mono.Time) {
 	m.noticeStall(now)
+	m.recordSelf(now)
 	if ready := m.claimsReady(now); ready != m.announced {
 		m.announced = ready
 		for _, p := range m.peers {

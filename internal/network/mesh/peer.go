@@ -32,6 +32,8 @@ type peer struct {
 	up, answering, detoured bool
 	thirdCores              int // that could hold a standing alternate
 
+	recorded recorded
+
 	wantedUntil, busyUntil mono.Time
 	liveness
 	keyring

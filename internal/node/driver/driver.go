@@ -19,6 +19,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/control/shard"
 	"baton/internal/model/federation"
+	"baton/internal/network/flight"
 	"baton/internal/network/gossip"
 	"baton/internal/network/mesh"
 	"baton/internal/network/pki"
@@ -50,6 +51,7 @@ type Config struct {
 	Log    *slog.Logger
 	Socket Socket
 	Disk   replica.Disk
+	Flight *flight.Recorder // may be nil
 
 	// These are zero outside the simulation.
 	Tap          Tap

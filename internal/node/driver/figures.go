@@ -14,11 +14,7 @@ const publishEvery = 250 * time.Millisecond
 func (l *PacketLoop) publish() {
 	l.publishAt = l.now.Add(publishEvery)
 	st := &admin.NodeStatus{Counters: map[string]uint64{"tasks_shed": l.shed, "late_turns": l.lateTurns}, Doubtful: l.mesh.Doubts(l.now)}
-	l.path.Counters(st.Counters)
-	l.mesh.Counters(st.Counters)
-	if counting, ok := l.socket.(interface{ Counters(map[string]uint64) }); ok {
-		counting.Counters(st.Counters)
-	}
+	l.counters(st.Counters)
 	for _, link := range l.mesh.Links(l.now) {
 		st.Links = append(st.Links, admin.Link{Core: link.Core, Up: link.Up, Via: link.Via, Heard: link.Heard})
 	}
@@ -57,5 +53,14 @@ func (l *PacketLoop) describe(st *admin.NodeStatus) {
 	st.Admission = figures.Admission
 	for name, n := range figures.Counters {
 		st.Counters[name] += n
+	}
+}
+
+// counters adds the counts of the path, the mesh and the socket to others of the same names.
+func (l *PacketLoop) counters(byName map[string]uint64) {
+	l.path.Counters(byName)
+	l.mesh.Counters(byName)
+	if counting, ok := l.socket.(interface{ Counters(map[string]uint64) }); ok {
+		counting.Counters(byName)
 	}
 }

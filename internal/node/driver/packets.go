@@ -14,6 +14,7 @@ import (
 	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/admin"
 )
@@ -69,6 +70,10 @@ type PacketLoop struct {
 	signals, messages []task // for the control loop
 	submitAt          mono.Time
 
+	recorder *flight.Recorder
+	radios   flight.Senders
+	drops    flight.Sampler
+
 	shed, lateTurns uint64
 	figures         atomic.Pointer[admin.NodeStatus] // as last published; any goroutine may read it
 	publishAt       mono.Time
@@ -78,10 +83,10 @@ func newPacketLoop(cfg *Config, control *ControlLoop) (l *PacketLoop, err error)
 	self, t := cfg.Credentials.Node, cfg.Topology
 	l = &PacketLoop{
 		self: self, replicas: t.Replicas(self.Shard()), inOrbit: t.Is(self.Core(), federation.Plane),
-		clock: cfg.Now, socket: cfg.Socket, wake: cfg.WakePackets, tap: cfg.Tap, log: cfg.Log, control: control,
+		clock: cfg.Now, socket: cfg.Socket, wake: cfg.WakePackets, tap: cfg.Tap, log: cfg.Log, recorder: cfg.Flight, control: control,
 		pace: pace{least: t.Turn(), turn: t.Turn()}, submitAt: mono.Never, unanswered: siblingsToAsk(cfg),
 	}
-	l.mesh, err = mesh.New(mesh.Config{Topology: t, Credentials: cfg.Credentials, Rand: cfg.Rand, Asymmetric: cfg.Asymmetric}, cfg.Socket, l)
+	l.mesh, err = mesh.New(mesh.Config{Topology: t, Credentials: cfg.Credentials, Rand: cfg.Rand, Asymmetric: cfg.Asymmetric, Flight: cfg.Flight}, cfg.Socket, l)
 	if err != nil {
 		return nil, err
 	}
@@ -118,6 +123,7 @@ func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) 
 	l.receive(left, l.now.Sub(began))
 	next = l.flush()
 	l.measure(datagrams, l.clock().Sub(began))
+	l.drops.Sample(l.recorder, l.now, l.counters)
 	if l.now >= l.publishAt {
 		l.publish()
 	}
@@ -187,6 +193,7 @@ func (l *PacketLoop) receive(datagrams []udp.Datagram, ago time.Duration) {
 		d := datagrams[i]
 		d.Waited += ago
 		if len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
+			l.radios.Arrive(l.recorder, l.now, &d)
 			l.path.Radio(&d)
 		} else {
 			l.waited = d.Waited

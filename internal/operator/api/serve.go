@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
+	"baton/internal/network/flight"
 	"baton/internal/network/pki"
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
@@ -51,6 +52,7 @@ type Config struct {
 	Node        Node
 	Credentials *pki.Credentials
 	Log         *slog.Logger
+	Flight      *flight.Recorder // may be nil
 	// Warn raises a warning in the node's status, or lowers it if cause is nil.
 	Warn func(code string, cause error)
 }

@@ -56,6 +56,7 @@ func newServer(cfg Config) (*server, error) {
 	s.nodeRoutes()
 	s.fileRoutes(cfg)
 	s.targetsRoute()
+	s.flightRoute(cfg.Flight)
 	counting := []metrics.Counting{g}
 	if cfg.Node.Topology().Is(cfg.Credentials.Node.Core(), federation.Ground) {
 		s.publishRoute(cfg)

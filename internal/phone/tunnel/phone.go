@@ -16,6 +16,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 	"baton/internal/network/gossip"
 	"baton/internal/phone"
 	"baton/internal/protocol/signed"
@@ -30,8 +31,9 @@ type Phone struct {
 	Cell     session.Cell
 	Coverage Coverage
 	Place    tun.Place
-	Routes   []netip.Prefix // to send into the interface; if there are none, see defaultRoutes
-	Log      *log.Logger    // is told, for people, what happens to the phone
+	Routes   []netip.Prefix   // to send into the interface; if there are none, see defaultRoutes
+	Log      *log.Logger      // is told, for people, what happens to the phone
+	Flight   *flight.Recorder // may be nil
 }
 
 // defaultRoutes returns the other phones' addresses and what lies behind the
@@ -64,6 +66,7 @@ func (p Phone) Run(ctx context.Context) (err error) {
 	defer fail()
 	h := &handset{Phone: p, device: device, loop: tun.NewLoop(device, socket, tun.ShortGather), fail: fail}
 	h.loop.WritesAtOnce = true
+	h.loop.Stalls.Recorder = p.Flight
 	h.loop.Written = func(now mono.Time, taken []bool) { h.beam.Written(now, taken) }
 	h.loop.Turned = func(mono.Time, time.Duration, time.Duration) {
 		h.beam.SetTaking(h.index, device.Lanes[0].Takes())
@@ -114,7 +117,7 @@ type handset struct {
 // switchOn gives the handset a phone that knows nothing, and is about to attach.
 func (h *handset) switchOn() {
 	write := func() { h.loop.Settle(mono.Now()) }
-	h.beam = phone.NewBeam(phone.Config{Topology: h.Topology, KeepAlive: keepAlive, Write: write, Rand: rand.Reader}, h.loop.Socket, h)
+	h.beam = phone.NewBeam(phone.Config{Topology: h.Topology, KeepAlive: keepAlive, Write: write, Rand: rand.Reader, Flight: h.Flight}, h.loop.Socket, h)
 	h.index = h.beam.Add(h.SIM, h.Cell)
 	h.heard, h.listenAt, h.attachAt = nil, 0, mono.Now()
 }
