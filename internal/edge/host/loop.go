@@ -20,8 +20,9 @@ import (
 const (
 	// gather is how long packets may wait to share a system call and a datagram.
 	gather = time.Millisecond
-	// A turn reads each socket until it has datagramsPerTurn. They are more than come during its signalling, so that never leaves voice behind.
-	datagramsPerTurn = 2048
+	// A turn reads up to about 8 ms of a footprint's voice from each socket. That is more than comes during its signalling, which therefore
+	// never leaves voice behind. With more, a full loop would starve the handovers that relieve it.
+	fromCorePerTurn, fromGNBsPerTurn = 256, 1024
 	// A packet is late if it has waited lateAfter to be read.
 	lateAfter = 10 * time.Millisecond
 	// A batch of fullBatch datagrams may have left some behind.
@@ -98,7 +99,7 @@ func (l *loop) turn(limit mono.Time) {
 		}
 		l.edge.FromCore(now, fromCore)
 		taken += len(fromCore)
-		if len(fromCore) < fullBatch || taken >= datagramsPerTurn {
+		if len(fromCore) < fullBatch || taken >= fromCorePerTurn {
 			break
 		}
 		fromCore = l.core.Read(0, 0)
@@ -127,7 +128,7 @@ func (l *loop) turn(limit mono.Time) {
 }
 
 func (l *loop) readN3(now mono.Time) {
-	for taken, more := 0, true; more && taken < datagramsPerTurn; more = l.n3.Backlog() {
+	for taken, more := 0, true; more && taken < fromGNBsPerTurn; more = l.n3.Backlog() {
 		batch := l.n3.Read(0, 0)
 		for i := 0; i < len(batch) && batch[i].Waited >= lateAfter; i++ {
 			l.figures.late++
