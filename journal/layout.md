@@ -71,5 +71,8 @@ No frame was lost in either, and both bills were exact. In the first, no call wa
 - A grant to a retired shard stayed open.
 - [Bug 570](bug-570-stalled-by-a-new-pool.md).
 
+After those fixes, 7,999 of 8,000 seeds passed. In the other, a phone was switched off with 1.04 s of its downlink unbilled, where the promise allows one second.
+Its radio was losing 30% of its datagrams, and was then cut. The shards that served it had not changed. That is not fixed, and later changes have dealt the seed anew.
+
 One test was dropped as too much to ask: a call whose phone never hears that its target shard has been removed. The phone tries that shard's radio in vain, and is not handed over.
 A removal takes over 10 s, and a phone that is served asks for the file every 5 s.
