@@ -193,7 +193,8 @@ func simOf(p *scenario.Phone) phone.SIM {
 
 func (c *Crowd) addStream(from, to int32, group int, seed uint64) {
 	phase := time.Duration(uint64(uint32(seed)) * uint64(history.FrameSpacing) >> 32)
-	c.streams = append(c.streams, stream{phase: phase, from: from, to: to, group: int32(group)})
+	talk := newTalk(c.plan.Groups[group].Talk.Fraction(), uint32(seed))
+	c.streams = append(c.streams, stream{phase: phase, talk: talk, from: from, to: to, group: int32(group)})
 }
 
 // sortStreams puts the streams in the order in which they fall due, and tells the handsets theirs.

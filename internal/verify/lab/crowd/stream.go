@@ -23,11 +23,13 @@ type stream struct {
 	phase    time.Duration
 	from, to int32 // phones, or history.Nobody for the far end
 	group    int32
+	talk     talk
 
 	sending  bool // frames if answered, otherwise a tone
 	live     bool // dialled, and not hung up
 	answered bool // heard since it was dialled
 	watchers uint8
+	unsent   uint8 // the turns with no frame, after the last that was heard
 
 	counts  history.FrameCounts
 	highest uint64 // the latest turn of the stream whose packet has arrived
@@ -80,7 +82,7 @@ func (s *stream) dial(now mono.Time) {
 
 // isFirst reports whether a packet, frame or tone, is the first copy of the one that was due then.
 func (s *stream) isFirst(due mono.Time) bool {
-	turn := uint64(time.Duration(due) / history.FrameSpacing)
+	turn := turnOf(due)
 	if turn > s.highest+seenFrames {
 		s.highest = turn - seenFrames
 	}
@@ -159,6 +161,7 @@ func (s *stream) unwatch(now mono.Time) {
 }
 
 func (s *stream) hangUp(now mono.Time, log *history.Log) {
+	s.hearUnsent(now, log)
 	if s.answered && s.watched() {
 		s.flush(log)
 	}

@@ -160,12 +160,16 @@ func (c *Crowd) listVoice(from *side, until mono.Time) mono.Time {
 		}
 		memory.Prefetch(&c.streams[min(index+2*quickLead, len(c.streams)-1)], 1)
 		from.voice.advance(len(from.streams), history.FrameSpacing)
-		if !s.sending {
+		size := voiceBytes
+		if s.answered {
+			size = s.talk.bytesAt(turnOf(due))
+		}
+		if !s.sending || size == 0 {
 			continue
 		}
 		c.due = append(c.due, packet{})
 		p := &c.due[len(c.due)-1]
-		p.from, p.to, p.due, p.stream, p.voice, p.size = s.from, s.to, due, uint32(index), true, voiceBytes
+		p.from, p.to, p.due, p.stream, p.voice, p.size = s.from, s.to, due, uint32(index), true, size
 		if s.answered {
 			s.counts.Sent++
 			c.progress.FramesSent++

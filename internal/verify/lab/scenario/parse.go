@@ -173,6 +173,9 @@ func (r *reader) groups(root *node) {
 	}
 }
 
+// leastTalk is a spurt in 100 s.
+const leastTalk = 0.01
+
 var groupPattern = regexp.MustCompile(`^[\pL\pN][\pL\pN_ -]*$`)
 
 func (r *reader) group(n *node) Group {
@@ -184,6 +187,12 @@ func (r *reader) group(n *node) Group {
 		"calls": into(&g.Calls, r.share), "local_calls": into(&g.LocalCalls, r.share), "silent": into(&g.Silent, r.share),
 		"data": into(&g.Data, r.share), "data_to_phone": into(&g.DataToPhone, r.share), "prepaid": into(&g.Prepaid, r.share),
 		"access": into(&g.Access, oneOf(r, Native, NR)),
+		"talk": func(n *node) {
+			g.Talk = r.share(n)
+			if g.Talk.Fraction() < leastTalk {
+				r.fail(n, "talk: the least is %v%%", 100*leastTalk)
+			}
+		},
 	}, "name", "count", "at")
 	switch {
 	case !groupPattern.MatchString(g.Name):

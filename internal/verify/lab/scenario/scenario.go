@@ -132,6 +132,7 @@ type Group struct {
 	Homes                                    []Weight
 	Anchor                                   session.CoreID // zero: the home chooses
 	Calls, LocalCalls, Data, Prepaid, Silent Share
+	Talk                                     Share // of the time, that each direction of a call speaks; zero: all of it
 	DataToPhone                              Share // of those with data
 	Attached                                 bool
 	Access                                   Access
