@@ -67,8 +67,8 @@ func (v *View) Read(from admin.ReadAssignments) (found admin.AssignmentPage, err
 type Assignment struct {
 	// Began is Assigned or Held, and Ended is Released or BackedUp. Either may be missing, and then has no Kind.
 	Began, Ended Record
-	// earliestUnixMs is when the address's last holder is known to have had it.
-	earliestUnixMs int64
+	// The holder before had the address at earliestUnixMs, and the holder after had it after latestUnixMs.
+	earliestUnixMs, latestUnixMs int64
 }
 
 // Latest returns the later of the records.
@@ -79,6 +79,10 @@ func (a *Assignment) Latest() *Record {
 	return &a.Began
 }
 
+// A record bears the time at which its log entry was begun, and an entry gathers commands for a quarter of a second or so.
+// A session may therefore outlast the date of its end by datedEarlyMs, but not the date of its successor's start, which a later entry has.
+const datedEarlyMs = 500
+
 // Overlaps reports whether the session may have had the address at some time from one up to and including another.
 func (a *Assignment) Overlaps(fromUnixMs, toUnixMs int64) bool {
 	began, ended := a.earliestUnixMs, int64(math.MaxInt64)
@@ -86,7 +90,7 @@ func (a *Assignment) Overlaps(fromUnixMs, toUnixMs int64) bool {
 		began = a.Began.UnixMs
 	}
 	if a.Ended.Kind != 0 {
-		ended = a.Ended.UnixMs
+		ended = max(a.Ended.UnixMs, min(a.Ended.UnixMs+datedEarlyMs, a.latestUnixMs))
 	}
 	return began <= toUnixMs && fromUnixMs <= ended
 }
@@ -102,7 +106,7 @@ func Assignments(records []Record) []Assignment {
 	for _, r := range records {
 		place, known := places[holder{r.Session, r.IMSI}]
 		if !known {
-			place, list = len(list), append(list, Assignment{})
+			place, list = len(list), append(list, Assignment{latestUnixMs: math.MaxInt64})
 			places[holder{r.Session, r.IMSI}] = place
 		}
 		switch a := &list[place]; {
@@ -117,6 +121,9 @@ func Assignments(records []Record) []Assignment {
 	})
 	for i := 1; i < len(list); i++ {
 		list[i-1].earliestUnixMs = list[i].Latest().UnixMs
+		if next := &list[i-1].Began; next.Kind == Assigned {
+			list[i].latestUnixMs = next.UnixMs - 1
+		}
 	}
 	return list
 }

@@ -45,7 +45,7 @@ func TestARegisterKeepsAWeekAndEveryLiveSessionThroughASnapshot(t *testing.T) {
 		address session.Address
 		unixMs  int64
 		want    session.ID
-	}{{1, 4, 0}, {1, 5, 1}, {1, minutes * minuteMs, 1}, {65, oldest*minuteMs + 1, oldest}, {65, oldest*minuteMs + 30_001, 0}, {65, KeepMinutes*minuteMs + 1, 0}} {
+	}{{1, 4, 0}, {1, 5, 1}, {1, minutes * minuteMs, 1}, {65, oldest*minuteMs + 1, oldest}, {65, oldest*minuteMs + 30_001 + datedEarlyMs, 0}, {65, KeepMinutes*minuteMs + 1, 0}} {
 		if got := append(holders(t, restored, c.address, c.unixMs), 0); got[0] != c.want || len(got) > 2 {
 			t.Errorf("%v at %d: got %v, want %v", c.address, c.unixMs, got, c.want)
 		}
@@ -68,6 +68,17 @@ func TestASessionFromBeforeTheRegisterDidNotHaveAnothersAddress(t *testing.T) {
 	g.Add(&Record{Kind: Released, Address: 1, Session: 1, UnixMs: 100}, 0)
 	g.Add(&Record{Kind: Held, Address: 1, Session: 2, UnixMs: 300}, 0)
 	if early, late := holders(t, g, 1, 50), holders(t, g, 1, 400); len(early) != 1 || early[0] != 1 || len(late) != 1 || late[0] != 2 {
+		t.Errorf("got %v and then %v", early, late)
+	}
+}
+
+// Bug 590.
+func TestASessionHadItsAddressWhileTheEntryThatEndsItWasFilling(t *testing.T) {
+	g := &Register{}
+	g.Add(&Record{Kind: Assigned, Address: 1, Session: 1, UnixMs: 10}, 0)
+	g.Add(&Record{Kind: Released, Address: 1, Session: 1, UnixMs: 100}, 0)
+	g.Add(&Record{Kind: Assigned, Address: 1, Session: 2, UnixMs: 400}, 0)
+	if early, late := holders(t, g, 1, 340), holders(t, g, 1, 400); len(early) != 1 || early[0] != 1 || len(late) != 1 || late[0] != 2 {
 		t.Errorf("got %v and then %v", early, late)
 	}
 }
