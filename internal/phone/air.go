@@ -2,10 +2,10 @@ package phone
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -93,7 +93,7 @@ func (b *Beam) listen(p *phone) {
 
 // askForBeacons hides the time in the token, so that only a Welcome from the way to the replica brings it back.
 func (b *Beam) askForBeacons(node session.NodeID) {
-	b.writer.Clear(b.path(node), &radio.Listen{Token: b.secret + uint64(b.now), Cookie: b.stationOf(node).Cookie})
+	b.writer.Clear(b.path(node), &radio.Listen{Token: b.secret + uint64(b.now), Cookie: b.stationOf(node).Cookie, Level: level.Newest})
 }
 
 // welcomed takes a cookie, and times the radio. A real phone would work that time out from the ephemeris in the beacon.
@@ -232,14 +232,14 @@ func (a *air) says(so func(*radio.Beacon) bool) bool {
 }
 
 func (a *air) reaches(anchor session.ShardID) bool {
-	return a.says(func(m *radio.Beacon) bool { return !slices.Contains(m.LostAnchors, anchor) })
+	return a.says(func(m *radio.Beacon) bool { return !m.HasLostAnchor(anchor) })
 }
 
 // able reports whether a shard says that it could offer the phone a grant, and carry its packets.
 func (b *Beam) able(p *phone, a *air) bool {
 	anchor := b.cfg.Topology.AnchorOf(p.address)
 	return a.says(func(m *radio.Beacon) bool {
-		return !slices.Contains(m.LostAnchors, anchor) && !slices.Contains(m.LostHomes, p.id.Home())
+		return !m.HasLostAnchor(anchor) && !m.HasLostHome(p.id.Home())
 	})
 }
 

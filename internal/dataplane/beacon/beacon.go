@@ -13,6 +13,8 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -34,13 +36,15 @@ type Config struct {
 	// Writer is flushed by its owner.
 	Writer     *radio.Writer
 	Forwarding func() bool
-	// Describe sets all of a beacon but its Cookie, SentAt and Quiet.
+	// Describe sets all of a beacon but its Cookie, SentAt and Quiet. It lists every lost shard.
 	Describe func(*radio.Beacon)
+	Topology func() *federation.Topology
 }
 
 type listener struct {
 	at            session.Endpoint
 	cookie        radio.Cookie
+	level         level.Level
 	until, sentAt mono.Time
 }
 
@@ -54,9 +58,10 @@ type Sender struct {
 	perHost    map[netip.Addr]int
 	dueAt      mono.Time
 
-	heardAt     mono.Time
-	describedAt mono.Time
-	beacon      radio.Beacon
+	heardAt        mono.Time
+	describedAt    mono.Time
+	beacon         radio.Beacon // as described
+	forOld, forNew radio.Beacon // as sent to phones of level 3, and later ones
 
 	revision uint64
 	file     []byte // the public part of the federation file, of that revision
@@ -99,7 +104,7 @@ func (s *Sender) Listen(now mono.Time, from session.Endpoint, m *radio.Listen) {
 		s.perHost[host]++
 	}
 	if proved && l != nil {
-		l.cookie, l.until = cookie, now.Add(radio.ListenLasts)
+		l.cookie, l.level, l.until = cookie, m.Level, now.Add(radio.ListenLasts)
 		return
 	}
 	if s.describe(now); len(s.beacon.LostHomes)+len(s.beacon.LostAnchors) <= radio.MaxLostInWelcome {
@@ -159,6 +164,8 @@ func (s *Sender) describe(now mono.Time) {
 	if s.describedAt == 0 || now.Sub(s.describedAt) >= rideAfter {
 		s.describedAt = now
 		s.cfg.Describe(&s.beacon)
+		t := s.cfg.Topology()
+		s.forOld, s.forNew = s.beacon.Bounded(level.V3, t.Homes, t.GroundShards), s.beacon.Bounded(level.V4, t.Homes, t.GroundShards)
 	}
 }
 
@@ -168,7 +175,10 @@ func (s *Sender) send(now mono.Time, l *listener) {
 		return
 	}
 	s.describe(now)
-	m := &s.beacon
+	m := &s.forNew
+	if l.level < level.V4 {
+		m = &s.forOld
+	}
 	m.Cookie, m.SentAt, m.Quiet = l.cookie, now, min(now.Sub(s.heardAt), radio.ListenLasts)
 	s.cfg.Writer.Clear(radio.Path{To: l.at, Node: s.cfg.Self}, m)
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -17,7 +20,8 @@ type rig struct {
 	*Sender
 	now                       mono.Time
 	forwarding                bool
-	lost                      []session.ShardID
+	last                      radio.Beacon
+	homes, lost               []session.ShardID
 	datagrams, bytes, beacons int
 	cookie                    radio.Cookie
 }
@@ -26,6 +30,7 @@ func newRig() *rig {
 	r := &rig{now: mono.Time(time.Hour), forwarding: true}
 	r.Sender = NewSender(Config{
 		Self: 1, Writer: radio.NewWriter(r, 1), Forwarding: func() bool { return r.forwarding },
+		Topology: func() *federation.Topology { return &federation.Topology{Homes: r.homes, GroundShards: r.homes} },
 		Describe: func(m *radio.Beacon) { m.LostHomes, m.GroundTrip, m.Rerouted = r.lost, time.Minute, time.Minute },
 	})
 	return r
@@ -40,6 +45,7 @@ func (r *rig) Send(_ netip.AddrPort, datagram []byte) {
 			r.cookie = m.Cookie
 		case *radio.Beacon:
 			r.beacons++
+			r.last = *m
 		}
 	}
 }
@@ -129,5 +135,41 @@ func TestOneHostCannotTakeEverySubscription(t *testing.T) {
 	r.subscribe(session.EndpointOf(netip.MustParseAddrPort("192.0.2.2:1")))
 	if len(r.listeners) != maxPerHost+1 {
 		t.Errorf("%d listeners", len(r.listeners))
+	}
+}
+
+// Bug 581.
+func TestABeaconFitsADatagramHoweverManyShardsAreLost(t *testing.T) {
+	for what, c := range map[string]struct {
+		isLost func(i int) bool
+		exact  bool
+	}{
+		"all":              {func(int) bool { return true }, true},
+		"all but one core": {func(i int) bool { return i/100 != 7 }, true},
+		"every second":     {func(i int) bool { return i%2 == 0 }, false},
+	} {
+		for phone, mostBytes := range map[level.Level]int{0: udp.MaxPayload, level.V4: 512} {
+			r := newRig()
+			for i := range 2000 {
+				shard := session.CoreID(federation.MaxCores - 20 + i/100).Shard(i % 100)
+				r.homes = append(r.homes, shard)
+				if c.isLost(i) {
+					r.lost = append(r.lost, shard)
+				}
+			}
+			r.cfg.Describe = func(m *radio.Beacon) { m.LostHomes, m.LostAnchors = r.lost, r.lost }
+			r.subscribe(socket)
+			r.Listen(r.now, socket, &radio.Listen{Cookie: r.cookie, Level: phone})
+			r.run(time.Millisecond, 0)
+			if r.beacons != 1 || r.bytes > mostBytes {
+				t.Fatalf("with %s lost, a phone of level %d gets %d beacons in %d bytes", what, phone, r.beacons, r.bytes)
+			}
+			for i, shard := range r.homes {
+				said := r.last.HasLostHome(shard)
+				if said != r.last.HasLostAnchor(shard) || said != c.isLost(i) && (c.exact || !said) {
+					t.Fatalf("with %s lost, it says %v of shard %d", what, said, i)
+				}
+			}
+		}
 	}
 }

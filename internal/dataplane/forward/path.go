@@ -69,7 +69,7 @@ func New(cfg Config) *Path {
 	p.Anchor = anchorpath.New(&p.links, &p.counts, cfg.Control.Save)
 	p.Anchor.OnUnreachable(func(id session.ID) { cfg.Control.Relay(&peer.Relay{Node: cfg.Self, Message: &radio.Page{Session: id}}) })
 	p.Anchor.OnUnlogged(cfg.Control.Shown)
-	p.beacons = beacon.NewSender(beacon.Config{Self: cfg.Self, Key: cfg.CookieKey, Writer: p.writer, Forwarding: p.Forwarding, Describe: cfg.Describe})
+	p.beacons = beacon.NewSender(beacon.Config{Self: cfg.Self, Key: cfg.CookieKey, Writer: p.writer, Forwarding: p.Forwarding, Describe: cfg.Describe, Topology: p.Topology})
 	return p
 }
 

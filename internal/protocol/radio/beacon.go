@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -40,6 +41,8 @@ type Beacon struct {
 	Busy        uint8             // the share of its capacity that it uses, in percent; 100 while one of its anchors sheds
 	LostHomes   []session.ShardID // whose grants it could not offer now
 	LostAnchors []session.ShardID // that do not answer it
+	// These continue the two lists: see lost.go.
+	MoreHomes, MoreAnchors []Run
 }
 
 // Code implements wire.Coder.
@@ -52,24 +55,33 @@ func (m *Beacon) Code(c *wire.Codec) {
 	wire.Int(c, &m.Busy)
 	wire.Ints(c, &m.LostHomes)
 	wire.Ints(c, &m.LostAnchors)
+	if c.Reading() && c.More() || len(m.MoreHomes)+len(m.MoreAnchors) > 0 {
+		wire.List(c, &m.MoreHomes, (*Run).Code)
+		wire.List(c, &m.MoreAnchors, (*Run).Code)
+	}
 }
 
 // Listen asks a replica for its beacons.
 type Listen struct {
 	Token  uint64 // of the sender's choice
 	Cookie Cookie
+	Level  level.Level // that the sender speaks. One of level 3 has zero here, as padding.
 }
 
 // Code implements wire.Coder.
 func (m *Listen) Code(c *wire.Codec) {
-	var padding [listenPadding]byte
+	var padding [listenPadding - 1]byte
 	wire.Int(c, &m.Token)
 	c.Fixed(m.Cookie[:])
+	wire.Int(c, &m.Level)
 	c.Fixed(padding[:])
 }
 
 // Welcome answers every Listen, with its token and the right cookie.
-type Welcome Listen
+type Welcome struct {
+	Token  uint64
+	Cookie Cookie
+}
 
 // Code implements wire.Coder.
 func (m *Welcome) Code(c *wire.Codec) {
