@@ -3,7 +3,10 @@
  * The holder owns a session until it applies the feed's Drop. The home may take
  * the session once the lease has run out by its own clock. A message may be
  * lost, or wait any time and arrive again and again. The operator may change
- * the lease at any time, and each leader may go by either length. */
+ * the lease at any time, and each leader may go by either length.
+ *
+ * The holder asks itself, or has its own shard's leader ask. That one passes the answer on,
+ * with the time of asking put on the holder's clock: internal/control/serving/renewals.go. */
 #include "check.h"
 
 bit single_owner, cut_off_ends;
@@ -22,6 +25,8 @@ bit single_owner, cut_off_ends;
 #define R_LOGGED_LENGTH    12 /* breaks single_owner: a new leader takes the length from the log, not from its own file */
 #define R_OUTLAST          13 /* breaks single_owner: a shorter length is logged only once no lease would outlast it */
 #define R_PROPOSED_LENGTH  14 /* breaks single_owner: no renewal is longer than a length that has been proposed */
+#define R_PASS_ASKING      15 /* breaks single_owner: a sibling passes on when it asked, and not when it was answered */
+#define R_PASS_BOOT        16 /* breaks single_owner: what it passes on is for the life of the holder whose clock it knows */
 
 #define LEASE 4
 #define SHORT 1
@@ -50,7 +55,13 @@ byte silence; /* since an answer last arrived */
 
 /* One request and one answer in the network. Ages are on the holder's clock, echoes on the home's. */
 bit request, answer, renewed, afterDrop, requestOldLife, answerOldLife;
-byte requestAge, requestEcho, answerAge, answerEcho, answerLength;
+short requestAge, answerAge;
+byte requestEcho, answerEcho, answerLength;
+
+/* The sibling has read the holder's clock from a message. It is behind by that message's delay, less what the holder's clock has lost since. */
+bit hasSibling; /* to bound the search, a world has either this or a change of length, unless BOTH is defined */
+bit knowsClock, clockOldLife, passed;
+short behind;
 
 inline reply(renews, hasDrop) {
 	when(!KEPT(R_STATED_LENGTH), answerLength = LEASE);
@@ -61,7 +72,8 @@ inline reply(renews, hasDrop) {
 inline tick(holderToo) {
 	shorter(homeLeft); shorter(deposedLeft);
 	older(echoAge, STALE); older(requestEcho, STALE); older(answerEcho, STALE); older(silence, SILENT);
-	when(holderToo, shorter(holderLeft); older(requestAge, LEASE); older(answerAge, LEASE))
+	when(holderToo, shorter(holderLeft); older(requestAge, LEASE); older(answerAge, LEASE));
+	when(!holderToo && knowsClock, behind--)
 }
 
 #define FRESH (requestEcho <= RECENT || !KEPT(R_ECHO))
@@ -69,14 +81,27 @@ inline tick(holderToo) {
 #define PROPOSED (proposed > 0 && KEPT(R_PROPOSED_LENGTH) -> proposed : LEASE)
 #define LENGTH min(wish, min(LOGGED, PROPOSED))
 
+#ifndef BOTH
+#define BOTH 0
+#endif
+
 active proctype world() {
+	if :: hasSibling = 1 :: !BOTH fi;
 	do
 	:: d_step { printf("a tick passes\n"); tick(true) }
 	:: d_step { lost < DRIFT -> printf("a tick passes, but not for the holder\n"); lost++; tick(false) }
 	:: d_step {
 		printf("the holder asks\n");
-		request = 1; requestAge = 0; requestEcho = echoAge; requestOldLife = 0
+		request = 1; requestAge = 0; requestEcho = echoAge; requestOldLife = 0; passed = 0
 	}
+	:: atomic { hasSibling -> printf("the sibling reads the holder's clock\n"); knowsClock = 1; clockOldLife = 0; if :: behind = 0 :: behind = 1 fi }
+	:: d_step {
+		knowsClock ->
+		printf("the sibling asks\n");
+		request = 1; requestAge = behind; requestEcho = echoAge; requestOldLife = clockOldLife;
+		passed = !KEPT(R_PASS_ASKING) || !KEPT(R_PASS_BOOT) /* nothing else tells the two kinds apart */
+	}
+	:: d_step { answer && passed && !KEPT(R_PASS_ASKING) -> printf("the sibling gets the answer\n"); answerAge = behind }
 	:: d_step {
 		request ->
 		answerLength = LENGTH;
@@ -91,7 +116,7 @@ active proctype world() {
 		printf("the deposed leader answers; renewed: %d\n", renewed)
 	}
 	:: d_step {
-		answer && !(answerOldLife && KEPT(R_BOOT)) ->
+		answer && !(answerOldLife && KEPT(R_BOOT) && (!passed || KEPT(R_PASS_BOOT))) ->
 		printf("the answer arrives\n");
 		silence = 0;
 		echoAge = min(echoAge, answerEcho);
@@ -101,7 +126,7 @@ active proctype world() {
 	:: d_step {
 		!restarted ->
 		printf("the holder restarts, and its clock with it\n");
-		restarted = 1; holderLeft = 0; echoAge = STALE; requestOldLife = 1; answerOldLife = 1
+		restarted = 1; holderLeft = 0; echoAge = STALE; requestOldLife = 1; answerOldLife = 1; clockOldLife = knowsClock
 	}
 	:: d_step {
 		!deposed && !taken ->
@@ -113,7 +138,7 @@ active proctype world() {
 		proposed = 0;
 		homeLeft = (KEPT(R_NEW_LEADER) -> AT_HOME((KEPT(R_LOGGED_LENGTH) -> logged : wish)) : 0)
 	}
-	:: d_step { wish = LEASE + SHORT - wish; printf("the leader's file now has a lease of %d\n", wish) }
+	:: d_step { !hasSibling || BOTH -> wish = LEASE + SHORT - wish; printf("the leader's file now has a lease of %d\n", wish) }
 	:: d_step {
 		proposed == 0 && wish != logged && (homeLeft <= AT_HOME(wish) || !KEPT(R_OUTLAST)) ->
 		printf("the home proposes a longest lease of %d\n", wish); proposed = wish

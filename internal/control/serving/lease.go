@@ -28,10 +28,12 @@ type Leases struct {
 	extended func(home session.ShardID, until mono.Time)
 
 	siblings []session.NodeID
+	renewals renewals
 
 	byHome map[session.ShardID]*lease
 	list   []*lease
 	askAt  mono.Time
+	relied bool // on the leader, when it last was time to ask
 }
 
 type lease struct {
@@ -78,13 +80,20 @@ func (ls *Leases) Forgotten() bool { return slices.ContainsFunc(ls.list, ls.miss
 // Tick asks for renewals when they are due. Call it only under a forwarding
 // lease: a shard that cannot answer a recall must let its leases run out.
 func (ls *Leases) Tick(now mono.Time) {
-	if now < ls.askAt {
+	ls.passOn(now)
+	relies := ls.renewals.relies(now)
+	if now < ls.askAt && (relies || !ls.relied) {
 		return
 	}
-	ls.askAt = now.Add(renewEvery)
+	ls.askAt, ls.relied = now.Add(renewEvery), relies
+	if leader := ls.renewals.leader; leader != 0 {
+		ls.post.ToNode(leader, &peer.AskRenewals{Boot: ls.boot, AskedAt: now})
+	}
 	for _, l := range ls.list {
 		l.eager = false
-		ls.ask(now, l)
+		if !relies {
+			ls.ask(now, l)
+		}
 		if !l.inForce(now) {
 			ls.askSiblings(now, l)
 		}
@@ -92,9 +101,16 @@ func (ls *Leases) Tick(now mono.Time) {
 }
 
 // Answer takes a home's answer.
-func (ls *Leases) Answer(now mono.Time, home session.ShardID, a *peer.LeaseAnswer) {
+func (ls *Leases) Answer(now mono.Time, from session.NodeID, a *peer.LeaseAnswer) {
+	if a.Boot == ls.boot && a.AskedAt <= now {
+		ls.renewals.gather(now, from, *a)
+		ls.take(now, from.Shard(), a)
+	}
+}
+
+func (ls *Leases) take(now mono.Time, home session.ShardID, a *peer.LeaseAnswer) {
 	l := ls.byHome[home]
-	if l == nil || a.Boot != ls.boot || a.AskedAt > now || a.AskedAt < l.echoAt {
+	if l == nil || a.AskedAt > now || a.AskedAt < l.echoAt {
 		return
 	}
 	l.echo, l.echoAt, l.feedFirst = a.Echo, a.AskedAt, a.Witness[stream.Feed].At
@@ -102,7 +118,7 @@ func (ls *Leases) Answer(now mono.Time, home session.ShardID, a *peer.LeaseAnswe
 	case a.Renewed:
 		l.pending = append(l.pending[:min(len(l.pending), maxPendingRenewals-1)], *a)
 		ls.Fed(home)
-	case !l.eager:
+	case !l.eager && !ls.renewals.relies(now):
 		l.eager = true
 		ls.ask(now, l)
 	}

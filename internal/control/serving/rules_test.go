@@ -53,7 +53,7 @@ func (c *core) wait(d time.Duration)                     { c.now = c.now.Add(d) 
 func (c *core) renewal(askedAt mono.Time) *peer.LeaseAnswer {
 	return &peer.LeaseAnswer{Boot: 1, AskedAt: askedAt, Renewed: true, Length: leaseLength}
 }
-func (c *core) renew() { c.leases.Answer(c.now, homeShard, c.renewal(c.now)) }
+func (c *core) renew() { c.leases.Answer(c.now, homeShard.Node(0), c.renewal(c.now)) }
 
 func (c *core) require(ok bool, format string, args ...any) {
 	c.t.Helper()
@@ -196,10 +196,10 @@ func TestALeaseCountsFromWhenThisLifeAskedForIt(t *testing.T) {
 	c := newCore(t)
 	askedAt := c.now.Add(time.Second)
 	c.wait(10 * time.Second)
-	c.leases.Answer(c.now, homeShard, c.renewal(askedAt))
-	c.leases.Answer(c.now, homeShard, &peer.LeaseAnswer{Boot: 2, AskedAt: c.now, Renewed: true, Length: leaseLength})
-	c.leases.Answer(c.now, homeShard, c.renewal(c.now.Add(time.Second)))
-	c.leases.Answer(c.now, homeShard, &peer.LeaseAnswer{Boot: 1, AskedAt: c.now})
+	c.leases.Answer(c.now, homeShard.Node(0), c.renewal(askedAt))
+	c.leases.Answer(c.now, homeShard.Node(0), &peer.LeaseAnswer{Boot: 2, AskedAt: c.now, Renewed: true, Length: leaseLength})
+	c.leases.Answer(c.now, homeShard.Node(0), c.renewal(c.now.Add(time.Second)))
+	c.leases.Answer(c.now, homeShard.Node(0), &peer.LeaseAnswer{Boot: 1, AskedAt: c.now})
 	c.require(c.leaseUntil == askedAt.Add(leaseLength), "it runs for %v from its request", c.leaseUntil.Sub(askedAt))
 }
 
@@ -209,7 +209,7 @@ func TestARenewalCountsOnlyOnceItsFeedIsApplied(t *testing.T) {
 	c.wait(time.Second)
 	renewal := c.renewal(c.now)
 	renewal.FeedEnd = 1
-	c.leases.Answer(c.now, homeShard, renewal)
+	c.leases.Answer(c.now, homeShard.Node(0), renewal)
 	c.require(c.leaseUntil == before, "it counts before the feed")
 	c.fed = 1
 	c.leases.Fed(homeShard)

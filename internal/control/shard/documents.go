@@ -28,16 +28,27 @@ type keepDocument struct{ signed.Document }
 type documents struct {
 	peer   *gossip.Peer // nil if Config.Fetched is
 	handAt mono.Time
+	askers map[session.ShardID]session.NodeID // the node of each shard that last asked this one for a lease
+}
+
+// poll sends to a shard by a link that leases keep open anyway. Only a home's leader has links to the shards that are no homes.
+func (s *Shard) poll(to session.ShardID, preferred int, msg []byte) {
+	if s.cfg.Topology.IsHome(to) {
+		s.cfg.Network.ToShard(to, preferred, true, msg)
+	} else if asker := s.documents.askers[to]; asker != 0 {
+		s.cfg.Network.ToNode(asker, true, msg)
+	}
 }
 
 func (s *Shard) startGossip() {
+	s.documents.askers = map[session.ShardID]session.NodeID{}
 	if s.cfg.Fetched == nil {
 		return
 	}
 	s.documents.peer = gossip.NewPeer(gossip.Config{
 		Self:    s.cfg.Self,
 		ToNode:  func(to session.NodeID, msg []byte) { s.cfg.Network.ToNode(to, true, msg) },
-		ToShard: func(to session.ShardID, preferred int, msg []byte) { s.cfg.Network.ToShard(to, preferred, true, msg) },
+		ToShard: s.poll,
 		Fetched: s.cfg.Fetched,
 	}, s.cfg.Documents)
 }

@@ -39,6 +39,8 @@ var messages = wire.NewUnion(
 	&peer.AskVector{},
 	&nodeCall{},
 	&nodeReply{},
+	&peer.AskRenewals{},
+	&peer.Renewals{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

@@ -91,7 +91,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return fromGround || fromOwn
 	case *clockReading:
 		return fromOwn && from != s.cfg.Self
-	case *askWarnings, *ownWarnings, *peer.ShareRequest, *peer.SharedLease:
+	case *askWarnings, *ownWarnings, *peer.ShareRequest, *peer.SharedLease, *peer.AskRenewals, *peer.Renewals:
 		return fromOwn
 	case *reply, *tracer:
 		return true // it must quote an identifier that only the shard called was told
@@ -130,8 +130,12 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 	switch m := message.(type) {
 	case *peer.LeaseAnswer:
 		if s.bearsOut(stream.Holder, from.Shard(), m.Witness) {
-			s.leases.Answer(s.now, from.Shard(), m)
+			s.leases.Answer(s.now, from, m)
 		}
+	case *peer.AskRenewals:
+		s.leases.AskedForRenewals(s.now, from, m)
+	case *peer.Renewals:
+		s.takeRenewals(m)
 	case *peer.AskCoverage:
 		s.askedForPlan(from)
 	case *peer.ShareRequest:
@@ -184,6 +188,7 @@ func (s *Shard) takeAsLeader(from session.NodeID, message wire.Coder) {
 		l.acknowledged(from.Shard(), m)
 	case *peer.LeaseRequest:
 		l.heardCore(from.Core())
+		s.documents.askers[from.Shard()] = from
 		if s.status.Quorum && s.bearsOut(stream.Home, from.Shard(), m.Witness) {
 			l.home.Renew(s.now, from, m)
 		}

@@ -57,11 +57,14 @@ type Config struct {
 	KnownNew           bool // see replica.Config
 	// ViaHome keeps the ticket from the phone, so that a target waits for the home's word. It gains nothing, and is off because it puts two trips
 	// to the home in every call's gap. Turn it on only to measure what tickets save, as the lab's `transfer: via_home` does. See journal/via-home.md.
-	ViaHome  bool
-	LogBytes int       // see replica.Config
-	Rand     io.Reader // must differ between lives of the node
-	UnixMs   func() int64
-	Log      *slog.Logger
+	ViaHome bool
+	// RenewOnce has only the leader ask for leases, however few homes there are. It is off because among few homes that saves little, and costs a
+	// follower's first attach a handshake. The simulation turns it on, since its worlds are small. See journal/renewing-once.md.
+	RenewOnce bool
+	LogBytes  int       // see replica.Config
+	Rand      io.Reader // must differ between lives of the node
+	UnixMs    func() int64
+	Log       *slog.Logger
 
 	Edge    Edge
 	Network Network
@@ -234,6 +237,7 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 		return 0, err
 	}
 	if s.follow(); s.now < s.status.ForwardUntil {
+		s.leases.RelyOn(s.now, s.renewer())
 		s.leases.Tick(s.now)
 	}
 	s.saveReadings()

@@ -21,7 +21,7 @@ import (
 //	  <-- Document -----
 
 const (
-	// PollEvery is the time between two polls. A process that has yet to catch up, or has just taken a document, polls sooner.
+	// PollEvery is the time between two polls. A gateway or an edge that has yet to catch up polls sooner, and so does a process that takes a document.
 	PollEvery  = time.Second
 	eagerEvery = PollEvery / 4
 	// fetchPatience is how long a process waits for a document before it asks again, so that it is not sent a copy by every peer.
@@ -134,7 +134,7 @@ func (p *Peer) Flush(now mono.Time, roams bool) mono.Time {
 	}
 	p.polled = p.sources[p.turn%len(p.sources)]
 	p.cfg.ToShard(p.polled, p.turn/len(p.sources)%t.Replicas(p.polled), p.index(true))
-	if !p.caughtUp {
+	if !p.caughtUp && t.Stateless(p.cfg.Self) {
 		p.pollAt = now.Add(eagerEvery)
 	}
 	return p.pollAt

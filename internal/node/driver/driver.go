@@ -56,6 +56,7 @@ type Config struct {
 	// These are zero outside the simulation.
 	Tap          Tap
 	Asymmetric   mesh.Asymmetric
+	RenewOnce    bool // see shard.Config
 	KnownNew     bool // see replica.Config
 	PacketWeight int  // see triage.Gauge
 
@@ -92,7 +93,7 @@ func New(cfg Config, saved replica.Saved) (*Driver, error) {
 	control.shard, err = shard.New(cfg.Now(), shard.Config{
 		Self: cfg.Credentials.Node, Topology: cfg.Topology, HomeKey: cfg.Credentials.HomeKey, BackupKey: cfg.Credentials.BackupKey,
 		FirstStart: cfg.FirstStart, AcceptLoss: cfg.AcceptLoss, KnownNew: cfg.KnownNew,
-		ViaHome: cfg.ViaHome, LogBytes: cfg.LogBytes, Rand: cfg.Rand, UnixMs: cfg.UnixMs, Log: cfg.Log,
+		ViaHome: cfg.ViaHome, RenewOnce: cfg.RenewOnce, LogBytes: cfg.LogBytes, Rand: cfg.Rand, UnixMs: cfg.UnixMs, Log: cfg.Log,
 		Edge: control.edge, Network: control.edge, Disk: cfg.Disk, Answered: cfg.Answered, SwapFile: cfg.SwapFile,
 		Fetched: cfg.Fetched, Documents: cfg.Documents,
 		History: cfg.History, Aside: control.aside(cfg.Spawn),

@@ -28,6 +28,11 @@ func RunLoaded(seed uint64, trace io.Writer) Result {
 	return (&chaos{world: newWorld(seed, trace), loaded: true}).result()
 }
 
+// RunRenewingOnce is Run with each shard's leases renewed by its leader alone, as among many homes.
+func RunRenewingOnce(seed uint64, trace io.Writer) Result {
+	return (&chaos{world: newWorld(seed, trace), renewOnce: true}).result()
+}
+
 func (c *chaos) result() Result {
 	v := c.play(c.script)
 	return Result{v, v != nil && v == c.byLiar, c.marks, c.now, c.digest}
@@ -36,6 +41,7 @@ func (c *chaos) result() Result {
 // chaos is a world with the faults that it suffers now.
 type chaos struct {
 	*world
+	renewOnce bool
 	loaded    bool
 	growing   bool      // its layout changes
 	standard  bool      // it has edges
@@ -126,6 +132,7 @@ func (c *chaos) drawLayout() layout {
 		maxTasks: oneOf(w, 0, 0, 16), spareGateway: w.chance(0.4), thirdGateway: w.chance(0.2), anyIngress: w.chance(0.5),
 		viaHome: w.chance(0.15), retune: oneOf(w, 0, 0, 30*ms), stretch: oneOf(w, 0.1, 1, 1, 1, 4), mnc: oneOf(w, "01", "001"),
 	}
+	l.renewOnce = c.renewOnce
 	if c.loaded {
 		l.pool, l.weight = 256, oneOf(w, 100, 200, 300)
 	}

@@ -58,7 +58,7 @@ func (n *node) start() {
 	l.driver, err = driver.New(driver.Config{
 		Topology: recalled.Topology, Documents: recalled, Fetched: l.fetcher(),
 		Credentials: credentialsOf(n.id), FirstStart: first, KnownNew: first,
-		ViaHome: w.layout.viaHome, LogBytes: w.layout.logBytes, MaxTasks: w.layout.maxTasks, PacketWeight: w.layout.weight,
+		ViaHome: w.layout.viaHome, RenewOnce: w.layout.renewOnce, LogBytes: w.layout.logBytes, MaxTasks: w.layout.maxTasks, PacketWeight: w.layout.weight,
 		Now: l.loop.now, UnixMs: func() int64 { return startUnixMs + (w.now + n.wallError).Milliseconds() },
 		Rand: w.entropy, Socket: l, Disk: l, Tap: l, Asymmetric: cheapKeys{},
 		WakePackets: l.loop.wake, WakeControl: l.controlAlarm.wake, Answered: w.answered, History: w.layout.history,

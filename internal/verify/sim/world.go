@@ -27,6 +27,7 @@ type layout struct {
 	maxTasks     int
 	viaHome      bool
 	history      shard.History // that all the homes' replicas share, or nil
+	renewOnce    bool
 	retune       time.Duration
 	keepAlive    time.Duration
 	stretch      float64 // of the delays between cores

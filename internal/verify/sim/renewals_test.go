@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"testing"
+
+	"baton/internal/model/session"
+)
+
+const usualRenewingSeeds = 40
+
+func TestRenewingOnceSeeds(t *testing.T) {
+	playSeeds(t, RunRenewingOnce, usualRenewingSeeds, []string{"handed over", "dropped_no_lease"}, nil)
+}
+
+func renewingOnce() layout {
+	l := usual()
+	l.renewOnce = true
+	return l
+}
+
+// withRecentWord counts the leases of a plane's running replicas that allow attaches and handovers.
+func (s scene) withRecentWord(plane session.CoreID) (leases int) {
+	for _, n := range s.nodesOfShard(plane.Shard(0)) {
+		if n.life == nil {
+			continue
+		}
+		for _, l := range n.status().Leases {
+			if l.Recent {
+				leases++
+			}
+		}
+	}
+	return leases
+}
+
+func TestRecentWordOutlastsTheLeaderThatRenews(t *testing.T) {
+	stage(t, "it dies", 20, renewingOnce(), func(s scene) {
+		s.within(10*second, "every replica has word", func() bool { return s.withRecentWord(planeA) == 6 })
+		s.run(s.between(2*second, 3*second))
+		nodes := s.nodesOfShard(planeA.Shard(0))
+		nodes[nodes[0].status().Leader].kill(diskKept)
+		s.require(!s.await(3*second, func() bool { return s.withRecentWord(planeA) < 4 }), "a follower has lost a home")
+	})
+}
+
+func TestFollowersOfACutOffLeaderLoseTheirWordInTime(t *testing.T) {
+	stage(t, "and ask nothing", 5, renewingOnce(), func(s scene) {
+		s.within(10*second, "every replica has word", func() bool { return s.withRecentWord(planeA) == 6 })
+		s.run(s.between(2*second, 3*second))
+		askers := map[session.NodeID]bool{}
+		s.intercept = func(from, to session.NodeID, msg []byte) bool {
+			if from.Core() == planeA && to.Core() != planeA {
+				askers[from] = true
+			}
+			return (from.Core() == planeA) != (to.Core() == planeA)
+		}
+		s.run(1500 * ms)
+		s.require(s.withRecentWord(planeA) == 0, "a replica would still take attaches")
+		s.run(2 * second)
+		s.require(len(askers) == 1, "%d replicas ask the homes", len(askers))
+	})
+}
