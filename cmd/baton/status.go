@@ -26,9 +26,10 @@ func statusCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print everything that the leaders report")
+	all := cmd.Flags().Bool("all", false, fmt.Sprintf("list every shard and every trouble, also where there are over %d", mostLines))
 	dir := dirFlag(cmd)
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, _ []string) error {
-		c.Patience = time.Second
+		c.Patience, c.Brief = time.Second, !*asJSON
 		status, err := c.Status(cmd.Context())
 		if err != nil {
 			return err
@@ -49,6 +50,9 @@ func statusCommand() *cobra.Command {
 				Releases []releaseGroup `json:"releases"`
 			}{status, machines, t.LevelInForce(), releases})
 		} else {
+			if !*all {
+				status, troubles, notes = keepExceptions(t, status, troubles, notes)
+			}
 			err = errors.Join(printStatus(cmd, status), printReleases(cmd, t, releases), printTroubles(cmd, status, troubles, notes))
 		}
 		if err == nil && len(troubles) > 0 {

@@ -41,7 +41,7 @@ type followers struct {
 	said  map[session.NodeID]ownWarnings
 }
 
-func (l *lead) status() admin.NodeStatus {
+func (l *lead) status(brief bool) admin.NodeStatus {
 	s, f := l.s, &l.followers
 	if self := s.cfg.Self; s.now >= f.askAt {
 		f.askAt = s.now.Add(askFollowersEvery)
@@ -52,6 +52,9 @@ func (l *lead) status() admin.NodeStatus {
 		}
 	}
 	st := s.Status()
+	if brief {
+		st.Abridge(s.cfg.Topology)
+	}
 	st.Releases = l.releasesOfReplicas()
 	for _, node := range slices.Sorted(maps.Keys(f.said)) {
 		for _, w := range f.said[node].warnings {

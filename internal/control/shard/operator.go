@@ -177,7 +177,7 @@ func (s *Shard) read(request any) any {
 	m := s.machine
 	switch r := request.(type) {
 	case admin.GetStatus:
-		return s.lead.status()
+		return s.lead.status(r.Brief)
 	case admin.GetFile:
 		return s.laterFile(r)
 	case admin.SwapFile:

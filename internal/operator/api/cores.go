@@ -25,6 +25,10 @@ type coreBody[T any] struct {
 	Body T
 }
 
+type statusQuery struct {
+	Brief bool `query:"brief" doc:"Leave out the counters, and the leases, links and gateway nodes that are as they should be"`
+}
+
 // nothing is a request with no parameters, or an answer with no body.
 type nothing = struct{}
 
@@ -33,8 +37,12 @@ func (s *server) nodeRoutes() {
 		func(context.Context, *nothing) (*reply[health], error) { return &reply[health]{health{"ok"}}, nil })
 	route(s, public, http.MethodGet, "/readyz", "readiness", "Succeed once the node has recovered, knows its leader and may forward", s.ready)
 	route(s, monitors, http.MethodGet, "/v1/node", "get-node", "Show this node's own status",
-		func(context.Context, *nothing) (*reply[admin.NodeStatus], error) {
+		func(_ context.Context, in *statusQuery) (*reply[admin.NodeStatus], error) {
 			status := s.node.Status()
+			if in.Brief {
+				status.Abridge(s.node.Topology())
+				status.AbridgeGateways()
+			}
 			status.Tokens = s.guard.tokens.inForce.Load().Edition()
 			return &reply[admin.NodeStatus]{status}, nil
 		})
@@ -70,7 +78,7 @@ func (s *server) coreRoutes() {
 		})
 }
 
-func (s *server) status(ctx context.Context, _ *nothing) (*reply[model.Status], error) {
+func (s *server) status(ctx context.Context, in *statusQuery) (*reply[model.Status], error) {
 	t := s.node.Topology()
 	var shards []session.ShardID
 	for i := range t.Cores {
@@ -86,7 +94,7 @@ func (s *server) status(ctx context.Context, _ *nothing) (*reply[model.Status], 
 		c := t.Core(shard.Core())
 		all[i] = model.ShardStatus{Name: t.ShardName(shard), Core: c.Name, Kind: string(c.Kind)}
 		group.Go(func() {
-			if status, err := s.settledStatus(ctx, shard); err != nil {
+			if status, err := s.settledStatus(ctx, shard, admin.GetStatus{Brief: in.Brief}); err != nil {
 				all[i].Error = err.Error()
 			} else {
 				status.Links = coverage.Of(t).Marked(status.Node.Core(), status.Links)
@@ -96,20 +104,26 @@ func (s *server) status(ctx context.Context, _ *nothing) (*reply[model.Status], 
 	}
 	group.Wait()
 	warnOfOtherPlans(t, all)
-	return &reply[model.Status]{model.StatusOf(t, all)}, nil
+	status := model.StatusOf(t, all)
+	if in.Brief {
+		for _, leader := range status.Leaders() {
+			leader.AbridgeGateways()
+		}
+	}
+	return &reply[model.Status]{status}, nil
 }
 
 // settledStatus is a shard's status once its leader knows whether a node that has just fallen silent is down.
 // People and the guards of commands act on that word. If time runs out first, it is the last that the leader gave.
-func (s *server) settledStatus(ctx context.Context, shard session.ShardID) (admin.NodeStatus, error) {
-	status, err := admin.Do(ctx, s.node, shard, admin.GetStatus{})
+func (s *server) settledStatus(ctx context.Context, shard session.ShardID, request admin.GetStatus) (admin.NodeStatus, error) {
+	status, err := admin.Do(ctx, s.node, shard, request)
 	for err == nil && status.Doubtful {
 		select {
 		case <-ctx.Done():
 			return status, nil
 		case <-time.After(doubtPoll):
 		}
-		if later, err := admin.Do(ctx, s.node, shard, admin.GetStatus{}); err == nil {
+		if later, err := admin.Do(ctx, s.node, shard, request); err == nil {
 			status = later
 		}
 	}

@@ -169,13 +169,17 @@ func (h hearsay) goesBy(id session.NodeID, revision uint64, digest string, unnum
 }
 
 // checkGateways fails if a gateway that a shard's leader reaches has yet to be given the file.
-// It cannot find the nodes that have moved, and would lose the shard with the last.
-func checkGateways(t *federation.Topology, leader *admin.NodeStatus) error {
+// It cannot find the nodes that have moved, and would lose the shard with the last. Gateways name their revisions to each core's first shard.
+func checkGateways(t *federation.Topology, leader *admin.NodeStatus, leaders map[session.ShardID]*admin.NodeStatus) error {
+	var reports []admin.GatewayFile
+	for _, other := range leaders {
+		reports = append(reports, other.GatewayFiles...)
+	}
 	for _, link := range leader.Links {
 		if t.Revision == 0 || !link.Up || !t.Is(link.Core, federation.Gateway) {
 			continue
 		}
-		files := slices.DeleteFunc(slices.Clone(leader.GatewayFiles), func(f admin.GatewayFile) bool { return f.Gateway.Core() != link.Core })
+		files := slices.DeleteFunc(slices.Clone(reports), func(f admin.GatewayFile) bool { return f.Gateway.Core() != link.Core })
 		if len(files) == 0 || slices.ContainsFunc(files, func(f admin.GatewayFile) bool { return f.Revision < t.Revision }) {
 			return fmt.Errorf("%s does not have revision %d yet", t.Core(link.Core).Name, t.Revision)
 		}

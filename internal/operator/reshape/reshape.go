@@ -136,7 +136,7 @@ func spareable(t, wish *federation.Topology, status model.Status, waiting []sess
 			continue
 		}
 		own := slices.DeleteFunc(slices.Clone(waiting), func(id session.NodeID) bool { return id.Shard() != first.Shard() })
-		spared, err := spareableOf(t, wish, leaders[first.Shard()], own)
+		spared, err := spareableOf(t, wish, leaders, own)
 		if err != nil {
 			return nil, err
 		}
@@ -195,8 +195,9 @@ func checkLastStep(t *federation.Topology, leader *admin.NodeStatus, next sessio
 	return nil
 }
 
-// spareableOf picks from the waiting nodes of one shard. leader is nil if the shard is silent.
-func spareableOf(t, wish *federation.Topology, leader *admin.NodeStatus, waiting []session.NodeID) ([]session.NodeID, error) {
+// spareableOf picks from the waiting nodes of one shard.
+func spareableOf(t, wish *federation.Topology, leaders map[session.ShardID]*admin.NodeStatus, waiting []session.NodeID) ([]session.NodeID, error) {
+	leader := leaders[waiting[0].Shard()] // nil if the shard is silent
 	// A leader that has just been cut off hears nobody, while the others may be up and have a leader of their own.
 	if leader != nil && 2*model.ReplicasUp(leader) <= len(leader.ReplicasUp) {
 		leader = nil
@@ -217,7 +218,7 @@ func spareableOf(t, wish *federation.Topology, leader *admin.NodeStatus, waiting
 	if err := checkLastStep(t, leader, id); err != nil {
 		return nil, err
 	}
-	if err := checkGateways(t, leader); err != nil && moves(t, wish, id) {
+	if err := checkGateways(t, leader, leaders); err != nil && moves(t, wish, id) {
 		return nil, err
 	}
 	return []session.NodeID{id}, nil

@@ -28,7 +28,7 @@ func TestNoStepRestartsTheMajorityOfAShard(t *testing.T) {
 		"one is down":           {[]bool{true, true, false}, nodes[2:]},
 		"the leader is cut off": {[]bool{true, false, false}, nil},
 	} {
-		got, err := spareableOf(topology, topology, &admin.NodeStatus{Forwarding: true, Node: nodes[0], ReplicasUp: c.heard}, nodes)
+		got, err := spareableOf(topology, topology, map[session.ShardID]*admin.NodeStatus{nodes[0].Shard(): {Forwarding: true, Node: nodes[0], ReplicasUp: c.heard}}, nodes)
 		if !slices.Equal(got, c.want) || (err != nil) != (c.want == nil) {
 			t.Errorf("%s: %v restart, not %v: %v", what, got, c.want, err)
 		}
@@ -49,7 +49,7 @@ func TestNoNodeMovesUntilItsLeaderHasSeenTheLastOneStart(t *testing.T) {
 		"<nil>":                    {Revision: 1, Incarnations: []uint32{0, 1, 0}},
 	} {
 		leader.Forwarding, leader.Node, leader.ReplicasUp = true, nodes[0], []bool{true, true, true}
-		if _, err := spareableOf(topology, topology, &leader, nodes[2:]); !strings.Contains(fmt.Sprint(err), want) {
+		if _, err := spareableOf(topology, topology, map[session.ShardID]*admin.NodeStatus{nodes[0].Shard(): &leader}, nodes[2:]); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %s", err, want)
 		}
 	}

@@ -32,7 +32,9 @@ type Holding struct {
 }
 
 // GetStatus asks a shard for its leader's NodeStatus.
-type GetStatus struct{}
+type GetStatus struct {
+	Brief bool // see NodeStatus.Abridge
+}
 
 // NodeStatus is one node's view of itself and its shard.
 type NodeStatus struct {

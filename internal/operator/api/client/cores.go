@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
@@ -66,8 +67,15 @@ func (c *Client) ConsoleURL(ctx context.Context) (string, error) {
 
 // NodeStatus asks one node, once, for its own status.
 func (c *Client) NodeStatus(ctx context.Context, node session.NodeID) (status admin.NodeStatus, err error) {
-	err = c.send(ctx, node, request{method: http.MethodGet, path: "/v1/node", answer: &status}, oneNodeLimit)
+	err = c.send(ctx, node, request{method: http.MethodGet, path: "/v1/node" + c.statusQuery(), answer: &status}, oneNodeLimit)
 	return status, err
+}
+
+func (c *Client) statusQuery() string {
+	if c.Brief && c.Topology().AtLevel(level.V4) {
+		return "?brief=true"
+	}
+	return ""
 }
 
 // NodeFile asks one node, once, for the text of the federation file that it goes by.
@@ -171,7 +179,7 @@ func (c *Client) Status(ctx context.Context) (model.Status, error) {
 const secondOpinionLimit = 4 * time.Second
 
 func (c *Client) statusNear(ctx context.Context, near session.ShardID) (status model.Status, err error) {
-	err = c.do(ctx, request{method: http.MethodGet, path: "/v1/status", near: near, answer: &status})
+	err = c.do(ctx, request{method: http.MethodGet, path: "/v1/status" + c.statusQuery(), near: near, answer: &status})
 	return status, err
 }
 
