@@ -136,3 +136,22 @@ func TestPrometheusFindsItsTargets(t *testing.T) {
 		return nil
 	})
 }
+
+func TestABriefStatusHasOnlyWhatIsAmiss(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "2", "--planes", "0", "--replicas", "1")
+	s.ok("down", "ground-2")
+	api := s.client()
+	api.Brief = true
+	eventually(t, func() error {
+		status, err := api.Status(t.Context())
+		if err != nil {
+			return err
+		}
+		first := status.Shards[0].Leader
+		if first == nil || len(first.Counters) > 0 || len(first.Leases) != 1 || first.Leases[0].Home.Core() != 2 || len(first.Links) != 1 || first.Links[0].Up {
+			return fmt.Errorf("the first home says %+v", first)
+		}
+		return nil
+	})
+}

@@ -33,10 +33,13 @@ type documents struct {
 
 // poll sends to a shard by a link that leases keep open anyway. Only a home's leader has links to the shards that are no homes.
 func (s *Shard) poll(to session.ShardID, preferred int, msg []byte) {
+	if s.lead != nil { // followers keep to replicas of their own, so a home's leader alone can withhold nothing
+		preferred = s.post.leaders[to]
+	}
 	if s.cfg.Topology.IsHome(to) {
-		s.cfg.Network.ToShard(to, preferred, true, msg)
+		s.cfg.Network.InPassing(to.Node(preferred), true, true, msg)
 	} else if asker := s.documents.askers[to]; asker != 0 {
-		s.cfg.Network.ToNode(asker, true, msg)
+		s.cfg.Network.InPassing(asker, false, true, msg)
 	}
 }
 
@@ -47,7 +50,7 @@ func (s *Shard) startGossip() {
 	}
 	s.documents.peer = gossip.NewPeer(gossip.Config{
 		Self:    s.cfg.Self,
-		ToNode:  func(to session.NodeID, msg []byte) { s.cfg.Network.ToNode(to, true, msg) },
+		ToNode:  func(to session.NodeID, msg []byte) { s.cfg.Network.InPassing(to, false, true, msg) },
 		ToShard: s.poll,
 		Fetched: s.cfg.Fetched,
 	}, s.cfg.Documents)

@@ -69,7 +69,8 @@ type destination struct {
 
 type envelope struct {
 	destination
-	data []byte
+	data    []byte
+	lasting bool // it holds more than leases, so its link is worth keeping
 }
 
 // post gathers each turn's messages into one envelope for each destination.
@@ -113,9 +114,10 @@ func (p *post) enclose(d destination, m wire.Coder) {
 	i, ok := p.open[d]
 	if !ok || len(p.envelopes[i].data) >= envelopeBytes {
 		i = len(p.envelopes)
-		p.open[d], p.envelopes = i, append(p.envelopes, envelope{d, append(make([]byte, 0, 256), formatShard)})
+		p.open[d], p.envelopes = i, append(p.envelopes, envelope{destination: d, data: append(make([]byte, 0, 256), formatShard)})
 	}
 	p.envelopes[i].data = messages.Append(p.envelopes[i].data, m)
+	p.envelopes[i].lasting = p.envelopes[i].lasting || !isOfLeases(m)
 }
 
 // ToNode implements peer.Post.
@@ -160,6 +162,8 @@ func (p *post) flush() mono.Time {
 			next = p.s.now
 		case p.s.cfg.Topology.Node(e.node) == nil:
 			p.s.unlisted++
+		case !e.lasting && e.node.Shard() != self.Shard() && p.s.renewsOnce():
+			p.s.cfg.Network.InPassing(e.node, e.anyReplica, e.bulk, e.data)
 		case e.anyReplica && e.node.Shard() != self.Shard():
 			p.s.cfg.Network.ToShard(e.node.Shard(), e.node.Replica(), e.bulk, e.data)
 		default:

@@ -3,19 +3,32 @@ package shard
 import (
 	"slices"
 
+	"baton/internal/base/wire"
 	"baton/internal/control/serving"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 )
 
-// renewer returns the sibling that asks the homes for this replica's leases, or zero: see serving/renewals.go.
+// renewsOnce reports whether only the leader asks the homes for leases, and keeps no spare links for that: see serving/renewals.go.
+func (s *Shard) renewsOnce() bool {
+	return (s.cfg.RenewOnce || len(s.cfg.Topology.Homes) > serving.ManyHomes) && s.level() >= level.V4
+}
+
+// renewer returns the sibling that asks for this replica, or zero.
 func (s *Shard) renewer() session.NodeID {
-	once := s.cfg.RenewOnce || len(s.cfg.Topology.Homes) > serving.ManyHomes
-	if leader := s.status.Leader; once && s.level() >= level.V4 && leader >= 0 && leader != s.cfg.Self.Replica() {
+	if leader := s.status.Leader; s.renewsOnce() && leader >= 0 && leader != s.cfg.Self.Replica() {
 		return s.cfg.Self.Shard().Node(leader)
 	}
 	return 0
+}
+
+func isOfLeases(m wire.Coder) bool {
+	switch m.(type) {
+	case *peer.LeaseRequest, *peer.LeaseAnswer:
+		return true
+	}
+	return false
 }
 
 func (s *Shard) takeRenewals(m *peer.Renewals) {

@@ -45,6 +45,8 @@ type Network interface {
 	ToNode(to session.NodeID, bulk bool, msg []byte)
 	// ToShard sends to the preferred replica, or to another if that one is down.
 	ToShard(to session.ShardID, preferred int, bulk bool, msg []byte)
+	// InPassing is ToShard or ToNode, and keeps no link ready for what may follow.
+	InPassing(to session.NodeID, anyReplica, bulk bool, msg []byte)
 }
 
 // Config places a Shard.

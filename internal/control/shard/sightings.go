@@ -120,7 +120,7 @@ func (s *Shard) sendSightings(home session.ShardID) {
 	}
 	message := m.Message()
 	for replica := range s.cfg.Topology.Replicas(home) {
-		s.post.envelopes = append(s.post.envelopes, envelope{destination{node: home.Node(replica), bulk: true}, slices.Clone(message)})
+		s.post.envelopes = append(s.post.envelopes, envelope{destination: destination{node: home.Node(replica), bulk: true}, data: slices.Clone(message), lasting: true})
 	}
 }
 

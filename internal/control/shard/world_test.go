@@ -103,6 +103,8 @@ func (m *member) ToNode(to session.NodeID, _ bool, msg []byte) {
 }
 
 // ToShard passes over the replicas that it has no way to, as the mesh does.
+func (m *member) InPassing(to session.NodeID, _, bulk bool, msg []byte) { m.ToNode(to, bulk, msg) }
+
 func (m *member) ToShard(to session.ShardID, preferred int, bulk bool, msg []byte) {
 	replicas := m.w.topology.Replicas(to)
 	for i := range replicas {

@@ -380,7 +380,7 @@ type Link struct {
 }
 
 // Links describes the way to each other core that this node talks to, in order of core.
-func (m *Mesh) Links(mono.Time) []Link {
+func (m *Mesh) Links(now mono.Time) []Link {
 	var links []Link
 	for core, shards := range m.shards {
 		var best *peer
@@ -390,6 +390,9 @@ func (m *Mesh) Links(mono.Time) []Link {
 			}
 		}
 		if best == nil || session.CoreID(core) == m.self.Core() {
+			continue
+		}
+		if !best.up && !wantsAny(now, shards) && !m.chart.topology.Stateless(best.id) { // it has only fallen out of use
 			continue
 		}
 		link := Link{Core: session.CoreID(core), Up: best.up}

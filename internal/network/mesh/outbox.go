@@ -111,7 +111,10 @@ func (m *Mesh) needStreams(p *peer) *streams {
 // counted if it is longer than MaxMessage or its queue is full. The queue is
 // dropped when the peer restarts, and ages out while the peer is unreachable.
 func (m *Mesh) Send(now mono.Time, to session.NodeID, lane Lane, msg []byte) {
-	p := m.want(now, to, wantedFor)
+	m.enqueue(now, m.want(now, to, wantedFor), lane, msg)
+}
+
+func (m *Mesh) enqueue(now mono.Time, p *peer, lane Lane, msg []byte) {
 	if p == nil || lane >= lanes || len(msg) > MaxMessage {
 		m.count[messagesRefused]++
 		return

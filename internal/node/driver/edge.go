@@ -99,3 +99,12 @@ func (e *edge) ToNode(to session.NodeID, bulk bool, msg []byte) {
 func (e *edge) ToShard(to session.ShardID, preferred int, bulk bool, msg []byte) {
 	e.letters = append(e.letters, letter{shard: to, preferred: preferred, lane: lane(bulk), message: msg})
 }
+
+func (e *edge) InPassing(to session.NodeID, anyReplica, bulk bool, msg []byte) {
+	if anyReplica {
+		e.ToShard(to.Shard(), to.Replica(), bulk, msg)
+	} else {
+		e.ToNode(to, bulk, msg)
+	}
+	e.letters[len(e.letters)-1].inPassing = true
+}

@@ -35,6 +35,7 @@ type letter struct {
 	shard     session.ShardID
 	preferred int
 	lane      mesh.Lane
+	inPassing bool // see mesh.SendInPassing
 	message   []byte
 }
 
@@ -173,14 +174,18 @@ func (l *PacketLoop) obey() {
 
 func (l *PacketLoop) sendLetters() {
 	for _, m := range l.letters.next(lettersPerTurn) {
+		pick, send := l.mesh.Pick, l.mesh.Send
+		if m.inPassing {
+			pick, send = l.mesh.PickInPassing, l.mesh.SendInPassing
+		}
 		if m.node == 0 {
-			m.node = l.mesh.Pick(l.now, m.shard, m.preferred)
+			m.node = pick(l.now, m.shard, m.preferred)
 		}
 		if l.tap != nil {
 			l.tap.MessageSent(m.node, m.message)
 		}
 		l.askForFences(m.node)
-		l.mesh.Send(l.now, m.node, m.lane, m.message)
+		send(l.now, m.node, m.lane, m.message)
 	}
 }
 

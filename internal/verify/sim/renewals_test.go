@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 )
 
 const usualRenewingSeeds = 40
@@ -58,5 +60,19 @@ func TestFollowersOfACutOffLeaderLoseTheirWordInTime(t *testing.T) {
 		s.require(s.withRecentWord(planeA) == 0, "a replica would still take attaches")
 		s.run(2 * second)
 		s.require(len(askers) == 1, "%d replicas ask the homes", len(askers))
+	})
+}
+
+func TestRenewingOnceLeavesIdleFollowersNoLinkToAHome(t *testing.T) {
+	stage(t, "after an election", 3, renewingOnce(), func(s scene) {
+		s.within(10*second, "every replica has word", func() bool { return s.withRecentWord(planeA) == 6 })
+		nodes := s.nodesOfShard(planeA.Shard(0))
+		s.after(2*second, nodes[nodes[0].status().Leader].stallProcess())
+		s.run(15 * second)
+		for _, n := range nodes {
+			st := n.status()
+			linked := slices.ContainsFunc(st.Links, func(l admin.Link) bool { return l.Core == ground })
+			s.require(linked == (st.Leader == n.id.Replica()), "%v has the links %v", n.id, st.Links)
+		}
 	})
 }
