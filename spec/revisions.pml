@@ -1,5 +1,5 @@
 /* A signed revision of the federation file reaches a plane of three nodes, from a ground shard's leader that has it.
- * It follows internal/node/revisions.go. Nodes stop and start with their disks, and any that runs may lead while two do. */
+ * It follows internal/node/swap.go, as below level 4. Nodes stop and start with their disks, and any that runs may lead while two do. */
 #include "check.h"
 
 bit all_learn;

@@ -81,6 +81,10 @@ func printStatus(cmd *cobra.Command, status model.Status) error {
 		}
 		t.row(append([]any{name, fmt.Sprintf("%d/%d", model.ReplicasUp(s), len(s.ReplicasUp)), s.Leader, count(s.Serving), count(s.Staged), count(s.OutboxRecords)}, home...)...)
 	}
+	if len(status.Shards) == 0 { // see keepExceptions
+		t = table{}
+		t.row("Every shard's nodes are sound.")
+	}
 	if err := t.print(cmd); err != nil {
 		return err
 	}
