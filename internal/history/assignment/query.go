@@ -121,7 +121,7 @@ func Assignments(records []Record) []Assignment {
 	})
 	for i := 1; i < len(list); i++ {
 		list[i-1].earliestUnixMs = list[i].Latest().UnixMs
-		if next := &list[i-1].Began; next.Kind == Assigned {
+		if next := &list[i-1].Began; next.Kind != 0 {
 			list[i].latestUnixMs = next.UnixMs - 1
 		}
 	}
