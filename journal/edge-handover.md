@@ -55,6 +55,8 @@ Seeds 20,000 to 24,999, which had not been played before, then all held: 24,761 
 
 The first runs lost the data that was in flight on the source's feeder, in 4 of 6 plays. The target's farewell reached the source's core by the crosslink, 10 ms ahead of the anchor's last packets.
 A frozen source passes everything on, so the target now says no farewell if it has the last state. What is left is the anchor's own fence, which overtook one packet in 3 of 60 handovers at 100 packets a second. Voice is copied to the target, and loses none.
+A test allowed that packet at first. Made strict, it failed 9 of 90 plays. A core now passes on the anchor's data for 50 ms after the fence, within its lease, and none fails.
+Delaying the fence itself would also have delayed calls on board, which take other ways only then. Copying data to the target, as voice is, would double it on the feeders in every handover.
 
 A source that thawed first dropped the uplink that it had forwarded, since sending its own copy could double a packet. The target now sends those back when it gives up.
 

@@ -84,7 +84,7 @@ func (p *Path) fence(b *bearer, from session.ShardID, f *frame.Frame) {
 		p.counts.Add(stats.Unknown)
 	case !p.maySend(from, b, f):
 		p.counts.Add(stats.Stale)
-	case !p.leased(b):
+	case !p.leased(b) && !p.wasOvertaken(b, from, f):
 		p.counts.Add(stats.NoLease)
 	default:
 		if from == b.anchor && (f.Origin.Ack.By != 0 || f.Packet.Note()) {

@@ -74,6 +74,7 @@ type Path struct {
 	gateways  map[session.NodeID]overheard
 
 	notices, readings, drops, partners queue
+	justFenced                         []justFenced // oldest first
 
 	// These are the keys of the batch in hand.
 	byID          table.Batch[session.ID, *bearer]

@@ -1,6 +1,9 @@
 package servingpath
 
 import (
+	"slices"
+	"time"
+
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -18,6 +21,29 @@ import (
 
 // noLease is the lease of every bearer that has been fenced.
 var noLease mono.Time
+
+// The anchor's fence can overtake the last data that it has sent, which no other core has. An owner passes that on for overtakenFor.
+// A phone that has left rejects it, but an edge forwards it to the UE's next.
+const overtakenFor = 50 * time.Millisecond
+
+// justFenced is an epoch whose data is still passed on.
+type justFenced struct {
+	session.Ref
+	until mono.Time
+}
+
+func (p *Path) noteFenced(b *bearer) {
+	for len(p.justFenced) > 0 && p.justFenced[0].until <= p.now() {
+		p.justFenced = p.justFenced[1:]
+	}
+	p.justFenced = append(p.justFenced, justFenced{b.Ref(), min(p.now().Add(overtakenFor), *b.lease)})
+}
+
+// wasOvertaken reports whether a packet for a bearer with no lease is such data.
+func (p *Path) wasOvertaken(b *bearer, from session.ShardID, f *frame.Frame) bool {
+	isData := from == b.anchor && f.Packet.Class == frame.Data && !f.Packet.Note()
+	return isData && p.Forwarding() && slices.ContainsFunc(p.justFenced, func(j justFenced) bool { return j.Ref == b.Ref() && p.now() < j.until })
+}
 
 func fenceOf(b *bearer) *frame.Frame {
 	return &frame.Frame{Kind: frame.Fence, Origin: frame.Origin{ID: uint64(b.ID), Epoch: b.Epoch}, Address: b.Address}
@@ -42,6 +68,9 @@ func (p *Path) Fence(from session.ShardID, f *frame.Frame) {
 		return
 	}
 	if from == b.anchor || session.Same(session.Tag(f.Ticket), b.Key.Farewell()) {
+		if from == b.anchor && p.leased(b) {
+			p.noteFenced(b)
+		}
 		b.lease = &noLease
 	}
 }

@@ -52,15 +52,10 @@ func (s scene) handOverUE(sub *subscriber, to session.CoreID) {
 	s.run(2 * second)
 }
 
-// requireDownlinkOnce allows the loss of uplink, which a UE does not send between gNBs. It allows the loss of so many packets of data
-// too: the anchor's fence may overtake the last that another of its replicas has sent to the source.
-func (s scene) requireDownlinkOnce(overtaken int) {
+// requireDownlinkOnce allows the loss of uplink, which a UE does not send between gNBs.
+func (s scene) requireDownlinkOnce() {
 	s.require(len(s.packets) > 0, "nothing was sent")
 	for i, p := range s.packets {
-		if p.copies == 0 && !p.ip.Voice() && p.from == nil && overtaken > 0 {
-			overtaken--
-			continue
-		}
 		s.require(p.copies == 1 || p.from != nil && p.copies == 0, "packet %d, sent at %v, was heard %d times", i, p.sentAt, p.copies)
 	}
 }
@@ -85,7 +80,7 @@ func TestAHandoverBetweenEdgesLosesNoDownlinkAndBillsExactly(t *testing.T) {
 				s.handOverUE(a, route[1])
 				s.handOverUE(a, route[0])
 				s.hush(call)
-				s.requireDownlinkOnce(2)
+				s.requireDownlinkOnce()
 				s.requireNoSilence(a, b, 120*time.Millisecond)
 				s.requireExactBills()
 			})
