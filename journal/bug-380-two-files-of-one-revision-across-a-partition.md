@@ -26,3 +26,10 @@ Nodes whose API is on another machine's loopback do not count, or such a federat
 so a command that is killed after its offer has reached one node, which then dies, also leaves that revision to the next. Only a layout in the logs closes those.
 
 **Test.** `TestOperatorsWhoReachNoNodeInCommonWriteOneFileForARevision`, and `TestTwoFilesOfOneRevisionRaiseAWarning` for the exempt case.
+
+## In the log
+
+From level 4 on, the first ground shard's log [gives out the revisions](pulling-the-file.md), and holds the file itself. That needs only one ground node's API, and outlasts a command that is killed.
+A revocation no longer takes a revision when it has no quorum, and a repair needs that shard like any other change. So two files can share a revision only at an operator's word, `--without-majority` or `--at-once`, and no revocation is lost even then.
+
+**Test.** `TestARevocationWithNoQuorumOutlastsAnotherOperatorsRevision`, `TestOfTwoDirectoriesOneGetsARevision` and `TestPublishingSeeds`.

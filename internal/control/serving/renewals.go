@@ -21,7 +21,7 @@ import (
 // its leader asks the homes itself, with the echoes that it was passed, so recent word outlasts an election. spec/lease.pml is the model.
 
 const (
-	// ManyHomes is the most homes among which every replica asks for itself. Beyond it an idle shard would pass 0.8 Mbit/s. Below it the links are
+	// ManyHomes is the most homes among which every replica asks for itself. Beyond it an idle shard would near 1 Mbit/s. Below it the links are
 	// worth keeping: a follower's first attach at a home needs no handshake. See journal/renewing-once.md.
 	ManyHomes = 16
 	// gatherAnswersFor lets the answers of one round share a few messages.
