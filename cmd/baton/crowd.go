@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"time"
@@ -87,6 +88,7 @@ func rigCrowd(ctx context.Context, cfg *crowd.Config, dir, rigFile string) error
 	}
 	self := cfg.Plan.Crowds[cfg.Index].Gateway.Shard(0).Node(0)
 	cfg.Mesh, cfg.Turn, cfg.OwnMachine = nodes[0].Socket, topology.Turn(), topology.HasMachine(self)
+	cfg.Flight, cfg.GatewayFlight = openFlight(dir, cfg.Plan.Federation.CoreName(self.Core()), warnInLog), nodes[0].Flight
 	if cfg.Plan.Crowds[cfg.Index].Access == scenario.NR {
 		n3, err := udp.Listen(rig.Bound(links.RadioAddress(topology, self)))
 		if err != nil {
@@ -111,7 +113,9 @@ func rigCrowd(ctx context.Context, cfg *crowd.Config, dir, rigFile string) error
 	phones := phone.Config{Topology: topology, Retune: cfg.Plan.Links.Retune, Rand: rand.Reader}
 	cfg.Connect = func(observer phone.Observer, farEnds crowd.FarEnds) (crowd.Beam, crowd.Gateway, error) {
 		door, err := nodes[0].Start(farEnds)
-		return revisions.Beam(phone.NewBeam(phones, cfg.Radio, observer), topology), door, err
+		recorded := phones // the phones that are alone are left out, since each has verdicts of its own
+		recorded.Flight = cfg.Flight
+		return revisions.Beam(phone.NewBeam(recorded, cfg.Radio, observer), topology), door, err
 	}
 	cfg.Alone = func(observer phone.Observer) (crowd.Beam, udp.Socket, error) {
 		own, err := rig.OpenAlone(rigFile, topology, self)
@@ -153,10 +157,17 @@ func rigGateway(revisions *crowd.Revisions, self session.NodeID, dir, rigFile st
 	if err != nil {
 		return crowd.RouteNode{}, err
 	}
+	recorder, again := openFlight(dir, topology.NodeName(self), warnInLog), false
 	start := func(farEnds crowd.FarEnds) (crowd.Retiring, error) {
+		if again {
+			recorder.Begin(mono.Now())
+		}
+		again = true
 		latest := revisions.Load()
-		g, err := gateway.New(mesh.Config{Topology: latest, Credentials: credentials, Rand: rand.Reader}, surroundings.Socket, gateway.Deliver(farEnds))
+		g, err := gateway.New(mesh.Config{Topology: latest, Credentials: credentials, Rand: rand.Reader, Flight: recorder}, surroundings.Socket, gateway.Deliver(farEnds))
 		return revisions.Gateway(g, latest), err
 	}
-	return crowd.RouteNode{Socket: surroundings.Socket, Start: start, Struck: surroundings.Struck, Rules: surroundings.Rules}, nil
+	return crowd.RouteNode{Socket: surroundings.Socket, Flight: recorder, Start: start, Struck: surroundings.Struck, Rules: surroundings.Rules}, nil
 }
+
+func warnInLog(text string) { slog.Warn(text) }

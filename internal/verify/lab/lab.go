@@ -81,6 +81,7 @@ type run struct {
 	readers     sync.WaitGroup // of the crowds' output
 	ledgers     []*ledger      // this host's share
 	inbox       inbox
+	flights     flights
 	start       atomic.Int64 // the mono.Time at which the scenario's clock reads zero
 
 	coresInForce atomic.Int64 // as of the last reshape that has finished
@@ -133,7 +134,7 @@ func Run(ctx context.Context, o Options) (report *check.Report, err error) {
 		r.tellOthers(ctx, err)
 	}
 	r.abort(err)
-	return report, errors.Join(err, r.stopAll())
+	return report, errors.Join(err, r.stopAll(), r.flights.remove())
 }
 
 func (r *run) phases(ctx context.Context) (*check.Report, error) {
@@ -192,9 +193,10 @@ func (r *run) setUp(ctx context.Context) (err error) {
 		return err
 	}
 	r.takeShare(allowed)
-	if err := r.prepareFiles(); err != nil {
+	if err := errors.Join(r.prepareFiles(), r.listFlights()); err != nil {
 		return err
 	}
+	go r.keepGathering(ctx)
 	if err := r.openInbox(ctx); err != nil {
 		return err
 	}

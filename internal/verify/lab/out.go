@@ -47,7 +47,7 @@ func (r *run) claimOut(ctx context.Context) (release func() error, err error) {
 		r.Data = work
 	}
 	ours := []string{history.Dir(r.Out), work}
-	for _, name := range []string{logsDir, profilesDir, check.ReportFile, page.File, ComplaintsFile} {
+	for _, name := range []string{logsDir, profilesDir, check.ReportFile, check.FlightFile, page.File, ComplaintsFile} {
 		ours = append(ours, filepath.Join(r.Out, name))
 	}
 	if !exists(filepath.Join(r.Out, lockFile)) {

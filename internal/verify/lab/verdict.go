@@ -100,7 +100,7 @@ func (r *run) judge(ctx context.Context, run history.Run) (*check.Report, error)
 	if err := r.awaitBilled(ctx); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(r.stopAll(), r.recorder.Close(run)); err != nil {
+	if err := errors.Join(r.saveFlights(), r.stopAll(), r.recorder.Close(run)); err != nil {
 		return nil, err
 	}
 	r.say("checking the history")
@@ -165,7 +165,11 @@ func (r *run) merge(ctx context.Context, own *check.Summary) (*check.Report, err
 	if err := r.keepSummaries(summaries); err != nil {
 		return nil, err
 	}
-	return check.Merge(append([]*check.Summary{own}, summaries...))
+	summaries = slices.Insert(summaries, 0, own)
+	if err := check.SaveFlights(r.Out, summaries); err != nil {
+		return nil, err
+	}
+	return check.Merge(summaries)
 }
 
 // failuresOf returns what a host has told the first of, in this life or an earlier one.

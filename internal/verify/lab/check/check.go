@@ -113,16 +113,24 @@ func summarize(dir string, shareEvents uint64) (*Summary, error) {
 		return nil, err
 	}
 
+	all.Flights, err = readFlights(dir, run)
+	if err != nil {
+		return nil, err
+	}
+
 	var group errgroup.Group
 	var mu sync.Mutex
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxWorkers))
-	for _, c := range crowds {
+	for nth, c := range crowds {
 		shares := min(int(c.Totals.Events/shareEvents), len(c.Phones)) + 1
 		for i := range shares {
 			group.Go(func() error {
 				part, err := share{c, i, shares}.judge(w, accounts)
 				if err != nil {
 					return err
+				}
+				for j := range part.Silences {
+					part.Silences[j].Crowd = run.Crowds[nth]
 				}
 				mu.Lock()
 				defer mu.Unlock()

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/verify/lab/explain"
 	"baton/internal/verify/lab/history"
 )
 
@@ -38,6 +39,7 @@ func Merge(hosts []*Summary) (*Report, error) {
 	}
 	r := all.report()
 	r.Cost = cost
+	r.Silences = explain.Explain(all.Silences, all.SilenceCount, all.Flights, run.Cores, run.End-run.Start)
 	for _, host := range hosts {
 		r.Failures = append(r.Failures, host.Run.Failures...)
 	}

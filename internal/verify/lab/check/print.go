@@ -1,6 +1,7 @@
 package check
 
 import (
+	"baton/internal/verify/lab/explain"
 	"bytes"
 	"fmt"
 	"io"
@@ -54,6 +55,13 @@ func (r *Report) Print(w io.Writer) error {
 	row("  links\t%d MB radio, %d feeder, %d crosslink, %d terrestrial; the crowds took %.1f CPU s, %.1f of them as gateways",
 		links.Radio/1e6, links.Feeder/1e6, links.Crosslink/1e6, links.Terrestrial/1e6, r.Cost.CrowdCPUSeconds, r.Cost.GatewayCPUSeconds)
 	row("  overload\t%d late turns, %d packets shed", r.Cost.LateTurns, r.Cost.PacketsShed)
+	if s := r.Silences; s.Count > 0 {
+		row("silences over %v: %d; %d explained, %d stalls of the phones' own host, %d partly explained, %d not",
+			explain.Over, s.Count, s.Explained, s.OwnHost, s.Partly, s.Unexplained+s.Unexamined)
+		for _, e := range s.Worst(shownEpisodes) {
+			row("  %.2f s\t%d %s, up to %d ms\t%s\t%s", e.AtS, e.Count, e.Direction, e.LongestMs, e.Verdict, e.Cause)
+		}
+	}
 	row("promises")
 	for _, p := range r.Promises.All() {
 		switch {

@@ -1,8 +1,11 @@
 // Package check judges a lab run from its history alone, and writes the report.
-// It trusts no core's counters: only the report's cost comes from the nodes.
+// It trusts no core's counters: only the report's cost, and the causes of silences, come from the nodes.
 package check
 
-import "baton/internal/verify/lab/history"
+import (
+	"baton/internal/verify/lab/explain"
+	"baton/internal/verify/lab/history"
+)
 
 // ReportFile is the report's name in a run's output directory.
 const ReportFile = "report.json"
@@ -22,21 +25,22 @@ type Report struct {
 
 	Promises Promises `json:"promises"`
 	Figures
-	NR             NR           `json:"nr"`
-	Sessions       Sessions     `json:"sessions"`
-	Addresses      Addresses    `json:"addresses"`
-	Prepaid        Prepaid      `json:"prepaid"`
-	Attach         Attach       `json:"attach"`
-	AttachMs       Distribution `json:"attach_ms"`
-	ReshapeS       Distribution `json:"reshape_s"`
-	RevocationMs   Distribution `json:"revocation_ms"`
-	Usage          Usage        `json:"usage"`
-	Data           Data         `json:"data"`
-	DataDelayMs    Distribution `json:"data_delay_ms"`
-	GeneratorLagMs Distribution `json:"generator_lag_ms"`
-	Lab            Lab          `json:"lab"`
-	Anchors        Anchors      `json:"anchors"`
-	Cost           Cost         `json:"cost"`
+	Silences       explain.Report `json:"silences"`
+	NR             NR             `json:"nr"`
+	Sessions       Sessions       `json:"sessions"`
+	Addresses      Addresses      `json:"addresses"`
+	Prepaid        Prepaid        `json:"prepaid"`
+	Attach         Attach         `json:"attach"`
+	AttachMs       Distribution   `json:"attach_ms"`
+	ReshapeS       Distribution   `json:"reshape_s"`
+	RevocationMs   Distribution   `json:"revocation_ms"`
+	Usage          Usage          `json:"usage"`
+	Data           Data           `json:"data"`
+	DataDelayMs    Distribution   `json:"data_delay_ms"`
+	GeneratorLagMs Distribution   `json:"generator_lag_ms"`
+	Lab            Lab            `json:"lab"`
+	Anchors        Anchors        `json:"anchors"`
+	Cost           Cost           `json:"cost"`
 
 	Groups       map[string]Figures `json:"groups"`
 	Refusals     map[string]uint64  `json:"refusals" expect:"-"` // that phones were given, by cause

@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/verify/lab/explain"
 	"baton/internal/verify/lab/history"
 )
 
@@ -48,6 +49,10 @@ type Summary struct {
 	Unread         history.Histogram `json:"unread"`
 
 	Anchored map[session.ShardID]uint64 `json:"anchored"` // calls
+
+	SilenceCount uint64            `json:"silence_count"`
+	Silences     []explain.Silence `json:"silences"` // the longest of those
+	Flights      []history.Flight  `json:"flights"`
 
 	Steps   []Step         `json:"steps"`
 	Moves   map[int32]Mark `json:"moves"`
@@ -129,6 +134,7 @@ func (s *Summary) merge(o *Summary) error {
 	for i := range s.Groups {
 		s.Groups[i].merge(&o.Groups[i])
 	}
+	s.mergeSilences(o)
 	s.Phones += o.Phones
 	s.Holdings = append(s.Holdings, o.Holdings...)
 	s.Reattached += o.Reattached

@@ -36,6 +36,9 @@ func (l *life) judgeVoice() []period {
 		live = live.and(l.partner.mayTalk())
 	}
 	silences := l.silences(nil, live)
+	if slices.ContainsFunc(silences, isLong) {
+		l.noteSilences(live)
+	}
 	if l.partner != nil {
 		silences = l.partner.silences(silences, live)
 	}

@@ -11,6 +11,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 	"baton/internal/phone"
 	"baton/internal/verify/lab/history"
 	"baton/internal/verify/lab/ran"
@@ -49,6 +50,8 @@ type Config struct {
 	Clock      func() mono.Time
 	Turn       time.Duration // the longest that a node's frames wait for company
 	OwnMachine bool          // the crowd has its machine to itself, so its two loops run first
+	// Flight is the phones' recorder, and GatewayFlight that of the first gateway node. They may be nil.
+	Flight, GatewayFlight *flight.Recorder
 	// Connect makes the phones and the gateway, which send through those sockets and deliver to its arguments.
 	Connect func(phones phone.Observer, farEnds FarEnds) (Beam, Gateway, error)
 	// Alone, if there is one, makes a Beam with a socket of its own, for one phone.
@@ -66,6 +69,7 @@ type Crowd struct {
 	socket     udp.Socket
 	clock      func() mono.Time
 	beat       beat
+	stalls     flight.Loop
 	beam       Beam
 	standard   *standard    // nil unless its phones are standard UEs
 	gateway    *gatewayLoop // apart, or the two loops would write to the same cache lines
@@ -116,6 +120,7 @@ func New(cfg Config) (*Crowd, error) {
 	}
 	c.watched = slices.ContainsFunc(plan.Steps, func(s scenario.Step) bool { return s.Trigger != nil })
 	g := new(gatewayLoop)
+	c.stalls.Recorder, g.stalls.Recorder = cfg.Flight, cfg.GatewayFlight
 	c.gateway, c.receivers = g, c.prefetchReceiver
 	g.socket, g.clock, g.stationery, g.route = cfg.Mesh, cfg.Clock, newStationery(), route{nodes: cfg.Route, farEnds: g.farEnds}
 	var err error

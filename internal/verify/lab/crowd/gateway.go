@@ -12,6 +12,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 	"baton/internal/verify/lab/history"
 )
 
@@ -78,6 +79,7 @@ type gatewayLoop struct {
 	socket     udp.Socket
 	clock      func() mono.Time
 	beat       beat
+	stalls     flight.Loop
 	stationery *stationery
 	sending    []packet
 	addresses  []session.Address
@@ -102,7 +104,7 @@ func (g *gatewayLoop) run(ctx context.Context) error {
 	var notBefore, next mono.Time
 	var watch stopwatch
 	for ctx.Err() == nil && g.route.err == nil {
-		batch := g.socket.Read(notBefore, next)
+		batch := g.stalls.Read(g.socket, notBefore, next)
 		began := g.clock()
 		next = g.turn(began, batch)
 		// The far ends send at the start of each beat. Once they have, nothing more is worth a turn until the next.

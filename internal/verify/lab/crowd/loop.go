@@ -95,7 +95,7 @@ func (c *Crowd) readOrders(ctx context.Context, in io.Reader, orders chan<- orde
 func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Progress) error {
 	var notBefore, next, reported mono.Time
 	for ctx.Err() == nil {
-		batch := c.socket.Read(notBefore, next)
+		batch := c.stalls.Read(c.socket, notBefore, next)
 		began := c.clock()
 		select {
 		case o := <-orders:

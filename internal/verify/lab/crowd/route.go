@@ -6,6 +6,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 	"baton/internal/verify/lab/history"
 	"baton/internal/verify/lab/links"
 )
@@ -23,6 +24,7 @@ type Retiring interface {
 // RouteNode is one of the gateway nodes that share a crowd's route.
 type RouteNode struct {
 	Socket udp.Socket // the first node's is Config.Mesh
+	Flight *flight.Recorder
 	// Start returns the node as a process that has just started would be.
 	Start func(FarEnds) (Retiring, error)
 	// Struck reports whether the runner has that fault on the node now.
