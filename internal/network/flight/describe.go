@@ -47,6 +47,9 @@ func (e *Event) headline(name func(session.NodeID) string) string {
 	case Gate:
 		return either("sends all second legs to ", "sheds second legs to ") + name(e.Peer)
 	case Verdict:
+		if ms > 0 {
+			return fmt.Sprintf("gave up %s after %d ms", name(e.Peer), ms)
+		}
 		return either("uses ", "does not use ") + name(e.Peer)
 	case Beacons:
 		return "its phones take " + name(e.Peer) + either(" for up", " for down")

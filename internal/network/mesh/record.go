@@ -98,9 +98,12 @@ func (m *Mesh) recordSteering(now mono.Time, p *peer, old *route) {
 		was.level = level
 		m.recorder.Note(flightrec.Event{At: now, Kind: flightrec.Level, Peer: p.id, Value: uint64(level), Reason: "the room on the link"})
 	}
+	if !t.answering() { // its routes are guesses, which change many times a second for as long as it is dead
+		return
+	}
 	if relay := firstRelay(t.primary); relay != was.relays[0] && was.answered {
 		was.relays[0] = relay
-		m.recorder.Note(flightrec.Event{At: now, Kind: flightrec.Route, Peer: p.id, Other: relay, Reason: whyLeft(old)})
+		m.recorder.Note(flightrec.Event{At: now, Kind: flightrec.Route, Peer: p.id, Other: relay, Reason: whyLeft(old, t.primary)})
 	}
 	if relay := firstRelay(t.alternate); relay != was.relays[1] && now < p.busyUntil {
 		e := flightrec.Event{At: now, Kind: flightrec.Route, Peer: p.id, Other: relay, Value: 1, Reason: "the best that stands by"}
@@ -119,9 +122,9 @@ func firstRelay(r *route) session.NodeID {
 	return r.via[0]
 }
 
-func whyLeft(r *route) string {
+func whyLeft(r, primary *route) string {
 	switch {
-	case r.state != live:
+	case r.state != live, r == primary: // a guess becomes the primary before it answers
 		return "the last fell silent"
 	case r.poor():
 		return "the last was lossy or queued"
