@@ -2,10 +2,12 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -24,7 +26,6 @@ import (
 	"baton/internal/phone"
 	"baton/internal/verify/lab/crowd"
 	"baton/internal/verify/lab/history"
-	"baton/internal/verify/lab/links"
 	"baton/internal/verify/lab/ran"
 	"baton/internal/verify/lab/rig"
 	"baton/internal/verify/lab/scenario"
@@ -47,14 +48,16 @@ func crowdCommand() *cobra.Command {
 			}
 			// NGAP's coding makes much garbage, so where there are edges the collections are kept few.
 			memory.PrepareHeap(cmd.Context(), memory.LargeHeap, func() bool { return len(cfg.Plan.Edges) > 0 })
-			if err := rigCrowd(cmd.Context(), &cfg, dir, rigFile); err != nil {
+			ctx, fail := context.WithCancelCause(cmd.Context())
+			defer fail(nil)
+			if err := rigCrowd(ctx, fail, &cfg, dir, rigFile); err != nil {
 				return err
 			}
 			c, err := crowd.New(cfg)
 			if err != nil {
 				return err
 			}
-			return c.Run(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+			return c.Run(ctx, cmd.InOrStdin(), cmd.OutOrStdout())
 		},
 	}
 	flags := cmd.Flags()
@@ -66,7 +69,7 @@ func crowdCommand() *cobra.Command {
 }
 
 // rigCrowd gives a crowd its sockets, its phones and its gateway. They last as long as the process.
-func rigCrowd(ctx context.Context, cfg *crowd.Config, dir, rigFile string) error {
+func rigCrowd(ctx context.Context, fail context.CancelCauseFunc, cfg *crowd.Config, dir, rigFile string) error {
 	topology, err := deploy.Load(dir)
 	if err != nil {
 		return err
@@ -75,56 +78,91 @@ func rigCrowd(ctx context.Context, cfg *crowd.Config, dir, rigFile string) error
 		return fmt.Errorf("the scenario and the federation have no crowd %d", cfg.Index)
 	}
 	revisions := followRevisions(ctx, dir, topology)
-	var nodes []crowd.RouteNode
-	for replica := range cfg.Plan.Federation.Gateways {
-		node, err := rigGateway(revisions, cfg.Plan.Crowds[cfg.Index].Gateway.Shard(0).Node(replica), dir, rigFile)
-		if err != nil {
-			return err
-		}
-		nodes = append(nodes, node)
-	}
-	if len(nodes) > 1 {
-		cfg.Route = nodes
+	hosts, err := rig.ReadPhones(rigFile)
+	if err != nil {
+		return err
 	}
 	self := cfg.Plan.Crowds[cfg.Index].Gateway.Shard(0).Node(0)
-	cfg.Mesh, cfg.Turn, cfg.OwnMachine = nodes[0].Socket, topology.Turn(), topology.HasMachine(self)
-	cfg.Flight, cfg.GatewayFlight = openFlight(dir, cfg.Plan.Federation.CoreName(self.Core()), warnInLog), nodes[0].Flight
+	radioAddress := hosts.RadioAddress(topology, self)
+	openAnyPort := func() (*rig.Rig, error) {
+		return rig.OpenAt(rigFile, topology, self, netip.AddrPortFrom(radioAddress.Addr(), 0))
+	}
+	cfg.Turn, cfg.OwnMachine = topology.Turn(), hosts.HasMachine(topology, self)
+	cfg.Flight = openFlight(dir, cfg.Plan.Federation.CoreName(self.Core()), warnInLog)
+	var first crowd.RouteNode
+	if _, apart := hosts[self.Core()]; apart {
+		cfg.Remote, err = crowd.DialRoute(ctx, topology, self.Shard(), cfg.Flight, fail)
+		if err == nil {
+			first, err = standIn(openAnyPort)
+		}
+	} else {
+		first, err = rigRoute(cfg, revisions, self.Shard(), dir, rigFile)
+	}
+	if err != nil {
+		return err
+	}
+	cfg.Mesh, cfg.GatewayFlight = first.Socket, cmp.Or(first.Flight, cfg.Flight)
 	if cfg.Plan.Crowds[cfg.Index].Access == scenario.NR {
-		n3, err := udp.Listen(rig.Bound(links.RadioAddress(topology, self)))
+		n3, err := udp.Listen(rig.Bound(radioAddress))
 		if err != nil {
 			return err
 		}
 		n3.IgnoreMarks()
 		cfg.Radio = n3
 		cfg.RAN = func(observer ran.Observer) *ran.RAN {
-			return ran.New(ctx, ran.Config{Plan: cfg.Plan, Crowd: cfg.Index, Topology: topology, N3: n3, Rules: nodes[0].Rules}, observer)
+			return ran.New(ctx, ran.Config{Plan: cfg.Plan, Crowd: cfg.Index, Topology: topology, N3: n3, Rules: first.Rules}, observer)
 		}
 		cfg.Connect = func(_ phone.Observer, farEnds crowd.FarEnds) (crowd.Beam, crowd.Gateway, error) {
-			door, err := nodes[0].Start(farEnds)
+			door, err := first.Start(farEnds)
 			return nil, door, err
 		}
 		return nil
 	}
-	radio, err := rig.OpenRadio(rigFile, topology, self)
+	radio, err := rig.OpenAt(rigFile, topology, self, radioAddress)
 	if err != nil {
 		return err
 	}
 	cfg.Radio = radio.Socket
 	phones := phone.Config{Topology: topology, Retune: cfg.Plan.Links.Retune, Rand: rand.Reader}
 	cfg.Connect = func(observer phone.Observer, farEnds crowd.FarEnds) (crowd.Beam, crowd.Gateway, error) {
-		door, err := nodes[0].Start(farEnds)
+		door, err := first.Start(farEnds)
 		recorded := phones // the phones that are alone are left out, since each has verdicts of its own
 		recorded.Flight = cfg.Flight
 		return revisions.Beam(phone.NewBeam(recorded, cfg.Radio, observer), topology), door, err
 	}
 	cfg.Alone = func(observer phone.Observer) (crowd.Beam, udp.Socket, error) {
-		own, err := rig.OpenAlone(rigFile, topology, self)
+		own, err := openAnyPort()
 		if err != nil {
 			return nil, nil, err
 		}
 		return revisions.Beam(phone.NewBeam(phones, own.Socket, observer), topology), own.Socket, nil
 	}
 	return nil
+}
+
+// rigRoute gives a crowd gateway nodes to run in its own process, and returns the first.
+func rigRoute(cfg *crowd.Config, revisions *crowd.Revisions, gateway session.ShardID, dir, rigFile string) (crowd.RouteNode, error) {
+	var nodes []crowd.RouteNode
+	for replica := range cfg.Plan.Federation.Gateways {
+		node, err := rigGateway(revisions, gateway.Node(replica), dir, rigFile)
+		if err != nil {
+			return node, err
+		}
+		nodes = append(nodes, node)
+	}
+	if len(nodes) > 1 {
+		cfg.Route = nodes
+	}
+	return nodes[0], nil
+}
+
+// standIn takes the place of that first node where all are on other hosts. It has a socket and the links' rules, and starts nothing.
+func standIn(open func() (*rig.Rig, error)) (crowd.RouteNode, error) {
+	surroundings, err := open()
+	if err != nil {
+		return crowd.RouteNode{}, err
+	}
+	return crowd.RouteNode{Socket: surroundings.Socket, Rules: surroundings.Rules, Start: func(crowd.FarEnds) (crowd.Retiring, error) { return nil, nil }}, nil
 }
 
 // followRevisions reads the federation file whenever a reshape has replaced it.

@@ -36,6 +36,7 @@ type Loop struct {
 // Read is socket.Read. It records a long turn before it, and a return that is late for the deadline or for a datagram.
 func (l *Loop) Read(socket Reader, notBefore, until mono.Time) []udp.Datagram {
 	if l.Recorder == nil {
+		l.wokeAt = 0
 		return socket.Read(notBefore, until)
 	}
 	sleptAt := mono.Now()

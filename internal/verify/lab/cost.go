@@ -96,6 +96,11 @@ func (r *run) tally(ctx context.Context) (sum tally) {
 		sum.gatewayCPU += c.progress.GatewayCPU
 		r.mu.Unlock()
 	}
+	for _, n := range r.gateways {
+		used := n.costSoFar().present.cpu
+		sum.crowdCPU += used
+		sum.gatewayCPU += used
+	}
 	for _, n := range r.edges {
 		c := n.costSoFar()
 		sum.edgeCPU += c.past.cpu + c.present.cpu

@@ -37,7 +37,7 @@ func describeEdges(p *scenario.Plan) (cores []federation.Core) {
 }
 
 // addressEdges gives each edge its N2, its N3 and its gNBs, once every node has an address. A crowd's gNBs share its phones' socket.
-func addressEdges(p *scenario.Plan, t *federation.Topology) {
+func addressEdges(p *scenario.Plan, t *federation.Topology, phones links.Phones) {
 	var lastGNB uint32
 	for _, e := range p.Edges {
 		own, settings := t.Node(e.Node()).Address, t.Core(e.ID).Edge
@@ -45,7 +45,7 @@ func addressEdges(p *scenario.Plan, t *federation.Topology) {
 		settings.N3 = netip.AddrPortFrom(own.Addr(), own.Port()+2)
 		for _, crowd := range e.Crowds {
 			lastGNB++
-			at := links.RadioAddress(t, p.Crowds[crowd].Gateway.Shard(0).Node(0))
+			at := phones.RadioAddress(t, p.Crowds[crowd].Gateway.Shard(0).Node(0))
 			settings.GNBs = append(settings.GNBs, federation.GNB{ID: lastGNB, Address: at.Addr(), GTPPort: at.Port()})
 		}
 	}

@@ -275,6 +275,9 @@ func (r *run) setRig(change func(*rig.Setup)) error {
 	for _, n := range r.edges {
 		go n.signal(rig.Reread)
 	}
+	for _, n := range r.gateways {
+		go n.signal(rig.Reread)
+	}
 	return err
 }
 

@@ -15,7 +15,6 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/network/flight"
 	"baton/internal/verify/lab/history"
-	"baton/internal/verify/lab/links"
 )
 
 // gatherEvery is far less than a process takes to fill its flight recorder.
@@ -43,7 +42,7 @@ func (r *run) listFlights() error {
 		}
 		for replica := range r.Plan.Federation.Gateways {
 			if id := c.Gateway.Shard(0).Node(replica); placed[id] == r.HostIndex {
-				f.all = append(f.all, history.Flight{Node: id, Name: r.topology.NodeName(id), Part: history.GatewayPart, Crowd: i, InCrowd: true})
+				f.all = append(f.all, history.Flight{Node: id, Name: r.topology.NodeName(id), Part: history.GatewayPart, Crowd: i, InCrowd: !r.gatewaysApart()})
 			}
 		}
 	}
@@ -92,7 +91,7 @@ func (r *run) saveFlights() error {
 	}
 	radios := map[uint64]session.NodeID{}
 	for _, c := range r.Plan.Crowds {
-		radios[flight.PackAddress(links.RadioAddress(r.topology, c.Gateway.Shard(0).Node(0)))] = history.PhonesOf(c.Gateway)
+		radios[flight.PackAddress(r.phones.RadioAddress(r.topology, c.Gateway.Shard(0).Node(0)))] = history.PhonesOf(c.Gateway)
 	}
 	for _, e := range r.Plan.Edges {
 		radios[flight.PackAddress(r.topology.Node(e.Node()).Address)] = e.Node()

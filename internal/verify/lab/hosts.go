@@ -29,20 +29,21 @@ import (
 type Host struct {
 	Name          string
 	Nodes, Phones bool   // what it runs
+	Gateways      bool   // if set, it runs gateway nodes and nothing else
 	Site          string // if set, it runs that site's nodes in place of any others
 }
 
-// ParseHosts reads entries of the form NAME, NAME=nodes, NAME=phones and NAME=site-N.
+// ParseHosts reads entries of the form NAME, NAME=nodes, NAME=phones, NAME=gateways and NAME=site-N.
 func ParseHosts(entries []string) ([]Host, error) {
 	var hosts []Host
 	for _, entry := range entries {
 		name, role, marked := strings.Cut(entry, "=")
-		h := Host{Name: name, Nodes: !marked || role == "nodes", Phones: !marked || role == "phones"}
+		h := Host{Name: name, Nodes: !marked || role == "nodes", Phones: !marked || role == "phones", Gateways: role == "gateways"}
 		if strings.HasPrefix(role, "site-") {
 			h.Site = role
 		}
-		if name == "" || !h.Nodes && !h.Phones && h.Site == "" {
-			return nil, fmt.Errorf("host %q is not NAME, NAME=nodes, NAME=phones or NAME=site-N", entry)
+		if name == "" || !h.Nodes && !h.Phones && !h.Gateways && h.Site == "" {
+			return nil, fmt.Errorf("host %q is not NAME, NAME=nodes, NAME=phones, NAME=gateways or NAME=site-N", entry)
 		}
 		hosts = append(hosts, h)
 	}

@@ -26,6 +26,7 @@ import (
 	"baton/internal/verify/lab/check"
 	"baton/internal/verify/lab/crowd"
 	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/links"
 	"baton/internal/verify/lab/meet"
 	"baton/internal/verify/lab/rig"
 	"baton/internal/verify/lab/scenario"
@@ -74,6 +75,8 @@ type run struct {
 	recorder    *history.Recorder
 	nodes       map[session.NodeID]*node
 	edges       map[session.NodeID]*node
+	gateways    map[session.NodeID]*node // those that are processes of their own
+	phones      links.Phones
 	crowds      []*crowdProcess
 	shares      map[session.NodeID]share
 	hostOfCrowd []int
@@ -183,6 +186,10 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	r.phones, err = decide(ctx, r, "crowd-hosts", func() (links.Phones, error) { return r.phones, nil })
+	if err != nil {
+		return err
+	}
 	if r.api, err = client.Open(r.federationDir()); err != nil {
 		return err
 	}
@@ -207,9 +214,9 @@ func (r *run) setUp(ctx context.Context) (err error) {
 		r.say("THIS MACHINE IS TOO SMALL: the scenario needs about %d processors, and has %d, so calls may drop. "+
 			"Play fewer phones with --set phones.%s.count=N, or share the run with --hosts", needed, len(allowed), r.Plan.Groups[0].Name)
 	}
-	r.say("starting %d nodes, %d edges and %d crowds for %d cores", len(r.nodes), len(r.edges), len(r.crowds), r.Plan.Federation.Cores())
+	r.say("starting %d nodes, %d edges, %d gateways and %d crowds for %d cores", len(r.nodes), len(r.edges), len(r.gateways), len(r.crowds), r.Plan.Federation.Cores())
 	start := func(n *node) error { return n.start(!r.rejoined) }
-	if err := errors.Join(inParallel(r.crowds, r.startCrowd), r.eachNode(start), r.eachEdge(start)); err != nil {
+	if err := errors.Join(inParallel(r.crowds, r.startCrowd), r.eachNode(start), r.eachEdge(start), r.eachGateway(start)); err != nil {
 		return err
 	}
 	if !r.first() && len(r.crowds) > 0 {
@@ -221,6 +228,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 // takeShare works out which processes are this host's, and shares out its processors among them.
 func (r *run) takeShare(processors []int) {
 	placed := r.place(r.topology)
+	r.gateways = map[session.NodeID]*node{}
 	var own []session.NodeID
 	for id, host := range placed {
 		if host != r.HostIndex {
@@ -236,11 +244,13 @@ func (r *run) takeShare(processors []int) {
 			r.edges[id] = n
 		case !r.topology.Is(id.Core(), federation.Gateway):
 			r.nodes[id] = n
+		case r.gatewaysApart():
+			r.gateways[id] = n
 		}
 	}
 	r.shares = shareOut(r.topology, own, processors)
-	for i, c := range r.Plan.Crowds {
-		host := placed[c.Gateway.Shard(0).Node(0)]
+	for i := range r.Plan.Crowds {
+		host := r.placeCrowd(i)
 		r.hostOfCrowd = append(r.hostOfCrowd, host)
 		if host == r.HostIndex {
 			r.crowds = append(r.crowds, &crowdProcess{index: i})
@@ -370,7 +380,8 @@ func (r *run) windDown(ctx context.Context) (settled, finish mono.Time, err erro
 
 // stopAll kills whatever still runs.
 func (r *run) stopAll() error {
-	err := errors.Join(r.eachNode(func(n *node) error { return n.kill(scenario.Keep) }), r.eachEdge((*node).dismantle))
+	kill := func(n *node) error { return n.kill(scenario.Keep) }
+	err := errors.Join(r.eachNode(kill), r.eachGateway(kill), r.eachEdge((*node).dismantle))
 	for _, c := range r.crowds {
 		if c.process != nil {
 			c.kill()

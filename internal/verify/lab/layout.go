@@ -51,12 +51,16 @@ type rotation struct {
 	turn  int
 }
 
-// place returns the host of every process. The crowds, the nodes of each site that has hosts of its own, and the
+// place returns the host of every node. The gateways, the nodes of each site that has hosts of its own, and the
 // other nodes each go round their hosts in turn, so a shard's replicas are apart if there are hosts enough.
 // A lap that ends on a whole shard is followed by one that starts a host
 // further on, or some hosts would get all the first replicas, which lead.
 func (r *run) place(t *federation.Topology) map[session.NodeID]int {
 	crowds, others := &rotation{hosts: indexesOf(r.Hosts, runsPhones)}, &rotation{hosts: indexesOf(r.Hosts, runsNodes)}
+	gateways := crowds
+	if r.gatewaysApart() {
+		gateways = &rotation{hosts: indexesOf(r.Hosts, runsGateways)}
+	}
 	sites := map[string]*rotation{}
 	for _, h := range r.Hosts {
 		if h.Site != "" {
@@ -67,7 +71,7 @@ func (r *run) place(t *federation.Topology) map[session.NodeID]int {
 	for _, id := range t.Nodes() {
 		among := cmp.Or(sites[t.Node(id).Site], others)
 		if t.Is(id.Core(), federation.Gateway) {
-			among = crowds
+			among = gateways
 		}
 		if among == crowds && id.Replica() > 0 { // one process plays all the nodes of a route
 			placed[id] = placed[id.Shard().Node(0)]
@@ -115,10 +119,11 @@ func (r *run) createFederation(ctx context.Context) (*federation.Topology, error
 		case !t.Is(id.Core(), federation.Gateway):
 			node.API = node.Address.String()
 		case id.Replica() == t.Replicas(id.Shard())-1:
-			port++ // for links.RadioAddress
+			port++ // for links.Phones.RadioAddress
 		}
 	}
-	addressEdges(r.Plan, t)
+	r.phones = r.placePhones(addresses)
+	addressEdges(r.Plan, t, r.phones)
 	first := describe(r.Plan)
 	first.Bundle = t.Bundle
 	addressAsIn(t, &first)

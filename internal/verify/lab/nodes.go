@@ -25,7 +25,7 @@ import (
 // readyPatience is how long a node may take to recover and find its leader.
 const readyPatience = 90 * time.Second
 
-// node is one of this host's nodes or edges, through all its lives.
+// node is one of this host's nodes, edges or gateway processes, through all its lives.
 type node struct {
 	run  *run
 	id   session.NodeID
@@ -67,6 +67,8 @@ func (n *node) start(firstStart bool) error {
 	args := []string{"node", "--name", n.name, "--data", n.dataDir()}
 	if n.isEdge() {
 		args = []string{"edge", n.name, "--history", history.Dir(n.run.Out), "--listen", rig.Bound(n.run.topology.Node(n.id).Address).String()}
+	} else if n.run.gateways[n.id] != nil {
+		args = []string{"crowd-gateway", n.name}
 	} else if firstStart || n.unborn {
 		args = append(args, "--first-start")
 	}

@@ -102,7 +102,7 @@ func exists(path string) bool {
 // prepareFiles writes what the processes read when they start.
 func (r *run) prepareFiles() (err error) {
 	r.rig = rig.Setup{
-		Seed: r.Plan.Seed, Links: r.Plan.Links, Federation: r.Plan.Federation, WholeFile: r.wholePath(),
+		Seed: r.Plan.Seed, Links: r.Plan.Links, Federation: r.Plan.Federation, Phones: r.phones, WholeFile: r.wholePath(),
 		WatchDisk: slices.ContainsFunc(r.Plan.Steps, needsWatchedDisk),
 		Taping:    map[session.CoreID]int{}, Faults: map[int]history.Fault{},
 	}

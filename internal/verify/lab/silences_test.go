@@ -3,9 +3,14 @@ package lab_test
 import (
 	"math"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"baton/internal/base/proctest"
 	"baton/internal/verify/lab/check"
 	"baton/internal/verify/lab/explain"
 )
@@ -39,4 +44,38 @@ func TestTheReportNamesTheFaultBehindASilence(t *testing.T) {
 			requireNamed(t, start(t, "silences.yaml", "--variant", variant).report(0), pattern)
 		})
 	}
+}
+
+func TestAPauseOfTheCrowdFromOutsideIsReportedApartAndStillDropsItsCalls(t *testing.T) {
+	t.Parallel()
+	r := start(t, "silences.yaml")
+	r.await("the clock starts")
+	crowd := r.children("--index")[0]
+	time.Sleep(2 * time.Second) // the clock starts within one
+	proctest.Signal(t, crowd, syscall.SIGSTOP)
+	time.Sleep(600 * time.Millisecond)
+	if err := syscall.Kill(crowd, syscall.SIGCONT); err != nil {
+		t.Fatal(err)
+	}
+	report := r.report(0)
+	named := func(e explain.Episode) bool {
+		return e.Verdict == explain.OwnHost && e.Kind == "stall" && e.LongestMs > 400
+	}
+	if !slices.ContainsFunc(report.Silences.Episodes, named) || report.Calls.Dropped != report.Calls.Count {
+		t.Errorf("the calls are %+v, and the silences %+v", report.Calls, report.Silences)
+	}
+}
+
+func TestGatewaysRunOnHostsOfTheirOwnAndTheirRecordersAreGathered(t *testing.T) {
+	t.Parallel()
+	hosts, port := manyHosts("phones", "nodes", "gateways", "gateways")
+	var all []*labRun
+	for i := range 4 {
+		all = append(all, start(t, "silences.yaml", "--variant", "killed-gateway", "--hosts", hosts, "--port", port, "--host-index", strconv.Itoa(i)))
+	}
+	for _, r := range all {
+		requireNamed(t, r.report(0), "explained|down|gateway|NODE")
+	}
+	all[3].await("1 gateways and 0 crowds")
+	checkAgain(t, all[0])
 }

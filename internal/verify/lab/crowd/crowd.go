@@ -60,6 +60,8 @@ type Config struct {
 	RAN func(ran.Observer) *ran.RAN
 	// Route, if there is one, takes the place of that gateway.
 	Route []RouteNode
+	// Remote, if there is one, does too. Mesh then only wakes its loop.
+	Remote *RemoteRoute
 }
 
 // Crowd is some phones and their far ends. One goroutine drives it, and another its gateway.
@@ -119,7 +121,7 @@ func New(cfg Config) (*Crowd, error) {
 		storms:     make([]Storm, len(plan.Storms)),
 	}
 	c.watched = slices.ContainsFunc(plan.Steps, func(s scenario.Step) bool { return s.Trigger != nil })
-	g := new(gatewayLoop)
+	g := &gatewayLoop{gather: soonGather}
 	c.stalls.Recorder, g.stalls.Recorder = cfg.Flight, cfg.GatewayFlight
 	c.gateway, c.receivers = g, c.prefetchReceiver
 	g.socket, g.clock, g.stationery, g.route = cfg.Mesh, cfg.Clock, newStationery(), route{nodes: cfg.Route, farEnds: g.farEnds}
@@ -133,6 +135,9 @@ func New(cfg Config) (*Crowd, error) {
 	}
 	if cfg.Route != nil {
 		g.gateway = &g.route
+	}
+	if cfg.Remote != nil {
+		g.gateway, cfg.Remote.farEnds = cfg.Remote, g.farEnds
 	}
 	phones := slices.Collect(plan.PhonesOf(cfg.Index))
 	if len(phones) == 0 {

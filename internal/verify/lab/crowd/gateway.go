@@ -80,6 +80,7 @@ type gatewayLoop struct {
 	clock      func() mono.Time
 	beat       beat
 	stalls     flight.Loop
+	gather     time.Duration // the least between turns
 	stationery *stationery
 	sending    []packet
 	addresses  []session.Address
@@ -104,11 +105,14 @@ func (g *gatewayLoop) run(ctx context.Context) error {
 	var notBefore, next mono.Time
 	var watch stopwatch
 	for ctx.Err() == nil && g.route.err == nil {
+		if len(g.route.nodes) > 0 {
+			g.stalls.Recorder = g.route.nodes[0].recorder()
+		}
 		batch := g.stalls.Read(g.socket, notBefore, next)
 		began := g.clock()
 		next = g.turn(began, batch)
 		// The far ends send at the start of each beat. Once they have, nothing more is worth a turn until the next.
-		if notBefore = began.Add(soonGather); len(g.sending) > 0 {
+		if notBefore = began.Add(g.gather); len(g.sending) > 0 {
 			notBefore = g.beat.after(began)
 		}
 		g.spare = g.beat.after(began).Sub(g.clock())

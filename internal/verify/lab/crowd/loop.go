@@ -124,7 +124,7 @@ func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Pr
 		}
 		next = min(next, c.nextReport(reported))
 	}
-	return ctx.Err()
+	return context.Cause(ctx)
 }
 
 func (c *Crowd) nextReport(last mono.Time) mono.Time {

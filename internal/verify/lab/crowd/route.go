@@ -36,6 +36,14 @@ type RouteNode struct {
 	stopping bool
 }
 
+// recorder returns nil while the node is down, so that its loop leaves no sign of life.
+func (n *RouteNode) recorder() *flight.Recorder {
+	if n.running == nil {
+		return nil
+	}
+	return n.Flight
+}
+
 // route is a Gateway made of several nodes, which it kills, stops and starts as the runner says.
 // As the data network, it shares the phones' addresses among those that run.
 type route struct {
@@ -69,10 +77,15 @@ func (r *route) obey(now mono.Time, n *RouteNode) {
 
 func (r *route) Expect([]session.Address) {}
 
-func (r *route) SendPacket(now mono.Time, ip []byte) {
+// entrance returns which of so many nodes is the data network's choice for a packet, after that many that it passes over.
+func entrance(ip []byte, passed, nodes int) int {
 	const spread = 7 // so that the shares do not follow those of the anchor's replicas
+	return (int(session.Packet(ip).Destination())/spread + passed) % nodes
+}
+
+func (r *route) SendPacket(now mono.Time, ip []byte) {
 	for i := range r.nodes {
-		if n := &r.nodes[(int(session.Packet(ip).Destination())/spread+i)%len(r.nodes)]; n.running != nil && !n.stopping {
+		if n := &r.nodes[entrance(ip, i, len(r.nodes))]; n.running != nil && !n.stopping {
 			n.running.SendPacket(now, ip)
 			return
 		}

@@ -26,6 +26,7 @@ const (
 	servingHop = "serving"
 	anchorHop  = "anchor"
 	gatewayHop = "gateway"
+	farEndHop  = "far end"
 )
 
 // stop is one process on a call's way.
@@ -44,8 +45,13 @@ func (ev *evidence) pathOf(s *Silence) path {
 		s.Speaker.Serving[0].Core() == s.Listener.Serving[0].Core()
 	down := ev.hopsOf(s.Listener, s.Crowd, onBoard)
 	slices.Reverse(down)
+	up := ev.hopsOf(s.Speaker, s.Crowd, onBoard)
+	// A far end speaks from its crowd's process. What it hears is timed at the gateway.
+	if s.Speaker == nil && slices.ContainsFunc(ev.gateways[s.Crowd], func(n session.NodeID) bool { return ev.process(n) == n }) {
+		up = slices.Insert(up, 0, []stop{{node: ev.phones[s.Crowd], hop: farEndHop, legs: allLegs}})
+	}
 	var p path
-	for step, hop := range slices.Concat(ev.hopsOf(s.Speaker, s.Crowd, onBoard), down) {
+	for step, hop := range slices.Concat(up, down) {
 		for _, one := range hop {
 			one.step = step
 			p = append(p, one)
@@ -122,8 +128,8 @@ func (s *suspect) struck() legs {
 func (p path) place(at stop, f *finding) (suspect, bool) {
 	var inward, outward bool
 	switch f.Kind {
-	case flight.Gap:
-		inward = true
+	case flight.Gap: // a far end knows its way to a gateway only by what comes back
+		inward, outward = true, at.hop == farEndHop
 	case flight.Gate, flight.Route:
 		outward = true
 	case flight.Level:

@@ -22,6 +22,7 @@ const (
 
 // line holds the datagrams that are on their way to one socket. It is told the time.
 type line struct {
+	phones   Phones
 	self     session.NodeID
 	siteOf   func(session.NodeID) int
 	rand     *rand.Rand
@@ -113,18 +114,12 @@ func (p *parcel) before(q *parcel) bool {
 
 func newLine(cfg Config) *line {
 	l := &line{
-		self: cfg.Self, siteOf: cfg.SiteOf,
+		self: cfg.Self, siteOf: cfg.SiteOf, phones: cfg.Phones,
 		rand:  rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Self))),
 		peers: map[uint64]*peer{}, queues: map[queueKey]*queue{},
 	}
 	l.configure(0, cfg.Topology, &cfg.Rules)
 	return l
-}
-
-// RadioAddress returns where a crowd's phones are: at the port after the last of its gateway's nodes.
-func RadioAddress(t *federation.Topology, gateway session.NodeID) netip.AddrPort {
-	last := t.Node(gateway.Shard().Node(t.Replicas(gateway.Shard()) - 1)).Address
-	return netip.AddrPortFrom(last.Addr(), last.Port()+1)
 }
 
 func addressKey(a netip.AddrPort) uint64 {
@@ -177,7 +172,7 @@ func (l *line) configure(now mono.Time, t *federation.Topology, rules *Rules) {
 		}
 		p := l.peers[key]
 		if t.Is(n.Core(), federation.Gateway) && n.Replica() == 0 {
-			if radio := addressKey(RadioAddress(t, n)); l.peers[radio] == nil {
+			if radio := addressKey(l.phones.RadioAddress(t, n)); l.peers[radio] == nil {
 				l.peers[radio] = p
 			}
 		}

@@ -31,6 +31,7 @@ type Config struct {
 	Topology *federation.Topology
 	Self     session.NodeID           // a node, or a gateway with or without phones
 	SiteOf   func(session.NodeID) int // of a ground node, from 1; zero for a plane's
+	Phones   Phones
 	Seed     uint64
 	Rules    Rules
 }

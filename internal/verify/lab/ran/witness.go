@@ -55,6 +55,7 @@ type Witness struct {
 	Edge     session.NodeID
 	RigFile  string
 
+	phones   links.Phones
 	proxy    *proxy.Proxy
 	n3       udp.Socket
 	serials  []uint64  // by crowd
@@ -86,6 +87,7 @@ func (w *Witness) Shape(conn *udp.Conn) (host.Socket, error) {
 	if err != nil {
 		return nil, err
 	}
+	w.phones = surroundings.Phones
 	return witnessSocket{surroundings.Socket, w}, nil
 }
 
@@ -137,6 +139,6 @@ func (w *Witness) settle(e unsent) bool {
 	crowd := w.Plan.CrowdOf(number)
 	w.datagram = wire.Append(append(w.datagram[:0], noteMark), &note{w.serials[crowd], imsi, e.Event})
 	w.serials[crowd]++
-	w.n3.Send(links.RadioAddress(w.Topology, w.Plan.Crowds[crowd].Gateway.Shard(0).Node(0)), w.datagram)
+	w.n3.Send(w.phones.RadioAddress(w.Topology, w.Plan.Crowds[crowd].Gateway.Shard(0).Node(0)), w.datagram)
 	return true
 }

@@ -42,6 +42,7 @@ type Setup struct {
 	Seed       uint64
 	Links      scenario.Links
 	Federation scenario.Federation
+	Phones     links.Phones
 	WholeFile  string                 // the path of a federation file that has the nodes of all reshapes too, or empty
 	WatchDisk  bool                   // some fault needs the disk that knows what was synced
 	Profiles   string                 // the directory for CPU and heap profiles, or empty for none
@@ -93,6 +94,7 @@ type Rig struct {
 	FS        vfs.FS
 	WallClock func() time.Time
 	ViaHome   bool
+	Phones    links.Phones
 
 	self    session.NodeID
 	name    string
@@ -107,20 +109,20 @@ type Rig struct {
 
 // Open binds the address of a node or a gateway, and follows the rig file from then on.
 func Open(rigFile string, t *federation.Topology, self session.NodeID) (*Rig, error) {
-	return open(rigFile, t, self, t.Node(self).Address)
+	return OpenAt(rigFile, t, self, t.Node(self).Address)
 }
 
-// OpenRadio does the same for the phones of the crowd whose first gateway node is self.
-func OpenRadio(rigFile string, t *federation.Topology, self session.NodeID) (*Rig, error) {
-	return open(rigFile, t, self, links.RadioAddress(t, self))
+// ReadPhones returns where the crowds are.
+func ReadPhones(rigFile string) (links.Phones, error) {
+	setup, err := load(rigFile)
+	if err != nil {
+		return nil, err
+	}
+	return setup.Phones, nil
 }
 
-// OpenAlone does the same for one of those phones, on a port that the kernel picks.
-func OpenAlone(rigFile string, t *federation.Topology, self session.NodeID) (*Rig, error) {
-	return open(rigFile, t, self, netip.AddrPortFrom(t.Node(self).Address.Addr(), 0))
-}
-
-func open(rigFile string, t *federation.Topology, self session.NodeID, address netip.AddrPort) (*Rig, error) {
+// OpenAt is Open at another address, for the phones of the crowd whose first gateway node is self. Its port may be zero.
+func OpenAt(rigFile string, t *federation.Topology, self session.NodeID, address netip.AddrPort) (*Rig, error) {
 	conn, err := udp.Listen(Bound(address))
 	if err != nil {
 		return nil, err
@@ -140,8 +142,15 @@ func Surround(rigFile string, t *federation.Topology, self session.NodeID, conn 
 	if err != nil {
 		return nil, err
 	}
-	r := &Rig{FS: vfs.Default, ViaHome: setup.Federation.ViaHome, self: self, name: t.NodeName(self), applied: setup}
+	r := &Rig{FS: vfs.Default, ViaHome: setup.Federation.ViaHome, Phones: setup.Phones, self: self, name: t.NodeName(self), applied: setup}
 	r.spare = t.Is(self.Core(), federation.Gateway) && (self.Replica() > 0 || conn.LocalAddr().Port() != t.Node(self).Address.Port())
+	if _, apart := setup.Phones[self.Core()]; apart {
+		isRadio := conn.LocalAddr().Port() == setup.Phones.RadioAddress(t, self).Port()
+		r.spare = !isRadio && conn.LocalAddr().Port() != t.Node(self).Address.Port()
+		if isRadio {
+			r.name = t.Core(self.Core()).Name
+		}
+	}
 	r.WallClock = func() time.Time { return time.Now().Add(time.Duration(r.skew.Load())) }
 	if setup.WatchDisk && !t.Stateless(self) {
 		if r.disk, err = newDisk(marksDir(rigFile, r.name)); err != nil {
@@ -154,7 +163,7 @@ func Surround(rigFile string, t *federation.Topology, self session.NodeID, conn 
 			return nil, err
 		}
 	}
-	r.Socket = links.Shape(conn, links.Config{Topology: t, Self: self, SiteOf: setup.Federation.SiteOf, Seed: setup.Seed, Rules: setup.rules()})
+	r.Socket = links.Shape(conn, links.Config{Topology: t, Self: self, SiteOf: setup.Federation.SiteOf, Phones: setup.Phones, Seed: setup.Seed, Rules: setup.rules()})
 	if err := r.apply(setup); err != nil {
 		return nil, err
 	}

@@ -15,6 +15,6 @@ variants:
     events: [{at: 2s, for: 600ms, cut: {a: planes, b: ground}}]
   killed-gateway:
     set: {federation.gateways: 2, links.feeder: 50ms}
-    events: [{at: 2s, for: 1s, kill_gateway: {node: 1}}]
+    events: [{at: 2s, for: 1s, kill_gateway: {node: 0}}]
   stalled-crowd:
     events: [{at: 2s, for: 600ms, stall: {core: phones}}]
