@@ -1,3 +1,5 @@
+//go:build !flaws
+
 package lab_test
 
 import (
