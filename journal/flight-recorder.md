@@ -15,7 +15,17 @@ A scenario with one sick anchor replica passes on one machine. Earlier hunts eac
 Kinds and reasons are stored as text, so a new one needs no table, and an old binary reads a new ring. The subscriber's history shares only the purpose: it is by subscriber, on disk and in the control loop.
 A ring is kept after a clean stop too, or restarting a sick node would destroy the evidence.
 
-COST
+## Cost
+
+`bench/frames` with 1,500 calls for 8 s, on two processors of a busy machine. The builds ran in turn, and the one without has no recorder at all.
+
+| processor seconds | without | with | mean |
+|---|---|---|---|
+| Nodes | 5.01, 4.65, 4.82 | 5.14, 4.71, 4.76 | +0.9% |
+| Crowd and gateway | 3.54, 3.35, 3.39 | 3.61, 3.25, 3.36 | -0.6% |
+
+One build's runs differ by 8%, so that shows only that the cost is small. By the package's benchmarks an event takes 128 ns, a radio datagram 17 ns, and a turn 477 ns: 0.05% of a processor at 1,000 turns a second.
+Those runs recorded 21 to 28 events in all.
 
 ## Naming a cause
 
@@ -40,7 +50,8 @@ About 70% of the peak's silences under faults lay on a stall of a crowd's host, 
 
 A stall of the crowd's process still silences its calls, since it plays their phones. That is `own_host`.
 
-REHEARSAL
+On three hosts of one machine, `gateway-nodes` with 600 phones and two gateway nodes kept its bounds, and billed nothing that was not delivered. All 179 silences were put down to the killed node.
+A run with standard UEs left the 100 silences of a killed edge `unexplained`, which exposed [bug 600](bug-600-standard-ues-judged-as-native.md). Nothing has run on separate machines, or above 1,500 calls.
 
 ## What to look for on many machines
 
