@@ -17,6 +17,7 @@ import (
 	"baton/internal/verify/lab/history"
 	"baton/internal/verify/lab/meet"
 	"baton/internal/verify/lab/page"
+	"baton/internal/verify/lab/scenario"
 )
 
 // farewell is how long the first host waits for one that a fault from outside may have taken.
@@ -52,6 +53,11 @@ func (r *run) describeRun(settled, finish mono.Time, cost history.Cost) history.
 	for i, f := range run.Faults {
 		if f.Until == mono.Never {
 			run.Faults[i].Until = max(run.End, f.From)
+		}
+	}
+	for i, g := range p.Groups {
+		if g.Access == scenario.NR {
+			run.Standard = append(run.Standard, i)
 		}
 	}
 	for _, c := range r.crowds {
