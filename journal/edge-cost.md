@@ -56,6 +56,7 @@ We blamed the scheduler for the idle fifth, and it was our own admission. We als
 ## What is left
 
 The loop is the limit: it takes 0.8 of a processor or more while the other has 0.4. Two mistakes showed only in a storm. Handover Notify waited 250 ms behind pages, and now has a queue of its own.
-And with 2,048 datagrams a turn, a full loop left signalling so little that a storm stood still for 5 s; the likely cause, since the bound is now an eighth of that.
+And with 2,048 datagrams a turn, a full loop left signalling too little: `standard-storm` stood still for 5 s, and dropped every call. With 256 it dropped none.
+That is one run each, and the first also had the lab's notes on N3 overtaken by marked voice, which showed as a false epoch 0.
 
 The next step is two loops that split the UEs, or sealing NAS in the writers (7% of the loop), or smaller books for a plain call (10%).
