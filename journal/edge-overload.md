@@ -19,3 +19,4 @@ An edge took every registration as it came, up to 20,000, and rejected the rest.
 
 In the second the edge stood idle while the rejected stayed away. So each is now given a later time than the last, 5,000 to the second.
 Overload Start also flapped, ten times, because the queue's oldest was still old when it had halved. Only those that came since the last Stop count now.
+`TestOverload` plays both rules. The surge has not been timed again since.
