@@ -19,3 +19,15 @@ A rescue also gave the session up whenever the profile had changed since the che
 
 **Bug 556** came from the lab, since the simulation excuses a UE whose holder is out of reach. An edge whose own core was dead heard no other edge for 3 s, and told 8 to 19 of 800 UEs to register again, which it could not do for them.
 It now only releases them. `TestAnEdgeThatIsCutOffTellsNoStrangerToGiveUpItsSession`.
+
+## 20,000 more seeds
+
+Seeds 10,000 to 29,999 then gave 18 failures. None used a NAS COUNT twice or doubled a packet.
+
+| seeds | what happened | outcome |
+|---|---|---|
+| 1 | **Bug 557.** A prepaid sender overspent by 520 bytes. A source that had thawed told it that some packets were lost, and the target then delivered them. | A source answers no CLOSE while its UE is lent. `TestASourceThatHasThawedCallsNoPacketLostThatItsTargetMayTake` |
+| 15 | A UE had to register again. Of the nine that were read, most had little credit and were lent to a target that never answered. Two had begun a registration of their own, and one had left in the middle of a rescue. | All three are limits. The check excuses the first two. |
+| 1 | A short bill, after the sender's edge had lost its machine | The check had booked the packets to the edge that the UE was at when it queued them. |
+
+The first of those limits could go. The home knows when a target's core has dropped a grant that it never woke. If it said so, the source could go on from its own books, whatever the credit.

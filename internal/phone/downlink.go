@@ -44,8 +44,9 @@ func (s *source) mayCount(credit session.Version) bool {
 }
 
 // answerClose raises the floor of another phone's flow, and tells it what has been taken.
+// A phone that may have left for another edge does not: that may yet take the packets which this one would call lost.
 func (b *Beam) answerClose(p *phone, origin *frame.Origin, note *frame.Packet, m *frame.Close) {
-	if p.state != served || !origin.Phone() {
+	if p.state != served || !origin.Phone() || b.mayHaveLeft(p) {
 		return
 	}
 	s := b.sourceOf(p, origin, note)

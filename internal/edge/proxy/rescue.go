@@ -84,6 +84,9 @@ func (p *Proxy) vectorGiven(m *peer.Vector) {
 
 // dropCopy ends a UE that is out of date, with no word to any core: its session may live on elsewhere.
 func (p *Proxy) dropCopy(u *ue, cause session.Cause) {
+	if p.witness != nil {
+		p.witness.Event(p.now, u.id, phone.Event{Kind: phone.Ended, Cause: cause})
+	}
 	p.emit(u, Event{Kind: Ended, Cause: cause})
 	p.beam.Hold(u.id.index())
 	p.cancel(u)

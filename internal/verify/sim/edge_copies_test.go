@@ -55,13 +55,8 @@ func TestAUEWithLittleCreditKeepsItsSessionWheneverItsSourceIsCutOff(t *testing.
 func TestATargetThatWasPausedDoesNotAnswerAUEThatItHasGivenBack(t *testing.T) {
 	stage(t, "idle", 2, withWholeEdges(), func(s scene) {
 		a := s.registered(planeA)
-		a.handset.radio.goIdle()
-		source, target := a.holder, s.edges[2]
-		s.announce(planeA, planeB, a.cell, second, second)
-		for end := s.now + 5*second; source.lent() == 0; s.run(ms) {
-			s.require(s.now < end, "the idle UE is not moved")
-		}
-		resume := target.stall()
+		source := s.lendIdle(a)
+		resume := s.edges[2].stall()
 		source.proxy.Cancel(source.now(), source.lent())
 		source.wake()
 		s.setCover(a, cover{planeB, never})
@@ -71,6 +66,33 @@ func TestATargetThatWasPausedDoesNotAnswerAUEThatItHasGivenBack(t *testing.T) {
 		resume()
 		s.within(5*second, "the UE's packet arrives", func() bool { return a.up.taken > 0 })
 		s.require(a.handset.radio.(*nrUE).Sessions == 1, "the UE has a new session")
+	})
+}
+
+// Bug 557. The source has passed the packets on, and has then thawed.
+func TestASourceThatHasThawedCallsNoPacketLostThatItsTargetMayTake(t *testing.T) {
+	stage(t, "from a prepaid phone", 2, withWholeEdges(), func(s scene) {
+		a, sender := s.registered(planeA), s.attached(ground)
+		s.send(a, sender, pingFlow)
+		s.run(second)
+		s.edit(sender, admin.Change{Action: admin.SetBalance, Bytes: 6000})
+		sendFive := func(to *subscriber) {
+			for range 5 {
+				s.send(sender, to, flow{bytes: 1000})
+			}
+		}
+		source := s.lendIdle(a)
+		resume := s.edges[2].stall()
+		s.setCover(a, cover{planeB, never})
+		sendFive(a)
+		s.run(200 * ms)
+		s.after(4*second, s.cutOff(source.edgeNode))
+		source.proxy.Cancel(source.now(), source.lent())
+		s.run(1500 * ms)
+		sendFive(nil)
+		resume()
+		s.within(3*second, "the UE has the packets", func() bool { return a.down.taken >= 5000 })
+		s.requireExactBills()
 	})
 }
 
@@ -105,6 +127,16 @@ func TestARevokedEdgeCarriesNothingMoreAndItsUEsAreServedElsewhere(t *testing.T)
 		s.hush(talks...)
 		s.requireNoSilence(bystander, nil, 100*ms)
 	})
+}
+
+// lendIdle lets time pass until an edge of planeA has sent planeB's the last state of an idle UE. It returns the first.
+func (s scene) lendIdle(sub *subscriber) *site {
+	sub.handset.radio.goIdle()
+	s.announce(planeA, planeB, sub.cell, second, second)
+	for end := s.now + 5*second; sub.holder.lent() == 0; s.run(ms) {
+		s.require(s.now < end, "the idle UE is not moved")
+	}
+	return sub.holder
 }
 
 // lent returns a UE that the edge has lent, or zero.

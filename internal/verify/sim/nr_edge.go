@@ -204,8 +204,10 @@ func (s *site) Event(_ mono.Time, ue proxy.UE, e phone.Event) {
 			sub.renouncedBelow, h.counter, sub.holder = e.NextEpoch, c.counter, s
 		}
 	case phone.Ended:
-		if e.Cause == session.CauseSessionGone && c.stamp.Epoch == 0 && sub.prepaid != nil {
-			s.w.mark("a checkpoint is too old for a rescue")
+		outdated := e.Cause == session.CauseSessionGone && c.stamp.Epoch == 0
+		unreturned := s.proxy.LentTo(ue) != 0 && c.stamp.Epoch >= sub.renouncedBelow
+		if sub.prepaid != nil && (outdated || unreturned) {
+			s.w.mark("a prepaid UE cannot be rescued")
 			sub.mayLoseSession = true
 		}
 	default:

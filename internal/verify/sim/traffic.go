@@ -186,6 +186,9 @@ func (w *world) taken(by *subscriber, c *counter, carried session.Epoch, ip sess
 		w.fail("each_once", "%v is taken twice: by %s and by %s", p, p.takenBy.name, c.name)
 	}
 	p.takenBy = c
+	if p.from != nil && p.from.holder != nil { // a UE keeps a packet until some edge serves it
+		p.sender = p.from.handset.counter
+	}
 	if p.from != nil {
 		w.checkFence(c, origin{p.from, ip.Source()}, carried, p)
 	}
