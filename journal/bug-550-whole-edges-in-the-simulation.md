@@ -1,4 +1,4 @@
-# Bugs 550 to 554: what whole edges in the simulation found
+# Bugs 550 to 558: what whole edges in the simulation found
 
 The simulation had run only an edge's proxy, under a model of the rest. The edge's own tests had two edges, sound nodes and no cuts. `TestWholeEdgeSeeds` runs the product's NAS, NGAP and GTP-U
 against `verify/nr`, among all the other faults. A seed costs 0.4 s of a processor, no more than before: the nodes are most of it.
@@ -27,7 +27,10 @@ Seeds 10,000 to 29,999 then gave 18 failures. None used a NAS COUNT twice or dou
 | seeds | what happened | outcome |
 |---|---|---|
 | 1 | **Bug 557.** A prepaid sender overspent by 520 bytes. A source that had thawed told it that some packets were lost, and the target then delivered them. | A source answers no CLOSE while its UE is lent. `TestASourceThatHasThawedCallsNoPacketLostThatItsTargetMayTake` |
-| 15 | A UE had to register again. Of the nine that were read, most had little credit and were lent to a target that never answered. Two had begun a registration of their own, and one had left in the middle of a rescue. | All three are limits. The check excuses the first two. |
+| 15 | A UE had to register again. Of the nine that were read, six had little credit and seem to have been lent to a target that never answered. Two had begun a registration of their own, and one had left in the middle of a rescue. | All three are limits. The check excuses the first two. |
+| 1 | **Bug 558.** A UE could never leave the edge that had rescued it. That had asked for two secrets and woken the first, and the home refused every other edge an epoch below the second. | The home goes by the first. `TestARescuerThatWakesTheFirstOfTwoSecretsCanHandItsUEOn` |
 | 1 | A short bill, after the sender's edge had lost its machine | The check had booked the packets to the edge that the UE was at when it queued them. |
+
+The 20,000 were not played again after those changes.
 
 The first of those limits could go. The home knows when a target's core has dropped a grant that it never woke. If it said so, the source could go on from its own books, whatever the credit.

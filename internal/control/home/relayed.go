@@ -135,7 +135,7 @@ func (s *State) GiveSecret(g *GiveSecret) *peer.Secret {
 		}
 		k.latest, k.shown, k.edge, k.number = e, g.Held.Epoch, g.Edge, g.Number
 		l.noteGiven(given{e, g.Edge})
-		if g.Rescue {
+		if repeated := g.Edge == k.rescuer && g.Held.Epoch < k.rescued; g.Rescue && !repeated { // it may yet wake the first that it was given
 			k.rescuer, k.rescued = g.Edge, e
 		}
 	}

@@ -159,3 +159,23 @@ func TestOnceAUEIsRescuedItsOldEdgeGetsNoOtherSecret(t *testing.T) {
 	f.require(f.GiveSecret(f.request(first, sourceEdge, source)).Cause == session.CauseMovedOn, "the old edge is given a secret")
 	f.nextSecret(first, targetEdge, target)
 }
+
+// Bug 558. The offer for the first secret came just after the rescuer had asked for another.
+func TestARescuerThatWakesTheFirstOfTwoSecretsCanHandItsUEOn(t *testing.T) {
+	f := newFixture(t)
+	_, held := f.register()
+	var first *peer.Secret
+	for range 2 {
+		request := f.request(held, targetEdge, target)
+		request.Rescue = true
+		answer := f.GiveSecret(request)
+		f.require(answer.Cause == session.CauseNone, "the rescuer is refused: %v", answer.Cause)
+		if first == nil {
+			first = answer
+		}
+	}
+	next := f.request(heldSecret{first.Grant, first.Secret}, sourceEdge, source)
+	_, cause := f.vetHolder(next.Edge, next.Held, next.Number, next.Tag)
+	f.require(cause == session.CauseNone, "the UE's next edge is refused: %v", cause)
+	f.require(f.GiveSecret(f.request(held, sourceEdge, source)).Cause == session.CauseMovedOn, "the old copy is not refused")
+}
