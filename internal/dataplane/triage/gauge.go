@@ -109,12 +109,13 @@ func (q *Gauge) close(settling, sheds bool) {
 		q.losingFor = 0
 	}
 	keep := float64(remembered) / float64(remembered+max(w.span, w.busy))
+	s := &q.shedding
+	s.span *= keep
 	if q.losingFor > LateAfter { // every call is about to drop, so this is no passing spell
 		keep = 0.5
 	}
 	q.carried, q.busy = q.carried*keep, q.busy*keep
-	s := &q.shedding
-	s.carried, s.busy, s.span = s.carried*keep, s.busy*keep, s.span*keep
+	s.carried, s.busy = s.carried*keep, s.busy*keep
 	if sheds {
 		s.carried, s.busy, s.span = s.carried+float64(w.carried), s.busy+w.busy.Seconds(), s.span+min(w.span, longestTurn).Seconds()
 	}

@@ -1,0 +1,72 @@
+# Admitting calls by budget
+
+**Problem.** Past its limit a shard shed calls by a hash of their addresses, so arrivals cost the calls that were there first ([bug 95](bug-095-overload.md)).
+In `thin-target.yaml`, 9,000 calls move to a plane that has 1,000, and whose links hold about 2,750. With the [throttle](bug-392-signalling-shares-the-voices-loss.md) alone, 798 of the settled calls dropped, none was clear, and 1,100 were clear in all.
+
+Shedding afterwards had been tried six ways, on a shard with processors for about 2,500 calls of 10,000. It kept 587 to 1,014 as it was; 649 to 1,623 with backoff; 1,015 with a level led by the queue;
+227 by thinning every call; 398 and 509 by refusing the uplink alone; 968 and 1,533 by ending both directions.
+
+## Where to decide
+
+| option | verdict |
+|---|---|
+| In READY, at the target's leader | It covers only handovers, the leader does not know who is in a call, and an edge's UEs move with no READY. |
+| Places in the log | A place decides no owner, and a new call would wait for a disk. |
+| Every replica knows every call | Exact, but siblings would always exchange frames, and the mesh has less patience with such peers. |
+| A call's age in its packets, so that every hop sheds the newest | Old phones do not write it, and a call that is old at its source must be new at its target. |
+| Measure a link ahead, by the spacing of a train of datagrams | Not built. Hosts batch datagrams, and a wrong figure would refuse calls on a sound link. |
+| The replica of the first leg decides, and replicas swap counts near a limit | Chosen. With room to spare, all that is sent is one question and answer on each leg of a moving call. The mark that origins already put on a new call tells it from one that has changed replicas, so a restart loses nothing. |
+
+A refusal must stop the downlink at the anchor. A gateway's own backoff lets three frames through at each try, which at ten times the budget is a quarter of the link (reasoned).
+
+Counts are a tick or two old. With an equal share of the room for each replica, a burst overshoots, so each takes half a share, and a call that finds that spent is carried and asks again.
+Rounding that share up still overshot a budget of 12, and taking the excess back left 9 clear. So the last places go one at a time.
+
+## Finding a link's room
+
+Nobody tells the plane of `thin-target` its rate. Arrivals add 60% of the link each second, so its 100 ms queue overflows about 350 ms after it first shows.
+The trials were played on the whole simulation, with 24 settled calls and 216 arriving on pipes for about 110, and in the lab. Each row adds to the one before.
+
+| trial | simulation: settled calls clear, by seed | lab: settled clear; all clear |
+|---|---|---|
+| The shard cuts together, to 90% of what fits, after 240 ms of shortage behind shut gates | 5, 13, 11 | 0; 0, and 103; 135 |
+| Second legs turn to the primary by degrees, and the gate need not be shut | 13, 14 | |
+| They also turn back by degrees, and a queue counts however much jitter there is | 17, 16 | |
+| Each replica cuts for itself, after 120 ms of a 40 ms queue, to 85%. The limit doubles in 8 s, not 4. | 24, 24 | 918; 2,214. 693; 1,518. 840; 2,237 |
+| Cuts may repeat, and go to 80% or to the measure. The limit doubles in 16 s. A primary that is only just full is not left. | | 668; 1,099 |
+| The measure is trusted only with the calls of the last 500 ms | | 1,000; 1,788 |
+| A few stray calls to another anchor replica confirm no queue | | 1,000; 2,149 |
+
+The lab shared its machine, and its phones ran up to 50 to 710 ms late in these runs. So one run says little, and most changes were made for what a trace showed:
+
+- **Second legs did more harm than arrivals.** When the alternate filled, all of leg 1 moved to the primary at once, which was 90% full. Its load went to 210%. Other planes' second legs came back over the thin feeder in the same way, every 1.5 s.
+- **A nearly full link hides its queue.** It has milliseconds of jitter, and the mesh's allowance for that let a queue reach 97 ms unseen.
+- **Each replica has its own queue.** One stood at 160% for two seconds while the shard waited for a second opinion. Once a link is known to be thin, one replica's word is enough to take back its own trial calls.
+- **Leg 0 fled a 30 ms queue** to the detour that carried leg 1, which went to 144%.
+- **A first measure can be far out.** Just after a stall it read 36%, and the cut left a third of what fitted.
+- **One cut was not enough.** A storm's own signalling takes a tenth of the link, and a cut to 85% left it 8% short for 3 s.
+
+**Guessed wrong:** that a node's measure of its processor could be used at any load. With 1,000 calls on a busy machine it gave a budget of 2,300, and 5,000 once it had twice the calls, since an idle loop spends its time on turns.
+It now counts only after the node has shed for 300 ms. Second legs are half the load, which is the slack for that time.
+
+## What was not deleted
+
+The aim was to leave the mesh no voice to shed. A throttle without the siblings' word of a flood and without the peer's level is in [paths/](paths/admission-plain-throttle.patch).
+On a link with no serving shard to end calls, it kept 0, 0 and 28 calls of 200 whole, against about 120, and a message waited 2.7 s. Such links remain: between anchors and gateways, to one sick node, and all of them below level 4. So the throttle stays behind admission.
+The processors' ranks stay for the same reason, since anchors and gateways have no budget.
+
+## The processor
+
+On the simulation, a shard whose processors give a budget of 18 has 9 calls, and is handed more in one window:
+
+| calls in all | 24 | 48 | 96 | 240 |
+|---|---|---|---|---|
+| Whole | 18 | 18 | 4 | 0, and some phones were still unserved 2 s after the window |
+| The same, if the source ends a call that has no place and moves it idle ([patch](paths/admission-end-at-source.patch)) | 18 | 18 | 4 | 0 |
+
+So the refused calls' voice is not what fills it. Handovers, pings and beacons are the likely rest: every phone there has its own socket. They were not measured apart.
+The patch was left out, since it also ends a call whose target was full only for a moment.
+
+## Risks
+
+A queue of 40 ms that builds by degrees at two replicas during a storm now ends a fifth of their calls, even if it would have drained. That has not been played on separate machines, whose networks have such queues.
