@@ -117,8 +117,8 @@ func TestEachKindOfLimitGivesABudgetThatHoldsHoweverManyCall(t *testing.T) {
 	for name, supply := range map[string]func(calls int) Supply{
 		"calls":     func(int) Supply { return Supply{Capacity: federation.Capacity{Calls: budget}} },
 		"processor": func(int) Supply { return Supply{PacketsPerS: 50_000} },
-		"feeder":    func(int) Supply { return Supply{Capacity: federation.Capacity{FeederMbit: 38}} },
-		"radio":     func(int) Supply { return Supply{Capacity: federation.Capacity{RadioMbit: 103}} },
+		"feeder":    func(int) Supply { return Supply{Capacity: federation.Capacity{FeederMbit: 52}} },
+		"radio":     func(int) Supply { return Supply{Capacity: federation.Capacity{RadioMbit: 142}} },
 		"datagrams": func(calls int) Supply {
 			return Supply{Capacity: federation.Capacity{Datagrams: 10_000}, DatagramsPerS: 20 * float64(calls)}
 		},

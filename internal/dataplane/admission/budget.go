@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// usable is the share of any limit that calls may take. The rest is for signalling and data.
+	// usable is the share of a limit that calls may take. The rest is for signalling and data.
 	usable = 0.9
+	// usableOfLink is less, since a link must also carry the attaches, handovers and redials of those who are refused, and sheds none of them.
+	usableOfLink = 0.65
 
 	// Until calls have been measured, one is taken for 50 packets a second each way, of this many bytes.
 	usualPacketsPerS, usualPacketBytes = 100, 80
@@ -42,14 +44,14 @@ func (s Supply) budget(c *cost, calls int) int {
 	least := float64(Unlimited)
 	bound := func(supply, perCall float64) {
 		if supply > 0 && perCall > 0 {
-			least = min(least, usable*supply/perCall)
+			least = min(least, supply/perCall)
 		}
 	}
 	mbit := func(overhead float64) float64 { return (bytes + packets*overhead) / 2 * 8 / 1e6 }
-	bound(s.PacketsPerS*survivors, packets)
-	bound(float64(s.FeederMbit)/float64(s.Shards), mbit(feederOverhead))
-	bound(float64(s.RadioMbit)/float64(s.Shards), float64(min(s.Replicas, session.Legs))*mbit(radioOverhead))
-	bound(float64(s.Datagrams)*survivors, s.datagramsOfOneCall(packets, calls))
+	bound(usable*s.PacketsPerS*survivors, packets)
+	bound(usableOfLink*float64(s.FeederMbit)/float64(s.Shards), mbit(feederOverhead))
+	bound(usableOfLink*float64(s.RadioMbit)/float64(s.Shards), float64(min(s.Replicas, session.Legs))*mbit(radioOverhead))
+	bound(usable*float64(s.Datagrams)*survivors, s.datagramsOfOneCall(packets, calls))
 	if s.Calls > 0 {
 		least = min(least, float64(s.Calls))
 	}
