@@ -35,7 +35,7 @@ The trials were played on the whole simulation, with 24 settled calls and 216 ar
 | Each replica cuts for itself, after 120 ms of a 40 ms queue, to 85%. The limit doubles in 8 s, not 4. | 24, 24 | 918; 2,214. 693; 1,518. 840; 2,237 |
 | Cuts may repeat, and go to 80% or to the measure. The limit doubles in 16 s. A primary that is only just full is not left. | | 668; 1,099 |
 | The measure is trusted only with the calls of the last 500 ms | | 1,000; 1,788 |
-| A few stray calls to another anchor replica confirm no queue | | 1,000; 2,149 |
+| A few stray calls to another anchor replica confirm no queue | | 1,000; 2,149. With another seed, 1,000; 2,390 |
 
 The lab shared its machine, and its phones ran up to 50 to 710 ms late in these runs. So one run says little, and most changes were made for what a trace showed:
 
@@ -66,6 +66,28 @@ On the simulation, a shard whose processors give a budget of 18 has 9 calls, and
 
 So the refused calls' voice is not what fills it. Handovers, pings and beacons are the likely rest: every phone there has its own socket. They were not measured apart.
 The patch was left out, since it also ends a call whose target was full only for a moment.
+
+In the lab, a plane's three nodes were kept to one processor, with 1,500 calls, and handed 10,500. No phone was stranded and the slowest bar took 87 ms, but 982 of the settled calls dropped. The trace shows two flaws, neither mended yet:
+
+- The budget held at about 3,900 for two seconds. Then it lapsed for 400 ms, as the nodes had stopped shedding, and 2,000 waiting calls came in. Most were taken back, and with 4,470 the storm's own work halved the measured capacity.
+  A budget that has refused calls should fade, and not end at once. That must first be shown not to refuse calls after a passing stall.
+- The book went on admitting while the node's level shed established calls, which kept that level up for ten seconds.
+
+## Limits from the file
+
+`full-budget.yaml` has 80 settled calls, and 1,920 that attach in 2 s and go on redialling. One run each:
+
+| capacity | settled calls clear | others clear |
+|---|---|---|
+| 200 calls | 80 | 122 |
+| The same with standard UEs, and 720 dialling | 80 | 122 |
+| A radio of 25 Mbit/s, of which calls may take 90% | 18 | 1 |
+| Or 65%. Chosen. | 80 | 70 |
+| A feeder of 10 Mbit/s, 90% | 64 | 45 |
+| 65% | 57 | 59 |
+| 65%, with the cap beginning after the attaches | 80 | 97 |
+
+The budget for datagrams has been played only on the package's own model, since the lab has no such cap.
 
 ## Risks
 

@@ -86,6 +86,8 @@ None is in the code. Shedding every call kept 124 calls of a sudden overload in 
 Earlier runs of one build differed as much, so no gain or loss can be read from these. The queue that matters is still the socket's.
 
 **Not tried:** a second socket on the same port, to which a filter steers the datagrams that are marked as signalling. Reports would first have to stop counting a datagram that is overtaken as lost.
-Admission would remove the load, which is the better cure.
+
+With [admission](admission.md), one run on 10 processors broke no promise, but its slowest bar took 4.4 s and it stranded 29 phones. The phones' own processes ran up to 5.3 s late, and 17,546 of 24,907 moves were resumptions.
+Admission rations neither those nor attaches, so the bug stays open.
 
 **Test.** `TestASlowLogTakesNoRepeatOfWhatIsOnItsWay`. `TestReplicasThatAreShortOfProcessorTimeStillPassTheirLog` passes 1.87 MB/s, and 0.07 without the fix. `TestKnownAStarvedFederationBreaksNoPromise` is expected to fail, now and then.
