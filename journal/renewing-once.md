@@ -32,6 +32,16 @@ Leases now keep one link, for 3 s.
 **Why only above 16 homes.** A follower with no link needs a handshake before it can relay its first attach to a home, or say in a beacon that it reaches an anchor. Up to 16 homes the old way costs under 1 Mbit/s.
 With the threshold set to zero, the simulation's suite passed but for one transcript, of rule 4, at seed 0. That fails in the same way at seed 21 with every replica asking.
 
+**Under faults.** Two scenarios with a tenth of their phones, on two processors, once each. They have few homes, so the threshold was set to zero for the second column. No run broke a promise or dropped a call.
+
+| | every replica asks | only the leader asks |
+|---|---|---|
+| `single-faults`: longest silence, longest gap in a handover | 46 ms, 26 ms | 52 ms, 32 ms |
+| `lost-satellite`: longest silence | 185 ms | 186 ms |
+
+The 32 ms is one handover of 1,644, and is over that scenario's bound of 30; the 99th percentiles are 25.4 and 25.5. At this size both also miss its bound on delay, by 58 ms to 55, as the build from before these changes does.
+In the second run of `lost-satellite` no bar was timed: the radios were cut 0.1 s after the bars were sent, and a bar takes 0.17 s. All 25 held. One run each cannot show a small difference.
+
 **It is of idle shards only.** While any phone listens for beacons, each replica keeps links to every ground shard, and pings those that it has sessions of 45 times a second.
 
 ## The rest of what grows with the product of shards

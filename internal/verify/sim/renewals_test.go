@@ -4,8 +4,11 @@ import (
 	"slices"
 	"testing"
 
+	"baton/internal/base/wire"
+	"baton/internal/control/shard"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
 )
 
 const usualRenewingSeeds = 40
@@ -42,6 +45,16 @@ func TestRecentWordOutlastsTheLeaderThatRenews(t *testing.T) {
 		nodes := s.nodesOfShard(planeA.Shard(0))
 		nodes[nodes[0].status().Leader].kill(diskKept)
 		s.require(!s.await(3*second, func() bool { return s.withRecentWord(planeA) < 4 }), "a follower has lost a home")
+	})
+	stage(t, "it leads on, and passes nothing on", 5, renewingOnce(), func(s scene) {
+		s.within(10*second, "every replica has word", func() bool { return s.withRecentWord(planeA) == 6 })
+		s.intercept = func(_, _ session.NodeID, msg []byte) bool {
+			return slices.ContainsFunc(shard.MessagesIn(msg), func(m wire.Coder) bool {
+				_, passed := m.(*peer.Renewals)
+				return passed
+			})
+		}
+		s.require(!s.await(3*second, func() bool { return s.withRecentWord(planeA) < 6 }), "a follower has lost a home")
 	})
 }
 
