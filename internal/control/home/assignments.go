@@ -1,6 +1,8 @@
 package home
 
 import (
+	"cmp"
+
 	"baton/internal/base/wire"
 	"baton/internal/history/assignment"
 	"baton/internal/model/level"
@@ -14,6 +16,8 @@ type assignments struct {
 	// The sessions from before that are entered a few subscribers at a time, up to listed, until all have been.
 	listed Row
 	whole  bool
+	// beganUnixMs is when the register did. Those sessions are known to have had their addresses from then on.
+	beganUnixMs int64
 }
 
 // listedAtOnce is how many subscribers one log entry looks at for that.
@@ -24,11 +28,19 @@ func (s *State) Assignments() *assignment.Register { return &s.assignments.Regis
 
 // register records a session's hold on its address.
 func (s *State) register(kind assignment.Kind, l *live, at session.CoreID) {
-	if s.AtLevel(level.V4) {
-		s.assignments.Add(&assignment.Record{
-			Kind: kind, Address: l.address, IMSI: s.subscribers.at(l.row).imsi, Session: l.id, UnixMs: s.books.unixMs, Core: at, Cell: l.whereabouts.Cell,
-		}, s.minute)
+	if !s.AtLevel(level.V4) {
+		return
 	}
+	a, unixMs := &s.assignments, s.books.unixMs
+	switch {
+	case kind == assignment.Held:
+		unixMs = cmp.Or(a.beganUnixMs, unixMs)
+	case kind == assignment.Released && !a.whole && l.row >= a.listed:
+		s.register(assignment.Held, l, at)
+	}
+	a.Add(&assignment.Record{
+		Kind: kind, Address: l.address, IMSI: s.subscribers.at(l.row).imsi, Session: l.id, UnixMs: unixMs, Core: at, Cell: l.whereabouts.Cell,
+	}, s.minute)
 }
 
 // TendAssignments follows each log entry, and does a bounded part of the register's chores.
@@ -37,6 +49,7 @@ func (s *State) TendAssignments() {
 		return
 	}
 	a := &s.assignments
+	a.beganUnixMs = cmp.Or(a.beganUnixMs, s.books.unixMs)
 	for stop := a.listed + listedAtOnce; !a.whole && a.listed < stop; a.listed++ {
 		a.whole = int(a.listed) >= s.subscribers.rows
 		if a.whole {
@@ -54,6 +67,7 @@ func (s *State) CodeAssignments(c *wire.Codec) {
 	s.assignments.Code(c)
 	wire.Int(c, &s.assignments.listed)
 	c.Bool(&s.assignments.whole)
+	wire.Int(c, &s.assignments.beganUnixMs)
 }
 
 // LoadAssignments applies a part of a backup. Its records are kept as if they were new.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -67,8 +68,8 @@ func (v *View) Read(from admin.ReadAssignments) (found admin.AssignmentPage, err
 type Assignment struct {
 	// Began is Assigned or Held, and Ended is Released or BackedUp. Either may be missing, and then has no Kind.
 	Began, Ended Record
-	// The holder before had the address at earliestUnixMs, and the holder after had it after latestUnixMs.
-	earliestUnixMs, latestUnixMs int64
+	// The next holder had the address after latestUnixMs.
+	latestUnixMs int64
 }
 
 // Latest returns the later of the records.
@@ -84,10 +85,11 @@ func (a *Assignment) Latest() *Record {
 const datedEarlyMs = 500
 
 // Overlaps reports whether the session may have had the address at some time from one up to and including another.
-func (a *Assignment) Overlaps(fromUnixMs, toUnixMs int64) bool {
-	began, ended := a.earliestUnixMs, int64(math.MaxInt64)
-	if a.Began.Kind == Assigned {
-		began = a.Began.UnixMs
+// A session's Assigned record may expire before its others. It is then known only to have begun over KeepMinutes before now.
+func (a *Assignment) Overlaps(fromUnixMs, toUnixMs, nowUnixMs int64) bool {
+	began, ended := a.Began.UnixMs, int64(math.MaxInt64)
+	if a.Began.Kind != Assigned {
+		began = max(began, nowUnixMs-KeepMinutes*time.Minute.Milliseconds())
 	}
 	if a.Ended.Kind != 0 {
 		ended = max(a.Ended.UnixMs, min(a.Ended.UnixMs+datedEarlyMs, a.latestUnixMs))
@@ -120,7 +122,6 @@ func Assignments(records []Record) []Assignment {
 		return cmp.Or(cmp.Compare(b.Latest().UnixMs, a.Latest().UnixMs), cmp.Compare(b.Latest().Session, a.Latest().Session))
 	})
 	for i := 1; i < len(list); i++ {
-		list[i-1].earliestUnixMs = list[i].Latest().UnixMs
 		if next := &list[i-1].Began; next.Kind != 0 {
 			list[i].latestUnixMs = next.UnixMs - 1
 		}

@@ -8,15 +8,20 @@ import (
 	"baton/internal/protocol/admin"
 )
 
-func holders(t *testing.T, g *Register, address session.Address, unixMs int64) (ids []session.ID) {
+func assignmentsOf(t *testing.T, g *Register, address session.Address) []Assignment {
 	t.Helper()
 	page, err := g.View().Find(address)
 	var records []Record
 	if err != nil || Each(page.Records, func(r *Record) { records = append(records, *r) }) != nil {
 		t.Fatal(err)
 	}
-	for _, a := range Assignments(records) {
-		if a.Overlaps(unixMs, unixMs) {
+	return Assignments(records)
+}
+
+func holders(t *testing.T, g *Register, address session.Address, unixMs int64) (ids []session.ID) {
+	t.Helper()
+	for _, a := range assignmentsOf(t, g, address) {
+		if a.Overlaps(unixMs, unixMs, unixMs) {
 			ids = append(ids, a.Latest().Session)
 		}
 	}
@@ -80,5 +85,22 @@ func TestASessionHadItsAddressWhileTheEntryThatEndsItWasFilling(t *testing.T) {
 	g.Add(&Record{Kind: Assigned, Address: 1, Session: 2, UnixMs: 400}, 0)
 	if early, late := holders(t, g, 1, 340), holders(t, g, 1, 400); len(early) != 1 || early[0] != 1 || len(late) != 1 || late[0] != 2 {
 		t.Errorf("got %v and then %v", early, late)
+	}
+}
+
+// Bug 610. Session 1 has the address on the first day, and session 2 from the second to the seventh.
+func TestASessionWhoseStartHasExpiredDidNotHaveAnothersAddress(t *testing.T) {
+	const day, dayMs = 24 * 60, 24 * 60 * 60_000
+	g := &Register{}
+	g.Add(&Record{Kind: Assigned, Address: 1, Session: 1, UnixMs: 10}, 0)
+	g.Add(&Record{Kind: Released, Address: 1, Session: 1, UnixMs: 100}, 0)
+	g.Add(&Record{Kind: Assigned, Address: 1, Session: 2, UnixMs: dayMs}, day)
+	g.Add(&Record{Kind: Released, Address: 1, Session: 2, UnixMs: 6 * dayMs}, 6*day)
+	for range 3 * Lanes {
+		g.Expire(10*day, func(session.ID) bool { return false })
+	}
+	left := assignmentsOf(t, g, 1)
+	if len(left) != 1 || left[0].Overlaps(50, 50, 10*dayMs) || !left[0].Overlaps(2*dayMs, 2*dayMs, 10*dayMs) {
+		t.Errorf("%+v is taken for the holder on the first day, or not on the third", left)
 	}
 }

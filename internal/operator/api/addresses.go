@@ -94,7 +94,7 @@ func (s *server) assignments(ctx context.Context, in *addressRequest) (found mod
 		to += 999
 	}
 	for _, a := range assignment.Assignments(records) {
-		if in.At.IsZero() || a.Overlaps(from, to) {
+		if in.At.IsZero() || a.Overlaps(from, to, time.Now().UnixMilli()) {
 			found.Assignments = append(found.Assignments, assignmentView(t, &a))
 		}
 	}
