@@ -15,13 +15,14 @@ import (
 
 	"baton/internal/base/durable"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/protocol/signed"
 )
 
 // storedFile holds a process's documents, in its data directory.
 const storedFile = "federation.signed"
 
-// stored is the content of storedFile. The previous release wrote the other fields, which hold the federation file.
+// stored is the content of storedFile. The previous release knows only the last three fields, so below level 4 those hold the federation file too.
 type stored struct {
 	Documents signed.Set `json:"documents"`
 
@@ -36,7 +37,7 @@ func kept(dataDir string) signed.Set {
 	text, _ := os.ReadFile(filepath.Join(dataDir, storedFile))
 	_ = json.Unmarshal(text, &s)
 	if len(s.YAML) > 0 {
-		return signed.Set{signed.New(signed.File, s.Revision, s.YAML, s.Signature)}
+		return s.Documents.With(signed.New(signed.File, s.Revision, s.YAML, s.Signature))
 	}
 	return s.Documents
 }
@@ -159,7 +160,12 @@ func (f *Follower) save() error {
 	if sameVersions(documents, f.saved) {
 		return nil
 	}
-	text, err := json.Marshal(stored{Documents: documents})
+	s := stored{Documents: documents}
+	if !f.State().Topology.AtLevel(level.V4) {
+		file := documents.Latest(signed.File)
+		s.Revision, s.YAML, s.Signature = file.Revision, file.Text(), file.Signature
+	}
+	text, err := json.Marshal(s)
 	if err == nil {
 		err = durable.MkdirAll(f.host.DataDir, 0o755)
 	}

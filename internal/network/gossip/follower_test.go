@@ -1,0 +1,68 @@
+package gossip_test
+
+import (
+	"encoding/json"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/network/gossip"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/signed"
+)
+
+// Bug 611. The previous release reads an admin.SignedFile there.
+func TestThePreviousReleaseCanPassOnARevisionThatWasKeptBeforeFinalising(t *testing.T) {
+	o, dir := newOffice(t), t.TempDir()
+	o.first.Level, o.first.AuthorityKey = 0, ""
+	verify := o.authority.PublicKey().VerifyFile
+	f := gossip.NewFollower(gossip.Host{DataDir: dir, Verify: verify, Adopted: func() {}}, gossip.NewState(o.first))
+	must(t, f.Take(t.Context(), o.file(signed.File, 1)))
+	tokens, err := signed.Sign(o.authority.SignFile, signed.Tokens, 1, []byte("revision: 1"))
+	must(t, err)
+	must(t, f.Take(t.Context(), tokens))
+
+	text, err := os.ReadFile(filepath.Join(dir, "federation.signed"))
+	must(t, err)
+	var kept admin.SignedFile
+	must(t, json.Unmarshal(text, &kept))
+	must(t, verify(string(kept.YAML), kept.Signature))
+	if s := gossip.Recall(o.first, dir, verify); kept.Revision != 1 || s.Topology.Revision != 1 || len(s.Documents) != 2 {
+		t.Errorf("that release finds revision %d, and this one %d among %d documents", kept.Revision, s.Topology.Revision, len(s.Documents))
+	}
+}
+
+func TestAnEditIsTakenOnlyAsALaterRevision(t *testing.T) {
+	ground, plane := federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 3}, federationtest.Core{Kind: federation.Plane, Shards: 1, Replicas: 3}
+	inForce, err := federation.New(federationtest.File(64, ground))
+	must(t, err)
+	elsewhere := netip.MustParseAddrPort("192.0.2.1:1")
+	for what, edit := range map[string]func(*federation.File){
+		"a node moves":         func(f *federation.File) { f.Cores[0].Shards[0].Nodes[0].Address = elsewhere },
+		"an incarnation rises": func(f *federation.File) { f.Cores[0].Shards[0].Nodes[0].Incarnation++ },
+		"a gateway node is added": func(f *federation.File) {
+			f.Cores[1].Shards[0].Nodes = append(f.Cores[1].Shards[0].Nodes, federation.Node{Address: elsewhere})
+		},
+		"a gateway node moves":      func(f *federation.File) { f.Cores[1].Shards[0].Nodes[0].Address = elsewhere },
+		"a gateway node is retired": func(f *federation.File) { f.Cores[1].Shards[0].Nodes[0].Retire = true },
+		"a route is taken out":      func(f *federation.File) { f.Cores[1].Routes = nil },
+		"a plane is added": func(f *federation.File) {
+			f.Cores = append(f.Cores, federationtest.File(64, ground, plane, plane).Cores[2])
+		},
+	} {
+		for revision := range uint64(2) {
+			f := inForce.Clone()
+			edit(&f)
+			f.Revision = revision
+			edited, err := federation.New(f)
+			must(t, err)
+			s, err := gossip.NewState(inForce).WithFile(edited)
+			if taken := s.Topology != inForce; taken != (revision > 0) || taken != (err == nil) {
+				t.Errorf("%s, at revision %d: taken %v, %v", what, revision, taken, err)
+			}
+		}
+	}
+}
