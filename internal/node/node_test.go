@@ -18,12 +18,14 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"baton/internal/base/udp"
+	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/network/pki"
 	"baton/internal/node"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/signed"
 )
 
 var home = session.CoreID(1).Shard(0)
@@ -34,6 +36,7 @@ type core struct {
 	ctx     context.Context // bounds a test that hangs
 	options []node.Options
 	nodes   []*node.Node
+	sign    signed.Signer
 }
 
 func (c *core) must(err error) {
@@ -51,6 +54,7 @@ func newCore(t *testing.T, replicas int) *core {
 	file.Cores = file.Cores[:1]
 	authority, err := pki.NewAuthority(rand.Reader)
 	c.must(err)
+	c.sign = authority.SignFile
 	for i := range replicas {
 		socket, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"))
 		c.must(err)
@@ -99,6 +103,16 @@ func (c *core) imsi(n int) session.IMSI {
 	return imsi
 }
 
+func (c *core) revision(number int) signed.Document {
+	file := c.options[0].Topology.Clone()
+	file.Revision = uint64(number)
+	text, err := yamlfile.Encode(file)
+	c.must(err)
+	d, err := signed.Sign(c.sign, signed.File, file.Revision, text)
+	c.must(err)
+	return d
+}
+
 func put(ctx context.Context, through *node.Node, imsi session.IMSI) error {
 	_, err := admin.Do(ctx, through, home, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: imsi, K: [16]byte{1}, OPc: [16]byte{2}}}})
 	return err
@@ -110,10 +124,10 @@ func TestConcurrentChangesThroughEveryNodeOutlastARestart(t *testing.T) {
 	var callers sync.WaitGroup
 	var imsis []session.IMSI
 	for i := range 60 {
-		n, imsi := c.nodes[i%3], c.imsi(i)
+		n, imsi, file := c.nodes[i%3], c.imsi(i), c.revision(i+1)
 		imsis = append(imsis, imsi)
 		callers.Go(func() {
-			err := put(c.ctx, n, imsi)
+			err := errors.Join(put(c.ctx, n, imsi), n.Take(c.ctx, file))
 			got := n.Status().Node
 			if err != nil || got != home.Node(i%3) {
 				t.Errorf("node %d says that it is %v: %v", i%3, got, err)

@@ -88,6 +88,28 @@ func TestOperatorsWhoReachNoNodeInCommonWriteOneFileForARevision(t *testing.T) {
 	s.goesBy("ground-1.0.0", "lease: 3m", true)
 }
 
+// Bug 380, where the operator who lacks a majority comes first. The one node's log may keep that revision, and commit it later.
+func TestARevisionThatFoundNoMajorityLeavesNoSecondFile(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	first, second := s.copyFiles(), s.copyFiles()
+	s.ok("down", "ground-1.0.1", "ground-1.0.2")
+	first.says(2, "ground-1.0 does not answer", "apply", "--no-start", s.wish(func(f *federation.File) { f.Lease *= 2 }))
+	s.ok("down")
+	s.supervise("ground-1.0.1")
+	s.supervise("ground-1.0.2")
+	s.awaitRevision(s.topology().Nodes()[1:3], 0)
+	wish := s.wish(func(f *federation.File) { f.Lease *= 3 })
+	second.says(2, "ground-1.0 does not answer", "apply", "--no-start", wish) // two replicas that have restarted wait for the third
+	s.supervise("ground-1.0.0")
+	s.allIsWell()
+	second.ok("pull")
+	second.ok("apply", "--no-start", wish)
+	for _, name := range []string{"ground-1.0.0", "ground-1.0.1", "ground-1.0.2"} {
+		s.goesBy(name, "lease: 3m", true)
+	}
+}
+
 // Bug 380, for a revision that was published without a majority.
 func TestTwoFilesOfOneRevisionRaiseAWarning(t *testing.T) {
 	t.Parallel()

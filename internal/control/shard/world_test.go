@@ -102,9 +102,9 @@ func (m *member) ToNode(to session.NodeID, _ bool, msg []byte) {
 	m.w.mail = append(m.w.mail, letter{m.id, to, msg})
 }
 
-// ToShard passes over the replicas that it has no way to, as the mesh does.
 func (m *member) InPassing(to session.NodeID, _, bulk bool, msg []byte) { m.ToNode(to, bulk, msg) }
 
+// ToShard passes over the replicas that it has no way to, as the mesh does.
 func (m *member) ToShard(to session.ShardID, preferred int, bulk bool, msg []byte) {
 	replicas := m.w.topology.Replicas(to)
 	for i := range replicas {

@@ -116,7 +116,10 @@ func (w *world) whenInForce(shards []session.ShardID, then func()) {
 			leader := w.statusOfLeader(s)
 			return leader != nil && leader.LayoutInForce >= version
 		})
-		if len(shards) > 0 || slices.ContainsFunc(w.gateways, func(g *gatewayNode) bool { return g.gateway != nil && w.fileOf(g.id).LayoutVersion() < version }) {
+		awaited := func(g *gatewayNode) bool { // one that is withheld stands for one that no ground node hears
+			return g.gateway != nil && !w.withheld[g.id] && w.fileOf(g.id).LayoutVersion() < version
+		}
+		if len(shards) > 0 || slices.ContainsFunc(w.gateways, awaited) {
 			return true
 		}
 		then()

@@ -181,7 +181,8 @@ func (l *life) reportWritten(ids ...uint64) {
 func (l *life) markCounters() {
 	for name, count := range l.shard.Status().Counters {
 		l.w.marks[name] += int(count)
-		if count > 0 && (strings.Contains(name, "malformed") || name == "usage_without_warrant" || name == "messages_of_unlisted_nodes" && l.w.files == nil) {
+		unlisted := name == "messages_of_unlisted_nodes" || name == "mesh_rejected_unknown_node"
+		if count > 0 && (strings.Contains(name, "malformed") || name == "usage_without_warrant" || unlisted && l.w.files == nil) {
 			l.w.fail("agreement", "%v counts %d %s among honest peers", l.id, count, name)
 		}
 	}

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+	"baton/internal/network/gossip"
+	"baton/internal/protocol/admin"
+)
+
+// withTwoAddresses gives the first home one address at each anchor.
+func withTwoAddresses() layout {
+	l := usual()
+	l.pool = 2
+	return l
+}
+
+func TestAHomeWarnsOfAFullAnchorUntilThatHasANewPool(t *testing.T) {
+	stage(t, "in its status", 1, withTwoAddresses(), func(s scene) {
+		warnings := func() int {
+			return len(slices.DeleteFunc(s.leaderOf(ground.Shard(0)).status().Warnings, func(w admin.Warning) bool { return w.Code != "anchor_full" }))
+		}
+		s.attached(planeA)
+		s.attached(planeA)
+		s.require(warnings() == 2, "it warns of %d anchors", warnings())
+		s.reshape(func(f *federation.File) { federationtest.AddPool(f, ground, 8) })
+		s.within(second, "one warning has ended", func() bool { return warnings() == 1 })
+	})
+}
+
+// `baton apply` does not wait for a gateway node that no ground node hears. That has the file only after its next poll.
+func TestAGatewayThatMissedANewPoolDropsNoCallWhenItIsBack(t *testing.T) {
+	l := withTwoAddresses()
+	l.spareGateway = true
+	stage(t, "beside one that has it", 2, l, func(s scene) {
+		s.attached(planeA)
+		s.attached(planeA)
+		g := s.gateways[1]
+		heal := s.afflict(slices.Concat(g.linksIn(), g.linksOut()), trouble{cuts: 1})
+		s.withheld = map[session.NodeID]bool{g.id: true}
+		s.reshape(func(f *federation.File) { federationtest.AddPool(f, ground, 16) })
+		var phones []*subscriber
+		var calls []*talk
+		for range 6 {
+			a := s.attached(planeA)
+			phones, calls = append(phones, a), append(calls, s.converse(a, nil, voiceFlow))
+		}
+		s.run(second)
+		heal()
+		s.within(10*second, "the gateway hears the ground", func() bool {
+			lost, _ := g.gateway.CutOffFrom(g.clock.read())
+			return !slices.Contains(lost, ground)
+		})
+		s.run(gossip.PollEvery)
+		clear(s.withheld)
+		s.run(2 * second)
+		s.hush(calls...)
+		for _, a := range phones {
+			s.requireNoSilence(a, nil, dropLimit)
+		}
+	})
+}
