@@ -58,8 +58,8 @@ func (r *run) eachEdge(do func(*node) error) error {
 
 func (n *node) isEdge() bool { return n.run.edges[n.id] != nil }
 
-// stop takes an edge down until revive, as an operator would.
-func (n *node) stop() error {
+// stop takes an edge down until revive, as an operator would: with `baton down`, or with `baton restart` if it is to be back at once.
+func (n *node) stop(restart bool) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.kills++
@@ -68,7 +68,11 @@ func (n *node) stop() error {
 		return nil
 	}
 	n.cost.note(p.usage())
-	p.signal(syscall.SIGTERM)
+	if restart {
+		p.signal(syscall.SIGUSR1)
+	} else {
+		p.signal(syscall.SIGTERM)
+	}
 	select {
 	case <-p.exited:
 	case <-time.After(stopPatience):

@@ -44,7 +44,7 @@ func (p *player) fault(step *scenario.Step, at time.Duration) error {
 	}
 	say("%s", f.Text)
 	index := p.record(f)
-	strike, heal := p.effects(step.Action)
+	strike, heal := p.effects(step)
 	if err := p.onOwn(f.Nodes, strike); err != nil {
 		return err
 	}
@@ -212,8 +212,8 @@ func (r *run) sideName(s scenario.Side) string {
 }
 
 // effects returns what a fault does to a node's process. The rig does the rest from within.
-func (p *player) effects(action scenario.Action) (strike, heal func(*node) error) {
-	switch a := action.(type) {
+func (p *player) effects(step *scenario.Step) (strike, heal func(*node) error) {
+	switch a := step.Action.(type) {
 	case scenario.Kill:
 		return func(n *node) error {
 			n.readCounters(p.whole, 20*time.Millisecond)
@@ -221,7 +221,7 @@ func (p *player) effects(action scenario.Action) (strike, heal func(*node) error
 		}, (*node).revive
 	case scenario.EndEdge:
 		if a.Clean {
-			return (*node).stop, (*node).revive
+			return func(n *node) error { return n.stop(step.For == 0) }, (*node).revive
 		}
 		return func(n *node) error { return n.kill(scenario.Keep) }, (*node).revive
 	case scenario.Lose:

@@ -3,6 +3,8 @@
 package lab_test
 
 import (
+	"cmp"
+	"strings"
 	"testing"
 
 	"baton/internal/base/flaw"
@@ -24,11 +26,15 @@ func TestTheCheckerNamesThePromiseThatEachFlawBreaks(t *testing.T) {
 		"stale_staging": {flaw.ProfileFeed, "profile_order"},
 		"profile_feed":  {flaw.ProfileFeed, "revocation"},
 		"revocation":    {flaw.Revocation, "revocation"},
+
+		"lease_expiry with nr": {flaw.LeaseExpiry, "cut_off"},
+		"revocation with nr":   {flaw.Revocation, "revocation"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			file := "flaws/" + name + ".yaml"
-			sound, flawed := start(t, file), start(t, file, "BATON_FLAW="+string(c.broken))
+			name, access, _ := strings.Cut(name, " with ")
+			file, set := "flaws/"+name+".yaml", "--set=phones.few.access="+cmp.Or(access, "native")
+			sound, flawed := start(t, file, set), start(t, file, set, "BATON_FLAW="+string(c.broken))
 			sound.exit(0)
 			var violations uint64
 			for _, p := range flawed.report(1).Promises.All() {

@@ -162,6 +162,22 @@ func TestHostsShareARunAndOneIsReplacedInMidStorm(t *testing.T) {
 	checkAgain(t, all[0])
 }
 
+func TestStandardUEsOnSeveralHostsKeepEveryPromise(t *testing.T) {
+	t.Parallel()
+	hosts, port := manyHosts("phones", "nodes", "nodes", "phones")
+	var all []*labRun
+	for i := range 4 {
+		all = append(all, start(t, "standard.yaml", "--hosts", hosts, "--port", port, "--host-index", strconv.Itoa(i)))
+	}
+	for _, r := range all {
+		r.exit(0)
+		if left := r.children(); len(left) > 0 {
+			t.Errorf("processes %v are left", left)
+		}
+	}
+	checkAgain(t, all[0])
+}
+
 func TestEachHostStartsTheNextRunAsSoonAsItsLastHasEnded(t *testing.T) {
 	t.Parallel()
 	hosts, port := manyHosts("phones", "phones", "nodes", "nodes")

@@ -101,6 +101,10 @@ func (r *rrc) hasUE() bool { return r.ue != nil && r.ue.rrc == r }
 // releaseTime is how long a UE takes to act on RRCRelease (TS 38.331 5.3.8.3). Its tunnel lasts as long, since N2 may overtake N3.
 const releaseTime = 60 * time.Millisecond
 
+func (g *GNB) closeTunnel(teid uint32) {
+	g.network.Clock.After(releaseTime, func() { delete(g.tunnels, teid) })
+}
+
 func (r *rrc) drop() {
 	g := r.gnb
 	r.dropped = true
@@ -110,7 +114,7 @@ func (r *rrc) drop() {
 	if r.amf != nil {
 		unlist(g.byAMFID, r.amf.Value, r)
 	}
-	g.network.Clock.After(releaseTime, func() { delete(g.tunnels, r.teid) })
+	g.closeTunnel(r.teid)
 	r.down((*UE).released)
 }
 
@@ -248,7 +252,7 @@ func (g *GNB) DropVoiceFlow(u *UE) {
 }
 
 func (r *rrc) releaseSession(m *ngap.PDUSessionResourceReleaseCommand) {
-	delete(r.gnb.tunnels, r.teid)
+	r.gnb.closeTunnel(r.teid)
 	r.teid = 0
 	r.down(func(*UE) { r.ueBearer = false })
 	r.deliverNAS(m.NASPDU)
