@@ -33,3 +33,16 @@ func TestAHandoverDoesNotWaitBehindCheckpoints(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEdgeThatIsBusyIsStillSpokenTo(t *testing.T) {
+	const said = 1000
+	f := newFootprint(t, 1)
+	f.a.do(func(now mono.Time) { f.a.proxy.Expect(now, f.b.id) })
+	f.Run(time.Second)
+	f.a.do(func(now mono.Time) {
+		for range said {
+			f.a.proxy.Say(now, f.b.id, make([]byte, 500))
+		}
+	})
+	f.Await(2*time.Second, "the other edge hears it all", func() bool { return f.b.notes == said })
+}

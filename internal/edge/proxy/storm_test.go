@@ -52,6 +52,8 @@ type ue struct {
 
 // site is an edge, and the time that its proxy has taken.
 type site struct {
+	notes int // that it has heard from the other edge
+
 	*footprint
 	id     session.NodeID
 	proxy  *proxy.Proxy
@@ -178,6 +180,8 @@ func (s *site) take(e proxy.Event) {
 			u.at, u.id, u.served = s.b, u.next, false
 			s.b.do(func(now mono.Time) { s.b.proxy.Commit(now, u.id) })
 		})
+	case proxy.Heard:
+		s.notes++
 	case proxy.Dormant:
 		s.named(e.IMSI[:]).dormant = e.Data
 	case proxy.Failed:
