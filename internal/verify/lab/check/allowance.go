@@ -11,7 +11,7 @@ import (
 // How much of a phone's own traffic may go wrong, each time that something happens on its own path.
 const (
 	unbilledPerLoss    = time.Second            // a majority of a shard dies, or the phone is switched off
-	unbilledPerGateway = 100 * time.Millisecond // a gateway node dies, for the uplink; or an edge
+	unbilledPerGateway = 100 * time.Millisecond // a gateway node dies; uplink only
 	overspentPerDeath  = 100 * time.Millisecond // a node dies
 )
 

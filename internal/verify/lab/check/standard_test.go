@@ -73,11 +73,11 @@ func TestWhatElseIsAskedOfAStandardUE(t *testing.T) {
 		a.told(1100).Barred = true
 		return a
 	}
-	unbilled := func(kind history.FaultKind, c session.CoreID, bytes uint64, violations float64) func(*tale) figuresWanted {
+	unbilled := func(kind history.FaultKind) func(*tale) figuresWanted {
 		return func(s *tale) figuresWanted {
-			s.ue().talk(false, 1000, 1000-bytes)
-			s.endEdge(kind, 5000, 6000, c)
-			return figuresWanted{"promises.usage_exactly_once.violations": violations}
+			s.ue().talk(false, 1000, 999)
+			s.endEdge(kind, 5000, 6000, plane1)
+			return figuresWanted{"promises.usage_exactly_once.violations": 1}
 		}
 	}
 	tales(t, map[string]func(*tale) figuresWanted{
@@ -94,9 +94,7 @@ func TestWhatElseIsAskedOfAStandardUE(t *testing.T) {
 			s.endEdge(history.StopEdge, 1150, 8000, plane1)
 			return figuresWanted{"revocation_ms.count": 0}
 		},
-		"100 ms unbilled as its edge dies": unbilled(history.KillEdge, plane1, 150, 0),
-		"more than that":                   unbilled(history.KillEdge, plane1, 250, 1),
-		"as another edge dies":             unbilled(history.KillEdge, plane2, 1, 1),
-		"as its edge stops":                unbilled(history.StopEdge, plane1, 1, 1),
+		"a byte unbilled as its edge dies": unbilled(history.KillEdge),
+		"as its edge stops":                unbilled(history.StopEdge),
 	})
 }

@@ -91,7 +91,7 @@ func (l *life) judgeBytes(uplink bool, sent, delivered, metered uint64) {
 		l.fail(promise, l.world.finish, "it was billed for %d %s bytes, but only %d were sent", metered, direction, sent)
 		return
 	case u.UnmeteredBytes > 0:
-		lost := time.Duration(l.losses())*unbilledPerLoss + time.Duration(l.edgeDeaths(period{dawn, forever}))*unbilledPerGateway
+		lost := time.Duration(l.losses()) * unbilledPerLoss
 		if uplink {
 			lost += time.Duration(l.world.gatewayDeaths(period{dawn, forever})) * unbilledPerGateway
 		}
