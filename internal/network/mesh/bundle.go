@@ -150,6 +150,7 @@ func (m *Mesh) emit(now mono.Time, p *peer, b *bundle) {
 		m.transmitTwice(now, p, b)
 	case p.current != nil && b == p.bundles[forSecond]:
 		m.transmit(now, p, cmp.Or(p.table.second(now), p.table.first()), b)
+	case p.current != nil && m.transmitKept(now, p, b):
 	case p.current != nil:
 		m.transmit(now, p, p.table.first(), b)
 	case b.frames > 0:

@@ -195,6 +195,9 @@ func (m *Mesh) steer(now mono.Time, p *peer) {
 	if hadAlternate && t.alternate == nil && t.up() {
 		p.seeker = seeker{}
 	}
+	if t.primary != old {
+		m.salvageFrom(now, p, old)
+	}
 	if t.primary != old && p.streams != nil {
 		p.streams.forgetBase()
 		if old != t.direct() && !t.answers(old) { // its relay may be dead, and behind a long queue the timeout outlasts a leader's patience

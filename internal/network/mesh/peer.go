@@ -45,6 +45,7 @@ type peer struct {
 	half    []byte // the first part of a datagram that was split for a long path
 
 	held    []heldBundle
+	salvage salvage
 	bundles [bundleKinds]*bundle // each is nil until it is needed
 }
 
