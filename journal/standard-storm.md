@@ -66,4 +66,11 @@ Two things would help, and neither is built. The target could deliver the voice 
 
 **The data.** About 720 of the lost packets went in the 85 ms that the mesh takes to notice the cut, since data has one leg. That alone is over the bound.
 The mesh could keep its unreported datagrams, and send them again by the alternate. Sealing them afresh would copy packets, which a gateway's invitations rely on no hop doing. Sent as they are, they name the dead route and would revive it.
-So the receiver must learn to tell such a copy, which is a change of the wire. It is not built.
+So where voice already measures the route, data is now sealed as a stray, which names no route. It is kept, and sent again as it is, with no change of the wire.
+The storm then lost 322 packets, and the gap's p99.9 of 80 ms was the only bound missed. `TestDataBesideManyCallsArrivesOnceThroughACut` covers it.
+
+## Two tries at the late edge
+
+With 1,024 packets read from the gNBs in a turn, one run dropped all 2,625 calls: idle moves starved the uplink. The limit is now 2,048, which moves that cliff and does not remove it.
+
+I also had a late edge tell the others, through the mesh's level, to hold back their idle moves. The storm took 13.5 s against 9.3, and the gap's p99.9 was 102 ms. I took it out.

@@ -20,9 +20,9 @@ import (
 const (
 	// gather is how long packets may wait to share a system call and a datagram.
 	gather = time.Millisecond
-	// A turn reads up to about 8 ms of a footprint's voice from each socket. That is more than comes during its signalling, which therefore
+	// A turn reads up to about 15 ms of a footprint's voice from each socket. That is more than comes during its signalling, which therefore
 	// never leaves voice behind. With more, a full loop would starve the handovers that relieve it.
-	fromCorePerTurn, fromGNBsPerTurn = 256, 1024
+	fromCorePerTurn, fromGNBsPerTurn = 256, 2048
 	// A packet is late if it has waited lateAfter to be read.
 	lateAfter = 10 * time.Millisecond
 	// A batch of fullBatch datagrams may have left some behind.
