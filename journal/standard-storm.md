@@ -68,6 +68,7 @@ Two things would help, and neither is built. The target could deliver the voice 
 The mesh could keep its unreported datagrams, and send them again by the alternate. Sealing them afresh would copy packets, which a gateway's invitations rely on no hop doing. Sent as they are, they name the dead route and would revive it.
 So where voice already measures the route, data is now sealed as a stray, which names no route. It is kept, and sent again as it is, with no change of the wire.
 The storm then lost 322 packets, and the gap's p99.9 of 80 ms was the only bound missed. `TestDataBesideManyCallsArrivesOnceThroughACut` covers it.
+The last run lost 734, with a p99.9 of 148 ms: the source's edge stalled for 108 ms in one turn, and I do not know why. Only that run was judged after fault 600 was fixed. The earlier counts of completed moves are the edges' word.
 
 ## Two tries at the late edge
 
