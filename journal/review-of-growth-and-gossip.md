@@ -45,6 +45,13 @@ Calls survived that in the simulation, since their other leg goes by another nod
 | "A message that an edge has taken unheard rescues nobody" | As strict: with the holder dead, only the challenge stops a rescue. |
 | The lab tells voice by its port | As strict: an unmarked frame is not heard. |
 | The refill after a rollback, the API's guards, revoked tokens, the averages of three pauses, downlink in an edge's handover, and the tests of bugs 482, 483 and 495 | Stricter |
+| `sentAway`: a UE that registers twice within 15 s of being switched on | **No documented limit backs it.** It had been widened to any cause after seeds failed, and is narrowed again, so a sweep will fail more often. What is left excuses an open fault. |
+| `sentAway`: a prepaid UE that cannot be rescued | Backed by a limit in `edges.md`, but wider: it ignores the 64 MiB, and sets a flag that excuses later losses too. |
+| A whole-edge UE's packet is booked to the edge that has it when it is taken | Kept: the manual lets a dead edge leave some bytes unbilled. The usual seeds pass without it. |
+| `ran/observe.go` reports no refusal between a commit and its arrival | As strict: the old stamp was the lab's own, and a new address still fails. |
+| `crowd/talk.go` counts unsent turns as heard | No change without `talk`. With it, a silence is up to 140 ms less than the time between two frames, so a call may outlast 440 ms with none. |
+| The runner names the groups of standard UEs (bug 600) | Stricter for handovers. It also turns on the allowances for `kill_edge`. |
+| `TestEachKindOfLimitGivesABudget…` has wider links | As strict: they grew by 0.9 / 0.65, as the rule changed. |
 | The rest | Names, signatures and messages only, or new cases |
 
 No existing scenario file, seed or time limit was changed.

@@ -180,7 +180,7 @@ func (u *nrUE) sentAway() {
 	}
 	switch {
 	case h.address == 0 || h.sub.mayLoseSession:
-	case u.Registrations > 1 && w.now-u.switchedOnAt < registrationTimer:
+	case u.MMCause == 0 && u.Registrations > 1 && w.now-u.switchedOnAt < registrationTimer:
 		w.mark("a UE's own registration, which it had given up, ends the session that it kept")
 	case h.sub.lostWithEdge == h.session:
 		w.mark("a UE loses its session with its edge's machine")
