@@ -38,7 +38,7 @@ Calls survived that in the simulation, since their other leg goes by another nod
 | `watch_test.go`, deleted | **Weaker:** only two kinds of edit were still tried. `TestAnEditIsTakenOnlyAsALaterRevision` tries seven. |
 | `TestAFullAnchorIsReportedThoughOthersHaveRoom` | **Weaker:** nothing showed that the warning reaches a status. `TestAHomeWarnsOfAFullAnchorUntilThatHasANewPool` does. |
 | The simulation's check of malformed traffic | **Weaker:** the mesh's count of unknown nodes had been split off, and was not checked. It is again, unless the layout changes. |
-| The lab's allowance for `kill_edge` | New, and **looser than the manual.** It excuses 100 ms of bytes, where a kill is said to leave bills exact. |
+| The lab's allowance for `kill_edge` | It was looser than the manual, and no longer excuses unbilled bytes. It still excuses 100 ms of overspending. |
 | The test gNB | More forgiving: it keeps a tunnel for 60 ms after a release, and ignores a garbled handover command. Neither hides a wrong delivery. |
 | `RunGrowth` gives a new shard a second first start | Changed after failures. It stands for a step that a real operator must take, if a new shard loses power before its first commit. |
 | `TestTwoFilesOfOneRevisionRaiseAWarning`, `TestOfTwoDirectoriesOneGetsARevision`, and the tests that now use `--at-once` | As strict |
