@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,7 +17,7 @@ import (
 
 func init() {
 	commands = append(commands, func() *cobra.Command {
-		return group("plan", "Define what subscribers may do", planSetCommand, planListCommand)
+		return group("plan", "Define what subscribers may do", planSetCommand, planListCommand, planDeleteCommand)
 	})
 }
 
@@ -24,13 +25,17 @@ func planSetCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "set NAME",
 		Short:   "Create a plan, or change what is given of one; live sessions follow within 5 s",
-		Example: "  baton plan set basic --rate 2Mbit\n  baton plan set voice-only --data=false",
+		Example: "  baton plan set basic --rate 2Mbit\n  baton plan set voice-only --data=false\n  baton plan set monthly --allowance 10GB --renews-on 1 --time-zone Europe/London --slow-to 256kbit",
 		Args:    cobra.ExactArgs(1),
 	}
 	voice := cmd.Flags().Bool("voice", true, "carry voice: packets marked DSCP 46")
 	data := cmd.Flags().Bool("data", true, "carry all other packets")
 	rate := cmd.Flags().String("rate", "0", "cap on data in each direction, such as 20Mbit; 0 is none")
 	unanswered := cmd.Flags().String("unanswered", "1MB", "what a phone takes, and pays for, from all the phones and hosts that it has not answered")
+	allowance := cmd.Flags().String("allowance", "0", "what each subscriber gets for each month, such as 10GB")
+	day := cmd.Flags().Uint8("renews-on", 1, "the day on which a month begins")
+	zone := cmd.Flags().String("time-zone", "UTC", "of that day, such as America/New_York")
+	slowTo := cmd.Flags().String("slow-to", "0", "cap on the data of a postpaid subscriber with no allowance or bundle left; 0 is none")
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		bits, err := parseRate(*rate)
 		if err != nil {
@@ -46,7 +51,19 @@ func planSetCommand(dir *string) *cobra.Command {
 		if err := model.CheckPlanName(args[0]); err != nil {
 			return err
 		}
+		monthly, err := parseBytes(*allowance)
+		if err != nil {
+			return err
+		}
+		slowed, err := parseRate(*slowTo)
+		if err != nil {
+			return err
+		}
 		edit := model.ServiceEdit{
+			TariffEdit: model.TariffEdit{
+				AllowanceBytes: given(cmd, "allowance", &monthly), RenewsOn: given(cmd, "renews-on", day),
+				TimeZone: given(cmd, "time-zone", zone), SlowedBitsPerS: given(cmd, "slow-to", &slowed),
+			},
 			Voice: given(cmd, "voice", voice), Data: given(cmd, "data", data),
 			RateBitsPerS: given(cmd, "rate", &bits), UnansweredBytes: given(cmd, "unanswered", &bytes),
 		}
@@ -78,15 +95,36 @@ func planListCommand(dir *string) *cobra.Command {
 		})}
 }
 
+func planDeleteCommand(dir *string) *cobra.Command {
+	return &cobra.Command{Use: "delete NAME", Short: "Delete a plan that has no subscribers", Args: cobra.ExactArgs(1),
+		RunE: withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) error {
+			if err := model.CheckPlanName(args[0]); err != nil {
+				return err
+			}
+			if err := c.DeletePlan(cmd.Context(), args[0]); err != nil {
+				return err
+			}
+			return say(cmd, "%s is deleted.", args[0])
+		})}
+}
+
+func rateText(bitsPerS uint64, none string) string {
+	if bitsPerS == 0 {
+		return none
+	}
+	return humanize.SI(float64(bitsPerS), "bit/s")
+}
+
 func printPlans(cmd *cobra.Command, plans ...model.Plan) error {
 	var t table
-	t.row("PLAN", "VOICE", "DATA", "RATE", "UNANSWERED")
+	t.row("PLAN", "VOICE", "DATA", "RATE", "UNANSWERED", "ALLOWANCE", "SLOWED TO")
 	for _, p := range plans {
-		rate := "unlimited"
-		if p.RateBitsPerS > 0 {
-			rate = humanize.SI(float64(p.RateBitsPerS), "bit/s")
+		var allowance string
+		if p.AllowanceBytes > 0 {
+			allowance = fmt.Sprintf("%s on the %s, %s", humanize.Bytes(p.AllowanceBytes), humanize.Ordinal(max(int(p.RenewsOn), 1)), cmp.Or(p.TimeZone, "UTC"))
 		}
-		t.row(p.Name, yesNo(p.Voice), yesNo(p.Data), rate, humanize.Bytes((*session.Service)(&p.Service).MostUnanswered()))
+		unanswered := humanize.Bytes((*session.Service)(&p.Service).MostUnanswered())
+		t.row(p.Name, yesNo(p.Voice), yesNo(p.Data), rateText(p.RateBitsPerS, "unlimited"), unanswered, allowance, rateText(p.SlowedBitsPerS, ""))
 	}
 	return t.print(cmd)
 }

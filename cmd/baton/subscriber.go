@@ -21,7 +21,7 @@ func init() { commands = append(commands, subscriberCommand) }
 
 func subscriberCommand() *cobra.Command {
 	return group("subscriber", "Provision subscribers",
-		importCommand, exportCommand, subscriberAddCommand, subscriberShowCommand, subscriberListCommand, topUpCommand, historyCommand, dropsCommand, whoHadCommand,
+		importCommand, exportCommand, subscriberAddCommand, subscriberShowCommand, subscriberListCommand, topUpCommand, addBundleCommand, historyCommand, dropsCommand, whoHadCommand,
 		changeCommand("bar IMSI", "Stop all service, within 5 s where its core can be reached; the session and its address stay", admin.Bar, cobra.ExactArgs(1)),
 		changeCommand("unbar IMSI", "Lift a bar", admin.Unbar, cobra.ExactArgs(1)),
 		changeCommand("set-plan IMSI PLAN", "Give a subscriber another plan", admin.SetPlan, cobra.ExactArgs(2)),
@@ -70,6 +70,20 @@ func topUpCommand(dir *string) *cobra.Command {
 	return cmd
 }
 
+func addBundleCommand(dir *string) *cobra.Command {
+	cmd := &cobra.Command{Use: "add-bundle IMSI BYTES", Short: "Add bytes that expire, once for each key", Args: cobra.ExactArgs(2)}
+	key := cmd.Flags().String("key", "", "names this purchase, as a payment's reference does; a repeat adds nothing")
+	expires := cmd.Flags().Time("expires", time.Time{}, []string{time.RFC3339}, "when it does, as 2027-01-05T14:03:00Z")
+	days := cmd.Flags().Uint16("days", 0, "or in how many days from now")
+	cobra.CheckErr(cmd.MarkFlagRequired("key"))
+	cmd.MarkFlagsOneRequired("expires", "days")
+	cmd.MarkFlagsMutuallyExclusive("expires", "days")
+	cmd.RunE = withIMSI(dir, func(cmd *cobra.Command, c *client.Client, imsi session.IMSI, rest []string) error {
+		return change(cmd, c, imsi, admin.AddBundle, rest[0], model.Edit{Key: *key, Expires: cmp.Or(*expires, time.Now().UTC().AddDate(0, 0, int(*days)))})
+	})
+	return cmd
+}
+
 // change makes one change, whose value is the command's second argument, and shows the subscriber afterwards.
 func change(cmd *cobra.Command, c *client.Client, imsi session.IMSI, action admin.Action, value string, edit model.Edit) error {
 	edit.IMSI, edit.Action = imsi.String(), model.ActionName(action)
@@ -78,7 +92,7 @@ func change(cmd *cobra.Command, c *client.Client, imsi session.IMSI, action admi
 		edit.Plan = value
 	case admin.FixAddress:
 		edit.Address = value
-	case admin.SetBalance, admin.TopUp:
+	case admin.SetBalance, admin.TopUp, admin.AddBundle:
 		n, err := parseBytes(value)
 		if err != nil {
 			return err
@@ -119,10 +133,27 @@ func reportOutcome(cmd *cobra.Command, c *client.Client, imsi session.IMSI, outc
 	if s.Barred {
 		line += ", barred"
 	}
+	for _, left := range expiring(&s.Allowances) {
+		line += ", " + left
+	}
 	if s.FixedAddress != "" {
 		line += ", fixed address " + s.FixedAddress
 	}
 	return say(cmd, "%s, profile version %d.", line, s.Version)
+}
+
+// expiring describes what a subscriber has left of its month and its bundles.
+func expiring(a *model.Allowances) (parts []string) {
+	if a.Month != "" {
+		parts = append(parts, fmt.Sprintf("%s bytes left for %s", count(a.AllowanceBytes), a.Month))
+	}
+	for _, b := range a.Bundles {
+		parts = append(parts, fmt.Sprintf("%s bytes until %s", count(b.Bytes), b.Expires.Format(time.RFC3339)))
+	}
+	if a.Slowed {
+		parts = append(parts, "slowed")
+	}
+	return parts
 }
 
 func payment(s model.SubscriberView) string {
@@ -187,6 +218,7 @@ func subscriberShowCommand(dir *string) *cobra.Command {
 		for i, cell := range subscriberCells(s) {
 			t.row(subscriberColumns[i], cell)
 		}
+		t.row("ALLOWANCE", strings.Join(expiring(&s.Allowances), "; "))
 		t.row("ANCHOR", s.Anchor)
 		t.row("FIXED ADDRESS", s.FixedAddress)
 		t.row("PROFILE VERSION", s.Version)

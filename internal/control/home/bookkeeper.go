@@ -14,6 +14,7 @@ type Bookkeeper struct {
 	post      peer.Post
 	beatAt    mono.Time
 	rounds    rounds
+	calendar  calendarWatch
 	barrier   barrierWatch
 	inquiries map[session.ShardID]inquiry
 	gateways  map[session.NodeID]gatewayInquiry

@@ -27,7 +27,7 @@ func (s *State) HasChores(m *Chore) bool {
 	switch r := &s.desk.refresh; {
 	case !s.AtLevel(level.V4):
 		return false
-	case r.active() || r.owesBesides(m.Full):
+	case r.active() || r.owesBesides(m.Full), s.desk.renewals.next < s.desk.renewals.end, s.desk.bundles.overdue(s.desk.loggedUnixMs):
 		return true
 	}
 	return !m.Waits && (s.parkingIsOverdue() || s.books.holds.round.hasWork() || slices.ContainsFunc(s.holders, s.hasAddressesToFree))
@@ -35,6 +35,8 @@ func (s *State) HasChores(m *Chore) bool {
 
 // Chore applies the command. Each kind of work has a quota of its own, so that none holds up another.
 func (s *State) Chore(m *Chore) {
+	s.renewSome()
+	s.expireBundles()
 	s.refreshProfiles()
 	s.feedOwed(m.Full)
 	if m.Waits {

@@ -234,6 +234,9 @@ func (s *State) charge(row Row, a session.Account, bytes uint64) {
 		s.books.oldHolds.billed(row, a, bytes)
 		return
 	}
+	if !sub.prepaid || a.Credit == sub.creditVersion {
+		s.drawAllowances(row, bytes)
+	}
 	if !sub.prepaid || a.Credit != sub.creditVersion {
 		return
 	}

@@ -88,8 +88,11 @@ func (s *State) Slowed() (imsis []session.IMSI) {
 // service returns what the subscriber's plan allows, less what it has forfeited.
 func (s *State) service(sub *subscriber) session.Service {
 	service := s.plans[sub.plan].Service
-	if sub.slowed && (service.RateBitsPerS == 0 || service.RateBitsPerS > SlowedBitsPerS) {
-		service.RateBitsPerS = SlowedBitsPerS
+	if sub.slowed {
+		service.SlowTo(SlowedBitsPerS)
+	}
+	if s.pastAllowance(sub) {
+		service.SlowTo(s.plans[sub.plan].Tariff.SlowedBitsPerS)
 	}
 	return service
 }

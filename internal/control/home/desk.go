@@ -25,9 +25,12 @@ type desk struct {
 	loggedUnixMs   int64
 	holes          admin.Holes
 	refresh        refresh
+	renewals       renewals
+	bundles        bundles
 
 	// These, and each subscriber's edited, are in no snapshot. A replica knows only of the operations that it has applied.
 	planNumbers    map[string]int // by name: see planNamed
+	freePlans      []int          // the numbers of those that are deleted, in order
 	operation      uint64         // the number of the latest
 	firstOperation uint64
 	clock          time.Duration // the shard's, at the latest
@@ -74,6 +77,8 @@ func (d *desk) code(c *wire.Codec) {
 	d.holes.Code(c)
 	if c.Since(4) {
 		d.refresh.code(c)
+		d.renewals.code(c)
+		d.bundles.code(c)
 	}
 	wire.List(c, &d.pasts, func(p **past, c *wire.Codec) {
 		if c.Reading() {

@@ -140,7 +140,8 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 	fresh := !known || s.subscribers.at(row).deleted
 	plan := 0
 	if in.Plan != "" {
-		plan = s.planNamed(in.Plan)
+		_, member := s.find(in.IMSI)
+		plan = s.planToJoin(in.Plan, member)
 	} else if !fresh {
 		plan = int(s.subscribers.at(row).plan)
 	}
@@ -179,10 +180,14 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 		}
 		sub.edited = s.desk.operation
 		s.notePut(sub, event.Created)
+		s.grantMonth(sub)
 		return admin.Result{Outcome: admin.Created, Version: sub.version}
 	case *sub == before:
 		return admin.Result{Outcome: admin.Unchanged, Version: sub.version}
-	case sub.plan != before.plan || sub.version != before.version:
+	case sub.plan != before.plan:
+		s.grantMonth(sub)
+		s.newProfile(sub)
+	case sub.version != before.version:
 		s.newProfile(sub)
 	}
 	sub.edited = s.desk.operation
@@ -245,10 +250,10 @@ func (s *State) edit(sub *subscriber, ch *admin.Change, unixMs int64) admin.Outc
 	case admin.Delete:
 		s.remove(sub, unixMs)
 		return admin.Updated
-	case admin.TopUp:
+	case admin.TopUp, admin.AddBundle:
 		return s.topUp(sub, ch)
 	case admin.SetPlan:
-		plan := s.planNamed(ch.Plan)
+		plan := s.planToJoin(ch.Plan, sub)
 		if plan < 0 {
 			return admin.NoPlan
 		}
@@ -256,6 +261,7 @@ func (s *State) edit(sub *subscriber, ch *admin.Change, unixMs int64) admin.Outc
 			return admin.Unchanged
 		}
 		s.subscribers.setPlan(sub, uint16(plan))
+		s.grantMonth(sub)
 	case admin.SetBalance:
 		if ch.Bytes > math.MaxInt64 {
 			return admin.Invalid
@@ -264,7 +270,7 @@ func (s *State) edit(sub *subscriber, ch *admin.Change, unixMs int64) admin.Outc
 			return admin.AccountsFull
 		}
 		sub.prepaid = true
-		s.newCredit(sub, sub.version+1, ch.Bytes)
+		s.newCredit(sub, sub.version+1, min(ch.Bytes+s.expiring(sub), math.MaxInt64))
 	case admin.SetPostpaid:
 		if !sub.prepaid {
 			return admin.Unchanged
@@ -298,6 +304,8 @@ func (s *State) remove(sub *subscriber, unixMs int64) {
 	s.subscribers.renumbered(sub.msisdn, session.MSISDN{})
 	sub.deleted, sub.k, sub.opc, sub.msisdn, sub.anchor = true, [16]byte{}, [16]byte{}, session.MSISDN{}, 0
 	s.deleted++
+	sub.month, sub.monthBytes = 0, 0
+	s.desk.bundles.draw(sub.imsi, math.MaxUint64)
 	s.doom(sub, unixMs)
 }
 

@@ -65,7 +65,10 @@ func (s *State) Scan(q *admin.ScanSubscribers, operations uint64, sealer admin.K
 	}
 	for stop := min(s.subscribers.rows, row+scanRows); row < stop && topUps < admin.TopUpsAtOnce && len(page.Subscribers) < min(q.Limit, admin.MaxBatch); row++ {
 		sub := s.subscribers.at(Row(row))
-		if q.MaybeDoubled && !sub.maybeDoubled || sub.deleted && !q.WithKeys && !q.MaybeDoubled || sub.edited < editedFrom || !sub.begins(prefix) || numbered && sub.msisdn.International() != number {
+		if q.MaybeDoubled && !sub.maybeDoubled || sub.deleted && !q.WithKeys && !q.MaybeDoubled || sub.edited < editedFrom || !sub.begins(prefix) {
+			continue
+		}
+		if numbered && sub.msisdn.International() != number || q.Plan != "" && s.plans[sub.plan].Name != q.Plan {
 			continue
 		}
 		info := s.info(sub)
@@ -94,6 +97,7 @@ func (s *State) info(sub *subscriber) admin.SubscriberInfo {
 	info := admin.SubscriberInfo{
 		IMSI: sub.imsi, MSISDN: sub.msisdn, Plan: s.plans[sub.plan].Name, Anchor: sub.anchor,
 		Profile: s.profile(sub), BalanceBytes: sub.balance(), HeldBytes: sub.held(),
+		Allowances: s.allowances(sub), PastAllowance: s.pastAllowance(sub),
 		FixedAddress: sub.fixed, SQN: sub.sqn, Epoch: sub.epoch,
 		MovedAt: s.desk.peek(sub.imsi).movedAt, Deleted: sub.deleted, MaybeDoubled: s.mayBeDoubled(sub),
 	}

@@ -98,15 +98,20 @@ func (s *State) refreshProfiles() {
 		}
 		if sub := s.subscribers.at(r.next.row()); r.wants(sub) {
 			left.Change()
-			for _, core := range s.coresWithProfile(sub) {
-				if core != 0 {
-					r.owedTo(core).add(r.next.row())
-				}
-			}
+			s.oweProfile(r.next.row())
 		} else {
 			left.Look()
 		}
 		r.next++
+	}
+}
+
+// oweProfile lists a subscriber for each core that has its profile.
+func (s *State) oweProfile(row Row) {
+	for _, core := range s.coresWithProfile(s.subscribers.at(row)) {
+		if core != 0 {
+			s.desk.refresh.owedTo(core).add(row)
+		}
 	}
 }
 

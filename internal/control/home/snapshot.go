@@ -119,6 +119,10 @@ func (sub *subscriber) code(c *wire.Codec) {
 		sub.own = sub.spent
 	}
 	wire.Int(c, &sub.latest)
+	if c.Since(4) {
+		wire.Int(c, &sub.month)
+		wire.Int(c, &sub.monthBytes)
+	}
 }
 
 func (l *live) code(c *wire.Codec) {

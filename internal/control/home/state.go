@@ -36,6 +36,7 @@ type subscriber struct {
 	maybeDoubled  bool // see copies.go
 	k, opc        [16]byte
 	plan          uint16
+	month         session.Month // for which it last got its plan's allowance
 	anchor        session.CoreID
 	epoch         session.Epoch // the highest issued
 	version       session.Version
@@ -43,6 +44,7 @@ type subscriber struct {
 	creditVersion session.Version
 	fixed         session.Address
 	sqn           uint64
+	monthBytes    uint64 // what is left of that allowance
 	allowance     uint64
 	spent         uint64 // billed
 	own           uint64 // of that, to its live session

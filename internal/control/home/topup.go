@@ -170,7 +170,7 @@ func (s *State) topUp(sub *subscriber, ch *admin.Change) admin.Outcome {
 	digest := sha256.Sum256([]byte(ch.Key))
 	past := admin.PastTopUp{Key: session.Tag(digest[:16]), Bytes: ch.Bytes}
 	earlierBytes, earlier := s.desk.peek(sub.imsi).topUp(past.Key)
-	indexed := s.topUps.at(s.topUps.byKey[past.Key])
+	indexed, bundle := s.topUps.at(s.topUps.byKey[past.Key]), ch.Action == admin.AddBundle
 	switch {
 	case earlier && earlierBytes == past.Bytes, indexed != nil && indexed.PastTopUp == past && indexed.imsi == sub.imsi:
 		return admin.Unchanged
@@ -178,7 +178,9 @@ func (s *State) topUp(sub *subscriber, ch *admin.Change) admin.Outcome {
 		return admin.KeyReused
 	case ch.IfVersion != 0 && ch.IfVersion != sub.version:
 		return admin.OtherVersion
-	case !sub.prepaid:
+	case bundle && s.vetBundle(sub, ch) != 0:
+		return s.vetBundle(sub, ch)
+	case !sub.prepaid && !bundle:
 		return admin.NotPrepaid
 	case ch.Key == "" || ch.Bytes > math.MaxInt64-sub.allowance:
 		return admin.Invalid
@@ -188,7 +190,10 @@ func (s *State) topUp(sub *subscriber, ch *admin.Change) admin.Outcome {
 		return admin.BalanceFull
 	}
 	s.remember(sub.imsi, past)
-	sub.allowance += ch.Bytes
+	sub.credit(ch.Bytes)
+	if bundle {
+		s.desk.bundles.add(sub.imsi, admin.Bundle{Bytes: ch.Bytes, ExpiresUnix: ch.ExpiresUnix})
+	}
 	s.newProfile(sub)
 	return admin.Updated
 }

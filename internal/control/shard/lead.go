@@ -153,6 +153,7 @@ func (l *lead) tick() {
 		l.home.Tick(s.now)
 		l.home.ShutOutRevokedEdges(s.cfg.Topology)
 		l.watchCores()
+		l.books.WatchCalendar(s.agreedUnixMs())
 		l.books.Tick(s.now, s.cfg.Topology)
 	}
 	if s.now >= l.ageDraftsAt && s.machine.serving.HasDrafts() {

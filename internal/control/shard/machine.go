@@ -51,6 +51,7 @@ var commands = wire.NewUnion(
 	&setLayout{},
 	&keepDocument{},
 	&home.ShutOut{},
+	&home.Renew{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -266,6 +267,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.home.Upgrade()
 	case *home.Chore:
 		m.home.Chore(c)
+	case *home.Renew:
+		m.home.Renew(c)
 	case *home.Minute:
 		m.home.Minute()
 	case *home.Delivered:
@@ -380,6 +383,8 @@ func (m *machine) feed(from session.ShardID, entries []wire.Coder, index uint64)
 			m.serving.FeedBarrier(from, barrier)
 		} else if plan, ok := entry.(*peer.Plan); ok && m.home != nil {
 			m.home.FedPlan(from, plan)
+		} else if plan, ok := entry.(*peer.TariffPlan); ok && m.home != nil {
+			m.home.FedTariffPlan(from, plan)
 		}
 	}
 }

@@ -38,6 +38,9 @@ const (
 	Used                      // the sum of the charging records of one Epoch that were made in one UsageWindow
 	CreditOut                 // the balance no longer holds a packet
 	Outage                    // a home did not hear Core for LengthMs. It has no IMSI.
+	Renewed                   // its month began, with an allowance of Bytes
+	Expired                   // a bundle did, with Bytes unused
+	Slowed                    // it has no allowance or bundle left, and its plan slows it
 )
 
 // UsageWindow is how much of a home's time one Used event sums.
@@ -144,6 +147,8 @@ func (e *Event) CodeBody(c *wire.Codec) {
 		wire.Int(c, &e.Usage.DownlinkBytes)
 		wire.Int(c, &e.Usage.CallSeconds)
 		wire.Int(c, &e.Usage.Events)
+	case Renewed, Expired, Slowed:
+		wire.Int(c, &e.Bytes)
 	case CreditOut:
 		e.codePlace(c)
 	default:

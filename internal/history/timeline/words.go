@@ -120,6 +120,12 @@ func line(t *federation.Topology, e *event.Event) model.Event {
 		l.Kind, l.Cause, l.Text = "change", model.ActionName(e.Action), changeText(e)
 	case event.Used:
 		l.Kind, l.Usage, l.Text = "usage", new(model.Usage(e.Usage)), usageText(&e.Usage)
+	case event.Renewed:
+		l.Kind, l.Cause, l.Text = "credit", "renewal", "Allowance renewed to "+humanize.Bytes(e.Bytes)
+	case event.Expired:
+		l.Kind, l.Cause, l.Text = "credit", "expiry", "A bundle expired, with "+humanize.Bytes(e.Bytes)+" unused"
+	case event.Slowed:
+		l.Kind, l.Cause, l.Text = "credit", "slowed", "Slowed, with no allowance or bundle left"
 	case event.CreditOut:
 		l.Kind, l.Cause, l.Text = "credit", string(NoCredit), "The bill reached the end of the prepaid balance"
 	}
@@ -145,6 +151,7 @@ func changeText(e *event.Event) string {
 		admin.Bar: "Barred", admin.Unbar: "Unbarred", admin.SetPlan: "Put on plan " + e.Plan, admin.SetPostpaid: "Made postpaid",
 		admin.SetBalance: "Balance set to " + humanize.Bytes(e.Bytes), admin.TopUp: "Topped up by " + humanize.Bytes(e.Bytes),
 		admin.FixAddress: "Address fixed at " + e.Address.String(), admin.UnfixAddress: "Address no longer fixed", admin.Delete: "Deleted",
+		admin.AddBundle: "Given a bundle of " + humanize.Bytes(e.Bytes),
 	}[e.Action]
 }
 

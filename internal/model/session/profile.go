@@ -21,6 +21,11 @@ type Service struct {
 // MostUnanswered returns UnansweredBytes, or its default.
 func (s *Service) MostUnanswered() uint64 { return cmp.Or(s.UnansweredBytes, 1_000_000) }
 
+// SlowTo caps data at a rate, unless the cap is lower.
+func (s *Service) SlowTo(bitsPerS uint64) {
+	s.RateBitsPerS = min(cmp.Or(s.RateBitsPerS, bitsPerS), bitsPerS)
+}
+
 // Profile is what a core must know to decide whether to carry a packet.
 type Profile struct {
 	Version Version

@@ -32,7 +32,9 @@ func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Res
 		}
 	}
 	// A bar must not be held up for long, and a top-up has a key of its own.
-	mustWait := slices.ContainsFunc(changes, func(c model.Change) bool { return c.Action != admin.Bar && c.Action != admin.TopUp })
+	mustWait := slices.ContainsFunc(changes, func(c model.Change) bool {
+		return c.Action != admin.Bar && c.Action != admin.TopUp && c.Action != admin.AddBundle
+	})
 	finding, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	looking, stopLooking := context.WithCancel(finding)

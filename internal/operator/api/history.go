@@ -131,10 +131,20 @@ func (s *server) holderOfNumber(ctx context.Context, written string) (imsi sessi
 	if err != nil || number.Key() == 0 {
 		return imsi, invalid(cmp.Or(err, errors.New("the number has no digits")))
 	}
+	holder, silent := s.anyOf(ctx, admin.ScanSubscribers{Number: number})
+	if holder == nil {
+		return imsi, notFoundUnless(silent, "no subscriber has that number")
+	}
+	return holder.IMSI, nil
+}
+
+// anyOf has all homes scan at once, until one has found somebody. Otherwise it names those that did not answer.
+func (s *server) anyOf(ctx context.Context, wanted admin.ScanSubscribers) (*admin.SubscriberInfo, []string) {
+	wanted.Limit = 1
 	ctx, found := context.WithCancel(ctx)
 	defer found()
 	holders, silent := askHomes(ctx, s, func(ctx context.Context, home session.ShardID) ([]admin.SubscriberInfo, error) {
-		scan := admin.ScanSubscribers{Number: number, Limit: 1}
+		scan := wanted
 		for {
 			page, err := admin.Do(ctx, s.node, home, scan)
 			if len(page.Subscribers) > 0 {
@@ -147,17 +157,21 @@ func (s *server) holderOfNumber(ctx context.Context, written string) (imsi sessi
 		}
 	})
 	if len(holders) == 0 {
-		return imsi, notFoundUnless(silent, "no subscriber has that number")
+		return nil, silent
 	}
-	return holders[0].IMSI, nil
+	return &holders[0], nil
 }
 
 // notFoundUnless answers 404, but 503 if a silent home may have what was sought.
 func notFoundUnless(silent []string, text string) error {
+	return cmp.Or[error](unanswered(silent), huma.Error404NotFound(text))
+}
+
+func unanswered(silent []string) error {
 	if len(silent) > 0 {
 		return huma.Error503ServiceUnavailable(strings.Join(silent, ", ") + ": " + admin.ErrUnavailable.Error())
 	}
-	return huma.Error404NotFound(text)
+	return nil
 }
 
 func (s *server) drops(ctx context.Context, in *dropsRequest) (*reply[model.Drops], error) {

@@ -140,7 +140,7 @@ func subscriberView(t *federation.Topology, info *admin.SubscriberInfo, home ses
 	view := model.SubscriberView{
 		IMSI: info.IMSI.String(), MSISDN: info.MSISDN.String(), Plan: info.Plan, Home: coreName(t, home), Anchor: coreName(t, info.Anchor),
 		Barred: info.Profile.Barred, Prepaid: info.Profile.Prepaid,
-		Version: uint32(info.Profile.Version), Epoch: uint32(info.Epoch), SQN: info.SQN, Session: sessionView(t, info.Session),
+		Version: uint32(info.Profile.Version), Epoch: uint32(info.Epoch), SQN: info.SQN, Session: sessionView(t, info.Session), Allowances: model.AllowancesOf(info),
 	}
 	if view.Prepaid { // or else they are what is left of a balance that no longer counts
 		view.BalanceBytes, view.HeldBytes = info.BalanceBytes, info.HeldBytes

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -12,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/session"
+	"baton/internal/model/level"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
@@ -28,9 +29,13 @@ type planRequest[T any] struct {
 func (s *server) planRoutes() {
 	route(s, looks, http.MethodGet, "/v1/plans", "list-plans", "List the plans", s.plans)
 	route(s, changes, http.MethodPut, "/v1/plans/{name}", "put-plan", "Create or change a plan at every home",
-		func(ctx context.Context, in *planRequest[model.Service]) (*nothing, error) {
+		func(ctx context.Context, in *planRequest[model.Terms]) (*nothing, error) {
 			audit(ctx, in.Body)
-			_, err := s.definePlan(ctx, admin.DefinePlan{Plan: admin.Plan{Name: in.Name, Service: session.Service(in.Body)}})
+			definition := admin.DefinePlan{Plan: in.Body.Plan(in.Name)}
+			if in.Body.Tariff != (model.Tariff{}) || s.node.Topology().AtLevel(level.V4) {
+				definition.Sets = admin.SetsAll
+			}
+			_, err := s.definePlan(ctx, definition)
 			return nil, err
 		})
 	route(s, changes, http.MethodPatch, "/v1/plans/{name}", "patch-plan", "Create a plan, or change what is given of one, at every home",
@@ -39,14 +44,57 @@ func (s *server) planRoutes() {
 			plan, err := s.definePlan(ctx, in.Body.Definition(in.Name))
 			return &reply[model.Plan]{model.PlanOf(plan)}, err
 		})
+	route(s, changes, http.MethodDelete, "/v1/plans/{name}", "delete-plan", "Delete a plan that has no subscribers", s.deletePlan)
 }
+
+type planPath struct {
+	Name string `path:"name"`
+}
+
+// deletePlan looks for subscribers twice. The first look spares a plan in use from being closed, and the second is of a plan that nobody can join.
+func (s *server) deletePlan(ctx context.Context, in *planPath) (*nothing, error) {
+	step := func(sets admin.TariffParts, closedAt uint64) (admin.Plan, error) {
+		definition := model.ServiceEdit{}.Definition(in.Name)
+		definition.Sets, definition.Plan.Tariff.ClosedAt = sets, closedAt
+		return s.definePlan(ctx, definition)
+	}
+	if !s.node.Topology().AtLevel(level.V4) {
+		return nil, errTariffTooEarly
+	}
+	if err := s.checkUnused(ctx, in.Name); err != nil {
+		return nil, err
+	}
+	closed, err := step(admin.Closes, 0)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.checkUnused(ctx, in.Name); err != nil {
+		_, reopening := step(admin.Reopens, 0)
+		return nil, cmp.Or(reopening, err)
+	}
+	_, err = step(admin.Deletes, closed.Tariff.ClosedAt)
+	return nil, err
+}
+
+func (s *server) checkUnused(ctx context.Context, plan string) error {
+	member, silent := s.anyOf(ctx, admin.ScanSubscribers{Plan: plan})
+	if member != nil {
+		return huma.Error409Conflict(fmt.Sprintf("the plan has subscribers, %v among them; give them another first", member.IMSI))
+	}
+	return unanswered(silent)
+}
+
+var errTariffTooEarly = huma.Error409Conflict("that needs `baton upgrade finalise`")
 
 // definePlan has the first home shard make the change, and waits until its feeds have taken that to the others.
 func (s *server) definePlan(ctx context.Context, definition admin.DefinePlan) (admin.Plan, error) {
-	if err := model.CheckPlanName(definition.Plan.Name); err != nil {
+	if err := cmp.Or(model.CheckPlanName(definition.Plan.Name), model.CheckZone(definition.Plan.Tariff.Zone)); err != nil {
 		return admin.Plan{}, invalid(err)
 	}
 	t := s.node.Topology()
+	if definition.Sets != 0 && !t.AtLevel(level.V4) {
+		return admin.Plan{}, errTariffTooEarly
+	}
 	if !repeatOf(ctx).firstSent.IsZero() { // a survey of nobody, which refuses a repeat from before a restore
 		if _, err := s.newBatch(ctx, 0, nil).survey(ctx, t.PlansKeeper(), nil, false); err != nil {
 			return admin.Plan{}, err

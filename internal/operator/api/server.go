@@ -127,6 +127,9 @@ func ask[A any](ctx context.Context, s *server, shard session.ShardID, request a
 // shardError is the answer to give for a shard's refusal or silence.
 func (s *server) shardError(shard session.ShardID, err error) error {
 	name := s.node.Topology().ShardName(shard)
+	if errors.Is(err, admin.ErrNoPlan) {
+		return huma.Error404NotFound(err.Error())
+	}
 	if refusal, ok := errors.AsType[admin.Refusal](err); ok {
 		return huma.Error409Conflict(name + " refused: " + refusal.Reason)
 	}

@@ -39,6 +39,12 @@ type topUp struct {
 	IfVersion uint32    `json:"if_version,omitempty" minimum:"1" doc:"Answer 412, unless this top-up has been made or the profile has this version"`
 }
 
+type bundlePurchase struct {
+	Bytes   uint64    `json:"bytes" minimum:"1"`
+	Key     string    `json:"key" doc:"Names this purchase, as a top-up's does"`
+	Expires time.Time `json:"expires"`
+}
+
 type unbar struct {
 	SubscriberPath
 	IfVersion uint32 `query:"if_version" minimum:"1" doc:"Answer 412, unless there is no bar or the profile has this version"`
@@ -70,6 +76,8 @@ func (s *server) subscriberRoutes() {
 		func(b topUp) model.Edit {
 			return model.Edit{Bytes: &b.Bytes, Key: b.Key, PaidAt: b.PaidAt, IfVersion: b.IfVersion}
 		})
+	editRoute(s, http.MethodPost, one+"/bundles", admin.AddBundle, "Add bytes that expire, once for each key",
+		func(b bundlePurchase) model.Edit { return model.Edit{Bytes: &b.Bytes, Key: b.Key, Expires: b.Expires} })
 	editRoute(s, http.MethodPut, one+"/address", admin.FixAddress, "Fix the subscriber's address from its next attach",
 		func(b addressChoice) model.Edit { return model.Edit{Address: b.Address} })
 }

@@ -84,8 +84,8 @@ func writePage(out io.Writer, page *model.SubscriberPage) error {
 	return err
 }
 
-// allPlans returns every plan that some home has, as the first such home has it. Plans are
-// never deleted, so those of a home's last page cover every subscriber that was read there.
+// allPlans returns every plan that some home has, as the first such home has it. Only a plan
+// without subscribers is deleted, so those of a home's last page cover its subscribers as they then were.
 func (w *writer) allPlans() (all []model.Plan) {
 	for _, home := range w.client.Topology().Homes {
 		earlier := all

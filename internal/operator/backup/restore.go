@@ -32,7 +32,8 @@ const loadedFile = "restored"
 
 const (
 	batchSize   = 2500      // small enough that a shard applies one without a stall
-	batchBytes  = 900 << 10 // of sealed keys, which hold a subscriber's top-ups
+	batchBytes  = 900 << 10 // of sealed keys, which hold a subscriber's top-ups, and of bundles
+	bundleBytes = 16
 	loadsAtOnce = 8
 	// unknownSerial stands for the last session's serial in a backup that does not have it.
 	unknownSerial = 1 << 36
@@ -198,7 +199,7 @@ func (b *Backup) loadConsumers(ctx context.Context, c *client.Client) error {
 func (l *loader) loadPlans(ctx context.Context, plans ...model.Plan) error {
 	var page model.SubscriberPage
 	for _, p := range plans {
-		page.Plans, l.plans[p.Name] = append(page.Plans, admin.Plan{Name: p.Name, Service: session.Service(p.Service)}), true
+		page.Plans, l.plans[p.Name] = append(page.Plans, p.Plan(p.Name)), true
 		if p.Name == admin.DefaultPlan {
 			l.fallback = session.Service(p.Service)
 		}
@@ -212,7 +213,7 @@ func (l *loader) loadPlans(ctx context.Context, plans ...model.Plan) error {
 func (l *loader) add(ctx context.Context, s *model.Provisioned) error {
 	if !s.Deleted && !l.plans[s.Plan] { // before format 3 a backup had the plans of one home only
 		l.loaded.MissingPlans = append(l.loaded.MissingPlans, s.Plan)
-		if err := l.loadPlans(ctx, model.Plan{Name: s.Plan, Service: model.Service(l.fallback)}); err != nil {
+		if err := l.loadPlans(ctx, model.Plan{Name: s.Plan, Terms: model.Terms{Service: model.Service(l.fallback)}}); err != nil {
 			return err
 		}
 	}
@@ -221,7 +222,8 @@ func (l *loader) add(ctx context.Context, s *model.Provisioned) error {
 		s.Barred, l.loaded.Barred = true, append(l.loaded.Barred, s.IMSI)
 	}
 	shard := l.client.Topology().HomeShard(s.Home, s.IMSI)
-	if next := l.batches[shard]; next != nil && (len(next.Subscribers) == batchSize || next.bytes+len(s.SealedKeys) > batchBytes) {
+	size := len(s.SealedKeys) + len(s.Allowances.Bundles)*bundleBytes
+	if next := l.batches[shard]; next != nil && (len(next.Subscribers) == batchSize || next.bytes+size > batchBytes) {
 		l.send(ctx, shard)
 	}
 	next := l.batches[shard]
@@ -229,7 +231,7 @@ func (l *loader) add(ctx context.Context, s *model.Provisioned) error {
 		next = &batch{SubscriberPage: model.SubscriberPage{Subscribers: make([]model.Provisioned, 0, batchSize)}}
 		l.batches[shard] = next
 	}
-	if next.Subscribers, next.bytes = append(next.Subscribers, *s), next.bytes+len(s.SealedKeys); !s.Deleted {
+	if next.Subscribers, next.bytes = append(next.Subscribers, *s), next.bytes+size; !s.Deleted {
 		next.living++
 	}
 	return ctx.Err()

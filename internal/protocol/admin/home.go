@@ -83,16 +83,18 @@ const (
 	UnfixAddress        //
 	Delete              // ends the session and erases the keys
 	MarkSole            // no other home has a copy: see SubscriberInfo.MaybeDoubled. No operator sends it.
+	AddBundle           // of Bytes until ExpiresUnix, once for each Key; from level 4
 )
 
 // Change is one edit of one subscriber.
 type Change struct {
-	IMSI    session.IMSI
-	Action  Action
-	Plan    string
-	Bytes   uint64
-	Key     string // required for TopUp
-	Address session.Address
+	IMSI        session.IMSI
+	Action      Action
+	Plan        string
+	Bytes       uint64
+	Key         string // required for TopUp
+	Address     session.Address
+	ExpiresUnix int64 // only AddBundle stores it
 	// IfVersion, unless it is zero, refuses a new top-up or an unbar if the profile has another version. Only a Part stores it.
 	IfVersion session.Version
 }
@@ -124,6 +126,8 @@ const (
 	BalanceFull   // see MaxBalanceBytes
 	AccountsFull  // its session has had billing.MaxAccounts balances within a week
 	OtherVersion  // see Change.IfVersion
+	Expired       // the bundle's time is past
+	BundlesFull   // see MaxBundles
 )
 
 // Result is an Outcome, and the profile version after it.
@@ -145,6 +149,7 @@ type ScanSubscribers struct {
 	Cursor uint32
 	Prefix string         // of the IMSI or the MSISDN
 	Number session.MSISDN // unless it is empty, leaves out all but its holder; from level 4
+	Plan   string         // likewise, all but its subscribers
 	Limit  int
 	// WithKeys is for a backup. It fills SealedKeys, and adds the subscribers that were deleted.
 	WithKeys bool
@@ -171,22 +176,24 @@ type SubscriberPage struct {
 
 // SubscriberInfo is what a home says of a subscriber.
 type SubscriberInfo struct {
-	IMSI         session.IMSI
-	MSISDN       session.MSISDN
-	Plan         string
-	Anchor       session.CoreID
-	Profile      session.Profile
-	BalanceBytes int64  // below zero after an overspend
-	HeldBytes    uint64 // of that, what sessions that have ended may have spent
-	FixedAddress session.Address
-	SQN          uint64
-	Epoch        session.Epoch // the highest issued
-	SealedKeys   []byte        // K, OPc and the first TopUpsAtOnce top-ups, under the homes' backup key; see OpenKeys
-	Session      SessionInfo
-	MovedAt      time.Duration // when it came from another home, if it did, by the clock of Surveyed.Since
-	Deleted      bool
-	JustDeleted  bool // after ScanSubscribers.Lately
-	TopUps       int  // how many the home remembers, if it is deleted or has SealedKeys
+	IMSI          session.IMSI
+	MSISDN        session.MSISDN
+	Plan          string
+	Anchor        session.CoreID
+	Profile       session.Profile
+	BalanceBytes  int64  // below zero after an overspend
+	HeldBytes     uint64 // of that, what sessions that have ended may have spent
+	Allowances    Allowances
+	PastAllowance bool // its plan slows it
+	FixedAddress  session.Address
+	SQN           uint64
+	Epoch         session.Epoch // the highest issued
+	SealedKeys    []byte        // K, OPc and the first TopUpsAtOnce top-ups, under the homes' backup key; see OpenKeys
+	Session       SessionInfo
+	MovedAt       time.Duration // when it came from another home, if it did, by the clock of Surveyed.Since
+	Deleted       bool
+	JustDeleted   bool // after ScanSubscribers.Lately
+	TopUps        int  // how many the home remembers, if it is deleted or has SealedKeys
 	// MaybeDoubled says that release 0.4.0 created it, and that another home has a copy or has yet to be asked. It outlasts a deletion.
 	MaybeDoubled bool
 }

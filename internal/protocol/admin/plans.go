@@ -14,6 +14,7 @@ const DefaultPlan = "default"
 type Plan struct {
 	Name    string
 	Service session.Service
+	Tariff  session.Tariff
 }
 
 // DefinePlan creates or changes a plan at every home. Only the federation's first home shard takes it. That
@@ -22,7 +23,31 @@ type DefinePlan struct {
 	Plan Plan
 	// These keep a part of the plan as it is. A new plan starts by allowing everything.
 	KeepVoice, KeepData, KeepRate, KeepUnanswered bool
+	// Sets says which parts of the Tariff it takes. Below level 4 it must be zero.
+	Sets TariffParts
 }
+
+// TariffParts is a set of the parts of a session.Tariff.
+type TariffParts uint16
+
+// The parts.
+const (
+	SetsAllowance TariffParts = 1 << iota
+	SetsDay
+	SetsZone
+	SetsSlowed
+	// Closes has the plan take no more subscribers, until it is next defined. Its sender can then learn that no home has any.
+	Closes
+	// Deletes ends it, if it is still closed as of the Tariff's ClosedAt.
+	Deletes
+	// Reopens undoes Closes as any definition does, but creates no plan.
+	Reopens
+
+	SetsAll = Closes - 1
+)
+
+// ErrNoPlan refuses to close a plan that does not exist.
+var ErrNoPlan = Refusal{Reason: "there is no such plan"}
 
 // PlanDefined answers DefinePlan. A home has the change once its HomeInfo.PlanRevision has reached Revision.
 type PlanDefined struct {
@@ -45,9 +70,20 @@ func init() {
 	gob.Register(PlanDefined{})
 }
 
-// Code implements wire.Coder.
+// Code implements wire.Coder. Lists of plans are stored with no format to go by, so one with a Tariff begins with an empty name, which no plan has.
 func (p *Plan) Code(c *wire.Codec) {
-	c.String(&p.Name)
+	first := p.Name
+	if p.Tariff != (session.Tariff{}) {
+		first = ""
+	}
+	c.String(&first)
+	switch {
+	case first == "":
+		p.Tariff.Code(c)
+		c.String(&p.Name)
+	case c.Reading():
+		p.Name = first
+	}
 	p.Service.Code(c)
 }
 
@@ -60,7 +96,14 @@ func (r *DefinePlan) Code(c *wire.Codec) {
 	c.Bool(&r.KeepVoice)
 	c.Bool(&r.KeepData)
 	c.Bool(&r.KeepRate)
-	c.Bool(&r.KeepUnanswered)
+	both := uint16(r.Sets) << 1 // so that one which sets no Tariff is as level 3 has it
+	if r.KeepUnanswered {
+		both |= 1
+	}
+	wire.Int(c, &both)
+	if c.Reading() {
+		r.Sets, r.KeepUnanswered = TariffParts(both>>1), both&1 != 0
+	}
 }
 
 // Code implements wire.Coder.

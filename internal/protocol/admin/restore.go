@@ -2,6 +2,7 @@ package admin
 
 import (
 	"encoding/gob"
+	"slices"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -36,6 +37,7 @@ type Saved struct {
 	Subscriber
 	DebtBytes    uint64 // by which it had overspent
 	FixedAddress session.Address
+	Allowances   Allowances
 	// Deleted leaves only the floors, the top-ups and a bar to count.
 	Deleted bool
 }
@@ -66,6 +68,11 @@ func (r *Load) Code(c *wire.Codec) {
 		wire.Int(c, &s.FixedAddress)
 		c.Bool(&s.Deleted)
 	})
+	if slices.ContainsFunc(r.Subscribers, func(s Saved) bool { return s.Allowances.Any() }) || c.Reading() && c.More() {
+		for i := range r.Subscribers {
+			r.Subscribers[i].Allowances.Code(c)
+		}
+	}
 }
 
 // GobEncode implements gob.GobEncoder.

@@ -95,6 +95,9 @@ func (r *ChangeSubscribers) Code(c *wire.Codec) {
 		wire.Int(c, &ch.Bytes)
 		c.String(&ch.Key)
 		wire.Int(c, &ch.Address)
+		if ch.Action == AddBundle {
+			wire.Int(c, &ch.ExpiresUnix)
+		}
 	})
 }
 

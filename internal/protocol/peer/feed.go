@@ -15,6 +15,7 @@ var FeedEntries = wire.NewUnion(
 	&Plan{}, &Reckon{},
 ).Since(4,
 	&Barrier{},
+	&TariffPlan{},
 )
 
 // FeedEntry is an entry of a feed. A home may speak only of its own sessions.

@@ -18,3 +18,15 @@ func (e *Plan) Code(c *wire.Codec) {
 	e.Service.Code(c)
 	wire.Int(c, &e.Revision)
 }
+
+// TariffPlan is a Plan that has a Tariff.
+type TariffPlan struct {
+	Plan
+	Tariff session.Tariff
+}
+
+// Code implements wire.Coder.
+func (e *TariffPlan) Code(c *wire.Codec) {
+	e.Plan.Code(c)
+	e.Tariff.Code(c)
+}

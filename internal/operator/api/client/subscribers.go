@@ -115,13 +115,18 @@ func (c *Client) Search(ctx context.Context, prefix, cursor string, limit int) (
 
 // PutPlan creates or changes a plan at every home.
 func (c *Client) PutPlan(ctx context.Context, plan admin.Plan) error {
-	return c.do(ctx, request{method: http.MethodPut, path: "/v1/plans/" + url.PathEscape(plan.Name), body: model.Service(plan.Service)})
+	return c.do(ctx, request{method: http.MethodPut, path: "/v1/plans/" + url.PathEscape(plan.Name), body: model.PlanOf(plan).Terms})
 }
 
 // EditPlan creates a plan or changes what is given of one, at every home, and returns it as it then is.
 func (c *Client) EditPlan(ctx context.Context, name string, edit model.ServiceEdit) (plan model.Plan, err error) {
 	err = c.do(ctx, request{method: http.MethodPatch, path: "/v1/plans/" + url.PathEscape(name), body: edit, answer: &plan})
 	return plan, err
+}
+
+// DeletePlan deletes a plan that has no subscribers.
+func (c *Client) DeletePlan(ctx context.Context, name string) error {
+	return c.do(ctx, request{method: http.MethodDelete, path: "/v1/plans/" + url.PathEscape(name)})
 }
 
 // Plans lists the plans, by name.

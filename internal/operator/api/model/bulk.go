@@ -153,6 +153,9 @@ func (v *Changes) Code(c *wire.Codec) {
 		wire.Int(c, &x.Bytes)
 		c.String(&x.Key)
 		wire.Int(c, &x.Address)
+		if x.Action == admin.AddBundle {
+			wire.Int(c, &x.ExpiresUnix)
+		}
 	})
 	dated := func(x Change) bool { return x.PaidAt != 0 }
 	conditional := slices.ContainsFunc(*v, func(x Change) bool { return x.IfVersion != 0 })
@@ -195,6 +198,11 @@ func (p *SubscriberPage) Code(c *wire.Codec) {
 	wire.Int(c, &p.Operations)
 	wire.Int(c, &p.Serial)
 	batch(c, &p.Plans, (*admin.Plan).Code)
+	if slices.ContainsFunc(p.Subscribers, func(s Provisioned) bool { return s.Allowances.Any() }) || c.Reading() && c.More() {
+		for i := range p.Subscribers {
+			p.Subscribers[i].Allowances.Code(c)
+		}
+	}
 }
 
 // Code implements wire.Coder.

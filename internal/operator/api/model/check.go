@@ -11,6 +11,7 @@ import (
 	"unicode/utf8"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/aka"
@@ -142,6 +143,12 @@ func (c *Change) Check(t *federation.Topology) error {
 		return fmt.Errorf("the home of %v must be a ground core", c.IMSI)
 	case c.Bytes > MaxBytes:
 		return fmt.Errorf("%d bytes are more than the most, 2^53", c.Bytes)
+	case c.Action == admin.AddBundle && !t.AtLevel(level.V4):
+		return errors.New("bundles can be added only after `baton upgrade finalise`")
+	case c.Action == admin.AddBundle && (c.Bytes == 0 || c.Key == "" || c.ExpiresUnix <= 0 || time.Unix(c.ExpiresUnix, 0).UTC().Year() > 9999):
+		return errors.New("a bundle needs bytes, a key and expires")
+	case c.Action != admin.AddBundle && c.ExpiresUnix != 0:
+		return errors.New("only a bundle expires")
 	case c.Action == admin.TopUp && c.Key == "", len(c.Key) > MaxTopUpKey:
 		return fmt.Errorf("a top-up needs a key of 1 to %d bytes, the same on every retry", MaxTopUpKey)
 	case strings.ContainsRune(c.Key, utf8.RuneError): // JSON reads every bad byte as that, so two keys would be one

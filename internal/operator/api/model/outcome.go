@@ -30,6 +30,8 @@ var outcomes = map[admin.Outcome]struct{ name, cause string }{
 	admin.TopUpsFull:     {"top_ups_full", "this IMSI has had the most top-ups that a home remembers, 524,288; set its balance instead"},
 	admin.BalanceFull:    {"balance_full", "the balance would pass the most, 2^53 bytes"},
 	admin.OtherVersion:   {"other_version", "this change has not been made, and the subscriber no longer has the version in if_version"},
+	admin.Expired:        {"expired", "the bundle's time has passed"},
+	admin.BundlesFull:    {"bundles_full", "the subscriber has the most bundles, 16"},
 	admin.AccountsFull:   {"accounts_full", "the balance has been set 65,536 times in this session within a week; top it up instead"},
 }
 

@@ -47,7 +47,7 @@ func (s Standing) Terms(given admin.Terms) admin.Terms {
 	return when(s != KeepStanding, given) | when(s == ReplaceStanding, admin.ReplaceStanding)
 }
 
-func when(condition bool, terms admin.Terms) admin.Terms {
+func when[T admin.Terms | admin.TariffParts](condition bool, terms T) T {
 	if condition {
 		return terms
 	}
@@ -86,6 +86,7 @@ func (j NamedSIM) Parse(t *federation.Topology) (s Subscriber, err error) {
 var actionNames = []string{
 	admin.Bar: "bar", admin.Unbar: "unbar", admin.SetPlan: "set_plan", admin.SetBalance: "set_balance", admin.TopUp: "top_up",
 	admin.SetPostpaid: "set_postpaid", admin.FixAddress: "fix_address", admin.UnfixAddress: "unfix_address", admin.Delete: "delete",
+	admin.AddBundle: "add_bundle",
 }
 
 // ActionName returns an action's name in JSON, which is empty if there is no such action.
@@ -99,13 +100,14 @@ func ActionName(a admin.Action) string {
 // Edit is what JSON says of a change.
 type Edit struct {
 	IMSI      string    `json:"imsi"`
-	Action    string    `json:"action" enum:"bar,unbar,set_plan,set_balance,top_up,set_postpaid,fix_address,unfix_address,delete"`
+	Action    string    `json:"action" enum:"bar,unbar,set_plan,set_balance,top_up,set_postpaid,fix_address,unfix_address,delete,add_bundle"`
 	Plan      string    `json:"plan,omitempty" doc:"For set_plan"`
-	Bytes     *uint64   `json:"bytes,omitempty" doc:"For set_balance and top_up"`
-	Key       string    `json:"key,omitempty" doc:"For top_up: the same on every retry"`
+	Bytes     *uint64   `json:"bytes,omitempty" doc:"For set_balance, top_up and add_bundle"`
+	Key       string    `json:"key,omitempty" doc:"For top_up and add_bundle: the same on every retry"`
 	PaidAt    time.Time `json:"paid_at,omitzero" required:"false" doc:"For top_up: when the payment was made. Needed only after restoring a backup of format 1"`
 	IfVersion uint32    `json:"if_version,omitempty" minimum:"1" doc:"For top_up and unbar: refuse it, unless it has been made or the profile has this version"`
 	Address   string    `json:"address,omitempty" doc:"For fix_address. Default: any free one"`
+	Expires   time.Time `json:"expires,omitzero" required:"false" doc:"For add_bundle"`
 }
 
 // Parse converts and checks the change.
@@ -130,6 +132,9 @@ func (j Edit) Parse(t *federation.Topology) (c Change, err error) {
 	if !j.PaidAt.IsZero() {
 		c.PaidAt = j.PaidAt.Unix()
 	}
+	if !j.Expires.IsZero() {
+		c.ExpiresUnix = j.Expires.Unix()
+	}
 	if j.Address != "" {
 		addr, err := netip.ParseAddr(j.Address)
 		if err != nil || !addr.Is4() || addr.IsUnspecified() {
@@ -145,6 +150,9 @@ func (c *Change) Edit() Edit {
 	j := Edit{IMSI: c.IMSI.String(), Action: ActionName(c.Action), Plan: c.Plan, Key: c.Key, IfVersion: uint32(c.IfVersion)}
 	if c.Action == admin.SetBalance || c.Action == admin.TopUp {
 		j.Bytes = &c.Bytes
+	}
+	if c.Action == admin.AddBundle {
+		j.Bytes, j.Expires = &c.Bytes, time.Unix(c.ExpiresUnix, 0).UTC()
 	}
 	if c.PaidAt != 0 {
 		j.PaidAt = time.Unix(c.PaidAt, 0).UTC()

@@ -18,11 +18,13 @@ type Service struct {
 // Plan is a named service.
 type Plan struct {
 	Name string `json:"name"`
-	Service
+	Terms
 }
 
 // PlanOf converts a shard's plan.
-func PlanOf(p admin.Plan) Plan { return Plan{Name: p.Name, Service: Service(p.Service)} }
+func PlanOf(p admin.Plan) Plan {
+	return Plan{Name: p.Name, Terms: Terms{Service(p.Service), tariffOf(p.Tariff)}}
+}
 
 // ServiceEdit changes what is given of a plan. A new plan starts by allowing everything.
 type ServiceEdit struct {
@@ -30,6 +32,7 @@ type ServiceEdit struct {
 	Data            *bool   `json:"data,omitempty"`
 	RateBitsPerS    *uint64 `json:"rate_bits_per_s,omitempty" maximum:"1000000000000"`
 	UnansweredBytes *uint64 `json:"unanswered_bytes,omitempty"`
+	TariffEdit
 }
 
 // Definition returns the request that makes the edit.
@@ -37,7 +40,8 @@ func (e ServiceEdit) Definition(name string) admin.DefinePlan {
 	return admin.DefinePlan{
 		Plan: admin.Plan{Name: name, Service: session.Service{
 			Voice: value(e.Voice), Data: value(e.Data), RateBitsPerS: value(e.RateBitsPerS), UnansweredBytes: value(e.UnansweredBytes),
-		}},
+		}, Tariff: e.tariff()},
+		Sets:      e.sets(),
 		KeepVoice: e.Voice == nil, KeepData: e.Data == nil, KeepRate: e.RateBitsPerS == nil, KeepUnanswered: e.UnansweredBytes == nil,
 	}
 }
@@ -71,6 +75,7 @@ type SubscriberView struct {
 	Epoch        uint32       `json:"epoch" doc:"The highest epoch issued"`
 	SQN          uint64       `json:"sqn"`
 	Session      *SessionView `json:"session,omitempty"`
+	Allowances
 }
 
 // SubscriberList is a page of a search.

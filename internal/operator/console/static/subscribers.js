@@ -166,6 +166,8 @@ function select(subscriber) {
   showHistory(subscriber);
 }
 
+const inMegabytes = (bytes) => `${(bytes / 1e6).toLocaleString("en-US", { maximumFractionDigits: 3 })} MB`;
+
 function show(subscriber) {
   shown = subscriber;
   const { imsi, msisdn, plan, home, barred, prepaid, balance_bytes, session } = subscriber;
@@ -173,7 +175,9 @@ function show(subscriber) {
     ["IMSI", `${imsi} · `, state(subscriber)],
     ["Number", msisdn ? `+${msisdn}` : "none"],
     ["Plan", `${plan} · home ${home}`],
-    ["Balance", prepaid ? `${(balance_bytes / 1e6).toLocaleString("en-US", { maximumFractionDigits: 3 })} MB` : "postpaid"],
+    ["Balance", prepaid ? inMegabytes(balance_bytes) : "postpaid", subscriber.slowed ? html("span", { class: "warn" }, " · slowed") : null],
+    subscriber.month && ["Allowance", `${inMegabytes(subscriber.allowance_bytes ?? 0)} left of ${subscriber.month}`],
+    ...(subscriber.bundles ?? []).map(({ bytes, expires }) => ["Bundle", `${inMegabytes(bytes)} until ${new Date(expires).toLocaleString("en-GB")}`]),
     session && ["Session", `${session.address} · epoch ${count(session.epoch)}${session.target ? ` · staged on ${session.target}` : ""}`],
     session?.recent?.length && ["Path", session.recent.map((transfer) => transfer.to || "parked").join(" → ")],
   ];

@@ -1,0 +1,89 @@
+package home
+
+import (
+	"testing"
+
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
+)
+
+func (f *fixture) sell(tariff session.Tariff) {
+	f.SetLevel(level.V4)
+	_, err := f.DefinePlan(&admin.DefinePlan{Plan: admin.Plan{Name: admin.DefaultPlan, Tariff: tariff}, Sets: admin.SetsAll})
+	f.require(err == nil, "%v", err)
+}
+
+func (f *fixture) use(bytes uint64) {
+	f.charge(0, session.Account{Session: f.sub().latest, Credit: f.sub().creditVersion}, bytes)
+}
+
+func (f *fixture) beginMonth(month session.Month) {
+	f.Renew(&Renew{Plan: admin.DefaultPlan, Month: month})
+}
+
+func (f *fixture) buy(key string, bytes uint64, expiresUnix int64) admin.Outcome {
+	return f.Change(&admin.Change{IMSI: imsi, Action: admin.AddBundle, Key: key, Bytes: bytes, ExpiresUnix: expiresUnix}, 0).Outcome
+}
+
+func (f *fixture) reach(unix int64) {
+	f.BeginEntry(unix * 1000)
+	f.Logged(unix * 1000)
+	f.Chore(&Chore{})
+}
+
+func TestOnlyWhatIsUnusedOfAMonthOrABundleLeavesTheBalance(t *testing.T) {
+	f := newFixture(t)
+	f.attach(self)
+	f.sell(session.Tariff{AllowanceBytes: 1000})
+	f.beginMonth(1)
+	for i, step := range []struct {
+		do   func()
+		want int64
+	}{
+		{func() { f.reach(1); f.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance, Bytes: 7}, 0) }, 1007},
+		{func() { f.buy("late", 300, 200); f.buy("soon", 50, 100); f.buy("soon", 50, 101) }, 1357},
+		{func() { f.use(1020) }, 337},
+		{func() { f.reach(99) }, 337},
+		{func() { f.reach(100) }, 307},
+		{func() { f.buy("soon", 50, 150); f.buy("past", 50, 100) }, 307},
+		{func() { f.beginMonth(2); f.use(100) }, 1207}, // before the walk has come to it
+		{func() { f.reach(200) }, 907},
+		{func() { f.use(1007) }, -100},
+		{func() { f.beginMonth(3); f.reach(201) }, 900},
+		{func() { f.beginMonth(4); f.reach(202) }, 1000}, // the debt is not paid twice
+		{func() { f.sell(session.Tariff{}); f.reach(203) }, 0},
+	} {
+		step.do()
+		f.require(f.sub().balance() == step.want, "after step %d the balance is %d, want %d", i, f.sub().balance(), step.want)
+	}
+}
+
+func TestAPostpaidSubscriberIsSlowedWhileItHasNothingLeft(t *testing.T) {
+	const slow = 64_000
+	f := newFixture(t)
+	f.attach(self)
+	f.sell(session.Tariff{AllowanceBytes: 1000, SlowedBitsPerS: slow})
+	var told session.Profile
+	for i, step := range []struct {
+		do   func()
+		want uint64
+	}{
+		{func() {}, 0},
+		{func() { f.beginMonth(1); f.use(999) }, 0},
+		{func() { f.use(5) }, slow},
+		{func() { f.buy("a", 100, 50) }, 0},
+		{func() { f.reach(50) }, slow},
+		{func() { f.beginMonth(2) }, 0},
+	} {
+		step.do()
+		f.Chore(&Chore{})
+		for _, update := range fed[*peer.Update](f, self) {
+			if update.Profile.Version > told.Version {
+				told = update.Profile
+			}
+		}
+		f.require(told.Service.RateBitsPerS == step.want, "after step %d its core has %+v", i, told)
+	}
+}

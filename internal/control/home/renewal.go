@@ -1,0 +1,177 @@
+package home
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/history/event"
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+)
+
+// A plan's allowance is renewed in two steps, each of which happens once for a month however often it is tried.
+//
+//  1. The leader logs a Renew when the agreed time is in a month that the plan has not begun. Only it consults a time zone.
+//  2. Chores walk over the subscribers, and renew each whose own month is not its plan's. Usage that comes first does so too.
+//
+// A plan remembers which months it has begun, and not just the greatest. So clocks that were far ahead and are set right
+// cost one renewal too many, and not every renewal until that date.
+
+// keptMonths is how many a plan remembers.
+const keptMonths = 36
+
+// Renew begins a month of a plan, unless its day or zone has changed meanwhile. With no plan, it only puts the time in the log.
+type Renew struct {
+	Plan     string
+	RenewsOn uint8
+	Zone     string
+	Month    session.Month
+}
+
+// Code implements wire.Coder.
+func (m *Renew) Code(c *wire.Codec) {
+	c.String(&m.Plan)
+	wire.Int(c, &m.RenewsOn)
+	c.String(&m.Zone)
+	wire.Int(c, &m.Month)
+}
+
+// renewals is the months of each plan, and the state of the walk.
+type renewals struct {
+	months    []months // by plan
+	next, end walked
+}
+
+// months lists those that a plan has begun, in that order.
+type months []session.Month
+
+func (r *renewals) of(plan int) months {
+	if plan >= len(r.months) {
+		return nil
+	}
+	return r.months[plan]
+}
+
+// set has the walk go on for a lap.
+func (r *renewals) set(plan int, begun months) {
+	if plan >= len(r.months) {
+		r.months = slices.Grow(r.months, plan+1-len(r.months))[:plan+1]
+	}
+	r.months[plan], r.end = begun, r.next+lap
+}
+
+func (ms months) present() session.Month {
+	if len(ms) == 0 {
+		return 0
+	}
+	return ms[len(ms)-1]
+}
+
+// mayBegin is false for a month that has been begun, or is from before all that have.
+func (ms months) mayBegin(m session.Month) bool {
+	return len(ms) == 0 || !slices.Contains(ms, m) && m > slices.Min(ms)
+}
+
+// Renew applies the command.
+func (s *State) Renew(m *Renew) {
+	plan := s.planNamed(m.Plan)
+	if plan < 0 {
+		return
+	}
+	tariff, begun := &s.plans[plan].Tariff, s.desk.renewals.of(plan)
+	if tariff.AllowanceBytes == 0 || tariff.RenewsOn != m.RenewsOn || tariff.Zone != m.Zone || !begun.mayBegin(m.Month) {
+		return
+	}
+	begun = slices.DeleteFunc(begun, func(early session.Month) bool { return early > m.Month }) // it is due again in its time
+	s.desk.renewals.set(plan, append(begun[max(len(begun)+1-keptMonths, 0):], m.Month))
+}
+
+// renewSome takes the walk one quota further.
+func (s *State) renewSome() {
+	r := &s.desk.renewals
+	for left := s.quota(); left.Any() && r.next < r.end; {
+		if int(r.next.row()) >= s.subscribers.rows {
+			r.next += lap - r.next%lap
+			continue
+		}
+		if s.renewIfDue(r.next.row()) {
+			left.Change()
+		} else {
+			left.Look()
+		}
+		r.next++
+	}
+}
+
+func (s *State) renewIfDue(row Row) bool {
+	sub := s.subscribers.at(row)
+	if sub.month == s.desk.renewals.of(int(sub.plan)).present() || sub.deleted {
+		return false
+	}
+	before := s.profile(sub)
+	s.grantMonth(sub)
+	s.reprofile(row, before)
+	return true
+}
+
+// grantMonth replaces what is left of a subscriber's allowance with all of its plan's. Its caller sees to the profile.
+func (s *State) grantMonth(sub *subscriber) {
+	sub.forfeit(sub.monthBytes)
+	sub.month, sub.monthBytes = s.desk.renewals.of(int(sub.plan)).present(), 0
+	if sub.month != 0 {
+		sub.monthBytes = s.plans[sub.plan].Tariff.AllowanceBytes
+		sub.credit(sub.monthBytes)
+		s.note(sub, event.Event{Kind: event.Renewed, Bytes: sub.monthBytes})
+	}
+}
+
+func (r *renewals) code(c *wire.Codec) {
+	wire.List(c, &r.months, func(begun *months, c *wire.Codec) { wire.Ints(c, (*[]session.Month)(begun)) })
+	wire.Int(c, &r.next)
+	wire.Int(c, &r.end)
+}
+
+// calendarWatch is what a leader keeps to see months begin and bundles expire.
+type calendarWatch struct {
+	lookedUnixMs int64
+	zones        map[string]*time.Location
+}
+
+// WatchCalendar proposes what the agreed time calls for.
+func (b *Bookkeeper) WatchCalendar(unixMs int64) {
+	const everyMs = 500
+	s, w := b.state, &b.calendar
+	if unixMs/everyMs == w.lookedUnixMs/everyMs || !s.AtLevel(level.V4) || s.Closed() {
+		return
+	}
+	w.lookedUnixMs = unixMs
+	if s.desk.bundles.overdue(unixMs) {
+		b.post.Propose(&Renew{}, true)
+	}
+	for plan := range s.plans {
+		p := &s.plans[plan]
+		if p.Tariff.AllowanceBytes == 0 {
+			continue
+		}
+		month := p.Tariff.MonthAt(time.UnixMilli(unixMs).In(w.zone(p.Tariff.Zone)))
+		if s.desk.renewals.of(plan).mayBegin(month) {
+			b.post.Propose(&Renew{p.Name, p.Tariff.RenewsOn, p.Tariff.Zone, month}, true)
+		}
+	}
+}
+
+// zone returns UTC for a name that only another machine knows. A renewal is then some hours off, and not missed.
+func (w *calendarWatch) zone(name string) *time.Location {
+	if w.zones == nil {
+		w.zones = map[string]*time.Location{}
+	}
+	if w.zones[name] == nil {
+		zone, err := time.LoadLocation(name)
+		if err != nil {
+			zone = time.UTC
+		}
+		w.zones[name] = zone
+	}
+	return w.zones[name]
+}

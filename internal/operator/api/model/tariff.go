@@ -1,0 +1,85 @@
+package model
+
+import (
+	"fmt"
+	"time"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// Tariff is what a plan sells.
+type Tariff struct {
+	AllowanceBytes uint64 `json:"allowance_bytes,omitempty" maximum:"1000000000000000" doc:"What each subscriber gets for each month"`
+	RenewsOn       uint8  `json:"renews_on,omitempty" maximum:"31" doc:"The day on which a month begins, or the last of a shorter month. Default: 1"`
+	TimeZone       string `json:"time_zone,omitempty" maxLength:"64" doc:"Of that day, by its IANA name. Default: UTC"`
+	SlowedBitsPerS uint64 `json:"slowed_bits_per_s,omitempty" maximum:"1000000000000" doc:"Cap on the data of a postpaid subscriber with no allowance or bundle left; 0 is none"`
+}
+
+// Terms is all of a plan but its name.
+type Terms struct {
+	Service
+	Tariff
+}
+
+// Plan converts it for a shard.
+func (t Terms) Plan(name string) admin.Plan {
+	return admin.Plan{Name: name, Service: session.Service(t.Service), Tariff: session.Tariff{
+		AllowanceBytes: t.AllowanceBytes, RenewsOn: t.RenewsOn, Zone: t.TimeZone, SlowedBitsPerS: t.SlowedBitsPerS,
+	}}
+}
+
+func tariffOf(t session.Tariff) Tariff {
+	return Tariff{AllowanceBytes: t.AllowanceBytes, RenewsOn: t.RenewsOn, TimeZone: t.Zone, SlowedBitsPerS: t.SlowedBitsPerS}
+}
+
+// TariffEdit changes what is given of a Tariff.
+type TariffEdit struct {
+	AllowanceBytes *uint64 `json:"allowance_bytes,omitempty" maximum:"1000000000000000"`
+	RenewsOn       *uint8  `json:"renews_on,omitempty" minimum:"1" maximum:"31"`
+	TimeZone       *string `json:"time_zone,omitempty" maxLength:"64"`
+	SlowedBitsPerS *uint64 `json:"slowed_bits_per_s,omitempty" maximum:"1000000000000"`
+}
+
+func (e TariffEdit) tariff() session.Tariff {
+	return session.Tariff{AllowanceBytes: value(e.AllowanceBytes), RenewsOn: value(e.RenewsOn), Zone: value(e.TimeZone), SlowedBitsPerS: value(e.SlowedBitsPerS)}
+}
+
+func (e TariffEdit) sets() admin.TariffParts {
+	return when(e.AllowanceBytes != nil, admin.SetsAllowance) | when(e.RenewsOn != nil, admin.SetsDay) |
+		when(e.TimeZone != nil, admin.SetsZone) | when(e.SlowedBitsPerS != nil, admin.SetsSlowed)
+}
+
+// CheckZone fails unless a name means one time zone on every machine.
+func CheckZone(name string) error {
+	if _, err := time.LoadLocation(name); err != nil || name == "Local" || name == "localtime" {
+		return fmt.Errorf("%.70q is not a time zone, such as Europe/London", name)
+	}
+	return nil
+}
+
+// Allowances is what a subscriber has left of the bytes that expire. A prepaid balance includes them.
+type Allowances struct {
+	Month          string   `json:"month,omitempty" doc:"In which its plan's present allowance began, as 2027-01"`
+	AllowanceBytes uint64   `json:"allowance_bytes,omitempty" doc:"What is left of that"`
+	Bundles        []Bundle `json:"bundles,omitempty"`
+	Slowed         bool     `json:"slowed,omitempty" doc:"It has none of either left, and its plan slows it"`
+}
+
+// Bundle is what is left of one.
+type Bundle struct {
+	Bytes   uint64    `json:"bytes"`
+	Expires time.Time `json:"expires"`
+}
+
+// AllowancesOf converts a shard's.
+func AllowancesOf(info *admin.SubscriberInfo) Allowances {
+	view := Allowances{AllowanceBytes: info.Allowances.MonthBytes, Slowed: info.PastAllowance}
+	if info.Allowances.Month != 0 {
+		view.Month = info.Allowances.Month.String()
+	}
+	for _, b := range info.Allowances.Bundles {
+		view.Bundles = append(view.Bundles, Bundle{b.Bytes, time.Unix(b.ExpiresUnix, 0).UTC()})
+	}
+	return view
+}

@@ -1,0 +1,32 @@
+# Allowances that renew, bundles and slowing
+
+**The problem.** A plan had only rates, and a balance only top-ups. To sell 10 GB a month, a carrier had to set a million balances from outside at midnight, and each of those begins a credit version and forgets any top-up.
+
+## Cores know nothing of it
+
+| option | against it |
+|---|---|
+| Several balances in the profile | Phones of the last release could not read it, and every count, hold and voucher would need a name for its balance. |
+| A new credit version each month | A call's open bytes are refused at the change, and what is on its way is never taken from either balance. |
+| **One balance, whose parts only the home knows** | Usage that arrives after midnight counts against the new month: 12 s of downlink. |
+
+So to a core a renewal is a top-up, and an expiry is like a hold. Slowing is for postpaid subscribers, and the home does it by changing the profile's rate. A prepaid phone stops itself at the last packet, so to slow it from the home would first drop its call.
+
+## Once
+
+The first idea was to renew when the month is greater than the last. But the logged time can fall, after it has been ahead for an hour. Clocks that were once a year ahead would then stop all renewals for a year.
+So a plan lists the months that it has begun, and forgets any that lie beyond the one that it begins. Each subscriber bears its own month, which goes into backups, so a restored home needs no list.
+
+Only the leader reads a time zone. Replicas with different zone files would otherwise apply one entry differently.
+
+Two cases are left. A plan that gets its first allowance while the clocks are far ahead waits for that date, until its allowance is set to 0 and back. And a restore just after a plan's day was moved later can renew once more.
+
+## Bounded work
+
+A walk renews 8,192 subscribers to a chore, and their profiles go out through the lists that a change of plan uses. A subscriber whose usage comes before the walk is renewed then, so its place in the table does not change its month.
+
+MIDNIGHT
+
+## Deleting a plan
+
+A subscriber may join at any home while another is being asked. So the plan is first closed at every home, then they are scanned, and it is deleted only if nobody has reopened it. A count of members would have spared the scan, but four places would have had to keep it.
