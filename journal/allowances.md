@@ -27,6 +27,10 @@ A walk renews 8,192 subscribers to a chore, and their profiles go out through th
 
 MIDNIGHT
 
+## Webhooks
+
+A notice could have come from the subscribers' histories, but those may have gaps. So it is replicated, and made by the entry that bills the bytes. A job sends it, as one exports records. If the nodes did, each would need the secret and a way out to the receiver.
+
 ## Deleting a plan
 
 A subscriber may join at any home while another is being asked. So the plan is first closed at every home, then they are scanned, and it is deleted only if nobody has reopened it. A count of members would have spared the scan, but four places would have had to keep it.

@@ -21,7 +21,7 @@ import (
 func init() {
 	commands = append(commands, func() *cobra.Command {
 		return group("billing", "Take charging records from the homes", billingExportCommand, billingLoadCommand, billingShowCommand, billingRecoverCommand,
-			billingConsumersCommand, billingForgetCommand)
+			billingConsumersCommand, billingForgetCommand, billingNotifyCommand)
 	})
 }
 
@@ -39,7 +39,7 @@ type feed struct {
 
 // deliver runs one round. It reads the directory anew, since a restore brings other tokens, and finds
 // the nodes by the later of that file and the last. All else that it knows of the federation is from them.
-func (f *feed) deliver(ctx context.Context, to consumer) (records uint64, err error) {
+func (f *feed) deliver(ctx context.Context, to delivery) (records uint64, err error) {
 	c, err := connect(f.dir)
 	if err != nil {
 		return 0, err
@@ -52,7 +52,29 @@ func (f *feed) deliver(ctx context.Context, to consumer) (records uint64, err er
 		return 0, err
 	}
 	c.Consumer, f.last = f.consumer, c.Topology()
-	return to.Deliver(ctx, c)
+	return to(ctx, c)
+}
+
+// delivery takes what waits at the homes, and returns how many there were.
+type delivery func(context.Context, *client.Client) (uint64, error)
+
+// repeat runs one round, or with a pause runs them until it is interrupted.
+func (f *feed) repeat(cmd *cobra.Command, every time.Duration, what string, to delivery) error {
+	ctx := cmd.Context()
+	for {
+		delivered, failed := f.deliver(ctx, to)
+		if err := say(cmd, "Delivered %s %s.", count(delivered), what); err != nil || every <= 0 {
+			return errors.Join(failed, err)
+		}
+		if failed != nil && ctx.Err() == nil {
+			cmd.PrintErrln("The next round will try again:", failed)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(every):
+		}
+	}
 }
 
 // consume makes cmd deliver what the ledgers hold, once or again and again.
@@ -98,20 +120,7 @@ func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, whe
 		}
 		defer func() { err = errors.Join(err, to.Close()) }()
 		from := feed{dir: *dir, consumer: as.Name, last: c.Topology()}
-		for {
-			records, failed := from.deliver(ctx, to)
-			if err := say(cmd, "Delivered %s records.", count(records)); err != nil || *every <= 0 {
-				return errors.Join(failed, err)
-			}
-			if failed != nil && ctx.Err() == nil {
-				cmd.PrintErrln("The next round will try again:", failed)
-			}
-			select {
-			case <-ctx.Done():
-				return nil
-			case <-time.After(*every):
-			}
-		}
+		return from.repeat(cmd, *every, "records", func(ctx context.Context, c *client.Client) (uint64, error) { return to.Deliver(ctx, c) })
 	})
 	return cmd
 }

@@ -32,10 +32,7 @@ func planSetCommand(dir *string) *cobra.Command {
 	data := cmd.Flags().Bool("data", true, "carry all other packets")
 	rate := cmd.Flags().String("rate", "0", "cap on data in each direction, such as 20Mbit; 0 is none")
 	unanswered := cmd.Flags().String("unanswered", "1MB", "what a phone takes, and pays for, from all the phones and hosts that it has not answered")
-	allowance := cmd.Flags().String("allowance", "0", "what each subscriber gets for each month, such as 10GB")
-	day := cmd.Flags().Uint8("renews-on", 1, "the day on which a month begins")
-	zone := cmd.Flags().String("time-zone", "UTC", "of that day, such as America/New_York")
-	slowTo := cmd.Flags().String("slow-to", "0", "cap on the data of a postpaid subscriber with no allowance or bundle left; 0 is none")
+	readTariff := tariffFlags(cmd)
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		bits, err := parseRate(*rate)
 		if err != nil {
@@ -51,20 +48,13 @@ func planSetCommand(dir *string) *cobra.Command {
 		if err := model.CheckPlanName(args[0]); err != nil {
 			return err
 		}
-		monthly, err := parseBytes(*allowance)
-		if err != nil {
-			return err
-		}
-		slowed, err := parseRate(*slowTo)
+		tariff, err := readTariff()
 		if err != nil {
 			return err
 		}
 		edit := model.ServiceEdit{
-			TariffEdit: model.TariffEdit{
-				AllowanceBytes: given(cmd, "allowance", &monthly), RenewsOn: given(cmd, "renews-on", day),
-				TimeZone: given(cmd, "time-zone", zone), SlowedBitsPerS: given(cmd, "slow-to", &slowed),
-			},
-			Voice: given(cmd, "voice", voice), Data: given(cmd, "data", data),
+			TariffEdit: tariff,
+			Voice:      given(cmd, "voice", voice), Data: given(cmd, "data", data),
 			RateBitsPerS: given(cmd, "rate", &bits), UnansweredBytes: given(cmd, "unanswered", &bytes),
 		}
 		plan, err := c.EditPlan(cmd.Context(), args[0], edit)
@@ -74,6 +64,26 @@ func planSetCommand(dir *string) *cobra.Command {
 		return printPlans(cmd, plan)
 	})
 	return cmd
+}
+
+// tariffFlags adds them to a command, and returns what reads those that were given.
+func tariffFlags(cmd *cobra.Command) func() (model.TariffEdit, error) {
+	allowance := cmd.Flags().String("allowance", "0", "what each subscriber gets for each month, such as 10GB")
+	day := cmd.Flags().Uint8("renews-on", 1, "the day on which a month begins")
+	zone := cmd.Flags().String("time-zone", "UTC", "of that day, such as America/New_York")
+	slowTo := cmd.Flags().String("slow-to", "0", "cap on the data of a postpaid subscriber with no allowance or bundle left; 0 is none")
+	percents := cmd.Flags().IntSlice("notify-at", nil, "make a notice when these percentages of the allowance are used, such as 80,100; 0 is none")
+	below := cmd.Flags().String("notify-below", "0", "make a notice when a prepaid balance falls below this")
+	return func() (model.TariffEdit, error) {
+		monthly, badAllowance := parseBytes(*allowance)
+		slowed, badRate := parseRate(*slowTo)
+		low, badBalance := parseBytes(*below)
+		return model.TariffEdit{
+			AllowanceBytes: given(cmd, "allowance", &monthly), RenewsOn: given(cmd, "renews-on", day),
+			TimeZone: given(cmd, "time-zone", zone), SlowedBitsPerS: given(cmd, "slow-to", &slowed),
+			NotifyAt: slices.DeleteFunc(*percents, func(percent int) bool { return percent == 0 }), NotifyBelowBytes: given(cmd, "notify-below", &low),
+		}, cmp.Or(badAllowance, badRate, badBalance)
+	}
 }
 
 func parseRate(text string) (uint64, error) {
@@ -117,14 +127,21 @@ func rateText(bitsPerS uint64, none string) string {
 
 func printPlans(cmd *cobra.Command, plans ...model.Plan) error {
 	var t table
-	t.row("PLAN", "VOICE", "DATA", "RATE", "UNANSWERED", "ALLOWANCE", "SLOWED TO")
+	t.row("PLAN", "VOICE", "DATA", "RATE", "UNANSWERED", "ALLOWANCE", "SLOWED TO", "NOTIFIES")
 	for _, p := range plans {
 		var allowance string
 		if p.AllowanceBytes > 0 {
 			allowance = fmt.Sprintf("%s on the %s, %s", humanize.Bytes(p.AllowanceBytes), humanize.Ordinal(max(int(p.RenewsOn), 1)), cmp.Or(p.TimeZone, "UTC"))
 		}
+		var notifies []string
+		for _, percent := range p.NotifyAt {
+			notifies = append(notifies, fmt.Sprint(percent, "%"))
+		}
+		if p.NotifyBelowBytes > 0 {
+			notifies = append(notifies, "below "+humanize.Bytes(p.NotifyBelowBytes))
+		}
 		unanswered := humanize.Bytes((*session.Service)(&p.Service).MostUnanswered())
-		t.row(p.Name, yesNo(p.Voice), yesNo(p.Data), rateText(p.RateBitsPerS, "unlimited"), unanswered, allowance, rateText(p.SlowedBitsPerS, ""))
+		t.row(p.Name, yesNo(p.Voice), yesNo(p.Data), rateText(p.RateBitsPerS, "unlimited"), unanswered, allowance, rateText(p.SlowedBitsPerS, ""), strings.Join(notifies, ", "))
 	}
 	return t.print(cmd)
 }

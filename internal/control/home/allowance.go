@@ -49,6 +49,7 @@ func (s *State) pastAllowance(sub *subscriber) bool {
 func (s *State) drawAllowances(row Row, bytes uint64) {
 	s.renewIfDue(row)
 	sub := s.subscribers.at(row)
+	s.notifyOfAllowance(sub, bytes)
 	switch {
 	case bytes < sub.monthBytes:
 		sub.monthBytes -= bytes

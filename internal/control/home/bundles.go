@@ -73,7 +73,9 @@ func (s *State) expireBundles() {
 		row, sub := s.find(session.IMSIOfKey(first.imsi))
 		before, unused := s.profile(sub), bs.of[sub.imsi][0].Bytes
 		bs.draw(sub.imsi, unused)
+		balance := sub.balance()
 		sub.forfeit(unused)
+		s.notifyOfBalance(sub, balance)
 		s.note(sub, event.Event{Kind: event.Expired, Bytes: unused})
 		s.reprofile(row, before)
 	}

@@ -243,6 +243,7 @@ func (s *State) charge(row Row, a session.Account, bytes uint64) {
 	bytes = min(bytes, math.MaxInt64-sub.spent)
 	sub.spent += bytes
 	s.noteCharge(sub, bytes)
+	s.notifyOfBalance(sub, sub.balance()+int64(bytes))
 	if sub.isIn(a.Session) {
 		sub.own += bytes
 	} else if h := s.holdOf(row, a.Session); h != nil {

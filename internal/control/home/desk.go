@@ -27,6 +27,7 @@ type desk struct {
 	refresh        refresh
 	renewals       renewals
 	bundles        bundles
+	notices        notices
 
 	// These, and each subscriber's edited, are in no snapshot. A replica knows only of the operations that it has applied.
 	planNumbers    map[string]int // by name: see planNamed
@@ -79,6 +80,7 @@ func (d *desk) code(c *wire.Codec) {
 		d.refresh.code(c)
 		d.renewals.code(c)
 		d.bundles.code(c)
+		d.notices.code(c)
 	}
 	wire.List(c, &d.pasts, func(p **past, c *wire.Codec) {
 		if c.Reading() {

@@ -207,6 +207,7 @@ func (s *State) Describe(st *admin.NodeStatus) {
 	if st.HomeInfo = s.Info(); st.Closed {
 		st.Warnings = append(st.Warnings, admin.Warning{Code: "not_restored", Text: "it takes no attach and no change until `baton restore` has finished"})
 	}
+	s.desk.notices.warn(st)
 	st.FeedBacklog = s.streams.Backlog(stream.Feed) + s.desk.refresh.backlog()
 	for _, share := range s.addresses.shares {
 		st.AddressesHeld += share.held()

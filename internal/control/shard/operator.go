@@ -214,6 +214,8 @@ func (s *Shard) read(request any) any {
 	case admin.ReadAssignments:
 		view := m.home.Assignments().View()
 		return slowRead(func() (any, error) { return view.Read(r) })
+	case admin.ReadNotices:
+		return m.home.Notices()
 	case admin.CheckNumbers:
 		return m.home.NumbersTaken(&r)
 	case admin.ScanSubscribers:
@@ -283,6 +285,8 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 		answer, err = m.home.Load(r)
 	case *admin.LoadAssignments:
 		err = m.home.LoadAssignments(r)
+	case *admin.CommitNotices:
+		err = m.home.CommitNotices(r)
 	case *admin.Open:
 		m.home.Open(r, m.agreedUnixMs)
 	case *admin.NewVector:

@@ -7,6 +7,9 @@ import (
 	"baton/internal/base/wire"
 )
 
+// MaxThresholds is how many percentages a Tariff may have.
+const MaxThresholds = 4
+
 // Tariff is the part of a plan that only homes need. It came with level 4, and the zero Tariff sells nothing.
 type Tariff struct {
 	AllowanceBytes uint64 // that each subscriber gets for each month
@@ -14,6 +17,10 @@ type Tariff struct {
 	Zone           string // of that midnight, by its IANA name; empty is UTC
 	// SlowedBitsPerS caps the data of a postpaid subscriber that has no allowance or bundle left; zero is no cap.
 	SlowedBitsPerS uint64
+	// A home makes a notice when a subscriber has used each of these percentages of its allowance, up to the first zero;
+	// and when a prepaid balance falls below NotifyBelowBytes.
+	NotifyAt         [MaxThresholds]uint8
+	NotifyBelowBytes uint64
 
 	// ClosedAt is the revision of the plans at which this one stopped taking subscribers, on its way to being Deleted; or zero.
 	ClosedAt uint64
@@ -26,6 +33,8 @@ func (t *Tariff) Code(c *wire.Codec) {
 	wire.Int(c, &t.RenewsOn)
 	c.String(&t.Zone)
 	wire.Int(c, &t.SlowedBitsPerS)
+	c.Fixed(t.NotifyAt[:])
+	wire.Int(c, &t.NotifyBelowBytes)
 	wire.Int(c, &t.ClosedAt)
 	c.Bool(&t.Deleted)
 }

@@ -14,6 +14,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
+	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
@@ -31,8 +32,11 @@ func (s *server) planRoutes() {
 	route(s, changes, http.MethodPut, "/v1/plans/{name}", "put-plan", "Create or change a plan at every home",
 		func(ctx context.Context, in *planRequest[model.Terms]) (*nothing, error) {
 			audit(ctx, in.Body)
+			if err := model.CheckThresholds(in.Body.NotifyAt); err != nil {
+				return nil, invalid(err)
+			}
 			definition := admin.DefinePlan{Plan: in.Body.Plan(in.Name)}
-			if in.Body.Tariff != (model.Tariff{}) || s.node.Topology().AtLevel(level.V4) {
+			if definition.Plan.Tariff != (session.Tariff{}) || s.node.Topology().AtLevel(level.V4) {
 				definition.Sets = admin.SetsAll
 			}
 			_, err := s.definePlan(ctx, definition)
@@ -41,6 +45,9 @@ func (s *server) planRoutes() {
 	route(s, changes, http.MethodPatch, "/v1/plans/{name}", "patch-plan", "Create a plan, or change what is given of one, at every home",
 		func(ctx context.Context, in *planRequest[model.ServiceEdit]) (*reply[model.Plan], error) {
 			audit(ctx, in.Body)
+			if err := model.CheckThresholds(in.Body.NotifyAt); err != nil {
+				return nil, invalid(err)
+			}
 			plan, err := s.definePlan(ctx, in.Body.Definition(in.Name))
 			return &reply[model.Plan]{model.PlanOf(plan)}, err
 		})

@@ -68,6 +68,7 @@ func newServer(cfg Config) (*server, error) {
 		s.coreRoutes()
 		s.moveRoutes()
 		s.ledgerRoutes()
+		s.noticeRoutes()
 		s.historyRoutes()
 		doors := sbi.New(s.node, cfg.Credentials.HomeKey, func(r *http.Request, name string) bool {
 			return g.mayServeAs(r, name, s.node.Topology().ServingNetwork())

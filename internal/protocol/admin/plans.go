@@ -36,6 +36,8 @@ const (
 	SetsDay
 	SetsZone
 	SetsSlowed
+	SetsNotifyAt
+	SetsNotifyBelow
 	// Closes has the plan take no more subscribers, until it is next defined. Its sender can then learn that no home has any.
 	Closes
 	// Deletes ends it, if it is still closed as of the Tariff's ClosedAt.

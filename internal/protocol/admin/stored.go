@@ -15,6 +15,7 @@ var (
 		&WithdrawPart{},
 		&Publish{},
 		&LoadAssignments{},
+		&CommitNotices{},
 	)
 	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{}, &PartDone{}, &PlanDefined{}).Since(4,
 		&Withdrawn{},
@@ -25,6 +26,8 @@ var (
 func AsChange(request any) wire.Coder {
 	switch r := request.(type) {
 	case PutSubscribers:
+		return &r
+	case CommitNotices:
 		return &r
 	case LoadAssignments:
 		return &r

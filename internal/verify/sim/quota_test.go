@@ -185,6 +185,7 @@ func (s scene) playEveryChange() {
 	ask(w, home, admin.RememberTopUps{IMSI: a.sim.IMSI, TopUps: []admin.PastTopUp{{Bytes: 1}}})
 	monthly := admin.Plan{Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}, Tariff: session.Tariff{AllowanceBytes: 1 << 30}}
 	ask(w, home, admin.DefinePlan{Plan: monthly, Sets: admin.SetsAll})
+	ask(w, home, admin.CommitNotices{})
 	ask(w, home, admin.Open{})
 	ask(w, home, admin.Publish{Document: signed.New(signed.File, 1, nil, nil)})
 	for _, filter := range []admin.MoveFilter{{To: otherGround}, {Cells: []session.Cell{100}, OpensUnixMs: 1}, {Cells: []session.Cell{102, 103}}} {

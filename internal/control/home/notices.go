@@ -1,0 +1,71 @@
+package home
+
+import (
+	"slices"
+
+	"baton/internal/base/wire"
+	"baton/internal/protocol/admin"
+)
+
+// maxNotices bounds those that wait, to 12 MB. Past it no more are made, and the home warns.
+const maxNotices = 1 << 18
+
+// notices is the queue of thresholds that have been crossed. The log entry that bills the bytes makes the notice, so each is made once.
+type notices struct {
+	first   uint64 // the position of waiting[0]
+	waiting []admin.Notice
+}
+
+func (s *State) notify(sub *subscriber, percent uint8, left uint64) {
+	if n := &s.desk.notices; len(n.waiting) < maxNotices {
+		n.waiting = append(n.waiting, admin.Notice{IMSI: sub.imsi, MSISDN: sub.msisdn, Percent: percent, LeftBytes: left, UnixMs: s.books.unixMs})
+	}
+}
+
+// notifyOfAllowance precedes the taking of some bytes from a subscriber's month.
+func (s *State) notifyOfAllowance(sub *subscriber, bytes uint64) {
+	tariff, left := &s.plans[sub.plan].Tariff, sub.monthBytes-min(bytes, sub.monthBytes)
+	for _, percent := range tariff.NotifyAt {
+		if percent == 0 {
+			return
+		}
+		if mark := tariff.AllowanceBytes * uint64(100-percent) / 100; left <= mark && mark < sub.monthBytes {
+			s.notify(sub, percent, left)
+		}
+	}
+}
+
+// notifyOfBalance follows a change that may have lowered a prepaid balance.
+func (s *State) notifyOfBalance(sub *subscriber, before int64) {
+	if mark := int64(s.plans[sub.plan].Tariff.NotifyBelowBytes); mark != 0 && sub.balance() < mark && mark <= before {
+		s.notify(sub, 0, uint64(max(sub.balance(), 0)))
+	}
+}
+
+// Notices returns the oldest.
+func (s *State) Notices() admin.NoticePage {
+	n := &s.desk.notices
+	return admin.NoticePage{First: n.first, Notices: slices.Clone(n.waiting[:min(len(n.waiting), admin.NoticesAtOnce)])}
+}
+
+// CommitNotices applies the request. A position that has been passed changes nothing.
+func (s *State) CommitNotices(r *admin.CommitNotices) error {
+	n := &s.desk.notices
+	sent := r.Position - min(r.Position, n.first)
+	if sent > uint64(len(n.waiting)) {
+		return admin.Refusal{Reason: "the position is past the last notice"}
+	}
+	n.first, n.waiting = n.first+sent, n.waiting[sent:]
+	return nil
+}
+
+func (n *notices) warn(st *admin.NodeStatus) {
+	if len(n.waiting) >= maxNotices {
+		st.Warnings = append(st.Warnings, admin.Warning{Code: "notices_full", Text: "it makes no more notices of thresholds until `baton billing notify` has sent some"})
+	}
+}
+
+func (n *notices) code(c *wire.Codec) {
+	wire.Int(c, &n.first)
+	wire.List(c, &n.waiting, (*admin.Notice).Code)
+}

@@ -1,0 +1,61 @@
+package api
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+type noticeCursorRequest struct {
+	ShardPath
+	Body model.NoticeCursor
+}
+
+func (s *server) noticeRoutes() {
+	route(s, looks, http.MethodGet, "/v1/notices/{shard}", "read-notices", "Read the thresholds that a home shard's subscribers have crossed", s.notices)
+	route(s, rule{role: access.Billing, audited: true}, http.MethodPut, "/v1/notices/{shard}/cursor", "commit-notices", "Drop the notices that have been sent",
+		func(ctx context.Context, in *noticeCursorRequest) (*nothing, error) {
+			audit(ctx, in.Body)
+			shard, err := s.noticesOf(in.ShardPath, in.Body.Ledger)
+			if err == nil {
+				_, err = ask(ctx, s, shard, admin.CommitNotices{Position: in.Body.Position})
+			}
+			return nil, err
+		})
+}
+
+func (s *server) noticesOf(path ShardPath, ledger string) (session.ShardID, error) {
+	if !s.node.Topology().AtLevel(level.V4) {
+		return 0, errTariffTooEarly
+	}
+	return path.ledger(s.node.Topology(), ledger)
+}
+
+func (s *server) notices(ctx context.Context, in *ShardPath) (*reply[model.Notices], error) {
+	shard, err := s.noticesOf(*in, "")
+	if err != nil {
+		return nil, err
+	}
+	page, err := ask(ctx, s, shard, admin.ReadNotices{})
+	list := model.Notices{Notices: []model.Notice{}, Next: model.NoticeCursor{Ledger: s.node.Topology().LedgerName(shard), Position: page.First}}
+	for _, n := range page.Notices {
+		notice := model.Notice{
+			ID:   fmt.Sprintf("%d_%d_%d", uint32(shard), list.Next.Position, n.UnixMs), // positions begin again after a restore or a loss
+			Type: "allowance.used", Timestamp: time.UnixMilli(n.UnixMs).UTC(),
+			Data: model.NoticeData{IMSI: n.IMSI.String(), MSISDN: n.MSISDN.String(), Percent: n.Percent, LeftBytes: n.LeftBytes},
+		}
+		if n.Percent == 0 {
+			notice.Type = "balance.low"
+		}
+		list.Notices = append(list.Notices, notice)
+		list.Next.Position++
+	}
+	return &reply[model.Notices]{list}, err
+}

@@ -1,0 +1,55 @@
+package admin
+
+import (
+	"encoding/gob"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// A home keeps a queue of notices, numbered from 0, for one sender of webhooks. They came with level 4.
+
+// Notice says that a subscriber's bill has crossed one of its plan's thresholds.
+type Notice struct {
+	IMSI      session.IMSI
+	MSISDN    session.MSISDN
+	Percent   uint8  // of the month's allowance that is used; zero for a low balance
+	LeftBytes uint64 // of that allowance or balance
+	UnixMs    int64
+}
+
+// NoticesAtOnce is the most in a NoticePage.
+const NoticesAtOnce = 256
+
+// ReadNotices asks for the oldest.
+type ReadNotices struct{}
+
+// NoticePage answers it.
+type NoticePage struct {
+	First   uint64 // the position of Notices[0]
+	Notices []Notice
+}
+
+// CommitNotices drops those before a position.
+type CommitNotices struct{ Position uint64 }
+
+func (ReadNotices) answer() (a NoticePage) { return a }
+func (CommitNotices) answer() (a Done)     { return a }
+
+func init() {
+	for _, v := range []any{ReadNotices{}, NoticePage{}, CommitNotices{}} {
+		gob.Register(v)
+	}
+}
+
+// Code implements wire.Coder.
+func (n *Notice) Code(c *wire.Codec) {
+	c.Fixed(n.IMSI[:])
+	c.Fixed(n.MSISDN[:])
+	wire.Int(c, &n.Percent)
+	wire.Int(c, &n.LeftBytes)
+	wire.Int(c, &n.UnixMs)
+}
+
+// Code implements wire.Coder.
+func (r *CommitNotices) Code(c *wire.Codec) { wire.Int(c, &r.Position) }
