@@ -25,7 +25,8 @@ Two cases are left. A plan that gets its first allowance while the clocks are fa
 
 A walk renews 8,192 subscribers to a chore, and their profiles go out through the lists that a change of plan uses. A subscriber whose usage comes before the walk is renewed then, so its place in the table does not change its month.
 
-MIDNIGHT
+It was tried in the lab with a million subscribers at two homes, in a storm of 2,000 phones, all on two processors. Midnight was made by giving the plan a zone in which its day had begun, which also feeds every session its plan.
+One home's leader was killed 0.3 s later, and the other's clock was set back two hours. The last four subscribers had their new month within 3.6 s, and no call of 100 was silent for over 61 ms. Only those four were read; the test in package `shard` reads every one of 10,000 at every replica.
 
 ## Webhooks
 
