@@ -85,6 +85,7 @@ func TestWork(t *testing.T) {
 		s.playEveryChange()
 		s.playEveryMove(phones)
 		s.playEveryAttach(phones)
+		s.playRenewal()
 		s.playLateReports(phones)
 		s.reshape(func(f *federation.File) { federationtest.AddPool(f, ground, 8) })
 		s.playLongAbsence(phones)
@@ -183,9 +184,6 @@ func (s scene) playEveryChange() {
 	ask(w, home, admin.NewVector{IMSI: unusedIMSI(1), ServingNetwork: s.topology.ServingNetwork()})
 	ask(w, home, admin.ChangeSubscribers{Changes: []admin.Change{{IMSI: unusedIMSI(1), Action: admin.Delete}}})
 	ask(w, home, admin.RememberTopUps{IMSI: a.sim.IMSI, TopUps: []admin.PastTopUp{{Bytes: 1}}})
-	monthly := admin.Plan{Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}, Tariff: session.Tariff{AllowanceBytes: 1 << 30}}
-	ask(w, home, admin.DefinePlan{Plan: monthly, Sets: admin.SetsAll})
-	ask(w, home, admin.CommitNotices{})
 	ask(w, home, admin.Open{})
 	ask(w, home, admin.Publish{Document: signed.New(signed.File, 1, nil, nil)})
 	for _, filter := range []admin.MoveFilter{{To: otherGround}, {Cells: []session.Cell{100}, OpensUnixMs: 1}, {Cells: []session.Cell{102, 103}}} {
@@ -196,6 +194,15 @@ func (s scene) playEveryChange() {
 	s.run(5 * second)
 	s.export(home)
 	s.finishCalls()
+}
+
+// playRenewal gives every subscriber a monthly allowance.
+func (s scene) playRenewal() {
+	w, home := s.world, ground.Shard(0)
+	monthly := admin.Plan{Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}, Tariff: session.Tariff{AllowanceBytes: 1 << 30}}
+	ask(w, home, admin.DefinePlan{Plan: monthly, Sets: admin.SetsAll})
+	ask(w, home, admin.CommitNotices{})
+	s.run(2 * second)
 }
 
 // playEveryMove moves all the phones, and one of them in every other way.
