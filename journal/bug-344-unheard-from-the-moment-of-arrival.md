@@ -18,3 +18,6 @@
 **What is left.** A phone that had already gone unheard for its whole second at the old core, and is then unheard again on arrival, takes up to 300 ms more.
 
 **Test.** `TestAPhoneThatResumesAndIsThenNotHeardTakesNoFurtherSecond`.
+
+**What is left is an open bug.** One of 8,000 seeds with reshapes met it: 1.04 s lay between the first and the last unbilled packet, and the promise names no such 300 ms.
+`TestAPhoneThatIsUnheardBeforeAndAfterAMoveTakesNoFurtherSecond` plays it. To mend it with no wait for a call, the request that wakes a grant would have to carry the phone's counts.

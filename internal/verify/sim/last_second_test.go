@@ -120,3 +120,23 @@ func TestAPhoneThatResumesAndIsThenNotHeardTakesNoFurtherSecond(t *testing.T) {
 		})
 	}
 }
+
+func TestAPhoneThatIsUnheardBeforeAndAfterAMoveTakesNoFurtherSecond(t *testing.T) {
+	showBugWithin(t, 344, 3, "usage_exactly_once", usual(), func(s scene) {
+		a, download := s.attached(planeA), &talk{}
+		s.afflict([]*link{&a.handset.down}, trouble{delay: 20 * ms})
+		heal := s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
+		s.stream(download, nil, a, flow{bytes: 100, every: 10 * ms})
+		s.run(900 * ms)
+		s.setCover(a, cover{planeB, never})
+		heal()
+		s.stepUntil(5*second, "the new core serves it", func() bool {
+			return slices.ContainsFunc(s.nodesOfCore(planeB), func(n *node) bool { return n.status().Serving > 0 })
+		})
+		s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
+		s.run(3 * second)
+		a.handset.switchOff()
+		s.hush(download)
+		s.demandRest()
+	})
+}
