@@ -28,7 +28,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 92 | [A short stall made calls leave a healthy core](bug-092-calls-leave-a-healthy-core.md) | Fixed | `TestBriefSilenceDropsNoCallWhateverTheOtherCore` |
 | 93 | [No phone took an offer that came late](bug-093-late-offers-never-taken.md) | Fixed | `TestAPhoneResumesAtACoreThatAnswersSecondsLate` |
 | 94 | [A gateway's pause of 50 ms reset connections](bug-094-pause-resets-connections.md) | Fixed | `TestAConnectionBehindAddressTranslationOutlivesAPauseOfItsGateway` |
-| 95 | [Overload dropped nearly every call (partly fixed)](bug-095-overload.md) | **Open** | `TestNoLevelOutlastsAnOverloadHoweverLittleTimeIsSpare` |
+| 95 | [Overload dropped nearly every call (partly fixed)](bug-095-overload.md) | **Open** | `TestAStormOntoThinLinksHurtsNoSettledCall`, `TestAShardKeepsItsBudgetClearHoweverManyMoreCome`, `TestKnownAShardKeepsItsCallsHoweverManyMoreCome` |
 | 96 | [A queue ended every forwarding lease](bug-096-queue-ends-leases.md) | Fixed | `TestAQueueEndsNoForwardingLease` |
 | 97 | [A slow moment shed the second leg for 19 s](bug-097-second-leg-shed-too-long.md) | Fixed | `TestFeedersThatGetSlowerKeepLegOne` |
 | 98 | [A radio with room for one leg dropped calls](bug-098-thin-radio.md) | Fixed | `TestCallKeepsToOneReplicaWhileItsRadioQueues` |
@@ -235,7 +235,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 299 | [An edit in place can still cut a running node off](bug-299-edits-in-place-that-still-pass.md) | Fixed | `TestNoStartAdoptsAnEditThatRunningNodesRefuse` |
 | 300 | [A gateway that could forward was not ready](bug-300-a-forwarding-gateway-not-ready.md) | Fixed | `TestAGatewayThatCannotForwardIsNotReady` |
 | 301 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | Fixed | `TestASnapshotOfManySubscribersIsTakenInSteps` |
-| 302 | [A node that was moved by hand and started at once was never accepted](bug-302-a-quick-move-by-hand-refused.md) | Fixed | `TestANodeThatIsMovedByHandMayStartAtOnce` |
+| 302 | [A node that was moved by hand and started at once was never accepted](bug-302-a-quick-move-by-hand-refused.md) | Fixed | `TestANodeThatIsMovedAtOnceMayStartAtOnce` |
 | 303 | [A gateway that could forward was not ready](bug-300-a-forwarding-gateway-not-ready.md) | The same as 300 | `TestAGatewayThatCannotForwardIsNotReady` |
 | 304 | [After `--accept-loss`, a subscriber was billed for another's bytes](bug-304-a-loss-that-only-a-gateway-saw.md) | Fixed | `TestAHomeWhoseDisksAreAllOldIssuesNoSessionAgain` |
 | 305 | [Uplink that was open under an old balance was held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | The same as 298 | `TestWhatWasOpenUnderAnOldBalanceIsNotHeldAgainstANewOne` |
@@ -277,7 +277,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 341 | [A phone's own host route kept the machine from putting back its own](bug-341-bypass-in-the-way.md) | Fixed | `TestAPhoneThatCarriesEverythingKeepsItsOwnDatagramsOutOfItsTunnel` |
 | 342 | [`revoke` stopped a shard beside a dead node that had no API](bug-342-revoke-beside-a-node-with-no-api.md) | Fixed | `TestARevocationCountsSiblingsThatHaveNoAPI` |
 | 343 | [A silent core slowed every command](bug-343-a-silent-core-slows-every-command.md) | Fixed | `TestACoreThatIsSilentIsLeftAfterTwoNodes` |
-| 344 | [A phone that was unheard from its arrival on took over a second unreported](bug-344-unheard-from-the-moment-of-arrival.md) | Fixed | `TestAPhoneThatResumesAndIsThenNotHeardTakesNoFurtherSecond` |
+| 344 | [A phone that was unheard from its arrival on took over a second unreported (partly fixed)](bug-344-unheard-from-the-moment-of-arrival.md) | **Open** | `TestAPhoneThatResumesAndIsThenNotHeardTakesNoFurtherSecond` |
 | 345 | [A turn that its own messages made too long was repeated for ever](bug-345-a-long-turn-repeats-for-ever.md) | Fixed | `TestAnAnswerThatTakesTooLongToSendInOneTurnStillArrives` |
 | 346 | [A top-up counted at both copies of a doubled IMSI](bug-346-a-top-up-counts-at-both-copies.md) | Fixed | `TestNoCopyTakesATopUp` |
 | 347 | [Once credentials had ended, a link that had only ever been one-way was of no use](bug-347-cards-over-one-way-links.md) | Fixed | `TestLinksThatWereOneWayBeforeTheFirstRevocationStayInUse` |
@@ -313,7 +313,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 377 | [A stranger drained a phone by attaching again](bug-377-stranger-attaches-again.md) | Fixed | `TestStrangersCannotDrainAPhoneHoweverManyTheyAre` |
 | 378 | [A prepaid phone dropped packets on a radio that only reorders](bug-378-prepaid-phone-drops-late-packets.md) | Fixed | `TestAPrepaidPhoneLosesNothingOnARadioThatOnlyReorders` |
 | 379 | [With several gateway nodes, most silent calls are not counted](bug-379-silence-unseen-with-several-gateway-nodes.md) | Fixed | `TestASilentCallCountsWhicheverNodeItsDownlinkEntersBy` |
-| 380 | [Across a partition, two operators give one revision to two files](bug-380-two-files-of-one-revision-across-a-partition.md) | Fixed, but for changes that are exempt from a majority | `TestOperatorsWhoReachNoNodeInCommonWriteOneFileForARevision` |
+| 380 | [Across a partition, two operators give one revision to two files](bug-380-two-files-of-one-revision-across-a-partition.md) | Fixed | `TestOperatorsWhoReachNoNodeInCommonWriteOneFileForARevision`, `TestARevocationWithNoQuorumOutlastsAnotherOperatorsRevision` |
 | 381 | [A gateway's trials of translated addresses gave wrong bills](bug-381-trials-give-wrong-bills.md) | Fixed | `TestAGatewayBillsWhatArrivesBesideATranslationWithNoState` |
 | 382 | [A second `--refill --since-take-over` skipped the store's own records](bug-382-second-refill-skips-its-own.md) | Fixed | `TestASecondRefillSkipsNoneOfTheStoresOwnRecords` |
 | 383 | [A call surrendered while its target held an election, and dropped](bug-383-surrender-during-an-election.md) | Fixed | `TestACallSurvivesAnElectionAtItsTargetLateInAShortWindow` |
@@ -354,7 +354,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 418 | [No call could be made on a plan of voice alone](bug-418-voice-only-plan-makes-no-call.md) | Fixed | `TestAPlanOfVoiceAloneCarriesCallSignallingAndNoOtherData` |
 | 419 | [An alert for a gateway node that never ran](bug-419-alert-for-a-gateway-that-never-ran.md) | Fixed | `TestOnlyAGatewayNodeThatHasRunCanBeDown` |
 | 420 | [`baton restart` beside another release asks for a token](bug-420-restart-asks-for-a-token.md) | Fixed | `TestRestartNamesAReleaseThatItCannotRunBeside` |
-| 421 | [A first packet is lost after a top-up (not reproduced)](bug-421-first-packet-after-a-top-up.md) | **Open** | None |
+| 421 | [A first packet was lost after a top-up](bug-421-first-packet-after-a-top-up.md) | Fixed | `TestPacketsThatHadNoCreditUseUpNoRate` |
 | 422 | [`billing load` ignored a demand for encryption](bug-422-libpq-settings-ignored.md) | Fixed | `TestNothingIsSentInClearIfTLSIsRequired` |
 | 423 | [Nausf's answers to a wrong method or coding; the least kernel; Parquet's encodings](bug-425-console-and-report.md) | Fixed | `TestAWrongMethodOrCodingIsAnsweredWithTheRightOne` |
 | 424 | [The lab's page hid an outage, and what each fault did](bug-425-console-and-report.md) | Fixed | `TestEachFaultShowsWhatItDidAlsoOnANarrowScreen` |
@@ -365,11 +365,48 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 440 | [Many large requests at once starve a node's control loop](bug-440-decoding-starves-the-log.md) | Fixed | `TestALargeBodyWaitsItsTurnToBeDecodedAndASmallOneDoesNot` |
 | 455 | [The test of a narrow path failed on a newer kernel](bug-455-narrow-path-below-the-kernels-floor.md) | Fixed | `TestASenderLearnsOfANarrowPathAndDoesItsOwnFragmenting` |
 | 465 | [A phone's new stamp never reached a gateway](bug-465-new-stamp-never-reaches-a-gateway.md) | Fixed | `TestACallSurvivesTheLossOfItsSourcesLastState` |
-| 475 | [Pauses in three cores at once can drop a call (open)](lucky-seeds.md) | **Open** | `TestCallsLoseLittleWhileThreeCoresEachPauseANode` |
+| 475 | [Pauses in three cores at once can drop a call (partly fixed)](bug-475-pauses-in-three-cores.md) | **Open** | `TestAPlanesReplicaKeepsItsAnchorReplicaWhenTheLegsChangePlaces` |
 | 476 | [A call left a sound core when its own radio stalled](lucky-seeds.md) | Fixed | `TestCallStaysThroughAStallOfItsOwnRadio` |
 | 477 | [A sound route gave way to a guess through a dead relay](lucky-seeds.md) | Fixed | `TestNoFrameIsLostWithASiteWhileTheSendingGatewayLives` |
 | 480 | [A long session's downlink was underbilled once its branches ran out](bug-480-branches-run-out.md) | Fixed | `TestAUEIsBilledExactlyAfterMoreFailedHandoversThanAHomeKeepsBranches` |
 | 481 | [A restarted edge answered a rescued UE from its old copy](bug-481-restarted-edge-uses-a-rescued-copy.md) | Fixed | `TestAnEdgeThatRestartsUsesNoCopyOfAUEThatWasRescuedMeanwhile` |
-| 482 | [A late commit of an idle move takes a UE from its call (open)](bug-482-late-commit-of-an-idle-move.md) | **Open** | `TestALateCommitOfAnIdleMoveTakesNoUEFromItsCall` |
-| 483 | [An edge that was cut off answers a rescued UE from its old copy (open)](bug-481-restarted-edge-uses-a-rescued-copy.md) | **Open** | `TestAnEdgeThatWasCutOffUsesNoCopyOfAUEThatWasRescuedMeanwhile` |
-| 495 | [An overfilled link carries less data than it could (open)](check-at-level-4.md) | **Open** | `TestDataThatOverfillsALinkWithALongQueueStillFillsIt` |
+| 482 | [A late commit of an idle move took a UE from its call](bug-482-late-commit-of-an-idle-move.md) | Fixed | `TestALateCommitOfAnIdleMoveTakesNoUEFromItsCall` |
+| 483 | [An edge that was cut off answered a rescued UE from its old copy](bug-481-restarted-edge-uses-a-rescued-copy.md) | Fixed | `TestAnEdgeThatWasCutOffUsesNoCopyOfAUEThatWasRescuedMeanwhile` |
+| 495 | [A link that data overfilled carried a third less than it could](bug-495-data-leaves-a-link-idle.md) | Fixed | `TestDataThatOverfillsALinkWithALongQueueStillFillsIt` |
+| 500 | [A refill of the old place took its successor's records](bug-500-refill-of-a-place-that-was-left.md) | Fixed | `TestAStoreThatWasLeftIsNotRefilledWithItsSuccessorsRecordsUnasked` |
+| 501 | [The manual's way back from a finalised upgrade did not work](bug-501-no-way-back-after-finalise.md) | Fixed | `TestTheLastReleaseGoesForwardBackForwardAndIsFinalisedUnderCalls` |
+| 502 | [A billing job of the earlier release stopped at `finalise`](bug-502-old-billing-job-stops.md) | Fixed | `TestTheLastReleaseGoesForwardBackForwardAndIsFinalisedUnderCalls` |
+| 503 | [`status` blamed an edge for its silent core](bug-503-edge-blamed-for-its-core.md) | Fixed | `TestAnEdgeIsCalledDownOnlyByACoreThatAnswers` |
+| 504 | [Downlink was billed for a gNB that had died](bug-504-downlink-for-a-dead-gnb.md) | Fixed | `TestGNBsThatFail` |
+| 505 | [A peer's fast clock was taken for a queue](bug-505-fast-clock-taken-for-a-queue.md) | Fixed | `TestADelayThatTheRoundTripLacksIsNoQueue` |
+| 506 | [The lab said that a UE had accepted a superseded epoch](bug-506-stale-stamp-in-the-lab.md) | Fixed | None |
+| 507 | [A restart left UEs connected at their gNB, and deaf to pages](bug-507-connections-that-a-restart-lost.md) | Fixed | `TestRestarts` |
+| 508 | [A UE was sent NAS that it could not open](bug-506-stale-stamp-in-the-lab.md) | Fixed | `TestWholeEdgeSeeds` |
+| 509 | [An idle phone was not told of a bar that came while its core had no lease](bug-509-bar-that-came-before-the-lease.md) | Fixed | `TestAnIdlePhoneIsToldOfABarThatCameWhileItsCoreHadNoLease` |
+| 510 | [Lossy crosslinks drop standard UEs' calls (open)](bug-506-stale-stamp-in-the-lab.md) | **Open** | None |
+| 511 | [Renewing a running edge's credentials took it out of service](bug-511-renewal-cuts-off-a-running-edge.md) | Fixed | `TestAnEdgeIsAddedRestartedAndRevoked` |
+| 512 | [A revoked edge went on carrying its UEs](bug-512-revoked-edge-carries-on.md) | Fixed | `TestARevokedEdgeCarriesNothingMoreAndItsUEsAreServedElsewhere` |
+| 513 | [The lab took voice that had lost its mark for doubled data](bug-513-lab-takes-unmarked-voice-for-copies.md) | Fixed | `TestAFrameThatHasLostItsMarkIsDeliveredOnceAndNotHeard` |
+| 514 | [Standard UEs' calls drop when their whole plane dies (open)](bug-514-standard-calls-die-with-their-plane.md) | **Open** | None |
+| 515 | [The standard storm misses two bounds (open)](standard-storm.md#where-it-stands) | **Open** | None |
+| 530 | [A feeder cut dropped calls that were moving between edges](standard-storm.md#530-calls-dropped-under-a-cut-feeder) | Fixed | `TestACallIsHandedToTheGroundWhileTheFeederIsCut` |
+| 531 | [The two ends of a call between UEs moved in the worst order](standard-storm.md#531-the-two-ends-of-a-call) | Fixed | `TestTheEndsOfACallMoveTogetherOrWellApart` |
+| 532 | [Checkpoints kept a footprint's handovers waiting](standard-storm.md#532-a-storm-that-did-not-finish) | Fixed | `TestAHandoverDoesNotWaitBehindCheckpoints` |
+| 533 | [A busy edge was not asked for its UE](standard-storm.md#533-sessions-lost-in-a-healthy-storm) | Fixed | `TestAnEdgeThatIsBusyIsStillSpokenTo` |
+| 540 | [A restart took a call off its voice flow](bug-507-connections-that-a-restart-lost.md) | Fixed | `TestRestarts` |
+| 550 | [A restarted edge underbilled a balance that had come with an arrival](bug-550-whole-edges-in-the-simulation.md) | Fixed | `TestAnEdgeThatRestartsBillsExactlyUnderABalanceThatCameWithAnArrival` |
+| 551 | [A UE with little credit lost its session when its source was cut off](bug-550-whole-edges-in-the-simulation.md) | Fixed | `TestAUEWithLittleCreditKeepsItsSessionWheneverItsSourceIsCutOff` |
+| 552 | [A paused target answered a UE that it had given back](bug-550-whole-edges-in-the-simulation.md) | Fixed | `TestATargetThatWasPausedDoesNotAnswerAUEThatItHasGivenBack` |
+| 553 | [A Registration Reject was sent plain behind Security Mode Command](bug-550-whole-edges-in-the-simulation.md) | Fixed | `TestWholeEdgeSeeds` |
+| 554 | [A restarted edge used NGAP IDs again, and a fetch gave up too soon](bug-550-whole-edges-in-the-simulation.md) | Fixed | None |
+| 555 | [An edge that was killed left its last turn unbilled](bug-555-killed-in-mid-turn.md) | Fixed | `TestAnOutboxSendsWhatWasCountedOnceThoughItsProcessIsKilled` |
+| 556 | [A cut-off edge told a stranger to give up its session](bug-550-whole-edges-in-the-simulation.md) | Fixed | `TestAnEdgeThatIsCutOffTellsNoStrangerToGiveUpItsSession` |
+| 557 | [A source that had thawed let a prepaid sender overspend](bug-550-whole-edges-in-the-simulation.md) | Fixed | `TestASourceThatHasThawedCallsNoPacketLostThatItsTargetMayTake` |
+| 558 | [A UE could never leave the edge that had rescued it](bug-550-whole-edges-in-the-simulation.md) | Fixed | `TestARescuerThatWakesTheFirstOfTwoSecretsCanHandItsUEOn` |
+| 570 | [A phone that took a new pool for the data network could send no more data](bug-570-stalled-by-a-new-pool.md) | Fixed | `TestAPhoneThatTookANewPoolForTheDataNetworkCanStillSendData` |
+| 580 | [A large federation file is not passed on, and nobody is told](bug-580-large-file-is-not-passed-on.md) | Fixed | `TestAMachineNeedsNothingAfterItsBundle` |
+| 581 | [A cut-off core's beacon outgrows a datagram](bug-581-beacon-outgrows-a-datagram.md) | Fixed | `TestABeaconFitsADatagramHoweverManyShardsAreLost` |
+| 590 | [Nobody had an address in its session's last moments](bug-590-address-released-early.md) | Fixed | `TestASessionHadItsAddressWhileTheEntryThatEndsItWasFilling` |
+| 600 | [The lab judged standard UEs as native phones](bug-600-standard-ues-judged-as-native.md) | Fixed | `TestTheHistoryNamesTheGroupsOfStandardUEs` |
+| 610 | [The wrong subscriber was named for an address](bug-610-holder-of-an-unknown-time.md) | Fixed | `TestASessionWhoseStartHasExpiredDidNotHaveAnothersAddress` |
+| 611 | [A rollback lost the signed federation file](bug-611-signed-file-lost-in-a-rollback.md) | Fixed | `TestThePreviousReleaseCanPassOnARevisionThatWasKeptBeforeFinalising` |
