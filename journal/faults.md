@@ -393,6 +393,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 531 | [The two ends of a call between UEs moved in the worst order](standard-storm.md#531-the-two-ends-of-a-call) | Fixed | `TestTheEndsOfACallMoveTogetherOrWellApart` |
 | 532 | [Checkpoints kept a footprint's handovers waiting](standard-storm.md#532-a-storm-that-did-not-finish) | Fixed | `TestAHandoverDoesNotWaitBehindCheckpoints` |
 | 533 | [A busy edge was not asked for its UE](standard-storm.md#533-sessions-lost-in-a-healthy-storm) | Fixed | `TestAnEdgeThatIsBusyIsStillSpokenTo` |
+| 534 | [An idle UE was out of reach after its new core's leader died](standard-storm.md#open-an-idle-ue-out-of-reach-in-bad-day) | **Open** | None |
 | 540 | [A restart took a call off its voice flow](bug-507-connections-that-a-restart-lost.md) | Fixed | `TestRestarts` |
 | 550 | [A restarted edge underbilled a balance that had come with an arrival](bug-550-whole-edges-in-the-simulation.md) | Fixed | `TestAnEdgeThatRestartsBillsExactlyUnderABalanceThatCameWithAnArrival` |
 | 551 | [A UE with little credit lost its session when its source was cut off](bug-550-whole-edges-in-the-simulation.md) | Fixed | `TestAUEWithLittleCreditKeepsItsSessionWheneverItsSourceIsCutOff` |
@@ -407,6 +408,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 580 | [A large federation file is not passed on, and nobody is told](bug-580-large-file-is-not-passed-on.md) | Fixed | `TestAMachineNeedsNothingAfterItsBundle` |
 | 581 | [A cut-off core's beacon outgrows a datagram](bug-581-beacon-outgrows-a-datagram.md) | Fixed | `TestABeaconFitsADatagramHoweverManyShardsAreLost` |
 | 590 | [Nobody had an address in its session's last moments](bug-590-address-released-early.md) | Fixed | `TestASessionHadItsAddressWhileTheEntryThatEndsItWasFilling` |
+| 591 | [An overloaded gateway that is cut off and then dies leaves too much unbilled](bug-591-overloaded-gateway-cut-off.md) | **Open** | None |
 | 600 | [The lab judged standard UEs as native phones](bug-600-standard-ues-judged-as-native.md) | Fixed | `TestTheHistoryNamesTheGroupsOfStandardUEs` |
 | 610 | [The wrong subscriber was named for an address](bug-610-holder-of-an-unknown-time.md) | Fixed | `TestASessionWhoseStartHasExpiredDidNotHaveAnothersAddress` |
 | 611 | [A rollback lost the signed federation file](bug-611-signed-file-lost-in-a-rollback.md) | Fixed | `TestThePreviousReleaseCanPassOnARevisionThatWasKeptBeforeFinalising` |
+| 612 | [A gateway that returns from a cut drops a new pool until its next poll (open)](review-of-growth-and-gossip.md) | **Open** | None |
+| 613 | [A UE that registers twice may lose its new session (open)](review-of-growth-and-gossip.md) | **Open** | None |
