@@ -17,7 +17,7 @@ import (
 
 func init() {
 	commands = append(commands, func() *cobra.Command {
-		return group("plan", "Define what subscribers may do", planSetCommand, planListCommand, planDeleteCommand)
+		return group("plan", "Define what subscribers may do", planSetCommand, planListCommand, planDeleteCommand, destinationsCommand)
 	})
 }
 
@@ -32,6 +32,9 @@ func planSetCommand(dir *string) *cobra.Command {
 	data := cmd.Flags().Bool("data", true, "carry all other packets")
 	rate := cmd.Flags().String("rate", "0", "cap on data in each direction, such as 20Mbit; 0 is none")
 	unanswered := cmd.Flags().String("unanswered", "1MB", "what a phone takes, and pays for, from all the phones and hosts that it has not answered")
+	free := cmd.Flags().Bool("free-destinations", false, "bill no traffic with the federation's free destinations, and carry it with no credit")
+	listed := cmd.Flags().Bool("listed-voice", false, "take marked packets for voice only to and from the federation's voice destinations")
+	voiceRate := cmd.Flags().String("voice-rate", "0", "cap on voice in each direction, such as 48kbit; 0 is 256kbit")
 	readTariff := tariffFlags(cmd)
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		bits, err := parseRate(*rate)
@@ -52,7 +55,13 @@ func planSetCommand(dir *string) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		voiceBits, err := parseRate(*voiceRate)
+		voiceKbit := uint8(voiceBits / 1000)
+		if err != nil || voiceBits != 1000*uint64(voiceKbit) {
+			return model.ErrVoiceRate
+		}
 		edit := model.ServiceEdit{
+			FreeDestinations: given(cmd, "free-destinations", free), ListedVoice: given(cmd, "listed-voice", listed), VoiceKbitPerS: given(cmd, "voice-rate", &voiceKbit),
 			TariffEdit: tariff,
 			Voice:      given(cmd, "voice", voice), Data: given(cmd, "data", data),
 			RateBitsPerS: given(cmd, "rate", &bits), UnansweredBytes: given(cmd, "unanswered", &bytes),
@@ -125,9 +134,20 @@ func rateText(bitsPerS uint64, none string) string {
 	return humanize.SI(float64(bitsPerS), "bit/s")
 }
 
+func voiceText(s model.Service) string {
+	text := yesNo(s.Voice)
+	if s.Voice && s.ListedVoice {
+		text = "listed"
+	}
+	if s.VoiceKbitPerS != 0 {
+		text += fmt.Sprintf(", %d kbit/s", s.VoiceKbitPerS)
+	}
+	return text
+}
+
 func printPlans(cmd *cobra.Command, plans ...model.Plan) error {
 	var t table
-	t.row("PLAN", "VOICE", "DATA", "RATE", "UNANSWERED", "ALLOWANCE", "SLOWED TO", "NOTIFIES")
+	t.row("PLAN", "VOICE", "DATA", "RATE", "UNANSWERED", "ALLOWANCE", "SLOWED TO", "NOTIFIES", "FREE DESTINATIONS")
 	for _, p := range plans {
 		var allowance string
 		if p.AllowanceBytes > 0 {
@@ -141,7 +161,7 @@ func printPlans(cmd *cobra.Command, plans ...model.Plan) error {
 			notifies = append(notifies, "below "+humanize.Bytes(p.NotifyBelowBytes))
 		}
 		unanswered := humanize.Bytes((*session.Service)(&p.Service).MostUnanswered())
-		t.row(p.Name, yesNo(p.Voice), yesNo(p.Data), rateText(p.RateBitsPerS, "unlimited"), unanswered, allowance, rateText(p.SlowedBitsPerS, ""), strings.Join(notifies, ", "))
+		t.row(p.Name, voiceText(p.Service), yesNo(p.Data), rateText(p.RateBitsPerS, "unlimited"), unanswered, allowance, rateText(p.SlowedBitsPerS, ""), strings.Join(notifies, ", "), yesNo(p.FreeDestinations))
 	}
 	return t.print(cmd)
 }

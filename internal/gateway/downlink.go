@@ -38,7 +38,8 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 		g.asked = append(g.asked, queued{p, now})
 	}
 	p.usedAt = now
-	if p.standing.Held(now) && ip.Voice() {
+	exemption := g.links.Topology.ExemptionOf(ip.Source())
+	if p.standing.Held(now) && ip.Voice() && exemption != session.Emergency {
 		return
 	}
 	to := g.flowTo(p, ip)
@@ -46,6 +47,7 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 		return
 	}
 	f := frame.Frame{Kind: frame.Inbound, Origin: frame.Origin{ID: p.origin}, Packet: to.Stamp(now, g.packed[:], p.classifier.Class(now, ip), ip)}
+	f.Packet.SetExemption(exemption)
 	owed := p.owed
 	if f.Packet.Class == frame.Voice {
 		f.Origin.Ack, f.Logged = p.owed.ride(now, to.To), g.logged()

@@ -98,5 +98,5 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, heard bool) {
 		ip.Unmark()
 	}
 	g.deliver(now, f.Origin.Epoch, ip)
-	g.follow(&outcome{p: p, tally: t, far: f.Packet.Destination, epoch: f.Origin.Epoch, bytes: uint16(f.Packet.Size), voice: f.Packet.Class == frame.Voice})
+	g.follow(&outcome{p: p, tally: t, far: f.Packet.Destination, epoch: f.Origin.Epoch, bytes: uint16(f.Packet.Size), voice: f.Packet.Class == frame.Voice, exempt: f.Packet.Exempt()})
 }

@@ -10,14 +10,15 @@ import (
 
 // outcome is a packet that has been delivered, or a Close, as far as the count needs it.
 type outcome struct {
-	p     *phone
-	tally *tally
-	far   session.Address
-	epoch session.Epoch
-	bytes uint16 // zero for a Close
-	voice bool
-	leg   session.Leg // of a Close
-	sent  uint64      // the same
+	p      *phone
+	tally  *tally
+	far    session.Address
+	epoch  session.Epoch
+	bytes  uint16 // zero for a Close
+	voice  bool
+	exempt bool        // it adds nothing to the count, and is acknowledged only to show that this node lives
+	leg    session.Leg // of a Close
+	sent   uint64      // the same
 }
 
 // CountWhenWritten says that Deliver only queues a packet, and that Written will follow.
@@ -60,8 +61,11 @@ func (g *Gateway) conclude(o *outcome) {
 		g.sendAnswer(o.p, o.far, o.leg, t, o.sent)
 		return
 	}
-	t.Taken, t.epoch = t.Taken+uint64(o.bytes), max(t.epoch, o.epoch)
-	g.counts.add(g.links.Now, t)
+	t.epoch = max(t.epoch, o.epoch)
+	if !o.exempt {
+		t.Taken += uint64(o.bytes)
+		g.counts.add(g.links.Now, t)
+	}
 	g.owe(o)
 }
 

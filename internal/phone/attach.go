@@ -95,6 +95,9 @@ func (b *Beam) identify(p *phone, wait time.Duration) {
 func (b *Beam) request(p *phone, m radio.Attach) {
 	p.abandoned = p.abandoned || p.state == responding
 	b.forget(p)
+	if p.relayed == nil { // an application can dial only once its phone has an address, so a barred one asks for that ahead
+		m.Emergency = b.cfg.Topology.HasEmergency()
+	}
 	m.Transaction = b.random.Uint64() | 1
 	p.state, p.attaching, b.byTransaction[m.Transaction] = identifying, &attaching{request: m}, p
 }
@@ -142,7 +145,7 @@ func (b *Beam) vary(d time.Duration) time.Duration {
 
 // attachAgain returns the phone's request without its transaction or any AUTS.
 func (p *phone) attachAgain() radio.Attach {
-	return radio.Attach{Home: p.request.Home, SUCI: p.request.SUCI, Edge: p.request.Edge, ProfileB: p.request.ProfileB}
+	return radio.Attach{Home: p.request.Home, SUCI: p.request.SUCI, Edge: p.request.Edge, ProfileB: p.request.ProfileB, Emergency: p.request.Emergency}
 }
 
 func (b *Beam) challenged(p *phone, m *radio.Challenge) {

@@ -121,7 +121,9 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	}
 	s.Take(b.now, origin.Epoch, &packet)
 	b.noteBooks(p)
-	p.spell.take(b.now, from.Node)
+	if terms != takenExempt {
+		p.spell.take(b.now, from.Node)
+	}
 	ip := b.deliver(p, from, s, &origin, &packet, terms == takenPaid)
 	if packet.Class == frame.Voice {
 		p.flows.classifier.Heard(ip)

@@ -64,7 +64,7 @@ func (h *hosts) strangerAt(address session.Address) *stranger {
 func (b *Beam) mayAnswerHost(p *phone, ip session.Packet) bool {
 	ss, address := &p.flows.sources, ip.Destination()
 	switch {
-	case ss.hosts.answered(address):
+	case ss.hosts.answered(address), b.exemptionOf(p, address) != session.Charged:
 		return true
 	case ip.Rebuff():
 		return p.charge(ss.hosts.strangerAt(address), len(ip))
@@ -79,6 +79,9 @@ func (b *Beam) mayAnswerHost(p *phone, ip session.Packet) bool {
 }
 
 func (b *Beam) welcomesHost(p *phone, origin *frame.Origin, packet *frame.Packet) welcome {
+	if b.exemptionOf(p, packet.Source) != session.Charged {
+		return takenExempt
+	}
 	h := &p.flows.sources.hosts
 	if h.answered(packet.Source) {
 		return takenPaid

@@ -50,6 +50,7 @@ type flows struct {
 	marks          voiceMarks
 	spoke          radio.Muted // the conversation of its last voice
 	saidMutedAt    mono.Time
+	exempt         *exempt // nil until it is needed
 }
 
 func (p *phone) active() *flows {
@@ -162,14 +163,20 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 		class = frame.Voice
 	}
 	refused := class == frame.Voice && p.flows != nil && p.flows.standing.Held(b.now)
-	if refused || p.profile.Barred || !p.profile.Service.Voice && !p.profile.Service.Data {
+	denied := p.profile.Barred || !p.profile.Service.Voice && !p.profile.Service.Data
+	exemption := b.exemptionOf(p, ip.Destination())
+	if refused && exemption != session.Emergency || denied && exemption == session.Charged {
 		return nil
 	}
 	f, to := p.active(), b.flowTo(p, ip)
 	if to == nil {
 		return nil
 	}
-	if class = f.classifier.Class(b.now, ip); !b.maySend(p, to, class, ip) {
+	class = f.classifier.Class(b.now, ip)
+	if class == frame.Voice && p.profile.Service.NarrowsVoice() && exemption == session.Charged && !b.planTakesForVoice(p, ip) {
+		class = frame.Data
+	}
+	if !b.maySend(p, to, class, ip, exemption) {
 		to.Far = ip.Destination() // a flow to a gateway is for many addresses, and its Closes may not get through to the first
 		return nil
 	}
@@ -179,6 +186,7 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 	s := f.recent.next(b.now, keep)
 	s.credit, s.flow = p.profile.CreditVersion, to
 	s.packet = to.Stamp(b.now, s.packet.Bytes, class, ip)
+	s.packet.SetExemption(exemption)
 	b.noteSent(p, class)
 	if s.packet.Class == frame.Voice {
 		f.standing.Speak(b.now, &s.packet)

@@ -7,7 +7,10 @@ import (
 )
 
 // maySend pays for a packet that is about to be numbered in a flow, and reports whether it could.
-func (b *Beam) maySend(p *phone, to *flow.Flow, class frame.Class, ip session.Packet) bool {
+func (b *Beam) maySend(p *phone, to *flow.Flow, class frame.Class, ip session.Packet, e session.Exemption) bool {
+	if e != session.Charged {
+		return b.maySendExempt(p, to, class, len(ip), e)
+	}
 	bytes, pace := len(ip), p.flows.pace
 	if !p.flows.pace.Allows(b.now, &p.profile.Service, class, ip) {
 		return false
@@ -25,10 +28,16 @@ func (b *Beam) maySend(p *phone, to *flow.Flow, class frame.Class, ip session.Pa
 	return true
 }
 
+// planTakesForVoice judges a marked packet, under a plan that has its own say in what voice is.
+func (b *Beam) planTakesForVoice(p *phone, ip session.Packet) bool {
+	plan := &p.profile.Service
+	return b.cfg.Topology.CarriesVoice(plan, ip.Destination()) && p.flows.pace.IsVoice(b.now, plan, len(ip))
+}
+
 // mayRepeat reports whether a packet is paid for, and not given up. If this copy is the first to arrive, it is billed to the present balance.
 func (b *Beam) mayRepeat(p *phone, s *sent) bool {
 	packet := &s.packet
-	if packet.Number <= s.flow.Closed[packet.Class] || s.credit != p.profile.CreditVersion && !b.pay(p, s.flow, packet.Class, packet.Size) {
+	if packet.Number <= s.flow.Closed[packet.Class] || s.credit != p.profile.CreditVersion && !packet.Exempt() && !b.pay(p, s.flow, packet.Class, packet.Size) {
 		return false
 	}
 	s.credit = p.profile.CreditVersion

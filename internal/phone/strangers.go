@@ -21,7 +21,8 @@ type welcome uint8
 const (
 	turnedAway welcome = iota
 	takenPaid
-	takenFree // its sender pays as usual
+	takenFree   // its sender pays as usual
+	takenExempt // nobody pays, and no report is due
 )
 
 // stranger is what a sender has cost a phone while it was unanswered.

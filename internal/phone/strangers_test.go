@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/dataplane/pathtest"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -20,7 +21,7 @@ type victim struct {
 
 func newVictim() *victim {
 	p := &phone{flows: &flows{}}
-	return &victim{phone: p, most: p.profile.Service.MostUnanswered()}
+	return &victim{beam: Beam{cfg: Config{Topology: &federation.Topology{}}}, phone: p, most: p.profile.Service.MostUnanswered()}
 }
 
 // sender is another phone's session, or a host of the data network.

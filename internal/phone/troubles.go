@@ -115,12 +115,13 @@ func (b *Beam) notePause(p *phone, from mono.Time) {
 
 // symptom returns what keeps a phone's call from being heard now, as far as it can tell.
 func (b *Beam) symptom(p *phone) session.Symptom {
+	limited := !b.inEmergency(p)
 	switch a := b.airs.Get(p.node.Shard()); {
-	case p.profile.Barred || !p.profile.Service.Voice && !p.profile.Service.Data:
+	case limited && (p.profile.Barred || !p.profile.Service.Voice && !p.profile.Service.Data):
 		return session.SymptomBarred
-	case p.outOfCredit():
+	case limited && p.outOfCredit():
 		return session.SymptomNoCredit
-	case p.flows.standing.Held(b.now):
+	case limited && p.flows.standing.Held(b.now):
 		return session.SymptomNoRoom
 	case len(p.beacons) == 0 || p.state == served && !p.covered(p.node.Core()):
 		return session.SymptomNoCover

@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/history/assignment"
+	"baton/internal/history/event"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -41,6 +42,15 @@ func (s *State) register(kind assignment.Kind, l *live, at session.CoreID) {
 	a.Add(&assignment.Record{
 		Kind: kind, Address: l.address, IMSI: s.subscribers.at(l.row).imsi, Session: l.id, UnixMs: unixMs, Core: at, Cell: l.whereabouts.Cell,
 	}, s.minute)
+}
+
+// RegisterEmergency records a use of the emergency service, which a serving shard has saved.
+func (s *State) RegisterEmergency(from session.ShardID, u *session.Usage) {
+	r := assignment.Record{Kind: assignment.Emergency, Address: u.Address, IMSI: u.IMSI, Session: u.Session, UnixMs: u.SavedUnixMs, Core: from.Core(), Cell: session.Cell(u.Units)}
+	s.assignments.Add(&r, s.minute)
+	if s.history != nil {
+		s.history.Record(event.Event{Kind: event.Emergency, IMSI: r.IMSI, UnixMs: r.UnixMs, Core: r.Core, Cell: r.Cell})
+	}
 }
 
 // TendAssignments follows each log entry, and does a bounded part of the register's chores.

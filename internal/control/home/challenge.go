@@ -111,11 +111,11 @@ func (sub *subscriber) keyDigest() keyDigest {
 }
 
 // vet says whether a subscriber may be challenged, and above which SQN.
-func vet(sub *subscriber, resync bool, rand [16]byte, auts [14]byte) (floor uint64, cause session.Cause) {
+func vet(sub *subscriber, emergency, resync bool, rand [16]byte, auts [14]byte) (floor uint64, cause session.Cause) {
 	switch {
 	case sub == nil:
 		return 0, session.CauseUnknownSubscriber
-	case sub.barred:
+	case sub.barred && !emergency:
 		return 0, session.CauseBarred
 	case !resync:
 		return 0, session.CauseNone
@@ -130,7 +130,7 @@ func vet(sub *subscriber, resync bool, rand [16]byte, auts [14]byte) (floor uint
 // NewVector uses up an SQN for a third party's AMF. rand comes from the log entry.
 func (s *State) NewVector(q *admin.NewVector, rand [16]byte) admin.Vector {
 	row, sub := s.find(q.IMSI)
-	floor, cause := vet(sub, q.Resync, q.RAND, q.AUTS)
+	floor, cause := vet(sub, false, q.Resync, q.RAND, q.AUTS)
 	if cause != session.CauseNone {
 		return admin.Vector{Cause: cause}
 	}
@@ -146,7 +146,7 @@ func (s *State) NewVector(q *admin.NewVector, rand [16]byte) admin.Vector {
 // Confirm judges the response to a vector. The subscriber may have been barred, deleted or given new keys since that was made.
 func (s *State) Confirm(q *admin.Confirm) admin.Confirmed {
 	_, sub := s.find(q.IMSI)
-	_, cause := vet(sub, false, q.RAND, [14]byte{})
+	_, cause := vet(sub, false, false, q.RAND, [14]byte{})
 	if cause == session.CauseNone && !session.Same(q.RESStar, aka.NewVector(sub.keys(), 0, q.RAND, q.ServingNetwork).XRESStar) {
 		cause = session.CauseAuthentication
 	}
@@ -159,6 +159,7 @@ type Caller struct {
 	Relay       peer.Relay
 	Transaction uint64
 	Edge        session.NodeID // that speaks for it, or zero
+	Emergency   bool           // it is given a session even if it is barred
 }
 
 // Attach is a phone's request for a challenge. After a synchronisation failure it has the RAND that the SIM refused, and its AUTS.
@@ -257,7 +258,7 @@ func (l *Leader) Attach(now mono.Time, a *Attach) {
 		return
 	}
 	row, sub := l.state.find(a.IMSI)
-	simSQN, cause := vet(sub, a.Resync, a.RAND, a.AUTS)
+	simSQN, cause := vet(sub, a.Emergency, a.Resync, a.RAND, a.AUTS)
 	if cause != session.CauseNone {
 		l.phones.Refuse(&a.Caller, cause)
 		return
@@ -326,7 +327,7 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 	switch {
 	case !session.Same(resStar, c.xres):
 		return session.CauseAuthentication
-	case sub.barred:
+	case sub.barred && (sub.deleted || !c.caller.Emergency):
 		return session.CauseBarred
 	case sub.keyDigest() != c.keys:
 		return session.CauseAuthentication

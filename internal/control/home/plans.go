@@ -68,6 +68,12 @@ func (s *State) DefinePlan(r *admin.DefinePlan) (*admin.PlanDefined, error) {
 	if r.KeepUnanswered {
 		p.Service.UnansweredBytes = was.UnansweredBytes
 	}
+	setIf(^r.Sets&admin.SetsFreeDestinations, &p.Service.FreeDestinations, was.FreeDestinations)
+	setIf(^r.Sets&admin.SetsListedVoice, &p.Service.ListedVoice, was.ListedVoice)
+	setIf(^r.Sets&admin.SetsVoiceRate, &p.Service.VoiceKbitPerS, was.VoiceKbitPerS)
+	if !p.Service.Voice {
+		p.Service.VoiceKbitPerS = 0
+	}
 	tariff, err := s.definedTariff(r)
 	if err != nil {
 		return nil, err

@@ -28,12 +28,15 @@ func (s *State) save(b *peer.Bill, unixMs int64) {
 }
 
 func (s *State) submit(c *Submit, unixMs int64) {
-	full := s.outbox(&c.Bill).Len() >= MaxOutbox
+	emergency := c.Bill.Kind == session.UsageEmergency
+	full := s.outbox(&c.Bill).Len() >= MaxOutbox && !emergency
 	if !full {
 		s.save(&c.Bill, unixMs)
 	}
 	switch {
 	case int(c.Carrier) != s.self.Replica():
+	case emergency: // the replica itself has submitted it
+		s.edge.Tell(c.Bill.Session, new(c.Bill))
 	case full:
 		s.edge.Tell(c.Bill.Session, &radio.Denied{Cause: session.CauseOutboxFull})
 	default:

@@ -221,7 +221,7 @@ func (s *Shard) identified(m *peer.Identified) {
 	case held:
 		m.Message = &radio.Attach{Transaction: attach.Transaction} // all that a refusal needs
 		s.lead.home.Attach(s.now, &home.Attach{
-			Caller: home.Caller{Relay: m.Relay, Transaction: attach.Transaction, Edge: attach.Edge, IMSI: m.IMSI},
+			Caller: home.Caller{Relay: m.Relay, Transaction: attach.Transaction, Edge: attach.Edge, IMSI: m.IMSI, Emergency: attach.Emergency && t.HasEmergency()},
 			Resync: attach.Resync, RAND: attach.RAND, AUTS: attach.AUTS,
 		})
 	case m.Purpose == peer.Named:

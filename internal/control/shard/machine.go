@@ -419,6 +419,8 @@ func (m *machine) bill(from session.ShardID, bills []peer.Bill) {
 		switch {
 		case !warranted:
 			m.unwarranted++
+		case bills[i].Kind == session.UsageEmergency:
+			m.home.RegisterEmergency(from, &bills[i].Usage)
 		case !m.ledger.Add(uint32(row), from, &bills[i].Usage):
 			m.repeated++
 		}

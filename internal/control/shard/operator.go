@@ -211,6 +211,9 @@ func (s *Shard) read(request any) any {
 	case admin.FindAssignments:
 		view := m.home.Assignments().View()
 		return slowRead(func() (any, error) { return view.Find(r.Address) })
+	case admin.FindEmergencies:
+		view := m.home.Assignments().View()
+		return slowRead(func() (any, error) { return view.Emergencies(r) })
 	case admin.ReadAssignments:
 		view := m.home.Assignments().View()
 		return slowRead(func() (any, error) { return view.Read(r) })

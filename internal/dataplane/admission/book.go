@@ -52,10 +52,11 @@ const (
 
 // Place is one call's entry in a Book.
 type Place struct {
-	heardAt        mono.Time
-	packets, bytes uint32         // of one leg both ways, since the last visit
-	via            session.NodeID // the anchor replica of its first leg, or zero while it uses none
-	held, listed   bool
+	heardAt             mono.Time
+	packets, bytes      uint32         // of one leg both ways, since the last visit
+	via                 session.NodeID // the anchor replica of its first leg, or zero while it uses none
+	held, listed        bool
+	emergency, reserved bool // see emergency.go
 
 	Session session.ID
 	since   mono.Time // when it was admitted, or zero if it was Settled
@@ -99,6 +100,7 @@ type Book struct {
 
 	visits                 []visit // every place that is held, and some that no longer are, in the order of their last visits
 	calls                  int
+	reserved               int // how many of those are in the room that is kept for emergencies
 	allowance              int // how many more it may admit before the next Tick
 	full                   bool
 	admittedAt, tookBackAt mono.Time
@@ -157,6 +159,7 @@ func (b *Book) Route(p *Place, via session.NodeID) {
 func (b *Book) Free(p *Place) {
 	if p.held {
 		p.held = false
+		b.endEmergency(p)
 		b.count(p, -1)
 	}
 }

@@ -196,7 +196,7 @@ func (b *Book) displace(calls int, may func(*Place) bool) {
 	}
 	var places []*Place
 	for _, v := range b.visits {
-		if v.place.held && may(v.place) {
+		if v.place.held && !v.place.emergency && may(v.place) {
 			places = append(places, v.place)
 		}
 	}

@@ -67,7 +67,7 @@ func (p *Path) Uplink(from session.ShardID, f *frame.Frame) {
 	if r == nil {
 		return
 	}
-	if r.Barred && !f.Packet.Note() {
+	if r.Barred && !f.Packet.Note() && !p.isEmergency(f.Packet.Destination) {
 		p.counts.Add(stats.Policy)
 		return
 	}
@@ -86,6 +86,11 @@ func (p *Path) Uplink(from session.ShardID, f *frame.Frame) {
 	} else if !p.toGateway(gateways, f) {
 		p.counts.Add(stats.Unknown)
 	}
+}
+
+// isEmergency reports whether a barred phone may reach an address. The anchor goes by its own file, and not by the serving core's word.
+func (p *Path) isEmergency(far session.Address) bool {
+	return p.links.Topology.ExemptionOf(far) == session.Emergency
 }
 
 // owned returns the route of an address if a frame is from its owner, which a ticket can change.
@@ -134,9 +139,9 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 	case f.Packet.Receiver.Phone() && !f.Packet.Receiver.SameReceiver(r.incarnation()): // it is for an earlier session
 		p.counts.Add(stats.Stale)
 		p.introduce(from, r, f, &frame.Ask{Instead: f.Packet.Receiver})
-	case r.Barred && !note:
+	case r.Barred && !note && !p.isEmergency(f.Packet.Source):
 		p.counts.Add(stats.Policy)
-	case f.Packet.Class == frame.Voice && p.withholds(r, r.Owner):
+	case f.Packet.Class == frame.Voice && p.withholds(r, r.Owner) && !f.Packet.Emergency():
 		p.counts.Add(stats.NoPlace)
 		if f.Leg == 0 && (f.Packet.Unproved() || triage.WorthRefusing(&f.Packet)) {
 			p.answer(from, r, f, &frame.Full{})
@@ -145,7 +150,7 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 		p.count(f)
 		f.Become(frame.Downlink)
 		if f.Packet.Class == frame.Voice && p.links.Now < r.copyUntil {
-			if !p.withholds(r, r.copyTo) {
+			if !p.withholds(r, r.copyTo) || f.Packet.Emergency() {
 				p.sendDown(r.copyTo, 0, f)
 			}
 			f.Copied = !r.copyUnasked

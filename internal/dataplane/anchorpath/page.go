@@ -26,7 +26,10 @@ const (
 // OnUnreachable names what to call when a session is sent a packet, and has no owner or one that has gone.
 func (p *Path) OnUnreachable(page func(session.ID)) { p.page = page }
 
-func (p *Path) mayPage(r *route) bool { return p.page != nil && !r.Barred && p.links.Now >= r.pageAt }
+// mayPage holds for a barred phone too, if an emergency centre could be calling it back.
+func (p *Path) mayPage(r *route) bool {
+	return p.page != nil && (!r.Barred || p.links.Topology.HasEmergency()) && p.links.Now >= r.pageAt
+}
 
 func (p *Path) forParked(r *route) {
 	p.counts.Add(stats.Unknown)

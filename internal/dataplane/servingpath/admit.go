@@ -42,6 +42,8 @@ type call struct {
 	noRoom     bool            // what it said
 	firstFull  session.ShardID // the first target that had no room
 	fullSince  mono.Time
+
+	exempt *exempt // nil until it is needed
 }
 
 func (b *bearer) callState() *call {
@@ -72,7 +74,7 @@ func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet
 	switch {
 	case b.Phase == session.Staged:
 		why = admission.Reserving
-	case packet.Unproved(), c != nil && c.refusedAt != 0, b.wokeAt > p.caughtUpAt && p.within(arrivingFor, b.wokeAt):
+	case p.arrives(b, packet):
 		why = admission.Arriving
 	}
 	verdict := p.askForPlace(b, why)
@@ -91,6 +93,11 @@ func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet
 	return false
 }
 
+// arrives reports whether a packet is of a call that is new at this shard.
+func (p *Path) arrives(b *bearer, packet *frame.Packet) bool {
+	return packet.Unproved() || b.call != nil && b.call.refusedAt != 0 || b.wokeAt > p.caughtUpAt && p.within(arrivingFor, b.wokeAt)
+}
+
 func (p *Path) admitsSecondLeg(b *bearer) bool {
 	if b.Phase == session.Serving { // or this replica stands in for the first, and holds a reservation
 		p.freePlace(b)
@@ -106,11 +113,17 @@ func (p *Path) admitsSecondLeg(b *bearer) bool {
 func (p *Path) askForPlace(b *bearer, why admission.Request) admission.Verdict {
 	c := b.callState()
 	verdict := p.book.Admit(p.now(), &c.place, why, p.links.Pick(b.anchor, b.Address, 0, 0))
-	if verdict == admission.Admitted && c.refusedAt != 0 {
+	if verdict == admission.Admitted {
+		p.withdrawRefusal(b)
+	}
+	return verdict
+}
+
+func (p *Path) withdrawRefusal(b *bearer) {
+	if c := b.call; c.refusedAt != 0 {
 		c.refusedAt, c.nodesToldAt = 0, 0
 		p.tellNodes(b, frame.Admitted)
 	}
-	return verdict
 }
 
 func (p *Path) freePlace(b *bearer) {
@@ -179,9 +192,9 @@ func (p *Path) takePlace(from session.NodeID, f *frame.Frame) {
 	}
 }
 
-// askToReserve is a source's request for a place at the target of a call's grant.
+// askToReserve is a source's request for a place at the target of a call's grant. An emergency call is sure of one.
 func (p *Path) askToReserve(b *bearer) {
-	if p.keepsBook() {
+	if p.keepsBook() && !p.inEmergency(b) {
 		p.links.Send(p.links.Pick(b.Grant.Target, b.Address, 0, 0), &frame.Frame{Kind: frame.Place, Address: b.Address, Admission: frame.Reserve})
 	}
 }
@@ -216,7 +229,7 @@ func (p *Path) takeAnswer(target session.ShardID, b *bearer, a frame.Admission) 
 // awaitsAnswer reports whether a source is still to wait for its target's word of a place.
 func (p *Path) awaitsAnswer(b *bearer) bool {
 	t := b.traffic
-	asked := p.keepsBook() && b.Grant.Target.Core() == t.wanted.Target
+	asked := p.keepsBook() && !p.inEmergency(b) && b.Grant.Target.Core() == t.wanted.Target
 	return asked && (b.call == nil || b.call.answerFrom != b.Grant.Target) && p.within(reservePatience, t.copyAskedAt)
 }
 
@@ -224,7 +237,7 @@ func (p *Path) awaitsAnswer(b *bearer) bool {
 // It does so until the phone asks for the first such target after divertFor: it then has no other, or has tried them all.
 func (p *Path) diverts(b *bearer, target session.CoreID) bool {
 	c := b.call
-	if c == nil || !c.noRoom || c.answerFrom.Core() != target || !p.within(admission.RefusalLasts, c.fullSince) {
+	if c == nil || !c.noRoom || p.inEmergency(b) || c.answerFrom.Core() != target || !p.within(admission.RefusalLasts, c.fullSince) {
 		return false
 	}
 	return c.answerFrom != c.firstFull || p.within(divertFor, c.fullSince)

@@ -115,7 +115,7 @@ func (p *Path) maySend(from session.ShardID, b *bearer, f *frame.Frame) bool {
 }
 
 func (p *Path) downlink(b *bearer, f *frame.Frame) {
-	if f.Packet.Class == frame.Voice && !p.admits(b, p.replicasOf(b), &f.Packet) {
+	if f.Packet.Class == frame.Voice && !f.Packet.Emergency() && !p.admits(b, p.replicasOf(b), &f.Packet) {
 		return
 	}
 	switch {
@@ -180,6 +180,10 @@ func (p *Path) deliver(b *bearer, f *frame.Frame) {
 		p.counts.Add(stats.Copy)
 		return
 	}
+	if packet.Exempt() {
+		p.deliverMarked(b, in, f)
+		return
+	}
 	if b.shuns(origin, packet) {
 		p.counts.Add(stats.Policy)
 		return
@@ -198,6 +202,10 @@ func (p *Path) deliver(b *bearer, f *frame.Frame) {
 	}
 	if t.meter.AwaitsReport(p.now()) {
 		p.keep(b, f)
+		return
+	}
+	if packet.Class == frame.Voice && t.meter.NarrowsVoice() && !p.allowsNarrowed(b, packet, packet.Source) {
+		in.Take(p.now(), origin.Epoch, packet)
 		return
 	}
 	outcome := t.meter.Downlink(p.now(), packet)

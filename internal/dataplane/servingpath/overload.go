@@ -10,7 +10,7 @@ import (
 // shedsUnread reports whether a record is a packet of a phone whose call is shed, so that it need not be opened. The phone's data ranks lower still.
 // The phone is not told: every record shows it this replica's level, and one that hears none sends a probe.
 func (p *Path) shedsUnread(b *bearer, r *Record) bool {
-	if !r.Sheddable() || b.traffic == nil || b.traffic.far == 0 || r.Replicas != b.replicas {
+	if !r.Sheddable() || b.traffic == nil || b.traffic.far == 0 || r.Replicas != b.replicas || p.inEmergency(b) {
 		return false
 	}
 	var leg session.Leg

@@ -12,6 +12,8 @@
 //	renounced.go the core that it has left is told, and stops
 //	readings.go  the phones' counts, on their way to the log
 //	admit.go     a call is given a place, or refused
+//	exempt.go    free and emergency packets pass the meter by
+//	emergency.go each use of the emergency service is recorded
 //	overload.go  what is shed when this replica, or an anchor, has no room
 //	bearer.go    one session, following the replicated state
 //
@@ -76,6 +78,8 @@ type Path struct {
 	notices, readings, drops, partners queue
 	justFenced                         []justFenced // oldest first
 
+	uses useRecords
+
 	// These are the keys of the batch in hand.
 	byID          table.Batch[session.ID, *bearer]
 	byDestination table.Batch[session.Address, *bearer]
@@ -129,7 +133,7 @@ func (p *Path) lease(home session.ShardID) *mono.Time {
 // Flush runs the timers, and returns when to call it again.
 func (p *Path) Flush() mono.Time {
 	next := min(p.notices.run(p, p.notify), p.readings.run(p, p.readingDue), p.partners.run(p, p.tellPartner))
-	next = min(next, p.drops.run(p, func(t timer) { p.forget(t.b) }))
+	next = min(next, p.drops.run(p, func(t timer) { p.forget(t.b) }), p.repeatRecords())
 	return next
 }
 

@@ -104,6 +104,8 @@ func (p *Path) takeRequest(b *bearer, signal wire.Coder) {
 		p.control.Leave(b.Ref(), m.Detach, b.spent().Max(m.Spent))
 	case *radio.Here:
 		p.control.Here(b.Ref(), m.Waited)
+	case *radio.Locate:
+		p.locate(b, m.Cell)
 	case *radio.Trouble:
 		p.control.Troubled(b.ID, m)
 		p.signal(b, &radio.Noted{Number: m.Number})
@@ -129,7 +131,12 @@ func (p *Path) Answer(to session.Endpoint, m wire.Coder) {
 }
 
 // Tell sends a signal to a phone that this replica may serve. It answers a page itself if it has heard the phone.
+// A peer.Bill is for this replica: its record of an emergency has been saved.
 func (p *Path) Tell(id session.ID, m wire.Coder) {
+	if record, own := m.(*peer.Bill); own {
+		p.uses.saved(record)
+		return
+	}
 	b := p.bearers.Get(id)
 	if b == nil || !p.serves(b) {
 		return

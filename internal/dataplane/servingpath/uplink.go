@@ -146,12 +146,18 @@ func (p *Path) uplink(b *bearer, r *Record, body []byte) {
 		p.noteUp(b, &f)
 		return
 	}
+	if f.Packet.Exempt() {
+		p.exemptUplink(b, &f, r.Waited)
+		return
+	}
 	if voice && !p.admits(b, f.Replicas, &f.Packet) || p.links.Drops(&f, r.Waited) {
 		return
 	}
 	t := b.active()
 	if !voice {
 		b.records.Widen()
+	} else if t.meter.NarrowsVoice() && !p.allowsNarrowed(b, &f.Packet, f.Packet.Destination) {
+		return
 	}
 	toPhone := p.links.Topology.AnchorOf(f.Packet.Destination) != 0
 	if !p.carried(b, t.meter.Uplink(p.now(), &f.Packet, r.Version, toPhone)) {
@@ -168,10 +174,15 @@ func (p *Path) uplink(b *bearer, r *Record, body []byte) {
 		}
 		return
 	}
-	p.toAnchor(b, &f)
-	if voice && f.Replicas.Of(0) == f.Replicas.Of(1) { // a shard of one carries both legs
+	p.sendUp(b, &f)
+}
+
+// sendUp sends a packet to its anchor by this replica's legs.
+func (p *Path) sendUp(b *bearer, f *frame.Frame) {
+	p.toAnchor(b, f)
+	if f.Packet.Class == frame.Voice && f.Replicas.Of(0) == f.Replicas.Of(1) { // a shard of one carries both legs
 		f.Leg = 1
-		p.toAnchor(b, &f)
+		p.toAnchor(b, f)
 	}
 }
 

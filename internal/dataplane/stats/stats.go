@@ -32,6 +32,7 @@ const (
 	NoPlace
 	CallsRefused
 	CallsDisplaced
+	EmergencyUses
 	counters
 )
 
@@ -59,6 +60,7 @@ var names = [counters]string{
 	NoPlace:        "dropped_no_place",
 	CallsRefused:   "calls_refused",
 	CallsDisplaced: "calls_displaced",
+	EmergencyUses:  "emergency_uses",
 	Doubted:        "radio_records_doubted",
 }
 

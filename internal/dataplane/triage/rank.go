@@ -24,7 +24,7 @@ const (
 	SecondLegs  Level = 16
 	NewCalls    Level = 48
 	Established Level = 56
-	// unshed is the rank of notes, and of frames with no packet.
+	// unshed is the rank of notes, of emergency traffic, and of frames with no packet.
 	unshed Level = session.NeverShed
 	// highest leaves a few calls, whose count shows when there is room again.
 	highest = unshed - 2
@@ -56,7 +56,7 @@ func among(lot uint32, first, end Level) Level {
 // RankOf returns the rank of the copy of a packet that takes one leg.
 func RankOf(p *frame.Packet, leg session.Leg) Level {
 	switch lot := lotOf(p.Source, p.Destination); {
-	case p.Number == 0:
+	case p.Number == 0 || p.Emergency():
 		return unshed
 	case p.Class == frame.Data: // each packet draws anew, so that every stream slows a little
 		return among(lot+uint32(p.Number)*golden, Data, SecondLegs)

@@ -29,17 +29,21 @@ func (l *lane) page(number uint64) ([]byte, error) {
 
 // Find returns all the records of an address.
 func (v *View) Find(address session.Address) (found admin.AssignmentPage, err error) {
-	l := &v[laneOf(address)]
+	err = v[laneOf(address)].each(func(r *Record) {
+		if r.Address == address {
+			found.Records = wire.Append(found.Records, r)
+		}
+	})
+	return found, err
+}
+
+func (l *lane) each(visit func(*Record)) (err error) {
 	for number := l.dropped; number < l.end() && err == nil; number++ {
 		var data []byte
 		data, err = l.page(number)
-		err = cmp.Or(err, Each(data, func(r *Record) {
-			if r.Address == address {
-				found.Records = wire.Append(found.Records, r)
-			}
-		}))
+		err = cmp.Or(err, Each(data, visit))
 	}
-	return found, err
+	return err
 }
 
 // readBytes is about the most that Read returns.

@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// Lanes divide the records by address, so that a search reads only one.
-	Lanes = 64
+	// Lanes divide the records by address, so that a search reads only one. The last has those of emergencies.
+	Lanes         = emergencyLane + 1
+	emergencyLane = 64
 	// pageBytes is about 400 records.
 	pageBytes = 16 << 10
 	// KeepMinutes is how long a record outlasts its session: a week and a day, so that weekly backups overlap.
@@ -33,6 +34,8 @@ const (
 	Held
 	// BackedUp says the same of the time of a backup. The session ended with the federation that was backed up.
 	BackedUp
+	// Emergency says that the session sent to an emergency destination then, from that core and cell.
+	Emergency
 )
 
 // Record is one line of the register.
@@ -94,11 +97,14 @@ type page struct {
 	minute  uint64 // of its last record
 }
 
-func laneOf(a session.Address) int { return int(a % Lanes) }
+func laneOf(a session.Address) int { return int(a % emergencyLane) }
 
 // Add appends a record, in one of the home's minutes.
 func (g *Register) Add(r *Record, minute uint64) {
 	l := &g.lanes[laneOf(r.Address)]
+	if r.Kind == Emergency {
+		l = &g.lanes[emergencyLane]
+	}
 	const day = 24 * 60
 	if len(l.open) >= pageBytes || len(l.open) > 0 && minute/day != l.minute/day { // or a quiet lane would keep its records for ever
 		g.seal(l)
@@ -129,7 +135,7 @@ func (g *Register) Expire(minute uint64, live func(session.ID) bool) {
 	data, err := l.pages[0].records.Bytes()
 	l.pages, l.dropped = slices.Clone(l.pages[1:]), l.dropped+1 // a View may share the list
 	g.Unreadable = cmp.Or(g.Unreadable, err, Each(data, func(r *Record) {
-		if live(r.Session) {
+		if r.Kind != Emergency && live(r.Session) {
 			g.Add(r, minute)
 		}
 	}))

@@ -41,6 +41,7 @@ const (
 	Renewed                   // its month began, with an allowance of Bytes
 	Expired                   // a bundle did, with Bytes unused
 	Slowed                    // it has no allowance or bundle left, and its plan slows it
+	Emergency                 // it began to use the emergency service at Core, or went on there
 )
 
 // UsageWindow is how much of a home's time one Used event sums.
@@ -149,7 +150,7 @@ func (e *Event) CodeBody(c *wire.Codec) {
 		wire.Int(c, &e.Usage.Events)
 	case Renewed, Expired, Slowed:
 		wire.Int(c, &e.Bytes)
-	case CreditOut:
+	case CreditOut, Emergency:
 		e.codePlace(c)
 	default:
 		c.Fail()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"baton/internal/history/assignment"
 	"baton/internal/history/event"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -22,12 +23,16 @@ const sameRefusalMs = 2000
 // Lines returns one subscriber's history within a span, latest first, from events that Merge has returned.
 func Lines(t *federation.Topology, events []event.Event, within event.Span) []model.Event {
 	lines := []model.Event{}
-	var refused event.Event
+	var refused, emergency event.Event
 	for i := range events {
 		e := &events[i]
 		repeat := e.Kind == event.Refused && e.Cause == refused.Cause && e.UnixMs-refused.UnixMs < sameRefusalMs
 		if e.Kind == event.Refused {
 			refused = *e
+		}
+		if e.Kind == event.Emergency {
+			repeat = e.Core == emergency.Core && e.Cell == emergency.Cell && e.UnixMs-emergency.UnixMs < assignment.SameUseMs
+			emergency = *e
 		}
 		if e.Kind != event.Silence && e.Kind != event.Outage && !repeat && within.Has(e.UnixMs) {
 			lines = append(lines, line(t, e))
@@ -126,6 +131,8 @@ func line(t *federation.Topology, e *event.Event) model.Event {
 		l.Kind, l.Cause, l.Text = "credit", "expiry", "A bundle expired, with "+humanize.Bytes(e.Bytes)+" unused"
 	case event.Slowed:
 		l.Kind, l.Cause, l.Text = "credit", "slowed", "Slowed, with no allowance or bundle left"
+	case event.Emergency:
+		l.Kind, l.Text = "emergency", "Used the emergency service"
 	case event.CreditOut:
 		l.Kind, l.Cause, l.Text = "credit", string(NoCredit), "The bill reached the end of the prepaid balance"
 	}

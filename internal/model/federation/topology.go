@@ -35,6 +35,8 @@ type Topology struct {
 	sites     siteIndex
 	edges     edgeIndex
 
+	destinations destinationIndex
+
 	credentials map[session.NodeID]Credential
 	revoked     []session.NodeID
 }
@@ -56,6 +58,7 @@ func New(f File) (*Topology, error) {
 	t.indexLayout()
 	t.divide()
 	t.indexEdges()
+	t.destinations = indexDestinations(&f.Destinations)
 	if err := t.indexCredentials(); err != nil {
 		return nil, err
 	}

@@ -11,12 +11,23 @@ type Version uint32
 
 // Service is what a plan allows.
 type Service struct {
-	Voice        bool   // packets marked Expedited Forwarding, up to the voice rate
-	Data         bool   // all other packets
+	Voice bool // packets marked Expedited Forwarding, up to the voice rate
+	Data  bool // all other packets
+	// These three came with level 4.
+	FreeDestinations bool  // traffic with the federation's free destinations is exempt: see Free
+	ListedVoice      bool  // only traffic with the federation's voice destinations can be voice
+	VoiceKbitPerS    uint8 // cap on voice in each direction, from LeastVoiceKbitPerS; zero is the usual one
+
 	RateBitsPerS uint64 // cap on data in each direction; zero is none
 	// UnansweredBytes is how much a phone pays for from all the phones and hosts that it has not answered. Zero is the default.
 	UnansweredBytes uint64
 }
+
+// LeastVoiceKbitPerS is the lowest cap on voice. The headers of 50 packets a second take as much.
+const LeastVoiceKbitPerS = 16
+
+// NarrowsVoice reports whether the plan takes fewer marked packets for voice than a gateway does.
+func (s *Service) NarrowsVoice() bool { return s.ListedVoice || s.VoiceKbitPerS != 0 }
 
 // MostUnanswered returns UnansweredBytes, or its default.
 func (s *Service) MostUnanswered() uint64 { return cmp.Or(s.UnansweredBytes, 1_000_000) }
@@ -40,9 +51,9 @@ type Profile struct {
 
 // Code implements wire.Coder.
 func (s *Service) Code(c *wire.Codec) {
-	c.Bool(&s.Voice)
+	s.codeVoice(c)
 	// Stored streams have no format to go by, so a second bit beside Data says whether UnansweredBytes follows.
-	const data, unanswered = 1, 2
+	const data, unanswered, free, listed = 1, 2, 4, 8
 	var bits uint8
 	if s.Data {
 		bits = data
@@ -50,12 +61,35 @@ func (s *Service) Code(c *wire.Codec) {
 	if s.UnansweredBytes != 0 {
 		bits |= unanswered
 	}
+	if s.FreeDestinations {
+		bits |= free
+	}
+	if s.ListedVoice {
+		bits |= listed
+	}
 	if wire.Int(c, &bits); c.Reading() {
-		s.Data, s.UnansweredBytes = bits&data != 0, 0
+		s.Data, s.FreeDestinations, s.ListedVoice, s.UnansweredBytes = bits&data != 0, bits&free != 0, bits&listed != 0, 0
 	}
 	wire.Int(c, &s.RateBitsPerS)
 	if bits&unanswered != 0 {
 		wire.Int(c, &s.UnansweredBytes)
+	}
+}
+
+// codeVoice codes Voice and its cap as one number, which a phone of level 3 reads as a flag. A plan without voice has no cap.
+func (s *Service) codeVoice(c *wire.Codec) {
+	const none, uncapped = 0, 1
+	var voice uint8
+	if s.Voice {
+		voice = max(s.VoiceKbitPerS, uncapped)
+	}
+	wire.Int(c, &voice)
+	if !c.Reading() {
+		return
+	}
+	s.Voice, s.VoiceKbitPerS = voice != none, voice
+	if voice == uncapped {
+		s.VoiceKbitPerS = 0
 	}
 }
 

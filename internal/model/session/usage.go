@@ -17,6 +17,10 @@ const (
 	UsageEvent                        // submitted; Units is a count
 )
 
+// UsageEmergency is a use of the emergency service, from level 4; Units is the Cell. A replica submits it, and its
+// ID is that replica's own. The home puts it in its register of addresses and not in its ledger, since it names a place.
+const UsageEmergency UsageKind = 112
+
 // Usage is one usage record.
 type Usage struct {
 	IMSI          IMSI

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -84,10 +83,8 @@ func (s *server) assignments(ctx context.Context, in *addressRequest) (found mod
 		return found, err
 	}
 	var records []assignment.Record
-	records, found.Unreachable = askHomes(ctx, s, func(ctx context.Context, home session.ShardID) (some []assignment.Record, err error) {
-		page, err := admin.Do(ctx, s.node, home, admin.FindAssignments{Address: session.AddressOf(address)})
-		err = cmp.Or(err, assignment.Each(page.Records, func(r *assignment.Record) { some = append(some, *r) }))
-		return some, err
+	records, found.Unreachable = askHomes(ctx, s, func(ctx context.Context, home session.ShardID) ([]assignment.Record, error) {
+		return recordsIn(admin.Do(ctx, s.node, home, admin.FindAssignments{Address: session.AddressOf(address)}))
 	})
 	from, to := in.At.UnixMilli(), in.At.UnixMilli()
 	if in.At.Nanosecond() == 0 {

@@ -50,7 +50,7 @@ func TestEveryRouteHasItsRoleItsAuditLineAndItsLimits(t *testing.T) {
 	for _, route := range routes {
 		method, path, _ := strings.Cut(route, " ")
 		allowed := []access.Role{access.Admin}
-		locates := path == "/v1/history" || path == "/v1/drops" || strings.HasPrefix(path, "/v1/addresses/")
+		locates := path == "/v1/history" || path == "/v1/drops" || path == "/v1/emergencies" || strings.HasPrefix(path, "/v1/addresses/")
 		backsUp := strings.HasSuffix(path, "/backup") || strings.HasSuffix(path, "/assignments")
 		switch {
 		case locates:

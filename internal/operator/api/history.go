@@ -59,6 +59,7 @@ func (s *server) historyRoutes() {
 	route(s, locates, http.MethodGet, "/v1/history", "get-history", "Show a subscriber's last week, by its IMSI, its number or an address", s.history)
 	route(s, locates, http.MethodGet, "/v1/drops", "list-drops", "List dropped calls and their subscribers; by default, of the last 15 minutes", s.drops)
 	s.addressRoutes()
+	s.emergencyRoutes()
 }
 
 func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.History], error) {

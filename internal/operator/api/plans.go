@@ -36,7 +36,8 @@ func (s *server) planRoutes() {
 				return nil, invalid(err)
 			}
 			definition := admin.DefinePlan{Plan: in.Body.Plan(in.Name)}
-			if definition.Plan.Tariff != (session.Tariff{}) || s.node.Topology().AtLevel(level.V4) {
+			service := &definition.Plan.Service
+			if definition.Plan.Tariff != (session.Tariff{}) || service.FreeDestinations || service.NarrowsVoice() || s.node.Topology().AtLevel(level.V4) {
 				definition.Sets = admin.SetsAll
 			}
 			_, err := s.definePlan(ctx, definition)
@@ -95,7 +96,7 @@ var errTariffTooEarly = huma.Error409Conflict("that needs `baton upgrade finalis
 
 // definePlan has the first home shard make the change, and waits until its feeds have taken that to the others.
 func (s *server) definePlan(ctx context.Context, definition admin.DefinePlan) (admin.Plan, error) {
-	if err := cmp.Or(model.CheckPlanName(definition.Plan.Name), model.CheckZone(definition.Plan.Tariff.Zone)); err != nil {
+	if err := cmp.Or(model.CheckPlanName(definition.Plan.Name), model.CheckZone(definition.Plan.Tariff.Zone), model.CheckVoiceRate(definition.Plan.Service.VoiceKbitPerS)); err != nil {
 		return admin.Plan{}, invalid(err)
 	}
 	t := s.node.Topology()

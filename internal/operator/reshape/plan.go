@@ -220,6 +220,11 @@ func (p *Plan) describe() {
 	if !reflect.DeepEqual(from.AccessOrDefault(), wish.AccessOrDefault()) {
 		line("Change access, for the gNBs and UEs that connect from now on.")
 	}
+	for i, list := range wish.Destinations.Lists() {
+		if was := from.Destinations.Lists()[i].Prefixes; !slices.Equal(was, list.Prefixes) {
+			line("Change the %s destinations from %v to %v.", list.Name, was, list.Prefixes)
+		}
+	}
 	for _, c := range wish.Cores {
 		switch was := from.Core(c.ID); {
 		case slices.Contains(p.founded, c.ID) && c.Kind == federation.Edge:

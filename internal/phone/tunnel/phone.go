@@ -233,8 +233,8 @@ func (h *handset) Event(now mono.Time, _ phone.Index, e phone.Event) {
 		return
 	}
 	h.refusal = session.CauseNone
-	h.note(&h.barred, e.Barred, "barred: no packet will be carried", "the bar is lifted")
-	h.note(&h.dry, e.NoCredit, "out of credit: no packet will be carried", "there is credit again")
+	h.note(&h.barred, e.Barred, "barred: no packet will be carried, except to an emergency destination", "the bar is lifted")
+	h.note(&h.dry, e.NoCredit, "out of credit: no packet will be carried, except to a free or an emergency destination", "there is credit again")
 }
 
 // ended starts no attach: the beam has begun one, which a second would end.

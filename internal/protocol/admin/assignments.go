@@ -12,13 +12,20 @@ import (
 // FindAssignments asks for all the records of an address.
 type FindAssignments struct{ Address session.Address }
 
+// FindEmergencies asks for the latest uses of the emergency service in a span, by one subscriber unless IMSI is empty.
+type FindEmergencies struct {
+	FromUnixMs, UntilUnixMs int64
+	IMSI                    session.IMSI
+	Limit                   int
+}
+
 // ReadAssignments asks for the records from a page of a lane on, for a backup.
 type ReadAssignments struct {
 	Lane int    `json:"lane"`
 	Page uint64 `json:"page"`
 }
 
-// AssignmentPage answers both.
+// AssignmentPage answers all three.
 type AssignmentPage struct {
 	Records []byte           `json:"records"`
 	Next    *ReadAssignments `json:"next,omitempty"`
@@ -30,11 +37,12 @@ type LoadAssignments struct {
 }
 
 func (FindAssignments) answer() (a AssignmentPage) { return a }
+func (FindEmergencies) answer() (a AssignmentPage) { return a }
 func (ReadAssignments) answer() (a AssignmentPage) { return a }
 func (LoadAssignments) answer() (a Done)           { return a }
 
 func init() {
-	for _, v := range []any{FindAssignments{}, ReadAssignments{}, AssignmentPage{}, LoadAssignments{}} {
+	for _, v := range []any{FindAssignments{}, ReadAssignments{}, AssignmentPage{}, LoadAssignments{}, FindEmergencies{}} {
 		gob.Register(v)
 	}
 }

@@ -38,6 +38,10 @@ const (
 	SetsSlowed
 	SetsNotifyAt
 	SetsNotifyBelow
+	// These are of the parts of the Service that came with level 4.
+	SetsFreeDestinations
+	SetsListedVoice
+	SetsVoiceRate
 	// Closes has the plan take no more subscribers, until it is next defined. Its sender can then learn that no home has any.
 	Closes
 	// Deletes ends it, if it is still closed as of the Tariff's ClosedAt.

@@ -41,7 +41,7 @@ const (
 	plainBit     = 1 << 2 // only with udpBit
 	mayFragment  = 1 << 3 // only with udpBit
 	unprovedBit  = 1 << 5 // only with voiceBit
-	formBits     = 1<<4 - 1 | unprovedBit
+	formBits     = 1<<4 - 1 | unprovedBit | exemptionBits
 	noteForm     = 1 << 4
 	addressesEnd = 1 + 4 + 4
 )
@@ -149,7 +149,7 @@ func (p *Packet) Parse(b []byte) bool {
 	case udpBit:
 		p.Size, marked = udpHeaders+len(rest)-portsAndSum-variableBytes, len(rest) > 0 && rest[0]>>2 == usualVoice[0]>>2
 	default:
-		if len(rest) < beforeSource || rest[0]>>4 != 4 || b[0]&^(voiceBit|unprovedBit) != 0 {
+		if len(rest) < beforeSource || rest[0]>>4 != 4 || b[0]&^(voiceBit|unprovedBit|exemptionBits) != 0 {
 			return false
 		}
 		p.Size = len(rest) + ipHeader - beforeSource

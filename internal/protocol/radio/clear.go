@@ -29,6 +29,8 @@ type Attach struct {
 	// Edge, unless it is zero, relays the attach for a standard UE. The home gives the session's keys to that edge alone.
 	Edge     session.NodeID
 	ProfileB bool // the SUCI's, which only a relayed attach can have
+	// Emergency asks for a session even if the subscriber is barred, for the emergency service alone. It came with level 4.
+	Emergency bool
 }
 
 // Code implements wire.Coder.
@@ -39,7 +41,7 @@ func (m *Attach) Code(c *wire.Codec) {
 		c.Fail()
 	}
 	// A phone's own attach must be coded as at level 3, where these bits were one flag.
-	const resync, relayed = 1, 2
+	const resync, relayed, emergency = 1, 2, 4
 	var bits uint8
 	if m.Resync {
 		bits = resync
@@ -47,8 +49,11 @@ func (m *Attach) Code(c *wire.Codec) {
 	if m.Edge != 0 {
 		bits |= relayed
 	}
+	if m.Emergency {
+		bits |= emergency
+	}
 	wire.Int(c, &bits)
-	m.Resync = bits&resync != 0
+	m.Resync, m.Emergency = bits&resync != 0, bits&emergency != 0
 	if m.Resync {
 		c.Fixed(m.RAND[:])
 		c.Fixed(m.AUTS[:])

@@ -15,6 +15,7 @@ var signals = wire.NewUnion(
 ).Since(4,
 	&Trouble{},
 	&Noted{},
+	&Locate{},
 )
 
 // Pass is what a phone carries from the source to the target.

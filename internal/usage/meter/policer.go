@@ -19,7 +19,8 @@ const signallingBitsPerS = 32_000
 // follow it share its fate. They may run up a debt of one datagram beyond the burst, so the mean rate stays within the cap.
 type policer struct {
 	rate   flow.Rate
-	passed bool // the last packet
+	voice  flow.Rate // see withinVoiceRate
+	passed bool      // the last packet
 }
 
 // allows judges a packet, and charges it to the rate if it passes.

@@ -111,9 +111,13 @@ func (l *policy) admits(now mono.Time, profile *session.Profile, dir direction, 
 }
 
 func (l *policy) allowsData(now mono.Time, service *session.Service, dir direction, p *frame.Packet) bool {
+	var room [session.MTU]byte
+	return l.policer(dir).allows(now, service, dataBurst, p.Unpack(&room))
+}
+
+func (l *policy) policer(dir direction) *policer {
 	if l.data == nil {
 		l.data = new([2]policer)
 	}
-	var room [session.MTU]byte
-	return l.data[dir].allows(now, service, dataBurst, p.Unpack(&room))
+	return &l.data[dir]
 }

@@ -132,7 +132,7 @@ func (c *chaos) drawLayout() layout {
 		maxTasks: oneOf(w, 0, 0, 16), spareGateway: w.chance(0.4), thirdGateway: w.chance(0.2), anyIngress: w.chance(0.5),
 		viaHome: w.chance(0.15), retune: oneOf(w, 0, 0, 30*ms), stretch: oneOf(w, 0.1, 1, 1, 1, 4), mnc: oneOf(w, "01", "001"),
 	}
-	l.renewOnce = c.renewOnce
+	l.renewOnce, l.destinations = c.renewOnce, c.anyDestination
 	if c.loaded {
 		l.pool, l.weight = 256, oneOf(w, 100, 200, 300)
 	}

@@ -160,7 +160,7 @@ func TestServiceRestoredInAHandoverIsBilled(t *testing.T) {
 		for _, kind := range []string{"far end", "together", "joining", "joined", "leaving", "apart"} {
 			for _, voice := range []bool{true, false} {
 				stage(t, fmt.Sprintf("%s/%s/voice-%v", name, kind, voice), 10, usual(), func(s scene) {
-					s.restoreInAHandover(kind, flow{voice, 60, 20 * ms}, changes[0], changes[1])
+					s.restoreInAHandover(kind, flow{voice: voice, bytes: 60, every: 20 * ms}, changes[0], changes[1])
 				})
 			}
 		}

@@ -279,7 +279,11 @@ func (w *world) checkDelivery(l *life, t *tenure, version session.Version, body 
 		return
 	}
 	profile := s.profiles[version]
-	if profile.Barred || !profile.Service.Data && (packed.Class != frame.Voice || !profile.Service.Voice) {
+	if packed.Exempt() {
+		w.fail("agreement", "%v sends a phone a mark that the last release refuses", l.id)
+	}
+	forbidden := profile.Barred || !profile.Service.Data && (packed.Class != frame.Voice || !profile.Service.Voice)
+	if forbidden && w.exemption(packed.Source, profile) == session.Charged {
 		w.fail("revocation", "%v carries a packet that %v is not allowed: %+v", l.id, s.sim.IMSI, profile)
 	}
 	w.log("%v delivers %v", l.id, w.packetIn(body))

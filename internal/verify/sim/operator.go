@@ -22,7 +22,7 @@ func init() {
 		admin.PutPlan{}, admin.PutSubscribers{}, admin.ChangeSubscribers{}, admin.GetSubscribers{}, admin.NewVector{},
 		admin.ReadLedger{}, admin.CommitLedger{}, admin.Announce{}, admin.Drain{}, admin.Inspect{},
 		admin.Done{}, admin.Refusal{}, []admin.Result{}, []admin.SubscriberInfo{}, admin.Vector{}, admin.LedgerPage{}, admin.Holding{},
-		admin.Publish{},
+		admin.Publish{}, admin.FindEmergencies{}, admin.AssignmentPage{},
 	} {
 		if _, err := admin.Encode(v); err != nil {
 			panic(err)
@@ -143,6 +143,9 @@ func (w *world) change(s *subscriber, ch admin.Change) *admin.Result {
 
 // putPlan gives every home a plan.
 func (w *world) putPlan(name string, service session.Service) {
+	if w.anyDestination {
+		service.FreeDestinations = w.chance(0.7)
+	}
 	for _, home := range w.topology.Homes {
 		call(w, home, admin.PutPlan{Plan: admin.Plan{Name: name, Service: service}}, func(admin.Done) {})
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -49,6 +50,7 @@ type flow struct {
 	voice bool
 	bytes int
 	every time.Duration
+	far   session.Address // on the data network, if that is not farEnd
 }
 
 // excessive reports whether a flow is marked as voice and goes beyond the allowance for it.
@@ -69,6 +71,9 @@ func (w *world) converse(a, b *subscriber, f flow) *talk {
 }
 
 func (w *world) stream(t *talk, from, to *subscriber, f flow) {
+	if w.anyDestination && (from == nil || to == nil) {
+		f.far = oneOf(w, farEnd, emergencyCentre, topUpPage)
+	}
 	w.after(w.between(0, f.every), func() {
 		w.every(f.every, func() bool {
 			if !t.over {
@@ -91,7 +96,7 @@ func (w *world) send(from, to *subscriber, f flow) {
 	if from != nil {
 		w.sendFrom(from.handset, to, f)
 	} else if destination := addressOf(to); destination != 0 {
-		ip := w.newPacket(farEnd, destination, f)
+		ip := w.newPacket(cmp.Or(f.far, farEnd), destination, f)
 		w.packets = append(w.packets, packet{number: len(w.packets), to: to, ip: ip, bytes: f.bytes, sentAt: w.now})
 		w.sendFromOutside(slices.Clone(ip))
 	}
@@ -101,7 +106,7 @@ func (w *world) sendFrom(h *handset, to *subscriber, f flow) {
 	if h.address == 0 || addressOf(to) == 0 {
 		return
 	}
-	ip := w.newPacket(h.address, addressOf(to), f)
+	ip := w.newPacket(h.address, cmp.Or(f.far, addressOf(to)), f)
 	w.packets = append(w.packets, packet{
 		number: len(w.packets), from: h.sub, to: to, sender: h.counter, version: h.stamp.Version, ip: ip, bytes: f.bytes, sentAt: w.now,
 		excessive: f.excessive() || f.voice && (w.voiceIsScarce || h.radio != nil && h.radio.uplinkMayBunch()),
@@ -192,9 +197,14 @@ func (w *world) taken(by *subscriber, c *counter, carried session.Epoch, ip sess
 	if p.from != nil {
 		w.checkFence(c, origin{p.from, ip.Source()}, carried, p)
 	}
-	w.noteTaken(p, by, c)
-	w.checkBar(p.from, p)
-	w.checkBar(by, p)
+	exemption := w.exemptionOfTaken(p, by)
+	if exemption == session.Charged {
+		w.noteTaken(p, by, c)
+	}
+	if exemption != session.Emergency {
+		w.checkBar(p.from, p)
+		w.checkBar(by, p)
+	}
 	if by != p.to {
 		return // the address changed hands while the packet was on its way
 	}

@@ -37,6 +37,7 @@ type layout struct {
 	anyIngress   bool                // the data network gives each packet to any gateway node, and not to the first
 	weight       int                 // how many real phones each stands for, or zero if work takes no time: see host.go
 	capacity     federation.Capacity // of the last core
+	destinations bool                // its file lists those of exempt.go
 	sites        int                 // over which the ground shards are spread, or zero for a site to each core
 }
 
@@ -64,16 +65,17 @@ type onlooker interface {
 // world is one federation with its phones, its operator and the data network.
 type world struct {
 	agenda
-	layout      layout
-	topology    *federation.Topology
-	unfinalised bool       // it is built at the oldest level
-	published   *published // nil unless documents are published in it
-	entropy     *rand.ChaCha8
-	random      *rand.Rand
-	trace       io.Writer // may be nil
-	onlooker    onlooker  // likewise
-	marks       map[string]int
-	byLiar      *Violation // fails the run once every other check has held: see checkBalances
+	layout         layout
+	topology       *federation.Topology
+	unfinalised    bool       // it is built at the oldest level
+	anyDestination bool       // each stream with the data network draws its address there, and each plan its FreeDestinations
+	published      *published // nil unless documents are published in it
+	entropy        *rand.ChaCha8
+	random         *rand.Rand
+	trace          io.Writer // may be nil
+	onlooker       onlooker  // likewise
+	marks          map[string]int
+	byLiar         *Violation // fails the run once every other check has held: see checkBalances
 
 	network
 	nodes       []*node
@@ -139,6 +141,9 @@ func (w *world) build(l layout) {
 	file := federationtest.File(l.pool, l.cores...)
 	file.MNC, file.Lease = l.mnc, l.lease
 	file.Cores[len(l.cores)-1].Capacity = l.capacity
+	if l.destinations {
+		file.Destinations = destinations
+	}
 	if w.unfinalised {
 		file.Level = 0
 	}

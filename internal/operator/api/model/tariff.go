@@ -82,6 +82,17 @@ func (e TariffEdit) sets() admin.TariffParts {
 		when(e.NotifyAt != nil, admin.SetsNotifyAt) | when(e.NotifyBelowBytes != nil, admin.SetsNotifyBelow)
 }
 
+// CheckVoiceRate says what is wrong with a cap on voice, if anything.
+func CheckVoiceRate(kbitPerS uint8) error {
+	if kbitPerS != 0 && kbitPerS < session.LeastVoiceKbitPerS {
+		return ErrVoiceRate
+	}
+	return nil
+}
+
+// ErrVoiceRate refuses a cap on voice.
+var ErrVoiceRate = fmt.Errorf("a cap on voice must be a whole number of kbit/s from %d to 255, or 0 for the usual 256", session.LeastVoiceKbitPerS)
+
 // CheckZone fails unless a name means one time zone on every machine.
 func CheckZone(name string) error {
 	if _, err := time.LoadLocation(name); err != nil || name == "Local" || name == "localtime" {

@@ -9,10 +9,13 @@ import (
 
 // Service is what a plan allows.
 type Service struct {
-	Voice           bool   `json:"voice" doc:"Carry packets marked DSCP 46"`
-	Data            bool   `json:"data" doc:"Carry all other packets"`
-	RateBitsPerS    uint64 `json:"rate_bits_per_s" required:"false" maximum:"1000000000000" doc:"Cap on data in each direction; 0 is none"`
-	UnansweredBytes uint64 `json:"unanswered_bytes,omitempty" doc:"What a phone takes, and pays for, from all the phones and hosts that it has not answered; 0 is 1,000,000"`
+	Voice            bool   `json:"voice" doc:"Carry packets marked DSCP 46"`
+	Data             bool   `json:"data" doc:"Carry all other packets"`
+	FreeDestinations bool   `json:"free_destinations,omitempty" doc:"Traffic with the free destinations is not billed, and needs no credit"`
+	ListedVoice      bool   `json:"listed_voice,omitempty" doc:"Only traffic with the voice destinations can be voice"`
+	VoiceKbitPerS    uint8  `json:"voice_kbit_per_s,omitempty" maximum:"255" doc:"Cap on voice in each direction, from 16; 0 is 256"`
+	RateBitsPerS     uint64 `json:"rate_bits_per_s" required:"false" maximum:"1000000000000" doc:"Cap on data in each direction; 0 is none"`
+	UnansweredBytes  uint64 `json:"unanswered_bytes,omitempty" doc:"What a phone takes, and pays for, from all the phones and hosts that it has not answered; 0 is 1,000,000"`
 }
 
 // Plan is a named service.
@@ -28,20 +31,26 @@ func PlanOf(p admin.Plan) Plan {
 
 // ServiceEdit changes what is given of a plan. A new plan starts by allowing everything.
 type ServiceEdit struct {
-	Voice           *bool   `json:"voice,omitempty"`
-	Data            *bool   `json:"data,omitempty"`
-	RateBitsPerS    *uint64 `json:"rate_bits_per_s,omitempty" maximum:"1000000000000"`
-	UnansweredBytes *uint64 `json:"unanswered_bytes,omitempty"`
+	Voice            *bool   `json:"voice,omitempty"`
+	Data             *bool   `json:"data,omitempty"`
+	RateBitsPerS     *uint64 `json:"rate_bits_per_s,omitempty" maximum:"1000000000000"`
+	UnansweredBytes  *uint64 `json:"unanswered_bytes,omitempty"`
+	FreeDestinations *bool   `json:"free_destinations,omitempty"`
+	ListedVoice      *bool   `json:"listed_voice,omitempty"`
+	VoiceKbitPerS    *uint8  `json:"voice_kbit_per_s,omitempty" maximum:"255"`
 	TariffEdit
 }
 
 // Definition returns the request that makes the edit.
 func (e ServiceEdit) Definition(name string) admin.DefinePlan {
+	voice := value(e.Voice) || e.Voice == nil && e.VoiceKbitPerS != nil // a Service without it has no cap
 	return admin.DefinePlan{
 		Plan: admin.Plan{Name: name, Service: session.Service{
-			Voice: value(e.Voice), Data: value(e.Data), RateBitsPerS: value(e.RateBitsPerS), UnansweredBytes: value(e.UnansweredBytes),
+			FreeDestinations: value(e.FreeDestinations), ListedVoice: value(e.ListedVoice), VoiceKbitPerS: value(e.VoiceKbitPerS),
+			Voice: voice, Data: value(e.Data), RateBitsPerS: value(e.RateBitsPerS), UnansweredBytes: value(e.UnansweredBytes),
 		}, Tariff: e.tariff()},
-		Sets:      e.sets(),
+		Sets: e.sets() | when(e.FreeDestinations != nil, admin.SetsFreeDestinations) |
+			when(e.ListedVoice != nil, admin.SetsListedVoice) | when(e.VoiceKbitPerS != nil, admin.SetsVoiceRate),
 		KeepVoice: e.Voice == nil, KeepData: e.Data == nil, KeepRate: e.RateBitsPerS == nil, KeepUnanswered: e.UnansweredBytes == nil,
 	}
 }

@@ -1,0 +1,63 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"baton/internal/history/assignment"
+	"baton/internal/history/timeline"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+type emergenciesRequest struct {
+	Period
+	IMSI  string `query:"imsi" json:"imsi,omitempty" pattern:"^[0-9]{6,15}$" patternDescription:"an IMSI"`
+	Limit int    `query:"limit" json:"-" default:"200" minimum:"1" maximum:"5000"`
+}
+
+func (s *server) emergencyRoutes() {
+	route(s, locates, http.MethodGet, "/v1/emergencies", "list-emergencies", "List the uses of the emergency service; by default, of the last 24 hours", s.emergencies)
+	route(s, looks, http.MethodGet, "/v1/destinations", "list-destinations", "List the emergency, free and voice destinations",
+		func(context.Context, *nothing) (*reply[model.Destinations], error) {
+			return &reply[model.Destinations]{model.DestinationsOf(&s.node.Topology().Destinations)}, nil
+		})
+}
+
+// emergencies asks every home, since a record stays where it was made or restored.
+func (s *server) emergencies(ctx context.Context, in *emergenciesRequest) (*reply[model.Emergencies], error) {
+	audit(ctx, in)
+	t := s.node.Topology()
+	span, err := in.span(24 * time.Hour)
+	if err := cmp.Or(err, needsLevel4(t)); err != nil {
+		return nil, err
+	}
+	q := admin.FindEmergencies{FromUnixMs: span.From, UntilUnixMs: span.Until, Limit: in.Limit}
+	copy(q.IMSI[:], in.IMSI)
+	records, silent := askHomes(ctx, s, func(ctx context.Context, home session.ShardID) ([]assignment.Record, error) {
+		return recordsIn(admin.Do(ctx, s.node, home, q))
+	})
+	list := model.Emergencies{Uses: []model.EmergencyUse{}, Unreachable: silent}
+	for _, r := range assignment.Latest(records, in.Limit) {
+		list.Uses = append(list.Uses, model.EmergencyUse{
+			At: timeline.Time(r.UnixMs), IMSI: r.IMSI.String(), Session: fmt.Sprintf("%016x", uint64(r.Session)),
+			Address: r.Address.String(), Core: coreName(t, r.Core), Cell: uint32(r.Cell),
+		})
+	}
+	if len(list.Uses) >= in.Limit {
+		list.Next = list.Uses[len(list.Uses)-1].At
+	}
+	if list.Next.UnixMilli() == span.From {
+		list.Next = time.Time{}
+	}
+	return &reply[model.Emergencies]{list}, nil
+}
+
+func recordsIn(page admin.AssignmentPage, failure error) (records []assignment.Record, err error) {
+	err = assignment.Each(page.Records, func(r *assignment.Record) { records = append(records, *r) })
+	return records, cmp.Or(failure, err)
+}

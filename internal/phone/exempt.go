@@ -1,0 +1,60 @@
+package phone
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
+	"baton/internal/usage/meter"
+)
+
+// A phone neither pays for nor counts its traffic with the free and emergency destinations of its federation file.
+// It marks what it sends them, so that the gateway does not count that either.
+
+// locateEvery is how often a phone that is using the emergency service names its cell.
+const locateEvery = time.Second
+
+// exempt is the part of a phone's flows that only such packets need.
+type exempt struct {
+	rates        meter.ExemptRates
+	locatedAt    mono.Time
+	locatedUnder session.Epoch
+}
+
+// exemptionOf returns the exemption that a phone has for its traffic with an address.
+func (b *Beam) exemptionOf(p *phone, far session.Address) session.Exemption {
+	if e := b.cfg.Topology.ExemptionOf(far); p.profile.Grants(e) {
+		return e
+	}
+	return session.Charged
+}
+
+// maySendExempt is maySend for a packet that costs nothing.
+func (b *Beam) maySendExempt(p *phone, to *flow.Flow, class frame.Class, bytes int, e session.Exemption) bool {
+	if p.flows.exempt == nil {
+		p.flows.exempt = &exempt{}
+	}
+	x := p.flows.exempt
+	if p.closed || !x.rates.AllowsPhone(b.now, e, class, bytes) {
+		return false
+	}
+	b.outlayOf(p, to) // the gateway's Acks show that it lives, and are taken only for a flow that has books
+	due := x.locatedUnder != p.epoch || b.now.Sub(x.locatedAt) >= locateEvery
+	if e == session.Emergency && due && p.state == served && p.away == 0 && b.now >= p.deafUntil {
+		x.locatedAt, x.locatedUnder = b.now, p.epoch
+		b.signalLegs(p, true, &radio.Locate{Cell: p.cell})
+	}
+	return true
+}
+
+// inEmergency reports whether a phone has lately sent to an emergency destination.
+func (b *Beam) inEmergency(p *phone) bool {
+	x := p.flows.exempt
+	return x != nil && x.locatedAt != 0 && b.now.Sub(x.locatedAt) < session.EmergencyLasts
+}
+
+// Locate says which cell a phone is in now.
+func (b *Beam) Locate(i Index, cell session.Cell) { b.phones[i].cell = cell }
