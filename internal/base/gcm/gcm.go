@@ -1,8 +1,5 @@
-// Package gcm is the AES-GCM of the mesh and the radio. It is the standard library's, unless the program is built with GOEXPERIMENT=simd.
-//
-// That build seals with 512-bit vectors where the processor has them, and says the same on the wire. It seals in half the time, which
-// took up to 7% off the nodes' processor time. It is off by default because Go promises nothing of the experiment, and the code has had
-// far less review than the standard library's. Turn it on where processors are the limit, and that is acceptable. See journal/vector-gcm.md.
+// Package gcm is the AES-GCM of the mesh and the radio. On an x86 processor with VAES it is this package's assembly, and elsewhere
+// the standard library's. The two say the same on the wire. FIPS mode keeps to the standard library. See journal/vector-gcm.md.
 package gcm
 
 import (

@@ -7,13 +7,15 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 // needVectors skips a test that would compare the standard library with itself.
 func needVectors(t *testing.T) {
 	t.Helper()
 	if kind.lines == standard.lines {
-		t.Skip("it needs GOEXPERIMENT=simd, and a processor with VAES on 512-bit vectors")
+		t.Skip("it needs a processor with VAES")
 	}
 }
 
@@ -87,6 +89,49 @@ func TestEveryLengthAgreesWithTheStandardLibrary(t *testing.T) {
 	for size := range 16 {
 		if _, err := New([16]byte{}).Open(nil, make([]byte, 12), make([]byte, size), nil); err == nil {
 			t.Errorf("%d bytes open", size)
+		}
+	}
+}
+
+// fenced returns a page between two that may not be touched.
+func fenced(t *testing.T) []byte {
+	t.Helper()
+	size := unix.Getpagesize()
+	all, err := unix.Mmap(-1, 0, 3*size, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = unix.Munmap(all) })
+	page := all[size : 2*size : 2*size]
+	if err := unix.Mprotect(page, unix.PROT_READ|unix.PROT_WRITE); err != nil {
+		t.Fatal(err)
+	}
+	return page
+}
+
+func TestNoByteOutsideAMessageIsRead(t *testing.T) {
+	c, nonces, texts, datas := New([16]byte{1}), fenced(t), fenced(t), fenced(t)
+	first := func(page []byte, n int) []byte { return page[:n] }
+	last := func(page []byte, n int) []byte { return page[len(page)-n:] }
+	for size := range 300 {
+		for _, part := range []func([]byte, int) []byte{first, last} {
+			nonce, data := part(nonces, 12), part(datas, size)
+			sealed := c.Seal(nil, nonce, part(texts, size), data)
+			if _, err := c.Open(part(texts, size)[:0], nonce, sealed, data); err != nil {
+				t.Fatalf("%d bytes: %v", size, err)
+			}
+		}
+	}
+}
+
+func TestEveryBitIsAuthenticated(t *testing.T) {
+	c, nonce, data := New([16]byte{1}), make([]byte, 12), make([]byte, 47)
+	all := slices.Concat(nonce, data, c.Seal(nil, nonce, make([]byte, 255), data))
+	for bit := range 8 * len(all) {
+		forged := slices.Clone(all)
+		forged[bit/8] ^= 1 << (bit % 8)
+		if _, err := c.Open(nil, forged[:12], forged[12+len(data):], forged[12:12+len(data)]); err == nil {
+			t.Fatalf("it opens with bit %d changed", bit)
 		}
 	}
 }
