@@ -40,5 +40,7 @@ func RunFirst() {
 	runtime.LockOSThread()
 	if unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_FIFO, Priority: 1, Flags: unix.SCHED_FLAG_RESET_ON_FORK}, 0) != nil {
 		runtime.UnlockOSThread()
+		return
 	}
+	locked.Store(true)
 }

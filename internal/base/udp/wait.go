@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"baton/internal/base/cpu"
 	"baton/internal/base/mono"
 )
 
@@ -72,7 +73,7 @@ func (c *Conn) poll(fd int, until mono.Time) bool {
 
 // There are three ways to wait, and Go's monitor thread decides which is cheapest.
 //
-//	holding   keeps the processor from Go's scheduler. A wait costs least, but the monitor interrupts it every 10 ms.
+//	holding   keeps the processor from Go's scheduler. A wait costs least, but the monitor wakes every 10 ms, and interrupts one that long.
 //	blocking  hands the processor over, which sets the monitor polling every 20 µs. That more than doubles the cost of a turn.
 //	parking   leaves the wait to Go's poller, and lets the monitor sleep. It takes a few more system calls.
 //
@@ -103,6 +104,7 @@ func (c *Conn) ppoll(fds []unix.PollFd, timeout time.Duration) {
 	}
 	if mayHold && (brisk || timeout <= briskWait/2) {
 		rawPoll(fds, min(timeout, holdFor))
+		cpu.Stay()
 		return
 	}
 	if !brisk && c.park(fds, timeout) {
