@@ -1,6 +1,7 @@
 package links
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
@@ -17,7 +18,6 @@ const (
 	maxHeldBytes = 256 << 20 // beyond this, arrivals are dropped
 	maxBatch     = 512
 	headerBytes  = 28 // IPv4 and UDP
-	bufferStep   = 256
 )
 
 // line holds the datagrams that are on their way to one socket. It is told the time.
@@ -31,11 +31,10 @@ type line struct {
 	queues   map[queueKey]*queue
 	shortest time.Duration // no datagram is delayed by less
 
-	held      []parcel // a heap, earliest first
-	heldBytes int
-	admitted  uint64
-	batch     []udp.Datagram
-	spare     [udp.MaxPayload/bufferStep + 1][][]byte
+	lastKey  uint64 // of lastPeer's address. Datagrams come and go in runs.
+	lastPeer *peer
+
+	hold
 
 	cut, lost, overflowed uint64
 	bytes                 [kinds]uint64 // sent, or received from a crowd, which counts none itself
@@ -54,6 +53,7 @@ type link struct {
 	queue   *queue // if it is capped
 	lastDue mono.Time
 	waiting []parcel // while it is stalled
+	page    *page    // that its next datagram is copied to, or nil
 }
 
 // queueKey names the queue in front of a cap, which the nodes of one core share, as do all phones.
@@ -102,16 +102,6 @@ func (p *peer) linkFor(datagram []byte) *link {
 	return &p.mesh
 }
 
-type parcel struct {
-	due    mono.Time
-	number uint64
-	udp.Datagram
-}
-
-func (p *parcel) before(q *parcel) bool {
-	return p.due < q.due || p.due == q.due && p.number < q.number
-}
-
 func newLine(cfg Config) *line {
 	l := &line{
 		self: cfg.Self, siteOf: cfg.SiteOf, phones: cfg.Phones,
@@ -140,6 +130,7 @@ func (l *line) party(t *federation.Topology, n session.NodeID, crowdRole history
 
 func (l *line) configure(now mono.Time, t *federation.Topology, rules *Rules) {
 	nodes := t.Nodes()
+	l.lastPeer = nil
 	set := func(k *link, sender session.NodeID, crowdRole history.Role) {
 		from, to := l.party(t, sender, crowdRole), l.party(t, l.self, crowdRole)
 		k.condition, k.sharers = rules.between(from, to), 0
@@ -201,16 +192,16 @@ func (l *line) release(now mono.Time, k *link) {
 	for _, p := range k.waiting {
 		p.due = max(p.due, now)
 		k.lastDue = max(k.lastDue, p.due)
-		l.push(p)
+		l.add(p)
 	}
 	k.waiting = nil
 }
 
 func (l *line) peerAt(address netip.AddrPort) *peer {
-	if p := l.peers[addressKey(address)]; p != nil {
-		return p
+	if key := addressKey(address); key != l.lastKey || l.lastPeer == nil {
+		l.lastKey, l.lastPeer = key, cmp.Or(l.peers[key], &l.stranger)
 	}
-	return &l.stranger
+	return l.lastPeer
 }
 
 // countSent counts a datagram that this socket sends.
@@ -242,76 +233,15 @@ func (l *line) admit(sent mono.Time, d udp.Datagram) {
 		l.lost++
 		return
 	}
-	l.admitted++
-	d.Data = append(l.buffer(len(d.Data)), d.Data...)
-	p := parcel{k.travel(sent, l.rand), l.admitted, d}
+	due := k.travel(sent, l.rand)
 	if k.reorder > 0 && l.rand.Float64() < k.reorder {
-		p.due = p.due.Add(history.StraggleBy)
+		due = due.Add(history.StraggleBy)
 	}
+	p := l.wrap(&k.page, d.From, d.Data)
+	p.due = due
 	if k.stalled {
 		k.waiting = append(k.waiting, p)
 	} else {
-		l.push(p)
+		l.add(p)
 	}
-}
-
-func (l *line) buffer(size int) []byte {
-	class := size / bufferStep
-	l.heldBytes += (class + 1) * bufferStep
-	spare := l.spare[class]
-	if len(spare) == 0 {
-		return make([]byte, 0, (class+1)*bufferStep)
-	}
-	l.spare[class] = spare[:len(spare)-1]
-	return spare[len(spare)-1]
-}
-
-// next returns when the earliest datagram is due.
-func (l *line) next() mono.Time {
-	if len(l.held) == 0 {
-		return mono.Never
-	}
-	return l.held[0].due
-}
-
-// take returns a batch of what is due. It is valid until the next call.
-func (l *line) take(now mono.Time) []udp.Datagram {
-	for _, d := range l.batch {
-		class := cap(d.Data)/bufferStep - 1
-		l.heldBytes -= cap(d.Data)
-		l.spare[class] = append(l.spare[class], d.Data[:0])
-	}
-	l.batch = l.batch[:0]
-	for len(l.batch) < maxBatch && l.next() <= now {
-		l.held[0].Waited = now.Sub(l.held[0].due)
-		l.batch = append(l.batch, l.pop())
-	}
-	return l.batch
-}
-
-// push and pop are written out because container/heap allocates for each element.
-func (l *line) push(p parcel) {
-	i := len(l.held)
-	l.held = append(l.held, p)
-	for ; i > 0 && p.before(&l.held[(i-1)/2]); i = (i - 1) / 2 {
-		l.held[i] = l.held[(i-1)/2]
-	}
-	l.held[i] = p
-}
-
-func (l *line) pop() udp.Datagram {
-	h, n := l.held, len(l.held)-1
-	first, last := h[0].Datagram, &h[n]
-	i := 0
-	for child := 1; child < n; i, child = child, 2*child+1 {
-		if child+1 < n && h[child+1].before(&h[child]) {
-			child++
-		}
-		if last.before(&h[child]) {
-			break
-		}
-		h[i] = h[child]
-	}
-	h[i], l.held = *last, h[:n]
-	return first
 }
