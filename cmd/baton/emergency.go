@@ -2,6 +2,8 @@ package main
 
 import (
 	"cmp"
+	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +13,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
 )
 
 func emergenciesCommand(dir *string) *cobra.Command {
@@ -59,5 +62,36 @@ func destinationsCommand(dir *string) *cobra.Command {
 			row("free", lists.Free)
 			row("voice", lists.Voice)
 			return t.print(cmd)
+		})}
+}
+
+func addStandInsCommand(dir *string) *cobra.Command {
+	return &cobra.Command{Use: "add-stand-ins", Short: "Create the barred subscribers that access.unauthenticated_imsis names, for emergency calls with no SIM", Args: cobra.NoArgs,
+		RunE: withClient(dir, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			access := &c.Topology().Access
+			standIns := make([]model.Subscriber, access.StandIns())
+			if len(standIns) == 0 {
+				return errors.New("the federation file has no access.unauthenticated_imsis; add that with `baton apply` first")
+			}
+			for n := range standIns {
+				s := &standIns[n]
+				s.IMSI, s.Barred, s.Terms = access.StandIn(n), true, admin.GivesBar
+				_, _ = rand.Read(s.K[:]) // it never fails. Nobody needs the key, and a known one would let anybody end a call.
+			}
+			results, err := c.PutSubscribers(cmd.Context(), standIns)
+			if err != nil {
+				return err
+			}
+			created := 0
+			for n, result := range results {
+				switch result.Outcome {
+				case admin.Created:
+					created++
+				case admin.OtherKeys: // it exists, and is left as it is
+				default:
+					return reportOutcome(cmd, c, standIns[n].IMSI, result.Outcome)
+				}
+			}
+			return say(cmd, "Created %d stand-ins; %d of their IMSIs had subscribers already.", created, len(results)-created)
 		})}
 }

@@ -21,7 +21,7 @@ func init() { commands = append(commands, subscriberCommand) }
 
 func subscriberCommand() *cobra.Command {
 	return group("subscriber", "Provision subscribers",
-		importCommand, exportCommand, subscriberAddCommand, subscriberShowCommand, subscriberListCommand, topUpCommand, addBundleCommand, historyCommand, dropsCommand, whoHadCommand, emergenciesCommand,
+		importCommand, exportCommand, subscriberAddCommand, subscriberShowCommand, subscriberListCommand, topUpCommand, addBundleCommand, historyCommand, dropsCommand, whoHadCommand, emergenciesCommand, addStandInsCommand,
 		changeCommand("bar IMSI", "Stop all service, within 5 s where its core can be reached; the session and its address stay", admin.Bar, cobra.ExactArgs(1)),
 		changeCommand("unbar IMSI", "Lift a bar", admin.Unbar, cobra.ExactArgs(1)),
 		changeCommand("set-plan IMSI PLAN", "Give a subscriber another plan", admin.SetPlan, cobra.ExactArgs(2)),

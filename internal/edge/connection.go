@@ -15,8 +15,9 @@ type connection struct {
 	gnb *gnb
 	ue  *ue
 	// teid is where the edge takes the session's uplink, from when the gNB is asked for its resources. Otherwise it is zero.
-	teid  n2.TEID
-	phone proxy.UE // whose uplink that is. It outlasts ue, for packets that a handover's source sends late.
+	teid      n2.TEID
+	phone     proxy.UE // whose uplink that is. It outlasts ue, for packets that a handover's source sends late.
+	emergency bool     // the tunnel is an emergency session's
 	// downlink is where the gNB takes the session's packets, once it has said so. flows are those it has resources for.
 	downlink n2.Tunnel
 	flows    n2.Flows

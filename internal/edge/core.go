@@ -101,8 +101,8 @@ func (e *Edge) dropPhone(u *ue) {
 
 // profileChanged takes what the core says of a UE's address, plan and credit.
 func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
-	u.address, u.service, u.noCredit = event.Address, event.Service, event.NoCredit
-	if event.Barred {
+	u.address, u.service, u.noCredit, u.barred = event.Address, event.Service, event.NoCredit, event.Barred
+	if e.isShutOut(u) {
 		e.ended(u, session.CauseBarred)
 		return
 	}
@@ -124,7 +124,7 @@ func (e *Edge) ended(u *ue, cause session.Cause) {
 	case cause == session.CauseMovedOn: // the UE is another edge's, so it is told nothing
 		e.forget(u)
 	case u.registered && (cause == session.CauseBarred || cause == session.CauseUnknownSubscriber):
-		e.end(u, ending{cause: ie.Cause5GMM_5GSSvcNotAllowed})
+		e.end(u, ending{cause: e.denial(cause)})
 	case u.registered:
 		e.end(u, ending{registerAgain: true})
 	case u.registration == nil:
@@ -132,7 +132,7 @@ func (e *Edge) ended(u *ue, cause session.Cause) {
 	case cause == session.CauseAuthentication:
 		e.rejectAuthentication(u)
 	case cause == session.CauseBarred || cause == session.CauseUnknownSubscriber:
-		e.reject(u, refusal{cause: ie.Cause5GMM_5GSSvcNotAllowed})
+		e.reject(u, refusal{cause: e.denial(cause)})
 	case cause == session.CauseBadSUCI:
 		e.reject(u, refusal{cause: ie.Cause5GMM_IllegalUE})
 	default:

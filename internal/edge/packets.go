@@ -42,6 +42,9 @@ func (e *Edge) N3(now mono.Time, from netip.AddrPort, datagram []byte) {
 func (e *Edge) uplink(c *connection, packet []byte) {
 	e.counters[UplinkPackets]++
 	e.counters[UplinkBytes] += uint64(len(packet))
+	if c.emergency && e.leavesEmergency(packet) {
+		return
+	}
 	if c.ue != nil && isVoice(packet) {
 		c.ue.voice.peer = session.Packet(packet).Destination()
 		e.voiceHeard(c.ue)
@@ -138,9 +141,10 @@ func (e *Edge) newTEID(c *connection) n2.TEID {
 
 // openTunnel opens the uplink of a UE's session on a connection, and returns what its gNB is to be asked for.
 func (e *Edge) openTunnel(c *connection, u *ue) n2.SessionSetup {
-	c.teid, c.phone = e.newTEID(c), u.phone
+	c.teid, c.phone, c.emergency = e.newTEID(c), u.phone, u.session.emergency
+	e.proxy.Locate(u.phone, u.cell)
 	return n2.SessionSetup{
-		ID: u.session.id, Slice: e.network.slice, BitsPerS: u.session.bitsPerS, Flows: u.session.flows,
+		ID: u.session.id, Slice: e.network.slice, BitsPerS: u.session.bitsPerS, Flows: u.session.flows, Emergency: c.emergency,
 		Uplink: n2.Tunnel{Addr: e.network.n3, TEID: c.teid},
 	}
 }

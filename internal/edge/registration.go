@@ -28,6 +28,7 @@ type registration struct {
 	resynced bool // the UE has refused one challenge's SQN
 	keyed    bool // the core has given K_AMF
 	secured  bool // the UE has taken the security context into use
+	standIns int  // how many have been drawn for it
 }
 
 // coreWait is how long the core has for each step. It is within the UE's own 15 s for the whole (T3510).
@@ -47,14 +48,20 @@ func (e *Edge) register(c *connection, cell n2.Cell, m *nas.RegReq) {
 	}
 	nea, nia, agreed := u.capabilities.choose(e.network.access.NullCiphering)
 	u.security = security{nea: nea, nia: nia, ksi: (m.Ngksi.Ksi + 1) % noKeySet}
+	emergency, identity := m.RegType5GS.Value == ie.RegType_EmergReg, m.MobileId5GS.TypeOfId
+	u.emergencyOnly = emergency && e.registering <= 2*maxRegistering // it has waited in no queue
 	switch {
-	case m.RegType5GS.Value == ie.RegType_EmergReg:
-		e.reject(u, refusal{cause: ie.Cause5GMM_5GSSvcNotAllowed})
-	case m.RegType5GS.Value != ie.RegType_InitialReg:
+	case emergency && !e.topology.HasEmergency():
+		e.reject(u, refusal{cause: ie.Cause5GMM_NoSuitableCellsInTrackingArea})
+	case emergency && !u.emergencyOnly:
+		e.reject(u, refusal{cause: ie.Cause5GMM_Congestion})
+	case emergency && (identity == ie.IdType_5GS_IMEI || identity == ie.IdType_5GS_IMEISV):
+		e.reject(u, refusal{cause: ie.Cause5GMM_PEINotAccepted})
+	case !emergency && m.RegType5GS.Value != ie.RegType_InitialReg:
 		e.reject(u, refusal{cause: ie.Cause5GMM_UEIdCannotBeDerivedByTheNw}) // it then registers afresh (TS 24.501 5.5.1.3.5)
 	case !agreed:
 		e.reject(u, refusal{cause: ie.Cause5GMM_UESecCapabilitiesMismatch})
-	case m.MobileId5GS.TypeOfId == ie.IdType_5GS_SUCI:
+	case identity == ie.IdType_5GS_SUCI:
 		e.identified(u, m.MobileId5GS)
 	default:
 		ask := func() { e.say(u, &nas.IdReq{IdType: &ie.IdType5GS{IdType: ie.IdType_5GS_SUCI}}) }
@@ -110,6 +117,7 @@ func (e *Edge) identified(u *ue, identity *ie.MobileId5GS) {
 		e.reject(u, refusal{cause: cause})
 		return
 	}
+	name.Emergency = u.emergencyOnly
 	e.awaitCore(u)
 	e.setPhone(u, e.proxy.Register(e.now, name, u.cell))
 }
@@ -122,6 +130,10 @@ func (e *Edge) awaitCore(u *ue) {
 // challenged relays the home's challenge (TS 24.501 5.4.1.3).
 func (e *Edge) challenged(u *ue, rand, autn [16]byte) {
 	if u.registration == nil || u.registration.keyed {
+		return
+	}
+	if u.registration.standIns > 0 {
+		e.proxy.Answer(e.now, u.phone, [16]byte{})
 		return
 	}
 	ask := func() { e.say(u, authenticationRequest(u.security.ksi, rand, autn)) }
@@ -152,6 +164,9 @@ func (e *Edge) authenticationFailed(u *ue, m *nas.AuthFailure) {
 
 func (e *Edge) rejectAuthentication(u *ue) {
 	e.counters[AuthenticationsFailed]++
+	if e.lendStandIn(u) {
+		return
+	}
 	e.say(u, &nas.AuthRej{})
 	e.forgetBecause(u, n2.AuthenticationFailure)
 }
@@ -200,6 +215,12 @@ func (e *Edge) acceptOnceReady(u *ue) {
 	e.endRegistration(u)
 	e.enrol(u)
 	e.counters[Registrations]++
+	if u.emergencyOnly {
+		e.counters[EmergencyRegistrations]++
+	}
+	if u.unauthenticated() {
+		e.counters[StandInsLent]++
+	}
 	e.accept(u, &nas.RegAccept{}, false)
 	e.followPlan(u)
 }
@@ -214,13 +235,22 @@ func (e *Edge) endRegistration(u *ue) {
 // updateRegistration takes a Registration Request that the UE's context has verified: a periodic one, one for mobility, or
 // an initial one from a UE that kept its context while it was off (TS 24.501 5.5.1.2, 5.5.1.3). The core hears nothing of it.
 func (e *Edge) updateRegistration(u *ue, m *nas.RegReq) {
-	if u.ending != nil {
+	initial, emergency := m.RegType5GS.Value == ie.RegType_InitialReg, m.RegType5GS.Value == ie.RegType_EmergReg
+	switch {
+	case emergency && (u.ending != nil || !e.topology.HasEmergency()) && !u.conn.secured:
+		e.registerAfresh(u, m)
+		return
+	case u.ending != nil:
 		e.tellEnding(u)
+		return
+	case initial && u.emergencyOnly: // it has to prove a subscriber who is not barred
+		e.reject(u, refusal{cause: ie.Cause5GMM_UEIdCannotBeDerivedByTheNw})
 		return
 	}
 	e.counters[RegistrationUpdates]++
 	accept := &nas.RegAccept{}
-	if m.RegType5GS.Value == ie.RegType_InitialReg {
+	if initial || emergency {
+		u.emergencyOnly = emergency
 		e.dropSession(u)
 	}
 	accept.PDUSessStatus = e.compareSessions(u, m.PDUSessStatus)
@@ -237,6 +267,7 @@ func (e *Edge) accept(u *ue, m *nas.RegAccept, activateSession bool) {
 	n := &e.network
 	e.rename(u)
 	m.RegResult5GS = &ie.RegResult5GS{Value: access3GPP}
+	e.offerEmergency(u, m)
 	m.GUTI5G = n.guti(u.tmsi)
 	m.TAIList = &ie.TrackingAreaIdList5GS{TAI: []ie.TrackingAreaId5GS{{PlmnId: n.plmn, TAC: fmt.Sprintf("%06x", n.tai.TAC)}}}
 	m.AllowedNSSAI = &ie.NSSAI{SNSSAIs: []ie.SNSSAI{n.nasSlice}}
@@ -274,7 +305,11 @@ type refusal struct {
 	backOff bool // the UE is told to wait, for a time drawn at random so that a crowd comes back spread out (T3346)
 }
 
+// reject ends a registration, unless it is for an emergency and can go on without authentication.
 func (e *Edge) reject(u *ue, why refusal) {
+	if e.lendStandIn(u) {
+		return
+	}
 	e.say(u, e.rejection(why))
 	e.forget(u)
 }

@@ -97,7 +97,7 @@ func newRig(t *testing.T, access federation.Access, c *capture) *rig {
 }
 
 // newRigWith puts edge b in front of any core.
-func newRigWith(t *testing.T, access federation.Access, c *capture, behindB session.CoreID) *rig {
+func newRigWith(t *testing.T, access federation.Access, c *capture, behindB session.CoreID, emergency ...netip.Prefix) *rig {
 	one := func(kind federation.Kind) federationtest.Core {
 		return federationtest.Core{Kind: kind, Shards: 1, Replicas: 1}
 	}
@@ -106,7 +106,7 @@ func newRigWith(t *testing.T, access federation.Access, c *capture, behindB sess
 	listed := &file.Cores[a.Core()-1].Edge.GNBs
 	*listed = append(*listed, federation.GNB{ID: 2, Address: (*listed)[0].Address.Next()})
 	access.DNS = []netip.Addr{dns.Prev(), dns} // the test UE keeps the last
-	file.Access = access
+	file.Access, file.Destinations.Emergency = access, emergency
 
 	r := &rig{World: edgetest.New(t, file), T: t, file: file, cells: map[netip.Addr]*cell{}, onN3: map[string]bool{}, capture: c}
 	r.OnPacket = r.reachedFarEnd

@@ -54,7 +54,7 @@ func (s *security) Code(c *wire.Codec) {
 	if !c.Reading() {
 		return
 	}
-	if s.nea > 3 || s.nia < 1 || s.nia > 3 || s.hop.NCC > 7 {
+	if s.nea > 3 || s.nia > 3 || s.hop.NCC > 7 {
 		c.Fail()
 	}
 }

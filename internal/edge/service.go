@@ -154,7 +154,11 @@ func (e *Edge) awaitGNB(c *connection) {
 }
 
 func (e *Edge) admission(u *ue) n2.Admission {
-	return n2.Admission{GUAMI: e.network.guami, Slice: e.network.slice, Algorithms: u.capabilities.forGNB()}
+	a := n2.Admission{GUAMI: e.network.guami, Slice: e.network.slice}
+	if !u.unauthenticated() { // or it shares no key with its gNB, which must then pick the null algorithms
+		a.Algorithms = u.capabilities.forGNB()
+	}
+	return a
 }
 
 // setUpPoll is how often a UE whose gNB has no association looks whether its procedures can go on.
@@ -170,8 +174,10 @@ func (e *Edge) resume(u *ue) {
 		e.after(&u.timer, setUpPoll, func() { e.resume(u) })
 	case u.ending != nil:
 		e.tellEnding(u)
-	case u.session.exists() && u.whyNotServed() != 0:
-		e.releaseSession(u, 0, u.whyNotServed())
+	case e.isShutOut(u):
+		e.ended(u, session.CauseBarred)
+	case u.session.exists() && e.whyNotServed(u) != 0:
+		e.releaseSession(u, 0, e.whyNotServed(u))
 	case u.session.exists() && u.conn.teid == 0 && u.waiting:
 		e.activate(u, nil)
 	case u.tmsi != u.formerTMSI:

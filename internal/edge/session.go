@@ -19,9 +19,10 @@ import (
 
 // pduSession is a UE's PDU session, as the UE was last told of it. A UE has one at most, since the core gives it one address.
 type pduSession struct {
-	id       n2.SessionID // zero if there is none
-	bitsPerS uint64
-	flows    n2.Flows
+	id        n2.SessionID // zero if there is none
+	bitsPerS  uint64
+	flows     n2.Flows
+	emergency bool
 }
 
 const onlyData = n2.Flows(1 << n2.DataFlow)
@@ -31,6 +32,7 @@ func (s *pduSession) Code(c *wire.Codec) {
 	wire.Int(c, &s.id)
 	wire.Int(c, &s.bitsPerS)
 	wire.Int(c, &s.flows)
+	c.Bool(&s.emergency)
 	if c.Reading() && s.id > maxSessionID {
 		c.Fail()
 	}
@@ -66,8 +68,9 @@ func (e *Edge) compareSessions(u *ue, theirs *ie.PDUSessStatus) *ie.PDUSessStatu
 }
 
 // whyNotServed returns the 5GSM cause for which the core would carry none of a UE's packets, or zero.
-func (u *ue) whyNotServed() uint8 {
+func (e *Edge) whyNotServed(u *ue) uint8 {
 	switch {
+	case u.service.FreeDestinations || e.topology.HasEmergency():
 	case !u.service.Voice && !u.service.Data:
 		return ie.Cause5GSM_OperatorDeterminedBarring
 	case u.noCredit:
@@ -162,8 +165,13 @@ func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq)
 		e.say(u, e.wrapped(m.PDUSessId, &nas.PDUSessEstRej{PDUSessId: m.PDUSessId, PTI: m.PTI, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}))
 		return
 	}
+	emergency := isEmergencyRequest(outer)
+	if emergency {
+		e.makeWayForEmergency(u, n2.SessionID(m.PDUSessId))
+		e.counters[EmergencySessions]++
+	}
 	e.dropSession(u) // a UE that asks for the same one again has lost it (TS 24.501 6.4.1.7)
-	u.session = pduSession{id: n2.SessionID(m.PDUSessId), bitsPerS: rateOf(u.service), flows: onlyData}
+	u.session = pduSession{id: n2.SessionID(m.PDUSessId), bitsPerS: rateOf(u.service), flows: onlyData, emergency: emergency}
 	e.counters[SessionsEstablished]++
 
 	const sscMode1, lowestPrecedence = 1, 255
@@ -211,6 +219,7 @@ func (m configured) MarshalBinary() ([]byte, error) {
 // whyNoSession returns the 5GSM cause for which a request is refused, or zero.
 func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq) uint8 {
 	kind := cmp.Or(m.PDUSessType, &ie.PDUSessType{Value: ie.PDUSessType_IPv4}).Value
+	emergency := isEmergencyRequest(outer) && e.topology.HasEmergency()
 	switch {
 	case m.PDUSessId == 0 || m.PDUSessId > maxSessionID:
 		return ie.Cause5GSM_InvalidPDUSessId
@@ -218,17 +227,19 @@ func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstR
 		return ie.Cause5GSM_InvalidPTIValue
 	case outer.ReqType != nil && outer.ReqType.Value == ie.ReqType_ExistingPDUSess:
 		return ie.Cause5GSM_PDUSessDoesNotExist
-	case outer.ReqType != nil && outer.ReqType.Value != ie.ReqType_InitialReq:
+	case outer.ReqType != nil && outer.ReqType.Value != ie.ReqType_InitialReq && !emergency:
 		return ie.Cause5GSM_SvcOptNotSupported
-	case outer.DNN != nil && !strings.EqualFold(outer.DNN.Value, e.network.access.DNN):
+	case u.emergencyOnly && !emergency:
+		return ie.Cause5GSM_OperatorDeterminedBarring
+	case outer.DNN != nil && !emergency && !strings.EqualFold(outer.DNN.Value, e.network.access.DNN):
 		return ie.Cause5GSM_MissingOrUnknownDNN
 	case kind == ie.PDUSessType_IPv6:
 		return ie.Cause5GSM_PDUSessTypeIpv4OnlyAllowed
 	case kind != ie.PDUSessType_IPv4 && kind != ie.PDUSessType_IPv4v6:
 		return ie.Cause5GSM_UnknownPDUSessType
-	case u.whyNotServed() != 0:
-		return u.whyNotServed()
-	case u.session.exists() && u.session.id != n2.SessionID(m.PDUSessId):
+	case e.whyNotServed(u) != 0:
+		return e.whyNotServed(u)
+	case u.session.exists() && u.session.id != n2.SessionID(m.PDUSessId) && !emergency:
 		return ie.Cause5GSM_InsufRsrc
 	}
 	return 0

@@ -89,6 +89,9 @@ const (
 	Registrations
 	RegistrationUpdates
 	RegistrationsRejected
+	EmergencyRegistrations
+	StandInsLent
+	EmergencySessions
 	RegistrationsQueued
 	Overloads // times that the gNBs were sent Overload Start
 	AuthenticationsFailed
@@ -132,6 +135,7 @@ type Counters [counterCount]uint64
 var counterNames = [counterCount]string{
 	GNBsRefused: "gnbs_refused", BadMessages: "bad_messages", ErrorsIndicated: "errors_indicated", NASRefused: "nas_refused",
 	CodingFaults: "coding_faults", ProceduresTimedOut: "procedures_timed_out",
+	EmergencyRegistrations: "emergency_registrations", StandInsLent: "unauthenticated_registrations", EmergencySessions: "emergency_sessions",
 	Registrations: "registrations", RegistrationUpdates: "registration_updates", RegistrationsRejected: "registrations_rejected",
 	RegistrationsQueued: "registrations_queued", Overloads: "overloads",
 	AuthenticationsFailed: "authentications_failed", Resynchronisations: "resynchronisations", Deregistrations: "deregistrations",

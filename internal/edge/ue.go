@@ -27,6 +27,7 @@ type context struct {
 	cell             session.Cell // where it last opened a connection
 	challenges       uint8        // how many it has had since it registered
 	session          pduSession
+	emergencyOnly    bool // it is registered for emergency services
 }
 
 // Code implements wire.Coder.
@@ -43,8 +44,12 @@ func (x *context) Code(c *wire.Codec) {
 	wire.Int(c, &x.cell)
 	wire.Int(c, &x.challenges)
 	x.session.Code(c)
+	c.Bool(&x.emergencyOnly)
 	if c.Reading() {
 		x.capabilities = slices.Clone(x.capabilities)
+	}
+	if c.Reading() && x.unauthenticated() && !x.emergencyOnly {
+		c.Fail()
 	}
 }
 
@@ -61,6 +66,7 @@ type ue struct {
 	attached  bool // its core has served it, since it came to this process
 	service   session.Service
 	noCredit  bool
+	barred    bool
 	waiting   bool // the proxy keeps packets for it
 
 	registered bool
@@ -160,6 +166,7 @@ func (e *Edge) connect(u *ue, c *connection) {
 	}
 	u.conn, u.lastGNB, c.ue = c, c.gnb, u
 	u.hereSince, u.cameFrom = e.now, 0
+	c.emergency = u.session.emergency
 	e.touch(u)
 	e.stop(&u.unheard)
 	e.stop(&u.moveTimer)
@@ -192,7 +199,11 @@ func (e *Edge) idle(u *ue) {
 // rest sets an idle UE's timers, also after its context has come here or has failed to leave. It stays for wait at least.
 func (e *Edge) rest(u *ue, wait time.Duration) {
 	e.followPlan(u)
-	e.after(&u.unheard, u.idleSince.Add(implicitAfter).Sub(e.now), func() { e.forget(u) })
+	patience := implicitAfter
+	if u.unauthenticated() {
+		patience = standInIdle
+	}
+	e.after(&u.unheard, u.idleSince.Add(patience).Sub(e.now), func() { e.forget(u) })
 	e.planMove(u, wait)
 	e.steer(u)
 	if u.waiting {

@@ -67,8 +67,8 @@ func (e *Edge) watchVoice(u *ue) {
 
 // modifyIfDue brings a connected UE's session into line with its plan and its call (TS 24.501 6.3.2, TS 23.502 4.3.3.2).
 func (e *Edge) modifyIfDue(u *ue) {
-	want := pduSession{id: u.session.id, bitsPerS: rateOf(u.service), flows: onlyData}
-	if u.voice.inCall && u.service.Voice {
+	want := pduSession{id: u.session.id, bitsPerS: rateOf(u.service), flows: onlyData, emergency: u.session.emergency}
+	if u.voice.inCall && (u.service.Voice || want.emergency) {
 		want.flows = want.flows.With(n2.VoiceFlow)
 	}
 	if want == u.session || want == u.voice.refused {
@@ -82,7 +82,7 @@ func (e *Edge) modifyIfDue(u *ue) {
 	send := func() {
 		switch {
 		case first:
-			e.send(c, &n2.PDUSessionResourceModifyRequest{IDs: c.IDs, Session: want.id, BitsPerS: want.bitsPerS, Add: add, Remove: remove, NAS: e.sealed(u, command)})
+			e.send(c, &n2.PDUSessionResourceModifyRequest{IDs: c.IDs, Session: want.id, BitsPerS: want.bitsPerS, Add: add, Remove: remove, Emergency: want.emergency, NAS: e.sealed(u, command)})
 		case u.voice.modified:
 			e.say(u, command)
 		}

@@ -115,6 +115,9 @@ func (f *flows) code(c *stateCoder) {
 	f.uplink.Code(&c.Coder)
 	f.recent.code(c)
 	f.spoke.Code(c.Codec)
+	if wire.Optional(c.Codec, &f.exempt) {
+		f.exempt.code(c)
+	}
 }
 
 // code keeps the packets that may be repeated, oldest first.

@@ -27,7 +27,7 @@ var staysBehind = []string{
 	"relayed.challenge", "relayed.handover", "relayed.kept", "relayed.adopted", "relayed.checkpointed", "keyring.next", "keyring.least", "keyring.balance", "keyring.nextSecret", "keyring.request", "keyring.requests", "keyring.askAt",
 	"keyring.offer", "keyring.offeredBy", "keyring.missed", "books.closed", "books.declines", "phone.quit", "phone.withdrawBy",
 	// These rates and measures begin anew, as the next core's do.
-	"flows.classifier", "flows.pace", "flows.exempt", "flows.unacknowledged", "flows.marks", "flows.talk", "phone.troubles", "Outbound.asks",
+	"flows.classifier", "flows.pace", "exempt.rates", "exempt.locatedUnder", "flows.unacknowledged", "flows.marks", "flows.talk", "phone.troubles", "Outbound.asks",
 	// A relayed phone has none of these.
 	"phone.sim", "phone.usage", "phone.attaching", "phone.ousters", "phone.abandoned", "books.last", "books.formerHomes",
 }

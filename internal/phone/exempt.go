@@ -24,6 +24,9 @@ type exempt struct {
 	locatedUnder session.Epoch
 }
 
+// code keeps only when the phone last used the emergency service. Its rates begin anew, as the next core's do.
+func (x *exempt) code(c *stateCoder) { c.Time(&x.locatedAt) }
+
 // exemptionOf returns the exemption that a phone has for its traffic with an address.
 func (b *Beam) exemptionOf(p *phone, far session.Address) session.Exemption {
 	if e := b.cfg.Topology.ExemptionOf(far); p.profile.Grants(e) {
@@ -50,7 +53,12 @@ func (b *Beam) maySendExempt(p *phone, to *flow.Flow, class frame.Class, bytes i
 	return true
 }
 
-// inEmergency reports whether a phone has lately sent to an emergency destination.
+// InEmergency reports whether a phone has lately sent to an emergency destination.
+func (b *Beam) InEmergency(now mono.Time, i Index) bool {
+	p := b.at(now, i)
+	return p.flows != nil && b.inEmergency(p)
+}
+
 func (b *Beam) inEmergency(p *phone) bool {
 	x := p.flows.exempt
 	return x != nil && x.locatedAt != 0 && b.now.Sub(x.locatedAt) < session.EmergencyLasts

@@ -160,6 +160,7 @@ type Caller struct {
 	Transaction uint64
 	Edge        session.NodeID // that speaks for it, or zero
 	Emergency   bool           // it is given a session even if it is barred
+	StandIn     bool           // and with no proof: see emergency.go
 }
 
 // Attach is a phone's request for a challenge. After a synchronisation failure it has the RAND that the SIM refused, and its AUTS.
@@ -259,6 +260,9 @@ func (l *Leader) Attach(now mono.Time, a *Attach) {
 	}
 	row, sub := l.state.find(a.IMSI)
 	simSQN, cause := vet(sub, a.Emergency, a.Resync, a.RAND, a.AUTS)
+	if cause == session.CauseNone && a.StandIn {
+		cause = l.state.vetStandIn(sub, 0)
+	}
 	if cause != session.CauseNone {
 		l.phones.Refuse(&a.Caller, cause)
 		return
@@ -325,7 +329,9 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 	}
 	sub := l.state.subscribers.at(c.row)
 	switch {
-	case !session.Same(resStar, c.xres):
+	case c.caller.StandIn && l.state.vetStandIn(sub, id) != session.CauseNone:
+		return l.state.vetStandIn(sub, id)
+	case !c.caller.StandIn && !session.Same(resStar, c.xres):
 		return session.CauseAuthentication
 	case sub.barred && (sub.deleted || !c.caller.Emergency):
 		return session.CauseBarred

@@ -195,6 +195,7 @@ type (
 		BitsPerS    uint64
 		Add, Remove Flows
 		NAS         []byte
+		Emergency   bool // as in a SessionSetup
 	}
 	// PDUSessionResourceReleaseCommand releases a session's resources (9.2.1.3).
 	PDUSessionResourceReleaseCommand struct {

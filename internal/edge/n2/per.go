@@ -211,12 +211,12 @@ func (p *per) setupTransfer(s SessionSetup) {
 		flows := s.Flows.list()
 		p.bits(uint64(len(flows)-1), 6)
 		for _, q := range flows {
-			p.flow(q)
+			p.flow(q, retentionOf(s.Emergency))
 		}
 	})
 }
 
-func (p *per) flow(q QFI) {
+func (p *per) flow(q QFI, arp retention) {
 	p.sequence(2, false)
 	p.bits(uint64(q), 1+6)
 	p.sequence(4, q == VoiceFlow)
@@ -225,9 +225,9 @@ func (p *per) flow(q QFI) {
 	p.bits(0, 1)
 	p.octets(q.FiveQI())
 	p.sequence(1, false)
-	p.bits(retentionPriority-1, 4)
-	p.bits(uint64(ie.PreEmptionCapabilityPresentShallNotTriggerPreEmption), 1+1)
-	p.bits(uint64(ie.PreEmptionVulnerabilityPresentNotPreEmptable), 1+1)
+	p.bits(uint64(arp.level-1), 4)
+	p.bits(uint64(arp.preempts), 1+1)
+	p.bits(uint64(arp.preemptable), 1+1)
 	if q == VoiceFlow {
 		p.rates(4, MaxVoiceBitsPerS, MaxVoiceBitsPerS, VoiceBitsPerS, VoiceBitsPerS)
 	}

@@ -134,11 +134,12 @@ type Admission struct {
 
 // SessionSetup asks a gNB for a PDU session's resources (9.3.4.1).
 type SessionSetup struct {
-	ID       SessionID
-	Slice    Slice
-	Uplink   Tunnel
-	BitsPerS uint64 // the Session-AMBR, each way
-	Flows    Flows
+	ID        SessionID
+	Slice     Slice
+	Uplink    Tunnel
+	BitsPerS  uint64 // the Session-AMBR, each way
+	Flows     Flows
+	Emergency bool // its flows may pre-empt others
 }
 
 // SessionReady is a PDU session for which a gNB has resources (9.3.4.2, 9.3.4.8, 9.3.4.11).

@@ -165,16 +165,28 @@ func (q QFI) FiveQI() uint8 {
 	return 9
 }
 
-// retentionPriority is that of every flow (9.3.1.19).
-const retentionPriority = 9
+// retention is a flow's Allocation and Retention Priority (9.3.1.19).
+type retention struct {
+	level                 int64
+	preempts, preemptable aper.Enumerated
+}
 
-func (q QFI) parameters() *ie.QosFlowLevelQosParameters {
+// retentionOf lets the flows of an emergency session, and no others, take another's place on the radio.
+func retentionOf(emergency bool) retention {
+	if emergency {
+		return retention{1, ie.PreEmptionCapabilityPresentMayTriggerPreEmption, ie.PreEmptionVulnerabilityPresentNotPreEmptable}
+	}
+	return retention{9, ie.PreEmptionCapabilityPresentShallNotTriggerPreEmption, ie.PreEmptionVulnerabilityPresentPreEmptable}
+}
+
+func (q QFI) parameters(emergency bool) *ie.QosFlowLevelQosParameters {
+	arp := retentionOf(emergency)
 	p := &ie.QosFlowLevelQosParameters{
 		QosCharacteristics: &ie.QosCharacteristics{Choice: &ie.NonDynamic5QIDescriptor{FiveQI: &ie.FiveQI{Value: int64(q.FiveQI())}}},
 		AllocationAndRetentionPriority: &ie.AllocationAndRetentionPriority{
-			PriorityLevelARP:        &ie.PriorityLevelARP{Value: retentionPriority},
-			PreEmptionCapability:    &ie.PreEmptionCapability{Value: ie.PreEmptionCapabilityPresentShallNotTriggerPreEmption},
-			PreEmptionVulnerability: &ie.PreEmptionVulnerability{Value: ie.PreEmptionVulnerabilityPresentNotPreEmptable},
+			PriorityLevelARP:        &ie.PriorityLevelARP{Value: arp.level},
+			PreEmptionCapability:    &ie.PreEmptionCapability{Value: arp.preempts},
+			PreEmptionVulnerability: &ie.PreEmptionVulnerability{Value: arp.preemptable},
 		},
 	}
 	if q == VoiceFlow {
@@ -191,7 +203,7 @@ func (w *writer) modifyTransfer(m *PDUSessionResourceModifyRequest) *aper.OctetS
 	if m.Add != 0 {
 		added := new(ie.QosFlowAddOrModifyRequestList)
 		for _, q := range m.Add.list() {
-			added.List = append(added.List, ie.QosFlowAddOrModifyRequestItem{QosFlowIdentifier: q.ie(), QosFlowLevelQosParameters: q.parameters()})
+			added.List = append(added.List, ie.QosFlowAddOrModifyRequestItem{QosFlowIdentifier: q.ie(), QosFlowLevelQosParameters: q.parameters(m.Emergency)})
 		}
 		list = append(list, ie.PDUSessionResourceModifyRequestTransferIEs{QosFlowAddOrModifyRequestList: added})
 	}

@@ -12,10 +12,11 @@ import (
 
 // Identity is who a UE says that it is: a SUCI, or an IMSI that the edge knows from an earlier registration.
 type Identity struct {
-	Scheme aka.Scheme
-	Output []byte
-	IMSI   session.IMSI   // in place of those two, unless it is empty
-	Home   session.CoreID // the routing indicator; zero makes the homes search
+	Scheme    aka.Scheme
+	Output    []byte
+	IMSI      session.IMSI   // in place of those two, unless it is empty
+	Home      session.CoreID // the routing indicator; zero makes the homes search
+	Emergency bool           // see radio.Attach
 }
 
 // Register begins a UE's 5G-AKA. Its session begins as soon as the home has the right answer, in place of any that it had.
@@ -38,7 +39,7 @@ func (p *Proxy) Register(now mono.Time, who Identity, cell session.Cell) UE {
 // attachFor returns the request for an identity, or false if that is malformed or not allowed.
 // The edge's core hears the request in clear, so the edge conceals an IMSI as a SIM would.
 func (p *Proxy) attachFor(who Identity) (radio.Attach, bool) {
-	t, m := p.topology, radio.Attach{Home: who.Home}
+	t, m := p.topology, radio.Attach{Home: who.Home, Emergency: who.Emergency}
 	switch {
 	case who.IMSI != session.IMSI{}:
 	case who.Scheme == aka.ProfileA || who.Scheme == aka.ProfileB:

@@ -40,6 +40,9 @@ const (
 //
 // NullCiphering prefers NEA0, so that a capture of N2 shows the NAS messages. It is off because anybody could read
 // them. Turn it on only to find out why a test UE is refused.
+//
+// UnauthenticatedIMSIs lets a UE with no usable SIM reach the emergency destinations: see standins.go. It is off
+// because such a caller cannot be traced, and some countries forbid it. Turn it on where the law asks for it. See journal/emergency.md.
 type Access struct {
 	TAC           uint32       `yaml:"tac,omitempty"` // default 1
 	SST           uint8        `yaml:"sst,omitempty"` // the one slice's type (default 1)
@@ -49,6 +52,8 @@ type Access struct {
 	MTU           uint16       `yaml:"mtu,omitempty"` // default MaxMTU
 	NullScheme    bool         `yaml:"null_scheme,omitempty"`
 	NullCiphering bool         `yaml:"null_ciphering,omitempty"`
+
+	UnauthenticatedIMSIs string `yaml:"unauthenticated_imsis,omitempty"`
 }
 
 // EdgeConfig says which core an edge stands in front of, and where it meets its gNBs.
@@ -205,6 +210,9 @@ func (f *File) validateEdges() error {
 	}
 	if !f.AtLevel(level.V4) && (slices.ContainsFunc(f.Cores, func(c Core) bool { return c.Kind == Edge }) || !reflect.ValueOf(f.Access).IsZero()) {
 		return fmt.Errorf("edges and `access` need level %d: run `baton upgrade finalise` first", level.V4)
+	}
+	if err := f.validateStandIns(); err != nil {
+		return yamlfile.At(err, "access", "unauthenticated_imsis")
 	}
 	listedBy := map[uint32]string{}
 	for i := range f.Cores {

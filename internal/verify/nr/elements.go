@@ -71,5 +71,3 @@ func (g *GNB) endOf(teid uint32) *ie.UPTransportLayerInformation {
 }
 
 func flowID(qfi int64) *ie.QosFlowIdentifier { return &ie.QosFlowIdentifier{Value: qfi} }
-
-func theSession() *ie.PDUSessionID { return &ie.PDUSessionID{Value: sessionID} }

@@ -52,7 +52,7 @@ func (g *GNB) HandOver(u *UE, target *GNB, how Ending) bool {
 	r.send(&ngap.HandoverRequired{
 		AMFUENGAPID: r.amf, RANUENGAPID: r.ran, HandoverType: &ie.HandoverType{}, Cause: radioCause(ie.CauseRadioNetworkPresentHandoverDesirableForRadioReason),
 		TargetID:                           &ie.TargetID{Choice: &ie.TargetRANNodeID{GlobalRANNodeID: target.globalID(), SelectedTAI: target.area()}},
-		PDUSessionResourceListHORqd:        &ie.PDUSessionResourceListHORqd{List: []ie.PDUSessionResourceItemHORqd{{PDUSessionID: theSession(), HandoverRequiredTransfer: g.pack(&hint)}}},
+		PDUSessionResourceListHORqd:        &ie.PDUSessionResourceListHORqd{List: []ie.PDUSessionResourceItemHORqd{{PDUSessionID: r.session, HandoverRequiredTransfer: g.pack(&hint)}}},
 		SourceToTargetTransparentContainer: &ie.SourceToTargetTransparentContainer{Value: *container},
 	})
 	return true
@@ -83,7 +83,8 @@ func (g *GNB) admit(m *ngap.HandoverRequest) {
 	r := g.newRRC(nil)
 	r.name(m.AMFUENGAPID)
 	r.opened, r.algorithms, r.nextHop = true, m.UESecurityCapabilities, m.SecurityContext
-	r.openSession(m.PDUSessionResourceSetupListHOReq.List[0].HandoverRequestTransfer)
+	asked := m.PDUSessionResourceSetupListHOReq.List[0]
+	r.openSession(asked.PDUSessionID, asked.HandoverRequestTransfer)
 	answer := ie.HandoverRequestAcknowledgeTransfer{DLNGUUPTNLInformation: g.endOf(r.teid), QosFlowSetupResponseList: new(ie.QosFlowListWithDataForwarding)}
 	if g.Forwards {
 		r.forwardsAt = r.newTEID()
@@ -99,7 +100,7 @@ func (g *GNB) admit(m *ngap.HandoverRequest) {
 	command := binary.BigEndian.AppendUint32([]byte{futureRRC}, uint32(r.ran.Value))
 	r.send(&ngap.HandoverRequestAcknowledge{
 		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
-		PDUSessionResourceAdmittedList: &ie.PDUSessionResourceAdmittedList{List: []ie.PDUSessionResourceAdmittedItem{{PDUSessionID: theSession(), HandoverRequestAcknowledgeTransfer: g.pack(&answer)}}},
+		PDUSessionResourceAdmittedList: &ie.PDUSessionResourceAdmittedList{List: []ie.PDUSessionResourceAdmittedItem{{PDUSessionID: r.session, HandoverRequestAcknowledgeTransfer: g.pack(&answer)}}},
 		TargetToSourceTransparentContainer: &ie.TargetToSourceTransparentContainer{
 			Value: *g.pack(&ie.TargetNGRANNodeToSourceNGRANNodeTransparentContainer{RRCContainer: &ie.RRCContainer{Value: command}}),
 		},
@@ -196,7 +197,7 @@ func (g *GNB) HandOverXn(u *UE, target *GNB) bool {
 	there := target.newRRC(nil)
 	there.name(r.amf)
 	there.setUplink(r.uplink)
-	there.opened, there.algorithms, there.flows = true, r.algorithms, r.flows
+	there.opened, there.algorithms, there.flows, there.session = true, r.algorithms, r.flows, r.session
 	there.teid, there.forwardsAt = there.newTEID(), there.newTEID()
 	forwardsAt := there.forwardsAt
 	r.move = &move{
@@ -234,7 +235,7 @@ func (r *rrc) askToSwitch() {
 	for _, qfi := range r.flows {
 		transfer.QosFlowAcceptedList.List = append(transfer.QosFlowAcceptedList.List, ie.QosFlowAcceptedItem{QosFlowIdentifier: flowID(qfi)})
 	}
-	item := ie.PDUSessionResourceToBeSwitchedDLItem{PDUSessionID: theSession(), PathSwitchRequestTransfer: g.pack(&transfer)}
+	item := ie.PDUSessionResourceToBeSwitchedDLItem{PDUSessionID: r.session, PathSwitchRequestTransfer: g.pack(&transfer)}
 	r.send(&ngap.PathSwitchRequest{
 		RANUENGAPID: r.ran, SourceAMFUENGAPID: r.amf, UserLocationInformation: r.location(), UESecurityCapabilities: r.algorithms,
 		PDUSessionResourceToBeSwitchedDLList: &ie.PDUSessionResourceToBeSwitchedDLList{List: []ie.PDUSessionResourceToBeSwitchedDLItem{item}},

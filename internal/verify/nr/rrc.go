@@ -24,6 +24,8 @@ type rrc struct {
 	uplink   tunnel
 	teid     uint32 // where it takes downlink, or zero if it has no session
 	flows    []int64
+	session  *ie.PDUSessionID
+	priority int64
 	ueBearer bool // the UE knows of the session's bearer
 
 	move         *move  // as a handover's source
@@ -153,8 +155,8 @@ func (r *rrc) setUpContext(m *ngap.InitialContextSetupRequest) {
 	r.deliverNAS(m.NASPDU)
 	response := &ngap.InitialContextSetupResponse{AMFUENGAPID: r.amf, RANUENGAPID: r.ran}
 	if list := m.PDUSessionResourceSetupListCxtReq; list != nil {
-		r.openSession(list.List[0].PDUSessionResourceSetupRequestTransfer)
-		item := ie.PDUSessionResourceSetupItemCxtRes{PDUSessionID: theSession(), PDUSessionResourceSetupResponseTransfer: r.startBearer()}
+		r.openSession(list.List[0].PDUSessionID, list.List[0].PDUSessionResourceSetupRequestTransfer)
+		item := ie.PDUSessionResourceSetupItemCxtRes{PDUSessionID: r.session, PDUSessionResourceSetupResponseTransfer: r.startBearer()}
 		response.PDUSessionResourceSetupListCxtRes = &ie.PDUSessionResourceSetupListCxtRes{List: []ie.PDUSessionResourceSetupItemCxtRes{item}}
 	}
 	r.send(response)
@@ -165,9 +167,9 @@ func (r *rrc) setUpSession(m *ngap.PDUSessionResourceSetupRequest) {
 	if r.algorithms == nil || r.teid != 0 {
 		r.gnb.network.fault("gNB %d: a session is set up with no security, or twice", r.gnb.ID)
 	}
-	r.openSession(asked.PDUSessionResourceSetupRequestTransfer)
+	r.openSession(asked.PDUSessionID, asked.PDUSessionResourceSetupRequestTransfer)
 	r.deliverNAS(asked.PDUSessionNASPDU)
-	item := ie.PDUSessionResourceSetupItemSURes{PDUSessionID: theSession(), PDUSessionResourceSetupResponseTransfer: r.startBearer()}
+	item := ie.PDUSessionResourceSetupItemSURes{PDUSessionID: r.session, PDUSessionResourceSetupResponseTransfer: r.startBearer()}
 	r.send(&ngap.PDUSessionResourceSetupResponse{
 		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
 		PDUSessionResourceSetupListSURes: &ie.PDUSessionResourceSetupListSURes{List: []ie.PDUSessionResourceSetupItemSURes{item}},
@@ -180,16 +182,17 @@ func (r *rrc) newTEID() uint32 {
 	return r.gnb.LastTEID
 }
 
-func (r *rrc) openSession(transfer *aper.OctetString) {
+func (r *rrc) openSession(id *ie.PDUSessionID, transfer *aper.OctetString) {
 	var t ie.PDUSessionResourceSetupRequestTransfer
 	r.gnb.unpack(*transfer, &t)
-	r.teid, r.flows = r.newTEID(), nil
+	r.session, r.teid, r.flows = id, r.newTEID(), nil
 	for _, field := range t.ProtocolIEs.List {
 		if field.ULNGUUPTNLInformation != nil {
 			r.setUplink(tunnelOf(field.ULNGUUPTNLInformation))
 		}
 		if field.QosFlowSetupRequestList != nil {
 			for _, flow := range field.QosFlowSetupRequestList.List {
+				r.priority = flow.QosFlowLevelQosParameters.AllocationAndRetentionPriority.PriorityLevelARP.Value
 				r.flows = append(r.flows, flow.QosFlowIdentifier.Value)
 			}
 		}
@@ -199,7 +202,7 @@ func (r *rrc) openSession(transfer *aper.OctetString) {
 // startBearer tells the UE of its session's bearer, and returns what the edge is to be told.
 func (r *rrc) startBearer() *aper.OctetString {
 	r.down(func(u *UE) {
-		r.ueBearer = true
+		r.ueBearer, u.Priority = true, r.priority
 		u.flush()
 	})
 	flows := new(ie.AssociatedQosFlowList)
@@ -233,7 +236,7 @@ func (r *rrc) modifySession(m *ngap.PDUSessionResourceModifyRequest) {
 	if answer.QosFlowFailedToAddOrModifyList == nil {
 		r.deliverNAS(asked.NASPDU)
 	}
-	item := ie.PDUSessionResourceModifyItemModRes{PDUSessionID: theSession(), PDUSessionResourceModifyResponseTransfer: r.gnb.pack(&answer)}
+	item := ie.PDUSessionResourceModifyItemModRes{PDUSessionID: r.session, PDUSessionResourceModifyResponseTransfer: r.gnb.pack(&answer)}
 	r.send(&ngap.PDUSessionResourceModifyResponse{
 		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
 		PDUSessionResourceModifyListModRes: &ie.PDUSessionResourceModifyListModRes{List: []ie.PDUSessionResourceModifyItemModRes{item}},
@@ -247,7 +250,7 @@ func (g *GNB) DropVoiceFlow(u *UE) {
 	transfer := g.pack(&ie.PDUSessionResourceNotifyTransfer{QosFlowReleasedList: &ie.QosFlowListWithCause{List: []ie.QosFlowWithCauseItem{lost}}})
 	r.send(&ngap.PDUSessionResourceNotify{
 		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
-		PDUSessionResourceNotifyList: &ie.PDUSessionResourceNotifyList{List: []ie.PDUSessionResourceNotifyItem{{PDUSessionID: theSession(), PDUSessionResourceNotifyTransfer: transfer}}},
+		PDUSessionResourceNotifyList: &ie.PDUSessionResourceNotifyList{List: []ie.PDUSessionResourceNotifyItem{{PDUSessionID: r.session, PDUSessionResourceNotifyTransfer: transfer}}},
 	})
 }
 
@@ -257,7 +260,7 @@ func (r *rrc) releaseSession(m *ngap.PDUSessionResourceReleaseCommand) {
 	r.down(func(*UE) { r.ueBearer = false })
 	r.deliverNAS(m.NASPDU)
 	item := ie.PDUSessionResourceReleasedItemRelRes{
-		PDUSessionID: theSession(), PDUSessionResourceReleaseResponseTransfer: r.gnb.pack(&ie.PDUSessionResourceReleaseResponseTransfer{}),
+		PDUSessionID: r.session, PDUSessionResourceReleaseResponseTransfer: r.gnb.pack(&ie.PDUSessionResourceReleaseResponseTransfer{}),
 	}
 	r.send(&ngap.PDUSessionResourceReleaseResponse{
 		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,

@@ -45,6 +45,9 @@ type UE struct {
 	HasVoiceFlow     bool
 	MMCause, SMCause uint8
 	AuthRejected     bool
+	// EmergencyOffered, EmergencyOnly and Unauthenticated are of its registration, and Priority is its bearer's ARP level.
+	EmergencyOffered, EmergencyOnly, Unauthenticated bool
+	Priority                                         int64
 	// How often each procedure has completed.
 	Registrations, Sessions, Pages, Handovers int
 
@@ -70,6 +73,7 @@ type UE struct {
 	unsent   [][]byte // uplink that waits for a radio bearer
 	lastSent []byte
 
+	emergency bool // it wants that service
 	answering bool // its last Service Request was for a page
 }
 
@@ -83,8 +87,7 @@ const (
 )
 
 const (
-	noKeySet  = 7
-	sessionID = 1
+	noKeySet = 7
 	// retryWait stands for T3510, T3517 and T3580.
 	retryWait = 15 * time.Second
 	// reconnectWait stands for T3511, after a registration has lost its connection.
@@ -255,7 +258,7 @@ func (u *UE) suci() *ie.MobileId5GS {
 
 func (u *UE) sessions() ie.Psi {
 	var list ie.Psi
-	list.PSI[sessionID] = u.Address.IsValid()
+	list.PSI[u.sessionID()] = u.Address.IsValid()
 	return list
 }
 
@@ -272,16 +275,20 @@ func (u *UE) retry(d time.Duration, again func()) {
 
 func (u *UE) register(kind uint8) {
 	u.state = registering
+	initial := kind == ie.RegType_InitialReg || kind == ie.RegType_EmergReg
+	if initial && u.emergency {
+		kind = ie.RegType_EmergReg
+	}
 	if u.turnedAway(func() { u.register(kind) }) {
 		return
 	}
-	open := nas.RegReq{RegType5GS: &ie.RegType5GS{Value: kind, FOR_Pending: kind == ie.RegType_InitialReg}, Ngksi: u.keySet(), MobileId5GS: u.guti, UESecCapability: u.capabilities()}
+	open := nas.RegReq{RegType5GS: &ie.RegType5GS{Value: kind, FOR_Pending: initial}, Ngksi: u.keySet(), MobileId5GS: u.guti, UESecCapability: u.capabilities()}
 	if u.guti == nil {
-		open.MobileId5GS = u.suci()
+		open.MobileId5GS = u.identity()
 	}
 	whole := open
 	whole.ReqNSSAI = &ie.NSSAI{SNSSAIs: []ie.SNSSAI{{SST: u.network.Access.SST, SD: u.network.Access.SD}}}
-	if kind != ie.RegType_InitialReg {
+	if !initial {
 		whole.PDUSessStatus = &ie.PDUSessStatus{Psi: u.sessions()}
 	}
 	u.request = &whole
@@ -393,7 +400,7 @@ func (u *UE) paged() {
 // secureRadio checks the key that the gNB was given for a new connection (TS 33.501 A.9).
 func (u *UE) secureRadio(key []byte) {
 	u.nh, u.ncc = derive(u.kamf, 0x6e, binary.BigEndian.AppendUint32(nil, u.asCount), []byte{1}), 0
-	if !bytes.Equal(key, u.nh) {
+	if !bytes.Equal(key, u.nh) && !u.Unauthenticated {
 		u.network.fault("%v: the gNB's K_gNB is not the UE's", u.IMSI)
 	}
 }
@@ -403,7 +410,7 @@ func (u *UE) followChain(ncc int64, nh []byte) {
 	for u.ncc != ncc {
 		u.nh, u.ncc = derive(u.kamf, 0x6f, u.nh), (u.ncc+1)%8
 	}
-	if !bytes.Equal(nh, u.nh) {
+	if !bytes.Equal(nh, u.nh) && !u.Unauthenticated {
 		u.network.fault("%v: the target gNB's NH for NCC %d is not the UE's", u.IMSI, ncc)
 	}
 }

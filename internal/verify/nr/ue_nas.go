@@ -44,6 +44,7 @@ func (u *UE) hear(pdu []byte) {
 		u.refused(m.Cause5GMM.Value, m.T3346Value)
 	case *nas.RegAccept:
 		u.Registrations++
+		u.EmergencyOffered, u.EmergencyOnly = m.NwFeatureSupport5GS != nil && m.NwFeatureSupport5GS.EMC != 0, m.RegResult5GS.EmergRegistered
 		u.rename(m.GUTI5G)
 		u.say(&nas.RegComplete{})
 		u.accepted(m.PDUSessStatus)
@@ -98,6 +99,7 @@ func (u *UE) authenticate(m *nas.AuthReq) {
 func (u *UE) takeContext(pdu []byte) {
 	unchecked, _ := nas.Parse(pdu, nil) // it names the algorithms with which it is checked below
 	m, ok := unchecked.(*nas.SecModeCmd)
+	null := ok && u.takesNullContext(m)
 	if !ok || u.offered == nil {
 		u.network.fault("%v: %x is no Security Mode Command after a challenge", u.IMSI, pdu)
 		return
@@ -107,7 +109,7 @@ func (u *UE) takeContext(pdu []byte) {
 		derive(u.offered, 0x69, []byte{1}, []byte{byte(nea)})[16:], derive(u.offered, 0x69, []byte{2}, []byte{byte(nia)})[16:])
 	_, err := nas.Parse(pdu, keys)
 	offered := u.Algorithm == 0 || (uint8(nia) == u.Algorithm && (nea == 0 || uint8(nea) == u.Algorithm))
-	if err != nil || nia == 0 || !offered || *m.ReplayedUESecCapabilities != *u.capabilities() {
+	if err != nil || !null && (nia == 0 || !offered) || *m.ReplayedUESecCapabilities != *u.capabilities() {
 		u.network.fault("%v: Security Mode Command for NEA%d and NIA%d is wrong: %v", u.IMSI, nea, nia, err)
 		return
 	}
@@ -119,7 +121,7 @@ func (u *UE) takeContext(pdu []byte) {
 func (u *UE) accepted(sessions *ie.PDUSessStatus) {
 	u.state, u.asking = registered, false
 	u.attempt++
-	if sessions != nil && !sessions.PSI[sessionID] {
+	if sessions != nil && !sessions.PSI[u.sessionID()] {
 		u.loseSession()
 	}
 	if u.Address.IsValid() && len(u.unsent) > 0 {
@@ -170,7 +172,7 @@ func (u *UE) saySession(m nas.Message, request *ie.ReqType) {
 	outer := &nas.ULNASTransport{
 		PayloadCntrType: &ie.PayloadCntrType{Value: ie.PayloadCntrType_N1SMInfo},
 		PayloadCntr:     &ie.PayloadCntr{Pct: ie.PayloadCntrType_N1SMInfo, Contents: u.network.must(m.MarshalBinary())},
-		PDUSessID:       &ie.PDUSessId2{Value: sessionID}, ReqType: request,
+		PDUSessID:       &ie.PDUSessId2{Value: u.sessionID()}, ReqType: request,
 	}
 	if request != nil && u.DNN != "" {
 		outer.DNN = &ie.DNN{Value: u.DNN}
@@ -195,15 +197,21 @@ func (u *UE) askForSession() {
 			u.askForSession()
 		}
 	})
+	kind := ie.ReqType_InitialReq
+	if u.emergency {
+		kind = ie.ReqType_InitialEmergReq
+	}
 	u.saySession(&nas.PDUSessEstReq{
-		PDUSessId: sessionID, PTI: 1, PDUSessType: &ie.PDUSessType{Value: ie.PDUSessType_IPv4},
+		PDUSessId: u.sessionID(), PTI: 1, PDUSessType: &ie.PDUSessType{Value: ie.PDUSessType_IPv4},
 		IntegrityProtectionMaxDataRate: &ie.IntegrityProtectionMaxDataRate{Uplink: 0xff, Downlink: 0xff},
 		ExtendedProtCfgOpts:            &ie.ExtendedProtCfgOpts{FromMs: &ie.ExtCfgOptFromMs{DNSV4Req: true, IPv4LinkMTUReq: true}},
-	}, &ie.ReqType{Value: ie.ReqType_InitialReq})
+	}, &ie.ReqType{Value: kind})
 }
 
 // ReleaseSession has a connected UE give up its PDU session.
-func (u *UE) ReleaseSession() { u.saySession(&nas.PDUSessRelReq{PDUSessId: sessionID, PTI: 2}, nil) }
+func (u *UE) ReleaseSession() {
+	u.saySession(&nas.PDUSessRelReq{PDUSessId: u.sessionID(), PTI: 2}, nil)
+}
 
 func (u *UE) hearSession(b []byte) {
 	inner, err := nas.ParseGSM(b)
@@ -224,15 +232,17 @@ func (u *UE) hearSession(b []byte) {
 	case *nas.PDUSessEstRej:
 		u.sessionEnded(m.Cause5GSM, m.BackoffTimerValue)
 	case *nas.PDUSessRelCmd:
-		u.saySession(&nas.PDUSessRelComplete{PDUSessId: sessionID, PTI: m.PTI}, nil)
-		u.sessionEnded(m.Cause5GSM, m.BackoffTimerValue)
+		u.saySession(&nas.PDUSessRelComplete{PDUSessId: m.PDUSessId, PTI: m.PTI}, nil)
+		if m.PDUSessId == u.sessionID() {
+			u.sessionEnded(m.Cause5GSM, m.BackoffTimerValue)
+		}
 	case *nas.PDUSessModCmd:
 		u.BitsPerS = bitsPerS(m.SessAMBR)
 		if m.AuthoQosFlowDescs != nil {
 			flow := m.AuthoQosFlowDescs.Descs[0]
 			u.HasVoiceFlow = flow.OpCode == ie.QFD_Create && flow.FiveQI == 1
 		}
-		u.saySession(&nas.PDUSessModComplete{PDUSessId: sessionID, PTI: m.PTI}, nil)
+		u.saySession(&nas.PDUSessModComplete{PDUSessId: u.sessionID(), PTI: m.PTI}, nil)
 	case *nas.Status5GSM:
 		u.SMCause = m.Cause5GSM.Value
 	}

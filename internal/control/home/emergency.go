@@ -1,0 +1,18 @@
+package home
+
+import "baton/internal/model/session"
+
+// A stand-in is attached with no proof of its keys: see federation.Access.UnauthenticatedIMSIs. That is safe only while it is barred,
+// so that it reaches nothing but the emergency destinations, and while nobody is being served under it.
+
+// vetStandIn says why a stand-in cannot be lent for the session to be, which is zero until it has been issued.
+func (s *State) vetStandIn(sub *subscriber, toBe session.ID) session.Cause {
+	l := s.sessions.Get(sub.latest)
+	switch {
+	case !sub.barred:
+		return session.CauseAuthentication
+	case l != nil && l.id != toBe && l.owner != 0:
+		return session.CausePoolExhausted
+	}
+	return session.CauseNone
+}

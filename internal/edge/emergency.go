@@ -1,0 +1,94 @@
+package edge
+
+import (
+	"time"
+
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
+	"baton/internal/model/session"
+)
+
+// Emergency services (TS 23.501 5.16.4). The core exempts packets by their address, so an edge has only to keep the UE registered and give it a session.
+//
+//	the UE                     registers                                     and its emergency PDU session
+//	has service                as usual                                      takes the place of its other one
+//	is barred                  for emergency, by 5G-AKA                      is its only one
+//	cannot prove a subscriber  for emergency, as a stand-in, if it is let    likewise, with null algorithms
+
+const (
+	// standInTries is how many stand-ins are drawn for a UE, since another may have each.
+	standInTries = 16
+	// standInIdle is how long an idle UE keeps its stand-in, and can be called back.
+	standInIdle = 10 * time.Minute
+)
+
+// isEmergencyRequest reports whether a UE asks for an emergency PDU session.
+func isEmergencyRequest(m *nas.ULNASTransport) bool {
+	return m.ReqType != nil && m.ReqType.Value == ie.ReqType_InitialEmergReq
+}
+
+// unauthenticated reports whether the UE has been lent a stand-in. No other has null integrity.
+func (x *context) unauthenticated() bool { return x.security.nia == 0 }
+
+// lendStandIn follows anything that would end a registration. It reports whether that goes on without authentication (TS 33.501 10.2.2).
+func (e *Edge) lendStandIn(u *ue) bool {
+	r, access := u.registration, &e.network.access
+	if r == nil || r.keyed || !u.emergencyOnly || access.StandIns() == 0 || r.standIns == standInTries {
+		return false
+	}
+	r.standIns++
+	u.security = security{}
+	e.dropPhone(u)
+	e.awaitCore(u)
+	imsi := access.StandIn(int(e.random()) % access.StandIns())
+	e.setPhone(u, e.proxy.Register(e.now, proxy.Identity{IMSI: imsi, Emergency: true}, u.cell))
+	return true
+}
+
+// registerAfresh gives a known UE's connection to a new registration.
+func (e *Edge) registerAfresh(u *ue, m *nas.RegReq) {
+	c := u.conn
+	e.dropSession(u)
+	u.conn, c.ue = nil, nil
+	e.forget(u)
+	e.register(c, n2.Cell(u.cell), m)
+}
+
+// offerEmergency completes a Registration Accept (TS 24.501 9.11.3.5, 9.11.3.6).
+func (e *Edge) offerEmergency(u *ue, m *nas.RegAccept) {
+	const inNR = 1
+	m.RegResult5GS.EmergRegistered = u.emergencyOnly
+	if e.topology.HasEmergency() {
+		m.NwFeatureSupport5GS = &ie.NwFeatureSupport5GS{Length: 1, EMC: inNR}
+	}
+}
+
+// isShutOut reports whether a bar is to deregister a UE now. It waits for the end of an emergency.
+func (e *Edge) isShutOut(u *ue) bool {
+	return u.barred && !u.emergencyOnly && !u.session.emergency && !e.proxy.InEmergency(e.now, u.phone)
+}
+
+// denial returns the 5GMM cause for a subscriber who is barred or unknown. After cause 7 a UE holds its SIM to be invalid,
+// and could not authenticate for an emergency. Cause 12 leaves it in limited service (TS 24.501 5.5.1.2.5).
+func (e *Edge) denial(cause session.Cause) uint8 {
+	if cause == session.CauseBarred && e.topology.HasEmergency() {
+		return ie.Cause5GMM_TrackingAreaNotAllowed
+	}
+	return ie.Cause5GMM_5GSSvcNotAllowed
+}
+
+// makeWayForEmergency releases a UE's other session, since it has one address. The UE is told once, so that the new session need not wait.
+func (e *Edge) makeWayForEmergency(u *ue, wanted n2.SessionID) {
+	if u.session.exists() && u.session.id != wanted {
+		e.releaseSession(u, 0, ie.Cause5GSM_InsufRsrc)
+		e.finish(u)
+	}
+}
+
+// leavesEmergency reports whether a packet in an emergency session is for anywhere else. Such a session comes first on the radio.
+func (e *Edge) leavesEmergency(ip session.Packet) bool {
+	return !ip.Valid() || e.topology.ExemptionOf(ip.Destination()) != session.Emergency
+}

@@ -1,0 +1,199 @@
+package edge_test
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/free5gc/nas/ie"
+
+	"baton/internal/edge/edgetest"
+	"baton/internal/history/assignment"
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+var withStandIns = federation.Access{UnauthenticatedIMSIs: "00101999999999"}
+
+// newEmergencyRig makes the far end an emergency centre.
+func newEmergencyRig(t *testing.T, access federation.Access) *rig {
+	r := newRigWith(t, access, nil, federationtest.Other.Core(), netip.PrefixFrom(farEnd, 32))
+	for n := range access.StandIns() {
+		edgetest.Ask(r.World, home, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: access.StandIn(n), K: [16]byte{9}, Barred: true}}})
+	}
+	return r
+}
+
+func (r *rig) dialEmergency(p *phone, at *cell) {
+	r.Helper()
+	p.DialEmergency(at.GNB)
+	r.Await(2*second, "the UE has an emergency session", p.Serving)
+	r.require(p.Priority == 1, "its bearer has ARP level %d", p.Priority)
+	r.wait(100 * ms)
+}
+
+// callsAcrossEdges makes a call that is handed over to the other edge.
+func (r *rig) callsAcrossEdges(p *phone) {
+	r.Helper()
+	hangUp := r.call(p)
+	r.wait(second)
+	r.require(p.HasVoiceFlow, "the call has no flow of its own")
+	r.handOver(p, r.b1)
+	r.wait(second)
+	hangUp()
+	r.requireWhole(p, 200*ms)
+}
+
+func (r *rig) emergencyUses() (uses []assignment.Record) {
+	page := edgetest.Ask(r.World, home, admin.FindEmergencies{UntilUnixMs: 1 << 60, Limit: 100})
+	r.require(assignment.Each(page.Records, func(u *assignment.Record) { uses = append(uses, *u) }) == nil, "the page is malformed")
+	return uses
+}
+
+func (r *rig) requireNoBill() {
+	r.Helper()
+	for _, p := range r.phones {
+		p.up.bytes, p.down.bytes = 0, 0
+	}
+	r.requireExactBills()
+	r.requireNoLeak()
+}
+
+func (r *rig) reachesOthers(p *phone) bool {
+	before := len(p.up.heard)
+	p.Send(r.packet(p, p.Address, farEnd.Next(), 0, false))
+	r.wait(second)
+	return len(p.up.heard) > before
+}
+
+func TestAnEmergencySessionTakesThePlaceOfTheUsualOne(t *testing.T) {
+	r := newEmergencyRig(t, federation.Access{})
+	p := r.served(r.a1)
+	address := p.Address
+	r.require(p.EmergencyOffered && p.Priority > 1, "it is %v", p)
+	r.sleep(p)
+	p.Patch = 4711
+	r.dialEmergency(p, r.a1)
+	r.callsAcrossEdges(p)
+	r.require(p.Address == address && !r.reachesOthers(p), "its session has another address, or carries other traffic")
+	uses := r.emergencyUses()
+	r.require(len(uses) == 2 && uses[0].Cell == 4711 && uses[1].Cell == 4711 && uses[0].Core != uses[1].Core, "the uses are %+v", uses)
+
+	p.EndEmergency()
+	r.Await(2*second, "it has its usual session", p.Serving)
+	r.wait(second)
+	r.dialEmergency(p, r.b1) // while it is connected
+	r.ping(p)
+	r.requireNoBill()
+}
+
+func TestAUEWithNoCreditKeepsASessionForEmergencies(t *testing.T) {
+	r := newEmergencyRig(t, federation.Access{})
+	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true})[0], r.a1)
+	r.callsAcrossEdges(p)
+	r.require(!r.reachesOthers(p), "it has service with no credit")
+	r.requireNoBill()
+}
+
+func TestABarredUERegistersOnlyForAnEmergency(t *testing.T) {
+	for name, barred := range map[string]func(*rig) *phone{
+		"before it registered": func(r *rig) *phone {
+			p := r.provisioned(1, admin.Subscriber{Barred: true})[0]
+			p.SwitchOn(r.a1.GNB)
+			r.Await(2*second, "it is left in limited service", func() bool { return p.MMCause == ie.Cause5GMM_TrackingAreaNotAllowed })
+			return p
+		},
+		"while it was off": func(r *rig) *phone {
+			p := r.served(r.a1)
+			r.sleep(p)
+			p.LosePower()
+			r.change(p, admin.Change{Action: admin.Bar})
+			r.wait(second)
+			return p
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newEmergencyRig(t, federation.Access{})
+			p := barred(r)
+			r.dialEmergency(p, r.a1)
+			r.require(p.EmergencyOnly && !p.Unauthenticated, "it is %v", p)
+			r.callsAcrossEdges(p)
+			p.EndEmergency()
+			r.Await(2*second, "it is refused a usual session", func() bool { return p.SMCause == ie.Cause5GSM_OperatorDeterminedBarring })
+			r.requireNoBill()
+		})
+	}
+}
+
+func TestABarWaitsForTheEndOfAnEmergencyCall(t *testing.T) {
+	for _, ownSession := range []bool{false, true} {
+		r := newEmergencyRig(t, federation.Access{})
+		p := r.served(r.a1)
+		if ownSession {
+			r.dialEmergency(p, r.a1)
+		}
+		r.ping(p)
+		r.change(p, admin.Change{Action: admin.Bar})
+		p.up, p.down = direction{}, direction{}
+		r.callsAcrossEdges(p)
+		r.require(!r.reachesOthers(p), "the bar has no effect")
+		r.wait(session.EmergencyLasts)
+		p.EndEmergency()
+		r.Await(2*second, "it is deregistered", func() bool { return !p.Registered() })
+	}
+}
+
+func TestAUEThatProvesNoSubscriberIsServedOnlyIfTheOperatorAllows(t *testing.T) {
+	for name, spoil := range map[string]func(*phone){
+		"no SIM":         func(p *phone) { p.IMSI = session.IMSI{} },
+		"an unknown SIM": func(p *phone) { p.IMSI[10] = '7' },
+		"a wrong key":    func(p *phone) { p.Keys.K[5]++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newEmergencyRig(t, federation.Access{})
+			p := r.newPhone()
+			spoil(p)
+			p.DialEmergency(r.a1.GNB)
+			r.wait(2 * second)
+			r.require(p.MMCause != 0 && !p.Registered(), "by default it is %v", p)
+
+			r = newEmergencyRig(t, withStandIns)
+			p = r.newPhone()
+			spoil(p)
+			r.dialEmergency(p, r.a1)
+			r.require(p.EmergencyOnly && p.Unauthenticated, "it is %v", p)
+			r.callsAcrossEdges(p)
+			r.require(withStandIns.IsStandIn(r.emergencyUses()[0].IMSI) && !r.reachesOthers(p), "it is no stand-in, or has service")
+			r.sleep(p)
+			heard := len(p.down.heard)
+			r.sendDown(p, p.Address, false)
+			r.Await(2*second, "it is called back", func() bool { return len(p.down.heard) > heard })
+			r.requireNoBill()
+		})
+	}
+}
+
+func TestAStandInIsLentToOneUEAtATimeAndOnlyWhileItIsBarred(t *testing.T) {
+	r := newEmergencyRig(t, withStandIns)
+	edgetest.Ask(r.World, home, admin.ChangeSubscribers{Changes: []admin.Change{{IMSI: withStandIns.StandIn(0), Action: admin.Unbar}}})
+	dial := func() (served []*phone) {
+		for _, p := range r.provisioned(20, admin.Subscriber{}) {
+			p.IMSI = session.IMSI{}
+			p.DialEmergency(r.a1.GNB)
+			r.wait(2 * second)
+			if p.Serving() {
+				served = append(served, p)
+			}
+		}
+		r.require(len(served) == withStandIns.StandIns()-1, "%d UEs are served", len(served))
+		return served
+	}
+	for _, p := range dial() {
+		r.ping(p)
+		r.sleep(p)
+	}
+	r.wait(11 * time.Minute)
+	dial()
+}

@@ -1,0 +1,54 @@
+package nr
+
+import (
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/model/session"
+)
+
+const usualSessionID, emergencySessionID = 1, 2
+
+// sessionID names the one PDU session that the UE uses.
+func (u *UE) sessionID() uint8 {
+	if u.emergency {
+		return emergencySessionID
+	}
+	return usualSessionID
+}
+
+// DialEmergency has the UE get an emergency PDU session at a gNB, and use no other. If it has no service, it first registers for emergency (TS 24.501 5.5.1.2.2).
+func (u *UE) DialEmergency(g *GNB) {
+	u.emergency = true
+	u.loseSession()
+	if u.Registered() {
+		u.askForSession()
+	} else {
+		u.SwitchOn(g)
+	}
+}
+
+// EndEmergency has a connected UE give that session up, and ask for its usual one.
+func (u *UE) EndEmergency() {
+	u.ReleaseSession()
+	u.emergency = false
+	u.loseSession()
+	u.askForSession()
+}
+
+// identity returns the SUCI, or the IMEI of a UE that has no SIM.
+func (u *UE) identity() *ie.MobileId5GS {
+	if u.IMSI == (session.IMSI{}) {
+		return &ie.MobileId5GS{TypeOfId: ie.IdType_5GS_IMEI, OddEvenIndic: 1}
+	}
+	return u.suci()
+}
+
+// takesNullContext reports whether a Security Mode Command is for an emergency without authentication. If so, the UE makes up a key (TS 33.501 10.2.2.3).
+func (u *UE) takesNullContext(m *nas.SecModeCmd) bool {
+	u.Unauthenticated = u.emergency && m.Ngksi.Ksi == 0 && *m.SelectedNASSecAlgos == ie.NASSecAlgos{}
+	if u.Unauthenticated {
+		u.offered = make([]byte, 32)
+	}
+	return u.Unauthenticated
+}
