@@ -60,7 +60,7 @@ func (p *Path) Radio(d *udp.Datagram) {
 			continue
 		}
 		if p.beacons.Heard(p.links.Now); r.Sheddable() {
-			if p.links.Turn.Packets++; triage.Hopeless(d.Waited) {
+			if p.links.Turn.Packets++; triage.Hopeless(d.Waited) && !p.Serving.InEmergency(r.Session) {
 				p.links.Drop(stats.Late)
 				continue
 			}

@@ -34,15 +34,25 @@ type useRecord struct {
 
 // useRecords is those that have yet to be saved.
 type useRecords struct {
-	last    session.RecordID
-	unsaved map[session.RecordID]*useRecord
-	queue   []*useRecord // in the order in which they are due; some may have been saved
+	locatedAt mono.Time // of any phone's latest Locate
+	last      session.RecordID
+	unsaved   map[session.RecordID]*useRecord
+	queue     []*useRecord // in the order in which they are due; some may have been saved
 }
 
 // inEmergency reports whether a phone is using the emergency service, or has just said that it is about to.
 func (p *Path) inEmergency(b *bearer) bool {
 	c := b.call
 	return c != nil && c.exempt != nil && p.within(session.EmergencyLasts, max(c.exempt.sentAt, c.exempt.locatedAt))
+}
+
+// InEmergency is inEmergency for a record that has not been looked at. It finds no bearer unless some phone here is.
+func (p *Path) InEmergency(id session.ID) bool {
+	if !p.within(session.EmergencyLasts, p.uses.locatedAt) {
+		return false
+	}
+	b := p.bearers.Get(id)
+	return b != nil && p.inEmergency(b)
 }
 
 // noteEmergency follows each packet from the phone.
@@ -60,7 +70,7 @@ func (p *Path) noteEmergency(b *bearer) {
 // locate takes the phone's word of its cell.
 func (p *Path) locate(b *bearer, cell session.Cell) {
 	e := &b.exemptState().emergency
-	e.cell, e.locatedAt = cell, p.now()
+	e.cell, e.locatedAt, p.uses.locatedAt = cell, p.now(), p.now()
 	switch {
 	case !p.within(session.EmergencyLasts, e.sentAt):
 	case !e.record.sent:

@@ -83,17 +83,22 @@ const (
 	// Prompt is a wait for which nothing is dropped.
 	Prompt        = 60 * time.Millisecond
 	dataLateAfter = 100 * time.Millisecond
-	// LateAfter is the longest that any packet may wait. It rides out a stall.
+	// LateAfter is the longest that an ordinary packet may wait. It rides out a stall.
 	LateAfter = 150 * time.Millisecond
+	// An emergency's may wait until it is of no use. A process that is far behind keeps its queue near LateAfter.
+	emergencyLateAfter = 2 * LateAfter
 )
 
-// Hopeless reports whether any packet that has waited so long is dropped, so that it need not be read.
+// Hopeless reports whether any ordinary packet that has waited so long is dropped, so that it need not be read.
 func Hopeless(waited time.Duration) bool { return waited > LateAfter }
 
 // Late reports whether the copy of a packet that has waited so long is dropped. A note never is.
 func Late(p *frame.Packet, leg session.Leg, waited time.Duration) bool {
 	if waited <= Prompt || p.Number == 0 {
 		return false
+	}
+	if p.Emergency() {
+		return waited > emergencyLateAfter
 	}
 	return leg != 0 || Hopeless(waited) || p.Class == frame.Data && waited > dataLateAfter
 }
