@@ -24,6 +24,7 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram) {
 	for i, d := range batch {
 		memory.Ahead(i, len(batch), 1+proxy.SenderLinks, 2, prefetch)
 		e.N3(now, d.From, d.Data)
+		e.proxy.KeepBooks() // while they are in the cache
 	}
 }
 
@@ -45,6 +46,7 @@ func (e *Edge) FromCore(now mono.Time, batch []udp.Datagram) {
 	e.proxy.ExpectDatagrams(batch, e.prefetchReceiver)
 	for _, d := range batch {
 		e.proxy.Receive(now, d)
+		e.proxy.KeepBooks() // while they are in the cache
 	}
 }
 

@@ -35,7 +35,7 @@ func (e *Edge) end(u *ue, why ending) {
 		return
 	}
 	e.dropPhone(u)
-	e.stop(&u.moveTimer)
+	e.unplanMove(u)
 	e.finish(u)
 	if u.conn == nil {
 		e.page(u)

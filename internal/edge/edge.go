@@ -109,6 +109,7 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 		byPhone:      map[proxy.UE]*ue{},
 		callers:      map[session.Address]*ue{},
 		byTMSI:       map[n2.TMSI][]*ue{},
+		plan:         plan{lines: map[session.NodeID]*line{}},
 	}
 	p, err := proxy.New(cfg, core, e.downlink)
 	if err != nil {

@@ -24,6 +24,8 @@ type record struct {
 	idleSince mono.Time
 	// leavesByUnixMs is when the window closes by which it must leave, or zero.
 	leavesByUnixMs int64
+	// sharedBytes is set when it is written. Another edge has a use for only so much of it.
+	sharedBytes int
 
 	// Its connection, if it has one. Unless that carries its session, downlink is none.
 	gnb      n2.GNBID
@@ -37,8 +39,9 @@ type record struct {
 func (r *record) Code(c *wire.Codec) {
 	r.context.Code(c)
 	r.service.Code(c)
-	wire.Int(c, &r.idleSince)
 	wire.Int(c, &r.leavesByUnixMs)
+	r.sharedBytes = len(c.Buffer())
+	wire.Int(c, &r.idleSince)
 	wire.Int(c, &r.gnb)
 	wire.Int(c, &r.ids.AMF)
 	wire.Int(c, &r.ids.RAN)
@@ -98,10 +101,15 @@ func (e *Edge) keep(u *ue) {
 		}
 	}
 	e.record = wire.Append(e.record[:0], r)
-	if !bytes.Equal(e.record, u.kept) {
-		u.kept = append(u.kept[:0], e.record...)
-		e.proxy.Remember(e.now, u.phone, u.kept)
+	switch {
+	case bytes.Equal(e.record, u.kept):
+		return
+	case bytes.HasPrefix(u.kept, e.record[:r.sharedBytes]):
+		e.proxy.RememberHere(e.now, u.phone, e.record)
+	default:
+		e.proxy.Remember(e.now, u.phone, e.record)
 	}
+	u.kept = append(u.kept[:0], e.record...)
 }
 
 // Retain gives a new edge the memory in which it keeps its UEs, before any other call. It takes over those that an earlier process

@@ -20,6 +20,9 @@ const (
 	// A new plan is applied to sweepStep UEs every sweepEvery, so that neither voice nor the mesh waits behind it.
 	sweepStep  = 50
 	sweepEvery = 4 * time.Millisecond
+	// Idle moves that have had to wait catch up by lineStep every lineEvery.
+	lineStep  = 16
+	lineEvery = time.Millisecond
 )
 
 // plan is the moves that are near, as the core last told them.
@@ -29,6 +32,7 @@ type plan struct {
 	toldAt     mono.Time
 	askAt      mono.Time
 	windows    map[session.Cell][]window // each cell's in the order in which they close
+	lines      map[session.NodeID]*line
 
 	unswept int // the residents before this index have yet to follow the plan
 	sweep   timer
@@ -116,22 +120,60 @@ func (e *Edge) followPlan(u *ue) {
 
 // planMove sets when an idle UE's context is to move, no sooner than after wait.
 func (e *Edge) planMove(u *ue, wait time.Duration) {
+	e.unplanMove(u)
 	if u.window.to == 0 || u.ending != nil {
-		e.stop(&u.moveTimer)
 		return
 	}
 	first := max(e.plan.partWay(u.window, idleMovesFrom), e.now.Add(wait))
-	e.after(&u.moveTimer, first.Sub(e.now)+e.within(max(e.plan.partWay(u.window, idleMovesUntil).Sub(first), idleRetry)), func() {
+	e.after(&u.moveTimer, first.Sub(e.now)+e.within(max(e.plan.partWay(u.window, idleMovesUntil).Sub(first), idleRetry)), func() { e.joinLine(u) })
+}
+
+// line is the idle UEs whose time to move to one edge has come, oldest first. They go as fast as both edges have room.
+type line struct {
+	ues   []*ue // of which those that are no longer inLine are passed over
+	timer timer // runs while there are any
+}
+
+func (e *Edge) joinLine(u *ue) {
+	to := u.window.to
+	l := e.plan.lines[to]
+	if l == nil {
+		l = &line{}
+		e.plan.lines[to] = l
+	}
+	u.inLine = true
+	l.ues = append(l.ues, u)
+	if !l.timer.runs() {
+		e.advanceLine(l, to)
+	}
+}
+
+func (e *Edge) advanceLine(l *line, to session.NodeID) {
+	for left := lineStep; left > 0 && len(l.ues) > 0 && !e.proxy.Congested(e.now, to); left-- {
+		u := l.ues[0]
+		l.ues[0] = nil
+		l.ues = l.ues[1:]
+		if !u.inLine || u.window.to != to {
+			continue
+		}
+		u.inLine = false
 		switch {
 		case u.inHandover():
-		case u.lentTo != 0 && u.lentTo != u.window.to: // a third edge could take the session from one that has the UE
+		case u.lentTo != 0 && u.lentTo != to: // a third edge could take the session from one that has the UE
 			e.planMove(u, idleRetry)
-		case e.proxy.Congested(u.window.to):
-			e.planMove(u, 0)
 		default:
-			e.moveIdle(u, u.window.to)
+			e.moveIdle(u, to)
 		}
-	})
+	}
+	if len(l.ues) > 0 {
+		e.after(&l.timer, lineEvery, func() { e.advanceLine(l, to) })
+	}
+}
+
+// unplanMove undoes planMove.
+func (e *Edge) unplanMove(u *ue) {
+	u.inLine = false
+	e.stop(&u.moveTimer)
 }
 
 // within returns a time drawn at random, up to d.

@@ -60,6 +60,9 @@ type site struct {
 	memory memory
 	behind bool // its host always has more input
 	links  map[edge.Association]*cell
+	// turnsEvery, if it is set, is how long its calls make each turn.
+	turnsEvery time.Duration
+	turnAt     mono.Time
 }
 
 // cell is a gNB and its sockets.
@@ -136,6 +139,10 @@ func (r *rig) newSite(id session.NodeID) *site {
 		if s.Edge == nil {
 			return mono.Never
 		}
+		if r.Now() < s.turnAt {
+			return s.turnAt
+		}
+		s.turnAt = r.Now().Add(s.turnsEvery)
 		if s.behind {
 			s.Behind(r.Now())
 		}

@@ -98,6 +98,7 @@ type ue struct {
 	hereSince          mono.Time      // when it last opened a connection here, or its context came
 	cameFrom           session.NodeID // the edge that its context came from, or came back from, unless it has connected since
 	unheard, moveTimer timer
+	inLine             bool // its moveTimer has expired, and it waits for room to move
 }
 
 // procedure is what the edge awaits for a UE.
@@ -169,7 +170,7 @@ func (e *Edge) connect(u *ue, c *connection) {
 	c.emergency = u.session.emergency
 	e.touch(u)
 	e.stop(&u.unheard)
-	e.stop(&u.moveTimer)
+	e.unplanMove(u)
 	if u.registered {
 		e.followPlan(u)
 	}
@@ -223,7 +224,7 @@ func (e *Edge) forgetBecause(u *ue, cause n2.Cause) {
 	e.abandonArrival(u)
 	e.finish(u)
 	e.stop(&u.unheard)
-	e.stop(&u.moveTimer)
+	e.unplanMove(u)
 	e.stop(&u.voice.timer)
 	e.setInCall(u, false)
 	if u.conn != nil {

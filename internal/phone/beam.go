@@ -85,7 +85,6 @@ type Beam struct {
 	phones        []*phone
 	free          []Index  // of relayed phones that have been removed
 	dirty         []*phone // see TakeBooks
-	bookRecord    bookRecord
 	bookBytes     []byte
 	bySession     table.Table[session.ID, *phone]
 	byTransaction map[uint64]*phone
@@ -97,6 +96,7 @@ type Beam struct {
 	expected      table.Expected[session.ID, phone]
 	alsoFetch     func(i Index, link int) // see Expect
 	now           mono.Time
+	pressedAt     mono.Time // see Pressed
 	unwritten     unwritten
 	unpacked      [session.MTU]byte
 	note          [frame.MaxHeader + frame.MaxNote]byte

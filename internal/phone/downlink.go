@@ -105,26 +105,30 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	if p.heardAt = b.now; hears {
 		b.heardFrom(p, from.Node)
 	}
-	if b.holdsPacket(p, &origin, &packet, body) {
+	if !b.holdsPacket(p, &origin, &packet, body) {
+		b.takeIfFirst(p, from, &origin, &packet)
+	}
+}
+
+// takeIfFirst delivers a packet that the phone may take now, unless it is a copy, unwelcome or beyond its credit.
+func (b *Beam) takeIfFirst(p *phone, from Stamp, origin *frame.Origin, packet *frame.Packet) {
+	s := b.sourceOf(p, origin, packet)
+	if s == nil || p.declines || s.Judge(origin.Epoch, packet) != flow.First || !s.mayCount(origin.Credit) {
 		return
 	}
-	s := b.sourceOf(p, &origin, &packet)
-	if s == nil || p.declines || s.Judge(origin.Epoch, &packet) != flow.First || !s.mayCount(origin.Credit) {
-		return
-	}
-	terms := b.welcomes(p, &origin, &packet)
+	terms := b.welcomes(p, origin, packet)
 	if terms == turnedAway || terms == takenPaid && !b.affords(p, packet.Size) || p.closed {
 		return
 	}
 	if packet.Class == frame.Voice {
 		b.takingVoice(p, s, packet.Number)
 	}
-	s.Take(b.now, origin.Epoch, &packet)
+	s.Take(b.now, origin.Epoch, packet)
 	b.noteBooks(p)
 	if terms != takenExempt {
 		p.spell.take(b.now, from.Node)
 	}
-	ip := b.deliver(p, from, s, &origin, &packet, terms == takenPaid)
+	ip := b.deliver(p, from, s, origin, packet, terms == takenPaid)
 	if packet.Class == frame.Voice {
 		p.flows.classifier.Heard(ip)
 		b.tookVoice(p)

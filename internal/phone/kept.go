@@ -36,7 +36,7 @@ func (p *phone) keepsDownlink() bool {
 // Hold has a relayed phone keep its downlink.
 func (b *Beam) Hold(i Index) { b.phones[i].relayed.holding = true }
 
-// Release delivers what a relayed phone has kept, and all that follows. One that is between cores does so when it arrives.
+// Release delivers what a relayed phone has kept, and all that follows. One that is between cores does so when it arrives: but see takesEarly.
 func (b *Beam) Release(now mono.Time, i Index) {
 	p := b.at(now, i)
 	p.relayed.holding, p.relayed.told = false, false
@@ -57,20 +57,41 @@ func (b *Beam) TakeForwarded(now mono.Time, i Index, body []byte) {
 		b.passOn(p, body)
 	case p.state == served:
 		b.takePacket(p, Stamp{p.node, p.epoch, p.profile.Version}, false, body)
-	default:
+	case !b.takeEarly(p, body):
 		p.relayed.keep(body)
 	}
 }
 
+// takesEarly reports whether a phone that has been committed may deliver forwarded voice before its new core has answered. Its
+// source has frozen and has handed over the last state, so no other edge can take those frames, and the old core has allowed them.
+func (b *Beam) takesEarly(p *phone) bool {
+	r := p.relayed
+	committed := p.state == moving && !r.blind && !r.frozen && !b.mayHaveLeft(p)
+	return committed && !r.holding && !p.barred && p.inCall(b.now) && b.now.Sub(p.leftAt) < recentFor && !p.spell.excludes(b.now, p.node)
+}
+
+// takeEarly takes a record if it is such voice, and reports whether it has.
+func (b *Beam) takeEarly(p *phone, body []byte) bool {
+	var (
+		origin frame.Origin
+		packet frame.Packet
+	)
+	if !b.takesEarly(p) || !packet.Parse(origin.Parse(body)) || packet.Note() || packet.Class != frame.Voice {
+		return false
+	}
+	b.takeIfFirst(p, Stamp{p.node, p.epoch, p.profile.Version}, &origin, &packet)
+	return true
+}
+
 // takeKept offers a served phone its kept records again. While its downlink is held, it keeps the packets among them.
 func (b *Beam) takeKept(p *phone) {
-	if !p.keepsDownlink() || p.state != served || p.relayed.frozen {
+	if !p.keepsDownlink() || p.relayed.frozen || p.state != served && !b.takesEarly(p) {
 		return
 	}
 	bodies := p.relayed.bodies
 	p.relayed.bodies, p.relayed.bytes, p.relayed.taking = nil, 0, true
 	for _, body := range bodies {
-		b.takePacket(p, Stamp{p.node, p.epoch, p.profile.Version}, false, body)
+		b.TakeForwarded(b.now, p.index, body)
 	}
 	p.relayed.taking = false
 }

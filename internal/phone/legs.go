@@ -147,12 +147,16 @@ func (b *Beam) tendLegs(p *phone) bool {
 	return false
 }
 
-// keepsToOneReplica reports whether a call is to spare a thin radio. Its one replica carries both legs from there on.
+// keepsToOneReplica reports whether a call is to spare a thin radio, or its Beam's processor. Its one replica carries both legs from there on.
 // Calls go back to two in the order of their addresses, so a queue that returns is short when it is noticed.
 func (b *Beam) keepsToOneReplica(p *phone, a *air) bool {
 	const lots = 64
-	return a.thinAt != 0 && b.now.Sub(a.thinAt) < stallPasses+turnsTake*time.Duration(p.address%lots)/lots
+	since := max(a.thinAt, b.pressedAt)
+	return since != 0 && b.now.Sub(since) < stallPasses+turnsTake*time.Duration(p.address%lots)/lots
 }
+
+// Pressed says that the Beam's loop has no time for second legs.
+func (b *Beam) Pressed(now mono.Time) { b.pressedAt = now }
 
 // mendOnlyLeg repeats a call's latest voice if its replica has just had to turn from an anchor replica. With two legs the other would have carried it.
 // A call that has lately been sent on does not: its anchor is failing by turns, as under overload.

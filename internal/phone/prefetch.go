@@ -14,8 +14,11 @@ const (
 	hotBytes         = unsafe.Offsetof(phone{}.books) + unsafe.Offsetof(books{}.late) + unsafe.Sizeof(late{}.session)
 	transferAt       = unsafe.Offsetof(phone{}.transfer)
 	transferHotBytes = unsafe.Offsetof(transfer{}.trial) + unsafe.Offsetof(trial{}.provedAt)
-	// heardBytes is what a packet that is received needs of the flows: two cache lines, which end after the conversations that it answers.
-	heardBytes = 128
+	arrivedAt        = transferAt + unsafe.Offsetof(transfer{}.arrivedAt)
+	// A packet that is received needs the flows up to heardBytes, and for its acknowledgement those from ackedAt to ackedEnd.
+	heardBytes = unsafe.Offsetof(flows{}.standing)
+	ackedAt    = unsafe.Offsetof(flows{}.sentToPhones)
+	ackedEnd   = unsafe.Offsetof(flows{}.marks)
 	// How many links the chains of a phone's state have: see memory.Ahead.
 	SenderLinks   = 5
 	receiverLinks = 4
@@ -28,7 +31,17 @@ func (b *Beam) PrefetchSender(i Index, link int) {
 		memory.PrefetchAll(&b.phones[i])
 		return
 	}
-	switch p := b.phones[i]; {
+	p := b.phones[i]
+	if b.relay != nil && link > 1 && p.profile.Prepaid { // its uplink changes its books
+		p.prefetchBooks(link - 2)
+		switch link {
+		case 3:
+			p.prefetchSourceList()
+		case 4:
+			p.prefetchSources()
+		}
+	}
+	switch {
 	case link == 1:
 		p.prefetchFrom(unsafe.Offsetof(p.state))
 	case link == 2:
@@ -87,40 +100,58 @@ func (b *Beam) receiver(id session.ID) *phone {
 }
 
 func (b *Beam) prefetchReceiver(p *phone, link int) {
+	if b.relay != nil {
+		p.prefetchBooks(link)
+	}
 	switch link {
 	case 0:
 		p.prefetchFrom(0)
+		memory.PrefetchPart(p, arrivedAt, arrivedAt+1)
 		return
 	case 1:
 		p.prefetchFlows(heardBytes)
+		if p.flows != nil {
+			memory.PrefetchPart(p.flows, ackedAt, ackedEnd)
+		}
 		for i := 0; p.takesData && i < len(p.streams.inUse); i++ {
 			p.streams.inUse[i].records.Prefetch()
 		}
 	case 2:
-		if p.flows != nil {
-			from := p.flows.sources.fromGateways // each epoch has added one
-			memory.PrefetchEach(from[max(len(from)-3, 0):], unsafe.Sizeof(source{}))
-			memory.PrefetchAll(p.flows.received)
-		}
+		p.prefetchSourceList()
 		if len(p.outlays) > 0 { // for the acknowledgements that ride on voice
 			memory.PrefetchAll(p.outlays[0].flow)
 			memory.PrefetchAll(p.outlays[0].receipt)
 		}
+	case 3:
+		p.prefetchSources()
 	}
 	b.alsoFetch(p.index, link-1)
 }
 
-// prefetchBooks fetches what TakeBooks needs of a phone, and its packet did not.
-func (b *Beam) prefetchBooks(dirty, link int) {
-	switch p := b.dirty[dirty]; link {
+func (p *phone) prefetchSourceList() {
+	if p.flows != nil {
+		memory.PrefetchAll(unsafe.SliceData(p.flows.sources.fromGateways))
+	}
+}
+
+func (p *phone) prefetchSources() {
+	if p.flows != nil {
+		from := p.flows.sources.fromGateways // each epoch has added one
+		memory.PrefetchEach(from[max(len(from)-3, 0):], unsafe.Offsetof(source{}.TakenAt)+1)
+		memory.PrefetchEach(from[max(len(from)-1, 0):], unsafe.Sizeof(source{}))
+		memory.PrefetchAll(p.flows.received)
+	}
+}
+
+// prefetchBooks fetches one link of what TakeBooks needs of a phone, and a packet that it receives does not.
+func (p *phone) prefetchBooks(link int) {
+	const countsAt = unsafe.Offsetof(p.books) + unsafe.Offsetof(p.books.counts)
+	switch link {
 	case 0:
-		memory.PrefetchAll(&p.counts)
-		if p.flows != nil {
-			memory.PrefetchAll(&p.flows.sentToPhones)
-		}
+		memory.PrefetchPart(p, countsAt, countsAt+unsafe.Sizeof(p.counts))
 	case 1:
 		memory.PrefetchAll(unsafe.SliceData(p.counts))
-	default:
+	case 2:
 		memory.PrefetchEach(p.counts, unsafe.Sizeof(count{}))
 	}
 }

@@ -5,117 +5,17 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/base/memory"
 	"baton/internal/base/mono"
-	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
 // An edge's next process goes on under each phone's own epoch, so it needs nobody but its core. It has the phone's checkpoint, and
-// its books: a far smaller record of what the phone has taken since, which the edge keeps at the end of every turn.
+// its books: a far smaller record of what the phone has taken since, which the edge keeps before it sends that on: see bookrecord.go.
 
 // skippedCounters is how many records a process may have sealed since a checkpoint.
 const skippedCounters = 1 << 18
-
-// bookRecord is a phone's books.
-type bookRecord struct {
-	spent   session.Spend
-	counts  []session.Count // those that no core has saved, and the running counts of all that is in sources
-	sources []sourceMark
-	outlays []outlayMark // if it is prepaid
-}
-
-// outlayMark is the figures of an outlay.
-type outlayMark struct {
-	name                     session.Count
-	sent, taken, lost, doubt uint64
-}
-
-// sourceMark says how far a flow of the downlink has got.
-type sourceMark struct {
-	origin   uint64
-	receiver frame.Incarnation
-	epoch    session.Epoch
-	highest  [frame.Classes]frame.Number
-}
-
-func (k *bookRecord) Code(c *wire.Codec) {
-	k.spent.Code(c)
-	wire.List(c, &k.counts, (*session.Count).Code)
-	wire.List(c, &k.outlays, func(m *outlayMark, c *wire.Codec) {
-		m.name.Code(c)
-		for _, figure := range [...]*uint64{&m.sent, &m.taken, &m.lost, &m.doubt} {
-			wire.Int(c, figure)
-		}
-	})
-	wire.List(c, &k.sources, func(m *sourceMark, c *wire.Codec) {
-		wire.Int(c, &m.origin)
-		wire.Int(c, &m.receiver)
-		wire.Int(c, &m.epoch)
-		for class := range m.highest {
-			wire.Int(c, &m.highest[class])
-		}
-	})
-}
-
-// addSaved adds a running count, unless it is among those that are not saved.
-func (k *bookRecord) addSaved(n *count) {
-	if n != nil && !n.unsaved {
-		k.counts = append(k.counts, n.Count)
-	}
-}
-
-func (k *bookRecord) fill(p *phone) {
-	k.spent, k.counts, k.sources = p.credit.Spent, k.counts[:0], k.sources[:0]
-	for _, n := range p.counts {
-		k.counts = append(k.counts, n.Count)
-	}
-	k.outlays = k.outlays[:0]
-	for i := 0; p.profile.Prepaid && i < len(p.outlays); i++ {
-		if o := &p.outlays[i]; p.present(o) {
-			k.outlays = append(k.outlays, outlayMark{o.name(), o.sent, o.taken, o.lost, o.doubt})
-		}
-	}
-	if p.flows == nil {
-		return
-	}
-	k.addSaved(p.flows.received)
-	k.addSaved(p.flows.sentToPhones)
-	for s := range p.flows.sources.all {
-		if s.TakenAt < p.relayed.at {
-			continue
-		}
-		k.sources = append(k.sources, sourceMark{s.Origin, s.Receiver, s.Epoch, s.Highest()})
-		for _, receipt := range s.receipts {
-			k.addSaved(receipt)
-		}
-	}
-}
-
-// noteBooks follows a change to what a phone's books record.
-func (b *Beam) noteBooks(p *phone) {
-	if r := p.relayed; r != nil && !r.booksDirty {
-		r.booksDirty, b.dirty = true, append(b.dirty, p)
-	}
-}
-
-// TakeBooks gives keep the books of each relayed phone whose books have changed since it was last called. They are valid only during
-// the call. With a nil keep it only forgets those changes.
-func (b *Beam) TakeBooks(keep func(i Index, books []byte)) {
-	for i, p := range b.dirty {
-		memory.Ahead(i, len(b.dirty), 3, 2, b.prefetchBooks)
-		p.relayed.booksDirty = false
-		if keep != nil && p.state != off {
-			b.bookRecord.fill(p)
-			b.bookBytes = wire.Append(b.bookBytes[:0], &b.bookRecord)
-			keep(p.index, b.bookBytes)
-		}
-	}
-	clear(b.dirty)
-	b.dirty = b.dirty[:0]
-}
 
 // Remains is what an edge's last process has left of a phone.
 type Remains struct {
@@ -137,8 +37,7 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID, wait ti
 	p.reports, p.attempt, p.heardAt = p.reports+skippedReports, p.attempt+skippedAttempts, now
 	b.keepLateKey(p)
 	p.skipUplink()
-	var books bookRecord
-	if from.Books != nil && wire.Decode(from.Books, &books) == nil {
+	if books, sound := readBooks(from.Books); sound {
 		b.catchUp(p, &books)
 	}
 	if from.Frozen {

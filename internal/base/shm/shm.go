@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,6 +20,9 @@ const (
 	firstBytes = 4 << 10
 	// stepBytes takes the kernel under a millisecond to allocate.
 	stepBytes = 1 << 20
+	// A file of aheadBytes or more has that much more allocated and mapped in the background, since the first touch of a
+	// page can stop a virtual machine's thread for many milliseconds.
+	aheadBytes = 8 * stepBytes
 )
 
 // File is a mapped file that one process has at a time.
@@ -25,6 +30,9 @@ type File struct {
 	file   *os.File
 	mapped []byte // may reach past the end of the file
 	size   int
+
+	allocated atomic.Int64 // in the background
+	preparing sync.Mutex   // held while that goes on
 }
 
 // Path returns where a File of that name is. The federation's file and its authority's key tell it from
@@ -85,18 +93,40 @@ func (s *File) Grow() bool {
 	if size > len(s.mapped) {
 		return false
 	}
+	if int64(size) > s.allocated.Load() && s.allocate(s.size, size) != nil {
+		return false
+	}
+	s.size = size
+	if size >= aheadBytes && s.preparing.TryLock() {
+		go s.prepare(size)
+	}
+	return true
+}
+
+func (s *File) allocate(from, to int) error {
 	var err error = unix.EINTR
 	for errors.Is(err, unix.EINTR) {
-		err = unix.Fallocate(int(s.file.Fd()), 0, 0, int64(size))
+		err = unix.Fallocate(int(s.file.Fd()), 0, int64(from), int64(to-from))
 	}
-	if err == nil {
-		s.size = size
+	return err
+}
+
+// prepare readies the pages after a size. If there is no room, Grow finds that out in its time.
+func (s *File) prepare(size int) {
+	defer s.preparing.Unlock()
+	for at := max(size, int(s.allocated.Load())); at+stepBytes <= min(size+aheadBytes, len(s.mapped)); at += stepBytes {
+		if s.allocate(at, at+stepBytes) != nil {
+			return
+		}
+		_ = unix.Madvise(s.mapped[at:at+stepBytes], unix.MADV_POPULATE_WRITE) // only advice
+		s.allocated.Store(int64(at + stepBytes))
 	}
-	return err == nil
 }
 
 // Close ends its use, and removes it if no later process needs it.
 func (s *File) Close(remove bool) (err error) {
+	s.preparing.Lock()
+	defer s.preparing.Unlock()
 	if remove {
 		err = os.Remove(s.file.Name())
 	}

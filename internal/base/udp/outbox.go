@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"unsafe"
+
+	"baton/internal/base/memory"
 )
 
 // Memory outlives a process.
@@ -103,6 +105,8 @@ func (o *Outbox) SendLabelled(to netip.AddrPort, data []byte, label Label) {
 	native.PutUint64(entry[labelAt+8:], label[1])
 	copy(entry[entryHeader:], data)
 	o.head.end += uint32(entryHeader + len(data))
+	room := entry[entryHeader+len(data):]
+	memory.PrefetchBytes(room[:min(len(room), 2*(entryHeader+len(data)))]) // for the next ones
 }
 
 // Flush implements Socket.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton/internal/base/cpu"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/edge"
@@ -20,23 +21,25 @@ import (
 const (
 	// gather is how long packets may wait to share a system call and a datagram.
 	gather = time.Millisecond
-	// A turn reads up to about 15 ms of a footprint's voice from each socket. That is more than comes during its signalling, which therefore
-	// never leaves voice behind. With more, a full loop would starve the handovers that relieve it.
-	fromCorePerTurn, fromGNBsPerTurn = 256, 2048
+	// A turn carries packets until none waits, and then does a bounded piece of signalling, of about a millisecond. So signalling gets
+	// the time that packets leave. A socket has packetsFor at most, or a full loop would starve the handovers that relieve it.
+	packetsFor = 5 * time.Millisecond
 	// A packet is late if it has waited lateAfter to be read.
 	lateAfter = 10 * time.Millisecond
 	// A batch of fullBatch datagrams may have left some behind.
 	fullBatch = 64
-	// eventsPerTurn bounds how long signalling keeps the loop from packets.
+	// eventsPerTurn bounds how long N2 keeps the loop from packets. A message that opens a connection counts as openingCost of them.
 	eventsPerTurn = 64
+	openingCost   = 2
 	// The edge is behind if behindAt are left over. It takes about as long over them as a packet may wait.
 	behindAt = 512
-	// waitingEvents is the most that the readers may have decoded. Beyond it they wait, and SCTP's window holds the gNBs back.
-	waitingEvents = 1 << 14
-	waitingUrgent = 256
+	// The most that the readers may have decoded. Beyond it they wait, and SCTP's window holds the gNBs back.
+	waitingOpenings = 1 << 15
+	waitingEvents   = 1 << 14
+	waitingUrgent   = 256
 )
 
-// loop owns the Edge, and is its edge.Output. Other goroutines use only events, urgent, files, latest, stranger and core.Wake.
+// loop owns the Edge, and is its edge.Output. Other goroutines use only the three queues, files, latest, stranger and core.Wake.
 type loop struct {
 	self   session.NodeID
 	log    *slog.Logger
@@ -46,9 +49,9 @@ type loop struct {
 	n3     *udp.Outbox
 	stalls flight.Loop
 
-	events, urgent chan event
-	latest         atomic.Pointer[federation.Topology]
-	stranger       atomic.Pointer[stranger]
+	urgent, events, openings chan event // see queueFor
+	latest                   atomic.Pointer[federation.Topology]
+	stranger                 atomic.Pointer[stranger]
 
 	files *gossip.Follower
 	peer  *gossip.Peer
@@ -60,15 +63,18 @@ type loop struct {
 	turnedAt     mono.Time
 	dueAt        mono.Time
 	reportAt     mono.Time
+	unfinished   bool // the last turn has left work
 	keepsUEs     bool // in shared memory
 	stopping     bool
+	share        share
 	figures      figures
 }
 
 func newLoop(e Edge) *loop {
 	l := &loop{
 		self: e.Credentials.Node, log: e.Log, health: e.Health, topology: e.Topology, stalls: flight.Loop{Recorder: e.Flight},
-		events: make(chan event, waitingEvents), urgent: make(chan event, waitingUrgent), associations: map[edge.Association]*association{},
+		events: make(chan event, waitingEvents), urgent: make(chan event, waitingUrgent), openings: make(chan event, waitingOpenings),
+		associations: map[edge.Association]*association{},
 	}
 	l.latest.Store(e.Topology)
 	return l
@@ -77,14 +83,15 @@ func newLoop(e Edge) *loop {
 // turn waits for input, until limit at most, acts on it, and sends what follows.
 func (l *loop) turn(limit mono.Time) {
 	notBefore, until := l.turnedAt.Add(gather), min(l.dueAt, limit)
-	if l.n3.Backlog() || len(l.events) >= eventsPerTurn {
+	if l.unfinished {
 		notBefore = 0
 	}
-	if l.n3.Backlog() || len(l.events)+len(l.urgent) > 0 {
+	if l.n3.Backlog() || l.queued() > 0 {
 		until = notBefore
 	}
 	fromCore := l.stalls.Read(l.core, notBefore, until)
 	now := mono.Now()
+	l.turnedAt = now
 	if t := l.latest.Load(); t != l.topology {
 		l.topology = t
 		l.edge.SetTopology(now, t)
@@ -93,50 +100,56 @@ func (l *loop) turn(limit mono.Time) {
 		l.state = s
 		l.peer.SetState(*s)
 	}
-	for taken := 0; ; {
-		for i := range fromCore {
-			fromCore[i].Waited += now.Sub(l.core.ReadAt()) // the process may have been paused since
-		}
-		l.edge.FromCore(now, fromCore)
-		taken += len(fromCore)
-		if len(fromCore) < fullBatch || taken >= fromCorePerTurn {
-			break
-		}
-		fromCore = l.core.Read(0, 0)
-		now = mono.Now()
+	late := l.figures.late
+	now = l.readCore(now, fromCore)
+	now = l.readN3(now)
+	if l.share.crowdsOut(l.turnedAt, now, l.unfinished) {
+		l.edge.Proxy().Pressed(now)
 	}
-	ordinary := min(len(l.events), eventsPerTurn) // counted first, so that none passes an urgent one
-	for range len(l.urgent) {
-		l.take(now, <-l.urgent)
-	}
-	for range ordinary {
-		l.take(now, <-l.events)
-	}
-	if len(l.events) >= behindAt {
+	l.readN2(func(e event) { l.take(now, e) })
+	if l.queued() >= behindAt || l.figures.late > late {
 		l.edge.Behind(now)
 	}
-	l.readN3(now)
 	if now >= l.reportAt {
 		l.report(now)
 	}
-	l.turnedAt, l.dueAt = now, min(l.edge.Flush(now), l.reportAt)
+	l.dueAt = min(l.edge.Flush(now), l.reportAt)
+	l.unfinished = l.dueAt <= now+1 || l.queued() >= eventsPerTurn/openingCost || l.n3.Backlog()
 	l.edge.Proxy().KeepBooks()
 	l.n3.Flush()
 	l.dueAt = min(l.dueAt, l.edge.Proxy().FlushMesh(mono.Now()))
 	l.core.Flush()
+	cpu.Stay() // a full loop never waits. The writers are woken after this, or they would run in its place.
 	l.flushN2()
 }
 
-func (l *loop) readN3(now mono.Time) {
-	for taken, more := 0, true; more && taken < fromGNBsPerTurn; more = l.n3.Backlog() {
+// readCore takes a batch from the node's own socket, and what waits behind it. It returns the time after that, as does readN3.
+func (l *loop) readCore(now mono.Time, batch []udp.Datagram) mono.Time {
+	for until := now.Add(packetsFor); len(batch) > 0; {
+		for i := range batch {
+			batch[i].Waited += now.Sub(l.core.ReadAt()) // the process may have been paused since
+		}
+		l.edge.FromCore(now, batch)
+		if len(batch) < fullBatch || mono.Now() >= until {
+			batch = nil
+		} else {
+			batch = l.core.Read(0, 0)
+		}
+		now = mono.Now()
+	}
+	return now
+}
+
+func (l *loop) readN3(now mono.Time) mono.Time {
+	for until, more := now.Add(packetsFor), true; more && now < until; more = l.n3.Backlog() {
 		batch := l.n3.Read(0, 0)
 		for i := 0; i < len(batch) && batch[i].Waited >= lateAfter; i++ {
 			l.figures.late++
-			l.edge.Behind(now)
 		}
 		l.edge.FromGNBs(now, batch)
-		taken += len(batch)
+		now = mono.Now()
 	}
+	return now
 }
 
 // N3 implements edge.Output.

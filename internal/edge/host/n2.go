@@ -92,13 +92,33 @@ func (l *loop) read(ctx context.Context, a *association) {
 }
 
 // queueFor lets the messages that end a handover pass all others, since its call is silent until then. Each follows an answer
-// of the edge's, so it passes nothing that it depends on.
+// of the edge's, so it passes nothing that it depends on. Those that open a connection go last: a footprint that wakes
+// at once must not keep its calls from moving. No other message can name a connection before the edge has answered its first.
 func (l *loop) queueFor(m n2.Message) chan<- event {
 	switch m.(type) {
 	case *n2.HandoverNotify, *n2.UplinkRANStatusTransfer:
 		return l.urgent
+	case *n2.InitialUEMessage:
+		return l.openings
 	}
 	return l.events
+}
+
+func (l *loop) queued() int { return len(l.urgent) + len(l.events) + len(l.openings) }
+
+// readN2 takes one turn's messages. It counts the queues from the last to the first, so that no message passes a more urgent one.
+func (l *loop) readN2(take func(event)) {
+	openings := len(l.openings)
+	ordinary := min(len(l.events), eventsPerTurn)
+	for range len(l.urgent) {
+		take(<-l.urgent)
+	}
+	for range ordinary {
+		take(<-l.events)
+	}
+	for range min(openings, (eventsPerTurn-ordinary)/openingCost) {
+		take(<-l.openings)
+	}
 }
 
 func (l *loop) write(a *association) {

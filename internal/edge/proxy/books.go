@@ -27,7 +27,7 @@ func (p *Proxy) KeepBooks() {
 		p.beam.TakeBooks(nil)
 		return
 	}
-	p.beam.TakeBooks(func(i phone.Index, books []byte) { p.keep(p.ues[i], booksPart, books) })
+	p.beam.TakeBooks(func(i phone.Index, books []byte) { p.keepBooks(p.ues[i], books) })
 }
 
 // WasCounted returns a test of whether the process that left a slate, which may be nil, had kept the count of a packet. Use it before KeepUEsIn. A zero label passes.

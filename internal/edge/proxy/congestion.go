@@ -18,43 +18,58 @@ const (
 	owedEvery    = 2 * time.Millisecond
 )
 
-// owed is the UEs whose checkpoints wait for room, oldest first.
-type owed struct {
-	to  session.NodeID
-	ues []UE
+// neighbour is another edge, and what is held back for it.
+type neighbour struct {
+	edge          session.NodeID
+	owed          []UE      // whose checkpoints wait for room, oldest first
+	busyUntil     mono.Time // by its own word
+	toldBusyUntil mono.Time // it need not be told again until then that this edge is
 }
 
-// Congested reports whether messages for an edge are waiting for the link.
-func (p *Proxy) Congested(edge session.NodeID) bool { return p.mesh.Unsent(edge, urgent) >= shortQueue }
+func (p *Proxy) neighbour(edge session.NodeID) *neighbour {
+	i := slices.IndexFunc(p.neighbours, func(n *neighbour) bool { return n.edge == edge })
+	if i < 0 {
+		i, p.neighbours = len(p.neighbours), append(p.neighbours, &neighbour{edge: edge})
+	}
+	return p.neighbours[i]
+}
+
+// Congested reports whether a move to an edge would have to wait: for the link, for that edge, or for this one to read the answer.
+// It also waits for checkpoints, since a UE that is left behind keeps its session only by its latest.
+func (p *Proxy) Congested(now mono.Time, edge session.NodeID) bool {
+	n := p.neighbour(edge)
+	return p.mesh.Unsent(edge, urgent)+len(n.owed) >= shortQueue || now < n.busyUntil || p.inbox.isLate(now)
+}
+
+// Pressed says that packets leave the loop too little time. Each call then keeps to one replica of the core for a few seconds.
+func (p *Proxy) Pressed(now mono.Time) {
+	p.figures[pressed]++
+	p.beam.Pressed(now)
+}
 
 func (p *Proxy) oweCheckpoint(u *ue) {
 	if u.owedTo == u.standby.target {
 		return
 	}
 	u.owedTo = u.standby.target
-	i := slices.IndexFunc(p.owed, func(o owed) bool { return o.to == u.owedTo })
-	if i < 0 {
-		i, p.owed = len(p.owed), append(p.owed, owed{to: u.owedTo})
-	}
-	p.owed[i].ues = append(p.owed[i].ues, u.id)
+	n := p.neighbour(u.owedTo)
+	n.owed = append(n.owed, u.id)
 }
 
 func (p *Proxy) sendOwedCheckpoints() {
-	for i := range p.owed {
-		o := &p.owed[i]
-		for left := owedPerFlush; left > 0 && len(o.ues) > 0 && p.hasRoomForCheckpoint(o.to); left-- {
-			u := p.find(o.ues[0])
-			o.ues = o.ues[1:]
-			if u == nil || u.owedTo != o.to {
+	for _, n := range p.neighbours {
+		for left := owedPerFlush; left > 0 && len(n.owed) > 0 && p.hasRoomForCheckpoint(n.edge); left-- {
+			u := p.find(n.owed[0])
+			n.owed = n.owed[1:]
+			if u == nil || u.owedTo != n.edge {
 				continue
 			}
 			u.owedTo = 0
-			if u.standby.target == o.to {
+			if u.standby.target == n.edge {
 				p.refreshStandby(u)
 			}
 		}
 	}
-	p.owed = slices.DeleteFunc(p.owed, func(o owed) bool { return len(o.ues) == 0 })
 }
 
 func (p *Proxy) hasRoomForCheckpoint(edge session.NodeID) bool {
@@ -62,7 +77,7 @@ func (p *Proxy) hasRoomForCheckpoint(edge session.NodeID) bool {
 }
 
 func (p *Proxy) checkpointsDueAt() mono.Time {
-	if len(p.owed) == 0 {
+	if !slices.ContainsFunc(p.neighbours, func(n *neighbour) bool { return len(n.owed) > 0 }) {
 		return mono.Never
 	}
 	return p.now.Add(owedEvery)

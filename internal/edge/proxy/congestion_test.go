@@ -46,3 +46,28 @@ func TestAnEdgeThatIsBusyIsStillSpokenTo(t *testing.T) {
 	})
 	f.Await(2*time.Second, "the other edge hears it all", func() bool { return f.b.notes == said })
 }
+
+func TestAnEdgeThatIsAskedTooMuchTakesAFewInEachTurnAndSaysSo(t *testing.T) {
+	const said, turn = 3000, 10 * time.Millisecond
+	f := newFootprint(t, 1)
+	f.a.do(func(now mono.Time) { f.a.proxy.Expect(now, f.b.id) })
+	f.Run(time.Second)
+	f.b.turnsEvery = turn
+	f.a.do(func(now mono.Time) {
+		for range said {
+			f.a.proxy.Say(now, f.b.id, []byte{1})
+		}
+	})
+	heldBack := false
+	for range 100 {
+		before := f.b.notes
+		f.Run(turn)
+		if f.b.notes-before > said/10 {
+			t.Fatalf("it acts on %d messages in one turn", f.b.notes-before)
+		}
+		heldBack = heldBack || f.b.notes > said/2 && f.a.proxy.Congested(f.Now(), f.b.id)
+	}
+	if !heldBack || f.b.notes != said || f.a.proxy.Congested(f.Now(), f.b.id) {
+		t.Errorf("it has heard %d of %d. The sender must hold back meanwhile (%v), and no longer.", f.b.notes, said, heldBack)
+	}
+}

@@ -168,8 +168,12 @@ func (p observer) Waiting(i phone.Index) {
 }
 
 func (p observer) Outdated(i phone.Index) {
-	p.keepState(p.ues[i])
-	p.refreshStandby(p.ues[i])
+	u := p.ues[i]
+	state := p.checkpoint(u)
+	p.keepState(u, state)
+	if p.standbyTakes(u) {
+		p.sendStandby(u, state)
+	}
 }
 
 func (p observer) Forward(i phone.Index, body []byte) {

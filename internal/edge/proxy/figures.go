@@ -21,6 +21,8 @@ const (
 	rescued
 	recordsUnkept
 	malformed
+	busySaid
+	pressed
 	figureCount
 )
 
@@ -42,6 +44,8 @@ var figureNames = [figureCount]string{
 	rescued:              "proxy_ues_rescued",
 	recordsUnkept:        "proxy_records_unkept",
 	malformed:            "edge_messages_malformed",
+	busySaid:             "edge_busy_notices",
+	pressed:              "edge_second_legs_given_up",
 }
 
 type figures [figureCount]uint64

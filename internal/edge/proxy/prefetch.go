@@ -37,10 +37,11 @@ func (p *Proxy) ExpectDatagrams(datagrams []udp.Datagram, also func(slot, link i
 		case link == 0:
 			cache.PrefetchAll(&p.ues[i])
 		case link == 1:
-			cache.Prefetch(p.ues[i], unsafe.Offsetof(ue{}.departure))
-		case p.ues[i] != nil && p.ues[i].blocks[booksPart] != 0:
-			cache.PrefetchBytes(p.slate.bytes[p.ues[i].blocks[booksPart]-1:][:1<<leastClass])
+			cache.Prefetch(p.ues[i], unsafe.Offsetof(ue{}.phase))
 		}
 		also(int(i), link)
 	})
 }
+
+// prefetch fetches as much of one of the ring's blocks as a call's books fill.
+func (s *slate) prefetch(b block) { cache.PrefetchBytes(s.bytes[b-1:][:1<<ringClass/2]) }

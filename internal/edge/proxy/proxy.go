@@ -5,10 +5,11 @@
 //	source.go     a handover, at the edge that the UE leaves
 //	target.go     and at the one that it goes to
 //	messages.go   what those two say
+//	inbox.go      when an edge acts on that
 //	standby.go    the checkpoints that edges keep of each other's UEs
 //	rescue.go     going on from a copy that may be old
 //	restart.go    what the edge's next process goes on from, which slate.go keeps
-//	books.go      how a packet and its count stay together through a kill
+//	books.go      how a packet and its count stay together through a kill, and ring.go where the counts are kept
 //
 // A Proxy is a pure state machine for one goroutine. It owns the mesh and the radio, which share the edge's one socket.
 package proxy
@@ -98,12 +99,14 @@ type Proxy struct {
 	restoredAt    mono.Time
 	resumeAt      mono.Time // when the next of those is to ask its core
 	slate         slate
+	ring          ring
 	delivering    UE // see Delivery
 	dormants      dormants
 	state, record []byte // room for a checkpoint, and for a record
 	figures       figures
 	witness       Witness
-	owed          []owed
+	neighbours    []*neighbour
+	inbox         inbox
 	meshApart     bool
 }
 
@@ -174,6 +177,7 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	p.now = now
 	p.restoreSome(restoredPerTurn)
 	p.keepLinks()
+	p.turnInbox()
 	p.runTimers()
 	p.expireDormants()
 	p.sendOwedCheckpoints()
@@ -189,7 +193,7 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	if !p.meshApart {
 		next = min(next, p.mesh.Flush(now))
 	}
-	return min(next, p.timers.next(), p.warmAt, p.checkpointsDueAt())
+	return min(next, p.timers.next(), p.warmAt, p.checkpointsDueAt(), p.inboxDueAt())
 }
 
 // FlushMesh does the mesh's part of Flush, which from then on leaves that out. A host calls it just before it flushes the socket, with
@@ -264,6 +268,7 @@ func (p *Proxy) addAs(serial uint32, i phone.Index, ph phase) *ue {
 
 func (p *Proxy) remove(u *ue) {
 	p.wipe(&u.blocks)
+	p.ring.forget(u.id.Slot())
 	p.beam.Remove(u.id.index())
 	p.ues[u.id.index()] = nil
 }
@@ -349,10 +354,8 @@ func (p handler) Message(now mono.Time, from session.NodeID, msg []byte) {
 	case p.gossip.Takes(now, from, msg):
 	case p.topology.CoreOfEdge(from) == 0:
 		p.fromHome(from, msg)
-	case len(msg) > 0 && msg[0] == formatNeighbour:
-		p.events.add(Event{Kind: Heard, Edge: from, Data: msg[1:]})
 	default:
-		p.fromEdge(from, msg)
+		p.post(from, msg)
 	}
 }
 

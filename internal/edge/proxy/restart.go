@@ -71,19 +71,43 @@ func (a *attempt) code(c *wire.Codec) {
 // Remember keeps what the edge needs to go on with a UE, for a Restored event and for the UE's standby edge.
 // Call it whenever that changes, before the change is used. A UE with nothing remembered is not restored.
 func (p *Proxy) Remember(now mono.Time, id UE, data []byte) {
+	p.RememberHere(now, id, data)
+	if u := p.at(now, id); u != nil && p.standbyTakes(u) {
+		p.sendStandby(u, p.recentCheckpoint(u))
+	}
+}
+
+// recentCheckpoint returns the one on the slate, unless that is older than a slow link could have made a new one. To take
+// one costs as much as the rest of a NAS procedure.
+func (p *Proxy) recentCheckpoint(u *ue) []byte {
+	var r stateRecord
+	if wire.Decode(p.slate.read(u.blocks[statePart]), &r) == nil && p.now.Sub(r.takenAt) < preparePatience {
+		return r.state
+	}
+	return p.checkpoint(u)
+}
+
+// RememberHere is Remember for a change that is nothing to the standby edge.
+func (p *Proxy) RememberHere(now mono.Time, id UE, data []byte) {
 	if u := p.at(now, id); u != nil {
 		u.data = append(u.data[:0], data...)
 		p.keepOwn(u)
-		p.refreshStandby(u)
 	}
 }
 
 func (p *Proxy) keep(u *ue, which part, record []byte) {
-	if !u.unkept && !p.slate.write(&u.blocks[which], uint64(u.id>>indexBits)<<partBits|uint64(which), record) {
-		p.figures[recordsUnkept]++
-		p.wipe(&u.blocks) // the others are of no use alone
-		u.unkept = true
+	if !u.unkept && !p.slate.write(&u.blocks[which], u.key(which), record) {
+		p.unkeep(u)
 	}
+}
+
+func (u *ue) key(which part) uint64 { return uint64(u.id>>indexBits)<<partBits | uint64(which) }
+
+// unkeep follows a record for which the slate had no room. The UE's others are of no use alone.
+func (p *Proxy) unkeep(u *ue) {
+	p.figures[recordsUnkept]++
+	p.wipe(&u.blocks)
+	u.unkept = true
 }
 
 func (p *Proxy) keepOwn(u *ue) {
@@ -98,12 +122,17 @@ func (p *Proxy) keepOwn(u *ue) {
 	p.keep(u, ownPart, p.record)
 }
 
-func (p *Proxy) keepState(u *ue) {
+// checkpoint returns a UE's, which is valid until the next.
+func (p *Proxy) checkpoint(u *ue) []byte {
+	p.state = p.beam.Checkpoint(p.state[:0], u.id.index())
+	return p.state
+}
+
+func (p *Proxy) keepState(u *ue, state []byte) {
 	if p.slate.memory == nil {
 		return
 	}
-	p.state = p.beam.Checkpoint(p.state[:0], u.id.index())
-	p.record = wire.Append(p.record[:0], &stateRecord{p.now, p.state})
+	p.record = wire.Append(p.record[:0], &stateRecord{p.now, state})
 	p.keep(u, statePart, p.record)
 }
 
@@ -175,7 +204,13 @@ func (p *Proxy) readSlate(m Memory) (all []*left) {
 			l.own = ownRecord{}
 		}
 	}
-	return all
+	return slices.DeleteFunc(all, func(l *left) bool {
+		gone := l.blocks[statePart] == 0 && l.blocks[ownPart] == 0 // the ring keeps books for a while after their UE
+		if gone {
+			p.wipe(&l.blocks)
+		}
+		return gone
+	})
 }
 
 // restore takes a UE over, with its records, and reports whether it is to be served.

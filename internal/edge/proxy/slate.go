@@ -3,8 +3,10 @@ package proxy
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"math"
 	"math/bits"
-	"slices"
+
+	"baton/internal/base/table"
 )
 
 // A slate keeps records in memory that outlives the process, which may be killed between any two instructions.
@@ -19,7 +21,7 @@ const (
 	// A block has 2^class bytes.
 	leastClass, mostClass = 7, 24
 	// slateFormat changes with the coding of any record. Those of another format are dropped, and their UEs register again.
-	slateFormat = 1
+	slateFormat = 2
 )
 
 // Memory outlives a process. An edge's has its UEs' keys, so nobody else may read it.
@@ -58,7 +60,7 @@ var (
 func (s *slate) open(m Memory) []found {
 	*s = slate{memory: m, bytes: m.Bytes()}
 	all := make([]found, 0, len(s.bytes)>>leastClass/2)
-	var latest found
+	var places table.Table[uint64, int32] // by one more than a key: one more than its place in all
 	for s.end < len(s.bytes) {
 		class := s.bytes[s.end+classAt]
 		if class < leastClass || class > mostClass || s.end+1<<class > len(s.bytes) {
@@ -71,16 +73,17 @@ func (s *slate) open(m Memory) []found {
 			continue
 		}
 		r := found{order.Uint64(s.at(b)[keyAt:]), s.versionOf(b), b}
-		all = append(all, r)
-		if r.version > latest.version {
-			latest = r
+		s.version = max(s.version, r.version)
+		place := places.At(r.key + 1)
+		if *place == 0 {
+			all = append(all, r)
+			*place = int32(len(all))
+			continue
 		}
-	}
-	s.version = latest.version
-	// Only the last write can have been cut short, and left two versions.
-	if i := slices.IndexFunc(all, func(r found) bool { return r.key == latest.key && r != latest }); i >= 0 {
-		s.erase(&all[i].block)
-		return slices.Delete(all, i, i+1)
+		if rival := &all[*place-1]; r.version > rival.version {
+			r, *rival = *rival, r
+		}
+		s.erase(&r.block)
 	}
 	return all
 }
@@ -95,7 +98,7 @@ func (s *slate) versionOf(b block) uint64 { return order.Uint64(s.at(b)[versionA
 func (s *slate) sound(b block) bool {
 	room := s.at(b)
 	end := headerBytes + int(order.Uint32(room[lengthAt:]))
-	if room[formatAt] != slateFormat || s.versionOf(b) == 0 || end > len(room) {
+	if room[formatAt] != slateFormat || s.versionOf(b) == 0 || order.Uint64(room[keyAt:]) == math.MaxUint64 || end > len(room) {
 		return false
 	}
 	return crc32.Checksum(room[versionAt:end], castagnoli) == order.Uint32(room[checksumAt:])
@@ -112,20 +115,41 @@ func (s *slate) read(b block) []byte {
 
 // write replaces the record at *b, which may be none. It reports false if there is no room, and the old one is then erased.
 func (s *slate) write(b *block, key uint64, record []byte) bool {
-	fresh := s.take(max(bits.Len(uint(headerBytes+len(record)-1)), leastClass))
+	fresh := s.take(classFor(record))
 	if fresh != 0 {
-		room := s.at(fresh)
-		s.version++
-		room[formatAt] = slateFormat
-		order.PutUint64(room[versionAt:], s.version)
-		order.PutUint64(room[keyAt:], key)
-		order.PutUint32(room[lengthAt:], uint32(len(record)))
-		end := headerBytes + copy(room[headerBytes:], record)
-		order.PutUint32(room[checksumAt:], crc32.Checksum(room[versionAt:end], castagnoli))
+		s.fill(fresh, key, record)
 	}
+	return s.replace(b, fresh)
+}
+
+// duplicate is write for the record in another block, which keeps its version.
+func (s *slate) duplicate(b *block, from block) bool {
+	record := s.read(from)
+	fresh := s.take(classFor(record))
+	if fresh != 0 {
+		copy(s.at(fresh)[formatAt:], s.at(from)[formatAt:headerBytes+len(record)])
+	}
+	return s.replace(b, fresh)
+}
+
+func classFor(record []byte) int { return max(bits.Len(uint(headerBytes+len(record)-1)), leastClass) }
+
+func (s *slate) replace(b *block, fresh block) bool {
 	s.erase(b)
 	*b = fresh
 	return fresh != 0
+}
+
+// fill puts the next version of a record into a block that has room for it, and nothing that is still needed.
+func (s *slate) fill(b block, key uint64, record []byte) {
+	room := s.at(b)
+	s.version++
+	room[formatAt] = slateFormat
+	order.PutUint64(room[versionAt:], s.version)
+	order.PutUint64(room[keyAt:], key)
+	order.PutUint32(room[lengthAt:], uint32(len(record)))
+	end := headerBytes + copy(room[headerBytes:], record)
+	order.PutUint32(room[checksumAt:], crc32.Checksum(room[versionAt:end], castagnoli))
 }
 
 // take returns a free block, or zero.

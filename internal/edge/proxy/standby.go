@@ -50,20 +50,28 @@ func (p *Proxy) Standby(now mono.Time, id UE, edge session.NodeID) {
 }
 
 func (p *Proxy) refreshStandby(u *ue) {
-	if u.standby.target == 0 || u.phase != resident {
-		return
+	if p.standbyTakes(u) {
+		p.sendStandby(u, p.checkpoint(u))
 	}
-	if !p.beam.MayGoOnBlind(u.id.index()) {
+}
+
+// standbyTakes reports whether a UE's new checkpoint is to be sent now. If not, it withdraws the last or leaves this one owed, as is due.
+func (p *Proxy) standbyTakes(u *ue) bool {
+	switch {
+	case u.standby.target == 0 || u.phase != resident:
+	case !p.beam.MayGoOnBlind(u.id.index()):
 		p.withdraw(u)
-		return
-	}
-	if !p.hasRoomForCheckpoint(u.standby.target) {
+	case !p.hasRoomForCheckpoint(u.standby.target):
 		p.oweCheckpoint(u)
-		return
+	default:
+		return true
 	}
+	return false
+}
+
+func (p *Proxy) sendStandby(u *ue, state []byte) {
 	u.standsBy, u.owedTo = true, 0
-	p.state = p.beam.Checkpoint(p.state[:0], u.id.index())
-	p.send(u.standby.target, &standby{prepare{u.standby.move, u.imsi, p.state, u.data}})
+	p.send(u.standby.target, &standby{prepare{u.standby.move, u.imsi, state, u.data}})
 }
 
 func (p *Proxy) endStandby(u *ue) {

@@ -53,6 +53,9 @@ type ue struct {
 // site is an edge, and the time that its proxy has taken.
 type site struct {
 	notes int // that it has heard from the other edge
+	// turnsEvery, if it is set, is how long its calls make each turn.
+	turnsEvery time.Duration
+	turnAt     mono.Time
 
 	*footprint
 	id     session.NodeID
@@ -135,6 +138,10 @@ func (s *site) do(act func(now mono.Time)) {
 }
 
 func (s *site) turn() (next mono.Time) {
+	if s.Now() < s.turnAt {
+		return s.turnAt
+	}
+	s.turnAt = s.Now().Add(s.turnsEvery)
 	for e, ok := s.proxy.Next(); ok; e, ok = s.proxy.Next() {
 		s.take(e)
 	}

@@ -1,0 +1,96 @@
+package proxy
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+)
+
+// Other edges can ask for more than this one has time for beside its calls. So it acts on a few of their messages in each turn,
+// and the rest wait in order, as if the link were longer. If they wait long it tells their senders, which hold back what can
+// wait: see congestion.go. The frames of express.go do not wait.
+const (
+	formatBusy = 0x46
+	// messagesPerTurn take about half a millisecond.
+	messagesPerTurn = 96
+	// A sender is told when a message has waited busyAfter, and again as often. It holds back for busyFor.
+	busyAfter = 20 * time.Millisecond
+	busyFor   = 2 * busyAfter
+	// maxInboxBytes bounds what waits. Beyond it the oldest is acted on at once.
+	maxInboxBytes = 16 << 20
+)
+
+// inbox is the messages from other edges that wait for their turn.
+type inbox struct {
+	letters   []letter // oldest first
+	bytes     int
+	allowance int       // how many more may be acted on in this turn
+	turnedAt  mono.Time // when that was renewed
+}
+
+type letter struct {
+	from    session.NodeID
+	cameAt  mono.Time
+	message []byte
+}
+
+// post takes a message from another edge.
+func (p *Proxy) post(from session.NodeID, message []byte) {
+	if slices.Equal(message, []byte{formatBusy}) {
+		p.neighbour(from).busyUntil = p.now.Add(busyFor)
+		return
+	}
+	in := &p.inbox
+	in.letters = append(in.letters, letter{from, p.now, message})
+	in.bytes += len(message)
+	p.readInbox()
+}
+
+// turnInbox renews the allowance, but not twice in one turn.
+func (p *Proxy) turnInbox() {
+	if in := &p.inbox; in.turnedAt != p.now {
+		in.turnedAt, in.allowance = p.now, messagesPerTurn
+		p.readInbox()
+	}
+}
+
+func (p *Proxy) readInbox() {
+	in := &p.inbox
+	for len(in.letters) > 0 && (in.allowance > 0 || in.bytes > maxInboxBytes) {
+		first := in.letters[0]
+		in.letters[0] = letter{}
+		in.letters = in.letters[1:]
+		in.bytes -= len(first.message)
+		in.allowance--
+		if p.now.Sub(first.cameAt) >= busyAfter {
+			p.sayBusy(first.from)
+		}
+		if len(first.message) > 0 && first.message[0] == formatNeighbour {
+			p.events.add(Event{Kind: Heard, Edge: first.from, Data: first.message[1:]})
+		} else {
+			p.fromEdge(first.from, first.message)
+		}
+	}
+}
+
+func (p *Proxy) sayBusy(to session.NodeID) {
+	if n := p.neighbour(to); p.now >= n.toldBusyUntil {
+		n.toldBusyUntil = p.now.Add(busyAfter)
+		p.figures[busySaid]++
+		p.mesh.Send(p.now, to, urgent, []byte{formatBusy})
+	}
+}
+
+func (p *Proxy) inboxDueAt() mono.Time {
+	if len(p.inbox.letters) == 0 {
+		return mono.Never
+	}
+	return p.now + 1
+}
+
+// isLate reports whether the oldest message has waited long.
+func (in *inbox) isLate(now mono.Time) bool {
+	return len(in.letters) > 0 && now.Sub(in.letters[0].cameAt) >= busyAfter
+}

@@ -1,0 +1,48 @@
+package edge_test
+
+import (
+	"net/netip"
+	"testing"
+
+	"baton/internal/edge"
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/verify/nr"
+)
+
+func TestStorms(t *testing.T) { play(t, stormStories, federation.Access{}, nil) }
+
+var stormStories = []story{
+	{"a call hears its forwarded voice before its new core has answered", func(r *rig) {
+		p := r.served(r.a1)
+		hangUp := r.call(p)
+		r.wait(200 * ms)
+		r.require(r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes), "the UE cannot be handed over")
+		r.Await(second, "the UE reaches the target", func() bool { return p.Handovers == 1 })
+		target, core := r.Topology.Node(r.b.id).Address, r.Topology.Node(federationtest.Other).Address
+		r.Drop = func(from, to netip.AddrPort) bool { return from == target && to == core }
+		r.wait(100 * ms)
+		silence := r.Now().Sub(p.down.heard[len(p.down.heard)-1].at)
+		r.require(silence <= 30*ms, "it has heard nothing for %v", silence)
+		r.Drop = nil
+		r.wait(second)
+		hangUp()
+		r.requireWhole(p, 250*ms)
+		r.requireExactBills()
+	}},
+	{"idle moves wait for a target that has little time, and none fails", func(r *rig) {
+		const crowd = 1500
+		r.sleepers(crowd, 7)
+		caller := r.served(r.a1)
+		r.announce(r.a, r.b, 7, 2*second, second)
+		r.wait(2300 * ms)
+		r.b.turnsEvery = 25 * ms
+		r.wait(600 * ms)
+		r.require(r.a1.HandOver(caller.UE, r.b1.GNB, nr.Completes), "the UE cannot be handed over")
+		r.Await(400*ms, "a connected UE has passed them", func() bool { return caller.Handovers == 1 })
+		r.Await(5*second, "all have moved", func() bool { return r.b.count(edge.IdleMovesIn) == crowd })
+		r.require(r.a.count(edge.IdleMovesFailed) == 0, "%d moves have failed", r.a.count(edge.IdleMovesFailed))
+		r.b.turnsEvery = 0
+		r.wait(5 * second)
+	}},
+}

@@ -1,0 +1,149 @@
+package phone
+
+import (
+	"encoding/binary"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// An edge writes a relayed phone's books for every packet that it delivers. So they are coded in whole words, straight from the
+// phone: package wire took a fifth of an edge's loop for them. The spend comes first, and then entries, each with its kind in its first byte.
+//
+//	spend   credit version, bytes, short of
+//	count   kind | count's kind | credit version, session, receiver, bytes
+//	outlay  a count that names it, and has what was sent; taken, lost, doubt
+//	source  kind | epoch, origin, receiver, the highest number of each class
+const (
+	countEntry = iota + 1
+	outlayEntry
+	sourceEntry
+)
+
+// bookRecord is a phone's books, as they are read.
+type bookRecord struct {
+	spent   session.Spend
+	counts  []session.Count // those that no core has saved, and the running counts of all that is in sources
+	sources []sourceMark
+	outlays []outlayMark // if it is prepaid
+}
+
+// outlayMark is the figures of an outlay.
+type outlayMark struct {
+	name                     session.Count
+	sent, taken, lost, doubt uint64
+}
+
+// sourceMark says how far a flow of the downlink has got.
+type sourceMark struct {
+	origin   uint64
+	receiver frame.Incarnation
+	epoch    session.Epoch
+	highest  [frame.Classes]frame.Number
+}
+
+// noteBooks follows a change to what a phone's books record.
+func (b *Beam) noteBooks(p *phone) {
+	if r := p.relayed; r != nil && !r.booksDirty {
+		r.booksDirty, b.dirty = true, append(b.dirty, p)
+	}
+}
+
+// TakeBooks gives keep the books of each relayed phone whose books have changed since it was last called. They are valid only during
+// the call. With a nil keep it only forgets those changes.
+func (b *Beam) TakeBooks(keep func(i Index, books []byte)) {
+	for _, p := range b.dirty {
+		p.relayed.booksDirty = false
+		if keep != nil && p.state != off {
+			b.bookBytes = p.appendBooks(b.bookBytes[:0])
+			keep(p.index, b.bookBytes)
+		}
+	}
+	clear(b.dirty)
+	b.dirty = b.dirty[:0]
+}
+
+// words is books that are being written, or what is left to read of them.
+type words []byte
+
+func (w words) with(word uint64) words { return binary.LittleEndian.AppendUint64(w, word) }
+
+func (w words) withCount(entry uint64, n *session.Count) words {
+	return w.with(entry | uint64(n.Kind)<<8 | uint64(n.Credit)<<32).with(uint64(n.Session)).with(n.Receiver).with(n.Bytes)
+}
+
+// withSaved adds a running count, unless it is among those that are not saved.
+func (w words) withSaved(n *count) words {
+	if n == nil || n.unsaved {
+		return w
+	}
+	return w.withCount(countEntry, &n.Count)
+}
+
+func (p *phone) appendBooks(w words) words {
+	spent := &p.credit.Spent
+	w = w.with(uint64(spent.CreditVersion)).with(spent.Bytes).with(spent.ShortOf)
+	for _, n := range p.counts {
+		w = w.withCount(countEntry, &n.Count)
+	}
+	for i := 0; p.profile.Prepaid && i < len(p.outlays); i++ {
+		if o := &p.outlays[i]; p.present(o) {
+			sent := o.name()
+			sent.Bytes = o.sent
+			w = w.withCount(outlayEntry, &sent).with(o.taken).with(o.lost).with(o.doubt)
+		}
+	}
+	if p.flows == nil {
+		return w
+	}
+	w = w.withSaved(p.flows.received).withSaved(p.flows.sentToPhones)
+	for s := range p.flows.sources.all {
+		if s.TakenAt < p.relayed.at {
+			continue
+		}
+		w = w.with(sourceEntry | uint64(s.Epoch)<<32).with(s.Origin).with(uint64(s.Receiver))
+		for _, highest := range s.Highest() {
+			w = w.with(uint64(highest))
+		}
+		for _, receipt := range s.receipts {
+			w = w.withSaved(receipt)
+		}
+	}
+	return w
+}
+
+// readBooks reports false for books that are empty, cut short or of another form.
+func readBooks(w words) (k bookRecord, sound bool) {
+	sound = true
+	next := func() (word uint64) {
+		sound = sound && len(w) >= 8
+		if sound {
+			word, w = binary.LittleEndian.Uint64(w), w[8:]
+		}
+		return word
+	}
+	count := func(first uint64) session.Count {
+		account := session.Account{Session: session.ID(next()), Credit: session.Version(first >> 32)}
+		return session.Count{Account: account, Kind: session.CountKind(first >> 8), Receiver: next()}
+	}
+	k.spent = session.Spend{CreditVersion: session.Version(next()), Bytes: next(), ShortOf: next()}
+	for sound && len(w) > 0 {
+		switch first := next(); byte(first) {
+		case countEntry:
+			n := count(first)
+			n.Bytes = next()
+			k.counts = append(k.counts, n)
+		case outlayEntry:
+			k.outlays = append(k.outlays, outlayMark{count(first), next(), next(), next(), next()})
+		case sourceEntry:
+			m := sourceMark{epoch: session.Epoch(first >> 32), origin: next(), receiver: frame.Incarnation(next())}
+			for class := range m.highest {
+				m.highest[class] = frame.Number(next())
+			}
+			k.sources = append(k.sources, m)
+		default:
+			sound = false
+		}
+	}
+	return k, sound
+}
