@@ -27,6 +27,7 @@ type connection struct {
 	secured  bool // the gNB has been given a key
 	// sessionInContext is set if the request that gave it the key also asked for the session.
 	sessionInContext bool
+	setups           int // PDU Session Resource Setup Requests that the gNB has yet to answer
 	timer            timer
 	// settling holds the downlink of a UE that has answered a page, until settleBy at the latest.
 	settling bool

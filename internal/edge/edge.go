@@ -256,6 +256,7 @@ func (e *Edge) onServing(u *ue, ids n2.IDs, m n2.Message) {
 		e.discardWaiting(u) // or it would be paged for them again at once
 		e.release(u.conn, n2.ReleasedByCore)
 	case *n2.PDUSessionResourceSetupResponse:
+		u.conn.setups = max(u.conn.setups-1, 0)
 		e.activated(u, m.Ready, true)
 	case *n2.PDUSessionResourceModifyResponse:
 		e.resourcesModified(u, m.Added)

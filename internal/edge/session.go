@@ -248,6 +248,7 @@ func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstR
 // activate asks the gNB of a connected UE for its session's resources (TS 38.413 8.2.1), with a NAS message or none.
 func (e *Edge) activate(u *ue, pdu []byte) {
 	c := u.conn
+	c.setups++
 	e.send(c, &n2.PDUSessionResourceSetupRequest{IDs: c.IDs, Session: e.openTunnel(c, u), NAS: pdu})
 	e.awaitGNB(c)
 }
@@ -256,6 +257,7 @@ func (e *Edge) activate(u *ue, pdu []byte) {
 func (e *Edge) activated(u *ue, ready []n2.SessionReady, isForSession bool) {
 	c := u.conn
 	switch s, ok := e.usable(c.gnb, u, ready); {
+	case c.setups > 0: // any tunnel in this answer has since been released
 	case c.teid == 0 || c.downlink.Exists():
 		e.stop(&c.timer)
 	case ok:

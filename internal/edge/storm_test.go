@@ -30,6 +30,14 @@ var stormStories = []story{
 		r.requireWhole(p, 250*ms)
 		r.requireExactBills()
 	}},
+	{"a UE whose two requests for a session have waited together gets the second tunnel", func(r *rig) {
+		p := r.served(r.a1)
+		p.AskForSessionAgain()
+		p.AskForSessionAgain()
+		r.wait(second)
+		r.ping(p)
+		r.requireExactBills()
+	}},
 	{"idle moves wait for a target that has little time, and none fails", func(r *rig) {
 		const crowd = 1500
 		r.sleepers(crowd, 7)

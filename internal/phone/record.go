@@ -50,6 +50,8 @@ func (b *Beam) recordLegs(p *phone, r session.Replicas) {
 		e.Reason = "leg 0 has failed them"
 	case a.down.Has(second):
 		e.Reason = "the replica of leg 1 is down"
+	case b.keepsToOneReplica(p, a) && b.pressedAt > a.thinAt:
+		e.Reason = "their edge has no time for two"
 	case b.keepsToOneReplica(p, a):
 		e.Reason = "the radio is thin"
 	default:

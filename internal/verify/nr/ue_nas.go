@@ -208,6 +208,12 @@ func (u *UE) askForSession() {
 	}, &ie.ReqType{Value: kind})
 }
 
+// AskForSessionAgain has a connected UE repeat its request for a PDU session, as when T3580 has run out.
+func (u *UE) AskForSessionAgain() {
+	u.asking = false
+	u.askForSession()
+}
+
 // ReleaseSession has a connected UE give up its PDU session.
 func (u *UE) ReleaseSession() {
 	u.saySession(&nas.PDUSessRelReq{PDUSessId: u.sessionID(), PTI: 2}, nil)
