@@ -11,6 +11,6 @@
 | The home parks those sessions, so that a standby edge can rescue them | The thief has their NAS keys, and may have sent the standby anything. |
 | **The home ends them** | Chosen. It now notes which edge has each open epoch's secret. |
 
-The leader goes round 1,024 subscribers in each tick, so the time grows with the shard. An edge whose credentials are renewed before that round has ended keeps the rest.
+The leader goes round 1,024 subscribers in each tick, so the time grows with the shard. A renewal once cut that round short, which was [bug 620](bug-620-renewal-undoes-a-revocation.md).
 
 **Test.** `TestARevokedEdgeCarriesNothingMoreAndItsUEsAreServedElsewhere`.

@@ -43,15 +43,14 @@ func credentialsCommand(verb, short string, revoke bool) func(*string) *cobra.Co
 					c := t.Credential(id)
 					switch {
 					case !revoke:
-						if c.Serial, err = deploy.NextSerial(*dir, t, id); err != nil {
+						serial, err := deploy.NextSerial(*dir, t, id)
+						if err != nil {
 							return err
 						}
-					case c.Revoked:
-						continue
-					default:
-						c.Serial++
+						f.SetCredential(t.Renewed(id, serial))
+					case !c.Revoked:
+						f.SetCredential(federation.Credential{Node: c.Node, Serial: c.Serial + 1, Revoked: true, API: true})
 					}
-					f.SetCredential(federation.Credential{Node: c.Node, Serial: c.Serial, Revoked: revoke, API: true})
 				}
 				wish, err := federation.New(f)
 				if err != nil {

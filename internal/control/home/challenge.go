@@ -159,6 +159,7 @@ type Caller struct {
 	Relay       peer.Relay
 	Transaction uint64
 	Edge        session.NodeID // that speaks for it, or zero
+	Serial      uint32         // of that edge's credentials
 	Emergency   bool           // it is given a session even if it is barred
 	StandIn     bool           // and with no proof: see emergency.go
 }
@@ -346,7 +347,7 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 		Row: c.row, ID: id, Shard: at.Shard, Whereabouts: at.Whereabouts, Attach: true, Root: c.kamf.Fresh(transaction), TicketKey: l.random16(),
 	}}
 	if c.caller.Edge != 0 { // its keys come from the home, so no recorded challenge can make it use one twice
-		a.Edge, a.Root = c.caller.Edge, c.kamf.Fresh(0)
+		a.Edge, a.Serial, a.Root = c.caller.Edge, c.caller.Serial, c.kamf.Fresh(0)
 		l.post.ToNode(c.caller.Edge, &peer.Authenticated{Session: id, IMSI: sub.imsi, KAMF: c.kamf, Secret: session.NewEpochSecret(&l.state.key, &a.Root, 0)})
 	}
 	a.Last = last.Open(&a.Root)

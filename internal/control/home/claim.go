@@ -18,6 +18,7 @@ type Claim struct {
 
 	Attach    bool
 	Edge      session.NodeID    // attach: the one that speaks for the phone, or zero
+	Serial    uint32            // attach: of that edge's credentials
 	Root      session.RootKey   // attach
 	TicketKey session.TicketKey // attach
 	Last      session.LastSpend // attach
@@ -40,6 +41,9 @@ func (k *Claim) Code(c *wire.Codec) {
 		}
 		if c.Since(4) {
 			wire.Int(c, &k.Edge)
+			if k.Edge != 0 {
+				wire.Int(c, &k.Serial)
+			}
 		}
 		return
 	}
@@ -198,7 +202,7 @@ func (s *State) own(l *live, k *Claim, how admin.How, unixMs int64) {
 	}
 	e := s.issueEpoch(l)
 	if k.Edge != 0 {
-		l.secrets = &secrets{first: e, latest: e, givenTo: [givenKept]given{{e, k.Edge}}}
+		l.secrets = &secrets{first: e, latest: e, givenTo: [givenKept]given{{e, k.Edge, k.Serial}}}
 	}
 	s.setOwner(l, k.Shard, e, how, unixMs)
 	own := &peer.Own{Context: s.context(l, e, k.Shard), Ticket: l.ticketKey.Ticket(e, k.Shard)}

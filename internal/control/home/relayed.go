@@ -29,8 +29,9 @@ type secrets struct {
 
 // given says which edge has an epoch's secret.
 type given struct {
-	epoch session.Epoch
-	edge  session.NodeID
+	epoch  session.Epoch
+	edge   session.NodeID
+	serial uint32 // of the edge's credentials at the time, by the leader's file
 }
 
 // givenKept is room for the owner's epoch, the grant's and the spare's.
@@ -58,6 +59,7 @@ func (k *secrets) code(c *wire.Codec) {
 	for i := range k.givenTo {
 		wire.Int(c, &k.givenTo[i].epoch)
 		wire.Int(c, &k.givenTo[i].edge)
+		wire.Int(c, &k.givenTo[i].serial)
 	}
 }
 
@@ -78,14 +80,16 @@ func (s *State) secret(l *live, e session.Epoch) *session.RootKey {
 // GiveSecret logs an edge's request for a secret, so that no later leader gives the same one out again.
 type GiveSecret struct {
 	peer.AskSecret
-	Edge session.NodeID
-	At   Place
+	Edge   session.NodeID
+	Serial uint32 // of its credentials
+	At     Place
 }
 
 // Code implements wire.Coder.
 func (g *GiveSecret) Code(c *wire.Codec) {
 	g.AskSecret.Code(c)
 	wire.Int(c, &g.Edge)
+	wire.Int(c, &g.Serial)
 	wire.Int(c, &g.At.Shard)
 	g.At.Whereabouts.Code(c)
 }
@@ -134,7 +138,7 @@ func (s *State) GiveSecret(g *GiveSecret) *peer.Secret {
 			return g.refusal(session.CauseHomeBusy)
 		}
 		k.latest, k.shown, k.edge, k.number = e, g.Held.Epoch, g.Edge, g.Number
-		l.noteGiven(given{e, g.Edge})
+		l.noteGiven(given{e, g.Edge, g.Serial})
 		if repeated := g.Edge == k.rescuer && g.Held.Epoch < k.rescued; g.Rescue && !repeated { // it may yet wake the first that it was given
 			k.rescuer, k.rescued = g.Edge, e
 		}

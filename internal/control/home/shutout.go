@@ -9,13 +9,15 @@ import (
 
 // The radio knows no certificates, so an edge whose credentials are revoked could go on using the epochs whose secrets it has.
 // The home therefore ends those sessions. Their UEs register again, at another edge.
+// A renewal takes no secret from a thief, so this goes on after it, for the secrets that were given before the revocation.
 
 // ShutOut ends a relayed session, if it is still under that epoch.
 type ShutOut struct{ session.Ref }
 
-// ShutOutRevokedEdges takes one step of a round of all sessions, while any edge is revoked.
+// ShutOutRevokedEdges takes one step of a round of all sessions, if any edge has been revoked.
 func (l *Leader) ShutOutRevokedEdges(t *federation.Topology) {
-	if !slices.ContainsFunc(t.Edges(), t.Revoked) {
+	stolen := func(g given) bool { return t.Revoked(g.edge) || g.serial < t.RevokedAt(g.edge) }
+	if !slices.ContainsFunc(t.Edges(), func(edge session.NodeID) bool { return stolen(given{edge: edge}) }) {
 		return
 	}
 	st := l.state
@@ -25,7 +27,7 @@ func (l *Leader) ShutOutRevokedEdges(t *federation.Topology) {
 		if s == nil || s.secrets == nil || s.isOver() {
 			continue
 		}
-		if slices.ContainsFunc(s.secrets.givenTo[:], func(g given) bool { return g.epoch == s.epoch && t.Revoked(g.edge) }) {
+		if slices.ContainsFunc(s.secrets.givenTo[:], func(g given) bool { return g.epoch == s.epoch && stolen(g) }) {
 			l.post.Propose(&ShutOut{s.ref()}, false)
 		}
 	}

@@ -222,7 +222,7 @@ func (s *Shard) identified(m *peer.Identified) {
 		m.Message = &radio.Attach{Transaction: attach.Transaction} // all that a refusal needs
 		s.lead.home.Attach(s.now, &home.Attach{
 			Caller: home.Caller{
-				Relay: m.Relay, Transaction: attach.Transaction, Edge: attach.Edge, IMSI: m.IMSI,
+				Relay: m.Relay, Transaction: attach.Transaction, Edge: attach.Edge, Serial: t.SerialOf(attach.Edge), IMSI: m.IMSI,
 				Emergency: attach.Emergency && t.HasEmergency(), StandIn: attach.Emergency && attach.Edge != 0 && t.Access.IsStandIn(m.IMSI),
 			},
 			Resync: attach.Resync, RAND: attach.RAND, AUTS: attach.AUTS,

@@ -54,7 +54,7 @@ func (s *Shard) askedForSecret(edge session.NodeID, m *peer.AskSecret) {
 		Whereabouts: session.Whereabouts{Cell: m.Cell, Radio: session.EndpointOf(t.Node(edge).Address)},
 	}
 	if s.status.Quorum && at.Shard != 0 && m.Held.ID.Home() == s.cfg.Self.Shard() {
-		s.lead.home.AskSecret(&home.GiveSecret{AskSecret: *m, Edge: edge, At: at})
+		s.lead.home.AskSecret(&home.GiveSecret{AskSecret: *m, Edge: edge, Serial: t.SerialOf(edge), At: at})
 	}
 }
 

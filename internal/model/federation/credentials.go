@@ -16,6 +16,8 @@ type Credential struct {
 	Revoked bool   `yaml:"revoked,omitempty"` // all are refused, and nothing is sent to the node
 	// API says that the serial holds for the API's certificate too. Earlier releases did not renew that.
 	API bool `yaml:"api,omitempty"`
+	// LastRevoked is the Serial of an edge's latest revocation, once a renewal has ended that. See Topology.RevokedAt.
+	LastRevoked uint32 `yaml:"last_revoked,omitempty"`
 }
 
 func (t *Topology) indexCredentials() error {
@@ -45,6 +47,27 @@ func (t *Topology) Credential(id session.NodeID) Credential {
 
 // Revoked reports whether a node is shut out. It is asked for every datagram, of a list that is nearly always empty.
 func (t *Topology) Revoked(id session.NodeID) bool { return slices.Contains(t.revoked, id) }
+
+// SerialOf returns the least serial that a node's certificate may have.
+func (t *Topology) SerialOf(id session.NodeID) uint32 { return t.credentials[id].Serial }
+
+// RevokedAt returns the Serial of an edge's latest revocation, or zero. A thief may have any secret that it was given under a lower one.
+func (t *Topology) RevokedAt(edge session.NodeID) uint32 {
+	c := t.credentials[edge]
+	if c.Revoked {
+		return c.Serial
+	}
+	return c.LastRevoked
+}
+
+// Renewed returns a node's entry after a renewal.
+func (t *Topology) Renewed(id session.NodeID, serial uint32) Credential {
+	c := Credential{Node: t.NodeName(id), Serial: serial, API: true}
+	if t.Is(id.Core(), Edge) { // so no file below level 4 has the key
+		c.LastRevoked = t.RevokedAt(id)
+	}
+	return c
+}
 
 // EndsCredentials reports whether some that were issued are good no longer, so that not only members may have the members' key.
 func (t *Topology) EndsCredentials() bool {

@@ -17,14 +17,17 @@ import (
 
 // All worlds share their credentials.
 var (
-	issued     sync.Map // of *pki.Credentials, by node
+	issued     sync.Map // of *pki.Credentials, by node and serial
 	identities sync.Map // of pki.Identity, by certificate
 	publicKeys sync.Map // of a node's mesh key, by its private half
 )
 
 // credentialsOf depends only on the node, and not on which were asked for before.
-func credentialsOf(id session.NodeID) *pki.Credentials {
-	known, ok := issued.Load(id)
+func credentialsOf(id session.NodeID) *pki.Credentials { return renewedCredentials(id, 0) }
+
+func renewedCredentials(id session.NodeID, serial uint32) *pki.Credentials {
+	key := [2]uint32{uint32(id), serial}
+	known, ok := issued.Load(key)
 	if ok {
 		return known.(*pki.Credentials)
 	}
@@ -35,8 +38,9 @@ func credentialsOf(id session.NodeID) *pki.Credentials {
 		panic(err)
 	}
 	binary.BigEndian.PutUint32(seed[:], uint32(id))
+	binary.BigEndian.PutUint32(seed[4:], serial)
 	entropy.Seed(seed)
-	c, err := authority.Issue(id)
+	c, err := authority.Reissue(id, serial)
 	if err != nil {
 		panic(err)
 	}
@@ -47,7 +51,7 @@ func credentialsOf(id session.NodeID) *pki.Credentials {
 	}
 	identities.Store(string(c.Certificate.Raw), identity)
 	publicKeys.Store([32]byte(c.MeshKey.Bytes()), identity.MeshKey[:])
-	issued.Store(id, c)
+	issued.Store(key, c)
 	return c
 }
 

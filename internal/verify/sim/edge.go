@@ -22,6 +22,7 @@ import (
 type edgeNode struct {
 	w        *world
 	id       session.NodeID
+	serial   uint32 // of the credentials that it starts with
 	core     session.CoreID
 	site     *site // nil unless it is whole
 	place    int
@@ -75,7 +76,7 @@ func (c *ueContext) do(act func(p *proxy.Proxy, now mono.Time)) {
 
 func (e *edgeNode) start() {
 	e.loop, e.contexts, e.all = e.host.newLoop(e.clock, e.turn), map[proxy.UE]*ueContext{}, nil
-	cfg := mesh.Config{Topology: e.w.topology, Credentials: credentialsOf(e.id), Rand: e.w.entropy, Asymmetric: cheapKeys{}}
+	cfg := mesh.Config{Topology: e.w.topology, Credentials: renewedCredentials(e.id, e.serial), Rand: e.w.entropy, Asymmetric: cheapKeys{}}
 	start := e.startProxy
 	if e.site != nil {
 		start = e.site.startWhole

@@ -139,6 +139,44 @@ func (s scene) lendIdle(sub *subscriber) *site {
 	return sub.holder
 }
 
+// Bug 620. The homes learn of the revocation only from the file that has ended it.
+func TestARenewalLeavesARevokedEdgeNoSession(t *testing.T) {
+	l := withEdges()
+	l.wholeEdges = true
+	stage(t, "and ends none that came after", 2, l, func(s scene) {
+		stayed, came, edge := s.registered(planeA), s.registered(planeB), s.edges[1]
+		s.handOverUE(came, planeA)
+		talks := []*talk{s.converse(stayed, nil, voiceFlow), s.converse(came, nil, voiceFlow)}
+		stayed.mayLoseSession, came.mayLoseSession = true, true
+
+		revoked := s.topology.WithRevoked([]federation.Credential{{Node: s.topology.NodeName(edge.id), Serial: 1, Revoked: true}})
+		file := revoked.Clone()
+		file.SetCredential(revoked.Renewed(edge.id, 2))
+		renewed, err := federation.New(file)
+		s.require(err == nil, "%v", err)
+		for _, n := range s.nodes {
+			n.life.driver.SetTopology(renewed)
+		}
+		s.run(2 * second)
+		since := s.now
+		s.run(2 * second)
+		s.require(s.heardBytes(stayed, nil, since)+s.heardBytes(came, nil, since) == 0, "the edge still carries packets")
+		s.hush(talks...)
+
+		edge.killProcess()
+		edge.serial = 2
+		edge.start()
+		later, moved := s.registered(planeA), s.registered(planeB)
+		s.handOverUE(moved, planeA)
+		s.require(later.holder == edge.site && moved.holder == edge.site, "the UEs are elsewhere")
+		talks = []*talk{s.converse(later, nil, voiceFlow), s.converse(moved, nil, voiceFlow)}
+		s.run(2 * second)
+		s.hush(talks...)
+		s.requireNoSilence(later, nil, 100*ms)
+		s.requireNoSilence(moved, nil, 100*ms)
+	})
+}
+
 // lent returns a UE that the edge has lent, or zero.
 func (s *site) lent() proxy.UE {
 	for ue := range s.copies {
