@@ -6,6 +6,7 @@ package gateway
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -46,6 +47,8 @@ type Gateway struct {
 	unheard  unheard
 	resender resender
 	figures  struct{ stale, held, resent uint64 }
+
+	groundHeardAt mono.Time // when some ground node was last usable
 
 	recorder *flight.Recorder
 	drops    flight.Sampler
@@ -113,7 +116,28 @@ func (g *Gateway) Gossip(s gossip.State, fetched func(signed.Document)) *gossip.
 // SetStranded says whether the node has lost its way to the data network. The anchors then turn to another, if there is one.
 func (g *Gateway) SetStranded(stranded bool) {
 	g.stranded = stranded
-	g.mesh.SetReady(!stranded && g.stop.unreadyAt == 0 && !g.stop.closed)
+	g.tellReady()
+}
+
+// tellReady keeps the anchors from a node that would drop packets, as one with an old file does those of a new pool.
+func (g *Gateway) tellReady() {
+	behind := g.gossip != nil && !g.gossip.CaughtUp()
+	g.mesh.SetReady(!behind && !g.stranded && g.stop.unreadyAt == 0 && !g.stop.closed)
+}
+
+// noteAbsence has a node that has been paused or cut off catch up again, since pools open without it.
+func (g *Gateway) noteAbsence(now mono.Time) {
+	since := now.Sub(g.groundHeardAt)
+	if g.gossip == nil || since < gossip.PollEvery/10 {
+		return
+	}
+	if since > gossip.AwayAfter {
+		g.gossip.FallBehind()
+	}
+	heard := func(shard session.ShardID) bool { return g.mesh.Usable(now, g.mesh.Pick(now, shard, 0)) }
+	if slices.ContainsFunc(g.links.Topology.GroundShards, heard) {
+		g.groundHeardAt = now
+	}
 }
 
 // Counters adds the gateway's counts to others of the same names.
@@ -164,6 +188,8 @@ func (g handler) Message(now mono.Time, from session.NodeID, msg []byte) {
 func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
 	g.links.Now, g.loggedUpTo = now, min(now, g.counts.unloggedSince())
 	g.drops.Sample(g.recorder, now, g.Counters)
+	g.noteAbsence(now)
+	g.tellReady()
 	g.noteOutages(now)
 	g.resendVoice(now)
 	return min(g.phones.sweep(now, g.acknowledgeAgain), g.freeHeld(now), g.payDebts(now), g.counts.flush(now, g.phones.current), g.tellTalkers(now), g.reportCalls(now), g.gossip.Flush(now), g.links.Flush(), g.mesh.Flush(now))

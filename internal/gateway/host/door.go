@@ -170,7 +170,7 @@ func (d *door) Flush(now mono.Time) mono.Time {
 	d.followFiles()
 	way := d.health.way.Load()
 	d.SetLacks(way.Lacks)
-	d.SetStranded(way.Cause != nil || !d.peer.CaughtUp()) // with an old file it would drop the packets of a new pool
+	d.SetStranded(way.Cause != nil)
 	if now >= d.publishAt {
 		d.publishAt = now.Add(publishEvery)
 		t := d.loop.Totals()

@@ -24,6 +24,10 @@ const (
 	// PollEvery is the time between two polls. A gateway or an edge that has yet to catch up polls sooner, and so does a process that takes a document.
 	PollEvery  = time.Second
 	eagerEvery = PollEvery / 4
+	// AwayAfter is how long a gateway may be paused, or hear no ground node, before it must catch up again.
+	AwayAfter = 2 * PollEvery
+	// BehindFor is how long after the homes have a revision a gateway that nobody hears may lack it, and yet be ready.
+	BehindFor = AwayAfter + 2*PollEvery
 	// fetchPatience is how long a process waits for a document before it asks again, so that it is not sent a copy by every peer.
 	fetchPatience = 3 * time.Second
 	// heardFor is how long a peer's word of its file holds.
@@ -107,8 +111,15 @@ func sourcesOf(t *federation.Topology, self session.ShardID) []session.ShardID {
 // ErrNotCaughtUp is why a process is not ready until Peer.CaughtUp holds.
 var ErrNotCaughtUp = errors.New("it has yet to get the federation file in force from a ground node")
 
-// CaughtUp reports whether the process has, at some time, had all that a source had. Below level 4 no source says.
+// CaughtUp reports whether the process has, since it started or last came back, had all that a source had. Below level 4 no source says.
 func (p *Peer) CaughtUp() bool { return p.caughtUp || !p.state.Topology.AtLevel(level.V4) }
+
+// FallBehind ends CaughtUp, for a process that may have missed a revision.
+func (p *Peer) FallBehind() {
+	if p.caughtUp {
+		p.caughtUp, p.pollAt = false, 0
+	}
+}
 
 // Flush polls when that is due, and returns when to call it again.
 // A process that roams polls another source each time. Any other keeps to one while it answers, and so opens few links.

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/gossip"
 	"baton/internal/protocol/admin"
 )
 
@@ -168,13 +170,15 @@ func (r *Reshaper) awaitHomes(ctx context.Context) error {
 }
 
 // awaitGateways waits until every gateway node and edge that runs goes by the file in force.
+// A gateway node that nobody hears may only be paused or cut off. It is waited for until it knows that it must catch up.
 func (r *Reshaper) awaitGateways(ctx context.Context) error {
-	t := r.topology()
+	t, since := r.topology(), time.Now()
 	return await(ctx, r.Machine.Patience, r.Say, func() error {
 		h := r.askAboutGateways(ctx, t)
 		r.askAboutEdges(ctx, t, h)
 		for _, id := range t.Nodes() {
-			if h.up[id] && h.revision[id] < t.Revision {
+			mayReturn := h.joined[id] && t.Is(id.Core(), federation.Gateway) && time.Since(since) < gossip.BehindFor
+			if (h.up[id] || mayReturn) && h.revision[id] < t.Revision {
 				return fmt.Errorf("%s does not have revision %d yet", t.NodeName(id), t.Revision)
 			}
 		}

@@ -4,11 +4,13 @@ import (
 	"slices"
 	"testing"
 
+	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/network/gossip"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/signed"
 )
 
 // withTwoAddresses gives the first home one address at each anchor.
@@ -61,5 +63,45 @@ func TestAGatewayThatMissedANewPoolDropsNoCallWhenItIsBack(t *testing.T) {
 		for _, a := range phones {
 			s.requireNoSilence(a, nil, dropLimit)
 		}
+	})
+}
+
+// Bug 612.
+func TestAGatewayThatMissedANewPoolIsGivenNoneOfItsPackets(t *testing.T) {
+	l := withTwoAddresses()
+	l.spareGateway = true
+	stage(t, "until it has pulled the file", 3, l, func(s scene) {
+		s.published = &published{kept: map[session.NodeID]gossip.State{}}
+		s.restart(s.nodes...)
+		g := s.gateways[1]
+		s.restartGateway(g, true)
+		s.run(5 * second)
+		s.attached(planeA)
+		s.attached(planeA)
+		heal := s.afflict(slices.Concat(g.linksIn(), g.linksOut()), trouble{cuts: 1})
+		s.withheld = map[session.NodeID]bool{g.id: true}
+		s.reshape(func(f *federation.File) { federationtest.AddPool(f, ground, 32) })
+		text, _ := yamlfile.Encode(s.topology.File)
+		file, _ := signed.Sign(cheapSignature, signed.File, s.topology.Revision, text)
+		for _, n := range s.nodes {
+			n.life.takeDocument(file)
+		}
+		var phones []*subscriber
+		for range 8 {
+			phones = append(phones, s.attached(planeA))
+		}
+		s.run(gossip.BehindFor)
+
+		heal()
+		uses := func(n *node) bool {
+			return slices.ContainsFunc(n.status().Links, func(l admin.Link) bool { return l.Core == g.id.Core() && l.Hears(g.id) })
+		}
+		s.stepUntil(10*second, "an anchor would use it", func() bool { return slices.ContainsFunc(s.nodesOfShard(ground.Shard(0)), uses) })
+		s.require(s.recall(g.id).Topology.Revision == s.topology.Revision, "it is ready with its old file")
+		for _, a := range phones {
+			s.send(a, nil, flow{bytes: 100})
+		}
+		s.run(second)
+		s.requireEachPacketOnce()
 	})
 }
