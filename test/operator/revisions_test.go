@@ -100,11 +100,11 @@ func TestARevisionThatFoundNoMajorityLeavesNoSecondFile(t *testing.T) {
 	s.supervise("ground-1.0.2")
 	s.awaitRevision(s.topology().Nodes()[1:3], 0)
 	wish := s.wish(func(f *federation.File) { f.Lease *= 3 })
-	second.says(2, "ground-1.0 does not answer", "apply", "--no-start", wish) // two replicas that have restarted wait for the third
+	second.says(1, "has not taken the file", "apply", "--no-start", wish) // bug 621: the log of two restarted replicas waits for the third
+	s.goesBy("ground-1.0.1", "lease: 3m", true)
 	s.supervise("ground-1.0.0")
+	s.awaitRevision(s.topology().Nodes()[:3], 2)
 	s.allIsWell()
-	second.ok("pull")
-	second.ok("apply", "--no-start", wish)
 	for _, name := range []string{"ground-1.0.0", "ground-1.0.1", "ground-1.0.2"} {
 		s.goesBy(name, "lease: 3m", true)
 	}

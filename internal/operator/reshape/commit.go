@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"baton/internal/base/yamlfile"
@@ -58,8 +59,28 @@ func (r *Reshaper) commit(ctx context.Context, old, t *federation.Topology) (*fe
 	case r.Revokes && unnumbered.Digest() == old.WithRevoked(t.Credentials).Digest():
 		r.unnumbered = true
 		return &unnumbered, nil
+	case t.LayoutVersion() == old.LayoutVersion() && r.mostAnswer(ctx, old, old.GroundShards[0]):
+		return r.claimInstead(ctx, t)
 	}
 	return nil, fmt.Errorf("revision %d is not known to be written, since %s does not answer: %w", t.Revision, t.ShardName(t.GroundShards[0]), errNoQuorum)
+}
+
+// mostAnswer reports whether the APIs of a majority of a shard's replicas answer.
+func (r *Reshaper) mostAnswer(ctx context.Context, t *federation.Topology, shard session.ShardID) bool {
+	replicas := slices.DeleteFunc(reachable(t), func(id session.NodeID) bool { return id.Shard() != shard })
+	answers := slices.DeleteFunc(r.survey(ctx, replicas), func(text string) bool { return text == "" })
+	return 2*len(answers) > t.Replicas(shard)
+}
+
+// claimInstead is commit for a first shard whose majority runs and can log nothing, as two restarted replicas of three cannot.
+// The claims keep out other commands. A stalled log may yet commit an earlier command's file under t's revision, so t takes the next, and supersedes that.
+func (r *Reshaper) claimInstead(ctx context.Context, t *federation.Topology) (*federation.Topology, error) {
+	if err := r.claim(ctx, t); err != nil {
+		return nil, err
+	}
+	later := *t
+	later.Revision++
+	return &later, nil
 }
 
 // drafted reports whether t is a revision that this directory has committed, and then failed to save.
