@@ -35,6 +35,9 @@ func TestApplyGrowsAndShrinksUnderCalls(t *testing.T) {
 	s.says(2, "without a majority", "apply", "--without-majority", grown)
 	s.killedAgainAndAgain("apply", grown)
 	s.says(0, "Nothing to change.", "apply", grown)
+	s.says(2, "cannot be routed to a phone", "apply", "--check", s.wish(func(f *federation.File) { // bug 625
+		f.Cores[0].MorePools = append(f.Cores[0].MorePools, federation.Pool{First: netip.MustParseAddr("223.255.255.250"), Size: 14})
+	}))
 	if moves := s.moves("plane-1"); len(moves) != 1 || moves[0].Partial {
 		t.Errorf("the plane's shards have the moves %+v", moves)
 	}

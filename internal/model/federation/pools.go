@@ -33,6 +33,22 @@ func (t *Topology) CheckOutsidePools(nodes []session.NodeID) error {
 	return nil
 }
 
+// unroutable has the addresses that no router forwards to a host: "this network", loopback, link-local and multicast.
+var unroutable = []Pool{
+	{First: netip.MustParseAddr("0.0.0.1"), Size: 1<<24 - 1},
+	{First: netip.MustParseAddr("127.0.0.0"), Size: 1 << 24},
+	{First: netip.MustParseAddr("169.254.0.0"), Size: 1 << 16},
+	{First: netip.MustParseAddr("224.0.0.0"), Size: 1 << 28},
+}
+
+// CheckRoutable fails if a pool has an address at which no phone could be reached.
+func (p Pool) CheckRoutable() error {
+	if slices.ContainsFunc(unroutable, p.Overlaps) {
+		return fmt.Errorf("the %d addresses from %v include some that cannot be routed to a phone: those of 0.0.0.0/8, 127.0.0.0/8, 169.254.0.0/16 or 224.0.0.0/4", p.Size, p.First)
+	}
+	return nil
+}
+
 // Block returns the pool's addresses.
 func (p Pool) Block() Block { return Block{session.AddressOf(p.First), p.Size} }
 
