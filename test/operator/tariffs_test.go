@@ -2,6 +2,7 @@ package operator
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -70,4 +71,27 @@ func TestAMonthlyPlanIsUsedUpToppedUpRestoredAndDeleted(t *testing.T) {
 	s.ok("plan", "delete", "monthly")
 	s.says(2, "no such plan", "plan", "delete", "monthly")
 	s.says(2, "does not exist", "subscriber", "set-plan", s.imsi(0), "monthly")
+}
+
+// Bug 623.
+func TestNoImportCountsBytesThatExpireTwice(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	s.provision(1)
+	s.ok("subscriber", "set-balance", s.imsi(0), "5000")
+	export := func() string {
+		path := filepath.Join(t.TempDir(), "sims.csv")
+		must(t, os.WriteFile(path, []byte(s.ok("subscriber", "export")), 0o600))
+		return path
+	}
+	before := export()
+	s.ok("subscriber", "add-bundle", s.imsi(0), "1MB", "--days", "7", "--key", "order")
+	s.says(0, "1 unchanged", "subscriber", "import", before)
+
+	after := export()
+	s.ok("subscriber", "set-balance", s.imsi(0), "0")
+	s.ok("subscriber", "import", "--bar-and-balance", "replace", after)
+	if balance := s.subscriber(s.imsi(0)).BalanceBytes; balance != 1_005_000 {
+		t.Errorf("a balance of 1,005,000 bytes came back as %d", balance)
+	}
 }

@@ -28,15 +28,18 @@ func (sub *subscriber) forfeit(bytes uint64) {
 
 // expiring returns all that is left of them.
 func (s *State) expiring(sub *subscriber) uint64 {
-	bytes := sub.monthBytes
-	for _, b := range s.desk.bundles.of[sub.imsi] {
-		bytes += b.Bytes
-	}
-	return bytes
+	left := admin.Allowances{MonthBytes: sub.monthBytes, Bundles: s.desk.bundles.of[sub.imsi]}
+	return left.Bytes()
+}
+
+// hasBalance reports whether a subscriber's balance is so many bytes, either as it is shown or as it is set, which is without those that expire.
+func (s *State) hasBalance(sub *subscriber, bytes uint64) bool {
+	shown := uint64(max(sub.balance(), 0))
+	return bytes == shown || bytes == shown-min(shown, s.expiring(sub))
 }
 
 func (s *State) allowances(sub *subscriber) admin.Allowances {
-	return admin.Allowances{Month: sub.month, MonthBytes: sub.monthBytes, Bundles: slices.Clone(s.desk.bundles.of[sub.imsi])}
+	return admin.Allowances{Month: sub.month, MonthSize: sub.monthSize, MonthBytes: sub.monthBytes, Bundles: slices.Clone(s.desk.bundles.of[sub.imsi])}
 }
 
 // pastAllowance reports whether a subscriber's plan slows it now. One that has yet to get its first month is not.

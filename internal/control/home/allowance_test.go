@@ -87,3 +87,56 @@ func TestAPostpaidSubscriberIsSlowedWhileItHasNothingLeft(t *testing.T) {
 		f.require(told.Service.RateBitsPerS == step.want, "after step %d its core has %+v", i, told)
 	}
 }
+
+// Bug 622. The subscriber has had month 5, and the plan's day has since been put off.
+func TestARestoreRenewsNobodyWhoHasTheComingMonth(t *testing.T) {
+	f := newFixture(t)
+	f.sell(session.Tariff{AllowanceBytes: 1000})
+	saved := admin.Saved{Allowances: admin.Allowances{Month: 5, MonthSize: 1000, MonthBytes: 30}}
+	saved.IMSI, saved.Plan = imsi, admin.DefaultPlan
+	saved.IMSI[9]++
+	f.require(f.load(&saved) == admin.Created, "it was not loaded")
+	_, sub := f.find(saved.IMSI)
+	for month, want := range []uint64{30, 30, 1000} {
+		f.beginMonth(session.Month(4 + month))
+		f.Chore(&Chore{})
+		f.require(sub.monthBytes == want, "in month %d it has %d bytes, want %d", 4+month, sub.monthBytes, want)
+	}
+}
+
+// Bug 624.
+func TestThresholdsGoByTheAllowanceThatWasGiven(t *testing.T) {
+	for _, next := range []uint64{100, 10_000} {
+		f := newFixture(t)
+		f.attach(self)
+		tariff := session.Tariff{AllowanceBytes: 1000}
+		tariff.NotifyAt[0] = 80
+		f.sell(tariff)
+		f.beginMonth(1)
+		f.use(799)
+		tariff.AllowanceBytes = next
+		f.sell(tariff)
+		f.use(1)
+		got := f.Notices().Notices
+		f.require(len(got) == 1 && got[0].LeftBytes == 200, "with %d bytes from the next month on, it made %+v", next, got)
+	}
+}
+
+// Bug 626.
+func TestAPrepaidAllowanceIsUsedUpWhenNoFullPacketFits(t *testing.T) {
+	f := newFixture(t)
+	f.attach(self)
+	tariff := session.Tariff{AllowanceBytes: 10_000}
+	tariff.NotifyAt[0] = 100
+	f.sell(tariff)
+	f.beginMonth(1)
+	f.reach(1)
+	f.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance}, 0)
+	for _, step := range []struct {
+		bytes   uint64
+		notices int
+	}{{10_000 - session.MTU, 0}, {1200, 1}, {100, 1}} {
+		f.use(step.bytes)
+		f.require(len(f.Notices().Notices) == step.notices, "with %d bytes left it has made %+v", f.sub().monthBytes, f.Notices())
+	}
+}

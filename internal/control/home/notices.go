@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
@@ -29,7 +30,11 @@ func (s *State) notifyOfAllowance(sub *subscriber, bytes uint64) {
 		if percent == 0 {
 			return
 		}
-		if mark := tariff.AllowanceBytes * uint64(100-percent) / 100; left <= mark && mark < sub.monthBytes {
+		mark := sub.monthSize * uint64(100-percent) / 100
+		if percent == 100 && sub.prepaid && sub.monthSize >= session.MTU {
+			mark = session.MTU - 1 // it stops at the last packet that fits, and may never use the rest
+		}
+		if left <= mark && mark < sub.monthBytes {
 			s.notify(sub, percent, left)
 		}
 	}

@@ -91,7 +91,7 @@ func (s *State) Provision(in *admin.Subscriber, unixMs int64) admin.Result {
 	if sub == nil {
 		return s.Put(in)
 	}
-	keys, changes := sub.keys(), sub.standingChanges(in)
+	keys, changes := sub.keys(), s.standingChanges(sub, in)
 	switch {
 	case !s.old && !in.KeepKeys && keys != (aka.Keys{K: in.K, OPc: in.OPc}) && !in.Terms.Has(admin.ReplaceKeys):
 		return admin.Result{Outcome: admin.OtherKeys, Version: sub.version}
@@ -112,7 +112,7 @@ func (s *State) Provision(in *admin.Subscriber, unixMs int64) admin.Result {
 }
 
 // standingChanges returns what would give a subscriber the bar, the way of paying and the balance that a request gives.
-func (sub *subscriber) standingChanges(in *admin.Subscriber) (changes []admin.Change) {
+func (s *State) standingChanges(sub *subscriber, in *admin.Subscriber) (changes []admin.Change) {
 	switch {
 	case !in.Terms.Has(admin.GivesBar) || in.Barred == sub.barred:
 	case in.Barred:
@@ -120,7 +120,7 @@ func (sub *subscriber) standingChanges(in *admin.Subscriber) (changes []admin.Ch
 	default:
 		changes = append(changes, admin.Change{Action: admin.Unbar})
 	}
-	otherBalance := in.Terms.Has(admin.GivesBalance) && in.BalanceBytes != uint64(max(sub.balance(), 0))
+	otherBalance := in.Terms.Has(admin.GivesBalance) && !s.hasBalance(sub, in.BalanceBytes)
 	switch {
 	case !in.Terms.Has(admin.GivesPayment):
 	case in.Prepaid && (!sub.prepaid || otherBalance):
@@ -304,7 +304,7 @@ func (s *State) remove(sub *subscriber, unixMs int64) {
 	s.subscribers.renumbered(sub.msisdn, session.MSISDN{})
 	sub.deleted, sub.k, sub.opc, sub.msisdn, sub.anchor = true, [16]byte{}, [16]byte{}, session.MSISDN{}, 0
 	s.deleted++
-	sub.month, sub.monthBytes = 0, 0
+	sub.month, sub.monthSize, sub.monthBytes = 0, 0, 0
 	s.desk.bundles.draw(sub.imsi, math.MaxUint64)
 	s.doom(sub, unixMs)
 }

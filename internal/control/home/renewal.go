@@ -68,6 +68,12 @@ func (ms months) present() session.Month {
 	return ms[len(ms)-1]
 }
 
+// covers reports whether a subscriber that last got the allowance of a month is due no other.
+// A restored plan whose day was put off begins with the month before the one that its subscribers already have.
+func (ms months) covers(m session.Month) bool {
+	return m == ms.present() || len(ms) == 1 && m == ms[0]+1
+}
+
 // mayBegin is false for a month that has been begun, or is from before all that have.
 func (ms months) mayBegin(m session.Month) bool {
 	return len(ms) == 0 || !slices.Contains(ms, m) && m > slices.Min(ms)
@@ -106,7 +112,7 @@ func (s *State) renewSome() {
 
 func (s *State) renewIfDue(row Row) bool {
 	sub := s.subscribers.at(row)
-	if sub.month == s.desk.renewals.of(int(sub.plan)).present() || sub.deleted {
+	if s.desk.renewals.of(int(sub.plan)).covers(sub.month) || sub.deleted {
 		return false
 	}
 	before := s.profile(sub)
@@ -118,9 +124,10 @@ func (s *State) renewIfDue(row Row) bool {
 // grantMonth replaces what is left of a subscriber's allowance with all of its plan's. Its caller sees to the profile.
 func (s *State) grantMonth(sub *subscriber) {
 	sub.forfeit(sub.monthBytes)
-	sub.month, sub.monthBytes = s.desk.renewals.of(int(sub.plan)).present(), 0
+	sub.month, sub.monthSize, sub.monthBytes = s.desk.renewals.of(int(sub.plan)).present(), 0, 0
 	if sub.month != 0 {
-		sub.monthBytes = s.plans[sub.plan].Tariff.AllowanceBytes
+		sub.monthSize = s.plans[sub.plan].Tariff.AllowanceBytes
+		sub.monthBytes = sub.monthSize
 		sub.credit(sub.monthBytes)
 		s.note(sub, event.Event{Kind: event.Renewed, Bytes: sub.monthBytes})
 	}

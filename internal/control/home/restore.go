@@ -62,7 +62,7 @@ func (s *State) load(in *admin.Saved) admin.Outcome {
 		sub.version++
 		s.newCredit(sub, sub.version, in.BalanceBytes)
 		sub.spent, sub.earlier = in.DebtBytes, in.DebtBytes
-		sub.month, sub.monthBytes = in.Allowances.Month, in.Allowances.MonthBytes
+		sub.month, sub.monthSize, sub.monthBytes = in.Allowances.Month, in.Allowances.MonthSize, in.Allowances.MonthBytes
 		for _, b := range in.Allowances.Bundles {
 			s.desk.bundles.add(sub.imsi, b)
 		}

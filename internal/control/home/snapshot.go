@@ -121,6 +121,7 @@ func (sub *subscriber) code(c *wire.Codec) {
 	wire.Int(c, &sub.latest)
 	if c.Since(4) {
 		wire.Int(c, &sub.month)
+		wire.Int(c, &sub.monthSize)
 		wire.Int(c, &sub.monthBytes)
 	}
 }

@@ -44,7 +44,8 @@ type subscriber struct {
 	creditVersion session.Version
 	fixed         session.Address
 	sqn           uint64
-	monthBytes    uint64 // what is left of that allowance
+	monthSize     uint64 // of that allowance
+	monthBytes    uint64 // what is left of it
 	allowance     uint64
 	spent         uint64 // billed
 	own           uint64 // of that, to its live session

@@ -150,7 +150,7 @@ func cellsOf(t *federation.Topology, s *model.Provisioned, prefixes bool) []stri
 		anchor = c.Name
 	}
 	if s.Prepaid {
-		balance = strconv.FormatUint(s.BalanceBytes, 10)
+		balance = strconv.FormatUint(s.BalanceBytes-min(s.BalanceBytes, s.Allowances.Bytes()), 10) // an import puts those on top again
 	}
 	if s.FixedAddress != 0 {
 		address = s.FixedAddress.String()
