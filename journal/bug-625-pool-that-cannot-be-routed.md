@@ -4,4 +4,4 @@
 
 **Fix.** `apply` refuses new addresses in 0.0.0.0/8, and loopback, link-local and multicast ones. Loading a file does not check this, so a federation that has such a pool still starts. `init` does not check it either.
 
-**Test.** A step of the test of growth in `test/operator/growth_test.go`.
+**Test.** A step of `TestApplyGrowsAndShrinksUnderCalls`.
