@@ -3,9 +3,10 @@ package tun
 import (
 	"bytes"
 	"encoding/binary"
-	"math/bits"
 
 	"golang.org/x/sys/unix"
+
+	"baton/internal/base/checksum"
 )
 
 // A TCP stream crosses the interface in packets of up to 64 KiB, which saves most of the kernel's work. This file cuts
@@ -35,37 +36,15 @@ const (
 
 var be, native = binary.BigEndian, binary.NativeEndian
 
-// Sum adds bytes to a checksum of RFC 1071, and folds it.
-func Sum(b []byte, total uint64) uint16 {
-	var carry uint64
-	for ; len(b) >= 32; b = b[32:] {
-		total, carry = bits.Add64(total, be.Uint64(b), carry)
-		total, carry = bits.Add64(total, be.Uint64(b[8:]), carry)
-		total, carry = bits.Add64(total, be.Uint64(b[16:]), carry)
-		total, carry = bits.Add64(total, be.Uint64(b[24:]), carry)
-	}
-	total = total>>32 + total&0xffffffff + carry
-	for ; len(b) >= 2; b = b[2:] {
-		total += uint64(be.Uint16(b))
-	}
-	if len(b) == 1 {
-		total += uint64(b[0]) << 8
-	}
-	for total > 0xffff {
-		total = total>>16 + total&0xffff
-	}
-	return uint16(total)
-}
-
 // pseudoSum is the part of a TCP checksum that comes from the IP header.
 func pseudoSum(ip []byte, tcpBytes int) uint16 {
-	return Sum(ip[addressesAt:ipHeader], uint64(tcpProtocol+tcpBytes))
+	return checksum.Sum(ip[addressesAt:ipHeader], uint64(tcpProtocol+tcpBytes))
 }
 
 func setLength(header []byte, total int) {
 	be.PutUint16(header[lengthAt:], uint16(total))
 	be.PutUint16(header[ipSumAt:], 0)
-	be.PutUint16(header[ipSumAt:], ^Sum(header, 0))
+	be.PutUint16(header[ipSumAt:], ^checksum.Sum(header, 0))
 }
 
 // cut adds what the kernel has given to a batch, as whole packets with their checksums. It reports whether it made sense.
@@ -83,11 +62,11 @@ func cut(into *packets, offered []byte) bool {
 		if at+2 > len(ip) {
 			return false
 		}
-		checksum := ^Sum(ip[start:], 0)
-		if checksum == 0 {
-			checksum = 0xffff // to UDP, zero means none
+		sum := ^checksum.Sum(ip[start:], 0)
+		if sum == 0 {
+			sum = 0xffff // to UDP, zero means none
 		}
-		be.PutUint16(ip[at:], checksum)
+		be.PutUint16(ip[at:], sum)
 	}
 	into.add(ip, nil)
 	return true
@@ -115,7 +94,7 @@ func cutTCP(into *packets, ip []byte, size int) bool {
 			tcp[flagsAt] &^= fin | psh
 		}
 		be.PutUint16(tcp[sumAt:], 0)
-		be.PutUint16(tcp[sumAt:], ^Sum(tcp, uint64(pseudoSum(segment, len(tcp)))))
+		be.PutUint16(tcp[sumAt:], ^checksum.Sum(tcp, uint64(pseudoSum(segment, len(tcp)))))
 	}
 	return true
 }
@@ -130,7 +109,7 @@ func plainSegment(ip []byte) (headers int) {
 	tcp := ip[ipHeader:]
 	headers = ipHeader + int(tcp[dataAt]>>4)*4
 	if headers < ipHeader+tcpHeader || headers >= len(ip) || tcp[flagsAt]&^psh != ack ||
-		Sum(ip[:ipHeader], 0) != 0xffff || Sum(tcp, uint64(pseudoSum(ip, len(tcp)))) != 0xffff {
+		checksum.Sum(ip[:ipHeader], 0) != 0xffff || checksum.Sum(tcp, uint64(pseudoSum(ip, len(tcp)))) != 0xffff {
 		return 0
 	}
 	return headers

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/checksum"
 	"baton/internal/base/mono"
 	"baton/internal/gateway/egress"
 	"baton/internal/model/federation/federationtest"
@@ -119,7 +120,7 @@ func datagram(from netip.Addr, to string, port uint16) session.Packet {
 	ip := make([]byte, 100)
 	copy(ip, []byte{0x45, 0, 0, 100, 0, 1, 0, 0, 64, 17})
 	copy(ip[12:], append(from.AsSlice(), netip.MustParseAddr(to).AsSlice()...))
-	binary.BigEndian.PutUint16(ip[10:], ^tun.Sum(ip[:20], 0))
+	binary.BigEndian.PutUint16(ip[10:], ^checksum.Sum(ip[:20], 0))
 	for i, field := range []uint16{4000, port, 80} {
 		binary.BigEndian.PutUint16(ip[20+2*i:], field)
 	}

@@ -3,8 +3,8 @@ package egress
 import (
 	"golang.org/x/sys/unix"
 
+	"baton/internal/base/checksum"
 	"baton/internal/model/session"
-	"baton/internal/tun"
 )
 
 const (
@@ -80,7 +80,7 @@ func probeFor(ip []byte, id uint16) []byte {
 		be.PutUint16(rest[udpLengthAt:], udpHeaderBytes)
 		be.PutUint16(rest[udpSumAt:], 0) // which means none
 	case p[protocolAt] == unix.IPPROTO_TCP && len(rest) >= tcpHeaderBytes:
-		seal(rest, tcpSumAt, tun.Sum(p[addressesAt:ipHeaderBytes], uint64(unix.IPPROTO_TCP+len(rest))))
+		seal(rest, tcpSumAt, checksum.Sum(p[addressesAt:ipHeaderBytes], uint64(unix.IPPROTO_TCP+len(rest))))
 	case p[protocolAt] == unix.IPPROTO_ICMP && len(rest) >= icmpHeaderBytes:
 		seal(rest, icmpSumAt, 0)
 	}
@@ -90,7 +90,7 @@ func probeFor(ip []byte, id uint16) []byte {
 // seal writes the checksum of some bytes, and of a pseudo-header's sum, into them.
 func seal(b []byte, at int, pseudo uint16) {
 	be.PutUint16(b[at:], 0)
-	be.PutUint16(b[at:], ^tun.Sum(b, uint64(pseudo)))
+	be.PutUint16(b[at:], ^checksum.Sum(b, uint64(pseudo)))
 }
 
 // AnswersProbe reports whether a packet from the interface is the kernel's refusal of a probe. No phone has asked for it, or may pay for it.

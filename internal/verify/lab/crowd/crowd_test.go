@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/checksum"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/model/session"
@@ -319,7 +320,7 @@ func TestACrowdEndsWithItsRunner(t *testing.T) {
 
 func TestChecksums(t *testing.T) {
 	// The worked example of RFC 1071, section 3.
-	if got := sum(0, []byte{0x00, 0x01, 0xf2, 0x03, 0xf4, 0xf5, 0xf6, 0xf7}); got != 0xddf2 {
+	if got := checksum.Sum([]byte{0x00, 0x01, 0xf2, 0x03, 0xf4, 0xf5, 0xf6, 0xf7}, 0); got != 0xddf2 {
 		t.Errorf("the sum is %#x", got)
 	}
 	plain := func(b []byte) (total uint32) {

@@ -2,8 +2,8 @@ package crowd
 
 import (
 	"encoding/binary"
-	"math/bits"
 
+	"baton/internal/base/checksum"
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/verify/lab/history"
@@ -76,9 +76,9 @@ func (s *stationery) write(p *packet) []byte {
 	rest := put(ipBytes, port<<16|port, uint32(p.size-ipBytes)<<16) + put(headerBytes, p.crowd, uint32(p.from)) + put(headerBytes+8, uint32(p.to), p.seq) +
 		put(headerBytes+16, uint32(p.epoch), uint32(p.version)) + put(headerBytes+24, uint32(p.due>>32), uint32(p.due)) + uint64(p.stream)
 	be.PutUint32(s[headerBytes+32:], p.stream)
-	be.PutUint16(s[10:], ^sum(front+addresses, nil))
+	be.PutUint16(s[10:], ^checksum.Sum(nil, front+addresses))
 	ip := s[:p.size]
-	check := ^sum(addresses+rest+uint64(udpNumber+p.size-ipBytes), ip[headerBytes+noteBytes:])
+	check := ^checksum.Sum(ip[headerBytes+noteBytes:], addresses+rest+uint64(udpNumber+p.size-ipBytes))
 	if check == 0 {
 		check = 0xffff // RFC 768 keeps zero for "no checksum"
 	}
@@ -89,7 +89,7 @@ func (s *stationery) write(p *packet) []byte {
 // read fills p, and reports whether ip is whole and both its checksums are right.
 func (p *packet) read(ip []byte) bool {
 	if len(ip) < headerBytes+noteBytes || ip[0] != 0x45 || ip[9] != udpNumber || int(be.Uint16(ip[2:])) != len(ip) ||
-		sum(0, ip[:ipBytes]) != 0xffff || udpSum(ip) != 0xffff {
+		checksum.Sum(ip[:ipBytes], 0) != 0xffff || udpSum(ip) != 0xffff {
 		return false
 	}
 	n := ip[headerBytes : headerBytes+noteBytes]
@@ -103,22 +103,4 @@ func (p *packet) read(ip []byte) bool {
 }
 
 // udpSum covers the pseudo-header, whose addresses lie just before the datagram, and the datagram.
-func udpSum(ip []byte) uint16 { return sum(uint64(udpNumber+len(ip)-ipBytes), ip[12:]) }
-
-// sum is the ones' complement sum of RFC 1071.
-func sum(total uint64, b []byte) uint16 {
-	var carry uint64
-	for ; len(b) >= 8; b = b[8:] {
-		total, carry = bits.Add64(total, be.Uint64(b), carry)
-	}
-	var tail uint64
-	for i, x := range b {
-		tail |= uint64(x) << (56 - 8*i)
-	}
-	total, carry = bits.Add64(total, tail, carry)
-	total = total>>32 + total&0xffffffff + carry
-	for total > 0xffff {
-		total = total>>16 + total&0xffff
-	}
-	return uint16(total)
-}
+func udpSum(ip []byte) uint16 { return checksum.Sum(ip[12:], uint64(udpNumber+len(ip)-ipBytes)) }
