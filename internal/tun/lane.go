@@ -14,7 +14,7 @@ import (
 // One read of a queue takes up to readPackets, or readBytes. The rest wait in the kernel, which drops and counts what does not fit.
 const (
 	readPackets = 1024
-	readBytes   = 512 << 10
+	readBytes   = 192 << 10
 )
 
 // lane is the part of a TUN interface that one goroutine works. A phone has one, with one queue. A gateway's

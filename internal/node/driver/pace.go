@@ -18,7 +18,9 @@ const (
 	longestTurnAt = 400_000
 	lengthening   = 3
 	// Packets of bulkBytes fill their datagrams without waiting. A longer turn would only slow TCP.
-	bulkBytes = 600
+	// Their turn lasts until bulkPerTurn have come, which fill the kernel's runs.
+	bulkBytes   = 600
+	bulkPerTurn = 64 << 10
 	// A loop is pressed while it works for over pressedPercent of its time: a sibling's death would add half to that, and a collection
 	// slows it too. With fewer packets a second than pressedFrom it has only been kept from its processor, or has no calls to keep waiting.
 	pressedPercent = 50
@@ -49,7 +51,7 @@ func (p *pace) count(now mono.Time, packets, bytes int, worked time.Duration) {
 	wanted := max(min(busyTurn*perS/busyAt, busyTurn), min(longestTurn*perS/longestTurnAt, longestTurn))
 	p.turn = max(p.least, min(wanted, lengthening*p.least))
 	if p.bytes > p.packets*bulkBytes {
-		p.turn = p.least
+		p.turn = min(p.least, window*bulkPerTurn/time.Duration(p.bytes))
 	}
 	p.percent += (100*p.worked/window - p.percent) / 4
 	p.pressed.Store(p.percent > pressedPercent && perS >= pressedFrom)

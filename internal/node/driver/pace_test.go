@@ -19,7 +19,8 @@ func TestTurnsLengthenAndCollectionsWaitWithTheLoad(t *testing.T) {
 		"a storm":                  {bundle: ms, works: ms / 4, packets: 150, ofSize: 100, turn: 2 * ms},
 		"a survivor":               {bundle: ms, works: 3 * ms / 4, packets: 450, ofSize: 100, turn: 3 * ms, pressed: true},
 		"a short bundle":           {bundle: ms / 4, packets: 450, ofSize: 100, turn: 3 * ms / 4},
-		"a download":               {bundle: ms, packets: 150, ofSize: 1400, turn: ms},
+		"a download":               {bundle: ms, packets: 40, ofSize: 1400, turn: ms},
+		"a fast download":          {bundle: ms, packets: 256, ofSize: 1024, turn: ms / 4},
 		"kept from its processors": {bundle: ms, works: ms, packets: 2, ofSize: 100, turn: ms},
 	} {
 		p := pace{least: c.bundle}
