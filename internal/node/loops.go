@@ -16,39 +16,42 @@ func (n *Node) runPackets(loop flight.Loop) {
 }
 
 // runControl gives the control loop its turns, until the node stops or fails.
-func (n *Node) runControl() error {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
+func (n *Node) runControl() (err error) {
+	var next mono.Time
 	var written []uint64
 	for !n.stopping.Load() {
-		written = written[:0]
-		select {
-		case done := <-n.disk.Done():
-			if done.Err != nil {
-				return done.Err
-			}
-			written = append(written, done.ID)
-		case <-n.controlWake:
-		case <-timer.C:
+		n.controlBell.Wait(next.Sub(mono.Now()))
+		written, err = n.takeWritten(written[:0])
+		if err != nil {
+			return err
 		}
-		next, err := n.driver.Control.Turn(written...)
+		next, err = n.driver.Control.Turn(written...)
 		if err != nil {
 			return err
 		}
 		for n.driver.Congested() && !n.stopping.Load() {
 			time.Sleep(time.Millisecond)
 		}
-		timer.Reset(next.Sub(mono.Now()))
 	}
 	return nil
 }
 
-func (n *Node) wakeControl() {
-	select {
-	case n.controlWake <- struct{}{}:
-	default:
+// takeWritten appends the writes that the disk has completed, or returns its failure.
+func (n *Node) takeWritten(written []uint64) ([]uint64, error) {
+	for {
+		select {
+		case done := <-n.disk.Done():
+			if done.Err != nil {
+				return nil, done.Err
+			}
+			written = append(written, done.ID)
+		default:
+			return written, nil
+		}
 	}
 }
+
+func (n *Node) wakeControl() { n.controlBell.Ring() }
 
 // Pressed reports whether the node has little time to spare from its packets.
 func (n *Node) Pressed() bool { return n.driver.Pressed() }

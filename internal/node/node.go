@@ -70,7 +70,7 @@ type Node struct {
 	tokens *TokenRelay
 
 	loops       sync.WaitGroup
-	controlWake chan struct{}
+	controlBell cpu.Bell
 	stopping    atomic.Bool
 	stopped     chan struct{} // closed when the control loop has ended
 	failure     error         // why it ended by itself
@@ -91,7 +91,8 @@ func Start(o Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{self: self, socket: o.Socket, disk: disk, serial: o.Credentials.Serial, controlWake: make(chan struct{}, 1), stopped: make(chan struct{})}
+	n := &Node{self: self, socket: o.Socket, disk: disk, serial: o.Credentials.Serial, stopped: make(chan struct{})}
+	disk.Announce(n.wakeControl)
 	n.topology.Store(o.Topology)
 	recalled := gossip.Recall(o.Topology, o.DataDir, o.Credentials.VerifyFile)
 	n.files, n.tokens = newFiles(n, &o, recalled), tokens

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,8 @@ type Completion struct {
 
 // Store is a replica.Disk. Its queues are bounded by the replica that feeds it.
 type Store struct {
+	announce atomic.Pointer[func()]
+
 	fs  vfs.FS
 	dir string
 	db  *pebble.DB
@@ -140,6 +143,9 @@ func (s *Store) Write(w replica.Write) {
 // write may go unreported when a later one is.
 func (s *Store) Done() <-chan Completion { return s.done }
 
+// Announce has f called whenever Done has one more completion.
+func (s *Store) Announce(f func()) { s.announce.Store(&f) }
+
 // Close drops the writes that have not begun, and returns the disk's failure if
 // there was one. After a failure Pebble is halted, and its files stay open
 // until the process exits.
@@ -195,6 +201,9 @@ func (s *Store) fail(cause error) {
 func (s *Store) report(c Completion) {
 	select {
 	case s.done <- c:
+		if announce := s.announce.Load(); announce != nil {
+			(*announce)()
+		}
 	case <-s.closing:
 	}
 }
