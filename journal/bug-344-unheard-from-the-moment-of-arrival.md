@@ -19,5 +19,15 @@
 
 **Test.** `TestAPhoneThatResumesAndIsThenNotHeardTakesNoFurtherSecond`.
 
-**What is left is an open bug.** One of 8,000 seeds with reshapes met it: 1.04 s lay between the first and the last unbilled packet, and the promise names no such 300 ms.
+**What was left was a bug too.** One of 8,000 seeds with reshapes met it: 1.04 s lay between the first and the last unbilled packet, and the promise names no such 300 ms.
 `TestAPhoneThatIsUnheardBeforeAndAfterAMoveTakesNoFurtherSecond` plays it. To mend it with no wait for a call, the request that wakes a grant would have to carry the phone's counts.
+
+## The rest
+
+The grace of 200 ms is gone. During a spell, a report goes in the same datagram as each Activate with which a phone asks to be served. A replica that has heard the request then has the counts,
+so "I hear you" is true from its first word, and no call waits. That needs no new format: a report behind a ticket was always taken. A request with no ticket may meet a dormant grant, which takes no report.
+After one of those, "I hear you" counts for nothing in the first 150 ms.
+
+Putting the counts inside Activate would have saved a record's 20 bytes, for a second copy of a report's format and a level to gate it on.
+
+It costs a moving call one report to each replica. `TestAPhoneThatIsUnheardBeforeAndAfterAMoveTakesNoFurtherSecond` now has to pass.

@@ -76,7 +76,7 @@ With 1,024 packets read from the gNBs in a turn, one run dropped all 2,625 calls
 
 I also had a late edge tell the others, through the mesh's level, to hold back their idle moves. The storm took 13.5 s against 9.3, and the gap's p99.9 was 102 ms. I took it out.
 
-## Open: an idle UE out of reach in bad-day
+## An idle UE out of reach in bad-day
 
 With `access: nr`, `stale-staging` exits 0. `bad-day` does not, in its one run with the whole checker:
 
@@ -92,5 +92,5 @@ It drops 2 of 2,625 calls, and breaks `revocation` in 1 of 5,140 cases. This is 
 | 30, 33 and 36 s | Data for it is lost, and it answers no page |
 | 38.910 s | It moves to `plane-4`. The plan takes effect, and it is paged. |
 
-The cause is not found. My guess is that only the dead leader knew where the session had arrived, and an idle session says nothing for 5 minutes.
+[Bug 534](bug-534-arrival-that-one-replica-knew.md) has the cause and the fix. My guess was that only the dead leader knew where the session had arrived, and an idle session says nothing for 5 minutes.
 If so, the UE would have been out of reach for that long without the next move. The first step is a simulated kill of the target's leader at each millisecond around an idle arrival.

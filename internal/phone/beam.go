@@ -166,7 +166,7 @@ func (p *phone) setEpoch(e session.Epoch, c radio.Cipher) {
 		p.relayed.turn()
 	}
 	p.epoch, p.fence, p.cipher, p.counter, p.streams = e, e, c, 0, replayGuards{}
-	p.spell.by, p.spell.waiting = 0, nil // the spell goes on: its request for that epoch had no counts
+	p.spell.by, p.spell.waiting, p.spell.unwoken = 0, nil, false // the spell goes on until the new core has a report
 }
 
 func (b *Beam) path(to session.NodeID) radio.Path {
@@ -233,7 +233,7 @@ func (b *Beam) step(p *phone) {
 // stepServed takes each part's step, for as long as the phone stays with its core.
 func (b *Beam) stepServed(p *phone) {
 	b.stepTrial(p)
-	for _, step := range [...]func(*Beam, *phone){(*Beam).stepTicket, (*Beam).stepContact, (*Beam).stepTransfer, (*Beam).stepUsage, (*Beam).stepOutlays, (*Beam).stepReport, (*Beam).stepTroubles} {
+	for _, step := range [...]func(*Beam, *phone){(*Beam).stepTicket, (*Beam).stepContact, (*Beam).stepLogging, (*Beam).stepTransfer, (*Beam).stepUsage, (*Beam).stepOutlays, (*Beam).stepReport, (*Beam).stepTroubles} {
 		if p.state != served || p.away != 0 {
 			return
 		}

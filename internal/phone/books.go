@@ -218,18 +218,28 @@ func (b *Beam) reportOvertaken(p *phone) {
 
 // report sends the phone's counts to its legs, and to any other replica that is named.
 func (b *Beam) report(p *phone, others ...session.NodeID) {
+	to := append(make([]session.NodeID, 0, 3), p.node)
+	if p.second() != p.node { // so that a phone and one replica may both be lost
+		to = append(to, p.second())
+	}
+	for _, node := range others {
+		if !slices.Contains(to, node) {
+			to = append(to, node)
+		}
+	}
+	b.reportTo(p, to)
+}
+
+func (b *Beam) reportTo(p *phone, replicas []session.NodeID) {
 	b.settle()
 	counts := p.nextReport()
 	m := radio.Report{Number: p.reports, Overdue: b.overdue(p), Spent: p.credit.Spent, Open: p.openUplink(), Counts: counts, Taken: b.taken(p, frame.Voice)}
 	p.refunded = false
-	to := append(make([]session.NodeID, 0, 3), p.node, p.second()) // so that a phone and one replica may both be lost
-	for i, node := range append(to, others...) {
-		if i == 0 || node != p.node {
-			if p.acknowledges() {
-				b.acknowledge(p, node, &m)
-			}
-			b.signal(p, node, &m)
+	for _, node := range replicas {
+		if p.acknowledges() {
+			b.acknowledge(p, node, &m)
 		}
+		b.signal(p, node, &m)
 	}
 	p.unreported, p.spell.sinceReport, p.reportAt, p.reportedAt = unreported{}, 0, 0, b.now
 	switch {

@@ -21,7 +21,7 @@ var staysBehind = []string{
 	"phone.contact", "phone.legs", "phone.alarms", "phone.retryAt", "phone.tries", "flows.listenAt", "flows.strandedAt", "flows.saidMutedAt",
 	"books.reportAt", "books.reportedAt", "books.spell", "books.unreported", "books.savedBy", "books.turnedAt", "books.late", "count.reportedIn",
 	"transfer.ticket", "transfer.trial", "transfer.visit", "transfer.askAt", "transfer.giveUpAt", "transfer.asks", "transfer.unwelcome",
-	"transfer.leftAt", "transfer.preparedAt", "transfer.fledFrom", "transfer.offerTakes", "transfer.arrivedAt", "transfer.askedToLeave",
+	"transfer.leftAt", "transfer.preparedAt", "transfer.fledFrom", "transfer.offerTakes", "transfer.arrivedAt", "transfer.confirmAt", "transfer.askedToLeave",
 	"transfer.renounced", "transfer.doubts", "transfer.farewell", "transfer.surrendered", "sent.refused", "recent.oldest",
 	// Or to one edge.
 	"relayed.challenge", "relayed.handover", "relayed.kept", "relayed.adopted", "relayed.checkpointed", "keyring.next", "keyring.least", "keyring.balance", "keyring.nextSecret", "keyring.request", "keyring.requests", "keyring.askAt",

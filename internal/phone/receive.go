@@ -239,6 +239,7 @@ func (b *Beam) takeStatus(p *phone, from Stamp, m *radio.Status, newEpoch bool) 
 		b.emit(p, Event{Kind: Told, Stamp: from, Barred: barred, NoCredit: noCredit})
 	}
 	if p.state == served && p.away == 0 {
+		b.noteLogging(p, m.Want)
 		b.doAsAsked(p, from.Node, m)
 	}
 }

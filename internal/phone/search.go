@@ -169,11 +169,8 @@ func (b *Beam) askToResume(p *phone) {
 		p.attempt, p.attemptAt, p.renewals = p.attempt+1, b.now, min(p.renewals+1, answerableAttempts)
 	}
 	inCall, atOwn := p.inCall(b.now), p.node.Shard() == p.servedBy && p.mayReturn()
-	switch { // its own core may be back
-	case atOwn && inCall:
-		b.signalAll(p, b.activation(p))
-	case atOwn:
-		b.signal(p, p.node, b.activation(p))
+	if atOwn { // its own core may be back
+		b.askForService(p, inCall)
 	}
 	b.sendResume(p, inCall)
 	b.askSecretIfOverdue(p)

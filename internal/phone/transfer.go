@@ -31,6 +31,7 @@ type transfer struct {
 	fledFrom     mono.Time     // when the core that it has left for its silence was last heard, unless it has turned back
 	offerTakes   time.Duration // at the core that it has fled to
 	arrivedAt    mono.Time
+	confirmAt    mono.Time       // zero unless its renunciation may be in no log: see unlogged.go
 	servedBy     session.ShardID // where its present epoch is served
 	attempt      uint32
 	wishes       uint32         // see radio.Resume
@@ -142,14 +143,11 @@ func (b *Beam) showTicket(p *phone) {
 		wait = ticketRetry
 	}
 	if call {
-		b.signalAll(p, b.activation(p))
 		wait += b.airOf(p.node.Shard()).trip
-	} else {
-		if p.tries > 0 {
-			b.turnToNextReplica(p)
-		}
-		b.signal(p, p.node, b.activation(p))
+	} else if p.tries > 0 {
+		b.turnToNextReplica(p)
 	}
+	b.askForService(p, call)
 	if p.tries == 0 || !call {
 		b.repeat(p, p.leftAt.Add(-overtaking))
 	}
@@ -199,6 +197,9 @@ func (b *Beam) arrive(p *phone, from Stamp, address session.Address, resumed boo
 	}
 	ticketed := p.state == moving && p.pass.Ticket != session.Ticket{}
 	p.state, p.address, p.servedBy, p.surrendered = served, address, from.Node.Shard(), session.Tag{}
+	if p.renounced {
+		b.awaitLogging(p)
+	}
 	p.renounced, p.doubts, p.fledFrom, p.reopenAt = false, false, 0, 0
 	p.expectNothing()
 	b.settleLegs(p, from.Node, ticketed)

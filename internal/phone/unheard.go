@@ -19,10 +19,8 @@ const (
 	unreportedFor = 950 * time.Millisecond
 	// A replica asks for a report that it has lacked for reportWantedAfter.
 	reportWantedAfter = 650 * time.Millisecond
-	// For arrivalHeardFor, a replica that hears a phone may have had only its request to be served. That word
-	// ends no spell. It lets one go on for arrivalGrace, in which better word comes, so that no call has to wait.
+	// For arrivalHeardFor, a replica that hears a phone may have had only its request to be served.
 	arrivalHeardFor = 150 * time.Millisecond
-	arrivalGrace    = 200 * time.Millisecond
 	maxWaiting      = 256
 )
 
@@ -31,7 +29,9 @@ type spell struct {
 	since       mono.Time      // its first packet, or zero
 	sinceReport mono.Time      // the first since the phone's last report, or zero
 	by          session.NodeID // the replica that has sent it all, and so will end it; or zero
-	waiting     []waitingPacket
+	// unwoken says that the phone's request had no ticket. It may have met a dormant grant, which takes no report.
+	unwoken bool
+	waiting []waitingPacket
 }
 
 type waitingPacket struct {
@@ -69,15 +69,34 @@ func (b *Beam) awaitHearing(p *phone, from Stamp, body []byte) {
 	}
 }
 
+// askForService sends an Activate to the phone's replica, or to all. During a spell a report goes in the same datagram,
+// so that a replica which has heard only the request has the counts too.
+func (b *Beam) askForService(p *phone, all bool) {
+	asked := make([]session.NodeID, 0, 3)
+	for replica := range b.shardSize(p) {
+		if all || replica == p.node.Replica() {
+			asked = append(asked, p.node.Shard().Node(replica))
+		}
+	}
+	request := b.activation(p)
+	for _, node := range asked {
+		b.signal(p, node, request)
+	}
+	p.spell.unwoken = p.state == moving && p.pass.Ticket == session.Ticket{}
+	if p.spell.since != 0 {
+		b.reportTo(p, asked)
+	}
+}
+
 // noteHearing precedes each record that is authentic and fresh.
 func (b *Beam) noteHearing(p *phone, hears bool, signal wire.Coder) {
-	if hears && (p.state != served || b.now.Sub(p.arrivedAt) < arrivalHeardFor) {
-		if p.spell.since != 0 {
-			p.spell.since = max(p.spell.since, b.now.Add(arrivalGrace-unreportedFor))
-		}
-	} else if hears { // and so has its last report
+	status, _ := signal.(*radio.Status)
+	arriving := p.state != served || b.now.Sub(p.arrivedAt) < arrivalHeardFor
+	switch {
+	case hears && arriving && p.spell.unwoken:
+	case hears: // and so has its last report
 		p.spell.since = p.spell.sinceReport
-	} else if m, ok := signal.(*radio.Status); ok && m.Want == radio.WantReport && p.spell.since != 0 {
+	case status != nil && status.Want == radio.WantReport && p.spell.since != 0:
 		p.spell.since = min(p.spell.since, b.now.Add(-reportWantedAfter)) // it was heard last just before that report
 	}
 }

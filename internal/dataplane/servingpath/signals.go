@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/stats"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
@@ -156,6 +157,9 @@ func (p *Path) signalTo(to session.Endpoint, b *bearer, m wire.Coder) {
 	if ok {
 		status.Address, status.Profile = b.Address, b.Profile
 		status.Spent = b.spent()
+	}
+	if ok && status.Want == radio.WantNothing && b.renounced && b.unlogged && p.links.Topology.AtLevel(level.V4) {
+		status.Want = radio.WantActivate
 	}
 	if h := (radio.Header{Kind: radio.KindSignal}); p.number(b, &h) {
 		p.writer.Signal(p.wayTo(to), radio.Cipher{Key: b.Key}, h, m)

@@ -179,6 +179,7 @@ const (
 	WantOtherReplica      // data through another replica: this one has no way to the anchor
 	WantScout             // a trial of its target's radio, unless it is in a call
 	WantOtherShard        // a handover to another shard of this core: this one is being retired. A phone of level 3 ignores it.
+	WantActivate          // another Activate later: the log has yet to take its renunciation. A phone of level 3 ignores it.
 )
 
 // Status says that the core serves the phone.

@@ -122,7 +122,7 @@ func TestAPhoneThatResumesAndIsThenNotHeardTakesNoFurtherSecond(t *testing.T) {
 }
 
 func TestAPhoneThatIsUnheardBeforeAndAfterAMoveTakesNoFurtherSecond(t *testing.T) {
-	showBugWithin(t, 344, 3, "usage_exactly_once", usual(), func(s scene) {
+	stage(t, "it is switched off", 3, usual(), func(s scene) {
 		a, download := s.attached(planeA), &talk{}
 		s.afflict([]*link{&a.handset.down}, trouble{delay: 20 * ms})
 		heal := s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
