@@ -69,17 +69,21 @@ func (e *Edge) initialMessage(g *gnb, m *n2.InitialUEMessage) {
 	}
 	claimed, _ := parseMM(unverified(m.NAS))
 	name := nameIn(claimed, m.TMSI)
-	if u, first := e.recognise(name, m.NAS); u != nil {
-		e.returned(u, c, m.Cell, first)
-		return
-	}
 	request, _ := claimed.(*nas.RegReq)
 	startsAfresh := request != nil && request.RegType5GS.Value == ie.RegType_InitialReg
-	if name == 0 || startsAfresh || len(m.NAS) > maxFirstMessage {
+	u, first := e.recognise(name, m.NAS)
+	switch {
+	case u != nil && startsAfresh:
+		// The UE may have begun to register under another edge, which will end this session. Only a later attach overtakes that one.
+		e.forget(u)
 		e.stranger(c, m)
-		return
+	case u != nil:
+		e.returned(u, c, m.Cell, first)
+	case name == 0 || startsAfresh || len(m.NAS) > maxFirstMessage:
+		e.stranger(c, m)
+	default:
+		e.startFetch(c, m, name)
 	}
-	e.startFetch(c, m, name)
 }
 
 // maxFirstMessage bounds what is shown to every other edge. A UE's first message is a few hundred bytes at most.

@@ -233,7 +233,7 @@ func (e *Edge) endRegistration(u *ue) {
 }
 
 // updateRegistration takes a Registration Request that the UE's context has verified: a periodic one, one for mobility, or
-// an initial one from a UE that kept its context while it was off (TS 24.501 5.5.1.2, 5.5.1.3). The core hears nothing of it.
+// an initial one on a connection that is secured already (TS 24.501 5.5.1.2, 5.5.1.3). The core hears nothing of it.
 func (e *Edge) updateRegistration(u *ue, m *nas.RegReq) {
 	initial, emergency := m.RegType5GS.Value == ie.RegType_InitialReg, m.RegType5GS.Value == ie.RegType_EmergReg
 	switch {

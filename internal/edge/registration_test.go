@@ -76,12 +76,12 @@ var registrationStories = []story{
 		}
 		r.require(p.MMCause == 0 && r.a.count(edge.Registrations) == 3, "cause %d, after %d registrations", p.MMCause, r.a.count(edge.Registrations))
 	}},
-	{"a UE that restarts keeps its address", func(r *rig) {
+	{"a UE that restarts registers afresh, and leaves no session behind", func(r *rig) {
 		p := r.served(r.a1)
-		address := p.Address
 		p.LosePower()
 		r.ping(r.switchOn(p, r.a2))
-		r.require(p.Address == address && p.Sessions == 2 && r.a.count(edge.Registrations) == 1, "it has %v, in session %d", p.Address, p.Sessions)
+		r.require(p.Address == r.atHome(p).Session.Address.Addr() && p.Sessions == 2, "it has %v, in session %d", p.Address, p.Sessions)
+		r.require(r.a.count(edge.Registrations) == 2 && r.a.Status().Registered == 1, "the edge has kept its old context")
 	}},
 	{"a bar reaches a UE within 5 s, connected or idle", func(r *rig) {
 		busy, idle := r.served(r.a1), r.served(r.a1)

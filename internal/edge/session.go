@@ -163,6 +163,7 @@ func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq)
 	if cause := e.whyNoSession(u, outer, m); cause != 0 {
 		e.counters[SessionsRejected]++
 		e.say(u, e.wrapped(m.PDUSessId, &nas.PDUSessEstRej{PDUSessId: m.PDUSessId, PTI: m.PTI, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}))
+		e.proxy.Probe(e.now, u.phone) // with no session the UE sends no packet, which would show that its standing is out of date
 		return
 	}
 	emergency := isEmergencyRequest(outer)

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
 
 	"baton/internal/edge"
 	"baton/internal/edge/edgetest"
@@ -16,6 +17,15 @@ import (
 func (r *rig) setPlan(p *phone, name string, service session.Service) {
 	edgetest.Ask(r.World, home, admin.PutPlan{Plan: admin.Plan{Name: name, Service: service}})
 	r.change(p, admin.Change{Action: admin.SetPlan, Plan: name})
+}
+
+func sessionRequest(r *rig) *nas.ULNASTransport {
+	inner, err := (&nas.PDUSessEstReq{PDUSessId: 1, PTI: 1, IntegrityProtectionMaxDataRate: &ie.IntegrityProtectionMaxDataRate{Uplink: 0xff, Downlink: 0xff}}).MarshalBinary()
+	r.require(err == nil, "%v", err)
+	return &nas.ULNASTransport{
+		PayloadCntrType: &ie.PayloadCntrType{Value: ie.PayloadCntrType_N1SMInfo}, PayloadCntr: &ie.PayloadCntr{Pct: ie.PayloadCntrType_N1SMInfo, Contents: inner},
+		PDUSessID: &ie.PDUSessId2{Value: 1}, ReqType: &ie.ReqType{Value: ie.ReqType_InitialReq},
+	}
 }
 
 var sessionStories = []story{
@@ -50,6 +60,15 @@ var sessionStories = []story{
 		hangUp()
 		r.require(p.HasVoiceFlow && onFlow[n2.VoiceFlow] >= 48 && onFlow[n2.DataFlow] >= 2, "packets by flow: %v", onFlow)
 		r.Await(21*second, "the flow is removed", func() bool { return !p.HasVoiceFlow })
+	}},
+	{"a session that is asked for twice at once gets its packets on the second tunnel", func(r *rig) {
+		p := r.served(r.a1)
+		for range 2 {
+			p.SendProtected(sessionRequest(r))
+		}
+		r.wait(second)
+		r.ping(p)
+		r.requireExactBills()
 	}},
 	{"a call goes on if the gNB has no room for its flow", func(r *rig) {
 		p := r.served(r.a1)

@@ -71,6 +71,15 @@ func (b *Beam) expect(p *phone, within time.Duration) {
 
 func (b *Beam) idlePatience() time.Duration { return cmp.Or(b.cfg.KeepAlive, idlePatience) }
 
+// Probe has a served phone ask its core for a word, unless it has had one in the last second.
+func (b *Beam) Probe(now mono.Time, i Index) {
+	p := b.at(now, i)
+	if p.state == served && now.Sub(p.heardAt) >= time.Second {
+		b.expect(p, 0)
+		b.wake(p, p.probeAt)
+	}
+}
+
 // Readdressed has a phone show its core at once that its datagrams come from a new address.
 func (b *Beam) Readdressed(now mono.Time, i Index) {
 	p := b.at(now, i)

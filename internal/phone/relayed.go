@@ -108,6 +108,7 @@ func (b *Beam) Remove(i Index) {
 // Standing is what a phone knows of its session.
 type Standing struct {
 	session.Ref
+	Version          session.Version
 	Address          session.Address
 	Service          session.Service
 	Barred, NoCredit bool
@@ -116,7 +117,7 @@ type Standing struct {
 // Standing returns a phone's.
 func (b *Beam) Standing(i Index) Standing {
 	p := b.phones[i]
-	return Standing{session.Ref{ID: p.id, Epoch: p.epoch}, p.address, p.profile.Service, p.barred, p.noCredit}
+	return Standing{session.Ref{ID: p.id, Epoch: p.epoch}, p.version, p.address, p.profile.Service, p.barred, p.noCredit}
 }
 
 // Find returns the phone that has a session, or has answered the challenge for it.

@@ -57,9 +57,8 @@ func (b *Beam) paged(p *phone, from session.NodeID, m *radio.Page) {
 	case p == nil || p.state != served || p.ticket != nil || p.frozen() || !session.Same(m.Tag, p.root.PageTag(m.Fence)):
 	case m.Fence >= p.epoch && b.hears(p, from):
 		b.flee(p, from.Core())
-	case m.Fence == 0 && p.covered(from.Core()) && b.now.Sub(p.heardAt) >= time.Second:
-		b.expect(p, 0)
-		b.wake(p, p.probeAt)
+	case m.Fence == 0 && p.covered(from.Core()):
+		b.Probe(b.now, p.index)
 	}
 }
 

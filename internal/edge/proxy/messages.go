@@ -183,6 +183,8 @@ func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
 	case *committed:
 		p.committedAt(from, u, m)
 		return
+	case *cancel:
+		p.repeatRejection(from, m.move)
 	}
 	switch {
 	case u == nil:

@@ -102,6 +102,7 @@ type Proxy struct {
 	ring          ring
 	delivering    UE // see Delivery
 	dormants      dormants
+	rejections    rejections
 	state, record []byte // room for a checkpoint, and for a record
 	figures       figures
 	witness       Witness
@@ -320,6 +321,13 @@ func (p *Proxy) sendUp(u *ue, ip []byte) {
 		p.beam.SendPacket(p.now, u.id.index(), ip)
 	case u.phase == incoming || u.phase == committing:
 		p.keepUplink(u, ip)
+	}
+}
+
+// Probe has a UE's phone ask its core for its standing. Changed or Ended follows if that is not as the edge has it.
+func (p *Proxy) Probe(now mono.Time, id UE) {
+	if u := p.at(now, id); u != nil && u.phase == resident {
+		p.beam.Probe(now, id.index())
 	}
 }
 

@@ -217,7 +217,7 @@ func (p *Proxy) readSlate(m Memory) (all []*left) {
 func (p *Proxy) restore(l *left, wait time.Duration) bool {
 	from := l.own.source
 	if from.target != 0 && !l.own.over && len(l.own.data) == 0 { // it was only staged
-		p.send(from.target, &rejected{told{move: from.move}, session.CauseTargetNotReady})
+		p.sendRejection(from.target, &rejected{told{move: from.move}, session.CauseTargetNotReady})
 	}
 	var r stateRecord
 	var i phone.Index
@@ -239,9 +239,10 @@ func (p *Proxy) restore(l *left, wait time.Duration) bool {
 		return false
 	}
 	p.figures[restored]++
-	if len(u.lent) > 0 {
-		last := u.lent[len(u.lent)-1]
-		p.send(last.target, &cancel{last.move})
+	for _, lent := range u.lent {
+		if lent.move.Number != 0 {
+			p.send(lent.target, &cancel{lent.move})
+		}
 		p.beginDoubt(u)
 	}
 	if from.target != 0 {

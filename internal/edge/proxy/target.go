@@ -89,7 +89,7 @@ func (p *Proxy) reject(u *ue, cause session.Cause, data []byte) {
 	for _, ip := range u.arrival.uplink {
 		p.send(u.arrival.source, &uplink{u.arrival.move, ip})
 	}
-	p.send(u.arrival.source, &rejected{told{u.arrival.move, data}, cause})
+	p.sendRejection(u.arrival.source, &rejected{told{u.arrival.move, data}, cause})
 	p.remove(u)
 }
 

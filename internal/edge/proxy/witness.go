@@ -19,3 +19,6 @@ func (p *Proxy) Holds(id session.ID) bool {
 	u := p.withSession(id)
 	return u != nil && u.phase == resident
 }
+
+// VersionOf returns the version of the profile that a UE's phone has. A Witness may call this, for the UE that it is shown.
+func (p *Proxy) VersionOf(id UE) session.Version { return p.beam.Standing(id.index()).Version }

@@ -194,7 +194,9 @@ func (s *site) Event(_ mono.Time, ue proxy.UE, e phone.Event) {
 	switch e.Kind {
 	case phone.Attached, phone.Arrived, phone.Told:
 		s.checkStamp(sub, c, e.Stamp)
-		sub.mayLoseSession = sub.mayLoseSession || e.Barred // a bar deregisters a standard UE
+		if e.Barred { // a bar deregisters a standard UE
+			sub.endedByBar = max(sub.endedByBar, e.Session)
+		}
 		if e.Stamp.Epoch >= max(h.fence, sub.renouncedBelow) {
 			h.session, h.stamp, h.fence, h.barred, h.noCredit = e.Session, e.Stamp, e.Stamp.Epoch, e.Barred, e.NoCredit
 			h.counter, sub.holder = c.counter, s
@@ -204,15 +206,22 @@ func (s *site) Event(_ mono.Time, ue proxy.UE, e phone.Event) {
 			sub.renouncedBelow, h.counter, sub.holder = e.NextEpoch, c.counter, s
 		}
 	case phone.Ended:
-		outdated := e.Cause == session.CauseSessionGone && c.stamp.Epoch == 0
-		unreturned := s.proxy.LentTo(ue) != 0 && c.stamp.Epoch >= sub.renouncedBelow
-		if sub.prepaid != nil && (outdated || unreturned) {
-			s.w.mark("a prepaid UE cannot be rescued")
-			sub.mayLoseSession = true
+		if s.cannotRescue(sub, ue, c, e.Cause) {
+			sub.unrescued = h.session
 		}
 	default:
 	}
 	s.tookStep()
+}
+
+// cannotRescue reports whether a copy has ended for one of the two reasons that docs/edges.md gives a prepaid UE.
+func (s *site) cannotRescue(sub *subscriber, ue proxy.UE, c *ueCopy, cause session.Cause) bool {
+	const ampleCredit = 64 << 20
+	known := sub.balances[sub.profiles[s.proxy.VersionOf(ue)].CreditVersion]
+	if cause == session.CauseSessionGone {
+		return c.stamp.Epoch == 0 && sub.prepaid != nil && sub.prepaid != known // its balance has been set since its checkpoint
+	}
+	return s.proxy.LentTo(ue) != 0 && sub.profiles[s.proxy.VersionOf(ue)].Prepaid && known.paid < known.delivered+ampleCredit && c.stamp.Epoch >= sub.renouncedBelow
 }
 
 func (s *site) checkStamp(sub *subscriber, c *ueCopy, stamp phone.Stamp) {

@@ -14,13 +14,13 @@ import (
 // nrUE is a handset's radio in a world of whole edges. It decides what a user and a radio network would, and checks what the UE sees.
 type nrUE struct {
 	*nr.UE
-	h            *handset
-	inAir        bool          // it is between two gNBs
-	switchOnAt   time.Duration // never while it is on, and its user is content
-	handOverAt   time.Duration // its gNB tries no handover before then
-	cancelAt     time.Duration // when it gives up the last, or zero
-	switchedOnAt time.Duration
-	heard        map[int]bool // the packets, by number
+	h          *handset
+	inAir      bool          // it is between two gNBs
+	switchOnAt time.Duration // never while it is on, and its user is content
+	handOverAt time.Duration // its gNB tries no handover before then
+	cancelAt   time.Duration // when it gives up the last, or zero
+	patient    bool          // its user does not switch it off and on when it is refused a session
+	heard      map[int]bool  // the packets, by number
 	// strandedAt is when the edge that has its context last did not answer the one that it is under.
 	strandedAt time.Duration
 }
@@ -75,7 +75,7 @@ func (u *nrUE) measure() {
 	}
 	if h.wanted && w.now >= u.switchOnAt && own != nil {
 		u.losePower()
-		u.switchOnAt, u.switchedOnAt = never, w.now
+		u.switchOnAt = never
 		u.SwitchOn(u.Cell())
 	}
 }
@@ -158,7 +158,9 @@ func (u *nrUE) saw(e nr.Event) {
 		u.switchOnAt = never
 	case nr.SessionDenied:
 		h.served, h.address = false, 0
-		u.switchOnAt = w.now + w.between(second, 12*second)
+		if !u.patient {
+			u.switchOnAt = w.now + w.between(second, 12*second)
+		}
 	case nr.Rejected, nr.Dismissed:
 		u.sentAway()
 	case nr.HandedOver:
@@ -180,8 +182,9 @@ func (u *nrUE) sentAway() {
 	}
 	switch {
 	case h.address == 0 || h.sub.mayLoseSession:
-	case u.MMCause == 0 && u.Registrations > 1 && w.now-u.switchedOnAt < registrationTimer:
-		w.mark("a UE's own registration, which it had given up, ends the session that it kept")
+	case h.sub.endedByBar == h.session:
+	case h.sub.unrescued == h.session:
+		w.mark("a prepaid UE loses its session, since it cannot be rescued")
 	case h.sub.lostWithEdge == h.session:
 		w.mark("a UE loses its session with its edge's machine")
 	case w.now-u.strandedAt < fetchPatience:

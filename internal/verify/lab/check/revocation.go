@@ -137,7 +137,7 @@ func (l *life) judgeSpending(credit *history.Action) {
 	if spent <= credit.Bytes {
 		return
 	}
-	grace := time.Duration(l.nodeDeaths(when)+l.edgeDeaths(when)+l.world.gatewayDeaths(when)) * overspentPerDeath
+	grace := time.Duration(l.nodeDeaths(when)+l.world.gatewayDeaths(when)) * overspentPerDeath
 	if allowed := l.traffic(true, grace) + l.traffic(false, grace); spent-credit.Bytes > allowed {
 		l.fail(promise, when.Until, "%d bytes were delivered under a balance of %d; its faults allow %d more", spent, credit.Bytes, allowed)
 	}

@@ -65,15 +65,3 @@ func (r reach) throughEdge(outages periods) *reach {
 	r.sure, r.bound = r.sure.and(outages.not()), r.bound.and(outages.not())
 	return &r
 }
-
-// edgeDeaths counts the kills, within a period, of edges on the phone's path.
-func (l *life) edgeDeaths(within period) (count int) {
-	for i := range l.world.faults {
-		f := &l.world.faults[i]
-		struck := func(r route) bool { return r.has(f.From) && slices.Contains(f.A, r.serving.Core()) }
-		if f.Kind == history.KillEdge && l.standard() && within.has(f.From) && slices.ContainsFunc(l.path(), struck) {
-			count++
-		}
-	}
-	return count
-}

@@ -94,6 +94,15 @@ func TestWhatElseIsAskedOfAStandardUE(t *testing.T) {
 			s.endEdge(history.StopEdge, 1150, 8000, plane1)
 			return figuresWanted{"revocation_ms.count": 0}
 		},
+		"a byte beyond a balance as its edge dies": func(s *tale) figuresWanted {
+			a := s.ue()
+			a.talk(false, 0, 1001)
+			a.operate(history.Credit, 5000).Bytes = 1000
+			a.told(5100)
+			a.packets(history.Down, 5100, 6000, 1001)
+			s.endEdge(history.KillEdge, 5500, 5600, plane1)
+			return figuresWanted{"promises.revocation.violations": 1, "prepaid.overspent_bytes": 1}
+		},
 		"a byte unbilled as its edge dies": unbilled(history.KillEdge),
 		"as its edge stops":                unbilled(history.StopEdge),
 	})

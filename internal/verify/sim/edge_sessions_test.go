@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"testing"
+
+	"baton/internal/protocol/admin"
+	"baton/internal/verify/nr"
+)
+
+// Bug 613. The UE answers a challenge under one edge, and goes back to the edge that has its old context before it has the new key.
+func TestAUEThatRegistersTwiceKeepsTheSecondSession(t *testing.T) {
+	stage(t, "its old core hears of the first late", 2, withWholeEdges(), func(s scene) {
+		a := s.registered(planeA)
+		u := a.handset.radio.(*nrUE)
+		s.loseMessages(planeA, ground)
+		s.after(second, s.cutOff(s.edges[2]))
+		u.losePower()
+		s.setCover(a, cover{planeB, never})
+		s.run(500 * ms)
+		s.setCover(a, cover{planeA, never})
+		s.run(500 * ms)
+		s.intercept = nil
+		s.run(10 * second)
+		s.require(a.handset.served && u.Sessions == 2, "the UE has had %d sessions", u.Sessions)
+	})
+}
+
+// Bug 660. The target's rejection is lost with the source's process.
+func TestAUEWithLittleCreditKeepsItsSessionThoughItsSourceMissesTheRejection(t *testing.T) {
+	stage(t, "a cancel", 2, withWholeEdges(), func(s scene) {
+		a := s.registered(planeA)
+		s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 1 << 20})
+		s.run(second)
+		source, u := a.holder, a.handset.radio.(*nrUE)
+		source.gnb.HandOver(u.UE, s.edges[2].site.gnb, nr.Cancels)
+		s.stepUntil(2*second, "the UE is lent", func() bool { return source.lent() != 0 })
+		s.run(5 * ms)
+		source.killProcess()
+		s.run(200 * ms)
+		source.start()
+		s.run(second)
+		u.Camp(source.gnb)
+		s.send(a, nil, pingFlow)
+		s.within(5*second, "the UE's packet arrives", func() bool { return a.up.taken > 0 })
+		s.require(u.Sessions == 1, "the UE has a new session")
+	})
+}
+
+// Bug 661. A UE with no PDU session sends no packet, so nothing else would have its edge ask.
+func TestAUEThatIsRefusedASessionLearnsOfATopUpThatItsEdgeMissed(t *testing.T) {
+	stage(t, "for longer than the core repeats it", 2, withWholeEdges(), func(s scene) {
+		a := s.registered(planeA)
+		s.edit(a, admin.Change{Action: admin.SetBalance})
+		s.run(2 * second)
+		heal := s.afflict([]*link{&a.holder.down}, trouble{cuts: 1})
+		s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 1 << 30})
+		a.handset.radio.(*nrUE).switchOnAt, a.handset.radio.(*nrUE).patient = never, true
+		s.run(12 * second)
+		heal()
+		s.within(25*second, "it has a session", func() bool { return a.handset.served })
+	})
+}
