@@ -106,13 +106,13 @@ func (e *Edge) keepCarriers(g *gnb) {
 	}
 }
 
-// listGNBs brings the gNBs into line with the file. One whose entry has changed must set up again.
+// listGNBs brings the gNBs into line with the file. One whose addresses have changed must set up again.
 func (e *Edge) listGNBs(listed []federation.GNB) {
 	former := e.gnbs
 	e.gnbs = nil
 	for _, entry := range listed {
 		g := &gnb{GNB: entry, tunnel: entry.Tunnel(), connections: map[n2.RANID]*connection{}, unnamed: map[n2.AMFID]*connection{}}
-		if i := slices.IndexFunc(former, func(old *gnb) bool { return old.GNB == entry }); i >= 0 {
+		if i := slices.IndexFunc(former, func(old *gnb) bool { return old.SameStation(entry) }); i >= 0 {
 			g = former[i]
 		}
 		e.gnbs = append(e.gnbs, g)

@@ -24,6 +24,7 @@ type GNBStatus struct {
 	Address netip.Addr
 	Up      bool // it has completed NG Setup, and its association lasts
 	UEs     int  // its connections
+	Calls   int  // of those, the ones that have lately carried voice
 }
 
 // Refusal is the last thing that the edge refused a gNB because their settings differ. It lasts until that address next sets up.
@@ -36,8 +37,14 @@ type Refusal struct {
 // Status returns the edge's status. Its counts of connections and sessions are those of the last Flush.
 func (e *Edge) Status() Status {
 	s := Status{Registered: len(e.residents), Connected: e.census.connected, Sessions: e.census.sessions, Refusal: e.refusal, Counters: e.counters}
+	calls := map[*gnb]int{}
+	for _, u := range e.callers {
+		if u.conn != nil {
+			calls[u.conn.gnb]++
+		}
+	}
 	for _, g := range e.gnbs {
-		s.GNBs = append(s.GNBs, GNBStatus{ID: g.ID, Name: g.name, Address: g.Address, Up: g.association != nil, UEs: len(g.connections)})
+		s.GNBs = append(s.GNBs, GNBStatus{ID: g.ID, Name: g.name, Address: g.Address, Up: g.association != nil, UEs: len(g.connections), Calls: calls[g]})
 	}
 	return s
 }

@@ -84,7 +84,7 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 // sealed fences and opens a record, and reports whether it is authentic and fresh.
 func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 	from := Stamp{r.Node, r.Epoch, r.Version}
-	if p.staged() {
+	if p.staged() || r.Kind == radio.KindPacket && p.relayed != nil && p.closed { // an Ack in a packet would change counts that are being saved for the last time
 		return false
 	}
 	if r.Kind != radio.KindPacket {

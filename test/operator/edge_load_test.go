@@ -159,7 +159,7 @@ func BenchmarkEdgeFootprint(b *testing.B) {
 	e.measure("pages", callLimit, settle)
 	e.measure("restart", callLimit, after(deploy.EdgeRestartSignal))
 	e.measure("kill", callLimit, after(syscall.SIGKILL))
-	e.measure("stop", 5*time.Second, after(syscall.SIGTERM))
+	e.measure("stop", callLimit, after(syscall.SIGTERM))
 	for _, m := range e.masts {
 		m.do(func() { m.Retains = false })
 	}

@@ -61,7 +61,7 @@ func (l *loop) report(now mono.Time) {
 		Registered: status.Registered, Connected: status.Connected, Sessions: status.Sessions,
 	}}
 	for _, g := range status.GNBs {
-		r.report.GNBs = append(r.report.GNBs, peer.GNBReport{ID: g.ID, Up: g.Up, UEs: g.UEs})
+		r.report.GNBs = append(r.report.GNBs, peer.GNBReport{ID: g.ID, Up: g.Up, UEs: g.UEs, Calls: g.Calls})
 	}
 	if r.report.Refusal != "" && r.report.Refusal != before.report.Refusal {
 		l.log.Warn(r.report.Refusal)

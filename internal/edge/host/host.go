@@ -29,7 +29,9 @@ import (
 const (
 	// savePatience is how long an edge that is stopping waits for its last counts to be saved.
 	savePatience = 5 * time.Second
-	saveEvery    = 100 * time.Millisecond
+	// othersPatience is how long before that it goes on carrying calls, while the other UEs' counts are saved.
+	othersPatience = time.Second
+	saveEvery      = 100 * time.Millisecond
 	// mostMemoryBytes is room for several footprints. Only what is used is allocated.
 	mostMemoryBytes = 1 << 30
 )
@@ -164,22 +166,24 @@ func (l *loop) stop() {
 	}
 }
 
-// save hands in the last counts.
+// save hands in the last counts. Calls go on until all other UEs' are saved, and so are silent for only one round trip to the core's log.
 func (l *loop) save() {
-	now, proxy := mono.Now(), l.edge.Proxy()
-	// A gateway's last acknowledgements change the counts after they were first reported, so they are asked for again and again.
-	for giveUp, again := now.Add(savePatience), now; now < giveUp; now = mono.Now() {
-		if now >= again {
-			proxy.Stop(now)
-			again = now.Add(saveEvery)
-		}
-		if proxy.Saved() {
-			break
-		}
-		l.turn(again)
+	proxy := l.edge.Proxy()
+	for giveUp := mono.Now().Add(othersPatience); mono.Now() < giveUp && !proxy.Stop(mono.Now(), false); {
+		l.turnUntilSaved()
+	}
+	for giveUp := mono.Now().Add(savePatience); mono.Now() < giveUp && !proxy.Stop(mono.Now(), true); {
+		l.turnUntilSaved()
 	}
 	if !proxy.Saved() {
 		l.log.Warn("its last counts were not saved, so some bytes may not be billed")
+	}
+}
+
+// turnUntilSaved takes turns for saveEvery at most.
+func (l *loop) turnUntilSaved() {
+	for end := mono.Now().Add(saveEvery); mono.Now() < end && !l.edge.Proxy().Saved(); {
+		l.turn(end)
 	}
 }
 

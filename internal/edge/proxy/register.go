@@ -178,12 +178,15 @@ func (u *ue) holdsBooks() bool {
 	return u.phase == closing || u.phase == resident && !u.frozen || u.phase == departed
 }
 
-// Stop precedes the end of the process. No UE sends or takes a packet afterwards, and all counts are saved at once. Keep turning, and call it again, until Saved.
-func (p *Proxy) Stop(now mono.Time) {
-	p.now = now
+// Stop precedes the end of the process. It closes the books of the UEs that are not in calls, and with calls of those too. Such a UE sends and
+// takes no more packets, and its counts are saved at once. Stop reports whether they all are. Keep turning, and call it again, until then.
+func (p *Proxy) Stop(now mono.Time, calls bool) (saved bool) {
+	p.now, saved = now, !p.Restoring()
 	for _, u := range p.ues {
-		if u != nil && u.holdsBooks() {
+		if u != nil && u.holdsBooks() && (calls || !p.beam.InCall(now, u.id.index())) {
 			p.beam.CloseBooks(now, u.id.index())
+			saved = saved && !p.beam.Unsaved(u.id.index())
 		}
 	}
+	return saved
 }

@@ -292,7 +292,7 @@ func TestAFootprintRegistersMovesAndOutlivesARestart(t *testing.T) {
 }
 
 func (f *footprint) requireExactBills() {
-	f.b.do(f.b.proxy.Stop)
+	f.b.do(func(now mono.Time) { f.b.proxy.Stop(now, true) })
 	f.Await(3*time.Second, "the counts are saved", f.b.proxy.Saved)
 	f.Run(15 * time.Second)
 	billed := map[session.IMSI][2]uint64{}

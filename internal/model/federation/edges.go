@@ -73,6 +73,13 @@ type GNB struct {
 	Address netip.Addr `yaml:"address"`            // where its SCTP comes from
 	N3      netip.Addr `yaml:"n3,omitempty"`       // where its tunnels end (default Address)
 	GTPPort uint16     `yaml:"gtp_port,omitempty"` // default GTPPort
+	// Retains is the operator's word that it keeps its UEs through the edge's restart. NGAP has a gNB say so only afterwards.
+	Retains bool `yaml:"retains,omitempty"`
+}
+
+// SameStation reports whether two entries have one ID and the same addresses.
+func (g GNB) SameStation(other GNB) bool {
+	return g.ID == other.ID && g.Address == other.Address && g.Tunnel() == other.Tunnel()
 }
 
 // Tunnel returns where the gNB's GTP-U tunnels end.

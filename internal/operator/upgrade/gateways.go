@@ -33,6 +33,14 @@ func (u *Upgrader) restartStateless(ctx context.Context, id session.NodeID) erro
 			return err
 		}
 	}
+	if m.Topology.EdgeOf(id) != nil && !u.MayDropCalls {
+		if err := m.Poll(ctx, func() error { return u.edgeKeepsCalls(ctx, id) }); err != nil {
+			return err
+		}
+	}
+	if m.Topology.EdgeOf(id) != nil && m.Runs(id) { // `baton up` has started it, and no supervisor
+		return m.Restart(ctx, []session.NodeID{id}, func(string, time.Duration) {})
+	}
 	old, err := m.Find(id)
 	if err != nil || old == nil {
 		return err

@@ -111,8 +111,6 @@ func (u *Upgrader) check(ctx context.Context, waiting []session.NodeID) error {
 // indispensable says why nothing can stand in for a process, or returns the empty string.
 func indispensable(t *federation.Topology, id session.NodeID) string {
 	switch {
-	case t.Is(id.Core(), federation.Edge):
-		return "a gNB that does not retain its UEs releases them"
 	case t.Is(id.Core(), federation.Gateway) && !t.Node(id).Retire && len(standIns(t, id)) == 0:
 		return "its core has no other gateway node"
 	case !t.Stateless(id) && t.Replicas(id.Shard()) < 3:

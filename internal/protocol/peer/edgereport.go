@@ -21,9 +21,10 @@ type EdgeReport struct {
 
 // GNBReport is one of an edge's listed gNBs.
 type GNBReport struct {
-	ID  uint32 `json:"id"`
-	Up  bool   `json:"up" doc:"It has completed NG Setup, and its association lasts"`
-	UEs int    `json:"ues"`
+	ID    uint32 `json:"id"`
+	Up    bool   `json:"up" doc:"It has completed NG Setup, and its association lasts"`
+	UEs   int    `json:"ues"`
+	Calls int    `json:"calls" doc:"Those of them that have carried voice in the last 10 to 20 s"`
 }
 
 // Code implements wire.Coder.
@@ -35,6 +36,7 @@ func (r *EdgeReport) Code(c *wire.Codec) {
 		wire.Int(c, &g.ID)
 		c.Bool(&g.Up)
 		wire.Int(c, &g.UEs)
+		wire.Int(c, &g.Calls)
 	})
 	wire.Int(c, &r.Registered)
 	wire.Int(c, &r.Connected)
