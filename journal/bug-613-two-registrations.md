@@ -1,4 +1,4 @@
-# Bug 613, and bugs 660 to 662: sessions that a sweep of whole edges lost or stranded
+# Bug 613, and bugs 660 to 663: sessions that a sweep of whole edges lost or stranded
 
 Seeds 30,000 to 35,999 of `TestWholeEdgeSeeds` gave 7 failures, and 7 more that the checker excused as bug 613.
 
@@ -22,6 +22,10 @@ So a UE that is switched off and on gets a new address, as a phone with its own 
 | 661 | 1 | A UE was refused a PDU session for a minute after a top-up. Its edge had missed the core's word, and a UE with no session sends no packet that would show that. | Each refusal has the edge probe its core. `TestAUEThatIsRefusedASessionLearnsOfATopUpThatItsEdgeMissed` |
 | 662 | 4 | Downlink was billed and sent to a tunnel that the gNB had released. Two requests for the session's resources were open, and the edge took the first answer for the second. One seed was read; the others had the same complaint. | Only the answer to the latest counts. `TestSessions` |
 | | 1 | A gateway node was killed while its links lost 90%, and left 190 ms unbilled. | That is a stated limit. |
+
+**Bug 663** came from seed 951 of `TestEdgeSeeds`: a sender was billed for four packets twice. A source had thawed after a cancel that came too late, and sent them to the gNB that the UE had left.
+The sender then got a new balance, and repeated them under that, and the target took them. Two readings of one count merge, but these were two counts. A source in doubt now holds what phones send, as it holds a prepaid UE's downlink.
+`TestASourceThatHasThawedCountsNoPhonesPacketThatItsTargetMayTake`.
 
 ## Excuses that were narrowed
 

@@ -76,14 +76,15 @@ byte passed; /* copies of the forwarded packet */
 #define copy(to, from) to.epoch = from.epoch; to.taken = from.taken; to.branch = from.branch; to.count = from.count; to.number = from.number
 #define forget(s) s.epoch = 0; s.taken = 0; s.branch = 0; s.count = 0; s.number = 0
 
-inline askSecret(edge) {
+/* A source asks for its own core, or for the target's as a refuge. */
+inline askSecret(edge, core) {
 	if
 	:: at[edge].epoch < proved && KEPT(R_CURRENT)
 	:: else ->
 		if
-		:: spare != 0 && spareAt == edge && (spare > latest || !KEPT(R_ONCE)) -> next[edge] = spare
-		:: edge == T && (spare == 0 || spareAt != T) && grant != 0 && (grant > latest || !KEPT(R_ONCE)) -> next[edge] = grant
-		:: else -> issued++; spare = issued; spareAt = edge; next[edge] = spare
+		:: spare != 0 && spareAt == core && (spare > latest || !KEPT(R_ONCE)) -> next[edge] = spare
+		:: core == T && (spare == 0 || spareAt != T) && grant != 0 && (grant > latest || !KEPT(R_ONCE)) -> next[edge] = grant
+		:: else -> issued++; spare = issued; spareAt = core; next[edge] = spare
 		fi;
 		latest = max(latest, next[edge]); shown = at[edge].epoch
 	fi
@@ -154,7 +155,7 @@ inline reject() {
 inline commit() {
 	radio = T; target = COMMITTED;
 	if
-	:: hasLast -> copy(at[T], last)
+	:: hasLast -> when(last.epoch != at[T].epoch, next[T] = 0); copy(at[T], last)
 	:: else ->
 		when(KEPT(R_LOST_BRANCH), newBranch(T));
 		when(KEPT(R_SKIP), at[T].number = at[T].number + SKIPPED);
@@ -200,9 +201,10 @@ active proctype world() {
 	:: d_step { radio == AIR && source != DEPARTED && source != FROZEN && source != NONE -> radio = S }
 
 	/* The source's own core fails it, or it is dishonest. */
-	:: d_step { SEEKS && next[S] == 0 && issued < 4 -> askSecret(S) }
+	:: d_step { SEEKS && next[S] == 0 && issued < 4 -> askSecret(S, S) }
+	:: d_step { SEEKS && next[S] == 0 && issued < 4 -> askSecret(S, T) }
 	:: d_step {
-		SEEKS && next[S] != 0 && next[S] == spare && reported[S] == 0 ->
+		SEEKS && next[S] != 0 && (next[S] == spare || next[S] == grant) && reported[S] == 0 ->
 		promise(no_take_back, !targetOwns);
 		promise(keeps_ue, dishonest || radio != T || killed);
 		wake(S)
@@ -243,10 +245,10 @@ active proctype world() {
 		fi;
 		kind = 0; which = 0; forget(got)
 	}
-	:: d_step { target == STAGED && next[T] == 0 && len(toSource) < 3 -> askSecret(T); when(next[T] != 0, toSource ! PREPARED(targetMove)) }
+	:: d_step { target == STAGED && next[T] == 0 && len(toSource) < 3 -> askSecret(T, T); when(next[T] != 0, toSource ! PREPARED(targetMove)) }
 	:: d_step { target == STAGED && len(toSource) < 3 -> reject() }
 	:: d_step { target == STAGED && radio == AIR && commanded == targetMove -> commit() }
-	:: d_step { target == COMMITTED && at[T].epoch != sealing && issued < 6 -> askSecret(T); when(next[T] != 0, wake(T); sealing = at[T].epoch) }
+	:: d_step { target == COMMITTED && at[T].epoch != sealing && issued < 6 -> askSecret(T, T); when(next[T] != 0, wake(T); sealing = at[T].epoch) }
 
 	/* The home hears that a grant has been woken. */
 	:: d_step { reported[S] != 0 -> takeReport(S) }

@@ -5,6 +5,7 @@ import (
 
 	nas "github.com/free5gc/nas/message"
 
+	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
 	"baton/internal/edge/n2"
 	"baton/internal/model/session"
@@ -46,7 +47,7 @@ type rescue struct {
 const proofWait = 3 * time.Second
 
 // maySeal reports whether no other edge can have sealed under a UE's key since this copy of it was made.
-func (u *ue) maySeal() bool { return !u.shared && u.lentTo == 0 }
+func (u *ue) maySeal() bool { return !u.shared && u.lentTo == 0 || flaw.On(flaw.EdgeCopies) }
 
 // verifier returns the one of a UE's security contexts that verifies a message, or nil. The message's count is not taken.
 func (x *context) verifier(pdu []byte) *security {

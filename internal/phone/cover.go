@@ -59,7 +59,7 @@ func (p *phone) nextCore() session.CoreID {
 func (p *phone) otherCores(yield func(session.CoreID) bool) {
 	at := p.beacon(p.node.Core())
 	for i := range p.beacons {
-		if core := p.beacons[(at+1+i)%len(p.beacons)].Core; core != p.node.Core() && !yield(core) {
+		if core := p.beacons[(at+1+i)%len(p.beacons)].Core; core != p.node.Core() && p.mayTurnTo(core) && !yield(core) {
 			return
 		}
 	}

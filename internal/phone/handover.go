@@ -3,6 +3,7 @@ package phone
 import (
 	"errors"
 
+	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -46,7 +47,12 @@ func (p *phone) staged() bool { return p.relayed != nil && p.relayed.staged }
 
 // Snapshot returns a relayed phone's state for Stage, or nil if it has no session to hand over. The state has keys.
 // One that has been adopted has none until it has taken an epoch, since the home gives its next secret to no other edge.
-func (b *Beam) Snapshot(now mono.Time, i Index) []byte { return b.snapshot(now, i, false) }
+func (b *Beam) Snapshot(now mono.Time, i Index) []byte {
+	if b.phones[i].isFleeing(now) {
+		return nil
+	}
+	return b.snapshot(now, i, false)
+}
 
 // InCall reports whether a phone has lately sent or received voice.
 func (b *Beam) InCall(now mono.Time, i Index) bool { return b.phones[i].inCall(now) }
@@ -210,14 +216,14 @@ func (b *Beam) Commit(now mono.Time, i Index, last []byte) (whole bool) {
 	}
 	offered := r.offered
 	r.staged, r.offered, p.leftAt = false, false, now
-	if offered && r.next > p.epoch && r.offer.Version >= p.version {
+	if offered && p.epoch == askedUnder && r.offer.Version >= p.version {
 		// A source that has frozen passes on what its core still brings. A farewell would stop that core before the anchor had turned from it.
 		p.renounced, p.farewell = whole, radio.Farewell{}
 		b.renounce(p, r.offeredBy, r.offer)
 		return whole
 	}
 	b.outdate(p)
-	// The source has changed its epoch or its profile since the snapshot.
+	// The source has changed its epoch or its profile since the snapshot. The home withdraws a spare that was fetched under an earlier epoch.
 	if p.epoch != askedUnder {
 		r.keyring = keyring{secret: r.secret}
 		p.attempt = final.attempt
@@ -229,7 +235,10 @@ func (b *Beam) Commit(now mono.Time, i Index, last []byte) (whole bool) {
 // skipPredecessor readies a phone whose state is not the last that its predecessor had.
 func (b *Beam) skipPredecessor(p *phone) {
 	r := p.relayed
-	r.branch, r.blind = r.branch.Next(b.random.Uint32()), true
+	r.blind = true
+	if !flaw.On(flaw.EdgeBranches) {
+		r.branch = r.branch.Next(b.random.Uint32())
+	}
 	p.skipUplink()
 }
 
@@ -252,7 +261,9 @@ func (f *flows) numberNothingAgain() {
 func (b *Beam) beginEpoch(p *phone) {
 	if r := p.relayed; r != nil && r.blind {
 		r.blind, r.adopted = false, false
-		p.active().sources.forgetAll(p.incarnation())
+		if !flaw.On(flaw.EdgeBlind) {
+			p.active().sources.forgetAll(p.incarnation())
+		}
 	}
 	b.outdate(p)
 }

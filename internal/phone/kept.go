@@ -99,7 +99,7 @@ func (b *Beam) takeKept(p *phone) {
 // holdsPacket keeps a packet if the downlink is held, and reports whether it is. A copy of one that has been taken pages nobody.
 func (b *Beam) holdsPacket(p *phone, origin *frame.Origin, packet *frame.Packet, body []byte) bool {
 	r := p.relayed
-	contested := p.profile.Prepaid && b.mayHaveLeft(p) // two edges could spend its credit
+	contested := (p.profile.Prepaid || origin.Phone()) && b.mayHaveLeft(p) // two edges could spend its credit, or bill its sender
 	if r == nil || !r.holding && !contested {
 		return false
 	}

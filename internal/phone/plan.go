@@ -37,6 +37,9 @@ const (
 
 // target returns the nth of the cores that are better than the phone's own, round and round, or zero.
 func (p *phone) target(n int) session.CoreID {
+	if p.relayed != nil { // its edge moves it
+		return 0
+	}
 	own := p.beacons[p.beacon(p.node.Core())]
 	better := make([]session.CoreID, 0, 4)
 	for _, beacon := range p.beacons {

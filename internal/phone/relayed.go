@@ -10,7 +10,7 @@ import (
 )
 
 // A relayed phone is a standard UE as an edge plays it. It has no SIM: the UE answers the challenge, and the home
-// gives the edge the secret of each epoch. It hears only the edge's core, and moves when the edge hands it over: see handover.go.
+// gives the edge the secret of each epoch. It hears the edge's core, and moves when the edge hands it over: see handover.go and refuge.go.
 
 const (
 	// The mesh repeats a request for a secret, so only an election loses one. Each request may open a spare, so repeats are slow.
@@ -61,6 +61,7 @@ type keyring struct {
 	least      session.Version // of the profile in an offer of next
 	balance    session.Version // see peer.Secret
 	request    uint64          // the number of the request that the home has yet to answer, or zero
+	core       session.CoreID  // for which it last made one
 	requests   uint8           // since the phone last changed epoch
 	askAt      mono.Time       // it makes no other request before then
 	offer      *radio.Offer    // the latest that it has not been able to take
@@ -191,9 +192,12 @@ func (p *phone) secretOf(e session.Epoch) *session.RootKey {
 // turn follows the phone's change to the epoch of nextSecret.
 func (k *keyring) turn() { *k = keyring{secret: k.nextSecret} }
 
-// askSecret asks the home for the secret of a later epoch at the edge's core, unless it has just done so.
+// askSecret asks the home for the secret of a later epoch at the core that the phone is tuned to, unless it has just done so.
 func (b *Beam) askSecret(p *phone) {
 	k := &p.relayed.keyring
+	if k.core != p.node.Core() {
+		k.core, k.request, k.askAt = p.node.Core(), 0, 0
+	}
 	if b.now < k.askAt || b.mayHaveLeft(p) {
 		return
 	}
@@ -204,13 +208,13 @@ func (b *Beam) askSecret(p *phone) {
 	k.requests = min(k.requests+1, secretDoublings)
 	b.relay.AskSecret(&peer.AskSecret{
 		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Number: k.request, Tag: k.secret.SecretTag(b.edge, k.request),
-		Request: p.requestTag(p.attempt), Cell: p.cell, Rescue: p.relayed.adopted,
+		Request: p.requestTag(p.attempt), Core: k.core, Cell: p.cell, Rescue: p.relayed.adopted,
 	})
 }
 
 // askSecretIfOverdue is part of a search. A phone that still has its epoch first gives its core time to answer.
 func (b *Beam) askSecretIfOverdue(p *phone) {
-	if p.relayed != nil && (!p.mayReturn() || b.now.Sub(p.askedAt) >= secretRetry) {
+	if p.relayed != nil && (!p.mayReturn() || p.node.Core() != p.servedBy.Core() || b.now.Sub(p.askedAt) >= secretRetry) {
 		b.askSecret(p)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -33,11 +34,17 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID, wait ti
 		return 0, err
 	}
 	p.cipher = radio.Cipher{Key: p.relayed.secret.EpochKey(p.epoch)}
-	p.counter += min(skippedCounters, math.MaxUint32-p.counter)
+	if p.fence == p.epoch && b.cfg.Topology.MayServe(p.servedBy) {
+		b.SetRefuge(p.index, 0)
+		b.tune(p, p.servedBy.Core())
+	}
+	if !flaw.On(flaw.EdgeNonces) {
+		p.counter += min(skippedCounters, math.MaxUint32-p.counter)
+	}
 	p.reports, p.attempt, p.heardAt = p.reports+skippedReports, p.attempt+skippedAttempts, now
 	b.keepLateKey(p)
 	p.skipUplink()
-	if books, sound := readBooks(from.Books); sound {
+	if books, sound := readBooks(from.Books); sound && !flaw.On(flaw.EdgeBooks) {
 		b.catchUp(p, &books)
 	}
 	if from.Frozen {

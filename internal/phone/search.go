@@ -33,11 +33,14 @@ type visit struct {
 	renewals  uint8 // how many attempts this visit has had before the present one
 }
 
-// search starts with the core that lasts longest.
+// search starts with the core that lasts longest, or a relayed phone's with its edge's.
 func (b *Beam) search(p *phone) {
 	var best Beacon
 	if len(p.beacons) > 0 {
 		best = p.beacons[p.beacon(p.nextCore())]
+	}
+	if p.relayed != nil {
+		best = p.beacons[0]
 	}
 	for _, beacon := range p.beacons {
 		if beacon.Until > best.Until {

@@ -20,17 +20,7 @@ func TestKnownStandardCallsMoveBesideALossyCrosslink(t *testing.T) {
 		"[{at: 3s, for: 12s, degrade: {a: planes, b: planes, loss: 30%}}, {at: 4s, every: 7s, times: 2, move: {from: planes, to: next, window: 3s}}]"))
 }
 
-func TestKnownStandardCallsOutliveTheirPlane(t *testing.T) {
-	known.Bug(t, 514, playStandard(t,
-		"[{at: 4s, move: {from: plane-1, to: plane-2, window: 10s}}, {at: 4500ms, kill: {core: plane-1, node: all}}]"))
-}
-
 func TestKnownTheStandardStormMeetsItsBounds(t *testing.T) {
 	needProcessors(t, 16)
 	known.Bug(t, 515, play(t, "standard-storm.yaml", nil))
-}
-
-func TestKnownStandardUEsGetThroughABadDay(t *testing.T) {
-	needProcessors(t, 16)
-	known.Bug(t, 534, play(t, "bad-day.yaml", nil, "--set", "phones.gulf.access=nr"))
 }

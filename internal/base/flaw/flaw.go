@@ -15,4 +15,10 @@ const (
 	Recovery      Flaw = "recovery"      // a restarted node trusts its disk
 	ProfileFeed   Flaw = "profile_feed"  // profile changes miss staged targets
 	Revocation    Flaw = "revocation"    // profile changes reach nobody
+
+	EdgeBooks    Flaw = "edge_books"    // a restarted edge goes on from its checkpoints alone
+	EdgeNonces   Flaw = "edge_nonces"   // and skips no record's number
+	EdgeCopies   Flaw = "edge_copies"   // an edge seals NAS for a UE that it has lent or rescued
+	EdgeBlind    Flaw = "edge_blind"    // a target with no last state takes packets that its source may have taken
+	EdgeBranches Flaw = "edge_branches" // and adds to its source's count
 )

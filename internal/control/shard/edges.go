@@ -46,11 +46,11 @@ func (s *Shard) revealIMSI(attach *radio.Attach) (session.IMSI, error) {
 	return aka.RevealB(t.MCC, t.MNC, attach.SUCI, s.reveals.profileB)
 }
 
-// askedForSecret takes an edge's request at the leader of the session's home. An edge gets only grants to its own core.
+// askedForSecret takes an edge's request at the leader of the session's home. Like a phone, an edge may ask for any core.
 func (s *Shard) askedForSecret(edge session.NodeID, m *peer.AskSecret) {
 	t := s.cfg.Topology
 	at := home.Place{
-		Shard:       t.ServingShard(t.CoreOfEdge(edge), m.Held.ID),
+		Shard:       t.ServingShard(m.Core, m.Held.ID),
 		Whereabouts: session.Whereabouts{Cell: m.Cell, Radio: session.EndpointOf(t.Node(edge).Address)},
 	}
 	if s.status.Quorum && at.Shard != 0 && m.Held.ID.Home() == s.cfg.Self.Shard() {

@@ -53,3 +53,11 @@ func (p *Path) Claim(f *frame.Frame) {
 		b.replicas = f.Replicas
 	}
 }
+
+// takeEdgesClaim takes an edge's word that a call is on its way here. The edge cannot prove a wish until the home has given it the grant's secret.
+func (p *Path) takeEdgesClaim(from session.NodeID, f *frame.Frame) {
+	b := p.bearers.Get(session.ID(f.Origin.ID))
+	if b != nil && p.links.Topology.CoreOfEdge(from) != 0 && p.leased(b) {
+		p.expectCall(b)
+	}
+}

@@ -68,6 +68,8 @@ func (p *Path) frame(b *bearer, from session.NodeID, f *frame.Frame) {
 	case frame.Claim:
 		if from.Shard() == p.links.Self.Shard() {
 			p.Claim(f)
+		} else {
+			p.takeEdgesClaim(from, f)
 		}
 	case frame.Fence:
 		p.Fence(from.Shard(), f)

@@ -153,6 +153,9 @@ func (p observer) AskSecret(m *peer.AskSecret) {
 	home := m.Held.ID.Home()
 	p.figures[secretsAsked]++
 	p.mesh.Send(p.now, p.mesh.Pick(p.now, home, p.leaders[home]), urgent, peer.EdgeMessage(m))
+	if m.Core != p.core {
+		p.seeksRefuge(m)
+	}
 }
 
 func (p observer) Offered(i phone.Index) {

@@ -19,9 +19,13 @@ func (p *Proxy) express(to session.NodeID, m message) bool {
 		return false
 	}
 	for leg := range session.Leg(2) {
-		copy(p.mesh.Carry(p.now, to, session.Carriage{Route: leg, Voice: true, Rank: session.NeverShed}, len(coded)), coded)
+		p.carry(to, leg, coded)
 	}
 	return true
+}
+
+func (p *Proxy) carry(to session.NodeID, leg session.Leg, coded []byte) {
+	copy(p.mesh.Carry(p.now, to, session.Carriage{Route: leg, Voice: true, Rank: session.NeverShed}, len(coded)), coded)
 }
 
 // sendLastState sends a frozen UE's state in some message. If that does not fit a frame, the frames' copy leaves out the packets that the target could repeat.

@@ -251,9 +251,6 @@ func (p *Proxy) Report(now mono.Time, msg []byte) {
 	}
 }
 
-// Expect sets up the link to an edge that UEs will soon be handed to. It is kept for ten minutes.
-func (p *Proxy) Expect(now mono.Time, edge session.NodeID) { p.mesh.Warm(now, edge.Shard()) }
-
 // add names the UE of a phone that the Beam has just made.
 func (p *Proxy) add(i phone.Index, ph phase) *ue {
 	p.serial++

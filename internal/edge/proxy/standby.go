@@ -34,12 +34,13 @@ type dormants struct {
 
 // Standby has another edge keep a UE's checkpoint and what the edge Remembers of it, in place of any that does. Zero is none.
 // It lasts for as long as the UE is here, if it is called again within ten minutes. Left follows if that edge rescues the UE.
-// A prepaid UE has no standby while it has less than 64 MiB of credit.
+// A prepaid UE has no standby while it has less than 64 MiB of credit. Any UE may be served through that edge's core if its own fails.
 func (p *Proxy) Standby(now mono.Time, id UE, edge session.NodeID) {
 	u := p.at(now, id)
 	if u == nil || u.phase != resident || edge == p.self {
 		return
 	}
+	p.beam.SetRefuge(id.index(), p.topology.CoreOfEdge(edge))
 	if u.standby.target != edge {
 		p.endStandby(u)
 	}

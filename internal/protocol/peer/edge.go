@@ -37,12 +37,13 @@ func (m *Authenticated) Code(c *wire.Codec) {
 	c.Fixed(m.Secret[:])
 }
 
-// AskSecret asks the home for the secret of a grant to the edge's core. The home opens a spare if it has no such grant to give.
+// AskSecret asks the home for the secret of a grant to some core. The home opens a spare if it has no such grant to give.
 type AskSecret struct {
 	Held    session.Ref // the epoch whose secret the edge has
 	Number  uint64      // drawn for each request, and the same in its repeats
 	Tag     session.Tag // RootKey.SecretTag
 	Request session.Tag // that the offer of a new spare is to answer
+	Core    session.CoreID
 	Cell    session.Cell
 	// Rescue says that the UE has turned up at an edge that nobody has handed it to.
 	Rescue bool
@@ -54,6 +55,7 @@ func (m *AskSecret) Code(c *wire.Codec) {
 	wire.Int(c, &m.Number)
 	c.Fixed(m.Tag[:])
 	c.Fixed(m.Request[:])
+	wire.Int(c, &m.Core)
 	wire.Int(c, &m.Cell)
 	c.Bool(&m.Rescue)
 }

@@ -238,13 +238,19 @@ func (e *edgeNode) Send(to netip.AddrPort, data []byte) {
 		return
 	}
 	n := e.w.nodes[e.w.places[to]]
-	if n.id.Core() != e.core {
-		e.w.fail("agreement", "edge %v sends to the radio of %v", e.id, n.id)
-	}
 	e.w.checkNonces(e, data)
 	e.send(weighed(data), func() {
-		e.w.sendOnAir(&e.up, &n.fromPhones, data, func() { n.arrive(e.w.stations[e.place].address, data) })
+		up, _ := e.linksTo(n)
+		e.w.sendOnAir(up, &n.fromPhones, data, func() { n.arrive(e.w.stations[e.place].address, data) })
 	})
+}
+
+// linksTo returns the links that carry the radio's protocol between an edge and a node. To another core those are the mesh's.
+func (e *edgeNode) linksTo(n *node) (up, down *link) {
+	if n.id.Core() == e.core {
+		return &e.up, &e.down
+	}
+	return &e.w.links[e.place][n.place], &e.w.links[n.place][e.place]
 }
 
 func (w *world) edgeAt(address netip.AddrPort) *edgeNode {
@@ -255,7 +261,8 @@ func (w *world) edgeAt(address netip.AddrPort) *edgeNode {
 func (l *life) sendToEdge(e *edgeNode, data []byte) {
 	l.w.checkRadio(l, slices.Clone(data))
 	l.loop.send(weighed(data), func() {
-		l.w.sendOnAir(&e.down, &l.toPhones, data, func() { e.arrive(l.w.stations[l.place].address, data) })
+		_, down := e.linksTo(l.node)
+		l.w.sendOnAir(down, &l.toPhones, data, func() { e.arrive(l.w.stations[l.place].address, data) })
 	})
 }
 

@@ -60,3 +60,21 @@ func TestAUEThatIsRefusedASessionLearnsOfATopUpThatItsEdgeMissed(t *testing.T) {
 		s.within(25*second, "it has a session", func() bool { return a.handset.served })
 	})
 }
+
+// Bug 663. A sender's bill has no branches, so two edges that both count its packet can have it billed twice.
+func TestASourceThatHasThawedCountsNoPhonesPacketThatItsTargetMayTake(t *testing.T) {
+	stage(t, "the cancel comes too late", 3, withEdges(), func(s scene) {
+		a, sender := s.registered(planeA), s.attached(planeA)
+		call := s.converse(a, sender, voiceFlow)
+		s.run(second)
+		s.onPrepared(a, func(source *edgeNode) {
+			s.after(ms/10, func() { s.after(2*second, s.cutOff(source)) })
+			s.after(ms/2, a.handset.ue.at.cancel)
+		})
+		s.ran.airTime = 100 * ms
+		s.handOverUE(a, planeB)
+		s.hush(call)
+		s.require(s.marks["a packet is sent to a gNB that the UE has left"] == 0, "the source has counted the sender's packets")
+		s.requireExactBills()
+	})
+}

@@ -3,9 +3,11 @@
 package sim
 
 import (
+	"io"
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 
 	"baton/internal/base/flaw"
@@ -20,13 +22,27 @@ var brokenBy = map[flaw.Flaw][]string{
 	flaw.Recovery:      {"usage_exactly_once", "single_owner"},
 	flaw.ProfileFeed:   {"profile_order"},
 	flaw.Revocation:    {"revocation"},
+
+	flaw.EdgeBooks:    {"usage_exactly_once"},
+	flaw.EdgeNonces:   {"single_owner"},
+	flaw.EdgeCopies:   {"single_owner"},
+	flaw.EdgeBlind:    {"each_once"},
+	flaw.EdgeBranches: {"usage_exactly_once"},
+}
+
+// worldFor returns the kind of seed that reaches a safeguard.
+func worldFor(f flaw.Flaw) func(uint64, io.Writer) Result {
+	if strings.HasPrefix(string(f), "edge_") {
+		return RunWholeEdges
+	}
+	return Run
 }
 
 // TestFlawsAreCaught runs itself once for each flaw, since a process has only one.
 func TestFlawsAreCaught(t *testing.T) {
 	for f, promises := range brokenBy {
 		if flaw.On(f) {
-			requireCaught(t, promises)
+			requireCaught(t, worldFor(f), promises)
 			return
 		}
 	}
@@ -42,9 +58,9 @@ func TestFlawsAreCaught(t *testing.T) {
 	}
 }
 
-func requireCaught(t *testing.T, promises []string) {
+func requireCaught(t *testing.T, run func(uint64, io.Writer) Result, promises []string) {
 	caught, failures := false, map[string]int{}
-	sweep(Run, 1, 3*usualSeeds, func(seed uint64, r Result) bool {
+	sweep(run, 1, 3*usualSeeds, func(seed uint64, r Result) bool {
 		if v := r.Violation; v != nil && !caught {
 			failures[v.Promise]++
 			if caught = slices.Contains(promises, v.Promise); caught {

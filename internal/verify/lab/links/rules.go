@@ -76,8 +76,11 @@ func (r *Rules) between(from, to history.Party) condition {
 }
 
 // relayed is between for the radio protocol, where an edge speaks it for its UEs. A fault of a whole core's radio strikes the Air,
-// and one of some of its nodes' radios strikes this link.
+// and one of some of its nodes' radios strikes this link. Towards another core an edge has only its own core's links.
 func (r *Rules) relayed(from, to history.Party) condition {
+	if from.Role == history.OfCore && to.Role == history.OfCore && from.Core() != to.Core() {
+		return r.between(from, to)
+	}
 	asPhones := func(p history.Party) history.Party {
 		if p.EdgeOf != 0 {
 			return history.Party{Role: history.OfPhones, Node: p.Node}

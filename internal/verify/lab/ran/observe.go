@@ -14,7 +14,7 @@ import (
 )
 
 // A UE's record has the events of any phone's. The UE decides when its session begins and ends, its address, and when it leaves
-// a cell; a gNB decides when a packet came, and from which core. The edges' notes add epochs, versions and commits.
+// a cell; a gNB decides when a packet came. The edges' notes add cores, epochs, versions and commits.
 
 // ue is a UE, and what the RAN knows of it.
 type ue struct {
@@ -116,7 +116,7 @@ func (r *RAN) received(u *ue, ip []byte) {
 // stamp returns what the last packet that the gNB took for a UE came under.
 func (c *cell) stamp(p phone.Index) (phone.Stamp, session.Epoch) {
 	s := c.packets[p]
-	if s.from.Node.Core() != c.core {
+	if s.from.Node == 0 {
 		s.from.Node = c.core.Shard(0).Node(0)
 	}
 	return s.from, s.carried

@@ -1,0 +1,38 @@
+package phone
+
+import (
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+)
+
+// A standard UE stays with its gNB when that gNB's core dies. So its edge gives its phone a second core, the one that the UE is due at.
+// The phone leaves a silent core for that as any other does, by leave.go, and the edge then carries the UE's packets to and from it.
+// It is never moved there by a ticket.
+
+// SetRefuge gives a relayed phone a core to turn to if its own fails, in place of any other. Zero is none.
+// It keeps its edge's own core, which is its first beacon, and any that it is using.
+func (b *Beam) SetRefuge(i Index, refuge session.CoreID) {
+	p := b.phones[i]
+	p.beacons = p.beacons[:1]
+	p.addCover(refuge)
+	p.addCover(p.node.Core())
+	if p.fence == p.epoch {
+		p.addCover(p.servedBy.Core())
+	}
+}
+
+func (p *phone) addCover(core session.CoreID) {
+	if core != 0 && !p.covered(core) {
+		p.beacons = append(p.beacons, Beacon{core, mono.Never})
+	}
+}
+
+// mayTurnTo reports whether a phone may ask a core that covers it. One whose UE may be at another edge seeks no new epoch.
+func (p *phone) mayTurnTo(core session.CoreID) bool {
+	return p.relayed == nil || p.relayed.doubtUntil == 0 || core == p.servedBy.Core()
+}
+
+// isFleeing reports whether a call has lately set out for a refuge. A handover would add its gap to that silence.
+func (p *phone) isFleeing(now mono.Time) bool {
+	return p.node.Core() != p.beacons[0].Core && p.inCall(now) && now.Sub(p.leftAt) < dropsAfter
+}
