@@ -47,12 +47,7 @@ func (p *phone) staged() bool { return p.relayed != nil && p.relayed.staged }
 
 // Snapshot returns a relayed phone's state for Stage, or nil if it has no session to hand over. The state has keys.
 // One that has been adopted has none until it has taken an epoch, since the home gives its next secret to no other edge.
-func (b *Beam) Snapshot(now mono.Time, i Index) []byte {
-	if b.phones[i].isFleeing(now) {
-		return nil
-	}
-	return b.snapshot(now, i, false)
-}
+func (b *Beam) Snapshot(now mono.Time, i Index) []byte { return b.snapshot(now, i, false) }
 
 // InCall reports whether a phone has lately sent or received voice.
 func (b *Beam) InCall(now mono.Time, i Index) bool { return b.phones[i].inCall(now) }

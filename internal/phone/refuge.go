@@ -32,7 +32,8 @@ func (p *phone) mayTurnTo(core session.CoreID) bool {
 	return p.relayed == nil || p.relayed.doubtUntil == 0 || core == p.servedBy.Core()
 }
 
-// isFleeing reports whether a call has lately set out for a refuge. A handover would add its gap to that silence.
-func (p *phone) isFleeing(now mono.Time) bool {
+// IsFleeing reports whether a call has lately set out for a refuge. A handover would add its gap to that silence.
+func (b *Beam) IsFleeing(now mono.Time, i Index) bool {
+	p := b.phones[i]
 	return p.node.Core() != p.beacons[0].Core && p.inCall(now) && now.Sub(p.leftAt) < dropsAfter
 }

@@ -2,7 +2,9 @@ package proxy
 
 import (
 	"slices"
+	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
@@ -31,8 +33,35 @@ func (p *Proxy) carry(to session.NodeID, leg session.Leg, coded []byte) {
 // sendLastState sends a frozen UE's state in some message. If that does not fit a frame, the frames' copy leaves out the packets that the target could repeat.
 func (p *Proxy) sendLastState(u *ue, state []byte, in func(state []byte) message) {
 	p.send(u.target, in(state))
-	if p.beam.InCall(p.now, u.id.index()) && !p.express(u.target, in(state)) {
-		p.express(u.target, in(p.beam.Snapshot(p.now, u.id.index())))
+	if !p.beam.InCall(p.now, u.id.index()) {
+		return
+	}
+	u.again = repeat{message: in(state), at: p.wake(u, repeatAfter), left: repeats}
+	if !p.express(u.target, u.again.message) {
+		u.again.message = in(p.beam.Snapshot(p.now, u.id.index()))
+		p.express(u.target, u.again.message)
+	}
+}
+
+// A lossy link may take both frames of a last state. So a source repeats them if it has not heard of the commit when that is due,
+// and while the target still waits: see lastStatePatience.
+const repeatAfter, repeatEvery, repeats = 60 * time.Millisecond, 20 * time.Millisecond, 3
+
+// repeat is a last state that may be sent again.
+type repeat struct {
+	message message
+	at      mono.Time
+	left    int
+}
+
+func (p *Proxy) repeatLastState(u *ue) {
+	r := &u.again
+	switch {
+	case r.left == 0 || u.phase != resident || !u.frozen:
+		*r = repeat{}
+	case p.now >= r.at:
+		r.at, r.left = p.wake(u, repeatEvery), r.left-1
+		p.express(u.target, r.message)
 	}
 }
 

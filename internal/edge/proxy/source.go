@@ -30,6 +30,7 @@ type departure struct {
 	answer    []byte   // the Data of Accept, while the target has yet to confirm the last state
 	frozen    bool     // the target has been sent the last state, and the phone has not changed since
 	returned  [][]byte // uplink that the target has sent back ahead of its rejection
+	again     repeat
 	cancelled []attempt
 	lent      []attempt // those that were frozen, the present one included, and whose targets may have the UE
 	thawedAt  mono.Time // when the last of those was cancelled
@@ -72,7 +73,7 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 	p.cancel(u)
 	p.figures[handoversBegun]++
 	var state []byte
-	if u.phase == resident && target != p.self && p.topology.CoreOfEdge(target) != 0 {
+	if u.phase == resident && target != p.self && p.topology.CoreOfEdge(target) != 0 && !p.beam.IsFleeing(now, id.index()) {
 		state = p.beam.Snapshot(now, id.index())
 	}
 	if state == nil {

@@ -82,6 +82,7 @@ func (p *Proxy) runTimers() {
 			continue
 		}
 		p.tendArrival(u)
+		p.repeatLastState(u)
 		if u.deadline != 0 && u.deadline <= p.now {
 			u.deadline = 0
 			p.overdue(u)

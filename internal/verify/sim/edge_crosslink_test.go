@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"baton/internal/protocol/admin"
+)
+
+// crosslinks returns the links between the two planes, their edges included.
+func (s scene) crosslinks() (links []*link) {
+	for i, from := range s.stations {
+		for j, to := range s.stations {
+			a, b := s.beside(from.id).Core(), s.beside(to.id).Core()
+			if a == planeA && b == planeB || a == planeB && b == planeA {
+				links = append(links, &s.links[i][j])
+			}
+		}
+	}
+	return links
+}
+
+// Bug 510.
+func TestStandardCallsMoveBesideALossyCrosslink(t *testing.T) {
+	for _, kind := range []string{"postpaid", "with little credit", "on board"} {
+		stage(t, kind, 2, withWholeEdges(), func(s scene) {
+			var ends [][2]*subscriber
+			var calls []*talk
+			for range 3 {
+				a, b := s.registered(planeA), (*subscriber)(nil)
+				switch kind {
+				case "with little credit":
+					s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 1 << 20})
+				case "on board":
+					b = s.registered(planeA)
+				}
+				ends = append(ends, [2]*subscriber{a, b})
+			}
+			for _, e := range ends {
+				calls = append(calls, s.converse(e[0], e[1], voiceFlow))
+			}
+			for _, sub := range s.subscribers {
+				s.announce(planeA, planeB, sub.cell, 2*second, 8*second)
+			}
+			s.run(second)
+			began := s.now
+			s.afflict(s.crosslinks(), trouble{lossPct: 30})
+			s.run(second)
+			for _, sub := range s.subscribers {
+				s.after(s.between(0, second), func() { s.move(sub, 7*second, planeB) })
+			}
+			s.within(7*second, "all have moved", func() bool {
+				return !slices.ContainsFunc(s.subscribers, func(sub *subscriber) bool { return sub.holder.core != planeB })
+			})
+			s.run(500 * ms)
+			s.hush(calls...)
+			s.requireExactBills()
+			s.forgetPacketsBefore(began)
+			for _, e := range ends {
+				s.requireNoSilence(e[0], e[1], dropLimit)
+			}
+		})
+	}
+}
