@@ -81,6 +81,7 @@ func tariffFlags(cmd *cobra.Command) func() (model.TariffEdit, error) {
 	day := cmd.Flags().Uint8("renews-on", 1, "the day on which a month begins")
 	zone := cmd.Flags().String("time-zone", "UTC", "of that day, such as America/New_York")
 	slowTo := cmd.Flags().String("slow-to", "0", "cap on the data of a postpaid subscriber with no allowance or bundle left; 0 is none")
+	slowPrepaid := cmd.Flags().Bool("slow-prepaid", false, "a prepaid subscriber whose balance is gone goes on at that rate, and does not stop")
 	percents := cmd.Flags().IntSlice("notify-at", nil, "make a notice when these percentages of the allowance are used, such as 80,100; 0 is none")
 	below := cmd.Flags().String("notify-below", "0", "make a notice when a prepaid balance falls below this")
 	return func() (model.TariffEdit, error) {
@@ -89,7 +90,7 @@ func tariffFlags(cmd *cobra.Command) func() (model.TariffEdit, error) {
 		low, badBalance := parseBytes(*below)
 		return model.TariffEdit{
 			AllowanceBytes: given(cmd, "allowance", &monthly), RenewsOn: given(cmd, "renews-on", day),
-			TimeZone: given(cmd, "time-zone", zone), SlowedBitsPerS: given(cmd, "slow-to", &slowed),
+			TimeZone: given(cmd, "time-zone", zone), SlowedBitsPerS: given(cmd, "slow-to", &slowed), SlowPrepaid: given(cmd, "slow-prepaid", slowPrepaid),
 			NotifyAt: slices.DeleteFunc(*percents, func(percent int) bool { return percent == 0 }), NotifyBelowBytes: given(cmd, "notify-below", &low),
 		}, cmp.Or(badAllowance, badRate, badBalance)
 	}
@@ -161,7 +162,11 @@ func printPlans(cmd *cobra.Command, plans ...model.Plan) error {
 			notifies = append(notifies, "below "+humanize.Bytes(p.NotifyBelowBytes))
 		}
 		unanswered := humanize.Bytes((*session.Service)(&p.Service).MostUnanswered())
-		t.row(p.Name, voiceText(p.Service), yesNo(p.Data), rateText(p.RateBitsPerS, "unlimited"), unanswered, allowance, rateText(p.SlowedBitsPerS, ""), strings.Join(notifies, ", "), yesNo(p.FreeDestinations))
+		slowed := rateText(p.SlowedBitsPerS, "")
+		if p.SlowPrepaid && slowed != "" {
+			slowed += ", prepaid too"
+		}
+		t.row(p.Name, voiceText(p.Service), yesNo(p.Data), rateText(p.RateBitsPerS, "unlimited"), unanswered, allowance, slowed, strings.Join(notifies, ", "), yesNo(p.FreeDestinations))
 	}
 	return t.print(cmd)
 }

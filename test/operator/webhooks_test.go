@@ -10,6 +10,7 @@ import (
 	"maps"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -58,8 +59,11 @@ func TestEachThresholdIsSentUnderOneIDUntilItsReceiverTakesIt(t *testing.T) {
 	s.says(2, "302 Found", "billing", "notify", receiver.URL+"/moved", "--secret-file", secret)
 	s.ok("down")
 	s.up()
+	backup := filepath.Join(t.TempDir(), "backup")
+	s.ok("backup", backup)
 	s.says(0, "Delivered 3 notices", "billing", "notify", receiver.URL, "--secret-file", secret)
 	s.says(0, "Delivered 0 notices", "billing", "notify", receiver.URL, "--secret-file", secret)
+	s.restoredFrom(backup).says(0, "Delivered 3 notices", "billing", "notify", receiver.URL, "--secret-file", secret)
 	mu.Lock()
 	defer mu.Unlock()
 	want := []string{"447700900000 allowance.used 100", "447700900000 allowance.used 80", "447700900000 balance.low 0"}

@@ -45,7 +45,10 @@ func (s *State) allowances(sub *subscriber) admin.Allowances {
 // pastAllowance reports whether a subscriber's plan slows it now. One that has yet to get its first month is not.
 func (s *State) pastAllowance(sub *subscriber) bool {
 	tariff := &s.plans[sub.plan].Tariff
-	return tariff.SlowedBitsPerS != 0 && !sub.prepaid && (sub.month != 0 || tariff.AllowanceBytes == 0) && s.expiring(sub) == 0
+	if sub.prepaid {
+		return s.overdrawn(sub)
+	}
+	return tariff.SlowedBitsPerS != 0 && (sub.month != 0 || tariff.AllowanceBytes == 0) && s.expiring(sub) == 0
 }
 
 // drawAllowances takes billed bytes from them.

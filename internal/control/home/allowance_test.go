@@ -117,7 +117,7 @@ func TestThresholdsGoByTheAllowanceThatWasGiven(t *testing.T) {
 		tariff.AllowanceBytes = next
 		f.sell(tariff)
 		f.use(1)
-		got := f.Notices().Notices
+		got := f.Notices(0).Notices
 		f.require(len(got) == 1 && got[0].LeftBytes == 200, "with %d bytes from the next month on, it made %+v", next, got)
 	}
 }
@@ -137,6 +137,38 @@ func TestAPrepaidAllowanceIsUsedUpWhenNoFullPacketFits(t *testing.T) {
 		notices int
 	}{{10_000 - session.MTU, 0}, {1200, 1}, {100, 1}} {
 		f.use(step.bytes)
-		f.require(len(f.Notices().Notices) == step.notices, "with %d bytes left it has made %+v", f.sub().monthBytes, f.Notices())
+		f.require(len(f.Notices(0).Notices) == step.notices, "with %d bytes left it has made %+v", f.sub().monthBytes, f.Notices(0))
+	}
+}
+
+func TestAPrepaidSubscriberIsSlowedWithNoBalanceAndRunsUpNoDebt(t *testing.T) {
+	const slow = 64_000
+	f := newFixture(t)
+	f.attach(self)
+	f.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance, Bytes: 1000}, 0)
+	f.sell(session.Tariff{SlowedBitsPerS: slow, SlowsPrepaid: true})
+	var told session.Profile
+	for i, step := range []struct {
+		do            func()
+		balance       int64
+		rate, allowed uint64
+	}{
+		{func() { f.use(999) }, 1, 0, 1000 + graceBytes},
+		{func() { f.use(1) }, 0, slow, endlessBytes},
+		{func() { f.use(5000) }, 0, slow, endlessBytes},
+		{func() { f.buy("a", 100, 50) }, 100, 0, 6100 + graceBytes},
+		{func() { f.use(130) }, 0, slow, endlessBytes},
+		{func() { f.buy("b", 100, 50); f.reach(50) }, 0, slow, endlessBytes},
+		{func() { f.sell(session.Tariff{SlowedBitsPerS: slow}) }, 0, 0, 6130},
+	} {
+		step.do()
+		f.Chore(&Chore{})
+		for _, update := range fed[*peer.Update](f, self) {
+			if update.Profile.Version > told.Version {
+				told = update.Profile
+			}
+		}
+		f.require(f.sub().balance() == step.balance && told.Service.RateBitsPerS == step.rate && told.AllowanceBytes == step.allowed && told == f.profile(f.sub()),
+			"after step %d the balance is %d, and its core has %+v", i, f.sub().balance(), told)
 	}
 }

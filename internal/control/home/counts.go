@@ -244,6 +244,7 @@ func (s *State) charge(row Row, a session.Account, bytes uint64) {
 	sub.spent += bytes
 	s.noteCharge(sub, bytes)
 	s.notifyOfBalance(sub, sub.balance()+int64(bytes))
+	s.forgiveOverdraft(row, bytes)
 	if sub.isIn(a.Session) {
 		sub.own += bytes
 	} else if h := s.holdOf(row, a.Session); h != nil {

@@ -94,5 +94,8 @@ func (s *State) service(sub *subscriber) session.Service {
 	if s.pastAllowance(sub) {
 		service.SlowTo(s.plans[sub.plan].Tariff.SlowedBitsPerS)
 	}
+	if s.overdrawn(sub) { // or marked packets would be free, and fast
+		service.Voice, service.VoiceKbitPerS = false, 0
+	}
 	return service
 }

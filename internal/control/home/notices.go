@@ -19,7 +19,10 @@ type notices struct {
 
 func (s *State) notify(sub *subscriber, percent uint8, left uint64) {
 	if n := &s.desk.notices; len(n.waiting) < maxNotices {
-		n.waiting = append(n.waiting, admin.Notice{IMSI: sub.imsi, MSISDN: sub.msisdn, Percent: percent, LeftBytes: left, UnixMs: s.books.unixMs})
+		n.waiting = append(n.waiting, admin.Notice{
+			IMSI: sub.imsi, MSISDN: sub.msisdn, Percent: percent, LeftBytes: left,
+			UnixMs: s.books.unixMs, MadeBy: s.self, MadeAt: n.first + uint64(len(n.waiting)),
+		})
 	}
 }
 
@@ -47,10 +50,21 @@ func (s *State) notifyOfBalance(sub *subscriber, before int64) {
 	}
 }
 
-// Notices returns the oldest.
-func (s *State) Notices() admin.NoticePage {
+// Notices returns the oldest from a position on.
+func (s *State) Notices(from uint64) admin.NoticePage {
 	n := &s.desk.notices
-	return admin.NoticePage{First: n.first, Notices: slices.Clone(n.waiting[:min(len(n.waiting), admin.NoticesAtOnce)])}
+	skipped := min(from-min(from, n.first), uint64(len(n.waiting)))
+	rest := n.waiting[skipped:]
+	return admin.NoticePage{First: n.first + skipped, Notices: slices.Clone(rest[:min(len(rest), admin.NoticesAtOnce)])}
+}
+
+// LoadNotices applies a part of a backup. It drops none, though several homes' may come to more than maxNotices.
+func (s *State) LoadNotices(r *admin.LoadNotices) error {
+	if !s.desk.closed {
+		return errRestored
+	}
+	s.desk.notices.waiting = append(s.desk.notices.waiting, r.Notices...)
+	return nil
 }
 
 // CommitNotices applies the request. A position that has been passed changes nothing.

@@ -120,6 +120,7 @@ func (s *State) definedTariff(r *admin.DefinePlan) (t session.Tariff, err error)
 	setIf(r.Sets&admin.SetsDay, &t.RenewsOn, given.RenewsOn)
 	setIf(r.Sets&admin.SetsZone, &t.Zone, given.Zone)
 	setIf(r.Sets&admin.SetsSlowed, &t.SlowedBitsPerS, given.SlowedBitsPerS)
+	setIf(r.Sets&admin.SetsSlowsPrepaid, &t.SlowsPrepaid, given.SlowsPrepaid)
 	setIf(r.Sets&admin.SetsNotifyAt, &t.NotifyAt, given.NotifyAt)
 	setIf(r.Sets&admin.SetsNotifyBelow, &t.NotifyBelowBytes, given.NotifyBelowBytes)
 	return t, nil

@@ -74,7 +74,8 @@ func (sub *subscriber) standing() standing { return standing{sub.spend().Bytes, 
 // tellOwner feeds the owner if a count that was made under an epoch has told the home something that the owner
 // cannot know. That the bill has used up the allowance stops a phone that lies.
 func (s *State) tellOwner(sub *subscriber, before standing, under session.Epoch) {
-	usedUp := before.spend < sub.allowed() && sub.own >= sub.allowed()
+	allowed := s.toldAllowance(sub)
+	usedUp := before.spend < allowed && sub.own >= allowed
 	if !usedUp && (sub.spend().Bytes == before.spend || under >= sub.epoch) { // the usual case, which need not touch the session
 		return
 	}
@@ -93,11 +94,11 @@ func (l *live) knowsOf(e session.Epoch) bool {
 // correct feeds an owner that has reported less spend than the home knows of.
 func (s *State) correct(row Row, spent session.Spend) {
 	sub := s.subscribers.at(row)
-	known := sub.spend().Bytes
+	known, allowed := sub.spend().Bytes, s.toldAllowance(sub)
 	if !sub.prepaid || spent.CreditVersion != sub.creditVersion || spent.Bytes >= known || s.feedFull(sub) {
 		return
 	}
-	if !s.books.upgraded || known-spent.Bytes >= (sub.allowed()-min(known, sub.allowed()))/gapOneIn {
+	if !s.books.upgraded || known-spent.Bytes >= (allowed-min(known, allowed))/gapOneIn {
 		s.feedProfile(sub)
 	}
 }

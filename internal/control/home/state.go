@@ -176,7 +176,7 @@ func (s *State) find(imsi session.IMSI) (Row, *subscriber) {
 func (s *State) profile(sub *subscriber) session.Profile {
 	return session.Profile{
 		Version: sub.version, Barred: sub.barred, Service: s.service(sub),
-		Prepaid: sub.prepaid, AllowanceBytes: sub.allowed(), CreditVersion: sub.creditVersion,
+		Prepaid: sub.prepaid, AllowanceBytes: s.toldAllowance(sub), CreditVersion: sub.creditVersion,
 	}
 }
 

@@ -120,7 +120,7 @@ var (
 // needsOpenHome need only be asked before a request is logged, since a home that is open stays so.
 func needsOpenHome(request any) bool {
 	switch request.(type) {
-	case admin.Load, admin.LoadAssignments, admin.Open, admin.GetHome, admin.CountOperations, admin.ReadLedger, admin.CommitLedger,
+	case admin.Load, admin.LoadAssignments, admin.LoadNotices, admin.Open, admin.GetHome, admin.CountOperations, admin.ReadLedger, admin.CommitLedger,
 		admin.GetStatus, admin.GetFile, admin.SwapFile, admin.Publish, admin.ListMoves, admin.Inspect, admin.Announce, admin.Withdraw, admin.WithdrawPart, admin.Drain:
 		return false
 	}
@@ -218,7 +218,7 @@ func (s *Shard) read(request any) any {
 		view := m.home.Assignments().View()
 		return slowRead(func() (any, error) { return view.Read(r) })
 	case admin.ReadNotices:
-		return m.home.Notices()
+		return m.home.Notices(r.From)
 	case admin.CheckNumbers:
 		return m.home.NumbersTaken(&r)
 	case admin.ScanSubscribers:
@@ -288,6 +288,8 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 		answer, err = m.home.Load(r)
 	case *admin.LoadAssignments:
 		err = m.home.LoadAssignments(r)
+	case *admin.LoadNotices:
+		err = m.home.LoadNotices(r)
 	case *admin.CommitNotices:
 		err = m.home.CommitNotices(r)
 	case *admin.Open:

@@ -17,6 +17,8 @@ type Tariff struct {
 	Zone           string // of that midnight, by its IANA name; empty is UTC
 	// SlowedBitsPerS caps the data of a postpaid subscriber that has no allowance or bundle left; zero is no cap.
 	SlowedBitsPerS uint64
+	// SlowsPrepaid has a prepaid subscriber whose balance is gone go on at that rate too, and not stop.
+	SlowsPrepaid bool
 	// A home makes a notice when a subscriber has used each of these percentages of its allowance, up to the first zero;
 	// and when a prepaid balance falls below NotifyBelowBytes.
 	NotifyAt         [MaxThresholds]uint8
@@ -33,6 +35,7 @@ func (t *Tariff) Code(c *wire.Codec) {
 	wire.Int(c, &t.RenewsOn)
 	c.String(&t.Zone)
 	wire.Int(c, &t.SlowedBitsPerS)
+	c.Bool(&t.SlowsPrepaid)
 	c.Fixed(t.NotifyAt[:])
 	wire.Int(c, &t.NotifyBelowBytes)
 	wire.Int(c, &t.ClosedAt)

@@ -2,7 +2,7 @@
 // into a new federation.
 //
 // A backup is a directory of sealed files: the federation file, the plans and totals, one of
-// subscribers, one of address assignments and one of unexported charging records for each home shard, and one of the subscribers
+// subscribers, one of address assignments, one of unsent notices and one of unexported charging records for each home shard, and one of the subscribers
 // that were edited meanwhile. Last of all comes a manifest, in clear, with each file's hash and the homes' signature. Only
 // the home key opens them, and the SIM keys within need the homes' backup key too. Neither is in the backup.
 package backup
@@ -127,6 +127,9 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error)
 	}
 	if err == nil {
 		err = w.file(editsFile, func(out io.Writer) error { return w.edits(ctx, out) })
+	}
+	if err == nil {
+		err = eachHome(ctx, t, w.notices)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the backup in %s is incomplete; delete it: %w", dir, err)

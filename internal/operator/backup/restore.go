@@ -156,7 +156,10 @@ func (b *Backup) Load(ctx context.Context, c *client.Client, progress func(subsc
 	if err := b.loadConsumers(ctx, c); err != nil {
 		return Loaded{}, err
 	}
-	if err := b.loadAssignments(ctx, c); err != nil {
+	if err := loadPages(ctx, b, c.Topology(), assignmentsExt, c.LoadAssignments); err != nil {
+		return Loaded{}, err
+	}
+	if err := loadPages(ctx, b, c.Topology(), noticesExt, c.LoadNotices); err != nil {
 		return Loaded{}, err
 	}
 	l.sending, ctx = errgroup.WithContext(ctx)

@@ -16,13 +16,16 @@ type Notice struct {
 	Percent   uint8  // of the month's allowance that is used; zero for a low balance
 	LeftBytes uint64 // of that allowance or balance
 	UnixMs    int64
+	// These name it, with the time. It keeps them in a restored federation.
+	MadeBy session.ShardID
+	MadeAt uint64 // its position there
 }
 
 // NoticesAtOnce is the most in a NoticePage.
 const NoticesAtOnce = 256
 
-// ReadNotices asks for the oldest.
-type ReadNotices struct{}
+// ReadNotices asks for the oldest from a position on.
+type ReadNotices struct{ From uint64 }
 
 // NoticePage answers it.
 type NoticePage struct {
@@ -33,11 +36,15 @@ type NoticePage struct {
 // CommitNotices drops those before a position.
 type CommitNotices struct{ Position uint64 }
 
+// LoadNotices gives a closed shard some from a backup. One that comes twice is sent twice, under one name.
+type LoadNotices struct{ Notices []Notice }
+
+func (LoadNotices) answer() (a Done)       { return a }
 func (ReadNotices) answer() (a NoticePage) { return a }
 func (CommitNotices) answer() (a Done)     { return a }
 
 func init() {
-	for _, v := range []any{ReadNotices{}, NoticePage{}, CommitNotices{}} {
+	for _, v := range []any{ReadNotices{}, NoticePage{}, CommitNotices{}, LoadNotices{}} {
 		gob.Register(v)
 	}
 }
@@ -49,7 +56,12 @@ func (n *Notice) Code(c *wire.Codec) {
 	wire.Int(c, &n.Percent)
 	wire.Int(c, &n.LeftBytes)
 	wire.Int(c, &n.UnixMs)
+	wire.Int(c, &n.MadeBy)
+	wire.Int(c, &n.MadeAt)
 }
+
+// Code implements wire.Coder.
+func (r *LoadNotices) Code(c *wire.Codec) { wire.List(c, &r.Notices, (*Notice).Code) }
 
 // Code implements wire.Coder.
 func (r *CommitNotices) Code(c *wire.Codec) { wire.Int(c, &r.Position) }

@@ -38,6 +38,7 @@ const (
 	SetsSlowed
 	SetsNotifyAt
 	SetsNotifyBelow
+	SetsSlowsPrepaid
 	// These are of the parts of the Service that came with level 4.
 	SetsFreeDestinations
 	SetsListedVoice

@@ -16,6 +16,7 @@ var (
 		&Publish{},
 		&LoadAssignments{},
 		&CommitNotices{},
+		&LoadNotices{},
 	)
 	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{}, &PartDone{}, &PlanDefined{}).Since(4,
 		&Withdrawn{},
@@ -26,6 +27,8 @@ var (
 func AsChange(request any) wire.Coder {
 	switch r := request.(type) {
 	case PutSubscribers:
+		return &r
+	case LoadNotices:
 		return &r
 	case CommitNotices:
 		return &r

@@ -39,6 +39,7 @@ var mayWalk = map[string]string{
 // neverPlayed lists the kinds of command, change and stream entry that the script need not cause, and why.
 var neverPlayed = map[string]string{
 	"admin.Refusal":          "it is an answer",
+	"admin.LoadNotices":      "only a closed shard takes it, and its work is in proportion to its bytes",
 	"admin.LoadAssignments":  "only a closed shard takes it, and its work is in proportion to its bytes",
 	"admin.Load":             "only a closed shard takes it, and that serves nobody",
 	"home.GiveVector":        "it needs an edge with NAS, and the simulation has none; it touches one subscriber",

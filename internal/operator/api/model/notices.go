@@ -29,3 +29,9 @@ type NoticeData struct {
 	Percent   uint8  `json:"percent,omitempty"`
 	LeftBytes uint64 `json:"left_bytes"`
 }
+
+// SavedNotices is a page of a backup.
+type SavedNotices struct {
+	Coded []byte `json:"coded,omitempty"`
+	Next  uint64 `json:"next,omitempty" doc:"The from of the next page"`
+}

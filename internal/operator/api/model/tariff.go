@@ -15,6 +15,7 @@ type Tariff struct {
 	RenewsOn         uint8  `json:"renews_on,omitempty" maximum:"31" doc:"The day on which a month begins, or the last of a shorter month. Default: 1"`
 	TimeZone         string `json:"time_zone,omitempty" maxLength:"64" doc:"Of that day, by its IANA name. Default: UTC"`
 	SlowedBitsPerS   uint64 `json:"slowed_bits_per_s,omitempty" maximum:"1000000000000" doc:"Cap on the data of a postpaid subscriber with no allowance or bundle left; 0 is none"`
+	SlowPrepaid      bool   `json:"slow_prepaid,omitempty" doc:"A prepaid subscriber whose balance is gone goes on at that rate, and does not stop"`
 	NotifyAt         []int  `json:"notify_at_percent,omitempty" doc:"Up to four shares of the allowance, from 1 to 100, whose use makes a notice"`
 	NotifyBelowBytes uint64 `json:"notify_below_bytes,omitempty" maximum:"1000000000000000" doc:"A prepaid balance that falls below this makes a notice"`
 }
@@ -28,13 +29,14 @@ type Terms struct {
 // Plan converts it for a shard.
 func (t Terms) Plan(name string) admin.Plan {
 	return admin.Plan{Name: name, Service: session.Service(t.Service), Tariff: session.Tariff{
-		AllowanceBytes: t.AllowanceBytes, RenewsOn: t.RenewsOn, Zone: t.TimeZone, SlowedBitsPerS: t.SlowedBitsPerS,
+		AllowanceBytes: t.AllowanceBytes, RenewsOn: t.RenewsOn, Zone: t.TimeZone, SlowedBitsPerS: t.SlowedBitsPerS, SlowsPrepaid: t.SlowPrepaid,
 		NotifyAt: thresholds(t.NotifyAt), NotifyBelowBytes: t.NotifyBelowBytes,
 	}}
 }
 
 func tariffOf(t session.Tariff) Tariff {
 	view := Tariff{AllowanceBytes: t.AllowanceBytes, RenewsOn: t.RenewsOn, TimeZone: t.Zone, SlowedBitsPerS: t.SlowedBitsPerS, NotifyBelowBytes: t.NotifyBelowBytes}
+	view.SlowPrepaid = t.SlowsPrepaid
 	for _, percent := range t.NotifyAt {
 		if percent != 0 {
 			view.NotifyAt = append(view.NotifyAt, int(percent))
@@ -65,6 +67,7 @@ type TariffEdit struct {
 	RenewsOn         *uint8  `json:"renews_on,omitempty" minimum:"1" maximum:"31"`
 	TimeZone         *string `json:"time_zone,omitempty" maxLength:"64"`
 	SlowedBitsPerS   *uint64 `json:"slowed_bits_per_s,omitempty" maximum:"1000000000000"`
+	SlowPrepaid      *bool   `json:"slow_prepaid,omitempty"`
 	NotifyAt         []int   `json:"notify_at_percent,omitzero" required:"false"`
 	NotifyBelowBytes *uint64 `json:"notify_below_bytes,omitempty" maximum:"1000000000000000"`
 }
@@ -72,13 +75,13 @@ type TariffEdit struct {
 func (e TariffEdit) tariff() session.Tariff {
 	return session.Tariff{
 		AllowanceBytes: value(e.AllowanceBytes), RenewsOn: value(e.RenewsOn), Zone: value(e.TimeZone), SlowedBitsPerS: value(e.SlowedBitsPerS),
-		NotifyAt: thresholds(e.NotifyAt), NotifyBelowBytes: value(e.NotifyBelowBytes),
+		NotifyAt: thresholds(e.NotifyAt), NotifyBelowBytes: value(e.NotifyBelowBytes), SlowsPrepaid: value(e.SlowPrepaid),
 	}
 }
 
 func (e TariffEdit) sets() admin.TariffParts {
 	return when(e.AllowanceBytes != nil, admin.SetsAllowance) | when(e.RenewsOn != nil, admin.SetsDay) |
-		when(e.TimeZone != nil, admin.SetsZone) | when(e.SlowedBitsPerS != nil, admin.SetsSlowed) |
+		when(e.TimeZone != nil, admin.SetsZone) | when(e.SlowedBitsPerS != nil, admin.SetsSlowed) | when(e.SlowPrepaid != nil, admin.SetsSlowsPrepaid) |
 		when(e.NotifyAt != nil, admin.SetsNotifyAt) | when(e.NotifyBelowBytes != nil, admin.SetsNotifyBelow)
 }
 
@@ -106,7 +109,7 @@ type Allowances struct {
 	Month          string   `json:"month,omitempty" doc:"In which its plan's present allowance began, as 2027-01"`
 	AllowanceBytes uint64   `json:"allowance_bytes,omitempty" doc:"What is left of that"`
 	Bundles        []Bundle `json:"bundles,omitempty"`
-	Slowed         bool     `json:"slowed,omitempty" doc:"It has none of either left, and its plan slows it"`
+	Slowed         bool     `json:"slowed,omitempty" doc:"It has none of either left, nor any balance, and its plan slows it"`
 }
 
 // Bundle is what is left of one.

@@ -1,9 +1,9 @@
-// A subscriber's timeline, and the list of dropped calls. Each read is audited, so the page makes none by itself.
+// A subscriber's timeline, and the lists of dropped calls and emergencies. Each read is audited, so the page makes none by itself.
 
 import { call } from "./api.js";
 import { byId, html } from "./dom.js";
 
-const levels = { drop: "bad", refusal: "warn", credit: "warn", usage: "muted", pause: "muted" };
+const levels = { drop: "bad", refusal: "warn", emergency: "warn", credit: "warn", usage: "muted", pause: "muted" };
 const needsRole = "Histories say where phones have been, so they take a token with the role places or admin.";
 
 let mayLocate = false;
@@ -14,6 +14,7 @@ export function startHistory(role, openSubscriber) {
   mayLocate = role === "places" || role === "admin";
   open = openSubscriber;
   byId("show-drops").onclick = byId("whose-drops").onclick = showDrops;
+  byId("show-emergencies").onclick = showEmergencies;
   byId("only-trouble").onchange = () => byId("timeline").classList.toggle("only-trouble", byId("only-trouble").checked);
 }
 
@@ -57,7 +58,7 @@ function show(title, route, query, nextQuery) {
     try {
       const page = await call("GET", `${route}?${new URLSearchParams(pageQuery)}`);
       if (mine !== reads) return;
-      byId("timeline").append(...(page.events ?? page.drops).map(row));
+      byId("timeline").append(...(page.events ?? page.drops ?? page.uses.map(asEvent)).map(row));
       byId("history-lacks").append(...lacks(page).filter((item) => !byId("history-lacks").textContent.includes(item.textContent)));
       Object.assign(byId("history-more"), { hidden: !page.next, onclick: () => read(nextQuery(page)) });
       note(byId("timeline").rows.length ? "" : "There is nothing to show.");
@@ -73,6 +74,14 @@ export const showHistory = ({ imsi, msisdn }) =>
 
 function showDrops() {
   show("Dropped calls of the last 15 minutes", "v1/drops", {}, (page) => ({ cursor: page.next }));
+  byId("history").scrollIntoView({ block: "nearest" });
+}
+
+const asEvent = (use) => ({ ...use, kind: "emergency", text: `From ${use.address}` });
+
+function showEmergencies() {
+  const since = new Date(Date.now() - 24 * 3600 * 1000).toISOString();
+  show("Emergency service in the last 24 hours", "v1/emergencies", { since }, (page) => ({ since, until: page.next }));
   byId("history").scrollIntoView({ block: "nearest" });
 }
 
