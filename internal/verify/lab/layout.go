@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"slices"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -40,6 +41,9 @@ func describe(p *scenario.Plan) federation.File {
 	}
 	for _, crowd := range p.Crowds {
 		addCore(&f, fed, federation.Core{Kind: federation.Gateway, Routes: []netip.Prefix{crowd.FarEnds}}, 1, fed.Gateways)
+		if slices.ContainsFunc(p.Groups, func(g scenario.Group) bool { return g.Emergency }) {
+			f.Destinations.Emergency = append(f.Destinations.Emergency, netip.PrefixFrom(scenario.EmergencyCentre(crowd.FarEnds).Addr(), 32))
+		}
 	}
 	f.Cores = append(f.Cores, describeEdges(p)...)
 	return f

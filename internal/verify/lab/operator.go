@@ -37,12 +37,9 @@ func (r *run) provision(ctx context.Context) error {
 	chunk := make([]model.Subscriber, 0, min(provisionChunk, to-from))
 	for n := from; n < to; n++ {
 		s := r.Plan.Subscriber(n)
-		put := admin.Subscriber{IMSI: s.IMSI, K: s.K, OPc: s.OPc, Anchor: s.Anchor, Prepaid: s.Prepaid}
+		put := admin.Subscriber{IMSI: s.IMSI, K: s.K, OPc: s.OPc, Anchor: s.Anchor, Prepaid: s.Prepaid, BalanceBytes: s.Balance()}
 		if r.Complaints {
 			put.MSISDN = NumberOf(s.IMSI)
-		}
-		if s.Prepaid {
-			put.BalanceBytes = scenario.AmpleBalance
 		}
 		if chunk = append(chunk, model.Subscriber{Subscriber: put, Home: s.Home}); len(chunk) < cap(chunk) && n < to-1 {
 			continue

@@ -77,6 +77,8 @@ type Crowd struct {
 	gateway    *gatewayLoop // apart, or the two loops would write to the same cache lines
 	ownMachine bool
 	farEnd     session.Address
+	centre     session.Address // the far end of the phones in emergency
+	emergency  map[int32]bool
 
 	phoneClock phoneClock
 	handsets   []handset
@@ -113,6 +115,7 @@ func New(cfg Config) (*Crowd, error) {
 	c := &Crowd{
 		plan: plan, index: cfg.Index, ownMachine: cfg.OwnMachine, socket: cfg.Radio, clock: cfg.Clock,
 		farEnd:     session.AddressOf(plan.Crowds[cfg.Index].FarEnds.Addr()) + 1,
+		centre:     scenario.EmergencyCentre(plan.Crowds[cfg.Index].FarEnds),
 		data:       talkers{listener: history.Nobody, random: rand.New(rand.NewPCG(plan.Seed, uint64(cfg.Index))), missing: map[uint32]underWay{}},
 		stationery: newStationery(),
 		start:      mono.Never, end: mono.Never,
@@ -167,15 +170,16 @@ func New(cfg Config) (*Crowd, error) {
 // enrol gives each phone its handset, its streams and its place in the Beam, and returns the roster.
 func (c *Crowd) enrol(phones []scenario.Phone) []history.Phone {
 	roster := make([]history.Phone, len(phones))
-	c.handsets = make([]handset, len(phones))
+	c.handsets, c.emergency = make([]handset, len(phones)), map[int32]bool{}
 	for i := range phones {
 		p, at := &phones[i], int32(i)
 		c.beam.Add(simOf(p), p.Cell)
 		c.handsets[i] = handset{speaks: none, hears: none, storm: none, silent: p.Role == scenario.Silent}
-		roster[i] = history.Phone{IMSI: p.IMSI, Group: p.Group, Home: p.Home, Partner: history.Nobody, Silent: p.Role == scenario.Silent, Prepaid: p.Prepaid}
-		if p.Prepaid {
-			roster[i].BalanceBytes = scenario.AmpleBalance
+		if p.Emergency {
+			c.emergency[at] = true
 		}
+		roster[i] = history.Phone{IMSI: p.IMSI, Group: p.Group, Home: p.Home, Partner: history.Nobody, Silent: p.Role == scenario.Silent, Prepaid: p.Prepaid}
+		roster[i].BalanceBytes = p.Balance()
 		if p.Attached {
 			c.rush.waiting = append(c.rush.waiting, at)
 		}

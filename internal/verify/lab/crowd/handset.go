@@ -105,7 +105,7 @@ func (c *Crowd) served(now mono.Time, p int32, e *phone.Event) {
 }
 
 func (c *Crowd) told(now mono.Time, p int32, e *phone.Event) {
-	c.handsets[p].stopped = e.Barred || e.NoCredit
+	c.handsets[p].stopped = (e.Barred || e.NoCredit) && !c.emergency[p]
 	c.answered(now, p, e.Stamp)
 	c.reviewCall(now, p)
 }

@@ -41,7 +41,7 @@ func (c *Crowd) carry(now mono.Time, kind history.Kind, p int32, f *flow, stamp 
 		f.since, f.stamp = now, stamp
 	}
 	f.last = now
-	f.arrived.add(pkt)
+	c.count(&f.arrived, pkt)
 	c.progress.DeliveredBytes += uint64(pkt.size)
 }
 
@@ -92,7 +92,7 @@ func (c *Crowd) examine(now mono.Time, receiver int32, pkt *packet, readable boo
 		damage = history.WrongPhone
 	case !c.couldHaveSent(pkt):
 		damage = history.Corrupt
-	case pkt.destination != c.addressOf(receiver) || !c.held(pkt.from, pkt.source):
+	case pkt.destination != c.addressOf(receiver, pkt.from) || !c.held(pkt.from, receiver, pkt.source):
 		damage = history.WrongAddress
 	default:
 		return true
@@ -115,16 +115,27 @@ func (c *Crowd) couldHaveSent(pkt *packet) bool {
 	return s.from == pkt.from && s.to == pkt.to && pkt.seq <= s.counts.Sent
 }
 
-func (c *Crowd) addressOf(p int32) session.Address {
-	if p == history.Nobody {
-		return c.farEnd
+// addressOf returns the address of a phone, or of the far end of the other party.
+func (c *Crowd) addressOf(p, other int32) session.Address {
+	switch {
+	case p != history.Nobody:
+		return c.handsets[p].address
+	case len(c.emergency) > 0 && c.emergency[other]:
+		return c.centre
 	}
-	return c.handsets[p].address
+	return c.farEnd
+}
+
+// count keeps a packet to or from the emergency centre out of the history's bytes. So the checker lets it pass a bar and a balance, and fails any bill for it.
+func (c *Crowd) count(t *tally, p *packet) {
+	if len(c.emergency) == 0 || p.source != c.centre && p.destination != c.centre {
+		t.add(p)
+	}
 }
 
 // held reports whether a sender has the address, or had it last: its session may end while a packet is on its way.
-func (c *Crowd) held(p int32, a session.Address) bool {
-	return a == c.addressOf(p) || p != history.Nobody && a == c.handsets[p].former
+func (c *Crowd) held(p, receiver int32, a session.Address) bool {
+	return a == c.addressOf(p, receiver) || p != history.Nobody && a == c.handsets[p].former
 }
 
 // carriage is the epoch that a packet was carried under, and the arrival's gateway.

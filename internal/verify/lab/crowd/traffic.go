@@ -193,12 +193,12 @@ func (h *handset) active() bool { return h.present && !h.silent }
 
 // send puts a packet on its way, unless one of its ends has no address.
 func (c *Crowd) send(now mono.Time, p *packet) {
-	p.crowd, p.source, p.destination = uint32(c.index), c.addressOf(p.from), c.addressOf(p.to)
+	p.crowd, p.source, p.destination = uint32(c.index), c.addressOf(p.from, p.to), c.addressOf(p.to, p.from)
 	if p.source == 0 || p.destination == 0 {
 		return
 	}
 	if p.to != history.Nobody {
-		c.handsets[p.to].down.sent.add(p)
+		c.count(&c.handsets[p.to].down.sent, p)
 	}
 	if p.from == history.Nobody {
 		c.toGateway = append(c.toGateway, *p)
@@ -206,7 +206,7 @@ func (c *Crowd) send(now mono.Time, p *packet) {
 	}
 	c.lag.add(now.Sub(p.due))
 	h := &c.handsets[p.from]
-	h.up.sent.add(p)
+	c.count(&h.up.sent, p)
 	p.epoch, p.version = h.epoch, h.version
 	beam, at, i := c.reach(now, p.from)
 	beam.SendPacket(at, i, c.stationery.write(p))

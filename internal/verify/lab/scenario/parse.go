@@ -186,7 +186,7 @@ func (r *reader) group(n *node) Group {
 		"homes": into(&g.Homes, r.homes), "anchor": into(&g.Anchor, r.anchor), "attached": into(&g.Attached, r.flag),
 		"calls": into(&g.Calls, r.share), "local_calls": into(&g.LocalCalls, r.share), "silent": into(&g.Silent, r.share),
 		"data": into(&g.Data, r.share), "data_to_phone": into(&g.DataToPhone, r.share), "prepaid": into(&g.Prepaid, r.share),
-		"access": into(&g.Access, oneOf(r, Native, NR)),
+		"access": into(&g.Access, oneOf(r, Native, NR)), "emergency": into(&g.Emergency, r.flag),
 		"talk": func(n *node) {
 			g.Talk = r.share(n)
 			if g.Talk.Fraction() < leastTalk {
@@ -201,6 +201,10 @@ func (r *reader) group(n *node) Group {
 		r.fail(n, "two groups are named %q", g.Name)
 	case g.Calls+g.LocalCalls+g.Silent > Whole:
 		r.fail(n, "calls, local_calls and silent exclude one another, and add up to more than 100%% in %q", g.Name)
+	case g.Emergency && g.LocalCalls+g.Data > 0:
+		r.fail(n, "the emergency callers of %q have no credit, and so no data and no local calls", g.Name)
+	case g.Emergency:
+		g.Prepaid = Whole
 	}
 	return g
 }

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"math/rand/v2"
+	"net/netip"
 	"sort"
 
 	"baton/internal/model/session"
@@ -35,11 +36,12 @@ const (
 
 // Subscriber is what the home is told of a subscriber.
 type Subscriber struct {
-	IMSI    session.IMSI
-	K, OPc  [16]byte
-	Home    session.CoreID
-	Anchor  session.CoreID // zero: the home chooses
-	Prepaid bool
+	IMSI      session.IMSI
+	K, OPc    [16]byte
+	Home      session.CoreID
+	Anchor    session.CoreID // zero: the home chooses
+	Prepaid   bool
+	Emergency bool // see Group
 }
 
 // Phone is everything that the scenario fixes about one phone.
@@ -164,6 +166,19 @@ func (p *Plan) Phone(number int) Phone {
 	return phone
 }
 
+// Balance returns what a subscriber is provisioned with.
+func (s *Subscriber) Balance() uint64 {
+	if !s.Prepaid || s.Emergency {
+		return 0
+	}
+	return AmpleBalance
+}
+
+// EmergencyCentre returns the far end of the emergency callers behind a crowd's route.
+func EmergencyCentre(farEnds netip.Prefix) session.Address {
+	return session.AddressOf(farEnds.Addr()) + 2
+}
+
 // Subscriber returns the n-th of Scenario.Subscribers in IMSI order. The phones are scattered among them.
 func (p *Plan) Subscriber(n int) Subscriber { return p.subscriber(p.imsis.invert(n), n) }
 
@@ -171,7 +186,7 @@ func (p *Plan) Subscriber(n int) Subscriber { return p.subscriber(p.imsis.invert
 func (p *Plan) subscriber(number, msin int) Subscriber {
 	f := p.footprintOf(number % p.Phones)
 	g, i := &p.Groups[f.Group], number%p.Phones-f.First
-	s := Subscriber{Anchor: g.Anchor, Prepaid: f.payers.apply(i) < f.prepaid}
+	s := Subscriber{Anchor: g.Anchor, Prepaid: f.payers.apply(i) < f.prepaid, Emergency: g.Emergency}
 	rank := f.homes.apply(i)
 	for h := 0; rank >= 0; h++ {
 		s.Home, rank = g.Homes[h].Core, rank-f.homeCounts[h]

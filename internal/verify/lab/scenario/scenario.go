@@ -134,6 +134,7 @@ type Group struct {
 	Calls, LocalCalls, Data, Prepaid, Silent Share
 	Talk                                     Share // of the time, that each direction of a call speaks; zero: all of it
 	DataToPhone                              Share // of those with data
+	Emergency                                bool  // its phones have no credit, and their far end is an emergency centre
 	Attached                                 bool
 	Access                                   Access
 	line                                     int
