@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
 
 	"baton/internal/edge/edgetest"
 	"baton/internal/history/assignment"
@@ -170,6 +171,12 @@ func TestAUEThatProvesNoSubscriberIsServedOnlyIfTheOperatorAllows(t *testing.T) 
 			heard := len(p.down.heard)
 			r.sendDown(p, p.Address, false)
 			r.Await(2*second, "it is called back", func() bool { return len(p.down.heard) > heard })
+			r.wait(second)
+			plain, err := (&nas.DeregReqUEOrig{DeregType: &ie.DeregType{AccessType: 1}, Ngksi: &ie.NASKeySetId{}, MobileId5GS: p.GUTI()}).MarshalBinary()
+			r.require(err == nil, "%v", err)
+			p.SendNAS(plain)
+			r.Await(second, "a message with no security header is taken", func() bool { return !p.Connected() })
+			p.LosePower()
 			r.requireNoBill()
 		})
 	}

@@ -63,7 +63,8 @@ func mmCause(value uint8) *ie.Cause5GMM { return &ie.Cause5GMM{Value: value} }
 func (e *Edge) initialMessage(g *gnb, m *n2.InitialUEMessage) {
 	c := e.newConnection(g, nil)
 	e.name(c, m.RAN)
-	if !isProtected(m.NAS) {
+	protected := isProtected(m.NAS)
+	if !protected && (e.network.access.StandIns() == 0 || isInitialRegistration(m.NAS)) { // see security.open
 		e.stranger(c, m)
 		return
 	}
@@ -79,7 +80,7 @@ func (e *Edge) initialMessage(g *gnb, m *n2.InitialUEMessage) {
 		e.stranger(c, m)
 	case u != nil:
 		e.returned(u, c, m.Cell, first)
-	case name == 0 || startsAfresh || len(m.NAS) > maxFirstMessage:
+	case name == 0 || !protected || startsAfresh || len(m.NAS) > maxFirstMessage:
 		e.stranger(c, m)
 	default:
 		e.startFetch(c, m, name)

@@ -138,7 +138,7 @@ func isCiphered(pdu []byte) bool {
 // protected by this context under a count that has not been taken (TS 24.501 4.4.3.2, 4.4.3.3).
 func (s *security) open(pdu []byte) (plain []byte, ok bool) {
 	if !isProtected(pdu) {
-		return nil, false
+		return pdu, s.nia == 0 // null algorithms protect nothing, and some UEs then leave the header out
 	}
 	count := s.uplink + uint32(pdu[protectedHeaderLen-1]-byte(s.uplink)) // the first from s.uplink with that low octet
 	mac, err := s.at(count).NASMacCalculate(nas.DirectionUplink, pdu[protectedHeaderLen-1:])

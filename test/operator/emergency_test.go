@@ -73,9 +73,16 @@ func TestEmergencyCallsPassOnceTheyAreNamedAndTheirRecordsOutlastARestore(t *tes
 		b.CheckClean()
 	})
 
+	s.says(2, "from 16 to 255", "plan", "set", "talk", "--voice-rate", "8kbit")
+	s.says(2, "from 16 to 255", "plan", "set", "talk", "--voice-rate", "300kbit")
+	s.ok("plan", "set", "talk", "--listed-voice", "--free-destinations", "--slow-to", "64kbit", "--slow-prepaid")
+	s.says(0, "listed, 48 kbit/s", "plan", "set", "talk", "--voice-rate", "48kbit")
+	s.says(0, "64 kbit/s, prepaid too  -         yes", "plan", "set", "talk", "--rate", "32kbit")
+	plans := s.ok("plan", "list")
 	backup := filepath.Join(t.TempDir(), "backup")
 	s.ok("backup", backup)
 	next := s.restoredFrom(backup)
+	next.says(0, plans, "plan", "list")
 	next.says(0, "192.0.2.1/32", "plan", "destinations")
 	if restored := next.awaitEmergencies(2).Uses; !slices.Equal(restored, uses) {
 		t.Errorf("%+v were restored as %+v", uses, restored)
