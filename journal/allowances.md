@@ -10,7 +10,24 @@
 | A new credit version each month | A call's open bytes are refused at the change, and what is on its way is never taken from either balance. |
 | **One balance, whose parts only the home knows** | Usage that arrives after midnight counts against the new month: 12 s of downlink. |
 
-So to a core a renewal is a top-up, and an expiry is like a hold. Slowing is for postpaid subscribers, and the home does it by changing the profile's rate. A prepaid phone stops itself at the last packet, so to slow it from the home would first drop its call.
+So to a core a renewal is a top-up, and an expiry is like a hold. The home slows a subscriber by changing the profile's rate.
+
+## Slowing a prepaid phone
+
+It stops itself at the last packet, so to slow it from the home would first drop its call.
+
+| option | against it |
+|---|---|
+| The phone marks all its packets [free](emergency.md) once it is dry | Exact, and needs no home. But the profile has no room for a second rate, old phones would still stop, and the traffic would be in no record. |
+| The home makes it postpaid, and back at a top-up | Each return begins a credit version, with the faults above. |
+| **Its profile allows more than was paid, and the home forgives the rest** | Chosen. Up to 512 KiB go at full speed unpaid. It follows from the balance and the plan, so there is no state to move or back up. |
+
+While it is slowed its allowance is one huge constant. One that rose with each forgiven bill would make two profile versions a second.
+
+## What counts as voice
+
+In the simulation a plan of 32 kbit/s carried 200 of marked packets. With a list of voice destinations it carries 32 to any other, and with a cap of 40 on voice, 72. The phone sends the excess as data.
+A gateway knows no plan, so coming down the replicas judge, and only the first passes the excess: two would each pass the plan's rate. The cap is coded in the byte that says whether a plan has voice, which an old phone reads as a flag.
 
 ## Once
 
