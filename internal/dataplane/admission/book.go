@@ -3,18 +3,22 @@
 // A shard has a budget of calls (budget.go). A call needs a place in it, which the replica of the call's first leg gives and
 // keeps in its Book. Replicas tell each other their counts (siblings.go), so that together they give out no more than the budget.
 // If the link to an anchor proves too thin for the calls that have places, the newest lose them (link.go).
+// A limit that is only measured refuses or ends no call until it has outlasted any stall (shortage.go).
 //
 // None of this is logged. A place decides no owner and no bill, and a book that is lost fills again from the calls themselves.
 // A Book is pure: it is told the time, and only one goroutine may use it.
 package admission
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 )
 
 const (
@@ -24,11 +28,21 @@ const (
 	lapsesAfter = time.Second
 	// RefusalLasts is how long other nodes go by a refusal. It is longer than a phone waits to try again.
 	RefusalLasts = 5 * time.Second
+	// The first leg of a thinned call carries one frame in ThinnedEvery each way, which keeps the call alive.
+	ThinnedEvery = 95 * time.Millisecond
+	// ThinningLasts is how long an anchor goes by word of that.
+	ThinningLasts = 2 * provedAfter
 	// visitEvery is how often each place is looked at, to measure its call or let it lapse.
 	visitEvery = 500 * time.Millisecond
 	// TickEvery is how often a busy Book is to be given a Tick.
 	TickEvery = 10 * time.Millisecond
 )
+
+// FirstThinned returns when to suppose that a call which is thinned from now last had a frame. Calls differ in that, or their frames would all come together.
+func FirstThinned(now mono.Time, a session.Address) mono.Time {
+	const phases = 5
+	return now.Add(-ThinnedEvery * time.Duration(a%phases) / phases)
+}
 
 // Request says why a call wants a place.
 type Request uint8
@@ -47,15 +61,17 @@ type Verdict uint8
 const (
 	Undecided Verdict = iota // there may be room, but the siblings may be taking it. The call is carried, and asks again.
 	Admitted
+	Deferred // there may be no room, so the source is to keep the call for now, and ask again. Only for Reserving.
 	Refused
 )
 
 // Place is one call's entry in a Book.
 type Place struct {
 	heardAt             mono.Time
-	packets, bytes      uint32         // of one leg both ways, since the last visit
-	via                 session.NodeID // the anchor replica of its first leg, or zero while it uses none
+	traffic             [2]struct{ packets, bytes uint32 } // of one leg since the last visit, by Direction
+	via                 session.NodeID                     // the anchor replica of its first leg, or zero while it uses none
 	held, listed        bool
+	thinned, wasThinned bool // now, and at any time since the last visit
 	emergency, reserved bool // see emergency.go
 
 	Session session.ID
@@ -65,14 +81,26 @@ type Place struct {
 // Held reports whether the call has its place.
 func (p *Place) Held() bool { return p.held }
 
+// Thinned reports whether the call has its place, but its link has no room for all of its frames.
+func (p *Place) Thinned() bool { return p.thinned }
+
 // Keep notes that the place is still wanted.
 func (p *Place) Keep(now mono.Time) { p.heardAt = now }
 
+// Direction is one of a call's two.
+type Direction uint8
+
+// The directions.
+const (
+	Up Direction = iota
+	Down
+)
+
 // Carry notes a packet of the call.
-func (p *Place) Carry(now mono.Time, bytes int) {
+func (p *Place) Carry(now mono.Time, d Direction, bytes int) {
 	p.heardAt = now
-	p.packets++
-	p.bytes += uint32(bytes)
+	p.traffic[d].packets++
+	p.traffic[d].bytes += uint32(bytes)
 }
 
 type visit struct {
@@ -85,30 +113,34 @@ type Host interface {
 	// Gone reports whether a node has stopped forwarding, or has been silent for longer than a stall lasts.
 	Gone(id session.NodeID) bool
 	Replicas(shard session.ShardID) int
-	// Passes reports whether the link to a node has a queue. If that is long, share is the part of the calls that fits, and is otherwise zero.
-	Passes(id session.NodeID) (share float64, queued bool)
+	// Passes returns what is known of the link to an anchor replica.
+	Passes(id session.NodeID) (up, down session.Passage)
 	// Tell sends a sibling a report.
 	Tell(sibling session.NodeID, r *Report)
+	// Thin follows a change in whether a call is thinned, and may be repeated.
+	Thin(id session.ID, thinned bool)
 	// Displace ends a call that has lost its place.
 	Displace(id session.ID)
 }
 
 // Book is the places that one replica has given.
 type Book struct {
-	self session.NodeID
-	host Host
+	self     session.NodeID
+	host     Host
+	recorder *flight.Recorder
+	tickAt   mono.Time
 
-	visits                 []visit // every place that is held, and some that no longer are, in the order of their last visits
-	calls                  int
-	reserved               int // how many of those are in the room that is kept for emergencies
-	allowance              int // how many more it may admit before the next Tick
-	full                   bool
-	admittedAt, tookBackAt mono.Time
-	links                  []*link
+	visits     []visit // every place that is held, and some that no longer are, in the order of their last visits
+	calls      int
+	reserved   int // how many of those are in the room that is kept for emergencies
+	allowance  int // how many more it may admit before the next Tick
+	full       bool
+	admittedAt mono.Time
+	links      []*link
 
 	cost     cost
-	own      int // the budget, by this replica's own figures
 	budget   int
+	machine  machine
 	siblings siblings
 
 	// These are for the outlook.
@@ -118,9 +150,9 @@ type Book struct {
 	lastBudgetAt mono.Time
 }
 
-// NewBook returns an empty Book.
-func NewBook(self session.NodeID, host Host) *Book {
-	return &Book{self: self, host: host, allowance: Unlimited, own: Unlimited, budget: Unlimited, lastBudget: Unlimited}
+// NewBook returns an empty Book. recorder may be nil.
+func NewBook(self session.NodeID, host Host, recorder *flight.Recorder) *Book {
+	return &Book{self: self, host: host, recorder: recorder, allowance: Unlimited, budget: Unlimited, lastBudget: Unlimited}
 }
 
 // Admit answers a request for a place that is not held. via is as for Route.
@@ -129,8 +161,18 @@ func (b *Book) Admit(now mono.Time, p *Place, why Request, via session.NodeID) V
 	if why != Settled {
 		l := b.linkTo(via.Shard())
 		switch {
-		case b.full || l.refuses(why):
+		case b.full:
+			b.note(now, 0, flight.BudgetSpent)
 			return Refused
+		case l.full():
+			b.note(now, via, flight.LinkFull)
+			return Refused
+		case why == Reserving && l.queued:
+			b.note(now, via, flight.LinkQueued)
+			return Deferred
+		case why == Reserving && b.machine.short:
+			b.note(now, 0, flight.NodesBusy)
+			return Deferred
 		case b.allowance == 0:
 			return Undecided
 		}
@@ -161,7 +203,47 @@ func (b *Book) Free(p *Place) {
 		p.held = false
 		b.endEmergency(p)
 		b.count(p, -1)
+		p.thinned = false
 	}
+}
+
+// newestFirst returns the places that ordinary calls hold, and are among some.
+func (b *Book) newestFirst(among func(*Place) bool) (places []*Place) {
+	for _, v := range b.visits {
+		if v.place.held && !v.place.emergency && among(v.place) {
+			places = append(places, v.place)
+		}
+	}
+	slices.SortFunc(places, func(a, b *Place) int { return cmp.Or(cmp.Compare(b.since, a.since), cmp.Compare(a.Session, b.Session)) })
+	return places
+}
+
+// displace takes their places from up to so many of the calls that may lose them, the newest first.
+func (b *Book) displace(now mono.Time, calls int, may func(*Place) bool) {
+	if calls <= 0 {
+		return
+	}
+	places := b.newestFirst(may)
+	for _, p := range places[:min(calls, len(places))] {
+		b.Free(p)
+		b.host.Displace(p.Session)
+		b.note(now, p.via, flight.Displaced)
+	}
+}
+
+// note records a decision about one call, and the anchor replica that it concerns, if any.
+func (b *Book) note(now mono.Time, via session.NodeID, decision string) {
+	b.recorder.Tally(flight.Event{At: now, Kind: flight.Place, Peer: via, Reason: decision})
+}
+
+// working returns how many of a shard's replicas are not gone.
+func (b *Book) working(shard session.ShardID) (replicas int) {
+	for replica := range b.host.Replicas(shard) {
+		if !b.host.Gone(shard.Node(replica)) {
+			replicas++
+		}
+	}
+	return replicas
 }
 
 func (b *Book) count(p *Place, change int) {
@@ -169,20 +251,26 @@ func (b *Book) count(p *Place, change int) {
 	l := b.linkTo(p.via.Shard())
 	l.calls += change
 	l.callsVia[p.via.Replica()] += change
+	if p.thinned {
+		l.thinned += change
+	}
 }
 
 // Tick works out the budget, and what this replica may give of it.
 func (b *Book) Tick(now mono.Time, s Supply) {
+	tick := min(now.Sub(b.tickAt), 2*TickEvery) // a stall of this replica proves nothing
+	b.tickAt = now
 	b.visit(now)
-	b.own = s.budget(&b.cost, b.calls)
-	reports := b.reports(now)
-	b.budget = sharedBudget(reports)
+	b.machine.measure(now, tick, s, b.calls)
+	stated := s.stated(&b.cost)
+	reports := b.reports(now, stated, b.machine.budget(now, s, &b.cost))
 	calls := callsIn(reports)
+	measured := b.tendMachine(now, tick, b.measuredBudget(reports), calls)
+	b.budget = min(stated, measured)
 	b.remember(now, s, calls)
 	b.full, b.allowance = calls >= b.budget, b.partOf(now, max(b.budget-calls, 0), s.Replicas)
-	b.takeBack(now, calls)
 	for _, l := range b.links {
-		b.tendLink(now, l, reports)
+		b.tendLink(now, tick, l, reports)
 	}
 	b.tellSiblings(now, reports[0])
 }
@@ -210,10 +298,14 @@ func (b *Book) visit(now mono.Time) {
 		if now.Sub(p.heardAt) >= lapsesAfter {
 			b.Free(p)
 		}
-		if p.held && p.since < v.at && now.Sub(p.heardAt) < visitEvery/2 { // it has lasted the whole span
+		if p.held && !p.wasThinned && p.since < v.at && now.Sub(p.heardAt) < visitEvery/2 { // it has lasted the whole span
 			b.cost.add(now, p, now.Sub(v.at))
 		}
-		p.packets, p.bytes, p.listed = 0, 0, p.held
+		if p.held && p.wasThinned { // word of that crossed a full link
+			b.host.Thin(p.Session, p.thinned)
+		}
+		clear(p.traffic[:])
+		p.listed, p.wasThinned = p.held, p.thinned
 		if p.held {
 			b.visits = append(b.visits, visit{p, now})
 		}

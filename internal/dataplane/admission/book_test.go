@@ -32,9 +32,8 @@ type shard struct {
 	books   [replicas]*Book
 	callers []*caller // by session
 	post    []func()
-	// These are given a replica, and the calls that it carries.
-	supply func(calls int) Supply
-	passes func(replica, calls int) (share float64, queued bool)
+	supply  func(calls int) Supply // of a replica that carries so many
+	room    func(replica int) int  // of its link, in calls
 }
 
 type replica struct {
@@ -44,10 +43,15 @@ type replica struct {
 
 func (replica) Gone(session.NodeID) bool     { return false }
 func (replica) Replicas(session.ShardID) int { return replicas }
+func (replica) Thin(session.ID, bool)        {}
 func (r replica) Displace(id session.ID)     { r.refuse(r.callers[id]) }
 
-func (r replica) Passes(session.NodeID) (float64, bool) {
-	return r.passes(r.index, r.books[r.index].calls)
+func (r replica) Passes(session.NodeID) (up, down session.Passage) {
+	room := r.room(r.index)
+	if l := r.books[r.index].linkTo(anchor); l.calls <= room {
+		return up, down
+	}
+	return session.Passage{Queue: session.FullQueue, BytesPerS: float64(room * usualPacketsPerS * (usualPacketBytes + frameOverhead))}, down
 }
 
 func (r replica) Tell(sibling session.NodeID, report *Report) {
@@ -61,9 +65,9 @@ func (r replica) Tell(sibling session.NodeID, report *Report) {
 func newShard() *shard {
 	s := &shard{now: mono.Time(time.Hour), random: rand.New(rand.NewPCG(1, 2))}
 	s.supply = func(int) Supply { return Supply{} }
-	s.passes = func(int, int) (float64, bool) { return 0, false }
+	s.room = func(int) int { return Unlimited }
 	for i := range s.books {
-		s.books[i] = NewBook(plane.Node(i), replica{s, i})
+		s.books[i] = NewBook(plane.Node(i), replica{s, i}, nil)
 	}
 	return s
 }
@@ -98,7 +102,7 @@ func (s *shard) run(span time.Duration) {
 			switch {
 			case s.now < c.speaksAt:
 			case c.place.Held():
-				c.place.Carry(s.now, usualPacketBytes)
+				c.place.Carry(s.now, Direction(s.now/mono.Time(TickEvery)%2), usualPacketBytes)
 			case s.books[i%replicas].Admit(s.now, &c.place, Arriving, anchor.Node(i%replicas)) == Refused:
 				s.refuse(c)
 			}
@@ -116,7 +120,7 @@ func TestEachKindOfLimitGivesABudgetThatHoldsHoweverManyCall(t *testing.T) {
 	const budget = 900
 	for name, supply := range map[string]func(calls int) Supply{
 		"calls":     func(int) Supply { return Supply{Capacity: federation.Capacity{Calls: budget}} },
-		"processor": func(int) Supply { return Supply{PacketsPerS: 50_000} },
+		"processor": func(int) Supply { return Supply{PacketsPerS: 50_000, Shedding: true} },
 		"feeder":    func(int) Supply { return Supply{Capacity: federation.Capacity{FeederMbit: 52}} },
 		"radio":     func(int) Supply { return Supply{Capacity: federation.Capacity{RadioMbit: 142}} },
 		"datagrams": func(calls int) Supply {
@@ -154,8 +158,8 @@ func TestASurgeThatOutrunsAMeasuredBudgetIsTakenBack(t *testing.T) {
 	s.run(time.Second)
 	s.dial(10*budget, TickEvery)
 	s.run(300 * time.Millisecond)
-	s.supply = func(int) Supply { return Supply{PacketsPerS: 50_000} }
-	s.run(200 * time.Millisecond)
+	s.supply = func(int) Supply { return Supply{PacketsPerS: 50_000, Shedding: true} }
+	s.run(provedAfter + 200*time.Millisecond)
 	if neverRefused(settled) < len(settled) || s.calls() < budget*95/100 || s.calls() > budget {
 		t.Errorf("%d calls are left, %d of them settled", s.calls(), neverRefused(settled))
 	}
@@ -169,14 +173,17 @@ func TestOnlyAQueueThatReplicasShareEndsCalls(t *testing.T) {
 		s.run(time.Second)
 		s.dial(2*calls/3, TickEvery)
 		s.run(3 * time.Second)
-		s.passes = func(replica, calls int) (float64, bool) {
-			return room / float64(calls), replica < thin && calls > room
+		s.room = func(replica int) int {
+			if replica < thin {
+				return room
+			}
+			return Unlimited
 		}
 		s.run(2 * time.Second)
 		if neverRefused(older) < len(older) || s.calls() < least || thin == replicas && s.calls() > 3*room {
 			t.Errorf("with %d thin, %d calls are left, %d of them older", thin, s.calls(), neverRefused(older))
 		}
-		s.passes = func(int, int) (float64, bool) { return 0, false }
+		s.room = func(int) int { return Unlimited }
 		if s.run(2 * firstSpan); s.calls() < calls {
 			t.Errorf("with room again, it has %d calls", s.calls())
 		}

@@ -17,16 +17,17 @@ func (p *Place) Emergency() bool { return p.emergency }
 func (b *Book) AdmitEmergency(now mono.Time, p *Place, why Request, via session.NodeID) {
 	p.emergency = true
 	if p.held {
+		b.setThinned(now, p, false)
 		return
 	}
-	linkFull := b.linkTo(via.Shard()).refuses(Arriving)
+	linkFull := b.linkTo(via.Shard()).full()
 	switch {
 	case why == Settled || !b.full && !linkFull:
 	case b.reserved <= b.calls/reservedOneIn:
 		p.reserved = true
 		b.reserved++
 	default:
-		b.displace(1, func(other *Place) bool { return !linkFull || other.via.Shard() == via.Shard() })
+		b.displace(now, 1, func(other *Place) bool { return !linkFull || other.via.Shard() == via.Shard() })
 	}
 	b.Admit(now, p, Settled, via)
 }

@@ -78,14 +78,8 @@ func (b *Book) Outlook(now mono.Time, leaving []Move) Outlook {
 
 // ShardCalls returns how many places the shard has given. Its replicas have equal shares, so one stands for any that are not reporting.
 func (b *Book) ShardCalls() int {
-	working := 0
-	for replica := range b.host.Replicas(b.self.Shard()) {
-		if !b.host.Gone(b.self.Shard().Node(replica)) {
-			working++
-		}
-	}
 	reporting := max(len(b.siblings.fresh), 1)
-	return callsIn(b.siblings.fresh) * max(working, reporting) / reporting
+	return callsIn(b.siblings.fresh) * max(b.working(b.self.Shard()), reporting) / reporting
 }
 
 // remember keeps a budget for the outlook. One that is measured is known only under load, and a move is foreseen before that.
@@ -96,7 +90,5 @@ func (b *Book) remember(now mono.Time, s Supply, calls int) {
 	case calls > b.lastBudget || s.Capacity != b.capacity || now.Sub(b.lastBudgetAt) > limitRemembered:
 		b.lastBudget = Unlimited
 	}
-	if b.own == b.budget { // or the siblings have yet to take a new capacity
-		b.capacity = s.Capacity
-	}
+	b.capacity = s.Capacity
 }

@@ -1,35 +1,31 @@
 package admission
 
 import (
-	"cmp"
 	"math/bits"
-	"slices"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 )
 
 // A link's room shows only when it is full. The mesh then sheds data and second legs, and measures what share of the first legs fits.
+// Only time tells a thin link from a passing queue, and by then a thin link's queue has overflowed. So the first steps can be undone:
 //
-//	a queue           no place is reserved, which costs no call anything yet
-//	short             the queue is long and hardly drains: no call is admitted
-//	short for a time  the replica cuts its calls there to what fits, the newest first, and keeps that as a limit
+//	a queue             reservations are deferred, and their sources keep those calls
+//	too little room     the calls that do not fit are thinned, the newest first, until the queue has gone
+//	for provedAfter     those calls lose their places, and what is left is the link's limit
 const (
-	// A queue hardly drains while the calls take more than drainsAt of the link. A cut leaves at most cutTo of the calls.
-	drainsAt, cutTo = 0.95, 0.8
-	// Calls that were admitted within youngFor are the likely cause of a shortage, and go once that has lasted shortFor.
-	youngFor = 2 * time.Second
-	shortFor = 120 * time.Millisecond
-	// Older ones go only once the link has fallen behind by bearable. If it passes slightlyShort of them, they first wait slightlyFor for it to mend.
-	bearable      = 200 * time.Millisecond
-	slightlyShort = 0.7
-	slightlyFor   = 3 * time.Second
-	// unheard is a loss that is better borne by all than cured by ending some calls, and does not count towards that.
-	unheard = 0.05
-	// showsIn is how long a change in the calls takes to show in the measures.
-	showsIn = 500 * time.Millisecond
+	// A queue hardly drains while the calls take more than drainsAt of the link.
+	drainsAt = 0.95
+	// A call that was admitted within youngFor is a likely cause of a shortage, and is thinned at once.
+	// Older calls are thinned only for a full queue, and once the shortage has lasted thinOldAfter.
+	youngFor     = 2 * time.Second
+	thinOldAfter = 300 * time.Millisecond
+	// A single measure may be of a stall. So a link's room is a mean over roomRemembered, which begins at no less than firstRoom of the calls.
+	roomRemembered = 250 * time.Millisecond
+	firstRoom      = 0.8
 
 	// A limit grows, slowly at first, to find any new room. It has doubled after a span, and ends after two.
 	// The span doubles whenever the link proves as thin again, since each trial ends some calls that it had let in.
@@ -42,15 +38,19 @@ const (
 type link struct {
 	anchor     session.ShardID
 	calls      int
+	thinned    int                         // of those
 	callsVia   [federation.MaxReplicas]int // by the anchor's replica
 	admittedAt mono.Time
 
-	limit      int
-	queued     bool
-	shortSince mono.Time     // or zero
-	behind     time.Duration // the voice that it has failed to carry since then
-	tendedAt   mono.Time
+	queue     session.Queue // the worst that this replica has
+	queued    bool          // this replica has one, or its siblings have
+	fullAt    mono.Time     // when its queue was last full
+	sample    float64       // the calls that fit by the mesh's latest measure, or zero
+	room      float64       // the mean of those, or zero while there is no queue to tell by
+	shortage  shortage
+	thinnedAt mono.Time
 
+	limit  int
 	fitted int // the calls that the last cut left, or zero once many more have fitted
 	cutAt  mono.Time
 	span   time.Duration
@@ -66,115 +66,136 @@ func (b *Book) linkTo(anchor session.ShardID) *link {
 	return b.links[len(b.links)-1]
 }
 
-func (l *link) refuses(why Request) bool {
-	return l.calls >= l.limit || l.shortSince != 0 || l.queued && (why == Reserving || l.limit != Unlimited)
-}
+// full reports whether the link has proved thin, and has no room for another call.
+func (l *link) full() bool { return l.calls >= l.limit || l.queued && l.limit != Unlimited }
 
+func (l *link) carries(p *Place) bool { return p.via.Shard() == l.anchor }
+
+// appendWays adds a link's ways to a report, and notes what the mesh has just measured of them.
 func (b *Book) appendWays(ways []Way, l *link) []Way {
+	var measured, fitting int // calls
+	l.queue = session.NoQueue
 	for replica, calls := range l.callsVia {
 		if calls == 0 {
 			continue
 		}
 		w := Way{Via: l.anchor.Node(replica), Calls: calls}
 		if 2*calls*b.host.Replicas(l.anchor) >= l.calls { // a few stray calls measure nothing
-			share, queued := b.host.Passes(w.Via)
-			w.Queued, w.Passes = queued, int(share*passesUnit)
+			up, down := b.host.Passes(w.Via)
+			l.queue = max(l.queue, up.Queue, down.Queue)
+			w.Queued, w.Relieved = max(up.Queue, down.Queue) != session.NoQueue, l.thinned > 0 || l.limit != Unlimited
+			room := min(fit(up.BytesPerS, b.cost.bytesPerS(Up, frameOverhead)), fit(down.BytesPerS, b.cost.bytesPerS(Down, frameOverhead)))
+			if room != Unlimited {
+				measured, fitting = measured+calls, fitting+room
+			}
 		}
 		ways = append(ways, w)
 	}
+	l.sample = float64(l.calls) * min(float64(fitting)/float64(max(measured, 1)), 2)
 	return ways
 }
 
-// queues is what the whole shard knows of a link.
-type queues struct {
-	own bool // this replica has one
-	// shared says that they are the link's. One that only one serving replica has, or only one of the anchor's, is that node's, and each call has its other leg.
-	shared bool
-	passes float64 // the share of the calls behind long queues that fits, or zero if there are none
-}
-
-// queuesOf reads the replicas' reports, of which the first is this one's.
-func (b *Book) queuesOf(l *link, reports []*Report) (q queues) {
-	var near, far uint // the replicas that have one, at each end
-	var calls, passed int
+// queueOf reads the replicas' reports, of which the first is this one's. It reports whether this replica has a queue, and whether the link has.
+// A queue at only one serving replica, or only one of the anchor's, is that node's, and each call has its other leg.
+// A replica that is keeping its queue down counts as having one.
+func (b *Book) queueOf(l *link, reports []*Report) (own, shared bool) {
+	var near, far uint // the replicas that count, at each end
+	queues := 0
 	for i, r := range reports {
 		for _, w := range r.Ways {
-			if w.Via.Shard() != l.anchor || !w.Queued {
+			if w.Via.Shard() != l.anchor || !w.Queued && !w.Relieved {
 				continue
 			}
 			near |= 1 << i
 			far |= 1 << w.Via.Replica()
-			if w.Passes != 0 {
-				calls += w.Calls
-				passed += w.Calls * w.Passes
+			if w.Queued {
+				queues++
+				own = own || i == 0
 			}
 		}
 	}
-	if near == 0 {
-		return q
-	}
-	q.own, q.passes = near&1 != 0, float64(passed)/float64(max(calls, 1))/passesUnit
-	q.shared = (bits.OnesCount(near) > 1 || !b.hasTwoLegs(b.self.Shard())) && (bits.OnesCount(far) > 1 || !b.hasTwoLegs(l.anchor))
-	return q
+	nearAgree, farAgree := bits.OnesCount(near) > 1, bits.OnesCount(far) > 1
+	return own, (own || queues > 1) && (nearAgree || !b.hasTwoLegs(b.self.Shard())) && (farAgree || !b.hasTwoLegs(l.anchor))
 }
 
 // hasTwoLegs reports whether every call has two replicas of a shard.
 func (b *Book) hasTwoLegs(shard session.ShardID) bool {
 	replicas := b.host.Replicas(shard)
-	for replica := range replicas {
-		if b.host.Gone(shard.Node(replica)) {
-			return false
-		}
-	}
-	return replicas > 1
+	return replicas > 1 && b.working(shard) == replicas
 }
 
-// tendLink works out what a link has room for.
-func (b *Book) tendLink(now mono.Time, l *link, reports []*Report) {
-	q := b.queuesOf(l, reports)
-	l.queued = q.shared || q.own && l.limit != Unlimited
-	switch {
-	case !l.queued || !q.own || q.passes == 0 || drainsAt*q.passes >= 1 || now.Sub(l.cutAt) < showsIn:
-		l.shortSince, l.behind = 0, 0
-	case l.shortSince == 0:
-		l.shortSince = now
-	case q.shared:
-		missed := time.Duration(float64(min(now.Sub(l.tendedAt), 2*TickEvery)) * (1 - unheard - q.passes))
-		l.behind = max(l.behind+missed, 0)
+// tendLink takes the steps above.
+func (b *Book) tendLink(now mono.Time, tick time.Duration, l *link, reports []*Report) {
+	own, shared := b.queueOf(l, reports)
+	l.queued = own || shared
+	if l.queue == session.FullQueue {
+		l.fullAt = now
 	}
-	l.tendedAt = now
-	youngFrom := now.Add(-youngFor)
+	l.measure(tick, shared)
+	short := l.room != 0 && drainsAt*l.room < float64(l.calls)
 	switch {
-	case !q.shared:
-		youngFrom = l.cutAt
-	case l.limit != Unlimited: // all that it has let in were on trial
-		youngFrom = min(youngFrom, l.cutAt)
-	}
-	switch {
-	case l.shortSince == 0 || now.Sub(l.shortSince) < shortFor:
-	case l.behind >= bearable && (q.passes < slightlyShort || now.Sub(l.shortSince) >= slightlyFor):
-		b.cut(now, l, q.passes, 0, 0)
-	case l.admittedAt > l.shortSince.Add(-showsIn), l.limit != Unlimited && l.admittedAt > youngFrom:
-		b.cut(now, l, q.passes, l.shortSince.Add(-showsIn), youngFrom)
+	case l.shortage.count(tick, short):
+		b.cut(now, l)
+	case !short:
+		b.thin(now, l, 0)
+	case now.Sub(l.thinnedAt) >= reportTakes:
+		b.thin(now, l, l.calls-int(usable*l.room+0.5))
 	}
 	l.growLimit(now)
+	if l.limit == Unlimited && l.cutAt != 0 {
+		b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Peer: l.anchor.Node(0)})
+	}
 }
 
-// cut takes calls off a link, down to the share that it passes among those admitted since blamed, and down to cutTo among those since young.
-// A first measure is often of a burst after a stall, or of others' second legs, so it is not trusted with calls that cannot have caused it.
-func (b *Book) cut(now mono.Time, l *link, passes float64, blamed, young mono.Time) {
-	had := float64(l.calls)
-	keep := func(share float64, since mono.Time) {
-		b.displace(l.calls-int(share*had+0.5), func(p *Place) bool { return p.via.Shard() == l.anchor && p.since >= since })
+// measure follows the link's room.
+func (l *link) measure(tick time.Duration, queued bool) {
+	switch {
+	case !queued:
+		l.room = 0
+	case l.sample == 0, l.room == 0 && l.queue < session.LongQueue:
+	case l.room == 0:
+		l.room = max(l.sample, firstRoom*float64(l.calls))
+	default:
+		l.room += (l.sample - l.room) * float64(tick) / float64(roomRemembered)
 	}
-	keep(usable*passes, blamed)
-	keep(cutTo, young)
+}
+
+// thin leaves up to so many of a link's newest calls thinned, and the others whole.
+func (b *Book) thin(now mono.Time, l *link, calls int) {
+	if calls == 0 && l.thinned == 0 {
+		return
+	}
+	l.thinnedAt = now
+	harmful := l.shortage.lasted >= thinOldAfter && now.Sub(l.fullAt) < thinOldAfter
+	for i, p := range b.newestFirst(l.carries) {
+		young := now.Sub(p.since) < youngFor || l.limit != Unlimited && p.since > l.cutAt
+		b.setThinned(now, p, i < calls && (p.thinned || young || harmful))
+	}
+}
+
+func (b *Book) setThinned(now mono.Time, p *Place, thinned bool) {
+	if thinned == p.thinned {
+		return
+	}
+	b.count(p, -1)
+	p.thinned, p.wasThinned = thinned, true
+	b.count(p, 1)
+	b.host.Thin(p.Session, thinned)
+	if thinned {
+		b.note(now, p.via, flight.Thinned)
+	}
+}
+
+// cut takes the thinned calls off a link, and keeps what is left as its limit.
+func (b *Book) cut(now mono.Time, l *link) {
+	b.displace(now, l.thinned, func(p *Place) bool { return p.thinned && l.carries(p) })
 	if l.limit == Unlimited {
 		l.span = firstSpan
 	} else if l.admittedAt > l.cutAt {
 		l.span = min(2*l.span, longestSpan)
 	}
 	l.fitted, l.cutAt = max(l.calls, 1), now
+	b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Peer: l.anchor.Node(0), Value: uint64(l.fitted)})
 }
 
 func (l *link) growLimit(now mono.Time) {
@@ -186,24 +207,6 @@ func (l *link) growLimit(now mono.Time) {
 	l.limit = Unlimited
 	if disproved := !l.queued && 2*l.calls > 3*l.fitted; disproved || now.Sub(l.cutAt) > limitRemembered {
 		l.fitted = 0
-	}
-}
-
-// displace takes their places from up to so many of the calls that may lose them, the newest first.
-func (b *Book) displace(calls int, may func(*Place) bool) {
-	if calls <= 0 {
-		return
-	}
-	var places []*Place
-	for _, v := range b.visits {
-		if v.place.held && !v.place.emergency && may(v.place) {
-			places = append(places, v.place)
-		}
-	}
-	slices.SortFunc(places, func(a, b *Place) int { return cmp.Or(cmp.Compare(b.since, a.since), cmp.Compare(a.Session, b.Session)) })
-	for _, p := range places[:min(calls, len(places))] {
-		b.Free(p)
-		b.host.Displace(p.Session)
 	}
 }
 

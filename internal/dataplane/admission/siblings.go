@@ -23,20 +23,18 @@ const (
 type Report struct {
 	// Pressing says that the sender is near a limit, and so wants the others' reports. A shard with room to spare sends none.
 	Pressing bool
-	Budget   int
+	Budget   int // by the sender's own machine, if that is strained
 	Ways     []Way
 }
 
 // Way is the first legs between one serving replica and one anchor replica.
 type Way struct {
-	Via   session.NodeID // zero for the calls that are switched on board
-	Calls int
-	// These are as from Host.Passes, with the share in passesUnit.
+	Via    session.NodeID // zero for the calls that are switched on board
+	Calls  int
 	Queued bool
-	Passes int
+	// Relieved says that the sender has thinned or limited its calls to that anchor, and so may have no queue left.
+	Relieved bool
 }
-
-const passesUnit = 1000
 
 // Code implements wire.Coder.
 func (r *Report) Code(c *wire.Codec) {
@@ -46,7 +44,7 @@ func (r *Report) Code(c *wire.Codec) {
 		wire.Int(c, &w.Via)
 		wire.Int(c, &w.Calls)
 		c.Bool(&w.Queued)
-		wire.Int(c, &w.Passes)
+		c.Bool(&w.Relieved)
 	})
 }
 
@@ -74,11 +72,11 @@ func (b *Book) Take(now mono.Time, from session.NodeID, r *Report) {
 }
 
 // reports returns this replica's present report, and then those of its siblings that still hold.
-func (b *Book) reports(now mono.Time) []*Report {
+func (b *Book) reports(now mono.Time, stated, measured int) []*Report {
 	s := &b.siblings
 	own := &s.latest[b.self.Replica()]
-	nearBudget := 2*b.calls*b.host.Replicas(b.self.Shard()) >= b.own
-	*own = Report{Pressing: nearBudget, Budget: b.own, Ways: own.Ways[:0]}
+	nearBudget := 2*b.calls*b.host.Replicas(b.self.Shard()) >= min(stated, measured)
+	*own = Report{Pressing: nearBudget, Budget: measured, Ways: own.Ways[:0]}
 	for _, l := range b.links {
 		own.Ways = b.appendWays(own.Ways, l)
 	}
@@ -92,11 +90,15 @@ func (b *Book) reports(now mono.Time) []*Report {
 	return s.fresh
 }
 
-// sharedBudget returns the middle one of the replicas' budgets. Each allows for a dead replica, so one that is slow need not lower it.
-func sharedBudget(reports []*Report) int {
+// measuredBudget returns the middle one of the replicas' budgets. Each allows for a dead replica, so one that is slow need not lower it.
+// A replica that has not reported knows of no limit.
+func (b *Book) measuredBudget(reports []*Report) int {
 	budgets := make([]int, 0, federation.MaxReplicas)
 	for _, r := range reports {
 		budgets = append(budgets, r.Budget)
+	}
+	for range b.working(b.self.Shard()) - len(reports) {
+		budgets = append(budgets, Unlimited)
 	}
 	slices.Sort(budgets)
 	return budgets[len(budgets)/2]
@@ -105,11 +107,11 @@ func sharedBudget(reports []*Report) int {
 func (b *Book) tellSiblings(now mono.Time, own *Report) {
 	s := &b.siblings
 	wanted := slices.ContainsFunc(s.fresh, func(r *Report) bool { return r.Pressing })
-	due := now.Sub(s.toldAt) >= reportEvery || !slices.Equal(own.Ways, s.told.Ways)
+	due := now.Sub(s.toldAt) >= reportEvery || (own.Budget == Unlimited) != (s.told.Budget == Unlimited) || !slices.Equal(own.Ways, s.told.Ways)
 	if !wanted || !due {
 		return
 	}
-	s.told.Ways, s.toldAt = append(s.told.Ways[:0], own.Ways...), now
+	s.told.Ways, s.told.Budget, s.toldAt = append(s.told.Ways[:0], own.Ways...), own.Budget, now
 	for replica := range b.host.Replicas(b.self.Shard()) {
 		if id := b.self.Shard().Node(replica); id != b.self && !b.host.Gone(id) {
 			b.host.Tell(id, own)

@@ -3,7 +3,6 @@ package anchorpath
 import (
 	"baton/internal/base/flaw"
 	"baton/internal/dataplane/stats"
-	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -141,16 +140,13 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 		p.introduce(from, r, f, &frame.Ask{Instead: f.Packet.Receiver})
 	case r.Barred && !note && !p.isEmergency(f.Packet.Source):
 		p.counts.Add(stats.Policy)
-	case f.Packet.Class == frame.Voice && p.withholds(r, r.Owner) && !f.Packet.Emergency():
+	case r.refused && f.Packet.Class == frame.Voice && !f.Packet.Emergency() && p.withholds(from, r, f):
 		p.counts.Add(stats.NoPlace)
-		if f.Leg == 0 && (f.Packet.Unproved() || triage.WorthRefusing(&f.Packet)) {
-			p.answer(from, r, f, &frame.Full{})
-		}
 	default:
 		p.count(f)
 		f.Become(frame.Downlink)
 		if f.Packet.Class == frame.Voice && p.links.Now < r.copyUntil {
-			if !p.withholds(r, r.copyTo) || f.Packet.Emergency() {
+			if p.wantsCopies(r) || f.Packet.Emergency() {
 				p.sendDown(r.copyTo, 0, f)
 			}
 			f.Copied = !r.copyUnasked

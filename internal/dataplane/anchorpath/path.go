@@ -43,7 +43,7 @@ type Path struct {
 // New returns a Path with no routes. save takes a reading to its home.
 func New(links *leg.Links, counts *stats.Counts, save func(session.Reading)) *Path {
 	p := &Path{links: links, counts: counts, kept: keptAcks{save: save}, gateways: map[session.ShardID]bool{}}
-	p.refusals.at = map[refusal]mono.Time{}
+	p.refusals.of = map[callAt]refusal{}
 	p.FollowLayout()
 	return p
 }

@@ -1,10 +1,12 @@
 package anchorpath
 
 import (
+	"maps"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/admission"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -12,45 +14,71 @@ import (
 // inFlightFor is how long after a refusal the call's last frames may still come from the shard that made it.
 const inFlightFor = 300 * time.Millisecond
 
-// refusals is the calls that serving shards have no place for. Their voice stops here, before it costs a feeder anything.
+// refusals is the calls that serving shards have no whole place for. Their voice stops here, before it costs a feeder anything.
 type refusals struct {
-	at      map[refusal]mono.Time
+	of      map[callAt]refusal
 	sweptAt mono.Time
 }
 
-type refusal struct {
+// callAt is a call at one serving shard.
+type callAt struct {
 	address session.Address
-	by      session.ShardID
+	shard   session.ShardID
+}
+
+// refusal is that shard's last word of the call.
+type refusal struct {
+	says     frame.Admission
+	at       mono.Time
+	passedAt mono.Time // when a frame of a thinned call last went on
 }
 
 // takePlace takes the word of a session's owner, or of the target of its handover.
 func (p *Path) takePlace(from session.ShardID, f *frame.Frame) {
 	r := p.routes.at(f.Address)
 	switch {
-	case r == nil:
-	case f.Admission == frame.Refused:
-		p.refusals.sweep(p.links.Now)
-		p.refusals.at[refusal{r.Address, from}] = p.links.Now
-		r.refused = true
+	case r == nil || f.Admission == frame.Reserve:
 	case f.Admission == frame.Admitted:
-		delete(p.refusals.at, refusal{r.Address, from})
+		delete(p.refusals.of, callAt{r.Address, from})
+	default:
+		p.refusals.sweep(p.links.Now)
+		p.refusals.of[callAt{r.Address, from}] = refusal{says: f.Admission, at: p.links.Now, passedAt: admission.FirstThinned(p.links.Now, r.Address)}
+		r.refused = true
 	}
 }
 
-// withholds reports whether a shard has refused the call of a route.
-func (p *Path) withholds(r *route, to session.ShardID) bool {
-	if !r.refused {
-		return false
+// refusalOf returns a shard's word of the call of a route, or none if that has lapsed.
+func (p *Path) refusalOf(r *route, shard session.ShardID) refusal {
+	if w := p.refusals.of[callAt{r.Address, shard}]; p.links.Now.Sub(w.at) < admission.RefusalLasts {
+		return w
 	}
-	at, refused := p.refusals.at[refusal{r.Address, to}]
-	return refused && p.links.Now.Sub(at) < admission.RefusalLasts
+	return refusal{}
 }
+
+// withholds reports whether a voice frame is to be kept from the owner of a route. If the call is refused, it tells the frame's sender.
+func (p *Path) withholds(from session.NodeID, r *route, f *frame.Frame) bool {
+	w := p.refusalOf(r, r.Owner)
+	if w.says == frame.Refused && f.Leg == 0 && (f.Packet.Unproved() || triage.WorthRefusing(&f.Packet)) {
+		p.answer(from, r, f, &frame.Full{})
+	}
+	if w.says != frame.Thinned || f.Leg != 0 || p.links.Now.Sub(w.at) >= admission.ThinningLasts {
+		return w.says == frame.Refused
+	}
+	if p.links.Now.Sub(w.passedAt) < admission.ThinnedEvery {
+		return true
+	}
+	w.passedAt = p.links.Now
+	p.refusals.of[callAt{r.Address, r.Owner}] = w
+	return false
+}
+
+// wantsCopies reports whether the target of a route's handover has room for copies of its voice.
+func (p *Path) wantsCopies(r *route) bool { return !r.refused || p.refusalOf(r, r.copyTo).at == 0 }
 
 // takeVoiceAsAdmission follows a route's uplink voice, which its owner would not carry with no place. Its word of that may have been lost.
 func (p *Path) takeVoiceAsAdmission(r *route) {
-	key := refusal{r.Address, r.Owner}
-	if at, refused := p.refusals.at[key]; refused && p.links.Now.Sub(at) > inFlightFor {
-		delete(p.refusals.at, key)
+	if w := p.refusalOf(r, r.Owner); w.says == frame.Refused && p.links.Now.Sub(w.at) > inFlightFor {
+		delete(p.refusals.of, callAt{r.Address, r.Owner})
 	}
 }
 
@@ -60,9 +88,5 @@ func (t *refusals) sweep(now mono.Time) {
 		return
 	}
 	t.sweptAt = now
-	for key, at := range t.at {
-		if now.Sub(at) >= admission.RefusalLasts {
-			delete(t.at, key)
-		}
-	}
+	maps.DeleteFunc(t.of, func(_ callAt, w refusal) bool { return now.Sub(w.at) >= admission.RefusalLasts })
 }

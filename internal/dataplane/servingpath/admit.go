@@ -36,6 +36,8 @@ type call struct {
 	place admission.Place
 	// refusedAt is when the call was last refused, or zero if it has had a place since.
 	refusedAt, phoneToldAt, nodesToldAt mono.Time
+	deferredAt                          mono.Time // when the anchor was last told that its reservation is deferred, or zero if it has had a place since
+	passedAt                            mono.Time // when a frame last went up, while it is thinned
 
 	// These are the source's, in a handover.
 	answerFrom session.ShardID // the target that last answered
@@ -53,6 +55,13 @@ func (b *bearer) callState() *call {
 	return b.call
 }
 
+func (b *bearer) directionOf(packet *frame.Packet) admission.Direction {
+	if packet.Source == b.Address {
+		return admission.Up
+	}
+	return admission.Down
+}
+
 // SetBook gives the Path the book that it admits calls by. With none, or below level 4, it carries every call.
 func (p *Path) SetBook(book *admission.Book) { p.book = book }
 
@@ -65,8 +74,8 @@ func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet
 	case replicas.Of(0) != p.links.Self.Replica():
 		return c == nil || p.admitsSecondLeg(b)
 	case c != nil && c.place.Held():
-		c.place.Carry(p.now(), len(packet.Bytes))
-		return true
+		c.place.Carry(p.now(), b.directionOf(packet), len(packet.Bytes))
+		return !c.place.Thinned() || p.passesThinned(b, packet)
 	case !p.keepsBook() || b.Phase > session.Serving:
 		return true
 	}
@@ -83,7 +92,7 @@ func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet
 	}
 	p.counts.Add(stats.NoPlace)
 	switch {
-	case verdict == admission.Undecided: // its next frame asks again
+	case verdict != admission.Refused: // its next frame asks again
 	case packet.Source == b.Address:
 		p.tellPhoneFull(b, packet.Destination)
 		p.refuse(b, tellNodesEvery)
@@ -96,6 +105,32 @@ func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet
 // arrives reports whether a packet is of a call that is new at this shard.
 func (p *Path) arrives(b *bearer, packet *frame.Packet) bool {
 	return packet.Unproved() || b.call != nil && b.call.refusedAt != 0 || b.wokeAt > p.caughtUpAt && p.within(arrivingFor, b.wokeAt)
+}
+
+// passesThinned reports whether a frame of a thinned call goes on. The anchor has thinned the downlink already.
+func (p *Path) passesThinned(b *bearer, packet *frame.Packet) bool {
+	switch {
+	case packet.Source != b.Address:
+	case p.within(admission.ThinnedEvery, b.call.passedAt):
+		p.counts.Add(stats.NoPlace)
+		return false
+	default:
+		b.call.passedAt = p.now()
+	}
+	return true
+}
+
+// Thin tells the anchor of a session that its call is thinned, or is whole again.
+func (p *Path) Thin(id session.ID, thinned bool) {
+	b := p.bearers.Get(id)
+	switch {
+	case b == nil || b.call == nil:
+	case thinned:
+		b.call.passedAt = admission.FirstThinned(p.now(), b.Address)
+		p.tellAnchor(b, frame.Thinned)
+	default:
+		p.tellAnchor(b, frame.Admitted)
+	}
 }
 
 func (p *Path) admitsSecondLeg(b *bearer) bool {
@@ -113,15 +148,19 @@ func (p *Path) admitsSecondLeg(b *bearer) bool {
 func (p *Path) askForPlace(b *bearer, why admission.Request) admission.Verdict {
 	c := b.callState()
 	verdict := p.book.Admit(p.now(), &c.place, why, p.links.Pick(b.anchor, b.Address, 0, 0))
-	if verdict == admission.Admitted {
+	switch {
+	case verdict == admission.Admitted:
 		p.withdrawRefusal(b)
+	case verdict == admission.Deferred && !p.within(tellAnchorEvery, c.deferredAt):
+		c.deferredAt = p.now()
+		p.tellAnchor(b, frame.Deferred)
 	}
 	return verdict
 }
 
 func (p *Path) withdrawRefusal(b *bearer) {
-	if c := b.call; c.refusedAt != 0 {
-		c.refusedAt, c.nodesToldAt = 0, 0
+	if c := b.call; c.refusedAt != 0 || c.deferredAt != 0 {
+		c.refusedAt, c.deferredAt, c.nodesToldAt = 0, 0, 0
 		p.tellNodes(b, frame.Admitted)
 	}
 }
@@ -152,11 +191,15 @@ func (p *Path) refuse(b *bearer, every time.Duration) {
 	}
 }
 
+func (p *Path) tellAnchor(b *bearer, a frame.Admission) {
+	p.links.SendToAll(b.anchor, &frame.Frame{Kind: frame.Place, Address: b.Address, Admission: a})
+}
+
+// tellNodes tells the siblings too.
 func (p *Path) tellNodes(b *bearer, a frame.Admission) {
-	f := frame.Frame{Kind: frame.Place, Address: b.Address, Admission: a}
-	p.links.SendToAll(b.anchor, &f)
+	p.tellAnchor(b, a)
 	if b.anchor != p.links.Self.Shard() {
-		p.links.SendToAll(p.links.Self.Shard(), &f)
+		p.links.SendToAll(p.links.Self.Shard(), &frame.Frame{Kind: frame.Place, Address: b.Address, Admission: a})
 	}
 }
 
@@ -204,14 +247,24 @@ func (p *Path) reserveFor(source session.NodeID, b *bearer) {
 	if b.Phase != session.Staged || source.Shard() != b.Source {
 		return
 	}
-	answer := frame.Frame{Kind: frame.Place, Address: b.Address, Admission: frame.Admitted}
+	p.links.Send(source, &frame.Frame{Kind: frame.Place, Address: b.Address, Admission: p.reserve(b)})
+}
+
+// reserve returns the answer for the source.
+func (p *Path) reserve(b *bearer) frame.Admission {
 	if place := &b.callState().place; place.Held() {
 		place.Keep(p.now())
-	} else if p.askForPlace(b, admission.Reserving) == admission.Refused {
-		answer.Admission = frame.Refused
-		p.refuse(b, tellNodesEvery)
+		return frame.Admitted
 	}
-	p.links.Send(source, &answer)
+	switch p.askForPlace(b, admission.Reserving) {
+	case admission.Refused:
+		p.refuse(b, tellNodesEvery)
+		return frame.Refused
+	case admission.Deferred:
+		return frame.Deferred
+	default:
+		return frame.Admitted
+	}
 }
 
 // takeAnswer is the source's again.
@@ -220,7 +273,7 @@ func (p *Path) takeAnswer(target session.ShardID, b *bearer, a frame.Admission) 
 		return
 	}
 	c := b.callState()
-	c.answerFrom, c.noRoom = target, a == frame.Refused
+	c.answerFrom, c.noRoom = target, a != frame.Admitted
 	if c.noRoom && !p.within(admission.RefusalLasts, c.fullSince) {
 		c.firstFull, c.fullSince = target, p.now()
 	}

@@ -14,8 +14,6 @@ const (
 	windows = 3
 	// Capacity is an average over this time. A real host is three times slower than its average for 200 ms now and then.
 	remembered = 2 * time.Second
-	// A loop has shown its capacity once it has shed for this much of that time.
-	shownAfter = 300 * time.Millisecond
 	// A stall counts against capacity up to this long. Repeated ones then show, and a single pause does not.
 	longestTurn = Prompt
 	// leastCapacity is in packets a second. A loop that cannot carry so many is slow for some reason that shedding would not cure.
@@ -55,10 +53,10 @@ type Gauge struct {
 	last           Turn
 	lastAt, readTo mono.Time // when the last turn began, and when its oldest datagram had arrived
 	open           tally
-	closed         [windows]tally                        // the latest first
-	losingFor      time.Duration                         // for how long first legs have been dropped as late
-	carried, busy  float64                               // fading sums, in packets and seconds
-	shedding       struct{ carried, busy, span float64 } // the same, of the windows in which it had a level
+	closed         [windows]tally                  // the latest first
+	losingFor      time.Duration                   // for how long first legs have been dropped as late
+	carried, busy  float64                         // fading sums, in packets and seconds
+	shedding       struct{ carried, busy float64 } // the same, of the windows in which it had a level
 }
 
 // reading is what the last windows show. A load is a count of packets over a capacity.
@@ -110,14 +108,13 @@ func (q *Gauge) close(settling, sheds bool) {
 	}
 	keep := float64(remembered) / float64(remembered+max(w.span, w.busy))
 	s := &q.shedding
-	s.span *= keep
 	if q.losingFor > LateAfter { // every call is about to drop, so this is no passing spell
 		keep = 0.5
 	}
 	q.carried, q.busy = q.carried*keep, q.busy*keep
 	s.carried, s.busy = s.carried*keep, s.busy*keep
 	if sheds {
-		s.carried, s.busy, s.span = s.carried+float64(w.carried), s.busy+w.busy.Seconds(), s.span+min(w.span, longestTurn).Seconds()
+		s.carried, s.busy = s.carried+float64(w.carried), s.busy+w.busy.Seconds()
 	}
 	if perSecond(w.offered, w.span) >= leastCapacity/2 { // an idle loop sleeps for longer than it says
 		q.carried, q.busy = q.carried+float64(w.carried), q.busy+w.busy.Seconds()
@@ -149,12 +146,9 @@ func (q *Gauge) read() reading {
 	return r
 }
 
-// Capacity returns the packets a second that the loop can carry, or zero unless it has had to shed for a while.
-// One with time to spare spends that on more turns, or waiting for its processor, and would seem far slower than it is.
+// Capacity returns the packets a second that the loop can carry.
+// One with time to spare spends that on more turns, or waiting for its processor, and seems far slower than it is.
 func (q *Gauge) Capacity() float64 {
-	if q.shedding.span < shownAfter.Seconds() {
-		return 0
-	}
 	usually, shedding := q.carried/max(q.busy, window.Seconds()), q.shedding.carried/max(q.shedding.busy, window.Seconds())
 	return max(usually, shedding, leastCapacity) / float64(max(q.Weight, 1))
 }

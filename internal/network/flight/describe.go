@@ -40,10 +40,7 @@ func (e *Event) headline(name func(session.NodeID) string) string {
 	case Drops:
 		return fmt.Sprintf("%s rose by %d in %d ms", e.Reason, e.Count, ms)
 	case Level:
-		if e.Peer == 0 {
-			return fmt.Sprintf("went to level %d", e.Value)
-		}
-		return fmt.Sprintf("went to level %d towards %s", e.Value, name(e.Peer))
+		return fmt.Sprintf("went to level %d%s", e.Value, e.towards(name))
 	case Gate:
 		return either("sends all second legs to ", "sheds second legs to ") + name(e.Peer)
 	case Verdict:
@@ -68,8 +65,20 @@ func (e *Event) headline(name func(session.NodeID) string) string {
 		return fmt.Sprintf("phones had %d invitations from %s to %s", e.Count, name(e.Other), name(e.Peer))
 	case Refusal:
 		return fmt.Sprintf("held back %d calls", e.Count)
+	case Place:
+		return fmt.Sprintf("decided %d times about a call%s", e.Count, e.towards(name))
+	case Budget:
+		return either("has no measured budget", fmt.Sprintf("has room for %d calls", e.Value)) + e.towards(name)
 	}
 	return fmt.Sprintf("%s %d", e.Kind, e.Value) // from a later release
+}
+
+// towards names the event's Peer, if it has one.
+func (e *Event) towards(name func(session.NodeID) string) string {
+	if e.Peer == 0 {
+		return ""
+	}
+	return " towards " + name(e.Peer)
 }
 
 // Log is a Recording for an operator: with names, and by the wall clock.

@@ -35,6 +35,7 @@ const (
 	Beacons Kind = "beacons" // the phones take the replica Peer for down
 	Ready   Kind = "ready"   // the process tells its peers to send it no packets
 	Lease   Kind = "lease"   // the replica has no forwarding lease
+	Budget  Kind = "budget"  // Value calls have proved to fit: in the shard's machines, or on this replica's link to the shard of Peer
 )
 
 // Decisions of one instant.
@@ -44,6 +45,7 @@ const (
 	Legs    Kind = "legs"    // Count phones now use Peer for leg 0, and Other for leg 1
 	Gateway Kind = "gateway" // phones were told Count times to use the gateway node Peer in place of Other
 	Refusal Kind = "refusal" // Count calls were held back at their origin
+	Place   Kind = "place"   // Count times, a serving replica did not give or leave a call its whole place; Peer is the call's anchor replica, if that is why
 )
 
 // Reasons that readers tell apart, or that several writers give.
@@ -52,6 +54,16 @@ const (
 	Missing = "lost, or not sent"     // it was sent later
 	NotBack = "dead or stalled still" // of a Down that a reader has inferred
 	NoRoom  = "a hop has no room"     // of a Refusal
+)
+
+// The reasons of a Place.
+const (
+	NodesBusy   = "deferred, as the nodes are busy"
+	LinkQueued  = "deferred, as the link has a queue"
+	BudgetSpent = "refused, as the budget is spent"
+	LinkFull    = "refused, as the link is full"
+	Thinned     = "thinned, as the link is short of room"
+	Displaced   = "ended, as one of the newest"
 )
 
 // Event is one entry of the ring. Its Kind says which fields are set.

@@ -34,9 +34,6 @@ const (
 	// A queue that outlasts vainCuts cuts of voice is not this node's doing. It is left alone until it has gone.
 	vainCuts = 6
 
-	// mostPassed bounds overflow.passes.
-	mostPassed = 16
-
 	maxSpans = int(maxRoundTrip / throttleStep)
 )
 
@@ -46,8 +43,8 @@ type overflow struct {
 	spans    queue[span] // the steps that no report has covered yet
 	reported reading     // at the end of the last that one has
 
-	// passes is what the route delivers, over the first legs of voice that are offered to it. It is zero while there is no queue.
-	passes float64
+	// delivers is the bytes of frames a second that come out of the route's queue. It is zero while there is none.
+	delivers float64
 
 	bytesPerS                   float64   // the limit
 	cutAt                       mono.Time // when it was set
@@ -67,7 +64,6 @@ type overflow struct {
 type span struct {
 	from, to  mono.Time
 	bytesPerS float64 // of leg 0, that passed the throttle
-	voice     float64 // of leg 0, that was offered to it
 	mixed     float64 // of leg 1, which the gate sheds first
 }
 
@@ -166,11 +162,11 @@ func (o *overflow) take(now mono.Time, e entry) (cut bool) {
 
 // measure takes a step in which the route passed so much of what was sent, if that is known.
 func (o *overflow) measure(now mono.Time, sent span, passed float64, known bool) {
-	switch passes := min(passed*(sent.bytesPerS+sent.mixed)/max(sent.voice, 1), mostPassed); {
+	switch delivered := passed * (sent.bytesPerS + sent.mixed); {
 	case !o.mayQueue(now):
-		o.passes = 0
+		o.delivers = 0
 	case known:
-		o.passes = (passes + cmp.Or(o.passes, passes)) / 2
+		o.delivers = (delivered + cmp.Or(o.delivers, delivered)) / 2
 	}
 }
 

@@ -12,17 +12,17 @@ import (
 )
 
 const (
-	// passesUnit is the whole, in a report's figure of the voice that a link passes.
-	passesUnit = 1 << 10
-	// shortQueue takes that figure's place for a queue that is under longQueue and loses little. Busy hosts have such queues, and they harm no call.
-	shortQueue = math.MaxUint16
-	longQueue  = 40 * time.Millisecond
+	// A report gives a session.Passage in 16 bits: its queue, and the logarithm of its rate in this many steps to each doubling.
+	stepsPerDoubling = 1 << 8
+	rateBits         = 14
+	// Busy hosts have queues under longQueue all the time.
+	longQueue = 40 * time.Millisecond
 )
 
 // room is what a node says at the end of a report. One that has room for everything says nothing.
 type room struct {
 	level  uint8  // of its own overload, or of its throttle
-	passes uint16 // table.passes on its way to the peer, in passesUnit; from level 4
+	passes uint16 // table.passes on its way to the peer; from level 4
 }
 
 const roomSize = 3
@@ -60,32 +60,34 @@ func (p *peer) takeRoom(s stamp, report []byte) []byte {
 	return report
 }
 
-// passes returns the share of the first legs of voice that the primary has room for, in passesUnit, if its queue is long. Otherwise it is shortQueue, or zero for none.
+// passes returns the primary's session.Passage as a report gives it, which is zero if there is no queue.
 func (t *table) passes(now mono.Time) uint16 {
 	h, r := t.throttle, t.primary
-	switch {
-	case h == nil || !h.overflow.mayQueue(now):
+	if h == nil || !h.overflow.mayQueue(now) {
 		return 0
-	case r.delay.queued() < longQueue && r.loss.atLeast() <= heavyLoss:
-		return shortQueue
-	case h.overflow.passes == 0: // it has yet to be measured
-		return passesUnit
 	}
-	return uint16(max(h.overflow.passes*passesUnit, 1))
+	queue, queued, loss := session.ShortQueue, r.delay.queued(), r.loss.atLeast()
+	switch {
+	case loss > heavyLoss, queued >= longQueue && loss > poorLoss, queued > floodQueue:
+		queue = session.FullQueue
+	case queued >= longQueue:
+		queue = session.LongQueue
+	}
+	rate := cmp.Or(h.overflow.delivers, h.bytesPerS*framesShare) // a measure takes a round trip through the queue
+	return uint16(queue)<<rateBits | uint16(math.Log2(1+rate)*stepsPerDoubling)
 }
 
-// Passes reports whether the link between this node and another has a queue, either way.
-// If that is long, share is the part of their calls that the worse way has room for, and is otherwise zero.
-func (m *Mesh) Passes(now mono.Time, id session.NodeID) (share float64, queued bool) {
+func passageOf(passes uint16) session.Passage {
+	return session.Passage{Queue: session.Queue(passes >> rateBits), BytesPerS: math.Exp2(float64(passes%(1<<rateBits))/stepsPerDoubling) - 1}
+}
+
+// Passes returns what is known of the link between this node and another, each way.
+func (m *Mesh) Passes(now mono.Time, id session.NodeID) (there, back session.Passage) {
 	p := m.peer(id)
 	if p == nil || !p.up {
-		return 0, false
+		return there, back
 	}
-	there, back := p.table.passes(now), p.room.passes
-	if worse := min(cmp.Or(there, shortQueue), cmp.Or(back, shortQueue)); worse != shortQueue {
-		share = float64(worse) / passesUnit
-	}
-	return share, there != 0 || back != 0
+	return passageOf(p.table.passes(now)), passageOf(p.room.passes)
 }
 
 // DatagramsSent returns how many this node has sent.

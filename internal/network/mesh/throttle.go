@@ -30,10 +30,10 @@ const (
 type throttle struct {
 	overflow overflow
 
-	// The present step: the bytes offered by rank, those of voice, those that have passed, and those of leg 1 that have taken the primary too.
-	stepAt               mono.Time
-	bytes                [ranks]float32
-	voice, passed, mixed int
+	// The present step: the bytes offered by rank, those that have passed, and those of leg 1 that have taken the primary too.
+	stepAt        mono.Time
+	bytes         [ranks]float32
+	passed, mixed int
 
 	bytesPerS float64        // that passed in the last step
 	offered   [ranks]float32 // bytes a second, over the last few steps
@@ -107,7 +107,6 @@ func (h *throttle) admit(now mono.Time, c session.Carriage, size int, peerLevel 
 	rank := min(c.Rank, ranks-1)
 	h.bytes[rank] += float32(size)
 	if c.Voice {
-		h.voice += size
 		h.voiceFrom = min(h.voiceFrom, rank)
 	}
 	switch {
@@ -128,11 +127,11 @@ func (h *throttle) admit(now mono.Time, c session.Carriage, size int, peerLevel 
 func (h *throttle) step(now mono.Time, peerLevel uint8) {
 	seconds := now.Sub(h.stepAt).Seconds()
 	h.bytesPerS = float64(h.passed) / seconds
-	h.overflow.sent(span{h.stepAt, now, h.bytesPerS, float64(h.voice) / seconds, float64(h.mixed) / seconds})
+	h.overflow.sent(span{h.stepAt, now, h.bytesPerS, float64(h.mixed) / seconds})
 	for rank := peerLevel; rank < ranks; rank++ { // the others will be back when the peer has room
 		h.offered[rank] += (h.bytes[rank]/float32(seconds) - h.offered[rank]) / 2
 	}
-	h.stepAt, h.bytes, h.voice, h.passed, h.mixed = now, [ranks]float32{}, 0, 0, 0
+	h.stepAt, h.bytes, h.passed, h.mixed = now, [ranks]float32{}, 0, 0
 	h.setLevel(now)
 }
 

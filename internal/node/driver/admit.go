@@ -34,10 +34,14 @@ type places struct {
 // bookHost is the packet loop as its book sees it: an admission.Host.
 type bookHost struct{ *PacketLoop }
 
-func (l bookHost) Gone(id session.NodeID) bool              { return l.mesh.Gone(l.now, id) }
-func (l bookHost) Replicas(shard session.ShardID) int       { return l.path.Topology().Replicas(shard) }
-func (l bookHost) Passes(id session.NodeID) (float64, bool) { return l.mesh.Passes(l.now, id) }
-func (l bookHost) Displace(id session.ID)                   { l.path.Serving.Displace(id) }
+func (l bookHost) Gone(id session.NodeID) bool        { return l.mesh.Gone(l.now, id) }
+func (l bookHost) Replicas(shard session.ShardID) int { return l.path.Topology().Replicas(shard) }
+func (l bookHost) Thin(id session.ID, thinned bool)   { l.path.Serving.Thin(id, thinned) }
+func (l bookHost) Displace(id session.ID)             { l.path.Serving.Displace(id) }
+
+func (l bookHost) Passes(id session.NodeID) (up, down session.Passage) {
+	return l.mesh.Passes(l.now, id)
+}
 
 func (l bookHost) Tell(sibling session.NodeID, r *admission.Report) {
 	l.mesh.Send(l.now, sibling, mesh.Urgent, wire.Append([]byte{formatPlaces}, r))
@@ -59,7 +63,7 @@ func (l *PacketLoop) tickBook() {
 	core := l.path.Topology().Core(l.self.Core())
 	p.book.Tick(l.now, admission.Supply{
 		Capacity: core.Capacity, Shards: max(len(core.ShardIDs()), 1), Replicas: l.replicas,
-		PacketsPerS: l.pressure.Capacity(), DatagramsPerS: p.datagramsPerS,
+		PacketsPerS: l.pressure.Capacity(), Shedding: l.governor.Level() > 0, DatagramsPerS: p.datagramsPerS,
 	})
 }
 

@@ -10,6 +10,8 @@ const (
 	Reserve  Admission = iota // the source of a handover asks its target to keep the call a place
 	Admitted                  // the sender's shard has a place for the call
 	Refused                   // it has none, so the call's voice is not to be sent to it
+	Deferred                  // it is the target of the call's handover, and has none yet, so it wants no copies
+	Thinned                   // it has one, but its link has room for only a few frames of the first leg
 )
 
 // placeFirst is the first byte of a Place. The three bits of a kind were used up, and a Found never has that flag.
@@ -27,5 +29,5 @@ func (f *Frame) parsePlace(b []byte) bool {
 		return false
 	}
 	f.Kind, f.Admission, f.Address = Place, Admission(b[0]), session.Address(be.Uint32(b[1:]))
-	return f.Admission <= Refused
+	return f.Admission <= Thinned
 }

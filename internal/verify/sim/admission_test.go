@@ -273,3 +273,50 @@ func TestALeaderWarnsMinutesAheadOfAMoveThatWillNotFit(t *testing.T) {
 		s.hush(talks...)
 	})
 }
+
+func TestAPassingStallOrQueueRefusesAndEndsNoCall(t *testing.T) {
+	const calls = 60
+	pause := func(core session.CoreID) func(scene) {
+		return func(s scene) {
+			for _, n := range s.nodesOfCore(core)[s.random.IntN(2):] {
+				s.after(s.between(100*ms, 300*ms), n.stallProcess())
+			}
+		}
+	}
+	queue := func(share float64, lasts time.Duration) func(scene) {
+		return func(s scene) {
+			s.thin(lastPlane, int(share*float64(calls+s.marks["handed over"])))
+			s.after(lasts, func() { s.thin(lastPlane, 0) })
+		}
+	}
+	for name, c := range map[string]struct {
+		trouble    func(scene)
+		staysWhole bool // or the trouble itself may silence a call for too long
+	}{
+		"the target's hosts pause": {pause(lastPlane), false},
+		"the anchor's hosts pause": {pause(ground), false},
+		"a queue builds slowly":    {queue(0.7, 600*ms), true},
+		"a queue overflows":        {queue(0.55, 600*ms), false},
+		"a queue builds fast":      {queue(0.45, 300*ms), true},
+	} {
+		l := fourPlanes()
+		l.weight = 30
+		stage(t, name, 1, l, func(s scene) {
+			settled, arriving := s.attachedUnder(lastPlane, calls), s.attachedUnder(planeA, calls)
+			talks := append(s.dial(settled), s.dial(arriving)...)
+			s.run(second)
+			began := s.now
+			s.moveAll(arriving, 10*second, lastPlane)
+			for range 2 {
+				s.run(1500 * ms)
+				c.trouble(s)
+				s.run(2 * second)
+			}
+			s.require(s.counted("calls_refused")+s.counted("calls_displaced") == 0, "%d calls were refused, and %d ended", s.counted("calls_refused"), s.counted("calls_displaced"))
+			whole := s.wholeCalls(append(settled, arriving...), began)
+			s.require(whole == 2*calls || !c.staysWhole, "%d calls are whole", whole)
+			s.require(s.clearCalls(append(settled, arriving...), s.now-second) == 2*calls, "some calls are still not clear")
+			s.hush(talks...)
+		})
+	}
+}

@@ -1,0 +1,90 @@
+package admission
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/network/flight"
+)
+
+// What a call costs in processor time and in datagrams falls as the load rises, since calls share turns and datagrams.
+// So a machine's room can be measured only near its limit. Second legs are half the load, and are the slack for that.
+//
+//	strained, and the calls at its measure   reservations are deferred
+//	for provedAfter                          the measure is the budget, for as long as the calls keep near it
+const (
+	// A loop counts as strained for this long after it has shed, since it keeps trying whether it need.
+	strainLasts = 250 * time.Millisecond
+	// A proved budget ends once the shard has been under it for budgetLasts.
+	budgetLasts = 10 * time.Second
+	// datagramsRemembered is about how long a count of datagrams counts for.
+	datagramsRemembered = 300 * time.Millisecond
+)
+
+// machine is what a replica has measured of its processor and its datagrams, and what the shard makes of all such measures.
+type machine struct {
+	shedAt           mono.Time
+	datagrams, calls float64 // fading means: a second, and of this replica
+
+	short    bool      // the shard has as many calls as the measure, which may not be proved yet
+	shortAt  mono.Time // when that last began
+	shortage shortage
+	provedAt mono.Time // when a proved budget was last reached, or zero once it has ended
+}
+
+// budget returns how many calls a shard of such replicas can carry with one of them dead, or Unlimited if this one is too idle to tell.
+func (m *machine) budget(now mono.Time, s Supply, c *cost) int {
+	packets := c.packetsPerS()
+	survivors := float64(max(s.Replicas-1, 1))
+	budget := Unlimited
+	if m.provedAt != 0 || m.shedAt != 0 && now.Sub(m.shedAt) < strainLasts {
+		budget = fit(usable*s.PacketsPerS*survivors, packets)
+	}
+	if m.calls >= 1 && m.datagrams >= usable*float64(s.Datagrams)/2 {
+		budget = min(budget, fit(usable*float64(s.Datagrams)*survivors, min(m.datagrams/m.calls, session.Legs*packets)))
+	}
+	return budget
+}
+
+// measure takes one tick of a replica that has the first legs of so many calls.
+func (m *machine) measure(now mono.Time, tick time.Duration, s Supply, calls int) {
+	if s.Shedding {
+		m.shedAt = now
+	}
+	weight := float64(tick) / float64(datagramsRemembered)
+	m.datagrams += (s.DatagramsPerS - m.datagrams) * weight
+	m.calls += (float64(calls) - m.calls) * weight
+}
+
+// tendMachine takes the shard's measured budget and its calls. It returns that budget if it is proved, and otherwise Unlimited.
+func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, calls int) int {
+	m := &b.machine
+	m.short = calls >= measured
+	if m.shortage.lasted == 0 {
+		m.shortAt = now
+	}
+	switch {
+	case m.provedAt == 0 && m.shortage.count(tick, m.short):
+		m.provedAt = now
+		b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Value: uint64(measured)})
+		b.takeBack(now, measured, calls)
+	case m.provedAt == 0:
+		return Unlimited
+	case float64(calls) >= usable*float64(measured):
+		m.provedAt = now
+	case now.Sub(m.provedAt) >= budgetLasts:
+		m.provedAt = 0
+		b.recorder.Set(flight.Event{At: now, Kind: flight.Budget})
+	}
+	return measured
+}
+
+// takeBack displaces the calls that a surge has brought in while the budget was being measured and proved, if they take the share that is not for calls.
+func (b *Book) takeBack(now mono.Time, budget, calls int) {
+	if usable*float64(calls-federation.MaxReplicas) > float64(budget) {
+		surge := b.machine.shortAt.Add(-provedAfter)
+		b.displace(now, b.calls-budget/max(b.working(b.self.Shard()), 1), func(p *Place) bool { return p.since > surge })
+	}
+}

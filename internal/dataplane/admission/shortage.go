@@ -1,0 +1,28 @@
+package admission
+
+import "time"
+
+const (
+	// provedAfter is how long a shortage must last before any call is refused or ended for it. Hosts stall for up to
+	// 300 ms, and their queues take about as long again to drain. Until then the book does only what it can undo.
+	provedAfter = 800 * time.Millisecond
+	// A shortage is forgotten this many times slower than it is counted, so one that keeps returning is proved too.
+	forgottenSlower = 4
+)
+
+// shortage counts the time for which a measured resource has had too little room for the calls.
+type shortage struct{ lasted time.Duration }
+
+// count takes one tick, and reports whether the shortage is now proved. The count then begins again.
+func (s *shortage) count(tick time.Duration, short bool) (proved bool) {
+	if !short {
+		s.lasted = max(s.lasted-tick/forgottenSlower, 0)
+		return false
+	}
+	s.lasted += tick
+	if s.lasted < provedAfter {
+		return false
+	}
+	s.lasted = 0
+	return true
+}
