@@ -112,7 +112,7 @@ func (b *Beam) SendPacket(now mono.Time, i Index, packet []byte) {
 		b.offeredVoice(p)
 	}
 	s := b.stamp(p, ip)
-	if s != nil && s.packet.Class == frame.Voice {
+	if s != nil && s.packet.Class == frame.Voice && !p.flows.standing.Redials(b.now) { // beacons cost a full core about as much as the call would
 		b.listen(p)
 	}
 	switch {

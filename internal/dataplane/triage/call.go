@@ -31,6 +31,9 @@ type Call struct {
 // Held reports whether the origin is to send no voice now.
 func (c *Call) Held(now mono.Time) bool { return now < c.heldUntil }
 
+// Redials reports whether a call that was refused is trying again, and has yet to prove that there is room.
+func (c *Call) Redials(now mono.Time) bool { return c.heldUntil != 0 && now < c.provedAt }
+
 // Speak notes a voice packet that the origin has just packed, and marks it if the call is not established yet.
 func (c *Call) Speak(now mono.Time, p *frame.Packet) {
 	if c.spokeAt == 0 || now.Sub(c.spokeAt) > overAfter {
