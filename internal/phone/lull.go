@@ -14,6 +14,8 @@ const (
 	frameEvery = 20 * time.Millisecond
 	// A lull lasts for lullLeft after a frame is taken.
 	lullLeft = 2 * time.Millisecond
+	// A direction has paused after this long with no frame. That allows for one which only the slower leg brings.
+	pausedAfter = 2*frameEvery + lullLeft
 )
 
 // nextLull returns when a call should leave, unless it takes another frame first.
@@ -34,9 +36,17 @@ func (b *Beam) nextLull(p *phone) mono.Time {
 // lullPatience returns how long after its last frame a call waits for the next. A move that began inside a silence would
 // add all its length to that. But the call must outlive both, and a source carries on only a phone that it hears.
 func (b *Beam) lullPatience(p *phone) time.Duration {
-	if !p.inCall(b.now) || b.now.Sub(b.silentSince(p, b.airOf(p.node.Shard()))) >= steadyGap {
-		return 2*frameEvery + lullLeft // for a frame that only the slower leg brings
+	if b.now.Sub(b.silentSince(p, b.airOf(p.node.Shard()))) >= steadyGap {
+		return pausedAfter
 	}
 	spare := dropsAfter - b.cfg.Retune - 2*b.roundTrip(p) - 2*leastPatience
-	return max(min(spare, radio.LongestLull-beaconPatience), 2*frameEvery+lullLeft)
+	return max(min(spare, radio.LongestLull-beaconPatience), pausedAfter)
+}
+
+// lullEndsAt returns when a phone uses its ticket. Once both directions have paused it waits no longer, since its source then stops carrying it.
+func (p *phone) lullEndsAt() mono.Time {
+	if p.flows == nil {
+		return p.ticket.useBy
+	}
+	return min(p.ticket.useBy, max(p.flows.voiceAt, p.flows.voiceTakenAt).Add(pausedAfter))
 }

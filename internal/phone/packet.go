@@ -62,12 +62,12 @@ func (p *phone) active() *flows {
 
 // inCall reports whether the phone was sending voice at that time.
 func (p *phone) inCall(at mono.Time) bool {
-	return p.flows != nil && p.flows.voiceAt != 0 && at.Sub(p.flows.voiceAt) < inCallPatience
+	return p.flows != nil && p.flows.voiceAt != 0 && at.Sub(p.flows.voiceAt) < session.InCallFor
 }
 
 // voiceFlows reports whether it is sending or receiving voice.
 func (p *phone) voiceFlows(at mono.Time) bool {
-	return p.inCall(at) || p.flows != nil && p.flows.voiceTakenAt != 0 && at.Sub(p.flows.voiceTakenAt) < inCallPatience
+	return p.inCall(at) || p.flows != nil && p.flows.voiceTakenAt != 0 && at.Sub(p.flows.voiceTakenAt) < session.InCallFor
 }
 
 type sent struct {

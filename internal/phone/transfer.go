@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	ticketRetry    = 30 * time.Millisecond
-	homeWordRetry  = 100 * time.Millisecond
-	inCallPatience = 100 * time.Millisecond
+	ticketRetry   = 30 * time.Millisecond
+	homeWordRetry = 100 * time.Millisecond
 )
 
 // transfer is a phone's progress from one core to another.
@@ -84,10 +83,10 @@ func (b *Beam) awaitLull(p *phone) {
 func (b *Beam) stepTicket(p *phone) {
 	switch {
 	case p.ticket == nil:
-	case b.now >= p.ticket.useBy, p.outOfCredit(): // with no credit, no next frame comes
+	case b.now >= p.lullEndsAt(), p.outOfCredit(): // with no credit, no next frame comes
 		b.useTicket(p)
 	default:
-		b.wake(p, p.ticket.useBy)
+		b.wake(p, p.lullEndsAt())
 	}
 }
 

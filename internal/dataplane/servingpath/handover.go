@@ -12,7 +12,7 @@ import (
 
 const (
 	// inCall is how lately voice must have flowed for a session to count as in a call.
-	inCall = 100 * time.Millisecond
+	inCall = session.InCallFor
 	// copyPatience is how long a source waits to see the anchor copying before it goes on without.
 	copyPatience = 150 * time.Millisecond
 	// dormantEvery is how often a replica asks for the ticket.

@@ -5,6 +5,9 @@ import "time"
 // DropsAfter is the longest silence that a call survives.
 const DropsAfter = 300 * time.Millisecond
 
+// InCallFor is how long after its last voice frame a phone counts as in a call. A caller who pauses sends one every 160 ms.
+const InCallFor = 200 * time.Millisecond
+
 // Symptom is what the witness of a call's silence saw of its cause.
 type Symptom uint8
 

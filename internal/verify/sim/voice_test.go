@@ -80,3 +80,23 @@ func TestAPrepaidCallIsBackAtOnceAfterAFade(t *testing.T) {
 		})
 	}
 }
+
+func TestACallThatHasPausedIsHandedOverAsACall(t *testing.T) {
+	const pauseEvery, latest = 160 * ms, 75 * ms // a frame takes 35 ms, a retune 20, and the target's answer 10
+	stage(t, "both ways", 1, retuning(), func(s scene) {
+		phones, _ := s.crowd(0, 40, radioDelay)
+		var talks []*talk
+		for _, a := range phones {
+			talks = append(talks, s.converse(a, nil, flow{voice: true, bytes: smallestPacket, every: pauseEvery}))
+		}
+		s.run(second)
+		began := s.now
+		s.moveAll(phones, 4*second, planeB)
+		s.run(4 * second)
+		s.hush(talks...)
+		s.requireEachPacketOnce()
+		for _, p := range s.packets {
+			s.require(p.sentAt < began || p.heardAt-p.sentAt <= latest, "%v took %v", &p, p.heardAt-p.sentAt)
+		}
+	})
+}
