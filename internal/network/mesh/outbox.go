@@ -188,7 +188,7 @@ func (m *Mesh) sendMessages(now mono.Time, p *peer) mono.Time {
 	if p.up {
 		s.rush(s.out[Urgent].bytes)
 		s.urgentFloor = p.table.throttle.urgentWindow()
-		s.window = min(s.window, max(p.table.throttle.bulkWindow(now), s.floor))
+		s.window = min(s.window, p.table.throttle.bulkWindow(now, s.floor))
 		s.refill(now, p.table.primary.roundTrip)
 		for lane := range lanes {
 			next = min(next, m.sendSegments(now, p, lane))

@@ -45,6 +45,8 @@ type overflow struct {
 
 	// delivers is the bytes of frames a second that come out of the route's queue. It is zero while there is none.
 	delivers float64
+	// spilledAt is when it last lost a datagram behind a long queue.
+	spilledAt mono.Time
 
 	bytesPerS                   float64   // the limit
 	cutAt                       mono.Time // when it was set
@@ -165,8 +167,12 @@ func (o *overflow) measure(now mono.Time, sent span, passed float64, known bool)
 	switch delivered := passed * (sent.bytesPerS + sent.mixed); {
 	case !o.mayQueue(now):
 		o.delivers = 0
+		return
 	case known:
 		o.delivers = (delivered + cmp.Or(o.delivers, delivered)) / 2
+	}
+	if o.route.delay.queued() >= longQueue && o.route.loss.lately(reportFor) {
+		o.spilledAt = now
 	}
 }
 

@@ -22,6 +22,8 @@ const (
 	bulkShare = 1.0 / 16
 	// urgentShare is what Urgent may always add to the frames that pass.
 	urgentShare = 1.0 / 8
+	// thinWindow is the least that Bulk has on a link that frames have lately overfilled.
+	thinWindow = minWindow / 4
 
 	ranks = 128
 )
@@ -82,12 +84,16 @@ func (t *table) callsShedBelow(now mono.Time) uint8 {
 	return 0
 }
 
-// bulkWindow returns the most that Bulk may have in flight. h may be nil.
-func (h *throttle) bulkWindow(now mono.Time) int {
-	if !h.limits(now) || !h.overflow.cutsVoice(now) {
-		return math.MaxInt
+// bulkWindow returns the most that Bulk may have in flight, for a pacer with that floor. h may be nil.
+func (h *throttle) bulkWindow(now mono.Time, floor int) int {
+	switch {
+	case h.limits(now) && h.cutsVoice(now):
+		return max(int(h.overflow.bytesPerS*bulkShare*h.overflow.route.roundTrip.Seconds()), floor)
+	case h != nil && floor == minWindow && within(now, h.overflow.spilledAt, rebaseLossy):
+		// Admission fills a thin link nearly to its limit. A burst would overflow it before its own round trip showed a queue.
+		return max(int(h.bytesPerS*urgentShare*h.overflow.route.roundTrip.Seconds()), thinWindow)
 	}
-	return int(h.overflow.bytesPerS * bulkShare * h.overflow.route.roundTrip.Seconds())
+	return math.MaxInt
 }
 
 // urgentWindow returns what Urgent may have in flight, however long the queue is. The frames make that queue, and do not yield to it at once. h may be nil.
