@@ -94,7 +94,8 @@ func (g GNB) MarshalYAML() (any, error) {
 		Address netip.Addr  `yaml:"address"`
 		N3      *netip.Addr `yaml:"n3,omitempty"`
 		GTPPort uint16      `yaml:"gtp_port,omitempty"`
-	}{g.ID, g.Address, nil, g.GTPPort}
+		Retains bool        `yaml:"retains,omitempty"`
+	}{g.ID, g.Address, nil, g.GTPPort, g.Retains}
 	if g.N3.IsValid() {
 		written.N3 = &g.N3
 	}
