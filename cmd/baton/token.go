@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -22,7 +23,7 @@ func init() {
 
 func tokenCreateCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{Use: "create NAME", Short: "Make a token, and print it this once", Args: cobra.ExactArgs(1)}
-	role := cmd.Flags().String("role", string(access.Reader), "monitor, reader, billing, places, amf, local-amf or admin")
+	role := cmd.Flags().String("role", string(access.Reader), "monitor, reader, billing, places, texts, amf, local-amf or admin")
 	networks := networksFlag(cmd)
 	cmd.RunE = withTokens(dir, func(cmd *cobra.Command, r *reshape.Reshaper, name string) error {
 		if _, err := deploy.Authority(*dir); err != nil { // elsewhere it would make a list that no node can be offered
@@ -32,7 +33,7 @@ func tokenCreateCommand(dir *string) *cobra.Command {
 		if binds && !r.Client.Topology().AtLevel(level.V4) {
 			return errBindTooEarly
 		}
-		if access.Role(*role) == access.Places && !r.Client.Topology().AtLevel(level.V4) {
+		if slices.Contains([]access.Role{access.Places, access.Texts}, access.Role(*role)) && !r.Client.Topology().AtLevel(level.V4) {
 			return errors.New("the earlier release cannot read that role; run `baton upgrade finalise` first")
 		}
 		var secret string

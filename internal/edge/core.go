@@ -52,6 +52,8 @@ func (e *Edge) hear(u *ue, event *proxy.Event) {
 	case proxy.Waiting:
 		u.waiting = true
 		e.packetWaits(u)
+	case proxy.Texts:
+		e.tendSMS(u)
 	case proxy.Prepared:
 		if u.isMovingIdle() {
 			e.sendIdle(u)

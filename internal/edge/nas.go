@@ -246,6 +246,9 @@ func isAnswer(m nas.Message) bool {
 		return true
 	case *nas.ULNASTransport:
 		inner := m.PayloadCntr.Contents
+		if m.PayloadCntrType.Value == ie.PayloadCntrType_SMS {
+			return isCPAck(inner)
+		}
 		return len(inner) >= int(nas.GsmHdrLen) && nas.MsgType(inner[3]) == nas.MsgTypePDUSessModComplete
 	}
 	return false

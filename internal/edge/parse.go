@@ -20,7 +20,7 @@ type layout struct {
 }
 
 var layouts = map[nas.MsgType]layout{
-	nas.MsgTypeRegReq:            {4, true, []byte{nas.RegReqIEIUESecCapability, nas.RegReqIEIUplinkDataStatus, nas.RegReqIEIPDUSessStatus, nas.RegReqIEINASMsgCntr}},
+	nas.MsgTypeRegReq:            {4, true, []byte{nas.RegReqIEIUESecCapability, nas.RegReqIEIUplinkDataStatus, nas.RegReqIEIPDUSessStatus, nas.RegReqIEIUpdateType5GS, nas.RegReqIEINASMsgCntr}},
 	nas.MsgTypeSvcReq:            {4, true, []byte{nas.SvcReqIEIUplinkDataStatus, nas.SvcReqIEIPDUSessStatus, nas.SvcReqIEINASMsgCntr}},
 	nas.MsgTypeULNASTransport:    {4, true, []byte{nas.ULNASTransportIEIReqType, nas.ULNASTransportIEIDNN}},
 	nas.MsgTypeAuthRsp:           {3, false, []byte{nas.AuthRspIEIAuthRspParam}},
@@ -30,7 +30,7 @@ var layouts = map[nas.MsgType]layout{
 	nas.MsgTypeRegComplete:       {fixed: 3},
 	nas.MsgTypeCfgUpdateComplete: {fixed: 3},
 	nas.MsgTypeDeregAcceptUETerm: {fixed: 3},
-	nas.MsgTypeSecModeComplete:   {fixed: 3},
+	nas.MsgTypeSecModeComplete:   {3, false, []byte{nas.SecModeCompleteIEINASMsgCntr}},
 	nas.MsgTypeSecModeRej:        {fixed: 4},
 	nas.MsgTypeStatus5GMM:        {fixed: 4},
 

@@ -197,10 +197,17 @@ func (x *context) securityModeCommand() *nas.SecModeCmd {
 }
 
 func (e *Edge) securityModeAnswered(u *ue, m nas.Message) {
-	if _, complete := m.(*nas.SecModeComplete); !complete {
+	complete, ok := m.(*nas.SecModeComplete)
+	if !ok {
 		e.counters[AuthenticationsFailed]++
 		e.forgetBecause(u, n2.AuthenticationFailure)
 		return
+	}
+	if complete.NASMsgCntr != nil { // the whole request, of which only a part was sent in clear
+		whole, _ := parseMM(complete.NASMsgCntr.Contents)
+		if request, ok := whole.(*nas.RegReq); ok {
+			u.sms.registers(request)
+		}
 	}
 	u.registration.secured = true
 	e.awaitCore(u)
@@ -248,6 +255,7 @@ func (e *Edge) updateRegistration(u *ue, m *nas.RegReq) {
 		return
 	}
 	e.counters[RegistrationUpdates]++
+	u.sms.registers(m)
 	accept := &nas.RegAccept{}
 	if initial || emergency {
 		u.emergencyOnly = emergency
@@ -266,7 +274,7 @@ func (e *Edge) accept(u *ue, m *nas.RegAccept, activateSession bool) {
 	const access3GPP = 1
 	n := &e.network
 	e.rename(u)
-	m.RegResult5GS = &ie.RegResult5GS{Value: access3GPP}
+	m.RegResult5GS = &ie.RegResult5GS{Value: access3GPP, SMSAllowed: u.sms.allowed}
 	e.offerEmergency(u, m)
 	m.GUTI5G = n.guti(u.tmsi)
 	m.TAIList = &ie.TrackingAreaIdList5GS{TAI: []ie.TrackingAreaId5GS{{PlmnId: n.plmn, TAC: fmt.Sprintf("%06x", n.tai.TAC)}}}

@@ -166,6 +166,7 @@ const setUpPoll = time.Second
 
 // resume starts whatever a connected UE is due, now that it may be free for another procedure.
 func (e *Edge) resume(u *ue) {
+	defer e.tendSMS(u)
 	if u.gone || !u.registered || u.conn == nil || u.procedure != noProcedure || u.inHandover() || !u.maySeal() {
 		return
 	}

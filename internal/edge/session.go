@@ -105,8 +105,12 @@ func nasRate(bitsPerS uint64) *ie.SessAMBR {
 	return &ie.SessAMBR{UnitDownlink: unit, ValueDownlink: value, UnitUplink: unit, ValueUplink: value}
 }
 
-// payload takes an UL NAS TRANSPORT (TS 24.501 5.4.5.2). Only session management is served.
+// payload takes an UL NAS TRANSPORT (TS 24.501 5.4.5.2). Only session management and SMS are served.
 func (e *Edge) payload(u *ue, m *nas.ULNASTransport) {
+	if m.PayloadCntrType.Value == ie.PayloadCntrType_SMS {
+		e.hearSMS(u, m.PayloadCntr.Contents)
+		return
+	}
 	if m.PayloadCntrType.Value != ie.PayloadCntrType_N1SMInfo {
 		e.counters[NASRefused]++
 		return

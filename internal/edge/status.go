@@ -107,6 +107,9 @@ const (
 	SessionsEstablished
 	SessionsRejected
 	ServiceRequests
+	SMSSubmitted
+	SMSRefused
+	SMSDelivered
 	Pages
 	PagesUnanswered
 
@@ -147,6 +150,7 @@ var counterNames = [counterCount]string{
 	RegistrationsQueued: "registrations_queued", Overloads: "overloads",
 	AuthenticationsFailed: "authentications_failed", Resynchronisations: "resynchronisations", Deregistrations: "deregistrations",
 	SessionsEstablished: "sessions_established", SessionsRejected: "sessions_rejected",
+	SMSSubmitted: "sms_submitted", SMSRefused: "sms_refused", SMSDelivered: "sms_delivered",
 	ServiceRequests: "service_requests", Pages: "pages", PagesUnanswered: "pages_unanswered",
 	HandoversIn: "handovers_in", HandoversOut: "handovers_out", HandoversWithin: "handovers_within",
 	HandoversFailed: "handovers_failed", HandoversCancelled: "handovers_cancelled", PathSwitches: "path_switches",

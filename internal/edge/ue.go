@@ -28,6 +28,7 @@ type context struct {
 	challenges       uint8        // how many it has had since it registered
 	session          pduSession
 	emergencyOnly    bool // it is registered for emergency services
+	sms              smsContext
 }
 
 // Code implements wire.Coder.
@@ -45,6 +46,7 @@ func (x *context) Code(c *wire.Codec) {
 	wire.Int(c, &x.challenges)
 	x.session.Code(c)
 	c.Bool(&x.emergencyOnly)
+	x.sms.Code(c)
 	if c.Reading() {
 		x.capabilities = slices.Clone(x.capabilities)
 	}

@@ -65,6 +65,7 @@ type phone struct {
 	sim      SIM
 	ousters  ousters
 	troubles *troubles
+	texts    *texts
 
 	abandoned  bool      // its attach follows a session that it dropped without a word
 	withdrawBy mono.Time // zero unless it is withdrawing: see detach.go
@@ -89,6 +90,7 @@ type Beam struct {
 	bySession     table.Table[session.ID, *phone]
 	byTransaction map[uint64]*phone
 	byLateSession map[session.ID]*phone // that wait for an answer to a late report
+	byTextRun     map[uint64]*phone     // likewise, to a sealed text
 	airs          table.Table[session.ShardID, *air]
 	secret        uint64 // in its requests for beacons
 	loads         table.Table[session.NodeID, load]
@@ -108,7 +110,7 @@ func NewBeam(cfg Config, out udp.Sender, obs Observer) *Beam {
 	return &Beam{
 		cfg: cfg, network: cfg.Topology.ServingNetwork(), observer: obs,
 		random: rand.New(entropy), entropy: entropy, writer: radio.NewWriter(out, 0),
-		byLateSession: map[session.ID]*phone{},
+		byLateSession: map[session.ID]*phone{}, byTextRun: map[uint64]*phone{},
 		byTransaction: map[uint64]*phone{}, secret: entropy.Uint64(),
 	}
 }
@@ -139,6 +141,7 @@ func (b *Beam) forget(p *phone) {
 		delete(b.byTransaction, p.request.Transaction)
 	}
 	b.bySession.Delete(p.id)
+	p.keepTextKey()
 	p.closePurse()
 	p.state, p.id, p.address, p.epoch, p.fence, p.version = idle, 0, 0, 0, 0, 0
 	p.attaching, p.cipher, p.flows, p.profile, p.quit = nil, radio.Cipher{}, nil, session.Profile{}, false
@@ -213,6 +216,7 @@ func (b *Beam) step(p *phone) {
 		return
 	}
 	b.stepLate(p)
+	b.stepTexts(p)
 	switch was := p.state; {
 	case was == idle || was == off || p.withdrawBy != 0 && b.now >= p.withdrawBy:
 	case was == served:

@@ -61,6 +61,9 @@ func (p *phone) code(c *stateCoder) {
 	if wire.Optional(c.Codec, &p.flows) {
 		p.flows.code(c)
 	}
+	if wire.Optional(c.Codec, &p.texts) {
+		p.texts.Code(c.Codec)
+	}
 	p.books.code(c)
 }
 

@@ -28,6 +28,8 @@ var staysBehind = []string{
 	"keyring.offer", "keyring.offeredBy", "keyring.missed", "books.closed", "books.declines", "phone.quit", "phone.withdrawBy",
 	// These rates and measures begin anew, as the next core's do.
 	"flows.classifier", "flows.pace", "exempt.rates", "exempt.locatedUnder", "flows.unacknowledged", "flows.marks", "flows.talk", "phone.troubles", "Outbound.asks",
+	// The home delivers letters again.
+	"texts.sendAt", "texts.sentTo", "texts.tries", "texts.unserved", "texts.assembly", "texts.letters", "texts.mailbox",
 	// A relayed phone has none of these.
 	"phone.sim", "phone.usage", "phone.attaching", "phone.ousters", "phone.abandoned", "books.last", "books.formerHomes",
 }
@@ -79,6 +81,8 @@ func (f *filler) fill(v reflect.Value) {
 			f.fill(value)
 			v.SetMapIndex(key, value)
 		}
+	case reflect.String:
+		v.SetString(string(rune(small)))
 	case reflect.Bool:
 		v.SetBool(true)
 	default:

@@ -26,6 +26,8 @@ type Config struct {
 	Rand  io.Reader
 	// Flight may be nil.
 	Flight *flight.Recorder
+	// Texts may be nil. The phones then take none, which wait at their homes.
+	Texts TextObserver
 }
 
 // SIM is what a phone knows before it attaches.

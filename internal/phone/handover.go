@@ -234,6 +234,9 @@ func (b *Beam) skipPredecessor(p *phone) {
 	if !flaw.On(flaw.EdgeBranches) {
 		r.branch = r.branch.Next(b.random.Uint32())
 	}
+	if p.texts != nil { // its predecessor may have numbered more
+		p.texts.Last.Run = 0
+	}
 	p.skipUplink()
 }
 
@@ -286,6 +289,7 @@ func (ss *sources) forgetAll(next frame.Incarnation) {
 }
 
 // takeOver replaces what a staged phone has of the session with a later state of it.
+// It keeps its own texts: a source numbers none after the snapshot, and the UE may have sent one here already.
 func (p *phone) takeOver(final *phone) {
 	p.epoch, p.relayed.secret, p.servedBy = final.epoch, final.relayed.secret, final.servedBy
 	p.version, p.profile, p.barred, p.noCredit = final.version, final.profile, final.barred, final.noCredit

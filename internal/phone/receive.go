@@ -7,6 +7,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
+	"baton/internal/texts/text"
 )
 
 // Receive takes a radio datagram.
@@ -56,6 +57,8 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 		}
 	case *radio.CountIs:
 		b.homeAnswered(from, m)
+	case *text.Carried:
+		b.textCarried(from, m)
 	case *radio.LateCounted:
 		b.countedLate(from, m)
 	case *radio.Ping:
@@ -212,6 +215,11 @@ func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool
 	case *radio.Saved:
 		b.heardFrom(p, from.Node)
 		b.saved(p, from, m.ID)
+	case *text.Saved:
+		b.heardFrom(p, from.Node)
+		b.textSaved(p, from.Node, m)
+	case *text.Delivery:
+		b.textDelivered(p, from.Node, m)
 	case *radio.Noted:
 		p.troubleNoted(m.Number)
 	case *radio.Denied:

@@ -22,6 +22,7 @@ var layers = []string{"base", "model", "protocol", "replica", "network", "contro
 var strays = map[string]string{
 	"usage/billing": "control", "usage/meter": "dataplane", "usage/charging": "operator", "gateway/host": "tun", "gateway/egress": "tun",
 	"history/event": "protocol", "history/assignment": "protocol", "history/eventstore": "node", "history/timeline": "operator",
+	"texts/text": "protocol", "texts/sms": "protocol", "texts/smsc": "control", "texts/smpp": "operator",
 }
 
 type edge struct{ file, from, to string }

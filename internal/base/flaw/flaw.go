@@ -15,6 +15,7 @@ const (
 	Recovery      Flaw = "recovery"      // a restarted node trusts its disk
 	ProfileFeed   Flaw = "profile_feed"  // profile changes miss staged targets
 	Revocation    Flaw = "revocation"    // profile changes reach nobody
+	TextRepeats   Flaw = "text_repeats"  // a home passes on a text that it has had before
 
 	EdgeBooks    Flaw = "edge_books"    // a restarted edge goes on from its checkpoints alone
 	EdgeNonces   Flaw = "edge_nonces"   // and skips no record's number

@@ -173,6 +173,7 @@ func (s *State) setOwner(l *live, owner session.ShardID, e session.Epoch, how ad
 		s.parked++
 	}
 	s.noteMove(l, owner, e, how)
+	s.mailboxes.Reachable(s.subscribers.at(l.row).imsi)
 	l.owner, l.epoch, l.recalled = owner, e, false
 	if l.spare.Epoch < e {
 		s.withdraw(l, &l.spare)

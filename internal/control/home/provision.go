@@ -167,7 +167,7 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 	if !s.old && aka.UsedUp(sub.sqn) && (fresh || sub.keys() != before.keys()) {
 		sub.sqn = in.SQN % aka.MaxSQN // the last SIM's range is used up, and would leave this one too few challenges
 	}
-	s.subscribers.renumbered(before.msisdn, sub.msisdn)
+	s.subscribers.renumbered(row, before.msisdn, sub.msisdn)
 	switch {
 	case fresh:
 		sub.deleted, sub.barred, sub.prepaid = false, in.Barred, in.Prepaid
@@ -289,6 +289,7 @@ func (s *State) setBarred(sub *subscriber, barred bool) admin.Outcome {
 	}
 	if sub.barred = barred; !barred {
 		s.forgiveDenial(sub)
+		s.mailboxes.Reachable(sub.imsi)
 	}
 	s.newProfile(sub)
 	if l := s.sessions.Get(sub.latest); l != nil && !flaw.On(flaw.Revocation) {
@@ -301,12 +302,14 @@ func (s *State) setBarred(sub *subscriber, barred bool) admin.Outcome {
 func (s *State) remove(sub *subscriber, unixMs int64) {
 	s.setBarred(sub, true)
 	s.setFixed(sub, 0)
-	s.subscribers.renumbered(sub.msisdn, session.MSISDN{})
+	row, _ := s.subscribers.rowOf(sub.imsi)
+	s.subscribers.renumbered(row, sub.msisdn, session.MSISDN{})
 	sub.deleted, sub.k, sub.opc, sub.msisdn, sub.anchor = true, [16]byte{}, [16]byte{}, session.MSISDN{}, 0
 	s.deleted++
 	sub.month, sub.monthSize, sub.monthBytes = 0, 0, 0
 	s.desk.bundles.draw(sub.imsi, math.MaxUint64)
 	s.doom(sub, unixMs)
+	s.mailboxes.Removed(sub.imsi)
 }
 
 // doom recalls a subscriber's session for good, and has its anchor bar it, in case the owner is out of reach.

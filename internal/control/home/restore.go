@@ -58,7 +58,7 @@ func (s *State) load(in *admin.Saved) admin.Outcome {
 		sub.deleted, sub.prepaid = false, in.Prepaid
 		s.subscribers.setPlan(sub, uint16(plan))
 		sub.merge(&in.Subscriber)
-		s.subscribers.renumbered(session.MSISDN{}, sub.msisdn)
+		s.subscribers.renumbered(row, session.MSISDN{}, sub.msisdn)
 		sub.version++
 		s.newCredit(sub, sub.version, in.BalanceBytes)
 		sub.spent, sub.earlier = in.DebtBytes, in.DebtBytes

@@ -44,7 +44,7 @@ func (s *State) Code(c *wire.Codec) {
 		}
 		if c.Reading() {
 			s.subscribers.name(row, sub.imsi)
-			s.subscribers.renumbered(session.MSISDN{}, sub.msisdn)
+			s.subscribers.renumbered(row, session.MSISDN{}, sub.msisdn)
 			if sub.maybeDoubled {
 				s.maybeDoubled++
 			}

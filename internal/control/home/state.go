@@ -125,6 +125,7 @@ type State struct {
 	books        books
 	assignments  assignments
 	history      event.Recorder // not replicated, and may be nil
+	mailboxes    Mailboxes
 
 	serial    uint64
 	sessions  table.Table[session.ID, *live]
@@ -151,7 +152,7 @@ type State struct {
 // New returns the state of a home shard with no subscribers. key is the homes' private key.
 func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *stream.Set) *State {
 	s := &State{
-		self: self, founding: t, key: key, streams: streams,
+		self: self, founding: t, key: key, streams: streams, mailboxes: noMailboxes{},
 		plans:    []admin.Plan{{Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}}},
 		books:    books{open: true, upgraded: true, ledger: &billing.Ledger{}},
 		desk:     desk{closed: t.Restore.StartsClosed && t.IsHome(self)},

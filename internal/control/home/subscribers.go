@@ -17,10 +17,16 @@ const pageRows = 4096
 type subscribers struct {
 	pages    []*[pageRows]subscriber
 	rows     int
-	byIMSI   table.Table[uint64, Row]    // one more than the row, by IMSI.Key
-	byNumber table.Table[uint64, uint32] // how many have each MSISDN
+	byIMSI   table.Table[uint64, Row]           // one more than the row, by IMSI.Key
+	byNumber table.Table[uint64, numberHolders] // by MSISDN.Key
 	// planChanges counts the changes of each plan since this table was made. A plan past its end has had none.
 	planChanges []session.Version
+}
+
+// numberHolders is the subscribers that have one number. Only an early release let there be several.
+type numberHolders struct {
+	count uint32
+	rows  Row // the exclusive or of theirs, which is the row itself when there is one
 }
 
 // at returns a row. Each change of a plan raises the version of all its subscribers, and a row catches up with those here.
@@ -82,20 +88,21 @@ func (t *subscribers) rowOf(imsi session.IMSI) (row Row, known bool) {
 }
 
 // holdersOf returns how many subscribers have a number.
-func (t *subscribers) holdersOf(n session.MSISDN) uint32 { return t.byNumber.Get(n.Key()) }
+func (t *subscribers) holdersOf(n session.MSISDN) uint32 { return t.byNumber.Get(n.Key()).count }
 
 // renumbered notes that a subscriber has one number in place of another. Either may be empty.
-func (t *subscribers) renumbered(from, to session.MSISDN) {
+func (t *subscribers) renumbered(row Row, from, to session.MSISDN) {
 	if from == to {
 		return
 	}
-	switch holders := t.holdersOf(from); {
-	case holders > 1:
-		t.byNumber.Put(from.Key(), holders-1)
-	case holders == 1:
+	switch h := t.byNumber.Get(from.Key()); {
+	case h.count > 1:
+		t.byNumber.Put(from.Key(), numberHolders{h.count - 1, h.rows ^ row})
+	case h.count == 1:
 		t.byNumber.Delete(from.Key())
 	}
 	if to.Key() != 0 {
-		t.byNumber.Put(to.Key(), t.holdersOf(to)+1)
+		h := t.byNumber.Get(to.Key())
+		t.byNumber.Put(to.Key(), numberHolders{h.count + 1, h.rows ^ row})
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"baton/internal/protocol/signed"
 	"baton/internal/protocol/stream"
 	"baton/internal/replica"
+	"baton/internal/texts/smsc"
 )
 
 const (
@@ -38,6 +39,8 @@ type lead struct {
 	ageDraftsAt mono.Time
 	books       *home.Bookkeeper
 	serving     *serving.Leader
+	texts       *smsc.Leader
+	stowed      int // parts that it has taken unchecked in this tick
 
 	level    level.Level // of the entries that it writes
 	entry    []byte      // being filled
@@ -82,6 +85,7 @@ func (s *Shard) newLead() *lead {
 	if s.ground {
 		l.home = home.NewLeader(s.now, l.term, s.machine.home, &s.post, phones{s}, s.random)
 		l.books = home.NewBookkeeper(s.machine.home, &s.post)
+		l.texts = smsc.NewLeader(s.machine.texts, textPost{s}, s.boot+l.term<<32)
 		if losses := replica.Losses(l.term); losses > s.machine.home.Losses() {
 			l.add(&home.SkipAhead{Losses: losses}, true)
 		} else {
@@ -147,6 +151,7 @@ func (l *lead) tick() {
 		return
 	}
 	l.tendLayout()
+	l.stowed = 0
 	l.serving.Sweep(s.now, s.agreedUnixMs(), s.cfg.Topology)
 	if s.cfg.Topology.IsHome(s.cfg.Self.Shard()) {
 		l.home.WantLease(s.cfg.Topology.Lease)
@@ -155,6 +160,7 @@ func (l *lead) tick() {
 		l.watchCores()
 		l.books.WatchCalendar(s.agreedUnixMs())
 		l.books.Tick(s.now, s.cfg.Topology)
+		l.texts.Tick(s.now, s.cfg.Topology)
 	}
 	if s.now >= l.ageDraftsAt && s.machine.serving.HasDrafts() {
 		l.ageDraftsAt = s.now.Add(serving.DraftsAgeEvery)
@@ -234,6 +240,7 @@ func (l *lead) flush() mono.Time {
 	s, streams := l.s, l.s.machine.streams
 	readsDue := l.answerReads()
 	l.takeBulk()
+	textsDue := l.flushTexts()
 	for _, key := range l.toAck {
 		s.post.ToLeader(key.Peer, of(l.receivers, key).Ack(key.Lane, streams.Taken(key), s.status.Applied, s.status.Settled))
 	}
@@ -254,5 +261,5 @@ func (l *lead) flush() mono.Time {
 			s.post.ToLeader(o.Key.Peer, &b)
 		}
 	}
-	return min(l.serving.Flush(s.now), l.dueAt, readsDue)
+	return min(l.serving.Flush(s.now), l.dueAt, readsDue, textsDue)
 }

@@ -15,6 +15,8 @@ import (
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/signed"
 	"baton/internal/protocol/stream"
+	"baton/internal/texts/smsc"
+	"baton/internal/texts/text"
 	"baton/internal/usage/billing"
 )
 
@@ -52,6 +54,7 @@ var commands = wire.NewUnion(
 	&keepDocument{},
 	&home.ShutOut{},
 	&home.Renew{},
+	&text.Envelope{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -83,6 +86,7 @@ type machine struct {
 	ledger  billing.Ledger
 	anchor  *anchor.State
 	serving *serving.State
+	texts   *smsc.State // nil with home
 	answers answers
 	keyed   keyedAnswers
 
@@ -102,6 +106,7 @@ type machine struct {
 	unwarranted uint64
 	repeated    uint64 // submitted records that the ledger had
 	otherBytes  int    // what the last snapshot held beyond tableBytes
+	scratch     []byte
 }
 
 // holdings passes the serving state's changes to the edge, and keeps a lease for each session held.
@@ -123,6 +128,8 @@ func (s *Shard) newMachine() *machine {
 		m.home.SetLedger(&m.ledger)
 		m.ledger.Shelve = func(page *chunk.Chunk) { s.cfg.Disk.Shelve(page) }
 		m.home.Assignments().Shelve = m.ledger.Shelve
+		m.texts = smsc.New(s.cfg.Self.Shard(), m.home, &m.ledger, m.streams)
+		m.home.SetMailboxes(m.texts)
 	}
 	if s.cfg.History != nil {
 		m.home.SetHistory(s.cfg.History)
@@ -149,6 +156,7 @@ func (r replicated) Apply(index uint64, entry []byte) {
 	unixMs := m.readTime(&c)
 	if m.home != nil {
 		m.home.BeginEntry(unixMs)
+		m.texts.BeginEntry(unixMs)
 	}
 	if r.cfg.History != nil {
 		r.cfg.History.BeginEntry(unixMs)
@@ -229,6 +237,7 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.anchor.Shown(c)
 	case *home.SkipAhead:
 		m.home.SkipAhead(c, &m.ledger, m.agreedUnixMs)
+		m.texts.SkipAhead()
 	case *home.SkipSessions:
 		m.home.SkipSessions(m.agreedUnixMs)
 	case *operation:
@@ -279,6 +288,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 	case *lateReceipts:
 		m.home.LateReceipts(&c.LateReceipts)
 		s.answerReceipts(&c.Receipts)
+	case *text.Envelope:
+		s.applyText(c.Body, unixMs)
 	case *lateReport:
 		s.applyLate(c, unixMs)
 	case *home.Beat:
@@ -404,6 +415,8 @@ func (m *machine) count(from session.ShardID, entries []wire.Coder) {
 			m.home.Counts(from, e)
 		case *peer.DatedCounts:
 			m.home.DatedCounts(from, e)
+		case *text.Envelope:
+			m.texts.Accept(from, e.Body)
 		case *peer.BarrierReached:
 			m.home.BarrierReached(from, e)
 		case *peer.Reckoned:
@@ -449,6 +462,7 @@ func (m *machine) code(c *wire.Codec) {
 	}
 	if m.home != nil && c.Since(4) {
 		m.home.CodeAssignments(c)
+		m.texts.Code(c)
 	}
 	// A snapshot of format 1 may end before any of these.
 	if !c.Reading() || c.More() {

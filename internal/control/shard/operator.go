@@ -120,7 +120,8 @@ var (
 // needsOpenHome need only be asked before a request is logged, since a home that is open stays so.
 func needsOpenHome(request any) bool {
 	switch request.(type) {
-	case admin.Load, admin.LoadAssignments, admin.LoadNotices, admin.Open, admin.GetHome, admin.CountOperations, admin.ReadLedger, admin.CommitLedger,
+	case admin.Load, admin.LoadAssignments, admin.LoadNotices, admin.LoadTexts, admin.FindParties,
+		admin.Open, admin.GetHome, admin.CountOperations, admin.ReadLedger, admin.CommitLedger,
 		admin.GetStatus, admin.GetFile, admin.SwapFile, admin.Publish, admin.ListMoves, admin.Inspect, admin.Announce, admin.Withdraw, admin.WithdrawPart, admin.Drain:
 		return false
 	}
@@ -219,6 +220,18 @@ func (s *Shard) read(request any) any {
 		return slowRead(func() (any, error) { return view.Read(r) })
 	case admin.ReadNotices:
 		return m.home.Notices(r.From)
+	case admin.ListApplications:
+		return m.texts.Applications()
+	case admin.SaveTexts:
+		return m.texts.Save(r)
+	case admin.FindParties:
+		return m.texts.Find(r)
+	case admin.ReadMailbox:
+		box, err := m.texts.Mailbox(&r)
+		if err != nil {
+			return admin.Refusal{Reason: err.Error()}
+		}
+		return box
 	case admin.CheckNumbers:
 		return m.home.NumbersTaken(&r)
 	case admin.ScanSubscribers:
@@ -290,6 +303,8 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 		err = m.home.LoadAssignments(r)
 	case *admin.LoadNotices:
 		err = m.home.LoadNotices(r)
+	case *admin.PutApplication, *admin.SendTexts, *admin.TakeLetters, *admin.LoadTexts:
+		answer, err = m.texts.Write(r)
 	case *admin.CommitNotices:
 		err = m.home.CommitNotices(r)
 	case *admin.Open:

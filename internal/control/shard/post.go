@@ -11,6 +11,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
+	"baton/internal/texts/text"
 )
 
 // A message on the network starts with one of these. The rest is the replica's, or a run of messages.
@@ -41,6 +42,7 @@ var messages = wire.NewUnion(
 	&nodeReply{},
 	&peer.AskRenewals{},
 	&peer.Renewals{},
+	&text.Envelope{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

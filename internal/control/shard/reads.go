@@ -26,7 +26,7 @@ const smallReadBytes = 8 << 10
 // isBulkRead reports whether a read may take milliseconds.
 func isBulkRead(c *call, request any) bool {
 	switch request.(type) {
-	case admin.ScanSubscribers, admin.ReadLedger, admin.ListMoves, admin.ListPlans, admin.GetTopUps:
+	case admin.ScanSubscribers, admin.ReadLedger, admin.ListMoves, admin.ListPlans, admin.GetTopUps, admin.SaveTexts:
 		return true
 	}
 	return len(c.request) > smallReadBytes

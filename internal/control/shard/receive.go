@@ -11,6 +11,7 @@ import (
 	"baton/internal/protocol/radio"
 	"baton/internal/protocol/signed"
 	"baton/internal/protocol/stream"
+	"baton/internal/texts/text"
 )
 
 // Receive takes a message that the mesh has authenticated as that node's. It keeps msg.
@@ -89,6 +90,8 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return fromGround || from == s.cfg.Self
 	case *call:
 		return fromGround || fromOwn
+	case *text.Envelope:
+		return s.maySayOfTexts(from, m.Body)
 	case *clockReading:
 		return fromOwn && from != s.cfg.Self
 	case *askWarnings, *ownWarnings, *peer.ShareRequest, *peer.SharedLease, *peer.AskRenewals, *peer.Renewals:
@@ -159,6 +162,12 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		s.tellWarnings(from)
 	case *serving.Tell:
 		s.cfg.Edge.Tell(m.ID, m.Signal())
+	case *text.Envelope:
+		d, delivers := m.Body.(*text.Deliver)
+		if delivers {
+			s.cfg.Edge.Tell(d.Session, &d.Piece)
+		}
+		return delivers
 	case *nodeCall:
 		s.nodeCalled(from, m)
 	case *nodeReply:
@@ -223,6 +232,8 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		}
 	case *peer.Identified:
 		s.identified(m)
+	case *text.Envelope:
+		l.takeText(from, m.Body)
 	case *peer.AskVector:
 		s.askedForVector(from, m)
 	case *peer.AskSecret:

@@ -187,6 +187,7 @@ func (s *Shard) follow() {
 	case !s.status.Leading, s.lead == nil && !s.mayLogAt(s.level()):
 		s.lead = nil
 		s.machine.serving.ForgetNotes()
+		s.machine.texts.Depose()
 	case s.lead == nil || s.lead.term != s.status.Term:
 		s.lead = s.newLead()
 	}
@@ -287,6 +288,7 @@ func (s *Shard) Status() admin.NodeStatus {
 	s.replica.Counters(st.Counters)
 	if m.serving.Describe(&st); s.ground {
 		m.home.Describe(&st)
+		m.texts.Describe(&st)
 		m.home.WarnOfFullAnchors(&st, s.cfg.Topology)
 	}
 	s.census.Describe(s.now, m.serving, &st)

@@ -26,6 +26,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/table"
+	"baton/internal/base/wire"
 	"baton/internal/dataplane/admission"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/stats"
@@ -53,6 +54,8 @@ type Control interface {
 	Leave(r session.Ref, detach bool, spent session.Spend)
 	// Troubled is a phone's report for its history.
 	Troubled(id session.ID, m *radio.Trouble)
+	// Text is given a text.Handed, a text.Stowed or a text.Confirm.
+	Text(m wire.Coder)
 	Submit(b peer.Bill)
 	Save(r session.Reading)
 }

@@ -10,6 +10,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
+	"baton/internal/texts/text"
 )
 
 const (
@@ -29,6 +30,9 @@ func (p *Path) clear(from session.Endpoint, m wire.Coder) {
 		if p.Forwarding() {
 			p.Answer(from, m)
 		}
+		return
+	case *text.Sealed:
+		p.takeSealed(from, m)
 		return
 	case *radio.Attach:
 		m.SUCI = slices.Clone(m.SUCI)
@@ -58,8 +62,11 @@ func (p *Path) clear(from session.Endpoint, m wire.Coder) {
 }
 
 func (p *Path) takeSignal(b *bearer, signal wire.Coder) {
-	// These ask nothing of the log, so they do not use up the limit.
+	// These ask nothing of the log, or have a limit of their own.
 	switch m := signal.(type) {
+	case *text.Part, *text.Took:
+		p.takeText(b, m)
+		return
 	case *radio.Activate:
 		p.activate(b, m)
 		return

@@ -55,6 +55,9 @@ const (
 	Heard
 	// Planned gives the core's Plan. Nor is that.
 	Planned
+
+	// Texts says that a core has saved the UE's SMS, or that NextLetter has one.
+	Texts
 )
 
 // Event is one thing that has happened to a UE.

@@ -133,7 +133,7 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Proxy, error) {
 	}
 	p.entropy = session.NewRandom(cfg.Rand)
 	p.random = rand.New(p.entropy)
-	p.beam = phone.NewBeam(phone.Config{Topology: cfg.Topology, Rand: cfg.Rand, Flight: cfg.Flight}, out, observer{p})
+	p.beam = phone.NewBeam(phone.Config{Topology: cfg.Topology, Rand: cfg.Rand, Flight: cfg.Flight, Texts: observer{p}}, out, observer{p})
 	p.beam.SetRelay(p.self, observer{p})
 	p.mesh.SetReady(true)
 	return p, nil

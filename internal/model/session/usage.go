@@ -15,6 +15,8 @@ const (
 	UsageMetered UsageKind = iota + 1 // bytes that a core carried
 	UsageCall                         // submitted; Units is seconds
 	UsageEvent                        // submitted; Units is a count
+	UsageText                         // a text that the subscriber sent; Units is its SMS
+	UsageTextIn                       // likewise, one that an application sent to it
 )
 
 // UsageEmergency is a use of the emergency service, from level 4; Units is the Cell. A replica submits it, and its
@@ -28,7 +30,7 @@ type Usage struct {
 	Epoch         Epoch
 	Address       Address
 	Kind          UsageKind
-	ID            RecordID // zero for UsageMetered, which only its place in the ledger names
+	ID            RecordID // zero unless it was submitted: only its place in the ledger then names it
 	Units         uint32
 	UplinkBytes   uint64
 	DownlinkBytes uint64

@@ -110,6 +110,10 @@ func (l signals) Troubled(id session.ID, m *radio.Trouble) {
 	l.after(signalEvery, func(s *shard.Shard) { s.Troubled(id, m) })
 }
 
+func (l signals) Text(m wire.Coder) {
+	l.after(signalEvery, func(s *shard.Shard) { s.Text(m) })
+}
+
 func (l signals) Submit(b peer.Bill) {
 	l.signal(&serving.Submit{Bill: b, Carrier: l.replica()}, l.usageWait())
 }

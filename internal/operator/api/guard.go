@@ -27,6 +27,7 @@ var allowances = map[access.Role]struct{ perSecond, burst, atOnce int }{
 	access.Reader:   {perSecond: 200, burst: 400, atOnce: 32},
 	access.Places:   {perSecond: 20, burst: 400, atOnce: 8},
 	access.Billing:  {perSecond: 1000, burst: 2000, atOnce: 32},
+	access.Texts:    {perSecond: 2000, burst: 4000, atOnce: 64},
 	access.AMF:      {perSecond: 5000, burst: 5000, atOnce: 256},
 	access.LocalAMF: {perSecond: 5000, burst: 5000, atOnce: 256},
 	access.Admin:    {perSecond: 5000, burst: 10000, atOnce: 256},
@@ -38,6 +39,7 @@ type rule struct {
 	audited bool
 	// locatesWith names a parameter with which the route shows a place, and so has the rule locates.
 	locatesWith string
+	application applicationRule
 }
 
 // guard stands before every route. It checks the token, the role, the size
@@ -158,6 +160,9 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		case !token.Role.Allows(rule.role):
 			g.unauthorised.Add(1)
 			refuse(w, http.StatusForbidden, fmt.Sprintf("this needs a token with the role %s, and this one has %s", rule.role, token.Role))
+		case !rule.application.admits(token, r):
+			g.unauthorised.Add(1)
+			refuse(w, http.StatusForbidden, "this needs the application's own token: make one with `baton token create APPLICATION --role texts`")
 		case r.ContentLength > maxBodyBytes:
 			g.oversized.Add(1)
 			refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("a body may have %d bytes at most; send smaller batches", maxBodyBytes))
@@ -170,7 +175,7 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			g.mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, tokenKey{}, token)))
 		}
 	}
-	if rule.audited || !token.Role.Allows(rule.role) {
+	if rule.audited || !token.Role.Allows(rule.role) || !rule.application.admits(token, r) {
 		g.audit.around(w, r, token, serve)
 		return
 	}

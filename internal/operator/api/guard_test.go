@@ -53,10 +53,12 @@ func TestEveryRouteHasItsRoleItsAuditLineAndItsLimits(t *testing.T) {
 		locates := path == "/v1/history" || path == "/v1/drops" || path == "/v1/emergencies" || strings.HasPrefix(path, "/v1/addresses/")
 		backsUp := strings.HasSuffix(path, "/backup") || strings.HasSuffix(path, "/assignments")
 		switch {
+		case strings.HasPrefix(path, "/v1/applications/x/inbox"): // the fixture's token is for another application
+			allowed = nil
 		case locates:
 			allowed = append(allowed, access.Places)
 		case slices.Contains([]string{"/healthz", "/readyz", "/", "/console/token"}, path), slices.Contains(console.Patterns(), route):
-			allowed = append(allowed, "", access.Monitor, access.Reader, access.Billing, access.Places, access.AMF, access.LocalAMF)
+			allowed = append(allowed, "", access.Texts, access.Monitor, access.Reader, access.Billing, access.Places, access.AMF, access.LocalAMF)
 		case strings.HasPrefix(path, "/n"):
 			allowed = append(allowed, access.AMF, access.LocalAMF)
 		case path == "/metrics", strings.HasPrefix(path, "/v1/node"): // no token lets an unsigned file in
@@ -79,7 +81,7 @@ func TestEveryRouteHasItsRoleItsAuditLineAndItsLimits(t *testing.T) {
 				t.Errorf("%s as %q got %d, and audited is %t", route, role, code, audited)
 			}
 		}
-		if len(allowed) <= len(access.Roles) {
+		if len(allowed) <= len(access.Roles) && allowed != nil {
 			expect(t, f.do(access.Admin, method, path, tooLarge), http.StatusRequestEntityTooLarge, "")
 			expect(t, f.do("spent", method, path, ""), http.StatusTooManyRequests, "")
 		}

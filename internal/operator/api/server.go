@@ -69,6 +69,7 @@ func newServer(cfg Config) (*server, error) {
 		s.moveRoutes()
 		s.ledgerRoutes()
 		s.noticeRoutes()
+		s.textRoutes()
 		s.historyRoutes()
 		doors := sbi.New(s.node, cfg.Credentials.HomeKey, func(r *http.Request, name string) bool {
 			return g.mayServeAs(r, name, s.node.Topology().ServingNetwork())
@@ -128,7 +129,7 @@ func ask[A any](ctx context.Context, s *server, shard session.ShardID, request a
 // shardError is the answer to give for a shard's refusal or silence.
 func (s *server) shardError(shard session.ShardID, err error) error {
 	name := s.node.Topology().ShardName(shard)
-	if errors.Is(err, admin.ErrNoPlan) {
+	if errors.Is(err, admin.ErrNoPlan) || errors.Is(err, admin.ErrNoApplication) {
 		return huma.Error404NotFound(err.Error())
 	}
 	if refusal, ok := errors.AsType[admin.Refusal](err); ok {

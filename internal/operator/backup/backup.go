@@ -1,7 +1,7 @@
 // Package backup copies the homes' data while they run, and loads such a copy
 // into a new federation.
 //
-// A backup is a directory of sealed files: the federation file, the plans and totals, one of
+// A backup is a directory of sealed files: the federation file, the plans and totals, the texts that wait, one of
 // subscribers, one of address assignments, one of unsent notices and one of unexported charging records for each home shard, and one of the subscribers
 // that were edited meanwhile. Last of all comes a manifest, in clear, with each file's hash and the homes' signature. Only
 // the home key opens them, and the SIM keys within need the homes' backup key too. Neither is in the backup.
@@ -122,6 +122,9 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error)
 		operations: map[session.ShardID]uint64{}, plans: map[session.ShardID][]admin.Plan{}, missing: map[session.IMSI]bool{},
 	}
 	err = eachHome(ctx, t, w.assignments)
+	if err == nil {
+		err = w.texts(ctx)
+	}
 	if err == nil {
 		err = eachHome(ctx, t, w.home)
 	}

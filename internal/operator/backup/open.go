@@ -80,7 +80,7 @@ func Open(dir string, keys Keys) (*Backup, error) {
 			return nil, err
 		}
 	}
-	for _, name := range b.pagedFiles(assignmentsExt, noticesExt) {
+	for _, name := range append(b.pagedFiles(assignmentsExt, noticesExt), b.textFiles()...) {
 		if err := b.verify(name); err != nil {
 			return nil, err
 		}

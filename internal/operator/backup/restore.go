@@ -162,6 +162,7 @@ func (b *Backup) Load(ctx context.Context, c *client.Client, progress func(subsc
 	if err := loadPages(ctx, b, c.Topology(), noticesExt, c.LoadNotices); err != nil {
 		return Loaded{}, err
 	}
+	whole := ctx
 	l.sending, ctx = errgroup.WithContext(ctx)
 	l.sending.SetLimit(loadsAtOnce)
 	losses, err := b.merge(func(s *model.Provisioned) error { return l.add(ctx, s) })
@@ -175,7 +176,7 @@ func (b *Backup) Load(ctx context.Context, c *client.Client, progress func(subsc
 	}
 	losses.Unfixed = slices.Concat(losses.Unfixed, l.loaded.Unfixed)
 	l.loaded.Losses = losses
-	return l.loaded, nil
+	return l.loaded, b.loadTexts(whole, c)
 }
 
 // loadConsumers has the new ledgers keep their records for each old consumer, whichever runs first.

@@ -144,6 +144,7 @@ func (s scrape) serving(status admin.NodeStatus) {
 
 func (s scrape) ground(status admin.NodeStatus) {
 	s.gauge("home_subscribers", "Subscribers that the shard holds.", status.Subscribers)
+	s.gauge("home_texts", "Texts and reports that wait in the shard's mailboxes, or for other homes.", status.TextsWaiting)
 	s.gauge("home_sessions", "Sessions of the shard's subscribers.", status.Sessions)
 	s.gauge("home_parked_sessions", "Sessions that no core serves.", status.Parked)
 	s.gauge("home_addresses_free", "Addresses that the shard can still allocate.", status.AddressesFree)

@@ -33,6 +33,23 @@ func (s KeySealer) OpenKeys(sub *Subscriber, keys []byte) error {
 	return nil
 }
 
+// textsLabel is no IMSI, so neither kind of sealed data passes for the other.
+var textsLabel = []byte("texts")
+
+// SealTexts keeps a page of texts from whoever takes the backup.
+func (s KeySealer) SealTexts(page *LoadTexts) []byte {
+	return s.aead.Seal(nil, nil, wire.Append(nil, page), textsLabel)
+}
+
+// OpenTexts is the inverse of SealTexts.
+func (s KeySealer) OpenTexts(page *LoadTexts, sealed []byte) error {
+	plain, err := s.aead.Open(nil, nil, sealed, textsLabel)
+	if err != nil || wire.Decode(plain, page) != nil {
+		return errors.New("the texts were sealed by another federation's homes, or are damaged")
+	}
+	return nil
+}
+
 // sealed is the part of a subscriber that is sealed.
 type sealed Subscriber
 

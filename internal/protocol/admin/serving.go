@@ -75,6 +75,7 @@ type NodeStatus struct {
 
 	// As a home.
 	HomeInfo
+	TextsWaiting int `json:"texts_waiting,omitempty"` // texts and reports, in mailboxes and in transit
 	Subscribers  int `json:"subscribers"`
 	MaybeDoubled int `json:"maybe_doubled,omitempty"` // see SubscriberInfo
 	Sessions     int `json:"sessions"`

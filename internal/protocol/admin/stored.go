@@ -17,9 +17,14 @@ var (
 		&LoadAssignments{},
 		&CommitNotices{},
 		&LoadNotices{},
+		&PutApplication{},
+		&SendTexts{},
+		&TakeLetters{},
+		&LoadTexts{},
 	)
 	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{}, &PartDone{}, &PlanDefined{}).Since(4,
 		&Withdrawn{},
+		&TextsSaved{},
 	)
 )
 
@@ -62,6 +67,14 @@ func AsChange(request any) wire.Coder {
 		return &r
 	case RememberTopUps:
 		return &r
+	case PutApplication:
+		return &r
+	case SendTexts:
+		return &r
+	case TakeLetters:
+		return &r
+	case LoadTexts:
+		return &r
 	case Claim:
 		return &r
 	}
@@ -85,6 +98,8 @@ func AsAnswer(stored wire.Coder) any {
 	case *PartDone:
 		return *a
 	case *Withdrawn:
+		return *a
+	case *TextsSaved:
 		return *a
 	case *PlanDefined:
 		return *a

@@ -5,12 +5,14 @@ import (
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
+	"baton/internal/texts/text"
 )
 
 // CountEntries is everything that the counts stream holds.
 var CountEntries = wire.NewUnion(&Counts{}, &Reckoned{}).Since(4,
 	&DatedCounts{},
 	&BarrierReached{},
+	&text.Envelope{},
 )
 
 // MaxCounts is the most in one entry, which keeps a full batch of the stream within a log entry.

@@ -5,11 +5,14 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
+	"baton/internal/texts/text"
 )
 
 var clearMessages = wire.NewUnion(&Attach{}, &Challenge{}, &Response{}, &Resume{}, &Refusal{}, &Ping{}, &LateReport{}, &LateCounted{}, &Question{}, &CountIs{}, &Offer{}, &Listen{}, &Welcome{}, &Beacon{}, &Page{}).Since(4,
 	&AskFile{},
 	&FilePart{},
+	&text.Sealed{},
+	&text.Carried{},
 )
 
 // maxSUCIBytes fits either profile's scheme output for any IMSI.

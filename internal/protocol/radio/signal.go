@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
+	"baton/internal/texts/text"
 )
 
 var signals = wire.NewUnion(
@@ -16,6 +17,10 @@ var signals = wire.NewUnion(
 	&Trouble{},
 	&Noted{},
 	&Locate{},
+	&text.Part{},
+	&text.Saved{},
+	&text.Delivery{},
+	&text.Took{},
 )
 
 // Pass is what a phone carries from the source to the target.

@@ -11,6 +11,8 @@ import (
 const (
 	batchEntries  = 1024
 	windowEntries = 16 * batchEntries
+	// A batch ends once it has batchBytes, so that one of long entries fits a log entry.
+	batchBytes = 256 << 10
 	// Lazy batches of all streams leave together, about as often as a home logs them.
 	// A home has streams with every plane, so these are most of its datagrams.
 	lazyEvery = 250 * time.Millisecond
@@ -103,7 +105,7 @@ func (s *Sender) due(now mono.Time, o *Outbox) Position {
 func (o *Outbox) batch(from Position, settled uint64, most Position) Batch {
 	b := Batch{Lane: o.Key.Lane, From: from, Sum: o.sumAt(from)}
 	for _, m := range o.marks[from-o.first:][:most] {
-		if m.barrier > settled {
+		if m.barrier > settled || o.start(b.End())-o.start(from) >= batchBytes {
 			break
 		}
 		b.Count++

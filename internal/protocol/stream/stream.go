@@ -265,6 +265,16 @@ func (s *Set) Backlog(lane Lane) (n int) {
 	return n
 }
 
+// Bytes returns what the entries in a lane's outboxes take.
+func (s *Set) Bytes(lane Lane) (n int) {
+	for _, o := range s.Outboxes {
+		if o.Key.Lane == lane {
+			n += len(o.data)
+		}
+	}
+	return n
+}
+
 // Code implements wire.Coder. It reads into an empty Set.
 func (s *Set) Code(c *wire.Codec) {
 	for i := range c.Count(len(s.Outboxes)) {

@@ -86,6 +86,12 @@ func (l *Ledger) Add(row uint32, from session.ShardID, u *session.Usage) bool {
 	if u.Kind != session.UsageMetered && !l.seen.add(row, u.ID) && !flaw.On(flaw.Deduplication) {
 		return false
 	}
+	l.Append(from, u)
+	return true
+}
+
+// Append is Add for a record that is known to be new.
+func (l *Ledger) Append(from session.ShardID, u *session.Usage) {
 	if l.Added != nil {
 		l.Added(from, *u)
 	}
@@ -99,7 +105,6 @@ func (l *Ledger) Add(row uint32, from session.ShardID, u *session.Usage) bool {
 		l.shelve(full)
 		l.dropPassed()
 	}
-	return true
 }
 
 func (l *Ledger) shelve(page *chunk.Chunk) {

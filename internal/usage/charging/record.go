@@ -50,11 +50,11 @@ type Record struct {
 	RecordOpeningTime          Instant `format:"date-time" json:"recordOpeningTime" parquet:"recordOpeningTime,timestamp(millisecond)" doc:"When the first of its bytes were carried, or the serving core saved a call or event"`
 	Duration                   int64   `json:"duration" parquet:"duration" doc:"Seconds of a call"`
 	CauseForRecClosing         int64   `json:"causeForRecClosing" parquet:"causeForRecClosing" doc:"1, partialRecord, for bytes; else 0, normalRelease"`
-	RatingGroup                int64   `json:"ratingGroup" parquet:"ratingGroup" doc:"1 bytes, 2 a call, 3 events"`
+	RatingGroup                int64   `json:"ratingGroup" parquet:"ratingGroup" doc:"1 bytes, 2 a call, 3 events, 4 a text sent, 5 a text from an application"`
 	DataTotalVolume            int64   `json:"dataTotalVolume" parquet:"dataTotalVolume"`
 	DataVolumeUplink           int64   `json:"dataVolumeUplink" parquet:"dataVolumeUplink"`
 	DataVolumeDownlink         int64   `json:"dataVolumeDownlink" parquet:"dataVolumeDownlink"`
-	ServiceSpecificUnits       int64   `json:"serviceSpecificUnits" parquet:"serviceSpecificUnits" doc:"A count of events"`
+	ServiceSpecificUnits       int64   `json:"serviceSpecificUnits" parquet:"serviceSpecificUnits" doc:"A count of events, or of the SMS in a text"`
 	Epoch                      int64   `json:"epoch" parquet:"epoch"`
 	AccessRecordID             string  `json:"accessRecordId" parquet:"accessRecordId" doc:"The access side's name for a call or event record"`
 }
@@ -101,7 +101,7 @@ func Records(t *federation.Topology, home session.ShardID, page admin.LedgerPage
 			r.CauseForRecClosing = partialRecord
 		case session.UsageCall:
 			r.Duration = int64(u.Units)
-		case session.UsageEvent:
+		case session.UsageEvent, session.UsageText, session.UsageTextIn:
 			r.ServiceSpecificUnits = int64(u.Units)
 		}
 		if u.ID != 0 {

@@ -36,6 +36,7 @@ type UE struct {
 	OnPacket func(packet []byte)
 	// OnEvent is told what happens to it. It may be nil, and must not call the UE's procedures.
 	OnEvent func(Event)
+	Texting
 
 	// What the network has last told it.
 	Address          netip.Addr // valid while it has a session
@@ -290,6 +291,9 @@ func (u *UE) register(kind uint8) {
 	whole.ReqNSSAI = &ie.NSSAI{SNSSAIs: []ie.SNSSAI{{SST: u.network.Access.SST, SD: u.network.Access.SD}}}
 	if !initial {
 		whole.PDUSessStatus = &ie.PDUSessStatus{Psi: u.sessions()}
+	}
+	if u.OnLetter != nil {
+		whole.UpdateType5GS = &ie.UpdateType5GS{SMSRequested: true}
 	}
 	u.request = &whole
 	u.retry(retryWait, func() {

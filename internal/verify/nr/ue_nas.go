@@ -62,7 +62,11 @@ func (u *UE) hear(pdu []byte) {
 	case *nas.Status5GMM:
 		u.MMCause = m.Cause5GMM.Value
 	case *nas.DLNASTransport:
-		u.hearSession(m.PayloadCntr.Contents)
+		if m.PayloadCntrType.Value == ie.PayloadCntrType_SMS {
+			u.hearSMS(m.PayloadCntr.Contents)
+		} else {
+			u.hearSession(m.PayloadCntr.Contents)
+		}
 	}
 }
 

@@ -103,6 +103,10 @@ func (c *chaos) script() {
 	if c.published != nil {
 		c.schedule(publishing, oneOf(c.world, 200*ms, second))
 	}
+	if c.texting != nil {
+		c.openApplication()
+		c.schedule([]deed{{1, (*chaos).sendTexts}}, oneOf(c.world, 100*ms, 500*ms))
+	}
 	c.schedule(everyday, oneOf(c.world, 100*ms, 200*ms, 500*ms))
 	c.ambush(c.schedule(faults, oneOf(c.world, 300*ms, second, 4*second)), oneOf(c.world, 0, 0.05, 0.3))
 	c.run(oneOf(c.world, lengths...))
@@ -115,6 +119,9 @@ func (c *chaos) script() {
 	}
 	if c.chance(0.2) {
 		c.outliveMinorities()
+	}
+	if c.texting != nil {
+		c.demandTexts()
 	}
 	c.settle()
 	for _, n := range c.nodes {
@@ -135,6 +142,9 @@ func (c *chaos) drawLayout() layout {
 	l.renewOnce, l.destinations = c.renewOnce, c.anyDestination
 	if c.loaded {
 		l.pool, l.weight = 256, oneOf(w, 100, 200, 300)
+	}
+	if c.texting != nil { // a mailbox empties only if its phone gets an address
+		l.pool = 256
 	}
 	add := func(kind federation.Kind, count int) {
 		for range count {

@@ -187,6 +187,9 @@ func (c *chaos) loseRadios() {
 
 // lie splits a phone. One half stays where it is and keeps sending, and the other may turn up elsewhere.
 func (c *chaos) lie() {
+	if c.texting != nil { // its two halves would give different texts one number
+		return
+	}
 	s := c.subscribers[0] // so that the others' bills are still judged
 	if !s.handset.wanted || s.standard {
 		return

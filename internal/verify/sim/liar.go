@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/phone"
+	"baton/internal/texts/text"
 )
 
 // A lying phone is one with two radios and two memories. It copies its state, and each copy goes on as an honest
@@ -19,8 +20,11 @@ type input struct {
 
 // makeBeam gives the handset the phone that its inputs so far lead to.
 func (h *handset) makeBeam() {
-	h.beam = phone.NewBeam(phone.Config{Topology: h.firstFile, Retune: h.w.layout.retune, KeepAlive: h.w.layout.keepAlive, Rand: rand.NewChaCha8(h.seed)}, h, h)
+	h.beam = phone.NewBeam(phone.Config{Topology: h.firstFile, Retune: h.w.layout.retune, KeepAlive: h.w.layout.keepAlive, Rand: rand.NewChaCha8(h.seed), Texts: h.textObserver()}, h, h)
 	h.beam.Add(h.sim, h.sub.cell)
+	if h.w.texting != nil { // a phone stores its letters, and may lose all else
+		h.beam.Recall(0, text.Memory{Highest: h.w.texting.highest[h.sub]})
+	}
 	h.recalling = true
 	for _, in := range h.inputs {
 		in.act(h.beam, in.at)

@@ -40,6 +40,7 @@ func (w *world) newNRUE(h *handset) *nrUE {
 	u := &nrUE{UE: w.radios.NewUE(h.sim.IMSI, aka.Keys{K: h.sim.K, OPc: h.sim.OPc}), h: h, heard: map[int]bool{}, strandedAt: -time.Hour}
 	u.Patch, u.Home, u.OnEvent, u.OnPacket = h.sub.cell, h.sim.Home, u.saw, u.received
 	u.Camp(w.radios.nowhere)
+	u.beginTexting()
 	return u
 }
 

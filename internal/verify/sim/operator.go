@@ -110,6 +110,7 @@ func (w *world) finishCalls() {
 func (w *world) provision(s *subscriber) {
 	s.busy, s.barredAt = true, never
 	put := admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: s.sim.IMSI, K: s.sim.K, OPc: s.sim.OPc}}}
+	copy(put.Subscribers[0].MSISDN[:], w.numberOf(s))
 	call(w, s.home, put, func(r []admin.Result) {
 		w.log("%v is provisioned: %+v", s.sim.IMSI, r[0])
 		s.busy, s.deleted = false, false
@@ -128,6 +129,9 @@ func (w *world) change(s *subscriber, ch admin.Change) *admin.Result {
 		s.barredAt = never
 	case admin.Delete:
 		s.deleted, s.mayLoseSession = true, true
+		if w.texting != nil {
+			w.texting.deleted[s] = true
+		}
 	}
 	call(w, s.home, admin.ChangeSubscribers{Changes: []admin.Change{ch}}, func(r []admin.Result) {
 		w.log("%v is changed by %+v: %+v", s.sim.IMSI, ch, r[0])

@@ -208,6 +208,10 @@ func (w *world) checkCharge(c *admin.Charge) {
 		w.checkBytes(s, u)
 		return
 	}
+	if u.Kind == session.UsageText || u.Kind == session.UsageTextIn {
+		w.texting.billed[billedTo{s, u.Kind}] += int(u.Units)
+		return
+	}
 	t := s.tenures[u.Epoch]
 	if t == nil || t.ID != u.Session || t.shard != c.Served {
 		w.fail("usage_exactly_once", "%+v is billed by a shard that did not hold that epoch", *c)

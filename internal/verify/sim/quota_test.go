@@ -41,6 +41,7 @@ var neverPlayed = map[string]string{
 	"admin.Refusal":          "it is an answer",
 	"admin.LoadNotices":      "only a closed shard takes it, and its work is in proportion to its bytes",
 	"admin.LoadAssignments":  "only a closed shard takes it, and its work is in proportion to its bytes",
+	"admin.LoadTexts":        "likewise",
 	"admin.Load":             "only a closed shard takes it, and that serves nobody",
 	"home.GiveVector":        "it needs an edge with NAS, and the simulation has none; it touches one subscriber",
 	"home.ShutOut":           "it needs an edge, and the script has none; it touches one session",
@@ -49,6 +50,9 @@ var neverPlayed = map[string]string{
 	"home.GiveSecret":        "it needs an edge, and the simulation has none",
 	"shard.gatewayPlaces":    "it needs a revision of the file, and the simulation has none; it lists the gateway nodes",
 	"shard.keepDocument":     "it needs a signed document, and touches no table but the few others",
+	"text.Ask":               onlySaid,
+	"text.Holders":           onlySaid,
+	"text.Deliver":           onlySaid,
 	"admin.Withdraw":         earlierLevel,
 	"home.Delivered":         earlierLevel,
 	"home.Upgrade":           earlierLevel,
@@ -59,7 +63,10 @@ var neverPlayed = map[string]string{
 	"shard.gobOperation":     earlierLevel,
 }
 
-const earlierLevel = "only an earlier level logs it"
+const (
+	earlierLevel = "only an earlier level logs it"
+	onlySaid     = "it is a message, which no log holds"
+)
 
 // TestWork fails a log entry whose work grows with a table, and a kind of entry that was not tried beside full tables.
 // It builds the binary that counts work, unless it is that binary. See package loops.
@@ -86,6 +93,7 @@ func TestWork(t *testing.T) {
 		s.playEveryChange()
 		s.playEveryMove(phones)
 		s.playEveryAttach(phones)
+		s.playTexts()
 		s.playRenewal()
 		s.playLateReports(phones)
 		s.reshape(func(f *federation.File) { federationtest.AddPool(f, ground, 8) })

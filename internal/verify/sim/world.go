@@ -76,6 +76,7 @@ type world struct {
 	onlooker       onlooker  // likewise
 	marks          map[string]int
 	byLiar         *Violation // fails the run once every other check has held: see checkBalances
+	texting        *texting   // nil unless texts are sent in it
 
 	network
 	nodes       []*node

@@ -31,13 +31,14 @@ const (
 	Reader   Role = "reader"    // look, but change nothing
 	Billing  Role = "billing"   // look, and move the ledgers' cursors
 	Places   Role = "places"    // look, and read histories, which say where phones have been
+	Texts    Role = "texts"     // send and read the texts of the application that the token is named after, and nothing else
 	AMF      Role = "amf"       // authenticate subscribers through the standard doors, and nothing else
 	LocalAMF Role = "local-amf" // the same, also in the name of the federation's own network
-	Admin    Role = "admin"     // everything
+	Admin    Role = "admin"     // everything but reading texts
 )
 
 // Roles lists them all.
-var Roles = []Role{Monitor, Reader, Billing, Places, AMF, LocalAMF, Admin}
+var Roles = []Role{Monitor, Reader, Billing, Places, Texts, AMF, LocalAMF, Admin}
 
 // includes has the next lesser role of each that has one.
 var includes = map[Role]Role{Billing: Reader, Places: Reader, Reader: Monitor, LocalAMF: AMF}
@@ -74,6 +75,12 @@ type Token struct {
 	SHA256 string `yaml:"sha256" json:"-"`
 	// Networks are the serving networks of an amf or local-amf token, as MCC-MNC with spaces between. One that was made below level 4 has none written, and may name any.
 	Networks string `yaml:"networks,omitempty" json:"networks,omitempty"`
+}
+
+// SpeaksFor reports whether the token is an application's own. It is named NAME, or NAME/anything so that there can be several.
+func (k Token) SpeaksFor(application string) bool {
+	name, _, _ := strings.Cut(k.Name, "/")
+	return k.Role == Texts && name == application
 }
 
 // Tokens is the content of TokensFile.

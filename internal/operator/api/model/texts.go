@@ -1,0 +1,95 @@
+package model
+
+import (
+	"time"
+
+	"baton/internal/protocol/admin"
+)
+
+// ApplicationTerms is what an operator says of an application.
+type ApplicationTerms struct {
+	Numbers []string `json:"numbers" minItems:"1" maxItems:"256" doc:"At which it receives, and from which it may send. 44* is every number that begins so and is no subscriber's. A name such as Tidewater is only for sending"`
+}
+
+// Application is a program outside the federation that sends and receives texts.
+type Application struct {
+	Name string `json:"name"`
+	ApplicationTerms
+	Waiting int `json:"waiting" doc:"Texts and reports in its inbox"`
+}
+
+// Applications lists them all.
+type Applications struct {
+	Applications []Application `json:"applications"`
+}
+
+// Text is one that an application sends.
+type Text struct {
+	From            string   `json:"from,omitempty" doc:"By default the first of the application's numbers"`
+	To              string   `json:"to"`
+	Text            string   `json:"text"`
+	Report          bool     `json:"report,omitempty" doc:"Report its delivery. A failure is always reported"`
+	ValiditySeconds int      `json:"validity_seconds,omitempty" minimum:"0" maximum:"604800" doc:"How long it may wait. By default three days"`
+	Segment         *Segment `json:"segment,omitempty" doc:"Makes this one SMS of a longer text, as SMPP hands them over"`
+}
+
+// Segment is a place in a long text.
+type Segment struct {
+	Group  uint16 `json:"group"`
+	Number uint8  `json:"number" minimum:"1"`
+	Count  uint8  `json:"count" minimum:"1"`
+	UTF16  []byte `json:"utf16,omitempty" doc:"In place of the text, high byte first, since it may end in half a character"`
+}
+
+// Texts is a request to save them all, in this order, or none.
+type Texts struct {
+	Texts []Text `json:"texts" minItems:"1" maxItems:"1000"`
+}
+
+// TextIDs answers Texts.
+type TextIDs struct {
+	IDs []string `json:"ids" doc:"By which reports name them"`
+}
+
+// Letter is a text or a report in an application's inbox.
+type Letter struct {
+	Number  string    `json:"number" doc:"It rises along the inbox, so one that is not above the last is a repeat"`
+	From    string    `json:"from" doc:"In a report, that of its text"`
+	To      string    `json:"to" doc:"Likewise"`
+	SavedAt time.Time `json:"saved_at" doc:"Likewise"`
+	Text    string    `json:"text"`
+	Report  *Report   `json:"report,omitempty"`
+}
+
+// Report says what became of a text.
+type Report struct {
+	IDs     []string  `json:"ids" doc:"The text's, or those of its segments"`
+	Outcome string    `json:"outcome"`
+	At      time.Time `json:"at"`
+}
+
+// Inbox is a page of an application's letters, oldest first.
+type Inbox struct {
+	Letters []Letter `json:"letters"`
+	Waiting int      `json:"waiting" doc:"In all"`
+}
+
+// Taken says that an application has stored its letters up to one.
+type Taken struct {
+	Through string `json:"through" pattern:"^[0-9]{1,19}$" doc:"That letter's number"`
+}
+
+// Mailbox says what waits for a subscriber, but not what it says or who sent it.
+type Mailbox struct {
+	Texts   int        `json:"texts"`
+	Reports int        `json:"reports"`
+	Oldest  *time.Time `json:"oldest,omitempty" doc:"When the first of them was saved"`
+	Held    int        `json:"held" doc:"Its own SMS that wait for earlier ones in a core that is cut off"`
+}
+
+// TextPage is a page of a backup's texts.
+type TextPage struct {
+	Sealed      []byte           `json:"sealed"`
+	Next        *admin.SaveTexts `json:"next,omitempty"`
+	LostSeconds uint64           `json:"lost_seconds,omitempty" doc:"In a restore: how long the lost federation may have run after the backup"`
+}

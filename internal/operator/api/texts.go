@@ -1,0 +1,221 @@
+package api
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"baton/internal/model/level"
+	"baton/internal/operator/api/access"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+	"baton/internal/texts/text"
+)
+
+// inboxPoll is how often a request that waits for letters asks the home.
+const inboxPoll = 50 * time.Millisecond
+
+// ApplicationPath names an application.
+type ApplicationPath struct {
+	Application string `path:"application" pattern:"^[a-z0-9][a-z0-9-]{0,14}$" patternDescription:"up to 15 small letters, digits and hyphens"`
+}
+
+type applicationRequest struct {
+	ApplicationPath
+	Body model.ApplicationTerms
+}
+
+type sendRequest struct {
+	ApplicationPath
+	Body model.Texts
+}
+
+type inboxRequest struct {
+	ApplicationPath
+	After       uint64 `query:"after" doc:"A letter's number"`
+	Limit       int    `query:"limit" default:"100" minimum:"1" maximum:"2000"`
+	WaitSeconds int    `query:"wait_seconds" minimum:"0" maximum:"20" doc:"How long to wait if there is none"`
+}
+
+type takenRequest struct {
+	ApplicationPath
+	Body model.Taken
+}
+
+func (s *server) textRoutes() {
+	const one = "/v1/applications/{application}"
+	route(s, looks, http.MethodGet, "/v1/applications", "list-applications", "List the applications that send and receive texts", s.applications)
+	route(s, changes, http.MethodPut, one, "put-application", "Create an application, or replace its numbers", s.putApplication)
+	route(s, changes, http.MethodDelete, one, "delete-application", "Delete an application. The texts in its inbox fail",
+		func(ctx context.Context, in *ApplicationPath) (*nothing, error) {
+			_, err := askOfTexts(ctx, s, admin.PutApplication{Application: admin.Application{Name: in.Application}, Delete: true})
+			return nil, err
+		})
+	route(s, rule{role: access.Texts, audited: true, application: ownOrAdmin}, http.MethodPost, one+"/texts", "send-texts", "Save texts, all or none, for delivery in this order", s.sendTexts)
+	route(s, rule{role: access.Texts, application: ownOnly}, http.MethodGet, one+"/inbox", "read-inbox", "Read an application's texts and reports. Only its own token may", s.inbox)
+	route(s, rule{role: access.Texts, audited: true, application: ownOnly}, http.MethodPut, one+"/inbox/taken", "take-letters", "Drop the letters that the application has stored, as delivered",
+		func(ctx context.Context, in *takenRequest) (*nothing, error) {
+			through, _ := strconv.ParseUint(in.Body.Through, 10, 64) // it has passed its pattern
+			_, err := askOfTexts(ctx, s, admin.TakeLetters{Application: in.Application, Through: through})
+			return nil, err
+		})
+	route(s, looks, http.MethodGet, "/v1/subscribers/{imsi}/mailbox", "get-mailbox", "Count the texts that wait for a subscriber", s.mailbox)
+	s.textBackupRoutes()
+}
+
+// applicationRule says whose tokens a route of one application takes.
+type applicationRule uint8
+
+const (
+	ownOrAdmin applicationRule = iota + 1
+	ownOnly                    // it shows what texts say, or drops them
+)
+
+func (a applicationRule) admits(token access.Token, r *http.Request) bool {
+	name, _, _ := strings.Cut(strings.TrimPrefix(r.URL.EscapedPath(), "/v1/applications/"), "/")
+	return a == 0 || token.SpeaksFor(name) || a == ownOrAdmin && token.Role == access.Admin
+}
+
+var errTextsTooEarly = huma.Error409Conflict("the earlier release has no texts; run `baton upgrade finalise` first")
+
+// askOfTexts asks the home that keeps the applications.
+func askOfTexts[A any](ctx context.Context, s *server, request admin.Request[A]) (answer A, err error) {
+	t := s.node.Topology()
+	if !t.AtLevel(level.V4) {
+		return answer, errTextsTooEarly
+	}
+	return ask(ctx, s, t.Homes[0], request)
+}
+
+func (s *server) applications(ctx context.Context, _ *nothing) (*reply[model.Applications], error) {
+	all, err := askOfTexts(ctx, s, admin.ListApplications{})
+	list := model.Applications{Applications: []model.Application{}}
+	for _, a := range all.List {
+		list.Applications = append(list.Applications, model.Application{Name: a.Name, ApplicationTerms: model.ApplicationTerms{Numbers: a.Numbers}, Waiting: a.Waiting})
+	}
+	return &reply[model.Applications]{list}, err
+}
+
+func (s *server) putApplication(ctx context.Context, in *applicationRequest) (*nothing, error) {
+	audit(ctx, in.Body)
+	put := admin.PutApplication{Application: admin.Application{Name: in.Application}}
+	for _, given := range in.Body.Numbers {
+		number, err := text.ParseSender(given)
+		if prefix, isPrefix := strings.CutSuffix(given, "*"); given == "*" {
+			number, err = "*", nil
+		} else if isPrefix {
+			number, err = text.ParseNumber(prefix)
+			number += "*"
+		}
+		if err != nil {
+			return nil, invalid(err)
+		}
+		put.Numbers = append(put.Numbers, string(number))
+	}
+	_, err := askOfTexts(ctx, s, put)
+	return nil, err
+}
+
+func (s *server) sendTexts(ctx context.Context, in *sendRequest) (*reply[model.TextIDs], error) {
+	audit(ctx, map[string]int{"texts": len(in.Body.Texts)})
+	request, places := admin.SendTexts{Application: in.Application}, make([]int, len(in.Body.Texts))
+	for i := range in.Body.Texts {
+		parts, err := partsOf(&in.Body.Texts[i])
+		if err != nil {
+			return nil, invalid(fmt.Errorf("text %d: %w", i, err))
+		}
+		places[i], request.Parts = len(request.Parts), append(request.Parts, parts...)
+	}
+	saved, err := askOfTexts(ctx, s, request)
+	switch {
+	case err != nil:
+		return nil, err
+	case saved.Refusal == text.MailboxFull:
+		return nil, huma.NewError(http.StatusInsufficientStorage, "nothing was saved: the application's inbox is full, so read and take its letters first")
+	case saved.Refusal != 0:
+		return nil, huma.NewError(http.StatusInsufficientStorage, "nothing was saved: the home has no room for more texts or their charging records; try later, with a new key")
+	}
+	var answer model.TextIDs
+	for _, place := range places {
+		answer.IDs = append(answer.IDs, strconv.FormatUint(saved.First+uint64(place), 10))
+	}
+	return &reply[model.TextIDs]{answer}, nil
+}
+
+func partsOf(t *model.Text) (outside []admin.OutsidePart, err error) {
+	var from text.Address
+	if t.From != "" {
+		from, err = text.ParseSender(t.From)
+	}
+	to, toErr := text.ParseNumber(t.To)
+	if err := errors.Join(err, toErr); err != nil {
+		return nil, err
+	}
+	terms := text.Terms{Validity: time.Duration(t.ValiditySeconds) * time.Second, WantsReport: t.Report}
+	if g := t.Segment; g != nil {
+		part := text.Part{To: to, Terms: terms, Group: g.Group, Index: g.Number - 1, Count: g.Count, Wide: g.UTF16 != nil, Body: t.Text + string(g.UTF16)}
+		if !part.Valid() || !text.IsOneSMS(&part) || part.Wide && t.Text != "" {
+			return nil, fmt.Errorf("a segment is one SMS of up to %d, in `text` or in `utf16`", text.MaxSegments)
+		}
+		return []admin.OutsidePart{{From: from, Part: part}}, nil
+	}
+	parts, err := text.Split(to, t.Text, terms)
+	for _, part := range parts {
+		outside = append(outside, admin.OutsidePart{From: from, Part: part, Whole: true})
+	}
+	return outside, err
+}
+
+func (s *server) inbox(ctx context.Context, in *inboxRequest) (*reply[model.Inbox], error) {
+	giveUp := time.Now().Add(time.Duration(in.WaitSeconds) * time.Second)
+	for {
+		box, err := askOfTexts(ctx, s, admin.ReadMailbox{Application: in.Application, After: in.After, Limit: in.Limit})
+		if err != nil || len(box.Letters) > 0 || time.Now().After(giveUp) {
+			inbox := model.Inbox{Letters: make([]model.Letter, len(box.Letters)), Waiting: box.Waiting}
+			for i := range box.Letters {
+				inbox.Letters[i] = letterView(&box.Letters[i].Letter)
+			}
+			return &reply[model.Inbox]{inbox}, err
+		}
+		time.Sleep(inboxPoll)
+	}
+}
+
+func letterView(l *text.Letter) model.Letter {
+	view := model.Letter{Number: strconv.FormatUint(l.Number, 10), From: string(l.From), To: string(l.To), SavedAt: time.UnixMilli(l.UnixMs).UTC(), Text: l.Body}
+	if l.IsReport() {
+		view.Report = &model.Report{Outcome: l.Outcome.String(), At: time.UnixMilli(l.DoneUnixMs).UTC()}
+		for id := range slices.Chunk([]byte(l.Label), 8) {
+			view.Report.IDs = append(view.Report.IDs, strconv.FormatUint(binary.BigEndian.Uint64(id), 10))
+		}
+	}
+	return view
+}
+
+func (s *server) mailbox(ctx context.Context, in *SubscriberPath) (*reply[model.Mailbox], error) {
+	t := s.node.Topology()
+	info, home, err := s.lookUp(ctx, in)
+	if err != nil || !t.AtLevel(level.V4) {
+		return &reply[model.Mailbox]{}, err
+	}
+	box, err := ask(ctx, s, t.HomeShard(home, info.IMSI), admin.ReadMailbox{IMSI: info.IMSI, Limit: admin.MaxTexts})
+	view := model.Mailbox{Texts: box.Waiting, Held: box.Held}
+	for i := range box.Letters {
+		if box.Letters[i].IsReport() {
+			view.Reports++
+			view.Texts--
+		}
+	}
+	if len(box.Letters) > 0 {
+		view.Oldest = new(time.UnixMilli(box.Letters[0].UnixMs).UTC())
+	}
+	return &reply[model.Mailbox]{view}, err
+}

@@ -1,0 +1,109 @@
+package api
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+	"baton/internal/texts/text"
+)
+
+type saveTextsRequest struct {
+	ShardPath
+	Body admin.SaveTexts
+}
+
+type loadTextsRequest struct{ Body model.TextPage }
+
+func (s *server) textBackupRoutes() {
+	route(s, changes, http.MethodPost, "/v1/compact/homes/{shard}/texts", "back-up-texts", "Page through a home shard's texts, sealed, for the CLI",
+		func(ctx context.Context, in *saveTextsRequest) (*reply[model.TextPage], error) {
+			saved, err := askHome(ctx, s, in.ShardPath, in.Body)
+			return &reply[model.TextPage]{model.TextPage{Sealed: s.sealer.SealTexts(&saved.Page), Next: saved.Next}}, err
+		})
+	route(s, changes, http.MethodPost, "/v1/compact/texts", "load-texts", "Give the closed homes a page of texts from a backup, for the CLI", s.loadTexts)
+}
+
+// loadTexts gives each of a page's texts to the home that has its owner, and tells it which has its sender. Shards may have changed since the backup.
+func (s *server) loadTexts(ctx context.Context, in *loadTextsRequest) (*nothing, error) {
+	var page admin.LoadTexts
+	if err := s.sealer.OpenTexts(&page, in.Body.Sealed); err != nil {
+		return nil, invalid(err)
+	}
+	t := s.node.Topology()
+	if !t.AtLevel(level.V4) {
+		return nil, errTextsTooEarly
+	}
+	if page.Serial == 0 { // its home has never had a text
+		return nil, nil
+	}
+	homeOf, err := s.findParties(ctx, &page)
+	if err != nil {
+		return nil, err
+	}
+	shares := map[session.ShardID][]admin.KeptTexts{}
+	for _, kept := range page.Kept {
+		for i := range kept.Texts {
+			kept.Texts[i].Origin = homeOf[kept.Texts[i].Sender]
+		}
+		shares[homeOf[kept.Owner]] = append(shares[homeOf[kept.Owner]], kept)
+	}
+	var loads errgroup.Group
+	for _, home := range t.Homes {
+		// The page's nonce names it.
+		share := admin.LoadTexts{ID: binary.BigEndian.Uint64(in.Body.Sealed), Serial: page.Serial + in.Body.LostSeconds*admin.LettersPerSecond, Kept: shares[home]}
+		if home == t.Homes[0] {
+			share.Applications = page.Applications
+		}
+		loads.Go(func() error {
+			_, err := ask(ctx, s, home, share)
+			return err
+		})
+	}
+	return nil, loads.Wait()
+}
+
+// findParties returns the home of each party that a page names, or zero for a subscriber that none has.
+func (s *server) findParties(ctx context.Context, page *admin.LoadTexts) (map[text.Party]session.ShardID, error) {
+	t, homeOf := s.node.Topology(), map[text.Party]session.ShardID{}
+	for _, kept := range page.Kept {
+		homeOf[kept.Owner] = 0
+		for i := range kept.Texts {
+			homeOf[kept.Texts[i].Sender] = 0
+		}
+	}
+	candidates := map[session.ShardID][]text.Party{}
+	for _, p := range slices.Collect(maps.Keys(homeOf)) {
+		if p.IsApplication() {
+			homeOf[p] = t.Homes[0]
+			continue
+		}
+		for _, realm := range t.Realms {
+			shard := t.HomeShard(realm, p.IMSI())
+			candidates[shard] = append(candidates[shard], p)
+		}
+	}
+	var questions errgroup.Group
+	var mu sync.Mutex
+	for shard, parties := range candidates {
+		questions.Go(func() error {
+			found, err := ask(ctx, s, shard, admin.FindParties{Parties: parties})
+			mu.Lock()
+			defer mu.Unlock()
+			for _, p := range found.Parties {
+				homeOf[p] = shard
+			}
+			return err
+		})
+	}
+	return homeOf, questions.Wait()
+}

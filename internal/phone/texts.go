@@ -1,0 +1,272 @@
+package phone
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/texts/text"
+)
+
+// A phone hands in one part at a time, so every part that a core has saved follows only parts that cores have.
+
+const (
+	maxParts = 256
+	// maxRelayedParts keeps a standard UE's checkpoint small. Such a UE sends one at a time.
+	maxRelayedParts = 8
+
+	textRetry     = 350 * time.Millisecond
+	textDoublings = 3
+	// stowAfter is how long a phone waits to be served before it hands its texts to a core that cannot check them.
+	stowAfter = time.Second
+)
+
+// The reasons, beside those of package text, for which a phone refuses a text.
+var (
+	ErrBarred  = errors.New("the subscriber is barred")
+	ErrNoTexts = errors.New("the federation carries no texts until its upgrade is finalised")
+)
+
+// TextObserver is told of a Beam's texts. It may not call back into the Beam.
+type TextObserver interface {
+	// Saved says, once, that a core has all of a text on disk. For a relayed phone it says so of each part.
+	Saved(now mono.Time, p Index, label string)
+	// Carried says that a core which does not serve the phone claims to have a text. Saved follows when one does.
+	Carried(now mono.Time, p Index, label string)
+	// Arrived says that Letters has more.
+	Arrived(now mono.Time, p Index)
+}
+
+// texts is what only a phone that has sent or been sent some has. It outlives the phone's sessions.
+type texts struct {
+	text.Memory
+	sendAt   mono.Time
+	sentTo   session.ShardID
+	tries    uint8
+	unserved mono.Time // since when it has had parts and no core, or zero
+
+	assembly text.Assembly
+	letters  []text.Letter   // that have come, and that its host has yet to keep
+	mailbox  session.ShardID // where those are from
+}
+
+func (p *phone) texting() *texts {
+	if p.texts == nil {
+		p.texts = &texts{}
+	}
+	return p.texts
+}
+
+// SendText takes a text, and hands it to whichever core the phone meets, until one has saved it. Its report will quote the label.
+func (b *Beam) SendText(now mono.Time, i Index, to text.Address, body, label string, terms text.Terms) error {
+	parts, err := text.Split(to, body, terms)
+	if err != nil {
+		return err
+	}
+	p := b.at(now, i)
+	group := uint16(b.random.Uint32())
+	for i := range parts {
+		parts[i].Group = group
+	}
+	parts[len(parts)-1].Label = label
+	return b.addParts(p, parts)
+}
+
+// SendPart is SendText for one SMS of a standard UE's.
+func (b *Beam) SendPart(now mono.Time, i Index, part text.Part) error {
+	return b.addParts(b.at(now, i), []text.Part{part})
+}
+
+// UnsavedParts returns how many of a phone's no core has saved yet.
+func (b *Beam) UnsavedParts(i Index) int {
+	if t := b.phones[i].texts; t != nil {
+		return t.Unsaved()
+	}
+	return 0
+}
+
+func (b *Beam) addParts(p *phone, parts []text.Part) error {
+	most := maxParts
+	switch {
+	case !b.cfg.Topology.AtLevel(level.V4):
+		return ErrNoTexts
+	case p.barred:
+		return ErrBarred
+	case !parts[len(parts)-1].Valid():
+		return errors.New("the text is malformed, or its label too long")
+	case p.relayed != nil:
+		most = maxRelayedParts
+	}
+	if err := p.texting().Add(parts, b.random.Uint64()|1, most); err != nil {
+		return err
+	}
+	b.outdate(p)
+	b.wake(p, b.now)
+	return nil
+}
+
+// stepTexts is called in every state.
+func (b *Beam) stepTexts(p *phone) {
+	t := p.texts
+	if t == nil || len(t.Parts) == 0 || p.state == off || p.state == idle {
+		return
+	}
+	shard := p.node.Shard()
+	switch {
+	case p.state == served && (t.unserved != 0 || t.sentTo != shard):
+		t.unserved, t.sendAt, t.tries = 0, 0, 0
+	case p.state != served && t.unserved == 0:
+		t.unserved, t.sendAt, t.tries = b.now, b.now.Add(stowAfter), 0
+	}
+	part := t.Next(shard, p.state == served)
+	if part == nil {
+		return
+	}
+	if b.now >= t.sendAt {
+		b.handIn(p, &part.Part)
+		t.sendAt, t.sentTo = b.now.Add(b.vary(textRetry<<min(t.tries/2, textDoublings))), shard
+		t.tries++
+	}
+	b.wake(p, t.sendAt)
+}
+
+// handIn tries each of the core's replicas in turn.
+func (b *Beam) handIn(p *phone, part *text.Part) {
+	t := p.texts
+	replicas := b.shardSize(p)
+	if replicas == 0 || p.away != 0 {
+		return
+	}
+	p.keepTextKey()
+	part.Anew = t.Home != 0 && (t.Home != t.Session.Home() || t.Generation != uint64(b.cfg.Topology.Generation))
+	switch to := p.node.Shard().Node((p.node.Replica() + int(t.tries)) % replicas); {
+	case p.state == served:
+		b.signal(p, to, part)
+		b.expect(p, textRetry*3/4)
+		b.wake(p, p.probeAt)
+	case p.relayed == nil && t.Session != 0 && p.covered(to.Core()):
+		sealed := *part
+		sealed.Anew = false // an ID seals one content
+		b.byTextRun[part.ID.Run] = p
+		b.writer.Clear(b.path(to), text.Seal(t.Session, t.Key, &sealed))
+	}
+}
+
+// keepTextKey notes the key under which the phone can send texts when it has no core.
+func (p *phone) keepTextKey() {
+	if t := p.texts; t != nil && p.address != 0 && t.Session != p.id {
+		t.Session, t.Key = p.id, p.root.ReportKey()
+	}
+}
+
+func (b *Beam) textSaved(p *phone, from session.NodeID, m *text.Saved) {
+	if p.texts == nil || m.Refusal != 0 {
+		return
+	}
+	t := p.texts
+	i := t.Place(m.ID)
+	if i < 0 {
+		return
+	}
+	part := t.Parts[i]
+	if m.CutOff {
+		t.Parts[i].At, t.Parts[i].Saved = from.Shard(), true
+	} else {
+		t.Parts = slices.Delete(t.Parts, i, i+1)
+	}
+	t.Home, t.Generation = p.id.Home(), uint64(b.cfg.Topology.Generation)
+	delete(b.byTextRun, m.ID.Run)
+	if !part.Saved && (part.Index+1 == part.Count || p.relayed != nil) && b.cfg.Texts != nil {
+		b.cfg.Texts.Saved(b.now, p.index, part.Label)
+	}
+	b.nextPart(p)
+}
+
+func (b *Beam) textCarried(from session.NodeID, m *text.Carried) {
+	p := b.byTextRun[m.ID.Run]
+	if !b.heeds(p, from) {
+		return
+	}
+	part := p.texts.Next(from.Shard(), false)
+	if part == nil || part.ID != m.ID {
+		return
+	}
+	if part.At == 0 && part.Index+1 == part.Count && b.cfg.Texts != nil {
+		b.cfg.Texts.Carried(b.now, p.index, part.Label)
+	}
+	part.At = from.Shard()
+	b.nextPart(p)
+}
+
+func (b *Beam) nextPart(p *phone) {
+	p.texts.sendAt, p.texts.tries = 0, 0
+	if len(p.texts.Parts) > 0 {
+		b.wake(p, b.now)
+	}
+}
+
+// textDelivered takes a piece of a delivery. A repeat is only acknowledged again.
+func (b *Beam) textDelivered(p *phone, from session.NodeID, m *text.Delivery) {
+	if b.cfg.Texts == nil {
+		return
+	}
+	t := p.texting()
+	if m.First <= t.Highest {
+		b.signal(p, from, &text.Took{Home: m.Home, Number: min(m.Last, t.Highest)})
+	}
+	known := t.Highest
+	if len(t.letters) > 0 {
+		known = t.letters[len(t.letters)-1].Number
+	}
+	// Those before the head of the mailbox have expired.
+	t.letters = slices.DeleteFunc(t.letters, func(l text.Letter) bool { return l.Number < m.First })
+	if m.Last > known {
+		t.mailbox = m.Home
+		t.letters = append(t.letters, slices.DeleteFunc(t.assembly.Add(m), func(l text.Letter) bool { return l.Number <= known })...)
+	}
+	if len(t.letters) > 0 {
+		b.cfg.Texts.Arrived(b.now, p.index)
+	}
+}
+
+// Letters returns the texts and reports that have come, oldest first. They are valid until the next call of the Beam, and stay until Keep.
+func (b *Beam) Letters(i Index) []text.Letter {
+	if t := b.phones[i].texts; t != nil {
+		return t.letters
+	}
+	return nil
+}
+
+// Keep says that the host has stored the letters up to a number, so that the home may drop them.
+func (b *Beam) Keep(now mono.Time, i Index, number uint64) {
+	p := b.at(now, i)
+	t := p.texting()
+	t.Highest = max(t.Highest, number)
+	t.letters = slices.DeleteFunc(t.letters, func(l text.Letter) bool { return l.Number <= number })
+	if len(t.letters) == 0 {
+		t.letters = nil
+	}
+	b.outdate(p)
+	if p.state == served && p.away == 0 && !p.frozen() {
+		b.signal(p, p.node, &text.Took{Home: t.mailbox, Number: number})
+	}
+}
+
+// TextMemory returns what a phone that is about to be switched off should store.
+func (b *Beam) TextMemory(i Index) text.Memory {
+	p := b.phones[i]
+	p.texting()
+	p.keepTextKey()
+	m := p.texts.Memory
+	m.Parts = slices.Clone(m.Parts)
+	return m
+}
+
+// Recall gives a new phone its memory. No two phones may be given the same, or the home would take the second's texts for repeats.
+func (b *Beam) Recall(i Index, m text.Memory) {
+	m.Parts = slices.Clone(m.Parts)
+	b.phones[i].texting().Memory = m
+}

@@ -1,0 +1,209 @@
+package admin
+
+import (
+	"encoding/gob"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/texts/text"
+)
+
+// The first home keeps the applications, and takes all the requests here that name one.
+
+// MaxTexts is the most parts or letters in one request or answer.
+const MaxTexts = 2000
+
+// LettersPerSecond is more numbers than a home can give to letters. One that may have lost some skips so many, and so gives out none again.
+const LettersPerSecond = 1_000_000
+
+// ErrNoApplication refuses a request for an application that does not exist.
+var ErrNoApplication = Refusal{Reason: "there is no such application"}
+
+// Application is a program outside the federation that sends and receives texts.
+type Application struct {
+	Name string
+	// Numbers are those at which it receives, and from which it may send. One that ends in * is a prefix, which yields to any subscriber.
+	// One with letters is a name from which it may send.
+	Numbers []string
+}
+
+// PutApplication creates or changes an application, or deletes it.
+type PutApplication struct {
+	Application
+	Delete bool
+}
+
+// ListApplications asks for them all.
+type ListApplications struct{}
+
+// ApplicationInfo is an application and its figures.
+type ApplicationInfo struct {
+	Application
+	Waiting int // letters in its inbox
+}
+
+// Applications answers ListApplications.
+type Applications struct{ List []ApplicationInfo }
+
+// SendTexts saves all of an application's parts, or none.
+type SendTexts struct {
+	Application string
+	Parts       []OutsidePart
+}
+
+// OutsidePart is an application's part. The home gives it its label.
+type OutsidePart struct {
+	From text.Address // if it is empty, the first of the application's numbers
+	Part text.Part
+	// Whole says that the text's other parts are beside it, in order. They then share one label.
+	Whole bool
+}
+
+// TextsSaved answers SendTexts. The label of the part at place i is First+i, as eight bytes.
+type TextsSaved struct {
+	First   uint64
+	Refusal text.Outcome // if it is not zero, nothing was saved for lack of room
+}
+
+// ReadMailbox asks for an application's letters, or else a subscriber's.
+type ReadMailbox struct {
+	Application string
+	IMSI        session.IMSI
+	After       uint64
+	Limit       int
+}
+
+// Mailbox answers ReadMailbox. A subscriber's letters have no Body.
+type Mailbox struct {
+	Letters []text.Text
+	Waiting int // in all
+	Held    int // parts that the owner has sent, and that wait for earlier ones
+}
+
+// TakeLetters says that an application has kept its letters up to a number.
+type TakeLetters struct {
+	Application string
+	Through     uint64
+}
+
+// TextStage is a place in which a home keeps texts. A backup reads them in this order, which is the texts' own, and so misses none that move meanwhile.
+type TextStage uint8
+
+// The stages.
+const (
+	WithSenders TextStage = iota
+	InTransit
+	InMailboxes
+	TextStages
+)
+
+// SaveTexts asks for a page of a stage, for a backup.
+type SaveTexts struct {
+	Stage TextStage
+	// The page begins with that party or number, after that text.
+	Party text.Party
+	To    text.Address
+	After uint64
+}
+
+// SavedTexts answers SaveTexts.
+type SavedTexts struct {
+	Page LoadTexts
+	Next *SaveTexts // nil after the last page
+}
+
+// LoadTexts gives a closed home its part of such a page. Deadlines in it are the time that was left.
+type LoadTexts struct {
+	ID           uint64 // of the page, so that a restore can be run again
+	Serial       uint64 // that no letter's number is above
+	Applications []KeptApplication
+	Kept         []KeptTexts
+}
+
+// FindParties asks a home, which may be closed, which of these it has.
+type FindParties struct{ Parties []text.Party }
+
+// KeptApplication is an application as its home keeps it.
+type KeptApplication struct {
+	Application
+	Party text.Party
+}
+
+// KeptTexts is some of what a home keeps for one party.
+type KeptTexts struct {
+	Owner text.Party
+	Stage TextStage
+	Texts []text.Text
+	Parts []byte // WithSenders has this in place of Texts. Only a home can read it.
+}
+
+func (PutApplication) answer() (a Done)           { return a }
+func (ListApplications) answer() (a Applications) { return a }
+func (SendTexts) answer() (a TextsSaved)          { return a }
+func (ReadMailbox) answer() (a Mailbox)           { return a }
+func (TakeLetters) answer() (a Done)              { return a }
+func (SaveTexts) answer() (a SavedTexts)          { return a }
+func (FindParties) answer() (a FindParties)       { return a }
+func (LoadTexts) answer() (a Done)                { return a }
+
+func init() {
+	for _, v := range []any{
+		PutApplication{}, ListApplications{}, Applications{}, SendTexts{}, TextsSaved{}, ReadMailbox{}, Mailbox{}, TakeLetters{},
+		SaveTexts{}, SavedTexts{}, LoadTexts{}, FindParties{},
+	} {
+		gob.Register(v)
+	}
+}
+
+// Code implements wire.Coder.
+func (a *Application) Code(c *wire.Codec) {
+	c.String(&a.Name)
+	wire.List(c, &a.Numbers, func(n *string, c *wire.Codec) { c.String(n) })
+}
+
+// Code implements wire.Coder.
+func (r *PutApplication) Code(c *wire.Codec) {
+	r.Application.Code(c)
+	c.Bool(&r.Delete)
+}
+
+// Code implements wire.Coder.
+func (r *SendTexts) Code(c *wire.Codec) {
+	c.String(&r.Application)
+	wire.List(c, &r.Parts, func(p *OutsidePart, c *wire.Codec) {
+		p.From.Code(c)
+		p.Part.Code(c)
+		c.Bool(&p.Whole)
+	})
+}
+
+// Code implements wire.Coder.
+func (a *TextsSaved) Code(c *wire.Codec) {
+	wire.Int(c, &a.First)
+	wire.Int(c, &a.Refusal)
+}
+
+// Code implements wire.Coder.
+func (r *TakeLetters) Code(c *wire.Codec) {
+	c.String(&r.Application)
+	wire.Int(c, &r.Through)
+}
+
+// Code implements wire.Coder.
+func (r *LoadTexts) Code(c *wire.Codec) {
+	wire.Int(c, &r.ID)
+	wire.Int(c, &r.Serial)
+	wire.List(c, &r.Applications, (*KeptApplication).Code)
+	wire.List(c, &r.Kept, func(k *KeptTexts, c *wire.Codec) {
+		wire.Int(c, &k.Owner)
+		wire.Int(c, &k.Stage)
+		wire.List(c, &k.Texts, (*text.Text).Code)
+		c.Bytes(&k.Parts)
+	})
+}
+
+// Code implements wire.Coder.
+func (a *KeptApplication) Code(c *wire.Codec) {
+	a.Application.Code(c)
+	wire.Int(c, &a.Party)
+}

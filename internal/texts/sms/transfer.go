@@ -1,0 +1,118 @@
+package sms
+
+import (
+	"cmp"
+	"hash/crc32"
+	"slices"
+	"time"
+
+	"github.com/warthog618/sms/encoding/tpdu"
+
+	"baton/internal/texts/text"
+)
+
+// ReadSubmit returns the part that a UE's SMS-SUBMIT holds, or the RP cause for which it is refused.
+// The part's label is the TP-MR, if the UE would know a report by that.
+func ReadSubmit(b []byte, now time.Time) (part text.Part, cause uint8) {
+	t, ok := Unmarshal(b, tpdu.MO)
+	switch {
+	case !ok:
+		return part, CauseInvalid
+	case t.SmsType() != tpdu.SmsSubmit:
+		return part, CauseNotImplemented
+	}
+	to, err := text.ParseNumber(t.DA.Addr)
+	if err != nil {
+		return part, CauseUnassignedNumber
+	}
+	part, cause = ReadUserData(t)
+	part.To, part.WantsReport, part.Again = to, t.FirstOctet.SRR(), t.FirstOctet.RD()
+	part.Digest = cmp.Or(crc32.ChecksumIEEE(b[1:]), 1)
+	if part.WantsReport || part.Index+1 == part.Count {
+		part.Label = string([]byte{t.MR})
+	}
+	part.Validity = t.VP.Duration
+	if t.VP.Format == tpdu.VpfAbsolute {
+		part.Validity = max(t.VP.Time.Sub(now), time.Minute)
+	}
+	part.Validity = min(part.Validity, text.MaxValidity)
+	return part, cause
+}
+
+// Unmarshal reads a TPDU, and reports whether it is well formed. The library indexes past the end of some that are not.
+func Unmarshal(b []byte, direction tpdu.Direction) (t *tpdu.TPDU, ok bool) {
+	defer func() { ok = recover() == nil && ok }()
+	t = &tpdu.TPDU{Direction: direction}
+	return t, t.UnmarshalBinary(b) == nil
+}
+
+// The elements of a user data header that address a port, as data for a program does (TS 23.040 9.2.3.24).
+const shortPorts, longPorts = 0x04, 0x05
+
+// ReadUserData returns a part with only its body and its place in its text, or the RP cause for which it is refused.
+func ReadUserData(t *tpdu.TPDU) (part text.Part, cause uint8) {
+	alphabet, err := t.Alphabet()
+	forProgram := slices.ContainsFunc(t.UDH, func(e tpdu.InformationElement) bool { return e.ID == shortPorts || e.ID == longPorts })
+	if err != nil || alphabet == tpdu.Alpha8Bit || t.DCS.Compressed() || forProgram {
+		return part, CauseNotImplemented
+	}
+	part = text.Part{Count: 1, Wide: alphabet == tpdu.AlphaUCS2, Body: string(t.UD)}
+	if count, number, group, ok := t.ConcatInfo(); ok && 1 <= number && number <= count { // or else it is to be ignored (9.2.3.24.1)
+		part.Count, part.Index, part.Group = uint8(count), uint8(number-1), uint16(group)
+	}
+	if part.Count > text.MaxSegments {
+		return part, CauseRejected
+	}
+	if !part.Wide {
+		body, err := tpdu.DecodeUserData(t.UD, t.UDH, alphabet, tpdu.WithAllCharsets)
+		if err != nil {
+			return part, CauseInvalid
+		}
+		part.Body = string(body)
+	}
+	return part, 0
+}
+
+// statuses has the TP-Status of each outcome (TS 23.040 9.2.3.15).
+var statuses = [...]byte{
+	text.Delivered: 0x00, text.Expired: 0x46, text.UnknownNumber: 0x43, text.MailboxFull: 0x61, text.ReceiverGone: 0x48, text.Congested: 0x60,
+	text.NoNumber: 0x63, text.Barred: 0x63, text.Incomplete: 0x40, text.Overtaken: 0x44, text.Malformed: 0x40,
+}
+
+// OutcomeOf returns the first outcome that has a TP-Status, or zero.
+func OutcomeOf(status byte) text.Outcome { return text.Outcome(slices.Index(statuses[1:], status) + 1) }
+
+// Deliveries returns the TPDUs that take a letter to a UE: a text's SMS-DELIVERs, or an SMS-STATUS-REPORT for each TP-MR in a report's label.
+// They depend only on the letter, so any edge can go on where another has stopped.
+func Deliveries(l *text.Letter) (all []tpdu.TPDU) {
+	t := tpdu.TPDU{Direction: tpdu.MT, FirstOctet: tpdu.FoMMS, SCTS: stamp(l.UnixMs)}
+	if !l.IsReport() {
+		const groups = 251 // a prime, since letters' numbers often differ by round sums
+		t.OA = AddressOf(l.From)
+		return text.Segment(t, l.Body, uint8(l.Number%groups))
+	}
+	t.FirstOctet = t.FirstOctet.WithMTI(tpdu.SmsStatusReport.MTI())
+	t.RA, t.DT, t.ST = AddressOf(l.To), stamp(l.DoneUnixMs), statuses[min(l.Outcome, text.Malformed)]
+	for _, t.MR = range []byte(l.Label) {
+		all = append(all, t)
+	}
+	return all
+}
+
+func stamp(unixMs int64) tpdu.Timestamp { return tpdu.Timestamp{Time: time.UnixMilli(unixMs).UTC()} }
+
+// AddressOf gives an address its type: a name, a short code, or an international number.
+func AddressOf(a text.Address) tpdu.Address {
+	const longestShortCode = 6
+	address := tpdu.NewAddress()
+	address.Addr = string(a)
+	if !a.IsNumber() {
+		address.SetTypeOfNumber(tpdu.TonAlphanumeric)
+		return address
+	}
+	address.SetNumberingPlan(tpdu.NpISDN)
+	if len(a) > longestShortCode {
+		address.SetTypeOfNumber(tpdu.TonInternational)
+	}
+	return address
+}

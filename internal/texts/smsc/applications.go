@@ -1,0 +1,207 @@
+package smsc
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"baton/internal/base/wire"
+	"baton/internal/protocol/admin"
+	"baton/internal/texts/text"
+)
+
+const maxApplications = 1024
+
+// applications is the table that the first home keeps.
+type applications struct {
+	list    []admin.KeptApplication // in order of creation
+	numbers map[string]text.Party
+	parties map[text.Party]bool
+}
+
+func (t *applications) index() {
+	t.numbers, t.parties = map[string]text.Party{}, map[text.Party]bool{}
+	for _, a := range t.list {
+		t.parties[a.Party] = true
+		for _, number := range a.Numbers {
+			t.numbers[number] = a.Party
+		}
+	}
+}
+
+func (t *applications) has(p text.Party) bool { return t.parties[p] }
+
+func (t *applications) place(name string) int {
+	return slices.IndexFunc(t.list, func(a admin.KeptApplication) bool { return a.Name == name })
+}
+
+func (t *applications) named(name string) (text.Party, error) {
+	i := t.place(name)
+	if i < 0 {
+		return 0, admin.ErrNoApplication
+	}
+	return t.list[i].Party, nil
+}
+
+// holder returns the application that has a number, or else the longest prefix of it, or zero.
+func (t *applications) holder(number text.Address, byPrefix bool) text.Party {
+	p := t.numbers[string(number)]
+	for n := len(number); p == 0 && byPrefix && n >= 0; n-- {
+		p = t.numbers[string(number[:n])+"*"]
+	}
+	return p
+}
+
+// Write carries out an operator's change, and returns a member of admin.Answers.
+func (s *State) Write(change wire.Coder) (wire.Coder, error) {
+	var err error
+	switch r := change.(type) {
+	case *admin.SendTexts:
+		return s.sendTexts(r)
+	case *admin.PutApplication:
+		err = s.putApplication(r)
+	case *admin.TakeLetters:
+		err = s.takeLetters(r)
+	case *admin.LoadTexts:
+		err = s.load(r)
+	}
+	return &admin.Done{OK: true}, err
+}
+
+func (s *State) putApplication(r *admin.PutApplication) error {
+	t := &s.applications
+	own, _ := t.named(r.Name)
+	for _, number := range r.Numbers {
+		if other := t.numbers[number]; other != 0 && other != own {
+			return fmt.Errorf("another application has %s", number)
+		}
+	}
+	switch i := t.place(r.Name); {
+	case r.Delete && i < 0:
+		return admin.ErrNoApplication
+	case r.Delete: // the leader's sweep empties its inbox
+		t.list = slices.Delete(t.list, i, i+1)
+	case i >= 0:
+		t.list[i].Application = r.Application
+	case len(t.list) == maxApplications:
+		return fmt.Errorf("there may be %d applications at most", maxApplications)
+	default:
+		t.list = append(t.list, admin.KeptApplication{Application: r.Application, Party: text.ApplicationParty(s.nextSerial())})
+	}
+	t.index()
+	return nil
+}
+
+func (s *State) sendTexts(r *admin.SendTexts) (*admin.TextsSaved, error) {
+	sender, err := s.applications.named(r.Application)
+	if err == nil {
+		err = s.checkParts(&s.applications.list[s.applications.place(r.Application)], r.Parts)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case s.full():
+		return &admin.TextsSaved{Refusal: text.Congested}, nil
+	case len(s.waitingFor(sender)) >= MaxOutsideLetters: // its reports would find no room
+		return &admin.TextsSaved{Refusal: text.MailboxFull}, nil
+	}
+	a, saved := s.account(sender), &admin.TextsSaved{First: s.nextSerial()}
+	s.serial += uint64(len(r.Parts))
+	var whole []arrival
+	for i := range r.Parts {
+		in := &r.Parts[i]
+		part := arrival{Handed: text.Handed{Part: in.Part, UnixMs: s.unixMs}, from: in.From}
+		part.Part.Label = ""
+		if len(whole) == 0 {
+			part.Part.Label = string(binary.BigEndian.AppendUint64(nil, saved.First+uint64(i)))
+		}
+		if !in.Whole {
+			s.join(sender, a, &part)
+			continue
+		}
+		whole = append(whole, part)
+		if len(whole) == int(in.Part.Count) {
+			s.admit(sender, whole)
+			whole = whole[:0]
+		}
+	}
+	s.tidy(sender, a)
+	return saved, nil
+}
+
+// checkParts also gives each part a sender.
+func (s *State) checkParts(sender *admin.KeptApplication, parts []admin.OutsidePart) error {
+	if len(parts) > admin.MaxTexts {
+		return fmt.Errorf("a request may have %d parts at most", admin.MaxTexts)
+	}
+	for i := range parts {
+		if !parts[i].Part.Valid() {
+			return fmt.Errorf("part %d is malformed", i)
+		}
+		if parts[i].From == "" && len(sender.Numbers) > 0 {
+			parts[i].From = text.Address(strings.TrimSuffix(sender.Numbers[0], "*"))
+		}
+		if parts[i].From == "" || s.applications.holder(parts[i].From, true) != sender.Party {
+			return fmt.Errorf("the application may not send from %q, which is not among its numbers", parts[i].From)
+		}
+	}
+	return nil
+}
+
+func (s *State) takeLetters(r *admin.TakeLetters) error {
+	owner, err := s.applications.named(r.Application)
+	if err != nil {
+		return err
+	}
+	letters := s.waitingFor(owner)
+	switch n := upTo(letters, r.Through); {
+	case n > 0 && letters[n-1].Number != r.Through:
+		return fmt.Errorf("the inbox has no letter %d", r.Through)
+	case n > admin.MaxTexts:
+		return fmt.Errorf("that would drop %d letters; the most at a time is %d", n, admin.MaxTexts)
+	}
+	s.take(owner, r.Through)
+	return nil
+}
+
+// Applications answers admin.ListApplications.
+func (s *State) Applications() (all admin.Applications) {
+	for _, a := range s.applications.list {
+		all.List = append(all.List, admin.ApplicationInfo{Application: a.Application, Waiting: len(s.waitingFor(a.Party))})
+	}
+	slices.SortFunc(all.List, func(a, b admin.ApplicationInfo) int { return strings.Compare(a.Name, b.Name) })
+	return all
+}
+
+// pageBytes bounds the texts in one answer.
+const pageBytes = 512 << 10
+
+// Mailbox answers admin.ReadMailbox. What a subscriber has been sent never leaves this way.
+func (s *State) Mailbox(r *admin.ReadMailbox) (box admin.Mailbox, err error) {
+	owner := text.Subscriber(r.IMSI)
+	if r.Application != "" {
+		owner, err = s.applications.named(r.Application)
+	}
+	a, found := s.accounts.Get(owner)
+	if err != nil || !found {
+		return box, err
+	}
+	box.Waiting = len(a.letters)
+	if a.unfinished != nil {
+		box.Held = len(a.early)
+	}
+	room := pageBytes
+	for _, t := range a.letters[upTo(a.letters, r.After):] {
+		if len(box.Letters) >= min(r.Limit, admin.MaxTexts) || room <= 0 {
+			break
+		}
+		if !owner.IsApplication() {
+			t.Body = ""
+		}
+		box.Letters = append(box.Letters, t)
+		room -= weight(t.Body)
+	}
+	shift(box.Letters, -s.clock)
+	return box, nil
+}

@@ -1,0 +1,152 @@
+package smsc
+
+import (
+	"github.com/tidwall/btree"
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/texts/text"
+)
+
+// Code writes a snapshot, or reads one into an empty State.
+func (s *State) Code(c *wire.Codec) {
+	wire.Int(c, &s.serial)
+	wire.Int(c, &s.clock)
+	wire.Ints(c, &s.loaded)
+	s.applications.code(c)
+	codeTable(c, &s.accounts, func(p *text.Party, a *account) {
+		wire.Int(c, p)
+		a.Code(c)
+		if c.Reading() {
+			s.countAll(a, 1)
+		}
+	})
+	codeTable(c, &s.transit, func(to *text.Address, r *route) {
+		to.Code(c)
+		wire.List(c, &r.texts, (*text.Text).Code)
+		wire.Int(c, &r.sent)
+		wire.Int(c, &r.at)
+		for i := 0; c.Reading() && i < len(r.texts); i++ {
+			s.count(&r.texts[i], 1)
+			s.account(r.texts[i].Sender).travelling++
+		}
+	})
+}
+
+func codeTable[K text.Party | text.Address, V any](c *wire.Codec, table *btree.Map[K, *V], code func(*K, *V)) {
+	n := c.Count(table.Len())
+	if !c.Reading() {
+		table.Scan(func(key K, value *V) bool {
+			c.MakeRoom()
+			code(&key, value)
+			return true
+		})
+		return
+	}
+	for range n {
+		var key K
+		value := new(V)
+		code(&key, value)
+		table.Load(key, value)
+	}
+}
+
+func (t *applications) code(c *wire.Codec) {
+	wire.List(c, &t.list, (*admin.KeptApplication).Code)
+	if c.Reading() {
+		t.index()
+	}
+}
+
+// Code leaves out travelling, which follows from the routes.
+func (a *account) Code(c *wire.Codec) {
+	wire.List(c, &a.letters, (*text.Text).Code)
+	wire.List(c, &a.runs, func(r *run, c *wire.Codec) {
+		r.Code(c)
+		wire.Int(c, &r.last)
+		wire.Int(c, &r.doubtful)
+	})
+	c.Bool(&a.restored)
+	if wire.Optional(c, &a.unfinished) {
+		codeArrivals(&a.early, c)
+		wire.List(c, &a.skipped, (*text.ID).Code)
+		wire.List(c, &a.joins, codeArrivals)
+	}
+}
+
+func codeArrivals(list *[]arrival, c *wire.Codec) {
+	wire.List(c, list, func(a *arrival, c *wire.Codec) {
+		a.Code(c)
+		a.from.Code(c)
+		wire.Int(c, &a.until)
+	})
+}
+
+// countAll is count for everything in an account.
+func (s *State) countAll(a *account, change int) {
+	for i := range a.letters {
+		s.count(&a.letters[i], change)
+	}
+	for part := range a.parts {
+		s.bytes += change * weight(part.Part.Body)
+	}
+}
+
+func (a *account) shift(by time.Duration) {
+	shift(a.letters, by)
+	for part := range a.parts {
+		part.until += by
+	}
+}
+
+// parts yields all that wait.
+func (u *unfinished) parts(yield func(*arrival) bool) {
+	if u == nil {
+		return
+	}
+	for _, parts := range append([][]arrival{u.early}, u.joins...) {
+		for i := range parts {
+			if !yield(&parts[i]) {
+				return
+			}
+		}
+	}
+}
+
+// Settled reports whether a subscriber can move to another home: none of its texts is in transit, where its next could overtake it.
+func (s *State) Settled(imsi session.IMSI) bool {
+	a, found := s.accounts.Get(text.Subscriber(imsi))
+	return !found || a.travelling == 0
+}
+
+// Give removes all that the home keeps for a settled subscriber, and returns it for the next home's Take.
+func (s *State) Give(imsi session.IMSI) []byte {
+	c := wire.Writer(nil)
+	wire.Int(&c, &s.serial)
+	if a, found := s.accounts.Delete(text.Subscriber(imsi)); found {
+		s.countAll(a, -1)
+		a.shift(-s.clock)
+		a.Code(&c)
+	}
+	return c.Buffer()
+}
+
+// Take is given what Give returned. The subscriber's letters are numbered from now on above any that its last home made.
+func (s *State) Take(imsi session.IMSI, given []byte) {
+	var serial uint64
+	c := wire.Reader(given)
+	wire.Int(&c, &serial)
+	s.serial = max(s.serial, serial)
+	if !c.More() {
+		return
+	}
+	a := s.account(text.Subscriber(imsi))
+	s.countAll(a, -1)
+	a.unfinished = nil
+	a.Code(&c)
+	a.shift(s.after(0))
+	s.countAll(a, 1)
+	s.leader.prompt(text.Subscriber(imsi))
+}

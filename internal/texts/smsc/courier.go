@@ -1,0 +1,160 @@
+package smsc
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/texts/text"
+)
+
+const (
+	// An unanswered delivery is repeated after firstRepeat, and then ever more slowly, up to 32 s.
+	firstRepeat = 500 * time.Millisecond
+	repeatSteps = 7
+	// deliveriesAtOnce keeps a turn short, whatever waits: it allows 50,000 a second.
+	deliveriesAtOnce = 512
+	// answerWait is how long a letter that has been sent is kept past its validity, in case its receiver's answer is on the way.
+	answerWait = 5 * time.Second
+)
+
+// round is the attempts to deliver the head of one mailbox.
+type round struct {
+	tries   uint8
+	ready   bool      // it is in courier.ready
+	dueAt   mono.Time // of the repeat that counts
+	sentAt  mono.Time
+	logging uint64 // the highest number that is on its way into the log as taken
+}
+
+type repeat struct {
+	party text.Party
+	at    mono.Time
+}
+
+// courier has a round for each mailbox whose subscriber has a session.
+type courier struct {
+	rounds  map[text.Party]*round
+	ready   []text.Party
+	repeats [repeatSteps][]repeat // one queue for each length of wait, so that each is in order of time
+	encoded []byte
+}
+
+// posted begins a round, unless one is under way.
+func (l *Leader) posted(p text.Party) {
+	if l != nil && l.rounds[p] == nil {
+		l.prompt(p)
+	}
+}
+
+// prompt has a mailbox delivered at once: its head has changed, or its subscriber has a new core.
+func (l *Leader) prompt(p text.Party) {
+	if l == nil || p.IsApplication() {
+		return
+	}
+	if len(l.s.waitingFor(p)) == 0 {
+		delete(l.rounds, p)
+		return
+	}
+	r := l.rounds[p]
+	if r == nil {
+		r = &round{}
+		l.rounds[p] = r
+	}
+	r.tries = 0
+	l.makeReady(p, r)
+}
+
+func (l *Leader) makeReady(p text.Party, r *round) {
+	if !r.ready {
+		r.ready = true
+		l.ready = append(l.ready, p)
+	}
+}
+
+func (l *Leader) repeatDeliveries() {
+	for step := range l.repeats {
+		queue := l.repeats[step]
+		for ; len(queue) > 0 && queue[0].at <= l.now && len(l.ready) < deliveriesAtOnce; queue = queue[1:] {
+			if r := l.rounds[queue[0].party]; r != nil && r.dueAt == queue[0].at {
+				l.makeReady(queue[0].party, r)
+			}
+		}
+		l.repeats[step] = queue
+	}
+}
+
+func (l *Leader) deliverSome() {
+	for left := deliveriesAtOnce; left > 0 && len(l.ready) > 0; left-- {
+		p := l.ready[0]
+		l.ready = l.ready[1:]
+		if r := l.rounds[p]; r != nil && r.ready {
+			r.ready = false
+			left -= l.deliver(p, r)
+		}
+	}
+}
+
+// deliver makes one attempt, and returns how many datagrams it took beyond the first.
+func (l *Leader) deliver(p text.Party, r *round) (extra int) {
+	letters := l.s.waitingFor(p)
+	to, _ := l.s.home.Correspondent(p.IMSI())
+	switch replicas := l.t.Replicas(to.Owner); {
+	case len(letters) == 0 || to.Session == 0 || to.Barred:
+		delete(l.rounds, p)
+		return 0
+	case anyExpired(letters, l.s.clock):
+		l.expire(p)
+		r.tries = 0
+	case replicas == 0:
+		l.post.Page(to.Session)
+	default:
+		node := to.Owner.Node((to.Address.Replicas(replicas).Of(0) + int(r.tries)) % replicas)
+		pieces := l.pack(letters)
+		for i := range pieces {
+			l.post.ToCore(node, &text.Deliver{Session: to.Session, Piece: pieces[i]})
+		}
+		r.sentAt, extra = l.now, len(pieces)-1
+	}
+	step := min(r.tries, repeatSteps-1)
+	r.tries++ // it may wrap, which costs a few quick tries
+	r.dueAt = l.now.Add(firstRepeat << step)
+	l.repeats[step] = append(l.repeats[step], repeat{p, r.dueAt})
+	return extra
+}
+
+// pack begins at the head of the mailbox. So a receiver that has a number has had every letter below it that is still to be had.
+func (l *Leader) pack(letters []text.Text) []text.Delivery {
+	d := text.Delivery{Home: l.s.self, First: letters[0].Number}
+	l.encoded = l.encoded[:0]
+	for i := range letters {
+		longer := wire.Append(l.encoded, &letters[i].Letter)
+		if len(longer) > text.DeliveryBytes {
+			break
+		}
+		l.encoded, d.Last = longer, letters[i].Number
+		d.Letters++
+	}
+	return d.Pieces(l.encoded)
+}
+
+func (l *Leader) expire(p text.Party) {
+	if r := l.rounds[p]; r == nil || r.sentAt == 0 || l.now.Sub(r.sentAt) >= answerWait {
+		l.post.Propose(&text.Expire{Party: p})
+	}
+}
+
+// Confirm takes a core's word that a phone has kept some letters. A repeat costs no log write.
+func (l *Leader) Confirm(from session.ShardID, m *text.Confirm) {
+	p := text.Subscriber(m.Proof.IMSI)
+	letters := l.s.waitingFor(p)
+	if m.Proof.Served != from || upTo(letters, m.Took.Number) == 0 || m.Took.Number > l.s.serial || !l.s.home.Warrants(&m.Proof) {
+		return
+	}
+	l.posted(p)
+	if r := l.rounds[p]; m.Took.Number > r.logging {
+		r.logging = m.Took.Number
+		l.post.Propose(m)
+	}
+}

@@ -1,0 +1,224 @@
+// Package smsc is the role that 3GPP calls the SMS centre. Each home shard has one, for its own subscribers, and the first home also for the applications.
+//
+// A text passes three stages, each in a file:
+//
+//	intake.go    at the sender's home: drop repeats, put parts in order, join them, and bill
+//	transit.go   from there to the receiver's home, which inquiry.go finds
+//	mailbox.go   at the receiver's home, until courier.go has delivered it
+//
+// A text is in one stage at a time, and leaves the last only with its receiver's word or with a report to its sender.
+// State is replicated, and Leader belongs to the leader of the day. Both are pure: no clock, socket, goroutine or map order.
+package smsc
+
+import (
+	"github.com/tidwall/btree"
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
+	"baton/internal/texts/text"
+)
+
+// Home is what the centre reads of its shard's subscribers.
+type Home interface {
+	// Correspondent describes a subscriber that the shard holds.
+	Correspondent(imsi session.IMSI) (c text.Correspondent, held bool)
+	// HolderOf returns the subscriber that has a number.
+	HolderOf(n session.MSISDN) (imsi session.IMSI, held bool)
+	// MovedTo returns the shard to which a subscriber has been given, or zero.
+	MovedTo(imsi session.IMSI) session.ShardID
+	// Closed reports whether the home waits for the end of a restore.
+	Closed() bool
+	// UnsureOfNumbers is text.Holders.Unsure.
+	UnsureOfNumbers() bool
+	// Warrants reports whether a proof is authentic.
+	Warrants(p *text.Proof) bool
+	// SealerOf returns the subscriber and the report key of a session that is remembered.
+	SealerOf(id session.ID) (imsi session.IMSI, key session.Key, known bool)
+	// IsGround goes by the log's layout.
+	IsGround(core session.CoreID) bool
+}
+
+// Ledger takes the records of texts.
+type Ledger interface {
+	Full() bool
+	Append(served session.ShardID, u *session.Usage)
+}
+
+const (
+	// MaxBytes bounds what a home keeps of texts: about a million and a half short ones. Reports may add a quarter.
+	MaxBytes = 256 << 20
+	// overheadBytes is what a text or a part takes beside its body.
+	overheadBytes = 128
+)
+
+// account is all that a home keeps for one party.
+type account struct {
+	letters []text.Text // the mailbox, by number
+	runs    []run       // the sender's, the one last heard from last
+	// travelling counts its texts that are in transit.
+	travelling int32
+	// restored says that runs is from a backup, so that parts which seem to be missing may have come since.
+	restored bool
+	*unfinished
+}
+
+func (a *account) empty() bool {
+	return len(a.letters) == 0 && len(a.runs) == 0 && a.travelling == 0 && a.unfinished == nil
+}
+
+// State is a home shard's texts.
+type State struct {
+	// leader is nil at a follower. Nothing that is replicated depends on it.
+	leader *Leader
+
+	self    session.ShardID
+	home    Home
+	ledger  Ledger
+	streams *stream.Set
+
+	// serial is the last number given to a letter, a label or an application.
+	serial uint64
+	// clock times every wait. It counts the steps in the log, so no wall clock ends one. It stands while nothing waits.
+	clock        time.Duration
+	accounts     btree.Map[text.Party, *account]
+	transit      btree.Map[text.Address, *route]
+	applications applications
+	loaded       []uint64 // the pages of a backup
+
+	bytes, letters int
+	outcomes       map[text.Outcome]uint64 // for the operator; not replicated
+	accepted       uint64                  // likewise
+	unixMs         int64                   // of the entry that is being applied
+	scratch        []byte
+}
+
+// New returns a centre with no texts.
+func New(self session.ShardID, home Home, ledger Ledger, streams *stream.Set) *State {
+	return &State{self: self, home: home, ledger: ledger, streams: streams, outcomes: map[text.Outcome]uint64{}}
+}
+
+// BeginEntry gives the time of the log entry whose commands follow.
+func (s *State) BeginEntry(unixMs int64) { s.unixMs = unixMs }
+
+const (
+	// lostSerials is skipped where a loss is known, in case the time was wrong. It is four years' worth.
+	lostSerials = 1 << 47
+
+	clockStep = 2 * time.Second
+)
+
+// SkipAhead follows an accepted loss. Below level 4 there is no serial, and no snapshot would keep one.
+func (s *State) SkipAhead() {
+	if s.serial > 0 {
+		s.serial += lostSerials
+	}
+}
+
+// after returns the first reading of the clock at which that long has surely passed.
+func (s *State) after(wait time.Duration) time.Duration { return s.clock + wait + clockStep }
+
+// nextSerial keeps up with the time, in case the home has started on old disks.
+func (s *State) nextSerial() uint64 {
+	s.serial = max(s.serial+1, uint64(max(s.unixMs, 0))*(admin.LettersPerSecond/1000))
+	return s.serial
+}
+
+// Apply carries out a command of the home's own log.
+func (s *State) Apply(command wire.Coder) {
+	switch c := command.(type) {
+	case *text.Confirm:
+		s.take(text.Subscriber(c.Proof.IMSI), c.Took.Number)
+	case *text.Elapsed:
+		s.clock += clockStep
+	case *text.Route:
+		s.route(c)
+	case *text.Expire:
+		s.expireTransit(c.To)
+		s.expireAccount(c.Party)
+	}
+}
+
+// Accept applies an entry of another shard's stream. A plane may only hand in what its own phones have sent.
+func (s *State) Accept(from session.ShardID, entry wire.Coder) {
+	switch e := entry.(type) {
+	case *text.Handed:
+		if (e.Proof.Served == from || s.home.IsGround(from.Core())) && s.home.Warrants(&e.Proof) {
+			s.hand(e)
+		}
+	case *text.Stowed:
+		s.unseal(from, e)
+	}
+	if !s.home.IsGround(from.Core()) {
+		return
+	}
+	switch e := entry.(type) {
+	case *text.Consignment:
+		shift(e.Texts, s.after(0))
+		s.send(from, &text.Receipt{To: e.To, Taken: s.unload(e)})
+	case *text.Receipt:
+		s.receipt(from, e)
+	case *text.Text:
+		s.postReport(e)
+	}
+}
+
+func (s *State) send(to session.ShardID, entry wire.Coder) {
+	s.scratch = Enqueue(s.streams, to, entry, s.scratch)
+}
+
+// Enqueue appends an entry to the counts stream for a home. It returns scratch, for the next call.
+func Enqueue(streams *stream.Set, to session.ShardID, entry wire.Coder, scratch []byte) []byte {
+	scratch = peer.CountEntries.Append(scratch[:0], &text.Envelope{Body: entry})
+	streams.To(stream.Key{Peer: to, Lane: stream.Counts}).Append(scratch, stream.Options{Urgent: true})
+	return scratch
+}
+
+// account returns a party's, and makes it if need be.
+func (s *State) account(p text.Party) *account {
+	a, found := s.accounts.Get(p)
+	if !found {
+		a = &account{}
+		s.accounts.Set(p, a)
+	}
+	return a
+}
+
+// tidy drops what an account no longer needs.
+func (s *State) tidy(p text.Party, a *account) {
+	if a.unfinished != nil && len(a.early)+len(a.skipped)+len(a.joins) == 0 {
+		a.unfinished = nil
+	}
+	if len(a.letters) == 0 {
+		a.letters = nil
+	}
+	if a.empty() {
+		s.accounts.Delete(p)
+	}
+}
+
+// shift moves texts' deadlines, as from one home's clock to another's.
+func shift(texts []text.Text, by time.Duration) {
+	for i := range texts {
+		texts[i].Expires += by
+	}
+}
+
+func weight(body string) int { return overheadBytes + len(body) }
+
+// Describe adds the centre's figures to a status.
+func (s *State) Describe(st *admin.NodeStatus) {
+	st.TextsWaiting = s.letters
+	st.Counters["texts_accepted"] = s.accepted
+	for outcome := text.Delivered; outcome <= text.Malformed; outcome++ {
+		if n := s.outcomes[outcome]; n > 0 {
+			st.Counters["texts_"+outcome.String()] = n
+		}
+	}
+	if s.bytes >= MaxBytes*9/10 {
+		st.Warnings = append(st.Warnings, admin.Warning{Code: "texts_full", Text: "its room for texts is nearly used up, and new ones will fail as congested: see that each application reads its inbox"})
+	}
+}

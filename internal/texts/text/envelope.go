@@ -1,0 +1,246 @@
+package text
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"time"
+)
+
+// Envelope is anything about texts that is a message between nodes, a command in a log, or an entry of the counts stream.
+// Whoever takes one acts only on the kinds of body that may come that way.
+type Envelope struct{ Body wire.Coder }
+
+var bodies = wire.NewUnion(
+	&Handed{}, &Stowed{}, &Consignment{}, &Receipt{}, &Text{},
+	&Deliver{}, &Confirm{}, &Ask{}, &Holders{}, &Route{}, &Expire{}, &Elapsed{},
+)
+
+// Code implements wire.Coder.
+func (e *Envelope) Code(c *wire.Codec) {
+	var body []byte
+	if !c.Reading() && e.Body != nil {
+		body = bodies.Append(nil, e.Body)
+	}
+	c.Bytes(&body)
+	if !c.Reading() || len(body) == 0 {
+		return
+	}
+	e.Body = bodies.Decode(body)
+	if e.Body == nil {
+		c.Fail()
+	}
+}
+
+// Party is the owner of a mailbox: a subscriber or an application.
+type Party uint64
+
+// applicationBit is above every IMSI's key.
+const applicationBit = 1 << 63
+
+// Subscriber returns a subscriber as a party.
+func Subscriber(imsi session.IMSI) Party { return Party(imsi.Key()) }
+
+// ApplicationParty returns the party of the application with that serial number.
+func ApplicationParty(serial uint64) Party { return Party(serial | applicationBit) }
+
+// IsApplication tells an application from a subscriber.
+func (p Party) IsApplication() bool { return p&applicationBit != 0 }
+
+// IMSI is for a subscriber.
+func (p Party) IMSI() session.IMSI { return session.IMSIOfKey(uint64(p)) }
+
+// Proof shows a home that a shard has served a subscriber.
+type Proof struct {
+	session.Ref
+	IMSI    session.IMSI
+	Address session.Address
+	Served  session.ShardID
+	Warrant session.Warrant
+}
+
+// Code implements wire.Coder.
+func (p *Proof) Code(c *wire.Codec) {
+	p.Ref.Code(c)
+	c.Fixed(p.IMSI[:])
+	wire.Int(c, &p.Address)
+	wire.Int(c, &p.Served)
+	wire.Int(c, &p.Warrant)
+}
+
+// Handed is a served phone's part, on its way to its core's log and from there to its home.
+type Handed struct {
+	Part    Part
+	Proof   Proof
+	UnixMs  int64 // when the core logged it
+	Carrier uint8 // the replica that is to answer
+}
+
+// Code implements wire.Coder.
+func (m *Handed) Code(c *wire.Codec) {
+	m.Part.Code(c)
+	m.Proof.Code(c)
+	wire.Int(c, &m.UnixMs)
+	wire.Int(c, &m.Carrier)
+}
+
+// Stowed is Handed for a phone that no core serves.
+type Stowed struct {
+	Sealed  Sealed
+	Radio   session.Endpoint
+	UnixMs  int64
+	Carrier uint8
+}
+
+// Code implements wire.Coder.
+func (m *Stowed) Code(c *wire.Codec) {
+	m.Sealed.Code(c)
+	wire.Int(c, &m.Radio)
+	wire.Int(c, &m.UnixMs)
+	wire.Int(c, &m.Carrier)
+}
+
+// Text is a letter as homes keep it. By itself in a stream it is a report, on its way to Sender.
+type Text struct {
+	Letter
+	Sender      Party
+	Origin      session.ShardID // the sender's home, or zero if a restore found none
+	WantsReport bool
+	// Expires is by the clock of the home that keeps the text. Anywhere else it is the time that is left.
+	Expires time.Duration
+}
+
+// Code implements wire.Coder.
+func (t *Text) Code(c *wire.Codec) {
+	t.Letter.Code(c)
+	if !t.IsReport() {
+		c.String(&t.Label)
+	}
+	wire.Int(c, &t.Sender)
+	wire.Int(c, &t.Origin)
+	c.Bool(&t.WantsReport)
+	wire.Int(c, &t.Expires)
+}
+
+// Consignment takes texts for one number from their senders' home to the home that is thought to have the number. It takes all or none.
+type Consignment struct {
+	To       Address
+	ByPrefix bool // no subscriber has the number, so an application's prefix may claim it
+	Texts    []Text
+}
+
+// Code implements wire.Coder.
+func (m *Consignment) Code(c *wire.Codec) {
+	m.To.Code(c)
+	c.Bool(&m.ByPrefix)
+	wire.List(c, &m.Texts, (*Text).Code)
+}
+
+// Receipt answers a Consignment.
+type Receipt struct {
+	To    Address
+	Taken bool
+}
+
+// Code implements wire.Coder.
+func (m *Receipt) Code(c *wire.Codec) {
+	m.To.Code(c)
+	c.Bool(&m.Taken)
+}
+
+// Deliver has a replica of a session's owner pass a piece to the phone. Nothing logs it, and the home repeats it.
+type Deliver struct {
+	Session session.ID
+	Piece   Delivery
+}
+
+// Code implements wire.Coder.
+func (m *Deliver) Code(c *wire.Codec) {
+	wire.Int(c, &m.Session)
+	m.Piece.Code(c)
+}
+
+// Confirm is a phone's Took, on its way to its home's log.
+type Confirm struct {
+	Took  Took
+	Proof Proof
+}
+
+// Code implements wire.Coder.
+func (m *Confirm) Code(c *wire.Codec) {
+	m.Took.Code(c)
+	m.Proof.Code(c)
+}
+
+// Ask asks a home which of some numbers it has.
+type Ask struct {
+	Inquiry uint64
+	Numbers []Address
+}
+
+// Code implements wire.Coder.
+func (m *Ask) Code(c *wire.Codec) {
+	wire.Int(c, &m.Inquiry)
+	wire.List(c, &m.Numbers, (*Address).Code)
+}
+
+// Holders answers an Ask with places in its list.
+type Holders struct {
+	Inquiry         uint64
+	Exact, ByPrefix []uint32
+	// Unsure says that the home may be about to have any number, or has given subscribers to one that does not have them yet.
+	Unsure bool
+}
+
+// Code implements wire.Coder.
+func (m *Holders) Code(c *wire.Codec) {
+	wire.Int(c, &m.Inquiry)
+	wire.Ints(c, &m.Exact)
+	wire.Ints(c, &m.ByPrefix)
+	c.Bool(&m.Unsure)
+}
+
+// Route logs what an inquiry has found.
+type Route struct {
+	To       Address
+	Home     session.ShardID // zero if nobody has the number
+	ByPrefix bool
+	Through  uint64          // the number of the last text that waited when the inquiry began
+	Instead  session.ShardID // a retired home that will never answer the last consignment, or zero
+}
+
+// Code implements wire.Coder.
+func (m *Route) Code(c *wire.Codec) {
+	m.To.Code(c)
+	wire.Int(c, &m.Home)
+	c.Bool(&m.ByPrefix)
+	wire.Int(c, &m.Through)
+	wire.Int(c, &m.Instead)
+}
+
+// Expire ends the waits that are over, by the home's clock: a party's, or else those of the texts for a number.
+type Expire struct {
+	Party Party
+	To    Address
+}
+
+// Code implements wire.Coder.
+func (m *Expire) Code(c *wire.Codec) {
+	wire.Int(c, &m.Party)
+	m.To.Code(c)
+}
+
+// Elapsed moves a home's clock on by one step, which its leader has seen pass.
+type Elapsed struct{}
+
+// Code implements wire.Coder.
+func (*Elapsed) Code(*wire.Codec) {}
+
+// Correspondent is what a home tells its SMS centre of a subscriber.
+type Correspondent struct {
+	Number Address // may be empty
+	Barred bool
+	// These are zero if it has no session. Owner is also zero while that is parked.
+	Session session.ID
+	Address session.Address
+	Owner   session.ShardID
+}

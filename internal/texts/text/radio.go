@@ -1,0 +1,160 @@
+package text
+
+import (
+	"crypto/cipher"
+	"encoding/binary"
+	"slices"
+	"strings"
+
+	"golang.org/x/crypto/chacha20poly1305"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// A served phone and its core exchange these as sealed signals: a Part and its Saved, and a Delivery's pieces and their Took.
+// A phone that no core serves sends a Sealed in clear, and is answered Carried.
+
+// Saved answers a Part. Unless it refuses, a quorum of the core has the part on disk.
+type Saved struct {
+	ID      ID
+	Refusal Outcome // for now: the phone repeats the part
+	// CutOff says that the core cannot reach the home. The phone then hands the part to its next core too, so that later texts need not wait for this one.
+	CutOff bool
+}
+
+// Code implements wire.Coder.
+func (m *Saved) Code(c *wire.Codec) {
+	m.ID.Code(c)
+	wire.Int(c, &m.Refusal)
+	c.Bool(&m.CutOff)
+}
+
+const (
+	pieceBytes = 1100
+	maxPieces  = 8
+	// DeliveryBytes is the most that the letters of one delivery may take. The longest letter fits.
+	DeliveryBytes = pieceBytes * maxPieces
+)
+
+// Delivery is a piece of the letters that head a mailbox, from number First to Last.
+type Delivery struct {
+	Home         session.ShardID // that has the mailbox
+	First, Last  uint64
+	Letters      uint16 // how many. With First and Last it names the set, since letters between those can only leave.
+	Index, Count uint8
+	Bytes        string
+}
+
+// Code implements wire.Coder.
+func (m *Delivery) Code(c *wire.Codec) {
+	wire.Int(c, &m.Home)
+	wire.Int(c, &m.First)
+	wire.Int(c, &m.Last)
+	wire.Int(c, &m.Letters)
+	wire.Int(c, &m.Index)
+	wire.Int(c, &m.Count)
+	c.String(&m.Bytes)
+	if c.Reading() && len(m.Bytes) > pieceBytes {
+		c.Fail()
+	}
+}
+
+// Pieces cuts encoded letters into copies of m that each fit a datagram.
+func (m *Delivery) Pieces(letters []byte) (pieces []Delivery) {
+	for part := range slices.Chunk(letters, pieceBytes) {
+		piece := *m
+		piece.Index, piece.Count, piece.Bytes = uint8(len(pieces)), uint8((len(letters)+pieceBytes-1)/pieceBytes), string(part)
+		pieces = append(pieces, piece)
+	}
+	return pieces
+}
+
+// Assembly gathers the pieces of one delivery, from any of its repeats. The zero Assembly is empty.
+type Assembly struct {
+	of     Delivery // with no Index or Bytes
+	pieces []string
+}
+
+// Add takes a piece, and returns the letters if it was the last that was missing.
+func (a *Assembly) Add(m *Delivery) (letters []Letter) {
+	if m.Index >= m.Count || m.Count > maxPieces {
+		return nil
+	}
+	name := *m
+	name.Index, name.Bytes = 0, ""
+	if a.of != name {
+		*a = Assembly{name, make([]string, m.Count)}
+	}
+	a.pieces[m.Index] = m.Bytes
+	if slices.Contains(a.pieces, "") {
+		return nil
+	}
+	c := wire.Reader([]byte(strings.Join(a.pieces, "")))
+	*a = Assembly{}
+	for c.More() {
+		var l Letter
+		l.Code(&c)
+		letters = append(letters, l)
+	}
+	if c.Err() != nil {
+		return nil
+	}
+	return letters
+}
+
+// Took says that the receiver has kept every letter that it was sent, up to a number.
+type Took struct {
+	Home   session.ShardID // of the Delivery
+	Number uint64
+}
+
+// Code implements wire.Coder.
+func (m *Took) Code(c *wire.Codec) {
+	wire.Int(c, &m.Home)
+	wire.Int(c, &m.Number)
+}
+
+// Sealed is a part that only the home can read, under the report key of the phone's last session.
+type Sealed struct {
+	Session session.ID
+	ID      ID
+	Bytes   string
+}
+
+// MaxSealedBytes fits any valid part.
+const MaxSealedBytes = MaxPartBytes + 100
+
+// Code implements wire.Coder.
+func (m *Sealed) Code(c *wire.Codec) {
+	wire.Int(c, &m.Session)
+	m.ID.Code(c)
+	c.String(&m.Bytes)
+}
+
+// cipherFor returns the cipher and the nonce of a part. An ID names one content, so it can be the nonce.
+func cipherFor(key session.Key, id ID) (cipher.AEAD, []byte) {
+	derived := key.SignalKey()
+	aead, _ := chacha20poly1305.New(derived[:]) // it cannot fail with a key of this length
+	return aead, binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, id.Run), id.Number)
+}
+
+// Seal protects a part.
+func Seal(id session.ID, key session.Key, p *Part) *Sealed {
+	aead, nonce := cipherFor(key, p.ID)
+	return &Sealed{id, p.ID, string(aead.Seal(nil, nonce, wire.Append(nil, p), nil))}
+}
+
+// Open returns the part, and whether it was sealed under that key.
+func (m *Sealed) Open(key session.Key) (p Part, ok bool) {
+	aead, nonce := cipherFor(key, m.ID)
+	plain, err := aead.Open(nil, nonce, []byte(m.Bytes), nil)
+	ok = err == nil && wire.Decode(plain, &p) == nil
+	return p, ok
+}
+
+// Carried says that a core has logged a Sealed. It shares no key with the phone, so nothing proves this.
+type Carried struct{ ID ID }
+
+// Code implements wire.Coder.
+func (m *Carried) Code(c *wire.Codec) { m.ID.Code(c) }

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/texts/text"
+)
+
+const usualTextingSeeds = 60
+
+var textBranches = []string{
+	"a text is delivered", "a text is carried",
+	"a text is reported: delivered", "a text is reported: expired", "a text is reported: unknown_number",
+}
+
+func TestTextingSeeds(t *testing.T) { playSeeds(t, RunTexting, usualTextingSeeds, textBranches, nil) }
+
+func TestTextingUESeeds(t *testing.T) {
+	playSeeds(t, RunTextingUEs, usualTextingSeeds/2, textBranches[:1], nil)
+}
+
+// correspondents returns two subscribers of different homes, the first under plane A.
+func (s scene) correspondents() (a, b *subscriber) {
+	s.withTexts()
+	a, b = s.attached(planeA), s.newSubscriber(otherGround, planeB)
+	s.provision(b)
+	s.finishCalls()
+	b.handset.attach()
+	s.servedBy(b, planeB, 5*second)
+	return a, b
+}
+
+func (s scene) text(from, to *subscriber) *sentText {
+	return s.sendText(conversation{from.handset, to, s.numberOf(to)}, "ahoy", text.Terms{})
+}
+
+func (s scene) savedText(from, to *subscriber) *sentText {
+	t := s.text(from, to)
+	s.within(second, "the text is saved", func() bool { return t.saved })
+	return t
+}
+
+func (s scene) delivered(t *sentText, limit time.Duration) {
+	s.within(limit, t.String()+" is delivered", func() bool { return len(t.takers) > 0 })
+}
+
+func TestTexts(t *testing.T) {
+	stage(t, "between homes in under a second", 3, usual(), func(s scene) {
+		a, b := s.correspondents()
+		s.delivered(s.text(a, b), second)
+	})
+	stage(t, "waits for a receiver that is off", 3, usual(), func(s scene) {
+		a, b := s.correspondents()
+		b.handset.switchOff()
+		t := s.savedText(a, b)
+		s.run(40 * second)
+		s.switchOn(b).attach()
+		s.servedBy(b, planeB, 5*second)
+		s.delivered(t, second)
+	})
+	stage(t, "a cut-off plane keeps a text whose phone has gone", 3, usual(), func(s scene) {
+		a, b := s.correspondents()
+		heal := s.isolate(planeA)
+		t := s.savedText(a, b)
+		a.handset.switchOff()
+		for _, n := range s.nodesOfCore(planeA) {
+			n.kill(diskPowerCut)
+			n.start()
+		}
+		s.run(5 * second)
+		heal()
+		s.delivered(t, 10*second)
+	})
+	stage(t, "a plane whose lease has ended carries a text", 3, usual(), func(s scene) {
+		a, b := s.correspondents()
+		heal := s.isolate(planeA)
+		s.run(35 * second)
+		t := s.text(a, b)
+		s.within(10*second, "the text is carried", func() bool { return s.marks["a text is carried"] > 0 })
+		a.handset.switchOff()
+		heal()
+		s.delivered(t, 20*second)
+	})
+	stage(t, "a text does not wait for the cut-off plane that has the one before", 3, usual(), func(s scene) {
+		a, b := s.correspondents()
+		heal := s.isolate(planeA)
+		s.run(2 * second)
+		first := s.savedText(a, b)
+		s.move(a, 2*second, planeB)
+		s.servedBy(a, planeB, 10*second)
+		s.delivered(s.text(a, b), 2*second)
+		s.delivered(first, 0)
+		heal()
+		s.demandTexts()
+	})
+	stage(t, "a text waits for one that a plane has taken out of reach", 3, usual(), func(s scene) {
+		a, b := s.correspondents()
+		heal := s.isolate(planeA)
+		s.savedText(a, b)
+		s.move(a, 3*second, planeB)
+		s.servedBy(a, planeB, 10*second)
+		later := s.savedText(a, b)
+		s.run(3 * second)
+		s.require(len(later.takers) == 0, "it has overtaken")
+		heal()
+		s.delivered(later, 10*second)
+	})
+}
+
+// playTexts is a part of TestWork's script.
+func (s scene) playTexts() {
+	a, b := s.correspondents()
+	s.openApplication()
+	s.delivered(s.text(a, b), 5*second)
+	b.handset.detach()
+	unread := s.sendText(conversation{nil, b, s.numberOf(b)}, "ahoy", text.Terms{Validity: second})
+	s.within(15*second, "the text expires", func() bool { return unread.outcome == text.Expired })
+	s.texting.outsideIsDeaf = true
+	heal := s.isolate(planeB)
+	s.run(2 * second)
+	s.setCover(a, cover{planeB, never})
+	s.run(3 * second)
+	carried := s.text(a, a)
+	s.within(10*second, "the text is carried", func() bool { return s.marks["a text is carried"] > 0 })
+	heal()
+	s.delivered(carried, 20*second)
+	a.handset.detach()
+}
