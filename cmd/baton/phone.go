@@ -27,7 +27,7 @@ import (
 func init() { commands = append(commands, phoneCommand) }
 
 type phoneOptions struct {
-	imsi           string
+	imsi, texts    string
 	at, routes     []string
 	every, overlap time.Duration
 	steer          bool
@@ -51,10 +51,11 @@ func phoneCommand() *cobra.Command {
 	flags.DurationVar(&o.every, "every", 10*time.Second, "with several cores in --at: the time from one move to the next")
 	flags.DurationVar(&o.overlap, "overlap", 2*time.Second, "with --at: how long both cores cover the phone in a move")
 	flags.BoolVar(&o.steer, "steer", false, "with --at: move to each core that a line of standard input names")
+	flags.StringVar(&o.texts, "texts", "", "keep the texts that come in this `directory`, and send those given to: baton text send --phone")
 	flags.Uint32Var(&o.cell, "cell", 0, "the cell that the phone is in")
 	flags.StringSliceVar(&o.routes, "route", nil, "`prefixes` to send through the phone (default: other phones and the gateways' routes; 0.0.0.0/0 only with --netns)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		p := tunnel.Phone{Cell: session.Cell(o.cell), Place: *place, Log: narrator(cmd)}
+		p := tunnel.Phone{Cell: session.Cell(o.cell), Place: *place, TextsDir: o.texts, Log: narrator(cmd)}
 		p.File = filepath.Join(*dir, federation.FileName)
 		if p.Topology, err = deploy.Load(*dir); err != nil {
 			return err

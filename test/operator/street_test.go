@@ -86,7 +86,7 @@ func (s *site) newStreet(subscribers []int, withGateway bool) *street {
 	must(s.t, err)
 	st := &street{site: s, handsets: make([]handset, len(subscribers)), topology: t}
 	st.watcher.Path = filepath.Join(s.dir, federation.FileName)
-	st.beam = phone.NewBeam(phone.Config{Topology: t, Rand: rand.Reader}, socket, st)
+	st.beam = phone.NewBeam(phone.Config{Topology: t, Rand: rand.Reader, Texts: silentTexter{}}, socket, st)
 	if withGateway {
 		st.gateway, err = gateway.New(mesh.Config{Topology: t, Credentials: credentials, Rand: rand.Reader}, socket, st.atFarEnd)
 		must(s.t, err)

@@ -34,6 +34,7 @@ type Phone struct {
 	Routes   []netip.Prefix   // to send into the interface; if there are none, see defaultRoutes
 	Log      *log.Logger      // is told, for people, what happens to the phone
 	Flight   *flight.Recorder // may be nil
+	TextsDir string           // see texts.go. Without one the phone takes no texts, which wait at its home.
 }
 
 // defaultRoutes returns the other phones' addresses and what lies behind the
@@ -72,6 +73,13 @@ func (p Phone) Run(ctx context.Context) (err error) {
 		h.beam.SetTaking(h.index, device.Lanes[0].Takes())
 	}
 	h.covered.Store(new([]netip.Addr))
+	if p.TextsDir != "" {
+		h.texts, err = openTexts(h)
+		if err != nil {
+			return errors.Join(err, device.Close())
+		}
+		defer func() { err = errors.Join(err, h.texts.close()) }()
+	}
 	h.switchOn()
 	files := &fileFollower{Phone: p, loop: h.loop, fetched: make(chan signed.Document, 1)}
 	h.download = gossip.NewDownload(socket, files.offer)
@@ -94,6 +102,7 @@ type handset struct {
 	loop     *tun.Loop
 	beam     *phone.Beam
 	download *gossip.Download
+	texts    *texter // may be nil
 	index    phone.Index
 	fail     func() // ends the loop, after err is set
 	err      error
@@ -117,8 +126,18 @@ type handset struct {
 // switchOn gives the handset a phone that knows nothing, and is about to attach.
 func (h *handset) switchOn() {
 	write := func() { h.loop.Settle(mono.Now()) }
-	h.beam = phone.NewBeam(phone.Config{Topology: h.Topology, KeepAlive: keepAlive, Write: write, Rand: rand.Reader, Flight: h.Flight}, h.loop.Socket, h)
+	cfg := phone.Config{Topology: h.Topology, KeepAlive: keepAlive, Write: write, Rand: rand.Reader, Flight: h.Flight}
+	if h.texts != nil {
+		cfg.Texts = h.texts
+		if h.beam != nil {
+			h.texts.memory = h.beam.TextMemory(h.index)
+		}
+	}
+	h.beam = phone.NewBeam(cfg, h.loop.Socket, h)
 	h.index = h.beam.Add(h.SIM, h.Cell)
+	if h.texts != nil {
+		h.beam.Recall(h.index, h.texts.memory)
+	}
 	h.heard, h.listenAt, h.attachAt = nil, 0, mono.Now()
 }
 
@@ -168,6 +187,12 @@ func (h *handset) SetTopology(t *federation.Topology) {
 }
 
 func (h *handset) Flush(now mono.Time) mono.Time {
+	if h.texts != nil && h.err == nil {
+		h.err = h.texts.turn(now)
+		if h.err != nil {
+			h.fail()
+		}
+	}
 	if h.readdressed.Swap(false) {
 		h.beam.Readdressed(now, h.index)
 	}

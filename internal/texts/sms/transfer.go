@@ -65,7 +65,7 @@ func ReadUserData(t *tpdu.TPDU) (part text.Part, cause uint8) {
 	}
 	if !part.Wide {
 		body, err := tpdu.DecodeUserData(t.UD, t.UDH, alphabet, tpdu.WithAllCharsets)
-		if err != nil {
+		if err != nil || slices.ContainsFunc(t.UD, func(septet byte) bool { return septet > 0x7f }) {
 			return part, CauseInvalid
 		}
 		part.Body = string(body)

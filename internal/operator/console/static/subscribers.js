@@ -3,6 +3,7 @@
 import { call } from "./api.js";
 import { byId, count, html } from "./dom.js";
 import { hideHistory, holderRows, showHistory, startHistory } from "./history.js";
+import { showTexts, startTexts } from "./texts.js";
 import { beginTopUp, putAside, settleTopUp, unanswered } from "./topups.js";
 
 const mostFound = 20;
@@ -23,6 +24,7 @@ const sending = new Set(); // the keys of the top-ups that are on their way
 export function startSubscribers(role) {
   mayChange = role === "admin";
   startHistory(role, choose);
+  startTexts(role);
   byId("search").value = sessionStorage.getItem(searchKey) ?? "";
   byId("search").addEventListener("input", () => {
     sessionStorage.setItem(searchKey, byId("search").value);
@@ -183,6 +185,7 @@ function show(subscriber) {
   ];
   byId("facts").replaceChildren(...facts.filter(Boolean).flatMap(([name, ...value]) => [html("dt", {}, name), html("dd", {}, ...value)]));
   byId("subscriber").hidden = false;
+  showTexts(subscriber);
   byId("bar").disabled = !mayChange || barred;
   byId("unbar").disabled = !mayChange || !barred;
   byId("top-up").disabled = byId("megabytes").disabled = !mayChange || !prepaid;

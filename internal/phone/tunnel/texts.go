@@ -1,0 +1,266 @@
+package tunnel
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"baton/internal/base/durable"
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/phone"
+	"baton/internal/texts/text"
+)
+
+// A phone that takes texts has a directory for them.
+const (
+	// InboxFile has a Letter on each line. A letter is acknowledged only once it is on disk there.
+	InboxFile  = "inbox.jsonl"
+	socketFile = "socket"
+	lockFile   = "lock"
+	// memoryFile is a text.Memory, and exists only while the phone is off. One that is killed begins a new run, and so uses no number twice.
+	memoryFile = "memory"
+)
+
+// Letter is a text or a report that a phone has received.
+type Letter struct {
+	IMSI    string    `json:"imsi"`
+	Number  uint64    `json:"number,string"`
+	From    string    `json:"from"`
+	To      string    `json:"to"`
+	SavedAt time.Time `json:"saved_at"`
+	Text    string    `json:"text"`
+	// Only a report has these.
+	ID      string `json:"id,omitempty"`
+	Outcome string `json:"outcome,omitempty"`
+}
+
+// Draft is a text for a running phone to send.
+type Draft struct {
+	To   text.Address
+	Text string
+	text.Terms
+}
+
+// Progress is what a phone says of a Draft: first that it has taken it, and last that it is saved or refused.
+type Progress struct {
+	ID             string
+	Carried, Saved bool
+	Refusal        string
+}
+
+// SendText gives a text to the phone that has that directory, and waits until a core has saved it.
+func SendText(ctx context.Context, dir string, d Draft, told func(Progress)) error {
+	conn, err := new(net.Dialer).DialContext(ctx, "unix", filepath.Join(dir, socketFile))
+	if err != nil {
+		return fmt.Errorf("no phone runs with --texts %s: %w", dir, err)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = conn.Close() }) // all has been written
+	if err := json.NewEncoder(conn).Encode(d); err != nil {
+		return err
+	}
+	var p Progress
+	for in := json.NewDecoder(conn); !p.Saved; told(p) {
+		if in.Decode(&p) != nil {
+			return errors.New("no core has saved the text yet. The phone keeps it, unless it has been killed")
+		}
+		if p.Refusal != "" {
+			return errors.New(p.Refusal)
+		}
+	}
+	return nil
+}
+
+// texter is a handset's side of that directory. Disk and socket are served beside the loop, and come back to it through jobs.
+type texter struct {
+	h        *handset
+	lock     *flock.Flock
+	inbox    *os.File
+	listener net.Listener
+	jobs     chan func(mono.Time)
+	stored   chan error // the outcome of the one write that may be under way
+
+	memory  text.Memory // for the next Beam
+	senders map[string]chan Progress
+	storing uint64 // the last letter of that write, or zero
+}
+
+func openTexts(h *handset) (_ *texter, err error) {
+	path := func(name string) string { return filepath.Join(h.TextsDir, name) }
+	t := &texter{h: h, lock: flock.New(path(lockFile)), jobs: make(chan func(mono.Time), 64), stored: make(chan error, 1), senders: map[string]chan Progress{}}
+	if err := durable.MkdirAll(h.TextsDir, 0o700); err != nil {
+		return nil, err
+	}
+	if alone, err := t.lock.TryLock(); !alone {
+		return nil, errors.Join(fmt.Errorf("another phone uses %s", h.TextsDir), err)
+	}
+	t.inbox, err = os.OpenFile(path(InboxFile), os.O_CREATE|os.O_RDWR|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	highest, err := t.readInbox()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path(InboxFile), err)
+	}
+	_ = os.Remove(path(socketFile)) // only a phone that was killed leaves one
+	t.listener, err = net.Listen("unix", path(socketFile))
+	if err != nil {
+		return nil, err
+	}
+	memory, err := os.ReadFile(t.memoryPath())
+	if err == nil {
+		err = errors.Join(wire.Decode(memory, &t.memory), os.Remove(t.memoryPath()))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s: %w", t.memoryPath(), err)
+	}
+	t.memory.Highest = max(t.memory.Highest, highest)
+	go t.accept()
+	return t, errors.Join(os.Chmod(path(socketFile), 0o600), durable.Sync(h.TextsDir))
+}
+
+func (t *texter) memoryPath() string {
+	return filepath.Join(t.h.TextsDir, memoryFile+"-"+t.h.SIM.IMSI.String())
+}
+
+// readInbox returns the SIM's last letter. It cuts off a line that a crash has left unfinished, which was never acknowledged.
+func (t *texter) readInbox() (highest uint64, _ error) {
+	var whole int64
+	for lines := bufio.NewReader(t.inbox); ; {
+		line, err := lines.ReadBytes('\n')
+		if errors.Is(err, io.EOF) {
+			return highest, errors.Join(t.inbox.Truncate(whole), t.inbox.Sync())
+		}
+		var l Letter
+		if err := errors.Join(err, json.Unmarshal(line, &l)); err != nil {
+			return 0, err
+		}
+		if l.IMSI == t.h.SIM.IMSI.String() {
+			highest = l.Number
+		}
+		whole += int64(len(line))
+	}
+}
+
+func (t *texter) accept() {
+	for {
+		conn, err := t.listener.Accept()
+		if err != nil {
+			return
+		}
+		go t.serve(conn)
+	}
+}
+
+func (t *texter) serve(conn net.Conn) {
+	defer func() { _ = conn.Close() }() // a sender that has gone needs no answer
+	var d Draft
+	progress := make(chan Progress, 3)
+	if err := json.NewDecoder(io.LimitReader(conn, 1<<20)).Decode(&d); err != nil {
+		return
+	}
+	t.jobs <- func(now mono.Time) {
+		id := rand.Text()[:text.MaxLabelBytes]
+		if err := t.h.beam.SendText(now, t.h.index, d.To, d.Text, id, d.Terms); err != nil {
+			progress <- Progress{Refusal: err.Error()}
+			return
+		}
+		t.senders[id] = progress
+		progress <- Progress{ID: id}
+	}
+	t.h.loop.Socket.Wake()
+	for p := range progress {
+		if json.NewEncoder(conn).Encode(p) != nil || p.Saved || p.Refusal != "" {
+			return
+		}
+	}
+}
+
+func (t *texter) Saved(_ mono.Time, _ phone.Index, id string) {
+	t.h.Log.Printf("text %s is saved", id)
+	if progress := t.senders[id]; progress != nil {
+		progress <- Progress{ID: id, Saved: true}
+	}
+	delete(t.senders, id)
+}
+
+func (t *texter) Carried(_ mono.Time, _ phone.Index, id string) {
+	t.h.Log.Printf("text %s is carried by a core that is cut off", id)
+	if progress := t.senders[id]; progress != nil {
+		progress <- Progress{ID: id, Carried: true}
+	}
+}
+
+// Arrived has nothing to do, since turn looks for letters.
+func (*texter) Arrived(mono.Time, phone.Index) {}
+
+// turn is part of each turn of the loop.
+func (t *texter) turn(now mono.Time) error {
+	for len(t.jobs) > 0 {
+		(<-t.jobs)(now)
+	}
+	if len(t.stored) > 0 {
+		if err := t.finishStoring(now); err != nil {
+			return err
+		}
+	}
+	if letters := t.h.beam.Letters(t.h.index); len(letters) > 0 && t.storing == 0 {
+		t.storing = letters[len(letters)-1].Number
+		go t.store(slices.Clone(letters))
+	}
+	return nil
+}
+
+func (t *texter) finishStoring(now mono.Time) error {
+	err := <-t.stored
+	if err == nil {
+		t.h.beam.Keep(now, t.h.index, t.storing)
+	}
+	t.storing = 0
+	return err
+}
+
+// store leaves what a text says out of the log.
+func (t *texter) store(letters []text.Letter) {
+	var lines bytes.Buffer
+	for _, l := range letters {
+		_ = json.NewEncoder(&lines).Encode(Letter{ // it has nothing that JSON cannot hold
+			t.h.SIM.IMSI.String(), l.Number, string(l.From), string(l.To), time.UnixMilli(l.UnixMs).UTC(), l.Body, l.Label, l.Outcome.String(),
+		})
+	}
+	_, err := t.inbox.Write(lines.Bytes())
+	err = errors.Join(err, t.inbox.Sync())
+	for _, l := range letters {
+		if l.IsReport() {
+			t.h.Log.Printf("text %q to %s: %v", l.Label, l.To, l.Outcome)
+		} else {
+			t.h.Log.Printf("a text has come from %s", l.From)
+		}
+	}
+	t.stored <- err
+	t.h.loop.Socket.Wake()
+}
+
+// close follows the loop's last turn.
+func (t *texter) close() (err error) {
+	if t.storing != 0 {
+		err = t.finishStoring(mono.Now())
+	}
+	memory := t.h.beam.TextMemory(t.h.index)
+	return errors.Join(err, t.listener.Close(), t.inbox.Close(), durable.WriteFile(t.memoryPath(), wire.Append(nil, &memory), 0o600), t.lock.Unlock())
+}

@@ -1,0 +1,187 @@
+// Package smpp lets one application's programs send and receive texts by SMPP 3.4. It is a client of the API, and keeps nothing:
+// it answers a submit_sm once the home has saved the text, and takes a letter from the inbox once its deliver_sm has been answered.
+package smpp
+
+import (
+	"bufio"
+	"context"
+	"crypto/subtle"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/crypto/cryptobyte"
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/operator/api/model"
+)
+
+// API is the part of client.Client that a Server uses.
+type API interface {
+	SendTexts(ctx context.Context, application string, texts []model.Text) ([]string, error)
+	Inbox(ctx context.Context, application, after string, limit int, wait time.Duration) ([]model.Letter, error)
+	TakeLetters(ctx context.Context, application, through string) error
+}
+
+const (
+	maxConnections = 64
+	bindWait       = 10 * time.Second
+	// silenceLimit ends a connection on which not even an enquire_link has come.
+	silenceLimit = 5 * time.Minute
+	writeWait    = 30 * time.Second
+	// guessWait follows a wrong password, and holds up every other bind. A password has only eight characters.
+	guessWait = 250 * time.Millisecond
+)
+
+// Server serves one application. Set its fields before Serve.
+type Server struct {
+	API         API
+	Application string // which is the system_id
+	Password    string
+	Log         *log.Logger
+
+	binding sync.Mutex
+	// reading holds the inbox's cursor while no connection is delivering. One delivers at a time, which keeps the order.
+	reading chan *cursor
+}
+
+// Serve takes connections until ctx ends, and then closes the listener.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	s.reading = make(chan *cursor, 1)
+	s.reading <- &cursor{}
+	listener = netutil.LimitListener(listener, maxConnections)
+	ctx, cancel := context.WithCancel(ctx)
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = listener.Close() }) // Accept then says so
+	for {
+		conn, err := listener.Accept()
+		if ctx.Err() != nil {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		sessions.Go(func() {
+			c := &session{Server: s, conn: conn, submits: make(chan *pdu, batchTexts), answers: make(chan *pdu, window)}
+			s.Log.Printf("%v has gone: %v", conn.RemoteAddr(), c.run(ctx))
+		})
+	}
+}
+
+// session is one connection.
+type session struct {
+	*Server
+	conn    net.Conn
+	writing sync.Mutex
+	submits chan *pdu // to save, in order
+	answers chan *pdu // to deliver_sm
+}
+
+var errUnbound = errors.New("it has unbound")
+
+func (c *session) run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { _ = c.conn.Close() }) // nothing is left to say
+	group.Go(func() error {
+		in, bound := bufio.NewReader(c.conn), uint32(0)
+		for deadline := time.Now().Add(bindWait); ; {
+			if bound != 0 {
+				deadline = time.Now().Add(silenceLimit)
+			}
+			_ = c.conn.SetReadDeadline(deadline) // the read fails too
+			p, err := readPDU(in)
+			if err != nil {
+				return err
+			}
+			switch {
+			case bound == 0 && isBind(p.command):
+				bound, err = p.command, c.bind(p)
+				if err == nil {
+					group.Go(func() error { return c.save(ctx) })
+				}
+				if err == nil && bound != bindTransmitter {
+					group.Go(func() error { return c.deliver(ctx) })
+				}
+			case bound != 0 && (p.command == unbind || p.command == submitSM && bound != bindReceiver):
+				err = pass(ctx, c.submits, p)
+			default:
+				err = c.answerOther(p)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	})
+	if err := group.Wait(); !errors.Is(err, io.EOF) {
+		return err
+	}
+	return errors.New("it has closed the connection")
+}
+
+func isBind(command uint32) bool {
+	return command == bindReceiver || command == bindTransmitter || command == bindTransceiver
+}
+
+func pass(ctx context.Context, to chan<- *pdu, p *pdu) error {
+	select {
+	case to <- p:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (c *session) answerOther(p *pdu) error {
+	switch {
+	case p.command == deliverSM|answerBit || p.command == genericNack:
+		select {
+		case c.answers <- p:
+		default: // more than a window of them answer nothing
+		}
+		return nil
+	case p.command&answerBit != 0:
+		return nil
+	case p.command == enquireLink:
+		return c.write(p.answer(statusOK, nil))
+	case isBind(p.command):
+		return c.write(p.answer(alreadyBound, nil))
+	case p.command == submitSM || p.command == unbind:
+		return c.write(p.answer(wrongBind, nil))
+	}
+	return c.write(&pdu{genericNack, badCommand, p.sequence, nil})
+}
+
+func (c *session) bind(p *pdu) error {
+	var name, password string
+	body := cryptobyte.String(p.body)
+	c.binding.Lock()
+	right := readString(&body, &name) && readString(&body, &password) && name == c.Application && subtle.ConstantTimeCompare([]byte(password), []byte(c.Password)) == 1
+	if !right {
+		time.Sleep(guessWait)
+	}
+	c.binding.Unlock()
+	if !right {
+		return errors.Join(fmt.Errorf("its system_id %.20q or its password is wrong", name), c.write(p.answer(bindFailed, nil)))
+	}
+	c.Log.Printf("%v has bound", c.conn.RemoteAddr())
+	return c.write(p.answer(statusOK, option{tagVersion, []byte{0x34}}.append(appendString(nil, "baton"))))
+}
+
+func (c *session) write(pdus ...*pdu) error {
+	var b []byte
+	for _, p := range pdus {
+		b = p.append(b)
+	}
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	_ = c.conn.SetWriteDeadline(time.Now().Add(writeWait)) // the write fails too
+	_, err := c.conn.Write(b)
+	return err
+}
