@@ -210,8 +210,8 @@ func billingShowCommand(dir *string) *cobra.Command {
 			var records, up, down uint64
 			units := map[session.UsageKind]uint64{}
 			// Every home is read: a deleted subscriber has none, and may still have records.
-			for _, ground := range c.Topology().Realms {
-				err := charging.Peek(cmd.Context(), c, c.Topology().HomeShard(ground, imsi), func(page admin.LedgerPage) error {
+			for _, home := range c.Topology().HomesEver(imsi) {
+				err := charging.Peek(cmd.Context(), c, home, func(page admin.LedgerPage) error {
 					for i := range page.Records {
 						if u := &page.Records[i].Usage; u.IMSI == imsi {
 							records, up, down = records+1, up+u.UplinkBytes, down+u.DownlinkBytes

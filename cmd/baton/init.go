@@ -47,7 +47,7 @@ func initCommand() *cobra.Command {
 	flags.StringVar(&l.MNC, "mnc", l.MNC, "mobile network code, of 2 or 3 digits")
 	flags.IntVar(&l.Grounds, "ground", l.Grounds, "ground cores")
 	flags.IntVar(&l.Planes, "planes", l.Planes, "planes")
-	flags.IntVar(&l.GroundShards, "shards", l.GroundShards, "shards of each ground core; those added later anchor calls, and hold no subscribers")
+	flags.IntVar(&l.GroundShards, "shards", l.GroundShards, "shards of each ground core")
 	flags.IntVar(&l.Replicas, "replicas", l.Replicas, "nodes of each shard; fixed once it runs")
 	flags.DurationVar(&l.Lease, "lease", l.Lease, "how long a cut-off core keeps serving")
 	flags.Uint16Var(&l.FirstPort, "port", l.FirstPort, "the first node's port, UDP and TCP; the others follow")

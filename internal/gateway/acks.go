@@ -70,7 +70,7 @@ func (g *Gateway) acknowledge(p *phone) {
 // No later Ack will stand in for one that was lost, or that died with the replica which kept it. The repeats come ever more slowly.
 func (g *Gateway) acknowledgeAgain(p *phone) {
 	t := p.owed.last
-	if t == nil || t.Taken == 0 || t.roseAt < g.counts.byShard[t.session.Home()].unloggedSince() {
+	if t == nil || t.Taken == 0 || t.roseAt < g.counts.homeOf(t).unloggedSince() {
 		return
 	}
 	if g.links.Now.Sub(p.owed.sentAt) >= max(2*batchEvery, p.owed.sentAt.Sub(p.owed.since)/2) {

@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
@@ -30,6 +31,7 @@ type messenger interface {
 type counts struct {
 	messenger messenger
 	tellsAges bool // the federation is at a level that has peer.LateReceipts
+	issuers   federation.Issuers
 	slate     slate
 	homes     []*homeCounts // in order of first use
 	byShard   map[session.ShardID]*homeCounts
@@ -66,9 +68,11 @@ func (c *counts) add(now mono.Time, t *tally) {
 	if t.waiting {
 		return
 	}
-	h := c.home(t.session.Home())
+	h := c.homeOf(t)
 	t.waiting, t.roseAt, h.waiting = true, now, append(h.waiting, t)
 }
+
+func (c *counts) homeOf(t *tally) *homeCounts { return c.home(c.issuers.Of(t.session)) }
 
 func (c *counts) home(shard session.ShardID) *homeCounts {
 	h := c.byShard[shard]
@@ -148,7 +152,7 @@ func (h *homeCounts) cut(now mono.Time, batch *peer.Receipts) {
 	for i := range batch.Uplinks {
 		t := h.waiting[i]
 		t.waiting, h.takenAt[i] = false, t.lastAt
-		batch.Uplinks[i] = peer.Uplink{Serial: t.session.Serial(), Credit: t.Credit, Epoch: t.epoch, Bytes: t.Taken, Before: batch.Latest.Life() - t.By.Life()}
+		batch.Uplinks[i] = peer.Uplink{Serial: peer.SerialAt(h.shard, t.session), Credit: t.Credit, Epoch: t.epoch, Bytes: t.Taken, Before: batch.Latest.Life() - t.By.Life()}
 	}
 	h.sent, h.waiting, h.roseAt = h.waiting[:len(batch.Uplinks)], h.waiting[len(batch.Uplinks):], h.waiting[0].roseAt
 	h.inFlight, h.number, h.repeats, h.repeatAt = batch, batch.Number, 0, now

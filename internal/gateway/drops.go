@@ -41,7 +41,7 @@ func (g *Gateway) reportDrops(now mono.Time) {
 	}
 	byHome := map[session.ShardID][]event.Sighting{}
 	for _, d := range drops {
-		byHome[d.session.Home()] = append(byHome[d.session.Home()], event.Sighting{
+		byHome[t.Issuer(d.session)] = append(byHome[t.Issuer(d.session)], event.Sighting{
 			Session: d.session, Ago: now.Sub(d.from),
 			Event: event.Event{Kind: event.Silence, Symptom: d.symptom, LengthMs: event.Milliseconds(d.length), Lasting: d.lasting, Serial: uint32(d.from) | 1},
 		})

@@ -83,7 +83,7 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
 	}
 	random := rand.New(session.NewRandom(cfg.Rand))
 	g.counts = newCounts(random.Uint64(), g.mesh)
-	g.counts.tellsAges = cfg.Topology.AtLevel(level.V4)
+	g.counts.tellsAges, g.counts.issuers = cfg.Topology.AtLevel(level.V4), cfg.Topology.Issuers()
 	g.phones = newPhones(cfg.Credentials.Node, random)
 	g.links = leg.Links{Self: cfg.Credentials.Node, Topology: cfg.Topology, Mesh: g.mesh}
 	g.keepPeers()
@@ -102,7 +102,7 @@ func newGateway(deliver Deliver) *Gateway {
 // SetTopology takes a federation whose nodes have changed.
 func (g *Gateway) SetTopology(t *federation.Topology) {
 	g.links.Topology = t
-	g.counts.tellsAges = t.AtLevel(level.V4)
+	g.counts.tellsAges, g.counts.issuers = t.AtLevel(level.V4), t.Issuers()
 	g.mesh.SetTopology(t)
 	g.keepPeers()
 }

@@ -39,7 +39,7 @@ func (g *Gateway) KeepCountsIn(now mono.Time, m Memory) (left int) {
 	*s = slate{memory: m, bytes: m.Bytes()}
 	for n := s.slots(); n > 0; n-- {
 		t := s.read(n, g.links.Self)
-		if t.Taken == 0 || !g.links.Topology.IsHome(t.session.Home()) {
+		if t.Taken == 0 || !g.links.Topology.IsHome(g.links.Topology.Issuer(t.session)) {
 			s.erase(&t)
 			continue
 		}

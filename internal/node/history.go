@@ -3,12 +3,13 @@ package node
 import (
 	"baton/internal/control/shard"
 	"baton/internal/history/eventstore"
+	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
 )
 
 // openHistory returns nil if the node keeps no subscribers' histories.
 func (n *Node) openHistory(o *Options) shard.History {
-	if o.HistoryBytes == 0 || !o.Topology.IsHome(n.self.Shard()) {
+	if o.HistoryBytes == 0 || !o.Topology.Is(n.self.Core(), federation.Ground) {
 		return nil
 	}
 	n.history = eventstore.Open(eventstore.Config{

@@ -239,7 +239,7 @@ func (a *air) reaches(anchor session.ShardID) bool {
 func (b *Beam) able(p *phone, a *air) bool {
 	anchor := b.cfg.Topology.AnchorOf(p.address)
 	return a.says(func(m *radio.Beacon) bool {
-		return !m.HasLostAnchor(anchor) && !m.HasLostHome(p.id.Home())
+		return !m.HasLostAnchor(anchor) && !m.HasLostHome(b.cfg.Topology.Issuer(p.id))
 	})
 }
 

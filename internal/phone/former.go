@@ -25,12 +25,16 @@ func (b *Beam) beginSession(p *phone, first session.Epoch) {
 	if p.lastRecord == 0 {
 		p.lastRecord = session.RecordID(first) << 32
 	}
-	if p.recordsHome != p.id.Home() { // a record that has been sent may be saved there, and would be billed by both homes
-		p.unsaved, p.sent, p.recordsHome = p.unsaved[p.sent:], 0, p.id.Home()
+	strange := func(prefix session.ShardID) bool {
+		return prefix != p.id.Home() && !b.cfg.Topology.Rehomed(p.sim.IMSI, prefix, p.id.Home())
 	}
+	if strange(p.recordsHome) { // a record that has been sent may be saved there, and would be billed by both homes
+		p.unsaved, p.sent = p.unsaved[p.sent:], 0
+	}
+	p.recordsHome = p.id.Home()
 	left := formerHome{late: late{session: p.late.session, key: p.late.key}}
 	p.counts = slices.DeleteFunc(p.counts, func(n *count) bool {
-		foreign := n.Kind != session.Receipt && n.Session.Home() != p.id.Home()
+		foreign := n.Kind != session.Receipt && strange(n.Session.Home())
 		if foreign {
 			left.counts = append(left.counts, n.Count)
 		}

@@ -36,3 +36,6 @@ func (q *Left) Look() { q.looks-- }
 
 // Change pays for a row that is changed.
 func (q *Left) Change() { q.looks -= looksPerRow }
+
+// Part returns one part in so many of a command's quota, and at least a row.
+func Part(oneIn int) Left { return Left{max(Looks()/oneIn, looksPerRow)} }

@@ -70,16 +70,25 @@ func (l *Leader) probeAnchors(now mono.Time) {
 	for _, share := range l.state.addresses.shares {
 		anchor := share.anchor
 		c := l.anchorClock(anchor)
-		if anchor == l.state.self || now.Sub(max(c.heardAt, c.probedAt)) < probeEvery {
+		if anchor == l.state.self {
 			continue
 		}
-		c.probedAt = now
-		l.post.ToLeader(anchor, &stream.Batch{Lane: stream.Feed})
-		if !c.silent && now.Sub(c.heardAt) >= silentAfter {
+		l.probe(now, anchor)
+		if !c.silent && c.probedAt.Sub(c.heardAt) >= silentAfter {
 			c.silent = true
 			l.post.Propose(&SetSilent{anchor, true}, true)
 		}
 	}
+}
+
+// probe asks a shard for an acknowledgement if it has been quiet.
+func (l *Leader) probe(now mono.Time, shard session.ShardID) {
+	c := l.anchorClock(shard)
+	if now.Sub(max(c.heardAt, c.probedAt)) < probeEvery {
+		return
+	}
+	c.probedAt = now
+	l.post.ToLeader(shard, &stream.Batch{Lane: stream.Feed})
 }
 
 // Reclaim takes a session from an owner whose lease has ended, although no phone has asked for it.
@@ -88,7 +97,7 @@ type Reclaim struct{ session.Ref }
 // Reclaim applies the command. The session is parked, and so ends unless its phone resumes it.
 func (s *State) Reclaim(r *Reclaim, unixMs int64) {
 	l := s.sessions.Get(r.ID)
-	if l == nil || l.epoch != r.Epoch || l.owner == 0 || !s.holder(l.owner).expired {
+	if l == nil || l.epoch != r.Epoch || l.owner == 0 || !s.holder(l.owner).servesNothing() {
 		return
 	}
 	l.waiter = nil // a phone that still waited would have been served when it last asked

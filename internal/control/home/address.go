@@ -108,7 +108,11 @@ func (s *State) WarnOfFullAnchors(st *admin.NodeStatus, t *federation.Topology) 
 }
 
 // retire frees an address once its anchor has applied everything fed to it so far. Serving cores may be awaited too.
-func (s *State) retire(a session.Address) {
+// No later session than lastUser has had it.
+func (s *State) retire(a session.Address, lastUser session.ID) {
+	if s.poolOf(a) == nil {
+		s.rehoming.loans.lastUsers[a] = lastUser
+	}
 	h := s.holder(s.anchorOf(a))
 	h.closing = append(h.closing, closing{s.streams.To(feedKey(h.shard)).End(), a})
 	left := s.quota()
@@ -131,7 +135,7 @@ func (s *State) dropped(h *holder) stream.Position {
 
 // stopped returns up to where in its feed a core serves nothing that it was told to drop. One whose lease has ended applies it all before it serves again.
 func (s *State) stopped(h *holder) stream.Position {
-	if h.expired {
+	if h.servesNothing() {
 		return s.streams.End(feedKey(h.shard))
 	}
 	return s.dropped(h)

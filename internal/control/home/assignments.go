@@ -39,7 +39,11 @@ func (s *State) register(kind assignment.Kind, l *live, at session.CoreID) {
 	case kind == assignment.Released && !a.whole && l.row >= a.listed:
 		s.register(assignment.Held, l, at)
 	}
-	a.Add(&assignment.Record{
+	s.registerAt(kind, l, at, unixMs)
+}
+
+func (s *State) registerAt(kind assignment.Kind, l *live, at session.CoreID, unixMs int64) {
+	s.assignments.Add(&assignment.Record{
 		Kind: kind, Address: l.address, IMSI: s.subscribers.at(l.row).imsi, Session: l.id, UnixMs: unixMs, Core: at, Cell: l.whereabouts.Cell,
 	}, s.minute)
 }

@@ -40,7 +40,7 @@ type awaited struct {
 // await holds an address until a shard has applied everything fed to it so far, which withdraws a grant unless that is zero.
 func (s *State) await(shard session.ShardID, a session.Address, grant session.Epoch) {
 	h := s.holder(shard)
-	if !s.books.upgraded || h.expired {
+	if !s.books.upgraded || h.servesNothing() {
 		return
 	}
 	d := drop{closing{s.streams.End(feedKey(shard)), a}, grant}
@@ -86,7 +86,7 @@ func (s *State) stopAwaiting(h *holder, upTo stream.Position, left *quota.Left) 
 		}
 		delete(s.awaited, d.address)
 		if w.retired {
-			s.poolOf(d.address).free(d.address)
+			s.free(d.address)
 		}
 	}
 }
@@ -98,7 +98,7 @@ func (s *State) freeUnlessAwaited(a session.Address) {
 		s.awaited[a] = w
 		return
 	}
-	s.poolOf(a).free(a)
+	s.free(a)
 }
 
 // codeAwaited follows the holders in a snapshot.

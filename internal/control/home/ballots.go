@@ -84,6 +84,9 @@ func (s *State) hasClaims(p *admin.Part) bool {
 	for i := range p.Put.Subscribers {
 		in := &p.Put.Subscribers[i]
 		_, sub := s.find(in.IMSI)
+		if sub == nil && s.HasRehomed() && !s.mayCreate(in) { // it will be left out
+			continue
+		}
 		if sub == nil && !in.KeepKeys && !s.desk.claims.holds(p.Ballot, admin.ClaimedIMSI(in.IMSI)) ||
 			sub.lacks(in.MSISDN) && !s.desk.claims.holds(p.Ballot, admin.ClaimedNumber(in.MSISDN)) {
 			return false

@@ -135,10 +135,11 @@ func (b *Bookkeeper) tendBarrier(now mono.Time, t *federation.Topology) {
 	unsent := slices.DeleteFunc(slices.Clone(w.cores), func(core session.ShardID) bool {
 		return st.holderOf[core] != nil && st.holderOf[core].crossing.sent == bs.raised
 	})
+	heard := slices.DeleteFunc(slices.Clone(t.GatewaysInService()), func(g session.NodeID) bool { return !st.books.tabs.HasHeard(g) })
 	switch {
 	case len(unsent) > 0: // they have joined since
 		b.post.Propose(&RaiseBarrier{unsent}, false)
-	case len(w.cores)+len(w.gateways) == 0:
+	case len(w.cores)+len(w.gateways) == 0 && b.forwardedSince(w.seenAt, st.rehoming.forwarders, partiesOf(coresOf(t), heard...)):
 		b.post.Propose(&PassBarrier{bs.raised}, false)
 	}
 }

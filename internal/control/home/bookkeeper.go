@@ -10,6 +10,8 @@ import (
 
 // Bookkeeper is what a home shard's leader keeps for one term, to put the passing of time in the log.
 type Bookkeeper struct {
+	Term uint64
+
 	state     *State
 	post      peer.Post
 	beatAt    mono.Time
@@ -18,12 +20,16 @@ type Bookkeeper struct {
 	barrier   barrierWatch
 	inquiries map[session.ShardID]inquiry
 	gateways  map[session.NodeID]gatewayInquiry
+	vouchers  map[session.ShardID]*vouchers
 	upgrading bool // it has proposed an Upgrade
 }
 
 // NewBookkeeper begins a term.
 func NewBookkeeper(s *State, post peer.Post) *Bookkeeper {
-	return &Bookkeeper{state: s, post: post, inquiries: map[session.ShardID]inquiry{}, gateways: map[session.NodeID]gatewayInquiry{}}
+	return &Bookkeeper{
+		state: s, post: post, vouchers: map[session.ShardID]*vouchers{},
+		inquiries: map[session.ShardID]inquiry{}, gateways: map[session.NodeID]gatewayInquiry{},
+	}
 }
 
 // Tick proposes what is due.
@@ -42,6 +48,7 @@ func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
 	b.askGatewaysAgain(t)
 	b.tendRound(now, t)
 	b.tendBarrier(now, t)
+	b.askToVouch(now)
 	owners, _ := b.state.AwaitedOwners()
 	for _, owner := range owners {
 		if t.Gone(owner) {

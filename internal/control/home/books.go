@@ -1,6 +1,7 @@
 package home
 
 import (
+	"cmp"
 	"slices"
 
 	"baton/internal/base/chunk"
@@ -96,8 +97,8 @@ func (s *State) SetArchivePages(pages []*chunk.Chunk) ([]*chunk.Chunk, error) {
 	return s.books.tabs.SetPages(pages)
 }
 
-// Unreadable says why the archive could not be read, if so. The replica must then halt.
-func (s *State) Unreadable() error { return s.books.tabs.Unreadable() }
+// Unreadable says why the archive or another home's message could not be read, if so. The replica must then halt.
+func (s *State) Unreadable() error { return cmp.Or(s.books.tabs.Unreadable(), s.rehoming.unreadable) }
 
 func (s *State) endedTabsKept() int { return leastEndedTabs + endedTabsEach*s.subscribers.rows }
 
@@ -124,24 +125,27 @@ func (s *State) CodeBooks(c *wire.Codec) {
 	}
 	for row := range Row(s.subscribers.rows) {
 		c.MakeRoom()
-		sub := s.subscribers.at(row)
-		c.Bool(&sub.inSession)
-		wire.Int(c, &sub.own)
-		wire.Int(c, &sub.reported)
-		wire.Int(c, &sub.earlier)
-		s.codeDoubts(c, row)
+		s.subscribers.at(row).codeSpend(c)
+		if c.Reading() {
+			s.listSlowed(row)
+		}
 	}
 }
 
+// codeSpend codes what code leaves out.
+func (sub *subscriber) codeSpend(c *wire.Codec) {
+	c.Bool(&sub.inSession)
+	wire.Int(c, &sub.own)
+	wire.Int(c, &sub.reported)
+	wire.Int(c, &sub.earlier)
+	sub.codeDoubts(c)
+}
+
 // codeDoubts codes what suggests that a subscriber's cores or its phone may be lying.
-func (s *State) codeDoubts(c *wire.Codec, row Row) {
-	sub := s.subscribers.at(row)
+func (sub *subscriber) codeDoubts(c *wire.Codec) {
 	if wire.Int(c, &sub.arrears); c.Since(2) {
 		codeSigned(c, &sub.denied)
 		c.Bool(&sub.slowed)
-	}
-	if c.Reading() {
-		s.listSlowed(row)
 	}
 }
 

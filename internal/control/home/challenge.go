@@ -45,7 +45,7 @@ func (s *State) Issue(i *Issue) (id session.ID, sqn uint64) {
 		return 0, 0
 	}
 	s.serial++
-	return session.NewID(s.self, s.serial), sqn
+	return session.NewID(s.rehoming.prefix, s.serial), sqn
 }
 
 func (sub *subscriber) nextSQN(floor uint64) uint64 {
@@ -269,7 +269,7 @@ func (l *Leader) Attach(now mono.Time, a *Attach) {
 		return
 	}
 	last := l.challenges.toPhone[asker{row, a.Edge}]
-	if last == nil || last.keys != sub.keyDigest() {
+	if last == nil || last.keys != sub.keyDigest() || last.sqn != 0 && last.Session.Home() != l.state.rehoming.prefix {
 		last = &challenge{}
 	}
 	var refused uint64
@@ -304,6 +304,7 @@ func (l *Leader) Issued(i *Issue, id session.ID, sqn uint64) {
 	delete(l.challenges.unlogged, attempt{i.Row, i.Transaction})
 	switch {
 	case c == nil:
+	case sub.gone: // the phone asks again, and is redirected
 	case sub.deleted: // since it was identified; its keys are gone
 		l.phones.Refuse(&c.caller, session.CauseUnknownSubscriber)
 	case id == 0:
@@ -330,6 +331,8 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 	}
 	sub := l.state.subscribers.at(c.row)
 	switch {
+	case sub.gone, id.Home() != l.state.rehoming.prefix && id != sub.latest:
+		return session.CauseChallengeExpired
 	case c.caller.StandIn && l.state.vetStandIn(sub, id) != session.CauseNone:
 		return l.state.vetStandIn(sub, id)
 	case !c.caller.StandIn && !session.Same(resStar, c.xres):

@@ -152,7 +152,7 @@ func (s *State) begin(k *Claim, old *live, unixMs int64) {
 	switch {
 	case address == 0:
 		address = s.allocateFor(sub, k)
-	case s.isAwaited(address), (old == nil || old.address != address) && !s.ended.allows(k.ID, address): // it is fixed
+	case s.isAwaited(address), (old == nil || old.address != address) && !s.maySucceed(k.ID, address): // it is fixed
 		address = 0
 	}
 	if address == 0 { // the phone must ask again
@@ -177,7 +177,7 @@ func (s *State) allocateFor(sub *subscriber, k *Claim) session.Address {
 		return 0
 	}
 	address := p.allocate()
-	if !s.ended.allows(k.ID, address) {
+	if !s.maySucceed(k.ID, address) {
 		p.free(address)
 		return 0
 	}
@@ -190,7 +190,7 @@ func (s *State) addressInHand(sub *subscriber, old *live, at session.ShardID) se
 		return sub.fixed
 	}
 	anchor := s.anchorOf(old.address)
-	if s.isAwaited(old.address) || !sub.mayAnchorAt(anchor) || s.silent[anchor] && s.poolAmong(sub, at, false) != nil {
+	if s.poolOf(old.address) == nil || s.isAwaited(old.address) || !sub.mayAnchorAt(anchor) || s.silent[anchor] && s.poolAmong(sub, at, false) != nil {
 		return 0
 	}
 	return old.address

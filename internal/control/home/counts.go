@@ -35,6 +35,7 @@ func (s *State) Counts(from session.ShardID, c *peer.Counts) { s.countsOf(from, 
 
 func (s *State) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
 	s.books.open = true
+	c = s.forwardCounts(from, c, unixMs)
 	by := billing.Source{Tenure: billing.Tenure{Shard: from, Epoch: c.Epoch}, UnixMs: s.date(unixMs)}
 	row, warranted := s.warrantedFor(from, c)
 	if warranted {
@@ -83,10 +84,11 @@ func (s *State) Receipts(m *peer.Receipts) { s.LateReceipts(&peer.LateReceipts{R
 // LateReceipts applies counts that may have ages.
 func (s *State) LateReceipts(m *peer.LateReceipts) {
 	ages := m.AgesS
+	s.forwardReceipts(m)
 	s.books.tabs.Hear(m.Latest, m.Number, s.minute)
 	for part := range slices.Chunk(m.Uplinks, table.BatchSize) {
 		for _, u := range part {
-			s.books.tabs.Want(session.NewID(s.self, u.Serial))
+			s.books.tabs.Want(u.Session(s.self))
 		}
 		s.prefetchTabs()
 		for _, u := range part {
@@ -127,6 +129,11 @@ func (s *State) warrantedFor(from session.ShardID, c *peer.Counts) (Row, bool) {
 // warranted reports whether the home gave a shard the subscriber to serve under that epoch.
 func (s *State) warranted(from session.ShardID, r session.Ref, imsi session.IMSI, w session.Warrant) (Row, bool) {
 	row, known := s.subscribers.rowOf(imsi)
+	if known && s.HasRehomed() { // an IMSI may then have a row for each realm
+		if t := s.tab(r.ID); t != nil && s.subscribers.at(Row(t.Row)).imsi == imsi {
+			row = Row(t.Row)
+		}
+	}
 	return row, known && w == session.NewWarrant(&s.key, r.ID, imsi, r.Epoch, from)
 }
 
@@ -149,8 +156,9 @@ func (s *State) tab(id session.ID) *billing.Tab {
 
 // tabOfUplink returns the tab that a gateway's count is for, or nil.
 func (s *State) tabOfUplink(u peer.Uplink) *billing.Tab {
-	t := s.tab(session.NewID(s.self, u.Serial))
+	t := s.tab(u.Session(s.self))
 	switch {
+	case t == nil && s.Elsewhere(u.Session(s.self)) != 0:
 	case t == nil:
 		s.books.refused++
 	case u.Epoch > t.Tenure.Epoch:

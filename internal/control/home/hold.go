@@ -271,18 +271,23 @@ func (hs *holds) code(c *wire.Codec) {
 		if c.MakeRoom(); !c.Reading() {
 			h = hs.list[i]
 		}
-		wire.Int(c, &h.number)
-		wire.Int(c, &h.row)
-		wire.Int(c, &h.session)
-		wire.Int(c, &h.credit)
-		wire.Int(c, &h.billed)
-		wire.Int(c, &h.spend)
-		wire.Int(c, &h.guess)
-		wire.Int(c, &h.ending)
-		wire.List(c, &h.silent, (*reckoning).code)
-		wire.Int(c, &h.minute)
-		if wire.Int(c, &h.beats); c.Reading() {
+		h.code(c)
+		if c.Reading() {
 			hs.add(h)
 		}
 	}
+}
+
+func (h *hold) code(c *wire.Codec) {
+	wire.Int(c, &h.number)
+	wire.Int(c, &h.row)
+	wire.Int(c, &h.session)
+	wire.Int(c, &h.credit)
+	wire.Int(c, &h.billed)
+	wire.Int(c, &h.spend)
+	wire.Int(c, &h.guess)
+	wire.Int(c, &h.ending)
+	wire.List(c, &h.silent, (*reckoning).code)
+	wire.Int(c, &h.minute)
+	wire.Int(c, &h.beats)
 }

@@ -87,15 +87,24 @@ func (b *Bookkeeper) GatewayReckoned(from session.NodeID, m *peer.Reckoned) {
 // HasLastOf reports whether the home has had all that others held of a receipt some time ago, and asks them if it has not.
 // A gateway node's is at the sender's anchor, or on the slate that its next process has found. A phone's may be at any core.
 func (b *Bookkeeper) HasLastOf(now mono.Time, t *federation.Topology, receipt session.Count, ago time.Duration) bool {
-	since := now.Add(-max(ago, 0))
+	since, issuer := now.Add(-max(ago, 0)), []session.ShardID{receipt.Session.Home()}
+	if !b.state.Holds(receipt.Session) {
+		issuer = nil
+	}
 	if receipt.Kind == session.Receipt {
-		return b.reckonedSince(now, since, coresOf(t))
+		forwarded := b.forwardedSince(since, issuer, partiesOf(coresOf(t)))
+		return b.reckonedSince(now, since, coresOf(t)) && forwarded
 	}
 	l := b.state.sessions.Get(receipt.Session)
 	if l == nil {
 		return true
 	}
-	gateway := frame.Incarnation(receipt.Receiver).Gateway()
-	handedIn := !slices.Contains(t.GatewaysInService(), gateway) || b.gatewayReckonedSince(now, since.Add(-session.GatewayCountTakes), gateway)
-	return b.reckonedSince(now, since, []session.ShardID{t.AnchorOf(l.address)}) && handedIn
+	handedIn, anchor := true, []session.ShardID{t.AnchorOf(l.address)}
+	if gateway := frame.Incarnation(receipt.Receiver).Gateway(); slices.Contains(t.GatewaysInService(), gateway) {
+		earlier := since.Add(-session.GatewayCountTakes)
+		forwarded := b.forwardedSince(earlier, issuer, partiesOf(nil, gateway))
+		handedIn = b.gatewayReckonedSince(now, earlier, gateway) && forwarded
+	}
+	forwarded := b.forwardedSince(since, issuer, partiesOf(anchor))
+	return b.reckonedSince(now, since, anchor) && forwarded && handedIn
 }

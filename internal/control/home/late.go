@@ -39,7 +39,7 @@ func (s *State) LateReport(id session.ID, report uint32, counts []session.Count)
 	for _, n := range counts {
 		t := s.tab(n.Session)
 		switch {
-		case n.Kind == session.Receipt && n.Session.Home() != s.self:
+		case n.Kind == session.Receipt && s.isForeign(n.Session):
 			foreign = append(foreign, n)
 		case n.Kind == session.Receipt && t != nil:
 			s.merge(t, n, billing.Source{UnixMs: phone.UnixMs})
@@ -52,10 +52,15 @@ func (s *State) LateReport(id session.ID, report uint32, counts []session.Count)
 	return foreign
 }
 
+// isForeign reports whether another home may have a session.
+func (s *State) isForeign(id session.ID) bool {
+	return !s.Holds(id) && s.Issuer(id) != s.self || s.Elsewhere(id) != 0
+}
+
 // MayLack reports whether some counts may add to a bill. Of a receipt for another home it cannot tell.
 func (s *State) MayLack(counts []session.Count) bool {
 	return slices.ContainsFunc(counts, func(n session.Count) bool {
-		if n.Session.Home() != s.self {
+		if s.isForeign(n.Session) {
 			return n.Kind == session.Receipt
 		}
 		t := s.books.tabs.Peek(n.Session)

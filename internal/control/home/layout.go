@@ -7,13 +7,12 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
 // addresses is the blocks that this home allocates, in the three orders that it needs them in.
 type addresses struct {
-	logged    []*pool // as the layout lists them
+	logged    []*pool // in the order in which it got them
 	byAddress []*pool // those that are not empty
 	shares    []anchorShare
 }
@@ -43,10 +42,11 @@ func (a *anchorShare) withRoom() *pool {
 	return nil
 }
 
-func (as *addresses) add(blocks []federation.Allotment) {
-	for _, block := range blocks {
-		p := &pool{Allotment: block}
-		as.logged = append(as.logged, p)
+// set replaces the pools.
+func (as *addresses) set(pools []*pool) {
+	*as = addresses{logged: pools}
+	counted := map[int]bool{} // ranges
+	for _, p := range pools {
 		if p.Size > 0 {
 			as.byAddress = append(as.byAddress, p)
 		}
@@ -57,33 +57,55 @@ func (as *addresses) add(blocks []federation.Allotment) {
 		share := &as.shares[i]
 		share.pools = append(share.pools, p)
 		share.size += int(p.Size)
-		share.anchored += int(p.RangeSize)
+		if !counted[p.Range] {
+			share.anchored += int(p.RangeSize)
+		}
+		counted[p.Range] = true
 	}
 	slices.SortFunc(as.byAddress, func(a, b *pool) int { return cmp.Compare(a.First, b.First) })
 }
 
-// SetLayout applies a later layout. It reports false, and changes nothing, if that lacks a block which this home has.
+// SetLayout applies a later layout. The home's blocks of new ranges are its own at once. Those that another has had come by cession.go.
+// It reports false, and changes nothing, if the layout gives a block of this home's to nobody.
 func (s *State) SetLayout(l federation.HomeLayout) bool {
-	had := len(s.layout.Blocks)
-	if len(l.Blocks) < had || !slices.Equal(l.Blocks[:had], s.layout.Blocks) {
+	old, pools := s.layout, s.addresses.logged
+	keeps := len(l.Blocks) >= len(old.Blocks) && slices.Equal(l.Blocks[:len(old.Blocks)], old.Blocks)
+	if len(l.Homes) == 0 || len(l.Issuers) == 0 && !keeps {
 		return false
 	}
-	s.layout = l
-	s.addresses.add(l.Blocks[had:])
+	if old.Version == 0 && (l.Version == 0 || l.Finished > 0) { // the shard is new, and so is all that it has
+		old, pools = federation.HomeLayout{Homes: l.Homes}, nil
+	}
+	ranges := 0
+	for _, a := range slices.Concat(old.Blocks, old.Foreign) {
+		ranges = max(ranges, a.Range+1)
+	}
+	for _, a := range l.Blocks {
+		if a.Range >= ranges {
+			pools = append(pools, &pool{Allotment: a})
+		}
+	}
+	r := &s.rehoming
+	if l.Finished != old.Finished {
+		r.finished, r.giving = nil, giving{}
+	}
+	s.layout, r.prefix = l, max(r.prefix, l.Prefix)
+	s.addresses.set(pools)
+	s.cede()
+	s.briefNewHomes(old.Homes)
 	return true
 }
 
 // codeLayout writes or reads the layout, and the state of its blocks. Below level 4 the layout is the founding one.
 func (s *State) codeLayout(c *wire.Codec) {
 	if c.Since(4) {
-		var l federation.HomeLayout
-		if !c.Reading() {
-			l = s.layout
-		}
-		l.Code(c)
-		if c.Reading() && !s.SetLayout(l) {
-			c.Fail()
-		}
+		pools := s.addresses.logged
+		s.layout.Code(c)
+		wire.List(c, &pools, func(p **pool, c *wire.Codec) {
+			*p = cmp.Or(*p, &pool{})
+			(*p).Allotment.Code(c)
+		})
+		s.addresses.set(pools)
 	}
 	for _, p := range s.addresses.logged {
 		p.code(c)
@@ -100,15 +122,28 @@ func (s *State) poolOf(a session.Address) *pool {
 	return pools[after-1]
 }
 
-// anchorOf returns the anchor of an address, or zero if this shard does not allocate it.
+// foreignBlockOf returns the block of an address that the layout gives another home, or nil.
+func (s *State) foreignBlockOf(a session.Address) *federation.Allotment {
+	blocks := s.layout.Foreign
+	after := sort.Search(len(blocks), func(i int) bool { return blocks[i].First > a })
+	if after == 0 || !blocks[after-1].Contains(a) {
+		return nil
+	}
+	return &blocks[after-1]
+}
+
+// anchorOf returns the anchor of an address, or zero if this shard can have no session on it.
 func (s *State) anchorOf(a session.Address) session.ShardID {
 	if p := s.poolOf(a); p != nil {
 		return p.Anchor
 	}
+	if block := s.foreignBlockOf(a); block != nil {
+		return block.Anchor
+	}
+	for _, block := range s.layout.Blocks { // its pool is on its way here
+		if block.Contains(a) {
+			return block.Anchor
+		}
+	}
 	return 0
-}
-
-// holdsSlotOf reports whether a subscriber may be created here. No attach or request would find one that was at another shard.
-func (s *State) holdsSlotOf(imsi session.IMSI) bool {
-	return !s.AtLevel(level.V4) || len(s.layout.Slots) > 0 && s.layout.Slots.Home(imsi) == s.self
 }

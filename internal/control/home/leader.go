@@ -7,6 +7,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
 )
 
 // Leader is what a home shard's leader keeps for one term.
@@ -26,6 +27,7 @@ type Leader struct {
 	elapsedAt  mono.Time
 	reclaimRow Row
 	shutOutRow Row
+	giver      giver
 }
 
 // NewLeader begins a term. random must be unpredictable.
@@ -36,6 +38,7 @@ func NewLeader(now mono.Time, term uint64, s *State, post peer.Post, phones Phon
 		lengths:    newLeaseLengths(now, s),
 		anchors:    map[session.ShardID]*anchorClock{},
 		challenges: newChallenges(),
+		giver:      giver{acked: map[session.ShardID]stream.Position{}},
 		elapsedAt:  now,
 	}
 }

@@ -101,6 +101,7 @@ type leaseClock struct {
 
 // Fed notes how much of its feed a holder has logged.
 func (l *Leader) Fed(holder session.ShardID, next stream.Position) {
+	l.giver.acked[holder] = next
 	if c := l.leases[holder]; c != nil && next > c.fed {
 		c.fed, c.unfedSince = next, 0
 	}

@@ -79,6 +79,7 @@ func (s *State) codeOldBooks(c *wire.Codec) {
 			wire.Int(c, new(uint64)) // the spend by the phone's own count
 		}
 		wire.Int(c, &sub.writtenOff)
-		s.codeDoubts(c, row)
+		sub.codeDoubts(c)
+		s.listSlowed(row)
 	}
 }

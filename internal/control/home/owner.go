@@ -19,9 +19,9 @@ const (
 	maxStagingBacklog = 16384
 )
 
-// Report applies an entry of a serving shard's report stream. A report about
+// applyReport applies a report of a serving shard. A report about
 // an epoch that the sender no longer holds is late, and changes nothing.
-func (s *State) Report(from session.ShardID, report wire.Coder, unixMs int64) {
+func (s *State) applyReport(from session.ShardID, report wire.Coder, unixMs int64) {
 	switch r := report.(type) {
 	case *peer.Ask:
 		if l := s.owned(from, r.Ref); l != nil && l.grant.Epoch == 0 && !l.recalled && r.Target != from && r.Target.Valid() {
@@ -214,7 +214,7 @@ func (s *State) parkOnProof(l *live, held session.Epoch, unixMs int64) {
 
 // mayTakeFromExpired reports whether the owner's lease has ended, and any grant of its own may be woken.
 func (s *State) mayTakeFromExpired(l *live) bool {
-	return l.owner != 0 && s.holder(l.owner).expired && (s.old || l.grant.Epoch == 0 || s.clearToWake(l))
+	return l.owner != 0 && s.holder(l.owner).servesNothing() && (s.old || l.grant.Epoch == 0 || s.clearToWake(l))
 }
 
 // takeFromExpired leaves a session parked, or with an owner that has a lease, unless a withdrawn grant has to be waited for.
@@ -250,10 +250,10 @@ func (s *State) end(l *live, keep session.Address, how ending) {
 	s.sessions.Delete(l.id)
 	s.parked--
 	if !s.old {
-		s.ended.noteEnd(l.id, l.address)
+		s.noteEnd(l.id, l.address)
 	}
 	if l.address != keep && l.address != s.subscribers.at(l.row).fixed {
-		s.retire(l.address)
+		s.retire(l.address, l.id)
 	}
 }
 

@@ -49,7 +49,7 @@ func (s *State) Plans() []admin.Plan {
 // DefinePlan creates or changes a plan, and feeds it to the other homes. It does so even
 // if nothing changes here, which mends homes that an earlier release has left different.
 func (s *State) DefinePlan(r *admin.DefinePlan) (*admin.PlanDefined, error) {
-	if s.self != s.layout.Keeper {
+	if s.self != s.layout.Homes[0] {
 		return nil, admin.Refusal{Reason: "only the first home shard sets plans"}
 	}
 	p, was := r.Plan, session.Service{Voice: true, Data: true}
@@ -83,15 +83,31 @@ func (s *State) DefinePlan(r *admin.DefinePlan) (*admin.PlanDefined, error) {
 		return nil, err
 	}
 	s.desk.planRevision++
+	for _, other := range s.layout.Homes[1:] {
+		s.feedDefinition(other, &p)
+	}
+	return &admin.PlanDefined{Plan: p, Revision: s.desk.planRevision}, nil
+}
+
+func (s *State) feedDefinition(home session.ShardID, p *admin.Plan) {
 	plain := peer.Plan{Name: p.Name, Service: p.Service, Revision: s.desk.planRevision}
 	var entry wire.Coder = &plain
-	if tariff != (session.Tariff{}) {
-		entry = &peer.TariffPlan{Plan: plain, Tariff: tariff}
+	if p.Tariff != (session.Tariff{}) {
+		entry = &peer.TariffPlan{Plan: plain, Tariff: p.Tariff}
 	}
-	for _, other := range s.founding.Homes[1:] {
-		s.feed(other, entry, true)
+	s.feed(home, entry, true)
+}
+
+// briefNewHomes has the keeper feed every plan to the homes that the last version of the layout lacked.
+func (s *State) briefNewHomes(known []session.ShardID) {
+	for _, home := range s.layout.Homes {
+		if s.self != s.layout.Homes[0] || slices.Contains(known, home) {
+			continue
+		}
+		for _, p := range s.Plans() {
+			s.feedDefinition(home, &p)
+		}
 	}
-	return &admin.PlanDefined{Plan: p, Revision: plain.Revision}, nil
 }
 
 // definedTariff returns the Tariff that a definition leaves a plan with.
@@ -107,6 +123,8 @@ func (s *State) definedTariff(r *admin.DefinePlan) (t session.Tariff, err error)
 		return t, admin.ErrNoPlan
 	case r.Sets&admin.Closes != 0 && plan == 0:
 		return t, admin.Refusal{Reason: "the default plan cannot be deleted"}
+	case r.Sets&(admin.Closes|admin.Deletes) != 0 && s.layout.Pending():
+		return t, admin.Refusal{Reason: "subscribers are changing homes, so one may be missed on this plan; let `baton apply` finish first"}
 	case r.Sets&admin.Closes != 0:
 		t.ClosedAt = s.desk.planRevision + 1
 		return t, nil
@@ -139,7 +157,7 @@ func (s *State) FedPlan(from session.ShardID, e *peer.Plan) {
 
 // FedTariffPlan is FedPlan for a plan that has a Tariff.
 func (s *State) FedTariffPlan(from session.ShardID, e *peer.TariffPlan) {
-	if from == s.layout.Keeper {
+	if from == s.layout.Homes[0] {
 		s.storePlan(admin.Plan{Name: e.Name, Service: e.Service, Tariff: e.Tariff})
 		s.desk.planRevision = e.Revision
 	}

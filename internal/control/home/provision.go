@@ -66,13 +66,16 @@ func (s *State) Part(p *admin.Part, unixMs int64) *admin.PartDone {
 	}
 	for i := range p.Put.Subscribers {
 		in, result := &p.Put.Subscribers[i], admin.Result{Outcome: admin.NumberTaken} // by an earlier row, under the same claim
-		if _, sub := s.find(in.IMSI); !sub.lacks(in.MSISDN) || s.subscribers.holdersOf(in.MSISDN) == 0 {
+		if _, sub := s.find(in.IMSI); !sub.lacks(in.MSISDN) || s.subscribers.holdersOf(in.MSISDN) == 0 || sub == nil && !s.mayCreate(in) {
 			result = s.Provision(in, unixMs)
 		}
 		done.Results = append(done.Results, result)
 	}
 	for _, outcome := range p.Refusals {
 		done.Results = append(done.Results, admin.Result{Outcome: outcome})
+	}
+	if s.HasRehomed() {
+		done.LeaveOutRehomed()
 	}
 	return done
 }
@@ -84,12 +87,15 @@ func (sub *subscriber) lacks(n session.MSISDN) bool {
 
 // Provision is Put on the request's terms. It ends a session that was begun under keys that the subscriber no longer has.
 func (s *State) Provision(in *admin.Subscriber, unixMs int64) admin.Result {
-	if !s.holdsSlotOf(in.IMSI) {
-		return admin.Result{Outcome: admin.Invalid}
-	}
 	_, sub := s.find(in.IMSI)
-	if sub == nil {
+	switch {
+	case sub != nil:
+	case s.mayCreate(in):
 		return s.Put(in)
+	case s.HasRehomed():
+		return admin.Result{Outcome: admin.Rehomed}
+	default:
+		return admin.Result{Outcome: admin.Invalid}
 	}
 	keys, changes := sub.keys(), s.standingChanges(sub, in)
 	switch {
@@ -154,10 +160,8 @@ func (s *State) Put(in *admin.Subscriber) admin.Result {
 		return admin.Result{Outcome: admin.Invalid}
 	case !fresh && s.feedFull(s.subscribers.at(row)):
 		return admin.Result{Outcome: admin.FeedFull}
-	case !known:
-		row = s.subscribers.add()
-		s.subscribers.name(row, in.IMSI)
 	case fresh:
+		row = s.rowFor(in)
 		s.deleted--
 	}
 	sub := s.subscribers.at(row)
@@ -218,6 +222,9 @@ func (s *State) Change(ch *admin.Change, unixMs int64) admin.Result {
 		return admin.Result{Outcome: s.markSole(ch.IMSI)}
 	}
 	_, sub := s.find(ch.IMSI)
+	if sub == nil && s.MovedTo(ch.IMSI) != 0 {
+		return admin.Result{Outcome: admin.Rehomed}
+	}
 	if sub == nil {
 		return admin.Result{Outcome: admin.NoSubscriber}
 	}
@@ -364,7 +371,7 @@ func (s *State) setFixed(sub *subscriber, a session.Address) admin.Outcome {
 	}
 	sub.fixed = a
 	if l := s.sessions.Get(sub.latest); old != 0 && (l == nil || l.address != old) {
-		s.retire(old)
+		s.retire(old, sub.latest)
 	}
 	return admin.Updated
 }

@@ -3,6 +3,7 @@ package home
 import (
 	"bytes"
 	"slices"
+	"sync"
 
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -17,11 +18,23 @@ func (s *State) Has(imsi session.IMSI) bool {
 	return sub != nil || s.desk.closed
 }
 
+// Knows reports whether this shard has ever had a subscriber.
+func (s *State) Knows(imsi session.IMSI) bool {
+	_, known := s.subscribers.rowOf(imsi)
+	return known
+}
+
 // NumbersTaken returns the places in q of the numbers that some other subscriber of this shard has.
 func (s *State) NumbersTaken(q *admin.CheckNumbers) (taken admin.NumbersTaken) {
+	taken.Prefixes = len(s.layout.Issuers)
+	inFlight := sync.OnceValue(s.numbersInFlight)
 	for i, wish := range q.Numbers {
 		holders := s.subscribers.holdersOf(wish.MSISDN)
 		if holders == 0 {
+			continue
+		}
+		if inFlight()[wish.MSISDN.Key()] {
+			taken.InFlight = append(taken.InFlight, i)
 			continue
 		}
 		_, sub := s.find(wish.IMSI)
@@ -53,7 +66,7 @@ func (s *State) TopUps(q *admin.GetTopUps) (past admin.TopUps) {
 
 // Scan returns a page of subscribers, as they are after so many operations.
 func (s *State) Scan(q *admin.ScanSubscribers, operations uint64, sealer admin.KeySealer) admin.SubscriberPage {
-	page := admin.SubscriberPage{Operations: operations, Serial: s.serial}
+	page := admin.SubscriberPage{Operations: operations, Serial: s.serial, Rehomings: s.layout.Finished, Rehoming: s.layout.Open}
 	prefix, editedFrom := []byte(q.Prefix), q.EditedFrom
 	if !s.desk.knowsEditsFrom(editedFrom, operations) {
 		editedFrom = 0
@@ -63,9 +76,12 @@ func (s *State) Scan(q *admin.ScanSubscribers, operations uint64, sealer admin.K
 	if numbered && s.subscribers.holdersOf(number) == 0 {
 		row = s.subscribers.rows
 	}
-	for stop := min(s.subscribers.rows, row+scanRows); row < stop && topUps < admin.TopUpsAtOnce && len(page.Subscribers) < min(q.Limit, admin.MaxBatch); row++ {
+	for stop := min(s.subscribers.rows, row+scanRows); row < stop && topUps < admin.TopUpsAtOnce && len(page.Subscribers)+len(page.Departed) < min(q.Limit, admin.MaxBatch); row++ {
 		sub := s.subscribers.at(Row(row))
-		if q.MaybeDoubled && !sub.maybeDoubled || sub.deleted && !q.WithKeys && !q.MaybeDoubled || sub.edited < editedFrom || !sub.begins(prefix) {
+		if sub.gone && q.WithKeys && q.EditedFrom == 0 {
+			page.Departed = append(page.Departed, admin.Departed{IMSI: sub.imsi.Key(), Realm: sub.realm})
+		}
+		if sub.gone || q.MaybeDoubled && !sub.maybeDoubled || sub.deleted && !q.WithKeys && !q.MaybeDoubled || sub.edited < editedFrom || !sub.begins(prefix) {
 			continue
 		}
 		if numbered && sub.msisdn.International() != number || q.Plan != "" && s.plans[sub.plan].Name != q.Plan {
@@ -95,7 +111,7 @@ func (sub *subscriber) begins(prefix []byte) bool {
 
 func (s *State) info(sub *subscriber) admin.SubscriberInfo {
 	info := admin.SubscriberInfo{
-		IMSI: sub.imsi, MSISDN: sub.msisdn, Plan: s.plans[sub.plan].Name, Anchor: sub.anchor,
+		Realm: sub.realm, IMSI: sub.imsi, MSISDN: sub.msisdn, Plan: s.plans[sub.plan].Name, Anchor: sub.anchor,
 		Profile: s.profile(sub), BalanceBytes: sub.balance(), HeldBytes: sub.held(),
 		Allowances: s.allowances(sub), PastAllowance: s.pastAllowance(sub),
 		FixedAddress: sub.fixed, SQN: sub.sqn, Epoch: sub.epoch,

@@ -40,7 +40,7 @@ func (s *State) Reckoned(from session.ShardID, m *peer.Reckoned) {
 	}
 }
 
-func (s *State) unanswered(r reckoning) bool { return s.holderOf[r.shard].reckoned < r.number }
+func (s *State) unanswered(r reckoning) bool { return !s.holderOf[r.shard].hasReckoned(r.number) }
 
 // unheard is the cores that may have carried a prepaid session, without the home's knowing how much.
 type unheard struct {

@@ -9,6 +9,19 @@ import (
 // arrearsMinutes is how long the operator is told of a shard that has billed notable arrears.
 const arrearsMinutes = 24 * 60
 
+// Bill applies an entry of a serving shard's usage stream.
+func (s *State) Bill(from session.ShardID, b *peer.Bill) (warranted, repeat bool) {
+	if s.forwardBill(from, b) {
+		return true, false
+	}
+	row, warranted := s.Charge(from, b)
+	if warranted && b.Kind == session.UsageEmergency {
+		s.RegisterEmergency(from, &b.Usage)
+		return true, false
+	}
+	return warranted, warranted && !s.books.ledger.Add(uint32(row), from, &b.Usage)
+}
+
 // Charge checks that a shard had the right to bill a record, and returns the subscriber's row. A saved record is billed
 // however late it comes. Only the first release put bytes in records, and an outbox may still hold those.
 func (s *State) Charge(from session.ShardID, b *peer.Bill) (Row, bool) {
@@ -38,7 +51,7 @@ func (s *State) mayHaveHad(row Row, id session.ID) bool {
 	if t := s.books.tabs.Peek(id); t != nil {
 		return Row(t.Row) == row
 	}
-	return id.Home() == s.self && id <= s.subscribers.at(row).latest
+	return (id.Home() == s.self || s.HasRehomed()) && id <= s.subscribers.at(row).latest
 }
 
 // noteArrears follows the billing of some bytes on a core's word.

@@ -88,6 +88,11 @@ func (r *refresh) wants(sub *subscriber) bool {
 	return sub.inSession && int(sub.plan) < len(r.until) && r.next < r.until[sub.plan]
 }
 
+// owes reports whether any core has yet to be fed a subscriber's profile.
+func (r *refresh) owes(row Row, sub *subscriber) bool {
+	return r.wants(sub) || slices.ContainsFunc(r.owed, func(o *owed) bool { return o.listed[row] })
+}
+
 // refreshProfiles takes the walk one quota further.
 func (s *State) refreshProfiles() {
 	r := &s.desk.refresh

@@ -34,6 +34,9 @@ func (s *State) Load(r *admin.Load) (*admin.Results, error) {
 func (s *State) load(in *admin.Saved) admin.Outcome {
 	plan := s.planNamed(in.Plan)
 	switch {
+	case in.IMSI.Key() == 0 && s.HasRehomed() && s.poolOf(in.FixedAddress) != nil:
+		s.poolOf(in.FixedAddress).reserve(in.FixedAddress)
+		return admin.Unchanged
 	case in.IMSI.Key() == 0:
 		return admin.Invalid
 	case plan < 0 && !in.Deleted:
@@ -41,10 +44,7 @@ func (s *State) load(in *admin.Saved) admin.Outcome {
 	}
 	row, known := s.subscribers.rowOf(in.IMSI)
 	if !known {
-		row = s.subscribers.add()
-		s.subscribers.name(row, in.IMSI)
-		s.subscribers.at(row).deleted = true
-		s.deleted++
+		row = s.rowFor(&in.Subscriber)
 	}
 	sub := s.subscribers.at(row)
 	sub.raise(&in.Subscriber)
@@ -68,6 +68,10 @@ func (s *State) load(in *admin.Saved) admin.Outcome {
 		}
 	}
 	if in.FixedAddress == 0 {
+		return admin.Created
+	}
+	if s.foreignBlockOf(in.FixedAddress) != nil {
+		sub.fixed = in.FixedAddress
 		return admin.Created
 	}
 	return s.fixAddress(sub, in.FixedAddress)

@@ -85,11 +85,15 @@ func (b *Bookkeeper) tendRound(now mono.Time, t *federation.Topology) {
 	r.gateways = slices.DeleteFunc(r.gateways, func(g session.NodeID) bool {
 		return !slices.Contains(t.GatewaysInService(), g) || b.gatewayReckonedSince(now, r.beganAt, g)
 	})
-	if len(r.gateways) > 0 {
+	if !b.forwardedSince(r.beganAt, st.rehoming.forwarders, t.GatewaysInService()) || len(r.gateways) > 0 {
 		return
 	}
 	r.coresAt = cmp.Or(r.coresAt, now.Add(session.GatewayCountTakes))
-	if now >= r.coresAt && b.reckonedSince(now, r.coresAt, coresOf(t)) {
+	if now < r.coresAt {
+		return
+	}
+	forwarded := b.forwardedSince(r.coresAt, st.rehoming.forwarders, partiesOf(coresOf(t)))
+	if b.reckonedSince(now, r.coresAt, coresOf(t)) && forwarded {
 		b.post.Propose(&AllReckoned{r.holds}, true)
 		rs.open = nil
 	}

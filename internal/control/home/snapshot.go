@@ -27,6 +27,9 @@ func (s *State) Code(c *wire.Codec) {
 		wire.Int(c, &p.minute)
 	})
 	s.codeLayout(c)
+	if c.Since(4) {
+		s.rehoming.code(c)
+	}
 	wire.List(c, &s.holders, s.codeHolder)
 	if c.Since(2) {
 		s.codeAwaited(c)
@@ -43,7 +46,9 @@ func (s *State) Code(c *wire.Codec) {
 			l.code(c)
 		}
 		if c.Reading() {
-			s.subscribers.name(row, sub.imsi)
+			if !sub.unlisted {
+				s.subscribers.name(row, sub.imsi)
+			}
 			s.subscribers.renumbered(row, session.MSISDN{}, sub.msisdn)
 			if sub.maybeDoubled {
 				s.maybeDoubled++
@@ -90,6 +95,7 @@ func (s *State) codeHolder(p **holder, c *wire.Codec) {
 	}
 	if c.Since(4) {
 		h.crossing.code(c)
+		wire.List(c, &h.inherited, (*inheritance).code)
 	}
 	s.holderOf[h.shard] = h
 }
@@ -123,6 +129,9 @@ func (sub *subscriber) code(c *wire.Codec) {
 		wire.Int(c, &sub.month)
 		wire.Int(c, &sub.monthSize)
 		wire.Int(c, &sub.monthBytes)
+		wire.Int(c, &sub.realm)
+		c.Bool(&sub.gone)
+		c.Bool(&sub.unlisted)
 	}
 }
 

@@ -31,9 +31,12 @@ type subscriber struct {
 	barred        bool
 	prepaid       bool
 	deleted       bool
-	inSession     bool // latest has not ended
-	slowed        bool // see denial.go
-	maybeDoubled  bool // see copies.go
+	inSession     bool           // latest has not ended
+	slowed        bool           // see denial.go
+	maybeDoubled  bool           // see copies.go
+	gone          bool           // to another home. It counts as deleted.
+	unlisted      bool           // another row stands for its IMSI: see State.list
+	realm         session.CoreID // zero is the core of this shard
 	k, opc        [16]byte
 	plan          uint16
 	month         session.Month // for which it last got its plan's allowance
@@ -84,7 +87,7 @@ type live struct {
 // holder is a shard that this home feeds.
 type holder struct {
 	shard session.ShardID
-	// expired means that its lease has ended and is not being renewed, so it serves nothing.
+	// expired means that its lease has ended and is not being renewed: see servesNothing.
 	expired bool
 	// closing lists the addresses that wait for this anchor to drop them.
 	closing []closing
@@ -92,6 +95,8 @@ type holder struct {
 	dropping []drop
 	reckoned uint64   // its latest answer: see reckon.go
 	crossing crossing // see barrier.go
+	// inherited is what the givers of its sessions have yet to say of it, oldest first.
+	inherited []inheritance
 	// away is how long the log has seen it expired, until that is past reclaimAfter.
 	away time.Duration
 }
@@ -124,6 +129,7 @@ type State struct {
 	desk         desk
 	books        books
 	assignments  assignments
+	rehoming     rehoming
 	history      event.Recorder // not replicated, and may be nil
 	mailboxes    Mailboxes
 
@@ -160,6 +166,10 @@ func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *st
 		holderOf: map[session.ShardID]*holder{},
 		silent:   map[session.ShardID]bool{},
 	}
+	s.rehoming = rehoming{
+		arrivals: map[session.ID][]arrival{}, fragments: map[session.ShardID][]byte{}, loans: loans{lastUsers: map[session.Address]session.ID{}},
+	}
+	s.books.tabs.Withdrawn = func(row uint32) bool { return s.subscribers.at(Row(row)).gone }
 	s.numberPlans()
 	s.SetLayout(t.FoundingLayout(self))
 	return s
@@ -195,6 +205,7 @@ func feedKey(to session.ShardID) stream.Key { return stream.Key{Peer: to, Lane: 
 // feed appends an entry to a shard's feed.
 func (s *State) feed(to session.ShardID, e wire.Coder, urgent bool) {
 	s.holder(to)
+	s.rehoming.giving.quiet.note(e)
 	s.scratch = peer.FeedEntries.Append(s.scratch[:0], e)
 	s.streams.To(feedKey(to)).Append(s.scratch, stream.Options{Urgent: urgent})
 }
@@ -205,6 +216,7 @@ func (s *State) Describe(st *admin.NodeStatus) {
 	st.MaybeDoubled = s.maybeDoubled
 	st.UnrecordedAccounts = s.books.tabs.Unrecorded()
 	st.Counters["counts_refused"] = s.books.refused
+	st.Rehoming = s.describeRehoming()
 	st.LongestLease = s.longestLease
 	if st.HomeInfo = s.Info(); st.Closed {
 		st.Warnings = append(st.Warnings, admin.Warning{Code: "not_restored", Text: "it takes no attach and no change until `baton restore` has finished"})

@@ -15,12 +15,19 @@ type Mailboxes interface {
 	Reachable(imsi session.IMSI)
 	// Removed follows its deletion.
 	Removed(imsi session.IMSI)
+	// Give removes the texts of a subscriber that is Settled, for another home to Take.
+	Settled(imsi session.IMSI) bool
+	Give(imsi session.IMSI) []byte
+	Take(imsi session.IMSI, given []byte)
 }
 
 type noMailboxes struct{}
 
-func (noMailboxes) Reachable(session.IMSI) {}
-func (noMailboxes) Removed(session.IMSI)   {}
+func (noMailboxes) Reachable(session.IMSI)    {}
+func (noMailboxes) Removed(session.IMSI)      {}
+func (noMailboxes) Settled(session.IMSI) bool { return true }
+func (noMailboxes) Give(session.IMSI) []byte  { return nil }
+func (noMailboxes) Take(session.IMSI, []byte) {}
 
 // SetMailboxes must precede the first log entry.
 func (s *State) SetMailboxes(m Mailboxes) { s.mailboxes = m }
@@ -47,11 +54,10 @@ func (s *State) HolderOf(n session.MSISDN) (imsi session.IMSI, held bool) {
 	return s.subscribers.at(h.rows).imsi, true
 }
 
-// MovedTo returns the shard to which a subscriber has been given, or zero.
-func (s *State) MovedTo(session.IMSI) session.ShardID { return 0 }
-
-// UnsureOfNumbers reports whether a number that the shard lacks may yet turn out to be its subscriber's.
-func (s *State) UnsureOfNumbers() bool { return s.desk.closed }
+// UnsureOfNumbers reports whether a number that the shard lacks may yet turn out to be its subscriber's, or has gone to a home that was asked too early.
+func (s *State) UnsureOfNumbers() bool {
+	return s.desk.closed || s.layout.Open && len(s.layout.Takers) > 0
+}
 
 // Warrants reports whether the homes gave a shard the subscriber to serve under that epoch.
 func (s *State) Warrants(p *text.Proof) bool {

@@ -49,7 +49,9 @@ func (s *State) chore() {
 		s.beginRound()
 	}
 	quota.Step(&r.Round, &s.drafts.list, func(d *draft) bool {
-		if slices.ContainsFunc(d.Counts, func(n session.Count) bool { return slices.Contains(r.homes, n.Session.Home()) && s.isAwaited(d, n) }) {
+		if slices.ContainsFunc(d.Counts, func(n session.Count) bool {
+			return slices.Contains(r.homes, s.homeOfCount(&d.Reading, n)) && s.isAwaited(d, n)
+		}) {
 			s.sendHome(d)
 		}
 		if r.doing.ages {

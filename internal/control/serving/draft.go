@@ -53,7 +53,7 @@ type drafts struct {
 }
 
 // HasDrafts reports whether AgeDrafts has anything to do.
-func (s *State) HasDrafts() bool { return len(s.drafts.list) > 0 }
+func (s *State) HasDrafts() bool { return len(s.drafts.list) > 0 || s.homes.remembersAny() }
 
 func (s *State) keepDrafts(c *Drafts, unixMs int64) {
 	if !s.AtLevel(level.V4) {
@@ -126,6 +126,7 @@ func (s *State) sendDraftsAhead(home session.ShardID) {
 
 func (s *State) ageDrafts() {
 	if s.AtLevel(level.V4) {
+		s.homes.ageDropped()
 		s.drafts.round.waiting.ages = true
 		s.chore()
 		return

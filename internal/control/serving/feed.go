@@ -9,14 +9,18 @@ import (
 //
 // Only Own and the stagings bring a session here. A feed is applied in order and once,
 // and a home issues an epoch once, so nothing can revive an epoch that was given up.
-func (s *State) Feed(entry peer.FeedEntry, index uint64) {
+func (s *State) Feed(home session.ShardID, entry peer.FeedEntry, index uint64) {
 	switch f := entry.(type) {
 	case *peer.Own:
-		s.add(&Held{Phase: Serving, Context: f.Context, Ticket: f.Ticket})
+		s.add(&Held{Phase: Serving, Home: home, Context: f.Context, Ticket: f.Ticket})
 	case *peer.Stage:
-		s.add(&Held{Phase: Staged, Context: f.Context, Digest: f.Digest, Source: f.Source})
+		s.add(&Held{Phase: Staged, Home: home, Context: f.Context, Digest: f.Digest, Source: f.Source})
 	case *peer.LockedStage:
-		s.stage(f)
+		s.stage(home, f)
+	case *peer.Left:
+		s.left(home, f)
+	case *peer.Adopted:
+		s.adopted(home, f)
 	case *peer.Granted:
 		if e := s.in(Serving, f.Ref); e != nil {
 			h := e.change()

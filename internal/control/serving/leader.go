@@ -153,7 +153,7 @@ func (l *Leader) Heard(now mono.Time, t *federation.Topology, m *Heard) {
 	l.notes(e).heardAt, l.notes(e).carrier, l.notes(e).pages, l.notes(e).untried = now, m.Carrier, 0, m.Trial == radio.Untried
 	partner := l.state.sessions.Get(m.Partner)
 	switch {
-	case !l.leases.Recent(now, e.ID.Home()):
+	case !l.leases.Recent(now, e.home):
 		l.refuse(e, session.CauseHomeUnreachable)
 	case e.Grant.Target != target:
 		l.notes(e).refusal = session.CauseAwaitingGrant
@@ -220,7 +220,7 @@ func (l *Leader) Flush(now mono.Time) mono.Time {
 func (l *Leader) ReadyRequest(now mono.Time, from session.NodeID, m *peer.ReadyRequest) {
 	answer := &peer.Ready{ID: m.ID, Versions: make([]session.Version, len(m.Grants)), SinceArrival: l.scouts.sinceArrival(now)}
 	for i, ref := range fetched(l.state, m.Grants, (*session.Ref).Session) {
-		if e := l.state.in(Staged, *ref); e != nil && !l.state.Refuses() && l.leases.Recent(now, ref.ID.Home()) {
+		if e := l.state.in(Staged, *ref); e != nil && !l.state.Refuses() && l.leases.Recent(now, e.home) {
 			answer.Versions[i] = e.Profile.Version
 		}
 	}
@@ -243,7 +243,7 @@ func (l *Leader) Ready(now mono.Time, t *federation.Topology, from session.Shard
 		case e == nil || e.Phase != Serving || e.Grant.Epoch != grant.Epoch:
 		case m.Versions[i] < e.Profile.Version && (m.Versions[i] == 0 || !flaw.On(flaw.ProfileFeed)):
 			l.refuse(e, session.CauseTargetNotReady)
-		case !l.leases.Recent(now, e.ID.Home()):
+		case !l.leases.Recent(now, e.home):
 			l.refuse(e, session.CauseHomeUnreachable)
 		case l.heldForProof(now, e):
 		default:

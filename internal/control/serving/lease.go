@@ -1,6 +1,7 @@
 package serving
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -62,6 +63,12 @@ func (ls *Leases) Want(home session.ShardID) {
 		l := &lease{home: home}
 		ls.byHome[home], ls.list, ls.askAt = l, append(ls.list, l), 0
 	}
+}
+
+// Forget gives up the leases of the homes that have been retired.
+func (ls *Leases) Forget(gone func(home session.ShardID) bool) {
+	ls.list = slices.DeleteFunc(ls.list, func(l *lease) bool { return gone(l.home) })
+	maps.DeleteFunc(ls.byHome, func(home session.ShardID, _ *lease) bool { return gone(home) })
 }
 
 // ask asks for nothing that this replica could never use, so that the home frees the sessions that it had here.

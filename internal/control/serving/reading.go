@@ -43,7 +43,7 @@ func (s *State) saveReadings(c *Readings, unixMs int64) {
 // Its counts are dated by its draft if it has one, since that was nearer to when the first of those bytes were carried.
 func (s *State) saveReading(r *session.Reading, unixMs int64) {
 	unixMs = cmp.Or(s.drafts.moveTo(r), unixMs)
-	e := s.sessions.Get(r.ID)
+	e, home := s.sessions.Get(r.ID), s.HomeOf(r.ID)
 	own := peer.Counts{Ref: r.Ref, IMSI: r.IMSI, Warrant: r.Warrant, Spent: r.Spent}
 	if e != nil {
 		if e.raiseSpent(r.Spent) {
@@ -53,18 +53,18 @@ func (s *State) saveReading(r *session.Reading, unixMs int64) {
 	}
 	for _, n := range r.Counts {
 		switch {
-		case n.Session.Home() == r.ID.Home():
+		case s.homeOfCount(r, n) == home:
 			own.Counts = append(own.Counts, n)
 		case n.Kind == session.Receipt:
 			s.PassOnReceipt(n, unixMs)
 		}
 	}
 	if len(own.Counts) == 0 && r.Spent.Bytes > 0 {
-		s.passOn(r.ID.Home(), &own, unixMs)
+		s.passOn(home, &own, unixMs)
 	}
 	for part := range slices.Chunk(own.Counts, peer.MaxCounts) {
 		own.Counts = part
-		s.passOn(r.ID.Home(), &own, unixMs)
+		s.passOn(home, &own, unixMs)
 	}
 }
 
@@ -78,7 +78,7 @@ func (s *State) reportSpend(e *entry) {
 
 // PassOnReceipt sends a receipt to its sender's home, which needs no warrant for it.
 func (s *State) PassOnReceipt(n session.Count, unixMs int64) {
-	s.passOn(n.Session.Home(), &peer.Counts{Counts: []session.Count{n}}, unixMs)
+	s.passOn(s.HomeOf(n.Session), &peer.Counts{Counts: []session.Count{n}}, unixMs)
 }
 
 func (s *State) passOn(home session.ShardID, counts *peer.Counts, unixMs int64) {

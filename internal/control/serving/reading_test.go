@@ -31,7 +31,7 @@ func (r *meterRig) Tell(session.ID, wire.Coder) {}
 func newMeterRig() *meterRig {
 	r := &meterRig{}
 	r.State = New(3<<16, &stream.Set{}, r)
-	r.Feed(&peer.Own{Context: metered}, 1)
+	r.Feed(metered.ID.Home(), &peer.Own{Context: metered}, 1)
 	r.holds = 0
 	return r
 }
@@ -77,7 +77,7 @@ func TestASpendUnderAnInventedCreditVersionHidesNothing(t *testing.T) {
 
 func TestEachCountGoesToItsOwnSessionsHomeEvenAfterADrop(t *testing.T) {
 	r, stranger := newMeterRig(), session.Account{Session: session.NewID(otherHome, 5), Credit: 1}
-	r.Feed(&peer.Drop{Ref: metered.Ref()}, 2)
+	r.Feed(metered.ID.Home(), &peer.Drop{Ref: metered.Ref()}, 2)
 	counts := []session.Count{{Account: stranger, Kind: session.Receipt, Bytes: 9}, {Account: stranger, Kind: session.Received, Bytes: 9}}
 	for credit := range session.Version(peer.MaxCounts + 1) {
 		counts = append(counts, received(credit, 10))
@@ -94,8 +94,8 @@ func TestEachCountGoesToItsOwnSessionsHomeEvenAfterADrop(t *testing.T) {
 
 func TestAWakeBringsAStagedSessionUpToDate(t *testing.T) {
 	r := newMeterRig()
-	r.Feed(&peer.Stage{Context: metered}, 2)
-	r.Feed(&peer.Wake{Ref: metered.Ref(), Spent: session.Spend{CreditVersion: 2, Bytes: 900}}, 3)
+	r.Feed(metered.ID.Home(), &peer.Stage{Context: metered}, 2)
+	r.Feed(metered.ID.Home(), &peer.Wake{Ref: metered.Ref(), Spent: session.Spend{CreditVersion: 2, Bytes: 900}}, 3)
 	if r.held.Phase != Serving || r.held.Spent.Bytes != 900 {
 		t.Errorf("it holds %+v", r.held)
 	}
@@ -115,7 +115,7 @@ func TestAReckoningComesBehindTheDraftsThatItsHomeMayBeWaitingFor(t *testing.T) 
 		r := newMeterRig()
 		r.Apply(&Drafts{Readings: []session.Reading{{Ref: metered.Ref(), Counts: []session.Count{received(2, 500), receipt}}}}, 2, 0)
 		if c.dropped {
-			r.Feed(&peer.Drop{Ref: metered.Ref()}, 3)
+			r.Feed(metered.ID.Home(), &peer.Drop{Ref: metered.Ref()}, 3)
 		}
 		r.FeedReckon(c.asks, &peer.Reckon{Number: 7})
 		r.Apply(&Reckon{UpTo: 1}, 4, 0)

@@ -71,7 +71,7 @@ func newCore(t *testing.T, feed ...peer.FeedEntry) *core {
 	c.leases.Want(homeShard)
 	c.renew()
 	for _, e := range feed {
-		c.Feed(e, 1)
+		c.Feed(owned.ID.Home(), e, 1)
 	}
 	c.leader = NewLeader(c.State, c.leases, c, false, 0)
 	return c
@@ -135,7 +135,7 @@ func TestOnlyTheFirstDecisionCounts(t *testing.T) {
 func TestAGrantWakesOnlyOnItsTicketOrItsHomesWord(t *testing.T) {
 	c := newTarget(t)
 	c.Apply(&Activate{Ref: granted, Ticket: session.Ticket{8}}, 2, 0)
-	c.Feed(&peer.Wake{Ref: owned}, 3)
+	c.Feed(owned.ID.Home(), &peer.Wake{Ref: owned}, 3)
 	c.require(c.phase() == Staged, "it woke on a wrong ticket, or on word of another epoch")
 	c.Apply(&Activate{Ref: granted, Ticket: ticket}, 4, 0)
 	c.require(c.phase() == Serving && len(c.reports(0)) == 1, "its ticket does not wake it")
@@ -164,7 +164,7 @@ func TestAReleaseNeedsAFreshReadyFromItsTargetWithItsProfile(t *testing.T) {
 
 func TestTheProfileIsCheckedWhenAReleaseIsApplied(t *testing.T) {
 	c := newSource(t)
-	c.Feed(&peer.Update{ID: owned.ID, Profile: session.Profile{Version: version + 1}}, 2)
+	c.Feed(owned.ID.Home(), &peer.Update{ID: owned.ID, Profile: session.Profile{Version: version + 1}}, 2)
 	c.Apply(release(), 3, 0)
 	c.require(c.phase() == Serving, "it has released to a target with an older profile")
 }
@@ -172,7 +172,7 @@ func TestTheProfileIsCheckedWhenAReleaseIsApplied(t *testing.T) {
 func TestASourceQuotesNoNewerProfileAfterItsRelease(t *testing.T) {
 	c := newSource(t)
 	c.Apply(release(), 2, 0)
-	c.Feed(&peer.Update{ID: owned.ID, Profile: session.Profile{Version: version + 1}}, 3)
+	c.Feed(owned.ID.Home(), &peer.Update{ID: owned.ID, Profile: session.Profile{Version: version + 1}}, 3)
 	c.require(c.Inspect(owned.ID).Version == version, "it has a profile that the target may lack")
 }
 
@@ -181,14 +181,14 @@ func TestNothingRevivesAnEpochThatWasGivenUp(t *testing.T) {
 	c.Apply(&Activate{Ref: granted, Ticket: ticket}, 2, 0)
 	c.Apply(&Surrender{Ref: granted}, 3, 0)
 	c.Apply(&Activate{Ref: granted, Ticket: ticket}, 4, 0)
-	c.Feed(&peer.Wake{Ref: granted, Ticket: ticket}, 5)
+	c.Feed(owned.ID.Home(), &peer.Wake{Ref: granted, Ticket: ticket}, 5)
 	c.require(c.phase() == Surrendered, "it is %v", c.phase())
 }
 
 func TestWordOfAnOlderEpochIsIgnored(t *testing.T) {
 	c := newCore(t, &peer.Own{Context: contextOf(granted)})
-	c.Feed(&peer.Recall{Ref: owned}, 2)
-	c.Feed(&peer.Drop{Ref: owned}, 3)
+	c.Feed(owned.ID.Home(), &peer.Recall{Ref: owned}, 2)
+	c.Feed(owned.ID.Home(), &peer.Drop{Ref: owned}, 3)
 	c.require(c.Inspect(owned.ID).State == "serving", "it is %s", c.Inspect(owned.ID).State)
 }
 
@@ -239,7 +239,7 @@ func TestAReportWaitsUntilNoReplicaCanBeServing(t *testing.T) {
 	for _, before := range []wire.Coder{nil, release()} {
 		c := newSource(t)
 		c.Apply(before, 2, 0)
-		c.Feed(&peer.Recall{Ref: owned}, 9)
+		c.Feed(owned.ID.Home(), &peer.Recall{Ref: owned}, 9)
 		c.require(len(c.reports(8)) == 0 && len(c.reports(9)) == 1, "as %v: %v, and then %v", c.phase(), c.reports(8), c.reports(9))
 	}
 }

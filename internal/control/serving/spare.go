@@ -44,8 +44,8 @@ type GiveBack struct{ session.Ref }
 type Renounced struct{ Activate }
 
 // stage takes a dormant grant from the feed.
-func (s *State) stage(f *peer.LockedStage) {
-	h := &Held{Phase: Staged, Context: f.Context, Ticket: f.Lock, Digest: f.Digest, Source: f.Source}
+func (s *State) stage(home session.ShardID, f *peer.LockedStage) {
+	h := &Held{Phase: Staged, Home: home, Context: f.Context, Ticket: f.Lock, Digest: f.Digest, Source: f.Source}
 	e := s.sessions.Get(h.ID)
 	if e != nil && e.Epoch == h.Epoch { // a spare has become the grant, or the reverse. A replica may have woken it.
 		if e.Phase == Staged {
@@ -81,7 +81,7 @@ func (s *State) drop(r session.Ref) {
 }
 
 func (s *State) takeUpSpare(e *entry) {
-	*e = entry{Held: e.Spare, place: e.place}
+	*e = entry{Held: e.Spare, home: e.home, place: e.place}
 	if len(s.notes) > 0 {
 		*s.notesOf(e) = notes{spareUntil: s.notesOf(e).spareUntil}
 	}
@@ -140,7 +140,7 @@ func (s *State) Offer(m *radio.Resume) *radio.Offer {
 // Prepare asks for the grant that a call will need, and for a way back. No release waits for the way back.
 func (l *Leader) Prepare(now mono.Time, t *federation.Topology, m *Prepare) {
 	e, target := l.state.in(Serving, m.Ref), t.TargetShard(m.Target, m.Shard, m.ID)
-	if e == nil || target == 0 || target == l.state.self.Shard() || l.state.Refuses() || !l.leases.Recent(now, e.ID.Home()) {
+	if e == nil || target == 0 || target == l.state.self.Shard() || l.state.Refuses() || !l.leases.Recent(now, e.home) {
 		return
 	}
 	l.notes(e).heardAt, l.notes(e).spareUntil = now, max(l.notes(e).spareUntil, now.Add(min(m.CoveredFor, mostSpareLife)))
@@ -162,7 +162,7 @@ func (l *Leader) tendSpare(now mono.Time, e *entry) {
 	case spare == nil:
 	case !n.spareSeen:
 		n.spareSeen, n.spareUntil = true, max(n.spareUntil, now.Add(leastSpareLife))
-	case now >= n.spareUntil && l.leases.Recent(now, e.ID.Home()):
+	case now >= n.spareUntil && l.leases.Recent(now, e.home):
 		n.spareSeen = false
 		l.post.Propose(&GiveBack{spare.Ref()}, false)
 	}

@@ -31,10 +31,11 @@ const (
 )
 
 type entry struct {
-	*Held                  // which the packet path shares: write only to what change returns
-	metered *session.Spend // by AddBytes, under this epoch; or nil
-	place   int32          // in State.list
-	asked   bool           // for a grant that has not come yet
+	*Held                   // which the packet path shares: write only to what change returns
+	metered *session.Spend  // by AddBytes, under this epoch; or nil
+	place   int32           // in State.list
+	home    session.ShardID // that feeds it, and that its reports go to
+	asked   bool            // for a grant that has not come yet
 }
 
 // change gives the entry a Held of its own, which may be written until the edge is given it.
@@ -69,6 +70,7 @@ type State struct {
 	plan       plan
 	drafts     drafts
 	reckonings reckonings
+	homes      homes
 	meters     []meterSource // of AddBytes, least recently heard first
 
 	tally   tally
@@ -111,7 +113,7 @@ func (s *State) in(phase session.Phase, r session.Ref) *entry {
 
 func (s *State) add(h *Held) {
 	s.remove(s.sessions.Get(h.ID))
-	e := &entry{Held: h, place: int32(len(s.list))}
+	e := &entry{Held: h, home: h.Lessor(), place: int32(len(s.list))}
 	s.sessions.Put(h.ID, e)
 	s.list = append(s.list, e)
 	s.edge.Hold(h)
@@ -130,6 +132,7 @@ func (s *State) remove(e *entry) {
 	s.list[e.place].place = e.place
 	s.list[last], s.list = nil, s.list[:last]
 	s.sessions.Delete(e.ID)
+	s.homes.noteDropped(e)
 	s.edge.Drop(e.ID)
 }
 
@@ -144,13 +147,15 @@ func (s *State) notesOf(e *entry) *notes {
 // ForgetNotes frees what a leader remembered of the sessions.
 func (s *State) ForgetNotes() { s.notes = nil }
 
-func (s *State) report(e *entry, r wire.Coder, opt stream.Options) {
+func (s *State) report(e *entry, r wire.Coder, opt stream.Options) { s.reportTo(e.home, r, opt) }
+
+func (s *State) reportTo(home session.ShardID, r wire.Coder, opt stream.Options) {
 	s.scratch = peer.Reports.Append(s.scratch[:0], r)
 	lane := stream.Report
 	if opt.Barrier != 0 && !s.old {
 		lane = stream.Waiting
 	}
-	s.streams.To(stream.Key{Peer: e.ID.Home(), Lane: lane}).Append(s.scratch, opt)
+	s.streams.To(stream.Key{Peer: home, Lane: lane}).Append(s.scratch, opt)
 }
 
 // Inspect describes one session.
@@ -195,6 +200,9 @@ func (s *State) Code(c *wire.Codec) {
 	if c.Since(3) {
 		s.reckonings.code(c)
 	}
+	if c.Since(4) {
+		s.homes.code(c)
+	}
 	wire.List(c, &s.meters, func(m *meterSource, c *wire.Codec) {
 		wire.Int(c, &m.boot)
 		wire.Int(c, &m.next)
@@ -229,6 +237,7 @@ func (e *entry) code(c *wire.Codec) {
 	if c.Since(2) {
 		e.codeSpare(c)
 	}
+	e.codeHome(c)
 }
 
 func (e *entry) codeSpare(c *wire.Codec) {

@@ -63,7 +63,7 @@ func (l *Leader) Sweep(now mono.Time, unixMs int64, t *federation.Topology) {
 		case now < l.notes(e).quietUntil:
 		case e.Phase == Released:
 			l.chase(now, e)
-		case e.Phase == Serving && l.leases.Recent(now, e.ID.Home()):
+		case e.Phase == Serving && l.leases.Recent(now, e.home):
 			l.tend(now, unixMs, t, e)
 		}
 	}
@@ -71,12 +71,12 @@ func (l *Leader) Sweep(now mono.Time, unixMs int64, t *federation.Topology) {
 }
 
 func (l *Leader) chase(now mono.Time, e *entry) {
-	backlog := l.state.streams.Kept(stream.Key{Peer: e.ID.Home(), Lane: stream.Report})
+	backlog := l.state.streams.Kept(stream.Key{Peer: e.home, Lane: stream.Report})
 	switch {
 	case !l.notes(e).seenReleased:
 	case !e.Reported:
 		l.post.Propose(&ReportRelease{e.Ref()}, false)
-	case backlog < repeatBacklog && l.leases.Recent(now, e.ID.Home()):
+	case backlog < repeatBacklog && l.leases.Recent(now, e.home):
 		l.post.Propose(&RepeatRelease{e.Ref()}, false)
 	}
 	l.notes(e).seenReleased, l.notes(e).quietUntil = true, now.Add(confirmPatience)

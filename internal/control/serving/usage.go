@@ -18,7 +18,7 @@ type Submit struct {
 }
 
 func (s *State) outbox(b *peer.Bill) *stream.Outbox {
-	return s.streams.To(stream.Key{Peer: b.Session.Home(), Lane: stream.Usage})
+	return s.streams.To(stream.Key{Peer: s.HomeOf(b.Session), Lane: stream.Usage})
 }
 
 func (s *State) save(b *peer.Bill, unixMs int64) {

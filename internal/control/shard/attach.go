@@ -39,7 +39,7 @@ type reveals struct {
 // recent word from the home it refuses, and says why.
 func (s *Shard) Relay(r *peer.Relay) {
 	if m, pages := r.Message.(*radio.Page); pages { // no phone has asked, so none is refused
-		s.post.ToLeader(m.Session.Home(), r)
+		s.post.ToLeader(s.machine.serving.HomeOf(m.Session), r)
 		return
 	}
 	homes := s.homesFor(r)
@@ -101,7 +101,7 @@ func (s *Shard) offer(r *peer.Relay) bool {
 func (s *Shard) offerSpares(entries []wire.Coder) {
 	for _, entry := range entries {
 		f, staged := entry.(*peer.LockedStage)
-		if staged && f.Request != (session.Tag{}) && s.leases.Recent(s.now, f.Session().Home()) {
+		if staged && f.Request != (session.Tag{}) && s.leases.Recent(s.now, s.machine.serving.HomeOf(f.Session())) {
 			s.offer(&peer.Relay{Node: s.cfg.Self, Radio: f.Context.Radio, Message: &radio.Resume{Held: session.Ref{ID: f.Session()}, Tag: f.Request}})
 		}
 	}
@@ -111,30 +111,22 @@ func (s *Shard) offerSpares(entries []wire.Coder) {
 // Any shard can reveal a SUCI, so one that is down keeps out only its own subscribers.
 func (s *Shard) homesFor(r *peer.Relay) []session.ShardID {
 	t := s.cfg.Topology
-	var home session.ShardID
-	switch m := r.Message.(type) {
-	case *radio.Attach:
+	if m, isAttach := r.Message.(*radio.Attach); isAttach {
 		homes := t.Homes
 		if t.IsRealm(m.Home) {
-			homes = slices.DeleteFunc(slices.Clone(homes), func(h session.ShardID) bool { return h.Core() != m.Home })
+			homes = t.HomesOf(m.Home)
 		}
 		first := m.Transaction >> 32 % uint64(len(homes))
 		return slices.Concat(homes[first:], homes[:first])
-	case *radio.Response:
-		home = m.Session.Home()
-	case *radio.Question:
-		home = m.Session.Home()
-	case *radio.LateReport:
-		home = m.Session.Home()
-	case *radio.Resume:
-		if home = m.Held.ID.Home(); !t.IsHome(home) { // any can prove that such a session has ended
-			return t.Homes
-		}
 	}
-	if !t.IsHome(home) {
-		return nil
+	_, resumes := r.Message.(*radio.Resume)
+	switch home := s.machine.serving.HomeOf(sessionNamedBy(r.Message)); {
+	case t.IsHome(home):
+		return []session.ShardID{home}
+	case resumes: // any can prove that such a session has ended
+		return t.Homes
 	}
-	return []session.ShardID{home}
+	return nil
 }
 
 func (s *Shard) relayTo(home session.ShardID, r *peer.Relay) {
@@ -231,7 +223,7 @@ func (s *Shard) identified(m *peer.Identified) {
 		s.search(*m)
 	case int(m.Tried)+1 < len(t.Realms):
 		m.Tried++
-		next := t.Realms[(slices.Index(t.Realms, s.cfg.Self.Core())+1)%len(t.Realms)]
+		next := t.Realms[(slices.Index(t.Realms, t.DefaultHome(m.IMSI))+int(m.Tried))%len(t.Realms)]
 		s.post.ToLeader(t.HomeShard(next, m.IMSI), m)
 	default:
 		s.refuse(&m.Relay, session.CauseUnknownSubscriber)
@@ -257,7 +249,9 @@ func (s *Shard) claimed(r *peer.Relay) {
 	case *radio.Resume:
 		resume := &home.Resume{Held: m.Held, Attempt: m.Attempt, Tag: m.Tag, Proof: m.Proof, Spent: m.Spent, Voucher: m.Voucher}
 		cause = s.lead.home.Resume(resume, place(m.Cell))
-		if home := m.Held.ID.Home(); cause == session.CauseSessionGone && len(m.Doubt) > 0 && (home == s.cfg.Self.Shard() || !s.cfg.Topology.IsHome(home)) {
+		t := s.cfg.Topology
+		mayProve := t.MayHold(s.cfg.Self.Shard(), m.Held.ID) || !t.IsHome(m.Held.ID.Home())
+		if cause == session.CauseSessionGone && len(m.Doubt) > 0 && mayProve {
 			s.queueReveal(r)
 			return
 		}

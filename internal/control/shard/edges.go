@@ -53,28 +53,28 @@ func (s *Shard) askedForSecret(edge session.NodeID, m *peer.AskSecret) {
 		Shard:       t.ServingShard(m.Core, m.Held.ID),
 		Whereabouts: session.Whereabouts{Cell: m.Cell, Radio: session.EndpointOf(t.Node(edge).Address)},
 	}
-	if s.status.Quorum && at.Shard != 0 && m.Held.ID.Home() == s.cfg.Self.Shard() {
+	if s.status.Quorum && at.Shard != 0 && t.MayHold(s.cfg.Self.Shard(), m.Held.ID) {
 		s.lead.home.AskSecret(&home.GiveSecret{AskSecret: *m, Edge: edge, Serial: t.SerialOf(edge), At: at})
 	}
 }
 
 func (s *Shard) applyGiveSecret(c *home.GiveSecret) {
 	answer := s.machine.home.GiveSecret(c)
-	if s.lead != nil {
+	if s.lead != nil && s.machine.home.Elsewhere(c.Held.ID) == 0 { // or else the edge asks again, and is redirected
 		s.post.toEdge(c.Edge, answer)
 	}
 }
 
 // askedForVector takes an edge's request at the leader of the session's home.
 func (s *Shard) askedForVector(edge session.NodeID, m *peer.AskVector) {
-	if s.status.Quorum && m.Held.ID.Home() == s.cfg.Self.Shard() {
+	if s.status.Quorum && s.cfg.Topology.MayHold(s.cfg.Self.Shard(), m.Held.ID) {
 		s.lead.home.AskVector(edge, m)
 	}
 }
 
 func (s *Shard) applyGiveVector(c *home.GiveVector) {
 	answer := s.machine.home.GiveVector(c, s.cfg.Topology.ServingNetwork())
-	if s.lead != nil && answer != nil {
+	if s.lead != nil && answer != nil && s.machine.home.Elsewhere(c.Held.ID) == 0 {
 		s.post.toEdge(c.Edge, answer)
 	}
 }

@@ -17,7 +17,7 @@ import (
 type setLayout struct {
 	version uint64
 	closed  bool
-	home    federation.HomeLayout // on the ground
+	home    federation.HomeLayout // a plane has only its Issuers
 }
 
 func (m *setLayout) Code(c *wire.Codec) {
@@ -34,6 +34,7 @@ func (m *machine) setLayout(c *setLayout) {
 	if m.home == nil || m.home.SetLayout(c.home) {
 		m.layout = c.version
 		m.serving.Closed = c.closed
+		m.serving.SetIssuers(c.home.Issuers)
 	}
 }
 
@@ -53,6 +54,7 @@ func (l *lead) tendLayout() {
 		if s.ground {
 			command.home = t.HomeLayout(s.cfg.Self.Shard())
 		}
+		command.home.Issuers = t.Issuers()
 		w.proposed = command.version
 		l.add(command, true)
 	}

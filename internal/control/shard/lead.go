@@ -85,6 +85,7 @@ func (s *Shard) newLead() *lead {
 	if s.ground {
 		l.home = home.NewLeader(s.now, l.term, s.machine.home, &s.post, phones{s}, s.random)
 		l.books = home.NewBookkeeper(s.machine.home, &s.post)
+		l.books.Term = l.term
 		l.texts = smsc.NewLeader(s.machine.texts, textPost{s}, s.boot+l.term<<32)
 		if losses := replica.Losses(l.term); losses > s.machine.home.Losses() {
 			l.add(&home.SkipAhead{Losses: losses}, true)
@@ -241,6 +242,7 @@ func (l *lead) flush() mono.Time {
 	readsDue := l.answerReads()
 	l.takeBulk()
 	textsDue := l.flushTexts()
+	giveDue := l.give()
 	for _, key := range l.toAck {
 		s.post.ToLeader(key.Peer, of(l.receivers, key).Ack(key.Lane, streams.Taken(key), s.status.Applied, s.status.Settled))
 	}
@@ -261,5 +263,5 @@ func (l *lead) flush() mono.Time {
 			s.post.ToLeader(o.Key.Peer, &b)
 		}
 	}
-	return min(l.serving.Flush(s.now), l.dueAt, readsDue, textsDue)
+	return min(l.serving.Flush(s.now), l.dueAt, readsDue, textsDue, giveDue)
 }

@@ -55,6 +55,8 @@ var commands = wire.NewUnion(
 	&home.ShutOut{},
 	&home.Renew{},
 	&text.Envelope{},
+	&home.Give{},
+	&home.Vouch{},
 )
 
 // inbound logs a batch of another shard's stream.
@@ -116,7 +118,7 @@ type holdings struct {
 }
 
 func (h holdings) Hold(held *serving.Held) {
-	h.leases.Want(held.ID.Home())
+	h.leases.Want(held.Lessor())
 	h.Edge.Hold(held)
 }
 
@@ -276,6 +278,13 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.home.Upgrade()
 	case *home.Chore:
 		m.home.Chore(c)
+	case *home.Give:
+		m.home.Give(c)
+		if s.lead != nil {
+			s.lead.home.Given()
+		}
+	case *home.Vouch:
+		m.home.Vouch(c)
 	case *home.Renew:
 		m.home.Renew(c)
 	case *home.Minute:
@@ -325,7 +334,7 @@ func (s *Shard) accept(in *inbound, index uint64, unixMs int64) {
 	switch key.Lane {
 	case stream.Feed:
 		acceptSome(inbox, &in.batch, s.ahead.entries[:], m.decoder(key.Lane, index), func(entries []wire.Coder) {
-			m.feed(in.from, entries, index)
+			s.feed(in.from, entries, index)
 			s.offerSpares(entries)
 		})
 		s.leases.Fed(in.from)
@@ -381,13 +390,17 @@ func checkReadable(b *stream.Batch) (needed level.Level, err error) {
 	return needed, nil
 }
 
-func (m *machine) feed(from session.ShardID, entries []wire.Coder, index uint64) {
+// feed applies entries of a home's feed. Until subscribers change homes, a home may speak only of the sessions that it has issued.
+func (s *Shard) feed(from session.ShardID, entries []wire.Coder, index uint64) {
+	m := s.machine
 	m.serving.Prefetch(entries)
 	m.anchor.Prefetch(entries)
 	for _, entry := range entries {
-		if e, ok := entry.(peer.FeedEntry); ok && e.Session().Home() == from {
-			m.serving.Feed(e, index)
+		if e, ok := entry.(peer.FeedEntry); ok && (e.Session().Home() == from || m.serving.HasRehomed()) {
+			m.serving.Feed(from, e, index)
 			m.anchor.Feed(e)
+		} else if fragment, ok := entry.(*peer.Fragment); ok && m.home != nil {
+			m.home.FedFragment(from, fragment, s.bookkeeper())
 		} else if request, ok := entry.(*peer.Reckon); ok {
 			m.serving.FeedReckon(from, request)
 		} else if barrier, ok := entry.(*peer.Barrier); ok {
@@ -428,13 +441,10 @@ func (m *machine) count(from session.ShardID, entries []wire.Coder) {
 func (m *machine) bill(from session.ShardID, bills []peer.Bill) {
 	m.home.PrefetchBills(bills, m.ledger.Prefetch)
 	for i := range bills {
-		row, warranted := m.home.Charge(from, &bills[i])
-		switch {
+		switch warranted, repeat := m.home.Bill(from, &bills[i]); {
 		case !warranted:
 			m.unwarranted++
-		case bills[i].Kind == session.UsageEmergency:
-			m.home.RegisterEmergency(from, &bills[i].Usage)
-		case !m.ledger.Add(uint32(row), from, &bills[i].Usage):
+		case repeat:
 			m.repeated++
 		}
 	}

@@ -65,6 +65,7 @@ func markName(key string) uint64 { return nameOf(key, nil) }
 // survey answers an admin.Survey, or says that what the shard has done of the batch is in doubt.
 func (m *machine) survey(r *admin.Survey, clock time.Duration, unixMs int64) any {
 	found := admin.Surveyed{Held: m.home.Get(&r.Get), Since: clock - r.Age, Round: m.home.Round(), RestoredUnixMs: m.home.RestoredUnixMs(), UnixMs: unixMs}
+	m.home.Refer(&r.Get, &found)
 	if r.Key == "" {
 		return found
 	}

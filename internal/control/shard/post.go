@@ -6,6 +6,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/control/anchor"
+	"baton/internal/control/home"
 	"baton/internal/control/serving"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -43,6 +44,8 @@ var messages = wire.NewUnion(
 	&peer.AskRenewals{},
 	&peer.Renewals{},
 	&text.Envelope{},
+	&redirected{},
+	&home.AskToVouch{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

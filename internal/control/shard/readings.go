@@ -88,7 +88,7 @@ func (s *Shard) SaveReading(r session.Reading) {
 
 // withKnownHomes drops the counts that name no home of the federation.
 func (s *Shard) withKnownHomes(counts []session.Count) []session.Count {
-	return slices.DeleteFunc(counts, func(n session.Count) bool { return !s.cfg.Topology.IsHome(n.Session.Home()) })
+	return slices.DeleteFunc(counts, func(n session.Count) bool { return !s.cfg.Topology.IsHome(s.cfg.Topology.Issuer(n.Session)) })
 }
 
 // ReadingsSaved reports whether every reading that SaveReading was given is in the log.
@@ -150,8 +150,8 @@ func (s *Shard) batchReadings() {
 // acknowledgement. It returns the rest, which other homes need not wait for, and whether there is any.
 func (s *Shard) withoutBlocked(r session.Reading) (session.Reading, bool) {
 	full := s.machine.serving.CountsFull
-	isBlocked := func(n session.Count) bool { return full(n.Session.Home()) }
-	ownFull := full(r.ID.Home())
+	isBlocked := func(n session.Count) bool { return full(s.machine.serving.HomeOf(n.Session)) }
+	ownFull := full(s.machine.serving.HomeOf(r.ID))
 	if !ownFull && !slices.ContainsFunc(r.Counts, isBlocked) {
 		return r, true
 	}

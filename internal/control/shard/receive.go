@@ -3,6 +3,7 @@ package shard
 import (
 	"baton/internal/base/wire"
 	"baton/internal/control/anchor"
+	"baton/internal/control/home"
 	"baton/internal/control/serving"
 	"baton/internal/history/event"
 	"baton/internal/model/federation"
@@ -82,7 +83,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return s.ground
 	case *peer.Relay:
 		return s.ground && m.Node == from
-	case *peer.Identified, *nodeCall, *nodeReply:
+	case *peer.Identified, *nodeCall, *nodeReply, *redirected, *home.AskToVouch:
 		return s.ground && fromGround
 	case *peer.LeaseAnswer:
 		return fromGround
@@ -210,7 +211,7 @@ func (s *Shard) takeAsLeader(from session.NodeID, message wire.Coder) {
 	default:
 		if l.congested() {
 			s.shed++
-		} else {
+		} else if !s.redirects(from, message, &redirected{}) {
 			s.takeWork(from, message)
 		}
 	}
@@ -230,6 +231,10 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		if s.status.Quorum { // a deposed leader would call a new session ended, and the phone would drop it
 			s.claimed(m)
 		}
+	case *redirected:
+		s.takeRedirected(m)
+	case *home.AskToVouch:
+		l.books.AskedToVouch(s.now, s.cfg.Topology, from.Shard(), m)
 	case *peer.Identified:
 		s.identified(m)
 	case *text.Envelope:

@@ -171,6 +171,7 @@ func (s *Shard) SetTopology(t *federation.Topology) {
 	s.cfg.Topology = t
 	s.replica.Prefer(t.PreferredLeaders(s.cfg.Self.Shard()))
 	s.leases.SetSiblings(t.Siblings(s.cfg.Self))
+	s.leases.Forget(t.Gone)
 	for _, home := range t.Homes { // a call whose core has died has no time to wait for a first lease
 		s.leases.Want(home)
 	}

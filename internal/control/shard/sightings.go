@@ -50,7 +50,7 @@ func (s *Shard) Troubled(id session.ID, m *radio.Trouble) {
 		e = event.Event{Kind: event.Silence, Core: m.Core, Other: m.Target, Cell: m.Cell, Symptom: m.Symptom, LengthMs: event.Milliseconds(m.Length), Lasting: m.Lasting}
 	}
 	e.Serial = uint32(s.now.Add(-m.Ago)) | 1
-	s.sight(id.Home(), event.Sighting{Session: id, Ago: m.Ago, Event: e})
+	s.sight(s.machine.serving.HomeOf(id), event.Sighting{Session: id, Ago: m.Ago, Event: e})
 }
 
 func (s *Shard) sight(home session.ShardID, seen event.Sighting) {
@@ -143,6 +143,9 @@ func (s *Shard) takeSightings(from session.NodeID, encoded []byte) {
 		if seen.Session == 0 && from.Shard() == s.cfg.Self.Shard() {
 			s.cfg.History.Record(*e)
 			continue
+		}
+		if home := s.machine.home.Elsewhere(seen.Session); home != 0 && s.lead != nil {
+			s.sight(home, *seen)
 		}
 		e.UnixMs = unixMs - int64(event.Milliseconds(seen.Ago))
 		if e.Kind != event.Silence && e.Kind != event.Refused || !s.machine.home.Identify(seen.Session, e) {

@@ -136,6 +136,9 @@ func (p *Path) inUse(b *bearer) bool {
 // Hold brings a bearer into line with the replicated state. It keeps h, and never changes it.
 func (p *Path) Hold(h *session.Held) {
 	b := p.bearers.Get(h.ID)
+	if b != nil && b.Lessor() != h.Lessor() { // its subscriber has changed homes
+		b.lease, b.change().Home = p.lease(h.Lessor()), h.Home
+	}
 	if b != nil && b.Epoch > h.Epoch {
 		p.holdAhead(b, h)
 		return
@@ -188,7 +191,7 @@ func (p *Path) open(h *session.Held) {
 	old := p.bearers.Get(h.ID)
 	doubted := !p.caughtUp || old != nil && old.spareDoubted && old.SpareEpoch() == h.Epoch
 	p.forget(old)
-	b := &bearer{Held: h, lease: p.lease(h.ID.Home()), anchor: p.links.Topology.AnchorOf(h.Address), doubted: doubted, spareDoubted: !p.caughtUp}
+	b := &bearer{Held: h, lease: p.lease(h.Lessor()), anchor: p.links.Topology.AnchorOf(h.Address), doubted: doubted, spareDoubted: !p.caughtUp}
 	p.bearers.Put(b.ID, b)
 	other := p.byAddress.Get(b.Address)
 	if other == nil || b.Phase <= session.Serving {

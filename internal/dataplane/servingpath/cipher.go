@@ -20,7 +20,7 @@ const (
 func (p *Path) renewKey(b *bearer) {
 	sealed := max(b.counter, b.records.High())
 	worn := sealed >= wornInCall || sealed >= wornAtRest && !p.within(inCall, b.traffic.voiceAt)
-	if worn && b.Phase == session.Serving && p.within(homeNearFor, p.renewedAt[b.ID.Home()]) {
+	if worn && b.Phase == session.Serving && p.within(homeNearFor, p.renewedAt[b.Lessor()]) {
 		p.control.Leave(b.Ref(), false, b.spent())
 	}
 }

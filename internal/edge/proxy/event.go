@@ -153,7 +153,7 @@ func (p observer) Challenge(i phone.Index, rand, autn [16]byte) {
 }
 
 func (p observer) AskSecret(m *peer.AskSecret) {
-	home := m.Held.ID.Home()
+	home := p.topology.Issuer(m.Held.ID)
 	p.figures[secretsAsked]++
 	p.mesh.Send(p.now, p.mesh.Pick(p.now, home, p.leaders[home]), urgent, peer.EdgeMessage(m))
 	if m.Core != p.core {

@@ -368,12 +368,12 @@ func (p handler) Message(now mono.Time, from session.NodeID, msg []byte) {
 func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 	switch m := peer.ReadEdgeMessage(msg).(type) {
 	case *peer.Authenticated:
-		if m.Session.Home() == from.Shard() {
+		if p.topology.MayHold(from.Shard(), m.Session) {
 			p.leaders[from.Shard()] = from.Replica()
 			p.authenticated(m)
 		}
 	case *peer.Vector:
-		if m.Held.ID.Home() == from.Shard() {
+		if p.topology.MayHold(from.Shard(), m.Held.ID) {
 			p.leaders[from.Shard()] = from.Replica()
 			p.vectorGiven(m)
 		}
@@ -382,7 +382,7 @@ func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 			p.events.add(Event{Kind: Planned, Plan: m})
 		}
 	case *peer.Secret:
-		if m.Grant.ID.Home() == from.Shard() {
+		if p.topology.MayHold(from.Shard(), m.Grant.ID) {
 			p.leaders[from.Shard()] = from.Replica()
 			p.beam.TakeSecret(p.now, m)
 		}

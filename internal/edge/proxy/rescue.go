@@ -50,7 +50,8 @@ func (p *Proxy) AskVector(now mono.Time, id session.ID, number uint64) {
 		state = p.beam.Checkpoint(nil, u.id.index())
 	}
 	if m := phone.AskVector(state, p.self, number); m != nil {
-		p.mesh.Send(now, p.mesh.Pick(now, id.Home(), p.leaders[id.Home()]), urgent, peer.EdgeMessage(m))
+		home := p.topology.Issuer(id)
+		p.mesh.Send(now, p.mesh.Pick(now, home, p.leaders[home]), urgent, peer.EdgeMessage(m))
 	}
 }
 

@@ -215,7 +215,8 @@ func (f *File) Refound() {
 	if f.Layout == nil {
 		return
 	}
-	l := Layout{Realms: slices.Clone(f.Layout.Realms), Ranges: f.Layout.Ranges}
+	l := Layout{Realms: slices.Clone(f.Layout.Realms), Ranges: f.Layout.Ranges, Rehomings: f.Layout.Rehomings}
+	l.OpenRehomings, l.DoneRehomings = len(l.Rehomings), len(l.Rehomings)
 	if l.checkCovers(f) != nil {
 		l.Ranges = nil
 		for i := range l.Realms {
@@ -253,6 +254,8 @@ func (t *Topology) keepsLayout(old *Topology) error {
 	was, is := &old.layout, &t.layout
 	later := is.Version > was.Version && t.Revision > old.Revision
 	extends := is.OpenRanges >= was.OpenRanges && len(is.Ranges) >= len(was.Ranges) && slices.Equal(is.Ranges[:len(was.Ranges)], was.Ranges)
+	extends = extends && is.OpenRehomings >= was.OpenRehomings && is.DoneRehomings >= was.DoneRehomings &&
+		len(is.Rehomings) >= len(was.Rehomings) && slices.Equal(is.Rehomings[:len(was.Rehomings)], was.Rehomings)
 	var byHand error
 	if !reflect.DeepEqual(is, was) && (!later || !extends) {
 		byHand = fmt.Errorf("the layout cannot change from version %d by hand: run `baton apply`", was.Version)

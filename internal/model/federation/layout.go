@@ -1,6 +1,7 @@
 package federation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -24,6 +25,10 @@ type Layout struct {
 	OpenRanges int     `yaml:"open_ranges"`
 	// Serving lists the cores whose shards have changed. Every shard of any other core serves phones.
 	Serving []Serving `yaml:"serving,omitempty"`
+	// Rehomings only grows. The first DoneRehomings are over. Those up to OpenRehomings are under way, or else any others are announced.
+	Rehomings     []Rehoming `yaml:"rehomings,omitempty"`
+	OpenRehomings int        `yaml:"open_rehomings,omitempty"`
+	DoneRehomings int        `yaml:"done_rehomings,omitempty"`
 }
 
 // Realm is a founding ground core, as the name of a set of subscribers. SIMs name it, so it never changes.
@@ -102,20 +107,22 @@ func (l *Layout) serving(c *Core) Serving {
 	return all
 }
 
-var errNeedsLevel = fmt.Errorf("more pools, and changes of shards or of ground cores, need level %d: run `baton upgrade finalise` first", level.V4)
+var errLayoutEdited = errors.New("the layout is not as `baton apply` wrote it")
+
+var errNeedsLevel = fmt.Errorf("more pools, and changes of homes, of shards or of ground cores, need level %d: run `baton upgrade finalise` first", level.V4)
 
 // validateLayout runs after each core has passed Core.validate. The layout may lack what an operator has just added to the cores.
 func (f *File) validateLayout() error {
 	usesLayout := func(c Core) bool {
-		return len(c.MorePools) > 0 || slices.ContainsFunc(c.Shards, func(s Shard) bool { return s.Retire })
+		return len(c.MorePools)+len(c.SubscribersAt) > 0 || slices.ContainsFunc(c.Shards, func(s Shard) bool { return s.Retire })
 	}
 	if !f.AtLevel(level.V4) && (f.Layout != nil || slices.ContainsFunc(f.Cores, usesLayout)) {
 		return errNeedsLevel
 	}
 	if f.Layout == nil {
-		return nil
+		return f.validateWantedHomes()
 	}
-	return yamlfile.At(f.Layout.validate(&Topology{File: *f}), "layout")
+	return cmp.Or(yamlfile.At(f.Layout.validate(&Topology{File: *f}), "layout"), f.validateWantedHomes())
 }
 
 func (l *Layout) validate(t *Topology) error {
@@ -126,7 +133,7 @@ func (l *Layout) validate(t *Topology) error {
 		return shard >= 0 && shard < MaxShards && t.Replicas(core.Shard(shard)) > 0
 	}
 	if l.Version == 0 || len(l.Realms) == 0 || l.OpenRanges < 0 || l.OpenRanges > len(l.Ranges) {
-		return errors.New("the layout is not as `baton apply` wrote it")
+		return errLayoutEdited
 	}
 	for i, r := range l.Realms {
 		if !t.Is(r.Core, Ground) || !has(r.Core, r.Homes-1) || slices.ContainsFunc(r.Pools, func(p Pool) bool { return !p.valid() }) {
@@ -144,5 +151,5 @@ func (l *Layout) validate(t *Topology) error {
 			return missing("serving", i)
 		}
 	}
-	return nil
+	return l.validateRehomings(t)
 }

@@ -49,7 +49,7 @@ func (f *File) ForOldPhones() File {
 	old.Layout, old.Destinations = nil, Destinations{}
 	layout := f.LayoutInForce()
 	for i, c := range f.Cores {
-		old.Cores[i].Capacity, old.Cores[i].OrbitalPlane = Capacity{}, 0
+		old.Cores[i].Capacity, old.Cores[i].OrbitalPlane, old.Cores[i].SubscribersAt = Capacity{}, 0, nil
 		switch {
 		case c.Kind == Edge:
 			old.BuryCore(c.ID)

@@ -1,107 +1,122 @@
 package federation
 
 import (
+	"cmp"
 	"slices"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 )
 
-// leastSlots is the fewest slots that a realm has. It has a multiple of its founding shards, so that slot s can start at
-// shard s mod n, where the hash of earlier releases has put its subscribers.
-const leastSlots = 1024
-
-// Slots lists the home shard of each slot of a realm.
-type Slots []session.ShardID
-
-func (r Realm) slots() Slots {
-	slots := make(Slots, r.Homes*((leastSlots+r.Homes-1)/r.Homes))
-	for s := range slots {
-		slots[s] = r.Core.Shard(s % r.Homes)
-	}
-	return slots
-}
-
-// Home returns the shard that holds a subscriber's slot.
-func (s Slots) Home(imsi session.IMSI) session.ShardID { return s[uint32(imsi.Hash())%uint32(len(s))] }
-
-// Allotment is a block that one home allocates, out of a range that one shard anchors.
-type Allotment struct {
-	Block
-	Anchor    session.ShardID
-	RangeSize uint32
-}
-
 // HomeLayout is what a version of the layout says to one home shard. That shard logs it, and its state machine reads only the logged copy.
 type HomeLayout struct {
-	Keeper  session.ShardID  // of the plans
-	Grounds []session.CoreID // that a subscriber may be anchored at
-	Slots   Slots            // of its realm
-	Blocks  []Allotment      // in the order of the open ranges, so each version's list begins with the last one's
+	Version   uint64
+	Homes     []session.ShardID // the first keeps the plans
+	Grounds   []session.CoreID  // that a subscriber may be anchored at
+	Directory Directory
+	Issuers   Issuers
+	Blocks    []Allotment // its own
+	Foreign   []Allotment // the other homes', by address; listed only once there is a rehoming
+
+	// NextPrefix is that of its sessions' ids from the opening of any pending round on, and Prefix that in this version.
+	Prefix, NextPrefix session.ShardID
+	Finished           int               // rehomings, in the rounds so far
+	Open               bool              // a round is
+	Takers             []session.ShardID // of its slots, in the pending round
+	Heir               session.ShardID   // zero unless that round leaves it with no slot
 }
 
 // Code implements wire.Coder.
 func (h *HomeLayout) Code(c *wire.Codec) {
-	wire.Int(c, &h.Keeper)
+	wire.Int(c, &h.Version)
+	wire.Ints(c, &h.Homes)
 	wire.Ints(c, &h.Grounds)
-	wire.Ints(c, (*[]session.ShardID)(&h.Slots))
-	wire.List(c, &h.Blocks, func(a *Allotment, c *wire.Codec) {
-		wire.Int(c, &a.First)
-		wire.Int(c, &a.Size)
-		wire.Int(c, &a.Anchor)
-		wire.Int(c, &a.RangeSize)
-	})
+	h.Directory.Code(c)
+	h.Issuers.Code(c)
+	wire.List(c, &h.Blocks, (*Allotment).Code)
+	wire.List(c, &h.Foreign, (*Allotment).Code)
+	wire.Int(c, &h.Prefix)
+	wire.Int(c, &h.NextPrefix)
+	wire.Int(c, &h.Finished)
+	c.Bool(&h.Open)
+	wire.Ints(c, &h.Takers)
+	wire.Int(c, &h.Heir)
+}
+
+// Pending reports whether a round has been announced, and not finished.
+func (h *HomeLayout) Pending() bool {
+	return slices.ContainsFunc(h.Directory, func(r RealmSlots) bool { return r.Takers != nil })
 }
 
 // HomeLayout returns a shard's part of the file's layout. A shard that is no home has no blocks.
 func (t *Topology) HomeLayout(shard session.ShardID) HomeLayout {
-	return HomeLayout{t.PlansKeeper(), t.Grounds, t.slots[shard.Core()], t.allot(shard, t.layout.Ranges[:t.layout.OpenRanges])}
+	l := &t.layout
+	h := t.homeLayout(shard, l)
+	h.Homes, h.Grounds = t.Homes, t.Grounds
+	h.Finished, h.Open = l.DoneRehomings, l.OpenRehomings > l.DoneRehomings
+	for _, r := range l.Rehomings[l.DoneRehomings:] {
+		if r.From.ID() == shard {
+			h.Takers, h.Heir = append(h.Takers, r.To.ID()), r.To.ID()
+		}
+	}
+	h.Takers = Slots(h.Takers).holders()
+	if slices.ContainsFunc(h.Directory, func(r RealmSlots) bool { return slices.Contains(r.Next(), shard) }) {
+		h.Heir = 0
+	}
+	return h
 }
 
 // FoundingLayout is HomeLayout for version zero, which a shard goes by until it has logged another. It is the same in every revision.
 func (t *Topology) FoundingLayout(shard session.ShardID) HomeLayout {
-	return HomeLayout{t.PlansKeeper(), t.Realms, t.slots[shard.Core()], t.allot(shard, foundedWith(t.layout.Realms).Ranges)}
+	l := foundedWith(t.layout.Realms)
+	h := t.homeLayout(shard, &l)
+	h.Homes, h.Grounds = l.homes(), t.Realms
+	return h
 }
 
-// allot returns a home's block of each range. The realms share a range by their weights, and a realm's homes equally.
-func (t *Topology) allot(home session.ShardID, ranges []Range) []Allotment {
-	if !t.IsHome(home) {
-		return nil
+func (t *Topology) homeLayout(shard session.ShardID, l *Layout) HomeLayout {
+	h := HomeLayout{
+		Version: l.Version, Directory: l.directory(), Issuers: l.issuers(),
+		Prefix: l.prefixOf(shard, l.OpenRehomings), NextPrefix: l.prefixOf(shard, len(l.Rehomings)),
 	}
-	var before, whole, homes uint64
-	for _, realm := range t.layout.Realms {
-		if realm.Core == home.Core() {
-			before, homes = whole, uint64(realm.Homes)
+	for _, a := range t.allotments(l) {
+		switch {
+		case a.Home == shard:
+			h.Blocks = append(h.Blocks, a)
+		case a.Size > 0 && len(l.Rehomings) > 0:
+			h.Foreign = append(h.Foreign, a)
 		}
-		whole += t.Core(realm.Core).weight()
 	}
-	blocks := make([]Allotment, len(ranges))
-	for i, r := range ranges {
-		share := r.Block().part(before, before+t.Core(home.Core()).weight(), whole)
-		blocks[i] = Allotment{share.part(uint64(home.Index()), uint64(home.Index()+1), homes), r.Anchor(), r.Size}
-	}
-	return blocks
+	slices.SortFunc(h.Foreign, func(a, b Allotment) int { return cmp.Compare(a.First, b.First) })
+	return h
 }
 
-// Blocks returns the addresses that only this home shard allocates: one block of each open range.
-func (t *Topology) Blocks(home session.ShardID) (blocks []Block) {
-	for _, a := range t.HomeLayout(home).Blocks {
-		blocks = append(blocks, a.Block)
+// homes lists every shard that has been a home, or is about to be: the founding ones first.
+func (l *Layout) homes() (homes []session.ShardID) {
+	for _, realm := range l.Realms {
+		for s := range realm.Homes {
+			homes = append(homes, realm.Core.Shard(s))
+		}
 	}
-	return blocks
+	for _, r := range l.Rehomings {
+		if !slices.Contains(homes, r.To.ID()) {
+			homes = append(homes, r.To.ID())
+		}
+	}
+	return homes
 }
 
 func (t *Topology) indexLayout() {
 	t.layout = t.LayoutInForce()
-	t.slots, t.serving = make([]Slots, len(t.Cores)+1), make([]Serving, len(t.Cores)+1)
-	t.homes = map[session.ShardID]bool{}
-	for _, realm := range t.layout.Realms {
-		t.Realms = append(t.Realms, realm.Core)
-		t.slots[realm.Core] = realm.slots()
-		for s := range realm.Homes {
-			t.Homes = append(t.Homes, realm.Core.Shard(s))
-			t.homes[realm.Core.Shard(s)] = true
-		}
+	t.directory, t.issuers = t.layout.directory(), t.layout.issuers()
+	t.serving, t.homes = make([]Serving, len(t.Cores)+1), map[session.ShardID]bool{}
+	t.homesOf = map[session.CoreID][]session.ShardID{}
+	for _, realm := range t.directory {
+		t.Realms, t.homesOf[realm.Realm] = append(t.Realms, realm.Realm), realm.Homes.holders()
+	}
+	t.Homes = slices.DeleteFunc(t.layout.homes(), t.Gone)
+	for _, home := range t.Homes {
+		t.homes[home] = true
 	}
 	for i := range t.Cores {
 		if c := &t.Cores[i]; c.Kind.Serves() {
@@ -121,11 +136,6 @@ func (t *Topology) IsHome(shard session.ShardID) bool { return t.homes[shard] }
 
 // PlansKeeper returns the home shard that sets the plans, and feeds them to the others.
 func (t *Topology) PlansKeeper() session.ShardID { return t.Homes[0] }
-
-// HomeShard returns the shard that holds the subscriber if that realm is its home.
-func (t *Topology) HomeShard(realm session.CoreID, imsi session.IMSI) session.ShardID {
-	return t.slots[realm].Home(imsi)
-}
 
 // DefaultHome returns the realm of a subscriber who was provisioned without one.
 func (t *Topology) DefaultHome(imsi session.IMSI) session.CoreID {

@@ -24,10 +24,12 @@ type Topology struct {
 
 	fingerprint [sha256.Size]byte
 
-	layout  Layout
-	slots   []Slots   // by core
-	serving []Serving // by core
-	homes   map[session.ShardID]bool
+	layout    Layout
+	directory Directory
+	issuers   Issuers
+	homesOf   map[session.CoreID][]session.ShardID
+	serving   []Serving // by core
+	homes     map[session.ShardID]bool
 
 	gateways  []session.NodeID
 	routes    []route // longest prefix first

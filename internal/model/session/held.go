@@ -1,5 +1,7 @@
 package session
 
+import "cmp"
+
 // Phase is where a session stands at one core. Within an epoch it only moves forward.
 type Phase uint8
 
@@ -20,6 +22,7 @@ type Held struct {
 	Carrier  uint8   // the replica that passed on the phone's request for the release
 	Reported bool    // the release, to the home
 	Source   ShardID // that is to release it to this core, if any
+	Home     ShardID // whose lease it is served under, unless this is zero: see Lessor
 	Context
 	Ticket     Ticket // of this epoch; while Staged, only its lock
 	Digest     Tag    // of Ticket
@@ -27,6 +30,9 @@ type Held struct {
 	NextTicket Ticket // of Grant; zero in a release that leaves the decision to the home
 	Spare      *Held  // a later, dormant grant to this same core
 }
+
+// Lessor returns the home whose lease the session is served under.
+func (h *Held) Lessor() ShardID { return cmp.Or(h.Home, h.ID.Home()) }
 
 // Clone returns a copy that may be written.
 func (h *Held) Clone() *Held { return new(*h) }

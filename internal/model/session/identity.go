@@ -92,7 +92,7 @@ func NewID(home ShardID, serial uint64) ID {
 	return ID(home)<<serialBits | ID(serial&(1<<serialBits-1))
 }
 
-// Home returns the shard that issues the session's epochs.
+// Home returns the id's prefix. That names the session's home unless subscribers have changed homes: see federation.Issuers.
 func (id ID) Home() ShardID { return ShardID(id >> serialBits) }
 
 // Serial returns the session's number at its home.

@@ -19,22 +19,36 @@ const movedPatience = 2 * time.Second
 // change makes each change at its subscriber's home. A home acts as soon as it has answered, so one that is out
 // of reach delays nobody else's subscribers. Only a subscriber that has lately moved, or may be doubled, waits for the other homes' word.
 func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Result, error) {
-	t := s.node.Topology()
 	ctx = forBody(ctx, &changes)
 	b := s.newBatch(ctx, len(changes), func(i int) session.IMSI { return changes[i].IMSI })
-	candidates := places{}
-	for i, c := range changes {
+	for i := range changes {
 		b.results[i].Outcome = admin.NoSubscriber
-		for _, ground := range t.Realms {
-			if c.Home == 0 || c.Home == ground {
-				candidates.add(t, ground, c.IMSI, i)
+	}
+	// A bar must not be held up for long, and a top-up has a key of its own.
+	b.hurried = !slices.ContainsFunc(changes, func(c model.Change) bool {
+		return c.Action != admin.Bar && c.Action != admin.TopUp && c.Action != admin.AddBundle
+	})
+	for !b.finished() {
+		if err := b.nextRound(); err != nil {
+			return b.results, err
+		}
+		if err := b.changeOnce(ctx, changes); err != nil {
+			return b.results, err
+		}
+	}
+	return b.results, nil
+}
+
+// changeOnce is one round. Unless it fails, it leaves undone only the items that it has deferred.
+func (b *batch) changeOnce(ctx context.Context, changes model.Changes) error {
+	candidates, mustWait := places{}, !b.hurried
+	for _, i := range b.undone(b.all()) {
+		for _, ground := range b.topology.Realms {
+			if home := changes[i].Home; home == 0 || home == ground {
+				candidates.add(b.shardOf(ground, i), i)
 			}
 		}
 	}
-	// A bar must not be held up for long, and a top-up has a key of its own.
-	mustWait := slices.ContainsFunc(changes, func(c model.Change) bool {
-		return c.Action != admin.Bar && c.Action != admin.TopUp && c.Action != admin.AddBundle
-	})
 	finding, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	looking, stopLooking := context.WithCancel(finding)
@@ -64,7 +78,7 @@ func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Res
 				if suspects[h.item] = true; !mustWait {
 					hurry()
 				}
-			case h.Deleted:
+			case h.Deleted, cmp.Or(changes[h.item].Home, h.HomeAt(shard)) != h.HomeAt(shard):
 			case h.elsewhere:
 				if moved[shard] = append(moved[shard], h.item); !mustWait {
 					hurry()
@@ -84,16 +98,16 @@ func (s *server) change(ctx context.Context, changes model.Changes) ([]admin.Res
 			err = nil
 		}
 		if err := b.changeCopies(ctx, changes, suspects, mustWait); err != nil {
-			return b.results, err
+			return err
 		}
 	}
 	if b.finished() {
-		return b.results, nil
+		return nil
 	}
 	if err == nil {
 		err = b.refuseAbsent(ctx, candidates)
 	}
-	return b.results, err
+	return err
 }
 
 func (b *batch) writeChanges(ctx context.Context, shard session.ShardID, items []int, changes model.Changes) error {

@@ -42,7 +42,7 @@ func (s *server) compare(ctx context.Context, shard session.ShardID) (doubled []
 		for i := range page.Subscribers {
 			for _, ground := range t.Realms {
 				if ground != shard.Core() {
-					others.add(t, ground, imsi(i), i)
+					others.add(t.HomeShard(ground, imsi(i)), i)
 				}
 			}
 		}

@@ -38,7 +38,7 @@ func (b *batch) changeCopies(ctx context.Context, changes model.Changes, suspect
 	t, everywhere := b.node.Topology(), places{}
 	for i := range changes {
 		for _, ground := range t.Realms {
-			everywhere.add(t, ground, b.imsi(i), i)
+			everywhere.add(b.shardOf(ground, i), i)
 		}
 	}
 	patience := movedPatience

@@ -6,7 +6,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -24,9 +23,11 @@ const (
 // places groups the positions of a batch's items by shard, in order.
 type places map[session.ShardID][]int
 
-func (p places) add(t *federation.Topology, home session.CoreID, imsi session.IMSI, i int) {
-	shard := t.HomeShard(home, imsi)
-	p[shard] = append(p[shard], i)
+// add lists an item once, although a shard may hold its slot in several realms.
+func (p places) add(shard session.ShardID, i int) {
+	if items := p[shard]; len(items) == 0 || items[len(items)-1] != i {
+		p[shard] = append(items, i)
+	}
 }
 
 // each visits the shards in parallel, and a shard's items in order, maxPerCall
@@ -80,6 +81,6 @@ func (s *server) find(ctx context.Context, imsi session.IMSI) (admin.SubscriberI
 	case shard == 0:
 		return info, 0, failure(admin.NoSubscriber)
 	default:
-		return info, shard.Core(), nil
+		return info, info.HomeAt(shard), nil
 	}
 }

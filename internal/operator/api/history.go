@@ -151,6 +151,9 @@ func (s *server) anyOf(ctx context.Context, wanted admin.ScanSubscribers) (*admi
 			if len(page.Subscribers) > 0 {
 				found()
 			}
+			if page.Rehoming && page.End && len(page.Subscribers) == 0 { // the one that is sought may be between homes
+				return nil, admin.ErrUnavailable
+			}
 			if err != nil || page.End || len(page.Subscribers) > 0 {
 				return page.Subscribers, err
 			}

@@ -74,13 +74,16 @@ func (s *server) scan(ctx context.Context, path ShardPath, scan admin.ScanSubscr
 	if err != nil {
 		return nil, err
 	}
+	if got.Rehoming && !scan.WithKeys { // only a backup follows the subscribers that move
+		return nil, errRehoming
+	}
 	page := model.SubscriberPage{
 		Subscribers: make([]model.Provisioned, len(got.Subscribers)), Next: got.Next, End: got.End,
-		Operations: got.Operations, Serial: got.Serial, Plans: got.Plans,
+		Operations: got.Operations, Serial: got.Serial, Plans: got.Plans, Departed: got.Departed, Rehomings: got.Rehomings,
 	}
 	for i := range got.Subscribers {
 		info, saved := &got.Subscribers[i], &page.Subscribers[i]
-		*saved = provisioned(info, shard.Core())
+		*saved = provisioned(info, info.HomeAt(shard))
 		err := s.eachTopUps(ctx, shard, info, admin.TopUpsAtOnce, func(topUps []admin.PastTopUp) error {
 			saved.MoreTopUps = append(saved.MoreTopUps, s.sealer.SealKeys(&admin.Subscriber{IMSI: info.IMSI, TopUps: topUps}))
 			return nil
@@ -114,6 +117,10 @@ func (s *server) load(ctx context.Context, in *loadRequest) (*compactReply, erro
 		return nil, err
 	}
 	defer leave()
+	shard, err := in.home(s.node.Topology())
+	if err != nil {
+		return nil, err
+	}
 	load := admin.Load{Plans: page.Plans, Subscribers: make([]admin.Saved, len(page.Subscribers))}
 	for i := range page.Subscribers {
 		saved := &page.Subscribers[i]
@@ -122,8 +129,9 @@ func (s *server) load(ctx context.Context, in *loadRequest) (*compactReply, erro
 				return nil, invalidItem(i, err)
 			}
 		}
+		saved.Realm = admin.RealmAt(shard, saved.Home)
 		load.Subscribers[i] = saved.Saved
 	}
-	results, err := askHome(ctx, s, in.ShardPath, load)
+	results, err := ask(ctx, s, shard, load)
 	return compact((*model.Results)(&results)), err
 }

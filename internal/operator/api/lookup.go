@@ -1,9 +1,12 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -28,7 +31,11 @@ func (s *server) search(ctx context.Context, in *searchRequest) (*reply[model.Su
 	t := s.node.Topology()
 	list := model.SubscriberList{Subscribers: []model.SubscriberView{}}
 	var place, cursor uint32 // the shard's place in Homes, and the cursor within it
+	rehomings := t.LayoutInForce().DoneRehomings
 	if in.Cursor != "" {
+		if _, since, _ := strings.Cut(in.Cursor, "."); cmp.Or(since, "0") != strconv.Itoa(rehomings) {
+			return nil, huma.Error409Conflict("subscribers have changed homes since the first page; begin again with no cursor")
+		}
 		if _, err := fmt.Sscanf(in.Cursor, "%d-%d", &place, &cursor); err != nil {
 			return nil, invalid(fmt.Errorf("cursor %.70q is not the `next` of a page", in.Cursor))
 		}
@@ -41,7 +48,7 @@ func (s *server) search(ctx context.Context, in *searchRequest) (*reply[model.Su
 	}
 	for began := time.Now(); int(place) < len(t.Homes); {
 		if len(list.Subscribers) >= in.Limit || time.Since(began) > searchLimit {
-			list.Next = fmt.Sprintf("%d-%d", place, cursor)
+			list.Next = strings.TrimSuffix(fmt.Sprintf("%d-%d.%d", place, cursor, rehomings), ".0")
 			break
 		}
 		shard := t.Homes[place]
@@ -51,9 +58,11 @@ func (s *server) search(ctx context.Context, in *searchRequest) (*reply[model.Su
 			list.Unreachable, page.End = append(list.Unreachable, t.ShardName(shard)), true
 		case err != nil:
 			return nil, s.shardError(shard, err)
+		case page.Rehoming || page.Rehomings != rehomings:
+			return nil, errRehoming
 		}
 		for i := range page.Subscribers {
-			list.Subscribers = append(list.Subscribers, subscriberView(t, &page.Subscribers[i], shard.Core()))
+			list.Subscribers = append(list.Subscribers, subscriberView(t, &page.Subscribers[i], page.Subscribers[i].HomeAt(shard)))
 		}
 		if cursor = page.Next; page.End {
 			place, cursor = place+1, 0

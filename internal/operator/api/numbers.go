@@ -15,18 +15,31 @@ func (r *round) renumbers(i int) bool {
 }
 
 // findTakenNumbers asks every home shard, since no table says where a number's holder lives.
+// A giver answers for a number until the taker has it. So during a round of rehoming, a second look finds any that the first has missed.
 func (r *round) findTakenNumbers(ctx context.Context, items []int) error {
+	r.taken = map[int]bool{}
+	err := r.lookForNumbers(ctx, items)
+	if pending, _ := r.topology.PendingRehomings(); err == nil && len(pending) > 0 {
+		return r.lookForNumbers(ctx, items)
+	}
+	return err
+}
+
+func (r *round) lookForNumbers(ctx context.Context, items []int) error {
 	everywhere := places{}
-	for _, shard := range r.node.Topology().Homes {
+	for _, shard := range r.topology.Homes {
 		everywhere[shard] = items
 	}
-	r.taken = map[int]bool{}
 	var mu sync.Mutex
 	return everywhere.each(func(shard session.ShardID, items []int) error {
 		numbers := pick(items, func(i int) admin.Number {
 			return admin.Number{IMSI: r.subscribers[i].IMSI, MSISDN: r.subscribers[i].MSISDN}
 		})
 		taken, err := ask(ctx, r.server, shard, admin.CheckNumbers{Numbers: numbers})
+		r.deferItems(pick(taken.InFlight, func(place int) int { return items[place] }))
+		if taken.Prefixes > len(r.topology.Issuers()) {
+			r.deferItems(items)
+		}
 		mu.Lock()
 		defer mu.Unlock()
 		for _, place := range taken.Places {

@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -18,20 +19,23 @@ import (
 // batch carries out one attempt at a client's batch, so that no item is done twice. See admin.Part.
 type batch struct {
 	*server
-	repeat repeat // its key is empty if the client has not named its request
-	imsi   func(i int) session.IMSI
+	repeat   repeat // its key is empty if the client has not named its request
+	imsi     func(i int) session.IMSI
+	hurried  bool // it waits only movedPatience to hear what another home has done of it
+	topology *federation.Topology
 
-	mu      sync.Mutex
-	results []admin.Result
-	decided []bool                  // in this attempt or another
-	done    int                     // how many are
-	parts   map[session.ShardID]int // how many each shard is known to have had
-	round   uint64                  // the highest that a shard has told of
+	mu        sync.Mutex
+	referrals referrals
+	results   []admin.Result
+	decided   []bool                  // in this attempt or another
+	done      int                     // how many are
+	parts     map[session.ShardID]int // how many each shard is known to have had
+	round     uint64                  // the highest that a shard has told of
 }
 
 func (s *server) newBatch(ctx context.Context, items int, imsi func(i int) session.IMSI) *batch {
 	return &batch{
-		server: s, repeat: repeatOf(ctx), imsi: imsi,
+		server: s, repeat: repeatOf(ctx), imsi: imsi, referrals: referrals{heard: map[realmIMSI]session.ShardID{}},
 		results: make([]admin.Result, items), decided: make([]bool, items), parts: map[session.ShardID]int{},
 	}
 }
@@ -57,8 +61,12 @@ func (b *batch) survey(ctx context.Context, shard session.ShardID, items []int, 
 	if b.repeat.precedesRestore(asked, &got) {
 		return nil, huma.Error503ServiceUnavailable("this request was first sent before the restore, and a backup keeps no answers: read the subscriber, and decide afresh")
 	}
-	for number := range got.Done {
-		b.note(shard, number, &got.Done[number])
+	b.noteDone(shard, &got)
+	b.noteReferrals(shard, items, &got)
+	if got.Adopted && b.repeat.key != "" {
+		if err := b.askFormerHomes(ctx, shard); err != nil {
+			return nil, err
+		}
 	}
 	for _, i := range items { // the answer is in the order of the request
 		if next := len(held); next < len(got.Held) && got.Held[next].IMSI == b.imsi(i) {
@@ -75,6 +83,12 @@ func (b *batch) survey(ctx context.Context, shard session.ShardID, items []int, 
 	defer b.mu.Unlock()
 	b.round = max(b.round, got.Round)
 	return held, err
+}
+
+func (b *batch) noteDone(shard session.ShardID, got *admin.Surveyed) {
+	for number := range got.Done {
+		b.note(shard, number, &got.Done[number])
+	}
 }
 
 func (b *batch) note(shard session.ShardID, number int, part *admin.PartDone) {
@@ -108,11 +122,11 @@ func (b *batch) all() []int {
 	return items
 }
 
-// undone returns those of the items that no shard is known to have done.
+// undone returns those of the items that no shard is known to have done, and that need not wait for the next round.
 func (b *batch) undone(items []int) []int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(items), func(i int) bool { return b.decided[i] })
+	return slices.DeleteFunc(slices.Clone(items), func(i int) bool { return b.decided[i] || b.referrals.deferred[b.imsi(i)] })
 }
 
 func (b *batch) finished() bool { return b.finishedBut(nil) }
@@ -149,6 +163,10 @@ func (b *batch) write(ctx context.Context, shard session.ShardID, items []int, p
 		}
 		if b.note(shard, part.Number, &done); len(done.Places) == 0 && len(part.Put.Subscribers) > 0 {
 			return errUnclaimed
+		}
+		if len(done.Places) == 0 { // their subscribers have left since the survey
+			b.deferItems(items)
+			return nil
 		}
 		items = slices.DeleteFunc(slices.Clone(items), func(i int) bool {
 			_, found := slices.BinarySearch(done.Places, i)

@@ -27,11 +27,11 @@ type located struct {
 
 // locate looks for the items' subscribers at every home. Once it has found them all, the other homes no longer matter.
 func (r *round) locate(ctx context.Context, items []int) error {
-	t, candidates, found := r.node.Topology(), places{}, r.found
+	t, candidates, found := r.topology, places{}, r.found
 	for _, i := range items {
 		found[i] = located{}
 		for _, ground := range t.Realms {
-			candidates.add(t, ground, r.imsi(i), i)
+			candidates.add(r.shardOf(ground, i), i)
 		}
 	}
 	ctx, stop := context.WithCancelCause(ctx)
@@ -47,7 +47,7 @@ func (r *round) locate(ctx context.Context, items []int) error {
 			case h.Deleted:
 				at.noteLeft(shard, h.SubscriberInfo)
 			case at.home == 0:
-				if at.home, at.number = shard.Core(), h.MSISDN; !h.elsewhere && (!h.MaybeDoubled || !r.needsOneCopy(h.item)) {
+				if at.home, at.number = h.HomeAt(shard), h.MSISDN; !h.elsewhere && (!h.MaybeDoubled || !r.needsOneCopy(h.item)) {
 					missing--
 				}
 			case h.MaybeDoubled:
@@ -81,6 +81,9 @@ func (s *server) put(ctx context.Context, subscribers model.Subscribers) ([]admi
 		floors.Lift(&subscribers[i].Subscriber)
 	}
 	for !b.finished() {
+		if err := b.nextRound(); err != nil {
+			return b.results, err
+		}
 		began := time.Now()
 		r := &round{batch: b, subscribers: subscribers, found: make([]located, len(subscribers))}
 		if err := r.run(ctx); errors.Is(err, errUnclaimed) {
@@ -126,13 +129,13 @@ func (r *round) run(ctx context.Context) error {
 
 // claimAndLook claims the IMSIs that were not found and the numbers that are new, and then sees who has them.
 func (r *round) claimAndLook(ctx context.Context, items []int) error {
-	t, wanted := r.node.Topology(), claims{}
+	t, wanted := r.topology, claims{}
 	var absent, numbered []int
 	for _, i := range items {
 		if r.found[i].home == 0 {
 			absent = append(absent, i)
 			for _, ground := range t.Realms {
-				wanted.add(t.HomeShard(ground, r.imsi(i)), admin.ClaimedIMSI(r.imsi(i)))
+				wanted.add(r.shardOf(ground, i), admin.ClaimedIMSI(r.imsi(i)))
 			}
 		}
 		if r.renumbers(i) {
@@ -155,14 +158,14 @@ func (r *round) claimAndLook(ctx context.Context, items []int) error {
 // place gives each row its shard, or a refusal and the shard that is to remember it. A shard takes its rows in order, but
 // knows nothing of another's. So an IMSI or a number goes to one shard in a round, and rows that want it at another wait.
 func (r *round) place(items []int) (targets, refused places, outcomes map[int]admin.Outcome) {
-	t := r.node.Topology()
+	t := r.topology
 	targets, refused, outcomes = places{}, places{}, map[int]admin.Outcome{}
 	homes, numbers := make(map[session.IMSI]session.CoreID, len(items)), map[uint64]session.ShardID{}
 	waiting := map[session.IMSI]bool{}
 	for _, i := range items {
 		sub := &r.subscribers[i]
 		home := cmp.Or(r.found[i].home, sub.Home, homes[sub.IMSI], t.DefaultHome(sub.IMSI))
-		shard := t.HomeShard(home, sub.IMSI)
+		shard := r.shardOf(home, i)
 		switch {
 		case sub.Home != 0 && sub.Home != home, r.found[i].doubled:
 			refused[shard], outcomes[i] = append(refused[shard], i), admin.OtherHome
@@ -171,6 +174,7 @@ func (r *round) place(items []int) (targets, refused places, outcomes map[int]ad
 		case waiting[sub.IMSI], cmp.Or(homes[sub.IMSI], home) != home, cmp.Or(numbers[sub.MSISDN.Key()], shard) != shard:
 			waiting[sub.IMSI] = true
 		default:
+			sub.Realm = admin.RealmAt(shard, home)
 			if homes[sub.IMSI], targets[shard] = home, append(targets[shard], i); sub.MSISDN.Key() != 0 {
 				numbers[sub.MSISDN.Key()] = shard
 			}

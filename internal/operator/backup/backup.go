@@ -100,6 +100,8 @@ type writer struct {
 	plans      map[session.ShardID][]admin.Plan // as last read
 	living     table.Table[uint64, bool]        // by IMSI.Key: those that it has a living copy of
 	missing    map[session.IMSI]bool            // see Contents.Deleted
+	departed   []admin.Departed                 // from the homes that have been read, and not yet found at another
+	deleted    map[admin.Departed]bool
 }
 
 // Write backs up every home into dir, which must be new or empty.
@@ -119,7 +121,7 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error)
 		dir: dir, client: c, homePublicKey: t.HomeKey,
 		manifest:   Manifest{Format: format, ID: rand.Text(), Began: time.Now().UTC(), SHA256: map[string]string{}},
 		contents:   Contents{Consumers: map[string][]string{}, Tenures: map[string]uint64{}, OlderDisks: hasOlderDisks(ctx, c)},
-		operations: map[session.ShardID]uint64{}, plans: map[session.ShardID][]admin.Plan{}, missing: map[session.IMSI]bool{},
+		operations: map[session.ShardID]uint64{}, plans: map[session.ShardID][]admin.Plan{}, deleted: map[admin.Departed]bool{}, missing: map[session.IMSI]bool{},
 	}
 	err = eachHome(ctx, t, w.assignments)
 	if err == nil {

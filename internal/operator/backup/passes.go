@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -18,6 +19,12 @@ import (
 // read to one that has been. So further passes read what has been edited since, and merge.go makes one set of it all.
 
 const passPause = 50 * time.Millisecond
+
+// departedPatience outlasts an election at the home that a subscriber is on its way to.
+const departedPatience = 10 * time.Second
+
+// hasFollowed reports whether a subscriber that had left one home has been read at another. A copy that was deleted in another realm is not that one.
+func (w *writer) hasFollowed(d admin.Departed) bool { return w.living.Get(d.IMSI) || w.deleted[d] }
 
 // scan passes over one home shard: the whole of it at first, and then what has been edited since the pass before began.
 func (w *writer) scan(ctx context.Context, home session.ShardID, store func(*model.SubscriberPage) error) error {
@@ -43,7 +50,11 @@ func (w *writer) scan(ctx context.Context, home session.ShardID, store func(*mod
 
 func (w *writer) note(page *model.SubscriberPage, edited bool) {
 	w.contents.Serial = max(w.contents.Serial, page.Serial)
+	w.departed = append(w.departed, page.Departed...)
 	for i := range page.Subscribers {
+		if s := &page.Subscribers[i]; s.Deleted {
+			w.deleted[admin.Departed{IMSI: s.IMSI.Key(), Realm: s.Home}] = true
+		}
 		switch s := &page.Subscribers[i]; {
 		case !s.Deleted:
 			w.living.Put(s.IMSI.Key(), true)
@@ -72,7 +83,11 @@ func (w *writer) edits(ctx context.Context, out io.Writer) error {
 		if err := eachHome(ctx, w.client.Topology(), pass); err != nil {
 			return err
 		}
-		if len(w.missing) == 0 || time.Now().After(giveUp) {
+		w.departed = slices.DeleteFunc(w.departed, w.hasFollowed)
+		if len(w.departed) > 0 && time.Since(giveUp) > departedPatience {
+			return fmt.Errorf("%d subscribers have gone to another home, and were not found there; back up again once `baton apply` has finished", len(w.departed))
+		}
+		if len(w.departed) == 0 && (len(w.missing) == 0 || time.Now().After(giveUp)) {
 			return writePage(out, &model.SubscriberPage{End: true})
 		}
 	}

@@ -126,6 +126,7 @@ type loader struct {
 	plans      map[string]bool                   // those that the homes have
 	fallback   session.Service                   // of a plan that is missing
 	batches    map[session.ShardID]*batch
+	blocks     []federation.Allotment
 	sending    *errgroup.Group
 	progress   func(subscribers int)
 
@@ -226,6 +227,31 @@ func (l *loader) add(ctx context.Context, s *model.Provisioned) error {
 		s.Barred, l.loaded.Barred = true, append(l.loaded.Barred, s.IMSI)
 	}
 	shard := l.client.Topology().HomeShard(s.Home, s.IMSI)
+	l.enqueue(ctx, shard, s)
+	if lender := l.lenderOf(s.FixedAddress); lender != 0 && lender != shard {
+		l.enqueue(ctx, lender, &model.Provisioned{Saved: admin.Saved{FixedAddress: s.FixedAddress, Deleted: true}})
+	}
+	return ctx.Err()
+}
+
+// lenderOf returns the home that allocates an address, if a subscriber of another may have that, and otherwise zero.
+func (l *loader) lenderOf(a session.Address) session.ShardID {
+	t := l.client.Topology()
+	if a == 0 || len(t.Issuers()) == 0 {
+		return 0
+	}
+	if l.blocks == nil {
+		l.blocks = t.Allotments()
+	}
+	for _, block := range l.blocks {
+		if block.Contains(a) {
+			return block.Home
+		}
+	}
+	return 0
+}
+
+func (l *loader) enqueue(ctx context.Context, shard session.ShardID, s *model.Provisioned) {
 	size := len(s.SealedKeys) + len(s.Allowances.Bundles)*bundleBytes
 	if next := l.batches[shard]; next != nil && (len(next.Subscribers) == batchSize || next.bytes+size > batchBytes) {
 		l.send(ctx, shard)
@@ -238,7 +264,6 @@ func (l *loader) add(ctx context.Context, s *model.Provisioned) error {
 	if next.Subscribers, next.bytes = append(next.Subscribers, *s), next.bytes+size; !s.Deleted {
 		next.living++
 	}
-	return ctx.Err()
 }
 
 // send starts a shard's batch on its way, once few enough others are.

@@ -50,6 +50,7 @@ func (r *Reshaper) Plan(ctx context.Context, wished *federation.Topology) (*Plan
 	if p.describe(); !r.LeaveRetiring {
 		p.describeLayout(r.Abandoned)
 		p.describeRetiring(r.Abandoned)
+		p.describeRehoming()
 	}
 	return p, nil
 }
@@ -153,6 +154,9 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 		if site != 0 && p.from.Replicas(shard) > 0 && p.from.CriticalSite(shard) == 0 {
 			return fmt.Errorf("%s survives the loss of any site now, and would not survive that of %s", p.wish.ShardName(shard), p.wish.SiteName(site))
 		}
+	}
+	if err := r.checkRehoming(ctx, p); err != nil {
+		return err
 	}
 	if err := r.checkLevel(ctx, p); err != nil {
 		return err

@@ -19,32 +19,35 @@ import (
 // for three seconds after its shard has let a session go, and then has a reading to save.
 const lastReadings = 4 * time.Second
 
-// retire finishes any change of the layout. It then drains the planes that the file asks to have retired, and takes them out of it.
+// retire finishes any change of the layout, retires planes, and then moves subscribers, which waits for every shard that is left.
 func (r *Reshaper) retire(ctx context.Context, behind []session.NodeID) ([]session.NodeID, error) {
 	if r.LeaveRetiring {
 		return behind, nil
 	}
 	before := r.topology().Revision
-	if err := r.finishLayout(ctx); err != nil {
-		return nil, err
+	for _, step := range []func(context.Context) error{r.finishLayout, r.retirePlanes, r.rehome} {
+		if err := step(ctx); err != nil {
+			return nil, err
+		}
 	}
+	if r.topology().Revision == before {
+		return behind, nil
+	}
+	return r.lagging(ctx)
+}
+
+// retirePlanes drains the planes that the file asks to have retired, and takes them out of it.
+func (r *Reshaper) retirePlanes(ctx context.Context) error {
 	t := r.topology()
 	leaving := slices.DeleteFunc(slices.Clone(t.Cores), func(c federation.Core) bool { return !c.Retire })
-	switch {
-	case len(leaving) > 0:
-	case t.Revision == before:
-		return behind, nil
-	default:
-		return r.lagging(ctx)
+	if len(leaving) == 0 {
+		return nil
 	}
 	draining := slices.DeleteFunc(leaving, func(c federation.Core) bool { return slices.Contains(r.Abandoned, c.Name) })
 	if err := drain(ctx, r.Client, draining, r.Machine.Patience, lastReadings, r.Say); err != nil {
-		return nil, err
+		return err
 	}
-	if err := r.remove(ctx, afterRetiring(t)); err != nil {
-		return nil, err
-	}
-	return r.lagging(ctx)
+	return r.remove(ctx, afterRetiring(t))
 }
 
 // remove publishes a file that lacks some nodes, and stops those of them that run on this machine.

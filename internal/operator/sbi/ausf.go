@@ -97,9 +97,9 @@ func (s *Server) confirm(r *http.Request) (answer, *problem) {
 	}
 	result := confirmationDataResponse{AuthResult: "AUTHENTICATION_FAILURE"}
 	if right(&c) {
-		confirmed, err := admin.Do(r.Context(), s.node, c.home, c.expected)
-		if err != nil {
-			return answer{}, callProblem(err)
+		confirmed, _, p := askHome(r.Context(), s, c.home, c.expected.IMSI, c.expected, func(a admin.Confirmed) session.Cause { return a.Cause })
+		if p != nil {
+			return answer{}, p
 		}
 		if _, ok := s.challenges.take(mono.Now(), c.id); !ok {
 			return answer{}, noChallenge

@@ -80,11 +80,11 @@ func (h *homes) Call(_ context.Context, shard session.ShardID, request any) (any
 		return nil, admin.ErrUnavailable
 	}
 	holds := func(imsi session.IMSI) bool { return shard.Core() == 2 && imsi.String() == exampleIMSI }
-	if get, ok := request.(admin.GetSubscribers); ok {
-		if holds(get.IMSIs[0]) {
-			return []admin.SubscriberInfo{{IMSI: get.IMSIs[0]}}, nil
+	if survey, ok := request.(admin.Survey); ok {
+		if imsi := survey.Get.IMSIs[0]; holds(imsi) {
+			return admin.Surveyed{Held: []admin.SubscriberInfo{{IMSI: imsi}}}, nil
 		}
-		return []admin.SubscriberInfo{}, nil
+		return admin.Surveyed{}, nil
 	}
 	if _, ok := request.(admin.Confirm); ok {
 		if h.barred {

@@ -82,18 +82,33 @@ func (s *Server) vector(from *http.Request, supiOrSuci string, r vectorRequest) 
 		}
 	}
 	v.imsi = imsi
-	if v.home, p = s.findHome(ctx, imsi); p == nil {
-		v.Vector, p = s.ask(ctx, v.home, request)
-	}
-	return v, p
+	v.Vector, v.home, p = askHome(ctx, s, 0, imsi, request, func(v admin.Vector) session.Cause { return v.Cause })
+	return v, cmp.Or(p, causeProblem(v.Cause))
 }
 
-func (s *Server) ask(ctx context.Context, home session.ShardID, request admin.NewVector) (admin.Vector, *problem) {
-	v, err := admin.Do(ctx, s.node, home, request)
-	if err != nil {
-		return v, callProblem(err)
+// askHome asks a subscriber's home, which it finds unless one is given. It follows a subscriber that has just gone to another.
+func askHome[A any](ctx context.Context, s *Server, home session.ShardID, imsi session.IMSI, request admin.Request[A], cause func(A) session.Cause) (A, session.ShardID, *problem) {
+	var answer A
+	for {
+		if home != 0 {
+			var err error
+			answer, err = admin.Do(ctx, s.node, home, request)
+			if err != nil {
+				return answer, home, callProblem(err)
+			}
+			if cause(answer) != session.CauseUnknownSubscriber || len(s.node.Topology().Issuers()) == 0 {
+				return answer, home, nil
+			}
+		}
+		found, p := s.findHome(ctx, imsi)
+		if home != 0 && p != nil && p.Status == http.StatusNotFound {
+			return answer, home, nil
+		}
+		if p != nil {
+			return answer, home, p
+		}
+		home = found
 	}
-	return v, causeProblem(v.Cause)
 }
 
 func (s *Server) findHome(ctx context.Context, imsi session.IMSI) (session.ShardID, *problem) {

@@ -121,6 +121,9 @@ func Export(ctx context.Context, c *client.Client, w io.Writer, prefixes bool) (
 	}
 	for _, shard := range t.Homes {
 		err := c.Scan(ctx, shard, func(page *model.SubscriberPage) error {
+			if page.Rehomings != t.LayoutInForce().DoneRehomings {
+				return errors.New("subscribers have changed homes since this directory's federation file was written; run `baton pull`, and export again")
+			}
 			for i := range page.Subscribers {
 				if err := out.Write(cellsOf(t, &page.Subscribers[i], prefixes)); err != nil {
 					return err

@@ -79,9 +79,9 @@ type homes struct{ holder, down session.CoreID }
 func (h homes) Call(ctx context.Context, shard session.ShardID, _ any) (any, error) {
 	switch {
 	case shard.Core() == h.holder:
-		return []SubscriberInfo{{IMSI: imsi}}, nil
+		return Surveyed{Held: []SubscriberInfo{{IMSI: imsi}}}, nil
 	case shard.Core() != h.down:
-		return []SubscriberInfo{}, nil
+		return Surveyed{Held: []SubscriberInfo{}}, nil
 	case h.holder != 0:
 		<-ctx.Done()
 	}

@@ -1,8 +1,6 @@
 package admin
 
 import (
-	"slices"
-
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 )
@@ -10,7 +8,7 @@ import (
 // gob writes a byte array one reflected element at a time, which is most of
 // what an import would cost a home. The bulk requests and answers code themselves.
 
-// Code implements wire.Coder. The terms come last, and only if there are any, since earlier releases logged none.
+// Code implements wire.Coder. The terms and the realms come last, and only if there are any, since earlier releases logged none.
 func (r *PutSubscribers) Code(c *wire.Codec) {
 	wire.List(c, &r.Subscribers, (*Subscriber).codeFirstFields)
 	r.codeLaterFields(c)
@@ -20,12 +18,24 @@ func (r *PutSubscribers) codeLaterFields(c *wire.Codec) {
 	for i := range r.Subscribers {
 		wire.List(c, &r.Subscribers[i].TopUps, (*PastTopUp).Code)
 	}
-	hasTerms := slices.ContainsFunc(r.Subscribers, func(s Subscriber) bool { return s.Terms != 0 })
-	if hasTerms || c.Reading() && c.More() {
-		c.Bool(&hasTerms)
+	const terms, realms = 1, 2
+	var has uint8
+	for i := range r.Subscribers {
+		if r.Subscribers[i].Terms != 0 {
+			has |= terms
+		}
+		if r.Subscribers[i].Realm != 0 {
+			has |= realms
+		}
 	}
-	for i := 0; hasTerms && i < len(r.Subscribers); i++ {
+	if has != 0 || c.Reading() && c.More() {
+		wire.Int(c, &has)
+	}
+	for i := 0; has&terms != 0 && i < len(r.Subscribers); i++ {
 		wire.Int(c, &r.Subscribers[i].Terms)
+	}
+	for i := 0; has&realms != 0 && i < len(r.Subscribers); i++ {
+		wire.Int(c, &r.Subscribers[i].Realm)
 	}
 }
 

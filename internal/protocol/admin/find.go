@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"time"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -22,7 +23,16 @@ func Find(ctx context.Context, c Caller, t *federation.Topology, imsi session.IM
 	for _, core := range t.Realms {
 		go func() {
 			r := reply{shard: t.HomeShard(core, imsi)}
-			r.held, r.err = Do(ctx, c, r.shard, GetSubscribers{IMSIs: []session.IMSI{imsi}})
+			for {
+				got, err := Do(ctx, c, r.shard, Survey{Get: GetSubscribers{IMSIs: []session.IMSI{imsi}}})
+				r.held, r.err = got.Held, err
+				next := got.Referral(t, 0, core, r.shard)
+				if len(r.held) > 0 || next == r.shard {
+					break
+				}
+				r.shard = next
+				time.Sleep(ReferralPause)
+			}
 			replies <- r
 		}()
 	}

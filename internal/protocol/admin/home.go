@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/model/session"
@@ -16,6 +17,7 @@ type Subscriber struct {
 	Plan     string         // empty keeps what is there, or means DefaultPlan
 	Anchor   session.CoreID // zero keeps what is there, or lets the home choose
 	Terms    Terms
+	Realm    session.CoreID // of a subscriber who is new; zero is the core of the shard that is asked. From level 4.
 	// These apply to a subscriber who is new, and to another as far as Terms say.
 	Prepaid      bool
 	BalanceBytes uint64
@@ -128,6 +130,7 @@ const (
 	OtherVersion  // see Change.IfVersion
 	Expired       // the bundle's time is past
 	BundlesFull   // see MaxBundles
+	Rehomed       // another shard has taken the subscriber, or its slot; ask again
 )
 
 // Result is an Outcome, and the profile version after it.
@@ -172,10 +175,16 @@ type SubscriberPage struct {
 	Operations  uint64 // how many the shard had carried out
 	Serial      uint64 // of its last session
 	Plans       []Plan // on the last page
+	// Departed, for a backup, lists those of the stretch that have gone to another home.
+	Departed []Departed
+	// Rehomings counts those that the federation has finished, and Rehoming says that more are under way. A scan of all homes can miss a subscriber that moves.
+	Rehomings int
+	Rehoming  bool
 }
 
 // SubscriberInfo is what a home says of a subscriber.
 type SubscriberInfo struct {
+	Realm         session.CoreID // see HomeAt
 	IMSI          session.IMSI
 	MSISDN        session.MSISDN
 	Plan          string
@@ -196,6 +205,11 @@ type SubscriberInfo struct {
 	TopUps        int  // how many the home remembers, if it is deleted or has SealedKeys
 	// MaybeDoubled says that release 0.4.0 created it, and that another home has a copy or has yet to be asked. It outlasts a deletion.
 	MaybeDoubled bool
+}
+
+// HomeAt returns the realm of a subscriber that a shard has described.
+func (i *SubscriberInfo) HomeAt(shard session.ShardID) session.CoreID {
+	return cmp.Or(i.Realm, shard.Core())
 }
 
 // SessionInfo is what a home says of a session. ID is zero if there is none.

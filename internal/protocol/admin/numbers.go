@@ -17,7 +17,13 @@ type Number struct {
 }
 
 // NumbersTaken answers CheckNumbers with places in its list.
-type NumbersTaken struct{ Places []int }
+type NumbersTaken struct {
+	Places []int
+	// InFlight are those whose holders have lately gone to another home, and may have other numbers by now.
+	InFlight []int
+	// Prefixes counts the issuers that the shard knows of. A caller whose file has fewer may not have asked every home.
+	Prefixes int
+}
 
 func (CheckNumbers) answer() (a NumbersTaken) { return a }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/session"
 )
 
 // What a batch asks of a shard depends on where its subscribers live, and the batch itself may change that. So a
@@ -25,6 +26,7 @@ type Part struct {
 }
 
 // PartDone answers Part. It is empty if the part lacked a claim, and then nothing was changed.
+// It leaves out the items whose subscribers have gone to another home.
 type PartDone struct {
 	Places  []int
 	Results []Result
@@ -45,6 +47,10 @@ type Surveyed struct {
 	Marked bool
 	// Since is a time by the shard's own clock before which the batch was not sent.
 	Since time.Duration
+	// Adopted says that subscribers have come from other homes since then, which may have the batch's answers.
+	Adopted bool
+	// Referrals has, for each IMSI and each realm in turn, the shard to ask. It is empty if no subscriber has ever changed homes.
+	Referrals []session.ShardID
 	// Round is the highest of any Claim.
 	Round uint64
 	// RestoredUnixMs is when the shard was restored, if it was. It has no answers from before.

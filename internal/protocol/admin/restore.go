@@ -32,7 +32,7 @@ type Load struct {
 	Subscribers []Saved
 }
 
-// Saved is a copy of a subscriber from a backup.
+// Saved is a copy of a subscriber from a backup. One with no IMSI has a home lend its FixedAddress to a subscriber at another.
 type Saved struct {
 	Subscriber
 	DebtBytes    uint64 // by which it had overspent
@@ -68,10 +68,17 @@ func (r *Load) Code(c *wire.Codec) {
 		wire.Int(c, &s.FixedAddress)
 		c.Bool(&s.Deleted)
 	})
-	if slices.ContainsFunc(r.Subscribers, func(s Saved) bool { return s.Allowances.Any() }) || c.Reading() && c.More() {
+	hasRealms := slices.ContainsFunc(r.Subscribers, func(s Saved) bool { return s.Realm != 0 })
+	if hasRealms || slices.ContainsFunc(r.Subscribers, func(s Saved) bool { return s.Allowances.Any() }) || c.Reading() && c.More() {
 		for i := range r.Subscribers {
 			r.Subscribers[i].Allowances.Code(c)
 		}
+	}
+	if hasRealms || c.Reading() && c.More() {
+		c.Bool(&hasRealms)
+	}
+	for i := 0; hasRealms && i < len(r.Subscribers); i++ {
+		wire.Int(c, &r.Subscribers[i].Realm)
 	}
 }
 

@@ -74,6 +74,7 @@ type NodeStatus struct {
 	Admission *Admission `json:"admission,omitempty"`
 
 	// As a home.
+	Rehoming Rehoming `json:"rehoming,omitzero"`
 	HomeInfo
 	TextsWaiting int `json:"texts_waiting,omitempty"` // texts and reports, in mailboxes and in transit
 	Subscribers  int `json:"subscribers"`

@@ -120,11 +120,27 @@ type Receipts struct {
 
 // Uplink is all that one incarnation of a gateway has taken of one account.
 type Uplink struct {
-	Serial uint64 // of the session, at the home that is told
+	Serial uint64 // see SerialAt
 	Credit session.Version
 	Epoch  session.Epoch // the highest that it was carried under
 	Bytes  uint64
 	Before frame.Life // the latest life less this one, which wraps; zero unless an earlier process has left the count
+}
+
+// SerialAt returns how an Uplink names a session to a home: by its serial if its prefix is that home's name, and otherwise by its whole id.
+func SerialAt(home session.ShardID, id session.ID) uint64 {
+	if id.Home() == home {
+		return id.Serial()
+	}
+	return uint64(id)
+}
+
+// Session is the inverse of SerialAt.
+func (u *Uplink) Session(home session.ShardID) session.ID {
+	if id := session.ID(u.Serial); id.Home() != 0 {
+		return id
+	}
+	return session.NewID(home, u.Serial)
 }
 
 // Code implements wire.Coder.

@@ -16,9 +16,12 @@ var FeedEntries = wire.NewUnion(
 ).Since(4,
 	&Barrier{},
 	&TariffPlan{},
+	&Left{},
+	&Adopted{},
+	&Fragment{},
 )
 
-// FeedEntry is an entry of a feed. A home may speak only of its own sessions.
+// FeedEntry is an entry of a feed. It is about one session.
 type FeedEntry interface {
 	wire.Coder
 	Session() session.ID

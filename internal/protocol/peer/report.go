@@ -6,7 +6,9 @@ import (
 )
 
 // Reports is everything that a serving core tells a home about a session.
-var Reports = wire.NewUnion(&Ask{}, &Abort{}, &Released{}, &Confirm{}, &Surrender{}, &AskBack{}, &Unwanted{}, &Renounced{}, &Counts{})
+var Reports = wire.NewUnion(&Ask{}, &Abort{}, &Released{}, &Confirm{}, &Surrender{}, &AskBack{}, &Unwanted{}, &Renounced{}, &Counts{}).Since(4,
+	&EndMarker{},
+)
 
 // Ask is the owner's request for a grant.
 type Ask struct {

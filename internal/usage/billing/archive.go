@@ -184,11 +184,11 @@ func (s *Tabs) SetPages(chunks []*chunk.Chunk) (rest []*chunk.Chunk, err error) 
 	for i := range a.pages {
 		a.pages[i].tabs = chunks[i]
 		for t := range a.tabsIn(chunks[i]) {
-			if s.Get(t.session) != nil {
+			if s.Get(t.session) != nil || s.Withdrawn != nil && s.Withdrawn(t.row) {
 				continue
 			}
 			if a.pageOf(t.session) == 0 {
-				s.countEnded(t.row)
+				s.countEnded(t.row, t.session)
 			}
 			a.list(t.session, uint32(i)+1)
 		}

@@ -1,6 +1,8 @@
 package billing
 
 import (
+	"slices"
+
 	"baton/internal/base/quota"
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
@@ -26,6 +28,7 @@ const (
 )
 
 // ending is the place of a tab in Tabs.ended. Its minute is never before the session's end, and rises along the list.
+// Its session is zero once the tab has been withdrawn.
 type ending struct {
 	session session.ID
 	minute  uint64
@@ -47,21 +50,41 @@ type Retention struct {
 // End notes that a session with a tab has ended.
 func (s *Tabs) End(id session.ID, minute uint64) {
 	t := s.Get(id)
-	s.countEnded(t.Row)
+	s.countEnded(t.Row, id)
 	s.listEnded(t, minute)
 	s.closing = append(s.closing, t)
 }
 
 func (s *Tabs) listEnded(t *Tab, minute uint64) {
-	t.ended = true
+	t.ended, t.endedPlace = true, s.endedBefore+len(s.ended)
 	s.ended = append(s.ended, ending{t.Session, minute})
 }
 
-func (s *Tabs) countEnded(row uint32) {
-	if s.endedOf == nil {
-		s.endedOf = map[uint32]int{}
+func (s *Tabs) unlistEnded(t *Tab) {
+	if t.ended {
+		s.ended[t.endedPlace-s.endedBefore].session = 0
 	}
-	s.endedOf[row]++
+}
+
+// takeOldest takes so many from the front of ended, and returns their tabs.
+func (s *Tabs) takeOldest(count int) (tabs []*Tab) {
+	for _, e := range s.ended[:count] {
+		if e.session != 0 {
+			tabs = append(tabs, s.Get(e.session))
+		}
+	}
+	s.ended, s.endedBefore = s.ended[count:], s.endedBefore+count
+	return tabs
+}
+
+// EndedOf returns a subscriber's ended sessions that have a tab, in an order that replicas do not share.
+func (s *Tabs) EndedOf(row uint32) []session.ID { return s.endedOf[row] }
+
+func (s *Tabs) countEnded(row uint32, id session.ID) {
+	if s.endedOf == nil {
+		s.endedOf = map[uint32][]session.ID{}
+	}
+	s.endedOf[row] = append(s.endedOf[row], id)
 }
 
 // Ended returns how many ended sessions have a tab.
@@ -71,9 +94,9 @@ func (s *Tabs) Ended() int { return len(s.ended) + s.archive.tabs }
 // Each session may leave a gap in its record numbers, so this also keeps an honest phone below maxSpans.
 func (s *Tabs) Crowds(row uint32, room int, ledger *Ledger) bool {
 	if !s.level.Has(level.V4) {
-		return len(s.ended) > room && s.endedOf[row] >= v3MaxEndedEach
+		return len(s.ended) > room && len(s.endedOf[row]) >= v3MaxEndedEach
 	}
-	return s.endedOf[row] >= maxEndedEach && (s.Ended() > room || len(ledger.seen.below[row]) >= maxSpans/2)
+	return len(s.endedOf[row]) >= maxEndedEach && (s.Ended() > room || len(ledger.seen.below[row]) >= maxSpans/2)
 }
 
 // Untidy reports whether Tidy has anything to do.
@@ -85,27 +108,27 @@ func (s *Tabs) Untidy(r Retention) bool {
 func (s *Tabs) Tidy(r Retention, ledger *Ledger) {
 	forgotten := 0
 	for ; s.archive.overdue(r.Horizon) && forgotten < quota.Rows; forgotten += pageTabs {
-		s.archive.dropOldest(func(t archived) { s.forget(t.row, t.epoch, ledger) })
+		s.archive.dropOldest(func(t archived) { s.forget(t, ledger) })
 	}
 	// The archive goes first, since a stale copy there would come back to life at a restart.
 	for ; !s.archive.overdue(r.Horizon) && s.overdue(r) && (forgotten < quota.Rows || !s.level.Has(level.V4)); forgotten++ {
-		t := s.Get(s.ended[0].session)
-		s.ended = s.ended[1:]
-		s.remove(t)
-		delete(s.marks, t.Session)
-		s.forget(t.Row, t.Tenure.Epoch, ledger)
+		for _, t := range s.takeOldest(1) {
+			s.remove(t)
+			delete(s.marks, t.Session)
+			s.forget(archived{session: t.Session, row: t.Row, epoch: t.Tenure.Epoch}, ledger)
+		}
 	}
 	for seen := 0; s.overflows(r) && seen < quota.Rows; seen += pageTabs {
 		s.archiveOldest(r, ledger)
 	}
 }
 
-func (s *Tabs) forget(row uint32, epoch session.Epoch, ledger *Ledger) {
-	s.endedOf[row]--
-	if s.endedOf[row] == 0 {
-		delete(s.endedOf, row)
+func (s *Tabs) forget(t archived, ledger *Ledger) {
+	s.endedOf[t.row] = slices.DeleteFunc(s.endedOf[t.row], func(id session.ID) bool { return id == t.session })
+	if len(s.endedOf[t.row]) == 0 {
+		delete(s.endedOf, t.row)
 	}
-	ledger.Settle(row, epoch)
+	ledger.Settle(t.row, t.epoch)
 }
 
 // overdue reports whether the first tab in ended is to be forgotten.
@@ -125,11 +148,9 @@ func (s *Tabs) overflows(r Retention) bool {
 
 // archiveOldest takes a page of tabs from the front of ended. One that must stay in memory goes to the back.
 func (s *Tabs) archiveOldest(r Retention, ledger *Ledger) {
-	oldest := s.ended[:pageTabs]
-	s.ended = s.ended[pageTabs:]
+	minute := s.ended[pageTabs-1].minute
 	var leaving []*Tab
-	for _, e := range oldest {
-		t := s.Get(e.session)
+	for _, t := range s.takeOldest(pageTabs) {
 		if r.Held(t.Session) || t.hasUnrecorded() {
 			s.listEnded(t, r.Minute)
 			continue
@@ -138,7 +159,7 @@ func (s *Tabs) archiveOldest(r Retention, ledger *Ledger) {
 		leaving = append(leaving, t)
 	}
 	if len(leaving) > 0 {
-		ledger.shelve(s.archive.add(leaving, oldest[pageTabs-1].minute))
+		ledger.shelve(s.archive.add(leaving, minute))
 	}
 }
 
@@ -165,10 +186,12 @@ func (s *Tabs) Fetch(id session.ID, minute uint64) *Tab {
 }
 
 func (s *Tabs) codeEnded(c *wire.Codec) {
+	place := -1
 	wire.List(c, &s.ended, func(e *ending, c *wire.Codec) {
 		wire.Int(c, &e.session)
 		wire.Int(c, &e.minute)
-		if !c.Reading() {
+		place++
+		if !c.Reading() || e.session == 0 && c.Since(4) {
 			return
 		}
 		t := s.Get(e.session)
@@ -176,7 +199,7 @@ func (s *Tabs) codeEnded(c *wire.Codec) {
 			c.Fail()
 			return
 		}
-		t.ended = true
-		s.countEnded(t.Row)
+		t.ended, t.endedPlace = true, place
+		s.countEnded(t.Row, t.Session)
 	})
 }

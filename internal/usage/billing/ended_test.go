@@ -84,7 +84,7 @@ func TestArchivedTabsLeaveMemoryAndBillEachByteOnce(t *testing.T) {
 		}
 		b.tidy(100)
 		b.restart(t)
-		if b.Get(1) != nil || b.Len() != all || len(b.endedOf) != all || b.endedOf[1] != 1 || b.charged[1] != charged+2*pageTabs*10*round {
+		if b.Get(1) != nil || b.Len() != all || len(b.endedOf) != all || len(b.endedOf[1]) != 1 || b.charged[1] != charged+2*pageTabs*10*round {
 			t.Fatalf("round %d: %d tabs of %d, and %d bytes more are charged", round, b.Len(), all, b.charged[1]-charged)
 		}
 	}

@@ -133,10 +133,12 @@ func (s *Tabs) unheardRows(a *account) (count int) {
 func (s *Tabs) raiseGateway(t *Tab, a *account, n session.Count, by Source, charge Charger) bool {
 	r := a.gateways.find(n.Receiver)
 	if r == nil {
-		if s.lives.closed(frame.Incarnation(n.Receiver)) || s.forgottenByOldRules(t, n) {
+		life, had := frame.Incarnation(n.Receiver), len(a.gateways)
+		if s.lives.closed(life) || slices.Contains(t.closedLives, life) || s.forgottenByOldRules(t, n) {
 			return false
 		}
 		a.gateways = slices.DeleteFunc(a.gateways, func(r row) bool { return s.lives.closed(frame.Incarnation(r.receiver)) })
+		t.droppedRows = t.droppedRows || len(a.gateways) < had && s.level.Has(level.V4)
 		r = a.gateways.add(n.Receiver)
 	}
 	s.bill(t, a, by, raise(&r.bytes, n.Bytes), 0, charge)

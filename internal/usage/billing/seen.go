@@ -24,11 +24,16 @@ type seen struct {
 	old   bool              // see old_rules.go
 }
 
-// add records an identity, which is not zero, and reports whether it is new.
-func (s *seen) add(row uint32, id session.RecordID) bool {
+// reach makes room for a row.
+func (s *seen) reach(row uint32) {
 	if missing := int(row) + 1 - len(s.top); missing > 0 {
 		s.top = append(s.top, make([]span, missing)...)
 	}
+}
+
+// add records an identity, which is not zero, and reports whether it is new.
+func (s *seen) add(row uint32, id session.RecordID) bool {
+	s.reach(row)
 	switch top := &s.top[row]; {
 	case top.last == 0:
 		*top = span{id, id}

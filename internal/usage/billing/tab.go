@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 )
 
 const (
@@ -31,8 +32,11 @@ type Tab struct {
 	Late    *Late  // nil until the session has ended, or its phone has made a late report
 
 	ended       bool
-	index       int       // in Tabs.list
-	accounts    []account // oldest first
+	droppedRows bool                // of closed lives
+	closedLives []frame.Incarnation // at its former homes
+	endedPlace  int                 // in Tabs.ended, counting those that have left it
+	index       int                 // in Tabs.list
+	accounts    []account           // oldest first
 	shares      shares
 	phones      *toPhones   // nil until there is a count of that kind
 	unreported  *unreported // likewise
@@ -186,6 +190,9 @@ func (t *Tab) code(c *wire.Codec) {
 	}
 	if wire.Optional(c, &t.unconfirmed) {
 		t.unconfirmed.code(c)
+	}
+	if c.Since(4) {
+		t.codeClosedLives(c)
 	}
 }
 

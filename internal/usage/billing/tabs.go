@@ -16,17 +16,21 @@ import (
 // in any order. That needs the reading, so one is dropped only when its session, its account or its gateway's
 // life is closed, and a count for any of those is refused from then on.
 type Tabs struct {
-	bySession  table.Table[session.ID, *Tab]
-	list       []*Tab   // in an order that every replica shares
-	ended      []ending // oldest first
-	archive    archive  // more that have ended
-	unrecorded []unrecorded
-	beat       uint32
-	scanFrom   int  // where in unrecorded the next beat goes on
-	ledgerFull bool // at the last beat
-	lives      lives
-	endedOf    map[uint32]int // by row: how many are in ended or the archive
-	level      level.Logged
+	// Withdrawn, unless it is nil, reports whether a row has been given to Withdraw.
+	Withdrawn func(row uint32) bool
+
+	bySession   table.Table[session.ID, *Tab]
+	list        []*Tab   // in an order that every replica shares
+	ended       []ending // oldest first
+	endedBefore int      // how many have left that list since this replica read it
+	archive     archive  // more that have ended
+	unrecorded  []unrecorded
+	beat        uint32
+	scanFrom    int  // where in unrecorded the next beat goes on
+	ledgerFull  bool // at the last beat
+	lives       lives
+	endedOf     map[uint32][]session.ID // by row, in no order: those that are in ended or the archive
+	level       level.Logged
 
 	old   bool                            // see old_rules.go
 	marks map[session.ID]oldGatewayCounts // likewise
@@ -47,6 +51,9 @@ type Charger func(credit session.Version, bytes uint64)
 
 // Get returns a session's tab if that is in memory, or nil.
 func (s *Tabs) Get(id session.ID) *Tab { return s.bySession.Get(id) }
+
+// Has reports whether a session has a tab, in memory or in the archive.
+func (s *Tabs) Has(id session.ID) bool { return s.Get(id) != nil || s.archive.pageOf(id) != 0 }
 
 // Open starts the tab of a session that has none. The caller opens its first account.
 func (s *Tabs) Open(t *Tab) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,10 +28,13 @@ type ledger struct {
 	cursor uint64
 }
 
-// takeLedgers gives this host its share of the ledgers.
+// takeLedgers gives this host its share of the ledgers that the federation has now.
 func (r *run) takeLedgers() {
-	for i, shard := range r.topology.Homes {
-		if r.crowdHosts[i%len(r.crowdHosts)] == r.HostIndex {
+	t := r.api.Topology()
+	r.ledgers = slices.DeleteFunc(r.ledgers, func(l *ledger) bool { return !t.IsHome(l.shard) })
+	for i, shard := range r.topology.GroundShards {
+		taken := slices.ContainsFunc(r.ledgers, func(l *ledger) bool { return l.shard == shard })
+		if r.crowdHosts[i%len(r.crowdHosts)] == r.HostIndex && t.IsHome(shard) && !taken {
 			r.ledgers = append(r.ledgers, &ledger{shard: shard})
 		}
 	}
@@ -38,6 +42,7 @@ func (r *run) takeLedgers() {
 
 // readLedgers passes on what is new in this host's ledgers. One call runs at a time.
 func (r *run) readLedgers(ctx context.Context) error {
+	r.takeLedgers()
 	return inParallel(r.ledgers, func(l *ledger) error {
 		// It stops at the end that it first hears of, since a busy ledger has no other.
 		for end := uint64(math.MaxUint64); l.cursor < end; {

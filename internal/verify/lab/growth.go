@@ -73,6 +73,9 @@ func edit(f *federation.File, fed scenario.Federation, a scenario.Reshape) {
 		switch {
 		case c.Kind == federation.Ground:
 			growGround(f, c, fed, a)
+			if a.GroundShards != 0 && int(c.ID) <= fed.Ground {
+				c.SubscribersAt = []string{c.Name}
+			}
 		case c.Kind == federation.Plane && !c.Retire && a.PlaneShards != 0:
 			resizePlane(c, fed, a.PlaneShards, slices.Contains(a.Added, c.ID))
 		}

@@ -259,7 +259,6 @@ func (r *run) takeShare(processors []int) {
 			r.crowdHosts = append(r.crowdHosts, host)
 		}
 	}
-	r.takeLedgers()
 	for _, step := range r.Plan.Steps {
 		if step.Trigger != nil {
 			for _, storm := range step.Trigger.Storms {

@@ -76,11 +76,11 @@ func (r *run) operate(ctx context.Context, step *scenario.Step) error {
 		change, action = admin.Change{Action: admin.SetBalance, Bytes: a.Bytes}, history.Action{Kind: history.Credit, Bytes: a.Bytes}
 	}
 	var count int
-	byShard := map[session.ShardID][]model.Change{}
+	t, byShard := r.api.Topology(), map[session.ShardID][]model.Change{}
 	for number := range step.Reached() {
 		if r.holds(number) {
 			phone := r.Plan.Phone(number)
-			shard := r.topology.HomeShard(phone.Home, phone.IMSI)
+			shard := t.HomeShard(phone.Home, phone.IMSI)
 			change.IMSI = phone.IMSI
 			byShard[shard] = append(byShard[shard], model.Change{Change: change, Home: phone.Home})
 			count++
@@ -90,7 +90,7 @@ func (r *run) operate(ctx context.Context, step *scenario.Step) error {
 		r.sayAt("%s %d subscribers", step.Action.Name(), count)
 	}
 	// Each shard is timed by itself, so that one that is down does not hide when the others answered.
-	return inParallel(r.topology.Homes, func(shard session.ShardID) error {
+	return inParallel(t.Homes, func(shard session.ShardID) error {
 		changes, action := byShard[shard], action
 		if len(changes) == 0 {
 			return nil

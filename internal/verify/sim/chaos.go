@@ -43,7 +43,8 @@ type chaos struct {
 	*world
 	renewOnce bool
 	loaded    bool
-	growing   bool      // its layout changes
+	growing   bool // its layout changes
+	rehoming  bool
 	standard  bool      // it has edges
 	whole     bool      // see layout.wholeEdges
 	aimedEdge *edgeNode // like aim
@@ -99,6 +100,9 @@ func (c *chaos) script() {
 	if c.growing {
 		c.keepReshaping()
 		lengths = []time.Duration{8 * second, 16 * second, 24 * second}
+	}
+	if c.rehoming {
+		lengths = []time.Duration{16 * second, 32 * second}
 	}
 	if c.published != nil {
 		c.schedule(publishing, oneOf(c.world, 200*ms, second))

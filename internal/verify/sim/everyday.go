@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -114,7 +115,10 @@ func (c *chaos) editSubscriber() {
 		c.provision(s)
 		return
 	}
-	block := oneOf(w, c.topology.Blocks(s.home)...)
+	var block federation.Block
+	if blocks := c.topology.Blocks(s.home); len(blocks) > 0 {
+		block = oneOf(w, blocks...)
+	}
 	c.change(s, admin.Change{
 		Action: oneOf(w, admin.Bar, admin.Bar, admin.Unbar, admin.Unbar, admin.SetPlan, admin.SetPlan, admin.SetBalance,
 			admin.TopUp, admin.SetPostpaid, admin.FixAddress, admin.UnfixAddress, admin.Delete),

@@ -51,7 +51,12 @@ func (c *chaos) keepReshaping() {
 		if !c.over && !c.applying {
 			wish := c.topology.Clone()
 			for range 1 + c.random.IntN(3) {
-				c.editAtRandom(&wish)
+				if !c.rehoming || !c.standard && c.chance(0.1) {
+					c.editAtRandom(&wish)
+				}
+			}
+			if c.rehoming {
+				c.rehomeAtRandom(&wish)
 			}
 			c.apply(wish)
 		}
@@ -79,8 +84,11 @@ func (c *chaos) editAtRandom(f *federation.File) {
 
 // finishReshaping demands that the change under way ends, and that every process then gets the last revision.
 func (w *world) finishReshaping() {
-	if !w.await(reshapeLimit, func() bool { return !w.applying }) {
-		w.fail("progress", "version %d of the layout is never followed by the next: %+v", w.topology.LayoutVersion(), w.topology.Layout)
+	for w.applying { // each round of rehoming is a change of its own
+		done := w.topology.LayoutInForce().DoneRehomings
+		if !w.await(reshapeLimit, func() bool { return !w.applying || w.topology.LayoutInForce().DoneRehomings > done }) {
+			w.fail("progress", "version %d of the layout is never followed by the next: %+v", w.topology.LayoutVersion(), w.topology.Layout)
+		}
 	}
 	for _, h := range w.handsets {
 		h.takeFile(w.topology)
@@ -95,11 +103,7 @@ func (w *world) apply(wish federation.File) {
 	}
 	w.applying = true
 	w.publish(wish)
-	var shards []session.ShardID
-	for _, n := range w.nodes {
-		shards = append(shards, n.id.Shard())
-	}
-	w.whenInForce(slices.Compact(shards), func() {
+	w.whenInForce(w.allShards(), func() {
 		if opened := w.topology.Clone(); opened.Open() {
 			w.mark("a layout is opened")
 			w.needed = w.topology.LayoutVersion()
@@ -107,6 +111,13 @@ func (w *world) apply(wish federation.File) {
 		}
 		w.whenInForce(w.topology.ClosedShards(), w.removeWhenDrained)
 	})
+}
+
+func (w *world) allShards() (shards []session.ShardID) {
+	for _, n := range w.nodes {
+		shards = append(shards, n.id.Shard())
+	}
+	return slices.Compact(shards)
 }
 
 func (w *world) whenInForce(shards []session.ShardID, then func()) {
@@ -143,7 +154,7 @@ func (w *world) statusOfLeader(shard session.ShardID) *admin.NodeStatus {
 func (w *world) removeWhenDrained() {
 	closed, busyAt := w.topology.ClosedShards(), w.now
 	if len(closed) == 0 {
-		w.applying = false
+		w.rehome(func() { w.applying = false })
 		return
 	}
 	w.every(applyPollsEvery, func() bool {
@@ -159,7 +170,7 @@ func (w *world) removeWhenDrained() {
 		without := w.topology.Clone()
 		without.RemoveClosed()
 		w.publish(without)
-		w.applying = false
+		w.rehome(func() { w.applying = false })
 		return false
 	})
 }

@@ -17,7 +17,8 @@ import (
 // subscriber is a SIM, where it is, and all that has been seen of it.
 type subscriber struct {
 	sim      phone.SIM
-	home     session.ShardID
+	realm    session.CoreID
+	home     session.ShardID // where the operator last found it
 	cell     session.Cell
 	cover    []cover
 	handset  *handset // the one that its owner uses now
@@ -77,8 +78,8 @@ func (w *world) newSubscriber(home, under session.CoreID) *subscriber {
 		w.fail("crash", "%v", err)
 	}
 	s := &subscriber{
-		sim:  phone.SIM{IMSI: imsi, K: [16]byte{byte(len(w.subscribers)), 1}, OPc: [16]byte{2}, Home: home},
-		home: w.topology.HomeShard(home, imsi), cell: session.Cell(under), cover: []cover{{under, never}}, account: newAccount(),
+		sim:   phone.SIM{IMSI: imsi, K: [16]byte{byte(len(w.subscribers)), 1}, OPc: [16]byte{2}, Home: home},
+		realm: home, home: w.topology.HomeShard(home, imsi), cell: session.Cell(under), cover: []cover{{under, never}}, account: newAccount(),
 	}
 	w.subscribers, w.byIMSI[imsi] = append(w.subscribers, s), s
 	w.switchOn(s)

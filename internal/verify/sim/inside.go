@@ -91,12 +91,13 @@ type witness struct {
 	stopped  map[*tenure]time.Duration // by when it must stop, in the time that its packet loop has run
 	lingers  map[*tenure]time.Duration // since when it has lingered with no record from the phone, likewise
 	counters map[*tenure]*big.Int      // a bit for each that it has sealed
+	lessors  map[session.ID]session.ShardID
 }
 
 func newWitness() witness {
 	return witness{
 		map[session.ID]session.Epoch{}, map[*subscriber]session.Version{},
-		map[*tenure]time.Duration{}, map[*tenure]time.Duration{}, map[*tenure]*big.Int{},
+		map[*tenure]time.Duration{}, map[*tenure]time.Duration{}, map[*tenure]*big.Int{}, map[session.ID]session.ShardID{},
 	}
 }
 
@@ -122,6 +123,7 @@ func (w *world) checkHold(l *life, h *session.Held) {
 		w.fail("profile_order", "%v has two profiles of one version: %+v and %+v", h.IMSI, known, h.Profile)
 	}
 	l.checkVersion(h)
+	w.noteLessor(l, h)
 	l.epochs[h.ID], s.profiles[h.Profile.Version] = h.Epoch, h.Profile
 	if t.phase = max(t.phase, h.Phase); h.Phase <= session.Serving {
 		return
@@ -214,7 +216,7 @@ func (w *world) checkRadio(l *life, datagram []byte) {
 
 // checkService judges a replica that acts as a session's owner.
 func (w *world) checkService(l *life, t *tenure, version session.Version) {
-	s, home := t.sub, t.ID.Home()
+	s, home := t.sub, l.lessors[t.ID]
 	wordAt := w.wordAt[[2]session.ShardID{l.id.Shard(), home}]
 	switch {
 	case l.stopped[t] != 0 && l.runningTime() > l.stopped[t],

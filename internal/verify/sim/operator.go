@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/control/shard"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -23,6 +24,7 @@ func init() {
 		admin.ReadLedger{}, admin.CommitLedger{}, admin.Announce{}, admin.Drain{}, admin.Inspect{},
 		admin.Done{}, admin.Refusal{}, []admin.Result{}, []admin.SubscriberInfo{}, admin.Vector{}, admin.LedgerPage{}, admin.Holding{},
 		admin.Publish{}, admin.FindEmergencies{}, admin.AssignmentPage{},
+		admin.Survey{}, admin.Surveyed{},
 	} {
 		if _, err := admin.Encode(v); err != nil {
 			panic(err)
@@ -111,7 +113,10 @@ func (w *world) provision(s *subscriber) {
 	s.busy, s.barredAt = true, never
 	put := admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: s.sim.IMSI, K: s.sim.K, OPc: s.sim.OPc}}}
 	copy(put.Subscribers[0].MSISDN[:], w.numberOf(s))
-	call(w, s.home, put, func(r []admin.Result) {
+	if w.topology.AtLevel(level.V4) {
+		put.Subscribers[0].Realm = s.realm
+	}
+	w.callHome(s, put, func(r []admin.Result) {
 		w.log("%v is provisioned: %+v", s.sim.IMSI, r[0])
 		s.busy, s.deleted = false, false
 	})
@@ -133,7 +138,7 @@ func (w *world) change(s *subscriber, ch admin.Change) *admin.Result {
 			w.texting.deleted[s] = true
 		}
 	}
-	call(w, s.home, admin.ChangeSubscribers{Changes: []admin.Change{ch}}, func(r []admin.Result) {
+	w.callHome(s, admin.ChangeSubscribers{Changes: []admin.Change{ch}}, func(r []admin.Result) {
 		w.log("%v is changed by %+v: %+v", s.sim.IMSI, ch, r[0])
 		s.busy, *result = false, r[0]
 		s.noteChange(w.now, ch, r[0])
@@ -192,6 +197,11 @@ func (w *world) export(home session.ShardID) {
 
 // describe asks the home about a subscriber who exists.
 func (w *world) describe(s *subscriber) admin.SubscriberInfo {
+	located := false
+	w.findHome(s, func() { located = true })
+	if !located && !w.await(callPatience, func() bool { return located }) {
+		w.fail("progress", "no home answers for %v", s.sim.IMSI)
+	}
 	found := ask(w, s.home, admin.GetSubscribers{IMSIs: []session.IMSI{s.sim.IMSI}})
 	if len(found) != 1 {
 		w.fail("agreement", "%v has lost %v", s.home, s.sim.IMSI)

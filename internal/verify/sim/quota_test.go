@@ -32,7 +32,9 @@ const (
 // mayWalk lists the functions that may take more turns than a command allows, and why that is bounded all the same.
 var mayWalk = map[string]string{
 	"stream.drop":             "it moves at most four times the bytes that are trimmed, which a window of the stream bounds",
-	"billing.seen.add":        "it extends an array to a subscriber's row, with zeros and once",
+	"home.State.pack":         "it copies one subscriber's top-ups, at most admin.MaxTopUps, and the command then pays for those",
+	"stream.Outbox.Append":    "it copies one entry, of 32 kB at most; a loop that appends many is caught in its caller",
+	"billing.seen.reach":      "it extends an array to a subscriber's row, with zeros and once",
 	"home.succession.noteEnd": "its table has 1,024 rows",
 }
 
@@ -98,6 +100,13 @@ func TestWork(t *testing.T) {
 		s.playLateReports(phones)
 		s.reshape(func(f *federation.File) { federationtest.AddPool(f, ground, 8) })
 		s.playLongAbsence(phones)
+	})
+	playSeed(t, 1, l, func(s scene) {
+		s.probes += eventsPerCall * tableRows
+		applied := maps.Clone(loops.Applied)
+		phones := s.fillTables()
+		loops.Applied = applied
+		s.playRehoming(phones)
 	})
 	for _, kind := range slices.Sorted(maps.Keys(loops.Applied)) {
 		if _, excused := neverPlayed[kind]; !loops.Applied[kind] && !excused {

@@ -51,7 +51,7 @@ func (w *world) demandService() {
 // lack says what a subscriber is still waiting for.
 func (w *world) lack(s *subscriber, since time.Duration) string {
 	switch h := s.handset; {
-	case !h.wanted || h.address == 0 && h.refusal == session.CausePoolExhausted && w.poolIsFull(s.home):
+	case !h.wanted || h.address == 0 && h.refusal == session.CausePoolExhausted && w.poolIsFull(w.topology.HomeShard(s.realm, s.sim.IMSI)):
 	case !h.served:
 		return "is not served"
 	case s.lastUplink <= since:
@@ -166,12 +166,12 @@ func (w *world) checkBills() {
 
 // checkAddresses compares each home's allocator with the sessions and fixed addresses that it knows of.
 func (w *world) checkAddresses() {
+	holders := map[session.Address]session.IMSI{}
 	for _, home := range w.topology.Homes {
 		var imsis []session.IMSI
 		for _, s := range w.subscribers {
 			imsis = append(imsis, s.sim.IMSI)
 		}
-		holders := map[session.Address]session.IMSI{}
 		for _, info := range ask(w, home, admin.GetSubscribers{IMSIs: imsis}) {
 			for _, a := range []session.Address{info.Session.Address, info.FixedAddress} {
 				if other, held := holders[a]; a != 0 && held && other != info.IMSI {
@@ -183,13 +183,19 @@ func (w *world) checkAddresses() {
 				w.fail("identity_and_address", "%v is served as %x on %v, and its home says %+v", h, h.session, h.address, info.Session)
 			}
 		}
-		delete(holders, 0)
-		size, st := 0, w.nodeByID[home.Node(0)].status()
+	}
+	for _, home := range w.topology.Homes {
+		size, inUse, st := 0, 0, w.nodeByID[home.Node(0)].status()
 		for _, b := range w.topology.Blocks(home) {
 			size += int(b.Size)
+			for a := range holders {
+				if b.Contains(a) {
+					inUse++
+				}
+			}
 		}
-		if st.AddressesHeld != len(holders) || st.AddressesHeld+st.AddressesFree != size {
-			w.fail("identity_and_address", "%v has %d addresses in use, %d held and %d free, of %d", home, len(holders), st.AddressesHeld, st.AddressesFree, size)
+		if st.AddressesHeld != inUse+st.Rehoming.RestingAddresses || st.AddressesHeld+st.AddressesFree != size {
+			w.fail("identity_and_address", "%v has %d addresses in use, %d held and %d free, of %d", home, inUse, st.AddressesHeld, st.AddressesFree, size)
 		}
 	}
 }

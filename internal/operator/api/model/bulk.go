@@ -66,6 +66,9 @@ type SubscriberPage struct {
 	// These are as in admin.SubscriberPage. Backups before format 3 lack them.
 	Operations, Serial uint64
 	Plans              []admin.Plan
+	// Departed and Rehomings are as in admin.SubscriberPage.
+	Departed  []admin.Departed
+	Rehomings int
 }
 
 // Provisioned is a subscriber as a home holds it, less the session.
@@ -198,10 +201,15 @@ func (p *SubscriberPage) Code(c *wire.Codec) {
 	wire.Int(c, &p.Operations)
 	wire.Int(c, &p.Serial)
 	batch(c, &p.Plans, (*admin.Plan).Code)
-	if slices.ContainsFunc(p.Subscribers, func(s Provisioned) bool { return s.Allowances.Any() }) || c.Reading() && c.More() {
+	rehomed := len(p.Departed)+p.Rehomings > 0
+	if rehomed || slices.ContainsFunc(p.Subscribers, func(s Provisioned) bool { return s.Allowances.Any() }) || c.Reading() && c.More() {
 		for i := range p.Subscribers {
 			p.Subscribers[i].Allowances.Code(c)
 		}
+	}
+	if rehomed || c.Reading() && c.More() {
+		wire.List(c, &p.Departed, (*admin.Departed).Code)
+		wire.Int(c, &p.Rehomings)
 	}
 }
 

@@ -21,7 +21,7 @@ func samples() []wire.Coder {
 		&Subscribers{full},
 		&Changes{{admin.Change{IMSI: imsi, Action: admin.TopUp, Plan: "p", Bytes: 1, Key: "k", Address: 2}, 3, 4}},
 		&Results{{Outcome: admin.Updated, Version: 9}},
-		&SubscriberPage{[]Provisioned{sealed}, 9, true, 10, 11, []admin.Plan{{Name: "gold"}}},
+		&SubscriberPage{[]Provisioned{sealed}, 9, true, 10, 11, []admin.Plan{{Name: "gold"}}, []admin.Departed{{IMSI: 12, Realm: 13}}, 14},
 		&LedgerPage{First: 1, Committed: 2, End: 3, Records: []admin.Charge{{Usage: session.Usage{IMSI: imsi, UplinkBytes: 4}, Served: 5}}},
 	}
 }

@@ -1,0 +1,136 @@
+package home
+
+import (
+	"math/bits"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+// Only its allocator knows whether an address is free. A session that changes homes, or whose block is ceded, has its address on loan:
+// its home gives it to no other session, unless it is fixed, and returns it when it would have freed it.
+
+// loans is a home's part of that.
+type loans struct {
+	// lastUsers has, for each borrowed address that is being retired, a session no earlier than any that has had it.
+	lastUsers map[session.Address]session.ID
+	// resting is the addresses that have come back and cannot be given out yet: their block is on its way
+	// here, or they were fixed and have had a session with a higher prefix than this home's.
+	resting []returnedAddress
+}
+
+func (ls *loans) code(c *wire.Codec) {
+	wire.Map(c, &ls.lastUsers, func(id *session.ID, c *wire.Codec) { wire.Int(c, id) })
+	wire.List(c, &ls.resting, (*returnedAddress).Code)
+}
+
+// returnedAddress is one that no session has, and that its anchor and every core have dropped.
+type returnedAddress struct {
+	address  session.Address
+	lastUser session.ID // zero if its allocator has given out every session that it has had
+}
+
+func (m *returnedAddress) Code(c *wire.Codec) {
+	wire.Int(c, &m.address)
+	wire.Int(c, &m.lastUser)
+}
+
+// free frees an address that this home has retired.
+func (s *State) free(a session.Address) {
+	last := s.rehoming.loans.lastUsers[a]
+	delete(s.rehoming.loans.lastUsers, a)
+	s.release(returnedAddress{a, last})
+}
+
+func (s *State) release(m returnedAddress) {
+	r := &s.rehoming
+	switch p, other := s.poolOf(m.address), s.foreignBlockOf(m.address); {
+	case p != nil && m.lastUser.Home() <= r.prefix:
+		s.noteEnd(m.lastUser, m.address)
+		p.free(m.address)
+	case p == nil && other != nil:
+		s.send(other.Home, &m, false)
+	default:
+		r.loans.resting = append(r.loans.resting, m)
+	}
+}
+
+// wakeResting follows a change of the pools or of the prefix.
+func (s *State) wakeResting() {
+	resting := s.rehoming.loans.resting
+	s.rehoming.loans.resting = nil
+	for _, m := range resting {
+		s.release(m)
+	}
+}
+
+// cededPool is a block that a version of the layout gives the receiver, with the addresses that are in use.
+type cededPool struct {
+	version uint64
+	pool
+}
+
+func (m *cededPool) Code(c *wire.Codec) {
+	wire.Int(c, &m.version)
+	m.Allotment.Code(c)
+	m.code(c)
+}
+
+// cede sends each block that the layout has given another home to that one.
+func (s *State) cede() {
+	var kept []*pool
+	for _, p := range s.addresses.logged {
+		ceded := p.split(s.layout.Foreign)
+		for _, part := range ceded {
+			s.send(part.Home, &cededPool{s.layout.Version, *part}, true)
+		}
+		if len(ceded) == 0 {
+			kept = append(kept, p)
+		} else {
+			kept = append(kept, p.split(s.layout.Blocks)...)
+		}
+	}
+	s.addresses.set(kept)
+	s.wakeResting()
+}
+
+// takeCeded adds a pool. If it comes after a later version, some of it may have to go on.
+func (s *State) takeCeded(m *cededPool) {
+	s.addresses.set(append(s.addresses.logged, &m.pool))
+	if m.version < s.layout.Version {
+		s.cede()
+		return
+	}
+	s.rehoming.prefix = s.layout.NextPrefix
+	s.wakeResting()
+}
+
+// split returns the parts of a pool that lie in some blocks.
+func (p *pool) split(blocks []federation.Allotment) (parts []*pool) {
+	for _, a := range blocks {
+		a.Block = a.Overlap(p.Block)
+		if a.Size > 0 {
+			parts = append(parts, p.part(a))
+		}
+	}
+	return parts
+}
+
+func (p *pool) part(a federation.Allotment) *pool {
+	start := uint32(a.First - p.First)
+	part := &pool{Allotment: a, fresh: min(max(p.fresh, start)-start, a.Size)}
+	for _, offset := range p.freed {
+		if offset-start < a.Size {
+			part.freed = append(part.freed, offset-start)
+		}
+	}
+	for word := start / 64; int(word) < len(p.taken) && word*64 < start+a.Size; word++ {
+		for set := p.taken[word]; set != 0; set &= set - 1 {
+			if address := p.First + session.Address(int(word)*64+bits.TrailingZeros64(set)); part.Contains(address) {
+				part.reserve(address)
+			}
+		}
+	}
+	return part
+}

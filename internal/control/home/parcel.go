@@ -1,0 +1,210 @@
+package home
+
+import (
+	"math"
+	"slices"
+
+	"baton/internal/base/wire"
+	"baton/internal/history/assignment"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/usage/billing"
+)
+
+// parcel is some subscribers on their way to another home.
+type parcel struct {
+	planRevision uint64
+	plans        []parcelPlan // those that its subscribers are on
+	consumers    []string     // of the giver's ledger
+	subscribers  []belongings
+}
+
+// parcelPlan is a plan as the giver has it. Either home may be behind the other.
+type parcelPlan struct {
+	admin.Plan
+	month session.Month
+}
+
+// belongings is all that a home has of one subscriber. TestAllOfASubscriberTravels fails for state that is added to a home and not here.
+type belongings struct {
+	sub       subscriber // whose plan is a place in the parcel's
+	live      *live
+	owed      bool // its cores have yet to be fed its profile
+	statement billing.Statement
+	holds     []hold // each with its age in place of its minute
+	topUps    []admin.PastTopUp
+	bundles   []admin.Bundle
+	mailbox   []byte
+}
+
+func (p *parcel) Code(c *wire.Codec) {
+	wire.Int(c, &p.planRevision)
+	wire.List(c, &p.plans, func(plan *parcelPlan, c *wire.Codec) {
+		plan.Code(c)
+		wire.Int(c, &plan.month)
+	})
+	wire.List(c, &p.consumers, func(name *string, c *wire.Codec) { c.String(name) })
+	wire.List(c, &p.subscribers, func(b *belongings, c *wire.Codec) {
+		b.code(c)
+		if int(b.sub.plan) >= len(p.plans) || b.sub.imsi.Key() == 0 {
+			c.Fail()
+		}
+	})
+}
+
+// code uses the snapshot's coding of each part.
+func (b *belongings) code(c *wire.Codec) {
+	b.sub.code(c)
+	b.sub.codeSpend(c)
+	if wire.Optional(c, &b.live) {
+		b.live.code(c)
+	}
+	c.Bool(&b.owed)
+	b.statement.Code(c)
+	wire.List(c, &b.holds, (*hold).code)
+	wire.List(c, &b.topUps, (*admin.PastTopUp).Code)
+	wire.List(c, &b.bundles, (*admin.Bundle).Code)
+	c.Bytes(&b.mailbox)
+}
+
+// liveID returns the session that has not ended, or zero.
+func (b *belongings) liveID() session.ID {
+	if b.live == nil {
+		return 0
+	}
+	return b.sub.latest
+}
+
+// sessions lists all that anybody may still name. One may be listed twice.
+func (b *belongings) sessions() []session.ID {
+	if b.live == nil {
+		return b.statement.Sessions()
+	}
+	return append(b.statement.Sessions(), b.sub.latest)
+}
+
+// holders returns the cores that hold a session, each once. A nil session has none.
+func (l *live) holders() (cores []session.ShardID) {
+	if l == nil {
+		return nil
+	}
+	for _, core := range [...]session.ShardID{l.owner, l.grant.Target, l.spare.Target} {
+		if core != 0 {
+			cores = withMember(cores, core)
+		}
+	}
+	return cores
+}
+
+func withMember[T comparable](set []T, member T) []T {
+	if slices.Contains(set, member) {
+		return set
+	}
+	return append(set, member)
+}
+
+// pack moves a subscriber into a parcel. Its row keeps only what a later row of that IMSI must go on from, and for a while its number.
+func (s *State) pack(row Row, p *parcel) *belongings {
+	sub := s.subscribers.at(row)
+	b := belongings{
+		sub: *sub, live: s.sessions.Get(sub.latest), owed: s.desk.refresh.owes(row, sub),
+		topUps: slices.Concat(s.desk.peek(sub.imsi).topUps, s.latestTopUpsOf(sub.imsi)),
+	}
+	b.sub.plan = p.placeOf(parcelPlan{s.plans[sub.plan], s.desk.renewals.of(int(sub.plan)).present()})
+	b.statement = s.books.tabs.Withdraw(uint32(row), b.liveID(), s.recorder(s.books.ledger, s.books.unixMs))
+	if listed, _ := s.subscribers.rowOf(sub.imsi); listed == row { // what is kept by IMSI is not a deleted row's of another realm
+		b.bundles, b.mailbox = slices.Clone(s.desk.bundles.of[sub.imsi]), s.mailboxes.Give(sub.imsi)
+		s.desk.bundles.draw(sub.imsi, math.MaxUint64)
+	}
+	for _, id := range b.statement.Sessions() {
+		if h := s.books.holds.bySession[id]; h != nil {
+			b.holds = append(b.holds, s.withdrawHold(h))
+		}
+	}
+	if b.live != nil && b.live.owner == 0 {
+		s.parked--
+	}
+	s.sessions.Delete(b.liveID())
+	s.setMaybeDoubled(sub, false)
+	if !sub.deleted {
+		s.deleted++
+	}
+	*sub = subscriber{
+		imsi: sub.imsi, msisdn: sub.msisdn, realm: sub.realm, deleted: true, gone: true, unlisted: sub.unlisted,
+		sqn: sub.sqn, epoch: sub.epoch, version: sub.version,
+	}
+	s.subscribers.setPlan(sub, 0)
+	p.subscribers = append(p.subscribers, b)
+	return &p.subscribers[len(p.subscribers)-1]
+}
+
+func (p *parcel) placeOf(plan parcelPlan) uint16 {
+	place := slices.IndexFunc(p.plans, func(listed parcelPlan) bool { return listed.Name == plan.Name })
+	if place < 0 {
+		place, p.plans = len(p.plans), append(p.plans, plan)
+	}
+	return uint16(place)
+}
+
+// withdrawHold leaves a hold of nothing in its place, which the next beat ends. Every core that the hold waited for has answered.
+func (s *State) withdrawHold(h *hold) hold {
+	packed := *h
+	packed.silent, packed.minute = nil, s.minute-h.minute
+	delete(s.books.holds.bySession, h.session)
+	*h = hold{number: h.number, row: h.row, ending: remembered, beats: holdBeats}
+	return packed
+}
+
+// unpack gives a subscriber a new row, on one of this home's plans.
+func (s *State) unpack(b *belongings, plan int) Row {
+	row := s.subscribers.add()
+	sub := s.subscribers.at(row)
+	*sub = b.sub
+	s.subscribers.setPlan(sub, uint16(plan))
+	sub.edited, sub.maybeDoubled = s.desk.operation+1, false // so that a backup's next pass reads it
+	s.setMaybeDoubled(sub, b.sub.maybeDoubled)
+	if sub.deleted {
+		s.deleted++
+	}
+	s.subscribers.renumbered(row, session.MSISDN{}, sub.msisdn)
+	s.listSlowed(row)
+	s.inheritTopUps(sub.imsi, b.topUps)
+	for _, bundle := range b.bundles {
+		s.desk.bundles.add(sub.imsi, bundle)
+	}
+	s.books.tabs.Deposit(uint32(row), b.liveID(), &b.statement, s.minute, s.books.ledger)
+	for _, h := range b.holds {
+		h.row, h.minute = row, s.minute-min(h.minute, s.minute)
+		s.books.holds.begin(&h)
+	}
+	s.list(row)
+	if len(b.mailbox) > 0 && !sub.unlisted {
+		s.mailboxes.Take(sub.imsi, b.mailbox)
+	}
+	if l := b.live; l != nil {
+		l.id, l.row = sub.latest, row
+		s.sessions.Put(l.id, l)
+		s.registerAt(assignment.Held, l, l.owner.Core(), s.books.unixMs)
+	}
+	if b.live != nil && b.live.owner == 0 {
+		s.parked++
+		s.listParked(b.live)
+	}
+	return row
+}
+
+// list has a row that has arrived stand for its IMSI. A home may have one of each realm, and then the living one stands for them all.
+func (s *State) list(row Row) {
+	sub := s.subscribers.at(row)
+	other, known := s.subscribers.rowOf(sub.imsi)
+	known = known && !s.subscribers.at(other).gone
+	sub.unlisted = known && sub.deleted
+	if sub.unlisted {
+		s.succeed(row, other)
+		return
+	}
+	s.subscribers.name(row, sub.imsi)
+	if known {
+		s.succeed(other, row)
+	}
+}

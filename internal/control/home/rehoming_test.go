@@ -1,0 +1,218 @@
+package home
+
+import (
+	"testing"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
+)
+
+// pair is a fixture whose realm is about to move to the other ground core.
+type pair struct {
+	*fixture
+	taker    *fixture
+	topology *federation.Topology
+}
+
+func newPair(t *testing.T) *pair {
+	t.Helper()
+	p := &pair{fixture: newFixture(t), taker: newFixture(t)}
+	p.taker.State = New(otherGround, p.founding, p.key, &stream.Set{})
+	p.taker.elect(1)
+	f := p.founding.Clone()
+	f.Level, f.Cores[0].SubscribersAt = level.V4, []string{f.Cores[1].Name}
+	p.SetLevel(level.V4)
+	p.taker.SetLevel(level.V4)
+	p.TendAssignments()
+	p.publish(f)
+	return p
+}
+
+func (p *pair) publish(f federation.File) {
+	var err error
+	p.topology, err = federation.New(f)
+	p.require(err == nil, "%v", err)
+}
+
+// step has both homes log the next version of the layout.
+func (p *pair) step() {
+	f, _ := p.topology.NextRehomingStep()
+	p.publish(f)
+	p.require(p.SetLayout(p.topology.HomeLayout(self)) && p.taker.SetLayout(p.topology.HomeLayout(otherGround)), "a home refuses the layout")
+}
+
+// deliver has one home take what another has sent it.
+func deliver(from, to *fixture) {
+	for _, fragment := range fed[*peer.Fragment](from, to.self) {
+		to.FedFragment(from.self, fragment, nil)
+	}
+	from.confirm(to.self)
+	to.require(to.Unreadable() == nil, "%v", to.Unreadable())
+}
+
+// confirm has some shards acknowledge their whole feeds.
+func (f *fixture) confirm(shards ...session.ShardID) {
+	for _, shard := range shards {
+		f.streams.To(feedKey(shard)).Trim(f.streams.End(feedKey(shard)))
+		f.FeedTrimmed(shard)
+	}
+}
+
+func (p *pair) give() {
+	p.Give(&Give{Takers: []session.ShardID{otherGround}})
+	deliver(p.fixture, p.taker)
+}
+
+// move opens the round, and returns the session at the taker. No core has applied its Left.
+func (p *pair) move() *live {
+	p.t.Helper()
+	p.step()
+	p.step()
+	p.confirm(self, source, target)
+	p.give()
+	p.give()
+	p.require(p.sub().gone && p.taker.Has(imsi), "the subscriber has not moved")
+	return p.taker.sessions.Get(p.taker.sub().latest)
+}
+
+func TestASessionStaysUntilEveryCoreHasAppliedWhatItWasFed(t *testing.T) {
+	p := newPair(t)
+	p.staged()
+	p.step()
+	p.step()
+	p.confirm(self, source)
+	for range 5 {
+		p.give()
+	}
+	p.require(!p.sub().gone, "it moved while its target had yet to apply the grant")
+	p.require(len(fed[*peer.LockedStage](p.fixture, target)) == 1, "the target was fed no grant")
+	p.confirm(target)
+	p.give()
+	p.require(len(fed[*peer.Left](p.fixture, target)) == 1 && len(fed[*peer.Adopted](p.taker, target)) == 1, "the target is not told by both homes")
+}
+
+func TestReportsThatOvertakeTheirPredecessorsWait(t *testing.T) {
+	p := newPair(t)
+	p.staged()
+	l := p.move()
+	grant := l.grantRef()
+	p.taker.Report(target, &peer.Ask{Ref: grant, Target: source}, 0)
+	p.Report(target, &peer.Confirm{Ref: grant, Ticket: l.ticketKey.Ticket(grant.Epoch, target)}, 0)
+	p.Report(target, &peer.EndMarker{ID: l.id}, 0)
+	deliver(p.fixture, p.taker)
+	p.require(l.owner == target && l.grant.Target == source, "the owner is %v, with the grant %+v", l.owner, l.grant)
+}
+
+func TestNothingIsTakenByExpiryWhileTheGiversLeaseMayCount(t *testing.T) {
+	p := newPair(t)
+	p.attach(source)
+	l := p.move()
+	p.taker.SetExpired(&SetExpired{source, true})
+	p.give()
+	p.taker.Reclaim(&Reclaim{l.ref()}, 0)
+	p.require(l.owner == source, "the session is taken from a core that has the giver's lease")
+	p.SetExpired(&SetExpired{source, true})
+	p.give()
+	p.taker.Reclaim(&Reclaim{l.ref()}, 0)
+	p.require(l.owner == 0, "the session stays with a core that has no lease")
+}
+
+func TestAReckoningWaitsForTheCountsThatMovedToTheGiver(t *testing.T) {
+	p := newPair(t)
+	p.attach(source)
+	p.move()
+	asked := p.taker.reckon(source, true)
+	p.taker.Reckoned(source, &peer.Reckoned{Number: asked.number})
+	p.confirm(source)
+	p.give()
+	p.require(p.taker.unanswered(asked), "the taker believes an answer that may have overtaken counts")
+	p.Reckoned(source, &peer.Reckoned{Number: uint64(p.streams.End(feedKey(source)))})
+	p.give()
+	p.require(!p.taker.unanswered(asked), "the taker never believes the answer")
+}
+
+func TestCountsAndRecordsAreBilledOnceWhicheverHomeGetsThem(t *testing.T) {
+	p := newPair(t)
+	p.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance, Bytes: 10_000}, 0)
+	topUp := admin.Change{IMSI: imsi, Action: admin.TopUp, Bytes: 500, Key: "paid"}
+	p.Change(&topUp, 0)
+	l := p.attach(source)
+	account, warrant := session.Account{Session: l.id, Credit: p.sub().creditVersion}, session.NewWarrant(&p.key, l.id, imsi, l.epoch, source)
+	report := func(f *fixture, bytes uint64) {
+		f.Counts(source, &peer.Counts{Ref: l.ref(), IMSI: imsi, Warrant: warrant, Counts: []session.Count{{Account: account, Kind: session.Received, Bytes: bytes}}})
+		f.Receipts(&peer.Receipts{Latest: 1 << 32, Uplinks: []peer.Uplink{{Serial: peer.SerialAt(f.self, l.id), Credit: account.Credit, Bytes: bytes}}})
+		f.Bill(source, &peer.Bill{Usage: session.Usage{IMSI: imsi, Session: l.id, Epoch: l.epoch, Kind: session.UsageEvent, ID: session.RecordID(bytes)}, Warrant: warrant})
+	}
+	report(p.fixture, 100)
+	p.move()
+	report(p.taker, 100)
+	report(p.fixture, 300)
+	deliver(p.fixture, p.taker)
+	p.require(p.taker.Change(&topUp, 0).Outcome == admin.Unchanged, "a top-up counts again")
+	p.require(p.taker.sub().balance() == 10_500-600, "the balance is %d", p.taker.sub().balance())
+	p.require(p.books.ledger.Backlog() == 2 && p.taker.books.ledger.Backlog() == 1,
+		"the ledgers have %d and %d records", p.books.ledger.Backlog(), p.taker.books.ledger.Backlog())
+}
+
+func TestAMonthIsNotGrantedAgainAtAHomeThatIsBehind(t *testing.T) {
+	p := newPair(t)
+	monthly := admin.Plan{Name: admin.DefaultPlan, Tariff: session.Tariff{AllowanceBytes: 1000}}
+	p.storePlan(monthly)
+	p.taker.storePlan(monthly)
+	p.Renew(&Renew{Plan: monthly.Name, Month: 700})
+	p.drawAllowances(0, 400)
+	p.Change(&admin.Change{IMSI: imsi, Action: admin.AddBundle, Bytes: 50, Key: "bundle", ExpiresUnix: 99}, 0)
+	p.move()
+	p.taker.Renew(&Renew{Plan: monthly.Name, Month: 700})
+	p.taker.Chore(&Chore{})
+	p.require(p.taker.expiring(p.taker.sub()) == 650, "it has %+v", p.taker.allowances(p.taker.sub()))
+	p.require(len(p.desk.bundles.of) == 0, "the giver would expire a bundle of a subscriber that it lacks")
+}
+
+func TestABorrowedAddressGoesBackAndNeverToALowerSession(t *testing.T) {
+	for _, fixed := range []bool{false, true} {
+		p := newPair(t)
+		first := p.attach(source)
+		if fixed {
+			p.Change(&admin.Change{IMSI: imsi, Action: admin.FixAddress}, 0)
+		}
+		l := p.move()
+		detach := func(l *live) {
+			p.taker.takeReport(source, &peer.Surrender{Ref: l.ref(), Detach: true}, 0)
+			p.taker.confirm(otherGround, source)
+			deliver(p.taker, p.fixture)
+			deliver(p.taker, p.fixture)
+		}
+		detach(l)
+		next := p.taker.attach(source)
+		p.require(next.id > first.id && (next.address == first.address) == fixed, "%x on %v follows %x on %v", next.id, next.address, first.id, first.address)
+		p.taker.Change(&admin.Change{IMSI: imsi, Action: admin.UnfixAddress}, 0)
+		detach(next)
+		p.require(p.poolOf(first.address).reserve(first.address) != fixed && (len(p.rehoming.loans.resting) == 1) == fixed,
+			"fixed: %v, and %d addresses rest", fixed, len(p.rehoming.loans.resting))
+	}
+}
+
+func TestOneShardAtATimeCreatesInASlot(t *testing.T) {
+	p := newPair(t)
+	p.ClaimIdentities(&admin.Claim{Ballot: admin.Ballot{Round: 5}})
+	p.move()
+	other := session.IMSI([]byte("001010000000002"))
+	create := func(f *fixture, round uint64) bool {
+		ballot := admin.Ballot{Round: round}
+		f.ClaimIdentities(&admin.Claim{Ballot: ballot, Of: []admin.Claimed{admin.ClaimedIMSI(other)}})
+		f.Part(&admin.Part{Places: []int{0}, Ballot: ballot, Put: admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: other, Realm: 1}}}}, 0)
+		return f.Has(other)
+	}
+	p.require(!create(p.taker, 1), "the taker creates while the giver still may")
+	for p.IsGiving() {
+		p.give()
+	}
+	p.require(!create(p.fixture, 9), "the giver creates after it has finished")
+	p.require(!create(p.taker, 4), "the taker lets a ballot write that a claim at the giver has outbid")
+	p.require(create(p.taker, 6), "nobody creates")
+}

@@ -1,0 +1,134 @@
+package home
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+// A count of an adopted session may come by way of its issuer, and so after the answer to this home's own request for a reckoning.
+// So the leader also asks each such forwarder. That asks the same cores and gateway nodes, and vouches for their answers in its
+// feed, behind the counts. A core is named here by its first node.
+
+// AskToVouch asks a home how lately some cores and gateway nodes have reckoned with it, and has it ask them again.
+type AskToVouch struct {
+	Term    uint64
+	AskedAt mono.Time // on the clock of that term's leader
+	Parties []session.NodeID
+}
+
+// Code implements wire.Coder.
+func (m *AskToVouch) Code(c *wire.Codec) {
+	wire.Int(c, &m.Term)
+	wire.Int(c, &m.AskedAt)
+	wire.Ints(c, &m.Parties)
+}
+
+// vouched answers it, for those that have. Each had been asked at most its age before the question arrived.
+type vouched struct {
+	AskToVouch
+	ages []time.Duration
+}
+
+func (m *vouched) Code(c *wire.Codec) {
+	m.AskToVouch.Code(c)
+	wire.Ints(c, &m.ages)
+	if len(m.ages) != len(m.Parties) {
+		c.Fail()
+	}
+}
+
+// Vouch puts that answer in a home's feed.
+type Vouch struct {
+	to     session.ShardID
+	answer vouched
+}
+
+// Code implements wire.Coder.
+func (m *Vouch) Code(c *wire.Codec) {
+	wire.Int(c, &m.to)
+	m.answer.Code(c)
+}
+
+// Vouch applies the command.
+func (s *State) Vouch(m *Vouch) { s.send(m.to, &m.answer, true) }
+
+// vouchers is what a leader has asked one forwarder, and been told.
+type vouchers struct {
+	reckonedAt map[session.NodeID]mono.Time
+	wanted     map[session.NodeID]struct{} // since it last asked
+}
+
+func partiesOf(cores []session.ShardID, gateways ...session.NodeID) []session.NodeID {
+	parties := slices.Clone(gateways)
+	for _, core := range cores {
+		parties = append(parties, core.Node(0))
+	}
+	return parties
+}
+
+// forwardedSince reports whether this home has all that some parties had counted at some time for the issuers of some prefixes. It asks if not.
+func (b *Bookkeeper) forwardedSince(since mono.Time, prefixes []session.ShardID, parties []session.NodeID) bool {
+	s := b.state
+	// In a later round a count may go by its issuer and then by a giver, and neither could vouch for the whole way.
+	all := !s.layout.Open || s.layout.Finished == 0
+	for _, prefix := range prefixes {
+		home := s.layout.Issuers.OfPrefix(prefix)
+		if home == s.self {
+			continue
+		}
+		if b.vouchers[home] == nil {
+			b.vouchers[home] = &vouchers{map[session.NodeID]mono.Time{}, map[session.NodeID]struct{}{}}
+		}
+		for _, party := range parties {
+			if at, told := b.vouchers[home].reckonedAt[party]; !told || at < since {
+				b.vouchers[home].wanted[party] = struct{}{}
+				all = false
+			}
+		}
+	}
+	return all
+}
+
+func (b *Bookkeeper) askToVouch(now mono.Time) {
+	for _, home := range slices.Sorted(maps.Keys(b.vouchers)) {
+		if v := b.vouchers[home]; len(v.wanted) > 0 {
+			b.post.ToLeader(home, &AskToVouch{b.Term, now, slices.Sorted(maps.Keys(v.wanted))})
+			clear(v.wanted)
+		}
+	}
+}
+
+// AskedToVouch takes another home's question. A full ledger holds up records, so that home then gets no answer.
+func (b *Bookkeeper) AskedToVouch(now mono.Time, t *federation.Topology, from session.ShardID, m *AskToVouch) {
+	cores := slices.DeleteFunc(coresOf(t), func(core session.ShardID) bool { return !slices.Contains(m.Parties, core.Node(0)) })
+	b.reckonedSince(now, now, cores)
+	answer := vouched{AskToVouch: AskToVouch{Term: m.Term, AskedAt: m.AskedAt}}
+	for _, party := range m.Parties {
+		at := b.inquiries[party.Shard()].reckonedAt
+		if slices.Contains(t.GatewaysInService(), party) {
+			b.gatewayReckonedSince(now, now, party)
+			at = b.gateways[party].reckonedAt
+		}
+		if at != 0 {
+			answer.Parties, answer.ages = append(answer.Parties, party), append(answer.ages, now.Sub(at))
+		}
+	}
+	if len(answer.Parties) > 0 && !b.state.books.ledger.Full() {
+		b.post.Propose(&Vouch{from, answer}, false)
+	}
+}
+
+func (b *Bookkeeper) takeVouched(from session.ShardID, m *vouched) {
+	if b == nil || m.Term != b.Term || b.vouchers[from] == nil {
+		return
+	}
+	for i, party := range m.Parties {
+		b.vouchers[from].reckonedAt[party] = m.AskedAt.Add(-m.ages[i] - m.ages[i]/driftDivisor)
+	}
+}

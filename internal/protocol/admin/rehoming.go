@@ -1,0 +1,64 @@
+package admin
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+// Rehoming is a home's progress in giving subscribers to other homes.
+type Rehoming struct {
+	Giving    bool            `json:"giving,omitempty" doc:"The open round needs more of it"`
+	Given     int             `json:"given,omitempty" doc:"Subscribers, in this round"`
+	Unvisited int             `json:"unvisited,omitempty" doc:"Rows that it has yet to look at"`
+	Unsettled int             `json:"unsettled,omitempty" doc:"Subscribers that it will try again"`
+	Busy      string          `json:"busy,omitempty" doc:"The IMSI of one of those, once they are few"`
+	Awaits    session.ShardID `json:"awaits,omitempty" doc:"A shard whose answer it needs"`
+
+	RestingAddresses int `json:"resting_addresses,omitempty" doc:"Addresses that were fixed at a later home, and that it cannot give out yet"`
+}
+
+// LeaveOutRehomed drops the items whose outcome is Rehomed, so that a repeat does not take them for done.
+func (a *PartDone) LeaveOutRehomed() {
+	all := *a
+	*a = PartDone{}
+	for i, result := range all.Results[:min(len(all.Results), len(all.Places))] {
+		if result.Outcome != Rehomed {
+			a.Places, a.Results = append(a.Places, all.Places[i]), append(a.Results, result)
+		}
+	}
+}
+
+// Referral returns the shard that answers for one of a survey's IMSIs in a realm, by the word of the shard that was asked.
+func (s *Surveyed) Referral(t *federation.Topology, place int, realm session.CoreID, asked session.ShardID) session.ShardID {
+	if len(s.Referrals) == 0 {
+		return asked
+	}
+	return s.Referrals[place*len(t.Realms)+slices.Index(t.Realms, realm)]
+}
+
+// RealmAt returns the Subscriber.Realm that a shard is to be given for a realm.
+func RealmAt(shard session.ShardID, realm session.CoreID) session.CoreID {
+	if realm == shard.Core() {
+		return 0
+	}
+	return realm
+}
+
+// ReferralPause is how long to wait before following a referral. Two homes name each other while a parcel is on its way.
+const ReferralPause = 10 * time.Millisecond
+
+// Departed is a subscriber that a home has given to another.
+type Departed struct {
+	IMSI  uint64 // its Key
+	Realm session.CoreID
+}
+
+// Code implements wire.Coder.
+func (d *Departed) Code(c *wire.Codec) {
+	wire.Int(c, &d.IMSI)
+	wire.Int(c, &d.Realm)
+}

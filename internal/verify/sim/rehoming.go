@@ -1,0 +1,115 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// This file plays the part of `baton apply` that moves subscribers between homes, and has the operator follow them.
+
+// RunRehoming is Run in a federation whose subscribers keep changing homes, while it grows, amid the faults.
+func RunRehoming(seed uint64, trace io.Writer) Result {
+	return (&chaos{world: newWorld(seed, trace), growing: true, rehoming: true}).result()
+}
+
+// rehomeAtRandom gives some realms to some ground shards, which may be new.
+func (c *chaos) rehomeAtRandom(f *federation.File) {
+	if len(c.topology.GroundShards) == 1 || len(c.topology.GroundShards) < 4 && c.chance(0.2) {
+		federationtest.AddShard(f, oneOf(c.world, c.topology.Grounds...), oneOf(c.world, 1, 3))
+	}
+	for _, realm := range c.topology.Realms {
+		var names []string
+		for _, core := range f.Cores {
+			for s := range core.Shards {
+				if core.Kind == federation.Ground && c.chance(0.5) {
+					names = append(names, fmt.Sprintf("%s.%d", core.Name, s))
+				}
+			}
+		}
+		f.Cores[realm-1].SubscribersAt = names
+	}
+}
+
+// rehome takes each step of each round as soon as it may be taken.
+func (w *world) rehome(then func()) {
+	next, more := w.topology.NextRehomingStep()
+	round, open := w.topology.PendingRehomings()
+	step := func() {
+		w.publish(next)
+		w.rehome(then)
+	}
+	switch {
+	case !more:
+		then()
+	case len(round) == 0:
+		step()
+	case !open:
+		w.whenInForce(w.allShards(), func() {
+			w.needed = w.topology.LayoutVersion()
+			step()
+		})
+	default:
+		w.whenInForce(w.allShards(), func() { w.whenGiven(round, step) })
+	}
+}
+
+func (w *world) whenGiven(round []federation.Rehoming, then func()) {
+	w.every(applyPollsEvery, func() bool {
+		for _, r := range round {
+			leader := w.statusOfLeader(r.From.ID())
+			if leader == nil || leader.LayoutLogged < w.topology.LayoutVersion() || leader.Rehoming.Giving {
+				return true
+			}
+		}
+		w.mark("a round of rehoming is finished")
+		then()
+		return false
+	})
+}
+
+// findHome follows the homes' referrals to the shard that answers for a subscriber now.
+func (w *world) findHome(s *subscriber, then func()) {
+	if len(w.topology.Issuers()) == 0 {
+		then()
+		return
+	}
+	asked := s.home
+	call(w, asked, admin.Survey{Get: admin.GetSubscribers{IMSIs: []session.IMSI{s.sim.IMSI}}}, func(found admin.Surveyed) {
+		s.home = found.Referral(w.topology, 0, s.realm, asked)
+		if s.home == asked {
+			then()
+			return
+		}
+		w.mark("the operator is referred to another home")
+		w.findHome(s, then)
+	})
+}
+
+// callHome is call for a change of one subscriber, wherever that is.
+func (w *world) callHome(s *subscriber, request admin.Request[[]admin.Result], then func([]admin.Result)) {
+	w.findHome(s, func() {
+		call(w, s.home, request, func(r []admin.Result) {
+			if r[0].Outcome == admin.Rehomed {
+				w.callHome(s, request, then)
+			} else {
+				then(r)
+			}
+		})
+	})
+}
+
+// noteLessor follows whose lease a replica goes by for a session.
+func (w *world) noteLessor(l *life, h *session.Held) {
+	if was := l.lessors[h.ID]; was != 0 && was != h.Lessor() && l.epochs[h.ID] == h.Epoch {
+		w.mark("a session changes homes while " + h.Phase.String())
+		if h.Profile.Prepaid {
+			w.mark("a prepaid session changes homes")
+		}
+	}
+	l.lessors[h.ID] = h.Lessor()
+}

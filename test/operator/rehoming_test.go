@@ -1,0 +1,123 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+	"baton/internal/usage/charging"
+)
+
+// awaitRound returns once `baton apply` has opened a round.
+func (s *site) awaitRound() {
+	eventually(s.t, func() error {
+		if s.topology().LayoutInForce().OpenRehomings == 0 {
+			return errors.New("no round has been opened")
+		}
+		return nil
+	})
+}
+
+// setBalanceOnce sends the same request, with the same key, each time.
+func (s *site) setBalanceOnce(imsi string) {
+	s.t.Helper()
+	t := s.topology()
+	url := "http://" + t.Node(t.Homes[0].Node(0)).API + "/v1/subscribers/" + imsi + "/balance"
+	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodPut, url, strings.NewReader(`{"bytes": 50000000}`))
+	must(s.t, err)
+	request.Header = http.Header{"Authorization": {"Bearer " + s.adminToken()}, "Content-Type": {"application/json"}, model.RepeatHeader: {"once"}}
+	answer, err := http.DefaultClient.Do(request)
+	must(s.t, err)
+	must(s.t, answer.Body.Close())
+	if answer.StatusCode != http.StatusOK {
+		s.t.Fatalf("%s answers %s", url, answer.Status)
+	}
+}
+
+func TestSubscribersChangeHomesInMidCall(t *testing.T) {
+	const subscribers, callers = 30_000, 20
+	s := start(t, "--ground", "2", "--planes", "2", "--replicas", "1", "--no-orbit")
+	s.provision(subscribers)
+	var movers []string
+	for i := range callers {
+		if s.subscriber(s.imsi(i)).Home == "ground-2" {
+			movers = append(movers, s.imsi(i))
+		}
+	}
+	bills := t.TempDir()
+	s.exported(bills)
+	s.setBalanceOnce(movers[0])
+	phones := s.street(callers)
+	phones.attach("plane-1")
+	phones.call()
+	phones.submit(1)
+	rows, version := s.exportedRows(), s.subscriber(movers[0]).Version
+
+	// The second core's subscribers go to a lower shard, and to a new one.
+	wish := s.wish(func(f *federation.File) {
+		f.Cores[0].Shards = append(f.Cores[0].Shards, s.newShard())
+		f.Cores[1].SubscribersAt = []string{"ground-1"}
+	})
+	s.says(0, "Move 50% of the subscribers of ground-2 from ground-2.0 to ground-1.1", "apply", "--check", wish)
+	apply := s.command("apply", "--wait", "1m", wish)
+	must(t, apply.Start())
+	s.awaitRound()
+	must(t, apply.Process.Kill())
+	_ = apply.Wait() // it was killed
+
+	// Each of these follows the subscribers as they move.
+	api := s.client()
+	payments := make([]model.Change, subscribers-callers)
+	for i := range payments {
+		imsi, _ := session.ParseIMSI(imsiOf(api.Topology(), callers+i))
+		payments[i].Change = admin.Change{IMSI: imsi, Action: admin.AddBundle, Bytes: 1, Key: fmt.Sprint(i), ExpiresUnix: time.Now().Unix() + 3600}
+	}
+	var paying errgroup.Group
+	paying.Go(func() error { return failureOf(api.ChangeSubscribers(t.Context(), payments)) })
+	backup := s.backUp()
+	must(t, paying.Wait())
+	phones.cover(true, "plane-1", "plane-2")
+	phones.servedBy("plane-2")
+
+	s.says(0, "subscribers have moved.", "apply", "--wait", "1m", wish)
+	s.says(0, "Nothing to change.", "apply", wish)
+	phones.submit(1)
+	phones.noCallDropped("a change of homes")
+	if emptied := s.leaders().Leaders()[session.CoreID(2).Shard(0)]; emptied.Subscribers+emptied.Sessions+emptied.AddressesFree != 0 {
+		t.Errorf("ground-2.0 is left with %+v", emptied)
+	}
+	s.setBalanceOnce(movers[0])
+	if now := s.subscriber(movers[0]); now.Version != version || now.Home != "ground-2" {
+		t.Errorf("after a repeated request at version %d, the subscriber is %+v", version, now)
+	}
+	s.says(2, "another subscriber has", "subscriber", "add", s.imsi(subscribers), "--k", simK, "--opc", simOPc, "--msisdn", s.subscriber(movers[1]).MSISDN)
+	s.awaitHistory(movers[1], "attach attach")
+	after := s.exportedRows()
+	after[movers[0]] = rows[movers[0]] // which has spent some of its balance
+	if !reflect.DeepEqual(after, rows) {
+		t.Errorf("the export has changed, from %d rows to %d", len(rows), len(after))
+	}
+	eventually(t, func() error {
+		events := slices.DeleteFunc(s.exported(bills), func(r charging.Record) bool { return r.ServiceSpecificUnits == 0 })
+		if len(events) != 2*callers {
+			return fmt.Errorf("billing has %d submitted records", len(events))
+		}
+		return nil
+	})
+	phones.stop()
+
+	next := s.successor(backup)
+	next.says(0, "Restored 30,000 subscribers", "restore", backup)
+	next.street(callers).attach("plane-1")
+}
