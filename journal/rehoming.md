@@ -32,6 +32,9 @@ Keep each core's dealings with "the home" in order, in both directions. Then all
 - **Addresses follow slots.** The first design only lent them, but then a new home has none to give out. Half go when the round opens and half when it ends, since both homes take attaches in between.
 - **A request follows referrals, in rounds.** Following them inside one survey let two goroutines write to one shard under one part number.
 
+- **Removal is a step of its own.** A retired home's ledger and histories cannot move: consumers have positions in the one, and the other is on each replica's disk. Waiting for a week would hold the command open, and removing at once would lose histories unasked.
+  Its answers to requests with a key cannot move either, since they are numbered by shard. Their names do, at 8 bytes each, so a repeat is refused and never applied twice.
+
 ## Wrong guesses
 
 - The first 60 simulated seeds passed but for one, which needed three rounds in the time allowed for one change. The next 200 found a real fault four times: only the shard that a session's id names would prove that it had ended, so a phone that doubted a refusal from the taker doubted for ever.

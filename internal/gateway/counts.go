@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -73,6 +74,22 @@ func (c *counts) add(now mono.Time, t *tally) {
 }
 
 func (c *counts) homeOf(t *tally) *homeCounts { return c.home(c.issuers.Of(t.session)) }
+
+// forget has the counts that wait for a home which has been removed go to its heir. A count may be sent any number of times.
+func (c *counts) forget(gone func(session.ShardID) bool) {
+	for _, h := range slices.Clone(c.homes) {
+		if !gone(h.shard) {
+			continue
+		}
+		unlogged := slices.DeleteFunc(slices.Clone(h.sent), func(t *tally) bool { return t.waiting })
+		for _, t := range append(unlogged, h.waiting...) {
+			heir := c.homeOf(t)
+			t.waiting, heir.waiting = true, append(heir.waiting, t)
+		}
+		delete(c.byShard, h.shard)
+	}
+	c.homes = slices.DeleteFunc(c.homes, func(h *homeCounts) bool { return gone(h.shard) })
+}
 
 func (c *counts) home(shard session.ShardID) *homeCounts {
 	h := c.byShard[shard]

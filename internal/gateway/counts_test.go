@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/frame"
@@ -58,7 +59,7 @@ func (r *countsRig) pass(d time.Duration) {
 func (r *countsRig) arrive(l countsLetter) countsLetter {
 	batch := peer.ReadGatewayMessage(l.msg).(*peer.Receipts)
 	for _, u := range batch.Uplinks {
-		a := session.Account{Session: session.NewID(l.node.Shard(), u.Serial), Credit: u.Credit}
+		a := session.Account{Session: u.Session(l.node.Shard()), Credit: u.Credit}
 		r.billed[a] = max(r.billed[a], u.Bytes)
 	}
 	return countsLetter{l.node, peer.GatewayMessage(&peer.Logged{Number: batch.Number})}
@@ -184,5 +185,19 @@ func TestAHomeGetsItsReckoningOnlyOnceItHasLoggedWhatWasCountedBeforeItAsked(t *
 	r.exchange(func(s session.ShardID) bool { return s == home })
 	if r.take(account, 100); early || !answers() {
 		t.Errorf("it answers early: %v; or waits for another home, or for later counts", early)
+	}
+}
+
+func TestCountsForAHomeThatIsRemovedGoToItsHeir(t *testing.T) {
+	r := newCountsRig()
+	sent, waiting := session.Account{Session: session.NewID(countsHomes[0], 1)}, session.Account{Session: session.NewID(countsHomes[0], 2)}
+	r.take(sent, 10)
+	r.pass(time.Second)
+	r.take(waiting, 20)
+	r.issuers, r.sent = federation.Issuers{{Prefix: countsHomes[0], Home: countsHomes[1]}}, nil
+	r.forget(func(home session.ShardID) bool { return home == countsHomes[0] })
+	r.pass(time.Second)
+	if len(r.sent) != 1 || r.arrive(r.sent[0]).node.Shard() != countsHomes[1] || r.billed[sent] != 10 || r.billed[waiting] != 20 {
+		t.Errorf("%d batches have billed %v", len(r.sent), r.billed)
 	}
 }

@@ -103,6 +103,7 @@ func newGateway(deliver Deliver) *Gateway {
 func (g *Gateway) SetTopology(t *federation.Topology) {
 	g.links.Topology = t
 	g.counts.tellsAges, g.counts.issuers = t.AtLevel(level.V4), t.Issuers()
+	g.counts.forget(t.Gone)
 	g.mesh.SetTopology(t)
 	g.keepPeers()
 }

@@ -30,7 +30,7 @@ func (s *site) awaitRound() {
 }
 
 // setBalanceOnce sends the same request, with the same key, each time.
-func (s *site) setBalanceOnce(imsi string) {
+func (s *site) setBalanceOnce(imsi string, wanted int) {
 	s.t.Helper()
 	t := s.topology()
 	url := "http://" + t.Node(t.Homes[0].Node(0)).API + "/v1/subscribers/" + imsi + "/balance"
@@ -40,9 +40,56 @@ func (s *site) setBalanceOnce(imsi string) {
 	answer, err := http.DefaultClient.Do(request)
 	must(s.t, err)
 	must(s.t, answer.Body.Close())
-	if answer.StatusCode != http.StatusOK {
+	if answer.StatusCode != wanted {
 		s.t.Fatalf("%s answers %s", url, answer.Status)
 	}
+}
+
+func TestAHomeIsRetiredAndThenRemoved(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "1", "--replicas", "1", "--no-orbit")
+	s.provision(4)
+	s.ok("apply", "--wait", "1m", s.wish(func(f *federation.File) {
+		f.Cores[0].Shards, f.Cores[0].SubscribersAt = append(f.Cores[0].Shards, s.newShard()), []string{"ground-1.1"}
+	}))
+	s.setBalanceOnce(s.imsi(0), http.StatusOK)
+	phones := s.street(4)
+	phones.attach("plane-1")
+	phones.submit(1)
+
+	retired := s.wish(func(f *federation.File) { f.Cores[0].Shards[1].Retire, f.Cores[0].SubscribersAt = true, nil })
+	s.says(0, "until you apply this file with --remove ground-1.1", "apply", "--wait", "1m", retired)
+	eventually(t, func() error {
+		if _, stderr, code := s.run("apply", "--wait", "1s", "--remove", "ground-1.1", retired); code != 1 || !strings.Contains(stderr, "no consumer has read them") {
+			return fmt.Errorf("removing a home whose ledger is unread exits %d: %s", code, stderr)
+		}
+		return nil
+	})
+	bills := t.TempDir()
+	s.exported(bills)
+	s.ok("apply", "--wait", "1m", "--remove", "ground-1.1", retired)
+	s.says(0, "Nothing to change.", "apply", retired)
+	s.setBalanceOnce(s.imsi(0), http.StatusServiceUnavailable)
+	phones.submit(1)
+	s.awaitSubmitted(bills, 8)
+	s.says(0, s.imsi(1), "subscriber", "who-had", s.subscriber(s.imsi(1)).Session.Address)
+	phones.stop()
+
+	backup := s.backUp()
+	next := s.successor(backup)
+	next.ok("restore", backup)
+	next.street(4).attach("plane-1")
+}
+
+// awaitSubmitted waits until billing has exactly so many of the records that phones submit.
+func (s *site) awaitSubmitted(bills string, wanted int) {
+	eventually(s.t, func() error {
+		events := slices.DeleteFunc(s.exported(bills), func(r charging.Record) bool { return r.ServiceSpecificUnits == 0 })
+		if len(events) != wanted {
+			return fmt.Errorf("billing has %d submitted records", len(events))
+		}
+		return nil
+	})
 }
 
 func TestSubscribersChangeHomesInMidCall(t *testing.T) {
@@ -57,7 +104,7 @@ func TestSubscribersChangeHomesInMidCall(t *testing.T) {
 	}
 	bills := t.TempDir()
 	s.exported(bills)
-	s.setBalanceOnce(movers[0])
+	s.setBalanceOnce(movers[0], http.StatusOK)
 	phones := s.street(callers)
 	phones.attach("plane-1")
 	phones.call()
@@ -97,7 +144,7 @@ func TestSubscribersChangeHomesInMidCall(t *testing.T) {
 	if emptied := s.leaders().Leaders()[session.CoreID(2).Shard(0)]; emptied.Subscribers+emptied.Sessions+emptied.AddressesFree != 0 {
 		t.Errorf("ground-2.0 is left with %+v", emptied)
 	}
-	s.setBalanceOnce(movers[0])
+	s.setBalanceOnce(movers[0], http.StatusOK)
 	if now := s.subscriber(movers[0]); now.Version != version || now.Home != "ground-2" {
 		t.Errorf("after a repeated request at version %d, the subscriber is %+v", version, now)
 	}
@@ -108,13 +155,7 @@ func TestSubscribersChangeHomesInMidCall(t *testing.T) {
 	if !reflect.DeepEqual(after, rows) {
 		t.Errorf("the export has changed, from %d rows to %d", len(rows), len(after))
 	}
-	eventually(t, func() error {
-		events := slices.DeleteFunc(s.exported(bills), func(r charging.Record) bool { return r.ServiceSpecificUnits == 0 })
-		if len(events) != 2*callers {
-			return fmt.Errorf("billing has %d submitted records", len(events))
-		}
-		return nil
-	})
+	s.awaitSubmitted(bills, 2*callers)
 	phones.stop()
 
 	next := s.successor(backup)

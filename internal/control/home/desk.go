@@ -106,7 +106,7 @@ func (s *State) BeginOperation(number uint64) {
 // SetClock gives the time of that request, by the shard's own clock.
 func (s *State) SetClock(clock time.Duration) {
 	s.desk.clock = clock
-	s.rehoming.adoptedAt = min(s.rehoming.adoptedAt, max(clock, 1))
+	s.rehoming.setClock(clock)
 	s.desk.claims.dropOld(clock, s.quota())
 }
 

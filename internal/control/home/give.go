@@ -90,7 +90,7 @@ func (m *Give) Code(c *wire.Codec) {
 }
 
 // Give applies the command.
-func (s *State) Give(m *Give) {
+func (s *State) Give(m *Give, answered Answered) {
 	if !s.IsGiving() {
 		return
 	}
@@ -98,7 +98,7 @@ func (s *State) Give(m *Give) {
 	s.tendLeavings(m.Gone)
 	switch {
 	case s.isBequeathing() && slices.Contains(m.Takers, s.layout.Heir):
-		s.bequeath()
+		s.bequeath(answered)
 	case !s.hasGivenAll() && len(m.Takers) > 0 && s.assignments.whole && !s.books.ledger.Full() && !s.desk.closed:
 		s.tendQuiet()
 		s.giveSome(m)

@@ -44,6 +44,7 @@ type rehoming struct {
 	forwarders []session.ShardID
 	// adoptedAt is a time, by the clock of the operator's requests, after which it has adopted nobody. It is zero if it never has.
 	adoptedAt time.Duration
+	requests  []requestNames // that it has inherited
 
 	loans     loans
 	fragments map[session.ShardID][]byte // of each home's next message
@@ -59,6 +60,7 @@ func (r *rehoming) code(c *wire.Codec) {
 	wire.Map(c, &r.arrivals, func(list *[]arrival, c *wire.Codec) { wire.List(c, list, (*arrival).code) })
 	wire.Ints(c, &r.forwarders)
 	wire.Int(c, &r.adoptedAt)
+	wire.List(c, &r.requests, (*requestNames).code)
 	r.loans.code(c)
 	wire.Map(c, &r.fragments, codeCopy)
 }

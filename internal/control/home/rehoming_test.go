@@ -1,8 +1,11 @@
 package home
 
 import (
+	"slices"
 	"testing"
+	"time"
 
+	"baton/internal/history/assignment"
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -63,7 +66,7 @@ func (f *fixture) confirm(shards ...session.ShardID) {
 }
 
 func (p *pair) give() {
-	p.Give(&Give{Takers: []session.ShardID{otherGround}})
+	p.Give(&Give{Takers: []session.ShardID{otherGround}}, Answered{Names: []uint64{77}})
 	deliver(p.fixture, p.taker)
 }
 
@@ -215,4 +218,25 @@ func TestOneShardAtATimeCreatesInASlot(t *testing.T) {
 	p.require(!create(p.fixture, 9), "the giver creates after it has finished")
 	p.require(!create(p.taker, 4), "the taker lets a ballot write that a claim at the giver has outbid")
 	p.require(create(p.taker, 6), "nobody creates")
+}
+
+func TestAnHeirKnowsWhatItsForerunnerDid(t *testing.T) {
+	p := newPair(t)
+	l := p.attach(source)
+	p.move()
+	for p.IsGiving() {
+		p.confirm(source)
+		p.Reckoned(source, &peer.Reckoned{Number: uint64(p.streams.End(feedKey(source)))})
+		p.give()
+	}
+	removed := func(session.ShardID) bool { return true }
+	p.taker.SetClock(time.Hour)
+	p.require(p.taker.AnsweredByRemovedHome(77, removed) && !p.taker.AnsweredByRemovedHome(78, removed), "a repeat is not told from a new request")
+	p.taker.SetClock(2*time.Hour + admin.KeyLifetime)
+	p.require(!p.taker.AnsweredByRemovedHome(77, removed), "the names are kept for ever")
+
+	var kinds []assignment.Kind
+	page, _ := p.taker.Assignments().View().Find(l.address)
+	_ = assignment.Each(page.Records, func(r *assignment.Record) { kinds = append(kinds, r.Kind) })
+	p.require(slices.Contains(kinds, assignment.Assigned), "the heir cannot say since when the address has been the subscriber's")
 }

@@ -279,7 +279,7 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 	case *home.Chore:
 		m.home.Chore(c)
 	case *home.Give:
-		m.home.Give(c)
+		m.home.Give(c, home.Answered{Forgotten: m.keyed.forgotten, Names: m.keyed.order})
 		if s.lead != nil {
 			s.lead.home.Given()
 		}

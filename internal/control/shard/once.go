@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
@@ -69,7 +70,8 @@ func (m *machine) survey(r *admin.Survey, clock time.Duration, unixMs int64) any
 	if r.Key == "" {
 		return found
 	}
-	if !m.keyed.reaches(found.Since) {
+	removed := func(home session.ShardID) bool { return slices.Contains(r.Removed, home) }
+	if !m.keyed.reaches(found.Since) || m.home.AnsweredByRemovedHome(partName(r.Key, 0), removed) {
 		return admin.InDoubt{}
 	}
 	found.Marked = m.keyed.has(markName(r.Key))

@@ -4,6 +4,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/control/home"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
@@ -114,4 +115,14 @@ func (s *Shard) bookkeeper() *home.Bookkeeper {
 		return nil
 	}
 	return s.lead.books
+}
+
+func (s *Shard) entriesForLeaving() (entries int) {
+	t := s.cfg.Topology
+	for _, o := range s.machine.streams.Outboxes {
+		if to := o.Key.Peer; t.Is(to.Core(), federation.Ground) && t.Leaving(to) {
+			entries += o.Len()
+		}
+	}
+	return entries
 }

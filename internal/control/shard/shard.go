@@ -292,6 +292,7 @@ func (s *Shard) Status() admin.NodeStatus {
 		m.texts.Describe(&st)
 		m.home.WarnOfFullAnchors(&st, s.cfg.Topology)
 	}
+	st.Rehoming.ForLeaving = s.entriesForLeaving()
 	s.census.Describe(s.now, m.serving, &st)
 	s.leases.Describe(s.now, &st)
 	s.calls.describe(s.now, &st)

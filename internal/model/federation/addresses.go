@@ -44,9 +44,7 @@ func (t *Topology) index(c *Core) {
 		return
 	}
 	t.Grounds = append(t.Grounds, c.ID)
-	for s := range c.Shards {
-		t.GroundShards = append(t.GroundShards, c.ID.Shard(s))
-	}
+	t.GroundShards = append(t.GroundShards, c.ShardIDs()...)
 }
 
 func (t *Topology) indexGateway(id session.NodeID, routes []netip.Prefix) {

@@ -116,7 +116,7 @@ type Pool struct {
 // Shard lists the replicas of one Raft group.
 type Shard struct {
 	Nodes []Node `yaml:"nodes,omitempty"`
-	// Retire asks `baton apply` to retire a plane's shard. It then loses its nodes, and keeps its place, since that is its name.
+	// Retire asks `baton apply` to retire a shard. It then loses its nodes, and keeps its place, since that is its name.
 	Retire bool `yaml:"retire,omitempty"`
 }
 

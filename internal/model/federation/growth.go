@@ -3,6 +3,7 @@ package federation
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 	"sort"
@@ -92,6 +93,11 @@ func (l *Layout) newRanges(c *Core) (ranges []Range) {
 			has[r.Shard] += int(r.Size)
 		}
 	}
+	for s, shard := range c.Shards {
+		if shard.Retire {
+			has[s] = math.MaxUint32
+		}
+	}
 	blocks, total := blocksOf(fresh)
 	for shard, wanted := range fillEvenly(has, total) {
 		for wanted > 0 {
@@ -144,14 +150,12 @@ func (f *File) Open() bool {
 	for i := range l.Serving {
 		s := &l.Serving[i]
 		c := f.Cores[s.Core-1]
-		if c.Kind != Plane { // a shard that is added to a ground core only anchors
-			continue
-		}
+		serving := s.Shards
 		s.Shards, s.Closed = nil, nil
 		for _, shard := range c.ShardIDs() {
 			if c.Shards[shard.Index()].Retire {
 				s.Closed = append(s.Closed, shard.Index())
-			} else {
+			} else if c.Kind == Plane || slices.Contains(serving, shard.Index()) { // a shard that is added to a ground core serves no phones
 				s.Shards = append(s.Shards, shard.Index())
 			}
 		}
@@ -173,15 +177,16 @@ func (t *Topology) ClosedShards() (shards []session.ShardID) {
 	return shards
 }
 
-// RemoveClosed takes the third step, in a Clone. The closed shards must hold no session and no usage.
-func (f *File) RemoveClosed() {
+// RemoveClosed takes the third step, in a Clone. The shards must be closed, and hold no session and no usage.
+func (f *File) RemoveClosed(shards []session.ShardID) {
 	l := *f.Layout
 	l.Serving = slices.Clone(l.Serving)
 	for i, s := range l.Serving {
-		for _, shard := range s.Closed {
-			f.BuryShard(s.Core.Shard(shard))
-		}
-		l.Serving[i].Closed = nil
+		staying := slices.DeleteFunc(slices.Clone(s.Closed), func(shard int) bool { return slices.Contains(shards, s.Core.Shard(shard)) })
+		l.Serving[i].Closed = append([]int(nil), staying...)
+	}
+	for _, shard := range shards {
+		f.BuryShard(shard)
 	}
 	f.setNextLayout(l)
 }
@@ -205,25 +210,35 @@ func (f *File) BuryCore(id session.CoreID) {
 	}
 }
 
-// Refound suits a file that has grown to a new federation. That has the same homes, and no retired shards.
+// Refound suits a file that has grown to a new federation. That has the same homes, and no retired shards of planes.
 // It has the same ranges too unless the pools differ, so that fixed addresses can be restored.
 func (f *File) Refound() {
 	*f = f.Clone()
 	for i := range f.Cores {
-		f.Cores[i].Shards = slices.DeleteFunc(f.Cores[i].Shards, func(s Shard) bool { return s.Retire })
+		c := &f.Cores[i]
+		c.Shards = slices.DeleteFunc(c.Shards, func(s Shard) bool { return s.Retire && c.Kind == Plane }) // the layout may name a ground shard's place
 	}
 	if f.Layout == nil {
 		return
 	}
 	l := Layout{Realms: slices.Clone(f.Layout.Realms), Ranges: f.Layout.Ranges, Rehomings: f.Layout.Rehomings}
 	l.OpenRehomings, l.DoneRehomings = len(l.Rehomings), len(l.Rehomings)
+	for _, s := range f.Layout.Serving {
+		if slices.ContainsFunc(f.Cores[s.Core-1].Shards, func(s Shard) bool { return s.Retire }) {
+			l.Serving = append(l.Serving, s)
+		}
+	}
 	if l.checkCovers(f) != nil {
 		l.Ranges = nil
 		for i := range l.Realms {
 			l.Realms[i].Pools = nil
 		}
 		for _, c := range f.Cores {
-			l.Ranges = append(l.Ranges, cutEqually(c.ID, len(c.Shards), c.Pools())...)
+			if slices.ContainsFunc(c.Shards, func(s Shard) bool { return s.Retire }) {
+				l.Ranges = append(l.Ranges, l.newRanges(&c)...)
+			} else {
+				l.Ranges = append(l.Ranges, cutEqually(c.ID, len(c.Shards), c.Pools())...)
+			}
 		}
 	}
 	l.OpenRanges = len(l.Ranges)

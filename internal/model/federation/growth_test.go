@@ -50,7 +50,7 @@ func applied(t *testing.T, old *federation.Topology, edit func(*federation.File)
 	}
 	if err == nil && len(next.ClosedShards()) > 0 {
 		f := next.Clone()
-		f.RemoveClosed()
+		f.RemoveClosed(next.ClosedShards())
 		next, err = published(next, f)
 	}
 	if err != nil {
@@ -126,16 +126,16 @@ func TestWhatGrowthRefuses(t *testing.T) {
 	retire := func(f *federation.File) { f.Cores[2].Shards[1].Retire = true }
 	old := applied(t, applied(t, topologyOf(t, sample()), growEveryWay), retire)
 	for refusal, edit := range map[string]func(*federation.File){
-		"the pool of ground-1 cannot change":   func(f *federation.File) { f.Cores[0].MorePools = nil },
-		"the pool of ground-2 cannot change":   func(f *federation.File) { f.Cores[1].Pool.Size-- },
-		"overlaps":                             func(f *federation.File) { f.Cores[1].MorePools = f.Cores[0].MorePools },
-		"the weight of ground-1":               func(f *federation.File) { f.Cores[0].Weight = 9 },
-		"shard of ground-1 cannot change":      func(f *federation.File) { f.Cores[0].Shards = f.Cores[0].Shards[:3] },
-		"ground-5 cannot be removed":           func(f *federation.File) { f.Cores = f.Cores[:4] },
-		"a shard of plane-3 cannot be deleted": func(f *federation.File) { f.Cores[2].Shards = f.Cores[2].Shards[:1] },
-		"has been retired for good":            func(f *federation.File) { f.Cores[2].Shards[1] = sample().Cores[2].Shards[1] },
-		"not its first":                        func(f *federation.File) { f.Cores[2].Shards[0].Retire = true },
-		"only a plane's shards":                func(f *federation.File) { f.Cores[0].Shards[3].Retire = true },
+		"the pool of ground-1 cannot change":          func(f *federation.File) { f.Cores[0].MorePools = nil },
+		"the pool of ground-2 cannot change":          func(f *federation.File) { f.Cores[1].Pool.Size-- },
+		"overlaps":                                    func(f *federation.File) { f.Cores[1].MorePools = f.Cores[0].MorePools },
+		"the weight of ground-1":                      func(f *federation.File) { f.Cores[0].Weight = 9 },
+		"shard of ground-1 cannot change":             func(f *federation.File) { f.Cores[0].Shards = f.Cores[0].Shards[:3] },
+		"ground-5 cannot be removed":                  func(f *federation.File) { f.Cores = f.Cores[:4] },
+		"a shard of plane-3 cannot be deleted":        func(f *federation.File) { f.Cores[2].Shards = f.Cores[2].Shards[:1] },
+		"has been retired for good":                   func(f *federation.File) { f.Cores[2].Shards[1] = sample().Cores[2].Shards[1] },
+		"not its first":                               func(f *federation.File) { f.Cores[2].Shards[0].Retire = true },
+		"only the shards of a plane or a ground core": func(f *federation.File) { f.Cores[0].Shards[0].Retire = true },
 	} {
 		if _, err := announced(old, edit); err == nil || !strings.Contains(err.Error(), refusal) {
 			t.Errorf("got %v, want %q", err, refusal)

@@ -139,3 +139,8 @@ func (t *Topology) HomesEver(imsi session.IMSI) []session.ShardID {
 	}
 	return slices.DeleteFunc(homes.holders(), t.Gone)
 }
+
+// HeirOf returns the shard that answers for a home's latest prefix.
+func (t *Topology) HeirOf(home session.ShardID) session.ShardID {
+	return t.issuers.OfPrefix(t.layout.prefixOf(home, t.layout.DoneRehomings))
+}

@@ -93,8 +93,8 @@ func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) erro
 		return yamlfile.At(errors.New("only a ground core has pools"), "more_pools")
 	}
 	for s, shard := range c.Shards {
-		if shard.Retire && (c.Kind != Plane || s == 0) {
-			return yamlfile.At(errors.New("only a plane's shards can be retired, and not its first"), "shards", s, "retire")
+		if shard.Retire && (!c.Kind.Serves() || s == 0) {
+			return yamlfile.At(errors.New("only the shards of a plane or a ground core can be retired, and not its first"), "shards", s, "retire")
 		}
 		if len(shard.Nodes) == 0 && !shard.Retire || len(shard.Nodes) > MaxReplicas {
 			err := fmt.Errorf("a shard has %d nodes; it must have 1 to %d", len(shard.Nodes), MaxReplicas)

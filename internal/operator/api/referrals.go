@@ -3,7 +3,9 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -84,18 +86,21 @@ func (b *batch) askFormerHomes(ctx context.Context, shard session.ShardID) error
 		ctx = limited
 	}
 	var group errgroup.Group
-	for _, former := range b.topology.FormerHomes() {
-		if former == shard || b.topology.Gone(former) {
-			continue
-		}
+	t := b.topology
+	formers := slices.DeleteFunc(t.FormerHomes(), func(former session.ShardID) bool { return former == shard || t.Gone(former) })
+	removed := slices.DeleteFunc(t.FormerHomes(), func(former session.ShardID) bool { return !t.Gone(former) })
+	for _, former := range removed {
+		formers = append(formers, t.HeirOf(former))
+	}
+	for _, former := range slices.Compact(slices.Sorted(slices.Values(formers))) {
 		group.Go(func() error {
-			got, err := ask(ctx, b.server, former, admin.Survey{Key: b.repeat.key, Age: b.repeat.age()})
+			got, err := admin.Do(ctx, b.node, former, admin.Survey{Key: b.repeat.key, Age: b.repeat.age(), Removed: removed})
 			b.noteDone(former, &got)
-			return err
+			if err == nil || b.hurried && !errors.Is(err, errForgotten) {
+				return nil
+			}
+			return b.shardError(former, err)
 		})
 	}
-	if err := group.Wait(); !b.hurried {
-		return err
-	}
-	return nil
+	return group.Wait()
 }

@@ -36,7 +36,10 @@ func (r *Reshaper) checkLayout(p *Plan) error {
 	for _, edge := range p.wish.Edges() {
 		c, was := p.wish.Core(p.wish.CoreOfEdge(edge)), p.from.Core(p.wish.CoreOfEdge(edge))
 		sameFate := func(a, b federation.Shard) bool { return a.Retire == b.Retire }
-		if was != nil && c.Kind == federation.Plane && !slices.EqualFunc(c.Shards, was.Shards, sameFate) {
+		closes := func(s session.ShardID) bool {
+			return p.wish.Leaving(s) && p.from.TakesSessions(s) && c.Kind == federation.Ground
+		}
+		if was != nil && c.Kind == federation.Plane && !slices.EqualFunc(c.Shards, was.Shards, sameFate) || slices.ContainsFunc(c.ShardIDs(), closes) {
 			return fmt.Errorf("%s cannot be resized while %s stands in front of it, since standard UEs do not move between a core's shards", c.Name, p.wish.Core(edge.Core()).Name)
 		}
 	}
@@ -56,10 +59,14 @@ func (p *Plan) describeLayout(abandoned []string) {
 		switch {
 		case slices.Contains(abandoned, name):
 			line("Retire %s as it is: its calls drop, and the usage that it holds is lost.", name)
+		case c.Shards[shard.Index()].Retire && c.Kind == federation.Ground:
+			line("Retire %s: move its sessions and its subscribers to other shards.", name)
 		case c.Shards[shard.Index()].Retire:
 			line("Retire %s: hand its sessions to the plane's other shards, wait for its usage, and remove it.", name)
 		case c.Kind == federation.Plane && !t.TakesSessions(shard):
 			line("Give %s its share of the sessions that come to %s from now on.", name, c.Name)
+		case added && slices.ContainsFunc(rehomings(t), func(r federation.Rehoming) bool { return r.To.ID() == shard }):
+			line("Add the shard %s, as a home.", name)
 		case added && len(t.PoolsOf(shard)) == 0:
 			line("Add the shard %s. It anchors nothing until %s gets more addresses, since none moves.", name, c.Name)
 		case added:
@@ -105,8 +112,12 @@ func (r *Reshaper) finishLayout(ctx context.Context) error {
 	if err := awaitEmpty(ctx, r.Client, closed, r.Machine.Patience, lastReadings, r.Say); err != nil {
 		return err
 	}
+	flying := slices.DeleteFunc(t.ClosedShards(), func(s session.ShardID) bool { return t.Is(s.Core(), federation.Ground) })
+	if len(flying) == 0 {
+		return nil
+	}
 	without := t.Clone()
-	without.RemoveClosed()
+	without.RemoveClosed(flying)
 	return r.remove(ctx, without)
 }
 

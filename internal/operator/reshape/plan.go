@@ -155,6 +155,9 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 			return fmt.Errorf("%s survives the loss of any site now, and would not survive that of %s", p.wish.ShardName(shard), p.wish.SiteName(site))
 		}
 	}
+	if err := r.checkRemovals(p); err != nil {
+		return err
+	}
 	if err := r.checkRehoming(ctx, p); err != nil {
 		return err
 	}

@@ -36,6 +36,7 @@ type Reshaper struct {
 	NoStart   bool     // a supervisor runs this machine's nodes
 	InPlace   bool     // the wish is the directory's own file, so no step may hold a part of it back
 	Abandoned []string // planes to retire without a drain
+	Removed   []string // retired ground shards that are to lose their nodes
 	Stopped   []string // nodes and gateways that do not run, and by the operator's word speak a level that is to be raised
 	// Emptied are nodes that will start with empty disks, and so may get credentials that open no earlier one.
 	Emptied []session.NodeID

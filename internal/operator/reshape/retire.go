@@ -25,7 +25,7 @@ func (r *Reshaper) retire(ctx context.Context, behind []session.NodeID) ([]sessi
 		return behind, nil
 	}
 	before := r.topology().Revision
-	for _, step := range []func(context.Context) error{r.finishLayout, r.retirePlanes, r.rehome} {
+	for _, step := range []func(context.Context) error{r.finishLayout, r.retirePlanes, r.rehome, r.removeGrounds} {
 		if err := step(ctx); err != nil {
 			return nil, err
 		}

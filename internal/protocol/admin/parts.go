@@ -37,6 +37,8 @@ type Survey struct {
 	Key string
 	Age time.Duration // as in Once
 	Get GetSubscribers
+	// Removed lists the former homes that the caller cannot ask. A batch that one of them has done any of is in doubt.
+	Removed []session.ShardID
 }
 
 // Surveyed answers Survey.

@@ -130,7 +130,8 @@ func (w *world) whenInForce(shards []session.ShardID, then func()) {
 		awaited := func(g *gatewayNode) bool { // one that is withheld stands for one that no ground node hears
 			return g.gateway != nil && !w.withheld[g.id] && w.fileOf(g.id).LayoutVersion() < version
 		}
-		if len(shards) > 0 || slices.ContainsFunc(w.gateways, awaited) {
+		behind := func(e *edgeNode) bool { return e.proxy != nil && w.fileOf(e.id).LayoutVersion() < version }
+		if len(shards) > 0 || slices.ContainsFunc(w.gateways, awaited) || slices.ContainsFunc(w.edges, behind) {
 			return true
 		}
 		then()
@@ -166,13 +167,19 @@ func (w *world) removeWhenDrained() {
 		if w.now-busyAt < drainedFor {
 			return true
 		}
-		w.mark("a shard is removed")
-		without := w.topology.Clone()
-		without.RemoveClosed()
-		w.publish(without)
+		w.removeShards(slices.DeleteFunc(closed, func(s session.ShardID) bool { return w.topology.Is(s.Core(), federation.Ground) }))
 		w.rehome(func() { w.applying = false })
 		return false
 	})
+}
+
+func (w *world) removeShards(closed []session.ShardID) {
+	if len(closed) > 0 {
+		w.mark("a shard is removed")
+		without := w.topology.Clone()
+		without.RemoveClosed(closed)
+		w.publish(without)
+	}
 }
 
 // fileOf returns the federation file on a machine's disk.
@@ -198,6 +205,9 @@ func (w *world) publish(f federation.File) {
 	}
 	for _, s := range w.stations {
 		w.files[s.id] = w.fileOf(s.id)
+	}
+	for _, e := range w.edges {
+		w.files[e.id] = w.fileOf(e.id)
 	}
 	w.topology = t
 	w.removeNodes()
@@ -256,6 +266,14 @@ func (w *world) spread(t *federation.Topology) {
 		hand(g.id, func() bool {
 			if g.gateway != nil { // it may have restarted with a later one, which it pulls as it starts
 				g.gateway.SetTopology(w.topology)
+			}
+			return true
+		})
+	}
+	for _, e := range w.edges {
+		hand(e.id, func() bool {
+			if e.proxy != nil { // likewise
+				e.proxy.SetTopology(w.topology)
 			}
 			return true
 		})

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"slices"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
@@ -22,11 +23,16 @@ func (c *chaos) rehomeAtRandom(f *federation.File) {
 	if len(c.topology.GroundShards) == 1 || len(c.topology.GroundShards) < 4 && c.chance(0.2) {
 		federationtest.AddShard(f, oneOf(c.world, c.topology.Grounds...), oneOf(c.world, 1, 3))
 	}
+	for _, home := range c.topology.Homes {
+		if home.Index() > 0 && len(c.topology.PoolsOf(home)) == 0 && c.chance(0.5) {
+			f.Cores[home.Core()-1].Shards[home.Index()].Retire = true
+		}
+	}
 	for _, realm := range c.topology.Realms {
 		var names []string
 		for _, core := range f.Cores {
 			for s := range core.Shards {
-				if core.Kind == federation.Ground && c.chance(0.5) {
+				if core.Kind == federation.Ground && !core.Shards[s].Retire && c.chance(0.5) {
 					names = append(names, fmt.Sprintf("%s.%d", core.Name, s))
 				}
 			}
@@ -45,7 +51,7 @@ func (w *world) rehome(then func()) {
 	}
 	switch {
 	case !more:
-		then()
+		w.removeHomes(then)
 	case len(round) == 0:
 		step()
 	case !open:
@@ -72,14 +78,46 @@ func (w *world) whenGiven(round []federation.Rehoming, then func()) {
 	})
 }
 
+// removeHomes removes the ground shards that are being retired, once nothing is on its way through them and billing has their records.
+func (w *world) removeHomes(then func()) {
+	going, senders := w.topology.ClosedShards(), w.allShards()
+	if len(going) == 0 {
+		then()
+		return
+	}
+	busy := func(shard session.ShardID) bool {
+		w.export(shard)
+		leader := w.statusOfLeader(shard)
+		return leader == nil || leader.FeedBacklog+leader.OutboxRecords+leader.UnrecordedAccounts+int(leader.LedgerRecords) > 0
+	}
+	w.whenInForce(w.allShards(), func() {
+		w.every(applyPollsEvery, func() bool {
+			senders = slices.DeleteFunc(senders, func(s session.ShardID) bool {
+				leader := w.statusOfLeader(s)
+				return leader != nil && leader.Rehoming.ForLeaving == 0
+			})
+			if len(senders) > 0 || slices.ContainsFunc(going, busy) {
+				return true
+			}
+			w.mark("a home is removed")
+			w.removeShards(going)
+			then()
+			return false
+		})
+	})
+}
+
 // findHome follows the homes' referrals to the shard that answers for a subscriber now.
 func (w *world) findHome(s *subscriber, then func()) {
 	if len(w.topology.Issuers()) == 0 {
 		then()
 		return
 	}
+	if w.topology.Gone(s.home) {
+		s.home = w.topology.HomeShard(s.realm, s.sim.IMSI)
+	}
 	asked := s.home
-	call(w, asked, admin.Survey{Get: admin.GetSubscribers{IMSIs: []session.IMSI{s.sim.IMSI}}}, func(found admin.Surveyed) {
+	callOr(w, asked, admin.Survey{Get: admin.GetSubscribers{IMSIs: []session.IMSI{s.sim.IMSI}}}, func() { w.findHome(s, then) }, func(found admin.Surveyed) {
 		s.home = found.Referral(w.topology, 0, s.realm, asked)
 		if s.home == asked {
 			then()
@@ -112,4 +150,22 @@ func (w *world) noteLessor(l *life, h *session.Held) {
 		}
 	}
 	l.lessors[h.ID] = h.Lessor()
+}
+
+// callOr is call for a shard that may be removed before it has answered.
+func callOr[A any](w *world, to session.ShardID, request admin.Request[A], removed func(), then func(A)) {
+	over := false
+	call(w, to, request, func(a A) {
+		if !over {
+			over = true
+			then(a)
+		}
+	})
+	w.every(callRetry/2, func() bool {
+		if !over && w.topology.Gone(to) {
+			over = true
+			removed()
+		}
+		return !over
+	})
 }

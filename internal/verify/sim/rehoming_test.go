@@ -16,7 +16,7 @@ const usualRehomingSeeds = 60
 func TestRehomingSeeds(t *testing.T) {
 	playSeeds(t, RunRehoming, usualRehomingSeeds, []string{
 		"a round of rehoming is finished", "a session changes homes while serving", "a prepaid session changes homes",
-		"the operator is referred to another home", "replica_snapshots_installed",
+		"the operator is referred to another home", "a home is removed", "replica_snapshots_installed",
 	}, nil)
 }
 
@@ -47,6 +47,16 @@ func TestCallsOutliveTheirSubscribersMoves(t *testing.T) {
 			s.require(s.leaderOf(ground.Shard(shard)).status().Sessions == len(phones), "not every session is at shard %d", shard)
 			s.handOver([]session.CoreID{planeB, planeA}[i%2], phones...)
 		}
+		requireNoDrop()
+	})
+	stage(t, "the home that began their sessions is removed", 2, usual(), func(s scene) {
+		s.reshape(homeAt(1, 3))
+		phones, requireNoDrop := s.callers()
+		s.reshape(func(f *federation.File) {
+			f.Cores[ground-1].SubscribersAt, f.Cores[ground-1].Shards[1].Retire = nil, true
+		})
+		s.require(s.topology.Gone(ground.Shard(1)), "the shard is still there")
+		s.handOver(planeB, phones...)
 		requireNoDrop()
 	})
 }

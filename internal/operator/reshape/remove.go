@@ -1,0 +1,113 @@
+package reshape
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+)
+
+// A ground shard is retired in two steps. First all service leaves it: its sessions, its subscribers and its addresses.
+// It then goes on running, for billing to read its ledger and for the histories on its disks, until the operator has it removed.
+
+// leavingGrounds lists the ground shards that the file asks to have retired, and that still have their nodes.
+func leavingGrounds(t *federation.Topology) []session.ShardID {
+	return slices.DeleteFunc(slices.Clone(t.GroundShards), func(s session.ShardID) bool { return !t.Leaving(s) })
+}
+
+func (r *Reshaper) checkRemovals(p *Plan) error {
+	t := p.wish
+	for _, shard := range leavingGrounds(t) {
+		switch name := t.ShardName(shard); {
+		case slices.Contains(r.Abandoned, name):
+			return fmt.Errorf("%s is on the ground, so it cannot be abandoned; bring it back, or restore a backup", name)
+		case len(t.PoolsOf(shard)) > 0:
+			return fmt.Errorf("%s cannot be retired, since it anchors addresses", name)
+		}
+	}
+	for _, name := range r.Removed {
+		if !slices.Contains(retiredIn(&t.File), name) {
+			return fmt.Errorf("%.70q is to be removed, but is no shard with `retire: true`", name)
+		}
+	}
+	return nil
+}
+
+// removeGrounds removes the retired ground shards that the operator has named.
+func (r *Reshaper) removeGrounds(ctx context.Context) error {
+	t := r.topology()
+	var going []session.ShardID
+	for _, shard := range leavingGrounds(t) {
+		if name := t.ShardName(shard); slices.Contains(r.Removed, name) {
+			going = append(going, shard)
+		} else {
+			r.Say("%[1]s serves nobody now. It keeps its ledger and its histories until you apply this file with --remove %[1]s.", name)
+		}
+	}
+	if len(going) == 0 {
+		return nil
+	}
+	if err := r.awaitLayout(ctx, shardsOf(t)); err != nil { // from then on they all tell the heir
+		return err
+	}
+	if err := r.awaitLastEntries(ctx, going); err != nil {
+		return err
+	}
+	for _, shard := range slices.DeleteFunc(slices.Clone(going), func(s session.ShardID) bool { return !t.IsHome(s) }) {
+		if err := await(ctx, r.Machine.Patience, r.Say, func() error { return r.checkConsumed(ctx, shard) }); err != nil {
+			return err
+		}
+	}
+	without := t.Clone()
+	without.RemoveClosed(going)
+	return r.remove(ctx, without)
+}
+
+// awaitLastEntries waits until the shards that go have taken all that any other had for them, and then until they have passed that on.
+func (r *Reshaper) awaitLastEntries(ctx context.Context, going []session.ShardID) error {
+	t, senders := r.topology(), shardsOf(r.topology())
+	err := await(ctx, r.Machine.Patience, r.Say, func() error {
+		status, err := r.Client.Status(ctx)
+		leaders := status.Leaders()
+		senders = slices.DeleteFunc(senders, func(s session.ShardID) bool { return leaders[s] != nil && leaders[s].Rehoming.ForLeaving == 0 })
+		if err != nil || len(senders) == 0 {
+			return err
+		}
+		return fmt.Errorf("%s may have usage for a shard that is being retired", t.ShardName(senders[0]))
+	})
+	for i := 0; err == nil && i < len(going); i++ {
+		err = await(ctx, r.Machine.Patience, r.Say, func() error {
+			status, err := r.Client.Status(ctx)
+			if leader := status.Leaders()[going[i]]; leader == nil || leader.FeedBacklog+leader.OutboxRecords+leader.UnrecordedAccounts > 0 {
+				return cmp.Or(err, fmt.Errorf("%s may have usage to pass on", t.ShardName(going[i])))
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+// checkConsumed fails while a home has records or notices that somebody has yet to take.
+func (r *Reshaper) checkConsumed(ctx context.Context, home session.ShardID) error {
+	name := r.topology().ShardName(home)
+	ledger, err := r.Client.ReadLedger(ctx, home, 0, 1)
+	if err != nil {
+		return err
+	}
+	if len(ledger.Cursors) == 0 && ledger.End > 0 {
+		return fmt.Errorf("the ledger of %s has %d records, and no consumer has read them", name, ledger.End)
+	}
+	for _, cursor := range ledger.Cursors {
+		if ledger.Holes.Past(cursor.Position) < ledger.End {
+			return fmt.Errorf("the consumer %s has yet to read the last records of %s", cursor.Consumer, name)
+		}
+	}
+	notices, err := r.Client.Notices(ctx, home)
+	if len(notices.Notices) > 0 {
+		return fmt.Errorf("%s has notices that `baton billing notify` has yet to send", name)
+	}
+	return err
+}
