@@ -9,9 +9,7 @@ import (
 )
 
 const (
-	batchEntries = 1024
-	// A batch ends with the entry that takes it past batchBytes, so that it fits a log entry.
-	batchBytes    = 384 << 10
+	batchEntries  = 1024
 	windowEntries = 16 * batchEntries
 	// A batch ends once it has batchBytes, so that one of long entries fits a log entry.
 	batchBytes = 256 << 10
@@ -111,9 +109,6 @@ func (o *Outbox) batch(from Position, settled uint64, most Position) Batch {
 			break
 		}
 		b.Count++
-		if m.end-o.offset-o.start(from) > batchBytes {
-			break
-		}
 	}
 	if from < o.summedFrom {
 		b.Unsummed = uint32(min(o.summedFrom, b.End()) - from)
