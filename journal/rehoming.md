@@ -38,7 +38,20 @@ Keep each core's dealings with "the home" in order, in both directions. Then all
 ## Wrong guesses
 
 - The first 60 simulated seeds passed but for one, which needed three rounds in the time allowed for one change. The next 200 found a real fault four times: only the shard that a session's id names would prove that it had ended, so a phone that doubted a refusal from the taker doubted for ever.
+- Reading the code again found three faults that no seed had. An attach went on to the taker only if the giver had a row for it, so a subscriber created at the taker before the round's end was refused as unknown.
+  Whether a shard starts closed was read from the present list of homes, so in a restored federation a new home would have replayed its log as a closed one. And a replica fresh from a snapshot dated an adoption before every backup's pass.
 - I meant to let the taker keep a borrowed address for the next attach, as a home does with its own. Its allocator could then never use it again, since its ids are lower.
+
+## Speed
+
+`scenarios/rehome.yaml`, on ten processors of a busy machine: half of 1,000,000 subscribers move while 25,000 phones, 2,625 of them in calls, are handed over.
+
+| a parcel of 1,024 every | subscribers a second, for each giver | longest silence |
+|---|---|---|
+| 15 ms, two givers, in a larger scenario for which the machine was too small | about 50,000 | 145 ms, when the phones' own process stalled |
+| 25 ms | 32,000 | 47 ms |
+
+The target was 20,000, so the pace is 25 ms.
 
 ## What is left
 

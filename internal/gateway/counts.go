@@ -75,7 +75,8 @@ func (c *counts) add(now mono.Time, t *tally) {
 
 func (c *counts) homeOf(t *tally) *homeCounts { return c.home(c.issuers.Of(t.session)) }
 
-// forget has the counts that wait for a home which has been removed go to its heir. A count may be sent any number of times.
+// forget has the counts that wait for a shard which is no home go to their issuer: a removed home's heir, or a taker that was not known yet.
+// A count may be sent any number of times.
 func (c *counts) forget(gone func(session.ShardID) bool) {
 	for _, h := range slices.Clone(c.homes) {
 		if !gone(h.shard) {

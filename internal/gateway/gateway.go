@@ -103,7 +103,9 @@ func newGateway(deliver Deliver) *Gateway {
 func (g *Gateway) SetTopology(t *federation.Topology) {
 	g.links.Topology = t
 	g.counts.tellsAges, g.counts.issuers = t.AtLevel(level.V4), t.Issuers()
-	g.counts.forget(t.Gone)
+	g.counts.forget(func(shard session.ShardID) bool {
+		return t.Gone(shard) || !t.IsHome(shard) && t.IsHome(t.Issuers().OfPrefix(shard))
+	})
 	g.mesh.SetTopology(t)
 	g.keepPeers()
 }

@@ -103,6 +103,9 @@ func (s *State) BeginOperation(number uint64) {
 	}
 }
 
+// SetOperations says how many the shard has carried out, which a snapshot does not tell its home.
+func (s *State) SetOperations(count uint64) { s.desk.operation = count }
+
 // SetClock gives the time of that request, by the shard's own clock.
 func (s *State) SetClock(clock time.Duration) {
 	s.desk.clock = clock

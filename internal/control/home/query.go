@@ -18,12 +18,6 @@ func (s *State) Has(imsi session.IMSI) bool {
 	return sub != nil || s.desk.closed
 }
 
-// Knows reports whether this shard has ever had a subscriber.
-func (s *State) Knows(imsi session.IMSI) bool {
-	_, known := s.subscribers.rowOf(imsi)
-	return known
-}
-
 // NumbersTaken returns the places in q of the numbers that some other subscriber of this shard has.
 func (s *State) NumbersTaken(q *admin.CheckNumbers) (taken admin.NumbersTaken) {
 	taken.Prefixes = len(s.layout.Issuers)

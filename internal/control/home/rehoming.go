@@ -137,9 +137,9 @@ func (s *State) slotOf(sub *subscriber) federation.Slot {
 	return s.layout.Directory.SlotOf(s.realmOf(sub), sub.imsi)
 }
 
-// homeOf returns the shard to ask about an IMSI in a realm. While its slot moves, that is the giver until the subscriber has left it,
+// HomeOf returns the shard to ask about an IMSI in a realm. While its slot moves, that is the giver until the subscriber has left it,
 // and the taker once the subscriber has arrived. In between, each names the other.
-func (s *State) homeOf(realm session.CoreID, imsi session.IMSI) session.ShardID {
+func (s *State) HomeOf(realm session.CoreID, imsi session.IMSI) session.ShardID {
 	holder, next := s.layout.Directory.Homes(s.layout.Directory.SlotOf(realm, imsi))
 	if holder == next || slices.Contains(s.rehoming.finished, holder) {
 		return next
@@ -160,7 +160,7 @@ func (s *State) mayCreate(in *admin.Subscriber) bool {
 	realm := cmp.Or(in.Realm, s.self.Core())
 	holder, _ := s.layout.Directory.Homes(s.layout.Directory.SlotOf(realm, in.IMSI))
 	return !s.AtLevel(level.V4) ||
-		s.homeOf(realm, in.IMSI) == s.self && (holder == s.self || slices.Contains(s.rehoming.finished, holder))
+		s.HomeOf(realm, in.IMSI) == s.self && (holder == s.self || slices.Contains(s.rehoming.finished, holder))
 }
 
 // MovedTo returns where to send what comes for a subscriber that this home has given away, or zero if it has not.
@@ -180,7 +180,7 @@ func (s *State) Refer(q *admin.GetSubscribers, found *admin.Surveyed) {
 	found.Adopted = s.rehoming.adoptedAt != 0 && s.rehoming.adoptedAt >= found.Since
 	for _, imsi := range q.IMSIs[:min(len(q.IMSIs), admin.MaxBatch)] {
 		for i := range s.layout.Directory {
-			found.Referrals = append(found.Referrals, s.homeOf(s.layout.Directory[i].Realm, imsi))
+			found.Referrals = append(found.Referrals, s.HomeOf(s.layout.Directory[i].Realm, imsi))
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/history/assignment"
 	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -239,4 +240,24 @@ func TestAnHeirKnowsWhatItsForerunnerDid(t *testing.T) {
 	page, _ := p.taker.Assignments().View().Find(l.address)
 	_ = assignment.Each(page.Records, func(r *assignment.Record) { kinds = append(kinds, r.Kind) })
 	p.require(slices.Contains(kinds, assignment.Assigned), "the heir cannot say since when the address has been the subscriber's")
+}
+
+func TestAShardThatBecameAHomeAfterARestoreDoesNotRestartClosed(t *testing.T) {
+	p := newPair(t)
+	f := p.topology.Clone()
+	federationtest.AddShard(&f, 1, 1)
+	f.Restore.StartsClosed, f.Cores[0].SubscribersAt = true, []string{f.Cores[0].Name}
+	p.require(f.Announce(p.topology) == nil, "the shard cannot be added")
+	p.publish(f)
+	p.step()
+	added := self.Core().Shard(1)
+	p.require(p.topology.IsHome(added) && !New(added, p.topology, p.key, &stream.Set{}).Closed(), "it would replay its log as a closed shard")
+}
+
+func TestABackupsNextPassReadsWhatAReplicaFreshFromASnapshotHasAdopted(t *testing.T) {
+	p := newPair(t)
+	p.taker.SetOperations(40)
+	p.move()
+	page := p.taker.Scan(&admin.ScanSubscribers{EditedFrom: 41, Limit: 1}, 40, admin.NewKeySealer([32]byte{}))
+	p.require(len(page.Subscribers) == 1, "the pass misses the subscriber")
 }

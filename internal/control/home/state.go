@@ -161,7 +161,7 @@ func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *st
 		self: self, founding: t, key: key, streams: streams, mailboxes: noMailboxes{},
 		plans:    []admin.Plan{{Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}}},
 		books:    books{open: true, upgraded: true, ledger: &billing.Ledger{}},
-		desk:     desk{closed: t.Restore.StartsClosed && t.IsHome(self)},
+		desk:     desk{closed: t.StartsClosed(self)},
 		awaited:  map[session.Address]awaited{},
 		holderOf: map[session.ShardID]*holder{},
 		silent:   map[session.ShardID]bool{},

@@ -172,7 +172,7 @@ func (s *Shard) reveal() mono.Time {
 		attach.SUCI = nil
 		m := peer.Identified{Relay: *r, IMSI: imsi}
 		if t.IsRealm(attach.Home) {
-			s.post.ToLeader(t.HomeShard(attach.Home, imsi), &m)
+			s.askRealm(&m)
 		} else {
 			s.search(m)
 		}
@@ -195,11 +195,24 @@ func (s *Shard) proveEnded(r *peer.Relay, m *radio.Resume) {
 func (s *Shard) search(m peer.Identified) {
 	t := s.cfg.Topology
 	m.Purpose = peer.Offer
-	for _, core := range t.Realms {
-		s.post.ToLeader(t.HomeShard(core, m.IMSI), &m)
+	for m.Tried = range uint16(len(t.Realms)) {
+		s.askRealm(&m)
 	}
-	m.Purpose = peer.RollCall
-	s.post.ToLeader(t.HomeShard(t.DefaultHome(m.IMSI), m.IMSI), &m)
+	m.Purpose, m.Tried = peer.RollCall, 0
+	s.askRealm(&m)
+}
+
+func (s *Shard) askRealm(m *peer.Identified) {
+	s.post.ToLeader(s.cfg.Topology.HomeShard(s.realmAskedBy(m), m.IMSI), m)
+}
+
+// realmAskedBy returns the realm in which an attach is looking for its subscriber.
+func (s *Shard) realmAskedBy(m *peer.Identified) session.CoreID {
+	t := s.cfg.Topology
+	if attach, ok := m.Message.(*radio.Attach); ok && m.Purpose == peer.Named {
+		return attach.Home
+	}
+	return t.Realms[(slices.Index(t.Realms, t.DefaultHome(m.IMSI))+int(m.Tried))%len(t.Realms)]
 }
 
 // identified takes an attach at the leader of a shard that may have its IMSI.
@@ -223,8 +236,7 @@ func (s *Shard) identified(m *peer.Identified) {
 		s.search(*m)
 	case int(m.Tried)+1 < len(t.Realms):
 		m.Tried++
-		next := t.Realms[(slices.Index(t.Realms, t.DefaultHome(m.IMSI))+int(m.Tried))%len(t.Realms)]
-		s.post.ToLeader(t.HomeShard(next, m.IMSI), m)
+		s.askRealm(m)
 	default:
 		s.refuse(&m.Relay, session.CauseUnknownSubscriber)
 	}

@@ -400,6 +400,7 @@ func (s *Shard) feed(from session.ShardID, entries []wire.Coder, index uint64) {
 			m.serving.Feed(from, e, index)
 			m.anchor.Feed(e)
 		} else if fragment, ok := entry.(*peer.Fragment); ok && m.home != nil {
+			m.home.SetOperations(m.answers.count())
 			m.home.FedFragment(from, fragment, s.bookkeeper())
 		} else if request, ok := entry.(*peer.Reckon); ok {
 			m.serving.FeedReckon(from, request)

@@ -63,10 +63,11 @@ func (s *Shard) redirects(origin session.NodeID, message wire.Coder, came *redir
 	next := redirected{hops: came.hops + 1}
 	attach, isAttach := message.(*peer.Identified)
 	switch id := sessionNamedBy(message); {
-	case isAttach && h.MovedTo(attach.IMSI) == 0:
-		return came.hops > 0 && !h.Knows(attach.IMSI)
 	case isAttach:
-		to = h.MovedTo(attach.IMSI)
+		to = h.HomeOf(s.realmAskedBy(attach), attach.IMSI)
+		if to == 0 || to == s.cfg.Self.Shard() || h.Has(attach.IMSI) {
+			return false
+		}
 	case id == 0 || h.Holds(id):
 		return false
 	case h.Elsewhere(id) != 0:

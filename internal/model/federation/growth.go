@@ -222,7 +222,7 @@ func (f *File) Refound() {
 		return
 	}
 	l := Layout{Realms: slices.Clone(f.Layout.Realms), Ranges: f.Layout.Ranges, Rehomings: f.Layout.Rehomings}
-	l.OpenRehomings, l.DoneRehomings = len(l.Rehomings), len(l.Rehomings)
+	l.OpenRehomings, l.DoneRehomings, l.InheritedRehomings = len(l.Rehomings), len(l.Rehomings), len(l.Rehomings)
 	for _, s := range f.Layout.Serving {
 		if slices.ContainsFunc(f.Cores[s.Core-1].Shards, func(s Shard) bool { return s.Retire }) {
 			l.Serving = append(l.Serving, s)

@@ -29,6 +29,8 @@ type Layout struct {
 	Rehomings     []Rehoming `yaml:"rehomings,omitempty"`
 	OpenRehomings int        `yaml:"open_rehomings,omitempty"`
 	DoneRehomings int        `yaml:"done_rehomings,omitempty"`
+	// The first InheritedRehomings are those of a federation that this one was made from.
+	InheritedRehomings int `yaml:"inherited_rehomings,omitempty"`
 }
 
 // Realm is a founding ground core, as the name of a set of subscribers. SIMs name it, so it never changes.

@@ -207,7 +207,7 @@ func (f *File) validateWantedHomes() error {
 
 // validateRehomings follows the check of the realms.
 func (l *Layout) validateRehomings(t *Topology) error {
-	if l.DoneRehomings < 0 || l.OpenRehomings < l.DoneRehomings || l.OpenRehomings > len(l.Rehomings) {
+	if l.InheritedRehomings < 0 || l.DoneRehomings < l.InheritedRehomings || l.OpenRehomings < l.DoneRehomings || l.OpenRehomings > len(l.Rehomings) {
 		return errLayoutEdited
 	}
 	exists := func(s ShardRef) bool { return t.Core(s.Core) != nil && s.Shard >= 0 && s.Shard < MaxShards }

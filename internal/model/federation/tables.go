@@ -134,6 +134,12 @@ func (t *Topology) IsRealm(core session.CoreID) bool { return slices.Contains(t.
 // IsHome reports whether a shard is one of Homes.
 func (t *Topology) IsHome(shard session.ShardID) bool { return t.homes[shard] }
 
+// StartsClosed reports whether a shard's log begins with its waiting for a restore. It is the same in every revision.
+func (t *Topology) StartsClosed(shard session.ShardID) bool {
+	restored := Layout{Realms: t.layout.Realms, Rehomings: t.layout.Rehomings[:t.layout.InheritedRehomings]}
+	return t.Restore.StartsClosed && slices.Contains(restored.homes(), shard)
+}
+
 // PlansKeeper returns the home shard that sets the plans, and feeds them to the others.
 func (t *Topology) PlansKeeper() session.ShardID { return t.Homes[0] }
 

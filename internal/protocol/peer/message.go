@@ -61,7 +61,7 @@ type Identified struct {
 	Relay
 	IMSI    session.IMSI
 	Purpose Purpose
-	Tried   uint16 // in a RollCall: the ground cores that did not have it
+	Tried   uint16 // unless it is Named: how many realms come before the one that is asked, from the IMSI's default on
 }
 
 // Purpose says why a shard is sent an Identified.

@@ -79,3 +79,18 @@ func (s scene) playRehoming(phones []*subscriber) {
 	}
 	s.run(5 * second)
 }
+
+func TestASubscriberThatIsCreatedInARoundCanAttach(t *testing.T) {
+	stage(t, "the giver has finished, and the round has not", 1, usual(), func(s scene) {
+		s.reshape(func(f *federation.File) { federationtest.AddShard(f, ground, 3) })
+		wish := s.topology.Clone()
+		homeAt(1, 3)(&wish)
+		s.publish(wish)
+		for range 2 {
+			next, _ := s.topology.NextRehomingStep()
+			s.publish(next)
+			s.run(5 * second)
+		}
+		s.require(s.attached(planeA).home == ground.Shard(1), "it was not created at the taker")
+	})
+}
