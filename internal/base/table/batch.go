@@ -12,7 +12,7 @@ const BatchSize = 128
 // Prefetch starts bringing a key's slot into the cache.
 func (t *Table[K, V]) Prefetch(k K) {
 	if part, fraction := place(k); len(t.parts[part]) > 0 {
-		memory.Prefetch(&t.parts[part][firstSlot(fraction, len(t.parts[part]))], 1)
+		memory.PrefetchAll(&t.parts[part][firstSlot(fraction, len(t.parts[part]))])
 	}
 }
 

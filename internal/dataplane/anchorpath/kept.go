@@ -73,7 +73,7 @@ func (p *Path) keepAck(from session.NodeID, r *route, f *frame.Frame) {
 		p.kept.hand(l, *had)
 		had.taken = 0
 	}
-	*had = keptAck{account, a, max(had.taken, ack.Taken)}
+	had.Account, had.address, had.taken = account, a, max(had.taken, ack.Taken)
 }
 
 // prefetch starts bringing in the place of a life's Ack for an address.
