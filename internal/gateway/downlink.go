@@ -46,7 +46,9 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 	if to == nil {
 		return
 	}
-	f := frame.Frame{Kind: frame.Inbound, Origin: frame.Origin{ID: p.origin}, Packet: to.Stamp(now, g.packed[:], p.classifier.Class(now, ip), ip)}
+	var f frame.Frame
+	f.Kind, f.Origin.ID, f.Packet.Bytes = frame.Inbound, p.origin, g.packed[:]
+	to.Stamp(now, &f.Packet, p.classifier.Class(now, ip), ip)
 	f.Packet.SetExemption(exemption)
 	owed := p.owed
 	if f.Packet.Class == frame.Voice {

@@ -67,7 +67,6 @@ type Gateway struct {
 	resumedAt mono.Time      // after its last stall, which may have held up what it had sent
 	anchor    session.NodeID // that the arrivals came from
 	arrivals  []frame.Frame
-	bytes     []byte // of arrivals
 	packed    [session.MTU + frame.MaxHeader]byte
 	unpacked  [session.MTU]byte
 }

@@ -14,10 +14,10 @@ const StaleAfter = 400 * time.Millisecond
 
 // Frame keeps a packet until the whole datagram has been read, so that its phones can be prefetched together.
 func (g handler) Frame(_ mono.Time, from session.NodeID, b []byte) {
-	g.anchor, g.bytes = from, append(g.bytes, b...)
+	g.anchor = from
 	g.arrivals = append(g.arrivals, frame.Frame{})
 	f := &g.arrivals[len(g.arrivals)-1]
-	if f.Parse(g.bytes[len(g.bytes)-len(b):]) && f.Kind == frame.Outbound && f.Origin.Phone() && g.vouches(from, f) && !g.sheds(f) {
+	if f.Parse(b) && f.Kind == frame.Outbound && f.Origin.Phone() && g.vouches(from, f) && !g.sheds(f) {
 		g.phones.byAddress.Prefetch(f.Packet.Source)
 	} else {
 		g.arrivals = g.arrivals[:len(g.arrivals)-1]
@@ -42,7 +42,7 @@ func (g *Gateway) takeArrivals(now mono.Time) {
 	if len(g.arrivals) > 0 {
 		g.take(now)
 	}
-	g.arrivals, g.bytes = g.arrivals[:0], g.bytes[:0]
+	g.arrivals = g.arrivals[:0]
 }
 
 func (g *Gateway) take(now mono.Time) {

@@ -94,7 +94,9 @@ func (r *recent) next(now mono.Time, keep time.Duration) *sent {
 	if r.oldest == len(r.ring) {
 		r.oldest = 0
 	}
-	*s = sent{at: now, lastAt: now, packet: s.packet}
+	room := s.packet.Bytes
+	*s = sent{}
+	s.at, s.lastAt, s.packet.Bytes = now, now, room
 	return s
 }
 
@@ -185,7 +187,7 @@ func (b *Beam) stamp(p *phone, ip session.Packet) *sent {
 	}
 	s := f.recent.next(b.now, keep)
 	s.credit, s.flow = p.profile.CreditVersion, to
-	s.packet = to.Stamp(b.now, s.packet.Bytes, class, ip)
+	to.Stamp(b.now, &s.packet, class, ip)
 	s.packet.SetExemption(exemption)
 	b.noteSent(p, class)
 	if s.packet.Class == frame.Voice {

@@ -206,8 +206,14 @@ dataInHand:
 moreData:
 	CMPQ    LEFT, $32
 	JLT     dataBlock
-	VMOVDQU (SRC), Y5
-	MOVL    $32, R13
+
+	// Its words have often just been written, and a wider load would wait for every earlier store.
+	VMOVQ       (SRC), X5
+	VPINSRQ     $1, 8(SRC), X5, X5
+	VMOVQ       16(SRC), X6
+	VPINSRQ     $1, 24(SRC), X6, X6
+	VINSERTI128 $1, X6, Y5, Y5
+	MOVL        $32, R13
 
 hashData:
 	LEAQ (FIRST_POWER+16)(KEY), POWER

@@ -186,7 +186,8 @@ func TestAnOriginNeverGivesAReceiverOneNumberTwice(t *testing.T) {
 		now, next := start.Add(time.Duration(i)), frame.GatewayIncarnation(pathtest.Gateway.Node(0), 1+frame.Life(random.IntN(100)))
 		released += len(out.Told(now, peer, farEnd, &frame.Use{Ask: frame.Ask{Instead: using}, To: next}))
 		out.Told(now, peer, farEnd, &frame.Use{Ask: frame.Ask{Instead: next + 1}, To: 1}) // overtaken
-		p := out.FlowTo(now, peer, false).Stamp(now, nil, frame.Data, ip)
+		var p frame.Packet
+		out.FlowTo(now, peer, false).Stamp(now, &p, frame.Data, ip)
 		if p.Receiver != next || p.Number <= last[next] {
 			t.Fatalf("told of %x, whose last was %d, it stamps %x %d", next, last[next], p.Receiver, p.Number)
 		}

@@ -42,11 +42,11 @@ type Flow struct {
 	Closed [frame.Classes]frame.Number
 }
 
-// Stamp packs a valid packet into room, as the next of its class.
-func (f *Flow) Stamp(now mono.Time, room []byte, class frame.Class, ip session.Packet) frame.Packet {
+// Stamp packs a valid packet as the next of its class. It uses the room that into.Bytes has.
+func (f *Flow) Stamp(now mono.Time, into *frame.Packet, class frame.Class, ip session.Packet) {
 	f.UsedAt = now
 	f.Last[class]++
-	return frame.Pack(room, f.To, class, f.Last[class], ip)
+	into.Pack(into.Bytes, f.To, class, f.Last[class], ip)
 }
 
 // way is how an origin reaches one peer.

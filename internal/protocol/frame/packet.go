@@ -77,7 +77,13 @@ type Packet struct {
 }
 
 // Pack stamps a valid IP packet and writes it into room. Class may be Voice only if ip.Voice().
-func Pack(room []byte, to Incarnation, class Class, number Number, ip session.Packet) Packet {
+func Pack(room []byte, to Incarnation, class Class, number Number, ip session.Packet) (p Packet) {
+	p.Pack(room, to, class, number, ip)
+	return p
+}
+
+// Pack does so in place. A Packet that is returned is copied by loads that must wait for its stores.
+func (p *Packet) Pack(room []byte, to Incarnation, class Class, number Number, ip session.Packet) {
 	b := append(room[:0], byte(class))
 	b = append(b, ip[beforeSource:ipHeader]...)
 	b = appendVarint(to.append(b), uint64(number))
@@ -99,7 +105,8 @@ func Pack(room []byte, to Incarnation, class Class, number Number, ip session.Pa
 		b = append(b, ip[:beforeSource]...)
 		b = append(b, ip[ipHeader:]...)
 	}
-	return Packet{Receiver: to, Class: class, Number: number, Source: ip.Source(), Destination: ip.Destination(), Size: len(ip), Bytes: b, restAt: restAt}
+	p.Receiver, p.Class, p.Number, p.Size, p.Bytes, p.restAt = to, class, number, len(ip), b, restAt
+	p.Source, p.Destination = ip.Source(), ip.Destination()
 }
 
 // rebuildable reports whether ip is one whole UDP datagram whose lengths and header checksum follow from the rest.
@@ -110,7 +117,12 @@ func rebuildable(ip session.Packet) bool {
 
 // headerChecksum is that of RFC 791, for a header with no options. It ignores the field that holds it.
 func headerChecksum(ip []byte) uint16 {
-	sum := uint64(be.Uint32(ip)) + uint64(be.Uint32(ip[4:])) + uint64(be.Uint16(ip[8:])) + uint64(be.Uint32(ip[12:])) + uint64(be.Uint32(ip[16:]))
+	return checksumOf(be.Uint64(ip), be.Uint16(ip[8:]), be.Uint64(ip[beforeSource:]))
+}
+
+// checksumOf is given the words before the checksum, and those after it.
+func checksumOf(front uint64, lifeAndProtocol uint16, addresses uint64) uint16 {
+	sum := front>>32 + front&math.MaxUint32 + uint64(lifeAndProtocol) + addresses>>32 + addresses&math.MaxUint32
 	for sum > 0xffff {
 		sum = sum>>16 + sum&0xffff
 	}
@@ -167,7 +179,8 @@ func (p *Packet) MarkUnproved() { p.Bytes[0] |= unprovedBit }
 // Unpack rebuilds the IP packet in room.
 func (p *Packet) Unpack(room *[session.MTU]byte) session.Packet {
 	ip, form, rest := room[:p.Size], p.Bytes[0], p.Bytes[p.restAt:]
-	copy(ip[beforeSource:], p.Bytes[1:addressesEnd])
+	addresses := be.Uint64(p.Bytes[1:])
+	be.PutUint64(ip[beforeSource:], addresses)
 	if form&udpBit == 0 {
 		copy(ip, rest[:beforeSource])
 		copy(ip[ipHeader:], rest[beforeSource:])
@@ -177,14 +190,15 @@ func (p *Packet) Unpack(room *[session.MTU]byte) session.Packet {
 	if form&plainBit == 0 {
 		variable, rest = [variableBytes]byte(rest), rest[variableBytes:]
 	}
-	var fragment uint16
+	var fragment uint64
 	if form&mayFragment == 0 {
 		fragment = dontFragment
 	}
-	ip[0], ip[1], ip[4], ip[5], ip[8], ip[9] = 0x45, variable[0], variable[1], variable[2], variable[3], udpProtocol
-	be.PutUint16(ip[2:], uint16(p.Size))
-	be.PutUint16(ip[6:], fragment)
-	be.PutUint16(ip[10:], headerChecksum(ip))
+	// The checksum is of the words, since to read back bytes that have just been written stalls the processor.
+	front := 0x45<<56 | uint64(variable[0])<<48 | uint64(p.Size)<<32 | uint64(variable[1])<<24 | uint64(variable[2])<<16 | fragment
+	lifeAndProtocol := uint16(variable[3])<<8 | udpProtocol
+	be.PutUint64(ip, front)
+	be.PutUint32(ip[8:], uint32(lifeAndProtocol)<<16|uint32(checksumOf(front, lifeAndProtocol, addresses)))
 	copy(ip[ipHeader:], rest[:4])
 	be.PutUint16(ip[24:], uint16(p.Size-ipHeader))
 	copy(ip[udpHeaders-2:], rest[4:])

@@ -76,7 +76,8 @@ type scratch struct {
 func (s *scratch) fill(datagram *[datagramHeader]byte, header *[sealedHeader]byte) {
 	*(*[8]byte)(s.nonce[:]) = [8]byte(datagram[streamAt:])
 	*(*[4]byte)(s.nonce[8:]) = [4]byte(header[sealedHeader-4:])
-	*(*[16]byte)(s.data[:]) = [16]byte(header[:])
+	*(*[8]byte)(s.data[:]) = [8]byte(header[:])
+	*(*[8]byte)(s.data[8:]) = [8]byte(header[8:])
 	*(*[8]byte)(s.data[16:]) = [8]byte(header[16:])
 	*(*[8]byte)(s.data[sealedHeader:]) = [8]byte(datagram[:])
 }

@@ -83,12 +83,11 @@ func (w *Writer) seal(p Path, c cipher.AEAD, kind byte, h *Header, body []byte) 
 		kind |= hearsBit
 	}
 	datagram, record := w.reserve(p, kind, sealedHeader+len(body)+tagBytes)
+	// It is written in the words that fill reads, which the processor then passes on without waiting for its cache.
 	header := (*[sealedHeader]byte)(record)
-	header[3] = byte(h.Replicas)
-	binary.BigEndian.PutUint64(header[4:], uint64(h.Session))
-	binary.BigEndian.PutUint32(header[12:], uint32(h.Epoch))
-	binary.BigEndian.PutUint32(header[16:], uint32(h.Version))
-	binary.BigEndian.PutUint32(header[20:], h.Counter)
+	binary.BigEndian.PutUint64(header[:], uint64(len(record))<<48|uint64(kind)<<40|uint64(h.Replicas)<<32|uint64(h.Session)>>32)
+	binary.BigEndian.PutUint64(header[8:], uint64(h.Session)<<32|uint64(h.Epoch))
+	binary.BigEndian.PutUint64(header[16:], uint64(h.Version)<<32|uint64(h.Counter))
 	w.scratch.fill((*[datagramHeader]byte)(datagram), header)
 	c.Seal(record[sealedHeader:sealedHeader], w.scratch.nonce[:], body, w.scratch.data[:])
 }
