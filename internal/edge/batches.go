@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"time"
 	"unsafe"
 
 	"baton/internal/base/memory"
@@ -9,13 +10,21 @@ import (
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
+	"baton/internal/model/session"
 )
 
 // A call's state has left the cache by its next frame. So packets are taken in batches, and each one's state is fetched
 // while those before it are worked on.
 
-// FromGNBs takes a batch of GTP-U datagrams, which it does not keep.
-func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram) {
+// FromGNBs takes a batch of GTP-U datagrams, which it does not keep. It drops the uplink that has waited longer than patience, and returns how much that was.
+func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Duration) (shed uint64) {
+	for ; len(batch) > 0 && batch[0].Waited > patience; batch = batch[1:] {
+		if e.mayShed(batch[0].Data) {
+			shed++
+		} else {
+			e.N3(now, batch[0].From, batch[0].Data)
+		}
+	}
 	for _, d := range batch {
 		e.wanted.Want(n2.TEID(gtpu.TEIDOf(d.Data)))
 	}
@@ -26,6 +35,18 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram) {
 		e.N3(now, d.From, d.Data)
 		e.proxy.KeepBooks() // while they are in the cache
 	}
+	return shed
+}
+
+// mayShed is false for signalling, for emergency calls, and for forwarded packets, which have been billed.
+func (e *Edge) mayShed(datagram []byte) bool {
+	m, ok := gtpu.Parse(datagram)
+	packet := session.Packet(m.Payload)
+	if !ok || m.Type != gtpu.GPDU || !packet.Valid() || e.topology.ExemptionOf(packet.Destination()) == session.Emergency {
+		return false
+	}
+	c := e.tunnels.Get(n2.TEID(m.TEID))
+	return c != nil && c.teid == n2.TEID(m.TEID)
 }
 
 func (e *Edge) prefetchSender(c *connection, link int) {
@@ -41,13 +62,17 @@ func (e *Edge) prefetchSender(c *connection, link int) {
 	e.proxy.PrefetchSender(c.phone, link-1)
 }
 
-// FromCore takes a batch of datagrams of the radio and the mesh. It changes them, and does not keep them.
-func (e *Edge) FromCore(now mono.Time, batch []udp.Datagram) {
+// FromCore takes a batch of datagrams of the radio and the mesh. It changes them, and does not keep them. It sheds as FromGNBs does.
+func (e *Edge) FromCore(now mono.Time, batch []udp.Datagram, patience time.Duration) (shed uint64) {
+	for ; len(batch) > 0 && batch[0].Waited > patience; batch = batch[1:] {
+		shed += e.proxy.ReceiveStale(now, batch[0])
+	}
 	e.proxy.ExpectDatagrams(batch, e.prefetchReceiver)
 	for _, d := range batch {
 		e.proxy.Receive(now, d)
 		e.proxy.KeepBooks() // while they are in the cache
 	}
+	return shed
 }
 
 func (e *Edge) prefetchReceiver(slot, link int) {

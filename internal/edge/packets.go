@@ -48,6 +48,7 @@ func (e *Edge) uplink(c *connection, packet []byte) {
 	if c.ue != nil && isVoice(packet) {
 		c.ue.voice.peer = session.Packet(packet).Destination()
 		e.voiceHeard(c.ue)
+		e.spoke(c.ue)
 	}
 	e.proxy.Send(e.now, c.phone, packet)
 }

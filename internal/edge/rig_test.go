@@ -27,6 +27,8 @@ const (
 	second = time.Second
 	// hop is how long N2 and N3 take, each way.
 	hop = ms
+	// patience is how long a packet may have waited for an edge.
+	patience = 30 * ms
 )
 
 var (
@@ -60,6 +62,8 @@ type site struct {
 	memory memory
 	behind bool // its host always has more input
 	links  map[edge.Association]*cell
+	stale  bool // its datagrams have waited longer than patience
+	shed   uint64
 	// turnsEvery, if it is set, is how long its calls make each turn.
 	turnsEvery time.Duration
 	turnAt     mono.Time
@@ -156,13 +160,20 @@ func (r *rig) newSite(id session.NodeID) *site {
 // start starts the edge's process, and returns how many UEs it takes over from the last.
 func (s *site) start() int {
 	r := s.r
-	socket, cfg := r.Listen(s.id, func(d udp.Datagram) { s.do(func() { s.Proxy().Receive(r.Now(), d) }) })
+	socket, cfg := r.Listen(s.id, func(d udp.Datagram) { s.do(func() { s.shed += s.FromCore(r.Now(), s.batchOf(d), patience) }) })
 	var err error
 	s.Edge, err = edge.New(cfg, socket, output{s})
 	r.require(err == nil, "%v", err)
 	s.links = map[edge.Association]*cell{}
 	s.wake()
 	return s.Retain(r.Now(), &s.memory)
+}
+
+func (s *site) batchOf(d udp.Datagram) []udp.Datagram {
+	if s.stale {
+		d.Waited = 2 * patience
+	}
+	return []udp.Datagram{d}
 }
 
 // kill ends the process, at the end of a turn.
@@ -224,7 +235,8 @@ func (r *rig) carry(from, to netip.Addr, datagram []byte) {
 	r.After(hop, func() {
 		for _, s := range []*site{r.a, r.b} {
 			if s.n3 == to {
-				s.do(func() { s.Edge.N3(r.Now(), netip.AddrPortFrom(from, federation.GTPPort), datagram) })
+				d := udp.Datagram{From: netip.AddrPortFrom(from, federation.GTPPort), Data: datagram}
+				s.do(func() { s.shed += s.FromGNBs(r.Now(), s.batchOf(d), patience) })
 				return
 			}
 		}

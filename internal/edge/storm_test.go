@@ -38,6 +38,35 @@ var stormStories = []story{
 		r.ping(p)
 		r.requireExactBills()
 	}},
+	{"a call is told to go just after it has spoken, whenever its gNB asks", func(r *rig) {
+		p := r.served(r.a1)
+		hangUp := r.call(p)
+		r.wait(200 * ms)
+		for range 10 {
+			r.handOver(p, r.b1)
+			r.handOver(p, r.a1)
+		}
+		hangUp()
+		r.requireWhole(p, hear)
+		for i, a := range p.up.heard[1:] {
+			silence := a.at.Sub(p.up.heard[i].at)
+			r.require(silence <= 36*ms, "the far end hears nothing for %v", silence)
+		}
+	}},
+	{"a pressed edge drops stale packets unbilled, and the call goes on", func(r *rig) {
+		p := r.served(r.a1)
+		hangUp := r.call(p)
+		r.wait(205 * ms)
+		r.a.stale = true
+		r.wait(100 * ms)
+		r.a.stale = false
+		r.wait(second)
+		hangUp()
+		r.wait(second)
+		r.require(r.a.shed >= 10 && p.up.sent-len(p.up.heard) == 5, "it has shed %d, and %d of %d have arrived", r.a.shed, len(p.up.heard), p.up.sent)
+		r.ping(p)
+		r.requireExactBills()
+	}},
 	{"idle moves wait for a target that has little time, and none fails", func(r *rig) {
 		const crowd = 1500
 		r.sleepers(crowd, 7)

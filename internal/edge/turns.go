@@ -10,7 +10,12 @@ import (
 // A gNB does not know which of its UEs are talking to each other, and hands each over in its own time. If one goes just after the
 // other, their silences become one of twice the length. If one goes to the ground first, the call's delay leaps by a feeder's.
 // So the edge times their HandoverCommands, as a core does the releases of phones.
+//
+// Any call's command also waits for its next uplink frame. The first frame that the handover holds up is then as late as it
+// can be, which takes up to one frame's time off the other end's silence.
 const (
+	// frameWait is how long after a frame the next is waited for.
+	frameWait = 30 * time.Millisecond
 	// turnLength is how long after one end the other is told to go, unless they go together.
 	turnLength = 250 * time.Millisecond
 	// peerWait is the longest that one end waits for the other to be ready too. It is well within prepareWait at the target.
@@ -73,7 +78,26 @@ func (e *Edge) commandAt(u *ue, at mono.Time) {
 	if peer := e.peerOf(u); peer != nil {
 		peer.turn.notBefore = e.now.Add(turnLength)
 	}
-	e.command(u, u.departure.ready)
+	d, wait := u.departure, u.voice.spoke.Add(frameWait).Sub(e.now)
+	if u.voice.spoke == 0 || wait <= 0 || e.proxy.IsFrozen(u.phone) {
+		e.command(u, d.ready)
+		return
+	}
+	u.voice.awaitedBy = d
+	e.after(&u.timer, wait, func() { e.command(u, d.ready) })
+}
+
+// spoke follows an uplink frame of voice. It is called between packets, so it leaves the command to a timer.
+func (e *Edge) spoke(u *ue) {
+	d := u.voice.awaitedBy
+	u.voice.spoke = e.now
+	if d == nil {
+		return
+	}
+	u.voice.awaitedBy = nil
+	if d == u.departure && !d.commanded {
+		e.after(&u.timer, 0, func() { e.command(u, d.ready) })
+	}
 }
 
 // setInCall notes whether a UE is in a call.

@@ -21,10 +21,12 @@ const voiceQuiet = 10 * time.Second
 
 // voiceWatch is whether a UE is in a call.
 type voiceWatch struct {
-	heard  mono.Time
-	inCall bool
-	peer   session.Address // that it last sent voice to
-	timer  timer           // runs while inCall
+	heard     mono.Time
+	spoke     mono.Time  // when it last sent voice
+	awaitedBy *departure // whose command waits for its next frame, or nil
+	inCall    bool
+	peer      session.Address // that it last sent voice to
+	timer     timer           // runs while inCall
 	// refused is the change that the UE or its gNB last refused, or did not answer. It is not asked for again during this call.
 	refused pduSession
 	// asked is the change that is being made, and modified whether the gNB has answered for its part.

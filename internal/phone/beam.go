@@ -99,6 +99,7 @@ type Beam struct {
 	alsoFetch     func(i Index, link int) // see Expect
 	now           mono.Time
 	pressedAt     mono.Time // see Pressed
+	shed          *uint64   // see Shedding
 	unwritten     unwritten
 	unpacked      [session.MTU]byte
 	note          [frame.MaxHeader + frame.MaxNote]byte

@@ -23,6 +23,8 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 		if r.Kind == radio.KindClear {
 			b.settle()
 			b.clear(r.Node, r.Clear())
+		} else if b.shed != nil && r.Kind == radio.KindPacket && b.mayShed(r.Session) {
+			*b.shed++
 		} else if p := b.receiver(r.Session); p != nil && b.sealed(p, r) {
 			if heard = true; r.Hears {
 				hearsAt = now
@@ -35,6 +37,22 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 	if hearsAt != 0 {
 		b.loads.Put(r.Node, load{r.Level, now})
 	}
+}
+
+// Shedding has Receive drop packets unread for the length of a call, but for those of emergency calls. It returns how many it has.
+func (b *Beam) Shedding(call func()) (packets uint64) {
+	b.shed = &packets
+	call()
+	b.shed = nil
+	return packets
+}
+
+func (b *Beam) mayShed(id session.ID) bool {
+	if !b.cfg.Topology.HasEmergency() {
+		return true
+	}
+	p := b.bySession.Get(id)
+	return p == nil || p.flows == nil || !b.inEmergency(p)
 }
 
 // hears reports whether a phone's one radio can take something from that node now.

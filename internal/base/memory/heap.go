@@ -81,7 +81,7 @@ func keepHeap(ctx context.Context, start, size uintptr, times float64, pressed f
 			runtime.GC()
 			share = leastShare + rand.Float64()*(mostShare-leastShare)
 		}
-		overshoot := uint64(times-1) * leastLive // what a process that makes much garbage allocates until the collection has ended
+		overshoot := uint64(times-1) * min(live, leastLive) // what a process that makes much garbage allocates until the collection has ended
 		for want := min(uintptr(max(limit(mostShare), held+leastLive/4)+overshoot), size); mapped < want; mapped += hugePageBytes {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+mapped, hugePageBytes, unix.MADV_POPULATE_WRITE)
 		}

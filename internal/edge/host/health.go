@@ -25,7 +25,7 @@ const (
 // figures are the host's own counts.
 type figures struct {
 	strangers, uncoded, overflows atomic.Uint64
-	late                          uint64 // packets; only the loop uses it
+	late, shed                    uint64 // packets; only the loop uses these
 }
 
 // Health is what the loop last said of itself. Any goroutine may read it.
@@ -104,6 +104,7 @@ func (l *loop) counters(ofEdge edge.Counters) map[string]uint64 {
 	counters := map[string]uint64{
 		"edge_addresses_refused": l.figures.strangers.Load(),
 		"edge_packets_late":      l.figures.late,
+		"edge_packets_shed":      l.figures.shed,
 		"edge_ngap_faults":       l.figures.uncoded.Load(),
 		"edge_gnbs_not_reading":  l.figures.overflows.Load(),
 	}

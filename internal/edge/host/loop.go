@@ -63,10 +63,10 @@ type loop struct {
 	turnedAt     mono.Time
 	dueAt        mono.Time
 	reportAt     mono.Time
-	unfinished   bool // the last turn has left work
+	unfinished   bool // the last turn has left signalling
 	keepsUEs     bool // in shared memory
 	stopping     bool
-	share        share
+	pressure     pressure
 	figures      figures
 }
 
@@ -83,7 +83,7 @@ func newLoop(e Edge) *loop {
 // turn waits for input, until limit at most, acts on it, and sends what follows.
 func (l *loop) turn(limit mono.Time) {
 	notBefore, until := l.turnedAt.Add(gather), min(l.dueAt, limit)
-	if l.unfinished {
+	if l.unfinished || l.n3.Backlog() {
 		notBefore = 0
 	}
 	if l.n3.Backlog() || l.queued() > 0 {
@@ -100,21 +100,17 @@ func (l *loop) turn(limit mono.Time) {
 		l.state = s
 		l.peer.SetState(*s)
 	}
-	late := l.figures.late
+	late, shed := l.figures.late, l.figures.shed
 	now = l.readCore(now, fromCore)
 	now = l.readN3(now)
-	if l.share.crowdsOut(l.turnedAt, now, l.unfinished) {
+	if l.pressure.note(l.turnedAt, now, l.unfinished || l.figures.late > late) || l.figures.shed > shed {
+		l.pressure.prolong(now)
 		l.edge.Proxy().Pressed(now)
-	}
-	l.readN2(func(e event) { l.take(now, e) })
-	if l.queued() >= behindAt || l.figures.late > late {
-		l.edge.Behind(now)
 	}
 	if now >= l.reportAt {
 		l.report(now)
 	}
-	l.dueAt = min(l.edge.Flush(now), l.reportAt)
-	l.unfinished = l.dueAt <= now+1 || l.queued() >= eventsPerTurn/openingCost || l.n3.Backlog()
+	l.signal(now, l.figures.late > late)
 	l.edge.Proxy().KeepBooks()
 	l.n3.Flush()
 	l.dueAt = min(l.dueAt, l.edge.Proxy().FlushMesh(mono.Now()))
@@ -123,13 +119,28 @@ func (l *loop) turn(limit mono.Time) {
 	l.flushN2()
 }
 
+// signal does one bounded piece of signalling, or a pressed loop's share of them.
+func (l *loop) signal(now mono.Time, packetsLate bool) {
+	for until := l.pressure.signallingUntil(l.turnedAt, now); ; now = mono.Now() {
+		if packetsLate || l.queued() >= behindAt {
+			l.edge.Behind(now)
+		}
+		l.readN2(func(e event) { l.take(now, e) })
+		l.dueAt = min(l.edge.Flush(now), l.reportAt)
+		l.unfinished = l.dueAt <= now+1 || l.queued() >= eventsPerTurn/openingCost
+		if !l.unfinished || now >= until {
+			return
+		}
+	}
+}
+
 // readCore takes a batch from the node's own socket, and what waits behind it. It returns the time after that, as does readN3.
 func (l *loop) readCore(now mono.Time, batch []udp.Datagram) mono.Time {
 	for until := now.Add(packetsFor); len(batch) > 0; {
 		for i := range batch {
 			batch[i].Waited += now.Sub(l.core.ReadAt()) // the process may have been paused since
 		}
-		l.edge.FromCore(now, batch)
+		l.figures.shed += l.edge.FromCore(now, batch, l.pressure.patience(now))
 		if len(batch) < fullBatch || mono.Now() >= until {
 			batch = nil
 		} else {
@@ -146,7 +157,7 @@ func (l *loop) readN3(now mono.Time) mono.Time {
 		for i := 0; i < len(batch) && batch[i].Waited >= lateAfter; i++ {
 			l.figures.late++
 		}
-		l.edge.FromGNBs(now, batch)
+		l.figures.shed += l.edge.FromGNBs(now, batch, l.pressure.patience(now))
 		now = mono.Now()
 	}
 	return now

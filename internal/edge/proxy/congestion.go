@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 	"baton/internal/model/session"
 )
 
@@ -42,9 +43,11 @@ func (p *Proxy) Congested(now mono.Time, edge session.NodeID) bool {
 }
 
 // Pressed says that packets leave the loop too little time. Each call then keeps to one replica of the core for a few seconds.
-func (p *Proxy) Pressed(now mono.Time) {
-	p.figures[pressed]++
-	p.beam.Pressed(now)
+func (p *Proxy) Pressed(now mono.Time) { p.beam.Pressed(now) }
+
+// ReceiveStale is Receive for a datagram whose packets are to be dropped unread. It returns how many those were.
+func (p *Proxy) ReceiveStale(now mono.Time, d udp.Datagram) uint64 {
+	return p.beam.Shedding(func() { p.Receive(now, d) })
 }
 
 func (p *Proxy) oweCheckpoint(u *ue) {

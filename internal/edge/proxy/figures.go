@@ -22,7 +22,6 @@ const (
 	recordsUnkept
 	malformed
 	busySaid
-	pressed
 	figureCount
 )
 
@@ -45,7 +44,6 @@ var figureNames = [figureCount]string{
 	recordsUnkept:        "proxy_records_unkept",
 	malformed:            "edge_messages_malformed",
 	busySaid:             "edge_busy_notices",
-	pressed:              "edge_second_legs_given_up",
 }
 
 type figures [figureCount]uint64

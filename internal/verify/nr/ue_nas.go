@@ -214,7 +214,7 @@ func (u *UE) askForSession() {
 
 // AskForSessionAgain has a connected UE repeat its request for a PDU session, as when T3580 has run out.
 func (u *UE) AskForSessionAgain() {
-	u.asking = false
+	u.Address, u.asking = netip.Addr{}, false
 	u.askForSession()
 }
 
