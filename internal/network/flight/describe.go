@@ -31,6 +31,9 @@ func (e *Event) headline(name func(session.NodeID) string) string {
 	case Down:
 		return fmt.Sprintf("did not run for %d ms", ms)
 	case Stall:
+		if e.Count > 1 { // a full loop, more likely than a stopped one
+			return fmt.Sprintf("stalled %d times in %d ms", e.Count, ms)
+		}
 		return fmt.Sprintf("stalled for %d ms", ms)
 	case Gap:
 		if e.Peer == 0 {

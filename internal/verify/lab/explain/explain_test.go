@@ -1,6 +1,7 @@
 package explain
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -79,5 +80,15 @@ func TestASilenceIsPutDownOnlyToWhatCouldHaveCausedIt(t *testing.T) {
 		if got := strings.Join([]string{string(e.Verdict), e.Kind, e.Where}, " "); got != c.want {
 			t.Errorf("%s: got %q, want %q: %+v", name, got, c.want, e)
 		}
+	}
+}
+
+func TestLongTurnsInARowAreNotCalledOneStall(t *testing.T) {
+	var turns []flight.Event
+	for at := 5000; at < 5600; at += 20 {
+		turns = append(turns, span(flight.Stall, at, at+20))
+	}
+	if said := fmt.Sprintf("%+v", explainUplink(recorded{gateway: turns})); !strings.Contains(said, "stalled 30 times in 600 ms") {
+		t.Errorf("it says %s", said)
 	}
 }

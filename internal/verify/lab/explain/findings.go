@@ -140,6 +140,9 @@ func spansOf(recorded *history.Flight, end mono.Time) (spans []*finding) {
 		if e.Kind == flight.Drops {
 			s.counter = e.Reason
 		}
+		if e.Kind == flight.Stall {
+			f.Count = 1
+		}
 		last := latest[s]
 		switch e.Kind {
 		case flight.Down: // its states died with it
