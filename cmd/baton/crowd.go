@@ -128,6 +128,7 @@ func rigCrowd(ctx context.Context, fail context.CancelCauseFunc, cfg *crowd.Conf
 		door, err := first.Start(farEnds)
 		recorded := phones // the phones that are alone are left out, since each has verdicts of its own
 		recorded.Flight = cfg.Flight
+		recorded.Texts = observer.(phone.TextObserver)
 		return revisions.Beam(phone.NewBeam(recorded, cfg.Radio, observer), topology), door, err
 	}
 	cfg.Alone = func(observer phone.Observer) (crowd.Beam, udp.Socket, error) {
@@ -135,7 +136,9 @@ func rigCrowd(ctx context.Context, fail context.CancelCauseFunc, cfg *crowd.Conf
 		if err != nil {
 			return nil, nil, err
 		}
-		return revisions.Beam(phone.NewBeam(phones, own.Socket, observer), topology), own.Socket, nil
+		alone := phones
+		alone.Texts = observer.(phone.TextObserver)
+		return revisions.Beam(phone.NewBeam(alone, own.Socket, observer), topology), own.Socket, nil
 	}
 	return nil
 }

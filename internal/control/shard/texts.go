@@ -115,15 +115,19 @@ func (l *lead) flushTexts() mono.Time {
 	return l.texts.Flush(l.s.now, l.s.cfg.Topology)
 }
 
+// hasten has what waits for the log written within textsEvery.
+func (l *lead) hasten() {
+	if len(l.entry) > 0 {
+		l.dueAt = min(l.dueAt, l.loggedAt.Add(textsEvery))
+	}
+}
+
 // textPost is the Shard as an smsc.Post.
 type textPost struct{ *Shard }
 
 func (p textPost) Propose(command wire.Coder) {
-	l := p.lead
-	l.add(&text.Envelope{Body: command}, false)
-	if len(l.entry) > 0 {
-		l.dueAt = min(l.dueAt, l.loggedAt.Add(textsEvery))
-	}
+	p.lead.add(&text.Envelope{Body: command}, false)
+	p.lead.hasten()
 }
 
 func (p textPost) ToHome(home session.ShardID, m wire.Coder) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/warthog618/sms/encoding/gsm7/charset"
 	"github.com/warthog618/sms/encoding/tpdu"
+	"github.com/warthog618/sms/encoding/ucs2"
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -21,7 +22,8 @@ func init() {
 // Segment returns the SMS that carry a body, each otherwise like template: in the GSM alphabet if that has all its characters, or else in UTF-16.
 func Segment(template tpdu.TPDU, body string, group uint8) []tpdu.TPDU {
 	data, _, alphabet := tpdu.EncodeUserData([]byte(body))
-	if alphabet == tpdu.AlphaUCS2 {
+	if alphabet == tpdu.AlphaUCS2 || strings.Contains(body, "\x1b") { // the library would take that for the alphabet's escape
+		data = ucs2.Encode([]rune(body))
 		template.SetDCS(byte(tpdu.DcsUCS2Data))
 	}
 	if len(data) == 0 {

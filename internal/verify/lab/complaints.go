@@ -27,12 +27,6 @@ const (
 	datedWithin = 250 * time.Millisecond
 )
 
-// NumberOf returns the number that a subscriber has in such a run: 999, which is no country's code, and the IMSI's last ten digits.
-func NumberOf(imsi session.IMSI) (number session.MSISDN) {
-	copy(number[:], "999"+string(imsi[len(imsi)-10:]))
-	return number
-}
-
 // Complaints is that comparison.
 type Complaints struct {
 	Found  []model.Drop `json:"found"`  // each at the time of a silence of its subscriber's call

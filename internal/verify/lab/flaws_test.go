@@ -26,6 +26,7 @@ func TestTheCheckerNamesThePromiseThatEachFlawBreaks(t *testing.T) {
 		"stale_staging": {flaw.ProfileFeed, "profile_order"},
 		"profile_feed":  {flaw.ProfileFeed, "revocation"},
 		"revocation":    {flaw.Revocation, "revocation"},
+		"text_repeats":  {flaw.TextRepeats, "texts_once_in_order"},
 
 		"lease_expiry with nr": {flaw.LeaseExpiry, "cut_off"},
 		"revocation with nr":   {flaw.Revocation, "revocation"},

@@ -38,8 +38,8 @@ func (r *run) provision(ctx context.Context) error {
 	for n := from; n < to; n++ {
 		s := r.Plan.Subscriber(n)
 		put := admin.Subscriber{IMSI: s.IMSI, K: s.K, OPc: s.OPc, Anchor: s.Anchor, Prepaid: s.Prepaid, BalanceBytes: s.Balance()}
-		if r.Complaints {
-			put.MSISDN = NumberOf(s.IMSI)
+		if r.Complaints || r.Plan.TextsPerS > 0 {
+			put.MSISDN = scenario.NumberOf(s.IMSI)
 		}
 		if chunk = append(chunk, model.Subscriber{Subscriber: put, Home: s.Home}); len(chunk) < cap(chunk) && n < to-1 {
 			continue

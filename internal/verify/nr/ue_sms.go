@@ -22,10 +22,9 @@ type Texting struct {
 	OnLetter func(*text.Letter)
 	// OnSent is told that the network has taken all of a text, or else the RP cause for which it has refused it.
 	OnSent func(label string, cause uint8)
-	// UnconfirmedAcks counts its acknowledgements of which the network has not said that it heard them.
-	UnconfirmedAcks int
 
-	outbox []submit
+	unconfirmed int // its acknowledgements of which the network has not said that it heard them
+	outbox      []submit
 	*references
 	tries   uint8 // counts its RP-DATA, and is the reference of the last
 	partial map[group][]*tpdu.TPDU
@@ -81,6 +80,10 @@ func (u *UE) SendText(to text.Address, body, label string, terms text.Terms) {
 	}
 }
 
+// Doubts changes between two letters only if an acknowledgement of the UE's can have been lost:
+// on the radio, or with a context that no edge has any more, as a new challenge shows.
+func (u *UE) Doubts() uint64 { return u.SQN<<16 + uint64(u.unconfirmed) }
+
 // UnsentSMS returns how many the network has yet to take.
 func (u *UE) UnsentSMS() int { return len(u.outbox) }
 
@@ -120,7 +123,7 @@ func (u *UE) hearSMS(container []byte) {
 		return
 	case m.Kind == sms.Heard:
 		if !m.ToOpener {
-			u.UnconfirmedAcks--
+			u.unconfirmed--
 		}
 		return
 	}
@@ -128,7 +131,7 @@ func (u *UE) hearSMS(container []byte) {
 	switch {
 	case m.Kind == sms.Data:
 		u.takeTPDU(m.TPDU)
-		u.UnconfirmedAcks++
+		u.unconfirmed++
 		u.saySMS(m.Answer(sms.Accepted, 0))
 	case len(u.outbox) > 0 && m.Reference == u.tries && m.Cause != sms.CauseCongestion:
 		end := 0

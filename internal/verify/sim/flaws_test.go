@@ -22,6 +22,7 @@ var brokenBy = map[flaw.Flaw][]string{
 	flaw.Recovery:      {"usage_exactly_once", "single_owner"},
 	flaw.ProfileFeed:   {"profile_order"},
 	flaw.Revocation:    {"revocation"},
+	flaw.TextRepeats:   {textPromise},
 
 	flaw.EdgeBooks:    {"usage_exactly_once"},
 	flaw.EdgeNonces:   {"single_owner"},
@@ -34,6 +35,9 @@ var brokenBy = map[flaw.Flaw][]string{
 func worldFor(f flaw.Flaw) func(uint64, io.Writer) Result {
 	if strings.HasPrefix(string(f), "edge_") {
 		return RunWholeEdges
+	}
+	if f == flaw.TextRepeats {
+		return RunTexting
 	}
 	return Run
 }

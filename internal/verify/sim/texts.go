@@ -203,8 +203,7 @@ func (h *handset) unsavedParts() int {
 	return h.beam.UnsavedParts(0)
 }
 
-// beginTexting has a new standard UE take texts. It may be given a letter again only if its acknowledgement can have been lost:
-// on the radio, or with a context that no edge has any more, as a new challenge shows.
+// beginTexting has a new standard UE take texts. It may be given a letter again only if its acknowledgement can have been lost.
 func (u *nrUE) beginTexting() {
 	w, x := u.h.w, u.h.w.texting
 	if x == nil {
@@ -214,15 +213,11 @@ func (u *nrUE) beginTexting() {
 		u.TakeSIMOf(last.UE)
 	}
 	x.lastUE[u.h.sub] = u
-	type standing struct {
-		sqn         uint64
-		unconfirmed int
-	}
-	had := map[text.Letter]standing{}
+	had := map[text.Letter]uint64{}
 	u.OnSent = func(label string, cause uint8) { w.textNamed(label).saved = cause == 0 }
 	u.OnLetter = func(l *text.Letter) {
 		then, again := had[*l]
-		had[*l] = standing{u.SQN, u.UnconfirmedAcks}
+		had[*l] = u.Doubts()
 		if again && then != had[*l] {
 			w.mark("a UE is given a letter again")
 			return

@@ -62,6 +62,7 @@ type account struct {
 	units      uint64             // the sum of their fingerprints
 	repeats    []session.RecordID // one for each further copy
 	up, down   uint64             // metered bytes
+	sms        uint32             // of its texts
 	identities []identity
 }
 
@@ -75,6 +76,10 @@ func fingerprint(id session.RecordID, units uint32) uint64 {
 func (a *account) charge(u *session.Usage) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if u.Kind == session.UsageText { // one that was sent with no core has no address
+		a.sms += u.Units
+		return
+	}
 	if id := (identity{u.Session, u.Address}); !slices.Contains(a.identities, id) {
 		a.identities = append(a.identities, id)
 	}

@@ -98,6 +98,9 @@ func summarize(dir string, shareEvents uint64) (*Summary, error) {
 	if err := accounts.readBills(dir, all); err != nil {
 		return nil, err
 	}
+	for _, c := range crowds {
+		all.judgeTexts(c, accounts)
+	}
 	for _, f := range w.faults {
 		kind := string(f.Kind)
 		if f.Foreseen {

@@ -39,6 +39,11 @@ func (r *Report) Print(w io.Writer) error {
 		row("  data\t%d packets, %d lost, %d duplicated", r.Data.Sent, r.Data.Lost, r.Data.Duplicated)
 	}
 	spread("data delay", "ms", r.DataDelayMs)
+	if t := r.Texts; t.Sent > 0 {
+		row("  texts\t%d, %d acknowledged, %d delivered, %d failed, %d waiting, %d repeated to UEs", t.Sent, t.Acknowledged, t.Delivered, t.Failed, t.Waiting, t.Repeated)
+	}
+	spread("text saved", "ms", r.TextSavingMs)
+	spread("text delivered", "ms", r.TextDeliveryMs)
 	row("  sessions\t%d attaches at %.0f/s, %d made anew, longest outage %.1f ms", r.Attach.Count, r.Attach.PerS, r.Sessions.Reattached, r.Sessions.LongestOutageMs)
 	spread("reshape", "s", r.ReshapeS)
 	spread("revocation", "ms", r.RevocationMs)

@@ -25,22 +25,25 @@ type Report struct {
 
 	Promises Promises `json:"promises"`
 	Figures
-	Silences       explain.Report `json:"silences"`
-	NR             NR             `json:"nr"`
-	Sessions       Sessions       `json:"sessions"`
-	Addresses      Addresses      `json:"addresses"`
-	Prepaid        Prepaid        `json:"prepaid"`
-	Attach         Attach         `json:"attach"`
-	AttachMs       Distribution   `json:"attach_ms"`
-	ReshapeS       Distribution   `json:"reshape_s"`
-	RevocationMs   Distribution   `json:"revocation_ms"`
-	Usage          Usage          `json:"usage"`
-	Data           Data           `json:"data"`
-	DataDelayMs    Distribution   `json:"data_delay_ms"`
-	GeneratorLagMs Distribution   `json:"generator_lag_ms"`
-	Lab            Lab            `json:"lab"`
-	Anchors        Anchors        `json:"anchors"`
-	Cost           Cost           `json:"cost"`
+	Silences       explain.Report     `json:"silences"`
+	NR             NR                 `json:"nr"`
+	Sessions       Sessions           `json:"sessions"`
+	Addresses      Addresses          `json:"addresses"`
+	Prepaid        Prepaid            `json:"prepaid"`
+	Attach         Attach             `json:"attach"`
+	AttachMs       Distribution       `json:"attach_ms"`
+	ReshapeS       Distribution       `json:"reshape_s"`
+	RevocationMs   Distribution       `json:"revocation_ms"`
+	Usage          Usage              `json:"usage"`
+	Data           Data               `json:"data"`
+	DataDelayMs    Distribution       `json:"data_delay_ms"`
+	Texts          history.TextCounts `json:"texts"`
+	TextSavingMs   Distribution       `json:"text_saving_ms"`
+	TextDeliveryMs Distribution       `json:"text_delivery_ms"`
+	GeneratorLagMs Distribution       `json:"generator_lag_ms"`
+	Lab            Lab                `json:"lab"`
+	Anchors        Anchors            `json:"anchors"`
+	Cost           Cost               `json:"cost"`
 
 	Groups       map[string]Figures `json:"groups"`
 	Refusals     map[string]uint64  `json:"refusals" expect:"-"` // that phones were given, by cause
@@ -59,6 +62,7 @@ type Promises struct {
 	CutOff             Promise `json:"cut_off"`
 	ProfileOrder       Promise `json:"profile_order"`
 	Revocation         Promise `json:"revocation"`
+	TextsOnceInOrder   Promise `json:"texts_once_in_order"`
 }
 
 // Promise says how many cases were judged and how many failed. With none
@@ -82,6 +86,7 @@ func (p *Promises) All() []Named {
 		{"identity_and_address", &p.IdentityAndAddress}, {"atomic_handover", &p.AtomicHandover},
 		{"usage_exactly_once", &p.UsageExactlyOnce}, {"cut_off", &p.CutOff},
 		{"profile_order", &p.ProfileOrder}, {"revocation", &p.Revocation},
+		{"texts_once_in_order", &p.TextsOnceInOrder},
 	}
 }
 

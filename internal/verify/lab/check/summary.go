@@ -48,6 +48,10 @@ type Summary struct {
 	Lag            history.Histogram `json:"lag"`
 	Unread         history.Histogram `json:"unread"`
 
+	Texts        history.TextCounts `json:"texts"`
+	TextSaving   history.Histogram  `json:"text_saving"`
+	TextDelivery history.Histogram  `json:"text_delivery"`
+
 	Anchored map[session.ShardID]uint64 `json:"anchored"` // calls
 
 	SilenceCount uint64            `json:"silence_count"`
@@ -127,6 +131,9 @@ func (s *Summary) merge(o *Summary) error {
 	if o.Run.Seed != s.Run.Seed || !slices.Equal(o.Run.Groups, s.Run.Groups) || len(o.Groups) != len(s.Groups) {
 		return fmt.Errorf("the summaries are of different runs: %s with seed %d, and %s with seed %d", s.Run.Scenario, s.Run.Seed, o.Run.Scenario, o.Run.Seed)
 	}
+	s.Texts.Add(o.Texts)
+	s.TextSaving.Merge(&o.TextSaving)
+	s.TextDelivery.Merge(&o.TextDelivery)
 	theirs := o.Promises.All()
 	for i, p := range s.Promises.All() {
 		p.merge(theirs[i].Promise)

@@ -44,7 +44,7 @@ type Progress struct {
 	Moving      int    `json:"moving"`       // phones between two cores now, and standard UEs that have yet to answer a probe
 	Submitted   uint64 `json:"submitted"`    // usage records
 	Saved       uint64 `json:"saved"`        // of those, acknowledged
-	Unsaved     int    `json:"unsaved"`      // records that phones with a session are still repeating
+	Unsaved     int    `json:"unsaved"`      // records that phones with a session are still repeating, and texts that are still to come
 	FramesSent  uint64 `json:"frames_sent"`  // voice, both directions
 	FramesHeard uint64 `json:"frames_heard"` // of those
 	// DeliveredBytes is all that arrived at either end, without copies, as the cores should meter it.

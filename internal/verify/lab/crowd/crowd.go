@@ -88,6 +88,7 @@ type Crowd struct {
 	phones     side
 	usage      rota
 	data       talkers
+	texts      *texting // nil if the scenario has none
 	stationery *stationery
 	due        []packet // and about to be sent
 	toGateway  []packet
@@ -155,6 +156,9 @@ func New(cfg Config) (*Crowd, error) {
 		if err := c.setApart(phones, cfg.Alone); err != nil {
 			return nil, err
 		}
+	}
+	if plan.TextsPerS > 0 {
+		c.texts = newTexting(plan, cfg.Index, phones)
 	}
 	c.beat.pace = paceFor(len(c.streams), len(c.handsets), cfg.Turn)
 	c.beat.offset = c.beat.pace * time.Duration(c.index) / time.Duration(len(plan.Crowds))
@@ -273,6 +277,7 @@ func (c *Crowd) turn(batch []udp.Datagram) (next mono.Time, busy bool) {
 	}
 	now := c.clock()
 	c.fade(now)
+	c.readLetters(now)
 	next = min(next, c.speakAtPhones(now))
 	if now >= c.end && next >= c.end && !c.progress.Stopped {
 		c.stop(c.end)
@@ -332,6 +337,7 @@ func (c *Crowd) finish(now mono.Time) error {
 		c.countDelayed(&c.streams[i])
 	}
 	c.recordLostData()
+	c.totals.Texts = c.sumUpTexts()
 	for group := range c.voiceDelay {
 		c.totals.VoiceDelay[group].Merge(c.voiceDelay[group].all())
 	}

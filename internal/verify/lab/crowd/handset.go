@@ -50,6 +50,7 @@ var eventKinds = [...]history.Kind{
 
 // Event implements phone.Observer.
 func (c *Crowd) Event(now mono.Time, p phone.Index, e phone.Event) {
+	c.texts.note(p, &e)
 	now = c.phoneClock.actual(now)
 	c.log.Add(history.Event{
 		Kind: eventKinds[e.Kind], At: now, Phone: int32(p),

@@ -140,6 +140,9 @@ func (c *Crowd) report() Progress {
 	if c.standard != nil {
 		p.Moving += c.standard.unproven
 	}
+	if c.texts != nil {
+		p.Unsaved += c.texts.open
+	}
 	p.GatewayCPU = time.Duration(c.gateway.cpu.Load())
 	for _, index := range c.changed {
 		p.Storms = append(p.Storms, c.storms[index])

@@ -117,7 +117,7 @@ func (c *Crowd) speakAtPhones(now mono.Time) mono.Time {
 		return mono.Never
 	}
 	until := min(now, c.end)
-	return min(c.speak(&c.phones, until), c.submitUsage(until), c.end)
+	return min(c.speak(&c.phones, until), c.submitUsage(until), c.sendTexts(until), c.end)
 }
 
 // speak sends what is due from one side, voice first, and returns when more will be.

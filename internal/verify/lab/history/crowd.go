@@ -49,6 +49,8 @@ type Totals struct {
 	// What edges did against the standard.
 	EdgeFaults     uint64 `json:"edge_faults,omitempty"`
 	FirstEdgeFault string `json:"first_edge_fault,omitempty"`
+
+	Texts *Texts `json:"texts,omitempty"`
 }
 
 const (

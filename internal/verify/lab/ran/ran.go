@@ -20,6 +20,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/phone"
 	"baton/internal/protocol/aka"
+	"baton/internal/texts/text"
 	"baton/internal/verify/lab/links"
 	"baton/internal/verify/lab/rig"
 	"baton/internal/verify/lab/scenario"
@@ -43,6 +44,10 @@ type Observer interface {
 	Paged(now mono.Time, p phone.Index, at session.CoreID)
 	// Fault is told of whatever an edge does against the standard.
 	Fault(error)
+	// Saved is that of a phone.TextObserver.
+	Saved(now mono.Time, p phone.Index, label string)
+	// Letter is given a text or a report, with the UE's nr.UE.Doubts.
+	Letter(p phone.Index, l *text.Letter, doubts uint64)
 }
 
 // Config says which crowd's network to make.
@@ -164,6 +169,17 @@ func (r *RAN) Add(sim phone.SIM, patch session.Cell) phone.Index {
 	u.Patch, u.Home = patch, sim.Home
 	u.OnEvent = func(e nr.Event) { r.saw(u, e) }
 	u.OnPacket = func(ip []byte) { r.received(u, ip) }
+	if r.Plan.TextsPerS > 0 {
+		u.OnLetter = func(l *text.Letter) {
+			u.activeAt = r.now
+			r.observer.Letter(u.index, l, u.Doubts())
+		}
+		u.OnSent = func(label string, cause uint8) {
+			if cause == 0 {
+				r.observer.Saved(r.now, u.index, label)
+			}
+		}
+	}
 	r.ues, r.byIMSI[sim.IMSI] = append(r.ues, u), u
 	return u.index
 }
@@ -198,6 +214,14 @@ func (r *RAN) SendPacket(now mono.Time, p phone.Index, ip []byte) {
 		u.activeAt = now
 		u.Send(ip)
 	}
+}
+
+// SendText has a UE send a text by SMS over NAS.
+func (r *RAN) SendText(now mono.Time, p phone.Index, to text.Address, body, label string, terms text.Terms) error {
+	u := r.at(now, p)
+	u.activeAt = now
+	u.SendText(to, body, label, terms)
+	return nil
 }
 
 // Hear takes a datagram from the N3 socket.

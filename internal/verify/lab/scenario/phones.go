@@ -221,3 +221,9 @@ func (p *Plan) PhoneWith(imsi session.IMSI) (int, bool) {
 	number := p.imsis.invert(msin)
 	return number, number < p.Phones
 }
+
+// NumberOf returns the number that a subscriber has, in a run with complaints or texts: 999, which is no country's code, and the IMSI's last ten digits.
+func NumberOf(imsi session.IMSI) (number session.MSISDN) {
+	copy(number[:], "999"+string(imsi[len(imsi)-10:]))
+	return number
+}

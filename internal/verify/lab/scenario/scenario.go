@@ -23,6 +23,7 @@ type Scenario struct {
 	Seed        uint64
 	Federation  Federation
 	Subscribers int
+	TextsPerS   int // that all the phones together send each other
 	Links       Links
 	Groups      []Group
 	RunFor      time.Duration

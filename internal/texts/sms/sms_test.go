@@ -1,0 +1,69 @@
+package sms
+
+import (
+	"encoding/hex"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/warthog618/sms/encoding/tpdu"
+
+	"baton/internal/texts/text"
+)
+
+// A CP-DATA with an RP-DATA with an SMS-SUBMIT of "hellohello" to +46708251358, valid for four days.
+var submitted, _ = hex.DecodeString("190123002a0007916407058099f917" + "11000b916407281553f80000aa0ae8329bfd4697d9ec37")
+
+func TestASubmitIsRead(t *testing.T) {
+	m, err := Decode(submitted, true)
+	if err != nil || m.Kind != Data || m.Transaction != 1 || m.Reference != 42 {
+		t.Fatalf("%+v: %v", m, err)
+	}
+	part, cause := ReadSubmit(m.TPDU, time.Time{})
+	if cause != 0 || part.To != "46708251358" || part.Body != "hellohello" || part.Validity != 96*time.Hour {
+		t.Errorf("%+v, with cause %d", part, cause)
+	}
+	if ack := hex.EncodeToString(m.Answer(Accepted, 0).Encode(false)); ack != "990102032a" {
+		t.Errorf("its RP-ACK is %s", ack)
+	}
+}
+
+// FuzzSubmit demands that whatever an edge takes from a UE is a part that its core will save.
+func FuzzSubmit(f *testing.F) {
+	f.Add(submitted)
+	f.Fuzz(func(t *testing.T, container []byte) {
+		m, err := Decode(container, true)
+		if err != nil {
+			return
+		}
+		if part, cause := ReadSubmit(m.TPDU, time.Time{}); cause == 0 && !part.Valid() {
+			t.Errorf("%x is taken as %+v", container, part)
+		}
+	})
+}
+
+// FuzzDeliveries demands that any text within the limits reaches a UE as it was written, in as many SMS as it is billed for.
+func FuzzDeliveries(f *testing.F) {
+	for _, body := range []string{"", "1234567", "1234567@", "1234567\r", "\x1b", "\ufeff\x00", strings.Repeat("€", 200), "x" + strings.Repeat("🌊", 100)} {
+		f.Add("Tide 77", body)
+	}
+	f.Fuzz(func(t *testing.T, sender, body string) {
+		from, err := text.ParseSender(sender)
+		if _, tooLong := text.Split("1", body, text.Terms{}); err != nil || tooLong != nil {
+			return
+		}
+		var parts []text.Part
+		for _, sent := range Deliveries(&text.Letter{From: from, Body: body}) {
+			coded, err := sent.MarshalBinary()
+			got, ok := Unmarshal(coded, tpdu.MT)
+			part, cause := ReadUserData(got)
+			if err != nil || !ok || cause != 0 || got.OA.Addr != string(from) {
+				t.Fatalf("%x is read as %+v: %v", coded, got, err)
+			}
+			parts = append(parts, part)
+		}
+		if got := text.Join(parts); got != body || len(parts) != text.Segments(body) {
+			t.Errorf("%q arrives as %q, in %d SMS", body, got, len(parts))
+		}
+	})
+}

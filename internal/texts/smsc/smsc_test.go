@@ -1,0 +1,306 @@
+package smsc
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
+	"baton/internal/protocol/stream"
+	"baton/internal/texts/text"
+)
+
+// Each subscriber's IMSI is its number too.
+const ann, bob, nobody = "100001", "100002", "100009"
+
+func imsi(digits string) (i session.IMSI) {
+	copy(i[:], digits)
+	return i
+}
+
+// homes is two centres whose logs take no time. Their subscribers have no sessions, so letters stay in the mailboxes.
+type homes struct {
+	*testing.T
+	topology *federation.Topology
+	now      mono.Time
+	a, b     *centre
+	plane    session.ShardID
+	later    []func()
+}
+
+// centre is a State, and all that it asks of its shard.
+type centre struct {
+	*State
+	h            *homes
+	has          map[session.IMSI]bool
+	gave         map[session.IMSI]session.ShardID
+	billed       []uint32
+	closed, away bool
+}
+
+func newHomes(t *testing.T) *homes {
+	one := func(kind federation.Kind) federationtest.Core {
+		return federationtest.Core{Kind: kind, Shards: 1, Replicas: 1}
+	}
+	topology, err := federation.New(federationtest.File(64, one(federation.Ground), one(federation.Ground), one(federation.Plane)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := &homes{T: t, topology: topology, now: mono.Time(time.Hour), plane: session.CoreID(3).Shard(0)}
+	h.a, h.b = h.newCentre(topology.Homes[0], ann), h.newCentre(topology.Homes[1], bob)
+	return h
+}
+
+func (h *homes) newCentre(self session.ShardID, subscriber string) *centre {
+	c := &centre{h: h, has: map[session.IMSI]bool{imsi(subscriber): true}, gave: map[session.IMSI]session.ShardID{}}
+	c.State = New(self, c, c, &stream.Set{})
+	NewLeader(c.State, c, 0)
+	return c
+}
+
+func (c *centre) Correspondent(i session.IMSI) (text.Correspondent, bool) {
+	return text.Correspondent{Number: text.Address(i.String())}, c.has[i]
+}
+func (c *centre) HolderOf(n session.MSISDN) (session.IMSI, bool) {
+	return session.IMSI(n), c.has[session.IMSI(n)]
+}
+func (*centre) SealerOf(session.ID) (session.IMSI, session.Key, bool) {
+	return imsi(ann), session.Key{1}, true
+}
+func (c *centre) MovedTo(i session.IMSI) session.ShardID     { return c.gave[i] }
+func (c *centre) Closed() bool                               { return c.closed }
+func (c *centre) UnsureOfNumbers() bool                      { return c.closed }
+func (*centre) Warrants(*text.Proof) bool                    { return true }
+func (c *centre) IsGround(core session.CoreID) bool          { return core != c.h.plane.Core() }
+func (*centre) Full() bool                                   { return false }
+func (c *centre) Append(_ session.ShardID, u *session.Usage) { c.billed = append(c.billed, u.Units) }
+func (*centre) ToCore(session.NodeID, *text.Deliver)         {}
+func (*centre) Page(session.ID)                              {}
+
+func (c *centre) Propose(command wire.Coder) {
+	c.h.later = append(c.h.later, func() { c.Apply(command) })
+}
+
+func (c *centre) ToHome(home session.ShardID, m wire.Coder) {
+	if to := c.h.centre(home); !to.away {
+		c.h.later = append(c.h.later, func() { c.leader.Answered(home, to.Holders(m.(*text.Ask))) })
+	}
+}
+
+func (h *homes) centre(shard session.ShardID) *centre {
+	return map[session.ShardID]*centre{h.a.self: h.a, h.b.self: h.b}[shard]
+}
+
+func (h *homes) run(d time.Duration) {
+	for end := h.now.Add(d); h.now < end; h.now = h.now.Add(50 * time.Millisecond) {
+		for _, c := range []*centre{h.a, h.b} {
+			c.leader.Tick(h.now, h.topology)
+			c.leader.Flush(h.now, h.topology)
+			for ; len(h.later) > 0; h.later = h.later[1:] {
+				h.later[0]()
+			}
+			c.sendStreams()
+		}
+	}
+	h.a.checkSnapshot()
+	h.b.checkSnapshot()
+}
+
+func (c *centre) sendStreams() {
+	for _, o := range c.streams.Outboxes {
+		to := c.h.centre(o.Key.Peer)
+		if batch, due := new(stream.Sender).Next(c.h.now, o, 0); due && !to.away {
+			for _, entry := range batch.Entries() {
+				to.Accept(c.self, peer.CountEntries.Decode(entry).(*text.Envelope).Body)
+			}
+			o.Trim(batch.End())
+		}
+	}
+}
+
+func (c *centre) checkSnapshot() {
+	snapshot, read := wire.Append(nil, c.State), New(c.self, c, c, nil)
+	if err := wire.Decode(snapshot, read); err != nil || !bytes.Equal(wire.Append(nil, read), snapshot) || read.bytes != c.bytes || read.letters != c.letters {
+		c.h.Fatalf("its snapshot has %d letters of %d bytes, and not %d of %d: %v", read.letters, read.bytes, c.letters, c.bytes, err)
+	}
+}
+
+// hand gives the first home one of Ann's parts.
+func (h *homes) hand(run uint64, number uint32, p text.Part) {
+	p.ID, p.Count, p.Label = text.ID{Run: run, Number: number}, max(p.Count, 1), p.Body
+	if p.To == "" {
+		p.To = bob
+	}
+	h.a.Accept(h.plane, &text.Handed{Part: p, Proof: text.Proof{IMSI: imsi(ann), Served: h.plane}})
+}
+
+func (c *centre) requireMailbox(owner string, want ...string) {
+	c.h.Helper()
+	c.h.run(3 * time.Second)
+	var got []string
+	for _, t := range c.waitingFor(text.Subscriber(imsi(owner))) {
+		got = append(got, map[bool]string{false: t.Body, true: t.Label + " " + t.Outcome.String()}[t.IsReport()])
+	}
+	if !slices.Equal(got, want) {
+		c.h.Fatalf("%s has %q, and not %q", owner, got, want)
+	}
+}
+
+func TestATextWaitsTwoHoursForTheOneBeforeWhichIsThenReported(t *testing.T) {
+	h := newHomes(t)
+	h.hand(7, 3, text.Part{Body: "c"})
+	h.hand(7, 1, text.Part{Body: "a"})
+	h.hand(7, 3, text.Part{Body: "c"})
+	h.run(LongestWait - 5*time.Second)
+	h.b.requireMailbox(bob, "a")
+	h.run(5 * time.Second)
+	h.hand(7, 2, text.Part{Body: "b"})
+	h.hand(7, 2, text.Part{Body: "b"})
+	h.b.requireMailbox(bob, "a", "c")
+	h.a.requireMailbox(ann, "b overtaken")
+	if len(h.a.billed) != 2 {
+		t.Errorf("%v are billed", h.a.billed)
+	}
+}
+
+func TestOnlyAHomeThatCannotHaveHadEarlierPartsDoesNotWaitForThem(t *testing.T) {
+	h := newHomes(t)
+	h.hand(7, 40, text.Part{Body: "a", Anew: true})
+	h.hand(7, 42, text.Part{Body: "c", Anew: true})
+	h.b.requireMailbox(bob, "a")
+}
+
+func TestAUEsRepeatIsDroppedWhicheverCopyComesFirst(t *testing.T) {
+	original, repeat := text.Part{Body: "a", Digest: 5}, text.Part{Body: "a", Digest: 5, Again: true}
+	for _, order := range [][]text.Part{{original, repeat}, {repeat, original}} {
+		h := newHomes(t)
+		h.hand(1, 1, order[0])
+		h.hand(2, 1, order[1])
+		h.b.requireMailbox(bob, "a")
+		h.hand(3, 1, original) // after a restart it says the same again, under the same TP-MR
+		h.b.requireMailbox(bob, "a", "a")
+	}
+}
+
+func TestPartsAreJoinedInAnyOrderOrReported(t *testing.T) {
+	h := newHomes(t)
+	h.hand(1, 1, text.Part{Group: 1, Count: 2, Body: "half"})
+	h.hand(1, 2, text.Part{Group: 2, Count: 2, Index: 1, Wide: true, Body: "\xdf\x0a"})
+	h.hand(1, 3, text.Part{Group: 2, Count: 2, Wide: true, Body: "\x00a\xd8\x3c"})
+	h.run(LongestWait)
+	h.b.requireMailbox(bob, "a🌊")
+	h.a.requireMailbox(ann, "half incomplete")
+}
+
+func TestNobodyHasANumberOnlyOnceEveryHomeHasSaidSo(t *testing.T) {
+	h := newHomes(t)
+	h.b.away = true
+	h.hand(1, 1, text.Part{To: nobody, Body: "a"})
+	h.hand(1, 2, text.Part{To: nobody, Body: "b", Terms: text.Terms{Validity: 10 * time.Second}})
+	h.hand(1, 3, text.Part{To: ann, Body: "c"})
+	h.run(time.Minute)
+	h.a.requireMailbox(ann, "c", "b expired")
+	h.b.away = false
+	h.a.requireMailbox(ann, "c", "b expired", "a unknown_number")
+}
+
+func TestNoWallClockEndsAWait(t *testing.T) {
+	h := newHomes(t)
+	h.hand(1, 1, text.Part{Body: "a", Terms: text.Terms{Validity: time.Minute}})
+	h.b.BeginEntry(1 << 42)
+	h.run(55 * time.Second)
+	h.b.requireMailbox(bob, "a")
+	h.run(10 * time.Second)
+	h.a.requireMailbox(ann, "a expired")
+}
+
+func TestAFullMailboxAndADeletedReceiverAreReported(t *testing.T) {
+	h := newHomes(t)
+	for n := range uint32(MaxLetters + 1) {
+		h.hand(1, n+1, text.Part{})
+	}
+	h.a.requireMailbox(ann, " mailbox_full")
+	clear(h.b.has)
+	h.b.Removed(imsi(bob))
+	h.b.has[imsi(bob)] = true
+	h.b.requireMailbox(bob)
+	h.a.requireMailbox(ann, append([]string{" mailbox_full"}, slices.Repeat([]string{" receiver_gone"}, MaxLetters)...)...)
+}
+
+func move(who string, from, to *centre) {
+	i := imsi(who)
+	from.has[i], to.has[i], from.gave[i], to.gave[i] = false, true, to.self, 0
+	to.Take(i, from.Give(i))
+}
+
+func TestMailboxesAndRunsMoveWithTheirSubscribers(t *testing.T) {
+	h := newHomes(t)
+	h.b.BeginEntry(1 << 40)
+	h.hand(1, 1, text.Part{Body: "a", Terms: text.Terms{WantsReport: true}})
+	if h.a.Settled(imsi(ann)) {
+		t.Error("a sender may move while its text is in transit")
+	}
+	h.b.requireMailbox(bob, "a")
+	move(bob, h.b, h.a)
+	h.hand(1, 3, text.Part{Body: "c"})
+	move(ann, h.a, h.b)
+	h.hand(1, 1, text.Part{Body: "a"})
+	h.hand(1, 2, text.Part{Body: "b"})
+	h.a.requireMailbox(bob, "a", "b", "c")
+	h.a.take(text.Subscriber(imsi(bob)), h.a.waitingFor(text.Subscriber(imsi(bob)))[0].Number)
+	h.b.requireMailbox(ann, "a delivered")
+	h.a.requireMailbox(bob, "b", "c")
+}
+
+func TestAPlaneHandsInOnlyItsOwnPhonesParts(t *testing.T) {
+	h := newHomes(t)
+	part := text.Part{ID: text.ID{Run: 1, Number: 1}, To: ann, Count: 1, Body: "forged"}
+	h.a.Accept(h.plane, &text.Consignment{To: ann, Texts: []text.Text{{Expires: time.Hour}}})
+	h.a.Accept(h.plane, &text.Handed{Part: part, Proof: text.Proof{IMSI: imsi(ann), Served: h.b.self}})
+	h.a.Accept(h.plane, &text.Stowed{Sealed: *text.Seal(1, session.Key{2}, &part)})
+	part.Body = "sealed"
+	h.a.Accept(h.plane, &text.Stowed{Sealed: *text.Seal(1, session.Key{1}, &part)})
+	h.a.requireMailbox(ann, "sealed")
+}
+
+func TestABackupOfManyPagesIsLoadedOnceHoweverOftenItIsSent(t *testing.T) {
+	const texts = 10_000
+	old, restored := newHomes(t), newHomes(t)
+	if _, err := old.a.Write(&admin.PutApplication{Application: admin.Application{Name: "shore", Numbers: []string{"7000"}}}); err != nil {
+		t.Fatal(err)
+	}
+	for n := range uint32(texts) {
+		old.hand(1, n+1, text.Part{To: []text.Address{"7000", nobody}[n%2], Body: fmt.Sprint(n)})
+	}
+	restored.a.closed = true
+	var pages uint64
+	for stage := range admin.TextStages {
+		for next := (&admin.SaveTexts{Stage: stage}); next != nil; pages++ {
+			saved := old.a.Save(*next)
+			saved.Page.ID, next = pages, saved.Next
+			for range 2 {
+				if err := restored.a.load(&saved.Page); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}
+	}
+	restored.run(time.Second)
+	restored.hand(1, texts, text.Part{To: ann})
+	box, err := restored.a.Mailbox(&admin.ReadMailbox{Application: "shore", Limit: 2})
+	if err != nil || pages < 5 || restored.a.letters != texts || box.Waiting != texts/2 || box.Letters[1].Body != "2" {
+		t.Errorf("%d pages hold %d texts, and the inbox %+v: %v", pages, restored.a.letters, box, err)
+	}
+	restored.a.closed = false
+	if restored.a.load(&admin.LoadTexts{ID: pages}) == nil {
+		t.Error("a home that is in use is loaded")
+	}
+}
