@@ -76,7 +76,7 @@ func codeCopy(data *[]byte, c *wire.Codec) {
 // betweenHomes is every message of one home to another.
 var betweenHomes = wire.NewUnion(
 	&parcel{}, &forwarded{}, &forwardedReceipts{}, &cleared{}, &flushed{}, &allGiven{},
-	&cededPool{}, &returnedAddress{}, &bequest{}, &vouched{},
+	&cededPool{}, &returnedAddress{}, &bequest{}, &vouched{}, &forwardedText{},
 )
 
 // fragmentBytes keeps a feed's entries far below the size of a log entry, however much a subscriber has.
@@ -107,6 +107,8 @@ func (s *State) FedFragment(from session.ShardID, f *peer.Fragment, b *Bookkeepe
 		s.adopt(from, m)
 	case *forwarded:
 		s.takeForwarded(m)
+	case *forwardedText:
+		s.mailboxes.Accept(m.from, m.Body)
 	case *forwardedReceipts:
 		s.LateReceipts(&m.LateReceipts)
 	case *cleared:

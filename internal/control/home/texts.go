@@ -1,8 +1,10 @@
 package home
 
 import (
+	"cmp"
 	"slices"
 
+	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/texts/text"
 )
@@ -19,15 +21,18 @@ type Mailboxes interface {
 	Settled(imsi session.IMSI) bool
 	Give(imsi session.IMSI) []byte
 	Take(imsi session.IMSI, given []byte)
+	// Accept is given what another home has forwarded.
+	Accept(from session.ShardID, entry wire.Coder)
 }
 
 type noMailboxes struct{}
 
-func (noMailboxes) Reachable(session.IMSI)    {}
-func (noMailboxes) Removed(session.IMSI)      {}
-func (noMailboxes) Settled(session.IMSI) bool { return true }
-func (noMailboxes) Give(session.IMSI) []byte  { return nil }
-func (noMailboxes) Take(session.IMSI, []byte) {}
+func (noMailboxes) Reachable(session.IMSI)             {}
+func (noMailboxes) Removed(session.IMSI)               {}
+func (noMailboxes) Settled(session.IMSI) bool          { return true }
+func (noMailboxes) Give(session.IMSI) []byte           { return nil }
+func (noMailboxes) Take(session.IMSI, []byte)          {}
+func (noMailboxes) Accept(session.ShardID, wire.Coder) {}
 
 // SetMailboxes must precede the first log entry.
 func (s *State) SetMailboxes(m Mailboxes) { s.mailboxes = m }
@@ -38,25 +43,57 @@ func (s *State) Correspondent(imsi session.IMSI) (c text.Correspondent, held boo
 	if sub == nil {
 		return c, false
 	}
-	c = text.Correspondent{Number: text.Address(sub.msisdn.International().String()), Barred: sub.barred}
+	c = text.Correspondent{Number: text.Address(sub.msisdn.International().String()), Realm: s.realmOf(sub), Barred: sub.barred}
 	if l := s.sessions.Get(sub.latest); l != nil && !l.doomed {
 		c.Session, c.Address, c.Owner = l.id, l.address, l.owner
 	}
 	return c, true
 }
 
-// HolderOf returns the subscriber that has a number. One that an early release let several share is nobody's.
-func (s *State) HolderOf(n session.MSISDN) (imsi session.IMSI, held bool) {
+// HolderOf returns the subscriber that has a number, or zero. One that an early release let several share is nobody's.
+// left says that it has been given to another home, which may not have it yet.
+func (s *State) HolderOf(n session.MSISDN) (holder text.Party, left bool) {
 	h := s.subscribers.byNumber.Get(n.Key())
 	if h.count != 1 {
-		return imsi, false
+		return 0, h.count > 1 && len(s.rehoming.giving.parcels) > 0
 	}
-	return s.subscribers.at(h.rows).imsi, true
+	sub := s.subscribers.at(h.rows)
+	if sub.gone {
+		return 0, true
+	}
+	return text.Subscriber(sub.imsi), false
 }
 
-// UnsureOfNumbers reports whether a number that the shard lacks may yet turn out to be its subscriber's, or has gone to a home that was asked too early.
-func (s *State) UnsureOfNumbers() bool {
-	return s.desk.closed || s.layout.Open && len(s.layout.Takers) > 0
+// HomeOfSender returns the home that has a party, or has given it away.
+func (s *State) HomeOfSender(p text.Party, realm session.CoreID) session.ShardID {
+	if p.IsApplication() {
+		return s.layout.Homes[0]
+	}
+	holder, _ := s.layout.Directory.Homes(s.layout.Directory.SlotOf(realm, p.IMSI()))
+	return holder
+}
+
+// forwardedText is an entry of some shard's stream, for a subscriber that has left.
+type forwardedText struct {
+	from session.ShardID
+	text.Envelope
+}
+
+func (m *forwardedText) Code(c *wire.Codec) {
+	wire.Int(c, &m.from)
+	m.Envelope.Code(c)
+}
+
+// ForwardText sends an entry on behind its subscriber's parcel, and reports whether that has left. Either the session or the IMSI may be zero.
+func (s *State) ForwardText(from session.ShardID, id session.ID, imsi session.IMSI, entry wire.Coder) bool {
+	if _, sub := s.find(imsi); sub != nil || !s.HasRehomed() {
+		return false
+	}
+	to := cmp.Or(s.Elsewhere(id), s.MovedTo(imsi))
+	if to != 0 {
+		s.send(to, &forwardedText{from, text.Envelope{Body: entry}}, true)
+	}
+	return to != 0
 }
 
 // Warrants reports whether the homes gave a shard the subscriber to serve under that epoch.
@@ -66,7 +103,7 @@ func (s *State) Warrants(p *text.Proof) bool {
 	}
 	// A warrant covers only a mix of the session and the IMSI, which another pair can share.
 	row, known := s.subscribers.rowOf(p.IMSI)
-	return s.MovedTo(p.IMSI) != 0 || known && s.mayHaveHad(row, p.ID)
+	return known && s.mayHaveHad(row, p.ID)
 }
 
 // SealerOf returns the subscriber and the report key of a session, while that is the subscriber's last.

@@ -209,8 +209,8 @@ func (l *lead) batch(from session.ShardID, b *stream.Batch) {
 	case b.Diverges(taken): // its sender has lost entries: see witness.go
 	case b.Lane == stream.Usage && l.s.machine.ledger.Full():
 	case of(l.receivers, key).Wants(taken.At, b):
-		l.add(&inbound{from, *b}, b.Urgent && b.Lane != stream.Counts)
-		if b.Urgent { // only texts make a batch of counts so
+		l.add(&inbound{from, *b}, b.Urgent && !holdsTexts(b))
+		if b.Urgent {
 			l.hasten()
 		}
 	default:

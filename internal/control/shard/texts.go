@@ -8,6 +8,7 @@ import (
 	"baton/internal/control/serving"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
 	"baton/internal/texts/smsc"
 	"baton/internal/texts/text"
@@ -61,7 +62,7 @@ func (l *lead) takeText(from session.NodeID, body wire.Coder) {
 	case *text.Handed:
 		post.Propose(m)
 	case *text.Stowed: // a phone whose home is in reach can be served, and then be checked
-		if home := m.Sealed.Session.Home(); s.cfg.Topology.IsHome(home) && !s.leases.Recent(s.now, home) && l.stowed < stowedPerTick {
+		if home := s.machine.serving.HomeOf(m.Sealed.Session); s.cfg.Topology.IsHome(home) && !s.leases.Recent(s.now, home) && l.stowed < stowedPerTick {
 			l.stowed++
 			post.Propose(m)
 		}
@@ -79,7 +80,7 @@ func (l *lead) takeText(from session.NodeID, body wire.Coder) {
 func (s *Shard) applyText(body wire.Coder, unixMs int64) {
 	switch m := body.(type) {
 	case *text.Handed:
-		home := m.Proof.ID.Home()
+		home := s.machine.serving.HomeOf(m.Proof.ID)
 		m.UnixMs = unixMs
 		answer := &text.Saved{ID: m.Part.ID, CutOff: !s.leases.Recent(s.now, home)}
 		if !s.machine.keepText(home, m, maxTextBytes) {
@@ -90,7 +91,7 @@ func (s *Shard) applyText(body wire.Coder, unixMs int64) {
 		}
 	case *text.Stowed:
 		m.UnixMs = unixMs
-		kept := s.machine.keepText(m.Sealed.Session.Home(), m, maxStowedBytes)
+		kept := s.machine.keepText(s.machine.serving.HomeOf(m.Sealed.Session), m, maxStowedBytes)
 		if kept && int(m.Carrier) == s.cfg.Self.Replica() {
 			s.cfg.Edge.Answer(m.Radio, &text.Carried{ID: m.Sealed.ID})
 		}
@@ -113,6 +114,21 @@ func (l *lead) flushTexts() mono.Time {
 		return mono.Never
 	}
 	return l.texts.Flush(l.s.now, l.s.cfg.Topology)
+}
+
+var textsTag = peer.CountEntries.Append(nil, &text.Envelope{})[0]
+
+// holdsTexts tells the urgent batches that can wait for textsEvery. At a steady rate of texts, they would keep a home writing all the time.
+func holdsTexts(b *stream.Batch) bool {
+	if b.Lane != stream.Counts {
+		return false
+	}
+	for _, entry := range b.Entries() {
+		if entry[0] == textsTag {
+			return true
+		}
+	}
+	return false
 }
 
 // hasten has what waits for the log written within textsEvery.

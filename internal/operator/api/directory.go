@@ -73,6 +73,15 @@ var errFound = errors.New("found")
 
 // find returns a subscriber and its home, without waiting for the other homes.
 func (s *server) find(ctx context.Context, imsi session.IMSI) (admin.SubscriberInfo, session.CoreID, error) {
+	info, shard, err := s.findShard(ctx, imsi)
+	if err != nil {
+		return info, 0, err
+	}
+	return info, info.HomeAt(shard), nil
+}
+
+// findShard is find with the shard that holds the subscriber now.
+func (s *server) findShard(ctx context.Context, imsi session.IMSI) (admin.SubscriberInfo, session.ShardID, error) {
 	ctx, cancel := context.WithTimeout(ctx, callLimit)
 	defer cancel()
 	switch info, shard, err := admin.Find(ctx, s.node, s.node.Topology(), imsi); {
@@ -81,6 +90,6 @@ func (s *server) find(ctx context.Context, imsi session.IMSI) (admin.SubscriberI
 	case shard == 0:
 		return info, 0, failure(admin.NoSubscriber)
 	default:
-		return info, info.HomeAt(shard), nil
+		return info, shard, nil
 	}
 }

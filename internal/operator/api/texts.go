@@ -14,6 +14,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"baton/internal/model/level"
+	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -201,12 +202,15 @@ func letterView(l *text.Letter) model.Letter {
 }
 
 func (s *server) mailbox(ctx context.Context, in *SubscriberPath) (*reply[model.Mailbox], error) {
-	t := s.node.Topology()
-	info, home, err := s.lookUp(ctx, in)
-	if err != nil || !t.AtLevel(level.V4) {
+	imsi, err := session.ParseIMSI(in.IMSI)
+	if err != nil {
+		return nil, invalid(err)
+	}
+	_, home, err := s.findShard(ctx, imsi)
+	if err != nil || !s.node.Topology().AtLevel(level.V4) {
 		return &reply[model.Mailbox]{}, err
 	}
-	box, err := ask(ctx, s, t.HomeShard(home, info.IMSI), admin.ReadMailbox{IMSI: info.IMSI, Limit: admin.MaxTexts})
+	box, err := ask(ctx, s, home, admin.ReadMailbox{IMSI: imsi, Limit: admin.MaxTexts})
 	view := model.Mailbox{Texts: box.Waiting, Held: box.Held}
 	for i := range box.Letters {
 		if box.Letters[i].IsReport() {

@@ -33,7 +33,7 @@ func (s *server) textBackupRoutes() {
 	route(s, changes, http.MethodPost, "/v1/compact/texts", "load-texts", "Give the closed homes a page of texts from a backup, for the CLI", s.loadTexts)
 }
 
-// loadTexts gives each of a page's texts to the home that has its owner, and tells it which has its sender. Shards may have changed since the backup.
+// loadTexts gives each of a page's texts to the home that has its owner, and tells it the sender's realm. Shards and cores' numbers may have changed since the backup.
 func (s *server) loadTexts(ctx context.Context, in *loadTextsRequest) (*nothing, error) {
 	var page admin.LoadTexts
 	if err := s.sealer.OpenTexts(&page, in.Body.Sealed); err != nil {
@@ -53,9 +53,10 @@ func (s *server) loadTexts(ctx context.Context, in *loadTextsRequest) (*nothing,
 	shares := map[session.ShardID][]admin.KeptTexts{}
 	for _, kept := range page.Kept {
 		for i := range kept.Texts {
-			kept.Texts[i].Origin = homeOf[kept.Texts[i].Sender]
+			kept.Texts[i].Realm = homeOf[kept.Texts[i].Sender].realm
 		}
-		shares[homeOf[kept.Owner]] = append(shares[homeOf[kept.Owner]], kept)
+		home := homeOf[kept.Owner].shard
+		shares[home] = append(shares[home], kept)
 	}
 	var loads errgroup.Group
 	for _, home := range t.Homes {
@@ -72,35 +73,40 @@ func (s *server) loadTexts(ctx context.Context, in *loadTextsRequest) (*nothing,
 	return nil, loads.Wait()
 }
 
+type partyHome struct {
+	realm session.CoreID
+	shard session.ShardID
+}
+
 // findParties returns the home of each party that a page names, or zero for a subscriber that none has.
-func (s *server) findParties(ctx context.Context, page *admin.LoadTexts) (map[text.Party]session.ShardID, error) {
-	t, homeOf := s.node.Topology(), map[text.Party]session.ShardID{}
+func (s *server) findParties(ctx context.Context, page *admin.LoadTexts) (map[text.Party]partyHome, error) {
+	t, homeOf := s.node.Topology(), map[text.Party]partyHome{}
 	for _, kept := range page.Kept {
-		homeOf[kept.Owner] = 0
+		homeOf[kept.Owner] = partyHome{}
 		for i := range kept.Texts {
-			homeOf[kept.Texts[i].Sender] = 0
+			homeOf[kept.Texts[i].Sender] = partyHome{}
 		}
 	}
-	candidates := map[session.ShardID][]text.Party{}
+	candidates := map[partyHome][]text.Party{}
 	for _, p := range slices.Collect(maps.Keys(homeOf)) {
 		if p.IsApplication() {
-			homeOf[p] = t.Homes[0]
+			homeOf[p] = partyHome{shard: t.Homes[0]}
 			continue
 		}
 		for _, realm := range t.Realms {
-			shard := t.HomeShard(realm, p.IMSI())
-			candidates[shard] = append(candidates[shard], p)
+			home := partyHome{realm, t.HomeShard(realm, p.IMSI())}
+			candidates[home] = append(candidates[home], p)
 		}
 	}
 	var questions errgroup.Group
 	var mu sync.Mutex
-	for shard, parties := range candidates {
+	for home, parties := range candidates {
 		questions.Go(func() error {
-			found, err := ask(ctx, s, shard, admin.FindParties{Parties: parties})
+			found, err := ask(ctx, s, home.shard, admin.FindParties{Parties: parties})
 			mu.Lock()
 			defer mu.Unlock()
 			for _, p := range found.Parties {
-				homeOf[p] = shard
+				homeOf[p] = home
 			}
 			return err
 		})

@@ -99,8 +99,10 @@ func (l *Leader) decide(c text.Route) {
 
 // Holders answers another home's question.
 func (s *State) Holders(m *text.Ask) *text.Holders {
-	answer := &text.Holders{Inquiry: m.Inquiry, Unsure: s.home.UnsureOfNumbers()}
+	answer := &text.Holders{Inquiry: m.Inquiry, Unsure: s.home.Closed()}
 	for i, number := range m.Numbers {
+		_, left := s.home.HolderOf(number.MSISDN())
+		answer.Unsure = answer.Unsure || left
 		if s.holder(number, false) != 0 {
 			answer.Exact = append(answer.Exact, uint32(i))
 		} else if len(s.applications.list) > 0 && s.applications.holder(number, true) != 0 {

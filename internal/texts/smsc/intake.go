@@ -70,10 +70,6 @@ func (s *State) hand(h *text.Handed) {
 	if !h.Part.Valid() {
 		return
 	}
-	if next := s.home.MovedTo(h.Proof.IMSI); next != 0 {
-		s.send(next, h)
-		return
-	}
 	sender, id := text.Subscriber(h.Proof.IMSI), h.Part.ID
 	a, part := s.account(sender), arrival{Handed: *h, until: s.after(LongestWait)}
 	run, known := s.runOf(sender, a, id.Run)
@@ -240,7 +236,7 @@ func (s *State) abandon(sender text.Party, a *account, join int) {
 func (s *State) compose(sender text.Party, arrivals []arrival) *text.Text {
 	last := &arrivals[len(arrivals)-1]
 	t := &text.Text{
-		Letter: text.Letter{From: last.from, To: last.Part.To, UnixMs: min(last.UnixMs, s.unixMs)}, Sender: sender, Origin: s.self,
+		Letter: text.Letter{From: last.from, To: last.Part.To, UnixMs: min(last.UnixMs, s.unixMs)}, Sender: sender,
 		Expires: s.after(cmp.Or(last.Part.Validity, text.DefaultValidity)),
 	}
 	var labels strings.Builder
@@ -253,7 +249,7 @@ func (s *State) compose(sender text.Party, arrivals []arrival) *text.Text {
 	t.Label, t.Body = labels.String(), text.Join(parts)
 	if !sender.IsApplication() {
 		subscriber, _ := s.home.Correspondent(sender.IMSI())
-		t.From = subscriber.Number
+		t.From, t.Realm = subscriber.Number, subscriber.Realm
 	}
 	return t
 }

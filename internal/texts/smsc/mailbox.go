@@ -36,9 +36,6 @@ func (s *State) post(receiver text.Party, t *text.Text) {
 	case len(s.waitingFor(receiver)) >= roomOf(receiver):
 		s.conclude(t, text.MailboxFull)
 		return
-	case t.Origin != s.self && s.full():
-		s.conclude(t, text.Congested)
-		return
 	case t.Sender.IsApplication() && !receiver.IsApplication():
 		s.ledger.Append(s.self, &session.Usage{IMSI: receiver.IMSI(), Kind: session.UsageTextIn, Units: uint32(text.Segments(t.Body)), SavedUnixMs: s.unixMs})
 	}
@@ -59,23 +56,23 @@ func (s *State) conclude(t *text.Text, outcome text.Outcome) {
 		return
 	}
 	s.outcomes[outcome]++
-	if outcome == text.Delivered && !t.WantsReport || t.Origin == 0 {
+	if outcome == text.Delivered && !t.WantsReport {
 		return
 	}
 	report := *t
 	report.Body, report.Outcome, report.DoneUnixMs = "", outcome, s.unixMs
-	if t.Origin == s.self {
+	switch home := s.home.HomeOfSender(t.Sender, t.Realm); {
+	case home == s.self || s.exists(t.Sender):
 		s.postReport(&report)
-	} else {
-		s.send(t.Origin, &report)
+	case home != 0:
+		s.send(home, &report)
 	}
 }
 
 // postReport drops a report only if its receiver has been deleted, or has left a great many unread.
 func (s *State) postReport(report *text.Text) {
 	to := report.Sender
-	if !to.IsApplication() && s.home.MovedTo(to.IMSI()) != 0 {
-		s.send(s.home.MovedTo(to.IMSI()), report)
+	if !to.IsApplication() && s.home.ForwardText(s.self, 0, to.IMSI(), report) {
 		return
 	}
 	if s.exists(to) && len(s.waitingFor(to)) < 2*roomOf(to) && s.bytes < MaxBytes+MaxBytes/4 {

@@ -69,15 +69,20 @@ func (h *homes) newCentre(self session.ShardID, subscriber string) *centre {
 func (c *centre) Correspondent(i session.IMSI) (text.Correspondent, bool) {
 	return text.Correspondent{Number: text.Address(i.String())}, c.has[i]
 }
-func (c *centre) HolderOf(n session.MSISDN) (session.IMSI, bool) {
-	return session.IMSI(n), c.has[session.IMSI(n)]
+func (c *centre) HolderOf(n session.MSISDN) (text.Party, bool) {
+	return map[bool]text.Party{true: text.Subscriber(session.IMSI(n))}[c.has[session.IMSI(n)]], false
 }
+func (c *centre) ForwardText(from session.ShardID, _ session.ID, i session.IMSI, entry wire.Coder) bool {
+	if c.gave[i] != 0 {
+		c.h.centre(c.gave[i]).Accept(from, entry)
+	}
+	return c.gave[i] != 0
+}
+func (c *centre) HomeOfSender(text.Party, session.CoreID) session.ShardID { return c.h.a.self }
 func (*centre) SealerOf(session.ID) (session.IMSI, session.Key, bool) {
 	return imsi(ann), session.Key{1}, true
 }
-func (c *centre) MovedTo(i session.IMSI) session.ShardID     { return c.gave[i] }
 func (c *centre) Closed() bool                               { return c.closed }
-func (c *centre) UnsureOfNumbers() bool                      { return c.closed }
 func (*centre) Warrants(*text.Proof) bool                    { return true }
 func (c *centre) IsGround(core session.CoreID) bool          { return core != c.h.plane.Core() }
 func (*centre) Full() bool                                   { return false }

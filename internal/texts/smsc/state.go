@@ -26,14 +26,14 @@ import (
 type Home interface {
 	// Correspondent describes a subscriber that the shard holds.
 	Correspondent(imsi session.IMSI) (c text.Correspondent, held bool)
-	// HolderOf returns the subscriber that has a number.
-	HolderOf(n session.MSISDN) (imsi session.IMSI, held bool)
-	// MovedTo returns the shard to which a subscriber has been given, or zero.
-	MovedTo(imsi session.IMSI) session.ShardID
+	// HolderOf returns the subscriber that has a number, or says that it has just left for another home.
+	HolderOf(n session.MSISDN) (holder text.Party, left bool)
+	// HomeOfSender returns where to send a report, or zero.
+	HomeOfSender(p text.Party, realm session.CoreID) session.ShardID
+	// ForwardText sends an entry after a subscriber that has left, and reports whether it has.
+	ForwardText(from session.ShardID, id session.ID, imsi session.IMSI, entry wire.Coder) bool
 	// Closed reports whether the home waits for the end of a restore.
 	Closed() bool
-	// UnsureOfNumbers is text.Holders.Unsure.
-	UnsureOfNumbers() bool
 	// Warrants reports whether a proof is authentic.
 	Warrants(p *text.Proof) bool
 	// SealerOf returns the subscriber and the report key of a session that is remembered.
@@ -146,11 +146,13 @@ func (s *State) Apply(command wire.Coder) {
 func (s *State) Accept(from session.ShardID, entry wire.Coder) {
 	switch e := entry.(type) {
 	case *text.Handed:
-		if (e.Proof.Served == from || s.home.IsGround(from.Core())) && s.home.Warrants(&e.Proof) {
+		if e.Proof.Served == from && !s.home.ForwardText(from, e.Proof.ID, e.Proof.IMSI, e) && s.home.Warrants(&e.Proof) {
 			s.hand(e)
 		}
 	case *text.Stowed:
-		s.unseal(from, e)
+		if !s.home.ForwardText(from, e.Sealed.Session, session.IMSI{}, e) {
+			s.unseal(from, e)
+		}
 	}
 	if !s.home.IsGround(from.Core()) {
 		return
@@ -158,7 +160,7 @@ func (s *State) Accept(from session.ShardID, entry wire.Coder) {
 	switch e := entry.(type) {
 	case *text.Consignment:
 		shift(e.Texts, s.after(0))
-		s.send(from, &text.Receipt{To: e.To, Taken: s.unload(e)})
+		s.send(from, &text.Receipt{To: e.To, Taken: s.unload(e, s.full())})
 	case *text.Receipt:
 		s.receipt(from, e)
 	case *text.Text:

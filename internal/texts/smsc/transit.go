@@ -54,10 +54,8 @@ func (s *State) count(t *text.Text, change int) {
 
 // holder returns the party here that has a number, or zero.
 func (s *State) holder(number text.Address, byPrefix bool) text.Party {
-	var msisdn session.MSISDN
-	copy(msisdn[:], number)
-	if imsi, held := s.home.HolderOf(msisdn); held {
-		return text.Subscriber(imsi)
+	if subscriber, left := s.home.HolderOf(number.MSISDN()); subscriber != 0 || left {
+		return subscriber
 	}
 	return s.applications.holder(number, byPrefix)
 }
@@ -85,21 +83,25 @@ func (s *State) route(c *text.Route) {
 		shift(batch.Texts, -s.clock)
 		s.send(c.Home, batch)
 		return
-	case !s.unload(batch):
+	case !s.unload(batch, false):
 		s.leader.forget(c.To)
 		n = 0
 	}
 	s.advance(c.To, r, n)
 }
 
-// unload puts a consignment in its receiver's mailbox, and reports whether that is here.
-func (s *State) unload(c *text.Consignment) bool {
+// unload puts a consignment in its receiver's mailbox, or fails it for lack of room. It reports whether the receiver is here.
+func (s *State) unload(c *text.Consignment, noRoom bool) bool {
 	receiver := s.holder(c.To, c.ByPrefix)
 	if receiver == 0 {
 		return false
 	}
 	for i := range c.Texts {
-		s.post(receiver, &c.Texts[i])
+		if noRoom {
+			s.conclude(&c.Texts[i], text.Congested)
+		} else {
+			s.post(receiver, &c.Texts[i])
+		}
 	}
 	return true
 }

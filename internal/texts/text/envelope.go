@@ -103,7 +103,7 @@ func (m *Stowed) Code(c *wire.Codec) {
 type Text struct {
 	Letter
 	Sender      Party
-	Origin      session.ShardID // the sender's home, or zero if a restore found none
+	Realm       session.CoreID // the sender's, by which its home is found wherever it has moved. Zero if it has none.
 	WantsReport bool
 	// Expires is by the clock of the home that keeps the text. Anywhere else it is the time that is left.
 	Expires time.Duration
@@ -116,7 +116,7 @@ func (t *Text) Code(c *wire.Codec) {
 		c.String(&t.Label)
 	}
 	wire.Int(c, &t.Sender)
-	wire.Int(c, &t.Origin)
+	wire.Int(c, &t.Realm)
 	c.Bool(&t.WantsReport)
 	wire.Int(c, &t.Expires)
 }
@@ -238,6 +238,7 @@ func (*Elapsed) Code(*wire.Codec) {}
 // Correspondent is what a home tells its SMS centre of a subscriber.
 type Correspondent struct {
 	Number Address // may be empty
+	Realm  session.CoreID
 	Barred bool
 	// These are zero if it has no session. Owner is also zero while that is parked.
 	Session session.ID

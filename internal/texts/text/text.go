@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/session"
 )
 
 // The limits of one text.
@@ -65,6 +66,12 @@ func isDigit(r rune) bool { return '0' <= r && r <= '9' }
 // IsNumber reports whether a text can be sent to a.
 func (a Address) IsNumber() bool {
 	return a != "" && len(a) <= maxDigits && !strings.ContainsFunc(string(a), func(r rune) bool { return !isDigit(r) })
+}
+
+// MSISDN is for a number.
+func (a Address) MSISDN() (n session.MSISDN) {
+	copy(n[:], a)
+	return n
 }
 
 // Code implements wire.Coder.

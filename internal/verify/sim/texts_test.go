@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -126,4 +127,11 @@ func (s scene) playTexts() {
 	heal()
 	s.delivered(carried, 20*second)
 	a.handset.detach()
+}
+
+func TestTextingSeedsWhileHomesChange(t *testing.T) {
+	run := func(seed uint64, trace io.Writer) Result {
+		return (&chaos{world: newWorld(seed, trace).withTexts(), growing: true, rehoming: true}).result()
+	}
+	playSeeds(t, run, usualTextingSeeds/2, textBranches[:1], nil)
 }

@@ -20,7 +20,7 @@ func TestAnIdleRunFails(t *testing.T) {
 	r := s.report()
 	var text strings.Builder
 	must(t, r.Print(&text))
-	if r.Passed || strings.Count(text.String(), "not put to the test") != 8 || !strings.Contains(text.String(), "FAILED: no phone ever attached") {
+	if r.Passed || strings.Count(text.String(), "not put to the test") != 9 || !strings.Contains(text.String(), "FAILED: no phone ever attached") {
 		t.Errorf("passed is %v, and it printed:\n%s", r.Passed, &text)
 	}
 }
