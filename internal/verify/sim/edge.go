@@ -303,6 +303,7 @@ func (e *edgeNode) Packet(now mono.Time, ue proxy.UE, from phone.Stamp, carried 
 func (w *world) strand(to *subscriber, c *counter, ip []byte) {
 	w.mark("a packet is sent to a gNB that the UE has left")
 	p := w.packetIn(ip)
+	w.log("%v is sent by %s to a gNB that the UE has left", p, c.name)
 	to.down.take(delivery{at: w.now, bytes: uint64(p.bytes), receiver: c, by: to})
 	if p.from != nil && p.takenBy == nil && !p.stranded {
 		p.stranded = true
