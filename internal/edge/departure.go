@@ -80,20 +80,22 @@ func (e *Edge) command(u *ue, ready *readyNote) {
 	if d == nil || d.commanded || c == nil {
 		return
 	}
+	if !d.local && !e.lend(u) {
+		return
+	}
 	d.commanded, d.target = true, ready.conn
 	e.after(&u.timer, moveWait, func() { e.neverArrived(u) })
 	e.steer(u)
-	if !d.local {
-		e.lend(u)
-	}
 	forwarding := e.openRelay(c, u, ready.forwarding)
 	e.send(c, &n2.HandoverCommand{IDs: c.IDs, Session: u.session.id, Forwarding: forwarding, Container: ready.container})
 }
 
 // lend lets a departure's target use the UE. This edge seals nothing more under its key, unless the target gives it back.
-func (e *Edge) lend(u *ue) {
-	e.proxy.Freeze(e.now, u.phone, nil)
+// It reports false if the departure is about to fail.
+func (e *Edge) lend(u *ue) bool {
+	frozen := e.proxy.Freeze(e.now, u.phone, nil)
 	u.lentTo = e.proxy.LentTo(u.phone)
+	return frozen
 }
 
 // transferStatus passes on the source gNB's PDCP counts (TS 38.413 8.4.6). They may come after the UE has reached the target.

@@ -37,10 +37,12 @@ func (u *ue) isMovingIdle() bool { return u.departure != nil && u.departure.idle
 func (u *ue) isGivenUp() bool { return u.isMovingIdle() && u.departure.commanded }
 
 func (e *Edge) sendIdle(u *ue) {
+	if !e.lend(u) {
+		return
+	}
 	u.departure.commanded = true
 	e.touch(u)
 	e.after(&u.timer, moveWait, func() { e.idleMoveFailed(u) })
-	e.lend(u)
 }
 
 func (e *Edge) idleMoveFailed(u *ue) {

@@ -195,7 +195,7 @@ func (e *Edge) takeUp(f *fetch) {
 		return
 	}
 	if u = e.sender(f.name, f.message.NAS); u != nil && u.lentTo == 0 && f.rescue == nil { // it needs only a new key
-		f.coming = false
+		f.coming, f.refused = false, false // the home has refused only an earlier copy
 		e.startRescue(f)
 	}
 }

@@ -49,8 +49,11 @@ func (p *phone) staged() bool { return p.relayed != nil && p.relayed.staged }
 // One that has been adopted has none until it has taken an epoch, since the home gives its next secret to no other edge.
 func (b *Beam) Snapshot(now mono.Time, i Index) []byte { return b.snapshot(now, i, false) }
 
-// InCall reports whether a phone has lately sent or received voice.
+// InCall reports whether a phone has lately sent voice.
 func (b *Beam) InCall(now mono.Time, i Index) bool { return b.phones[i].inCall(now) }
+
+// HearsVoice reports whether it has lately sent or received voice.
+func (b *Beam) HearsVoice(now mono.Time, i Index) bool { return b.phones[i].voiceFlows(now) }
 
 // snapshot includes the packets that may be repeated only in a last state. A target that lacks that repeats none.
 func (b *Beam) snapshot(now mono.Time, i Index, last bool) []byte {
@@ -58,7 +61,10 @@ func (b *Beam) snapshot(now mono.Time, i Index, last bool) []byte {
 	if p.address == 0 || p.relayed.staged || p.relayed.adopted {
 		return nil
 	}
+	blind := p.relayed.blind
+	p.relayed.blind = blind || p.relayed.doubtUntil != 0 // an earlier target may have taken packets
 	state := p.appendState(nil, now, last)
+	p.relayed.blind = blind
 	p.attempt, p.wishes = p.attempt+skippedAttempts, p.wishes+skippedWishes
 	return state
 }

@@ -127,6 +127,8 @@ func (p observer) Event(now mono.Time, i phone.Index, e phone.Event) {
 	switch e.Kind {
 	case phone.Attached, phone.Arrived:
 		p.served(u)
+	case phone.Left:
+		u.outrun = u.outrun || e.Renounced
 	case phone.Told:
 		p.emitStanding(u, Event{Kind: Changed})
 	case phone.Refused:
@@ -156,8 +158,13 @@ func (p observer) AskSecret(m *peer.AskSecret) {
 	home := p.topology.Issuer(m.Held.ID)
 	p.figures[secretsAsked]++
 	p.mesh.Send(p.now, p.mesh.Pick(p.now, home, p.leaders[home]), urgent, peer.EdgeMessage(m))
-	if m.Core != p.core {
-		p.seeksRefuge(m)
+	u := p.withSession(m.Held.ID)
+	if u == nil { // it is only now being staged
+		return
+	}
+	u.outrun = true
+	if m.Core != p.core && p.beam.InCall(p.now, u.id.index()) {
+		p.announceCall(m.Held.ID, p.topology.ServingShard(m.Core, m.Held.ID))
 	}
 }
 

@@ -291,7 +291,7 @@ func (p *Proxy) at(now mono.Time, id UE) *ue {
 
 func (p *Proxy) withSession(id session.ID) *ue {
 	i, found := p.beam.Find(id)
-	if !found {
+	if !found || int(i) >= len(p.ues) {
 		return nil
 	}
 	return p.ues[i]

@@ -26,6 +26,7 @@ type attempt struct {
 type departure struct {
 	attempt        // zero unless one is under way, or has been committed
 	prepared  bool // the target has accepted
+	outrun    bool // the phone has sought or taken another epoch since its snapshot
 	askedAt   mono.Time
 	answer    []byte   // the Data of Accept, while the target has yet to confirm the last state
 	frozen    bool     // the target has been sent the last state, and the phone has not changed since
@@ -81,16 +82,23 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 		return
 	}
 	u.attempt = attempt{target, move{p.beam.Standing(id.index()).ID, p.random.Uint64() | 1}}
-	u.askedAt = now
+	u.askedAt, u.outrun = now, false
 	p.setDeadline(u, preparePatience)
 	p.send(target, &prepare{move: u.move, IMSI: u.imsi, State: state, Data: data})
 }
 
 // Freeze follows Prepared, when the UE is sent to the target. From then on its packets are passed to the target, in both directions.
-func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) {
+// It reports false if the handover is off, and Failed then follows. So it is once the phone has outrun its snapshot: that may have ended the target's grant.
+func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) bool {
 	u := p.at(now, id)
-	if u == nil || !u.prepared || slices.Contains(u.lent, u.attempt) {
-		return
+	switch {
+	case u == nil || !u.prepared:
+		return false
+	case slices.Contains(u.lent, u.attempt):
+		return true
+	case u.outrun:
+		p.fail(u, session.CauseTargetNotReady, nil)
+		return false
 	}
 	u.lent = append(u.lent, u.attempt)
 	if len(u.lent) > maxAttempts { // no rejection will match the oldest that is left, so it stands for those before it
@@ -100,9 +108,10 @@ func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) {
 	p.keepOwn(u)
 	if u.frozen {
 		p.send(u.target, &frozen{told: told{u.move, data}})
-		return
+		return true
 	}
 	p.freeze(u, func(state []byte) message { return &frozen{told{u.move, data}, state} })
+	return true
 }
 
 // freeze stops a UE's phone, and sends the target its last state in some message.

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
@@ -20,9 +21,10 @@ type arrival struct {
 	offered  bool // the core holds a grant
 	accepted bool // the edge has answered, with data
 	data     []byte
-	last     []byte   // the source's last state, until the commit
-	uplink   [][]byte // that waits for the commit
-	answered bool     // the source has stopped for good
+	patience time.Duration // for the last state
+	last     []byte        // the source's last state, until the commit
+	uplink   [][]byte      // that waits for the commit
+	answered bool          // the source has stopped for good
 	// After the commit the arrival is looked at again at dueAt, and forgotten at endsAt.
 	dueAt, endsAt mono.Time
 }
@@ -38,7 +40,10 @@ func (p *Proxy) prepareAsked(from session.NodeID, held *ue, m *prepare) {
 		return
 	}
 	u := p.add(i, incoming)
-	u.imsi, u.arrival = m.IMSI, &arrival{source: from, move: m.move}
+	u.imsi, u.arrival = m.IMSI, &arrival{source: from, move: m.move, patience: quietLastStatePatience}
+	if p.beam.HearsVoice(p.now, i) {
+		u.arrival.patience = lastStatePatience
+	}
 	p.setDeadline(u, stagedPatience)
 	p.emitStanding(u, Event{Kind: Incoming, Edge: from, Data: m.Data})
 }
@@ -155,7 +160,7 @@ func (p *Proxy) Commit(now mono.Time, id UE) bool {
 		p.commit(u)
 	default:
 		u.phase = committing
-		p.setDeadline(u, lastStatePatience)
+		p.setDeadline(u, u.arrival.patience)
 	}
 	return true
 }

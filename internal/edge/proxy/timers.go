@@ -21,6 +21,8 @@ const (
 	stagedPatience = 30 * time.Second
 	// lastStatePatience is how long a UE that has come waits for the source's last state. With the move itself that is less than a call survives.
 	lastStatePatience = 100 * time.Millisecond
+	// quietLastStatePatience is that for a UE in no call. Its last state queues behind other messages, and without it the UE's next packet is lost.
+	quietLastStatePatience = 800 * time.Millisecond
 	// committedEvery is how often a target tells a source that does not answer, and committedFor for how long.
 	committedEvery = time.Second
 	committedFor   = session.AddressLifetime

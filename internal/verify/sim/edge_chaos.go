@@ -35,6 +35,10 @@ func (c *chaos) troubleEdges() {
 		if !c.chance(share) {
 			return
 		}
+		if !c.over && c.chance(0.1) { // in mid-turn, so that what the step tells another edge is lost
+			c.later(c.awhile(), c.afflict(e.meshLinks(), trouble{cuts: 1}))
+			return
+		}
 		c.after(c.between(0, oneOf(w, 0, 10*ms, 100*ms)), func() {
 			if !c.over {
 				c.aimedEdge = e

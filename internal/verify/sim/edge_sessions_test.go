@@ -78,3 +78,44 @@ func TestASourceThatHasThawedCountsNoPhonesPacketThatItsTargetMayTake(t *testing
 		s.requireExactBills()
 	})
 }
+
+// Bug 666. The source has kept what it forwarded, and does not know that its target delivered that.
+func TestAUEWhoseTargetDiedGetsNoPacketAgainAtAThirdEdge(t *testing.T) {
+	stage(t, "data", 3, withWholeEdges(), func(s scene) {
+		a, download, target := s.registered(planeA), &talk{}, s.edges[2]
+		source, u := a.holder, a.handset.radio.(*nrUE)
+		s.stream(download, nil, a, flow{bytes: 100, every: 2 * ms})
+		s.move(a, 5*second, planeB)
+		s.stepUntil(2*second, "the UE is lent", func() bool { return source.lent() != 0 })
+		s.afflict([]*link{&s.links[target.place][source.place]}, trouble{delay: second})
+		s.loseMessages(planeB, ground)
+		s.stepUntil(second, "the target has committed", func() bool { return a.holder == target.site })
+		s.cutOff(target)
+		s.run(40 * ms)
+		target.kill()
+		download.over = true
+		s.setCover(a, cover{ground, never})
+		s.within(15*second, "the UE is served at the third", func() bool { return u.Registered() && a.holder.core == ground })
+		s.run(second)
+	})
+}
+
+// Bug 667. The source's new epoch is above the one that its target has fetched.
+func TestAHandoverIsOffIfItsSourceTakesAnEpochAfterItsSnapshot(t *testing.T) {
+	stage(t, "and its last state is lost", 3, withWholeEdges(), func(s scene) {
+		a, b := s.inWindow(), s.inWindow()
+		source, u := a.holder, a.handset.radio.(*nrUE)
+		call := s.converse(a, b, voiceFlow)
+		s.run(second)
+		source.gnb.HandOver(u.UE, s.edges[2].site.gnb, nr.Completes) // it is ready, and waits for the other end
+		s.run(300 * ms)
+		restart := s.killPlaneA()
+		s.run(second)
+		s.after(4*second, s.cutOff(source.edgeNode))
+		s.move(a, 20*second, planeB)
+		s.run(8 * second)
+		s.hush(call)
+		restart()
+		s.require(u.Sessions == 1 && u.Serving() && a.holder.core == planeB, "the UE has lost its session, or has not moved: %v", u)
+	})
+}

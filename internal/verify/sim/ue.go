@@ -334,7 +334,9 @@ func (c *ueContext) command(event *proxy.Event) {
 		return
 	}
 	c.target = target
-	c.do(func(p *proxy.Proxy, now mono.Time) { p.Freeze(now, c.ue, nil) })
+	if !c.edge.proxy.Freeze(c.edge.now(), c.ue, nil) {
+		return
+	}
 	w.after(relocationTimer, func() {
 		if c.target == target && (!c.idle || target.gone) {
 			c.cancel()
