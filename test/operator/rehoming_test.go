@@ -109,6 +109,9 @@ func TestSubscribersChangeHomesInMidCall(t *testing.T) {
 	phones.attach("plane-1")
 	phones.call()
 	phones.submit(1)
+	for _, imsi := range movers {
+		s.ok("subscriber", "fix-address", imsi)
+	}
 	rows, version := s.exportedRows(), s.subscriber(movers[0]).Version
 
 	// The second core's subscribers go to a lower shard, and to a new one.
@@ -158,7 +161,19 @@ func TestSubscribersChangeHomesInMidCall(t *testing.T) {
 	s.awaitSubmitted(bills, 2*callers)
 	phones.stop()
 
-	next := s.successor(backup)
+	// Some of the fixed addresses are now in another home's block, which must give them to nobody else.
+	s.ok("down")
+	next := newSite(t)
+	next.ok("init", "--from-backup", backup, "--keys-from", s.dir, "--stopped-at", "now", "--pool", "10.9.0.0/16")
+	next.keepPoolsOf(s)
+	next.up()
 	next.says(0, "Restored 30,000 subscribers", "restore", backup)
+	held := 0
+	for _, leader := range next.leaders().Leaders() {
+		held += leader.AddressesHeld
+	}
+	if held != len(movers) || slices.ContainsFunc(movers, func(imsi string) bool { return next.subscriber(imsi).FixedAddress == "" }) {
+		t.Errorf("of %d fixed addresses, the homes hold %d, or a subscriber has lost its own", len(movers), held)
+	}
 	next.street(callers).attach("plane-1")
 }

@@ -299,6 +299,9 @@ func (s *site) keepPoolsOf(old *site) {
 	for i := range f.Cores {
 		f.Cores[i].Pool = old.topology().Cores[i].Pool
 	}
+	if was := old.topology().Layout; was != nil {
+		f.Layout.Realms, f.Layout.Ranges, f.Layout.OpenRanges = was.Realms, was.Ranges, len(was.Ranges)
+	}
 	must(s.t, f.Save(filepath.Join(s.dir, federation.FileName)))
 }
 

@@ -125,7 +125,7 @@ func TestNothingIsTakenByExpiryWhileTheGiversLeaseMayCount(t *testing.T) {
 	p.require(l.owner == 0, "the session stays with a core that has no lease")
 }
 
-func TestAReckoningWaitsForTheCountsThatMovedToTheGiver(t *testing.T) {
+func TestAReckoningWaitsForTheCountsThatWentToTheGiver(t *testing.T) {
 	p := newPair(t)
 	p.attach(source)
 	p.move()

@@ -139,3 +139,20 @@ func TestSubscribersAtIsChecked(t *testing.T) {
 		}
 	}
 }
+
+func TestAPhoneTellsARehomingFromANewSubscription(t *testing.T) {
+	before := withSpareShards(t)
+	taker, f := before.GroundShards[4], before.Clone()
+	f.Cores[1].SubscribersAt = []string{before.ShardName(taker)}
+	after := nextRevision(t, before, f)
+	announced, _ := after.NextRehomingStep()
+	after = nextRevision(t, after, announced)
+	imsi, fresh := nthIMSI(1), after.HomeLayout(taker).NextPrefix
+	moved, other := before.HomeShard(2, imsi), before.HomeShard(1, imsi)
+	if !after.Rehomed(imsi, moved, fresh) || !before.Rehomed(imsi, moved, fresh) {
+		t.Error("a phone would drop records that its new home can tell from repeats")
+	}
+	if after.Rehomed(imsi, other, fresh) || after.Rehomed(imsi, fresh, other) {
+		t.Error("a phone would repeat records to a home that has never heard of them")
+	}
+}
