@@ -167,7 +167,7 @@ func (b *Book) Admit(now mono.Time, p *Place, why Request, via session.NodeID) V
 		case l.full():
 			b.note(now, via, flight.LinkFull)
 			return Refused
-		case why == Reserving && l.queued:
+		case why == Reserving && l.defers(now):
 			b.note(now, via, flight.LinkQueued)
 			return Deferred
 		case why == Reserving && b.machine.short:

@@ -17,6 +17,9 @@ import (
 //	too little room     the calls that do not fit are thinned, the newest first, until the queue has gone
 //	for provedAfter     those calls lose their places, and what is left is the link's limit
 const (
+	// For cautiousFor after a faint queue, reservations add at most cautiousGrowth of the link's calls in a second.
+	cautiousFor    = 100 * time.Millisecond
+	cautiousGrowth = 0.15
 	// A queue hardly drains while the calls take more than drainsAt of the link.
 	drainsAt = 0.95
 	// A call that was admitted within youngFor is a likely cause of a shortage, and is thinned at once.
@@ -44,6 +47,7 @@ type link struct {
 
 	queue     session.Queue // the worst that this replica has
 	queued    bool          // this replica has one, or its siblings have
+	swelledAt mono.Time     // when it last had any
 	fullAt    mono.Time     // when its queue was last full
 	sample    float64       // the calls that fit by the mesh's latest measure, or zero
 	room      float64       // the mean of those, or zero while there is no queue to tell by
@@ -69,6 +73,12 @@ func (b *Book) linkTo(anchor session.ShardID) *link {
 // full reports whether the link has proved thin, and has no room for another call.
 func (l *link) full() bool { return l.calls >= l.limit || l.queued && l.limit != Unlimited }
 
+// defers reports whether a reservation is to wait. At the first sign of a queue they slow down, so that a thin link is overfilled by little.
+func (l *link) defers(now mono.Time) bool {
+	cautious := l.swelledAt != 0 && now.Sub(l.swelledAt) < cautiousFor
+	return l.queued || cautious && now.Sub(l.admittedAt).Seconds()*cautiousGrowth*float64(l.calls) < 1
+}
+
 func (l *link) carries(p *Place) bool { return p.via.Shard() == l.anchor }
 
 // appendWays adds a link's ways to a report, and notes what the mesh has just measured of them.
@@ -83,7 +93,7 @@ func (b *Book) appendWays(ways []Way, l *link) []Way {
 		if 2*calls*b.host.Replicas(l.anchor) >= l.calls { // a few stray calls measure nothing
 			up, down := b.host.Passes(w.Via)
 			l.queue = max(l.queue, up.Queue, down.Queue)
-			w.Queued, w.Relieved = max(up.Queue, down.Queue) != session.NoQueue, l.thinned > 0 || l.limit != Unlimited
+			w.Queued, w.Relieved = max(up.Queue, down.Queue) >= session.ShortQueue, l.thinned > 0 || l.limit != Unlimited
 			room := min(fit(up.BytesPerS, b.cost.bytesPerS(Up, frameOverhead)), fit(down.BytesPerS, b.cost.bytesPerS(Down, frameOverhead)))
 			if room != Unlimited {
 				measured, fitting = measured+calls, fitting+room
@@ -128,6 +138,9 @@ func (b *Book) hasTwoLegs(shard session.ShardID) bool {
 func (b *Book) tendLink(now mono.Time, tick time.Duration, l *link, reports []*Report) {
 	own, shared := b.queueOf(l, reports)
 	l.queued = own || shared
+	if l.queue != session.NoQueue {
+		l.swelledAt = now
+	}
 	if l.queue == session.FullQueue {
 		l.fullAt = now
 	}

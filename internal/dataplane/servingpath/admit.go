@@ -36,7 +36,8 @@ type call struct {
 	place admission.Place
 	// refusedAt is when the call was last refused, or zero if it has had a place since.
 	refusedAt, phoneToldAt, nodesToldAt mono.Time
-	deferredAt                          mono.Time // when the anchor was last told that its reservation is deferred, or zero if it has had a place since
+	deferredAt                          mono.Time // when its reservation was first deferred, or zero if it has had a place since
+	anchorToldAt                        mono.Time // of that
 	passedAt                            mono.Time // when a frame last went up, while it is thinned
 
 	// These are the source's, in a handover.
@@ -147,15 +148,29 @@ func (p *Path) admitsSecondLeg(b *bearer) bool {
 // askForPlace asks the book, and takes back an earlier refusal if the call is admitted.
 func (p *Path) askForPlace(b *bearer, why admission.Request) admission.Verdict {
 	c := b.callState()
+	if why == admission.Reserving && p.within(admission.RefusalLasts, c.deferredAt) && !p.within(divertFor, c.deferredAt) {
+		why = admission.Arriving // its source keeps it no longer
+	}
 	verdict := p.book.Admit(p.now(), &c.place, why, p.links.Pick(b.anchor, b.Address, 0, 0))
 	switch {
 	case verdict == admission.Admitted:
 		p.withdrawRefusal(b)
-	case verdict == admission.Deferred && !p.within(tellAnchorEvery, c.deferredAt):
-		c.deferredAt = p.now()
-		p.tellAnchor(b, frame.Deferred)
+	case verdict == admission.Deferred:
+		p.putOff(b)
 	}
 	return verdict
+}
+
+// putOff notes that a call's reservation is deferred, and tells its anchor unless it has lately.
+func (p *Path) putOff(b *bearer) {
+	c := b.call
+	if !p.within(admission.RefusalLasts, c.deferredAt) {
+		c.deferredAt = p.now()
+	}
+	if !p.within(tellAnchorEvery, c.anchorToldAt) {
+		c.anchorToldAt = p.now()
+		p.tellAnchor(b, frame.Deferred)
+	}
 }
 
 func (p *Path) withdrawRefusal(b *bearer) {

@@ -6,6 +6,7 @@ type Queue uint8
 // The grades.
 const (
 	NoQueue    Queue = iota
+	FaintQueue       // it is just more than the link's jitter
 	ShortQueue       // it harms no call
 	LongQueue        // it may soon be full
 	FullQueue        // it loses frames, or holds them until they are too late to be heard

@@ -14,7 +14,7 @@ import (
 const (
 	// A report gives a session.Passage in 16 bits: its queue, and the logarithm of its rate in this many steps to each doubling.
 	stepsPerDoubling = 1 << 8
-	rateBits         = 14
+	rateBits         = 13
 	// Busy hosts have queues under longQueue all the time.
 	longQueue = 40 * time.Millisecond
 )
@@ -63,7 +63,11 @@ func (p *peer) takeRoom(s stamp, report []byte) []byte {
 // passes returns the primary's session.Passage as a report gives it, which is zero if there is no queue.
 func (t *table) passes(now mono.Time) uint16 {
 	h, r := t.throttle, t.primary
-	if h == nil || !h.overflow.mayQueue(now) {
+	switch {
+	case h != nil && h.overflow.mayQueue(now):
+	case r.begins() && within(now, r.framesAt, reportFor):
+		return uint16(session.FaintQueue) << rateBits
+	default:
 		return 0
 	}
 	queue, queued, loss := session.ShortQueue, r.delay.queued(), r.loss.atLeast()
@@ -74,7 +78,12 @@ func (t *table) passes(now mono.Time) uint16 {
 		queue = session.LongQueue
 	}
 	rate := cmp.Or(h.overflow.delivers, h.bytesPerS*framesShare) // a measure takes a round trip through the queue
-	return uint16(queue)<<rateBits | uint16(math.Log2(1+rate)*stepsPerDoubling)
+	return uint16(queue)<<rateBits | uint16(min(math.Log2(1+rate)*stepsPerDoubling, 1<<rateBits-1))
+}
+
+// begins reports whether a queue may have begun to build up.
+func (r *route) begins() bool {
+	return r.delay.grown >= faintQueue+r.delay.unrest() && r.tripShowsQueue()
 }
 
 func passageOf(passes uint16) session.Passage {
