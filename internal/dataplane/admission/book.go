@@ -160,6 +160,9 @@ func (b *Book) Admit(now mono.Time, p *Place, why Request, via session.NodeID) V
 	p.since = 0
 	if why != Settled {
 		l := b.linkTo(via.Shard())
+		if why == Reserving && b.machine.short && b.machine.provedAt != 0 {
+			b.machine.turnedAwayAt = now
+		}
 		switch {
 		case b.full:
 			b.note(now, 0, flight.BudgetSpent)
@@ -268,7 +271,8 @@ func (b *Book) Tick(now mono.Time, s Supply) {
 	measured := b.tendMachine(now, tick, b.measuredBudget(reports), calls)
 	b.budget = min(stated, measured)
 	b.remember(now, s, calls)
-	b.full, b.allowance = calls >= b.budget, b.partOf(now, max(b.budget-calls, 0), s.Replicas)
+	b.full = calls >= b.budget || measured != Unlimited && b.machine.short
+	b.allowance = b.partOf(now, max(b.budget-calls, 0), s.Replicas)
 	for _, l := range b.links {
 		b.tendLink(now, tick, l, reports)
 	}

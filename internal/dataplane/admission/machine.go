@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/flight"
 )
@@ -28,10 +27,11 @@ type machine struct {
 	shedAt           mono.Time
 	datagrams, calls float64 // fading means: a second, and of this replica
 
-	short    bool      // the shard has as many calls as the measure, which may not be proved yet
-	shortAt  mono.Time // when that last began
-	shortage shortage
-	provedAt mono.Time // when a proved budget was last reached, or zero once it has ended
+	short        bool      // by a measure that may not be proved yet, the shard is full or this replica has over its share
+	shortAt      mono.Time // when that last began
+	turnedAwayAt mono.Time // when it last refused a reservation
+	shortage     shortage
+	provedAt     mono.Time // when a proved budget was last reached, or zero once it has ended
 }
 
 // budget returns how many calls a shard of such replicas can carry with one of them dead, or Unlimited if this one is too idle to tell.
@@ -61,15 +61,15 @@ func (m *machine) measure(now mono.Time, tick time.Duration, s Supply, calls int
 // tendMachine takes the shard's measured budget and its calls. It returns that budget if it is proved, and otherwise Unlimited.
 func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, calls int) int {
 	m := &b.machine
-	m.short = calls >= measured
+	m.short = calls >= measured || usable*float64(b.calls+1) > float64(b.shareOf(measured))
 	if m.shortage.lasted == 0 {
 		m.shortAt = now
 	}
 	switch {
-	case m.provedAt == 0 && m.shortage.count(tick, m.short):
+	case m.provedAt == 0 && m.shortage.count(tick, calls >= measured):
 		m.provedAt = now
 		b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Value: uint64(measured)})
-		b.takeBack(now, measured, calls)
+		b.takeBack(now, measured)
 	case m.provedAt == 0:
 		return Unlimited
 	case float64(calls) >= usable*float64(measured):
@@ -81,10 +81,20 @@ func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, calls in
 	return measured
 }
 
+// shareOf returns an equal share of a budget, rounded up.
+func (b *Book) shareOf(budget int) int { return (budget-1)/max(b.working(b.self.Shard()), 1) + 1 }
+
 // takeBack displaces the calls that a surge has brought in while the budget was being measured and proved, if they take the share that is not for calls.
-func (b *Book) takeBack(now mono.Time, budget, calls int) {
-	if usable*float64(calls-federation.MaxReplicas) > float64(budget) {
+func (b *Book) takeBack(now mono.Time, budget int) {
+	own := b.shareOf(budget)
+	if usable*float64(b.calls) > float64(own) {
 		surge := b.machine.shortAt.Add(-provedAfter)
-		b.displace(now, b.calls-budget/max(b.working(b.self.Shard()), 1), func(p *Place) bool { return p.since > surge })
+		b.displace(now, b.calls-own, func(p *Place) bool { return p.since > surge })
 	}
+}
+
+// NeedsSlack reports whether calls that the shard's machines have no room for are about to be handed over all the same.
+// That work comes in bursts and cannot be shed, so the time that the budget leaves for it must not go to data and second legs.
+func (b *Book) NeedsSlack(now mono.Time) bool {
+	return b.machine.turnedAwayAt != 0 && now.Sub(b.machine.turnedAwayAt) < RefusalLasts/2
 }

@@ -25,8 +25,6 @@ const (
 	// The siblings and the anchor are told every tellNodesEvery, or every tellAnchorEvery while the anchor goes on sending.
 	tellNodesEvery  = time.Second
 	tellAnchorEvery = 250 * time.Millisecond
-	// reservePatience is how long a source waits for its target's answer, which should come before the anchor's copies do.
-	reservePatience = 80 * time.Millisecond
 	// divertFor is a little longer than a phone asks for one target before it tries another.
 	divertFor = 1500 * time.Millisecond
 )
@@ -294,11 +292,11 @@ func (p *Path) takeAnswer(target session.ShardID, b *bearer, a frame.Admission) 
 	}
 }
 
-// awaitsAnswer reports whether a source is still to wait for its target's word of a place.
+// awaitsAnswer reports whether a source has yet to have its target's word of a place. A target that has none is often slow to say so.
 func (p *Path) awaitsAnswer(b *bearer) bool {
 	t := b.traffic
 	asked := p.keepsBook() && !p.inEmergency(b) && b.Grant.Target.Core() == t.wanted.Target
-	return asked && (b.call == nil || b.call.answerFrom != b.Grant.Target) && p.within(reservePatience, t.copyAskedAt)
+	return asked && (b.call == nil || b.call.answerFrom != b.Grant.Target)
 }
 
 // diverts reports whether a source keeps back a call's request to move, since the target has no room.

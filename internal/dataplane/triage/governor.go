@@ -25,6 +25,7 @@ type Governor struct {
 	level atomic.Uint32
 	above [len(thresholds)]atomic.Int64 // nanoseconds
 
+	floor  Level
 	exact  float64 // the level, before it is rounded up
 	roseAt mono.Time
 	past   [32]moment // the level after each of the last windows, the latest first
@@ -43,6 +44,9 @@ var thresholds = [...]struct {
 
 // Level returns the present level.
 func (g *Governor) Level() Level { return Level(g.level.Load()) }
+
+// SetFloor keeps the level from falling below one, from the next window on.
+func (g *Governor) SetFloor(floor Level) { g.floor = floor }
 
 // Counters adds how long the process has been shedding anything, new calls, and established calls.
 func (g *Governor) Counters(byName map[string]uint64) {
@@ -98,6 +102,7 @@ func (g *Governor) adjust(now mono.Time, r reading) {
 		}
 		g.fall(fills)
 	}
+	g.exact = max(g.exact, float64(g.floor))
 	g.level.Store(uint32(math.Ceil(g.exact)))
 	copy(g.past[1:], g.past[:])
 	g.past[0] = moment{now, g.Level()}

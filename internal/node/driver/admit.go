@@ -6,6 +6,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/admission"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 )
@@ -65,6 +66,11 @@ func (l *PacketLoop) tickBook() {
 		Capacity: core.Capacity, Shards: max(len(core.ShardIDs()), 1), Replicas: l.replicas,
 		PacketsPerS: l.pressure.Capacity(), Shedding: l.governor.Level() > 0, DatagramsPerS: p.datagramsPerS,
 	})
+	var floor triage.Level
+	if p.book.NeedsSlack(l.now) {
+		floor = triage.NewCalls
+	}
+	l.governor.SetFloor(floor)
 }
 
 // takePlaces reports whether a message is one of those, and acts on it. The control loop counts any that is malformed.
