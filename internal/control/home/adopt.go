@@ -113,6 +113,18 @@ func (s *State) isArriving(l *live, gone []session.ShardID) bool {
 	return slices.ContainsFunc(s.rehoming.arrivals[l.id], func(a arrival) bool { return !slices.Contains(gone, a.core) })
 }
 
+// AwaitedMarkers counts the EndMarkers that are still to come. Their givers must not be removed before they have.
+func (s *State) AwaitedMarkers(gone func(session.ShardID) bool) (markers int) {
+	for _, cores := range s.rehoming.arrivals {
+		for _, a := range cores {
+			if !gone(a.core) {
+				markers++
+			}
+		}
+	}
+	return markers
+}
+
 // inheritance is what a giver has yet to say of one core, which holds sessions of one parcel.
 type inheritance struct {
 	giver   session.ShardID

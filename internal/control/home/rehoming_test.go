@@ -109,6 +109,7 @@ func TestReportsThatOvertakeTheirPredecessorsWait(t *testing.T) {
 	p.Report(target, &peer.EndMarker{ID: l.id}, 0)
 	deliver(p.fixture, p.taker)
 	p.require(l.owner == target && l.grant.Target == source, "the owner is %v, with the grant %+v", l.owner, l.grant)
+	p.require(p.taker.AwaitedMarkers(p.topology.Gone) == 1, "the giver could be removed before the source's marker has passed it")
 }
 
 func TestNothingIsTakenByExpiryWhileTheGiversLeaseMayCount(t *testing.T) {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/control/home"
@@ -120,6 +122,9 @@ func (s *Shard) bookkeeper() *home.Bookkeeper {
 
 func (s *Shard) entriesForLeaving() (entries int) {
 	t := s.cfg.Topology
+	if s.ground && slices.ContainsFunc(t.GroundShards, t.Leaving) {
+		entries = s.machine.home.AwaitedMarkers(t.Gone)
+	}
 	for _, o := range s.machine.streams.Outboxes {
 		if to := o.Key.Peer; t.Is(to.Core(), federation.Ground) && t.Leaving(to) {
 			entries += o.Len()

@@ -18,7 +18,7 @@ type Rehoming struct {
 	Busy      string          `json:"busy,omitempty" doc:"The IMSI of one of those, once they are few"`
 	Awaits    session.ShardID `json:"awaits,omitempty" doc:"A shard whose answer it needs"`
 
-	ForLeaving       int `json:"for_leaving,omitempty" doc:"Entries of its streams that wait for ground shards which are being retired"`
+	ForLeaving       int `json:"for_leaving,omitempty" doc:"Entries that it has yet to send to ground shards which are being retired, or to get through them"`
 	RestingAddresses int `json:"resting_addresses,omitempty" doc:"Addresses that were fixed at a later home, and that it cannot give out yet"`
 }
 
