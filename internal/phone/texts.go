@@ -214,8 +214,9 @@ func (b *Beam) textDelivered(p *phone, from session.NodeID, m *text.Delivery) {
 		return
 	}
 	t := p.texting()
-	if m.First <= t.Highest {
-		b.signal(p, from, &text.Took{Home: m.Home, Number: min(m.Last, t.Highest)})
+	if m.First <= t.Highest { // the home sends the rest once it has agreed that these are repeats
+		b.signal(p, from, &text.Took{Home: m.Home, Number: t.Highest})
+		return
 	}
 	known := t.Highest
 	if len(t.letters) > 0 {

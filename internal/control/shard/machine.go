@@ -239,7 +239,6 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.anchor.Shown(c)
 	case *home.SkipAhead:
 		m.home.SkipAhead(c, &m.ledger, m.agreedUnixMs)
-		m.texts.SkipAhead()
 	case *home.SkipSessions:
 		m.home.SkipSessions(m.agreedUnixMs)
 	case *operation:

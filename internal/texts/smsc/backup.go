@@ -71,11 +71,11 @@ func (p *page) addTexts(from, at admin.SaveTexts, texts []text.Text) bool {
 }
 
 func (p *page) addSender(at admin.SaveTexts, a *account) bool {
-	parts := wire.Append(nil, &account{runs: a.runs, restored: true, unfinished: a.unfinished})
+	parts := wire.Append(nil, &account{runs: a.runs, restored: true, floor: a.floor, unfinished: a.unfinished})
 	if !p.fits(at, lookBytes+len(parts)) {
 		return false
 	}
-	if len(a.runs) > 0 || a.unfinished != nil {
+	if len(a.runs) > 0 || a.floor != 0 || a.unfinished != nil {
 		p.Page.Kept = append(p.Page.Kept, admin.KeptTexts{Owner: at.Party, Parts: parts})
 	}
 	return true
@@ -111,7 +111,7 @@ func (s *State) load(r *admin.LoadTexts) error {
 				s.queue(&t)
 				continue
 			}
-			a.letters = append(a.letters, t)
+			a.letters, a.lapsed = append(a.letters, t), s.serial // its phone may have had later ones since
 			s.count(&t, 1)
 		}
 	}

@@ -69,6 +69,8 @@ func (a *account) Code(c *wire.Codec) {
 		wire.Int(c, &r.doubtful)
 	})
 	c.Bool(&a.restored)
+	wire.Int(c, &a.lapsed)
+	wire.Int(c, &a.floor)
 	if wire.Optional(c, &a.unfinished) {
 		codeArrivals(&a.early, c)
 		wire.List(c, &a.skipped, (*text.ID).Code)

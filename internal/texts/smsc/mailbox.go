@@ -44,10 +44,20 @@ func (s *State) post(receiver text.Party, t *text.Text) {
 
 func (s *State) file(owner text.Party, t text.Text) {
 	a := s.account(owner)
-	t.Number = s.nextSerial()
+	t.Number = s.nextLetter(a)
 	a.letters = append(a.letters, t)
 	s.count(&t, 1)
 	s.leader.posted(owner)
+}
+
+func (s *State) nextLetter(a *account) uint64 {
+	number := s.nextSerial()
+	if a.floor < number {
+		a.floor = 0
+		return number
+	}
+	a.floor++
+	return a.floor
 }
 
 // conclude tells a text's sender what became of it, if that is owed.
@@ -89,6 +99,25 @@ func (s *State) exists(p text.Party) bool {
 	return held
 }
 
+// confirm takes the highest number that a phone has had. One that this mailbox cannot have sent is from another, as when
+// a subscriber is deleted at one home and created at the next. The phone would take these letters for repeats, so they get new numbers.
+func (s *State) confirm(owner text.Party, highest uint64) {
+	n := upTo(s.waitingFor(owner), highest)
+	if n == 0 {
+		return
+	}
+	a := s.account(owner)
+	if a.letters[n-1].Number == highest || highest <= a.lapsed {
+		s.take(owner, highest)
+		return
+	}
+	a.floor = max(highest, a.letters[len(a.letters)-1].Number)
+	for i := range a.letters {
+		a.letters[i].Number = s.nextLetter(a)
+	}
+	s.leader.prompt(owner)
+}
+
 // take drops the letters that their receiver has kept.
 func (s *State) take(owner text.Party, through uint64) {
 	a, found := s.accounts.Get(owner)
@@ -121,7 +150,17 @@ func upTo(letters []text.Text, number uint64) int {
 }
 
 // Removed empties the mailbox of a subscriber that has been deleted, so that the next to have its IMSI reads none of it.
-func (s *State) Removed(imsi session.IMSI) { s.expireAccount(text.Subscriber(imsi)) }
+// The letters go to a party that does not exist, where the leader's sweep reports them, so a batch of deletions stays within its quota.
+func (s *State) Removed(imsi session.IMSI) {
+	owner := text.Subscriber(imsi)
+	if len(s.waitingFor(owner)) == 0 {
+		return
+	}
+	a := s.account(owner)
+	s.account(text.ApplicationParty(s.nextSerial())).letters, a.letters = a.letters, nil
+	s.tidy(owner, a)
+	s.leader.prompt(owner)
+}
 
 // due reports whether an Expire would do anything to an account.
 func (s *State) due(p text.Party, a *account) bool {
@@ -154,6 +193,7 @@ func (s *State) expireAccount(p text.Party) {
 	}
 	for i := range ended {
 		s.count(&ended[i], -1)
+		a.lapsed = max(a.lapsed, ended[i].Number)
 		s.conclude(&ended[i], outcome)
 	}
 	s.tidy(p, a)

@@ -240,6 +240,26 @@ func TestAFullMailboxAndADeletedReceiverAreReported(t *testing.T) {
 	h.a.requireMailbox(ann, append([]string{" mailbox_full"}, slices.Repeat([]string{" receiver_gone"}, MaxLetters)...)...)
 }
 
+func TestLettersAreNumberedAnewForAPhoneWhoseHighestIsFromAnotherMailbox(t *testing.T) {
+	h, owner := newHomes(t), text.Subscriber(imsi(bob))
+	took := func(highest uint64) {
+		h.b.Apply(&text.Confirm{Took: text.Took{Number: highest}, Proof: text.Proof{IMSI: imsi(bob)}})
+	}
+	h.hand(1, 1, text.Part{Body: "a"})
+	h.run(time.Second)
+	took(1 << 50)
+	h.hand(1, 2, text.Part{Body: "b", Terms: text.Terms{Validity: 5 * time.Second}})
+	h.b.requireMailbox(bob, "a", "b")
+	first, second := h.b.waitingFor(owner)[0].Number, h.b.waitingFor(owner)[1].Number
+	h.run(10 * time.Second)
+	took(second) // which has expired meanwhile
+	h.hand(1, 3, text.Part{Body: "c"})
+	h.b.requireMailbox(bob, "c")
+	if third := h.b.waitingFor(owner)[0].Number; first <= 1<<50 || second <= first || third <= second || h.b.serial > 1<<50 {
+		t.Errorf("the letters have numbers %d, %d and %d, and the home is at %d", first, second, third, h.b.serial)
+	}
+}
+
 func move(who string, from, to *centre) {
 	i := imsi(who)
 	from.has[i], to.has[i], from.gave[i], to.gave[i] = false, true, to.self, 0

@@ -59,6 +59,9 @@ const (
 type account struct {
 	letters []text.Text // the mailbox, by number
 	runs    []run       // the sender's, the one last heard from last
+	// lapsed is the highest number that its phone may have had from this mailbox, and that has left it unacknowledged.
+	// floor, unless it is zero, is the last of its own numbers, which are above the home's: see confirm.
+	lapsed, floor uint64
 	// travelling counts its texts that are in transit.
 	travelling int32
 	// restored says that runs is from a backup, so that parts which seem to be missing may have come since.
@@ -67,7 +70,7 @@ type account struct {
 }
 
 func (a *account) empty() bool {
-	return len(a.letters) == 0 && len(a.runs) == 0 && a.travelling == 0 && a.unfinished == nil
+	return len(a.letters) == 0 && len(a.runs) == 0 && a.travelling == 0 && a.floor == 0 && a.unfinished == nil
 }
 
 // State is a home shard's texts.
@@ -104,19 +107,7 @@ func New(self session.ShardID, home Home, ledger Ledger, streams *stream.Set) *S
 // BeginEntry gives the time of the log entry whose commands follow.
 func (s *State) BeginEntry(unixMs int64) { s.unixMs = unixMs }
 
-const (
-	// lostSerials is skipped where a loss is known, in case the time was wrong. It is four years' worth.
-	lostSerials = 1 << 47
-
-	clockStep = 2 * time.Second
-)
-
-// SkipAhead follows an accepted loss. Below level 4 there is no serial, and no snapshot would keep one.
-func (s *State) SkipAhead() {
-	if s.serial > 0 {
-		s.serial += lostSerials
-	}
-}
+const clockStep = 2 * time.Second
 
 // after returns the first reading of the clock at which that long has surely passed.
 func (s *State) after(wait time.Duration) time.Duration { return s.clock + wait + clockStep }
@@ -131,7 +122,7 @@ func (s *State) nextSerial() uint64 {
 func (s *State) Apply(command wire.Coder) {
 	switch c := command.(type) {
 	case *text.Confirm:
-		s.take(text.Subscriber(c.Proof.IMSI), c.Took.Number)
+		s.confirm(text.Subscriber(c.Proof.IMSI), c.Took.Number)
 	case *text.Elapsed:
 		s.clock += clockStep
 	case *text.Route:

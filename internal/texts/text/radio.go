@@ -103,7 +103,7 @@ func (a *Assembly) Add(m *Delivery) (letters []Letter) {
 	return letters
 }
 
-// Took says that the receiver has kept every letter that it was sent, up to a number.
+// Took says that the receiver has kept every letter that it was sent, up to its highest number.
 type Took struct {
 	Home   session.ShardID // of the Delivery
 	Number uint64
