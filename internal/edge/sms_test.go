@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -18,6 +19,7 @@ import (
 	"baton/internal/protocol/admin"
 	"baton/internal/texts/sms"
 	"baton/internal/texts/text"
+	"baton/internal/verify/nr"
 )
 
 func TestSMS(t *testing.T) { play(t, smsStories, federation.Access{}, nil) }
@@ -93,13 +95,25 @@ var smsStories = []story{
 				if t.Cell() == to.GNB {
 					to = r.b1
 				}
-				t.Cell().HandOver(t.UE, to.GNB, 0)
+				t.Cell().HandOver(t.UE, to.GNB, nr.Completes)
 			}
 			r.wait(317 * ms)
 		}
 		r.requireLetters(b, second, bodies...)
 		r.require(a.Handovers > 3 && b.Handovers > 3, "they were handed over %d and %d times", a.Handovers, b.Handovers)
 		r.requireBilledSMS(slices.Repeat([]uint32{16}, 10)...)
+	}},
+	{"an SMS that reaches a target before the source's last state is kept", func(r *rig) {
+		a := r.texter(r.a1)
+		source, target := r.Topology.Node(r.a.id).Address, r.Topology.Node(r.b.id).Address
+		r.a1.HandOver(a.UE, r.b1.GNB, nr.Completes)
+		r.Await(second, "the target is asked", func() bool { return r.b1.Heard["HandoverRequest"] == 1 })
+		r.Drop = func(from, to netip.AddrPort) bool { return from == source && to == target }
+		r.Await(second, "the UE arrives", func() bool { return a.Handovers == 1 && a.Settled() })
+		a.SendText(a.number, "early", "", text.Terms{})
+		r.wait(10 * ms)
+		r.Drop = nil
+		r.requireLetters(a, 2*second, "early")
 	}},
 	{"a core that is cut off acknowledges an SMS", func(r *rig) {
 		a, b := r.texter(r.a1), r.texter(r.b1)
