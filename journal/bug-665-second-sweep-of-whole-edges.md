@@ -1,4 +1,4 @@
-# Bugs 665 to 668: a second sweep of whole edges
+# Bugs 665 to 669: a second sweep of whole edges
 
 These came from the seeds from 40,000 on, once edges could use a refuge and the checker's [excuses were narrower](bug-613-two-registrations.md). Each was one seed.
 
@@ -9,8 +9,12 @@ These came from the seeds from 40,000 on, once edges could use a refuge and the 
 | 667 | A session was lost. The source took a new epoch after its snapshot, above the target's. The last state was late, so the target woke its dead grant, and the source let the UE go. | `Freeze` refuses a phone that has sought or taken an epoch since its snapshot. `TestAHandoverIsOffIfItsSourceTakesAnEpochAfterItsSnapshot` |
 | 668 | A UE was told to register again by the edge that had just fetched it. The home had refused that edge's old copy, and the refusal also stopped the rescue that the new copy needed. | A new copy clears it. The seed passed with that, and there is no scripted test. |
 
-Two more seeds lost a session. One is the stated limit of a UE that goes back to its old edge in the middle of a rescue. The other was not traced, and went another way after these changes.
-One was the checker's: an idle UE that was barred while out of reach still believed in its address.
+**Bug 669** had been a stated limit, and was by then the commonest failure: three seeds, and probably a fourth. A UE answers a rescuer's challenge, and goes back to its old edge before it has the new key.
+That edge has not heard of the rescue, and gives it a new 5G-TMSI. When it has heard, it drops its copy, and the rescuer does not know the name.
+The old edge could tell the rescuer, but it may be restarted first. So an edge now tries a stranger's MAC against the last 64 UEs that await a new key. The UE still has to answer a challenge.
+`TestAUEThatGoesBackInTheMiddleOfItsRescueKeepsItsSession`.
+
+One failure was the checker's: an idle UE that was barred while out of reach still believed in its address.
 
 **The first form of 667's fix was wrong.** It failed the handover from a chore, as the phone asked for a secret. The edge could already have `Prepared` in its queue, and would then command a UE that it had not lent.
 

@@ -26,7 +26,7 @@ With 2,500 calls and 1,000 pages a second, SIGTERM and a start at once silenced 
 A gateway's last acknowledgements then changed their counts again, and a replica saves a phone's counts only once in 200 ms.
 
 Now the UEs that are not in calls go first, while calls are still carried. A UE whose books are closed reads no more packets, so its counts are saved once. The silence was 344 and 282 ms in two runs, beside 207 and 181 for a restart.
-What is left is two commits at the core, since a replica has one batch of readings in flight at a time.
+What is left is two commits at the core, since a replica has one batch of readings in flight at a time, and readings are logged in no hurry. `TestAnEdgeThatStopsHasItsCallsCountsSavedInOneRound`.
 
 Not built: exiting once a replica has *heard* the last report. It would save about 80 ms, but a clean stop followed by that replica's death could then leave bytes unbilled.
 

@@ -61,6 +61,7 @@ type Edge struct {
 	byPhone      map[proxy.UE]*ue
 	byTMSI       map[n2.TMSI][]*ue
 	residents    []*ue // those that are registered
+	unclaimed    []*ue // see unclaimed.go
 	dormants     map[session.ID]*dormant
 	dormantNames map[n2.TMSI][]*dormant
 	fetches      map[n2.TMSI][]*fetch

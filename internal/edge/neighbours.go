@@ -53,6 +53,7 @@ func (e *Edge) startFetch(c *connection, m *n2.InitialUEMessage, name n2.TMSI) {
 	e.fetching++
 	c.fetch = &fetch{conn: c, message: m, name: name}
 	e.fetches[name] = append(e.fetches[name], c.fetch)
+	e.reclaim(name, m.NAS)
 	if u := e.sender(name, m.NAS); u != nil && u.departure != nil && !u.departure.idle {
 		e.neverArrived(u) // so that its target gives it back
 	}
@@ -124,6 +125,7 @@ func (e *Edge) sender(name n2.TMSI, pdu []byte) *ue {
 
 // fetchAsked takes another edge's question, and reports whether the UE may be on its way there.
 func (e *Edge) fetchAsked(asker session.NodeID, note *fetchNote) bool {
+	e.reclaim(note.name, note.pdu)
 	u := e.sender(note.name, note.pdu)
 	switch {
 	case u == nil:

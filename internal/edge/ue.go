@@ -201,6 +201,7 @@ func (e *Edge) idle(u *ue) {
 
 // rest sets an idle UE's timers, also after its context has come here or has failed to leave. It stays for wait at least.
 func (e *Edge) rest(u *ue, wait time.Duration) {
+	e.noteUnclaimed(u)
 	e.followPlan(u)
 	patience := implicitAfter
 	if u.unauthenticated() {

@@ -119,3 +119,29 @@ func TestAHandoverIsOffIfItsSourceTakesAnEpochAfterItsSnapshot(t *testing.T) {
 		s.require(u.Sessions == 1 && u.Serving() && a.holder.core == planeB, "the UE has lost its session, or has not moved: %v", u)
 	})
 }
+
+// Bug 669. The old edge, which knows nothing of the rescue, gives the UE a name that the rescuer does not know.
+func TestAUEThatGoesBackInTheMiddleOfItsRescueKeepsItsSession(t *testing.T) {
+	stage(t, "and registers there", 3, withWholeEdges(), func(s scene) {
+		a := s.inWindow()
+		old, u, rescuer := a.holder, a.handset.radio.(*nrUE), s.edges[2]
+		u.goIdle()
+		s.run(100 * ms)
+		heal := s.cutOff(old.edgeNode)
+		s.setCover(a, cover{planeB, never})
+		s.run(100 * ms)
+		s.send(a, nil, pingFlow)
+		s.stepUntil(3*second, "the rescue has begun", func() bool { return rescuer.proxy.Holds(a.handset.session) })
+		s.setCover(a, cover{planeA, never})
+		u.Camp(old.gnb)
+		s.run(30 * ms)
+		u.Update(false)
+		s.run(second)
+		heal()
+		s.run(4 * second)
+		since := s.now
+		s.stream(&talk{}, a, nil, pingFlow)
+		s.within(10*second, "the UE's packets arrive", func() bool { return a.lastUplink > since })
+		s.require(u.Sessions == 1, "the UE has a new session")
+	})
+}
