@@ -33,10 +33,10 @@ func (p *Proxy) PrefetchSender(id UE, link int) {
 // ExpectDatagrams says which datagrams Receive will be given next. It then calls also for three links of each receiver's slot.
 func (p *Proxy) ExpectDatagrams(datagrams []udp.Datagram, also func(slot, link int)) {
 	p.beam.Expect(datagrams, func(i phone.Index, link int) {
-		switch {
-		case link == 0:
+		switch link {
+		case 0:
 			cache.PrefetchAll(&p.ues[i])
-		case link == 1:
+		case 1:
 			cache.Prefetch(p.ues[i], unsafe.Offsetof(ue{}.phase))
 		}
 		also(int(i), link)
