@@ -30,10 +30,10 @@ func TestAGatewayAndAPhoneGetEachRevisionByThemselves(t *testing.T) {
 		t.Errorf("the phone has more than the public part:\n%s", heard)
 	}
 
-	n.core.run("sh", "-c", `sed '0,/^\( *\)pool:/s//\1more_pools: [{first: 10.77.0.0, size: 256}]\n&/' federation/federation.yaml > next.yaml`)
+	n.core.run("sh", "-c", `sed '0,/^\( *\)pool:/s//\1more_pools: [{first: 10.45.0.0, size: 256}]\n&/' federation/federation.yaml > next.yaml`)
 	n.operate("apply", "next.yaml")
 	routes := func() string { return n.internet.run("ip", "route") }
-	eventually(t, func() bool { return strings.Contains(routes(), "10.77.0.0/24") }, routes)
+	eventually(t, func() bool { return strings.Contains(routes(), "10.45.0.0/24") }, routes)
 
 	n.gateway.says("it goes by revision 3", 1) // which opens the pool
 	stop(n.phone)

@@ -53,10 +53,10 @@ func (r *run) recordBills(bills []history.Bill) error {
 	return nil
 }
 
-// inboxAddress returns where a host takes bills: at the TCP port of its first crowd, which uses only UDP.
+// inboxAddress returns where a host takes bills: at the port of its first crowd's radio, which uses only UDP.
 func (r *run) inboxAddress(host int) netip.AddrPort {
 	first := r.Plan.Crowds[slices.Index(r.hostOfCrowd, host)]
-	return r.topology.Node(first.Gateway.Shard(0).Node(0)).Address
+	return r.phones.RadioAddress(r.topology, first.Gateway.Shard(0).Node(0))
 }
 
 // openInbox takes bills from the other hosts until ctx ends.

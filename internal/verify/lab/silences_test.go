@@ -81,3 +81,18 @@ func TestGatewaysRunOnHostsOfTheirOwnAndTheirRecordersAreGathered(t *testing.T) 
 	all[3].await("1 gateways and 0 crowds")
 	checkAgain(t, all[0])
 }
+
+func TestHostsWithPhonesPassBillsWhileTheirGatewaysAreElsewhere(t *testing.T) {
+	t.Parallel()
+	hosts, port := manyHosts("phones", "phones", "nodes", "gateways")
+	var all []*labRun
+	for i := range 4 {
+		all = append(all, start(t, "silences.yaml", "--set", "sizing.crowd_phones=30", "--hosts", hosts, "--port", port, "--host-index", strconv.Itoa(i)))
+	}
+	for _, r := range all {
+		if usage := r.report(0).Usage; usage.Billed == 0 || usage.Lost > 0 {
+			t.Errorf("the usage is %+v", usage)
+		}
+	}
+	all[1].await("0 gateways and 1 crowds")
+}
