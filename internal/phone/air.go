@@ -46,6 +46,7 @@ type station struct {
 	reroutedAt            mono.Time
 	spokenSince, spokenAt mono.Time     // it has been sent voice without a break
 	quickest              time.Duration // that a beacon has come, by the two clocks
+	lateness              mono.Lateness // of its beacons, beyond the quickest
 	deaf                  bool
 }
 
@@ -139,6 +140,7 @@ func (b *Beam) timeQueue(a *air, s *station, sentAt mono.Time) {
 		s.quickest = took
 	}
 	s.quickest = min(s.quickest+sentAt.Sub(max(s.SentAt, sentAt.Add(-time.Second)))/drift, took)
+	s.lateness.Take(b.now, took-s.quickest)
 	if took-s.quickest < 2*frameEvery {
 		a.clearAt = b.now
 	} else if b.now.Sub(a.clearAt) >= beaconPatience {
@@ -164,6 +166,23 @@ func (b *Beam) hearStation(from session.NodeID, hearsAt mono.Time) {
 			a.down |= 1 << replica
 		}
 	}
+	if a.keepsStalling(b.now, s) {
+		a.down |= 1 << from.Replica()
+	}
+}
+
+// keepsStalling reports whether a replica's beacons have lately come far later than those of two that are up, which can then carry both legs.
+func (a *air) keepsStalling(now mono.Time, s *station) bool {
+	limit, steadier := s.lateness.Lately(now)-beaconPatience, 0
+	if limit <= 0 {
+		return false
+	}
+	for replica := range a.stations {
+		if !a.down.Has(replica) && a.stations[replica].lateness.Lately(now) < limit {
+			steadier++
+		}
+	}
+	return steadier >= session.Legs
 }
 
 // patience returns how long a replica may be silent. One that is full has long turns, and its siblings are unlikely to have room for its calls.

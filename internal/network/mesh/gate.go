@@ -26,6 +26,9 @@ const (
 type gate struct {
 	state gateState
 	since mono.Time // when it last shut, or began to open
+	// openedAt is when it last began to open from shut, or zero if it has been open since.
+	openedAt mono.Time
+	lossyAt  mono.Time // see lostLately
 	// filledAt is when either route last filled. For a while after that, any queue shuts a gate that is opening.
 	filledAt   mono.Time
 	shares     bool      // leg 1 has turned to the primary, since the alternate has filled
@@ -47,9 +50,10 @@ func (t *table) measure(now mono.Time, r *route, oneWay stamp, lost bool) {
 	// A wait that shedding has not cured, and that costs next to no loss, is the route's own jitter.
 	incurable := g.state == shut && now.Sub(g.since) > reopening/2 && !overfull && !t.throttle.sheds(now)
 	r.delay.take(now, oneWay, losing || r.loss.lately(rebaseClean), !shedding || incurable)
+	r.transient.follow(now, r, g)
 	// A route that was first measured behind a queue shows no delay, only its loss.
 	tried := shedding || r == t.alternate && g.returning(now)
-	if r.fills() || tried && r.delay.swells() || lost && overfull {
+	if r.fills() || tried && r.swells() || lost && overfull {
 		r.fullAt, r.probation.thin = now, r.probation.on
 	}
 }
@@ -69,33 +73,35 @@ func (t *table) setGate(now mono.Time) {
 	switch {
 	case t.throttle.sheds(now) && (second == first || g.state == shut && t.throttle.overflow.settled() && now.Sub(g.since) < relapse):
 		thin = true
-	case warned && (second.wasFull(now) || first.delay.queues()):
+	case warned && (second.wasFull(now) || first.delay.queues()) && !first.transient.explain(first):
 		thin = true
 	case g.state != open:
-		thin = within(now, g.filledAt, cleanAfter) && (second.delay.swells() || first.delay.swells() && second.wasFull(now))
+		thin = within(now, g.filledAt, cleanAfter) && (second.swells() || first.swells() && second.wasFull(now))
 	case warned && first.delay.unrest() == 0:
-		thin = second.delay.swells() || first.delay.swells()
+		thin = second.swells() || first.swells()
 	default:
-		thin = second.fills() || first.fills() && (second.delay.swells() || second.wasFull(now))
+		thin = second.fills() || first.fills() && (second.swells() || second.wasFull(now))
 	}
 	turned := t.turnSecond(now)
 	switch {
 	case thin && g.state != shut:
 		g.state, g.since = shut, now
 	case thin:
-	case g.state == shut, turned: // the primary may be nearly as full as the alternate
+	case g.state == shut:
+		g.state, g.since, g.openedAt = opening, now, now
+	case turned: // the primary may be nearly as full as the alternate
 		g.state, g.since = opening, now
 	case g.state == opening && t.peerSheds: // leg 1 is not sent, so it has yet to show anything
 		g.since = max(g.since, now.Add(-reopening))
 	case g.state == opening && now.Sub(g.since) >= reopening+reopening/3: // by when the whole of leg 1 has shown its effect
-		g.state = open
+		g.state, g.openedAt = open, 0
 	}
 }
 
 // spills reports whether the link is overfull even without leg 1: it loses datagrams, or a queue grows that is too deep to lose any.
 func (t *table) spills() bool {
 	r := t.primary
-	overflows, grows := r.overflows() && r.loss.recent > heavyLoss*recentWindow, r.delay.grows() && !r.loss.lately(outdated)
+	overflows, grows := r.overflows() && r.loss.recent > heavyLoss*recentWindow, r.grows() && !r.loss.lately(outdated)
 	return t.gate.state == shut && (overflows || grows)
 }
 
@@ -124,6 +130,15 @@ func (g *gate) returning(now mono.Time) bool {
 // admit reports whether one more frame may pass.
 func (g *gate) admit(now mono.Time) bool {
 	return g.state == open || g.state == opening && ramp(&g.owed, now.Sub(g.since))
+}
+
+// admitted returns how much of leg 1 has passed since the gate began to open, as the time that all of it takes to send as much. See ramp.
+func (g *gate) admitted(now mono.Time) time.Duration {
+	if g.state == shut {
+		now = g.since
+	}
+	part := float64(now.Sub(g.openedAt)) / float64(reopening)
+	return time.Duration(float64(reopening) * part * part * part / 3)
 }
 
 // staysOnPrimary reports whether one more frame is to keep off an alternate that has had its rest. That is another plane's feeder, and may still be thin.

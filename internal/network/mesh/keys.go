@@ -113,7 +113,7 @@ func (m *Mesh) seal(now mono.Time, p *peer, mark udp.Mark, flags byte, number ui
 	if m.claimsReady(now) && !m.strandedFrom(now, p) {
 		flags |= flagReady
 	}
-	if !p.answering || p.table.primary.late(now.Add(-p.table.lateness.lately(now))) {
+	if !p.answering || p.table.primary.late(now.Add(-p.table.lateness.Lately(now))) {
 		flags |= flagDoubt
 	}
 	plain[0] = flags

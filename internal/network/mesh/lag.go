@@ -18,6 +18,9 @@ func (r *route) outruns(other *route) bool {
 
 // lags reports whether a replica is too late beside another of its shard. Nobody can stand in for a gateway node or an edge.
 func (m *Mesh) lags(p *peer) bool {
+	if m.keepsStalling(p) {
+		return true
+	}
 	r := p.table.primary
 	limit := r.roundTrip - tooLate
 	if justStalled := r.lostAt > r.since && within(r.echoed, r.lostAt, maxRoundTrip); !justStalled { // it may be queued both ways, and steady

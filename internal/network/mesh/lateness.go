@@ -16,28 +16,9 @@ const (
 	starvedPatience = 300 * time.Millisecond
 	// callPatience is the most for one that they do wait for. If that is a gateway which has died, a call hears all of it.
 	callPatience = 100 * time.Millisecond
-	// Lateness is forgotten in so many times its own length.
-	forgottenIn = 8
 	// After longStall, its lease may have ended: it does not claim to be ready for minSilence, so that its owner can look.
 	longStall = 250 * time.Millisecond
 )
-
-// lateness is by how much a peer's answers have lately been overdue, though nothing was lost. That
-// may be a stall or a queue, at either end or between them.
-type lateness struct {
-	by time.Duration
-	at mono.Time
-}
-
-func (l *lateness) take(now mono.Time, by time.Duration) {
-	if by > l.lately(now) {
-		l.by, l.at = min(by, starvedPatience), now
-	}
-}
-
-func (l *lateness) lately(now mono.Time) time.Duration {
-	return max(l.by-now.Sub(l.at)/forgottenIn, 0)
-}
 
 // overloaded reports whether this process has been late within the last second.
 func (m *Mesh) overloaded(now mono.Time) bool {
@@ -55,10 +36,10 @@ func (m *Mesh) unread(now mono.Time) time.Duration {
 // patienceWith returns how much longer than usual to wait for a peer. It is most for one that no frames wait for:
 // on a machine that is short of processors, the probes of so many such peers can be all the load that there is.
 func (m *Mesh) patienceWith(now mono.Time, p *peer) time.Duration {
-	late, unread := p.table.lateness.lately(now), m.unread(now)
+	late, unread := p.table.lateness.Lately(now), m.unread(now)
 	switch {
 	case now < p.busyUntil: // a report that has to come by the alternate is an alibi late
-		return max(min(late-alibi, callPatience), unread)
+		return max(min(m.sharedLateness(now, p)-alibi, callPatience), unread)
 	case within(now, m.stalls[0], time.Second):
 		return max(starvedPatience, 8*late, unread)
 	default:

@@ -9,6 +9,7 @@
 //	bundle.go liveness.go          one peer's datagrams, and whether it hears them
 //	report.go route.go meter.go    what the traffic shows of each route
 //	lateness.go                    how long to wait for a peer
+//	transient.go, stalling.go      hosts that hold their datagrams
 //	table.go steer.go probation.go which route each leg takes
 //	gate.go                        when leg 1 is shed
 //	throttle.go overflow.go        when leg 0 is, so that messages keep their room

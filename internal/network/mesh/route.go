@@ -72,6 +72,7 @@ type route struct {
 	baseTrip                           time.Duration // the least of late: it creeps up as the least delay does
 	loss                               lossMeter
 	delay                              delayMeter
+	transient                          transientQueues
 	passages                           [marks]passage
 	probation                          probation
 }
@@ -107,7 +108,7 @@ func (r *route) take(now mono.Time, e entry, reported stamp, t *table) bool {
 	convincing := left >= r.lostAt.Add(r.roundTrip+overdue) || left >= r.lostAt && (r.marks.len == 0 || now.Sub(t.directAt) <= overdue)
 	missing := r.loss.take(now, e.number, e.count)
 	if missing <= 0 && r.loss.unsure == 0 && r.delay.started {
-		t.lateness.take(now, late)
+		t.lateness.Take(now, late)
 	}
 	if r.state != live {
 		// An outage is over, and says nothing of the loss to come. But it may happen again.
@@ -227,16 +228,23 @@ func (r *route) loaded() bool {
 
 func (r *route) blame(now mono.Time) { r.probation.begin(now, r.wasFull(now), r.loaded()) }
 
-func (r *route) poor() bool { return r.congested() || r.loss.atLeast() > poorLoss }
+func (r *route) poor() bool { return r.congested() || r.loses() }
+
+// loses reports whether it loses more than the odd datagram that a busy host does.
+func (r *route) loses() bool { return r.loss.atLeast() > poorLoss }
 
 // overflows reports whether datagrams are being lost behind a queue, however short.
 func (r *route) overflows() bool {
 	enough := 0.9 + 4*r.delay.unrest().Seconds()*1000 // on a quiet route, one datagram
-	return r.loss.lately(reportFor) && r.delay.swells() && (r.loss.excess() >= min(enough, recentWindow/3) || r.loss.atLeast() > heavyLoss/2)
+	return r.loss.lately(reportFor) && r.swells() && (r.loss.excess() >= min(enough, recentWindow/3) || r.loss.atLeast() > heavyLoss/2)
 }
 
 // fills reports whether the route is given more than it can carry.
-func (r *route) fills() bool { return r.delay.grows() || r.overflows() }
+func (r *route) fills() bool { return r.grows() || r.overflows() }
+
+// grows and swells leave out transient queues.
+func (r *route) grows() bool  { return r.delay.grows() && !r.transient.explain(r) }
+func (r *route) swells() bool { return r.delay.swells() && !r.transient.explain(r) }
 
 // creeps reports whether the route has a queue that has grown slowly, and has lost nothing yet.
 func (r *route) creeps(now mono.Time) bool {

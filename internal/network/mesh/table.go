@@ -33,7 +33,8 @@ type table struct {
 	alternate *route
 	gate      gate
 	throttle  *throttle // nil while the primary has room
-	lateness  lateness
+	// lateness is by how much its answers have lately been overdue, though nothing was lost. That may be a stall or a queue, at either end or between them.
+	lateness  mono.Lateness
 	peerSheds bool // the peer has a level
 
 	// borrowed stands in for a primary that has not been echoed since borrowedAt. See borrow.
@@ -246,7 +247,7 @@ func (t *table) roomy() bool {
 // of one is known as soon as a fault of r. Where there is no room for leg 1, it does so seldom.
 func (t *table) keepReserves(now mono.Time, r *route) {
 	every := reserveProbe
-	if !t.roomy() || t.lateness.lately(now) > minSilence {
+	if !t.roomy() || t.lateness.Lately(now) > minSilence {
 		every = probeTick
 	}
 	for _, other := range [...]*route{t.direct(), t.primary, t.alternate} {
