@@ -27,8 +27,8 @@ type gate struct {
 	state gateState
 	since mono.Time // when it last shut, or began to open
 	// openedAt is when it last began to open from shut, or zero if it has been open since.
-	openedAt mono.Time
-	lossyAt  mono.Time // see lostLately
+	openedAt           mono.Time
+	lossyAt, floodedAt mono.Time // see lostLately
 	// filledAt is when either route last filled. For a while after that, any queue shuts a gate that is opening.
 	filledAt   mono.Time
 	shares     bool      // leg 1 has turned to the primary, since the alternate has filled

@@ -32,6 +32,9 @@ func (q *transientQueues) follow(now mono.Time, r *route, g *gate) {
 	if r.loses() {
 		g.lossyAt = now
 	}
+	if r.delay.builtUp() && r.loss.atLeast() > heavyLoss {
+		g.floodedAt = now
+	}
 	switch {
 	case g.lostLately(now):
 		*q = transientQueues{}
@@ -59,4 +62,7 @@ func (q *transientQueues) explain(r *route) bool {
 }
 
 // lostLately reports whether a route to the peer has lately lost datagrams, as a thin link does.
-func (g *gate) lostLately(now mono.Time) bool { return within(now, g.lossyAt, transientFor) }
+// After a flood it counts for long: admission then keeps the link so full that leg 0 has short queues of its own.
+func (g *gate) lostLately(now mono.Time) bool {
+	return within(now, g.lossyAt, transientFor) || within(now, g.floodedAt, rebaseLossy)
+}
