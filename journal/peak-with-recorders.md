@@ -69,5 +69,6 @@ The gate opens slowly, so that sum is under 15 ms for its first 294 ms. A longer
 Changes 1 and 3 also stirred on thin links at first. A detour that has only probes, or a route that has just come back, shows no loss because it has carried next to nothing, and its queue passed for transient.
 And change 3 gave up a flooded replica sooner, which swung its calls. One or two of the thin-link tests failed after each adjustment, and never the same ones.
 Printing when each change acted showed that at once, where three rounds of adjusting had not. Now nothing acts until a route is shown to lose nothing.
+Admission fills a thin link so nearly that leg 0 has lossless queues of its own, which cost up to 2 emergency calls of 9. So a flood is remembered for 30 s.
 
 Two tests of the mesh fail by luck without any of this: `TestLegOneIsWholeASecondAfterTheFeedersHaveRoom/10ms` in 3 sets of seeds of 6, and one case of `TestTheSecondLegCausesNoOverload` in 2.
