@@ -64,7 +64,7 @@ func TestCallsOutliveTheirSubscribersMoves(t *testing.T) {
 // playRehoming empties a home with full tables, gives it half of its subscribers back, and has them return their addresses.
 func (s scene) playRehoming(phones []*subscriber) {
 	call := s.converse(phones[1], nil, flow{bytes: 100, every: 100 * ms})
-	s.reshape(homeAt(1, 1))
+	s.textWhile(func() { s.reshape(homeAt(1, 1)) })
 	s.hush(call)
 	s.chatter(phones, 2*second)
 	for _, a := range phones {

@@ -129,6 +129,18 @@ func (s scene) playTexts() {
 	a.handset.detach()
 }
 
+// textWhile keeps texts and their reports going between two homes.
+func (s scene) textWhile(play func()) {
+	a, b := s.correspondents()
+	playing := true
+	s.every(100*ms, func() bool {
+		s.sendText(conversation{a.handset, b, s.numberOf(b)}, "ahoy", text.Terms{WantsReport: true})
+		return playing
+	})
+	play()
+	playing = false
+}
+
 func TestTextingSeedsWhileHomesChange(t *testing.T) {
 	run := func(seed uint64, trace io.Writer) Result {
 		return (&chaos{world: newWorld(seed, trace).withTexts(), growing: true, rehoming: true}).result()
