@@ -29,10 +29,11 @@ type Conn struct {
 
 	waits     bool // it has waited, and counts among the waiters
 	usualWait time.Duration
-	parking   *parking    // nil until it is needed
-	woken     atomic.Bool // a Wake that no Read has answered yet
-	polling   atomic.Bool // Wake must ring the bell to be noticed
-	bell      int         // an eventfd
+	stayedAt  time.Duration // see cpu.Stay
+	parking   *parking      // nil until it is needed
+	woken     atomic.Bool   // a Wake that no Read has answered yet
+	polling   atomic.Bool   // Wake must ring the bell to be noticed
+	bell      int           // an eventfd
 	closing   sync.RWMutex
 	closed    bool
 }

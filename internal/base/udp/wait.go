@@ -104,7 +104,10 @@ func (c *Conn) ppoll(fds []unix.PollFd, timeout time.Duration) {
 	}
 	if mayHold && (brisk || timeout <= briskWait/2) {
 		rawPoll(fds, min(timeout, holdFor))
-		cpu.Stay()
+		if began+timeout >= c.stayedAt+holdFor/2 {
+			c.stayedAt = began
+			cpu.Stay()
+		}
 		return
 	}
 	if !brisk && c.park(fds, timeout) {
