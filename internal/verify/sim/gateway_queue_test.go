@@ -47,8 +47,8 @@ func TestAGatewayProcessThatIsOverloadedCutOffAndKilledLeavesNothingUnbilled(t *
 func TestAGatewaysQueueAddsOnlyItsRoundTripToWhatGoesUnbilled(t *testing.T) {
 	stage(t, "with its machine", 2, loadedGateway(), func(s scene) {
 		s.dieBehindAQueue(func(g *gatewayNode, queue time.Duration) {
-			g.counter.unbilled += 2 * queue
-			s.run(second) // in which it must hold its packets
+			g.counter.unbilled += queue // it is passed twice, by half of the frames
+			s.run(second)               // in which it must hold its packets
 			g.kill()
 		})
 	})
