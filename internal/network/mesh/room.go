@@ -63,11 +63,7 @@ func (p *peer) takeRoom(s stamp, report []byte) []byte {
 // passes returns the primary's session.Passage as a report gives it, which is zero if there is no queue.
 func (t *table) passes(now mono.Time) uint16 {
 	h, r := t.throttle, t.primary
-	switch {
-	case h != nil && h.overflow.mayQueue(now):
-	case r.begins() && within(now, r.framesAt, reportFor):
-		return uint16(session.FaintQueue) << rateBits
-	default:
+	if h == nil || !h.overflow.mayQueue(now) {
 		return 0
 	}
 	queue, queued, loss := session.ShortQueue, r.delay.queued(), r.loss.atLeast()
@@ -90,13 +86,17 @@ func passageOf(passes uint16) session.Passage {
 	return session.Passage{Queue: session.Queue(passes >> rateBits), BytesPerS: math.Exp2(float64(passes%(1<<rateBits))/stepsPerDoubling) - 1}
 }
 
-// Passes returns what is known of the link between this node and another, each way.
+// Passes returns what is known of the link between this node and another, each way. Faint queues are too common to report to a peer.
 func (m *Mesh) Passes(now mono.Time, id session.NodeID) (there, back session.Passage) {
 	p := m.peer(id)
 	if p == nil || !p.up {
 		return there, back
 	}
-	return passageOf(p.table.passes(now)), passageOf(p.room.passes)
+	there = passageOf(p.table.passes(now))
+	if r := p.table.primary; there.Queue == session.NoQueue && r.begins() && within(now, r.framesAt, reportFor) {
+		there.Queue = session.FaintQueue
+	}
+	return there, passageOf(p.room.passes)
 }
 
 // DatagramsSent returns how many this node has sent.
