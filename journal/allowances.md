@@ -42,8 +42,14 @@ Two cases are left. A plan that gets its first allowance while the clocks are fa
 
 A walk renews 8,192 subscribers to a chore, and their profiles go out through the lists that a change of plan uses. A subscriber whose usage comes before the walk is renewed then, so its place in the table does not change its month.
 
-It was tried in the lab with a million subscribers at two homes, in a storm of 2,000 phones, all on two processors. Midnight was made by giving the plan a zone in which its day had begun, which also feeds every session its plan.
-One home's leader was killed 0.3 s later, and the other's clock was set back two hours. The last four subscribers had their new month within 3.6 s, and no call of 100 was silent for over 61 ms. Only those four were read; the test in package `shard` reads every one of 10,000 at every replica.
+It was tried in the lab with a million subscribers at two homes, on ten processors. The plan had a zone of its own, whose midnight fell 1 s into a storm of 20,000 phones with 2,000 calls.
+Within half a second of midnight one home's clocks were set back two hours, and the other's leader was killed. The first home's leader was killed 11 s later.
+The allowance was 2 GB at midnight, and was raised to 3 GB before that second election, so that a second renewal after it would show. Then every subscriber was read through the API.
+
+| Run | Had exactly 2 GB | Of 304 histories, with one renewal at midnight | The last of those | Longest silence |
+|---|---|---|---|---|
+| 1 | 1,000,000 | 304 | 1.8 s after midnight | 69 ms |
+| 2 | 1,000,000 | 304 | 1.0 s | 49 ms |
 
 ## Webhooks
 

@@ -83,6 +83,8 @@ func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, whe
 	every := cmd.Flags().Duration("every", 0, "keep going, with this pause between rounds, such as 1m")
 	as := charging.Consumer{Note: func(note string) { cmd.PrintErrln(note) }}
 	cmd.Flags().StringVar(&as.Name, "consumer", admin.DefaultConsumer, "each consumer gets every record, and the homes keep a record until all have it")
+	partner := cmd.Flags().String("partner", "", "take only the records of this partner's subscribers, as the consumer "+charging.PartnerPrefix+"NAME")
+	cmd.MarkFlagsMutuallyExclusive("consumer", "partner")
 	cmd.Flags().BoolVar(&as.TakeOver, "take-over", false, "move the consumer here from another place, or go on here after the federation was restored")
 	cmd.Flags().BoolVar(&as.Refill, "refill", false, "take again the records that this place has lost")
 	cmd.Flags().StringVar(&as.Since, "since", "", "when billing moved here, if --refill asks")
@@ -110,8 +112,11 @@ func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, whe
 		case as.Tenure != 0 && !as.SinceTakeOver:
 			return errors.New("--tenure goes with --since-take-over")
 		}
-		if err := refuseEmpty(cmd, "consumer", "since"); err != nil {
+		if err := refuseEmpty(cmd, "consumer", "since", "partner"); err != nil {
 			return err
+		}
+		if *partner != "" {
+			as.Name = charging.PartnerPrefix + *partner
 		}
 		ctx := cmd.Context()
 		to, err := open(ctx, args[0], as)

@@ -24,6 +24,7 @@ import (
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/coverage"
 	"baton/internal/operator/deploy"
+	"baton/internal/operator/roaming"
 	"baton/internal/verify/lab/rig"
 )
 
@@ -89,10 +90,12 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	if err := deploy.NoteDisk(f.dir, f.name, f.data); err != nil {
 		o.Log.Info("its disk's place is not noted in the federation's directory", "error", err)
 	}
+	desk := roaming.NewDesk(roaming.Config{Dir: f.dir, HomeKey: o.Credentials.HomeKey, Topology: n.Topology, Put: api.Putter(n), Warn: n.Warn})
+	n.ServeRoamers(desk.Answer)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Wait(ctx) })
 	g.Go(func() error {
-		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Flight: o.Flight, Warn: n.Warn, Take: n.Take, Relay: n.Tokens(), CallNode: n.CallNode})
+		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Flight: o.Flight, Warn: n.Warn, Take: n.Take, Relay: n.Tokens(), CallNode: n.CallNode, Roaming: desk})
 	})
 	g.Go(func() error { return n.FollowFiles(ctx) })
 	go api.CompareHomes(ctx, n, o.Log)

@@ -23,7 +23,7 @@ func init() {
 
 func tokenCreateCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{Use: "create NAME", Short: "Make a token, and print it this once", Args: cobra.ExactArgs(1)}
-	role := cmd.Flags().String("role", string(access.Reader), "monitor, reader, billing, places, texts, amf, local-amf or admin")
+	role := cmd.Flags().String("role", string(access.Reader), "monitor, reader, billing, places, texts, amf, local-amf, partner or admin")
 	networks := networksFlag(cmd)
 	cmd.RunE = withTokens(dir, func(cmd *cobra.Command, r *reshape.Reshaper, name string) error {
 		if _, err := deploy.Authority(*dir); err != nil { // elsewhere it would make a list that no node can be offered
@@ -35,6 +35,9 @@ func tokenCreateCommand(dir *string) *cobra.Command {
 		}
 		if slices.Contains([]access.Role{access.Places, access.Texts}, access.Role(*role)) && !r.Client.Topology().AtLevel(level.V4) {
 			return errors.New("the earlier release cannot read that role; run `baton upgrade finalise` first")
+		}
+		if access.Role(*role) == access.Partner && len(*networks) == 0 {
+			return errors.New("a partner's token needs its network: give --network MCC-MNC")
 		}
 		var secret string
 		err := access.EditTokens(*dir, func(t *access.Tokens) (err error) {
@@ -62,11 +65,11 @@ func tokenCreateCommand(dir *string) *cobra.Command {
 var errBindTooEarly = errors.New("the earlier release cannot read a token's networks; run `baton upgrade finalise` first")
 
 func networksFlag(cmd *cobra.Command) *[]string {
-	return cmd.Flags().StringSlice("network", nil, "for amf and local-amf: the other serving networks in whose names it may have keys, as `MCC-MNC`")
+	return cmd.Flags().StringSlice("network", nil, "for amf and local-amf: the other serving networks in whose names it may have keys, as `MCC-MNC`; for partner: its own")
 }
 
 func tokenBindCommand(dir *string) *cobra.Command {
-	cmd := &cobra.Command{Use: "bind NAME --network MCC-MNC", Short: "Replace the serving networks of an amf or local-amf token", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "bind NAME --network MCC-MNC", Short: "Replace the networks of an amf, local-amf or partner token", Args: cobra.ExactArgs(1)}
 	networks := networksFlag(cmd)
 	cmd.RunE = withTokens(dir, func(cmd *cobra.Command, r *reshape.Reshaper, name string) error {
 		if !r.Client.Topology().AtLevel(level.V4) {

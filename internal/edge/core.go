@@ -28,6 +28,8 @@ func (e *Edge) hearCore() (heard bool) {
 			e.heard(event.Edge, notes.Decode(event.Data))
 		case event.Kind == proxy.Planned:
 			e.planned(event.Plan)
+		case event.Kind == proxy.Roaming:
+			e.groundAnswered(event.Edge, event.Roaming)
 		case event.Kind == proxy.Vector:
 			e.challengeStranger(event.Vector)
 			e.vectorGiven(u, event.Vector)
@@ -126,7 +128,7 @@ func (e *Edge) ended(u *ue, cause session.Cause) {
 	case cause == session.CauseMovedOn: // the UE is another edge's, so it is told nothing
 		e.forget(u)
 	case u.registered && (cause == session.CauseBarred || cause == session.CauseUnknownSubscriber):
-		e.end(u, ending{cause: e.denial(cause)})
+		e.end(u, ending{cause: e.denial(u, cause)})
 	case u.registered:
 		e.end(u, ending{registerAgain: true})
 	case u.registration == nil:
@@ -134,22 +136,19 @@ func (e *Edge) ended(u *ue, cause session.Cause) {
 	case cause == session.CauseAuthentication:
 		e.rejectAuthentication(u)
 	case cause == session.CauseBarred || cause == session.CauseUnknownSubscriber:
-		e.reject(u, refusal{cause: e.denial(cause)})
-	case cause == session.CauseBadSUCI:
+		e.reject(u, refusal{cause: e.denial(u, cause)})
+	case cause == session.CauseBadSUCI && !u.roamer:
 		e.reject(u, refusal{cause: ie.Cause5GMM_IllegalUE})
 	default:
-		e.reject(u, refusal{cause: ie.Cause5GMM_Congestion, backOff: true})
+		e.reject(u, tryLater)
 	}
 }
 
 // readSUCI returns what the home needs of a SUCI (TS 24.501 9.11.3.4), or the 5GMM cause for which it is refused.
-func (n *network) readSUCI(id *ie.MobileId5GS) (proxy.Identity, uint8) {
+func readSUCI(id *ie.MobileId5GS) (proxy.Identity, uint8) {
 	const imsiFormat, outputAt = 0, 8
 	if id.TypeOfId != ie.IdType_5GS_SUCI || id.SUPIFormat != imsiFormat {
 		return proxy.Identity{}, ie.Cause5GMM_IllegalUE
-	}
-	if id.PlmnId != n.plmn {
-		return proxy.Identity{}, ie.Cause5GMM_PLMNNotAllowed
 	}
 	coded, err := id.MarshalBinary()
 	if err != nil {
@@ -158,13 +157,17 @@ func (n *network) readSUCI(id *ie.MobileId5GS) (proxy.Identity, uint8) {
 	return proxy.Identity{Scheme: aka.Scheme(id.ProtectionSchemeId), Output: coded[outputAt:], Home: homeOf(id.RoutingIndDigit)}, 0
 }
 
-// homeOf reads a SUCI's routing indicator as the number of the subscriber's home core. Zero is none.
-func homeOf(digits [4]uint8) session.CoreID {
+func routingIndicator(digits [4]uint8) string {
 	var text []byte
 	for _, d := range slices.DeleteFunc(digits[:], func(d uint8) bool { return d > 9 }) {
 		text = append(text, '0'+d)
 	}
-	core, err := strconv.ParseUint(string(text), 10, 16)
+	return string(text)
+}
+
+// homeOf reads a SUCI's routing indicator as the number of the subscriber's home core. Zero is none.
+func homeOf(digits [4]uint8) session.CoreID {
+	core, err := strconv.ParseUint(routingIndicator(digits), 10, 16)
 	if err != nil {
 		return 0
 	}

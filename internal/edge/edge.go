@@ -78,6 +78,7 @@ type Edge struct {
 	record  []byte // and its coding
 
 	registering, fetching int
+	visits                map[string]int // how many of each partner's subscribers are registering
 	counters              Counters
 	refusal               *Refusal
 }
@@ -109,6 +110,7 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 		dormantNames: map[n2.TMSI][]*dormant{},
 		byPhone:      map[proxy.UE]*ue{},
 		callers:      map[session.Address]*ue{},
+		visits:       map[string]int{},
 		byTMSI:       map[n2.TMSI][]*ue{},
 		plan:         plan{lines: map[session.NodeID]*line{}},
 	}

@@ -40,7 +40,8 @@ func (e *Edge) lendStandIn(u *ue) bool {
 		return false
 	}
 	r.standIns++
-	u.security = security{}
+	u.security, u.roamer = security{}, false
+	e.endVisit(r)
 	e.dropPhone(u)
 	e.awaitCore(u)
 	imsi := access.StandIn(int(e.random()) % access.StandIns())
@@ -73,7 +74,11 @@ func (e *Edge) isShutOut(u *ue) bool {
 
 // denial returns the 5GMM cause for a subscriber who is barred or unknown. After cause 7 a UE holds its SIM to be invalid,
 // and could not authenticate for an emergency. Cause 12 leaves it in limited service (TS 24.501 5.5.1.2.5).
-func (e *Edge) denial(cause session.Cause) uint8 {
+// A roamer's SIM must stay good for its own network.
+func (e *Edge) denial(u *ue, cause session.Cause) uint8 {
+	if u.roamer {
+		return ie.Cause5GMM_RoamingNotAllowedInThisTrackingArea
+	}
 	if cause == session.CauseBarred && e.topology.HasEmergency() {
 		return ie.Cause5GMM_TrackingAreaNotAllowed
 	}

@@ -55,6 +55,8 @@ func (u *ue) inquiryBy(asker session.NodeID) *inquiry {
 func (e *Edge) inquire(u *ue, asker session.NodeID, note *fetchNote) bool {
 	q, conn := u.inquiryBy(asker), note.conn
 	switch {
+	case u.roamer: // it proves itself by registering afresh
+		return false
 	case q == nil:
 		q = &inquiry{}
 		u.inquiries = append(u.inquiries, q)

@@ -48,16 +48,15 @@ func FuzzAParsedMessageHasItsMandatoryElements(f *testing.F) {
 	} {
 		f.Add(fromHex(f, seed))
 	}
-	n := network{plmn: ie.PlmnId{MCC: "001", MNC: "01"}}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		parsed, cause := parseMM(b)
 		whole := (parsed == nil) != (cause == 0)
 		switch m := parsed.(type) {
 		case *nas.RegReq:
 			whole = m.RegType5GS != nil && m.Ngksi != nil
-			n.readSUCI(m.MobileId5GS)
+			readSUCI(m.MobileId5GS)
 		case *nas.IdRsp:
-			n.readSUCI(m.MobileId)
+			readSUCI(m.MobileId)
 		case *nas.DeregReqUEOrig:
 			whole = m.DeregType != nil
 		case *nas.SvcReq:

@@ -10,6 +10,7 @@ import (
 
 	"baton/internal/edge/n2"
 	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
 )
 
 // registration is a UE's first registration at this federation, or its first since the edges lost its context (TS 23.502 4.2.2.2).
@@ -25,10 +26,11 @@ import (
 //
 // To the core, a registration is a whole attach. So a registered UE has an address before it asks for a PDU session.
 type registration struct {
-	resynced bool // the UE has refused one challenge's SQN
-	keyed    bool // the core has given K_AMF
-	secured  bool // the UE has taken the security context into use
-	standIns int  // how many have been drawn for it
+	resynced bool   // the UE has refused one challenge's SQN
+	keyed    bool   // the core has given K_AMF
+	secured  bool   // the UE has taken the security context into use
+	standIns int    // how many have been drawn for it
+	visit    *visit // nil unless it is a roamer's
 }
 
 // coreWait is how long the core has for each step. It is within the UE's own 15 s for the whole (T3510).
@@ -112,30 +114,43 @@ func (e *Edge) beforeSecurity(u *ue, pdu []byte) {
 }
 
 func (e *Edge) identified(u *ue, identity *ie.MobileId5GS) {
-	name, cause := e.network.readSUCI(identity)
-	if cause != 0 {
+	name, cause := readSUCI(identity)
+	switch partner := e.partnerFor(identity); {
+	case cause != 0:
 		e.reject(u, refusal{cause: cause})
-		return
+	case partner != nil:
+		e.beginVisit(u, partner, identity, name.Output)
+	case identity.PlmnId != e.network.plmn:
+		e.reject(u, refusal{cause: ie.Cause5GMM_PLMNNotAllowed})
+	default:
+		name.Emergency = u.emergencyOnly
+		e.awaitCore(u)
+		e.setPhone(u, e.proxy.Register(e.now, name, u.cell))
 	}
-	name.Emergency = u.emergencyOnly
-	e.awaitCore(u)
-	e.setPhone(u, e.proxy.Register(e.now, name, u.cell))
 }
 
-func (e *Edge) awaitCore(u *ue) {
+func (e *Edge) awaitCore(u *ue) { e.awaitCoreFor(u, coreWait) }
+
+func (e *Edge) awaitCoreFor(u *ue, wait time.Duration) {
 	u.procedure = awaitingCore
-	e.after(&u.timer, coreWait, func() { e.reject(u, refusal{cause: ie.Cause5GMM_Congestion, backOff: true}) })
+	e.after(&u.timer, wait, func() { e.reject(u, tryLater) })
 }
 
-// challenged relays the home's challenge (TS 24.501 5.4.1.3).
+// challenged takes the home's challenge.
 func (e *Edge) challenged(u *ue, rand, autn [16]byte) {
-	if u.registration == nil || u.registration.keyed {
-		return
-	}
-	if u.registration.standIns > 0 {
+	switch r := u.registration; {
+	case r == nil || r.keyed:
+	case r.standIns > 0:
 		e.proxy.Answer(e.now, u.phone, [16]byte{})
-		return
+	case r.visit != nil:
+		e.askGround(u, peer.AskRoaming{Step: peer.HomeChallenge, RAND: rand})
+	default:
+		e.authenticate(u, rand, autn)
 	}
+}
+
+// authenticate puts a challenge to the UE (TS 24.501 5.4.1.3).
+func (e *Edge) authenticate(u *ue, rand, autn [16]byte) {
 	ask := func() { e.say(u, authenticationRequest(u.security.ksi, rand, autn)) }
 	e.begin(u, authenticating, ask, func() { e.forget(u) })
 }
@@ -143,6 +158,10 @@ func (e *Edge) challenged(u *ue, rand, autn [16]byte) {
 func (e *Edge) authenticationAnswered(u *ue, m *nas.AuthRsp) {
 	if m.AuthRspParam == nil || len(m.AuthRspParam.Res) != 16 {
 		e.rejectAuthentication(u)
+		return
+	}
+	if u.roamer {
+		e.askGround(u, peer.AskRoaming{Step: peer.PartnerConfirm, RESStar: [16]byte(m.AuthRspParam.Res)})
 		return
 	}
 	e.awaitCore(u)
@@ -158,6 +177,10 @@ func (e *Edge) authenticationFailed(u *ue, m *nas.AuthFailure) {
 	}
 	u.registration.resynced = true
 	e.counters[Resynchronisations]++
+	if u.roamer {
+		e.askGround(u, peer.AskRoaming{Step: peer.PartnerResync, AUTS: [14]byte(m.AuthFailureParam.Value)})
+		return
+	}
 	e.awaitCore(u)
 	e.proxy.Resync(e.now, u.phone, [14]byte(m.AuthFailureParam.Value))
 }
@@ -177,6 +200,9 @@ func (e *Edge) keyed(u *ue, kamf [32]byte) {
 		return
 	}
 	u.registration.keyed = true
+	if u.roamer {
+		kamf = u.registration.visit.kamf
+	}
 	u.security.setKey(kamf)
 	command := u.securityModeCommand()
 	command.Additional5GSecInfo = &ie.Additional5GSecInfo{RINMR: true}
@@ -234,6 +260,7 @@ func (e *Edge) acceptOnceReady(u *ue) {
 
 func (e *Edge) endRegistration(u *ue) {
 	if u.registration != nil {
+		e.endVisit(u.registration)
 		u.registration = nil
 		e.registering--
 	}
@@ -312,6 +339,8 @@ type refusal struct {
 	cause   uint8
 	backOff bool // the UE is told to wait, for a time drawn at random so that a crowd comes back spread out (T3346)
 }
+
+var tryLater = refusal{cause: ie.Cause5GMM_Congestion, backOff: true}
 
 // reject ends a registration, unless it is for an emergency and can go on without authentication.
 func (e *Edge) reject(u *ue, why refusal) {

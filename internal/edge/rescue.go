@@ -85,7 +85,7 @@ func (e *Edge) copyFor(f *fetch) (session.ID, *context, session.Service) {
 // startRescue asks the home for a challenge, if some copy verifies a stranger. It reports whether one does.
 func (e *Edge) startRescue(f *fetch) bool {
 	id, x, service := e.copyFor(f)
-	if x == nil || f.refused {
+	if x == nil || x.roamer || f.refused {
 		return false
 	}
 	if f.rescue == nil {

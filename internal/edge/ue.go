@@ -29,6 +29,7 @@ type context struct {
 	session          pduSession
 	emergencyOnly    bool // it is registered for emergency services
 	sms              smsContext
+	roamer           bool // only a partner has its keys, so it can answer no challenge of a home
 }
 
 // Code implements wire.Coder.
@@ -47,6 +48,7 @@ func (x *context) Code(c *wire.Codec) {
 	x.session.Code(c)
 	c.Bool(&x.emergencyOnly)
 	x.sms.Code(c)
+	c.Bool(&x.roamer)
 	if c.Reading() {
 		x.capabilities = slices.Clone(x.capabilities)
 	}

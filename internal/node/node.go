@@ -187,6 +187,11 @@ func (n *Node) close() error {
 	return closeErr
 }
 
+// ServeRoamers has the node take the steps of roamers' registrations from now on.
+func (n *Node) ServeRoamers(desk shard.RoamingDesk) {
+	n.driver.Submit(func(s *shard.Shard) { s.ServeRoamers(desk) })
+}
+
 // Topology returns the federation as the node knows it.
 func (n *Node) Topology() *federation.Topology { return n.topology.Load() }
 

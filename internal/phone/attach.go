@@ -145,7 +145,9 @@ func (b *Beam) vary(d time.Duration) time.Duration {
 
 // attachAgain returns the phone's request without its transaction or any AUTS.
 func (p *phone) attachAgain() radio.Attach {
-	return radio.Attach{Home: p.request.Home, SUCI: p.request.SUCI, Edge: p.request.Edge, ProfileB: p.request.ProfileB, Emergency: p.request.Emergency}
+	m := p.request
+	m.Resync, m.RAND, m.AUTS = false, [16]byte{}, [14]byte{}
+	return m
 }
 
 func (b *Beam) challenged(p *phone, m *radio.Challenge) {

@@ -25,8 +25,8 @@ import (
 )
 
 // exported runs an export, and returns every record that has ever come to dir.
-func (s *site) exported(dir string) (records []charging.Record) {
-	s.ok("billing", "export", dir, "--format", "jsonl")
+func (s *site) exported(dir string, flags ...string) (records []charging.Record) {
+	s.ok(append([]string{"billing", "export", dir, "--format", "jsonl"}, flags...)...)
 	paths, err := filepath.Glob(filepath.Join(dir, "ground*.jsonl"))
 	must(s.t, err)
 	for _, path := range paths {

@@ -165,13 +165,19 @@ func (f *footprint) await(what string, masts []*mast, holds func(*mast) bool) {
 
 // switchOn has n more UEs register, evenly over a time and over some gNBs.
 func (f *footprint) switchOn(n int, over time.Duration, masts []*mast) {
-	t := f.site.topology()
+	f.switchOnSIMsOf(f.site.topology(), n, over, masts)
+}
+
+func (f *footprint) switchOnSIMsOf(t *federation.Topology, n int, over time.Duration, masts []*mast) {
+	issuer := &nr.Network{MCC: t.MCC, MNC: t.MNC, HomeKey: t.HomeKey}
 	for k, m := range masts {
 		var ues []*nr.UE
 		for i := k; i < n; i += len(masts) {
 			sim, err := model.NamedSIM{IMSI: imsiOf(t, f.subscribers+i), SIM: model.SIM{K: simK, OPc: simOPc}}.Parse(t)
 			must(f.site.t, err)
-			ues = append(ues, m.network.NewUE(sim.IMSI, aka.Keys{K: sim.K, OPc: sim.OPc}))
+			u := m.network.NewUE(sim.IMSI, aka.Keys{K: sim.K, OPc: sim.OPc})
+			u.Issuer = issuer
+			ues = append(ues, u)
 		}
 		defer m.do(func() {
 			m.ues = append(m.ues, ues...)

@@ -37,9 +37,13 @@ type standardCalls struct {
 
 func (a *air) calls(n int, at *tower) *standardCalls {
 	a.site.provision(n)
+	return a.callsOf(n, a.ue, at)
+}
+
+func (a *air) callsOf(n int, newUE func(i int) *nr.UE, at *tower) *standardCalls {
 	c := &standardCalls{air: a, street: a.site.street(n), bills: a.site.t.TempDir()}
 	for i := range n {
-		u, heard := a.ue(i), map[uint32]int{}
+		u, heard := newUE(i), map[uint32]int{}
 		u.OnPacket = func(packet []byte) { heard[bin.BigEndian.Uint32(packet[28:])]++ }
 		c.ues, c.heard = append(c.ues, u), append(c.heard, heard)
 		a.loop.Do(func() { u.SwitchOn(at.GNB) })

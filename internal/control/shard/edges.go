@@ -14,7 +14,7 @@ import (
 // edgeMaySay reports whether a message is one that an edge has for a home, or for its own core.
 func (s *Shard) edgeMaySay(edge session.NodeID, message wire.Coder) bool {
 	switch message.(type) {
-	case *peer.AskSecret, *peer.AskVector:
+	case *peer.AskSecret, *peer.AskVector, *peer.AskRoaming:
 		return s.ground
 	case *peer.AskCoverage:
 		return s.cfg.Topology.CoreOfEdge(edge) == s.cfg.Self.Core()
@@ -37,6 +37,13 @@ func (s *Shard) namesForeignEdge(m wire.Coder) bool {
 // revealIMSI decrypts an attach's SUCI.
 func (s *Shard) revealIMSI(attach *radio.Attach) (session.IMSI, error) {
 	t := s.cfg.Topology
+	if attach.Partner != "" {
+		p := t.PartnerNamed(attach.Partner)
+		if p == nil {
+			return session.IMSI{}, aka.ErrBadSUCI
+		}
+		return aka.Reveal(p.MCC, p.MNC, attach.SUCI, s.cfg.HomeKey)
+	}
 	if !attach.ProfileB {
 		return aka.Reveal(t.MCC, t.MNC, attach.SUCI, s.cfg.HomeKey)
 	}
@@ -76,6 +83,21 @@ func (s *Shard) applyGiveVector(c *home.GiveVector) {
 	answer := s.machine.home.GiveVector(c, s.cfg.Topology.ServingNetwork())
 	if s.lead != nil && answer != nil && s.machine.home.Elsewhere(c.Held.ID) == 0 {
 		s.post.toEdge(c.Edge, answer)
+	}
+}
+
+// RoamingDesk takes a step of a roamer's registration. It may wait for a partner, so it is called beside the control loop.
+type RoamingDesk func(edge session.NodeID, m *peer.AskRoaming) *peer.Roaming
+
+// ServeRoamers has the node answer edges' requests from now on.
+func (s *Shard) ServeRoamers(desk RoamingDesk) { s.roaming = desk }
+
+func (s *Shard) askedForRoamer(edge session.NodeID, m *peer.AskRoaming) {
+	if desk := s.roaming; desk != nil {
+		s.aside(func() func() {
+			answer := desk(edge, m)
+			return func() { s.post.toEdge(edge, answer) }
+		})
 	}
 }
 

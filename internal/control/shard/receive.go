@@ -142,6 +142,8 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		s.takeRenewals(m)
 	case *peer.AskCoverage:
 		s.askedForPlan(from)
+	case *peer.AskRoaming:
+		s.askedForRoamer(from, m)
 	case *peer.ShareRequest:
 		s.leases.Share(s.now, from, m)
 	case *peer.SharedLease:

@@ -114,6 +114,7 @@ type Shard struct {
 	leases   *serving.Leases
 	readings readings
 	reveals  reveals
+	roaming  RoamingDesk // or nil
 	ahead    readAhead
 
 	forwardUntil mono.Time // as the packet path has it

@@ -60,6 +60,10 @@ func (s *Shard) answerSlowly(id uint64, read slowRead, send func(*reply)) {
 			send(&reply{id, encoded})
 		}
 	}
+	s.aside(work)
+}
+
+func (s *Shard) aside(work func() (finish func())) {
 	if s.cfg.Aside == nil {
 		work()()
 		return

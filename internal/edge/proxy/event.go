@@ -55,6 +55,8 @@ const (
 	Heard
 	// Planned gives the core's Plan. Nor is that.
 	Planned
+	// Roaming gives the answer to AskRoaming, and in Edge the node that sent it. Nor is that.
+	Roaming
 
 	// Texts says that a core has saved the UE's SMS, or that NextLetter has one.
 	Texts
@@ -74,11 +76,12 @@ type Event struct {
 	Service          session.Service
 	Barred, NoCredit bool
 
-	Cause  session.Cause
-	Edge   session.NodeID
-	Data   []byte // which the caller may keep
-	Plan   *peer.Coverage
-	Vector *peer.Vector
+	Cause   session.Cause
+	Edge    session.NodeID
+	Data    []byte // which the caller may keep
+	Plan    *peer.Coverage
+	Vector  *peer.Vector
+	Roaming *peer.Roaming
 }
 
 // queue holds the events that the edge has yet to take. Each follows from a datagram, a call or a timer, so the edge's turn bounds it.

@@ -377,6 +377,8 @@ func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 			p.leaders[from.Shard()] = from.Replica()
 			p.vectorGiven(m)
 		}
+	case *peer.Roaming:
+		p.events.add(Event{Kind: Roaming, Edge: from, Roaming: m})
 	case *peer.Coverage:
 		if from.Core() == p.core {
 			p.events.add(Event{Kind: Planned, Plan: m})

@@ -56,7 +56,11 @@ func (p *Proxy) attachFor(who Identity) (radio.Attach, bool) {
 	}
 	var ephemeral [32]byte
 	_, _ = p.entropy.Read(ephemeral[:]) // ChaCha8 never fails
-	m.SUCI = aka.Conceal(who.IMSI, len(t.MNC), t.HomeKey, ephemeral)
+	mnc := t.MNC
+	if partner := t.PartnerOf(who.IMSI.String()); partner != nil {
+		mnc, m.Partner = partner.MNC, partner.Name
+	}
+	m.SUCI = aka.Conceal(who.IMSI, len(mnc), t.HomeKey, ephemeral)
 	return m, m.SUCI != nil
 }
 

@@ -49,6 +49,7 @@ type File struct {
 	Orbit         *orbit.Config `yaml:"orbit,omitempty"`      // nil: the planes have no modelled orbits
 	Access        Access        `yaml:"access,omitempty"`     // what edges tell gNBs and UEs
 	Destinations  Destinations  `yaml:"destinations,omitempty"`
+	Partners      []Partner     `yaml:"partners,omitempty"`
 	Restore       Restore       `yaml:"restore,omitempty"`
 	// FormerPools are those of a restored federation's forerunners. Only `baton init --from-backup` goes by them.
 	FormerPools []FormerPool `yaml:"former_pools,omitempty"`

@@ -46,7 +46,7 @@ func (f *File) ForOldPhones() File {
 	if old.Orbit != nil && (old.Orbit.Level() > level.V3 || f.namesOrbitalPlanes()) {
 		old.Orbit = nil
 	}
-	old.Layout, old.Destinations = nil, Destinations{}
+	old.Layout, old.Destinations, old.Partners = nil, Destinations{}, nil
 	layout := f.LayoutInForce()
 	for i, c := range f.Cores {
 		old.Cores[i].Capacity, old.Cores[i].OrbitalPlane, old.Cores[i].SubscribersAt = Capacity{}, 0, nil

@@ -195,7 +195,7 @@ func (t *Topology) withAddresses(byHost map[string]netip.Addr) *Topology {
 
 // Clone returns a copy whose nodes may be changed.
 func (f File) Clone() File {
-	f.Cores = slices.Clone(f.Cores)
+	f.Cores, f.Partners = slices.Clone(f.Cores), slices.Clone(f.Partners)
 	for i := range f.Cores {
 		c := &f.Cores[i]
 		c.Shards = slices.Clone(c.Shards)

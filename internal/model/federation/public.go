@@ -14,6 +14,7 @@ var hiddenHost = netip.AddrFrom4([4]byte{127, 255, 255, 254})
 func (f *File) Public() File {
 	public := f.Clone()
 	public.Access, public.Restore, public.FormerPools, public.TopUpsKnownFrom, public.Credentials = Access{}, Restore{}, nil, time.Time{}, nil
+	public.Partners = nil
 	var hidden uint16 // gateway nodes, each of which needs an address of its own
 	for i, c := range public.Cores {
 		if c.Kind == Edge {

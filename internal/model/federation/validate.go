@@ -68,7 +68,7 @@ func (f *File) validate() error {
 	if len(grounds) == 0 {
 		return errors.New("a federation needs at least one ground core")
 	}
-	return cmp.Or(f.validateSites(), f.validateEdges(), f.validateLayout(), f.validateOrbitalPlanes(), f.validateDestinations())
+	return cmp.Or(f.validateSites(), f.validateEdges(), f.validateLayout(), f.validateOrbitalPlanes(), f.validateDestinations(), f.validatePartners())
 }
 
 func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) error {

@@ -26,6 +26,7 @@ var allowances = map[access.Role]struct{ perSecond, burst, atOnce int }{
 	access.Monitor:  {perSecond: 200, burst: 400, atOnce: 32},
 	access.Reader:   {perSecond: 200, burst: 400, atOnce: 32},
 	access.Places:   {perSecond: 20, burst: 400, atOnce: 8},
+	access.Partner:  {perSecond: 20, burst: 400, atOnce: 2},
 	access.Billing:  {perSecond: 1000, burst: 2000, atOnce: 32},
 	access.Texts:    {perSecond: 2000, burst: 4000, atOnce: 64},
 	access.AMF:      {perSecond: 5000, burst: 5000, atOnce: 256},
@@ -40,6 +41,7 @@ type rule struct {
 	// locatesWith names a parameter with which the route shows a place, and so has the rule locates.
 	locatesWith string
 	application applicationRule
+	partners    bool // see orPartner
 }
 
 // guard stands before every route. It checks the token, the role, the size
@@ -49,12 +51,13 @@ type guard struct {
 	rules map[string]rule // by the mux's pattern
 	audit *auditLog
 
-	node    string        // its name
-	file    func() string // the digest of its federation file
-	plane   string        // the name of this node, if it is one of a plane and so takes passes
-	tokens  *tokenKeeper
-	relay   TokenRelay
-	budgets sync.Map // access.Token to *budget
+	node     string        // its name
+	file     func() string // the digest of its federation file
+	plane    string        // the name of this node, if it is one of a plane and so takes passes
+	topology func() *federation.Topology
+	tokens   *tokenKeeper
+	relay    TokenRelay
+	budgets  sync.Map // access.Token to *budget
 
 	requests, unauthorised, oversized, throttled atomic.Uint64
 }
@@ -73,7 +76,7 @@ func newGuard(cfg Config) (*guard, error) {
 	tokens, err := newTokenKeeper(cfg.Dir, cfg.DataDir)
 	g := &guard{mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log), tokens: tokens, relay: cfg.Relay}
 	t, self := cfg.Node.Topology(), cfg.Credentials.Node
-	g.file = digestOf(cfg.Node)
+	g.file, g.topology = digestOf(cfg.Node), cfg.Node.Topology
 	if g.node = t.NodeName(self); !t.Is(self.Core(), federation.Ground) {
 		g.plane = g.node
 	}
@@ -155,9 +158,10 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer release()
 	defer holdConnection(r.Context())()
+	admitted := g.admits(token, rule, r)
 	serve := func(w http.ResponseWriter, r *http.Request) {
 		switch {
-		case !token.Role.Allows(rule.role):
+		case !admitted:
 			g.unauthorised.Add(1)
 			refuse(w, http.StatusForbidden, fmt.Sprintf("this needs a token with the role %s, and this one has %s", rule.role, token.Role))
 		case !rule.application.admits(token, r):
@@ -175,7 +179,7 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			g.mux.ServeHTTP(w, r.WithContext(context.WithValue(ctx, tokenKey{}, token)))
 		}
 	}
-	if rule.audited || !token.Role.Allows(rule.role) || !rule.application.admits(token, r) {
+	if rule.audited || !admitted || !rule.application.admits(token, r) {
 		g.audit.around(w, r, token, serve)
 		return
 	}

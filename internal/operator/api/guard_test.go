@@ -58,7 +58,7 @@ func TestEveryRouteHasItsRoleItsAuditLineAndItsLimits(t *testing.T) {
 		case locates:
 			allowed = append(allowed, access.Places)
 		case slices.Contains([]string{"/healthz", "/readyz", "/", "/console/token"}, path), slices.Contains(console.Patterns(), route):
-			allowed = append(allowed, "", access.Texts, access.Monitor, access.Reader, access.Billing, access.Places, access.AMF, access.LocalAMF)
+			allowed = append(allowed, "", access.Partner, access.Texts, access.Monitor, access.Reader, access.Billing, access.Places, access.AMF, access.LocalAMF)
 		case strings.HasPrefix(path, "/n"):
 			allowed = append(allowed, access.AMF, access.LocalAMF)
 		case path == "/metrics", strings.HasPrefix(path, "/v1/node"): // no token lets an unsigned file in

@@ -62,7 +62,9 @@ func (s *server) search(ctx context.Context, in *searchRequest) (*reply[model.Su
 			return nil, errRehoming
 		}
 		for i := range page.Subscribers {
-			list.Subscribers = append(list.Subscribers, subscriberView(t, &page.Subscribers[i], page.Subscribers[i].HomeAt(shard)))
+			if maySee(t, tokenOf(ctx), page.Subscribers[i].IMSI.String()) { // it may have been found by its number
+				list.Subscribers = append(list.Subscribers, subscriberView(t, &page.Subscribers[i], page.Subscribers[i].HomeAt(shard)))
+			}
 		}
 		if cursor = page.Next; page.End {
 			place, cursor = place+1, 0
@@ -150,6 +152,9 @@ func subscriberView(t *federation.Topology, info *admin.SubscriberInfo, home ses
 		IMSI: info.IMSI.String(), MSISDN: info.MSISDN.String(), Plan: info.Plan, Home: coreName(t, home), Anchor: coreName(t, info.Anchor),
 		Barred: info.Profile.Barred, Prepaid: info.Profile.Prepaid,
 		Version: uint32(info.Profile.Version), Epoch: uint32(info.Epoch), SQN: info.SQN, Session: sessionView(t, info.Session), Allowances: model.AllowancesOf(info),
+	}
+	if p := t.PartnerOf(view.IMSI); p != nil {
+		view.Partner = p.Name
 	}
 	if view.Prepaid { // or else they are what is left of a balance that no longer counts
 		view.BalanceBytes, view.HeldBytes = info.BalanceBytes, info.HeldBytes

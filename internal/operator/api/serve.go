@@ -20,6 +20,7 @@ import (
 	"baton/internal/network/flight"
 	"baton/internal/network/pki"
 	"baton/internal/operator/deploy"
+	"baton/internal/operator/metrics"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/signed"
 )
@@ -46,6 +47,8 @@ type Config struct {
 	Relay TokenRelay
 	// CallNode reads histories.
 	CallNode NodeCaller
+	// Roaming, unless it is nil, adds its counters to a ground node's metrics.
+	Roaming metrics.Counting
 
 	Dir         string // the federation's directory
 	DataDir     string // the node's; the audit log goes in its folder "audit"

@@ -70,11 +70,15 @@ func newServer(cfg Config) (*server, error) {
 		s.ledgerRoutes()
 		s.noticeRoutes()
 		s.textRoutes()
+		s.partnersRoute()
 		s.historyRoutes()
 		doors := sbi.New(s.node, cfg.Credentials.HomeKey, func(r *http.Request, name string) bool {
 			return g.mayServeAs(r, name, s.node.Topology().ServingNetwork())
 		})
 		counting = append(counting, doors)
+		if cfg.Roaming != nil {
+			counting = append(counting, cfg.Roaming)
+		}
 		g.handle("/nausf-auth/", rule{role: access.AMF}, doors)
 		g.handle("/nudm-ueau/", rule{role: access.AMF}, doors)
 		g.handle("GET /console/overview", looks, console.Overview(cfg.Node))

@@ -56,8 +56,8 @@ type addressChoice struct {
 
 func (s *server) subscriberRoutes() {
 	const one = "/v1/subscribers/{imsi}"
-	route(s, looks, http.MethodGet, "/v1/subscribers", "search-subscribers", "List subscribers by a prefix of the IMSI or MSISDN", s.search)
-	route(s, looks, http.MethodGet, one, "get-subscriber", "Show a subscriber", s.getSubscriber)
+	route(s, looks.orPartner(), http.MethodGet, "/v1/subscribers", "search-subscribers", "List subscribers by a prefix of the IMSI or MSISDN", s.search)
+	route(s, looks.orPartner(), http.MethodGet, one, "get-subscriber", "Show a subscriber", s.getSubscriber)
 	route(s, rule{role: access.Reader, locatesWith: "cell"}, http.MethodGet, one+"/session", "get-session", "Show who serves a subscriber, and what is staged", s.getSession)
 	route(s, changes, http.MethodPut, one, "put-subscriber", "Create or update a subscriber", s.putSubscriber)
 
@@ -84,7 +84,9 @@ func (s *server) subscriberRoutes() {
 
 // actionRoute adds a route for a change that has no body.
 func (s *server) actionRoute(method, path string, action admin.Action, summary string) {
-	route(s, changes, method, path, actionID(action), summary, func(ctx context.Context, in *SubscriberPath) (*reply[model.Result], error) {
+	r := changes
+	r.partners = action == admin.Bar // a bar does not say whose it is, so only the operator lifts one
+	route(s, r, method, path, actionID(action), summary, func(ctx context.Context, in *SubscriberPath) (*reply[model.Result], error) {
 		return s.changeOne(ctx, in.IMSI, action, model.Edit{})
 	})
 }

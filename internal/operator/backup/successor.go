@@ -41,6 +41,9 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 	case stopped.Before(b.Began.Truncate(time.Second)):
 		return fmt.Errorf("the old federation still ran at %s, when the backup began", b.Began.Format(time.RFC3339))
 	}
+	if err := f.KeepsPartners(&old.File); err != nil {
+		return err
+	}
 	for _, id := range old.Grounds {
 		if name := old.Core(id).Name; !slices.ContainsFunc(f.Cores, func(c federation.Core) bool { return c.Name == name && c.Kind == federation.Ground }) {
 			return fmt.Errorf("the new federation has no ground core %s, which is a home in the backup", name)

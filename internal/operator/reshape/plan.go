@@ -227,6 +227,14 @@ func (p *Plan) describe() {
 	if !reflect.DeepEqual(from.AccessOrDefault(), wish.AccessOrDefault()) {
 		line("Change access, for the gNBs and UEs that connect from now on.")
 	}
+	for _, partner := range wish.Partners {
+		switch was := from.PartnerNamed(partner.Name); {
+		case was == nil:
+			line("Add the partner %s, of the network %s. It can never be renamed or removed.", partner.Name, partner.Network())
+		case *was != partner:
+			line("Change the agreement with %s, for its subscribers that register from now on.", partner.Name)
+		}
+	}
 	for i, list := range wish.Destinations.Lists() {
 		if was := from.Destinations.Lists()[i].Prefixes; !slices.Equal(was, list.Prefixes) {
 			line("Change the %s destinations from %v to %v.", list.Name, was, list.Prefixes)

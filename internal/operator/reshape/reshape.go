@@ -79,9 +79,15 @@ func (r *Reshaper) Apply(ctx context.Context, p *Plan) (behind []session.NodeID,
 		if err != nil {
 			return nil, err
 		}
-		if last {
-			return r.retire(ctx, behind)
+		if !last {
+			continue
 		}
+		if !slices.Equal(p.from.Partners, p.wish.Partners) { // an edge that lacks an agreement has the partner's SIMs forbid this network
+			if err := r.awaitGateways(ctx); err != nil {
+				return nil, err
+			}
+		}
+		return r.retire(ctx, behind)
 	}
 }
 

@@ -70,6 +70,9 @@ func (s *Server) vector(from *http.Request, supiOrSuci string, r vectorRequest) 
 	if p != nil {
 		return v, p
 	}
+	if t.PartnerOf(imsi.String()) != nil { // the keys that a roamer has here are not its SIM's
+		return v, causeProblem(session.CauseUnknownSubscriber)
+	}
 	request.IMSI = imsi
 	// Many SIMs carry a routing indicator that means nothing here, so it is only a hint.
 	if t.IsRealm(routing) {

@@ -20,11 +20,12 @@ const (
 	MarkDropped     = "mark_dropped"
 	HistoryStopped  = "history_stopped"
 	ClockOff        = "clock_off"
+	PartnerFailing  = "partner_failing"
 )
 
 // OfMachine reports whether the warning is one of those.
 func (w Warning) OfMachine() bool {
-	return slices.Contains([]string{FileRejected, FileBehind, FileNotPassed, FileNotSaved, FileDiffers, TokensRejected, TokensBehind, TokensUnheard, TokensDoubted, CertificateEnds, NameUnresolved, ShortBuffer, Overloaded, MarkDropped, HistoryStopped, ClockOff}, w.Code)
+	return slices.Contains([]string{FileRejected, FileBehind, FileNotPassed, FileNotSaved, FileDiffers, TokensRejected, TokensBehind, TokensUnheard, TokensDoubted, CertificateEnds, NameUnresolved, ShortBuffer, Overloaded, MarkDropped, HistoryStopped, ClockOff, PartnerFailing}, w.Code)
 }
 
 // FollowerWarning is one of those, as a follower has told its leader.

@@ -8,7 +8,7 @@ import (
 // FormatEdge is the first byte of a message between an edge and a home. Keys travel only in these, and so only on the mesh.
 const FormatEdge = 0x43
 
-var edgeMessages = wire.NewUnion(&Authenticated{}, &AskSecret{}, &Secret{}, &AskCoverage{}, &Coverage{}, &AskVector{}, &Vector{})
+var edgeMessages = wire.NewUnion(&Authenticated{}, &AskSecret{}, &Secret{}, &AskCoverage{}, &Coverage{}, &AskVector{}, &Vector{}, &AskRoaming{}, &Roaming{})
 
 // EdgeMessage codes one of the messages of this file.
 func EdgeMessage(m wire.Coder) []byte { return edgeMessages.Append([]byte{FormatEdge}, m) }

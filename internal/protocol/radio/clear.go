@@ -34,6 +34,8 @@ type Attach struct {
 	ProfileB bool // the SUCI's, which only a relayed attach can have
 	// Emergency asks for a session even if the subscriber is barred, for the emergency service alone. It came with level 4.
 	Emergency bool
+	// Partner names the carrier whose IMSI the SUCI conceals, in a relayed attach. It is empty for the federation's own.
+	Partner string
 }
 
 // Code implements wire.Coder.
@@ -44,7 +46,7 @@ func (m *Attach) Code(c *wire.Codec) {
 		c.Fail()
 	}
 	// A phone's own attach must be coded as at level 3, where these bits were one flag.
-	const resync, relayed, emergency = 1, 2, 4
+	const resync, relayed, emergency, roamer = 1, 2, 4, 8
 	var bits uint8
 	if m.Resync {
 		bits = resync
@@ -55,6 +57,9 @@ func (m *Attach) Code(c *wire.Codec) {
 	if m.Emergency {
 		bits |= emergency
 	}
+	if m.Partner != "" {
+		bits |= roamer
+	}
 	wire.Int(c, &bits)
 	m.Resync, m.Emergency = bits&resync != 0, bits&emergency != 0
 	if m.Resync {
@@ -64,6 +69,9 @@ func (m *Attach) Code(c *wire.Codec) {
 	if bits&relayed != 0 {
 		wire.Int(c, &m.Edge)
 		c.Bool(&m.ProfileB)
+	}
+	if m.Edge != 0 && bits&roamer != 0 {
+		c.String(&m.Partner)
 	}
 }
 

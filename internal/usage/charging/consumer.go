@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -81,7 +82,8 @@ type store interface {
 type round struct {
 	*Consumer
 	src   Source
-	store string // what messages call it
+	store string              // what messages call it
+	only  *federation.Partner // whose records it takes, or nil for all
 
 	keys    []string        // of the store's positions, before any delivery
 	fresh   bool            // the store had no position
@@ -106,6 +108,9 @@ func (c *Consumer) run(ctx context.Context, src Source, s store, called string, 
 		}
 	}
 	r := &round{Consumer: c, src: src, store: called, keys: keys, fresh: len(keys) == 0, listed: map[string]bool{}}
+	if r.only, err = c.partner(src.Topology()); err != nil {
+		return 0, err
+	}
 	if c.Force {
 		c.TakeOver, c.Abandon = true, c.Since == ""
 	}
@@ -316,7 +321,7 @@ func runEnd(at admin.LedgerPage, from, most uint64) uint64 {
 	return min(at.End, from+most, at.Holes.Next(from).From)
 }
 
-// read calls each with exactly the records from one position up to another.
+// read calls each with exactly the consumer's records from one position up to another.
 func (r *round) read(ctx context.Context, home session.ShardID, from, to uint64, each func([]Record) error) error {
 	readPage := r.src.ReadLedger
 	if r.Refill {
@@ -330,7 +335,7 @@ func (r *round) read(ctx context.Context, home session.ShardID, from, to uint64,
 		if page.First != from || len(page.Records) == 0 {
 			return fmt.Errorf("it no longer has the records from %d on, but starts at %d: another process has moved this consumer's cursor", from, page.First)
 		}
-		if err := each(Records(r.src.Topology(), home, page)); err != nil {
+		if err := each(r.own(Records(r.src.Topology(), home, page))); err != nil {
 			return err
 		}
 		from += uint64(len(page.Records))

@@ -96,10 +96,11 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 				to = min(to, at.Committed)
 			}
 			name := fmt.Sprintf("%s_%012d-%012d.%s", src.Topology().LedgerName(home), from, to-1, f.format)
-			if err := f.write(ctx, r, home, name, from, to); err != nil {
-				return written, err
+			records, failed := f.write(ctx, r, home, name, from, to)
+			if failed != nil {
+				return written, failed
 			}
-			written += to - from
+			written += records
 			from, err = at.Holes.Past(to), f.publish(ctx, r, home, name, to)
 		}
 		return written, err
@@ -108,19 +109,22 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 
 func (f *Files) hidden(name, state string) string { return filepath.Join(f.dir, "."+name+state) }
 
-func (f *Files) write(ctx context.Context, r *round, home session.ShardID, name string, from, to uint64) error {
+func (f *Files) write(ctx context.Context, r *round, home session.ShardID, name string, from, to uint64) (written uint64, _ error) {
 	file, err := os.OpenFile(f.hidden(name, part), os.O_CREATE|os.O_TRUNC|os.O_WRONLY, 0o640)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	w, err := NewWriter(file, f.format)
 	if err == nil {
-		err = errors.Join(r.read(ctx, home, from, to, w.Write), w.Close())
+		err = errors.Join(r.read(ctx, home, from, to, func(records []Record) error {
+			written += uint64(len(records))
+			return w.Write(records)
+		}), w.Close())
 	}
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
+		return 0, err
 	}
-	return durable.Rename(file.Name(), f.hidden(name, ready))
+	return written, durable.Rename(file.Name(), f.hidden(name, ready))
 }
 
 func (f *Files) publish(ctx context.Context, r *round, home session.ShardID, name string, to uint64) error {

@@ -314,6 +314,7 @@ func storeSome(ctx context.Context, tx pgx.Tx, r *round, home session.ShardID, a
 	if err != nil {
 		return 0, 0, err
 	}
-	_, err = tx.Exec(ctx, `update charging_cursors set position = $2 where ledger = $1`, key, position+added)
-	return position + added, added, err
+	position = max(position, to)
+	_, err = tx.Exec(ctx, `update charging_cursors set position = $2 where ledger = $1`, key, position)
+	return position, added, err
 }

@@ -2,6 +2,7 @@ package nr
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"net/netip"
@@ -24,6 +25,8 @@ type UE struct {
 	Algorithm uint8
 	// NullScheme has it send its IMSI in clear.
 	NullScheme bool
+	// Issuer, unless it is nil, is the network whose SIM it has: its MCC, MNC and HomeKey.
+	Issuer *Network
 	// Patch is the ground that it is on. Its gNBs report that as its cell, as a satellite's do (TS 38.300 16.14.5).
 	Patch session.Cell
 	// Home is its routing indicator. Zero has the homes search for it.
@@ -237,7 +240,7 @@ func (u *UE) capabilities() *ie.UESecCapability {
 }
 
 func (u *UE) suci() *ie.MobileId5GS {
-	n := u.network
+	n := cmp.Or(u.Issuer, u.network)
 	id := &ie.MobileId5GS{TypeOfId: ie.IdType_5GS_SUCI, PlmnId: ie.PlmnId{MCC: n.MCC, MNC: n.MNC}, RoutingIndDigit: [4]uint8{15, 15, 15, 15}}
 	for i, digit := range []byte(strconv.Itoa(int(u.Home))) {
 		id.RoutingIndDigit[i] = digit - '0'
@@ -250,7 +253,7 @@ func (u *UE) suci() *ie.MobileId5GS {
 		return id
 	}
 	var ephemeral [32]byte
-	_, _ = n.Rand.Read(ephemeral[:]) // neither a seeded source nor the system's fails
+	_, _ = u.network.Rand.Read(ephemeral[:]) // neither a seeded source nor the system's fails
 	output := aka.Conceal(u.IMSI, len(n.MNC), n.HomeKey, ephemeral)
 	id.ProtectionSchemeId, id.HomeNwPubKeyId = ie.ECIESSchemeProfileA, 1
 	id.ECCEphPubKey, id.CipherVal, id.MACTag = output[:32], output[32:len(output)-8], output[len(output)-8:]

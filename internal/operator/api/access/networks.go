@@ -36,6 +36,11 @@ func (k Token) MayServeAs(name, own string) bool {
 	})
 }
 
+// IsBoundTo reports whether the token lists a network.
+func (k Token) IsBoundTo(network string) bool {
+	return slices.Contains(strings.Fields(k.Networks), network)
+}
+
 // Bind replaces the serving networks of every token of that name. Each is written as MCC-MNC.
 func (t *Tokens) Bind(name string, networks []string) error {
 	found := false
@@ -62,8 +67,8 @@ func (k Token) validateNetworks() error {
 	switch {
 	case k.Networks == "":
 		return nil
-	case !k.Role.AsksForKeys():
-		return fmt.Errorf("token %q has the role %s; only amf and local-amf have serving networks", k.Name, k.Role)
+	case !k.Role.AsksForKeys() && k.Role != Partner:
+		return fmt.Errorf("token %q has the role %s; only amf and local-amf have serving networks, and partner its own", k.Name, k.Role)
 	case k.Networks == NoNetworks:
 		return nil
 	}

@@ -34,11 +34,12 @@ const (
 	Texts    Role = "texts"     // send and read the texts of the application that the token is named after, and nothing else
 	AMF      Role = "amf"       // authenticate subscribers through the standard doors, and nothing else
 	LocalAMF Role = "local-amf" // the same, also in the name of the federation's own network
+	Partner  Role = "partner"   // see and bar the subscribers of its own networks, and nothing else
 	Admin    Role = "admin"     // everything but reading texts
 )
 
 // Roles lists them all.
-var Roles = []Role{Monitor, Reader, Billing, Places, Texts, AMF, LocalAMF, Admin}
+var Roles = []Role{Monitor, Reader, Billing, Places, Texts, AMF, LocalAMF, Partner, Admin}
 
 // includes has the next lesser role of each that has one.
 var includes = map[Role]Role{Billing: Reader, Places: Reader, Reader: Monitor, LocalAMF: AMF}
@@ -73,7 +74,8 @@ type Token struct {
 	Name   string `yaml:"name" json:"name"`
 	Role   Role   `yaml:"role" json:"role"`
 	SHA256 string `yaml:"sha256" json:"-"`
-	// Networks are the serving networks of an amf or local-amf token, as MCC-MNC with spaces between. One that was made below level 4 has none written, and may name any.
+	// Networks are the serving networks of an amf or local-amf token, or a partner token's own, as MCC-MNC with spaces between.
+	// An amf token that was made below level 4 has none written, and may name any.
 	Networks string `yaml:"networks,omitempty" json:"networks,omitempty"`
 }
 

@@ -90,6 +90,9 @@ func ParseKeys(kText, opText, opcText string) (k, opc [16]byte, err error) {
 
 // CheckNetwork refuses an IMSI that the federation's SIMs could not conceal in a SUCI.
 func CheckNetwork(t *federation.Topology, imsi session.IMSI) error {
+	if t.PartnerOf(imsi.String()) != nil { // a backup or an export has its roamers too
+		return nil
+	}
 	network := len(t.MCC) + len(t.MNC)
 	if string(imsi[:len(t.MCC)]) != t.MCC || string(imsi[len(t.MCC):network]) != t.MNC || imsi[network] == 0 {
 		return fmt.Errorf("IMSI %v is not of this network: it must be MCC %s, MNC %s and then the subscriber's number, or its SIM could never attach", imsi, t.MCC, t.MNC)

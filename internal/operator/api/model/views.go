@@ -73,6 +73,7 @@ type SubscriberView struct {
 	IMSI         string       `json:"imsi"`
 	MSISDN       string       `json:"msisdn"`
 	Plan         string       `json:"plan"`
+	Partner      string       `json:"partner,omitempty" doc:"The carrier whose roamer this is"`
 	Home         string       `json:"home"`
 	Anchor       string       `json:"anchor"`
 	Barred       bool         `json:"barred"`

@@ -172,11 +172,11 @@ const inMegabytes = (bytes) => `${(bytes / 1e6).toLocaleString("en-US", { maximu
 
 function show(subscriber) {
   shown = subscriber;
-  const { imsi, msisdn, plan, home, barred, prepaid, balance_bytes, session } = subscriber;
+  const { imsi, msisdn, plan, partner, home, barred, prepaid, balance_bytes, session } = subscriber;
   const facts = [
     ["IMSI", `${imsi} · `, state(subscriber)],
     ["Number", msisdn ? `+${msisdn}` : "none"],
-    ["Plan", `${plan} · home ${home}`],
+    ["Plan", `${plan} · home ${home}${partner ? ` · roaming from ${partner}` : ""}`],
     ["Balance", prepaid ? inMegabytes(balance_bytes) : "postpaid", subscriber.slowed ? html("span", { class: "warn" }, " · slowed") : null],
     subscriber.month && ["Allowance", `${inMegabytes(subscriber.allowance_bytes ?? 0)} left of ${subscriber.month}`],
     ...(subscriber.bundles ?? []).map(({ bytes, expires }) => ["Bundle", `${inMegabytes(bytes)} until ${new Date(expires).toLocaleString("en-GB")}`]),
