@@ -155,7 +155,9 @@ func (e *Edge) configure(t *federation.Topology) {
 func (e *Edge) Flush(now mono.Time) mono.Time {
 	e.now = now
 	e.hearCore()
-	e.runTimers()
+	if !e.proxy.Yields() {
+		e.runTimers()
+	}
 	admitAt := e.tendEntrance()
 	if now >= e.plan.askAt {
 		e.plan.askAt = e.proxy.AskForPlan(now)

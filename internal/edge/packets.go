@@ -48,9 +48,11 @@ func (e *Edge) uplink(c *connection, packet []byte) {
 	if c.ue != nil && isVoice(packet) {
 		c.ue.voice.peer = session.Packet(packet).Destination()
 		e.voiceHeard(c.ue)
-		e.spoke(c.ue)
 	}
 	e.proxy.Send(e.now, c.phone, packet)
+	if c.ue != nil && isVoice(packet) {
+		e.spoke(c.ue)
+	}
 }
 
 // downlink sends a packet that the proxy has billed. steer sees to it that there is a tunnel for it.

@@ -18,8 +18,8 @@ const (
 	// idleRetry is how long after a failure the next try is, at least.
 	idleRetry = 500 * time.Millisecond
 	// A new plan is applied to sweepStep UEs every sweepEvery, so that neither voice nor the mesh waits behind it.
-	sweepStep  = 50
-	sweepEvery = 4 * time.Millisecond
+	sweepStep  = 25
+	sweepEvery = 2 * time.Millisecond
 	// Idle moves that have had to wait catch up by lineStep every lineEvery.
 	lineStep  = 16
 	lineEvery = time.Millisecond

@@ -87,7 +87,7 @@ func (e *Edge) commandAt(u *ue, at mono.Time) {
 	e.after(&u.timer, wait, func() { e.command(u, d.ready) })
 }
 
-// spoke follows an uplink frame of voice. It is called between packets, so it leaves the command to a timer.
+// spoke follows an uplink frame of voice. A command that waits for it goes at once, even if the loop has no time for timers.
 func (e *Edge) spoke(u *ue) {
 	d := u.voice.awaitedBy
 	u.voice.spoke = e.now
@@ -95,8 +95,9 @@ func (e *Edge) spoke(u *ue) {
 		return
 	}
 	u.voice.awaitedBy = nil
-	if d == u.departure && !d.commanded {
-		e.after(&u.timer, 0, func() { e.command(u, d.ready) })
+	e.hearCore() // the handover may have failed
+	if d == u.departure && !u.gone {
+		e.command(u, d.ready)
 	}
 }
 

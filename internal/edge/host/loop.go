@@ -22,7 +22,7 @@ const (
 	// gather is how long packets may wait to share a system call and a datagram.
 	gather = time.Millisecond
 	// A turn carries packets until none waits, and then does a bounded piece of signalling, of about a millisecond. So signalling gets
-	// the time that packets leave. A socket has packetsFor at most, or a full loop would starve the handovers that relieve it.
+	// the time that packets leave. A socket has packetsFor at most. overload.go says what a full loop does.
 	packetsFor = 5 * time.Millisecond
 	// A packet is late if it has waited lateAfter to be read.
 	lateAfter = 10 * time.Millisecond
@@ -30,7 +30,7 @@ const (
 	fullBatch = 64
 	// eventsPerTurn bounds how long N2 keeps the loop from packets. A message that opens a connection counts as openingCost of them.
 	eventsPerTurn = 64
-	openingCost   = 2
+	openingCost   = 4
 	// The edge is behind if behindAt are left over. It takes about as long over them as a packet may wait.
 	behindAt = 512
 	// The most that the readers may have decoded. Beyond it they wait, and SCTP's window holds the gNBs back.
@@ -119,18 +119,21 @@ func (l *loop) turn(limit mono.Time) {
 	l.flushN2()
 }
 
-// signal does one bounded piece of signalling, or a pressed loop's share of them.
+// signal does a bounded piece of signalling, or only what cannot wait.
 func (l *loop) signal(now mono.Time, packetsLate bool) {
-	for until := l.pressure.signallingUntil(l.turnedAt, now); ; now = mono.Now() {
-		if packetsLate || l.queued() >= behindAt {
-			l.edge.Behind(now)
-		}
-		l.readN2(func(e event) { l.take(now, e) })
-		l.dueAt = min(l.edge.Flush(now), l.reportAt)
-		l.unfinished = l.dueAt <= now+1 || l.queued() >= eventsPerTurn/openingCost
-		if !l.unfinished || now >= until {
-			return
-		}
+	if packetsLate || l.queued() >= behindAt {
+		l.edge.Behind(now)
+	}
+	yields, room := l.pressure.yields(l.turnedAt, now), eventsPerTurn
+	if yields {
+		room = 0
+	}
+	l.edge.Proxy().Yield(yields)
+	l.readN2(room, func(e event) { l.take(now, e) })
+	l.dueAt = min(l.edge.Flush(now), l.reportAt)
+	l.unfinished = l.dueAt <= now+1 || l.queued() >= eventsPerTurn/openingCost
+	if !yields {
+		l.pressure.signalled(now, mono.Now())
 	}
 }
 

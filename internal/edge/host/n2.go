@@ -106,17 +106,17 @@ func (l *loop) queueFor(m n2.Message) chan<- event {
 
 func (l *loop) queued() int { return len(l.urgent) + len(l.events) + len(l.openings) }
 
-// readN2 takes one turn's messages. It counts the queues from the last to the first, so that no message passes a more urgent one.
-func (l *loop) readN2(take func(event)) {
+// readN2 takes the urgent messages, and as many others as there is room for. It counts the queues from the last to the first, so that no message passes a more urgent one.
+func (l *loop) readN2(room int, take func(event)) {
 	openings := len(l.openings)
-	ordinary := min(len(l.events), eventsPerTurn)
+	ordinary := min(len(l.events), room)
 	for range len(l.urgent) {
 		take(<-l.urgent)
 	}
 	for range ordinary {
 		take(<-l.events)
 	}
-	for range min(openings, (eventsPerTurn-ordinary)/openingCost) {
+	for range min(openings, (room-ordinary)/openingCost) {
 		take(<-l.openings)
 	}
 }

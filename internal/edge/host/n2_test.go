@@ -27,7 +27,7 @@ func TestAHandoverPassesAFootprintThatIsWaking(t *testing.T) {
 	var taken []n2.Message
 	for l.queued() > 0 {
 		before := len(taken)
-		l.readN2(func(e event) { taken = append(taken, e.message) })
+		l.readN2(eventsPerTurn, func(e event) { taken = append(taken, e.message) })
 		if n := len(taken) - before; n == 0 || n > eventsPerTurn {
 			t.Fatalf("a turn takes %d messages", n)
 		}

@@ -6,24 +6,27 @@ import (
 	"baton/internal/base/mono"
 )
 
-// Packets come first, so a loop that they all but fill would leave a setting satellite's UEs behind, and one that they overfill would
-// queue them for seconds. Such a loop is pressed, and gives way in three steps:
+// Packets come first, and a loop that is short of time gives way in three steps:
 //
-//  1. Its calls give up their second legs to its own core, which are a quarter of their cost.
-//  2. Signalling gets a quarter of its time, if it wants that.
-//  3. Packets that have then waited staleAfter are dropped unread. Every call loses some frames, and none falls silent.
+//  1. While a turn's packets take yieldAfter, signalling that can wait gets only one part in leastShare of the time. With none,
+//     a full loop would never make the handovers that relieve it.
+//  2. Once they take mostPacketsPercent of shareOver, the loop is pressed. Its calls give up their second legs to its own core.
+//  3. A pressed loop drops the packets that have waited staleAfter, unread. Every call loses some frames, and none falls silent.
 const (
+	yieldAfter         = 4 * time.Millisecond
+	leastShare         = 8
 	shareOver          = 200 * time.Millisecond
-	mostPacketsPercent = 75
+	mostPacketsPercent = 70
 	pressedFor         = time.Second
 	staleAfter         = 80 * time.Millisecond
 )
 
 // pressure measures how much of the loop's time packets take while other work waits.
 type pressure struct {
-	since   mono.Time
-	packets time.Duration
-	until   mono.Time // it is pressed until then
+	since    mono.Time
+	packets  time.Duration
+	until    mono.Time // it is pressed until then
+	signalAt mono.Time // when signalling is next due its least share
 }
 
 // note takes a turn whose packets lasted from began to ended, and reports whether they have taken too much for shareOver.
@@ -50,10 +53,13 @@ func (p *pressure) patience(now mono.Time) time.Duration {
 	return mono.Never.Sub(0)
 }
 
-// signallingUntil returns until when signalling may go on, after packets that lasted from began to ended.
-func (p *pressure) signallingUntil(began, ended mono.Time) mono.Time {
-	if ended >= p.until {
-		return ended
-	}
-	return ended.Add(min(ended.Sub(began), 4*packetsFor) * (100 - mostPacketsPercent) / mostPacketsPercent)
+// yields reports whether signalling is to wait, in a turn whose packets lasted from began to ended.
+func (p *pressure) yields(began, ended mono.Time) bool {
+	return ended.Sub(began) >= yieldAfter && ended < p.signalAt
+}
+
+// signalled takes a piece of signalling. One that seems longer than packetsFor was paused.
+func (p *pressure) signalled(began, ended mono.Time) {
+	dueAt := min(max(p.signalAt, began.Add(-2*packetsFor)), began) // it may have had to wait for the end of a turn
+	p.signalAt = dueAt.Add(leastShare * min(ended.Sub(began), packetsFor))
 }

@@ -60,6 +60,9 @@ func (p *Proxy) oweCheckpoint(u *ue) {
 }
 
 func (p *Proxy) sendOwedCheckpoints() {
+	if p.Yields() {
+		return
+	}
 	for _, n := range p.neighbours {
 		for left := owedPerFlush; left > 0 && len(n.owed) > 0 && p.hasRoomForCheckpoint(n.edge); left-- {
 			u := p.find(n.owed[0])

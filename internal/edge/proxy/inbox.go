@@ -28,6 +28,7 @@ type inbox struct {
 	bytes     int
 	allowance int       // how many more may be acted on in this turn
 	turnedAt  mono.Time // when that was renewed
+	yields    bool      // see Yield
 }
 
 type letter struct {
@@ -48,9 +49,16 @@ func (p *Proxy) post(from session.NodeID, message []byte) {
 	p.readInbox()
 }
 
+// Yield says whether the turn that is ending has time only for what cannot wait. If so, Flush leaves the messages of other edges
+// and the checkpoints that are owed, and the edge leaves its timers.
+func (p *Proxy) Yield(yields bool) { p.inbox.yields = yields }
+
+// Yields returns what Yield last said.
+func (p *Proxy) Yields() bool { return p.inbox.yields }
+
 // turnInbox renews the allowance, but not twice in one turn.
 func (p *Proxy) turnInbox() {
-	if in := &p.inbox; in.turnedAt != p.now {
+	if in := &p.inbox; in.turnedAt != p.now && !in.yields {
 		in.turnedAt, in.allowance = p.now, messagesPerTurn
 		p.readInbox()
 	}
