@@ -241,7 +241,7 @@ func billingShowCommand(dir *string) *cobra.Command {
 			t.row("call seconds", count(units[session.UsageCall]))
 			t.row("events", count(units[session.UsageEvent]))
 			t.row("SMS sent", count(units[session.UsageText]))
-			t.row("SMS from applications", count(units[session.UsageTextIn]))
+			t.row("SMS from apps", count(units[session.UsageTextIn]))
 			return t.print(cmd)
 		}),
 	}

@@ -118,7 +118,7 @@ func TestTextsWaitThroughAnElectionAndARestore(t *testing.T) {
 		}
 		return nil
 	})
-	old.says(0, "SMS sent               79", "billing", "show", old.imsi(0))
+	old.says(0, "SMS sent        79", "billing", "show", old.imsi(0))
 
 	sentFromConsole := false
 	t.Run("in the console", func(t *testing.T) {
