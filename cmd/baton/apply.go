@@ -96,7 +96,7 @@ func applyCommand() *cobra.Command {
 	reshapeFlags(cmd)
 	check := cmd.Flags().Bool("check", false, "only check the file, and print what would be done")
 	abandoned := cmd.Flags().StringSlice("abandon", nil, "retire these planes, or shards of planes, without draining them; the usage that they hold is lost")
-	removed := cmd.Flags().StringSlice("remove", nil, "stop these retired ground shards for good, once billing has their records; their histories go with them")
+	removed := cmd.Flags().StringSlice("remove", nil, "stop these retired ground shards or cores for good, once billing has their records; their histories go with them")
 	atOnce := cmd.Flags().Bool("at-once", false, "publish the file in one step, with no majority and whatever it costs calls: for a stopped federation or a stalled shard")
 	cmd.MarkFlagsMutuallyExclusive("at-once", "check")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

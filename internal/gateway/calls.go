@@ -190,8 +190,8 @@ func (g *Gateway) reportCalls(now mono.Time) mono.Time {
 	report.Life = uint32(g.phones.current.Life())
 	t, message := g.links.Topology, peer.GatewayMessage(report)
 	for _, core := range t.Grounds {
-		for replica := range t.Replicas(core.Shard(0)) {
-			g.mesh.Send(now, core.Shard(0).Node(replica), mesh.Bulk, message)
+		for replica := range t.Replicas(t.FirstShard(core)) {
+			g.mesh.Send(now, t.FirstShard(core).Node(replica), mesh.Bulk, message)
 		}
 	}
 	return next
@@ -213,7 +213,7 @@ func (g *Gateway) reportRevision(now mono.Time) mono.Time {
 	g.calls.revisionAt = now.Add(time.Second)
 	message := peer.GatewayMessage(&peer.GoesBy{Revision: t.Revision, Lacks: g.calls.lacks, Release: level.This()})
 	for _, shard := range t.GroundShards {
-		if shard.Index() > 0 && t.AtLevel(level.V4) {
+		if shard != t.FirstShard(shard.Core()) && t.AtLevel(level.V4) {
 			continue
 		}
 		for replica := range t.Replicas(shard) {

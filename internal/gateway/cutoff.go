@@ -37,7 +37,7 @@ func (g *Gateway) CutOffFrom(now mono.Time) (lost []session.CoreID, next mono.Ti
 	}
 	c.lost, next = c.lost[:0], mono.Never
 	doubt := false
-	for _, core := range g.links.Topology.Grounds {
+	for _, core := range g.links.Topology.RunningGrounds {
 		at := min(c.lostAt[core], now.Add(cutOffAfter))
 		least, most := g.overdue(now, core)
 		if least < answersWithin {

@@ -31,10 +31,11 @@ func (g *Gateway) sheds(f *frame.Frame) bool {
 	return shed && g.links.Level != 0
 }
 
-// vouches reports whether a node may send this one a phone's frame: its anchor, or a gateway node that passes on an Ask.
+// vouches reports whether a node may send this one a phone's frame: an anchor of its address, or a gateway node that passes on an Ask.
 func (g *Gateway) vouches(from session.NodeID, f *frame.Frame) bool {
 	t := g.links.Topology
-	return t.AnchorOf(f.Packet.Source) == from.Shard() || t.Serves(from, f.Packet.Destination) && f.Packet.Ask() != nil
+	return t.AnchorOf(f.Packet.Source) == from.Shard() || t.SecondAnchorOf(f.Packet.Source) == from.Shard() ||
+		t.Serves(from, f.Packet.Destination) && f.Packet.Ask() != nil
 }
 
 func (g *Gateway) takeArrivals(now mono.Time) {

@@ -20,7 +20,7 @@ func (b *Beam) shardToAsk(p *phone, core session.CoreID, id session.ID) session.
 // shardToName returns the shard that a phone asks to be moved to, or zero if its source would assume that one.
 func (b *Beam) shardToName(p *phone, core session.CoreID) session.ShardChoice {
 	shard := b.cfg.Topology.ServingShard(core, p.id)
-	if shard == b.cfg.Topology.LastingShard(core, p.id) {
+	if shard == 0 || shard == b.cfg.Topology.LastingShard(core, p.id) && b.cfg.Topology.HasLastingShard(core) {
 		return 0
 	}
 	return shard.Choice()
@@ -35,7 +35,7 @@ func (b *Beam) askForOtherShard(p *phone) {
 }
 
 // turnToOtherShard takes a searching phone from a shard that has been retired, and reports whether it has. Its file may not
-// say so, and it gets no later one until it is served. So after a long visit it tries the core's first shard, which is never retired.
+// say so, and it gets no later one until it is served. So after a long visit it tries the core's first shard, which is seldom retired.
 func (b *Beam) turnToOtherShard(p *phone) bool {
 	core, here := p.node.Core(), p.node.Shard()
 	next := b.shardToAsk(p, core, p.id)
@@ -43,7 +43,7 @@ func (b *Beam) turnToOtherShard(p *phone) bool {
 	case !b.cfg.Topology.TakesSessions(here):
 	case p.renewals < answerableAttempts || p.relayed != nil || !b.cfg.Topology.AtLevel(level.V4):
 		return false
-	case here == next:
+	case here == next && b.cfg.Topology.HasLastingShard(core):
 		next = core.Shard(0)
 	}
 	if next == here {

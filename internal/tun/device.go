@@ -281,14 +281,13 @@ func (d *Device) Route(prefixes []netip.Prefix, t *federation.Topology) error {
 	return nil
 }
 
-// Pools returns the addresses that phones can have, but for those of some ground cores.
+// Pools returns the addresses that phones can have, but for those that some ground cores anchor.
 func Pools(t *federation.Topology, but ...session.CoreID) *netipx.IPSetBuilder {
 	var set netipx.IPSetBuilder
-	for _, id := range t.Grounds {
-		if slices.Contains(but, id) {
-			continue
+	for _, r := range t.Ranges() {
+		if r.Size > 0 && !slices.Contains(but, r.Anchor().Core()) {
+			set.AddRange(r.Block().IPRange())
 		}
-		set.AddSet(Built(t.Core(id).Addresses()))
 	}
 	return &set
 }

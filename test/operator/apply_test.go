@@ -178,7 +178,7 @@ func TestApplyRefusesAndChangesNothing(t *testing.T) {
 	for refusal, change := range map[string]func(*federation.File){
 		"the pool of ground-1 cannot change": func(f *federation.File) { f.Cores[0].Pool.Size-- },
 		"gateway cannot be removed":          func(f *federation.File) { f.Cores = f.Cores[:2] },
-		"only a plane can be retired":        func(f *federation.File) { f.Cores[0].Retire = true },
+		"that is not to be retired":          func(f *federation.File) { f.Cores[0].Retire = true },
 		"--abandon plane-1":                  func(f *federation.File) { f.Cores[1].Retire = true },
 		"must be drained first":              func(f *federation.File) { f.Cores[1].Kind, f.Cores[1].Shards = federation.Retired, nil },
 		"cannot spare ground-1.0.0":          func(f *federation.File) { f.Cores[0].Shards[0].Nodes[0] = onPort(freePorts(t)) },

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -67,4 +68,27 @@ func TestAPhoneGetsAnAddressOfANewPoolAtANewAnchor(t *testing.T) {
 	}, func() string {
 		return fmt.Sprintf("it sent %d and received %d, and is billed %v", sent, received, billed)
 	})
+}
+
+func TestACallOutlivesTheMoveOfItsAnchorToANewCore(t *testing.T) {
+	n := newNetwork(t).connect()
+	call := n.handset.start("ping", "-Q", "0xb8", "-i", fmt.Sprint(frameEvery.Seconds()), farEnd)
+	call.says("bytes from", 1)
+
+	anchor := federation.Shard{Nodes: slices.Concat(shardOnPort(30002).Nodes, shardOnPort(30003).Nodes, shardOnPort(30004).Nodes)}
+	n.applyEdit(func(f *federation.File) {
+		f.Cores[0].AddressesAt = []string{"ground-2"}
+		f.Cores[1].Shards[0].Retire = true
+		f.Cores[1].Shards = append(f.Cores[1].Shards, shardOnPort(30001))
+		f.Cores = append(f.Cores, federation.Core{
+			ID: session.CoreID(len(f.Cores) + 1), Name: "ground-2", Kind: federation.Ground,
+			Pool: federation.Pool{First: netip.MustParseAddr("10.200.0.1"), Size: 254}, Shards: []federation.Shard{anchor},
+		})
+	})
+	n.operate("down", "ground-1") // no node that the call began on is left
+	n.internet.run("ping", "-c", "3", "-i", "0.2", "-w", "20", n.address)
+
+	if longest, _ := longestLoss(t, call.interrupt()); longest >= dropsAfter {
+		t.Errorf("the call was silent for %v", longest)
+	}
 }

@@ -52,7 +52,9 @@ func (s *State) Prefetch(entries []wire.Coder) {
 func (s *State) Feed(entry peer.FeedEntry) {
 	switch e := entry.(type) {
 	case *peer.Open:
-		s.set(Route{ID: e.ID, Address: e.Address, Barred: e.Barred, TicketKey: e.TicketKey})
+		if s.routes.Get(e.ID).ID == 0 { // an anchor that joins may be told twice, and its fence must not fall
+			s.set(Route{ID: e.ID, Address: e.Address, Barred: e.Barred, TicketKey: e.TicketKey})
+		}
 	case *peer.Route:
 		s.move(e)
 	case *peer.Bar:

@@ -72,8 +72,9 @@ func (s *State) poolFor(sub *subscriber, at session.ShardID) *pool {
 	return cmp.Or(s.poolAmong(sub, at, false), s.poolAmong(sub, at, true))
 }
 
-func (sub *subscriber) mayAnchorAt(anchor session.ShardID) bool {
-	return sub.anchor == 0 || sub.anchor == anchor.Core()
+// mayAnchorAt has a subscriber that is bound to a core follow that core's addresses, wherever they move.
+func (s *State) mayAnchorAt(sub *subscriber, anchor session.ShardID) bool {
+	return sub.anchor == 0 || sub.anchor == anchor.Core() || s.abroad[federation.Anchorage{Core: sub.anchor, Anchor: anchor}]
 }
 
 // poolAmong chooses among the anchors that are silent, or those that are not. It starts at the
@@ -86,7 +87,7 @@ func (s *State) poolAmong(sub *subscriber, at session.ShardID, silent bool) *poo
 	}
 	for i := range shares {
 		share := &shares[(first+i)%len(shares)]
-		if p := share.withRoom(); p != nil && sub.mayAnchorAt(share.anchor) && s.silent[share.anchor] == silent {
+		if p := share.withRoom(); p != nil && s.mayAnchorAt(sub, share.anchor) && s.silent[share.anchor] == silent {
 			return p
 		}
 	}
@@ -107,13 +108,21 @@ func (s *State) WarnOfFullAnchors(st *admin.NodeStatus, t *federation.Topology) 
 	}
 }
 
-// retire frees an address once its anchor has applied everything fed to it so far. Serving cores may be awaited too.
+// retire frees an address once each of its anchors has applied everything fed to it so far. Serving cores may be awaited too.
 // No later session than lastUser has had it.
 func (s *State) retire(a session.Address, lastUser session.ID) {
 	if s.poolOf(a) == nil {
 		s.rehoming.loans.lastUsers[a] = lastUser
 	}
-	h := s.holder(s.anchorOf(a))
+	if second := s.secondAnchorOf(a); second != 0 {
+		s.reanchoring.closingTwice[a] = struct{}{}
+		s.awaitClose(second, a)
+	}
+	s.awaitClose(s.anchorOf(a), a)
+}
+
+func (s *State) awaitClose(anchor session.ShardID, a session.Address) {
+	h := s.holder(anchor)
 	h.closing = append(h.closing, closing{s.streams.To(feedKey(h.shard)).End(), a})
 	left := s.quota()
 	if s.AtLevel(level.V4) { // one command may retire many
@@ -149,7 +158,12 @@ func (s *State) freeAddresses(h *holder, left *quota.Left) {
 	s.stopAwaiting(h, s.stopped(h), left)
 	for left.Any() && len(h.closing) > 0 && h.closing[0].after <= s.dropped(h) {
 		left.Change()
-		s.freeUnlessAwaited(h.closing[0].address)
+		a := h.closing[0].address
+		if _, twice := s.reanchoring.closingTwice[a]; twice {
+			delete(s.reanchoring.closingTwice, a)
+		} else {
+			s.freeUnlessAwaited(a)
+		}
 		h.closing = h.closing[1:]
 	}
 }

@@ -97,7 +97,7 @@ func (s *State) cede() {
 
 // takeCeded adds a pool. If it comes after a later version, some of it may have to go on.
 func (s *State) takeCeded(m *cededPool) {
-	s.addresses.set(append(s.addresses.logged, &m.pool))
+	s.setPools(append(s.addresses.logged, &m.pool))
 	if m.version < s.layout.Version {
 		s.cede()
 		return

@@ -30,7 +30,7 @@ func (s *State) HasChores(m *Chore) bool {
 	case r.active() || r.owesBesides(m.Full), s.desk.renewals.next < s.desk.renewals.end, s.desk.bundles.overdue(s.desk.loggedUnixMs):
 		return true
 	}
-	return !m.Waits && (s.parkingIsOverdue() || s.books.holds.round.hasWork() || slices.ContainsFunc(s.holders, s.hasAddressesToFree))
+	return !m.Waits && (s.mayWalkRoutes(m.Full) || s.parkingIsOverdue() || s.books.holds.round.hasWork() || slices.ContainsFunc(s.holders, s.hasAddressesToFree))
 }
 
 // Chore applies the command. Each kind of work has a quota of its own, so that none holds up another.
@@ -41,6 +41,9 @@ func (s *State) Chore(m *Chore) {
 	s.feedOwed(m.Full)
 	if m.Waits {
 		return
+	}
+	if s.mayWalkRoutes(m.Full) {
+		s.walkRoutes()
 	}
 	s.endOverdueParkings()
 	s.tendHolds()

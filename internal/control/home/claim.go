@@ -165,7 +165,7 @@ func (s *State) begin(k *Claim, old *live, unixMs int64) {
 	sub.latest = l.id
 	s.sessions.Put(l.id, l)
 	s.parked++
-	s.feed(s.anchorOf(address), &peer.Open{ID: l.id, Address: address, TicketKey: l.ticketKey, Barred: sub.barred}, true)
+	s.feedAnchors(address, &peer.Open{ID: l.id, Address: address, TicketKey: l.ticketKey, Barred: sub.barred}, true)
 	s.register(assignment.Assigned, l, k.Shard.Core())
 	s.own(l, k, admin.ByAttach, unixMs)
 }
@@ -190,7 +190,7 @@ func (s *State) addressInHand(sub *subscriber, old *live, at session.ShardID) se
 		return sub.fixed
 	}
 	anchor := s.anchorOf(old.address)
-	if s.poolOf(old.address) == nil || s.isAwaited(old.address) || !sub.mayAnchorAt(anchor) || s.silent[anchor] && s.poolAmong(sub, at, false) != nil {
+	if s.poolOf(old.address) == nil || s.isAwaited(old.address) || !s.mayAnchorAt(sub, anchor) || s.silent[anchor] && s.poolAmong(sub, at, false) != nil {
 		return 0
 	}
 	return old.address

@@ -51,7 +51,7 @@ func (s *State) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
 		switch {
 		case t != nil && n.Kind == session.Receipt: // the receiver may be at any core
 			s.merge(t, n, billing.Source{UnixMs: by.UnixMs})
-		case t != nil && n.Kind == session.KeptReceipt && from == s.anchorOf(t.Address):
+		case t != nil && n.Kind == session.KeptReceipt && slices.Contains(s.anchorsOf(t.Address), from):
 			s.mergeGateway(t, n, t.Tenure.Epoch, by.UnixMs)
 		case warranted && n.Kind == session.Spent:
 			s.oldSpendCount(row, n, by)

@@ -99,7 +99,7 @@ func (b *Bookkeeper) HasLastOf(now mono.Time, t *federation.Topology, receipt se
 	if l == nil {
 		return true
 	}
-	handedIn, anchor := true, []session.ShardID{t.AnchorOf(l.address)}
+	handedIn, anchor := true, b.state.anchorsOf(l.address)
 	if gateway := frame.Incarnation(receipt.Receiver).Gateway(); slices.Contains(t.GatewaysInService(), gateway) {
 		earlier := since.Add(-session.GatewayCountTakes)
 		forwarded := b.forwardedSince(earlier, issuer, partiesOf(nil, gateway))

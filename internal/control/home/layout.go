@@ -69,7 +69,8 @@ func (as *addresses) set(pools []*pool) {
 // It reports false, and changes nothing, if the layout gives a block of this home's to nobody.
 func (s *State) SetLayout(l federation.HomeLayout) bool {
 	old, pools := s.layout, s.addresses.logged
-	keeps := len(l.Blocks) >= len(old.Blocks) && slices.Equal(l.Blocks[:len(old.Blocks)], old.Blocks)
+	sameBlock := func(a, b federation.Allotment) bool { return a.Block == b.Block }
+	keeps := len(l.Blocks) >= len(old.Blocks) && slices.EqualFunc(l.Blocks[:len(old.Blocks)], old.Blocks, sameBlock)
 	if len(l.Homes) == 0 || len(l.Issuers) == 0 && !keeps {
 		return false
 	}
@@ -90,10 +91,29 @@ func (s *State) SetLayout(l federation.HomeLayout) bool {
 		r.finished, r.giving = nil, giving{}
 	}
 	s.layout, r.prefix = l, max(r.prefix, l.Prefix)
-	s.addresses.set(pools)
+	s.setPools(pools)
 	s.cede()
 	s.briefNewHomes(old.Homes)
+	if l.Reanchoring != old.Reanchoring {
+		s.beginReanchoringStep()
+	}
 	return true
+}
+
+// setPools replaces the pools, and gives them the anchors of this home's layout. One that was ceded may come from another version.
+func (s *State) setPools(pools []*pool) {
+	for _, p := range pools {
+		if p.Range >= 0 && p.Range < len(s.layout.Anchorages) {
+			p.Anchor = s.layout.Anchorages[p.Range].Anchor
+		}
+	}
+	s.addresses.set(pools)
+	s.abroad = map[federation.Anchorage]bool{}
+	for _, a := range s.layout.Anchorages {
+		if a.Anchor.Core() != a.Core {
+			s.abroad[federation.Anchorage{Core: a.Core, Anchor: a.Anchor}] = true
+		}
+	}
 }
 
 // codeLayout writes or reads the layout, and the state of its blocks. Below level 4 the layout is the founding one.
@@ -105,7 +125,7 @@ func (s *State) codeLayout(c *wire.Codec) {
 			*p = cmp.Or(*p, &pool{})
 			(*p).Allotment.Code(c)
 		})
-		s.addresses.set(pools)
+		s.setPools(pools)
 	}
 	for _, p := range s.addresses.logged {
 		p.code(c)
@@ -134,16 +154,24 @@ func (s *State) foreignBlockOf(a session.Address) *federation.Allotment {
 
 // anchorOf returns the anchor of an address, or zero if this shard can have no session on it.
 func (s *State) anchorOf(a session.Address) session.ShardID {
-	if p := s.poolOf(a); p != nil {
-		return p.Anchor
-	}
-	if block := s.foreignBlockOf(a); block != nil {
+	if block := s.blockOf(a); block != nil {
 		return block.Anchor
 	}
-	for _, block := range s.layout.Blocks { // its pool is on its way here
-		if block.Contains(a) {
-			return block.Anchor
+	return 0
+}
+
+// blockOf returns the block of an address, whichever home's it is, or nil.
+func (s *State) blockOf(a session.Address) *federation.Allotment {
+	if p := s.poolOf(a); p != nil {
+		return &p.Allotment
+	}
+	if block := s.foreignBlockOf(a); block != nil {
+		return block
+	}
+	for i := range s.layout.Blocks { // its pool is on its way here
+		if block := &s.layout.Blocks[i]; block.Contains(a) {
+			return block
 		}
 	}
-	return 0
+	return nil
 }

@@ -180,7 +180,7 @@ func (s *State) setOwner(l *live, owner session.ShardID, e session.Epoch, how ad
 	}
 	copy(l.recent[:], l.recent[1:])
 	l.recent[len(l.recent)-1] = admin.Transfer{To: owner.Core(), How: how, Epoch: e, UnixMs: unixMs}
-	s.feed(s.anchorOf(l.address), &peer.Route{Ref: l.ref(), Owner: owner}, how != admin.ByHandover)
+	s.feedAnchors(l.address, &peer.Route{Ref: l.ref(), Owner: owner}, how != admin.ByHandover)
 }
 
 // park needs the owner to have stopped without releasing, or to have been dismissed. It uses up an epoch to raise the fence.
@@ -243,7 +243,7 @@ func (s *State) take(l *live, unixMs int64) bool {
 // end closes a parked session. Its address is retired, unless it is fixed or is keep.
 func (s *State) end(l *live, keep session.Address, how ending) {
 	s.withdraw(l, &l.spare)
-	s.feed(s.anchorOf(l.address), &peer.Close{ID: l.id}, false)
+	s.feedAnchors(l.address, &peer.Close{ID: l.id}, false)
 	s.register(assignment.Released, l, 0)
 	s.note(s.subscribers.at(l.row), event.Event{Kind: event.Ended, Detached: how == detached, Address: l.address})
 	s.endTab(l, how)

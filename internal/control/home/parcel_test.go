@@ -16,7 +16,7 @@ var ofAHome = []struct {
 	travels, stays string
 }{
 	{State{}, "subscribers deleted maybeDoubled plans topUps sessions parked parkings mailboxes",
-		"self founding layout key streams old level desk books assignments rehoming history serial minute elapsed addresses awaited ended " +
+		"self founding layout key streams old level desk books assignments rehoming reanchoring abroad history serial minute elapsed addresses awaited ended " +
 			"holders holderOf silent longestLease chosenAnchor settlements scratch prefetcher"},
 	{desk{}, "pasts pastOf refresh renewals bundles cursors",
 		"closed loaded restoredUnixMs planRevision cursorsKept forgotten claims losses loggedUnixMs holes notices " +

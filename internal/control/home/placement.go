@@ -70,7 +70,7 @@ func (l *Leader) chooseAnchor(sub *subscriber, at session.ShardID) session.Shard
 	s, shares := l.state, l.state.addresses.shares
 	load := func(i int) int { return shares[i].held() + l.anchorClock(shares[i].anchor).placing }
 	usable := func(i int) bool {
-		return sub.mayAnchorAt(shares[i].anchor) && !s.silent[shares[i].anchor] && load(i) < shares[i].size
+		return s.mayAnchorAt(sub, shares[i].anchor) && !s.silent[shares[i].anchor] && load(i) < shares[i].size
 	}
 	var sum, count int
 	for i := range shares {

@@ -300,7 +300,7 @@ func (s *State) setBarred(sub *subscriber, barred bool) admin.Outcome {
 	}
 	s.newProfile(sub)
 	if l := s.sessions.Get(sub.latest); l != nil && !flaw.On(flaw.Revocation) {
-		s.feed(s.anchorOf(l.address), &peer.Bar{ID: l.id, Barred: barred || l.doomed}, true)
+		s.feedAnchors(l.address, &peer.Bar{ID: l.id, Barred: barred || l.doomed}, true)
 	}
 	return admin.Updated
 }
@@ -327,7 +327,7 @@ func (s *State) doom(sub *subscriber, unixMs int64) {
 		return
 	}
 	if !sub.barred {
-		s.feed(s.anchorOf(l.address), &peer.Bar{ID: l.id, Barred: true}, true)
+		s.feedAnchors(l.address, &peer.Bar{ID: l.id, Barred: true}, true)
 	}
 	l.doomed, l.waiter = true, nil
 	s.withdraw(l, &l.spare)
@@ -338,7 +338,7 @@ func (s *State) doom(sub *subscriber, unixMs int64) {
 // fenceIfDoomed tells the anchor of a session that is parked for good, so that those who send to it hear that it has gone.
 func (s *State) fenceIfDoomed(l *live) {
 	if l.doomed && l.owner == 0 && !s.old {
-		s.feed(s.anchorOf(l.address), &peer.Route{Ref: session.Ref{ID: l.id, Epoch: session.EveryEpoch}}, false)
+		s.feedAnchors(l.address, &peer.Route{Ref: session.Ref{ID: l.id, Epoch: session.EveryEpoch}}, false)
 	}
 }
 

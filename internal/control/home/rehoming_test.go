@@ -44,7 +44,7 @@ func (p *pair) publish(f federation.File) {
 
 // step has both homes log the next version of the layout.
 func (p *pair) step() {
-	f, _ := p.topology.NextRehomingStep()
+	f, _ := p.topology.NextMoveStep()
 	p.publish(f)
 	p.require(p.SetLayout(p.topology.HomeLayout(self)) && p.taker.SetLayout(p.topology.HomeLayout(otherGround)), "a home refuses the layout")
 }

@@ -1,6 +1,9 @@
 package home
 
 import (
+	"maps"
+	"slices"
+
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -29,6 +32,7 @@ func (s *State) Code(c *wire.Codec) {
 	s.codeLayout(c)
 	if c.Since(4) {
 		s.rehoming.code(c)
+		s.reanchoring.code(c)
 	}
 	wire.List(c, &s.holders, s.codeHolder)
 	if c.Since(2) {
@@ -70,6 +74,11 @@ func (s *State) CodeSilent(c *wire.Codec) {
 	for _, share := range s.addresses.shares {
 		if s.silent[share.anchor] {
 			silent = append(silent, share.anchor)
+		}
+	}
+	for _, anchor := range slices.Sorted(maps.Keys(s.silent)) { // one may have lost its ranges, and get others
+		if s.silent[anchor] {
+			silent = withMember(silent, anchor)
 		}
 	}
 	wire.Ints(c, &silent)

@@ -130,6 +130,7 @@ type State struct {
 	books        books
 	assignments  assignments
 	rehoming     rehoming
+	reanchoring  reanchoring
 	history      event.Recorder // not replicated, and may be nil
 	mailboxes    Mailboxes
 
@@ -140,6 +141,7 @@ type State struct {
 	minute    uint64
 	elapsed   time.Duration // of that minute
 	addresses addresses
+	abroad    map[federation.Anchorage]bool // an index of the layout: the anchors that have ranges of another core's pools
 	awaited   map[session.Address]awaited
 	ended     succession
 	holders   []*holder
@@ -169,6 +171,7 @@ func New(self session.ShardID, t *federation.Topology, key [32]byte, streams *st
 	s.rehoming = rehoming{
 		arrivals: map[session.ID][]arrival{}, fragments: map[session.ShardID][]byte{}, loans: loans{lastUsers: map[session.Address]session.ID{}},
 	}
+	s.reanchoring.closingTwice = map[session.Address]struct{}{}
 	s.books.tabs.Withdrawn = func(row uint32) bool { return s.subscribers.at(Row(row)).gone }
 	s.numberPlans()
 	s.SetLayout(t.FoundingLayout(self))
@@ -216,7 +219,7 @@ func (s *State) Describe(st *admin.NodeStatus) {
 	st.MaybeDoubled = s.maybeDoubled
 	st.UnrecordedAccounts = s.books.tabs.Unrecorded()
 	st.Counters["counts_refused"] = s.books.refused
-	st.Rehoming = s.describeRehoming()
+	st.Rehoming, st.Reanchoring = s.describeRehoming(), s.describeReanchoring()
 	st.LongestLease = s.longestLease
 	if st.HomeInfo = s.Info(); st.Closed {
 		st.Warnings = append(st.Warnings, admin.Warning{Code: "not_restored", Text: "it takes no attach and no change until `baton restore` has finished"})

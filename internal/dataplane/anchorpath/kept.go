@@ -19,6 +19,8 @@ const (
 	silentAfter = 1500 * time.Millisecond
 	// keptFor allows for a gateway's word that comes late.
 	keptFor = 3 * frame.LoggedWithin
+	// A home stops asking an anchor that it has moved its sessions from. So until then that one keeps no Ack for longer than keptWhileParting.
+	keptWhileParting = time.Second
 	// handsPerTurn keeps a turn short when a large gateway dies.
 	handsPerTurn = 128
 )
@@ -28,6 +30,8 @@ type keptAcks struct {
 	save  func(session.Reading)
 	lives []*life
 	due   []session.Count // to be handed home
+	// parting says that some of this anchor's addresses have been switched to another.
+	parting bool
 }
 
 // life has its Acks in two generations. Those of the older all came before agedAt.
@@ -122,10 +126,18 @@ func (k *keptAcks) hand(l *life, a keptAck) {
 	}
 }
 
+// endOf returns when what is kept of a life is due to be handed home.
+func (k *keptAcks) endOf(l *life) mono.Time {
+	if k.parting {
+		return l.agedAt.Add(keptWhileParting)
+	}
+	return l.heardAt.Add(silentAfter)
+}
+
 // handAcks hands home the Acks of gateways that have fallen silent, and returns when to call it again.
 func (p *Path) handAcks() mono.Time {
 	k, now, next := &p.kept, p.links.Now, mono.Never
-	k.end(func(l *life) bool { return now.Sub(l.heardAt) >= silentAfter })
+	k.end(func(l *life) bool { return now >= k.endOf(l) })
 	batch := k.due[:min(len(k.due), handsPerTurn)]
 	for _, n := range batch {
 		k.save(session.Reading{Ref: session.Ref{ID: n.Session}, Counts: []session.Count{n}})
@@ -135,7 +147,7 @@ func (p *Path) handAcks() mono.Time {
 	}
 	k.due = nil
 	for _, l := range k.lives {
-		next = min(next, l.heardAt.Add(silentAfter))
+		next = min(next, k.endOf(l))
 	}
 	return next
 }

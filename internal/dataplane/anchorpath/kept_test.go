@@ -1,11 +1,14 @@
 package anchorpath
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"baton/internal/dataplane/pathtest"
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -58,5 +61,31 @@ func TestAnAckIsKeptUntilItIsLoggedAndHandedHomeIfItsGatewayFallsSilent(t *testi
 		if !slices.Equal(handed, c.want) {
 			t.Errorf("%s: it hands home %v, want %v", name, handed, c.want)
 		}
+	}
+}
+
+func TestAnAnchorThatHasBeenSwitchedFromHandsItsAcksHome(t *testing.T) {
+	r, gateway := newRig(), pathtest.Gateway.Node(0)
+	handed := 0
+	r.kept.save = func(session.Reading) { handed++ }
+	f := pathtest.File()
+	added := federationtest.AddCore(&f, federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 3}, 1)
+	f.Cores[added-1].Pool.First = netip.MustParseAddr("10.200.0.1")
+	f.Cores[0].AddressesAt = []string{f.Cores[added-1].Name}
+	for range federation.Switched {
+		f, _ = pathtest.Index(f).NextMoveStep()
+	}
+	r.links.Topology = pathtest.Index(f)
+	r.FollowLayout()
+
+	ack := &frame.Answer{Ack: frame.Ack{By: frame.GatewayIncarnation(gateway, 1), Taken: 20}}
+	for range 2 { // the gateway is never silent for long enough
+		note := frame.PackNote(nil, pathtest.FarEnd, r.route.Address, frame.PhoneIncarnation(r.route.ID, r.route.Epoch), ack)
+		r.Inbound(gateway, &frame.Frame{Origin: frame.Origin{ID: 1}, Packet: note})
+		r.links.Now = r.links.Now.Add(federation.AnchorsSettle / 2)
+		r.Flush()
+	}
+	if handed == 0 {
+		t.Error("it still has the Ack when the home stops asking it")
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/stats"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -48,8 +49,20 @@ func New(links *leg.Links, counts *stats.Counts, save func(session.Reading)) *Pa
 	return p
 }
 
-// FollowLayout takes up the pools that the links' topology has added to this anchor.
-func (p *Path) FollowLayout() { p.routes.grow(p.links.Topology.PoolsOf(p.links.Self.Shard())) }
+// FollowLayout takes up the ranges that the links' topology has given this anchor, alone or beside another.
+// The routes of one that it loses stay until their homes close them.
+func (p *Path) FollowLayout() {
+	t, self := p.links.Topology, p.links.Self.Shard()
+	p.kept.parting = false
+	for _, r := range t.Ranges() {
+		if r.Anchor() == self || r.Second.ID() == self {
+			p.routes.add(r.Block())
+		}
+		if r.Second.ID() == self && t.Reanchoring() != federation.Joining {
+			p.kept.parting = true
+		}
+	}
+}
 
 // Prefetch brings an address's route into the cache.
 func (p *Path) Prefetch(a session.Address) { memory.PrefetchAll(p.routes.place(a)) }

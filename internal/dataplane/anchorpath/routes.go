@@ -25,7 +25,7 @@ type route struct {
 // routes is an anchor's table, laid out by address: a packet finds its route
 // with one cache miss, and the garbage collector has nothing to trace.
 type routes struct {
-	pools []poolRoutes // in the layout's order, which only grows
+	pools []poolRoutes // all that it has had
 	// early has the logged routes whose pool this node's file has yet to list. The log may be ahead of the file.
 	early map[session.Address]session.Route
 }
@@ -35,14 +35,12 @@ type poolRoutes struct {
 	pages []*[pageRoutes]route // made on first use
 }
 
-// grow adds the pools that are new, with their early routes.
-func (t *routes) grow(pools []federation.Block) {
-	if len(pools) <= len(t.pools) {
+// add adds a pool, if it is new, with its early routes.
+func (t *routes) add(pool federation.Block) {
+	if pool.Size == 0 || t.anchors(pool.First) {
 		return
 	}
-	for _, pool := range pools[len(t.pools):] {
-		t.pools = append(t.pools, poolRoutes{pool, make([]*[pageRoutes]route, pool.Size/pageRoutes+1)})
-	}
+	t.pools = append(t.pools, poolRoutes{pool, make([]*[pageRoutes]route, pool.Size/pageRoutes+1)})
 	early := t.early
 	t.early = nil
 	for _, r := range early { // the order does not matter

@@ -65,6 +65,7 @@ func New(cfg Config) *Path {
 	}
 	p.links.Counts = &p.counts
 	p.links.Keep(cfg.Self.Shard(), 1)
+	p.keepMovingAnchors(1)
 	p.Serving = servingpath.New(&p.links, &p.counts, p.writer, cfg.Control)
 	p.Anchor = anchorpath.New(&p.links, &p.counts, cfg.Control.Save)
 	p.Anchor.OnUnreachable(func(id session.ID) { cfg.Control.Relay(&peer.Relay{Node: cfg.Self, Message: &radio.Page{Session: id}}) })
@@ -87,10 +88,20 @@ func (p *Path) Turn() (t triage.Turn) {
 // SetTopology takes a federation that has grown.
 func (p *Path) SetTopology(t *federation.Topology) {
 	grown := t.LayoutVersion() > p.links.Topology.LayoutVersion()
+	p.keepMovingAnchors(-1)
 	p.links.Topology = t
+	p.keepMovingAnchors(1)
 	if grown {
 		p.Anchor.FollowLayout()
 		p.Serving.FollowLayout()
+	}
+}
+
+// keepMovingAnchors counts this node as a user of both anchors of each range that moves, so that the switch needs no handshake.
+func (p *Path) keepMovingAnchors(users int) {
+	for _, m := range p.links.Topology.PendingAnchorMoves() {
+		p.links.Keep(m.From, users)
+		p.links.Keep(m.To, users)
 	}
 }
 

@@ -205,7 +205,7 @@ func (p *Path) refuse(b *bearer, every time.Duration) {
 }
 
 func (p *Path) tellAnchor(b *bearer, a frame.Admission) {
-	p.links.SendToAll(b.anchor, &frame.Frame{Kind: frame.Place, Address: b.Address, Admission: a})
+	p.tellAnchors(b, &frame.Frame{Kind: frame.Place, Address: b.Address, Admission: a})
 }
 
 // tellNodes tells the siblings too.

@@ -198,6 +198,9 @@ func (p *Path) open(h *session.Held) {
 		p.byAddress.Put(b.Address, b)
 	}
 	p.keepLinks(b, 1)
+	if old == nil {
+		p.joinLap(b)
+	}
 	if old == nil && b.IsSpare() && p.leased(b) { // a phone is asking for it
 		p.expectCall(b)
 	}
@@ -280,14 +283,4 @@ func (p *Path) log(b *bearer) {
 		return
 	}
 	p.control.Activated(b.Ref(), b.Ticket, b.Radio, b.spent())
-}
-
-// FollowLayout finds the anchors of the sessions that the log brought before this node's file had their pools.
-func (p *Path) FollowLayout() {
-	for b := range p.bearers.Values() {
-		if b.anchor == 0 {
-			b.anchor = p.links.Topology.AnchorOf(b.Address)
-			p.links.Keep(b.anchor, 1)
-		}
-	}
 }

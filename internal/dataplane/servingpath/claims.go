@@ -31,6 +31,7 @@ func (p *Path) claim(b *bearer, target session.ShardID) {
 			p.links.Send(b.anchor.Node(replica), &f)
 		}
 	}
+	p.links.SendToAll(p.secondAnchor(b), &f)
 }
 
 // hasVoice reports whether the session is known to have received voice.

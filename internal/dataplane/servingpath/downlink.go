@@ -89,10 +89,11 @@ func (p *Path) fence(b *bearer, from session.ShardID, f *frame.Frame) {
 	case !p.leased(b) && !p.wasOvertaken(b, from, f):
 		p.counts.Add(stats.NoLease)
 	default:
-		if from == b.anchor && (f.Origin.Ack.By != 0 || f.Packet.Note()) {
+		anchored := p.isAnchor(from, b)
+		if anchored && (f.Origin.Ack.By != 0 || f.Packet.Note()) {
 			p.keepAck(b, f)
 		}
-		if from == b.anchor && f.Packet.Class == frame.Voice && b.Phase == session.Serving {
+		if anchored && f.Packet.Class == frame.Voice && b.Phase == session.Serving {
 			p.voiceFromAnchor(b, f.Copied)
 		}
 		p.downlink(b, f)
@@ -102,13 +103,8 @@ func (p *Path) fence(b *bearer, from session.ShardID, f *frame.Frame) {
 // maySend reports whether a shard may send the phone a packet: its anchor, the source that passes
 // on what reaches it late, a sibling that does likewise, or a shard that serves the other end of an on-board call.
 func (p *Path) maySend(from session.ShardID, b *bearer, f *frame.Frame) bool {
-	switch from {
-	case b.anchor:
+	if p.isAnchor(from, b) || from == b.Source && (b.Phase == session.Staged || p.within(passOnFor, b.wokeAt)) {
 		return true
-	case b.Source:
-		if b.Phase == session.Staged || p.within(passOnFor, b.wokeAt) {
-			return true
-		}
 	}
 	if from == p.links.Self.Shard() {
 		return f.Origin.Phone() || f.Hops > 0

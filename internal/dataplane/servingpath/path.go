@@ -4,6 +4,7 @@
 //	downlink.go  follows a batch of frames from the mesh to the phones
 //	signals.go   what phones ask of their core, and what they are told
 //	claims.go    it tells the anchor and its siblings how a phone is served
+//	reanchor.go  its address moves to another anchor
 //	onboard.go   a packet is switched to another phone here
 //	notes.go     the ends of a flow talk to each other, free but rationed
 //	gateways.go  it tells phones of the gateway nodes that it has heard of
@@ -82,6 +83,7 @@ type Path struct {
 	justFenced                         []justFenced // oldest first
 
 	uses useRecords
+	lap  claimLap
 
 	// These are the keys of the batch in hand.
 	byID          table.Batch[session.ID, *bearer]
@@ -136,7 +138,7 @@ func (p *Path) lease(home session.ShardID) *mono.Time {
 // Flush runs the timers, and returns when to call it again.
 func (p *Path) Flush() mono.Time {
 	next := min(p.notices.run(p, p.notify), p.readings.run(p, p.readingDue), p.partners.run(p, p.tellPartner))
-	next = min(next, p.drops.run(p, func(t timer) { p.forget(t.b) }), p.repeatRecords())
+	next = min(next, p.drops.run(p, func(t timer) { p.forget(t.b) }), p.repeatRecords(), p.claimAtNewAnchors())
 	return next
 }
 

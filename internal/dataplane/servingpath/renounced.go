@@ -41,7 +41,7 @@ func (p *Path) noteFenced(b *bearer) {
 
 // wasOvertaken reports whether a packet for a bearer with no lease is such data.
 func (p *Path) wasOvertaken(b *bearer, from session.ShardID, f *frame.Frame) bool {
-	isData := from == b.anchor && f.Packet.Class == frame.Data && !f.Packet.Note()
+	isData := p.isAnchor(from, b) && f.Packet.Class == frame.Data && !f.Packet.Note()
 	return isData && p.Forwarding() && slices.ContainsFunc(p.justFenced, func(j justFenced) bool { return j.Ref == b.Ref() && p.now() < j.until })
 }
 
@@ -67,8 +67,8 @@ func (p *Path) Fence(from session.ShardID, f *frame.Frame) {
 	if b == nil || b.Phase > session.Serving || f.Origin.Epoch <= b.Epoch {
 		return
 	}
-	if from == b.anchor || session.Same(session.Tag(f.Ticket), b.Key.Farewell()) {
-		if from == b.anchor && p.leased(b) {
+	if p.isAnchor(from, b) || session.Same(session.Tag(f.Ticket), b.Key.Farewell()) {
+		if p.isAnchor(from, b) && p.leased(b) {
 			p.noteFenced(b)
 		}
 		b.lease = &noLease

@@ -90,5 +90,5 @@ func (p *Path) expectCall(b *bearer) {
 	}
 	f := p.claimOf(b)
 	f.Origin.Epoch, f.Ticket, f.Target = grant.Epoch, session.Ticket(grant.Digest), p.links.Self.Shard()
-	p.links.SendToAll(b.anchor, &f)
+	p.tellAnchors(b, &f)
 }

@@ -32,7 +32,7 @@ type hearing struct {
 	alone    bool
 }
 
-func (h *hearing) none() bool { return len(h.lost) == len(h.topology.Grounds) }
+func (h *hearing) none() bool { return len(h.lost) == len(h.topology.RunningGrounds) }
 
 func (h *hearing) routes() []netip.Prefix {
 	if h.alone {

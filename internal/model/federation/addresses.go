@@ -24,7 +24,8 @@ func (b Block) part(from, to, whole uint64) Block {
 	return Block{b.First + session.Address(lo), uint32(hi - lo)}
 }
 
-func (b Block) ipRange() netipx.IPRange {
+// IPRange returns the addresses of a block that is not empty.
+func (b Block) IPRange() netipx.IPRange {
 	return netipx.IPRangeFrom(b.First.Addr(), (b.First + session.Address(b.Size-1)).Addr())
 }
 
@@ -45,6 +46,9 @@ func (t *Topology) index(c *Core) {
 	}
 	t.Grounds = append(t.Grounds, c.ID)
 	t.GroundShards = append(t.GroundShards, c.ShardIDs()...)
+	if t.FirstShard(c.ID) != 0 {
+		t.RunningGrounds = append(t.RunningGrounds, c.ID)
+	}
 }
 
 func (t *Topology) indexGateway(id session.NodeID, routes []netip.Prefix) {
@@ -65,6 +69,7 @@ func (t *Topology) GatewaysInService() []session.NodeID { return t.gateways }
 type stretch struct {
 	first    session.Address
 	anchor   session.ShardID
+	second   session.ShardID
 	gateways []session.NodeID
 	route    Peer
 }
@@ -83,7 +88,7 @@ func (t *Topology) divide() {
 		s := stretch{first: first}
 		pool := slices.IndexFunc(t.layout.Ranges, func(r Range) bool { return r.Block().Contains(first) })
 		if pool >= 0 {
-			s.anchor = t.layout.Ranges[pool].Anchor()
+			s.anchor, s.second = t.layout.Ranges[pool].Anchor(), t.layout.Ranges[pool].Second.ID()
 		}
 		longest := slices.IndexFunc(t.routes, func(r route) bool { return r.prefix.Contains(first.Addr()) })
 		if longest >= 0 {

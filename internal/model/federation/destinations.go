@@ -71,7 +71,7 @@ func (f *File) validateDestination(prefix netip.Prefix, e session.Exemption) err
 	routed := false
 	for _, c := range f.Cores {
 		routed = routed || slices.ContainsFunc(c.Routes, func(r netip.Prefix) bool { return r.Bits() <= prefix.Bits() && r.Overlaps(prefix) })
-		if c.Kind == Ground && slices.ContainsFunc(c.Pools(), func(p Pool) bool { return p.Block().ipRange().Overlaps(netipx.RangeOfPrefix(prefix)) }) {
+		if c.Kind == Ground && slices.ContainsFunc(c.Pools(), func(p Pool) bool { return p.Block().IPRange().Overlaps(netipx.RangeOfPrefix(prefix)) }) {
 			return fmt.Errorf("the destination %v is in a pool of %s; it must be on the data network", prefix, c.Name)
 		}
 	}

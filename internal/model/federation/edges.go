@@ -254,6 +254,8 @@ func (f *File) validateEdge(c *Core, listedBy map[uint32]string) error {
 		return yamlfile.At(fmt.Errorf("%.70q is no plane or ground core", e.Core), "edge", "core")
 	case f.Cores[behind].Retire:
 		return yamlfile.At(fmt.Errorf("%s is to be retired: first hand this edge's UEs over, and add `retire: true` to its node", e.Core), "edge", "core")
+	case f.Cores[behind].Shards[0].Retire:
+		return yamlfile.At(fmt.Errorf("an edge needs the first shard of %s, so that cannot be retired", e.Core), "edge", "core")
 	case len(e.GNBs) > MaxGNBs:
 		return yamlfile.At(fmt.Errorf("it has %d gNBs; an edge has %d at most", len(e.GNBs), MaxGNBs), "edge", "gnbs")
 	case !isMachine(e.N2.Addr()) || e.N2.Port() == 0:

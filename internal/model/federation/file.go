@@ -97,10 +97,12 @@ type Core struct {
 	MorePools []Pool         `yaml:"more_pools,omitempty"`              // ground: further such addresses
 	Weight    int            `yaml:"weight,omitempty" number:"nonzero"` // ground: its share, as a home, of every pool (default 1)
 	Routes    []netip.Prefix `yaml:"routes,omitempty"`                  // gateway: the destinations behind it
-	Retire    bool           `yaml:"retire,omitempty"`                  // plane: asks `baton apply` to retire it
+	Retire    bool           `yaml:"retire,omitempty"`                  // plane or ground: asks `baton apply` to retire it
 	Edge      *EdgeConfig    `yaml:"edge,omitempty"`                    // edge: its core and its gNBs
 	// SubscribersAt names the ground cores and shards among which `baton apply` is to share this core's subscribers (default: where they are).
 	SubscribersAt []string `yaml:"subscribers_at,flow,omitempty"`
+	// AddressesAt does the same for the shards that are to anchor the addresses of this core's pools.
+	AddressesAt []string `yaml:"addresses_at,flow,omitempty"`
 	// OrbitalPlane is where a plane flies, from 1, in a sky with shells or real satellites (default: the first that is vacant).
 	OrbitalPlane int `yaml:"orbital_plane,omitempty"`
 	// Capacity bounds the calls that a plane or a ground core admits.

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"sort"
+	"time"
 
 	"go4.org/netipx"
 
@@ -63,7 +64,7 @@ func (l *Layout) announceShards(c *Core, old *Topology) error {
 	switch {
 	case was == nil && retiring >= 0:
 		return fmt.Errorf("%s is new, so none of its shards can be retired", c.Name)
-	case was == nil, !c.Kind.Serves(), !old.layout.lists(c.ID) && retiring < 0 && len(c.Shards) == len(was.Shards):
+	case was == nil, !c.Kind.Serves(), len(c.ShardIDs()) == 0, !old.layout.lists(c.ID) && retiring < 0 && len(c.Shards) == len(was.Shards):
 		return nil
 	}
 	before := old.serving[c.ID]
@@ -76,7 +77,9 @@ func (l *Layout) announceShards(c *Core, old *Topology) error {
 			s.Shards = append(s.Shards, i)
 		}
 	}
-	if retiring >= 0 {
+	if len(s.Shards) == 0 { // all are being replaced, so they serve until the others can
+		s.Shards = before.Shards
+	} else if retiring >= 0 {
 		s.Lasting = min(s.Lasting, retiring)
 	}
 	l.Serving = append(l.Serving, s)
@@ -89,8 +92,10 @@ func (l *Layout) newRanges(c *Core) (ranges []Range) {
 	has := make([]int, len(c.Shards))
 	for _, r := range l.Ranges {
 		if r.Core == c.ID && r.Size > 0 {
-			fresh.RemoveRange(r.Block().ipRange())
-			has[r.Shard] += int(r.Size)
+			fresh.RemoveRange(r.Block().IPRange())
+		}
+		if anchor := r.Anchor(); anchor.Core() == c.ID {
+			has[anchor.Index()] += int(r.Size)
 		}
 	}
 	for s, shard := range c.Shards {
@@ -102,7 +107,7 @@ func (l *Layout) newRanges(c *Core) (ranges []Range) {
 	for shard, wanted := range fillEvenly(has, total) {
 		for wanted > 0 {
 			size := min(uint32(wanted), blocks[0].Size)
-			ranges = append(ranges, Range{blocks[0].First.Addr(), size, c.ID, shard})
+			ranges = append(ranges, Range{First: blocks[0].First.Addr(), Size: size, Core: c.ID, Shard: shard})
 			wanted -= int(size)
 			blocks[0] = Block{blocks[0].First + session.Address(size), blocks[0].Size - size}
 			if blocks[0].Size == 0 {
@@ -150,12 +155,12 @@ func (f *File) Open() bool {
 	for i := range l.Serving {
 		s := &l.Serving[i]
 		c := f.Cores[s.Core-1]
-		serving := s.Shards
+		serving := slices.DeleteFunc(slices.Clone(s.Shards), func(shard int) bool { return c.Shards[shard].Retire })
 		s.Shards, s.Closed = nil, nil
 		for _, shard := range c.ShardIDs() {
 			if c.Shards[shard.Index()].Retire {
-				s.Closed = append(s.Closed, shard.Index())
-			} else if c.Kind == Plane || slices.Contains(serving, shard.Index()) { // a shard that is added to a ground core serves no phones
+				s.Closed, s.Lasting = append(s.Closed, shard.Index()), min(s.Lasting, shard.Index())
+			} else if c.Kind == Plane || len(serving) == 0 || slices.Contains(serving, shard.Index()) { // a shard that is added to a ground core serves phones only in place of all that did
 				s.Shards = append(s.Shards, shard.Index())
 			}
 		}
@@ -165,6 +170,14 @@ func (f *File) Open() bool {
 	}
 	f.setNextLayout(l)
 	return true
+}
+
+// PhonesLearn is how long a phone that is served may take to get a revision from its core.
+const PhonesLearn = 6 * time.Second
+
+// ReplacesShards reports whether the second step will close all the shards that serve at some core. Phones must then know the new ones first.
+func (t *Topology) ReplacesShards() bool {
+	return slices.ContainsFunc(t.layout.Serving, func(s Serving) bool { return t.Core(s.Core).Shards[s.Shards[0]].Retire })
 }
 
 // ClosedShards lists the shards that wait for the third step.
@@ -177,10 +190,17 @@ func (t *Topology) ClosedShards() (shards []session.ShardID) {
 	return shards
 }
 
-// RemoveClosed takes the third step, in a Clone. The shards must be closed, and hold no session and no usage.
+// RemoveClosed takes the third step, in a Clone. The shards must be closed, or be all of a ground core that is retired, and hold no session and no usage.
 func (f *File) RemoveClosed(shards []session.ShardID) {
 	l := *f.Layout
 	l.Serving = slices.Clone(l.Serving)
+	l.Realms = slices.Clone(l.Realms)
+	for i := range l.Realms {
+		r := &l.Realms[i]
+		if slices.ContainsFunc(shards, func(s session.ShardID) bool { return s.Core() == r.Core && s.Index() < r.Homes }) {
+			r.Replicas = r.foundingReplicas(&f.Cores[r.Core-1])
+		}
+	}
 	for i, s := range l.Serving {
 		staying := slices.DeleteFunc(slices.Clone(s.Closed), func(shard int) bool { return slices.Contains(shards, s.Core.Shard(shard)) })
 		l.Serving[i].Closed = append([]int(nil), staying...)
@@ -188,6 +208,7 @@ func (f *File) RemoveClosed(shards []session.ShardID) {
 	for _, shard := range shards {
 		f.BuryShard(shard)
 	}
+	l.Serving = append([]Serving(nil), slices.DeleteFunc(l.Serving, func(s Serving) bool { return len(f.Cores[s.Core-1].ShardIDs()) == 0 })...)
 	f.setNextLayout(l)
 }
 
@@ -221,7 +242,7 @@ func (f *File) Refound() {
 	if f.Layout == nil {
 		return
 	}
-	l := Layout{Realms: slices.Clone(f.Layout.Realms), Ranges: f.Layout.Ranges, Rehomings: f.Layout.Rehomings}
+	l := Layout{Realms: slices.Clone(f.Layout.Realms), Ranges: f.Layout.rangesAfterMoves(), Rehomings: f.Layout.Rehomings}
 	l.OpenRehomings, l.DoneRehomings, l.InheritedRehomings = len(l.Rehomings), len(l.Rehomings), len(l.Rehomings)
 	for _, s := range f.Layout.Serving {
 		if slices.ContainsFunc(f.Cores[s.Core-1].Shards, func(s Shard) bool { return s.Retire }) {
@@ -241,6 +262,11 @@ func (f *File) Refound() {
 			}
 		}
 	}
+	for i, anchor := range f.wantedAnchors(l.Ranges) {
+		if anchor != l.Ranges[i].Anchor() {
+			l.Ranges[i].MovedTo = refTo(anchor)
+		}
+	}
 	l.OpenRanges = len(l.Ranges)
 	f.setNextLayout(l)
 }
@@ -252,7 +278,7 @@ func (l *Layout) checkCovers(f *File) error {
 		sum := 0
 		for _, r := range l.Ranges {
 			if r.Core == c.ID && r.Size > 0 {
-				ranged.AddRange(r.Block().ipRange())
+				ranged.AddRange(r.Block().IPRange())
 				sum += int(r.Size)
 			}
 		}
@@ -267,8 +293,9 @@ func (l *Layout) checkCovers(f *File) error {
 // keepsLayout fails unless t's layout is that of old, or a later version of it.
 func (t *Topology) keepsLayout(old *Topology) error {
 	was, is := &old.layout, &t.layout
+	sameRange := func(a, b Range) bool { return a.Block() == b.Block() && a.Core == b.Core && a.Shard == b.Shard }
 	later := is.Version > was.Version && t.Revision > old.Revision
-	extends := is.OpenRanges >= was.OpenRanges && len(is.Ranges) >= len(was.Ranges) && slices.Equal(is.Ranges[:len(was.Ranges)], was.Ranges)
+	extends := is.OpenRanges >= was.OpenRanges && len(is.Ranges) >= len(was.Ranges) && slices.EqualFunc(is.Ranges[:len(was.Ranges)], was.Ranges, sameRange)
 	extends = extends && is.OpenRehomings >= was.OpenRehomings && is.DoneRehomings >= was.DoneRehomings &&
 		len(is.Rehomings) >= len(was.Rehomings) && slices.Equal(is.Rehomings[:len(was.Rehomings)], was.Rehomings)
 	var byHand error

@@ -126,16 +126,22 @@ func TestWhatGrowthRefuses(t *testing.T) {
 	retire := func(f *federation.File) { f.Cores[2].Shards[1].Retire = true }
 	old := applied(t, applied(t, topologyOf(t, sample()), growEveryWay), retire)
 	for refusal, edit := range map[string]func(*federation.File){
-		"the pool of ground-1 cannot change":          func(f *federation.File) { f.Cores[0].MorePools = nil },
-		"the pool of ground-2 cannot change":          func(f *federation.File) { f.Cores[1].Pool.Size-- },
-		"overlaps":                                    func(f *federation.File) { f.Cores[1].MorePools = f.Cores[0].MorePools },
-		"the weight of ground-1":                      func(f *federation.File) { f.Cores[0].Weight = 9 },
-		"shard of ground-1 cannot change":             func(f *federation.File) { f.Cores[0].Shards = f.Cores[0].Shards[:3] },
-		"ground-5 cannot be removed":                  func(f *federation.File) { f.Cores = f.Cores[:4] },
-		"a shard of plane-3 cannot be deleted":        func(f *federation.File) { f.Cores[2].Shards = f.Cores[2].Shards[:1] },
-		"has been retired for good":                   func(f *federation.File) { f.Cores[2].Shards[1] = sample().Cores[2].Shards[1] },
-		"not its first":                               func(f *federation.File) { f.Cores[2].Shards[0].Retire = true },
-		"only the shards of a plane or a ground core": func(f *federation.File) { f.Cores[0].Shards[0].Retire = true },
+		"the pool of ground-1 cannot change":   func(f *federation.File) { f.Cores[0].MorePools = nil },
+		"the pool of ground-2 cannot change":   func(f *federation.File) { f.Cores[1].Pool.Size-- },
+		"overlaps":                             func(f *federation.File) { f.Cores[1].MorePools = f.Cores[0].MorePools },
+		"the weight of ground-1":               func(f *federation.File) { f.Cores[0].Weight = 9 },
+		"shard of ground-1 cannot change":      func(f *federation.File) { f.Cores[0].Shards = f.Cores[0].Shards[:3] },
+		"ground-5 cannot be removed":           func(f *federation.File) { f.Cores = f.Cores[:4] },
+		"a shard of plane-3 cannot be deleted": func(f *federation.File) { f.Cores[2].Shards = f.Cores[2].Shards[:1] },
+		"has been retired for good":            func(f *federation.File) { f.Cores[2].Shards[1] = sample().Cores[2].Shards[1] },
+		"needs a shard that is not to be retired": func(f *federation.File) {
+			f.Cores[4].Shards[0].Retire, f.Cores[4].Shards[1].Retire = true, true
+		},
+		"only the shards of a plane or a ground core": func(f *federation.File) { f.Cores[3].Shards[0].Retire = true },
+		"append a shard of the new size":              func(f *federation.File) { f.Cores[0].Shards[0].Nodes = f.Cores[0].Shards[0].Nodes[:1] },
+		"is no ground core":                           func(f *federation.File) { f.Cores[0].AddressesAt = []string{"plane-3"} },
+		"only a ground core has addresses":            func(f *federation.File) { f.Cores[2].AddressesAt = []string{"ground-1"} },
+		"can hold no addresses":                       func(f *federation.File) { f.Cores[0].AddressesAt, f.Cores[1].Retire = []string{"ground-2"}, true },
 	} {
 		if _, err := announced(old, edit); err == nil || !strings.Contains(err.Error(), refusal) {
 			t.Errorf("got %v, want %q", err, refusal)

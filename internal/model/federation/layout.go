@@ -23,6 +23,8 @@ type Layout struct {
 	// Ranges only grows. Homes allocate from the first OpenRanges; the others are routed, and wait until everybody knows of them.
 	Ranges     []Range `yaml:"ranges"`
 	OpenRanges int     `yaml:"open_ranges"`
+	// Reanchoring is the step of the ranges that have a second anchor.
+	Reanchoring Reanchoring `yaml:"reanchoring,omitempty"`
 	// Serving lists the cores whose shards have changed. Every shard of any other core serves phones.
 	Serving []Serving `yaml:"serving,omitempty"`
 	// Rehomings only grows. The first DoneRehomings are over. Those up to OpenRehomings are under way, or else any others are announced.
@@ -38,18 +40,23 @@ type Realm struct {
 	Core  session.CoreID `yaml:"core"`
 	Homes int            `yaml:"homes"`           // how many shards it was founded with
 	Pools []Pool         `yaml:"pools,omitempty"` // that it was founded with
+	// Replicas is how many nodes each of those shards had. It is written before the first of them is removed.
+	Replicas []int `yaml:"replicas,flow,omitempty"`
 }
 
-// Range is a run of addresses that one shard anchors.
+// Range is a run of addresses of a core's pool. One shard anchors it: that core's Shard, unless it has moved.
 type Range struct {
 	First netip.Addr     `yaml:"first"`
 	Size  uint32         `yaml:"size"`
 	Core  session.CoreID `yaml:"core"`
 	Shard int            `yaml:"shard"`
+
+	MovedTo ShardRef `yaml:"moved_to,flow,omitempty"`
+	Second  ShardRef `yaml:"second,flow,omitempty"` // anchors it too, while it moves
 }
 
 // Anchor returns the shard that anchors the range.
-func (r Range) Anchor() session.ShardID { return r.Core.Shard(r.Shard) }
+func (r Range) Anchor() session.ShardID { return cmp.Or(r.MovedTo.ID(), r.Core.Shard(r.Shard)) }
 
 // Block returns the range's addresses.
 func (r Range) Block() Block { return Pool{r.First, r.Size}.Block() }
@@ -59,7 +66,7 @@ type Serving struct {
 	Core   session.CoreID `yaml:"core"`
 	Shards []int          `yaml:"shards,flow"`           // new sessions and grants go to these
 	Closed []int          `yaml:"closed,flow,omitempty"` // these are being retired, and refuse new sessions
-	// Lasting is how many of its first shards have served without a break since the core was added. Every phone's file has those.
+	// Lasting is how many of its first shards have served without a break since the core was added. Every phone's file has those. It may be zero.
 	Lasting int `yaml:"lasting"`
 }
 
@@ -71,7 +78,7 @@ func (f *File) LayoutInForce() Layout {
 	var realms []Realm
 	for _, c := range f.Cores {
 		if c.Kind == Ground {
-			realms = append(realms, Realm{c.ID, len(c.Shards), c.Pools()})
+			realms = append(realms, Realm{Core: c.ID, Homes: len(c.Shards), Pools: c.Pools()})
 		}
 	}
 	return foundedWith(realms)
@@ -91,7 +98,7 @@ func cutEqually(core session.CoreID, shards int, pools []Pool) (ranges []Range) 
 	for _, pool := range pools {
 		for s := range shards {
 			part := pool.Block().part(uint64(s), uint64(s+1), uint64(shards))
-			ranges = append(ranges, Range{part.First.Addr(), part.Size, core, s})
+			ranges = append(ranges, Range{First: part.First.Addr(), Size: part.Size, Core: core, Shard: s})
 		}
 	}
 	return ranges
@@ -102,8 +109,8 @@ func (l *Layout) serving(c *Core) Serving {
 	if i := slices.IndexFunc(l.Serving, func(s Serving) bool { return s.Core == c.ID }); i >= 0 {
 		return l.Serving[i]
 	}
-	all := Serving{Core: c.ID, Lasting: len(c.Shards)}
-	for s := range c.Shards {
+	all := Serving{Core: c.ID, Lasting: len(c.ShardIDs())} // none, if the core has been removed
+	for s := range all.Lasting {
 		all.Shards = append(all.Shards, s)
 	}
 	return all
@@ -116,15 +123,16 @@ var errNeedsLevel = fmt.Errorf("more pools, and changes of homes, of shards or o
 // validateLayout runs after each core has passed Core.validate. The layout may lack what an operator has just added to the cores.
 func (f *File) validateLayout() error {
 	usesLayout := func(c Core) bool {
-		return len(c.MorePools)+len(c.SubscribersAt) > 0 || slices.ContainsFunc(c.Shards, func(s Shard) bool { return s.Retire })
+		return len(c.MorePools)+len(c.SubscribersAt)+len(c.AddressesAt) > 0 || c.Retire && c.Kind == Ground ||
+			slices.ContainsFunc(c.Shards, func(s Shard) bool { return s.Retire })
 	}
 	if !f.AtLevel(level.V4) && (f.Layout != nil || slices.ContainsFunc(f.Cores, usesLayout)) {
 		return errNeedsLevel
 	}
 	if f.Layout == nil {
-		return f.validateWantedHomes()
+		return cmp.Or(f.validateWantedHomes(), f.validateWantedAnchors())
 	}
-	return cmp.Or(yamlfile.At(f.Layout.validate(&Topology{File: *f}), "layout"), f.validateWantedHomes())
+	return cmp.Or(yamlfile.At(f.Layout.validate(&Topology{File: *f}), "layout"), f.validateWantedHomes(), f.validateWantedAnchors())
 }
 
 func (l *Layout) validate(t *Topology) error {
@@ -134,22 +142,26 @@ func (l *Layout) validate(t *Topology) error {
 	has := func(core session.CoreID, shard int) bool {
 		return shard >= 0 && shard < MaxShards && t.Replicas(core.Shard(shard)) > 0
 	}
-	if l.Version == 0 || len(l.Realms) == 0 || l.OpenRanges < 0 || l.OpenRanges > len(l.Ranges) {
+	had := func(core session.CoreID, shard int) bool {
+		return t.Is(core, Ground) && shard >= 0 && shard < len(t.Core(core).Shards)
+	}
+	mayAnchor := func(s ShardRef) bool { return s == ShardRef{} || t.Is(s.Core, Ground) && has(s.Core, s.Shard) }
+	if l.Version == 0 || l.Reanchoring > Parting || len(l.Realms) == 0 || l.OpenRanges < 0 || l.OpenRanges > len(l.Ranges) {
 		return errLayoutEdited
 	}
 	for i, r := range l.Realms {
-		if !t.Is(r.Core, Ground) || !has(r.Core, r.Homes-1) || slices.ContainsFunc(r.Pools, func(p Pool) bool { return !p.valid() }) {
+		if !had(r.Core, r.Homes-1) || slices.ContainsFunc(r.Pools, func(p Pool) bool { return !p.valid() }) {
 			return missing("realms", i)
 		}
 	}
 	for i, r := range l.Ranges {
-		if !t.Is(r.Core, Ground) || !has(r.Core, r.Shard) || !r.First.Is4() {
+		if !had(r.Core, r.Shard) || !mayAnchor(cmp.Or(r.MovedTo, ShardRef{r.Core, r.Shard})) || !mayAnchor(r.Second) || !r.First.Is4() {
 			return missing("ranges", i)
 		}
 	}
 	for i, s := range l.Serving {
 		lacks := func(shard int) bool { return !has(s.Core, shard) }
-		if len(s.Shards) == 0 || slices.ContainsFunc(s.Shards, lacks) || lacks(s.Lasting-1) {
+		if len(s.Shards) == 0 || slices.ContainsFunc(s.Shards, lacks) || s.Lasting != 0 && lacks(s.Lasting-1) {
 			return missing("serving", i)
 		}
 	}

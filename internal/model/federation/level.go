@@ -39,7 +39,7 @@ func (t *Topology) keepsLevel(old *Topology) error {
 
 // ForOldPhones returns the file without the keys and kinds that came with level 4, since a phone of level 3 refuses those.
 // An edge stays as a retired core, so that the cores after it keep their ids. A sky that such a phone cannot work out is left out whole.
-// A core has only its lasting shards, which is where a source sends a phone that names none.
+// A core has only its lasting shards, which is where a source sends a phone that names none. With none, it is of no use to that phone.
 func (f *File) ForOldPhones() File {
 	old := f.Clone()
 	old.Level, old.Access, old.AuthorityKey = 0, Access{}, ""
@@ -50,7 +50,10 @@ func (f *File) ForOldPhones() File {
 	layout := f.LayoutInForce()
 	for i, c := range f.Cores {
 		old.Cores[i].Capacity, old.Cores[i].OrbitalPlane, old.Cores[i].SubscribersAt = Capacity{}, 0, nil
+		old.Cores[i].AddressesAt, old.Cores[i].Retire = nil, c.Retire && c.Kind == Plane
 		switch {
+		case c.Kind.Serves() && layout.serving(&c).Lasting == 0:
+			old.Cores[i].Shards, old.Cores[i].MorePools = nowhere(c.ID), nil
 		case c.Kind == Edge:
 			old.BuryCore(c.ID)
 		case c.Kind.Serves():
@@ -67,7 +70,11 @@ func (f *File) ForOldPhones() File {
 func (f *File) addPoolAsCore(pool Pool) {
 	id := session.CoreID(len(f.Cores) + 1)
 	f.Cores = append(f.Cores, Core{
-		ID: id, Name: fmt.Sprintf("more-pools-%d", id), Kind: Ground, Pool: pool,
-		Shards: []Shard{{Nodes: []Node{{Address: netip.AddrPortFrom(Nowhere, uint16(id))}}}},
+		ID: id, Name: fmt.Sprintf("more-pools-%d", id), Kind: Ground, Pool: pool, Shards: nowhere(id),
 	})
+}
+
+// nowhere returns the shards of a core that a phone of level 3 is never to hear.
+func nowhere(id session.CoreID) []Shard {
+	return []Shard{{Nodes: []Node{{Address: netip.AddrPortFrom(Nowhere, uint16(id))}}}}
 }

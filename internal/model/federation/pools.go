@@ -58,7 +58,7 @@ func (p Pool) valid() bool {
 
 // Overlaps reports whether two pools share an address.
 func (p Pool) Overlaps(other Pool) bool {
-	return p.valid() && other.valid() && p.Block().ipRange().Overlaps(other.Block().ipRange())
+	return p.valid() && other.valid() && p.Block().IPRange().Overlaps(other.Block().IPRange())
 }
 
 // Pools returns all of a core's pools: none, unless it is on the ground.
@@ -73,7 +73,7 @@ func (c *Core) Pools() []Pool {
 func (c *Core) Addresses() *netipx.IPSetBuilder {
 	var set netipx.IPSetBuilder
 	for _, pool := range c.Pools() {
-		set.AddRange(pool.Block().ipRange())
+		set.AddRange(pool.Block().IPRange())
 	}
 	return &set
 }

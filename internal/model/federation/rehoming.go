@@ -54,9 +54,8 @@ func (t *Topology) PendingRehomings() (round []Rehoming, open bool) {
 	return l.Rehomings[l.DoneRehomings:], l.OpenRehomings > l.DoneRehomings
 }
 
-// NextRehomingStep returns the file with the next version of a round, or false if every slot is where the file wants it.
-func (t *Topology) NextRehomingStep() (File, bool) {
-	f, l := t.Clone(), t.layout
+// stepRehoming takes the next step of a round in a copy of the layout, and reports false if every slot is where the file wants it.
+func (t *Topology) stepRehoming(l *Layout) bool {
 	switch round, open := t.PendingRehomings(); {
 	case open:
 		l.DoneRehomings = l.OpenRehomings
@@ -65,12 +64,11 @@ func (t *Topology) NextRehomingStep() (File, bool) {
 	default:
 		round = t.planRound()
 		if len(round) == 0 {
-			return f, false
+			return false
 		}
 		l.Rehomings = slices.Concat(l.Rehomings, round)
 	}
-	f.setNextLayout(l)
-	return f, true
+	return true
 }
 
 // planRound leaves for a later round whatever would have a shard both give and take, since a taker's ids must be above its givers'.
@@ -184,17 +182,23 @@ func (f *File) groundShardsNamed(names []string) (shards []session.ShardID, err 
 	return Slots(shards).holders(), nil
 }
 
+// checkGroundNames fails unless a list of cores and shards that are to hold something is empty, or names a ground shard that stays.
+func (f *File) checkGroundNames(names []string, what string) error {
+	t := &Topology{File: *f}
+	shards, err := f.groundShardsNamed(names)
+	if len(shards) > 0 && !slices.ContainsFunc(shards, func(s session.ShardID) bool { return !t.Leaving(s) }) {
+		return fmt.Errorf("%s is to be retired, so it can hold no %s", t.ShardName(shards[0]), what)
+	}
+	return err
+}
+
 // validateWantedHomes checks each core's subscribers_at.
 func (f *File) validateWantedHomes() error {
-	t := &Topology{File: *f}
 	for i, c := range f.Cores {
 		if len(c.SubscribersAt) == 0 {
 			continue
 		}
-		shards, err := f.groundShardsNamed(c.SubscribersAt)
-		if leaving := slices.IndexFunc(shards, t.Leaving); leaving >= 0 && !slices.ContainsFunc(shards, func(s session.ShardID) bool { return !t.Leaving(s) }) {
-			err = fmt.Errorf("%s is to be retired, so it can hold no subscribers", t.ShardName(shards[leaving]))
-		}
+		err := f.checkGroundNames(c.SubscribersAt, "subscribers")
 		if !slices.ContainsFunc(f.LayoutInForce().Realms, func(r Realm) bool { return r.Core == c.ID }) {
 			err = errors.New("only a ground core that the federation was made with has subscribers; name this one under its subscribers_at")
 		}

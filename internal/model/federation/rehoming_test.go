@@ -57,7 +57,7 @@ func TestAFourthHomeTakesAQuarterAndNobodyElseMoves(t *testing.T) {
 	fourth, f := before.GroundShards[4], before.Clone()
 	f.Cores[0].SubscribersAt = []string{f.Cores[0].Name, before.ShardName(fourth)}
 	after := nextRevision(t, before, f)
-	for next, more := after.NextRehomingStep(); more; next, more = after.NextRehomingStep() {
+	for next, more := after.NextMoveStep(); more; next, more = after.NextMoveStep() {
 		after = nextRevision(t, after, next)
 	}
 	moved := 0
@@ -86,7 +86,7 @@ func TestEveryStepKeepsOneAllocatorAndRisingPrefixes(t *testing.T) {
 			}
 		}
 		now = nextRevision(t, now, f)
-		for next, more := now.NextRehomingStep(); more; next, more = now.NextRehomingStep() {
+		for next, more := now.NextMoveStep(); more; next, more = now.NextMoveStep() {
 			now = nextRevision(t, now, next)
 			checkAllocators(t, now)
 			round, open := now.PendingRehomings()
@@ -145,7 +145,7 @@ func TestAPhoneTellsARehomingFromANewSubscription(t *testing.T) {
 	taker, f := before.GroundShards[4], before.Clone()
 	f.Cores[1].SubscribersAt = []string{before.ShardName(taker)}
 	after := nextRevision(t, before, f)
-	announced, _ := after.NextRehomingStep()
+	announced, _ := after.NextMoveStep()
 	after = nextRevision(t, after, announced)
 	imsi, fresh := nthIMSI(1), after.HomeLayout(taker).NextPrefix
 	moved, other := before.HomeShard(2, imsi), before.HomeShard(1, imsi)

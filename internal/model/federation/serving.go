@@ -25,13 +25,17 @@ func (t *Topology) ServingShard(core session.CoreID, id session.ID) session.Shar
 }
 
 // LastingShard is ServingShard among the shards that every file has. The two differ only at a plane that has been resized.
+// Once a core's first shard has closed there are none such, and any in service must do.
 func (t *Topology) LastingShard(core session.CoreID, id session.ID) session.ShardID {
 	s := t.servingAt(core)
 	if s.Lasting == 0 {
-		return 0
+		return t.ServingShard(core, id)
 	}
 	return core.Shard(id.Shard(s.Lasting))
 }
+
+// HasLastingShard reports whether a core still serves by a shard that every file has.
+func (t *Topology) HasLastingShard(core session.CoreID) bool { return t.servingAt(core).Lasting > 0 }
 
 // TargetShard returns where a phone goes that asks to move to a core: to the shard that it names, if that takes sessions, and else to one that it must know.
 func (t *Topology) TargetShard(core session.CoreID, named session.ShardChoice, id session.ID) session.ShardID {
@@ -60,6 +64,16 @@ func (t *Topology) Closed(shard session.ShardID) bool {
 func (t *Topology) Gone(shard session.ShardID) bool {
 	c := t.Core(shard.Core())
 	return c != nil && (c.Kind == Retired || shard.Index() < len(c.Shards) && len(c.Shards[shard.Index()].Nodes) == 0)
+}
+
+// FirstShard returns the first of a core's shards that has nodes, or zero.
+func (t *Topology) FirstShard(core session.CoreID) session.ShardID {
+	if c := t.Core(core); c != nil {
+		if first := slices.IndexFunc(c.Shards, func(s Shard) bool { return len(s.Nodes) > 0 }); first >= 0 {
+			return core.Shard(first)
+		}
+	}
+	return 0
 }
 
 // ShardIDs lists the core's shards that have nodes.

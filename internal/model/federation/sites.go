@@ -98,7 +98,7 @@ func indexSites(cores []Core) siteIndex {
 func (t *Topology) Site(n session.NodeID) SiteID { return t.sites.nodes[n] }
 
 // CoreSite returns a core's own site, which is that of its first node.
-func (t *Topology) CoreSite(c session.CoreID) SiteID { return t.Site(c.Shard(0).Node(0)) }
+func (t *Topology) CoreSite(c session.CoreID) SiteID { return t.Site(t.FirstShard(c).Node(0)) }
 
 // SiteNamed returns a site, or zero if no node is at a site with that name.
 func (t *Topology) SiteNamed(name string) SiteID { return t.sites.ids[name] }

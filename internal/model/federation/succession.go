@@ -36,7 +36,7 @@ func (f *File) founding() []setting {
 	for _, realm := range f.LayoutInForce().Realms {
 		c := f.Cores[realm.Core-1]
 		grounds = append(grounds, fmt.Sprintf("%d: %s", c.ID, c.Name))
-		ofGrounds = append(ofGrounds, c.title(), c.replicas(c.Shards[:realm.Homes]))
+		ofGrounds = append(ofGrounds, c.title(), c.replicas(realm.foundingReplicas(&c)))
 		for _, pool := range realm.Pools {
 			ofGrounds = append(ofGrounds, setting{"the pool of " + c.Name, pool.describe()})
 		}
@@ -53,11 +53,22 @@ func (c *Core) title() setting {
 
 func (c *Core) weighting() setting { return setting{"the weight of " + c.Name, fmt.Sprint(c.weight())} }
 
-func (c *Core) replicas(shards []Shard) setting {
+func (r *Realm) foundingReplicas(c *Core) []int {
+	if len(r.Replicas) > 0 {
+		return r.Replicas
+	}
+	return countReplicas(c.Shards[:r.Homes])
+}
+
+func countReplicas(shards []Shard) []int {
 	replicas := make([]int, len(shards))
 	for i, shard := range shards {
 		replicas[i] = len(shard.Nodes)
 	}
+	return replicas
+}
+
+func (c *Core) replicas(replicas []int) setting {
 	return setting{"the number of nodes in each shard of " + c.Name, fmt.Sprint(replicas)}
 }
 
@@ -111,7 +122,7 @@ func (t *Topology) keepsCores(old *Topology, applied bool) error {
 		if err := is.keeps(&was, applied); err != nil {
 			return err
 		}
-		if t.Replicas(was.ID.Shard(0)) < old.Replicas(was.ID.Shard(0)) {
+		if !was.Kind.Serves() && t.Replicas(was.ID.Shard(0)) < old.Replicas(was.ID.Shard(0)) {
 			return fmt.Errorf("a node of %s cannot be deleted, since those after it would change names: keep it, and add `retire: true` to it", was.Name)
 		}
 	}
@@ -123,6 +134,9 @@ func (c *Core) keeps(was *Core, applied bool) error {
 	if err != nil || !c.Kind.Serves() { // a gateway's nodes store nothing, and need no majority
 		return err
 	}
+	if len(was.ShardIDs()) == 0 && (len(c.ShardIDs()) > 0 || !slices.Equal(was.Pools(), c.Pools())) {
+		return fmt.Errorf("%s has been removed for good: leave its entry as it is, and append a new core instead", c.Name)
+	}
 	shards := c.Shards
 	if applied { // it may have added shards, and removed the nodes of those that it has drained
 		shards = slices.Clone(shards[:min(len(shards), len(was.Shards))])
@@ -132,7 +146,7 @@ func (c *Core) keeps(was *Core, applied bool) error {
 			}
 		}
 	}
-	before, after := was.replicas(was.Shards), c.replicas(shards)
+	before, after := was.replicas(countReplicas(was.Shards)), c.replicas(countReplicas(shards))
 	switch {
 	case c.Kind == Plane && len(shards) < len(was.Shards):
 		return fmt.Errorf("a shard of %s cannot be deleted, since its place is its name: keep it, add `retire: true` to it, and run `baton apply`", c.Name)
@@ -143,6 +157,9 @@ func (c *Core) keeps(was *Core, applied bool) error {
 		if len(was.Shards[s].Nodes) == 0 && len(c.Shards[s].Nodes) > 0 {
 			return fmt.Errorf("%s.%d has been retired for good: append a new shard instead", c.Name, s)
 		}
+		if applied && len(was.Shards[s].Nodes) != len(shards[s].Nodes) {
+			return fmt.Errorf("%s cannot change from %s to %s: append a shard of the new size, and add `retire: true` to %s.%d", before.name, before.value, after.value, c.Name, s)
+		}
 	}
 	return cmp.Or(compare([]setting{before}, []setting{after}), c.keepsPools(was, applied))
 }
@@ -150,7 +167,7 @@ func (c *Core) keeps(was *Core, applied bool) error {
 func (c *Core) keepsPools(was *Core, applied bool) error {
 	kept, _ := c.Addresses().IPSet() // the pools have been checked
 	for _, pool := range was.Pools() {
-		if !kept.ContainsRange(pool.Block().ipRange()) {
+		if !kept.ContainsRange(pool.Block().IPRange()) {
 			return fmt.Errorf("the pool of %s cannot change from %s, except by growing, since phones may have those; add others under more_pools", c.Name, pool.describe())
 		}
 	}
@@ -188,7 +205,7 @@ func (t *Topology) KeepingPlanesOf(old *Topology) *Topology {
 	kept := *t
 	kept.File, kept.serving = t.Clone(), slices.Clone(t.serving)
 	for _, c := range old.Cores {
-		if t.Is(c.ID, Retired) {
+		if t.FirstShard(c.ID) == 0 {
 			kept.Cores[c.ID-1], kept.serving[c.ID] = c, old.serving[c.ID]
 			continue
 		}

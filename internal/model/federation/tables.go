@@ -18,6 +18,9 @@ type HomeLayout struct {
 	Blocks    []Allotment // its own
 	Foreign   []Allotment // the other homes', by address; listed only once there is a rehoming
 
+	Anchorages  []Anchorage // by range
+	Reanchoring Reanchoring
+
 	// NextPrefix is that of its sessions' ids from the opening of any pending round on, and Prefix that in this version.
 	Prefix, NextPrefix session.ShardID
 	Finished           int               // rehomings, in the rounds so far
@@ -35,6 +38,8 @@ func (h *HomeLayout) Code(c *wire.Codec) {
 	h.Issuers.Code(c)
 	wire.List(c, &h.Blocks, (*Allotment).Code)
 	wire.List(c, &h.Foreign, (*Allotment).Code)
+	wire.List(c, &h.Anchorages, (*Anchorage).Code)
+	wire.Int(c, &h.Reanchoring)
 	wire.Int(c, &h.Prefix)
 	wire.Int(c, &h.NextPrefix)
 	wire.Int(c, &h.Finished)
@@ -52,7 +57,7 @@ func (h *HomeLayout) Pending() bool {
 func (t *Topology) HomeLayout(shard session.ShardID) HomeLayout {
 	l := &t.layout
 	h := t.homeLayout(shard, l)
-	h.Homes, h.Grounds = t.Homes, t.Grounds
+	h.Homes, h.Grounds, h.Reanchoring = t.Homes, t.Grounds, l.Reanchoring
 	h.Finished, h.Open = l.DoneRehomings, l.OpenRehomings > l.DoneRehomings
 	for _, r := range l.Rehomings[l.DoneRehomings:] {
 		if r.From.ID() == shard {
@@ -78,6 +83,9 @@ func (t *Topology) homeLayout(shard session.ShardID, l *Layout) HomeLayout {
 	h := HomeLayout{
 		Version: l.Version, Directory: l.directory(), Issuers: l.issuers(),
 		Prefix: l.prefixOf(shard, l.OpenRehomings), NextPrefix: l.prefixOf(shard, len(l.Rehomings)),
+	}
+	for _, r := range l.Ranges {
+		h.Anchorages = append(h.Anchorages, Anchorage{r.Core, r.Anchor(), r.Second.ID()})
 	}
 	for _, a := range t.allotments(l) {
 		switch {

@@ -16,11 +16,12 @@ import (
 // Topology is a checked federation file, indexed for look-up. It is immutable.
 type Topology struct {
 	File
-	HomeKey      [32]byte          // HomePublicKey, decoded
-	Grounds      []session.CoreID  // in file order
-	GroundShards []session.ShardID // in file order. Each may anchor addresses.
-	Realms       []session.CoreID  // the Grounds that a subscriber's home can be
-	Homes        []session.ShardID // the GroundShards that hold subscribers and ledgers
+	HomeKey        [32]byte          // HomePublicKey, decoded
+	Grounds        []session.CoreID  // in file order
+	RunningGrounds []session.CoreID  // those that have nodes. One that has been removed is only a name for its pools and its realm.
+	GroundShards   []session.ShardID // in file order. Each may anchor addresses.
+	Realms         []session.CoreID  // the Grounds that a subscriber's home can be
+	Homes          []session.ShardID // the GroundShards that hold subscribers and ledgers
 
 	fingerprint [sha256.Size]byte
 

@@ -75,8 +75,8 @@ func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) erro
 	switch {
 	case !namePattern.MatchString(c.Name):
 		return yamlfile.At(errors.New("a name is lower-case letters, digits and hyphens"), "name")
-	case c.Retire && c.Kind != Plane:
-		return yamlfile.At(errors.New("only a plane can be retired"), "retire")
+	case c.Retire && !c.Kind.Serves():
+		return yamlfile.At(errors.New("only a plane or a ground core can be retired"), "retire")
 	case c.Kind == Retired && len(c.Shards)+len(c.Routes) > 0:
 		return yamlfile.At(errors.New("to retire a plane, leave its kind and add `retire: true`"), "kind")
 	case c.Kind == Retired:
@@ -93,8 +93,8 @@ func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) erro
 		return yamlfile.At(errors.New("only a ground core has pools"), "more_pools")
 	}
 	for s, shard := range c.Shards {
-		if shard.Retire && (!c.Kind.Serves() || s == 0) {
-			return yamlfile.At(errors.New("only the shards of a plane or a ground core can be retired, and not its first"), "shards", s, "retire")
+		if shard.Retire && !c.Kind.Serves() {
+			return yamlfile.At(errors.New("only the shards of a plane or a ground core can be retired"), "shards", s, "retire")
 		}
 		if len(shard.Nodes) == 0 && !shard.Retire || len(shard.Nodes) > MaxReplicas {
 			err := fmt.Errorf("a shard has %d nodes; it must have 1 to %d", len(shard.Nodes), MaxReplicas)
@@ -111,6 +111,9 @@ func (c *Core) validate(addresses map[writtenAddress]bool, grounds []*Core) erro
 				return yamlfile.At(err, "shards", s, "nodes", r)
 			}
 		}
+	}
+	if removed := c.Kind == Ground && c.Retire && len(c.ShardIDs()) == 0; !removed && !slices.ContainsFunc(c.Shards, func(s Shard) bool { return !s.Retire }) {
+		return yamlfile.At(errors.New("it needs a shard that is not to be retired: append one, or retire the core instead"), "shards")
 	}
 	for i, r := range c.Routes {
 		if !r.Addr().Is4() {

@@ -16,7 +16,7 @@ type chart struct {
 }
 
 func (c *chart) setTopology(t *federation.Topology) {
-	c.topology, c.planes, c.grounds = t, nil, t.Grounds
+	c.topology, c.planes, c.grounds = t, nil, t.RunningGrounds
 	for i := range t.Cores {
 		if t.Cores[i].Kind == federation.Plane {
 			c.planes = append(c.planes, t.Cores[i].ID)
@@ -165,7 +165,7 @@ func (c *chart) relayIn(core session.CoreID, peer session.NodeID, turn int) sess
 	lead, other := c.ends(peer)
 	shard := core.Shard((lead.Shard().Index() + int(other.Core())) % len(c.topology.Core(core).Shards))
 	if c.topology.Gone(shard) {
-		shard = core.Shard(0)
+		shard = c.topology.FirstShard(core)
 	}
 	replicas, first := c.topology.Replicas(shard), lead.Replica()
 	for step := range replicas {

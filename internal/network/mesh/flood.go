@@ -110,7 +110,7 @@ func (f *flood) relayFor(core session.CoreID, origin session.NodeID, turn int) s
 	spread := int(origin.Core()) + origin.Shard().Index() + turn
 	shard := spread % len(shards)
 	if f.topology.Gone(core.Shard(shard)) {
-		shard = 0
+		shard = f.topology.FirstShard(core).Index()
 	}
 	return core.Shard(shard).Node((spread/len(shards) + origin.Replica()) % len(shards[shard].Nodes))
 }

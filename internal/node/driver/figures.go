@@ -26,6 +26,7 @@ func (l *PacketLoop) publish() {
 		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.MarkDropped, Text: text})
 	}
 	l.forecast(st)
+	l.describeNewAnchors(&st.Reanchoring)
 	l.figures.Store(st)
 	l.logLoad()
 }
@@ -51,6 +52,7 @@ func (l *PacketLoop) describe(st *admin.NodeStatus) {
 	st.Links, st.ReplicasUp = append(st.Links, figures.Links...), append(st.ReplicasUp, figures.ReplicasUp...)
 	st.Warnings, st.Doubtful = append(st.Warnings, figures.Warnings...), figures.Doubtful
 	st.Admission = figures.Admission
+	st.Reanchoring.Unreached, st.Reanchoring.UnheardGateways = figures.Reanchoring.Unreached, figures.Reanchoring.UnheardGateways
 	for name, n := range figures.Counters {
 		st.Counters[name] += n
 	}

@@ -188,7 +188,7 @@ func (s scrape) gateways(nodes []admin.GatewayNode) {
 // their outages: Prometheus takes the first value of a series for no rise.
 func (s scrape) calls(self session.NodeID, reports []admin.GatewayCalls) {
 	counted := map[session.NodeID]peer.Voice{}
-	if s.topology.Is(self.Core(), federation.Ground) && self.Shard().Index() == 0 {
+	if s.topology.Is(self.Core(), federation.Ground) && self.Shard() == s.topology.FirstShard(self.Core()) {
 		for _, gateway := range s.topology.GatewaysInService() {
 			counted[gateway] = peer.Voice{}
 		}

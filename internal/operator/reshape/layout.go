@@ -50,7 +50,7 @@ func (r *Reshaper) checkLayout(p *Plan) error {
 }
 
 // describeLayout lists what is new, and what a run that was killed has left to do.
-func (p *Plan) describeLayout(abandoned []string) {
+func (p *Plan) describeLayout(abandoned, removed []string) {
 	t, l := p.wish, p.wish.LayoutInForce()
 	line := func(format string, args ...any) { p.Lines = append(p.Lines, fmt.Sprintf(format, args...)) }
 	for _, shard := range shardsOf(t) {
@@ -59,18 +59,26 @@ func (p *Plan) describeLayout(abandoned []string) {
 		switch {
 		case slices.Contains(abandoned, name):
 			line("Retire %s as it is: its calls drop, and the usage that it holds is lost.", name)
+		case slices.Contains(removed, removalName(t, shard)) && c.Kind == federation.Ground:
+			line("Remove %s, once it serves nobody and billing has its records. Its histories go with it.", name)
+		case p.from.Closed(shard) && c.Kind == federation.Ground && t.Leaving(shard):
 		case c.Shards[shard.Index()].Retire && c.Kind == federation.Ground:
-			line("Retire %s: move its sessions and its subscribers to other shards.", name)
+			line("Retire %s: move its sessions, its subscribers and its addresses to other shards.", name)
 		case c.Shards[shard.Index()].Retire:
 			line("Retire %s: hand its sessions to the plane's other shards, wait for its usage, and remove it.", name)
 		case c.Kind == federation.Plane && !t.TakesSessions(shard):
 			line("Give %s its share of the sessions that come to %s from now on.", name, c.Name)
 		case added && slices.ContainsFunc(rehomings(t), func(r federation.Rehoming) bool { return r.To.ID() == shard }):
 			line("Add the shard %s, as a home.", name)
-		case added && len(t.PoolsOf(shard)) == 0:
-			line("Add the shard %s. It anchors nothing until %s gets more addresses, since none moves.", name, c.Name)
+		case added && len(t.PoolsOf(shard)) == 0 && !slices.ContainsFunc(anchorMoves(t), func(m federation.AnchorMove) bool { return m.To == shard }):
+			line("Add the shard %s. It anchors nothing until %s gets more addresses, or a core names it under addresses_at.", name, c.Name)
 		case added:
 			line("Add the shard %s, as an anchor.", name)
+		}
+	}
+	for _, c := range t.Cores {
+		if c.Kind.Serves() && c.Shards[0].Retire && p.from.HasLastingShard(c.ID) {
+			line("Phones of the earlier release cannot use %s afterwards, nor can any phone whose file lacks the shards that stay.", c.Name)
 		}
 	}
 	for _, r := range l.Ranges[l.OpenRanges:] {
@@ -79,8 +87,10 @@ func (p *Plan) describeLayout(abandoned []string) {
 }
 
 // shardsOf lists the shards of ground cores and planes.
-func shardsOf(t *federation.Topology) (shards []session.ShardID) {
-	for _, c := range t.Cores {
+func shardsOf(t *federation.Topology) []session.ShardID { return shardsIn(t.Cores) }
+
+func shardsIn(cores []federation.Core) (shards []session.ShardID) {
+	for _, c := range cores {
 		if c.Kind.Serves() {
 			shards = append(shards, c.ShardIDs()...)
 		}
@@ -88,20 +98,22 @@ func shardsOf(t *federation.Topology) (shards []session.ShardID) {
 	return shards
 }
 
-// finishLayout opens what the file in force has announced, and removes the shards that this closes.
-func (r *Reshaper) finishLayout(ctx context.Context) error {
+// openLayout opens what the file in force has announced.
+func (r *Reshaper) openLayout(ctx context.Context) error {
 	if opened := r.topology().Clone(); opened.Open() {
 		if err := r.open(ctx, opened); err != nil {
 			return err
 		}
 	}
-	t := r.topology()
-	if t.LayoutVersion() == 0 {
+	if r.topology().LayoutVersion() == 0 {
 		return nil
 	}
-	if err := r.awaitHomes(ctx); err != nil {
-		return err
-	}
+	return r.awaitHomes(ctx)
+}
+
+// awaitClosed waits until the closed shards serve nobody.
+func (r *Reshaper) awaitClosed(ctx context.Context) error {
+	t := r.topology()
 	if len(t.ClosedShards()) == 0 {
 		return nil
 	}
@@ -109,21 +121,24 @@ func (r *Reshaper) finishLayout(ctx context.Context) error {
 	if err := r.awaitLayout(ctx, closed); err != nil {
 		return err
 	}
-	if err := awaitEmpty(ctx, r.Client, closed, r.Machine.Patience, lastReadings, r.Say); err != nil {
-		return err
-	}
-	flying := slices.DeleteFunc(t.ClosedShards(), func(s session.ShardID) bool { return t.Is(s.Core(), federation.Ground) })
-	if len(flying) == 0 {
+	return awaitEmpty(ctx, r.Client, closed, r.Machine.Patience, r.quietFor(closed), r.Say)
+}
+
+// removeClosed removes those of them that fly.
+func (r *Reshaper) removeClosed(ctx context.Context) error {
+	t := r.topology()
+	going := flying(t, t.ClosedShards())
+	if len(going) == 0 {
 		return nil
 	}
 	without := t.Clone()
-	without.RemoveClosed(flying)
+	without.RemoveClosed(going)
 	return r.remove(ctx, without)
 }
 
 // abandons reports whether a shard is to be retired without a drain, alone or with its plane.
 func (r *Reshaper) abandons(shard session.ShardID) bool {
-	t := r.Machine.Topology
+	t := r.topology()
 	return slices.Contains(r.Abandoned, t.Core(shard.Core()).Name) || slices.Contains(r.Abandoned, t.ShardName(shard))
 }
 
@@ -133,18 +148,24 @@ func unused(t *federation.Topology, shard session.ShardID) bool {
 		return !t.TakesSessions(shard) && !c.Shards[shard.Index()].Retire
 	}
 	l := t.LayoutInForce()
-	return !t.IsHome(shard) && !slices.ContainsFunc(l.Ranges[:l.OpenRanges], func(r federation.Range) bool { return r.Anchor() == shard })
+	return !t.IsHome(shard) && !slices.ContainsFunc(l.Ranges[:l.OpenRanges], func(r federation.Range) bool { return r.Anchor() == shard || r.Second.ID() == shard })
 }
 
 // open publishes the second step, once nobody who carries packets can lack the first.
 func (r *Reshaper) open(ctx context.Context, opened federation.File) error {
+	knownAt := time.Now().Add(federation.PhonesLearn)
 	if err := r.awaitLayout(ctx, slices.DeleteFunc(shardsOf(r.topology()), r.abandons)); err != nil {
 		return err
 	}
 	if err := r.awaitGateways(ctx); err != nil {
 		return err
 	}
-	if err := r.briefNewShards(ctx); err != nil {
+	if r.topology().ReplacesShards() {
+		if err := r.awaitTime(ctx, knownAt, "the phones are learning of the new shards"); err != nil {
+			return err
+		}
+	}
+	if err := r.briefNewShards(ctx, opened.Layout.Serving); err != nil {
 		return err
 	}
 	r.Say("Every shard and gateway has version %d of the layout, so it can be used.", r.topology().LayoutVersion())
@@ -203,13 +224,14 @@ func (r *Reshaper) awaitGateways(ctx context.Context) error {
 }
 
 // briefNewShards gives the shards that a core has gained what its others were told before: their coverage plan, and whether to drain.
-func (r *Reshaper) briefNewShards(ctx context.Context) error {
+func (r *Reshaper) briefNewShards(ctx context.Context, opened []federation.Serving) error {
 	t := r.topology()
 	return await(ctx, r.Machine.Patience, r.Say, func() error {
 		status, err := r.Client.Status(ctx)
-		for _, resized := range t.LayoutInForce().Serving {
-			if err == nil && r.gainsShard(t, t.Core(resized.Core)) {
-				err = r.brief(ctx, resized.Core, status.Leaders()[resized.Core.Shard(0)])
+		for _, resized := range opened {
+			gains := slices.ContainsFunc(resized.Shards, func(s int) bool { return !t.TakesSessions(resized.Core.Shard(s)) })
+			if err == nil && gains && !slices.Contains(r.Abandoned, t.Core(resized.Core).Name) {
+				err = r.brief(ctx, resized.Core, status.Leaders()[t.FirstShard(resized.Core)])
 			}
 		}
 		return err

@@ -48,9 +48,10 @@ func (r *Reshaper) Plan(ctx context.Context, wished *federation.Topology) (*Plan
 		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}
 	if p.describe(); !r.LeaveRetiring {
-		p.describeLayout(r.Abandoned)
+		p.describeLayout(r.Abandoned, r.Removed)
 		p.describeRetiring(r.Abandoned)
 		p.describeRehoming()
+		p.describeReanchoring()
 	}
 	return p, nil
 }
@@ -71,7 +72,7 @@ func carryOver(from, wish *federation.Topology) (*federation.Topology, error) {
 			continue
 		}
 		for s, shard := range c.Shards {
-			if shard.Retire && from.Gone(c.ID.Shard(s)) {
+			if (shard.Retire || c.Retire) && from.Gone(c.ID.Shard(s)) {
 				f.BuryShard(c.ID.Shard(s))
 			}
 		}
@@ -87,7 +88,7 @@ func carryOver(from, wish *federation.Topology) (*federation.Topology, error) {
 func afterRetiring(t *federation.Topology) federation.File {
 	f := t.Clone()
 	for _, c := range t.Cores {
-		if c.Retire {
+		if c.Retire && c.Kind == federation.Plane {
 			f.BuryCore(c.ID)
 		}
 	}
@@ -144,6 +145,9 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 	if err := r.checkCover(p); err != nil {
 		return err
 	}
+	if err := r.checkRemovals(p); err != nil {
+		return err
+	}
 	for _, name := range r.Abandoned {
 		if !slices.Contains(retiredIn(&last), name) {
 			return fmt.Errorf("%.70q is to be abandoned, but is no plane with `retire: true`, nor such a shard", name)
@@ -155,7 +159,7 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 			return fmt.Errorf("%s survives the loss of any site now, and would not survive that of %s", p.wish.ShardName(shard), p.wish.SiteName(site))
 		}
 	}
-	if err := r.checkRemovals(p); err != nil {
+	if err := r.checkReanchoring(p); err != nil {
 		return err
 	}
 	if err := r.checkRehoming(ctx, p); err != nil {
@@ -280,6 +284,9 @@ func (p *Plan) describe() {
 func (p *Plan) describeRetiring(abandoned []string) {
 	for _, c := range p.wish.Cores {
 		switch {
+		case c.Retire && len(c.ShardIDs()) == 0:
+		case c.Retire && c.Kind == federation.Ground:
+			p.Lines = append(p.Lines, fmt.Sprintf("Retire %s: hand its sessions over, and move its subscribers and its addresses to other cores.", c.Name))
 		case c.Retire && slices.Contains(abandoned, c.Name):
 			p.Lines = append(p.Lines, fmt.Sprintf("Retire %s as it is: its calls drop, and the usage that it holds is lost.", c.Name))
 		case c.Retire:

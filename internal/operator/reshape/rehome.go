@@ -42,12 +42,8 @@ func (r *Reshaper) checkRehoming(ctx context.Context, p *Plan) error {
 		return errors.New("subscribers cannot change homes without a majority, since two operators could then give one slot to two shards")
 	}
 	for _, move := range wanted {
-		from, to := move.From.ID(), move.To.ID()
-		if site := t.CriticalSite(to); site != 0 && t.CriticalSite(from) == 0 {
-			return fmt.Errorf("the subscribers at %s survive the loss of any site, and at %s would not survive that of %s", t.ShardName(from), t.ShardName(to), t.SiteName(site))
-		}
-		if t.Replicas(to) < min(t.Replicas(from), 3) {
-			return fmt.Errorf("%s has fewer than three nodes, so the subscribers at %s would be less safe there", t.ShardName(to), t.ShardName(from))
+		if err := checkAsSafe(t, "subscribers", move.From.ID(), move.To.ID()); err != nil {
+			return err
 		}
 	}
 	status, err := r.Client.Status(ctx)
@@ -64,14 +60,25 @@ func (r *Reshaper) checkRehoming(ctx context.Context, p *Plan) error {
 	return err
 }
 
-// rehome takes every step that is left.
-func (r *Reshaper) rehome(ctx context.Context) error {
+// checkAsSafe refuses to move something to a shard that survives less than the one that has it.
+func checkAsSafe(t *federation.Topology, what string, from, to session.ShardID) error {
+	if site := t.CriticalSite(to); site != 0 && t.CriticalSite(from) == 0 {
+		return fmt.Errorf("the %s at %s survive the loss of any site, and at %s would not survive that of %s", what, t.ShardName(from), t.ShardName(to), t.SiteName(site))
+	}
+	if t.Replicas(to) < min(t.Replicas(from), 3) {
+		return fmt.Errorf("%s has fewer than three nodes, so the %s at %s would be less safe there", t.ShardName(to), what, t.ShardName(from))
+	}
+	return nil
+}
+
+// move takes every step that is left, for subscribers and for ranges.
+func (r *Reshaper) move(ctx context.Context) error {
 	for {
-		next, more := r.topology().NextRehomingStep()
+		next, more := r.topology().NextMoveStep()
 		if !more {
 			return nil
 		}
-		if err := r.awaitRehomingStep(ctx); err != nil {
+		if err := r.awaitMoveStep(ctx); err != nil {
 			return err
 		}
 		if err := r.Publish(ctx, next); err != nil {
@@ -81,6 +88,17 @@ func (r *Reshaper) rehome(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// awaitMoveStep waits for both kinds of move. The last thing before a switch of anchors is the check that they are reached.
+func (r *Reshaper) awaitMoveStep(ctx context.Context) error {
+	if err := r.awaitReanchoringStep(ctx); err != nil {
+		return err
+	}
+	if err := r.awaitRehomingStep(ctx); err != nil || r.topology().Reanchoring() != federation.Joining {
+		return err
+	}
+	return r.awaitReached(ctx)
 }
 
 // awaitRehomingStep waits until the next step may be taken.

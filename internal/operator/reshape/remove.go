@@ -18,33 +18,48 @@ func leavingGrounds(t *federation.Topology) []session.ShardID {
 	return slices.DeleteFunc(slices.Clone(t.GroundShards), func(s session.ShardID) bool { return !t.Leaving(s) })
 }
 
+// removalName returns the name by which a retired ground shard is removed: its core's, if that is retired whole.
+func removalName(t *federation.Topology, shard session.ShardID) string {
+	if c := t.Core(shard.Core()); c.Retire {
+		return c.Name
+	}
+	return t.ShardName(shard)
+}
+
+const keepersDuties = "keeps the plans and the applications, and gives out the revisions"
+
 func (r *Reshaper) checkRemovals(p *Plan) error {
 	t := p.wish
 	for _, shard := range leavingGrounds(t) {
-		switch name := t.ShardName(shard); {
-		case slices.Contains(r.Abandoned, name):
+		switch name := removalName(t, shard); {
+		case slices.Contains(r.Abandoned, name) || slices.Contains(r.Abandoned, t.ShardName(shard)):
 			return fmt.Errorf("%s is on the ground, so it cannot be abandoned; bring it back, or restore a backup", name)
-		case len(t.PoolsOf(shard)) > 0:
-			return fmt.Errorf("%s cannot be retired, since it anchors addresses", name)
+		case slices.Contains(r.Removed, name) && shard == t.PlansKeeper():
+			return fmt.Errorf("%s can be retired but not removed, since %s %s", name, t.ShardName(shard), keepersDuties)
+		case name != t.ShardName(shard) && slices.Contains(r.Removed, t.ShardName(shard)):
+			return fmt.Errorf("%s is retired whole, so remove it whole", name)
 		}
 	}
 	for _, name := range r.Removed {
-		if !slices.Contains(retiredIn(&t.File), name) {
-			return fmt.Errorf("%.70q is to be removed, but is no shard with `retire: true`", name)
+		if c := t.CoreNamed(name); !slices.Contains(retiredIn(&t.File), name) && (c == nil || !c.Retire) {
+			return fmt.Errorf("%.70q is to be removed, but is no shard or core with `retire: true`", name)
 		}
 	}
 	return nil
 }
 
-// removeGrounds removes the retired ground shards that the operator has named.
+// removeGrounds removes the retired ground shards and cores that the operator has named.
 func (r *Reshaper) removeGrounds(ctx context.Context) error {
 	t := r.topology()
 	var going []session.ShardID
 	for _, shard := range leavingGrounds(t) {
-		if name := t.ShardName(shard); slices.Contains(r.Removed, name) {
+		switch name := removalName(t, shard); {
+		case slices.Contains(r.Removed, name):
 			going = append(going, shard)
-		} else {
-			r.Say("%[1]s serves nobody now. It keeps its ledger and its histories until you apply this file with --remove %[1]s.", name)
+		case name == removalName(t, t.PlansKeeper()):
+			r.Say("%s serves nobody now. It must go on running, since %s %s.", t.ShardName(shard), t.ShardName(t.PlansKeeper()), keepersDuties)
+		default:
+			r.Say("%s serves nobody now. It keeps its ledger and its histories until you apply this file with --remove %s.", t.ShardName(shard), name)
 		}
 	}
 	if len(going) == 0 {

@@ -48,7 +48,7 @@ type Reshaper struct {
 	Revokes bool
 	// LeaveRetiring does not wait for the planes that the file asks to have retired: a later `baton apply` does.
 	LeaveRetiring bool
-	Say           func(format string, args ...any)
+	Say           func(format string, args ...any) // several goroutines may call it at once
 
 	unnumbered bool // it has published a revocation with no new revision
 }
@@ -258,4 +258,14 @@ func await(ctx context.Context, patience time.Duration, say func(string, ...any)
 		case <-time.After(pollEvery):
 		}
 	}
+}
+
+// awaitTime waits until a moment, however little patience the operator has.
+func (r *Reshaper) awaitTime(ctx context.Context, until time.Time, why string) error {
+	return await(ctx, time.Until(until)+time.Minute, r.Say, func() error {
+		if time.Now().Before(until) {
+			return errors.New(why)
+		}
+		return nil
+	})
 }

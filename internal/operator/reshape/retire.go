@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"baton/internal/model/federation"
 	"baton/internal/model/orbit"
 	"baton/internal/model/session"
@@ -19,14 +21,19 @@ import (
 // for three seconds after its shard has let a session go, and then has a reading to save.
 const lastReadings = 4 * time.Second
 
-// retire finishes any change of the layout, retires planes, and then moves subscribers, which waits for every shard that is left.
+// retire finishes any change of the layout. Subscribers and ranges move while shards and cores drain.
+// But a move waits for every shard, so those that are abandoned must go first.
 func (r *Reshaper) retire(ctx context.Context, behind []session.NodeID) ([]session.NodeID, error) {
 	if r.LeaveRetiring {
 		return behind, nil
 	}
 	before := r.topology().Revision
-	for _, step := range []func(context.Context) error{r.finishLayout, r.retirePlanes, r.rehome, r.removeGrounds} {
-		if err := step(ctx); err != nil {
+	steps := []step{r.openLayout, together(r.awaitClosed, r.drainCores, r.move), r.removeClosed, r.removePlanes, r.removeGrounds}
+	if len(r.Abandoned) > 0 {
+		steps = []step{r.openLayout, r.awaitClosed, r.removeClosed, r.drainCores, r.removePlanes, r.move, r.removeGrounds}
+	}
+	for _, take := range steps {
+		if err := take(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -36,16 +43,46 @@ func (r *Reshaper) retire(ctx context.Context, behind []session.NodeID) ([]sessi
 	return r.lagging(ctx)
 }
 
-// retirePlanes drains the planes that the file asks to have retired, and takes them out of it.
-func (r *Reshaper) retirePlanes(ctx context.Context) error {
-	t := r.topology()
-	leaving := slices.DeleteFunc(slices.Clone(t.Cores), func(c federation.Core) bool { return !c.Retire })
-	if len(leaving) == 0 {
-		return nil
+// step is a part of a change. It does nothing if nothing is left for it to do.
+type step func(context.Context) error
+
+// together runs steps side by side. At most one of them may publish.
+func together(steps ...step) step {
+	return func(ctx context.Context) error {
+		group, ctx := errgroup.WithContext(ctx)
+		for _, s := range steps {
+			group.Go(func() error { return s(ctx) })
+		}
+		return group.Wait()
 	}
-	draining := slices.DeleteFunc(leaving, func(c federation.Core) bool { return slices.Contains(r.Abandoned, c.Name) })
-	if err := drain(ctx, r.Client, draining, r.Machine.Patience, lastReadings, r.Say); err != nil {
-		return err
+}
+
+// quietFor returns how long some shards must stay empty. One on the ground goes on running, unless the operator has it removed.
+func (r *Reshaper) quietFor(shards []session.ShardID) time.Duration {
+	if len(r.Removed)+len(flying(r.topology(), shards)) == 0 {
+		return 0
+	}
+	return lastReadings
+}
+
+func flying(t *federation.Topology, shards []session.ShardID) []session.ShardID {
+	return slices.DeleteFunc(slices.Clone(shards), func(s session.ShardID) bool { return t.Is(s.Core(), federation.Ground) })
+}
+
+// drains reports whether a core is to be retired, and still has nodes.
+func drains(c federation.Core) bool { return c.Retire && len(c.ShardIDs()) > 0 }
+
+// drainCores drains the cores that the file asks to have retired.
+func (r *Reshaper) drainCores(ctx context.Context) error {
+	draining := slices.DeleteFunc(slices.Clone(r.topology().Cores), func(c federation.Core) bool { return !drains(c) || slices.Contains(r.Abandoned, c.Name) })
+	return drain(ctx, r.Client, draining, r.Machine.Patience, r.quietFor(shardsIn(draining)), r.Say)
+}
+
+// removePlanes takes the planes among them out of the file.
+func (r *Reshaper) removePlanes(ctx context.Context) error {
+	t := r.topology()
+	if !slices.ContainsFunc(t.Cores, func(c federation.Core) bool { return c.Retire && c.Kind == federation.Plane }) {
+		return nil
 	}
 	return r.remove(ctx, afterRetiring(t))
 }
@@ -70,14 +107,12 @@ func drain(ctx context.Context, c *client.Client, cores []federation.Core, patie
 	if len(cores) == 0 {
 		return nil
 	}
-	var shards []session.ShardID
 	for _, core := range cores {
 		if err := c.Drain(ctx, core.ID, true); err != nil {
 			return err
 		}
-		shards = append(shards, core.ShardIDs()...)
 	}
-	return awaitEmpty(ctx, c, shards, patience, quiet, say)
+	return awaitEmpty(ctx, c, shardsIn(cores), patience, quiet, say)
 }
 
 // awaitEmpty waits until some shards, which take no more sessions, have held no session and no usage for a while.

@@ -34,7 +34,7 @@ func revokedIn(t *federation.Topology, shard session.ShardID) (n int) {
 // checkShards refuses to restart a node that its shard cannot do without, or to drain a plane that does not answer.
 func (r *Reshaper) checkShards(ctx context.Context, p *Plan) error {
 	restarting := slices.DeleteFunc(restarts(p.from, p.wish), p.from.Revoked)
-	retiring := func(c federation.Core) bool { return c.Retire && !r.LeaveRetiring }
+	retiring := func(c federation.Core) bool { return drains(c) && !r.LeaveRetiring }
 	if len(restarting) == 0 && !slices.ContainsFunc(p.wish.Cores, retiring) {
 		return nil // a revocation must not wait for the slowest shard
 	}
@@ -64,7 +64,7 @@ func (r *Reshaper) checkShards(ctx context.Context, p *Plan) error {
 		if inForce == nil || !retiring(c) || slices.Contains(r.Abandoned, c.Name) {
 			continue
 		}
-		if _, err := leadersOf(inForce, status); err != nil {
+		if _, err := leadersOf(inForce, status); err != nil && c.Kind == federation.Plane { // each step waits for a ground core
 			return fmt.Errorf("%[1]s does not answer, and may hold usage that has not reached its homes. Start it, or give that up with --abandon %[1]s", c.Name)
 		}
 	}

@@ -74,7 +74,8 @@ type NodeStatus struct {
 	Admission *Admission `json:"admission,omitempty"`
 
 	// As a home.
-	Rehoming Rehoming `json:"rehoming,omitzero"`
+	Rehoming    Rehoming    `json:"rehoming,omitzero"`
+	Reanchoring Reanchoring `json:"reanchoring,omitzero"`
 	HomeInfo
 	TextsWaiting int `json:"texts_waiting,omitempty"` // texts and reports, in mailboxes and in transit
 	Subscribers  int `json:"subscribers"`

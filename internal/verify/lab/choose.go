@@ -44,6 +44,7 @@ func (p *player) chooseAmong(step *scenario.Step, which scenario.Which, nodes []
 	defer p.mu.Unlock()
 	if which != scenario.All {
 		nodes = prefer(nodes, func(id session.NodeID) bool { return p.stopped[id] == 0 })
+		nodes = prefer(nodes, func(id session.NodeID) bool { return p.api.Topology().Node(id) != nil }) // reshapes add and remove some
 		nodes = prefer(nodes, func(id session.NodeID) bool {
 			return id.Shard() == leader.Shard() && (id == leader) == (which == scenario.Leader)
 		})

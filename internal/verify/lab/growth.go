@@ -56,40 +56,47 @@ func addShards(c *federation.Core, fed scenario.Federation, shards, replicas int
 // edit makes a reshape's changes in a file, as an operator would. A core that it adds is like the first of its kind.
 func edit(f *federation.File, fed scenario.Federation, a scenario.Reshape) {
 	f.Lease = cmp.Or(a.Lease, f.Lease)
+	first := stayingShards(&f.Cores[0])
+	replicas := cmp.Or(a.Replicas, len(f.Cores[0].Shards[first[0].Index()].Nodes))
 	for _, id := range a.Added {
 		switch {
 		case fed.IsGround(id):
 			pool := nextPool(f, addressesOf(&f.Cores[0]))
-			addCore(f, fed, federation.Core{Kind: federation.Ground, Pool: pool}, len(f.Cores[0].Shards), fed.Replicas)
+			addCore(f, fed, federation.Core{Kind: federation.Ground, Pool: pool}, min(len(first), cmp.Or(a.GroundShards, len(first))), replicas)
 		case fed.Planes > 0:
-			addCore(f, fed, federation.Core{Kind: federation.Plane, Capacity: fed.Capacity}, len(stayingShards(&f.Cores[fed.Plane(1)-1])), fed.Replicas)
+			addCore(f, fed, federation.Core{Kind: federation.Plane, Capacity: fed.Capacity}, cmp.Or(a.PlaneShards, len(stayingShards(&f.Cores[fed.Plane(1)-1]))), replicas)
 		default:
-			addCore(f, fed, federation.Core{Kind: federation.Plane, Capacity: fed.Capacity}, 1, fed.Replicas)
+			addCore(f, fed, federation.Core{Kind: federation.Plane, Capacity: fed.Capacity}, 1, replicas)
 		}
 	}
 	for i := range f.Cores {
 		c := &f.Cores[i]
 		c.Retire = c.Retire || slices.Contains(a.Retired, c.ID)
 		switch {
+		case c.Retire:
+			c.SubscribersAt, c.AddressesAt = nil, nil
 		case c.Kind == federation.Ground:
-			growGround(f, c, fed, a)
+			growPool(f, c, fed, a)
+			resize(c, fed, a.GroundShards, replicas)
+			if a.GroundShards != 0 {
+				c.AddressesAt = []string{c.Name}
+			}
 			if a.GroundShards != 0 && int(c.ID) <= fed.Ground {
 				c.SubscribersAt = []string{c.Name}
 			}
-		case c.Kind == federation.Plane && !c.Retire && a.PlaneShards != 0:
-			resizePlane(c, fed, a.PlaneShards, slices.Contains(a.Added, c.ID))
+		case c.Kind == federation.Plane:
+			resize(c, fed, a.PlaneShards, replicas)
 		}
 	}
 }
 
-// growGround keeps the pool ample for each shard, unless the scenario sets its size.
-func growGround(f *federation.File, c *federation.Core, fed scenario.Federation, a scenario.Reshape) {
-	has, added := addressesOf(c), max(a.GroundShards-len(c.Shards), 0)
+// growPool keeps the pool ample for each shard, unless the scenario sets its size.
+func growPool(f *federation.File, c *federation.Core, fed scenario.Federation, a scenario.Reshape) {
+	has, shards := addressesOf(c), len(stayingShards(c))
 	wanted := uint32(a.AddressPool)
 	if wanted == 0 && fed.AddressPool == 0 {
-		wanted = has + has/uint32(len(c.Shards))*uint32(added)
+		wanted = has + has/uint32(shards)*uint32(max(a.GroundShards-shards, 0))
 	}
-	addShards(c, fed, added, fed.Replicas)
 	if wanted > has {
 		c.MorePools = append(slices.Clone(c.MorePools), nextPool(f, wanted-has))
 	}
@@ -106,15 +113,18 @@ func stayingShards(c *federation.Core) []session.ShardID {
 	return slices.DeleteFunc(c.ShardIDs(), func(s session.ShardID) bool { return c.Shards[s.Index()].Retire })
 }
 
-func resizePlane(c *federation.Core, fed scenario.Federation, shards int, isNew bool) {
-	if isNew {
-		c.Shards = nil
-	}
+// resize leaves a core so many shards of one size, or as many as it has. It retires the last, and any of another size.
+func resize(c *federation.Core, fed scenario.Federation, shards, replicas int) {
 	staying := stayingShards(c)
-	for _, shard := range staying[min(shards, len(staying)):] {
-		c.Shards[shard.Index()].Retire = true
+	wanted := cmp.Or(shards, len(staying))
+	for _, id := range staying {
+		if shard := &c.Shards[id.Index()]; wanted == 0 || len(shard.Nodes) != replicas {
+			shard.Retire = true
+		} else {
+			wanted--
+		}
 	}
-	addShards(c, fed, shards-len(staying), fed.Replicas)
+	addShards(c, fed, wanted, replicas)
 }
 
 // describeWhole returns the whole file, as yet without addresses.

@@ -52,6 +52,9 @@ func (p *player) reshape(ctx context.Context, step *scenario.Step, a scenario.Re
 		p.coresInForce.Store(int64(len(p.wish.Cores)))
 		p.sayAt("the reshape has finished")
 	}
+	for _, r := range p.api.Topology().Ranges() {
+		record.Ranges = append(record.Ranges, history.Range{Pool: history.Pool{First: r.Block().First, Size: r.Size}, Anchor: r.Anchor()})
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.reshapes = append(p.reshapes, record)

@@ -81,8 +81,15 @@ func (r *run) describeRun(settled, finish mono.Time, cost history.Cost) history.
 func (r *run) describeCore(id session.CoreID) history.Core {
 	fed := r.Plan.Federation
 	core := history.Core{ID: id, Name: fed.CoreName(id), Replicas: fed.Replicas, Shards: len(r.topology.Core(id).Shards)}
+	most := fed.Replicas
+	core.Resized = map[int]int{}
+	for shard := range core.Shards {
+		if replicas := r.topology.Replicas(id.Shard(shard)); replicas != fed.Replicas {
+			core.Resized[shard], most = replicas, max(most, replicas)
+		}
+	}
 	if fed.IsGround(id) {
-		for replica := range fed.Replicas {
+		for replica := range most {
 			core.Sites = append(core.Sites, fed.SiteOf(id.Shard(0).Node(replica)))
 		}
 		for shard := range core.Shards {

@@ -41,16 +41,17 @@ func (c *chaos) result() Result {
 // chaos is a world with the faults that it suffers now.
 type chaos struct {
 	*world
-	renewOnce bool
-	loaded    bool
-	growing   bool // its layout changes
-	rehoming  bool
-	standard  bool      // it has edges
-	whole     bool      // see layout.wholeEdges
-	aimedEdge *edgeNode // like aim
-	over      bool
-	repairs   []func()
-	aim       *node // of the fault that is being drawn, if it has one
+	renewOnce   bool
+	loaded      bool
+	growing     bool // its layout changes
+	rehoming    bool
+	reanchoring bool      // so do anchors, and shards are replaced
+	standard    bool      // it has edges
+	whole       bool      // see layout.wholeEdges
+	aimedEdge   *edgeNode // like aim
+	over        bool
+	repairs     []func()
+	aim         *node // of the fault that is being drawn, if it has one
 	// windowsClose is when the last move ends.
 	windowsClose time.Duration
 }
@@ -103,6 +104,10 @@ func (c *chaos) script() {
 	}
 	if c.rehoming {
 		lengths = []time.Duration{16 * second, 32 * second}
+	}
+	if c.reanchoring { // each step waits for every shard, so the later ones would seldom meet a fault
+		step := oneOf(c.world, federation.Anchored, federation.Joining, federation.Switched, federation.Switched, federation.Parting)
+		c.await(30*second, func() bool { return c.topology.Reanchoring() == step })
 	}
 	if c.published != nil {
 		c.schedule(publishing, oneOf(c.world, 200*ms, second))

@@ -51,12 +51,15 @@ func (c *chaos) keepReshaping() {
 		if !c.over && !c.applying {
 			wish := c.topology.Clone()
 			for range 1 + c.random.IntN(3) {
-				if !c.rehoming || !c.standard && c.chance(0.1) {
+				if !c.reanchoring && (!c.rehoming || !c.standard && c.chance(0.1)) {
 					c.editAtRandom(&wish)
 				}
 			}
 			if c.rehoming {
 				c.rehomeAtRandom(&wish)
+			}
+			if c.reanchoring {
+				c.reanchorAtRandom(&wish)
 			}
 			c.apply(wish)
 		}
@@ -84,9 +87,12 @@ func (c *chaos) editAtRandom(f *federation.File) {
 
 // finishReshaping demands that the change under way ends, and that every process then gets the last revision.
 func (w *world) finishReshaping() {
-	for w.applying { // each round of rehoming is a change of its own
-		done := w.topology.LayoutInForce().DoneRehomings
-		if !w.await(reshapeLimit, func() bool { return !w.applying || w.topology.LayoutInForce().DoneRehomings > done }) {
+	for w.applying { // each round of rehoming, and each step of a move of anchors, is a change of its own
+		done, step := w.topology.LayoutInForce().DoneRehomings, w.topology.Reanchoring()
+		moved := func() bool {
+			return w.topology.LayoutInForce().DoneRehomings > done || w.topology.Reanchoring() != step
+		}
+		if !w.await(reshapeLimit, func() bool { return !w.applying || moved() }) {
 			w.fail("progress", "version %d of the layout is never followed by the next: %+v", w.topology.LayoutVersion(), w.topology.Layout)
 		}
 	}
@@ -103,13 +109,21 @@ func (w *world) apply(wish federation.File) {
 	}
 	w.applying = true
 	w.publish(wish)
-	w.whenInForce(w.allShards(), func() {
+	knownAt := w.now + federation.PhonesLearn
+	open := func() {
 		if opened := w.topology.Clone(); opened.Open() {
 			w.mark("a layout is opened")
 			w.needed = w.topology.LayoutVersion()
 			w.publish(opened)
 		}
 		w.whenInForce(w.topology.ClosedShards(), w.removeWhenDrained)
+	}
+	w.whenInForce(w.allShards(), func() {
+		if w.topology.ReplacesShards() {
+			w.after(max(knownAt-w.now, 0), open)
+		} else {
+			open()
+		}
 	})
 }
 
@@ -210,6 +224,9 @@ func (w *world) publish(f federation.File) {
 		w.files[e.id] = w.fileOf(e.id)
 	}
 	w.topology = t
+	for _, s := range w.subscribers {
+		s.carriedBy[t.AnchorOf(s.anchoredAddress)] = true
+	}
 	w.removeNodes()
 	w.spread(t)
 	w.addNodes()

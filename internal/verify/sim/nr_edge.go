@@ -235,7 +235,7 @@ func (s *site) checkStamp(sub *subscriber, c *ueCopy, stamp phone.Stamp) {
 		s.w.fail("profile_order", "%s is served by %+v after %+v", c.counter.name, stamp, c.stamp)
 	}
 	c.stamp = stamp
-	sub.carriedBy[t.shard], sub.carriedBy[s.w.topology.AnchorOf(t.address)] = true, true
+	s.w.noteCarriers(sub, t.shard, t.address)
 }
 
 // Packet implements proxy.Witness.

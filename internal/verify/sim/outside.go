@@ -25,7 +25,8 @@ type account struct {
 	// lies is set once its phone has split.
 	lies bool
 	// carriedBy has every shard that has served or anchored it.
-	carriedBy map[session.ShardID]bool
+	carriedBy       map[session.ShardID]bool
+	anchoredAddress session.Address // its latest, whose anchor may change
 
 	records []*record
 	books
@@ -162,7 +163,7 @@ func (h *handset) checkArrived(e *phone.Event) {
 
 func (h *handset) beServed(e *phone.Event) {
 	h.checkStamp(e.Stamp)
-	h.sub.carriedBy[e.Stamp.Node.Shard()], h.sub.carriedBy[h.w.topology.AnchorOf(e.Address)] = true, true
+	h.w.noteCarriers(h.sub, e.Stamp.Node.Shard(), e.Address)
 	h.served, h.target, h.barred, h.noCredit, h.refusal = true, 0, e.Barred, e.NoCredit, session.CauseNone
 }
 

@@ -101,13 +101,15 @@ func TestWork(t *testing.T) {
 		s.reshape(func(f *federation.File) { federationtest.AddPool(f, ground, 8) })
 		s.playLongAbsence(phones)
 	})
-	playSeed(t, 1, l, func(s scene) {
-		s.probes += eventsPerCall * tableRows
-		applied := maps.Clone(loops.Applied)
-		phones := s.fillTables()
-		loops.Applied = applied
-		s.playRehoming(phones)
-	})
+	for _, play := range []func(scene, []*subscriber){scene.playRehoming, scene.playReanchoring} {
+		playSeed(t, 1, l, func(s scene) {
+			s.probes += eventsPerCall * tableRows
+			applied := maps.Clone(loops.Applied)
+			phones := s.fillTables()
+			loops.Applied = applied
+			play(s, phones)
+		})
+	}
 	for _, kind := range slices.Sorted(maps.Keys(loops.Applied)) {
 		if _, excused := neverPlayed[kind]; !loops.Applied[kind] && !excused {
 			t.Errorf("no %s was applied beside full tables: have the script of TestWork cause one", kind)

@@ -29,21 +29,27 @@ func (c *chaos) rehomeAtRandom(f *federation.File) {
 		}
 	}
 	for _, realm := range c.topology.Realms {
-		var names []string
-		for _, core := range f.Cores {
-			for s := range core.Shards {
-				if core.Kind == federation.Ground && !core.Shards[s].Retire && c.chance(0.5) {
-					names = append(names, fmt.Sprintf("%s.%d", core.Name, s))
-				}
-			}
-		}
-		f.Cores[realm-1].SubscribersAt = names
+		f.Cores[realm-1].SubscribersAt = c.someGroundShards(f)
 	}
 }
 
-// rehome takes each step of each round as soon as it may be taken.
-func (w *world) rehome(then func()) {
-	next, more := w.topology.NextRehomingStep()
+// someGroundShards names about half of those that stay.
+func (c *chaos) someGroundShards(f *federation.File) (names []string) {
+	for _, core := range f.Cores {
+		for s := range core.Shards {
+			if core.Kind == federation.Ground && !core.Retire && !core.Shards[s].Retire && c.chance(0.5) {
+				names = append(names, fmt.Sprintf("%s.%d", core.Name, s))
+			}
+		}
+	}
+	return names
+}
+
+// rehome takes each step of moving subscribers and ranges as soon as it may be taken.
+func (w *world) rehome(then func()) { w.whenAnchorsMayStep(func() { w.stepWhenHomesMay(then) }) }
+
+func (w *world) stepWhenHomesMay(then func()) {
+	next, more := w.topology.NextMoveStep()
 	round, open := w.topology.PendingRehomings()
 	step := func() {
 		w.publish(next)
@@ -80,7 +86,8 @@ func (w *world) whenGiven(round []federation.Rehoming, then func()) {
 
 // removeHomes removes the ground shards that are being retired, once nothing is on its way through them and billing has their records.
 func (w *world) removeHomes(then func()) {
-	going, senders := w.topology.ClosedShards(), w.allShards()
+	t, senders := w.topology, w.allShards()
+	going := slices.DeleteFunc(slices.Clone(t.GroundShards), func(s session.ShardID) bool { return !t.Leaving(s) || s == t.PlansKeeper() })
 	if len(going) == 0 {
 		then()
 		return

@@ -87,7 +87,7 @@ func TestASubscriberThatIsCreatedInARoundCanAttach(t *testing.T) {
 		homeAt(1, 3)(&wish)
 		s.publish(wish)
 		for range 2 {
-			next, _ := s.topology.NextRehomingStep()
+			next, _ := s.topology.NextMoveStep()
 			s.publish(next)
 			s.run(5 * second)
 		}

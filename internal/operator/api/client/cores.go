@@ -158,7 +158,7 @@ func (c *Client) Status(ctx context.Context) (model.Status, error) {
 	var asking sync.WaitGroup
 	var mu sync.Mutex
 	for _, shard := range c.Topology().GroundShards {
-		if shard.Index() > 0 || first.Leaders()[shard] != nil {
+		if shard != c.Topology().FirstShard(shard.Core()) || first.Leaders()[shard] != nil {
 			continue // a core that the first one hears is on its side
 		}
 		asking.Go(func() {
@@ -195,10 +195,10 @@ func (c *Client) Announce(ctx context.Context, core session.CoreID, moves []sess
 			Cells: m.Cells, To: to.Name, Opens: time.UnixMilli(m.OpensUnixMs), Closes: time.UnixMilli(m.ClosesUnixMs),
 		})
 	}
-	return c.do(ctx, request{http.MethodPost, "/v1/cores/" + c.Topology().Core(core).Name + "/moves", core.Shard(0), body, nil})
+	return c.do(ctx, request{http.MethodPost, "/v1/cores/" + c.Topology().Core(core).Name + "/moves", c.Topology().FirstShard(core), body, nil})
 }
 
 // Drain makes a core send its phones away and take no more, or ends that.
 func (c *Client) Drain(ctx context.Context, core session.CoreID, on bool) error {
-	return c.do(ctx, request{http.MethodPut, "/v1/cores/" + c.Topology().Core(core).Name + "/drain", core.Shard(0), model.Drain{On: on}, nil})
+	return c.do(ctx, request{http.MethodPut, "/v1/cores/" + c.Topology().Core(core).Name + "/drain", c.Topology().FirstShard(core), model.Drain{On: on}, nil})
 }

@@ -254,7 +254,11 @@ func (c *Client) build(ctx context.Context, node session.NodeID, r request) (*ht
 
 // URL returns the scheme and address of a node's API.
 func (c *Client) URL(node session.NodeID) (string, error) {
-	endpoint, err := federation.ParseEndpoint(c.Topology().Node(node).API)
+	listed := c.Topology().Node(node)
+	if listed == nil { // a revision may have removed it since the caller looked
+		return "", fmt.Errorf("the federation has no node %v", node)
+	}
+	endpoint, err := federation.ParseEndpoint(listed.API)
 	return endpoint.URL(), err
 }
 

@@ -15,13 +15,13 @@ import (
 
 // Moves returns the part of a core's coverage plan that a filter picks.
 func (c *Client) Moves(ctx context.Context, core session.CoreID, filter admin.MoveFilter) (plan model.CoveragePlan, err error) {
-	err = c.do(ctx, request{http.MethodGet, c.movesPath(core, filter), core.Shard(0), nil, &plan})
+	err = c.do(ctx, request{http.MethodGet, c.movesPath(core, filter), c.Topology().FirstShard(core), nil, &plan})
 	return plan, err
 }
 
 // Withdraw takes what a filter picks out of the coverage plan of every shard of a core.
 func (c *Client) Withdraw(ctx context.Context, core session.CoreID, filter admin.MoveFilter) error {
-	return c.do(ctx, request{http.MethodDelete, c.movesPath(core, filter), core.Shard(0), nil, nil})
+	return c.do(ctx, request{http.MethodDelete, c.movesPath(core, filter), c.Topology().FirstShard(core), nil, nil})
 }
 
 func (c *Client) movesPath(core session.CoreID, filter admin.MoveFilter) string {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/verify/lab/history"
 )
@@ -18,14 +19,15 @@ const (
 // route is the shards that carried a phone's packets for some time.
 type route struct {
 	period
-	serving, anchor session.ShardID
+	serving session.ShardID
+	address session.Address
 }
 
 // routes lists the phone's routes. Each lasts until the next core has answered, so two overlap in a handover.
 func (l *life) routes() []route {
 	routes := make([]route, len(l.tenures))
 	for i, t := range l.tenures {
-		routes[i] = route{t.period, t.began.Node.Shard(), l.world.anchorOf(t.began.Address)}
+		routes[i] = route{t.period, t.began.Node.Shard(), t.began.Address}
 		if out := l.transferFrom(t); out != nil {
 			routes[i].Until = max(t.Until, out.Until)
 		}
@@ -51,12 +53,43 @@ func (l *life) carriers() map[session.ShardID]periods {
 	when := map[session.ShardID]periods{}
 	for _, r := range l.path() {
 		when[r.serving] = unite(when[r.serving], periods{r.period})
-		when[r.anchor] = unite(when[r.anchor], periods{r.period})
+		for _, a := range l.world.anchorsOf(r.address) {
+			when[a.shard] = unite(when[a.shard], periods{r.period}.and(periods{a.period}))
+		}
 	}
 	return when
 }
 
-func (w *world) anchorOf(a session.Address) session.ShardID {
+// anchoring is when one shard may have anchored an address. Two overlap during the reshape that moves it.
+type anchoring struct {
+	period
+	shard session.ShardID
+}
+
+// anchorsOf lists an address's anchors in order.
+func (w *world) anchorsOf(a session.Address) []anchoring {
+	all := []anchoring{{period{dawn, forever}, w.firstAnchorOf(a)}}
+	for _, reshape := range w.run.Reshapes {
+		for _, r := range reshape.Ranges {
+			if last := &all[len(all)-1]; r.Contains(a) && r.Anchor != last.shard {
+				last.Until = min(reshape.Until, w.run.Finish) - w.run.Start
+				all = append(all, anchoring{period{reshape.From - w.run.Start, forever}, r.Anchor})
+			}
+		}
+	}
+	return all
+}
+
+// anchorOf returns an address's anchor at a time: the old one, during a reshape that moves it.
+func (w *world) anchorOf(a session.Address, at mono.Time) session.ShardID {
+	all := w.anchorsOf(a)
+	for len(all) > 1 && all[0].Until <= at {
+		all = all[1:]
+	}
+	return all[0].shard
+}
+
+func (w *world) firstAnchorOf(a session.Address) session.ShardID {
 	for _, c := range w.run.Cores {
 		for shard, pool := range c.Pools {
 			if pool.Contains(a) {

@@ -27,7 +27,7 @@ func (l *life) countAnchored(dials []mono.Time) {
 				address = t.began.Address
 			}
 		}
-		l.out.Anchored[l.world.anchorOf(address)]++
+		l.out.Anchored[l.world.anchorOf(address, dial)]++
 	}
 }
 

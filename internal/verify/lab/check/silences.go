@@ -60,7 +60,7 @@ func (l *life) around(silence period) *explain.Phone {
 			p.Serving = append(p.Serving, shard)
 		}
 	}
-	p.Anchor = l.world.anchorOf(p.Address)
+	p.Anchor = l.world.anchorOf(p.Address, silence.From)
 	for i := range l.transfers {
 		t := &l.transfers[i]
 		if until := min(t.Until, l.world.finish); t.From < silence.Until && until > from && until-t.From > p.Arrived-p.Left {

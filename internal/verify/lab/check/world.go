@@ -107,7 +107,7 @@ func (w *world) stateOf(c history.Core) coreState {
 	for shard := range max(c.Shards, 1) {
 		var nodes []periods
 		deaf, blank := periods{{dawn, forever}}, periods{{dawn, forever}}
-		for replica := range c.Replicas {
+		for replica := range c.ReplicasOf(shard) {
 			p := history.Party{Node: c.ID.Shard(shard).Node(replica)}
 			if replica < len(c.Sites) {
 				p.Site = c.Sites[replica]
@@ -117,7 +117,7 @@ func (w *world) stateOf(c history.Core) coreState {
 			state.nodes, state.out[p.Node] = append(state.nodes, p), w.outOfAction(p.Node)
 			nodes, blank = append(nodes, state.out[p.Node]), blank.and(w.deaths(p.Node).prolonged(recovery))
 		}
-		state.blank, state.down, state.deaf = unite(state.blank, blank), unite(state.down, shardDown(nodes, c.Replicas)), unite(state.deaf, deaf)
+		state.blank, state.down, state.deaf = unite(state.blank, blank), unite(state.down, shardDown(nodes, len(nodes))), unite(state.deaf, deaf)
 	}
 	state.radio += w.run.Radio
 	return state

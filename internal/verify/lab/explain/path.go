@@ -85,7 +85,7 @@ func (ev *evidence) hopsOf(phone *Phone, crowd int, onBoard bool) [][]stop {
 
 // replicas returns a shard's nodes, with the legs that an address usually has on each.
 func (ev *evidence) replicas(shard session.ShardID, a session.Address, hop string) []stop {
-	stops := make([]stop, ev.cores[shard.Core()].Replicas)
+	stops := make([]stop, ev.cores[shard.Core()].ReplicasOf(shard.Index()))
 	for i := range stops {
 		usual := a.Replicas(len(stops))
 		stops[i] = stop{node: shard.Node(i), hop: hop}

@@ -5,6 +5,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -70,9 +71,16 @@ type Run struct {
 
 // Reshape is one change of the running federation.
 type Reshape struct {
-	From  mono.Time     `json:"from_ns"`
-	Until mono.Time     `json:"until_ns"` // `baton apply` exited 0; mono.Never if it did not
-	Lease time.Duration `json:"lease_ns"`
+	From   mono.Time     `json:"from_ns"`
+	Until  mono.Time     `json:"until_ns"` // `baton apply` exited 0; mono.Never if it did not
+	Lease  time.Duration `json:"lease_ns"`
+	Ranges []Range       `json:"ranges,omitempty"` // as it left them
+}
+
+// Range is addresses, and the shard that anchors them.
+type Range struct {
+	Pool
+	Anchor session.ShardID `json:"anchor"`
 }
 
 // Core is a core that can serve phones.
@@ -82,8 +90,13 @@ type Core struct {
 	Replicas int            `json:"replicas"` // of each shard
 	Shards   int            `json:"shards"`
 	Sites    []int          `json:"sites,omitempty"` // of a ground core: where each replica of a shard is
-	Pools    []Pool         `json:"pools,omitempty"` // of a ground core: what each shard anchors
+	Pools    []Pool         `json:"pools,omitempty"` // of a ground core: what each shard anchors at first
+	// Resized has, by their places, the shards that a reshape has added with another number of replicas.
+	Resized map[int]int `json:"resized,omitempty"`
 }
+
+// ReplicasOf returns how many nodes a shard has.
+func (c Core) ReplicasOf(shard int) int { return cmp.Or(c.Resized[shard], c.Replicas) }
 
 // Pool is a run of addresses.
 type Pool struct {

@@ -216,14 +216,18 @@ func (c *compiler) checkWipes() error {
 		}
 	}
 	slices.SortStableFunc(steps, func(a, b Step) int { return cmp.Compare(a.At, b.At) })
+	replicas := c.Federation.Replicas // the fewest that any shard has had
 	for _, s := range steps {
+		if a, reshapes := s.Action.(Reshape); reshapes && a.Replicas != 0 {
+			replicas = min(replicas, a.Replicas)
+		}
 		disk, cores := c.wipedBy(s.Action)
 		for _, core := range cores {
 			down := slices.DeleteFunc(healed[core], func(t time.Duration) bool { return t <= s.At })
 			healed[core] = append(down, s.At+min(s.For, c.RunFor+1))
-			if len(healed[core]) > c.Federation.Replicas/2 {
+			if len(healed[core]) > replicas/2 {
 				return c.errorAt(s.line, "`disk: %s` here loses a majority of the %d replicas of %s at once, which no replication survives",
-					disk, c.Federation.Replicas, c.Federation.CoreName(core))
+					disk, replicas, c.Federation.CoreName(core))
 			}
 		}
 	}

@@ -38,7 +38,7 @@ func TestBadScenariosGetTheirLineAndCause(t *testing.T) {
 		"events:\n- {at: 1s, revoke: {}, replan: {}}":                              `test.yaml:6: an event has one action`,
 		"events:\n- {at: 1s, for: 1s, revoke: {}}":                                 "test.yaml:6: only a fault takes `for`",
 		"events:\n- {at: 1s, times: 2, revoke: {}}":                                "test.yaml:6: `times` needs `every`",
-		"events:\n- {at: 1s, reshape: {lease: 9s, replicas: 5}}":                   "test.yaml:6: reshape: the lab cannot change `replicas` while it runs",
+		"events:\n- {at: 1s, reshape: {lease: 9s, replicas: 8}}":                   "test.yaml:6: replicas: ",
 		"events:\n- {at: 1s, credit: {bytes: 0}}":                                  `test.yaml:6: credit: none of these phones is prepaid`,
 		"events:\n- {when: {moved: 5%}, pause: {core: plane-1}}":                   `needs a move earlier in the list`,
 		"events:\n- {pause: {core: plane-1}}":                                      "test.yaml:6: an event needs either `at` or `when`",

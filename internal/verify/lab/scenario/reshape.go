@@ -12,7 +12,7 @@ import (
 type Reshape struct {
 	Lease                     time.Duration
 	GroundShards, PlaneShards int
-	AddressPool               int
+	AddressPool, Replicas     int
 	Added, Retired            []session.CoreID
 }
 
@@ -56,19 +56,21 @@ func (r *reader) reshape(n *node) Action {
 		"shards": func(n *node) {
 			r.read(n, fields{"ground": into(&a.GroundShards, shards), "plane": into(&a.PlaneShards, shards)})
 		},
-		"replicas": func(n *node) { r.fail(n, "reshape: the lab cannot change `replicas` while it runs") },
+		"replicas": into(&a.Replicas, r.between(1, federation.MaxReplicas)),
 	})
-	grown := r.Federation
+	addresses := r.Federation.AddressPool
 	for _, e := range r.Events {
 		if earlier, ok := e.Action.(Reshape); ok {
-			grown.GroundShards, grown.AddressPool = max(grown.GroundShards, earlier.GroundShards), max(grown.AddressPool, earlier.AddressPool)
+			addresses = max(addresses, earlier.AddressPool)
 		}
 	}
 	switch {
 	case a.Lease == 0 && !a.ChangesLayout():
 		r.fail(n, "reshape: nothing would change")
-	case a.GroundShards != 0 && a.GroundShards < grown.GroundShards, a.AddressPool != 0 && a.AddressPool < grown.AddressPool:
-		r.fail(n, "reshape: a ground core's shards and addresses can only grow")
+	case a.AddressPool != 0 && a.AddressPool < addresses:
+		r.fail(n, "reshape: a ground core's addresses can only grow")
+	case a.Replicas != 0 && slices.ContainsFunc(r.Groups, func(g Group) bool { return g.Access == NR }):
+		r.fail(n, "reshape: `replicas` cannot change beside `access: nr`")
 	}
 	return a
 }
@@ -78,7 +80,7 @@ const maxGrownPools = 16
 
 // ChangesLayout reports whether it changes more than the lease.
 func (a Reshape) ChangesLayout() bool {
-	return a.GroundShards+a.PlaneShards+a.AddressPool+len(a.Added)+len(a.Retired) > 0
+	return a.GroundShards+a.PlaneShards+a.AddressPool+a.Replicas+len(a.Added)+len(a.Retired) > 0
 }
 
 // recount adds cores of one kind, or retires the last, so that there are as many as n says.
@@ -89,11 +91,9 @@ func (r *reader) recount(n *node, a *Reshape, ground bool) {
 	case wanted == len(have):
 	case r.Orbit != nil || slices.ContainsFunc(r.Groups, func(g Group) bool { return g.Access == NR }):
 		r.fail(n, "reshape: the lab cannot change `%s` beside `orbit` or `access: nr`", n.name)
-	case wanted < len(have) && ground:
-		r.fail(n, "reshape: a ground core cannot be retired")
 	case wanted < len(have):
-		a.Retired = have[wanted:]
-		r.retired = append(r.retired, a.Retired...)
+		a.Retired = append(a.Retired, have[wanted:]...)
+		r.retired = append(r.retired, have[wanted:]...)
 	default:
 		for range wanted - len(have) {
 			a.Added = append(a.Added, f.FirstAdded+session.CoreID(len(f.Added)))

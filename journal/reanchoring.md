@@ -1,0 +1,45 @@
+# Moving addresses between anchors, and replacing shards
+
+## The problem
+
+No address could change its anchor. So no founding shard and no ground core could ever be retired, a shard's number of replicas was fixed for good, and a shard that was added without new addresses anchored nothing.
+The only way out was to restore a backup into a new federation, which ends every session.
+
+## Designs that lost
+
+- **Send the routes in a parcel, as for subscribers.** The old anchor would stop at its commit, and the new one begin at its own. That is two log writes and a stream between them, with every call of the range silent, and any election on the way drops them all.
+- **Let the old anchor feed the new one.** Its log has the fences that the home has not heard of, which is attractive. But the homes must then change over from one feed to another for each session, in order: the very thing that made rehoming hard.
+  It would also need a walk over a hash table in bounded steps.
+- **Let the old anchor pass on tickets and late packets,** as the first sketch had it, with a rising number on each block for senders to go by. Passing on needs a new kind of frame, since an anchor believes an uplink frame only from its owner.
+  It turned out needless: if both anchors have every route and everybody hears both, a late sender's packet simply goes through the old one. The layout's versions already rise.
+- **Drop the old routes with one entry.** A scan of the anchor's table breaks the quota. Worse, one home's late entry could delete what another had just copied, if the range came back. The homes' walk that opens routes closes them too.
+- **Move parts of ranges.** Every home has a block of each range, one after the other. Half of a range would be all of some homes' addresses and none of the others'. Whole ranges serve every retirement; the cost is that a core with one range cannot be shared out without another pool.
+- **Change a shard's members in Raft.** Recovery, the pair of last voters and every leg's choice of replicas rest on a fixed count. Replacing the shard needs none of them changed.
+
+## What was built
+
+Four versions of the layout, in docs/anchors.md. There is no new frame, feed entry or command. An ordinary packet does no more work: each new test comes after the comparison with the first anchor has failed.
+
+Reading the code against the sketch found four things that a copy of the homes' routes does not carry:
+
+1. **Fences that only a ticket has raised,** when a target cannot reach the home, and **which replicas a phone uses.** Waiting for every core's reports would have stalled the move on any cut link, and missed the second. So serving cores claim every moving session at the new anchor, once a second.
+2. **A second `Open`.** A session that begins during the walk is opened twice, and `Open` reset the fence. The model's `OPEN_ONCE`.
+3. **Gateways' counts that the old anchor keeps.** A home asks the anchor before it gives credit back. The old one now hands them home within a second, and the home has its answer before it stops asking it.
+4. **Gateways withdraw routes by core.** They went by the core whose pool it is, which after a move is the wrong one.
+
+`spec/reanchoring.pml` holds in 279,791 states, and each of its 15 mutants fails. It was written after the code, from the same notes, and found nothing new.
+
+## Sharing versions with rehoming
+
+Each version takes 3.3 s to come into force. One after the other, replacing every shard was estimated at 40 s. A home's walk would miss a session that is on its way to it, so a round may be open only while the anchors are switched.
+With that one rule, Joining goes with a round's announcement, Switched with its opening and Parting with its end. Waiting for drains beside the moves, and not after, saves 7 s more.
+
+## The first shard
+
+Much assumed that a core's first shard stays: the handshake's fingerprint, phones that name no shard, relays, gateways' reports and the core's site. A search for `Shard(0)` found all but one, which wrote `shard = 0`:
+11 of the first 150 simulated seeds divided by zero in the mesh's flood. The federation's very first shard still cannot be removed. It would have to hand over the plans' revision, the applications' mailboxes and the numbering of revisions.
+
+## A wrong guess about the simulation
+
+Random moves under faults passed at once, but the marks showed 90 finished moves in 150 seeds, nearly all after the faults had ended: each step waits for every shard, and one is usually down.
+Each seed now runs to a random step before its faults begin.
