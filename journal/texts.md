@@ -63,6 +63,11 @@ The model, `spec/texts.pml`, held at its first run (947,161 states), and each of
 
 So a text costs about 135 µs over all replicas, and lengthens a gap by a few milliseconds of the 300. The profile is flat: the centre has 13% of the nodes' time and coding 7%, partly the same.
 
+Standard UEs were measured only at a small size, once each: 2,000 UEs in one storm, on two processors. With 200 texts a second all 3,001 arrived once, and the longest gap stayed at 34 to 35 ms.
+The edges' processor time rose from 4.2 to 6.4 s, which is 0.7 ms a text, presumably for waking idle UEs. The storm's length rose from 8.6 to 10.2 s, and why is not known.
+`standard-storm` was tried on an overloaded machine, where it dropped every call with 2,000 texts a second and with none. In the former the lab counted 11 of 67,540 texts or reports as lost, beside 23,454 stranded UEs.
+It takes a UE that has ever attached for one with service, so they may only have been waiting. That was not checked. At 2,000 UEs on two processors it dropped 8 of 210 calls with no texts and all with 200 a second, and lost no text.
+
 One ground shard of three nodes, its client and the SMPP server, on two processors, with an application that sends to itself. One run each.
 
 | interface | input | result |
@@ -78,4 +83,4 @@ A lone request waits for the log's 5 ms between writes, which is what bounds a s
 
 ## Left undone
 
-Delivery by a cut-off core between phones that it serves. Order across a UE's new registration. Fair shares of the room for sealed parts. Texts in a subscriber's history. Allowances of texts in plans.
+Holding SMS back at an edge that is behind. Delivery by a cut-off core between phones that it serves. Order across a UE's new registration. Fair shares of the room for sealed parts. Texts in a subscriber's history. Allowances of texts in plans.
