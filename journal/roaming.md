@@ -33,6 +33,19 @@ NAS is protected with the partner's K_AMF, and the session's keys come from the 
 - **A partner cannot be removed.** Backups and exports know a roamer only by its IMSI, and a restore refuses IMSIs of no known network.
 - **A partner cannot lift a bar,** since a bar does not record who set it.
 
+## Under load
+
+`BenchmarkRoamersBesideAMutePartner` switches on 4,000 own phones, 4,000 new roamers and 16,000 of a partner that never answers, in 10 s at one edge. 200 roamers are in calls, and the home's leader is killed halfway.
+
+| Processors | All own phones had sessions after | Roamers that had one by then | All roamers had one after | Longest silence |
+|---|---|---|---|---|
+| 10 | 10.2 s | 3,962 | 41 s | 51 ms |
+| 10 | 10.1 s | 3,935 | 39 s | 52 ms |
+| 2, for both federations and the phones | 11.0 s | 2,634 | 42 s | 305 ms |
+
+A roamer whose registration meets a ground node's death is told to try later, and waits up to 30 s. An own phone's attach is repeated by the edge, and loses only the election.
+The edge could begin the visit again at another node.
+
 ## What is left
 
 Rescue and inquiry challenge the SIM with a vector from the home. For a roamer both are refused, so its call does not outlive its edge's machine.
