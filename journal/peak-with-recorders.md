@@ -72,3 +72,9 @@ Printing when each change acted showed that at once, where three rounds of adjus
 Admission fills a thin link so nearly that leg 0 has lossless queues of its own, which cost up to 2 emergency calls of 9. So a flood is remembered for 30 s.
 
 Two tests of the mesh fail by luck without any of this: `TestLegOneIsWholeASecondAfterTheFeedersHaveRoom/10ms` in 3 sets of seeds of 6, and one case of `TestTheSecondLegCausesNoOverload` in 2.
+
+## The second question
+
+The simulation's hosts are a guess at real ones. **Do calls still hear a stalling replica on real hosts, and does the peak now keep its calls?** That takes three runs each of
+`tidewater-peak` and `tidewater-faults` on 272 machines, and one with gateways apart on 40 more. Standard UEs have never run on separate machines, and one machine carries two of their planes at most:
+a quarter of `tidewater-faults` takes 78.
