@@ -150,10 +150,10 @@ func (p *Path) askForPlace(b *bearer, why admission.Request) admission.Verdict {
 		why = admission.Arriving // its source keeps it no longer
 	}
 	verdict := p.book.Admit(p.now(), &c.place, why, p.links.Pick(b.anchor, b.Address, 0, 0))
-	switch {
-	case verdict == admission.Admitted:
+	switch verdict {
+	case admission.Admitted:
 		p.withdrawRefusal(b)
-	case verdict == admission.Deferred:
+	case admission.Deferred:
 		p.putOff(b)
 	}
 	return verdict
