@@ -23,7 +23,8 @@ type fetch struct {
 	silent     []session.NodeID // the edges that have not answered in this round
 	coming     bool             // one has said that it has the UE
 	claimed    bool             // in any round
-	denied     bool             // all have said that they do not, and none has claimed it since
+	deniedIn   int              // the round in which all had said that they do not, if none has claimed it since; or zero
+	slow       bool             // one that the mesh reaches has left a round unanswered
 	rescue     *rescue          // once none has, and a copy here has verified it
 	refused    bool             // the home has said that this copy is old
 	challenger session.NodeID   // the edge that has challenged it
@@ -63,7 +64,7 @@ func (e *Edge) startFetch(c *connection, m *n2.InitialUEMessage, name n2.TMSI) {
 func (e *Edge) askAround(f *fetch) {
 	f.rounds++
 	f.silent, f.coming = e.otherEdges(), false
-	question := notes.Append(nil, &fetchNote{conn: f.conn.AMF, name: f.name, pdu: f.message.NAS})
+	question := notes.Append(nil, &fetchNote{conn: f.conn.AMF, round: f.rounds, name: f.name, pdu: f.message.NAS})
 	for _, edge := range f.silent {
 		e.proxy.Say(e.now, edge, question)
 	}
@@ -77,8 +78,10 @@ func (e *Edge) endRound(f *fetch) {
 		return
 	}
 	failed := f.rescue != nil && f.rescue.vector != nil
+	// An edge that is only behind may well have the UE.
+	f.slow = f.slow || slices.ContainsFunc(f.silent, e.proxy.Mesh().Reachable)
 	// An edge that is itself cut off learns nothing from the others' silence, and could give the UE no new session.
-	lives := failed || f.coming || e.startRescue(f) || f.claimed || !e.proxy.CanRegister(e.now)
+	lives := failed || f.coming || e.startRescue(f) || f.claimed || f.slow || !e.proxy.CanRegister(e.now)
 	switch {
 	case !failed && (f.rounds < silentRounds || lives && f.rounds < fetchRounds):
 		e.askAround(f)
@@ -93,7 +96,7 @@ func (e *Edge) endRound(f *fetch) {
 func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 	switch note := note.(type) {
 	case *fetchNote:
-		e.proxy.Say(e.now, from, notes.Append(nil, &holderNote{conn: note.conn, holds: e.fetchAsked(from, note)}))
+		e.proxy.Say(e.now, from, notes.Append(nil, &holderNote{conn: note.conn, round: note.round, holds: e.fetchAsked(from, note)}))
 	case *challengeNote:
 		if c := e.connections[note.conn]; c != nil && c.fetch != nil && !c.fetch.rescue.isUnderWay(e.now) {
 			e.relayChallenge(from, c.fetch, note)
@@ -102,7 +105,7 @@ func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 		e.inquiryAnswered(from, note)
 	case *holderNote:
 		if c := e.connections[note.conn]; c != nil && c.fetch != nil && !c.fetch.rescue.isUnderWay(e.now) {
-			e.fetchAnswered(c.fetch, from, note.holds)
+			e.fetchAnswered(c.fetch, from, note)
 		}
 	case *lostNote:
 		e.releaseLost(note.gnb, note.ids)
@@ -155,10 +158,13 @@ func (e *Edge) surrender(u *ue, to session.NodeID) {
 	e.moveIdle(u, to)
 }
 
-func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, holds bool) {
+func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, note *holderNote) {
+	if !note.holds && note.round <= f.deniedIn { // a second denial must answer a question that followed the first
+		return
+	}
 	f.silent = slices.DeleteFunc(f.silent, func(n session.NodeID) bool { return n == from })
-	if holds {
-		f.coming, f.claimed, f.denied = true, true, false
+	if note.holds {
+		f.coming, f.claimed, f.deniedIn = true, true, 0
 	}
 	e.concludeFetch(f)
 }
@@ -168,10 +174,10 @@ func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, holds bool) {
 func (e *Edge) concludeFetch(f *fetch) {
 	switch {
 	case len(f.silent) > 0 || f.coming || e.startRescue(f):
-	case f.denied:
+	case f.deniedIn != 0:
 		e.notFetched(f)
 	default:
-		f.denied = true
+		f.deniedIn = f.rounds
 		e.askAround(f)
 	}
 }

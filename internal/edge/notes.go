@@ -53,14 +53,16 @@ type idleNote struct {
 
 // fetchNote asks who sent the first message of a connection.
 type fetchNote struct {
-	conn n2.AMFID
-	name n2.TMSI
-	pdu  []byte
+	conn  n2.AMFID
+	round int
+	name  n2.TMSI
+	pdu   []byte
 }
 
 // holderNote answers it. An edge that holds the UE has begun to move it, or to challenge it.
 type holderNote struct {
 	conn  n2.AMFID
+	round int
 	holds bool
 }
 
@@ -84,12 +86,14 @@ func (n *idleNote) Code(c *wire.Codec) {
 
 func (n *fetchNote) Code(c *wire.Codec) {
 	wire.Int(c, &n.conn)
+	wire.Int(c, &n.round)
 	wire.Int(c, &n.name)
 	c.Bytes(&n.pdu)
 }
 
 func (n *holderNote) Code(c *wire.Codec) {
 	wire.Int(c, &n.conn)
+	wire.Int(c, &n.round)
 	c.Bool(&n.holds)
 }
 

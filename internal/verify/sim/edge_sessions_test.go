@@ -145,3 +145,22 @@ func TestAUEThatGoesBackInTheMiddleOfItsRescueKeepsItsSession(t *testing.T) {
 		s.require(u.Sessions == 1, "the UE has a new session")
 	})
 }
+
+// Bug 670. The holder answers on the mesh, and has no time for other edges' messages.
+func TestAUEIsNotSentAwayBecauseItsEdgeIsSecondsBehind(t *testing.T) {
+	stage(t, "for 20 s", 2, withWholeEdges(), func(s scene) {
+		a := s.registered(planeA)
+		holder := a.holder
+		holder.proxy.Yield(true)
+		for range 200 { // more than its last turn had room for
+			s.edges[2].proxy.Say(s.edges[2].now(), holder.id, nil)
+		}
+		s.setCover(a, cover{planeB, never})
+		s.stream(&talk{}, a, nil, pingFlow)
+		s.run(20 * second)
+		holder.proxy.Yield(false)
+		since := s.now
+		s.within(5*second, "the UE is served", func() bool { return a.lastUplink > since })
+		s.require(a.handset.radio.(*nrUE).Sessions == 1, "the UE has a new session")
+	})
+}

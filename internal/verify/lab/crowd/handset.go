@@ -40,7 +40,8 @@ type handset struct {
 	// The epochs that its latest packets were carried under.
 	atFarEnd, atPartner carriage
 
-	down flow
+	down   flow
+	astray flow // see history.Astray
 }
 
 var eventKinds = [...]history.Kind{

@@ -1,0 +1,16 @@
+# Bug 670: UEs were sent away because their edge was behind
+
+**How it showed.** `bad-day` with 25,000 standard UEs, on processors that had other work, left the edges seconds behind. 19,930 UEs registered again, and the lab reported three promises broken. `standard-storm` did the same on a busy machine.
+
+**Lost sessions were real.** A UE whose window had closed turned up under the next edge, which asked the others for it. The holder had no time to answer, and had sent no checkpoint. After three silent rounds the UE was told to register again.
+That rule was made for a dead holder. This cause is from reading the code beside two UEs' histories, and a scripted run then showed it.
+
+An edge that the mesh still reaches is now waited for. The UE is released after 12 s, with its session, and tries again. `TestAUEIsNotSentAwayBecauseItsEdgeIsSecondsBehind`.
+
+All edges must deny a UE twice, since it may be between two of them. With several rounds' questions queued, two old denials could pass for both. Answers now name their round. That has no test of its own.
+
+**Two owners were not,** in the history that was read. After a rescue, the late edge sent its backlog under the old epoch to the gNB that the UE had lost. The lab wrote that down as accepted by the phone, which could not hear it.
+It now writes `astray`, which counts for the bill and the balance but is no answer. A packet at a gNB that has handed the UE over may be forwarded, and is judged as before.
+
+**Epoch 0.** A packet takes its epoch from its edge's last note on N3. When a crowd's socket overflows, notes are lost with the packets, and a UE's first packets then show as under epoch 0.
+The run fails for the lost notes, and its verdicts on epochs and versions mean nothing. The packets that N3 lost are billed, as all that are sent on it.
