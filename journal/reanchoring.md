@@ -27,7 +27,7 @@ Reading the code against the sketch found four things that a copy of the homes' 
 3. **Gateways' counts that the old anchor keeps.** A home asks the anchor before it gives credit back. The old one now hands them home within a second, and the home has its answer before it stops asking it.
 4. **Gateways withdraw routes by core.** They went by the core whose pool it is, which after a move is the wrong one.
 
-`spec/reanchoring.pml` holds in 279,791 states, and each of its 15 mutants fails. It was written after the code, from the same notes, and found nothing new.
+`spec/reanchoring.pml` holds in 1.5 million states, and each of its 15 mutants fails. It was written after the code, from the same notes, and found nothing new.
 
 ## Sharing versions with rehoming
 
@@ -43,3 +43,8 @@ Much assumed that a core's first shard stays: the handshake's fingerprint, phone
 
 Random moves under faults passed at once, but the marks showed 90 finished moves in 150 seeds, nearly all after the faults had ended: each step waits for every shard, and one is usually down.
 Each seed now runs to a random step before its faults begin.
+
+## Calling a move off
+
+The first version could only go forward. A new anchor that a firewall hid from the gateways would have held up every later change, and nothing but opening the firewall would have ended that.
+Nobody sends to an anchor that is joining, so Parting can follow at once, with no swap, and the same walk closes its routes.

@@ -30,6 +30,8 @@ bit frames_pass, route_is_there, bar_holds, fence_holds, address_once, nothing_l
 #define SWITCHED 2
 #define PARTING  3
 #define AFTER    4
+#define CALLED_OFF 5 /* PARTING with no swap, which may follow JOINING */
+#define UNDONE   6
 #define OLD 0
 #define NEW 1
 #ifndef EVENTS
@@ -49,14 +51,15 @@ byte routeId[2], fence[2];
 bit routeBarred[2];
 byte kind, about, value;
 
-#define USED(step)      (step >= SWITCHED -> NEW : OLD)
+#define USED(step)      (step >= SWITCHED && step <= AFTER -> NEW : OLD)
 #define BOTH(step)      (step == JOINING || step == SWITCHED)
 #define TAKES(step, a)  (USED(step) == a || BOTH(step) && KEPT(R_TAKE_BOTH))
 #define IN_USE(a)       (USED(atCore) == a || USED(atGateway) == a)
 #define IN_FORCE        (atCore == published && atGateway == published)
 #define FIRST           USED(atHome)
 #define SECOND          (1 - USED(atHome))
-#define HAS_SECOND      (atHome != BEFORE && atHome != AFTER)
+#define HAS_SECOND      (atHome != BEFORE && atHome != AFTER && atHome != UNDONE)
+#define PARTS(step)     (step == PARTING || step == CALLED_OFF)
 #define ROUTED          (atHome == published && answered)
 /* An anchor in use has all that the home has said, but for what is still in its feed. */
 #define CAUGHT_UP(a)    (IN_USE(a) && id != 0 && len(feed[a]) == 0)
@@ -64,6 +67,13 @@ byte kind, about, value;
 inline feed_anchors(k, v, both) {
 	feed[FIRST]!k, id, v;
 	when(HAS_SECOND && (both), feed[SECOND]!k(id, v))
+}
+
+inline follow(step) {
+	if
+	:: published < CALLED_OFF || step != JOINING -> step++
+	:: published >= CALLED_OFF && step <= JOINING -> step = CALLED_OFF
+	fi
 }
 
 inline claim(a) {
@@ -80,7 +90,7 @@ inline apply(a) {
 	:: kind == ROUTE && routeId[a] == about -> fence[a] = max(fence[a], value)
 	:: kind == BAR && routeId[a] == about -> routeBarred[a] = 1
 	:: kind == CLOSE -> when(routeId[a] == about, routeId[a] = 0); when(about == lastId && id == 0, closing = closing & ~BIT(a))
-	:: kind == RECKON -> answered = 1; when(a == OLD, keptCount = 0)
+	:: kind == RECKON -> answered = (value == atHome); when(a == OLD, keptCount = 0)
 	:: else
 	fi;
 	kind = 0; about = 0; value = 0
@@ -91,10 +101,10 @@ inline walk() {
 	walked = 1;
 	if
 	:: id != 0 && atHome == JOINING && KEPT(R_COPY) -> feed[NEW]!OPEN, id, barred && KEPT(R_COPY_BAR); feed[NEW]!ROUTE, id, known
-	:: id != 0 && atHome == PARTING && KEPT(R_CLOSE) -> feed[OLD]!CLOSE, id, 0
+	:: id != 0 && PARTS(atHome) && KEPT(R_CLOSE) -> feed[SECOND]!CLOSE, id, 0
 	:: else
 	fi;
-	feed[SECOND]!RECKON, 0, 0
+	feed[SECOND]!RECKON, 0, atHome /* a request has a number, so no earlier answer counts for it */
 }
 
 inline event() {
@@ -109,7 +119,7 @@ inline event() {
 		printf("another session gets the address\n");
 		promise(address_once, (!IN_USE(OLD) || routeId[OLD] == 0) && (!IN_USE(NEW) || routeId[NEW] == 0));
 		lastId++; id = lastId; epoch = 1; known = 1; barred = 0;
-		feed_anchors(OPEN, 0, (atHome == PARTING -> !KEPT(R_NO_LATE_OPEN) : KEPT(R_OPEN_AT_BOTH)));
+		feed_anchors(OPEN, 0, (PARTS(atHome) -> !KEPT(R_NO_LATE_OPEN) : KEPT(R_OPEN_AT_BOTH)));
 		feed_anchors(ROUTE, 1, 1)
 	:: else
 	fi
@@ -130,10 +140,12 @@ init {
 			printf("SWITCHED is published\n"); published++
 		:: published == SWITCHED && atHome == published && (IN_FORCE || !KEPT(R_SWITCH_IN_FORCE)) -> printf("PARTING is published\n"); published++
 		:: published == PARTING && (ROUTED || !KEPT(R_RECKON)) -> printf("the move is over\n"); published++
-		:: atCore < published -> printf("the core gets a revision\n"); atCore++
-		:: atGateway < published -> printf("the gateway gets a revision\n"); atGateway++
-		:: atHome < published -> printf("the home logs a version\n"); atHome++; walked = 0; answered = 0
-		:: (atHome == JOINING || atHome == PARTING) && !walked -> walk()
+		:: published == JOINING -> printf("the move is called off\n"); published = CALLED_OFF
+		:: published == CALLED_OFF && ROUTED -> printf("the move is undone\n"); published++
+		:: atCore < published -> printf("the core gets a revision\n"); follow(atCore)
+		:: atGateway < published -> printf("the gateway gets a revision\n"); follow(atGateway)
+		:: atHome < published -> printf("the home logs a version\n"); follow(atHome); walked = 0; answered = 0
+		:: (atHome == JOINING || PARTS(atHome)) && !walked -> walk()
 		:: len(feed[OLD]) > 0 -> apply(OLD)
 		:: len(feed[NEW]) > 0 -> apply(NEW)
 		:: BOTH(atCore) && KEPT(R_CLAIM_AGAIN) -> printf("a lap of claims\n"); claim(NEW); claimed = claimed || answered
@@ -141,12 +153,12 @@ init {
 		:: events < EVENTS -> events++; event()
 		:: true
 		fi;
-		promise(frames_pass, TAKES(atGateway, USED(atCore)) && TAKES(atCore, USED(atGateway)) && (published < PARTING || !IN_USE(OLD)));
-		promise(count_awaited, published < AFTER || !keptCount);
+		promise(frames_pass, TAKES(atGateway, USED(atCore)) && TAKES(atCore, USED(atGateway)) && (published != PARTING && published != AFTER || !IN_USE(OLD)));
+		promise(count_awaited, published != AFTER || !keptCount);
 		promise(route_is_there, id != 1 || !IN_USE(NEW) || routeId[NEW] == 1);
 		check(OLD); check(NEW);
 		promise(fence_holds, id != 1 || !IN_USE(NEW) || fence[NEW] == epoch);
-		promise(nothing_left, published < AFTER || routeId[OLD] == 0)
+		promise(nothing_left, (published != AFTER || routeId[OLD] == 0) && (published != UNDONE || routeId[NEW] == 0))
 	}
 	od
 }

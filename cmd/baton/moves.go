@@ -54,8 +54,8 @@ func movesCommand(dir *string, use, short string, run func(*cobra.Command, *clie
 }
 
 func servingCore(t *federation.Topology, name string) (session.CoreID, error) {
-	core := t.CoreNamed(name)
-	if core == nil || core.Kind.Stateless() {
+	core := t.ServingCoreNamed(name)
+	if core == nil {
 		return 0, fmt.Errorf("no core that serves phones is named %q", name)
 	}
 	return core.ID, nil

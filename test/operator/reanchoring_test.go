@@ -85,6 +85,7 @@ func TestAGroundCoreIsRetiredAndThenRemoved(t *testing.T) {
 	})
 	s.says(0, "Nothing to change.", "apply", "--remove", "ground-2", wish)
 	s.allIsWell()
+	s.says(2, "no core that serves phones", "drain", "ground-2")
 	s.ok("upgrade", "phone-file")
 	phones.submit(1)
 	s.awaitSubmitted(bills, 2*subscribers)
@@ -101,5 +102,19 @@ func TestAGroundCoreIsRetiredAndThenRemoved(t *testing.T) {
 		restored.attach("plane-1")
 		restored.stop()
 		next.ok("down")
+	}
+}
+
+func TestAMoveOfAnchorsWaitsForEveryShardAndCanBeCalledOff(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "2", "--planes", "1", "--replicas", "1", "--no-orbit")
+	before := s.wish(func(*federation.File) {})
+	s.ok("down", "plane-1")
+	wish := s.wish(func(f *federation.File) { f.Cores[0].AddressesAt = []string{"ground-2"} })
+	s.says(2, "without a majority", "apply", "--without-majority", wish)
+	s.says(1, "plane-1.0 does not answer", "apply", "--no-start", "--wait", "10s", wish)
+	s.says(1, "Call off the move", "apply", "--no-start", "--wait", "1m", before) // the plane has yet to take the file
+	if now := s.topology(); now.Reanchoring() != federation.Anchored || now.Ranges()[0].Anchor().Core() != 1 {
+		t.Errorf("the layout is %+v", now.Layout)
 	}
 }

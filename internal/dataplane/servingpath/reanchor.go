@@ -1,6 +1,7 @@
 package servingpath
 
 import (
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -14,6 +15,7 @@ import (
 //
 // The new anchor gets its routes from the home. That knows neither which replicas a phone uses, nor of a handover whose target
 // cannot reach it. So each session is also claimed there, lap after lap, since a claim may come before the route or be lost.
+// The last lap follows the switch.
 const (
 	// A lap begins at most every lapEvery, and visits timerBatch sessions every lapStep: about 64,000 a second.
 	lapEvery = time.Second
@@ -41,7 +43,7 @@ func (p *Path) FollowLayout() {
 }
 
 func (p *Path) joinLap(b *bearer) {
-	if p.secondAnchor(b) != 0 {
+	if p.secondAnchor(b) != 0 && p.lap.dueAt != mono.Never {
 		p.lap.ids = append(p.lap.ids, b.ID)
 	}
 }
@@ -73,13 +75,21 @@ func (p *Path) claimAtNewAnchors() mono.Time {
 		lap.beganAt = p.now()
 	}
 	for end := min(lap.next+timerBatch, len(lap.ids)); lap.next < end; lap.next++ {
-		if b := p.bearers.Get(lap.ids[lap.next]); b != nil && b.Phase == session.Serving && p.first(b) && p.leased(b) {
+		b := p.bearers.Get(lap.ids[lap.next])
+		if b == nil {
+			lap.ids[lap.next] = 0
+		} else if b.Phase == session.Serving && p.first(b) && p.leased(b) {
 			p.claimAtNewAnchor(b)
 		}
 	}
 	lap.dueAt = p.now().Add(lapStep)
-	if lap.next == len(lap.ids) {
+	switch {
+	case lap.next < len(lap.ids):
+	case p.links.Topology.Reanchoring() == federation.Joining:
+		lap.ids = slices.DeleteFunc(lap.ids, func(id session.ID) bool { return id == 0 }) // a move may wait for hours
 		lap.next, lap.dueAt = 0, max(lap.dueAt, lap.beganAt.Add(lapEvery))
+	default:
+		lap.dueAt = mono.Never
 	}
 	return lap.dueAt
 }

@@ -172,8 +172,9 @@ func (f *File) Open() bool {
 	return true
 }
 
-// PhonesLearn is how long a phone that is served may take to get a revision from its core.
-const PhonesLearn = 6 * time.Second
+// PhonesLearn is how long a phone that is served may take to get a revision that is in force at its core.
+// It asks every 5 s, and the core has then had that for 3 s.
+const PhonesLearn = 3 * time.Second
 
 // ReplacesShards reports whether the second step will close all the shards that serve at some core. Phones must then know the new ones first.
 func (t *Topology) ReplacesShards() bool {

@@ -25,7 +25,7 @@ const (
 	Joining
 	// Switched swaps the two, so that senders use the new one. Joining must be in force everywhere, and the copies applied.
 	Switched
-	// Parting has homes close their routes at the old anchor, which nobody hears any more. Switched must be in force everywhere.
+	// Parting has homes close their routes at the second anchor, which nobody hears any more. Switched must be in force everywhere.
 	// Anchored follows once those routes are closed.
 	Parting
 )
@@ -81,9 +81,20 @@ func (t *Topology) PendingAnchorMoves() (moves []AnchorMove) {
 	return moves
 }
 
+// CallsOffAnchorMoves reports whether the file no longer wants an anchor that is Joining. Nobody sends to those yet,
+// so Parting may follow at once, with no swap. Any of the moves that is still wanted then begins again.
+func (t *Topology) CallsOffAnchorMoves() bool {
+	return t.layout.Reanchoring == Joining && slices.ContainsFunc(t.layout.Ranges, func(r Range) bool {
+		return r.Second.ID() != 0 && !slices.Contains(t.anchorsFor(r.Core, r.Anchor()), r.Second.ID())
+	})
+}
+
 // WantedAnchorMoves lists those that the file asks for, after any that are under way.
 func (t *Topology) WantedAnchorMoves() (moves []AnchorMove) {
-	ranges := t.layout.rangesAfterMoves()
+	ranges := t.layout.Ranges
+	if !t.CallsOffAnchorMoves() {
+		ranges = t.layout.rangesAfterMoves()
+	}
 	for i, to := range t.wantedAnchors(ranges) {
 		if r := ranges[i]; to != r.Anchor() {
 			moves = append(moves, AnchorMove{r.Block(), r.Anchor(), to})
@@ -135,6 +146,11 @@ func (t *Topology) stepReanchoring(l *Layout) bool {
 // and would miss one that was on its way to it. So neither of those steps coincides with an open round.
 func (t *Topology) NextMoveStep() (File, bool) {
 	f, l := t.Clone(), t.layout
+	if t.CallsOffAnchorMoves() {
+		l.Reanchoring = Parting
+		f.setNextLayout(l)
+		return f, true
+	}
 	stepped := t.stepRehoming(&l)
 	if l.OpenRehomings == l.DoneRehomings || l.Reanchoring == Joining || l.Reanchoring == Parting {
 		stepped = t.stepReanchoring(&l) || stepped

@@ -66,6 +66,14 @@ func (t *Topology) Gone(shard session.ShardID) bool {
 	return c != nil && (c.Kind == Retired || shard.Index() < len(c.Shards) && len(c.Shards[shard.Index()].Nodes) == 0)
 }
 
+// ServingCoreNamed returns a plane or a ground core that has nodes, or nil.
+func (t *Topology) ServingCoreNamed(name string) *Core {
+	if c := t.CoreNamed(name); c != nil && t.MayServe(t.FirstShard(c.ID)) {
+		return c
+	}
+	return nil
+}
+
 // FirstShard returns the first of a core's shards that has nodes, or zero.
 func (t *Topology) FirstShard(core session.CoreID) session.ShardID {
 	if c := t.Core(core); c != nil {

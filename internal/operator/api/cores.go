@@ -133,8 +133,8 @@ func (s *server) settledStatus(ctx context.Context, shard session.ShardID, reque
 func (s *server) announce(ctx context.Context, in *coreBody[model.Moves]) (*nothing, error) {
 	moves := make([]session.Move, len(in.Body.Moves))
 	for i, m := range in.Body.Moves {
-		to := s.node.Topology().CoreNamed(m.To)
-		if to == nil || to.Kind.Stateless() || m.To == in.Core {
+		to := s.node.Topology().ServingCoreNamed(m.To)
+		if to == nil || m.To == in.Core {
 			return nil, invalidItem(i, fmt.Errorf("%.70q is not another core that serves phones", m.To))
 		}
 		if m.Closes.Before(m.Opens) {
@@ -150,8 +150,8 @@ func (s *server) announce(ctx context.Context, in *coreBody[model.Moves]) (*noth
 }
 
 func (s *server) tellCore(ctx context.Context, name string, request admin.Request[admin.Done]) error {
-	c := s.node.Topology().CoreNamed(name)
-	if c == nil || c.Kind.Stateless() {
+	c := s.node.Topology().ServingCoreNamed(name)
+	if c == nil {
 		return huma.Error404NotFound(fmt.Sprintf("no core that serves phones is named %.70q", name))
 	}
 	return s.tell(ctx, c.ShardIDs(), request)

@@ -33,8 +33,7 @@ func (s *server) moveRoutes() {
 func (in *someMoves) resolve(t *federation.Topology) (*federation.Core, admin.MoveFilter, error) {
 	var filter admin.MoveFilter
 	for _, name := range []string{in.Core, in.To} {
-		c := t.CoreNamed(name)
-		if name != "" && (c == nil || c.Kind.Stateless()) {
+		if name != "" && t.ServingCoreNamed(name) == nil {
 			return nil, filter, huma.Error404NotFound(fmt.Sprintf("no core that serves phones is named %.70q", name))
 		}
 	}

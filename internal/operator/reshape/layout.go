@@ -153,7 +153,6 @@ func unused(t *federation.Topology, shard session.ShardID) bool {
 
 // open publishes the second step, once nobody who carries packets can lack the first.
 func (r *Reshaper) open(ctx context.Context, opened federation.File) error {
-	knownAt := time.Now().Add(federation.PhonesLearn)
 	if err := r.awaitLayout(ctx, slices.DeleteFunc(shardsOf(r.topology()), r.abandons)); err != nil {
 		return err
 	}
@@ -161,7 +160,7 @@ func (r *Reshaper) open(ctx context.Context, opened federation.File) error {
 		return err
 	}
 	if r.topology().ReplacesShards() {
-		if err := r.awaitTime(ctx, knownAt, "the phones are learning of the new shards"); err != nil {
+		if err := r.awaitTime(ctx, time.Now().Add(federation.PhonesLearn), "the phones are learning of the new shards"); err != nil {
 			return err
 		}
 	}

@@ -16,11 +16,17 @@ import (
 
 // anchorMoves lists what a killed run has left to move, and then what the file asks for.
 func anchorMoves(t *federation.Topology) []federation.AnchorMove {
+	if t.CallsOffAnchorMoves() {
+		return t.WantedAnchorMoves()
+	}
 	return slices.Concat(t.PendingAnchorMoves(), t.WantedAnchorMoves())
 }
 
 func (p *Plan) describeReanchoring() {
 	t := p.wish
+	if t.CallsOffAnchorMoves() {
+		p.Lines = append(p.Lines, "Call off the move of anchors that is under way.")
+	}
 	for _, m := range anchorMoves(t) {
 		p.Lines = append(p.Lines, fmt.Sprintf("Move the anchor of %d addresses from %v, with their calls, from %s to %s.",
 			m.Size, m.First, t.ShardName(m.From), t.ShardName(m.To)))

@@ -92,6 +92,9 @@ func (r *Reshaper) move(ctx context.Context) error {
 
 // awaitMoveStep waits for both kinds of move. The last thing before a switch of anchors is the check that they are reached.
 func (r *Reshaper) awaitMoveStep(ctx context.Context) error {
+	if r.topology().CallsOffAnchorMoves() {
+		return nil
+	}
 	if err := r.awaitReanchoringStep(ctx); err != nil {
 		return err
 	}

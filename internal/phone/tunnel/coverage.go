@@ -28,7 +28,7 @@ type Coverage interface {
 
 // ServingCore returns the core with that name, which must be one that serves phones.
 func ServingCore(t *federation.Topology, name string) (session.CoreID, error) {
-	if c := t.CoreNamed(name); c != nil && !c.Kind.Stateless() {
+	if c := t.ServingCoreNamed(name); c != nil {
 		return c.ID, nil
 	}
 	return 0, fmt.Errorf("the federation has no plane or ground core named %q", name)

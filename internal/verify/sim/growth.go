@@ -35,6 +35,8 @@ type growth struct {
 	withheld          map[session.NodeID]bool // these get no revision for the present
 	// unfounded has the added shards that have yet to commit anything. If one loses power, the operator gives it a first start again.
 	unfounded map[session.ShardID]bool
+	// callsOff, unless it is nil, says whether the operator takes back a move of anchors that has just begun.
+	callsOff func() bool
 	// needed is the version of the layout without which no replica may forward any more.
 	needed uint64
 }
@@ -109,7 +111,6 @@ func (w *world) apply(wish federation.File) {
 	}
 	w.applying = true
 	w.publish(wish)
-	knownAt := w.now + federation.PhonesLearn
 	open := func() {
 		if opened := w.topology.Clone(); opened.Open() {
 			w.mark("a layout is opened")
@@ -120,7 +121,7 @@ func (w *world) apply(wish federation.File) {
 	}
 	w.whenInForce(w.allShards(), func() {
 		if w.topology.ReplacesShards() {
-			w.after(max(knownAt-w.now, 0), open)
+			w.after(federation.PhonesLearn, open)
 		} else {
 			open()
 		}

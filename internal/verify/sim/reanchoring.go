@@ -19,6 +19,7 @@ func RunReanchoring(seed uint64, trace io.Writer) Result {
 // reanchorAtRandom may add or retire ground shards, replace a core's shards, and move subscribers. It then deals the addresses anew.
 func (c *chaos) reanchorAtRandom(f *federation.File) {
 	t, replicas := c.topology, oneOf(c.world, 1, 3, 3, 5)
+	c.callsOff = func() bool { return c.chance(0.15) }
 	for i := range f.Cores {
 		f.Cores[i].SubscribersAt = nil
 	}
@@ -62,6 +63,10 @@ func (w *world) whenAnchorsMayStep(then func()) {
 		})
 		return len(homes) == 0
 	}
+	if t.Reanchoring() == federation.Joining && w.callsOff != nil && w.callsOff() {
+		w.after(w.between(0, 3*second), func() { w.callOff(then) })
+		return
+	}
 	switch t.Reanchoring() {
 	case federation.Anchored:
 		then()
@@ -81,6 +86,21 @@ func (w *world) whenAnchorsMayStep(then func()) {
 			})
 		})
 	}
+}
+
+// callOff takes back every addresses_at. A move that a retirement needs goes on.
+func (w *world) callOff(then func()) {
+	wish := w.topology.Clone()
+	for i := range wish.Cores {
+		wish.Cores[i].AddressesAt = nil
+	}
+	w.publish(wish)
+	if w.topology.CallsOffAnchorMoves() {
+		w.mark("a move of anchors is called off")
+		next, _ := w.topology.NextMoveStep()
+		w.publish(next)
+	}
+	w.whenAnchorsMayStep(then)
 }
 
 func (w *world) newAnchorsAreReached() bool {

@@ -14,7 +14,7 @@ const usualReanchoringSeeds = 40
 
 func TestReanchoringSeeds(t *testing.T) {
 	playSeeds(t, RunReanchoring, usualReanchoringSeeds, []string{
-		"a range leaves its anchor", "a round of rehoming is finished", "a home is removed", "a shard is removed", "replica_snapshots_installed",
+		"a range leaves its anchor", "a move of anchors is called off", "a round of rehoming is finished", "a home is removed", "a shard is removed", "replica_snapshots_installed",
 	}, nil)
 }
 
@@ -76,6 +76,14 @@ func TestCallsOutliveTheMoveOfTheirAnchor(t *testing.T) {
 		s.require(s.topology.Gone(added), "the core is still there")
 		s.requireAnchored(otherGround.Shard(0), len(phones))
 		s.handOver(planeB, phones...)
+		requireNoDrop()
+	})
+	stage(t, "the move is called off", 2, usual(), func(s scene) {
+		phones, requireNoDrop := s.callers()
+		s.callsOff = func() bool { return true }
+		s.reshape(anchorAtNewCore)
+		s.requireAnchored(otherGround.Shard(0), len(phones))
+		s.requireAnchored(s.lastGroundShard(), 0)
 		requireNoDrop()
 	})
 	stage(t, "every shard is replaced by one of five replicas", 2, usual(), func(s scene) {
