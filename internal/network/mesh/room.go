@@ -63,7 +63,11 @@ func (p *peer) takeRoom(s stamp, report []byte) []byte {
 // passes returns the primary's session.Passage as a report gives it, which is zero if there is no queue.
 func (t *table) passes(now mono.Time) uint16 {
 	h, r := t.throttle, t.primary
-	if h == nil || !h.overflow.mayQueue(now) {
+	switch {
+	case h != nil && h.overflow.mayQueue(now):
+	case r.begins() && within(now, r.framesAt, reportFor) && !r.loss.lately(outdated): // a link that overflows has no bytes to spare for a first sign
+		return uint16(session.FaintQueue) << rateBits
+	default:
 		return 0
 	}
 	queue, queued, loss := session.ShortQueue, r.delay.queued(), r.loss.atLeast()
@@ -86,17 +90,13 @@ func passageOf(passes uint16) session.Passage {
 	return session.Passage{Queue: session.Queue(passes >> rateBits), BytesPerS: math.Exp2(float64(passes%(1<<rateBits))/stepsPerDoubling) - 1}
 }
 
-// Passes returns what is known of the link between this node and another, each way. Faint queues are too common to report to a peer.
+// Passes returns what is known of the link between this node and another, each way.
 func (m *Mesh) Passes(now mono.Time, id session.NodeID) (there, back session.Passage) {
 	p := m.peer(id)
 	if p == nil || !p.up {
 		return there, back
 	}
-	there = passageOf(p.table.passes(now))
-	if r := p.table.primary; there.Queue == session.NoQueue && r.begins() && within(now, r.framesAt, reportFor) {
-		there.Queue = session.FaintQueue
-	}
-	return there, passageOf(p.room.passes)
+	return passageOf(p.table.passes(now)), passageOf(p.room.passes)
 }
 
 // DatagramsSent returns how many this node has sent.
