@@ -14,6 +14,8 @@ const (
 	windows = 3
 	// Capacity is an average over this time. A real host is three times slower than its average for 200 ms now and then.
 	remembered = 2 * time.Second
+	// While a storm fills a loop, that average is of a time when it was partly idle. So what it has carried in recentFor counts too.
+	recentFor = 400 * time.Millisecond
 	// A stall counts against capacity up to this long. Repeated ones then show, and a single pause does not.
 	longestTurn = Prompt
 	// leastCapacity is in packets a second. A loop that cannot carry so many is slow for some reason that shedding would not cure.
@@ -56,7 +58,7 @@ type Gauge struct {
 	closed         [windows]tally                  // the latest first
 	losingFor      time.Duration                   // for how long first legs have been dropped as late
 	carried, busy  float64                         // fading sums, in packets and seconds
-	shedding       struct{ carried, busy float64 } // the same, of the windows in which it had a level
+	recent         struct{ carried, busy float64 } // the same, over recentFor
 }
 
 // reading is what the last windows show. A load is a count of packets over a capacity.
@@ -89,13 +91,13 @@ func (q *Gauge) Turned(g *Governor, now mono.Time, t Turn) {
 			shed := int(float64(w.unread) * max(1-share(float64(g.Level()))/share(float64(obeyed)), 0)) // as the level would have
 			w.offered, w.late, w.shed = w.offered-shed, w.late-shed, w.shed+shed
 		}
-		q.close(g.settling(now), g.Level() > 0)
+		q.close(g.settling(now))
 		g.adjust(now, q.read())
 	}
 }
 
 // close ends a window. What is still being shed once the senders know the level is a lasting cost, and no part of the capacity.
-func (q *Gauge) close(settling, sheds bool) {
+func (q *Gauge) close(settling bool) {
 	w := q.open
 	w.carried = w.offered - w.late + w.late/dropsPerCarry
 	if settling {
@@ -107,15 +109,12 @@ func (q *Gauge) close(settling, sheds bool) {
 		q.losingFor = 0
 	}
 	keep := float64(remembered) / float64(remembered+max(w.span, w.busy))
-	s := &q.shedding
 	if q.losingFor > LateAfter { // every call is about to drop, so this is no passing spell
 		keep = 0.5
 	}
 	q.carried, q.busy = q.carried*keep, q.busy*keep
-	s.carried, s.busy = s.carried*keep, s.busy*keep
-	if sheds {
-		s.carried, s.busy = s.carried+float64(w.carried), s.busy+w.busy.Seconds()
-	}
+	r, keepRecent := &q.recent, float64(recentFor)/float64(recentFor+max(w.span, w.busy))
+	r.carried, r.busy = r.carried*keepRecent+float64(w.carried), r.busy*keepRecent+w.busy.Seconds()
 	if perSecond(w.offered, w.span) >= leastCapacity/2 { // an idle loop sleeps for longer than it says
 		q.carried, q.busy = q.carried+float64(w.carried), q.busy+w.busy.Seconds()
 	}
@@ -149,8 +148,8 @@ func (q *Gauge) read() reading {
 // Capacity returns the packets a second that the loop can carry.
 // One with time to spare spends that on more turns, or waiting for its processor, and seems far slower than it is.
 func (q *Gauge) Capacity() float64 {
-	usually, shedding := q.carried/max(q.busy, window.Seconds()), q.shedding.carried/max(q.shedding.busy, window.Seconds())
-	return max(usually, shedding, leastCapacity) / float64(max(q.Weight, 1))
+	usually, recently := q.carried/max(q.busy, window.Seconds()), q.recent.carried/max(q.recent.busy, window.Seconds())
+	return max(usually, recently, leastCapacity) / float64(max(q.Weight, 1))
 }
 
 // Busy returns the count of packets over the capacity, in the busiest of the last few windows.

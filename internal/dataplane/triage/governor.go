@@ -13,6 +13,8 @@ const (
 	fullLoad, easyLoad = 0.95, 0.88
 	// regainPerWindow is how fast a level that sheds calls falls, unless most of the load has gone: five ranks a second.
 	regainPerWindow = 0.1
+	// Data and second legs come back at one rank in a window once the level has not risen for this long.
+	fullRegainAfter = time.Second
 	// A level shows in what arrives within this long: a round trip to the senders, and their next frame.
 	obeyedAfter = 4 * window
 )
@@ -100,7 +102,7 @@ func (g *Governor) adjust(now mono.Time, r reading) {
 		if !r.clear { // calls that were shed too hastily can be saved only for a moment
 			fills = max(fills, float64(Established))
 		}
-		g.fall(fills)
+		g.fall(now, fills)
 	}
 	g.exact = max(g.exact, float64(g.floor))
 	g.level.Store(uint32(math.Ceil(g.exact)))
@@ -110,10 +112,11 @@ func (g *Governor) adjust(now mono.Time, r reading) {
 
 // fall goes down to the level that would fill the room. Data and second legs
 // come back even with no room, until a queue stands: so no level outlasts its cause.
-func (g *Governor) fall(fills float64) {
+// They come slowly at first, or the loop would swing between a long queue and carrying none of them.
+func (g *Governor) fall(now mono.Time, fills float64) {
 	level := min(fills, g.exact)
 	if g.Level() <= NewCalls {
-		level = min(level, g.exact-1)
+		level = min(level, g.exact-min(float64(now.Sub(g.roseAt))/float64(fullRegainAfter), 1))
 	}
 	g.exact = max(level, 0)
 }
