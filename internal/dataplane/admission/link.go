@@ -144,7 +144,7 @@ func (b *Book) tendLink(now mono.Time, tick time.Duration, l *link, reports []*R
 	if l.queue == session.FullQueue {
 		l.fullAt = now
 	}
-	l.measure(tick, shared)
+	l.measure(tick, shared, b.capacity.FeederMbit != 0)
 	short := l.room != 0 && drainsAt*l.room < float64(l.calls)
 	switch {
 	case l.shortage.count(tick, short):
@@ -160,12 +160,13 @@ func (b *Book) tendLink(now mono.Time, tick time.Duration, l *link, reports []*R
 	}
 }
 
-// measure follows the link's room.
-func (l *link) measure(tick time.Duration, queued bool) {
+// measure follows the link's room. Where the budget allows for the link's stated rate, a queue that loses nothing is a burst of messages.
+func (l *link) measure(tick time.Duration, queued, stated bool) {
+	alarming := l.queue == session.FullQueue || l.queue == session.LongQueue && !stated
 	switch {
 	case !queued:
 		l.room = 0
-	case l.sample == 0, l.room == 0 && l.queue < session.LongQueue:
+	case l.sample == 0, l.room == 0 && !alarming:
 	case l.room == 0:
 		l.room = max(l.sample, firstRoom*float64(l.calls))
 	default:
