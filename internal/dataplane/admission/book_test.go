@@ -9,8 +9,10 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/flight"
 )
 
 const (
@@ -67,7 +69,7 @@ func newShard() *shard {
 	s.supply = func(int) Supply { return Supply{} }
 	s.room = func(int) int { return Unlimited }
 	for i := range s.books {
-		s.books[i] = NewBook(plane.Node(i), replica{s, i}, nil)
+		s.books[i] = NewBook(plane.Node(i), replica{s, i}, flight.New())
 	}
 	return s
 }
@@ -120,7 +122,7 @@ func TestEachKindOfLimitGivesABudgetThatHoldsHoweverManyCall(t *testing.T) {
 	const budget = 900
 	for name, supply := range map[string]func(calls int) Supply{
 		"calls":     func(int) Supply { return Supply{Capacity: federation.Capacity{Calls: budget}} },
-		"processor": func(int) Supply { return Supply{PacketsPerS: 50_000, Shedding: true} },
+		"processor": func(int) Supply { return Supply{PacketsPerS: 50_000, Level: triage.SecondLegs} },
 		"feeder":    func(int) Supply { return Supply{Capacity: federation.Capacity{FeederMbit: 52}} },
 		"radio":     func(int) Supply { return Supply{Capacity: federation.Capacity{RadioMbit: 142}} },
 		"datagrams": func(calls int) Supply {
@@ -158,7 +160,7 @@ func TestASurgeThatOutrunsAMeasuredBudgetIsTakenBack(t *testing.T) {
 	s.run(time.Second)
 	s.dial(10*budget, TickEvery)
 	s.run(300 * time.Millisecond)
-	s.supply = func(int) Supply { return Supply{PacketsPerS: 50_000, Shedding: true} }
+	s.supply = func(int) Supply { return Supply{PacketsPerS: 50_000, Level: triage.SecondLegs} }
 	s.run(provedAfter + 200*time.Millisecond)
 	if neverRefused(settled) < len(settled) || s.calls() < budget*95/100 || s.calls() > budget {
 		t.Errorf("%d calls are left, %d of them settled", s.calls(), neverRefused(settled))
@@ -187,5 +189,66 @@ func TestOnlyAQueueThatReplicasShareEndsCalls(t *testing.T) {
 		if s.run(2 * firstSpan); s.calls() < calls {
 			t.Errorf("with room again, it has %d calls", s.calls())
 		}
+	}
+}
+
+// decisions counts what the flight recorders have of calls that did not get or keep their whole places.
+func (s *shard) decisions(reason string) (count int) {
+	for _, b := range s.books {
+		for _, e := range b.recorder.Read(0).Events {
+			if e.Kind == flight.Place && e.Reason == reason {
+				count += int(e.Count)
+			}
+		}
+	}
+	return count
+}
+
+func TestOnlyAShortageThatLastsRefusesOrEndsCalls(t *testing.T) {
+	for name, begin := range map[string]func(*shard){
+		"processor": func(s *shard) {
+			s.supply = func(int) Supply { return Supply{PacketsPerS: 20_000, Level: triage.Established} }
+		},
+		"link": func(s *shard) { s.room = func(int) int { return 100 } },
+	} {
+		for lasts, proved := range map[time.Duration]bool{500 * time.Millisecond: false, 1200 * time.Millisecond: true} {
+			s := newShard()
+			supply, room := s.supply, s.room
+			s.dial(3000, 5*time.Second)
+			s.run(2 * time.Second)
+			begin(s)
+			s.run(lasts)
+			s.supply, s.room = supply, room
+			s.run(time.Second)
+			hurt := len(s.callers) - neverRefused(s.callers)
+			recorded := s.decisions(flight.Displaced) + s.decisions(flight.BudgetSpent) + s.decisions(flight.LinkFull)
+			if (hurt > 0) != proved || recorded != hurt {
+				t.Errorf("%s for %v: %d calls were refused or ended, and %d recorded", name, lasts, hurt, recorded)
+			}
+			if slices.ContainsFunc(s.callers, func(c *caller) bool { return c.place.Thinned() }) {
+				t.Errorf("%s for %v: a call is still thinned", name, lasts)
+			}
+		}
+	}
+}
+
+func TestAProvedBudgetFollowsNoPeakAndGivesUpItsNewestCalls(t *testing.T) {
+	const budget = 900
+	s, supply := newShard(), Supply{PacketsPerS: 50_000, Level: triage.SecondLegs}
+	s.supply = func(int) Supply { return supply }
+	settled := s.dial(budget/3, TickEvery)
+	s.run(time.Second)
+	s.dial(4*budget, time.Second)
+	s.run(3 * time.Second)
+	supply.PacketsPerS *= 3
+	s.run(300 * time.Millisecond)
+	supply.PacketsPerS /= 3
+	if s.calls() > budget*105/100 {
+		t.Errorf("a peak of the measure has let in %d calls", s.calls())
+	}
+	supply.Level, supply.Unfit = triage.Established, 0.2
+	s.run(300 * time.Millisecond)
+	if neverRefused(settled) < len(settled) || s.calls() > budget*85/100 || s.calls() < budget*75/100 {
+		t.Errorf("%d calls are left, %d of them settled", s.calls(), neverRefused(settled))
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
@@ -31,8 +32,9 @@ type Supply struct {
 	Shards, Replicas int // of its core, and of its shard
 	// PacketsPerS is what its packet loop can carry. That is far too low for a loop with time to spare.
 	PacketsPerS float64
-	// Shedding says that the loop has none, and sheds at least data.
-	Shedding bool
+	// Level and Unfit are as from the loop's triage.Governor.
+	Level triage.Level
+	Unfit float64
 	// DatagramsPerS is what it now receives or sends, whichever is more, leaving out those of data.
 	DatagramsPerS float64
 }

@@ -1,9 +1,11 @@
 package admission
 
 import (
+	"math"
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
 	"baton/internal/network/flight"
 )
@@ -13,17 +15,25 @@ import (
 //
 //	strained, and the calls at its measure   reservations are deferred
 //	for provedAfter                          the measure is the budget, for as long as the calls keep near it
+//	then, too little time for first legs     the newest calls are ended
 const (
 	// A loop counts as strained for this long after it has shed, since it keeps trying whether it need.
 	strainLasts = 250 * time.Millisecond
 	// A proved budget ends once the shard has been under it for budgetLasts.
 	budgetLasts = 10 * time.Second
+	// A proved budget rises by at most this share a second. Calls that are admitted stay, so every peak of the measure would add to them.
+	budgetRises = 0.15
+	// Calls that have been ended go on sending for up to endTakes. No more than mostEnded of them go at once, since a measure may be of a burst.
+	endTakes  = 400 * time.Millisecond
+	mostEnded = 0.25
 	// datagramsRemembered is about how long a count of datagrams counts for.
 	datagramsRemembered = 300 * time.Millisecond
 )
 
 // machine is what a replica has measured of its processor and its datagrams, and what the shard makes of all such measures.
 type machine struct {
+	level            triage.Level
+	unfit            float64
 	shedAt           mono.Time
 	datagrams, calls float64 // fading means: a second, and of this replica
 
@@ -31,6 +41,8 @@ type machine struct {
 	shortAt      mono.Time // when that last began
 	turnedAwayAt mono.Time // when it last refused a reservation
 	shortage     shortage
+	proved       float64   // the budget, while provedAt is set
+	endedAt      mono.Time // when it last ended calls
 	provedAt     mono.Time // when a proved budget was last reached, or zero once it has ended
 }
 
@@ -50,7 +62,8 @@ func (m *machine) budget(now mono.Time, s Supply, c *cost) int {
 
 // measure takes one tick of a replica that has the first legs of so many calls.
 func (m *machine) measure(now mono.Time, tick time.Duration, s Supply, calls int) {
-	if s.Shedding {
+	m.level, m.unfit = s.Level, s.Unfit
+	if s.Level > 0 {
 		m.shedAt = now
 	}
 	weight := float64(tick) / float64(datagramsRemembered)
@@ -61,25 +74,44 @@ func (m *machine) measure(now mono.Time, tick time.Duration, s Supply, calls int
 // tendMachine takes the shard's measured budget and its calls. It returns that budget if it is proved, and otherwise Unlimited.
 func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, calls int) int {
 	m := &b.machine
-	m.short = calls >= measured || usable*float64(b.calls+1) > float64(b.shareOf(measured))
 	if m.shortage.lasted == 0 {
 		m.shortAt = now
 	}
 	switch {
-	case m.provedAt == 0 && m.shortage.count(tick, calls >= measured):
-		m.provedAt = now
+	case m.provedAt != 0:
+		measured = b.keepBudget(now, tick, measured, calls)
+	case m.shortage.count(tick, calls >= measured):
+		m.provedAt, m.proved = now, float64(measured)
 		b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Value: uint64(measured)})
 		b.takeBack(now, measured)
-	case m.provedAt == 0:
+	}
+	m.short = calls >= measured || usable*float64(b.calls+1) > float64(b.shareOf(measured)) || m.provedAt != 0 && m.level > triage.NewCalls
+	if m.provedAt == 0 {
 		return Unlimited
-	case float64(calls) >= usable*float64(measured):
+	}
+	return measured
+}
+
+// keepBudget follows the measure with a budget that has been proved, and returns that.
+func (b *Book) keepBudget(now mono.Time, tick time.Duration, measured, calls int) int {
+	m := &b.machine
+	m.proved = min(m.proved*(1+budgetRises*tick.Seconds()), float64(measured))
+	if m.unfit > 0 && now.Sub(m.endedAt) >= endTakes {
+		m.endedAt = now
+		b.displace(now, int(math.Ceil(min(m.unfit, mostEnded)*float64(b.calls))), func(*Place) bool { return true })
+	}
+	switch {
+	case float64(calls) >= usable*m.proved:
 		m.provedAt = now
 	case now.Sub(m.provedAt) >= budgetLasts:
 		m.provedAt = 0
 		b.recorder.Set(flight.Event{At: now, Kind: flight.Budget})
 	}
-	return measured
+	return int(m.proved)
 }
+
+// EndsCalls reports whether the book ends the newest calls when Supply.Unfit says so. Its node then need shed none by lot.
+func (b *Book) EndsCalls() bool { return b.machine.provedAt != 0 }
 
 // shareOf returns an equal share of a budget, rounded up.
 func (b *Book) shareOf(budget int) int { return (budget-1)/max(b.working(b.self.Shard()), 1) + 1 }
@@ -88,6 +120,7 @@ func (b *Book) shareOf(budget int) int { return (budget-1)/max(b.working(b.self.
 func (b *Book) takeBack(now mono.Time, budget int) {
 	own := b.shareOf(budget)
 	if usable*float64(b.calls) > float64(own) {
+		b.machine.endedAt = now
 		surge := b.machine.shortAt.Add(-provedAfter)
 		b.displace(now, b.calls-own, func(p *Place) bool { return p.since > surge })
 	}

@@ -27,10 +27,12 @@ type Governor struct {
 	level atomic.Uint32
 	above [len(thresholds)]atomic.Int64 // nanoseconds
 
-	floor  Level
-	exact  float64 // the level, before it is rounded up
-	roseAt mono.Time
-	past   [32]moment // the level after each of the last windows, the latest first
+	floor   Level
+	sparing bool
+	unfit   float64
+	exact   float64 // the level, before it is rounded up
+	roseAt  mono.Time
+	past    [32]moment // the level after each of the last windows, the latest first
 }
 
 type moment struct {
@@ -47,8 +49,12 @@ var thresholds = [...]struct {
 // Level returns the present level.
 func (g *Governor) Level() Level { return Level(g.level.Load()) }
 
-// SetFloor keeps the level from falling below one, from the next window on.
-func (g *Governor) SetFloor(floor Level) { g.floor = floor }
+// Bound sets the least level, from the next window on, and says whether established calls are to be spared.
+// Whoever spares them must end some when Unfit says so.
+func (g *Governor) Bound(floor Level, sparing bool) { g.floor, g.sparing = floor, sparing }
+
+// Unfit returns the share of established calls that the last window would have shed, had they not been spared.
+func (g *Governor) Unfit() float64 { return g.unfit }
 
 // Counters adds how long the process has been shedding anything, new calls, and established calls.
 func (g *Governor) Counters(byName map[string]uint64) {
@@ -105,6 +111,10 @@ func (g *Governor) adjust(now mono.Time, r reading) {
 		g.fall(now, fills)
 	}
 	g.exact = max(g.exact, float64(g.floor))
+	g.unfit = 0
+	if g.sparing && g.exact > float64(Established) {
+		g.unfit, g.exact = 1-share(g.exact)/share(float64(Established)), float64(Established)
+	}
 	g.level.Store(uint32(math.Ceil(g.exact)))
 	copy(g.past[1:], g.past[:])
 	g.past[0] = moment{now, g.Level()}

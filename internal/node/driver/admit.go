@@ -64,13 +64,13 @@ func (l *PacketLoop) tickBook() {
 	core := l.path.Topology().Core(l.self.Core())
 	p.book.Tick(l.now, admission.Supply{
 		Capacity: core.Capacity, Shards: max(len(core.ShardIDs()), 1), Replicas: l.replicas,
-		PacketsPerS: l.pressure.Capacity(), Shedding: l.governor.Level() > 0, DatagramsPerS: p.datagramsPerS,
+		PacketsPerS: l.pressure.Capacity(), Level: l.governor.Level(), Unfit: l.governor.Unfit(), DatagramsPerS: p.datagramsPerS,
 	})
 	var floor triage.Level
 	if p.book.NeedsSlack(l.now) {
 		floor = triage.NewCalls
 	}
-	l.governor.SetFloor(floor)
+	l.governor.Bound(floor, l.inOrbit && p.book.EndsCalls()) // on the ground it also anchors calls that are in no book of its own
 }
 
 // takePlaces reports whether a message is one of those, and acts on it. The control loop counts any that is malformed.
