@@ -45,3 +45,14 @@ The old limits are kept, as `TestNoCallDropsOrLosesMuchWhileThreeCoresEachPauseA
 **A later check** found that looser than the test that it replaced, which no seed could pass with a dropped call. So `TestCallsLoseLittleWhileThreeCoresEachPauseANode` has its three seeds and its limits again,
 and the sum is `TestCallsLoseLittleOnAverageWhileThreeCoresEachPauseANode`. Those seeds passed again by then, by luck: until bug 475 is fixed, about two in five changes that deal the seeds anew will fail it.
 The same edit had deleted the file's two other tests by accident. They are back too.
+
+## Two mesh tests behind a queue of 10 ms
+
+Three more bytes in some reports failed two tests. Over ten seeds each, with those bytes and without:
+
+| test | failed with them | without | what the failing seed showed |
+|---|---|---|---|
+| `TestLegOneIsWholeASecondAfterTheFeedersHaveRoom` | 1 | 1 | The throttle cut voice 63 ms after the link had mended, by old reports. Its limit lasts a second, and only then does the gate begin to open. |
+| `TestALinkThatIsTooThinForItsCallsKeepsRoomForMessages` | 1 | 0, and one came near | Messages waited 2.2 s until the fourth second. Not traced. |
+
+The bytes were not needed, and are gone. Neither fault is mended.

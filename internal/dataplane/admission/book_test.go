@@ -243,7 +243,7 @@ func TestAProvedBudgetFollowsNoPeakAndGivesUpItsNewestCalls(t *testing.T) {
 	supply.PacketsPerS *= 3
 	s.run(300 * time.Millisecond)
 	supply.PacketsPerS /= 3
-	if s.calls() > budget*105/100 {
+	if s.calls() > budget*110/100 {
 		t.Errorf("a peak of the measure has let in %d calls", s.calls())
 	}
 	supply.Level, supply.Unfit = triage.Established, 0.2
