@@ -26,6 +26,8 @@ const (
 	Unlimited = math.MaxInt32
 	// lapsesAfter is how long a place outlasts its call's last frame, or the last request to reserve it.
 	lapsesAfter = time.Second
+	// DeferralLasts is how long a source keeps a call whose target has no place for it. That is a little longer than a phone asks for one target before it tries another.
+	DeferralLasts = 1500 * time.Millisecond
 	// RefusalLasts is how long other nodes go by a refusal. It is longer than a phone waits to try again.
 	RefusalLasts = 5 * time.Second
 	// The first leg of a thinned call carries one frame in ThinnedEvery each way, which keeps the call alive.
@@ -74,8 +76,9 @@ type Place struct {
 	thinned, wasThinned bool // now, and at any time since the last visit
 	emergency, reserved bool // see emergency.go
 
-	Session session.ID
-	since   mono.Time // when it was admitted, or zero if it was Settled
+	Session    session.ID
+	since      mono.Time // when it was admitted, or zero if it was Settled
+	deferredAt mono.Time
 }
 
 // Held reports whether the call has its place.
@@ -171,11 +174,9 @@ func (b *Book) Admit(now mono.Time, p *Place, why Request, via session.NodeID) V
 			b.note(now, via, flight.LinkFull)
 			return Refused
 		case why == Reserving && l.defers(now):
-			b.note(now, via, flight.LinkQueued)
-			return Deferred
+			return b.putOff(now, p, via, flight.LinkQueued)
 		case why == Reserving && b.machine.short:
-			b.note(now, 0, flight.NodesBusy)
-			return Deferred
+			return b.putOff(now, p, 0, flight.NodesBusy)
 		case b.allowance == 0:
 			return Undecided
 		}

@@ -20,6 +20,8 @@ const (
 	// For cautiousFor after a faint queue, reservations add at most cautiousGrowth of the link's calls in a second.
 	cautiousFor    = 100 * time.Millisecond
 	cautiousGrowth = 0.15
+	// Once a queue has lasted at only one node, reservations wait for none but a shared queue for this long.
+	sickFor = 5 * time.Second
 	// A queue hardly drains while the calls take more than drainsAt of the link.
 	drainsAt = 0.95
 	// A call that was admitted within youngFor is a likely cause of a shortage, and is thinned at once.
@@ -53,6 +55,8 @@ type link struct {
 	room      float64       // the mean of those, or zero while there is no queue to tell by
 	shortage  shortage
 	thinnedAt mono.Time
+	alone     shortage  // of queues that no sibling shares
+	sickAt    mono.Time // when those last showed that one node is at fault
 
 	limit  int
 	fitted int // the calls that the last cut left, or zero once many more have fitted
@@ -137,8 +141,12 @@ func (b *Book) hasTwoLegs(shard session.ShardID) bool {
 // tendLink takes the steps above.
 func (b *Book) tendLink(now mono.Time, tick time.Duration, l *link, reports []*Report) {
 	own, shared := b.queueOf(l, reports)
-	l.queued = own || shared
-	if l.queue != session.NoQueue {
+	if l.alone.count(tick, own && !shared) {
+		l.sickAt = now
+	}
+	sick := l.sickAt != 0 && now.Sub(l.sickAt) < sickFor
+	l.queued = shared || own && !sick
+	if l.queue != session.NoQueue && !sick {
 		l.swelledAt = now
 	}
 	if l.queue == session.FullQueue {
@@ -208,7 +216,7 @@ func (b *Book) cut(now mono.Time, l *link) {
 	} else if l.admittedAt > l.cutAt {
 		l.span = min(2*l.span, longestSpan)
 	}
-	l.fitted, l.cutAt = max(l.calls, 1), now
+	l.fitted, l.cutAt, l.shortage = max(l.calls, 1), now, shortage{}
 	b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Peer: l.anchor.Node(0), Value: uint64(l.fitted)})
 }
 

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"sort"
 	"time"
 
 	"baton/internal/base/mono"
@@ -14,7 +15,7 @@ import (
 // So a machine's room can be measured only near its limit. Second legs are half the load, and are the slack for that.
 //
 //	strained, and the calls at its measure   reservations are deferred
-//	for provedAfter                          the measure is the budget, for as long as the calls keep near it
+//	for provedAfter, and overwhelmed         the measure is the budget, for as long as the calls keep near it
 //	then, too little time for first legs     the newest calls are ended
 const (
 	// A loop counts as strained for this long after it has shed, since it keeps trying whether it need.
@@ -38,7 +39,7 @@ type machine struct {
 	datagrams, calls float64 // fading means: a second, and of this replica
 
 	short        bool      // by a measure that may not be proved yet, the shard is full or this replica has over its share
-	shortAt      mono.Time // when that last began
+	deferred     []visit   // the reservations of the last DeferralLasts, oldest first
 	turnedAwayAt mono.Time // when it last refused a reservation
 	shortage     shortage
 	proved       float64   // the budget, while provedAt is set
@@ -74,14 +75,12 @@ func (m *machine) measure(now mono.Time, tick time.Duration, s Supply, calls int
 // tendMachine takes the shard's measured budget and its calls. It returns that budget if it is proved, and otherwise Unlimited.
 func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, calls int) int {
 	m := &b.machine
-	if m.shortage.lasted == 0 {
-		m.shortAt = now
-	}
+	m.deferred = m.deferred[sort.Search(len(m.deferred), func(i int) bool { return now.Sub(m.deferred[i].at) < DeferralLasts }):]
 	switch {
 	case m.provedAt != 0:
 		measured = b.keepBudget(now, tick, measured, calls)
-	case m.shortage.count(tick, calls >= measured):
-		m.provedAt, m.proved = now, float64(measured)
+	case m.shortage.count(tick, calls >= measured) && b.overwhelmed(measured):
+		m.provedAt, m.proved, m.shortage = now, float64(measured), shortage{}
 		b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Value: uint64(measured)})
 		b.takeBack(now, measured)
 	}
@@ -90,6 +89,28 @@ func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, calls in
 		return Unlimited
 	}
 	return measured
+}
+
+// overwhelmed reports whether this replica's calls, with those that it has deferred, would not fit even if no node died.
+// While they would, none is refused for the sake of a death that may never come.
+func (b *Book) overwhelmed(budget int) bool {
+	wanted := b.calls
+	for _, d := range b.machine.deferred {
+		if !d.place.held {
+			wanted++
+		}
+	}
+	return wanted*max(b.host.Replicas(b.self.Shard())-1, 1) >= budget
+}
+
+// putOff defers a reservation.
+func (b *Book) putOff(now mono.Time, p *Place, via session.NodeID, why string) Verdict {
+	b.note(now, via, why)
+	if p.deferredAt == 0 || now.Sub(p.deferredAt) >= DeferralLasts {
+		p.deferredAt = now
+		b.machine.deferred = append(b.machine.deferred, visit{p, now})
+	}
+	return Deferred
 }
 
 // keepBudget follows the measure with a budget that has been proved, and returns that.
@@ -121,7 +142,7 @@ func (b *Book) takeBack(now mono.Time, budget int) {
 	own := b.shareOf(budget)
 	if usable*float64(b.calls) > float64(own) {
 		b.machine.endedAt = now
-		surge := b.machine.shortAt.Add(-provedAfter)
+		surge := now.Add(-2 * provedAfter)
 		b.displace(now, b.calls-own, func(p *Place) bool { return p.since > surge })
 	}
 }

@@ -13,16 +13,12 @@ const (
 // shortage counts the time for which a measured resource has had too little room for the calls.
 type shortage struct{ lasted time.Duration }
 
-// count takes one tick, and reports whether the shortage is now proved. The count then begins again.
-func (s *shortage) count(tick time.Duration, short bool) (proved bool) {
+// count takes one tick, and reports whether the shortage has lasted for long enough.
+func (s *shortage) count(tick time.Duration, short bool) (lasting bool) {
 	if !short {
 		s.lasted = max(s.lasted-tick/forgottenSlower, 0)
 		return false
 	}
-	s.lasted += tick
-	if s.lasted < provedAfter {
-		return false
-	}
-	s.lasted = 0
-	return true
+	s.lasted = min(s.lasted+tick, provedAfter)
+	return s.lasted == provedAfter
 }

@@ -146,10 +146,7 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 		p.count(f)
 		f.Become(frame.Downlink)
 		if f.Packet.Class == frame.Voice && p.links.Now < r.copyUntil {
-			if p.wantsCopies(r) || f.Packet.Emergency() {
-				p.sendDown(r.copyTo, 0, f)
-			}
-			f.Copied = !r.copyUnasked
+			p.sendCopy(r, f)
 		}
 		if to, sent := p.sendDown(r.Owner, r.replicas, f); !sent {
 			p.refuse(to, f, from)

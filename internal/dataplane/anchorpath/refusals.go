@@ -72,8 +72,18 @@ func (p *Path) withholds(from session.NodeID, r *route, f *frame.Frame) bool {
 	return false
 }
 
-// wantsCopies reports whether the target of a route's handover has room for copies of its voice.
-func (p *Path) wantsCopies(r *route) bool { return !r.refused || p.refusalOf(r, r.copyTo).at == 0 }
+// sendCopy copies a frame to the target of its route's handover, if that has a place for the call. The source passes on
+// what is not marked as copied, and waits for the mark before it lets the phone go. A call that is refused needs neither.
+func (p *Path) sendCopy(r *route, f *frame.Frame) {
+	var word refusal
+	if r.refused && !f.Packet.Emergency() {
+		word = p.refusalOf(r, r.copyTo)
+	}
+	if word.at == 0 {
+		p.sendDown(r.copyTo, 0, f)
+	}
+	f.Copied = !r.copyUnasked && word.says != frame.Deferred
+}
 
 // takeVoiceAsAdmission follows a route's uplink voice, which its owner would not carry with no place. Its word of that may have been lost.
 func (p *Path) takeVoiceAsAdmission(r *route) {

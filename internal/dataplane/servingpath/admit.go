@@ -25,8 +25,6 @@ const (
 	// The siblings and the anchor are told every tellNodesEvery, or every tellAnchorEvery while the anchor goes on sending.
 	tellNodesEvery  = time.Second
 	tellAnchorEvery = 250 * time.Millisecond
-	// divertFor is a little longer than a phone asks for one target before it tries another.
-	divertFor = 1500 * time.Millisecond
 )
 
 // call is what a replica knows of the admission of a session's call.
@@ -146,7 +144,7 @@ func (p *Path) admitsSecondLeg(b *bearer) bool {
 // askForPlace asks the book, and takes back an earlier refusal if the call is admitted.
 func (p *Path) askForPlace(b *bearer, why admission.Request) admission.Verdict {
 	c := b.callState()
-	if why == admission.Reserving && p.within(admission.RefusalLasts, c.deferredAt) && !p.within(divertFor, c.deferredAt) {
+	if why == admission.Reserving && p.within(admission.RefusalLasts, c.deferredAt) && !p.within(admission.DeferralLasts, c.deferredAt) {
 		why = admission.Arriving // its source keeps it no longer
 	}
 	verdict := p.book.Admit(p.now(), &c.place, why, p.links.Pick(b.anchor, b.Address, 0, 0))
@@ -300,11 +298,16 @@ func (p *Path) awaitsAnswer(b *bearer) bool {
 }
 
 // diverts reports whether a source keeps back a call's request to move, since the target has no room.
-// It does so until the phone asks for the first such target after divertFor: it then has no other, or has tried them all.
+// It does so until the phone asks for the first such target after admission.DeferralLasts: it then has no other, or has tried them all.
 func (p *Path) diverts(b *bearer, target session.CoreID) bool {
 	c := b.call
 	if c == nil || !c.noRoom || p.inEmergency(b) || c.answerFrom.Core() != target || !p.within(admission.RefusalLasts, c.fullSince) {
 		return false
 	}
-	return c.answerFrom != c.firstFull || p.within(divertFor, c.fullSince)
+	return c.answerFrom != c.firstFull || p.within(admission.DeferralLasts, c.fullSince)
+}
+
+// keptBack reports whether a source still has a call because its target has no place for it, and so no use for its frames.
+func (b *bearer) keptBack() bool {
+	return b.Phase == session.Serving && b.call != nil && b.call.noRoom && b.call.answerFrom == b.Grant.Target
 }

@@ -131,7 +131,7 @@ func (p *Path) downlink(b *bearer, f *frame.Frame) {
 	if b.Phase == session.Released && b.Spare != nil && f.Packet.Class == frame.Voice { // the phone may take its way back
 		p.keep(b, f)
 	}
-	if !f.Copied && p.leaving(b) && (f.Hops == 0 || b.Phase == session.Released) {
+	if !f.Copied && p.leaving(b) && !b.keptBack() && (f.Hops == 0 || b.Phase == session.Released) {
 		p.passOn(b.Grant.Target, f)
 	}
 }
