@@ -252,3 +252,26 @@ func TestAProvedBudgetFollowsNoPeakAndGivesUpItsNewestCalls(t *testing.T) {
 		t.Errorf("%d calls are left, %d of them settled", s.calls(), neverRefused(settled))
 	}
 }
+
+func TestCallsThatFitWhileNoNodeIsDeadAreNotRefused(t *testing.T) {
+	s := newShard()
+	s.supply = func(int) Supply { return Supply{PacketsPerS: 50_000, Level: triage.SecondLegs} } // a budget of 900
+	s.dial(1300, time.Second)
+	s.run(4 * time.Second)
+	if neverRefused(s.callers) < len(s.callers) {
+		t.Errorf("only %d were kept", neverRefused(s.callers))
+	}
+}
+
+func TestAQueueThatLastsAtOneNodeDefersNoLonger(t *testing.T) {
+	s := newShard()
+	s.dial(300, TickEvery)
+	s.run(time.Second)
+	s.room = func(replica int) int { return 10 + 1000*replica }
+	for _, want := range []Verdict{Deferred, Admitted} {
+		s.run(provedAfter * 3 / 4)
+		if got := s.books[0].Admit(s.now, &Place{}, Reserving, anchor.Node(0)); got != want {
+			t.Errorf("the verdict is %d, and should be %d", got, want)
+		}
+	}
+}
