@@ -80,7 +80,9 @@ func (p *Path) sendCopy(r *route, f *frame.Frame) {
 		word = p.refusalOf(r, r.copyTo)
 	}
 	if word.at == 0 {
+		p.links.Copying = true
 		p.sendDown(r.copyTo, 0, f)
+		p.links.Copying = false
 	}
 	f.Copied = !r.copyUnasked && word.says != frame.Deferred
 }

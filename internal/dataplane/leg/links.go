@@ -36,6 +36,8 @@ type Links struct {
 	Counts *stats.Counts
 	// Turn counts the packets of the present turn.
 	Turn triage.Turn
+	// Copying is set while what is sent is for the target of a handover.
+	Copying bool
 	// Local takes the frames that this node sends to itself.
 	Local func(from session.NodeID, f frame.Frame)
 
@@ -140,7 +142,7 @@ func (l *Links) SendBy(route session.Leg, to session.NodeID, f *frame.Frame) boo
 		l.Local(to, *f)
 	default:
 		header, rest := f.Split(l.header[:])
-		c := session.Carriage{Route: route, Voice: f.Packet.Class == frame.Voice || f.Packet.Bytes == nil, Rank: uint8(rank)}
+		c := session.Carriage{Route: route, Voice: f.Packet.Class == frame.Voice || f.Packet.Bytes == nil, Rank: uint8(rank), Copy: l.Copying}
 		room := l.Mesh.Carry(l.Now, to, c, len(header)+len(rest))
 		if room == nil {
 			return l.shed(rank)

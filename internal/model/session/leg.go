@@ -92,4 +92,5 @@ type Carriage struct {
 	Route Leg
 	Voice bool
 	Rank  uint8 // the lowest go first: see package triage
+	Copy  bool  // it is for the target of its call's handover
 }

@@ -104,6 +104,9 @@ func (m *Mesh) Carry(now mono.Time, to session.NodeID, c session.Carriage, size 
 		return slices.Grow(m.spare[:0], size)[:size]
 	}
 	p.busyUntil = now.Add(busyFor)
+	if c.Copy {
+		p.table.copiedAt = now
+	}
 	kind := forBulk
 	if c.Voice {
 		kind = forVoice

@@ -31,6 +31,9 @@ func (m *Mesh) roomFor(now mono.Time, p *peer) room {
 	r := room{level: max(m.level, p.table.callsShedBelow(now))}
 	if m.chart.topology.AtLevel(level.V4) {
 		r.passes = p.table.passes(now)
+		if within(now, p.table.copiedAt, outdated) { // faint queues are common, and matter only to a peer that calls are moving to
+			r.passes = cmp.Or(r.passes, p.table.faint(now))
+		}
 	}
 	return r
 }
@@ -63,11 +66,7 @@ func (p *peer) takeRoom(s stamp, report []byte) []byte {
 // passes returns the primary's session.Passage as a report gives it, which is zero if there is no queue.
 func (t *table) passes(now mono.Time) uint16 {
 	h, r := t.throttle, t.primary
-	switch {
-	case h != nil && h.overflow.mayQueue(now):
-	case r.begins() && within(now, r.framesAt, reportFor) && !r.loss.lately(outdated): // a link that overflows has no bytes to spare for a first sign
-		return uint16(session.FaintQueue) << rateBits
-	default:
+	if h == nil || !h.overflow.mayQueue(now) {
 		return 0
 	}
 	queue, queued, loss := session.ShortQueue, r.delay.queued(), r.loss.atLeast()
@@ -81,9 +80,13 @@ func (t *table) passes(now mono.Time) uint16 {
 	return uint16(queue)<<rateBits | uint16(min(math.Log2(1+rate)*stepsPerDoubling, 1<<rateBits-1))
 }
 
-// begins reports whether a queue may have begun to build up.
-func (r *route) begins() bool {
-	return r.delay.grown >= faintQueue+r.delay.unrest() && r.tripShowsQueue()
+// faint is passes for a queue that may have begun to build up.
+func (t *table) faint(now mono.Time) uint16 {
+	r := t.primary
+	if r.delay.grown < faintQueue+r.delay.unrest() || !r.tripShowsQueue() || !within(now, r.framesAt, reportFor) {
+		return 0
+	}
+	return uint16(session.FaintQueue) << rateBits
 }
 
 func passageOf(passes uint16) session.Passage {
@@ -96,7 +99,7 @@ func (m *Mesh) Passes(now mono.Time, id session.NodeID) (there, back session.Pas
 	if p == nil || !p.up {
 		return there, back
 	}
-	return passageOf(p.table.passes(now)), passageOf(p.room.passes)
+	return passageOf(cmp.Or(p.table.passes(now), p.table.faint(now))), passageOf(p.room.passes)
 }
 
 // DatagramsSent returns how many this node has sent.

@@ -35,7 +35,8 @@ type table struct {
 	throttle  *throttle // nil while the primary has room
 	// lateness is by how much its answers have lately been overdue, though nothing was lost. That may be a stall or a queue, at either end or between them.
 	lateness  mono.Lateness
-	peerSheds bool // the peer has a level
+	copiedAt  mono.Time // when it last carried a copy for a handover
+	peerSheds bool      // the peer has a level
 
 	// borrowed stands in for a primary that has not been echoed since borrowedAt. See borrow.
 	borrowed   *route
