@@ -15,6 +15,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/operator/console/browsertest"
 	"baton/internal/operator/roaming"
 	"baton/internal/usage/charging"
 	"baton/internal/verify/nr"
@@ -130,6 +131,12 @@ func TestAPartnersSubscribersRegisterMoveAndAreBilledToIt(t *testing.T) {
 	s.says(0, "Delivered 0 records", "billing", "export", mutesBills, "--partner", "mute", "--format", "parquet")
 	s.says(2, "has the records of the consumer partner.acme", "billing", "export", theirBills)
 
+	t.Run("in the console", func(t *testing.T) {
+		b := browsertest.Open(t, strings.TrimSpace(s.ok("console")))
+		b.Type("#search", roamer)
+		b.Shows("body", "roaming from acme")
+		b.CheckClean()
+	})
 	s.barAsPartner(roamer)
 	a.await("the roamer is told of its bar", func() bool { return ues[1].MMCause == roamingNotAllowed })
 	partner.up()
@@ -146,6 +153,23 @@ func TestAPartnersSubscribersRegisterMoveAndAreBilledToIt(t *testing.T) {
 	if view := s.restoredFrom(backup).subscriber(roamer); !view.Barred || view.Partner != "acme" {
 		t.Errorf("after a restore the roamer is %+v", view)
 	}
+}
+
+func TestAPartnersDatabasePassesOverEverybodyElsesRecords(t *testing.T) {
+	t.Parallel()
+	url := postgres(t)
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	s.ok("apply", s.wish(func(f *federation.File) {
+		f.Partners = []federation.Partner{{Name: "acme", MCC: "999", MNC: "70", Plan: "default"}}
+	}))
+	s.ok("billing", "load", url, "--partner", "acme")
+	s.provision(2)
+	phones := s.street(2)
+	phones.attach("ground-1")
+	phones.submit(3)
+	s.awaitUnexported(6)
+	s.says(0, "Delivered 0 records", "billing", "load", url, "--partner", "acme")
+	s.awaitUnexported(0)
 }
 
 // barAsPartner bars a roamer with its partner's token, and checks what else that can do.
