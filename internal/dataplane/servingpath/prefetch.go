@@ -45,6 +45,17 @@ func (b *bearer) fetchForPacket(trafficBytes uintptr) {
 	}
 }
 
+// fetchForUplink starts fetching what only some records need: the ticket just after a handover, and the replay window of a phone with data.
+func (p *Path) fetchForUplink(b *bearer) {
+	if b == nil {
+		return
+	}
+	b.records.Prefetch()
+	if p.within(ticketFor, b.wokeAt) {
+		memory.PrefetchPart(b.Held, unsafe.Offsetof(b.Held.Ticket), unsafe.Offsetof(b.Held.Digest))
+	}
+}
+
 func (b *bearer) fetchForSignal() {
 	if b != nil {
 		memory.PrefetchAll(b.Held)
@@ -66,6 +77,7 @@ func (p *Path) fetchForRecord(batch []Record, bearers []*bearer, i int) {
 			bearers[j].fetchForSignal()
 		} else {
 			bearers[j].fetchForPacket(uplinkBytes)
+			p.fetchForUplink(bearers[j])
 		}
 	}
 	if next := bearers[min(i+1, len(bearers)-1)]; next.receiver() != nil {

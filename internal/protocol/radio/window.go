@@ -36,7 +36,8 @@ func (w *Window) Widen() {
 // Prefetch starts bringing into the cache what the next counter needs of a window that has been widened.
 func (w *Window) Prefetch() {
 	if w.older != nil {
-		memory.PrefetchPart(w.older, 0, unsafe.Sizeof(*w.older))
+		at := uintptr((w.high-narrowWindow+1)/64%wideWords) * unsafe.Sizeof(w.older[0]) // the word that age writes
+		memory.PrefetchPart(w.older, at, at+1)
 	}
 }
 
