@@ -17,7 +17,7 @@ Three at a time overloaded the processors, and said nothing. `perf record` of a 
 | The control loop sleeps on a futex (`cpu.Bell`), and not on a channel | −2.2% and −2.8% in `one-storm` | A channel wakes a second thread. | Kept |
 | Prefetching to the second cache, not the first | −1.5% in `bench/frames` | Crowds the same | Kept |
 | A small heap is collected half as often | −4.8% in `one-storm` | 14 MiB more for each node | Kept |
-| Building with a profile (`default.pgo`) | −6.5% in `bench/frames` | Crowds and gateways the same. An earlier trial, in turn, could not tell it from noise. | Kept |
+| Building with a profile (`default.pgo`) | −6.5% in `bench/frames` | Crowds and gateways the same. An earlier trial, in turn, could not tell it from noise. A cold build takes 4.5 more processor-minutes, for which CI has no room yet. | Not yet |
 | Headers written in whole words; a table's whole slot prefetched | −0.3% and −1% | That is noise. An anchor's downlink at 20,000 calls fell from 270 to 202 ns a frame. | Kept |
 | A fresh ticket is prefetched | Not timed | It was a tenth of a serving path's profile at 20,000 calls, in the second after a handover. | Kept |
 | Turns of 3 ms from 180,000 packets a second | −4% in `single-faults` | The median delay rose 1.2 ms, and the p99 passed its bound of 55 ms. | No |
@@ -25,6 +25,23 @@ Three at a time overloaded the processors, and said nothing. `perf record` of a 
 | Sparser tables, cheaper varints, and five more prefetches ([patch](paths/small-savings.patch)) | +1% | Each stall moved to the next line. | No |
 
 `Stay` and `Bell` link to functions that Go's runtime has promised to keep. If one goes, the build fails; nothing goes wrong silently.
+
+## Beside cd0bc24
+
+On a quiet Zen 3 machine, in turn, a build with a profile took 0.81 of cd0bc24's node time in `bench/frames` and 0.91 in `one-storm`, by the medians of three. Its third pair gave 0.61 and 0.80, but the machine probably sped up between the two.
+The ordinary build was run only side by side on Intel, before the change to collections: 0.87 and 0.88 in `bench/frames`, and 0.95 and 0.94 in `one-storm`.
+
+## A whole footprint on one shard: missed
+
+These are `dense-shard` with more phones, through its storm and a node's death, on that Zen 3 machine with the same build, one run each.
+
+| phones | replicas | result | the busiest node thread, in each second |
+|---|---|---|---|
+| 14,000 | 3 | No call dropped, and no frame lost or shed. The gap's p99.9 was 35 ms, over its bound of 30. | 77 to 100% |
+| 25,000 | 3 | It was stopped after 60 s, with no report. | 100% for most of the run |
+| 25,000 | 5 | The same | The same |
+
+The host withheld much processor time in the last two. But 14,000 calls already fill a loop, so a third is spare only at about 9,000. Loops that split sessions were not built.
 
 ## What the fixes and features cost
 
