@@ -48,3 +48,19 @@ Each seed now runs to a random step before its faults begin.
 
 The first version could only go forward. A new anchor that a firewall hid from the gateways would have held up every later change, and nothing but opening the firewall would have ended that.
 Nobody sends to an anchor that is joining, so Parting can follow at once, with no swap, and the same walk closes its routes.
+
+## Every run on real processes
+
+Each ran once, on part of a machine whose load was 80 to 140. Phones changed planes throughout. No run broke a promise, and every bill was exact.
+
+| run | processors | seconds for each change | calls dropped |
+|---|---|---|---|
+| `scenarios/replace.yaml`, 2,000 phones, before the drains overlapped the moves | 2 | One replica to three: 26.3. A ground core retired, with its leader killed: 28.1. | 0 of 210; one stall of 228 ms |
+| 20,000 phones and 200,000 subscribers. The core that anchors them all is retired. | 10 | 14.2 | 0 of 2,100; no silence over 100 ms |
+| The same run: three shards then go from three replicas to five | 10 | 27.0 | **12** |
+| 400,000 subscribers, 80 nodes. Grown twice, and then ten shards go from three replicas to five. | 18, of 19 needed | 4.5, 23.8, **32.5** | **2,081,** all in the last |
+| 400,000 subscribers, 96 nodes. Twelve shards go from five replicas to three; half are retired; a ground core and a plane are retired. | 10, of 20 needed | **34.5,** 26.3, 23.4 | **2,100** |
+
+In the last three the lab's own phones ran 0.3 to 9.8 s late. The stalls began when the new nodes all started at once, and came again while 20,000 sessions changed shards in the middle of a storm, beside the parcels.
+So it is not known whether replacing every shard at once drops calls where each node has its own processors. If it does, close one core's shards at a time.
+An earlier run with 80 nodes ended in a panic: the lab asked for the status of a node that was yet to be added.
