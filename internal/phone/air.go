@@ -51,11 +51,15 @@ type station struct {
 }
 
 func (b *Beam) airOf(shard session.ShardID) *air {
+	if shard != 0 && shard == b.lastShard { // a packet asks several times
+		return b.lastAir
+	}
 	a := b.airs.Get(shard)
 	if a == nil {
 		a = &air{stations: make([]station, b.cfg.Topology.Replicas(shard))}
 		b.airs.Put(shard, a)
 	}
+	b.lastShard, b.lastAir = shard, a
 	return a
 }
 

@@ -93,6 +93,9 @@ type Beam struct {
 	byTextRun     map[uint64]*phone     // likewise, to a sealed text
 	airs          table.Table[session.ShardID, *air]
 	secret        uint64 // in its requests for beacons
+	lastShard     session.ShardID
+	lastAir       *air
+	loadedUntil   mono.Time // no node's level holds beyond this
 	loads         table.Table[session.NodeID, load]
 	timers        timers
 	expected      table.Expected[session.ID, phone]

@@ -19,7 +19,17 @@ type load struct {
 	at    mono.Time
 }
 
+func (b *Beam) noteLevel(node session.NodeID, level uint8) {
+	b.loads.Put(node, load{level, b.now})
+	if level != 0 {
+		b.loadedUntil = b.now.Add(levelLasts)
+	}
+}
+
 func (b *Beam) levelOf(node session.NodeID) triage.Level {
+	if b.now >= b.loadedUntil {
+		return 0
+	}
 	if said := b.loads.Get(node); said.Level != 0 && b.now.Sub(said.at) < levelLasts {
 		return triage.Level(said.Level)
 	}

@@ -35,7 +35,7 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 		b.hearStation(r.Node, hearsAt)
 	}
 	if hearsAt != 0 {
-		b.loads.Put(r.Node, load{r.Level, now})
+		b.noteLevel(r.Node, r.Level)
 	}
 }
 

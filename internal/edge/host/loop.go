@@ -133,7 +133,7 @@ func (l *loop) signal(now mono.Time, packetsLate bool) {
 	l.dueAt = min(l.edge.Flush(now), l.reportAt)
 	l.unfinished = l.dueAt <= now+1 || l.queued() >= eventsPerTurn/openingCost
 	if !yields {
-		l.pressure.signalled(now, mono.Now())
+		l.pressure.signalled(now, mono.Now(), l.unfinished)
 	}
 }
 

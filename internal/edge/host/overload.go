@@ -9,13 +9,15 @@ import (
 // Packets come first, and a loop that is short of time gives way in three steps:
 //
 //  1. While a turn's packets take yieldAfter, signalling that can wait gets only one part in leastShare of the time. With none,
-//     a full loop would never make the handovers that relieve it.
+//     a full loop would never make the handovers that relieve it. That doubles once signalling has been behind for
+//     starvedAfter, since a UE that is left under a setting satellite loses more than some frames.
 //  2. Once they take mostPacketsPercent of shareOver, the loop is pressed. Its calls give up their second legs to its own core.
 //  3. A pressed loop drops the packets that have waited staleAfter, unread. Every call loses some frames, and none falls silent.
 const (
-	yieldAfter         = 4 * time.Millisecond
+	yieldAfter         = 3 * time.Millisecond
 	leastShare         = 8
-	shareOver          = 200 * time.Millisecond
+	starvedAfter       = 2 * time.Second
+	shareOver          = 100 * time.Millisecond
 	mostPacketsPercent = 70
 	pressedFor         = time.Second
 	staleAfter         = 80 * time.Millisecond
@@ -23,16 +25,17 @@ const (
 
 // pressure measures how much of the loop's time packets take while other work waits.
 type pressure struct {
-	since    mono.Time
-	packets  time.Duration
-	until    mono.Time // it is pressed until then
-	signalAt mono.Time // when signalling is next due its least share
+	since      mono.Time
+	packets    time.Duration
+	until      mono.Time // it is pressed until then
+	signalAt   mono.Time // when signalling is next due its least share
+	caughtUpAt mono.Time // when it last had nothing left
 }
 
 // note takes a turn whose packets lasted from began to ended, and reports whether they have taken too much for shareOver.
 func (p *pressure) note(began, ended mono.Time, workWaits bool) bool {
 	if workWaits {
-		p.packets += min(ended.Sub(began), shareOver/2) // one pause of the process is no overload
+		p.packets += min(ended.Sub(began), shareOver/4) // one pause of the process is no overload
 	}
 	over := ended.Sub(p.since)
 	if over < shareOver {
@@ -59,7 +62,14 @@ func (p *pressure) yields(began, ended mono.Time) bool {
 }
 
 // signalled takes a piece of signalling. One that seems longer than packetsFor was paused.
-func (p *pressure) signalled(began, ended mono.Time) {
+func (p *pressure) signalled(began, ended mono.Time, unfinished bool) {
+	if !unfinished {
+		p.caughtUpAt = ended
+	}
+	parts := time.Duration(leastShare)
+	if ended.Sub(p.caughtUpAt) >= starvedAfter {
+		parts /= 2
+	}
 	dueAt := min(max(p.signalAt, began.Add(-2*packetsFor)), began) // it may have had to wait for the end of a turn
-	p.signalAt = dueAt.Add(leastShare * min(ended.Sub(began), packetsFor))
+	p.signalAt = dueAt.Add(parts * min(ended.Sub(began), packetsFor))
 }

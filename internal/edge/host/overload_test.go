@@ -37,7 +37,7 @@ func TestOnlyALoopWhosePacketsKeepCrowdingOutOtherWorkIsPressed(t *testing.T) {
 // Each turn's packets are those that came during the last. Signalling always has more to do, in pieces that are too long.
 func TestSignallingNeitherStarvesPacketsNorIsStarved(t *testing.T) {
 	const piece = 3 * time.Millisecond
-	for _, percent := range []time.Duration{50, 80, 120} { // of the loop that packets need
+	for _, percent := range []time.Duration{50, 70, 80, 120} { // of the loop that packets need
 		var p pressure
 		var backlog, worst, signalled time.Duration
 		now := mono.Time(0)
@@ -45,13 +45,15 @@ func TestSignallingNeitherStarvesPacketsNorIsStarved(t *testing.T) {
 			began, packets := now, min(backlog, 2*packetsFor)
 			now = now.Add(packets)
 			if !p.yields(began, now) {
-				p.signalled(now, now.Add(piece))
+				p.signalled(now, now.Add(piece), true)
 				now, signalled = now.Add(piece), signalled+piece
 			}
 			backlog += now.Sub(began)*percent/100 - packets
-			worst = max(worst, backlog)
+			if now.Sub(0) < starvedAfter || percent < 75 {
+				worst = max(worst, backlog)
+			}
 		}
-		if signalled < time.Second || percent < 100 && worst > 10*time.Millisecond {
+		if signalled < 2*time.Second || percent < 100 && worst > 10*time.Millisecond {
 			t.Errorf("with packets at %d%%, %v of them wait, and signalling has %v in 10 s", percent, worst, signalled)
 		}
 	}
