@@ -67,7 +67,7 @@ On the simulation, a shard whose processors give a budget of 18 has 9 calls, and
 So the refused calls' voice is not what fills it. Handovers, pings and beacons are the likely rest: every phone there has its own socket. They were not measured apart.
 The patch was left out, since it also ends a call whose target was full only for a moment.
 
-In the lab, a plane's three nodes were kept to one processor, with 1,500 calls, and handed 10,500. No phone was stranded and the slowest bar took 87 ms, but 982 of the settled calls dropped. The trace shows two flaws, neither mended yet:
+In the lab, a plane's three nodes were kept to one processor, with 1,500 calls, and handed 10,500. No phone was stranded and the slowest bar took 87 ms, but 982 of the settled calls dropped. The trace shows two flaws:
 
 - The budget held at about 3,900 for two seconds. Then it lapsed for 400 ms, as the nodes had stopped shedding, and 2,000 waiting calls came in. Most were taken back, and with 4,470 the storm's own work halved the measured capacity.
   A budget that has refused calls should fade, and not end at once. That must first be shown not to refuse calls after a passing stall.
@@ -89,6 +89,6 @@ In the lab, a plane's three nodes were kept to one processor, with 1,500 calls, 
 
 The budget for datagrams has been played only on the package's own model, since the lab has no such cap.
 
-## Risks
+## Since then
 
-A queue of 40 ms that builds by degrees at two replicas during a storm now ends a fifth of their calls, even if it would have drained. That has not been played on separate machines, whose networks have such queues.
+The rules above for a measured link and processor acted on a queue of 120 ms, and so ended calls for stalls. [Proving a limit](proving-a-limit.md) has what replaced them, and how the processor's two flaws were mended.

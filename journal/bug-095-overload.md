@@ -22,6 +22,7 @@ It gains a quarter far past the limit, and loses nearer to it, which is the comm
 The table also shows that shedding itself does not collapse: seven times the limit keeps four fifths of what twice the limit does. So the real shard loses its calls to work that the model lacks, such as signals and its log.
 One such loop is gone: see [bug 89](bug-089-storm-on-one-machine.md#a-slow-log-took-every-repeat). The marked test takes 32 processors, and has not been played since.
 
-**Admission** has since ended it where a link or a stated capacity is the limit, but not for a storm onto processors that are only measured: see [admission.md](admission.md#the-processor).
+**Admission** has since ended it where a link or a stated capacity is the limit, but not for a storm onto processors that are only measured: see [Proving a limit](proving-a-limit.md#the-processor).
+Midway through that work, the marked test's 28,000 calls left 17, 5,327 and 5,427 clear, with the lab 330 to 540 ms late.
 
 **Test.** `TestNoLevelOutlastsAnOverloadHoweverLittleTimeIsSpare`, `TestAnUnevenHopKeepsMostOfTheCallsThatItCanCarry`. `TestKnownAShardKeepsItsCallsHoweverManyMoreCome` is expected to fail.
