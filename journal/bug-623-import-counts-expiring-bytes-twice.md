@@ -7,6 +7,8 @@
 
 **Fix.** An export has the balance as an import sets it. The home takes either figure as unchanged, since a program may put back what a GET has shown.
 
-**What is left.** A program that puts back a GET's figure with `"replace"`, after the balance has changed, still sets the lasting part to all of it.
+**The same in JSON.** A program that added to a GET's figure and put it back with `"replace"` set the lasting part to all of it. A JSON request now says that its figure is whole, and the home takes the bytes that expire out of it, in the entry that sets it.
+The API could have subtracted them, but a bill may draw on them between its read and its write. A figure below them is refused: to round it up would silently take away the credit of a program that meant the lasting part.
+A figure that equals the lasting part is still answered `unchanged`, or a repeat of the request that created a subscriber would lower its balance.
 
-**Test.** `TestNoImportCountsBytesThatExpireTwice`.
+**Tests.** `TestNoImportCountsBytesThatExpireTwice`, `TestABalanceThatIsPutBackCountsItsBundlesOnce`.

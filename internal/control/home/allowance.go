@@ -38,6 +38,15 @@ func (s *State) hasBalance(sub *subscriber, bytes uint64) bool {
 	return bytes == shown || bytes == shown-min(shown, s.expiring(sub))
 }
 
+// lastingPart returns how much of a request's balance does not expire. It reports false if that would be less than nothing.
+func (s *State) lastingPart(sub *subscriber, in *admin.Subscriber) (uint64, bool) {
+	if !sub.prepaid || !in.Terms.Has(admin.WholeBalance) {
+		return in.BalanceBytes, true
+	}
+	expiring := s.expiring(sub)
+	return in.BalanceBytes - min(in.BalanceBytes, expiring), in.BalanceBytes >= expiring
+}
+
 func (s *State) allowances(sub *subscriber) admin.Allowances {
 	return admin.Allowances{Month: sub.month, MonthSize: sub.monthSize, MonthBytes: sub.monthBytes, Bundles: slices.Clone(s.desk.bundles.of[sub.imsi])}
 }

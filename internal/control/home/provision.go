@@ -97,12 +97,15 @@ func (s *State) Provision(in *admin.Subscriber, unixMs int64) admin.Result {
 	default:
 		return admin.Result{Outcome: admin.Invalid}
 	}
-	keys, changes := sub.keys(), s.standingChanges(sub, in)
+	keys := sub.keys()
+	changes, possible := s.standingChanges(sub, in)
 	switch {
 	case !s.old && !in.KeepKeys && keys != (aka.Keys{K: in.K, OPc: in.OPc}) && !in.Terms.Has(admin.ReplaceKeys):
 		return admin.Result{Outcome: admin.OtherKeys, Version: sub.version}
 	case len(changes) > 0 && !in.Terms.Has(admin.ReplaceStanding):
 		return admin.Result{Outcome: admin.OtherStanding, Version: sub.version}
+	case !possible:
+		return admin.Result{Outcome: admin.BalanceTooLow, Version: sub.version}
 	}
 	result := s.Put(in)
 	if result.Outcome != admin.Updated && result.Outcome != admin.Unchanged {
@@ -118,7 +121,7 @@ func (s *State) Provision(in *admin.Subscriber, unixMs int64) admin.Result {
 }
 
 // standingChanges returns what would give a subscriber the bar, the way of paying and the balance that a request gives.
-func (s *State) standingChanges(sub *subscriber, in *admin.Subscriber) (changes []admin.Change) {
+func (s *State) standingChanges(sub *subscriber, in *admin.Subscriber) (changes []admin.Change, possible bool) {
 	switch {
 	case !in.Terms.Has(admin.GivesBar) || in.Barred == sub.barred:
 	case in.Barred:
@@ -130,11 +133,12 @@ func (s *State) standingChanges(sub *subscriber, in *admin.Subscriber) (changes 
 	switch {
 	case !in.Terms.Has(admin.GivesPayment):
 	case in.Prepaid && (!sub.prepaid || otherBalance):
-		changes = append(changes, admin.Change{Action: admin.SetBalance, Bytes: in.BalanceBytes})
+		bytes, possible := s.lastingPart(sub, in)
+		return append(changes, admin.Change{Action: admin.SetBalance, Bytes: bytes}), possible
 	case !in.Prepaid && sub.prepaid:
 		changes = append(changes, admin.Change{Action: admin.SetPostpaid})
 	}
-	return changes
+	return changes, true
 }
 
 // balance is below zero after an overspend.

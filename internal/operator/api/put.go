@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -74,7 +75,11 @@ func (r *round) needsOneCopy(i int) bool {
 // put creates or updates each subscriber at the one home where it lives, or is to live. That takes a further round
 // if a rival has come between, or if rows compete. The request's deadline bounds the rounds.
 func (s *server) put(ctx context.Context, subscribers model.Subscribers) ([]admin.Result, error) {
-	ctx = forBody(ctx, &subscribers)
+	named := slices.Clone(subscribers)
+	for i := range named {
+		named[i].Terms &^= admin.WholeBalance // the level sets that, and a repeat must be known across an upgrade
+	}
+	ctx = forBody(ctx, &named)
 	b := s.newBatch(ctx, len(subscribers), func(i int) session.IMSI { return subscribers[i].IMSI })
 	floors := model.MarginsFor(s.node.Topology().Restore.LostSeconds)
 	for i := range subscribers {

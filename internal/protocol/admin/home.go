@@ -46,6 +46,8 @@ const (
 	ReplaceStanding
 	// Moved says that the subscriber, if it is new here, has lived at another home.
 	Moved
+	// WholeBalance says that a balance which replaces another is given as it is shown, with the allowance and the bundles. It is from level 4.
+	WholeBalance
 )
 
 // Has reports whether one of the terms is among t.
@@ -131,6 +133,7 @@ const (
 	Expired       // the bundle's time is past
 	BundlesFull   // see MaxBundles
 	Rehomed       // another shard has taken the subscriber, or its slot; ask again
+	BalanceTooLow // a WholeBalance is less than the allowance and the bundles
 )
 
 // Result is an Outcome, and the profile version after it.

@@ -25,7 +25,7 @@ type SIM struct {
 	Home          string   `json:"home,omitempty" doc:"A ground core. Default: where it lives, or else by a hash of the IMSI"`
 	Anchor        string   `json:"anchor,omitempty" doc:"A ground core. Default: the home's choice"`
 	Prepaid       *bool    `json:"prepaid,omitempty"`
-	BalanceBytes  *uint64  `json:"balance_bytes,omitempty" doc:"Makes the subscriber prepaid, even if it is 0"`
+	BalanceBytes  *uint64  `json:"balance_bytes,omitempty" doc:"Makes the subscriber prepaid, even if it is 0. One that replaces another includes the allowance and the bundles, as in an answer"`
 	Barred        *bool    `json:"barred,omitempty"`
 	BarAndBalance Standing `json:"bar_and_balance,omitempty" enum:"refuse,keep,replace" doc:"What to do if the subscriber exists, and differs from barred, prepaid or balance_bytes. Default: refuse"`
 	SQN           uint64   `json:"sqn,omitempty" doc:"Raises the sequence number; never lowers it"`
@@ -68,6 +68,7 @@ func (j NamedSIM) Parse(t *federation.Topology) (s Subscriber, err error) {
 		return s, errors.New("a subscriber that is not prepaid has no balance_bytes")
 	}
 	given := when(j.Barred != nil, admin.GivesBar) | when(j.Prepaid != nil, admin.GivesPayment) | when(j.BalanceBytes != nil, admin.GivesPayment|admin.GivesBalance)
+	given |= when(j.BalanceBytes != nil && t.AtLevel(level.V4), admin.WholeBalance)
 	s.Terms = j.BarAndBalance.Terms(given) | when(j.ReplaceKeys, admin.ReplaceKeys) | when(j.MSISDN != nil && *j.MSISDN == "", admin.NoNumber)
 	var errs [5]error
 	s.IMSI, errs[0] = session.ParseIMSI(j.IMSI)
