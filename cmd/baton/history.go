@@ -156,7 +156,7 @@ func wholeHistory(cmd *cobra.Command, c *client.Client, name string) (history mo
 
 func sayCoverage(cmd *cobra.Command, c *model.Coverage) {
 	if !c.KeptSince.IsZero() {
-		cmd.PrintErrf("Nothing is kept from before %s.\n", local(c.KeptSince))
+		cmd.PrintErrf("Events from before %s may be missing.\n", local(c.KeptSince))
 	}
 	for _, gap := range c.Gaps {
 		cmd.PrintErrf("Gap: %s may lack events from %s to %s.\n", gap.Shard, local(gap.From), local(gap.Until))

@@ -1,8 +1,13 @@
 package main
 
 import (
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/spf13/cobra"
+
+	"baton/internal/operator/api/model"
 )
 
 func TestATimeOfDayIsTheLatestSuchInTheMachinesZone(t *testing.T) {
@@ -15,5 +20,16 @@ func TestATimeOfDayIsTheLatestSuchInTheMachinesZone(t *testing.T) {
 		if (err != nil) != (want == "") || err == nil && got.UTC().Format(time.RFC3339) != want {
 			t.Errorf("%q gave %v, %v", text, got, err)
 		}
+	}
+}
+
+// Bug 760. A killed replica, or a former home, may have events from before the record is whole.
+func TestAHistoryDoesNotDenyItsEarliestLines(t *testing.T) {
+	var said strings.Builder
+	cmd, since := &cobra.Command{}, time.Unix(1_800_000_000, 0)
+	cmd.SetErr(&said)
+	sayCoverage(cmd, &model.Coverage{KeptSince: since})
+	if want := "before " + local(since) + " may be missing"; !strings.Contains(said.String(), want) {
+		t.Errorf("it says %q", &said)
 	}
 }

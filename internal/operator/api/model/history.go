@@ -19,7 +19,7 @@ type History struct {
 
 // Coverage says what an answer may lack.
 type Coverage struct {
-	KeptSince   time.Time `json:"kept_since,omitzero" required:"false" doc:"Set if nothing is kept from before this time"`
+	KeptSince   time.Time `json:"kept_since,omitzero" required:"false" doc:"Set if events from before this time may be missing"`
 	Gaps        []Gap     `json:"gaps,omitempty"`
 	Unreachable []string  `json:"unreachable,omitempty" doc:"Home shards that did not answer"`
 }

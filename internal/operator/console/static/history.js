@@ -36,7 +36,7 @@ function row({ at, kind, core, cell, cause, text, imsi }) {
 const lacks = ({ kept_since, gaps = [], unreachable }) => [
   ...gaps.map(({ shard, from, until }) => html("li", { class: "warn" }, `${shard} may lack events from ${when(from)} to ${when(until)}.`)),
   unreachable && html("li", { class: "warn" }, `${unreachable.join(", ")} did not answer, and may have more.`),
-  kept_since && html("li", { class: "muted" }, `Nothing is kept from before ${when(kept_since)}.`),
+  kept_since && html("li", { class: "muted" }, `Events from before ${when(kept_since)} may be missing.`),
 ].filter(Boolean);
 
 // show fills the card from a route, a page at a time. nextQuery gives the query that follows a page.
