@@ -46,10 +46,14 @@ func decode(text []byte, v any, check func() error) *Error {
 	if err := root.Load(v); err != nil {
 		return libraryError(err)
 	}
-	if err := check(); err != nil {
+	switch err := check(); {
+	case err == nil:
+		return nil
+	case IsNull(root):
+		return errorAt(1, "the file is empty")
+	default:
 		return errorAt(lineOf(root, err), "%v", err)
 	}
-	return nil
 }
 
 // YAML would read 026 as 22, and put 1.000 in an integer as 1.

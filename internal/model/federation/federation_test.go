@@ -130,3 +130,11 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
+
+func TestAFileWithNoFormatIsNotTakenForAnUnknownOne(t *testing.T) {
+	for text, want := range map[string]string{"": "wish.yaml:1: the file is empty", "# to do\n---\n": "is empty", "lease: 60s": "not a whole federation file"} {
+		if _, err := federation.Parse("wish.yaml", []byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", text, err, want)
+		}
+	}
+}

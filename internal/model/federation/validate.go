@@ -28,6 +28,8 @@ var (
 
 func (f *File) validate() error {
 	switch {
+	case f.Format == 0:
+		return fmt.Errorf("it lacks `format: %d`, so it is not a whole federation file", Format)
 	case f.Format != Format:
 		return yamlfile.At(fmt.Errorf("federation file format %d is unknown; this build reads format %d", f.Format, Format), "format")
 	case !mccPattern.MatchString(f.MCC):

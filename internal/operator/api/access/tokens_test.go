@@ -34,7 +34,7 @@ func TestABadFileIsRefusedWithItsLine(t *testing.T) {
 		"format: 1\ntokens: !x y":                               "tokens.yaml:2: the tag",
 		"format: 1\ntokens:\n- {name: a, role: boss}":           "tokens.yaml:3: token \"a\" has the unknown role",
 		"format: 1\ntokens:\n- {name: a, role: amf, sha256: 1}": "tokens.yaml:3: the sha256",
-		"": "format 0 is unknown",
+		"": "tokens.yaml:1: the file is empty",
 	} {
 		if err := os.WriteFile(filepath.Join(dir, TokensFile), []byte(text), 0o600); err != nil {
 			t.Fatal(err)
