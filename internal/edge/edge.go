@@ -66,6 +66,7 @@ type Edge struct {
 	dormantNames map[n2.TMSI][]*dormant
 	fetches      map[n2.TMSI][]*fetch
 	entrance     entrance
+	deliveries   deliveries
 	census       census
 	plan         plan
 	callers      map[session.Address]*ue // those that are in a call
@@ -159,6 +160,7 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 		e.runTimers()
 	}
 	admitAt := e.tendEntrance()
+	e.tendDeliveries()
 	if now >= e.plan.askAt {
 		e.plan.askAt = e.proxy.AskForPlan(now)
 	}
@@ -166,7 +168,7 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 		e.keepAndSend()
 		next := e.proxy.Flush(now)
 		if !e.hearCore() {
-			return min(next, e.nextTimer(), e.plan.askAt, admitAt)
+			return min(next, e.nextTimer(), e.plan.askAt, admitAt, e.deliveries.dueAt(now))
 		}
 	}
 }

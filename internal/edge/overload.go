@@ -10,7 +10,7 @@ import (
 	"baton/internal/edge/n2"
 )
 
-// A new registration is the only work that can come in any amount, so it is the only work that waits. Its first message joins
+// New registrations can come in any amount, so they wait. The first message of each joins
 // a queue, unread, and the edge takes from that with the time that packets and other procedures leave (TS 23.501 5.19.5).
 //
 //	the queue                 a new registration
@@ -20,9 +20,8 @@ import (
 //
 // A rejection comes last because the UE has no keys yet, and may not trust its T3346: it then stays away for 15 to 30 minutes.
 const (
-	// admitEvery bounds what one edge asks of its core and the homes. admitBurst is how far admission may catch up at once.
+	// admitEvery bounds what one edge asks of its core and the homes.
 	admitEvery = time.Second / 10_000
-	admitBurst = 2 * time.Millisecond
 	// maxRegistering bounds the UEs that have been admitted, and have yet to prove who they are.
 	maxRegistering = 20_000
 
@@ -37,8 +36,8 @@ const (
 
 // entrance is the queue of new registrations.
 type entrance struct {
+	pace
 	queue    []applicant // oldest first
-	nextAt   mono.Time   // when the next may be admitted
 	bookedTo mono.Time   // when the last that was rejected is to come back
 	// overloaded is set from Overload Start until the queue is no longer than relief. That was last so at relievedAt.
 	overloaded bool
@@ -71,10 +70,10 @@ func (e *Edge) apply(c *connection, m *n2.InitialUEMessage) {
 	}
 }
 
-func (e *Edge) mayAdmit() bool { return e.entrance.nextAt <= e.now && e.registering < maxRegistering }
+func (e *Edge) mayAdmit() bool { return e.entrance.allows(e.now) && e.registering < maxRegistering }
 
 func (e *Edge) admit(c *connection, m *n2.InitialUEMessage) {
-	e.entrance.nextAt = max(e.entrance.nextAt, e.now.Add(-admitBurst)).Add(admitEvery)
+	e.entrance.take(e.now, admitEvery)
 	e.answerStranger(c, m)
 }
 
@@ -88,9 +87,6 @@ func (e *Edge) turnAway(c *connection) {
 	e.transport(c, e.plain(m))
 	e.release(c, n2.NormalRelease)
 }
-
-// Behind says that the host has left input for its next turn. Until then the edge admits one registration at most.
-func (e *Edge) Behind(now mono.Time) { e.entrance.nextAt = max(e.entrance.nextAt, now) }
 
 // tendEntrance admits or rejects those whose time has come, and returns when to call it again.
 func (e *Edge) tendEntrance() mono.Time {
@@ -108,7 +104,7 @@ func (e *Edge) tendEntrance() mono.Time {
 		case e.mayAdmit():
 			e.admit(first.conn, first.message)
 		default:
-			return e.now.Add(admitBurst / 2)
+			return e.now.Add(paceBurst / 2)
 		}
 		q.queue[0] = applicant{}
 	}

@@ -61,6 +61,7 @@ type site struct {
 	wake   func()
 	memory memory
 	behind bool // its host always has more input
+	yields bool // in every other turn
 	links  map[edge.Association]*cell
 	stale  bool // its datagrams have waited longer than patience
 	shed   uint64
@@ -149,6 +150,9 @@ func (r *rig) newSite(id session.NodeID) *site {
 		s.turnAt = r.Now().Add(s.turnsEvery)
 		if s.behind {
 			s.Behind(r.Now())
+		}
+		if s.yields {
+			s.Proxy().Yield(!s.Proxy().Yields())
 		}
 		defer s.Proxy().KeepBooks()
 		return s.Flush(r.Now())

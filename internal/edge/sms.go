@@ -140,25 +140,45 @@ func causeOf(err error) uint8 {
 	return sms.CauseCongestion
 }
 
-// tendSMS sends a UE what it is due, or pages it. A handover comes first, and its target goes on from the context.
+// isFreeForSMS is false in a handover, whose target goes on from the context.
+func (u *ue) isFreeForSMS() bool {
+	return u.sms.allowed && u.hasPhone && u.registered && u.ending == nil && u.procedure == noProcedure && !u.inHandover()
+}
+
+func (u *ue) hearsSMS() bool {
+	return u.conn != nil && u.conn.secured && u.conn.gnb.association != nil && u.maySeal()
+}
+
+// isAwaited reports whether the UE may yet answer it.
+func (d *smsDelivery) isAwaited(now mono.Time) bool {
+	return d.letter != 0 && now.Sub(d.sentAt) < smsWait
+}
+
+// isDueSMS reports whether a letter waits, for which a UE can now be paged or sent an SMS.
+func (e *Edge) isDueSMS(u *ue) bool {
+	return u.isFreeForSMS() && e.proxy.NextLetter(u.phone) != nil && (u.conn == nil || u.hearsSMS() && !u.conn.sms.isAwaited(e.now))
+}
+
+// tendSMS sees to what a UE is due. Its RP-ACK waits for no turn, or the UE would send its SMS again.
 func (e *Edge) tendSMS(u *ue) {
-	s := &u.sms
-	if !s.allowed || !u.hasPhone || !u.registered || u.ending != nil || u.procedure != noProcedure || u.inHandover() {
-		return
-	}
-	letter := e.proxy.NextLetter(u.phone)
-	if u.conn == nil && letter != nil {
-		e.page(u)
-	}
-	if u.conn == nil || !u.conn.secured || u.conn.gnb.association == nil || !u.maySeal() {
-		return
-	}
-	if s.open && !e.proxy.HasUnsavedSMS(u.phone) {
+	if s := &u.sms; s.open && u.isFreeForSMS() && u.hearsSMS() && !e.proxy.HasUnsavedSMS(u.phone) {
 		s.open = false
 		e.counters[SMSSubmitted]++
 		e.saySMS(u, &sms.Message{Kind: sms.Accepted, Transaction: s.transaction, ToOpener: true, Reference: s.reference})
 	}
-	for sent := &u.conn.sms; letter != nil && (sent.letter == 0 || e.now.Sub(sent.sentAt) >= smsWait); letter = e.proxy.NextLetter(u.phone) {
+	if e.isDueSMS(u) {
+		e.deliverInTurn(u)
+	}
+}
+
+// deliverSMS sends a UE its next SMS, or pages it.
+func (e *Edge) deliverSMS(u *ue) {
+	if u.conn == nil {
+		e.page(u)
+		return
+	}
+	s, sent := &u.sms, &u.conn.sms
+	for letter := e.proxy.NextLetter(u.phone); letter != nil && !sent.isAwaited(e.now); letter = e.proxy.NextLetter(u.phone) {
 		if s.letter != letter.Number {
 			s.letter, s.taken = letter.Number, 0
 			s.total++ // so that a late answer to a letter that has expired is not taken for this one's

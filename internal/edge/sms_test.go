@@ -61,6 +61,39 @@ func (r *rig) requireBilledSMS(want ...uint32) {
 	r.require(slices.Equal(got, want), "the texts are billed as %v SMS, and not %v", got, want)
 }
 
+// textABusyEdge sends each of a crowd of idle UEs a text, while a call comes to their edge and a packet pages the last of them.
+func (r *rig) textABusyEdge(setBusy func(bool)) {
+	const crowd = 60
+	var senders, receivers []*texter
+	for range crowd {
+		senders, receivers = append(senders, r.texter(r.b1)), append(receivers, r.texter(r.a1))
+	}
+	for _, t := range receivers {
+		r.sleep(t.phone)
+	}
+	caller, last := r.served(r.b1), receivers[crowd-1]
+	hangUp := r.call(caller)
+	setBusy(true)
+	r.wait(100 * ms)
+	for i, t := range senders {
+		t.SendText(receivers[i].number, "all well?", "", text.Terms{})
+	}
+	r.Await(second, "the first arrives", func() bool { return r.a.count(edge.SMSDelivered) > 0 })
+	r.b1.HandOver(caller.UE, r.a1.GNB, nr.Completes)
+	r.sendDown(last.phone, last.Address, false)
+	r.Await(200*ms, "the call has moved, and the page is answered", func() bool { return caller.Handovers == 1 && len(last.down.heard) == 1 })
+	r.wait(300 * ms)
+	delivered := r.a.count(edge.SMSDelivered)
+	r.require(delivered > 5 && r.a.count(edge.Pages) < crowd*2/3, "it has paged %d UEs, and delivered to %d", r.a.count(edge.Pages), delivered)
+	setBusy(false)
+	r.Await(400*ms, "the rest arrive", func() bool { return r.a.count(edge.SMSDelivered) == crowd })
+	hangUp()
+	r.requireWhole(caller, 60*ms)
+	for _, t := range receivers {
+		r.require(slices.Equal(t.got, []string{"all well?"}), "a UE has %q", t.got)
+	}
+}
+
 var smsStories = []story{
 	{"short, long and non-Latin texts, with reports", func(r *rig) {
 		a, b := r.texter(r.a1), r.texter(r.b1)
@@ -81,6 +114,15 @@ var smsStories = []story{
 		a.SendText(b.number, "wake up", "", text.Terms{})
 		r.requireLetters(b, second, "wake up")
 		r.require(b.Pages == 1, "it answered %d pages", b.Pages)
+	}},
+	{"an edge that is behind holds texts back", func(r *rig) {
+		r.textABusyEdge(func(busy bool) { r.a.behind = busy })
+	}},
+	{"an edge whose packets leave no time holds texts back", func(r *rig) {
+		r.textABusyEdge(func(busy bool) {
+			r.a.yields = busy
+			r.a.Proxy().Yield(busy)
+		})
 	}},
 	{"both ends are handed over in the middle of long texts", func(r *rig) {
 		a, b := r.texter(r.a1), r.texter(r.b1)

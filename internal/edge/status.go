@@ -110,6 +110,7 @@ const (
 	SMSSubmitted
 	SMSRefused
 	SMSDelivered
+	SMSQueued // pages and SMS that have had to wait for a turn
 	Pages
 	PagesUnanswered
 
@@ -150,7 +151,7 @@ var counterNames = [counterCount]string{
 	RegistrationsQueued: "registrations_queued", Overloads: "overloads",
 	AuthenticationsFailed: "authentications_failed", Resynchronisations: "resynchronisations", Deregistrations: "deregistrations",
 	SessionsEstablished: "sessions_established", SessionsRejected: "sessions_rejected",
-	SMSSubmitted: "sms_submitted", SMSRefused: "sms_refused", SMSDelivered: "sms_delivered",
+	SMSSubmitted: "sms_submitted", SMSRefused: "sms_refused", SMSDelivered: "sms_delivered", SMSQueued: "sms_queued",
 	ServiceRequests: "service_requests", Pages: "pages", PagesUnanswered: "pages_unanswered",
 	HandoversIn: "handovers_in", HandoversOut: "handovers_out", HandoversWithin: "handovers_within",
 	HandoversFailed: "handovers_failed", HandoversCancelled: "handovers_cancelled", PathSwitches: "path_switches",

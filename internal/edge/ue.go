@@ -94,6 +94,9 @@ type ue struct {
 	kept    []byte // the last that the proxy was given
 	window  window // by which it has to leave
 
+	awaitsDelivery bool // it is in Edge.deliveries
+	pagedForSMS    bool // it has had its turn there, and not yet its SMS
+
 	inquiries []*inquiry
 	lentTo    session.NodeID // the target of a handover, while that may be using its context
 

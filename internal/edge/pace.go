@@ -1,0 +1,26 @@
+package edge
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+)
+
+// paceBurst is how far paced work may catch up at once.
+const paceBurst = 2 * time.Millisecond
+
+// pace spaces out work that can wait.
+type pace struct{ nextAt mono.Time }
+
+func (p *pace) allows(now mono.Time) bool { return p.nextAt <= now }
+
+// take follows one piece of work, of which there may be one in every so long.
+func (p *pace) take(now mono.Time, every time.Duration) {
+	p.nextAt = max(p.nextAt, now.Add(-paceBurst)).Add(every)
+}
+
+// Behind says that the host has left input for its next turn. Until then the edge admits one registration at most, and it holds back SMS.
+func (e *Edge) Behind(now mono.Time) {
+	e.entrance.nextAt = max(e.entrance.nextAt, now)
+	e.deliveries.holdBack(now)
+}
