@@ -103,6 +103,11 @@ func (t *Topology) WantedAnchorMoves() (moves []AnchorMove) {
 	return moves
 }
 
+// UnfinishedAnchorMoves lists those that are pending, and then those that are wanted.
+func (t *Topology) UnfinishedAnchorMoves() []AnchorMove {
+	return slices.Concat(t.PendingAnchorMoves(), t.WantedAnchorMoves())
+}
+
 // rangesAfterMoves returns a copy of the ranges, as they will be once none is moving.
 func (l *Layout) rangesAfterMoves() []Range {
 	after := Layout{Ranges: slices.Clone(l.Ranges), Reanchoring: l.Reanchoring}

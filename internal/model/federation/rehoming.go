@@ -108,6 +108,12 @@ func (t *Topology) WantedRehomings() (wanted []Rehoming) {
 	return wanted
 }
 
+// UnfinishedRehomings lists those that are pending, and then those that are wanted.
+func (t *Topology) UnfinishedRehomings() []Rehoming {
+	pending, _ := t.PendingRehomings()
+	return slices.Concat(pending, t.WantedRehomings())
+}
+
 // ShareOf returns the part of its realm's slots that a pending or wanted rehoming moves.
 func (t *Topology) ShareOf(r Rehoming) float64 {
 	realm := t.directory.Of(r.Realm)

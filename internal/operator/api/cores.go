@@ -105,6 +105,7 @@ func (s *server) status(ctx context.Context, in *statusQuery) (*reply[model.Stat
 	group.Wait()
 	warnOfOtherPlans(t, all)
 	status := model.StatusOf(t, all)
+	warnOfUnfinishedMoves(t, status.Leaders())
 	if in.Brief {
 		for _, leader := range status.Leaders() {
 			leader.AbridgeGateways()

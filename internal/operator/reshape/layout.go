@@ -66,9 +66,9 @@ func (p *Plan) describeLayout(abandoned, removed []string) {
 			line("Retire %s: hand its sessions to the plane's other shards, wait for its usage, and remove it.", name)
 		case c.Kind == federation.Plane && !t.TakesSessions(shard):
 			line("Give %s its share of the sessions that come to %s from now on.", name, c.Name)
-		case added && slices.ContainsFunc(rehomings(t), func(r federation.Rehoming) bool { return r.To.ID() == shard }):
+		case added && slices.ContainsFunc(t.UnfinishedRehomings(), func(r federation.Rehoming) bool { return r.To.ID() == shard }):
 			line("Add the shard %s, as a home.", name)
-		case added && len(t.PoolsOf(shard)) == 0 && !slices.ContainsFunc(anchorMoves(t), func(m federation.AnchorMove) bool { return m.To == shard }):
+		case added && len(t.PoolsOf(shard)) == 0 && !slices.ContainsFunc(t.UnfinishedAnchorMoves(), func(m federation.AnchorMove) bool { return m.To == shard }):
 			line("Add the shard %s. It anchors nothing until %s gets more addresses, or a core names it under addresses_at.", name, c.Name)
 		case added:
 			line("Add the shard %s, as an anchor.", name)

@@ -14,20 +14,12 @@ import (
 
 // This file moves ranges of addresses between anchors, in the steps that model/federation/reanchoring.go describes.
 
-// anchorMoves lists what a killed run has left to move, and then what the file asks for.
-func anchorMoves(t *federation.Topology) []federation.AnchorMove {
-	if t.CallsOffAnchorMoves() {
-		return t.WantedAnchorMoves()
-	}
-	return slices.Concat(t.PendingAnchorMoves(), t.WantedAnchorMoves())
-}
-
 func (p *Plan) describeReanchoring() {
 	t := p.wish
 	if t.CallsOffAnchorMoves() {
 		p.Lines = append(p.Lines, "Call off the move of anchors that is under way.")
 	}
-	for _, m := range anchorMoves(t) {
+	for _, m := range t.UnfinishedAnchorMoves() {
 		p.Lines = append(p.Lines, fmt.Sprintf("Move the anchor of %d addresses from %v, with their calls, from %s to %s.",
 			m.Size, m.First, t.ShardName(m.From), t.ShardName(m.To)))
 	}

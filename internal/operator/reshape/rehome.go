@@ -18,15 +18,9 @@ import (
 // progressEvery is how often the operator is told how far a round has come.
 const progressEvery = 2 * time.Second
 
-// rehomings lists what a killed run has left to move, and then what the file asks for.
-func rehomings(t *federation.Topology) []federation.Rehoming {
-	pending, _ := t.PendingRehomings()
-	return slices.Concat(pending, t.WantedRehomings())
-}
-
 func (p *Plan) describeRehoming() {
 	t := p.wish
-	for _, r := range rehomings(t) {
+	for _, r := range t.UnfinishedRehomings() {
 		p.Lines = append(p.Lines, fmt.Sprintf("Move %.3g%% of the subscribers of %s from %s to %s, with their sessions and their share of the addresses.",
 			100*t.ShareOf(r), t.Core(r.Realm).Name, t.ShardName(r.From.ID()), t.ShardName(r.To.ID())))
 	}
