@@ -14,3 +14,11 @@ It now writes `astray`, which counts for the bill and the balance but is no answ
 
 **Epoch 0.** A packet takes its epoch from its edge's last note on N3. When a crowd's socket overflows, notes are lost with the packets, and a UE's first packets then show as under epoch 0.
 The run fails for the lost notes, and its verdicts on epochs and versions mean nothing. The packets that N3 lost are billed, as all that are sent on it.
+
+## Bug 671: edges that have fallen behind do not catch up (open)
+
+After that fix, `bad-day` on a busy machine collapsed again. No session was lost, where 19,930 had been. But 2,592 of 2,625 calls dropped, and 23,225 UEs were stranded.
+The lab still counted 39 violations of `single_owner` and 51 of `stale_rejected`, where it had counted 1,107 and 1,769, and 260 of `atomic_handover`. Its examples of the last are UEs that nobody served for over 5 s. None was traced.
+
+An earlier build's one run, also on a busy machine, had kept every promise, with 5 calls dropped and 1 UE stranded. Whether the builds or the machine's other work made the difference is not known.
+A guess at what keeps the edges behind: every stranger asks every other edge again each second, whether or not its last question has been read.
