@@ -71,5 +71,7 @@ It ran at 3 Gbit/s with no process over 0.8 busy, and the faster cipher changed 
 
 Turns of 16 or 128 KiB, shorter waits at the ends, and CUBIC in place of BBR all gave 5.0 to 5.5 downwards. A node's loop is then the limit: 1.7 µs for a packet, of which the cipher has 0.5 and the kernel 0.5.
 
+When the machine was busier, three runs in turn gave 3.5 to 3.9 against cd0bc24's 2.4 to 2.6. Each hop then carried 3.0 to 4.7 Gbit/s for a processor, and 4.6 to 7.3 in the quieter hour.
+
 wireguard-go b3bc704 had earlier carried 7.7 and 8.5 Gbit/s, with three processors at each end, or 2.3 to 2.8 for each. **That speed is missed,** and it was not run again beside this.
 To pass it, one stream must use several processors at every hop: opening, forwarding and sealing as a pipeline. That was not built.
