@@ -26,7 +26,7 @@ Keeping 2% of the budget empty would cost every operator those calls on every da
 The top rank was not enough. In the simulation, with a plane at 2.5 times its processor, one emergency call of three lost 7% of its frames. That replica's queue stood at 150 ms, where it drops records unread.
 A replica now looks up the session of such a record, if any phone there has lately said that it is in an emergency, and lets its packets wait 300 ms. All three were then clear, under each of four seeds. At four times, none is: [bug 710](bug-710-beacons-starve-emergency-calls.md).
 
-In `disaster.yaml`, 4,000 calls meet a budget of 1,000. All 40 emergency calls were clear, through a handover, a bar and a node's death, and so were 983 others, in each of three runs.
+In `emergency.yaml`, 4,000 calls meet a budget of 1,000. All 40 emergency calls were clear, through a handover, a bar and a node's death, and so were 983 others, in each of three runs.
 
 ## The record
 

@@ -298,7 +298,7 @@ func TestAReceiptThatComesLateIsSpentAfterAll(t *testing.T) {
 	}
 }
 
-func TestCreditThatMovedToAPhoneWhichHadDetachedComesBack(t *testing.T) {
+func TestCreditThatWentToAPhoneWhichHadDetachedComesBack(t *testing.T) {
 	for _, core := range []session.CoreID{planeA, planeB} {
 		stage(t, fmt.Sprint("under core ", core), 3, usual(), func(s scene) {
 			const balance = 150_000

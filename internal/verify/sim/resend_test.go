@@ -6,7 +6,7 @@ import (
 )
 
 // Six addresses in a row have each replica for their first leg, once with legs that change places when it fails.
-func TestVoiceThatMovedToADeadAnchorReplicaGoesAgainApartFromItsOtherLeg(t *testing.T) {
+func TestVoiceThatWentToADeadAnchorReplicaGoesAgainApartFromItsOtherLeg(t *testing.T) {
 	for earlier := range 6 {
 		stage(t, fmt.Sprint("address ", earlier), 1, usual(), func(s scene) {
 			for range earlier {
