@@ -84,9 +84,39 @@ func TestAHomeIsRetiredAndThenRemoved(t *testing.T) {
 // awaitSubmitted waits until billing has exactly so many of the records that phones submit.
 func (s *site) awaitSubmitted(bills string, wanted int) {
 	eventually(s.t, func() error {
-		events := slices.DeleteFunc(s.exported(bills), func(r charging.Record) bool { return r.ServiceSpecificUnits == 0 })
+		events := slices.DeleteFunc(s.exported(bills), func(r charging.Record) bool {
+			return r.ServiceSpecificUnits == 0 || r.RatingGroup == int64(session.UsageTextIn)
+		})
 		if len(events) != wanted {
 			return fmt.Errorf("billing has %d submitted records", len(events))
+		}
+		return nil
+	})
+}
+
+const lettersLeft = 1000
+
+// leaveLetters spreads them over some subscribers' mailboxes. No phone keeps them.
+func (s *site) leaveLetters(subscribers int) {
+	s.ok("application", "put", "weather", "7000")
+	texts := make([]model.Text, lettersLeft)
+	for i := range texts {
+		texts[i] = model.Text{To: numberOf(i * subscribers / lettersLeft), Text: "Gale warning"}
+	}
+	_, err := s.client().SendTexts(s.t.Context(), "weather", texts)
+	must(s.t, err)
+	s.awaitWaitingTexts(lettersLeft)
+}
+
+// awaitWaitingTexts waits until the homes keep exactly so many, and more than one home has some.
+func (s *site) awaitWaitingTexts(wanted int) {
+	eventually(s.t, func() error {
+		all, most := 0, 0
+		for _, leader := range s.leaders().Leaders() {
+			all, most = all+leader.TextsWaiting, max(most, leader.TextsWaiting)
+		}
+		if all != wanted || most == all {
+			return fmt.Errorf("%d texts wait, %d of them at one home", all, most)
 		}
 		return nil
 	})
@@ -112,6 +142,7 @@ func TestSubscribersChangeHomesInMidCall(t *testing.T) {
 	for _, imsi := range movers {
 		s.ok("subscriber", "fix-address", imsi)
 	}
+	s.leaveLetters(subscribers)
 	rows, version := s.exportedRows(), s.subscriber(movers[0]).Version
 
 	// The second core's subscribers go to a lower shard, and to a new one.
@@ -168,6 +199,7 @@ func TestSubscribersChangeHomesInMidCall(t *testing.T) {
 	next.keepPoolsOf(s)
 	next.up()
 	next.says(0, "Restored 30,000 subscribers", "restore", backup)
+	next.awaitWaitingTexts(lettersLeft)
 	held := 0
 	for _, leader := range next.leaders().Leaders() {
 		held += leader.AddressesHeld

@@ -230,3 +230,15 @@ func (s *State) describeRehoming() admin.Rehoming {
 	}
 	return st
 }
+
+// Parcels answers admin.GetParcels.
+func (s *State) Parcels() admin.Parcels {
+	all := admin.Parcels{Begun: s.layout.Finished}
+	if s.layout.Open {
+		all.Begun++
+	}
+	for _, p := range s.rehoming.giving.parcels {
+		all.InFlight = append(all.InFlight, admin.Parcel{Taker: p.shard, End: uint64(p.end)})
+	}
+	return all
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/wire"
 	"baton/internal/history/assignment"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
@@ -13,6 +14,7 @@ import (
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
+	"baton/internal/texts/text"
 )
 
 // pair is a fixture whose realm is about to move to the other ground core.
@@ -261,4 +263,27 @@ func TestABackupsNextPassReadsWhatAReplicaFreshFromASnapshotHasAdopted(t *testin
 	p.move()
 	page := p.taker.Scan(&admin.ScanSubscribers{EditedFrom: 41, Limit: 1}, 40, admin.NewKeySealer([32]byte{}))
 	p.require(len(page.Subscribers) == 1, "the pass misses the subscriber")
+}
+
+// acceptingMailboxes counts what other homes forward.
+type acceptingMailboxes struct {
+	noMailboxes
+	accepted int
+}
+
+func (m *acceptingMailboxes) Accept(session.ShardID, wire.Coder) { m.accepted++ }
+
+// Bug 741.
+func TestAReportReachesASenderThatTheTakerHasCreated(t *testing.T) {
+	p, box := newPair(t), &acceptingMailboxes{}
+	p.taker.SetMailboxes(box)
+	p.move()
+	sender := session.IMSI([]byte("001010000000002"))
+	report := &text.Text{Sender: text.Subscriber(sender), Realm: self.Core()}
+	p.require(!p.taker.ForwardReport(report), "the report for a deleted sender would go to and fro")
+	p.require(p.taker.Provision(&admin.Subscriber{IMSI: sender, Realm: report.Realm}, 0).Outcome == admin.Created, "the taker creates nobody")
+	p.require(p.HomeOfSender(report.Sender, report.Realm) == self, "other homes do not send it by the giver")
+	p.ForwardReport(report)
+	deliver(p.fixture, p.taker)
+	p.require(box.accepted == 1, "the report is lost")
 }

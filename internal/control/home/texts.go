@@ -96,6 +96,19 @@ func (s *State) ForwardText(from session.ShardID, id session.ID, imsi session.IM
 	return to != 0
 }
 
+// ForwardReport is ForwardText for a report. Other homes send that to a slot's giver until the round ends,
+// also if the taker has created its sender, of which the giver has no row.
+func (s *State) ForwardReport(report *text.Text) bool {
+	imsi := report.Sender.IMSI()
+	slot := s.layout.Directory.SlotOf(report.Realm, imsi)
+	_, next := s.layout.Directory.Homes(slot)
+	if _, sub := s.find(imsi); sub != nil || next == 0 || next == s.self || s.HomeOf(report.Realm, imsi) == s.self {
+		return false
+	}
+	s.send(s.route(slot), &forwardedText{s.self, text.Envelope{Body: report}}, true)
+	return true
+}
+
 // Warrants reports whether the homes gave a shard the subscriber to serve under that epoch.
 func (s *State) Warrants(p *text.Proof) bool {
 	if p.Warrant != session.NewWarrant(&s.key, p.ID, p.IMSI, p.Epoch, p.Served) {

@@ -222,6 +222,8 @@ func (s *Shard) read(request any) any {
 		return m.home.Notices(r.From)
 	case admin.ListApplications:
 		return m.texts.Applications()
+	case admin.GetParcels:
+		return m.home.Parcels()
 	case admin.SaveTexts:
 		return m.texts.Save(r)
 	case admin.FindParties:

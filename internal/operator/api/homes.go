@@ -46,6 +46,11 @@ func (s *server) homeRoutes() {
 			info, err := askHome(ctx, s, *in, admin.GetHome{})
 			return &reply[admin.HomeInfo]{info}, err
 		})
+	route(s, looks, http.MethodGet, home+"/parcels", "get-parcels", "List a home shard's parcels of subscribers that are on their way, for the CLI",
+		func(ctx context.Context, in *ShardPath) (*reply[admin.Parcels], error) {
+			parcels, err := askHome(ctx, s, *in, admin.GetParcels{})
+			return &reply[admin.Parcels]{parcels}, err
+		})
 	route(s, changes, http.MethodPost, home+"/load", "load-compact", "Give a closed home shard a part of a backup, for the CLI", s.load)
 	route(s, changes, http.MethodPost, home+"/open", "open-home", "End the restore of a home shard, for the CLI",
 		func(ctx context.Context, in *openRequest) (*nothing, error) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"encoding/gob"
 	"slices"
 	"time"
 
@@ -62,4 +63,27 @@ type Departed struct {
 func (d *Departed) Code(c *wire.Codec) {
 	wire.Int(c, &d.IMSI)
 	wire.Int(c, &d.Realm)
+}
+
+// GetParcels asks a home for its Parcels.
+type GetParcels struct{}
+
+// Parcels is what a reader of every home needs, so as to miss no subscriber that is between two.
+type Parcels struct {
+	// Begun is the least number of rehomings that a file must list, to have each round that this home has seen open.
+	Begun    int      `json:"begun"`
+	InFlight []Parcel `json:"in_flight,omitempty"`
+}
+
+// Parcel names one that its taker may not have yet.
+type Parcel struct {
+	Taker session.ShardID `json:"taker"`
+	End   uint64          `json:"end" doc:"Its position in the taker's feed"`
+}
+
+func (GetParcels) answer() (a Parcels) { return a }
+
+func init() {
+	gob.Register(GetParcels{})
+	gob.Register(Parcels{})
 }

@@ -111,11 +111,20 @@ func (s *State) load(r *admin.LoadTexts) error {
 				s.queue(&t)
 				continue
 			}
-			a.letters, a.lapsed = append(a.letters, t), s.serial // its phone may have had later ones since
-			s.count(&t, 1)
+			s.loadLetter(a, &t)
 		}
 	}
 	return nil
+}
+
+// loadLetter passes over a second copy: a mailbox that moved during the backup was read at both its homes.
+func (s *State) loadLetter(a *account, t *text.Text) {
+	if len(a.letters) > 0 && t.Number <= a.letters[len(a.letters)-1].Number {
+		return
+	}
+	a.letters = append(a.letters, *t)
+	a.lapsed = s.nextSerial() // its phone may have had later ones since, whose numbers kept up with the time
+	s.count(t, 1)
 }
 
 func (s *State) loadSender(a *account, parts []byte) {

@@ -82,7 +82,7 @@ func (s *State) conclude(t *text.Text, outcome text.Outcome) {
 // postReport drops a report only if its receiver has been deleted, or has left a great many unread.
 func (s *State) postReport(report *text.Text) {
 	to := report.Sender
-	if !to.IsApplication() && s.home.ForwardText(s.self, 0, to.IMSI(), report) {
+	if !to.IsApplication() && s.home.ForwardReport(report) {
 		return
 	}
 	if s.exists(to) && len(s.waitingFor(to)) < 2*roomOf(to) && s.bytes < MaxBytes+MaxBytes/4 {

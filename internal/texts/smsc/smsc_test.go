@@ -78,6 +78,9 @@ func (c *centre) ForwardText(from session.ShardID, _ session.ID, i session.IMSI,
 	}
 	return c.gave[i] != 0
 }
+func (c *centre) ForwardReport(t *text.Text) bool {
+	return c.ForwardText(c.self, 0, t.Sender.IMSI(), t)
+}
 func (c *centre) HomeOfSender(text.Party, session.CoreID) session.ShardID { return c.h.a.self }
 func (*centre) SealerOf(session.ID) (session.IMSI, session.Key, bool) {
 	return imsi(ann), session.Key{1}, true
@@ -328,4 +331,43 @@ func TestABackupOfManyPagesIsLoadedOnceHoweverOftenItIsSent(t *testing.T) {
 	if restored.a.load(&admin.LoadTexts{ID: pages}) == nil {
 		t.Error("a home that is in use is loaded")
 	}
+}
+
+// loadMailboxes gives a closed centre the first page of another's.
+func (c *centre) loadMailboxes(id uint64, from *centre) {
+	page := from.Save(admin.SaveTexts{Stage: admin.InMailboxes}).Page
+	page.ID, c.closed = id, true
+	if err := c.load(&page); err != nil {
+		c.h.Fatal(err)
+	}
+	c.closed = false
+}
+
+// Bug 740.
+func TestAMailboxThatABackupHasReadAtTwoHomesIsLoadedOnce(t *testing.T) {
+	old, restored := newHomes(t), newHomes(t)
+	old.hand(1, 1, text.Part{Body: "a"})
+	old.b.requireMailbox(bob, "a")
+	restored.b.loadMailboxes(1, old.b)
+	move(bob, old.b, old.a)
+	old.hand(1, 2, text.Part{Body: "b"})
+	restored.b.loadMailboxes(2, old.a)
+	restored.b.requireMailbox(bob, "a", "b")
+}
+
+// Bug 742. The backup is made long after the home has numbered its last letter.
+func TestARestoreRepeatsNoLetterToAPhoneThatHasHadALaterOne(t *testing.T) {
+	const hourMs = 3_600_000
+	old, restored := newHomes(t), newHomes(t)
+	old.b.BeginEntry(hourMs)
+	old.hand(1, 1, text.Part{Body: "a"})
+	old.b.requireMailbox(bob, "a")
+	restored.b.BeginEntry(3 * hourMs)
+	restored.b.loadMailboxes(1, old.b)
+	old.b.BeginEntry(2 * hourMs)
+	old.hand(1, 2, text.Part{Body: "b"})
+	old.b.requireMailbox(bob, "a", "b")
+	highest := old.b.waitingFor(text.Subscriber(imsi(bob)))[1].Number
+	restored.b.Apply(&text.Confirm{Took: text.Took{Number: highest}, Proof: text.Proof{IMSI: imsi(bob)}})
+	restored.b.requireMailbox(bob)
 }

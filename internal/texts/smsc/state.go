@@ -32,6 +32,8 @@ type Home interface {
 	HomeOfSender(p text.Party, realm session.CoreID) session.ShardID
 	// ForwardText sends an entry after a subscriber that has left, and reports whether it has.
 	ForwardText(from session.ShardID, id session.ID, imsi session.IMSI, entry wire.Coder) bool
+	// ForwardReport does that for a report, whose sender may never have been here.
+	ForwardReport(report *text.Text) bool
 	// Closed reports whether the home waits for the end of a restore.
 	Closed() bool
 	// Warrants reports whether a proof is authentic.

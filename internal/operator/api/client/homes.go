@@ -68,3 +68,9 @@ func (c *Client) SignBackup(ctx context.Context, digest []byte) ([]byte, error) 
 	err := c.do(ctx, request{http.MethodPost, "/v1/backup-signatures", 0, model.BackupDigest{SHA256: digest}, &answer})
 	return answer.Signature, err
 }
+
+// Parcels lists those that a home has on their way to others.
+func (c *Client) Parcels(ctx context.Context, shard session.ShardID) (parcels admin.Parcels, err error) {
+	err = c.do(ctx, request{http.MethodGet, c.homePath(shard) + "/parcels", shard, nil, &parcels})
+	return parcels, err
+}
