@@ -138,6 +138,7 @@ func TestEveryBitIsAuthenticated(t *testing.T) {
 
 func FuzzAgainstTheStandardLibrary(f *testing.F) {
 	f.Add(uint64(1), true, uint16(5000), uint16(600)) // the counter passes one byte
+	f.Add(uint64(2), false, uint16(65535), uint16(33))
 	f.Fuzz(func(t *testing.T, seed uint64, long bool, size, dataSize uint16) {
 		needVectors(t)
 		agree(t, seed, long, int(size), int(dataSize))

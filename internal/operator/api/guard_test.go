@@ -37,24 +37,29 @@ func TestEveryRouteHasItsRoleItsAuditLineAndItsLimits(t *testing.T) {
 		routes = append(routes, regexp.MustCompile(`\{\w+\}`).ReplaceAllString(strings.TrimSuffix(pattern, "{$}"), "x"))
 	}
 	must(t, access.EditTokens(f.cfg.Dir, func(tokens *access.Tokens) (err error) {
-		f.tokens["spent"], err = tokens.Add("spent", access.Admin)
-		return err
+		for name, role := range map[access.Role]access.Role{"spent": access.Admin, "x": access.Texts, "x/spent": access.Texts} {
+			f.tokens[name], err = tokens.Add(string(name), role)
+			must(t, err)
+		}
+		return nil
 	}))
 	must(t, f.server.guard.tokens.reload())
-	spent, _ := f.server.guard.tokens.inForce.Load().Find(f.tokens["spent"])
-	f.server.guard.budgets.Store(spent, &budget{rate: rate.NewLimiter(0, 0)})
+	for _, name := range []access.Role{"spent", "x/spent"} {
+		spent, _ := f.server.guard.tokens.inForce.Load().Find(f.tokens[name])
+		f.server.guard.budgets.Store(spent, &budget{rate: rate.NewLimiter(0, 0)})
+	}
 	if len(routes) < 30 {
 		t.Fatalf("only %d routes are described", len(routes))
 	}
 	tooLarge := strings.Repeat(" ", maxBodyBytes+1)
 	for _, route := range routes {
 		method, path, _ := strings.Cut(route, " ")
-		allowed := []access.Role{access.Admin}
+		allowed, fresh, spent := []access.Role{access.Admin}, access.Admin, access.Role("spent")
 		locates := path == "/v1/history" || path == "/v1/drops" || path == "/v1/emergencies" || strings.HasPrefix(path, "/v1/addresses/")
 		backsUp := strings.HasSuffix(path, "/backup") || strings.HasSuffix(path, "/assignments")
 		switch {
 		case strings.HasPrefix(path, "/v1/applications/x/inbox"): // the fixture's token is for another application
-			allowed = nil
+			allowed, fresh, spent = nil, "x", "x/spent"
 		case locates:
 			allowed = append(allowed, access.Places)
 		case slices.Contains([]string{"/healthz", "/readyz", "/", "/console/token"}, path), slices.Contains(console.Patterns(), route):
@@ -81,9 +86,9 @@ func TestEveryRouteHasItsRoleItsAuditLineAndItsLimits(t *testing.T) {
 				t.Errorf("%s as %q got %d, and audited is %t", route, role, code, audited)
 			}
 		}
-		if len(allowed) <= len(access.Roles) && allowed != nil {
-			expect(t, f.do(access.Admin, method, path, tooLarge), http.StatusRequestEntityTooLarge, "")
-			expect(t, f.do("spent", method, path, ""), http.StatusTooManyRequests, "")
+		if len(allowed) <= len(access.Roles) {
+			expect(t, f.do(fresh, method, path, tooLarge), http.StatusRequestEntityTooLarge, "")
+			expect(t, f.do(spent, method, path, ""), http.StatusTooManyRequests, "")
 		}
 	}
 }

@@ -130,6 +130,8 @@ func (w *world) change(s *subscriber, ch admin.Change) *admin.Result {
 		s.settled = never
 	}
 	switch ch.Action {
+	case admin.FixAddress:
+		w.fixings++
 	case admin.Unbar:
 		s.barredAt = never
 	case admin.Delete:

@@ -148,8 +148,11 @@ func (w *world) callHome(s *subscriber, request admin.Request[[]admin.Result], t
 	})
 }
 
-// noteLessor follows whose lease a replica goes by for a session.
+// noteLessor follows whose lease a replica goes by for a session. That must be the shard that its id names, or one that has held its subscriber's slot.
 func (w *world) noteLessor(l *life, h *session.Held) {
+	if h.Lessor() != h.ID.Home() && !w.mayHaveBeenHome(h.Lessor(), h.IMSI) {
+		w.fail("cut_off", "%v goes by the lease of %v, which has never been the home of %v", l.id, h.Lessor(), h.IMSI)
+	}
 	if was := l.lessors[h.ID]; was != 0 && was != h.Lessor() && l.epochs[h.ID] == h.Epoch {
 		w.mark("a session changes homes while " + h.Phase.String())
 		if h.Profile.Prepaid {
@@ -157,6 +160,11 @@ func (w *world) noteLessor(l *life, h *session.Held) {
 		}
 	}
 	l.lessors[h.ID] = h.Lessor()
+}
+
+func (w *world) mayHaveBeenHome(shard session.ShardID, imsi session.IMSI) bool {
+	t := w.topology
+	return len(t.Issuers()) > 0 && (t.Gone(shard) || slices.Contains(t.HomesEver(imsi), shard))
 }
 
 // callOr is call for a shard that may be removed before it has answered.

@@ -184,8 +184,10 @@ func (w *world) checkAddresses() {
 			}
 		}
 	}
+	resting := 0
 	for _, home := range w.topology.Homes {
 		size, inUse, st := 0, 0, w.nodeByID[home.Node(0)].status()
+		resting += st.Rehoming.RestingAddresses
 		for _, b := range w.topology.Blocks(home) {
 			size += int(b.Size)
 			for a := range holders {
@@ -197,6 +199,9 @@ func (w *world) checkAddresses() {
 		if st.AddressesHeld != inUse+st.Rehoming.RestingAddresses || st.AddressesHeld+st.AddressesFree != size {
 			w.fail("identity_and_address", "%v has %d addresses in use, %d held and %d free, of %d", home, inUse, st.AddressesHeld, st.AddressesFree, size)
 		}
+	}
+	if resting > w.fixings || resting > 0 && len(w.topology.Issuers()) == 0 {
+		w.fail("identity_and_address", "%d addresses rest, and only %d were ever fixed", resting, w.fixings)
 	}
 }
 

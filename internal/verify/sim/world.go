@@ -77,6 +77,7 @@ type world struct {
 	marks          map[string]int
 	byLiar         *Violation // fails the run once every other check has held: see checkBalances
 	texting        *texting   // nil unless texts are sent in it
+	fixings        int        // requests to fix an address
 
 	network
 	nodes       []*node
