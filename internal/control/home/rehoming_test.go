@@ -224,15 +224,34 @@ func TestOneShardAtATimeCreatesInASlot(t *testing.T) {
 	p.require(create(p.taker, 6), "nobody creates")
 }
 
-func TestAnHeirKnowsWhatItsForerunnerDid(t *testing.T) {
-	p := newPair(t)
-	l := p.attach(source)
+func (p *pair) giveEverything() {
 	p.move()
 	for p.IsGiving() {
 		p.confirm(source)
 		p.Reckoned(source, &peer.Reckoned{Number: uint64(p.streams.End(feedKey(source)))})
 		p.give()
 	}
+}
+
+// Bug 744.
+func TestAnEmergencyThatAnHeirHasTooIsListedOnce(t *testing.T) {
+	p := newPair(t)
+	l := p.attach(source)
+	p.RegisterEmergency(source, &session.Usage{IMSI: imsi, Session: l.id, Address: l.address, SavedUnixMs: 5})
+	p.giveEverything()
+	var records []assignment.Record
+	for _, home := range []*fixture{p.fixture, p.taker} {
+		page, _ := home.Assignments().View().Emergencies(admin.FindEmergencies{UntilUnixMs: 9, Limit: 9})
+		_ = assignment.Each(page.Records, func(r *assignment.Record) { records = append(records, *r) })
+	}
+	p.require(len(records) == 2, "the two homes have %d records", len(records))
+	p.require(len(assignment.Latest(records, 9)) == 1, "one call is listed twice")
+}
+
+func TestAnHeirKnowsWhatItsForerunnerDid(t *testing.T) {
+	p := newPair(t)
+	l := p.attach(source)
+	p.giveEverything()
 	removed := func(session.ShardID) bool { return true }
 	p.taker.SetClock(time.Hour)
 	p.require(p.taker.AnsweredByRemovedHome(77, removed) && !p.taker.AnsweredByRemovedHome(78, removed), "a repeat is not told from a new request")

@@ -40,11 +40,13 @@ func firstOfEachUse(records []Record) []Record {
 	})
 }
 
-// Latest sorts records, the latest first. It keeps limit of them, and any more of the same millisecond, so that a next page can begin before that.
+// Latest sorts records, the latest first, and drops copies: a home that has given everybody away and its heir both have its register.
+// It keeps limit of them, and any more of the same millisecond, so that a next page can begin before that.
 func Latest(records []Record, limit int) []Record {
 	slices.SortFunc(records, func(a, b Record) int {
-		return cmp.Or(cmp.Compare(b.UnixMs, a.UnixMs), cmp.Compare(a.Session, b.Session))
+		return cmp.Or(cmp.Compare(b.UnixMs, a.UnixMs), cmp.Compare(a.Session, b.Session), cmp.Compare(a.Cell, b.Cell))
 	})
+	records = slices.Compact(records)
 	end := min(max(limit, 1), len(records))
 	for end < len(records) && records[end].UnixMs == records[end-1].UnixMs {
 		end++

@@ -1,0 +1,10 @@
+# Bug 744: emergency calls were listed twice after a home had been emptied
+
+**Found by** a model that [read rehoming against the emergency service](review-of-rehoming-and-texts.md).
+
+**Cause.** A home that gives away its last slot copies its register to its heir, and runs on. The API asks every home, and each dropped only its own repeats. So for eight days every earlier use had two lines.
+
+**Fix.** The merge drops equal records. Not asking the emptied home would miss records after a restore, which may load any home's register into it.
+Merging by nearness in time, as a home does, could shorten a full page, and so end the paging early. A use whose two legs' records straddle a parcel therefore still has two lines.
+
+**Test.** `TestAnEmergencyThatAnHeirHasTooIsListedOnce`.
