@@ -67,6 +67,8 @@ type phone struct {
 	troubles *troubles
 	texts    *texts
 
+	relocation *relocation
+
 	abandoned  bool      // its attach follows a session that it dropped without a word
 	withdrawBy mono.Time // zero unless it is withdrawing: see detach.go
 }
@@ -241,7 +243,7 @@ func (b *Beam) step(p *phone) {
 // stepServed takes each part's step, for as long as the phone stays with its core.
 func (b *Beam) stepServed(p *phone) {
 	b.stepTrial(p)
-	for _, step := range [...]func(*Beam, *phone){(*Beam).stepTicket, (*Beam).stepContact, (*Beam).stepLogging, (*Beam).stepTransfer, (*Beam).stepUsage, (*Beam).stepOutlays, (*Beam).stepReport, (*Beam).stepTroubles} {
+	for _, step := range [...]func(*Beam, *phone){(*Beam).stepTicket, (*Beam).stepContact, (*Beam).stepLogging, (*Beam).stepTransfer, (*Beam).stepUsage, (*Beam).stepOutlays, (*Beam).stepReport, (*Beam).stepTroubles, (*Beam).stepRelocation} {
 		if p.state != served || p.away != 0 {
 			return
 		}

@@ -35,6 +35,10 @@ func (s *State) applyReport(from session.ShardID, report wire.Coder, unixMs int6
 		if l := s.owned(from, r.Ref); l != nil {
 			s.openWayBack(l)
 		}
+	case *peer.Relocated:
+		if l := s.owned(from, r.Ref); l != nil {
+			l.whereabouts.Cell = r.Cell
+		}
 	case *peer.Unwanted:
 		if l := s.sessions.Get(r.ID); l != nil && l.spare == (session.Grant{Target: from, Epoch: r.Epoch}) {
 			s.withdraw(l, &l.spare)

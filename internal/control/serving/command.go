@@ -78,6 +78,12 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 		if e := s.in(Serving, c.Ref); e != nil {
 			s.report(e, &peer.AskBack{Ref: c.Ref}, stream.Options{Urgent: true})
 		}
+	case *peer.Relocated:
+		if e := s.in(Serving, c.Ref); e != nil && e.Cell != c.Cell {
+			e.change().Cell = c.Cell
+			s.edge.Hold(e.Held)
+			s.report(e, c, stream.Options{})
+		}
 	case *GiveBack:
 		if e := s.sessions.Get(c.ID); e != nil {
 			s.report(e, &peer.Unwanted{Ref: c.Ref}, stream.Options{})

@@ -57,6 +57,7 @@ var commands = wire.NewUnion(
 	&text.Envelope{},
 	&home.Give{},
 	&home.Vouch{},
+	&peer.Relocated{},
 )
 
 // inbound logs a batch of another shard's stream.

@@ -46,6 +46,7 @@ var messages = wire.NewUnion(
 	&text.Envelope{},
 	&redirected{},
 	&home.AskToVouch{},
+	&peer.Relocated{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

@@ -51,6 +51,8 @@ type Control interface {
 	Activated(r session.Ref, ticket session.Ticket, at session.Endpoint, spent session.Spend)
 	// Here says that the phone is in cover, and how long a handover kept its call waiting, if one did.
 	Here(r session.Ref, waited time.Duration)
+	// Relocated says that the phone is in another cell than the log has.
+	Relocated(r session.Ref, cell session.Cell)
 	// Leave asks for a surrender.
 	Leave(r session.Ref, detach bool, spent session.Spend)
 	// Troubled is a phone's report for its history.

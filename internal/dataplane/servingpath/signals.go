@@ -114,6 +114,10 @@ func (p *Path) takeRequest(b *bearer, signal wire.Coder) {
 		p.control.Here(b.Ref(), m.Waited)
 	case *radio.Locate:
 		p.locate(b, m.Cell)
+	case *radio.Relocate:
+		if m.Cell != b.Cell {
+			p.control.Relocated(b.Ref(), m.Cell)
+		}
 	case *radio.Trouble:
 		p.control.Troubled(b.ID, m)
 		p.signal(b, &radio.Noted{Number: m.Number})

@@ -102,6 +102,10 @@ func (l signals) Here(r session.Ref, waited time.Duration) {
 	l.signal(&serving.Here{Ref: r, Waited: waited}, signalEvery)
 }
 
+func (l signals) Relocated(r session.Ref, cell session.Cell) {
+	l.signal(&peer.Relocated{Ref: r, Cell: cell}, signalEvery)
+}
+
 func (l signals) Leave(r session.Ref, detach bool, spent session.Spend) {
 	l.signal(&serving.Surrender{Ref: r, Detach: detach, Spent: spent}, signalEvery)
 }

@@ -8,6 +8,7 @@ import (
 // Reports is everything that a serving core tells a home about a session.
 var Reports = wire.NewUnion(&Ask{}, &Abort{}, &Released{}, &Confirm{}, &Surrender{}, &AskBack{}, &Unwanted{}, &Renounced{}, &Counts{}).Since(4,
 	&EndMarker{},
+	&Relocated{},
 )
 
 // Ask is the owner's request for a grant.
@@ -34,6 +35,18 @@ type Confirm struct {
 type Surrender struct {
 	session.Ref
 	Detach bool
+}
+
+// Relocated says that the owner's phone is in another cell. The replica that hears that sends it to its leader, which logs it and reports it.
+type Relocated struct {
+	session.Ref
+	Cell session.Cell
+}
+
+// Code implements wire.Coder.
+func (r *Relocated) Code(c *wire.Codec) {
+	r.Ref.Code(c)
+	wire.Int(c, &r.Cell)
 }
 
 // Bill is an entry of the usage stream.

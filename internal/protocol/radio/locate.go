@@ -11,3 +11,9 @@ type Locate struct{ Cell session.Cell }
 
 // Code implements wire.Coder.
 func (m *Locate) Code(c *wire.Codec) { wire.Int(c, &m.Cell) }
+
+// Relocate gives the cell of a phone that has changed cell. Nothing answers it: the phone repeats it, ever more seldom.
+type Relocate struct{ Cell session.Cell }
+
+// Code implements wire.Coder.
+func (m *Relocate) Code(c *wire.Codec) { wire.Int(c, &m.Cell) }

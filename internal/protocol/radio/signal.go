@@ -21,6 +21,7 @@ var signals = wire.NewUnion(
 	&text.Saved{},
 	&text.Delivery{},
 	&text.Took{},
+	&Relocate{},
 )
 
 // Pass is what a phone carries from the source to the target.

@@ -240,6 +240,8 @@ func (s scene) playEveryMove(phones []*subscriber) {
 	s.run(5 * second)
 	s.moveAll(phones, 5*second, planeB)
 	s.allServedBy(phones, planeB)
+	s.sail(b, b.cell+1)
+	s.run(second)
 	s.hush(calls...)
 	b.handset.detach()
 	s.run(20 * second)
