@@ -65,4 +65,3 @@ With 13 nodes on three processors, the longest gap was then 0.24 s and nothing w
 ## Left
 
 - A leader's first plan over 250,000 cells takes up to 10 s of processor time, and its node up to 500 MB (800 MB just after a change of sky), since it works out hours of choices for each cell near its plane. Moves are announced three minutes ahead, so a new leader has that long.
-- A phone that follows a ship's track. A serving core learns a phone's cell only in an attach or a search, so it needs a message for a change of cell.

@@ -19,6 +19,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/operator/deploy"
 	"baton/internal/operator/simfile"
+	"baton/internal/operator/skyfile"
 	"baton/internal/phone"
 	"baton/internal/phone/tunnel"
 	"baton/internal/tun"
@@ -32,6 +33,9 @@ type phoneOptions struct {
 	every, overlap time.Duration
 	steer          bool
 	cell           uint32
+
+	track             string
+	knots, trackSpeed float64
 }
 
 func phoneCommand() *cobra.Command {
@@ -40,7 +44,7 @@ func phoneCommand() *cobra.Command {
 		Short: "Attach one subscriber, and give it a TUN interface",
 		Long: "Phone attaches a subscriber of SIM_FILE, a CSV file as `baton subscriber import` takes it, and carries\n" +
 			"the packets of a TUN interface until it is interrupted. It must run as root. Without --at it follows the federation's orbit.",
-		Example: "  baton phone sims.csv --netns phone\n  baton phone sims.csv --netns phone --at plane-1,plane-2 --every 5s",
+		Example: "  baton phone sims.csv --netns phone\n  baton phone sims.csv --netns phone --at plane-1,plane-2 --every 5s\n  baton phone sims.csv --netns phone --track voyage.gpx",
 		Args:    cobra.ExactArgs(1),
 	}
 	dir, place := dirFlag(cmd), placeFlags(cmd, "baton0")
@@ -53,6 +57,11 @@ func phoneCommand() *cobra.Command {
 	flags.BoolVar(&o.steer, "steer", false, "with --at: move to each core that a line of standard input names")
 	flags.StringVar(&o.texts, "texts", "", "keep the texts that come in this `directory`, and send those given to: baton text send --phone")
 	flags.Uint32Var(&o.cell, "cell", 0, "the cell that the phone is in")
+	flags.StringVar(&o.track, "track", "", "sail from cell to cell along the ship's track in this CSV or GPX `file`, starting now")
+	flags.Float64Var(&o.knots, "knots", 0, "with --track: the ship's speed, in place of the file's times")
+	flags.Float64Var(&o.trackSpeed, "track-speed", 1, "with --track: run through it so many times as fast")
+	cmd.MarkFlagsMutuallyExclusive("track", "at")
+	cmd.MarkFlagsMutuallyExclusive("track", "cell")
 	flags.StringSliceVar(&o.routes, "route", nil, "`prefixes` to send through the phone (default: other phones and the gateways' routes; 0.0.0.0/0 only with --netns)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		p := tunnel.Phone{Cell: session.Cell(o.cell), Place: *place, TextsDir: o.texts, Log: narrator(cmd)}
@@ -131,9 +140,15 @@ func parsePrefixes(flag string, texts []string) ([]netip.Prefix, error) {
 }
 
 func (o *phoneOptions) coverage(cmd *cobra.Command, t *federation.Topology, story *log.Logger) (tunnel.Coverage, error) {
+	if o.track == "" && (cmd.Flags().Changed("knots") || cmd.Flags().Changed("track-speed")) {
+		return nil, errors.New("--knots and --track-speed need --track")
+	}
 	if len(o.at) == 0 {
 		if o.steer || cmd.Flags().Changed("every") || cmd.Flags().Changed("overlap") {
 			return nil, errors.New("--every, --overlap and --steer need --at; without it the orbit moves the phone")
+		}
+		if o.track != "" {
+			return o.voyage(cmd, t)
 		}
 		return tunnel.UnderSky(t, session.Cell(o.cell))
 	}
@@ -154,6 +169,18 @@ func (o *phoneOptions) coverage(cmd *cobra.Command, t *federation.Topology, stor
 		go steer(tour, cmd.InOrStdin(), story)
 	}
 	return tour, nil
+}
+
+func (o *phoneOptions) voyage(cmd *cobra.Command, t *federation.Topology) (tunnel.Coverage, error) {
+	usable := func(speed float64) bool { return speed > 0 && speed <= 1e6 }
+	if !usable(o.trackSpeed) || cmd.Flags().Changed("knots") && !usable(o.knots) {
+		return nil, errors.New("--knots and --track-speed must be above zero, and a million at most")
+	}
+	track, err := skyfile.ReadTrack(o.track, o.knots)
+	if err != nil {
+		return nil, err
+	}
+	return tunnel.NewVoyage(t, track, o.trackSpeed)
 }
 
 func steer(tour *tunnel.Tour, input io.Reader, story *log.Logger) {

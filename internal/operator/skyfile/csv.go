@@ -38,7 +38,7 @@ func newReader(text string, separator rune) *csv.Reader {
 var numberedStation = regexp.MustCompile(`^0,[^,]*\pL[^,]*(, *-?[0-9.]+){3}$`)
 
 // findHeader returns the first line that names a latitude and a longitude. Titles and notes may come before it.
-func findHeader(lines []string) (header, error) {
+func findHeader(lines []string, example string) (header, error) {
 	if numberedStation.MatchString(strings.TrimSpace(lines[0])) {
 		return header{separator: ',', titles: []string{"id", "name", "lat", "lon", "elevation"}, columns: map[field]int{name: 1, lat: 2, lon: 3}}, nil
 	}
@@ -62,7 +62,7 @@ func findHeader(lines []string) (header, error) {
 			}
 		}
 	}
-	return header{}, errors.New("no line names the columns `lat` and `lon`; the file must be CSV with a header such as name,lat,lon,weight, or GeoJSON")
+	return header{}, fmt.Errorf("no line names the columns `lat` and `lon`; the file must be CSV with a header such as %s", example)
 }
 
 // checkTitles fails if a line above the header is a row: it has degrees in the columns of both.
@@ -96,7 +96,7 @@ func trimmed(cells []string) []string {
 
 func parseCSV(text string) (places []orbit.Place, err error) {
 	lines := strings.Split(newlines.Replace(text), "\n")
-	h, err := findHeader(lines)
+	h, err := findHeader(lines, "name,lat,lon,weight, or GeoJSON")
 	if err != nil {
 		return nil, err
 	}
@@ -151,8 +151,9 @@ func (h header) place(cells []string) (orbit.Place, error) {
 			return orbit.Place{}, fmt.Errorf("%.40q looks like a spreadsheet's summary of the other rows; delete the row, or give the place another name", cell)
 		}
 	}
-	latDeg, latErr := parseDegrees("latitude", r[lat], "NS")
-	lonDeg, lonErr := parseDegrees("longitude", r[lon], "EW")
-	place, err := r.place(orbit.Position{LatDeg: latDeg, LonDeg: lonDeg})
-	return place, cmp.Or(latErr, lonErr, err)
+	at, err := parsePosition(r[lat], r[lon])
+	if err != nil {
+		return orbit.Place{}, err
+	}
+	return r.place(at)
 }

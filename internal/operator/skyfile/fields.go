@@ -1,6 +1,7 @@
 package skyfile
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -33,13 +34,18 @@ var titleInDegrees = regexp.MustCompile(`^(lat|latitude|lon|long|longitude|lng)(
 
 // fieldTitled takes no notice of case, spaces, punctuation and a unit of degrees.
 func fieldTitled(title string) (field, bool) {
-	f, known := fieldsByTitle[titleInDegrees.ReplaceAllString(strings.Map(func(r rune) rune {
+	f, known := fieldsByTitle[titleInDegrees.ReplaceAllString(plainTitle(title), "$1")]
+	return f, known
+}
+
+// plainTitle leaves a title's letters, in lower case, and its digits.
+func plainTitle(title string) string {
+	return strings.Map(func(r rune) rune {
 		if !unicode.IsLetter(r) && !unicode.IsDigit(r) {
 			return -1
 		}
 		return unicode.ToLower(r)
-	}, title), "$1")]
-	return f, known
+	}, title)
 }
 
 // record is the text of one place's fields.
@@ -87,4 +93,10 @@ func parseDegrees(what, text, hemispheres string) (float64, error) {
 		degrees = -degrees
 	}
 	return degrees, nil
+}
+
+func parsePosition(latText, lonText string) (orbit.Position, error) {
+	latDeg, latErr := parseDegrees("latitude", latText, "NS")
+	lonDeg, lonErr := parseDegrees("longitude", lonText, "EW")
+	return orbit.Position{LatDeg: latDeg, LonDeg: lonDeg}, cmp.Or(latErr, lonErr)
 }

@@ -98,10 +98,15 @@ func parseOMMJSON(text string) ([]sgp4.Elements, error) {
 	return elementsOf(messages)
 }
 
-// parseOMMXML reads every omm element, however deep. An OMM's keywords are the names of its innermost elements.
-func parseOMMXML(text string) ([]sgp4.Elements, error) {
+func newXMLDecoder(text string) *xml.Decoder {
 	decoder := xml.NewDecoder(strings.NewReader(text))
 	decoder.CharsetReader = func(_ string, text io.Reader) (io.Reader, error) { return text, nil } // readFile has made it UTF-8
+	return decoder
+}
+
+// parseOMMXML reads every omm element, however deep. An OMM's keywords are the names of its innermost elements.
+func parseOMMXML(text string) ([]sgp4.Elements, error) {
+	decoder := newXMLDecoder(text)
 	var messages []omm
 	var value []byte
 	for {

@@ -1,5 +1,5 @@
 // Package skyfile reads the files in which an operator describes a sky: lists of
-// cells or ground stations, as CSV or GeoJSON; satellites, as TLEs or OMMs; and an orbit section on its own.
+// cells or ground stations, as CSV or GeoJSON; satellites, as TLEs or OMMs; and an orbit section on its own. It also reads ships' tracks.
 package skyfile
 
 import (

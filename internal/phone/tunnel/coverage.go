@@ -133,7 +133,7 @@ func (t *Tour) open(now mono.Time) {
 // underSky is the coverage of one cell of the orbit model.
 type underSky struct {
 	sky    *orbit.Sky
-	cell   session.Cell
+	cell   atomic.Uint32 // a Voyage changes it, and Prepare reads it
 	planes []session.CoreID
 	since  func(time.Time) time.Duration // time.Since
 
@@ -160,12 +160,16 @@ func UnderSky(t *federation.Topology, cell session.Cell) (Coverage, error) {
 	case int(cell) >= len(sky.Cells()):
 		return nil, fmt.Errorf("the orbit has no cell %d; its cells are 0 to %d", cell, len(sky.Cells())-1)
 	}
-	return &underSky{sky: sky, cell: cell, planes: t.Flying(), since: time.Since, orbit: t.Orbit}, nil
+	u := &underSky{sky: sky, planes: t.Flying(), since: time.Since, orbit: t.Orbit}
+	u.cell.Store(uint32(cell))
+	return u, nil
 }
+
+func (u *underSky) present() session.Cell { return session.Cell(u.cell.Load()) }
 
 // Prepare lays out t's sky and plans the cell's next passes, which for a large sky takes longer than a call can be silent.
 func (u *underSky) Prepare(t *federation.Topology) {
-	next, err := UnderSky(t, u.cell)
+	next, err := UnderSky(t, u.present())
 	if err != nil {
 		return
 	}
@@ -179,7 +183,7 @@ func (u *underSky) Prepare(t *federation.Topology) {
 func (u *underSky) Follow(t *federation.Topology) bool {
 	sky := u.prepared.Load()
 	if sky == nil || sky.orbit != t.Orbit || !slices.Equal(sky.planes, t.Flying()) {
-		next, err := UnderSky(t, u.cell)
+		next, err := UnderSky(t, u.present())
 		if err != nil { // with no sky for this cell, the old one's other planes are better than none
 			return false
 		}
@@ -218,7 +222,7 @@ func (u *underSky) overhead(now mono.Time) ([]phone.Beacon, mono.Time) {
 	at := max(u.since(u.sky.Start()), 0)
 	var beacons []phone.Beacon
 	changes := at + lookAhead
-	passes := u.sky.Passes(u.cell, at, changes)
+	passes := u.sky.Passes(u.present(), at, changes)
 	for i, pass := range passes {
 		if pass.From > at {
 			changes = min(changes, pass.From)

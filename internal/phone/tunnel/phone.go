@@ -120,6 +120,7 @@ type handset struct {
 	routes      []netip.Prefix // that the interface has whenever it has an address
 	leftAt      mono.Time
 	refusal     session.Cause // the last that was logged
+	place       string        // of its ship, as last logged
 	barred, dry bool          // as last logged; dry is out of credit
 }
 
@@ -199,6 +200,9 @@ func (h *handset) Flush(now mono.Time) mono.Time {
 	if now >= h.listenAt {
 		var heard []phone.Beacon
 		heard, h.listenAt = h.Coverage.Beacons(now)
+		if voyage, sails := h.Coverage.(*Voyage); sails {
+			h.followShip(now, voyage)
+		}
 		heard = slices.DeleteFunc(heard, func(b phone.Beacon) bool { return h.Topology.Core(b.Core) == nil }) // a restored federation may lack it
 		if !slices.Equal(heard, h.heard) {
 			h.heard = heard
