@@ -81,6 +81,11 @@ One ground shard of three nodes, its client and the SMPP server, on two processo
 
 A lone request waits for the log's 5 ms between writes, which is what bounds a small window.
 
+## A busy edge
+
+Deliveries now take turns, paced as new registrations are: 4,000 a second, or 50 for 200 ms after the loop has been behind, has yielded to packets, or has left timers over. A letter is safe at its home meanwhile. The rates were chosen, not measured.
+An RP-ACK does not wait, since the UE would send its SMS again. Nor does a UE that wakes to send one: its first message already goes behind all handovers, and while it waits it cannot be paged for a call.
+
 ## Left undone
 
-Holding SMS back at an edge that is behind. Delivery by a cut-off core between phones that it serves. Order across a UE's new registration. Fair shares of the room for sealed parts. Texts in a subscriber's history. Allowances of texts in plans.
+Holding back the SMS that UEs send. Delivery by a cut-off core between phones that it serves. Order across a UE's new registration. Fair shares of the room for sealed parts. Texts in a subscriber's history. Allowances of texts in plans.
