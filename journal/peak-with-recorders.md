@@ -78,3 +78,9 @@ Two tests of the mesh fail by luck without any of this: `TestLegOneIsWholeASecon
 The simulation's hosts are a guess at real ones. **Do calls still hear a stalling replica on real hosts, and does the peak now keep its calls?** That takes three runs each of
 `tidewater-peak` and `tidewater-faults` on 272 machines, and one with gateways apart on 40 more. Standard UEs have never run on separate machines, and one machine carries two of their planes at most:
 a quarter of `tidewater-faults` takes 78.
+
+## The third question
+
+The second cluster's one native run dropped 19,627 calls. Its checking then outlasted the time that the script allowed, it kept its port, and the next six runs never began.
+**Were those machines slower, or has a change made the peak worse?** Keeping second legs on a busy host adds to its load, so that change is a suspect.
+Only runs in turn on the same machines can tell: the new build, ffef11f, and the new build with transient queues switched off.
