@@ -28,7 +28,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 92 | [A short stall made calls leave a healthy core](bug-092-calls-leave-a-healthy-core.md) | Fixed | `TestBriefSilenceDropsNoCallWhateverTheOtherCore` |
 | 93 | [No phone took an offer that came late](bug-093-late-offers-never-taken.md) | Fixed | `TestAPhoneResumesAtACoreThatAnswersSecondsLate` |
 | 94 | [A gateway's pause of 50 ms reset connections](bug-094-pause-resets-connections.md) | Fixed | `TestAConnectionBehindAddressTranslationOutlivesAPauseOfItsGateway` |
-| 95 | [Overload dropped nearly every call (partly fixed)](bug-095-overload.md) | **Open** | `TestAStormOntoThinLinksHurtsNoSettledCall`, `TestAShardKeepsItsBudgetClearHoweverManyMoreCome`, `TestKnownAShardKeepsItsCallsHoweverManyMoreCome` |
+| 95 | [Overload dropped nearly every call (partly fixed)](bug-095-overload.md) | **Open** | `TestAStormOntoThinLinksHurtsNoSettledCall`, `TestAShardKeepsItsBudgetClearHoweverManyMoreCome`, `TestAShardShortOfProcessorKeepsItsCallsWhenTwiceAsManyCome`, `TestKnownAShardKeepsItsCallsHoweverManyMoreCome` |
 | 96 | [A queue ended every forwarding lease](bug-096-queue-ends-leases.md) | Fixed | `TestAQueueEndsNoForwardingLease` |
 | 97 | [A slow moment shed the second leg for 19 s](bug-097-second-leg-shed-too-long.md) | Fixed | `TestFeedersThatGetSlowerKeepLegOne` |
 | 98 | [A radio with room for one leg dropped calls](bug-098-thin-radio.md) | Fixed | `TestCallKeepsToOneReplicaWhileItsRadioQueues` |
@@ -277,7 +277,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 341 | [A phone's own host route kept the machine from putting back its own](bug-341-bypass-in-the-way.md) | Fixed | `TestAPhoneThatCarriesEverythingKeepsItsOwnDatagramsOutOfItsTunnel` |
 | 342 | [`revoke` stopped a shard beside a dead node that had no API](bug-342-revoke-beside-a-node-with-no-api.md) | Fixed | `TestARevocationCountsSiblingsThatHaveNoAPI` |
 | 343 | [A silent core slowed every command](bug-343-a-silent-core-slows-every-command.md) | Fixed | `TestACoreThatIsSilentIsLeftAfterTwoNodes` |
-| 344 | [A phone that was unheard from its arrival on took over a second unreported (partly fixed)](bug-344-unheard-from-the-moment-of-arrival.md) | **Open** | `TestAPhoneThatResumesAndIsThenNotHeardTakesNoFurtherSecond` |
+| 344 | [A phone that was unheard from its arrival on took over a second unreported](bug-344-unheard-from-the-moment-of-arrival.md) | Fixed | `TestAPhoneThatIsUnheardBeforeAndAfterAMoveTakesNoFurtherSecond` |
 | 345 | [A turn that its own messages made too long was repeated for ever](bug-345-a-long-turn-repeats-for-ever.md) | Fixed | `TestAnAnswerThatTakesTooLongToSendInOneTurnStillArrives` |
 | 346 | [A top-up counted at both copies of a doubled IMSI](bug-346-a-top-up-counts-at-both-copies.md) | Fixed | `TestNoCopyTakesATopUp` |
 | 347 | [Once credentials had ended, a link that had only ever been one-way was of no use](bug-347-cards-over-one-way-links.md) | Fixed | `TestLinksThatWereOneWayBeforeTheFirstRevocationStayInUse` |
@@ -383,17 +383,17 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 507 | [A restart left UEs connected at their gNB, and deaf to pages](bug-507-connections-that-a-restart-lost.md) | Fixed | `TestRestarts` |
 | 508 | [A UE was sent NAS that it could not open](bug-506-stale-stamp-in-the-lab.md) | Fixed | `TestWholeEdgeSeeds` |
 | 509 | [An idle phone was not told of a bar that came while its core had no lease](bug-509-bar-that-came-before-the-lease.md) | Fixed | `TestAnIdlePhoneIsToldOfABarThatCameWhileItsCoreHadNoLease` |
-| 510 | [Lossy crosslinks drop standard UEs' calls (open)](bug-506-stale-stamp-in-the-lab.md) | **Open** | None |
+| 510 | [Lossy crosslinks dropped standard UEs' calls](bug-506-stale-stamp-in-the-lab.md) | Fixed | `TestStandardCallsMoveBesideALossyCrosslink` |
 | 511 | [Renewing a running edge's credentials took it out of service](bug-511-renewal-cuts-off-a-running-edge.md) | Fixed | `TestAnEdgeIsAddedRestartedAndRevoked` |
 | 512 | [A revoked edge went on carrying its UEs](bug-512-revoked-edge-carries-on.md) | Fixed | `TestARevokedEdgeCarriesNothingMoreAndItsUEsAreServedElsewhere` |
 | 513 | [The lab took voice that had lost its mark for doubled data](bug-513-lab-takes-unmarked-voice-for-copies.md) | Fixed | `TestAFrameThatHasLostItsMarkIsDeliveredOnceAndNotHeard` |
-| 514 | [Standard UEs' calls drop when their whole plane dies (open)](bug-514-standard-calls-die-with-their-plane.md) | **Open** | None |
-| 515 | [The standard storm misses two bounds (open)](standard-storm.md#where-it-stands) | **Open** | None |
+| 514 | [Standard UEs' calls dropped when their whole plane died](bug-514-standard-calls-die-with-their-plane.md) | Fixed | `TestAStandardCallOutlivesItsPlane` |
+| 515 | [The standard storm misses its bounds in some runs (open)](bug-650-a-full-edge.md) | **Open** | `TestKnownTheStandardStormMeetsItsBounds` |
 | 530 | [A feeder cut dropped calls that were moving between edges](standard-storm.md#530-calls-dropped-under-a-cut-feeder) | Fixed | `TestACallIsHandedToTheGroundWhileTheFeederIsCut` |
 | 531 | [The two ends of a call between UEs moved in the worst order](standard-storm.md#531-the-two-ends-of-a-call) | Fixed | `TestTheEndsOfACallMoveTogetherOrWellApart` |
 | 532 | [Checkpoints kept a footprint's handovers waiting](standard-storm.md#532-a-storm-that-did-not-finish) | Fixed | `TestAHandoverDoesNotWaitBehindCheckpoints` |
 | 533 | [A busy edge was not asked for its UE](standard-storm.md#533-sessions-lost-in-a-healthy-storm) | Fixed | `TestAnEdgeThatIsBusyIsStillSpokenTo` |
-| 534 | [An idle UE was out of reach after its new core's leader died](standard-storm.md#open-an-idle-ue-out-of-reach-in-bad-day) | **Open** | None |
+| 534 | [An idle arrival died with the only replica that knew of it](bug-534-arrival-that-one-replica-knew.md) | Fixed | `TestAnIdleArrivalOutlivesTheOnlyReplicaThatKnewOfIt` |
 | 540 | [A restart took a call off its voice flow](bug-507-connections-that-a-restart-lost.md) | Fixed | `TestRestarts` |
 | 550 | [A restarted edge underbilled a balance that had come with an arrival](bug-550-whole-edges-in-the-simulation.md) | Fixed | `TestAnEdgeThatRestartsBillsExactlyUnderABalanceThatCameWithAnArrival` |
 | 551 | [A UE with little credit lost its session when its source was cut off](bug-550-whole-edges-in-the-simulation.md) | Fixed | `TestAUEWithLittleCreditKeepsItsSessionWheneverItsSourceIsCutOff` |
@@ -408,9 +408,38 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 580 | [A large federation file is not passed on, and nobody is told](bug-580-large-file-is-not-passed-on.md) | Fixed | `TestAMachineNeedsNothingAfterItsBundle` |
 | 581 | [A cut-off core's beacon outgrows a datagram](bug-581-beacon-outgrows-a-datagram.md) | Fixed | `TestABeaconFitsADatagramHoweverManyShardsAreLost` |
 | 590 | [Nobody had an address in its session's last moments](bug-590-address-released-early.md) | Fixed | `TestASessionHadItsAddressWhileTheEntryThatEndsItWasFilling` |
-| 591 | [An overloaded gateway that is cut off and then dies leaves too much unbilled](bug-591-overloaded-gateway-cut-off.md) | **Open** | None |
+| 591 | [An overloaded gateway that is cut off and then dies leaves too much unbilled](bug-591-overloaded-gateway-cut-off.md) | A limit: see 218 | `TestAGatewayThatIsOverloadedCutOffAndKilledLeavesLittleUnbilled` |
 | 600 | [The lab judged standard UEs as native phones](bug-600-standard-ues-judged-as-native.md) | Fixed | `TestTheHistoryNamesTheGroupsOfStandardUEs` |
 | 610 | [The wrong subscriber was named for an address](bug-610-holder-of-an-unknown-time.md) | Fixed | `TestASessionWhoseStartHasExpiredDidNotHaveAnothersAddress` |
 | 611 | [A rollback lost the signed federation file](bug-611-signed-file-lost-in-a-rollback.md) | Fixed | `TestThePreviousReleaseCanPassOnARevisionThatWasKeptBeforeFinalising` |
-| 612 | [A gateway that returns from a cut drops a new pool until its next poll (open)](review-of-growth-and-gossip.md) | **Open** | None |
-| 613 | [A UE that registers twice may lose its new session (open)](review-of-growth-and-gossip.md) | **Open** | None |
+| 612 | [A gateway node came back ready, without a new pool](bug-612-gateway-returns-with-an-old-file.md) | Fixed | `TestAGatewayThatMissedANewPoolIsGivenNoneOfItsPackets` |
+| 613 | [A UE that registered twice lost its second session](bug-613-two-registrations.md) | Fixed | `TestAUEThatRegistersTwiceKeepsTheSecondSession` |
+| 620 | [A quick renewal undid part of an edge's revocation](bug-620-renewal-undoes-a-revocation.md) | Fixed | `TestARenewalLeavesARevokedEdgeNoSession` |
+| 621 | [Two restarted replicas of three could not publish a revision](bug-621-two-restarted-replicas-publish-nothing.md) | Fixed | `TestARevisionThatFoundNoMajorityLeavesNoSecondFile` |
+| 622 | [A restore renewed an allowance twice](bug-622-restore-renews-twice.md) | Fixed | `TestARestoreRenewsNobodyWhoHasTheComingMonth` |
+| 623 | [An import counted allowances and bundles twice](bug-623-import-counts-expiring-bytes-twice.md) | Fixed | `TestNoImportCountsBytesThatExpireTwice` |
+| 624 | [Thresholds went by next month's allowance](bug-624-thresholds-of-the-wrong-size.md) | Fixed | `TestThresholdsGoByTheAllowanceThatWasGiven` |
+| 625 | [`apply` took a pool that cannot be routed](bug-625-pool-that-cannot-be-routed.md) | Fixed | `TestApplyGrowsAndShrinksUnderCalls` |
+| 626 | [A prepaid subscriber ran out, and no webhook said so](bug-626-no-notice-at-the-end-of-a-prepaid-allowance.md) | Fixed | `TestAPrepaidAllowanceIsUsedUpWhenNoFullPacketFits` |
+| 650 | [A storm filled an edge's loop, and every call dropped](bug-650-a-full-edge.md) | Fixed while the edge has the processor time; see 515 | `TestStorms`, `TestSignallingNeitherStarvesPacketsNorIsStarved` |
+| 651 | [An edge sent billed packets into a tunnel that it had released](bug-651-answer-for-a-released-tunnel.md) | Fixed | `TestStorms` |
+| 660 | [A restarted source missed its target's rejection](bug-613-two-registrations.md) | Fixed | `TestAUEWithLittleCreditKeepsItsSessionThoughItsSourceMissesTheRejection` |
+| 661 | [A UE was refused a session long after a top-up](bug-613-two-registrations.md) | Fixed | `TestAUEThatIsRefusedASessionLearnsOfATopUpThatItsEdgeMissed` |
+| 662 | [Downlink was billed and sent to a released tunnel](bug-613-two-registrations.md) | Fixed | `TestSessions` |
+| 663 | [Two edges billed one sender's packets](bug-613-two-registrations.md) | Fixed | `TestASourceThatHasThawedCountsNoPhonesPacketThatItsTargetMayTake` |
+| 664 | [An upgrade left an edge stopped](edge-restart.md) | Fixed | `TestAnEdgeIsUpgradedUnderCallsOnlyIfTheirGNBRetainsThem` |
+| 665 | [A paused target and a third edge billed one sender's packet twice (open)](bug-665-second-sweep-of-whole-edges.md) | **Open** | None |
+| 666 | [A UE got its dead target's packets again at a third edge](bug-665-second-sweep-of-whole-edges.md) | Fixed | `TestAUEWhoseTargetDiedGetsNoPacketAgainAtAThirdEdge` |
+| 667 | [A source that took an epoch after its snapshot lost the session](bug-665-second-sweep-of-whole-edges.md) | Fixed | `TestAHandoverIsOffIfItsSourceTakesAnEpochAfterItsSnapshot` |
+| 668 | [An edge sent away a UE that it had just fetched](bug-665-second-sweep-of-whole-edges.md) | Fixed | None |
+| 669 | [A UE that went back in the middle of its rescue lost its session](bug-665-second-sweep-of-whole-edges.md) | Fixed | `TestAUEThatGoesBackInTheMiddleOfItsRescueKeepsItsSession` |
+| 670 | [UEs were sent away because their edge was behind](bug-670-holder-that-is-behind.md) | Fixed | `TestAUEIsNotSentAwayBecauseItsEdgeIsSecondsBehind` |
+| 671 | [Edges that have fallen behind do not catch up (open)](bug-670-holder-that-is-behind.md) | **Open** | None |
+| 710 | [A plane that its beacons overload carries no emergency call](bug-710-beacons-starve-emergency-calls.md) | Open | `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload` |
+| 720 | [The lab sent its bills to a gateway's host](bug-720-bills-sent-to-a-gateways-host.md) | Fixed | `TestHostsWithPhonesPassBillsWhileTheirGatewaysAreElsewhere` |
+| 721 | [A busy host and a stalling one took both legs of a call](peak-with-recorders.md) | Partly fixed | `TestCallsOutliveAHostThatKeepsStallingBesideABusyOne` |
+| 740 | [A backup lost or doubled a moving subscriber's texts](bug-740-backup-misses-a-moving-mailbox.md) | Fixed | `TestABackupHasAMailboxWheneverThatChangesHomes` |
+| 741 | [A text's report was lost if a taker had created its sender](bug-741-report-for-a-sender-that-the-taker-created.md) | Fixed | `TestAReportReachesASenderThatTheTakerHasCreated` |
+| 742 | [A restore sent a native phone its old letters again](bug-742-restore-repeats-letters.md) | Fixed | `TestARestoreRepeatsNoLetterToAPhoneThatHasHadALaterOne` |
+| 744 | [Emergency calls were listed twice after a home was emptied](bug-744-emergencies-listed-twice.md) | Fixed | `TestAnEmergencyThatAnHeirHasTooIsListedOnce` |
+| 760 | [A history denied its own earliest lines](bug-760-history-denies-its-own-lines.md) | Fixed | `TestAHistoryDoesNotDenyItsEarliestLines` |

@@ -84,3 +84,22 @@ a quarter of `tidewater-faults` takes 78.
 The second cluster's one native run dropped 19,627 calls. Its checking then outlasted the time that the script allowed, it kept its port, and the next six runs never began.
 **Were those machines slower, or has a change made the peak worse?** Keeping second legs on a busy host adds to its load, so that change is a suspect.
 Only runs in turn on the same machines can tell: the new build, ffef11f, and the new build with transient queues switched off.
+
+The second cluster's echoes answered half of that: they stalled 25,956 times in that run, against 1,272 in the same run on the first cluster.
+
+| third cluster, in turn | calls dropped | gap p99.9, ms | echoes' stalls | where the drops were |
+|---|---|---|---|---|
+| `tidewater-faults`, cf372a3 | 17 | 160 | 687 | One crowd, all on a stall of its own host |
+| ffef11f | 298, and 3,437 phones stranded | 378 | 1,716 | Plane 31, beside the paused node's plane; not traced |
+| cf372a3 without the four changes | 407 | 123 | 2,342 | One crowd whose host did not stall, behind one replica whose host did |
+| `tidewater-peak`, cf372a3 | 257 | 282 | 1,187 | One crowd, all on a stall of its own host |
+
+So the build without the changes showed the 812's pattern once more, and the two runs with them dropped only calls whose own phones' host had stalled.
+That is one run of each, and the hosts' stalls differed threefold between runs, so it supports the cure and does not prove it. The goal of no dropped call is still missed.
+
+Two things got worse, and are not traced. The crowds took 1,536 and 1,574 s of processor time where ffef11f's took 1,318, although they are cheaper on one machine. And the run with the changes
+had twice the silences of over 100 ms, most of them at crowds' own hosts. Keeping second legs on a busy host may be part of that.
+
+Standard UEs, on the second cluster, filled their edges before the storm began, and every call dropped: see [bug 671](bug-670-holder-that-is-behind.md).
+
+**Done badly.** The limit on the first run was shorter than the run's own, so the run lived on and held its port. That wasted most of a cluster. Give each run one limit, which ends its processes.

@@ -85,3 +85,8 @@ func TestKnownThePeakDropsNoCall(t *testing.T) {
 	needProcessors(t, 32)
 	known.Bug(t, 204, play(t, "quarter-faults.yaml", nil))
 }
+
+func TestKnownAThinTargetAndADisasterMeetTheirBounds(t *testing.T) {
+	needProcessors(t, 32)
+	known.Bug(t, 95, errors.Join(play(t, "thin-target.yaml", nil), play(t, "disaster.yaml", nil)))
+}
