@@ -436,6 +436,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 670 | [UEs were sent away because their edge was behind](bug-670-holder-that-is-behind.md) | Fixed | `TestAUEIsNotSentAwayBecauseItsEdgeIsSecondsBehind` |
 | 671 | [Edges that have fallen behind do not catch up (open)](bug-670-holder-that-is-behind.md) | **Open** | None |
 | 710 | [A plane that its beacons overload carries no emergency call](bug-710-beacons-starve-emergency-calls.md) | Open | `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload` |
+| 711 | [The lab reports a broken bar during a standard emergency call (open)](bug-711-bar-during-a-standard-emergency.md) | **Open** | None |
 | 720 | [The lab sent its bills to a gateway's host](bug-720-bills-sent-to-a-gateways-host.md) | Fixed | `TestHostsWithPhonesPassBillsWhileTheirGatewaysAreElsewhere` |
 | 721 | [A busy host and a stalling one took both legs of a call](peak-with-recorders.md) | Partly fixed | `TestCallsOutliveAHostThatKeepsStallingBesideABusyOne` |
 | 740 | [A backup lost or doubled a moving subscriber's texts](bug-740-backup-misses-a-moving-mailbox.md) | Fixed | `TestABackupHasAMailboxWheneverThatChangesHomes` |
