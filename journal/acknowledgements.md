@@ -17,7 +17,7 @@ A gateway's death also lost its last batch, and a prepaid phone waited 15 s for 
 |---|---|
 | More slack in the replica's count | Any constant is beaten by enough loss, and each byte of it is given to a liar. |
 | Gateway nodes replicate their counts | A log write for each batch, and the sender still does not learn its loss. |
-| The receiver tells the sender | Chosen. Two parties hold each count, and two roads lead home. The replica's count leaves the bill, and only [slows a liar](../docs/protocol.md#a-phone-that-lies). |
+| The receiver tells the sender | Chosen. Two parties hold each count, and two roads lead home. The replica's count leaves the bill, and only [slows a liar](../docs/design/protocol.md#a-phone-that-lies). |
 
 ## Giving back a loss
 

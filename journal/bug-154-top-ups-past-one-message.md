@@ -35,4 +35,4 @@ It holds. It needs only two facts: a top-up needs no home but its subscriber's, 
 | Feed each home's keys to the others | Only its own | Every shard stores every key, and a second use within the feed's delay, or during a cut, still passes. |
 
 What they would buy is a check of the caller's own mistake: one payment's reference sent for two subscribers. No repeat of a request does that, since a repeat names the same IMSI. A phone whose credit has run out, and that cannot be topped up because some other home is down, is the greater harm.
-So `docs/api.md` now states the contract: a payment is an IMSI and a key. `TestATopUpIsNamedByItsSubscriberAndItsKey` holds the product to it.
+So `docs/reference/api.md` now states the contract: a payment is an IMSI and a key. `TestATopUpIsNamedByItsSubscriberAndItsKey` holds the product to it.

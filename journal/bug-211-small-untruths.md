@@ -19,7 +19,7 @@ queued 77 records where 20 are allowed, and `TestUnbilledUsageGrowsWithTimeAndNo
 For the AUTS, a RAND that carried a MAC of its SQN would need no memory and would outlast an election. It changes what a logged request answers, so it was not tried.
 
 **Left as they are.**
-- A bill can be 4% above an interface's counters. The kernel joins TCP segments and counts one header for them, and the radio carried each segment with its own. The bill is right, and `docs/applications.md` now says which bytes it means.
+- A bill can be 4% above an interface's counters. The kernel joins TCP segments and counts one header for them, and the radio carried each segment with its own. The bill is right, and `docs/reference/applications.md` now says which bytes it means.
 
 **Retired gateway nodes** seemed to use up a core's seven places for good. A packet's stamp and the mesh's tables have room for no more lines, so a longer list would change the wire.
 But a retired line can be given to a new node, as a stopped node can be moved: with real processes under 90 calls that lost no frame. The fault was that neither the refusal of an eighth line nor the manual said so. Both now do, at no cost.

@@ -2,7 +2,7 @@
 
 **Found by** a model that listed the manual's promises, and one that followed a newcomer's path.
 
-**How it showed.** `init --from` refused the example in `docs/operations.md`, whose `orbit: {}` has no planes. Sixteen pairs of sentences disagreed.
+**How it showed.** `init --from` refused the example in `docs/guides/deploy.md`, whose `orbit: {}` has no planes. Sixteen pairs of sentences disagreed.
 
 **Cause.** Each page was written beside its own change, and nothing ran the example.
 
@@ -15,7 +15,7 @@
 | X3 | A killed gateway node leaves 100 ms unbilled. | More, at times | [218](bug-218-liars-and-starved-gateways.md) |
 | X4 | Only a gateway node's death lets bytes be spent again. | The checkers allow 100 ms for any node's. | The promise is that bytes which are never billed can be spent again. The checkers' wider allowance remains. |
 | X5 | The bill never exceeds what arrived. | Lost packets may be billed. | A full table no longer bills them ([109](bug-109-receipts-forgotten.md)). A lying receiver still can, and the promises say so. |
-| X6 | A saved record is never lost. | Late ones were refused, by their amount. | None is refused for its amount ([73](bug-073-saved-usage-lost.md)). `docs/billing.md` has the limits in time that remain. |
+| X6 | A saved record is never lost. | Late ones were refused, by their amount. | None is refused for its amount ([73](bug-073-saved-usage-lost.md)). `docs/reference/billing.md` has the limits in time that remain. |
 | X7 | No packet arrives twice. | The lab passed one. | It fails the run ([279](bug-279-lab-passes-doubled-packets.md)). |
 | X8 | One fault loses no frame. | Measured runs lost some. | No system that fails over by silence can promise it under any load. The page points to the counts. |
 | X9 | A bar stops all service at once. | Within 5 s, where the core can be reached | The help says the second. |

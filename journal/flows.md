@@ -40,7 +40,7 @@ A reading on paper found 15 counter-examples in the first draft. The ones that c
 - A floor built from acknowledged bytes counts copies that the phone already had. Replicas now get the phone's window with each report.
 - A staged target and a released source passed a frame back and forth. Frames have a hop count.
 - A fenced copy must leave no mark in the window, or it eats its own repeat.
-- Two gateway nodes are two windows. See [packets.md](../docs/packets.md#several-gateway-nodes) for what was built. A lease from a majority of the anchor, which the model uses, was not.
+- Two gateway nodes are two windows. See [packets.md](../docs/design/packets.md#several-gateway-nodes) for what was built. A lease from a majority of the anchor, which the model uses, was not.
 
 ## What was guessed wrong
 

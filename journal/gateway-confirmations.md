@@ -29,7 +29,7 @@ The most that went unbilled in 8 seeds of the simulation, for one call:
 | 30 ms | 20 | 140 | 100 |
 | 140 ms | 20 | 320 | 240 |
 
-So the bound holds through a cut up to 20 ms, and `docs/sites.md` says so. No rule can keep both the bound and the frames on a long link.
+So the bound holds through a cut up to 20 ms, and `docs/guides/recover.md` says so. No rule can keep both the bound and the frames on a long link.
 
 ## The anchor's copy
 

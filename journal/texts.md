@@ -1,7 +1,7 @@
 # Texts that wait for the sky
 
 Direct-to-cell networks mostly carry texts, and Baton had none. The aim: a text is saved once any serving core acknowledges it, and is then delivered once and in order, or reported.
-[docs/texts.md](../docs/texts.md) says what was built. This is why, and what was wrong on the way.
+[docs/design/texts.md](../docs/design/texts.md) says what was built. This is why, and what was wrong on the way.
 
 ## Choices
 

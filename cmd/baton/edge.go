@@ -101,7 +101,7 @@ func untilRestart(parent context.Context) context.Context {
 
 func edgeNode(t *federation.Topology, names []string) (session.NodeID, error) {
 	if len(t.Edges()) == 0 {
-		return 0, errors.New("the federation file has no core of kind edge, or all are retired; docs/gnb.md says how to add one")
+		return 0, errors.New("the federation file has no core of kind edge, or all are retired; docs/guides/gnb.md says how to add one")
 	}
 	named, err := deploy.Named(t, slices.Clone(t.Edges()), names)
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 	"baton/internal/protocol/peer"
 )
 
-// These are the home's parts of the rules of the transfer, in the order of docs/protocol.md.
+// These are the home's parts of the rules of the transfer, in the order of docs/design/protocol.md.
 
 func TestEpochsRiseAcrossSessionsAndDeletion(t *testing.T) {
 	f := newFixture(t)

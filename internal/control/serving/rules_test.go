@@ -14,7 +14,7 @@ import (
 	"baton/internal/protocol/stream"
 )
 
-// These are a serving core's parts of the rules of the transfer, in the order of docs/protocol.md.
+// These are a serving core's parts of the rules of the transfer, in the order of docs/design/protocol.md.
 
 var (
 	homeShard   = federationtest.Ground.Shard()

@@ -87,7 +87,7 @@ func (m *Machine) CheckReleases(ctx context.Context, nodes []session.NodeID) err
 		if running, err := m.Find(id); err == nil && running != nil {
 			theirs = "the release " + running.Version
 		}
-		return fmt.Errorf("%s runs %s, from before levels, and this is %v. They cannot run side by side: see \"Upgrading with everything stopped\" in docs/upgrading.md",
+		return fmt.Errorf("%s runs %s, from before levels, and this is %v. They cannot run side by side: see \"Upgrading with everything stopped\" in docs/guides/upgrade.md",
 			m.Topology.NodeName(id), theirs, level.This())
 	}
 	return nil

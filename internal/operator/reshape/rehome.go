@@ -48,7 +48,7 @@ func (r *Reshaper) checkRehoming(ctx context.Context, p *Plan) error {
 		case leader.Closed:
 			return fmt.Errorf("%s is closed, so no subscriber can change homes until `baton restore` has finished", t.ShardName(home))
 		case leader.MaybeDoubled > 0:
-			return fmt.Errorf("%s has %d subscribers that another home may have too, and no shard can hold both copies; see docs/upgrading.md", t.ShardName(home), leader.MaybeDoubled)
+			return fmt.Errorf("%s has %d subscribers that another home may have too, and no shard can hold both copies; see docs/guides/upgrade.md", t.ShardName(home), leader.MaybeDoubled)
 		}
 	}
 	return err

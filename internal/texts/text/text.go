@@ -2,7 +2,7 @@
 //
 // A sender hands a text in as one or more Parts. Its home joins them, and passes the text to the receiver's home.
 // There it is a Letter in a mailbox until the receiver has taken it. A report is a Letter to the sender.
-// docs/texts.md gives the protocol, and spec/texts.pml its model.
+// docs/design/texts.md gives the protocol, and spec/texts.pml its model.
 package text
 
 import (

@@ -214,7 +214,7 @@ func (s *site) Event(_ mono.Time, ue proxy.UE, e phone.Event) {
 	s.tookStep()
 }
 
-// cannotRescue reports whether a copy has ended for one of the two reasons that docs/edges.md gives a prepaid UE.
+// cannotRescue reports whether a copy has ended for one of the two reasons that docs/design/edges.md gives a prepaid UE.
 func (s *site) cannotRescue(sub *subscriber, ue proxy.UE, c *ueCopy, cause session.Cause) bool {
 	const ampleCredit = 64 << 20
 	known := sub.balances[sub.profiles[s.proxy.VersionOf(ue)].CreditVersion]

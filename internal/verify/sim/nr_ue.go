@@ -172,7 +172,7 @@ func (u *nrUE) saw(e nr.Event) {
 	}
 }
 
-// sentAway judges the end of a UE's registration. It may lose a session only as docs/edges.md says.
+// sentAway judges the end of a UE's registration. It may lose a session only as docs/design/edges.md says.
 func (u *nrUE) sentAway() {
 	h, w := u.h, u.h.w
 	switch {

@@ -18,7 +18,7 @@ import (
 // Rule names one check, as promise/aspect.
 type Rule string
 
-// The rules. docs/audit.md states each.
+// The rules. docs/design/audit.md states each.
 const (
 	OneCorePerEpoch Rule = "single_owner/one_core_per_epoch"
 	OldOwnerStops   Rule = "single_owner/old_owner_stops"

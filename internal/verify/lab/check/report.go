@@ -10,7 +10,7 @@ import (
 // ReportFile is the report's name in a run's output directory.
 const ReportFile = "report.json"
 
-// Report is the verdict on a run. docs/history.md defines every field.
+// Report is the verdict on a run. docs/design/history.md defines every field.
 type Report struct {
 	Format   int     `json:"format" expect:"-"`
 	Scenario string  `json:"scenario"`

@@ -74,7 +74,7 @@ const (
 	Unexplained Verdict = "unexplained" // nothing that stops packets is recorded on the call's way
 )
 
-// Report is the `silences` of a lab report. docs/flight.md defines its fields.
+// Report is the `silences` of a lab report. docs/design/flight.md defines its fields.
 type Report struct {
 	Count       uint64    `json:"count"`
 	Explained   uint64    `json:"explained"`

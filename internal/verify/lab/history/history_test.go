@@ -112,7 +112,7 @@ func TestAHistoryIsNotOverwritten(t *testing.T) {
 
 // A stranger writes a checker from the manual, so it must give every line's columns as they are.
 func TestTheManualListsEveryLayout(t *testing.T) {
-	manual, err := os.ReadFile("../../../../docs/history.md")
+	manual, err := os.ReadFile("../../../../docs/design/history.md")
 	must(t, err)
 	layouts := []string{text(naming, Phone{}), text(naming, Action{}), text(naming, Bill{}), text(naming, Sample{})}
 	for _, e := range eventLayouts() {
@@ -120,7 +120,7 @@ func TestTheManualListsEveryLayout(t *testing.T) {
 	}
 	for _, layout := range layouts {
 		if want := "`" + strings.ReplaceAll(layout, "\t", " ") + "`"; !bytes.Contains(manual, []byte(want)) {
-			t.Errorf("docs/history.md lacks %s", want)
+			t.Errorf("docs/design/history.md lacks %s", want)
 		}
 	}
 }

@@ -1,6 +1,6 @@
 // Package history is the record of a lab run: what phones, far ends, the
 // operator's client and the billing export saw, and what the lab did to the
-// federation. It writes and reads the files that docs/history.md describes,
+// federation. It writes and reads the files that docs/design/history.md describes,
 // and judges nothing.
 package history
 
