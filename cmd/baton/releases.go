@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
+	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
@@ -20,10 +21,10 @@ type releaseGroup struct {
 }
 
 // releaseGroups leaves out whatever does not say its release.
-func releaseGroups(t *federation.Topology, status model.Status, answers []*nodeAnswer) (groups []releaseGroup) {
+func releaseGroups(t *federation.Topology, status model.Status, answers []client.NodeAnswer) (groups []releaseGroup) {
 	var own []admin.NodeStatus
 	for _, a := range answers {
-		if a.err == nil {
+		if a.Err == nil {
 			own = append(own, a.NodeStatus)
 		}
 	}

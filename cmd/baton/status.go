@@ -30,11 +30,11 @@ func statusCommand() *cobra.Command {
 	dir := dirFlag(cmd)
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 		c.Patience, c.Brief = time.Second, !*asJSON
-		status, err := c.Status(cmd.Context())
+		status, answers, err := c.RollCall(cmd.Context())
 		if err != nil {
 			return err
 		}
-		t, answers := c.Topology(), askNodes(cmd.Context(), c, status)
+		t := c.Topology()
 		machines, releases := machineFindings(t, *dir, answers), releaseGroups(t, status, answers)
 		troubles, notes := diagnose(t, status, machines)
 		ofEdges, edgeNotes := diagnoseEdges(t, status)

@@ -1,13 +1,11 @@
 package main
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -44,7 +42,7 @@ func (all *findings) add(who string, w admin.Warning) {
 
 // machineFindings gathers what each node that is up says is wrong with its own files and machine.
 // It passes over a node whose API is out of this machine's reach, unless that leads its shard.
-func machineFindings(t *federation.Topology, dir string, answers []*nodeAnswer) (found findings) {
+func machineFindings(t *federation.Topology, dir string, answers []client.NodeAnswer) (found findings) {
 	var latest admin.TokensEdition
 	if tokens, err := access.LoadTokens(dir); err == nil { // a client's machine need not have the file
 		latest = tokens.Edition()
@@ -55,14 +53,14 @@ func machineFindings(t *federation.Topology, dir string, answers []*nodeAnswer) 
 		}
 	}
 	for _, a := range answers {
-		add := func(code, text string) { found.add(t.NodeName(a.id), admin.Warning{Code: code, Text: text}) }
-		refusal, refused := errors.AsType[*client.Error](a.err)
+		add := func(code, text string) { found.add(t.NodeName(a.ID), admin.Warning{Code: code, Text: text}) }
+		refusal, refused := errors.AsType[*client.Error](a.Err)
 		// A plane is shown the reader's token, which may have been revoked on purpose.
-		unknownToken := refused && refusal.Status == http.StatusUnauthorized && t.Is(a.id.Core(), federation.Ground)
+		unknownToken := refused && refusal.Status == http.StatusUnauthorized && t.Is(a.ID.Core(), federation.Ground)
 		if unknownToken || a.Tokens.Digest != "" && a.Tokens.Digest != latest.Digest {
 			add("tokens_missed", "it goes by other tokens, and may take one that was revoked; run `baton apply`")
 		}
-		if distrust, ok := errors.AsType[*tls.CertificateVerificationError](a.err); ok {
+		if distrust, ok := errors.AsType[*tls.CertificateVerificationError](a.Err); ok {
 			add("certificate_refused", "its API's certificate is refused: "+distrust.Err.Error())
 		}
 		if a.Node != 0 && a.Revision < t.Revision {
@@ -70,41 +68,11 @@ func machineFindings(t *federation.Topology, dir string, answers []*nodeAnswer) 
 		}
 		for _, w := range a.Warnings {
 			if w.OfMachine() {
-				found.add(t.NodeName(a.id), w)
+				found.add(t.NodeName(a.ID), w)
 			}
 		}
 	}
 	return found
-}
-
-// nodeAnswer is a node's own status, or why there is none. A leader's is then what the federation's status has.
-type nodeAnswer struct {
-	id session.NodeID
-	admin.NodeStatus
-	err error
-}
-
-func askNodes(ctx context.Context, c *client.Client, status model.Status) (answers []*nodeAnswer) {
-	var asking sync.WaitGroup
-	defer asking.Wait()
-	for _, shard := range status.Shards {
-		if shard.Leader == nil {
-			continue
-		}
-		for r, up := range shard.Leader.ReplicasUp {
-			a := &nodeAnswer{id: shard.Leader.Node.Shard().Node(r)}
-			if !up || c.Topology().Node(a.id) == nil {
-				continue
-			}
-			answers = append(answers, a)
-			asking.Go(func() {
-				if a.NodeStatus, a.err = c.NodeStatus(ctx, a.id); a.err != nil && a.id == shard.Leader.Node {
-					a.NodeStatus = *shard.Leader
-				}
-			})
-		}
-	}
-	return answers
 }
 
 // diagnose returns what is wrong, and what is only worth knowing.

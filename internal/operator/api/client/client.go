@@ -43,6 +43,7 @@ type Client struct {
 	http     *http.Client
 
 	mu     sync.Mutex
+	first  session.NodeID // to try, of a request that is near no shard; may be zero
 	failed map[session.NodeID]time.Time
 	unable map[session.CoreID]time.Time // when a node of each last answered 503
 }

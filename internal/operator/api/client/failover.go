@@ -132,7 +132,7 @@ func (c *Client) candidates(near session.ShardID) []session.NodeID {
 			return 4
 		case now.Sub(c.unable[n.Core()]) < shunFor:
 			return 3
-		case n.Shard() == near:
+		case n.Shard() == near, near == 0 && n == c.first:
 			return 0
 		case n.Core() == near.Core():
 			return 1
@@ -145,6 +145,12 @@ func (c *Client) candidates(near session.ShardID) []session.NodeID {
 
 func (c *Client) revoked(node session.NodeID) bool {
 	return c.Topology().Revoked(node) || slices.Contains(c.Revoking, node)
+}
+
+func (c *Client) prefer(node session.NodeID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.first = node
 }
 
 func (c *Client) shun(node session.NodeID) {

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+// rollCallLimit is how long a node has to give its own status in a RollCall. It leaves `baton status` time to print within 2 s.
+const rollCallLimit = 1700 * time.Millisecond
+
+// NodeAnswer is a node's own status, or why there is none. A leader's is then what the federation's status has.
+type NodeAnswer struct {
+	ID session.NodeID
+	admin.NodeStatus
+	Err error
+}
+
+// question is a request for a node's own status. Its answer may be read once done is closed.
+type question struct {
+	answer NodeAnswer
+	done   chan struct{}
+}
+
+// RollCall returns the federation's status, and the answer of each node that its shard's leader hears.
+// All are asked at once, so the waits for a silent shard and for a node's API that is out of reach do not add up.
+func (c *Client) RollCall(ctx context.Context) (model.Status, []NodeAnswer, error) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	limited, stop := context.WithTimeout(ctx, rollCallLimit)
+	defer stop()
+	t, questions, sound := c.Topology(), map[session.NodeID]*question{}, make(chan session.NodeID, 1)
+	for _, id := range t.Nodes() {
+		if t.Stateless(id) {
+			continue
+		}
+		q := &question{answer: NodeAnswer{ID: id}, done: make(chan struct{})}
+		questions[id] = q
+		asking.Go(func() {
+			defer close(q.done)
+			q.answer.NodeStatus, q.answer.Err = c.NodeStatus(limited, id)
+			if q.answer.gathersWell(t) {
+				select {
+				case sound <- id:
+				default:
+				}
+			}
+		})
+	}
+	select {
+	case id := <-sound:
+		c.prefer(id)
+	case <-time.After(probeEvery):
+	}
+	status, err := c.Status(ctx)
+	if err != nil {
+		return status, nil, err
+	}
+	return status, awaitAnswers(status, questions), nil
+}
+
+// gathersWell reports whether the node leads a home. Every shard asks such a node for leases, so it has a link to each already.
+func (a *NodeAnswer) gathersWell(t *federation.Topology) bool {
+	return a.Err == nil && t.IsHome(a.ID.Shard()) && a.Leader == a.ID.Replica() && a.Unsound(a.Leader) == nil
+}
+
+// awaitAnswers waits only for the nodes that their leaders hear.
+func awaitAnswers(status model.Status, questions map[session.NodeID]*question) (answers []NodeAnswer) {
+	for _, shard := range status.Shards {
+		if shard.Leader == nil {
+			continue
+		}
+		for replica, up := range shard.Leader.ReplicasUp {
+			q := questions[shard.Leader.Node.Shard().Node(replica)]
+			if !up || q == nil {
+				continue
+			}
+			<-q.done
+			if q.answer.Err != nil && q.answer.ID == shard.Leader.Node {
+				q.answer.NodeStatus = *shard.Leader
+			}
+			answers = append(answers, q.answer)
+		}
+	}
+	return answers
+}
