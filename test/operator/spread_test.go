@@ -32,6 +32,7 @@ func TestAMachineNeedsNothingAfterItsBundle(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
 	s.ok("init", "--ground", "1", "--planes", "1", "--replicas", "1", "--port", fmt.Sprint(freePorts(t)))
+	s.says(0, ": baton@ground-1.0.0 baton-gateway@gateway.0.0\n", "bundle", "ground-1.0.0", "gateway.0.0", "--out", filepath.Join(t.TempDir(), "bundle"))
 	s.says(2, "no node's address", "bundle", "192.0.2.1", "--out", "-")
 	machine := s.unpack("plane-1")
 	if held, _ := filepath.Glob(filepath.Join(machine.dir, "*", "*")); len(held) != 1 || held[0] != deploy.NodeDir(machine.dir, "plane-1.0.0") {
