@@ -121,7 +121,7 @@ func (r *repair) wish(ctx context.Context, c *client.Client) (*federation.Topolo
 		if err := reshape.CanSpare(t, leader, id); err != nil {
 			if leader == nil && !r.back {
 				err = fmt.Errorf("%w. If a restarted node only waits for the lost one, you need neither: "+
-					"move the lost one with `baton apply --at-once`, as docs/guides/recover.md says under \"What two lost sites cost\"", err)
+					"move the lost one with `baton apply --at-once`, as docs/guides/recover.md says under \"A shard has stopped\"", err)
 			}
 			return nil, err
 		}

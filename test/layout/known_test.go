@@ -2,7 +2,6 @@ package layout
 
 import (
 	"io/fs"
-	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -14,24 +13,19 @@ var (
 )
 
 func TestTheKnownIssuesNameEveryTestThatIsExpectedToFailAndNoOther(t *testing.T) {
-	tree := os.DirFS("../..")
-	readme, err := fs.ReadFile(tree, "README.md")
-	if err != nil {
-		t.Fatal(err)
-	}
 	listed := map[string]bool{}
-	for _, name := range testName.FindAllString(string(readme), -1) {
+	for _, name := range testName.FindAllString(read(t, "README.md")+read(t, "docs/reference/limits.md"), -1) {
 		listed[name] = true
 	}
-	err = fs.WalkDir(tree, ".", func(path string, _ fs.DirEntry, err error) error {
+	err := fs.WalkDir(repository, ".", func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, "_test.go") {
 			return err
 		}
-		text, err := fs.ReadFile(tree, path)
+		text, err := fs.ReadFile(repository, path)
 		for _, function := range strings.Split(string(text), "\nfunc ") {
 			if name, _, _ := strings.Cut(function, "("); strings.HasPrefix(name, "Test") && marksABug.MatchString(function) {
 				if !listed[name] {
-					t.Errorf("the README lacks %s, of %s", name, path)
+					t.Errorf("neither the README's known issues nor docs/reference/limits.md names %s, of %s", name, path)
 				}
 				delete(listed, name)
 			}
@@ -42,6 +36,6 @@ func TestTheKnownIssuesNameEveryTestThatIsExpectedToFailAndNoOther(t *testing.T)
 		t.Fatal(err)
 	}
 	for name := range listed {
-		t.Errorf("the README names %s, which marks no bug", name)
+		t.Errorf("the README or docs/reference/limits.md names %s, which marks no bug", name)
 	}
 }
