@@ -31,25 +31,29 @@ func spooled(w io.Writer, lostFormat string) io.Writer {
 	return log
 }
 
-func main() { os.Exit(run()) }
-
-func run() int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
+func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "baton",
 		Short:         "A federated mobile core that hands live sessions from core to core",
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	for _, command := range commands {
+		root.AddCommand(command())
+	}
+	return root
+}
+
+func main() { os.Exit(run()) }
+
+func run() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
 	if fips140.Enforced() {
 		fmt.Fprintln(os.Stderr, "baton: GODEBUG=fips140=only forbids X25519, ChaCha20-Poly1305 and counted GCM nonces, which the mesh and the radio use; run without it")
 		return 2
 	}
-	for _, command := range commands {
-		root.AddCommand(command())
-	}
-	switch err := root.ExecuteContext(ctx); {
+	switch err := rootCommand().ExecuteContext(ctx); {
 	case err == nil:
 		return 0
 	case errors.Is(err, errVerdict):

@@ -58,13 +58,13 @@ func machineFindings(t *federation.Topology, dir string, answers []client.NodeAn
 		// A plane is shown the reader's token, which may have been revoked on purpose.
 		unknownToken := refused && refusal.Status == http.StatusUnauthorized && t.Is(a.ID.Core(), federation.Ground)
 		if unknownToken || a.Tokens.Digest != "" && a.Tokens.Digest != latest.Digest {
-			add("tokens_missed", "it goes by other tokens, and may take one that was revoked; run `baton apply`")
+			add(admin.TokensMissed, "it goes by other tokens, and may take one that was revoked; run `baton apply`")
 		}
 		if distrust, ok := errors.AsType[*tls.CertificateVerificationError](a.Err); ok {
-			add("certificate_refused", "its API's certificate is refused: "+distrust.Err.Error())
+			add(admin.CertificateRefused, "its API's certificate is refused: "+distrust.Err.Error())
 		}
 		if a.Node != 0 && a.Revision < t.Revision {
-			add("revision_missed", "it goes by an earlier federation file; run `baton apply`")
+			add(admin.RevisionMissed, "it goes by an earlier federation file; run `baton apply`")
 		}
 		for _, w := range a.Warnings {
 			if w.OfMachine() {

@@ -18,8 +18,6 @@ import (
 // listenEvery is well within the time for which the mesh remembers a silent peer.
 const listenEvery = 5 * time.Second
 
-const noGateway = "no_gateway"
-
 // heardFile lists, in a node's data directory, the gateway nodes that it has ever heard.
 const heardFile = "gateways-heard"
 
@@ -104,7 +102,7 @@ func (known *gateways) describe(t *federation.Topology, st *admin.NodeStatus) {
 			continue
 		}
 		warning := silence(t, node.Gateway, served)
-		if (node.Joined || warning.Code == noGateway) && !slices.Contains(st.Warnings, warning) {
+		if (node.Joined || warning.Code == admin.NoGateway) && !slices.Contains(st.Warnings, warning) {
 			st.Warnings = append(st.Warnings, warning)
 		}
 	}
@@ -117,7 +115,7 @@ func silence(t *federation.Topology, node session.NodeID, served []netip.Prefix)
 		return slices.ContainsFunc(served, func(other netip.Prefix) bool { return other.Masked() == route.Masked() })
 	})
 	if len(lost) > 0 {
-		return admin.Warning{Code: noGateway, Text: fmt.Sprintf("%s does not answer or is not ready, so phones cannot reach %v", core.Name, lost)}
+		return admin.Warning{Code: admin.NoGateway, Text: fmt.Sprintf("%s does not answer or is not ready, so phones cannot reach %v", core.Name, lost)}
 	}
-	return admin.Warning{Code: "gateway_down", Text: t.NodeName(node) + " does not answer or is not ready; other gateway nodes carry its share"}
+	return admin.Warning{Code: admin.GatewayDown, Text: t.NodeName(node) + " does not answer or is not ready; other gateway nodes carry its share"}
 }

@@ -103,7 +103,7 @@ func (s *State) WarnOfFullAnchors(st *admin.NodeStatus, t *federation.Topology) 
 	for _, core := range t.Grounds {
 		if left, anchors := free[core]; anchors && left == 0 {
 			text := "it has no address left at " + t.Core(core).Name + ", and refuses the attaches of subscribers that can have no other anchor"
-			st.Warnings = append(st.Warnings, admin.Warning{Code: "anchor_full", Text: text})
+			st.Warnings = append(st.Warnings, admin.Warning{Code: admin.AnchorFull, Text: text})
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (s *State) CommitNotices(r *admin.CommitNotices) error {
 
 func (n *notices) warn(st *admin.NodeStatus) {
 	if len(n.waiting) >= maxNotices {
-		st.Warnings = append(st.Warnings, admin.Warning{Code: "notices_full", Text: "it makes no more notices of thresholds until `baton billing notify` has sent some"})
+		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.NoticesFull, Text: "it makes no more notices of thresholds until `baton billing notify` has sent some"})
 	}
 }
 

@@ -222,7 +222,7 @@ func (s *State) Describe(st *admin.NodeStatus) {
 	st.Rehoming, st.Reanchoring = s.describeRehoming(), s.describeReanchoring()
 	st.LongestLease = s.longestLease
 	if st.HomeInfo = s.Info(); st.Closed {
-		st.Warnings = append(st.Warnings, admin.Warning{Code: "not_restored", Text: "it takes no attach and no change until `baton restore` has finished"})
+		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.NotRestored, Text: "it takes no attach and no change until `baton restore` has finished"})
 	}
 	s.desk.notices.warn(st)
 	st.FeedBacklog = s.streams.Backlog(stream.Feed) + s.desk.refresh.backlog()

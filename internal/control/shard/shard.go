@@ -314,43 +314,43 @@ func (s *Shard) warn(st *admin.NodeStatus) {
 		warn(admin.ShardStalled, "%s", s.status.Stalled)
 	}
 	if text := s.lossWarning(); s.lead != nil && s.ground && text != "" {
-		warn("state_lost", "%s", text)
+		warn(admin.StateLost, "%s", text)
 	}
 	if s.lead != nil && s.lead.unreadable != "" {
-		warn("stream_unreadable", "%s", s.lead.unreadable)
+		warn(admin.StreamUnreadable, "%s", s.lead.unreadable)
 	}
 	if s.lead != nil && s.ground {
 		if imsis := s.lead.home.Contested(s.now); len(imsis) > 0 {
-			warn("sim_contested", "%d SIMs keep replacing their own sessions, %v among them: two devices may have one SIM; give it new keys", len(imsis), imsis[0])
+			warn(admin.SimContested, "%d SIMs keep replacing their own sessions, %v among them: two devices may have one SIM; give it new keys", len(imsis), imsis[0])
 		}
 		if former, imsi := s.machine.home.InArrears(); former != 0 {
-			warn("late_usage", "%s has billed over 4 GiB, or 65,536 records, to %v after it had lost the session: "+
+			warn(admin.LateUsage, "%s has billed over 4 GiB, or 65,536 records, to %v after it had lost the session: "+
 				"revoke its credentials, unless it was cut off", s.cfg.Topology.ShardName(former), imsi)
 		}
 		if owners, sessions := s.machine.home.AwaitedOwners(); sessions > 0 {
-			warn("credit_held", "the credit of %d prepaid sessions is held for cores that may have carried it, %s among them: "+
+			warn(admin.CreditHeld, "the credit of %d prepaid sessions is held for cores that may have carried it, %s among them: "+
 				"bring that core back or retire it, or set those balances anew", sessions, s.cfg.Topology.ShardName(owners[0]))
 		}
 		if names, days := s.lead.books.AwaitedUsage(s.cfg.Topology); len(names) > 0 {
-			warn("usage_awaited", "for %d days it has lacked the usage of %s, and so it forgets no ended session: "+
+			warn(admin.UsageAwaited, "for %d days it has lacked the usage of %s, and so it forgets no ended session: "+
 				"bring those back, or retire them and lose what they hold", days, strings.Join(names[:min(len(names), 5)], ", "))
 		}
 		if imsis := s.machine.home.Slowed(); len(imsis) > 0 {
-			warn("downlink_denied", "%d subscribers are slowed, %v among them, because their phones deny much of the downlink that they are sent: "+
+			warn(admin.DownlinkDenied, "%d subscribers are slowed, %v among them, because their phones deny much of the downlink that they are sent: "+
 				"bar one that cheats; for a bad radio, bar and unbar it to lift the limit", len(imsis), imsis[:min(len(imsis), 5)])
 		}
 	}
 	for _, l := range st.Leases {
 		if home := s.cfg.Topology.ShardName(l.Home); l.Left == 0 {
-			warn("lease_ended", "no lease from %s: its subscribers are not served here", home)
+			warn(admin.LeaseEnded, "no lease from %s: its subscribers are not served here", home)
 		} else if !l.Recent {
-			warn("home_unreachable", "no recent word from %s: no attach or handover; the lease ends in %v", home, l.Left.Round(time.Second))
+			warn(admin.HomeUnreachable, "no recent word from %s: no attach or handover; the lease ends in %v", home, l.Left.Round(time.Second))
 		}
 	}
 	if st.OutboxRecords >= serving.MaxOutbox {
-		warn("outbox_full", "usage is not reaching its home, and new records may be refused")
+		warn(admin.OutboxFull, "usage is not reaching its home, and new records may be refused")
 	}
 	if s.machine.ledger.Full() {
-		warn("ledger_full", "the ledger takes no more records until they are exported")
+		warn(admin.LedgerFull, "the ledger takes no more records until they are exported")
 	}
 }

@@ -101,7 +101,7 @@ func (s *Shard) warnOfClocks(st *admin.NodeStatus) {
 	}
 	if logged := s.machine.logged.unixMs; s.lead != nil && logged > s.agreedUnixMs()+clockTolerance.Milliseconds() {
 		text := fmt.Sprintf("most of its clocks have been set back, so it dates usage %s for up to an hour", time.UnixMilli(logged).UTC().Format(time.RFC3339))
-		st.Warnings = append(st.Warnings, admin.Warning{Code: "time_stands", Text: text})
+		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.TimeStands, Text: text})
 	}
 }
 

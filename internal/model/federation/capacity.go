@@ -13,10 +13,10 @@ const MaxCapacity = 100_000_000
 
 // Capacity is what the operator knows of a serving core's limits. A figure of zero is not known, and its shards then go by what they measure.
 type Capacity struct {
-	Calls      int `yaml:"calls,omitempty"`       // that each shard may serve
-	FeederMbit int `yaml:"feeder_mbit,omitempty"` // each way between the core and its anchors, for all its shards
-	RadioMbit  int `yaml:"radio_mbit,omitempty"`  // each way between the core and its phones, for all its shards
-	Datagrams  int `yaml:"datagrams,omitempty"`   // a second, that each node's network passes each way
+	Calls      int `yaml:"calls,omitempty"`       // the calls that each shard may serve
+	FeederMbit int `yaml:"feeder_mbit,omitempty"` // Mbit/s each way between the core and its anchors, for all its shards
+	RadioMbit  int `yaml:"radio_mbit,omitempty"`  // Mbit/s each way between the core and its phones, for all its shards
+	Datagrams  int `yaml:"datagrams,omitempty"`   // the datagrams a second that each node's network passes each way
 }
 
 func (c Capacity) String() string {

@@ -21,9 +21,9 @@ const (
 
 // Destinations lists the addresses whose traffic is treated apart. Phones have these lists too.
 type Destinations struct {
-	Emergency []netip.Prefix `yaml:"emergency,omitempty"` // see session.Emergency
-	Free      []netip.Prefix `yaml:"free,omitempty"`      // see session.Free
-	Voice     []netip.Prefix `yaml:"voice,omitempty"`     // see session.Service.ListedVoice
+	Emergency []netip.Prefix `yaml:"emergency,omitempty"` // prefixes that every phone reaches, unbilled and before all other calls
+	Free      []netip.Prefix `yaml:"free,omitempty"`      // prefixes that plans with free destinations reach unbilled
+	Voice     []netip.Prefix `yaml:"voice,omitempty"`     // the only prefixes with which plans with listed voice have calls
 }
 
 // DestinationList is one of the lists.

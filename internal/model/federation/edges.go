@@ -44,37 +44,37 @@ const (
 // UnauthenticatedIMSIs lets a UE with no usable SIM reach the emergency destinations: see standins.go. It is off
 // because such a caller cannot be traced, and some countries forbid it. Turn it on where the law asks for it. See journal/emergency.md.
 type Access struct {
-	TAC           uint32       `yaml:"tac,omitempty"` // default 1
-	SST           uint8        `yaml:"sst,omitempty"` // the one slice's type (default 1)
-	SD            string       `yaml:"sd,omitempty"`  // its differentiator, in 6 hex digits (default none)
-	DNN           string       `yaml:"dnn,omitempty"` // default internet
-	DNS           []netip.Addr `yaml:"dns,omitempty"` // up to two servers
-	MTU           uint16       `yaml:"mtu,omitempty"` // default MaxMTU
-	NullScheme    bool         `yaml:"null_scheme,omitempty"`
-	NullCiphering bool         `yaml:"null_ciphering,omitempty"`
+	TAC           uint32       `yaml:"tac,omitempty"`            // the tracking area code (default 1)
+	SST           uint8        `yaml:"sst,omitempty"`            // the one slice's type (default 1)
+	SD            string       `yaml:"sd,omitempty"`             // the slice's differentiator, in 6 hex digits (default none)
+	DNN           string       `yaml:"dnn,omitempty"`            // the data network's name (default internet)
+	DNS           []netip.Addr `yaml:"dns,omitempty"`            // up to two DNS servers for UEs (default none)
+	MTU           uint16       `yaml:"mtu,omitempty"`            // the MTU that UEs are told (default and at most 1300)
+	NullScheme    bool         `yaml:"null_scheme,omitempty"`    // true lets UEs send their IMSI in clear
+	NullCiphering bool         `yaml:"null_ciphering,omitempty"` // true leaves NAS unencrypted, so that a capture shows it
 
-	UnauthenticatedIMSIs string `yaml:"unauthenticated_imsis,omitempty"`
+	UnauthenticatedIMSIs string `yaml:"unauthenticated_imsis,omitempty"` // the first 10 to 14 digits of the IMSIs that are lent to emergency callers with no valid SIM
 }
 
 // EdgeConfig says which core an edge stands in front of, and where it meets its gNBs.
 type EdgeConfig struct {
-	Core string         `yaml:"core"` // a plane or a ground core
-	N2   netip.AddrPort `yaml:"n2"`   // SCTP
-	N3   netip.AddrPort `yaml:"n3"`   // UDP
+	Core string         `yaml:"core"` // the plane or ground core that serves the edge's UEs
+	N2   netip.AddrPort `yaml:"n2"`   // the SCTP address and port at which gNBs reach it, usually port 38412
+	N3   netip.AddrPort `yaml:"n3"`   // the UDP address and port of its GTP-U tunnels, usually port 2152
 	// SCTPOverUDP is a UDP port at N2's address. With one, the edge takes SCTP in UDP (RFC 6951), and not in IP. That needs
 	// no privilege. It is off because few gNBs can send it. Turn it on for those that do. See journal/sctp.md.
-	SCTPOverUDP uint16 `yaml:"sctp_over_udp,omitempty"`
-	GNBs        []GNB  `yaml:"gnbs"`
+	SCTPOverUDP uint16 `yaml:"sctp_over_udp,omitempty"` // a UDP port at which it takes SCTP in UDP (RFC 6951) instead, which needs no privilege
+	GNBs        []GNB  `yaml:"gnbs"`                    // up to 256 gNBs that may connect
 }
 
 // GNB is a base station that an edge takes. N2 and N3 authenticate nobody, so its addresses are all that vouches for it.
 type GNB struct {
 	ID      uint32     `yaml:"id"`                 // the gNB ID of its NG Setup, unique in the federation
-	Address netip.Addr `yaml:"address"`            // where its SCTP comes from
-	N3      netip.Addr `yaml:"n3,omitempty"`       // where its tunnels end (default Address)
-	GTPPort uint16     `yaml:"gtp_port,omitempty"` // default GTPPort
+	Address netip.Addr `yaml:"address"`            // the address that its SCTP comes from
+	N3      netip.Addr `yaml:"n3,omitempty"`       // the address at which its tunnels end (default: the same)
+	GTPPort uint16     `yaml:"gtp_port,omitempty"` // the port at which its tunnels end (default 2152)
 	// Retains is the operator's word that it keeps its UEs through the edge's restart. NGAP has a gNB say so only afterwards.
-	Retains bool `yaml:"retains,omitempty"`
+	Retains bool `yaml:"retains,omitempty"` // true if it keeps its UEs while its edge restarts, so that `baton upgrade` need not wait for its calls
 }
 
 // SameStation reports whether two entries have one ID and the same addresses.

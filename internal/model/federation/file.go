@@ -35,29 +35,27 @@ const (
 // Unmarked spares a network that drops or polices marks the loss by which that is noticed. It is off because
 // marks let routers send voice and signalling first. Turn it on when `status` warns of mark_dropped. See journal/marks.md.
 type File struct {
-	Format        int           `yaml:"format"`
-	Revision      uint64        `yaml:"revision,omitempty"` // counts the steps that `baton apply` has taken
-	Level         level.Level   `yaml:"level,omitempty"`    // see LevelInForce. Only `baton upgrade finalise` raises it.
-	MCC           string        `yaml:"mcc"`
-	MNC           string        `yaml:"mnc"`
-	HomePublicKey string        `yaml:"home_public_key"`         // X25519, in hex, for SUCI profile A
-	AuthorityKey  string        `yaml:"authority_key,omitempty"` // a pki.PublicKey, by which phones check later revisions. It is written from level 4 on.
-	Lease         time.Duration `yaml:"lease"`
-	Bundle        time.Duration `yaml:"bundle,omitempty"`     // how long frames wait to share a datagram (default DefaultBundle)
-	Unmarked      bool          `yaml:"unmarked,omitempty"`   // nodes and gateways send every datagram with DSCP 0
-	Generation    int64         `yaml:"generation,omitempty"` // see NewGeneration
-	Orbit         *orbit.Config `yaml:"orbit,omitempty"`      // nil: the planes have no modelled orbits
-	Access        Access        `yaml:"access,omitempty"`     // what edges tell gNBs and UEs
-	Destinations  Destinations  `yaml:"destinations,omitempty"`
-	Partners      []Partner     `yaml:"partners,omitempty"`
-	Restore       Restore       `yaml:"restore,omitempty"`
-	// FormerPools are those of a restored federation's forerunners. Only `baton init --from-backup` goes by them.
-	FormerPools []FormerPool `yaml:"former_pools,omitempty"`
-	// TopUpsKnownFrom is set after restoring a backup that had no top-ups' keys. An earlier payment may have been credited already.
-	TopUpsKnownFrom time.Time    `yaml:"top_ups_known_from,omitempty"`
-	Credentials     []Credential `yaml:"credentials,omitempty"` // written by `baton credentials`
-	Cores           []Core       `yaml:"cores"`
-	Layout          *Layout      `yaml:"layout,omitempty"` // written by `baton apply`, once the federation has grown
+	Format          int           `yaml:"format"`                       // the version of this format, which is 1
+	Revision        uint64        `yaml:"revision,omitempty"`           // counts the steps that `baton apply` has taken; not to be edited
+	Level           level.Level   `yaml:"level,omitempty"`              // the version of stored data and messages that is in force; only `baton upgrade finalise` raises it
+	MCC             string        `yaml:"mcc"`                          // the mobile country code
+	MNC             string        `yaml:"mnc"`                          // the mobile network code, of 2 or 3 digits
+	HomePublicKey   string        `yaml:"home_public_key"`              // the X25519 key with which SIMs conceal their IMSI (SUCI profile A), in hex; written by `baton init`
+	AuthorityKey    string        `yaml:"authority_key,omitempty"`      // the public key by which phones check later revisions; written by Baton from level 4 on
+	Lease           time.Duration `yaml:"lease"`                        // how long a core keeps serving after it is cut off from the ground, such as 60s
+	Bundle          time.Duration `yaml:"bundle,omitempty"`             // how long packets wait to share a datagram, up to 5ms; longer saves processor time (default 1ms)
+	Unmarked        bool          `yaml:"unmarked,omitempty"`           // true has nodes and gateways send every datagram with DSCP 0
+	Generation      int64         `yaml:"generation,omitempty"`         // sets this federation's charging records apart from any other's; written by `baton init`
+	Orbit           *orbit.Config `yaml:"orbit,omitempty"`              // the constellation; without one, coverage plans come through the API
+	Access          Access        `yaml:"access,omitempty"`             // what edges tell gNBs and UEs
+	Destinations    Destinations  `yaml:"destinations,omitempty"`       // the addresses that count as emergency, free or voice
+	Partners        []Partner     `yaml:"partners,omitempty"`           // up to 64 carriers whose subscribers may roam here
+	Restore         Restore       `yaml:"restore,omitempty"`            // the backup that the federation was made from; written by `baton init --from-backup`
+	FormerPools     []FormerPool  `yaml:"former_pools,omitempty"`       // addresses that phones of an earlier federation may still hold; only `baton init --from-backup` writes and reads them
+	TopUpsKnownFrom time.Time     `yaml:"top_ups_known_from,omitempty"` // set after restoring a backup that had no top-ups' keys; an earlier payment is refused, since it may have been credited already
+	Credentials     []Credential  `yaml:"credentials,omitempty"`        // the nodes that have been revoked or renewed; written by `baton credentials`
+	Cores           []Core        `yaml:"cores"`                        // every core, in the order of their ids
+	Layout          *Layout       `yaml:"layout,omitempty"`             // which shards hold which subscribers and addresses; written by `baton apply`, and not to be edited
 }
 
 // Restore is set in a federation that was made from a backup.
@@ -90,51 +88,44 @@ const (
 
 // Core describes one core. Cores are numbered from 1 in file order, so new ones go last.
 type Core struct {
-	ID        session.CoreID `yaml:"id"`
-	Name      string         `yaml:"name"`
-	Kind      Kind           `yaml:"kind"`
-	Pool      Pool           `yaml:"pool,omitempty"`                    // ground: the addresses that it anchors
-	MorePools []Pool         `yaml:"more_pools,omitempty"`              // ground: further such addresses
-	Weight    int            `yaml:"weight,omitempty" number:"nonzero"` // ground: its share, as a home, of every pool (default 1)
-	Routes    []netip.Prefix `yaml:"routes,omitempty"`                  // gateway: the destinations behind it
-	Retire    bool           `yaml:"retire,omitempty"`                  // plane or ground: asks `baton apply` to retire it
-	Edge      *EdgeConfig    `yaml:"edge,omitempty"`                    // edge: its core and its gNBs
-	// SubscribersAt names the ground cores and shards among which `baton apply` is to share this core's subscribers (default: where they are).
-	SubscribersAt []string `yaml:"subscribers_at,flow,omitempty"`
-	// AddressesAt does the same for the shards that are to anchor the addresses of this core's pools.
-	AddressesAt []string `yaml:"addresses_at,flow,omitempty"`
-	// OrbitalPlane is where a plane flies, from 1, in a sky with shells or real satellites (default: the first that is vacant).
-	OrbitalPlane int `yaml:"orbital_plane,omitempty"`
-	// Capacity bounds the calls that a plane or a ground core admits.
-	Capacity Capacity `yaml:"capacity,omitempty"`
-	Shards   []Shard  `yaml:"shards,omitempty"`
+	ID            session.CoreID `yaml:"id"`                                // its place in the list, from 1
+	Name          string         `yaml:"name"`                              // the first part of the names of its shards and nodes
+	Kind          Kind           `yaml:"kind"`                              // ground, plane, gateway or edge; `baton apply` writes retired
+	Pool          Pool           `yaml:"pool,omitempty"`                    // ground: the phones' addresses that it anchors
+	MorePools     []Pool         `yaml:"more_pools,omitempty"`              // ground: a list of further pools
+	Weight        int            `yaml:"weight,omitempty" number:"nonzero"` // ground: its subscribers' share of every pool (default 1)
+	Routes        []netip.Prefix `yaml:"routes,omitempty"`                  // gateway: the prefixes that lie behind it, such as 0.0.0.0/0
+	Retire        bool           `yaml:"retire,omitempty"`                  // plane or ground: true asks `baton apply` to retire it
+	Edge          *EdgeConfig    `yaml:"edge,omitempty"`                    // edge: its core and its gNBs
+	SubscribersAt []string       `yaml:"subscribers_at,flow,omitempty"`     // ground: the cores and shards among which `baton apply` is to share this core's subscribers (default: where they are)
+	AddressesAt   []string       `yaml:"addresses_at,flow,omitempty"`       // ground: the cores and shards that are to anchor the addresses of this core's pools (default: where they are)
+	OrbitalPlane  int            `yaml:"orbital_plane,omitempty"`           // plane: where it flies, from 1, in a sky with shells or real satellites (default: the first that is vacant)
+	Capacity      Capacity       `yaml:"capacity,omitempty"`                // plane or ground: the limits by which it admits calls
+	Shards        []Shard        `yaml:"shards,omitempty"`                  // up to 256 groups of replicas, named by their place in the list, from 0
 }
 
 // Pool is a run of addresses.
 type Pool struct {
-	First netip.Addr `yaml:"first"`
-	Size  uint32     `yaml:"size"`
+	First netip.Addr `yaml:"first"` // the first IPv4 address
+	Size  uint32     `yaml:"size"`  // how many addresses there are; none may be a node's
 }
 
 // Shard lists the replicas of one Raft group.
 type Shard struct {
-	Nodes []Node `yaml:"nodes,omitempty"`
-	// Retire asks `baton apply` to retire a shard. It then loses its nodes, and keeps its place, since that is its name.
-	Retire bool `yaml:"retire,omitempty"`
+	Nodes  []Node `yaml:"nodes,omitempty"`  // its 1 to 7 replicas, named by their place in the list, from 0
+	Retire bool   `yaml:"retire,omitempty"` // true asks `baton apply` to retire it; it then loses its nodes, and keeps its place, since that is its name
 }
 
 // Node says where one process is reached, and where it listens if that differs.
 type Node struct {
-	Address netip.AddrPort `yaml:"address"`          // UDP: other nodes and phones
-	Host    string         `yaml:"-"`                // the name that Address was resolved from, if any
-	Listen  netip.Addr     `yaml:"listen,omitempty"` // behind NAT: the machine's own address
-	API     string         `yaml:"api,omitempty"`    // TCP host:port: operators and monitoring
-	Site    string         `yaml:"site,omitempty"`   // ground and gateway: the building that it is in (ground default: the core's name)
-	Retire  bool           `yaml:"retire,omitempty"` // gateway and edge: it is out of service. It keeps its place, since that is its name.
-	// Incarnation counts the node's moves. Its shard refuses a process that has a lower one.
-	Incarnation uint32 `yaml:"incarnation,omitempty"`
-	// MovedFrom is where the node was until `baton repair` moved it, and where `baton repair --return` puts it back.
-	MovedFrom *Node `yaml:"moved_from,omitempty"`
+	Address     netip.AddrPort `yaml:"address"`               // the UDP host:port at which other nodes and phones reach it; a host name is looked up every 10 s, and its lowest IPv4 address is used
+	Host        string         `yaml:"-"`                     // the name that Address was resolved from, if any
+	Listen      netip.Addr     `yaml:"listen,omitempty"`      // behind 1:1 NAT: the machine's own address; the NAT must also work from behind it
+	API         string         `yaml:"api,omitempty"`         // the TCP host:port of its HTTP API, which has TLS unless it is on loopback
+	Site        string         `yaml:"site,omitempty"`        // ground and gateway: the building that it is in (ground default: the core's name)
+	Retire      bool           `yaml:"retire,omitempty"`      // gateway and edge: true takes it out of service; it keeps its place, since that is its name
+	Incarnation uint32         `yaml:"incarnation,omitempty"` // counts the node's moves, so that its shard can refuse an earlier process; written by `baton apply`
+	MovedFrom   *Node          `yaml:"moved_from,omitempty"`  // where it was until `baton repair` moved it, and where `baton repair --return` puts it back
 }
 
 // Load reads and checks a federation file, and looks up its names. A node whose name does not resolve is at Nowhere.

@@ -20,13 +20,11 @@ const maxPartnerName = 32
 // Partner is a roaming agreement with another carrier, which keeps its SIMs' keys. Stored subscribers and records
 // are known as a partner's by their IMSIs, so its name and its network never change, and it is never removed.
 type Partner struct {
-	Name string `yaml:"name" json:"name"`
-	MCC  string `yaml:"mcc" json:"mcc"`
-	MNC  string `yaml:"mnc" json:"mnc"`
-	// AUSF is the API root of its Nausf_UEAuthentication. With none, its subscribers can no longer register.
-	AUSF string `yaml:"ausf,omitempty" json:"ausf,omitempty"`
-	// Plan is given to each of its subscribers whenever that registers.
-	Plan string `yaml:"plan" json:"plan"`
+	Name string `yaml:"name" json:"name"`                     // the partner's name, which cannot change
+	MCC  string `yaml:"mcc" json:"mcc"`                       // its mobile country code
+	MNC  string `yaml:"mnc" json:"mnc"`                       // its mobile network code
+	AUSF string `yaml:"ausf,omitempty" json:"ausf,omitempty"` // the API root of its Nausf_UEAuthentication, with plain http only to a private address; with none, its subscribers can no longer register
+	Plan string `yaml:"plan" json:"plan"`                     // the plan that each of its subscribers is given whenever it registers
 }
 
 // Network returns MCC-MNC.

@@ -158,7 +158,7 @@ func warnOfOtherPlans(t *federation.Topology, shards []model.ShardStatus) {
 		}
 		if home.PlanDigest != first.PlanDigest && home.PlanRevision <= first.PlanRevision {
 			text := fmt.Sprintf("its plans are not those of %s; if that lasts, set each again with `baton plan set NAME`", name)
-			home.Warnings = append(home.Warnings, admin.Warning{Code: "plans_differ", Text: text})
+			home.Warnings = append(home.Warnings, admin.Warning{Code: admin.PlansDiffer, Text: text})
 		}
 	}
 }

@@ -13,7 +13,7 @@ import (
 // Only `baton apply` takes a move's steps, and no node can tell whether that still runs.
 func warnOfUnfinishedMoves(t *federation.Topology, leaders map[session.ShardID]*admin.NodeStatus) {
 	warn := func(giver session.ShardID, what string) {
-		w := admin.Warning{Code: "move_unfinished", Text: fmt.Sprintf("a move of its %s is unfinished; unless `baton apply` is running, run it again", what)}
+		w := admin.Warning{Code: admin.MoveUnfinished, Text: fmt.Sprintf("a move of its %s is unfinished; unless `baton apply` is running, run it again", what)}
 		if leader := leaders[giver]; leader != nil && !slices.Contains(leader.Warnings, w) {
 			leader.Warnings = append(leader.Warnings, w)
 		}

@@ -3,6 +3,7 @@
 package metrics
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"net/http"
@@ -79,7 +80,8 @@ func (s scrape) counters(counters map[string]uint64) {
 		if what, isTime := strings.CutSuffix(name, "_milliseconds"); isTime {
 			name, total = what+"_seconds", total/1000
 		}
-		s.send(s.desc(name+"_total", "Count of "+name+" since the process started."), prometheus.CounterValue, total)
+		help := cmp.Or(counterHelp[name], "Count of "+name+" since the process started.")
+		s.send(s.desc(name+"_total", help), prometheus.CounterValue, total)
 	}
 }
 
@@ -122,10 +124,9 @@ func (s scrape) replica(status admin.NodeStatus) {
 }
 
 func (s scrape) serving(status admin.NodeStatus) {
-	const help = "Sessions that the shard holds as a serving core, by state."
-	s.gaugeBy("sessions", help, "state", "serving", float64(status.Serving))
-	s.gaugeBy("sessions", help, "state", "staged", float64(status.Staged))
-	s.gaugeBy("sessions", help, "state", "released", float64(status.Released))
+	for state, n := range map[string]int{"serving": status.Serving, "staged": status.Staged, "released": status.Released} {
+		s.gaugeBy("sessions", "Sessions that the shard holds as a serving core, by state: serving, staged or released.", "state", state, float64(n))
+	}
 	s.gauge("open_grants", "Served sessions whose next owner is already granted.", status.Granted)
 	s.gauge("outbox_records", "Usage records saved here and not yet in a home's ledger.", status.OutboxRecords)
 	if a := status.Admission; a != nil {

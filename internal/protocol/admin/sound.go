@@ -6,9 +6,6 @@ import (
 	"strings"
 )
 
-// ShardStalled is the code of the warning that says what a replica is waiting for.
-const ShardStalled = "shard_stalled"
-
 // Unsound says why a replica of this node's shard cannot be relied on, or returns nil. A sound replica has recovered,
 // stores what its leader sends, and may forward. Any node can judge itself, and a leader its followers too.
 // The error's text follows the replica's name, or "it".

@@ -214,6 +214,6 @@ func (s *State) Describe(st *admin.NodeStatus) {
 		}
 	}
 	if s.bytes >= MaxBytes*9/10 {
-		st.Warnings = append(st.Warnings, admin.Warning{Code: "texts_full", Text: "its room for texts is nearly used up, and new ones will fail as congested: see that each application reads its inbox"})
+		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.TextsFull, Text: "its room for texts is nearly used up, and new ones will fail as congested: see that each application reads its inbox"})
 	}
 }

@@ -94,7 +94,7 @@ func risksOf(t *federation.Topology) (risks []admin.Warning) {
 	}
 	for _, site := range sites {
 		if len(sites) >= federation.MinSites && len(held[site]) > 0 {
-			risks = append(risks, admin.Warning{Code: "site_holds_majority", Text: fmt.Sprintf(
+			risks = append(risks, admin.Warning{Code: admin.SiteHoldsMajority, Text: fmt.Sprintf(
 				"the loss of %s would leave no majority of %s; spread the nodes over three sites", t.SiteName(site), strings.Join(held[site], ", "))})
 		}
 	}
@@ -102,10 +102,10 @@ func risksOf(t *federation.Topology) (risks []admin.Warning) {
 		site := t.SiteName(t.Site(lone.Gateway))
 		switch {
 		case site != "" && len(sites) > 1:
-			risks = append(risks, admin.Warning{Code: "site_holds_gateway", Text: fmt.Sprintf(
+			risks = append(risks, admin.Warning{Code: admin.SiteHoldsGateway, Text: fmt.Sprintf(
 				"%s holds the only gateway to %v; add a gateway node at another site", site, lone.Prefix)})
 		case len(sites) >= federation.MinSites:
-			risks = append(risks, admin.Warning{Code: "site_holds_gateway", Text: fmt.Sprintf(
+			risks = append(risks, admin.Warning{Code: admin.SiteHoldsGateway, Text: fmt.Sprintf(
 				"%s is the only gateway to %v; add a gateway node at another site", t.NodeName(lone.Gateway), lone.Prefix)})
 		}
 	}
