@@ -10,7 +10,8 @@ An edge that the mesh still reaches is now waited for. The UE is released after 
 All edges must deny a UE twice, since it may be between two of them. With several rounds' questions queued, two old denials could pass for both. Answers now name their round. That has no test of its own.
 
 **Two owners were not,** in the history that was read. After a rescue, the late edge sent its backlog under the old epoch to the gNB that the UE had lost. The lab wrote that down as accepted by the phone, which could not hear it.
-It now writes `astray`, which counts for the bill and the balance but is no answer. A packet at a gNB that has handed the UE over may be forwarded, and is judged as before.
+For a while the lab wrote such a packet down as `astray`, and did not judge its epoch or its profile version. That has been taken out again. It had no bound in time, so it also hid an old owner that never stopped,
+and two cores under one epoch. And the UE pays for that packet, which an edge that had read its gNB's release in time would not have sent. So it fails the run, as it first did.
 
 **Epoch 0.** A packet takes its epoch from its edge's last note on N3. When a crowd's socket overflows, notes are lost with the packets, and a UE's first packets then show as under epoch 0.
 The run fails for the lost notes, and its verdicts on epochs and versions mean nothing. The packets that N3 lost are billed, as all that are sent on it.

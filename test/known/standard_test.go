@@ -17,3 +17,24 @@ func TestKnownStandardUEsGetThroughABadDay(t *testing.T) {
 	needProcessors(t, 16)
 	known.Bug(t, 671, play(t, "bad-day.yaml", nil, "--set", "phones.gulf.access=nr"))
 }
+
+// requireStandardCalls plays events against 800 standard UEs, none of whose calls may drop.
+func requireStandardCalls(t *testing.T, events string) {
+	t.Helper()
+	needProcessors(t, 4)
+	err := play(t, "standard-storm.yaml", nil, "--set", "phones.gulf.count=800", "--set", "federation.lease=10s",
+		"--set", "events="+events, "--set", "expect={calls.dropped: {max: 0}}")
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Bug 510, which is fixed. It needs processors that have no other work, as does the next.
+func TestStandardCallsMoveBesideALossyCrosslinkInTheLab(t *testing.T) {
+	requireStandardCalls(t, "[{at: 3s, for: 12s, degrade: {a: planes, b: planes, loss: 30%}}, {at: 4s, every: 7s, times: 2, move: {from: planes, to: next, window: 3s}}]")
+}
+
+// Bug 514, which is fixed.
+func TestStandardCallsOutliveTheirPlaneInTheLab(t *testing.T) {
+	requireStandardCalls(t, "[{at: 4s, move: {from: plane-1, to: plane-2, window: 10s}}, {at: 4500ms, kill: {core: plane-1, node: all}}]")
+}

@@ -237,7 +237,7 @@ func (s share) read(w *world, out *Summary) ([][]*history.Event, error) {
 // knows reports whether the run has every core that an event must name.
 func (w *world) knows(e *history.Event) bool {
 	switch e.Kind {
-	case history.Attached, history.Arrived, history.Told, history.Saved, history.Down, history.Astray:
+	case history.Attached, history.Arrived, history.Told, history.Saved, history.Down:
 		return w.has(e.Node.Core())
 	case history.Left:
 		return e.Target == 0 || w.has(e.Target)

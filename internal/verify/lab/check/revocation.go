@@ -96,7 +96,7 @@ func (l *life) under(a *history.Action) (spans []*history.Event) {
 		}
 	}
 	for _, e := range l.events {
-		carried := e.Kind == history.Down || e.Kind == history.Astray || e.Kind == history.Up && e.At < next.Requested
+		carried := e.Kind == history.Down || e.Kind == history.Up && e.At < next.Requested
 		if carried && e.Version >= a.Version && e.Version < next.Version {
 			spans = append(spans, e)
 		}

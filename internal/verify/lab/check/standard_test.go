@@ -103,13 +103,6 @@ func TestWhatElseIsAskedOfAStandardUE(t *testing.T) {
 			s.endEdge(history.KillEdge, 5500, 5600, plane1)
 			return figuresWanted{"promises.revocation.violations": 1, "prepaid.overspent_bytes": 1}
 		},
-		"an old epoch's packet at the gNB that it has lost is owed, and no answer": func(s *tale) figuresWanted {
-			a := s.ue()
-			a.do(history.Sent, 12_100).DataBytes = 100
-			a.packets(history.Astray, 12_100, 12_100, 100)
-			a.hop(12_000)
-			return figuresWanted{"promises.usage_exactly_once.violations": 1}
-		},
 		"a byte unbilled as its edge dies": unbilled(history.KillEdge),
 		"as its edge stops":                unbilled(history.StopEdge),
 	})

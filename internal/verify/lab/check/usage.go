@@ -16,7 +16,7 @@ func (l *life) judgeUsage() {
 		switch e.Kind {
 		case history.Up:
 			deliveredUp += e.VoiceBytes + e.DataBytes
-		case history.Down, history.Astray:
+		case history.Down:
 			deliveredDown += e.VoiceBytes + e.DataBytes
 		}
 	}

@@ -324,7 +324,6 @@ func (c *Crowd) finish(now mono.Time) error {
 		c.endWait(now, p)
 		c.closeSpan(history.Up, p, &h.up)
 		c.closeSpan(history.Down, p, &h.down)
-		c.closeSpan(history.Astray, p, &h.astray)
 		for _, f := range []*flow{&h.up, &h.down} {
 			if f.sent != (tally{}) {
 				c.log.Add(history.Event{Kind: history.Sent, At: now, Phone: p, Uplink: f == &h.up, VoiceBytes: f.sent.voice, DataBytes: f.sent.data})

@@ -40,8 +40,7 @@ type handset struct {
 	// The epochs that its latest packets were carried under.
 	atFarEnd, atPartner carriage
 
-	down   flow
-	astray flow // see history.Astray
+	down flow
 }
 
 var eventKinds = [...]history.Kind{

@@ -66,7 +66,7 @@ func (*standard) PrefetchSender(phone.Index, int)               {}
 func (*standard) Expect([]udp.Datagram, func(phone.Index, int)) {}
 
 // Taken implements ran.Observer. A standard UE's downlink is delivered when a gNB first takes it.
-func (c *Crowd) Taken(now mono.Time, ip []byte, stamp func(phone.Index) (phone.Stamp, session.Epoch), hasLost func(phone.Index) bool) {
+func (c *Crowd) Taken(now mono.Time, ip []byte, stamp func(phone.Index) (phone.Stamp, session.Epoch)) {
 	var pkt packet
 	// What is wrong with any other is recorded when a UE gets it.
 	if !pkt.read(ip) || pkt.crowd != uint32(c.index) || uint32(pkt.to) >= uint32(len(c.handsets)) || !c.couldHaveSent(&pkt) {
@@ -75,11 +75,7 @@ func (c *Crowd) Taken(now mono.Time, ip []byte, stamp func(phone.Index) (phone.S
 	from, carried := stamp(phone.Index(pkt.to))
 	first := c.standard.isFirst(&pkt)
 	c.creditSender(now, carriage{carried, 0}, &pkt, first)
-	switch {
-	case !first:
-	case hasLost(phone.Index(pkt.to)):
-		c.carry(now, history.Astray, pkt.to, &c.handsets[pkt.to].astray, from, &pkt)
-	default:
+	if first {
 		c.carry(now, history.Down, pkt.to, &c.handsets[pkt.to].down, from, &pkt)
 	}
 }

@@ -54,7 +54,6 @@ const (
 	HandedOver // it reached the gNB at Core, in an N2 handover
 	Paged      // it answered a page there, and was accepted
 	Served     // it got its first packet since that handover, or since a move's window closed: for Address, from Core, under Epoch
-	Astray     // as Down, but taken by a gNB whose cell it had left with no handover, so that it cannot have heard them
 )
 
 var kindWords = []string{
@@ -63,7 +62,7 @@ var kindWords = []string{
 	Saved: "saved", Refused: "refused", Ended: "ended", Stale: "stale", Waited: "waited", Down: "down", Up: "up",
 	Carried: "carried", DataLost: "data_lost",
 	BadPacket: "bad_packet", Sent: "sent", Answer: "answer", Heard: "heard", Silent: "silent", Frames: "frames",
-	HandedOver: "handed_over", Paged: "paged", Served: "served", Astray: "astray",
+	HandedOver: "handed_over", Paged: "paged", Served: "served",
 }
 
 func (k Kind) String() string { return kindWords[k] }
@@ -164,7 +163,7 @@ func (e *Event) code(l *line) {
 		number(l, "gateway", &e.Units)
 	case DataLost:
 		flag(l, "uplink", &e.Uplink)
-	case Down, Astray, Up, BadPacket, Sent:
+	case Down, Up, BadPacket, Sent:
 		e.codePackets(l)
 	case Answer, Heard, Silent, Frames:
 		e.codeVoice(l)
@@ -211,7 +210,7 @@ func (e *Event) codePackets(l *line) {
 		return
 	case Sent:
 		flag(l, "uplink", &e.Uplink)
-	case Down, Astray:
+	case Down:
 		number(l, "since", &e.Since)
 		e.codeStamp(l)
 	case Up:

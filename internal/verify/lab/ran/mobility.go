@@ -54,9 +54,6 @@ func (r *RAN) bestCell(u *ue) *cell {
 // enter notes that a UE is under another cell, which may be setting too.
 func (r *RAN) enter(u *ue, c *cell) {
 	u.cell, u.handOverAt, u.reselectAt = c, mono.Never, mono.Never
-	if u.lostCell == c {
-		u.lostCell = nil
-	}
 	if c.core != u.beacons[0].Core {
 		r.After(0, func() { r.Cover(r.now, u.index, u.beacons) })
 	}
@@ -68,7 +65,6 @@ func (r *RAN) reselect(u *ue) {
 	if u.Serving() {
 		r.leave(u)
 	}
-	u.lostCell = u.cell
 	r.enter(u, r.bestCell(u))
 	u.Camp(u.cell.gnb)
 	if recovers && !u.Connected() {

@@ -22,7 +22,6 @@ type ue struct {
 	index phone.Index
 
 	cell                   *cell
-	lostCell               *cell // the last that it has left with no handover, unless it has come back
 	beacons                []phone.Beacon
 	handOverAt, reselectAt mono.Time // when it is to leave that cell, if it is connected and if it is idle
 	activeAt               mono.Time
@@ -122,8 +121,6 @@ func (c *cell) stamp(p phone.Index) (phone.Stamp, session.Epoch) {
 	}
 	return s.from, s.carried
 }
-
-func (c *cell) hasLost(p phone.Index) bool { return c.ran.ues[p].lostCell == c }
 
 // noted takes a note from a cell's edge.
 func (r *RAN) noted(c *cell, coded []byte) {

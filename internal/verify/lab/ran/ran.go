@@ -38,8 +38,7 @@ const (
 type Observer interface {
 	phone.Observer
 	// Taken is given each packet that a gNB takes from an edge, but for forwarded ones. stamp returns what it came under, given whose it is.
-	// hasLost reports whether that UE has left the gNB's cell with no handover.
-	Taken(now mono.Time, ip []byte, stamp func(phone.Index) (from phone.Stamp, carried session.Epoch), hasLost func(phone.Index) bool)
+	Taken(now mono.Time, ip []byte, stamp func(phone.Index) (from phone.Stamp, carried session.Epoch))
 	// HandedOver says that a UE has reached a core's gNB in an N2 handover, and Paged that one has answered a page there and been accepted.
 	HandedOver(now mono.Time, p phone.Index, at session.CoreID)
 	Paged(now mono.Time, p phone.Index, at session.CoreID)
@@ -123,10 +122,10 @@ func (r *RAN) addCell(ctx context.Context, edge scenario.Edge, place int) {
 	listed := settings.GNBs[place]
 	c := &cell{ran: r, core: edge.Core, edge: settings.N3, cutSince: mono.Never, packets: make([]packetStamp, r.Plan.Crowds[r.Crowd].Phones)}
 	c.uplink, c.downlink = links.NewAir(r.Topology, edge.Node(), r.Plan.Crowds[r.Crowd].Gateway.Shard(0).Node(0), r.Plan.Seed)
-	g, stamp, hasLost := r.network.NewGNB(listed.ID, listed.Address, c), c.stamp, c.hasLost
+	g, stamp := r.network.NewGNB(listed.ID, listed.Address, c), c.stamp
 	g.Forwards, g.VoiceAtOnce, g.Retains, g.Air = true, true, true, c
 	g.LastTEID = uint32(place) * (1 << 32 / federation.MaxGNBs)
-	g.OnDownlink = func(_ *nr.UE, _ uint8, ip []byte) { r.observer.Taken(r.now, ip, stamp, hasLost) }
+	g.OnDownlink = func(_ *nr.UE, _ uint8, ip []byte) { r.observer.Taken(r.now, ip, stamp) }
 	c.gnb, r.cells, r.byEdge[c.edge] = g, append(r.cells, c), c
 	go g.Connect(ctx, rig.Bound(listed.Tunnel()).Addr(), sctp.Address{AddrPort: settings.N2, UDPPort: settings.SCTPOverUDP}, func(f func()) {
 		select {
