@@ -110,6 +110,7 @@ func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
 		e.ended(u, session.CauseBarred)
 		return
 	}
+	e.watchBar(u)
 	e.touch(u)
 	if event.Kind == proxy.Attached && u.window.to != 0 {
 		e.proxy.Standby(e.now, u.phone, u.window.to) // the proxy takes none while a commit waits

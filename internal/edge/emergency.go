@@ -23,6 +23,8 @@ const (
 	standInTries = 16
 	// standInIdle is how long an idle UE keeps its stand-in, and can be called back.
 	standInIdle = 10 * time.Minute
+	// barWatchEvery is how often a barred UE is looked at, while an emergency keeps it registered.
+	barWatchEvery = time.Second
 )
 
 // isEmergencyRequest reports whether a UE asks for an emergency PDU session.
@@ -70,6 +72,20 @@ func (e *Edge) offerEmergency(u *ue, m *nas.RegAccept) {
 // isShutOut reports whether a bar is to deregister a UE now. It waits for the end of an emergency.
 func (e *Edge) isShutOut(u *ue) bool {
 	return u.barred && !u.emergencyOnly && !u.session.emergency && !e.proxy.InEmergency(e.now, u.phone)
+}
+
+// watchBar deregisters a barred UE once its emergency is over. That is only a silence, which no message marks.
+func (e *Edge) watchBar(u *ue) {
+	if !u.barred || u.emergencyOnly || u.ending != nil {
+		return
+	}
+	e.after(&u.barWatch, barWatchEvery, func() {
+		if e.isShutOut(u) && !u.inHandover() {
+			e.ended(u, session.CauseBarred)
+		} else {
+			e.watchBar(u)
+		}
+	})
 }
 
 // denial returns the 5GMM cause for a subscriber who is barred or unknown. After cause 7 a UE holds its SIM to be invalid,

@@ -146,6 +146,19 @@ func TestABarWaitsForTheEndOfAnEmergencyCall(t *testing.T) {
 	}
 }
 
+// Bug 711.
+func TestABarredUEIsDeregisteredThoughItSaysNothingAfterItsEmergencyCall(t *testing.T) {
+	r := newEmergencyRig(t, federation.Access{})
+	p := r.served(r.a1)
+	r.ping(p)
+	r.change(p, admin.Change{Action: admin.Bar})
+	p.up, p.down = direction{}, direction{}
+	r.callsAcrossEdges(p)
+	r.wait(session.EmergencyLasts - 5*second)
+	r.require(p.Registered(), "it cannot be called back")
+	r.Await(7*second, "it is deregistered", func() bool { return !p.Registered() })
+}
+
 func TestAUEThatProvesNoSubscriberIsServedOnlyIfTheOperatorAllows(t *testing.T) {
 	for name, spoil := range map[string]func(*phone){
 		"no SIM":         func(p *phone) { p.IMSI = session.IMSI{} },

@@ -87,6 +87,7 @@ type ue struct {
 
 	// ending is set once the core has ended its session, until the UE has been told.
 	ending          *ending
+	barWatch        timer // runs while a bar waits for the end of an emergency
 	radioCapability []byte
 
 	counted census // its part of the edge's
@@ -232,6 +233,7 @@ func (e *Edge) forgetBecause(u *ue, cause n2.Cause) {
 	e.abandonArrival(u)
 	e.finish(u)
 	e.stop(&u.unheard)
+	e.stop(&u.barWatch)
 	e.unplanMove(u)
 	e.stop(&u.voice.timer)
 	e.setInCall(u, false)

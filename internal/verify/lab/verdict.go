@@ -59,6 +59,9 @@ func (r *run) describeRun(settled, finish mono.Time, cost history.Cost) history.
 		if g.Access == scenario.NR {
 			run.Standard = append(run.Standard, i)
 		}
+		if g.Emergency {
+			run.Emergency = append(run.Emergency, i)
+		}
 	}
 	for _, c := range r.crowds {
 		run.Crowds = append(run.Crowds, c.index)

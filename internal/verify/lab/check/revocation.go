@@ -43,14 +43,14 @@ func forbids(a *history.Action, e *history.Event) bool {
 	}
 }
 
-// effect returns when the phone had been told of an action and was last served without it.
-func (l *life) effect(a *history.Action) mono.Time {
+// effect returns when the phone had been told of an action and was last served without it. With byEnd, only the end of its session tells it.
+func (l *life) effect(a *history.Action, byEnd bool) mono.Time {
 	told, last := l.world.finish, dawn
 	for _, answer := range l.answers {
 		switch {
 		case answer.version < a.Version:
 			last = max(last, answer.last)
-		case a.Kind != history.Revoke || !l.standard(): // a standard UE is told of a bar by the end of its registration
+		case !byEnd:
 			told = min(told, answer.first)
 		}
 	}
@@ -67,11 +67,18 @@ func (l *life) effect(a *history.Action) mono.Time {
 
 // judgeDelay reports whether an action took effect too late. The home
 // committed it before it answered, so the time is counted from the answer.
+//
+// A bar must also deregister a standard UE. Only that may wait for the end of an emergency, whose call it would drop.
 func (l *life) judgeDelay(a *history.Action) (failed bool) {
-	promise, effect := &l.out.Promises.Revocation, l.effect(a)
+	promise := &l.out.Promises.Revocation
+	enforced, effect := l.effect(a, false), l.effect(a, a.Kind == history.Revoke && l.standard())
 	reachable := l.owned(period{a.Requested, effect}, func(r *reach) periods { return r.sure })
+	spared := l.emergencies().within(period{enforced, effect})
 	promise.Checked++
-	overdue := reachable.within(period{a.Answered, effect}).longest()
+	overdue := reachable.within(period{a.Answered, effect}).and(spared.not()).longest()
+	if len(spared) > 0 {
+		effect = enforced
+	}
 	if failed = overdue.length() > revocationLimit; failed {
 		l.fail(promise, overdue.Until, "the %v of %.3f s had not taken effect after %v with its owner in reach", a.Kind, seconds(a.Requested), overdue.length())
 	}

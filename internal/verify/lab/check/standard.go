@@ -23,6 +23,23 @@ func (n *NR) add(o NR) {
 // standard reports whether the phone is a standard UE.
 func (l *life) standard() bool { return slices.Contains(l.world.run.Standard, l.Group) }
 
+// emergencies returns when the phone was in an emergency call, or could still be called back after one.
+func (l *life) emergencies() periods {
+	if !slices.Contains(l.world.run.Emergency, l.Group) {
+		return nil
+	}
+	var calls []period
+	for _, e := range l.events {
+		switch {
+		case e.Kind == history.Dial:
+			calls = append(calls, period{e.At, l.world.finish})
+		case e.Kind == history.HangUp && len(calls) > 0:
+			calls[len(calls)-1].Until = e.At.Add(session.EmergencyLasts)
+		}
+	}
+	return unite(calls)
+}
+
 func (l *life) countProcedures() {
 	for range l.each(history.HandedOver) {
 		l.out.NR.Handovers++

@@ -73,6 +73,12 @@ func TestWhatElseIsAskedOfAStandardUE(t *testing.T) {
 		a.told(1100).Barred = true
 		return a
 	}
+	inEmergency := func(s *tale, a *actor) *actor {
+		s.run.Emergency = []int{0}
+		a.do(history.Dial, 500)
+		a.do(history.HangUp, 2000)
+		return a
+	}
 	unbilled := func(kind history.FaultKind) func(*tale) figuresWanted {
 		return func(s *tale) figuresWanted {
 			s.ue().talk(false, 1000, 999)
@@ -88,6 +94,27 @@ func TestWhatElseIsAskedOfAStandardUE(t *testing.T) {
 		"a bar that deregisters it": func(s *tale) figuresWanted {
 			barred(s).do(history.Ended, 1200)
 			return figuresWanted{"revocation_ms.max": 200}
+		},
+		"a bar that deregisters it after its emergency call": func(s *tale) figuresWanted {
+			inEmergency(s, barred(s)).do(history.Ended, 36_000)
+			return figuresWanted{"revocation_ms.max": 100}
+		},
+		"or too long after": func(s *tale) figuresWanted {
+			inEmergency(s, barred(s)).do(history.Ended, 38_000)
+			return figuresWanted{"promises.revocation.violations": 1}
+		},
+		"or that its core hears of late": func(s *tale) figuresWanted {
+			a := inEmergency(s, s.ue())
+			a.operate(history.Revoke, 1000)
+			a.told(7000).Barred = true
+			a.do(history.Ended, 33_000)
+			return figuresWanted{"promises.revocation.violations": 1}
+		},
+		"or that lets another packet through meanwhile": func(s *tale) figuresWanted {
+			a := inEmergency(s, barred(s))
+			a.talk(false, 100, 100)
+			a.do(history.Ended, 33_000)
+			return figuresWanted{"promises.revocation.violations": 1}
 		},
 		"a bar while its edge is down": func(s *tale) figuresWanted {
 			barred(s).do(history.Ended, 9000)

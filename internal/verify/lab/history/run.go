@@ -58,13 +58,14 @@ type Run struct {
 	Radio time.Duration `json:"radio_ns"`
 	Loss  float64       `json:"loss"` // of every link, from 0 to 1
 
-	Cores    []Core           `json:"cores"`               // ground cores and planes, without gateways
-	Groups   []string         `json:"groups"`              // indexed by Phone.Group
-	Standard []int            `json:"nr_groups,omitempty"` // the groups of standard UEs
-	Faults   []Fault          `json:"faults"`
-	Reshapes []Reshape        `json:"reshapes,omitempty"` // in order; Lease is the lease before the first
-	Cost     Cost             `json:"cost"`
-	Expect   map[string]Bound `json:"expect"` // by the report field's path
+	Cores     []Core           `json:"cores"`                      // ground cores and planes, without gateways
+	Groups    []string         `json:"groups"`                     // indexed by Phone.Group
+	Standard  []int            `json:"nr_groups,omitempty"`        // the groups of standard UEs
+	Emergency []int            `json:"emergency_groups,omitempty"` // those whose calls are emergency calls
+	Faults    []Fault          `json:"faults"`
+	Reshapes  []Reshape        `json:"reshapes,omitempty"` // in order; Lease is the lease before the first
+	Cost      Cost             `json:"cost"`
+	Expect    map[string]Bound `json:"expect"` // by the report field's path
 	// Failures is what the runner itself saw go wrong, such as a node that exited unasked. Each fails the run.
 	Failures []string `json:"failures"`
 }
