@@ -51,96 +51,91 @@ type attaching struct {
 func (b *Beam) Attach(now mono.Time, i Index) {
 	if p := b.at(now, i); p.state != off {
 		p.abandoned, p.withdrawBy = p.mayHaveSession(), 0
-		b.end(p, session.CauseNone)
-		b.identify(p, 0)
+		p.end(session.CauseNone)
+		p.identify(0)
 	}
 }
 
 // startAfresh follows the end of a session that the phone was trying to resume.
-func (b *Beam) startAfresh(p *phone) {
-	b.end(p, session.CauseSessionGone)
+func (p *phone) startAfresh() {
+	p.end(session.CauseSessionGone)
 	p.abandoned = false
 	if p.withdrawBy == 0 && p.relayed == nil { // a UE registers again by itself
-		b.identify(p, p.ousters.wait(b.now))
+		p.identify(p.ousters.wait(p.now))
 	}
 }
 
 // end drops the phone's session.
-func (b *Beam) end(p *phone, cause session.Cause) {
-	b.dropAddress(p, cause)
-	b.forget(p)
+func (p *phone) end(cause session.Cause) {
+	p.dropAddress(cause)
+	p.forget()
 }
 
-func (b *Beam) dropAddress(p *phone, cause session.Cause) {
+func (p *phone) dropAddress(cause session.Cause) {
 	if p.address != 0 {
-		b.emit(p, Event{Kind: Ended, Address: p.address, Cause: cause})
+		p.emit(Event{Kind: Ended, Address: p.address, Cause: cause})
 		p.address = 0
 	}
 }
 
 // identify begins an attach, after a wait.
-func (b *Beam) identify(p *phone, wait time.Duration) {
+func (p *phone) identify(wait time.Duration) {
 	var ephemeral [32]byte
-	_, _ = b.entropy.Read(ephemeral[:]) // ChaCha8 never fails
-	t := b.cfg.Topology
+	_, _ = p.entropy.Read(ephemeral[:]) // ChaCha8 never fails
+	t := p.cfg.Topology
 	if len(p.beacons) > 0 {
-		b.tune(p, p.beacons[0].Core)
+		p.tune(p.beacons[0].Core)
 	}
-	b.request(p, radio.Attach{Home: p.sim.Home, SUCI: aka.Conceal(p.sim.IMSI, len(t.MNC), t.HomeKey, ephemeral)})
-	p.tries, p.retryAt = 0, b.now.Add(wait)
-	b.step(p)
+	p.newRequest(radio.Attach{Home: p.sim.Home, SUCI: aka.Conceal(p.sim.IMSI, len(t.MNC), t.HomeKey, ephemeral)})
+	p.tries, p.retryAt = 0, p.now.Add(wait)
+	p.step()
 }
 
-// request readies a new transaction.
-func (b *Beam) request(p *phone, m radio.Attach) {
+// newRequest readies a new transaction.
+func (p *phone) newRequest(m radio.Attach) {
 	p.abandoned = p.abandoned || p.state == responding
-	b.forget(p)
+	p.forget()
 	if p.relayed == nil { // an application can dial only once its phone has an address, so a barred one asks for that ahead
-		m.Emergency = b.cfg.Topology.HasEmergency()
+		m.Emergency = p.cfg.Topology.HasEmergency()
 	}
-	m.Transaction = b.random.Uint64() | 1
-	p.state, p.attaching, b.byTransaction[m.Transaction] = identifying, &attaching{request: m}, p
+	m.Transaction = p.random.Uint64() | 1
+	p.state, p.attaching, p.byTransaction[m.Transaction] = identifying, &attaching{request: m}, p
 }
 
-func (b *Beam) askToAttach(p *phone) {
+func (p *phone) askToAttach() {
 	if len(p.beacons) == 0 {
 		return // Cover wakes it
 	}
 	// The home may grant the session at the core that has gone, or may have granted it under keys that somebody else chose.
 	if p.state == responding && (!p.covered(p.node.Core()) || p.tries >= 2*attachTries) {
-		b.request(p, p.attachAgain())
+		p.newRequest(p.attachAgain())
 		p.tries = 0
 	}
 	if !p.covered(p.node.Core()) || p.state == identifying && p.tries > 0 && p.tries%attachTries == 0 {
-		b.tune(p, p.nextCore())
+		p.tune(p.nextCore())
 	} else if p.tries > 0 {
-		b.turnToNextReplica(p)
-		b.skipSilentReplica(p)
+		p.turnToNextReplica()
+		p.skipSilentReplica()
 	}
 	switch {
-	case b.now < p.deafUntil:
-		b.retry(p, p.deafUntil)
+	case p.now < p.deafUntil:
+		p.retry(p.deafUntil)
 		return
 	case p.state == identifying:
-		b.writer.Clear(b.path(p.node), &p.request)
+		p.sendClear(p.node, &p.request)
 	default:
-		b.writer.Clear(b.path(p.node), &p.response)
+		p.sendClear(p.node, &p.response)
 	}
-	b.retry(p, b.now.Add(b.vary(attachRetry<<min(p.tries/2, 2))))
+	p.retry(p.now.Add(p.vary(attachRetry << min(p.tries/2, 2))))
 }
 
 // skipSilentReplica saves an early retry from a replica that is not on the air, if the next one is.
 // Later retries go to every replica in turn, since a silent one may only be idle.
-func (b *Beam) skipSilentReplica(p *phone) {
-	next := p.node.Shard().Node((p.node.Replica() + 1) % b.shardSize(p))
-	if p.tries < attachTries-1 && b.now.Sub(b.stationOf(p.node).heardAt) > signalPatience && b.now.Sub(b.stationOf(next).heardAt) <= signalPatience {
-		b.turnToNextReplica(p)
+func (p *phone) skipSilentReplica() {
+	next := p.node.Shard().Node((p.node.Replica() + 1) % p.shardSize())
+	if p.tries < attachTries-1 && p.now.Sub(p.monitor.replica(p.node).heardAt) > signalPatience && p.now.Sub(p.monitor.replica(next).heardAt) <= signalPatience {
+		p.turnToNextReplica()
 	}
-}
-
-// vary spreads retries, so that phones that failed together do not return together.
-func (b *Beam) vary(d time.Duration) time.Duration {
-	return d + time.Duration(b.random.Int64N(int64(d/2)))
 }
 
 // attachAgain returns the phone's request without its transaction or any AUTS.
@@ -150,67 +145,67 @@ func (p *phone) attachAgain() radio.Attach {
 	return m
 }
 
-func (b *Beam) challenged(p *phone, m *radio.Challenge) {
+func (p *phone) challenged(m *radio.Challenge) {
 	if p.relayed != nil {
-		b.relayChallenge(p, m)
+		p.relayChallenge(m)
 		return
 	}
-	answer := aka.Respond(aka.Keys{K: p.sim.K, OPc: p.sim.OPc}, p.sim.SQN, m.RAND, m.AUTN, b.network)
+	answer := aka.Respond(aka.Keys{K: p.sim.K, OPc: p.sim.OPc}, p.sim.SQN, m.RAND, m.AUTN, p.network)
 	p.sim.SQN = answer.SQN
 	switch answer.Outcome {
 	case aka.Accepted:
-		kamf := session.RootKey(aka.KAMF(aka.KSEAF(answer.KAUSF, b.network), p.sim.IMSI))
+		kamf := session.RootKey(aka.KAMF(aka.KSEAF(answer.KAUSF, p.network), p.sim.IMSI))
 		p.root = kamf.Fresh(p.request.Transaction)
-		b.respond(p, m.Session, answer.RESStar, p.last.Seal(&p.root))
+		p.respond(m.Session, answer.RESStar, p.last.Seal(&p.root))
 	case aka.SyncFailure:
-		b.resync(p, m.RAND, answer.AUTS)
+		p.resync(m.RAND, answer.AUTS)
 	default:
-		b.attachRefused(p, session.CauseAuthentication)
+		p.attachRefused(session.CauseAuthentication)
 	}
 }
 
 // respond answers the challenge for a session.
-func (b *Beam) respond(p *phone, id session.ID, resStar [16]byte, last session.SealedSpend) {
-	delete(b.byTransaction, p.request.Transaction)
+func (p *phone) respond(id session.ID, resStar [16]byte, last session.SealedSpend) {
+	delete(p.byTransaction, p.request.Transaction)
 	p.id = id
-	b.bySession.Put(p.id, p)
+	p.bySession.Put(p.id, p)
 	p.response = radio.Response{Session: id, Cell: p.cell, RESStar: resStar, Transaction: p.request.Transaction, Last: last}
 	asked := p.node
-	b.tune(p, p.node.Core())
+	p.tune(p.node.Core())
 	if p.node.Shard() == asked.Shard() { // that replica has just shown that it works
 		p.use(asked.Shard(), p.replicas.With(0, asked.Replica()))
 	}
-	b.enter(p, responding)
+	p.enter(responding)
 }
 
 // resync asks for a new challenge, after the SIM has refused the SQN of one.
-func (b *Beam) resync(p *phone, rand [16]byte, auts [14]byte) {
+func (p *phone) resync(rand [16]byte, auts [14]byte) {
 	m := p.attachAgain()
 	m.Resync, m.RAND, m.AUTS = true, rand, auts
-	b.request(p, m)
-	b.enter(p, identifying)
+	p.newRequest(m)
+	p.enter(identifying)
 }
 
-func (b *Beam) attachRefused(p *phone, cause session.Cause) {
+func (p *phone) attachRefused(cause session.Cause) {
 	if p.relayed != nil && p.relayed.challenge != nil { // it refuses a repeat of the request that has been answered
 		return
 	}
-	b.emit(p, Event{Kind: Refused, Cause: cause})
+	p.emit(Event{Kind: Refused, Cause: cause})
 	wait := refusedRetry
 	switch cause {
 	case session.CauseAwaitingOwner, session.CauseHomeBusy:
 		return
 	case session.CauseHomeUnreachable, session.CauseDraining:
 		if p.state == responding && p.tries >= attachTries {
-			b.request(p, p.attachAgain())
+			p.newRequest(p.attachAgain())
 		}
 		wait <<= min(p.tries/attachTries, 2)
 	default:
 		if cause != session.CauseChallengeExpired {
 			wait = deniedRetry
 		}
-		b.request(p, p.attachAgain())
+		p.newRequest(p.attachAgain())
 	}
-	p.retryAt = b.now.Add(b.vary(wait))
-	b.wake(p, p.retryAt)
+	p.retryAt = p.now.Add(p.vary(wait))
+	p.wake(p.retryAt)
 }

@@ -31,11 +31,11 @@ func (m *voiceMarks) sent(now mono.Time, packet *frame.Packet) {
 }
 
 // belated reports whether an invitation calls a node silent for a frame of long ago, though no frame since has waited long for that node's Ack.
-func (b *Beam) belated(p *phone, m *frame.Use) bool {
-	if !p.inCall(b.now) || m.Why != frame.Silent || m.Refused.Class != frame.Voice {
+func (p *phone) belated(m *frame.Use) bool {
+	if !p.inCall(p.now) || m.Why != frame.Silent || m.Refused.Class != frame.Voice {
 		return false
 	}
 	marks, u := &p.flows.marks, &p.flows.unacknowledged
 	late := marks.to == m.Instead && m.Refused.Number != 0 && m.Refused.Number <= marks.numbers[0]
-	return late && (u.since == 0 || b.now.Sub(u.since) <= ackedWithin)
+	return late && (u.since == 0 || p.now.Sub(u.since) <= ackedWithin)
 }

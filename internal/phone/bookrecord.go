@@ -42,26 +42,38 @@ type sourceMark struct {
 	highest  [frame.Classes]frame.Number
 }
 
-// noteBooks follows a change to what a phone's books record.
-func (b *Beam) noteBooks(p *phone) {
+// changedBooks lists the relayed phones whose books their edge has yet to store.
+//
+// Invariant: a phone is listed once if its booksDirty is set, and otherwise not at all.
+type changedBooks struct {
+	phones []*phone
+	buffer []byte
+}
+
+func (c *changedBooks) add(p *phone) {
 	if r := p.relayed; r != nil && !r.booksDirty {
-		r.booksDirty, b.dirty = true, append(b.dirty, p)
+		r.booksDirty, c.phones = true, append(c.phones, p)
 	}
 }
 
-// TakeBooks gives keep the books of each relayed phone whose books have changed since it was last called. They are valid only during
-// the call. With a nil keep it only forgets those changes.
-func (b *Beam) TakeBooks(keep func(i Index, books []byte)) {
-	for _, p := range b.dirty {
+func (c *changedBooks) take(keep func(i Index, books []byte)) {
+	for _, p := range c.phones {
 		p.relayed.booksDirty = false
 		if keep != nil && p.state != off {
-			b.bookBytes = p.appendBooks(b.bookBytes[:0])
-			keep(p.index, b.bookBytes)
+			c.buffer = p.appendBooks(c.buffer[:0])
+			keep(p.index, c.buffer)
 		}
 	}
-	clear(b.dirty)
-	b.dirty = b.dirty[:0]
+	clear(c.phones)
+	c.phones = c.phones[:0]
 }
+
+// noteBooks follows a change to what a phone's books record.
+func (p *phone) noteBooks() { p.changed.add(p) }
+
+// TakeBooks gives keep the books of each relayed phone whose books have changed since it was last called. They are valid only during
+// the call. With a nil keep it only forgets those changes.
+func (b *Beam) TakeBooks(keep func(i Index, books []byte)) { b.changed.take(keep) }
 
 // words is books that are being written, or what is left to read of them.
 type words []byte
@@ -81,18 +93,12 @@ func (w words) withSaved(n *count) words {
 }
 
 func (p *phone) appendBooks(w words) words {
-	spent := &p.credit.Spent
+	spent := &p.wallet.credit.Spent
 	w = w.with(uint64(spent.CreditVersion)).with(spent.Bytes).with(spent.ShortOf)
-	for _, n := range p.counts {
+	for _, n := range p.usage.counts {
 		w = w.withCount(countEntry, &n.Count)
 	}
-	for i := 0; p.profile.Prepaid && i < len(p.outlays); i++ {
-		if o := &p.outlays[i]; p.present(o) {
-			sent := o.name()
-			sent.Bytes = o.sent
-			w = w.withCount(outlayEntry, &sent).with(o.taken).with(o.lost).with(o.doubt)
-		}
-	}
+	w = p.wallet.appendOutlays(w)
 	if p.flows == nil {
 		return w
 	}
@@ -110,6 +116,17 @@ func (p *phone) appendBooks(w words) words {
 		}
 	}
 	return w
+}
+
+func (w *wallet) appendOutlays(to words) words {
+	for i := 0; w.profile.Prepaid && i < len(w.outlays); i++ {
+		if o := &w.outlays[i]; w.present(o) {
+			sent := o.name()
+			sent.Bytes = o.sent
+			to = to.withCount(outlayEntry, &sent).with(o.taken).with(o.lost).with(o.doubt)
+		}
+	}
+	return to
 }
 
 // readBooks reports false for books that are empty, cut short or of another form.

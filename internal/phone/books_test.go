@@ -65,7 +65,7 @@ func (r *reporter) Send(_ netip.AddrPort, data []byte) {
 func (r *reporter) wait(d time.Duration) {
 	for end := r.now.Add(d); r.now < end; {
 		r.now = r.now.Add(100 * time.Millisecond)
-		r.beam.heardFrom(r.beam.at(r.now, r.phone.index), r.phone.node)
+		r.beam.at(r.now, r.phone.index).heardFrom(r.phone.node)
 		r.beam.Flush(r.now)
 	}
 }
@@ -73,8 +73,8 @@ func (r *reporter) wait(d time.Duration) {
 func (r *reporter) last() *radio.Report { return r.reports[len(r.reports)-1] }
 
 func (r *reporter) status(credit session.Version, allowance, spent uint64) {
-	profile := session.Profile{Version: r.phone.profile.Version + 1, Prepaid: true, AllowanceBytes: allowance, CreditVersion: credit}
-	r.beam.takeProfile(r.phone, &radio.Status{Profile: profile, Spent: session.Spend{CreditVersion: credit, Bytes: spent}})
+	profile := session.Profile{Version: r.phone.wallet.profile.Version + 1, Prepaid: true, AllowanceBytes: allowance, CreditVersion: credit}
+	r.phone.wallet.takeProfile(r.phone, &radio.Status{Profile: profile, Spent: session.Spend{CreditVersion: credit, Bytes: spent}})
 }
 
 // Any report may be saved, at any time or never. The phone goes on until all that it took has been.
@@ -87,20 +87,20 @@ func TestAPhoneRepeatsEachCountUntilItIsSaved(t *testing.T) {
 				name := session.Count{Account: n.Account, Kind: n.Kind}
 				saved[name] = max(saved[name], n.Bytes)
 			}
-			r.beam.counted(r.phone, report.Number)
+			r.phone.counted(report.Number)
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"packets": func(t *rapid.T) {
 				for _, i := range rapid.SliceOfN(rapid.IntRange(0, len(senders)-1), 1, 50).Draw(t, "senders") {
 					origin := frame.Origin{ID: uint64(session.NewID(federationtest.Ground.Shard(), uint64(i+2))), Epoch: 1, Credit: 1}
 					senders[i].Receiver = r.phone.incarnation()
-					r.beam.countReceipt(r.phone, &senders[i], &origin, 1000)
-					r.beam.countDownlink(r.phone, frame.Data, 1000)
-					took[session.Count{Account: session.Account{Session: 1, Credit: r.phone.profile.CreditVersion}, Kind: session.Received}] += 1000
+					r.phone.countReceipt(&senders[i], &origin, 1000)
+					r.phone.countDownlink(frame.Data, 1000)
+					took[session.Count{Account: session.Account{Session: 1, Credit: r.phone.wallet.profile.CreditVersion}, Kind: session.Received}] += 1000
 					took[session.Count{Account: origin.Account(), Kind: session.Receipt}] += 1000
 				}
 			},
-			"new balance": func(*rapid.T) { r.status(r.phone.profile.CreditVersion+1, 1<<40, 0) },
+			"new balance": func(*rapid.T) { r.status(r.phone.wallet.profile.CreditVersion+1, 1<<40, 0) },
 			"wait":        func(t *rapid.T) { r.wait(time.Duration(rapid.IntRange(0, 12_000).Draw(t, "ms")) * time.Millisecond) },
 			"a report is saved": func(t *rapid.T) {
 				if len(r.reports) > 0 {
@@ -128,11 +128,11 @@ func TestAPhoneRepeatsEachCountUntilItIsSaved(t *testing.T) {
 
 func TestClosedBooksAreFinalAndAskToBeSavedAtOnce(t *testing.T) {
 	r := newReporter()
-	r.beam.countDownlink(r.phone, frame.Data, 1000)
+	r.phone.countDownlink(frame.Data, 1000)
 	r.phone.streams.of(r.phone.node, 1).records.Fresh(9)
 	r.beam.CloseBooks(r.now, r.phone.index)
 	r.wait(time.Millisecond)
-	if !r.last().Overdue || r.last().Acknowledged != 0 || r.last().Counts[0].Bytes != 1000 || r.beam.affords(r.phone, 20) {
+	if !r.last().Overdue || r.last().Acknowledged != 0 || r.last().Counts[0].Bytes != 1000 || r.phone.wallet.affords(r.phone, 20) {
 		t.Errorf("it reports %+v", r.last())
 	}
 }

@@ -17,36 +17,36 @@ type checkpointed struct {
 	sent       [frame.Classes]frame.Number
 	counterAt  uint32
 	reportsAt  uint32
-	booksDirty bool // it is in Beam.dirty
+	booksDirty bool // see changedBooks
 }
 
 // outdate has the edge take a new checkpoint.
-func (b *Beam) outdate(p *phone) {
+func (p *phone) outdate() {
 	if r := p.relayed; r != nil && p.address != 0 {
-		r.checkpointed = checkpointed{at: b.now, counterAt: p.counter, reportsAt: p.reports, booksDirty: r.booksDirty}
-		b.relay.Outdated(p.index)
-		b.noteBooks(p)
+		r.checkpointed = checkpointed{at: p.now, counterAt: p.counter, reportsAt: p.usage.reports, booksDirty: r.booksDirty}
+		p.relay.Outdated(p.index)
+		p.noteBooks()
 	}
 }
 
 // Outdate asks for the first checkpoint of a phone that has been adopted or restored.
-func (b *Beam) Outdate(i Index) { b.outdate(b.phones[i]) }
+func (b *Beam) Outdate(i Index) { b.phones[i].outdate() }
 
 // noteSent follows the numbering of a packet.
-func (b *Beam) noteSent(p *phone, class frame.Class) {
+func (p *phone) noteSent(class frame.Class) {
 	if p.relayed == nil {
 		return
 	}
 	p.relayed.sent[class]++
 	if p.relayed.sent[class] >= skippedPackets[class]/2 {
-		b.outdate(p)
+		p.outdate()
 	}
 }
 
 // noteSealed follows the numbering of a record.
-func (b *Beam) noteSealed(p *phone) {
-	if r := p.relayed; r != nil && (p.counter-r.counterAt >= skippedCounters/2 || p.reports-r.reportsAt >= skippedReports/2) {
-		b.outdate(p)
+func (p *phone) noteSealed() {
+	if r := p.relayed; r != nil && (p.counter-r.counterAt >= skippedCounters/2 || p.usage.reports-r.reportsAt >= skippedReports/2) {
+		p.outdate()
 	}
 }
 
@@ -71,11 +71,11 @@ func (b *Beam) Adopt(now mono.Time, state []byte, cameAt mono.Time, core session
 	if err != nil {
 		return 0, err
 	}
-	b.inherit(p)
-	b.skipPredecessor(p)
+	p.inherit()
+	p.skipPredecessor()
 	p.relayed.adopted = true
 	p.attempt += skippedAttempts
 	p.state = searching
-	b.wake(p, now)
+	p.wake(now)
 	return p.index, nil
 }

@@ -49,7 +49,7 @@ func (p *phone) code(c *stateCoder) {
 	wire.Int(c.Codec, &p.cell)
 	c.Bool(&p.barred)
 	c.Bool(&p.noCredit)
-	p.profile.Code(c.Codec)
+	p.wallet.profile.Code(c.Codec)
 	c.Fixed(p.root[:])
 	c.Fixed(p.relayed.secret[:])
 	wire.Int(c.Codec, &p.relayed.branch)
@@ -108,7 +108,8 @@ func codeMap[K comparable, V any](c *wire.Codec, m *map[K]V, compare func(a, b K
 }
 
 func (f *flows) code(c *stateCoder) {
-	f.sources.code(c)
+	f.sources.code(c, &f.filter)
+	f.filter.codePhones(c)
 	c.count(&f.received)
 	c.count(&f.sentToPhones)
 	c.count(&f.takenByPhones)
@@ -150,7 +151,8 @@ func (s *sent) code(c *stateCoder) {
 	}
 }
 
-func (ss *sources) code(c *stateCoder) {
+// code has a part of the filter in its middle, where the format puts that.
+func (ss *sources) code(c *stateCoder, filter *strangerFilter) {
 	var shared wire.Shared[source]
 	list := func(sources *[]*source) {
 		wire.List(c.Codec, sources, func(s **source, _ *wire.Codec) {
@@ -163,14 +165,21 @@ func (ss *sources) code(c *stateCoder) {
 	list(&ss.fromGateways)
 	list(&ss.fromPhones)
 	ss.lives.Code(c.Codec)
-	ss.hosts.code(c)
-	wire.Int(c.Codec, &ss.unanswered)
+	filter.codeHosts(c)
 	codeMap(c.Codec, &ss.byAddress, cmp.Compare, func(address *session.Address, at *senders) {
 		wire.Int(c.Codec, address)
 		list(&at.flows)
 		wire.Int(c.Codec, &at.forgotten)
 	})
-	codeMap(c.Codec, (*map[session.Address]*acquaintance)(&ss.phones), cmp.Compare, func(address *session.Address, a **acquaintance) {
+}
+
+func (sf *strangerFilter) codeHosts(c *stateCoder) {
+	sf.hosts.code(c)
+	wire.Int(c.Codec, &sf.unanswered)
+}
+
+func (sf *strangerFilter) codePhones(c *stateCoder) {
+	codeMap(c.Codec, (*map[session.Address]*acquaintance)(&sf.phones), cmp.Compare, func(address *session.Address, a **acquaintance) {
 		wire.Int(c.Codec, address)
 		if c.Reading() {
 			*a = &acquaintance{}
@@ -215,30 +224,34 @@ func (h *hosts) code(c *stateCoder) {
 }
 
 func (k *books) code(c *stateCoder) {
-	k.purse.code(c)
-	wire.List(c.Codec, &k.outlays, func(o *outlay, _ *wire.Codec) { o.code(c) })
-	codeMap(c.Codec, &k.shelf, compareNames, func(name *session.Count, o *outlay) {
+	k.wallet.code(c)
+	c.Bool(&k.takesData)
+	k.usage.code(c)
+}
+
+func (u *usageReporter) code(c *stateCoder) {
+	wire.Int(c.Codec, &u.reports)
+	c.someCounts(&u.counts)
+}
+
+func (w *wallet) code(c *stateCoder) {
+	w.credit.Spent.Code(c.Codec)
+	wire.Int(c.Codec, &w.open)
+	wire.Int(c.Codec, &w.told)
+	wire.Int(c.Codec, &w.adopted)
+	c.Time(&w.shortAt)
+	c.Bool(&w.ranOut)
+	c.Bool(&w.refunded)
+	wire.List(c.Codec, &w.outlays, func(o *outlay, _ *wire.Codec) { o.code(c) })
+	codeMap(c.Codec, &w.shelf, compareNames, func(name *session.Count, o *outlay) {
 		name.Code(c.Codec)
 		o.code(c)
 	})
-	c.Time(&k.closeAt)
-	c.Bool(&k.takesData)
-	wire.Int(c.Codec, &k.reports)
-	c.someCounts(&k.counts)
+	c.Time(&w.closeAt)
 }
 
 func compareNames(a, b session.Count) int {
 	return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Credit, b.Credit), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Receiver, b.Receiver))
-}
-
-func (u *purse) code(c *stateCoder) {
-	u.credit.Spent.Code(c.Codec)
-	wire.Int(c.Codec, &u.open)
-	wire.Int(c.Codec, &u.told)
-	wire.Int(c.Codec, &u.adopted)
-	c.Time(&u.shortAt)
-	c.Bool(&u.ranOut)
-	c.Bool(&u.refunded)
 }
 
 func (o *outlay) code(c *stateCoder) {

@@ -17,21 +17,21 @@ import (
 // staysBehind lists the fields that a relayed phone does not take to its next edge. Any other must be coded in code.go.
 var staysBehind = []string{
 	// They belong to one core or one radio.
-	"phone.streams", "phone.state", "phone.replicas", "phone.index", "phone.node", "phone.cipher", "phone.beacons",
+	"phone.env", "phone.streams", "phone.state", "phone.replicas", "phone.index", "phone.node", "phone.cipher", "phone.beacons",
 	"phone.contact", "phone.legs", "phone.alarms", "phone.retryAt", "phone.tries", "flows.listenAt", "flows.strandedAt", "flows.saidMutedAt",
-	"books.reportAt", "books.reportedAt", "books.spell", "books.unreported", "books.savedBy", "books.turnedAt", "books.late", "count.reportedIn",
+	"usageReporter.reportAt", "usageReporter.reportedAt", "books.spell", "usageReporter.unreported", "usageReporter.savedBy", "usageReporter.turnedAt", "books.late", "count.reportedIn",
 	"transfer.ticket", "transfer.trial", "transfer.visit", "transfer.askAt", "transfer.giveUpAt", "transfer.asks", "transfer.unwelcome",
 	"transfer.leftAt", "transfer.preparedAt", "transfer.fledFrom", "transfer.offerTakes", "transfer.arrivedAt", "transfer.confirmAt", "transfer.askedToLeave",
 	"transfer.renounced", "transfer.doubts", "transfer.farewell", "transfer.surrendered", "sent.refused", "recent.oldest",
 	// Or to one edge.
 	"relayed.challenge", "relayed.handover", "relayed.kept", "relayed.adopted", "relayed.checkpointed", "keyring.next", "keyring.least", "keyring.balance", "keyring.nextSecret", "keyring.core", "keyring.request", "keyring.requests", "keyring.askAt",
-	"keyring.offer", "keyring.offeredBy", "keyring.missed", "books.closed", "books.declines", "phone.quit", "phone.withdrawBy",
+	"keyring.offer", "keyring.offeredBy", "keyring.missed", "wallet.final", "books.declines", "phone.quit", "phone.withdrawBy",
 	// These rates and measures begin anew, as the next core's do.
 	"flows.classifier", "flows.pace", "exempt.rates", "exempt.locatedUnder", "flows.unacknowledged", "flows.marks", "flows.talk", "phone.troubles", "Outbound.asks",
 	// The home delivers letters again.
 	"texts.sendAt", "texts.sentTo", "texts.tries", "texts.unserved", "texts.assembly", "texts.letters", "texts.mailbox",
 	// A relayed phone has none of these.
-	"phone.sim", "phone.usage", "phone.attaching", "phone.ousters", "phone.abandoned", "phone.relocation", "books.last", "books.formerHomes",
+	"phone.sim", "phone.records", "phone.attaching", "phone.ousters", "phone.abandoned", "phone.relocation", "books.last", "books.formerHomes",
 }
 
 const codedAt = mono.Time(time.Hour)
@@ -152,13 +152,13 @@ func TestEveryFieldOfAPhoneIsCodedOrKnownToStayBehind(t *testing.T) {
 
 func TestAStateKeepsWhatItsPartsShareAndItsAgesOnAnotherClock(t *testing.T) {
 	p := filledPhone()
-	p.counts[0], p.flows.recent.ring[0].flow = p.flows.received, p.outlays[0].flow
+	p.usage.counts[0], p.flows.recent.ring[0].flow = p.flows.received, p.wallet.outlays[0].flow
 	const shift = 1000 * time.Hour
 	got, err := readState(p.appendState(nil, codedAt, true), codedAt.Add(shift))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got.counts[0] != got.flows.received || got.flows.recent.ring[0].flow != got.outlays[0].flow {
+	if got.usage.counts[0] != got.flows.received || got.flows.recent.ring[0].flow != got.wallet.outlays[0].flow {
 		t.Error("a count or a flow has become two")
 	}
 	if got.flows.voiceAt != p.flows.voiceAt.Add(shift) {

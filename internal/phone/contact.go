@@ -49,11 +49,11 @@ const (
 )
 
 // heardFrom notes a record that shows that its replica hears the phone.
-func (b *Beam) heardFrom(p *phone, node session.NodeID) {
-	p.heardAt = b.now
+func (p *phone) heardFrom(node session.NodeID) {
+	p.heardAt = p.now
 	if node != p.node && p.probes == probedAll && p.state == served {
-		b.shun(p, p.node)
-		b.replaceFirst(p, p.replicas.With(0, node.Replica()), 0, true)
+		p.shun(p.node)
+		p.replaceFirst(p.replicas.With(0, node.Replica()), 0, true)
 	}
 	if node == p.node {
 		p.expectNothing()
@@ -63,20 +63,26 @@ func (b *Beam) heardFrom(p *phone, node session.NodeID) {
 func (p *phone) expectNothing() { p.probeAt, p.overdue, p.probedAt, p.probes = 0, 0, 0, probedNone }
 
 // expect sets a time by which the phone should hear from its leg 0, unless it is probing already.
-func (b *Beam) expect(p *phone, within time.Duration) {
-	if at := b.now.Add(within); p.probeAt == 0 || at < p.probeAt && p.probedAt == 0 {
+func (p *phone) expect(within time.Duration) {
+	if at := p.now.Add(within); p.probeAt == 0 || at < p.probeAt && p.probedAt == 0 {
 		p.probeAt = at
 	}
 }
 
-func (b *Beam) idlePatience() time.Duration { return cmp.Or(b.cfg.KeepAlive, idlePatience) }
+// expectAnswer is expect, and sets a timer for that time too.
+func (p *phone) expectAnswer(within time.Duration) {
+	p.expect(within)
+	p.wake(p.probeAt)
+}
+
+func (e *env) idlePatience() time.Duration { return cmp.Or(e.cfg.KeepAlive, idlePatience) }
 
 // Probe has a served phone ask its core for a word, unless it has had one in the last second.
-func (b *Beam) Probe(now mono.Time, i Index) {
-	p := b.at(now, i)
-	if p.state == served && now.Sub(p.heardAt) >= time.Second {
-		b.expect(p, 0)
-		b.wake(p, p.probeAt)
+func (b *Beam) Probe(now mono.Time, i Index) { b.at(now, i).probe() }
+
+func (p *phone) probe() {
+	if p.state == served && p.now.Sub(p.heardAt) >= time.Second {
+		p.expectAnswer(0)
 	}
 }
 
@@ -84,100 +90,99 @@ func (b *Beam) Probe(now mono.Time, i Index) {
 func (b *Beam) Readdressed(now mono.Time, i Index) {
 	p := b.at(now, i)
 	if p.state == served && p.away == 0 {
-		b.signalLegs(p, true, b.activation(p))
-		b.expect(p, signalPatience)
-		b.wake(p, p.probeAt)
+		p.signalLegs(true, p.activation())
+		p.expectAnswer(signalPatience)
 		p.reopenAt = 0
-		b.keepWaysOpen(p)
+		p.keepWaysOpen()
 	}
 }
 
 // keepWaysOpen sends every replica a word that needs no answer. Address translation lets in only those that the phone has
 // lately sent to, and when its own replica dies the downlink comes from another. When its core dies, a page comes from another core.
-func (b *Beam) keepWaysOpen(p *phone) {
-	if b.cfg.KeepAlive == 0 {
+func (p *phone) keepWaysOpen() {
+	if p.cfg.KeepAlive == 0 {
 		return
 	}
-	if b.now >= p.reopenAt {
-		p.reopenAt = b.now.Add(b.cfg.KeepAlive)
-		b.signalAll(p, &radio.Here{})
+	if p.now >= p.reopenAt {
+		p.reopenAt = p.now.Add(p.cfg.KeepAlive)
+		p.signalAll(&radio.Here{})
 		for core := range p.otherCores {
-			shard := b.shardAt(p, core)
-			for replica := range b.cfg.Topology.Replicas(shard) {
-				b.writer.Clear(b.path(shard.Node(replica)), &radio.Listen{Token: b.secret}) // its Welcome is too old to be taken
+			shard := p.shardAt(core)
+			for replica := range p.cfg.Topology.Replicas(shard) {
+				p.monitor.keepAlive(shard.Node(replica))
 			}
 		}
 	}
-	b.wake(p, p.reopenAt)
+	p.wake(p.reopenAt)
 }
 
-func (b *Beam) stepContact(p *phone) {
+func (p *phone) stepContact() {
 	if p.leaveBy != 0 { // a probe would end the keeping of its downlink
 		return
 	}
-	if b.watchCore(p); p.state != served {
+	if p.watchCore(); p.state != served {
 		return
 	}
-	if p.probeAt == 0 && b.now.Sub(p.heardAt) >= b.idlePatience() || p.probeAt != 0 && b.now >= p.probeAt {
-		b.answerSilence(p)
+	if p.probeAt == 0 && p.now.Sub(p.heardAt) >= p.idlePatience() || p.probeAt != 0 && p.now >= p.probeAt {
+		p.answerSilence()
 	}
 	if p.state == served {
-		b.wake(p, cmp.Or(p.probeAt, p.heardAt.Add(b.idlePatience())))
-		b.keepWaysOpen(p)
+		p.wake(cmp.Or(p.probeAt, p.heardAt.Add(p.idlePatience())))
+		p.keepWaysOpen()
 	}
 }
 
 // answerSilence takes the next step for a phone whose word is overdue.
 // A replica that hears other phones is slow and not dead, and probes from them all would only slow it more.
-func (b *Beam) answerSilence(p *phone) {
-	a, first, inCall := b.airOf(p.node.Shard()), b.stationOf(p.node), p.inCall(b.now)
-	quiet := b.now.Sub(first.hearsAt)
-	slow, full := quiet < first.patience(), a.listened(b.now) && !first.hasRoom()
-	p.overdue, p.probeAt = cmp.Or(p.overdue, b.now), b.now.Add(signalPatience)
+func (p *phone) answerSilence() {
+	a, first, inCall := p.monitor.shard(p.node.Shard()), p.monitor.replica(p.node), p.inCall(p.now)
+	quiet := p.now.Sub(first.hearsAt)
+	slow, full := quiet < first.patience(), a.listened(p.now) && !first.hasRoom()
+	p.overdue, p.probeAt = cmp.Or(p.overdue, p.now), p.now.Add(signalPatience)
 	patience := corePatience
 	if slow {
 		patience *= 2
 	}
 	if slow && full {
-		p.probeAt = b.now.Add(corePatience)
+		p.probeAt = p.now.Add(corePatience)
 	}
 	switch {
-	case p.probedAt != 0 && (b.now.Sub(p.probedAt) >= patience || !inCall && b.ignored(p, p.probedAt) && b.alternative(p) != 0):
-		b.abandon(p)
+	case p.probedAt != 0 && (p.now.Sub(p.probedAt) >= patience || !inCall && p.ignored(p.probedAt) && p.alternative() != 0):
+		p.abandon()
 		return
-	case b.tendLegs(p):
+	case p.tendLegs():
 		return
-	case slow && p.probedAt == 0 && (!inCall || full) && b.now.Sub(p.overdue) < corePatience: // data needs no answer, and voice may be shed
+	case slow && p.probedAt == 0 && (!inCall || full) && p.now.Sub(p.overdue) < corePatience: // data needs no answer, and voice may be shed
 		if p.probeAt = first.hearsAt.Add(first.patience()); quiet < frameEvery || full { // the replica has outlived the packet, or beacons will tell
 			p.probeAt = p.overdue.Add(corePatience)
 		}
 		return
-	case b.now.Sub(b.silentSince(p, a)) >= beaconPatience: // its beacons will say when it is back
+	case p.now.Sub(p.silentSince(a)) >= beaconPatience: // its beacons will say when it is back
 	case p.probes != probedNone:
 		p.probes = probedAll
-		b.signalAll(p, b.activation(p))
+		p.signalAll(p.activation())
 	default:
 		p.probes = probedFirst
-		if b.signal(p, p.node, b.activation(p)); !slow {
-			p.probeAt = b.now.Add(othersAfter)
+		if p.signal(p.node, p.activation()); !slow {
+			p.probeAt = p.now.Add(othersAfter)
 		}
 	}
-	p.probedAt = cmp.Or(p.probedAt, b.now)
+	p.probedAt = cmp.Or(p.probedAt, p.now)
 }
 
 // ignored reports whether the core that a phone asked at that time has shown that it is not listening.
-func (b *Beam) ignored(p *phone, askedAt mono.Time) bool {
-	a := b.airOf(p.node.Shard())
-	if !p.inCall(b.now) {
-		return b.now.Sub(max(askedAt, a.hearsAt)) >= a.roundTrip()+otherSlack
+func (p *phone) ignored(askedAt mono.Time) bool {
+	a := p.monitor.shard(p.node.Shard())
+	if !p.inCall(p.now) {
+		return p.now.Sub(max(askedAt, a.hearsAt)) >= a.roundTrip()+otherSlack
 	}
-	return b.now.Sub(b.silentSince(p, a)) >= steadyGap || a.hearsAt < askedAt && b.now.Sub(askedAt) >= a.roundTrip()+steadyGap
+	return p.now.Sub(p.silentSince(a)) >= steadyGap || a.hearsAt < askedAt && p.now.Sub(askedAt) >= a.roundTrip()+steadyGap
 }
 
 // askForStatus probes one replica, no more often than a probe can be answered.
-func (b *Beam) askForStatus(p *phone, node session.NodeID) {
-	if p.state == served && b.now.Sub(p.checkedAt) >= legsFirst {
-		p.checkedAt = b.now
-		b.signal(p, node, b.activation(p))
+func (p *phone) askForStatus(node session.NodeID) {
+	if p.state == served && p.now.Sub(p.checkedAt) >= legsFirst {
+		p.checkedAt = p.now
+		p.signal(node, p.activation())
 	}
 }

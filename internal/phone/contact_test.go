@@ -20,7 +20,7 @@ func TestAPhoneLeavesOnlyAfterItsProbesGoUnanswered(t *testing.T) {
 		p := b.at(start, b.Add(SIM{}, 1))
 		p.beacons = []Beacon{{federationtest.Plane.Core(), mono.Never}}
 		p.state, p.id, p.address, p.node, p.heardAt = served, 1, 1, federationtest.Plane, start
-		p.profile.Service.Data = true
+		p.wallet.profile.Service.Data = true
 		p.setEpoch(1, radio.NewCipher(session.Key{}))
 		b.SendPacket(start, p.index, append([]byte{0x45}, make([]byte, 19)...))
 
@@ -28,7 +28,7 @@ func TestAPhoneLeavesOnlyAfterItsProbesGoUnanswered(t *testing.T) {
 		for ; p.state == served && now.Sub(start) < time.Minute; now = now.Add(step) {
 			if now.Sub(start) < quietAfter {
 				b.advance(now)
-				b.hearStation(p.node, now)
+				b.monitor.hear(b.now, p.node, now)
 			}
 			if b.Flush(now); p.state == served && p.counter > 1 {
 				probedAt = min(probedAt, now)

@@ -36,7 +36,7 @@ func TestAPhoneStopsBeforeItsCounterWraps(t *testing.T) {
 	p := b.at(now, b.Add(SIM{}, 1))
 	p.beacons = []Beacon{{federationtest.Plane.Core(), mono.Never}}
 	p.state, p.id, p.address, p.node, p.heardAt = served, 1, 1, federationtest.Plane, now
-	p.profile.Service.Data = true
+	p.wallet.profile.Service.Data = true
 	p.setEpoch(1, radio.NewCipher(session.Key{}))
 	p.counter = math.MaxUint32 - left
 	for range 1000 { // and its request for a surrender goes unanswered

@@ -3,9 +3,11 @@ package phone
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
 )
 
 // Cover replaces the cores that cover a phone, best first. The slice is kept and must not change.
@@ -15,30 +17,30 @@ func (b *Beam) Cover(now mono.Time, i Index, beacons []Beacon) {
 	p.beacons = beacons
 	if p.voiceFlows(now) {
 		p.flows.listenAt = now
-		b.listen(p)
+		p.listen()
 	}
 	if p.ticket != nil {
-		b.useTicket(p)
+		p.useTicket()
 		return
 	}
 	switch lost := !p.covered(p.node.Core()); {
 	case p.state == idle || p.state == off:
 	case !lost && p.state == served:
-		b.plan(p)
-		b.prepare(p)
+		p.plan()
+		p.prepare()
 		if b.cfg.KeepAlive != 0 { // a new core must be able to page it
 			p.reopenAt = now
-			b.wake(p, now)
+			p.wake(now)
 		}
 	case !lost && heard:
 	case p.state == served:
-		b.leave(p, Event{})
-		b.search(p)
+		p.leave(Event{})
+		p.search()
 	case p.state == moving:
-		b.search(p)
+		p.search()
 	default:
 		p.retryAt = now
-		b.wake(p, now)
+		p.wake(now)
 	}
 }
 
@@ -66,20 +68,75 @@ func (p *phone) otherCores(yield func(session.CoreID) bool) {
 }
 
 // tune points the radio at a core, and at the replicas that should carry the phone there.
-func (b *Beam) tune(p *phone, core session.CoreID) { b.tuneTo(p, core, 0) }
+func (p *phone) tune(core session.CoreID) { p.tuneTo(core, 0) }
 
 // tuneTo is tune for one shard of the core, unless that is zero.
-func (b *Beam) tuneTo(p *phone, core session.CoreID, shard session.ShardID) {
-	if p.node != 0 && p.node.Core() != core && b.cfg.Retune > 0 {
-		p.deafUntil = b.now.Add(b.cfg.Retune)
+func (p *phone) tuneTo(core session.CoreID, shard session.ShardID) {
+	if p.node != 0 && p.node.Core() != core && p.cfg.Retune > 0 {
+		p.deafUntil = p.now.Add(p.cfg.Retune)
 	}
 	id, address := p.id, p.address
 	if id == 0 {
-		id = session.ID(b.random.Uint64())
+		id = session.ID(p.random.Uint64())
 	}
 	if address == 0 {
 		address = session.Address(id)
 	}
 	p.shunned = 0
-	b.chooseLegs(p, cmp.Or(shard, b.shardToAsk(p, core, id)), address)
+	p.chooseLegs(cmp.Or(shard, p.shardToAsk(core, id)), address)
+}
+
+// shardAt returns the shard that serves the phone at a core, or would.
+func (p *phone) shardAt(core session.CoreID) session.ShardID {
+	if core == p.node.Core() {
+		return p.node.Shard()
+	}
+	return p.shardToAsk(core, p.id)
+}
+
+// listen keeps the beacons of a call's cores coming.
+func (p *phone) listen() {
+	if p.now < p.flows.listenAt {
+		return
+	}
+	p.flows.listenAt = p.now.Add(listenEvery)
+	for _, c := range p.beacons {
+		p.monitor.listen(p.now, p.shardAt(c.Core))
+	}
+}
+
+// roundTrip returns how long the core that a phone is tuned to takes to answer.
+func (p *phone) roundTrip() time.Duration { return p.monitor.shard(p.node.Shard()).roundTrip() }
+
+// silentSince returns since when a phone has missed a shard's beacons, or now. It hears none while it retunes.
+func (p *phone) silentSince(a *shardView) mono.Time {
+	switch {
+	case !a.listened(p.now):
+		return p.now
+	case a.trip == 0: // it has never answered, so another core's radio stands in for its own
+		return min(p.now, max(a.heardAt, a.listeningSince.Add(2*p.roundTrip()), p.deafUntil))
+	}
+	return min(p.now, max(a.heardAt, a.dueSince(), p.deafUntil))
+}
+
+// steady reports whether a phone hears a shard steadily.
+func (p *phone) steady(a *shardView) bool {
+	return p.now.Sub(a.heardAt) <= steadyGap && a.heardAt.Sub(max(a.steadySince, p.deafUntil)) >= steadyFor
+}
+
+// able reports whether a shard says that it could offer the phone a grant, and carry its packets.
+func (p *phone) able(a *shardView) bool {
+	anchor := p.cfg.Topology.AnchorOf(p.address)
+	return a.says(func(m *radio.Beacon) bool {
+		return !m.HasLostAnchor(anchor) && !m.HasLostHome(p.cfg.Topology.Issuer(p.id))
+	})
+}
+
+// hopeless reports whether beacons show that a core is silent, or unable to take the phone.
+func (p *phone) hopeless(core session.CoreID) bool {
+	a := p.monitor.shard(p.shardAt(core))
+	if p.now.Sub(p.silentSince(a)) >= beaconPatience {
+		return true
+	}
+	return a.listened(p.now) && a.heardAt > a.listeningSince && !p.able(a)
 }

@@ -27,11 +27,11 @@ func (b *Beam) Detach(now mono.Time, i Index) {
 	case p.state == moving && !p.renounced || p.ticket != nil:
 		p.quit = true
 	case p.state == served:
-		b.detach(p)
+		p.detach()
 	case p.mayHaveSession():
-		b.withdraw(p)
+		p.withdraw()
 	default:
-		b.forget(p)
+		p.forget()
 	}
 }
 
@@ -43,33 +43,33 @@ func (p *phone) mayHaveSession() bool {
 	return p.state != idle && (p.state != identifying || p.abandoned)
 }
 
-func (b *Beam) withdraw(p *phone) {
-	b.dropAddress(p, session.CauseNone)
-	p.quit, p.flows, p.withdrawBy = false, nil, b.now.Add(withdrawFor)
+func (p *phone) withdraw() {
+	p.dropAddress(session.CauseNone)
+	p.quit, p.flows, p.withdrawBy = false, nil, p.now.Add(withdrawFor)
 }
 
-func (b *Beam) detach(p *phone) {
-	b.dropAddress(p, session.CauseNone)
+func (p *phone) detach() {
+	p.dropAddress(session.CauseNone)
 	p.withdrawBy, p.trial = 0, trial{}
-	b.enter(p, detaching)
+	p.enter(detaching)
 }
 
-func (b *Beam) sayGoodbye(p *phone) {
+func (p *phone) sayGoodbye() {
 	if p.tries == detachTries || !p.covered(p.node.Core()) {
-		b.forget(p)
+		p.forget()
 		return
 	}
 	if p.tries > 0 {
-		b.turnToNextReplica(p)
+		p.turnToNextReplica()
 	}
-	b.askToDetach(p)
-	b.retry(p, b.now.Add(detachRetry))
+	p.askToDetach()
+	p.retry(p.now.Add(detachRetry))
 }
 
 // askToDetach hands over the phone's counts first. The core saves them as it surrenders the session.
-func (b *Beam) askToDetach(p *phone) {
-	if len(p.counts) > 0 {
-		b.report(p)
+func (p *phone) askToDetach() {
+	if p.usage.hasUnsaved() {
+		p.report()
 	}
-	b.signal(p, p.node, &radio.Leave{Detach: true, Spent: p.credit.Spent})
+	p.signal(p.node, &radio.Leave{Detach: true, Spent: p.wallet.credit.Spent})
 }

@@ -45,11 +45,11 @@ func (s *source) mayCount(credit session.Version) bool {
 
 // answerClose raises the floor of another phone's flow, and tells it what has been taken.
 // A phone that may have left for another edge does not: that may yet take the packets which this one would call lost.
-func (b *Beam) answerClose(p *phone, origin *frame.Origin, note *frame.Packet, m *frame.Close) {
-	if p.state != served || !origin.Phone() || b.mayHaveLeft(p) {
+func (p *phone) answerClose(origin *frame.Origin, note *frame.Packet, m *frame.Close) {
+	if p.state != served || !origin.Phone() || p.mayHaveLeft() {
 		return
 	}
-	s := b.sourceOf(p, origin, note)
+	s := p.sourceOf(origin, note)
 	if s == nil {
 		return
 	}
@@ -60,11 +60,11 @@ func (b *Beam) answerClose(p *phone, origin *frame.Origin, note *frame.Packet, m
 			answer.Taken = receipt.Bytes
 		}
 	}
-	b.sendNote(p, note.Source, frame.PhoneIncarnation(session.ID(origin.ID), origin.Epoch), false, &answer)
+	p.sendNote(note.Source, frame.PhoneIncarnation(session.ID(origin.ID), origin.Epoch), false, &answer)
 }
 
 // takePacket takes the first copy of a packet, and counts it for the bill.
-func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
+func (p *phone) takePacket(from Stamp, hears bool, body []byte) {
 	var (
 		origin frame.Origin
 		packet frame.Packet
@@ -72,66 +72,66 @@ func (b *Beam) takePacket(p *phone, from Stamp, hears bool, body []byte) {
 	if !packet.Parse(origin.Parse(body)) {
 		return
 	}
-	if !b.unwritten.continues(p, &origin, &packet) {
-		b.settle()
+	if !p.unwritten.continues(p, &origin, &packet) {
+		p.settle()
 	}
 	switch {
 	case packet.Note():
 		if hears && p.state == served {
-			b.heardFrom(p, from.Node)
+			p.heardFrom(from.Node)
 		}
-		b.takeNote(p, &origin, &packet)
+		p.takeNote(&origin, &packet)
 		return
 	case origin.Ack.By != 0 && packet.Receiver.SameReceiver(p.incarnation()):
-		b.acknowledged(p, 0, origin.Ack, 0)
+		p.acknowledged(0, origin.Ack, 0)
 	}
 	if p.state == detaching {
 		return
 	}
-	if p.spell.excludes(b.now, from.Node) {
-		b.awaitHearing(p, from, body)
+	if p.spell.excludes(p.now, from.Node) {
+		p.awaitHearing(from, body)
 		return
 	}
-	if from.Version != p.profile.Version { // the Status was lost, and without it the phone cannot tell what it may spend
-		b.askForStatus(p, from.Node)
+	if from.Version != p.wallet.profile.Version { // the Status was lost, and without it the phone cannot tell what it may spend
+		p.askForStatus(from.Node)
 		return
 	}
 	if p.state != served { // a core that carries a packet has said as much as a Status
-		b.takeStatus(p, from, &radio.Status{Address: packet.Destination, Profile: p.profile}, false)
+		p.takeStatus(from, &radio.Status{Address: packet.Destination, Profile: p.wallet.profile}, false)
 	}
 	if p.state != served {
 		return
 	}
-	if p.heardAt = b.now; hears {
-		b.heardFrom(p, from.Node)
+	if p.heardAt = p.now; hears {
+		p.heardFrom(from.Node)
 	}
-	if !b.holdsPacket(p, &origin, &packet, body) {
-		b.takeIfFirst(p, from, &origin, &packet)
+	if !p.holdsPacket(&origin, &packet, body) {
+		p.takeIfFirst(from, &origin, &packet)
 	}
 }
 
 // takeIfFirst delivers a packet that the phone may take now, unless it is a copy, unwelcome or beyond its credit.
-func (b *Beam) takeIfFirst(p *phone, from Stamp, origin *frame.Origin, packet *frame.Packet) {
-	s := b.sourceOf(p, origin, packet)
+func (p *phone) takeIfFirst(from Stamp, origin *frame.Origin, packet *frame.Packet) {
+	s := p.sourceOf(origin, packet)
 	if s == nil || p.declines || s.Judge(origin.Epoch, packet) != flow.First || !s.mayCount(origin.Credit) {
 		return
 	}
-	terms := b.welcomes(p, origin, packet)
-	if terms == turnedAway || terms == takenPaid && !b.affords(p, packet.Size) || p.closed {
+	terms := p.flows.filter.welcomes(p, origin, packet)
+	if terms == turnedAway || terms == takenPaid && !p.wallet.affords(p, packet.Size) || p.wallet.final {
 		return
 	}
 	if packet.Class == frame.Voice {
-		b.takingVoice(p, s, packet.Number)
+		p.takingVoice(s, packet.Number)
 	}
-	s.Take(b.now, origin.Epoch, packet)
-	b.noteBooks(p)
+	s.Take(p.now, origin.Epoch, packet)
+	p.noteBooks()
 	if terms != takenExempt {
-		p.spell.take(b.now, from.Node)
+		p.spell.take(p.now, from.Node)
 	}
-	ip := b.deliver(p, from, s, origin, packet, terms == takenPaid)
+	ip := p.deliver(from, s, origin, packet, terms == takenPaid)
 	if packet.Class == frame.Voice {
 		p.flows.classifier.Heard(ip)
-		b.tookVoice(p)
+		p.tookVoice()
 	} else {
 		p.takesData = true
 	}
@@ -140,36 +140,36 @@ func (b *Beam) takeIfFirst(p *phone, from Stamp, origin *frame.Origin, packet *f
 // SetTaking says whether the phone's user can be given packets. While it cannot, they are lost, and not billed.
 func (b *Beam) SetTaking(i Index, taking bool) { b.phones[i].declines = !taking }
 
-func (b *Beam) tookVoice(p *phone) {
-	p.flows.voiceTakenAt = b.now
+func (p *phone) tookVoice() {
+	p.flows.voiceTakenAt = p.now
 	switch {
 	case p.ticket != nil:
-		b.awaitLull(p)
-	case !p.inCall(b.now): // or the frames that it sends see to this
-		b.listen(p)
-		b.tendLegs(p)
-		b.sayMuted(p)
+		p.awaitLull()
+	case !p.inCall(p.now): // or the frames that it sends see to this
+		p.listen()
+		p.tendLegs()
+		p.sayMuted()
 	}
 }
 
 // sayMuted keeps a call's first claim on the allowance of voice, at replicas that have never heard it speak.
-func (b *Beam) sayMuted(p *phone) {
+func (p *phone) sayMuted() {
 	f := p.flows
-	if f.voiceAt != 0 && meter.LimitsData(&p.profile.Service) && b.now.Sub(max(f.voiceAt, f.saidMutedAt)) >= signalPatience {
-		f.saidMutedAt = b.now
-		b.signalLegs(p, true, &f.spoke)
+	if f.voiceAt != 0 && meter.LimitsData(&p.wallet.profile.Service) && p.now.Sub(max(f.voiceAt, f.saidMutedAt)) >= signalPatience {
+		f.saidMutedAt = p.now
+		p.signalLegs(true, &f.spoke)
 	}
 }
 
 // taken lists the packets that the phone has had lately, of which a replica may hold copies.
-func (b *Beam) taken(p *phone, classes ...frame.Class) []radio.Taken {
+func (p *phone) taken(classes ...frame.Class) []radio.Taken {
 	if p.flows == nil {
 		return nil
 	}
 	var list []radio.Taken
 	for s := range p.flows.sources.all {
 		for _, class := range classes {
-			if s.Began(class) && b.now.Sub(s.TakenAt) < recentFor && len(list) < radio.MaxTaken {
+			if s.Began(class) && p.now.Sub(s.TakenAt) < recentFor && len(list) < radio.MaxTaken {
 				high, bits := s.Window(class).Latest()
 				list = append(list, radio.Taken{Origin: s.Origin, Receiver: s.Receiver, Class: class, High: high, Bits: bits})
 			}

@@ -9,23 +9,23 @@ import (
 
 // toldEnded takes a refusal which says that the session of a searching phone has ended. Anybody could
 // have sent it, so the phone goes on asking, now for the home's proof, and believes only that.
-func (b *Beam) toldEnded(p *phone, m *radio.Refusal) {
+func (p *phone) toldEnded(m *radio.Refusal) {
 	if p.relayed != nil { // it asks the home on the mesh, where answers are authentic
-		b.askSecret(p)
+		p.askSecret()
 		return
 	}
 	private := p.root.DoubtKey()
 	if !p.doubts {
-		p.doubts, p.retryAt = true, b.now
-		b.step(p)
+		p.doubts, p.retryAt = true, p.now
+		p.step()
 		return
 	}
 	if len(m.Proof) == 0 {
 		return
 	}
-	want, ok := aka.EndedProof(private, b.cfg.Topology.HomeKey, aka.PublicKey(private), p.id)
+	want, ok := aka.EndedProof(private, p.cfg.Topology.HomeKey, aka.PublicKey(private), p.id)
 	if ok && subtle.ConstantTimeCompare(m.Proof, want[:]) == 1 {
-		b.startAfresh(p)
+		p.startAfresh()
 	}
 }
 

@@ -1,6 +1,3 @@
-// Package phone is the phone's side of the access protocol, as a pure state
-// machine. A Beam holds any number of phones behind one socket; each has its
-// own keys, state and single radio.
 package phone
 
 import (

@@ -28,27 +28,27 @@ type exempt struct {
 func (x *exempt) code(c *stateCoder) { c.Time(&x.locatedAt) }
 
 // exemptionOf returns the exemption that a phone has for its traffic with an address.
-func (b *Beam) exemptionOf(p *phone, far session.Address) session.Exemption {
-	if e := b.cfg.Topology.ExemptionOf(far); p.profile.Grants(e) {
+func (p *phone) exemptionOf(far session.Address) session.Exemption {
+	if e := p.cfg.Topology.ExemptionOf(far); p.wallet.profile.Grants(e) {
 		return e
 	}
 	return session.Charged
 }
 
 // maySendExempt is maySend for a packet that costs nothing.
-func (b *Beam) maySendExempt(p *phone, to *flow.Flow, class frame.Class, bytes int, e session.Exemption) bool {
+func (p *phone) maySendExempt(to *flow.Flow, class frame.Class, bytes int, e session.Exemption) bool {
 	if p.flows.exempt == nil {
 		p.flows.exempt = &exempt{}
 	}
 	x := p.flows.exempt
-	if p.closed || !x.rates.AllowsPhone(b.now, e, class, bytes) {
+	if p.wallet.final || !x.rates.AllowsPhone(p.now, e, class, bytes) {
 		return false
 	}
-	b.outlayOf(p, to) // the gateway's Acks show that it lives, and are taken only for a flow that has books
-	due := x.locatedUnder != p.epoch || b.now.Sub(x.locatedAt) >= locateEvery
-	if e == session.Emergency && due && p.state == served && p.away == 0 && b.now >= p.deafUntil {
-		x.locatedAt, x.locatedUnder = b.now, p.epoch
-		b.signalLegs(p, true, &radio.Locate{Cell: p.cell})
+	p.wallet.outlayOf(p, to) // the gateway's Acks show that it lives, and are taken only for a flow that has books
+	due := x.locatedUnder != p.epoch || p.now.Sub(x.locatedAt) >= locateEvery
+	if e == session.Emergency && due && p.state == served && p.away == 0 && p.now >= p.deafUntil {
+		x.locatedAt, x.locatedUnder = p.now, p.epoch
+		p.signalLegs(true, &radio.Locate{Cell: p.cell})
 	}
 	return true
 }
@@ -56,12 +56,12 @@ func (b *Beam) maySendExempt(p *phone, to *flow.Flow, class frame.Class, bytes i
 // InEmergency reports whether a phone has lately sent to an emergency destination.
 func (b *Beam) InEmergency(now mono.Time, i Index) bool {
 	p := b.at(now, i)
-	return p.flows != nil && b.inEmergency(p)
+	return p.flows != nil && p.inEmergency()
 }
 
-func (b *Beam) inEmergency(p *phone) bool {
+func (p *phone) inEmergency() bool {
 	x := p.flows.exempt
-	return x != nil && x.locatedAt != 0 && b.now.Sub(x.locatedAt) < session.EmergencyLasts
+	return x != nil && x.locatedAt != 0 && p.now.Sub(x.locatedAt) < session.EmergencyLasts
 }
 
 // Locate says which cell a phone is in now.

@@ -21,51 +21,38 @@ type formerHome struct {
 }
 
 // beginSession follows an attach, under its first epoch.
-func (b *Beam) beginSession(p *phone, first session.Epoch) {
-	if p.lastRecord == 0 {
-		p.lastRecord = session.RecordID(first) << 32
-	}
+func (p *phone) beginSession(first session.Epoch) {
 	strange := func(prefix session.ShardID) bool {
-		return prefix != p.id.Home() && !b.cfg.Topology.Rehomed(p.sim.IMSI, prefix, p.id.Home())
+		return prefix != p.id.Home() && !p.cfg.Topology.Rehomed(p.sim.IMSI, prefix, p.id.Home())
 	}
-	if strange(p.recordsHome) { // a record that has been sent may be saved there, and would be billed by both homes
-		p.unsaved, p.sent = p.unsaved[p.sent:], 0
-	}
-	p.recordsHome = p.id.Home()
+	p.records.beginSession(first, p.id.Home(), strange)
 	left := formerHome{late: late{session: p.late.session, key: p.late.key}}
-	p.counts = slices.DeleteFunc(p.counts, func(n *count) bool {
-		foreign := n.Kind != session.Receipt && strange(n.Session.Home())
-		if foreign {
-			left.counts = append(left.counts, n.Count)
-		}
-		return foreign
-	})
+	left.counts = p.usage.takeOut(strange)
 	if len(left.counts) > 0 {
-		b.keepLateKey(p)
+		p.keepLateKey()
 		p.formerHomes = append(p.formerHomes, left)
 	}
 }
 
 // stepFormerHomes is called in every state.
-func (b *Beam) stepFormerHomes(p *phone) {
+func (p *phone) stepFormerHomes() {
 	for i := 0; i < len(p.formerHomes) && p.state != off; i++ {
 		f := &p.formerHomes[i]
-		if b.now >= f.at {
+		if p.now >= f.at {
 			if f.report == 0 {
-				p.reports++
-				f.report = p.reports
+				f.report = p.usage.nextNumber()
 			}
 			if p.covered(p.node.Core()) {
-				b.sendLate(p, &f.late, f.report, f.counts[:min(len(f.counts), radio.MaxCounts)])
+				p.sendLate(&f.late, f.report, f.counts[:min(len(f.counts), radio.MaxCounts)])
 			}
-			f.at, f.tries = b.now.Add(b.vary(lateAfter<<f.tries)), min(f.tries+1, formerDoublings)
+			f.at, f.tries = p.now.Add(p.vary(lateAfter<<f.tries)), min(f.tries+1, formerDoublings)
 		}
-		b.wake(p, f.at)
+		p.wake(f.at)
 	}
 }
 
 // countedByFormerHome takes such a home's answer.
-func (b *Beam) countedByFormerHome(p *phone, m *radio.LateCounted) {
+func (p *phone) countedByFormerHome(m *radio.LateCounted) {
 	i := slices.IndexFunc(p.formerHomes, func(f formerHome) bool {
 		return f.session == m.Session && f.report == m.Number && session.Same(m.Tag, f.key.Counted(m.Number))
 	})
@@ -73,9 +60,11 @@ func (b *Beam) countedByFormerHome(p *phone, m *radio.LateCounted) {
 		return
 	}
 	f := &p.formerHomes[i]
-	if f.counts, f.report, f.at, f.tries = f.counts[min(len(f.counts), radio.MaxCounts):], 0, 0, 0; len(f.counts) == 0 {
-		delete(b.byLateSession, m.Session)
+	f.counts = f.counts[min(len(f.counts), radio.MaxCounts):]
+	f.report, f.at, f.tries = 0, 0, 0
+	if len(f.counts) == 0 {
+		delete(p.byLateSession, m.Session)
 		p.formerHomes = slices.Delete(p.formerHomes, i, i+1)
 	}
-	b.stepFormerHomes(p)
+	p.stepFormerHomes()
 }

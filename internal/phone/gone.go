@@ -3,6 +3,7 @@ package phone
 import (
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -16,7 +17,7 @@ import (
 const doubtFor = 10 * time.Minute
 
 // replaced takes word of a receiver in place of another, which may prove that the other has gone.
-func (b *Beam) replaced(p *phone, far session.Address, m *frame.Use) {
+func (p *phone) replaced(far session.Address, m *frame.Use) {
 	if m.To.Phone() != m.Instead.Phone() { // the address is a phone's, which says nothing of any gateway
 		return
 	}
@@ -24,24 +25,30 @@ func (b *Beam) replaced(p *phone, far session.Address, m *frame.Use) {
 	if m.To.Phone() && m.To.SameReceiver(m.Instead) || !m.To.Phone() && !restarted {
 		return
 	}
-	o := p.findOutlay(far, m.Instead, p.profile.CreditVersion)
-	if o != nil && o.goneAt == 0 {
-		o.goneAt = b.now
+	p.wallet.receiverGone(p.now, far, m.Instead)
+}
+
+// receiverGone notes that a flow's receiver will never answer, and reports whether that is news.
+func (w *wallet) receiverGone(now mono.Time, far session.Address, to frame.Incarnation) bool {
+	o := w.findOutlay(far, to, w.profile.CreditVersion)
+	if o == nil || o.goneAt != 0 {
+		return false
 	}
+	o.goneAt = now
+	return true
 }
 
 // ended takes word that a phone which was a receiver has gone. The next packet for its address waits until that has one.
-func (b *Beam) ended(p *phone, far session.Address, to frame.Incarnation) {
-	o := p.findOutlay(far, to, p.profile.CreditVersion)
-	if o != nil && to.Phone() && o.goneAt == 0 && p.flows != nil {
-		o.goneAt = b.now
+func (p *phone) ended(far session.Address, to frame.Incarnation) {
+	if to.Phone() && p.flows != nil && p.wallet.receiverGone(p.now, far, to) {
 		p.flows.uplink.Doubt(far, 0)
 	}
 }
 
 // askHome is the tick of a flow whose receiver has gone.
-func (b *Beam) askHome(p *phone, o *outlay) {
-	if !p.profile.Prepaid {
+func (w *wallet) askHome(host walletHost, o *outlay) {
+	now := host.clock()
+	if !w.profile.Prepaid {
 		return
 	}
 	final, every := o.goneAt.Add(session.GatewayCountTakes), idleCloseEvery
@@ -50,46 +57,48 @@ func (b *Beam) askHome(p *phone, o *outlay) {
 	}
 	if o.open() == 0 {
 		every = max(every, o.markAt.Sub(o.goneAt)/4)
-	} else if p.shortAt != 0 {
+	} else if w.shortAt != 0 {
 		every = closeEvery
 	}
 	due := max(final, o.markAt.Add(every))
-	if b.now >= due {
-		p.reports++
-		m := radio.Question{LateReport: radio.LateReport{Session: p.id, Number: p.reports}, Final: b.now.Sub(final)}
-		m.Seal(p.root.ReportKey(), []session.Count{o.name()})
-		b.writer.Clear(b.path(p.node), &m)
-		o.question, o.markAt, due = p.reports, b.now, b.now.Add(every)
+	if now >= due {
+		o.question = host.askHomeFor(o.name(), now.Sub(final))
+		o.markAt, due = now, now.Add(every)
 	}
-	b.closeBy(p, due)
+	w.closeBy(host, due)
 }
 
 // homeAnswered takes the home's count in place of the receiver's.
 func (b *Beam) homeAnswered(from session.NodeID, m *radio.CountIs) {
 	p := b.bySession.Get(m.Session)
-	if !b.heeds(p, from) {
+	if !p.heeds(from) {
 		return
 	}
-	key := p.root.ReportKey()
-	for i := range p.outlays {
-		if o := &p.outlays[i]; o.goneAt != 0 && o.question == m.Number && session.Same(m.Tag, key.CountIs(m.Number, m.Bytes)) {
-			b.takenAfterAll(p, o, m.Bytes)
-			b.noteTaken(p, o, m.Bytes)
-			if o.doubt += o.open(); b.now.Sub(o.goneAt) >= doubtFor {
+	p.wallet.takeHomesCount(p, p.root.ReportKey(), m)
+}
+
+// takeHomesCount settles the flow that an authentic answer is about.
+func (w *wallet) takeHomesCount(host walletHost, key session.Key, m *radio.CountIs) {
+	for i := range w.outlays {
+		if o := &w.outlays[i]; o.goneAt != 0 && o.question == m.Number && session.Same(m.Tag, key.CountIs(m.Number, m.Bytes)) {
+			w.takenAfterAll(host, o, m.Bytes)
+			w.noteTaken(host, o, m.Bytes)
+			o.doubt += o.open()
+			if host.clock().Sub(o.goneAt) >= doubtFor {
 				o.doubt = 0
 			}
-			b.noteLost(p, o, o.sent)
+			w.noteLost(host, o, o.sent)
 		}
 	}
 }
 
 // takenAfterAll spends what was given back too early, unless a core has already had the phone do so.
-func (b *Beam) takenAfterAll(p *phone, o *outlay, taken uint64) {
+func (w *wallet) takenAfterAll(host walletHost, o *outlay, taken uint64) {
 	rise := min(taken-min(taken, o.taken), o.doubt)
 	o.taken, o.lost, o.doubt = o.taken+rise, o.lost-rise, o.doubt-rise
-	if rise > 0 && p.present(o) {
-		known := min(rise, p.adopted)
-		p.adopted -= known
-		b.spend(p, rise-known)
+	if rise > 0 && w.present(o) {
+		known := min(rise, w.adopted)
+		w.adopted -= known
+		w.spend(host, rise-known)
 	}
 }

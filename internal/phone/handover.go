@@ -72,8 +72,8 @@ func (b *Beam) snapshot(now mono.Time, i Index, last bool) []byte {
 // Freeze stops a relayed phone, and returns its last state. Its core is told its counts first, in case that state is lost.
 func (b *Beam) Freeze(now mono.Time, i Index) []byte {
 	p := b.at(now, i)
-	if p.state == served && !p.relayed.frozen && len(p.counts) > 0 {
-		b.report(p)
+	if p.state == served && !p.relayed.frozen && p.usage.hasUnsaved() {
+		p.report()
 	}
 	p.relayed.frozen = true
 	return b.snapshot(now, i, true)
@@ -82,19 +82,18 @@ func (b *Beam) Freeze(now mono.Time, i Index) []byte {
 // ForwardKept passes on what a phone had kept before it was frozen.
 func (b *Beam) ForwardKept(i Index) {
 	p := b.phones[i]
-	for _, w := range p.spell.waiting {
-		p.relayed.keep(w.body)
+	for len(p.spell.waiting) > 0 {
+		p.relayed.keep(p.spell.pop().body)
 	}
-	p.spell.waiting = nil
 	for _, body := range p.relayed.bodies {
 		b.relay.Forward(i, body)
 	}
 }
 
 // passOn forwards a frozen phone's downlink, and keeps it too in case the handover is cancelled.
-func (b *Beam) passOn(p *phone, body []byte) {
+func (p *phone) passOn(body []byte) {
 	p.relayed.keep(body)
-	b.relay.Forward(p.index, body)
+	p.relay.Forward(p.index, body)
 }
 
 // Thaw lets a frozen phone go on. It asks its core for the Status that it may have ignored.
@@ -105,10 +104,10 @@ func (b *Beam) Thaw(now mono.Time, i Index) {
 	}
 	p.relayed.frozen, p.relayed.branch = false, p.relayed.branch.Next(b.random.Uint32())
 	p.active().numberNothingAgain()
-	b.outdate(p)
-	b.askForStatus(p, p.node)
-	b.takeKept(p)
-	b.step(p)
+	p.outdate()
+	p.askForStatus(p.node)
+	p.takeKept()
+	p.step()
 }
 
 // Doubt says that a thawed phone's UE may have reached the target after all, or with zero that it has not. Until that time the phone is
@@ -116,10 +115,10 @@ func (b *Beam) Thaw(now mono.Time, i Index) {
 func (b *Beam) Doubt(now mono.Time, i Index, until mono.Time) {
 	p := b.at(now, i)
 	p.relayed.doubtUntil = until
-	b.takeKept(p)
+	p.takeKept()
 }
 
-func (b *Beam) mayHaveLeft(p *phone) bool { return p.relayed != nil && b.now < p.relayed.doubtUntil }
+func (p *phone) mayHaveLeft() bool { return p.relayed != nil && p.now < p.relayed.doubtUntil }
 
 // ErrHeld is Stage's refusal of a session that the Beam has a phone for.
 var ErrHeld = errors.New("the edge holds that session already")
@@ -138,10 +137,10 @@ func (b *Beam) Stage(now mono.Time, state []byte, core session.CoreID) (Index, e
 	if err != nil {
 		return 0, err
 	}
-	b.inherit(p)
+	p.inherit()
 	p.relayed.staged = true
 	p.attempt++
-	b.enter(p, searching)
+	p.enter(searching)
 	return p.index, nil
 }
 
@@ -161,43 +160,43 @@ func (b *Beam) takeIn(state []byte, takenAt mono.Time, core session.CoreID) (*ph
 }
 
 // inherit follows the reading of a state. The epoch's key is the source's, so the phone neither seals nor opens anything under it.
-func (b *Beam) inherit(p *phone) {
+func (p *phone) inherit() {
 	p.cipher = radio.Cipher{Key: p.relayed.secret.EpochKey(p.epoch)}
-	p.fence, p.pass, p.heardAt = p.epoch+1, radio.Pass{}, b.now
-	p.reports += skippedReports + b.random.Uint32N(skippedReports) // the source may have two successors
-	b.keepLateKey(p)
+	p.fence, p.pass, p.heardAt = p.epoch+1, radio.Pass{}, p.now
+	p.usage.skipNumbers(skippedReports + p.random.Uint32N(skippedReports)) // the source may have two successors
+	p.keepLateKey()
 }
 
 // stepStaged asks for the secret, and then for the offer.
-func (b *Beam) stepStaged(p *phone) {
+func (p *phone) stepStaged() {
 	r := p.relayed
 	switch {
 	case r.offered:
 		return
-	case b.now < p.retryAt:
+	case p.now < p.retryAt:
 	case r.next == 0:
-		b.askSecret(p)
+		p.askSecret()
 		p.retryAt = r.askAt
 	default:
 		if p.tries > 0 {
-			b.turnToNextReplica(p)
+			p.turnToNextReplica()
 		}
-		b.sendResume(p, p.inCall(p.leftAt))
-		b.askSecret(p)
-		b.retry(p, b.now.Add(callResumeRetry<<min(p.tries/4, 2)))
+		p.sendResume(p.inCall(p.leftAt))
+		p.askSecret()
+		p.retry(p.now.Add(callResumeRetry << min(p.tries/4, 2)))
 	}
-	b.wake(p, p.retryAt)
+	p.wake(p.retryAt)
 }
 
 // holdsOffer keeps a genuine offer until the commit, and reports whether the phone is staged.
-func (b *Beam) holdsOffer(p *phone, from session.NodeID, m *radio.Offer) bool {
+func (p *phone) holdsOffer(from session.NodeID, m *radio.Offer) bool {
 	r := p.relayed
 	if !p.staged() {
 		return false
 	}
 	if !r.offered {
 		r.offer, r.offeredBy, r.offered = new(*m), from, true
-		b.relay.Offered(p.index)
+		p.relay.Offered(p.index)
 	}
 	return true
 }
@@ -211,34 +210,34 @@ func (b *Beam) Commit(now mono.Time, i Index, last []byte) (whole bool) {
 	whole = err == nil && final.id == p.id && final.epoch >= p.epoch
 	if whole {
 		p.takeOver(final)
-		b.inherit(p)
+		p.inherit()
 	} else {
-		b.skipPredecessor(p)
+		p.skipPredecessor()
 	}
 	offered := r.offered
 	r.staged, r.offered, p.leftAt = false, false, now
 	if offered && p.epoch == askedUnder && r.offer.Version >= p.version {
 		// A source that has frozen passes on what its core still brings. A farewell would stop that core before the anchor had turned from it.
 		p.renounced, p.farewell = whole, radio.Farewell{}
-		b.renounce(p, r.offeredBy, r.offer)
+		p.renounce(r.offeredBy, r.offer)
 		return whole
 	}
-	b.outdate(p)
+	p.outdate()
 	// The source has changed its epoch or its profile since the snapshot. The home withdraws a spare that was fetched under an earlier epoch.
 	if p.epoch != askedUnder {
 		r.keyring = keyring{secret: r.secret}
 		p.attempt = final.attempt
 	}
-	b.beginVisit(p, 0, 0)
+	p.beginVisit(0, 0)
 	return whole
 }
 
 // skipPredecessor readies a phone whose state is not the last that its predecessor had.
-func (b *Beam) skipPredecessor(p *phone) {
+func (p *phone) skipPredecessor() {
 	r := p.relayed
 	r.blind = true
 	if !flaw.On(flaw.EdgeBranches) {
-		r.branch = r.branch.Next(b.random.Uint32())
+		r.branch = r.branch.Next(p.random.Uint32())
 	}
 	if p.texts != nil { // its predecessor may have numbered more
 		p.texts.Last.Run = 0
@@ -256,20 +255,18 @@ func (p *phone) skipUplink() {
 // numberNothingAgain keeps the packets that two holders both have from getting two numbers, and so arriving twice.
 func (f *flows) numberNothingAgain() {
 	f.uplink.DropHeld()
-	for i := range f.recent.ring {
-		f.recent.ring[i].sends = 2 // see Beam.refused
-	}
+	f.recent.pinNumbers()
 }
 
 // beginEpoch follows a relayed phone's change of epoch, before anything is sealed under the new one.
-func (b *Beam) beginEpoch(p *phone) {
+func (p *phone) beginEpoch() {
 	if r := p.relayed; r != nil && r.blind {
 		r.blind, r.adopted = false, false
 		if !flaw.On(flaw.EdgeBlind) {
 			p.active().sources.forgetAll(p.incarnation())
 		}
 	}
-	b.outdate(p)
+	p.outdate()
 }
 
 // ampleCredit is far more than a UE spends before its home has heard what its last edge had counted.
@@ -282,7 +279,7 @@ func (b *Beam) MayGoOnBlind(i Index) bool {
 	if r := p.relayed; r.staged && r.offered && (r.balance > p.version || r.offer.Version > r.least) { // it may have a new balance
 		return false
 	}
-	return !p.profile.Prepaid || p.credit.Left(&p.profile) >= ampleCredit+p.open
+	return p.wallet.covers(ampleCredit)
 }
 
 // forgetAll refuses every packet that is stamped for a life before the phone's new one, since its predecessor may have taken it. Senders then learn the new stamp.
@@ -298,10 +295,10 @@ func (ss *sources) forgetAll(next frame.Incarnation) {
 // It keeps its own texts: a source numbers none after the snapshot, and the UE may have sent one here already.
 func (p *phone) takeOver(final *phone) {
 	p.epoch, p.relayed.secret, p.servedBy = final.epoch, final.relayed.secret, final.servedBy
-	p.version, p.profile, p.barred, p.noCredit = final.version, final.profile, final.barred, final.noCredit
+	p.version, p.barred, p.noCredit = final.version, final.barred, final.noCredit
 	p.relayed.branch, p.relayed.blind = final.relayed.branch, final.relayed.blind
 	p.gateway, p.flows, p.books = final.gateway, final.flows, final.books
 }
 
 // Retire drops the session of a phone that another edge has taken, with no word to any core. The phone still hands in its counts.
-func (b *Beam) Retire(now mono.Time, i Index) { b.forget(b.at(now, i)) }
+func (b *Beam) Retire(now mono.Time, i Index) { b.at(now, i).forget() }

@@ -61,39 +61,39 @@ func (h *hosts) strangerAt(address session.Address) *stranger {
 	return s
 }
 
-func (b *Beam) mayAnswerHost(p *phone, ip session.Packet) bool {
-	ss, address := &p.flows.sources, ip.Destination()
+func (sf *strangerFilter) mayAnswerHost(host filterHost, ip session.Packet) bool {
+	address := ip.Destination()
 	switch {
-	case ss.hosts.answered(address), b.exemptionOf(p, address) != session.Charged:
+	case sf.hosts.answered(address), host.exemptionOf(address) != session.Charged:
 		return true
 	case ip.Rebuff():
-		return p.charge(ss.hosts.strangerAt(address), len(ip))
+		return sf.charge(host, sf.hosts.strangerAt(address), len(ip))
 	}
-	ss.hosts.remember(address)
-	if s := ss.hosts.strangers[address]; s != nil {
-		ss.forgive(s)
-		b.readmit(p, s, address)
-		delete(ss.hosts.strangers, address)
+	sf.hosts.remember(address)
+	if s := sf.hosts.strangers[address]; s != nil {
+		sf.forgive(s)
+		sf.readmit(host, s, address)
+		delete(sf.hosts.strangers, address)
 	}
 	return true
 }
 
-func (b *Beam) welcomesHost(p *phone, origin *frame.Origin, packet *frame.Packet) welcome {
-	if b.exemptionOf(p, packet.Source) != session.Charged {
+func (sf *strangerFilter) welcomesHost(host filterHost, origin *frame.Origin, packet *frame.Packet) welcome {
+	if host.exemptionOf(packet.Source) != session.Charged {
 		return takenExempt
 	}
-	h := &p.flows.sources.hosts
+	h := &sf.hosts
 	if h.answered(packet.Source) {
 		return takenPaid
 	}
 	s := h.strangerAt(packet.Source)
 	switch {
-	case p.charge(s, packet.Size):
+	case sf.charge(host, s, packet.Size):
 		return takenPaid
-	case s.greets(packet) && h.greetings.Allows(b.now, flow.Cost(packet.Size, greetingBitsPerS), greetingBurst):
+	case s.greets(packet) && h.greetings.Allows(host.clock(), flow.Cost(packet.Size, greetingBitsPerS), greetingBurst):
 		s.greeted += uint64(packet.Size)
 		return takenFree
 	}
-	b.turnAway(p, s, origin, packet)
+	sf.turnAway(host, s, origin, packet)
 	return turnedAway
 }

@@ -31,13 +31,13 @@ func (u *unacknowledged) sent(now mono.Time, to frame.Incarnation, callStarts bo
 }
 
 // heardGateway follows an Ack from the node that takes the packets for far.
-func (b *Beam) heardGateway(p *phone, by frame.Incarnation, far session.Address) {
+func (p *phone) heardGateway(by frame.Incarnation, far session.Address) {
 	u := &p.active().unacknowledged
 	if u.since == 0 || by != u.first && by != u.latest {
 		return
 	}
-	if silence := b.now.Sub(u.since); by != u.first && silence > ackedWithin {
-		b.sendNote(p, far, by, true, &frame.Interrupted{Silence: silence, Lost: u.frames})
+	if silence := p.now.Sub(u.since); by != u.first && silence > ackedWithin {
+		p.sendNote(far, by, true, &frame.Interrupted{Silence: silence, Lost: u.frames})
 	}
 	u.since = 0
 }

@@ -40,7 +40,7 @@ func (b *Beam) Hold(i Index) { b.phones[i].relayed.holding = true }
 func (b *Beam) Release(now mono.Time, i Index) {
 	p := b.at(now, i)
 	p.relayed.holding, p.relayed.told = false, false
-	b.takeKept(p)
+	p.takeKept()
 }
 
 // Discard drops what a relayed phone has kept.
@@ -50,67 +50,68 @@ func (b *Beam) Discard(i Index) {
 }
 
 // TakeForwarded takes a record's body that came for the phone at its last edge.
-func (b *Beam) TakeForwarded(now mono.Time, i Index, body []byte) {
-	p := b.at(now, i)
+func (b *Beam) TakeForwarded(now mono.Time, i Index, body []byte) { b.at(now, i).takeForwarded(body) }
+
+func (p *phone) takeForwarded(body []byte) {
 	switch {
 	case p.relayed.frozen:
-		b.passOn(p, body)
+		p.passOn(body)
 	case p.state == served:
-		b.takePacket(p, Stamp{p.node, p.epoch, p.profile.Version}, false, body)
-	case !b.takeEarly(p, body):
+		p.takePacket(Stamp{p.node, p.epoch, p.wallet.profile.Version}, false, body)
+	case !p.takeEarly(body):
 		p.relayed.keep(body)
 	}
 }
 
 // takesEarly reports whether a phone that has been committed may deliver forwarded voice before its new core has answered. Its
 // source has frozen and has handed over the last state, so no other edge can take those frames, and the old core has allowed them.
-func (b *Beam) takesEarly(p *phone) bool {
+func (p *phone) takesEarly() bool {
 	r := p.relayed
-	committed := p.state == moving && !r.blind && !r.frozen && !b.mayHaveLeft(p)
-	return committed && !r.holding && !p.barred && p.inCall(b.now) && b.now.Sub(p.leftAt) < recentFor && !p.spell.excludes(b.now, p.node)
+	committed := p.state == moving && !r.blind && !r.frozen && !p.mayHaveLeft()
+	return committed && !r.holding && !p.barred && p.inCall(p.now) && p.now.Sub(p.leftAt) < recentFor && !p.spell.excludes(p.now, p.node)
 }
 
 // takeEarly takes a record if it is such voice, and reports whether it has.
-func (b *Beam) takeEarly(p *phone, body []byte) bool {
+func (p *phone) takeEarly(body []byte) bool {
 	var (
 		origin frame.Origin
 		packet frame.Packet
 	)
-	if !b.takesEarly(p) || !packet.Parse(origin.Parse(body)) || packet.Note() || packet.Class != frame.Voice {
+	if !p.takesEarly() || !packet.Parse(origin.Parse(body)) || packet.Note() || packet.Class != frame.Voice {
 		return false
 	}
-	b.takeIfFirst(p, Stamp{p.node, p.epoch, p.profile.Version}, &origin, &packet)
+	p.takeIfFirst(Stamp{p.node, p.epoch, p.wallet.profile.Version}, &origin, &packet)
 	return true
 }
 
 // takeKept offers a served phone its kept records again. While its downlink is held, it keeps the packets among them.
-func (b *Beam) takeKept(p *phone) {
-	if !p.keepsDownlink() || p.relayed.frozen || p.state != served && !b.takesEarly(p) {
+func (p *phone) takeKept() {
+	if !p.keepsDownlink() || p.relayed.frozen || p.state != served && !p.takesEarly() {
 		return
 	}
 	bodies := p.relayed.bodies
 	p.relayed.bodies, p.relayed.bytes, p.relayed.taking = nil, 0, true
 	for _, body := range bodies {
-		b.TakeForwarded(b.now, p.index, body)
+		p.takeForwarded(body)
 	}
 	p.relayed.taking = false
 }
 
 // holdsPacket keeps a packet if the downlink is held, and reports whether it is. A copy of one that has been taken pages nobody.
-func (b *Beam) holdsPacket(p *phone, origin *frame.Origin, packet *frame.Packet, body []byte) bool {
+func (p *phone) holdsPacket(origin *frame.Origin, packet *frame.Packet, body []byte) bool {
 	r := p.relayed
-	contested := (p.profile.Prepaid || origin.Phone()) && b.mayHaveLeft(p) // two edges could spend its credit, or bill its sender
+	contested := (p.wallet.profile.Prepaid || origin.Phone()) && p.mayHaveLeft() // two edges could spend its credit, or bill its sender
 	if r == nil || !r.holding && !contested {
 		return false
 	}
-	s := b.sourceOf(p, origin, packet)
+	s := p.sourceOf(origin, packet)
 	if s == nil || s.Judge(origin.Epoch, packet) != flow.First {
 		return true
 	}
 	r.keep(body)
 	if r.holding && !r.told {
 		r.told = true
-		b.relay.Waiting(p.index)
+		p.relay.Waiting(p.index)
 	}
 	return true
 }

@@ -23,62 +23,62 @@ type late struct {
 }
 
 // keepLateKey precedes the first count of a session.
-func (b *Beam) keepLateKey(p *phone) {
-	delete(b.byLateSession, p.late.session)
+func (p *phone) keepLateKey() {
+	delete(p.byLateSession, p.late.session)
 	p.late = late{session: p.id, key: p.root.ReportKey()}
 }
 
 // stepLate is called in every state.
-func (b *Beam) stepLate(p *phone) {
-	b.stepFormerHomes(p)
+func (p *phone) stepLate() {
+	p.stepFormerHomes()
 	l := &p.late
 	switch {
-	case p.state == served || p.state == off || len(p.counts) == 0:
+	case p.state == served || p.state == off || !p.usage.hasUnsaved():
 		l.at, l.tries = 0, 0
 		return
-	case l.at == 0 || b.now >= l.at && len(p.beacons) == 0:
-		l.at = b.now.Add(lateAfter)
-	case b.now >= l.at:
-		b.reportLate(p)
+	case l.at == 0 || p.now >= l.at && len(p.beacons) == 0:
+		l.at = p.now.Add(lateAfter)
+	case p.now >= l.at:
+		p.reportLate()
 	}
-	b.wake(p, l.at)
+	p.wake(l.at)
 }
 
 // reportLate tries any replica. A phone that wants no session tries each core too.
-func (b *Beam) reportLate(p *phone) {
+func (p *phone) reportLate() {
 	l := &p.late
-	free := p.state == idle || p.withdrawBy != 0 && b.now >= p.withdrawBy
+	free := p.state == idle || p.withdrawBy != 0 && p.now >= p.withdrawBy
 	if free && l.tries%2 == 0 && (l.tries > 0 || !p.covered(p.node.Core())) {
-		b.tune(p, p.nextCore())
-		l.at, l.tries = max(b.now, p.deafUntil), l.tries+1
+		p.tune(p.nextCore())
+		l.at, l.tries = max(p.now, p.deafUntil), l.tries+1
 		return
 	}
-	l.at = b.now.Add(b.vary(lateAfter << min(l.tries, lateDoublings)))
+	l.at = p.now.Add(p.vary(lateAfter << min(l.tries, lateDoublings)))
 	if p.covered(p.node.Core()) {
-		counts := p.nextReport()
-		b.sendLate(p, l, p.reports, counts)
+		counts := p.usage.nextReport()
+		p.sendLate(l, p.usage.reports, counts)
 	}
 	l.tries++
 }
 
-func (b *Beam) sendLate(p *phone, l *late, number uint32, counts []session.Count) {
+func (p *phone) sendLate(l *late, number uint32, counts []session.Count) {
 	m := radio.LateReport{Session: l.session, Number: number}
 	m.Seal(l.key, counts)
-	b.byLateSession[l.session] = p
-	b.writer.Clear(b.path(p.node.Shard().Node(b.random.IntN(b.shardSize(p)))), &m)
+	p.byLateSession[l.session] = p
+	p.sendClear(p.node.Shard().Node(p.random.IntN(p.shardSize())), &m)
 }
 
 // countedLate takes the home's answer.
 func (b *Beam) countedLate(from session.NodeID, m *radio.LateCounted) {
 	p := b.byLateSession[m.Session]
-	if !b.heeds(p, from) {
+	if !p.heeds(from) {
 		return
 	}
-	if b.countedByFormerHome(p, m); p.late.session != m.Session || m.Number > p.reports || !session.Same(m.Tag, p.late.key.Counted(m.Number)) {
+	if p.countedByFormerHome(m); p.late.session != m.Session || m.Number > p.usage.reports || !session.Same(m.Tag, p.late.key.Counted(m.Number)) {
 		return
 	}
 	delete(b.byLateSession, m.Session)
-	b.counted(p, m.Number)
+	p.counted(m.Number)
 	p.late.at, p.late.tries = 0, 0
-	b.stepLate(p)
+	p.stepLate()
 }

@@ -22,31 +22,31 @@ const (
 )
 
 // watchCore follows each frame that a served call sends, so only a silence needs a timer.
-func (b *Beam) watchCore(p *phone) {
-	if !p.hasOtherCover() || p.ticket != nil || p.leaveBy != 0 || !p.inCall(b.now) {
+func (p *phone) watchCore() {
+	if !p.hasOtherCover() || p.ticket != nil || p.leaveBy != 0 || !p.inCall(p.now) {
 		return
 	}
-	own := b.airOf(p.node.Shard())
-	if since := b.silentSince(p, own); b.now.Sub(since) > leastPatience-frameEvery {
-		b.answerSilentCore(p, since)
+	own := p.monitor.shard(p.node.Shard())
+	if since := p.silentSince(own); p.now.Sub(since) > leastPatience-frameEvery {
+		p.answerSilentCore(since)
 	}
-	if p.state == served && (b.deaf(p, own) || b.stranded(p, own) || b.misled(p, own)) {
-		if to := b.refuge(p); to != 0 {
-			b.flee(p, to)
+	if p.state == served && (p.deaf(own) || p.stranded(own) || p.misled(own)) {
+		if to := p.refuge(); to != 0 {
+			p.flee(to)
 		}
 	}
 }
 
-func (b *Beam) answerSilentCore(p *phone, since mono.Time) {
-	silence, to := b.now.Sub(since), b.refuge(p)
+func (p *phone) answerSilentCore(since mono.Time) {
+	silence, to := p.now.Sub(since), p.refuge()
 	if to == 0 {
 		if silence >= steadyFor && silence < beaconPatience { // a core that it has only begun to listen to is about to be steady
-			b.wake(p, b.now.Add(steadyFor/2))
+			p.wake(p.now.Add(steadyFor / 2))
 		}
 		return
 	}
 	staged := p.preparedAt != 0 && since.Sub(p.preparedAt) >= stagedAfter
-	offer, rest := b.moveTakes(p, to, staged)
+	offer, rest := p.moveTakes(to, staged)
 	lastMoment, patience := dropsAfter-offer-rest, leastPatience
 	if staged || p.preparedAt == 0 { // or the home is about to have the whole footprint's requests
 		patience = max(min(lastMoment-leastPatience, beaconPatience), leastPatience)
@@ -54,63 +54,63 @@ func (b *Beam) answerSilentCore(p *phone, since mono.Time) {
 	switch {
 	case silence <= patience-frameEvery:
 	case silence < patience:
-		b.wake(p, since.Add(patience))
-	case b.airOf(b.shardAt(p, to)).heardAt < since.Add(patience-beaconDue): // the phone's own radio may have stalled
+		p.wake(since.Add(patience))
+	case p.monitor.shard(p.shardAt(to)).heardAt < since.Add(patience-beaconDue): // the phone's own radio may have stalled
 	case silence > lastMoment+frameEvery && silence < dropsAfter: // only the core's return can save the call
 	default:
 		p.fledFrom, p.offerTakes = since, offer
-		b.flee(p, to)
+		p.flee(to)
 	}
 }
 
 // moveTakes returns the most that a move to a core adds to a call's silence: the wait for an offer, and the rest. A grant that
 // is not staged is fetched first. Then the first frame goes up, and one comes down as soon as the anchor has heard of the request.
-func (b *Beam) moveTakes(p *phone, to session.CoreID, staged bool) (offer, rest time.Duration) {
-	there := b.airOf(b.shardAt(p, to))
+func (p *phone) moveTakes(to session.CoreID, staged bool) (offer, rest time.Duration) {
+	there := p.monitor.shard(p.shardAt(to))
 	var ground time.Duration
-	for i := range there.stations {
-		ground = max(ground, there.stations[i].GroundTrip)
+	for i := range there.replicas {
+		ground = max(ground, there.replicas[i].GroundTrip)
 	}
 	if offer = there.roundTrip(); !staged {
 		offer += ground + frameEvery
 	}
-	return offer, b.cfg.Retune + frameEvery + max(there.roundTrip(), ground+frameEvery)
+	return offer, p.cfg.Retune + frameEvery + max(there.roundTrip(), ground+frameEvery)
 }
 
 // deaf reports whether neither of a call's replicas is of use, and no other hears anybody.
-func (b *Beam) deaf(p *phone, own *air) bool {
-	return own.down.Has(p.replicas.Of(1)) && own.stations[p.node.Replica()].deaf &&
+func (p *phone) deaf(own *shardView) bool {
+	return own.down.Has(p.replicas.Of(1)) && own.replicas[p.node.Replica()].deaf &&
 		!own.says(func(m *radio.Beacon) bool { return m.Quiet < beaconPatience })
 }
 
 // stranded reports whether a call has lost its anchor here, while it could have had it elsewhere for as long as a call can be silent.
 // When it is the anchor that has stalled, the cores find it again at different times. A call that is switched on board needs no anchor, and is never sent on.
-func (b *Beam) stranded(p *phone, own *air) bool {
+func (p *phone) stranded(own *shardView) bool {
 	f := p.flows
-	lost := b.now.Sub(p.sentOnAt) < recentFor && !b.bringsVoice(p) && !own.reaches(b.cfg.Topology.AnchorOf(p.address))
-	if !lost || b.refuge(p) == 0 {
+	lost := p.now.Sub(p.sentOnAt) < recentFor && !p.bringsVoice() && !own.reaches(p.cfg.Topology.AnchorOf(p.address))
+	if !lost || p.refuge() == 0 {
 		f.strandedAt = 0
 		return false
 	}
 	if f.strandedAt == 0 {
-		f.strandedAt = b.now
+		f.strandedAt = p.now
 	}
-	return b.now.Sub(f.strandedAt) >= dropsAfter
+	return p.now.Sub(f.strandedAt) >= dropsAfter
 }
 
 // misled reports whether a call has just renounced its epoch for a core that turns out to have lost its anchor. It has been
 // silent since it set out, so it has no time to wait for that anchor.
-func (b *Beam) misled(p *phone, own *air) bool {
-	return b.now.Sub(p.arrivedAt) < dropsAfter && b.steady(p, own) && !own.reaches(b.cfg.Topology.AnchorOf(p.address)) &&
-		!b.bringsVoice(p) && p.pass.Ticket == p.secretOf(p.epoch).Renunciation(p.epoch, p.servedBy)
+func (p *phone) misled(own *shardView) bool {
+	return p.now.Sub(p.arrivedAt) < dropsAfter && p.steady(own) && !own.reaches(p.cfg.Topology.AnchorOf(p.address)) &&
+		!p.bringsVoice() && p.pass.Ticket == p.secretOf(p.epoch).Renunciation(p.epoch, p.servedBy)
 }
 
 // refuge returns the next core in cover that is heard steadily and would serve the phone, or zero.
 // That is one which is able to take it, or the one that holds its epoch.
-func (b *Beam) refuge(p *phone) session.CoreID {
+func (p *phone) refuge() session.CoreID {
 	for core := range p.otherCores {
-		shard := b.shardAt(p, core)
-		if a := b.airOf(shard); b.steady(p, a) && (b.able(p, a) || shard == p.servedBy && p.mayReturn()) {
+		shard := p.shardAt(core)
+		if a := p.monitor.shard(shard); p.steady(a) && (p.able(a) || shard == p.servedBy && p.mayReturn()) {
 			return core
 		}
 	}
@@ -118,17 +118,17 @@ func (b *Beam) refuge(p *phone) session.CoreID {
 }
 
 // prepare has a call that will move ask for its grant, and for a way back, so that a death costs it no trip to the home.
-func (b *Beam) prepare(p *phone) {
-	if p.askAt == 0 || !p.inCall(b.now) || b.now < p.deafUntil {
+func (p *phone) prepare() {
+	if p.askAt == 0 || !p.inCall(p.now) || p.now < p.deafUntil {
 		return
 	}
 	if p.preparedAt == 0 {
-		p.preparedAt = b.now
+		p.preparedAt = p.now
 	}
 	m := &radio.Prepare{Target: p.nextTarget()}
-	m.Shard = b.shardToName(p, m.Target)
+	m.Shard = p.shardToName(m.Target)
 	if until := p.beacons[p.beacon(p.node.Core())].Until; until != mono.Never {
-		m.CoveredFor = until.Sub(b.now)
+		m.CoveredFor = until.Sub(p.now)
 	}
-	b.signalLegs(p, true, m)
+	p.signalLegs(true, m)
 }

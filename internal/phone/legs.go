@@ -38,15 +38,15 @@ type legs struct {
 // second returns the replica of leg 1.
 func (p *phone) second() session.NodeID { return p.node.Shard().Node(p.replicas.Of(1)) }
 
-func (b *Beam) shardSize(p *phone) int { return b.cfg.Topology.Replicas(p.node.Shard()) }
+func (p *phone) shardSize() int { return p.cfg.Topology.Replicas(p.node.Shard()) }
 
 func (p *phone) use(shard session.ShardID, r session.Replicas) {
 	p.replicas, p.node, p.turnAt = r, shard.Node(r.Of(0)), 0
 }
 
 // turnToNextReplica is for a request that has had no answer.
-func (b *Beam) turnToNextReplica(p *phone) {
-	n, up := b.shardSize(p), b.usable(p, b.airOf(p.node.Shard()))
+func (p *phone) turnToNextReplica() {
+	n, up := p.shardSize(), p.usable(p.monitor.shard(p.node.Shard()))
 	next := (p.node.Replica() + 1) % n
 	if !up.Has(next) && up.Has((next+1)%n) {
 		next = (next + 1) % n
@@ -55,9 +55,9 @@ func (b *Beam) turnToNextReplica(p *phone) {
 }
 
 // usable returns the replicas that are up, less any that the phone shuns if it can afford to.
-func (b *Beam) usable(p *phone, a *air) session.ReplicaSet {
-	up := a.up(b.now)
-	if p.shunned != 0 && b.now.Sub(p.shunnedAt) >= shunFor {
+func (p *phone) usable(a *shardView) session.ReplicaSet {
+	up := a.up(p.now)
+	if p.shunned != 0 && p.now.Sub(p.shunnedAt) >= shunFor {
 		p.shunned = 0
 	}
 	if up&^p.shunned == 0 {
@@ -66,15 +66,15 @@ func (b *Beam) usable(p *phone, a *air) session.ReplicaSet {
 	return up &^ p.shunned
 }
 
-func (b *Beam) shun(p *phone, node session.NodeID) {
-	p.shunned, p.shunnedAt = p.shunned|1<<node.Replica(), b.now
+func (p *phone) shun(node session.NodeID) {
+	p.shunned, p.shunnedAt = p.shunned|1<<node.Replica(), p.now
 }
 
 // chooseLegs picks the replicas of a shard that the phone is new to.
-func (b *Beam) chooseLegs(p *phone, shard session.ShardID, address session.Address) {
-	a := b.airOf(shard)
-	up, usual := b.usable(p, a), address.Replicas(len(a.stations))
-	r := address.ReplicasAmong(len(a.stations), up)
+func (p *phone) chooseLegs(shard session.ShardID, address session.Address) {
+	a := p.monitor.shard(shard)
+	up, usual := p.usable(a), address.Replicas(len(a.replicas))
+	r := address.ReplicasAmong(len(a.replicas), up)
 	switch {
 	case a.hasRoom(usual, r):
 	case up.Has(usual.Of(0)):
@@ -85,74 +85,52 @@ func (b *Beam) chooseLegs(p *phone, shard session.ShardID, address session.Addre
 	p.use(shard, r)
 }
 
-func (s *station) hasRoom() bool { return s.Busy < roomBelow }
-
-// hasRoom reports whether each replica that a change would add says that it has room.
-func (a *air) hasRoom(inUse, wanted session.Replicas) bool {
-	for leg := range session.Leg(session.Legs) {
-		if replica := wanted.Of(leg); !inUse.Has(replica) && (a.down.Has(replica) || a.stations[replica].SentAt == 0 || !a.stations[replica].hasRoom()) {
-			return false
-		}
-	}
-	return true
-}
-
-// fullness returns how much of its room the busiest replica that is up has used, from 0 to 1.
-func (a *air) fullness() (most float64) {
-	for replica := range a.stations {
-		if !a.down.Has(replica) {
-			most = max(most, min(float64(a.stations[replica].Busy)/roomBelow, 1))
-		}
-	}
-	return most
-}
-
 // tendLegs follows each packet of a phone that is served, and reports whether it has moved leg 0 off a replica that is down.
-func (b *Beam) tendLegs(p *phone) bool {
-	a := b.airOf(p.node.Shard())
-	up := b.usable(p, a)
-	wanted, call := p.address.ReplicasAmong(len(a.stations), up), p.voiceFlows(b.now)
-	narrow := call && b.keepsToOneReplica(p, a)
+func (p *phone) tendLegs() bool {
+	a := p.monitor.shard(p.node.Shard())
+	up := p.usable(a)
+	wanted, call := p.address.ReplicasAmong(len(a.replicas), up), p.voiceFlows(p.now)
+	narrow := call && p.keepsToOneReplica(a)
 	if narrow {
 		wanted = session.NewReplicas(wanted.Of(0), wanted.Of(0))
 	}
 	first, second := p.replicas.Of(0), p.replicas.Of(1)
 	if !up.Has(first) || !up.Has(second) {
-		p.lameAt = b.now
+		p.lameAt = p.now
 	}
-	if call && b.now.Sub(p.lameAt) < recentFor && up.Has(first) {
-		b.mendOnlyLeg(p, a)
+	if call && p.now.Sub(p.lameAt) < recentFor && up.Has(first) {
+		p.mendOnlyLeg(a)
 	}
 	switch {
 	case up == 0 || p.ticket != nil || p.leaveBy != 0 || p.replicas == wanted:
 		p.turnAt = 0
 	case !up.Has(first):
-		s, carried := &a.stations[first], call && up.Has(second) && b.bringsVoice(p) // by leg 1
+		s, carried := &a.replicas[first], call && up.Has(second) && p.bringsVoice() // by leg 1
 		if carried {
 			wanted = p.replicas.With(0, second)
 		}
-		b.replaceFirst(p, wanted, s.heardAt.Add(-max(s.Quiet, frameEvery)-a.roundTrip()), !carried)
+		p.replaceFirst(wanted, s.heardAt.Add(-max(s.Quiet, frameEvery)-a.roundTrip()), !carried)
 		return true
 	case narrow || first == second:
-		b.useLegs(p, wanted)
-	case !a.listened(b.now): // it cannot tell whether the replica that it left is back
-	case call && !up.Has(second) && !b.bringsVoice(p): // its one leg is broken, and probably both ways
-		b.useLegs(p, wanted)
-		b.repeatLost(p, p.second(), b.now.Add(-overtaking), b.stationOf(p.second()).hasRoom())
-	case p.turnAt != 0 && b.now >= p.turnAt && a.hasRoom(p.replicas, wanted):
-		b.useLegs(p, wanted)
-	case b.now >= p.turnAt:
-		p.turnAt = b.now.Add(stallPasses + time.Duration(b.random.Float64()*a.fullness()*float64(turnsTake)))
+		p.useLegs(wanted)
+	case !a.listened(p.now): // it cannot tell whether the replica that it left is back
+	case call && !up.Has(second) && !p.bringsVoice(): // its one leg is broken, and probably both ways
+		p.useLegs(wanted)
+		p.repeatLost(p.second(), p.now.Add(-overtaking), p.monitor.replica(p.second()).hasRoom())
+	case p.turnAt != 0 && p.now >= p.turnAt && a.hasRoom(p.replicas, wanted):
+		p.useLegs(wanted)
+	case p.now >= p.turnAt:
+		p.turnAt = p.now.Add(stallPasses + time.Duration(p.random.Float64()*a.fullness()*float64(turnsTake)))
 	}
 	return false
 }
 
 // keepsToOneReplica reports whether a call is to spare a thin radio, or its Beam's processor. Its one replica carries both legs from there on.
 // Calls go back to two in the order of their addresses, so a queue that returns is short when it is noticed.
-func (b *Beam) keepsToOneReplica(p *phone, a *air) bool {
+func (p *phone) keepsToOneReplica(a *shardView) bool {
 	const lots = 64
-	since := max(a.thinAt, b.pressedAt)
-	return since != 0 && b.now.Sub(since) < stallPasses+turnsTake*time.Duration(p.address%lots)/lots
+	since := max(a.thinAt, p.pressedAt)
+	return since != 0 && p.now.Sub(since) < stallPasses+turnsTake*time.Duration(p.address%lots)/lots
 }
 
 // Pressed says that the Beam's loop has no time for second legs.
@@ -160,95 +138,103 @@ func (b *Beam) Pressed(now mono.Time) { b.pressedAt = now }
 
 // mendOnlyLeg repeats a call's latest voice if its replica has just had to turn from an anchor replica. With two legs the other would have carried it.
 // A call that has lately been sent on does not: its anchor is failing by turns, as under overload.
-func (b *Beam) mendOnlyLeg(p *phone, a *air) {
-	s := &a.stations[p.node.Replica()]
-	if b.now.Sub(p.sentOnAt) > time.Second && b.now.Sub(s.reroutedAt) < overtaking && s.reroutedAt.Sub(p.repeatedAt[0]) > 0 {
-		p.repeatedAt[0] = b.now.Add(radio.BeaconEvery) // the next beacon may put the same event a little later
-		b.repeatLost(p, p.node, s.reroutedAt.Add(-s.GroundTrip-overtaking-a.roundTrip()), s.hasRoom())
+func (p *phone) mendOnlyLeg(a *shardView) {
+	s := &a.replicas[p.node.Replica()]
+	if p.now.Sub(p.sentOnAt) > time.Second && p.now.Sub(s.reroutedAt) < overtaking && s.reroutedAt.Sub(p.repeatedAt[0]) > 0 {
+		p.repeatedAt[0] = p.now.Add(radio.BeaconEvery) // the next beacon may put the same event a little later
+		p.repeatLost(p.node, s.reroutedAt.Add(-s.GroundTrip-overtaking-a.roundTrip()), s.hasRoom())
 	}
 }
 
 // bringsVoice reports whether the legs that a call has are enough for its downlink.
-func (b *Beam) bringsVoice(p *phone) bool { return b.now.Sub(p.flows.voiceTakenAt) < beaconPatience }
+func (p *phone) bringsVoice() bool { return p.now.Sub(p.flows.voiceTakenAt) < beaconPatience }
 
 // useLegs changes the replicas of a phone that is served. A call's next frame tells them, and any other phone says so.
-func (b *Beam) useLegs(p *phone, r session.Replicas) {
-	b.recordLegs(p, r)
+func (p *phone) useLegs(r session.Replicas) {
+	p.recordLegs(r)
 	was := p.node
 	p.use(p.node.Shard(), r)
-	if !p.inCall(b.now) {
-		b.signalLegs(p, p.voiceFlows(b.now), b.activation(p))
+	if !p.inCall(p.now) {
+		p.signalLegs(p.voiceFlows(p.now), p.activation())
 	}
 	if p.node != was {
 		p.expectNothing()
-		b.expect(p, signalPatience)
-		b.wake(p, p.probeAt)
+		p.expectAnswer(signalPatience)
 	}
 }
 
 // replaceFirst moves leg 0 off a replica that has failed, and repeats what that cannot have passed on.
 // Lost voice is repeated only to a replica with room, where it holds up no frame that is in time.
-func (b *Beam) replaceFirst(p *phone, r session.Replicas, failedAt mono.Time, voiceLost bool) {
+func (p *phone) replaceFirst(r session.Replicas, failedAt mono.Time, voiceLost bool) {
 	unused := !p.replicas.Has(r.Of(0))
-	b.useLegs(p, r)
+	p.useLegs(r)
 	if unused && voiceLost { // if it once had a leg, it still lacks a report, and would hold the downlink for one
-		b.report(p)
+		p.report()
 	}
-	b.repeatLost(p, p.node, failedAt, voiceLost && b.stationOf(p.node).hasRoom())
-	b.reportSoon(p)
+	p.repeatLost(p.node, failedAt, voiceLost && p.monitor.replica(p.node).hasRoom())
+	p.usage.reportSoon(p)
 }
 
 // repeatsFor reports whether to repeat what a leg's replica says that it has dropped. It does not while the last repeat is on its way.
-func (b *Beam) repeatsFor(p *phone, node session.NodeID) bool {
+func (p *phone) repeatsFor(node session.NodeID) bool {
 	at := &p.repeatedAt[0]
 	if node != p.node {
 		at = &p.repeatedAt[1]
 	}
-	if b.now.Sub(*at) < legsFirst {
+	if p.now.Sub(*at) < legsFirst {
 		return false
 	}
-	*at = b.now
+	*at = p.now
 	return true
 }
 
 // sentOn follows a replica's word that it has no way to the anchor. The phone turns to another, unless that says the same in its beacons.
-func (b *Beam) sentOn(p *phone, by session.NodeID) {
-	p.sentOnAt = b.now
-	a, anchor := b.airOf(by.Shard()), b.cfg.Topology.AnchorOf(p.address)
-	if a.listened(b.now) && !a.reaches(anchor) {
+func (p *phone) sentOn(by session.NodeID) {
+	p.sentOnAt = p.now
+	a, anchor := p.monitor.shard(by.Shard()), p.cfg.Topology.AnchorOf(p.address)
+	if a.listened(p.now) && !a.reaches(anchor) {
 		return
 	}
-	b.shun(p, by)
-	if up := a.up(b.now) &^ p.shunned; by == p.node && up != 0 {
-		r := p.address.ReplicasAmong(b.shardSize(p), up)
+	p.shun(by)
+	if up := a.up(p.now) &^ p.shunned; by == p.node && up != 0 {
+		r := p.address.ReplicasAmong(p.shardSize(), up)
 		// If the next has just lost an anchor replica too, the trouble is at the anchor, and repeats would add to it.
-		b.replaceFirst(p, r, 0, b.now.Sub(a.stations[r.Of(0)].reroutedAt) > recentFor)
+		p.replaceFirst(r, 0, p.now.Sub(a.replicas[r.Of(0)].reroutedAt) > recentFor)
 	}
 }
 
 // settleLegs follows a core's first answer. Leg 0 goes to the replica that gave it, unless the phone has
 // shown its ticket to them all. A phone behind address translation can be reached only from one that it has sent to.
-func (b *Beam) settleLegs(p *phone, answered session.NodeID, ticketed bool) {
+func (p *phone) settleLegs(answered session.NodeID, ticketed bool) {
 	if ticketed && (p.voiceFlows(p.leftAt) || p.node == answered) {
 		return
 	}
-	b.chooseLegs(p, answered.Shard(), p.address)
+	p.chooseLegs(answered.Shard(), p.address)
 	p.use(answered.Shard(), p.replicas.With(0, answered.Replica()))
-	if p.replicas != p.address.Replicas(b.shardSize(p)) {
-		b.signal(p, p.node, b.activation(p))
+	if p.replicas != p.address.Replicas(p.shardSize()) {
+		p.signal(p.node, p.activation())
 	}
 }
 
 // signalLegs sends a signal by leg 0, or by both legs.
-func (b *Beam) signalLegs(p *phone, both bool, m wire.Coder) {
-	b.signal(p, p.node, m)
+func (p *phone) signalLegs(both bool, m wire.Coder) {
+	p.signal(p.node, m)
 	if both && p.second() != p.node {
-		b.signal(p, p.second(), m)
+		p.signal(p.second(), m)
 	}
 }
 
-func (b *Beam) signalAll(p *phone, m wire.Coder) {
-	for replica := range b.shardSize(p) {
-		b.signal(p, p.node.Shard().Node(replica), m)
+func (p *phone) signalAll(m wire.Coder) {
+	for replica := range p.shardSize() {
+		p.signal(p.node.Shard().Node(replica), m)
+	}
+}
+
+// signalOthers sends a signal to every replica but that of leg 0.
+func (p *phone) signalOthers(m wire.Coder) {
+	for replica := range p.shardSize() {
+		if other := p.node.Shard().Node(replica); other != p.node {
+			p.signal(other, m)
+		}
 	}
 }

@@ -19,27 +19,27 @@ const (
 )
 
 // nextLull returns when a call should leave, unless it takes another frame first.
-func (b *Beam) nextLull(p *phone) mono.Time {
+func (p *phone) nextLull() mono.Time {
 	f := p.flows
-	sinceTaken, sinceSent := b.now.Sub(f.voiceTakenAt), b.now.Sub(f.voiceAt)
+	sinceTaken, sinceSent := p.now.Sub(f.voiceTakenAt), p.now.Sub(f.voiceAt)
 	if sinceTaken > lullLeft {
-		return f.voiceTakenAt.Add(b.lullPatience(p))
+		return f.voiceTakenAt.Add(p.lullPatience())
 	}
 	// To wait for its own next frame shortens the silence going up, and lengthens the one coming down.
 	untilSent := frameEvery - sinceSent + time.Millisecond
-	if untilSent > 0 && sinceSent > b.roundTrip(p)+sinceTaken+untilSent {
-		return b.now.Add(untilSent)
+	if untilSent > 0 && sinceSent > p.roundTrip()+sinceTaken+untilSent {
+		return p.now.Add(untilSent)
 	}
-	return b.now
+	return p.now
 }
 
 // lullPatience returns how long after its last frame a call waits for the next. A move that began inside a silence would
 // add all its length to that. But the call must outlive both, and a source carries on only a phone that it hears.
-func (b *Beam) lullPatience(p *phone) time.Duration {
-	if b.now.Sub(b.silentSince(p, b.airOf(p.node.Shard()))) >= steadyGap {
+func (p *phone) lullPatience() time.Duration {
+	if p.now.Sub(p.silentSince(p.monitor.shard(p.node.Shard()))) >= steadyGap {
 		return pausedAfter
 	}
-	spare := dropsAfter - b.cfg.Retune - 2*b.roundTrip(p) - 2*leastPatience
+	spare := dropsAfter - p.cfg.Retune - 2*p.roundTrip() - 2*leastPatience
 	return max(min(spare, radio.LongestLull-beaconPatience), pausedAfter)
 }
 

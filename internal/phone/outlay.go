@@ -61,11 +61,11 @@ func (o *outlay) name() session.Count {
 	return ack.Receipt(o.account.Session, o.flow.Far)
 }
 
-func (p *phone) present(o *outlay) bool { return o.account.Credit == p.profile.CreditVersion }
+func (w *wallet) present(o *outlay) bool { return o.account.Credit == w.profile.CreditVersion }
 
-func (p *phone) findOutlay(far session.Address, to frame.Incarnation, credit session.Version) *outlay {
-	for i := len(p.outlays) - 1; i >= 0; i-- {
-		o := &p.outlays[i]
+func (w *wallet) findOutlay(far session.Address, to frame.Incarnation, credit session.Version) *outlay {
+	for i := len(w.outlays) - 1; i >= 0; i-- {
+		o := &w.outlays[i]
 		if o.flow.To == to && o.account.Credit == credit && (o.flow.Far == far || !to.Phone()) {
 			return o
 		}
@@ -74,18 +74,18 @@ func (p *phone) findOutlay(far session.Address, to frame.Incarnation, credit ses
 }
 
 // outlayOf returns the books of a flow under the present credit version.
-func (b *Beam) outlayOf(p *phone, f *flow.Flow) *outlay {
-	o := p.findOutlay(f.Far, f.To, p.profile.CreditVersion)
+func (w *wallet) outlayOf(host walletHost, f *flow.Flow) *outlay {
+	o := w.findOutlay(f.Far, f.To, w.profile.CreditVersion)
 	if o == nil {
-		p.shelveOutlays()
-		p.outlays = append(p.outlays, outlay{account: session.Account{Session: p.id, Credit: p.profile.CreditVersion}, flow: f})
-		o = &p.outlays[len(p.outlays)-1]
-		if shelved, found := p.shelf[o.name()]; found {
-			delete(p.shelf, o.name())
+		w.shelveOutlays()
+		w.outlays = append(w.outlays, outlay{account: session.Account{Session: host.sessionID(), Credit: w.profile.CreditVersion}, flow: f})
+		o = &w.outlays[len(w.outlays)-1]
+		if shelved, found := w.shelf[o.name()]; found {
+			delete(w.shelf, o.name())
 			*o = shelved
 		}
-		if p.profile.Prepaid {
-			b.outdate(p)
+		if w.profile.Prepaid {
+			host.outdate()
 		}
 	}
 	if f.Base >= o.flow.Base { // the flow may have been forgotten, and taken up again
@@ -95,165 +95,174 @@ func (b *Beam) outlayOf(p *phone, f *flow.Flow) *outlay {
 }
 
 // shelveOutlays keeps the list short. It drops none of the present credit version, since its receiver's count goes on from where it was.
-func (p *phone) shelveOutlays() {
-	if len(p.outlays) < manyOutlays {
+func (w *wallet) shelveOutlays() {
+	if len(w.outlays) < manyOutlays {
 		return
 	}
-	p.outlays = slices.DeleteFunc(p.outlays, func(o outlay) bool { return !p.present(&o) })
-	if len(p.outlays) < manyOutlays {
+	w.outlays = slices.DeleteFunc(w.outlays, func(o outlay) bool { return !w.present(&o) })
+	if len(w.outlays) < manyOutlays {
 		return
 	}
-	if p.shelf == nil {
-		p.shelf = map[session.Count]outlay{}
+	if w.shelf == nil {
+		w.shelf = map[session.Count]outlay{}
 	}
-	p.outlays = slices.DeleteFunc(p.outlays, func(o outlay) bool {
-		idle := !o.unsettled() || o.goneAt != 0 && !p.profile.Prepaid
+	w.outlays = slices.DeleteFunc(w.outlays, func(o outlay) bool {
+		idle := !o.unsettled() || o.goneAt != 0 && !w.profile.Prepaid
 		if idle {
-			p.shelf[o.name()] = o
+			w.shelf[o.name()] = o
 		}
 		return idle
 	})
 }
 
 // pay reports whether a packet may be sent in a flow, and if so counts it as open.
-func (b *Beam) pay(p *phone, f *flow.Flow, class frame.Class, bytes int) bool {
-	o := b.outlayOf(p, f)
+func (w *wallet) pay(host walletHost, f *flow.Flow, class frame.Class, bytes int) bool {
+	now := host.clock()
+	o := w.outlayOf(host, f)
 	o.wanted = true
 	if f.To.Phone() { // the anchor replica that said that it had gone was lagging, or the phone would not have this stamp
 		o.goneAt = 0
 	}
-	b.closeBy(p, b.now.Add(closeEvery))
-	stalled := p.stalled(o, class)
-	if stalled && class == frame.Voice && b.now.Sub(o.closedAt) >= stalledCloseEvery {
-		b.close(p, o)
+	w.closeBy(host, now.Add(closeEvery))
+	stalled := w.stalled(o, class)
+	if stalled && class == frame.Voice && now.Sub(o.closedAt) >= stalledCloseEvery {
+		w.close(host, o)
 	}
-	if stalled || !b.affords(p, bytes) {
+	if stalled || !w.affords(host, bytes) {
 		return false
 	}
 	o.sent += uint64(bytes)
-	p.open += uint64(bytes)
-	if p.hurried() {
-		b.closeBy(p, b.now.Add(hurriedEvery))
+	w.open += uint64(bytes)
+	if w.hurried() {
+		w.closeBy(host, now.Add(hurriedEvery))
 	}
 	return true
 }
 
 // stalled reports whether a flow must wait for its receiver. A call to a phone that may be dead must not tie up all the credit.
 // But the first frame after a fade is on its way before any answer can be, so it goes on for as long as that costs little.
-func (p *phone) stalled(o *outlay, class frame.Class) bool {
-	callUnanswered := p.profile.Prepaid && o.flow.To.Phone() && o.unanswered >= patience && o.open() >= p.credit.Left(&p.profile)/stalledShare
+func (w *wallet) stalled(o *outlay, class frame.Class) bool {
+	callUnanswered := w.profile.Prepaid && o.flow.To.Phone() && o.unanswered >= patience && o.open() >= w.left()/stalledShare
 	return o.open() >= stalledBytes && (class == frame.Data && o.unanswered >= stalledAfter || callUnanswered)
 }
 
-func (p *phone) hurried() bool {
-	return p.profile.Prepaid && p.open > 0 && (p.shortAt != 0 || 2*p.open >= p.credit.Left(&p.profile))
+func (w *wallet) hurried() bool {
+	return w.profile.Prepaid && w.open > 0 && (w.shortAt != 0 || 2*w.open >= w.left())
 }
 
 // acknowledged takes a receiver's count, and the bytes that it has closed.
-func (b *Beam) acknowledged(p *phone, far session.Address, ack frame.Ack, closed uint64) {
-	o := p.findOutlay(far, ack.By, ack.Credit)
+func (p *phone) acknowledged(far session.Address, ack frame.Ack, closed uint64) {
+	o := p.wallet.findOutlay(far, ack.By, ack.Credit)
 	if o == nil {
 		return
 	}
+	if !ack.By.Phone() {
+		p.heardGateway(ack.By, o.flow.Far)
+	}
+	p.wallet.takeAck(p, o, far, ack, closed)
+}
+
+// takeAck moves a flow's open bytes to taken and lost, as its receiver says.
+func (w *wallet) takeAck(host walletHost, o *outlay, far session.Address, ack frame.Ack, closed uint64) {
 	if ack.By.Phone() { // a gateway is believed, and a phone only as far as it was sent
 		ack.Taken = min(ack.Taken, o.sent)
 		o.doubt = max(o.doubt, ack.Taken-min(ack.Taken, o.sent-o.lost)) // it admits what it had called lost, which will be billed
-	} else {
-		b.heardGateway(p, ack.By, o.flow.Far)
 	}
 	if ack.By.Phone() && ack.Taken < o.taken { // the answer is late or a lie, and shows no loss
 		closed = 0
 	}
-	b.takenAfterAll(p, o, ack.Taken)
+	w.takenAfterAll(host, o, ack.Taken)
 	o.unanswered, o.goneAt, o.doubt = 0, 0, 0
-	if ack.By.Phone() && p.present(o) { // the home may have no room for the receipt
+	if ack.By.Phone() && w.present(o) { // the home may have no room for the receipt
 		rise := ack.Taken - min(ack.Taken, o.receipt.reading())
-		b.count(p, &p.active().takenByPhones, session.Count{Account: o.account, Kind: session.TakenByPhones}, int(rise))
+		host.countTakenByPhones(o.account, rise)
 	}
-	b.raise(p, &o.receipt, ack.Receipt(p.id, far))
-	b.noteTaken(p, o, ack.Taken)
-	b.noteLost(p, o, closed-min(closed, ack.Taken))
+	host.reportReceipt(&o.receipt, ack.Receipt(host.sessionID(), far))
+	w.noteTaken(host, o, ack.Taken)
+	w.noteLost(host, o, closed-min(closed, ack.Taken))
 }
 
-func (b *Beam) noteTaken(p *phone, o *outlay, taken uint64) {
+func (w *wallet) noteTaken(host walletHost, o *outlay, taken uint64) {
 	rise := min(taken-min(taken, o.taken), o.open())
 	o.taken += rise
-	if rise > 0 && p.present(o) {
-		p.open -= rise
-		b.spend(p, rise)
+	if rise > 0 && w.present(o) {
+		w.open -= rise
+		w.spend(host, rise)
 	}
 }
 
-func (b *Beam) noteLost(p *phone, o *outlay, lost uint64) {
+func (w *wallet) noteLost(host walletHost, o *outlay, lost uint64) {
 	rise := min(lost-min(lost, o.lost), o.open())
 	o.lost += rise
-	if rise > 0 && p.present(o) {
-		b.refund(p, rise)
+	if rise > 0 && w.present(o) {
+		w.refund(host, rise)
 	}
 }
 
-func (b *Beam) closeBy(p *phone, at mono.Time) {
-	if p.closeAt == 0 || at < p.closeAt {
-		p.closeAt = at
-		b.wake(p, at)
+func (w *wallet) closeBy(host walletHost, at mono.Time) {
+	if w.closeAt == 0 || at < w.closeAt {
+		w.closeAt = at
+		host.wake(at)
 	}
 }
 
-// stepOutlays runs the tick. A phone that has just changed cores lets its repeats arrive first,
+// step runs the tick. A phone that has just changed cores lets its repeats arrive first,
 // but its user must not wait as long to hear why a call has stopped.
-func (b *Beam) stepOutlays(p *phone) {
-	if p.closeAt == 0 {
+func (w *wallet) step(host walletHost, leftAt mono.Time) {
+	now := host.clock()
+	if w.closeAt == 0 {
 		return
 	}
-	p.closeAt = max(p.closeAt, p.leftAt.Add(recentFor))
-	if b.now < p.closeAt {
-		if b.tellOfCredit(p) && b.now < p.leftAt.Add(recentFor) {
-			b.wake(p, b.now.Add(legsFirst))
+	w.closeAt = max(w.closeAt, leftAt.Add(recentFor))
+	if now < w.closeAt {
+		if w.tellOfCredit(host) && now < leftAt.Add(recentFor) {
+			host.wake(now.Add(legsFirst))
 		}
-		b.wake(p, p.closeAt)
+		host.wake(w.closeAt)
 		return
 	}
-	p.closeAt = 0
-	for i := range p.outlays {
-		if o := &p.outlays[i]; o.unsettled() && p.present(o) {
-			b.tick(p, o)
+	w.closeAt = 0
+	for i := range w.outlays {
+		if o := &w.outlays[i]; o.unsettled() && w.present(o) {
+			w.tick(host, o)
 		}
 	}
-	b.tellOfCredit(p)
+	w.tellOfCredit(host)
 }
 
 // tick closes a flow up to its mark, and makes the next.
-func (b *Beam) tick(p *phone, o *outlay) {
+func (w *wallet) tick(host walletHost, o *outlay) {
+	now := host.clock()
 	every := closeEvery
-	if p.hurried() && o.unanswered < patience {
+	if w.hurried() && o.unanswered < patience {
 		every = hurriedEvery
 	}
 	switch {
 	case o.goneAt != 0:
-		b.askHome(p, o)
+		w.askHome(host, o)
 		return
-	case p.hurried() || o.wanted:
-	case o.unanswered >= patience && !p.profile.Prepaid && p.shelf == nil:
+	case w.hurried() || o.wanted:
+	case o.unanswered >= patience && !w.profile.Prepaid && w.shelf == nil:
 		return
-	case o.unanswered >= patience && b.now.Sub(o.markAt) < idleCloseEvery:
-		b.closeBy(p, o.markAt.Add(idleCloseEvery))
+	case o.unanswered >= patience && now.Sub(o.markAt) < idleCloseEvery:
+		w.closeBy(host, o.markAt.Add(idleCloseEvery))
 		return
 	}
-	if b.now.Sub(o.markAt) >= hurriedEvery {
-		o.ripe, o.mark, o.markAt = o.mark, frame.Close{Credit: o.account.Credit, Floors: o.flow.Last, Sent: o.sent}, b.now
+	if now.Sub(o.markAt) >= hurriedEvery {
+		o.ripe, o.mark, o.markAt = o.mark, frame.Close{Credit: o.account.Credit, Floors: o.flow.Last, Sent: o.sent}, now
 	}
 	if o.taken+o.lost < o.ripe.Sent || o.flow.To.Phone() {
-		b.close(p, o)
+		w.close(host, o)
 	}
 	o.wanted = false
-	b.closeBy(p, b.now.Add(every))
+	w.closeBy(host, now.Add(every))
 }
 
-func (b *Beam) close(p *phone, o *outlay) {
+func (w *wallet) close(host walletHost, o *outlay) {
 	for class, floor := range o.ripe.Floors {
 		o.flow.Closed[class] = max(o.flow.Closed[class], floor)
 	}
 	note := frame.Close{Credit: o.account.Credit, Floors: o.flow.Closed, Sent: o.ripe.Sent}
-	b.sendNote(p, o.flow.Far, o.flow.To, o.unanswered > 0 || p.hurried(), &note)
-	o.unanswered, o.closedAt = min(o.unanswered+1, patience), b.now
+	host.sendNote(o.flow.Far, o.flow.To, o.unanswered > 0 || w.hurried(), &note)
+	o.unanswered, o.closedAt = min(o.unanswered+1, patience), host.clock()
 }

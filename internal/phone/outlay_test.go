@@ -35,7 +35,7 @@ func newFarSide(allowance uint64) *farSide {
 }
 
 func (f *farSide) send(bytes int) bool {
-	paid := f.beam.pay(f.phone, &f.flow, frame.Voice, bytes)
+	paid := f.phone.wallet.pay(f.phone, &f.flow, frame.Voice, bytes)
 	if paid {
 		f.flow.Last[frame.Voice]++
 		f.packets = append(f.packets, frame.Packet{Class: frame.Voice, Number: f.flow.Last[frame.Voice], Size: bytes})
@@ -61,7 +61,7 @@ func (f *farSide) takeClose(m frame.Close) frame.Answer {
 	return f.answer(m.Sent)
 }
 
-func (f *farSide) hear(m frame.Answer) { f.beam.acknowledged(f.phone, 0, m.Ack, m.Closed) }
+func (f *farSide) hear(m frame.Answer) { f.phone.acknowledged(0, m.Ack, m.Closed) }
 
 func TestABalanceBuysItsBytesAndNoMoreWhateverIsLostOrLate(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -75,8 +75,8 @@ func TestABalanceBuysItsBytesAndNoMoreWhateverIsLostOrLate(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"send": func(*rapid.T) { f.send(small * rapid.IntRange(1, 13).Draw(t, "size")) },
 			"downlink": func(*rapid.T) {
-				if f.beam.affords(f.phone, small) {
-					f.beam.countDownlink(f.phone, frame.Data, small)
+				if f.phone.wallet.affords(f.phone, small) {
+					f.phone.countDownlink(frame.Data, small)
 					received += small
 				}
 			},
@@ -88,7 +88,7 @@ func TestABalanceBuysItsBytesAndNoMoreWhateverIsLostOrLate(t *testing.T) {
 				f.status(1, allowance, f.taken+received)
 			},
 		})
-		for round := 0; !f.phone.credit.Dry(&f.phone.profile); round++ {
+		for round := 0; !f.phone.wallet.credit.Dry(&f.phone.wallet.profile); round++ {
 			for f.send(small) {
 				f.take(f.packets[len(f.packets)-1])
 			}
@@ -97,14 +97,14 @@ func TestABalanceBuysItsBytesAndNoMoreWhateverIsLostOrLate(t *testing.T) {
 				f.hear(f.takeClose(f.closes[len(f.closes)-1]))
 			}
 			if round > 10 {
-				t.Fatalf("%d bytes stay open", f.phone.open)
+				t.Fatalf("%d bytes stay open", f.phone.wallet.open)
 			}
 		}
 		for _, p := range f.packets {
 			f.take(p)
 		}
-		if used := f.taken + received; used > allowance || used <= allowance-session.MTU || used != f.phone.credit.Spent.Bytes {
-			t.Errorf("%d bytes are delivered, and %d spent", used, f.phone.credit.Spent.Bytes)
+		if used := f.taken + received; used > allowance || used <= allowance-session.MTU || used != f.phone.wallet.credit.Spent.Bytes {
+			t.Errorf("%d bytes are delivered, and %d spent", used, f.phone.wallet.credit.Spent.Bytes)
 		}
 	})
 }
@@ -118,7 +118,7 @@ func TestWhatIsOpenAtAReceiverThatHasGoneComesBackLessTheHomesCount(t *testing.T
 		f.beam.bySession.Put(f.phone.id, f.phone)
 		for f.send(1000) {
 		}
-		f.beam.replaced(f.phone, 0, &frame.Use{Ask: frame.Ask{Instead: f.flow.To}, To: f.flow.To + c.next})
+		f.phone.replaced(0, &frame.Use{Ask: frame.Ask{Instead: f.flow.To}, To: f.flow.To + c.next})
 		f.wait(c.wait + session.GatewayCountTakes - time.Second)
 		early := f.question
 		f.wait(3 * time.Second)
@@ -139,7 +139,7 @@ func TestWhatIsOpenAtAReceiverThatHasGoneComesBackLessTheHomesCount(t *testing.T
 
 func TestDataStopsOnAFlowThatIsNotAnsweredAndGoesOnWhenItIs(t *testing.T) {
 	f := newFarSide(1 << 30)
-	data := func() bool { return f.beam.pay(f.phone, &f.flow, frame.Data, stalledBytes) }
+	data := func() bool { return f.phone.wallet.pay(f.phone, &f.flow, frame.Data, stalledBytes) }
 	data()
 	f.wait((stalledAfter + 1) * closeEvery)
 	if data() || !f.send(100) {
@@ -160,7 +160,7 @@ func TestARefundIsReportedThoughAllCountsAreSavedMeanwhile(t *testing.T) {
 	f.wait(time.Second)
 	before := f.last()
 	f.hear(f.answer(300))
-	f.beam.counted(f.phone, before.Number)
+	f.phone.counted(before.Number)
 	if f.wait(time.Second); before.Open.Bytes != 200 || f.last().Open.Bytes != 0 {
 		t.Errorf("it has reported %d bytes open, and then %d", before.Open.Bytes, f.last().Open.Bytes)
 	}
@@ -174,8 +174,8 @@ func TestWhatAReceiverDeniesAndThenAdmitsIsSpentAfterAll(t *testing.T) {
 	f.send(500)
 	f.taken = 1200
 	f.hear(f.answer(1000))
-	if spent := f.phone.credit.Spent.Bytes; spent+f.phone.open < 1200 || spent > 1200 {
-		t.Errorf("it will be billed 1200 bytes, and has %d spent and %d open", spent, f.phone.open)
+	if spent := f.phone.wallet.credit.Spent.Bytes; spent+f.phone.wallet.open < 1200 || spent > 1200 {
+		t.Errorf("it will be billed 1200 bytes, and has %d spent and %d open", spent, f.phone.wallet.open)
 	}
 }
 
@@ -188,11 +188,11 @@ func TestAnAnswerThatGoesBackOnAnEarlierOneGivesNoCreditBack(t *testing.T) {
 	f.hear(f.answer(1000))
 	f.send(500)
 	f.taken = 200
-	if f.hear(f.answer(1500)); f.phone.open != 500 {
-		t.Errorf("%d of the last 500 bytes are open", f.phone.open)
+	if f.hear(f.answer(1500)); f.phone.wallet.open != 500 {
+		t.Errorf("%d of the last 500 bytes are open", f.phone.wallet.open)
 	}
 	f.taken = 1100
-	if f.hear(f.answer(1500)); f.phone.open != 0 || f.phone.credit.Spent.Bytes != 1100 {
-		t.Errorf("after an answer that may be true it has %d spent and %d open", f.phone.credit.Spent.Bytes, f.phone.open)
+	if f.hear(f.answer(1500)); f.phone.wallet.open != 0 || f.phone.wallet.credit.Spent.Bytes != 1100 {
+		t.Errorf("after an answer that may be true it has %d spent and %d open", f.phone.wallet.credit.Spent.Bytes, f.phone.wallet.open)
 	}
 }

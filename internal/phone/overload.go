@@ -19,36 +19,36 @@ type load struct {
 	at    mono.Time
 }
 
-func (b *Beam) noteLevel(node session.NodeID, level uint8) {
-	b.loads.Put(node, load{level, b.now})
+func (mon *monitor) noteLevel(now mono.Time, node session.NodeID, level uint8) {
+	mon.loads.Put(node, load{level, now})
 	if level != 0 {
-		b.loadedUntil = b.now.Add(levelLasts)
+		mon.loadedUntil = now.Add(levelLasts)
 	}
 }
 
-func (b *Beam) levelOf(node session.NodeID) triage.Level {
-	if b.now >= b.loadedUntil {
+func (mon *monitor) levelOf(now mono.Time, node session.NodeID) triage.Level {
+	if now >= mon.loadedUntil {
 		return 0
 	}
-	if said := b.loads.Get(node); said.Level != 0 && b.now.Sub(said.at) < levelLasts {
+	if said := mon.loads.Get(node); said.Level != 0 && now.Sub(said.at) < levelLasts {
 		return triage.Level(said.Level)
 	}
 	return 0
 }
 
 // offer sends one leg's copy of a packet, unless its replica would shed it. It reports whether it has.
-func (b *Beam) offer(p *phone, to session.NodeID, leg session.Leg, kind radio.Kind, packet *frame.Packet) bool {
-	if b.levelOf(to).Sheds(packet, leg) {
+func (p *phone) offer(to session.NodeID, leg session.Leg, kind radio.Kind, packet *frame.Packet) bool {
+	if p.monitor.levelOf(p.now, to).Sheds(packet, leg) {
 		return false
 	}
-	b.transmitTo(p, to, kind, packet)
+	p.transmitTo(to, kind, packet)
 	return true
 }
 
 // callRefused follows word that some hop has no room for the phone's call.
-func (b *Beam) callRefused(p *phone) {
-	if p.flows != nil && p.flows.standing.Refused(b.now, b.vary(triage.RedialAfter)) {
-		b.recordRefusal()
-		b.emit(p, Event{Kind: Refused, Cause: session.CauseFull})
+func (p *phone) callRefused() {
+	if p.flows != nil && p.flows.standing.Refused(p.now, p.vary(triage.RedialAfter)) {
+		p.recordRefusal()
+		p.emit(Event{Kind: Refused, Cause: session.CauseFull})
 	}
 }

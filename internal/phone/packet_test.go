@@ -21,7 +21,7 @@ func TestARefusedCallIsHeldBackUnlessItIsEstablished(t *testing.T) {
 		b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, &w, &w)
 		p := b.at(start, b.Add(SIM{}, 1))
 		p.state, p.id, p.address, p.node, p.heardAt = served, 1, 1, federationtest.Plane, start
-		p.profile.Service = session.Service{Voice: true, Data: true}
+		p.wallet.profile.Service = session.Service{Voice: true, Data: true}
 		p.setEpoch(1, radio.NewCipher(session.Key{}))
 		peer := b.cfg.Topology.PeerOf(pathtest.FarEnd)
 		p.active().uplink.Hold(start, peer, pathtest.UDP(1, pathtest.FarEnd, 1, 1, 88, false))
@@ -35,7 +35,7 @@ func TestARefusedCallIsHeldBackUnlessItIsEstablished(t *testing.T) {
 			sends(0, true)
 		}
 		sends(2*time.Second, true)
-		b.takeNote(p, &frame.Origin{}, new(frame.PackNote(nil, pathtest.FarEnd, 1, 0, &frame.Full{})))
+		p.takeNote(&frame.Origin{}, new(frame.PackNote(nil, pathtest.FarEnd, 1, 0, &frame.Full{})))
 		if sends(2500*time.Millisecond, true) != begun || !sends(2500*time.Millisecond, false) || !sends(2*time.Second+2*triage.RedialAfter, true) {
 			t.Errorf("with the call begun: %v, the wrong packets are sent", begun)
 		}

@@ -55,42 +55,42 @@ func (p *phone) target(n int) session.CoreID {
 
 // plan picks the moment of the next move. Phones pace the storm themselves, as
 // in a time-triggered conditional handover, so the core keeps no schedule.
-func (b *Beam) plan(p *phone) {
+func (p *phone) plan() {
 	if p.target(0) == 0 {
 		p.askAt, p.giveUpAt = 0, 0
 		return
 	}
-	at, until := b.now, p.beacons[p.beacon(p.node.Core())].Until
+	at, until := p.now, p.beacons[p.beacon(p.node.Core())].Until
 	if p.giveUpAt = 0; until != mono.Never {
-		window := until.Sub(b.now)
+		window := until.Sub(p.now)
 		p.giveUpAt = until.Add(-min(lastMoment, window/4))
 		if !p.unwelcome && window > windowReserve {
 			span := float64(window - windowReserve)
 			from, to := headStart*min(span, float64(spreadAtMost)), windowShare*span
-			if p.inCall(b.now) {
-				from, to = b.turnInCall(p, callsShare*min(span, float64(spreadAtMost)), float64(window-lastChance))
+			if p.inCall(p.now) {
+				from, to = p.turnInCall(callsShare*min(span, float64(spreadAtMost)), float64(window-lastChance))
 			}
-			at = at.Add(time.Duration(from + b.random.Float64()*(to-from)))
+			at = at.Add(time.Duration(from + p.random.Float64()*(to-from)))
 		}
 	}
 	if p.askAt == 0 || at < p.askAt {
 		p.askAt = at
 	}
-	b.wake(p, p.askAt)
+	p.wake(p.askAt)
 }
 
 // turnInCall returns the part of the calls' span in which a phone moves. One retune just after another is one long silence, so the two
 // ends of a call between phones keep apart, unless their core moves them at the same instant. The later may go as late as most, when it needs no proof.
-func (b *Beam) turnInCall(p *phone, span, most float64) (from, to float64) {
+func (p *phone) turnInCall(span, most float64) (from, to float64) {
 	for i := range p.flows.recent.ring {
 		packet := &p.flows.recent.ring[i].packet
 		switch {
-		case packet.Class != frame.Voice || b.cfg.Topology.AnchorOf(packet.Destination) == 0:
+		case packet.Class != frame.Voice || p.cfg.Topology.AnchorOf(packet.Destination) == 0:
 		case p.address < packet.Destination:
 			return 0, span / 4
 		default:
 			from = span * 3 / 4
-			if 2*(b.cfg.Retune+b.roundTrip(p)+frameEvery) > dropsAfter-leastPatience { // two in a row would drop the call
+			if 2*(p.cfg.Retune+p.roundTrip()+frameEvery) > dropsAfter-leastPatience { // two in a row would drop the call
 				from = min(max(from, span/4+float64(firstTurnTakes)), most)
 			}
 			return from, min(from+span/4, most)
@@ -99,14 +99,14 @@ func (b *Beam) turnInCall(p *phone, span, most float64) (from, to float64) {
 	return 0, span
 }
 
-func (b *Beam) stepTransfer(p *phone) {
+func (p *phone) stepTransfer() {
 	if p.askAt == 0 || p.ticket != nil || p.leaveBy != 0 {
 		return
 	}
-	if b.now >= p.askAt {
-		b.askToMove(p)
+	if p.now >= p.askAt {
+		p.askToMove()
 	}
-	b.wake(p, p.askAt)
+	p.wake(p.askAt)
 }
 
 // nextTarget returns the core that the phone is to ask for next.
@@ -133,77 +133,76 @@ func (p *phone) lastAsk() mono.Time {
 
 // holdsBack reports whether a phone is better off where it is, by the beacons. Its core would
 // remember a request, and release the phone with all the others in the instant that the target returned.
-func (b *Beam) holdsBack(p *phone, target session.CoreID) bool {
-	return b.now < p.lastAsk() && b.hopeless(p, target) && b.able(p, b.airOf(p.node.Shard()))
+func (p *phone) holdsBack(target session.CoreID) bool {
+	return p.now < p.lastAsk() && p.hopeless(target) && p.able(p.monitor.shard(p.node.Shard()))
 }
 
 // askToMove asks for a handover, or in the last moment for a surrender. A phone whose trial costs nothing makes one first.
-func (b *Beam) askToMove(p *phone) {
+func (p *phone) askToMove() {
 	m := &radio.Heard{Target: p.nextTarget()}
-	m.Shard = b.shardToName(p, m.Target)
+	m.Shard = p.shardToName(m.Target)
 	switch {
-	case b.holdsBack(p, m.Target):
+	case p.holdsBack(m.Target):
 		p.asks++
-		p.askAt = min(b.now.Add(b.untilNextAsk(p, false)), p.lastAsk())
+		p.askAt = min(p.now.Add(p.untilNextAsk(false)), p.lastAsk())
 		return
-	case b.proved(p, m.Target):
+	case p.proved(m.Target):
 		m.Trial = radio.Answered
-	case b.cfg.Retune == 0:
-		b.tryRadio(p)
+	case p.cfg.Retune == 0:
+		p.tryRadio()
 		return
-	case b.now < p.lastChance():
+	case p.now < p.lastChance():
 		m.Trial = radio.Untried
 	}
-	both := p.asks > 0 || p.inCall(b.now)
-	p.asks, p.requestedAt, p.requestingSince = p.asks+1, b.now, cmp.Or(p.requestingSince, b.now)
+	both := p.asks > 0 || p.inCall(p.now)
+	p.asks, p.requestedAt, p.requestingSince = p.asks+1, p.now, cmp.Or(p.requestingSince, p.now)
 	// A core that waits for a proof is in touch with the home and the target, so a surrender would gain nothing.
-	held := p.heldAt != 0 && b.now.Sub(p.heldAt) < 2*heardRetry
-	p.askAt = b.now.Add(b.untilNextAsk(p, held))
-	due := p.giveUpAt != 0 && b.now >= p.giveUpAt
-	if until := b.callStaysUntil(p); due && b.now < until {
-		due, p.askAt = false, min(b.now.Add(heardRetry/2), until)
+	held := p.heldAt != 0 && p.now.Sub(p.heldAt) < 2*heardRetry
+	p.askAt = p.now.Add(p.untilNextAsk(held))
+	due := p.giveUpAt != 0 && p.now >= p.giveUpAt
+	if until := p.callStaysUntil(); due && p.now < until {
+		due, p.askAt = false, min(p.now.Add(heardRetry/2), until)
 	}
-	if due && !held && b.now.Sub(p.requestingSince) >= heardRetry {
+	if due && !held && p.now.Sub(p.requestingSince) >= heardRetry {
 		p.askedToLeave = p.epoch
-		b.signalLegs(p, both, &radio.Leave{})
+		p.signalLegs(both, &radio.Leave{})
 	} else {
-		b.signalLegs(p, both, m)
-		if b.now < p.giveUpAt {
+		p.signalLegs(both, m)
+		if p.now < p.giveUpAt {
 			p.askAt = min(p.askAt, p.giveUpAt)
 		}
 		if m.Trial == radio.Untried {
 			p.askAt = min(p.askAt, p.lastChance())
 		}
 	}
-	b.expect(p, heardRetry*3/4)
-	b.wake(p, p.probeAt)
+	p.expectAnswer(heardRetry * 3 / 4)
 }
 
 // callStaysUntil returns the time before which a phone in a call asks for no surrender, or zero. A surrender silences the call until its
 // target resumes it, which a target with no leader cannot do. So the call stays as long as its own core can carry it.
-func (b *Beam) callStaysUntil(p *phone) mono.Time {
-	if !p.inCall(b.now) || !b.able(p, b.airOf(p.node.Shard())) {
+func (p *phone) callStaysUntil() mono.Time {
+	if !p.inCall(p.now) || !p.able(p.monitor.shard(p.node.Shard())) {
 		return 0
 	}
-	return p.beacons[p.beacon(p.node.Core())].Until.Add(-b.roundTrip(p) - surrenderTakes)
+	return p.beacons[p.beacon(p.node.Core())].Until.Add(-p.roundTrip() - surrenderTakes)
 }
 
 // untilNextAsk returns how long a phone waits for its release. Phones whose only target stays unready ask ever less
 // often, or they would all move in the instant that it returns. One that is held for a proof has a target that is ready.
-func (b *Beam) untilNextAsk(p *phone, held bool) time.Duration {
+func (p *phone) untilNextAsk(held bool) time.Duration {
 	until := p.beacons[p.beacon(p.node.Core())].Until
 	if held || p.asks <= promptAsks || until == mono.Never || p.target(0) != p.target(1) {
 		return heardRetry
 	}
-	most := min(slowestAsk, until.Sub(b.now)/4)
-	return max(heardRetry, time.Duration((1+b.random.Float64())*float64(most)/2))
+	most := min(slowestAsk, until.Sub(p.now)/4)
+	return max(heardRetry, time.Duration((1+p.random.Float64())*float64(most)/2))
 }
 
 // followPartner brings the phone's next request forward, so that both ends of an on-board call move together if they go to one core.
-func (b *Beam) followPartner(p *phone, target session.CoreID) {
-	if p.askAt == 0 || p.nextTarget() != target || p.pings > 0 || p.asks > 0 && p.askAt.Sub(b.now) > heardRetry/2 {
+func (p *phone) followPartner(target session.CoreID) {
+	if p.askAt == 0 || p.nextTarget() != target || p.pings > 0 || p.asks > 0 && p.askAt.Sub(p.now) > heardRetry/2 {
 		return
 	}
-	p.askAt = b.now
-	b.step(p)
+	p.askAt = p.now
+	p.step()
 }

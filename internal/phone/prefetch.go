@@ -11,7 +11,8 @@ import (
 
 const (
 	// A packet needs the fields of a phone up to hotBytes, but for the replay guards if it is sent, and then the first few of its transfer.
-	hotBytes         = unsafe.Offsetof(phone{}.books) + unsafe.Offsetof(books{}.late) + unsafe.Sizeof(late{}.session)
+	hotBytes         = usageAt + unsafe.Offsetof(usageReporter{}.savedBy)
+	usageAt          = unsafe.Offsetof(phone{}.books) + unsafe.Offsetof(books{}.usage)
 	transferAt       = unsafe.Offsetof(phone{}.transfer)
 	transferHotBytes = unsafe.Offsetof(transfer{}.trial) + unsafe.Offsetof(trial{}.provedAt)
 	arrivedAt        = transferAt + unsafe.Offsetof(transfer{}.arrivedAt)
@@ -32,7 +33,7 @@ func (b *Beam) PrefetchSender(i Index, link int) {
 		return
 	}
 	p := b.phones[i]
-	if b.relay != nil && link > 1 && p.profile.Prepaid { // its uplink changes its books
+	if b.relay != nil && link > 1 && p.wallet.profile.Prepaid { // its uplink changes its books
 		p.prefetchBooks(link - 2)
 		switch link {
 		case 3:
@@ -64,7 +65,7 @@ func (p *phone) prefetchFrom(offset uintptr) {
 func (p *phone) prefetchFlows(size uintptr) {
 	radio.PrefetchCipher(p.cipher.Packets)
 	memory.Prefetch(p.flows, size)
-	memory.Prefetch(unsafe.SliceData(p.outlays), unsafe.Offsetof(outlay{}.mark))
+	memory.Prefetch(unsafe.SliceData(p.wallet.outlays), unsafe.Offsetof(outlay{}.mark))
 	memory.PrefetchAll(p.relayed)
 }
 
@@ -118,9 +119,9 @@ func (b *Beam) prefetchReceiver(p *phone, link int) {
 		}
 	case 2:
 		p.prefetchSourceList()
-		if len(p.outlays) > 0 { // for the acknowledgements that ride on voice
-			memory.PrefetchAll(p.outlays[0].flow)
-			memory.PrefetchAll(p.outlays[0].receipt)
+		if len(p.wallet.outlays) > 0 { // for the acknowledgements that ride on voice
+			memory.PrefetchAll(p.wallet.outlays[0].flow)
+			memory.PrefetchAll(p.wallet.outlays[0].receipt)
 		}
 	case 3:
 		p.prefetchSources()
@@ -145,13 +146,13 @@ func (p *phone) prefetchSources() {
 
 // prefetchBooks fetches one link of what TakeBooks needs of a phone, and a packet that it receives does not.
 func (p *phone) prefetchBooks(link int) {
-	const countsAt = unsafe.Offsetof(p.books) + unsafe.Offsetof(p.books.counts)
+	const countsAt = usageAt + unsafe.Offsetof(p.usage.counts)
 	switch link {
 	case 0:
-		memory.PrefetchPart(p, countsAt, countsAt+unsafe.Sizeof(p.counts))
+		memory.PrefetchPart(p, countsAt, countsAt+unsafe.Sizeof(p.usage.counts))
 	case 1:
-		memory.PrefetchAll(unsafe.SliceData(p.counts))
+		memory.PrefetchAll(unsafe.SliceData(p.usage.counts))
 	case 2:
-		memory.PrefetchEach(p.counts, unsafe.Sizeof(count{}))
+		memory.PrefetchEach(p.usage.counts, unsafe.Sizeof(count{}))
 	}
 }

@@ -25,17 +25,17 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 			b.clear(r.Node, r.Clear())
 		} else if b.shed != nil && r.Kind == radio.KindPacket && b.mayShed(r.Session) {
 			*b.shed++
-		} else if p := b.receiver(r.Session); p != nil && b.sealed(p, r) {
+		} else if p := b.receiver(r.Session); p != nil && p.sealed(r) {
 			if heard = true; r.Hears {
 				hearsAt = now
 			}
 		}
 	}
 	if heard {
-		b.hearStation(r.Node, hearsAt)
+		b.monitor.hear(b.now, r.Node, hearsAt)
 	}
 	if hearsAt != 0 {
-		b.noteLevel(r.Node, r.Level)
+		b.monitor.noteLevel(b.now, r.Node, r.Level)
 	}
 }
 
@@ -52,26 +52,26 @@ func (b *Beam) mayShed(id session.ID) bool {
 		return true
 	}
 	p := b.bySession.Get(id)
-	return p == nil || p.flows == nil || !b.inEmergency(p)
+	return p == nil || p.flows == nil || !p.inEmergency()
 }
 
 // hears reports whether a phone's one radio can take something from that node now.
-func (b *Beam) hears(p *phone, from session.NodeID) bool {
-	return p != nil && from.Core() == p.node.Core() && b.now >= p.deafUntil && p.away == 0 && (p.state == served || p.covered(from.Core()))
+func (p *phone) hears(from session.NodeID) bool {
+	return p != nil && from.Core() == p.node.Core() && p.now >= p.deafUntil && p.away == 0 && (p.state == served || p.covered(from.Core()))
 }
 
 // heeds reports whether a phone acts on a clear message from that node now.
-func (b *Beam) heeds(p *phone, from session.NodeID) bool { return b.hears(p, from) && !p.frozen() }
+func (p *phone) heeds(from session.NodeID) bool { return p.hears(from) && !p.frozen() }
 
 func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 	switch m := message.(type) {
 	case *radio.Beacon:
-		b.takeBeacon(from, m)
+		b.monitor.takeBeacon(b.now, from, m)
 	case *radio.Welcome:
-		b.welcomed(from, m)
+		b.monitor.takeWelcome(b.now, from, m)
 	case *radio.Challenge:
-		if p := b.byTransaction[m.Transaction]; b.hears(p, from) && b.bySession.Get(m.Session) == nil && m.Session != 0 {
-			b.challenged(p, m)
+		if p := b.byTransaction[m.Transaction]; p.hears(from) && b.bySession.Get(m.Session) == nil && m.Session != 0 {
+			p.challenged(m)
 		}
 	case *radio.CountIs:
 		b.homeAnswered(from, m)
@@ -80,43 +80,43 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 	case *radio.LateCounted:
 		b.countedLate(from, m)
 	case *radio.Ping:
-		b.pinged(b.bySession.Get(m.Session), from.Core(), m)
+		b.bySession.Get(m.Session).pinged(from.Core(), m)
 	case *radio.Page:
-		b.paged(b.bySession.Get(m.Session), from, m)
+		b.bySession.Get(m.Session).paged(from, m)
 	case *radio.Offer:
-		b.offered(b.bySession.Get(m.Grant.ID), from, m)
+		b.bySession.Get(m.Grant.ID).offered(from, m)
 	case *radio.Refusal:
 		p := b.byTransaction[m.Transaction]
 		if p == nil {
 			p = b.bySession.Get(m.Session)
 		}
 		switch {
-		case !b.heeds(p, from) || p.state == detaching:
+		case !p.heeds(from) || p.state == detaching:
 		case p.attaching != nil:
-			b.attachRefused(p, m.Cause)
+			p.attachRefused(m.Cause)
 		case p.state == searching && m.Cause == session.CauseSessionGone:
-			b.toldEnded(p, m)
+			p.toldEnded(m)
 		default:
-			b.emit(p, Event{Kind: Refused, Cause: m.Cause})
+			p.emit(Event{Kind: Refused, Cause: m.Cause})
 		}
 	}
 }
 
 // sealed fences and opens a record, and reports whether it is authentic and fresh.
-func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
+func (p *phone) sealed(r *radio.Reader) bool {
 	from := Stamp{r.Node, r.Epoch, r.Version}
-	if p.staged() || r.Kind == radio.KindPacket && p.relayed != nil && p.closed { // an Ack in a packet would change counts that are being saved for the last time
+	if p.staged() || r.Kind == radio.KindPacket && p.relayed != nil && p.wallet.final { // an Ack in a packet would change counts that are being saved for the last time
 		return false
 	}
 	if r.Kind != radio.KindPacket {
-		b.settle()
+		p.settle()
 	}
 	if r.Epoch < p.fence {
-		b.stale(p, r, from)
+		p.stale(r, from)
 		return false
 	}
 	cipher, later := p.cipher.For(r.Kind), r.Epoch > p.epoch
-	if !b.hears(p, r.Node) || r.Epoch == 0 || later && p.state != responding && p.state != searching {
+	if !p.hears(r.Node) || r.Epoch == 0 || later && p.state != responding && p.state != searching {
 		return false
 	}
 	if later {
@@ -147,7 +147,7 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 	}
 	guard := p.streams.of(r.Node, r.Stream)
 	if !guard.records.Fresh(r.Counter) {
-		b.emit(p, Event{Kind: Stale, Stamp: from})
+		p.emit(Event{Kind: Stale, Stamp: from})
 		return false
 	}
 	if p.takesData {
@@ -158,31 +158,31 @@ func (b *Beam) sealed(p *phone, r *radio.Reader) bool {
 	}
 	if p.frozen() { // its core repeats every signal
 		if r.Kind == radio.KindPacket {
-			b.passOn(p, body)
+			p.passOn(body)
 		}
 		return true
 	}
-	b.noteHearing(p, r.Hears, signal)
+	p.noteHearing(r.Hears, signal)
 	switch signal.(type) {
 	case *radio.Restarted:
-		b.showLife(p, r.Node, r.Stream)
+		p.showLife(r.Node, r.Stream)
 	case nil:
 		if r.Kind == radio.KindPacket {
-			b.takePacket(p, from, r.Hears, body)
+			p.takePacket(from, r.Hears, body)
 			if r.Counter < guard.records.High() {
-				b.reportOvertaken(p)
+				p.reportOvertaken()
 			}
 		}
 	default:
-		b.takeSignal(p, from, signal, later)
+		p.takeSignal(from, signal, later)
 	}
 	if r.Hears {
-		b.takeWaiting(p)
+		p.takeWaiting()
 	}
 	return true
 }
 
-func (b *Beam) stale(p *phone, r *radio.Reader, from Stamp) {
+func (p *phone) stale(r *radio.Reader, from Stamp) {
 	if flaw.On(flaw.Fencing) && r.Kind == radio.KindPacket {
 		var (
 			origin frame.Origin
@@ -190,103 +190,103 @@ func (b *Beam) stale(p *phone, r *radio.Reader, from Stamp) {
 		)
 		body, _ := r.Open(radio.NewCipher(p.root.EpochKey(r.Epoch)))
 		if packet.Parse(origin.Parse(body)) && !packet.Note() {
-			b.observer.Packet(b.now, p.index, from, origin.Epoch, packet.Unpack(&b.unpacked))
+			p.observer.Packet(p.now, p.index, from, origin.Epoch, packet.Unpack(&p.unpacked))
 			return
 		}
 	}
 	if p.state != detaching { // its user has seen the last of the session
-		b.emit(p, Event{Kind: Stale, Stamp: from})
+		p.emit(Event{Kind: Stale, Stamp: from})
 	}
 }
 
-func (b *Beam) takeSignal(p *phone, from Stamp, signal wire.Coder, newEpoch bool) {
+func (p *phone) takeSignal(from Stamp, signal wire.Coder, newEpoch bool) {
 	counted, ok := signal.(*radio.Counted)
 	if ok {
-		b.counted(p, counted.Report)
-		b.heardFrom(p, from.Node)
+		p.counted(counted.Report)
+		p.heardFrom(from.Node)
 	}
 	if p.state == detaching {
 		switch m := signal.(type) {
 		case *radio.Surrendered:
-			b.forget(p)
+			p.forget()
 		case *radio.Release: // it must say goodbye at the target
-			p.withdrawBy = b.now.Add(withdrawFor)
-			b.released(p, from, m)
+			p.withdrawBy = p.now.Add(withdrawFor)
+			p.released(from, m)
 		}
 		return
 	}
 	switch m := signal.(type) {
 	case *radio.Release:
-		p.version, p.heardAt = from.Version, b.now
-		b.released(p, from, m)
+		p.version, p.heardAt = from.Version, p.now
+		p.released(from, m)
 	case *radio.Surrendered:
-		p.heardAt = b.now
-		b.surrenderedBy(p, from, m)
+		p.heardAt = p.now
+		p.surrenderedBy(from, m)
 	case *radio.Status:
-		b.takeStatus(p, from, m, newEpoch)
+		p.takeStatus(from, m, newEpoch)
 	case *radio.Dormant:
-		b.showTicketAgain(p, from.Node)
+		p.showTicketAgain(from.Node)
 	case *radio.Away:
 		if p.leaveBy != 0 {
-			b.goAway(p)
+			p.goAway()
 		}
 	case *radio.Saved:
-		b.heardFrom(p, from.Node)
-		b.saved(p, from, m.ID)
+		p.heardFrom(from.Node)
+		p.saved(from, m.ID)
 	case *text.Saved:
-		b.heardFrom(p, from.Node)
-		b.textSaved(p, from.Node, m)
+		p.heardFrom(from.Node)
+		p.textSaved(from.Node, m)
 	case *text.Delivery:
-		b.textDelivered(p, from.Node, m)
+		p.textDelivered(from.Node, m)
 	case *radio.Noted:
 		p.troubleNoted(m.Number)
 	case *radio.Denied:
-		b.heardFrom(p, from.Node)
-		b.emit(p, Event{Kind: Refused, Stamp: from, Cause: m.Cause})
+		p.heardFrom(from.Node)
+		p.emit(Event{Kind: Refused, Stamp: from, Cause: m.Cause})
 	}
 }
 
-func (b *Beam) takeStatus(p *phone, from Stamp, m *radio.Status, newEpoch bool) {
-	credit := p.profile.CreditVersion
-	b.takeProfile(p, m)
-	barred, noCredit := p.profile.Barred, p.outOfCredit()
+func (p *phone) takeStatus(from Stamp, m *radio.Status, newEpoch bool) {
+	credit := p.wallet.profile.CreditVersion
+	p.wallet.takeProfile(p, m)
+	barred, noCredit := p.wallet.profile.Barred, p.wallet.outOfCredit()
 	changed := from.Version != p.version || barred != p.barred || noCredit != p.noCredit
 	p.version, p.barred, p.noCredit = from.Version, barred, noCredit
-	b.heardFrom(p, from.Node)
-	if p.state == served && p.profile.Prepaid && p.profile.CreditVersion != credit { // its core has refused what was on the air meanwhile
-		b.repeat(p, b.now.Add(-legsFirst))
+	p.heardFrom(from.Node)
+	if p.state == served && p.wallet.profile.Prepaid && p.wallet.profile.CreditVersion != credit { // its core has refused what was on the air meanwhile
+		p.repeat(p.now.Add(-legsFirst))
 	}
 	if changed {
-		b.outdate(p)
+		p.outdate()
 	}
 	if p.state != served {
-		b.arrive(p, from, m.Address, newEpoch)
+		p.arrive(from, m.Address, newEpoch)
 	} else if changed {
-		b.emit(p, Event{Kind: Told, Stamp: from, Barred: barred, NoCredit: noCredit})
+		p.emit(Event{Kind: Told, Stamp: from, Barred: barred, NoCredit: noCredit})
 	}
 	if p.state == served && p.away == 0 {
-		b.noteLogging(p, m.Want)
-		b.doAsAsked(p, from.Node, m)
+		p.noteLogging(m.Want)
+		p.doAsAsked(from.Node, m)
 	}
 }
 
-func (b *Beam) doAsAsked(p *phone, by session.NodeID, m *radio.Status) {
+func (p *phone) doAsAsked(by session.NodeID, m *radio.Status) {
 	want := m.Want
 	switch {
 	case want == radio.WantEcho || want == radio.WantPage:
-		b.signal(p, by, &radio.Here{Paged: want == radio.WantPage})
+		p.signal(by, &radio.Here{Paged: want == radio.WantPage})
 	case want == radio.WantHeard:
-		b.followPartner(p, m.Target)
+		p.followPartner(m.Target)
 	case want == radio.WantScout:
-		b.scout(p)
+		p.scout()
 	case want == radio.WantGone && !p.unwelcome:
 		p.unwelcome = true
-		b.plan(p)
+		p.plan()
 	case want == radio.WantOtherShard:
-		b.askForOtherShard(p)
+		p.askForOtherShard()
 	case want == radio.WantReport:
-		b.report(p, by)
+		p.report(by)
 	case want == radio.WantOtherReplica:
-		b.sentOn(p, by)
+		p.sentOn(by)
 	}
 }

@@ -78,13 +78,14 @@ func (b *Beam) AddRelayed(now mono.Time, m radio.Attach, cell session.Cell, core
 	p := &phone{cell: cell, alarms: alarms{mono.Never, mono.Never}, relayed: &relayed{}}
 	b.place(p, core)
 	m.Edge = b.edge
-	b.request(p, m)
-	b.enter(p, identifying)
+	p.newRequest(m)
+	p.enter(identifying)
 	return p.index
 }
 
 // place gives a relayed phone an index, and tunes it to its edge's core. Its downlink begins held.
 func (b *Beam) place(p *phone, core session.CoreID) {
+	p.env = &b.env
 	if n := len(b.free); n > 0 {
 		p.index, b.free = b.free[n-1], b.free[:n-1]
 		b.phones[p.index] = p
@@ -92,7 +93,7 @@ func (b *Beam) place(p *phone, core session.CoreID) {
 		p.index, b.phones = Index(len(b.phones)), append(b.phones, p)
 	}
 	p.beacons, p.relayed.holding = []Beacon{{core, mono.Never}}, true
-	b.tune(p, core)
+	p.tune(core)
 }
 
 // Remove switches a relayed phone off, and frees its index.
@@ -118,7 +119,7 @@ type Standing struct {
 // Standing returns a phone's.
 func (b *Beam) Standing(i Index) Standing {
 	p := b.phones[i]
-	return Standing{session.Ref{ID: p.id, Epoch: p.epoch}, p.version, p.address, p.profile.Service, p.barred, p.noCredit}
+	return Standing{session.Ref{ID: p.id, Epoch: p.epoch}, p.version, p.address, p.wallet.profile.Service, p.barred, p.noCredit}
 }
 
 // Find returns the phone that has a session, or has answered the challenge for it.
@@ -131,10 +132,10 @@ func (b *Beam) Find(id session.ID) (Index, bool) {
 }
 
 // relayChallenge stops the repeats of the attach, since the UE's answer may take long.
-func (b *Beam) relayChallenge(p *phone, m *radio.Challenge) {
+func (p *phone) relayChallenge(m *radio.Challenge) {
 	if p.relayed.challenge == nil && p.withdrawBy == 0 {
 		p.relayed.challenge, p.retryAt = new(*m), mono.Never
-		b.relay.Challenge(p.index, m.RAND, m.AUTN)
+		p.relay.Challenge(p.index, m.RAND, m.AUTN)
 	}
 }
 
@@ -145,11 +146,11 @@ func (b *Beam) Answer(now mono.Time, i Index, resStar [16]byte) {
 	switch {
 	case m == nil:
 	case b.bySession.Get(m.Session) != nil: // the home has sent one challenge for two attaches
-		b.request(p, p.attachAgain())
-		b.enter(p, identifying)
+		p.newRequest(p.attachAgain())
+		p.enter(identifying)
 	default:
 		p.relayed.challenge = nil
-		b.respond(p, m.Session, resStar, nil)
+		p.respond(m.Session, resStar, nil)
 	}
 }
 
@@ -157,7 +158,7 @@ func (b *Beam) Answer(now mono.Time, i Index, resStar [16]byte) {
 func (b *Beam) Resync(now mono.Time, i Index, auts [14]byte) {
 	p := b.at(now, i)
 	if m := p.relayed.challenge; m != nil {
-		b.resync(p, m.RAND, auts)
+		p.resync(m.RAND, auts)
 	}
 }
 
@@ -170,7 +171,7 @@ func (b *Beam) Authenticated(now mono.Time, m *peer.Authenticated) (Index, bool)
 	}
 	p.root, p.relayed.nextSecret = m.KAMF.Fresh(0), m.Secret
 	if p.relayed.missed {
-		b.enter(p, responding)
+		p.enter(responding)
 	}
 	return p.index, true
 }
@@ -193,44 +194,44 @@ func (p *phone) secretOf(e session.Epoch) *session.RootKey {
 func (k *keyring) turn() { *k = keyring{secret: k.nextSecret} }
 
 // askSecret asks the home for the secret of a later epoch at the core that the phone is tuned to, unless it has just done so.
-func (b *Beam) askSecret(p *phone) {
+func (p *phone) askSecret() {
 	k := &p.relayed.keyring
 	if k.core != p.node.Core() {
 		k.core, k.request, k.askAt = p.node.Core(), 0, 0
 	}
-	if b.now < k.askAt || b.mayHaveLeft(p) {
+	if p.now < k.askAt || p.mayHaveLeft() {
 		return
 	}
 	if k.request == 0 {
-		k.request = b.random.Uint64() | 1
+		k.request = p.random.Uint64() | 1
 	}
-	k.askAt = b.now.Add(b.vary(secretRetry << k.requests))
+	k.askAt = p.now.Add(p.vary(secretRetry << k.requests))
 	k.requests = min(k.requests+1, secretDoublings)
-	b.relay.AskSecret(&peer.AskSecret{
-		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Number: k.request, Tag: k.secret.SecretTag(b.edge, k.request),
+	p.relay.AskSecret(&peer.AskSecret{
+		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Number: k.request, Tag: k.secret.SecretTag(p.edge, k.request),
 		Request: p.requestTag(p.attempt), Core: k.core, Cell: p.cell, Rescue: p.relayed.adopted,
 	})
 }
 
 // askSecretIfOverdue is part of a search. A phone that still has its epoch first gives its core time to answer.
-func (b *Beam) askSecretIfOverdue(p *phone) {
-	if p.relayed != nil && (!p.mayReturn() || p.node.Core() != p.servedBy.Core() || b.now.Sub(p.askedAt) >= secretRetry) {
-		b.askSecret(p)
+func (p *phone) askSecretIfOverdue() {
+	if p.relayed != nil && (!p.mayReturn() || p.node.Core() != p.servedBy.Core() || p.now.Sub(p.askedAt) >= secretRetry) {
+		p.askSecret()
 	}
 }
 
 // awaitsSecret keeps an offer that a relayed phone cannot take yet, and reports whether this is one.
-func (b *Beam) awaitsSecret(p *phone, from session.NodeID, m *radio.Offer) bool {
+func (p *phone) awaitsSecret(from session.NodeID, m *radio.Offer) bool {
 	r := p.relayed
 	if r == nil {
 		return false
 	}
 	if m.Grant.Epoch == r.next {
-		return m.Version < r.least || b.mayHaveLeft(p)
+		return m.Version < r.least || p.mayHaveLeft()
 	}
 	if m.Grant.Epoch > r.next && !r.offered {
 		r.offer, r.offeredBy = new(*m), from
-		b.askSecret(p)
+		p.askSecret()
 	}
 	return true
 }
@@ -247,26 +248,26 @@ func (b *Beam) TakeSecret(now mono.Time, m *peer.Secret) {
 	switch {
 	case p.state != searching || r.frozen:
 	case m.Cause == session.CauseMovedOn:
-		b.end(p, m.Cause)
+		p.end(m.Cause)
 	case m.Cause == session.CauseSessionGone, r.adopted && m.Balance > p.version: // it has a new balance, and may have spent from that
-		b.startAfresh(p)
+		p.startAfresh()
 	case m.Grant.Epoch <= p.epoch:
-		b.emit(p, Event{Kind: Refused, Cause: m.Cause})
+		p.emit(Event{Kind: Refused, Cause: m.Cause})
 	default:
 		r.next, r.nextSecret, r.least, r.balance, r.offered = m.Grant.Epoch, m.Secret, m.Version, m.Balance, false
 		r.askAt = b.now.Add(secretRetry << (r.requests - 1)) // its core needs time for the offer
-		b.useSecret(p)
+		p.useSecret()
 	}
 }
 
 // useSecret takes the offer that has waited for the new secret, or else asks the core for it at once.
-func (b *Beam) useSecret(p *phone) {
+func (p *phone) useSecret() {
 	r := p.relayed
 	if r.offer != nil && r.offer.Grant.Epoch == r.next {
-		b.offered(p, r.offeredBy, r.offer)
+		p.offered(r.offeredBy, r.offer)
 	}
 	if p.state == searching {
-		p.retryAt = b.now
-		b.step(p)
+		p.retryAt = p.now
+		p.step()
 	}
 }

@@ -27,21 +27,21 @@ type relocation struct {
 func (b *Beam) Relocate(now mono.Time, i Index, cell session.Cell) {
 	p := b.at(now, i)
 	p.cell, p.relocation = cell, &relocation{}
-	b.wake(p, now)
+	p.wake(now)
 }
 
 // stepRelocation is a step of a phone that is served.
-func (b *Beam) stepRelocation(p *phone) {
+func (p *phone) stepRelocation() {
 	r := p.relocation
-	if r == nil || !b.cfg.Topology.AtLevel(level.V4) {
+	if r == nil || !p.cfg.Topology.AtLevel(level.V4) {
 		return
 	}
 	if r.under != p.epoch {
-		*r = relocation{p.epoch, b.now, firstRelocateRepeat}
+		*r = relocation{p.epoch, p.now, firstRelocateRepeat}
 	}
-	if b.now >= r.tellAt {
-		b.signal(p, p.node, &radio.Relocate{Cell: p.cell})
-		r.tellAt, r.repeat = b.now.Add(r.repeat), min(2*r.repeat, lastRelocateRepeat)
+	if p.now >= r.tellAt {
+		p.signal(p.node, &radio.Relocate{Cell: p.cell})
+		r.tellAt, r.repeat = p.now.Add(r.repeat), min(2*r.repeat, lastRelocateRepeat)
 	}
-	b.wake(p, r.tellAt)
+	p.wake(r.tellAt)
 }

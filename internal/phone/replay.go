@@ -47,24 +47,24 @@ func (g *replayGuards) present(node session.NodeID) *radio.Window {
 
 // showLife answers a replica that has lost its replay window, and has dropped the phone's packets and requests.
 // It says so for each of them, and the phone repeats them once in a round trip.
-func (b *Beam) showLife(p *phone, node session.NodeID, stream uint64) {
-	b.signal(p, node, &radio.Live{Stream: stream})
-	if !p.replicas.Has(node.Replica()) || !b.repeatsFor(p, node) {
+func (p *phone) showLife(node session.NodeID, stream uint64) {
+	p.signal(node, &radio.Live{Stream: stream})
+	if !p.replicas.Has(node.Replica()) || !p.repeatsFor(node) {
 		return
 	}
 	switch {
 	case p.state == detaching:
-		b.askToDetach(p)
+		p.askToDetach()
 	case p.state == moving || p.state == served && node != p.node:
-		b.repeatThrough(p, node, 0)
+		p.repeatThrough(node, 0)
 	case p.state == served:
-		b.repeatThrough(p, node, 0)
-		b.reportSoon(p)
-		b.tellWait(p)
-		p.submitAt = b.now
+		p.repeatThrough(node, 0)
+		p.usage.reportSoon(p)
+		p.tellWait()
+		p.records.hurry(p.now)
 		if p.asks > 0 && p.askAt != 0 {
-			p.askAt = b.now
+			p.askAt = p.now
 		}
-		b.step(p)
+		p.step()
 	}
 }

@@ -36,16 +36,17 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID, wait ti
 	p.cipher = radio.Cipher{Key: p.relayed.secret.EpochKey(p.epoch)}
 	if p.fence == p.epoch && b.cfg.Topology.MayServe(p.servedBy) {
 		b.SetRefuge(p.index, 0)
-		b.tune(p, p.servedBy.Core())
+		p.tune(p.servedBy.Core())
 	}
 	if !flaw.On(flaw.EdgeNonces) {
 		p.counter += min(skippedCounters, math.MaxUint32-p.counter)
 	}
-	p.reports, p.attempt, p.heardAt = p.reports+skippedReports, p.attempt+skippedAttempts, now
-	b.keepLateKey(p)
+	p.usage.skipNumbers(skippedReports)
+	p.attempt, p.heardAt = p.attempt+skippedAttempts, now
+	p.keepLateKey()
 	p.skipUplink()
 	if books, sound := readBooks(from.Books); sound && !flaw.On(flaw.EdgeBooks) {
-		b.catchUp(p, &books)
+		p.catchUp(&books)
 	}
 	if from.Frozen {
 		p.relayed.branch = p.relayed.branch.Next(b.random.Uint32())
@@ -54,41 +55,46 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID, wait ti
 	if voiceAt := p.flows.voiceAt; voiceAt != 0 && now.Sub(voiceAt) < time.Duration(skippedPackets[frame.Voice])*frameEvery {
 		p.retryAt = now
 	}
-	b.wake(p, p.retryAt)
+	p.wake(p.retryAt)
 	return p.index, nil
 }
 
 // catchUp takes books that are later than the phone's state.
-func (b *Beam) catchUp(p *phone, books *bookRecord) {
-	for i := range p.outlays {
-		o := &p.outlays[i]
-		for _, m := range books.outlays {
-			if m.name == o.name() && p.present(o) && m.sent >= o.sent && m.taken >= o.taken && m.taken+m.lost <= m.sent {
-				p.open -= o.open()
-				o.sent, o.taken, o.lost, o.doubt = m.sent, m.taken, m.lost, m.doubt
-				p.open += o.open()
-				p.closeAt = b.now
-			}
-		}
-	}
-	p.credit.Merge(&p.profile, books.spent)
+func (p *phone) catchUp(books *bookRecord) {
+	p.wallet.catchUp(p.now, books)
 	for s := range p.flows.sources.all {
 		for _, m := range books.sources {
 			if m.origin == s.Origin && m.receiver == s.Receiver {
-				s.TakeUpTo(b.now, m.epoch, m.highest)
+				s.TakeUpTo(p.now, m.epoch, m.highest)
 			}
 		}
 	}
 	for _, n := range books.counts {
-		b.raise(p, p.runningCount(n), n)
+		p.usage.raise(p, p.runningCount(n), n)
 	}
+}
+
+// catchUp takes the spend, and each flow's figures, from books that are later than the wallet.
+func (w *wallet) catchUp(now mono.Time, books *bookRecord) {
+	for i := range w.outlays {
+		o := &w.outlays[i]
+		for _, m := range books.outlays {
+			if m.name == o.name() && w.present(o) && m.sent >= o.sent && m.taken >= o.taken && m.taken+m.lost <= m.sent {
+				w.open -= o.open()
+				o.sent, o.taken, o.lost, o.doubt = m.sent, m.taken, m.lost, m.doubt
+				w.open += o.open()
+				w.closeAt = now
+			}
+		}
+	}
+	w.credit.Merge(&w.profile, books.spent)
 }
 
 // runningCount returns the place of the count that the phone would go on adding to, if a reading is of one. Otherwise it returns a spare place.
 func (p *phone) runningCount(n session.Count) **count {
 	f := p.flows
 	switch {
-	case n.Kind == session.Received && n.Credit == p.profile.CreditVersion && n.Receiver == uint64(p.branch()):
+	case n.Kind == session.Received && n.Credit == p.wallet.profile.CreditVersion && n.Receiver == uint64(p.branch()):
 		return &f.received
 	case n.Kind == session.SentToPhones && n.Receiver == uint64(p.branch()):
 		return &f.sentToPhones
@@ -99,7 +105,7 @@ func (p *phone) runningCount(n session.Count) **count {
 			return s.receiptUnder(n.Credit)
 		}
 	}
-	for _, unsaved := range p.counts {
+	for _, unsaved := range p.usage.counts {
 		if unsaved.Same(n) && !p.summed(unsaved) {
 			return &unsaved
 		}
@@ -109,8 +115,8 @@ func (p *phone) runningCount(n session.Count) **count {
 
 // summed reports whether a count is takenByPhones, or one of the receipts that it is the sum of. Those may only rise together.
 func (p *phone) summed(n *count) bool {
-	found := n == p.flows.takenByPhones || slices.ContainsFunc(p.outlays, func(o outlay) bool { return o.receipt == n })
-	for _, o := range p.shelf {
+	found := n == p.flows.takenByPhones || slices.ContainsFunc(p.wallet.outlays, func(o outlay) bool { return o.receipt == n })
+	for _, o := range p.wallet.shelf {
 		found = found || o.receipt == n
 	}
 	return found
@@ -120,6 +126,6 @@ func (p *phone) summed(n *count) bool {
 func (b *Beam) Hurry(now mono.Time, i Index) {
 	if p := b.at(now, i); p.state == searching && p.askedAt == 0 && p.retryAt > now {
 		p.retryAt = now
-		b.wake(p, now)
+		p.wake(now)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
-	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
@@ -34,7 +33,7 @@ type visit struct {
 }
 
 // search starts with the core that lasts longest, or a relayed phone's with its edge's.
-func (b *Beam) search(p *phone) {
+func (p *phone) search() {
 	var best Beacon
 	if len(p.beacons) > 0 {
 		best = p.beacons[p.beacon(p.nextCore())]
@@ -47,55 +46,55 @@ func (b *Beam) search(p *phone) {
 			best = beacon
 		}
 	}
-	b.flee(p, best.Core)
+	p.flee(best.Core)
 }
 
 // abandon leaves a core that does not answer. With no other worth asking, it asks that one anew.
-func (b *Beam) abandon(p *phone) { b.flee(p, cmp.Or(b.alternative(p), p.node.Core())) }
+func (p *phone) abandon() { p.flee(cmp.Or(p.alternative(), p.node.Core())) }
 
 // paged takes the home's word that the session was parked while the phone could not be heard. One that has resumed since has a later epoch.
 // A page with no fence says that its core is out of reach. It comes from another, as a beacon does, and only makes the phone probe its own.
-func (b *Beam) paged(p *phone, from session.NodeID, m *radio.Page) {
+func (p *phone) paged(from session.NodeID, m *radio.Page) {
 	switch {
 	case p == nil || p.state != served || p.ticket != nil || p.frozen() || !session.Same(m.Tag, p.root.PageTag(m.Fence)):
-	case m.Fence >= p.epoch && b.hears(p, from):
-		b.flee(p, from.Core())
+	case m.Fence >= p.epoch && p.hears(from):
+		p.flee(from.Core())
 	case m.Fence == 0 && p.covered(from.Core()):
-		b.Probe(b.now, p.index)
+		p.probe()
 	}
 }
 
 // flee begins a search at a core, or with none in cover.
-func (b *Beam) flee(p *phone, to session.CoreID) {
-	if b.leave(p, Event{}); p.quit {
-		b.withdraw(p)
+func (p *phone) flee(to session.CoreID) {
+	if p.leave(Event{}); p.quit {
+		p.withdraw()
 	}
-	b.beginVisit(p, to, 0)
+	p.beginVisit(to, 0)
 }
 
 // beginVisit makes a new attempt. No answer to an earlier visit counts from here on: asking here may withdraw its grant.
-func (b *Beam) beginVisit(p *phone, core session.CoreID, visits uint8) {
+func (p *phone) beginVisit(core session.CoreID, visits uint8) {
 	if core != 0 {
-		b.tune(p, core)
+		p.tune(core)
 	}
 	p.visit = visit{visits: visits}
 	p.attempt++
-	b.enter(p, searching)
+	p.enter(searching)
 }
 
 // mayReturn reports whether the phone still has an epoch, at a core that covers it.
 func (p *phone) mayReturn() bool { return p.fence == p.epoch && p.covered(p.servedBy.Core()) }
 
 // alternative returns the next core that is worth asking, or zero. A call that may yet be saved goes only to a refuge.
-func (b *Beam) alternative(p *phone) session.CoreID {
-	if to := b.refuge(p); to != 0 || p.inCall(b.now) && (p.state == served || b.now.Sub(p.leftAt) < dropsAfter) {
+func (p *phone) alternative() session.CoreID {
+	if to := p.refuge(); to != 0 || p.inCall(p.now) && (p.state == served || p.now.Sub(p.leftAt) < dropsAfter) {
 		return to
 	}
 	for core := range p.otherCores {
 		// An overloaded core's beacons are late and say the worst, but it may well serve a phone whose epoch it holds.
-		shard := b.shardAt(p, core)
-		worthATry := shard == p.servedBy || p.state == searching && b.now.Sub(p.askedAt) >= longestAttempt
-		if !b.hopeless(p, core) || worthATry && b.now.Sub(b.airOf(shard).heardAt) < radio.ListenLasts {
+		shard := p.shardAt(core)
+		worthATry := shard == p.servedBy || p.state == searching && p.now.Sub(p.askedAt) >= longestAttempt
+		if !p.hopeless(core) || worthATry && p.now.Sub(p.monitor.shard(shard).heardAt) < radio.ListenLasts {
 			return core
 		}
 	}
@@ -103,39 +102,39 @@ func (b *Beam) alternative(p *phone) session.CoreID {
 }
 
 // moveOn takes a searching phone to another core if it has a reason to, and reports whether it has. A call looks with each frame.
-func (b *Beam) moveOn(p *phone) bool {
+func (p *phone) moveOn() bool {
 	var to session.CoreID
 	switch {
 	case len(p.beacons) == 0:
 	case !p.covered(p.node.Core()):
 		to = p.nextCore()
 	case p.askedAt == 0:
-	case b.turnsBack(p):
+	case p.turnsBack():
 		to, p.fledFrom = p.servedBy.Core(), 0
-	case b.hasStayedEnough(p):
-		to = b.alternative(p)
+	case p.hasStayedEnough():
+		to = p.alternative()
 	}
 	if to != 0 {
-		b.beginVisit(p, to, min(p.visits, 254)+1)
+		p.beginVisit(to, min(p.visits, 254)+1)
 	}
 	return to != 0
 }
 
 // turnsBack reports whether a call should return to a core that was only late. If a slow retune leaves
 // little time for that, it first waits for an offer that is due.
-func (b *Beam) turnsBack(p *phone) bool {
-	own := b.airOf(p.servedBy)
-	if p.fledFrom == 0 || !p.mayReturn() || p.node.Shard() == p.servedBy || own.heardAt <= p.deafUntil || b.now.Sub(own.heardAt) > steadyGap {
+func (p *phone) turnsBack() bool {
+	own := p.monitor.shard(p.servedBy)
+	if p.fledFrom == 0 || !p.mayReturn() || p.node.Shard() == p.servedBy || own.heardAt <= p.deafUntil || p.now.Sub(own.heardAt) > steadyGap {
 		return false
 	}
-	back := b.cfg.Retune + own.roundTrip()
-	inTime := b.now.Sub(p.fledFrom)+back+2*frameEvery < dropsAfter-leastPatience
-	return inTime || back < p.offerTakes-b.now.Sub(p.askedAt) || b.now.Sub(p.askedAt) > p.offerTakes+frameEvery
+	back := p.cfg.Retune + own.roundTrip()
+	inTime := p.now.Sub(p.fledFrom)+back+2*frameEvery < dropsAfter-leastPatience
+	return inTime || back < p.offerTakes-p.now.Sub(p.askedAt) || p.now.Sub(p.askedAt) > p.offerTakes+frameEvery
 }
 
 // hasStayedEnough ends a visit. Each round of visits is twice as patient as the last, for cores that are only slow.
-func (b *Beam) hasStayedEnough(p *phone) bool {
-	stayed, trip, inCall := b.now.Sub(p.askedAt), b.roundTrip(p), p.inCall(b.now)
+func (p *phone) hasStayedEnough() bool {
+	stayed, trip, inCall := p.now.Sub(p.askedAt), p.roundTrip(), p.inCall(p.now)
 	waited := func(patience time.Duration) bool {
 		return stayed >= min((trip+patience)<<min(int(p.visits)/len(p.beacons), 6), longestAttempt)
 	}
@@ -143,8 +142,8 @@ func (b *Beam) hasStayedEnough(p *phone) bool {
 	case !waited(steadyGap):
 		return false
 	case !inCall && !waited(otherSlack):
-		return b.hopeless(p, p.node.Core())
-	case b.ignored(p, p.askedAt) || b.hopeless(p, p.node.Core()):
+		return p.hopeless(p.node.Core())
+	case p.ignored(p.askedAt) || p.hopeless(p.node.Core()):
 		return true
 	case !p.mayReturn():
 		return stayed >= longestAttempt
@@ -152,39 +151,39 @@ func (b *Beam) hasStayedEnough(p *phone) bool {
 	return p.node.Shard() == p.servedBy || waited(answerPatience)
 }
 
-func (b *Beam) askToResume(p *phone) {
+func (p *phone) askToResume() {
 	switch {
-	case b.now.Sub(p.heardAt) >= session.AddressLifetime:
-		b.startAfresh(p)
+	case p.now.Sub(p.heardAt) >= session.AddressLifetime:
+		p.startAfresh()
 		return
 	case len(p.beacons) == 0:
-		b.retry(p, p.heardAt.Add(session.AddressLifetime))
+		p.retry(p.heardAt.Add(session.AddressLifetime))
 		return
-	case b.moveOn(p), b.turnToOtherShard(p):
+	case p.moveOn(), p.turnToOtherShard():
 		return
 	case p.askedAt == 0:
-		p.askedAt, p.attemptAt = b.now, b.now
+		p.askedAt, p.attemptAt = p.now, p.now
 	default:
-		b.turnToNextReplica(p)
+		p.turnToNextReplica()
 	}
-	if b.now.Sub(p.attemptAt) >= longestAttempt {
-		p.attempt, p.attemptAt, p.renewals = p.attempt+1, b.now, min(p.renewals+1, answerableAttempts)
+	if p.now.Sub(p.attemptAt) >= longestAttempt {
+		p.attempt, p.attemptAt, p.renewals = p.attempt+1, p.now, min(p.renewals+1, answerableAttempts)
 	}
-	inCall, atOwn := p.inCall(b.now), p.node.Shard() == p.servedBy && p.mayReturn()
+	inCall, atOwn := p.inCall(p.now), p.node.Shard() == p.servedBy && p.mayReturn()
 	if atOwn { // its own core may be back
-		b.askForService(p, inCall)
+		p.askForService(inCall)
 	}
-	b.sendResume(p, inCall)
-	b.askSecretIfOverdue(p)
-	wait := b.vary(signalPatience)
-	if inCall && (atOwn || b.now.Sub(p.leftAt) < dropsAfter) {
+	p.sendResume(inCall)
+	p.askSecretIfOverdue()
+	wait := p.vary(signalPatience)
+	if inCall && (atOwn || p.now.Sub(p.leftAt) < dropsAfter) {
 		wait = callResumeRetry
 	}
-	b.retry(p, b.now.Add(wait))
+	p.retry(p.now.Add(wait))
 }
 
-func (b *Beam) sendResume(p *phone, inCall bool) {
-	if b.mayHaveLeft(p) {
+func (p *phone) sendResume(inCall bool) {
+	if p.mayHaveLeft() {
 		return
 	}
 	m := radio.Resume{
@@ -195,7 +194,7 @@ func (b *Beam) sendResume(p *phone, inCall bool) {
 	if inCall || p.voiceFlows(p.leftAt) {
 		p.wish(&m)
 	}
-	b.clearToLegs(p, inCall, &m)
+	p.clearToLegs(inCall, &m)
 }
 
 // wish lets a core that holds the phone's grant check its request, and so send for the call's voice at once.
@@ -228,51 +227,46 @@ func (p *phone) answers(m *radio.Offer) bool {
 }
 
 // clearToLegs sends a clear message by leg 0, or by both legs.
-func (b *Beam) clearToLegs(p *phone, both bool, m wire.Coder) {
-	b.writer.Clear(b.path(p.node), m)
+func (p *phone) clearToLegs(both bool, m wire.Coder) {
+	p.sendClear(p.node, m)
 	if both && p.second() != p.node {
-		b.writer.Clear(b.path(p.second()), m)
+		p.sendClear(p.second(), m)
 	}
 }
 
 // forgetLateVoice keeps a phone from repeating what a silent core has lost. All its calls
 // arrive somewhere at once, and frames that are too late to play would hold up those that are not.
-func (b *Beam) forgetLateVoice(p *phone) {
-	if p.flows == nil {
-		return
-	}
-	for i := range p.flows.recent.ring {
-		if s := &p.flows.recent.ring[i]; s.packet.Class == frame.Voice && b.now.Sub(s.at) > steadyGap {
-			s.at = s.at.Add(-recentFor)
-		}
+func (p *phone) forgetLateVoice() {
+	if p.flows != nil {
+		p.flows.recent.expireVoice(p.now)
 	}
 }
 
 // offered renounces every epoch below a grant, if the offer answers this visit. The phone then moves as with a ticket.
-func (b *Beam) offered(p *phone, from session.NodeID, m *radio.Offer) {
-	if !b.heeds(p, from) || p.state != searching || from.Shard() != p.node.Shard() || m.Grant.Epoch <= p.epoch || m.Version < p.version {
+func (p *phone) offered(from session.NodeID, m *radio.Offer) {
+	if !p.heeds(from) || p.state != searching || from.Shard() != p.node.Shard() || m.Grant.Epoch <= p.epoch || m.Version < p.version {
 		return
 	}
-	if b.awaitsSecret(p, from, m) || !p.answers(m) || b.holdsOffer(p, from, m) {
+	if p.awaitsSecret(from, m) || !p.answers(m) || p.holdsOffer(from, m) {
 		return
 	}
-	there := b.airOf(from.Shard())
-	if p.mayReturn() && p.inCall(b.now) && b.now.Sub(p.leftAt) < dropsAfter && b.steady(p, there) && !there.reaches(b.cfg.Topology.AnchorOf(p.address)) {
+	there := p.monitor.shard(from.Shard())
+	if p.mayReturn() && p.inCall(p.now) && p.now.Sub(p.leftAt) < dropsAfter && p.steady(there) && !there.reaches(p.cfg.Topology.AnchorOf(p.address)) {
 		return // it has lost the anchor since the phone set out, so only the phone's own core can still save the call
 	}
 	if p.mayReturn() {
-		b.forgetLateVoice(p)
+		p.forgetLateVoice()
 	}
-	b.renounce(p, from, m)
+	p.renounce(from, m)
 }
 
 // renounce takes a genuine offer.
-func (b *Beam) renounce(p *phone, from session.NodeID, m *radio.Offer) {
-	b.emit(p, Event{Kind: Left, Target: from.Core(), NextEpoch: m.Grant.Epoch, Renounced: true})
+func (p *phone) renounce(from session.NodeID, m *radio.Offer) {
+	p.emit(Event{Kind: Left, Target: from.Core(), NextEpoch: m.Grant.Epoch, Renounced: true})
 	if !p.renounced { // or it has not been served since the last
 		p.farewell = radio.Farewell{To: p.servedBy, Tag: p.cipher.Key.Farewell()}
 	}
-	p.heardAt, p.renounced = b.now, true
+	p.heardAt, p.renounced = p.now, true
 	pass := radio.Pass{Ticket: p.secretOf(m.Grant.Epoch).Renunciation(m.Grant.Epoch, from.Shard())}
-	b.moveTo(p, session.Grant{Target: from.Shard(), Epoch: m.Grant.Epoch}, pass)
+	p.moveTo(session.Grant{Target: from.Shard(), Epoch: m.Grant.Epoch}, pass)
 }

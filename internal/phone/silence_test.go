@@ -29,7 +29,7 @@ func TestACallToAPhoneThatNeverAnswersTiesUpLittleCredit(t *testing.T) {
 		f.send(200)
 		f.wait(20 * time.Millisecond)
 	}
-	if f.phone.open > 2*stalledBytes {
-		t.Errorf("%d bytes are open after a minute", f.phone.open)
+	if f.phone.wallet.open > 2*stalledBytes {
+		t.Errorf("%d bytes are open after a minute", f.phone.wallet.open)
 	}
 }

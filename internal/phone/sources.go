@@ -24,9 +24,6 @@ type sources struct {
 	fromGateways []*source
 	fromPhones   []*source
 	lives        flow.Lives
-	hosts        hosts
-	phones       acquaintances
-	unanswered   uint64                      // what strangers have cost it, those that are gone too
 	byAddress    map[session.Address]senders // of fromPhones
 }
 
@@ -51,7 +48,7 @@ func (ss *sources) all(yield func(*source) bool) {
 func (p *phone) incarnation() frame.Incarnation { return frame.PhoneIncarnation(p.id, p.epoch) }
 
 // sourceOf returns the flow that a packet belongs to, which it begins if it may. It returns nil if the phone must not take the packet.
-func (b *Beam) sourceOf(p *phone, origin *frame.Origin, packet *frame.Packet) *source {
+func (p *phone) sourceOf(origin *frame.Origin, packet *frame.Packet) *source {
 	var own *source
 	f := p.active()
 	known := senders{flows: f.sources.fromGateways}
@@ -72,19 +69,19 @@ func (b *Beam) sourceOf(p *phone, origin *frame.Origin, packet *frame.Packet) *s
 	case origin.Phone() && origin.ID <= known.forgotten:
 		return nil
 	case !f.sources.lives.Begins(packet.Receiver, p.incarnation()):
-		b.sendNote(p, packet.Source, 0, false, &frame.Use{Ask: frame.Ask{Instead: packet.Receiver}, To: p.incarnation()})
+		p.sendNote(packet.Source, 0, false, &frame.Use{Ask: frame.Ask{Instead: packet.Receiver}, To: p.incarnation()})
 		if packet.Closes() && f.sources.lives.Forgot(packet.Receiver, p.incarnation()) { // only the sender's home still has the count
-			b.sendNote(p, packet.Source, 0, false, &frame.Gone{Receiver: packet.Receiver})
+			p.sendNote(packet.Source, 0, false, &frame.Gone{Receiver: packet.Receiver})
 		}
 		return nil
 	}
-	own = &source{Inbound: flow.Inbound{Origin: origin.ID, Receiver: packet.Receiver}, begunAt: b.now}
+	own = &source{Inbound: flow.Inbound{Origin: origin.ID, Receiver: packet.Receiver}, begunAt: p.now}
 	if origin.Phone() {
 		own.address = packet.Source
 		f.uplink.Doubt(packet.Source, frame.PhoneIncarnation(session.ID(origin.ID), origin.Epoch))
 	}
-	f.sources.begin(b.now, own, p.incarnation())
-	b.outdate(p)
+	f.sources.begin(p.now, own, p.incarnation())
+	p.outdate()
 	return own
 }
 
@@ -145,10 +142,10 @@ func (ss *sources) forget(s *source) {
 }
 
 // senderAt returns the incarnation of the phone that has lately sent from an address, or zero.
-func (b *Beam) senderAt(p *phone, address session.Address) frame.Incarnation {
+func (p *phone) senderAt(address session.Address) frame.Incarnation {
 	var latest *source
 	for _, s := range p.flows.sources.byAddress[address].flows {
-		if b.now.Sub(s.TakenAt) < flow.TrustedFor && (latest == nil || s.TakenAt > latest.TakenAt) {
+		if p.now.Sub(s.TakenAt) < flow.TrustedFor && (latest == nil || s.TakenAt > latest.TakenAt) {
 			latest = s
 		}
 	}

@@ -15,6 +15,23 @@ import (
 // greetingBytes are taken from a stranger however much others have sent.
 const greetingBytes = 4096
 
+// strangerFilter judges each packet of a session by whether the phone has answered its sender.
+//
+// Invariant: unanswered never rises above the plan's limit, however many strangers there are.
+type strangerFilter struct {
+	hosts      hosts
+	phones     acquaintances
+	unanswered uint64 // what strangers have cost the phone, those that are forgotten too
+}
+
+// filterHost is all that a strangerFilter needs of its phone.
+type filterHost interface {
+	noteSender
+	clock() mono.Time
+	mostUnanswered() uint64
+	exemptionOf(far session.Address) session.Exemption
+}
+
 // welcome is what a phone does with a packet's first copy.
 type welcome uint8
 
@@ -59,84 +76,82 @@ func (all *acquaintances) at(address session.Address) *acquaintance {
 }
 
 // charge counts bytes against the plan's limit on strangers, and reports whether they fit.
-func (p *phone) charge(s *stranger, bytes int) bool {
-	ss := &p.flows.sources
-	if ss.unanswered+uint64(bytes) > p.profile.Service.MostUnanswered() {
+func (sf *strangerFilter) charge(host filterHost, s *stranger, bytes int) bool {
+	if sf.unanswered+uint64(bytes) > host.mostUnanswered() {
 		return false
 	}
 	s.paid += uint64(bytes)
-	ss.unanswered += uint64(bytes)
+	sf.unanswered += uint64(bytes)
 	return true
 }
 
 // forgive takes what a sender had cost out of that count, once it has been answered.
-func (ss *sources) forgive(s *stranger) {
-	ss.unanswered -= s.paid
+func (sf *strangerFilter) forgive(s *stranger) {
+	sf.unanswered -= s.paid
 	s.paid = 0
 }
 
 // settle reports whether a session has been answered, and if so forgives it.
-func (ss *sources) settle(a *acquaintance, id uint64) bool {
+func (sf *strangerFilter) settle(a *acquaintance, id uint64) bool {
 	if !a.answered.SameReceiver(frame.PhoneIncarnation(session.ID(id), 0)) {
 		return false
 	}
 	if id == a.session {
-		ss.forgive(&a.stranger)
+		sf.forgive(&a.stranger)
 	}
 	return true
 }
 
 // mayAnswer precedes each packet that the phone sends. It reports false only for a refusal that the
 // phone's kernel has sent a stranger unasked, if that is past the limit.
-func (b *Beam) mayAnswer(p *phone, ip session.Packet, to frame.Incarnation) bool {
+func (sf *strangerFilter) mayAnswer(host filterHost, ip session.Packet, to frame.Incarnation) bool {
 	if !to.Phone() {
-		return b.mayAnswerHost(p, ip)
+		return sf.mayAnswerHost(host, ip)
 	}
-	ss := &p.flows.sources
-	a := ss.phones.at(ip.Destination())
+	a := sf.phones.at(ip.Destination())
 	if ip.Rebuff() {
-		return ss.settle(a, a.session) || p.charge(&a.stranger, len(ip))
+		return sf.settle(a, a.session) || sf.charge(host, &a.stranger, len(ip))
 	}
 	a.answered = to
-	ss.settle(a, a.session)
-	b.readmit(p, &a.stranger, ip.Destination())
+	sf.settle(a, a.session)
+	sf.readmit(host, &a.stranger, ip.Destination())
 	return true
 }
 
 // welcomes judges the first copy of a packet.
-func (b *Beam) welcomes(p *phone, origin *frame.Origin, packet *frame.Packet) welcome {
+func (sf *strangerFilter) welcomes(host filterHost, origin *frame.Origin, packet *frame.Packet) welcome {
 	if !origin.Phone() {
-		return b.welcomesHost(p, origin, packet)
+		return sf.welcomesHost(host, origin, packet)
 	}
-	ss := &p.flows.sources
-	a := ss.phones.at(packet.Source)
+	a := sf.phones.at(packet.Source)
 	if a.session != 0 && a.session < origin.ID { // the address has a new session
 		*a = acquaintance{answered: a.answered}
 	}
 	a.session = max(a.session, origin.ID)
 	switch {
-	case ss.settle(a, origin.ID) || p.charge(&a.stranger, packet.Size):
+	case sf.settle(a, origin.ID) || sf.charge(host, &a.stranger, packet.Size):
 		return takenPaid
 	case a.greets(packet):
 		a.greeted += uint64(packet.Size)
 		return takenFree
 	}
-	b.turnAway(p, &a.stranger, origin, packet)
+	sf.turnAway(host, &a.stranger, origin, packet)
 	return turnedAway
 }
 
 // turnAway asks the replicas that carry a packet to send no more from its sender.
-func (b *Beam) turnAway(p *phone, s *stranger, origin *frame.Origin, packet *frame.Packet) {
-	if b.now.Sub(s.shunnedAt) >= flow.AskEvery {
-		s.shunnedAt = b.now
-		b.sendNote(p, packet.Source, 0, packet.Class == frame.Voice, &frame.Shun{Session: origin.ID})
+func (sf *strangerFilter) turnAway(host filterHost, s *stranger, origin *frame.Origin, packet *frame.Packet) {
+	now := host.clock()
+	if now.Sub(s.shunnedAt) >= flow.AskEvery {
+		s.shunnedAt = now
+		host.sendNote(packet.Source, 0, packet.Class == frame.Voice, &frame.Shun{Session: origin.ID})
 	}
 }
 
 // readmit undoes turnAway. A replica does so by itself when it carries an answer, but data takes only one leg.
-func (b *Beam) readmit(p *phone, s *stranger, address session.Address) {
+func (sf *strangerFilter) readmit(host filterHost, s *stranger, address session.Address) {
 	if s.shunnedAt != 0 {
 		s.shunnedAt = 0
-		b.sendNote(p, address, 0, true, &frame.Shun{})
+		host.sendNote(address, 0, true, &frame.Shun{})
 	}
 }

@@ -14,14 +14,13 @@ const farHost = session.Address(192<<24 | 2<<8 | 1)
 
 // victim is a phone under the default plan.
 type victim struct {
-	beam  Beam
 	phone *phone
 	most  uint64
 }
 
 func newVictim() *victim {
-	p := &phone{flows: &flows{}}
-	return &victim{beam: Beam{cfg: Config{Topology: &federation.Topology{}}}, phone: p, most: p.profile.Service.MostUnanswered()}
+	p := &phone{env: &env{cfg: Config{Topology: &federation.Topology{}}}, flows: &flows{}}
+	return &victim{phone: p, most: p.wallet.profile.Service.MostUnanswered()}
 }
 
 // sender is another phone's session, or a host of the data network.
@@ -49,7 +48,7 @@ func (v *victim) flood(from sender, closed bool) (paid, free uint64) {
 	refusal := pathtest.UDP(pathtest.Address(0), from.address, 0, 0, 576, false)
 	refusal[9], refusal[20] = 1, 3 // ICMP, destination unreachable
 	for paid+free < 2*v.most {
-		switch v.beam.welcomes(v.phone, &from.origin, packet) {
+		switch v.phone.flows.filter.welcomes(v.phone, &from.origin, packet) {
 		case turnedAway:
 			return paid, free
 		case takenPaid:
@@ -57,7 +56,7 @@ func (v *victim) flood(from sender, closed bool) (paid, free uint64) {
 		case takenFree:
 			free += uint64(packet.Size)
 		}
-		if closed && v.beam.mayAnswer(v.phone, refusal, from.receiver()) {
+		if closed && v.phone.flows.filter.mayAnswer(v.phone, refusal, from.receiver()) {
 			paid += uint64(len(refusal))
 		}
 	}
@@ -65,7 +64,7 @@ func (v *victim) flood(from sender, closed bool) (paid, free uint64) {
 }
 
 func (v *victim) answer(to sender) {
-	v.beam.mayAnswer(v.phone, pathtest.UDP(pathtest.Address(0), to.address, 0, 0, 100, false), to.receiver())
+	v.phone.flows.filter.mayAnswer(v.phone, pathtest.UDP(pathtest.Address(0), to.address, 0, 0, 100, false), to.receiver())
 }
 
 // strangers gives the nth of each kind of stranger.
@@ -96,7 +95,7 @@ func TestAfterAFloodANewCallerIsGreetedFree(t *testing.T) {
 		v := newVictim()
 		v.flood(nth(0), false)
 		for n := 1; n <= 4; n++ {
-			v.beam.now = v.beam.now.Add(5 * time.Second)
+			v.phone.now = v.phone.now.Add(5 * time.Second)
 			if paid, free := v.flood(nth(n), false); paid > 0 || free < 2*session.MTU || free > greetingBytes {
 				t.Errorf("%s: of the next it takes %d bytes paid and %d free", name, paid, free)
 			}
@@ -125,15 +124,15 @@ func TestForgedAddressesGetLittleFreeAndDisplaceNoAnsweredHost(t *testing.T) {
 	v, server, total := newVictim(), hostAt(farHost-1), uint64(0)
 	v.answer(server)
 	for n := range 10_000 {
-		v.beam.now = v.beam.now.Add(time.Millisecond)
+		v.phone.now = v.phone.now.Add(time.Millisecond)
 		_, free := v.flood(hostAt(farHost+session.Address(n)), false)
 		total += free
 	}
 	if most := uint64(10*greetingBitsPerS/8 + greetingBytes + session.MTU); total > most {
 		t.Errorf("%d bytes are free in 10 s", total)
 	}
-	if paid, _ := v.flood(server, false); paid < 2*v.most || len(v.phone.flows.sources.hosts.strangers) > keptStrangers {
-		t.Errorf("it takes %d bytes of its server, and keeps %d strangers", paid, len(v.phone.flows.sources.hosts.strangers))
+	if paid, _ := v.flood(server, false); paid < 2*v.most || len(v.phone.flows.filter.hosts.strangers) > keptStrangers {
+		t.Errorf("it takes %d bytes of its server, and keeps %d strangers", paid, len(v.phone.flows.filter.hosts.strangers))
 	}
 }
 
@@ -143,11 +142,11 @@ func TestAStreamStaysAnsweredHoweverManyOtherHostsThePhoneAsks(t *testing.T) {
 	v.answer(server)
 	for n := range 10 * keptHosts {
 		v.answer(hostAt(farHost + session.Address(n)))
-		if n%100 == 0 && v.beam.welcomes(v.phone, &server.origin, &frame.Packet{Source: server.address, Size: 1250}) != takenPaid {
+		if n%100 == 0 && v.phone.flows.filter.welcomes(v.phone, &server.origin, &frame.Packet{Source: server.address, Size: 1250}) != takenPaid {
 			t.Fatalf("it has forgotten its server after %d others", n)
 		}
 	}
-	if h := &v.phone.flows.sources.hosts; len(h.young)+len(h.aging) > 2*keptHosts {
+	if h := &v.phone.flows.filter.hosts; len(h.young)+len(h.aging) > 2*keptHosts {
 		t.Errorf("it keeps %d hosts", len(h.young)+len(h.aging))
 	}
 }

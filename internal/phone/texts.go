@@ -72,12 +72,12 @@ func (b *Beam) SendText(now mono.Time, i Index, to text.Address, body, label str
 		parts[i].Group = group
 	}
 	parts[len(parts)-1].Label = label
-	return b.addParts(p, parts)
+	return p.addParts(parts)
 }
 
 // SendPart is SendText for one SMS of a standard UE's.
 func (b *Beam) SendPart(now mono.Time, i Index, part text.Part) error {
-	return b.addParts(b.at(now, i), []text.Part{part})
+	return b.at(now, i).addParts([]text.Part{part})
 }
 
 // UnsavedParts returns how many of a phone's no core has saved yet.
@@ -88,10 +88,10 @@ func (b *Beam) UnsavedParts(i Index) int {
 	return 0
 }
 
-func (b *Beam) addParts(p *phone, parts []text.Part) error {
+func (p *phone) addParts(parts []text.Part) error {
 	most := maxParts
 	switch {
-	case !b.cfg.Topology.AtLevel(level.V4):
+	case !p.cfg.Topology.AtLevel(level.V4):
 		return ErrNoTexts
 	case p.barred:
 		return ErrBarred
@@ -100,16 +100,16 @@ func (b *Beam) addParts(p *phone, parts []text.Part) error {
 	case p.relayed != nil:
 		most = maxRelayedParts
 	}
-	if err := p.texting().Add(parts, b.random.Uint64()|1, most); err != nil {
+	if err := p.texting().Add(parts, p.random.Uint64()|1, most); err != nil {
 		return err
 	}
-	b.outdate(p)
-	b.wake(p, b.now)
+	p.outdate()
+	p.wake(p.now)
 	return nil
 }
 
 // stepTexts is called in every state.
-func (b *Beam) stepTexts(p *phone) {
+func (p *phone) stepTexts() {
 	t := p.texts
 	if t == nil || len(t.Parts) == 0 || p.state == off || p.state == idle {
 		return
@@ -119,39 +119,38 @@ func (b *Beam) stepTexts(p *phone) {
 	case p.state == served && (t.unserved != 0 || t.sentTo != shard):
 		t.unserved, t.sendAt, t.tries = 0, 0, 0
 	case p.state != served && t.unserved == 0:
-		t.unserved, t.sendAt, t.tries = b.now, b.now.Add(stowAfter), 0
+		t.unserved, t.sendAt, t.tries = p.now, p.now.Add(stowAfter), 0
 	}
 	part := t.Next(shard, p.state == served)
 	if part == nil {
 		return
 	}
-	if b.now >= t.sendAt {
-		b.handIn(p, &part.Part)
-		t.sendAt, t.sentTo = b.now.Add(b.vary(textRetry<<min(t.tries/2, textDoublings))), shard
+	if p.now >= t.sendAt {
+		p.handIn(&part.Part)
+		t.sendAt, t.sentTo = p.now.Add(p.vary(textRetry<<min(t.tries/2, textDoublings))), shard
 		t.tries++
 	}
-	b.wake(p, t.sendAt)
+	p.wake(t.sendAt)
 }
 
 // handIn tries each of the core's replicas in turn.
-func (b *Beam) handIn(p *phone, part *text.Part) {
+func (p *phone) handIn(part *text.Part) {
 	t := p.texts
-	replicas := b.shardSize(p)
+	replicas := p.shardSize()
 	if replicas == 0 || p.away != 0 {
 		return
 	}
 	p.keepTextKey()
-	part.Anew = t.Home != 0 && (t.Home != t.Session.Home() || t.Generation != uint64(b.cfg.Topology.Generation))
+	part.Anew = t.Home != 0 && (t.Home != t.Session.Home() || t.Generation != uint64(p.cfg.Topology.Generation))
 	switch to := p.node.Shard().Node((p.node.Replica() + int(t.tries)) % replicas); {
 	case p.state == served:
-		b.signal(p, to, part)
-		b.expect(p, textRetry*3/4)
-		b.wake(p, p.probeAt)
+		p.signal(to, part)
+		p.expectAnswer(textRetry * 3 / 4)
 	case p.relayed == nil && t.Session != 0 && p.covered(to.Core()):
 		sealed := *part
 		sealed.Anew = false // an ID seals one content
-		b.byTextRun[part.ID.Run] = p
-		b.writer.Clear(b.path(to), text.Seal(t.Session, t.Key, &sealed))
+		p.byTextRun[part.ID.Run] = p
+		p.sendClear(to, text.Seal(t.Session, t.Key, &sealed))
 	}
 }
 
@@ -162,7 +161,7 @@ func (p *phone) keepTextKey() {
 	}
 }
 
-func (b *Beam) textSaved(p *phone, from session.NodeID, m *text.Saved) {
+func (p *phone) textSaved(from session.NodeID, m *text.Saved) {
 	if p.texts == nil || m.Refusal != 0 {
 		return
 	}
@@ -177,17 +176,17 @@ func (b *Beam) textSaved(p *phone, from session.NodeID, m *text.Saved) {
 	} else {
 		t.Parts = slices.Delete(t.Parts, i, i+1)
 	}
-	t.Home, t.Generation = p.id.Home(), uint64(b.cfg.Topology.Generation)
-	delete(b.byTextRun, m.ID.Run)
-	if !part.Saved && (part.Index+1 == part.Count || p.relayed != nil) && b.cfg.Texts != nil {
-		b.cfg.Texts.Saved(b.now, p.index, part.Label)
+	t.Home, t.Generation = p.id.Home(), uint64(p.cfg.Topology.Generation)
+	delete(p.byTextRun, m.ID.Run)
+	if !part.Saved && (part.Index+1 == part.Count || p.relayed != nil) && p.cfg.Texts != nil {
+		p.cfg.Texts.Saved(p.now, p.index, part.Label)
 	}
-	b.nextPart(p)
+	p.nextPart()
 }
 
 func (b *Beam) textCarried(from session.NodeID, m *text.Carried) {
 	p := b.byTextRun[m.ID.Run]
-	if !b.heeds(p, from) {
+	if !p.heeds(from) {
 		return
 	}
 	part := p.texts.Next(from.Shard(), false)
@@ -198,24 +197,24 @@ func (b *Beam) textCarried(from session.NodeID, m *text.Carried) {
 		b.cfg.Texts.Carried(b.now, p.index, part.Label)
 	}
 	part.At = from.Shard()
-	b.nextPart(p)
+	p.nextPart()
 }
 
-func (b *Beam) nextPart(p *phone) {
+func (p *phone) nextPart() {
 	p.texts.sendAt, p.texts.tries = 0, 0
 	if len(p.texts.Parts) > 0 {
-		b.wake(p, b.now)
+		p.wake(p.now)
 	}
 }
 
 // textDelivered takes a piece of a delivery. A repeat is only acknowledged again.
-func (b *Beam) textDelivered(p *phone, from session.NodeID, m *text.Delivery) {
-	if b.cfg.Texts == nil {
+func (p *phone) textDelivered(from session.NodeID, m *text.Delivery) {
+	if p.cfg.Texts == nil {
 		return
 	}
 	t := p.texting()
 	if m.First <= t.Highest { // the home sends the rest once it has agreed that these are repeats
-		b.signal(p, from, &text.Took{Home: m.Home, Number: t.Highest})
+		p.signal(from, &text.Took{Home: m.Home, Number: t.Highest})
 		return
 	}
 	known := t.Highest
@@ -229,7 +228,7 @@ func (b *Beam) textDelivered(p *phone, from session.NodeID, m *text.Delivery) {
 		t.letters = append(t.letters, slices.DeleteFunc(t.assembly.Add(m), func(l text.Letter) bool { return l.Number <= known })...)
 	}
 	if len(t.letters) > 0 {
-		b.cfg.Texts.Arrived(b.now, p.index)
+		p.cfg.Texts.Arrived(p.now, p.index)
 	}
 }
 
@@ -250,9 +249,9 @@ func (b *Beam) Keep(now mono.Time, i Index, number uint64) {
 	if len(t.letters) == 0 {
 		t.letters = nil
 	}
-	b.outdate(p)
+	p.outdate()
 	if p.state == served && p.away == 0 && !p.frozen() {
-		b.signal(p, p.node, &text.Took{Home: t.mailbox, Number: number})
+		p.signal(p.node, &text.Took{Home: t.mailbox, Number: number})
 	}
 }
 

@@ -15,7 +15,7 @@ const (
 	farOff = time.Minute
 )
 
-// alarms are the entries that a phone is known to have in Beam.timers, or mono.Never.
+// alarms are the entries that a phone is known to have in timers, or mono.Never.
 type alarms struct{ first, last mono.Time }
 
 type timer struct {
@@ -23,6 +23,9 @@ type timer struct {
 	phone *phone
 }
 
+// timers wakes the phones of a Beam. An entry is never removed early: a step that comes too soon does nothing.
+//
+// Invariant: a heap has an entry for each phone at its alarms.first, unless that is mono.Never.
 type timers struct {
 	near, far heap
 	due       []timer // and about to run
@@ -36,45 +39,48 @@ func (t *timers) soonest() *heap {
 }
 
 // wake has step called at that time, or sooner.
-func (b *Beam) wake(p *phone, at mono.Time) {
+func (p *phone) wake(at mono.Time) { p.timers.set(p.now, p, at) }
+
+// set adds an entry for a phone, unless it has one that is as early.
+func (t *timers) set(now mono.Time, p *phone, at mono.Time) {
 	a := &p.alarms
 	if at >= a.first {
 		return
 	}
-	if a.first = at; a.last == mono.Never {
+	a.first = at
+	if a.last == mono.Never {
 		a.last = at
 	}
-	h := &b.timers.near
-	if at.Sub(b.now) > farOff {
-		h = &b.timers.far
+	h := &t.near
+	if at.Sub(now) > farOff {
+		h = &t.far
 	}
 	h.push(timer{at, p})
 }
 
-// runTimers steps the phones that are due, and returns when more will be.
-func (b *Beam) runTimers() mono.Time {
-	w := &b.timers
+// run steps the phones that are due, and returns when more will be.
+func (t *timers) run(now mono.Time) mono.Time {
 	for range timerBatches {
-		w.due = w.due[:0]
-		for h := b.timers.soonest(); h.next() <= b.now && len(w.due) < table.BatchSize; h = b.timers.soonest() {
-			w.due = append(w.due, h.pop())
+		t.due = t.due[:0]
+		for h := t.soonest(); h.next() <= now && len(t.due) < table.BatchSize; h = t.soonest() {
+			t.due = append(t.due, h.pop())
 		}
-		if len(w.due) == 0 {
+		if len(t.due) == 0 {
 			break
 		}
-		for i, t := range w.due {
-			memory.Ahead(i, len(w.due), 2, 2, w.prefetch)
-			a := &t.phone.alarms
-			if t.at == a.last {
+		for i, entry := range t.due {
+			memory.Ahead(i, len(t.due), 2, 2, t.prefetch)
+			a := &entry.phone.alarms
+			if entry.at == a.last {
 				a.last = mono.Never
 			}
-			if t.at == a.first {
+			if entry.at == a.first {
 				a.first = a.last // it serves for any later time too, so the heaps do not fill with those
-				b.step(t.phone)
+				entry.phone.step()
 			}
 		}
 	}
-	return b.timers.soonest().next()
+	return t.soonest().next()
 }
 
 // heap is a binary heap. container/heap would allocate for every entry.

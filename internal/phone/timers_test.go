@@ -19,11 +19,11 @@ func TestABusyPhoneLeavesNoTimersBehindAndStillProbesWhenIdle(t *testing.T) {
 	now, ip := mono.Time(time.Hour), append([]byte{0x45}, make([]byte, 19)...)
 	b.Cover(now, p.index, []Beacon{{federationtest.Plane.Core(), mono.Never}})
 	p.state, p.id, p.node, p.address = served, 1, federationtest.Plane, 1
-	p.profile.Service.Data = true
+	p.wallet.profile.Service.Data = true
 	p.setEpoch(1, radio.NewCipher(session.Key{}))
 	for range 400 {
 		b.SendPacket(now, p.index, ip)
-		b.heardFrom(p, p.node)
+		p.heardFrom(p.node)
 		now = now.Add(2 * dataPatience)
 		if b.Flush(now); len(b.timers.near)+len(b.timers.far) > 2 {
 			t.Fatalf("one phone has %d timers", len(b.timers.near)+len(b.timers.far))

@@ -49,10 +49,10 @@ type ticket struct {
 }
 
 // leave notes that the phone has stopped using its core.
-func (b *Beam) leave(p *phone, e Event) {
+func (p *phone) leave(e Event) {
 	if p.state == served {
-		e.Kind, p.leftAt, p.state = Left, b.now, searching
-		b.emit(p, e)
+		e.Kind, p.leftAt, p.state = Left, p.now, searching
+		p.emit(e)
 	}
 	p.askAt, p.giveUpAt, p.asks, p.unwelcome, p.preparedAt = 0, 0, 0, false, 0
 	p.ticket, p.trial = nil, trial{}
@@ -60,66 +60,66 @@ func (b *Beam) leave(p *phone, e Event) {
 }
 
 // released takes a ticket, and uses it at once or just behind the call's next frame.
-func (b *Beam) released(p *phone, from Stamp, m *radio.Release) {
-	if p.ticket != nil || p.relayed != nil || m.Grant.Epoch <= p.epoch || !b.cfg.Topology.MayServe(m.Grant.Target) {
+func (p *phone) released(from Stamp, m *radio.Release) {
+	if p.ticket != nil || p.relayed != nil || m.Grant.Epoch <= p.epoch || !p.cfg.Topology.MayServe(m.Grant.Target) {
 		return
 	}
 	p.ticket = &ticket{from: from, release: m}
 	if m.Lull && p.state == served && p.flows != nil {
-		p.ticket.useBy = b.nextLull(p)
+		p.ticket.useBy = p.nextLull()
 	}
-	b.stepTicket(p)
+	p.stepTicket()
 }
 
 // awaitLull follows each frame of a call that has its ticket.
-func (b *Beam) awaitLull(p *phone) {
-	p.ticket.useBy = min(p.ticket.useBy, b.nextLull(p))
-	if p.flows.voiceAt == b.now && p.ticket.useBy.Sub(b.now) <= lullLeft { // this is the frame that it was waiting to send
-		p.ticket.useBy = b.now
+func (p *phone) awaitLull() {
+	p.ticket.useBy = min(p.ticket.useBy, p.nextLull())
+	if p.flows.voiceAt == p.now && p.ticket.useBy.Sub(p.now) <= lullLeft { // this is the frame that it was waiting to send
+		p.ticket.useBy = p.now
 	}
-	b.stepTicket(p)
+	p.stepTicket()
 }
 
-func (b *Beam) stepTicket(p *phone) {
+func (p *phone) stepTicket() {
 	switch {
 	case p.ticket == nil:
-	case b.now >= p.lullEndsAt(), p.outOfCredit(): // with no credit, no next frame comes
-		b.useTicket(p)
+	case p.now >= p.lullEndsAt(), p.wallet.outOfCredit(): // with no credit, no next frame comes
+		p.useTicket()
 	default:
-		b.wake(p, p.lullEndsAt())
+		p.wake(p.lullEndsAt())
 	}
 }
 
 // useTicket leaves the source. From here on the phone never accepts the old epoch.
-func (b *Beam) useTicket(p *phone) {
+func (p *phone) useTicket() {
 	m := p.ticket.release
 	left := Event{Kind: Left, Stamp: p.ticket.from, Target: m.Grant.Target.Core(), NextEpoch: m.Grant.Epoch}
 	if p.state != served { // it has left once already, with no ticket or with an earlier one
-		b.emit(p, left)
+		p.emit(left)
 	}
-	b.leave(p, left)
+	p.leave(left)
 	p.renounced = false
-	b.moveTo(p, m.Grant, m.Pass)
+	p.moveTo(m.Grant, m.Pass)
 }
 
 // moveTo takes up a grant, and shows its target the pass.
-func (b *Beam) moveTo(p *phone, g session.Grant, pass radio.Pass) {
+func (p *phone) moveTo(g session.Grant, pass radio.Pass) {
 	p.setEpoch(g.Epoch, radio.Cipher{Key: p.secretOf(g.Epoch).EpochKey(g.Epoch)})
 	p.pass, p.servedBy, p.surrendered, p.fledFrom = pass, g.Target, session.Tag{}, 0
-	b.beginEpoch(p)
-	switch target, source := b.airOf(g.Target), b.airOf(p.node.Shard()); {
+	p.beginEpoch()
+	switch target, source := p.monitor.shard(g.Target), p.monitor.shard(p.node.Shard()); {
 	case !p.covered(g.Target.Core()):
-		b.search(p)
-	case b.now.Sub(b.silentSince(p, target)) >= beaconPatience && b.steady(p, source) && b.able(p, source) && p.covered(p.node.Core()):
-		b.flee(p, p.node.Core()) // it takes its way back without having gone
+		p.search()
+	case p.now.Sub(p.silentSince(target)) >= beaconPatience && p.steady(source) && p.able(source) && p.covered(p.node.Core()):
+		p.flee(p.node.Core()) // it takes its way back without having gone
 	default:
-		b.tuneTo(p, g.Target.Core(), g.Target)
-		b.enter(p, moving)
+		p.tuneTo(g.Target.Core(), g.Target)
+		p.enter(moving)
 	}
 }
 
-func (b *Beam) activation(p *phone) *radio.Activate {
-	m := &radio.Activate{Pass: p.pass, Spent: p.credit.Spent, Taken: b.taken(p, frame.Voice, frame.Data)}
+func (p *phone) activation() *radio.Activate {
+	m := &radio.Activate{Pass: p.pass, Spent: p.wallet.credit.Spent, Taken: p.taken(frame.Voice, frame.Data)}
 	if p.flows != nil && p.flows.received != nil {
 		m.Received = p.flows.received.Bytes
 	}
@@ -131,10 +131,10 @@ func (b *Beam) activation(p *phone) *radio.Activate {
 
 // showTicket is a moving phone's step. A call shows it to every replica, and sends its packets only the first time:
 // silence most likely means a queue, and a replica that has missed the ticket asks for both.
-func (b *Beam) showTicket(p *phone) {
+func (p *phone) showTicket() {
 	if p.tries == 0 {
-		p.askedAt = b.now
-	} else if b.leaveTarget(p) {
+		p.askedAt = p.now
+	} else if p.leaveTarget() {
 		return
 	}
 	wait, call := homeWordRetry, p.voiceFlows(p.leftAt)
@@ -142,93 +142,93 @@ func (b *Beam) showTicket(p *phone) {
 		wait = ticketRetry
 	}
 	if call {
-		wait += b.airOf(p.node.Shard()).trip
+		wait += p.monitor.shard(p.node.Shard()).trip
 	} else if p.tries > 0 {
-		b.turnToNextReplica(p)
+		p.turnToNextReplica()
 	}
-	b.askForService(p, call)
+	p.askForService(call)
 	if p.tries == 0 || !call {
-		b.repeat(p, p.leftAt.Add(-overtaking))
+		p.repeat(p.leftAt.Add(-overtaking))
 	}
-	b.retry(p, b.now.Add(wait<<min(p.tries/3, 3)))
+	p.retry(p.now.Add(wait << min(p.tries/3, 3)))
 }
 
 // leaveTarget gives up a target that does not answer the ticket, and reports whether it has.
-func (b *Beam) leaveTarget(p *phone) bool {
-	waited := b.now.Sub(p.askedAt)
-	overdue := b.ignored(p, p.askedAt) || p.inCall(b.now) && waited >= b.roundTrip(p)+answerPatience // it may have dropped the grant
-	if waited < corePatience && (!overdue || p.pass.Ticket == session.Ticket{} || b.alternative(p) == 0) {
+func (p *phone) leaveTarget() bool {
+	waited := p.now.Sub(p.askedAt)
+	overdue := p.ignored(p.askedAt) || p.inCall(p.now) && waited >= p.roundTrip()+answerPatience // it may have dropped the grant
+	if waited < corePatience && (!overdue || p.pass.Ticket == session.Ticket{} || p.alternative() == 0) {
 		return false
 	}
-	b.abandon(p)
+	p.abandon()
 	return true
 }
 
 // showTicketAgain answers a replica that missed the ticket, and has dropped the packets since.
-func (b *Beam) showTicketAgain(p *phone, to session.NodeID) {
+func (p *phone) showTicketAgain(to session.NodeID) {
 	if p.pass.Ticket != (session.Ticket{}) && (p.state == served || p.state == moving) {
-		b.signal(p, to, b.activation(p))
-		b.repeatThrough(p, to, p.leftAt.Add(-overtaking))
+		p.signal(to, p.activation())
+		p.repeatThrough(to, p.leftAt.Add(-overtaking))
 	}
 }
 
-func (b *Beam) surrenderedBy(p *phone, from Stamp, m *radio.Surrendered) {
-	if len(p.counts) > 0 { // the session may be over, and this the last core that it meets
-		b.report(p)
+func (p *phone) surrenderedBy(from Stamp, m *radio.Surrendered) {
+	if p.usage.hasUnsaved() { // the session may be over, and this the last core that it meets
+		p.report()
 	}
-	b.leave(p, Event{Stamp: from})
+	p.leave(Event{Stamp: from})
 	p.fence = p.epoch + 1
 	if p.relayed == nil { // the home makes no owner for an edge on a proof
 		p.surrendered, p.pass = m.Proof, m.Pass
 	}
-	b.search(p)
+	p.search()
 }
 
 // arrive follows a core's first answer.
-func (b *Beam) arrive(p *phone, from Stamp, address session.Address, resumed bool) {
+func (p *phone) arrive(from Stamp, address session.Address, resumed bool) {
 	e := Event{Kind: Arrived, Stamp: from, Address: address, Resumed: resumed || p.renounced, Barred: p.barred, NoCredit: p.noCredit}
 	if p.state == responding {
 		e.Kind, e.Resumed, p.attaching = Attached, false, nil
-		b.beginSession(p, from.Epoch)
+		p.beginSession(from.Epoch)
 	}
 	if p.state == searching && !resumed { // it has turned back, perhaps with every other call of the footprint
-		b.forgetLateVoice(p)
+		p.forgetLateVoice()
 	}
 	ticketed := p.state == moving && p.pass.Ticket != session.Ticket{}
 	p.state, p.address, p.servedBy, p.surrendered = served, address, from.Node.Shard(), session.Tag{}
 	if p.renounced {
-		b.awaitLogging(p)
+		p.awaitLogging()
 	}
 	p.renounced, p.doubts, p.fledFrom, p.reopenAt = false, false, 0, 0
 	p.expectNothing()
-	b.settleLegs(p, from.Node, ticketed)
+	p.settleLegs(from.Node, ticketed)
 	if e.Kind == Attached {
-		b.outdate(p)
+		p.outdate()
 	}
-	b.emit(p, e)
+	p.emit(e)
 	if p.quit || p.withdrawBy != 0 {
-		b.detach(p)
+		p.detach()
 		return
 	}
 	if e.Kind == Attached {
-		b.askForGateway(p)
+		p.askForGateway()
 	}
 	if !ticketed { // or they have gone with the ticket
-		b.repeat(p, p.leftAt.Add(-overtaking))
+		p.repeat(p.leftAt.Add(-overtaking))
 	}
-	p.arrivedAt = b.now
-	b.takeKept(p)
-	b.tellWait(p)
-	p.submitAt = b.now
-	b.reportOnArrival(p, ticketed && !e.Resumed)
-	b.plan(p)
-	b.prepare(p)
-	b.step(p)
+	p.arrivedAt = p.now
+	p.takeKept()
+	p.tellWait()
+	p.records.hurry(p.now)
+	p.usage.reportOnArrival(p, ticketed && !e.Resumed)
+	p.plan()
+	p.prepare()
+	p.step()
 }
 
 // tellWait says how long a call that has just arrived was without a core. That also proves the core's radio for those that follow.
-func (b *Beam) tellWait(p *phone) {
-	if p.leftAt != 0 && p.inCall(p.leftAt) && b.now.Sub(p.arrivedAt) < recentFor {
-		b.signal(p, p.node, &radio.Here{Waited: max(p.arrivedAt.Sub(p.leftAt), 1)})
+func (p *phone) tellWait() {
+	if p.leftAt != 0 && p.inCall(p.leftAt) && p.now.Sub(p.arrivedAt) < recentFor {
+		p.signal(p.node, &radio.Here{Waited: max(p.arrivedAt.Sub(p.leftAt), 1)})
 	}
 }

@@ -39,95 +39,95 @@ type trial struct {
 }
 
 // proved reports whether the target's radio has lately answered this phone.
-func (b *Beam) proved(p *phone, target session.CoreID) bool {
-	return p.tried == target && p.provedAt != 0 && b.now.Sub(p.provedAt) < provedFor+b.cfg.Retune
+func (p *phone) proved(target session.CoreID) bool {
+	return p.tried == target && p.provedAt != 0 && p.now.Sub(p.provedAt) < provedFor+p.cfg.Retune
 }
 
 // scout follows the core's request for a trial. A call makes none.
-func (b *Beam) scout(p *phone) {
+func (p *phone) scout() {
 	if p.askAt == 0 || p.ticket != nil || p.leaveBy != 0 {
 		return
 	}
-	if p.requestedAt != 0 && b.now.Sub(p.requestedAt) < heardRetry { // or the core only wants a volunteer
-		p.heldAt, p.askAt = b.now, min(p.askAt, b.now.Add(heardRetry))
-		b.wake(p, p.askAt)
+	if p.requestedAt != 0 && p.now.Sub(p.requestedAt) < heardRetry { // or the core only wants a volunteer
+		p.heldAt, p.askAt = p.now, min(p.askAt, p.now.Add(heardRetry))
+		p.wake(p.askAt)
 	}
-	if !p.voiceFlows(b.now) && b.now >= p.restUntil && b.now < p.lastChance().Add(-2*b.cfg.Retune) {
-		b.tryRadio(p)
+	if !p.voiceFlows(p.now) && p.now >= p.restUntil && p.now < p.lastChance().Add(-2*p.cfg.Retune) {
+		p.tryRadio()
 	}
 }
 
 // tryRadio starts a trial, and sets when the phone goes on if that is not answered.
-func (b *Beam) tryRadio(p *phone) {
-	if b.cfg.Retune == 0 && p.pings > 0 && p.pings%pingTries == 0 {
+func (p *phone) tryRadio() {
+	if p.cfg.Retune == 0 && p.pings > 0 && p.pings%pingTries == 0 {
 		p.turnToNextTarget()
 	}
 	target := p.nextTarget()
 	if p.tried != target || p.pings == 0 {
-		p.nonce = b.random.Uint32()
+		p.nonce = p.random.Uint32()
 	}
 	p.tried, p.provedAt = target, 0
 	p.pings = min(p.pings, 254) + 1
-	if b.cfg.Retune == 0 {
-		b.ping(p, p.pings > 1 || p.inCall(b.now))
-		p.askAt = b.now.Add(b.patience(p))
+	if p.cfg.Retune == 0 {
+		p.ping(p.pings > 1 || p.inCall(p.now))
+		p.askAt = p.now.Add(p.patience())
 		return
 	}
-	absence := 2*b.cfg.Retune + b.patience(p)
-	b.signalLegs(p, p.pings > 1, &radio.Away{Target: target, For: absence + awayPatience})
-	p.leaveBy = b.now.Add(awayPatience)
+	absence := 2*p.cfg.Retune + p.patience()
+	p.signalLegs(p.pings > 1, &radio.Away{Target: target, For: absence + awayPatience})
+	p.leaveBy = p.now.Add(awayPatience)
 	p.restUntil = p.leaveBy.Add(2 * absence)
-	p.askAt = b.now // which waits for its return
-	b.wake(p, p.leaveBy)
+	p.askAt = p.now // which waits for its return
+	p.wake(p.leaveBy)
 }
 
 // goAway retunes for a trial. The core's answer to Away comes behind the last packet that it did not keep.
-func (b *Beam) goAway(p *phone) {
-	p.leaveBy, p.away, p.awayAt, p.backAt, p.returned = 0, p.tried, b.now, 0, false
-	p.deafUntil = b.now.Add(b.cfg.Retune)
-	b.wake(p, p.deafUntil)
+func (p *phone) goAway() {
+	p.leaveBy, p.away, p.awayAt, p.backAt, p.returned = 0, p.tried, p.now, 0, false
+	p.deafUntil = p.now.Add(p.cfg.Retune)
+	p.wake(p.deafUntil)
 }
 
 // patience is how long the phone waits for the answer to its latest ping.
-func (b *Beam) patience(p *phone) time.Duration {
-	if b.cfg.Retune == 0 {
+func (p *phone) patience() time.Duration {
+	if p.cfg.Retune == 0 {
 		return pingPatience << min(p.pings-1, 3)
 	}
-	return max(min(awayPatience<<min(p.pings-1, 1), recentFor-2*b.cfg.Retune-pingPatience), awayPatience) // its packets are kept no longer
+	return max(min(awayPatience<<min(p.pings-1, 1), recentFor-2*p.cfg.Retune-pingPatience), awayPatience) // its packets are kept no longer
 }
 
-func (b *Beam) ping(p *phone, everyReplica bool) {
-	shard := b.cfg.Topology.ServingShard(p.tried, p.id)
-	n := b.cfg.Topology.Replicas(shard)
+func (p *phone) ping(everyReplica bool) {
+	shard := p.cfg.Topology.ServingShard(p.tried, p.id)
+	n := p.cfg.Topology.Replicas(shard)
 	for replica := range n {
 		if everyReplica || replica == p.address.Replicas(n).Of(0) {
-			b.writer.Clear(b.path(shard.Node(replica)), &radio.Ping{Session: p.id, Nonce: p.nonce})
+			p.sendClear(shard.Node(replica), &radio.Ping{Session: p.id, Nonce: p.nonce})
 		}
 	}
 }
 
 // pinged takes the answer.
-func (b *Beam) pinged(p *phone, from session.CoreID, m *radio.Ping) {
-	if p == nil || p.state != served || p.pings == 0 || from != p.tried || m.Nonce != p.nonce || !p.covered(from) || b.now < p.deafUntil {
+func (p *phone) pinged(from session.CoreID, m *radio.Ping) {
+	if p == nil || p.state != served || p.pings == 0 || from != p.tried || m.Nonce != p.nonce || !p.covered(from) || p.now < p.deafUntil {
 		return
 	}
-	if b.cfg.Retune > 0 && (p.away == 0 || p.returned) {
+	if p.cfg.Retune > 0 && (p.away == 0 || p.returned) {
 		return
 	}
-	p.provedAt, p.pings, p.backAt = b.now, 0, b.now
+	p.provedAt, p.pings, p.backAt = p.now, 0, p.now
 	if p.askAt != 0 {
-		p.askAt = b.now
+		p.askAt = p.now
 	}
-	b.step(p)
+	p.step()
 }
 
 // stepTrial takes a phone that is away through its ping and back. It is not called while the radio is retuning.
-func (b *Beam) stepTrial(p *phone) {
+func (p *phone) stepTrial() {
 	switch {
-	case b.now < p.leaveBy:
-		b.wake(p, p.leaveBy)
+	case p.now < p.leaveBy:
+		p.wake(p.leaveBy)
 	case p.leaveBy != 0:
-		b.goAway(p)
+		p.goAway()
 	case p.away == 0:
 	case p.returned:
 		p.away = 0
@@ -135,16 +135,16 @@ func (b *Beam) stepTrial(p *phone) {
 		if p.pings > 0 {
 			p.turnToNextTarget()
 		}
-		b.signalLegs(p, p.inCall(b.now), b.activation(p))
-		b.repeat(p, p.awayAt)
+		p.signalLegs(p.inCall(p.now), p.activation())
+		p.repeat(p.awayAt)
 	case p.backAt == 0:
-		b.ping(p, true)
-		p.backAt = b.now.Add(b.patience(p))
-		b.wake(p, p.backAt)
-	case b.now < p.backAt:
-		b.wake(p, p.backAt)
+		p.ping(true)
+		p.backAt = p.now.Add(p.patience())
+		p.wake(p.backAt)
+	case p.now < p.backAt:
+		p.wake(p.backAt)
 	default:
-		p.returned, p.deafUntil = true, b.now.Add(b.cfg.Retune)
-		b.wake(p, p.deafUntil)
+		p.returned, p.deafUntil = true, p.now.Add(p.cfg.Retune)
+		p.wake(p.deafUntil)
 	}
 }

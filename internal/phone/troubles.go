@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/wire"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -45,11 +46,8 @@ type talk struct {
 
 // troubles is nil until a phone has had any. It outlives the session.
 type troubles struct {
-	open       silence // if it has a Symptom
-	unreported []trouble
-	numbers    uint8
-	tries      uint8
-	reportAt   mono.Time
+	open  silence // if it has a Symptom
+	queue troubleQueue
 
 	refusal            session.Cause
 	refusedAt, mutedAt mono.Time
@@ -77,32 +75,32 @@ func (p *phone) troubled() *troubles {
 func (p *phone) inSilence() bool { return p.troubles != nil && p.troubles.open.Symptom != 0 }
 
 // offeredVoice precedes the sending of each voice packet.
-func (b *Beam) offeredVoice(p *phone) {
+func (p *phone) offeredVoice() {
 	f := p.active()
 	last := f.talk.offeredAt
-	f.talk.offeredAt = b.now
-	paused := last == 0 || b.now.Sub(last) > dropsAfter
-	unheard := b.now.Sub(f.voiceTakenAt)
+	f.talk.offeredAt = p.now
+	paused := last == 0 || p.now.Sub(last) > dropsAfter
+	unheard := p.now.Sub(f.voiceTakenAt)
 	if paused {
-		b.endSilence(p)
+		p.endSilence()
 	}
-	if paused && last != 0 && f.talk.takenFrom <= last && unheard <= dropsAfter || b.pausedBothWays(p, last) {
-		b.notePause(p, last)
+	if paused && last != 0 && f.talk.takenFrom <= last && unheard <= dropsAfter || p.pausedBothWays(last) {
+		p.notePause(last)
 	}
 	if unheard >= suspectAfter {
-		b.seekCause(p, !paused)
+		p.seekCause(!paused)
 	}
 }
 
 // pausedBothWays reports whether a UE's call is resuming after a short time without voice in either direction.
 // That is all that an edge sees when two UEs in a call with each other lose their radio together.
-func (b *Beam) pausedBothWays(p *phone, since mono.Time) bool {
-	pause := b.now.Sub(since)
+func (p *phone) pausedBothWays(since mono.Time) bool {
+	pause := p.now.Sub(since)
 	return p.relayed != nil && pause > dropsAfter && pause < redialTakes && since.Sub(p.flows.voiceTakenAt) < suspectAfter
 }
 
 // notePause notes that the phone was given nothing for a while in a call. A gateway takes that for a drop.
-func (b *Beam) notePause(p *phone, from mono.Time) {
+func (p *phone) notePause(from mono.Time) {
 	t, symptom := p.troubled(), session.SymptomUESilent
 	if p.relayed == nil {
 		if t.mutedAt != 0 && from.Sub(t.mutedAt) < mutedEvery {
@@ -110,18 +108,18 @@ func (b *Beam) notePause(p *phone, from mono.Time) {
 		}
 		t.mutedAt, symptom = from, session.SymptomMuted
 	}
-	b.noteTrouble(p, trouble{radio.Trouble{Symptom: symptom, Length: b.now.Sub(from), Core: p.node.Core(), Cell: p.cell}, from})
+	p.noteTrouble(trouble{radio.Trouble{Symptom: symptom, Length: p.now.Sub(from), Core: p.node.Core(), Cell: p.cell}, from})
 }
 
 // symptom returns what keeps a phone's call from being heard now, as far as it can tell.
-func (b *Beam) symptom(p *phone) session.Symptom {
-	limited := !b.inEmergency(p)
-	switch a := b.airs.Get(p.node.Shard()); {
-	case limited && (p.profile.Barred || !p.profile.Service.Voice && !p.profile.Service.Data):
+func (p *phone) symptom() session.Symptom {
+	limited := !p.inEmergency()
+	switch a := p.monitor.known(p.node.Shard()); {
+	case limited && (p.wallet.profile.Barred || !p.wallet.profile.Service.Voice && !p.wallet.profile.Service.Data):
 		return session.SymptomBarred
-	case limited && p.outOfCredit():
+	case limited && p.wallet.outOfCredit():
 		return session.SymptomNoCredit
-	case limited && p.flows.standing.Held(b.now):
+	case limited && p.flows.standing.Held(p.now):
 		return session.SymptomNoRoom
 	case len(p.beacons) == 0 || p.state == served && !p.covered(p.node.Core()):
 		return session.SymptomNoCover
@@ -129,81 +127,81 @@ func (b *Beam) symptom(p *phone) session.Symptom {
 		return session.SymptomSurrendered
 	case p.state == searching || p.state == moving && p.renounced:
 		return session.SymptomCoreSilent
-	case p.state != served || p.away != 0 || b.now < p.deafUntil:
+	case p.state != served || p.away != 0 || p.now < p.deafUntil:
 		return session.SymptomHandover
-	case a == nil || !a.listened(b.now):
+	case a == nil || !a.listened(p.now):
 		return session.SymptomNone
-	case b.now.Sub(b.silentSince(p, a)) >= beaconPatience:
+	case p.now.Sub(p.silentSince(a)) >= beaconPatience:
 		return session.SymptomCoreSilent
-	case !a.reaches(b.cfg.Topology.AnchorOf(p.address)):
+	case !a.reaches(p.cfg.Topology.AnchorOf(p.address)):
 		return session.SymptomNoAnchor
 	}
 	return session.SymptomNone
 }
 
 // seekCause follows a frame that is sent while nothing is heard. A silence keeps its first symptom, since the others follow from that.
-func (b *Beam) seekCause(p *phone, underWay bool) {
-	f, symptom := p.flows, b.symptom(p)
+func (p *phone) seekCause(underWay bool) {
+	f, symptom := p.flows, p.symptom()
 	if symptom == session.SymptomNone {
-		if p.inSilence() && b.now.Sub(p.troubles.open.seenAt) > lastingAfter {
-			b.endSilence(p)
+		if p.inSilence() && p.now.Sub(p.troubles.open.seenAt) > lastingAfter {
+			p.endSilence()
 		}
 		return
 	}
 	s := &p.troubled().open
 	if s.Symptom == session.SymptomNone {
-		*s = silence{trouble: trouble{radio.Trouble{Symptom: symptom, Core: p.node.Core(), Cell: p.cell}, b.now}, seenFrom: b.now, underWay: underWay}
-		if f.voiceTakenAt != 0 && b.now.Sub(f.voiceTakenAt) <= dropsAfter {
+		*s = silence{trouble: trouble{radio.Trouble{Symptom: symptom, Core: p.node.Core(), Cell: p.cell}, p.now}, seenFrom: p.now, underWay: underWay}
+		if f.voiceTakenAt != 0 && p.now.Sub(f.voiceTakenAt) <= dropsAfter {
 			s.from, s.Core = f.voiceTakenAt, f.talk.takenAt
 		}
 	}
-	s.seenAt = b.now
+	s.seenAt = p.now
 	if s.Target == 0 && p.node.Core() != s.Core {
 		s.Target = p.node.Core()
 	}
-	if !s.Lasting && b.now.Sub(s.from) >= lastingAfter {
+	if !s.Lasting && p.now.Sub(s.from) >= lastingAfter {
 		s.Lasting = true
-		b.noteSilence(p, s, b.now)
+		p.noteSilence(s, p.now)
 	}
 }
 
 // endSilence ends one whose cause has gone or whose user has hung up, with the far end still unheard.
-func (b *Beam) endSilence(p *phone) {
+func (p *phone) endSilence() {
 	if !p.inSilence() {
 		return
 	}
 	s := &p.troubles.open
 	if s.seenAt.Sub(s.seenFrom) >= suspectAfter {
 		s.Lasting = false
-		b.noteSilence(p, s, s.seenAt)
+		p.noteSilence(s, s.seenAt)
 	}
 	*s = silence{}
 }
 
 // takingVoice precedes the taking of a first copy of voice.
-func (b *Beam) takingVoice(p *phone, from *source, number frame.Number) {
+func (p *phone) takingVoice(from *source, number frame.Number) {
 	f := p.flows
-	switch gap := b.now.Sub(f.voiceTakenAt); {
+	switch gap := p.now.Sub(f.voiceTakenAt); {
 	case f.voiceTakenAt != 0 && gap < suspectAfter:
 	case f.voiceTakenAt != 0 && gap <= dropsAfter:
 		if p.troubles != nil {
 			p.troubles.open = silence{}
 		}
 	default:
-		f.talk.takenFrom = b.now
-		b.heardAgain(p, from, number)
+		f.talk.takenFrom = p.now
+		p.heardAgain(from, number)
 	}
 	f.talk.takenAt = p.node.Core()
 }
 
 // heardAgain judges a time without voice that has just ended, and was long enough to drop a call.
-func (b *Beam) heardAgain(p *phone, from *source, number frame.Number) {
+func (p *phone) heardAgain(from *source, number frame.Number) {
 	f := p.flows
 	high, _ := from.Window(frame.Voice).Latest()
-	missing := from.Began(frame.Voice) && number > high+1 && b.now.Sub(f.voiceTakenAt) < callOverAfter
-	explained := p.inSilence() && p.troubles.open.from == f.voiceTakenAt && b.now.Sub(p.troubles.open.seenAt) <= dropsAfter
+	missing := from.Began(frame.Voice) && number > high+1 && p.now.Sub(f.voiceTakenAt) < callOverAfter
+	explained := p.inSilence() && p.troubles.open.from == f.voiceTakenAt && p.now.Sub(p.troubles.open.seenAt) <= dropsAfter
 	if !missing && !explained {
-		b.endSilence(p)
+		p.endSilence()
 		return
 	}
 	s := &p.troubled().open
@@ -211,89 +209,119 @@ func (b *Beam) heardAgain(p *phone, from *source, number frame.Number) {
 		s.Symptom, s.Cell = session.SymptomDownlinkLost, p.cell
 	}
 	s.from, s.Core, s.Lasting, s.underWay = f.voiceTakenAt, f.talk.takenAt, false, true
-	b.noteSilence(p, s, b.now)
+	p.noteSilence(s, p.now)
 	*s = silence{}
 }
 
 // refusalOf has the cause for which a call that never began is refused.
 var refusalOf = map[session.Symptom]session.Cause{session.SymptomBarred: session.CauseBarred, session.SymptomNoCredit: session.CauseNoCredit}
 
-func (b *Beam) noteSilence(p *phone, s *silence, until mono.Time) {
+func (p *phone) noteSilence(s *silence, until mono.Time) {
 	s.Length = until.Sub(s.from)
 	switch {
 	case s.Length <= dropsAfter:
 	case !s.underWay && refusalOf[s.Symptom] != session.CauseNone:
-		b.noteRefusal(p, refusalOf[s.Symptom])
+		p.noteRefusal(refusalOf[s.Symptom])
 	default:
-		b.noteTrouble(p, s.trouble)
+		p.noteTrouble(s.trouble)
 	}
 }
 
 // noteEvent follows whatever the phone's user is told.
-func (b *Beam) noteEvent(p *phone, e *Event) {
+func (p *phone) noteEvent(e *Event) {
 	switch {
 	case e.Kind == Refused:
-		b.noteRefusal(p, e.Cause)
-	case e.Kind == Told && e.NoCredit && p.relayed != nil && p.flows != nil && b.now.Sub(p.flows.talk.offeredAt) <= dropsAfter:
+		p.noteRefusal(e.Cause)
+	case e.Kind == Told && e.NoCredit && p.relayed != nil && p.flows != nil && p.now.Sub(p.flows.talk.offeredAt) <= dropsAfter:
 		// The edge ends the UE's PDU session, so no further frame will show the silence.
-		b.noteTrouble(p, trouble{radio.Trouble{Symptom: session.SymptomNoCredit, Lasting: true, Core: p.node.Core(), Cell: p.cell}, b.now})
+		p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomNoCredit, Lasting: true, Core: p.node.Core(), Cell: p.cell}, p.now})
 	}
 }
 
-func (b *Beam) noteRefusal(p *phone, cause session.Cause) {
+func (p *phone) noteRefusal(cause session.Cause) {
 	if cause.Passing() {
 		return
 	}
 	t := p.troubled()
-	if cause != t.refusal || b.now.Sub(t.refusedAt) >= sameRefusalFor {
-		t.refusal, t.refusedAt = cause, b.now
-		b.noteTrouble(p, trouble{radio.Trouble{Cause: cause, Core: p.node.Core(), Cell: p.cell}, b.now})
+	if cause != t.refusal || p.now.Sub(t.refusedAt) >= sameRefusalFor {
+		t.refusal, t.refusedAt = cause, p.now
+		p.noteTrouble(trouble{radio.Trouble{Cause: cause, Core: p.node.Core(), Cell: p.cell}, p.now})
 	}
 }
 
 // noteTrouble keeps the latest for the next core that serves the phone.
-func (b *Beam) noteTrouble(p *phone, news trouble) {
-	if !b.cfg.Topology.AtLevel(level.V4) {
+func (p *phone) noteTrouble(news trouble) {
+	if !p.cfg.Topology.AtLevel(level.V4) {
 		return
 	}
-	t := p.troubled()
-	t.numbers++
-	news.Number = t.numbers
-	t.unreported, t.tries = append(t.unreported[max(len(t.unreported)+1-maxTroubles, 0):], news), 0
-	t.reportAt = max(t.reportAt, b.now.Add(suspectAfter)) // the call's own signals go first
+	due := p.troubled().queue.add(p.now, news)
 	if p.state == served {
-		b.wake(p, t.reportAt)
+		p.wake(due)
 	}
 }
 
 // stepTroubles is a step of a phone that is served.
-func (b *Beam) stepTroubles(p *phone) {
+func (p *phone) stepTroubles() {
 	t := p.troubles
 	if t == nil {
 		return
 	}
-	if over := t.open.seenAt.Add(lastingAfter); p.inSilence() && b.now < over {
-		b.wake(p, over)
+	if over := t.open.seenAt.Add(lastingAfter); p.inSilence() && p.now < over {
+		p.wake(over)
 	} else {
-		b.endSilence(p)
+		p.endSilence()
 	}
-	if len(t.unreported) == 0 {
-		return
-	}
-	if b.now >= t.reportAt {
-		for i := range t.unreported {
-			m := &t.unreported[i]
-			m.Ago = b.now.Sub(m.from)
-			b.signal(p, p.node, &m.Trouble)
-		}
-		t.reportAt = b.now.Add(troubleRetry << (t.tries / 2))
-		t.tries = min(t.tries+1, troubleTries)
-	}
-	b.wake(p, t.reportAt)
+	t.queue.step(p)
 }
 
 func (p *phone) troubleNoted(number uint8) {
 	if t := p.troubles; t != nil {
-		t.unreported = slices.DeleteFunc(t.unreported, func(m trouble) bool { return m.Number == number })
+		t.queue.noted(number)
 	}
+}
+
+// troubleQueue repeats a phone's troubles until a core has noted each.
+//
+// Invariant: it has at most maxTroubles, the latest.
+type troubleQueue struct {
+	unreported []trouble
+	numbers    uint8
+	tries      uint8
+	reportAt   mono.Time
+}
+
+// troubleHost is all that a troubleQueue needs of its phone.
+type troubleHost interface {
+	waker
+	signalLegs(both bool, m wire.Coder)
+}
+
+// add numbers a trouble, and returns when it is to be reported.
+func (q *troubleQueue) add(now mono.Time, news trouble) mono.Time {
+	q.numbers++
+	news.Number = q.numbers
+	q.unreported, q.tries = append(q.unreported[max(len(q.unreported)+1-maxTroubles, 0):], news), 0
+	q.reportAt = max(q.reportAt, now.Add(suspectAfter)) // the call's own signals go first
+	return q.reportAt
+}
+
+func (q *troubleQueue) noted(number uint8) {
+	q.unreported = slices.DeleteFunc(q.unreported, func(m trouble) bool { return m.Number == number })
+}
+
+// step reports the troubles when they are due. The phone must be served.
+func (q *troubleQueue) step(host troubleHost) {
+	if len(q.unreported) == 0 {
+		return
+	}
+	if now := host.clock(); now >= q.reportAt {
+		for i := range q.unreported {
+			m := &q.unreported[i]
+			m.Ago = now.Sub(m.from)
+			host.signalLegs(false, &m.Trouble)
+		}
+		q.reportAt = now.Add(troubleRetry << (q.tries / 2))
+		q.tries = min(q.tries+1, troubleTries)
+	}
+	host.wake(q.reportAt)
 }

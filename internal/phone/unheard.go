@@ -54,60 +54,94 @@ func (s *spell) excludes(now mono.Time, from session.NodeID) bool {
 	return from != s.by && s.since != 0 && now.Sub(s.since) >= unreportedFor
 }
 
-// awaitHearing keeps a packet, and reports to its replica. A report gets no answer, so it asks for a Status too.
-func (b *Beam) awaitHearing(p *phone, from Stamp, body []byte) {
-	s := &p.spell
-	for len(s.waiting) > 0 && b.now.Sub(s.waiting[0].at) >= recentFor {
+// reported follows a report of the phone's.
+func (s *spell) reported() { s.sinceReport = 0 }
+
+// saved follows the saving of a report, which may be the phone's latest, and may have had all its counts.
+func (s *spell) saved(all, latest bool) {
+	if all {
+		s.sinceReport = 0
+	}
+	if all || latest {
+		s.since = s.sinceReport
+	}
+}
+
+// newEpoch follows a change of core. The time runs on until the new core has a report.
+func (s *spell) newEpoch() { s.by, s.waiting, s.unwoken = 0, nil, false }
+
+// askedForService follows a request, which may have met a dormant grant.
+func (s *spell) askedForService(mayBeDormant bool) { s.unwoken = mayBeDormant }
+
+// hold keeps a packet that excludes has turned down, if there is room.
+func (s *spell) hold(now mono.Time, from Stamp, body []byte) {
+	for len(s.waiting) > 0 && now.Sub(s.waiting[0].at) >= recentFor {
 		s.waiting = s.waiting[1:]
 	}
 	if len(s.waiting) < maxWaiting {
-		s.waiting = append(s.waiting, waitingPacket{b.now, from, slices.Clone(body)})
+		s.waiting = append(s.waiting, waitingPacket{now, from, slices.Clone(body)})
 	}
-	if p.state == served && b.now.Sub(p.checkedAt) >= legsFirst {
-		b.report(p, from.Node)
-		b.askForStatus(p, from.Node)
+}
+
+// pop removes the oldest packet that is held. There must be one.
+func (s *spell) pop() waitingPacket {
+	w := s.waiting[0]
+	s.waiting = slices.Delete(s.waiting, 0, 1)
+	return w
+}
+
+// noteHearing takes what a replica's record says of whether that hears the phone. status is nil unless the record is one.
+func (s *spell) noteHearing(now mono.Time, hears, arriving bool, status *radio.Status) {
+	switch {
+	case hears && arriving && s.unwoken:
+	case hears: // and so has its last report
+		s.since = s.sinceReport
+	case status != nil && status.Want == radio.WantReport && s.since != 0:
+		s.since = min(s.since, now.Add(-reportWantedAfter)) // it was heard last just before that report
+	}
+}
+
+// awaitHearing keeps a packet, and reports to its replica. A report gets no answer, so it asks for a Status too.
+func (p *phone) awaitHearing(from Stamp, body []byte) {
+	p.spell.hold(p.now, from, body)
+	if p.state == served && p.now.Sub(p.checkedAt) >= legsFirst {
+		p.report(from.Node)
+		p.askForStatus(from.Node)
 	}
 }
 
 // askForService sends an Activate to the phone's replica, or to all. During a spell a report goes in the same datagram,
 // so that a replica which has heard only the request has the counts too.
-func (b *Beam) askForService(p *phone, all bool) {
+func (p *phone) askForService(all bool) {
 	asked := make([]session.NodeID, 0, 3)
-	for replica := range b.shardSize(p) {
+	for replica := range p.shardSize() {
 		if all || replica == p.node.Replica() {
 			asked = append(asked, p.node.Shard().Node(replica))
 		}
 	}
-	request := b.activation(p)
+	request := p.activation()
 	for _, node := range asked {
-		b.signal(p, node, request)
+		p.signal(node, request)
 	}
-	p.spell.unwoken = p.state == moving && p.pass.Ticket == session.Ticket{}
+	p.spell.askedForService(p.state == moving && p.pass.Ticket == session.Ticket{})
 	if p.spell.since != 0 {
-		b.reportTo(p, asked)
+		p.reportTo(asked)
 	}
 }
 
 // noteHearing precedes each record that is authentic and fresh.
-func (b *Beam) noteHearing(p *phone, hears bool, signal wire.Coder) {
+func (p *phone) noteHearing(hears bool, signal wire.Coder) {
 	status, _ := signal.(*radio.Status)
-	arriving := p.state != served || b.now.Sub(p.arrivedAt) < arrivalHeardFor
-	switch {
-	case hears && arriving && p.spell.unwoken:
-	case hears: // and so has its last report
-		p.spell.since = p.spell.sinceReport
-	case status != nil && status.Want == radio.WantReport && p.spell.since != 0:
-		p.spell.since = min(p.spell.since, b.now.Add(-reportWantedAfter)) // it was heard last just before that report
-	}
+	arriving := p.state != served || p.now.Sub(p.arrivedAt) < arrivalHeardFor
+	p.spell.noteHearing(p.now, hears, arriving, status)
 }
 
 // takeWaiting follows a record whose replica hears the phone. It must not precede that: a packet can make the phone leave its epoch.
-func (b *Beam) takeWaiting(p *phone) {
+func (p *phone) takeWaiting() {
 	for left := len(p.spell.waiting); left > 0 && len(p.spell.waiting) > 0; left-- {
-		w := p.spell.waiting[0]
-		p.spell.waiting = slices.Delete(p.spell.waiting, 0, 1) // the rest stay, so that a report meanwhile does not acknowledge them
-		if p.state == served && w.from.Epoch >= p.fence && w.from.Version >= p.version && b.now.Sub(w.at) < recentFor {
-			b.takePacket(p, w.from, false, w.body)
+		w := p.spell.pop() // the rest stay, so that a report meanwhile does not acknowledge them
+		if p.state == served && w.from.Epoch >= p.fence && w.from.Version >= p.version && p.now.Sub(w.at) < recentFor {
+			p.takePacket(w.from, false, w.body)
 		}
 	}
 }

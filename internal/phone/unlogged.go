@@ -15,32 +15,31 @@ import (
 const confirmAfter = time.Second
 
 // awaitLogging has a served phone ask again later.
-func (b *Beam) awaitLogging(p *phone) {
-	if p.confirmAt == 0 && b.cfg.Topology.AtLevel(level.V4) {
-		p.confirmAt = b.now.Add(confirmAfter)
-		b.wake(p, p.confirmAt)
+func (p *phone) awaitLogging() {
+	if p.confirmAt == 0 && p.cfg.Topology.AtLevel(level.V4) {
+		p.confirmAt = p.now.Add(confirmAfter)
+		p.wake(p.confirmAt)
 	}
 }
 
 // noteLogging takes what a Status wants. One that wants anything else says nothing of the log.
-func (b *Beam) noteLogging(p *phone, want radio.Want) {
+func (p *phone) noteLogging(want radio.Want) {
 	if want == radio.WantActivate {
-		b.awaitLogging(p)
+		p.awaitLogging()
 	}
 	if want == radio.WantNothing {
 		p.confirmAt = 0
 	}
 }
 
-func (b *Beam) stepLogging(p *phone) {
+func (p *phone) stepLogging() {
 	if p.confirmAt == 0 || p.leaveBy != 0 { // a probe would end the keeping of its downlink
 		return
 	}
-	if b.now >= p.confirmAt {
-		p.confirmAt = b.now.Add(confirmAfter)
-		b.signal(p, p.node, b.activation(p))
-		b.expect(p, signalPatience)
-		b.wake(p, p.probeAt)
+	if p.now >= p.confirmAt {
+		p.confirmAt = p.now.Add(confirmAfter)
+		p.signal(p.node, p.activation())
+		p.expectAnswer(signalPatience)
 	}
-	b.wake(p, p.confirmAt)
+	p.wake(p.confirmAt)
 }

@@ -25,54 +25,62 @@ type delivery struct {
 	paid  bool
 }
 
+func (u *unwritten) add(p *phone, s *source, origin *frame.Origin, packet *frame.Packet, paid bool) {
+	u.phone, u.source, u.origin, u.receiver, u.class = p, s, *origin, packet.Receiver, packet.Class
+	u.packets, u.bytes = append(u.packets, delivery{packet.Size, paid}), u.bytes+uint64(packet.Size)
+}
+
 // continues reports whether a packet may be taken before those that wait are counted.
 func (u *unwritten) continues(p *phone, origin *frame.Origin, packet *frame.Packet) bool {
 	same := p == u.phone && *origin == u.origin && packet.Receiver == u.receiver && !packet.Note() && packet.Class == frame.Data
-	return same && (!p.profile.Prepaid || p.open+u.bytes+uint64(packet.Size) <= p.credit.Left(&p.profile))
+	return same && p.wallet.covers(u.bytes+uint64(packet.Size))
 }
 
 // deliver gives a packet to the Observer, and counts it once that has written it. Voice does not wait.
-func (b *Beam) deliver(p *phone, from Stamp, s *source, origin *frame.Origin, packet *frame.Packet, paid bool) (ip []byte) {
-	u := &b.unwritten
-	u.phone, u.source, u.origin, u.receiver, u.class = p, s, *origin, packet.Receiver, packet.Class
-	u.packets, u.bytes = append(u.packets, delivery{packet.Size, paid}), u.bytes+uint64(packet.Size)
-	if b.cfg.Write == nil && p.relayed == nil {
-		b.Written(b.now, []bool{true})
+func (p *phone) deliver(from Stamp, s *source, origin *frame.Origin, packet *frame.Packet, paid bool) (ip []byte) {
+	u := &p.unwritten
+	u.add(p, s, origin, packet, paid)
+	if p.cfg.Write == nil && p.relayed == nil {
+		u.count([]bool{true})
 	}
-	ip = packet.Unpack(&b.unpacked)
-	b.observer.Packet(b.now, p.index, from, origin.Epoch, ip)
+	ip = packet.Unpack(&p.unpacked)
+	p.observer.Packet(p.now, p.index, from, origin.Epoch, ip)
 	if p.relayed != nil { // so that no checkpoint counts a packet which its edge has yet to queue
-		b.Written(b.now, []bool{true})
+		u.count([]bool{true})
 	}
 	if packet.Class == frame.Voice {
-		b.settle()
+		p.settle()
 	}
 	return ip
 }
 
 // settle has the packets that wait written, and so counted.
-func (b *Beam) settle() {
-	if len(b.unwritten.packets) > 0 {
-		b.cfg.Write()
+func (e *env) settle() {
+	if len(e.unwritten.packets) > 0 {
+		e.cfg.Write()
 	}
 }
 
 // Written says of each packet that the Observer has been given since the last call whether the user took it.
 func (b *Beam) Written(now mono.Time, taken []bool) {
 	b.advance(now)
-	u := &b.unwritten
+	b.unwritten.count(taken)
+}
+
+// count has the phone count those of the packets that its user took, and forgets them all.
+func (u *unwritten) count(taken []bool) {
 	packets, paid := u.packets, false
 	u.packets, u.bytes = u.packets[:0], 0
 	for i, d := range packets {
 		if taken[i] && u.origin.Phone() {
-			b.countReceipt(u.phone, u.source, &u.origin, d.bytes)
+			u.phone.countReceipt(u.source, &u.origin, d.bytes)
 		}
 		if taken[i] && d.paid {
-			b.countDownlink(u.phone, u.class, d.bytes)
+			u.phone.countDownlink(u.class, d.bytes)
 			paid = true
 		}
 	}
-	if paid {
-		b.reportDownlink(u.phone, u.class)
+	if paid && u.phone.usage.downlinkIsDue(u.phone.now, u.class) {
+		u.phone.report()
 	}
 }

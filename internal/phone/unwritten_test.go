@@ -15,7 +15,7 @@ func TestAPhonePaysOnlyForWhatWasWrittenAndNeverPastItsCredit(t *testing.T) {
 	for name, c := range map[string]struct{ allowance, want uint64 }{"postpaid": {0, 5 * size}, "prepaid": {3500, 3 * size}} {
 		r := newReporter()
 		p, written, writes := r.phone, 0, 0
-		p.profile.Prepaid, p.profile.AllowanceBytes = c.allowance > 0, c.allowance
+		p.wallet.profile.Prepaid, p.wallet.profile.AllowanceBytes = c.allowance > 0, c.allowance
 		r.beam.cfg.Write = func() {
 			var taken []bool
 			for ; written < r.accepted; written++ {
@@ -26,9 +26,9 @@ func TestAPhonePaysOnlyForWhatWasWrittenAndNeverPastItsCredit(t *testing.T) {
 		}
 		for number := range frame.Number(10) {
 			packet := frame.Pack(nil, p.incarnation(), frame.Data, number+1, pathtest.UDP(farHost, p.address, 9, 9, size, false))
-			r.beam.takePacket(p, Stamp{Node: p.node, Epoch: p.epoch}, true, append((&frame.Origin{ID: 1}).Append(nil), packet.Bytes...))
+			p.takePacket(Stamp{Node: p.node, Epoch: p.epoch}, true, append((&frame.Origin{ID: 1}).Append(nil), packet.Bytes...))
 		}
-		r.beam.report(p)
+		p.report()
 		if got := p.flows.received.reading(); got != c.want || writes != 1 {
 			t.Errorf("%s: it has counted %d bytes of %d packets, in %d writes", name, got, written, writes)
 		}

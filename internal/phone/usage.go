@@ -1,74 +1,247 @@
 package phone
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
+	"baton/internal/usage/meter"
 )
 
 const (
-	maxUnsaved  = 256
-	submitRetry = 350 * time.Millisecond
-	// submitBurst is how many unsaved records are repeated at a time.
-	submitBurst = 16
+	// What a phone that is switched off has not reported goes unbilled. It reports this soon after a count has changed, and
+	// after so many bytes or voice frames. It reports every second packet of data, but no sooner than dataReportAfter.
+	reportAfter       = 600 * time.Millisecond
+	reportAfterBytes  = meter.MaxUnacknowledged / 8
+	reportAfterFrames = 30
+	dataReportAfter   = 80 * time.Millisecond
+	// A core saves a report within 10 s. One that it has not is repeated, and then every overdueEvery.
+	overdueAfter = 11 * time.Second
+	overdueEvery = 2 * time.Second
 )
 
-// usage is a phone's records. They outlive its sessions.
-type usage struct {
-	lastRecord  session.RecordID
-	unsaved     []radio.Submit
-	sent        int             // how many of those have been
-	recordsHome session.ShardID // of the sessions in which they were
-	submitAt    mono.Time
-	submits     uint8 // since the last was saved
+// count is one of a phone's running counts.
+type count struct {
+	session.Count
+	unsaved    bool
+	reportedIn uint32 // the first of the reports that have all had its present value, or zero
 }
 
-// Submit hands in a usage record, and repeats it, to whichever core serves the
-// phone, until it is saved. It refuses before the first attach, and with too many unsaved.
-func (b *Beam) Submit(now mono.Time, i Index, kind session.UsageKind, units uint32) (session.RecordID, bool) {
-	p := b.at(now, i)
-	if p.lastRecord == 0 || p.state == off || len(p.unsaved) == maxUnsaved {
-		return 0, false
+// reading returns the bytes of a count, which may be nil.
+func (n *count) reading() uint64 {
+	if n == nil {
+		return 0
 	}
-	p.lastRecord++
-	p.unsaved = append(p.unsaved, radio.Submit{ID: p.lastRecord, Kind: kind, Units: units})
-	p.submitAt = now
-	if p.state == served && p.away == 0 {
-		b.stepUsage(p)
-	}
-	return p.lastRecord, true
+	return n.Bytes
 }
 
-func (b *Beam) stepUsage(p *phone) {
-	if len(p.unsaved) == 0 {
+// usageReporter is a phone's usage reporting. It repeats each running count, to whichever core serves the phone, until one has
+// saved it. So no core's death loses any. It outlives the phone's sessions.
+//
+// Invariants:
+//   - A count is in counts, and has unsaved set, until a report that has its present value is known to be saved.
+//   - No report's number is used twice: it is the nonce of a late report.
+type usageReporter struct {
+	reportAt   mono.Time // zero if no report is due
+	reportedAt mono.Time
+	unreported unreported
+	reports    uint32    // the number of the last
+	turnedAt   uint32    // the last report before the order of counts was turned
+	savedBy    mono.Time // reports are overdue from then on; zero until one is waiting to be saved
+	counts     []*count  // in the order in which reports take them
+}
+
+// usageHost is all that a usageReporter needs of its phone.
+type usageHost interface {
+	waker
+	report(others ...session.NodeID)
+	expect(within time.Duration)
+	countChanged()
+	creditIsDry() bool
+	creditNeedsReport() bool
+}
+
+// unreported is the downlink since the last report.
+type unreported struct {
+	bytes   uint32
+	packets [frame.Classes]uint16
+}
+
+func (u *usageReporter) hasUnsaved() bool { return len(u.counts) > 0 }
+
+// hurry makes the unsaved counts overdue, so that the next report asks for them to be saved at once.
+func (u *usageReporter) hurry(now mono.Time) { u.savedBy = now }
+
+// nextNumber uses up a report's number.
+func (u *usageReporter) nextNumber() uint32 {
+	u.reports++
+	return u.reports
+}
+
+// skipNumbers leaves so many numbers to another process that may have had this phone's state.
+func (u *usageReporter) skipNumbers(n uint32) { u.reports += n }
+
+// takeOut removes and returns the phone's own counts of the sessions of some homes.
+func (u *usageReporter) takeOut(ofHome func(session.ShardID) bool) (taken []session.Count) {
+	u.counts = slices.DeleteFunc(u.counts, func(n *count) bool {
+		goes := n.Kind != session.Receipt && ofHome(n.Session.Home())
+		if goes {
+			taken = append(taken, n.Count)
+		}
+		return goes
+	})
+	return taken
+}
+
+// count adds to the running count at *c, which it first replaces if that is not the one named.
+func (u *usageReporter) count(host usageHost, c **count, name session.Count, bytes int) {
+	if *c != nil && (*c).Same(name) {
+		name.Bytes = (*c).Bytes
+	}
+	name.Bytes += uint64(bytes)
+	u.raise(host, c, name)
+}
+
+// raise merges a reading into the running count at *c, which it first replaces if that is another.
+func (u *usageReporter) raise(host usageHost, c **count, reading session.Count) {
+	switch {
+	case *c == nil || !(*c).Same(reading):
+		*c = &count{}
+	case reading.Bytes <= (*c).Bytes:
 		return
 	}
-	if b.now >= p.submitAt {
-		for i := range min(len(p.unsaved), submitBurst) {
-			b.signal(p, p.node, &p.unsaved[i])
-			p.sent = max(p.sent, i+1)
-		}
-		// The second try goes by every replica, which gets past a lossy link or a
-		// dead replica. After that the core is probably busy, and tries slow down.
-		p.submits = min(p.submits+1, 4)
-		for replica := range b.cfg.Topology.Replicas(p.node.Shard()) {
-			if other := p.node.Shard().Node(replica); p.submits == 2 && other != p.node {
-				b.signal(p, other, &p.unsaved[0])
-			}
-		}
-		p.submitAt = b.now.Add(submitRetry << (p.submits / 2))
-		b.expect(p, submitRetry*3/4)
-		b.wake(p, p.probeAt)
+	if reading.Bytes == 0 {
+		return
 	}
-	b.wake(p, p.submitAt)
+	n := *c
+	n.Count = reading
+	n.reportedIn = 0
+	host.countChanged()
+	if !n.unsaved {
+		n.unsaved, u.counts = true, append(u.counts, n)
+	}
+	u.reportBy(host, host.clock().Add(reportAfter))
 }
 
-func (b *Beam) saved(p *phone, from Stamp, id session.RecordID) {
-	if i := slices.IndexFunc(p.unsaved, func(s radio.Submit) bool { return s.ID == id }); i >= 0 && i < p.sent {
-		p.unsaved, p.sent, p.submits = slices.Delete(p.unsaved, i, i+1), p.sent-1, 0
-		b.emit(p, Event{Kind: Saved, Stamp: from, Record: id})
+// noteDownlink notes a packet that the next report will count.
+func (u *usageReporter) noteDownlink(class frame.Class, bytes int) {
+	u.unreported.bytes += uint32(bytes)
+	u.unreported.packets[class]++
+}
+
+// downlinkIsDue reports whether the phone has taken enough since its last report to send another.
+func (u *usageReporter) downlinkIsDue(now mono.Time, class frame.Class) bool {
+	taken, since := &u.unreported, now.Sub(u.reportedAt)
+	callBegins := class == frame.Voice && since > 2*reportAfter // or goes on after a fade, which may have taken its last report
+	enoughData := taken.packets[frame.Data] >= 2 && since >= dataReportAfter
+	return taken.bytes >= reportAfterBytes || taken.packets[frame.Voice] >= reportAfterFrames || enoughData || callBegins
+}
+
+func (u *usageReporter) reportBy(host usageHost, at mono.Time) {
+	if u.reportAt == 0 || at < u.reportAt {
+		u.reportAt = at
+		host.wake(at)
+	}
+}
+
+// reportSoon follows a change of replica or core, or a replica's restart, since it lacks what the last was told.
+func (u *usageReporter) reportSoon(host usageHost) {
+	now := host.clock()
+	switch {
+	case u.overdue(host):
+		u.reportBy(host, now)
+	case u.hasUnsaved() || host.creditIsDry():
+		u.reportBy(host, now.Add(reportAfter))
+	}
+}
+
+func (u *usageReporter) overdue(host usageHost) bool {
+	return u.hasUnsaved() && u.savedBy != 0 && host.clock() >= u.savedBy
+}
+
+// reportOnArrival follows a core's first answer. A source that gave a ticket has saved what it was told. Any other may have had nothing.
+func (u *usageReporter) reportOnArrival(host usageHost, ticketed bool) {
+	u.savedBy = 0
+	if !ticketed && u.hasUnsaved() {
+		u.savedBy = host.clock()
+	}
+	u.reportSoon(host)
+}
+
+func (u *usageReporter) step(host usageHost) {
+	if u.reportAt != 0 && host.clock() >= u.reportAt {
+		host.report()
+	}
+	if u.reportAt != 0 {
+		host.wake(u.reportAt)
+	}
+}
+
+// nextReport numbers a report, and returns its counts. If not all fit, the phone's own go first: nobody else has its downlink.
+func (u *usageReporter) nextReport() (counts []session.Count) {
+	u.reports++
+	if len(u.counts) > radio.MaxCounts {
+		slices.SortStableFunc(u.counts, func(a, b *count) int { return cmp.Compare(a.rank(), b.rank()) })
+	}
+	for i, n := range u.counts {
+		if i < radio.MaxCounts {
+			counts, n.reportedIn = append(counts, n.Count), cmp.Or(n.reportedIn, u.reports)
+		} else {
+			n.reportedIn = 0
+		}
+	}
+	return counts
+}
+
+func (n *count) rank() int {
+	if n.Kind == session.Receipt {
+		return 1
+	}
+	return 0
+}
+
+// turnCounts follows the saving of a report. Counts that keep changing would keep their places for ever, so they go behind those that did not fit.
+func (u *usageReporter) turnCounts(report uint32) {
+	if len(u.counts) > radio.MaxCounts && report > u.turnedAt {
+		u.counts, u.turnedAt = slices.Concat(u.counts[radio.MaxCounts:], u.counts[:radio.MaxCounts]), u.reports
+	}
+}
+
+// sent follows a report, and sets the time for its repeat.
+func (u *usageReporter) sent(host usageHost, overdue bool) {
+	now := host.clock()
+	u.unreported, u.reportAt, u.reportedAt = unreported{}, 0, now
+	switch {
+	case !u.hasUnsaved():
+		return
+	case overdue:
+		u.reportAt = now.Add(overdueEvery)
+		host.expect(overdueEvery) // an idle phone has no other way to learn that its core has lost it
+	default:
+		u.savedBy = cmp.Or(u.savedBy, now.Add(overdueAfter))
+		u.reportAt = u.savedBy
+	}
+	host.wake(u.reportAt)
+}
+
+// saved forgets the counts that have not changed since a report which has been saved.
+func (u *usageReporter) saved(host usageHost, report uint32) {
+	u.turnCounts(report)
+	u.counts = slices.DeleteFunc(u.counts, func(n *count) bool {
+		n.unsaved = n.reportedIn == 0 || n.reportedIn > report
+		return !n.unsaved
+	})
+	u.savedBy = 0
+	switch {
+	case slices.ContainsFunc(u.counts, func(n *count) bool { return n.reportedIn == 0 }):
+		u.reportSoon(host)
+	case u.hasUnsaved():
+		u.savedBy = host.clock().Add(overdueAfter)
+	case !host.creditNeedsReport():
+		u.reportAt = 0
 	}
 }

@@ -27,19 +27,19 @@ func newCell(inCall bool) *cell {
 	p.beacons = []Beacon{{federationtest.Plane.Core(), mono.Never}, {federationtest.Other.Core(), mono.Never}}
 	p.state, p.id, p.address, p.heardAt, p.servedBy = served, 1, 3, b.now, federationtest.Plane.Shard()
 	p.setEpoch(1, radio.NewCipher(session.Key{}))
-	b.tune(p, federationtest.Plane.Core())
+	p.tune(federationtest.Plane.Core())
 	c := &cell{b, p, inCall}
 	p.active()
-	b.listen(p)
+	p.listen()
 	c.welcome(federationtest.Plane, 8*time.Millisecond)
 	c.welcome(federationtest.Other, 8*time.Millisecond)
 	return c
 }
 
 func (c *cell) welcome(from session.NodeID, roundTrip time.Duration) {
-	token := c.secret + uint64(c.now)
+	token := c.monitor.secret + uint64(c.now)
 	c.advance(c.now.Add(roundTrip))
-	c.welcomed(from, &radio.Welcome{Token: token, Cookie: rightCookie})
+	c.monitor.takeWelcome(c.now, from, &radio.Welcome{Token: token, Cookie: rightCookie})
 }
 
 // run has the phone send, and get no answer, while some nodes say that they hear others. It stops if the phone changes core.
@@ -47,14 +47,14 @@ func (c *cell) run(d time.Duration, onAir ...session.NodeID) (took time.Duration
 	start, core := c.now, c.p.node.Core()
 	for ; c.now.Sub(start) < d && c.p.node.Core() == core; c.advance(c.now.Add(frameEvery)) {
 		for _, node := range onAir {
-			c.takeBeacon(node, &radio.Beacon{Cookie: rightCookie, SentAt: c.now})
+			c.monitor.takeBeacon(c.now, node, &radio.Beacon{Cookie: rightCookie, SentAt: c.now})
 		}
-		if c.listen(c.p); c.inCall {
+		if c.p.listen(); c.inCall {
 			c.p.flows.voiceAt = c.now
 		}
-		c.expect(c.p, dataPatience)
-		if c.step(c.p); c.p.state == searching && c.inCall {
-			c.moveOn(c.p)
+		c.p.expect(dataPatience)
+		if c.p.step(); c.p.state == searching && c.inCall {
+			c.p.moveOn()
 		}
 		c.Flush(c.now)
 	}
@@ -87,7 +87,7 @@ func TestASearchingCallGoesBackToItsOwnCoreHoweverBadItsBeacons(t *testing.T) {
 	c := newCell(true)
 	c.run(time.Second, federationtest.Other)
 	for start := c.now; c.p.node.Core() != federationtest.Plane.Core(); {
-		c.takeBeacon(federationtest.Plane, &radio.Beacon{Cookie: rightCookie, SentAt: c.now, LostHomes: []session.ShardID{c.p.id.Home()}})
+		c.monitor.takeBeacon(c.now, federationtest.Plane, &radio.Beacon{Cookie: rightCookie, SentAt: c.now, LostHomes: []session.ShardID{c.p.id.Home()}})
 		if c.advance(c.now.Add(2 * steadyGap)); c.run(listenEvery, federationtest.Other) > 0 && c.now.Sub(start) > time.Second {
 			t.Fatal("it stays at a core that makes no offer")
 		}
@@ -106,12 +106,12 @@ func TestACallSendsNoProbeToASilentCoreAndGoesToNoneThatItCannotHear(t *testing.
 func TestForgedAndReplayedBeaconsAreNotHeard(t *testing.T) {
 	c := newCell(true)
 	c.run(time.Second, federationtest.Plane)
-	s := c.stationOf(federationtest.Plane)
+	s := c.monitor.replica(federationtest.Plane)
 	was := *s
-	c.welcomed(federationtest.Plane, &radio.Welcome{Token: uint64(c.now), Cookie: radio.Cookie{2}})
-	c.welcomed(federationtest.Plane, &radio.Welcome{Token: c.secret + uint64(s.askedAt), Cookie: radio.Cookie{2}})
-	c.takeBeacon(federationtest.Plane, &radio.Beacon{Cookie: radio.Cookie{2}, SentAt: mono.Never})
-	c.takeBeacon(federationtest.Plane, &radio.Beacon{Cookie: rightCookie, SentAt: s.SentAt})
+	c.monitor.takeWelcome(c.now, federationtest.Plane, &radio.Welcome{Token: uint64(c.now), Cookie: radio.Cookie{2}})
+	c.monitor.takeWelcome(c.now, federationtest.Plane, &radio.Welcome{Token: c.monitor.secret + uint64(s.askedAt), Cookie: radio.Cookie{2}})
+	c.monitor.takeBeacon(c.now, federationtest.Plane, &radio.Beacon{Cookie: radio.Cookie{2}, SentAt: mono.Never})
+	c.monitor.takeBeacon(c.now, federationtest.Plane, &radio.Beacon{Cookie: rightCookie, SentAt: s.SentAt})
 	if s.heardAt != was.heardAt || s.Cookie != was.Cookie || s.SentAt != was.SentAt {
 		t.Errorf("%+v became %+v", was, *s)
 	}
@@ -125,10 +125,10 @@ func TestAFewSlowAnswersDoNotSlowAnEscapeButASlowerRadioDoes(t *testing.T) {
 			c.welcome(federationtest.Plane, slow)
 		}
 	}
-	if answerFor(time.Second / 2); c.roundTrip(c.p) != quick {
-		t.Errorf("it reckons with %v", c.roundTrip(c.p))
+	if answerFor(time.Second / 2); c.p.roundTrip() != quick {
+		t.Errorf("it reckons with %v", c.p.roundTrip())
 	}
-	if answerFor(5 * time.Second / 2); c.roundTrip(c.p) != slow {
-		t.Errorf("it still reckons with %v", c.roundTrip(c.p))
+	if answerFor(5 * time.Second / 2); c.p.roundTrip() != slow {
+		t.Errorf("it still reckons with %v", c.p.roundTrip())
 	}
 }

@@ -1,0 +1,182 @@
+package phone
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+	"baton/internal/usage/meter"
+)
+
+// wallet is a session's online charging: its profile, what it has spent, and the uplink whose fate is not yet known. Such bytes
+// are open: sent, and neither taken nor lost as far as the phone has heard. outlay.go closes them, flow by flow.
+//
+// Invariants:
+//   - open is the sum of the open bytes of the outlays of the present credit version.
+//   - A prepaid packet, sent or received, is allowed only if it fits in the allowance beside the spend and the open bytes.
+//   - Under one credit version the spend never falls.
+type wallet struct {
+	profile session.Profile
+	credit  meter.Credit
+	open    uint64
+	told    uint64 // the greatest spend that a core has stated under the present credit version
+	adopted uint64 // how much of the spend rests on a core's word alone
+	// shortAt is when a packet did not fit, or zero. None does from then on, until credit comes back.
+	shortAt  mono.Time
+	ranOut   bool // a packet has not fitted under this allowance
+	refunded bool // a refund has left nothing open, and no report has said so yet
+	final    bool // the phone is about to be switched off, and handles no more packets
+
+	outlays []outlay
+	closeAt mono.Time                // of their next tick, or zero
+	shelf   map[session.Count]outlay // the idle outlays, by the name of the receipt; nil until there are many
+}
+
+// walletHost is all that a wallet needs of its phone.
+type walletHost interface {
+	waker
+	noteSender
+	sessionID() session.ID
+	toldNoCredit() bool
+	refreshStatus()
+	expect(within time.Duration)
+	outdate()
+	reportBy(at mono.Time)
+	reportReceipt(c **count, reading session.Count)
+	countTakenByPhones(account session.Account, bytes uint64)
+	askHomeFor(receipt session.Count, finalFor time.Duration) (question uint32)
+}
+
+// dry reports whether the credit has run out, with nothing open that could come back.
+func (w *wallet) dry() bool { return w.credit.Dry(&w.profile) }
+
+// left returns the allowance less the spend. Open bytes may yet take some of it.
+func (w *wallet) left() uint64 { return w.credit.Left(&w.profile) }
+
+// covers reports whether so many more bytes would fit. It changes nothing.
+func (w *wallet) covers(bytes uint64) bool { return !w.profile.Prepaid || w.open+bytes <= w.left() }
+
+// refusesAll reports whether the wallet is final, or has just refused a packet.
+func (w *wallet) refusesAll() bool { return w.final || w.shortAt != 0 }
+
+// finalise has the wallet refuse every further packet.
+func (w *wallet) finalise() { w.final = true }
+
+// reported notes that a report has stated the wallet's figures.
+func (w *wallet) reported() { w.refunded = false }
+
+// openUplink returns what the phone's next report says of that.
+func (w *wallet) openUplink() radio.Open {
+	if !w.profile.Prepaid || w.open == 0 {
+		return radio.Open{}
+	}
+	open := radio.Open{Credit: w.profile.CreditVersion, Bytes: w.open}
+	for i := range w.outlays {
+		if o := &w.outlays[i]; w.present(o) && o.flow.To.Phone() {
+			open.ToPhones += o.open()
+		}
+	}
+	return open
+}
+
+// affords reports whether there is credit for a packet.
+func (w *wallet) affords(host walletHost, bytes int) bool {
+	now := host.clock()
+	switch {
+	case w.final || !w.profile.Prepaid:
+		return !w.final
+	case w.shortAt != 0 || w.dry():
+		return false
+	case w.open+uint64(bytes) <= w.left():
+		return true
+	}
+	w.shortAt, w.ranOut = now, true
+	w.balance(host)
+	w.closeBy(host, now)
+	return false
+}
+
+// spend notes bytes that have been taken.
+func (w *wallet) spend(host walletHost, bytes uint64) {
+	if w.profile.Prepaid {
+		w.credit.Add(&w.profile, bytes)
+		w.balance(host)
+	}
+}
+
+// refund notes open bytes that never will be.
+func (w *wallet) refund(host walletHost, bytes uint64) {
+	w.open, w.shortAt = w.open-bytes, 0
+	if w.balance(host); w.profile.Prepaid && w.open == 0 { // or its home would hold what the last report had open
+		w.refunded = true
+		host.reportBy(host.clock().Add(reportAfter))
+	}
+	if host.toldNoCredit() && !w.outOfCredit() {
+		host.refreshStatus()
+	}
+}
+
+// balance follows a change of the figures. What a core has stated may include the open bytes, but
+// the rest of it is spent. Once nothing is open the credit can run out, and the core is then told.
+func (w *wallet) balance(host walletHost) {
+	profile := &w.profile
+	if !profile.Prepaid {
+		return
+	}
+	if spent := w.credit.Spent.Under(profile.CreditVersion); w.told > spent+w.open {
+		w.adopted += w.told - spent - w.open
+		w.credit.Add(profile, w.told-spent-w.open)
+	}
+	stopped := w.credit.Spent.CreditVersion == profile.CreditVersion && w.credit.Spent.ShortOf >= profile.AllowanceBytes
+	if !stopped && w.open == 0 && (w.shortAt != 0 || w.credit.Left(profile) == 0) {
+		w.credit.Stop(profile)
+		host.reportBy(host.clock())
+		host.expect(signalPatience)
+	}
+}
+
+// outOfCredit reports what the phone's user is told. The crumbs that come back at the very end are used without a word.
+func (w *wallet) outOfCredit() bool {
+	const crumbs = 4 * session.MTU
+	return w.dry() || w.shortAt != 0 || w.ranOut && w.left() < crumbs
+}
+
+// tellOfCredit asks for the Status with which the user is told that the credit has run out, or come back. It reports whether one is needed.
+func (w *wallet) tellOfCredit(host walletHost) bool {
+	news := w.outOfCredit() != host.toldNoCredit()
+	if news {
+		host.refreshStatus()
+	}
+	return news
+}
+
+// takeProfile follows a Status.
+func (w *wallet) takeProfile(host walletHost, m *radio.Status) {
+	was := w.profile
+	w.profile = m.Profile
+	profile := &w.profile
+	if profile.CreditVersion != was.CreditVersion {
+		w.told, w.adopted, w.open, w.shelf = 0, 0, 0, nil
+	}
+	if profile.CreditVersion != was.CreditVersion || profile.AllowanceBytes != was.AllowanceBytes || !profile.Prepaid {
+		w.shortAt, w.ranOut = 0, false
+	}
+	stated := m.Spent
+	w.told, stated.Bytes = max(w.told, stated.Under(profile.CreditVersion)), 0 // balance takes it, less what is open
+	w.credit.Merge(profile, stated)
+	w.balance(host)
+}
+
+// endSession empties the wallet at the end of a session, or of an attempt at one. It leaves the figures in last, for the next attach to state.
+func (w *wallet) endSession(id session.ID, last *session.LastSpend) {
+	switch credit := w.profile.CreditVersion; {
+	case w.profile.Prepaid:
+		*last = session.LastSpend{Session: id, CreditVersion: credit, Bytes: w.credit.Spent.Under(credit), Open: w.open}
+	case w.profile.Version != 0:
+		*last = session.LastSpend{}
+	case id != 0: // the home may have begun it
+		last.Unused = append(last.Unused[max(len(last.Unused)+1-session.MaxUnused, 0):], id)
+	}
+	*w = wallet{final: w.final}
+}
