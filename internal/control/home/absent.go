@@ -38,7 +38,7 @@ func (m *SetSilent) Code(c *wire.Codec) {
 }
 
 // SetSilent applies the command.
-func (s *State) SetSilent(m *SetSilent) { s.silent[m.Anchor] = m.Silent }
+func (as *addresses) SetSilent(m *SetSilent) { as.silent[m.Anchor] = m.Silent }
 
 // anchorClock is the leader's view of one anchor.
 type anchorClock struct {
@@ -50,7 +50,7 @@ type anchorClock struct {
 func (l *Leader) anchorClock(anchor session.ShardID) *anchorClock {
 	c := l.anchors[anchor]
 	if c == nil {
-		c = &anchorClock{heardAt: l.since, silent: l.state.silent[anchor]}
+		c = &anchorClock{heardAt: l.since, silent: l.state.Addresses.silent[anchor]}
 		l.anchors[anchor] = c
 	}
 	return c
@@ -67,7 +67,7 @@ func (l *Leader) Acknowledged(now mono.Time, by session.ShardID) {
 }
 
 func (l *Leader) probeAnchors(now mono.Time) {
-	for _, share := range l.state.addresses.shares {
+	for _, share := range l.state.Addresses.shares {
 		anchor := share.anchor
 		c := l.anchorClock(anchor)
 		if anchor == l.state.self {
@@ -95,29 +95,29 @@ func (l *Leader) probe(now mono.Time, shard session.ShardID) {
 type Reclaim struct{ session.Ref }
 
 // Reclaim applies the command. The session is parked, and so ends unless its phone resumes it.
-func (s *State) Reclaim(r *Reclaim, unixMs int64) {
-	l := s.sessions.Get(r.ID)
-	if l == nil || l.epoch != r.Epoch || l.owner == 0 || !s.holder(l.owner).servesNothing() {
+func (mb *mobility) Reclaim(r *Reclaim, unixMs int64) {
+	l := mb.sessions.Get(r.ID)
+	if l == nil || l.epoch != r.Epoch || l.owner == 0 || !mb.feeds.holder(l.owner).servesNothing() {
 		return
 	}
 	l.waiter = nil // a phone that still waited would have been served when it last asked
-	s.takeFromExpired(l, unixMs)
-	s.serveWaiter(l, unixMs)
+	mb.takeFromExpired(l, unixMs)
+	mb.serveWaiter(l, unixMs)
 }
 
 // reclaim takes one step of the round of all sessions, while any core's lease has expired.
 func (l *Leader) reclaim() {
 	st := l.state
-	if !slices.ContainsFunc(st.holders, func(h *holder) bool { return h.expired }) {
+	if !slices.ContainsFunc(st.Feeds.holders, func(h *holder) bool { return h.expired }) {
 		return
 	}
 	for range min(reclaimRows, st.subscribers.rows) {
 		l.reclaimRow = (l.reclaimRow + 1) % Row(st.subscribers.rows)
 		s := st.sessions.Get(st.subscribers.at(l.reclaimRow).latest)
-		if s == nil || s.owner == 0 || !st.holderOf[s.owner].expired {
+		if s == nil || s.owner == 0 || !st.Feeds.holderOf[s.owner].expired {
 			continue
 		}
-		if s.doomed || st.holderOf[s.owner].isLongAway() {
+		if s.doomed || st.Feeds.holderOf[s.owner].isLongAway() {
 			l.post.Propose(&Reclaim{s.ref()}, false)
 		}
 	}

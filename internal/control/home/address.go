@@ -13,6 +13,27 @@ import (
 	"baton/internal/protocol/stream"
 )
 
+// addresses is IP address management. An address is free, then held by a session or fixed for a subscriber, then retired, then free again.
+//
+// Invariants:
+//   - A retired address is freed only once its anchors, and each core that may still serve it, have dropped it: see await.go.
+//   - An address goes only to a session with a higher number than all that have had it: see succession.go.
+//   - Only the home whose pool it is in frees it: see cession.go.
+type addresses struct {
+	*env
+	feeds *feeds
+
+	blocks
+	abroad  map[federation.Anchorage]bool // an index of the layout: the anchors that have ranges of another core's pools
+	silent  map[session.ShardID]bool      // by anchor
+	awaited map[session.Address]awaited
+	// closingTwice has the retired addresses of a moving range that neither of their two anchors has dropped yet.
+	closingTwice map[session.Address]struct{}
+	ended        succession
+	loans        loans
+	chosenAnchor session.ShardID // see prefer
+}
+
 // pool allocates one block in constant time, however full it is: first the
 // addresses never used, then those that have been free the longest.
 type pool struct {
@@ -67,27 +88,30 @@ func (p *pool) code(c *wire.Codec) {
 	wire.Ints(c, &p.taken)
 }
 
+// prefer has allocations start at an anchor, until it is called with zero.
+func (as *addresses) prefer(anchor session.ShardID) { as.chosenAnchor = anchor }
+
 // poolFor returns a pool with room, or nil. It is a silent anchor's only if no other has room.
-func (s *State) poolFor(sub *subscriber, at session.ShardID) *pool {
-	return cmp.Or(s.poolAmong(sub, at, false), s.poolAmong(sub, at, true))
+func (as *addresses) poolFor(sub *subscriber, at session.ShardID) *pool {
+	return cmp.Or(as.poolAmong(sub, at, false), as.poolAmong(sub, at, true))
 }
 
 // mayAnchorAt has a subscriber that is bound to a core follow that core's addresses, wherever they move.
-func (s *State) mayAnchorAt(sub *subscriber, anchor session.ShardID) bool {
-	return sub.anchor == 0 || sub.anchor == anchor.Core() || s.abroad[federation.Anchorage{Core: sub.anchor, Anchor: anchor}]
+func (as *addresses) mayAnchorAt(sub *subscriber, anchor session.ShardID) bool {
+	return sub.anchor == 0 || sub.anchor == anchor.Core() || as.abroad[federation.Anchorage{Core: sub.anchor, Anchor: anchor}]
 }
 
 // poolAmong chooses among the anchors that are silent, or those that are not. It starts at the
 // leader's choice. For a log entry that has none, the serving shard says where to start.
-func (s *State) poolAmong(sub *subscriber, at session.ShardID, silent bool) *pool {
-	shares, wanted := s.addresses.shares, cmp.Or(s.chosenAnchor, at)
+func (as *addresses) poolAmong(sub *subscriber, at session.ShardID, silent bool) *pool {
+	shares, wanted := as.shares, cmp.Or(as.chosenAnchor, at)
 	first := slices.IndexFunc(shares, func(share anchorShare) bool { return share.anchor == wanted })
 	if first < 0 {
 		first = int(at.Core()) + at.Index()
 	}
 	for i := range shares {
 		share := &shares[(first+i)%len(shares)]
-		if p := share.withRoom(); p != nil && s.mayAnchorAt(sub, share.anchor) && s.silent[share.anchor] == silent {
+		if p := share.withRoom(); p != nil && as.mayAnchorAt(sub, share.anchor) && as.silent[share.anchor] == silent {
 			return p
 		}
 	}
@@ -95,9 +119,9 @@ func (s *State) poolAmong(sub *subscriber, at session.ShardID, silent bool) *poo
 }
 
 // WarnOfFullAnchors names each ground core at which this home has no address left. The totals hide that, and a subscriber may be bound to one core.
-func (s *State) WarnOfFullAnchors(st *admin.NodeStatus, t *federation.Topology) {
+func (as *addresses) WarnOfFullAnchors(st *admin.NodeStatus, t *federation.Topology) {
 	free := map[session.CoreID]int{}
-	for _, share := range s.addresses.shares {
+	for _, share := range as.shares {
 		free[share.anchor.Core()] += share.size - share.held()
 	}
 	for _, core := range t.Grounds {
@@ -108,61 +132,54 @@ func (s *State) WarnOfFullAnchors(st *admin.NodeStatus, t *federation.Topology) 
 	}
 }
 
-// retire frees an address once each of its anchors has applied everything fed to it so far. Serving cores may be awaited too.
-// No later session than lastUser has had it.
-func (s *State) retire(a session.Address, lastUser session.ID) {
-	if s.poolOf(a) == nil {
-		s.rehoming.loans.lastUsers[a] = lastUser
-	}
-	if second := s.secondAnchorOf(a); second != 0 {
-		s.reanchoring.closingTwice[a] = struct{}{}
-		s.awaitClose(second, a)
-	}
-	s.awaitClose(s.anchorOf(a), a)
+// closing is an address that waits for a shard to apply its feed up to a position.
+type closing struct {
+	after   stream.Position
+	address session.Address
 }
 
-func (s *State) awaitClose(anchor session.ShardID, a session.Address) {
-	h := s.holder(anchor)
-	h.closing = append(h.closing, closing{s.streams.To(feedKey(h.shard)).End(), a})
-	left := s.quota()
-	if s.AtLevel(level.V4) { // one command may retire many
+// retire frees an address once each of its anchors has applied everything fed to it so far. Serving cores may be awaited too.
+// No later session than lastUser has had it.
+func (as *addresses) retire(a session.Address, lastUser session.ID) {
+	if as.poolOf(a) == nil {
+		as.loans.lastUsers[a] = lastUser
+	}
+	if second := as.secondAnchorOf(a); second != 0 {
+		as.closingTwice[a] = struct{}{}
+		as.awaitClose(second, a)
+	}
+	as.awaitClose(as.anchorOf(a), a)
+}
+
+func (as *addresses) awaitClose(anchor session.ShardID, a session.Address) {
+	h := as.feeds.holder(anchor)
+	h.closing = append(h.closing, closing{as.feeds.streams.To(feedKey(h.shard)).End(), a})
+	left := as.quota()
+	if as.AtLevel(level.V4) { // one command may retire many
 		left = quota.OneRow()
 	}
-	s.freeAddresses(h, &left)
+	as.freeAddresses(h, &left)
 }
 
 // FeedTrimmed frees the addresses that an anchor or a serving core has now dropped.
-func (s *State) FeedTrimmed(to session.ShardID) {
-	left := s.quota()
-	s.freeAddresses(s.holder(to), &left)
+func (as *addresses) FeedTrimmed(to session.ShardID) {
+	left := as.quota()
+	as.freeAddresses(as.feeds.holder(to), &left)
 }
 
-// dropped returns how much of its feed a shard has applied at every replica.
-func (s *State) dropped(h *holder) stream.Position {
-	return s.streams.End(feedKey(h.shard)) - stream.Position(s.streams.Kept(feedKey(h.shard)))
+func (as *addresses) hasAddressesToFree(h *holder) bool {
+	return len(h.dropping) > 0 && h.dropping[0].after <= as.feeds.stopped(h) || len(h.closing) > 0 && h.closing[0].after <= as.feeds.dropped(h)
 }
 
-// stopped returns up to where in its feed a core serves nothing that it was told to drop. One whose lease has ended applies it all before it serves again.
-func (s *State) stopped(h *holder) stream.Position {
-	if h.servesNothing() {
-		return s.streams.End(feedKey(h.shard))
-	}
-	return s.dropped(h)
-}
-
-func (s *State) hasAddressesToFree(h *holder) bool {
-	return len(h.dropping) > 0 && h.dropping[0].after <= s.stopped(h) || len(h.closing) > 0 && h.closing[0].after <= s.dropped(h)
-}
-
-func (s *State) freeAddresses(h *holder, left *quota.Left) {
-	s.stopAwaiting(h, s.stopped(h), left)
-	for left.Any() && len(h.closing) > 0 && h.closing[0].after <= s.dropped(h) {
+func (as *addresses) freeAddresses(h *holder, left *quota.Left) {
+	as.stopAwaiting(h, as.feeds.stopped(h), left)
+	for left.Any() && len(h.closing) > 0 && h.closing[0].after <= as.feeds.dropped(h) {
 		left.Change()
 		a := h.closing[0].address
-		if _, twice := s.reanchoring.closingTwice[a]; twice {
-			delete(s.reanchoring.closingTwice, a)
+		if _, twice := as.closingTwice[a]; twice {
+			delete(as.closingTwice, a)
 		} else {
-			s.freeUnlessAwaited(a)
+			as.freeUnlessAwaited(a)
 		}
 		h.closing = h.closing[1:]
 	}

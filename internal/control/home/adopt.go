@@ -16,49 +16,49 @@ import (
 const maxParked = 256
 
 // adopt takes a parcel.
-func (s *State) adopt(giver session.ShardID, p *parcel) {
-	r := &s.rehoming
-	r.prefix, r.adoptedAt = s.layout.NextPrefix, math.MaxInt64 // the next request's time replaces that
-	r.forwarders = withMember(r.forwarders, giver)
+func (rh *rehoming) adopt(giver session.ShardID, p *parcel) {
+	rh.takeNextPrefix()
+	rh.adoptedAt = math.MaxInt64 // the next request's time replaces that
+	rh.forwarders = withMember(rh.forwarders, giver)
 	for _, name := range p.consumers { // so that the ledger drops no record before they come
-		_ = s.CommitLedger(s.books.ledger, &admin.CommitLedger{Consumer: name, Reserve: true}) // one that finds no room is told when it comes
+		_ = rh.consumers.CommitLedger(rh.ledger, &admin.CommitLedger{Consumer: name, Reserve: true}) // one that finds no room is told when it comes
 	}
 	plans := make([]int, len(p.plans))
 	for i := range plans {
-		plans[i] = s.adoptPlan(&p.plans[i], p.planRevision)
+		plans[i] = rh.adoptPlan(&p.plans[i], p.planRevision)
 	}
 	var cores []session.ShardID
 	for i := range p.subscribers {
 		b := &p.subscribers[i]
 		for _, id := range b.sessions() {
-			r.forwarders = withMember(r.forwarders, id.Home())
+			rh.forwarders = withMember(rh.forwarders, id.Home())
 		}
 		for _, core := range b.live.holders() {
 			if !slices.Contains(cores, core) {
 				cores = append(cores, core)
-				s.holder(core).inherited = append(s.holder(core).inherited, inheritance{giver: giver, from: s.streams.End(feedKey(core))})
+				rh.feeds.holder(core).inherited = append(rh.feeds.holder(core).inherited, inheritance{giver: giver, from: rh.feeds.end(core)})
 			}
-			s.feed(core, &peer.Adopted{ID: b.liveID(), Giver: giver}, true)
-			r.arrivals[b.liveID()] = append(r.arrivals[b.liveID()], arrival{core: core})
+			rh.feeds.feed(core, &peer.Adopted{ID: b.liveID(), Giver: giver}, true)
+			rh.arrivals[b.liveID()] = append(rh.arrivals[b.liveID()], arrival{core: core})
 		}
 		plan := plans[b.sub.plan]
-		row := s.unpack(b, plan)
-		if !b.sub.deleted && (b.owed || s.plans[plan] != p.plans[b.sub.plan].Plan) {
-			s.newProfile(s.subscribers.at(row))
+		row := rh.unpack(b, plan)
+		if !b.sub.deleted && (b.owed || rh.plans.list[plan] != p.plans[b.sub.plan].Plan) {
+			rh.profiles.newProfile(rh.subscribers.at(row))
 		}
-		s.renewIfDue(row)
+		rh.allowances.renewIfDue(row)
 	}
 }
 
 // adoptPlan returns a plan's number here. If the giver was ahead, in the plan or in its month, this home catches up, so that nothing goes back.
-func (s *State) adoptPlan(p *parcelPlan, revision uint64) int {
-	if !p.Tariff.Deleted && (revision > s.desk.planRevision || s.planNamed(p.Name) < 0) {
-		s.storePlan(p.Plan)
+func (rh *rehoming) adoptPlan(p *parcelPlan, revision uint64) int {
+	if !p.Tariff.Deleted && (revision > rh.plans.revision || rh.plans.named(p.Name) < 0) {
+		rh.plans.store(p.Plan)
 	}
 	if p.month != 0 {
-		s.Renew(&Renew{p.Name, p.Tariff.RenewsOn, p.Tariff.Zone, p.month})
+		rh.allowances.Renew(&Renew{p.Name, p.Tariff.RenewsOn, p.Tariff.Zone, p.month})
 	}
-	return max(s.planNamed(p.Name), 0) // only deleted subscribers are on a deleted plan
+	return max(rh.plans.named(p.Name), 0) // only deleted subscribers are on a deleted plan
 }
 
 // arrival is a core whose EndMarker has yet to come, and the reports that it has sent straight here meanwhile.
@@ -72,17 +72,17 @@ func (a *arrival) code(c *wire.Codec) {
 	wire.List(c, &a.parked, codeCopy)
 }
 
-func (r *rehoming) arrivalOf(id session.ID, core session.ShardID) int {
-	return slices.IndexFunc(r.arrivals[id], func(a arrival) bool { return a.core == core })
+func (rh *rehoming) arrivalOf(id session.ID, core session.ShardID) int {
+	return slices.IndexFunc(rh.arrivals[id], func(a arrival) bool { return a.core == core })
 }
 
 // park keeps a report that may have overtaken earlier ones, and reports whether it is such a one.
-func (r *rehoming) park(id session.ID, core session.ShardID, report wire.Coder) bool {
-	i := r.arrivalOf(id, core)
+func (rh *rehoming) park(id session.ID, core session.ShardID, report wire.Coder) bool {
+	i := rh.arrivalOf(id, core)
 	if i < 0 {
 		return false
 	}
-	a, encoded := &r.arrivals[id][i], peer.Reports.Append(nil, report)
+	a, encoded := &rh.arrivals[id][i], peer.Reports.Append(nil, report)
 	repeat := len(a.parked) > 0 && bytes.Equal(a.parked[len(a.parked)-1], encoded)
 	if !repeat && len(a.parked) < maxParked {
 		a.parked = append(a.parked, encoded)
@@ -91,31 +91,30 @@ func (r *rehoming) park(id session.ID, core session.ShardID, report wire.Coder) 
 }
 
 // takeMarker applies what was parked behind a core's EndMarker, and reports whether this home was waiting for that.
-func (s *State) takeMarker(id session.ID, core session.ShardID) bool {
-	r := &s.rehoming
-	i := r.arrivalOf(id, core)
+func (rh *rehoming) takeMarker(id session.ID, core session.ShardID) bool {
+	i := rh.arrivalOf(id, core)
 	if i < 0 {
 		return false
 	}
-	parked := r.arrivals[id][i].parked
-	r.arrivals[id] = slices.Delete(r.arrivals[id], i, i+1)
-	if len(r.arrivals[id]) == 0 {
-		delete(r.arrivals, id)
+	parked := rh.arrivals[id][i].parked
+	rh.arrivals[id] = slices.Delete(rh.arrivals[id], i, i+1)
+	if len(rh.arrivals[id]) == 0 {
+		delete(rh.arrivals, id)
 	}
 	for _, report := range parked {
-		s.Report(core, peer.Reports.Decode(report), s.books.unixMs)
+		rh.Report(core, peer.Reports.Decode(report), rh.unixMs)
 	}
 	return true
 }
 
 // isArriving reports whether a session's last change of homes has yet to end at some core.
-func (s *State) isArriving(l *live, gone []session.ShardID) bool {
-	return slices.ContainsFunc(s.rehoming.arrivals[l.id], func(a arrival) bool { return !slices.Contains(gone, a.core) })
+func (rh *rehoming) isArriving(l *live, gone []session.ShardID) bool {
+	return slices.ContainsFunc(rh.arrivals[l.id], func(a arrival) bool { return !slices.Contains(gone, a.core) })
 }
 
 // AwaitedMarkers counts the EndMarkers that are still to come. Their givers must not be removed before they have.
-func (s *State) AwaitedMarkers(gone func(session.ShardID) bool) (markers int) {
-	for _, cores := range s.rehoming.arrivals {
+func (rh *rehoming) AwaitedMarkers(gone func(session.ShardID) bool) (markers int) {
+	for _, cores := range rh.arrivals {
 		for _, a := range cores {
 			if !gone(a.core) {
 				markers++
@@ -174,11 +173,8 @@ type allGiven struct{ round uint64 }
 func (m *allGiven) Code(c *wire.Codec) { wire.Int(c, &m.round) }
 
 // takeAllGiven treats every ballot that the giver has seen as if it had claimed here too: see admin.Claim.
-func (s *State) takeAllGiven(giver session.ShardID, m *allGiven) {
-	s.rehoming.prefix, s.rehoming.finished = s.layout.NextPrefix, append(s.rehoming.finished, giver)
-	claims := &s.desk.claims
-	claims.round = max(claims.round, m.round)
-	if floor := (admin.Ballot{Round: m.round, Draw: math.MaxUint64}); floor.Compare(claims.floor) > 0 {
-		claims.floor = floor
-	}
+func (rh *rehoming) takeAllGiven(giver session.ShardID, m *allGiven) {
+	rh.takeNextPrefix()
+	rh.directory.noteFinished(giver)
+	rh.claims.outbid(m.round)
 }

@@ -11,20 +11,20 @@ import (
 
 func (f *fixture) sell(tariff session.Tariff) {
 	f.SetLevel(level.V4)
-	_, err := f.DefinePlan(&admin.DefinePlan{Plan: admin.Plan{Name: admin.DefaultPlan, Tariff: tariff}, Sets: admin.SetsAll})
+	_, err := f.Plans.Define(&admin.DefinePlan{Plan: admin.Plan{Name: admin.DefaultPlan, Tariff: tariff}, Sets: admin.SetsAll})
 	f.require(err == nil, "%v", err)
 }
 
 func (f *fixture) use(bytes uint64) {
-	f.charge(0, session.Account{Session: f.sub().latest, Credit: f.sub().creditVersion}, bytes)
+	f.Books.charge(0, session.Account{Session: f.sub().latest, Credit: f.sub().creditVersion}, bytes)
 }
 
 func (f *fixture) beginMonth(month session.Month) {
-	f.Renew(&Renew{Plan: admin.DefaultPlan, Month: month})
+	f.Allowances.Renew(&Renew{Plan: admin.DefaultPlan, Month: month})
 }
 
 func (f *fixture) buy(key string, bytes uint64, expiresUnix int64) admin.Outcome {
-	return f.Change(&admin.Change{IMSI: imsi, Action: admin.AddBundle, Key: key, Bytes: bytes, ExpiresUnix: expiresUnix}, 0).Outcome
+	return f.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.AddBundle, Key: key, Bytes: bytes, ExpiresUnix: expiresUnix}, 0).Outcome
 }
 
 func (f *fixture) reach(unix int64) {
@@ -42,7 +42,10 @@ func TestOnlyWhatIsUnusedOfAMonthOrABundleLeavesTheBalance(t *testing.T) {
 		do   func()
 		want int64
 	}{
-		{func() { f.reach(1); f.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance, Bytes: 7}, 0) }, 1007},
+		{func() {
+			f.reach(1)
+			f.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance, Bytes: 7}, 0)
+		}, 1007},
 		{func() { f.buy("late", 300, 200); f.buy("soon", 50, 100); f.buy("soon", 50, 101) }, 1357},
 		{func() { f.use(1020) }, 337},
 		{func() { f.reach(99) }, 337},
@@ -95,8 +98,8 @@ func TestARestoreRenewsNobodyWhoHasTheComingMonth(t *testing.T) {
 	saved := admin.Saved{Allowances: admin.Allowances{Month: 5, MonthSize: 1000, MonthBytes: 30}}
 	saved.IMSI, saved.Plan = imsi, admin.DefaultPlan
 	saved.IMSI[9]++
-	f.require(f.load(&saved) == admin.Created, "it was not loaded")
-	_, sub := f.find(saved.IMSI)
+	f.require(f.Provisioning.load(&saved) == admin.Created, "it was not loaded")
+	_, sub := f.subscribers.find(saved.IMSI)
 	for month, want := range []uint64{30, 30, 1000} {
 		f.beginMonth(session.Month(4 + month))
 		f.Chore(&Chore{})
@@ -117,7 +120,7 @@ func TestThresholdsGoByTheAllowanceThatWasGiven(t *testing.T) {
 		tariff.AllowanceBytes = next
 		f.sell(tariff)
 		f.use(1)
-		got := f.Notices(0).Notices
+		got := f.Notices.Read(0).Notices
 		f.require(len(got) == 1 && got[0].LeftBytes == 200, "with %d bytes from the next month on, it made %+v", next, got)
 	}
 }
@@ -131,13 +134,13 @@ func TestAPrepaidAllowanceIsUsedUpWhenNoFullPacketFits(t *testing.T) {
 	f.sell(tariff)
 	f.beginMonth(1)
 	f.reach(1)
-	f.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance}, 0)
+	f.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance}, 0)
 	for _, step := range []struct {
 		bytes   uint64
 		notices int
 	}{{10_000 - session.MTU, 0}, {1200, 1}, {100, 1}} {
 		f.use(step.bytes)
-		f.require(len(f.Notices(0).Notices) == step.notices, "with %d bytes left it has made %+v", f.sub().monthBytes, f.Notices(0))
+		f.require(len(f.Notices.Read(0).Notices) == step.notices, "with %d bytes left it has made %+v", f.sub().monthBytes, f.Notices.Read(0))
 	}
 }
 
@@ -145,7 +148,7 @@ func TestAPrepaidSubscriberIsSlowedWithNoBalanceAndRunsUpNoDebt(t *testing.T) {
 	const slow = 64_000
 	f := newFixture(t)
 	f.attach(self)
-	f.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance, Bytes: 1000}, 0)
+	f.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance, Bytes: 1000}, 0)
 	f.sell(session.Tariff{SlowedBitsPerS: slow, SlowsPrepaid: true})
 	var told session.Profile
 	for i, step := range []struct {
@@ -168,7 +171,7 @@ func TestAPrepaidSubscriberIsSlowedWithNoBalanceAndRunsUpNoDebt(t *testing.T) {
 				told = update.Profile
 			}
 		}
-		f.require(f.sub().balance() == step.balance && told.Service.RateBitsPerS == step.rate && told.AllowanceBytes == step.allowed && told == f.profile(f.sub()),
+		f.require(f.sub().balance() == step.balance && told.Service.RateBitsPerS == step.rate && told.AllowanceBytes == step.allowed && told == f.profiles.of(f.sub()),
 			"after step %d the balance is %d, and its core has %+v", i, f.sub().balance(), told)
 	}
 }

@@ -11,8 +11,14 @@ import (
 	"baton/internal/protocol/admin"
 )
 
-// assignments is a home's register of addresses, which begins at level 4.
+// assignments is a home's register of who had which address when, which begins at level 4.
+//
+// Invariant: a session's release follows a record that it had the address.
 type assignments struct {
+	*env
+	subscribers *subscribers
+	sessions    *sessions
+
 	assignment.Register
 	// The sessions from before that are entered a few subscribers at a time, up to listed, until all have been.
 	listed Row
@@ -24,70 +30,66 @@ type assignments struct {
 // listedAtOnce is how many subscribers one log entry looks at for that.
 const listedAtOnce = 256
 
-// Assignments returns the register.
-func (s *State) Assignments() *assignment.Register { return &s.assignments.Register }
-
 // register records a session's hold on its address.
-func (s *State) register(kind assignment.Kind, l *live, at session.CoreID) {
-	if !s.AtLevel(level.V4) {
+func (a *assignments) register(kind assignment.Kind, l *live, at session.CoreID) {
+	if !a.AtLevel(level.V4) {
 		return
 	}
-	a, unixMs := &s.assignments, s.books.unixMs
+	unixMs := a.unixMs
 	switch {
 	case kind == assignment.Held:
 		unixMs = cmp.Or(a.beganUnixMs, unixMs)
 	case kind == assignment.Released && !a.whole && l.row >= a.listed:
-		s.register(assignment.Held, l, at)
+		a.register(assignment.Held, l, at)
 	}
-	s.registerAt(kind, l, at, unixMs)
+	a.registerAt(kind, l, at, unixMs)
 }
 
-func (s *State) registerAt(kind assignment.Kind, l *live, at session.CoreID, unixMs int64) {
-	s.assignments.Add(&assignment.Record{
-		Kind: kind, Address: l.address, IMSI: s.subscribers.at(l.row).imsi, Session: l.id, UnixMs: unixMs, Core: at, Cell: l.whereabouts.Cell,
-	}, s.minute)
+func (a *assignments) registerAt(kind assignment.Kind, l *live, at session.CoreID, unixMs int64) {
+	a.Add(&assignment.Record{
+		Kind: kind, Address: l.address, IMSI: a.subscribers.at(l.row).imsi, Session: l.id, UnixMs: unixMs, Core: at, Cell: l.whereabouts.Cell,
+	}, a.minute)
 }
 
-// RegisterEmergency records a use of the emergency service, which a serving shard has saved.
-func (s *State) RegisterEmergency(from session.ShardID, u *session.Usage) {
+// registerEmergency records a use of the emergency service, which a serving shard has saved.
+func (a *assignments) registerEmergency(from session.ShardID, u *session.Usage) {
 	r := assignment.Record{Kind: assignment.Emergency, Address: u.Address, IMSI: u.IMSI, Session: u.Session, UnixMs: u.SavedUnixMs, Core: from.Core(), Cell: session.Cell(u.Units)}
-	s.assignments.Add(&r, s.minute)
-	if s.history != nil {
-		s.history.Record(event.Event{Kind: event.Emergency, IMSI: r.IMSI, UnixMs: r.UnixMs, Core: r.Core, Cell: r.Cell})
+	a.Add(&r, a.minute)
+	if a.history != nil {
+		a.history.Record(event.Event{Kind: event.Emergency, IMSI: r.IMSI, UnixMs: r.UnixMs, Core: r.Core, Cell: r.Cell})
 	}
 }
 
-// TendAssignments follows each log entry, and does a bounded part of the register's chores.
-func (s *State) TendAssignments() {
-	if !s.AtLevel(level.V4) {
+// Tend follows each log entry, and does a bounded part of the register's chores.
+func (a *assignments) Tend() {
+	if !a.AtLevel(level.V4) {
 		return
 	}
-	a := &s.assignments
-	a.beganUnixMs = cmp.Or(a.beganUnixMs, s.books.unixMs)
+	a.beganUnixMs = cmp.Or(a.beganUnixMs, a.unixMs)
 	for stop := a.listed + listedAtOnce; !a.whole && a.listed < stop; a.listed++ {
-		a.whole = int(a.listed) >= s.subscribers.rows
+		a.whole = int(a.listed) >= a.subscribers.rows
 		if a.whole {
 			break
 		}
-		if l := s.sessions.Get(s.subscribers.at(a.listed).latest); l != nil {
-			s.register(assignment.Held, l, l.owner.Core())
+		if l := a.sessions.Get(a.subscribers.at(a.listed).latest); l != nil {
+			a.register(assignment.Held, l, l.owner.Core())
 		}
 	}
-	a.Expire(s.minute, func(id session.ID) bool { return s.sessions.Get(id) != nil })
+	a.Expire(a.minute, func(id session.ID) bool { return a.sessions.Get(id) != nil })
 }
 
-// CodeAssignments writes or reads the register, but for its pages.
-func (s *State) CodeAssignments(c *wire.Codec) {
-	s.assignments.Code(c)
-	wire.Int(c, &s.assignments.listed)
-	c.Bool(&s.assignments.whole)
-	wire.Int(c, &s.assignments.beganUnixMs)
+// CodeAll writes or reads the register, but for its pages.
+func (a *assignments) CodeAll(c *wire.Codec) {
+	a.Code(c)
+	wire.Int(c, &a.listed)
+	c.Bool(&a.whole)
+	wire.Int(c, &a.beganUnixMs)
 }
 
-// LoadAssignments applies a part of a backup. Its records are kept as if they were new.
-func (s *State) LoadAssignments(r *admin.LoadAssignments) error {
-	if !s.desk.closed {
+// Load applies a part of a backup. Its records are kept as if they were new.
+func (a *assignments) Load(r *admin.LoadAssignments) error {
+	if !a.closed {
 		return errRestored
 	}
-	return assignment.Each(r.Records, func(record *assignment.Record) { s.assignments.Add(record, s.minute) })
+	return assignment.Each(r.Records, func(record *assignment.Record) { a.Add(record, a.minute) })
 }

@@ -18,12 +18,12 @@ func TestASessionFromBeforeTheRegisterIsKnownOnlyFromItsStart(t *testing.T) {
 		f.SetLevel(level.V4)
 		f.BeginEntry(began)
 		if endsFirst {
-			f.Report(source, &peer.Surrender{Ref: l.ref(), Detach: true}, began)
+			f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref(), Detach: true}, began)
 		}
-		f.TendAssignments()
+		f.Assignments.Tend()
 
 		var records []assignment.Record
-		page, err := f.Assignments().View().Find(l.address)
+		page, err := f.Assignments.View().Find(l.address)
 		f.require(err == nil && assignment.Each(page.Records, func(r *assignment.Record) { records = append(records, *r) }) == nil, "the register is unreadable")
 		a := assignment.Assignments(records)[0]
 		f.require(a.Overlaps(began, began, now) && !a.Overlaps(0, began-1, now), "its records are %+v", records)

@@ -38,85 +38,85 @@ type awaited struct {
 }
 
 // await holds an address until a shard has applied everything fed to it so far, which withdraws a grant unless that is zero.
-func (s *State) await(shard session.ShardID, a session.Address, grant session.Epoch) {
-	h := s.holder(shard)
-	if !s.books.upgraded || h.servesNothing() {
+func (as *addresses) await(shard session.ShardID, a session.Address, grant session.Epoch) {
+	h := as.feeds.holder(shard)
+	if !as.upgraded || h.servesNothing() {
 		return
 	}
-	d := drop{closing{s.streams.End(feedKey(shard)), a}, grant}
-	if s.old {
+	d := drop{closing{as.feeds.end(shard), a}, grant}
+	if as.old {
 		d.grant = 0
 	}
 	h.dropping = append(h.dropping, d)
-	s.noteDrop(d)
+	as.noteDrop(d)
 }
 
-func (s *State) isAwaited(a session.Address) bool { return s.awaited[a].drops > 0 }
+func (as *addresses) isAwaited(a session.Address) bool { return as.awaited[a].drops > 0 }
 
 // mayBeAwake reports whether a withdrawn grant between two epochs may still be served.
-func (s *State) mayBeAwake(l *live, above, below session.Epoch) bool {
-	return slices.ContainsFunc(s.awaited[l.address].grants, func(e session.Epoch) bool { return above < e && e < below })
+func (as *addresses) mayBeAwake(l *live, above, below session.Epoch) bool {
+	return slices.ContainsFunc(as.awaited[l.address].grants, func(e session.Epoch) bool { return above < e && e < below })
 }
 
 // mayBeAwakeAbove is mayBeAwake with no upper bound.
-func (s *State) mayBeAwakeAbove(l *live, e session.Epoch) bool {
-	return s.mayBeAwake(l, e, math.MaxUint32)
+func (as *addresses) mayBeAwakeAbove(l *live, e session.Epoch) bool {
+	return as.mayBeAwake(l, e, math.MaxUint32)
 }
 
-func (s *State) noteDrop(d drop) {
-	w := s.awaited[d.address]
+func (as *addresses) noteDrop(d drop) {
+	w := as.awaited[d.address]
 	if w.drops++; d.grant != 0 {
 		w.grants = append(w.grants, d.grant)
 	}
-	s.awaited[d.address] = w
+	as.awaited[d.address] = w
 }
 
 // stopAwaiting follows a shard's confirmation of its feed up to a position.
-func (s *State) stopAwaiting(h *holder, upTo stream.Position, left *quota.Left) {
+func (as *addresses) stopAwaiting(h *holder, upTo stream.Position, left *quota.Left) {
 	for ; left.Any() && len(h.dropping) > 0 && h.dropping[0].after <= upTo; h.dropping = h.dropping[1:] {
 		left.Change()
 		d := h.dropping[0]
-		w := s.awaited[d.address]
+		w := as.awaited[d.address]
 		if i := slices.Index(w.grants, d.grant); i >= 0 {
 			w.grants = slices.Delete(w.grants, i, i+1)
 		}
 		if w.drops--; w.drops > 0 {
-			s.awaited[d.address] = w
+			as.awaited[d.address] = w
 			continue
 		}
-		delete(s.awaited, d.address)
+		delete(as.awaited, d.address)
 		if w.retired {
-			s.free(d.address)
+			as.free(d.address)
 		}
 	}
 }
 
 // freeUnlessAwaited frees an address that its anchor has dropped, now or when the last core has.
-func (s *State) freeUnlessAwaited(a session.Address) {
-	if w, waits := s.awaited[a]; waits {
+func (as *addresses) freeUnlessAwaited(a session.Address) {
+	if w, waits := as.awaited[a]; waits {
 		w.retired = true
-		s.awaited[a] = w
+		as.awaited[a] = w
 		return
 	}
-	s.free(a)
+	as.free(a)
 }
 
 // codeAwaited follows the holders in a snapshot.
-func (s *State) codeAwaited(c *wire.Codec) {
-	for _, h := range s.holders {
+func (as *addresses) codeAwaited(c *wire.Codec) {
+	for _, h := range as.feeds.holders {
 		if h == nil { // the snapshot is malformed
 			return
 		}
 		wire.List(c, &h.dropping, (*drop).code)
 		for i := 0; c.Reading() && i < len(h.dropping); i++ {
-			s.noteDrop(h.dropping[i])
+			as.noteDrop(h.dropping[i])
 		}
 	}
-	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(s.awaited)), func(a session.Address) bool { return !s.awaited[a].retired })
+	retired := slices.DeleteFunc(slices.Sorted(maps.Keys(as.awaited)), func(a session.Address) bool { return !as.awaited[a].retired })
 	wire.Ints(c, &retired)
 	for _, a := range retired {
-		w := s.awaited[a]
+		w := as.awaited[a]
 		w.retired = true
-		s.awaited[a] = w
+		as.awaited[a] = w
 	}
 }

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"math"
 	"time"
 
 	"baton/internal/base/quota"
@@ -16,6 +17,8 @@ const (
 )
 
 // claims has the highest ballot for each IMSI and number that was lately claimed. admin.Claim says why.
+//
+// Invariant: at most one ballot holds each, and the floor only rises.
 type claims struct {
 	order []*claim // oldest first
 	size  int
@@ -31,9 +34,12 @@ type claim struct {
 }
 
 // ClaimIdentities gives a ballot each of its IMSIs and numbers that no higher one has claimed.
-func (s *State) ClaimIdentities(r *admin.Claim) {
-	t, won := &s.desk.claims, &claim{admin.Claim{Ballot: r.Ballot}, s.desk.clock}
-	if t.round = max(t.round, r.Ballot.Round); r.Ballot.Compare(t.floor) <= 0 {
+func (pv *desk) ClaimIdentities(r *admin.Claim) { pv.claims.take(r, pv.clock) }
+
+func (t *claims) take(r *admin.Claim, now time.Duration) {
+	won := &claim{admin.Claim{Ballot: r.Ballot}, now}
+	t.round = max(t.round, r.Ballot.Round)
+	if r.Ballot.Compare(t.floor) <= 0 {
 		return
 	}
 	for _, what := range r.Of {
@@ -47,7 +53,7 @@ func (s *State) ClaimIdentities(r *admin.Claim) {
 }
 
 // Round is the highest of any claim.
-func (s *State) Round() uint64 { return s.desk.claims.round }
+func (t *claims) Round() uint64 { return t.round }
 
 func (t *claims) add(c *claim) {
 	t.order, t.size = append(t.order, c), t.size+len(c.Of)
@@ -66,11 +72,21 @@ func (t *claims) dropOld(now time.Duration, left quota.Left) {
 				t.of.Delete(what)
 			}
 		}
-		if oldest.Ballot.Compare(t.floor) > 0 {
-			t.floor = oldest.Ballot
-		}
+		t.raiseFloor(oldest.Ballot)
 		t.order[0], t.order, t.size = nil, t.order[1:], t.size-len(oldest.Of)
 	}
+}
+
+func (t *claims) raiseFloor(b admin.Ballot) {
+	if b.Compare(t.floor) > 0 {
+		t.floor = b
+	}
+}
+
+// outbid ends the claims of every ballot up to a round.
+func (t *claims) outbid(round uint64) {
+	t.round = max(t.round, round)
+	t.raiseFloor(admin.Ballot{Round: round, Draw: math.MaxUint64})
 }
 
 // holds is false of a claim that the floor has passed, since a rival's that came later may have been ignored.
@@ -80,15 +96,15 @@ func (t *claims) holds(b admin.Ballot, what admin.Claimed) bool {
 }
 
 // hasClaims reports whether a part may create the subscribers and give the numbers that it does.
-func (s *State) hasClaims(p *admin.Part) bool {
+func (pv *desk) hasClaims(p *admin.Part) bool {
 	for i := range p.Put.Subscribers {
 		in := &p.Put.Subscribers[i]
-		_, sub := s.find(in.IMSI)
-		if sub == nil && s.HasRehomed() && !s.mayCreate(in) { // it will be left out
+		_, sub := pv.subscribers.find(in.IMSI)
+		if sub == nil && pv.HasRehomed() && !pv.directory.mayCreate(in) { // it will be left out
 			continue
 		}
-		if sub == nil && !in.KeepKeys && !s.desk.claims.holds(p.Ballot, admin.ClaimedIMSI(in.IMSI)) ||
-			sub.lacks(in.MSISDN) && !s.desk.claims.holds(p.Ballot, admin.ClaimedNumber(in.MSISDN)) {
+		if sub == nil && !in.KeepKeys && !pv.claims.holds(p.Ballot, admin.ClaimedIMSI(in.IMSI)) ||
+			sub.lacks(in.MSISDN) && !pv.claims.holds(p.Ballot, admin.ClaimedNumber(in.MSISDN)) {
 			return false
 		}
 	}

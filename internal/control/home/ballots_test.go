@@ -10,11 +10,11 @@ import (
 func TestOnlyTheHighestClaimCreates(t *testing.T) {
 	other := session.IMSI([]byte("001010000000002"))
 	claim := func(s *State, round uint64) {
-		s.ClaimIdentities(&admin.Claim{Ballot: admin.Ballot{Round: round}, Of: []admin.Claimed{admin.ClaimedIMSI(other)}})
+		s.Provisioning.ClaimIdentities(&admin.Claim{Ballot: admin.Ballot{Round: round}, Of: []admin.Claimed{admin.ClaimedIMSI(other)}})
 	}
 	creates := func(s *State, round uint64) bool {
 		put := admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: other}}}
-		return len(s.Part(&admin.Part{Places: []int{0}, Put: put, Ballot: admin.Ballot{Round: round}}, 0).Places) > 0
+		return len(s.Provisioning.Part(&admin.Part{Places: []int{0}, Put: put, Ballot: admin.Ballot{Round: round}}, 0).Places) > 0
 	}
 	f := newFixture(t)
 	f.require(!creates(f.State, 1), "with no claim")
@@ -26,14 +26,14 @@ func TestOnlyTheHighestClaimCreates(t *testing.T) {
 	s := f.reopened()
 	claim(s, 2)
 	f.require(!creates(s, 2) && !creates(s, 3), "after the highest was dropped")
-	claim(s, s.Round()+1)
+	claim(s, s.Ballots.Round()+1)
 	f.require(creates(s, 4), "with a new one")
 }
 
 func TestAClaimThatTheFloorHasPassedCreatesNothing(t *testing.T) {
 	f, wanted := newFixture(t), session.IMSI([]byte("001010000000002"))
 	claim := func(round uint64, imsi session.IMSI) {
-		f.ClaimIdentities(&admin.Claim{Ballot: admin.Ballot{Round: round}, Of: []admin.Claimed{admin.ClaimedIMSI(imsi)}})
+		f.Provisioning.ClaimIdentities(&admin.Claim{Ballot: admin.Ballot{Round: round}, Of: []admin.Claimed{admin.ClaimedIMSI(imsi)}})
 	}
 	claim(5, imsi)
 	f.SetClock(claimLifetime)
@@ -41,6 +41,6 @@ func TestAClaimThatTheFloorHasPassedCreatesNothing(t *testing.T) {
 	f.SetClock(claimLifetime + claimLifetime/2) // the first is dropped
 	claim(4, wanted)                            // a rival, who now finds nobody here and creates it at another home
 	put := admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: wanted}}}
-	done := f.Part(&admin.Part{Places: []int{0}, Put: put, Ballot: admin.Ballot{Round: 3}}, 0)
+	done := f.Provisioning.Part(&admin.Part{Places: []int{0}, Put: put, Ballot: admin.Ballot{Round: 3}}, 0)
 	f.require(len(done.Places) == 0, "it was created under a ballot that had been outbid")
 }

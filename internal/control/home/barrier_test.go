@@ -34,9 +34,9 @@ func (c *crossings) tend() {
 		for _, command := range c.post.proposed {
 			switch m := command.(type) {
 			case *RaiseBarrier:
-				c.RaiseBarrier(m)
+				c.Barriers.Raise(m)
 			case *PassBarrier:
-				c.PassBarrier(m)
+				c.Barriers.Pass(m)
 			}
 		}
 	}
@@ -44,7 +44,7 @@ func (c *crossings) tend() {
 
 func (c *crossings) reach(minute uint64, cores ...session.ShardID) {
 	for _, core := range cores {
-		c.BarrierReached(core, &peer.BarrierReached{Minute: minute})
+		c.Barriers.Reached(core, &peer.BarrierReached{Minute: minute})
 	}
 	c.tend()
 }
@@ -54,8 +54,8 @@ func TestABarrierWaitsForAGatewayNodeOnlyOnceThatHasSentACount(t *testing.T) {
 	c.minute = 100
 	c.tend()
 	c.reach(100, coresOf(counted)...)
-	if c.horizon() != 100 {
-		t.Fatalf("beside a gateway that has never run, the horizon is %d", c.horizon())
+	if c.Barriers.safeMinute() != 100 {
+		t.Fatalf("beside a gateway that has never run, the horizon is %d", c.Barriers.safeMinute())
 	}
 	c.deliver(c.attach(0, firstPlane), 500)
 	c.minute = 200
@@ -69,13 +69,13 @@ func TestABarrierWaitsForAGatewayNodeOnlyOnceThatHasSentACount(t *testing.T) {
 	gateway := gatewayLife.Gateway()
 	c.keeper.GatewayReckoned(gateway, &peer.Reckoned{Number: earlier})
 	c.tend()
-	if names, days := c.keeper.AwaitedUsage(counted); c.horizon() != 100 || !slices.Equal(names, []string{counted.NodeName(gateway)}) || days != 1 {
-		t.Fatalf("the horizon is %d, and it has waited %d days for %v", c.horizon(), days, names)
+	if names, days := c.keeper.AwaitedUsage(counted); c.Barriers.safeMinute() != 100 || !slices.Equal(names, []string{counted.NodeName(gateway)}) || days != 1 {
+		t.Fatalf("the horizon is %d, and it has waited %d days for %v", c.Barriers.safeMinute(), days, names)
 	}
 	c.keeper.GatewayReckoned(gateway, &peer.Reckoned{Number: c.post.sent[len(c.post.sent)-1].(*peer.Reckon).Number})
 	c.tend()
-	if c.horizon() != 200 {
-		t.Errorf("the horizon is %d", c.horizon())
+	if c.Barriers.safeMinute() != 200 {
+		t.Errorf("the horizon is %d", c.Barriers.safeMinute())
 	}
 }
 
@@ -83,14 +83,14 @@ func TestABarrierWaitsForACoreThatHasJoinedAndTakesNoOtherAnswer(t *testing.T) {
 	c := newCrossings()
 	others := slices.DeleteFunc(coresOf(counted), func(core session.ShardID) bool { return core == secondPlane })
 	c.minute = 100
-	c.RaiseBarrier(&RaiseBarrier{others})
+	c.Barriers.Raise(&RaiseBarrier{others})
 	c.reach(100, others...)
 	c.reach(40, secondPlane)
-	if sent := fed[*peer.Barrier](&fixture{State: c.State, now: 1, read: c.read}, secondPlane); c.horizon() != 0 || len(sent) != 1 {
-		t.Fatalf("the horizon is %d, and the new core was sent %d barriers", c.horizon(), len(sent))
+	if sent := fed[*peer.Barrier](&fixture{State: c.State, now: 1, read: c.read}, secondPlane); c.Barriers.safeMinute() != 0 || len(sent) != 1 {
+		t.Fatalf("the horizon is %d, and the new core was sent %d barriers", c.Barriers.safeMinute(), len(sent))
 	}
 	c.reach(100, secondPlane)
-	if c.horizon() != 100 {
-		t.Errorf("the horizon is %d", c.horizon())
+	if c.Barriers.safeMinute() != 100 {
+		t.Errorf("the horizon is %d", c.Barriers.safeMinute())
 	}
 }

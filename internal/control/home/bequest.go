@@ -46,49 +46,49 @@ func (b *bequeathed) code(c *wire.Codec) {
 	c.Bool(&b.all)
 }
 
-func (s *State) isBequeathing() bool {
-	return s.layout.Heir != 0 && s.hasGivenAll() && !s.rehoming.giving.bequeathed.all
+func (rh *rehoming) isBequeathing() bool {
+	return rh.layout.Heir != 0 && rh.directory.hasGivenAll() && !rh.giving.bequeathed.all
 }
 
 // bequeath sends the heir the next part.
-func (s *State) bequeath(answered Answered) {
-	all, sent := &s.rehoming.notes, &s.rehoming.giving.bequeathed
+func (rh *rehoming) bequeath(answered Answered) {
+	all, sent := &rh.directory.notes, &rh.giving.bequeathed
 	m := &bequest{}
-	for left := s.quota(); left.Any() && sent.notes < len(all.order); sent.notes++ {
+	for left := rh.quota(); left.Any() && sent.notes < len(all.order); sent.notes++ {
 		left.Change()
-		if id := all.order[sent.notes]; s.Issuer(id) == s.self {
+		if id := all.order[sent.notes]; rh.Issuer(id) == rh.self {
 			m.notes.add(id, all.slots.Get(id))
 		}
 	}
 	sent.requests = max(sent.requests, answered.Forgotten)
 	unsent := answered.Names[sent.requests-answered.Forgotten:]
 	if some := unsent[:min(len(unsent), quota.Looks())]; len(some) > 0 {
-		m.requests = append(m.requests, requestNames{home: s.self, names: some})
+		m.requests = append(m.requests, requestNames{home: rh.self, names: some})
 		sent.requests += uint64(len(some))
 	}
 	if sent.notes == len(all.order) && len(unsent) <= quota.Looks() {
-		page, err := s.assignments.View().Read(sent.assignments)
-		s.rehoming.unreadable = cmp.Or(s.rehoming.unreadable, err)
+		page, err := rh.assignments.View().Read(sent.assignments)
+		rh.unreadable = cmp.Or(rh.unreadable, err)
 		m.assignments, sent.all = page.Records, page.Next == nil
 		if sent.all {
-			m.requests = append(m.requests, s.rehoming.requests...)
+			m.requests = append(m.requests, rh.requests...)
 		} else {
 			sent.assignments = *page.Next
 		}
 	}
-	s.consign(s.layout.Heir, m, nil)
+	rh.consign(rh.layout.Heir, m, nil)
 }
 
-func (s *State) inherit(m *bequest) {
+func (rh *rehoming) inherit(m *bequest) {
 	for _, id := range m.notes.order {
-		s.rehoming.notes.add(id, m.notes.slots.Get(id))
+		rh.directory.notes.add(id, m.notes.slots.Get(id))
 	}
 	for _, r := range m.requests {
 		r.at = math.MaxInt64 // the next request's time replaces that
-		s.rehoming.requests = append(s.rehoming.requests, r)
+		rh.requests = append(rh.requests, r)
 	}
-	err := assignment.Each(m.assignments, func(r *assignment.Record) { s.assignments.Add(r, s.minute) })
-	s.rehoming.unreadable = cmp.Or(s.rehoming.unreadable, err)
+	err := assignment.Each(m.assignments, func(r *assignment.Record) { rh.assignments.Add(r, rh.minute) })
+	rh.unreadable = cmp.Or(rh.unreadable, err)
 }
 
 // Answered is the requests with a key that a shard remembers, oldest first, and how many came before those.
@@ -111,15 +111,15 @@ func (r *requestNames) code(c *wire.Codec) {
 }
 
 // AnsweredByRemovedHome reports whether a home that this one is the heir of, and that nobody can ask any more, has answered a request.
-func (s *State) AnsweredByRemovedHome(name uint64, gone func(session.ShardID) bool) bool {
-	return slices.ContainsFunc(s.rehoming.requests, func(r requestNames) bool { return gone(r.home) && slices.Contains(r.names, name) })
+func (rh *rehoming) AnsweredByRemovedHome(name uint64, gone func(session.ShardID) bool) bool {
+	return slices.ContainsFunc(rh.requests, func(r requestNames) bool { return gone(r.home) && slices.Contains(r.names, name) })
 }
 
 // setClock dates what has come since the last request, and drops the names that no repeat can have any more.
-func (r *rehoming) setClock(clock time.Duration) {
-	r.adoptedAt = min(r.adoptedAt, max(clock, 1))
-	for i := range r.requests {
-		r.requests[i].at = min(r.requests[i].at, clock)
+func (rh *rehoming) setClock(clock time.Duration) {
+	rh.adoptedAt = min(rh.adoptedAt, max(clock, 1))
+	for i := range rh.requests {
+		rh.requests[i].at = min(rh.requests[i].at, clock)
 	}
-	r.requests = slices.DeleteFunc(r.requests, func(names requestNames) bool { return clock-names.at > admin.KeyLifetime })
+	rh.requests = slices.DeleteFunc(rh.requests, func(names requestNames) bool { return clock-names.at > admin.KeyLifetime })
 }

@@ -42,14 +42,14 @@ func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
 		return
 	}
 	b.beatAt = now.Add(billing.BeatEvery)
-	if b.state.needsBeat() {
+	if b.state.Books.needsBeat() {
 		b.post.Propose(&Beat{}, false)
 	}
 	b.askGatewaysAgain(t)
 	b.tendRound(now, t)
 	b.tendBarrier(now, t)
 	b.askToVouch(now)
-	owners, _ := b.state.AwaitedOwners()
+	owners, _ := b.state.Holds.AwaitedOwners()
 	for _, owner := range owners {
 		if t.Gone(owner) {
 			b.post.Propose(&Retired{owner}, false)

@@ -17,21 +17,27 @@ const (
 	endedTabsEach  = 4
 )
 
-// books is what a home keeps to bill running counts.
+// books bills usage: it puts counts on tabs, takes their rise from balances, and adds records to the ledger. counts.go follows a count through it.
+//
+// Invariant: a tab has the greatest reading of each count, and only a rise above that is billed. So no byte is billed twice.
 type books struct {
-	// open is false until the log has a command that the first release did not have. Older entries must not
-	// touch the books, because a replica that has those entries in its snapshot would then differ.
-	open     bool
-	upgraded bool // see Upgrade
-	tabs     billing.Tabs
-	holds    holds
-	barriers barriers
-	oldHolds oldHolds
+	*env
+	subscribers *subscribers
+	sessions    *sessions
+	tabs        *billing.Tabs
+	feeds       *feeds
+	addresses   *addresses
+	directory   *directory
+	profiles    *profiles
+	notices     *notices
+	allowances  *allowances
+	barriers    *barriers
+	holds       *holds
+	assignments *assignments
+
 	gateways []incarnation // see old_entries.go; the least recently heard first
 
 	// These are not replicated.
-	ledger    *billing.Ledger
-	unixMs    int64 // of the log entry that is being applied
 	slowed    []Row // in order; some may no longer be
 	refused   uint64
 	inArrears inArrears
@@ -40,94 +46,88 @@ type books struct {
 func (l *live) tenure() billing.Tenure { return billing.Tenure{Shard: l.owner, Epoch: l.epoch} }
 
 // noteOwner has a session's tab name the owner that is about to lose it, since counts may follow its parking.
-func (s *State) noteOwner(l *live) {
-	t := s.tab(l.id)
+func (bk *books) noteOwner(l *live) {
+	t := bk.tab(l.id)
 	if t != nil {
 		t.Tenure = l.tenure()
 	}
 }
 
 // endTab keeps an ended session's tab for the counts that are still on their way, and holds what they may come to.
-func (s *State) endTab(l *live, how ending) {
-	if t := s.tab(l.id); t != nil {
-		t.Late = s.LateKey(l.id)
-		s.books.tabs.End(l.id, s.minute)
+func (bk *books) endTab(l *live, how ending) {
+	if t := bk.tab(l.id); t != nil {
+		t.Late = bk.LateKey(l.id)
+		bk.tabs.End(l.id, bk.minute)
 	}
-	if !s.old {
-		s.holdEnded(l.row, how, s.silentCores(l, how))
+	if !bk.old {
+		bk.holds.holdEnded(l.row, how, bk.feeds.silentCores(l, how))
 	}
 }
 
-// SetLedger gives the ledger that the shard keeps beside its home.
-func (s *State) SetLedger(ledger *billing.Ledger) { s.books.ledger = ledger }
-
-// BeginEntry gives the time of the log entry that is about to be applied.
-func (s *State) BeginEntry(unixMs int64) { s.books.unixMs = unixMs }
-
 // PrefetchCounts brings into the cache what Counts will need for these. It changes nothing.
-func (s *State) PrefetchCounts(entries []wire.Coder) {
+func (bk *books) PrefetchCounts(entries []wire.Coder) {
 	for _, entry := range entries {
 		switch c := entry.(type) {
 		case *peer.Counts:
-			s.books.tabs.Want(c.ID)
+			bk.tabs.Want(c.ID)
 		case *peer.DatedCounts:
-			s.books.tabs.Want(c.ID)
+			bk.tabs.Want(c.ID)
 		}
 	}
-	s.prefetchTabs()
+	bk.prefetchTabs()
 }
 
-func (s *State) prefetchTabs() {
-	for _, t := range s.books.tabs.Prefetch() {
-		s.subscribers.prefetch(Row(t.Row))
+func (bk *books) prefetchTabs() {
+	for _, t := range bk.tabs.Prefetch() {
+		bk.subscribers.prefetch(Row(t.Row))
 	}
 }
 
-func (s *State) retention() billing.Retention {
-	holds := &s.books.holds
+func (bk *books) retention() billing.Retention {
+	holds := bk.holds
 	held := func(id session.ID) bool { return holds.bySession[id] != nil }
-	return billing.Retention{Minute: s.minute, Horizon: s.horizon(), Room: s.endedTabsKept(), Holds: len(holds.bySession), Held: held}
+	return billing.Retention{Minute: bk.minute, Horizon: bk.barriers.safeMinute(), Room: bk.endedTabsKept(), Holds: len(holds.bySession), Held: held}
 }
 
 // ArchivePages returns the archive of ended sessions, for a snapshot.
-func (s *State) ArchivePages() []*chunk.Chunk { return s.books.tabs.Pages() }
+func (bk *books) ArchivePages() []*chunk.Chunk { return bk.tabs.Pages() }
 
 // SetArchivePages follows CodeBooks. It takes the archive from the front of a snapshot's pages, and returns the rest.
-func (s *State) SetArchivePages(pages []*chunk.Chunk) ([]*chunk.Chunk, error) {
-	return s.books.tabs.SetPages(pages)
+func (bk *books) SetArchivePages(pages []*chunk.Chunk) ([]*chunk.Chunk, error) {
+	return bk.tabs.SetPages(pages)
 }
 
 // Unreadable says why the archive or another home's message could not be read, if so. The replica must then halt.
-func (s *State) Unreadable() error { return cmp.Or(s.books.tabs.Unreadable(), s.rehoming.unreadable) }
+func (s *State) Unreadable() error { return cmp.Or(s.tabs.Unreadable(), s.Rehoming.unreadable) }
 
-func (s *State) endedTabsKept() int { return leastEndedTabs + endedTabsEach*s.subscribers.rows }
+func (bk *books) endedTabsKept() int { return leastEndedTabs + endedTabsEach*bk.subscribers.rows }
 
 // crowdsTabs reports whether a subscriber has ended so many sessions that it must wait for its next.
-func (s *State) crowdsTabs(row Row) bool {
-	return s.books.tabs.Crowds(uint32(row), s.endedTabsKept(), s.books.ledger)
+func (bk *books) crowdsTabs(row Row) bool {
+	return bk.tabs.Crowds(uint32(row), bk.endedTabsKept(), bk.ledger)
 }
 
-func (s *State) needsBeat() bool {
-	return s.books.tabs.Unrecorded() > 0 || s.books.tabs.Untidy(s.retention()) ||
-		slices.ContainsFunc(s.books.holds.list, s.running)
+func (bk *books) needsBeat() bool {
+	return bk.tabs.Unrecorded() > 0 || bk.tabs.Untidy(bk.retention()) ||
+		slices.ContainsFunc(bk.holds.list, bk.holds.running)
 }
 
-// CodeBooks writes or reads what Code leaves out, once Code has done the rest.
-func (s *State) CodeBooks(c *wire.Codec) {
+// Code writes or reads what Code leaves out, once Code has done the rest.
+func (bk *books) Code(c *wire.Codec) {
 	if !c.Since(3) {
-		s.codeOldBooks(c)
+		bk.codeOldBooks(c)
 		return
 	}
-	s.books.holds.code(c)
-	s.books.tabs.Code(c)
+	bk.holds.code(c)
+	bk.tabs.Code(c)
 	if c.Since(4) {
-		s.books.barriers.code(c)
+		bk.barriers.code(c)
 	}
-	for row := range Row(s.subscribers.rows) {
+	for row := range Row(bk.subscribers.rows) {
 		c.MakeRoom()
-		s.subscribers.at(row).codeSpend(c)
+		bk.subscribers.at(row).codeSpend(c)
 		if c.Reading() {
-			s.listSlowed(row)
+			bk.listSlowed(row)
 		}
 	}
 }

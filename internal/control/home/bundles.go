@@ -66,31 +66,31 @@ func (bs *bundles) overdue(unixMs int64) bool {
 }
 
 // expireBundles ends a quota of those that were overdue at the last log entry.
-func (s *State) expireBundles() {
-	bs := &s.desk.bundles
-	for left := s.quota(); left.Any() && bs.overdue(s.desk.loggedUnixMs); left.Change() {
+func (al *allowances) expireBundles() {
+	bs := al.bundles
+	for left := al.quota(); left.Any() && bs.overdue(al.loggedUnixMs); left.Change() {
 		first, _ := bs.byExpiry.Min()
-		row, sub := s.find(session.IMSIOfKey(first.imsi))
-		before, unused := s.profile(sub), bs.of[sub.imsi][0].Bytes
+		row, sub := al.subscribers.find(session.IMSIOfKey(first.imsi))
+		before, unused := al.profiles.of(sub), bs.of[sub.imsi][0].Bytes
 		bs.draw(sub.imsi, unused)
 		balance := sub.balance()
 		sub.forfeit(unused)
-		s.notifyOfBalance(sub, balance)
-		s.note(sub, event.Event{Kind: event.Expired, Bytes: unused})
-		s.reprofile(row, before)
+		al.notices.notifyOfBalance(sub, balance)
+		al.note(sub, event.Event{Kind: event.Expired, Bytes: unused})
+		al.profiles.reprofile(row, before)
 	}
 }
 
 // vetBundle says why a bundle that is not a repeat cannot be added, or returns zero.
-func (s *State) vetBundle(sub *subscriber, ch *admin.Change) admin.Outcome {
+func (al *allowances) vetBundle(sub *subscriber, ch *admin.Change) admin.Outcome {
 	switch {
-	case !s.AtLevel(level.V4) || ch.Bytes == 0 || ch.Bytes > admin.MaxBalanceBytes:
+	case !al.AtLevel(level.V4) || ch.Bytes == 0 || ch.Bytes > admin.MaxBalanceBytes:
 		return admin.Invalid
-	case ch.ExpiresUnix <= s.books.unixMs/1000:
+	case ch.ExpiresUnix <= al.unixMs/1000:
 		return admin.Expired
-	case len(s.desk.bundles.of[sub.imsi]) >= admin.MaxBundles:
+	case len(al.bundles.of[sub.imsi]) >= admin.MaxBundles:
 		return admin.BundlesFull
-	case s.expiring(sub)+ch.Bytes > admin.MaxBalanceBytes:
+	case al.bundles.expiring(sub)+ch.Bytes > admin.MaxBalanceBytes:
 		return admin.BalanceFull
 	}
 	return 0

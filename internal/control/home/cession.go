@@ -37,31 +37,30 @@ func (m *returnedAddress) Code(c *wire.Codec) {
 }
 
 // free frees an address that this home has retired.
-func (s *State) free(a session.Address) {
-	last := s.rehoming.loans.lastUsers[a]
-	delete(s.rehoming.loans.lastUsers, a)
-	s.release(returnedAddress{a, last})
+func (as *addresses) free(a session.Address) {
+	last := as.loans.lastUsers[a]
+	delete(as.loans.lastUsers, a)
+	as.release(returnedAddress{a, last})
 }
 
-func (s *State) release(m returnedAddress) {
-	r := &s.rehoming
-	switch p, other := s.poolOf(m.address), s.foreignBlockOf(m.address); {
-	case p != nil && m.lastUser.Home() <= r.prefix:
-		s.noteEnd(m.lastUser, m.address)
+func (as *addresses) release(m returnedAddress) {
+	switch p, other := as.poolOf(m.address), as.foreignBlockOf(m.address); {
+	case p != nil && m.lastUser.Home() <= as.prefix:
+		as.noteEnd(m.lastUser, m.address)
 		p.free(m.address)
 	case p == nil && other != nil:
-		s.send(other.Home, &m, false)
+		as.feeds.send(other.Home, &m, false)
 	default:
-		r.loans.resting = append(r.loans.resting, m)
+		as.loans.resting = append(as.loans.resting, m)
 	}
 }
 
 // wakeResting follows a change of the pools or of the prefix.
-func (s *State) wakeResting() {
-	resting := s.rehoming.loans.resting
-	s.rehoming.loans.resting = nil
+func (as *addresses) wakeResting() {
+	resting := as.loans.resting
+	as.loans.resting = nil
 	for _, m := range resting {
-		s.release(m)
+		as.release(m)
 	}
 }
 
@@ -78,32 +77,32 @@ func (m *cededPool) Code(c *wire.Codec) {
 }
 
 // cede sends each block that the layout has given another home to that one.
-func (s *State) cede() {
+func (as *addresses) cede() {
 	var kept []*pool
-	for _, p := range s.addresses.logged {
-		ceded := p.split(s.layout.Foreign)
+	for _, p := range as.logged {
+		ceded := p.split(as.layout.Foreign)
 		for _, part := range ceded {
-			s.send(part.Home, &cededPool{s.layout.Version, *part}, true)
+			as.feeds.send(part.Home, &cededPool{as.layout.Version, *part}, true)
 		}
 		if len(ceded) == 0 {
 			kept = append(kept, p)
 		} else {
-			kept = append(kept, p.split(s.layout.Blocks)...)
+			kept = append(kept, p.split(as.layout.Blocks)...)
 		}
 	}
-	s.addresses.set(kept)
-	s.wakeResting()
+	as.set(kept)
+	as.wakeResting()
 }
 
 // takeCeded adds a pool. If it comes after a later version, some of it may have to go on.
-func (s *State) takeCeded(m *cededPool) {
-	s.setPools(append(s.addresses.logged, &m.pool))
-	if m.version < s.layout.Version {
-		s.cede()
+func (as *addresses) takeCeded(m *cededPool) {
+	as.setPools(append(as.logged, &m.pool))
+	if m.version < as.layout.Version {
+		as.cede()
 		return
 	}
-	s.rehoming.prefix = s.layout.NextPrefix
-	s.wakeResting()
+	as.takeNextPrefix()
+	as.wakeResting()
 }
 
 // split returns the parts of a pool that lie in some blocks.

@@ -24,6 +24,20 @@ const (
 	maxUnanswered = 4
 )
 
+// authentication is the replicated part of the AUSF: it uses up SQNs and session serials. The challenges are the Leader's.
+//
+// Invariant: a challenge is sent only once its SQN and its session's serial are in the log, so no later leader uses either again.
+type authentication struct {
+	*env
+	subscribers *subscribers
+	sessions    *sessions
+
+	serial uint64 // of the last session to have been issued
+}
+
+// setSerial has the next session follow a serial, after a restore or a loss.
+func (au *authentication) setSerial(serial uint64) { au.serial = serial }
+
 // Issue uses up an SQN and a session serial, so that a challenge can be sent.
 type Issue struct {
 	Row         Row
@@ -39,13 +53,13 @@ func (i *Issue) Code(c *wire.Codec) {
 }
 
 // Issue returns the session to be and its SQN, or zeros if the SQN's range is used up.
-func (s *State) Issue(i *Issue) (id session.ID, sqn uint64) {
-	sqn = s.subscribers.at(i.Row).nextSQN(i.SQNFloor)
+func (au *authentication) Issue(i *Issue) (id session.ID, sqn uint64) {
+	sqn = au.subscribers.at(i.Row).nextSQN(i.SQNFloor)
 	if sqn == 0 {
 		return 0, 0
 	}
-	s.serial++
-	return session.NewID(s.rehoming.prefix, s.serial), sqn
+	au.serial++
+	return session.NewID(au.prefix, au.serial), sqn
 }
 
 func (sub *subscriber) nextSQN(floor uint64) uint64 {
@@ -75,8 +89,8 @@ func (r *Resync) Code(c *wire.Codec) {
 }
 
 // Resync applies the command.
-func (s *State) Resync(r *Resync) {
-	sub := s.subscribers.at(r.Row)
+func (au *authentication) Resync(r *Resync) {
+	sub := au.subscribers.at(r.Row)
 	if r.RefusedSQN != 0 && sub.sqn == r.RefusedSQN {
 		sub.sqn = r.SIMSQN
 	}
@@ -95,9 +109,9 @@ func (a *Authenticated) Code(c *wire.Codec) {
 }
 
 // Authenticated applies the command.
-func (s *State) Authenticated(a *Authenticated, unixMs int64) {
-	if s.subscribers.at(a.Row).keyDigest() == a.Keys {
-		s.Claim(&a.Claim, unixMs)
+func (mb *mobility) Authenticated(a *Authenticated, unixMs int64) {
+	if mb.subscribers.at(a.Row).keyDigest() == a.Keys {
+		mb.Claim(&a.Claim, unixMs)
 	}
 }
 
@@ -128,13 +142,13 @@ func vet(sub *subscriber, emergency, resync bool, rand [16]byte, auts [14]byte) 
 }
 
 // NewVector uses up an SQN for a third party's AMF. rand comes from the log entry.
-func (s *State) NewVector(q *admin.NewVector, rand [16]byte) admin.Vector {
-	row, sub := s.find(q.IMSI)
+func (au *authentication) NewVector(q *admin.NewVector, rand [16]byte) admin.Vector {
+	row, sub := au.subscribers.find(q.IMSI)
 	floor, cause := vet(sub, false, q.Resync, q.RAND, q.AUTS)
 	if cause != session.CauseNone {
 		return admin.Vector{Cause: cause}
 	}
-	s.Resync(&Resync{row, q.RefusedSQN, floor})
+	au.Resync(&Resync{row, q.RefusedSQN, floor})
 	sqn := sub.nextSQN(floor)
 	if sqn == 0 {
 		return admin.Vector{Cause: session.CauseAuthentication}
@@ -144,8 +158,8 @@ func (s *State) NewVector(q *admin.NewVector, rand [16]byte) admin.Vector {
 }
 
 // Confirm judges the response to a vector. The subscriber may have been barred, deleted or given new keys since that was made.
-func (s *State) Confirm(q *admin.Confirm) admin.Confirmed {
-	_, sub := s.find(q.IMSI)
+func (au *authentication) Confirm(q *admin.Confirm) admin.Confirmed {
+	_, sub := au.subscribers.find(q.IMSI)
 	_, cause := vet(sub, false, false, q.RAND, [14]byte{})
 	if cause == session.CauseNone && !session.Same(q.RESStar, aka.NewVector(sub.keys(), 0, q.RAND, q.ServingNetwork).XRESStar) {
 		cause = session.CauseAuthentication
@@ -259,17 +273,17 @@ func (l *Leader) Attach(now mono.Time, a *Attach) {
 		l.phones.Refuse(&a.Caller, session.CauseHomeBusy)
 		return
 	}
-	row, sub := l.state.find(a.IMSI)
+	row, sub := l.state.subscribers.find(a.IMSI)
 	simSQN, cause := vet(sub, a.Emergency, a.Resync, a.RAND, a.AUTS)
 	if cause == session.CauseNone && a.StandIn {
-		cause = l.state.vetStandIn(sub, 0)
+		cause = l.state.Authentication.vetStandIn(sub, 0)
 	}
 	if cause != session.CauseNone {
 		l.phones.Refuse(&a.Caller, cause)
 		return
 	}
 	last := l.challenges.toPhone[asker{row, a.Edge}]
-	if last == nil || last.keys != sub.keyDigest() || last.sqn != 0 && last.Session.Home() != l.state.rehoming.prefix {
+	if last == nil || last.keys != sub.keyDigest() || last.sqn != 0 && last.Session.Home() != l.state.prefix {
 		last = &challenge{}
 	}
 	var refused uint64
@@ -331,10 +345,10 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 	}
 	sub := l.state.subscribers.at(c.row)
 	switch {
-	case sub.gone, id.Home() != l.state.rehoming.prefix && id != sub.latest:
+	case sub.gone, id.Home() != l.state.prefix && id != sub.latest:
 		return session.CauseChallengeExpired
-	case c.caller.StandIn && l.state.vetStandIn(sub, id) != session.CauseNone:
-		return l.state.vetStandIn(sub, id)
+	case c.caller.StandIn && l.state.Authentication.vetStandIn(sub, id) != session.CauseNone:
+		return l.state.Authentication.vetStandIn(sub, id)
 	case !c.caller.StandIn && !session.Same(resStar, c.xres):
 		return session.CauseAuthentication
 	case sub.barred && (sub.deleted || !c.caller.Emergency):
@@ -359,7 +373,7 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 
 // VetVector completes a request for a vector before it is logged.
 func (l *Leader) VetVector(now mono.Time, q *admin.NewVector) {
-	row, sub := l.state.find(q.IMSI)
+	row, sub := l.state.subscribers.find(q.IMSI)
 	q.RefusedSQN = 0
 	if sub != nil && q.Resync {
 		q.RefusedSQN = refusedSQN(now, l.challenges.toAMF[row], admin.VectorLifetime, q.RAND)
@@ -368,7 +382,7 @@ func (l *Leader) VetVector(now mono.Time, q *admin.NewVector) {
 
 // VectorMade notes the vector that has just been made for a subscriber, whose SIM may refuse it.
 func (l *Leader) VectorMade(now mono.Time, imsi session.IMSI, v *admin.Vector) {
-	row, sub := l.state.find(imsi)
+	row, sub := l.state.subscribers.find(imsi)
 	if v.Cause == session.CauseNone && len(l.challenges.vectors) < maxChallenges {
 		c := &challenge{Challenge: Challenge{RAND: v.RAND}, row: row, at: now, sqn: sub.sqn}
 		l.challenges.toAMF[row], l.challenges.vectors = c, append(l.challenges.vectors, c)

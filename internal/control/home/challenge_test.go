@@ -18,7 +18,7 @@ var doors = map[string]func(f *fixture, a Attach) Challenge{
 	"AMF": func(f *fixture, a Attach) Challenge {
 		q := &admin.NewVector{IMSI: imsi, ServingNetwork: f.founding.ServingNetwork(), Resync: a.Resync, RAND: a.RAND, AUTS: a.AUTS}
 		f.leader.VetVector(f.now, q)
-		v := f.NewVector(q, f.leader.random16())
+		v := f.Authentication.NewVector(q, f.leader.random16())
 		f.leader.VectorMade(f.now, imsi, &v)
 		return Challenge{RAND: v.RAND, AUTN: v.AUTN}
 	},
@@ -82,7 +82,7 @@ func TestAFloodInASubscribersNameCostsLittleAndKeepsNobodyOut(t *testing.T) {
 		}
 	}
 	flood()
-	f.require(f.serial == maxUnanswered, "it cost %d log writes", f.serial)
+	f.require(f.Authentication.serial == maxUnanswered, "it cost %d log writes", f.Authentication.serial)
 	refusal := f.refusalOf(f.challenge(Attach{}), farAhead)
 	flood()
 	c := f.challenge(refusal)
@@ -104,14 +104,14 @@ func TestAWrongAnswerOrALateOneBeginsNoSession(t *testing.T) {
 func TestNewKeysEndTheOldSIMsSession(t *testing.T) {
 	f := newFixture(t)
 	l := f.attach(source)
-	f.Provision(&admin.Subscriber{IMSI: imsi, K: keys.K, OPc: keys.OPc}, 0)
-	f.Provision(&admin.Subscriber{IMSI: imsi, KeepKeys: true}, 0)
+	f.Provisioning.Provision(&admin.Subscriber{IMSI: imsi, K: keys.K, OPc: keys.OPc}, 0)
+	f.Provisioning.Provision(&admin.Subscriber{IMSI: imsi, KeepKeys: true}, 0)
 	f.require(!l.recalled, "importing the same SIM again has ended its session")
-	f.Provision(&admin.Subscriber{IMSI: imsi, K: [16]byte{9}, Terms: admin.ReplaceKeys}, 0)
+	f.Provisioning.Provision(&admin.Subscriber{IMSI: imsi, K: [16]byte{9}, Terms: admin.ReplaceKeys}, 0)
 	bars := fed[*peer.Bar](f, f.founding.AnchorOf(l.address))
 	f.require(len(fed[*peer.Recall](f, source)) == 1 && len(bars) == 1 && bars[0].Barred, "the old SIM is served on")
-	f.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
-	f.Claim(f.resume(l, l.epoch, source), 0)
+	f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
+	f.Mobility.Claim(f.resume(l, l.epoch, source), 0)
 	f.require(l.owner == 0, "the old SIM has resumed")
 }
 
@@ -119,7 +119,7 @@ func TestNewKeysVoidAnAttachInProgress(t *testing.T) {
 	f := newFixture(t)
 	c := f.challenge(Attach{})
 	f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, nil, Place{Shard: source})
-	f.Provision(&admin.Subscriber{IMSI: imsi, K: [16]byte{9}, Terms: admin.ReplaceKeys}, 0)
+	f.Provisioning.Provision(&admin.Subscriber{IMSI: imsi, K: [16]byte{9}, Terms: admin.ReplaceKeys}, 0)
 	f.commit()
 	f.require(f.sessions.Len() == 0, "a claim that was on its way into the log has begun a session")
 	f.require(f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, nil, Place{Shard: source}) == session.CauseAuthentication, "the old SIM is not told")

@@ -3,7 +3,6 @@ package home
 import (
 	"slices"
 
-	"baton/internal/base/quota"
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -24,39 +23,31 @@ func (m *Chore) Code(c *wire.Codec) {
 
 // HasChores reports whether that Chore has anything to do.
 func (s *State) HasChores(m *Chore) bool {
-	switch r := &s.desk.refresh; {
+	switch r := &s.profiles.refresh; {
 	case !s.AtLevel(level.V4):
 		return false
-	case r.active() || r.owesBesides(m.Full), s.desk.renewals.next < s.desk.renewals.end, s.desk.bundles.overdue(s.desk.loggedUnixMs):
+	case r.active() || r.owesBesides(m.Full), s.Allowances.renewals.next < s.Allowances.renewals.end, s.bundles.overdue(s.loggedUnixMs):
 		return true
 	}
-	return !m.Waits && (s.mayWalkRoutes(m.Full) || s.parkingIsOverdue() || s.books.holds.round.hasWork() || slices.ContainsFunc(s.holders, s.hasAddressesToFree))
+	return !m.Waits && (s.reanchoring.mayWalkRoutes(m.Full) || s.sessions.parkingIsOverdue() || s.Holds.round.hasWork() || slices.ContainsFunc(s.Feeds.holders, s.Addresses.hasAddressesToFree))
 }
 
 // Chore applies the command. Each kind of work has a quota of its own, so that none holds up another.
 func (s *State) Chore(m *Chore) {
-	s.renewSome()
-	s.expireBundles()
-	s.refreshProfiles()
-	s.feedOwed(m.Full)
+	s.Allowances.renewSome()
+	s.Allowances.expireBundles()
+	s.profiles.refreshProfiles()
+	s.profiles.feedOwed(m.Full)
 	if m.Waits {
 		return
 	}
-	if s.mayWalkRoutes(m.Full) {
-		s.walkRoutes()
+	if s.reanchoring.mayWalkRoutes(m.Full) {
+		s.reanchoring.walkRoutes()
 	}
-	s.endOverdueParkings()
-	s.tendHolds()
+	s.Mobility.endOverdueParkings()
+	s.Holds.tendHolds()
 	left := s.quota()
-	for _, h := range s.holders {
-		s.freeAddresses(h, &left)
+	for _, h := range s.Feeds.holders {
+		s.Addresses.freeAddresses(h, &left)
 	}
-}
-
-// quota returns a command's quota. Below level.V4 a command does all that it calls for.
-func (s *State) quota() quota.Left {
-	if !s.AtLevel(level.V4) {
-		return quota.Unlimited()
-	}
-	return quota.Whole()
 }

@@ -59,9 +59,9 @@ func (k *Claim) olderThan(other *Claim) bool {
 }
 
 // current reports whether a claim is neither a repeat nor overtaken.
-func (s *State) current(k *Claim) bool {
-	sub := s.subscribers.at(k.Row)
-	l := s.sessions.Get(sub.latest)
+func (mb *mobility) current(k *Claim) bool {
+	sub := mb.subscribers.at(k.Row)
+	l := mb.sessions.Get(sub.latest)
 	switch {
 	case sub.deleted || l != nil && l.waiter != nil && k.olderThan(l.waiter):
 		return false
@@ -76,17 +76,17 @@ func (s *State) current(k *Claim) bool {
 
 // Claim grants the session to a phone that has no epoch to keep: at once if nobody can be serving it,
 // and otherwise after a recall, for which the claim waits. Any other phone gets a spare grant.
-func (s *State) Claim(k *Claim, unixMs int64) {
-	if !s.current(k) {
+func (mb *mobility) Claim(k *Claim, unixMs int64) {
+	if !mb.current(k) {
 		return
 	}
-	l := s.sessions.Get(s.subscribers.at(k.Row).latest)
+	l := mb.sessions.Get(mb.subscribers.at(k.Row).latest)
 	if l == nil {
-		s.begin(k, nil, unixMs)
+		mb.begin(k, nil, unixMs)
 		return
 	}
-	if s.books.upgraded && s.needsSpare(l, k) {
-		s.spareFor(l, k)
+	if mb.upgraded && mb.needsSpare(l, k) {
+		mb.spareFor(l, k)
 		return
 	}
 	if k.Attach && l.secrets != nil {
@@ -98,9 +98,9 @@ func (s *State) Claim(k *Claim, unixMs int64) {
 		return
 	}
 	if l.provesSurrender(k) {
-		s.parkOnProof(l, k.Held, unixMs)
+		mb.parkOnProof(l, k.Held, unixMs)
 	}
-	s.serveWaiter(l, unixMs)
+	mb.serveWaiter(l, unixMs)
 }
 
 func (l *live) provesSurrender(k *Claim) bool {
@@ -113,71 +113,70 @@ func (l *live) wasSurrendered(k *Claim) bool {
 }
 
 // serveWaiter carries a waiting claim, or a deletion, as far as it can go now.
-func (s *State) serveWaiter(l *live, unixMs int64) {
+func (mb *mobility) serveWaiter(l *live, unixMs int64) {
 	k := l.waiter
-	if k != nil && !k.Attach && l.owner != 0 && !s.current(k) {
+	if k != nil && !k.Attach && l.owner != 0 && !mb.current(k) {
 		k, l.waiter = nil, nil
 	}
-	if k != nil && k.Attach && s.mayTakeFromExpired(l) {
-		s.oldHoldBack(l)
+	if k != nil && k.Attach && mb.mayTakeFromExpired(l) {
+		mb.holds.oldHoldBack(l)
 	}
-	if k == nil && !l.doomed || !s.take(l, unixMs) || k == nil {
+	if k == nil && !l.doomed || !mb.take(l, unixMs) || k == nil {
 		return
 	}
 	l.waiter = nil
-	if k.Attach && !s.clearToReplace(l, k) { // the phone must ask again
-		s.listParked(l)
+	if k.Attach && !mb.clearToReplace(l, k) { // the phone must ask again
+		mb.sessions.listParked(l)
 		return
 	}
 	if k.Attach {
-		s.begin(k, l, unixMs)
+		mb.begin(k, l, unixMs)
 		return
 	}
 	l.attempt, l.whereabouts = k.Attempt, k.Whereabouts
-	s.own(l, k, admin.ByResume, unixMs)
+	mb.own(l, k, admin.ByResume, unixMs)
 }
 
 // begin starts a session in place of old, which is parked or nil. It allocates
 // the address in the same log entry, and keeps old's if that still suits.
-func (s *State) begin(k *Claim, old *live, unixMs int64) {
-	sub := s.subscribers.at(k.Row)
+func (mb *mobility) begin(k *Claim, old *live, unixMs int64) {
+	sub := mb.subscribers.at(k.Row)
 	if old != nil {
-		s.withdraw(old, &old.spare)
+		mb.withdraw(old, &old.spare)
 	}
-	address := s.addressInHand(sub, old, k.Shard)
-	s.oldHoldOpenBytes(k.Row, old != nil)
+	address := mb.addresses.addressInHand(sub, old, k.Shard)
+	mb.holds.oldHoldOpenBytes(k.Row, old != nil)
 	if old != nil {
-		s.end(old, address, displaced)
+		mb.end(old, address, displaced)
 	}
 	switch {
 	case address == 0:
-		address = s.allocateFor(sub, k)
-	case s.isAwaited(address), (old == nil || old.address != address) && !s.maySucceed(k.ID, address): // it is fixed
+		address = mb.addresses.allocateFor(sub, k)
+	case mb.addresses.isAwaited(address), (old == nil || old.address != address) && !mb.addresses.maySucceed(k.ID, address): // it is fixed
 		address = 0
 	}
 	if address == 0 { // the phone must ask again
 		return
 	}
 	l := &live{id: k.ID, row: k.Row, address: address, whereabouts: k.Whereabouts, root: k.Root, ticketKey: k.TicketKey}
-	if !s.old {
-		s.beginSpend(k.Row, &k.Last)
+	if !mb.old {
+		mb.holds.beginSpend(k.Row, &k.Last)
 	}
 	sub.latest = l.id
-	s.sessions.Put(l.id, l)
-	s.parked++
-	s.feedAnchors(address, &peer.Open{ID: l.id, Address: address, TicketKey: l.ticketKey, Barred: sub.barred}, true)
-	s.register(assignment.Assigned, l, k.Shard.Core())
-	s.own(l, k, admin.ByAttach, unixMs)
+	mb.sessions.add(l)
+	mb.addresses.feedAnchors(address, &peer.Open{ID: l.id, Address: address, TicketKey: l.ticketKey, Barred: sub.barred}, true)
+	mb.assignments.register(assignment.Assigned, l, k.Shard.Core())
+	mb.own(l, k, admin.ByAttach, unixMs)
 }
 
 // allocateFor returns a free address that the claim's session may have, or zero. The next attempt is offered another.
-func (s *State) allocateFor(sub *subscriber, k *Claim) session.Address {
-	p := s.poolFor(sub, k.Shard)
+func (as *addresses) allocateFor(sub *subscriber, k *Claim) session.Address {
+	p := as.poolFor(sub, k.Shard)
 	if p == nil {
 		return 0
 	}
 	address := p.allocate()
-	if !s.maySucceed(k.ID, address) {
+	if !as.maySucceed(k.ID, address) {
 		p.free(address)
 		return 0
 	}
@@ -185,27 +184,27 @@ func (s *State) allocateFor(sub *subscriber, k *Claim) session.Address {
 }
 
 // addressInHand returns the address that a new session would get without an allocation, or zero.
-func (s *State) addressInHand(sub *subscriber, old *live, at session.ShardID) session.Address {
+func (as *addresses) addressInHand(sub *subscriber, old *live, at session.ShardID) session.Address {
 	if sub.fixed != 0 || old == nil {
 		return sub.fixed
 	}
-	anchor := s.anchorOf(old.address)
-	if s.poolOf(old.address) == nil || s.isAwaited(old.address) || !s.mayAnchorAt(sub, anchor) || s.silent[anchor] && s.poolAmong(sub, at, false) != nil {
+	anchor := as.anchorOf(old.address)
+	if as.poolOf(old.address) == nil || as.isAwaited(old.address) || !as.mayAnchorAt(sub, anchor) || as.silent[anchor] && as.poolAmong(sub, at, false) != nil {
 		return 0
 	}
 	return old.address
 }
 
-func (s *State) own(l *live, k *Claim, how admin.How, unixMs int64) {
-	if !s.old {
-		s.noteSpend(l.row, l.id, k.Spent, billing.Source{})
+func (mb *mobility) own(l *live, k *Claim, how admin.How, unixMs int64) {
+	if !mb.old {
+		mb.books.noteSpend(l.row, l.id, k.Spent, billing.Source{})
 	}
-	e := s.issueEpoch(l)
+	e := mb.issueEpoch(l)
 	if k.Edge != 0 {
 		l.secrets = &secrets{first: e, latest: e, givenTo: [givenKept]given{{e, k.Edge, k.Serial}}}
 	}
-	s.setOwner(l, k.Shard, e, how, unixMs)
-	own := &peer.Own{Context: s.context(l, e, k.Shard), Ticket: l.ticketKey.Ticket(e, k.Shard)}
+	mb.setOwner(l, k.Shard, e, how, unixMs)
+	own := &peer.Own{Context: mb.context(l, e, k.Shard), Ticket: l.ticketKey.Ticket(e, k.Shard)}
 	own.Context.Spent = own.Context.Spent.Max(k.Spent)
-	s.feed(k.Shard, own, true)
+	mb.feeds.feed(k.Shard, own, true)
 }

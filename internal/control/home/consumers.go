@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"baton/internal/base/wire"
 	"baton/internal/protocol/admin"
 	"baton/internal/usage/billing"
 )
@@ -12,12 +13,24 @@ import (
 // maxForgotten names are refused a cursor. An older one would be a consumer again, which keeps records and loses none.
 const maxForgotten = 256
 
-// consumers returns the cursors of the ledger's consumers. Earlier releases had one, whose cursor is the ledger's own.
-func (s *State) consumers(kept billing.Page) []admin.Cursor {
-	if !s.desk.cursorsKept && kept.Committed > 0 {
+// consumers is the named readers of the shard's ledger, and how far each has come.
+//
+// Invariants: a cursor never moves back, and the ledger is told to drop only the records that every cursor has passed.
+type consumers struct {
+	*env
+
+	cursors     []admin.Cursor
+	cursorsKept bool        // one has been committed under the present rules
+	forgotten   []string    // the latest consumers to have been ended
+	holes       admin.Holes // the positions that were skipped after a loss
+}
+
+// list returns the cursors of the ledger's consumers. Earlier releases had one, whose cursor is the ledger's own.
+func (cs *consumers) list(kept billing.Page) []admin.Cursor {
+	if !cs.cursorsKept && kept.Committed > 0 {
 		return []admin.Cursor{{Consumer: admin.DefaultConsumer, Position: kept.Committed}} // which lies before any hole
 	}
-	return slices.Clone(s.desk.cursors)
+	return slices.Clone(cs.cursors)
 }
 
 func placeOf(cursors []admin.Cursor, consumer string) int {
@@ -64,11 +77,11 @@ func move(u *admin.Cursor, r *admin.CommitLedger) error {
 }
 
 // ReadLedger returns a page of the shard's ledger, as one consumer sees it.
-func (s *State) ReadLedger(ledger *billing.Ledger, r *admin.ReadLedger) admin.LedgerPage {
-	kept, holes := ledger.Read(0, 0), s.desk.holes
+func (cs *consumers) ReadLedger(ledger *billing.Ledger, r *admin.ReadLedger) admin.LedgerPage {
+	kept, holes := ledger.Read(0, 0), cs.holes
 	page := admin.LedgerPage{
 		Committed: holes.Position(kept.Committed), End: holes.Position(kept.End), Holes: holes,
-		Cursors: s.consumers(kept), Forgotten: slices.Contains(s.desk.forgotten, r.Consumer),
+		Cursors: cs.list(kept), Forgotten: slices.Contains(cs.forgotten, r.Consumer),
 	}
 	if i := placeOf(page.Cursors, r.Consumer); i >= 0 {
 		page.Known, page.Committed = !page.Cursors[i].Reserved, page.Cursors[i].Position
@@ -88,21 +101,21 @@ func (s *State) ReadLedger(ledger *billing.Ledger, r *admin.ReadLedger) admin.Le
 }
 
 // CommitLedger moves a consumer's cursor, and has the ledger drop what every consumer has passed.
-func (s *State) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger) error {
-	kept, holes := ledger.Read(0, 0), s.desk.holes
+func (cs *consumers) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger) error {
+	kept, holes := ledger.Read(0, 0), cs.holes
 	passed := holes.Count(r.Position)
-	if s.old || passed > kept.End { // which the ledger refuses
+	if cs.old || passed > kept.End { // which the ledger refuses
 		return ledger.Commit(passed)
 	}
-	cursors, name := s.consumers(kept), cmp.Or(r.Consumer, admin.DefaultConsumer)
-	others := slices.DeleteFunc(slices.Clone(s.desk.forgotten), func(n string) bool { return n == name })
-	forgotten := len(others) < len(s.desk.forgotten)
+	cursors, name := cs.list(kept), cmp.Or(r.Consumer, admin.DefaultConsumer)
+	others := slices.DeleteFunc(slices.Clone(cs.forgotten), func(n string) bool { return n == name })
+	forgotten := len(others) < len(cs.forgotten)
 	switch i := placeOf(cursors, name); {
 	case r.Forget:
-		s.desk.forgotten = append(others[max(len(others)+1-maxForgotten, 0):], name)
+		cs.forgotten = append(others[max(len(others)+1-maxForgotten, 0):], name)
 		cursors = slices.DeleteFunc(cursors, func(c admin.Cursor) bool { return c.Consumer == name })
 	case r.Revive:
-		s.desk.forgotten = others
+		cs.forgotten = others
 	case i >= 0:
 		if err := move(&cursors[i], r); err != nil {
 			return err
@@ -118,8 +131,21 @@ func (s *State) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger) erro
 		cursors = append(cursors, admin.Cursor{Consumer: name, Position: holes.Position(ledger.Rewind(passed)), Reserved: r.Reserve})
 		takeOver(&cursors[len(cursors)-1], r.Tenure)
 	}
-	if s.desk.cursors, s.desk.cursorsKept = cursors, true; len(cursors) == 0 {
+	if cs.cursors, cs.cursorsKept = cursors, true; len(cursors) == 0 {
 		return nil
 	}
 	return ledger.Commit(holes.Count(slices.MinFunc(cursors, func(a, b admin.Cursor) int { return cmp.Compare(a.Position, b.Position) }).Position))
+}
+
+// skip leaves so many positions at the ledger's end unused.
+func (cs *consumers) skip(ledger *billing.Ledger, positions uint64) {
+	end := cs.holes.Position(ledger.Read(0, 0).End)
+	cs.holes = append(cs.holes, admin.Hole{From: end, To: end + positions})
+}
+
+// code leaves out the holes, which have another place in a snapshot.
+func (cs *consumers) code(c *wire.Codec) {
+	wire.List(c, &cs.cursors, (*admin.Cursor).Code)
+	c.Bool(&cs.cursorsKept)
+	wire.List(c, &cs.forgotten, func(name *string, c *wire.Codec) { c.String(name) })
 }

@@ -26,7 +26,7 @@ func TestAttachesThatKeepReplacingASessionAreReported(t *testing.T) {
 	for range contestAfter {
 		f.require(len(f.leader.Contested(f.now)) == 0, "the SIM is reported too soon")
 		f.attach(source)
-		f.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
+		f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
 		f.run(2*time.Second, source)
 		f.require(f.sub().latest != l.id, "the session is not replaced")
 		l = f.sessions.Get(f.sub().latest)

@@ -9,30 +9,30 @@ import (
 // Racing creates under release 0.4.0 could leave an IMSI at two homes, and no later create can. So each subscriber that
 // it created is suspect until the API has asked the other homes, and for good if one has a copy. A new create ends that.
 
-func (s *State) suspectDoubles() {
-	for row := range Row(s.subscribers.rows) {
-		sub := s.subscribers.at(row)
-		s.setMaybeDoubled(sub, !sub.deleted)
+func (t *subscribers) suspectDoubles() {
+	for row := range Row(t.rows) {
+		sub := t.at(row)
+		t.setMaybeDoubled(sub, !sub.deleted)
 	}
 }
 
-func (s *State) mayBeDoubled(sub *subscriber) bool { return sub.maybeDoubled || s.old && !sub.deleted }
+func (pv *desk) mayBeDoubled(sub *subscriber) bool { return sub.maybeDoubled || pv.old && !sub.deleted }
 
-func (s *State) setMaybeDoubled(sub *subscriber, maybe bool) {
+func (t *subscribers) setMaybeDoubled(sub *subscriber, maybe bool) {
 	if sub.maybeDoubled {
-		s.maybeDoubled--
+		t.maybeDoubled--
 	}
 	if sub.maybeDoubled = maybe; maybe {
-		s.maybeDoubled++
+		t.maybeDoubled++
 	}
 }
 
-func (s *State) markSole(imsi session.IMSI) admin.Outcome {
-	row, known := s.subscribers.rowOf(imsi)
+func (t *subscribers) markSole(imsi session.IMSI) admin.Outcome {
+	row, known := t.rowOf(imsi)
 	if !known {
 		return admin.NoSubscriber
 	}
-	s.setMaybeDoubled(s.subscribers.at(row), false)
+	t.setMaybeDoubled(t.at(row), false)
 	return admin.Updated
 }
 

@@ -15,19 +15,19 @@ func TestASnapshotKeepsWhoMayBeDoubled(t *testing.T) {
 		restored := New(f.self, f.founding, f.key, &stream.Set{})
 		f.require(wire.Decode(wire.Append(nil, f.State), restored) == nil, "%s, the snapshot does not open", when)
 		for _, s := range []*State{f.State, restored} {
-			listed := s.Scan(&admin.ScanSubscribers{Limit: admin.MaxBatch, MaybeDoubled: true}, 0, admin.KeySealer{}).Subscribers
-			f.require(s.maybeDoubled == want && len(listed) == want, "%s, it counts %d and lists %d", when, s.maybeDoubled, len(listed))
+			listed := s.Provisioning.Scan(&admin.ScanSubscribers{Limit: admin.MaxBatch, MaybeDoubled: true}, 0, admin.KeySealer{}).Subscribers
+			f.require(s.subscribers.maybeDoubled == want && len(listed) == want, "%s, it counts %d and lists %d", when, s.subscribers.maybeDoubled, len(listed))
 		}
 	}
 	check("under the present rules", 0)
-	f.suspectDoubles()
+	f.subscribers.suspectDoubles()
 	all := f.subscribers.rows
 	check("after the upgrade", all)
-	f.Change(&admin.Change{IMSI: imsi, Action: admin.Delete}, 0)
+	f.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.Delete}, 0)
 	check("after a delete", all)
-	f.Put(&admin.Subscriber{IMSI: imsi})
+	f.Provisioning.Put(&admin.Subscriber{IMSI: imsi})
 	check("after a create", all-1)
-	f.suspectDoubles()
-	f.Change(&admin.Change{IMSI: imsi, Action: admin.MarkSole}, 0)
+	f.subscribers.suspectDoubles()
+	f.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.MarkSole}, 0)
 	check("after the comparison", all-1)
 }

@@ -26,50 +26,50 @@ import (
 // How long a tab is kept is in barrier.go, and what is held back for counts that are still to come, in hold.go.
 
 // DatedCounts applies an entry of a serving shard's counts stream.
-func (s *State) DatedCounts(from session.ShardID, c *peer.DatedCounts) {
-	s.countsOf(from, &c.Counts, c.UnixMs)
+func (bk *books) DatedCounts(from session.ShardID, c *peer.DatedCounts) {
+	bk.countsOf(from, &c.Counts, c.UnixMs)
 }
 
 // Counts applies counts that have no date.
-func (s *State) Counts(from session.ShardID, c *peer.Counts) { s.countsOf(from, c, 0) }
+func (bk *books) Counts(from session.ShardID, c *peer.Counts) { bk.countsOf(from, c, 0) }
 
-func (s *State) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
-	s.books.open = true
-	c = s.forwardCounts(from, c, unixMs)
-	by := billing.Source{Tenure: billing.Tenure{Shard: from, Epoch: c.Epoch}, UnixMs: s.date(unixMs)}
-	row, warranted := s.warrantedFor(from, c)
+func (bk *books) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
+	bk.openBooks()
+	c = bk.directory.forwardCounts(from, c, unixMs)
+	by := billing.Source{Tenure: billing.Tenure{Shard: from, Epoch: c.Epoch}, UnixMs: bk.date(unixMs)}
+	row, warranted := bk.warrantedFor(from, c)
 	if warranted {
-		l := s.owned(from, c.Ref)
+		l := bk.sessions.owned(from, c.Ref)
 		by.Owner = l != nil
 		if by.Owner && !l.unheard.empty() && slices.ContainsFunc(c.Counts, fromReport) {
 			l.unheard.stated(l.epoch)
 		}
-		s.noteSpend(row, c.ID, c.Spent, by)
+		bk.noteSpend(row, c.ID, c.Spent, by)
 	}
 	for _, n := range c.Counts {
-		t := s.tab(n.Session)
+		t := bk.tab(n.Session)
 		switch {
 		case t != nil && n.Kind == session.Receipt: // the receiver may be at any core
-			s.merge(t, n, billing.Source{UnixMs: by.UnixMs})
-		case t != nil && n.Kind == session.KeptReceipt && slices.Contains(s.anchorsOf(t.Address), from):
-			s.mergeGateway(t, n, t.Tenure.Epoch, by.UnixMs)
+			bk.merge(t, n, billing.Source{UnixMs: by.UnixMs})
+		case t != nil && n.Kind == session.KeptReceipt && slices.Contains(bk.addresses.anchorsOf(t.Address), from):
+			bk.mergeGateway(t, n, t.Tenure.Epoch, by.UnixMs)
 		case warranted && n.Kind == session.Spent:
-			s.oldSpendCount(row, n, by)
+			bk.oldSpendCount(row, n, by)
 		case t != nil && warranted && Row(t.Row) == row && n.Session <= c.ID: // a phone also reports its earlier sessions
 			if n.Session == c.ID && by.Epoch > t.Tenure.Epoch {
 				t.Tenure = by.Tenure
 			}
-			s.merge(t, n, by)
+			bk.merge(t, n, by)
 		default:
-			s.books.refused++
+			bk.refused++
 		}
 	}
 	if warranted {
-		s.judgeDenial(row)
-		s.holdOpenBytes(row, c.ID)
+		bk.judgeDenial(row)
+		bk.holds.holdOpenBytes(row, c.ID)
 	}
 	if by.Owner {
-		s.correct(row, c.Spent)
+		bk.profiles.correct(row, c.Spent)
 	}
 }
 
@@ -79,97 +79,97 @@ func fromReport(n session.Count) bool {
 }
 
 // Receipts applies a gateway's counts.
-func (s *State) Receipts(m *peer.Receipts) { s.LateReceipts(&peer.LateReceipts{Receipts: *m}) }
+func (bk *books) Receipts(m *peer.Receipts) { bk.LateReceipts(&peer.LateReceipts{Receipts: *m}) }
 
 // LateReceipts applies counts that may have ages.
-func (s *State) LateReceipts(m *peer.LateReceipts) {
+func (bk *books) LateReceipts(m *peer.LateReceipts) {
 	ages := m.AgesS
-	s.forwardReceipts(m)
-	s.books.tabs.Hear(m.Latest, m.Number, s.minute)
+	bk.directory.forwardReceipts(m)
+	bk.tabs.Hear(m.Latest, m.Number, bk.minute)
 	for part := range slices.Chunk(m.Uplinks, table.BatchSize) {
 		for _, u := range part {
-			s.books.tabs.Want(u.Session(s.self))
+			bk.tabs.Want(u.Session(bk.self))
 		}
-		s.prefetchTabs()
+		bk.prefetchTabs()
 		for _, u := range part {
-			unixMs := s.date(0)
+			unixMs := bk.date(0)
 			if len(ages) > 0 {
-				unixMs, ages = s.date(unixMs-1000*int64(ages[0])), ages[1:]
+				unixMs, ages = bk.date(unixMs-1000*int64(ages[0])), ages[1:]
 			}
-			t := s.tabOfUplink(u)
+			t := bk.tabOfUplink(u)
 			if t == nil {
 				continue
 			}
 			to := frame.GatewayIncarnation(m.Latest.Gateway(), m.Latest.Life()-u.Before)
 			n := session.Count{Account: session.Account{Credit: u.Credit}, Receiver: uint64(to), Bytes: u.Bytes}
-			s.mergeGateway(t, n, u.Epoch, unixMs)
+			bk.mergeGateway(t, n, u.Epoch, unixMs)
 		}
 	}
 }
 
 // date returns the date for bytes that somebody has dated so, or not at all. None lies in the future.
-func (s *State) date(unixMs int64) int64 {
+func (en *env) date(unixMs int64) int64 {
 	if unixMs <= 0 {
-		return s.books.unixMs
+		return en.unixMs
 	}
-	return min(unixMs, s.books.unixMs)
+	return min(unixMs, en.unixMs)
 }
 
 // warrantedFor reports whether a shard may speak for the session that some counts name, and returns its subscriber.
-func (s *State) warrantedFor(from session.ShardID, c *peer.Counts) (Row, bool) {
-	row, warranted := s.warranted(from, c.Ref, c.IMSI, c.Warrant)
+func (bk *books) warrantedFor(from session.ShardID, c *peer.Counts) (Row, bool) {
+	row, warranted := bk.warranted(from, c.Ref, c.IMSI, c.Warrant)
 	if !warranted {
 		return row, false
 	}
 	// A warrant covers only a mix of the session and the IMSI, which another pair can share.
-	t := s.tab(c.ID)
+	t := bk.tab(c.ID)
 	return row, t != nil && Row(t.Row) == row
 }
 
 // warranted reports whether the home gave a shard the subscriber to serve under that epoch.
-func (s *State) warranted(from session.ShardID, r session.Ref, imsi session.IMSI, w session.Warrant) (Row, bool) {
-	row, known := s.subscribers.rowOf(imsi)
-	if known && s.HasRehomed() { // an IMSI may then have a row for each realm
-		if t := s.tab(r.ID); t != nil && s.subscribers.at(Row(t.Row)).imsi == imsi {
+func (bk *books) warranted(from session.ShardID, r session.Ref, imsi session.IMSI, w session.Warrant) (Row, bool) {
+	row, known := bk.subscribers.rowOf(imsi)
+	if known && bk.HasRehomed() { // an IMSI may then have a row for each realm
+		if t := bk.tab(r.ID); t != nil && bk.subscribers.at(Row(t.Row)).imsi == imsi {
 			row = Row(t.Row)
 		}
 	}
-	return row, known && w == session.NewWarrant(&s.key, r.ID, imsi, r.Epoch, from)
+	return row, known && w == session.NewWarrant(&bk.key, r.ID, imsi, r.Epoch, from)
 }
 
 // tab returns the tab of a session, or nil if it was never issued or is forgotten.
 // A live session gets its tab when it first needs one, so that an idle one costs nothing. Only a log entry may call it.
-func (s *State) tab(id session.ID) *billing.Tab {
-	t := s.books.tabs.Fetch(id, s.minute)
-	if t != nil || !s.books.open {
+func (bk *books) tab(id session.ID) *billing.Tab {
+	t := bk.tabs.Fetch(id, bk.minute)
+	if t != nil || !bk.booksOpen {
 		return t
 	}
-	l := s.sessions.Get(id)
+	l := bk.sessions.Get(id)
 	if l == nil {
 		return nil
 	}
 	t = &billing.Tab{Session: id, Row: uint32(l.row), Address: l.address, Tenure: l.tenure()}
-	s.books.tabs.Open(t)
-	t.OpenAccount(s.subscribers.at(l.row).creditVersion, 0, s.minute, s.horizon())
+	bk.tabs.Open(t)
+	t.OpenAccount(bk.subscribers.at(l.row).creditVersion, 0, bk.minute, bk.barriers.safeMinute())
 	return t
 }
 
 // tabOfUplink returns the tab that a gateway's count is for, or nil.
-func (s *State) tabOfUplink(u peer.Uplink) *billing.Tab {
-	t := s.tab(u.Session(s.self))
+func (bk *books) tabOfUplink(u peer.Uplink) *billing.Tab {
+	t := bk.tab(u.Session(bk.self))
 	switch {
-	case t == nil && s.Elsewhere(u.Session(s.self)) != 0:
+	case t == nil && bk.directory.Elsewhere(u.Session(bk.self)) != 0:
 	case t == nil:
-		s.books.refused++
+		bk.refused++
 	case u.Epoch > t.Tenure.Epoch:
-		s.followOwner(t, u.Epoch)
+		bk.followOwner(t, u.Epoch)
 	}
 	return t
 }
 
 // followOwner has a tab name the shard that holds an epoch, if that is the session's owner or its grantee.
-func (s *State) followOwner(t *billing.Tab, e session.Epoch) {
-	l := s.sessions.Get(t.Session)
+func (bk *books) followOwner(t *billing.Tab, e session.Epoch) {
+	l := bk.sessions.Get(t.Session)
 	switch {
 	case l == nil || l.owner == 0:
 	case e == l.epoch:
@@ -182,33 +182,33 @@ func (s *State) followOwner(t *billing.Tab, e session.Epoch) {
 }
 
 // merge puts a count that a phone or its replicas have made on a tab. Some kinds bill nothing, and only bound what the phone may have taken.
-func (s *State) merge(t *billing.Tab, n session.Count, by billing.Source) {
+func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
 	switch n.Kind {
 	case session.SentDown:
-		s.noteSent(t, n, by)
+		bk.noteSent(t, n, by)
 		return
 	case session.Unreported, session.Unconfirmed:
 		t.NoteUnreported(n, by)
 		return
 	case session.Remembered:
-		s.oldSpendCount(Row(t.Row), n, by)
+		bk.oldSpendCount(Row(t.Row), n, by)
 		return
 	}
-	sub, under := s.subscribers.at(Row(t.Row)), by.Epoch
-	if s.books.upgraded && n.Kind == session.Receipt && t.Session == sub.latest { // its phone learns of those from the receiver
+	sub, under := bk.subscribers.at(Row(t.Row)), by.Epoch
+	if bk.upgraded && n.Kind == session.Receipt && t.Session == sub.latest { // its phone learns of those from the receiver
 		under = sub.epoch
 	}
 	if t.ReceiptsFull() {
 		sent, billed := t.ToPhones()
 		defer sub.noteToPhones(t, sent, billed)
 	}
-	s.bill(t, under, func(charge billing.Charger) bool {
-		return s.books.tabs.Merge(t, n, by, func(credit session.Version, bytes uint64) {
+	bk.bill(t, under, func(charge billing.Charger) bool {
+		return bk.tabs.Merge(t, n, by, func(credit session.Version, bytes uint64) {
 			charge(credit, bytes)
-			if by.Shard != 0 && !s.old {
-				s.noteArrears(sub, bytes, by)
+			if by.Shard != 0 && !bk.old {
+				bk.noteArrears(sub, bytes, by)
 			}
-			if n.Kind == session.Received && credit == sub.creditVersion && s.books.upgraded {
+			if n.Kind == session.Received && credit == sub.creditVersion && bk.upgraded {
 				sub.noteReceived(bytes)
 			}
 		})
@@ -216,49 +216,49 @@ func (s *State) merge(t *billing.Tab, n session.Count, by billing.Source) {
 }
 
 // mergeGateway puts a gateway node's count on a tab.
-func (s *State) mergeGateway(t *billing.Tab, n session.Count, under session.Epoch, unixMs int64) {
-	s.bill(t, under, func(charge billing.Charger) bool { return s.books.tabs.AddGateway(t, n, unixMs, charge) })
+func (bk *books) mergeGateway(t *billing.Tab, n session.Count, under session.Epoch, unixMs int64) {
+	bk.bill(t, under, func(charge billing.Charger) bool { return bk.tabs.AddGateway(t, n, unixMs, charge) })
 }
 
 // bill has add put a count that was made under an epoch on a tab, and follows that with the balance and the owner.
-func (s *State) bill(t *billing.Tab, under session.Epoch, add func(billing.Charger) bool) {
-	sub := s.subscribers.at(Row(t.Row))
+func (bk *books) bill(t *billing.Tab, under session.Epoch, add func(billing.Charger) bool) {
+	sub := bk.subscribers.at(Row(t.Row))
 	before := sub.standing()
 	taken := add(func(credit session.Version, bytes uint64) {
-		s.charge(Row(t.Row), session.Account{Session: t.Session, Credit: credit}, bytes)
+		bk.charge(Row(t.Row), session.Account{Session: t.Session, Credit: credit}, bytes)
 	})
 	if !taken {
-		s.books.refused++
+		bk.refused++
 		return
 	}
-	s.tellOwner(sub, before, under)
+	bk.profiles.tellOwner(sub, before, under)
 }
 
 // charge takes billed bytes from the balance, if they were carried under the present one.
-func (s *State) charge(row Row, a session.Account, bytes uint64) {
-	sub := s.subscribers.at(row)
-	if s.old {
+func (bk *books) charge(row Row, a session.Account, bytes uint64) {
+	sub := bk.subscribers.at(row)
+	if bk.old {
 		sub.oldCharge(a.Credit, bytes)
-		s.books.oldHolds.billed(row, a, bytes)
+		bk.holds.oldHolds.billed(row, a, bytes)
 		return
 	}
 	if !sub.prepaid || a.Credit == sub.creditVersion {
-		s.drawAllowances(row, bytes)
+		bk.allowances.draw(row, bytes)
 	}
 	if !sub.prepaid || a.Credit != sub.creditVersion {
 		return
 	}
 	bytes = min(bytes, math.MaxInt64-sub.spent)
 	sub.spent += bytes
-	s.noteCharge(sub, bytes)
-	s.notifyOfBalance(sub, sub.balance()+int64(bytes))
-	s.forgiveOverdraft(row, bytes)
+	bk.noteCharge(sub, bytes)
+	bk.notices.notifyOfBalance(sub, sub.balance()+int64(bytes))
+	bk.allowances.forgiveOverdraft(row, bytes)
 	if sub.isIn(a.Session) {
 		sub.own += bytes
-	} else if h := s.holdOf(row, a.Session); h != nil {
-		s.revise(h, func() { h.billed += bytes })
+	} else if h := bk.holds.holdOf(row, a.Session); h != nil {
+		bk.holds.revise(h, func() { h.billed += bytes })
 	} else {
-		s.setEarlier(sub, sub.earlier+bytes)
+		bk.holds.setEarlier(sub, sub.earlier+bytes)
 	}
 }
 
@@ -269,20 +269,20 @@ type Beat struct{}
 func (*Beat) Code(*wire.Codec) {}
 
 // Beat adds the records that are due to the ledger, and forgets what no count can come for any more.
-func (s *State) Beat(ledger *billing.Ledger, unixMs int64) {
-	s.books.open = true
-	s.books.tabs.Beat(s.recorder(ledger, unixMs))
-	s.beatHolds()
-	s.oldBeatHolds()
-	s.books.tabs.Tidy(s.retention(), ledger)
+func (bk *books) Beat(ledger *billing.Ledger, unixMs int64) {
+	bk.openBooks()
+	bk.tabs.Beat(bk.recorder(ledger, unixMs))
+	bk.holds.beatHolds()
+	bk.holds.oldBeatHolds()
+	bk.tabs.Tidy(bk.retention(), ledger)
 }
 
 // RecordEnded adds to the ledger what a log entry has billed to ended sessions. Call it after each.
-func (s *State) RecordEnded(ledger *billing.Ledger, unixMs int64) {
-	s.books.tabs.RecordEnded(s.recorder(ledger, unixMs))
+func (bk *books) RecordEnded(ledger *billing.Ledger, unixMs int64) {
+	bk.tabs.RecordEnded(bk.recorder(ledger, unixMs))
 }
 
-func (s *State) recorder(ledger *billing.Ledger, unixMs int64) billing.Recorder {
-	imsiOf := func(row uint32) session.IMSI { return s.subscribers.at(Row(row)).imsi }
+func (bk *books) recorder(ledger *billing.Ledger, unixMs int64) billing.Recorder {
+	imsiOf := func(row uint32) session.IMSI { return bk.subscribers.at(Row(row)).imsi }
 	return billing.Recorder{Ledger: ledger, IMSIOf: imsiOf, UnixMs: unixMs}
 }

@@ -38,7 +38,7 @@ func payer(row Row) session.IMSI { return session.IMSI([]byte(fmt.Sprintf("00101
 func newTill() *till {
 	h := &till{State: New(federationtest.Ground.Shard(), counted, [32]byte{}, &stream.Set{}), taken: map[session.Account]uint64{}, read: map[session.ShardID]*stream.Inbox{}}
 	for row := range Row(2) {
-		h.Put(&admin.Subscriber{IMSI: payer(row), Prepaid: true, BalanceBytes: startingBalance})
+		h.Provisioning.Put(&admin.Subscriber{IMSI: payer(row), Prepaid: true, BalanceBytes: startingBalance})
 	}
 	return h
 }
@@ -53,7 +53,7 @@ type holding struct {
 
 func (h *till) present(row Row) holding {
 	l := h.liveOf(row)
-	return holding{h.context(l, l.epoch, l.owner), l.owner}
+	return holding{h.Mobility.context(l, l.epoch, l.owner), l.owner}
 }
 
 // attach begins a session. An earlier one's owner surrenders it, unless its lease has ended.
@@ -62,43 +62,43 @@ func (h *till) attach(row Row, at session.ShardID) holding {
 }
 
 func (h *till) attachRemembering(row Row, at session.ShardID, last session.LastSpend) holding {
-	id, _ := h.Issue(&Issue{Row: row})
+	id, _ := h.Authentication.Issue(&Issue{Row: row})
 	claim := &Claim{Row: row, ID: id, Shard: at, Attach: true, Last: last}
-	h.Claim(claim, 0)
+	h.Mobility.Claim(claim, 0)
 	l := h.liveOf(row)
 	if l.id != id {
-		h.Report(l.owner, &peer.Surrender{Ref: l.ref()}, 0)
+		h.Rehoming.Report(l.owner, &peer.Surrender{Ref: l.ref()}, 0)
 		h.confirmDrops(l)
 		h.reckonCores()
-		h.Claim(claim, 0) // as the leader does once the counts have settled
+		h.Mobility.Claim(claim, 0) // as the leader does once the counts have settled
 	}
 	return h.present(row)
 }
 
 // confirmDrops has the cores confirm their feeds, until nobody may be serving a session's address.
 func (h *till) confirmDrops(l *live) {
-	for _, holder := range h.holders {
-		if h.isAwaited(l.address) {
-			h.stopAwaiting(holder, h.streams.End(feedKey(holder.shard)), new(h.quota()))
+	for _, holder := range h.Feeds.holders {
+		if h.Addresses.isAwaited(l.address) {
+			h.Addresses.stopAwaiting(holder, h.Feeds.streams.End(feedKey(holder.shard)), new(h.quota()))
 		}
 	}
 }
 
 func (h *till) stage(row Row, target session.ShardID) {
 	l := h.liveOf(row)
-	h.Report(l.owner, &peer.Ask{Ref: l.ref(), Target: target}, 0)
+	h.Rehoming.Report(l.owner, &peer.Ask{Ref: l.ref(), Target: target}, 0)
 }
 
 func (h *till) handOver(row Row, target session.ShardID) holding {
 	h.stage(row, target)
 	l := h.liveOf(row)
-	h.Report(target, &peer.Confirm{Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(l.grant.Epoch, target)}, 0)
+	h.Rehoming.Report(target, &peer.Confirm{Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(l.grant.Epoch, target)}, 0)
 	return h.present(row)
 }
 
 func (h *till) resume(row Row, at session.ShardID) holding {
 	l := h.liveOf(row)
-	h.Claim(&Claim{Row: row, ID: l.id, Shard: at, Held: l.epoch, Attempt: l.attempt + 1, Proof: l.ticketKey.SurrenderProof(l.epoch)}, 0)
+	h.Mobility.Claim(&Claim{Row: row, ID: l.id, Shard: at, Held: l.epoch, Attempt: l.attempt + 1, Proof: l.ticketKey.SurrenderProof(l.epoch)}, 0)
 	return h.present(row)
 }
 
@@ -112,7 +112,7 @@ func (x holding) received(bytes uint64) session.Count {
 
 func (h *till) count(by holding, spent uint64, counts ...session.Count) {
 	spend := session.Spend{CreditVersion: by.Profile.CreditVersion, Bytes: spent}
-	h.Counts(by.shard, &peer.Counts{Ref: by.Ref(), IMSI: by.IMSI, Warrant: by.Warrant, Spent: spend, Counts: counts})
+	h.Books.Counts(by.shard, &peer.Counts{Ref: by.Ref(), IMSI: by.IMSI, Warrant: by.Warrant, Spent: spend, Counts: counts})
 }
 
 var gatewayLife = frame.GatewayIncarnation(federationtest.Gateway, 1)
@@ -127,7 +127,7 @@ func (h *till) take(x holding, bytes uint64) (*peer.Receipts, session.Count) {
 
 func (h *till) deliver(x holding, bytes uint64) {
 	batch, _ := h.take(x, bytes)
-	h.Receipts(batch)
+	h.Books.Receipts(batch)
 }
 
 // passMinutes lets time pass, and then has every core hand in its usage.
@@ -135,15 +135,15 @@ func (h *till) passMinutes(minutes int) {
 	for range minutes {
 		h.Minute()
 	}
-	h.RaiseBarrier(&RaiseBarrier{})
-	h.PassBarrier(&PassBarrier{h.minute})
+	h.Barriers.Raise(&RaiseBarrier{})
+	h.Barriers.Pass(&PassBarrier{h.minute})
 }
 
-func (h *till) balance(row Row) int64 { return h.info(h.subscribers.at(row)).BalanceBytes }
+func (h *till) balance(row Row) int64 { return h.Provisioning.info(h.subscribers.at(row)).BalanceBytes }
 
 func (h *till) records() []billing.Charge {
-	for h.needsBeat() {
-		h.Beat(&h.ledger, 0)
+	for h.Books.needsBeat() {
+		h.Books.Beat(&h.ledger, 0)
 	}
 	return h.ledger.Read(0, math.MaxInt32).Records
 }
@@ -165,9 +165,9 @@ func fedSince[E peer.FeedEntry](h *till, to session.ShardID) []E {
 type whole struct{ *State }
 
 func (w whole) Code(c *wire.Codec) {
-	w.streams.Code(c)
+	w.Feeds.streams.Code(c)
 	w.State.Code(c)
-	w.CodeBooks(c)
+	w.Books.Code(c)
 }
 
 func (h *till) restart(t rapid.TB) {
@@ -204,7 +204,7 @@ func TestLateAndRepeatedCountsAreBilledOnce(t *testing.T) {
 				batch, n := h.take(x, carry(t))
 				reports = append(reports, func() { h.count(x, 0, n) })
 				if rapid.Bool().Draw(t, "the gateway lives to tell") {
-					reports = append(reports, func() { h.Receipts(batch) })
+					reports = append(reports, func() { h.Books.Receipts(batch) })
 				}
 			},
 			"a report arrives": func(t *rapid.T) {
@@ -216,17 +216,17 @@ func TestLateAndRepeatedCountsAreBilledOnce(t *testing.T) {
 			"resume":   func(*rapid.T) { x = h.resume(0, other()) },
 			"attach":   func(*rapid.T) { x = h.attach(0, other()) },
 			"balance": func(*rapid.T) {
-				h.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: startingBalance}, 0)
+				h.Provisioning.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: startingBalance}, 0)
 				x = h.present(0)
 			},
-			"beat":    func(*rapid.T) { h.Beat(&h.ledger, 0) },
+			"beat":    func(*rapid.T) { h.Books.Beat(&h.ledger, 0) },
 			"restart": func(t *rapid.T) { h.restart(t) },
 		})
 		for _, report := range reports {
 			report()
 		}
-		if h.billed(0) != delivered || h.balance(0) != startingBalance-underCredit[x.Profile.CreditVersion] || h.books.refused != 0 {
-			t.Fatalf("%d bytes delivered, %d billed, %d counts refused; the balance is %d", delivered, h.billed(0), h.books.refused, h.balance(0))
+		if h.billed(0) != delivered || h.balance(0) != startingBalance-underCredit[x.Profile.CreditVersion] || h.Books.refused != 0 {
+			t.Fatalf("%d bytes delivered, %d billed, %d counts refused; the balance is %d", delivered, h.billed(0), h.Books.refused, h.balance(0))
 		}
 		for _, r := range h.records() {
 			if r.Served == 0 || r.Usage.Epoch == 0 || r.Usage.Address != x.Address {
@@ -250,7 +250,7 @@ func TestOnlyAWarrantOfTheSameSubscriberBillsIt(t *testing.T) {
 		if by.IMSI == victim.IMSI {
 			h.count(by, 5000)
 		}
-		row, charged := h.Charge(by.shard, &peer.Bill{Usage: callRecord(by), Warrant: by.Warrant})
+		row, charged := h.Books.Charge(by.shard, &peer.Bill{Usage: callRecord(by), Warrant: by.Warrant})
 		if h.billed(0) != 0 || h.subscribers.at(0).spend().Bytes != 0 || charged && row == 0 {
 			t.Fatalf("%s warrant has billed the victim", what)
 		}
@@ -270,15 +270,15 @@ func TestAFormerOwnerIsBilledWholeAndNamedIfThatIsALot(t *testing.T) {
 	left := h.attach(0, firstPlane)
 	h.handOver(0, secondPlane)
 	h.count(left, 0, left.received(3<<30), left.sentDown(0, 3<<30))
-	early, _ := h.InArrears()
+	early, _ := h.Books.InArrears()
 	h.count(left, 0, left.received(100<<30))
-	h.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: startingBalance}, 0)
+	h.Provisioning.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: startingBalance}, 0)
 	h.count(left, 0, h.present(0).received(1000))
 	h.count(left, 0, h.attach(0, secondPlane).received(1000))
 	if h.billed(0) != 100<<30 || h.balance(0) != startingBalance {
 		t.Errorf("it has billed %d bytes, and left a new balance of %d", h.billed(0), h.balance(0))
 	}
-	if named, imsi := h.InArrears(); early != 0 || named != firstPlane || imsi != payer(0) {
+	if named, imsi := h.Books.InArrears(); early != 0 || named != firstPlane || imsi != payer(0) {
 		t.Errorf("%v is named, and then %v for %v", early, named, imsi)
 	}
 }
@@ -293,11 +293,11 @@ func TestAFormerOwnersRecordsAreAllBilled(t *testing.T) {
 			h.records()
 		}
 		for i := range 100_000 {
-			if _, ok := h.Charge(left.shard, &peer.Bill{Usage: callRecord(left), Warrant: left.Warrant}); !ok {
+			if _, ok := h.Books.Charge(left.shard, &peer.Bill{Usage: callRecord(left), Warrant: left.Warrant}); !ok {
 				t.Fatalf("record %d is refused", i)
 			}
 		}
-		if named, _ := h.InArrears(); named != firstPlane {
+		if named, _ := h.Books.InArrears(); named != firstPlane {
 			t.Errorf("%v is named", named)
 		}
 	}
@@ -307,12 +307,12 @@ func TestAPhoneThatKeepsAttachingEndsNobodyElsesTabAndIsMadeToWait(t *testing.T)
 	h := newTill()
 	left := h.attach(0, firstPlane)
 	h.attach(0, secondPlane)
-	h.Change(&admin.Change{IMSI: payer(1), Action: admin.SetPostpaid}, 0)
-	for range h.endedTabsKept() + 1 {
+	h.Provisioning.Change(&admin.Change{IMSI: payer(1), Action: admin.SetPostpaid}, 0)
+	for range h.Books.endedTabsKept() + 1 {
 		h.attach(1, secondPlane)
 	}
 	h.records()
-	if h.count(left, 0, left.received(700)); h.billed(0) != 700 || h.crowdsTabs(0) || !h.crowdsTabs(1) {
+	if h.count(left, 0, left.received(700)); h.billed(0) != 700 || h.Books.crowdsTabs(0) || !h.Books.crowdsTabs(1) {
 		t.Errorf("%d bytes are billed", h.billed(0))
 	}
 }
@@ -321,7 +321,7 @@ func TestABalanceThatCouldNotBeKeptApartIsRefused(t *testing.T) {
 	h := newTill()
 	left := h.attach(0, firstPlane)
 	set := 0
-	for h.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: 1}, 0).Outcome == admin.Updated && set < 2*billing.MaxAccounts {
+	for h.Provisioning.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: 1}, 0).Outcome == admin.Updated && set < 2*billing.MaxAccounts {
 		set++
 	}
 	if h.count(left, 0, left.received(700)); h.billed(0) != 700 || set != billing.MaxAccounts-1 {
@@ -337,12 +337,12 @@ func TestAnEndedSessionIsBilledForAWeekAndNeverTwice(t *testing.T) {
 	h.records()
 	h.count(old, 0, old.received(700))
 	h.passMinutes(1)
-	if h.billed(0) != 700 || h.books.tabs.Get(old.ID) != nil {
-		t.Fatalf("%d bytes billed; the tab is %+v", h.billed(0), h.books.tabs.Get(old.ID))
+	if h.billed(0) != 700 || h.tabs.Get(old.ID) != nil {
+		t.Fatalf("%d bytes billed; the tab is %+v", h.billed(0), h.tabs.Get(old.ID))
 	}
 	h.count(present, 0, old.received(700))
-	if h.billed(0) != 700 || h.books.refused != 1 {
-		t.Errorf("%d bytes billed, and %d counts refused", h.billed(0), h.books.refused)
+	if h.billed(0) != 700 || h.Books.refused != 1 {
+		t.Errorf("%d bytes billed, and %d counts refused", h.billed(0), h.Books.refused)
 	}
 }
 
@@ -364,9 +364,9 @@ func TestAnIdleSessionHasNoTab(t *testing.T) {
 	h := newTill()
 	h.attach(0, firstPlane)
 	x := h.handOver(0, secondPlane)
-	h.Charge(x.shard, &peer.Bill{Usage: callRecord(x), Warrant: x.Warrant})
+	h.Books.Charge(x.shard, &peer.Bill{Usage: callRecord(x), Warrant: x.Warrant})
 	h.count(holding{shard: firstPlane}, 0, session.Count{Account: session.Account{Session: x.ID + 1, Credit: 1}, Kind: session.Receipt, Bytes: 1})
-	if h.books.tabs.Get(x.ID) != nil || h.books.tabs.Get(x.ID+1) != nil {
+	if h.tabs.Get(x.ID) != nil || h.tabs.Get(x.ID+1) != nil {
 		t.Error("there is a tab")
 	}
 }
@@ -379,11 +379,11 @@ func TestAnOldLogsRepeatedBatchIsNotBilledAgain(t *testing.T) {
 	for boot := range uint64(3 * maxIncarnations) {
 		last = append(last, &Delivered{gateway: federationtest.Gateway, boot: boot, uplinks: []peer.Uplink{{Serial: x.ID.Serial(), Credit: 1, Bytes: 10}}})
 		for _, repeated := range last[max(len(last)-maxIncarnations, 0):] {
-			h.Deliver(repeated)
+			h.Books.Deliver(repeated)
 		}
 	}
-	if h.billed(0) != 30*maxIncarnations || len(h.books.gateways) != maxIncarnations {
-		t.Errorf("%d bytes billed, and %d incarnations kept", h.billed(0), len(h.books.gateways))
+	if h.billed(0) != 30*maxIncarnations || len(h.Books.gateways) != maxIncarnations {
+		t.Errorf("%d bytes billed, and %d incarnations kept", h.billed(0), len(h.Books.gateways))
 	}
 }
 
@@ -392,7 +392,7 @@ func BenchmarkReceipts(b *testing.B) {
 	h := newTill()
 	var uplinks []peer.Uplink
 	for row := range Row(sessions) {
-		h.Put(&admin.Subscriber{IMSI: payer(row), Prepaid: true, BalanceBytes: 1 << 60})
+		h.Provisioning.Put(&admin.Subscriber{IMSI: payer(row), Prepaid: true, BalanceBytes: 1 << 60})
 		id := session.NewID(h.self, uint64(row)+1)
 		h.subscribers.at(row).latest, h.subscribers.at(row).inSession = id, true
 		h.sessions.Put(id, &live{id: id, row: row, owner: firstPlane, epoch: 1})
@@ -402,8 +402,8 @@ func BenchmarkReceipts(b *testing.B) {
 		for i := range uplinks {
 			uplinks[i].Bytes += 2200
 		}
-		h.Receipts(&peer.Receipts{Latest: gatewayLife, Uplinks: uplinks})
-		h.Beat(&h.ledger, 0)
+		h.Books.Receipts(&peer.Receipts{Latest: gatewayLife, Uplinks: uplinks})
+		h.Books.Beat(&h.ledger, 0)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/sessions, "ns/entry")
 }

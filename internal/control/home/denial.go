@@ -19,8 +19,8 @@ const (
 )
 
 // noteSent takes a replica's count of the downlink that it has sent.
-func (s *State) noteSent(t *billing.Tab, n session.Count, by billing.Source) {
-	sub := s.subscribers.at(Row(t.Row))
+func (bk *books) noteSent(t *billing.Tab, n session.Count, by billing.Source) {
+	sub := bk.subscribers.at(Row(t.Row))
 	rise := t.NoteSent(n, by)
 	if n.Credit == sub.creditVersion {
 		sub.denied = min(sub.denied+int64(rise), billing.MaxCount)
@@ -41,61 +41,46 @@ func (sub *subscriber) noteToPhones(t *billing.Tab, sentBefore, billedBefore uin
 }
 
 // judgeDenial follows a reading. What a prepaid phone denies past the limit also counts as spent, though it is not billed.
-func (s *State) judgeDenial(row Row) {
-	sub := s.subscribers.at(row)
+func (bk *books) judgeDenial(row Row) {
+	sub := bk.subscribers.at(row)
 	slowed := sub.denied > freeDenial || sub.slowed && sub.denied > freeDenial/2
-	if sub.prepaid && sub.denied > freeDenial && (sub.inSession || s.old) {
+	if sub.prepaid && sub.denied > freeDenial && (sub.inSession || bk.old) {
 		excess := uint64(sub.denied - freeDenial)
-		if !s.old { // the holds of its earlier sessions have counted some of it
+		if !bk.old { // the holds of its earlier sessions have counted some of it
 			excess -= min(excess, sub.earlier-min(sub.earlier, sub.spent-sub.own))
 		}
 		sub.reported = max(sub.reported, min(sub.own+excess, sub.allowed()))
 	}
-	if slowed == sub.slowed || s.feedFull(sub) {
+	if slowed == sub.slowed || bk.profiles.feedFull(sub) {
 		return
 	}
 	sub.slowed = slowed
-	s.listSlowed(row)
-	s.newProfile(sub)
+	bk.listSlowed(row)
+	bk.profiles.newProfile(sub)
 }
 
 // forgiveDenial is part of a change that gives the subscriber a new profile.
 // What its phone has admitted to, and no replica has reported yet, still counts for it.
-func (s *State) forgiveDenial(sub *subscriber) {
-	if sub.denied, sub.slowed = min(sub.denied, 0), false; s.old {
+func (bk *books) forgiveDenial(sub *subscriber) {
+	if sub.denied, sub.slowed = min(sub.denied, 0), false; bk.old {
 		sub.denied = 0
 	}
 }
 
-func (s *State) listSlowed(row Row) {
-	i, listed := slices.BinarySearch(s.books.slowed, row)
-	if s.subscribers.at(row).slowed && !listed {
-		s.books.slowed = slices.Insert(s.books.slowed, i, row)
+func (bk *books) listSlowed(row Row) {
+	i, listed := slices.BinarySearch(bk.slowed, row)
+	if bk.subscribers.at(row).slowed && !listed {
+		bk.slowed = slices.Insert(bk.slowed, i, row)
 	}
 }
 
 // Slowed returns the subscribers who are slowed, and are not barred.
-func (s *State) Slowed() (imsis []session.IMSI) {
-	s.books.slowed = slices.DeleteFunc(s.books.slowed, func(row Row) bool { return !s.subscribers.at(row).slowed })
-	for _, row := range s.books.slowed {
-		if sub := s.subscribers.at(row); !sub.barred {
+func (bk *books) Slowed() (imsis []session.IMSI) {
+	bk.slowed = slices.DeleteFunc(bk.slowed, func(row Row) bool { return !bk.subscribers.at(row).slowed })
+	for _, row := range bk.slowed {
+		if sub := bk.subscribers.at(row); !sub.barred {
 			imsis = append(imsis, sub.imsi)
 		}
 	}
 	return imsis
-}
-
-// service returns what the subscriber's plan allows, less what it has forfeited.
-func (s *State) service(sub *subscriber) session.Service {
-	service := s.plans[sub.plan].Service
-	if sub.slowed {
-		service.SlowTo(SlowedBitsPerS)
-	}
-	if s.pastAllowance(sub) {
-		service.SlowTo(s.plans[sub.plan].Tariff.SlowedBitsPerS)
-	}
-	if s.overdrawn(sub) { // or marked packets would be free, and fast
-		service.Voice, service.VoiceKbitPerS = false, 0
-	}
-	return service
 }

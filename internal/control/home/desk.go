@@ -1,124 +1,96 @@
 package home
 
 import (
+	"cmp"
 	"time"
 
-	"baton/internal/base/table"
-	"baton/internal/base/wire"
-	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/aka"
 )
 
-// desk is what a home keeps for the operator's requests alone.
+// desk carries out the operator's requests about subscribers: it creates and changes them (provision.go), describes them (query.go)
+// and restores them from a backup (restore.go).
+//
+// Invariant: no request lowers a subscriber's epoch or version, not even one that deletes it and creates it again.
 type desk struct {
-	closed         bool // see restore.go
-	loaded         bool // a restore has reached it
+	*env
+	subscribers *subscribers
+	sessions    *sessions
+	addresses   *addresses
+	directory   *directory
+	plans       *plans
+	bundles     *bundles
+	profiles    *profiles
+	allowances  *allowances
+	topUps      *topUps
+	books       *books
+	claims      *claims
+	auth        *authentication
+	mobility    *mobility
+
+	loaded         bool // a restore has reached the shard
 	restoredUnixMs int64
-	planRevision   uint64
-	cursors        []admin.Cursor // see consumers.go
-	cursorsKept    bool           // one has been committed under the present rules
-	forgotten      []string       // the latest consumers to have been ended
-	pasts          []*past        // in the order in which they were made
-	pastOf         table.Table[uint64, *past]
-	claims         claims
-	losses         uint64 // see loss.go
-	loggedUnixMs   int64
-	holes          admin.Holes
-	refresh        refresh
-	renewals       renewals
-	bundles        bundles
-	notices        notices
 
 	// These, and each subscriber's edited, are in no snapshot. A replica knows only of the operations that it has applied.
-	planNumbers    map[string]int // by name: see planNamed
-	freePlans      []int          // the numbers of those that are deleted, in order
-	operation      uint64         // the number of the latest
+	operation      uint64 // the number of the latest
 	firstOperation uint64
 	clock          time.Duration // the shard's, at the latest
 }
 
-// past is what few subscribers have, and a home never forgets.
-type past struct {
-	imsi    session.IMSI
-	movedAt time.Duration          // see admin.SubscriberInfo
-	topUps  []admin.PastTopUp      // those that are not among the shard's latest
-	bytesOf map[session.Tag]uint64 // of those, by key, once they are too many to search
-}
-
-// peek returns a subscriber's past, which may be empty.
-func (d *desk) peek(imsi session.IMSI) past {
-	if p := d.pastOf.Get(imsi.Key()); p != nil {
-		return *p
-	}
-	return past{}
-}
-
-// past returns a subscriber's past, to add to.
-func (d *desk) past(imsi session.IMSI) *past {
-	p := d.pastOf.Get(imsi.Key())
-	if p == nil {
-		p = &past{imsi: imsi}
-		d.pasts = append(d.pasts, p)
-		d.pastOf.Put(imsi.Key(), p)
-	}
-	return p
-}
-
-func (d *desk) code(c *wire.Codec) {
-	c.Bool(&d.closed)
-	wire.Int(c, &d.restoredUnixMs)
-	c.Bool(&d.loaded)
-	wire.Int(c, &d.planRevision)
-	wire.List(c, &d.cursors, (*admin.Cursor).Code)
-	c.Bool(&d.cursorsKept)
-	wire.List(c, &d.forgotten, func(name *string, c *wire.Codec) { c.String(name) })
-	d.claims.code(c)
-	wire.Int(c, &d.losses)
-	wire.Int(c, &d.loggedUnixMs)
-	d.holes.Code(c)
-	if c.Since(4) {
-		d.refresh.code(c)
-		d.renewals.code(c)
-		d.bundles.code(c)
-		d.notices.code(c)
-	}
-	wire.List(c, &d.pasts, func(p **past, c *wire.Codec) {
-		if c.Reading() {
-			*p = new(past)
-		}
-		c.Fixed((*p).imsi[:])
-		wire.Int(c, &(*p).movedAt)
-		wire.List(c, &(*p).topUps, (*admin.PastTopUp).Code)
-		if c.Reading() {
-			d.pastOf.Put((*p).imsi.Key(), *p)
-			(*p).index()
-		}
-	})
-}
-
 // BeginOperation gives the number of the operator's request that is about to be applied.
-func (s *State) BeginOperation(number uint64) {
-	if s.desk.operation = number; s.desk.firstOperation == 0 {
-		s.desk.firstOperation = number
+func (pv *desk) BeginOperation(number uint64) {
+	if pv.operation = number; pv.firstOperation == 0 {
+		pv.firstOperation = number
 	}
 }
 
 // SetOperations says how many the shard has carried out, which a snapshot does not tell its home.
-func (s *State) SetOperations(count uint64) { s.desk.operation = count }
+func (pv *desk) SetOperations(count uint64) { pv.operation = count }
 
 // SetClock gives the time of that request, by the shard's own clock.
 func (s *State) SetClock(clock time.Duration) {
-	s.desk.clock = clock
-	s.rehoming.setClock(clock)
-	s.desk.claims.dropOld(clock, s.quota())
+	s.Provisioning.setClock(clock)
+	s.Rehoming.setClock(clock)
+}
+
+func (pv *desk) setClock(clock time.Duration) {
+	pv.clock = clock
+	pv.claims.dropOld(clock, pv.quota())
 }
 
 // knowsEditsFrom reports whether this replica has applied every operation from that one on, of so many in all.
-func (d *desk) knowsEditsFrom(number, operations uint64) bool {
-	return number > operations || d.firstOperation != 0 && number >= d.firstOperation
+func (pv *desk) knowsEditsFrom(number, operations uint64) bool {
+	return number > operations || pv.firstOperation != 0 && number >= pv.firstOperation
 }
 
 // Info says whether the shard is closed, and how far its plans have come.
-func (s *State) Info() admin.HomeInfo {
-	return admin.HomeInfo{Closed: s.desk.closed, Loaded: s.desk.closed && s.desk.loaded, PlanRevision: s.desk.planRevision, PlanDigest: s.planDigest()}
+func (pv *desk) Info() admin.HomeInfo {
+	return admin.HomeInfo{Closed: pv.closed, Loaded: pv.closed && pv.loaded, PlanRevision: pv.plans.revision, PlanDigest: pv.plans.digest()}
+}
+
+// rowFor returns the row in which to create a subscriber, which is a deleted one. A row stays in its realm, and one that is gone stays so.
+func (pv *desk) rowFor(in *admin.Subscriber) Row {
+	old, known := pv.subscribers.rowOf(in.IMSI)
+	if known && !pv.subscribers.at(old).gone && pv.realmOf(pv.subscribers.at(old)) == cmp.Or(in.Realm, pv.self.Core()) {
+		return old
+	}
+	row := pv.subscribers.add()
+	pv.subscribers.name(row, in.IMSI)
+	pv.subscribers.at(row).realm = in.Realm
+	pv.subscribers.setDeleted(pv.subscribers.at(row), true)
+	if known {
+		pv.succeed(old, row)
+	}
+	return row
+}
+
+// succeed has one row of an IMSI go on from where another has come.
+func (pv *desk) succeed(old, row Row) {
+	was := pv.subscribers.at(old)
+	floors := admin.Subscriber{SQN: was.sqn, Epoch: was.epoch, Version: was.version}
+	if aka.UsedUp(was.sqn) {
+		floors.SQN = 0
+	}
+	pv.subscribers.at(row).raise(&floors)
+	pv.ledger.ShareSeen(uint32(old), uint32(row))
 }

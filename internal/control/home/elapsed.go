@@ -24,7 +24,7 @@ func (*Elapsed) Code(*wire.Codec) {}
 
 // Elapsed applies the command.
 func (s *State) Elapsed() {
-	for _, h := range s.holders {
+	for _, h := range s.Feeds.holders {
 		if h.isLatelyAway() {
 			h.away += elapsedStep
 		}
@@ -45,9 +45,9 @@ func (l *Leader) logElapsed(now mono.Time) {
 	switch {
 	case since < elapsedStep:
 		return
-	case st.parked+len(st.books.holds.list) > 0 || slices.ContainsFunc(st.holders, (*holder).isLatelyAway):
+	case st.sessions.parked+len(st.Holds.list) > 0 || slices.ContainsFunc(st.Feeds.holders, (*holder).isLatelyAway):
 		l.post.Propose(&Elapsed{}, false)
-	case since < time.Minute || len(st.parkings)+st.books.tabs.Len() == 0 && (since < longestSilence || !st.AtLevel(level.V4)):
+	case since < time.Minute || len(st.sessions.parkings)+st.tabs.Len() == 0 && (since < longestSilence || !st.AtLevel(level.V4)):
 		return
 	default: // tabs are kept for days, so an idle home need not write as often
 		l.post.Propose(&Minute{}, false)

@@ -6,8 +6,8 @@ import "baton/internal/model/session"
 // so that it reaches nothing but the emergency destinations, and while nobody is being served under it.
 
 // vetStandIn says why a stand-in cannot be lent for the session to be, which is zero until it has been issued.
-func (s *State) vetStandIn(sub *subscriber, toBe session.ID) session.Cause {
-	l := s.sessions.Get(sub.latest)
+func (au *authentication) vetStandIn(sub *subscriber, toBe session.ID) session.Cause {
+	l := au.sessions.Get(sub.latest)
 	switch {
 	case !sub.barred:
 		return session.CauseAuthentication

@@ -52,8 +52,8 @@ func newFixture(t *testing.T) *fixture {
 		t.Fatal(err)
 	}
 	f := &fixture{State: New(self, topology, [32]byte{3}, &stream.Set{}), t: t, now: mono.Time(time.Hour), read: map[session.ShardID]*stream.Inbox{}}
-	f.Provision(&admin.Subscriber{IMSI: imsi, K: keys.K, OPc: keys.OPc}, 0)
-	f.SetLongestLease(&SetLongestLease{topology.Lease})
+	f.Provisioning.Provision(&admin.Subscriber{IMSI: imsi, K: keys.K, OPc: keys.OPc}, 0)
+	f.Feeds.SetLongestLease(&SetLongestLease{topology.Lease})
 	f.elect(1)
 	return f
 }
@@ -80,25 +80,25 @@ func (f *fixture) commit() {
 	for _, command := range f.proposed {
 		switch c := command.(type) {
 		case *Issue:
-			id, sqn := f.Issue(c)
+			id, sqn := f.Authentication.Issue(c)
 			f.leader.Issued(c, id, sqn)
 		case *Resync:
-			f.Resync(c)
+			f.Authentication.Resync(c)
 		case *Authenticated:
-			f.Authenticated(c, 0)
+			f.Mobility.Authenticated(c, 0)
 		case *Placed:
-			f.Placed(c, 0)
+			f.Mobility.Placed(c, 0)
 			f.leader.Placed(c)
 		case *Claim:
-			f.Claim(c, 0)
+			f.Mobility.Claim(c, 0)
 		case *SetExpired:
 			f.SetExpired(c)
 		case *SetSilent:
-			f.SetSilent(c)
+			f.Addresses.SetSilent(c)
 		case *Reclaim:
-			f.Reclaim(c, 0)
+			f.Mobility.Reclaim(c, 0)
 		case *SetLongestLease:
-			f.SetLongestLease(c)
+			f.Feeds.SetLongestLease(c)
 		case *Minute:
 			f.Minute()
 		case *Elapsed:
@@ -118,7 +118,7 @@ func (f *fixture) run(d time.Duration, alive ...session.ShardID) {
 		for _, shard := range alive {
 			f.renew(shard, peer.Echo{Term: f.leader.term, At: f.now})
 			f.leader.Acknowledged(f.now, shard)
-			f.leader.Fed(shard, f.streams.End(feedKey(shard)))
+			f.leader.Fed(shard, f.Feeds.end(shard))
 		}
 		f.leader.Tick(f.now)
 		f.commit()
@@ -160,7 +160,7 @@ func (f *fixture) attach(at session.ShardID) *live {
 // staged returns a session at the source, with a grant to the target.
 func (f *fixture) staged() *live {
 	l := f.attach(source)
-	f.Report(source, &peer.Ask{Ref: l.ref(), Target: target}, 0)
+	f.Rehoming.Report(source, &peer.Ask{Ref: l.ref(), Target: target}, 0)
 	f.require(l.grant.Target == target, "there is no grant")
 	return l
 }
@@ -179,7 +179,7 @@ func fed[T wire.Coder](f *fixture, to session.ShardID) (entries []T) {
 		f.read[to] = &stream.Inbox{}
 	}
 	var sender stream.Sender
-	batch, _ := sender.Next(f.now, f.streams.To(feedKey(to)), 0)
+	batch, _ := sender.Next(f.now, f.Feeds.streams.To(feedKey(to)), 0)
 	f.read[to].Accept(&batch, func(entry []byte) {
 		e, ok := peer.FeedEntries.Decode(entry).(T)
 		if ok {
@@ -193,12 +193,12 @@ func fed[T wire.Coder](f *fixture, to session.ShardID) (entries []T) {
 func (f *fixture) reopened() *State {
 	w := wire.Writer(nil)
 	f.Code(&w)
-	f.CodeSilent(&w)
-	f.CodeLongestLease(&w)
-	s, r := New(self, f.founding, f.key, f.streams), wire.Reader(w.Buffer())
+	f.Addresses.CodeSilent(&w)
+	f.Feeds.CodeLongestLease(&w)
+	s, r := New(self, f.founding, f.key, f.Feeds.streams), wire.Reader(w.Buffer())
 	s.Code(&r)
-	s.CodeSilent(&r)
-	s.CodeLongestLease(&r)
+	s.Addresses.CodeSilent(&r)
+	s.Feeds.CodeLongestLease(&r)
 	f.require(r.Err() == nil && !r.More(), "the snapshot does not open")
 	return s
 }

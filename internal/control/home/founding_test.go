@@ -23,9 +23,9 @@ func TestAHomeThatIsFoundedAgainGivesOutNoSessionOfTheLast(t *testing.T) {
 	for _, age := range []time.Duration{0, time.Second, time.Hour} {
 		s := New(topology.GroundShards[0], topology, [32]byte{}, &stream.Set{})
 		s.Logged(made.Add(age).UnixMilli())
-		s.Provision(&admin.Subscriber{IMSI: imsi}, 0)
+		s.Provisioning.Provision(&admin.Subscriber{IMSI: imsi}, 0)
 		for range admin.SessionsPerSecond {
-			id, _ := s.Issue(&Issue{})
+			id, _ := s.Authentication.Issue(&Issue{})
 			if id.Serial() <= last || last%admin.SessionsPerSecond != 0 && id.Serial() != last+1 {
 				t.Fatalf("founded after %v, it gives out serial %d after %d", age, id.Serial(), last)
 			}

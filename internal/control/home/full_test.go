@@ -9,10 +9,10 @@ import (
 
 func TestAFullAnchorIsReportedThoughOthersHaveRoom(t *testing.T) {
 	s := newFixture(t)
-	for second := s.addresses.logged[1]; second.held < second.Size; {
+	for second := s.Addresses.logged[1]; second.held < second.Size; {
 		second.allocate()
 		st := admin.NodeStatus{Counters: map[string]uint64{}}
-		s.WarnOfFullAnchors(&st, s.founding)
+		s.Addresses.WarnOfFullAnchors(&st, s.founding)
 		warned := len(st.Warnings) == 1 && strings.Contains(st.Warnings[0].Text, "no address left at ground-2")
 		if warned != (second.held == second.Size) {
 			t.Errorf("with %d of %d held: %v", second.held, second.Size, st.Warnings)

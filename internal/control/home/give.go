@@ -31,7 +31,6 @@ type giving struct {
 	next  Row   // the first that it has not visited
 	later []Row // those that were not settled, in the order in which to try them again
 	given int
-	quiet quiet
 
 	parcels  []sentParcel // that their takers may not have
 	leavings []leaving
@@ -52,11 +51,11 @@ type leaving struct {
 	cleared bool
 }
 
-func (g *giving) code(c *wire.Codec) {
+func (g *giving) code(c *wire.Codec, feeds *quiet) {
 	wire.Int(c, &g.next)
 	wire.Ints(c, &g.later)
 	wire.Int(c, &g.given)
-	g.quiet.code(c)
+	feeds.code(c)
 	wire.List(c, &g.parcels, func(p *sentParcel, c *wire.Codec) {
 		p.code(c)
 		wire.Ints(c, &p.rows)
@@ -70,12 +69,17 @@ func (g *giving) code(c *wire.Codec) {
 }
 
 // IsGiving reports whether the open round needs more of this home.
-func (s *State) IsGiving() bool {
-	g := &s.rehoming.giving
-	return s.layout.Open && len(s.layout.Takers) > 0 && (!s.hasGivenAll() || s.isBequeathing() || len(g.parcels)+len(g.leavings) > 0)
+func (rh *rehoming) IsGiving() bool {
+	g := &rh.giving
+	return rh.layout.Open && len(rh.layout.Takers) > 0 && (!rh.directory.hasGivenAll() || rh.isBequeathing() || len(g.parcels)+len(g.leavings) > 0)
 }
 
-func (s *State) hasGivenAll() bool { return slices.Contains(s.rehoming.finished, s.self) }
+// endRound forgets a round of moves that the layout says has finished.
+func (rh *rehoming) endRound() {
+	rh.giving = giving{}
+	rh.directory.endRound()
+	rh.feeds.endQuiet()
+}
 
 // Give takes a giver one quota further through the open round.
 type Give struct {
@@ -90,55 +94,56 @@ func (m *Give) Code(c *wire.Codec) {
 }
 
 // Give applies the command.
-func (s *State) Give(m *Give, answered Answered) {
-	if !s.IsGiving() {
+func (rh *rehoming) Give(m *Give, answered Answered) {
+	if !rh.IsGiving() {
 		return
 	}
-	s.releaseNumbers()
-	s.tendLeavings(m.Gone)
+	rh.releaseNumbers()
+	rh.tendLeavings(m.Gone)
 	switch {
-	case s.isBequeathing() && slices.Contains(m.Takers, s.layout.Heir):
-		s.bequeath(answered)
-	case !s.hasGivenAll() && len(m.Takers) > 0 && s.assignments.whole && !s.books.ledger.Full() && !s.desk.closed:
-		s.tendQuiet()
-		s.giveSome(m)
-		s.finishIfEmpty()
+	case rh.isBequeathing() && slices.Contains(m.Takers, rh.layout.Heir):
+		rh.bequeath(answered)
+	case !rh.directory.hasGivenAll() && len(m.Takers) > 0 && rh.assignments.whole && !rh.ledger.Full() && !rh.closed:
+		rh.feeds.tendQuiet()
+		rh.giveSome(m)
+		rh.finishIfEmpty()
 	}
 }
 
 // finishIfEmpty leaves it to the takers to create subscribers, in the entry that sends the last. Otherwise an import could keep the round open.
-func (s *State) finishIfEmpty() {
-	r, g := &s.rehoming, &s.rehoming.giving
-	if int(g.next) < s.subscribers.rows || len(g.later) > 0 {
+func (rh *rehoming) finishIfEmpty() {
+	g := &rh.giving
+	if int(g.next) < rh.subscribers.rows || len(g.later) > 0 {
 		return
 	}
-	r.finished, g.quiet = append(r.finished, s.self), quiet{}
-	for _, taker := range s.layout.Takers {
-		s.consign(taker, &allGiven{s.Round()}, nil)
+	rh.directory.noteFinished(rh.self)
+	rh.feeds.endQuiet()
+	for _, taker := range rh.layout.Takers {
+		rh.consign(taker, &allGiven{rh.claims.Round()}, nil)
 	}
 }
 
 // consign sends a message that the taker must have before the round can end.
-func (s *State) consign(taker session.ShardID, message wire.Coder, rows []Row) {
-	g := &s.rehoming.giving
-	s.send(taker, message, true)
-	g.parcels = append(g.parcels, sentParcel{s.markFeed(taker), rows})
+func (rh *rehoming) consign(taker session.ShardID, message wire.Coder, rows []Row) {
+	g := &rh.giving
+	rh.feeds.send(taker, message, true)
+	g.parcels = append(g.parcels, sentParcel{rh.feeds.markFeed(taker), rows})
 }
 
 // giveSome visits rows, and once it has seen them all, those that it had to leave for later.
-func (s *State) giveSome(m *Give) {
-	g, left := &s.rehoming.giving, quota.Part(givenOneIn)
+func (rh *rehoming) giveSome(m *Give) {
+	g, left := &rh.giving, quota.Part(givenOneIn)
 	parcels, rows := make([]parcel, len(m.Takers)), make([][]Row, len(m.Takers))
 	visit := func(row Row) {
 		left.Look()
-		sub := s.subscribers.at(row)
-		slot := s.slotOf(sub)
-		_, taker := s.layout.Directory.Homes(slot)
-		if sub.gone || !slices.Contains(s.layout.Takers, taker) {
+		sub := rh.subscribers.at(row)
+		slot := rh.slotOf(sub)
+		_, taker := rh.layout.Directory.Homes(slot)
+		if sub.gone || !slices.Contains(rh.layout.Takers, taker) {
 			return
 		}
 		to := slices.Index(m.Takers, taker)
-		if to < 0 || !s.isSettled(row, m.Gone) {
+		if to < 0 || !rh.isSettled(row, m.Gone) {
 			g.later = append(g.later, row)
 			return
 		}
@@ -146,18 +151,18 @@ func (s *State) giveSome(m *Give) {
 			g.given++
 		}
 		sub.realm = slot.Realm()
-		b := s.pack(row, &parcels[to])
+		b := rh.pack(row, &parcels[to])
 		rows[to] = append(rows[to], row)
 		sessions := b.sessions()
 		for _, id := range sessions {
-			s.rehoming.notes.add(id, slot)
+			rh.directory.notes.add(id, slot)
 		}
 		for range max(len(sessions)-1, 1) + len(b.topUps)/topUpsPerRow {
 			left.Change()
 		}
 	}
 	retries := len(g.later)
-	for ; left.Any() && int(g.next) < s.subscribers.rows; g.next++ {
+	for ; left.Any() && int(g.next) < rh.subscribers.rows; g.next++ {
 		visit(g.next)
 	}
 	for ; left.Any() && retries > 0; retries-- {
@@ -167,42 +172,42 @@ func (s *State) giveSome(m *Give) {
 	}
 	for to, taker := range m.Takers {
 		if len(rows[to]) > 0 {
-			s.sendParcel(taker, &parcels[to], rows[to])
+			rh.sendParcel(taker, &parcels[to], rows[to])
 		}
 	}
 }
 
 // isSettled reports whether nothing of a subscriber rests on a position in this home's streams, since those mean nothing to another.
 // It may be in a call, and have grants open.
-func (s *State) isSettled(row Row, gone []session.ShardID) bool {
-	sub := s.subscribers.at(row)
-	if !s.mailboxes.Settled(sub.imsi) {
+func (rh *rehoming) isSettled(row Row, gone []session.ShardID) bool {
+	sub := rh.subscribers.at(row)
+	if !rh.mailboxes.Settled(sub.imsi) {
 		return false
 	}
 	if sub.latest == 0 {
 		return true
 	}
-	awaited := func(r reckoning) bool { return s.unanswered(r) && !slices.Contains(gone, r.shard) }
-	for _, id := range s.books.tabs.EndedOf(uint32(row)) {
-		if h := s.books.holds.bySession[id]; h != nil && slices.ContainsFunc(h.silent, awaited) {
+	awaited := func(r reckoning) bool { return rh.feeds.unanswered(r) && !slices.Contains(gone, r.shard) }
+	for _, id := range rh.tabs.EndedOf(uint32(row)) {
+		if h := rh.holds.bySession[id]; h != nil && slices.ContainsFunc(h.silent, awaited) {
 			return false
 		}
 	}
-	if !s.rehoming.giving.quiet.covers(sub.latest) || s.isAwaited(sub.fixed) {
+	if !rh.feeds.quiet.covers(sub.latest) || rh.addresses.isAwaited(sub.fixed) {
 		return false
 	}
-	l := s.sessions.Get(sub.latest)
-	return l == nil || l.waiter == nil && !s.isAwaited(l.address) && !s.isArriving(l, gone) && !slices.ContainsFunc(s.silentCores(l, displaced), awaited)
+	l := rh.sessions.Get(sub.latest)
+	return l == nil || l.waiter == nil && !rh.addresses.isAwaited(l.address) && !rh.isArriving(l, gone) && !slices.ContainsFunc(rh.feeds.silentCores(l, displaced), awaited)
 }
 
 // sendParcel feeds the Lefts in the same log entry. A core must not go on under this home's lease once another can bar the subscriber.
-func (s *State) sendParcel(taker session.ShardID, p *parcel, rows []Row) {
-	g := &s.rehoming.giving
+func (rh *rehoming) sendParcel(taker session.ShardID, p *parcel, rows []Row) {
+	g := &rh.giving
 	var cores []session.ShardID
 	for i := range p.subscribers {
 		l := p.subscribers[i].live
 		for _, core := range l.holders() {
-			s.feed(core, &peer.Left{ID: l.id, Taker: taker}, false)
+			rh.feeds.feed(core, &peer.Left{ID: l.id, Taker: taker}, false)
 			cores = withMember(cores, core)
 		}
 		if l != nil {
@@ -210,26 +215,26 @@ func (s *State) sendParcel(taker session.ShardID, p *parcel, rows []Row) {
 		}
 	}
 	for _, core := range cores {
-		g.leavings = append(g.leavings, leaving{reckoning: s.reckon(core, true), taker: taker})
+		g.leavings = append(g.leavings, leaving{reckoning: rh.feeds.reckon(core, true), taker: taker})
 	}
-	p.planRevision = s.desk.planRevision
-	for _, cursor := range s.consumers(s.books.ledger.Read(0, 0)) {
+	p.planRevision = rh.plans.revision
+	for _, cursor := range rh.consumers.list(rh.ledger.Read(0, 0)) {
 		p.consumers = append(p.consumers, cursor.Consumer)
 	}
-	s.consign(taker, p, rows)
+	rh.consign(taker, p, rows)
 }
 
 // releaseNumbers ends a quota of the parcels that their takers have.
-func (s *State) releaseNumbers() {
-	g, left := &s.rehoming.giving, quota.Part(2)
+func (rh *rehoming) releaseNumbers() {
+	g, left := &rh.giving, quota.Part(2)
 	g.parcels = slices.DeleteFunc(g.parcels, func(p sentParcel) bool {
-		if !left.Any() || !s.hasApplied(p.feedMark) {
+		if !left.Any() || !rh.feeds.hasApplied(p.feedMark) {
 			return false
 		}
 		for _, row := range p.rows {
 			left.Change()
-			sub := s.subscribers.at(row)
-			s.subscribers.renumbered(row, sub.msisdn, session.MSISDN{})
+			sub := rh.subscribers.at(row)
+			rh.subscribers.renumbered(row, sub.msisdn, session.MSISDN{})
 			sub.msisdn = session.MSISDN{}
 		}
 		return true
@@ -237,27 +242,27 @@ func (s *State) releaseNumbers() {
 }
 
 // numbersInFlight returns the keys of those that releaseNumbers has yet to release.
-func (s *State) numbersInFlight() map[uint64]bool {
+func (rh *rehoming) numbersInFlight() map[uint64]bool {
 	numbers := map[uint64]bool{}
-	for _, p := range s.rehoming.giving.parcels {
+	for _, p := range rh.giving.parcels {
 		for _, row := range p.rows {
-			numbers[s.subscribers.at(row).msisdn.Key()] = true
+			numbers[rh.subscribers.at(row).msisdn.Key()] = true
 		}
 	}
 	return numbers
 }
 
 // tendLeavings tells the takers of each core that can no longer serve by this home's lease, and then that its counts have been forwarded.
-func (s *State) tendLeavings(gone []session.ShardID) {
-	g := &s.rehoming.giving
+func (rh *rehoming) tendLeavings(gone []session.ShardID) {
+	g := &rh.giving
 	open := g.leavings[:0]
 	for _, l := range g.leavings {
-		if !l.cleared && uint64(s.stopped(s.holderOf[l.shard])) >= l.number {
+		if !l.cleared && uint64(rh.feeds.stopped(rh.feeds.holderOf[l.shard])) >= l.number {
 			l.cleared = true
-			s.send(l.taker, &cleared{l.shard}, true)
+			rh.feeds.send(l.taker, &cleared{l.shard}, true)
 		}
-		if l.cleared && (!s.unanswered(l.reckoning) || slices.Contains(gone, l.shard)) {
-			s.send(l.taker, &flushed{cleared{l.shard}}, true)
+		if l.cleared && (!rh.feeds.unanswered(l.reckoning) || slices.Contains(gone, l.shard)) {
+			rh.feeds.send(l.taker, &flushed{cleared{l.shard}}, true)
 		} else {
 			open = append(open, l)
 		}
@@ -266,14 +271,14 @@ func (s *State) tendLeavings(gone []session.ShardID) {
 }
 
 // awaitedByGiver returns a shard whose answer this home needs to go on, or zero.
-func (s *State) awaitedByGiver() session.ShardID {
-	switch g := &s.rehoming.giving; {
+func (rh *rehoming) awaitedByGiver() session.ShardID {
+	switch g := &rh.giving; {
 	case len(g.parcels) > 0:
 		return g.parcels[0].shard
 	case len(g.leavings) > 0:
 		return g.leavings[0].shard
 	default:
-		return s.firstUnapplied(g.quiet.marks)
+		return rh.feeds.firstUnapplied(rh.feeds.quiet.marks)
 	}
 }
 
@@ -290,23 +295,23 @@ type giver struct {
 func (l *Leader) NextGive(now mono.Time, t *federation.Topology) (*Give, mono.Time) {
 	s, g := l.state, &l.giver
 	switch {
-	case g.proposed || !s.IsGiving():
+	case g.proposed || !s.Rehoming.IsGiving():
 		return nil, mono.Never
 	case now < g.nextAt:
 		return nil, g.nextAt
 	}
 	g.proposed, g.nextAt = true, now.Add(tendEvery)
-	g.pastOldHolds = g.pastOldHolds || !slices.ContainsFunc(s.books.holds.list, func(h *hold) bool { return h.number == 0 })
+	g.pastOldHolds = g.pastOldHolds || !slices.ContainsFunc(s.Holds.list, func(h *hold) bool { return h.number == 0 })
 	m := &Give{}
 	for _, taker := range s.layout.Takers {
 		if g.pastOldHolds && l.answers(now, taker) && l.unacknowledged(taker) < parcelsInFlight {
 			m.Takers = append(m.Takers, taker)
 		}
 	}
-	if walk := &s.rehoming.giving; int(walk.next) < s.subscribers.rows || len(walk.later) > quota.Rows || s.isBequeathing() {
+	if walk := &s.Rehoming.giving; int(walk.next) < s.subscribers.rows || len(walk.later) > quota.Rows || s.Rehoming.isBequeathing() {
 		g.nextAt = now.Add(giveEvery)
 	}
-	for _, h := range s.holders {
+	for _, h := range s.Feeds.holders {
 		if t.Gone(h.shard) {
 			m.Gone = append(m.Gone, h.shard)
 		}
@@ -325,7 +330,7 @@ func (l *Leader) answers(now mono.Time, taker session.ShardID) bool {
 }
 
 func (l *Leader) unacknowledged(taker session.ShardID) (parcels int) {
-	for _, p := range l.state.rehoming.giving.parcels {
+	for _, p := range l.state.Rehoming.giving.parcels {
 		if p.shard == taker && p.end > l.giver.acked[taker] {
 			parcels++
 		}

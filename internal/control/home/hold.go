@@ -61,12 +61,24 @@ func (h *hold) missed() billing.Missed {
 
 func (h *hold) binds(sub *subscriber) bool { return sub.prepaid && sub.creditVersion == h.credit }
 
+// holds keeps back prepaid credit for the sessions that have ended, and whose bills may not be whole.
+//
+// Invariant: a subscriber's earlier includes the bytes of each of its holds under its present balance. revise keeps the two in step.
 type holds struct {
+	*env
+	subscribers *subscribers
+	sessions    *sessions
+	tabs        *billing.Tabs
+	feeds       *feeds
+	profiles    *profiles
+	barriers    *barriers
+
 	list      []*hold
 	bySession map[session.ID]*hold
 	made      uint64
 	reckoned  uint64 // the last hold for which a round has ended
 	round     holdRound
+	oldHolds  oldHolds
 }
 
 // begin numbers a new hold, and adds it.
@@ -86,22 +98,22 @@ func (hs *holds) add(h *hold) {
 }
 
 // holdOf returns the hold of a subscriber's session under its present balance, or nil.
-func (s *State) holdOf(row Row, id session.ID) *hold {
-	h := s.books.holds.bySession[id]
-	if h == nil || h.row != row || !h.binds(s.subscribers.at(row)) {
+func (hs *holds) holdOf(row Row, id session.ID) *hold {
+	h := hs.bySession[id]
+	if h == nil || h.row != row || !h.binds(hs.subscribers.at(row)) {
 		return nil
 	}
 	return h
 }
 
 // holdEnded follows the end of a subscriber's session.
-func (s *State) holdEnded(row Row, how ending, silent []reckoning) {
-	sub := s.subscribers.at(row)
+func (hs *holds) holdEnded(row Row, how ending, silent []reckoning) {
+	sub := hs.subscribers.at(row)
 	if sub.prepaid {
-		h := &hold{row: row, session: sub.latest, credit: sub.creditVersion, billed: sub.own, spend: sub.reported, ending: how, silent: silent, minute: s.minute}
-		s.books.holds.begin(h)
+		h := &hold{row: row, session: sub.latest, credit: sub.creditVersion, billed: sub.own, spend: sub.reported, ending: how, silent: silent, minute: hs.minute}
+		hs.begin(h)
 		if h.guess = sub.allowed(); len(silent) == 0 {
-			h.guess = min(h.guess, s.knownAndOpen(h))
+			h.guess = min(h.guess, hs.knownAndOpen(h))
 		}
 		sub.earlier += h.bytes()
 	}
@@ -109,8 +121,8 @@ func (s *State) holdEnded(row Row, how ending, silent []reckoning) {
 }
 
 // knownAndOpen returns a session's spend, with what no receiver has vouched for.
-func (s *State) knownAndOpen(h *hold) uint64 {
-	t, bytes := s.books.tabs.Get(h.session), max(h.known(), s.unconfirmed(h))
+func (hs *holds) knownAndOpen(h *hold) uint64 {
+	t, bytes := hs.tabs.Get(h.session), max(h.known(), hs.unconfirmed(h))
 	switch h.ending {
 	case displaced:
 		return bytes + t.OpenToPhones(h.missed()) + t.Unreported()
@@ -121,75 +133,75 @@ func (s *State) knownAndOpen(h *hold) uint64 {
 }
 
 // unconfirmed returns a session's spend with all that the receivers of its uplink may yet add to it, or zero once they have reckoned.
-func (s *State) unconfirmed(h *hold) uint64 {
+func (hs *holds) unconfirmed(h *hold) uint64 {
 	switch {
-	case h.number <= s.books.holds.reckoned:
+	case h.number <= hs.reckoned:
 		return 0
 	case h.ending == remembered:
 		return h.guess
 	}
-	return h.spend + s.books.tabs.Get(h.session).Unconfirmed(h.missed())
+	return h.spend + hs.tabs.Get(h.session).Unconfirmed(h.missed())
 }
 
 // stillOpen returns what a guess falls to once every former owner has been heard.
-func (s *State) stillOpen(h *hold) uint64 {
-	if s.minute > h.minute+holdMinutes {
-		return min(h.guess, s.unconfirmed(h))
+func (hs *holds) stillOpen(h *hold) uint64 {
+	if hs.minute > h.minute+holdMinutes {
+		return min(h.guess, hs.unconfirmed(h))
 	}
-	return min(h.guess, s.knownAndOpen(h))
+	return min(h.guess, hs.knownAndOpen(h))
 }
 
 // holdOpenBytes follows the counts of a session, which may have ended and left more open than was known then.
-func (s *State) holdOpenBytes(row Row, id session.ID) {
-	if h := s.holdOf(row, id); h != nil && s.minute <= h.minute+holdMinutes {
-		s.revise(h, func() { h.guess = max(h.guess, min(s.knownAndOpen(h), h.bytes()+s.subscribers.at(row).allowed())) })
+func (hs *holds) holdOpenBytes(row Row, id session.ID) {
+	if h := hs.holdOf(row, id); h != nil && hs.minute <= h.minute+holdMinutes {
+		hs.revise(h, func() { h.guess = max(h.guess, min(hs.knownAndOpen(h), h.bytes()+hs.subscribers.at(row).allowed())) })
 	}
 }
 
 // beginSpend precedes a subscriber's next session. It takes the word of a phone that remembers in place of a guess.
 // The bill still stops the phone, should it lie.
-func (s *State) beginSpend(row Row, last *session.LastSpend) {
-	sub := s.subscribers.at(row)
+func (hs *holds) beginSpend(row Row, last *session.LastSpend) {
+	sub := hs.subscribers.at(row)
 	for _, id := range last.Unused {
-		s.takeWord(s.holdOf(row, id), 0, 0)
+		hs.takeWord(hs.holdOf(row, id), 0, 0)
 	}
-	if t := s.books.tabs.Fetch(last.Session, s.minute); t != nil && Row(t.Row) == row && sub.prepaid && last.CreditVersion == sub.creditVersion {
-		if s.books.holds.bySession[t.Session] == nil { // it is over, but the phone may have counts that nobody has heard
-			s.books.holds.begin(&hold{row: row, session: t.Session, credit: sub.creditVersion, billed: t.Billed(sub.creditVersion), minute: s.minute})
+	if t := hs.tabs.Fetch(last.Session, hs.minute); t != nil && Row(t.Row) == row && sub.prepaid && last.CreditVersion == sub.creditVersion {
+		if hs.bySession[t.Session] == nil { // it is over, but the phone may have counts that nobody has heard
+			hs.begin(&hold{row: row, session: t.Session, credit: sub.creditVersion, billed: t.Billed(sub.creditVersion), minute: hs.minute})
 		}
-		s.takeWord(s.holdOf(row, t.Session), min(last.Bytes, sub.allowance), min(last.Open, sub.allowance))
+		hs.takeWord(hs.holdOf(row, t.Session), min(last.Bytes, sub.allowance), min(last.Open, sub.allowance))
 	}
 	if sub.inSession = true; sub.prepaid && sub.latest != 0 { // its allowance may not be the last one's
 		sub.version++
 	}
 }
 
-func (s *State) takeWord(h *hold, spend, open uint64) {
+func (hs *holds) takeWord(h *hold, spend, open uint64) {
 	if h != nil && h.ending != remembered {
-		s.revise(h, func() {
-			h.spend, h.guess, h.ending, h.minute, h.beats = max(h.spend, spend), spend+open, remembered, s.minute, 0
+		hs.revise(h, func() {
+			h.spend, h.guess, h.ending, h.minute, h.beats = max(h.spend, spend), spend+open, remembered, hs.minute, 0
 		})
 	}
 }
 
 // revise changes a hold, and the latest session's allowance with it.
-func (s *State) revise(h *hold, change func()) {
-	sub, before := s.subscribers.at(h.row), h.bytes()
+func (hs *holds) revise(h *hold, change func()) {
+	sub, before := hs.subscribers.at(h.row), h.bytes()
 	if change(); h.binds(sub) && h.bytes() != before {
-		s.setEarlier(sub, sub.earlier-before+h.bytes())
+		hs.setEarlier(sub, sub.earlier-before+h.bytes())
 	}
 }
 
-func (s *State) setEarlier(sub *subscriber, bytes uint64) {
+func (hs *holds) setEarlier(sub *subscriber, bytes uint64) {
 	if sub.earlier = bytes; sub.inSession {
-		s.newProfile(sub)
+		hs.profiles.newProfile(sub)
 	}
 }
 
 // awaitedOwner returns a former owner that a hold is waiting for, or zero. Only the last beat waits for one that has a lease.
-func (s *State) awaitedOwner(h *hold) session.ShardID {
+func (hs *holds) awaitedOwner(h *hold) session.ShardID {
 	for _, r := range h.silent {
-		if s.unanswered(r) && (s.holderOf[r.shard].expired || h.beats == holdBeats-1) {
+		if hs.feeds.unanswered(r) && (hs.feeds.holderOf[r.shard].expired || h.beats == holdBeats-1) {
 			return r.shard
 		}
 	}
@@ -197,49 +209,49 @@ func (s *State) awaitedOwner(h *hold) session.ShardID {
 }
 
 // lapsed reports whether no count of a hold's session is taken any more, or its balance has been replaced.
-func (s *State) lapsed(h *hold) bool {
-	return billing.Closed(h.minute, s.horizon()) || !h.binds(s.subscribers.at(h.row))
+func (hs *holds) lapsed(h *hold) bool {
+	return billing.Closed(h.minute, hs.barriers.safeMinute()) || !h.binds(hs.subscribers.at(h.row))
 }
 
 // running reports whether a beat would bring a hold's next step nearer.
-func (s *State) running(h *hold) bool {
+func (hs *holds) running(h *hold) bool {
 	if h.beats < holdBeats {
-		return s.awaitedOwner(h) == 0 || s.lapsed(h)
+		return hs.awaitedOwner(h) == 0 || hs.lapsed(h)
 	}
-	return h.bytes() == h.billed || s.minute > h.minute+holdMinutes && h.guess > s.stillOpen(h) || s.lapsed(h)
+	return h.bytes() == h.billed || hs.minute > h.minute+holdMinutes && h.guess > hs.stillOpen(h) || hs.lapsed(h)
 }
 
 // beatHolds gives back what is due.
-func (s *State) beatHolds() { s.wantHolds(holdWork{beat: true}) }
+func (hs *holds) beatHolds() { hs.wantHolds(holdWork{beat: true}) }
 
 // beatHold reports whether the hold is over.
-func (s *State) beatHold(h *hold) bool {
-	if !s.running(h) {
+func (hs *holds) beatHold(h *hold) bool {
+	if !hs.running(h) {
 		return false
 	}
-	s.revise(h, func() { s.step(h) })
+	hs.revise(h, func() { hs.step(h) })
 	over := h.beats == holdBeats && h.bytes() == h.billed
 	if over {
-		delete(s.books.holds.bySession, h.session)
+		delete(hs.bySession, h.session)
 	}
 	return over
 }
 
-func (s *State) step(h *hold) {
+func (hs *holds) step(h *hold) {
 	switch {
-	case s.lapsed(h):
+	case hs.lapsed(h):
 		h.beats, h.guess, h.spend = holdBeats, 0, 0
 	case h.beats < holdBeats-1:
 		h.beats++
 	default:
-		h.beats, h.guess = holdBeats, s.stillOpen(h)
+		h.beats, h.guess = holdBeats, hs.stillOpen(h)
 	}
 }
 
 // AwaitedOwners returns the shards whose silence keeps prepaid credit held, in order, and for how many sessions that is all of it.
-func (s *State) AwaitedOwners() (owners []session.ShardID, sessions int) {
-	for _, h := range s.books.holds.list {
-		if owner := s.awaitedOwner(h); owner != 0 && h.beats < holdBeats {
+func (hs *holds) AwaitedOwners() (owners []session.ShardID, sessions int) {
+	for _, h := range hs.list {
+		if owner := hs.awaitedOwner(h); owner != 0 && h.beats < holdBeats {
 			if i, listed := slices.BinarySearch(owners, owner); !listed {
 				owners = slices.Insert(owners, i, owner)
 			}
@@ -258,7 +270,7 @@ type Retired struct{ Shard session.ShardID }
 func (r *Retired) Code(c *wire.Codec) { wire.Int(c, &r.Shard) }
 
 // Retired ends the holds' wait for that shard.
-func (s *State) Retired(r *Retired) { s.wantHolds(holdWork{retired: r.Shard}) }
+func (hs *holds) Retired(r *Retired) { hs.wantHolds(holdWork{retired: r.Shard}) }
 
 func (hs *holds) code(c *wire.Codec) {
 	wire.Int(c, &hs.made)

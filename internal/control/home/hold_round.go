@@ -29,39 +29,37 @@ type holdRound struct {
 func (r *holdRound) hasWork() bool { return r.Active() || r.waiting != holdWork{} }
 
 // wantHolds has some work done to every hold. During a round it drops a beat, and may drop a retirement: the leader repeats those.
-func (s *State) wantHolds(work holdWork) {
-	hs := &s.books.holds
+func (hs *holds) wantHolds(work holdWork) {
 	switch r := &hs.round; {
-	case !s.AtLevel(level.V4):
-		hs.list = slices.DeleteFunc(hs.list, func(h *hold) bool { return s.tendHold(h, work) })
+	case !hs.AtLevel(level.V4):
+		hs.list = slices.DeleteFunc(hs.list, func(h *hold) bool { return hs.tendHold(h, work) })
 	case !r.hasWork():
 		r.waiting = work
-		s.tendHolds()
+		hs.tendHolds()
 	case !r.waiting.reckoned && (work.reckoned || work.retired != 0):
 		r.waiting = work
 	}
 }
 
 // tendHolds takes the round one quota further, or begins the next.
-func (s *State) tendHolds() {
-	hs := &s.books.holds
+func (hs *holds) tendHolds() {
 	r := &hs.round
 	if !r.Active() && r.hasWork() {
 		r.doing, r.waiting = r.waiting, holdWork{}
 		r.Begin(len(hs.list))
 	}
-	quota.Step(&r.Round, &hs.list, func(h *hold) bool { return s.tendHold(h, r.doing) })
+	quota.Step(&r.Round, &hs.list, func(h *hold) bool { return hs.tendHold(h, r.doing) })
 }
 
 // tendHold reports whether the hold is over.
-func (s *State) tendHold(h *hold, work holdWork) bool {
+func (hs *holds) tendHold(h *hold, work holdWork) bool {
 	if work.retired != 0 {
 		h.silent = slices.DeleteFunc(h.silent, func(asked reckoning) bool { return asked.shard == work.retired })
 	}
 	if work.reckoned && h.number > work.reckonedBefore && h.beats == holdBeats {
-		s.revise(h, func() { h.guess = s.stillOpen(h) })
+		hs.revise(h, func() { h.guess = hs.stillOpen(h) })
 	}
-	return work.beat && s.beatHold(h)
+	return work.beat && hs.beatHold(h)
 }
 
 func (w *holdWork) code(c *wire.Codec) {

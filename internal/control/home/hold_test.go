@@ -18,8 +18,8 @@ func (h *till) run(d time.Duration) {
 		if passed%time.Minute == 0 {
 			h.Minute()
 		}
-		if h.reckonAll(); h.needsBeat() {
-			h.Beat(&h.ledger, 0)
+		if h.reckonAll(); h.Books.needsBeat() {
+			h.Books.Beat(&h.ledger, 0)
 		}
 	}
 }
@@ -46,7 +46,7 @@ func TestAllIsHeldUntilASilentOwnerHasReported(t *testing.T) {
 	h.run(time.Hour)
 	h.restart(t)
 	h.requireCredit(t, 0, startingBalance)
-	if owners, sessions := h.AwaitedOwners(); sessions != 1 || owners[0] != firstPlane {
+	if owners, sessions := h.Holds.AwaitedOwners(); sessions != 1 || owners[0] != firstPlane {
 		t.Fatalf("%d holds wait for %v", sessions, owners)
 	}
 	h.SetExpired(&SetExpired{Shard: firstPlane})
@@ -54,8 +54,8 @@ func TestAllIsHeldUntilASilentOwnerHasReported(t *testing.T) {
 	h.count(left, 800_000, left.received(800_000))
 	h.run(time.Second)
 	h.requireCredit(t, 200_000, 200_000)
-	if len(h.books.holds.list) > 0 || h.present(0).Profile.Version != x.Profile.Version+1 {
-		t.Errorf("it is served under %+v, with %d holds", h.present(0).Profile, len(h.books.holds.list))
+	if len(h.Holds.list) > 0 || h.present(0).Profile.Version != x.Profile.Version+1 {
+		t.Errorf("it is served under %+v, with %d holds", h.present(0).Profile, len(h.Holds.list))
 	}
 }
 
@@ -64,11 +64,15 @@ func TestTheWaitForASilentOwnerEnds(t *testing.T) {
 		do              func(*till)
 		credit, balance int64
 	}{
-		"it is retired":              {func(h *till) { h.Retired(&Retired{firstPlane}) }, startingBalance, startingBalance},
+		"it is retired":              {func(h *till) { h.Holds.Retired(&Retired{firstPlane}) }, startingBalance, startingBalance},
 		"no count is taken any more": {func(h *till) { h.passMinutes(billing.KeepMinutes + 1) }, startingBalance, startingBalance},
 		"not by a month":             {func(h *till) { h.minute += 30 * 24 * 60 }, 0, startingBalance},
-		"a new balance":              {func(h *till) { h.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: 5000}, 0) }, 5000, 5000},
-		"not by a top-up":            {func(h *till) { h.Change(&admin.Change{IMSI: payer(0), Action: admin.TopUp, Bytes: 5000, Key: "k"}, 0) }, 5000, startingBalance + 5000},
+		"a new balance": {func(h *till) {
+			h.Provisioning.Change(&admin.Change{IMSI: payer(0), Action: admin.SetBalance, Bytes: 5000}, 0)
+		}, 5000, 5000},
+		"not by a top-up": {func(h *till) {
+			h.Provisioning.Change(&admin.Change{IMSI: payer(0), Action: admin.TopUp, Bytes: 5000, Key: "k"}, 0)
+		}, 5000, startingBalance + 5000},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newTill()
@@ -106,7 +110,7 @@ func TestOnlyTheSpendIsHeldOnceThePhoneHasBroughtIt(t *testing.T) {
 	h.attach(0, firstPlane)
 	h.stage(0, secondPlane)
 	h.SetExpired(&SetExpired{Shard: firstPlane, Expired: true})
-	h.takeFromExpired(h.liveOf(0), 0)
+	h.Mobility.takeFromExpired(h.liveOf(0), 0)
 	x := h.present(0)
 	h.count(x, 800_000, x.received(1000))
 	h.attach(0, h.self)
@@ -154,7 +158,7 @@ func TestTheFiguresOfAReplicaThatThePhoneHasLeftAreNotHeld(t *testing.T) {
 			h.count(x, 0, sent, open(0, 5, 30_000), x.unreported(0, 5, 20_000))
 			h.count(x, 0, sent, open(1, c.report, 0), x.unreported(1, c.report, 0))
 			if c.detaches {
-				h.Report(firstPlane, &peer.Surrender{Ref: x.Ref(), Detach: true}, 0)
+				h.Rehoming.Report(firstPlane, &peer.Surrender{Ref: x.Ref(), Detach: true}, 0)
 			}
 			h.attach(0, firstPlane)
 			h.run(time.Minute)
@@ -243,7 +247,7 @@ func TestAPhonesWordCountsAfterItsHoldIsOver(t *testing.T) {
 	h := newTill()
 	x := h.attach(0, firstPlane)
 	h.deliver(x, 100_000)
-	h.Report(firstPlane, &peer.Surrender{Ref: x.Ref(), Detach: true}, 0)
+	h.Rehoming.Report(firstPlane, &peer.Surrender{Ref: x.Ref(), Detach: true}, 0)
 	h.run(time.Hour)
 	y := h.attachRemembering(0, secondPlane, x.spent(300_000, 0))
 	h.requireCredit(t, 700_000, 900_000)

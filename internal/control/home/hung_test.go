@@ -17,7 +17,7 @@ func TestAHolderThatTakesNoneOfItsFeedLosesItsLease(t *testing.T) {
 	}
 	f.require(ask(f.founding.Lease), "it is refused before a whole lease has passed")
 	ask(f.founding.Lease + 3*time.Second)
-	f.require(f.holder(source).expired, "its sessions can never go elsewhere")
-	f.leader.Fed(source, f.streams.End(feedKey(source)))
+	f.require(f.Feeds.holder(source).expired, "its sessions can never go elsewhere")
+	f.leader.Fed(source, f.Feeds.end(source))
 	f.require(ask(2*time.Second), "it is refused though it has taken its feed")
 }

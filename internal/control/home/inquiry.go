@@ -39,12 +39,12 @@ func (b *Bookkeeper) reckonedSince(now, since mono.Time, shards []session.ShardI
 	all, ask := true, &ReckonCores{}
 	for _, shard := range shards {
 		q := b.inquiries[shard]
-		if q.request.number != 0 && b.state.holderOf[shard] != nil && !b.state.unanswered(q.request) {
+		if q.request.number != 0 && b.state.Feeds.holderOf[shard] != nil && !b.state.Feeds.unanswered(q.request) {
 			q = inquiry{reckonedAt: q.askedAt}
 		}
 		if q.reckonedAt == 0 || q.reckonedAt < since {
 			if all = false; q.request.number == 0 {
-				q.request, q.askedAt, ask.Shards = b.state.nextReckoning(shard), now, append(ask.Shards, shard)
+				q.request, q.askedAt, ask.Shards = b.state.Feeds.nextReckoning(shard), now, append(ask.Shards, shard)
 			}
 		}
 		b.inquiries[shard] = q
@@ -88,7 +88,7 @@ func (b *Bookkeeper) GatewayReckoned(from session.NodeID, m *peer.Reckoned) {
 // A gateway node's is at the sender's anchor, or on the slate that its next process has found. A phone's may be at any core.
 func (b *Bookkeeper) HasLastOf(now mono.Time, t *federation.Topology, receipt session.Count, ago time.Duration) bool {
 	since, issuer := now.Add(-max(ago, 0)), []session.ShardID{receipt.Session.Home()}
-	if !b.state.Holds(receipt.Session) {
+	if !b.state.Directory.Holds(receipt.Session) {
 		issuer = nil
 	}
 	if receipt.Kind == session.Receipt {
@@ -99,7 +99,7 @@ func (b *Bookkeeper) HasLastOf(now mono.Time, t *federation.Topology, receipt se
 	if l == nil {
 		return true
 	}
-	handedIn, anchor := true, b.state.anchorsOf(l.address)
+	handedIn, anchor := true, b.state.Addresses.anchorsOf(l.address)
 	if gateway := frame.Incarnation(receipt.Receiver).Gateway(); slices.Contains(t.GatewaysInService(), gateway) {
 		earlier := since.Add(-session.GatewayCountTakes)
 		forwarded := b.forwardedSince(earlier, issuer, partiesOf(nil, gateway))

@@ -12,65 +12,60 @@ import (
 // them under a key of its last session, and any core relays them. The home keeps that key for as long as the session's tab.
 
 // LateKey returns the key of a session's late reports and the number of the last that was taken, or nil.
-func (s *State) LateKey(id session.ID) *billing.Late {
-	t, l := s.books.tabs.Peek(id), s.sessions.Get(id)
+func (bk *books) LateKey(id session.ID) *billing.Late {
+	t, l := bk.tabs.Peek(id), bk.sessions.Get(id)
 	switch {
 	case t != nil && t.Late != nil:
 		return t.Late
-	case l != nil && s.books.upgraded:
+	case l != nil && bk.upgraded:
 		return &billing.Late{Key: l.root.ReportKey()}
 	}
 	return nil
 }
 
 // LateReport applies counts that were sealed under a session's key. It returns the receipts among them that are for other homes.
-func (s *State) LateReport(id session.ID, report uint32, counts []session.Count) (foreign []session.Count) {
-	late := s.LateKey(id)
+func (bk *books) LateReport(id session.ID, report uint32, counts []session.Count) (foreign []session.Count) {
+	late := bk.LateKey(id)
 	if late == nil {
 		return nil
 	}
-	own := s.tab(id)
+	own := bk.tab(id)
 	if own == nil { // the archive has failed, and the replica halts
 		return nil
 	}
 	own.Late, late.Report = late, max(late.Report, report)
 	// The phone's own word needs no warrant.
-	phone := billing.Source{Tenure: billing.Tenure{Epoch: math.MaxUint32}, Owner: true, UnixMs: s.date(0)}
+	phone := billing.Source{Tenure: billing.Tenure{Epoch: math.MaxUint32}, Owner: true, UnixMs: bk.date(0)}
 	for _, n := range counts {
-		t := s.tab(n.Session)
+		t := bk.tab(n.Session)
 		switch {
-		case n.Kind == session.Receipt && s.isForeign(n.Session):
+		case n.Kind == session.Receipt && bk.directory.isForeign(n.Session):
 			foreign = append(foreign, n)
 		case n.Kind == session.Receipt && t != nil:
-			s.merge(t, n, billing.Source{UnixMs: phone.UnixMs})
+			bk.merge(t, n, billing.Source{UnixMs: phone.UnixMs})
 		case t != nil && t.Row == own.Row && n.Session <= id && (n.Kind.OfPhone() || n.Kind == session.Remembered):
-			s.merge(t, n, phone)
+			bk.merge(t, n, phone)
 		default:
-			s.books.refused++
+			bk.refused++
 		}
 	}
 	return foreign
 }
 
-// isForeign reports whether another home may have a session.
-func (s *State) isForeign(id session.ID) bool {
-	return !s.Holds(id) && s.Issuer(id) != s.self || s.Elsewhere(id) != 0
-}
-
 // MayLack reports whether some counts may add to a bill. Of a receipt for another home it cannot tell.
-func (s *State) MayLack(counts []session.Count) bool {
+func (bk *books) MayLack(counts []session.Count) bool {
 	return slices.ContainsFunc(counts, func(n session.Count) bool {
-		if s.isForeign(n.Session) {
+		if bk.directory.isForeign(n.Session) {
 			return n.Kind == session.Receipt
 		}
-		t := s.books.tabs.Peek(n.Session)
+		t := bk.tabs.Peek(n.Session)
 		return t != nil && t.Lacks(n)
 	})
 }
 
 // Heard returns the greatest reading of a receipt, if it is for the subscriber who has the session that asks.
-func (s *State) Heard(asker session.ID, n session.Count) uint64 {
-	l, t := s.sessions.Get(asker), s.books.tabs.Peek(n.Session)
+func (bk *books) Heard(asker session.ID, n session.Count) uint64 {
+	l, t := bk.sessions.Get(asker), bk.tabs.Peek(n.Session)
 	if l == nil || t == nil || Row(t.Row) != l.row {
 		return 0
 	}

@@ -10,8 +10,8 @@ import (
 	"baton/internal/model/session"
 )
 
-// addresses is the blocks that this home allocates, in the three orders that it needs them in.
-type addresses struct {
+// blocks is the pools that this home allocates from, in the three orders that it needs them in.
+type blocks struct {
 	logged    []*pool // in the order in which it got them
 	byAddress []*pool // those that are not empty
 	shares    []anchorShare
@@ -43,18 +43,18 @@ func (a *anchorShare) withRoom() *pool {
 }
 
 // set replaces the pools.
-func (as *addresses) set(pools []*pool) {
-	*as = addresses{logged: pools}
+func (b *blocks) set(pools []*pool) {
+	*b = blocks{logged: pools}
 	counted := map[int]bool{} // ranges
 	for _, p := range pools {
 		if p.Size > 0 {
-			as.byAddress = append(as.byAddress, p)
+			b.byAddress = append(b.byAddress, p)
 		}
-		i := slices.IndexFunc(as.shares, func(share anchorShare) bool { return share.anchor == p.Anchor })
+		i := slices.IndexFunc(b.shares, func(share anchorShare) bool { return share.anchor == p.Anchor })
 		if i < 0 {
-			i, as.shares = len(as.shares), append(as.shares, anchorShare{anchor: p.Anchor})
+			i, b.shares = len(b.shares), append(b.shares, anchorShare{anchor: p.Anchor})
 		}
-		share := &as.shares[i]
+		share := &b.shares[i]
 		share.pools = append(share.pools, p)
 		share.size += int(p.Size)
 		if !counted[p.Range] {
@@ -62,13 +62,13 @@ func (as *addresses) set(pools []*pool) {
 		}
 		counted[p.Range] = true
 	}
-	slices.SortFunc(as.byAddress, func(a, b *pool) int { return cmp.Compare(a.First, b.First) })
+	slices.SortFunc(b.byAddress, func(a, b *pool) int { return cmp.Compare(a.First, b.First) })
 }
 
 // SetLayout applies a later layout. The home's blocks of new ranges are its own at once. Those that another has had come by cession.go.
 // It reports false, and changes nothing, if the layout gives a block of this home's to nobody.
 func (s *State) SetLayout(l federation.HomeLayout) bool {
-	old, pools := s.layout, s.addresses.logged
+	old, pools := s.layout, s.Addresses.logged
 	sameBlock := func(a, b federation.Allotment) bool { return a.Block == b.Block }
 	keeps := len(l.Blocks) >= len(old.Blocks) && slices.EqualFunc(l.Blocks[:len(old.Blocks)], old.Blocks, sameBlock)
 	if len(l.Homes) == 0 || len(l.Issuers) == 0 && !keeps {
@@ -86,55 +86,54 @@ func (s *State) SetLayout(l federation.HomeLayout) bool {
 			pools = append(pools, &pool{Allotment: a})
 		}
 	}
-	r := &s.rehoming
 	if l.Finished != old.Finished {
-		r.finished, r.giving = nil, giving{}
+		s.Rehoming.endRound()
 	}
-	s.layout, r.prefix = l, max(r.prefix, l.Prefix)
-	s.setPools(pools)
-	s.cede()
-	s.briefNewHomes(old.Homes)
+	s.layout, s.prefix = l, max(s.prefix, l.Prefix)
+	s.Addresses.setPools(pools)
+	s.Addresses.cede()
+	s.Plans.briefNewHomes(old.Homes)
 	if l.Reanchoring != old.Reanchoring {
-		s.beginReanchoringStep()
+		s.reanchoring.beginStep()
 	}
 	return true
 }
 
 // setPools replaces the pools, and gives them the anchors of this home's layout. One that was ceded may come from another version.
-func (s *State) setPools(pools []*pool) {
+func (as *addresses) setPools(pools []*pool) {
 	for _, p := range pools {
-		if p.Range >= 0 && p.Range < len(s.layout.Anchorages) {
-			p.Anchor = s.layout.Anchorages[p.Range].Anchor
+		if p.Range >= 0 && p.Range < len(as.layout.Anchorages) {
+			p.Anchor = as.layout.Anchorages[p.Range].Anchor
 		}
 	}
-	s.addresses.set(pools)
-	s.abroad = map[federation.Anchorage]bool{}
-	for _, a := range s.layout.Anchorages {
+	as.set(pools)
+	as.abroad = map[federation.Anchorage]bool{}
+	for _, a := range as.layout.Anchorages {
 		if a.Anchor.Core() != a.Core {
-			s.abroad[federation.Anchorage{Core: a.Core, Anchor: a.Anchor}] = true
+			as.abroad[federation.Anchorage{Core: a.Core, Anchor: a.Anchor}] = true
 		}
 	}
 }
 
 // codeLayout writes or reads the layout, and the state of its blocks. Below level 4 the layout is the founding one.
-func (s *State) codeLayout(c *wire.Codec) {
+func (as *addresses) codeLayout(c *wire.Codec) {
 	if c.Since(4) {
-		pools := s.addresses.logged
-		s.layout.Code(c)
+		pools := as.logged
+		as.layout.Code(c)
 		wire.List(c, &pools, func(p **pool, c *wire.Codec) {
 			*p = cmp.Or(*p, &pool{})
 			(*p).Allotment.Code(c)
 		})
-		s.setPools(pools)
+		as.setPools(pools)
 	}
-	for _, p := range s.addresses.logged {
+	for _, p := range as.logged {
 		p.code(c)
 	}
 }
 
 // poolOf returns the pool of an address, or nil if this shard does not allocate it.
-func (s *State) poolOf(a session.Address) *pool {
-	pools := s.addresses.byAddress
+func (as *addresses) poolOf(a session.Address) *pool {
+	pools := as.byAddress
 	after := sort.Search(len(pools), func(i int) bool { return pools[i].First > a })
 	if after == 0 || !pools[after-1].Contains(a) {
 		return nil
@@ -143,8 +142,8 @@ func (s *State) poolOf(a session.Address) *pool {
 }
 
 // foreignBlockOf returns the block of an address that the layout gives another home, or nil.
-func (s *State) foreignBlockOf(a session.Address) *federation.Allotment {
-	blocks := s.layout.Foreign
+func (en *env) foreignBlockOf(a session.Address) *federation.Allotment {
+	blocks := en.layout.Foreign
 	after := sort.Search(len(blocks), func(i int) bool { return blocks[i].First > a })
 	if after == 0 || !blocks[after-1].Contains(a) {
 		return nil
@@ -153,23 +152,23 @@ func (s *State) foreignBlockOf(a session.Address) *federation.Allotment {
 }
 
 // anchorOf returns the anchor of an address, or zero if this shard can have no session on it.
-func (s *State) anchorOf(a session.Address) session.ShardID {
-	if block := s.blockOf(a); block != nil {
+func (as *addresses) anchorOf(a session.Address) session.ShardID {
+	if block := as.blockOf(a); block != nil {
 		return block.Anchor
 	}
 	return 0
 }
 
 // blockOf returns the block of an address, whichever home's it is, or nil.
-func (s *State) blockOf(a session.Address) *federation.Allotment {
-	if p := s.poolOf(a); p != nil {
+func (as *addresses) blockOf(a session.Address) *federation.Allotment {
+	if p := as.poolOf(a); p != nil {
 		return &p.Allotment
 	}
-	if block := s.foreignBlockOf(a); block != nil {
+	if block := as.foreignBlockOf(a); block != nil {
 		return block
 	}
-	for i := range s.layout.Blocks { // its pool is on its way here
-		if block := &s.layout.Blocks[i]; block.Contains(a) {
+	for i := range as.layout.Blocks { // its pool is on its way here
+		if block := &as.layout.Blocks[i]; block.Contains(a) {
 			return block
 		}
 	}

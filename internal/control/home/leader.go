@@ -49,7 +49,7 @@ func (l *Leader) Tick(now mono.Time) {
 	l.expireLeases(now)
 	l.probeAnchors(now)
 	l.reclaim()
-	l.settle(now)
+	l.state.Mobility.settle(now, l.post)
 	l.challenges.expire(now)
 	l.logElapsed(now)
 }
@@ -82,7 +82,7 @@ func (l *Leader) Resume(m *Resume, at Place) session.Cause {
 	switch {
 	case s == nil || s.isOver():
 		return session.CauseSessionGone
-	case !session.Same(m.Tag, l.state.secret(s, m.Held.Epoch).ResumeTag(m.Held.Epoch, m.Attempt, at.Shard.Core())):
+	case !session.Same(m.Tag, l.state.Mobility.secret(s, m.Held.Epoch).ResumeTag(m.Held.Epoch, m.Attempt, at.Shard.Core())):
 		return session.CauseAuthentication
 	}
 	k := &Claim{Row: s.row, ID: s.id, Shard: at.Shard, Whereabouts: at.Whereabouts, Held: m.Held.Epoch, Attempt: m.Attempt}
@@ -102,19 +102,19 @@ func (l *Leader) claim(k *Claim, command wire.Coder) session.Cause {
 	switch {
 	case k.Attach && old != nil && old.id == k.ID && old.owner != k.Shard:
 		return session.CauseChallengeExpired // it was granted where the phone is not
-	case k.Shard == 0 || !st.current(k):
+	case k.Shard == 0 || !st.Mobility.current(k):
 		return session.CauseNone
 	case old != nil && old.hasSpareFor(k):
 		return session.CauseNone
-	case k.Attach && st.crowdsTabs(k.Row):
+	case k.Attach && st.Books.crowdsTabs(k.Row):
 		return session.CauseHomeBusy
-	case k.Attach && old == nil && st.isAwaited(sub.fixed), k.Attach && old != nil && st.awaitsGrantees(old):
+	case k.Attach && old == nil && st.Addresses.isAwaited(sub.fixed), k.Attach && old != nil && st.Mobility.awaitsGrantees(old):
 		return session.CauseAwaitingOwner
-	case k.Attach && old != nil && old.owner == 0 && old.spare.Epoch == 0 && old.waiter == nil && st.expectsReckoning(old, k):
+	case k.Attach && old != nil && old.owner == 0 && old.spare.Epoch == 0 && old.waiter == nil && st.Feeds.expectsReckoning(old, k):
 		return session.CauseAwaitingOwner
-	case k.Attach && st.addressInHand(sub, old, k.Shard) == 0 && st.poolFor(sub, k.Shard) == nil:
+	case k.Attach && st.Addresses.addressInHand(sub, old, k.Shard) == 0 && st.Addresses.poolFor(sub, k.Shard) == nil:
 		return session.CausePoolExhausted
-	case k.Attach && old != nil && old.waiter != nil && !old.waiter.olderThan(k) && (old.settling() || !st.holder(old.owner).expired):
+	case k.Attach && old != nil && old.waiter != nil && !old.waiter.olderThan(k) && (old.settling() || !st.Feeds.holder(old.owner).expired):
 		return session.CauseAwaitingOwner
 	}
 	l.post.Propose(l.place(command), true)

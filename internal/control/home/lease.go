@@ -36,13 +36,13 @@ func (e *SetExpired) Code(c *wire.Codec) {
 
 // SetExpired applies the command.
 func (s *State) SetExpired(e *SetExpired) {
-	h := s.holder(e.Shard)
+	h := s.Feeds.holder(e.Shard)
 	if !e.Expired {
 		h.away = 0
 	}
 	if h.expired = e.Expired; h.expired { // it will apply its feed before it serves again
 		left := s.quota()
-		s.stopAwaiting(h, s.stopped(h), &left)
+		s.Addresses.stopAwaiting(h, s.Feeds.stopped(h), &left)
 	}
 }
 
@@ -54,10 +54,10 @@ type SetLongestLease struct{ Length time.Duration }
 func (m *SetLongestLease) Code(c *wire.Codec) { wire.Int(c, &m.Length) }
 
 // SetLongestLease applies the command.
-func (s *State) SetLongestLease(m *SetLongestLease) { s.longestLease = m.Length }
+func (fs *feeds) SetLongestLease(m *SetLongestLease) { fs.longestLease = m.Length }
 
 // CodeLongestLease writes or reads that length.
-func (s *State) CodeLongestLease(c *wire.Codec) { wire.Int(c, &s.longestLease) }
+func (fs *feeds) CodeLongestLease(c *wire.Codec) { wire.Int(c, &fs.longestLease) }
 
 // leaseEnd returns when the home may count a lease as ended.
 func leaseEnd(renewedAt mono.Time, length time.Duration) mono.Time {
@@ -73,8 +73,8 @@ type leaseLengths struct {
 }
 
 func newLeaseLengths(now mono.Time, s *State) leaseLengths {
-	end := leaseEnd(now, cmp.Or(s.longestLease, s.founding.Lease)) // the first release logged no length, and gave its file's
-	return leaseLengths{wanted: s.founding.Lease, proposed: s.longestLease, inheritedEnd: end, lastEnd: end}
+	end := leaseEnd(now, cmp.Or(s.Feeds.longestLease, s.founding.Lease)) // the first release logged no length, and gave its file's
+	return leaseLengths{wanted: s.founding.Lease, proposed: s.Feeds.longestLease, inheritedEnd: end, lastEnd: end}
 }
 
 // WantLease says how long renewals should be. A shorter length holds at once, and a longer one when it has been logged.
@@ -83,7 +83,7 @@ func (l *Leader) WantLease(length time.Duration) { l.lengths.wanted = length }
 // logLongestLease brings the log to the wanted length, once no lease would outlast that.
 func (l *Leader) logLongestLease(now mono.Time) {
 	n := &l.lengths
-	if n.proposed == l.state.longestLease && n.proposed != n.wanted && n.lastEnd <= leaseEnd(now, n.wanted) {
+	if n.proposed == l.state.Feeds.longestLease && n.proposed != n.wanted && n.lastEnd <= leaseEnd(now, n.wanted) {
 		n.proposed = n.wanted
 		l.post.Propose(&SetLongestLease{n.wanted}, true)
 	}
@@ -122,7 +122,7 @@ func (c *leaseClock) hung(now mono.Time, a *peer.LeaseAnswer) bool {
 func (l *Leader) clock(shard session.ShardID) *leaseClock {
 	c := l.leases[shard]
 	if c == nil {
-		h := l.state.holderOf[shard]
+		h := l.state.Feeds.holderOf[shard]
 		c = &leaseClock{end: l.lengths.inheritedEnd, expired: h != nil && h.expired}
 		l.leases[shard] = c
 	}
@@ -134,11 +134,11 @@ func (l *Leader) Renew(now mono.Time, from session.NodeID, r *peer.LeaseRequest)
 	shard := from.Shard()
 	answer := &peer.LeaseAnswer{
 		Boot: r.Boot, AskedAt: r.AskedAt, Echo: peer.Echo{Term: l.term, At: now},
-		Length:  min(l.lengths.wanted, l.lengths.proposed, l.state.longestLease),
-		FeedEnd: l.state.streams.End(feedKey(shard)), Witness: l.state.streams.Witness(stream.Home, shard),
+		Length:  min(l.lengths.wanted, l.lengths.proposed, l.state.Feeds.longestLease),
+		FeedEnd: l.state.Feeds.end(shard), Witness: l.state.Feeds.streams.Witness(stream.Home, shard),
 	}
 	if age := now.Sub(r.Echo.At); r.Echo.Term == l.term && age >= 0 && age <= echoWindow && !l.clock(shard).hung(now, answer) {
-		c, h := l.clock(shard), l.state.holderOf[shard]
+		c, h := l.clock(shard), l.state.Feeds.holderOf[shard]
 		logged := h != nil && h.expired
 		if c.expired && logged {
 			c.expired = false
@@ -154,7 +154,7 @@ func (l *Leader) Renew(now mono.Time, from session.NodeID, r *peer.LeaseRequest)
 }
 
 func (l *Leader) expireLeases(now mono.Time) {
-	for _, h := range l.state.holders {
+	for _, h := range l.state.Feeds.holders {
 		c := l.clock(h.shard)
 		if !c.expired && !h.expired && now > c.end {
 			c.expired = true

@@ -18,10 +18,10 @@ func (f *fixture) renewal() time.Duration {
 
 func TestNoRenewalIsLongerThanTheLogSays(t *testing.T) {
 	f := newFixture(t)
-	f.longestLease = 0 // as in a log of the first release
+	f.Feeds.longestLease = 0 // as in a log of the first release
 	f.elect(2)
 	for _, length := range []time.Duration{time.Minute, time.Hour} {
-		was := f.longestLease
+		was := f.Feeds.longestLease
 		f.leader.WantLease(length)
 		f.leader.Tick(f.now)
 		f.require(f.renewal() == was, "a renewal of %v was given while the log says %v", f.renewal(), was)
@@ -33,12 +33,12 @@ func TestNoRenewalIsLongerThanTheLogSays(t *testing.T) {
 func TestALeaseOfTheFirstReleaseOutlastsTheUpgrade(t *testing.T) {
 	f := newFixture(t)
 	f.attach(source)
-	f.longestLease = 0
+	f.Feeds.longestLease = 0
 	f.elect(2)
 	f.run(f.founding.Lease)
-	f.require(!f.holder(source).expired, "the session can be taken from a core that may still serve it")
+	f.require(!f.Feeds.holder(source).expired, "the session can be taken from a core that may still serve it")
 	f.run(2 * time.Second)
-	f.require(f.holder(source).expired, "the lease never ends")
+	f.require(f.Feeds.holder(source).expired, "the lease never ends")
 }
 
 func TestALongLeaseOutlastsAChangeToAShortOne(t *testing.T) {
@@ -55,9 +55,9 @@ func TestALongLeaseOutlastsAChangeToAShortOne(t *testing.T) {
 			f.elect(2)
 		}
 		f.run(50 * time.Second)
-		f.require(!f.holder(source).expired, "%d elections: the session can be taken under a lease of a minute", elections)
+		f.require(!f.Feeds.holder(source).expired, "%d elections: the session can be taken under a lease of a minute", elections)
 		f.run(12 * time.Second)
-		f.require(f.holder(source).expired && f.longestLease == 5*time.Second, "%d elections: the long lease never ends", elections)
+		f.require(f.Feeds.holder(source).expired && f.Feeds.longestLease == 5*time.Second, "%d elections: the long lease never ends", elections)
 	}
 }
 

@@ -24,45 +24,44 @@ type SkipAhead struct{ Losses uint64 }
 func (m *SkipAhead) Code(c *wire.Codec) { wire.Int(c, &m.Losses) }
 
 // Losses returns how many accepted losses the log has made good.
-func (s *State) Losses() uint64 { return s.desk.losses }
+func (s *State) Losses() uint64 { return s.losses }
 
 // Logged notes the time of an entry that has been applied.
 func (s *State) Logged(unixMs int64) {
 	if s.old {
 		return
 	}
-	if s.desk.loggedUnixMs == 0 && (s.serial == 0 || s.desk.losses > 0) {
-		s.serial = max(s.serial, s.foundingSerial(unixMs))
+	if s.loggedUnixMs == 0 && (s.Authentication.serial == 0 || s.losses > 0) {
+		s.Authentication.setSerial(max(s.Authentication.serial, s.Authentication.foundingSerial(unixMs)))
 	}
-	s.desk.loggedUnixMs = unixMs
+	s.loggedUnixMs = unixMs
 }
 
 // foundingSerial skips the sessions that a home can have begun since its federation's file was made. One whose data
 // has been deleted may be founded again with that file, and a gateway node may still have counts of the last one's sessions.
-func (s *State) foundingSerial(unixMs int64) uint64 {
-	if s.founding.Generation == 0 { // the file does not say when
+func (au *authentication) foundingSerial(unixMs int64) uint64 {
+	if au.founding.Generation == 0 { // the file does not say when
 		return 0
 	}
-	return uint64(max(unixMs-s.founding.Made().UnixMilli(), 0)) * admin.SessionsPerSecond / 1000 % foundingSerials
+	return uint64(max(unixMs-au.founding.Made().UnixMilli(), 0)) * admin.SessionsPerSecond / 1000 % foundingSerials
 }
 
 // SkipAhead applies the command.
 func (s *State) SkipAhead(m *SkipAhead, ledger *billing.Ledger, unixMs int64) {
-	if m.Losses <= s.desk.losses {
+	if m.Losses <= s.losses {
 		return
 	}
-	s.desk.losses = m.Losses
-	lostMs := min(max(unixMs-s.desk.loggedUnixMs, 0), admin.LongestLoss.Milliseconds()) + admin.LossSlack.Milliseconds()
+	s.losses = m.Losses
+	lostMs := min(max(unixMs-s.loggedUnixMs, 0), admin.LongestLoss.Milliseconds()) + admin.LossSlack.Milliseconds()
 	seconds := uint64(lostMs / 1000)
-	s.serial += seconds * admin.SessionsPerSecond
+	s.Authentication.setSerial(s.Authentication.serial + seconds*admin.SessionsPerSecond)
 	for row := range Row(s.subscribers.rows) {
 		sub := s.subscribers.at(row)
 		sub.sqn = raised(sub.sqn, seconds*admin.SQNsPerSecond, aka.MaxSQN)
 		sub.epoch = raised(sub.epoch, session.Epoch(seconds*admin.EpochsPerSecond), math.MaxUint32)
 		sub.version = raised(sub.version, session.Version(seconds*admin.VersionsPerSecond), math.MaxUint32)
 	}
-	end := s.desk.holes.Position(ledger.Read(0, 0).End)
-	s.desk.holes = append(s.desk.holes, admin.Hole{From: end, To: end + seconds*admin.RecordsPerSecond})
+	s.Consumers.skip(ledger, seconds*admin.RecordsPerSecond)
 }
 
 // SkipSessions is among a leader's first commands. A home that starts on old copies of its disks cannot tell that from having been
@@ -74,12 +73,12 @@ type SkipSessions struct{}
 func (*SkipSessions) Code(*wire.Codec) {}
 
 // SkipSessions applies the command.
-func (s *State) SkipSessions(unixMs int64) {
-	if s.desk.loggedUnixMs == 0 { // this is its first entry: see foundingSerial
+func (au *authentication) SkipSessions(unixMs int64) {
+	if au.loggedUnixMs == 0 { // this is its first entry: see foundingSerial
 		return
 	}
-	unloggedMs := min(max(unixMs-s.desk.loggedUnixMs, time.Second.Milliseconds()), admin.LongestLoss.Milliseconds())
-	s.serial += uint64(unloggedMs) * admin.SessionsPerSecond / 1000
+	unloggedMs := min(max(unixMs-au.loggedUnixMs, time.Second.Milliseconds()), admin.LongestLoss.Milliseconds())
+	au.serial += uint64(unloggedMs) * admin.SessionsPerSecond / 1000
 }
 
 // raised adds a margin, but leaves a number at least half of the room that it had.

@@ -11,24 +11,29 @@ import (
 // maxNotices bounds those that wait, to 12 MB. Past it no more are made, and the home warns.
 const maxNotices = 1 << 18
 
-// notices is the queue of thresholds that have been crossed. The log entry that bills the bytes makes the notice, so each is made once.
+// notices is the queue of thresholds that have been crossed.
+//
+// Invariant: the log entry that bills the bytes makes the notice, so each is made once.
 type notices struct {
+	*env
+	plans *plans
+
 	first   uint64 // the position of waiting[0]
 	waiting []admin.Notice
 }
 
-func (s *State) notify(sub *subscriber, percent uint8, left uint64) {
-	if n := &s.desk.notices; len(n.waiting) < maxNotices {
+func (n *notices) notify(sub *subscriber, percent uint8, left uint64) {
+	if len(n.waiting) < maxNotices {
 		n.waiting = append(n.waiting, admin.Notice{
 			IMSI: sub.imsi, MSISDN: sub.msisdn, Percent: percent, LeftBytes: left,
-			UnixMs: s.books.unixMs, MadeBy: s.self, MadeAt: n.first + uint64(len(n.waiting)),
+			UnixMs: n.unixMs, MadeBy: n.self, MadeAt: n.first + uint64(len(n.waiting)),
 		})
 	}
 }
 
 // notifyOfAllowance precedes the taking of some bytes from a subscriber's month.
-func (s *State) notifyOfAllowance(sub *subscriber, bytes uint64) {
-	tariff, left := &s.plans[sub.plan].Tariff, sub.monthBytes-min(bytes, sub.monthBytes)
+func (n *notices) notifyOfAllowance(sub *subscriber, bytes uint64) {
+	tariff, left := &n.plans.list[sub.plan].Tariff, sub.monthBytes-min(bytes, sub.monthBytes)
 	for _, percent := range tariff.NotifyAt {
 		if percent == 0 {
 			return
@@ -38,38 +43,36 @@ func (s *State) notifyOfAllowance(sub *subscriber, bytes uint64) {
 			mark = session.MTU - 1 // it stops at the last packet that fits, and may never use the rest
 		}
 		if left <= mark && mark < sub.monthBytes {
-			s.notify(sub, percent, left)
+			n.notify(sub, percent, left)
 		}
 	}
 }
 
 // notifyOfBalance follows a change that may have lowered a prepaid balance.
-func (s *State) notifyOfBalance(sub *subscriber, before int64) {
-	if mark := int64(s.plans[sub.plan].Tariff.NotifyBelowBytes); mark != 0 && sub.balance() < mark && mark <= before {
-		s.notify(sub, 0, uint64(max(sub.balance(), 0)))
+func (n *notices) notifyOfBalance(sub *subscriber, before int64) {
+	if mark := int64(n.plans.list[sub.plan].Tariff.NotifyBelowBytes); mark != 0 && sub.balance() < mark && mark <= before {
+		n.notify(sub, 0, uint64(max(sub.balance(), 0)))
 	}
 }
 
-// Notices returns the oldest from a position on.
-func (s *State) Notices(from uint64) admin.NoticePage {
-	n := &s.desk.notices
+// Read returns the oldest from a position on.
+func (n *notices) Read(from uint64) admin.NoticePage {
 	skipped := min(from-min(from, n.first), uint64(len(n.waiting)))
 	rest := n.waiting[skipped:]
 	return admin.NoticePage{First: n.first + skipped, Notices: slices.Clone(rest[:min(len(rest), admin.NoticesAtOnce)])}
 }
 
-// LoadNotices applies a part of a backup. It drops none, though several homes' may come to more than maxNotices.
-func (s *State) LoadNotices(r *admin.LoadNotices) error {
-	if !s.desk.closed {
+// Load applies a part of a backup. It drops none, though several homes' may come to more than maxNotices.
+func (n *notices) Load(r *admin.LoadNotices) error {
+	if !n.closed {
 		return errRestored
 	}
-	s.desk.notices.waiting = append(s.desk.notices.waiting, r.Notices...)
+	n.waiting = append(n.waiting, r.Notices...)
 	return nil
 }
 
-// CommitNotices applies the request. A position that has been passed changes nothing.
-func (s *State) CommitNotices(r *admin.CommitNotices) error {
-	n := &s.desk.notices
+// Commit applies the request. A position that has been passed changes nothing.
+func (n *notices) Commit(r *admin.CommitNotices) error {
 	sent := r.Position - min(r.Position, n.first)
 	if sent > uint64(len(n.waiting)) {
 		return admin.Refusal{Reason: "the position is past the last notice"}

@@ -45,35 +45,38 @@ func (d *Delivered) Code(c *wire.Codec) {
 }
 
 // Deliver applies a batch, unless it is a repeat.
-func (s *State) Deliver(d *Delivered) {
-	s.books.open = true
-	if !s.books.noteBatch(incarnation{d.gateway, d.boot, d.number + 1}) {
+func (bk *books) Deliver(d *Delivered) {
+	bk.openBooks()
+	if !bk.noteBatch(incarnation{d.gateway, d.boot, d.number + 1}) {
 		return
 	}
 	for _, u := range d.uplinks {
-		t := s.tabOfUplink(u)
+		t := bk.tabOfUplink(u)
 		if t != nil {
-			s.bill(t, u.Epoch, func(charge billing.Charger) bool { return s.books.tabs.AddUplink(t, u.Credit, u.Bytes, charge) })
+			bk.bill(t, u.Epoch, func(charge billing.Charger) bool { return bk.tabs.AddUplink(t, u.Credit, u.Bytes, charge) })
 		}
 	}
 }
 
 // noteBatch reports whether a batch is new.
-func (b *books) noteBatch(g incarnation) bool {
-	stale := slices.IndexFunc(b.gateways, func(other incarnation) bool { return other.node == g.node && other.boot == g.boot })
-	if stale >= 0 && g.batches <= b.gateways[stale].batches {
+func (bk *books) noteBatch(g incarnation) bool {
+	stale := slices.IndexFunc(bk.gateways, func(other incarnation) bool { return other.node == g.node && other.boot == g.boot })
+	if stale >= 0 && g.batches <= bk.gateways[stale].batches {
 		return false
 	}
-	others := slices.DeleteFunc(slices.Clone(b.gateways), func(other incarnation) bool { return other.node == g.node })
-	if stale < 0 && len(b.gateways)-len(others) == maxIncarnations {
-		stale = slices.IndexFunc(b.gateways, func(other incarnation) bool { return other.node == g.node })
+	others := slices.DeleteFunc(slices.Clone(bk.gateways), func(other incarnation) bool { return other.node == g.node })
+	if stale < 0 && len(bk.gateways)-len(others) == maxIncarnations {
+		stale = slices.IndexFunc(bk.gateways, func(other incarnation) bool { return other.node == g.node })
 	}
 	if stale >= 0 {
-		b.gateways = slices.Delete(b.gateways, stale, stale+1)
+		bk.gateways = slices.Delete(bk.gateways, stale, stale+1)
 	}
-	b.gateways = append(b.gateways, g)
+	bk.gateways = append(bk.gateways, g)
 	return true
 }
+
+// forgetBatches is part of the Upgrade, after which no gateway sends any.
+func (bk *books) forgetBatches() { bk.gateways = nil }
 
 // WriteOff says that every count of what some subscribers had spent has reached the home.
 type WriteOff struct{ spends []rowSpend }
@@ -92,13 +95,13 @@ func (w *WriteOff) Code(c *wire.Codec) {
 }
 
 // WriteOff gives back what was spent and never delivered.
-func (s *State) WriteOff(w *WriteOff) {
+func (bk *books) WriteOff(w *WriteOff) {
 	for _, r := range w.spends {
-		sub := s.subscribers.at(r.row)
+		sub := bk.subscribers.at(r.row)
 		spend, paid := r.Under(sub.creditVersion), sub.allowance-sub.writtenOff
 		excess := min(spend-min(spend, sub.spent), paid+freeWriteOffs-sub.writtenOff, math.MaxInt64-sub.allowance)
 		if sub.prepaid && !sub.deleted && excess >= leastWriteOff {
-			s.oldGiveBack(sub, excess)
+			bk.holds.oldGiveBack(sub, excess)
 		}
 	}
 }

@@ -44,18 +44,18 @@ func (hs *oldHolds) add(h *oldHold) {
 }
 
 // oldHoldBack follows an attach while the last owner is silent. That owner may have carried any amount on board, so half of the credit is held.
-func (s *State) oldHoldBack(l *live) {
-	sub := s.subscribers.at(l.row)
+func (hs *holds) oldHoldBack(l *live) {
+	sub := hs.subscribers.at(l.row)
 	spend := sub.spend().Bytes
-	if !s.old || !s.books.open || !sub.prepaid || spend >= sub.allowance {
+	if !hs.old || !hs.booksOpen || !sub.prepaid || spend >= sub.allowance {
 		return
 	}
 	half := (sub.allowance - spend + 1) / 2
-	if !s.books.upgraded {
+	if !hs.upgraded {
 		sub.reported = spend + half
 		return
 	}
-	h := s.oldHold(l.row, half)
+	h := hs.oldHold(l.row, half)
 	h.displaced = true
 	if !slices.Contains(h.silent, l.owner) {
 		h.silent = append(h.silent, l.owner)
@@ -63,18 +63,18 @@ func (s *State) oldHoldBack(l *live) {
 }
 
 // oldHoldOpenBytes precedes a subscriber's next session. Even a hold of nothing lets the phone say that it remembers.
-func (s *State) oldHoldOpenBytes(row Row, displaced bool) {
-	sub := s.subscribers.at(row)
-	if !s.old || !s.books.upgraded || !sub.prepaid || sub.latest == 0 {
+func (hs *holds) oldHoldOpenBytes(row Row, displaced bool) {
+	sub := hs.subscribers.at(row)
+	if !hs.old || !hs.upgraded || !sub.prepaid || sub.latest == 0 {
 		return
 	}
-	open := min(s.oldOpenBytes(sub.latest, displaced), sub.allowance-min(sub.spend().Bytes, sub.allowance))
-	s.oldHold(row, open).displaced = displaced
+	open := min(hs.oldOpenBytes(sub.latest, displaced), sub.allowance-min(sub.spend().Bytes, sub.allowance))
+	hs.oldHold(row, open).displaced = displaced
 }
 
 // oldOpenBytes returns what no receiver has vouched for in a session. A phone that ends one itself reports all its downlink.
-func (s *State) oldOpenBytes(id session.ID, displaced bool) uint64 {
-	t := s.books.tabs.Get(id)
+func (hs *holds) oldOpenBytes(id session.ID, displaced bool) uint64 {
+	t := hs.tabs.Get(id)
 	if displaced {
 		return t.Unreceipted() + t.OldUnreceived()
 	}
@@ -82,30 +82,30 @@ func (s *State) oldOpenBytes(id session.ID, displaced bool) uint64 {
 }
 
 // oldHold raises a subscriber's spend for a while.
-func (s *State) oldHold(row Row, bytes uint64) *oldHold {
-	sub, h := s.subscribers.at(row), s.books.oldHolds.byRow[row]
+func (hs *holds) oldHold(row Row, bytes uint64) *oldHold {
+	sub, h := hs.subscribers.at(row), hs.oldHolds.byRow[row]
 	if h == nil {
 		h = &oldHold{row: row}
-		s.books.oldHolds.add(h)
+		hs.oldHolds.add(h)
 	}
 	if h.credit != sub.creditVersion {
 		*h = oldHold{row: row, credit: sub.creditVersion}
 	}
 	if h.last != sub.latest {
-		h.open += s.oldOpenBytes(h.last, h.displaced)
+		h.open += hs.oldOpenBytes(h.last, h.displaced)
 		h.earlier = append(h.earlier[max(len(h.earlier)+1-maxEarlier, 0):], sub.latest)
 	}
 	sub.reported = sub.spend().Bytes + bytes
-	h.last, h.returned, h.minute, h.beats = sub.latest, 0, s.minute, 0
+	h.last, h.returned, h.minute, h.beats = sub.latest, 0, hs.minute, 0
 	h.added, h.unbilled = h.added+bytes, sub.reported-sub.spent
 	return h
 }
 
 // holdOldLosses is part of the Upgrade. Until then a spend included what was lost on the way, which was still to be given back.
-func (s *State) holdOldLosses() {
-	for row := range Row(s.subscribers.rows) {
-		if sub := s.subscribers.at(row); sub.prepaid && sub.reported > sub.spent {
-			h := s.oldHold(row, 0)
+func (hs *holds) holdOldLosses() {
+	for row := range Row(hs.subscribers.rows) {
+		if sub := hs.subscribers.at(row); sub.prepaid && sub.reported > sub.spent {
+			h := hs.oldHold(row, 0)
 			h.added = h.unbilled
 		}
 	}
@@ -119,44 +119,43 @@ func (hs *oldHolds) billed(row Row, account session.Account, bytes uint64) {
 	}
 }
 
-func (s *State) oldOutlived(h *oldHold) bool { return s.minute > h.minute+holdMinutes }
+func (hs *holds) oldOutlived(h *oldHold) bool { return hs.minute > h.minute+holdMinutes }
 
 // oldRunning reports whether a beat would bring a hold's end nearer.
-func (s *State) oldRunning(h *oldHold) bool {
-	silent := func(owner session.ShardID) bool { return s.holder(owner).expired }
-	return s.oldOutlived(h) || h.beats < holdBeats && !slices.ContainsFunc(h.silent, silent)
+func (hs *holds) oldRunning(h *oldHold) bool {
+	silent := func(owner session.ShardID) bool { return hs.feeds.holder(owner).expired }
+	return hs.oldOutlived(h) || h.beats < holdBeats && !slices.ContainsFunc(h.silent, silent)
 }
 
 // oldBeatHolds gives back what is due.
-func (s *State) oldBeatHolds() {
-	hs := &s.books.oldHolds
-	hs.list = slices.DeleteFunc(hs.list, func(h *oldHold) bool {
-		if !s.oldRunning(h) {
+func (hs *holds) oldBeatHolds() {
+	hs.oldHolds.list = slices.DeleteFunc(hs.oldHolds.list, func(h *oldHold) bool {
+		if !hs.oldRunning(h) {
 			return false
 		}
-		if h.beats++; h.beats < holdBeats && !s.oldOutlived(h) {
+		if h.beats++; h.beats < holdBeats && !hs.oldOutlived(h) {
 			return false
 		}
-		over := s.oldRelease(h)
+		over := hs.oldRelease(h)
 		if over {
-			delete(hs.byRow, h.row)
+			delete(hs.oldHolds.byRow, h.row)
 		}
 		return over
 	})
 }
 
 // oldRelease gives back what it may of a hold, and reports whether that is the end of it.
-func (s *State) oldRelease(h *oldHold) bool {
-	sub := s.subscribers.at(h.row)
+func (hs *holds) oldRelease(h *oldHold) bool {
+	sub := hs.subscribers.at(h.row)
 	if !h.binds(sub) {
 		return true
 	}
 	rest := min(h.added, h.unbilled, math.MaxInt64-sub.allowance)
 	due := rest
-	if !s.oldOutlived(h) {
-		due -= min(rest, h.open+s.oldOpenBytes(h.last, h.displaced))
+	if !hs.oldOutlived(h) {
+		due -= min(rest, h.open+hs.oldOpenBytes(h.last, h.displaced))
 	}
-	s.oldShrink(h, due)
+	hs.oldShrink(h, due)
 	h.returned += due
 	return due == rest
 }
@@ -167,8 +166,8 @@ func (h *oldHold) binds(sub *subscriber) bool {
 
 // oldRemembered takes the word of a phone that knows what it has spent, and itself keeps back what it left open.
 // It has taken over the home's figure all the same, and gets the difference back. The bill still stops it, should it lie.
-func (s *State) oldRemembered(row Row, n session.Count) {
-	sub, h := s.subscribers.at(row), s.books.oldHolds.byRow[row]
+func (hs *holds) oldRemembered(row Row, n session.Count) {
+	sub, h := hs.subscribers.at(row), hs.oldHolds.byRow[row]
 	if h == nil || !h.binds(sub) || n.Credit != h.credit || !h.precedes(n.Session, session.ID(n.Receiver)) || slices.Contains(h.claimed, n.Session) {
 		return
 	}
@@ -179,7 +178,7 @@ func (s *State) oldRemembered(row Row, n session.Count) {
 	h.claimed = append(slices.DeleteFunc(h.claimed, func(id session.ID) bool { return id < h.earlier[0] }), n.Session)
 	had := min(n.Bytes, h.returned)
 	h.returned -= had
-	s.oldShrink(h, min(n.Bytes-had, sub.spend().Bytes, math.MaxInt64-sub.allowance))
+	hs.oldShrink(h, min(n.Bytes-had, sub.spend().Bytes, math.MaxInt64-sub.allowance))
 }
 
 // precedes reports whether one session came just before another. A session between them may have been another device's.
@@ -188,48 +187,48 @@ func (h *oldHold) precedes(old, next session.ID) bool {
 	return i > 0 && h.earlier[i-1] == old
 }
 
-func (s *State) oldShrink(h *oldHold, by uint64) {
+func (hs *holds) oldShrink(h *oldHold, by uint64) {
 	if by > 0 {
-		s.oldGiveBack(s.subscribers.at(h.row), by)
+		hs.oldGiveBack(hs.subscribers.at(h.row), by)
 		h.added, h.unbilled = h.added-min(h.added, by), h.unbilled-min(h.unbilled, by)
 	}
 }
 
 // oldGiveBack returns credit. A spend cannot fall, so it raises the allowance instead, and the bill with it, which leaves the balance as it was.
-func (s *State) oldGiveBack(sub *subscriber, bytes uint64) {
+func (hs *holds) oldGiveBack(sub *subscriber, bytes uint64) {
 	sub.allowance += bytes
 	sub.spent += bytes
 	sub.own = sub.spent
 	sub.writtenOff += bytes
-	s.newProfile(sub)
+	hs.profiles.newProfile(sub)
 }
 
 // upgradeSpends gives each session a spend of its own. A subscriber's latest keeps the one that ran over all of them, since
 // its cores hold that figure. What an old hold had added to it is given back, and held again as a guess. So no profile changes.
-func (s *State) upgradeSpends() {
-	for _, old := range s.books.oldHolds.list {
-		sub := s.subscribers.at(old.row)
+func (hs *holds) upgradeSpends() {
+	for _, old := range hs.oldHolds.list {
+		sub := hs.subscribers.at(old.row)
 		if !old.binds(sub) {
 			continue
 		}
 		rest := min(old.added, old.unbilled, math.MaxInt64-sub.allowance)
-		open := min(rest, old.open+s.oldOpenBytes(old.last, old.displaced))
+		open := min(rest, old.open+hs.oldOpenBytes(old.last, old.displaced))
 		sub.allowance, sub.spent, sub.own, sub.earlier = sub.allowance+rest, sub.spent+rest, sub.own+rest, rest
 		var silent []reckoning
 		for _, owner := range old.silent {
-			silent = append(silent, s.reckon(owner, false))
+			silent = append(silent, hs.feeds.reckon(owner, false))
 		}
-		s.books.holds.add(&hold{row: old.row, credit: old.credit, guess: rest - open, ending: remembered, silent: silent, minute: s.minute})
-		s.books.holds.add(&hold{row: old.row, credit: old.credit, guess: open, minute: old.minute, beats: holdBeats})
+		hs.add(&hold{row: old.row, credit: old.credit, guess: rest - open, ending: remembered, silent: silent, minute: hs.minute})
+		hs.add(&hold{row: old.row, credit: old.credit, guess: open, minute: old.minute, beats: holdBeats})
 	}
-	s.books.oldHolds = oldHolds{}
-	for row := range Row(s.subscribers.rows) {
-		sub := s.subscribers.at(row)
-		sub.writtenOff, sub.inSession = 0, s.sessions.Get(sub.latest) != nil
+	hs.oldHolds = oldHolds{}
+	for row := range Row(hs.subscribers.rows) {
+		sub := hs.subscribers.at(row)
+		sub.writtenOff, sub.inSession = 0, hs.sessions.Get(sub.latest) != nil
 		switch {
 		case sub.inSession:
 		case sub.reported > sub.own:
-			s.holdEnded(row, detached, nil)
+			hs.holdEnded(row, detached, nil)
 		default:
 			sub.earlier, sub.own, sub.reported = sub.earlier+sub.own, 0, 0
 		}

@@ -14,33 +14,33 @@ const (
 	endlessBytes = 1 << 62
 )
 
-func (s *State) mayOverdraw(sub *subscriber) bool {
-	tariff := &s.plans[sub.plan].Tariff
+func (ps *plans) mayOverdraw(sub *subscriber) bool {
+	tariff := &ps.list[sub.plan].Tariff
 	return sub.prepaid && tariff.SlowsPrepaid && tariff.SlowedBitsPerS != 0
 }
 
-func (s *State) overdrawn(sub *subscriber) bool { return s.mayOverdraw(sub) && sub.balance() <= 0 }
+func (ps *plans) overdrawn(sub *subscriber) bool { return ps.mayOverdraw(sub) && sub.balance() <= 0 }
 
 // toldAllowance returns the allowance in a subscriber's profile.
-func (s *State) toldAllowance(sub *subscriber) uint64 {
+func (ps *plans) toldAllowance(sub *subscriber) uint64 {
 	switch {
-	case !s.mayOverdraw(sub):
+	case !ps.mayOverdraw(sub):
 		return sub.allowed()
-	case s.overdrawn(sub):
+	case ps.overdrawn(sub):
 		return endlessBytes
 	}
 	return sub.allowed() + graceBytes
 }
 
 // forgiveOverdraft follows the taking of some bytes from a balance.
-func (s *State) forgiveOverdraft(row Row, bytes uint64) {
-	sub := s.subscribers.at(row)
-	if !s.overdrawn(sub) {
+func (al *allowances) forgiveOverdraft(row Row, bytes uint64) {
+	sub := al.subscribers.at(row)
+	if !al.plans.overdrawn(sub) {
 		return
 	}
 	beyond := uint64(-sub.balance())
 	sub.credit(min(beyond, bytes))
 	if beyond < bytes { // it had a balance until now
-		s.reprofile(row, session.Profile{})
+		al.profiles.reprofile(row, session.Profile{})
 	}
 }

@@ -16,8 +16,8 @@ type Page struct {
 }
 
 // Page returns the page for a session, if it has one.
-func (s *State) Page(id session.ID) (page Page, ok bool) {
-	l := s.sessions.Get(id)
+func (mb *mobility) Page(id session.ID) (page Page, ok bool) {
+	l := mb.sessions.Get(id)
 	if l == nil || l.doomed {
 		return page, false
 	}

@@ -104,36 +104,33 @@ func withMember[T comparable](set []T, member T) []T {
 }
 
 // pack moves a subscriber into a parcel. Its row keeps only what a later row of that IMSI must go on from, and for a while its number.
-func (s *State) pack(row Row, p *parcel) *belongings {
-	sub := s.subscribers.at(row)
+func (rh *rehoming) pack(row Row, p *parcel) *belongings {
+	sub := rh.subscribers.at(row)
 	b := belongings{
-		sub: *sub, live: s.sessions.Get(sub.latest), owed: s.desk.refresh.owes(row, sub),
-		topUps: slices.Concat(s.desk.peek(sub.imsi).topUps, s.latestTopUpsOf(sub.imsi)),
+		sub: *sub, live: rh.sessions.Get(sub.latest), owed: rh.profiles.refresh.owes(row, sub),
+		topUps: slices.Concat(rh.topUps.peek(sub.imsi).topUps, rh.topUps.latestOf(sub.imsi)),
 	}
-	b.sub.plan = p.placeOf(parcelPlan{s.plans[sub.plan], s.desk.renewals.of(int(sub.plan)).present()})
-	b.statement = s.books.tabs.Withdraw(uint32(row), b.liveID(), s.recorder(s.books.ledger, s.books.unixMs))
-	if listed, _ := s.subscribers.rowOf(sub.imsi); listed == row { // what is kept by IMSI is not a deleted row's of another realm
-		b.bundles, b.mailbox = slices.Clone(s.desk.bundles.of[sub.imsi]), s.mailboxes.Give(sub.imsi)
-		s.desk.bundles.draw(sub.imsi, math.MaxUint64)
+	b.sub.plan = p.placeOf(parcelPlan{rh.plans.list[sub.plan], rh.allowances.renewals.of(int(sub.plan)).present()})
+	b.statement = rh.tabs.Withdraw(uint32(row), b.liveID(), rh.books.recorder(rh.ledger, rh.unixMs))
+	if listed, _ := rh.subscribers.rowOf(sub.imsi); listed == row { // what is kept by IMSI is not a deleted row's of another realm
+		b.bundles, b.mailbox = slices.Clone(rh.bundles.of[sub.imsi]), rh.mailboxes.Give(sub.imsi)
+		rh.bundles.draw(sub.imsi, math.MaxUint64)
 	}
 	for _, id := range b.statement.Sessions() {
-		if h := s.books.holds.bySession[id]; h != nil {
-			b.holds = append(b.holds, s.withdrawHold(h))
+		if h := rh.holds.bySession[id]; h != nil {
+			b.holds = append(b.holds, rh.holds.withdrawHold(h))
 		}
 	}
-	if b.live != nil && b.live.owner == 0 {
-		s.parked--
+	if b.live != nil {
+		rh.sessions.remove(b.live)
 	}
-	s.sessions.Delete(b.liveID())
-	s.setMaybeDoubled(sub, false)
-	if !sub.deleted {
-		s.deleted++
-	}
+	rh.subscribers.setMaybeDoubled(sub, false)
+	rh.subscribers.setDeleted(sub, true)
 	*sub = subscriber{
 		imsi: sub.imsi, msisdn: sub.msisdn, realm: sub.realm, deleted: true, gone: true, unlisted: sub.unlisted,
 		sqn: sub.sqn, epoch: sub.epoch, version: sub.version,
 	}
-	s.subscribers.setPlan(sub, 0)
+	rh.subscribers.setPlan(sub, 0)
 	p.subscribers = append(p.subscribers, b)
 	return &p.subscribers[len(p.subscribers)-1]
 }
@@ -147,64 +144,62 @@ func (p *parcel) placeOf(plan parcelPlan) uint16 {
 }
 
 // withdrawHold leaves a hold of nothing in its place, which the next beat ends. Every core that the hold waited for has answered.
-func (s *State) withdrawHold(h *hold) hold {
+func (hs *holds) withdrawHold(h *hold) hold {
 	packed := *h
-	packed.silent, packed.minute = nil, s.minute-h.minute
-	delete(s.books.holds.bySession, h.session)
+	packed.silent, packed.minute = nil, hs.minute-h.minute
+	delete(hs.bySession, h.session)
 	*h = hold{number: h.number, row: h.row, ending: remembered, beats: holdBeats}
 	return packed
 }
 
 // unpack gives a subscriber a new row, on one of this home's plans.
-func (s *State) unpack(b *belongings, plan int) Row {
-	row := s.subscribers.add()
-	sub := s.subscribers.at(row)
+func (rh *rehoming) unpack(b *belongings, plan int) Row {
+	row := rh.subscribers.add()
+	sub := rh.subscribers.at(row)
 	*sub = b.sub
-	s.subscribers.setPlan(sub, uint16(plan))
-	sub.edited, sub.maybeDoubled = s.desk.operation+1, false // so that a backup's next pass reads it
-	s.setMaybeDoubled(sub, b.sub.maybeDoubled)
-	if sub.deleted {
-		s.deleted++
-	}
-	s.subscribers.renumbered(row, session.MSISDN{}, sub.msisdn)
-	s.listSlowed(row)
-	s.inheritTopUps(sub.imsi, b.topUps)
+	rh.subscribers.setPlan(sub, uint16(plan))
+	sub.edited = rh.desk.operation + 1           // so that a backup's next pass reads it
+	sub.maybeDoubled, sub.deleted = false, false // as the table has counted the new row
+	rh.subscribers.setMaybeDoubled(sub, b.sub.maybeDoubled)
+	rh.subscribers.setDeleted(sub, b.sub.deleted)
+	rh.subscribers.renumbered(row, session.MSISDN{}, sub.msisdn)
+	rh.books.listSlowed(row)
+	rh.topUps.inherit(sub.imsi, b.topUps)
 	for _, bundle := range b.bundles {
-		s.desk.bundles.add(sub.imsi, bundle)
+		rh.bundles.add(sub.imsi, bundle)
 	}
-	s.books.tabs.Deposit(uint32(row), b.liveID(), &b.statement, s.minute, s.books.ledger)
+	rh.tabs.Deposit(uint32(row), b.liveID(), &b.statement, rh.minute, rh.ledger)
 	for _, h := range b.holds {
-		h.row, h.minute = row, s.minute-min(h.minute, s.minute)
-		s.books.holds.begin(&h)
+		h.row, h.minute = row, rh.minute-min(h.minute, rh.minute)
+		rh.holds.begin(&h)
 	}
-	s.list(row)
+	rh.list(row)
 	if len(b.mailbox) > 0 && !sub.unlisted {
-		s.mailboxes.Take(sub.imsi, b.mailbox)
+		rh.mailboxes.Take(sub.imsi, b.mailbox)
 	}
 	if l := b.live; l != nil {
 		l.id, l.row = sub.latest, row
-		s.sessions.Put(l.id, l)
-		s.registerAt(assignment.Held, l, l.owner.Core(), s.books.unixMs)
+		rh.sessions.add(l)
+		rh.assignments.registerAt(assignment.Held, l, l.owner.Core(), rh.unixMs)
 	}
 	if b.live != nil && b.live.owner == 0 {
-		s.parked++
-		s.listParked(b.live)
+		rh.sessions.listParked(b.live)
 	}
 	return row
 }
 
 // list has a row that has arrived stand for its IMSI. A home may have one of each realm, and then the living one stands for them all.
-func (s *State) list(row Row) {
-	sub := s.subscribers.at(row)
-	other, known := s.subscribers.rowOf(sub.imsi)
-	known = known && !s.subscribers.at(other).gone
+func (rh *rehoming) list(row Row) {
+	sub := rh.subscribers.at(row)
+	other, known := rh.subscribers.rowOf(sub.imsi)
+	known = known && !rh.subscribers.at(other).gone
 	sub.unlisted = known && sub.deleted
 	if sub.unlisted {
-		s.succeed(row, other)
+		rh.desk.succeed(row, other)
 		return
 	}
-	s.subscribers.name(row, sub.imsi)
+	rh.subscribers.name(row, sub.imsi)
 	if known {
-		s.succeed(other, row)
+		rh.desk.succeed(other, row)
 	}
 }

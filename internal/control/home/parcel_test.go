@@ -10,18 +10,32 @@ import (
 	"baton/internal/usage/billing"
 )
 
-// ofAHome says of each part of a home's state whether a parcel takes a subscriber's share of it.
-var ofAHome = []struct {
-	part           any
-	travels, stays string
-}{
-	{State{}, "subscribers deleted maybeDoubled plans topUps sessions parked parkings mailboxes",
-		"self founding layout key streams old level desk books assignments rehoming reanchoring abroad history serial minute elapsed addresses awaited ended " +
-			"holders holderOf silent longestLease chosenAnchor settlements scratch prefetcher"},
-	{desk{}, "pasts pastOf refresh renewals bundles cursors",
-		"closed loaded restoredUnixMs planRevision cursorsKept forgotten claims losses loggedUnixMs holes notices " +
-			"planNumbers freePlans operation firstOperation clock"},
-	{books{}, "tabs holds slowed ledger", "open upgraded barriers oldHolds gateways unixMs refused inArrears"},
+// ofAHome says of each field of each part of a home's state whether a parcel takes a subscriber's share of it.
+var ofAHome = map[reflect.Type]struct{ travels, stays string }{
+	reflect.TypeFor[*State]():          {"tabs", "env elapsed losses prefetcher"},
+	reflect.TypeFor[*env]():            {"ledger mailboxes", "self founding key layout prefix level closed old booksOpen upgraded minute unixMs loggedUnixMs history"},
+	reflect.TypeFor[*subscribers]():    {"pages rows deleted maybeDoubled byIMSI byNumber planChanges", ""},
+	reflect.TypeFor[*sessions]():       {"Table parked parkings", ""},
+	reflect.TypeFor[*feeds]():          {"", "streams holders holderOf longestLease quiet scratch"},
+	reflect.TypeFor[*addresses]():      {"", "blocks abroad silent awaited closingTwice ended loans chosenAnchor"},
+	reflect.TypeFor[*directory]():      {"tabs", "notes finished"},
+	reflect.TypeFor[*plans]():          {"list", "revision numbers free changed"},
+	reflect.TypeFor[*bundles]():        {"of byExpiry", ""},
+	reflect.TypeFor[*profiles]():       {"refresh", ""},
+	reflect.TypeFor[*notices]():        {"", "first waiting"},
+	reflect.TypeFor[*allowances]():     {"renewals", ""},
+	reflect.TypeFor[*topUps]():         {"order dropped byKey latest counts pasts pastOf", ""},
+	reflect.TypeFor[*barriers]():       {"tabs", "raised horizon passedAt"},
+	reflect.TypeFor[*holds]():          {"tabs list bySession", "made reckoned round oldHolds"},
+	reflect.TypeFor[*assignments]():    {"", "Register listed whole beganUnixMs"},
+	reflect.TypeFor[*books]():          {"tabs slowed", "gateways refused inArrears"},
+	reflect.TypeFor[*consumers]():      {"cursors", "cursorsKept forgotten holes"},
+	reflect.TypeFor[*claims]():         {"", "order size of round floor"},
+	reflect.TypeFor[*authentication](): {"", "serial"},
+	reflect.TypeFor[*mobility]():       {"", "settlements"},
+	reflect.TypeFor[*desk]():           {"", "loaded restoredUnixMs operation firstOperation clock"},
+	reflect.TypeFor[*reanchoring]():    {"", "walking next asked"},
+	reflect.TypeFor[*rehoming]():       {"tabs", "giving arrivals forwarders adoptedAt requests fragments unreadable"},
 }
 
 // fill gives every field a value that is not zero.
@@ -50,10 +64,11 @@ func fill(v reflect.Value) {
 }
 
 func TestAllOfASubscriberTravels(t *testing.T) {
-	for _, of := range ofAHome {
-		for field := range reflect.TypeOf(of.part).Fields() {
-			if !slices.Contains(strings.Fields(of.travels+" "+of.stays), field.Name) {
-				t.Errorf("%T has the field %s: if any of it is a subscriber's, move that in pack and unpack; then list it here", of.part, field.Name)
+	for part, of := range ofAHome {
+		for field := range part.Elem().Fields() {
+			_, isPart := ofAHome[field.Type]
+			if !isPart && !slices.Contains(strings.Fields(of.travels+" "+of.stays), field.Name) {
+				t.Errorf("%v has the field %s: if any of it is a subscriber's, move that in pack and unpack; then list it here", part, field.Name)
 			}
 		}
 	}

@@ -39,10 +39,10 @@ func (p *Placed) Code(c *wire.Codec) {
 }
 
 // Placed applies the command. A claim that has to wait for an earlier session loses the choice.
-func (s *State) Placed(p *Placed, unixMs int64) {
-	s.chosenAnchor = p.Anchor
-	s.Authenticated(&p.Authenticated, unixMs)
-	s.chosenAnchor = 0
+func (mb *mobility) Placed(p *Placed, unixMs int64) {
+	mb.addresses.prefer(p.Anchor)
+	mb.Authenticated(&p.Authenticated, unixMs)
+	mb.addresses.prefer(0)
 }
 
 // place returns the command to log for a claim. It counts a choice as a session until Placed is called.
@@ -67,10 +67,10 @@ func (l *Leader) Placed(p *Placed) {
 
 // chooseAnchor returns zero if every anchor that the subscriber may use is silent or full.
 func (l *Leader) chooseAnchor(sub *subscriber, at session.ShardID) session.ShardID {
-	s, shares := l.state, l.state.addresses.shares
+	s, shares := l.state, l.state.Addresses.shares
 	load := func(i int) int { return shares[i].held() + l.anchorClock(shares[i].anchor).placing }
 	usable := func(i int) bool {
-		return s.mayAnchorAt(sub, shares[i].anchor) && !s.silent[shares[i].anchor] && load(i) < shares[i].size
+		return s.Addresses.mayAnchorAt(sub, shares[i].anchor) && !s.Addresses.silent[shares[i].anchor] && load(i) < shares[i].size
 	}
 	var sum, count int
 	for i := range shares {

@@ -36,8 +36,8 @@ func newCarrier(t *testing.T, groundShards, planes int) *fixture {
 // newcomer provisions a subscriber, and returns the claim of its attach.
 func (f *fixture) newcomer(at session.ShardID, anchor session.CoreID) *Authenticated {
 	row := Row(f.subscribers.rows)
-	f.Put(&admin.Subscriber{IMSI: session.IMSI([]byte(fmt.Sprintf("00101%010d", row))), Anchor: anchor})
-	id, _ := f.Issue(&Issue{Row: row})
+	f.Provisioning.Put(&admin.Subscriber{IMSI: session.IMSI([]byte(fmt.Sprintf("00101%010d", row))), Anchor: anchor})
+	id, _ := f.Authentication.Issue(&Issue{Row: row})
 	return &Authenticated{Claim{Row: row, ID: id, Shard: at, Attach: true}, f.subscribers.at(row).keyDigest()}
 }
 
@@ -134,8 +134,8 @@ func TestAnAttachWithNoChoiceGetsItsServingShardsAnchor(t *testing.T) {
 	f.commit()
 	for i := range 100 {
 		a := f.newcomer(plane(i%2), 0)
-		f.Authenticated(a, 0)
-		want := f.addresses.logged[1+i%2].First + session.Address(i/2)
+		f.Mobility.Authenticated(a, 0)
+		want := f.Addresses.logged[1+i%2].First + session.Address(i/2)
 		f.require(f.sessions.Get(a.ID).address == want, "attach %d has %v, not %v", i, f.sessions.Get(a.ID).address, want)
 	}
 }

@@ -13,48 +13,64 @@ import (
 
 const maxPlans = 4096
 
-// planNamed returns a plan's number, or -1.
-func (s *State) planNamed(name string) int {
-	if number, known := s.desk.planNumbers[name]; known && !s.plans[number].Tariff.Deleted {
+// plans is the catalogue of plans. The first home shard defines them, and feeds them to the others.
+//
+// Invariants: a plan keeps its number for as long as it exists, and plan 0, the default, always does.
+type plans struct {
+	*env
+	feeds *feeds
+
+	list     []admin.Plan // by number
+	revision uint64
+	// A snapshot has neither of these indexes.
+	numbers map[string]int // by name
+	free    []int          // the numbers of the deleted plans, in order
+	// changed follows each change of a plan that has a number already.
+	changed func(plan int, was admin.Plan)
+}
+
+// named returns a plan's number, or -1.
+func (ps *plans) named(name string) int {
+	if number, known := ps.numbers[name]; known && !ps.list[number].Tariff.Deleted {
 		return number
 	}
 	return -1
 }
 
-// planToJoin is planNamed for a subscriber, which may be nil. A closed plan takes none but its own.
-func (s *State) planToJoin(name string, sub *subscriber) int {
-	plan := s.planNamed(name)
-	if plan >= 0 && s.plans[plan].Tariff.ClosedAt != 0 && (sub == nil || int(sub.plan) != plan) {
+// toJoin is planNamed for a subscriber, which may be nil. A closed plan takes none but its own.
+func (ps *plans) toJoin(name string, sub *subscriber) int {
+	plan := ps.named(name)
+	if plan >= 0 && ps.list[plan].Tariff.ClosedAt != 0 && (sub == nil || int(sub.plan) != plan) {
 		return -1
 	}
 	return plan
 }
 
-// numberPlans indexes the plans of a new State, or of a snapshot.
-func (s *State) numberPlans() {
-	s.desk.planNumbers = make(map[string]int, len(s.plans))
-	for number, p := range s.plans {
-		s.desk.planNumbers[p.Name] = number
+// index indexes the plans of a new State, or of a snapshot.
+func (ps *plans) index() {
+	ps.numbers = make(map[string]int, len(ps.list))
+	for number, p := range ps.list {
+		ps.numbers[p.Name] = number
 		if p.Tariff.Deleted {
-			s.desk.freePlans = append(s.desk.freePlans, number)
+			ps.free = append(ps.free, number)
 		}
 	}
 }
 
-// Plans returns a copy of the plans.
-func (s *State) Plans() []admin.Plan {
-	return slices.DeleteFunc(slices.Clone(s.plans), func(p admin.Plan) bool { return p.Tariff.Deleted })
+// List returns a copy of the plans.
+func (ps *plans) List() []admin.Plan {
+	return slices.DeleteFunc(slices.Clone(ps.list), func(p admin.Plan) bool { return p.Tariff.Deleted })
 }
 
-// DefinePlan creates or changes a plan, and feeds it to the other homes. It does so even
+// Define creates or changes a plan, and feeds it to the other homes. It does so even
 // if nothing changes here, which mends homes that an earlier release has left different.
-func (s *State) DefinePlan(r *admin.DefinePlan) (*admin.PlanDefined, error) {
-	if s.self != s.layout.Homes[0] {
+func (ps *plans) Define(r *admin.DefinePlan) (*admin.PlanDefined, error) {
+	if ps.self != ps.layout.Homes[0] {
 		return nil, admin.Refusal{Reason: "only the first home shard sets plans"}
 	}
 	p, was := r.Plan, session.Service{Voice: true, Data: true}
-	if i := s.planNamed(p.Name); i >= 0 {
-		was = s.plans[i].Service
+	if i := ps.named(p.Name); i >= 0 {
+		was = ps.list[i].Service
 	}
 	if r.KeepVoice {
 		p.Service.Voice = was.Voice
@@ -74,59 +90,59 @@ func (s *State) DefinePlan(r *admin.DefinePlan) (*admin.PlanDefined, error) {
 	if !p.Service.Voice {
 		p.Service.VoiceKbitPerS = 0
 	}
-	tariff, err := s.definedTariff(r)
+	tariff, err := ps.definedTariff(r)
 	if err != nil {
 		return nil, err
 	}
 	p.Tariff = tariff
-	if err := s.PutPlan(p); err != nil {
+	if err := ps.Put(p); err != nil {
 		return nil, err
 	}
-	s.desk.planRevision++
-	for _, other := range s.layout.Homes[1:] {
-		s.feedDefinition(other, &p)
+	ps.revision++
+	for _, other := range ps.layout.Homes[1:] {
+		ps.feedDefinition(other, &p)
 	}
-	return &admin.PlanDefined{Plan: p, Revision: s.desk.planRevision}, nil
+	return &admin.PlanDefined{Plan: p, Revision: ps.revision}, nil
 }
 
-func (s *State) feedDefinition(home session.ShardID, p *admin.Plan) {
-	plain := peer.Plan{Name: p.Name, Service: p.Service, Revision: s.desk.planRevision}
+func (ps *plans) feedDefinition(home session.ShardID, p *admin.Plan) {
+	plain := peer.Plan{Name: p.Name, Service: p.Service, Revision: ps.revision}
 	var entry wire.Coder = &plain
 	if p.Tariff != (session.Tariff{}) {
 		entry = &peer.TariffPlan{Plan: plain, Tariff: p.Tariff}
 	}
-	s.feed(home, entry, true)
+	ps.feeds.feed(home, entry, true)
 }
 
 // briefNewHomes has the keeper feed every plan to the homes that the last version of the layout lacked.
-func (s *State) briefNewHomes(known []session.ShardID) {
-	for _, home := range s.layout.Homes {
-		if s.self != s.layout.Homes[0] || slices.Contains(known, home) {
+func (ps *plans) briefNewHomes(known []session.ShardID) {
+	for _, home := range ps.layout.Homes {
+		if ps.self != ps.layout.Homes[0] || slices.Contains(known, home) {
 			continue
 		}
-		for _, p := range s.Plans() {
-			s.feedDefinition(home, &p)
+		for _, p := range ps.List() {
+			ps.feedDefinition(home, &p)
 		}
 	}
 }
 
 // definedTariff returns the Tariff that a definition leaves a plan with.
-func (s *State) definedTariff(r *admin.DefinePlan) (t session.Tariff, err error) {
-	plan, given := s.planNamed(r.Plan.Name), &r.Plan.Tariff
+func (ps *plans) definedTariff(r *admin.DefinePlan) (t session.Tariff, err error) {
+	plan, given := ps.named(r.Plan.Name), &r.Plan.Tariff
 	if plan >= 0 {
-		t = s.plans[plan].Tariff
+		t = ps.list[plan].Tariff
 	}
 	switch {
-	case r.Sets != 0 && !s.AtLevel(level.V4):
+	case r.Sets != 0 && !ps.AtLevel(level.V4):
 		return t, admin.Refusal{Reason: "it has yet to reach level 4"}
 	case r.Sets&^admin.SetsAll != 0 && plan < 0:
 		return t, admin.ErrNoPlan
 	case r.Sets&admin.Closes != 0 && plan == 0:
 		return t, admin.Refusal{Reason: "the default plan cannot be deleted"}
-	case r.Sets&(admin.Closes|admin.Deletes) != 0 && s.layout.Pending():
+	case r.Sets&(admin.Closes|admin.Deletes) != 0 && ps.layout.Pending():
 		return t, admin.Refusal{Reason: "subscribers are changing homes, so one may be missed on this plan; let `baton apply` finish first"}
 	case r.Sets&admin.Closes != 0:
-		t.ClosedAt = s.desk.planRevision + 1
+		t.ClosedAt = ps.revision + 1
 		return t, nil
 	case r.Sets&admin.Deletes != 0 && (t.ClosedAt == 0 || t.ClosedAt != given.ClosedAt):
 		return t, admin.Refusal{Reason: "the plan has been changed meanwhile"}
@@ -150,77 +166,60 @@ func setIf[T any](part admin.TariffParts, field *T, value T) {
 	}
 }
 
-// FedPlan takes what the first home shard has set. That shard alone counts the plans, so none is refused here.
-func (s *State) FedPlan(from session.ShardID, e *peer.Plan) {
-	s.FedTariffPlan(from, &peer.TariffPlan{Plan: *e})
+// Fed takes what the first home shard has set. That shard alone counts the plans, so none is refused here.
+func (ps *plans) Fed(from session.ShardID, e *peer.Plan) {
+	ps.FedWithTariff(from, &peer.TariffPlan{Plan: *e})
 }
 
-// FedTariffPlan is FedPlan for a plan that has a Tariff.
-func (s *State) FedTariffPlan(from session.ShardID, e *peer.TariffPlan) {
-	if from == s.layout.Homes[0] {
-		s.storePlan(admin.Plan{Name: e.Name, Service: e.Service, Tariff: e.Tariff})
-		s.desk.planRevision = e.Revision
+// FedWithTariff is FedPlan for a plan that has a Tariff.
+func (ps *plans) FedWithTariff(from session.ShardID, e *peer.TariffPlan) {
+	if from == ps.layout.Homes[0] {
+		ps.store(admin.Plan{Name: e.Name, Service: e.Service, Tariff: e.Tariff})
+		ps.revision = e.Revision
 	}
 }
 
-// PutPlan creates or changes a plan at this shard alone.
-func (s *State) PutPlan(p admin.Plan) error {
-	if s.planNamed(p.Name) < 0 && len(s.plans)-len(s.desk.freePlans) >= maxPlans {
+// Put creates or changes a plan at this shard alone.
+func (ps *plans) Put(p admin.Plan) error {
+	if ps.named(p.Name) < 0 && len(ps.list)-len(ps.free) >= maxPlans {
 		return admin.Refusal{Reason: "a home holds at most 4,096 plans"}
 	}
-	s.storePlan(p)
+	ps.store(p)
 	return nil
 }
 
-func (s *State) storePlan(p admin.Plan) {
-	i, known := s.desk.planNumbers[p.Name]
-	if free := s.desk.freePlans; !known && len(free) > 0 {
+func (ps *plans) store(p admin.Plan) {
+	i, known := ps.numbers[p.Name]
+	if free := ps.free; !known && len(free) > 0 {
 		i, known = free[0], true
-		delete(s.desk.planNumbers, s.plans[i].Name)
-		s.desk.planNumbers[p.Name] = i
+		delete(ps.numbers, ps.list[i].Name)
+		ps.numbers[p.Name] = i
 	}
 	switch {
 	case !known:
-		s.desk.planNumbers[p.Name] = len(s.plans)
-		s.plans = append(s.plans, p)
-	case s.plans[i] != p:
-		s.replacePlan(i, p)
+		ps.numbers[p.Name] = len(ps.list)
+		ps.list = append(ps.list, p)
+	case ps.list[i] != p:
+		ps.replace(i, p)
 	}
 }
 
-func (s *State) replacePlan(i int, p admin.Plan) {
-	was := s.plans[i]
-	s.plans[i] = p
-	place, free := slices.BinarySearch(s.desk.freePlans, i)
+func (ps *plans) replace(i int, p admin.Plan) {
+	was := ps.list[i]
+	ps.list[i] = p
+	place, free := slices.BinarySearch(ps.free, i)
 	if free && !p.Tariff.Deleted {
-		s.desk.freePlans = slices.Delete(s.desk.freePlans, place, place+1)
+		ps.free = slices.Delete(ps.free, place, place+1)
 	} else if !free && p.Tariff.Deleted {
-		s.desk.freePlans = slices.Insert(s.desk.freePlans, place, i)
+		ps.free = slices.Insert(ps.free, place, i)
 	}
-	if was.Tariff.AllowanceBytes != 0 && p.Tariff.AllowanceBytes == 0 {
-		s.desk.renewals.set(i, nil)
-	}
-	s.subscribers.planChanged(i)
-	s.feedPlan(i)
+	ps.changed(i, was)
 }
 
-// feedPlan has every session on a plan fed its new profile.
-func (s *State) feedPlan(plan int) {
-	if s.AtLevel(level.V4) {
-		s.desk.refresh.planChanged(plan)
-		return
-	}
-	for row := range Row(s.subscribers.rows) {
-		if sub := s.subscribers.at(row); int(sub.plan) == plan {
-			s.feedProfile(sub)
-		}
-	}
-}
-
-// planDigest does not depend on the order in which the plans were made.
-func (s *State) planDigest() (digest uint32) {
+// digest does not depend on the order in which the plans were made.
+func (ps *plans) digest() (digest uint32) {
 	var coded []byte
-	for _, p := range s.Plans() {
+	for _, p := range ps.List() {
 		coded = wire.Append(coded[:0], &p)
 		digest += crc32.ChecksumIEEE(coded)
 	}

@@ -12,14 +12,14 @@ import (
 
 func TestTwoDesksEachKeepTheirFieldOfAPlan(t *testing.T) {
 	f := newFixture(t)
-	_, err := f.DefinePlan(&admin.DefinePlan{Plan: admin.Plan{Name: "p"}, KeepData: true, KeepRate: true})
+	_, err := f.Plans.Define(&admin.DefinePlan{Plan: admin.Plan{Name: "p"}, KeepData: true, KeepRate: true})
 	f.require(err == nil, "no voice: %v", err)
-	got, err := f.DefinePlan(&admin.DefinePlan{Plan: admin.Plan{Name: "p", Service: session.Service{Voice: true, RateBitsPerS: 9}}, KeepVoice: true, KeepData: true})
+	got, err := f.Plans.Define(&admin.DefinePlan{Plan: admin.Plan{Name: "p", Service: session.Service{Voice: true, RateBitsPerS: 9}}, KeepVoice: true, KeepData: true})
 	f.require(err == nil && got.Plan.Service == session.Service{Data: true, RateBitsPerS: 9}, "a rate: %+v, %v", got, err)
 }
 
 func (f *fixture) setRate(plan string, rate uint64) {
-	err := f.PutPlan(admin.Plan{Name: plan, Service: session.Service{Data: true, RateBitsPerS: rate}})
+	err := f.Plans.Put(admin.Plan{Name: plan, Service: session.Service{Data: true, RateBitsPerS: rate}})
 	f.require(err == nil, "%v", err)
 }
 
@@ -63,10 +63,10 @@ func TestOnlyTheChangesOfItsOwnPlanRaiseASubscribersVersion(t *testing.T) {
 		f.setRate(admin.DefaultPlan, rate+1)
 	}
 	f.require(f.sub().version == 4, "after three changes it has version %d", f.sub().version)
-	moved := f.Change(&admin.Change{IMSI: imsi, Action: admin.SetPlan, Plan: "other"}, 0)
+	moved := f.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.SetPlan, Plan: "other"}, 0)
 	f.setRate(admin.DefaultPlan, 9)
 	f.require(moved.Version == 5 && f.sub().version == 5, "on another plan it has versions %d and %d", moved.Version, f.sub().version)
-	created := f.Put(&admin.Subscriber{IMSI: session.IMSI([]byte("001010000000002"))})
+	created := f.Provisioning.Put(&admin.Subscriber{IMSI: session.IMSI([]byte("001010000000002"))})
 	f.require(created.Version == 1 && f.subscribers.at(1).version == 1, "a new subscriber has version %d", f.subscribers.at(1).version)
 }
 
@@ -83,10 +83,10 @@ func TestAFullFeedHoldsUpNoOtherCoresUpdates(t *testing.T) {
 	f.require(len(fed[*peer.Update](f, source)) == 0 && len(fed[*peer.Update](f, target)) == 2, "the wrong cores are fed")
 
 	stored := wire.Writer(nil)
-	f.desk.refresh.code(&stored)
+	f.profiles.refresh.code(&stored)
 	read := wire.Reader(stored.Buffer())
-	f.desk.refresh = refresh{}
-	f.desk.refresh.code(&read)
+	f.profiles.refresh = refresh{}
+	f.profiles.refresh.code(&read)
 	for f.HasChores(&Chore{}) {
 		f.Chore(&Chore{})
 	}

@@ -22,7 +22,7 @@ func (s *State) PrefetchReports(reports []wire.Coder) {
 			w.sessions.Want(named.Session())
 		}
 	}
-	for _, l := range table.FetchBehind(&w.sessions, &s.sessions, unsafe.Sizeof(live{})) {
+	for _, l := range table.FetchBehind(&w.sessions, &s.sessions.Table, unsafe.Sizeof(live{})) {
 		s.subscribers.prefetch(l.row)
 	}
 }
@@ -39,5 +39,5 @@ func (s *State) PrefetchBills(bills []peer.Bill, also func(row uint32)) {
 		s.subscribers.prefetch(after - 1)
 		also(uint32(after - 1))
 	}
-	table.FetchBehind(&w.sessions, &s.sessions, 1)
+	table.FetchBehind(&w.sessions, &s.sessions.Table, 1)
 }

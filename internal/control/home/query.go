@@ -13,15 +13,15 @@ import (
 const scanRows = 200_000
 
 // Has reports whether this shard holds a subscriber. While it is closed, it may be about to hold anybody.
-func (s *State) Has(imsi session.IMSI) bool {
-	_, sub := s.find(imsi)
-	return sub != nil || s.desk.closed
+func (pv *desk) Has(imsi session.IMSI) bool {
+	_, sub := pv.subscribers.find(imsi)
+	return sub != nil || pv.closed
 }
 
 // NumbersTaken returns the places in q of the numbers that some other subscriber of this shard has.
 func (s *State) NumbersTaken(q *admin.CheckNumbers) (taken admin.NumbersTaken) {
 	taken.Prefixes = len(s.layout.Issuers)
-	inFlight := sync.OnceValue(s.numbersInFlight)
+	inFlight := sync.OnceValue(s.Rehoming.numbersInFlight)
 	for i, wish := range q.Numbers {
 		holders := s.subscribers.holdersOf(wish.MSISDN)
 		if holders == 0 {
@@ -31,7 +31,7 @@ func (s *State) NumbersTaken(q *admin.CheckNumbers) (taken admin.NumbersTaken) {
 			taken.InFlight = append(taken.InFlight, i)
 			continue
 		}
-		_, sub := s.find(wish.IMSI)
+		_, sub := s.subscribers.find(wish.IMSI)
 		if holders > 1 || sub == nil || sub.msisdn.Key() != wish.MSISDN.Key() {
 			taken.Places = append(taken.Places, i)
 		}
@@ -40,58 +40,58 @@ func (s *State) NumbersTaken(q *admin.CheckNumbers) (taken admin.NumbersTaken) {
 }
 
 // Get describes those of the subscribers that this shard holds.
-func (s *State) Get(q *admin.GetSubscribers) (found []admin.SubscriberInfo) {
+func (pv *desk) Get(q *admin.GetSubscribers) (found []admin.SubscriberInfo) {
 	for _, imsi := range q.IMSIs[:min(len(q.IMSIs), admin.MaxBatch)] {
-		row, known := s.subscribers.rowOf(imsi)
-		if known && (q.WithDeleted || !s.subscribers.at(row).deleted) {
-			found = append(found, s.info(s.subscribers.at(row)))
+		row, known := pv.subscribers.rowOf(imsi)
+		if known && (q.WithDeleted || !pv.subscribers.at(row).deleted) {
+			found = append(found, pv.info(pv.subscribers.at(row)))
 		}
 	}
 	return found
 }
 
-// TopUps returns the top-ups that this shard remembers of each subscriber.
-func (s *State) TopUps(q *admin.GetTopUps) (past admin.TopUps) {
+// Get returns the top-ups that this shard remembers of each subscriber.
+func (t *topUps) Get(q *admin.GetTopUps) (past admin.TopUps) {
 	for _, imsi := range q.IMSIs[:min(len(q.IMSIs), admin.MaxBatch)] {
-		past.Of = append(past.Of, s.topUpsOf(imsi, q.Skip))
+		past.Of = append(past.Of, t.of(imsi, q.Skip))
 	}
 	return past
 }
 
 // Scan returns a page of subscribers, as they are after so many operations.
-func (s *State) Scan(q *admin.ScanSubscribers, operations uint64, sealer admin.KeySealer) admin.SubscriberPage {
-	page := admin.SubscriberPage{Operations: operations, Serial: s.serial, Rehomings: s.layout.Finished, Rehoming: s.layout.Open}
+func (pv *desk) Scan(q *admin.ScanSubscribers, operations uint64, sealer admin.KeySealer) admin.SubscriberPage {
+	page := admin.SubscriberPage{Operations: operations, Serial: pv.auth.serial, Rehomings: pv.layout.Finished, Rehoming: pv.layout.Open}
 	prefix, editedFrom := []byte(q.Prefix), q.EditedFrom
-	if !s.desk.knowsEditsFrom(editedFrom, operations) {
+	if !pv.knowsEditsFrom(editedFrom, operations) {
 		editedFrom = 0
 	}
 	row, topUps := int(q.Cursor), 0
 	number, numbered := q.Number.International(), q.Number.Key() != 0
-	if numbered && s.subscribers.holdersOf(number) == 0 {
-		row = s.subscribers.rows
+	if numbered && pv.subscribers.holdersOf(number) == 0 {
+		row = pv.subscribers.rows
 	}
-	for stop := min(s.subscribers.rows, row+scanRows); row < stop && topUps < admin.TopUpsAtOnce && len(page.Subscribers)+len(page.Departed) < min(q.Limit, admin.MaxBatch); row++ {
-		sub := s.subscribers.at(Row(row))
+	for stop := min(pv.subscribers.rows, row+scanRows); row < stop && topUps < admin.TopUpsAtOnce && len(page.Subscribers)+len(page.Departed) < min(q.Limit, admin.MaxBatch); row++ {
+		sub := pv.subscribers.at(Row(row))
 		if sub.gone && q.WithKeys && q.EditedFrom == 0 {
 			page.Departed = append(page.Departed, admin.Departed{IMSI: sub.imsi.Key(), Realm: sub.realm})
 		}
 		if sub.gone || q.MaybeDoubled && !sub.maybeDoubled || sub.deleted && !q.WithKeys && !q.MaybeDoubled || sub.edited < editedFrom || !sub.begins(prefix) {
 			continue
 		}
-		if numbered && sub.msisdn.International() != number || q.Plan != "" && s.plans[sub.plan].Name != q.Plan {
+		if numbered && sub.msisdn.International() != number || q.Plan != "" && pv.plans.list[sub.plan].Name != q.Plan {
 			continue
 		}
-		info := s.info(sub)
+		info := pv.info(sub)
 		info.JustDeleted = sub.deleted && sub.edited > q.Lately
 		if q.WithKeys {
 			// They are read with the balance, so that a backup has both a top-up's bytes and its key, or neither.
-			info.TopUps = s.countTopUps(sub.imsi)
-			info.SealedKeys, topUps = sealer.SealKeys(&admin.Subscriber{IMSI: sub.imsi, K: sub.k, OPc: sub.opc, TopUps: s.topUpsOf(sub.imsi, 0)}), topUps+info.TopUps
+			info.TopUps = pv.topUps.count(sub.imsi)
+			info.SealedKeys, topUps = sealer.SealKeys(&admin.Subscriber{IMSI: sub.imsi, K: sub.k, OPc: sub.opc, TopUps: pv.topUps.of(sub.imsi, 0)}), topUps+info.TopUps
 		}
 		page.Subscribers = append(page.Subscribers, info)
 	}
-	if page.Next, page.End = uint32(row), row >= s.subscribers.rows; page.End && q.WithKeys {
-		page.Plans = s.Plans()
+	if page.Next, page.End = uint32(row), row >= pv.subscribers.rows; page.End && q.WithKeys {
+		page.Plans = pv.plans.List()
 	}
 	return page
 }
@@ -103,18 +103,18 @@ func (sub *subscriber) begins(prefix []byte) bool {
 		dialled && len(number) > 0 && bytes.HasPrefix(sub.msisdn[:], number)
 }
 
-func (s *State) info(sub *subscriber) admin.SubscriberInfo {
+func (pv *desk) info(sub *subscriber) admin.SubscriberInfo {
 	info := admin.SubscriberInfo{
-		Realm: sub.realm, IMSI: sub.imsi, MSISDN: sub.msisdn, Plan: s.plans[sub.plan].Name, Anchor: sub.anchor,
-		Profile: s.profile(sub), BalanceBytes: sub.balance(), HeldBytes: sub.held(),
-		Allowances: s.allowances(sub), PastAllowance: s.pastAllowance(sub),
+		Realm: sub.realm, IMSI: sub.imsi, MSISDN: sub.msisdn, Plan: pv.plans.list[sub.plan].Name, Anchor: sub.anchor,
+		Profile: pv.profiles.of(sub), BalanceBytes: sub.balance(), HeldBytes: sub.held(),
+		Allowances: pv.bundles.allowances(sub), PastAllowance: pv.profiles.pastAllowance(sub),
 		FixedAddress: sub.fixed, SQN: sub.sqn, Epoch: sub.epoch,
-		MovedAt: s.desk.peek(sub.imsi).movedAt, Deleted: sub.deleted, MaybeDoubled: s.mayBeDoubled(sub),
+		MovedAt: pv.topUps.peek(sub.imsi).movedAt, Deleted: sub.deleted, MaybeDoubled: pv.mayBeDoubled(sub),
 	}
 	if sub.deleted {
-		info.TopUps = s.countTopUps(sub.imsi)
+		info.TopUps = pv.topUps.count(sub.imsi)
 	}
-	if l := s.sessions.Get(sub.latest); l != nil {
+	if l := pv.sessions.Get(sub.latest); l != nil {
 		info.Session = admin.SessionInfo{
 			ID: l.id, Address: l.address, Owner: l.owner, Epoch: l.epoch,
 			Target: l.grant.Target, TargetEpoch: l.grant.Epoch, Recalled: l.recalled,

@@ -30,32 +30,35 @@ func (m *feedMark) code(c *wire.Codec) {
 	wire.Int(c, &m.end)
 }
 
-func (s *State) markFeed(shard session.ShardID) feedMark {
-	return feedMark{shard, s.streams.End(feedKey(shard))}
+func (fs *feeds) markFeed(shard session.ShardID) feedMark {
+	return feedMark{shard, fs.end(shard)}
 }
 
-func (s *State) hasApplied(m feedMark) bool { return s.dropped(s.holderOf[m.shard]) >= m.end }
+func (fs *feeds) hasApplied(m feedMark) bool { return fs.dropped(fs.holderOf[m.shard]) >= m.end }
 
 // firstUnapplied returns a shard that has yet to reach its mark, or zero.
-func (s *State) firstUnapplied(marks []feedMark) session.ShardID {
+func (fs *feeds) firstUnapplied(marks []feedMark) session.ShardID {
 	for _, m := range marks {
-		if !s.hasApplied(m) {
+		if !fs.hasApplied(m) {
 			return m.shard
 		}
 	}
 	return 0
 }
 
-func (s *State) tendQuiet() {
-	q := &s.rehoming.giving.quiet
-	if s.firstUnapplied(q.marks) != 0 {
+func (fs *feeds) tendQuiet() {
+	q := &fs.quiet
+	if fs.firstUnapplied(q.marks) != 0 {
 		return
 	}
 	*q = quiet{span: q.span + 1, fedBefore: q.fed}
-	for _, h := range s.holders {
-		q.marks = append(q.marks, s.markFeed(h.shard))
+	for _, h := range fs.holders {
+		q.marks = append(q.marks, fs.markFeed(h.shard))
 	}
 }
+
+// endQuiet follows the last parcel of a round.
+func (fs *feeds) endQuiet() { fs.quiet = quiet{} }
 
 // note follows each entry of any feed.
 func (q *quiet) note(entry wire.Coder) {

@@ -23,24 +23,24 @@ func (r *reckoning) code(c *wire.Codec) {
 }
 
 // reckon asks a core for the counts of all the epochs that its feed has ended so far.
-func (s *State) reckon(shard session.ShardID, urgent bool) reckoning {
-	r := s.nextReckoning(shard)
-	s.feed(shard, &peer.Reckon{Number: r.number, Urgent: urgent}, urgent)
+func (fs *feeds) reckon(shard session.ShardID, urgent bool) reckoning {
+	r := fs.nextReckoning(shard)
+	fs.feed(shard, &peer.Reckon{Number: r.number, Urgent: urgent}, urgent)
 	return r
 }
 
-func (s *State) nextReckoning(shard session.ShardID) reckoning {
-	return reckoning{shard, uint64(s.streams.End(feedKey(shard))) + 1}
+func (fs *feeds) nextReckoning(shard session.ShardID) reckoning {
+	return reckoning{shard, uint64(fs.end(shard)) + 1}
 }
 
 // Reckoned applies a core's answer.
-func (s *State) Reckoned(from session.ShardID, m *peer.Reckoned) {
-	if h := s.holderOf[from]; h != nil && m.Number <= uint64(s.streams.End(feedKey(from))) {
+func (fs *feeds) Reckoned(from session.ShardID, m *peer.Reckoned) {
+	if h := fs.holderOf[from]; h != nil && m.Number <= uint64(fs.end(from)) {
 		h.reckoned = max(h.reckoned, m.Number)
 	}
 }
 
-func (s *State) unanswered(r reckoning) bool { return !s.holderOf[r.shard].hasReckoned(r.number) }
+func (fs *feeds) unanswered(r reckoning) bool { return !fs.holderOf[r.shard].hasReckoned(r.number) }
 
 // unheard is the cores that may have carried a prepaid session, without the home's knowing how much.
 type unheard struct {
@@ -72,22 +72,24 @@ func (u *unheard) stated(under session.Epoch) {
 func (u *unheard) empty() bool { return len(u.owners)+len(u.grantees) == 0 }
 
 // noteUnheard follows the end of an epoch at a core, to which the phone may have stated a spend that the home lacks.
-func (s *State) noteUnheard(l *live, list *[]lastEpoch, core session.ShardID, epoch session.Epoch) {
-	if s.old || !s.subscribers.at(l.row).prepaid || l.doomed && !s.books.tabs.Get(l.id).MayKnowBalance(epoch) {
+func (hs *holds) noteUnheard(l *live, list *[]lastEpoch, core session.ShardID, epoch session.Epoch) {
+	if hs.old || !hs.subscribers.at(l.row).prepaid || l.doomed && !hs.tabs.Get(l.id).MayKnowBalance(epoch) {
 		return
 	}
-	*list = slices.DeleteFunc(*list, func(e lastEpoch) bool { return !s.unanswered(e.reckoning) || e.shard == core && e.epoch <= epoch })
-	*list = append(*list, lastEpoch{s.reckon(core, l.waiter != nil), epoch})
+	*list = slices.DeleteFunc(*list, func(e lastEpoch) bool {
+		return !hs.feeds.unanswered(e.reckoning) || e.shard == core && e.epoch <= epoch
+	})
+	*list = append(*list, lastEpoch{hs.feeds.reckon(core, l.waiter != nil), epoch})
 }
 
 // silentCores returns the answers that the hold of a session would wait for. A phone that detaches has woken no later grant.
-func (s *State) silentCores(l *live, how ending) (silent []reckoning) {
+func (fs *feeds) silentCores(l *live, how ending) (silent []reckoning) {
 	cores := l.unheard.owners
 	if how == displaced {
 		cores = slices.Concat(cores, l.unheard.grantees)
 	}
 	for _, e := range cores {
-		if s.unanswered(e.reckoning) {
+		if fs.unanswered(e.reckoning) {
 			silent = append(silent, e.reckoning)
 		}
 	}
@@ -95,7 +97,7 @@ func (s *State) silentCores(l *live, how ending) (silent []reckoning) {
 }
 
 // expectsReckoning reports whether an attach in place of a parked session would find all the credit held, for a core that still has a lease.
-func (s *State) expectsReckoning(l *live, k *Claim) bool {
+func (fs *feeds) expectsReckoning(l *live, k *Claim) bool {
 	return k.Last.Session != l.id && !slices.Contains(k.Last.Unused, l.id) &&
-		slices.ContainsFunc(s.silentCores(l, displaced), func(r reckoning) bool { return !s.holderOf[r.shard].expired })
+		slices.ContainsFunc(fs.silentCores(l, displaced), func(r reckoning) bool { return !fs.holderOf[r.shard].expired })
 }

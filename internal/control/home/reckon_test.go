@@ -12,11 +12,11 @@ import (
 
 // answer has a core answer every request in its feed.
 func (h *till) answer(core session.ShardID) {
-	h.Reckoned(core, &peer.Reckoned{Number: uint64(h.streams.End(feedKey(core)))})
+	h.Feeds.Reckoned(core, &peer.Reckoned{Number: uint64(h.Feeds.end(core))})
 }
 
 func (h *till) reckonCores() {
-	for _, holder := range h.holders {
+	for _, holder := range h.Feeds.holders {
 		if !holder.expired {
 			h.answer(holder.shard)
 		}
@@ -25,7 +25,7 @@ func (h *till) reckonCores() {
 
 func (h *till) reckonAll() {
 	h.reckonCores()
-	h.AllReckoned(&AllReckoned{h.books.holds.made})
+	h.Holds.AllReckoned(&AllReckoned{h.Holds.made})
 }
 
 // runUnanswered lets time pass in which nobody answers.
@@ -34,7 +34,7 @@ func (h *till) runUnanswered(d time.Duration) {
 		if passed%elapsedStep == 0 {
 			h.Elapsed()
 		}
-		h.Beat(&h.ledger, 0)
+		h.Books.Beat(&h.ledger, 0)
 	}
 }
 
@@ -56,12 +56,12 @@ func TestAnAnswerToAnEarlierRequestFreesNoCredit(t *testing.T) {
 	h := newTill()
 	h.attach(1, firstPlane)
 	h.attach(1, firstPlane)
-	earlier := h.holderOf[firstPlane].reckoned
+	earlier := h.Feeds.holderOf[firstPlane].reckoned
 	h.attach(0, firstPlane)
 	h.abandon(secondPlane)
 	h.SetExpired(&SetExpired{Shard: firstPlane})
-	h.Reckoned(firstPlane, &peer.Reckoned{Number: earlier})
-	h.Reckoned(firstPlane, &peer.Reckoned{Number: 1 << 40})
+	h.Feeds.Reckoned(firstPlane, &peer.Reckoned{Number: earlier})
+	h.Feeds.Reckoned(firstPlane, &peer.Reckoned{Number: 1 << 40})
 	h.runUnanswered(time.Minute)
 	h.requireCredit(t, 0, startingBalance)
 }
@@ -80,7 +80,7 @@ func TestAllIsHeldForAGrantThatWasWithdrawnFromASilentCore(t *testing.T) {
 			h := newTill()
 			x := h.attach(0, firstPlane)
 			h.stage(0, secondPlane)
-			h.Report(firstPlane, &peer.Abort{Ref: h.liveOf(0).grantRef()}, 0)
+			h.Rehoming.Report(firstPlane, &peer.Abort{Ref: h.liveOf(0).grantRef()}, 0)
 			c.since(h, x)
 			h.SetExpired(&SetExpired{Shard: secondPlane, Expired: true})
 			h.restart(t)
@@ -107,11 +107,11 @@ func TestUnconfirmedUplinkIsHeldUntilAllHaveReckoned(t *testing.T) {
 			h.runUnanswered(time.Hour)
 			h.restart(t)
 			h.requireCredit(t, 870_000, 900_000)
-			if held := h.info(h.subscribers.at(0)).HeldBytes; held != 30_000 {
+			if held := h.Provisioning.info(h.subscribers.at(0)).HeldBytes; held != 30_000 {
 				t.Errorf("the operator is told that %d bytes are held", held)
 			}
 			h.deliver(x, 20_000)
-			h.AllReckoned(&AllReckoned{h.books.holds.made})
+			h.Holds.AllReckoned(&AllReckoned{h.Holds.made})
 			h.requireCredit(t, 880_000, 880_000)
 		})
 	}
@@ -143,12 +143,12 @@ func TestARoundEndsOnlyWhenEveryGatewayNodeAndThenEveryCoreHasAnsweredIt(t *test
 		t.Fatal("it does not ask the cores just when an anchor has had time to save a dead gateway's counts")
 	}
 	h.reckonCores() // to earlier requests
-	h.ReckonCores(post.proposed[0].(*ReckonCores))
+	h.Feeds.ReckonCores(post.proposed[0].(*ReckonCores))
 	h.SetExpired(&SetExpired{Shard: secondPlane, Expired: true})
 	if h.reckonCores(); proposes(time.Minute) {
 		t.Fatal("it ends before the last core has answered")
 	}
-	if h.answer(secondPlane); !proposes(time.Second) || *post.proposed[0].(*AllReckoned) != (AllReckoned{h.books.holds.made}) {
+	if h.answer(secondPlane); !proposes(time.Second) || *post.proposed[0].(*AllReckoned) != (AllReckoned{h.Holds.made}) {
 		t.Error("it does not end then")
 	}
 }

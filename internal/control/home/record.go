@@ -10,54 +10,54 @@ import (
 const arrearsMinutes = 24 * 60
 
 // Bill applies an entry of a serving shard's usage stream.
-func (s *State) Bill(from session.ShardID, b *peer.Bill) (warranted, repeat bool) {
-	if s.forwardBill(from, b) {
+func (bk *books) Bill(from session.ShardID, b *peer.Bill) (warranted, repeat bool) {
+	if bk.directory.forwardBill(from, b) {
 		return true, false
 	}
-	row, warranted := s.Charge(from, b)
+	row, warranted := bk.Charge(from, b)
 	if warranted && b.Kind == session.UsageEmergency {
-		s.RegisterEmergency(from, &b.Usage)
+		bk.assignments.registerEmergency(from, &b.Usage)
 		return true, false
 	}
-	return warranted, warranted && !s.books.ledger.Add(uint32(row), from, &b.Usage)
+	return warranted, warranted && !bk.ledger.Add(uint32(row), from, &b.Usage)
 }
 
 // Charge checks that a shard had the right to bill a record, and returns the subscriber's row. A saved record is billed
 // however late it comes. Only the first release put bytes in records, and an outbox may still hold those.
-func (s *State) Charge(from session.ShardID, b *peer.Bill) (Row, bool) {
+func (bk *books) Charge(from session.ShardID, b *peer.Bill) (Row, bool) {
 	ref := session.Ref{ID: b.Session, Epoch: b.Epoch}
-	row, warranted := s.warranted(from, ref, b.IMSI, b.Warrant)
-	by := billing.Source{Tenure: billing.Tenure{Shard: from, Epoch: b.Epoch}, Owner: s.owned(from, ref) != nil}
+	row, warranted := bk.warranted(from, ref, b.IMSI, b.Warrant)
+	by := billing.Source{Tenure: billing.Tenure{Shard: from, Epoch: b.Epoch}, Owner: bk.sessions.owned(from, ref) != nil}
 	switch {
-	case warranted && s.old:
-		return row, s.oldChargeRecord(row, b, by.Owner)
-	case !warranted || max(b.UplinkBytes, b.DownlinkBytes) > billing.MaxCount || !s.mayHaveHad(row, b.Session):
+	case warranted && bk.old:
+		return row, bk.oldChargeRecord(row, b, by.Owner)
+	case !warranted || max(b.UplinkBytes, b.DownlinkBytes) > billing.MaxCount || !bk.mayHaveHad(row, b.Session):
 		return 0, false
 	}
-	sub, bytes := s.subscribers.at(row), b.UplinkBytes+b.DownlinkBytes
-	s.noteArrears(sub, max(bytes, billing.RecordWeight), by)
+	sub, bytes := bk.subscribers.at(row), b.UplinkBytes+b.DownlinkBytes
+	bk.noteArrears(sub, max(bytes, billing.RecordWeight), by)
 	if before := sub.standing(); b.Kind == session.UsageMetered {
-		s.charge(row, session.Account{Session: b.Session, Credit: b.CreditVersion}, bytes)
-		s.tellOwner(sub, before, b.Epoch)
+		bk.charge(row, session.Account{Session: b.Session, Credit: b.CreditVersion}, bytes)
+		bk.profiles.tellOwner(sub, before, b.Epoch)
 	}
 	return row, true
 }
 
 // mayHaveHad reports whether a session is a subscriber's, or is forgotten and may have been.
-func (s *State) mayHaveHad(row Row, id session.ID) bool {
-	if l := s.sessions.Get(id); l != nil {
+func (bk *books) mayHaveHad(row Row, id session.ID) bool {
+	if l := bk.sessions.Get(id); l != nil {
 		return l.row == row
 	}
-	if t := s.books.tabs.Peek(id); t != nil {
+	if t := bk.tabs.Peek(id); t != nil {
 		return Row(t.Row) == row
 	}
-	return (id.Home() == s.self || s.HasRehomed()) && id <= s.subscribers.at(row).latest
+	return (id.Home() == bk.self || bk.HasRehomed()) && id <= bk.subscribers.at(row).latest
 }
 
 // noteArrears follows the billing of some bytes on a core's word.
-func (s *State) noteArrears(sub *subscriber, bytes uint64, by billing.Source) {
+func (bk *books) noteArrears(sub *subscriber, bytes uint64, by billing.Source) {
 	if sub.arrears.Note(bytes, by.Owner); !by.Owner && sub.arrears.Notable() {
-		s.books.inArrears = inArrears{by.Shard, sub.imsi, s.minute}
+		bk.inArrears = inArrears{by.Shard, sub.imsi, bk.minute}
 	}
 }
 
@@ -69,9 +69,9 @@ type inArrears struct {
 }
 
 // InArrears returns that shard and subscriber, or zeros if there has been none lately.
-func (s *State) InArrears() (session.ShardID, session.IMSI) {
-	last := &s.books.inArrears
-	if s.minute > last.minute+arrearsMinutes {
+func (bk *books) InArrears() (session.ShardID, session.IMSI) {
+	last := &bk.inArrears
+	if bk.minute > last.minute+arrearsMinutes {
 		return 0, session.IMSI{}
 	}
 	return last.shard, last.imsi

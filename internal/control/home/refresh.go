@@ -94,16 +94,16 @@ func (r *refresh) owes(row Row, sub *subscriber) bool {
 }
 
 // refreshProfiles takes the walk one quota further.
-func (s *State) refreshProfiles() {
-	r := &s.desk.refresh
-	for left := s.quota(); left.Any() && r.active(); {
-		if int(r.next.row()) >= s.subscribers.rows {
+func (pr *profiles) refreshProfiles() {
+	r := &pr.refresh
+	for left := pr.quota(); left.Any() && r.active(); {
+		if int(r.next.row()) >= pr.subscribers.rows {
 			r.next += lap - r.next%lap
 			continue
 		}
-		if sub := s.subscribers.at(r.next.row()); r.wants(sub) {
+		if sub := pr.subscribers.at(r.next.row()); r.wants(sub) {
 			left.Change()
-			s.oweProfile(r.next.row())
+			pr.oweProfile(r.next.row())
 		} else {
 			left.Look()
 		}
@@ -112,25 +112,25 @@ func (s *State) refreshProfiles() {
 }
 
 // oweProfile lists a subscriber for each core that has its profile.
-func (s *State) oweProfile(row Row) {
-	for _, core := range s.coresWithProfile(s.subscribers.at(row)) {
+func (pr *profiles) oweProfile(row Row) {
+	for _, core := range pr.coresWithProfile(pr.subscribers.at(row)) {
 		if core != 0 {
-			s.desk.refresh.owedTo(core).add(row)
+			pr.refresh.owedTo(core).add(row)
 		}
 	}
 }
 
 // feedOwed feeds a quota of profiles to the cores whose feeds are not full. A core that a session has left meanwhile needs none.
-func (s *State) feedOwed(full []session.ShardID) {
-	left := s.quota()
-	for _, o := range s.desk.refresh.owed {
+func (pr *profiles) feedOwed(full []session.ShardID) {
+	left := pr.quota()
+	for _, o := range pr.refresh.owed {
 		if slices.Contains(full, o.core) {
 			continue
 		}
 		for ; left.Any() && len(o.rows) > 0; left.Change() {
-			sub := s.subscribers.at(o.next())
-			if cores := s.coresWithProfile(sub); slices.Contains(cores[:], o.core) {
-				s.feedProfileTo(o.core, sub)
+			sub := pr.subscribers.at(o.next())
+			if cores := pr.coresWithProfile(sub); slices.Contains(cores[:], o.core) {
+				pr.feedProfileTo(o.core, sub)
 			}
 		}
 	}

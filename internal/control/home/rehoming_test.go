@@ -33,7 +33,7 @@ func newPair(t *testing.T) *pair {
 	f.Level, f.Cores[0].SubscribersAt = level.V4, []string{f.Cores[1].Name}
 	p.SetLevel(level.V4)
 	p.taker.SetLevel(level.V4)
-	p.TendAssignments()
+	p.Assignments.Tend()
 	p.publish(f)
 	return p
 }
@@ -54,7 +54,7 @@ func (p *pair) step() {
 // deliver has one home take what another has sent it.
 func deliver(from, to *fixture) {
 	for _, fragment := range fed[*peer.Fragment](from, to.self) {
-		to.FedFragment(from.self, fragment, nil)
+		to.Rehoming.FedFragment(from.self, fragment, nil)
 	}
 	from.confirm(to.self)
 	to.require(to.Unreadable() == nil, "%v", to.Unreadable())
@@ -63,13 +63,13 @@ func deliver(from, to *fixture) {
 // confirm has some shards acknowledge their whole feeds.
 func (f *fixture) confirm(shards ...session.ShardID) {
 	for _, shard := range shards {
-		f.streams.To(feedKey(shard)).Trim(f.streams.End(feedKey(shard)))
-		f.FeedTrimmed(shard)
+		f.Feeds.streams.To(feedKey(shard)).Trim(f.Feeds.end(shard))
+		f.Addresses.FeedTrimmed(shard)
 	}
 }
 
 func (p *pair) give() {
-	p.Give(&Give{Takers: []session.ShardID{otherGround}}, Answered{Names: []uint64{77}})
+	p.Rehoming.Give(&Give{Takers: []session.ShardID{otherGround}}, Answered{Names: []uint64{77}})
 	deliver(p.fixture, p.taker)
 }
 
@@ -81,7 +81,7 @@ func (p *pair) move() *live {
 	p.confirm(self, source, target)
 	p.give()
 	p.give()
-	p.require(p.sub().gone && p.taker.Has(imsi), "the subscriber has not moved")
+	p.require(p.sub().gone && p.taker.Provisioning.Has(imsi), "the subscriber has not moved")
 	return p.taker.sessions.Get(p.taker.sub().latest)
 }
 
@@ -106,12 +106,12 @@ func TestReportsThatOvertakeTheirPredecessorsWait(t *testing.T) {
 	p.staged()
 	l := p.move()
 	grant := l.grantRef()
-	p.taker.Report(target, &peer.Ask{Ref: grant, Target: source}, 0)
-	p.Report(target, &peer.Confirm{Ref: grant, Ticket: l.ticketKey.Ticket(grant.Epoch, target)}, 0)
-	p.Report(target, &peer.EndMarker{ID: l.id}, 0)
+	p.taker.Rehoming.Report(target, &peer.Ask{Ref: grant, Target: source}, 0)
+	p.Rehoming.Report(target, &peer.Confirm{Ref: grant, Ticket: l.ticketKey.Ticket(grant.Epoch, target)}, 0)
+	p.Rehoming.Report(target, &peer.EndMarker{ID: l.id}, 0)
 	deliver(p.fixture, p.taker)
 	p.require(l.owner == target && l.grant.Target == source, "the owner is %v, with the grant %+v", l.owner, l.grant)
-	p.require(p.taker.AwaitedMarkers(p.topology.Gone) == 1, "the giver could be removed before the source's marker has passed it")
+	p.require(p.taker.Rehoming.AwaitedMarkers(p.topology.Gone) == 1, "the giver could be removed before the source's marker has passed it")
 }
 
 func TestNothingIsTakenByExpiryWhileTheGiversLeaseMayCount(t *testing.T) {
@@ -120,11 +120,11 @@ func TestNothingIsTakenByExpiryWhileTheGiversLeaseMayCount(t *testing.T) {
 	l := p.move()
 	p.taker.SetExpired(&SetExpired{source, true})
 	p.give()
-	p.taker.Reclaim(&Reclaim{l.ref()}, 0)
+	p.taker.Mobility.Reclaim(&Reclaim{l.ref()}, 0)
 	p.require(l.owner == source, "the session is taken from a core that has the giver's lease")
 	p.SetExpired(&SetExpired{source, true})
 	p.give()
-	p.taker.Reclaim(&Reclaim{l.ref()}, 0)
+	p.taker.Mobility.Reclaim(&Reclaim{l.ref()}, 0)
 	p.require(l.owner == 0, "the session stays with a core that has no lease")
 }
 
@@ -132,52 +132,52 @@ func TestAReckoningWaitsForTheCountsThatWentToTheGiver(t *testing.T) {
 	p := newPair(t)
 	p.attach(source)
 	p.move()
-	asked := p.taker.reckon(source, true)
-	p.taker.Reckoned(source, &peer.Reckoned{Number: asked.number})
+	asked := p.taker.Feeds.reckon(source, true)
+	p.taker.Feeds.Reckoned(source, &peer.Reckoned{Number: asked.number})
 	p.confirm(source)
 	p.give()
-	p.require(p.taker.unanswered(asked), "the taker believes an answer that may have overtaken counts")
-	p.Reckoned(source, &peer.Reckoned{Number: uint64(p.streams.End(feedKey(source)))})
+	p.require(p.taker.Feeds.unanswered(asked), "the taker believes an answer that may have overtaken counts")
+	p.Feeds.Reckoned(source, &peer.Reckoned{Number: uint64(p.Feeds.end(source))})
 	p.give()
-	p.require(!p.taker.unanswered(asked), "the taker never believes the answer")
+	p.require(!p.taker.Feeds.unanswered(asked), "the taker never believes the answer")
 }
 
 func TestCountsAndRecordsAreBilledOnceWhicheverHomeGetsThem(t *testing.T) {
 	p := newPair(t)
-	p.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance, Bytes: 10_000}, 0)
+	p.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance, Bytes: 10_000}, 0)
 	topUp := admin.Change{IMSI: imsi, Action: admin.TopUp, Bytes: 500, Key: "paid"}
-	p.Change(&topUp, 0)
+	p.Provisioning.Change(&topUp, 0)
 	l := p.attach(source)
 	account, warrant := session.Account{Session: l.id, Credit: p.sub().creditVersion}, session.NewWarrant(&p.key, l.id, imsi, l.epoch, source)
 	report := func(f *fixture, bytes uint64) {
-		f.Counts(source, &peer.Counts{Ref: l.ref(), IMSI: imsi, Warrant: warrant, Counts: []session.Count{{Account: account, Kind: session.Received, Bytes: bytes}}})
-		f.Receipts(&peer.Receipts{Latest: 1 << 32, Uplinks: []peer.Uplink{{Serial: peer.SerialAt(f.self, l.id), Credit: account.Credit, Bytes: bytes}}})
-		f.Bill(source, &peer.Bill{Usage: session.Usage{IMSI: imsi, Session: l.id, Epoch: l.epoch, Kind: session.UsageEvent, ID: session.RecordID(bytes)}, Warrant: warrant})
+		f.Books.Counts(source, &peer.Counts{Ref: l.ref(), IMSI: imsi, Warrant: warrant, Counts: []session.Count{{Account: account, Kind: session.Received, Bytes: bytes}}})
+		f.Books.Receipts(&peer.Receipts{Latest: 1 << 32, Uplinks: []peer.Uplink{{Serial: peer.SerialAt(f.self, l.id), Credit: account.Credit, Bytes: bytes}}})
+		f.Books.Bill(source, &peer.Bill{Usage: session.Usage{IMSI: imsi, Session: l.id, Epoch: l.epoch, Kind: session.UsageEvent, ID: session.RecordID(bytes)}, Warrant: warrant})
 	}
 	report(p.fixture, 100)
 	p.move()
 	report(p.taker, 100)
 	report(p.fixture, 300)
 	deliver(p.fixture, p.taker)
-	p.require(p.taker.Change(&topUp, 0).Outcome == admin.Unchanged, "a top-up counts again")
+	p.require(p.taker.Provisioning.Change(&topUp, 0).Outcome == admin.Unchanged, "a top-up counts again")
 	p.require(p.taker.sub().balance() == 10_500-600, "the balance is %d", p.taker.sub().balance())
-	p.require(p.books.ledger.Backlog() == 2 && p.taker.books.ledger.Backlog() == 1,
-		"the ledgers have %d and %d records", p.books.ledger.Backlog(), p.taker.books.ledger.Backlog())
+	p.require(p.ledger.Backlog() == 2 && p.taker.ledger.Backlog() == 1,
+		"the ledgers have %d and %d records", p.ledger.Backlog(), p.taker.ledger.Backlog())
 }
 
 func TestAMonthIsNotGrantedAgainAtAHomeThatIsBehind(t *testing.T) {
 	p := newPair(t)
 	monthly := admin.Plan{Name: admin.DefaultPlan, Tariff: session.Tariff{AllowanceBytes: 1000}}
-	p.storePlan(monthly)
-	p.taker.storePlan(monthly)
-	p.Renew(&Renew{Plan: monthly.Name, Month: 700})
-	p.drawAllowances(0, 400)
-	p.Change(&admin.Change{IMSI: imsi, Action: admin.AddBundle, Bytes: 50, Key: "bundle", ExpiresUnix: 99}, 0)
+	p.Plans.store(monthly)
+	p.taker.Plans.store(monthly)
+	p.Allowances.Renew(&Renew{Plan: monthly.Name, Month: 700})
+	p.Allowances.draw(0, 400)
+	p.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.AddBundle, Bytes: 50, Key: "bundle", ExpiresUnix: 99}, 0)
 	p.move()
-	p.taker.Renew(&Renew{Plan: monthly.Name, Month: 700})
+	p.taker.Allowances.Renew(&Renew{Plan: monthly.Name, Month: 700})
 	p.taker.Chore(&Chore{})
-	p.require(p.taker.expiring(p.taker.sub()) == 650, "it has %+v", p.taker.allowances(p.taker.sub()))
-	p.require(len(p.desk.bundles.of) == 0, "the giver would expire a bundle of a subscriber that it lacks")
+	p.require(p.taker.bundles.expiring(p.taker.sub()) == 650, "it has %+v", p.taker.bundles.allowances(p.taker.sub()))
+	p.require(len(p.bundles.of) == 0, "the giver would expire a bundle of a subscriber that it lacks")
 }
 
 func TestABorrowedAddressGoesBackAndNeverToALowerSession(t *testing.T) {
@@ -185,11 +185,11 @@ func TestABorrowedAddressGoesBackAndNeverToALowerSession(t *testing.T) {
 		p := newPair(t)
 		first := p.attach(source)
 		if fixed {
-			p.Change(&admin.Change{IMSI: imsi, Action: admin.FixAddress}, 0)
+			p.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.FixAddress}, 0)
 		}
 		l := p.move()
 		detach := func(l *live) {
-			p.taker.takeReport(source, &peer.Surrender{Ref: l.ref(), Detach: true}, 0)
+			p.taker.Rehoming.takeReport(source, &peer.Surrender{Ref: l.ref(), Detach: true}, 0)
 			p.taker.confirm(otherGround, source)
 			deliver(p.taker, p.fixture)
 			deliver(p.taker, p.fixture)
@@ -197,26 +197,26 @@ func TestABorrowedAddressGoesBackAndNeverToALowerSession(t *testing.T) {
 		detach(l)
 		next := p.taker.attach(source)
 		p.require(next.id > first.id && (next.address == first.address) == fixed, "%x on %v follows %x on %v", next.id, next.address, first.id, first.address)
-		p.taker.Change(&admin.Change{IMSI: imsi, Action: admin.UnfixAddress}, 0)
+		p.taker.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.UnfixAddress}, 0)
 		detach(next)
-		p.require(p.poolOf(first.address).reserve(first.address) != fixed && (len(p.rehoming.loans.resting) == 1) == fixed,
-			"fixed: %v, and %d addresses rest", fixed, len(p.rehoming.loans.resting))
+		p.require(p.Addresses.poolOf(first.address).reserve(first.address) != fixed && (len(p.Addresses.loans.resting) == 1) == fixed,
+			"fixed: %v, and %d addresses rest", fixed, len(p.Addresses.loans.resting))
 	}
 }
 
 func TestOneShardAtATimeCreatesInASlot(t *testing.T) {
 	p := newPair(t)
-	p.ClaimIdentities(&admin.Claim{Ballot: admin.Ballot{Round: 5}})
+	p.Provisioning.ClaimIdentities(&admin.Claim{Ballot: admin.Ballot{Round: 5}})
 	p.move()
 	other := session.IMSI([]byte("001010000000002"))
 	create := func(f *fixture, round uint64) bool {
 		ballot := admin.Ballot{Round: round}
-		f.ClaimIdentities(&admin.Claim{Ballot: ballot, Of: []admin.Claimed{admin.ClaimedIMSI(other)}})
-		f.Part(&admin.Part{Places: []int{0}, Ballot: ballot, Put: admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: other, Realm: 1}}}}, 0)
-		return f.Has(other)
+		f.Provisioning.ClaimIdentities(&admin.Claim{Ballot: ballot, Of: []admin.Claimed{admin.ClaimedIMSI(other)}})
+		f.Provisioning.Part(&admin.Part{Places: []int{0}, Ballot: ballot, Put: admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: other, Realm: 1}}}}, 0)
+		return f.Provisioning.Has(other)
 	}
 	p.require(!create(p.taker, 1), "the taker creates while the giver still may")
-	for p.IsGiving() {
+	for p.Rehoming.IsGiving() {
 		p.give()
 	}
 	p.require(!create(p.fixture, 9), "the giver creates after it has finished")
@@ -226,9 +226,9 @@ func TestOneShardAtATimeCreatesInASlot(t *testing.T) {
 
 func (p *pair) giveEverything() {
 	p.move()
-	for p.IsGiving() {
+	for p.Rehoming.IsGiving() {
 		p.confirm(source)
-		p.Reckoned(source, &peer.Reckoned{Number: uint64(p.streams.End(feedKey(source)))})
+		p.Feeds.Reckoned(source, &peer.Reckoned{Number: uint64(p.Feeds.end(source))})
 		p.give()
 	}
 }
@@ -237,11 +237,11 @@ func (p *pair) giveEverything() {
 func TestAnEmergencyThatAnHeirHasTooIsListedOnce(t *testing.T) {
 	p := newPair(t)
 	l := p.attach(source)
-	p.RegisterEmergency(source, &session.Usage{IMSI: imsi, Session: l.id, Address: l.address, SavedUnixMs: 5})
+	p.Assignments.registerEmergency(source, &session.Usage{IMSI: imsi, Session: l.id, Address: l.address, SavedUnixMs: 5})
 	p.giveEverything()
 	var records []assignment.Record
 	for _, home := range []*fixture{p.fixture, p.taker} {
-		page, _ := home.Assignments().View().Emergencies(admin.FindEmergencies{UntilUnixMs: 9, Limit: 9})
+		page, _ := home.Assignments.View().Emergencies(admin.FindEmergencies{UntilUnixMs: 9, Limit: 9})
 		_ = assignment.Each(page.Records, func(r *assignment.Record) { records = append(records, *r) })
 	}
 	p.require(len(records) == 2, "the two homes have %d records", len(records))
@@ -254,12 +254,12 @@ func TestAnHeirKnowsWhatItsForerunnerDid(t *testing.T) {
 	p.giveEverything()
 	removed := func(session.ShardID) bool { return true }
 	p.taker.SetClock(time.Hour)
-	p.require(p.taker.AnsweredByRemovedHome(77, removed) && !p.taker.AnsweredByRemovedHome(78, removed), "a repeat is not told from a new request")
+	p.require(p.taker.Rehoming.AnsweredByRemovedHome(77, removed) && !p.taker.Rehoming.AnsweredByRemovedHome(78, removed), "a repeat is not told from a new request")
 	p.taker.SetClock(2*time.Hour + admin.KeyLifetime)
-	p.require(!p.taker.AnsweredByRemovedHome(77, removed), "the names are kept for ever")
+	p.require(!p.taker.Rehoming.AnsweredByRemovedHome(77, removed), "the names are kept for ever")
 
 	var kinds []assignment.Kind
-	page, _ := p.taker.Assignments().View().Find(l.address)
+	page, _ := p.taker.Assignments.View().Find(l.address)
 	_ = assignment.Each(page.Records, func(r *assignment.Record) { kinds = append(kinds, r.Kind) })
 	p.require(slices.Contains(kinds, assignment.Assigned), "the heir cannot say since when the address has been the subscriber's")
 }
@@ -278,9 +278,9 @@ func TestAShardThatBecameAHomeAfterARestoreDoesNotRestartClosed(t *testing.T) {
 
 func TestABackupsNextPassReadsWhatAReplicaFreshFromASnapshotHasAdopted(t *testing.T) {
 	p := newPair(t)
-	p.taker.SetOperations(40)
+	p.taker.Provisioning.SetOperations(40)
 	p.move()
-	page := p.taker.Scan(&admin.ScanSubscribers{EditedFrom: 41, Limit: 1}, 40, admin.NewKeySealer([32]byte{}))
+	page := p.taker.Provisioning.Scan(&admin.ScanSubscribers{EditedFrom: 41, Limit: 1}, 40, admin.NewKeySealer([32]byte{}))
 	p.require(len(page.Subscribers) == 1, "the pass misses the subscriber")
 }
 
@@ -300,7 +300,7 @@ func TestAReportReachesASenderThatTheTakerHasCreated(t *testing.T) {
 	sender := session.IMSI([]byte("001010000000002"))
 	report := &text.Text{Sender: text.Subscriber(sender), Realm: self.Core()}
 	p.require(!p.taker.ForwardReport(report), "the report for a deleted sender would go to and fro")
-	p.require(p.taker.Provision(&admin.Subscriber{IMSI: sender, Realm: report.Realm}, 0).Outcome == admin.Created, "the taker creates nobody")
+	p.require(p.taker.Provisioning.Provision(&admin.Subscriber{IMSI: sender, Realm: report.Realm}, 0).Outcome == admin.Created, "the taker creates nobody")
 	p.require(p.HomeOfSender(report.Sender, report.Realm) == self, "other homes do not send it by the giver")
 	p.ForwardReport(report)
 	deliver(p.fixture, p.taker)

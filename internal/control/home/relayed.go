@@ -67,14 +67,14 @@ func (k *secrets) code(c *wire.Codec) {
 func (l *live) isOver() bool { return l.doomed || l.secrets != nil && l.secrets.superseded }
 
 // secret returns the root of an epoch's radio key, renunciation and requests.
-func (s *State) secret(l *live, e session.Epoch) *session.RootKey {
+func (mb *mobility) secret(l *live, e session.Epoch) *session.RootKey {
 	if l.secrets == nil {
 		return &l.root
 	}
 	if e == l.secrets.first {
 		e = 0
 	}
-	return new(session.NewEpochSecret(&s.key, &l.root, e))
+	return new(session.NewEpochSecret(&mb.key, &l.root, e))
 }
 
 // GiveSecret logs an edge's request for a secret, so that no later leader gives the same one out again.
@@ -96,7 +96,7 @@ func (g *GiveSecret) Code(c *wire.Codec) {
 
 // AskSecret takes an edge's request.
 func (l *Leader) AskSecret(g *GiveSecret) {
-	_, cause := l.state.vetHolder(g.Edge, g.Held, g.Number, g.Tag)
+	_, cause := l.state.Mobility.vetHolder(g.Edge, g.Held, g.Number, g.Tag)
 	if cause != session.CauseNone {
 		l.post.ToNode(g.Edge, g.refusal(cause))
 		return
@@ -109,12 +109,12 @@ func (g *GiveSecret) refusal(cause session.Cause) *peer.Secret {
 }
 
 // vetHolder returns the session of an edge's request, if the edge has shown the secret of the latest epoch in use.
-func (s *State) vetHolder(edge session.NodeID, held session.Ref, number uint64, tag session.Tag) (*live, session.Cause) {
-	l := s.sessions.Get(held.ID)
+func (mb *mobility) vetHolder(edge session.NodeID, held session.Ref, number uint64, tag session.Tag) (*live, session.Cause) {
+	l := mb.sessions.Get(held.ID)
 	switch {
 	case l == nil || l.isOver():
 		return nil, session.CauseSessionGone
-	case l.secrets == nil || !session.Same(tag, s.secret(l, held.Epoch).SecretTag(edge, number)):
+	case l.secrets == nil || !session.Same(tag, mb.secret(l, held.Epoch).SecretTag(edge, number)):
 		return nil, session.CauseAuthentication
 	case held.Epoch < l.proved, held.Epoch < l.secrets.rescued && edge != l.secrets.rescuer:
 		return nil, session.CauseMovedOn
@@ -123,8 +123,8 @@ func (s *State) vetHolder(edge session.NodeID, held session.Ref, number uint64, 
 }
 
 // GiveSecret applies the command, and returns the answer for the edge.
-func (s *State) GiveSecret(g *GiveSecret) *peer.Secret {
-	l, cause := s.vetHolder(g.Edge, g.Held, g.Number, g.Tag)
+func (mb *mobility) GiveSecret(g *GiveSecret) *peer.Secret {
+	l, cause := mb.vetHolder(g.Edge, g.Held, g.Number, g.Tag)
 	if cause != session.CauseNone {
 		return g.refusal(cause)
 	}
@@ -132,7 +132,7 @@ func (s *State) GiveSecret(g *GiveSecret) *peer.Secret {
 	if g.Number != k.number || g.Edge != k.edge {
 		e := l.latestAt(g.At.Shard)
 		if e <= k.latest {
-			e = s.openSpareForEdge(l, g)
+			e = mb.openSpareForEdge(l, g)
 		}
 		if e <= k.latest {
 			return g.refusal(session.CauseHomeBusy)
@@ -143,8 +143,8 @@ func (s *State) GiveSecret(g *GiveSecret) *peer.Secret {
 			k.rescuer, k.rescued = g.Edge, e
 		}
 	}
-	sub := s.subscribers.at(l.row)
-	answer := &peer.Secret{Grant: session.Ref{ID: l.id, Epoch: k.latest}, Number: g.Number, Secret: *s.secret(l, k.latest), Version: sub.version}
+	sub := mb.subscribers.at(l.row)
+	answer := &peer.Secret{Grant: session.Ref{ID: l.id, Epoch: k.latest}, Number: g.Number, Secret: *mb.secret(l, k.latest), Version: sub.version}
 	if sub.prepaid {
 		answer.Balance = sub.creditVersion
 	}
@@ -163,10 +163,10 @@ func (l *live) latestAt(shard session.ShardID) session.Epoch {
 }
 
 // openSpareForEdge opens a spare whose offer goes to the edge. The UE is still wherever it was, until that is woken.
-func (s *State) openSpareForEdge(l *live, g *GiveSecret) session.Epoch {
+func (mb *mobility) openSpareForEdge(l *live, g *GiveSecret) session.Epoch {
 	was := l.whereabouts
 	l.whereabouts = g.At.Whereabouts
-	s.openSpare(l, g.At.Shard, g.Request)
+	mb.openSpare(l, g.At.Shard, g.Request)
 	l.whereabouts = was
 	if l.spare.Target != g.At.Shard {
 		return 0
@@ -176,8 +176,8 @@ func (s *State) openSpareForEdge(l *live, g *GiveSecret) session.Epoch {
 }
 
 // withdrawStaleSpare follows the waking of an epoch. An edge of an earlier one may have fetched the secret of a later spare, and must not wake that.
-func (s *State) withdrawStaleSpare(l *live, woken session.Epoch) {
+func (mb *mobility) withdrawStaleSpare(l *live, woken session.Epoch) {
 	if l.secrets != nil && l.spare.Epoch > woken && l.spare.Epoch <= l.secrets.latest && l.secrets.shown < woken {
-		s.withdraw(l, &l.spare)
+		mb.withdraw(l, &l.spare)
 	}
 }

@@ -40,13 +40,13 @@ func (f *fixture) request(h heldSecret, edge session.NodeID, at session.ShardID)
 
 func (f *fixture) nextSecret(h heldSecret, edge session.NodeID, at session.ShardID) heldSecret {
 	f.t.Helper()
-	answer := f.GiveSecret(f.request(h, edge, at))
+	answer := f.Mobility.GiveSecret(f.request(h, edge, at))
 	f.require(answer.Cause == session.CauseNone && answer.Grant.Epoch > h.Epoch, "the answer is %+v", answer)
 	return heldSecret{answer.Grant, answer.Secret}
 }
 
 func (f *fixture) wakeGrant(l *live, h heldSecret, at session.ShardID) {
-	f.Report(at, &peer.Renounced{Confirm: peer.Confirm{Ref: h.Ref, Ticket: l.ticketKey.Ticket(h.Epoch, at)}}, 0)
+	f.Rehoming.Report(at, &peer.Renounced{Confirm: peer.Confirm{Ref: h.Ref, Ticket: l.ticketKey.Ticket(h.Epoch, at)}}, 0)
 }
 
 func TestAnEdgeIsGivenKeysOnlyForTheRightAnswerToItsOwnChallenge(t *testing.T) {
@@ -78,7 +78,7 @@ func TestARelayedSessionsKeysDoNotFollowFromItsRoot(t *testing.T) {
 	l, first := f.register()
 	next := f.nextSecret(first, targetEdge, target)
 	for _, h := range []heldSecret{first, next} {
-		key := f.context(l, h.Epoch, target).Key
+		key := f.Mobility.context(l, h.Epoch, target).Key
 		f.require(key == h.secret.EpochKey(h.Epoch) && key != l.root.EpochKey(h.Epoch), "the key of epoch %d is not its secret's", h.Epoch)
 	}
 	f.require(first.secret.EpochKey(next.Epoch) != next.secret.EpochKey(next.Epoch), "the first edge can make the next key")
@@ -87,11 +87,11 @@ func TestARelayedSessionsKeysDoNotFollowFromItsRoot(t *testing.T) {
 func TestEachSecretIsGivenForOneRequest(t *testing.T) {
 	f := newFixture(t)
 	l, first := f.register()
-	f.Report(source, &peer.Ask{Ref: l.ref(), Target: target}, 0)
+	f.Rehoming.Report(source, &peer.Ask{Ref: l.ref(), Target: target}, 0)
 	request := f.request(first, targetEdge, target)
-	answer := f.GiveSecret(request)
+	answer := f.Mobility.GiveSecret(request)
 	f.require(answer.Grant == l.grantRef() && l.spare.Epoch == 0, "the staged grant is not used")
-	f.require(*f.GiveSecret(request) == *answer && l.spare.Epoch == 0, "a repeat gets another answer")
+	f.require(*f.Mobility.GiveSecret(request) == *answer && l.spare.Epoch == 0, "a repeat gets another answer")
 	second := f.nextSecret(first, targetEdge, target)
 	f.require(second.Epoch > answer.Grant.Epoch && l.spare.Epoch == second.Epoch, "a second request gets epoch %d", second.Epoch)
 }
@@ -102,24 +102,24 @@ func TestASecretIsGivenOnlyForTheOneBefore(t *testing.T) {
 	passedOn := f.request(first, sourceEdge, target)
 	passedOn.Edge = targetEdge
 	for _, request := range []*GiveSecret{f.request(heldSecret{first.Ref, l.root}, targetEdge, target), passedOn} {
-		f.require(f.GiveSecret(request).Cause == session.CauseAuthentication && l.spare.Epoch == 0, "%+v is taken", request)
+		f.require(f.Mobility.GiveSecret(request).Cause == session.CauseAuthentication && l.spare.Epoch == 0, "%+v is taken", request)
 	}
 
 	f = newFixture(t)
 	l = f.attach(source)
-	f.require(f.GiveSecret(f.request(heldSecret{l.ref(), l.root}, targetEdge, target)).Cause == session.CauseAuthentication, "an edge gets a phone's own root")
+	f.require(f.Mobility.GiveSecret(f.request(heldSecret{l.ref(), l.root}, targetEdge, target)).Cause == session.CauseAuthentication, "an edge gets a phone's own root")
 }
 
 func TestAnEdgeThatAUEHasLeftCannotTakeItBack(t *testing.T) {
 	f := newFixture(t)
 	l, first := f.register()
-	f.Report(source, &peer.Ask{Ref: l.ref(), Target: target}, 0)
+	f.Rehoming.Report(source, &peer.Ask{Ref: l.ref(), Target: target}, 0)
 	next := f.nextSecret(first, targetEdge, target)
 	f.nextSecret(first, sourceEdge, source) // for later
 	f.wakeGrant(l, next, target)
 	f.require(l.owner == target && l.spare.Epoch == 0, "the owner is %v, and the spare %+v", l.owner, l.spare)
 
-	answer := f.GiveSecret(f.request(first, sourceEdge, source))
+	answer := f.Mobility.GiveSecret(f.request(first, sourceEdge, source))
 	f.require(answer.Cause == session.CauseMovedOn && answer.Secret == session.RootKey{}, "the old edge is told %+v", answer)
 	for _, held := range []session.Epoch{first.Epoch, next.Epoch} {
 		f.leader.Resume(&Resume{Held: session.Ref{ID: l.id, Epoch: held}, Attempt: 99, Tag: first.secret.ResumeTag(held, 99, source.Core())}, Place{Shard: source})
@@ -145,7 +145,7 @@ func TestAnOldEdgeCannotResumeAheadOfItsUEsNewAttach(t *testing.T) {
 	l, first := f.register()
 	f.attach(target)
 	l.waiter = nil // as when the attach has to ask again
-	f.require(f.GiveSecret(f.request(first, sourceEdge, source)).Cause == session.CauseSessionGone, "the old edge is given a secret")
+	f.require(f.Mobility.GiveSecret(f.request(first, sourceEdge, source)).Cause == session.CauseSessionGone, "the old edge is given a secret")
 	cause := f.leader.Resume(&Resume{Held: first.Ref, Attempt: 1, Tag: first.secret.ResumeTag(first.Epoch, 1, source.Core())}, Place{Shard: source})
 	f.require(cause == session.CauseSessionGone, "its resumption gets %v", cause)
 }
@@ -155,8 +155,8 @@ func TestOnceAUEIsRescuedItsOldEdgeGetsNoOtherSecret(t *testing.T) {
 	_, first := f.register()
 	rescue := f.request(first, targetEdge, target)
 	rescue.Rescue = true
-	f.GiveSecret(rescue)
-	f.require(f.GiveSecret(f.request(first, sourceEdge, source)).Cause == session.CauseMovedOn, "the old edge is given a secret")
+	f.Mobility.GiveSecret(rescue)
+	f.require(f.Mobility.GiveSecret(f.request(first, sourceEdge, source)).Cause == session.CauseMovedOn, "the old edge is given a secret")
 	f.nextSecret(first, targetEdge, target)
 }
 
@@ -168,14 +168,14 @@ func TestARescuerThatWakesTheFirstOfTwoSecretsCanHandItsUEOn(t *testing.T) {
 	for range 2 {
 		request := f.request(held, targetEdge, target)
 		request.Rescue = true
-		answer := f.GiveSecret(request)
+		answer := f.Mobility.GiveSecret(request)
 		f.require(answer.Cause == session.CauseNone, "the rescuer is refused: %v", answer.Cause)
 		if first == nil {
 			first = answer
 		}
 	}
 	next := f.request(heldSecret{first.Grant, first.Secret}, sourceEdge, source)
-	_, cause := f.vetHolder(next.Edge, next.Held, next.Number, next.Tag)
+	_, cause := f.Mobility.vetHolder(next.Edge, next.Held, next.Number, next.Tag)
 	f.require(cause == session.CauseNone, "the UE's next edge is refused: %v", cause)
-	f.require(f.GiveSecret(f.request(held, sourceEdge, source)).Cause == session.CauseMovedOn, "the old copy is not refused")
+	f.require(f.Mobility.GiveSecret(f.request(held, sourceEdge, source)).Cause == session.CauseMovedOn, "the old copy is not refused")
 }

@@ -80,28 +80,28 @@ func (ms months) mayBegin(m session.Month) bool {
 }
 
 // Renew applies the command.
-func (s *State) Renew(m *Renew) {
-	plan := s.planNamed(m.Plan)
+func (al *allowances) Renew(m *Renew) {
+	plan := al.plans.named(m.Plan)
 	if plan < 0 {
 		return
 	}
-	tariff, begun := &s.plans[plan].Tariff, s.desk.renewals.of(plan)
+	tariff, begun := &al.plans.list[plan].Tariff, al.renewals.of(plan)
 	if tariff.AllowanceBytes == 0 || tariff.RenewsOn != m.RenewsOn || tariff.Zone != m.Zone || !begun.mayBegin(m.Month) {
 		return
 	}
 	begun = slices.DeleteFunc(begun, func(early session.Month) bool { return early > m.Month }) // it is due again in its time
-	s.desk.renewals.set(plan, append(begun[max(len(begun)+1-keptMonths, 0):], m.Month))
+	al.renewals.set(plan, append(begun[max(len(begun)+1-keptMonths, 0):], m.Month))
 }
 
 // renewSome takes the walk one quota further.
-func (s *State) renewSome() {
-	r := &s.desk.renewals
-	for left := s.quota(); left.Any() && r.next < r.end; {
-		if int(r.next.row()) >= s.subscribers.rows {
+func (al *allowances) renewSome() {
+	r := &al.renewals
+	for left := al.quota(); left.Any() && r.next < r.end; {
+		if int(r.next.row()) >= al.subscribers.rows {
 			r.next += lap - r.next%lap
 			continue
 		}
-		if s.renewIfDue(r.next.row()) {
+		if al.renewIfDue(r.next.row()) {
 			left.Change()
 		} else {
 			left.Look()
@@ -110,26 +110,26 @@ func (s *State) renewSome() {
 	}
 }
 
-func (s *State) renewIfDue(row Row) bool {
-	sub := s.subscribers.at(row)
-	if s.desk.renewals.of(int(sub.plan)).covers(sub.month) || sub.deleted {
+func (al *allowances) renewIfDue(row Row) bool {
+	sub := al.subscribers.at(row)
+	if al.renewals.of(int(sub.plan)).covers(sub.month) || sub.deleted {
 		return false
 	}
-	before := s.profile(sub)
-	s.grantMonth(sub)
-	s.reprofile(row, before)
+	before := al.profiles.of(sub)
+	al.grantMonth(sub)
+	al.profiles.reprofile(row, before)
 	return true
 }
 
 // grantMonth replaces what is left of a subscriber's allowance with all of its plan's. Its caller sees to the profile.
-func (s *State) grantMonth(sub *subscriber) {
+func (al *allowances) grantMonth(sub *subscriber) {
 	sub.forfeit(sub.monthBytes)
-	sub.month, sub.monthSize, sub.monthBytes = s.desk.renewals.of(int(sub.plan)).present(), 0, 0
+	sub.month, sub.monthSize, sub.monthBytes = al.renewals.of(int(sub.plan)).present(), 0, 0
 	if sub.month != 0 {
-		sub.monthSize = s.plans[sub.plan].Tariff.AllowanceBytes
+		sub.monthSize = al.plans.list[sub.plan].Tariff.AllowanceBytes
 		sub.monthBytes = sub.monthSize
 		sub.credit(sub.monthBytes)
-		s.note(sub, event.Event{Kind: event.Renewed, Bytes: sub.monthBytes})
+		al.note(sub, event.Event{Kind: event.Renewed, Bytes: sub.monthBytes})
 	}
 }
 
@@ -153,16 +153,16 @@ func (b *Bookkeeper) WatchCalendar(unixMs int64) {
 		return
 	}
 	w.lookedUnixMs = unixMs
-	if s.desk.bundles.overdue(unixMs) {
+	if s.bundles.overdue(unixMs) {
 		b.post.Propose(&Renew{}, true)
 	}
-	for plan := range s.plans {
-		p := &s.plans[plan]
+	for plan := range s.Plans.list {
+		p := &s.Plans.list[plan]
 		if p.Tariff.AllowanceBytes == 0 {
 			continue
 		}
 		month := p.Tariff.MonthAt(time.UnixMilli(unixMs).In(w.zone(p.Tariff.Zone)))
-		if s.desk.renewals.of(plan).mayBegin(month) {
+		if s.Allowances.renewals.of(plan).mayBegin(month) {
 			b.post.Propose(&Renew{p.Name, p.Tariff.RenewsOn, p.Tariff.Zone, month}, true)
 		}
 	}

@@ -24,9 +24,9 @@ type ReckonCores struct{ Shards []session.ShardID }
 func (m *ReckonCores) Code(c *wire.Codec) { wire.Ints(c, &m.Shards) }
 
 // ReckonCores applies the command.
-func (s *State) ReckonCores(m *ReckonCores) {
+func (fs *feeds) ReckonCores(m *ReckonCores) {
 	for _, shard := range m.Shards {
-		s.reckon(shard, false)
+		fs.reckon(shard, false)
 	}
 }
 
@@ -37,11 +37,10 @@ type AllReckoned struct{ Holds uint64 }
 func (m *AllReckoned) Code(c *wire.Codec) { wire.Int(c, &m.Holds) }
 
 // AllReckoned gives back what has waited only for that.
-func (s *State) AllReckoned(m *AllReckoned) {
-	hs := &s.books.holds
+func (hs *holds) AllReckoned(m *AllReckoned) {
 	before := hs.reckoned
 	hs.reckoned = max(before, m.Holds)
-	s.wantHolds(holdWork{reckoned: true, reckonedBefore: before})
+	hs.wantHolds(holdWork{reckoned: true, reckonedBefore: before})
 }
 
 // rounds is a leader's view of them.
@@ -68,14 +67,16 @@ type round struct {
 // tendRound begins a round if a hold needs one, and ends it once all who are still in service have answered.
 func (b *Bookkeeper) tendRound(now mono.Time, t *federation.Topology) {
 	rs, st := &b.rounds, b.state
-	if made := st.books.holds.made; made > rs.seen {
+	if made := st.Holds.made; made > rs.seen {
 		rs.seen, rs.recent = made, append(rs.recent, seenHolds{made, now})
 	}
 	for ; len(rs.recent) > 0 && now.Sub(rs.recent[0].at) >= roundAfter; rs.recent = rs.recent[1:] {
 		rs.ripe = rs.recent[0].holds
 	}
-	waits := func(h *hold) bool { return h.number <= rs.ripe && h.guess > h.known() && st.unconfirmed(h) > h.known() }
-	if rs.open == nil && slices.ContainsFunc(st.books.holds.list, waits) {
+	waits := func(h *hold) bool {
+		return h.number <= rs.ripe && h.guess > h.known() && st.Holds.unconfirmed(h) > h.known()
+	}
+	if rs.open == nil && slices.ContainsFunc(st.Holds.list, waits) {
 		rs.open = &round{holds: rs.ripe, beganAt: now, gateways: slices.Clone(t.GatewaysInService())}
 	}
 	r := rs.open
@@ -85,14 +86,14 @@ func (b *Bookkeeper) tendRound(now mono.Time, t *federation.Topology) {
 	r.gateways = slices.DeleteFunc(r.gateways, func(g session.NodeID) bool {
 		return !slices.Contains(t.GatewaysInService(), g) || b.gatewayReckonedSince(now, r.beganAt, g)
 	})
-	if !b.forwardedSince(r.beganAt, st.rehoming.forwarders, t.GatewaysInService()) || len(r.gateways) > 0 {
+	if !b.forwardedSince(r.beganAt, st.Rehoming.forwarders, t.GatewaysInService()) || len(r.gateways) > 0 {
 		return
 	}
 	r.coresAt = cmp.Or(r.coresAt, now.Add(session.GatewayCountTakes))
 	if now < r.coresAt {
 		return
 	}
-	forwarded := b.forwardedSince(r.coresAt, st.rehoming.forwarders, partiesOf(coresOf(t)))
+	forwarded := b.forwardedSince(r.coresAt, st.Rehoming.forwarders, partiesOf(coresOf(t)))
 	if b.reckonedSince(now, r.coresAt, coresOf(t)) && forwarded {
 		b.post.Propose(&AllReckoned{r.holds}, true)
 		rs.open = nil

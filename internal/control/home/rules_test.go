@@ -16,9 +16,9 @@ import (
 func TestEpochsRiseAcrossSessionsAndDeletion(t *testing.T) {
 	f := newFixture(t)
 	first := f.attach(source).ref()
-	f.Report(source, &peer.Surrender{Ref: first, Detach: true}, 0)
-	f.Change(&admin.Change{IMSI: imsi, Action: admin.Delete}, 0)
-	f.Provision(&admin.Subscriber{IMSI: imsi, K: keys.K, OPc: keys.OPc}, 0)
+	f.Rehoming.Report(source, &peer.Surrender{Ref: first, Detach: true}, 0)
+	f.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.Delete}, 0)
+	f.Provisioning.Provision(&admin.Subscriber{IMSI: imsi, K: keys.K, OPc: keys.OPc}, 0)
 	second := f.attach(source).ref()
 	f.require(second.Epoch > first.Epoch, "%v followed %v", second, first)
 }
@@ -27,7 +27,7 @@ func TestASessionHasOneOpenGrant(t *testing.T) {
 	f := newFixture(t)
 	l := f.staged()
 	grant := l.grant
-	f.Report(source, &peer.Ask{Ref: l.ref(), Target: otherGround}, 0)
+	f.Rehoming.Report(source, &peer.Ask{Ref: l.ref(), Target: otherGround}, 0)
 	f.require(l.grant == grant, "%+v took the place of %+v", l.grant, grant)
 }
 
@@ -46,7 +46,7 @@ func TestOnlyTheOwnerReportsAndOnlyOfItsEpoch(t *testing.T) {
 		{source, &peer.Abort{Ref: l.ref()}},
 		{source, &peer.Surrender{Ref: stale}},
 	} {
-		f.Report(c.from, c.report, 0)
+		f.Rehoming.Report(c.from, c.report, 0)
 		f.require(reflect.DeepEqual(*l, before), "%T%[1]v from %v changed the session", c.report, c.from)
 	}
 }
@@ -55,10 +55,10 @@ func TestAGrantIsConfirmedOnlyByItsTargetWithItsTicket(t *testing.T) {
 	f := newFixture(t)
 	l := f.staged()
 	ticket := fed[*peer.Granted](f, source)[0].Ticket
-	f.Report(target, &peer.Confirm{Ref: l.grantRef()}, 0)
-	f.Report(otherGround, &peer.Confirm{Ref: l.grantRef(), Ticket: ticket}, 0)
+	f.Rehoming.Report(target, &peer.Confirm{Ref: l.grantRef()}, 0)
+	f.Rehoming.Report(otherGround, &peer.Confirm{Ref: l.grantRef(), Ticket: ticket}, 0)
 	f.require(l.owner == source, "it has gone to %v without the ticket", l.owner)
-	f.Report(target, &peer.Confirm{Ref: l.grantRef(), Ticket: ticket}, 0)
+	f.Rehoming.Report(target, &peer.Confirm{Ref: l.grantRef(), Ticket: ticket}, 0)
 	f.require(l.owner == target && len(fed[*peer.Drop](f, source)) == 1, "it is at %v", l.owner)
 }
 
@@ -66,15 +66,15 @@ func TestAResumptionNeverGoesBackBehindATicket(t *testing.T) {
 	f := newFixture(t)
 	l := f.staged()
 	old := l.epoch
-	f.Report(target, &peer.Confirm{Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(l.grant.Epoch, target)}, 0)
-	f.Claim(f.resume(l, old, source), 0)
+	f.Rehoming.Report(target, &peer.Confirm{Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(l.grant.Epoch, target)}, 0)
+	f.Mobility.Claim(f.resume(l, old, source), 0)
 	f.require(!l.recalled, "a request from before the handover has recalled the session")
 }
 
 func TestAProfileGoesToOwnerAndGranteeAndABarToTheAnchor(t *testing.T) {
 	f := newFixture(t)
 	l := f.staged()
-	f.Change(&admin.Change{IMSI: imsi, Action: admin.Bar}, 0)
+	f.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.Bar}, 0)
 	for _, to := range []session.ShardID{source, target} {
 		updates := fed[*peer.Update](f, to)
 		f.require(len(updates) == 1 && updates[0].Profile.Barred, "%v was fed %v", to, updates)
@@ -89,7 +89,7 @@ func TestAnExpiredSourcesGrantIsCompletedFirst(t *testing.T) {
 	grant := l.grant
 	f.run(time.Minute, target)
 	f.require(l.grant == grant, "the grant was timed out")
-	f.Claim(f.resume(l, l.epoch, otherGround), 0)
+	f.Mobility.Claim(f.resume(l, l.epoch, otherGround), 0)
 	f.require(l.owner == target && l.epoch == grant.Epoch && l.recalled,
 		"the target may be serving epoch %d, and epoch %d is at %v", grant.Epoch, l.epoch, l.owner)
 }
@@ -97,13 +97,13 @@ func TestAnExpiredSourcesGrantIsCompletedFirst(t *testing.T) {
 func TestARepeatedClaimRevivesNothing(t *testing.T) {
 	f := newFixture(t)
 	l := f.attach(source)
-	f.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
+	f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
 	claim := f.resume(l, l.epoch, target)
-	f.Claim(claim, 0)
-	f.Report(target, &peer.Surrender{Ref: l.ref()}, 0)
-	f.Claim(claim, 0)
+	f.Mobility.Claim(claim, 0)
+	f.Rehoming.Report(target, &peer.Surrender{Ref: l.ref()}, 0)
+	f.Mobility.Claim(claim, 0)
 	f.require(l.owner == 0, "a repeated resumption gave it to %v", l.owner)
-	f.Claim(&Claim{ID: l.id, Shard: source, Attach: true}, 0)
+	f.Mobility.Claim(&Claim{ID: l.id, Shard: source, Attach: true}, 0)
 	f.require(f.sessions.Get(l.id) == l && l.owner == 0, "a repeated attach began the session again")
 }
 
@@ -114,10 +114,10 @@ func TestALeaseHasAMargin(t *testing.T) {
 	renewedAt, lease := f.now, f.founding.Lease
 	f.leader.Tick(renewedAt.Add(lease + lease/1000 + time.Second))
 	f.commit()
-	f.require(!f.holder(source).expired, "it has expired within the margin")
+	f.require(!f.Feeds.holder(source).expired, "it has expired within the margin")
 	f.leader.Tick(renewedAt.Add(lease + lease/1000 + time.Second + time.Millisecond))
 	f.commit()
-	f.require(f.holder(source).expired, "it has not expired after the margin")
+	f.require(f.Feeds.holder(source).expired, "it has not expired after the margin")
 }
 
 func TestANewLeaderTakesEveryLeaseAsJustRenewed(t *testing.T) {
@@ -126,7 +126,7 @@ func TestANewLeaderTakesEveryLeaseAsJustRenewed(t *testing.T) {
 	f.run(f.founding.Lease)
 	f.elect(2)
 	f.run(f.founding.Lease)
-	f.require(!f.holder(source).expired, "the last leader may have renewed it")
+	f.require(!f.Feeds.holder(source).expired, "the last leader may have renewed it")
 }
 
 func TestOnlyARecentEchoRenews(t *testing.T) {
@@ -136,7 +136,7 @@ func TestOnlyARecentEchoRenews(t *testing.T) {
 		f.require(!f.renew(source, echo).Renewed, "%+v renews", echo)
 	}
 	answer := f.renew(source, peer.Echo{Term: 1, At: f.now})
-	f.require(answer.Renewed && answer.FeedEnd == f.streams.End(feedKey(source)) && answer.FeedEnd > 0, "the answer is %+v", answer)
+	f.require(answer.Renewed && answer.FeedEnd == f.Feeds.end(source) && answer.FeedEnd > 0, "the answer is %+v", answer)
 }
 
 func TestNoRenewalFromAnExpiryUntilItsReversal(t *testing.T) {
@@ -153,22 +153,22 @@ func TestNoRenewalFromAnExpiryUntilItsReversal(t *testing.T) {
 
 func TestASessionIsTakenOnlyByRecallProofOrExpiry(t *testing.T) {
 	for name, release := range map[string]func(f *fixture, l *live){
-		"recall": func(f *fixture, l *live) { f.Report(source, &peer.Surrender{Ref: l.ref()}, 0) },
+		"recall": func(f *fixture, l *live) { f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref()}, 0) },
 		"proof": func(f *fixture, l *live) {
 			k := f.resume(l, l.epoch, target)
 			k.Proof = l.ticketKey.SurrenderProof(l.epoch)
-			f.Claim(k, 0)
+			f.Mobility.Claim(k, 0)
 		},
 		"expiry": func(f *fixture, l *live) {
 			f.run(time.Minute)
-			f.Claim(f.resume(l, l.epoch, target), 0)
+			f.Mobility.Claim(f.resume(l, l.epoch, target), 0)
 		},
 	} {
 		f := newFixture(t)
 		f.FollowOldRules() // a resumption now gets a spare
 		l := f.attach(source)
-		f.Claim(f.resume(l, l.epoch, target), 0)
-		f.Reclaim(&Reclaim{l.ref()}, 0)
+		f.Mobility.Claim(f.resume(l, l.epoch, target), 0)
+		f.Mobility.Reclaim(&Reclaim{l.ref()}, 0)
 		f.require(l.owner == source && len(fed[*peer.Recall](f, source)) == 1, "%s: it is at %v before its owner has stopped", name, l.owner)
 		release(f, l)
 		f.require(l.owner == target, "%s: it is at %v", name, l.owner)
@@ -187,7 +187,7 @@ func TestParkingRaisesTheFence(t *testing.T) {
 	f := newFixture(t)
 	l := f.staged()
 	highest := l.grant.Epoch
-	f.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
+	f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
 	routes := fed[*peer.Route](f, f.founding.AnchorOf(l.address))
 	last := routes[len(routes)-1]
 	f.require(last.Owner == 0 && last.Epoch > highest, "the anchor was last told %+v", last)
@@ -197,12 +197,12 @@ func TestParkingRaisesTheFence(t *testing.T) {
 func TestAnAddressIsFreeOnlyOnceItsAnchorHasDroppedIt(t *testing.T) {
 	f := newFixture(t)
 	l := f.attach(source)
-	pool, anchor := f.poolOf(l.address), f.founding.AnchorOf(l.address)
-	f.Report(source, &peer.Surrender{Ref: l.ref(), Detach: true}, 0)
+	pool, anchor := f.Addresses.poolOf(l.address), f.founding.AnchorOf(l.address)
+	f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref(), Detach: true}, 0)
 	f.require(pool.held == 1, "it is free while the anchor may route it")
-	feed := f.streams.To(feedKey(anchor))
+	feed := f.Feeds.streams.To(feedKey(anchor))
 	feed.Trim(feed.End())
-	f.FeedTrimmed(anchor)
+	f.Addresses.FeedTrimmed(anchor)
 	f.require(pool.held == 0, "it is never freed")
 }
 
@@ -210,12 +210,12 @@ func TestABillNeedsItsWarrant(t *testing.T) {
 	f := newFixture(t)
 	l := f.attach(source)
 	bill := peer.Bill{Usage: session.Usage{IMSI: imsi, Session: l.id, Epoch: l.epoch, Kind: session.UsageEvent}}
-	_, ok := f.Charge(source, &bill)
+	_, ok := f.Books.Charge(source, &bill)
 	f.require(!ok, "a bill with no warrant is taken")
 	bill.Warrant = fed[*peer.Own](f, source)[0].Context.Warrant
-	_, ok = f.Charge(target, &bill)
+	_, ok = f.Books.Charge(target, &bill)
 	f.require(!ok, "a shard can use another's warrant")
-	f.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
-	_, ok = f.Charge(source, &bill)
+	f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
+	_, ok = f.Books.Charge(source, &bill)
 	f.require(ok, "usage that was saved under an old epoch is not billed")
 }

@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
 )
 
 // A phone that attaches in place of another has no count of the other's spending, and is allowed what the home thinks is left.
@@ -24,34 +25,33 @@ type settlement struct {
 func (l *live) settling() bool { return l != nil && l.owner == 0 && l.waiter != nil }
 
 // settles reports whether the claim on a session that has just been surrendered must wait.
-func (s *State) settles(l *live) bool {
-	return s.books.open && l.waiter != nil && l.waiter.Attach && s.subscribers.at(l.row).prepaid
+func (mb *mobility) settles(l *live) bool {
+	return mb.booksOpen && l.waiter != nil && l.waiter.Attach && mb.subscribers.at(l.row).prepaid
 }
 
-func (s *State) listSettling(l *live) {
-	for len(s.settlements) > 0 && !s.sessions.Get(s.settlements[0].id).settling() {
-		s.settlements = s.settlements[1:]
+func (mb *mobility) listSettling(l *live) {
+	for len(mb.settlements) > 0 && !mb.sessions.Get(mb.settlements[0].id).settling() {
+		mb.settlements = mb.settlements[1:]
 	}
-	s.settlements = append(s.settlements, settlement{id: l.id})
+	mb.settlements = append(mb.settlements, settlement{id: l.id})
 }
 
-// settle logs again the claims that have waited long enough, which grants them.
-func (l *Leader) settle(now mono.Time) {
-	st := l.state
-	waiting := st.settlements[:0]
-	for _, s := range st.settlements {
-		old := st.sessions.Get(s.id)
+// settle logs again the claims that have waited long enough, which grants them. Only the leader calls it.
+func (mb *mobility) settle(now mono.Time, post peer.Post) {
+	waiting := mb.settlements[:0]
+	for _, s := range mb.settlements {
+		old := mb.sessions.Get(s.id)
 		if !old.settling() {
 			continue
 		}
 		switch {
 		case s.dueAt == 0:
 			s.dueAt = now.Add(settleFor)
-		case now >= s.dueAt && !st.expectsReckoning(old, old.waiter):
-			l.post.Propose(&Authenticated{Claim: *old.waiter, Keys: st.subscribers.at(old.row).keyDigest()}, true)
+		case now >= s.dueAt && !mb.feeds.expectsReckoning(old, old.waiter):
+			post.Propose(&Authenticated{Claim: *old.waiter, Keys: mb.subscribers.at(old.row).keyDigest()}, true)
 			s.dueAt = now.Add(settleFor)
 		}
 		waiting = append(waiting, s)
 	}
-	st.settlements = waiting
+	mb.settlements = waiting
 }

@@ -34,12 +34,12 @@ func (l *Leader) ShutOutRevokedEdges(t *federation.Topology) {
 }
 
 // ShutOut applies the command.
-func (s *State) ShutOut(c *ShutOut, unixMs int64) {
-	l := s.sessions.Get(c.ID)
+func (mb *mobility) ShutOut(c *ShutOut, unixMs int64) {
+	l := mb.sessions.Get(c.ID)
 	if l == nil || l.secrets == nil || l.epoch != c.Epoch {
 		return
 	}
 	l.secrets.superseded = true
-	s.withdraw(l, &l.spare)
-	s.take(l, unixMs)
+	mb.withdraw(l, &l.spare)
+	mb.take(l, unixMs)
 }

@@ -11,32 +11,32 @@ import (
 
 // Code writes the whole state, or reads it into one fresh from New.
 func (s *State) Code(c *wire.Codec) {
-	wire.Int(c, &s.serial)
+	wire.Int(c, &s.Authentication.serial)
 	wire.Int(c, &s.minute)
-	wire.Int(c, &s.deleted)
-	wire.Int(c, &s.parked)
-	wire.List(c, &s.plans, (*admin.Plan).Code)
+	wire.Int(c, &s.subscribers.deleted)
+	wire.Int(c, &s.sessions.parked)
+	wire.List(c, &s.Plans.list, (*admin.Plan).Code)
 	if c.Reading() {
-		s.numberPlans()
+		s.Plans.index()
 	}
-	s.topUps.code(c)
+	s.TopUps.code(c)
 	if c.Since(3) {
-		s.desk.code(c)
+		s.codeRequests(c)
 		wire.Int(c, &s.elapsed)
-		s.ended.code(c)
+		s.Addresses.ended.code(c)
 	}
-	wire.List(c, &s.parkings, func(p *parking, c *wire.Codec) {
+	wire.List(c, &s.sessions.parkings, func(p *parking, c *wire.Codec) {
 		p.ref.Code(c)
 		wire.Int(c, &p.minute)
 	})
-	s.codeLayout(c)
+	s.Addresses.codeLayout(c)
 	if c.Since(4) {
-		s.rehoming.code(c)
+		s.Rehoming.code(c)
 		s.reanchoring.code(c)
 	}
-	wire.List(c, &s.holders, s.codeHolder)
+	wire.List(c, &s.Feeds.holders, s.Feeds.codeHolder)
 	if c.Since(2) {
-		s.codeAwaited(c)
+		s.Addresses.codeAwaited(c)
 	}
 	for row := range Row(c.Count(s.subscribers.rows)) {
 		if c.Reading() {
@@ -50,47 +50,61 @@ func (s *State) Code(c *wire.Codec) {
 			l.code(c)
 		}
 		if c.Reading() {
-			if !sub.unlisted {
-				s.subscribers.name(row, sub.imsi)
-			}
-			s.subscribers.renumbered(row, session.MSISDN{}, sub.msisdn)
-			if sub.maybeDoubled {
-				s.maybeDoubled++
-			}
+			s.subscribers.index(row)
 			if l != nil {
 				l.id, l.row = sub.latest, row
 				s.sessions.Put(l.id, l)
 			}
 			if l.settling() {
-				s.listSettling(l)
+				s.Mobility.listSettling(l)
 			}
 		}
 	}
 }
 
+// codeRequests codes what the operator's requests have left, in the order of the format.
+func (s *State) codeRequests(c *wire.Codec) {
+	c.Bool(&s.closed)
+	wire.Int(c, &s.Provisioning.restoredUnixMs)
+	c.Bool(&s.Provisioning.loaded)
+	wire.Int(c, &s.Plans.revision)
+	s.Consumers.code(c)
+	s.Ballots.code(c)
+	wire.Int(c, &s.losses)
+	wire.Int(c, &s.loggedUnixMs)
+	s.Consumers.holes.Code(c)
+	if c.Since(4) {
+		s.profiles.refresh.code(c)
+		s.Allowances.renewals.code(c)
+		s.bundles.code(c)
+		s.Notices.code(c)
+	}
+	s.TopUps.codePasts(c)
+}
+
 // CodeSilent writes or reads which anchors are silent.
-func (s *State) CodeSilent(c *wire.Codec) {
+func (as *addresses) CodeSilent(c *wire.Codec) {
 	var silent []session.ShardID
-	for _, share := range s.addresses.shares {
-		if s.silent[share.anchor] {
+	for _, share := range as.shares {
+		if as.silent[share.anchor] {
 			silent = append(silent, share.anchor)
 		}
 	}
-	for _, anchor := range slices.Sorted(maps.Keys(s.silent)) { // one may have lost its ranges, and get others
-		if s.silent[anchor] {
+	for _, anchor := range slices.Sorted(maps.Keys(as.silent)) { // one may have lost its ranges, and get others
+		if as.silent[anchor] {
 			silent = withMember(silent, anchor)
 		}
 	}
 	wire.Ints(c, &silent)
 	for _, anchor := range silent {
-		s.silent[anchor] = true
+		as.silent[anchor] = true
 	}
 }
 
 // TableBytes is about what the subscribers and their sessions take in a snapshot.
 func (s *State) TableBytes() int { return s.subscribers.rows*90 + s.sessions.Len()*110 }
 
-func (s *State) codeHolder(p **holder, c *wire.Codec) {
+func (fs *feeds) codeHolder(p **holder, c *wire.Codec) {
 	if !wire.Optional(c, p) {
 		c.Fail()
 		return
@@ -106,7 +120,7 @@ func (s *State) codeHolder(p **holder, c *wire.Codec) {
 		h.crossing.code(c)
 		wire.List(c, &h.inherited, (*inheritance).code)
 	}
-	s.holderOf[h.shard] = h
+	fs.holderOf[h.shard] = h
 }
 
 func (x *closing) code(c *wire.Codec) {

@@ -20,14 +20,14 @@ func upgraded(t *testing.T) (*fixture, *live) {
 
 func (f *fixture) renounceFor(l *live, g session.Grant) {
 	woken := peer.Confirm{Ref: session.Ref{ID: l.id, Epoch: g.Epoch}, Ticket: l.ticketKey.Ticket(g.Epoch, g.Target)}
-	f.Report(g.Target, &peer.Renounced{Confirm: woken}, 0)
+	f.Rehoming.Report(g.Target, &peer.Renounced{Confirm: woken}, 0)
 }
 
 // confirmFeeds is the shards' word that they have applied all that they were fed.
 func (f *fixture) confirmFeeds(shards ...session.ShardID) {
 	for _, shard := range shards {
-		f.streams.To(feedKey(shard)).Trim(f.streams.End(feedKey(shard)))
-		f.FeedTrimmed(shard)
+		f.Feeds.streams.To(feedKey(shard)).Trim(f.Feeds.end(shard))
+		f.Addresses.FeedTrimmed(shard)
 	}
 }
 
@@ -55,48 +55,48 @@ func TestOnlyThePhonesRenunciationOfThatGrantUnlocksIt(t *testing.T) {
 func TestARequestOpensASpareAndDisturbsNobody(t *testing.T) {
 	f, l := upgraded(t)
 	before, request := *l, f.resume(l, l.epoch, otherGround)
-	f.Claim(request, 0)
+	f.Mobility.Claim(request, 0)
 	spare := l.spare
 	f.require(spare.Target == otherGround && l.owner == source && l.grant == before.grant && !l.recalled, "the session is now %+v", l)
 
-	f.Claim(f.resume(l, l.epoch, self), 0)
-	f.Claim(request, 0)
+	f.Mobility.Claim(f.resume(l, l.epoch, self), 0)
+	f.Mobility.Claim(request, 0)
 	f.require(l.spare.Target == self && len(fed[*peer.Drop](f, otherGround)) == 1, "a replay has moved the spare to %v", l.spare)
 }
 
 func TestARenunciationWithdrawsOnlyTheGrantsThatItPasses(t *testing.T) {
 	f, l := upgraded(t)
-	f.Report(source, &peer.AskBack{Ref: l.ref()}, 0)
+	f.Rehoming.Report(source, &peer.AskBack{Ref: l.ref()}, 0)
 	planned, back := l.grant, l.spare
-	f.Report(source, &peer.Renounced{Confirm: peer.Confirm{Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(planned.Epoch, target)}}, 0)
+	f.Rehoming.Report(source, &peer.Renounced{Confirm: peer.Confirm{Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(planned.Epoch, target)}}, 0)
 	f.require(l.owner == source && l.grant == planned, "the source has woken its target's grant")
 
 	f.renounceFor(l, planned)
 	f.require(l.owner == target && l.spare == back && len(fed[*peer.Drop](f, source)) == 1, "the session is now %+v", l)
-	f.Report(target, &peer.Ask{Ref: l.ref(), Target: otherGround}, 0)
+	f.Rehoming.Report(target, &peer.Ask{Ref: l.ref(), Target: otherGround}, 0)
 	f.renounceFor(l, back)
 	f.require(l.ref().Epoch == back.Epoch && l.owner == source && len(fed[*peer.Drop](f, otherGround)) == 1, "the session is now %+v", l)
 }
 
 func TestASurrenderThatThePhoneMissedLeavesItsSpare(t *testing.T) {
 	f, l := upgraded(t)
-	f.Claim(f.resume(l, l.epoch, otherGround), 0)
+	f.Mobility.Claim(f.resume(l, l.epoch, otherGround), 0)
 	spare := l.spare
-	f.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
+	f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
 	f.require(l.owner == 0 && l.epoch < spare.Epoch && l.spare == spare, "the session is now %+v", l)
 	f.renounceFor(l, spare)
-	f.require(l.owner == otherGround && f.parked == 0, "the session is now %+v", l)
+	f.require(l.owner == otherGround && f.sessions.parked == 0, "the session is now %+v", l)
 }
 
 func TestAReleasedGrantIsWokenOnlyOnceNoEarlierOneCanBe(t *testing.T) {
 	f, l := upgraded(t)
-	f.Report(source, &peer.Abort{Ref: l.grantRef()}, 0)
-	f.Report(source, &peer.Ask{Ref: l.ref(), Target: otherGround}, 0)
+	f.Rehoming.Report(source, &peer.Abort{Ref: l.grantRef()}, 0)
+	f.Rehoming.Report(source, &peer.Ask{Ref: l.ref(), Target: otherGround}, 0)
 	released := &peer.Released{Ref: l.grantRef()}
-	f.Report(source, released, 0)
+	f.Rehoming.Report(source, released, 0)
 	f.require(l.owner == source, "the first target may be awake too")
 	f.confirmFeeds(target)
-	f.Report(source, released, 0)
+	f.Rehoming.Report(source, released, 0)
 	f.require(l.owner == otherGround, "the grant is still dormant")
 }
 
@@ -108,11 +108,11 @@ func TestAnAddressWaitsForEveryCoreThatMayStillServeIt(t *testing.T) {
 		for _, expires := range []bool{false, true} {
 			f, l := upgraded(t)
 			awaited := leave(f, l)
-			f.Report(l.owner, &peer.Surrender{Ref: l.ref(), Detach: true}, 0)
+			f.Rehoming.Report(l.owner, &peer.Surrender{Ref: l.ref(), Detach: true}, 0)
 			f.confirmFeeds(self, otherGround)
 
 			snapshot, streams := wire.Writer(nil), &stream.Set{}
-			f.streams.Code(&snapshot)
+			f.Feeds.streams.Code(&snapshot)
 			f.Code(&snapshot)
 			reader := wire.Reader(snapshot.Buffer())
 			f.State = New(self, f.founding, f.key, streams)
@@ -125,7 +125,7 @@ func TestAnAddressWaitsForEveryCoreThatMayStillServeIt(t *testing.T) {
 			} else {
 				f.confirmFeeds(awaited)
 			}
-			f.require(f.addressesHeld() == 0 && len(f.awaited) == 0, "%s: the address is still held", name)
+			f.require(f.addressesHeld() == 0 && len(f.Addresses.awaited) == 0, "%s: the address is still held", name)
 		}
 	}
 }
@@ -134,15 +134,15 @@ func TestANewSessionIsNotGivenAnAddressThatIsAwaited(t *testing.T) {
 	f, l := upgraded(t)
 	f.renounceFor(l, l.grant)
 	f.attach(otherGround)
-	f.Report(target, &peer.Surrender{Ref: l.ref()}, 0)
+	f.Rehoming.Report(target, &peer.Surrender{Ref: l.ref()}, 0)
 	next := f.sessions.Get(f.sub().latest)
 	f.require(next.id != l.id && next.address != l.address, "the new session is %+v", next)
 
 	f, l = upgraded(t)
-	f.Change(&admin.Change{IMSI: imsi, Action: admin.FixAddress}, 0)
+	f.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.FixAddress}, 0)
 	f.renounceFor(l, l.grant)
 	f.attach(otherGround)
-	f.Report(target, &peer.Surrender{Ref: l.ref()}, 0)
+	f.Rehoming.Report(target, &peer.Surrender{Ref: l.ref()}, 0)
 	f.require(f.sessions.Len() == 0, "a fixed address is in use again while its old owner has a lease")
 	f.confirmFeeds(source)
 	f.require(f.attach(otherGround).address == l.address, "the fixed address has not come back")
@@ -151,21 +151,21 @@ func TestANewSessionIsNotGivenAnAddressThatIsAwaited(t *testing.T) {
 func TestADeadOwnerThatThePhoneHasLeftDelaysNoLaterGrant(t *testing.T) {
 	f, l := upgraded(t)
 	f.renounceFor(l, l.grant)
-	f.Report(target, &peer.Ask{Ref: l.ref(), Target: otherGround}, 0)
-	f.Report(target, &peer.Released{Ref: l.grantRef()}, 0)
-	f.require(l.owner == otherGround && f.isAwaited(l.address), "the session is now %+v", l)
+	f.Rehoming.Report(target, &peer.Ask{Ref: l.ref(), Target: otherGround}, 0)
+	f.Rehoming.Report(target, &peer.Released{Ref: l.grantRef()}, 0)
+	f.require(l.owner == otherGround && f.Addresses.isAwaited(l.address), "the session is now %+v", l)
 }
 
 func TestASpareThatThePhoneAskedForOutlivesItsOwnersSurrender(t *testing.T) {
 	f := newFixture(t)
 	l := f.attach(source)
-	f.Claim(f.resume(l, l.epoch, target), 0)
+	f.Mobility.Claim(f.resume(l, l.epoch, target), 0)
 	spare := l.spare
-	f.Report(source, &peer.Ask{Ref: l.ref(), Target: target}, 0)
+	f.Rehoming.Report(source, &peer.Ask{Ref: l.ref(), Target: target}, 0)
 	f.require(l.grant == spare, "the grant is %v, and not the spare", l.grant)
 	f.State = f.reopened()
 	l = f.sessions.Get(l.id)
-	f.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
+	f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
 	f.renounceFor(l, spare)
 	f.require(l.owner == target && len(fed[*peer.Drop](f, target)) == 0, "the session is now %+v", l)
 }
@@ -173,10 +173,10 @@ func TestASpareThatThePhoneAskedForOutlivesItsOwnersSurrender(t *testing.T) {
 // The phone has woken a way back that was being withdrawn, and has gone on before that core could report it.
 func TestALateWordOfAWithdrawnGrantLeavesTheSpareThatThePhoneHasAskedForSince(t *testing.T) {
 	f, l := upgraded(t)
-	f.Report(source, &peer.AskBack{Ref: l.ref()}, 0)
+	f.Rehoming.Report(source, &peer.AskBack{Ref: l.ref()}, 0)
 	back := l.spare
-	f.Report(source, &peer.Unwanted{Ref: session.Ref{ID: l.id, Epoch: back.Epoch}}, 0)
-	f.Claim(f.resume(l, back.Epoch, otherGround), 0)
+	f.Rehoming.Report(source, &peer.Unwanted{Ref: session.Ref{ID: l.id, Epoch: back.Epoch}}, 0)
+	f.Mobility.Claim(f.resume(l, back.Epoch, otherGround), 0)
 	sought := l.spare
 	f.renounceFor(l, back)
 	f.require(l.owner == 0 && l.epoch >= back.Epoch && l.grant.Epoch == 0, "the epochs that the phone has left are not fenced: %+v", l)

@@ -31,19 +31,19 @@ func (sub *subscriber) held() uint64 {
 func (sub *subscriber) isIn(id session.ID) bool { return sub.inSession && id == sub.latest }
 
 // hasRoomForBalance reports whether the subscriber's session can keep the counts of another credit version apart.
-func (s *State) hasRoomForBalance(sub *subscriber) bool {
-	return !sub.inSession || !s.books.tabs.Get(sub.latest).AccountsFull(s.horizon())
+func (bk *books) hasRoomForBalance(sub *subscriber) bool {
+	return !sub.inSession || !bk.tabs.Get(sub.latest).AccountsFull(bk.barriers.safeMinute())
 }
 
 // newCredit starts a credit version. The session's counts under the last one may still be on their way.
-func (s *State) newCredit(sub *subscriber, credit session.Version, allowance uint64) {
-	l := s.sessions.Get(sub.latest)
-	if l != nil && s.tab(l.id) != nil {
+func (bk *books) newCredit(sub *subscriber, credit session.Version, allowance uint64) {
+	l := bk.sessions.Get(sub.latest)
+	if l != nil && bk.tab(l.id) != nil {
 		since := l.epoch
-		if l.doomed && !s.old { // its cores are fed no more profiles
+		if l.doomed && !bk.old { // its cores are fed no more profiles
 			since = sub.epoch + 1
 		}
-		s.tab(l.id).OpenAccount(credit, since, s.minute, s.horizon())
+		bk.tab(l.id).OpenAccount(credit, since, bk.minute, bk.barriers.safeMinute())
 		l.unheard = unheard{} // they will never hear of this one
 	}
 	sub.creditVersion, sub.allowance = credit, allowance
@@ -52,17 +52,17 @@ func (s *State) newCredit(sub *subscriber, credit session.Version, allowance uin
 }
 
 // noteSpend merges the spend of a session that a serving shard reports.
-func (s *State) noteSpend(row Row, id session.ID, spent session.Spend, by billing.Source) {
-	sub := s.subscribers.at(row)
+func (bk *books) noteSpend(row Row, id session.ID, spent session.Spend, by billing.Source) {
+	sub := bk.subscribers.at(row)
 	if !sub.prepaid || spent.CreditVersion != sub.creditVersion {
 		return
 	}
-	if s.old || sub.isIn(id) {
+	if bk.old || sub.isIn(id) {
 		before := sub.standing()
 		sub.reported = max(sub.reported, min(spent.Bytes, sub.allowance))
-		s.tellOwner(sub, before, by.Epoch)
-	} else if h := s.holdOf(row, id); h != nil {
-		s.revise(h, func() { h.spend = max(h.spend, min(spent.Bytes, sub.allowance)) })
+		bk.profiles.tellOwner(sub, before, by.Epoch)
+	} else if h := bk.holds.holdOf(row, id); h != nil {
+		bk.holds.revise(h, func() { h.spend = max(h.spend, min(spent.Bytes, sub.allowance)) })
 	}
 }
 
@@ -73,15 +73,15 @@ func (sub *subscriber) standing() standing { return standing{sub.spend().Bytes, 
 
 // tellOwner feeds the owner if a count that was made under an epoch has told the home something that the owner
 // cannot know. That the bill has used up the allowance stops a phone that lies.
-func (s *State) tellOwner(sub *subscriber, before standing, under session.Epoch) {
-	allowed := s.toldAllowance(sub)
+func (pr *profiles) tellOwner(sub *subscriber, before standing, under session.Epoch) {
+	allowed := pr.plans.toldAllowance(sub)
 	usedUp := before.spend < allowed && sub.own >= allowed
 	if !usedUp && (sub.spend().Bytes == before.spend || under >= sub.epoch) { // the usual case, which need not touch the session
 		return
 	}
-	l := s.sessions.Get(sub.latest)
-	if l != nil && (usedUp || !l.knowsOf(under)) && !s.feedFull(sub) {
-		s.feedProfile(sub)
+	l := pr.sessions.Get(sub.latest)
+	if l != nil && (usedUp || !l.knowsOf(under)) && !pr.feedFull(sub) {
+		pr.feedProfile(sub)
 	}
 }
 
@@ -92,13 +92,13 @@ func (l *live) knowsOf(e session.Epoch) bool {
 }
 
 // correct feeds an owner that has reported less spend than the home knows of.
-func (s *State) correct(row Row, spent session.Spend) {
-	sub := s.subscribers.at(row)
-	known, allowed := sub.spend().Bytes, s.toldAllowance(sub)
-	if !sub.prepaid || spent.CreditVersion != sub.creditVersion || spent.Bytes >= known || s.feedFull(sub) {
+func (pr *profiles) correct(row Row, spent session.Spend) {
+	sub := pr.subscribers.at(row)
+	known, allowed := sub.spend().Bytes, pr.plans.toldAllowance(sub)
+	if !sub.prepaid || spent.CreditVersion != sub.creditVersion || spent.Bytes >= known || pr.feedFull(sub) {
 		return
 	}
-	if !s.books.upgraded || known-spent.Bytes >= (allowed-min(known, allowed))/gapOneIn {
-		s.feedProfile(sub)
+	if !pr.upgraded || known-spent.Bytes >= (allowed-min(known, allowed))/gapOneIn {
+		pr.feedProfile(sub)
 	}
 }

@@ -19,7 +19,7 @@ func TestEveryRouteIntoServiceHasTheHomesSpend(t *testing.T) {
 	x := h.attach(0, firstPlane)
 	h.stage(0, secondPlane)
 	h.count(x, spent, x.received(600_000))
-	h.Report(firstPlane, &peer.Released{Ref: h.liveOf(0).grantRef()}, 0)
+	h.Rehoming.Report(firstPlane, &peer.Released{Ref: h.liveOf(0).grantRef()}, 0)
 	wake := fedSince[*peer.Wake](h, secondPlane)[0]
 	check("a wake", wake.Spent)
 
@@ -51,7 +51,7 @@ func TestTheOwnerIsFedWhatItCannotKnowAndNothingElse(t *testing.T) {
 		}, 0},
 		"the source's, after a wake": {func(h *till, x holding) {
 			h.stage(0, secondPlane)
-			h.Report(firstPlane, &peer.Released{Ref: h.liveOf(0).grantRef()}, 0)
+			h.Rehoming.Report(firstPlane, &peer.Released{Ref: h.liveOf(0).grantRef()}, 0)
 			h.count(x, 800)
 		}, 800},
 		"the last owner's, after a resumption": {func(h *till, x holding) {

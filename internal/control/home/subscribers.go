@@ -7,18 +7,64 @@ import (
 	"baton/internal/base/memory"
 	"baton/internal/base/table"
 	"baton/internal/model/session"
+	"baton/internal/usage/billing"
 )
+
+// Row is a subscriber's place in its shard. It never changes: a deleted
+// subscriber keeps its row, so that its epochs and SQN cannot start again.
+type Row uint32
+
+// subscriber is one row of the table: a SIM's keys, its profile and its balance.
+type subscriber struct {
+	imsi          session.IMSI
+	msisdn        session.MSISDN
+	barred        bool
+	prepaid       bool
+	deleted       bool
+	inSession     bool           // latest has not ended
+	slowed        bool           // see denial.go
+	maybeDoubled  bool           // see copies.go
+	gone          bool           // to another home. It counts as deleted.
+	unlisted      bool           // another row stands for its IMSI: see State.list
+	realm         session.CoreID // zero is the core of this shard
+	k, opc        [16]byte
+	plan          uint16
+	month         session.Month // for which it last got its plan's allowance
+	anchor        session.CoreID
+	epoch         session.Epoch // the highest issued
+	version       session.Version
+	planChanges   session.Version // how many of its plan's changes version includes: see subscribers.at
+	creditVersion session.Version
+	fixed         session.Address
+	sqn           uint64
+	monthSize     uint64 // of that allowance
+	monthBytes    uint64 // what is left of it
+	allowance     uint64
+	spent         uint64 // billed
+	own           uint64 // of that, to its live session
+	reported      uint64 // the greatest spend of that session that an owner has reported
+	earlier       uint64 // the most that its other sessions may have spent: see hold.go
+	writtenOff    uint64 // by the old rules
+	denied        int64  // downlink that its phone was sent and says that it did not get, less what is tolerated
+	arrears       billing.Arrears
+	latest        session.ID // its last session, which may have ended
+	edited        uint64     // the last operation that edited it: see desk
+}
 
 const pageRows = 4096
 
 // subscribers holds the subscribers by row. It grows a page at a time: copying one
 // slice of millions cannot be interrupted, so a garbage collection that began
 // meanwhile would stop the whole process, packets and all, until it was done.
+//
+// Invariants: a row is never removed or moved, and deleted and maybeDoubled count the rows that have those marks.
 type subscribers struct {
-	pages    []*[pageRows]subscriber
-	rows     int
-	byIMSI   table.Table[uint64, Row]           // one more than the row, by IMSI.Key
-	byNumber table.Table[uint64, numberHolders] // by MSISDN.Key
+	pages        []*[pageRows]subscriber
+	rows         int
+	deleted      int
+	maybeDoubled int
+	byIMSI       table.Table[uint64, Row]           // one more than the row, by IMSI.Key
+	byNumber     table.Table[uint64, numberHolders] // by MSISDN.Key
 	// planChanges counts the changes of each plan since this table was made. A plan past its end has had none.
 	planChanges []session.Version
 }
@@ -104,5 +150,37 @@ func (t *subscribers) renumbered(row Row, from, to session.MSISDN) {
 	if to.Key() != 0 {
 		h := t.byNumber.Get(to.Key())
 		t.byNumber.Put(to.Key(), numberHolders{h.count + 1, h.rows ^ row})
+	}
+}
+
+// find returns a subscriber who exists and has not been deleted, or nil.
+func (t *subscribers) find(imsi session.IMSI) (Row, *subscriber) {
+	row, ok := t.rowOf(imsi)
+	if !ok || t.at(row).deleted {
+		return 0, nil
+	}
+	return row, t.at(row)
+}
+
+// setDeleted marks a row as deleted, or as living.
+func (t *subscribers) setDeleted(sub *subscriber, deleted bool) {
+	if sub.deleted {
+		t.deleted--
+	}
+	sub.deleted = deleted
+	if deleted {
+		t.deleted++
+	}
+}
+
+// index follows the reading of a row from a snapshot.
+func (t *subscribers) index(row Row) {
+	sub := t.at(row)
+	if !sub.unlisted {
+		t.name(row, sub.imsi)
+	}
+	t.renumbered(row, session.MSISDN{}, sub.msisdn)
+	if sub.maybeDoubled {
+		t.maybeDoubled++
 	}
 }

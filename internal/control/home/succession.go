@@ -30,13 +30,13 @@ func (s succession) allows(id session.ID, a session.Address) bool {
 func (s *succession) code(c *wire.Codec) { wire.Ints(c, (*[]uint64)(s)) }
 
 // noteEnd passes over a session with an earlier prefix, which every later session follows.
-func (s *State) noteEnd(id session.ID, a session.Address) {
-	if id.Home() == s.rehoming.prefix {
-		s.ended.noteEnd(id, a)
+func (as *addresses) noteEnd(id session.ID, a session.Address) {
+	if id.Home() == as.prefix {
+		as.ended.noteEnd(id, a)
 	}
 }
 
 // maySucceed reports whether a new session may have an address. One that was numbered before this home took a fresh prefix may have none.
-func (s *State) maySucceed(id session.ID, a session.Address) bool {
-	return id.Home() == s.rehoming.prefix && s.ended.allows(id, a)
+func (as *addresses) maySucceed(id session.ID, a session.Address) bool {
+	return id.Home() == as.prefix && as.ended.allows(id, a)
 }

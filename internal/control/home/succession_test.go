@@ -10,23 +10,23 @@ import (
 func TestAnAddressNeverGoesToASessionThatIsEarlierThanItsLast(t *testing.T) {
 	for name, offer := range map[string]func(*till, session.Address){
 		"it is the only one free": func(h *till, _ session.Address) {
-			for i := range h.addresses.logged {
-				for p := h.addresses.logged[i]; p.fresh < p.Size; {
+			for i := range h.Addresses.logged {
+				for p := h.Addresses.logged[i]; p.fresh < p.Size; {
 					p.allocate()
 				}
 			}
 		},
-		"it has been fixed": func(h *till, a session.Address) { h.poolOf(a).reserve(a); h.subscribers.at(0).fixed = a },
+		"it has been fixed": func(h *till, a session.Address) { h.Addresses.poolOf(a).reserve(a); h.subscribers.at(0).fixed = a },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newTill()
-			slow, _ := h.Issue(&Issue{Row: 0})
+			slow, _ := h.Authentication.Issue(&Issue{Row: 0})
 			later := h.attach(1, firstPlane)
-			h.Report(firstPlane, &peer.Surrender{Ref: later.Ref(), Detach: true}, 0)
+			h.Rehoming.Report(firstPlane, &peer.Surrender{Ref: later.Ref(), Detach: true}, 0)
 			h.restart(t)
-			h.poolOf(later.Address).free(later.Address) // as when its anchor has dropped it
+			h.Addresses.poolOf(later.Address).free(later.Address) // as when its anchor has dropped it
 			offer(h, later.Address)
-			if h.Claim(&Claim{Row: 0, ID: slow, Shard: firstPlane, Attach: true}, 0); h.liveOf(0) != nil {
+			if h.Mobility.Claim(&Claim{Row: 0, ID: slow, Shard: firstPlane, Attach: true}, 0); h.liveOf(0) != nil {
 				t.Fatalf("session %x has %v, where receivers have taken packets of %x", slow, h.liveOf(0).address, later.ID)
 			}
 			if got := h.attach(0, firstPlane).Address; got != later.Address {

@@ -35,11 +35,11 @@ func (noMailboxes) Take(session.IMSI, []byte)          {}
 func (noMailboxes) Accept(session.ShardID, wire.Coder) {}
 
 // SetMailboxes must precede the first log entry.
-func (s *State) SetMailboxes(m Mailboxes) { s.mailboxes = m }
+func (en *env) SetMailboxes(m Mailboxes) { en.mailboxes = m }
 
 // Correspondent describes a subscriber that the shard holds.
 func (s *State) Correspondent(imsi session.IMSI) (c text.Correspondent, held bool) {
-	_, sub := s.find(imsi)
+	_, sub := s.subscribers.find(imsi)
 	if sub == nil {
 		return c, false
 	}
@@ -55,7 +55,7 @@ func (s *State) Correspondent(imsi session.IMSI) (c text.Correspondent, held boo
 func (s *State) HolderOf(n session.MSISDN) (holder text.Party, left bool) {
 	h := s.subscribers.byNumber.Get(n.Key())
 	if h.count != 1 {
-		return 0, h.count > 1 && len(s.rehoming.giving.parcels) > 0
+		return 0, h.count > 1 && len(s.Rehoming.giving.parcels) > 0
 	}
 	sub := s.subscribers.at(h.rows)
 	if sub.gone {
@@ -86,12 +86,12 @@ func (m *forwardedText) Code(c *wire.Codec) {
 
 // ForwardText sends an entry on behind its subscriber's parcel, and reports whether that has left. Either the session or the IMSI may be zero.
 func (s *State) ForwardText(from session.ShardID, id session.ID, imsi session.IMSI, entry wire.Coder) bool {
-	if _, sub := s.find(imsi); sub != nil || !s.HasRehomed() {
+	if _, sub := s.subscribers.find(imsi); sub != nil || !s.HasRehomed() {
 		return false
 	}
-	to := cmp.Or(s.Elsewhere(id), s.MovedTo(imsi))
+	to := cmp.Or(s.Directory.Elsewhere(id), s.Directory.MovedTo(imsi))
 	if to != 0 {
-		s.send(to, &forwardedText{from, text.Envelope{Body: entry}}, true)
+		s.Feeds.send(to, &forwardedText{from, text.Envelope{Body: entry}}, true)
 	}
 	return to != 0
 }
@@ -102,10 +102,10 @@ func (s *State) ForwardReport(report *text.Text) bool {
 	imsi := report.Sender.IMSI()
 	slot := s.layout.Directory.SlotOf(report.Realm, imsi)
 	_, next := s.layout.Directory.Homes(slot)
-	if _, sub := s.find(imsi); sub != nil || next == 0 || next == s.self || s.HomeOf(report.Realm, imsi) == s.self {
+	if _, sub := s.subscribers.find(imsi); sub != nil || next == 0 || next == s.self || s.Directory.HomeOf(report.Realm, imsi) == s.self {
 		return false
 	}
-	s.send(s.route(slot), &forwardedText{s.self, text.Envelope{Body: report}}, true)
+	s.Feeds.send(s.route(slot), &forwardedText{s.self, text.Envelope{Body: report}}, true)
 	return true
 }
 
@@ -116,12 +116,12 @@ func (s *State) Warrants(p *text.Proof) bool {
 	}
 	// A warrant covers only a mix of the session and the IMSI, which another pair can share.
 	row, known := s.subscribers.rowOf(p.IMSI)
-	return known && s.mayHaveHad(row, p.ID)
+	return known && s.Books.mayHaveHad(row, p.ID)
 }
 
 // SealerOf returns the subscriber and the report key of a session, while that is the subscriber's last.
 func (s *State) SealerOf(id session.ID) (imsi session.IMSI, key session.Key, known bool) {
-	late, l := s.LateKey(id), s.sessions.Get(id)
+	late, l := s.Books.LateKey(id), s.sessions.Get(id)
 	var sub *subscriber
 	switch {
 	case late == nil || l != nil && l.doomed:
@@ -129,10 +129,10 @@ func (s *State) SealerOf(id session.ID) (imsi session.IMSI, key session.Key, kno
 	case l != nil:
 		sub = s.subscribers.at(l.row)
 	default:
-		sub = s.subscribers.at(Row(s.books.tabs.Peek(id).Row))
+		sub = s.subscribers.at(Row(s.tabs.Peek(id).Row))
 	}
 	return sub.imsi, late.Key, sub.latest == id
 }
 
 // IsGround reports whether the log's layout has a core on the ground.
-func (s *State) IsGround(core session.CoreID) bool { return slices.Contains(s.layout.Grounds, core) }
+func (en *env) IsGround(core session.CoreID) bool { return slices.Contains(en.layout.Grounds, core) }

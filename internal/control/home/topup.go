@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"math"
 	"slices"
+	"time"
 
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
@@ -23,13 +24,19 @@ type topUp struct {
 	previous int // the place of the subscriber's top-up before this one
 }
 
-// topUps is the shard's latest top-ups. Their places count from one.
+// topUps is the idempotency keys of all top-ups. The places of the shard's latest count from one.
+//
+// Invariant: each top-up of a subscriber is either in order or in that subscriber's past, and never in both.
 type topUps struct {
+	*env
+
 	order   []topUp
 	dropped int
 	byKey   map[session.Tag]int
 	latest  table.Table[uint64, int] // by IMSI.Key
 	counts  table.Table[uint64, int] // likewise
+	pasts   []*past                  // in the order in which they were made
+	pastOf  table.Table[uint64, *past]
 }
 
 // at returns nil for a place that is zero or dropped.
@@ -75,6 +82,48 @@ func (t *topUps) code(c *wire.Codec) {
 	})
 }
 
+// past is what few subscribers have, and a home never forgets.
+type past struct {
+	imsi    session.IMSI
+	movedAt time.Duration          // see admin.SubscriberInfo
+	topUps  []admin.PastTopUp      // those that are not among the shard's latest
+	bytesOf map[session.Tag]uint64 // of those, by key, once they are too many to search
+}
+
+// peek returns a subscriber's past, which may be empty.
+func (t *topUps) peek(imsi session.IMSI) past {
+	if p := t.pastOf.Get(imsi.Key()); p != nil {
+		return *p
+	}
+	return past{}
+}
+
+// past returns a subscriber's past, to add to.
+func (t *topUps) past(imsi session.IMSI) *past {
+	p := t.pastOf.Get(imsi.Key())
+	if p == nil {
+		p = &past{imsi: imsi}
+		t.pasts = append(t.pasts, p)
+		t.pastOf.Put(imsi.Key(), p)
+	}
+	return p
+}
+
+func (t *topUps) codePasts(c *wire.Codec) {
+	wire.List(c, &t.pasts, func(p **past, c *wire.Codec) {
+		if c.Reading() {
+			*p = new(past)
+		}
+		c.Fixed((*p).imsi[:])
+		wire.Int(c, &(*p).movedAt)
+		wire.List(c, &(*p).topUps, (*admin.PastTopUp).Code)
+		if c.Reading() {
+			t.pastOf.Put((*p).imsi.Key(), *p)
+			(*p).index()
+		}
+	})
+}
+
 // searchedTopUps is how many of a subscriber's past top-ups are searched one by one. More get an index.
 const searchedTopUps = 32
 
@@ -105,18 +154,18 @@ func (p *past) index() {
 	}
 }
 
-// topUpsOf returns as many of a subscriber's top-ups as a message carries, oldest first and after the first few.
-func (s *State) topUpsOf(imsi session.IMSI, skip int) []admin.PastTopUp {
-	earlier := s.desk.peek(imsi).topUps
+// of returns as many of a subscriber's top-ups as a message carries, oldest first and after the first few.
+func (t *topUps) of(imsi session.IMSI, skip int) []admin.PastTopUp {
+	earlier := t.peek(imsi).topUps
 	list := slices.Clone(someTopUps(earlier, skip))
 	if len(list) < admin.TopUpsAtOnce {
-		list = append(list, someTopUps(s.latestTopUpsOf(imsi), skip-len(earlier))...)
+		list = append(list, someTopUps(t.latestOf(imsi), skip-len(earlier))...)
 	}
 	return someTopUps(list, 0)
 }
 
-func (s *State) latestTopUpsOf(imsi session.IMSI) (list []admin.PastTopUp) {
-	for u := s.topUps.at(s.topUps.latest.Get(imsi.Key())); u != nil; u = s.topUps.at(u.previous) {
+func (t *topUps) latestOf(imsi session.IMSI) (list []admin.PastTopUp) {
+	for u := t.at(t.latest.Get(imsi.Key())); u != nil; u = t.at(u.previous) {
 		list = append(list, u.PastTopUp)
 	}
 	slices.Reverse(list)
@@ -129,48 +178,48 @@ func someTopUps(list []admin.PastTopUp, skip int) []admin.PastTopUp {
 	return list[:min(len(list), admin.TopUpsAtOnce)]
 }
 
-func (s *State) countTopUps(imsi session.IMSI) int {
-	return len(s.desk.peek(imsi).topUps) + s.topUps.counts.Get(imsi.Key())
+func (t *topUps) count(imsi session.IMSI) int {
+	return len(t.peek(imsi).topUps) + t.counts.Get(imsi.Key())
 }
 
 // remember notes a top-up that the subscriber has not had. The old rules forgot what the index had no place for.
-func (s *State) remember(imsi session.IMSI, past admin.PastTopUp) {
+func (t *topUps) remember(imsi session.IMSI, past admin.PastTopUp) {
 	unindexed := topUp{PastTopUp: past, imsi: imsi}
-	if s.topUps.byKey[past.Key] == 0 {
-		if s.topUps.add(imsi, past); len(s.topUps.order) <= maxTopUps {
+	if t.byKey[past.Key] == 0 {
+		if t.add(imsi, past); len(t.order) <= maxTopUps {
 			return
 		}
-		unindexed = s.topUps.dropOldest()
+		unindexed = t.dropOldest()
 	}
-	if !s.old {
-		p := s.desk.past(unindexed.imsi)
+	if !t.old {
+		p := t.past(unindexed.imsi)
 		p.topUps = append(p.topUps, unindexed.PastTopUp)
 		p.index()
 	}
 }
 
-// RememberTopUps takes some ahead of their subscriber. They hold for the IMSI, even if that never comes.
-func (s *State) RememberTopUps(r *admin.RememberTopUps) { s.inheritTopUps(r.IMSI, r.TopUps) }
+// Remember takes some ahead of their subscriber. They hold for the IMSI, even if that never comes.
+func (t *topUps) Remember(r *admin.RememberTopUps) { t.inherit(r.IMSI, r.TopUps) }
 
-// inheritTopUps remembers top-ups that were made at another home, or before a backup.
-func (s *State) inheritTopUps(imsi session.IMSI, pasts []admin.PastTopUp) {
+// inherit remembers top-ups that were made at another home, or before a backup.
+func (t *topUps) inherit(imsi session.IMSI, pasts []admin.PastTopUp) {
 	if len(pasts) == 0 || imsi.Key() == 0 {
 		return
 	}
 	for _, past := range pasts {
-		_, earlier := s.desk.peek(imsi).topUp(past.Key)
-		indexed := s.topUps.at(s.topUps.byKey[past.Key])
-		if s.old || !earlier && (indexed == nil || indexed.imsi != imsi) {
-			s.remember(imsi, past)
+		_, earlier := t.peek(imsi).topUp(past.Key)
+		indexed := t.at(t.byKey[past.Key])
+		if t.old || !earlier && (indexed == nil || indexed.imsi != imsi) {
+			t.remember(imsi, past)
 		}
 	}
 }
 
-func (s *State) topUp(sub *subscriber, ch *admin.Change) admin.Outcome {
+func (pv *desk) topUp(sub *subscriber, ch *admin.Change) admin.Outcome {
 	digest := sha256.Sum256([]byte(ch.Key))
 	past := admin.PastTopUp{Key: session.Tag(digest[:16]), Bytes: ch.Bytes}
-	earlierBytes, earlier := s.desk.peek(sub.imsi).topUp(past.Key)
-	indexed, bundle := s.topUps.at(s.topUps.byKey[past.Key]), ch.Action == admin.AddBundle
+	earlierBytes, earlier := pv.topUps.peek(sub.imsi).topUp(past.Key)
+	indexed, bundle := pv.topUps.at(pv.topUps.byKey[past.Key]), ch.Action == admin.AddBundle
 	switch {
 	case earlier && earlierBytes == past.Bytes, indexed != nil && indexed.PastTopUp == past && indexed.imsi == sub.imsi:
 		return admin.Unchanged
@@ -178,22 +227,22 @@ func (s *State) topUp(sub *subscriber, ch *admin.Change) admin.Outcome {
 		return admin.KeyReused
 	case ch.IfVersion != 0 && ch.IfVersion != sub.version:
 		return admin.OtherVersion
-	case bundle && s.vetBundle(sub, ch) != 0:
-		return s.vetBundle(sub, ch)
+	case bundle && pv.allowances.vetBundle(sub, ch) != 0:
+		return pv.allowances.vetBundle(sub, ch)
 	case !sub.prepaid && !bundle:
 		return admin.NotPrepaid
 	case ch.Key == "" || ch.Bytes > math.MaxInt64-sub.allowance:
 		return admin.Invalid
-	case !s.old && s.countTopUps(sub.imsi) >= admin.MaxTopUps:
+	case !pv.old && pv.topUps.count(sub.imsi) >= admin.MaxTopUps:
 		return admin.TopUpsFull
-	case !s.old && sub.balance()+int64(ch.Bytes) > admin.MaxBalanceBytes:
+	case !pv.old && sub.balance()+int64(ch.Bytes) > admin.MaxBalanceBytes:
 		return admin.BalanceFull
 	}
-	s.remember(sub.imsi, past)
+	pv.topUps.remember(sub.imsi, past)
 	sub.credit(ch.Bytes)
 	if bundle {
-		s.desk.bundles.add(sub.imsi, admin.Bundle{Bytes: ch.Bytes, ExpiresUnix: ch.ExpiresUnix})
+		pv.bundles.add(sub.imsi, admin.Bundle{Bytes: ch.Bytes, ExpiresUnix: ch.ExpiresUnix})
 	}
-	s.newProfile(sub)
+	pv.profiles.newProfile(sub)
 	return admin.Updated
 }

@@ -14,7 +14,7 @@ func TestAnUnbarWithAVersionLiftsOnlyTheBarThatItSaw(t *testing.T) {
 		f.SetLevel(at)
 		change := func(c admin.Change) admin.Result {
 			c.IMSI = imsi
-			return f.Change(&c, 0)
+			return f.Provisioning.Change(&c, 0)
 		}
 		seen := change(admin.Change{Action: admin.Bar}).Version
 		change(admin.Change{Action: admin.Unbar, IfVersion: seen})

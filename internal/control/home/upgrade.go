@@ -7,16 +7,16 @@ import "baton/internal/base/wire"
 
 // FollowOldRules prepares a new State for a log or a snapshot of an earlier release.
 func (s *State) FollowOldRules() {
-	s.old, s.books.open, s.books.upgraded = true, false, false
-	s.books.tabs.FollowOldRules()
+	s.old, s.booksOpen, s.upgraded = true, false, false
+	s.tabs.FollowOldRules()
 }
 
 // TakeUpPresentRules converts what the old rules have left.
 func (s *State) TakeUpPresentRules() {
 	s.Upgrade()
-	s.upgradeSpends()
-	s.suspectDoubles()
-	s.books.tabs.TakeUpPresentRules(s.minute)
+	s.Holds.upgradeSpends()
+	s.subscribers.suspectDoubles()
+	s.tabs.TakeUpPresentRules(s.minute)
 	s.old = false
 }
 
@@ -29,9 +29,10 @@ func (*Upgrade) Code(*wire.Codec) {}
 
 // Upgrade lets the entries that follow touch the fields of format 2.
 func (s *State) Upgrade() {
-	if s.books.upgraded {
+	if s.upgraded {
 		return
 	}
-	s.books.open, s.books.upgraded, s.books.gateways = true, true, nil
-	s.holdOldLosses()
+	s.booksOpen, s.upgraded = true, true
+	s.Books.forgetBatches()
+	s.Holds.holdOldLosses()
 }

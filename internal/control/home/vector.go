@@ -23,7 +23,7 @@ func (g *GiveVector) Code(c *wire.Codec) {
 
 // AskVector takes an edge's request.
 func (l *Leader) AskVector(edge session.NodeID, m *peer.AskVector) {
-	_, cause := l.state.vetHolder(edge, m.Held, m.Number, m.Tag)
+	_, cause := l.state.Mobility.vetHolder(edge, m.Held, m.Number, m.Tag)
 	if cause != session.CauseNone {
 		l.post.ToNode(edge, &peer.Vector{AskVector: *m, Cause: cause})
 		return
@@ -32,12 +32,12 @@ func (l *Leader) AskVector(edge session.NodeID, m *peer.AskVector) {
 }
 
 // GiveVector applies the command, and returns the answer for the edge.
-func (s *State) GiveVector(g *GiveVector, servingNetwork string) *peer.Vector {
-	l, cause := s.vetHolder(g.Edge, g.Held, g.Number, g.Tag)
+func (mb *mobility) GiveVector(g *GiveVector, servingNetwork string) *peer.Vector {
+	l, cause := mb.vetHolder(g.Edge, g.Held, g.Number, g.Tag)
 	if cause != session.CauseNone {
 		return &peer.Vector{AskVector: g.AskVector, Cause: cause}
 	}
-	sub := s.subscribers.at(l.row)
+	sub := mb.subscribers.at(l.row)
 	sqn := sub.nextSQN(0)
 	if sqn == 0 {
 		return &peer.Vector{AskVector: g.AskVector, Cause: session.CauseAuthentication}

@@ -56,7 +56,7 @@ func (m *Vouch) Code(c *wire.Codec) {
 }
 
 // Vouch applies the command.
-func (s *State) Vouch(m *Vouch) { s.send(m.to, &m.answer, true) }
+func (fs *feeds) Vouch(m *Vouch) { fs.send(m.to, &m.answer, true) }
 
 // vouchers is what a leader has asked one forwarder, and been told.
 type vouchers struct {
@@ -119,7 +119,7 @@ func (b *Bookkeeper) AskedToVouch(now mono.Time, t *federation.Topology, from se
 			answer.Parties, answer.ages = append(answer.Parties, party), append(answer.ages, now.Sub(at))
 		}
 	}
-	if len(answer.Parties) > 0 && !b.state.books.ledger.Full() {
+	if len(answer.Parties) > 0 && !b.state.ledger.Full() {
 		b.post.Propose(&Vouch{from, answer}, false)
 	}
 }

@@ -217,7 +217,7 @@ func (s *Shard) realmAskedBy(m *peer.Identified) session.CoreID {
 
 // identified takes an attach at the leader of a shard that may have its IMSI.
 func (s *Shard) identified(m *peer.Identified) {
-	t, held := s.cfg.Topology, s.machine.home.Has(m.IMSI)
+	t, held := s.cfg.Topology, s.machine.home.Provisioning.Has(m.IMSI)
 	attach, isAttach := m.Message.(*radio.Attach)
 	switch {
 	case !isAttach, held && m.Purpose == peer.RollCall, !held && m.Purpose == peer.Offer:

@@ -67,7 +67,7 @@ func TestAGroundCoreThatIsDownKeepsOutOnlyItsOwnSubscribers(t *testing.T) {
 		c := told[0].(*radio.Challenge)
 		answer := aka.Respond(aka.Keys{}, 0, c.RAND, c.AUTN, w.topology.ServingNetwork())
 		plane.hear(peer.Relay{Message: &radio.Response{Session: c.Session, RESStar: answer.RESStar}}, 2*time.Second)
-		got := home.machine.home.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{numbered(i)}})[0].Session
+		got := home.machine.home.Provisioning.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{numbered(i)}})[0].Session
 		if got.ID == 0 || w.topology.AnchorOf(got.Address) == down.Shard() {
 			t.Fatalf("a subscriber of %v has the session %+v", home.id, got)
 		}

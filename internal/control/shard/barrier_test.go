@@ -25,12 +25,12 @@ type absence struct {
 }
 
 func (a *absence) session(row int) admin.SessionInfo {
-	return a.home.machine.home.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{numbered(row)}})[0].Session
+	return a.home.machine.home.Provisioning.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{numbered(row)}})[0].Session
 }
 
 // attach logs a subscriber's attach at a plane, and returns what that serves it with.
 func (a *absence) attach(row int, at *member) session.Context {
-	id, _ := a.home.machine.home.Issue(&home.Issue{Row: home.Row(row)})
+	id, _ := a.home.machine.home.Authentication.Issue(&home.Issue{Row: home.Row(row)})
 	a.home.lead.add(&home.Claim{Row: home.Row(row), ID: id, Shard: at.id.Shard(), Attach: true}, true)
 	a.run(time.Second)
 	x := session.Context{ID: id, IMSI: numbered(row), Epoch: a.session(row).Epoch, Profile: session.Profile{CreditVersion: 1}}
@@ -81,9 +81,9 @@ func (a *absence) crowd(sessions int) {
 	state, self := a.home.machine.home, a.home.id.Shard()
 	for range sessions + 1 {
 		last := a.session(1)
-		id, _ := state.Issue(&home.Issue{Row: 1})
-		state.Claim(&home.Claim{Row: 1, ID: id, Shard: self, Attach: true}, 0)
-		state.Report(self, &peer.Surrender{Ref: session.Ref{ID: last.ID, Epoch: last.Epoch}}, 0)
+		id, _ := state.Authentication.Issue(&home.Issue{Row: 1})
+		state.Mobility.Claim(&home.Claim{Row: 1, ID: id, Shard: self, Attach: true}, 0)
+		state.Rehoming.Report(self, &peer.Surrender{Ref: session.Ref{ID: last.ID, Epoch: last.Epoch}}, 0)
 	}
 	a.run(30 * time.Second)
 }
@@ -95,7 +95,7 @@ func (a *absence) bill() (bytes uint64, calls int) {
 	return bytes, calls
 }
 
-func (a *absence) remembers() bool { return a.home.machine.home.LateKey(a.left.ID) != nil }
+func (a *absence) remembers() bool { return a.home.machine.home.Books.LateKey(a.left.ID) != nil }
 
 // Bug 390.
 func TestUsageThatAPlaneSavedIsBilledOnceAfterAMonthAwayFromACrowdedHome(t *testing.T) {
@@ -108,7 +108,7 @@ func TestUsageThatAPlaneSavedIsBilledOnceAfterAMonthAwayFromACrowdedHome(t *test
 	a.passDays(30)
 	succeed(t, replicated{a.home.Shard}.Restore(a.home.Snapshot()))
 	a.run(time.Second)
-	if bytes, calls := a.bill(); bytes != 0 || calls != 3 || !a.home.warns("usage_awaited") || len(a.home.machine.home.ArchivePages()) < 700 {
+	if bytes, calls := a.bill(); bytes != 0 || calls != 3 || !a.home.warns("usage_awaited") || len(a.home.machine.home.Books.ArchivePages()) < 700 {
 		t.Fatalf("%d bytes and %d calls are billed meanwhile, and it warns of %v", bytes, calls, a.home.Status().Warnings)
 	}
 	a.heal()
@@ -126,7 +126,7 @@ func TestUsageThatAPlaneSavedIsBilledOnceAfterAMonthAwayFromACrowdedHome(t *test
 			t.Fatalf("after repeats %d days later, %d bytes and %d calls are billed; it has the session: %v", days, bytes, calls, a.remembers())
 		}
 	}
-	if pages := len(a.home.machine.home.ArchivePages()); pages != 0 {
+	if pages := len(a.home.machine.home.Books.ArchivePages()); pages != 0 {
 		t.Errorf("%d pages are kept for ever", pages)
 	}
 }

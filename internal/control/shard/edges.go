@@ -66,8 +66,8 @@ func (s *Shard) askedForSecret(edge session.NodeID, m *peer.AskSecret) {
 }
 
 func (s *Shard) applyGiveSecret(c *home.GiveSecret) {
-	answer := s.machine.home.GiveSecret(c)
-	if s.lead != nil && s.machine.home.Elsewhere(c.Held.ID) == 0 { // or else the edge asks again, and is redirected
+	answer := s.machine.home.Mobility.GiveSecret(c)
+	if s.lead != nil && s.machine.home.Directory.Elsewhere(c.Held.ID) == 0 { // or else the edge asks again, and is redirected
 		s.post.toEdge(c.Edge, answer)
 	}
 }
@@ -80,8 +80,8 @@ func (s *Shard) askedForVector(edge session.NodeID, m *peer.AskVector) {
 }
 
 func (s *Shard) applyGiveVector(c *home.GiveVector) {
-	answer := s.machine.home.GiveVector(c, s.cfg.Topology.ServingNetwork())
-	if s.lead != nil && answer != nil && s.machine.home.Elsewhere(c.Held.ID) == 0 {
+	answer := s.machine.home.Mobility.GiveVector(c, s.cfg.Topology.ServingNetwork())
+	if s.lead != nil && answer != nil && s.machine.home.Directory.Elsewhere(c.Held.ID) == 0 {
 		s.post.toEdge(c.Edge, answer)
 	}
 }

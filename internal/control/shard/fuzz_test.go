@@ -135,7 +135,7 @@ func FuzzReceive(f *testing.F) {
 			}
 		}
 		send(federationtest.Other, federationtest.Gateway, 0)
-		if found := ground.machine.home.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi}}); len(found) != 1 || found[0].Epoch != 1 || ground.Status().Serving != 1 {
+		if found := ground.machine.home.Provisioning.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi}}); len(found) != 1 || found[0].Epoch != 1 || ground.Status().Serving != 1 {
 			t.Fatalf("a stranger has changed the session: %+v", found)
 		}
 		send(federationtest.Ground)

@@ -36,7 +36,7 @@ func (m *machine) operateGob(op *gobOperation, unixMs int64) error {
 	var answer wire.Coder
 	switch r := admin.AsChange(request).(type) {
 	case *admin.PutSubscribers: // new keys did not end a session
-		answer = each(r.Subscribers, m.home.Put)
+		answer = each(r.Subscribers, m.home.Provisioning.Put)
 	default:
 		answer = m.write(r, op.random, unixMs)
 	}

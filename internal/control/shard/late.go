@@ -27,7 +27,7 @@ func (m *lateReport) Code(c *wire.Codec) {
 
 // openLate returns the counts in a report and its session's key, or nil if it is not authentic.
 func (s *Shard) openLate(id session.ID, open func(session.Key) ([]session.Count, bool)) (*billing.Late, []session.Count) {
-	late := s.machine.home.LateKey(id)
+	late := s.machine.home.Books.LateKey(id)
 	if late == nil {
 		return nil, nil
 	}
@@ -45,7 +45,7 @@ func (s *Shard) questioned(r *peer.Relay, m *radio.Question) {
 	if late == nil || len(counts) != 1 || !s.lead.books.HasLastOf(s.now, s.cfg.Topology, counts[0], m.Final) {
 		return
 	}
-	bytes := s.machine.home.Heard(m.Session, counts[0])
+	bytes := s.machine.home.Books.Heard(m.Session, counts[0])
 	answer := radio.LateCounted{Session: m.Session, Number: m.Number, Tag: late.Key.CountIs(m.Number, bytes)}
 	s.post.ToNode(r.Node, r.Reply(&radio.CountIs{LateCounted: answer, Bytes: bytes}))
 }
@@ -56,7 +56,7 @@ func (s *Shard) reportedLate(r *peer.Relay, m *radio.LateReport) {
 	report := &lateReport{m.Session, m.Number, s.withKnownHomes(counts), r.Node, r.Radio}
 	switch {
 	case late == nil:
-	case m.Number == late.Report, m.Number < late.Report && !s.machine.home.MayLack(report.counts): // two edges may report for one session
+	case m.Number == late.Report, m.Number < late.Report && !s.machine.home.Books.MayLack(report.counts): // two edges may report for one session
 		s.answerLate(report)
 	default:
 		s.lead.add(report, false)
@@ -64,7 +64,7 @@ func (s *Shard) reportedLate(r *peer.Relay, m *radio.LateReport) {
 }
 
 func (s *Shard) applyLate(m *lateReport, unixMs int64) {
-	for _, receipt := range s.machine.home.LateReport(m.session, m.number, m.counts) {
+	for _, receipt := range s.machine.home.Books.LateReport(m.session, m.number, m.counts) {
 		s.machine.serving.PassOnReceipt(receipt, unixMs)
 	}
 	if s.lead != nil {
@@ -73,7 +73,7 @@ func (s *Shard) applyLate(m *lateReport, unixMs int64) {
 }
 
 func (s *Shard) answerLate(m *lateReport) {
-	late := s.machine.home.LateKey(m.session)
+	late := s.machine.home.Books.LateKey(m.session)
 	if late != nil {
 		to := peer.Relay{Node: m.node, Radio: m.radio}
 		s.post.ToNode(m.node, to.Reply(&radio.LateCounted{Session: m.session, Number: m.number, Tag: late.Key.Counted(m.number)}))

@@ -130,7 +130,7 @@ func (s *Shard) newMachine() *machine {
 		m.home = home.New(s.cfg.Self.Shard(), s.cfg.Topology, s.cfg.HomeKey, m.streams)
 		m.home.SetLedger(&m.ledger)
 		m.ledger.Shelve = func(page *chunk.Chunk) { s.cfg.Disk.Shelve(page) }
-		m.home.Assignments().Shelve = m.ledger.Shelve
+		m.home.Assignments.Shelve = m.ledger.Shelve
 		m.texts = smsc.New(s.cfg.Self.Shard(), m.home, &m.ledger, m.streams)
 		m.home.SetMailboxes(m.texts)
 	}
@@ -178,11 +178,11 @@ func (r replicated) Apply(index uint64, entry []byte) {
 		clear(batch)
 	}
 	if m.home != nil {
-		m.home.RecordEnded(&m.ledger, unixMs)
-		m.home.TendAssignments()
+		m.home.Books.RecordEnded(&m.ledger, unixMs)
+		m.home.Assignments.Tend()
 		m.home.Logged(m.agreedUnixMs)
 		m.halt(index, m.home.Unreadable())
-		m.halt(index, m.home.Assignments().Unreadable)
+		m.halt(index, m.home.Assignments.Unreadable)
 	}
 	m.halt(index, c.Err())
 }
@@ -224,7 +224,7 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		s.accept(c, index, unixMs)
 	case *trim:
 		if m.streams.To(c.key).Trim(c.before); c.key.Lane == stream.Feed {
-			m.home.FeedTrimmed(c.key.Peer)
+			m.home.Addresses.FeedTrimmed(c.key.Peer)
 		}
 	case *pass:
 		m.streams.Pass(c.home, c.before)
@@ -241,21 +241,21 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 	case *home.SkipAhead:
 		m.home.SkipAhead(c, &m.ledger, m.agreedUnixMs)
 	case *home.SkipSessions:
-		m.home.SkipSessions(m.agreedUnixMs)
+		m.home.Authentication.SkipSessions(m.agreedUnixMs)
 	case *operation:
 		m.halt(index, s.operate(c, unixMs))
 	case *gobOperation:
 		m.halt(index, m.operateGob(c, unixMs))
 	case *home.Issue:
-		if id, sqn := m.home.Issue(c); s.lead != nil {
+		if id, sqn := m.home.Authentication.Issue(c); s.lead != nil {
 			s.lead.home.Issued(c, id, sqn)
 		}
 	case *home.Claim:
-		m.home.Claim(c, unixMs)
+		m.home.Mobility.Claim(c, unixMs)
 	case *home.Authenticated:
-		m.home.Authenticated(c, unixMs)
+		m.home.Mobility.Authenticated(c, unixMs)
 	case *home.Placed:
-		if m.home.Placed(c, unixMs); s.lead != nil {
+		if m.home.Mobility.Placed(c, unixMs); s.lead != nil {
 			s.lead.home.Placed(c)
 		}
 	case *home.GiveVector:
@@ -263,60 +263,60 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 	case *home.GiveSecret:
 		s.applyGiveSecret(c)
 	case *home.Resync:
-		m.home.Resync(c)
+		m.home.Authentication.Resync(c)
 	case *home.SetSilent:
-		m.home.SetSilent(c)
+		m.home.Addresses.SetSilent(c)
 	case *home.ShutOut:
-		m.home.ShutOut(c, unixMs)
+		m.home.Mobility.ShutOut(c, unixMs)
 	case *home.Reclaim:
-		m.home.Reclaim(c, unixMs)
+		m.home.Mobility.Reclaim(c, unixMs)
 	case *home.SetExpired:
 		m.home.SetExpired(c)
 	case *home.SetLongestLease:
-		m.home.SetLongestLease(c)
+		m.home.Feeds.SetLongestLease(c)
 	case *home.Upgrade:
 		m.home.Upgrade()
 	case *home.Chore:
 		m.home.Chore(c)
 	case *home.Give:
-		m.home.Give(c, home.Answered{Forgotten: m.keyed.forgotten, Names: m.keyed.order})
+		m.home.Rehoming.Give(c, home.Answered{Forgotten: m.keyed.forgotten, Names: m.keyed.order})
 		if s.lead != nil {
 			s.lead.home.Given()
 		}
 	case *home.Vouch:
-		m.home.Vouch(c)
+		m.home.Feeds.Vouch(c)
 	case *home.Renew:
-		m.home.Renew(c)
+		m.home.Allowances.Renew(c)
 	case *home.Minute:
 		m.home.Minute()
 	case *home.Delivered:
-		m.home.Deliver(c)
+		m.home.Books.Deliver(c)
 	case *receipts:
-		m.home.Receipts(&c.Receipts)
+		m.home.Books.Receipts(&c.Receipts)
 		s.answerReceipts(&c.Receipts)
 	case *lateReceipts:
-		m.home.LateReceipts(&c.LateReceipts)
+		m.home.Books.LateReceipts(&c.LateReceipts)
 		s.answerReceipts(&c.Receipts)
 	case *text.Envelope:
 		s.applyText(c.Body, unixMs)
 	case *lateReport:
 		s.applyLate(c, unixMs)
 	case *home.Beat:
-		m.home.Beat(&m.ledger, unixMs)
+		m.home.Books.Beat(&m.ledger, unixMs)
 	case *home.RaiseBarrier:
-		m.home.RaiseBarrier(c)
+		m.home.Barriers.Raise(c)
 	case *home.PassBarrier:
-		m.home.PassBarrier(c)
+		m.home.Barriers.Pass(c)
 	case *home.AllReckoned:
-		m.home.AllReckoned(c)
+		m.home.Holds.AllReckoned(c)
 	case *home.ReckonCores:
-		m.home.ReckonCores(c)
+		m.home.Feeds.ReckonCores(c)
 	case *home.Elapsed:
 		m.home.Elapsed()
 	case *home.Retired:
-		m.home.Retired(c)
+		m.home.Holds.Retired(c)
 	case *home.WriteOff:
-		m.home.WriteOff(c)
+		m.home.Books.WriteOff(c)
 	case *serving.Readings:
 		m.serving.Apply(c, index, unixMs)
 		s.readingsApplied(c)
@@ -400,16 +400,16 @@ func (s *Shard) feed(from session.ShardID, entries []wire.Coder, index uint64) {
 			m.serving.Feed(from, e, index)
 			m.anchor.Feed(e)
 		} else if fragment, ok := entry.(*peer.Fragment); ok && m.home != nil {
-			m.home.SetOperations(m.answers.count())
-			m.home.FedFragment(from, fragment, s.bookkeeper())
+			m.home.Provisioning.SetOperations(m.answers.count())
+			m.home.Rehoming.FedFragment(from, fragment, s.bookkeeper())
 		} else if request, ok := entry.(*peer.Reckon); ok {
 			m.serving.FeedReckon(from, request)
 		} else if barrier, ok := entry.(*peer.Barrier); ok {
 			m.serving.FeedBarrier(from, barrier)
 		} else if plan, ok := entry.(*peer.Plan); ok && m.home != nil {
-			m.home.FedPlan(from, plan)
+			m.home.Plans.Fed(from, plan)
 		} else if plan, ok := entry.(*peer.TariffPlan); ok && m.home != nil {
-			m.home.FedTariffPlan(from, plan)
+			m.home.Plans.FedWithTariff(from, plan)
 		}
 	}
 }
@@ -417,24 +417,24 @@ func (s *Shard) feed(from session.ShardID, entries []wire.Coder, index uint64) {
 func (m *machine) report(from session.ShardID, reports []wire.Coder, unixMs int64) {
 	m.home.PrefetchReports(reports)
 	for _, report := range reports {
-		m.home.Report(from, report, unixMs)
+		m.home.Rehoming.Report(from, report, unixMs)
 	}
 }
 
 func (m *machine) count(from session.ShardID, entries []wire.Coder) {
-	m.home.PrefetchCounts(entries)
+	m.home.Books.PrefetchCounts(entries)
 	for _, entry := range entries {
 		switch e := entry.(type) {
 		case *peer.Counts:
-			m.home.Counts(from, e)
+			m.home.Books.Counts(from, e)
 		case *peer.DatedCounts:
-			m.home.DatedCounts(from, e)
+			m.home.Books.DatedCounts(from, e)
 		case *text.Envelope:
 			m.texts.Accept(from, e.Body)
 		case *peer.BarrierReached:
-			m.home.BarrierReached(from, e)
+			m.home.Barriers.Reached(from, e)
 		case *peer.Reckoned:
-			m.home.Reckoned(from, e)
+			m.home.Feeds.Reckoned(from, e)
 		}
 	}
 }
@@ -442,7 +442,7 @@ func (m *machine) count(from session.ShardID, entries []wire.Coder) {
 func (m *machine) bill(from session.ShardID, bills []peer.Bill) {
 	m.home.PrefetchBills(bills, m.ledger.Prefetch)
 	for i := range bills {
-		switch warranted, repeat := m.home.Bill(from, &bills[i]); {
+		switch warranted, repeat := m.home.Books.Bill(from, &bills[i]); {
 		case !warranted:
 			m.unwarranted++
 		case repeat:
@@ -472,7 +472,7 @@ func (m *machine) code(c *wire.Codec) {
 		m.ledger.Code(c)
 	}
 	if m.home != nil && c.Since(4) {
-		m.home.CodeAssignments(c)
+		m.home.Assignments.CodeAll(c)
 		m.texts.Code(c)
 	}
 	// A snapshot of format 1 may end before any of these.
@@ -480,13 +480,13 @@ func (m *machine) code(c *wire.Codec) {
 		m.answers.code(c)
 	}
 	if m.home != nil && (!c.Reading() || c.More()) {
-		m.home.CodeSilent(c)
+		m.home.Addresses.CodeSilent(c)
 	}
 	if m.home != nil && (!c.Reading() || c.More()) {
-		m.home.CodeBooks(c)
+		m.home.Books.Code(c)
 	}
 	if m.home != nil && (!c.Reading() || c.More()) {
-		m.home.CodeLongestLease(c)
+		m.home.Feeds.CodeLongestLease(c)
 	}
 }
 
@@ -513,7 +513,7 @@ func (r replicated) Snapshot(pause func()) []*chunk.Chunk {
 	m.otherBytes = max(len(c.Buffer())-m.tableBytes(), 0)
 	chunks := chunk.List(c.Buffer())
 	if m.home != nil {
-		chunks = slices.Concat(chunks, m.home.ArchivePages(), m.home.Assignments().Pages())
+		chunks = slices.Concat(chunks, m.home.Books.ArchivePages(), m.home.Assignments.Pages())
 	}
 	return append(chunks, m.ledger.Pages()...)
 }
@@ -547,9 +547,9 @@ func (r replicated) Restore(chunks []*chunk.Chunk) error {
 	}
 	pages := chunks[1:]
 	if m.home != nil {
-		pages, err = m.home.SetArchivePages(pages)
+		pages, err = m.home.Books.SetArchivePages(pages)
 		if err == nil {
-			pages, err = m.home.Assignments().SetPages(pages)
+			pages, err = m.home.Assignments.SetPages(pages)
 		}
 		if err != nil {
 			return err

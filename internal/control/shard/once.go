@@ -65,13 +65,13 @@ func markName(key string) uint64 { return nameOf(key, nil) }
 
 // survey answers an admin.Survey, or says that what the shard has done of the batch is in doubt.
 func (m *machine) survey(r *admin.Survey, clock time.Duration, unixMs int64) any {
-	found := admin.Surveyed{Held: m.home.Get(&r.Get), Since: clock - r.Age, Round: m.home.Round(), RestoredUnixMs: m.home.RestoredUnixMs(), UnixMs: unixMs}
-	m.home.Refer(&r.Get, &found)
+	found := admin.Surveyed{Held: m.home.Provisioning.Get(&r.Get), Since: clock - r.Age, Round: m.home.Ballots.Round(), RestoredUnixMs: m.home.Provisioning.RestoredUnixMs(), UnixMs: unixMs}
+	m.home.Rehoming.Refer(&r.Get, &found)
 	if r.Key == "" {
 		return found
 	}
 	removed := func(home session.ShardID) bool { return slices.Contains(r.Removed, home) }
-	if !m.keyed.reaches(found.Since) || m.home.AnsweredByRemovedHome(partName(r.Key, 0), removed) {
+	if !m.keyed.reaches(found.Since) || m.home.Rehoming.AnsweredByRemovedHome(partName(r.Key, 0), removed) {
 		return admin.InDoubt{}
 	}
 	found.Marked = m.keyed.has(markName(r.Key))

@@ -33,7 +33,7 @@ func rememberOnly(t *testing.T, operations int) {
 }
 
 func (w *world) subscriber(imsi session.IMSI) admin.SubscriberInfo {
-	return w.leader(firstHome).machine.home.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi}})[0]
+	return w.leader(firstHome).machine.home.Provisioning.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi}})[0]
 }
 
 // One desk unbars and does not hear the answer. Another bars. Other changes follow, and then the first desk's repeat.

@@ -198,32 +198,32 @@ func (s *Shard) read(request any) any {
 	}
 	switch r := request.(type) {
 	case admin.GetHome:
-		return m.home.Info()
+		return m.home.Provisioning.Info()
 	case admin.Survey:
 		return m.survey(&r, s.clock(), s.agreedUnixMs())
 	case admin.Confirm:
-		return m.home.Confirm(&r)
+		return m.home.Authentication.Confirm(&r)
 	case admin.ListPlans:
-		return m.home.Plans()
+		return m.home.Plans.List()
 	case admin.GetSubscribers:
-		return m.home.Get(&r)
+		return m.home.Provisioning.Get(&r)
 	case admin.GetTopUps:
-		return m.home.TopUps(&r)
+		return m.home.TopUps.Get(&r)
 	case admin.FindAssignments:
-		view := m.home.Assignments().View()
+		view := m.home.Assignments.View()
 		return slowRead(func() (any, error) { return view.Find(r.Address) })
 	case admin.FindEmergencies:
-		view := m.home.Assignments().View()
+		view := m.home.Assignments.View()
 		return slowRead(func() (any, error) { return view.Emergencies(r) })
 	case admin.ReadAssignments:
-		view := m.home.Assignments().View()
+		view := m.home.Assignments.View()
 		return slowRead(func() (any, error) { return view.Read(r) })
 	case admin.ReadNotices:
-		return m.home.Notices(r.From)
+		return m.home.Notices.Read(r.From)
 	case admin.ListApplications:
 		return m.texts.Applications()
 	case admin.GetParcels:
-		return m.home.Parcels()
+		return m.home.Rehoming.Parcels()
 	case admin.SaveTexts:
 		return m.texts.Save(r)
 	case admin.FindParties:
@@ -238,9 +238,9 @@ func (s *Shard) read(request any) any {
 		return m.home.NumbersTaken(&r)
 	case admin.ScanSubscribers:
 		r.Lately = s.pastCounts.at(s.now.Add(-admin.MovePatience))
-		return m.home.Scan(&r, m.answers.count(), admin.NewKeySealer(s.cfg.BackupKey))
+		return m.home.Provisioning.Scan(&r, m.answers.count(), admin.NewKeySealer(s.cfg.BackupKey))
 	case admin.ReadLedger:
-		page := m.home.ReadLedger(&m.ledger, &r)
+		page := m.home.Consumers.ReadLedger(&m.ledger, &r)
 		if err := m.ledger.Unreadable; err != nil {
 			m.failure = err
 			return admin.Refusal{Reason: "its leader cannot read its disk, and stops"}
@@ -262,11 +262,11 @@ func (s *Shard) operate(op *operation, unixMs int64) error {
 		m.home.SetClock(m.keyed.clock)
 	}
 	if claim, isClaim := change.(*admin.Claim); isClaim { // each round of a batch has one, under the same name
-		m.home.ClaimIdentities(claim)
+		m.home.Provisioning.ClaimIdentities(claim)
 	}
 	if m.isNew(op, m.keyed.clock) {
 		if m.home != nil {
-			m.home.BeginOperation(m.answers.count() + 1)
+			m.home.Provisioning.BeginOperation(m.answers.count() + 1)
 		}
 		answer := m.write(change, op.random, unixMs)
 		m.remember(op, admin.Answers.Append(nil, answer))
@@ -289,35 +289,35 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 	var err error
 	switch r := change.(type) {
 	case *admin.PutSubscribers:
-		return each(r.Subscribers, func(in *admin.Subscriber) admin.Result { return m.home.Provision(in, unixMs) })
+		return each(r.Subscribers, func(in *admin.Subscriber) admin.Result { return m.home.Provisioning.Provision(in, unixMs) })
 	case *admin.ChangeSubscribers:
-		return each(r.Changes, func(ch *admin.Change) admin.Result { return m.home.Change(ch, unixMs) })
+		return each(r.Changes, func(ch *admin.Change) admin.Result { return m.home.Provisioning.Change(ch, unixMs) })
 	case *admin.Part:
-		return m.home.Part(r, unixMs)
+		return m.home.Provisioning.Part(r, unixMs)
 	case *admin.Claim: // see operate
 	case *admin.RememberTopUps:
-		m.home.RememberTopUps(r)
+		m.home.TopUps.Remember(r)
 	case *admin.DefinePlan:
-		answer, err = m.home.DefinePlan(r)
+		answer, err = m.home.Plans.Define(r)
 	case *admin.Load:
-		answer, err = m.home.Load(r)
+		answer, err = m.home.Provisioning.Load(r)
 	case *admin.LoadAssignments:
-		err = m.home.LoadAssignments(r)
+		err = m.home.Assignments.Load(r)
 	case *admin.LoadNotices:
-		err = m.home.LoadNotices(r)
+		err = m.home.Notices.Load(r)
 	case *admin.PutApplication, *admin.SendTexts, *admin.TakeLetters, *admin.LoadTexts:
 		answer, err = m.texts.Write(r)
 	case *admin.CommitNotices:
-		err = m.home.CommitNotices(r)
+		err = m.home.Notices.Commit(r)
 	case *admin.Open:
-		m.home.Open(r, m.agreedUnixMs)
+		m.home.Provisioning.Open(r, m.agreedUnixMs)
 	case *admin.NewVector:
-		vector := m.home.NewVector(r, random)
+		vector := m.home.Authentication.NewVector(r, random)
 		return &vector
 	case *admin.PutPlan:
-		err = m.home.PutPlan(r.Plan)
+		err = m.home.Plans.Put(r.Plan)
 	case *admin.CommitLedger:
-		err = m.home.CommitLedger(&m.ledger, r)
+		err = m.home.Consumers.CommitLedger(&m.ledger, r)
 	case *admin.Announce:
 		err = m.serving.Announce(r.Moves, m.agreedUnixMs)
 	case *admin.Withdraw:

@@ -10,7 +10,7 @@ import (
 // page has the last core of a parked session tell its phone so. That core holds nothing of the session now.
 // If the session has an owner, its anchor has lost that. Every other core then pages, since only the phone knows which cover it.
 func (s *Shard) page(id session.ID) {
-	page, ok := s.machine.home.Page(id)
+	page, ok := s.machine.home.Mobility.Page(id)
 	switch t := s.cfg.Topology; {
 	case !ok:
 	case page.Fence != 0:

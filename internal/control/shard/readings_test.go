@@ -96,7 +96,7 @@ func TestAReadingIsAcknowledgedWhereItWasHandedInAndExportedWithinSeconds(t *tes
 	nowhere := session.Count{Account: session.Account{Session: session.NewID(servingPlane, 1)}, Kind: session.Receipt, Bytes: 1}
 	from.read(homeA, 7, 5000, nowhere)
 	w.run(time.Second)
-	balance := w.leader(homeA).machine.home.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi}})[0].BalanceBytes
+	balance := w.leader(homeA).machine.home.Provisioning.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi}})[0].BalanceBytes
 	st := w.leader(homeA).Status()
 	if balance != 95_000 || st.UnrecordedAccounts != 1 || st.OutboxRecords != 0 {
 		t.Errorf("the balance is %d, and the status %+v", balance, st)

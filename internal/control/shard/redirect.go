@@ -66,14 +66,14 @@ func (s *Shard) redirects(origin session.NodeID, message wire.Coder, came *redir
 	attach, isAttach := message.(*peer.Identified)
 	switch id := sessionNamedBy(message); {
 	case isAttach:
-		to = h.HomeOf(s.realmAskedBy(attach), attach.IMSI)
-		if to == 0 || to == s.cfg.Self.Shard() || h.Has(attach.IMSI) {
+		to = h.Directory.HomeOf(s.realmAskedBy(attach), attach.IMSI)
+		if to == 0 || to == s.cfg.Self.Shard() || h.Provisioning.Has(attach.IMSI) {
 			return false
 		}
-	case id == 0 || h.Holds(id):
+	case id == 0 || h.Directory.Holds(id):
 		return false
-	case h.Elsewhere(id) != 0:
-		to, next.settled = h.Elsewhere(id), !h.MayBeInFlight(id)
+	case h.Directory.Elsewhere(id) != 0:
+		to, next.settled = h.Directory.Elsewhere(id), !h.Directory.MayBeInFlight(id)
 	case came.settled, h.Issuer(id) == s.cfg.Self.Shard(), !s.cfg.Topology.IsHome(h.Issuer(id)):
 		return s.lacksLayout() // its file may lack the issuer
 	default:
@@ -123,7 +123,7 @@ func (s *Shard) bookkeeper() *home.Bookkeeper {
 func (s *Shard) entriesForLeaving() (entries int) {
 	t := s.cfg.Topology
 	if s.ground && slices.ContainsFunc(t.GroundShards, t.Leaving) {
-		entries = s.machine.home.AwaitedMarkers(t.Gone)
+		entries = s.machine.home.Rehoming.AwaitedMarkers(t.Gone)
 	}
 	for _, o := range s.machine.streams.Outboxes {
 		if to := o.Key.Peer; t.Is(to.Core(), federation.Ground) && t.Leaving(to) {

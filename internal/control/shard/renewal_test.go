@@ -56,7 +56,7 @@ func TestAnAllowanceIsRenewedOnceInEachMonthWhateverClocksAndLeadersDo(t *testin
 			want = int64(tariff.AllowanceBytes) + lasting
 		}
 		for _, m := range w.nodes {
-			page := m.machine.home.Scan(&admin.ScanSubscribers{Limit: subscribers}, 0, admin.KeySealer{})
+			page := m.machine.home.Provisioning.Scan(&admin.ScanSubscribers{Limit: subscribers}, 0, admin.KeySealer{})
 			for row := range subscribers {
 				if got := page.Subscribers[row].BalanceBytes; got != want {
 					t.Fatalf("after %s, %v has subscriber %d at %d, want %d", step.at, m.id, row, got, want)
@@ -89,7 +89,7 @@ func TestAClosedPlanTakesNobodyAndIsDeletedOnlyIfItStayedClosed(t *testing.T) {
 	define("gold", admin.Deletes, second)
 	succeed(t, replicated{other.Shard}.Restore(other.Snapshot()))
 	define("silver", 0, 0)
-	if join("gold") != admin.NoPlan || join("silver") != admin.Created || len(other.machine.home.Plans()) != 2 || other.machine.home.Info() != keeper.machine.home.Info() {
-		t.Errorf("the homes have %v and %v", keeper.machine.home.Plans(), other.machine.home.Plans())
+	if join("gold") != admin.NoPlan || join("silver") != admin.Created || len(other.machine.home.Plans.List()) != 2 || other.machine.home.Provisioning.Info() != keeper.machine.home.Provisioning.Info() {
+		t.Errorf("the homes have %v and %v", keeper.machine.home.Plans.List(), other.machine.home.Plans.List())
 	}
 }

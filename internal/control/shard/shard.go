@@ -291,7 +291,7 @@ func (s *Shard) Status() admin.NodeStatus {
 	if m.serving.Describe(&st); s.ground {
 		m.home.Describe(&st)
 		m.texts.Describe(&st)
-		m.home.WarnOfFullAnchors(&st, s.cfg.Topology)
+		m.home.Addresses.WarnOfFullAnchors(&st, s.cfg.Topology)
 	}
 	st.Rehoming.ForLeaving = s.entriesForLeaving()
 	s.census.Describe(s.now, m.serving, &st)
@@ -323,11 +323,11 @@ func (s *Shard) warn(st *admin.NodeStatus) {
 		if imsis := s.lead.home.Contested(s.now); len(imsis) > 0 {
 			warn(admin.SimContested, "%d SIMs keep replacing their own sessions, %v among them: two devices may have one SIM; give it new keys", len(imsis), imsis[0])
 		}
-		if former, imsi := s.machine.home.InArrears(); former != 0 {
+		if former, imsi := s.machine.home.Books.InArrears(); former != 0 {
 			warn(admin.LateUsage, "%s has billed over 4 GiB, or 65,536 records, to %v after it had lost the session: "+
 				"revoke its credentials, unless it was cut off", s.cfg.Topology.ShardName(former), imsi)
 		}
-		if owners, sessions := s.machine.home.AwaitedOwners(); sessions > 0 {
+		if owners, sessions := s.machine.home.Holds.AwaitedOwners(); sessions > 0 {
 			warn(admin.CreditHeld, "the credit of %d prepaid sessions is held for cores that may have carried it, %s among them: "+
 				"bring that core back or retire it, or set those balances anew", sessions, s.cfg.Topology.ShardName(owners[0]))
 		}
@@ -335,7 +335,7 @@ func (s *Shard) warn(st *admin.NodeStatus) {
 			warn(admin.UsageAwaited, "for %d days it has lacked the usage of %s, and so it forgets no ended session: "+
 				"bring those back, or retire them and lose what they hold", days, strings.Join(names[:min(len(names), 5)], ", "))
 		}
-		if imsis := s.machine.home.Slowed(); len(imsis) > 0 {
+		if imsis := s.machine.home.Books.Slowed(); len(imsis) > 0 {
 			warn(admin.DownlinkDenied, "%d subscribers are slowed, %v among them, because their phones deny much of the downlink that they are sent: "+
 				"bar one that cheats; for a bad radio, bar and unbar it to lift the limit", len(imsis), imsis[:min(len(imsis), 5)])
 		}

@@ -144,11 +144,11 @@ func (s *Shard) takeSightings(from session.NodeID, encoded []byte) {
 			s.cfg.History.Record(*e)
 			continue
 		}
-		if home := s.machine.home.Elsewhere(seen.Session); home != 0 && s.lead != nil {
+		if home := s.machine.home.Directory.Elsewhere(seen.Session); home != 0 && s.lead != nil {
 			s.sight(home, *seen)
 		}
 		e.UnixMs = unixMs - int64(event.Milliseconds(seen.Ago))
-		if e.Kind != event.Silence && e.Kind != event.Refused || !s.machine.home.Identify(seen.Session, e) {
+		if e.Kind != event.Silence && e.Kind != event.Refused || !s.machine.home.Books.Identify(seen.Session, e) {
 			continue
 		}
 		if ss.recorded[e.IMSI.Key()] < sightingsEach && len(ss.recorded) < maxSightedSubscribers {

@@ -57,7 +57,7 @@ func TestABarWaitsForFewTurnsBehindASnapshot(t *testing.T) {
 func (m *member) provisionMany(count int) {
 	for i := range count {
 		sub := admin.Subscriber{IMSI: session.IMSI(fmt.Appendf(nil, "00101%010d", i)), K: [16]byte{1}, OPc: [16]byte{2}}
-		if result := m.machine.home.Provision(&sub, 0); result.Outcome != admin.Created {
+		if result := m.machine.home.Provisioning.Provision(&sub, 0); result.Outcome != admin.Created {
 			m.w.t.Fatalf("%+v", result)
 		}
 	}

@@ -68,7 +68,7 @@ func TestALateUnbarUndoesNoBarWhateverTheWallClocksDo(t *testing.T) {
 			door := w.leader(firstHome)
 			w.ask(door, firstHome, changeOf(imsi, admin.Bar))
 			got := w.ask(door, firstHome, admin.Once{Deadline: deadline, Request: changeOf(imsi, admin.Unbar)})
-			if _, refused := got.(admin.InDoubt); !refused || !door.machine.home.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi}})[0].Profile.Barred {
+			if _, refused := got.(admin.InDoubt); !refused || !door.machine.home.Provisioning.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi}})[0].Profile.Barred {
 				t.Errorf("the unbar was answered %v", got)
 			}
 		})

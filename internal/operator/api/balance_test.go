@@ -18,7 +18,7 @@ func TestABalanceThatIsPutBackCountsItsBundlesOnce(t *testing.T) {
 	f.putPrepaid(t, "ground-1")
 	home := f.states[f.topology.HomeShard(1, imsi)]
 	home.SetLevel(level.V4)
-	home.Change(&admin.Change{IMSI: imsi, Action: admin.AddBundle, Key: "order", Bytes: 1000, ExpiresUnix: math.MaxInt32}, 0)
+	home.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.AddBundle, Key: "order", Bytes: 1000, ExpiresUnix: math.MaxInt32}, 0)
 	for _, step := range []struct {
 		put, status int
 		outcome     string

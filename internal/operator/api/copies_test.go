@@ -38,7 +38,7 @@ func newDoubled(t *testing.T) *doubled {
 		imsi string
 	}{{1, testIMSI}, {2, testIMSI}, {1, soleIMSI}} {
 		imsi := session.IMSI([]byte(at.imsi))
-		d.states[d.topology.HomeShard(at.home, imsi)].Put(&admin.Subscriber{IMSI: imsi})
+		d.states[d.topology.HomeShard(at.home, imsi)].Provisioning.Put(&admin.Subscriber{IMSI: imsi})
 	}
 	for _, state := range d.states {
 		state.TakeUpPresentRules()
@@ -88,7 +88,7 @@ func (d *doubled) ask(key, method, path string, status int, want string) {
 	var got []string
 	imsi := session.IMSI([]byte(testIMSI))
 	for _, home := range d.topology.Grounds[:2] {
-		switch held := d.states[d.topology.HomeShard(home, imsi)].Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi}}); {
+		switch held := d.states[d.topology.HomeShard(home, imsi)].Provisioning.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi}}); {
 		case len(held) == 0:
 			got = append(got, "gone")
 		case held[0].Profile.Barred:
@@ -206,7 +206,7 @@ func TestARepeatReachesNoSuccessorOfACopy(t *testing.T) {
 		d.ask("b", http.MethodDelete, oneSubscriber, http.StatusOK, "gone gone")
 		imsi := session.IMSI([]byte(testIMSI))
 		d.states[d.topology.HomeShard(2, imsi)].SetClock(time.Second)
-		d.states[d.topology.HomeShard(2, imsi)].Put(&admin.Subscriber{IMSI: imsi, Terms: admin.Moved})
+		d.states[d.topology.HomeShard(2, imsi)].Provisioning.Put(&admin.Subscriber{IMSI: imsi, Terms: admin.Moved})
 		d.bar("a", http.StatusOK, "gone open")
 		d.ask("b", http.MethodDelete, oneSubscriber, http.StatusOK, "gone open")
 	})

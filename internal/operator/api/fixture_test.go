@@ -68,26 +68,26 @@ func (h *homes) Call(ctx context.Context, shard session.ShardID, request any) (a
 			return h.leader(shard), nil
 		}
 	case admin.GetSubscribers:
-		return state.Get(&r), nil
+		return state.Provisioning.Get(&r), nil
 	case admin.Survey:
-		return admin.Surveyed{Held: state.Get(&r.Get), Round: state.Round(), RestoredUnixMs: state.RestoredUnixMs()}, nil
+		return admin.Surveyed{Held: state.Provisioning.Get(&r.Get), Round: state.Ballots.Round(), RestoredUnixMs: state.Provisioning.RestoredUnixMs()}, nil
 	case admin.RememberTopUps:
-		state.RememberTopUps(&r)
+		state.TopUps.Remember(&r)
 		return admin.Done{OK: true}, nil
 	case admin.Claim:
-		state.ClaimIdentities(&r)
+		state.Provisioning.ClaimIdentities(&r)
 		return admin.Done{OK: true}, nil
 	case admin.GetTopUps:
-		return state.TopUps(&r), nil
+		return state.TopUps.Get(&r), nil
 	case admin.ScanSubscribers:
-		return state.Scan(&r, 0, admin.KeySealer{}), nil
+		return state.Provisioning.Scan(&r, 0, admin.KeySealer{}), nil
 	case admin.CheckNumbers:
 		return state.NumbersTaken(&r), nil
 	case admin.ChangeSubscribers:
-		return state.Part(&admin.Part{Change: r}, 0).Results, nil
+		return state.Provisioning.Part(&admin.Part{Change: r}, 0).Results, nil
 	case admin.Part:
-		state.BeginOperation(1)
-		return *state.Part(&r, 0), nil
+		state.Provisioning.BeginOperation(1)
+		return *state.Provisioning.Part(&r, 0), nil
 	}
 	return nil, admin.Refusal{Reason: fmt.Sprintf("%T is not part of this test", request)}
 }
@@ -96,7 +96,7 @@ func (h *homes) copies() (n int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, state := range h.states {
-		n += len(state.Scan(&admin.ScanSubscribers{Limit: admin.MaxBatch}, 0, admin.KeySealer{}).Subscribers)
+		n += len(state.Provisioning.Scan(&admin.ScanSubscribers{Limit: admin.MaxBatch}, 0, admin.KeySealer{}).Subscribers)
 	}
 	return n
 }

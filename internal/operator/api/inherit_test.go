@@ -46,7 +46,7 @@ func TestASubscribersNumbersGoOnAtItsNextHome(t *testing.T) {
 func TestAFormerHomeResetsNoSQN(t *testing.T) {
 	f, imsi := newFixture(t, "ground-1.0.0"), session.IMSI([]byte(testIMSI))
 	expect(t, f.put("ground-1"), http.StatusOK, "created")
-	f.states[f.topology.HomeShard(1, imsi)].Put(&admin.Subscriber{IMSI: imsi, KeepKeys: true, SQN: aka.MaxSQN})
+	f.states[f.topology.HomeShard(1, imsi)].Provisioning.Put(&admin.Subscriber{IMSI: imsi, KeepKeys: true, SQN: aka.MaxSQN})
 	createAt := func(home, sqn string) {
 		t.Helper()
 		expect(t, f.do(access.Admin, http.MethodDelete, oneSubscriber, ""), http.StatusOK, "updated")
@@ -65,7 +65,7 @@ func TestANewSIMHasVectorsWhateverSQNTheLastOneLeft(t *testing.T) {
 	for left, want := range map[uint64]uint64{aka.MaxSQN - 1: 0, aka.MaxSQN - 32: 0, aka.MaxSQN - 64: 0, 0xfffffffff000: 0xfffffffff000} {
 		for _, home := range []string{"ground-1", "ground-2"} {
 			f := newFixture(t, "ground-1.0.0")
-			f.states[f.topology.HomeShard(1, imsi)].Put(&admin.Subscriber{IMSI: imsi, SQN: left})
+			f.states[f.topology.HomeShard(1, imsi)].Provisioning.Put(&admin.Subscriber{IMSI: imsi, SQN: left})
 			expect(t, f.do(access.Reader, http.MethodGet, oneSubscriber, ""), http.StatusOK, fmt.Sprint(`"sqn":`, left))
 			expect(t, f.do(access.Admin, http.MethodDelete, oneSubscriber, ""), http.StatusOK, "updated")
 			expect(t, f.put(home), http.StatusOK, "created")

@@ -109,7 +109,7 @@ func TestARowThatRestatesANumberDoesNotWriteUnderAnotherRowsClaim(t *testing.T) 
 				imsi := session.IMSI([]byte(testIMSI))
 				f.mu.Lock()
 				defer f.mu.Unlock()
-				f.states[f.topology.HomeShard(1, imsi)].Put(&admin.Subscriber{IMSI: imsi, KeepKeys: true, Terms: admin.NoNumber})
+				f.states[f.topology.HomeShard(1, imsi)].Provisioning.Put(&admin.Subscriber{IMSI: imsi, KeepKeys: true, Terms: admin.NoNumber})
 			}
 		case admin.CheckNumbers:
 			rival.Wait()

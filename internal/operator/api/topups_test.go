@@ -71,7 +71,7 @@ func TestARequestFromBeforeTheRestoreIsInDoubt(t *testing.T) {
 	f.topology.Restore.StartsClosed = true
 	for shard := range f.states {
 		f.states[shard] = home.New(shard, f.topology, [32]byte{}, &stream.Set{})
-		f.states[shard].Open(&admin.Open{}, time.Now().Add(-time.Minute).UnixMilli())
+		f.states[shard].Provisioning.Open(&admin.Open{}, time.Now().Add(-time.Minute).UnixMilli())
 	}
 	expect(t, f.put("ground-1"), http.StatusOK, "created")
 	for age, want := range map[string]int{"120000": http.StatusServiceUnavailable, "1000": http.StatusOK} {

@@ -37,7 +37,7 @@ func TestARestoreLiesAboveWhatAcceptedLossesHaveSkipped(t *testing.T) {
 		sub := admin.Subscriber{IMSI: session.IMSI([]byte("001010000000001"))}
 		model.MarginsFor(old.Restore.LostSeconds).Floor(&sub)
 		state := home.New(old.GroundShards[0], old, [32]byte{}, &stream.Set{})
-		state.Provision(&sub, 0)
+		state.Provisioning.Provision(&sub, 0)
 		state.Logged(l.now.Add(-c.diskAge).UnixMilli())
 		for n := range c.losses {
 			l.now = l.now.Add(time.Minute)
@@ -46,7 +46,7 @@ func TestARestoreLiesAboveWhatAcceptedLossesHaveSkipped(t *testing.T) {
 		}
 		next, err := l.restore(b, last, "10.2.0.0/16", 0)
 		must(t, err)
-		was, is := state.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{sub.IMSI}})[0], model.MarginsFor(l.load(next).Restore.LostSeconds)
+		was, is := state.Provisioning.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{sub.IMSI}})[0], model.MarginsFor(l.load(next).Restore.LostSeconds)
 		if was.SQN <= sub.SQN || is.SQN <= was.SQN || is.Epoch <= was.Epoch || is.Version <= was.Profile.Version {
 			t.Errorf("%s: the home had come to SQN %d and epoch %d, and the restore begins at %+v", name, was.SQN, was.Epoch, is)
 		}

@@ -68,7 +68,7 @@ func (h *homes) end(shard session.ShardID) uint64 { return h.ledgers[shard].Read
 
 // pass has a consumer of the operator's own, which tells no home of another, take all that a ledger has.
 func (h *homes) pass(shard session.ShardID) {
-	must(h.t, h.states[shard].CommitLedger(h.ledgers[shard], &admin.CommitLedger{Consumer: "own", Position: h.end(shard)}))
+	must(h.t, h.states[shard].Consumers.CommitLedger(h.ledgers[shard], &admin.CommitLedger{Consumer: "own", Position: h.end(shard)}))
 }
 
 // view is the homes as one run of a consumer sees them.
@@ -102,14 +102,14 @@ func (v *view) request(shard session.ShardID, do func() error) error {
 func (v *view) read(shard session.ShardID, r admin.ReadLedger) (page admin.LedgerPage, err error) {
 	r.Consumer = v.consumer
 	err = v.request(shard, func() error {
-		page = v.states[shard].ReadLedger(v.ledgers[shard], &r)
+		page = v.states[shard].Consumers.ReadLedger(v.ledgers[shard], &r)
 		return nil
 	})
 	return page, err
 }
 
 func (v *view) commit(shard session.ShardID, r admin.CommitLedger) error {
-	return v.request(shard, func() error { return v.states[shard].CommitLedger(v.ledgers[shard], &r) })
+	return v.request(shard, func() error { return v.states[shard].Consumers.CommitLedger(v.ledgers[shard], &r) })
 }
 
 func (v *view) ReadLedger(_ context.Context, shard session.ShardID, from uint64, limit int) (admin.LedgerPage, error) {
@@ -207,7 +207,7 @@ func TestAFirstRoundThatIsKilledLeavesNoGapAndNoRefusal(t *testing.T) {
 		h.pass(h.two)
 		view{h, name, 0, 0}.delivers(3, dir, Consumer{})
 		for shard, state := range h.states {
-			must(t, state.CommitLedger(h.ledgers[shard], &admin.CommitLedger{Consumer: name, Forget: true}))
+			must(t, state.Consumers.CommitLedger(h.ledgers[shard], &admin.CommitLedger{Consumer: name, Forget: true}))
 		}
 	}
 

@@ -13,7 +13,7 @@ import (
 
 func (h *homes) forget(consumer string, shards ...session.ShardID) {
 	for _, shard := range shards {
-		must(h.t, h.states[shard].CommitLedger(h.ledgers[shard], &admin.CommitLedger{Consumer: consumer, Forget: true}))
+		must(h.t, h.states[shard].Consumers.CommitLedger(h.ledgers[shard], &admin.CommitLedger{Consumer: consumer, Forget: true}))
 	}
 }
 

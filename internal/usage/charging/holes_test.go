@@ -37,7 +37,7 @@ func (h *homes) lagBehind() (acceptLoss func() uint64) {
 		h.losses++
 		s.SkipAhead(&home.SkipAhead{Losses: h.losses}, l, 0)
 		h.states[h.one], h.ledgers[h.one] = s, l
-		return s.ReadLedger(l, &admin.ReadLedger{}).End
+		return s.Consumers.ReadLedger(l, &admin.ReadLedger{}).End
 	}
 }
 

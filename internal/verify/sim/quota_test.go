@@ -32,7 +32,7 @@ const (
 // mayWalk lists the functions that may take more turns than a command allows, and why that is bounded all the same.
 var mayWalk = map[string]string{
 	"stream.drop":             "it moves at most four times the bytes that are trimmed, which a window of the stream bounds",
-	"home.State.pack":         "it copies one subscriber's top-ups, at most admin.MaxTopUps, and the command then pays for those",
+	"home.rehoming.pack":      "it copies one subscriber's top-ups, at most admin.MaxTopUps, and the command then pays for those",
 	"stream.Outbox.Append":    "it copies one entry, of 32 kB at most; a loop that appends many is caught in its caller",
 	"billing.seen.reach":      "it extends an array to a subscriber's row, with zeros and once",
 	"home.succession.noteEnd": "its table has 1,024 rows",
@@ -134,7 +134,7 @@ func TestWork(t *testing.T) {
 		s.fillTables()
 		s.playEveryChange()
 	})
-	if _, caught := loops.Excesses["home.State.refreshProfiles"]; !caught {
+	if _, caught := loops.Excesses["home.profiles.refreshProfiles"]; !caught {
 		t.Errorf("with a quota as large as the tables, a plan's change is not caught; only %v", loops.Excesses)
 	}
 }
