@@ -1,4 +1,4 @@
-/* One phone's uplink to three others. It follows internal/phone/outlay.go and internal/usage/billing/receipts.go.
+/* One phone's uplink to three others. It follows internal/phone/flowaccount.go and internal/usage/billing/receipts.go.
  * The home has room for one receipt, and the phone for one flow besides its shelf. Every packet is one unit, and may be
  * lost. A receiver's count, once made, may reach the sender or the home at any time, in any order and any number of times. */
 #include "check.h"

@@ -12,24 +12,24 @@ import (
 //
 //	spend   credit version, bytes, short of
 //	count   kind | count's kind | credit version, session, receiver, bytes
-//	outlay  a count that names it, and has what was sent; taken, lost, doubt
+//	flow account  a count that names it, and has what was sent; taken, lost, doubt
 //	source  kind | epoch, origin, receiver, the highest number of each class
 const (
 	countEntry = iota + 1
-	outlayEntry
+	flowAccountEntry
 	sourceEntry
 )
 
 // bookRecord is a phone's books, as they are read.
 type bookRecord struct {
-	spent   session.Spend
-	counts  []session.Count // those that no core has saved, and the running counts of all that is in sources
-	sources []sourceMark
-	outlays []outlayMark // if it is prepaid
+	spent        session.Spend
+	counts       []session.Count // those that no core has saved, and the running counts of all that is in sources
+	sources      []sourceMark
+	flowAccounts []flowAccountMark // if it is prepaid
 }
 
-// outlayMark is the figures of an outlay.
-type outlayMark struct {
+// flowAccountMark is the figures of a flow account.
+type flowAccountMark struct {
 	name                     session.Count
 	sent, taken, lost, doubt uint64
 }
@@ -98,7 +98,7 @@ func (p *phone) appendBooks(w words) words {
 	for _, n := range p.usage.counts {
 		w = w.withCount(countEntry, &n.Count)
 	}
-	w = p.wallet.appendOutlays(w)
+	w = p.wallet.appendFlowAccounts(w)
 	if p.flows == nil {
 		return w
 	}
@@ -118,12 +118,12 @@ func (p *phone) appendBooks(w words) words {
 	return w
 }
 
-func (w *wallet) appendOutlays(to words) words {
-	for i := 0; w.profile.Prepaid && i < len(w.outlays); i++ {
-		if o := &w.outlays[i]; w.present(o) {
+func (w *wallet) appendFlowAccounts(to words) words {
+	for i := 0; w.profile.Prepaid && i < len(w.flowAccounts); i++ {
+		if o := &w.flowAccounts[i]; w.present(o) {
 			sent := o.name()
 			sent.Bytes = o.sent
-			to = to.withCount(outlayEntry, &sent).with(o.taken).with(o.lost).with(o.doubt)
+			to = to.withCount(flowAccountEntry, &sent).with(o.taken).with(o.lost).with(o.doubt)
 		}
 	}
 	return to
@@ -150,8 +150,8 @@ func readBooks(w words) (k bookRecord, sound bool) {
 			n := count(first)
 			n.Bytes = next()
 			k.counts = append(k.counts, n)
-		case outlayEntry:
-			k.outlays = append(k.outlays, outlayMark{count(first), next(), next(), next(), next()})
+		case flowAccountEntry:
+			k.flowAccounts = append(k.flowAccounts, flowAccountMark{count(first), next(), next(), next(), next()})
 		case sourceEntry:
 			m := sourceMark{epoch: session.Epoch(first >> 32), origin: next(), receiver: frame.Incarnation(next())}
 			for class := range m.highest {

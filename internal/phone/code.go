@@ -242,8 +242,8 @@ func (w *wallet) code(c *stateCoder) {
 	c.Time(&w.shortAt)
 	c.Bool(&w.ranOut)
 	c.Bool(&w.refunded)
-	wire.List(c.Codec, &w.outlays, func(o *outlay, _ *wire.Codec) { o.code(c) })
-	codeMap(c.Codec, &w.shelf, compareNames, func(name *session.Count, o *outlay) {
+	wire.List(c.Codec, &w.flowAccounts, func(o *flowAccount, _ *wire.Codec) { o.code(c) })
+	codeMap(c.Codec, &w.shelf, compareNames, func(name *session.Count, o *flowAccount) {
 		name.Code(c.Codec)
 		o.code(c)
 	})
@@ -254,7 +254,7 @@ func compareNames(a, b session.Count) int {
 	return cmp.Or(cmp.Compare(a.Session, b.Session), cmp.Compare(a.Credit, b.Credit), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Receiver, b.Receiver))
 }
 
-func (o *outlay) code(c *stateCoder) {
+func (o *flowAccount) code(c *stateCoder) {
 	c.SomeFlow(&o.flow)
 	o.account.Code(c.Codec)
 	wire.Int(c.Codec, &o.sent)

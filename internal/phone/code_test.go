@@ -152,13 +152,13 @@ func TestEveryFieldOfAPhoneIsCodedOrKnownToStayBehind(t *testing.T) {
 
 func TestAStateKeepsWhatItsPartsShareAndItsAgesOnAnotherClock(t *testing.T) {
 	p := filledPhone()
-	p.usage.counts[0], p.flows.recent.ring[0].flow = p.flows.received, p.wallet.outlays[0].flow
+	p.usage.counts[0], p.flows.recent.ring[0].flow = p.flows.received, p.wallet.flowAccounts[0].flow
 	const shift = 1000 * time.Hour
 	got, err := readState(p.appendState(nil, codedAt, true), codedAt.Add(shift))
 	if err != nil {
 		t.Fatal(err)
 	}
-	if got.usage.counts[0] != got.flows.received || got.flows.recent.ring[0].flow != got.wallet.outlays[0].flow {
+	if got.usage.counts[0] != got.flows.received || got.flows.recent.ring[0].flow != got.wallet.flowAccounts[0].flow {
 		t.Error("a count or a flow has become two")
 	}
 	if got.flows.voiceAt != p.flows.voiceAt.Add(shift) {

@@ -44,7 +44,7 @@ func (p *phone) maySendExempt(to *flow.Flow, class frame.Class, bytes int, e ses
 	if p.wallet.final || !x.rates.AllowsPhone(p.now, e, class, bytes) {
 		return false
 	}
-	p.wallet.outlayOf(p, to) // the gateway's Acks show that it lives, and are taken only for a flow that has books
+	p.wallet.flowAccountOf(p, to) // the gateway's Acks show that it lives, and are taken only for a flow that has books
 	due := x.locatedUnder != p.epoch || p.now.Sub(x.locatedAt) >= locateEvery
 	if e == session.Emergency && due && p.state == served && p.away == 0 && p.now >= p.deafUntil {
 		x.locatedAt, x.locatedUnder = p.now, p.epoch

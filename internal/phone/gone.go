@@ -30,7 +30,7 @@ func (p *phone) replaced(far session.Address, m *frame.Use) {
 
 // receiverGone notes that a flow's receiver will never answer, and reports whether that is news.
 func (w *wallet) receiverGone(now mono.Time, far session.Address, to frame.Incarnation) bool {
-	o := w.findOutlay(far, to, w.profile.CreditVersion)
+	o := w.findFlowAccount(far, to, w.profile.CreditVersion)
 	if o == nil || o.goneAt != 0 {
 		return false
 	}
@@ -46,7 +46,7 @@ func (p *phone) ended(far session.Address, to frame.Incarnation) {
 }
 
 // askHome is the tick of a flow whose receiver has gone.
-func (w *wallet) askHome(host walletHost, o *outlay) {
+func (w *wallet) askHome(host walletHost, o *flowAccount) {
 	now := host.clock()
 	if !w.profile.Prepaid {
 		return
@@ -79,8 +79,8 @@ func (b *Beam) homeAnswered(from session.NodeID, m *radio.CountIs) {
 
 // takeHomesCount settles the flow that an authentic answer is about.
 func (w *wallet) takeHomesCount(host walletHost, key session.Key, m *radio.CountIs) {
-	for i := range w.outlays {
-		if o := &w.outlays[i]; o.goneAt != 0 && o.question == m.Number && session.Same(m.Tag, key.CountIs(m.Number, m.Bytes)) {
+	for i := range w.flowAccounts {
+		if o := &w.flowAccounts[i]; o.goneAt != 0 && o.question == m.Number && session.Same(m.Tag, key.CountIs(m.Number, m.Bytes)) {
 			w.takenAfterAll(host, o, m.Bytes)
 			w.noteTaken(host, o, m.Bytes)
 			o.doubt += o.open()
@@ -93,7 +93,7 @@ func (w *wallet) takeHomesCount(host walletHost, key session.Key, m *radio.Count
 }
 
 // takenAfterAll spends what was given back too early, unless a core has already had the phone do so.
-func (w *wallet) takenAfterAll(host walletHost, o *outlay, taken uint64) {
+func (w *wallet) takenAfterAll(host walletHost, o *flowAccount, taken uint64) {
 	rise := min(taken-min(taken, o.taken), o.doubt)
 	o.taken, o.lost, o.doubt = o.taken+rise, o.lost-rise, o.doubt-rise
 	if rise > 0 && w.present(o) {

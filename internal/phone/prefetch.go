@@ -65,7 +65,7 @@ func (p *phone) prefetchFrom(offset uintptr) {
 func (p *phone) prefetchFlows(size uintptr) {
 	radio.PrefetchCipher(p.cipher.Packets)
 	memory.Prefetch(p.flows, size)
-	memory.Prefetch(unsafe.SliceData(p.wallet.outlays), unsafe.Offsetof(outlay{}.mark))
+	memory.Prefetch(unsafe.SliceData(p.wallet.flowAccounts), unsafe.Offsetof(flowAccount{}.mark))
 	memory.PrefetchAll(p.relayed)
 }
 
@@ -119,9 +119,9 @@ func (b *Beam) prefetchReceiver(p *phone, link int) {
 		}
 	case 2:
 		p.prefetchSourceList()
-		if len(p.wallet.outlays) > 0 { // for the acknowledgements that ride on voice
-			memory.PrefetchAll(p.wallet.outlays[0].flow)
-			memory.PrefetchAll(p.wallet.outlays[0].receipt)
+		if len(p.wallet.flowAccounts) > 0 { // for the acknowledgements that ride on voice
+			memory.PrefetchAll(p.wallet.flowAccounts[0].flow)
+			memory.PrefetchAll(p.wallet.flowAccounts[0].receipt)
 		}
 	case 3:
 		p.prefetchSources()

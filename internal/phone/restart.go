@@ -76,9 +76,9 @@ func (p *phone) catchUp(books *bookRecord) {
 
 // catchUp takes the spend, and each flow's figures, from books that are later than the wallet.
 func (w *wallet) catchUp(now mono.Time, books *bookRecord) {
-	for i := range w.outlays {
-		o := &w.outlays[i]
-		for _, m := range books.outlays {
+	for i := range w.flowAccounts {
+		o := &w.flowAccounts[i]
+		for _, m := range books.flowAccounts {
 			if m.name == o.name() && w.present(o) && m.sent >= o.sent && m.taken >= o.taken && m.taken+m.lost <= m.sent {
 				w.open -= o.open()
 				o.sent, o.taken, o.lost, o.doubt = m.sent, m.taken, m.lost, m.doubt
@@ -115,7 +115,7 @@ func (p *phone) runningCount(n session.Count) **count {
 
 // summed reports whether a count is takenByPhones, or one of the receipts that it is the sum of. Those may only rise together.
 func (p *phone) summed(n *count) bool {
-	found := n == p.flows.takenByPhones || slices.ContainsFunc(p.wallet.outlays, func(o outlay) bool { return o.receipt == n })
+	found := n == p.flows.takenByPhones || slices.ContainsFunc(p.wallet.flowAccounts, func(o flowAccount) bool { return o.receipt == n })
 	for _, o := range p.wallet.shelf {
 		found = found || o.receipt == n
 	}

@@ -10,10 +10,10 @@ import (
 )
 
 // wallet is a session's online charging: its profile, what it has spent, and the uplink whose fate is not yet known. Such bytes
-// are open: sent, and neither taken nor lost as far as the phone has heard. outlay.go closes them, flow by flow.
+// are open: sent, and neither taken nor lost as far as the phone has heard. flowaccount.go closes them, flow by flow.
 //
 // Invariants:
-//   - open is the sum of the open bytes of the outlays of the present credit version.
+//   - open is the sum of the open bytes of the flow accounts of the present credit version.
 //   - A prepaid packet, sent or received, is allowed only if it fits in the allowance beside the spend and the open bytes.
 //   - Under one credit version the spend never falls.
 type wallet struct {
@@ -28,9 +28,9 @@ type wallet struct {
 	refunded bool // a refund has left nothing open, and no report has said so yet
 	final    bool // the phone is about to be switched off, and handles no more packets
 
-	outlays []outlay
-	closeAt mono.Time                // of their next tick, or zero
-	shelf   map[session.Count]outlay // the idle outlays, by the name of the receipt; nil until there are many
+	flowAccounts []flowAccount
+	closeAt      mono.Time                     // of their next tick, or zero
+	shelf        map[session.Count]flowAccount // the idle flow accounts, by the name of the receipt; nil until there are many
 }
 
 // walletHost is all that a wallet needs of its phone.
@@ -72,8 +72,8 @@ func (w *wallet) openUplink() radio.Open {
 		return radio.Open{}
 	}
 	open := radio.Open{Credit: w.profile.CreditVersion, Bytes: w.open}
-	for i := range w.outlays {
-		if o := &w.outlays[i]; w.present(o) && o.flow.To.Phone() {
+	for i := range w.flowAccounts {
+		if o := &w.flowAccounts[i]; w.present(o) && o.flow.To.Phone() {
 			open.ToPhones += o.open()
 		}
 	}

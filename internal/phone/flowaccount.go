@@ -29,12 +29,12 @@ const (
 	stalledShare      = 16
 	stalledCloseEvery = 100 * time.Millisecond
 
-	// With so many outlays, a phone shelves the idle ones.
-	manyOutlays = 128
+	// With so many flow accounts, a phone shelves the idle ones.
+	manyFlowAccounts = 128
 )
 
-// outlay is the sender's books of one flow under one credit version.
-type outlay struct {
+// flowAccount is the sender's books of one flow under one credit version.
+type flowAccount struct {
 	flow              *flow.Flow
 	account           session.Account
 	sent, taken, lost uint64
@@ -50,22 +50,22 @@ type outlay struct {
 	closedAt          mono.Time   // of its latest Close
 }
 
-func (o *outlay) open() uint64 { return o.sent - o.taken - o.lost }
+func (o *flowAccount) open() uint64 { return o.sent - o.taken - o.lost }
 
 // unsettled reports whether the phone has more to learn about the flow.
-func (o *outlay) unsettled() bool { return o.open() > 0 || o.doubt > 0 }
+func (o *flowAccount) unsettled() bool { return o.open() > 0 || o.doubt > 0 }
 
 // name returns the receiver's count, with no bytes.
-func (o *outlay) name() session.Count {
+func (o *flowAccount) name() session.Count {
 	ack := frame.Ack{By: o.flow.To, Credit: o.account.Credit}
 	return ack.Receipt(o.account.Session, o.flow.Far)
 }
 
-func (w *wallet) present(o *outlay) bool { return o.account.Credit == w.profile.CreditVersion }
+func (w *wallet) present(o *flowAccount) bool { return o.account.Credit == w.profile.CreditVersion }
 
-func (w *wallet) findOutlay(far session.Address, to frame.Incarnation, credit session.Version) *outlay {
-	for i := len(w.outlays) - 1; i >= 0; i-- {
-		o := &w.outlays[i]
+func (w *wallet) findFlowAccount(far session.Address, to frame.Incarnation, credit session.Version) *flowAccount {
+	for i := len(w.flowAccounts) - 1; i >= 0; i-- {
+		o := &w.flowAccounts[i]
 		if o.flow.To == to && o.account.Credit == credit && (o.flow.Far == far || !to.Phone()) {
 			return o
 		}
@@ -73,13 +73,13 @@ func (w *wallet) findOutlay(far session.Address, to frame.Incarnation, credit se
 	return nil
 }
 
-// outlayOf returns the books of a flow under the present credit version.
-func (w *wallet) outlayOf(host walletHost, f *flow.Flow) *outlay {
-	o := w.findOutlay(f.Far, f.To, w.profile.CreditVersion)
+// flowAccountOf returns the books of a flow under the present credit version.
+func (w *wallet) flowAccountOf(host walletHost, f *flow.Flow) *flowAccount {
+	o := w.findFlowAccount(f.Far, f.To, w.profile.CreditVersion)
 	if o == nil {
-		w.shelveOutlays()
-		w.outlays = append(w.outlays, outlay{account: session.Account{Session: host.sessionID(), Credit: w.profile.CreditVersion}, flow: f})
-		o = &w.outlays[len(w.outlays)-1]
+		w.shelveFlowAccounts()
+		w.flowAccounts = append(w.flowAccounts, flowAccount{account: session.Account{Session: host.sessionID(), Credit: w.profile.CreditVersion}, flow: f})
+		o = &w.flowAccounts[len(w.flowAccounts)-1]
 		if shelved, found := w.shelf[o.name()]; found {
 			delete(w.shelf, o.name())
 			*o = shelved
@@ -94,19 +94,19 @@ func (w *wallet) outlayOf(host walletHost, f *flow.Flow) *outlay {
 	return o
 }
 
-// shelveOutlays keeps the list short. It drops none of the present credit version, since its receiver's count goes on from where it was.
-func (w *wallet) shelveOutlays() {
-	if len(w.outlays) < manyOutlays {
+// shelveFlowAccounts keeps the list short. It drops none of the present credit version, since its receiver's count goes on from where it was.
+func (w *wallet) shelveFlowAccounts() {
+	if len(w.flowAccounts) < manyFlowAccounts {
 		return
 	}
-	w.outlays = slices.DeleteFunc(w.outlays, func(o outlay) bool { return !w.present(&o) })
-	if len(w.outlays) < manyOutlays {
+	w.flowAccounts = slices.DeleteFunc(w.flowAccounts, func(o flowAccount) bool { return !w.present(&o) })
+	if len(w.flowAccounts) < manyFlowAccounts {
 		return
 	}
 	if w.shelf == nil {
-		w.shelf = map[session.Count]outlay{}
+		w.shelf = map[session.Count]flowAccount{}
 	}
-	w.outlays = slices.DeleteFunc(w.outlays, func(o outlay) bool {
+	w.flowAccounts = slices.DeleteFunc(w.flowAccounts, func(o flowAccount) bool {
 		idle := !o.unsettled() || o.goneAt != 0 && !w.profile.Prepaid
 		if idle {
 			w.shelf[o.name()] = o
@@ -118,7 +118,7 @@ func (w *wallet) shelveOutlays() {
 // pay reports whether a packet may be sent in a flow, and if so counts it as open.
 func (w *wallet) pay(host walletHost, f *flow.Flow, class frame.Class, bytes int) bool {
 	now := host.clock()
-	o := w.outlayOf(host, f)
+	o := w.flowAccountOf(host, f)
 	o.wanted = true
 	if f.To.Phone() { // the anchor replica that said that it had gone was lagging, or the phone would not have this stamp
 		o.goneAt = 0
@@ -141,7 +141,7 @@ func (w *wallet) pay(host walletHost, f *flow.Flow, class frame.Class, bytes int
 
 // stalled reports whether a flow must wait for its receiver. A call to a phone that may be dead must not tie up all the credit.
 // But the first frame after a fade is on its way before any answer can be, so it goes on for as long as that costs little.
-func (w *wallet) stalled(o *outlay, class frame.Class) bool {
+func (w *wallet) stalled(o *flowAccount, class frame.Class) bool {
 	callUnanswered := w.profile.Prepaid && o.flow.To.Phone() && o.unanswered >= patience && o.open() >= w.left()/stalledShare
 	return o.open() >= stalledBytes && (class == frame.Data && o.unanswered >= stalledAfter || callUnanswered)
 }
@@ -152,7 +152,7 @@ func (w *wallet) hurried() bool {
 
 // acknowledged takes a receiver's count, and the bytes that it has closed.
 func (p *phone) acknowledged(far session.Address, ack frame.Ack, closed uint64) {
-	o := p.wallet.findOutlay(far, ack.By, ack.Credit)
+	o := p.wallet.findFlowAccount(far, ack.By, ack.Credit)
 	if o == nil {
 		return
 	}
@@ -163,7 +163,7 @@ func (p *phone) acknowledged(far session.Address, ack frame.Ack, closed uint64) 
 }
 
 // takeAck moves a flow's open bytes to taken and lost, as its receiver says.
-func (w *wallet) takeAck(host walletHost, o *outlay, far session.Address, ack frame.Ack, closed uint64) {
+func (w *wallet) takeAck(host walletHost, o *flowAccount, far session.Address, ack frame.Ack, closed uint64) {
 	if ack.By.Phone() { // a gateway is believed, and a phone only as far as it was sent
 		ack.Taken = min(ack.Taken, o.sent)
 		o.doubt = max(o.doubt, ack.Taken-min(ack.Taken, o.sent-o.lost)) // it admits what it had called lost, which will be billed
@@ -182,7 +182,7 @@ func (w *wallet) takeAck(host walletHost, o *outlay, far session.Address, ack fr
 	w.noteLost(host, o, closed-min(closed, ack.Taken))
 }
 
-func (w *wallet) noteTaken(host walletHost, o *outlay, taken uint64) {
+func (w *wallet) noteTaken(host walletHost, o *flowAccount, taken uint64) {
 	rise := min(taken-min(taken, o.taken), o.open())
 	o.taken += rise
 	if rise > 0 && w.present(o) {
@@ -191,7 +191,7 @@ func (w *wallet) noteTaken(host walletHost, o *outlay, taken uint64) {
 	}
 }
 
-func (w *wallet) noteLost(host walletHost, o *outlay, lost uint64) {
+func (w *wallet) noteLost(host walletHost, o *flowAccount, lost uint64) {
 	rise := min(lost-min(lost, o.lost), o.open())
 	o.lost += rise
 	if rise > 0 && w.present(o) {
@@ -222,8 +222,8 @@ func (w *wallet) step(host walletHost, leftAt mono.Time) {
 		return
 	}
 	w.closeAt = 0
-	for i := range w.outlays {
-		if o := &w.outlays[i]; o.unsettled() && w.present(o) {
+	for i := range w.flowAccounts {
+		if o := &w.flowAccounts[i]; o.unsettled() && w.present(o) {
 			w.tick(host, o)
 		}
 	}
@@ -231,7 +231,7 @@ func (w *wallet) step(host walletHost, leftAt mono.Time) {
 }
 
 // tick closes a flow up to its mark, and makes the next.
-func (w *wallet) tick(host walletHost, o *outlay) {
+func (w *wallet) tick(host walletHost, o *flowAccount) {
 	now := host.clock()
 	every := closeEvery
 	if w.hurried() && o.unanswered < patience {
@@ -258,7 +258,7 @@ func (w *wallet) tick(host walletHost, o *outlay) {
 	w.closeBy(host, now.Add(every))
 }
 
-func (w *wallet) close(host walletHost, o *outlay) {
+func (w *wallet) close(host walletHost, o *flowAccount) {
 	for class, floor := range o.ripe.Floors {
 		o.flow.Closed[class] = max(o.flow.Closed[class], floor)
 	}
