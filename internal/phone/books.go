@@ -12,12 +12,12 @@ import (
 
 // books is the parts of a phone that a report draws on. A relayed phone's next edge takes them over together.
 type books struct {
-	wallet    wallet
-	declines  bool // the phone's user can be given no packet
-	takesData bool // the phone has taken data, so records may come fast
-	spell     spell
-	late      late
-	usage     usageReporter
+	wallet       wallet
+	declines     bool // the phone's user can be given no packet
+	takesData    bool // the phone has taken data, so records may come fast
+	reportWindow reportWindow
+	late         late
+	usage        usageReporter
 
 	last        session.LastSpend // of its last session
 	formerHomes []formerHome
@@ -38,7 +38,7 @@ func (p *phone) countDownlink(class frame.Class, bytes int) {
 
 // acknowledges reports whether the phone can take more, and keeps no packet that it has yet to count.
 func (p *phone) acknowledges() bool {
-	return !p.wallet.refusesAll() && !p.declines && p.state != detaching && len(p.spell.waiting) == 0 && !p.keepsDownlink()
+	return !p.wallet.refusesAll() && !p.declines && p.state != detaching && len(p.reportWindow.waiting) == 0 && !p.keepsDownlink()
 }
 
 // acknowledge has a report say what the phone has heard from one replica. A gap may yet be filled by a packet that
@@ -83,14 +83,14 @@ func (p *phone) reportTo(replicas []session.NodeID) {
 		}
 		p.signal(node, &m)
 	}
-	p.spell.reported()
+	p.reportWindow.reported()
 	p.usage.sent(p, m.Overdue)
 }
 
 // counted takes word that a report has been saved.
 func (p *phone) counted(report uint32) {
 	p.usage.saved(p, report)
-	p.spell.saved(!p.usage.hasUnsaved(), report == p.usage.reports)
+	p.reportWindow.saved(!p.usage.hasUnsaved(), report == p.usage.reports)
 }
 
 // CloseBooks makes a phone's counts final, and asks for them to be saved at once. It sends and takes no packet afterwards.

@@ -20,7 +20,7 @@
 //	one for each phone   usageReporter    running counts, until they are saved
 //	                     recordQueue      usage records, likewise
 //	                     troubleQueue     silences and refusals, until a core has noted them
-//	                     spell            the limit on downlink that no core has been told of
+//	                     reportWindow     the limit on downlink that no core has been told of
 //	one for each session wallet           the profile, the credit and the open uplink
 //	                     sources          the flows of the downlink, which drop copies
 //	                     strangerFilter   the limit on unsolicited traffic

@@ -88,7 +88,7 @@ func (p *phone) takePacket(from Stamp, hears bool, body []byte) {
 	if p.state == detaching {
 		return
 	}
-	if p.spell.excludes(p.now, from.Node) {
+	if p.reportWindow.excludes(p.now, from.Node) {
 		p.awaitHearing(from, body)
 		return
 	}
@@ -126,7 +126,7 @@ func (p *phone) takeIfFirst(from Stamp, origin *frame.Origin, packet *frame.Pack
 	s.Take(p.now, origin.Epoch, packet)
 	p.noteBooks()
 	if terms != takenExempt {
-		p.spell.take(p.now, from.Node)
+		p.reportWindow.take(p.now, from.Node)
 	}
 	ip := p.deliver(from, s, origin, packet, terms == takenPaid)
 	if packet.Class == frame.Voice {

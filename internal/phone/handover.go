@@ -82,8 +82,8 @@ func (b *Beam) Freeze(now mono.Time, i Index) []byte {
 // ForwardKept passes on what a phone had kept before it was frozen.
 func (b *Beam) ForwardKept(i Index) {
 	p := b.phones[i]
-	for len(p.spell.waiting) > 0 {
-		p.relayed.keep(p.spell.pop().body)
+	for len(p.reportWindow.waiting) > 0 {
+		p.relayed.keep(p.reportWindow.pop().body)
 	}
 	for _, body := range p.relayed.bodies {
 		b.relay.Forward(i, body)

@@ -68,7 +68,7 @@ func (p *phone) takeForwarded(body []byte) {
 func (p *phone) takesEarly() bool {
 	r := p.relayed
 	committed := p.state == moving && !r.blind && !r.frozen && !p.mayHaveLeft()
-	return committed && !r.holding && !p.barred && p.inCall(p.now) && p.now.Sub(p.leftAt) < recentFor && !p.spell.excludes(p.now, p.node)
+	return committed && !r.holding && !p.barred && p.inCall(p.now) && p.now.Sub(p.leftAt) < recentFor && !p.reportWindow.excludes(p.now, p.node)
 }
 
 // takeEarly takes a record if it is such voice, and reports whether it has.

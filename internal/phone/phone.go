@@ -166,7 +166,7 @@ func (p *phone) setEpoch(e session.Epoch, c radio.Cipher) {
 		p.relayed.turn()
 	}
 	p.epoch, p.fence, p.cipher, p.counter, p.streams = e, e, c, 0, replayGuards{}
-	p.spell.newEpoch()
+	p.reportWindow.newEpoch()
 }
 
 // header returns the header of the phone's next record, unless its key has no nonce left.

@@ -24,8 +24,8 @@ const (
 	maxWaiting      = 256
 )
 
-// spell is the downlink that a phone has taken, and that no replica is known to have been told of.
-type spell struct {
+// reportWindow is the downlink that a phone has taken, and that no replica is known to have been told of.
+type reportWindow struct {
 	since       mono.Time      // its first packet, or zero
 	sinceReport mono.Time      // the first since the phone's last report, or zero
 	by          session.NodeID // the replica that has sent it all, and so will end it; or zero
@@ -40,7 +40,7 @@ type waitingPacket struct {
 	body []byte
 }
 
-func (s *spell) take(now mono.Time, from session.NodeID) {
+func (s *reportWindow) take(now mono.Time, from session.NodeID) {
 	if s.since == 0 {
 		s.since, s.by = now, from
 	} else if from != s.by {
@@ -49,16 +49,16 @@ func (s *spell) take(now mono.Time, from session.NodeID) {
 	s.sinceReport = cmp.Or(s.sinceReport, now)
 }
 
-// excludes reports whether a replica's packet would make the spell too long.
-func (s *spell) excludes(now mono.Time, from session.NodeID) bool {
+// excludes reports whether a replica's packet would fall outside the window.
+func (s *reportWindow) excludes(now mono.Time, from session.NodeID) bool {
 	return from != s.by && s.since != 0 && now.Sub(s.since) >= unreportedFor
 }
 
 // reported follows a report of the phone's.
-func (s *spell) reported() { s.sinceReport = 0 }
+func (s *reportWindow) reported() { s.sinceReport = 0 }
 
 // saved follows the saving of a report, which may be the phone's latest, and may have had all its counts.
-func (s *spell) saved(all, latest bool) {
+func (s *reportWindow) saved(all, latest bool) {
 	if all {
 		s.sinceReport = 0
 	}
@@ -68,13 +68,13 @@ func (s *spell) saved(all, latest bool) {
 }
 
 // newEpoch follows a change of core. The time runs on until the new core has a report.
-func (s *spell) newEpoch() { s.by, s.waiting, s.unwoken = 0, nil, false }
+func (s *reportWindow) newEpoch() { s.by, s.waiting, s.unwoken = 0, nil, false }
 
 // askedForService follows a request, which may have met a dormant grant.
-func (s *spell) askedForService(mayBeDormant bool) { s.unwoken = mayBeDormant }
+func (s *reportWindow) askedForService(mayBeDormant bool) { s.unwoken = mayBeDormant }
 
 // hold keeps a packet that excludes has turned down, if there is room.
-func (s *spell) hold(now mono.Time, from Stamp, body []byte) {
+func (s *reportWindow) hold(now mono.Time, from Stamp, body []byte) {
 	for len(s.waiting) > 0 && now.Sub(s.waiting[0].at) >= recentFor {
 		s.waiting = s.waiting[1:]
 	}
@@ -84,14 +84,14 @@ func (s *spell) hold(now mono.Time, from Stamp, body []byte) {
 }
 
 // pop removes the oldest packet that is held. There must be one.
-func (s *spell) pop() waitingPacket {
+func (s *reportWindow) pop() waitingPacket {
 	w := s.waiting[0]
 	s.waiting = slices.Delete(s.waiting, 0, 1)
 	return w
 }
 
 // noteHearing takes what a replica's record says of whether that hears the phone. status is nil unless the record is one.
-func (s *spell) noteHearing(now mono.Time, hears, arriving bool, status *radio.Status) {
+func (s *reportWindow) noteHearing(now mono.Time, hears, arriving bool, status *radio.Status) {
 	switch {
 	case hears && arriving && s.unwoken:
 	case hears: // and so has its last report
@@ -103,14 +103,14 @@ func (s *spell) noteHearing(now mono.Time, hears, arriving bool, status *radio.S
 
 // awaitHearing keeps a packet, and reports to its replica. A report gets no answer, so it asks for a Status too.
 func (p *phone) awaitHearing(from Stamp, body []byte) {
-	p.spell.hold(p.now, from, body)
+	p.reportWindow.hold(p.now, from, body)
 	if p.state == served && p.now.Sub(p.checkedAt) >= legsFirst {
 		p.report(from.Node)
 		p.askForStatus(from.Node)
 	}
 }
 
-// askForService sends an Activate to the phone's replica, or to all. During a spell a report goes in the same datagram,
+// askForService sends an Activate to the phone's replica, or to all. While the window is open a report goes in the same datagram,
 // so that a replica which has heard only the request has the counts too.
 func (p *phone) askForService(all bool) {
 	asked := make([]session.NodeID, 0, 3)
@@ -123,8 +123,8 @@ func (p *phone) askForService(all bool) {
 	for _, node := range asked {
 		p.signal(node, request)
 	}
-	p.spell.askedForService(p.state == moving && p.pass.Ticket == session.Ticket{})
-	if p.spell.since != 0 {
+	p.reportWindow.askedForService(p.state == moving && p.pass.Ticket == session.Ticket{})
+	if p.reportWindow.since != 0 {
 		p.reportTo(asked)
 	}
 }
@@ -133,13 +133,13 @@ func (p *phone) askForService(all bool) {
 func (p *phone) noteHearing(hears bool, signal wire.Coder) {
 	status, _ := signal.(*radio.Status)
 	arriving := p.state != served || p.now.Sub(p.arrivedAt) < arrivalHeardFor
-	p.spell.noteHearing(p.now, hears, arriving, status)
+	p.reportWindow.noteHearing(p.now, hears, arriving, status)
 }
 
 // takeWaiting follows a record whose replica hears the phone. It must not precede that: a packet can make the phone leave its epoch.
 func (p *phone) takeWaiting() {
-	for left := len(p.spell.waiting); left > 0 && len(p.spell.waiting) > 0; left-- {
-		w := p.spell.pop() // the rest stay, so that a report meanwhile does not acknowledge them
+	for left := len(p.reportWindow.waiting); left > 0 && len(p.reportWindow.waiting) > 0; left-- {
+		w := p.reportWindow.pop() // the rest stay, so that a report meanwhile does not acknowledge them
 		if p.state == served && w.from.Epoch >= p.fence && w.from.Version >= p.version && p.now.Sub(w.at) < recentFor {
 			p.takePacket(w.from, false, w.body)
 		}

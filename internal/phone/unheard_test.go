@@ -31,7 +31,7 @@ func TestAPacketThatHasWaitedAndEndsTheEpochLetsNoOtherInUnderIt(t *testing.T) {
 		b.Receive(now, air.datagram)
 	}
 	p.active()
-	p.spell.since = now.Add(-unreportedFor)
+	p.reportWindow.since = now.Add(-unreportedFor)
 	if receive(1, false); w.accepted != 0 {
 		t.Fatal("the first frame does not wait")
 	}

@@ -12,7 +12,7 @@ import (
 
 // parts lists, by package, the types that state an invariant of their own fields. A reader can check that only if nothing else assigns them.
 var parts = map[string]string{
-	"phone": "monitor timers unwritten changedBooks usageReporter recordQueue troubleQueue spell wallet sources strangerFilter recent",
+	"phone": "monitor timers unwritten changedBooks usageReporter recordQueue troubleQueue reportWindow wallet sources strangerFilter recent",
 	"control/home": "subscribers sessions feeds addresses directory plans bundles profiles notices allowances topUps barriers holds " +
 		"assignments books consumers claims authentication mobility desk reanchoring rehoming",
 }
