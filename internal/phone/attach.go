@@ -16,30 +16,30 @@ const (
 	deniedRetry = 2 * time.Second
 	// attachTries is how often one core is asked before another is.
 	attachTries = 4
-	// A phone whose sessions keep ending within ousterPatience waits before it attaches again, longer each
-	// time: another device may have its SIM. It does not wait the first freeOusters times.
-	ousterPatience = 4 * time.Minute
-	freeOusters    = 2
-	ousterWait     = time.Second
-	mostDoublings  = 6
+	// A phone whose sessions keep ending within backoffResetAfter waits before it attaches again, longer each
+	// time: another device may have its SIM. It does not wait the first freeRestarts times.
+	backoffResetAfter = 4 * time.Minute
+	freeRestarts      = 2
+	firstBackoff      = time.Second
+	mostDoublings     = 6
 )
 
-// ousters counts the sessions that the network has ended in quick succession.
-type ousters struct {
-	oustedAt mono.Time
-	ousted   uint8
+// attachBackoff counts the sessions that the network has ended in quick succession.
+type attachBackoff struct {
+	endedAt mono.Time
+	endings uint8
 }
 
 // wait notes one more, and returns how long to stay away.
-func (o *ousters) wait(now mono.Time) time.Duration {
-	if now.Sub(o.oustedAt) > ousterPatience {
-		o.ousted = 0
+func (o *attachBackoff) wait(now mono.Time) time.Duration {
+	if now.Sub(o.endedAt) > backoffResetAfter {
+		o.endings = 0
 	}
-	o.oustedAt, o.ousted = now, min(o.ousted, freeOusters+mostDoublings)+1
-	if o.ousted <= freeOusters {
+	o.endedAt, o.endings = now, min(o.endings, freeRestarts+mostDoublings)+1
+	if o.endings <= freeRestarts {
 		return 0
 	}
-	return ousterWait << (o.ousted - freeOusters - 1)
+	return firstBackoff << (o.endings - freeRestarts - 1)
 }
 
 type attaching struct {
@@ -61,7 +61,7 @@ func (p *phone) startAfresh() {
 	p.end(session.CauseSessionGone)
 	p.abandoned = false
 	if p.withdrawBy == 0 && p.relayed == nil { // a UE registers again by itself
-		p.identify(p.ousters.wait(p.now))
+		p.identify(p.attachBackoff.wait(p.now))
 	}
 }
 

@@ -31,7 +31,7 @@ var staysBehind = []string{
 	// The home delivers letters again.
 	"texts.sendAt", "texts.sentTo", "texts.tries", "texts.unserved", "texts.assembly", "texts.letters", "texts.mailbox",
 	// A relayed phone has none of these.
-	"phone.sim", "phone.records", "phone.attaching", "phone.ousters", "phone.abandoned", "phone.relocation", "books.last", "books.formerHomes",
+	"phone.sim", "phone.records", "phone.attaching", "phone.attachBackoff", "phone.abandoned", "phone.relocation", "books.last", "books.formerHomes",
 }
 
 const codedAt = mono.Time(time.Hour)

@@ -54,17 +54,17 @@ type phone struct {
 	records recordQueue
 	*attaching
 
-	alarms   alarms
-	gateway  frame.Incarnation // of the main route, until its first packet
-	retryAt  mono.Time         // of whatever its state is waiting for
-	tries    uint8
-	quit     bool // Detach was called in mid-handover
-	root     session.RootKey
-	cell     session.Cell
-	sim      SIM
-	ousters  ousters
-	troubles *troubles
-	texts    *texts
+	alarms        alarms
+	gateway       frame.Incarnation // of the main route, until its first packet
+	retryAt       mono.Time         // of whatever its state is waiting for
+	tries         uint8
+	quit          bool // Detach was called in mid-handover
+	root          session.RootKey
+	cell          session.Cell
+	sim           SIM
+	attachBackoff attachBackoff
+	troubles      *troubles
+	texts         *texts
 
 	relocation *relocation
 
