@@ -14,7 +14,7 @@ import (
 var parts = map[string]string{
 	"phone": "monitor timers unwritten changedBooks usageReporter recordQueue troubleQueue reportWindow wallet sources strangerFilter recent",
 	"control/home": "subscribers sessions feeds addresses directory plans bundles profiles notices allowances topUps barriers holds " +
-		"assignments books consumers claims authentication mobility desk reanchoring rehoming",
+		"assignments books consumers claims authentication mobility provisioning reanchoring rehoming",
 }
 
 // checked is a package with the types that it declares itself. Its imports are not read.

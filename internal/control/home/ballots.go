@@ -34,7 +34,7 @@ type claim struct {
 }
 
 // ClaimIdentities gives a ballot each of its IMSIs and numbers that no higher one has claimed.
-func (pv *desk) ClaimIdentities(r *admin.Claim) { pv.claims.take(r, pv.clock) }
+func (pv *provisioning) ClaimIdentities(r *admin.Claim) { pv.claims.take(r, pv.clock) }
 
 func (t *claims) take(r *admin.Claim, now time.Duration) {
 	won := &claim{admin.Claim{Ballot: r.Ballot}, now}
@@ -96,7 +96,7 @@ func (t *claims) holds(b admin.Ballot, what admin.Claimed) bool {
 }
 
 // hasClaims reports whether a part may create the subscribers and give the numbers that it does.
-func (pv *desk) hasClaims(p *admin.Part) bool {
+func (pv *provisioning) hasClaims(p *admin.Part) bool {
 	for i := range p.Put.Subscribers {
 		in := &p.Put.Subscribers[i]
 		_, sub := pv.subscribers.find(in.IMSI)

@@ -16,7 +16,9 @@ func (t *subscribers) suspectDoubles() {
 	}
 }
 
-func (pv *desk) mayBeDoubled(sub *subscriber) bool { return sub.maybeDoubled || pv.old && !sub.deleted }
+func (pv *provisioning) mayBeDoubled(sub *subscriber) bool {
+	return sub.maybeDoubled || pv.old && !sub.deleted
+}
 
 func (t *subscribers) setMaybeDoubled(sub *subscriber, maybe bool) {
 	if sub.maybeDoubled {

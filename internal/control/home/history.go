@@ -26,12 +26,12 @@ func (mb *mobility) noteMove(l *live, to session.ShardID, e session.Epoch, how a
 }
 
 // notePut follows the creation or the update of a subscriber.
-func (pv *desk) notePut(sub *subscriber, kind event.Kind) {
+func (pv *provisioning) notePut(sub *subscriber, kind event.Kind) {
 	pv.note(sub, event.Event{Kind: kind, Version: sub.version, Plan: pv.plans.list[sub.plan].Name})
 }
 
 // noteChange follows a change that has had an effect.
-func (pv *desk) noteChange(sub *subscriber, ch *admin.Change) {
+func (pv *provisioning) noteChange(sub *subscriber, ch *admin.Change) {
 	pv.note(sub, event.Event{Kind: event.Changed, Action: ch.Action, Version: sub.version, Plan: ch.Plan, Bytes: ch.Bytes, Address: sub.fixed})
 }
 

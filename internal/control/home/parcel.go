@@ -158,7 +158,7 @@ func (rh *rehoming) unpack(b *belongings, plan int) Row {
 	sub := rh.subscribers.at(row)
 	*sub = b.sub
 	rh.subscribers.setPlan(sub, uint16(plan))
-	sub.edited = rh.desk.operation + 1           // so that a backup's next pass reads it
+	sub.edited = rh.provisioning.operation + 1   // so that a backup's next pass reads it
 	sub.maybeDoubled, sub.deleted = false, false // as the table has counted the new row
 	rh.subscribers.setMaybeDoubled(sub, b.sub.maybeDoubled)
 	rh.subscribers.setDeleted(sub, b.sub.deleted)
@@ -195,11 +195,11 @@ func (rh *rehoming) list(row Row) {
 	known = known && !rh.subscribers.at(other).gone
 	sub.unlisted = known && sub.deleted
 	if sub.unlisted {
-		rh.desk.succeed(row, other)
+		rh.provisioning.succeed(row, other)
 		return
 	}
 	rh.subscribers.name(row, sub.imsi)
 	if known {
-		rh.desk.succeed(other, row)
+		rh.provisioning.succeed(other, row)
 	}
 }

@@ -33,7 +33,7 @@ var ofAHome = map[reflect.Type]struct{ travels, stays string }{
 	reflect.TypeFor[*claims]():         {"", "order size of round floor"},
 	reflect.TypeFor[*authentication](): {"", "serial"},
 	reflect.TypeFor[*mobility]():       {"", "settlements"},
-	reflect.TypeFor[*desk]():           {"", "loaded restoredUnixMs operation firstOperation clock"},
+	reflect.TypeFor[*provisioning]():   {"", "loaded restoredUnixMs operation firstOperation clock"},
 	reflect.TypeFor[*reanchoring]():    {"", "walking next asked"},
 	reflect.TypeFor[*rehoming]():       {"tabs", "giving arrivals forwarders adoptedAt requests fragments unreadable"},
 }

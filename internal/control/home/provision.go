@@ -14,7 +14,7 @@ import (
 )
 
 // Part carries out some of a batch, or nothing if it lacks a claim.
-func (pv *desk) Part(p *admin.Part, unixMs int64) *admin.PartDone {
+func (pv *provisioning) Part(p *admin.Part, unixMs int64) *admin.PartDone {
 	if !pv.hasClaims(p) {
 		return &admin.PartDone{}
 	}
@@ -44,7 +44,7 @@ func (sub *subscriber) lacks(n session.MSISDN) bool {
 }
 
 // Provision is Put on the request's terms. It ends a session that was begun under keys that the subscriber no longer has.
-func (pv *desk) Provision(in *admin.Subscriber, unixMs int64) admin.Result {
+func (pv *provisioning) Provision(in *admin.Subscriber, unixMs int64) admin.Result {
 	_, sub := pv.subscribers.find(in.IMSI)
 	switch {
 	case sub != nil:
@@ -79,7 +79,7 @@ func (pv *desk) Provision(in *admin.Subscriber, unixMs int64) admin.Result {
 }
 
 // standingChanges returns what would give a subscriber the bar, the way of paying and the balance that a request gives.
-func (pv *desk) standingChanges(sub *subscriber, in *admin.Subscriber) (changes []admin.Change, possible bool) {
+func (pv *provisioning) standingChanges(sub *subscriber, in *admin.Subscriber) (changes []admin.Change, possible bool) {
 	switch {
 	case !in.Terms.Has(admin.GivesBar) || in.Barred == sub.barred:
 	case in.Barred:
@@ -103,7 +103,7 @@ func (pv *desk) standingChanges(sub *subscriber, in *admin.Subscriber) (changes 
 func (sub *subscriber) balance() int64 { return int64(sub.allowance - sub.spent) }
 
 // Put creates or updates a subscriber. It never lowers an epoch, a version, or an SQN that is of any use.
-func (pv *desk) Put(in *admin.Subscriber) admin.Result {
+func (pv *provisioning) Put(in *admin.Subscriber) admin.Result {
 	row, known := pv.subscribers.rowOf(in.IMSI)
 	fresh := !known || pv.subscribers.at(row).deleted
 	plan := 0
@@ -179,7 +179,7 @@ func (sub *subscriber) raise(in *admin.Subscriber) {
 }
 
 // Change makes one edit.
-func (pv *desk) Change(ch *admin.Change, unixMs int64) admin.Result {
+func (pv *provisioning) Change(ch *admin.Change, unixMs int64) admin.Result {
 	if ch.Action == admin.MarkSole {
 		return admin.Result{Outcome: pv.subscribers.markSole(ch.IMSI)}
 	}
@@ -196,7 +196,7 @@ func (pv *desk) Change(ch *admin.Change, unixMs int64) admin.Result {
 	return pv.apply(sub, ch, unixMs)
 }
 
-func (pv *desk) apply(sub *subscriber, ch *admin.Change, unixMs int64) admin.Result {
+func (pv *provisioning) apply(sub *subscriber, ch *admin.Change, unixMs int64) admin.Result {
 	sub.edited = pv.operation
 	outcome := pv.edit(sub, ch, unixMs)
 	if outcome == admin.Updated {
@@ -205,7 +205,7 @@ func (pv *desk) apply(sub *subscriber, ch *admin.Change, unixMs int64) admin.Res
 	return admin.Result{Outcome: outcome, Version: sub.version}
 }
 
-func (pv *desk) edit(sub *subscriber, ch *admin.Change, unixMs int64) admin.Outcome {
+func (pv *provisioning) edit(sub *subscriber, ch *admin.Change, unixMs int64) admin.Outcome {
 	switch ch.Action {
 	case admin.Bar, admin.Unbar:
 		if ch.Action == admin.Unbar && sub.barred && ch.IfVersion != 0 && ch.IfVersion != sub.version && pv.AtLevel(level.V4) {
@@ -252,7 +252,7 @@ func (pv *desk) edit(sub *subscriber, ch *admin.Change, unixMs int64) admin.Outc
 	return admin.Updated
 }
 
-func (pv *desk) setBarred(sub *subscriber, barred bool) admin.Outcome {
+func (pv *provisioning) setBarred(sub *subscriber, barred bool) admin.Outcome {
 	if sub.barred == barred {
 		return admin.Unchanged
 	}
@@ -268,7 +268,7 @@ func (pv *desk) setBarred(sub *subscriber, barred bool) admin.Outcome {
 }
 
 // remove bars a subscriber at once, erases its keys and ends its session.
-func (pv *desk) remove(sub *subscriber, unixMs int64) {
+func (pv *provisioning) remove(sub *subscriber, unixMs int64) {
 	pv.setBarred(sub, true)
 	pv.setFixed(sub, 0)
 	row, _ := pv.subscribers.rowOf(sub.imsi)
@@ -304,7 +304,7 @@ func (mb *mobility) fenceIfDoomed(l *live) {
 	}
 }
 
-func (pv *desk) fixAddress(sub *subscriber, a session.Address) admin.Outcome {
+func (pv *provisioning) fixAddress(sub *subscriber, a session.Address) admin.Outcome {
 	l := pv.sessions.Get(sub.latest)
 	switch {
 	case sub.fixed != 0 && (a == 0 || a == sub.fixed):
@@ -326,7 +326,7 @@ func (pv *desk) fixAddress(sub *subscriber, a session.Address) admin.Outcome {
 }
 
 // setFixed replaces the fixed address with one that is already held, or with none.
-func (pv *desk) setFixed(sub *subscriber, a session.Address) admin.Outcome {
+func (pv *provisioning) setFixed(sub *subscriber, a session.Address) admin.Outcome {
 	old := sub.fixed
 	if old == a {
 		return admin.Unchanged

@@ -13,7 +13,7 @@ import (
 const scanRows = 200_000
 
 // Has reports whether this shard holds a subscriber. While it is closed, it may be about to hold anybody.
-func (pv *desk) Has(imsi session.IMSI) bool {
+func (pv *provisioning) Has(imsi session.IMSI) bool {
 	_, sub := pv.subscribers.find(imsi)
 	return sub != nil || pv.closed
 }
@@ -40,7 +40,7 @@ func (s *State) NumbersTaken(q *admin.CheckNumbers) (taken admin.NumbersTaken) {
 }
 
 // Get describes those of the subscribers that this shard holds.
-func (pv *desk) Get(q *admin.GetSubscribers) (found []admin.SubscriberInfo) {
+func (pv *provisioning) Get(q *admin.GetSubscribers) (found []admin.SubscriberInfo) {
 	for _, imsi := range q.IMSIs[:min(len(q.IMSIs), admin.MaxBatch)] {
 		row, known := pv.subscribers.rowOf(imsi)
 		if known && (q.WithDeleted || !pv.subscribers.at(row).deleted) {
@@ -59,7 +59,7 @@ func (t *topUps) Get(q *admin.GetTopUps) (past admin.TopUps) {
 }
 
 // Scan returns a page of subscribers, as they are after so many operations.
-func (pv *desk) Scan(q *admin.ScanSubscribers, operations uint64, sealer admin.KeySealer) admin.SubscriberPage {
+func (pv *provisioning) Scan(q *admin.ScanSubscribers, operations uint64, sealer admin.KeySealer) admin.SubscriberPage {
 	page := admin.SubscriberPage{Operations: operations, Serial: pv.auth.serial, Rehomings: pv.layout.Finished, Rehoming: pv.layout.Open}
 	prefix, editedFrom := []byte(q.Prefix), q.EditedFrom
 	if !pv.knowsEditsFrom(editedFrom, operations) {
@@ -103,7 +103,7 @@ func (sub *subscriber) begins(prefix []byte) bool {
 		dialled && len(number) > 0 && bytes.HasPrefix(sub.msisdn[:], number)
 }
 
-func (pv *desk) info(sub *subscriber) admin.SubscriberInfo {
+func (pv *provisioning) info(sub *subscriber) admin.SubscriberInfo {
 	info := admin.SubscriberInfo{
 		Realm: sub.realm, IMSI: sub.imsi, MSISDN: sub.msisdn, Plan: pv.plans.list[sub.plan].Name, Anchor: sub.anchor,
 		Profile: pv.profiles.of(sub), BalanceBytes: sub.balance(), HeldBytes: sub.held(),

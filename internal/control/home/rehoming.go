@@ -34,24 +34,24 @@ import (
 // Invariant: at every point of the two logs, a subscriber is at its giver, in a parcel in the giver's feed, or at its taker.
 type rehoming struct {
 	*env
-	subscribers *subscribers
-	sessions    *sessions
-	tabs        *billing.Tabs
-	feeds       *feeds
-	addresses   *addresses
-	directory   *directory
-	plans       *plans
-	bundles     *bundles
-	profiles    *profiles
-	allowances  *allowances
-	topUps      *topUps
-	holds       *holds
-	assignments *assignments
-	books       *books
-	consumers   *consumers
-	claims      *claims
-	mobility    *mobility
-	desk        *desk
+	subscribers  *subscribers
+	sessions     *sessions
+	tabs         *billing.Tabs
+	feeds        *feeds
+	addresses    *addresses
+	directory    *directory
+	plans        *plans
+	bundles      *bundles
+	profiles     *profiles
+	allowances   *allowances
+	topUps       *topUps
+	holds        *holds
+	assignments  *assignments
+	books        *books
+	consumers    *consumers
+	claims       *claims
+	mobility     *mobility
+	provisioning *provisioning
 
 	giving giving
 

@@ -14,7 +14,7 @@ var errRestored = admin.Refusal{Reason: "it has been restored already, and is in
 func (en *env) Closed() bool { return en.closed }
 
 // Load applies a part of a backup.
-func (pv *desk) Load(r *admin.Load) (*admin.Results, error) {
+func (pv *provisioning) Load(r *admin.Load) (*admin.Results, error) {
 	if !pv.closed {
 		return nil, errRestored
 	}
@@ -31,7 +31,7 @@ func (pv *desk) Load(r *admin.Load) (*admin.Results, error) {
 	return &results, nil
 }
 
-func (pv *desk) load(in *admin.Saved) admin.Outcome {
+func (pv *provisioning) load(in *admin.Saved) admin.Outcome {
 	plan := pv.plans.named(in.Plan)
 	switch {
 	case in.IMSI.Key() == 0 && pv.HasRehomed() && pv.addresses.poolOf(in.FixedAddress) != nil:
@@ -78,7 +78,7 @@ func (pv *desk) load(in *admin.Saved) admin.Outcome {
 }
 
 // Open ends the restore, if that has not been done.
-func (pv *desk) Open(r *admin.Open, unixMs int64) {
+func (pv *provisioning) Open(r *admin.Open, unixMs int64) {
 	if pv.closed {
 		pv.restoredUnixMs = unixMs
 		pv.auth.setSerial(r.Serial)
@@ -87,4 +87,4 @@ func (pv *desk) Open(r *admin.Open, unixMs int64) {
 }
 
 // RestoredUnixMs is when the restore ended, or zero.
-func (pv *desk) RestoredUnixMs() int64 { return pv.restoredUnixMs }
+func (pv *provisioning) RestoredUnixMs() int64 { return pv.restoredUnixMs }

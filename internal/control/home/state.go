@@ -46,7 +46,7 @@ type State struct {
 	Ballots        *claims         // IMSIs and numbers that requests have reserved
 	Authentication *authentication // SQNs and session serials
 	Mobility       *mobility       // owners, grants and epochs
-	Provisioning   *desk           // the operator's requests
+	Provisioning   *provisioning   // the operator's requests
 	reanchoring    *reanchoring    // ranges that change anchors
 	Rehoming       *rehoming       // subscribers that change homes
 }
@@ -106,7 +106,7 @@ func (s *State) makeParts(streams *stream.Set) {
 		env: &s.env, subscribers: s.subscribers, sessions: s.sessions, feeds: s.Feeds, addresses: s.Addresses, profiles: s.profiles,
 		holds: s.Holds, assignments: s.Assignments, books: s.Books,
 	}
-	s.Provisioning = &desk{
+	s.Provisioning = &provisioning{
 		env: &s.env, subscribers: s.subscribers, sessions: s.sessions, addresses: s.Addresses, directory: s.Directory, plans: s.Plans,
 		bundles: s.bundles, profiles: s.profiles, allowances: s.Allowances, topUps: s.TopUps, books: s.Books, claims: s.Ballots,
 		auth: s.Authentication, mobility: s.Mobility,
@@ -118,7 +118,7 @@ func (s *State) makeParts(streams *stream.Set) {
 		env: &s.env, subscribers: s.subscribers, sessions: s.sessions, tabs: s.tabs, feeds: s.Feeds, addresses: s.Addresses,
 		directory: s.Directory, plans: s.Plans, bundles: s.bundles, profiles: s.profiles, allowances: s.Allowances, topUps: s.TopUps,
 		holds: s.Holds, assignments: s.Assignments, books: s.Books, consumers: s.Consumers, claims: s.Ballots, mobility: s.Mobility,
-		desk: s.Provisioning, arrivals: map[session.ID][]arrival{}, fragments: map[session.ShardID][]byte{},
+		provisioning: s.Provisioning, arrivals: map[session.ID][]arrival{}, fragments: map[session.ShardID][]byte{},
 	}
 }
 

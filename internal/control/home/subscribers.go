@@ -48,7 +48,7 @@ type subscriber struct {
 	denied        int64  // downlink that its phone was sent and says that it did not get, less what is tolerated
 	arrears       billing.Arrears
 	latest        session.ID // its last session, which may have ended
-	edited        uint64     // the last operation that edited it: see desk
+	edited        uint64     // the last operation that edited it: see provisioning
 }
 
 const pageRows = 4096

@@ -215,7 +215,7 @@ func (t *topUps) inherit(imsi session.IMSI, pasts []admin.PastTopUp) {
 	}
 }
 
-func (pv *desk) topUp(sub *subscriber, ch *admin.Change) admin.Outcome {
+func (pv *provisioning) topUp(sub *subscriber, ch *admin.Change) admin.Outcome {
 	digest := sha256.Sum256([]byte(ch.Key))
 	past := admin.PastTopUp{Key: session.Tag(digest[:16]), Bytes: ch.Bytes}
 	earlierBytes, earlier := pv.topUps.peek(sub.imsi).topUp(past.Key)

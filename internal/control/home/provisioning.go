@@ -8,11 +8,11 @@ import (
 	"baton/internal/protocol/aka"
 )
 
-// desk carries out the operator's requests about subscribers: it creates and changes them (provision.go), describes them (query.go)
+// provisioning carries out the operator's requests about subscribers: it creates and changes them (provision.go), describes them (query.go)
 // and restores them from a backup (restore.go).
 //
 // Invariant: no request lowers a subscriber's epoch or version, not even one that deletes it and creates it again.
-type desk struct {
+type provisioning struct {
 	*env
 	subscribers *subscribers
 	sessions    *sessions
@@ -38,14 +38,14 @@ type desk struct {
 }
 
 // BeginOperation gives the number of the operator's request that is about to be applied.
-func (pv *desk) BeginOperation(number uint64) {
+func (pv *provisioning) BeginOperation(number uint64) {
 	if pv.operation = number; pv.firstOperation == 0 {
 		pv.firstOperation = number
 	}
 }
 
 // SetOperations says how many the shard has carried out, which a snapshot does not tell its home.
-func (pv *desk) SetOperations(count uint64) { pv.operation = count }
+func (pv *provisioning) SetOperations(count uint64) { pv.operation = count }
 
 // SetClock gives the time of that request, by the shard's own clock.
 func (s *State) SetClock(clock time.Duration) {
@@ -53,23 +53,23 @@ func (s *State) SetClock(clock time.Duration) {
 	s.Rehoming.setClock(clock)
 }
 
-func (pv *desk) setClock(clock time.Duration) {
+func (pv *provisioning) setClock(clock time.Duration) {
 	pv.clock = clock
 	pv.claims.dropOld(clock, pv.quota())
 }
 
 // knowsEditsFrom reports whether this replica has applied every operation from that one on, of so many in all.
-func (pv *desk) knowsEditsFrom(number, operations uint64) bool {
+func (pv *provisioning) knowsEditsFrom(number, operations uint64) bool {
 	return number > operations || pv.firstOperation != 0 && number >= pv.firstOperation
 }
 
 // Info says whether the shard is closed, and how far its plans have come.
-func (pv *desk) Info() admin.HomeInfo {
+func (pv *provisioning) Info() admin.HomeInfo {
 	return admin.HomeInfo{Closed: pv.closed, Loaded: pv.closed && pv.loaded, PlanRevision: pv.plans.revision, PlanDigest: pv.plans.digest()}
 }
 
 // rowFor returns the row in which to create a subscriber, which is a deleted one. A row stays in its realm, and one that is gone stays so.
-func (pv *desk) rowFor(in *admin.Subscriber) Row {
+func (pv *provisioning) rowFor(in *admin.Subscriber) Row {
 	old, known := pv.subscribers.rowOf(in.IMSI)
 	if known && !pv.subscribers.at(old).gone && pv.realmOf(pv.subscribers.at(old)) == cmp.Or(in.Realm, pv.self.Core()) {
 		return old
@@ -85,7 +85,7 @@ func (pv *desk) rowFor(in *admin.Subscriber) Row {
 }
 
 // succeed has one row of an IMSI go on from where another has come.
-func (pv *desk) succeed(old, row Row) {
+func (pv *provisioning) succeed(old, row Row) {
 	was := pv.subscribers.at(old)
 	floors := admin.Subscriber{SQN: was.sqn, Epoch: was.epoch, Version: was.version}
 	if aka.UsedUp(was.sqn) {
