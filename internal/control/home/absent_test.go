@@ -27,7 +27,7 @@ func TestASilentAnchorGetsNoNewSession(t *testing.T) {
 func TestSessionsOfAnOwnerThatStaysAwayAreParkedAndThenFreed(t *testing.T) {
 	f := newFixture(t)
 	l := f.attach(source)
-	f.Mobility.Claim(f.resume(l, l.epoch, target), 0) // by a phone that has since gone
+	f.Mobility.Request(f.resume(l, l.epoch, target), 0) // by a phone that has since gone
 	f.run(reclaimAfter)
 	f.require(l.owner == source, "it was taken before the link could come back")
 	f.run(time.Minute)

@@ -96,22 +96,22 @@ func (au *authentication) Resync(r *Resync) {
 	}
 }
 
-// Authenticated is the Claim of an attach. It counts only while the subscriber has the keys that the phone proved.
+// Authenticated is the SessionRequest of an attach. It counts only while the subscriber has the keys that the phone proved.
 type Authenticated struct {
-	Claim
+	SessionRequest
 	Keys keyDigest
 }
 
 // Code implements wire.Coder.
 func (a *Authenticated) Code(c *wire.Codec) {
-	a.Claim.Code(c)
+	a.SessionRequest.Code(c)
 	c.Fixed(a.Keys[:])
 }
 
 // Authenticated applies the command.
 func (mb *mobility) Authenticated(a *Authenticated, unixMs int64) {
 	if mb.subscribers.at(a.Row).keyDigest() == a.Keys {
-		mb.Claim(&a.Claim, unixMs)
+		mb.Request(&a.SessionRequest, unixMs)
 	}
 }
 
@@ -360,7 +360,7 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 		l.challenges.contests.note(c.at, c.row, sub.latest)
 	}
 	c.unanswered = 0
-	a := &Authenticated{Keys: c.keys, Claim: Claim{
+	a := &Authenticated{Keys: c.keys, SessionRequest: SessionRequest{
 		Row: c.row, ID: id, Shard: at.Shard, Whereabouts: at.Whereabouts, Attach: true, Root: c.kamf.Fresh(transaction), TicketKey: l.random16(),
 	}}
 	if c.caller.Edge != 0 { // its keys come from the home, so no recorded challenge can make it use one twice
@@ -368,7 +368,7 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 		l.post.ToNode(c.caller.Edge, &peer.Authenticated{Session: id, IMSI: sub.imsi, KAMF: c.kamf, Secret: session.NewEpochSecret(&l.state.key, &a.Root, 0)})
 	}
 	a.Last = last.Open(&a.Root)
-	return l.claim(&a.Claim, a)
+	return l.request(&a.SessionRequest, a)
 }
 
 // VetVector completes a request for a vector before it is logged.

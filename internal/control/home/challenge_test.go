@@ -111,7 +111,7 @@ func TestNewKeysEndTheOldSIMsSession(t *testing.T) {
 	bars := fed[*peer.Bar](f, f.founding.AnchorOf(l.address))
 	f.require(len(fed[*peer.Recall](f, source)) == 1 && len(bars) == 1 && bars[0].Barred, "the old SIM is served on")
 	f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
-	f.Mobility.Claim(f.resume(l, l.epoch, source), 0)
+	f.Mobility.Request(f.resume(l, l.epoch, source), 0)
 	f.require(l.owner == 0, "the old SIM has resumed")
 }
 

@@ -63,14 +63,14 @@ func (h *till) attach(row Row, at session.ShardID) holding {
 
 func (h *till) attachRemembering(row Row, at session.ShardID, last session.LastSpend) holding {
 	id, _ := h.Authentication.Issue(&Issue{Row: row})
-	claim := &Claim{Row: row, ID: id, Shard: at, Attach: true, Last: last}
-	h.Mobility.Claim(claim, 0)
+	claim := &SessionRequest{Row: row, ID: id, Shard: at, Attach: true, Last: last}
+	h.Mobility.Request(claim, 0)
 	l := h.liveOf(row)
 	if l.id != id {
 		h.Rehoming.Report(l.owner, &peer.Surrender{Ref: l.ref()}, 0)
 		h.confirmDrops(l)
 		h.reckonCores()
-		h.Mobility.Claim(claim, 0) // as the leader does once the counts have settled
+		h.Mobility.Request(claim, 0) // as the leader does once the counts have settled
 	}
 	return h.present(row)
 }
@@ -98,7 +98,7 @@ func (h *till) handOver(row Row, target session.ShardID) holding {
 
 func (h *till) resume(row Row, at session.ShardID) holding {
 	l := h.liveOf(row)
-	h.Mobility.Claim(&Claim{Row: row, ID: l.id, Shard: at, Held: l.epoch, Attempt: l.attempt + 1, Proof: l.ticketKey.SurrenderProof(l.epoch)}, 0)
+	h.Mobility.Request(&SessionRequest{Row: row, ID: l.id, Shard: at, Held: l.epoch, Attempt: l.attempt + 1, Proof: l.ticketKey.SurrenderProof(l.epoch)}, 0)
 	return h.present(row)
 }
 

@@ -89,8 +89,8 @@ func (f *fixture) commit() {
 		case *Placed:
 			f.Mobility.Placed(c, 0)
 			f.leader.Placed(c)
-		case *Claim:
-			f.Mobility.Claim(c, 0)
+		case *SessionRequest:
+			f.Mobility.Request(c, 0)
 		case *SetExpired:
 			f.SetExpired(c)
 		case *SetSilent:
@@ -166,9 +166,9 @@ func (f *fixture) staged() *live {
 }
 
 // resume is the phone's request, at a shard, with no proof of a surrender.
-func (f *fixture) resume(l *live, held session.Epoch, at session.ShardID) *Claim {
+func (f *fixture) resume(l *live, held session.Epoch, at session.ShardID) *SessionRequest {
 	f.attempts++
-	return &Claim{Row: l.row, ID: l.id, Shard: at, Held: held, Attempt: uint32(f.attempts)}
+	return &SessionRequest{Row: l.row, ID: l.id, Shard: at, Held: held, Attempt: uint32(f.attempts)}
 }
 
 func (f *fixture) sub() *subscriber { return f.subscribers.at(0) }

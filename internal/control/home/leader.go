@@ -85,17 +85,17 @@ func (l *Leader) Resume(m *Resume, at Place) session.Cause {
 	case !session.Same(m.Tag, l.state.Mobility.secret(s, m.Held.Epoch).ResumeTag(m.Held.Epoch, m.Attempt, at.Shard.Core())):
 		return session.CauseAuthentication
 	}
-	k := &Claim{Row: s.row, ID: s.id, Shard: at.Shard, Whereabouts: at.Whereabouts, Held: m.Held.Epoch, Attempt: m.Attempt}
+	k := &SessionRequest{Row: s.row, ID: s.id, Shard: at.Shard, Whereabouts: at.Whereabouts, Held: m.Held.Epoch, Attempt: m.Attempt}
 	key := s.ticketKey.VoucherKey()
 	// A surrender proves that a phone has no epoch. It proves nothing of an edge, whose UE may have woken a grant at another.
 	if s.secrets == nil && session.Same(m.Voucher, key.Vouch(m.Held.Epoch, m.Spent)) {
 		k.Proof, k.Spent = m.Proof, m.Spent
 	}
-	return l.claim(k, k)
+	return l.request(k, k)
 }
 
-// claim logs the command that makes a claim, unless that would change nothing, and says what it waits for.
-func (l *Leader) claim(k *Claim, command wire.Coder) session.Cause {
+// request logs the command that makes a request, unless that would change nothing, and says what it waits for.
+func (l *Leader) request(k *SessionRequest, command wire.Coder) session.Cause {
 	st := l.state
 	sub := st.subscribers.at(k.Row)
 	old := st.sessions.Get(sub.latest)

@@ -19,7 +19,7 @@ const (
 	maxStagingBacklog = 16384
 )
 
-// mobility decides who owns each session. It takes the cores' reports (this file) and the phones' claims (claim.go), and opens
+// mobility decides who owns each session. It takes the cores' reports (this file) and the phones' requests (request.go), and opens
 // and withdraws grants (spare.go).
 //
 // Invariants:

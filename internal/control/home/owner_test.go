@@ -16,7 +16,7 @@ func TestAnOwnerGetsNoGrantToAnAliasOfAShard(t *testing.T) {
 	self, owner, target := federationtest.Ground.Shard(), federationtest.Plane.Shard(), federationtest.Other.Shard()
 	s, id := New(self, federationtest.Small(), [32]byte{}, &stream.Set{}), session.NewID(self, 1)
 	s.Provisioning.Put(&admin.Subscriber{IMSI: session.IMSI([]byte("001010000000001"))})
-	s.Mobility.Claim(&Claim{ID: id, Shard: owner, Attach: true}, 0)
+	s.Mobility.Request(&SessionRequest{ID: id, Shard: owner, Attach: true}, 0)
 	l := s.sessions.Get(id)
 	for _, bad := range []session.ShardID{0, 1, owner, 1<<24 | target, 1<<31 | owner} {
 		if s.Rehoming.Report(owner, &peer.Ask{Ref: l.ref(), Target: bad}, 0); l.grant.Epoch != 0 {

@@ -38,14 +38,14 @@ func (p *Placed) Code(c *wire.Codec) {
 	wire.Int(c, &p.Anchor)
 }
 
-// Placed applies the command. A claim that has to wait for an earlier session loses the choice.
+// Placed applies the command. A request that has to wait for an earlier session loses the choice.
 func (mb *mobility) Placed(p *Placed, unixMs int64) {
 	mb.addresses.prefer(p.Anchor)
 	mb.Authenticated(&p.Authenticated, unixMs)
 	mb.addresses.prefer(0)
 }
 
-// place returns the command to log for a claim. It counts a choice as a session until Placed is called.
+// place returns the command to log for a request. It counts a choice as a session until Placed is called.
 func (l *Leader) place(command wire.Coder) wire.Coder {
 	a, isAttach := command.(*Authenticated)
 	if !isAttach {

@@ -38,13 +38,13 @@ func (f *fixture) newcomer(at session.ShardID, anchor session.CoreID) *Authentic
 	row := Row(f.subscribers.rows)
 	f.Provisioning.Put(&admin.Subscriber{IMSI: session.IMSI([]byte(fmt.Sprintf("00101%010d", row))), Anchor: anchor})
 	id, _ := f.Authentication.Issue(&Issue{Row: row})
-	return &Authenticated{Claim{Row: row, ID: id, Shard: at, Attach: true}, f.subscribers.at(row).keyDigest()}
+	return &Authenticated{SessionRequest{Row: row, ID: id, Shard: at, Attach: true}, f.subscribers.at(row).keyDigest()}
 }
 
 // arrive has the leader propose a newcomer's attach.
 func (f *fixture) arrive(at session.ShardID, anchor session.CoreID) session.ID {
 	a := f.newcomer(at, anchor)
-	f.leader.claim(&a.Claim, a)
+	f.leader.request(&a.SessionRequest, a)
 	return a.ID
 }
 

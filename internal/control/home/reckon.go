@@ -97,7 +97,7 @@ func (fs *feeds) silentCores(l *live, how ending) (silent []reckoning) {
 }
 
 // expectsReckoning reports whether an attach in place of a parked session would find all the credit held, for a core that still has a lease.
-func (fs *feeds) expectsReckoning(l *live, k *Claim) bool {
+func (fs *feeds) expectsReckoning(l *live, k *SessionRequest) bool {
 	return k.Last.Session != l.id && !slices.Contains(k.Last.Unused, l.id) &&
 		slices.ContainsFunc(fs.silentCores(l, displaced), func(r reckoning) bool { return !fs.holderOf[r.shard].expired })
 }

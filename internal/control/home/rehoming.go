@@ -27,7 +27,7 @@ import (
 //	  |------- flushed ---------->|  may believe the core's reckonings
 //
 // One log entry removes the subscriber and sends its parcel (give.go), and one takes it (adopt.go). The giver keeps a note of each
-// session, and forwards whatever still comes for it (forward.go). Addresses are lent and ceded in cession.go.
+// session, and forwards whatever still comes for it (directory.go). Addresses are lent and ceded in cession.go.
 
 // rehoming gives subscribers to other homes, and adopts theirs.
 //

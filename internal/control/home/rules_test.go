@@ -67,7 +67,7 @@ func TestAResumptionNeverGoesBackBehindATicket(t *testing.T) {
 	l := f.staged()
 	old := l.epoch
 	f.Rehoming.Report(target, &peer.Confirm{Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(l.grant.Epoch, target)}, 0)
-	f.Mobility.Claim(f.resume(l, old, source), 0)
+	f.Mobility.Request(f.resume(l, old, source), 0)
 	f.require(!l.recalled, "a request from before the handover has recalled the session")
 }
 
@@ -89,7 +89,7 @@ func TestAnExpiredSourcesGrantIsCompletedFirst(t *testing.T) {
 	grant := l.grant
 	f.run(time.Minute, target)
 	f.require(l.grant == grant, "the grant was timed out")
-	f.Mobility.Claim(f.resume(l, l.epoch, otherGround), 0)
+	f.Mobility.Request(f.resume(l, l.epoch, otherGround), 0)
 	f.require(l.owner == target && l.epoch == grant.Epoch && l.recalled,
 		"the target may be serving epoch %d, and epoch %d is at %v", grant.Epoch, l.epoch, l.owner)
 }
@@ -99,11 +99,11 @@ func TestARepeatedClaimRevivesNothing(t *testing.T) {
 	l := f.attach(source)
 	f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
 	claim := f.resume(l, l.epoch, target)
-	f.Mobility.Claim(claim, 0)
+	f.Mobility.Request(claim, 0)
 	f.Rehoming.Report(target, &peer.Surrender{Ref: l.ref()}, 0)
-	f.Mobility.Claim(claim, 0)
+	f.Mobility.Request(claim, 0)
 	f.require(l.owner == 0, "a repeated resumption gave it to %v", l.owner)
-	f.Mobility.Claim(&Claim{ID: l.id, Shard: source, Attach: true}, 0)
+	f.Mobility.Request(&SessionRequest{ID: l.id, Shard: source, Attach: true}, 0)
 	f.require(f.sessions.Get(l.id) == l && l.owner == 0, "a repeated attach began the session again")
 }
 
@@ -157,17 +157,17 @@ func TestASessionIsTakenOnlyByRecallProofOrExpiry(t *testing.T) {
 		"proof": func(f *fixture, l *live) {
 			k := f.resume(l, l.epoch, target)
 			k.Proof = l.ticketKey.SurrenderProof(l.epoch)
-			f.Mobility.Claim(k, 0)
+			f.Mobility.Request(k, 0)
 		},
 		"expiry": func(f *fixture, l *live) {
 			f.run(time.Minute)
-			f.Mobility.Claim(f.resume(l, l.epoch, target), 0)
+			f.Mobility.Request(f.resume(l, l.epoch, target), 0)
 		},
 	} {
 		f := newFixture(t)
 		f.FollowOldRules() // a resumption now gets a spare
 		l := f.attach(source)
-		f.Mobility.Claim(f.resume(l, l.epoch, target), 0)
+		f.Mobility.Request(f.resume(l, l.epoch, target), 0)
 		f.Mobility.Reclaim(&Reclaim{l.ref()}, 0)
 		f.require(l.owner == source && len(fed[*peer.Recall](f, source)) == 1, "%s: it is at %v before its owner has stopped", name, l.owner)
 		release(f, l)

@@ -37,7 +37,7 @@ type live struct {
 	secrets     *secrets // nil unless an edge relays it
 	ticketKey   session.TicketKey
 	recent      [4]admin.Transfer
-	waiter      *Claim
+	waiter      *SessionRequest
 }
 
 // parking says when a session was parked, and under which epoch.

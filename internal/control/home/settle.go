@@ -24,7 +24,7 @@ type settlement struct {
 
 func (l *live) settling() bool { return l != nil && l.owner == 0 && l.waiter != nil }
 
-// settles reports whether the claim on a session that has just been surrendered must wait.
+// settles reports whether the request on a session that has just been surrendered must wait.
 func (mb *mobility) settles(l *live) bool {
 	return mb.booksOpen && l.waiter != nil && l.waiter.Attach && mb.subscribers.at(l.row).prepaid
 }
@@ -36,7 +36,7 @@ func (mb *mobility) listSettling(l *live) {
 	mb.settlements = append(mb.settlements, settlement{id: l.id})
 }
 
-// settle logs again the claims that have waited long enough, which grants them. Only the leader calls it.
+// settle logs again the requests that have waited long enough, which grants them. Only the leader calls it.
 func (mb *mobility) settle(now mono.Time, post peer.Post) {
 	waiting := mb.settlements[:0]
 	for _, s := range mb.settlements {
@@ -48,7 +48,7 @@ func (mb *mobility) settle(now mono.Time, post peer.Post) {
 		case s.dueAt == 0:
 			s.dueAt = now.Add(settleFor)
 		case now >= s.dueAt && !mb.feeds.expectsReckoning(old, old.waiter):
-			post.Propose(&Authenticated{Claim: *old.waiter, Keys: mb.subscribers.at(old.row).keyDigest()}, true)
+			post.Propose(&Authenticated{SessionRequest: *old.waiter, Keys: mb.subscribers.at(old.row).keyDigest()}, true)
 			s.dueAt = now.Add(settleFor)
 		}
 		waiting = append(waiting, s)

@@ -66,9 +66,9 @@ func (mb *mobility) openWayBack(l *live) {
 	}
 }
 
-// needsSpare reports whether a claim must not be granted by the home's word alone. Its phone may go back to its own
+// needsSpare reports whether a request must not be granted by the home's word alone. Its phone may go back to its own
 // epoch, or be using a grant that the home does not know to be awake; or else some owner may have to be renounced.
-func (mb *mobility) needsSpare(l *live, k *Claim) bool {
+func (mb *mobility) needsSpare(l *live, k *SessionRequest) bool {
 	switch {
 	case k.Attach:
 		return false
@@ -82,12 +82,12 @@ func (mb *mobility) needsSpare(l *live, k *Claim) bool {
 }
 
 // hasSpareFor reports whether the core that is asked would offer the spare that is open already.
-func (l *live) hasSpareFor(k *Claim) bool {
+func (l *live) hasSpareFor(k *SessionRequest) bool {
 	return !k.Attach && k.Proof == session.Tag{} && l.spare.Target == k.Shard && l.spare.Epoch > k.Held
 }
 
 // spareFor answers a resumption, and leaves any owner alone.
-func (mb *mobility) spareFor(l *live, k *Claim) {
+func (mb *mobility) spareFor(l *live, k *SessionRequest) {
 	if l.hasSpareFor(k) {
 		return
 	}
@@ -152,7 +152,7 @@ func (mb *mobility) clearToWake(l *live) bool {
 
 // clearToReplace reports whether a new session may take the place of a parked one. The last
 // phone may have woken any grant, and the new one cannot renounce it. So all are withdrawn, dropped and reckoned first.
-func (mb *mobility) clearToReplace(l *live, k *Claim) bool {
+func (mb *mobility) clearToReplace(l *live, k *SessionRequest) bool {
 	if mb.old {
 		return true
 	}

@@ -55,12 +55,12 @@ func TestOnlyThePhonesRenunciationOfThatGrantUnlocksIt(t *testing.T) {
 func TestARequestOpensASpareAndDisturbsNobody(t *testing.T) {
 	f, l := upgraded(t)
 	before, request := *l, f.resume(l, l.epoch, otherGround)
-	f.Mobility.Claim(request, 0)
+	f.Mobility.Request(request, 0)
 	spare := l.spare
 	f.require(spare.Target == otherGround && l.owner == source && l.grant == before.grant && !l.recalled, "the session is now %+v", l)
 
-	f.Mobility.Claim(f.resume(l, l.epoch, self), 0)
-	f.Mobility.Claim(request, 0)
+	f.Mobility.Request(f.resume(l, l.epoch, self), 0)
+	f.Mobility.Request(request, 0)
 	f.require(l.spare.Target == self && len(fed[*peer.Drop](f, otherGround)) == 1, "a replay has moved the spare to %v", l.spare)
 }
 
@@ -80,7 +80,7 @@ func TestARenunciationWithdrawsOnlyTheGrantsThatItPasses(t *testing.T) {
 
 func TestASurrenderThatThePhoneMissedLeavesItsSpare(t *testing.T) {
 	f, l := upgraded(t)
-	f.Mobility.Claim(f.resume(l, l.epoch, otherGround), 0)
+	f.Mobility.Request(f.resume(l, l.epoch, otherGround), 0)
 	spare := l.spare
 	f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref()}, 0)
 	f.require(l.owner == 0 && l.epoch < spare.Epoch && l.spare == spare, "the session is now %+v", l)
@@ -159,7 +159,7 @@ func TestADeadOwnerThatThePhoneHasLeftDelaysNoLaterGrant(t *testing.T) {
 func TestASpareThatThePhoneAskedForOutlivesItsOwnersSurrender(t *testing.T) {
 	f := newFixture(t)
 	l := f.attach(source)
-	f.Mobility.Claim(f.resume(l, l.epoch, target), 0)
+	f.Mobility.Request(f.resume(l, l.epoch, target), 0)
 	spare := l.spare
 	f.Rehoming.Report(source, &peer.Ask{Ref: l.ref(), Target: target}, 0)
 	f.require(l.grant == spare, "the grant is %v, and not the spare", l.grant)
@@ -176,7 +176,7 @@ func TestALateWordOfAWithdrawnGrantLeavesTheSpareThatThePhoneHasAskedForSince(t 
 	f.Rehoming.Report(source, &peer.AskBack{Ref: l.ref()}, 0)
 	back := l.spare
 	f.Rehoming.Report(source, &peer.Unwanted{Ref: session.Ref{ID: l.id, Epoch: back.Epoch}}, 0)
-	f.Mobility.Claim(f.resume(l, back.Epoch, otherGround), 0)
+	f.Mobility.Request(f.resume(l, back.Epoch, otherGround), 0)
 	sought := l.spare
 	f.renounceFor(l, back)
 	f.require(l.owner == 0 && l.epoch >= back.Epoch && l.grant.Epoch == 0, "the epochs that the phone has left are not fenced: %+v", l)

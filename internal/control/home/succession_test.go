@@ -26,7 +26,7 @@ func TestAnAddressNeverGoesToASessionThatIsEarlierThanItsLast(t *testing.T) {
 			h.restart(t)
 			h.Addresses.poolOf(later.Address).free(later.Address) // as when its anchor has dropped it
 			offer(h, later.Address)
-			if h.Mobility.Claim(&Claim{Row: 0, ID: slow, Shard: firstPlane, Attach: true}, 0); h.liveOf(0) != nil {
+			if h.Mobility.Request(&SessionRequest{Row: 0, ID: slow, Shard: firstPlane, Attach: true}, 0); h.liveOf(0) != nil {
 				t.Fatalf("session %x has %v, where receivers have taken packets of %x", slow, h.liveOf(0).address, later.ID)
 			}
 			if got := h.attach(0, firstPlane).Address; got != later.Address {

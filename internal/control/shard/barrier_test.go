@@ -31,7 +31,7 @@ func (a *absence) session(row int) admin.SessionInfo {
 // attach logs a subscriber's attach at a plane, and returns what that serves it with.
 func (a *absence) attach(row int, at *member) session.Context {
 	id, _ := a.home.machine.home.Authentication.Issue(&home.Issue{Row: home.Row(row)})
-	a.home.lead.add(&home.Claim{Row: home.Row(row), ID: id, Shard: at.id.Shard(), Attach: true}, true)
+	a.home.lead.add(&home.SessionRequest{Row: home.Row(row), ID: id, Shard: at.id.Shard(), Attach: true}, true)
 	a.run(time.Second)
 	x := session.Context{ID: id, IMSI: numbered(row), Epoch: a.session(row).Epoch, Profile: session.Profile{CreditVersion: 1}}
 	x.Warrant = session.NewWarrant(&federationtest.HomeKey, id, x.IMSI, x.Epoch, at.id.Shard())
@@ -82,7 +82,7 @@ func (a *absence) crowd(sessions int) {
 	for range sessions + 1 {
 		last := a.session(1)
 		id, _ := state.Authentication.Issue(&home.Issue{Row: 1})
-		state.Mobility.Claim(&home.Claim{Row: 1, ID: id, Shard: self, Attach: true}, 0)
+		state.Mobility.Request(&home.SessionRequest{Row: 1, ID: id, Shard: self, Attach: true}, 0)
 		state.Rehoming.Report(self, &peer.Surrender{Ref: session.Ref{ID: last.ID, Epoch: last.Epoch}}, 0)
 	}
 	a.run(30 * time.Second)

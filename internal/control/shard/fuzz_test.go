@@ -93,7 +93,7 @@ func busyHome(t testing.TB) *lone {
 	l, self := newLone(t, federationtest.Ground), federationtest.Ground.Shard()
 	l.Call(self, 1, encoded(t, provision))
 	l.run()
-	l.post.Propose(&home.Claim{ID: session.NewID(self, 1), Shard: self, Attach: true}, true)
+	l.post.Propose(&home.SessionRequest{ID: session.NewID(self, 1), Shard: self, Attach: true}, true)
 	if l.run(); l.Status().Serving != 1 {
 		t.Fatalf("it serves nobody: %+v", l.Status())
 	}

@@ -23,7 +23,7 @@ import (
 // commands is everything that a log entry can hold, after its format and the agreed time.
 var commands = wire.NewUnion(
 	&inbound{}, &trim{}, &gobOperation{},
-	&home.Issue{}, &home.Claim{}, &home.SetExpired{}, &home.Minute{},
+	&home.Issue{}, &home.SessionRequest{}, &home.SetExpired{}, &home.Minute{},
 	&serving.Ask{}, &serving.Release{}, &serving.ReportRelease{}, &serving.ActivateAdding{},
 	&serving.Surrender{}, &serving.Submit{}, &serving.AddBytes{},
 	&operation{}, &home.Resync{}, &home.Authenticated{}, &home.SetSilent{}, &home.Reclaim{},
@@ -250,8 +250,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		if id, sqn := m.home.Authentication.Issue(c); s.lead != nil {
 			s.lead.home.Issued(c, id, sqn)
 		}
-	case *home.Claim:
-		m.home.Mobility.Claim(c, unixMs)
+	case *home.SessionRequest:
+		m.home.Mobility.Request(c, unixMs)
 	case *home.Authenticated:
 		m.home.Mobility.Authenticated(c, unixMs)
 	case *home.Placed:

@@ -56,7 +56,7 @@ func newBilledWorld(t *testing.T) billedWorld {
 	}
 	for _, h := range []session.ShardID{homeA, homeB} {
 		w.ask(w.leader(h), h, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: imsi, Prepaid: true, BalanceBytes: 100_000}}})
-		w.leader(h).post.Propose(&home.Claim{ID: session.NewID(h, 1), Shard: servingPlane, Attach: true}, true)
+		w.leader(h).post.Propose(&home.SessionRequest{ID: session.NewID(h, 1), Shard: servingPlane, Attach: true}, true)
 	}
 	w.run(time.Second)
 	return w

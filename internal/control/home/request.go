@@ -9,8 +9,8 @@ import (
 	"baton/internal/usage/billing"
 )
 
-// Claim is an authenticated phone's wish to be served by a shard: an attach or a resumption.
-type Claim struct {
+// SessionRequest is an authenticated phone's wish to be served by a shard: an attach or a resumption.
+type SessionRequest struct {
 	Row   Row
 	ID    session.ID
 	Shard session.ShardID
@@ -29,7 +29,7 @@ type Claim struct {
 }
 
 // Code implements wire.Coder.
-func (k *Claim) Code(c *wire.Codec) {
+func (k *SessionRequest) Code(c *wire.Codec) {
 	wire.Int(c, &k.Row)
 	wire.Int(c, &k.ID)
 	wire.Int(c, &k.Shard)
@@ -53,13 +53,13 @@ func (k *Claim) Code(c *wire.Codec) {
 	k.Spent.Code(c)
 }
 
-// olderThan orders claims: later sessions first, then later attempts.
-func (k *Claim) olderThan(other *Claim) bool {
+// olderThan orders requests: later sessions first, then later attempts.
+func (k *SessionRequest) olderThan(other *SessionRequest) bool {
 	return k.ID < other.ID || k.ID == other.ID && k.Attempt < other.Attempt
 }
 
-// current reports whether a claim is neither a repeat nor overtaken.
-func (mb *mobility) current(k *Claim) bool {
+// current reports whether a request is neither a repeat nor overtaken.
+func (mb *mobility) current(k *SessionRequest) bool {
 	sub := mb.subscribers.at(k.Row)
 	l := mb.sessions.Get(sub.latest)
 	switch {
@@ -74,9 +74,9 @@ func (mb *mobility) current(k *Claim) bool {
 	return l.owner != k.Shard || l.epoch <= k.Held || l.recalled
 }
 
-// Claim grants the session to a phone that has no epoch to keep: at once if nobody can be serving it,
-// and otherwise after a recall, for which the claim waits. Any other phone gets a spare grant.
-func (mb *mobility) Claim(k *Claim, unixMs int64) {
+// Request grants the session to a phone that has no epoch to keep: at once if nobody can be serving it,
+// and otherwise after a recall, for which the request waits. Any other phone gets a spare grant.
+func (mb *mobility) Request(k *SessionRequest, unixMs int64) {
 	if !mb.current(k) {
 		return
 	}
@@ -103,16 +103,16 @@ func (mb *mobility) Claim(k *Claim, unixMs int64) {
 	mb.serveWaiter(l, unixMs)
 }
 
-func (l *live) provesSurrender(k *Claim) bool {
+func (l *live) provesSurrender(k *SessionRequest) bool {
 	return l.owner != 0 && k.Held >= l.epoch && l.wasSurrendered(k)
 }
 
 // wasSurrendered reports whether a resumption carries the proof that its phone's epoch was surrendered.
-func (l *live) wasSurrendered(k *Claim) bool {
+func (l *live) wasSurrendered(k *SessionRequest) bool {
 	return !k.Attach && session.Same(k.Proof, l.ticketKey.SurrenderProof(k.Held))
 }
 
-// serveWaiter carries a waiting claim, or a deletion, as far as it can go now.
+// serveWaiter carries a waiting request, or a deletion, as far as it can go now.
 func (mb *mobility) serveWaiter(l *live, unixMs int64) {
 	k := l.waiter
 	if k != nil && !k.Attach && l.owner != 0 && !mb.current(k) {
@@ -139,7 +139,7 @@ func (mb *mobility) serveWaiter(l *live, unixMs int64) {
 
 // begin starts a session in place of old, which is parked or nil. It allocates
 // the address in the same log entry, and keeps old's if that still suits.
-func (mb *mobility) begin(k *Claim, old *live, unixMs int64) {
+func (mb *mobility) begin(k *SessionRequest, old *live, unixMs int64) {
 	sub := mb.subscribers.at(k.Row)
 	if old != nil {
 		mb.withdraw(old, &old.spare)
@@ -169,8 +169,8 @@ func (mb *mobility) begin(k *Claim, old *live, unixMs int64) {
 	mb.own(l, k, admin.ByAttach, unixMs)
 }
 
-// allocateFor returns a free address that the claim's session may have, or zero. The next attempt is offered another.
-func (as *addresses) allocateFor(sub *subscriber, k *Claim) session.Address {
+// allocateFor returns a free address that the request's session may have, or zero. The next attempt is offered another.
+func (as *addresses) allocateFor(sub *subscriber, k *SessionRequest) session.Address {
 	p := as.poolFor(sub, k.Shard)
 	if p == nil {
 		return 0
@@ -195,7 +195,7 @@ func (as *addresses) addressInHand(sub *subscriber, old *live, at session.ShardI
 	return old.address
 }
 
-func (mb *mobility) own(l *live, k *Claim, how admin.How, unixMs int64) {
+func (mb *mobility) own(l *live, k *SessionRequest, how admin.How, unixMs int64) {
 	if !mb.old {
 		mb.books.noteSpend(l.row, l.id, k.Spent, billing.Source{})
 	}
