@@ -108,7 +108,7 @@ func (rh *rehoming) takeMarker(id session.ID, core session.ShardID) bool {
 }
 
 // isArriving reports whether a session's last change of homes has yet to end at some core.
-func (rh *rehoming) isArriving(l *live, gone []session.ShardID) bool {
+func (rh *rehoming) isArriving(l *liveSession, gone []session.ShardID) bool {
 	return slices.ContainsFunc(rh.arrivals[l.id], func(a arrival) bool { return !slices.Contains(gone, a.core) })
 }
 

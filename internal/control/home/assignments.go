@@ -31,7 +31,7 @@ type assignments struct {
 const listedAtOnce = 256
 
 // register records a session's hold on its address.
-func (a *assignments) register(kind assignment.Kind, l *live, at session.CoreID) {
+func (a *assignments) register(kind assignment.Kind, l *liveSession, at session.CoreID) {
 	if !a.AtLevel(level.V4) {
 		return
 	}
@@ -45,7 +45,7 @@ func (a *assignments) register(kind assignment.Kind, l *live, at session.CoreID)
 	a.registerAt(kind, l, at, unixMs)
 }
 
-func (a *assignments) registerAt(kind assignment.Kind, l *live, at session.CoreID, unixMs int64) {
+func (a *assignments) registerAt(kind assignment.Kind, l *liveSession, at session.CoreID, unixMs int64) {
 	a.Add(&assignment.Record{
 		Kind: kind, Address: l.address, IMSI: a.subscribers.at(l.row).imsi, Session: l.id, UnixMs: unixMs, Core: at, Cell: l.whereabouts.Cell,
 	}, a.minute)

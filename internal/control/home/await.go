@@ -54,12 +54,12 @@ func (as *addresses) await(shard session.ShardID, a session.Address, grant sessi
 func (as *addresses) isAwaited(a session.Address) bool { return as.awaited[a].drops > 0 }
 
 // mayBeAwake reports whether a withdrawn grant between two epochs may still be served.
-func (as *addresses) mayBeAwake(l *live, above, below session.Epoch) bool {
+func (as *addresses) mayBeAwake(l *liveSession, above, below session.Epoch) bool {
 	return slices.ContainsFunc(as.awaited[l.address].grants, func(e session.Epoch) bool { return above < e && e < below })
 }
 
 // mayBeAwakeAbove is mayBeAwake with no upper bound.
-func (as *addresses) mayBeAwakeAbove(l *live, e session.Epoch) bool {
+func (as *addresses) mayBeAwakeAbove(l *liveSession, e session.Epoch) bool {
 	return as.mayBeAwake(l, e, math.MaxUint32)
 }
 

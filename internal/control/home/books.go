@@ -43,10 +43,10 @@ type books struct {
 	inArrears inArrears
 }
 
-func (l *live) tenure() billing.Tenure { return billing.Tenure{Shard: l.owner, Epoch: l.epoch} }
+func (l *liveSession) tenure() billing.Tenure { return billing.Tenure{Shard: l.owner, Epoch: l.epoch} }
 
 // noteOwner has a session's tab name the owner that is about to lose it, since counts may follow its parking.
-func (bk *books) noteOwner(l *live) {
+func (bk *books) noteOwner(l *liveSession) {
 	t := bk.tab(l.id)
 	if t != nil {
 		t.Tenure = l.tenure()
@@ -54,7 +54,7 @@ func (bk *books) noteOwner(l *live) {
 }
 
 // endTab keeps an ended session's tab for the counts that are still on their way, and holds what they may come to.
-func (bk *books) endTab(l *live, how ending) {
+func (bk *books) endTab(l *liveSession, how ending) {
 	if t := bk.tab(l.id); t != nil {
 		t.Late = bk.LateKey(l.id)
 		bk.tabs.End(l.id, bk.minute)

@@ -43,7 +43,7 @@ func newTill() *till {
 	return h
 }
 
-func (h *till) liveOf(row Row) *live { return h.sessions.Get(h.subscribers.at(row).latest) }
+func (h *till) liveOf(row Row) *liveSession { return h.sessions.Get(h.subscribers.at(row).latest) }
 
 // holding is what a shard was given to serve a session with.
 type holding struct {
@@ -76,7 +76,7 @@ func (h *till) attachRemembering(row Row, at session.ShardID, last session.LastS
 }
 
 // confirmDrops has the cores confirm their feeds, until nobody may be serving a session's address.
-func (h *till) confirmDrops(l *live) {
+func (h *till) confirmDrops(l *liveSession) {
 	for _, holder := range h.Feeds.holders {
 		if h.Addresses.isAwaited(l.address) {
 			h.Addresses.stopAwaiting(holder, h.Feeds.streams.End(feedKey(holder.shard)), new(h.quota()))
@@ -395,7 +395,7 @@ func BenchmarkReceipts(b *testing.B) {
 		h.Provisioning.Put(&admin.Subscriber{IMSI: payer(row), Prepaid: true, BalanceBytes: 1 << 60})
 		id := session.NewID(h.self, uint64(row)+1)
 		h.subscribers.at(row).latest, h.subscribers.at(row).inSession = id, true
-		h.sessions.Put(id, &live{id: id, row: row, owner: firstPlane, epoch: 1})
+		h.sessions.Put(id, &liveSession{id: id, row: row, owner: firstPlane, epoch: 1})
 		uplinks = append(uplinks, peer.Uplink{Serial: uint64(row)*7919%sessions + 1, Credit: 1, Epoch: 1, Bytes: 2200})
 	}
 	for b.Loop() {

@@ -148,7 +148,7 @@ func (f *fixture) answer(c Challenge, sqn uint64) aka.Response {
 }
 
 // attach returns the subscriber's session, after an attach at a shard.
-func (f *fixture) attach(at session.ShardID) *live {
+func (f *fixture) attach(at session.ShardID) *liveSession {
 	f.t.Helper()
 	c := f.challenge(Attach{})
 	cause := f.leader.Respond(c.Session, 0, f.answer(c, 0).RESStar, nil, Place{Shard: at})
@@ -158,7 +158,7 @@ func (f *fixture) attach(at session.ShardID) *live {
 }
 
 // staged returns a session at the source, with a grant to the target.
-func (f *fixture) staged() *live {
+func (f *fixture) staged() *liveSession {
 	l := f.attach(source)
 	f.Rehoming.Report(source, &peer.Ask{Ref: l.ref(), Target: target}, 0)
 	f.require(l.grant.Target == target, "there is no grant")
@@ -166,7 +166,7 @@ func (f *fixture) staged() *live {
 }
 
 // resume is the phone's request, at a shard, with no proof of a surrender.
-func (f *fixture) resume(l *live, held session.Epoch, at session.ShardID) *SessionRequest {
+func (f *fixture) resume(l *liveSession, held session.Epoch, at session.ShardID) *SessionRequest {
 	f.attempts++
 	return &SessionRequest{Row: l.row, ID: l.id, Shard: at, Held: held, Attempt: uint32(f.attempts)}
 }

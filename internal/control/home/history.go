@@ -19,7 +19,7 @@ func (en *env) note(sub *subscriber, e event.Event) {
 }
 
 // noteMove precedes a change of owner.
-func (mb *mobility) noteMove(l *live, to session.ShardID, e session.Epoch, how admin.How) {
+func (mb *mobility) noteMove(l *liveSession, to session.ShardID, e session.Epoch, how admin.How) {
 	mb.note(mb.subscribers.at(l.row), event.Event{
 		Kind: event.Moved, How: how, Core: to.Core(), Other: l.owner.Core(), Cell: l.whereabouts.Cell, Epoch: e, Address: l.address,
 	})

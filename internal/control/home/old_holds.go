@@ -44,7 +44,7 @@ func (hs *oldHolds) add(h *oldHold) {
 }
 
 // oldHoldBack follows an attach while the last owner is silent. That owner may have carried any amount on board, so half of the credit is held.
-func (hs *holds) oldHoldBack(l *live) {
+func (hs *holds) oldHoldBack(l *liveSession) {
 	sub := hs.subscribers.at(l.row)
 	spend := sub.spend().Bytes
 	if !hs.old || !hs.booksOpen || !sub.prepaid || spend >= sub.allowance {

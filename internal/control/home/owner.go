@@ -108,12 +108,12 @@ func (mb *mobility) applyReport(from session.ShardID, report wire.Coder, unixMs 
 }
 
 // issueEpoch is the only source of epochs.
-func (mb *mobility) issueEpoch(l *live) session.Epoch {
+func (mb *mobility) issueEpoch(l *liveSession) session.Epoch {
 	mb.subscribers.at(l.row).epoch++
 	return mb.subscribers.at(l.row).epoch
 }
 
-func (mb *mobility) context(l *live, e session.Epoch, owner session.ShardID) session.Context {
+func (mb *mobility) context(l *liveSession, e session.Epoch, owner session.ShardID) session.Context {
 	sub := mb.subscribers.at(l.row)
 	return session.Context{
 		ID: l.id, Epoch: e, Address: l.address, IMSI: sub.imsi,
@@ -125,7 +125,7 @@ func (mb *mobility) context(l *live, e session.Epoch, owner session.ShardID) ses
 	}
 }
 
-func (mb *mobility) ask(l *live, r *peer.Ask) {
+func (mb *mobility) ask(l *liveSession, r *peer.Ask) {
 	if backlog := mb.feeds.backlog(r.Target); backlog >= maxFeedEntries || !r.Urgent && backlog >= maxStagingBacklog {
 		mb.feeds.feed(l.owner, &peer.Granted{Ref: l.ref()}, false)
 		return
@@ -133,7 +133,7 @@ func (mb *mobility) ask(l *live, r *peer.Ask) {
 	mb.openGrant(l, r.Target)
 }
 
-func (mb *mobility) openGrant(l *live, target session.ShardID) {
+func (mb *mobility) openGrant(l *liveSession, target session.ShardID) {
 	if l.spare.Target == target && mb.old {
 		mb.withdraw(l, &l.spare)
 	}
@@ -146,7 +146,7 @@ func (mb *mobility) openGrant(l *live, target session.ShardID) {
 	mb.feeds.feed(l.owner, &peer.Granted{Ref: l.ref(), Grant: l.grant, Ticket: ticket}, true)
 }
 
-func (mb *mobility) completeGrant(l *live, unixMs int64) {
+func (mb *mobility) completeGrant(l *liveSession, unixMs int64) {
 	mb.feeds.feed(l.owner, &peer.Drop{Ref: l.ref()}, false)
 	grant := l.grant
 	l.grant = session.Grant{}
@@ -154,7 +154,7 @@ func (mb *mobility) completeGrant(l *live, unixMs int64) {
 }
 
 // wake completes a grant whose target may never have been shown the ticket.
-func (mb *mobility) wake(l *live, unixMs int64) {
+func (mb *mobility) wake(l *liveSession, unixMs int64) {
 	mb.feeds.feed(l.grant.Target, &peer.Wake{
 		Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(l.grant.Epoch, l.grant.Target),
 		Spent: mb.subscribers.at(l.row).spend(),
@@ -163,7 +163,7 @@ func (mb *mobility) wake(l *live, unixMs int64) {
 }
 
 // setOwner gives a session to a shard, or parks it, and tells its anchors.
-func (mb *mobility) setOwner(l *live, owner session.ShardID, e session.Epoch, how admin.How, unixMs int64) {
+func (mb *mobility) setOwner(l *liveSession, owner session.ShardID, e session.Epoch, how admin.How, unixMs int64) {
 	mb.noteMove(l, owner, e, how)
 	mb.mailboxes.Reachable(mb.subscribers.at(l.row).imsi)
 	mb.sessions.setOwner(l, owner, e)
@@ -176,9 +176,9 @@ func (mb *mobility) setOwner(l *live, owner session.ShardID, e session.Epoch, ho
 }
 
 // park needs the owner to have stopped without releasing, or to have been dismissed. It uses up an epoch to raise the fence.
-func (mb *mobility) park(l *live, unixMs int64) { mb.parkUnder(l, mb.issueEpoch(l), unixMs) }
+func (mb *mobility) park(l *liveSession, unixMs int64) { mb.parkUnder(l, mb.issueEpoch(l), unixMs) }
 
-func (mb *mobility) parkUnder(l *live, fence session.Epoch, unixMs int64) {
+func (mb *mobility) parkUnder(l *liveSession, fence session.Epoch, unixMs int64) {
 	mb.withdraw(l, &l.grant)
 	mb.feeds.feed(l.owner, &peer.Drop{Ref: l.ref()}, false)
 	mb.books.noteOwner(l)
@@ -190,7 +190,7 @@ func (mb *mobility) parkUnder(l *live, fence session.Epoch, unixMs int64) {
 }
 
 // parkOnProof parks a session whose phone has shown the proof of a surrender that has not been reported.
-func (mb *mobility) parkOnProof(l *live, held session.Epoch, unixMs int64) {
+func (mb *mobility) parkOnProof(l *liveSession, held session.Epoch, unixMs int64) {
 	if held > l.epoch || !mb.old {
 		mb.dismissOwner(l)
 	}
@@ -203,12 +203,12 @@ func (mb *mobility) parkOnProof(l *live, held session.Epoch, unixMs int64) {
 }
 
 // mayTakeFromExpired reports whether the owner's lease has ended, and any grant of its own may be woken.
-func (mb *mobility) mayTakeFromExpired(l *live) bool {
+func (mb *mobility) mayTakeFromExpired(l *liveSession) bool {
 	return l.owner != 0 && mb.feeds.holder(l.owner).servesNothing() && (mb.old || l.grant.Epoch == 0 || mb.clearToWake(l))
 }
 
 // takeFromExpired leaves a session parked, or with an owner that has a lease, unless a withdrawn grant has to be waited for.
-func (mb *mobility) takeFromExpired(l *live, unixMs int64) {
+func (mb *mobility) takeFromExpired(l *liveSession, unixMs int64) {
 	for mb.mayTakeFromExpired(l) {
 		owner, epoch := l.owner, l.epoch
 		if l.grant.Epoch != 0 {
@@ -221,7 +221,7 @@ func (mb *mobility) takeFromExpired(l *live, unixMs int64) {
 }
 
 // take works towards parking a session, and reports whether it is parked.
-func (mb *mobility) take(l *live, unixMs int64) bool {
+func (mb *mobility) take(l *liveSession, unixMs int64) bool {
 	mb.takeFromExpired(l, unixMs)
 	if l.owner != 0 && !l.recalled {
 		l.recalled = true
@@ -231,7 +231,7 @@ func (mb *mobility) take(l *live, unixMs int64) bool {
 }
 
 // end closes a parked session. Its address is retired, unless it is fixed or is keep.
-func (mb *mobility) end(l *live, keep session.Address, how ending) {
+func (mb *mobility) end(l *liveSession, keep session.Address, how ending) {
 	mb.withdraw(l, &l.spare)
 	mb.addresses.feedAnchors(l.address, &peer.Close{ID: l.id}, false)
 	mb.assignments.register(assignment.Released, l, 0)

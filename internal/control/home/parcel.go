@@ -28,7 +28,7 @@ type parcelPlan struct {
 // belongings is all that a home has of one subscriber. TestAllOfASubscriberTravels fails for state that is added to a home and not here.
 type belongings struct {
 	sub       subscriber // whose plan is a place in the parcel's
-	live      *live
+	live      *liveSession
 	owed      bool // its cores have yet to be fed its profile
 	statement billing.Statement
 	holds     []hold // each with its age in place of its minute
@@ -84,7 +84,7 @@ func (b *belongings) sessions() []session.ID {
 }
 
 // holders returns the cores that hold a session, each once. A nil session has none.
-func (l *live) holders() (cores []session.ShardID) {
+func (l *liveSession) holders() (cores []session.ShardID) {
 	if l == nil {
 		return nil
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 type prefetcher struct {
-	sessions table.Batch[session.ID, *live]
+	sessions table.Batch[session.ID, *liveSession]
 	rows     table.Batch[uint64, Row]
 }
 
@@ -22,7 +22,7 @@ func (s *State) PrefetchReports(reports []wire.Coder) {
 			w.sessions.Want(named.Session())
 		}
 	}
-	for _, l := range table.FetchBehind(&w.sessions, &s.sessions.Table, unsafe.Sizeof(live{})) {
+	for _, l := range table.FetchBehind(&w.sessions, &s.sessions.Table, unsafe.Sizeof(liveSession{})) {
 		s.subscribers.prefetch(l.row)
 	}
 }

@@ -298,7 +298,7 @@ func (mb *mobility) doom(sub *subscriber, unixMs int64) {
 }
 
 // fenceIfDoomed tells the anchor of a session that is parked for good, so that those who send to it hear that it has gone.
-func (mb *mobility) fenceIfDoomed(l *live) {
+func (mb *mobility) fenceIfDoomed(l *liveSession) {
 	if l.doomed && l.owner == 0 && !mb.old {
 		mb.addresses.feedAnchors(l.address, &peer.Route{Ref: session.Ref{ID: l.id, Epoch: session.EveryEpoch}}, false)
 	}

@@ -104,7 +104,7 @@ func (r *reanchoring) walkRoutes() {
 }
 
 // visitRoute closes a session's route at a second anchor that parts, and gives it whole to one that joins.
-func (r *reanchoring) visitRoute(l *live, second session.ShardID) {
+func (r *reanchoring) visitRoute(l *liveSession, second session.ShardID) {
 	if r.layout.Reanchoring == federation.Parting {
 		r.feeds.feed(second, &peer.Close{ID: l.id}, false)
 		return

@@ -72,7 +72,7 @@ func (u *unheard) stated(under session.Epoch) {
 func (u *unheard) empty() bool { return len(u.owners)+len(u.grantees) == 0 }
 
 // noteUnheard follows the end of an epoch at a core, to which the phone may have stated a spend that the home lacks.
-func (hs *holds) noteUnheard(l *live, list *[]lastEpoch, core session.ShardID, epoch session.Epoch) {
+func (hs *holds) noteUnheard(l *liveSession, list *[]lastEpoch, core session.ShardID, epoch session.Epoch) {
 	if hs.old || !hs.subscribers.at(l.row).prepaid || l.doomed && !hs.tabs.Get(l.id).MayKnowBalance(epoch) {
 		return
 	}
@@ -83,7 +83,7 @@ func (hs *holds) noteUnheard(l *live, list *[]lastEpoch, core session.ShardID, e
 }
 
 // silentCores returns the answers that the hold of a session would wait for. A phone that detaches has woken no later grant.
-func (fs *feeds) silentCores(l *live, how ending) (silent []reckoning) {
+func (fs *feeds) silentCores(l *liveSession, how ending) (silent []reckoning) {
 	cores := l.unheard.owners
 	if how == displaced {
 		cores = slices.Concat(cores, l.unheard.grantees)
@@ -97,7 +97,7 @@ func (fs *feeds) silentCores(l *live, how ending) (silent []reckoning) {
 }
 
 // expectsReckoning reports whether an attach in place of a parked session would find all the credit held, for a core that still has a lease.
-func (fs *feeds) expectsReckoning(l *live, k *SessionRequest) bool {
+func (fs *feeds) expectsReckoning(l *liveSession, k *SessionRequest) bool {
 	return k.Last.Session != l.id && !slices.Contains(k.Last.Unused, l.id) &&
 		slices.ContainsFunc(fs.silentCores(l, displaced), func(r reckoning) bool { return !fs.holderOf[r.shard].expired })
 }

@@ -74,7 +74,7 @@ func (p *pair) give() {
 }
 
 // move opens the round, and returns the session at the taker. No core has applied its Left.
-func (p *pair) move() *live {
+func (p *pair) move() *liveSession {
 	p.t.Helper()
 	p.step()
 	p.step()
@@ -188,7 +188,7 @@ func TestABorrowedAddressGoesBackAndNeverToALowerSession(t *testing.T) {
 			p.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.FixAddress}, 0)
 		}
 		l := p.move()
-		detach := func(l *live) {
+		detach := func(l *liveSession) {
 			p.taker.Rehoming.takeReport(source, &peer.Surrender{Ref: l.ref(), Detach: true}, 0)
 			p.taker.confirm(otherGround, source)
 			deliver(p.taker, p.fixture)

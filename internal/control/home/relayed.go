@@ -38,7 +38,7 @@ type given struct {
 const givenKept = 3
 
 // noteGiven notes a secret of the grant or the spare, in place of one whose epoch has ended.
-func (l *live) noteGiven(g given) {
+func (l *liveSession) noteGiven(g given) {
 	for i, old := range l.secrets.givenTo {
 		if old.epoch == 0 || old.epoch != l.epoch && old.epoch != l.grant.Epoch && old.epoch != l.spare.Epoch {
 			l.secrets.givenTo[i] = g
@@ -64,10 +64,10 @@ func (k *secrets) code(c *wire.Codec) {
 }
 
 // isOver reports whether a session will never have another owner.
-func (l *live) isOver() bool { return l.doomed || l.secrets != nil && l.secrets.superseded }
+func (l *liveSession) isOver() bool { return l.doomed || l.secrets != nil && l.secrets.superseded }
 
 // secret returns the root of an epoch's radio key, renunciation and requests.
-func (mb *mobility) secret(l *live, e session.Epoch) *session.RootKey {
+func (mb *mobility) secret(l *liveSession, e session.Epoch) *session.RootKey {
 	if l.secrets == nil {
 		return &l.root
 	}
@@ -109,7 +109,7 @@ func (g *GiveSecret) refusal(cause session.Cause) *peer.Secret {
 }
 
 // vetHolder returns the session of an edge's request, if the edge has shown the secret of the latest epoch in use.
-func (mb *mobility) vetHolder(edge session.NodeID, held session.Ref, number uint64, tag session.Tag) (*live, session.Cause) {
+func (mb *mobility) vetHolder(edge session.NodeID, held session.Ref, number uint64, tag session.Tag) (*liveSession, session.Cause) {
 	l := mb.sessions.Get(held.ID)
 	switch {
 	case l == nil || l.isOver():
@@ -152,7 +152,7 @@ func (mb *mobility) GiveSecret(g *GiveSecret) *peer.Secret {
 }
 
 // latestAt returns the epoch that a shard would offer, or zero.
-func (l *live) latestAt(shard session.ShardID) session.Epoch {
+func (l *liveSession) latestAt(shard session.ShardID) session.Epoch {
 	switch shard {
 	case l.spare.Target:
 		return l.spare.Epoch
@@ -163,7 +163,7 @@ func (l *live) latestAt(shard session.ShardID) session.Epoch {
 }
 
 // openSpareForEdge opens a spare whose offer goes to the edge. The UE is still wherever it was, until that is woken.
-func (mb *mobility) openSpareForEdge(l *live, g *GiveSecret) session.Epoch {
+func (mb *mobility) openSpareForEdge(l *liveSession, g *GiveSecret) session.Epoch {
 	was := l.whereabouts
 	l.whereabouts = g.At.Whereabouts
 	mb.openSpare(l, g.At.Shard, g.Request)
@@ -176,7 +176,7 @@ func (mb *mobility) openSpareForEdge(l *live, g *GiveSecret) session.Epoch {
 }
 
 // withdrawStaleSpare follows the waking of an epoch. An edge of an earlier one may have fetched the secret of a later spare, and must not wake that.
-func (mb *mobility) withdrawStaleSpare(l *live, woken session.Epoch) {
+func (mb *mobility) withdrawStaleSpare(l *liveSession, woken session.Epoch) {
 	if l.secrets != nil && l.spare.Epoch > woken && l.spare.Epoch <= l.secrets.latest && l.secrets.shown < woken {
 		mb.withdraw(l, &l.spare)
 	}

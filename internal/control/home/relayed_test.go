@@ -22,7 +22,7 @@ type heldSecret struct {
 }
 
 // register returns a relayed session at the source, and what its edge is given.
-func (f *fixture) register() (*live, heldSecret) {
+func (f *fixture) register() (*liveSession, heldSecret) {
 	f.t.Helper()
 	c := f.challenge(Attach{Caller: Caller{Edge: sourceEdge}})
 	f.sent = nil
@@ -45,7 +45,7 @@ func (f *fixture) nextSecret(h heldSecret, edge session.NodeID, at session.Shard
 	return heldSecret{answer.Grant, answer.Secret}
 }
 
-func (f *fixture) wakeGrant(l *live, h heldSecret, at session.ShardID) {
+func (f *fixture) wakeGrant(l *liveSession, h heldSecret, at session.ShardID) {
 	f.Rehoming.Report(at, &peer.Renounced{Confirm: peer.Confirm{Ref: h.Ref, Ticket: l.ticketKey.Ticket(h.Epoch, at)}}, 0)
 }
 

@@ -103,17 +103,17 @@ func (mb *mobility) Request(k *SessionRequest, unixMs int64) {
 	mb.serveWaiter(l, unixMs)
 }
 
-func (l *live) provesSurrender(k *SessionRequest) bool {
+func (l *liveSession) provesSurrender(k *SessionRequest) bool {
 	return l.owner != 0 && k.Held >= l.epoch && l.wasSurrendered(k)
 }
 
 // wasSurrendered reports whether a resumption carries the proof that its phone's epoch was surrendered.
-func (l *live) wasSurrendered(k *SessionRequest) bool {
+func (l *liveSession) wasSurrendered(k *SessionRequest) bool {
 	return !k.Attach && session.Same(k.Proof, l.ticketKey.SurrenderProof(k.Held))
 }
 
 // serveWaiter carries a waiting request, or a deletion, as far as it can go now.
-func (mb *mobility) serveWaiter(l *live, unixMs int64) {
+func (mb *mobility) serveWaiter(l *liveSession, unixMs int64) {
 	k := l.waiter
 	if k != nil && !k.Attach && l.owner != 0 && !mb.current(k) {
 		k, l.waiter = nil, nil
@@ -139,7 +139,7 @@ func (mb *mobility) serveWaiter(l *live, unixMs int64) {
 
 // begin starts a session in place of old, which is parked or nil. It allocates
 // the address in the same log entry, and keeps old's if that still suits.
-func (mb *mobility) begin(k *SessionRequest, old *live, unixMs int64) {
+func (mb *mobility) begin(k *SessionRequest, old *liveSession, unixMs int64) {
 	sub := mb.subscribers.at(k.Row)
 	if old != nil {
 		mb.withdraw(old, &old.spare)
@@ -158,7 +158,7 @@ func (mb *mobility) begin(k *SessionRequest, old *live, unixMs int64) {
 	if address == 0 { // the phone must ask again
 		return
 	}
-	l := &live{id: k.ID, row: k.Row, address: address, whereabouts: k.Whereabouts, root: k.Root, ticketKey: k.TicketKey}
+	l := &liveSession{id: k.ID, row: k.Row, address: address, whereabouts: k.Whereabouts, root: k.Root, ticketKey: k.TicketKey}
 	if !mb.old {
 		mb.holds.beginSpend(k.Row, &k.Last)
 	}
@@ -184,7 +184,7 @@ func (as *addresses) allocateFor(sub *subscriber, k *SessionRequest) session.Add
 }
 
 // addressInHand returns the address that a new session would get without an allocation, or zero.
-func (as *addresses) addressInHand(sub *subscriber, old *live, at session.ShardID) session.Address {
+func (as *addresses) addressInHand(sub *subscriber, old *liveSession, at session.ShardID) session.Address {
 	if sub.fixed != 0 || old == nil {
 		return sub.fixed
 	}
@@ -195,7 +195,7 @@ func (as *addresses) addressInHand(sub *subscriber, old *live, at session.ShardI
 	return old.address
 }
 
-func (mb *mobility) own(l *live, k *SessionRequest, how admin.How, unixMs int64) {
+func (mb *mobility) own(l *liveSession, k *SessionRequest, how admin.How, unixMs int64) {
 	if !mb.old {
 		mb.books.noteSpend(l.row, l.id, k.Spent, billing.Source{})
 	}

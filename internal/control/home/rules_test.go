@@ -152,14 +152,14 @@ func TestNoRenewalFromAnExpiryUntilItsReversal(t *testing.T) {
 }
 
 func TestASessionIsTakenOnlyByRecallProofOrExpiry(t *testing.T) {
-	for name, release := range map[string]func(f *fixture, l *live){
-		"recall": func(f *fixture, l *live) { f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref()}, 0) },
-		"proof": func(f *fixture, l *live) {
+	for name, release := range map[string]func(f *fixture, l *liveSession){
+		"recall": func(f *fixture, l *liveSession) { f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref()}, 0) },
+		"proof": func(f *fixture, l *liveSession) {
 			k := f.resume(l, l.epoch, target)
 			k.Proof = l.ticketKey.SurrenderProof(l.epoch)
 			f.Mobility.Request(k, 0)
 		},
-		"expiry": func(f *fixture, l *live) {
+		"expiry": func(f *fixture, l *liveSession) {
 			f.run(time.Minute)
 			f.Mobility.Request(f.resume(l, l.epoch, target), 0)
 		},

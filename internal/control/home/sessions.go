@@ -12,13 +12,13 @@ import (
 type sessions struct {
 	*env
 
-	table.Table[session.ID, *live]
+	table.Table[session.ID, *liveSession]
 	parked   int
 	parkings []parking // oldest first; stale ones are skipped
 }
 
 // live is a session that has not ended.
-type live struct {
+type liveSession struct {
 	id          session.ID
 	row         Row
 	address     session.Address
@@ -46,14 +46,14 @@ type parking struct {
 	minute uint64
 }
 
-func (ss *sessions) add(l *live) {
+func (ss *sessions) add(l *liveSession) {
 	ss.Put(l.id, l)
 	if l.owner == 0 {
 		ss.parked++
 	}
 }
 
-func (ss *sessions) remove(l *live) {
+func (ss *sessions) remove(l *liveSession) {
 	ss.Delete(l.id)
 	if l.owner == 0 {
 		ss.parked--
@@ -61,7 +61,7 @@ func (ss *sessions) remove(l *live) {
 }
 
 // setOwner gives a session to a shard under an epoch. A zero shard parks it.
-func (ss *sessions) setOwner(l *live, owner session.ShardID, e session.Epoch) {
+func (ss *sessions) setOwner(l *liveSession, owner session.ShardID, e session.Epoch) {
 	if l.owner == 0 {
 		ss.parked--
 		l.unheard.grantees = nil
@@ -73,14 +73,14 @@ func (ss *sessions) setOwner(l *live, owner session.ShardID, e session.Epoch) {
 }
 
 // popParking drops the oldest parking, and returns its session if that is still parked under the same epoch.
-func (ss *sessions) popParking() *live {
+func (ss *sessions) popParking() *liveSession {
 	ref := ss.parkings[0].ref
 	ss.parkings = ss.parkings[1:]
 	return ss.owned(0, ref)
 }
 
 // owned returns a session if that shard owns it under that epoch, and otherwise nil.
-func (ss *sessions) owned(by session.ShardID, r session.Ref) *live {
+func (ss *sessions) owned(by session.ShardID, r session.Ref) *liveSession {
 	if l := ss.Get(r.ID); l != nil && l.owner == by && l.epoch == r.Epoch {
 		return l
 	}
@@ -88,14 +88,14 @@ func (ss *sessions) owned(by session.ShardID, r session.Ref) *live {
 }
 
 // granted returns a session if its open grant has that epoch, and otherwise nil.
-func (ss *sessions) granted(r session.Ref) *live {
+func (ss *sessions) granted(r session.Ref) *liveSession {
 	if l := ss.Get(r.ID); l != nil && l.grant.Epoch == r.Epoch && r.Epoch != 0 {
 		return l
 	}
 	return nil
 }
 
-func (ss *sessions) listParked(l *live) {
+func (ss *sessions) listParked(l *liveSession) {
 	ss.parkings = append(ss.parkings, parking{l.ref(), ss.minute})
 }
 
@@ -103,12 +103,12 @@ func (ss *sessions) parkingIsOverdue() bool {
 	return len(ss.parkings) > 0 && ss.parkings[0].minute+parkedMinutes < ss.minute
 }
 
-func (l *live) ref() session.Ref { return session.Ref{ID: l.id, Epoch: l.epoch} }
+func (l *liveSession) ref() session.Ref { return session.Ref{ID: l.id, Epoch: l.epoch} }
 
-func (l *live) grantRef() session.Ref { return session.Ref{ID: l.id, Epoch: l.grant.Epoch} }
+func (l *liveSession) grantRef() session.Ref { return session.Ref{ID: l.id, Epoch: l.grant.Epoch} }
 
 // lastOwned returns the epoch of the owner, or of the last one if the session is parked.
-func (l *live) lastOwned() session.Epoch {
+func (l *liveSession) lastOwned() session.Epoch {
 	if l.owner != 0 {
 		return l.epoch
 	}

@@ -22,14 +22,14 @@ type settlement struct {
 	dueAt mono.Time // zero until a leader has seen it
 }
 
-func (l *live) settling() bool { return l != nil && l.owner == 0 && l.waiter != nil }
+func (l *liveSession) settling() bool { return l != nil && l.owner == 0 && l.waiter != nil }
 
 // settles reports whether the request on a session that has just been surrendered must wait.
-func (mb *mobility) settles(l *live) bool {
+func (mb *mobility) settles(l *liveSession) bool {
 	return mb.booksOpen && l.waiter != nil && l.waiter.Attach && mb.subscribers.at(l.row).prepaid
 }
 
-func (mb *mobility) listSettling(l *live) {
+func (mb *mobility) listSettling(l *liveSession) {
 	for len(mb.settlements) > 0 && !mb.sessions.Get(mb.settlements[0].id).settling() {
 		mb.settlements = mb.settlements[1:]
 	}

@@ -158,7 +158,7 @@ func (sub *subscriber) code(c *wire.Codec) {
 	}
 }
 
-func (l *live) code(c *wire.Codec) {
+func (l *liveSession) code(c *wire.Codec) {
 	wire.Int(c, &l.address)
 	wire.Int(c, &l.owner)
 	wire.Int(c, &l.epoch)

@@ -13,7 +13,7 @@ import (
 // withdraws that one: it becomes the grant if the owner asks for the same core, and a spare again if the owner gives that up.
 
 // stage feeds a dormant grant to its target, and returns its ticket. A spare has no source.
-func (mb *mobility) stage(l *live, g session.Grant, source session.ShardID, request session.Tag) session.Ticket {
+func (mb *mobility) stage(l *liveSession, g session.Grant, source session.ShardID, request session.Tag) session.Ticket {
 	ticket := l.ticketKey.Ticket(g.Epoch, g.Target)
 	stage := peer.Stage{Context: mb.context(l, g.Epoch, g.Target), Digest: ticket.Digest(), Source: source}
 	if !mb.upgraded {
@@ -25,7 +25,7 @@ func (mb *mobility) stage(l *live, g session.Grant, source session.ShardID, requ
 	return ticket
 }
 
-func (mb *mobility) openSpare(l *live, at session.ShardID, request session.Tag) {
+func (mb *mobility) openSpare(l *liveSession, at session.ShardID, request session.Tag) {
 	if mb.feeds.backlog(at) >= maxFeedEntries {
 		return
 	}
@@ -35,7 +35,7 @@ func (mb *mobility) openSpare(l *live, at session.ShardID, request session.Tag) 
 }
 
 // withdraw closes a grant, if it is open. The phone may have woken it already, so its target is awaited.
-func (mb *mobility) withdraw(l *live, g *session.Grant) {
+func (mb *mobility) withdraw(l *liveSession, g *session.Grant) {
 	if g.Epoch == 0 {
 		return
 	}
@@ -46,7 +46,7 @@ func (mb *mobility) withdraw(l *live, g *session.Grant) {
 }
 
 // giveUpGrant follows the owner's word that it will never release to its grant.
-func (mb *mobility) giveUpGrant(l *live) {
+func (mb *mobility) giveUpGrant(l *liveSession) {
 	if !l.isSought(l.grant) {
 		mb.withdraw(l, &l.grant)
 		return
@@ -56,10 +56,10 @@ func (mb *mobility) giveUpGrant(l *live) {
 	mb.stage(l, l.spare, 0, session.Tag{})
 }
 
-func (l *live) isSought(g session.Grant) bool { return g.Epoch != 0 && g.Epoch == l.sought }
+func (l *liveSession) isSought(g session.Grant) bool { return g.Epoch != 0 && g.Epoch == l.sought }
 
 // openWayBack lets a call return to its owner at once, should the grant's target fail it.
-func (mb *mobility) openWayBack(l *live) {
+func (mb *mobility) openWayBack(l *liveSession) {
 	hasOne := l.spare.Target == l.owner && l.spare.Epoch > l.grant.Epoch
 	if l.grant.Epoch != 0 && !l.recalled && !hasOne && !l.isSought(l.spare) {
 		mb.openSpare(l, l.owner, session.Tag{})
@@ -68,7 +68,7 @@ func (mb *mobility) openWayBack(l *live) {
 
 // needsSpare reports whether a request must not be granted by the home's word alone. Its phone may go back to its own
 // epoch, or be using a grant that the home does not know to be awake; or else some owner may have to be renounced.
-func (mb *mobility) needsSpare(l *live, k *SessionRequest) bool {
+func (mb *mobility) needsSpare(l *liveSession, k *SessionRequest) bool {
 	switch {
 	case k.Attach:
 		return false
@@ -82,12 +82,12 @@ func (mb *mobility) needsSpare(l *live, k *SessionRequest) bool {
 }
 
 // hasSpareFor reports whether the core that is asked would offer the spare that is open already.
-func (l *live) hasSpareFor(k *SessionRequest) bool {
+func (l *liveSession) hasSpareFor(k *SessionRequest) bool {
 	return !k.Attach && k.Proof == session.Tag{} && l.spare.Target == k.Shard && l.spare.Epoch > k.Held
 }
 
 // spareFor answers a resumption, and leaves any owner alone.
-func (mb *mobility) spareFor(l *live, k *SessionRequest) {
+func (mb *mobility) spareFor(l *liveSession, k *SessionRequest) {
 	if l.hasSpareFor(k) {
 		return
 	}
@@ -140,7 +140,7 @@ func (mb *mobility) renounced(from session.ShardID, r *peer.Renounced, unixMs in
 
 // clearToWake reports whether the home may wake a grant that its source has released to. The phone may have missed its ticket and
 // woken an earlier grant, so those are withdrawn and dropped first. The source repeats its report meanwhile.
-func (mb *mobility) clearToWake(l *live) bool {
+func (mb *mobility) clearToWake(l *liveSession) bool {
 	if l.spare.Epoch < l.grant.Epoch {
 		mb.withdraw(l, &l.spare)
 	}
@@ -152,7 +152,7 @@ func (mb *mobility) clearToWake(l *live) bool {
 
 // clearToReplace reports whether a new session may take the place of a parked one. The last
 // phone may have woken any grant, and the new one cannot renounce it. So all are withdrawn, dropped and reckoned first.
-func (mb *mobility) clearToReplace(l *live, k *SessionRequest) bool {
+func (mb *mobility) clearToReplace(l *liveSession, k *SessionRequest) bool {
 	if mb.old {
 		return true
 	}
@@ -161,12 +161,12 @@ func (mb *mobility) clearToReplace(l *live, k *SessionRequest) bool {
 }
 
 // awaitsGrantees reports whether all that is left of a session is grants that are being withdrawn.
-func (mb *mobility) awaitsGrantees(l *live) bool {
+func (mb *mobility) awaitsGrantees(l *liveSession) bool {
 	return l.owner == 0 && l.spare.Epoch == 0 && mb.addresses.mayBeAwakeAbove(l, l.lastOwned())
 }
 
 // dismissOwner tells an owner that its phone has left it, which not all its replicas may know. Only the session's address waits for its answer.
-func (mb *mobility) dismissOwner(l *live) {
+func (mb *mobility) dismissOwner(l *liveSession) {
 	if mb.upgraded && l.owner != 0 {
 		mb.feeds.feed(l.owner, &peer.Drop{Ref: l.ref()}, true)
 		mb.addresses.await(l.owner, l.address, 0)

@@ -11,14 +11,14 @@ import (
 )
 
 // upgraded returns a home whose grants have locks, with a session at the source and a grant to the target.
-func upgraded(t *testing.T) (*fixture, *live) {
+func upgraded(t *testing.T) (*fixture, *liveSession) {
 	t.Helper()
 	f := newFixture(t)
 	f.Upgrade()
 	return f, f.staged()
 }
 
-func (f *fixture) renounceFor(l *live, g session.Grant) {
+func (f *fixture) renounceFor(l *liveSession, g session.Grant) {
 	woken := peer.Confirm{Ref: session.Ref{ID: l.id, Epoch: g.Epoch}, Ticket: l.ticketKey.Ticket(g.Epoch, g.Target)}
 	f.Rehoming.Report(g.Target, &peer.Renounced{Confirm: woken}, 0)
 }
@@ -101,9 +101,9 @@ func TestAReleasedGrantIsWokenOnlyOnceNoEarlierOneCanBe(t *testing.T) {
 }
 
 func TestAnAddressWaitsForEveryCoreThatMayStillServeIt(t *testing.T) {
-	for name, leave := range map[string]func(*fixture, *live) (awaited session.ShardID){
-		"a renounced owner": func(f *fixture, l *live) session.ShardID { f.renounceFor(l, l.grant); return source },
-		"a withdrawn grant": func(*fixture, *live) session.ShardID { return target },
+	for name, leave := range map[string]func(*fixture, *liveSession) (awaited session.ShardID){
+		"a renounced owner": func(f *fixture, l *liveSession) session.ShardID { f.renounceFor(l, l.grant); return source },
+		"a withdrawn grant": func(*fixture, *liveSession) session.ShardID { return target },
 	} {
 		for _, expires := range []bool{false, true} {
 			f, l := upgraded(t)

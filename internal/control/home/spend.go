@@ -86,7 +86,7 @@ func (pr *profiles) tellOwner(sub *subscriber, before standing, under session.Ep
 }
 
 // knowsOf reports whether the owner has what was counted under an epoch: its own, or the one that handed it a voucher.
-func (l *live) knowsOf(e session.Epoch) bool {
+func (l *liveSession) knowsOf(e session.Epoch) bool {
 	vouched := l.proved == l.epoch && l.recent[len(l.recent)-1].How != admin.ByRenunciation
 	return e >= l.epoch || vouched && e == l.recent[len(l.recent)-2].Epoch
 }
