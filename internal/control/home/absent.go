@@ -117,7 +117,7 @@ func (l *Leader) reclaim() {
 		if s == nil || s.owner == 0 || !st.Feeds.holderOf[s.owner].expired {
 			continue
 		}
-		if s.doomed || st.Feeds.holderOf[s.owner].isLongAway() {
+		if s.terminated || st.Feeds.holderOf[s.owner].isLongAway() {
 			l.post.Propose(&Reclaim{s.ref()}, false)
 		}
 	}

@@ -183,7 +183,7 @@ func (mb *mobility) parkUnder(l *liveSession, fence session.Epoch, unixMs int64)
 	mb.feeds.feed(l.owner, &peer.Drop{Ref: l.ref()}, false)
 	mb.books.noteOwner(l)
 	mb.setOwner(l, 0, fence, admin.ByParking, unixMs)
-	mb.fenceIfDoomed(l)
+	mb.fenceIfTerminated(l)
 	if l.waiter == nil || mb.settles(l) {
 		mb.sessions.listParked(l)
 	}

@@ -18,7 +18,7 @@ type Page struct {
 // Page returns the page for a session, if it has one.
 func (mb *mobility) Page(id session.ID) (page Page, ok bool) {
 	l := mb.sessions.Get(id)
-	if l == nil || l.doomed {
+	if l == nil || l.terminated {
 		return page, false
 	}
 	page = Page{Core: l.owner.Core(), Radio: l.whereabouts.Radio, Address: l.address}

@@ -91,7 +91,7 @@ func (pr *profiles) feedProfileTo(core session.ShardID, sub *subscriber) {
 // coresWithProfile returns the owner and the grantees of a subscriber's session, with a zero for each that it lacks.
 func (pr *profiles) coresWithProfile(sub *subscriber) (cores [3]session.ShardID) {
 	l := pr.sessions.Get(sub.latest)
-	if l == nil || l.doomed || flaw.On(flaw.Revocation) {
+	if l == nil || l.terminated || flaw.On(flaw.Revocation) {
 		return cores
 	}
 	cores[0] = l.owner

@@ -70,7 +70,7 @@ func (pv *provisioning) Provision(in *admin.Subscriber, unixMs int64) admin.Resu
 		return result
 	}
 	if sub.keys() != keys {
-		pv.mobility.doom(sub, unixMs)
+		pv.mobility.terminate(sub, unixMs)
 	}
 	for i := range changes {
 		result = pv.apply(sub, &changes[i], unixMs)
@@ -262,7 +262,7 @@ func (pv *provisioning) setBarred(sub *subscriber, barred bool) admin.Outcome {
 	}
 	pv.profiles.newProfile(sub)
 	if l := pv.sessions.Get(sub.latest); l != nil && !flaw.On(flaw.Revocation) {
-		pv.addresses.feedAnchors(l.address, &peer.Bar{ID: l.id, Barred: barred || l.doomed}, true)
+		pv.addresses.feedAnchors(l.address, &peer.Bar{ID: l.id, Barred: barred || l.terminated}, true)
 	}
 	return admin.Updated
 }
@@ -277,13 +277,13 @@ func (pv *provisioning) remove(sub *subscriber, unixMs int64) {
 	pv.subscribers.setDeleted(sub, true)
 	sub.month, sub.monthSize, sub.monthBytes = 0, 0, 0
 	pv.bundles.draw(sub.imsi, math.MaxUint64)
-	pv.mobility.doom(sub, unixMs)
+	pv.mobility.terminate(sub, unixMs)
 	pv.mailboxes.Removed(sub.imsi)
 }
 
-// doom recalls a subscriber's session for good, and has its anchor bar it, in case the owner is out of reach.
+// terminate recalls a subscriber's session for good, and has its anchor bar it, in case the owner is out of reach.
 // The session then stays parked, because the phone may not have heard and may keep its address.
-func (mb *mobility) doom(sub *subscriber, unixMs int64) {
+func (mb *mobility) terminate(sub *subscriber, unixMs int64) {
 	l := mb.sessions.Get(sub.latest)
 	if l == nil {
 		return
@@ -291,15 +291,15 @@ func (mb *mobility) doom(sub *subscriber, unixMs int64) {
 	if !sub.barred {
 		mb.addresses.feedAnchors(l.address, &peer.Bar{ID: l.id, Barred: true}, true)
 	}
-	l.doomed, l.waiter = true, nil
+	l.terminated, l.waiter = true, nil
 	mb.withdraw(l, &l.spare)
-	mb.fenceIfDoomed(l)
+	mb.fenceIfTerminated(l)
 	mb.take(l, unixMs)
 }
 
-// fenceIfDoomed tells the anchor of a session that is parked for good, so that those who send to it hear that it has gone.
-func (mb *mobility) fenceIfDoomed(l *liveSession) {
-	if l.doomed && l.owner == 0 && !mb.old {
+// fenceIfTerminated tells the anchor of a session that is parked for good, so that those who send to it hear that it has gone.
+func (mb *mobility) fenceIfTerminated(l *liveSession) {
+	if l.terminated && l.owner == 0 && !mb.old {
 		mb.addresses.feedAnchors(l.address, &peer.Route{Ref: session.Ref{ID: l.id, Epoch: session.EveryEpoch}}, false)
 	}
 }

@@ -110,10 +110,10 @@ func (r *reanchoring) visitRoute(l *liveSession, second session.ShardID) {
 		return
 	}
 	route := peer.Route{Ref: l.ref(), Owner: l.owner}
-	if l.doomed && l.owner == 0 {
+	if l.terminated && l.owner == 0 {
 		route.Epoch = session.EveryEpoch
 	}
-	r.feeds.feed(second, &peer.Open{ID: l.id, Address: l.address, TicketKey: l.ticketKey, Barred: r.subscribers.at(l.row).barred || l.doomed}, false)
+	r.feeds.feed(second, &peer.Open{ID: l.id, Address: l.address, TicketKey: l.ticketKey, Barred: r.subscribers.at(l.row).barred || l.terminated}, false)
 	r.feeds.feed(second, &route, false)
 }
 

@@ -73,7 +73,7 @@ func (u *unheard) empty() bool { return len(u.owners)+len(u.grantees) == 0 }
 
 // noteUnheard follows the end of an epoch at a core, to which the phone may have stated a spend that the home lacks.
 func (hs *holds) noteUnheard(l *liveSession, list *[]lastEpoch, core session.ShardID, epoch session.Epoch) {
-	if hs.old || !hs.subscribers.at(l.row).prepaid || l.doomed && !hs.tabs.Get(l.id).MayKnowBalance(epoch) {
+	if hs.old || !hs.subscribers.at(l.row).prepaid || l.terminated && !hs.tabs.Get(l.id).MayKnowBalance(epoch) {
 		return
 	}
 	*list = slices.DeleteFunc(*list, func(e lastEpoch) bool {

@@ -64,7 +64,7 @@ func (k *secrets) code(c *wire.Codec) {
 }
 
 // isOver reports whether a session will never have another owner.
-func (l *liveSession) isOver() bool { return l.doomed || l.secrets != nil && l.secrets.superseded }
+func (l *liveSession) isOver() bool { return l.terminated || l.secrets != nil && l.secrets.superseded }
 
 // secret returns the root of an epoch's radio key, renunciation and requests.
 func (mb *mobility) secret(l *liveSession, e session.Epoch) *session.RootKey {

@@ -121,7 +121,7 @@ func (mb *mobility) serveWaiter(l *liveSession, unixMs int64) {
 	if k != nil && k.Attach && mb.mayTakeFromExpired(l) {
 		mb.holds.oldHoldBack(l)
 	}
-	if k == nil && !l.doomed || !mb.take(l, unixMs) || k == nil {
+	if k == nil && !l.terminated || !mb.take(l, unixMs) || k == nil {
 		return
 	}
 	l.waiter = nil

@@ -31,7 +31,7 @@ type liveSession struct {
 	sought      session.Epoch // of the last spare that the phone asked for
 	unheard     unheard
 	recalled    bool
-	doomed      bool // its subscriber was deleted, or given other keys
+	terminated  bool // its subscriber was deleted, or given other keys
 	whereabouts session.Whereabouts
 	root        session.RootKey
 	secrets     *secrets // nil unless an edge relays it

@@ -173,7 +173,7 @@ func (l *liveSession) code(c *wire.Codec) {
 		l.unheard.code(c)
 	}
 	c.Bool(&l.recalled)
-	c.Bool(&l.doomed)
+	c.Bool(&l.terminated)
 	l.whereabouts.Code(c)
 	c.Fixed(l.root[:])
 	if c.Since(4) && wire.Optional(c, &l.secrets) {

@@ -145,7 +145,7 @@ func (mb *mobility) clearToWake(l *liveSession) bool {
 		mb.withdraw(l, &l.spare)
 	}
 	if mb.old {
-		return !mb.addresses.isAwaited(l.address) || l.waiter != nil || l.doomed
+		return !mb.addresses.isAwaited(l.address) || l.waiter != nil || l.terminated
 	}
 	return !mb.addresses.mayBeAwake(l, l.epoch, l.grant.Epoch)
 }

@@ -40,7 +40,7 @@ func (bk *books) newCredit(sub *subscriber, credit session.Version, allowance ui
 	l := bk.sessions.Get(sub.latest)
 	if l != nil && bk.tab(l.id) != nil {
 		since := l.epoch
-		if l.doomed && !bk.old { // its cores are fed no more profiles
+		if l.terminated && !bk.old { // its cores are fed no more profiles
 			since = sub.epoch + 1
 		}
 		bk.tab(l.id).OpenAccount(credit, since, bk.minute, bk.barriers.safeMinute())

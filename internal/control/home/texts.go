@@ -44,7 +44,7 @@ func (s *State) Correspondent(imsi session.IMSI) (c text.Correspondent, held boo
 		return c, false
 	}
 	c = text.Correspondent{Number: text.Address(sub.msisdn.International().String()), Realm: s.realmOf(sub), Barred: sub.barred}
-	if l := s.sessions.Get(sub.latest); l != nil && !l.doomed {
+	if l := s.sessions.Get(sub.latest); l != nil && !l.terminated {
 		c.Session, c.Address, c.Owner = l.id, l.address, l.owner
 	}
 	return c, true
@@ -124,7 +124,7 @@ func (s *State) SealerOf(id session.ID) (imsi session.IMSI, key session.Key, kno
 	late, l := s.Books.LateKey(id), s.sessions.Get(id)
 	var sub *subscriber
 	switch {
-	case late == nil || l != nil && l.doomed:
+	case late == nil || l != nil && l.terminated:
 		return imsi, key, false
 	case l != nil:
 		sub = s.subscribers.at(l.row)
