@@ -20,14 +20,14 @@ type Bookkeeper struct {
 	barrier   barrierWatch
 	inquiries map[session.ShardID]inquiry
 	gateways  map[session.NodeID]gatewayInquiry
-	vouchers  map[session.ShardID]*vouchers
+	attesters map[session.ShardID]*attester
 	upgrading bool // it has proposed an Upgrade
 }
 
 // NewBookkeeper begins a term.
 func NewBookkeeper(s *State, post peer.Post) *Bookkeeper {
 	return &Bookkeeper{
-		state: s, post: post, vouchers: map[session.ShardID]*vouchers{},
+		state: s, post: post, attesters: map[session.ShardID]*attester{},
 		inquiries: map[session.ShardID]inquiry{}, gateways: map[session.NodeID]gatewayInquiry{},
 	}
 }
@@ -48,7 +48,7 @@ func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
 	b.askGatewaysAgain(t)
 	b.tendRound(now, t)
 	b.tendBarrier(now, t)
-	b.askToVouch(now)
+	b.askToAttest(now)
 	owners, _ := b.state.Holds.AwaitedOwners()
 	for _, owner := range owners {
 		if t.Gone(owner) {

@@ -91,7 +91,7 @@ func codeCopy(data *[]byte, c *wire.Codec) {
 // betweenHomes is every message of one home to another.
 var betweenHomes = wire.NewUnion(
 	&parcel{}, &forwarded{}, &forwardedReceipts{}, &cleared{}, &flushed{}, &allGiven{},
-	&cededPool{}, &returnedAddress{}, &bequest{}, &vouched{}, &forwardedText{},
+	&cededPool{}, &returnedAddress{}, &bequest{}, &attestation{}, &forwardedText{},
 )
 
 // fragmentBytes keeps a feed's entries far below the size of a log entry, however much a subscriber has.
@@ -138,8 +138,8 @@ func (rh *rehoming) FedFragment(from session.ShardID, f *peer.Fragment, b *Bookk
 		rh.addresses.release(*m)
 	case *bequest:
 		rh.inherit(m)
-	case *vouched:
-		b.takeVouched(from, m)
+	case *attestation:
+		b.takeAttestation(from, m)
 	default:
 		rh.unreadable = fmt.Errorf("this build cannot read a message of the home %v; run the release that wrote it", from)
 	}

@@ -56,7 +56,7 @@ var commands = wire.NewUnion(
 	&home.Renew{},
 	&text.Envelope{},
 	&home.Give{},
-	&home.Vouch{},
+	&home.Attest{},
 	&peer.Relocated{},
 )
 
@@ -283,8 +283,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		if s.lead != nil {
 			s.lead.home.Given()
 		}
-	case *home.Vouch:
-		m.home.Feeds.Vouch(c)
+	case *home.Attest:
+		m.home.Feeds.Attest(c)
 	case *home.Renew:
 		m.home.Allowances.Renew(c)
 	case *home.Minute:

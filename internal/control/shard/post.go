@@ -45,7 +45,7 @@ var messages = wire.NewUnion(
 	&peer.Renewals{},
 	&text.Envelope{},
 	&redirected{},
-	&home.AskToVouch{},
+	&home.AskToAttest{},
 	&peer.Relocated{},
 )
 

@@ -83,7 +83,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return s.ground
 	case *peer.Relay:
 		return s.ground && m.Node == from
-	case *peer.Identified, *nodeCall, *nodeReply, *redirected, *home.AskToVouch:
+	case *peer.Identified, *nodeCall, *nodeReply, *redirected, *home.AskToAttest:
 		return s.ground && fromGround
 	case *peer.LeaseAnswer:
 		return fromGround
@@ -235,8 +235,8 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		}
 	case *redirected:
 		s.takeRedirected(m)
-	case *home.AskToVouch:
-		l.books.AskedToVouch(s.now, s.cfg.Topology, from.Shard(), m)
+	case *home.AskToAttest:
+		l.books.AskedToAttest(s.now, s.cfg.Topology, from.Shard(), m)
 	case *peer.Identified:
 		s.identified(m)
 	case *text.Envelope:

@@ -12,54 +12,54 @@ import (
 )
 
 // A count of an adopted session may come by way of its issuer, and so after the answer to this home's own request for a reckoning.
-// So the leader also asks each such forwarder. That asks the same cores and gateway nodes, and vouches for their answers in its
+// So the leader also asks each such forwarder. That asks the same cores and gateway nodes, and attests their answers in its
 // feed, behind the counts. A core is named here by its first node.
 
-// AskToVouch asks a home how lately some cores and gateway nodes have reckoned with it, and has it ask them again.
-type AskToVouch struct {
+// AskToAttest asks a home how lately some cores and gateway nodes have reckoned with it, and has it ask them again.
+type AskToAttest struct {
 	Term    uint64
 	AskedAt mono.Time // on the clock of that term's leader
 	Parties []session.NodeID
 }
 
 // Code implements wire.Coder.
-func (m *AskToVouch) Code(c *wire.Codec) {
+func (m *AskToAttest) Code(c *wire.Codec) {
 	wire.Int(c, &m.Term)
 	wire.Int(c, &m.AskedAt)
 	wire.Ints(c, &m.Parties)
 }
 
-// vouched answers it, for those that have. Each had been asked at most its age before the question arrived.
-type vouched struct {
-	AskToVouch
+// attestation answers it, for those that have. Each had been asked at most its age before the question arrived.
+type attestation struct {
+	AskToAttest
 	ages []time.Duration
 }
 
-func (m *vouched) Code(c *wire.Codec) {
-	m.AskToVouch.Code(c)
+func (m *attestation) Code(c *wire.Codec) {
+	m.AskToAttest.Code(c)
 	wire.Ints(c, &m.ages)
 	if len(m.ages) != len(m.Parties) {
 		c.Fail()
 	}
 }
 
-// Vouch puts that answer in a home's feed.
-type Vouch struct {
+// Attest puts that answer in a home's feed.
+type Attest struct {
 	to     session.ShardID
-	answer vouched
+	answer attestation
 }
 
 // Code implements wire.Coder.
-func (m *Vouch) Code(c *wire.Codec) {
+func (m *Attest) Code(c *wire.Codec) {
 	wire.Int(c, &m.to)
 	m.answer.Code(c)
 }
 
-// Vouch applies the command.
-func (fs *feeds) Vouch(m *Vouch) { fs.send(m.to, &m.answer, true) }
+// Attest applies the command.
+func (fs *feeds) Attest(m *Attest) { fs.send(m.to, &m.answer, true) }
 
-// vouchers is what a leader has asked one forwarder, and been told.
-type vouchers struct {
+// attester is what a leader has asked one forwarder, and been told.
+type attester struct {
 	reckonedAt map[session.NodeID]mono.Time
 	wanted     map[session.NodeID]struct{} // since it last asked
 }
@@ -75,19 +75,19 @@ func partiesOf(cores []session.ShardID, gateways ...session.NodeID) []session.No
 // forwardedSince reports whether this home has all that some parties had counted at some time for the issuers of some prefixes. It asks if not.
 func (b *Bookkeeper) forwardedSince(since mono.Time, prefixes []session.ShardID, parties []session.NodeID) bool {
 	s := b.state
-	// In a later round a count may go by its issuer and then by a giver, and neither could vouch for the whole way.
+	// In a later round a count may go by its issuer and then by a giver, and neither could attest the whole way.
 	all := !s.layout.Open || s.layout.Finished == 0
 	for _, prefix := range prefixes {
 		home := s.layout.Issuers.OfPrefix(prefix)
 		if home == s.self {
 			continue
 		}
-		if b.vouchers[home] == nil {
-			b.vouchers[home] = &vouchers{map[session.NodeID]mono.Time{}, map[session.NodeID]struct{}{}}
+		if b.attesters[home] == nil {
+			b.attesters[home] = &attester{map[session.NodeID]mono.Time{}, map[session.NodeID]struct{}{}}
 		}
 		for _, party := range parties {
-			if at, told := b.vouchers[home].reckonedAt[party]; !told || at < since {
-				b.vouchers[home].wanted[party] = struct{}{}
+			if at, told := b.attesters[home].reckonedAt[party]; !told || at < since {
+				b.attesters[home].wanted[party] = struct{}{}
 				all = false
 			}
 		}
@@ -95,20 +95,20 @@ func (b *Bookkeeper) forwardedSince(since mono.Time, prefixes []session.ShardID,
 	return all
 }
 
-func (b *Bookkeeper) askToVouch(now mono.Time) {
-	for _, home := range slices.Sorted(maps.Keys(b.vouchers)) {
-		if v := b.vouchers[home]; len(v.wanted) > 0 {
-			b.post.ToLeader(home, &AskToVouch{b.Term, now, slices.Sorted(maps.Keys(v.wanted))})
+func (b *Bookkeeper) askToAttest(now mono.Time) {
+	for _, home := range slices.Sorted(maps.Keys(b.attesters)) {
+		if v := b.attesters[home]; len(v.wanted) > 0 {
+			b.post.ToLeader(home, &AskToAttest{b.Term, now, slices.Sorted(maps.Keys(v.wanted))})
 			clear(v.wanted)
 		}
 	}
 }
 
-// AskedToVouch takes another home's question. A full ledger holds up records, so that home then gets no answer.
-func (b *Bookkeeper) AskedToVouch(now mono.Time, t *federation.Topology, from session.ShardID, m *AskToVouch) {
+// AskedToAttest takes another home's question. A full ledger holds up records, so that home then gets no answer.
+func (b *Bookkeeper) AskedToAttest(now mono.Time, t *federation.Topology, from session.ShardID, m *AskToAttest) {
 	cores := slices.DeleteFunc(coresOf(t), func(core session.ShardID) bool { return !slices.Contains(m.Parties, core.Node(0)) })
 	b.reckonedSince(now, now, cores)
-	answer := vouched{AskToVouch: AskToVouch{Term: m.Term, AskedAt: m.AskedAt}}
+	answer := attestation{AskToAttest: AskToAttest{Term: m.Term, AskedAt: m.AskedAt}}
 	for _, party := range m.Parties {
 		at := b.inquiries[party.Shard()].reckonedAt
 		if slices.Contains(t.GatewaysInService(), party) {
@@ -120,15 +120,15 @@ func (b *Bookkeeper) AskedToVouch(now mono.Time, t *federation.Topology, from se
 		}
 	}
 	if len(answer.Parties) > 0 && !b.state.ledger.Full() {
-		b.post.Propose(&Vouch{from, answer}, false)
+		b.post.Propose(&Attest{from, answer}, false)
 	}
 }
 
-func (b *Bookkeeper) takeVouched(from session.ShardID, m *vouched) {
-	if b == nil || m.Term != b.Term || b.vouchers[from] == nil {
+func (b *Bookkeeper) takeAttestation(from session.ShardID, m *attestation) {
+	if b == nil || m.Term != b.Term || b.attesters[from] == nil {
 		return
 	}
 	for i, party := range m.Parties {
-		b.vouchers[from].reckonedAt[party] = m.AskedAt.Add(-m.ages[i] - m.ages[i]/driftDivisor)
+		b.attesters[from].reckonedAt[party] = m.AskedAt.Add(-m.ages[i] - m.ages[i]/driftDivisor)
 	}
 }
