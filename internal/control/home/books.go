@@ -43,13 +43,15 @@ type books struct {
 	inArrears inArrears
 }
 
-func (l *liveSession) tenure() billing.Tenure { return billing.Tenure{Shard: l.owner, Epoch: l.epoch} }
+func (l *liveSession) ownership() billing.Ownership {
+	return billing.Ownership{Shard: l.owner, Epoch: l.epoch}
+}
 
 // noteOwner has a session's tab name the owner that is about to lose it, since counts may follow its parking.
 func (bk *books) noteOwner(l *liveSession) {
 	t := bk.tab(l.id)
 	if t != nil {
-		t.Tenure = l.tenure()
+		t.Ownership = l.ownership()
 	}
 }
 

@@ -36,7 +36,7 @@ func (bk *books) Counts(from session.ShardID, c *peer.Counts) { bk.countsOf(from
 func (bk *books) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
 	bk.openBooks()
 	c = bk.directory.forwardCounts(from, c, unixMs)
-	by := billing.Source{Tenure: billing.Tenure{Shard: from, Epoch: c.Epoch}, UnixMs: bk.date(unixMs)}
+	by := billing.Source{Ownership: billing.Ownership{Shard: from, Epoch: c.Epoch}, UnixMs: bk.date(unixMs)}
 	row, warranted := bk.warrantedFor(from, c)
 	if warranted {
 		l := bk.sessions.owned(from, c.Ref)
@@ -52,12 +52,12 @@ func (bk *books) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
 		case t != nil && n.Kind == session.Receipt: // the receiver may be at any core
 			bk.merge(t, n, billing.Source{UnixMs: by.UnixMs})
 		case t != nil && n.Kind == session.KeptReceipt && slices.Contains(bk.addresses.anchorsOf(t.Address), from):
-			bk.mergeGateway(t, n, t.Tenure.Epoch, by.UnixMs)
+			bk.mergeGateway(t, n, t.Ownership.Epoch, by.UnixMs)
 		case warranted && n.Kind == session.Spent:
 			bk.oldSpendCount(row, n, by)
 		case t != nil && warranted && Row(t.Row) == row && n.Session <= c.ID: // a phone also reports its earlier sessions
-			if n.Session == c.ID && by.Epoch > t.Tenure.Epoch {
-				t.Tenure = by.Tenure
+			if n.Session == c.ID && by.Epoch > t.Ownership.Epoch {
+				t.Ownership = by.Ownership
 			}
 			bk.merge(t, n, by)
 		default:
@@ -148,7 +148,7 @@ func (bk *books) tab(id session.ID) *billing.Tab {
 	if l == nil {
 		return nil
 	}
-	t = &billing.Tab{Session: id, Row: uint32(l.row), Address: l.address, Tenure: l.tenure()}
+	t = &billing.Tab{Session: id, Row: uint32(l.row), Address: l.address, Ownership: l.ownership()}
 	bk.tabs.Open(t)
 	t.OpenAccount(bk.subscribers.at(l.row).creditVersion, 0, bk.minute, bk.barriers.safeMinute())
 	return t
@@ -161,7 +161,7 @@ func (bk *books) tabOfUplink(u peer.Uplink) *billing.Tab {
 	case t == nil && bk.directory.Elsewhere(u.Session(bk.self)) != 0:
 	case t == nil:
 		bk.refused++
-	case u.Epoch > t.Tenure.Epoch:
+	case u.Epoch > t.Ownership.Epoch:
 		bk.followOwner(t, u.Epoch)
 	}
 	return t
@@ -173,11 +173,11 @@ func (bk *books) followOwner(t *billing.Tab, e session.Epoch) {
 	switch {
 	case l == nil || l.owner == 0:
 	case e == l.epoch:
-		t.Tenure = l.tenure()
+		t.Ownership = l.ownership()
 	case e == l.grant.Epoch:
-		t.Tenure = billing.Tenure{Shard: l.grant.Target, Epoch: e}
+		t.Ownership = billing.Ownership{Shard: l.grant.Target, Epoch: e}
 	case e == l.spare.Epoch:
-		t.Tenure = billing.Tenure{Shard: l.spare.Target, Epoch: e}
+		t.Ownership = billing.Ownership{Shard: l.spare.Target, Epoch: e}
 	}
 }
 

@@ -35,7 +35,7 @@ func (bk *books) LateReport(id session.ID, report uint32, counts []session.Count
 	}
 	own.Late, late.Report = late, max(late.Report, report)
 	// The phone's own word needs no warrant.
-	phone := billing.Source{Tenure: billing.Tenure{Epoch: math.MaxUint32}, Owner: true, UnixMs: bk.date(0)}
+	phone := billing.Source{Ownership: billing.Ownership{Epoch: math.MaxUint32}, Owner: true, UnixMs: bk.date(0)}
 	for _, n := range counts {
 		t := bk.tab(n.Session)
 		switch {

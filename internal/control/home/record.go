@@ -27,7 +27,7 @@ func (bk *books) Bill(from session.ShardID, b *peer.Bill) (warranted, repeat boo
 func (bk *books) Charge(from session.ShardID, b *peer.Bill) (Row, bool) {
 	ref := session.Ref{ID: b.Session, Epoch: b.Epoch}
 	row, warranted := bk.warranted(from, ref, b.IMSI, b.Warrant)
-	by := billing.Source{Tenure: billing.Tenure{Shard: from, Epoch: b.Epoch}, Owner: bk.sessions.owned(from, ref) != nil}
+	by := billing.Source{Ownership: billing.Ownership{Shard: from, Epoch: b.Epoch}, Owner: bk.sessions.owned(from, ref) != nil}
 	switch {
 	case warranted && bk.old:
 		return row, bk.oldChargeRecord(row, b, by.Owner)

@@ -87,7 +87,7 @@ func (a *archive) add(tabs []*Tab, minute uint64) *chunk.Chunk {
 		c.SetFormat(pageFormat)
 		t.code(&c)
 		scratch = c.Buffer()
-		(&archived{t.Session, t.Row, t.Tenure.Epoch, scratch}).code(&out)
+		(&archived{t.Session, t.Row, t.Ownership.Epoch, scratch}).code(&out)
 		a.list(t.Session, a.first+uint32(len(a.pages))+1)
 	}
 	made := chunk.Of(append([]byte(nil), out.Buffer()...))

@@ -115,7 +115,7 @@ func (s *Tabs) Tidy(r Retention, ledger *Ledger) {
 		for _, t := range s.takeOldest(1) {
 			s.remove(t)
 			delete(s.marks, t.Session)
-			s.forget(archived{session: t.Session, row: t.Row, epoch: t.Tenure.Epoch}, ledger)
+			s.forget(archived{session: t.Session, row: t.Row, epoch: t.Ownership.Epoch}, ledger)
 		}
 	}
 	for seen := 0; s.overflows(r) && seen < quota.Rows; seen += pageTabs {

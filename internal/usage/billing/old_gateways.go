@@ -43,7 +43,7 @@ func (s *Tabs) oldAddGateway(t *Tab, n session.Count, charge Charger) bool {
 	if count == nil {
 		return false
 	}
-	s.bill(t, a, Source{Tenure: t.Tenure}, raise(&count.bytes, n.Bytes), 0, charge)
+	s.bill(t, a, Source{Ownership: t.Ownership}, raise(&count.bytes, n.Bytes), 0, charge)
 	return true
 }
 

@@ -72,7 +72,7 @@ func (s *Tabs) oldMerge(t *Tab, n session.Count, by Source, charge Charger) bool
 		s.mergeSent(t, n, by, charge)
 	case n.Kind == session.Receipt && a != nil:
 		t.oldReceipt(a, n)
-		s.billReceipts(t, Source{Tenure: t.Tenure}, charge)
+		s.billReceipts(t, Source{Ownership: t.Ownership}, charge)
 	case n.Kind == session.GatewayReceipt && a != nil && by.Epoch >= a.since:
 		return s.oldClaimGateway(t, a, n, by, charge)
 	case (n.Kind == session.Received || n.Kind == session.Acknowledged) && a != nil && by.Epoch >= a.since:
@@ -109,7 +109,7 @@ func (s *Tabs) AddUplink(t *Tab, credit session.Version, bytes uint64, charge Ch
 	if a == nil || bytes > MaxCount {
 		return false
 	}
-	s.bill(t, a, Source{Tenure: t.Tenure}, bytes, 0, charge)
+	s.bill(t, a, Source{Ownership: t.Ownership}, bytes, 0, charge)
 	return true
 }
 

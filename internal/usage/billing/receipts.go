@@ -92,7 +92,7 @@ func (s *Tabs) mergeTaken(t *Tab, a *account, n session.Count, by Source, charge
 	}
 	a.overCap += k.bytes() - before
 	if !s.level.Has(level.V4) {
-		by.Tenure = t.Tenure
+		by.Ownership = t.Ownership
 	}
 	s.billCovered(t, a, by, charge)
 	return true

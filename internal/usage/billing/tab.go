@@ -17,19 +17,19 @@ const (
 	MaxAccounts = 1 << 16
 )
 
-// Tenure is a serving shard, and the epoch that it served a session under.
-type Tenure struct {
+// Ownership is a serving shard, and the epoch that it served a session under.
+type Ownership struct {
 	Shard session.ShardID
 	Epoch session.Epoch
 }
 
 // Tab is the greatest reading that a home has seen of each of a session's counts.
 type Tab struct {
-	Session session.ID
-	Row     uint32 // of the subscriber
-	Address session.Address
-	Tenure  Tenure // the latest that is known
-	Late    *Late  // nil until the session has ended, or its phone has made a late report
+	Session   session.ID
+	Row       uint32 // of the subscriber
+	Address   session.Address
+	Ownership Ownership // the latest that is known
+	Late      *Late     // nil until the session has ended, or its phone has made a late report
 
 	ended       bool
 	droppedRows bool                // of closed lives
@@ -168,7 +168,7 @@ func (t *Tab) NoteSent(n session.Count, by Source) uint64 {
 	return rise
 }
 
-func (t *Tenure) code(c *wire.Codec) {
+func (t *Ownership) code(c *wire.Codec) {
 	wire.Int(c, &t.Shard)
 	wire.Int(c, &t.Epoch)
 }
@@ -177,7 +177,7 @@ func (t *Tab) code(c *wire.Codec) {
 	wire.Int(c, &t.Session)
 	wire.Int(c, &t.Row)
 	wire.Int(c, &t.Address)
-	t.Tenure.code(c)
+	t.Ownership.code(c)
 	if !c.Since(3) {
 		t.codeOld(c)
 		return

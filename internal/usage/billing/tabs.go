@@ -41,9 +41,9 @@ type Tabs struct {
 
 // Source says who reports a count.
 type Source struct {
-	Tenure       // zero for a receipt, which anybody may report
-	Owner  bool  // the tenure is the subscriber's present one
-	UnixMs int64 // when the bytes were carried, as nearly as the source knows
+	Ownership       // zero for a receipt, which anybody may report
+	Owner     bool  // the ownership is the subscriber's present one
+	UnixMs    int64 // when the bytes were carried, as nearly as the source knows
 }
 
 // Charger is told of the bytes that a count has added to the bill under a credit version.

@@ -12,8 +12,8 @@ import (
 )
 
 var (
-	owner  = Source{Tenure: Tenure{Shard: 2 << 8, Epoch: 5}, Owner: true}
-	former = Source{Tenure: Tenure{Shard: 3 << 8, Epoch: 4}}
+	owner  = Source{Ownership: Ownership{Shard: 2 << 8, Epoch: 5}, Owner: true}
+	former = Source{Ownership: Ownership{Shard: 3 << 8, Epoch: 4}}
 )
 
 // books is some tabs, their ledger, and what they have charged under each credit version.
@@ -27,7 +27,7 @@ type books struct {
 func newBooks(n session.ID) *books {
 	b := &books{charged: map[session.Version]uint64{}}
 	for id := session.ID(1); id <= n; id++ {
-		t := &Tab{Session: id, Row: uint32(id), Tenure: owner.Tenure}
+		t := &Tab{Session: id, Row: uint32(id), Ownership: owner.Ownership}
 		t.OpenAccount(1, 0, 0, 0)
 		t.OpenAccount(2, 0, 0, 0)
 		b.Open(t)
@@ -219,7 +219,7 @@ func TestAPhoneThatSaysLessPaysWhatItsReplicasWitnessed(t *testing.T) {
 			e, share := rapid.Uint64Range(1, epochs).Draw(t, "epoch"), rapid.Uint64Range(0, 3).Draw(t, "share")
 			bytes := rapid.Uint64Range(0, 1000).Draw(t, "bytes")
 			greatest[[2]uint64{e, share}] = max(greatest[[2]uint64{e, share}], bytes)
-			b.merge(count(kinds[1], 1, share, bytes), Source{Tenure: Tenure{Shard: owner.Shard, Epoch: session.Epoch(e)}})
+			b.merge(count(kinds[1], 1, share, bytes), Source{Ownership: Ownership{Shard: owner.Shard, Epoch: session.Epoch(e)}})
 		}
 		var sum uint64
 		for _, bytes := range greatest {
@@ -236,7 +236,7 @@ func TestALongSessionsEpochsAddUpInBoundedMemory(t *testing.T) {
 	b := newBooks(1)
 	for e := range session.Epoch(100) {
 		for _, reporter := range []session.Epoch{e + 2, e + 1, 1} {
-			b.merge(count(session.Acknowledged, 1, session.VoiceShare, 10), Source{Tenure: Tenure{Shard: owner.Shard, Epoch: reporter}})
+			b.merge(count(session.Acknowledged, 1, session.VoiceShare, 10), Source{Ownership: Ownership{Shard: owner.Shard, Epoch: reporter}})
 		}
 	}
 	if b.charged[1] != 1010 || len(b.Get(1).shares.list) > keptShares {

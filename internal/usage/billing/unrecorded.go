@@ -37,7 +37,7 @@ type unrecorded struct {
 	session.Account
 	row          uint32
 	address      session.Address
-	tenure       Tenure
+	ownership    Ownership
 	unixMs       int64 // the earliest date of its counts; zero below level 4
 	closed       bool  // later bytes go to another, which its account's place names instead
 	up, down     uint64
@@ -51,7 +51,7 @@ func (u *unrecorded) takes(by Source, ledgerFull bool) bool {
 		return by.UnixMs/dayMs == u.unixMs/dayMs
 	}
 	near := max(by.UnixMs-u.unixMs, u.unixMs-by.UnixMs) <= recordSpanMs
-	return near && by.UnixMs/quarterMs == u.unixMs/quarterMs && by.Epoch == u.tenure.Epoch
+	return near && by.UnixMs/quarterMs == u.unixMs/quarterMs && by.Epoch == u.ownership.Epoch
 }
 
 func (t *Tab) hasUnrecorded() bool {
@@ -63,12 +63,12 @@ func (s *Tabs) bill(t *Tab, a *account, by Source, up, down uint64, charge Charg
 	if up+down == 0 {
 		return
 	}
-	if by.Epoch == 0 || by.Epoch > t.Tenure.Epoch { // the source has not owned this session
-		by.Tenure = t.Tenure
+	if by.Epoch == 0 || by.Epoch > t.Ownership.Epoch { // the source has not owned this session
+		by.Ownership = t.Ownership
 	}
 	u := s.nextRecord(t, a, by)
-	if by.Epoch > u.tenure.Epoch {
-		u.tenure = by.Tenure
+	if by.Epoch > u.ownership.Epoch {
+		u.ownership = by.Ownership
 	}
 	u.up, u.down, u.last = min(u.up+up, mostBytes), u.down+down, s.beat
 	a.billed = min(a.billed+up+down, mostBytes)
@@ -147,8 +147,8 @@ func (s *Tabs) record(i int, to Recorder) {
 	if unixMs == 0 {
 		unixMs = to.UnixMs
 	}
-	to.Ledger.Add(u.row, u.tenure.Shard, &session.Usage{
-		IMSI: to.IMSIOf(u.row), Session: u.Session, Epoch: u.tenure.Epoch, Address: u.address, Kind: session.UsageMetered,
+	to.Ledger.Add(u.row, u.ownership.Shard, &session.Usage{
+		IMSI: to.IMSIOf(u.row), Session: u.Session, Epoch: u.ownership.Epoch, Address: u.address, Kind: session.UsageMetered,
 		UplinkBytes: u.up, DownlinkBytes: u.down, CreditVersion: u.Credit, SavedUnixMs: unixMs,
 	})
 	s.place(&s.unrecorded[last], i+1)
@@ -168,7 +168,7 @@ func (u *unrecorded) code(c *wire.Codec) {
 	u.Account.Code(c)
 	wire.Int(c, &u.row)
 	wire.Int(c, &u.address)
-	u.tenure.code(c)
+	u.ownership.code(c)
 	wire.Int(c, &u.up)
 	wire.Int(c, &u.down)
 	wire.Int(c, &u.opened)
