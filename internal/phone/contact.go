@@ -120,7 +120,8 @@ func (p *phone) stepContact() {
 	if p.leaveBy != 0 { // a probe would end the keeping of its downlink
 		return
 	}
-	if p.watchCore(); p.state != served {
+	p.watchCore()
+	if p.state != served {
 		return
 	}
 	if p.probeAt == 0 && p.now.Sub(p.heardAt) >= p.idlePatience() || p.probeAt != 0 && p.now >= p.probeAt {
@@ -153,7 +154,8 @@ func (p *phone) answerSilence() {
 	case p.tendLegs():
 		return
 	case slow && p.probedAt == 0 && (!inCall || full) && p.now.Sub(p.overdue) < corePatience: // data needs no answer, and voice may be shed
-		if p.probeAt = first.hearsAt.Add(first.patience()); quiet < frameEvery || full { // the replica has outlived the packet, or beacons will tell
+		p.probeAt = first.hearsAt.Add(first.patience())
+		if quiet < frameEvery || full { // the replica has outlived the packet, or beacons will tell
 			p.probeAt = p.overdue.Add(corePatience)
 		}
 		return
@@ -163,7 +165,8 @@ func (p *phone) answerSilence() {
 		p.signalAll(p.activation())
 	default:
 		p.probes = probedFirst
-		if p.signal(p.node, p.activation()); !slow {
+		p.signal(p.node, p.activation())
+		if !slow {
 			p.probeAt = p.now.Add(othersAfter)
 		}
 	}

@@ -102,7 +102,8 @@ func (p *phone) takePacket(from Stamp, hears bool, body []byte) {
 	if p.state != served {
 		return
 	}
-	if p.heardAt = p.now; hears {
+	p.heardAt = p.now
+	if hears {
 		p.heardFrom(from.Node)
 	}
 	if !p.holdsPacket(&origin, &packet, body) {

@@ -25,7 +25,8 @@ func (u *unacknowledged) sent(now mono.Time, to frame.Incarnation, callStarts bo
 	if u.since == 0 || callStarts {
 		*u = unacknowledged{since: now, first: to}
 	}
-	if u.latest = to; to == u.first {
+	u.latest = to
+	if to == u.first {
 		u.frames++
 	}
 }

@@ -74,7 +74,8 @@ func (b *Beam) countedLate(from session.NodeID, m *radio.LateCounted) {
 	if !p.heeds(from) {
 		return
 	}
-	if p.countedByFormerHome(m); p.late.session != m.Session || m.Number > p.usage.reports || !session.Same(m.Tag, p.late.key.Counted(m.Number)) {
+	p.countedByFormerHome(m)
+	if p.late.session != m.Session || m.Number > p.usage.reports || !session.Same(m.Tag, p.late.key.Counted(m.Number)) {
 		return
 	}
 	delete(b.byLateSession, m.Session)

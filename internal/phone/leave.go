@@ -71,7 +71,8 @@ func (p *phone) moveTakes(to session.CoreID, staged bool) (offer, rest time.Dura
 	for i := range there.replicas {
 		ground = max(ground, there.replicas[i].GroundTrip)
 	}
-	if offer = there.roundTrip(); !staged {
+	offer = there.roundTrip()
+	if !staged {
 		offer += ground + frameEvery
 	}
 	return offer, p.cfg.Retune + frameEvery + max(there.roundTrip(), ground+frameEvery)

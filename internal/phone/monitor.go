@@ -177,7 +177,8 @@ func (mon *monitor) hear(now mono.Time, from session.NodeID, hearsAt mono.Time) 
 	}
 	s.heardAt, s.hearsAt = now, max(s.hearsAt, hearsAt)
 	a.heardAt, a.hearsAt = now, max(a.hearsAt, hearsAt)
-	if a.down &^= 1 << from.Replica(); s.deaf {
+	a.down &^= 1 << from.Replica()
+	if s.deaf {
 		a.down |= 1 << from.Replica()
 	}
 	since := max(a.steadySince, a.dueSince())

@@ -61,7 +61,8 @@ func (p *phone) plan() {
 		return
 	}
 	at, until := p.now, p.beacons[p.beacon(p.node.Core())].Until
-	if p.giveUpAt = 0; until != mono.Never {
+	p.giveUpAt = 0
+	if until != mono.Never {
 		window := until.Sub(p.now)
 		p.giveUpAt = until.Add(-min(lastMoment, window/4))
 		if !p.unwelcome && window > windowReserve {

@@ -26,7 +26,8 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 		} else if b.shed != nil && r.Kind == radio.KindPacket && b.mayShed(r.Session) {
 			*b.shed++
 		} else if p := b.receiver(r.Session); p != nil && p.sealed(r) {
-			if heard = true; r.Hears {
+			heard = true
+			if r.Hears {
 				hearsAt = now
 			}
 		}

@@ -66,7 +66,8 @@ func (p *phone) paged(from session.NodeID, m *radio.Page) {
 
 // flee begins a search at a core, or with none in cover.
 func (p *phone) flee(to session.CoreID) {
-	if p.leave(Event{}); p.quit {
+	p.leave(Event{})
+	if p.quit {
 		p.withdraw()
 	}
 	p.beginVisit(to, 0)

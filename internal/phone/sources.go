@@ -94,7 +94,8 @@ func (ss *sources) begin(now mono.Time, s *source, current frame.Incarnation) {
 	if idlest := idlestOf(now, *list); len(*list) >= fewSources && idlest != nil && ss.lives.Forget(idlest.Receiver, current) {
 		ss.forget(idlest)
 	}
-	if *list = append(*list, s); s.address == 0 {
+	*list = append(*list, s)
+	if s.address == 0 {
 		return
 	}
 	if ss.byAddress == nil {

@@ -67,7 +67,8 @@ type acquaintances map[session.Address]*acquaintance
 func (all *acquaintances) at(address session.Address) *acquaintance {
 	a := (*all)[address]
 	if a == nil {
-		if a = (&acquaintance{}); *all == nil {
+		a = (&acquaintance{})
+		if *all == nil {
 			*all = acquaintances{}
 		}
 		(*all)[address] = a

@@ -108,7 +108,8 @@ func (w *wallet) spend(host walletHost, bytes uint64) {
 // refund notes open bytes that never will be.
 func (w *wallet) refund(host walletHost, bytes uint64) {
 	w.open, w.shortAt = w.open-bytes, 0
-	if w.balance(host); w.profile.Prepaid && w.open == 0 { // or its home would hold what the last report had open
+	w.balance(host)
+	if w.profile.Prepaid && w.open == 0 { // or its home would hold what the last report had open
 		w.refunded = true
 		host.reportBy(host.clock().Add(reportAfter))
 	}

@@ -25,7 +25,8 @@ type drop struct {
 }
 
 func (d *drop) code(c *wire.Codec) {
-	if d.closing.code(c); c.Since(3) {
+	d.closing.code(c)
+	if c.Since(3) {
 		wire.Int(c, &d.grant)
 	}
 }
@@ -65,7 +66,8 @@ func (as *addresses) mayBeAwakeAbove(l *liveSession, e session.Epoch) bool {
 
 func (as *addresses) noteDrop(d drop) {
 	w := as.awaited[d.address]
-	if w.drops++; d.grant != 0 {
+	w.drops++
+	if d.grant != 0 {
 		w.grants = append(w.grants, d.grant)
 	}
 	as.awaited[d.address] = w
@@ -80,7 +82,8 @@ func (as *addresses) stopAwaiting(h *holder, upTo stream.Position, left *quota.L
 		if i := slices.Index(w.grants, d.grant); i >= 0 {
 			w.grants = slices.Delete(w.grants, i, i+1)
 		}
-		if w.drops--; w.drops > 0 {
+		w.drops--
+		if w.drops > 0 {
 			as.awaited[d.address] = w
 			continue
 		}

@@ -120,7 +120,8 @@ func (t *claims) code(c *wire.Codec) {
 			*p = new(claim)
 		}
 		(*p).Code(c)
-		if wire.Int(c, &(*p).at); c.Reading() {
+		wire.Int(c, &(*p).at)
+		if c.Reading() {
 			t.add(*p)
 		}
 	})

@@ -145,7 +145,8 @@ func (sub *subscriber) codeSpend(c *wire.Codec) {
 
 // codeDoubts codes what suggests that a subscriber's cores or its phone may be lying.
 func (sub *subscriber) codeDoubts(c *wire.Codec) {
-	if wire.Int(c, &sub.arrears); c.Since(2) {
+	wire.Int(c, &sub.arrears)
+	if c.Since(2) {
 		codeSigned(c, &sub.denied)
 		c.Bool(&sub.slowed)
 	}
@@ -154,7 +155,8 @@ func (sub *subscriber) codeDoubts(c *wire.Codec) {
 // codeSigned keeps a small negative number short.
 func codeSigned(c *wire.Codec, v *int64) {
 	folded := uint64(*v<<1 ^ *v>>63)
-	if wire.Int(c, &folded); c.Reading() {
+	wire.Int(c, &folded)
+	if c.Reading() {
 		*v = int64(folded>>1) ^ -int64(folded&1)
 	}
 }

@@ -131,7 +131,8 @@ func (cs *consumers) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger)
 		cursors = append(cursors, admin.Cursor{Consumer: name, Position: holes.Position(ledger.Rewind(passed)), Reserved: r.Reserve})
 		takeOver(&cursors[len(cursors)-1], r.Tenure)
 	}
-	if cs.cursors, cs.cursorsKept = cursors, true; len(cursors) == 0 {
+	cs.cursors, cs.cursorsKept = cursors, true
+	if len(cursors) == 0 {
 		return nil
 	}
 	return ledger.Commit(holes.Count(slices.MinFunc(cursors, func(a, b admin.Cursor) int { return cmp.Compare(a.Position, b.Position) }).Position))

@@ -24,7 +24,8 @@ func (t *subscribers) setMaybeDoubled(sub *subscriber, maybe bool) {
 	if sub.maybeDoubled {
 		t.maybeDoubled--
 	}
-	if sub.maybeDoubled = maybe; maybe {
+	sub.maybeDoubled = maybe
+	if maybe {
 		t.maybeDoubled++
 	}
 }
@@ -48,7 +49,8 @@ func (sub *subscriber) codeStanding(c *wire.Codec) {
 	if sub.maybeDoubled {
 		bits |= maybeDoubled
 	}
-	if wire.Int(c, &bits); c.Reading() {
+	wire.Int(c, &bits)
+	if c.Reading() {
 		sub.deleted, sub.maybeDoubled = bits&deleted != 0, bits&maybeDoubled != 0
 	}
 }

@@ -62,7 +62,8 @@ func (bk *books) judgeDenial(row Row) {
 // forgiveDenial is part of a change that gives the subscriber a new profile.
 // What its phone has admitted to, and no replica has reported yet, still counts for it.
 func (bk *books) forgiveDenial(sub *subscriber) {
-	if sub.denied, sub.slowed = min(sub.denied, 0), false; bk.old {
+	sub.denied, sub.slowed = min(sub.denied, 0), false
+	if bk.old {
 		sub.denied = 0
 	}
 }

@@ -29,7 +29,8 @@ func (s *State) Elapsed() {
 			h.away += elapsedStep
 		}
 	}
-	if s.elapsed += elapsedStep; s.elapsed >= time.Minute {
+	s.elapsed += elapsedStep
+	if s.elapsed >= time.Minute {
 		s.elapsed = 0
 		s.Minute()
 	}

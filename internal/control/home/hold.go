@@ -92,7 +92,8 @@ func (hs *holds) add(h *hold) {
 	if hs.bySession == nil {
 		hs.bySession = map[session.ID]*hold{}
 	}
-	if hs.list = append(hs.list, h); h.session != 0 {
+	hs.list = append(hs.list, h)
+	if h.session != 0 {
 		hs.bySession[h.session] = h
 	}
 }
@@ -112,7 +113,8 @@ func (hs *holds) holdEnded(row Row, how ending, silent []reckoning) {
 	if sub.prepaid {
 		h := &hold{row: row, session: sub.latest, credit: sub.creditVersion, billed: sub.own, spend: sub.reported, ending: how, silent: silent, minute: hs.minute}
 		hs.begin(h)
-		if h.guess = sub.allowed(); len(silent) == 0 {
+		h.guess = sub.allowed()
+		if len(silent) == 0 {
 			h.guess = min(h.guess, hs.knownAndOpen(h))
 		}
 		sub.earlier += h.bytes()
@@ -171,7 +173,8 @@ func (hs *holds) beginSpend(row Row, last *session.LastSpend) {
 		}
 		hs.takeWord(hs.holdOf(row, t.Session), min(last.Bytes, sub.allowance), min(last.Open, sub.allowance))
 	}
-	if sub.inSession = true; sub.prepaid && sub.latest != 0 { // its allowance may not be the last one's
+	sub.inSession = true
+	if sub.prepaid && sub.latest != 0 { // its allowance may not be the last one's
 		sub.version++
 	}
 }
@@ -187,13 +190,15 @@ func (hs *holds) takeWord(h *hold, spend, open uint64) {
 // revise changes a hold, and the latest session's allowance with it.
 func (hs *holds) revise(h *hold, change func()) {
 	sub, before := hs.subscribers.at(h.row), h.bytes()
-	if change(); h.binds(sub) && h.bytes() != before {
+	change()
+	if h.binds(sub) && h.bytes() != before {
 		hs.setEarlier(sub, sub.earlier-before+h.bytes())
 	}
 }
 
 func (hs *holds) setEarlier(sub *subscriber, bytes uint64) {
-	if sub.earlier = bytes; sub.inSession {
+	sub.earlier = bytes
+	if sub.inSession {
 		hs.profiles.newProfile(sub)
 	}
 }
@@ -280,7 +285,8 @@ func (hs *holds) code(c *wire.Codec) {
 	}
 	for i := range c.Count(len(hs.list)) {
 		h := &hold{}
-		if c.MakeRoom(); !c.Reading() {
+		c.MakeRoom()
+		if !c.Reading() {
 			h = hs.list[i]
 		}
 		h.code(c)

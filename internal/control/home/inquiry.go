@@ -43,7 +43,8 @@ func (b *Bookkeeper) reckonedSince(now, since mono.Time, shards []session.ShardI
 			q = inquiry{reckonedAt: q.askedAt}
 		}
 		if q.reckonedAt == 0 || q.reckonedAt < since {
-			if all = false; q.request.number == 0 {
+			all = false
+			if q.request.number == 0 {
 				q.request, q.askedAt, ask.Shards = b.state.Feeds.nextReckoning(shard), now, append(ask.Shards, shard)
 			}
 		}

@@ -40,7 +40,8 @@ func (s *State) SetExpired(e *SetExpired) {
 	if !e.Expired {
 		h.away = 0
 	}
-	if h.expired = e.Expired; h.expired { // it will apply its feed before it serves again
+	h.expired = e.Expired
+	if h.expired { // it will apply its feed before it serves again
 		left := s.quota()
 		s.Addresses.stopAwaiting(h, s.Feeds.stopped(h), &left)
 	}

@@ -133,7 +133,8 @@ func (hs *holds) oldBeatHolds() {
 		if !hs.oldRunning(h) {
 			return false
 		}
-		if h.beats++; h.beats < holdBeats && !hs.oldOutlived(h) {
+		h.beats++
+		if h.beats < holdBeats && !hs.oldOutlived(h) {
 			return false
 		}
 		over := hs.oldRelease(h)
@@ -253,7 +254,8 @@ func (hs *oldHolds) code(c *wire.Codec) {
 		c.Bool(&h.displaced)
 		wire.Ints(c, &h.silent)
 		wire.Int(c, &h.minute)
-		if wire.Int(c, &h.beats); c.Reading() {
+		wire.Int(c, &h.beats)
+		if c.Reading() {
 			hs.add(h)
 		}
 	}

@@ -79,7 +79,8 @@ func (mb *mobility) applyReport(from session.ShardID, report wire.Coder, unixMs 
 		if l := mb.sessions.granted(r.Ref); l != nil && session.Same(r.Ticket, l.ticketKey.Ticket(r.Epoch, from)) {
 			l.proved, l.whereabouts.Radio = r.Epoch, r.Radio
 			source := l.owner
-			if mb.completeGrant(l, unixMs); !mb.old { // one of its replicas may not have applied the release
+			mb.completeGrant(l, unixMs)
+			if !mb.old { // one of its replicas may not have applied the release
 				mb.addresses.await(source, l.address, 0)
 			}
 			mb.serveWaiter(l, unixMs)
@@ -195,7 +196,8 @@ func (mb *mobility) parkOnProof(l *liveSession, held session.Epoch, unixMs int64
 		mb.dismissOwner(l)
 	}
 	if held == l.grant.Epoch { // the phone has been to the target and left it again
-		if mb.completeGrant(l, unixMs); !mb.old {
+		mb.completeGrant(l, unixMs)
+		if !mb.old {
 			mb.dismissOwner(l)
 		}
 	}

@@ -31,7 +31,8 @@ func (s *State) PrefetchReports(reports []wire.Coder) {
 func (s *State) PrefetchBills(bills []peer.Bill, also func(row uint32)) {
 	w := &s.prefetcher
 	for i := range bills {
-		if w.rows.Want(bills[i].IMSI.Key()); bills[i].Kind == session.UsageMetered {
+		w.rows.Want(bills[i].IMSI.Key())
+		if bills[i].Kind == session.UsageMetered {
 			w.sessions.Want(bills[i].Session)
 		}
 	}

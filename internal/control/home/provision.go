@@ -256,7 +256,8 @@ func (pv *provisioning) setBarred(sub *subscriber, barred bool) admin.Outcome {
 	if sub.barred == barred {
 		return admin.Unchanged
 	}
-	if sub.barred = barred; !barred {
+	sub.barred = barred
+	if !barred {
 		pv.books.forgiveDenial(sub)
 		pv.mailboxes.Reachable(sub.imsi)
 	}

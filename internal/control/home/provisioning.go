@@ -39,7 +39,8 @@ type provisioning struct {
 
 // BeginOperation gives the number of the operator's request that is about to be applied.
 func (pv *provisioning) BeginOperation(number uint64) {
-	if pv.operation = number; pv.firstOperation == 0 {
+	pv.operation = number
+	if pv.firstOperation == 0 {
 		pv.firstOperation = number
 	}
 }

@@ -90,7 +90,8 @@ func (pv *provisioning) Scan(q *admin.ScanSubscribers, operations uint64, sealer
 		}
 		page.Subscribers = append(page.Subscribers, info)
 	}
-	if page.Next, page.End = uint32(row), row >= pv.subscribers.rows; page.End && q.WithKeys {
+	page.Next, page.End = uint32(row), row >= pv.subscribers.rows
+	if page.End && q.WithKeys {
 		page.Plans = pv.plans.List()
 	}
 	return page

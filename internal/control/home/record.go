@@ -56,7 +56,8 @@ func (bk *books) mayHaveHad(row Row, id session.ID) bool {
 
 // noteArrears follows the billing of some bytes on a core's word.
 func (bk *books) noteArrears(sub *subscriber, bytes uint64, by billing.Source) {
-	if sub.arrears.Note(bytes, by.Owner); !by.Owner && sub.arrears.Notable() {
+	sub.arrears.Note(bytes, by.Owner)
+	if !by.Owner && sub.arrears.Notable() {
 		bk.inArrears = inArrears{by.Shard, sub.imsi, bk.minute}
 	}
 }

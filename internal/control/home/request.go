@@ -34,9 +34,11 @@ func (k *SessionRequest) Code(c *wire.Codec) {
 	wire.Int(c, &k.ID)
 	wire.Int(c, &k.Shard)
 	k.Whereabouts.Code(c)
-	if c.Bool(&k.Attach); k.Attach {
+	c.Bool(&k.Attach)
+	if k.Attach {
 		c.Fixed(k.Root[:])
-		if c.Fixed(k.TicketKey[:]); c.Since(3) {
+		c.Fixed(k.TicketKey[:])
+		if c.Since(3) {
 			k.Last.Code(c)
 		}
 		if c.Since(4) {

@@ -112,7 +112,8 @@ func (fs *feeds) codeHolder(p **holder, c *wire.Codec) {
 	h := *p
 	wire.Int(c, &h.shard)
 	c.Bool(&h.expired)
-	if wire.List(c, &h.closing, (*closing).code); c.Since(3) {
+	wire.List(c, &h.closing, (*closing).code)
+	if c.Since(3) {
 		wire.Int(c, &h.reckoned)
 		wire.Int(c, &h.away)
 	}
@@ -144,7 +145,8 @@ func (sub *subscriber) code(c *wire.Codec) {
 	wire.Int(c, &sub.fixed)
 	wire.Int(c, &sub.sqn)
 	wire.Int(c, &sub.allowance)
-	if wire.Int(c, &sub.spent); !c.Since(3) {
+	wire.Int(c, &sub.spent)
+	if !c.Since(3) {
 		sub.own = sub.spent
 	}
 	wire.Int(c, &sub.latest)

@@ -130,7 +130,8 @@ func (s *State) Describe(st *admin.NodeStatus) {
 	st.Counters["counts_refused"] = s.Books.refused
 	st.Rehoming, st.Reanchoring = s.Rehoming.describe(), s.reanchoring.describe()
 	st.LongestLease = s.Feeds.longestLease
-	if st.HomeInfo = s.Provisioning.Info(); st.Closed {
+	st.HomeInfo = s.Provisioning.Info()
+	if st.Closed {
 		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.NotRestored, Text: "it takes no attach and no change until `baton restore` has finished"})
 	}
 	s.Notices.warn(st)

@@ -186,7 +186,8 @@ func (t *topUps) count(imsi session.IMSI) int {
 func (t *topUps) remember(imsi session.IMSI, past admin.PastTopUp) {
 	unindexed := topUp{PastTopUp: past, imsi: imsi}
 	if t.byKey[past.Key] == 0 {
-		if t.add(imsi, past); len(t.order) <= maxTopUps {
+		t.add(imsi, past)
+		if len(t.order) <= maxTopUps {
 			return
 		}
 		unindexed = t.dropOldest()
