@@ -10,10 +10,10 @@ import (
 // An edge writes a relayed phone's books for every packet that it delivers. So they are coded in whole words, straight from the
 // phone: package wire took a fifth of an edge's loop for them. The spend comes first, and then entries, each with its kind in its first byte.
 //
-//	spend   credit version, bytes, short of
-//	count   kind | count's kind | credit version, session, receiver, bytes
+//	spend         credit version, bytes, short of
+//	count         kind | count's kind | credit version, session, receiver, bytes
 //	flow account  a count that names it, and has what was sent; taken, lost, doubt
-//	source  kind | epoch, origin, receiver, the highest number of each class
+//	source        kind | epoch, origin, receiver, the highest number of each class
 const (
 	countEntry = iota + 1
 	flowAccountEntry

@@ -154,14 +154,21 @@ func (p *phone) sealed(r *radio.Reader) bool {
 	if p.takesData {
 		guard.records.Widen()
 	}
+	p.takeRecord(r, body, signal, later, guard)
+	return true
+}
+
+// takeRecord acts on a record that is authentic and fresh. signal is nil for a packet.
+func (p *phone) takeRecord(r *radio.Reader, body []byte, signal wire.Coder, newEpoch bool, guard *replayGuard) {
+	from := Stamp{r.Node, r.Epoch, r.Version}
 	if r.Version < p.version && !flaw.On(flaw.ProfileFeed) {
-		return true // from a replica that lags
+		return // from a replica that lags
 	}
 	if p.frozen() { // its core repeats every signal
 		if r.Kind == radio.KindPacket {
 			p.passOn(body)
 		}
-		return true
+		return
 	}
 	p.noteHearing(r.Hears, signal)
 	switch signal.(type) {
@@ -175,12 +182,11 @@ func (p *phone) sealed(r *radio.Reader) bool {
 			}
 		}
 	default:
-		p.takeSignal(from, signal, later)
+		p.takeSignal(from, signal, newEpoch)
 	}
 	if r.Hears {
 		p.takeWaiting()
 	}
-	return true
 }
 
 func (p *phone) stale(r *radio.Reader, from Stamp) {

@@ -267,3 +267,26 @@ func (mb *mobility) endOverdueParkings() {
 		}
 	}
 }
+
+// terminate recalls a subscriber's session for good, and has its anchor bar it, in case the owner is out of reach.
+// The session then stays parked, because the phone may not have heard and may keep its address.
+func (mb *mobility) terminate(sub *subscriber, unixMs int64) {
+	l := mb.sessions.Get(sub.latest)
+	if l == nil {
+		return
+	}
+	if !sub.barred {
+		mb.addresses.feedAnchors(l.address, &peer.Bar{ID: l.id, Barred: true}, true)
+	}
+	l.terminated, l.waiter = true, nil
+	mb.withdraw(l, &l.spare)
+	mb.fenceIfTerminated(l)
+	mb.take(l, unixMs)
+}
+
+// fenceIfTerminated tells the anchor of a session that is parked for good, so that those who send to it hear that it has gone.
+func (mb *mobility) fenceIfTerminated(l *liveSession) {
+	if l.terminated && l.owner == 0 && !mb.old {
+		mb.addresses.feedAnchors(l.address, &peer.Route{Ref: session.Ref{ID: l.id, Epoch: session.EveryEpoch}}, false)
+	}
+}

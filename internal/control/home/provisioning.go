@@ -8,8 +8,8 @@ import (
 	"baton/internal/protocol/aka"
 )
 
-// provisioning carries out the operator's requests about subscribers: it creates and changes them (provision.go), describes them (query.go)
-// and restores them from a backup (restore.go).
+// provisioning carries out the operator's requests about subscribers: it creates them (put.go), changes them (change.go),
+// describes them (query.go) and restores them from a backup (restore.go).
 //
 // Invariant: no request lowers a subscriber's epoch or version, not even one that deletes it and creates it again.
 type provisioning struct {

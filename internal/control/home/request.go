@@ -210,3 +210,22 @@ func (mb *mobility) own(l *liveSession, k *SessionRequest, how admin.How, unixMs
 	own.Context.Spent = own.Context.Spent.Max(k.Spent)
 	mb.feeds.feed(k.Shard, own, true)
 }
+
+// Authenticated is the SessionRequest of an attach. It counts only while the subscriber has the keys that the phone proved.
+type Authenticated struct {
+	SessionRequest
+	Keys keyDigest
+}
+
+// Code implements wire.Coder.
+func (a *Authenticated) Code(c *wire.Codec) {
+	a.SessionRequest.Code(c)
+	c.Fixed(a.Keys[:])
+}
+
+// Authenticated applies the command.
+func (mb *mobility) Authenticated(a *Authenticated, unixMs int64) {
+	if mb.subscribers.at(a.Row).keyDigest() == a.Keys {
+		mb.Request(&a.SessionRequest, unixMs)
+	}
+}
