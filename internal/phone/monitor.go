@@ -192,18 +192,11 @@ func (mon *monitor) hear(now mono.Time, from session.NodeID, hearsAt mono.Time) 
 	}
 }
 
-// keepsStalling reports whether a replica's beacons have lately come far later than those of two that are up, which can then carry both legs.
+// keepsStalling reports whether both legs are better off on a replica's siblings, by the lateness of their beacons.
 func (a *shardView) keepsStalling(now mono.Time, s *replicaView) bool {
-	limit, steadier := s.lateness.Lately(now)-beaconPatience, 0
-	if limit <= 0 {
-		return false
-	}
-	for replica := range a.replicas {
-		if !a.down.Has(replica) && a.replicas[replica].lateness.Lately(now) < limit {
-			steadier++
-		}
-	}
-	return steadier >= session.Legs
+	return session.KeepsStalling(s.lateness.Lately(now), beaconPatience, len(a.replicas), func(replica int) (time.Duration, bool) {
+		return a.replicas[replica].lateness.Lately(now), !a.down.Has(replica)
+	})
 }
 
 // patience returns how long a replica may be silent. One that is full has long turns, and its siblings are unlikely to have room for its calls.

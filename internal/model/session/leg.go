@@ -1,6 +1,9 @@
 package session
 
-import "math/bits"
+import (
+	"math/bits"
+	"time"
+)
 
 // Leg says which of a voice packet's two copies this is. Leg 0 takes the best
 // route, as data does. Leg 1 takes one that shares as little with it as can be.
@@ -93,4 +96,19 @@ type Carriage struct {
 	Voice bool
 	Rank  uint8 // the lowest go first: see package triage
 	Copy  bool  // it is for the target of its call's handover
+}
+
+// KeepsStalling reports whether a call should leave a replica that has lately been so late: enough of its siblings to carry both
+// legs have been less late, by more than patience. sibling gives the lateness of each of the shard's replicas, and whether it is usable.
+func KeepsStalling(lateness, patience time.Duration, replicas int, sibling func(replica int) (time.Duration, bool)) bool {
+	limit, steadier := lateness-patience, 0
+	if limit <= 0 {
+		return false
+	}
+	for replica := range replicas {
+		if late, usable := sibling(replica); usable && late < limit {
+			steadier++
+		}
+	}
+	return steadier >= Legs
 }

@@ -39,15 +39,12 @@ func (m *Mesh) sharedLateness(now mono.Time, p *peer) time.Duration {
 // keepsStalling reports whether both legs are better off on a replica's siblings.
 func (m *Mesh) keepsStalling(p *peer) bool {
 	now := p.heardAt
-	limit := p.table.direct().transient.swing.Lately(now) - callPatience
-	if limit <= 0 {
-		return false
-	}
-	var steadier int
-	for _, q := range p.shard.peers[:p.shard.replicas] {
-		if m.standsIn(now, q, p) && now < q.busyUntil && q.table.direct().transient.swing.Lately(now) < limit {
-			steadier++
+	swing := func(q *peer) time.Duration { return q.table.direct().transient.swing.Lately(now) }
+	return session.KeepsStalling(swing(p), callPatience, p.shard.replicas, func(replica int) (time.Duration, bool) {
+		q := p.shard.peers[replica]
+		if !m.standsIn(now, q, p) || now >= q.busyUntil {
+			return 0, false
 		}
-	}
-	return steadier >= session.Legs
+		return swing(q), true
+	})
 }
