@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
+	"baton/internal/base/fanout"
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -56,12 +56,7 @@ func (n *Node) swapWithLeaders(ctx context.Context) {
 	defer tick.Stop()
 	for heard := (map[session.ShardID]said{}); ctx.Err() == nil; {
 		shards := n.shardsToSwapWith(heard)
-		revisions, refusals := make([]uint64, len(shards)), make([]error, len(shards))
-		var swapping sync.WaitGroup
-		for i, shard := range shards {
-			swapping.Go(func() { revisions[i], refusals[i] = n.swapWith(ctx, shard) })
-		}
-		swapping.Wait()
+		revisions, refusals := fanout.Try(shards, func(shard session.ShardID) (uint64, error) { return n.swapWith(ctx, shard) })
 		for i, shard := range shards {
 			heard[shard] = said{revisions[i], time.Now()}
 		}

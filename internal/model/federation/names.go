@@ -10,9 +10,9 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
+	"baton/internal/base/fanout"
 	"baton/internal/model/session"
 )
 
@@ -143,12 +143,7 @@ func (t *Topology) Resolve(ctx context.Context, resolver Resolver, last *Topolog
 
 	ctx, cancel := context.WithTimeout(ctx, lookupLimit)
 	defer cancel()
-	found, failures := make([][]netip.Addr, len(hosts)), make([]error, len(hosts))
-	var lookups sync.WaitGroup
-	for i, host := range hosts {
-		lookups.Go(func() { found[i], failures[i] = resolver.LookupNetIP(ctx, "ip4", host) })
-	}
-	lookups.Wait()
+	found, failures := fanout.Try(hosts, func(host string) ([]netip.Addr, error) { return resolver.LookupNetIP(ctx, "ip4", host) })
 	for i, host := range hosts {
 		if failures[i] != nil {
 			failures[i] = fmt.Errorf("%s does not resolve", host)

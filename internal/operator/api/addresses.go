@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/netip"
-	"sync"
 	"time"
 
+	"baton/internal/base/fanout"
 	"baton/internal/history/assignment"
 	"baton/internal/history/timeline"
 	"baton/internal/model/federation"
@@ -57,12 +57,7 @@ func askHomes[T any](ctx context.Context, s *server, ask func(context.Context, s
 	ctx, cancel := context.WithTimeout(ctx, searchLimit)
 	defer cancel()
 	t := s.node.Topology()
-	answers, failures := make([][]T, len(t.Homes)), make([]error, len(t.Homes))
-	var group sync.WaitGroup
-	for i, home := range t.Homes {
-		group.Go(func() { answers[i], failures[i] = ask(ctx, home) })
-	}
-	group.Wait()
+	answers, failures := fanout.Try(t.Homes, func(home session.ShardID) ([]T, error) { return ask(ctx, home) })
 	for i, home := range t.Homes {
 		found = append(found, answers[i]...)
 		if failures[i] != nil {

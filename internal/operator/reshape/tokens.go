@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"baton/internal/base/fanout"
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -146,12 +147,7 @@ func (r *Reshaper) sign(text string) (model.SignedFile, error) {
 
 // failing tries all the nodes at once, and returns those for which fails is true.
 func failing(nodes []session.NodeID, fails func(session.NodeID) bool) (failed []session.NodeID) {
-	outcomes := make([]bool, len(nodes))
-	var trying sync.WaitGroup
-	for i, id := range nodes {
-		trying.Go(func() { outcomes[i] = fails(id) })
-	}
-	trying.Wait()
+	outcomes := fanout.Map(nodes, fails)
 	for i, id := range nodes {
 		if outcomes[i] {
 			failed = append(failed, id)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"baton/internal/base/fanout"
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -126,12 +127,7 @@ func (c *Client) Tokens(ctx context.Context) (string, error) {
 // FileInForce returns the latest federation file that a running ground node goes by. It asks each once.
 func (c *Client) FileInForce(ctx context.Context) (latest *federation.Topology, err error) {
 	nodes := c.candidates(0)
-	texts := make([]string, len(nodes))
-	var asking sync.WaitGroup
-	for i, node := range nodes {
-		asking.Go(func() { texts[i], _ = c.NodeFile(ctx, node) }) // one that is down has no say
-	}
-	asking.Wait()
+	texts, _ := fanout.Try(nodes, func(node session.NodeID) (string, error) { return c.NodeFile(ctx, node) }) // one that is down has no say
 	for _, text := range slices.Compact(slices.DeleteFunc(texts, func(text string) bool { return text == "" })) {
 		t, err := federation.Parse("the file in force", []byte(text))
 		if err != nil {

@@ -4,8 +4,8 @@ import (
 	"context"
 	"net/http"
 	"slices"
-	"sync"
 
+	"baton/internal/base/fanout"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -18,12 +18,8 @@ func (c *Client) Releases(ctx context.Context) (model.Releases, error) {
 		return nil, err
 	}
 	nodes := slices.DeleteFunc(c.Topology().Nodes(), c.Topology().Stateless)
-	own := make([]admin.NodeStatus, len(nodes))
-	var asking sync.WaitGroup
-	for i, node := range nodes {
-		asking.Go(func() { own[i], _ = c.NodeStatus(ctx, node) }) // one that does not answer has no say
-	}
-	asking.Wait()
+	// One that does not answer has no say.
+	own, _ := fanout.Try(nodes, func(node session.NodeID) (admin.NodeStatus, error) { return c.NodeStatus(ctx, node) })
 	return model.ReleasesOf(status, slices.DeleteFunc(own, func(s admin.NodeStatus) bool { return s.Node == 0 })), nil
 }
 
