@@ -79,19 +79,13 @@ func (r *Reshaper) awaitReached(ctx context.Context) error {
 
 // awaitRoutes waits until every home has opened its routes at the anchors that join, or closed them at those that part.
 func (r *Reshaper) awaitRoutes(ctx context.Context) error {
-	t, left := r.topology(), slices.Clone(r.topology().Homes)
-	return await(ctx, r.Machine.Patience, r.Say, func() error {
-		status, err := r.Client.Status(ctx)
-		leaders := status.Leaders()
-		left = slices.DeleteFunc(left, func(home session.ShardID) bool {
-			return leaders[home] != nil && leaders[home].LayoutLogged >= t.LayoutVersion() && !leaders[home].Reanchoring.Busy
-		})
-		if err != nil || len(left) == 0 {
-			return err
-		}
-		switch name, leader := t.ShardName(left[0]), leaders[left[0]]; {
+	t := r.topology()
+	return r.awaitLeaders(ctx, t.Homes, func(home session.ShardID, leader *admin.NodeStatus) error {
+		switch name := t.ShardName(home); {
 		case leader == nil:
 			return fmt.Errorf("%s does not answer, and may have routes to move", name)
+		case leader.LayoutLogged >= t.LayoutVersion() && !leader.Reanchoring.Busy:
+			return nil
 		case leader.Reanchoring.Awaits != 0:
 			return fmt.Errorf("%s has yet to confirm the routes of %s", t.ShardName(leader.Reanchoring.Awaits), name)
 		default:

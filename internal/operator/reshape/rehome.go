@@ -120,19 +120,15 @@ func (r *Reshaper) awaitRehomingStep(ctx context.Context) error {
 
 // awaitLeases waits until every shard has had a lease from each taker. A session that moved to a home without one would fall silent.
 func (r *Reshaper) awaitLeases(ctx context.Context, round []federation.Rehoming) error {
-	t, left := r.topology(), shardsOf(r.topology())
-	return await(ctx, r.Machine.Patience, r.Say, func() error {
-		status, err := r.Client.Status(ctx)
-		leaders := status.Leaders()
-		left = slices.DeleteFunc(left, func(shard session.ShardID) bool {
-			return leaders[shard] != nil && !slices.ContainsFunc(leaders[shard].Leases, func(l admin.Lease) bool {
-				return !l.Recent && slices.ContainsFunc(round, func(move federation.Rehoming) bool { return move.To.ID() == l.Home })
-			})
-		})
-		if err != nil || len(left) == 0 {
-			return err
+	t := r.topology()
+	lapsed := func(l admin.Lease) bool {
+		return !l.Recent && slices.ContainsFunc(round, func(move federation.Rehoming) bool { return move.To.ID() == l.Home })
+	}
+	return r.awaitLeaders(ctx, shardsOf(t), func(shard session.ShardID, leader *admin.NodeStatus) error {
+		if leader == nil || slices.ContainsFunc(leader.Leases, lapsed) {
+			return fmt.Errorf("%s does not hear a home that is to take subscribers", t.ShardName(shard))
 		}
-		return fmt.Errorf("%s does not hear a home that is to take subscribers", t.ShardName(left[0]))
+		return nil
 	})
 }
 

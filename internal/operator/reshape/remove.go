@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 )
 
 // A ground shard is retired in two steps. First all service leaves it: its sessions, its subscribers and its addresses.
@@ -83,15 +84,12 @@ func (r *Reshaper) removeGrounds(ctx context.Context) error {
 
 // awaitLastEntries waits until the shards that go have taken all that any other had for them, and then until they have passed that on.
 func (r *Reshaper) awaitLastEntries(ctx context.Context, going []session.ShardID) error {
-	t, senders := r.topology(), shardsOf(r.topology())
-	err := await(ctx, r.Machine.Patience, r.Say, func() error {
-		status, err := r.Client.Status(ctx)
-		leaders := status.Leaders()
-		senders = slices.DeleteFunc(senders, func(s session.ShardID) bool { return leaders[s] != nil && leaders[s].Rehoming.ForLeaving == 0 })
-		if err != nil || len(senders) == 0 {
-			return err
+	t := r.topology()
+	err := r.awaitLeaders(ctx, shardsOf(t), func(sender session.ShardID, leader *admin.NodeStatus) error {
+		if leader == nil || leader.Rehoming.ForLeaving != 0 {
+			return fmt.Errorf("%s may have usage for a shard that is being retired", t.ShardName(sender))
 		}
-		return fmt.Errorf("%s may have usage for a shard that is being retired", t.ShardName(senders[0]))
+		return nil
 	})
 	for i := 0; err == nil && i < len(going); i++ {
 		err = await(ctx, r.Machine.Patience, r.Say, func() error {
