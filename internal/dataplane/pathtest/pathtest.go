@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/checksum"
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/leg"
 	"baton/internal/model/federation"
@@ -65,12 +66,7 @@ func UDP(from, to session.Address, fromPort, toPort uint16, size int, voice bool
 	be.PutUint16(ip[2:], uint16(size))
 	be.PutUint32(ip[12:], uint32(from))
 	be.PutUint32(ip[16:], uint32(to))
-	var sum uint32
-	for i := 0; i < 20; i += 2 {
-		sum += uint32(be.Uint16(ip[i:]))
-	}
-	sum = sum>>16 + sum&0xffff
-	be.PutUint16(ip[10:], ^uint16(sum+sum>>16))
+	be.PutUint16(ip[10:], ^checksum.Sum(ip[:20], 0))
 	be.PutUint16(ip[20:], fromPort)
 	be.PutUint16(ip[22:], toPort)
 	be.PutUint16(ip[24:], uint16(size-20))

@@ -41,11 +41,7 @@ func derive(key []byte, purpose byte, a, b uint64) [16]byte {
 
 // Fresh binds a K_AMF to the transaction number that the phone drew for its attach. A phone that has
 // lost its SQN may accept a recorded challenge, and even then gets keys that it has never used.
-func (r *RootKey) Fresh(transaction uint64) (bound RootKey) {
-	first, second := derive(r[:], 'f', transaction, 0), derive(r[:], 'f', transaction, 1)
-	copy(bound[copy(bound[:], first[:]):], second[:])
-	return bound
-}
+func (r *RootKey) Fresh(transaction uint64) RootKey { return r.deriveLong('f', transaction) }
 
 // EpochKey returns the radio key of an epoch.
 func (r *RootKey) EpochKey(e Epoch) Key { return derive(r[:], 'k', uint64(e), 0) }
@@ -54,10 +50,13 @@ func (r *RootKey) EpochKey(e Epoch) Key { return derive(r[:], 'k', uint64(e), 0)
 func (r *RootKey) ReportKey() Key { return derive(r[:], 'c', 0, 0) }
 
 // DoubtKey returns the private key to which a home proves that the session has ended.
-func (r *RootKey) DoubtKey() (private [32]byte) {
-	first, second := derive(r[:], 'e', 0, 0), derive(r[:], 'e', 0, 1)
-	copy(private[copy(private[:], first[:]):], second[:])
-	return private
+func (r *RootKey) DoubtKey() [32]byte { return r.deriveLong('e', 0) }
+
+// deriveLong joins two derivations into a key of 32 bytes.
+func (r *RootKey) deriveLong(purpose byte, number uint64) (key [32]byte) {
+	first, second := derive(r[:], purpose, number, 0), derive(r[:], purpose, number, 1)
+	copy(key[copy(key[:], first[:]):], second[:])
+	return key
 }
 
 // Counted authenticates the home's answer to such a report.

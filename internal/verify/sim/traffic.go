@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/base/checksum"
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/phone"
@@ -139,12 +140,7 @@ func (w *world) newPacket(source, destination session.Address, f flow) session.P
 
 func setChecksum(ip session.Packet) {
 	ip[10], ip[11] = 0, 0
-	var sum uint32
-	for i := 0; i < 20; i += 2 {
-		sum += uint32(binary.BigEndian.Uint16(ip[i:]))
-	}
-	sum = sum>>16 + sum&0xffff
-	binary.BigEndian.PutUint16(ip[10:], ^uint16(sum+sum>>16))
+	binary.BigEndian.PutUint16(ip[10:], ^checksum.Sum(ip[:20], 0))
 }
 
 // unmarked returns a packet as it leaves a gateway if it was beyond the allowance for voice.
