@@ -31,7 +31,7 @@ With the third try at 1 s, a dead relay cost a call 119 ms at the end of the mem
 An outsider can do the same only at a node among one-way links, in the name of a node whose card that has never had.
 
 **Test.** `TestLinksThatWereOneWayBeforeTheFirstRevocationStayInUse`, `TestWholeCoresThatRestartAmongOneWayLinksJoin`, `TestAThiefRunsFewErrands`, `TestANodeThatRestartsAmongOneWayLinksGetsCardsFromItsSiblings`.
-`spec/errands.pml` has the errands and the helpers. It also holds with four nodes, in 1,777,044 states.
+`spec/relayedcards.pml` has the errands and the helpers. It also holds with four nodes, in 1,777,044 states.
 
 ## The mesh's other tests, with pairwise keys forced on
 

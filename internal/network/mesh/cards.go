@@ -40,9 +40,9 @@ const (
 	cardAsks = iota // for one in return
 	cardEnds
 	// A node whose card goes unanswered also turns to those whose keys it has.
-	cardSeeks  // node:4
-	cardTells  // node:4 certificate
-	cardErrand // asks, by way of others: see errand.go
+	cardSeeks   // node:4
+	cardTells   // node:4 certificate
+	cardRelayed // asks, by way of others: see relayedcard.go
 )
 
 // contact is what this node holds for exchanging envelopes with one other.
@@ -54,10 +54,10 @@ type contact struct {
 	due             bool         // it is in cards.due
 	sendAt, checkAt mono.Time    // the soonest for the next card
 
-	askedAt    mono.Time // by the first card that it has yet to echo
-	hasErrand  bool
-	errandsRun byte
-	cookie     [cookieSize]byte // of its last card
+	askedAt         mono.Time // by the first card that it has yet to echo
+	hasRelayedCard  bool
+	relayedCardsRun byte
+	cookie          [cookieSize]byte // of its last card
 }
 
 // cards says which key an envelope has, and gets the keys that are lacking.
@@ -68,23 +68,23 @@ type cards struct {
 	member      *envelopeKey
 	cookies     *envelopeKey
 
-	memberUntil mono.Time // when the member key stops counting
-	exchanging  bool      // this node's file has ended some credentials, or another's has
-	contacts    map[session.NodeID]*contact
-	helpers     []session.NodeID // those that have answered, the nearest first
-	due         []session.NodeID // to be sent a card
-	round       []session.NodeID // those that this round of all nodes has yet to reach
-	roundAt     mono.Time
-	errands     []errand
-	errandAt    mono.Time // the soonest of those
-	// amongOneWays means that an errand has come that one relay could not deliver. Only then does an envelope
+	memberUntil   mono.Time // when the member key stops counting
+	exchanging    bool      // this node's file has ended some credentials, or another's has
+	contacts      map[session.NodeID]*contact
+	helpers       []session.NodeID // those that have answered, the nearest first
+	due           []session.NodeID // to be sent a card
+	round         []session.NodeID // those that this round of all nodes has yet to reach
+	roundAt       mono.Time
+	relayedCards  []relayedCard
+	relayedCardAt mono.Time // the soonest of those
+	// amongOneWays means that a relayed card has come that one relay could not deliver. Only then does an envelope
 	// that this node has no key to check count as heard, since an outsider can send such.
 	amongOneWays bool
 }
 
 func newCards(c *chart, credentials *pki.Credentials, asymmetric Asymmetric, secret []byte) *cards {
 	return &cards{
-		chart: c, credentials: credentials, asymmetric: asymmetric, contacts: map[session.NodeID]*contact{}, errandAt: mono.Never,
+		chart: c, credentials: credentials, asymmetric: asymmetric, contacts: map[session.NodeID]*contact{}, relayedCardAt: mono.Never,
 		member: newEnvelopeKey(credentials.MemberKey[:]), cookies: newEnvelopeKey(derive(secret, []byte("cookies"))),
 	}
 }

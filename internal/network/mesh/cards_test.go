@@ -219,8 +219,8 @@ func TestWholeCoresThatRestartAmongOneWayLinksJoin(t *testing.T) {
 	}
 }
 
-// A thief's errand is passed on only in the name of a node that does not answer, and at a limited rate.
-func TestAThiefRunsFewErrands(t *testing.T) {
+// A thief's relayed card is passed on only in the name of a node that does not answer, and at a limited rate.
+func TestAThiefRunsFewRelayedCards(t *testing.T) {
 	t.Parallel()
 	for _, down := range []bool{false, true} {
 		n := newNetwork(t, 1, 1, 3)
@@ -232,7 +232,7 @@ func TestAThiefRunsFewErrands(t *testing.T) {
 		}
 		sent, checked, id := 0, target.courier.contact(named.id).checkAt, uint64(0)
 		n.tap = func(from, _ session.NodeID, data []byte) {
-			if from == relay.id && kindOf(data) == kindCard && data[2] == cardErrand {
+			if from == relay.id && kindOf(data) == kindCard && data[2] == cardRelayed {
 				sent++
 			}
 		}
@@ -240,14 +240,14 @@ func TestAThiefRunsFewErrands(t *testing.T) {
 		n.every(ms, func() {
 			id++
 			body := slices.Concat(binary.BigEndian.AppendUint64(nil, id), []byte{1}, filler[:400+macSize])
-			data := thief.wrap(&envelope{kindCard, cardErrand, named.id, target.id, nil, udp.MarkNone}, body)
+			data := thief.wrap(&envelope{kindCard, cardRelayed, named.id, target.id, nil, udp.MarkNone}, body)
 			relay.courier.member.sign(data[:len(data)-macSize])
 			relay.arrive(slices.Clone(data))
 		})
 		n.run(3 * time.Second)
 		limit := relay.flood.running.burst + 3*relay.flood.running.perSecond
 		if sent > limit || (sent > 0) != down || target.courier.contact(named.id).checkAt != checked {
-			t.Errorf("its sender is down: %v; the relay sent %d errands, or the target checked a certificate", down, sent)
+			t.Errorf("its sender is down: %v; the relay sent %d relayed cards, or the target checked a certificate", down, sent)
 		}
 	}
 }

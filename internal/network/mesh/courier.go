@@ -48,7 +48,7 @@ type envelope struct {
 // isCard reports whether an envelope has its sender's own card, which is always under the member key.
 func (e *envelope) isCard() bool { return e.kind == kindCard && e.detail <= cardEnds }
 
-func (e *envelope) isErrand() bool { return e.kind == kindCard && e.detail == cardErrand }
+func (e *envelope) isRelayedCard() bool { return e.kind == kindCard && e.detail == cardRelayed }
 
 // before returns the node from which an envelope comes to that one. Going by the last mention of a relay, no path can loop.
 func (e *envelope) before(node session.NodeID) session.NodeID {
@@ -167,7 +167,7 @@ func (c *courier) unwrap(now mono.Time, data []byte) (e envelope, body []byte, o
 		c.count[malformed]++
 	case c.topology.Revoked(sender):
 		c.count[unknownNode]++
-	case e.isCard() && fits(c.member), e.isErrand() && c.admitsErrand(now, &e, sender, data), !e.isCard() && !e.isErrand() && c.genuine(now, sender, fits):
+	case e.isCard() && fits(c.member), e.isRelayedCard() && c.admitsRelayedCard(now, &e, sender, data), !e.isCard() && !e.isRelayedCard() && c.genuine(now, sender, fits):
 		return e, body, true
 	default:
 		c.count[forged]++

@@ -33,12 +33,12 @@ type flood struct {
 	quick, deep bucket
 	// For others' searches. Passing them on cannot use up the answers to roll calls: that would widen the next.
 	helping, passing bucket
-	running          bucket // for errands, this node's and others'
+	running          bucket // for relayed cards, this node's and others'
 
 	salt, lastID         uint64
 	called, calledBefore mono.Time                    // the last two roll calls
 	present              map[session.CoreID]mono.Time // the last roll call that each core answered
-	passed, run          ids                          // of others' searches, and errands
+	passed, run          ids                          // of others' searches, and relayed cards
 }
 
 // ids remembers some that have been seen, each in the one place that it can be.

@@ -26,7 +26,7 @@ import (
 //	present   0      origin:4 target:4 path id:8 mac:8
 //	card      ends:1 origin:4 target:4 path cookie:8 echo:8 certificate mac:8
 //	hearsay   what:1 origin:4 target:4 path node:4 [certificate] mac:8
-//	errand    4      origin:4 target:4 path id:8 turn:7bits onward:1bit cookie:8 echo:8 certificate mac:8 mac:8
+//	relayed   4      origin:4 target:4 path id:8 turn:7bits onward:1bit cookie:8 echo:8 certificate mac:8 mac:8
 //	scout     target:4 length:2 inner
 //	path      count:1 node:4...
 //

@@ -20,7 +20,7 @@
 //	keys.go handshake.go           Noise IX, then AES-GCM with a replay window
 //	courier.go                     envelopes, and relaying for others
 //	cards.go envelopekey.go        the keys that show who sent an envelope
-//	errand.go                      how they are had over a one-way link
+//	relayedcard.go                      how they are had over a one-way link
 //	record.go                      what the flight recorder is told
 //
 // format.go lays out every datagram.
@@ -250,8 +250,8 @@ func (m *Mesh) takeEnvelope(now mono.Time, data []byte) {
 		ok = m.flood.takePresent(now, &e, body)
 	case e.isCard():
 		ok = m.courier.takeCard(now, &e, body)
-	case e.isErrand():
-		ok = m.flood.takeErrand(now, &e, body, m.overloaded(now))
+	case e.isRelayedCard():
+		ok = m.flood.takeRelayedCard(now, &e, body, m.overloaded(now))
 	case e.kind == kindCard:
 		ok = m.courier.takeHearsay(now, &e, body)
 	default:
@@ -334,9 +334,9 @@ func (m *Mesh) Flush(now mono.Time) (next mono.Time) {
 		m.serve(now)
 	}
 	next = m.explore(now)
-	m.flood.runErrands(now, m.overloaded(now))
+	m.flood.runRelayedCards(now, m.overloaded(now))
 	next = min(next, m.courier.sendCards(now))
-	next = min(next, m.courier.errandAt)
+	next = min(next, m.courier.relayedCardAt)
 	if len(m.visitors) > 0 {
 		next = now
 	}

@@ -1,13 +1,13 @@
-/* Nodes get each other's cards over one-way links: from a helper, or by an errand. It follows internal/network/mesh/cards.go and
- * errand.go. Any links are cut that leave a way from each node to each other, any nodes have restarted, and any one card is lost. */
+/* Nodes get each other's cards over one-way links: from a helper, or by a relayed card. It follows internal/network/mesh/cards.go and
+ * relayedcard.go. Any links are cut that leave a way from each node to each other, any nodes have restarted, and any one card is lost. */
 #include "check.h"
 
 bit thief_ignored, joins;
 
-#define R_SILENT  1 /* breaks thief_ignored: a relay takes an errand under the member key only from a node that does not echo */
+#define R_SILENT  1 /* breaks thief_ignored: a relay takes a relayed card under the member key only from a node that does not echo */
 #define R_MAKE_DO 2 /* breaks joins: from such a node it does */
-#define R_ERRAND  3 /* breaks joins: a node that hears one which does not echo sends it an errand */
-#define R_UNKEYED 4 /* breaks joins: once an errand has come, an envelope that it cannot check counts as heard */
+#define R_RELAYED 3 /* breaks joins: a node that hears one which does not echo sends it a relayed card */
+#define R_UNKEYED 4 /* breaks joins: once a relayed card has come, an envelope that it cannot check counts as heard */
 #define R_SEEK    5 /* breaks joins: a node also asks its helpers for a card that it lacks */
 
 #ifndef NODES
@@ -56,7 +56,7 @@ inline ask(a, b) { PUT(asked, a, b); from = a; to = b; asks = 1; echoed = 0; tra
 #define KEYED(a, b) (HAS(knows, a, b) && HAS(knows, b, a))
 #define MAKES_DO(relay, sender) (KEPT(R_MAKE_DO) && (HAS(asked, relay, sender) || !KEPT(R_SILENT)))
 
-inline errand(a, b) {
+inline relay_card(a, b) {
 	holders = BIT(a);
 	for (step : 2 .. NODES) {
 		for (i : 0 .. NODES - 1) {
@@ -105,13 +105,13 @@ init {
 				:: else
 				fi
 			END;
-			EACH(n, m) if :: KEPT(R_ERRAND) && HAS(heard, n, m) && HAS(asked, n, m) -> errand(n, m) :: else fi END
+			EACH(n, m) if :: KEPT(R_RELAYED) && HAS(heard, n, m) && HAS(asked, n, m) -> relay_card(n, m) :: else fi END
 		};
 		untilLoss = 0
 	};
 	atomic {
 		EACH(n, m) promise(joins, !HAS(link, n, m) || KEYED(n, m)) END;
-		/* The thief sends n errands in m's name. The first has n ask m. */
+		/* The thief sends n relayed cards in m's name. The first has n ask m. */
 		EACH(n, m)
 			ask(n, m);
 			promise(thief_ignored, !(HAS(link, n, m) && HAS(link, m, n) && MAKES_DO(n, m)))
