@@ -26,7 +26,7 @@ import (
 //
 // The UE keeps its session and its address. Afterwards no old copy can verify what it says, so its old edge takes it for a stranger.
 
-// rescue is that procedure, as part of a fetch.
+// rescue is the authentication of a UE from a copy of its context that may be stale. It is part of a fetch.
 type rescue struct {
 	session session.ID
 	number  uint64 // of the request for a vector. Its low half names the connection.

@@ -22,7 +22,7 @@ const (
 	peerWait = 3 * time.Second
 )
 
-// turn is a UE's part in that.
+// turn is when a UE's HandoverCommand may be sent.
 type turn struct {
 	notBefore mono.Time
 	waitedIn  window // it waits for its peer once in a window, since a gNB that loses patience cancels and asks again

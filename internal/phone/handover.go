@@ -32,7 +32,7 @@ const (
 // skippedPackets is left to a source whose last state did not come. A gateway shows skipped voice as lost, so that is few. If it is too few, frames are dropped as copies.
 var skippedPackets = [frame.Classes]frame.Number{frame.Voice: 1 << 8, frame.Data: 1 << 20}
 
-// handover is a relayed phone's part in one.
+// handover is a relayed phone's state while it moves between two edges.
 type handover struct {
 	frozen  bool // at the source: it sends nothing, and only passes on its downlink
 	staged  bool // at the target, until the commit

@@ -20,6 +20,8 @@ const (
 )
 
 // sources is a phone's end of the flows to its session.
+//
+// Invariant: a flow that has been forgotten never begins again, so no packet is taken twice.
 type sources struct {
 	fromGateways []*source
 	fromPhones   []*source

@@ -37,7 +37,7 @@ const (
 	troubleTries = 8
 )
 
-// talk is what each voice frame notes for that.
+// talk is what each voice frame notes, so that a later silence can be explained.
 type talk struct {
 	offeredAt mono.Time      // when its user last gave it voice, which it may have been unable to send
 	takenFrom mono.Time      // since when the far end has been heard without a pause

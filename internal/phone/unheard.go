@@ -24,7 +24,9 @@ const (
 	maxWaiting      = 256
 )
 
-// reportWindow is the downlink that a phone has taken, and that no replica is known to have been told of.
+// reportWindow limits the downlink that a phone takes while no replica is known to have had a report of it.
+//
+// Invariant: once it has been open for unreportedFor, the phone takes packets only from a replica that has sent all of that downlink.
 type reportWindow struct {
 	since       mono.Time      // its first packet, or zero
 	sinceReport mono.Time      // the first since the phone's last report, or zero

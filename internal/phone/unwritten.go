@@ -10,6 +10,8 @@ import (
 // So no report, answer or change of credit ever sees a packet that is delivered and not counted.
 
 // unwritten is the packets that the Observer has been given, and has yet to write.
+//
+// Invariant: they are all of one phone and one flow.
 type unwritten struct {
 	phone    *phone
 	source   *source

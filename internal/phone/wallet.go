@@ -66,7 +66,7 @@ func (w *wallet) finalise() { w.final = true }
 // reported notes that a report has stated the wallet's figures.
 func (w *wallet) reported() { w.refunded = false }
 
-// openUplink returns what the phone's next report says of that.
+// openUplink returns the open bytes, as the phone's next report states them.
 func (w *wallet) openUplink() radio.Open {
 	if !w.profile.Prepaid || w.open == 0 {
 		return radio.Open{}

@@ -142,7 +142,7 @@ type cleared struct{ core session.ShardID }
 
 func (m *cleared) Code(c *wire.Codec) { wire.Int(c, &m.core) }
 
-// flushed follows it, behind all the counts of those sessions that the core had saved for the giver.
+// flushed follows a cleared, behind all the counts of those sessions that the core had saved for the giver.
 type flushed struct{ cleared }
 
 func (h *holder) clear(giver session.ShardID) {

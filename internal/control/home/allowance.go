@@ -38,7 +38,7 @@ func (sub *subscriber) forfeit(bytes uint64) {
 	}
 }
 
-// expiring returns all that is left of them.
+// expiring returns all that is left of a subscriber's month and bundles.
 func (bs *bundles) expiring(sub *subscriber) uint64 {
 	left := admin.Allowances{MonthBytes: sub.monthBytes, Bundles: bs.of[sub.imsi]}
 	return left.Bytes()
@@ -63,7 +63,7 @@ func (bs *bundles) allowances(sub *subscriber) admin.Allowances {
 	return admin.Allowances{Month: sub.month, MonthSize: sub.monthSize, MonthBytes: sub.monthBytes, Bundles: slices.Clone(bs.of[sub.imsi])}
 }
 
-// draw takes billed bytes from them.
+// draw takes billed bytes from a subscriber's month, and then from its bundles.
 func (al *allowances) draw(row Row, bytes uint64) {
 	al.renewIfDue(row)
 	sub := al.subscribers.at(row)

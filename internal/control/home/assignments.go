@@ -27,7 +27,7 @@ type assignments struct {
 	beganUnixMs int64
 }
 
-// listedAtOnce is how many subscribers one log entry looks at for that.
+// listedAtOnce is how many subscribers one log entry looks at, for sessions from before the register.
 const listedAtOnce = 256
 
 // register records a session's hold on its address.

@@ -29,7 +29,7 @@ func (m *AskToAttest) Code(c *wire.Codec) {
 	wire.Ints(c, &m.Parties)
 }
 
-// attestation answers it, for those that have. Each had been asked at most its age before the question arrived.
+// attestation answers an AskToAttest, for the parties that have reckoned. Each had been asked at most its age before the question arrived.
 type attestation struct {
 	AskToAttest
 	ages []time.Duration
@@ -43,7 +43,7 @@ func (m *attestation) Code(c *wire.Codec) {
 	}
 }
 
-// Attest puts that answer in a home's feed.
+// Attest puts an attestation in a home's feed.
 type Attest struct {
 	to     session.ShardID
 	answer attestation

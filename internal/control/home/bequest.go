@@ -17,7 +17,7 @@ import (
 // sessions that it has issued, the names of the requests that it has answered, and its register of addresses.
 // Its ledger stays, since consumers have positions in that.
 
-// bequest is a part of those.
+// bequest is one message of all that a home sends its heir.
 type bequest struct {
 	notes       notes
 	requests    []requestNames

@@ -11,7 +11,7 @@ import (
 // Only its allocator knows whether an address is free. A session that changes homes, or whose block is ceded, has its address on loan:
 // its home gives it to no other session, unless it is fixed, and returns it when it would have freed it.
 
-// loans is a home's part of that.
+// loans is the addresses that a home is giving back to their allocators, or has been given back.
 type loans struct {
 	// lastUsers has, for each borrowed address that is being retired, a session no earlier than any that has had it.
 	lastUsers map[session.Address]session.ID

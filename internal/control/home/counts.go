@@ -12,17 +12,14 @@ import (
 	"baton/internal/usage/billing"
 )
 
-// A count is a receiver's running total of some bytes. It reaches the bill in these stages:
+// This file is the home's part of a count's way to the bill. Package usage has the whole way. In the file's order:
 //
-//  1. A phone reports it to its replicas, which put it in a reading (usage/meter). The serving shard logs that, dates it,
-//     and sends it here in its counts stream (serving/reading.go). A gateway node sends its own in batches (gateway/counts.go).
-//  2. The home checks that the sender may speak for the session.
-//  3. It finds the session's tab, which keeps the greatest reading of each count. Only a rise above that is billed,
-//     so a count may come late, twice and by any road.
-//  4. The rise comes off a prepaid balance at once, and joins the session's next record.
-//  5. A beat moves the records that are due into the ledger, from which usage/charging delivers them.
+//  1. The home checks that the sender may speak for the session.
+//  2. It finds the session's tab, which keeps the greatest reading of each count. Only a rise above that is billed,
+//     so a count may come late, twice and by any road. A phone that no core serves enters here, by late.go.
+//  3. The rise comes off a prepaid balance at once, and joins the session's next record.
+//  4. A beat moves the records that are due into the ledger.
 //
-// This file has stages 2 to 5, in that order. A phone that no core serves enters at stage 3, by late.go.
 // How long a tab is kept is in barrier.go, and what is held back for counts that are still to come, in hold.go.
 
 // DatedCounts applies an entry of a serving shard's counts stream.
@@ -33,6 +30,7 @@ func (bk *books) DatedCounts(from session.ShardID, c *peer.DatedCounts) {
 // Counts applies counts that have no date.
 func (bk *books) Counts(from session.ShardID, c *peer.Counts) { bk.countsOf(from, c, 0) }
 
+// countsOf bills the counts of one reading that a serving shard has saved, as far as that shard may speak for their sessions.
 func (bk *books) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
 	bk.openBooks()
 	c = bk.directory.forwardCounts(from, c, unixMs)

@@ -18,7 +18,7 @@ type inquiry struct {
 	reckonedAt mono.Time // when it made the latest that has been answered
 }
 
-// gatewayInquiry is the same for a gateway node. A request is numbered by the time at which it was first made.
+// gatewayInquiry is what a leader has asked one gateway node for reckonings. A request is numbered by the time at which it was first made.
 type gatewayInquiry struct {
 	askedAt    mono.Time // zero if none is out
 	reckonedAt mono.Time

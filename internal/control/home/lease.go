@@ -57,7 +57,7 @@ func (m *SetLongestLease) Code(c *wire.Codec) { wire.Int(c, &m.Length) }
 // SetLongestLease applies the command.
 func (fs *feeds) SetLongestLease(m *SetLongestLease) { fs.longestLease = m.Length }
 
-// CodeLongestLease writes or reads that length.
+// CodeLongestLease writes or reads the length that SetLongestLease has logged.
 func (fs *feeds) CodeLongestLease(c *wire.Codec) { wire.Int(c, &fs.longestLease) }
 
 // leaseEnd returns when the home may count a lease as ended.

@@ -114,6 +114,7 @@ func (mb *mobility) issueEpoch(l *liveSession) session.Epoch {
 	return mb.subscribers.at(l.row).epoch
 }
 
+// context returns all that a shard needs to serve a session under an epoch.
 func (mb *mobility) context(l *liveSession, e session.Epoch, owner session.ShardID) session.Context {
 	sub := mb.subscribers.at(l.row)
 	return session.Context{
@@ -126,6 +127,7 @@ func (mb *mobility) context(l *liveSession, e session.Epoch, owner session.Shard
 	}
 }
 
+// ask answers an owner's request for a grant. It gives none while the target's feed is too long.
 func (mb *mobility) ask(l *liveSession, r *peer.Ask) {
 	if backlog := mb.feeds.backlog(r.Target); backlog >= maxFeedEntries || !r.Urgent && backlog >= maxStagingBacklog {
 		mb.feeds.feed(l.owner, &peer.Granted{Ref: l.ref()}, false)
@@ -134,6 +136,7 @@ func (mb *mobility) ask(l *liveSession, r *peer.Ask) {
 	mb.openGrant(l, r.Target)
 }
 
+// openGrant stages the next epoch at a target, and gives the owner its ticket.
 func (mb *mobility) openGrant(l *liveSession, target session.ShardID) {
 	if l.spare.Target == target && mb.old {
 		mb.withdraw(l, &l.spare)
@@ -147,6 +150,7 @@ func (mb *mobility) openGrant(l *liveSession, target session.ShardID) {
 	mb.feeds.feed(l.owner, &peer.Granted{Ref: l.ref(), Grant: l.grant, Ticket: ticket}, true)
 }
 
+// completeGrant makes the grant's target the owner, and has the source drop the session.
 func (mb *mobility) completeGrant(l *liveSession, unixMs int64) {
 	mb.feeds.feed(l.owner, &peer.Drop{Ref: l.ref()}, false)
 	grant := l.grant

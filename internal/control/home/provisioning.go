@@ -48,7 +48,7 @@ func (pv *provisioning) BeginOperation(number uint64) {
 // SetOperations says how many the shard has carried out, which a snapshot does not tell its home.
 func (pv *provisioning) SetOperations(count uint64) { pv.operation = count }
 
-// SetClock gives the time of that request, by the shard's own clock.
+// SetClock gives the time of the operator's request that is about to be applied, by the shard's own clock.
 func (s *State) SetClock(clock time.Duration) {
 	s.Provisioning.setClock(clock)
 	s.Rehoming.setClock(clock)

@@ -11,7 +11,7 @@ import (
 // all that the giver has fed about it. The giver keeps no position for each session: it divides its feeds into spans, and
 // begins the next once all shards have applied those before the present one.
 
-// quiet is the state of that. Span zero is all that came before the round.
+// quiet knows which sessions a giver's feeds may still have unapplied entries about. Span zero is all that came before the round.
 type quiet struct {
 	span  uint32
 	marks []feedMark // where it began

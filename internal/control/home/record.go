@@ -69,7 +69,7 @@ type inArrears struct {
 	minute uint64
 }
 
-// InArrears returns that shard and subscriber, or zeros if there has been none lately.
+// InArrears returns the last shard to bill a great deal to a subscriber that it no longer served, and that subscriber. They are zero if there has been none lately.
 func (bk *books) InArrears() (session.ShardID, session.IMSI) {
 	last := &bk.inArrears
 	if bk.minute > last.minute+arrearsMinutes {

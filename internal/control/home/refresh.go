@@ -18,7 +18,7 @@ const lap walked = 1 << 32
 
 func (w walked) row() Row { return Row(w % lap) }
 
-// refresh is the state of the walk.
+// refresh is the walk that lists the profiles which cores are owed after a plan has changed.
 type refresh struct {
 	next  walked
 	end   walked   // the greatest of until

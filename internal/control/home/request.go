@@ -197,6 +197,7 @@ func (as *addresses) addressInHand(sub *subscriber, old *liveSession, at session
 	return old.address
 }
 
+// own gives a parked session to the shard that a phone has asked for, under a new epoch.
 func (mb *mobility) own(l *liveSession, k *SessionRequest, how admin.How, unixMs int64) {
 	if !mb.old {
 		mb.books.noteSpend(l.row, l.id, k.Spent, billing.Source{})

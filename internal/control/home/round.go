@@ -43,7 +43,7 @@ func (hs *holds) AllReckoned(m *AllReckoned) {
 	hs.wantHolds(holdWork{reckoned: true, reckonedBefore: before})
 }
 
-// rounds is a leader's view of them.
+// rounds is a leader's view of the holds that wait for a round of reckonings, and of the round that is open.
 type rounds struct {
 	seen   uint64      // holds
 	recent []seenHolds // for less than roundAfter

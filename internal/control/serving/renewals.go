@@ -30,7 +30,7 @@ const (
 	leaderPatience = 2 * renewEvery
 )
 
-// renewals is a replica's part in that.
+// renewals is a replica's state for leases that only its leader asks for: whom it hears them from, or passes them to.
 type renewals struct {
 	leader  session.NodeID // that asks for this replica, or zero
 	heardAt mono.Time      // from it, or when this replica first turned to one

@@ -26,7 +26,7 @@ type callAt struct {
 	shard   session.ShardID
 }
 
-// refusal is that shard's last word of the call.
+// refusal is a serving shard's last word of a call that it has no whole place for.
 type refusal struct {
 	says     frame.Admission
 	at       mono.Time

@@ -33,7 +33,7 @@ func (l *Links) GatewayBesides(not session.NodeID, phone, far session.Address) s
 	return l.bestGateway(phone, far, not, math.MaxUint64)
 }
 
-// GatewayAfter does the same, among those that the phone ranks after a node.
+// GatewayAfter is GatewayBesides, among the nodes that the phone ranks after the one left out.
 func (l *Links) GatewayAfter(node session.NodeID, phone, far session.Address) session.NodeID {
 	return l.bestGateway(phone, far, node, rank(node, phone))
 }

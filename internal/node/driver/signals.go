@@ -29,7 +29,7 @@ func (l *PacketLoop) submit(t task, by mono.Time) {
 	l.signals, l.submitAt = append(l.signals, t), min(l.submitAt, by)
 }
 
-// offer does the same, unless too many signals wait.
+// offer is submit, but drops the task if too many signals wait.
 func (l *PacketLoop) offer(t task, by mono.Time) {
 	if l.control.signals.len() >= l.control.maxTasks {
 		l.shed++

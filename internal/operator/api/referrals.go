@@ -18,7 +18,7 @@ import (
 // A subscriber may change homes while a batch is carried out. A shard that no longer has it, or does not yet, refers the batch to
 // another. The batch then does nothing about that IMSI until its next round, so its items stay in order.
 
-// referrals is what a batch has been told of that.
+// referrals is the shards that a batch has been referred to, and the IMSIs that it has put off meanwhile.
 type referrals struct {
 	followed map[realmIMSI]session.ShardID // in this round
 	heard    map[realmIMSI]session.ShardID // for the next

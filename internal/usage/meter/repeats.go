@@ -20,7 +20,10 @@ const (
 	floodGap = 100 * time.Millisecond
 )
 
-// repeater is that state, from when the phone denies much until it has since taken as much.
+// repeater decides how often each data packet goes to a slowed phone. A Meter has one from when its phone has denied much of the
+// downlink, until the phone has since taken as much.
+//
+// Invariant: copies is at most maxCopies, and a packet is counted as sent once, however many copies go.
 type repeater struct {
 	copies, owed   int    // of each packet, or zero while it is not slowed; and those that the last has yet to have
 	arrears        uint64 // the most that it has to work off

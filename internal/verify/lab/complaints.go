@@ -27,7 +27,7 @@ const (
 	datedWithin = 250 * time.Millisecond
 )
 
-// Complaints is that comparison.
+// Complaints compares the drops that the federation has recorded with the silences that the lab has measured.
 type Complaints struct {
 	Found  []model.Drop `json:"found"`  // each at the time of a silence of its subscriber's call
 	False  []model.Drop `json:"false"`  // at no such time

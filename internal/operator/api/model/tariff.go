@@ -112,7 +112,7 @@ type Allowances struct {
 	Slowed         bool     `json:"slowed,omitempty" doc:"It has none of either left, nor any balance, and its plan slows it"`
 }
 
-// Bundle is what is left of one.
+// Bundle is the bytes that are left of a bundle, and when they expire.
 type Bundle struct {
 	Bytes   uint64    `json:"bytes"`
 	Expires time.Time `json:"expires"`
