@@ -21,4 +21,4 @@ The same search found a third way to hold too much. A refund schedules a report,
 
 **Tests.** `TestWhatWasOpenUnderAnOldBalanceIsNotHeldAgainstANewOne`, `TestOldLossesAreNotHeldWhenAPhoneIsKilledInAnUpload` and `TestARefundIsReportedThoughAllCountsAreSavedMeanwhile`.
 
-A tester found the downlink twin on real processes too, as bug 333: a phone that died in a download had half of a new balance held. Its script now shows nothing held.
+An outside check found the downlink twin on real processes too, as bug 333: a phone that died in a download had half of a new balance held. Its script now shows nothing held.

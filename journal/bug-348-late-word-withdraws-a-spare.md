@@ -1,6 +1,6 @@
 # Bug 348: late word of one grant withdrew the next
 
-**Found by** a model that read the home's rules, after a tester's record had shown a call silent for 3.4 s, with its session parked, when every process stalled for 1 s.
+**Found by** a model that read the home's rules, after an outside check's record had shown a call silent for 3.4 s, with its session parked, when every process stalled for 1 s.
 That this was the cause is not proved. The record was not kept, and 135 simulated stalls and six real ones, of 600 calls each, brought nothing like it.
 Nor did 700 more after the fix, in 400 of which the phones' own processes stalled too: every call was back within 175 ms of the last stall. As many plays of the case of bug 79, which was once silent for 2.3 s on busy processors, had stalls of up to 900 ms at any process.
 All were back within 110 ms, but for four in which the phone asked so late that its dead home's word had lapsed, and it was rightly refused.

@@ -1,6 +1,6 @@
 # Level 4, checked from outside
 
-A model that had written none of level 4 listed what the brief and the manual promise, recorded clients of real processes under faults, and judged the records with the [same checker as before](checked-record.md).
+A model that had written none of level 4 listed what the manual promises, recorded clients of real processes under faults, and judged the records with the [same checker as before](checked-record.md).
 Each run had 18 nodes, two gateway nodes, 30 phones, five operators' desks, and a billing job that was killed every few seconds. It had three processors. The load is small: this says nothing about a storm.
 
 ## The records

@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"errors"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -32,13 +31,14 @@ func (s testSet) expect(t *testing.T, got map[string][]byte) {
 	}
 }
 
-// load reads 3GPP test data, which is kept beside the repository and not in it.
+// load reads 3GPP test data, which is not in the repository, from the folder that $BATON_3GPP_DATA names.
 func load[T any](t *testing.T, name string) (data T) {
 	t.Helper()
-	text, err := os.ReadFile(filepath.Join("../../../../shared/data", name))
-	if errors.Is(err, fs.ErrNotExist) {
-		t.Skipf("the 3GPP test data is absent: %v", err)
+	dir := os.Getenv("BATON_3GPP_DATA")
+	if dir == "" {
+		t.Skip("BATON_3GPP_DATA names no folder of 3GPP test data")
 	}
+	text, err := os.ReadFile(filepath.Join(dir, name))
 	if err := errors.Join(err, json.Unmarshal(text, &data)); err != nil {
 		t.Fatal(err)
 	}
