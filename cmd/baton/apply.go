@@ -42,7 +42,8 @@ func withReshaper(dir *string, run func(*cobra.Command, *reshape.Reshaper) error
 		}
 		r := &reshape.Reshaper{Client: c, Machine: m, NoStart: noStart, Say: narrate(cmd)}
 		r.WithoutMajority, _ = cmd.Flags().GetBool("without-majority")
-		if r.Emptied, err = emptied(cmd, c.Topology()); err != nil {
+		r.Emptied, err = emptied(cmd, c.Topology())
+		if err != nil {
 			return err
 		}
 		lock, err := deploy.Lock(*dir)

@@ -103,7 +103,8 @@ func restoreCommand() *cobra.Command {
 		}
 		subscribers := b.Subscribers
 		if stage == backup.Closed {
-			if subscribers, err = load(cmd, b, c); err != nil {
+			subscribers, err = load(cmd, b, c)
+			if err != nil {
 				return fmt.Errorf("the restore is unfinished; run it again: %w", err)
 			}
 		}

@@ -43,7 +43,8 @@ func crowdCommand() *cobra.Command {
 		Args:   cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			cpu.AskForShortSlices()
-			if cfg.Plan, err = scenario.Load(filepath.Join(cfg.HistoryDir, history.ScenarioFile)); err != nil {
+			cfg.Plan, err = scenario.Load(filepath.Join(cfg.HistoryDir, history.ScenarioFile))
+			if err != nil {
 				return err
 			}
 			// NGAP's coding makes much garbage, so where there are edges the collections are kept few.

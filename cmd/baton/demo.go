@@ -24,11 +24,13 @@ func demoCommand() *cobra.Command {
 			"and prints the verdict, all in under a minute. Open the console's address while it runs.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if options.Plan, err = scenario.Parse("demo.yaml", demoScenario); err != nil {
+			options.Plan, err = scenario.Parse("demo.yaml", demoScenario)
+			if err != nil {
 				return err
 			}
 			if options.Out == "" {
-				if options.Out, err = os.MkdirTemp("", "baton-demo-"); err != nil {
+				options.Out, err = os.MkdirTemp("", "baton-demo-")
+				if err != nil {
 					return err
 				}
 			}

@@ -48,13 +48,15 @@ func enrolCommand() *cobra.Command {
 		defer func() { err = errors.Join(err, lock.Close()) }()
 		t := c.Topology()
 		change := deploy.Change{To: t}
-		if change.From, err = lastGoodFile(cmd.Context(), *dir, c); err != nil {
+		change.From, err = lastGoodFile(cmd.Context(), *dir, c)
+		if err != nil {
 			return err
 		}
 		if change.From == nil || change.From.Revision < t.Revision { // nothing shows that any node is new
 			change.From = t
 		}
-		if change.Emptied, err = emptied(cmd, t); err != nil {
+		change.Emptied, err = emptied(cmd, t)
+		if err != nil {
 			return err
 		}
 		done, err := deploy.Enrol(*dir, change)

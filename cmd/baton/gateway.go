@@ -44,11 +44,13 @@ func gatewayCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		g := host.Gateway{File: filepath.Join(*dir, federation.FileName), Place: *place, ReachFederation: *reachFederation, Health: &host.Health{}, Log: narrator(cmd)}
 		if *address != "" {
-			if g.Address, err = netip.ParseAddr(*address); err != nil || !g.Address.Is4() {
+			g.Address, err = netip.ParseAddr(*address)
+			if err != nil || !g.Address.Is4() {
 				return fmt.Errorf("--address %q is not an IPv4 address", *address)
 			}
 		}
-		if g.Reach, err = parsePrefixes("reach", *reach); err != nil {
+		g.Reach, err = parsePrefixes("reach", *reach)
+		if err != nil {
 			return err
 		}
 		p, err := deploy.OpenStateless(*dir, *data, func(t *federation.Topology) (session.NodeID, error) { return gatewayNode(t, args) })

@@ -81,7 +81,8 @@ func importCommand(dir *string) *cobra.Command {
 func readSIMFile(cmd *cobra.Command, path string, plans ...string) (rows []simfile.Row, err error) {
 	in := os.Stdin
 	if path != "-" {
-		if in, err = os.Open(path); err != nil {
+		in, err = os.Open(path)
+		if err != nil {
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, in.Close()) }()

@@ -100,16 +100,20 @@ func initCommand() *cobra.Command {
 
 // plan returns the federation file and the keys that the options ask for.
 func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.HomeKeys, err error) {
-	if o.layout.Pool, err = netip.ParsePrefix(o.pool); err != nil {
+	o.layout.Pool, err = netip.ParsePrefix(o.pool)
+	if err != nil {
 		return f, keys, fmt.Errorf("--pool %q is not a prefix such as 100.64.0.0/10", o.pool)
 	}
-	if o.layout.Hosts, err = parseHosts(o.hosts); err != nil {
+	o.layout.Hosts, err = parseHosts(o.hosts)
+	if err != nil {
 		return f, keys, err
 	}
-	if o.layout.GNBs, err = parseAddresses("gnb", o.gnbs); err != nil {
+	o.layout.GNBs, err = parseAddresses("gnb", o.gnbs)
+	if err != nil {
 		return f, keys, err
 	}
-	if o.layout.Edges, err = parseAddresses("edge", o.edges); err != nil {
+	o.layout.Edges, err = parseAddresses("edge", o.edges)
+	if err != nil {
 		return f, keys, err
 	}
 	if o.from == "" && o.fromBackup == "" {
@@ -170,7 +174,8 @@ func (o *initOptions) succeed(cmd *cobra.Command, b *backup.Backup, keys deploy.
 	now := time.Now()
 	stopped := now
 	if o.stopped != "now" {
-		if stopped, err = time.Parse(time.RFC3339, o.stopped); err != nil {
+		stopped, err = time.Parse(time.RFC3339, o.stopped)
+		if err != nil {
 			return fmt.Errorf("--stopped-at %q is not now, or a time such as %s", o.stopped, now.UTC().Format(time.RFC3339))
 		}
 	}
@@ -183,7 +188,8 @@ func parseAddresses(flag string, texts []string) ([]netip.Addr, error) {
 	hosts := make([]netip.Addr, len(texts))
 	for i, text := range texts {
 		var err error
-		if hosts[i], err = netip.ParseAddr(text); err != nil || !hosts[i].Is4() || hosts[i].IsUnspecified() {
+		hosts[i], err = netip.ParseAddr(text)
+		if err != nil || !hosts[i].Is4() || hosts[i].IsUnspecified() {
 			return nil, fmt.Errorf("--%s %q is not the IPv4 address of a machine", flag, text)
 		}
 	}

@@ -48,10 +48,12 @@ func labRunCommand() *cobra.Command {
 			if variant != "" {
 				settings = append(settings, scenario.PickVariant(variant))
 			}
-			if options.Plan, err = scenario.Load(args[0], settings...); err != nil {
+			options.Plan, err = scenario.Load(args[0], settings...)
+			if err != nil {
 				return err
 			}
-			if options.Hosts, err = lab.ParseHosts(hosts); err != nil {
+			options.Hosts, err = lab.ParseHosts(hosts)
+			if err != nil {
 				return err
 			}
 			options.Secret = os.Getenv("BATON_LAB_SECRET")
@@ -80,7 +82,8 @@ func runLab(cmd *cobra.Command, options lab.Options) (err error) {
 	if options.Out == "" {
 		return errors.New("--out DIR is required")
 	}
-	if options.Binary, err = os.Executable(); err != nil {
+	options.Binary, err = os.Executable()
+	if err != nil {
 		return err
 	}
 	if short := udp.CheckBuffers(); short != nil {

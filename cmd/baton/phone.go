@@ -66,20 +66,24 @@ func phoneCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		p := tunnel.Phone{Cell: session.Cell(o.cell), Place: *place, TextsDir: o.texts, Log: narrator(cmd)}
 		p.File = filepath.Join(*dir, federation.FileName)
-		if p.Topology, err = deploy.Load(*dir); err != nil {
+		p.Topology, err = deploy.Load(*dir)
+		if err != nil {
 			return err
 		}
 		p.Topology, err = tunnel.StartingTopology(p.Topology, p.File)
 		if err != nil {
 			return err
 		}
-		if p.SIM, err = o.sim(p.Topology, args[0]); err != nil {
+		p.SIM, err = o.sim(p.Topology, args[0])
+		if err != nil {
 			return err
 		}
-		if p.Routes, err = parsePrefixes("route", o.routes); err != nil {
+		p.Routes, err = parsePrefixes("route", o.routes)
+		if err != nil {
 			return err
 		}
-		if p.Coverage, err = o.coverage(cmd, p.Topology, p.Log); err != nil {
+		p.Coverage, err = o.coverage(cmd, p.Topology, p.Log)
+		if err != nil {
 			return err
 		}
 		p.Flight = openFlight(*dir, phoneRing(p.SIM.IMSI), func(text string) { p.Log.Print(text) })

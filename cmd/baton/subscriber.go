@@ -247,7 +247,8 @@ func subscriberListCommand(dir *string) *cobra.Command {
 		var page model.SubscriberList
 		for left := int(*limit); left > 0; left -= len(page.Subscribers) {
 			var err error
-			if page, err = c.Search(cmd.Context(), strings.TrimPrefix(append(args, "")[0], "+"), page.Next, min(left, 1000)); err != nil {
+			page, err = c.Search(cmd.Context(), strings.TrimPrefix(append(args, "")[0], "+"), page.Next, min(left, 1000))
+			if err != nil {
 				return err
 			}
 			for _, shard := range page.Unreachable {

@@ -172,7 +172,8 @@ func consoleCommand() *cobra.Command {
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		token := os.Getenv("BATON_TOKEN")
 		if token == "" && !*asAdmin {
-			if token, err = access.Secret(*dir, access.Reader); err != nil {
+			token, err = access.Secret(*dir, access.Reader)
+			if err != nil {
 				return fmt.Errorf("the console: %w", err)
 			}
 		}

@@ -44,10 +44,12 @@ func upgradeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if m.Executable, err = exec.LookPath(cmp.Or(*to, m.Executable)); err != nil {
+		m.Executable, err = exec.LookPath(cmp.Or(*to, m.Executable))
+		if err != nil {
 			return err
 		}
-		if m.Executable, err = filepath.Abs(m.Executable); err != nil {
+		m.Executable, err = filepath.Abs(m.Executable)
+		if err != nil {
 			return err
 		}
 		u := upgrade.Upgrader{Client: c, Machine: m, MayDropCalls: *mayDrop, Say: narrate(cmd)}

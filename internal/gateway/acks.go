@@ -59,7 +59,8 @@ func (g *Gateway) owe(packet *outcome) {
 // acknowledge sends what a phone is owed in a note. Those of a call take its legs in turn.
 func (g *Gateway) acknowledge(p *phone) {
 	o := &p.owed
-	if o.leg = 1 - o.leg; !o.voice {
+	o.leg = 1 - o.leg
+	if !o.voice {
 		o.leg = 0
 	}
 	g.sendAnswer(p, o.far, o.leg, o.tally, 0)

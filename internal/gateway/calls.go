@@ -134,7 +134,8 @@ func (cs *calls) judge(now mono.Time, c *call, belongsElsewhere func() bool) {
 	if silence <= dropAfter || silence > overAfter || !c.awaited(now) {
 		return
 	}
-	if c.elsewhere = c.elsewhere || belongsElsewhere(); c.elsewhere {
+	c.elsewhere = c.elsewhere || belongsElsewhere()
+	if c.elsewhere {
 		return
 	}
 	cs.count(&c.silentIn, &cs.silent)

@@ -44,7 +44,8 @@ func (g *Gateway) CutOffFrom(now mono.Time) (lost []session.CoreID, next mono.Ti
 			at = mono.Never
 		}
 		doubt = doubt || most >= doubtAfter
-		if c.lostAt[core] = at; at <= now {
+		c.lostAt[core] = at
+		if at <= now {
 			c.lost = append(c.lost, core)
 		} else {
 			next = min(next, at)

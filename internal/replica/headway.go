@@ -60,7 +60,8 @@ func (r *Replica) watchHeadway(now mono.Time) {
 		first := min(r.log.bytesAfter(max(stored, r.commit)), MaxEntry)
 		h.patience = headwayPatience + time.Duration(first)*patiencePerByte<<r.election.succession.unrest
 	}
-	if h.still += heartbeat; h.stuck() && r.promptFollowers(now).count() >= r.quorum() {
+	h.still += heartbeat
+	if h.stuck() && r.promptFollowers(now).count() >= r.quorum() {
 		r.giveWay(now)
 	}
 }

@@ -56,7 +56,8 @@ func (e *envelope) Code(c *wire.Codec) {
 	wire.Int(c, &e.from)
 	wire.Int(c, &e.to)
 	if c.Reading() {
-		if e.body = newBody(k); e.body == nil || e.from == 0 {
+		e.body = newBody(k)
+		if e.body == nil || e.from == 0 {
 			c.Fail()
 			return
 		}
@@ -173,11 +174,13 @@ func (p *pulse) Code(c *wire.Codec) {
 	moved := p.incarnations != Incarnations{}
 	flags, packed := [...]*bool{&p.prompt, &p.shadowed, &moved}, uint8(p.unrest)
 	for _, flag := range flags {
-		if packed <<= 1; *flag {
+		packed <<= 1
+		if *flag {
 			packed |= 1
 		}
 	}
-	if wire.Int(c, &packed); c.Reading() {
+	wire.Int(c, &packed)
+	if c.Reading() {
 		for _, flag := range slices.Backward(flags[:]) {
 			*flag, packed = packed&1 != 0, packed>>1
 		}

@@ -132,7 +132,8 @@ func (r *Replica) Receive(now mono.Time, from int, msg []byte) {
 		err = errors.New("the sender is not another replica of this shard")
 	}
 	if err != nil {
-		if r.counts.malformed++; r.counts.malformed&(r.counts.malformed-1) == 0 {
+		r.counts.malformed++
+		if r.counts.malformed&(r.counts.malformed-1) == 0 {
 			r.cfg.Log.Warn("refused a replication message", "from", from, "error", err, "count", r.counts.malformed)
 		}
 		return
@@ -211,7 +212,8 @@ func (r *Replica) Flush(now mono.Time) (next mono.Time, err error) {
 		r.updateLease(now)
 		r.sendOutbox(now)
 	}
-	if r.runSnapshot(); r.taking != nil {
+	r.runSnapshot()
+	if r.taking != nil {
 		next = now
 	}
 	if r.node != nil && r.err == nil {

@@ -180,7 +180,8 @@ func (d *download) add(f fragment, disk Disk) {
 	if d.open == nil {
 		d.open = slices.Grow([]byte{}, len(f.data)+int(min(f.rest, maxReserveBytes)))
 	}
-	if d.open = append(d.open, f.data...); f.rest == 0 {
+	d.open = append(d.open, f.data...)
+	if f.rest == 0 {
 		whole := chunk.Of(d.open)
 		d.Chunks, d.open = append(d.Chunks, whole), nil
 		disk.Shelve(whole)

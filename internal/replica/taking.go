@@ -25,7 +25,8 @@ func (r *Replica) runSnapshot() {
 		return
 	}
 	s := r.taking.Snapshot
-	if r.taking = nil; r.diskNeedsSnapshot() {
+	r.taking = nil
+	if r.diskNeedsSnapshot() {
 		r.writer.writeSnapshot(&s)
 		r.counts.snapshotsTaken++
 	}

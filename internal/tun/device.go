@@ -70,7 +70,8 @@ func (d *Device) open(lanes, queuesEach int) (err error) {
 	if _, err := net.InterfaceByName(d.Place.Name); err == nil {
 		return errors.New("it exists; choose another name with --interface")
 	}
-	if d.Netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE); err != nil {
+	d.Netlink, err = netlink.NewHandle(unix.NETLINK_ROUTE)
+	if err != nil {
 		return err
 	}
 	for range lanes {
@@ -78,7 +79,8 @@ func (d *Device) open(lanes, queuesEach int) (err error) {
 		d.Lanes = append(d.Lanes, l)
 		for err == nil && len(l.queues) < queuesEach {
 			var fd int
-			if fd, err = openQueue(d.Place.Name, queuesEach > 1); err == nil {
+			fd, err = openQueue(d.Place.Name, queuesEach > 1)
+			if err == nil {
 				l.queues = append(l.queues, fd)
 			}
 		}

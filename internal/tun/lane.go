@@ -43,7 +43,8 @@ func openQueue(name string, ofSeveral bool) (fd int, err error) {
 	if err != nil {
 		return 0, fmt.Errorf("open /dev/net/tun: %w", err)
 	}
-	if err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err == nil {
+	err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request)
+	if err == nil {
 		err = unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4)
 	}
 	if err != nil {

@@ -57,7 +57,8 @@ func (d *Device) mend() (mended bool, err error) {
 	// The kernel refuses what is there. A list of the machine's addresses would fail whenever another changes.
 	if d.address.IsValid() {
 		err := d.putAddress(d.address)
-		if mended = err == nil; !mended && !errors.Is(err, unix.EEXIST) {
+		mended = err == nil
+		if !mended && !errors.Is(err, unix.EEXIST) {
 			return false, err
 		}
 	}

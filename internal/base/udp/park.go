@@ -38,7 +38,8 @@ func newParking() (*parking, error) {
 	var rawErr error
 	p.raw, rawErr = p.file.SyscallConn()
 	// A deadline is refused for a file that the poller has not taken.
-	if err = errors.Join(err, rawErr, p.file.SetReadDeadline(time.Time{})); err != nil {
+	err = errors.Join(err, rawErr, p.file.SetReadDeadline(time.Time{}))
+	if err != nil {
 		return nil, errors.Join(err, p.close())
 	}
 	return p, nil

@@ -59,7 +59,8 @@ func (u *Union) Read(c *Codec) Coder {
 	}
 	c.buf = c.buf[1:]
 	v := reflect.New(u.types[tag]).Interface().(Coder)
-	if v.Code(c); c.failed {
+	v.Code(c)
+	if c.failed {
 		return nil
 	}
 	return v

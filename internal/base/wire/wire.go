@@ -218,7 +218,8 @@ func Ints[T Integer](c *Codec, v *[]T) {
 // Optional codes whether a pointer is set, and makes its target when reading. If it is, the caller codes that.
 func Optional[T any](c *Codec, p **T) bool {
 	present := *p != nil
-	if c.Bool(&present); present && c.Reading() {
+	c.Bool(&present)
+	if present && c.Reading() {
 		*p = new(T)
 	}
 	return present

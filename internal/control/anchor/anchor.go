@@ -120,7 +120,8 @@ func (s *State) Code(c *wire.Codec) {
 		wire.Int(c, &r.Epoch)
 		wire.Int(c, &r.Owner)
 		c.Bool(&r.Barred)
-		if c.Fixed(r.TicketKey[:]); c.Reading() {
+		c.Fixed(r.TicketKey[:])
+		if c.Reading() {
 			s.routes.Put(r.ID, *r)
 		}
 	})

@@ -35,7 +35,8 @@ func (c *Census) count(s *State) {
 		case Staged:
 			c.staged++
 		case Serving:
-			if c.serving++; e.Grant.Epoch != 0 {
+			c.serving++
+			if e.Grant.Epoch != 0 {
 				c.granted++
 			}
 		default:

@@ -205,7 +205,8 @@ func (m *Activate) Code(c *wire.Codec) {
 // Code implements wire.Coder.
 func (m *Surrender) Code(c *wire.Codec) {
 	m.Ref.Code(c)
-	if c.Bool(&m.Detach); c.Since(3) {
+	c.Bool(&m.Detach)
+	if c.Since(3) {
 		m.Spent.Code(c)
 	}
 }

@@ -29,7 +29,8 @@ type Drafts struct {
 
 // Code implements wire.Coder.
 func (m *Drafts) Code(c *wire.Codec) {
-	if wire.List(c, &m.Readings, (*session.Reading).Code); c.Since(3) {
+	wire.List(c, &m.Readings, (*session.Reading).Code)
+	if c.Since(3) {
 		c.Bool(&m.Standby)
 	}
 }
@@ -81,7 +82,8 @@ func (ds *drafts) add(d *draft) {
 	if ds.byRef == nil {
 		ds.byRef = map[session.Ref]*draft{}
 	}
-	if ds.list = append(ds.list, d); len(d.Counts) > 0 {
+	ds.list = append(ds.list, d)
+	if len(d.Counts) > 0 {
 		ds.byRef[d.Ref] = d
 	}
 }
@@ -154,7 +156,8 @@ func (ds *drafts) code(c *wire.Codec) {
 	}
 	for i := range c.Count(len(ds.list)) {
 		d := &draft{}
-		if c.MakeRoom(); !c.Reading() {
+		c.MakeRoom()
+		if !c.Reading() {
 			d = ds.list[i]
 		}
 		d.Code(c)

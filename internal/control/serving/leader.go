@@ -173,7 +173,8 @@ func (l *Leader) Heard(now mono.Time, t *federation.Topology, m *Heard) {
 }
 
 func (l *Leader) gather(e *entry) {
-	if l.notes(e).waiting = false; e.Grant.Epoch == 0 {
+	l.notes(e).waiting = false
+	if e.Grant.Epoch == 0 {
 		return
 	}
 	i := slices.IndexFunc(l.gathering, func(r *readiness) bool { return r.target == e.Grant.Target })
@@ -234,7 +235,8 @@ func (l *Leader) Ready(now mono.Time, t *federation.Topology, from session.Shard
 		return
 	}
 	r := l.asked[at]
-	if l.asked = slices.Delete(l.asked, at, at+1); now.Sub(r.askedAt) > readyLifetime || len(m.Versions) != len(r.grants) {
+	l.asked = slices.Delete(l.asked, at, at+1)
+	if now.Sub(r.askedAt) > readyLifetime || len(m.Versions) != len(r.grants) {
 		return
 	}
 	l.keepProofFresh(now, t, r, m.SinceArrival)

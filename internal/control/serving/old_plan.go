@@ -48,7 +48,8 @@ func (p *oldPlan) forget(n int) {
 	for _, m := range p.moves[:n] {
 		for _, cell := range m.Cells {
 			own := p.byCell[cell]
-			if own[0], p.byCell[cell] = nil, own[1:]; len(own) == 1 {
+			own[0], p.byCell[cell] = nil, own[1:]
+			if len(own) == 1 {
 				delete(p.byCell, cell)
 			}
 		}
@@ -102,7 +103,8 @@ func (p *oldPlan) withdraw(filter admin.MoveFilter) {
 	var kept []session.Move
 	for _, m := range p.moves {
 		rest := *m
-		if _, rest.Cells = filter.Split(*m); len(rest.Cells) > 0 {
+		_, rest.Cells = filter.Split(*m)
+		if len(rest.Cells) > 0 {
 			kept = append(kept, rest)
 		}
 	}
@@ -145,7 +147,8 @@ func (p *oldPlan) code(c *wire.Codec) {
 	for i, m := range p.moves {
 		moves[i] = *m
 	}
-	if wire.List(c, &moves, (*session.Move).Code); c.Reading() {
+	wire.List(c, &moves, (*session.Move).Code)
+	if c.Reading() {
 		p.reset(moves)
 	}
 }

@@ -211,14 +211,16 @@ func (s *State) Code(c *wire.Codec) {
 		if c.Reading() {
 			*e = &entry{Held: new(Held), place: int32(s.sessions.Len())}
 		}
-		if (*e).code(c); c.Reading() {
+		(*e).code(c)
+		if c.Reading() {
 			s.sessions.Put((*e).ID, *e)
 		}
 	})
 }
 
 func (e *entry) code(c *wire.Codec) {
-	if wire.Int(c, &e.Phase); e.Phase > Surrendered {
+	wire.Int(c, &e.Phase)
+	if e.Phase > Surrendered {
 		c.Fail()
 	}
 	e.Context.Code(c)
@@ -230,7 +232,8 @@ func (e *entry) code(c *wire.Codec) {
 	wire.Int(c, &e.Carrier)
 	c.Bool(&e.asked)
 	metered := e.meteredSpend()
-	if metered.Code(c); metered != (session.Spend{}) {
+	metered.Code(c)
+	if metered != (session.Spend{}) {
 		e.metered = new(metered)
 	}
 	c.Bool(&e.Reported)
@@ -242,7 +245,8 @@ func (e *entry) code(c *wire.Codec) {
 
 func (e *entry) codeSpare(c *wire.Codec) {
 	present := e.Spare != nil
-	if c.Bool(&present); !present {
+	c.Bool(&present)
+	if !present {
 		return
 	}
 	spare := Held{}
@@ -251,7 +255,8 @@ func (e *entry) codeSpare(c *wire.Codec) {
 	}
 	spare.Context.Code(c)
 	c.Fixed(spare.Ticket[:])
-	if c.Fixed(spare.Digest[:]); c.Reading() {
+	c.Fixed(spare.Digest[:])
+	if c.Reading() {
 		e.Spare = &spare
 	}
 }

@@ -20,7 +20,8 @@ type readAhead struct {
 // readSome fills room from c, as far as c goes, and returns what it filled.
 func readSome(u *wire.Union, c *wire.Codec, room []wire.Coder) []wire.Coder {
 	for i := range room {
-		if room[i] = u.Read(c); room[i] == nil {
+		room[i] = u.Read(c)
+		if room[i] == nil {
 			return room[:i]
 		}
 	}
@@ -32,7 +33,8 @@ func acceptSome[T any](in *stream.Inbox, b *stream.Batch, room []T, decode func(
 	n := 0
 	in.Accept(b, func(entry []byte) {
 		room[n] = decode(entry)
-		if n++; n == len(room) {
+		n++
+		if n == len(room) {
 			apply(room)
 			n = 0
 		}
@@ -43,7 +45,8 @@ func acceptSome[T any](in *stream.Inbox, b *stream.Batch, room []T, decode func(
 // decodeBill returns a bill for nobody if the entry is malformed.
 func decodeBill(entry []byte) (b peer.Bill) {
 	c := wire.Reader(entry)
-	if b.Code(&c); c.Err() != nil {
+	b.Code(&c)
+	if c.Err() != nil {
 		return peer.Bill{}
 	}
 	return b

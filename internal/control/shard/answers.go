@@ -118,7 +118,8 @@ func (k *keyedAnswers) code(c *wire.Codec) {
 	k.answers.code(c)
 	wire.Int(c, &k.clock)
 	wire.Int(c, &k.forgottenAt)
-	if wire.Ints(c, &k.at); len(k.at) != len(k.order) {
+	wire.Ints(c, &k.at)
+	if len(k.at) != len(k.order) {
 		c.Fail()
 	}
 }

@@ -63,7 +63,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 	case *inbound:
 		s.accept(c, index, unixMs)
 	case *trim:
-		if m.streams.To(c.key).Trim(c.before); c.key.Lane == stream.Feed {
+		m.streams.To(c.key).Trim(c.before)
+		if c.key.Lane == stream.Feed {
 			m.home.Addresses.FeedTrimmed(c.key.Peer)
 		}
 	case *pass:
@@ -144,7 +145,8 @@ func (s *Shard) applyToHome(command wire.Coder, unixMs int64) bool {
 	case *home.Authenticated:
 		m.home.Mobility.Authenticated(c, unixMs)
 	case *home.Placed:
-		if m.home.Mobility.Placed(c, unixMs); s.lead != nil {
+		m.home.Mobility.Placed(c, unixMs)
+		if s.lead != nil {
 			s.lead.home.Placed(c)
 		}
 	case *home.ShutOut:

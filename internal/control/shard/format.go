@@ -53,7 +53,8 @@ func (m *machine) readFormat(c *wire.Codec, what string) (level.Level, error) {
 func (m *machine) followOldRules() {
 	m.rules = oldRules
 	m.streams.FollowOldRules()
-	if m.serving.FollowOldRules(); m.home != nil {
+	m.serving.FollowOldRules()
+	if m.home != nil {
 		m.home.FollowOldRules()
 		m.ledger.FollowOldRules()
 	}
@@ -62,7 +63,8 @@ func (m *machine) followOldRules() {
 func (m *machine) takeUpPresentRules() {
 	if m.rules == oldRules {
 		m.streams.TakeUpPresentRules()
-		if m.serving.TakeUpPresentRules(); m.home != nil {
+		m.serving.TakeUpPresentRules()
+		if m.home != nil {
 			m.home.TakeUpPresentRules()
 			m.ledger.TakeUpPresentRules()
 		}

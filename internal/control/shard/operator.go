@@ -37,7 +37,8 @@ type operation struct {
 
 func (m *call) Code(c *wire.Codec) {
 	wire.Int(c, &m.id)
-	if c.Bytes(&m.request); len(m.request) > MaxRequestBytes {
+	c.Bytes(&m.request)
+	if len(m.request) > MaxRequestBytes {
 		c.Fail()
 	}
 }
@@ -52,7 +53,8 @@ func (m *operation) Code(c *wire.Codec) {
 	wire.Int(c, &m.origin)
 	wire.Int(c, &m.name)
 	wire.Int(c, &m.after)
-	if c.Fixed(m.random[:]); c.Since(3) {
+	c.Fixed(m.random[:])
+	if c.Since(3) {
 		c.Bool(&m.keyed)
 		wire.Int(c, &m.age)
 		wire.Int(c, &m.elapsed)

@@ -170,7 +170,8 @@ func (s *Shard) withoutBlocked(r session.Reading) (session.Reading, bool) {
 // readingsApplied acknowledges the phones' reports, if the batch is this replica's.
 func (s *Shard) readingsApplied(c *serving.Readings) {
 	r := &s.readings
-	if r.standby.saved(c.Readings); r.inFlight == nil || c.Boot != s.boot || c.Number != r.inFlight.Number {
+	r.standby.saved(c.Readings)
+	if r.inFlight == nil || c.Boot != s.boot || c.Number != r.inFlight.Number {
 		return
 	}
 	r.inFlight, r.unseen = nil, 0

@@ -35,7 +35,8 @@ func (r longReplies) expire(now mono.Time) {
 }
 
 func (s *Shard) sendReply(to session.NodeID, r *reply) {
-	if s.post.ToNode(to, r); isBulk(r) && s.lead != nil {
+	s.post.ToNode(to, r)
+	if isBulk(r) && s.lead != nil {
 		s.lead.longReplies[r.id] = s.now
 	}
 }

@@ -241,7 +241,8 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 	if err != nil {
 		return 0, err
 	}
-	if s.follow(); s.now < s.status.ForwardUntil {
+	s.follow()
+	if s.now < s.status.ForwardUntil {
 		s.leases.RelyOn(s.now, s.renewer())
 		s.leases.Tick(s.now)
 	}
@@ -288,7 +289,8 @@ func (s *Shard) Status() admin.NodeStatus {
 		}
 	}
 	s.replica.Counters(st.Counters)
-	if m.serving.Describe(&st); s.ground {
+	m.serving.Describe(&st)
+	if s.ground {
 		m.home.Describe(&st)
 		m.texts.Describe(&st)
 		m.home.Addresses.WarnOfFullAnchors(&st, s.cfg.Topology)

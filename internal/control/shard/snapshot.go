@@ -102,7 +102,8 @@ func (r replicated) Restore(chunks []*chunk.Chunk) error {
 		return err
 	}
 	m.setLevel(written)
-	if m.code(&c); c.Err() != nil || c.More() {
+	m.code(&c)
+	if c.Err() != nil || c.More() {
 		return fmt.Errorf("snapshot: %w; have the federation file's ground cores changed?", wire.ErrMalformed)
 	}
 	pages := chunks[1:]

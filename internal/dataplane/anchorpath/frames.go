@@ -20,7 +20,8 @@ import (
 func (p *Path) Frames(batch []frame.Arrival) {
 	for i := range batch {
 		f := &batch[i].Frame
-		if p.Prefetch(addressOf(f)); f.Origin.Ack.By != 0 {
+		p.Prefetch(addressOf(f))
+		if f.Origin.Ack.By != 0 {
 			p.kept.prefetch(f.Origin.Ack.By, f.Packet.Destination)
 		}
 	}

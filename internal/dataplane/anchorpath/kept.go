@@ -142,7 +142,8 @@ func (p *Path) handAcks() mono.Time {
 	for _, n := range batch {
 		k.save(session.Reading{Ref: session.Ref{ID: n.Session}, Counts: []session.Count{n}})
 	}
-	if k.due = k.due[len(batch):]; len(k.due) > 0 {
+	k.due = k.due[len(batch):]
+	if len(k.due) > 0 {
 		return now
 	}
 	k.due = nil

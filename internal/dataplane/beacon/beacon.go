@@ -107,7 +107,8 @@ func (s *Sender) Listen(now mono.Time, from session.Endpoint, m *radio.Listen) {
 		l.cookie, l.level, l.until = cookie, m.Level, now.Add(radio.ListenLasts)
 		return
 	}
-	if s.describe(now); len(s.beacon.LostHomes)+len(s.beacon.LostAnchors) <= radio.MaxLostInWelcome {
+	s.describe(now)
+	if len(s.beacon.LostHomes)+len(s.beacon.LostAnchors) <= radio.MaxLostInWelcome {
 		s.send(now, &listener{at: from, cookie: cookie})
 	}
 }
@@ -154,7 +155,8 @@ func (s *Sender) lapses(now mono.Time, l *listener) bool {
 	}
 	host := hostOf(l.at)
 	delete(s.byEndpoint, l.at)
-	if s.perHost[host]--; s.perHost[host] == 0 {
+	s.perHost[host]--
+	if s.perHost[host] == 0 {
 		delete(s.perHost, host)
 	}
 	return true
@@ -171,7 +173,8 @@ func (s *Sender) describe(now mono.Time) {
 
 // send says nothing for a replica that does not forward, since its phones are better off elsewhere.
 func (s *Sender) send(now mono.Time, l *listener) {
-	if l.sentAt = now; !s.cfg.Forwarding() {
+	l.sentAt = now
+	if !s.cfg.Forwarding() {
 		return
 	}
 	s.describe(now)

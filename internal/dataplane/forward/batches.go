@@ -59,8 +59,10 @@ func (p *Path) Radio(d *udp.Datagram) {
 			p.beacons.Answer(p.links.Now, from, m)
 			continue
 		}
-		if p.beacons.Heard(p.links.Now); r.Sheddable() {
-			if p.links.Turn.Packets++; triage.Hopeless(d.Waited) && !p.Serving.InEmergency(r.Session) {
+		p.beacons.Heard(p.links.Now)
+		if r.Sheddable() {
+			p.links.Turn.Packets++
+			if triage.Hopeless(d.Waited) && !p.Serving.InEmergency(r.Session) {
 				p.links.Drop(stats.Late)
 				continue
 			}

@@ -39,7 +39,8 @@ func (l *Links) Drops(f *frame.Frame, waited time.Duration) bool {
 
 // Drop counts a packet that this node drops unread, for its wait, or for the node's own level.
 func (l *Links) Drop(cause stats.Counter) {
-	if l.Counts.Add(cause); cause == stats.Late {
+	l.Counts.Add(cause)
+	if cause == stats.Late {
 		l.Turn.Late, l.Turn.Unread = l.Turn.Late+1, l.Turn.Unread+1
 	} else {
 		l.Turn.Shed++

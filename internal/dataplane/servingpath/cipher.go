@@ -39,7 +39,8 @@ func (b *bearer) open(r *radio.Record) (body []byte, ok bool) {
 		return r.Open(radio.Cipher{Key: b.Key})
 	}
 	first := b.cipher == nil
-	if body, ok = r.OpenWith(b.packetCipher()); first && !ok {
+	body, ok = r.OpenWith(b.packetCipher())
+	if first && !ok {
 		b.cipher = nil
 	}
 	return body, ok

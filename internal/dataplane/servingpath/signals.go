@@ -72,7 +72,8 @@ func (p *Path) takeSignal(b *bearer, signal wire.Coder) {
 		return
 	case *radio.Report:
 		awaited := b.Phase == session.Serving && b.traffic != nil && b.traffic.meter.AwaitsReport(p.now()) && p.now() >= b.traffic.awayUntil
-		if p.report(b, m); awaited && p.leased(b) {
+		p.report(b, m)
+		if awaited && p.leased(b) {
 			p.deliverKept(b)
 		}
 		return

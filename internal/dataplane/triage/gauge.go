@@ -105,7 +105,8 @@ func (q *Gauge) close(settling bool) {
 	}
 	copy(q.closed[1:], q.closed[:])
 	q.closed[0], q.open = w, tally{}
-	if q.losingFor += w.busy; !Hopeless(w.queue + window) {
+	q.losingFor += w.busy
+	if !Hopeless(w.queue + window) {
 		q.losingFor = 0
 	}
 	keep := float64(remembered) / float64(remembered+max(w.span, w.busy))

@@ -114,7 +114,8 @@ func (e *Egress) readAreas(handle *netlink.Handle) (routes int, err error) {
 		return routes, err
 	}
 	found.widest = slices.Concat(byBits[:]...)
-	if found.more = len(found.widest) > mostAreas; found.more {
+	found.more = len(found.widest) > mostAreas
+	if found.more {
 		found.widest = found.widest[:mostAreas]
 	}
 	e.areas.Store(&found)

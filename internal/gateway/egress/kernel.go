@@ -27,10 +27,12 @@ type kernel struct {
 func openKernel(device *tun.Device) (*kernel, error) {
 	k := &kernel{device: device, own: uint32(device.Link.Attrs().Index)}
 	err := device.Place.Inside(func() (err error) {
-		if k.routes, err = openSocket(unix.NETLINK_ROUTE); err != nil {
+		k.routes, err = openSocket(unix.NETLINK_ROUTE)
+		if err != nil {
 			return err
 		}
-		if k.trap, err = openTrap(device.Place.Name, k.own); err != nil {
+		k.trap, err = openTrap(device.Place.Name, k.own)
+		if err != nil {
 			return errors.Join(fmt.Errorf("setting up its table of nftables, for which the kernel needs nf_tables, nft_log, nft_limit and nfnetlink_log: %w", err), k.routes.close())
 		}
 		return nil

@@ -65,14 +65,16 @@ func openTrap(name string, link uint32) (t *trap, err error) {
 
 // listen opens a socket for a log group that nobody else has.
 func listen() (s *socket, group uint16, err error) {
-	if s, err = openSocket(unix.NETLINK_NETFILTER); err != nil {
+	s, err = openSocket(unix.NETLINK_NETFILTER)
+	if err != nil {
 		return nil, 0, err
 	}
 	for group = firstGroup; group < firstGroup+256; group++ {
 		s.begin(logConfig, unix.NLM_F_ACK, unix.AF_INET, unix.NFNETLINK_V0, byte(group>>8), byte(group))
 		s.attribute(logCommand, logBind)
 		s.attribute(logMode, 0, 0, 0, maxProbeBytes, logCopyPacket, 0)
-		if _, err = s.exchange(); err == nil {
+		_, err = s.exchange()
+		if err == nil {
 			return s, group, nil
 		}
 	}

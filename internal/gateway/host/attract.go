@@ -113,7 +113,8 @@ func (d *door) attract(story *log.Logger, up func()) {
 		if starting != nil && len(h.lost) > 0 {
 			continue
 		}
-		if starting = nil; up != nil && !h.none() {
+		starting = nil
+		if up != nil && !h.none() {
 			up()
 			up = nil
 		}

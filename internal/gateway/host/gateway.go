@@ -99,7 +99,8 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	door.CountWhenWritten()
 	l.Stalls.Recorder = g.Flight
 	l.Turned, l.Written = door.Turned, door.written
-	if door.egress, err = egress.Open(device, g.policy(g.Topology)); err != nil {
+	door.egress, err = egress.Open(device, g.policy(g.Topology))
+	if err != nil {
 		return err
 	}
 	defer func() {

@@ -138,7 +138,8 @@ func (s *Sky) wayDown(plane int, t float64) float64 {
 				next = to
 			}
 		}
-		if from = next; best > 0 {
+		from = next
+		if best > 0 {
 			break
 		}
 	}

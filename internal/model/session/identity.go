@@ -55,7 +55,8 @@ func (m MSISDN) String() string { return IMSI(m).String() }
 // Key returns a number that no other IMSI has, or zero if i is empty or is not digits.
 func (i IMSI) Key() (key uint64) {
 	for _, digit := range i {
-		if key <<= 4; digit != 0 {
+		key <<= 4
+		if digit != 0 {
 			if digit < '0' || digit > '9' {
 				return 0
 			}

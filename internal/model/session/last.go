@@ -21,12 +21,14 @@ type LastSpend struct {
 
 // Code implements wire.Coder.
 func (s *LastSpend) Code(c *wire.Codec) {
-	if wire.Int(c, &s.Session); s.Session != 0 {
+	wire.Int(c, &s.Session)
+	if s.Session != 0 {
 		wire.Int(c, &s.CreditVersion)
 		wire.Int(c, &s.Bytes)
 		wire.Int(c, &s.Open)
 	}
-	if wire.Ints(c, &s.Unused); len(s.Unused) > MaxUnused {
+	wire.Ints(c, &s.Unused)
+	if len(s.Unused) > MaxUnused {
 		c.Fail()
 	}
 }

@@ -67,7 +67,8 @@ func (s *Service) Code(c *wire.Codec) {
 	if s.ListedVoice {
 		bits |= listed
 	}
-	if wire.Int(c, &bits); c.Reading() {
+	wire.Int(c, &bits)
+	if c.Reading() {
 		s.Data, s.FreeDestinations, s.ListedVoice, s.UnansweredBytes = bits&data != 0, bits&free != 0, bits&listed != 0, 0
 	}
 	wire.Int(c, &s.RateBitsPerS)

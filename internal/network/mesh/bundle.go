@@ -68,7 +68,8 @@ func (b *bundle) pad(now mono.Time) {
 	r := &b.run
 	if r.at != now {
 		last := *r
-		if *r = (run{at: now}); last.count >= leastRun {
+		*r = (run{at: now})
+		if last.count >= leastRun {
 			r.size = last.largest
 		}
 	}

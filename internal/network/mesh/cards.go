@@ -204,7 +204,8 @@ func (c *cards) stepRound(now mono.Time) mono.Time {
 	if !c.knows(c.round[0]) {
 		c.ask(c.round[0])
 	}
-	if c.round, c.roundAt = c.round[1:], now.Add(roundStep); len(c.round) == 0 {
+	c.round, c.roundAt = c.round[1:], now.Add(roundStep)
+	if len(c.round) == 0 {
 		c.roundAt = now.Add(roundPause)
 	}
 	return c.roundAt
@@ -267,13 +268,15 @@ func (c *courier) takeCard(now mono.Time, e *envelope, body []byte) bool {
 	answer := byte(cardEnds)
 	switch k.cookie = [cookieSize]byte(theirs); {
 	case !hmac.Equal(echo, c.cookie(e.origin)):
-		if answer = cardAsks; len(e.via) == 0 {
+		answer = cardAsks
+		if len(e.via) == 0 {
 			c.hear(now, e.origin)
 		}
 	case k.to != nil && bytes.Equal(certificate, k.certificate):
 		k.met()
 	case c.check(now, e.origin, k, certificate):
-		if k.met(); !slices.Contains(c.helpers, e.origin) {
+		k.met()
+		if !slices.Contains(c.helpers, e.origin) {
 			c.helpers = append(c.helpers, e.origin)
 		}
 	}
@@ -290,7 +293,8 @@ func (c *courier) check(now mono.Time, id session.NodeID, k *contact, certificat
 		return false
 	}
 	k.checkAt = now.Add(cardEvery)
-	if good = c.learn(id, k, certificate); !good {
+	good = c.learn(id, k, certificate)
+	if !good {
 		c.count[forged]++
 	}
 	return good

@@ -117,7 +117,8 @@ func (m *Mesh) startHello(now mono.Time, p *peer) bool {
 	}
 	h := &hello{id: keysID(m.rand.Uint32()), madeAt: now}
 	var err error
-	if h.state, err = m.newHandshake(m.self, p.id, h.id); err == nil {
+	h.state, err = m.newHandshake(m.self, p.id, h.id)
+	if err == nil {
 		h.datagram, _, _, err = h.state.WriteMessage(appendLinkHeader(nil, byte(m.chart.controlMark())|kindHello, m.self, h.id), m.introduction(now, p))
 	}
 	if err != nil {

@@ -51,7 +51,8 @@ func (m *Mesh) takeSegment(now mono.Time, p *peer, lane Lane, value []byte) bool
 	if remaining > MaxMessage || remaining < len(data) || ahead >= maxUnacked {
 		return false
 	}
-	if in.unacked++; in.unacked == 1 {
+	in.unacked++
+	if in.unacked == 1 {
 		in.ackAt = now.Add(ackDelay)
 	}
 	if ahead != 0 || len(in.early) > 0 || in.unacked >= ackEvery {
@@ -73,7 +74,8 @@ func (m *Mesh) takeSegment(now mono.Time, p *peer, lane Lane, value []byte) bool
 			in.message = nil
 			return false
 		}
-		if in.message = append(in.message, s.data...); len(in.message) == cap(in.message) {
+		in.message = append(in.message, s.data...)
+		if len(in.message) == cap(in.message) {
 			msg := in.message
 			in.message = nil
 			m.count[messagesDelivered]++

@@ -77,7 +77,8 @@ func (r *keyring) trim() {
 		if k.welcome != nil {
 			count = &unused
 		}
-		if *count++; *count > maxKeys && k != r.current {
+		*count++
+		if *count > maxKeys && k != r.current {
 			r.all = slices.Delete(r.all, i, i+1)
 		}
 	}

@@ -44,7 +44,8 @@ func (l *lossMeter) take(now mono.Time, number, count uint16) (missing int) {
 		sent := int(number - l.number)
 		// Hosts reorder what is sent together, so a datagram is missing only once two reports lack it.
 		absent := l.unsure + sent - int(count-l.count)
-		if missing = min(absent, l.unsure); now.Sub(l.at) >= overdue {
+		missing = min(absent, l.unsure)
+		if now.Sub(l.at) >= overdue {
 			missing = absent
 		}
 		l.unsure = absent - missing
@@ -112,7 +113,8 @@ func (d *delayMeter) take(now mono.Time, sample stamp, lossy, calm bool) {
 	d.least, d.base = lesser(d.least, sample), lesser(d.base, sample)
 	wait := min(sample.sub(d.base), queueLimit)
 	weight := time.Duration(1)
-	if d.recent += (wait - d.recent) / 4; step > reportFor { // it has only probes
+	d.recent += (wait - d.recent) / 4
+	if step > reportFor { // it has only probes
 		d.recent, weight = min(d.recent, wait), 16
 	}
 	if calm && !d.queues() {

@@ -213,7 +213,8 @@ func (m *Mesh) sendSegments(now mono.Time, p *peer, lane Lane) mono.Time {
 	s.note(0, o.findLosses(now, timeout, r.echoed))
 	next := mono.Never
 	for o.lost.len > 0 || o.waiting.len > 0 && o.segments.len < maxUnacked {
-		if next = s.allowedAt(now, lane, s.out[Urgent].inFlight, s.out[Bulk].inFlight); next > now {
+		next = s.allowedAt(now, lane, s.out[Urgent].inFlight, s.out[Bulk].inFlight)
+		if next > now {
 			break
 		}
 		if m.budget[lane] <= 0 {
@@ -264,7 +265,8 @@ func (o *outbox) nextSegment() (uint32, *segment) {
 	}
 	rest := o.waiting.at(0).data[o.cut:]
 	size := min(len(rest), maxSegment)
-	if o.cut += size; size == len(rest) {
+	o.cut += size
+	if size == len(rest) {
 		o.waiting.pop()
 		o.cut = 0
 	}

@@ -93,7 +93,8 @@ func (p *pacer) note(arrived, lost int) {
 	if p.queued >= faintQueue {
 		l, limit = &p.crowded, lossSample
 	}
-	if l.lost, l.all = l.lost+lost, l.all+arrived+lost; l.all > limit {
+	l.lost, l.all = l.lost+lost, l.all+arrived+lost
+	if l.all > limit {
 		l.lost, l.all = l.lost/2, l.all/2
 	}
 }
@@ -134,7 +135,8 @@ func (p *pacer) adjust(now mono.Time, step time.Duration) {
 		p.crowded = losses{}
 	case now.Sub(p.limitedAt) > round+step:
 	case min(before, p.queued) > target || p.overrun():
-		if p.cuts++; p.window > p.floor {
+		p.cuts++
+		if p.window > p.floor {
 			p.cuts = 0
 		} else if p.cuts >= stuckCuts {
 			p.base, p.nextBase = p.least, p.least

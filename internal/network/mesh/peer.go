@@ -244,7 +244,8 @@ func (m *Mesh) Confirmations(id session.NodeID) Confirmations {
 	c := Confirmations{Awaited: mono.Never}
 	if p := m.peer(id); p != nil {
 		r := p.table.primary
-		if c.Latest, c.RoundTrip = p.table.echoed, r.roundTrip; r.marks.len > 0 {
+		c.Latest, c.RoundTrip = p.table.echoed, r.roundTrip
+		if r.marks.len > 0 {
 			c.Awaited = *r.marks.at(0)
 		}
 	}

@@ -42,7 +42,8 @@ type Authority struct {
 func NewAuthority(rand io.Reader) (*Authority, error) {
 	a := &Authority{rand: rand}
 	var err error
-	if a.key, err = newSigningKey(rand); err != nil {
+	a.key, err = newSigningKey(rand)
+	if err != nil {
 		return nil, err
 	}
 	if err := fill(rand, a.memberKey[:]); err != nil {
@@ -55,7 +56,8 @@ func NewAuthority(rand io.Reader) (*Authority, error) {
 		MaxPathLenZero:        true,
 		BasicConstraintsValid: true,
 	}
-	if a.Certificate, err = a.sign(template, template, &a.key.PublicKey); err != nil {
+	a.Certificate, err = a.sign(template, template, &a.key.PublicKey)
+	if err != nil {
 		return nil, err
 	}
 	return a, nil
@@ -71,14 +73,16 @@ func (a *Authority) Reissue(node session.NodeID, serial uint32) (*Credentials, e
 	}
 	c := &Credentials{Node: node, Serial: serial, Authority: a.Certificate, MemberKey: a.memberKey}
 	var err error
-	if c.Key, err = newSigningKey(a.rand); err != nil {
+	c.Key, err = newSigningKey(a.rand)
+	if err != nil {
 		return nil, err
 	}
 	var meshSecret [32]byte
 	if err := errors.Join(fill(a.rand, meshSecret[:]), fill(a.rand, c.StorageKey[:])); err != nil {
 		return nil, err
 	}
-	if c.MeshKey, err = ecdh.X25519().NewPrivateKey(meshSecret[:]); err != nil {
+	c.MeshKey, err = ecdh.X25519().NewPrivateKey(meshSecret[:])
+	if err != nil {
 		return nil, err
 	}
 	c.Certificate, err = a.sign(&x509.Certificate{
@@ -137,7 +141,8 @@ func newSigningKey(rand io.Reader) (key *ecdsa.PrivateKey, err error) {
 		if err := fill(rand, scalar[:]); err != nil {
 			return nil, err
 		}
-		if key, err = ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar[:]); err == nil {
+		key, err = ecdsa.ParseRawPrivateKey(elliptic.P256(), scalar[:])
+		if err == nil {
 			return key, nil
 		}
 	}
@@ -165,10 +170,12 @@ func (a *Authority) secrets() []secret { return []secret{{memberLabel, &a.member
 func LoadAuthority(dir string) (*Authority, error) {
 	a := &Authority{rand: cryptorand.Reader}
 	var err error
-	if a.Certificate, err = readCertificate(filepath.Join(dir, authorityFile)); err != nil {
+	a.Certificate, err = readCertificate(filepath.Join(dir, authorityFile))
+	if err != nil {
 		return nil, err
 	}
-	if a.key, err = readKeys(filepath.Join(dir, authorityKeyFile), a.Certificate, a.secrets()); err != nil {
+	a.key, err = readKeys(filepath.Join(dir, authorityKeyFile), a.Certificate, a.secrets())
+	if err != nil {
 		return nil, err
 	}
 	return a, nil

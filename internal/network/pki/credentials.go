@@ -109,11 +109,13 @@ func (c *Credentials) Save(dir string) error {
 func Load(dir string) (*Credentials, error) {
 	c := &Credentials{}
 	var err error
-	if c.Authority, err = readCertificate(filepath.Join(dir, authorityFile)); err != nil {
+	c.Authority, err = readCertificate(filepath.Join(dir, authorityFile))
+	if err != nil {
 		return nil, err
 	}
 	certificatePath, keyPath := filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile)
-	if c.Certificate, err = readCertificate(certificatePath); err != nil {
+	c.Certificate, err = readCertificate(certificatePath)
+	if err != nil {
 		return nil, err
 	}
 	id, err := c.Verify(c.Certificate.Raw)
@@ -131,10 +133,12 @@ func Load(dir string) (*Credentials, error) {
 		}
 	}
 	var meshSecret [32]byte
-	if c.Key, err = readKeys(keyPath, c.Certificate, c.secrets(&meshSecret)); err != nil {
+	c.Key, err = readKeys(keyPath, c.Certificate, c.secrets(&meshSecret))
+	if err != nil {
 		return nil, err
 	}
-	if c.MeshKey, err = ecdh.X25519().NewPrivateKey(meshSecret[:]); err != nil {
+	c.MeshKey, err = ecdh.X25519().NewPrivateKey(meshSecret[:])
+	if err != nil {
 		return nil, err
 	}
 	if [32]byte(c.MeshKey.PublicKey().Bytes()) != id.MeshKey {

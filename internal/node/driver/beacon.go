@@ -53,7 +53,8 @@ func (l *PacketLoop) writeBeacon(m *radio.Beacon) {
 			idle = radio.BeaconEvery
 		}
 		trip, usable := l.mesh.Watch(l.now, anchor, idle)
-		if m.GroundTrip = max(m.GroundTrip, trip); !usable {
+		m.GroundTrip = max(m.GroundTrip, trip)
+		if !usable {
 			m.LostAnchors = append(m.LostAnchors, anchor)
 		}
 	}

@@ -42,7 +42,8 @@ type backlog[T any] struct {
 
 // refill takes what waits in the mailbox, unless some work is left.
 func (b *backlog[T]) refill() {
-	if b.missed = len(b.left) > 0; !b.missed {
+	b.missed = len(b.left) > 0
+	if !b.missed {
 		b.taken = b.take(b.taken)
 		b.left = b.taken
 	}

@@ -178,7 +178,8 @@ func (f *auditFile) write(text []byte, sync bool) error {
 	if _, err := f.file.Write(text); err != nil {
 		return err
 	}
-	if f.left, err = os.Stat(path); err == nil && !os.SameFile(f.left, before) {
+	f.left, err = os.Stat(path)
+	if err == nil && !os.SameFile(f.left, before) {
 		err = durable.Sync(filepath.Dir(path))
 	}
 	if err == nil && sync {

@@ -65,7 +65,8 @@ func jsonBatch[J, T any](ctx context.Context, s *server, items []J, parse func(J
 	batch := make([]T, len(items))
 	for i, item := range items {
 		var err error
-		if batch[i], err = parse(item, t); err != nil {
+		batch[i], err = parse(item, t)
+		if err != nil {
 			return nil, invalidItem(i, err)
 		}
 	}

@@ -75,12 +75,14 @@ func (b *batch) changeOnce(ctx context.Context, changes model.Changes) error {
 		for _, h := range held {
 			switch {
 			case h.suspect():
-				if suspects[h.item] = true; !mustWait {
+				suspects[h.item] = true
+				if !mustWait {
 					hurry()
 				}
 			case h.Deleted, cmp.Or(changes[h.item].Home, h.HomeAt(shard)) != h.HomeAt(shard):
 			case h.elsewhere:
-				if moved[shard] = append(moved[shard], h.item); !mustWait {
+				moved[shard] = append(moved[shard], h.item)
+				if !mustWait {
 					hurry()
 				}
 			default:

@@ -35,7 +35,8 @@ func CompareHomes(ctx context.Context, n Node, log *slog.Logger) {
 func (s *server) compare(ctx context.Context, shard session.ShardID) (doubled []string, err error) {
 	t := s.node.Topology()
 	for page := (admin.SubscriberPage{}); !page.End; {
-		if page, err = ask(ctx, s, shard, admin.ScanSubscribers{Cursor: page.Next, Limit: maxPerCall, MaybeDoubled: true}); err != nil {
+		page, err = ask(ctx, s, shard, admin.ScanSubscribers{Cursor: page.Next, Limit: maxPerCall, MaybeDoubled: true})
+		if err != nil {
 			return nil, err
 		}
 		imsi, others := func(i int) session.IMSI { return page.Subscribers[i].IMSI }, places{}

@@ -89,7 +89,8 @@ func holdConnection(ctx context.Context) (release func()) {
 	return func() {
 		cs.mu.Lock()
 		defer cs.mu.Unlock()
-		if c.requests--; c.requests == 0 && cs.open[c.conn] == c {
+		c.requests--
+		if c.requests == 0 && cs.open[c.conn] == c {
 			c.place = cs.unused.PushBack(c)
 		}
 	}

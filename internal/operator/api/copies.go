@@ -84,7 +84,8 @@ func (b *batch) findCopies(ctx context.Context, everywhere places, suspects map[
 	var mu sync.Mutex
 	copies := map[int][]aCopy{}
 	err := everywhere.each(func(shard session.ShardID, items []int) error {
-		if items = slices.DeleteFunc(slices.Clone(items), func(i int) bool { return !suspects[i] }); len(items) == 0 {
+		items = slices.DeleteFunc(slices.Clone(items), func(i int) bool { return !suspects[i] })
+		if len(items) == 0 {
 			return nil
 		}
 		held, err := b.survey(ctx, shard, items, true)

@@ -44,7 +44,8 @@ func (p places) eachWith(topUps func(shard session.ShardID, i int) int, visit fu
 			for len(items) > 0 {
 				n := 1
 				for brought := topUps(shard, items[0]); n < min(len(items), maxPerCall); n++ {
-					if brought += topUps(shard, items[n]); brought > maxTopUpsPerCall {
+					brought += topUps(shard, items[n])
+					if brought > maxTopUpsPerCall {
 						break
 					}
 				}

@@ -77,7 +77,8 @@ func newGuard(cfg Config) (*guard, error) {
 	g := &guard{mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log), tokens: tokens, relay: cfg.Relay}
 	t, self := cfg.Node.Topology(), cfg.Credentials.Node
 	g.file, g.topology = digestOf(cfg.Node), cfg.Node.Topology
-	if g.node = t.NodeName(self); !t.Is(self.Core(), federation.Ground) {
+	g.node = t.NodeName(self)
+	if !t.Is(self.Core(), federation.Ground) {
 		g.plane = g.node
 	}
 	return g, err

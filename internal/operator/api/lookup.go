@@ -66,7 +66,8 @@ func (s *server) search(ctx context.Context, in *searchRequest) (*reply[model.Su
 				list.Subscribers = append(list.Subscribers, subscriberView(t, &page.Subscribers[i], page.Subscribers[i].HomeAt(shard)))
 			}
 		}
-		if cursor = page.Next; page.End {
+		cursor = page.Next
+		if page.End {
 			place, cursor = place+1, 0
 		}
 	}

@@ -42,7 +42,8 @@ func (in *someMoves) resolve(t *federation.Topology) (*federation.Core, admin.Mo
 	}
 	if in.Opens != "" {
 		opens, err := time.Parse(time.RFC3339, in.Opens)
-		if filter.OpensUnixMs = opens.UnixMilli(); err != nil || filter.OpensUnixMs <= 0 {
+		filter.OpensUnixMs = opens.UnixMilli()
+		if err != nil || filter.OpensUnixMs <= 0 {
 			return nil, filter, huma.Error422UnprocessableEntity("opens must be a time in RFC 3339, after the start of 1970")
 		}
 	}

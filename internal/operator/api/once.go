@@ -99,7 +99,8 @@ func (o *onceOnly) count(ctx context.Context, shard session.ShardID) (operationC
 		return known, nil
 	}
 	got, err := admin.Do(ctx, o.Node, shard, admin.CountOperations{})
-	if known = (operationCount{got, time.Now()}); err == nil {
+	known = (operationCount{got, time.Now()})
+	if err == nil {
 		o.counts.Store(shard, known)
 	}
 	return known, err

@@ -161,7 +161,8 @@ func (b *batch) write(ctx context.Context, shard session.ShardID, items []int, p
 		if len(done.Results) != len(done.Places) {
 			return fmt.Errorf("%d results came for %d items", len(done.Results), len(done.Places))
 		}
-		if b.note(shard, part.Number, &done); len(done.Places) == 0 && len(part.Put.Subscribers) > 0 {
+		b.note(shard, part.Number, &done)
+		if len(done.Places) == 0 && len(part.Put.Subscribers) > 0 {
 			return errUnclaimed
 		}
 		if len(done.Places) == 0 { // their subscribers have left since the survey

@@ -48,7 +48,8 @@ func (r *round) locate(ctx context.Context, items []int) error {
 			case h.Deleted:
 				at.noteLeft(shard, h.SubscriberInfo)
 			case at.home == 0:
-				if at.home, at.number = h.HomeAt(shard), h.MSISDN; !h.elsewhere && (!h.MaybeDoubled || !r.needsOneCopy(h.item)) {
+				at.home, at.number = h.HomeAt(shard), h.MSISDN
+				if !h.elsewhere && (!h.MaybeDoubled || !r.needsOneCopy(h.item)) {
 					missing--
 				}
 			case h.MaybeDoubled:
@@ -180,7 +181,8 @@ func (r *round) place(items []int) (targets, refused places, outcomes map[int]ad
 			waiting[sub.IMSI] = true
 		default:
 			sub.Realm = admin.RealmAt(shard, home)
-			if homes[sub.IMSI], targets[shard] = home, append(targets[shard], i); sub.MSISDN.Key() != 0 {
+			homes[sub.IMSI], targets[shard] = home, append(targets[shard], i)
+			if sub.MSISDN.Key() != 0 {
 				numbers[sub.MSISDN.Key()] = shard
 			}
 		}

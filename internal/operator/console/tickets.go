@@ -60,7 +60,8 @@ func (t *Tickets) take(name string) string {
 	defer t.mu.Unlock()
 	for token, tickets := range t.open {
 		if i := slices.Index(tickets, name); i >= 0 {
-			if t.open[token] = slices.Delete(tickets, i, i+1); len(tickets) == 1 {
+			t.open[token] = slices.Delete(tickets, i, i+1)
+			if len(tickets) == 1 {
 				delete(t.open, token)
 			}
 			return token

@@ -170,7 +170,8 @@ func (c Change) enrol(dir string, authority *pki.Authority, keys HomeKeys, id se
 			return false, err
 		}
 	}
-	if written = held == nil || held.Serial < credential.Serial; written {
+	written = held == nil || held.Serial < credential.Serial
+	if written {
 		credentials, err := authority.Reissue(id, credential.Serial)
 		if err != nil {
 			return false, err
@@ -204,7 +205,8 @@ func (c Change) setStorageKeys(authority *pki.Authority, issued, held *pki.Crede
 	if c.renews(issued.Node) {
 		occasion = pki.Renewal
 	}
-	if issued.StorageKey, err = authority.StorageKey(issued.Node, issued.Serial, occasion); err != nil || held == nil {
+	issued.StorageKey, err = authority.StorageKey(issued.Node, issued.Serial, occasion)
+	if err != nil || held == nil {
 		return err
 	}
 	madeElsewhere, err := authority.StorageKey(held.Node, held.Serial, pki.KeysLost)

@@ -44,7 +44,8 @@ func (p process) pid() (pid int, err error) {
 	}
 	err = syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB)
 	if errors.Is(err, syscall.EWOULDBLOCK) {
-		if _, err = fmt.Fscan(file, &pid); err != nil {
+		_, err = fmt.Fscan(file, &pid)
+		if err != nil {
 			err = fmt.Errorf("another command is starting %s", p.name)
 		}
 	}
@@ -129,7 +130,8 @@ func (p process) stopBy(ctx context.Context, signal syscall.Signal, lookEvery ti
 		if err != nil || pid == 0 {
 			return was, err
 		}
-		if was = true; !time.Now().Before(again) {
+		was = true
+		if !time.Now().Before(again) {
 			if err := syscall.Kill(pid, signal); err != nil && !errors.Is(err, syscall.ESRCH) {
 				return was, fmt.Errorf("stopping %s: %w", p.name, err)
 			}

@@ -56,7 +56,8 @@ func (m *Machine) Wipe(ctx context.Context, id session.NodeID) (aside string, er
 	if !p.hasDisk() {
 		return "", nil
 	}
-	if aside, err = p.setDiskAside(); err != nil {
+	aside, err = p.setDiskAside()
+	if err != nil {
 		if ran {
 			err = errors.Join(err, p.start(m.Executable))
 		}

@@ -195,7 +195,8 @@ func (s scrape) calls(self session.NodeID, reports []admin.GatewayCalls) {
 		}
 	}
 	for _, r := range reports {
-		if counted[r.Gateway] = r.Counted; r.Age < admin.CallsFreshFor {
+		counted[r.Gateway] = r.Counted
+		if r.Age < admin.CallsFreshFor {
 			gateway := s.topology.NodeName(r.Gateway)
 			s.gaugeBy("gateway_calls_talking", "Phones whose voice reached the gateway in the last second.", "gateway", gateway, float64(r.Talking))
 			s.gaugeBy("gateway_calls_silent", "Phones unheard for over 300 ms while the far end talks on.", "gateway", gateway, float64(r.Silent))

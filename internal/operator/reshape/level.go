@@ -30,7 +30,8 @@ func (r *Reshaper) checkLevel(ctx context.Context, p *Plan) error {
 	var why error
 	_ = await(ctx, releasePatience, func(string, ...any) {}, func() error { // why has the outcome
 		var releases model.Releases
-		if releases, why = r.Client.Releases(ctx); why == nil {
+		releases, why = r.Client.Releases(ctx)
+		if why == nil {
 			why = allSpeak(p.from, p.wish.Level, releases, r.Stopped)
 		}
 		return why

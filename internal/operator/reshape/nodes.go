@@ -114,7 +114,8 @@ func (r *Reshaper) start(ctx context.Context, nodes, behind, founded []session.N
 			return err
 		})
 	}
-	if err = group.Wait(); errors.Is(err, deploy.ErrNotReady) {
+	err = group.Wait()
+	if errors.Is(err, deploy.ErrNotReady) {
 		return fmt.Errorf("%w; %w", err, ErrUnfinished)
 	}
 	return err

@@ -47,7 +47,8 @@ func (r *Reshaper) Plan(ctx context.Context, wished *federation.Topology) (*Plan
 	if err := r.check(ctx, p); err != nil {
 		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}
-	if p.describe(); !r.LeaveRetiring {
+	p.describe()
+	if !r.LeaveRetiring {
 		p.describeLayout(r.Abandoned, r.Removed)
 		p.describeRetiring(r.Abandoned)
 		p.describeRehoming()

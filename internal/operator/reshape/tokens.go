@@ -52,7 +52,8 @@ func (r *Reshaper) withLatestTokens(try func(*access.Tokens) ([]session.NodeID, 
 		if tried != nil && tokens.Edition() == tried.Edition() {
 			return failed, nil
 		}
-		if failed, err = try(tokens); err != nil || len(failed) == 0 {
+		failed, err = try(tokens)
+		if err != nil || len(failed) == 0 {
 			return failed, err
 		}
 		tried = tokens

@@ -101,9 +101,12 @@ func Read(r io.Reader, plans ...string) (*File, error) {
 	var last, short int // the latest line, and the latest subscriber's that may be cut
 	err = rows(func(line int, cells []string) (err error) {
 		last = line
-		if err = h.checkEnded(cells); err == nil {
-			if row, err = p.row(cells); err != nil {
-				if err = h.judgeNoRow(cells, err); err == nil {
+		err = h.checkEnded(cells)
+		if err == nil {
+			row, err = p.row(cells)
+			if err != nil {
+				err = h.judgeNoRow(cells, err)
+				if err == nil {
 					return nil
 				}
 			}

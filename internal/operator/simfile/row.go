@@ -57,7 +57,8 @@ func (p *parser) row(cells []string) (row Row, err error) {
 	row.MSISDN, errs[2] = parseMSISDN(cell(colMSISDN))
 	row.Labels, errs[3] = p.share(Labels{cell(colPlan), cell(colHome), cell(colAnchor)}, row.KeepKeys)
 	var opening Opening
-	if opening, errs[4] = parseOpening(cell(colSQN), p.header.sqnBase, cell(colBarred), cell(colBalance)); opening != (Opening{}) {
+	opening, errs[4] = parseOpening(cell(colSQN), p.header.sqnBase, cell(colBarred), cell(colBalance))
+	if opening != (Opening{}) {
 		row.Opening = new(opening)
 	}
 	return row, cmp.Or(errs[:]...)

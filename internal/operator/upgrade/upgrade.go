@@ -37,7 +37,8 @@ func (u *Upgrader) Run(ctx context.Context, names []string) (restarted int, err 
 	if len(local) == 0 {
 		return 0, errors.New("nothing of the federation has an address of this machine")
 	}
-	if local, err = deploy.Named(t, local, names); err != nil {
+	local, err = deploy.Named(t, local, names)
+	if err != nil {
 		return 0, fmt.Errorf("on this machine, %w", err)
 	}
 	waiting, err := u.waiting(local)

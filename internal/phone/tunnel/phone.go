@@ -173,7 +173,8 @@ func (h *handset) SetTopology(t *federation.Topology) {
 	if restored && h.stopping {
 		return
 	}
-	if h.Topology = t; restored {
+	h.Topology = t
+	if restored {
 		h.Log.Print("the federation has been restored from a backup, so the session is over")
 		h.setAddress(0)
 		h.switchOn()
@@ -293,7 +294,8 @@ func (h *handset) setAddress(a session.Address) {
 	if h.address != 0 {
 		err = errors.Join(h.device.Route(nil, h.Topology), h.device.DropAddress(h.address.Addr()))
 	}
-	if h.address = a; a != 0 && err == nil {
+	h.address = a
+	if a != 0 && err == nil {
 		err = h.device.RefuseTaken([]netip.Prefix{netip.PrefixFrom(a.Addr(), a.Addr().BitLen())})
 		if err == nil {
 			err = h.device.AddAddress(a.Addr())

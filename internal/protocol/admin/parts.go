@@ -95,7 +95,8 @@ func codePlaces(c *wire.Codec, places *[]int) {
 	wire.List(c, places, func(place *int, c *wire.Codec) {
 		step := *place - last
 		wire.Int(c, &step)
-		if last += step; c.Reading() {
+		last += step
+		if c.Reading() {
 			*place = last
 		}
 	})

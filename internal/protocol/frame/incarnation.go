@@ -55,7 +55,8 @@ func (i Incarnation) Gateway() session.NodeID {
 
 // append writes who(varint), and then a phone's epoch(varint) or a gateway's life(4).
 func (i Incarnation) append(b []byte) []byte {
-	if b = appendVarint(b, i.who()); i.Phone() {
+	b = appendVarint(b, i.who())
+	if i.Phone() {
 		return appendVarint(b, uint64(i.Life()))
 	}
 	return le.AppendUint32(b, uint32(i.Life()))

@@ -64,7 +64,8 @@ func (o *Origin) Parse(b []byte) []byte {
 	*o = Origin{}
 	switch o.ID = uint64(first >> formShift); {
 	case h[0] == phoneForm:
-		if o.ID = le.Uint64(h[1:]); o.Phone() {
+		o.ID = le.Uint64(h[1:])
+		if o.Phone() {
 			return o.parseCarriage(b, h, 1+8)
 		}
 	case o.Phone():
@@ -86,7 +87,8 @@ func (o *Origin) Parse(b []byte) []byte {
 func (o *Origin) parseCarriage(b []byte, h *head, at uint) []byte {
 	epoch, at := h.varint(at)
 	credit, at := h.varint(at)
-	if o.Epoch, o.Credit = session.Epoch(epoch), session.Version(credit); epoch|credit > math.MaxUint32 {
+	o.Epoch, o.Credit = session.Epoch(epoch), session.Version(credit)
+	if epoch|credit > math.MaxUint32 {
 		return nil
 	}
 	return after(b, at)

@@ -17,7 +17,8 @@ func (e *LockedStage) Code(c *wire.Codec) {
 	e.Stage.Code(c)
 	c.Fixed(e.Lock[:])
 	asked := e.Request != session.Tag{}
-	if c.Bool(&asked); asked {
+	c.Bool(&asked)
+	if asked {
 		c.Fixed(e.Request[:])
 	}
 }

@@ -42,7 +42,8 @@ type Attach struct {
 func (m *Attach) Code(c *wire.Codec) {
 	wire.Int(c, &m.Transaction)
 	wire.Int(c, &m.Home)
-	if c.Bytes(&m.SUCI); len(m.SUCI) > maxSUCIBytes {
+	c.Bytes(&m.SUCI)
+	if len(m.SUCI) > maxSUCIBytes {
 		c.Fail()
 	}
 	// A phone's own attach must be coded as at level 3, where these bits were one flag.
@@ -105,7 +106,8 @@ func (m *Response) Code(c *wire.Codec) {
 	wire.Int(c, &m.Cell)
 	c.Fixed(m.RESStar[:])
 	wire.Int(c, &m.Transaction)
-	if c.Bytes((*[]byte)(&m.Last)); c.Reading() { // it outlasts the datagram
+	c.Bytes((*[]byte)(&m.Last))
+	if c.Reading() { // it outlasts the datagram
 		m.Last = slices.Clone(m.Last)
 	}
 }
@@ -145,7 +147,8 @@ func (m *Resume) Code(c *wire.Codec) {
 	m.Spent.Code(c)
 	c.Fixed(m.Voucher[:])
 	c.Bool(&m.Leaving)
-	if c.Bytes(&m.Doubt); len(m.Doubt) != 0 && len(m.Doubt) != doubtBytes {
+	c.Bytes(&m.Doubt)
+	if len(m.Doubt) != 0 && len(m.Doubt) != doubtBytes {
 		c.Fail()
 	}
 	if c.Reading() { // it outlasts the datagram

@@ -67,7 +67,8 @@ func (m *Report) codeOpenAndOverdue(c *wire.Codec) {
 	if m.Overdue {
 		both++
 	}
-	if wire.Int(c, &both); c.Reading() {
+	wire.Int(c, &both)
+	if c.Reading() {
 		m.Open, m.Overdue = Open{Bytes: both >> 1}, both&1 == 1
 	}
 	if m.Open.Bytes > 0 {

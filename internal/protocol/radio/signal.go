@@ -57,7 +57,8 @@ type Farewell struct {
 
 // Code implements wire.Coder.
 func (m *Activate) Code(c *wire.Codec) {
-	if wire.Int(c, &m.Left.To); m.Left.To != 0 {
+	wire.Int(c, &m.Left.To)
+	if m.Left.To != 0 {
 		c.Fixed(m.Left.Tag[:])
 	}
 	wire.Int(c, &m.Received)
@@ -152,7 +153,8 @@ type Leave struct {
 
 // Code implements wire.Coder.
 func (m *Leave) Code(c *wire.Codec) {
-	if c.Bool(&m.Detach); m.Detach {
+	c.Bool(&m.Detach)
+	if m.Detach {
 		m.Spent.Code(c)
 	}
 }

@@ -35,7 +35,8 @@ type Ack struct {
 
 // Code implements wire.Coder.
 func (a *Ack) Code(c *wire.Codec) {
-	if wire.Int(c, &a.Lane); a.Lane >= Waiting {
+	wire.Int(c, &a.Lane)
+	if a.Lane >= Waiting {
 		c.Fail()
 	}
 	wire.Int(c, &a.Next)
@@ -131,7 +132,8 @@ type Receiver struct {
 // Wants reports whether b should be logged, given that the inbox stands at next.
 func (r *Receiver) Wants(next Position, b *Batch) bool {
 	r.proposed = max(r.proposed, next)
-	if r.gap = b.From > r.proposed; r.gap || b.End() <= r.proposed {
+	r.gap = b.From > r.proposed
+	if r.gap || b.End() <= r.proposed {
 		return false
 	}
 	r.proposed = b.End()

@@ -38,7 +38,8 @@ type Key struct {
 // Code implements wire.Coder.
 func (k *Key) Code(c *wire.Codec) {
 	wire.Int(c, &k.Peer)
-	if wire.Int(c, &k.Lane); k.Lane >= lanes {
+	wire.Int(c, &k.Lane)
+	if k.Lane >= lanes {
 		c.Fail()
 	}
 }
@@ -155,13 +156,15 @@ type Batch struct {
 
 // Code implements wire.Coder.
 func (b *Batch) Code(c *wire.Codec) {
-	if wire.Int(c, &b.Lane); b.Lane >= Waiting {
+	wire.Int(c, &b.Lane)
+	if b.Lane >= Waiting {
 		c.Fail()
 	}
 	wire.Int(c, &b.From)
 	wire.Int(c, &b.Count)
 	c.Bool(&b.Urgent)
-	if c.Bytes(&b.Data); !c.Since(3) {
+	c.Bytes(&b.Data)
+	if !c.Since(3) {
 		b.Unsummed = b.Count
 		return
 	}
@@ -186,7 +189,8 @@ func (in *Inbox) Accept(b *Batch, apply func(entry []byte)) {
 		if p > in.Next || p == in.Next && sum != in.sum {
 			return
 		}
-		if sum = b.sumAfter(sum, p, entry); p == in.Next {
+		sum = b.sumAfter(sum, p, entry)
+		if p == in.Next {
 			in.Next, in.sum = p+1, sum
 			apply(entry)
 		}
@@ -208,7 +212,8 @@ func (s *Set) To(k Key) *Outbox {
 		if s.out == nil {
 			s.out = map[Key]*Outbox{}
 		}
-		if s.out[k] = (&Outbox{Key: k}); s.old {
+		s.out[k] = (&Outbox{Key: k})
+		if s.old {
 			s.out[k].summedFrom = never
 		}
 		s.Outboxes = append(s.Outboxes, s.out[k])
@@ -292,7 +297,8 @@ func (s *Set) Code(c *wire.Codec) {
 			in = *s.inboxes[i]
 		}
 		in.Key.Code(c)
-		if wire.Int(c, &in.Next); c.Since(3) {
+		wire.Int(c, &in.Next)
+		if c.Since(3) {
 			wire.Int(c, &in.sum)
 		}
 		*s.From(in.Key) = in

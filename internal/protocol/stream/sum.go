@@ -62,7 +62,8 @@ func (o *Outbox) codeSums(c *wire.Codec) {
 		return
 	}
 	wire.Int(c, &o.summedFrom)
-	if wire.Int(c, &o.sum); !c.Reading() {
+	wire.Int(c, &o.sum)
+	if !c.Reading() {
 		return
 	}
 	for p, entry := range (&Batch{From: o.first, Data: o.data}).Entries() {
@@ -85,7 +86,8 @@ func (b *Batch) Entries() iter.Seq2[Position, []byte] {
 		c := wire.Reader(b.Data)
 		for p := b.From; c.More(); p++ {
 			var entry []byte
-			if c.Bytes(&entry); c.Err() != nil || !yield(p, entry) {
+			c.Bytes(&entry)
+			if c.Err() != nil || !yield(p, entry) {
 				return
 			}
 		}

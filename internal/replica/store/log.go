@@ -188,10 +188,12 @@ func (s *Store) runLog(key [32]byte, state replica.State) error {
 		return err
 	}
 	w := logWriter{Store: s, seal: seal, base: state.Base.Index}
-	if w.commits, err = s.loadCommits(0); err != nil {
+	w.commits, err = s.loadCommits(0)
+	if err != nil {
 		return err
 	}
-	if w.tally, err = s.fs.OpenReadWrite(s.tallyPath(), vfs.WriteCategoryUnspecified); err != nil {
+	w.tally, err = s.fs.OpenReadWrite(s.tallyPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return err
 	}
 	return errors.Join(s.serve(&s.logs, w.commit), w.tally.Sync(), w.tally.Close())
@@ -231,7 +233,8 @@ func (w *logWriter) commit(group []replica.Write) error {
 	if err == nil {
 		err = batch.Commit(&pebble.WriteOptions{Sync: synced})
 	}
-	if err = errors.Join(err, batch.Close()); err != nil {
+	err = errors.Join(err, batch.Close())
+	if err != nil {
 		return err
 	}
 	if synced {

@@ -61,7 +61,8 @@ func (f *shelf) change(do func()) {
 func (f *shelf) take() (unused []string, oldest *chunk.Chunk, due bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if unused, f.unused = f.unused, nil; len(f.given) > ResidentChunks {
+	unused, f.unused = f.unused, nil
+	if len(f.given) > ResidentChunks {
 		oldest, f.given, due = f.given[0].Value(), f.given[1:], true
 	}
 	return unused, oldest, due
@@ -111,7 +112,8 @@ func (s *Store) moveOut(c *chunk.Chunk) error {
 		return err
 	}
 	_, err = file.Write(s.shelf.seal.Seal(nil, []byte(name), data))
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return errors.Join(err, s.fs.Remove(path))
 	}
 	c.Move(func() ([]byte, error) {
@@ -131,7 +133,8 @@ func (s *Store) readShelved(name string) ([]byte, error) {
 		return nil, err
 	}
 	sealed, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return nil, err
 	}
 	return (&Opener{keys: [][32]byte{s.shelf.key}}).Open(nil, []byte(name), sealed)

@@ -108,7 +108,8 @@ func (w *blockWriter) writeBlock(plain []byte) error {
 	if _, err := w.file.Write(w.block); err != nil {
 		return err
 	}
-	if w.unsynced += len(plain); w.unsynced < syncBytes {
+	w.unsynced += len(plain)
+	if w.unsynced < syncBytes {
 		return nil
 	}
 	w.unsynced = 0
@@ -118,7 +119,8 @@ func (w *blockWriter) writeBlock(plain []byte) error {
 func writeSnapshot(file vfs.File, seal *Sealer, snapshot *replica.Snapshot) error {
 	sizes := make(chunkSizes, len(snapshot.Chunks))
 	for i, c := range snapshot.Chunks {
-		if sizes[i] = uint32(c.Len()); int(sizes[i]) != c.Len() {
+		sizes[i] = uint32(c.Len())
+		if int(sizes[i]) != c.Len() {
 			return fmt.Errorf("a chunk of the snapshot has %d bytes, and the limit is 4 GiB", c.Len())
 		}
 	}

@@ -76,7 +76,8 @@ func (q *queue) take(limit int) []replica.Write {
 		}
 	}
 	taken := q.writes[:n:n]
-	if q.writes = q.writes[n:]; len(q.writes) == 0 {
+	q.writes = q.writes[n:]
+	if len(q.writes) == 0 {
 		q.writes = nil
 	} else {
 		q.signal()
@@ -115,13 +116,16 @@ func Open(fs vfs.FS, dir string, key [32]byte, owner string, log *slog.Logger, f
 }
 
 func (s *Store) open(keys [][32]byte, owner string, log *slog.Logger) (saved replica.Saved, err error) {
-	if err = s.inspect(keys, owner, log); err != nil {
+	err = s.inspect(keys, owner, log)
+	if err != nil {
 		return saved, err
 	}
-	if s.db, err = s.openPebble(log, false); err != nil {
+	s.db, err = s.openPebble(log, false)
+	if err != nil {
 		return saved, err
 	}
-	if err = s.claim(keys, owner); err == nil {
+	err = s.claim(keys, owner)
+	if err == nil {
 		saved, err = s.load(&Opener{keys: keys})
 	}
 	if err != nil {

@@ -99,7 +99,8 @@ func (l *Ledger) Append(from session.ShardID, u *session.Usage) {
 	codeCharge(&c, &Charge{Usage: *u, Served: from})
 	l.bytes += len(c.Buffer()) - len(l.open)
 	l.open = c.Buffer()
-	if l.end++; l.end%pageRecords == 0 {
+	l.end++
+	if l.end%pageRecords == 0 {
 		full := chunk.Of(l.open)
 		l.pages, l.open = append(l.pages, full), nil
 		l.shelve(full)
@@ -135,7 +136,8 @@ func (l *Ledger) Reread(from uint64, limit int) Page {
 			c = wire.Reader(l.page((p - l.first) / pageRecords))
 		}
 		var ch Charge
-		if codeCharge(&c, &ch); p >= from {
+		codeCharge(&c, &ch)
+		if p >= from {
 			out.Records = append(out.Records, ch)
 		}
 	}

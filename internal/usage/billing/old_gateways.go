@@ -145,7 +145,8 @@ func (g *oldGatewayCounts) code(c *wire.Codec) {
 		wire.Int(c, &n.to)
 		wire.Int(c, &n.bytes)
 		wire.Int(c, &n.credit)
-		if wire.Int(c, &n.standing); n.standing >= standings {
+		wire.Int(c, &n.standing)
+		if n.standing >= standings {
 			c.Fail()
 		}
 	})

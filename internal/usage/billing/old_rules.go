@@ -157,7 +157,8 @@ func (t *Tab) codeOld(c *wire.Codec) {
 		t.old.gateways.code(c)
 		t.codeLate(c)
 	}
-	if t.codePhones(c); t.phones != nil {
+	t.codePhones(c)
+	if t.phones != nil {
 		wire.List(c, &t.old.receipts, func(r *oldReceipt, c *wire.Codec) {
 			wire.Int(c, &r.credit)
 			wire.Int(c, &r.receiver)
@@ -171,7 +172,8 @@ func (s *Tabs) codeMarks(c *wire.Codec) {
 	wire.List(c, &sessions, func(id *session.ID, c *wire.Codec) {
 		wire.Int(c, id)
 		marks := s.marks[*id]
-		if marks.code(c); c.Reading() {
+		marks.code(c)
+		if c.Reading() {
 			s.keepMarks(*id, marks)
 		}
 	})

@@ -121,7 +121,8 @@ func (s *seen) code(c *wire.Codec) {
 	wire.List(c, &s.top, (*span).code)
 	for row := range uint32(len(s.top)) {
 		below := s.below[row]
-		if wire.List(c, &below, (*span).code); c.Reading() {
+		wire.List(c, &below, (*span).code)
+		if c.Reading() {
 			s.setBelow(row, below)
 		}
 	}

@@ -185,7 +185,8 @@ func (t *Tab) code(c *wire.Codec) {
 	wire.List(c, &t.accounts, (*account).code)
 	t.shares.code(c)
 	t.codeLate(c)
-	if t.codePhones(c); wire.Optional(c, &t.unreported) {
+	t.codePhones(c)
+	if wire.Optional(c, &t.unreported) {
 		t.unreported.code(c)
 	}
 	if wire.Optional(c, &t.unconfirmed) {
@@ -207,7 +208,8 @@ func (a *account) code(c *wire.Codec) {
 	if c.Since(3) {
 		wire.Int(c, &a.minute)
 		wire.Int(c, &a.billed)
-		if a.gateways.code(c); wire.Optional(c, &a.taken) {
+		a.gateways.code(c)
+		if wire.Optional(c, &a.taken) {
 			a.taken.code(c)
 		}
 	}
@@ -233,7 +235,8 @@ func (t *Tab) codeLate(c *wire.Codec) {
 func (t *Tab) codePhones(c *wire.Codec) {
 	if wire.Optional(c, &t.phones) {
 		t.phones.sent.code(c)
-		if wire.Int(c, &t.phones.billed); c.Since(3) {
+		wire.Int(c, &t.phones.billed)
+		if c.Since(3) {
 			wire.Int(c, &t.phones.sentAtFigure)
 		}
 		if c.Since(4) {

@@ -49,7 +49,8 @@ func (f figure) early() bool {
 func (t *Tab) NoteUnreported(n session.Count, by Source) {
 	kept := &t.unreported
 	if n.Kind == session.Unconfirmed {
-		if kept = &t.unconfirmed; n.Receiver&session.ToPhones != 0 {
+		kept = &t.unconfirmed
+		if n.Receiver&session.ToPhones != 0 {
 			t.noteFigureToPhones()
 		}
 	}

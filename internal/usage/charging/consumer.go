@@ -103,12 +103,14 @@ func (c *Consumer) run(ctx context.Context, src Source, s store, called string, 
 	}
 	for _, key := range keys {
 		_, owner, _ := strings.Cut(key, "@")
-		if owner = cmp.Or(owner, admin.DefaultConsumer); owner != c.name() {
+		owner = cmp.Or(owner, admin.DefaultConsumer)
+		if owner != c.name() {
 			return 0, fmt.Errorf("%s has the records of the consumer %s, and would leave %s without them; give --consumer %[2]s", called, owner, c.name())
 		}
 	}
 	r := &round{Consumer: c, src: src, store: called, keys: keys, fresh: len(keys) == 0, listed: map[string]bool{}}
-	if r.only, err = c.partner(src.Topology()); err != nil {
+	r.only, err = c.partner(src.Topology())
+	if err != nil {
 		return 0, err
 	}
 	if c.Force {

@@ -79,7 +79,8 @@ func (f *Files) Deliver(ctx context.Context, src Source) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		if at.Committed, err = f.recover(ctx, r, home, at); err != nil {
+		at.Committed, err = f.recover(ctx, r, home, at)
+		if err != nil {
 			return 0, err
 		}
 		from, err := f.resume(ctx, r, home, at)
@@ -226,7 +227,8 @@ func (f *Files) settle(ledger string, leftAt uint64) error {
 		case leftAt == admin.UnknownPosition:
 			err = fmt.Errorf("%s was left hidden too many take-overs ago; delete it if another place has its records, or else rename it %s", f.hidden(l.name, ready), l.name)
 		case l.from < leftAt:
-			if err = writePosition(f.positionPath(ledger), l.to); err == nil {
+			err = writePosition(f.positionPath(ledger), l.to)
+			if err == nil {
 				err = f.show(l.name)
 			}
 		default:
@@ -249,7 +251,8 @@ func (f *Files) release(src Source) error {
 		case l.state == part:
 			err = os.Remove(f.hidden(l.name, part))
 		case l.state == ready:
-			if err = durable.WriteFile(f.hidden(l.name, due), nil, 0o640); err == nil {
+			err = durable.WriteFile(f.hidden(l.name, due), nil, 0o640)
+			if err == nil {
 				f.Note(fmt.Sprintf("Finishing %s, which an export from an earlier federation left hidden.", l.name))
 				err = f.show(l.name)
 			}

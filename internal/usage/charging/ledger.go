@@ -61,7 +61,8 @@ func Peek(ctx context.Context, src Source, home session.ShardID, each func(admin
 	at, err := bounds(ctx, src, home)
 	for from := at.Committed; err == nil && from < at.End; {
 		var page admin.LedgerPage
-		if page, err = src.ReadLedger(ctx, home, from, pageRecords); err != nil || len(page.Records) == 0 {
+		page, err = src.ReadLedger(ctx, home, from, pageRecords)
+		if err != nil || len(page.Records) == 0 {
 			break
 		}
 		from, err = page.First+uint64(len(page.Records)), each(page)

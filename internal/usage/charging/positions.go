@@ -104,7 +104,8 @@ func (f *Files) resume(ctx context.Context, r *round, home session.ShardID, at a
 	path := f.positionPath(r.src.Topology().LedgerName(home))
 	position, err = readPosition(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		if position, err = r.begin(ctx, home, at); err != nil {
+		position, err = r.begin(ctx, home, at)
+		if err != nil {
 			return 0, err
 		}
 		return position, writePosition(path, position)

@@ -227,12 +227,15 @@ func (p *Postgres) Deliver(ctx context.Context, src Source) (uint64, error) {
 		if err != nil {
 			return 0, err
 		}
-		if writer = max(writer, firstTenure); r.hasPosition(home) && r.cursor(at).InRound() && r.cursor(at).Round.Tenure == writer {
-			if stored, at, err = p.finish(ctx, *r, home, at); err != nil {
+		writer = max(writer, firstTenure)
+		if r.hasPosition(home) && r.cursor(at).InRound() && r.cursor(at).Round.Tenure == writer {
+			stored, at, err = p.finish(ctx, *r, home, at)
+			if err != nil {
 				return stored, err
 			}
 		}
-		if at, err = r.hold(ctx, home, at); err == nil && writer != r.tenure {
+		at, err = r.hold(ctx, home, at)
+		if err == nil && writer != r.tenure {
 			err = p.setTenure(ctx, rounds, r.tenure)
 		}
 		if err != nil {
@@ -248,7 +251,8 @@ func (p *Postgres) finish(ctx context.Context, r round, home session.ShardID, at
 	open := r.cursor(at).Round
 	r.tenure, at.End = open.Tenure, open.To
 	at.Holes = slices.DeleteFunc(slices.Clone(at.Holes), func(h admin.Hole) bool { return h.From >= open.To }) // so that its cursor goes no further
-	if stored, err = p.storeAll(ctx, &r, home, at); err == nil {
+	stored, err = p.storeAll(ctx, &r, home, at)
+	if err == nil {
 		at, err = bounds(ctx, r.src, home)
 	}
 	return stored, at, err

@@ -65,10 +65,12 @@ func (r *round) rollbacks(ctx context.Context, s store, surveyed map[session.Sha
 		if len(l.lost) == 0 {
 			continue
 		}
-		if l.position, err = s.position(ctx, r.key(l.ledger)); err != nil {
+		l.position, err = s.position(ctx, r.key(l.ledger))
+		if err != nil {
 			return nil, err
 		}
-		if l.from = l.position; !r.fresh && l.lost[0].At != admin.UnknownPosition {
+		l.from = l.position
+		if !r.fresh && l.lost[0].At != admin.UnknownPosition {
 			l.from = max(l.position, l.lost[0].At)
 		}
 		all = append(all, l)
@@ -160,7 +162,8 @@ func (r *round) planRefill(ctx context.Context, s store, surveyed map[session.Sh
 	if len(positions) == 0 {
 		return nil
 	}
-	if r.Note(fmt.Sprintf("%s goes on without %s.", r.store, before(all, tenure))); r.fresh {
+	r.Note(fmt.Sprintf("%s goes on without %s.", r.store, before(all, tenure)))
+	if r.fresh {
 		return s.start(ctx, positions)
 	}
 	for key, position := range positions {

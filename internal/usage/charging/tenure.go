@@ -85,7 +85,8 @@ func (r *round) hold(ctx context.Context, home session.ShardID, at admin.LedgerP
 
 // enter commits a cursor that may be this tenure's first, and returns the bounds that the earlier ones have left.
 func (r *round) enter(ctx context.Context, home session.ShardID, position uint64) (at admin.LedgerPage, err error) {
-	if err = r.commit(ctx, home, position); err == nil {
+	err = r.commit(ctx, home, position)
+	if err == nil {
 		at, err = bounds(ctx, r.src, home)
 	}
 	if err != nil {

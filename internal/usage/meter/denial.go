@@ -59,7 +59,8 @@ func (m *Meter) settle(denied uint64) {
 		denied = limit + m.repeater.arrears
 	default:
 		denied = min(denied, limit+r.arrears)
-		if r.judge(sent, received); r.copies > 1 {
+		r.judge(sent, received)
+		if r.copies > 1 {
 			denied = max(denied, limit+mostArrears)
 		}
 	}

@@ -67,7 +67,8 @@ func (d *downlink) ask(now mono.Time) bool {
 	if !due && d.unacknowledged() < d.limit()/2 || d.askedAt != 0 && now.Sub(d.askedAt) < askEvery {
 		return false
 	}
-	if d.askedAt = now; due {
+	d.askedAt = now
+	if due {
 		d.asks = min(d.asks+1, maxAsks+1)
 	}
 	return true

@@ -96,7 +96,8 @@ func (r *run) drain(ctx context.Context) error {
 	})
 	err := r.phase(ctx, "drained", func() error { return r.awaitOutboxes(ctx) })
 	stop()
-	if reader.Wait(); err != nil {
+	reader.Wait()
+	if err != nil {
 		return err
 	}
 	// A home that never came back is a failure of the federation, and the checker says what it cost.

@@ -47,12 +47,14 @@ func (r *run) startCrowd(c *crowdProcess) error {
 	c.commands, c.ready, c.storms = json.NewEncoder(stdin), make(chan struct{}), map[int]crowd.Storm{}
 	gateway := r.Plan.Crowds[c.index].Gateway
 	c.process, err = r.spawn(gateway.Shard(0).Node(0), r.Plan.Federation.CoreName(gateway), cmd)
-	if err = errors.Join(err, stdout.Close()); err != nil {
+	err = errors.Join(err, stdout.Close())
+	if err != nil {
 		return errors.Join(err, reports.Close())
 	}
 	r.readers.Go(func() {
 		err := errors.Join(r.listen(c, reports), reports.Close())
-		if <-c.exited; c.err != nil {
+		<-c.exited
+		if c.err != nil {
 			err = c.obituary()
 		}
 		if err != nil {

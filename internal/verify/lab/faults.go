@@ -137,7 +137,8 @@ func (r *run) describeFault(step *scenario.Step) (f history.Fault, nodes *scenar
 		f, nodes = r.describeLinks(a.Between, "to")
 		f.Delay, f.Loss, f.RateBitsPerS = a.Delay, a.Loss.Fraction(), a.RateBitsPerS
 		f.Text += fmt.Sprintf(" (+%v, %.3g%% lost", a.Delay, 100*f.Loss)
-		if f.Reorder = a.Reorder.Fraction(); f.Reorder > 0 {
+		f.Reorder = a.Reorder.Fraction()
+		if f.Reorder > 0 {
 			f.Text += fmt.Sprintf(", %.3g%% reordered", 100*f.Reorder)
 		}
 		if a.RateBitsPerS > 0 {

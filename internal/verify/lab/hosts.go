@@ -168,7 +168,8 @@ func (r *run) join(ctx context.Context) error {
 	if err != nil || r.first() {
 		return err
 	}
-	if r.rejoined = before != nil; r.rejoined && r.Hosts[r.HostIndex].Phones {
+	r.rejoined = before != nil
+	if r.rejoined && r.Hosts[r.HostIndex].Phones {
 		return errors.New("a host that runs phones cannot come back: their keys and history are gone")
 	}
 	r.failures, err = r.failuresOf(ctx, r.HostIndex)

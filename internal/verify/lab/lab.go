@@ -177,7 +177,8 @@ func (r *run) setUp(ctx context.Context) (err error) {
 		return err
 	}
 	if r.first() {
-		if r.topology, err = r.createFederation(ctx); err == nil && r.shared() {
+		r.topology, err = r.createFederation(ctx)
+		if err == nil && r.shared() {
 			err = r.handOut(ctx, r.topology)
 		}
 	} else if err = r.fetchFiles(ctx); err == nil {
@@ -190,7 +191,8 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if r.api, err = client.Open(r.federationDir()); err != nil {
+	r.api, err = client.Open(r.federationDir())
+	if err != nil {
 		return err
 	}
 	// A request outlasts any fault: its context ends it.

@@ -41,7 +41,8 @@ func (r *run) provision(ctx context.Context) error {
 		if r.Complaints || r.Plan.TextsPerS > 0 {
 			put.MSISDN = scenario.NumberOf(s.IMSI)
 		}
-		if chunk = append(chunk, model.Subscriber{Subscriber: put, Home: s.Home}); len(chunk) < cap(chunk) && n < to-1 {
+		chunk = append(chunk, model.Subscriber{Subscriber: put, Home: s.Home})
+		if len(chunk) < cap(chunk) && n < to-1 {
 			continue
 		}
 		results, err := r.api.PutSubscribers(ctx, chunk)
@@ -53,7 +54,8 @@ func (r *run) provision(ctx context.Context) error {
 				return fmt.Errorf("provisioning %v: %w", chunk[i].IMSI, err)
 			}
 		}
-		if chunk = chunk[:0]; (n+1-from)%(4*provisionChunk) == 0 {
+		chunk = chunk[:0]
+		if (n+1-from)%(4*provisionChunk) == 0 {
 			r.say("  %d subscribers to go", to-n-1)
 		}
 	}

@@ -113,7 +113,8 @@ func (r *run) prepareFiles() (err error) {
 	if err := errors.Join(err, os.MkdirAll(filepath.Join(r.Out, logsDir), 0o755), r.rig.Save(r.rigFile())); err != nil {
 		return err
 	}
-	if r.recorder, err = history.NewRecorder(history.Dir(r.Out)); err != nil {
+	r.recorder, err = history.NewRecorder(history.Dir(r.Out))
+	if err != nil {
 		return err
 	}
 	return os.WriteFile(filepath.Join(history.Dir(r.Out), history.ScenarioFile), r.Plan.Text, 0o644)

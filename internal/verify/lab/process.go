@@ -56,7 +56,8 @@ func (r *run) spawn(id session.NodeID, name string, cmd *exec.Cmd) (*process, er
 		if err == nil {
 			err = cmd.Start()
 		}
-		if started <- errors.Join(err, log.Close()); err == nil {
+		started <- errors.Join(err, log.Close())
+		if err == nil {
 			p.err = cmd.Wait()
 			close(p.exited)
 		}

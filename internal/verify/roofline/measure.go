@@ -78,7 +78,8 @@ func (c *Costs) measureKernel(t timer, turn time.Duration) error {
 			socket.Flush()
 			for missing += length; missing > 0 && err == nil; {
 				got := len(socket.Read(0, mono.Now().Add(time.Second)))
-				if missing -= got; got == 0 {
+				missing -= got
+				if got == 0 {
 					err = errors.New("loopback loses datagrams")
 				}
 			}

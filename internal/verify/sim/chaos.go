@@ -315,7 +315,8 @@ func (c *chaos) heal() {
 	}
 	c.restoreTimers()
 	for _, s := range c.subscribers {
-		if s.hangUp(); s.lies { // a liar is owed no service, but its subscriber is
+		s.hangUp()
+		if s.lies { // a liar is owed no service, but its subscriber is
 			s.handset.switchOff()
 			c.switchOn(s).attach()
 		}

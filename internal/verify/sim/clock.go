@@ -91,10 +91,12 @@ func (a *agenda) run(d time.Duration) {
 	end := a.now + d
 	for len(a.events) > 0 && a.events[0].at <= end {
 		e := a.pop()
-		if a.now = e.at; a.now >= a.countedUntil {
+		a.now = e.at
+		if a.now >= a.countedUntil {
 			a.countedUntil, a.counted = a.now+second, 0
 		}
-		if a.counted++; a.counted > int(a.patience)*(maxPerSecond+a.probes)+a.replayed {
+		a.counted++
+		if a.counted > int(a.patience)*(maxPerSecond+a.probes)+a.replayed {
 			panic(&Violation{"runaway", a.now, "messages or timers are feeding on one another"})
 		}
 		e.do()

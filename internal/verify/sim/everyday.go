@@ -62,7 +62,8 @@ func (s *subscriber) hangUp() {
 
 func (c *chaos) converseAnew() {
 	s, partner := c.anyone(), oneOf(c.world, nil, c.anyone())
-	if s.hangUp(); partner == s {
+	s.hangUp()
+	if partner == s {
 		return
 	}
 	t := c.converse(s, partner, oneOf(c.world, voiceFlow, flow{bytes: 1000, every: 100 * ms}))
@@ -84,7 +85,8 @@ func (c *chaos) attachAnew() { c.anyone().handset.attach() }
 
 func (c *chaos) detachOne() {
 	s := c.anyone()
-	if s.handset.detach(); c.chance(0.7) {
+	s.handset.detach()
+	if c.chance(0.7) {
 		c.later(c.awhile(), func() { s.handset.attach() })
 	}
 }
@@ -100,7 +102,8 @@ func (c *chaos) changePhone() {
 	} else {
 		old.switchOff()
 	}
-	if c.switchOn(s); c.chance(0.5) {
+	c.switchOn(s)
+	if c.chance(0.5) {
 		c.setCover(s, cover{c.anyCore(), never})
 	}
 	s.handset.attach()

@@ -80,7 +80,8 @@ func (g *gatewayNode) stop(stopped func()) {
 	const drainPatience = 3 * second
 	limit, retired := g.w.now+drainPatience, false
 	g.w.every(100*ms, func() bool {
-		if g.alarm.wake(); g.stalls > 0 {
+		g.alarm.wake()
+		if g.stalls > 0 {
 			limit += 100 * ms
 			return true
 		}

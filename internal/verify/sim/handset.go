@@ -185,7 +185,8 @@ func (w *world) setCover(s *subscriber, covers ...cover) {
 	s.cover = covers
 	h, beacons := s.handset, make([]phone.Beacon, len(covers))
 	for i, c := range covers {
-		if beacons[i] = (phone.Beacon{Core: c.core, Until: mono.Never}); c.until != never {
+		beacons[i] = (phone.Beacon{Core: c.core, Until: mono.Never})
+		if c.until != never {
 			beacons[i].Until = h.clock.at(c.until)
 		}
 	}

@@ -185,7 +185,8 @@ func (l *loop) now() mono.Time {
 // send queues a datagram of so many weighed bytes. leave puts it on its link.
 func (l *loop) send(bytes int, leave func()) {
 	h := l.on
-	if h.world.sent.datagrams++; h.world.layout.weight == 0 {
+	h.world.sent.datagrams++
+	if h.world.layout.weight == 0 {
 		leave()
 		return
 	}
@@ -196,7 +197,8 @@ func (l *loop) send(bytes int, leave func()) {
 func (l *loop) flush() {
 	l.worked, l.reading = l.worked+l.reading, 0
 	departures := l.departures
-	if l.departures = nil; len(departures) == 0 {
+	l.departures = nil
+	if len(departures) == 0 {
 		return
 	}
 	l.on.world.after(l.worked, func() {

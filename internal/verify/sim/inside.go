@@ -125,7 +125,8 @@ func (w *world) checkHold(l *life, h *session.Held) {
 	l.checkVersion(h)
 	w.noteLessor(l, h)
 	l.epochs[h.ID], s.profiles[h.Profile.Version] = h.Epoch, h.Profile
-	if t.phase = max(t.phase, h.Phase); h.Phase <= session.Serving {
+	t.phase = max(t.phase, h.Phase)
+	if h.Phase <= session.Serving {
 		return
 	}
 	t.stoppedAt = min(t.stoppedAt, w.now)

@@ -108,12 +108,14 @@ func (l *life) stall(packets, control int) (resume func()) {
 		l.stalledAt = l.w.now
 	}
 	resumePackets := l.loop.wake
-	if l.controlStalls += control; packets > 0 {
+	l.controlStalls += control
+	if packets > 0 {
 		resumePackets = l.loop.stall()
 	}
 	return func() {
 		l.controlStalls -= control
-		if resumePackets(); packets > 0 && l.loop.stalls == 0 {
+		resumePackets()
+		if packets > 0 && l.loop.stalls == 0 {
 			l.stalledFor += l.w.now - l.stalledAt
 		}
 		l.controlAlarm.wake()

@@ -67,7 +67,8 @@ func (n *node) kill(fate diskFate) {
 func (n *node) mayWipe() bool {
 	siblings, whole := n.w.nodesOfShard(n.id.Shard()), 0
 	for _, s := range siblings {
-		if s.wiped = s.wiped && (s.life == nil || s.status().Suspect); !s.wiped && s != n {
+		s.wiped = s.wiped && (s.life == nil || s.status().Suspect)
+		if !s.wiped && s != n {
 			whole++
 		}
 	}

@@ -36,7 +36,8 @@ func (w *world) demandService() {
 	}
 	if !w.await(limit, func() bool {
 		for _, s := range w.subscribers {
-			if waiting = w.lack(s, since); waiting != "" {
+			waiting = w.lack(s, since)
+			if waiting != "" {
 				waiting = fmt.Sprintf("%v %s; its last refusal: %v", s.handset, waiting, s.handset.refusal)
 				return false
 			}

@@ -73,7 +73,8 @@ func (s shedding) Carry(now mono.Time, to session.NodeID, c session.Carriage, si
 
 // MessageSent implements driver.Tap.
 func (l *life) MessageSent(to session.NodeID, msg []byte) {
-	if l.w.sent.records++; to.Shard() == l.id.Shard() {
+	l.w.sent.records++
+	if to.Shard() == l.id.Shard() {
 		return
 	}
 	key := letter{l.id, to, maphash.Bytes(letterSeed, msg)}

@@ -286,7 +286,8 @@ func (c *ueContext) connect(paged bool) {
 
 // answerPage waits out a move that the UE knows nothing of.
 func (h *handset) answerPage() {
-	if h.requestService(); h.ue.idle && h.ue.at != nil {
+	h.requestService()
+	if h.ue.idle && h.ue.at != nil {
 		h.w.after(100*ms, h.answerPage)
 	}
 }

@@ -63,7 +63,8 @@ func OpenAs(dir, token string) (*Client, error) {
 	c := &Client{Patience: 30 * time.Second, token: token, failed: map[session.NodeID]time.Time{}, unable: map[session.CoreID]time.Time{}}
 	c.SetTopology(t)
 	if token == "" {
-		if c.token, err = access.Secret(dir, access.Admin); err != nil {
+		c.token, err = access.Secret(dir, access.Admin)
+		if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrNoToken, err)
 		}
 	}

@@ -45,7 +45,8 @@ func (c *Client) WaitReady(ctx context.Context, node session.NodeID) error {
 func (c *Client) readyNode(ctx context.Context) (session.NodeID, error) {
 	var why error
 	for _, node := range c.candidates(0) {
-		if why = c.Ready(ctx, node); why == nil {
+		why = c.Ready(ctx, node)
+		if why == nil {
 			return node, nil
 		}
 	}

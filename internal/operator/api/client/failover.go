@@ -88,7 +88,8 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 			case last == nil || ctx.Err() != nil:
 				return last
 			case !isAnswer:
-				if c.shun(node); !errors.Is(last, syscall.ECONNREFUSED) { // that costs no time
+				c.shun(node)
+				if !errors.Is(last, syscall.ECONNREFUSED) { // that costs no time
 					silent[node.Core()]++
 				}
 				slices.SortStableFunc(nodes[i+1:], func(a, b session.NodeID) int { return silent[a.Core()]/silentNodes - silent[b.Core()]/silentNodes })
@@ -232,7 +233,8 @@ func (c *Client) build(ctx context.Context, node session.NodeID, r request) (*ht
 	if compact, ok := r.body.(wire.Coder); ok {
 		body, contentType = model.Encode(compact), model.CompactType
 	} else if r.body != nil {
-		if body, err = json.Marshal(r.body); err != nil {
+		body, err = json.Marshal(r.body)
+		if err != nil {
 			return nil, err
 		}
 	}

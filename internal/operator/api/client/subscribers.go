@@ -52,7 +52,8 @@ func bulk[T any](ctx context.Context, c *Client, path string, items []T, lanes i
 	places := map[session.ShardID][]int{}
 	for i := range items {
 		home, imsi := key(&items[i])
-		if home = cmp.Or(home, c.Topology().DefaultHome(imsi)); !c.Topology().IsRealm(home) {
+		home = cmp.Or(home, c.Topology().DefaultHome(imsi))
+		if !c.Topology().IsRealm(home) {
 			return nil, fmt.Errorf("the home of %v, core %d, is not a ground core", imsi, home)
 		}
 		shard := c.Topology().HomeShard(home, imsi)

@@ -135,7 +135,8 @@ func codeSubscriber(c *wire.Codec, s *admin.Subscriber, home *session.CoreID, se
 func (v *Subscribers) Code(c *wire.Codec) {
 	var sealedKeys []byte
 	batch(c, (*[]Subscriber)(v), func(s *Subscriber, c *wire.Codec) {
-		if codeSubscriber(c, &s.Subscriber, &s.Home, &sealedKeys); len(sealedKeys) > 0 { // only a restore brings them
+		codeSubscriber(c, &s.Subscriber, &s.Home, &sealedKeys)
+		if len(sealedKeys) > 0 { // only a restore brings them
 			c.Fail()
 		}
 	})
@@ -189,7 +190,8 @@ func (p *SubscriberPage) Code(c *wire.Codec) {
 		wire.Int(c, &x.FixedAddress)
 	})
 	wire.Int(c, &p.Next)
-	if c.Bool(&p.End); c.Reading() && !c.More() {
+	c.Bool(&p.End)
+	if c.Reading() && !c.More() {
 		return
 	}
 	for i := range p.Subscribers {

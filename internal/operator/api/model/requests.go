@@ -75,7 +75,8 @@ func (j NamedSIM) Parse(t *federation.Topology) (s Subscriber, err error) {
 	s.MSISDN, errs[1] = ParseNumber(value(j.MSISDN))
 	s.Home, errs[2] = RealmNamed(t, j.Home)
 	s.Anchor, errs[3] = GroundNamed(t, "anchor", j.Anchor)
-	if s.KeepKeys = j.K+j.OP+j.OPc == ""; !s.KeepKeys {
+	s.KeepKeys = j.K+j.OP+j.OPc == ""
+	if !s.KeepKeys {
 		s.K, s.OPc, errs[4] = ParseKeys(j.K, j.OP, j.OPc)
 	}
 	if err := cmp.Or(errs[:]...); err != nil {
@@ -114,7 +115,8 @@ type Edit struct {
 // Parse converts and checks the change.
 func (j Edit) Parse(t *federation.Topology) (c Change, err error) {
 	c.Action, c.Plan, c.Key = admin.Action(max(slices.Index(actionNames, j.Action), 0)), j.Plan, j.Key
-	if c.IMSI, err = session.ParseIMSI(j.IMSI); err != nil {
+	c.IMSI, err = session.ParseIMSI(j.IMSI)
+	if err != nil {
 		return c, err
 	}
 	if j.Bytes != nil {

@@ -34,7 +34,8 @@ func (l *life) judgeRefusals() {
 	promise := &l.out.Promises.CutOff
 	judge := func(core session.CoreID, at mono.Time, did string) {
 		if cut, ok := l.reach(core).cutOff.at(at); ok {
-			if promise.Checked++; at > cut.From.Add(refuseAfter+l.transit(core)) {
+			promise.Checked++
+			if at > cut.From.Add(refuseAfter+l.transit(core)) {
 				l.fail(promise, at, "%s %s, %v after it was cut off from %s", l.world.name(core), did, at.Sub(cut.From), l.world.name(l.Home))
 			}
 		}

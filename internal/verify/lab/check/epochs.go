@@ -67,7 +67,8 @@ func (l *life) judgeOwners() {
 		if superseded == forever {
 			return
 		}
-		if stale.Checked++; last > superseded {
+		stale.Checked++
+		if last > superseded {
 			l.fail(stale, last, "the phone accepted epoch %d, %v after it was superseded", epoch, last.Sub(superseded))
 		}
 	})

@@ -97,7 +97,8 @@ func (l *life) judgeHandovers() {
 		}
 		l.figures().Interruption.Add(wait.length())
 		step := l.out.step(t.From)
-		if step.Handovers++; t.arrived != nil && t.arrived.Resumed {
+		step.Handovers++
+		if t.arrived != nil && t.arrived.Resumed {
 			step.Resumed++
 		}
 

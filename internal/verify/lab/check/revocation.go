@@ -79,7 +79,8 @@ func (l *life) judgeDelay(a *history.Action) (failed bool) {
 	if len(spared) > 0 {
 		effect = enforced
 	}
-	if failed = overdue.length() > revocationLimit; failed {
+	failed = overdue.length() > revocationLimit
+	if failed {
 		l.fail(promise, overdue.Until, "the %v of %.3f s had not taken effect after %v with its owner in reach", a.Kind, seconds(a.Requested), overdue.length())
 	}
 	if failed || reachable.spans(period{a.Requested, effect}) {

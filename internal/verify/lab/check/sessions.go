@@ -102,7 +102,8 @@ func (l *life) judgeIdentity() {
 		}
 	}
 	for _, id := range l.account.identities {
-		if promise.Checked++; !slices.Contains(known, id) {
+		promise.Checked++
+		if !slices.Contains(known, id) {
 			l.fail(promise, l.world.finish, "it was billed as session %d on %v, which it never held", id.session, id.address)
 		}
 	}

@@ -199,7 +199,8 @@ func (f *figures) merge(o *figures) {
 
 // fail counts a violation. It asks for a description only while examples are wanted.
 func (p *Promise) fail(describe func() string) {
-	if p.Violations++; len(p.Examples) < maxExamples {
+	p.Violations++
+	if len(p.Examples) < maxExamples {
 		p.Examples = append(p.Examples, describe())
 	}
 }

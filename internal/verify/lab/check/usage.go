@@ -35,12 +35,14 @@ func (l *life) judgeRecords() {
 		}
 		_, billed := account.records.find(uint64(e.Record))
 		if e.Kind == history.Submit {
-			if usage.Submitted++; billed {
+			usage.Submitted++
+			if billed {
 				matched, units = matched+1, units+fingerprint(e.Record, e.Units)
 			}
 		} else if saved.add(uint64(e.Record)) {
 			usage.Acknowledged++
-			if promise.Checked++; !billed {
+			promise.Checked++
+			if !billed {
 				usage.Lost++
 				l.fail(promise, e.At, "%s acknowledged record %#x, which was never billed", l.world.name(e.Node.Core()), uint64(e.Record))
 			}

@@ -42,7 +42,8 @@ func (c *Crowd) setApart(phones []scenario.Phone, open func(phone.Observer) (Bea
 		delete(wanted, p.Role)
 		l := &loner{crowd: c, index: phone.Index(i)}
 		var err error
-		if l.beam, l.socket, err = open(l); err != nil {
+		l.beam, l.socket, err = open(l)
+		if err != nil {
 			return err
 		}
 		l.beam.Add(simOf(p), p.Cell)

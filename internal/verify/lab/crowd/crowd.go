@@ -130,7 +130,8 @@ func New(cfg Config) (*Crowd, error) {
 	c.gateway, c.receivers = g, c.prefetchReceiver
 	g.socket, g.clock, g.stationery, g.route = cfg.Mesh, cfg.Clock, newStationery(), route{nodes: cfg.Route, farEnds: g.farEnds}
 	var err error
-	if c.beam, g.gateway, err = cfg.Connect(c, g.farEnds(0)); err != nil {
+	c.beam, g.gateway, err = cfg.Connect(c, g.farEnds(0))
+	if err != nil {
 		return nil, err
 	}
 	if cfg.RAN != nil {
@@ -147,7 +148,8 @@ func New(cfg Config) (*Crowd, error) {
 	if len(phones) == 0 {
 		return nil, fmt.Errorf("crowd %d of %s has no phones", cfg.Index, plan.Path)
 	}
-	if c.log, err = history.NewLog(history.CrowdDir(cfg.HistoryDir, cfg.Index), c.enrol(phones)); err != nil {
+	c.log, err = history.NewLog(history.CrowdDir(cfg.HistoryDir, cfg.Index), c.enrol(phones))
+	if err != nil {
 		return nil, err
 	}
 	if s := c.standard; s != nil {

@@ -112,7 +112,8 @@ func (g *gatewayLoop) run(ctx context.Context) error {
 		began := g.clock()
 		next = g.turn(began, batch)
 		// The far ends send at the start of each beat. Once they have, nothing more is worth a turn until the next.
-		if notBefore = began.Add(g.gather); len(g.sending) > 0 {
+		notBefore = began.Add(g.gather)
+		if len(g.sending) > 0 {
 			notBefore = g.beat.after(began)
 		}
 		g.spare = g.beat.after(began).Sub(g.clock())

@@ -144,7 +144,8 @@ func (c *Crowd) setAddress(h *handset, a session.Address) {
 		h.former = h.address
 		c.progress.Attached--
 	}
-	if h.address = a; a != 0 {
+	h.address = a
+	if a != 0 {
 		c.progress.Attached++
 	}
 }
@@ -221,7 +222,8 @@ func (c *Crowd) reviewCall(now mono.Time, p int32) {
 		in.dial(now)
 	default:
 		kind = history.HangUp
-		if c.progress.Calls--; out.answered && in.answered {
+		c.progress.Calls--
+		if out.answered && in.answered {
 			c.progress.CallsUp--
 		}
 		out.stopped, in.stopped = stopped, stopped

@@ -61,7 +61,8 @@ func (c *Crowd) Run(ctx context.Context, in io.Reader, out io.Writer) error {
 	c.runFirst()
 	err := c.loop(both, orders, reports)
 	stop()
-	if err = cmp.Or(<-gateway, err); err == nil {
+	err = cmp.Or(<-gateway, err)
+	if err == nil {
 		err = c.finish(c.clock())
 		reports <- c.report()
 	}
@@ -86,7 +87,8 @@ func (c *Crowd) readOrders(ctx context.Context, in io.Reader, orders chan<- orde
 		case <-ctx.Done():
 			return
 		}
-		if c.socket.Wake(); o.err != nil || o.Do == Finish {
+		c.socket.Wake()
+		if o.err != nil || o.Do == Finish {
 			return
 		}
 	}
@@ -118,7 +120,8 @@ func (c *Crowd) loop(ctx context.Context, orders <-chan order, reports chan<- Pr
 			notBefore = began.Add(c.beat.pace - hurriedPace)
 		}
 		if began >= c.nextReport(reported) {
-			if reported = began; len(reports) < cap(reports) {
+			reported = began
+			if len(reports) < cap(reports) {
 				reports <- c.report()
 			}
 		}

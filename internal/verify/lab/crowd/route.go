@@ -112,7 +112,8 @@ func (r *route) Flush(now mono.Time) mono.Time {
 	next := now.Add(pollEvery)
 	for i := range r.nodes {
 		n := &r.nodes[i]
-		if r.obey(now, n); i > 0 {
+		r.obey(now, n)
+		if i > 0 {
 			for _, d := range n.Socket.Read(0, 0) {
 				n.receive(now, d)
 			}

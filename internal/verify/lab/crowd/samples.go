@@ -15,7 +15,8 @@ type samples struct {
 
 func (s *samples) add(d time.Duration) {
 	const most = 4096
-	if s.waiting = append(s.waiting, d); len(s.waiting) == most {
+	s.waiting = append(s.waiting, d)
+	if len(s.waiting) == most {
 		s.all()
 	}
 }

@@ -30,7 +30,8 @@ type rota struct {
 }
 
 func (r *rota) advance(members int, period time.Duration) {
-	if r.next++; r.next == members {
+	r.next++
+	if r.next == members {
 		r.round, r.next = r.round.Add(period), 0
 	}
 }

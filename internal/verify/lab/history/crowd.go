@@ -129,7 +129,8 @@ func NewLog(dir string, phones []Phone) (*Log, error) {
 // Add records an event. Its slices must not change afterwards.
 func (l *Log) Add(e Event) {
 	l.events++
-	if l.batch = append(l.batch, e); len(l.batch) < batchEvents {
+	l.batch = append(l.batch, e)
+	if len(l.batch) < batchEvents {
 		return
 	}
 	if len(l.full) == cap(l.full) {
@@ -204,7 +205,8 @@ func (c *Crowd) ReadEvents(wanted func(phone int32) bool, each func(*Event)) err
 		if !c.has(e.Phone) && (e.Kind != BadPacket || e.Phone != Nobody) {
 			return fmt.Errorf("the crowd has no phone %d", e.Phone)
 		}
-		if n++; e.Phone == Nobody && wanted(Nobody) || e.Phone != Nobody && chosen[e.Phone] {
+		n++
+		if e.Phone == Nobody && wanted(Nobody) || e.Phone != Nobody && chosen[e.Phone] {
 			each(e)
 		}
 		return nil

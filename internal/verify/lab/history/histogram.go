@@ -58,7 +58,8 @@ func (h *Histogram) Count() uint64 { return h.total }
 func (h *Histogram) Quantile(q float64) time.Duration {
 	rank, seen := Rank(q, h.total), uint64(0)
 	for top, n := range h.Buckets() {
-		if seen += n; seen >= rank {
+		seen += n
+		if seen >= rank {
 			return top
 		}
 	}

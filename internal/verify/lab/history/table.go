@@ -101,7 +101,8 @@ func flag(l *line, name string, v *bool) {
 		n = 1
 	}
 	number(l, name, &n)
-	if *v = n == 1; n > 1 {
+	*v = n == 1
+	if n > 1 {
 		l.fail("column %s: %d is not 0 or 1", name, n)
 	}
 }
@@ -133,7 +134,8 @@ func imsi(l *line, v *session.IMSI) {
 	default:
 		column, _ := l.next("imsi")
 		var err error
-		if *v, err = session.ParseIMSI(string(column)); err != nil {
+		*v, err = session.ParseIMSI(string(column))
+		if err != nil {
 			l.fail("%v", err)
 		}
 	}

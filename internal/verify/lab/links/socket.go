@@ -195,7 +195,8 @@ func (s *Socket) wait(now, notBefore, until mono.Time) {
 		for _, d := range batch {
 			s.line.admit(s.conn.ReadAt().Add(-d.Waited), d)
 		}
-		if s.arriving = len(batch) > 0; !s.conn.Backlog() {
+		s.arriving = len(batch) > 0
+		if !s.conn.Backlog() {
 			return
 		}
 		notBefore, until = 0, 0

@@ -153,13 +153,15 @@ func Surround(rigFile string, t *federation.Topology, self session.NodeID, conn 
 	}
 	r.WallClock = func() time.Time { return time.Now().Add(time.Duration(r.skew.Load())) }
 	if setup.WatchDisk && !t.Stateless(self) {
-		if r.disk, err = newDisk(marksDir(rigFile, r.name)); err != nil {
+		r.disk, err = newDisk(marksDir(rigFile, r.name))
+		if err != nil {
 			return nil, err
 		}
 		r.FS = r.disk
 	}
 	if setup.WholeFile != "" {
-		if t, err = federation.Load(setup.WholeFile); err != nil {
+		t, err = federation.Load(setup.WholeFile)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -230,7 +232,8 @@ func (r *Rig) setProfiling(on bool, stem string) (err error) {
 		return nil
 	}
 	if on {
-		if r.profile, err = os.Create(stem + ".cpu.pprof"); err != nil {
+		r.profile, err = os.Create(stem + ".cpu.pprof")
+		if err != nil {
 			return err
 		}
 		return pprof.StartCPUProfile(r.profile)

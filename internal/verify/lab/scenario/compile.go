@@ -65,7 +65,8 @@ func Compile(s *Scenario) (*Plan, error) {
 		return nil, err
 	}
 	for i := range c.Steps {
-		if c.reach(&c.Steps[i]); c.effort > maxEffort {
+		c.reach(&c.Steps[i])
+		if c.effort > maxEffort {
 			return nil, c.errorAt(c.Steps[i].line, "the events split the phones too finely to plan; use fewer events, or whole shares")
 		}
 	}
@@ -123,7 +124,8 @@ func (c *compiler) listSteps(events []Event) error {
 					lastMove = step.Storms
 				}
 			}
-			if c.Steps = append(c.Steps, step); max(len(c.Steps), len(c.Storms)) > maxSteps {
+			c.Steps = append(c.Steps, step)
+			if max(len(c.Steps), len(c.Storms)) > maxSteps {
 				return c.errorAt(e.line, "the events happen more than %d times in all", maxSteps)
 			}
 		}

@@ -120,7 +120,8 @@ func (c *compiler) pick(step *Step, sel Selection, judge func(*Cell) standing) (
 		cells := slices.Concat(by[staying], by[leaving])
 		free := phonesIn(cells)
 		n := free + phonesIn(by[spokenFor])
-		if cells, _ = c.take(cells, min(sel.Share.Of(seen+n)-sel.Share.Of(seen), free)); len(cells) > 0 {
+		cells, _ = c.take(cells, min(sel.Share.Of(seen+n)-sel.Share.Of(seen), free))
+		if len(cells) > 0 {
 			picked = append(picked, cells)
 		}
 		seen += n

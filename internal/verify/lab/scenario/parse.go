@@ -104,7 +104,8 @@ func (r *reader) federation(n *node) {
 		"gateways": into(&f.Gateways, r.between(1, federation.MaxReplicas)),
 		"lease":    into(&f.Lease, r.atLeast(federation.MinLease)),
 		"bundle": func(n *node) {
-			if f.Bundle = r.atLeast(time.Microsecond)(n); f.Bundle > federation.MaxBundle {
+			f.Bundle = r.atLeast(time.Microsecond)(n)
+			if f.Bundle > federation.MaxBundle {
 				r.fail(n, "bundle: %v is more than the most, %v", f.Bundle, federation.MaxBundle)
 			}
 		},
@@ -160,7 +161,8 @@ func (r *reader) groups(root *node) {
 	for _, item := range r.list(root.child("phones")) {
 		g := r.group(item)
 		r.Groups = append(r.Groups, g)
-		if phones += g.Count * len(g.At); phones > maxSubscribers {
+		phones += g.Count * len(g.At)
+		if phones > maxSubscribers {
 			r.fail(item, "the groups have more than %d phones in all", maxSubscribers)
 		}
 	}

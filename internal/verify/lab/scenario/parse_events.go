@@ -104,7 +104,8 @@ func (r *reader) selection(n *node, own fields, required ...string) Selection {
 	s := Selection{Group: AllGroups, Share: Whole}
 	own["share"] = into(&s.Share, r.share)
 	own["phones"] = func(n *node) {
-		if s.Group = r.groupNamed(r.text(n)); s.Group < 0 && n.text != "all" {
+		s.Group = r.groupNamed(r.text(n))
+		if s.Group < 0 && n.text != "all" {
 			r.fail(n, "phones: no group is named %q", n.text)
 		}
 	}

@@ -44,7 +44,8 @@ func (p permutation) apply(i int) int {
 		for round := range feistelRounds {
 			l, r = r, l^p.round(round, r)
 		}
-		if i = int(l<<p.half | r); i < p.n {
+		i = int(l<<p.half | r)
+		if i < p.n {
 			break
 		}
 	}
@@ -57,7 +58,8 @@ func (p permutation) invert(i int) int {
 		for round := feistelRounds - 1; round >= 0; round-- {
 			l, r = r^p.round(round, l), l
 		}
-		if i = int(l<<p.half | r); i < p.n {
+		i = int(l<<p.half | r)
+		if i < p.n {
 			break
 		}
 	}

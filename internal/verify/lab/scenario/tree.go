@@ -117,7 +117,8 @@ func (n *node) descend(step string) *node {
 	if n.kind == scalar {
 		return nil
 	}
-	if n.kind = mapping; n.child(step) == nil {
+	n.kind = mapping
+	if n.child(step) == nil {
 		n.items = append(n.items, &node{name: step})
 	}
 	return n.child(step)
