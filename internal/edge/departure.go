@@ -28,6 +28,7 @@ type departure struct {
 	began     mono.Time
 	target    lostNote   // its connection there, once it is commanded
 	ready     *readyNote // once the target is. The UE may then wait for its turn: see turns.go.
+	askedBy   n2.AMFID   // the target's connection that has last fetched the UE, or zero
 	idle      bool       // there is no gNB in it: see idlemove.go
 	local     bool       // the target is this edge's too
 	direct    bool       // forwarded packets go straight from gNB to gNB

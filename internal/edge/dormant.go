@@ -39,7 +39,7 @@ func (e *Edge) keepDormant(event *proxy.Event) {
 
 func (e *Edge) callLate(d *dormant, tries int) {
 	for _, g := range e.gnbs {
-		e.pageAt(g, &pageNote{d.context.tmsi, d.context.formerTMSI})
+		e.pageAt(g, &pageNote{name: d.context.tmsi, formerName: d.context.formerTMSI})
 	}
 	if tries > 1 {
 		e.after(&d.timer, pagingWait, func() { e.callLate(d, tries-1) })

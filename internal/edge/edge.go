@@ -65,6 +65,7 @@ type Edge struct {
 	dormants     map[session.ID]*dormant
 	dormantNames map[n2.TMSI][]*dormant
 	fetches      map[n2.TMSI][]*fetch
+	openings     openings
 	entrance     entrance
 	deliveries   deliveries
 	census       census
@@ -113,6 +114,7 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 		callers:      map[session.Address]*ue{},
 		visits:       map[string]int{},
 		byTMSI:       map[n2.TMSI][]*ue{},
+		openings:     openings{byName: map[n2.TMSI]*opening{}, sought: map[n2.TMSI]struct{}{}},
 		plan:         plan{lines: map[session.NodeID]*line{}},
 	}
 	p, err := proxy.New(cfg, core, e.downlink)

@@ -127,7 +127,7 @@ func (e *Edge) inquiryAnswered(asker session.NodeID, note *answerNote) {
 		q.failed = true
 	default:
 		u.inquiries = nil
-		e.surrender(u, asker)
+		e.surrender(u, asker, note.conn)
 	}
 }
 

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -63,10 +64,15 @@ func (e *Edge) startFetch(c *connection, m *n2.InitialUEMessage, name n2.TMSI) {
 
 func (e *Edge) askAround(f *fetch) {
 	f.rounds++
+	unanswered := f.silent
 	f.silent, f.coming = e.otherEdges(), false
 	question := notes.Append(nil, &fetchNote{conn: f.conn.AMF, round: f.rounds, name: f.name, pdu: f.message.NAS})
 	for _, edge := range f.silent {
-		e.proxy.Say(e.now, edge, question)
+		// An edge that is behind has yet to read the last question. It is asked ever more seldom, in case it has lost that.
+		behind := slices.Contains(unanswered, edge) && e.proxy.Congested(e.now, edge)
+		if !behind || bits.OnesCount(uint(f.rounds)) == 1 {
+			e.proxy.Say(e.now, edge, question)
+		}
 	}
 	e.after(&f.conn.timer, fetchWait, func() { e.endRound(f) })
 	e.concludeFetch(f)
@@ -134,17 +140,18 @@ func (e *Edge) fetchAsked(asker session.NodeID, note *fetchNote) bool {
 	case u == nil:
 		return false
 	case e.isExpectedAt(u, asker):
-		e.surrender(u, asker)
+		e.surrender(u, asker, note.conn)
 		return true
 	}
 	return u.isGivenUp() || e.inquire(u, asker, note)
 }
 
-// surrender moves a UE to the edge under which it has spoken.
-func (e *Edge) surrender(u *ue, to session.NodeID) {
+// surrender moves a UE to the edge under which it has spoken, on a connection of that edge's.
+func (e *Edge) surrender(u *ue, to session.NodeID, conn n2.AMFID) {
 	if d := u.departure; u.isMovingIdle() {
 		// An edge that asks long after it was offered the UE has restarted since, and has lost the offer.
-		lost := d.to == to && e.now.Sub(d.began) > fetchWait/2
+		// One that only repeats its question has not. To start again for each repeat would never end while either edge is behind.
+		lost := d.to == to && d.askedBy != conn && e.now.Sub(d.began) > fetchWait/2
 		if !lost && (d.to == to || d.commanded) {
 			return
 		}
@@ -156,6 +163,7 @@ func (e *Edge) surrender(u *ue, to session.NodeID) {
 		e.idle(u)
 	}
 	e.moveIdle(u, to)
+	u.departure.askedBy = conn
 }
 
 func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, note *holderNote) {

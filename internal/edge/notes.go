@@ -77,7 +77,10 @@ type challengeNote struct {
 type answerNote struct{ fetchNote }
 
 // pageNote asks for a UE to be paged, under each name that it may have.
-type pageNote struct{ name, formerName n2.TMSI }
+type pageNote struct {
+	name, formerName n2.TMSI
+	ending           bool // it is to be deregistered
+}
 
 func (n *idleNote) Code(c *wire.Codec) {
 	n.context.Code(c)
@@ -107,6 +110,7 @@ func (n *challengeNote) Code(c *wire.Codec) {
 func (n *pageNote) Code(c *wire.Codec) {
 	wire.Int(c, &n.name)
 	wire.Int(c, &n.formerName)
+	c.Bool(&n.ending)
 }
 
 func (n *requestNote) Code(c *wire.Codec) {

@@ -118,7 +118,7 @@ func (e *Edge) packetWaits(u *ue) {
 	case !u.session.exists():
 		e.discardWaiting(u)
 	case u.conn == nil:
-		e.page(u)
+		e.pageInTurn(u)
 	default:
 		e.steer(u)
 		e.resume(u)

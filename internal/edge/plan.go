@@ -161,6 +161,8 @@ func (e *Edge) advanceLine(l *line, to session.NodeID) {
 		case u.inHandover():
 		case u.lentTo != 0 && u.lentTo != to: // a third edge could take the session from one that has the UE
 			e.planMove(u, idleRetry)
+		case e.isWaking(u): // it is under this edge's gNB, so it would only be fetched back
+			e.planMove(u, idleRetry)
 		default:
 			e.moveIdle(u, to)
 		}

@@ -68,6 +68,7 @@ type site struct {
 	// turnsEvery, if it is set, is how long its calls make each turn.
 	turnsEvery time.Duration
 	turnAt     mono.Time
+	full       bool // its turns have no room for UEs that wake
 }
 
 // cell is a gNB and its sockets.
@@ -155,7 +156,16 @@ func (r *rig) newSite(id session.NodeID) *site {
 			s.Proxy().Yield(!s.Proxy().Yields())
 		}
 		defer s.Proxy().KeepBooks()
-		return s.Flush(r.Now())
+		room := 16
+		if s.full {
+			room = 0
+		}
+		s.TakeOpenings(r.Now(), room)
+		next := s.Flush(r.Now())
+		if s.Waking() > 0 {
+			return min(next, r.Now().Add(ms))
+		}
+		return next
 	})
 	s.start()
 	return s
@@ -286,7 +296,15 @@ func (l link) N2(_ uint16, b []byte) {
 	if l.garble != nil {
 		b = l.garble(b)
 	}
-	s.r.After(hop, func() { s.do(func() { s.Edge.N2(s.r.Now(), a, n2.Decode(b)) }) })
+	s.r.After(hop, func() { s.do(func() { s.take(a, n2.Decode(b)) }) })
+}
+
+func (s *site) take(from edge.Association, m n2.Message) {
+	if first, opens := m.(*n2.InitialUEMessage); opens {
+		s.QueueOpening(s.r.Now(), from, first)
+		return
+	}
+	s.Edge.N2(s.r.Now(), from, m)
 }
 
 func (l link) N3(to netip.Addr, datagram []byte) {

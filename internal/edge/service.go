@@ -28,12 +28,15 @@ func (e *Edge) page(u *ue) {
 	tries := 0
 	var try func()
 	try = func() {
-		if tries == pagingTries {
+		switch {
+		case u.ending == nil && e.isWaking(u):
+		case tries == pagingTries:
 			e.unreachable(u)
 			return
+		default:
+			tries++
+			e.callFor(u, tries)
 		}
-		tries++
-		e.callFor(u, tries)
 		e.after(&u.timer, pagingWait, try)
 	}
 	try()
@@ -42,7 +45,7 @@ func (e *Edge) page(u *ue) {
 // callFor is one try at paging. The first is by the gNB where the UE was last, if that is known, the next by all this edge's,
 // and the last by all the federation's. Each also goes by the other satellite, while the UE's cell is between two.
 func (e *Edge) callFor(u *ue, try int) {
-	names := &pageNote{u.tmsi, u.formerTMSI}
+	names := &pageNote{u.tmsi, u.formerTMSI, u.ending != nil}
 	onlyLast := try == 1 && u.lastGNB != nil && u.lastGNB.association != nil
 	for _, g := range e.gnbs {
 		if !onlyLast || g == u.lastGNB {
@@ -64,9 +67,15 @@ func (e *Edge) callFor(u *ue, try int) {
 }
 
 func (e *Edge) pageAt(g *gnb, names *pageNote) {
-	e.tell(g, &n2.Paging{GUAMI: e.network.guami, TAI: e.network.tai, TMSI: names.name})
+	page := func(name n2.TMSI) {
+		e.tell(g, &n2.Paging{GUAMI: e.network.guami, TAI: e.network.tai, TMSI: name})
+		if names.ending {
+			e.openings.seek(name)
+		}
+	}
+	page(names.name)
 	if names.formerName != names.name && names.formerName != 0 {
-		e.tell(g, &n2.Paging{GUAMI: e.network.guami, TAI: e.network.tai, TMSI: names.formerName})
+		page(names.formerName)
 	}
 }
 

@@ -112,6 +112,7 @@ const (
 	SMSDelivered
 	SMSQueued // pages and SMS that have had to wait for a turn
 	Pages
+	PagesQueued // that have had to wait for earlier ones' answers to be read
 	PagesUnanswered
 
 	HandoversIn
@@ -152,7 +153,7 @@ var counterNames = [counterCount]string{
 	AuthenticationsFailed: "authentications_failed", Resynchronisations: "resynchronisations", Deregistrations: "deregistrations",
 	SessionsEstablished: "sessions_established", SessionsRejected: "sessions_rejected",
 	SMSSubmitted: "sms_submitted", SMSRefused: "sms_refused", SMSDelivered: "sms_delivered", SMSQueued: "sms_queued",
-	ServiceRequests: "service_requests", Pages: "pages", PagesUnanswered: "pages_unanswered",
+	ServiceRequests: "service_requests", Pages: "pages", PagesQueued: "pages_queued", PagesUnanswered: "pages_unanswered",
 	HandoversIn: "handovers_in", HandoversOut: "handovers_out", HandoversWithin: "handovers_within",
 	HandoversFailed: "handovers_failed", HandoversCancelled: "handovers_cancelled", PathSwitches: "path_switches",
 	IdleMovesIn: "idle_moves_in", IdleMovesOut: "idle_moves_out", IdleMovesFailed: "idle_moves_failed", Rescues: "rescues", Fetches: "fetches",

@@ -95,6 +95,7 @@ type ue struct {
 	kept    []byte // the last that the proxy was given
 	window  window // by which it has to leave
 
+	awaitsPage     bool // it is in Edge.openings
 	awaitsDelivery bool // it is in Edge.deliveries
 	pagedForSMS    bool // it has had its turn there, and not yet its SMS
 

@@ -31,10 +31,12 @@ const (
 	// eventsPerTurn bounds how long N2 keeps the loop from packets. A message that opens a connection counts as openingCost of them.
 	eventsPerTurn = 64
 	openingCost   = 4
+	// queuedPerTurn of those can be sorted in a tenth of that time.
+	queuedPerTurn = 512
 	// The edge is behind if behindAt are left over. It takes about as long over them as a packet may wait.
 	behindAt = 512
 	// The most that the readers may have decoded. Beyond it they wait, and SCTP's window holds the gNBs back.
-	waitingOpenings = 1 << 15
+	waitingOpenings = 1 << 13
 	waitingEvents   = 1 << 14
 	waitingUrgent   = 256
 )
@@ -121,7 +123,7 @@ func (l *loop) turn(limit mono.Time) {
 
 // signal does a bounded piece of signalling, or only what cannot wait.
 func (l *loop) signal(now mono.Time, packetsLate bool) {
-	if packetsLate || l.queued() >= behindAt {
+	if packetsLate || l.queued()+l.edge.Waking() >= behindAt {
 		l.edge.Behind(now)
 	}
 	yields, room := l.pressure.yields(l.turnedAt, now), eventsPerTurn
@@ -129,9 +131,10 @@ func (l *loop) signal(now mono.Time, packetsLate bool) {
 		room = 0
 	}
 	l.edge.Proxy().Yield(yields)
-	l.readN2(room, func(e event) { l.take(now, e) })
+	room = l.readN2(room, func(e event) { l.take(now, e) })
+	l.readOpenings(now, room)
 	l.dueAt = min(l.edge.Flush(now), l.reportAt)
-	l.unfinished = l.dueAt <= now+1 || l.queued() >= eventsPerTurn/openingCost
+	l.unfinished = l.dueAt <= now+1 || l.queued() >= eventsPerTurn/openingCost || l.edge.Waking() > 0 && !l.stopping
 	if !yields {
 		l.pressure.signalled(now, mono.Now(), l.unfinished)
 	}

@@ -92,7 +92,7 @@ func (l *loop) read(ctx context.Context, a *association) {
 }
 
 // queueFor lets the messages that end a handover pass all others, since its call is silent until then. Each follows an answer
-// of the edge's, so it passes nothing that it depends on. Those that open a connection go last: a footprint that wakes
+// of the edge's, so it passes nothing that it depends on. Those that open a connection wait in the Edge: a footprint that wakes
 // at once must not keep its calls from moving. No other message can name a connection before the edge has answered its first.
 func (l *loop) queueFor(m n2.Message) chan<- event {
 	switch m.(type) {
@@ -106,9 +106,9 @@ func (l *loop) queueFor(m n2.Message) chan<- event {
 
 func (l *loop) queued() int { return len(l.urgent) + len(l.events) + len(l.openings) }
 
-// readN2 takes the urgent messages, and as many others as there is room for. It counts the queues from the last to the first, so that no message passes a more urgent one.
-func (l *loop) readN2(room int, take func(event)) {
-	openings := len(l.openings)
+// readN2 takes the urgent messages and as many ordinary ones as there is room for, and returns the room that is left.
+// It counts the ordinary ones first, so that none passes an urgent one.
+func (l *loop) readN2(room int, take func(event)) int {
 	ordinary := min(len(l.events), room)
 	for range len(l.urgent) {
 		take(<-l.urgent)
@@ -116,8 +116,18 @@ func (l *loop) readN2(room int, take func(event)) {
 	for range ordinary {
 		take(<-l.events)
 	}
-	for range min(openings, (room-ordinary)/openingCost) {
-		take(<-l.openings)
+	return room - ordinary
+}
+
+// readOpenings shows the Edge the first messages that have come, and has it act on some.
+func (l *loop) readOpenings(now mono.Time, room int) {
+	for range min(len(l.openings), l.edge.RoomForOpenings(), queuedPerTurn) {
+		if e := <-l.openings; !l.stopping {
+			l.edge.QueueOpening(now, e.from.id, e.message.(*n2.InitialUEMessage))
+		}
+	}
+	if !l.stopping {
+		l.edge.TakeOpenings(now, room/openingCost)
 	}
 }
 

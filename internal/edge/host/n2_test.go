@@ -9,7 +9,7 @@ import (
 )
 
 func TestAHandoverPassesAFootprintThatIsWaking(t *testing.T) {
-	const waking = 25_000
+	const waking = waitingOpenings
 	l := newLoop(Edge{Credentials: &pki.Credentials{}})
 	give := func(m n2.Message) {
 		select {
@@ -25,20 +25,8 @@ func TestAHandoverPassesAFootprintThatIsWaking(t *testing.T) {
 	give(required)
 	give(notify)
 	var taken []n2.Message
-	for l.queued() > 0 {
-		before := len(taken)
-		l.readN2(eventsPerTurn, func(e event) { taken = append(taken, e.message) })
-		if n := len(taken) - before; n == 0 || n > eventsPerTurn {
-			t.Fatalf("a turn takes %d messages", n)
-		}
-	}
-	if taken[0] != n2.Message(notify) || taken[1] != n2.Message(required) {
-		t.Fatalf("it begins with %T and %T", taken[0], taken[1])
-	}
-	byID := func(a, b n2.Message) int {
-		return int(a.(*n2.InitialUEMessage).RAN) - int(b.(*n2.InitialUEMessage).RAN)
-	}
-	if !slices.IsSortedFunc(taken[2:], byID) {
-		t.Error("the UEs that wake are out of order")
+	room := l.readN2(eventsPerTurn, func(e event) { taken = append(taken, e.message) })
+	if !slices.Equal(taken, []n2.Message{notify, required}) || room != eventsPerTurn-1 {
+		t.Fatalf("it takes %v, and leaves room for %d", taken, room)
 	}
 }

@@ -1,0 +1,81 @@
+package edge_test
+
+import (
+	"slices"
+	"testing"
+
+	"baton/internal/edge"
+	"baton/internal/model/federation"
+	"baton/internal/protocol/admin"
+)
+
+func TestOpenings(t *testing.T) { play(t, openingStories, federation.Access{}, nil) }
+
+func allHaveHeard(phones []*phone) func() bool {
+	return func() bool {
+		return !slices.ContainsFunc(phones, func(p *phone) bool { return len(p.down.heard) == 0 })
+	}
+}
+
+var openingStories = []story{
+	{"a bar passes the UEs that are waking, whether or not its own is among them", func(r *rig) {
+		all := r.sleepers(100, 7)
+		asleep, awake, others := all[0], all[99], all[1:99]
+		r.a.full = true
+		for _, p := range all[1:] {
+			r.sendDown(p, p.Address, false)
+		}
+		r.wait(500 * ms)
+		r.require(r.a.Waking() == 99, "%d are waking", r.a.Waking())
+		r.change(asleep, admin.Change{Action: admin.Bar})
+		r.change(awake, admin.Change{Action: admin.Bar})
+		r.Await(second, "both have been told", func() bool { return !asleep.Registered() && !awake.Registered() })
+		r.a.full = false
+		r.Await(second, "the others have their packets", allHaveHeard(others))
+	}},
+	{"pages wait while answers do, and none is repeated or given up", func(r *rig) {
+		all := r.sleepers(100, 7)
+		r.a.full = true
+		for _, p := range all {
+			r.sendDown(p, p.Address, false)
+			r.wait(10 * ms)
+		}
+		r.wait(9 * second)
+		r.require(r.a1.Heard["Paging"] < 10, "%d pages have been sent", r.a1.Heard["Paging"])
+		r.a.full = false
+		r.Await(second, "all have their packets", allHaveHeard(all))
+		r.requireExactBills()
+	}},
+	{"a UE whose page waits moves with its packet, and one whose answer waits stays", func(r *rig) {
+		all := r.sleepers(20, 7)
+		r.a.full = true
+		r.sendDown(all[0], all[0].Address, false)
+		r.wait(500 * ms)
+		for _, p := range all[1:] {
+			r.sendDown(p, p.Address, false)
+			p.Camp(r.b1.GNB)
+		}
+		r.announce(r.a, r.b, 7, 2*second, second)
+		r.Await(5*second, "they have their packets", allHaveHeard(all[1:]))
+		r.wait(second)
+		r.require(r.b.count(edge.IdleMovesIn) == 19, "%d have moved", r.b.count(edge.IdleMovesIn))
+		r.a.full = false
+		r.Await(second, "the first has its packet", allHaveHeard(all))
+		r.requireExactBills()
+	}},
+	{"a UE is fetched from an edge that is a second behind", func(r *rig) {
+		p := r.sleepers(1, 7)[0]
+		r.announce(r.a, r.b, 7, 2*second, 100*second)
+		r.wait(3 * second)
+		r.a.turnsEvery, r.b.turnsEvery = 700*ms, 700*ms
+		p.Camp(r.b1.GNB)
+		r.sendUp(p, false)
+		r.Await(6*second, "it has moved", func() bool { return r.b.count(edge.IdleMovesIn) == 1 })
+		counters := map[string]uint64{}
+		r.a.Proxy().Counters(counters)
+		r.require(counters["proxy_handovers_begun"] == 1, "the edge counts %v", counters)
+		r.a.turnsEvery, r.b.turnsEvery = 0, 0
+		r.wait(2 * second)
+		r.ping(p)
+	}},
+}
