@@ -25,6 +25,7 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 			e.N3(now, batch[0].From, batch[0].Data)
 		}
 	}
+	e.budget.current.shed += shed
 	for _, d := range batch {
 		e.wanted.Want(n2.TEID(gtpu.TEIDOf(d.Data)))
 	}
@@ -58,6 +59,8 @@ func (e *Edge) prefetchSender(c *connection, link int) {
 		return
 	case link == 1:
 		memory.Prefetch(c.ue, ueHotBytes)
+	case c.ue != nil && e.now < c.ue.voice.heldUntil:
+		return
 	}
 	e.proxy.PrefetchSender(c.phone, link-1)
 }
@@ -67,6 +70,7 @@ func (e *Edge) FromCore(now mono.Time, batch []udp.Datagram, patience time.Durat
 	for ; len(batch) > 0 && batch[0].Waited > patience; batch = batch[1:] {
 		shed += e.proxy.ReceiveStale(now, batch[0])
 	}
+	e.budget.current.shed += shed
 	e.proxy.ExpectDatagrams(batch, e.prefetchReceiver)
 	for _, d := range batch {
 		e.proxy.Receive(now, d)

@@ -69,6 +69,7 @@ type Edge struct {
 	entrance     entrance
 	deliveries   deliveries
 	census       census
+	budget       budget
 	plan         plan
 	callers      map[session.Address]*ue // those that are in a call
 	timers       timers
@@ -163,6 +164,7 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 	}
 	admitAt := e.tendEntrance()
 	e.tendDeliveries()
+	e.tellGateways()
 	if now >= e.plan.askAt {
 		e.plan.askAt = e.proxy.AskForPlan(now)
 	}

@@ -17,6 +17,9 @@ func (e *Edge) MoveIdle(now mono.Time, to session.NodeID) {
 	e.moveIdle(e.residents[0], to)
 }
 
+// SetBudget limits the edge's calls, as a shortage would.
+func (e *Edge) SetBudget(now mono.Time, calls int) { e.budget.calls, e.budget.refusedAt = calls, now }
+
 // Holds lists what the edge keeps for UEs. It is empty if that is nothing.
 func (e *Edge) Holds() string {
 	counts := [...]int{len(e.connections), e.tunnels.Len(), len(e.byDownlink), len(e.byPhone), len(e.byTMSI), len(e.timers), len(e.dormants), len(e.dormantNames), len(e.fetches), e.registering, len(e.residents), e.census.connected, e.census.sessions, len(e.entrance.queue)}

@@ -47,8 +47,11 @@ func (e *Edge) uplink(c *connection, packet []byte) {
 	}
 	if c.ue != nil && isVoice(packet) {
 		c.ue.voice.peer = session.Packet(packet).Destination()
-		e.voiceHeard(c.ue)
+		if !e.voiceHeard(c.ue, c.ue.voice.peer) {
+			return
+		}
 	}
+	e.budget.current.carried++
 	e.proxy.Send(e.now, c.phone, packet)
 	if c.ue != nil && isVoice(packet) {
 		e.spoke(c.ue)
@@ -65,12 +68,15 @@ func (e *Edge) downlink(now mono.Time, phone proxy.UE, packet []byte) {
 	}
 	c, flow := u.conn, n2.DataFlow
 	if isVoice(packet) {
-		e.voiceHeard(u)
+		if far := session.Packet(packet).Source(); !e.voiceHeard(u, far) {
+			e.stopDownlink(u, far)
+		}
 		if c.flows.Has(n2.VoiceFlow) {
 			flow = n2.VoiceFlow
 		}
 	}
 	e.usePath(c.gnb)
+	e.budget.current.carried++
 	e.counters[DownlinkPackets]++
 	e.counters[DownlinkBytes] += uint64(len(packet))
 	e.sendN3(c.gnb.tunnel, gtpu.AppendDownlink(e.datagram[:0], uint32(c.downlink.TEID), uint8(flow), packet))

@@ -68,6 +68,8 @@ type site struct {
 	// turnsEvery, if it is set, is how long its calls make each turn.
 	turnsEvery time.Duration
 	turnAt     mono.Time
+	callTakes  int // per cent of its time
+	turnedAt   mono.Time
 	full       bool // its turns have no room for UEs that wake
 }
 
@@ -156,6 +158,10 @@ func (r *rig) newSite(id session.NodeID) *site {
 			s.Proxy().Yield(!s.Proxy().Yields())
 		}
 		defer s.Proxy().KeepBooks()
+		if s.callTakes != 0 {
+			s.PacketsTook(r.Now(), r.Now().Sub(s.turnedAt)*time.Duration(s.Status().GNBs[0].Calls*s.callTakes)/100)
+		}
+		s.turnedAt = r.Now()
 		room := 16
 		if s.full {
 			room = 0

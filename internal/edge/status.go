@@ -127,6 +127,7 @@ const (
 	Rescues // of a UE whose edge did not answer
 	Fetches // of a stranger's context from the other edges
 
+	CallsRefused // or ended, for want of time. Each try counts.
 	UplinkPackets
 	UplinkBytes
 	DownlinkPackets
@@ -157,6 +158,7 @@ var counterNames = [counterCount]string{
 	HandoversIn: "handovers_in", HandoversOut: "handovers_out", HandoversWithin: "handovers_within",
 	HandoversFailed: "handovers_failed", HandoversCancelled: "handovers_cancelled", PathSwitches: "path_switches",
 	IdleMovesIn: "idle_moves_in", IdleMovesOut: "idle_moves_out", IdleMovesFailed: "idle_moves_failed", Rescues: "rescues", Fetches: "fetches",
+	CallsRefused:  "calls_refused",
 	UplinkPackets: "uplink_packets", UplinkBytes: "uplink_bytes", DownlinkPackets: "downlink_packets", DownlinkBytes: "downlink_bytes",
 	DownlinkLost: "downlink_lost", ForwardedPackets: "forwarded_packets",
 	BadDatagrams: "bad_datagrams", WrongPeers: "wrong_peers", UnknownTunnels: "unknown_tunnels", PathsLost: "paths_lost",

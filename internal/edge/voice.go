@@ -26,7 +26,10 @@ type voiceWatch struct {
 	awaitedBy *departure // whose command waits for its next frame, or nil
 	inCall    bool
 	peer      session.Address // that it last sent voice to
+	heldUntil mono.Time       // its call has been refused: see budget.go
 	timer     timer           // runs while inCall
+	since     mono.Time       // when its call began here
+	toldAt    mono.Time       // when its gateway was last told of a refusal
 	// refused is the change that the UE or its gNB last refused, or did not answer. It is not asked for again during this call.
 	refused pduSession
 	// asked is the change that is being made, and modified whether the gNB has answered for its part.
@@ -41,24 +44,30 @@ func isVoice(packet []byte) bool {
 	return len(packet) >= 20 && packet[0]>>4 == 4 && packet[1]&^3 == expedited && packet[9] == protocolUDP
 }
 
-// voiceHeard is called for each voice packet, also from within the proxy. So it leaves all work to a timer.
-func (e *Edge) voiceHeard(u *ue) {
-	u.voice.heard = e.now
+// voiceHeard is called for each voice packet, also from within the proxy. So it leaves all work to a timer. It reports whether the call has a place.
+func (e *Edge) voiceHeard(u *ue, far session.Address) bool {
 	if !u.voice.inCall {
+		if !e.admitsCall(u, far) {
+			return false
+		}
 		e.setInCall(u, true)
+		u.voice.since = e.now
 		e.after(&u.voice.timer, 0, func() { e.watchVoice(u) })
 	}
+	u.voice.heard = e.now
+	e.budget.current.voice++
+	return true
 }
 
 // keepCall takes a UE that has come with a voice flow, from another gNB or an earlier process, to be in its call still.
 func (e *Edge) keepCall(u *ue) {
 	if u.session.flows.Has(n2.VoiceFlow) {
-		e.voiceHeard(u)
+		e.voiceHeard(u, 0)
 	}
 }
 
 func (e *Edge) watchVoice(u *ue) {
-	e.setInCall(u, e.now.Sub(u.voice.heard) < voiceQuiet)
+	e.setInCall(u, u.voice.inCall && e.now.Sub(u.voice.heard) < voiceQuiet)
 	if u.voice.inCall {
 		e.after(&u.voice.timer, voiceQuiet, func() { e.watchVoice(u) })
 	} else {

@@ -33,7 +33,7 @@ func (p *Path) toGateway(nodes []session.NodeID, f *frame.Frame) bool {
 		}
 		return true
 	}
-	if f.Packet.Receiver == 0 && namesNewStamp(&f.Packet) { // the phone cannot tell which node has sent it a packet
+	if f.Packet.Receiver == 0 && (namesNewStamp(&f.Packet) || f.Packet.Full()) { // the phone cannot tell which node has sent it a packet
 		for _, node := range nodes {
 			p.links.Send(node, f)
 		}

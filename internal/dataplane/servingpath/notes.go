@@ -42,7 +42,7 @@ func (p *Path) noteUp(b *bearer, f *frame.Frame) {
 	case !p.mayNote(b):
 		p.counts.Add(stats.Policy)
 		return
-	case !f.Packet.Bare() || f.Packet.Full(): // only a hop may say that, or one phone could silence another
+	case !f.Packet.Bare() || f.Packet.Full() && p.links.Topology.AnchorOf(f.Packet.Destination) != 0: // or one phone could silence another
 		p.counts.Add(stats.Malformed)
 		return
 	case p.answerForGateway(b, &f.Packet):

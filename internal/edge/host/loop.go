@@ -105,6 +105,7 @@ func (l *loop) turn(limit mono.Time) {
 	late, shed := l.figures.late, l.figures.shed
 	now = l.readCore(now, fromCore)
 	now = l.readN3(now)
+	l.edge.PacketsTook(now, now.Sub(l.turnedAt))
 	if l.pressure.note(l.turnedAt, now, l.unfinished || l.figures.late > late) || l.figures.shed > shed {
 		l.pressure.prolong(now)
 		l.edge.Proxy().Pressed(now)

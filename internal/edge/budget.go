@@ -1,0 +1,159 @@
+package edge
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/triage"
+	"baton/internal/model/session"
+)
+
+// An edge that has to drop stale packets hurts all its calls alike. If that lasts, it keeps to a budget of calls, as a shard does.
+// It ends its newest calls, and refuses those that begin or arrive while it has no room. Their UEs keep their sessions and
+// their data, and each call tries again about 2 s later. An emergency call is never refused.
+//
+// A refused call's uplink is dropped here. Its downlink is stopped at its gateway, so that it costs the edge nothing.
+const (
+	measureOver = 100 * time.Millisecond
+	// A host that stalls drops packets too, so a shortage counts only after shortFor measures.
+	shortFor = 8
+	// packetsPercent is how much of the loop's time the packets of a full budget take. Sending them and signalling need the rest.
+	packetsPercent = 60
+	// A budget rises by at most risePercent in a measure, and ends once no call has been refused for budgetLasts.
+	risePercent = 3
+	budgetLasts = 10 * time.Second
+	// refuseEvery is how often a refused call's gateway is told. See triage.Call.Refused.
+	refuseEvery = 80 * time.Millisecond
+)
+
+// budget is how many calls the edge has time for.
+type budget struct {
+	calls     int // or zero for any number
+	refusedAt mono.Time
+	untold    []refusedCall // whose gateways are told in the next Flush
+
+	since    mono.Time
+	current  load // since then
+	shortage load // of the measures that have dropped packets
+	short    int  // how many more of those than of others there have lately been
+}
+
+type refusedCall struct {
+	ue  *ue
+	far session.Address
+}
+
+// load is what packets have cost over some time.
+type load struct {
+	over, took           time.Duration
+	carried, voice, shed uint64 // packets. voice is part of carried.
+}
+
+func (l load) plus(m load) load {
+	return load{l.over + m.over, l.took + m.took, l.carried + m.carried, l.voice + m.voice, l.shed + m.shed}
+}
+
+// fitting returns how many calls would fit, if so many have made this load.
+func (l load) fitting(calls int) int {
+	needed := float64(max(l.took, l.over/100)) * float64(l.carried+l.shed+1) / float64(l.carried+1)
+	return int(float64(calls) * float64(l.over) * packetsPercent / 100 / needed)
+}
+
+// PacketsTook says how long a turn has spent in FromCore and FromGNBs. An edge that is never told has no budget.
+func (e *Edge) PacketsTook(now mono.Time, took time.Duration) {
+	e.now = now
+	b := &e.budget
+	b.current.took += min(took, measureOver)
+	if now.Sub(b.since) < measureOver {
+		return
+	}
+	measure := b.current
+	measure.over = min(now.Sub(b.since), 2*measureOver)
+	b.since, b.current = now, load{}
+	if measure.shed > 0 && 2*measure.voice > measure.carried { // to end calls would not cure a flood of data
+		e.fallShort(measure)
+	} else {
+		e.keepUp(measure)
+	}
+	if b.calls != 0 && now.Sub(b.refusedAt) < triage.RedialAfter {
+		e.proxy.Pressed(now) // no call has a second leg while another has none
+	}
+}
+
+func (e *Edge) fallShort(measure load) {
+	b := &e.budget
+	b.short++
+	b.shortage = b.shortage.plus(measure)
+	if b.short < shortFor {
+		return
+	}
+	calls := len(e.callers)
+	b.calls = max(min(b.shortage.fitting(calls), calls*9/10), calls/2, 1)
+	b.short, b.shortage, b.refusedAt = 0, load{}, e.now
+	newestFirst := slices.SortedFunc(maps.Values(e.callers), func(u, v *ue) int {
+		return cmp.Or(cmp.Compare(v.voice.since, u.voice.since), cmp.Compare(v.address, u.address))
+	})
+	for _, u := range newestFirst {
+		if len(e.callers) > b.calls && !e.isEmergencyCall(u, u.voice.peer) {
+			e.refuseCall(u)
+		}
+	}
+}
+
+func (e *Edge) keepUp(measure load) {
+	b := &e.budget
+	b.short = max(b.short-1, 0)
+	if b.short > 0 {
+		return
+	}
+	b.shortage = load{}
+	if b.calls == 0 || e.now.Sub(b.refusedAt) >= budgetLasts {
+		b.calls = 0
+		return
+	}
+	b.calls = max(b.calls, min(measure.fitting(len(e.callers)), b.calls+b.calls*risePercent/100+1))
+}
+
+func (e *Edge) isEmergencyCall(u *ue, far session.Address) bool {
+	return u.session.emergency || e.topology.ExemptionOf(far) == session.Emergency
+}
+
+// admitsCall reports whether there is a place for a UE's call with an address, which is zero if that is not known yet.
+func (e *Edge) admitsCall(u *ue, far session.Address) bool {
+	switch {
+	case e.isEmergencyCall(u, far):
+		u.voice.heldUntil = 0
+	case e.now < u.voice.heldUntil:
+		return false
+	case e.budget.calls != 0 && len(e.callers) >= e.budget.calls:
+		e.refuseCall(u)
+		return false
+	}
+	return true
+}
+
+func (e *Edge) refuseCall(u *ue) {
+	e.counters[CallsRefused]++
+	e.setInCall(u, false)
+	e.budget.refusedAt = e.now
+	u.voice.heldUntil = e.now.Add(triage.RedialAfter/2 + e.within(triage.RedialAfter))
+}
+
+// stopDownlink follows a voice packet for a UE whose call has no place. It is called from within the proxy.
+func (e *Edge) stopDownlink(u *ue, far session.Address) {
+	if e.now.Sub(u.voice.toldAt) >= refuseEvery {
+		u.voice.toldAt = e.now
+		e.budget.untold = append(e.budget.untold, refusedCall{u, far})
+	}
+}
+
+func (e *Edge) tellGateways() {
+	for _, c := range e.budget.untold {
+		e.proxy.RefuseVoice(e.now, c.ue.phone, c.far)
+	}
+	clear(e.budget.untold)
+	e.budget.untold = e.budget.untold[:0]
+}
