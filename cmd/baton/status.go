@@ -38,7 +38,7 @@ func statusCommand() *cobra.Command {
 		machines, releases := machineFindings(t, *dir, answers), releaseGroups(t, status, answers)
 		troubles, notes := diagnose(t, status, machines)
 		ofEdges, edgeNotes := diagnoseEdges(t, status)
-		troubles, notes = append(troubles, ofEdges...), append(notes, edgeNotes...)
+		troubles, notes = slices.Concat(troubles, diagnoseLeaderless(t, answers), ofEdges), append(notes, edgeNotes...)
 		if note := upgradeNote(t, releases); note != "" {
 			notes = append(notes, note)
 		}

@@ -122,6 +122,21 @@ func diagnose(t *federation.Topology, status model.Status, machines findings) (t
 	return troubles, notes
 }
 
+// diagnoseLeaderless says which nodes of the silent shards do not answer, and what the others are waiting for.
+func diagnoseLeaderless(t *federation.Topology, answers []client.NodeAnswer) (troubles []string) {
+	for _, a := range answers {
+		if !a.Leaderless {
+			continue
+		}
+		if a.Err != nil {
+			troubles = append(troubles, t.NodeName(a.ID)+" gives no status; start it, unless its API is only out of this machine's reach")
+		} else if err := a.Unsound(a.ID.Replica()); err != nil {
+			troubles = append(troubles, fmt.Sprintf("%s runs, and %v", t.NodeName(a.ID), err))
+		}
+	}
+	return troubles
+}
+
 // awaitsRenewal reports whether a site has only revoked nodes that a repair has put there. It is silent, and not lost.
 func awaitsRenewal(t *federation.Topology, site string) bool {
 	nodes := deploy.GroundNodesAt(t, site)

@@ -55,3 +55,12 @@ func TestARestartWithoutSecretsSaysWhereATokenGoes(t *testing.T) {
 	s.says(2, "put a `reader` token in $BATON_TOKEN", "restart")
 	must(t, os.Rename(secrets+".away", secrets))
 }
+
+// Bug 850.
+func TestStatusSaysWhatAStoppedShardWaitsFor(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "0")
+	s.kill("ground-1.0.1", "ground-1.0.2")
+	s.statusShows("ground-1.0.2 gives no status")
+	s.statusShows("ground-1.0.0 runs, and ")
+}

@@ -18,7 +18,8 @@ const rollCallLimit = 1700 * time.Millisecond
 type NodeAnswer struct {
 	ID session.NodeID
 	admin.NodeStatus
-	Err error
+	Err        error
+	Leaderless bool // no leader of its shard has answered
 }
 
 // question is a request for a node's own status. Its answer may be read once done is closed.
@@ -27,7 +28,7 @@ type question struct {
 	done   chan struct{}
 }
 
-// RollCall returns the federation's status, and the answer of each node that its shard's leader hears.
+// RollCall returns the federation's status, and the answer of each node but those that their shard's leader says are down.
 // All are asked at once, so the waits for a silent shard and for a node's API that is out of reach do not add up.
 func (c *Client) RollCall(ctx context.Context) (model.Status, []NodeAnswer, error) {
 	var asking sync.WaitGroup
@@ -61,7 +62,7 @@ func (c *Client) RollCall(ctx context.Context) (model.Status, []NodeAnswer, erro
 	if err != nil {
 		return status, nil, err
 	}
-	return status, awaitAnswers(status, questions), nil
+	return status, awaitAnswers(t, status, questions), nil
 }
 
 // gathersWell reports whether the node leads a home. Every shard asks such a node for leases, so it has a link to each already.
@@ -69,10 +70,12 @@ func (a *NodeAnswer) gathersWell(t *federation.Topology) bool {
 	return a.Err == nil && t.IsHome(a.ID.Shard()) && a.Leader == a.ID.Replica() && a.Unsound(a.Leader) == nil
 }
 
-// awaitAnswers waits only for the nodes that their leaders hear.
-func awaitAnswers(status model.Status, questions map[session.NodeID]*question) (answers []NodeAnswer) {
+// awaitAnswers waits for the nodes that their leaders hear, and for those of a shard with no leader, since only they can say what it lacks.
+func awaitAnswers(t *federation.Topology, status model.Status, questions map[session.NodeID]*question) (answers []NodeAnswer) {
+	leaderless := map[string]bool{}
 	for _, shard := range status.Shards {
 		if shard.Leader == nil {
+			leaderless[shard.Name] = true
 			continue
 		}
 		for replica, up := range shard.Leader.ReplicasUp {
@@ -84,6 +87,13 @@ func awaitAnswers(status model.Status, questions map[session.NodeID]*question) (
 			if q.answer.Err != nil && q.answer.ID == shard.Leader.Node {
 				q.answer.NodeStatus = *shard.Leader
 			}
+			answers = append(answers, q.answer)
+		}
+	}
+	for _, id := range t.Nodes() {
+		if q := questions[id]; q != nil && leaderless[t.ShardName(id.Shard())] {
+			<-q.done
+			q.answer.Leaderless = true
 			answers = append(answers, q.answer)
 		}
 	}
