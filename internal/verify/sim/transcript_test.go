@@ -12,7 +12,7 @@ import (
 // transcriptSeeds is how many timings each transcript must hold under.
 const transcriptSeeds = 4
 
-// TestTranscripts plays the files in testdata/transcripts. docs/design/simulation.md describes their statements.
+// TestTranscripts plays the files in testdata/transcripts. story_test.go defines their statements.
 func TestTranscripts(t *testing.T) {
 	seeds := max(transcriptSeeds, *takes)
 	if flag.Lookup("rewrite").Value.String() == "true" {

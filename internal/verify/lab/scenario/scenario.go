@@ -160,7 +160,7 @@ type Bound struct {
 func (s *Scenario) CheckExpect(inReport func(field string) bool) error {
 	for _, b := range s.Expect {
 		if !inReport(b.Field) {
-			return s.errorAt(b.line, "the report has no field %q; docs/design/lab.md lists them", b.Field)
+			return s.errorAt(b.line, "the report has no field %q; docs/design/history.md lists them", b.Field)
 		}
 	}
 	return nil
