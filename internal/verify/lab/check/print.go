@@ -1,101 +1,26 @@
 package check
 
 import (
-	"baton/internal/verify/lab/explain"
 	"bytes"
 	"fmt"
 	"io"
 	"strings"
 	"text/tabwriter"
+
+	"baton/internal/verify/lab/explain"
 )
 
 // Print writes the report for a person to read at a glance. The verdict comes last.
 func (r *Report) Print(w io.Writer) error {
-	var rows strings.Builder
-	row := func(format string, args ...any) { rows.WriteString(fmt.Sprintf(format, args...) + "\n") }
-	spread := func(name, unit string, d Distribution) {
-		if d.Count > 0 {
-			row("  %s\tp50 %.4g, p99 %.4g, p99.9 %.4g, max %.5g %s (of %d)", name, d.P50, d.P99, d.P999, d.Max, unit, d.Count)
-		}
-	}
-	row("%s: %d phones for %g s, seed %d, %s", r.Scenario, r.Phones, r.RunForS, r.Seed, r.Transfer)
-	row("  handovers\t%d of %d completed, %d resumed, %d stranded", r.Handovers.Completed, r.Handovers.Due, r.Handovers.Resumed, r.Handovers.Stranded)
-	if r.Cost.EdgeProcesses > 0 {
-		row("  standard UEs\t%d N2 handovers, %d pages answered", r.NR.Handovers, r.NR.Pages)
-	}
-	spread("voice gap", "ms", r.VoiceGapMs)
-	spread("longest silence", "ms", r.Calls.SilenceMs)
-	spread("voice delay", "ms", r.VoiceDelayMs)
-	spread("interruption", "ms", r.InterruptionMs)
-	spread("storm", "s", r.StormS)
-	if r.Calls.Count > 0 {
-		row("  calls\t%d, %d dropped, %d clear, longest silence %.1f ms", r.Calls.Count, r.Calls.Dropped, r.Calls.Clear, r.Calls.LongestSilenceMs)
-		row("  frames\t%d, %d lost, %d duplicated, %d delayed", r.Frames.Sent, r.Frames.Lost, r.Frames.Duplicated, r.Frames.Delayed)
-	}
-	if r.Calls.Count > 0 && len(r.Anchors.Calls) > 1 {
-		row("  anchors\t%v", r.Anchors)
-	}
-	if r.Data.Sent > 0 {
-		row("  data\t%d packets, %d lost, %d duplicated", r.Data.Sent, r.Data.Lost, r.Data.Duplicated)
-	}
-	spread("data delay", "ms", r.DataDelayMs)
-	if t := r.Texts; t.Sent > 0 {
-		row("  texts\t%d, %d acknowledged, %d delivered, %d failed, %d waiting, %d repeated to UEs", t.Sent, t.Acknowledged, t.Delivered, t.Failed, t.Waiting, t.Repeated)
-	}
-	spread("text saved", "ms", r.TextSavingMs)
-	spread("text delivered", "ms", r.TextDeliveryMs)
-	row("  sessions\t%d attaches at %.0f/s, %d made anew, longest outage %.1f ms", r.Attach.Count, r.Attach.PerS, r.Sessions.Reattached, r.Sessions.LongestOutageMs)
-	spread("reshape", "s", r.ReshapeS)
-	spread("revocation", "ms", r.RevocationMs)
-	row("  usage\t%d acknowledged, %d billed, %d lost, %d duplicated", r.Usage.Acknowledged, r.Usage.Billed, r.Usage.Lost, r.Usage.Duplicated)
-	row("  bytes\t%d delivered, %d not billed, %d billed and not delivered, %d beyond a balance",
-		r.Usage.DeliveredBytes, r.Usage.UnmeteredBytes, r.Usage.UndeliveredBytes, r.Prepaid.OverspentBytes)
-	spread("generator lag", "ms", r.GeneratorLagMs)
-	row("  cost\t%d nodes, %.1f CPU s, %d MiB, %d home log writes, %.1f frames a datagram",
-		r.Cost.NodeProcesses, r.Cost.NodeCPUSeconds, r.Cost.NodePeakRSSBytes>>20, r.Cost.HomeLogWrites, r.Cost.FramesPerDatagram)
-	if r.Cost.EdgeProcesses > 0 {
-		row("  edges\t%d, %.1f CPU s, %d MiB", r.Cost.EdgeProcesses, r.Cost.EdgeCPUSeconds, r.Cost.EdgePeakRSSBytes>>20)
-	}
-	links := r.Cost.LinkBytes
-	row("  links\t%d MB radio, %d feeder, %d crosslink, %d terrestrial; the crowds took %.1f CPU s, %.1f of them as gateways",
-		links.Radio/1e6, links.Feeder/1e6, links.Crosslink/1e6, links.Terrestrial/1e6, r.Cost.CrowdCPUSeconds, r.Cost.GatewayCPUSeconds)
-	row("  overload\t%d late turns, %d packets shed", r.Cost.LateTurns, r.Cost.PacketsShed)
-	if s := r.Silences; s.Count > 0 {
-		row("silences over %v: %d; %d explained, %d stalls of the phones' own host, %d partly explained, %d not",
-			explain.Over, s.Count, s.Explained, s.OwnHost, s.Partly, s.Unexplained+s.Unexamined)
-		for _, e := range s.Worst(shownEpisodes) {
-			row("  %.2f s\t%d %s, up to %d ms\t%s\t%s", e.AtS, e.Count, e.Direction, e.LongestMs, e.Verdict, e.Cause)
-		}
-	}
-	row("promises")
-	for _, p := range r.Promises.All() {
-		switch {
-		case p.Violations > 0:
-			row("  %s\tVIOLATED in %d of %d cases", p.Name, p.Violations, p.Checked)
-		case p.Checked == 0:
-			row("  %s\tnot put to the test", p.Name)
-		default:
-			row("  %s\theld in %d cases", p.Name, p.Checked)
-		}
-	}
-	for _, p := range r.Promises.All() {
-		for _, example := range p.Examples {
-			row("%s: %s", p.Name, example)
-		}
-	}
-	if r.Lab.WasTheLimit {
-		row("%s", r.labWarning())
-	}
-	for _, failure := range r.Failures {
-		row("FAILED: %s", failure)
-	}
-	if r.Passed {
-		row("%s", r.verdict())
-	}
+	var out printout
+	r.printService(&out)
+	r.printCost(&out)
+	r.printSilences(&out)
+	r.printVerdict(&out)
 
 	var text bytes.Buffer
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	if _, err := io.WriteString(table, rows.String()); err != nil {
+	if _, err := io.WriteString(table, out.String()); err != nil {
 		return err
 	}
 	if err := table.Flush(); err != nil {
@@ -103,6 +28,106 @@ func (r *Report) Print(w io.Writer) error {
 	}
 	_, err := text.WriteTo(w)
 	return err
+}
+
+// printout is lines whose columns are divided by tabs.
+type printout struct{ strings.Builder }
+
+func (p *printout) row(format string, args ...any) {
+	p.WriteString(fmt.Sprintf(format, args...) + "\n")
+}
+
+// spread adds a row for a distribution, unless that is empty.
+func (p *printout) spread(name, unit string, d Distribution) {
+	if d.Count > 0 {
+		p.row("  %s\tp50 %.4g, p99 %.4g, p99.9 %.4g, max %.5g %s (of %d)", name, d.P50, d.P99, d.P999, d.Max, unit, d.Count)
+	}
+}
+
+func (r *Report) printService(out *printout) {
+	out.row("%s: %d phones for %g s, seed %d, %s", r.Scenario, r.Phones, r.RunForS, r.Seed, r.Transfer)
+	out.row("  handovers\t%d of %d completed, %d resumed, %d stranded", r.Handovers.Completed, r.Handovers.Due, r.Handovers.Resumed, r.Handovers.Stranded)
+	if r.Cost.EdgeProcesses > 0 {
+		out.row("  standard UEs\t%d N2 handovers, %d pages answered", r.NR.Handovers, r.NR.Pages)
+	}
+	out.spread("voice gap", "ms", r.VoiceGapMs)
+	out.spread("longest silence", "ms", r.Calls.SilenceMs)
+	out.spread("voice delay", "ms", r.VoiceDelayMs)
+	out.spread("interruption", "ms", r.InterruptionMs)
+	out.spread("storm", "s", r.StormS)
+	if r.Calls.Count > 0 {
+		out.row("  calls\t%d, %d dropped, %d clear, longest silence %.1f ms", r.Calls.Count, r.Calls.Dropped, r.Calls.Clear, r.Calls.LongestSilenceMs)
+		out.row("  frames\t%d, %d lost, %d duplicated, %d delayed", r.Frames.Sent, r.Frames.Lost, r.Frames.Duplicated, r.Frames.Delayed)
+	}
+	if r.Calls.Count > 0 && len(r.Anchors.Calls) > 1 {
+		out.row("  anchors\t%v", r.Anchors)
+	}
+	if r.Data.Sent > 0 {
+		out.row("  data\t%d packets, %d lost, %d duplicated", r.Data.Sent, r.Data.Lost, r.Data.Duplicated)
+	}
+	out.spread("data delay", "ms", r.DataDelayMs)
+	if t := r.Texts; t.Sent > 0 {
+		out.row("  texts\t%d, %d acknowledged, %d delivered, %d failed, %d waiting, %d repeated to UEs", t.Sent, t.Acknowledged, t.Delivered, t.Failed, t.Waiting, t.Repeated)
+	}
+	out.spread("text saved", "ms", r.TextSavingMs)
+	out.spread("text delivered", "ms", r.TextDeliveryMs)
+	out.row("  sessions\t%d attaches at %.0f/s, %d made anew, longest outage %.1f ms", r.Attach.Count, r.Attach.PerS, r.Sessions.Reattached, r.Sessions.LongestOutageMs)
+	out.spread("reshape", "s", r.ReshapeS)
+	out.spread("revocation", "ms", r.RevocationMs)
+	out.row("  usage\t%d acknowledged, %d billed, %d lost, %d duplicated", r.Usage.Acknowledged, r.Usage.Billed, r.Usage.Lost, r.Usage.Duplicated)
+	out.row("  bytes\t%d delivered, %d not billed, %d billed and not delivered, %d beyond a balance",
+		r.Usage.DeliveredBytes, r.Usage.UnmeteredBytes, r.Usage.UndeliveredBytes, r.Prepaid.OverspentBytes)
+}
+
+func (r *Report) printCost(out *printout) {
+	out.spread("generator lag", "ms", r.GeneratorLagMs)
+	out.row("  cost\t%d nodes, %.1f CPU s, %d MiB, %d home log writes, %.1f frames a datagram",
+		r.Cost.NodeProcesses, r.Cost.NodeCPUSeconds, r.Cost.NodePeakRSSBytes>>20, r.Cost.HomeLogWrites, r.Cost.FramesPerDatagram)
+	if r.Cost.EdgeProcesses > 0 {
+		out.row("  edges\t%d, %.1f CPU s, %d MiB", r.Cost.EdgeProcesses, r.Cost.EdgeCPUSeconds, r.Cost.EdgePeakRSSBytes>>20)
+	}
+	links := r.Cost.LinkBytes
+	out.row("  links\t%d MB radio, %d feeder, %d crosslink, %d terrestrial; the crowds took %.1f CPU s, %.1f of them as gateways",
+		links.Radio/1e6, links.Feeder/1e6, links.Crosslink/1e6, links.Terrestrial/1e6, r.Cost.CrowdCPUSeconds, r.Cost.GatewayCPUSeconds)
+	out.row("  overload\t%d late turns, %d packets shed", r.Cost.LateTurns, r.Cost.PacketsShed)
+}
+
+func (r *Report) printSilences(out *printout) {
+	if s := r.Silences; s.Count > 0 {
+		out.row("silences over %v: %d; %d explained, %d stalls of the phones' own host, %d partly explained, %d not",
+			explain.Over, s.Count, s.Explained, s.OwnHost, s.Partly, s.Unexplained+s.Unexamined)
+		for _, e := range s.Worst(shownEpisodes) {
+			out.row("  %.2f s\t%d %s, up to %d ms\t%s\t%s", e.AtS, e.Count, e.Direction, e.LongestMs, e.Verdict, e.Cause)
+		}
+	}
+}
+
+func (r *Report) printVerdict(out *printout) {
+	out.row("promises")
+	for _, p := range r.Promises.All() {
+		switch {
+		case p.Violations > 0:
+			out.row("  %s\tVIOLATED in %d of %d cases", p.Name, p.Violations, p.Checked)
+		case p.Checked == 0:
+			out.row("  %s\tnot put to the test", p.Name)
+		default:
+			out.row("  %s\theld in %d cases", p.Name, p.Checked)
+		}
+	}
+	for _, p := range r.Promises.All() {
+		for _, example := range p.Examples {
+			out.row("%s: %s", p.Name, example)
+		}
+	}
+	if r.Lab.WasTheLimit {
+		out.row("%s", r.labWarning())
+	}
+	for _, failure := range r.Failures {
+		out.row("FAILED: %s", failure)
+	}
+	if r.Passed {
+		out.row("%s", r.verdict())
+	}
 }
 
 // Harm lists what befell the phones that no promise covers. A run passes in spite of it, unless `expect` forbids it.
