@@ -212,9 +212,9 @@ func TestAnImportBringsSQNsBarsAndBalancesOnce(t *testing.T) {
 func TestNoPoolMayHoldANodesAddress(t *testing.T) {
 	t.Parallel()
 	newSite(t).says(2, "holds 10.0.0.1, which is an address of ground-1.0.0", "init", "--host", "10.0.0.1,10.0.0.2,10.0.0.3", "--pool", "10.0.0.0/8")
-	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1", "--pool", "127.9.0.0/24")
-	s.says(2, "which is an address of plane-1.0.0", "add-plane", "--host", "127.9.0.7")
+	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1", "--pool", "198.18.9.0/24")
+	s.says(2, "which is an address of plane-1.0.0", "add-plane", "--host", "198.18.9.7")
 	s.says(2, "which is an address of gateway.0.0", "apply", s.wish(func(f *federation.File) {
-		f.Cores[1].Shards[0].Nodes[0].Listen = netip.MustParseAddr("127.9.0.7")
+		f.Cores[1].Shards[0].Nodes[0].Listen = netip.MustParseAddr("198.18.9.7")
 	}))
 }

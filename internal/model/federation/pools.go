@@ -41,10 +41,12 @@ var unroutable = []Pool{
 	{First: netip.MustParseAddr("224.0.0.0"), Size: 1 << 28},
 }
 
-// CheckRoutable fails if a pool has an address at which no phone could be reached.
-func (p Pool) CheckRoutable() error {
-	if slices.ContainsFunc(unroutable, p.Overlaps) {
-		return fmt.Errorf("the %d addresses from %v include some that cannot be routed to a phone: those of 0.0.0.0/8, 127.0.0.0/8, 169.254.0.0/16 or 224.0.0.0/4", p.Size, p.First)
+// CheckRoutable fails if a range has an address at which no phone could be reached.
+func CheckRoutable(ranges []Range) error {
+	for _, r := range ranges {
+		if slices.ContainsFunc(unroutable, Pool{r.First, r.Size}.Overlaps) {
+			return fmt.Errorf("the %d addresses from %v include some that cannot be routed to a phone: those of 0.0.0.0/8, 127.0.0.0/8, 169.254.0.0/16 or 224.0.0.0/4", r.Size, r.First)
+		}
 	}
 	return nil
 }

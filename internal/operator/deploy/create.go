@@ -42,7 +42,7 @@ func CreateWithKeys(dir string, f federation.File, keys HomeKeys) (*federation.T
 		return nil, err
 	}
 	resolved, _ := t.Resolve(context.Background(), net.DefaultResolver, t) // a name that fails is in no pool
-	if err := resolved.CheckOutsidePools(t.Nodes()); err != nil {
+	if err := cmp.Or(resolved.CheckOutsidePools(t.Nodes()), federation.CheckRoutable(t.Ranges())); err != nil {
 		return nil, err
 	}
 	for _, name := range []string{federation.FileName, access.SecretsDir, "nodes"} {

@@ -83,6 +83,7 @@ func TestABadLayoutLeavesNothingBehind(t *testing.T) {
 		"1 to 7 replicas":     func(l *Layout) { l.Replicas = -1 },
 		"pass 65535":          func(l *Layout) { l.FirstPort = 65530 },
 		"from /8 to /30":      func(l *Layout) { l.Pool = netip.MustParsePrefix("10.0.0.0/32") },
+		"cannot be routed":    func(l *Layout) { l.Pool = netip.MustParsePrefix("224.0.0.0/24") }, // bug 625
 		"3 digits":            func(l *Layout) { l.MCC = "1" },
 	} {
 		l, dir := DefaultLayout(), filepath.Join(t.TempDir(), "new")

@@ -28,10 +28,8 @@ func (r *Reshaper) checkLayout(p *Plan) error {
 	if r.WithoutMajority {
 		return errors.New("pools and shards cannot change without a majority, since two operators could then give out one address twice")
 	}
-	for _, added := range p.wish.LayoutInForce().Ranges[len(p.from.LayoutInForce().Ranges):] {
-		if err := (federation.Pool{First: added.First, Size: added.Size}).CheckRoutable(); err != nil {
-			return err
-		}
+	if err := federation.CheckRoutable(p.wish.Ranges()[len(p.from.Ranges()):]); err != nil {
+		return err
 	}
 	for _, edge := range p.wish.Edges() {
 		c, was := p.wish.Core(p.wish.CoreOfEdge(edge)), p.from.Core(p.wish.CoreOfEdge(edge))
