@@ -49,7 +49,7 @@ func (bk *books) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
 		switch {
 		case t != nil && n.Kind == session.Receipt: // the receiver may be at any core
 			bk.merge(t, n, billing.Source{UnixMs: by.UnixMs})
-		case t != nil && n.Kind == session.KeptReceipt && slices.Contains(bk.addresses.anchorsOf(t.Address), from):
+		case t != nil && n.Kind == session.KeptReceipt && bk.mayHaveAnchored(from, t.Address):
 			bk.mergeGateway(t, n, t.Ownership.Epoch, by.UnixMs)
 		case warranted && n.Kind == session.Spent:
 			bk.oldSpendCount(row, n, by)
@@ -69,6 +69,12 @@ func (bk *books) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
 	if by.Owner {
 		bk.profiles.correct(row, c.Spent)
 	}
+}
+
+// mayHaveAnchored reports whether a shard's kept counts of an address are believed. Once subscribers have changed homes,
+// a count may come by way of another home, any time after its anchor has given the address up.
+func (bk *books) mayHaveAnchored(shard session.ShardID, a session.Address) bool {
+	return slices.Contains(bk.addresses.anchorsOf(a), shard) || bk.HasRehomed() && slices.Contains(bk.layout.Grounds, shard.Core())
 }
 
 // fromReport reports whether a count can only have come in a phone's report, which states its spend too.
