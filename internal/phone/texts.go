@@ -141,7 +141,8 @@ func (p *phone) handIn(part *text.Part) {
 		return
 	}
 	p.keepTextKey()
-	part.Anew = t.Home != 0 && (t.Home != t.Session.Home() || t.Generation != uint64(p.cfg.Topology.Generation))
+	part.Earlier = t.SavedIn
+	part.Anew = t.SavedIn != 0 && (t.SavedIn.Home() != t.Session.Home() || t.Generation != uint64(p.cfg.Topology.Generation))
 	switch to := p.node.Shard().Node((p.node.Replica() + int(t.tries)) % replicas); {
 	case p.state == served:
 		p.signal(to, part)
@@ -176,7 +177,7 @@ func (p *phone) textSaved(from session.NodeID, m *text.Saved) {
 	} else {
 		t.Parts = slices.Delete(t.Parts, i, i+1)
 	}
-	t.Home, t.Generation = p.id.Home(), uint64(p.cfg.Topology.Generation)
+	t.SavedIn, t.Generation = p.id, uint64(p.cfg.Topology.Generation)
 	delete(p.byTextRun, m.ID.Run)
 	if !part.Saved && (part.Index+1 == part.Count || p.relayed != nil) && p.cfg.Texts != nil {
 		p.cfg.Texts.Saved(p.now, p.index, part.Label)

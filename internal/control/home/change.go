@@ -111,7 +111,9 @@ func (pv *provisioning) remove(sub *subscriber, unixMs int64) {
 	sub.month, sub.monthSize, sub.monthBytes = 0, 0, 0
 	pv.bundles.draw(sub.imsi, math.MaxUint64)
 	pv.mobility.terminate(sub, unixMs)
-	pv.mailboxes.Removed(sub.imsi)
+	if pv.AtLevel(level.V4) {
+		pv.mailboxes.Removed(sub.imsi, sub.latest)
+	}
 }
 
 func (pv *provisioning) fixAddress(sub *subscriber, a session.Address) admin.Outcome {

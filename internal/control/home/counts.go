@@ -74,7 +74,7 @@ func (bk *books) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
 // mayHaveAnchored reports whether a shard's kept counts of an address are believed. Once subscribers have changed homes,
 // a count may come by way of another home, any time after its anchor has given the address up.
 func (bk *books) mayHaveAnchored(shard session.ShardID, a session.Address) bool {
-	return slices.Contains(bk.addresses.anchorsOf(a), shard) || bk.HasRehomed() && slices.Contains(bk.layout.Grounds, shard.Core())
+	return slices.Contains(bk.addresses.anchorsOf(a), shard) || bk.HasRehomed() && bk.IsGround(shard.Core())
 }
 
 // fromReport reports whether a count can only have come in a phone's report, which states its spend too.

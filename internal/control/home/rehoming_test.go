@@ -310,12 +310,12 @@ func TestAReportReachesASenderThatTheTakerHasCreated(t *testing.T) {
 // Bug 771. The count is still in the giver's feed when its anchor has parted.
 func TestAKeptCountIsBilledThoughItsAnchorHasPartedSince(t *testing.T) {
 	p := newPair(t)
-	p.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance, Bytes: 10_000}, 0)
+	p.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance, Bytes: 10_000}, 0)
 	account := session.Account{Session: p.attach(source).id, Credit: p.sub().creditVersion}
-	anchor := p.State.anchorOf(p.move().address)
+	anchor := p.topology.AnchorOf(p.move().address)
 	p.step()
 	for from, bytes := range map[session.ShardID]uint64{anchor: 700, source: 900} { // no plane keeps a gateway's counts
-		p.Counts(from, &peer.Counts{Counts: []session.Count{{Account: account, Kind: session.KeptReceipt, Receiver: 1 << 32, Bytes: bytes}}})
+		p.Books.Counts(from, &peer.Counts{Counts: []session.Count{{Account: account, Kind: session.KeptReceipt, Receiver: 1 << 32, Bytes: bytes}}})
 	}
 	f := p.topology.Clone()
 	f.Cores[0].AddressesAt, f.Cores[1].AddressesAt = []string{f.Cores[1].Name}, []string{f.Cores[0].Name}

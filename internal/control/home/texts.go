@@ -15,8 +15,8 @@ import (
 type Mailboxes interface {
 	// Reachable says that the subscriber has a new core, or is no longer barred. It changes no replicated state.
 	Reachable(imsi session.IMSI)
-	// Removed follows its deletion.
-	Removed(imsi session.IMSI)
+	// Removed follows its deletion. last is its last session, or zero.
+	Removed(imsi session.IMSI, last session.ID)
 	// Give removes the texts of a subscriber that is Settled, for another home to Take.
 	Settled(imsi session.IMSI) bool
 	Give(imsi session.IMSI) []byte
@@ -28,7 +28,7 @@ type Mailboxes interface {
 type noMailboxes struct{}
 
 func (noMailboxes) Reachable(session.IMSI)             {}
-func (noMailboxes) Removed(session.IMSI)               {}
+func (noMailboxes) Removed(session.IMSI, session.ID)   {}
 func (noMailboxes) Settled(session.IMSI) bool          { return true }
 func (noMailboxes) Give(session.IMSI) []byte           { return nil }
 func (noMailboxes) Take(session.IMSI, []byte)          {}
@@ -108,6 +108,9 @@ func (s *State) ForwardReport(report *text.Text) bool {
 	s.Feeds.send(s.route(slot), &forwardedText{s.self, text.Envelope{Body: report}}, true)
 	return true
 }
+
+// Holds reports whether this home has a session, or its tab.
+func (s *State) Holds(id session.ID) bool { return s.Directory.Holds(id) }
 
 // Warrants reports whether the homes gave a shard the subscriber to serve under that epoch.
 func (s *State) Warrants(p *text.Proof) bool {

@@ -71,7 +71,7 @@ func (p *page) addTexts(from, at admin.SaveTexts, texts []text.Text) bool {
 }
 
 func (p *page) addSender(at admin.SaveTexts, a *account) bool {
-	parts := wire.Append(nil, &account{runs: a.runs, restored: true, floor: a.floor, unfinished: a.unfinished})
+	parts := wire.Append(nil, &account{runs: a.runs, outdated: true, floor: a.floor, unfinished: a.unfinished})
 	if !p.fits(at, lookBytes+len(parts)) {
 		return false
 	}

@@ -68,7 +68,8 @@ func (a *account) Code(c *wire.Codec) {
 		wire.Int(c, &r.last)
 		wire.Int(c, &r.doubtful)
 	})
-	c.Bool(&a.restored)
+	c.Bool(&a.outdated)
+	wire.Int(c, &a.deletedIn)
 	wire.Int(c, &a.lapsed)
 	wire.Int(c, &a.floor)
 	if wire.Optional(c, &a.unfinished) {

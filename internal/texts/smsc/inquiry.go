@@ -42,6 +42,7 @@ type inquiries struct {
 	last   uint64
 	sought map[text.Address]bool
 	known  map[text.Address]session.ShardID
+	layout uint64 // the version under which known was learnt
 	fresh  []search
 	open   []*inquiry // oldest first
 	stale  []search   // that an inquiry left unanswered
@@ -67,6 +68,10 @@ func (l *Leader) forget(number text.Address) {
 }
 
 func (l *Leader) inquire() {
+	if l.layout != l.t.LayoutVersion() { // or a retired home would be kept from draining, by one consignment for each number that it had
+		l.layout = l.t.LayoutVersion()
+		clear(l.known)
+	}
 	n := min(len(l.fresh), inquiryNumbers)
 	searches := l.fresh[:n]
 	l.fresh = l.fresh[n:]

@@ -46,6 +46,11 @@ type arrival struct {
 	until time.Duration // when it stops waiting
 }
 
+// void leaves of a part only its place in its run, so that no later one waits for it.
+func (a *arrival) void() { a.Part = text.Part{ID: a.Part.ID} }
+
+func (a *arrival) isVoid() bool { return a.Part.Count == 0 }
+
 func (a *account) unfinish() *unfinished {
 	if a.unfinished == nil {
 		a.unfinished = &unfinished{}
@@ -72,6 +77,9 @@ func (s *State) hand(h *text.Handed) {
 	}
 	sender, id := text.Subscriber(h.Proof.IMSI), h.Part.ID
 	a, part := s.account(sender), arrival{Handed: *h, until: s.after(LongestWait)}
+	if h.Proof.ID <= a.deletedIn {
+		part.void()
+	}
 	run, known := s.runOf(sender, a, id.Run)
 	switch {
 	case id.Number < run.Number && !flaw.On(flaw.TextRepeats):
@@ -82,7 +90,7 @@ func (s *State) hand(h *text.Handed) {
 	case !slices.ContainsFunc(a.unfinish().early, func(e arrival) bool { return e.Part.ID == id }):
 		a.early = append(a.early, part)
 		s.bytes += weight(part.Part.Body)
-		if h.Part.Anew && (!known || a.restored) {
+		if h.Part.Anew && (!known || a.outdated) && !s.home.Holds(h.Part.Earlier) {
 			s.giveUp(sender, a, id)
 		} else if len(a.early) > maxEarly {
 			s.giveUp(sender, a, a.early[0].Part.ID)
@@ -139,7 +147,7 @@ func (s *State) takeInTurn(sender text.Party, a *account, r *run, part *arrival)
 	p := &part.Part
 	resent := a.isResent(r, p)
 	r.Number, r.last = max(r.Number, p.ID.Number+1), p.Digest
-	if resent {
+	if resent || part.isVoid() {
 		return
 	}
 	if p.Again && p.ID.Number == 1 {
@@ -180,7 +188,7 @@ func (s *State) giveUp(sender text.Party, a *account, through text.ID) {
 
 // late takes a part whose turn has passed. Unless it was given up, it is a repeat.
 func (s *State) late(sender text.Party, a *account, part *arrival) {
-	if a.unfinished == nil {
+	if a.unfinished == nil || part.isVoid() {
 		return
 	}
 	if i := slices.Index(a.skipped, part.Part.ID); i >= 0 {
@@ -276,6 +284,18 @@ func (s *State) admit(sender text.Party, parts []arrival) {
 }
 
 func (s *State) full() bool { return s.bytes >= MaxBytes || s.ledger.Full() }
+
+// forgetSender drops what a deleted subscriber has yet to send, here or in a core. Its phone may go on counting, under the next with its IMSI.
+func (s *State) forgetSender(a *account, last session.ID) {
+	a.deletedIn, a.outdated = max(a.deletedIn, last), true
+	for part := range a.parts {
+		s.bytes -= len(part.Part.Body)
+		part.void()
+	}
+	for a.unfinished != nil && len(a.joins) > 0 {
+		s.endJoin(a, 0)
+	}
+}
 
 // overdue reports whether any of a sender's waits is over.
 func (u *unfinished) overdue(clock time.Duration) bool {

@@ -151,15 +151,15 @@ func upTo(letters []text.Text, number uint64) int {
 
 // Removed empties the mailbox of a subscriber that has been deleted, so that the next to have its IMSI reads none of it.
 // The letters go to a party that does not exist, where the leader's sweep reports them, so a batch of deletions stays within its quota.
-func (s *State) Removed(imsi session.IMSI) {
+func (s *State) Removed(imsi session.IMSI, last session.ID) {
 	owner := text.Subscriber(imsi)
-	if len(s.waitingFor(owner)) == 0 {
-		return
-	}
 	a := s.account(owner)
-	s.account(text.ApplicationParty(s.nextSerial())).letters, a.letters = a.letters, nil
+	s.forgetSender(a, last)
+	if len(a.letters) > 0 {
+		s.account(text.ApplicationParty(s.nextSerial())).letters, a.letters = a.letters, nil
+		s.leader.prompt(owner)
+	}
 	s.tidy(owner, a)
-	s.leader.prompt(owner)
 }
 
 // due reports whether an Expire would do anything to an account.

@@ -33,6 +33,7 @@ type homes struct {
 	now      mono.Time
 	a, b     *centre
 	plane    session.ShardID
+	session  session.ID // in which Ann hands in her parts
 	later    []func()
 }
 
@@ -42,6 +43,7 @@ type centre struct {
 	h            *homes
 	has          map[session.IMSI]bool
 	gave         map[session.IMSI]session.ShardID
+	session      session.ID // the one that it holds
 	billed       []uint32
 	closed, away bool
 }
@@ -54,7 +56,7 @@ func newHomes(t *testing.T) *homes {
 	if err != nil {
 		t.Fatal(err)
 	}
-	h := &homes{T: t, topology: topology, now: mono.Time(time.Hour), plane: session.CoreID(3).Shard(0)}
+	h := &homes{T: t, topology: topology, now: mono.Time(time.Hour), plane: session.CoreID(3).Shard(0), session: 1}
 	h.a, h.b = h.newCentre(topology.Homes[0], ann), h.newCentre(topology.Homes[1], bob)
 	return h
 }
@@ -85,6 +87,7 @@ func (c *centre) HomeOfSender(text.Party, session.CoreID) session.ShardID { retu
 func (*centre) SealerOf(session.ID) (session.IMSI, session.Key, bool) {
 	return imsi(ann), session.Key{1}, true
 }
+func (c *centre) Holds(id session.ID) bool                   { return id != 0 && id == c.session }
 func (c *centre) Closed() bool                               { return c.closed }
 func (*centre) Warrants(*text.Proof) bool                    { return true }
 func (c *centre) IsGround(core session.CoreID) bool          { return core != c.h.plane.Core() }
@@ -147,7 +150,7 @@ func (h *homes) hand(run uint64, number uint32, p text.Part) {
 	if p.To == "" {
 		p.To = bob
 	}
-	h.a.Accept(h.plane, &text.Handed{Part: p, Proof: text.Proof{IMSI: imsi(ann), Served: h.plane}})
+	h.a.Accept(h.plane, &text.Handed{Part: p, Proof: text.Proof{Ref: session.Ref{ID: h.session}, IMSI: imsi(ann), Served: h.plane}})
 }
 
 func (c *centre) requireMailbox(owner string, want ...string) {
@@ -237,7 +240,7 @@ func TestAFullMailboxAndADeletedReceiverAreReported(t *testing.T) {
 	}
 	h.a.requireMailbox(ann, " mailbox_full")
 	clear(h.b.has)
-	h.b.Removed(imsi(bob))
+	h.b.Removed(imsi(bob), 0)
 	h.b.has[imsi(bob)] = true
 	h.b.requireMailbox(bob)
 	h.a.requireMailbox(ann, append([]string{" mailbox_full"}, slices.Repeat([]string{" receiver_gone"}, MaxLetters)...)...)

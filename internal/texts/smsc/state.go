@@ -36,6 +36,8 @@ type Home interface {
 	ForwardReport(report *text.Text) bool
 	// Closed reports whether the home waits for the end of a restore.
 	Closed() bool
+	// Holds reports whether the shard has a session, or has yet to hear the last of it from some core.
+	Holds(id session.ID) bool
 	// Warrants reports whether a proof is authentic.
 	Warrants(p *text.Proof) bool
 	// SealerOf returns the subscriber and the report key of a session that is remembered.
@@ -66,13 +68,15 @@ type account struct {
 	lapsed, floor uint64
 	// travelling counts its texts that are in transit.
 	travelling int32
-	// restored says that runs is from a backup, so that parts which seem to be missing may have come since.
-	restored bool
+	// outdated says that runs is from a backup, or from before a deletion, so that parts which seem to be missing may have been taken since.
+	outdated bool
+	// deletedIn is the last session of a deleted subscriber. No part from that or an earlier one may go out under the next to have its IMSI.
+	deletedIn session.ID
 	*unfinished
 }
 
 func (a *account) empty() bool {
-	return len(a.letters) == 0 && len(a.runs) == 0 && a.travelling == 0 && a.floor == 0 && a.unfinished == nil
+	return len(a.letters) == 0 && len(a.runs) == 0 && a.travelling == 0 && a.floor == 0 && a.deletedIn == 0 && a.unfinished == nil
 }
 
 // State is a home shard's texts.

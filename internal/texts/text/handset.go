@@ -17,8 +17,8 @@ type Memory struct {
 	Parts   []Pending // in order
 	Highest uint64    // the number of the last letter that it has kept
 
-	// Home and Generation say where its last saved part went.
-	Home       session.ShardID
+	// SavedIn and Generation say in which session, of which federation, its last part was saved.
+	SavedIn    session.ID
 	Generation uint64
 	// Session is its last, and Key that session's report key.
 	Session session.ID
@@ -87,7 +87,7 @@ func (m *Memory) Code(c *wire.Codec) {
 		c.Bool(&p.Saved)
 	})
 	wire.Int(c, &m.Highest)
-	wire.Int(c, &m.Home)
+	wire.Int(c, &m.SavedIn)
 	wire.Int(c, &m.Generation)
 	wire.Int(c, &m.Session)
 	c.Fixed(m.Key[:])

@@ -106,8 +106,10 @@ type Part struct {
 	Index, Count uint8  // Index is from 0
 	Wide         bool   // Body is UTF-16, high byte first, and not UTF-8. Either may be cut in the middle of a character.
 	Body         string
-	// Anew says that the sender's earlier parts went to another home, or to this one before it was restored. A home that cannot have had them does not wait.
-	Anew bool
+	// Anew says that the sender's earlier parts may have gone to another home, or to this one before it was restored. The last of them was saved
+	// in the session Earlier. A home waits for them only if it holds that session, as it does when the sender has been rehomed.
+	Anew    bool
+	Earlier session.ID
 	// Digest is of a standard UE's SMS, and Again says that the UE may have sent that before. Its edge may then have given it another ID.
 	Digest uint32
 	Again  bool
@@ -132,6 +134,9 @@ func (p *Part) Code(c *wire.Codec) {
 	c.Bool(&p.Wide)
 	c.String(&p.Body)
 	c.Bool(&p.Anew)
+	if p.Anew {
+		wire.Int(c, &p.Earlier)
+	}
 	wire.Int(c, &p.Digest)
 	c.Bool(&p.Again)
 }
