@@ -27,6 +27,8 @@ type plans struct {
 	free    []int          // the numbers of the deleted plans, in order
 	// changed follows each change of a plan that has a number already.
 	changed func(plan int, was admin.Plan)
+	// monthOf returns the month that a plan has last begun.
+	monthOf func(plan int) session.Month
 }
 
 // named returns a plan's number, or -1.
@@ -149,6 +151,7 @@ func (ps *plans) definedTariff(r *admin.DefinePlan) (t session.Tariff, err error
 	case r.Sets&admin.Deletes != 0:
 		return session.Tariff{Deleted: true}, nil
 	}
+	was := t
 	t.ClosedAt = 0
 	setIf(r.Sets&admin.SetsAllowance, &t.AllowanceBytes, given.AllowanceBytes)
 	setIf(r.Sets&admin.SetsDay, &t.RenewsOn, given.RenewsOn)
@@ -157,7 +160,20 @@ func (ps *plans) definedTariff(r *admin.DefinePlan) (t session.Tariff, err error
 	setIf(r.Sets&admin.SetsSlowsPrepaid, &t.SlowsPrepaid, given.SlowsPrepaid)
 	setIf(r.Sets&admin.SetsNotifyAt, &t.NotifyAt, given.NotifyAt)
 	setIf(r.Sets&admin.SetsNotifyBelow, &t.NotifyBelowBytes, given.NotifyBelowBytes)
+	t.Promised = ps.promiseOf(plan, &was, &t)
 	return t, nil
+}
+
+// promiseOf returns the Promise of a plan whose tariff is being replaced, so that a new day or zone cuts no month short.
+func (ps *plans) promiseOf(plan int, was, is *session.Tariff) session.Promise {
+	if was.AllowanceBytes == 0 || is.AllowanceBytes == 0 {
+		return session.Promise{}
+	}
+	present := ps.monthOf(plan)
+	if was.Promised.Month == present || was.RenewsOn == is.RenewsOn && was.Zone == is.Zone {
+		return was.Promised
+	}
+	return session.Promise{Month: present, RenewsOn: was.RenewsOn, Zone: was.Zone}
 }
 
 func setIf[T any](part admin.TariffParts, field *T, value T) {

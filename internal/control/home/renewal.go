@@ -161,7 +161,7 @@ func (b *Bookkeeper) WatchCalendar(unixMs int64) {
 		if p.Tariff.AllowanceBytes == 0 {
 			continue
 		}
-		month := p.Tariff.MonthAt(time.UnixMilli(unixMs).In(w.zone(p.Tariff.Zone)))
+		month := p.Tariff.MonthAt(time.UnixMilli(unixMs), w.zone)
 		if s.Allowances.renewals.of(plan).mayBegin(month) {
 			b.post.Propose(&Renew{p.Name, p.Tariff.RenewsOn, p.Tariff.Zone, month}, true)
 		}

@@ -76,7 +76,8 @@ func (s *State) makeParts(streams *stream.Set) {
 	}
 	s.Directory = &directory{env: &s.env, subscribers: s.subscribers, sessions: s.sessions, tabs: s.tabs, feeds: s.Feeds}
 	s.Plans = &plans{
-		env: &s.env, feeds: s.Feeds, list: []admin.Plan{{Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}}},
+		monthOf: func(plan int) session.Month { return s.Allowances.renewals.of(plan).present() },
+		env:     &s.env, feeds: s.Feeds, list: []admin.Plan{{Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}}},
 		changed: func(plan int, was admin.Plan) { s.Allowances.planChanged(plan, was) },
 	}
 	s.bundles = &bundles{}

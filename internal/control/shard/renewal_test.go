@@ -93,3 +93,44 @@ func TestAClosedPlanTakesNobodyAndIsDeletedOnlyIfItStayedClosed(t *testing.T) {
 		t.Errorf("the homes have %v and %v", keeper.machine.home.Plans.List(), other.machine.home.Plans.List())
 	}
 }
+
+// Bug 770. As above, a balance shows in which step it was last renewed.
+func TestNoChangeOfDayOrZoneEndsAMonthEarly(t *testing.T) {
+	t.Parallel()
+	w := newDatedWorld(t)
+	w.ask(w.nodes[0], firstHome, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: imsi, Prepaid: true}}})
+	var want int64
+	for i, step := range []struct {
+		at     string
+		day    uint8
+		zone   string
+		renews bool
+	}{
+		{"2027-02-08T12:00:00Z", 15, "", true}, // the plan's first month
+		{"2027-02-08T12:01:00Z", 1, "", false},
+		{"2027-02-09T12:00:00Z", 2, "", false},
+		{"2027-02-15T00:00:00Z", 2, "", true}, // as was promised
+		{"2027-03-01T20:00:00Z", 2, "", false},
+		{"2027-03-01T20:01:00Z", 2, "Asia/Tokyo", false}, // where it is the 2nd
+		{"2027-03-02T00:00:00Z", 2, "Asia/Tokyo", true},
+		{"2027-04-01T15:00:00Z", 2, "Asia/Tokyo", true},
+		{"2027-04-08T12:00:00Z", 20, "", false},
+		{"2027-05-19T12:00:00Z", 20, "", false},
+		{"2027-05-20T00:00:00Z", 20, "", true},
+	} {
+		w.setClocks(step.at)
+		tariff := session.Tariff{AllowanceBytes: uint64(i+1) * 1000, RenewsOn: step.day, Zone: step.zone}
+		w.ask(w.nodes[0], firstHome, admin.DefinePlan{Plan: admin.Plan{Name: admin.DefaultPlan, Tariff: tariff}, Sets: admin.SetsAll})
+		leader := w.leader(firstHome)
+		w.depose(leader)
+		w.heal()
+		w.run(2 * time.Second)
+		succeed(t, replicated{leader.Shard}.Restore(leader.Snapshot()))
+		if step.renews { // the clocks were set before this step's size was
+			want = int64(max(i, 1)) * 1000
+		}
+		if got := leader.machine.home.Provisioning.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{imsi}})[0].BalanceBytes; got != want {
+			t.Fatalf("at %s the balance is %d, want %d", step.at, got, want)
+		}
+	}
+}

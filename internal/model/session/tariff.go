@@ -15,6 +15,7 @@ type Tariff struct {
 	AllowanceBytes uint64 // that each subscriber gets for each month
 	RenewsOn       uint8  // the day on whose first midnight a month begins; zero is the 1st
 	Zone           string // of that midnight, by its IANA name; empty is UTC
+	Promised       Promise
 	// SlowedBitsPerS caps the data of a postpaid subscriber that has no allowance or bundle left; zero is no cap.
 	SlowedBitsPerS uint64
 	// SlowsPrepaid has a prepaid subscriber whose balance is gone go on at that rate too, and not stop.
@@ -29,11 +30,21 @@ type Tariff struct {
 	Deleted  bool
 }
 
+// Promise is the month in which a tariff's day or zone was last changed, and those that it began under. It ends no earlier than they say.
+type Promise struct {
+	Month    Month  `json:"month"`
+	RenewsOn uint8  `json:"renews_on"`
+	Zone     string `json:"zone"`
+}
+
 // Code implements wire.Coder.
 func (t *Tariff) Code(c *wire.Codec) {
 	wire.Int(c, &t.AllowanceBytes)
 	wire.Int(c, &t.RenewsOn)
 	c.String(&t.Zone)
+	wire.Int(c, &t.Promised.Month)
+	wire.Int(c, &t.Promised.RenewsOn)
+	c.String(&t.Promised.Zone)
 	wire.Int(c, &t.SlowedBitsPerS)
 	c.Bool(&t.SlowsPrepaid)
 	c.Fixed(t.NotifyAt[:])
@@ -45,11 +56,19 @@ func (t *Tariff) Code(c *wire.Codec) {
 // Month names a period of allowance by the calendar month in which it begins, counted from year 0. Zero is none.
 type Month uint16
 
-// MonthAt returns the period that has a time, which must be given in the tariff's Zone. A month with fewer days than RenewsOn renews on its last.
-func (t *Tariff) MonthAt(local time.Time) Month {
+// MonthAt returns the period that has a time. zone looks up a time zone by its name.
+func (t *Tariff) MonthAt(at time.Time, zone func(string) *time.Location) Month {
+	if p := t.Promised; p.Month != 0 && monthAt(at.In(zone(p.Zone)), p.RenewsOn) == p.Month {
+		return p.Month
+	}
+	return monthAt(at.In(zone(t.Zone)), t.RenewsOn)
+}
+
+// monthAt has a month with fewer days than renewsOn renew on its last.
+func monthAt(local time.Time, renewsOn uint8) Month {
 	year, month, day := local.Date()
 	days := time.Date(year, month+1, 0, 0, 0, 0, 0, time.UTC).Day()
-	if day < min(int(t.RenewsOn), days) {
+	if day < min(int(renewsOn), days) {
 		month--
 	}
 	return Month(year*12 + int(month) - 1)

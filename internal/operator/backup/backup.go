@@ -76,6 +76,8 @@ type Contents struct {
 	Subscribers int          `json:"subscribers"`
 	Records     int          `json:"records"`
 	Plans       []model.Plan `json:"plans"`
+	// Promises has those of the plans whose day or zone has been changed, by name.
+	Promises map[string]session.Promise `json:"promises,omitempty"`
 	// Deleted counts the subscribers that were deleted shortly before it read them, and have not been created again.
 	Deleted int `json:"deleted"`
 	// Serial is the highest that a home had given a session.
@@ -104,6 +106,15 @@ type writer struct {
 	deleted    map[admin.Departed]bool
 }
 
+func newWriter(c *client.Client, dir string) *writer {
+	return &writer{
+		dir: dir, client: c, homePublicKey: c.Topology().HomeKey,
+		manifest:   Manifest{Format: format, ID: rand.Text(), Began: time.Now().UTC(), SHA256: map[string]string{}},
+		contents:   Contents{Consumers: map[string][]string{}, Tenures: map[string]uint64{}},
+		operations: map[session.ShardID]uint64{}, plans: map[session.ShardID][]admin.Plan{}, deleted: map[admin.Departed]bool{}, missing: map[session.IMSI]bool{},
+	}
+}
+
 // Write backs up every home into dir, which must be new or empty.
 func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error) {
 	t, err := c.FileInForce(ctx)
@@ -117,21 +128,17 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error)
 	if err := claim(dir); err != nil {
 		return nil, err
 	}
-	w := &writer{
-		dir: dir, client: c, homePublicKey: t.HomeKey,
-		manifest:   Manifest{Format: format, ID: rand.Text(), Began: time.Now().UTC(), SHA256: map[string]string{}},
-		contents:   Contents{Consumers: map[string][]string{}, Tenures: map[string]uint64{}, OlderDisks: hasOlderDisks(ctx, c)},
-		operations: map[session.ShardID]uint64{}, plans: map[session.ShardID][]admin.Plan{}, deleted: map[admin.Departed]bool{}, missing: map[session.IMSI]bool{},
-	}
+	w := newWriter(c, dir)
+	w.contents.OlderDisks = hasOlderDisks(ctx, c)
 	err = eachHome(ctx, t, w.assignments)
 	if err == nil {
 		err = w.texts(ctx)
 	}
 	if err == nil {
-		err = eachHome(ctx, t, w.home)
+		err = w.subscribers(ctx)
 	}
 	if err == nil {
-		err = w.file(editsFile, func(out io.Writer) error { return w.edits(ctx, out) })
+		err = eachHome(ctx, t, w.ledger)
 	}
 	if err == nil {
 		err = eachHome(ctx, t, w.notices)
@@ -149,7 +156,10 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error)
 	if err != nil {
 		return nil, err
 	}
-	w.contents.Subscribers, w.contents.Deleted, w.contents.Plans = w.living.Len(), len(w.missing), w.allPlans()
+	w.contents.Subscribers, w.contents.Deleted = w.living.Len(), len(w.missing)
+	for _, home := range t.Homes {
+		w.contents.addPlans(w.plans[home])
+	}
 	if err := w.file(contentsFile, func(out io.Writer) error { return json.NewEncoder(out).Encode(w.contents) }); err != nil {
 		return nil, err
 	}
@@ -199,16 +209,10 @@ func eachHome(ctx context.Context, t *federation.Topology, visit func(context.Co
 	return group.Wait()
 }
 
-func (w *writer) home(ctx context.Context, home session.ShardID) error {
+func (w *writer) ledger(ctx context.Context, home session.ShardID) error {
 	t := w.client.Topology()
 	var records int
 	at, err := w.client.ReadLedger(ctx, home, 0, 1)
-	if err != nil {
-		return err
-	}
-	err = w.file(t.ShardName(home)+subscribersExt, func(out io.Writer) error {
-		return w.scan(ctx, home, func(page *model.SubscriberPage) error { return writePage(out, page) })
-	})
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -26,13 +27,45 @@ const departedPatience = 10 * time.Second
 // hasFollowed reports whether a subscriber that had left one home has been read at another. A copy that was deleted in another realm is not that one.
 func (w *writer) hasFollowed(d admin.Departed) bool { return w.living.Get(d.IMSI) || w.deleted[d] }
 
-// scan passes over one home shard: the whole of it at first, and then what has been edited since the pass before began.
-func (w *writer) scan(ctx context.Context, home session.ShardID, store func(*model.SubscriberPage) error) error {
-	w.mu.Lock()
-	editedFrom, again := w.operations[home]
-	w.mu.Unlock()
+// subscribers writes each home's first pass, and then the edits.
+func (w *writer) subscribers(ctx context.Context) error {
+	t := w.client.Topology()
+	if err := eachHome(ctx, t, w.markStart); err != nil {
+		return err
+	}
+	err := eachHome(ctx, t, func(ctx context.Context, home session.ShardID) error {
+		return w.file(t.ShardName(home)+subscribersExt, func(out io.Writer) error {
+			return w.scan(ctx, home, false, func(page *model.SubscriberPage) error { return writePage(out, page) })
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return w.file(editsFile, func(out io.Writer) error { return w.edits(ctx, out) })
+}
+
+// markStart notes how far a home's edits have come before any first pass begins. Those begin at different times, and merging gives
+// them all one age. That is right only if whatever was edited after the earliest began is read again.
+func (w *writer) markStart(ctx context.Context, home session.ShardID) error {
+	err := w.client.ScanForBackup(ctx, home, math.MaxInt64, func(page *model.SubscriberPage) error {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.operations[home] = page.Operations
+		return errChecked
+	})
+	if errors.Is(err, errChecked) {
+		return nil
+	}
+	return err
+}
+
+// scan passes over the whole of one home shard, or again over what has been edited since its last such pass, or since the start.
+func (w *writer) scan(ctx context.Context, home session.ShardID, again bool, store func(*model.SubscriberPage) error) error {
+	var editedFrom uint64
 	if again {
-		editedFrom++
+		w.mu.Lock()
+		editedFrom = w.operations[home] + 1
+		w.mu.Unlock()
 	}
 	least := uint64(math.MaxUint64) // a leader that has just been deposed may answer for a later page
 	return w.client.ScanForBackup(ctx, home, editedFrom, func(page *model.SubscriberPage) error {
@@ -40,7 +73,10 @@ func (w *writer) scan(ctx context.Context, home session.ShardID, store func(*mod
 		w.mu.Lock()
 		w.note(page, again)
 		if page.End {
-			w.operations[home], w.plans[home] = least, page.Plans
+			w.plans[home] = page.Plans
+		}
+		if page.End && again {
+			w.operations[home] = least
 		}
 		w.mu.Unlock()
 		page.Plans = nil
@@ -70,7 +106,7 @@ func (w *writer) note(page *model.SubscriberPage, edited bool) {
 func (w *writer) edits(ctx context.Context, out io.Writer) error {
 	var writing sync.Mutex
 	pass := func(ctx context.Context, home session.ShardID) error {
-		return w.scan(ctx, home, func(page *model.SubscriberPage) error {
+		return w.scan(ctx, home, true, func(page *model.SubscriberPage) error {
 			if page.End = false; len(page.Subscribers) == 0 {
 				return nil
 			}
@@ -97,18 +133,4 @@ func writePage(out io.Writer, page *model.SubscriberPage) error {
 	body := model.Encode(page)
 	_, err := out.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
 	return err
-}
-
-// allPlans returns every plan that some home has, as the first such home has it. Only a plan
-// without subscribers is deleted, so those of a home's last page cover its subscribers as they then were.
-func (w *writer) allPlans() (all []model.Plan) {
-	for _, home := range w.client.Topology().Homes {
-		earlier := all
-		for _, p := range w.plans[home] {
-			if !slices.ContainsFunc(earlier, func(has model.Plan) bool { return has.Name == p.Name }) {
-				all = append(all, model.PlanOf(p))
-			}
-		}
-	}
-	return all
 }

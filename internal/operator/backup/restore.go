@@ -151,7 +151,7 @@ func (b *Backup) Load(ctx context.Context, c *client.Client, progress func(subsc
 			return Loaded{}, err
 		}
 	}
-	if err := l.loadPlans(ctx, b.Plans...); err != nil {
+	if err := l.loadPlans(ctx, b.homePlans()...); err != nil {
 		return Loaded{}, err
 	}
 	if err := b.loadConsumers(ctx, c); err != nil {
@@ -201,12 +201,12 @@ func (b *Backup) loadConsumers(ctx context.Context, c *client.Client) error {
 	})
 }
 
-func (l *loader) loadPlans(ctx context.Context, plans ...model.Plan) error {
-	var page model.SubscriberPage
+func (l *loader) loadPlans(ctx context.Context, plans ...admin.Plan) error {
+	page := model.SubscriberPage{Plans: plans}
 	for _, p := range plans {
-		page.Plans, l.plans[p.Name] = append(page.Plans, p.Plan(p.Name)), true
+		l.plans[p.Name] = true
 		if p.Name == admin.DefaultPlan {
-			l.fallback = session.Service(p.Service)
+			l.fallback = p.Service
 		}
 	}
 	return eachHome(ctx, l.client.Topology(), func(ctx context.Context, home session.ShardID) error {
@@ -218,7 +218,7 @@ func (l *loader) loadPlans(ctx context.Context, plans ...model.Plan) error {
 func (l *loader) add(ctx context.Context, s *model.Provisioned) error {
 	if !s.Deleted && !l.plans[s.Plan] { // before format 3 a backup had the plans of one home only
 		l.loaded.MissingPlans = append(l.loaded.MissingPlans, s.Plan)
-		if err := l.loadPlans(ctx, model.Plan{Name: s.Plan, Terms: model.Terms{Service: model.Service(l.fallback)}}); err != nil {
+		if err := l.loadPlans(ctx, admin.Plan{Name: s.Plan, Service: l.fallback}); err != nil {
 			return err
 		}
 	}
