@@ -27,7 +27,7 @@ const (
 // The reasons, beside those of package text, for which a phone refuses a text.
 var (
 	ErrBarred  = errors.New("the subscriber is barred")
-	ErrNoTexts = errors.New("the federation carries no texts until its upgrade is finalised")
+	ErrNoTexts = errors.New("texts need a finalised upgrade, and the phone's federation file is from before that; if it is done, give the phone `baton bundle --phone`")
 )
 
 // TextObserver is told of a Beam's texts. It may not call back into the Beam.
