@@ -73,7 +73,7 @@ func (s *Shard) spreadDocuments() {
 		return
 	}
 	for _, logged := range s.machine.documents {
-		if d.peer.Documents().Lacks(logged.Version) {
+		if d.peer.Documents().Lacks(logged.Version) && !d.peer.MayBeSuperseded(s.now, logged.Version) {
 			d.handAt = s.now.Add(handAgainAfter)
 			s.cfg.Fetched(logged)
 		}

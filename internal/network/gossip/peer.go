@@ -53,7 +53,8 @@ type Heard struct {
 	// Forked says that it has the same revision and revocations as this process, and yet another file.
 	Forked bool
 
-	at mono.Time
+	revision uint64
+	at       mono.Time
 }
 
 // Peer is one process's end of the gossip. It is a pure state machine for one goroutine.
@@ -206,7 +207,7 @@ func (p *Peer) compare(now mono.Time, from session.NodeID, theirs *signed.Index)
 		p.caughtUp = true
 	}
 	forked := theirs.Revision == p.state.Topology.Revision && theirs.Digest != p.state.digest && p.hasSameRevocations(theirs)
-	p.heard[from] = Heard{Node: from, Digest: theirs.Digest, Forked: forked, at: now}
+	p.heard[from] = Heard{Node: from, Digest: theirs.Digest, Forked: forked, revision: theirs.Revision, at: now}
 }
 
 func (p *Peer) hasSameRevocations(theirs *signed.Index) bool {
@@ -223,4 +224,21 @@ func (p *Peer) Heard() (heard []Heard) {
 		heard = append(heard, p.heard[id])
 	}
 	return heard
+}
+
+// MayBeSuperseded reports whether a majority of this node's shard may go by a later file than a document. Such a one was published while
+// their log stood still, and may lack what the document adds. A process that took the document would then refuse it for ever.
+// Only the first ground shard logs a file that no process has taken yet.
+func (p *Peer) MayBeSuperseded(now mono.Time, v signed.Version) bool {
+	t := p.state.Topology
+	if v.Kind != signed.File || v.Revision <= t.Revision || !t.AtLevel(level.V4) || p.cfg.Self.Shard() != t.GroundShards[0] {
+		return false
+	}
+	mayHaveLater := 0
+	for _, sibling := range t.Siblings(p.cfg.Self) {
+		if h, heard := p.heard[sibling]; !heard || now.Sub(h.at) > heardFor || h.revision > v.Revision {
+			mayHaveLater++
+		}
+	}
+	return 2*mayHaveLater > t.Replicas(p.cfg.Self.Shard())
 }
