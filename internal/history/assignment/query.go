@@ -70,7 +70,7 @@ func (v *View) Read(from admin.ReadAssignments) (found admin.AssignmentPage, err
 
 // Assignment is all that is known of one session's hold on its address.
 type Assignment struct {
-	// Began is Assigned or Held, and Ended is Released or BackedUp. Either may be missing, and then has no Kind.
+	// Began is Assigned or the earliest Held, and Ended is Released or BackedUp. Either may be missing, and then has no Kind.
 	Began, Ended Record
 	// The next holder had the address after latestUnixMs.
 	latestUnixMs int64
@@ -97,6 +97,8 @@ func (a *Assignment) Overlaps(fromUnixMs, toUnixMs, nowUnixMs int64) bool {
 	}
 	if a.Ended.Kind != 0 {
 		ended = max(a.Ended.UnixMs, min(a.Ended.UnixMs+datedEarlyMs, a.latestUnixMs))
+	} else if a.latestUnixMs >= a.Began.UnixMs { // its end is at another home, which has not given it
+		ended = a.latestUnixMs
 	}
 	return began <= toUnixMs && fromUnixMs <= ended
 }
@@ -116,7 +118,7 @@ func Assignments(records []Record) []Assignment {
 			places[holder{r.Session, r.IMSI}] = place
 		}
 		switch a := &list[place]; {
-		case r.Kind == Assigned, r.Kind == Held && a.Began.Kind == 0:
+		case r.Kind == Assigned, r.Kind == Held && (a.Began.Kind == 0 || a.Began.Kind == Held && r.UnixMs < a.Began.UnixMs):
 			a.Began = r
 		case r.Kind == Released, r.Kind == BackedUp && a.Ended.Kind == 0:
 			a.Ended = r

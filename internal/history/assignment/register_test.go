@@ -104,3 +104,18 @@ func TestASessionWhoseStartHasExpiredDidNotHaveAnothersAddress(t *testing.T) {
 		t.Errorf("%+v is taken for the holder on the first day, or not on the third", left)
 	}
 }
+
+// Bug 777. Each home that a session comes to notes that it holds the address, and the homes answer in any order.
+func TestASessionThatHasChangedHomesIsFoundForAllItsTimeAndNoMore(t *testing.T) {
+	records := []Record{
+		{Kind: Held, Session: 1, UnixMs: 5000}, {Kind: Held, Session: 1, UnixMs: 1000}, {Kind: Held, Session: 1, UnixMs: 3000},
+		{Kind: Assigned, Session: 2, UnixMs: 9000}, // the home that released the first is silent, or has forgotten that already
+	}
+	for unixMs, want := range map[int64]session.ID{999: 0, 1000: 1, 8999: 1, 9000: 2} {
+		for _, a := range Assignments(records) {
+			if got := a.Overlaps(unixMs, unixMs, 9999); got != (a.Began.Session == want) {
+				t.Errorf("at %d ms, that session %d had the address is %v", unixMs, a.Began.Session, got)
+			}
+		}
+	}
+}
