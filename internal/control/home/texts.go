@@ -109,8 +109,8 @@ func (s *State) ForwardReport(report *text.Text) bool {
 	return true
 }
 
-// Holds reports whether this home has a session, or its tab.
-func (s *State) Holds(id session.ID) bool { return s.Directory.Holds(id) }
+// HasSession reports whether this home has a session, or its tab.
+func (s *State) HasSession(id session.ID) bool { return s.Directory.Holds(id) }
 
 // Warrants reports whether the homes gave a shard the subscriber to serve under that epoch.
 func (s *State) Warrants(p *text.Proof) bool {

@@ -90,7 +90,7 @@ func (s *State) hand(h *text.Handed) {
 	case !slices.ContainsFunc(a.unfinish().early, func(e arrival) bool { return e.Part.ID == id }):
 		a.early = append(a.early, part)
 		s.bytes += weight(part.Part.Body)
-		if h.Part.Anew && (!known || a.outdated) && !s.home.Holds(h.Part.Earlier) {
+		if h.Part.Anew && (!known || a.outdated) && !s.home.HasSession(h.Part.Earlier) {
 			s.giveUp(sender, a, id)
 		} else if len(a.early) > maxEarly {
 			s.giveUp(sender, a, a.early[0].Part.ID)

@@ -87,7 +87,7 @@ func (c *centre) HomeOfSender(text.Party, session.CoreID) session.ShardID { retu
 func (*centre) SealerOf(session.ID) (session.IMSI, session.Key, bool) {
 	return imsi(ann), session.Key{1}, true
 }
-func (c *centre) Holds(id session.ID) bool                   { return id != 0 && id == c.session }
+func (c *centre) HasSession(id session.ID) bool              { return id != 0 && id == c.session }
 func (c *centre) Closed() bool                               { return c.closed }
 func (*centre) Warrants(*text.Proof) bool                    { return true }
 func (c *centre) IsGround(core session.CoreID) bool          { return core != c.h.plane.Core() }

@@ -36,8 +36,8 @@ type Home interface {
 	ForwardReport(report *text.Text) bool
 	// Closed reports whether the home waits for the end of a restore.
 	Closed() bool
-	// Holds reports whether the shard has a session, or has yet to hear the last of it from some core.
-	Holds(id session.ID) bool
+	// HasSession reports whether the shard has a session, or has yet to hear the last of it from some core.
+	HasSession(id session.ID) bool
 	// Warrants reports whether a proof is authentic.
 	Warrants(p *text.Proof) bool
 	// SealerOf returns the subscriber and the report key of a session that is remembered.
