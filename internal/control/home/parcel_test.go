@@ -19,7 +19,7 @@ var ofAHome = map[reflect.Type]struct{ travels, stays string }{
 	reflect.TypeFor[*feeds]():          {"", "streams holders holderOf longestLease quiet scratch"},
 	reflect.TypeFor[*addresses]():      {"", "blocks abroad silent awaited closingTwice ended loans chosenAnchor"},
 	reflect.TypeFor[*directory]():      {"tabs", "notes finished"},
-	reflect.TypeFor[*plans]():          {"list", "revision numbers free changed"},
+	reflect.TypeFor[*plans]():          {"list", "revision numbers free changed monthOf"},
 	reflect.TypeFor[*bundles]():        {"of byExpiry", ""},
 	reflect.TypeFor[*profiles]():       {"refresh", ""},
 	reflect.TypeFor[*notices]():        {"", "first waiting"},
