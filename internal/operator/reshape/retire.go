@@ -97,7 +97,7 @@ func (r *Reshaper) remove(ctx context.Context, without federation.File) error {
 	return err
 }
 
-// Drain has a core hand its sessions over and take no more, and waits until its usage has reached the homes.
+// Drain has a core hand its sessions over and take no more, and waits for that. For a plane it also waits until its usage has reached the homes.
 func Drain(ctx context.Context, c *client.Client, core *federation.Core, patience time.Duration, say func(string, ...any)) error {
 	return drain(ctx, c, []federation.Core{*core}, patience, 0, say)
 }
@@ -130,7 +130,8 @@ func awaitEmpty(ctx context.Context, c *client.Client, shards []session.ShardID,
 	})
 }
 
-// checkEmpty says what the first core still holds in those shards.
+// checkEmpty says what the first core still holds in those shards. A ground shard's outbox does not count: texts between homes
+// may keep it busy for ever, the shard goes on running, and its removal has awaitLastEntries.
 func checkEmpty(ctx context.Context, c *client.Client, shards []session.ShardID) error {
 	status, err := c.Status(ctx)
 	if err != nil {
@@ -144,7 +145,9 @@ func checkEmpty(ctx context.Context, c *client.Client, shards []session.ShardID)
 			return fmt.Errorf("%s is still draining: %s does not answer", core.Name, c.Topology().ShardName(shard))
 		}
 		sessions += leader.Serving + leader.Released
-		records += leader.OutboxRecords
+		if core.Kind != federation.Ground {
+			records += leader.OutboxRecords
+		}
 		lastOfCore := i+1 == len(shards) || shards[i+1].Core() != core.ID
 		if lastOfCore && sessions+records > 0 {
 			return fmt.Errorf("%s is still draining: %d sessions and %d usage records are left", core.Name, sessions, records)
