@@ -13,15 +13,10 @@ Each test was seen to fail without its fix. All four lie where two features meet
 | [742](bug-742-restore-repeats-letters.md) | A restore repeated letters to a native phone. |
 | [744](bug-744-emergencies-listed-twice.md) | Emergencies were listed twice. |
 
-## Suspected by reading, not shown and not fixed
+## Suspected by reading, and shown later
 
-- **[Bug 621's fallback](bug-621-two-restarted-replicas-publish-nothing.md) can lose a race.** If the stalled log's file adds a pool, a shard or a partner, a node that took it would refuse the superseding file for ever.
-  In 200 simulated seeds the third replica always had the later file by gossip first; whether its log held the earlier one was not confirmed. The script and an untried guard are in [a patch](paths/hold-a-superseded-revision.patch).
-  The log also ignores the claims, so if it resumes between a command's timeout and its offer, another command's confirmed revision is superseded.
-- **A fresh prefix sets `Part.Anew`.** If a phone's very first text lies in a core that has just been cut off, and it attaches anew at a taker, its next text passes at once. The first is reported as overtaken.
-- **A backup gives all first passes one age.** If a taker's first pass begins after a subscriber has arrived and been edited, the giver's copy may be the one restored. That copy is still from during the backup.
-- **A parting anchor's kept count goes by the session's issuer.** If that home's feed to the taker stands still until the move ends, the taker refuses it. That loses usage only if the gateway has died too.
-- **A deleted sender's waiting parts stay,** and would go out under the next subscriber with its IMSI.
+All five were real: [776](bug-776-superseded-revision-is-taken.md), of which a narrow part is left, [772](bug-772-text-overtakes-after-rehoming.md), [775](bug-775-backup-restores-the-earlier-copy.md),
+[771](bug-771-kept-count-after-its-anchor-has-parted.md) and [773](bug-773-deleted-senders-texts.md).
 
 ## Looked for, and not found
 

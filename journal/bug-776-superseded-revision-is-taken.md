@@ -1,0 +1,11 @@
+# Bug 776: a replica took a superseded revision, and refused the later one for ever
+
+**Found by** [reading](review-of-rehoming-and-texts.md). Two replicas have published [past their stalled log](bug-621-two-restarted-replicas-publish-nothing.md). The third returns, and commits an earlier file that adds a partner. No file may drop one.
+
+In 200 seeds gossip had always won that race. With gossip to the third held up for 5 s, it lost in 12 of 12.
+
+**Fix.** A replica of the first ground shard hands its process no logged file while a majority of the shard may go by a later one. It usually knows better within a second.
+
+**What is left.** The log still ignores the fallback's claims. If it resumes between one operator's claim and offer, and commits a second operator's file just then, that file is superseded. This was not reproduced, and has no test.
+
+**Test.** `TestNoNodeGoesByALoggedRevisionThatHasBeenSuperseded`.

@@ -1,0 +1,1 @@
+# A check from outside, where features meet
