@@ -10,28 +10,41 @@ import (
 	"baton/internal/history/event"
 )
 
-// Merge returns each event once, by subscriber and then by time.
-func Merge(events []event.Event) []event.Event {
+// Merge returns each event once, by subscriber and then by time. Each of its arguments has the events of one home's replicas.
+func Merge(homes ...[]event.Event) []event.Event {
+	type original struct {
+		event.Event
+		home int // only of usage, which each home sums from its own records
+	}
 	var merged []event.Event
-	places := map[event.Event]int{}
-	for _, e := range events {
-		place, known := places[identity(e)]
-		if !known {
-			places[identity(e)], merged = len(merged), append(merged, e)
-			continue
-		}
-		// A replica that got a sighting late has dated it late, and one that restarted within a window has summed only a part.
-		m := &merged[place]
-		m.UnixMs = min(m.UnixMs, e.UnixMs)
-		m.Usage = event.Usage{
-			UplinkBytes: max(m.Usage.UplinkBytes, e.Usage.UplinkBytes), DownlinkBytes: max(m.Usage.DownlinkBytes, e.Usage.DownlinkBytes),
-			CallSeconds: max(m.Usage.CallSeconds, e.Usage.CallSeconds), Events: max(m.Usage.Events, e.Usage.Events),
+	places := map[original]int{}
+	for home, events := range homes {
+		for _, e := range events {
+			key := original{Event: identity(e)}
+			if e.Kind == event.Used {
+				key.home = home
+			}
+			if place, known := places[key]; known {
+				reconcile(&merged[place], &e)
+				continue
+			}
+			places[key] = len(merged)
+			merged = append(merged, e)
 		}
 	}
 	slices.SortStableFunc(merged, func(a, b event.Event) int { // those of one log entry stay in its order
 		return cmp.Or(bytes.Compare(a.IMSI[:], b.IMSI[:]), cmp.Compare(a.UnixMs, b.UnixMs))
 	})
 	return merged
+}
+
+// reconcile improves an event by a copy. A replica that got a sighting late has dated it late, and one that restarted within a window has summed only a part.
+func reconcile(m, e *event.Event) {
+	m.UnixMs = min(m.UnixMs, e.UnixMs)
+	m.Usage = event.Usage{
+		UplinkBytes: max(m.Usage.UplinkBytes, e.Usage.UplinkBytes), DownlinkBytes: max(m.Usage.DownlinkBytes, e.Usage.DownlinkBytes),
+		CallSeconds: max(m.Usage.CallSeconds, e.Usage.CallSeconds), Events: max(m.Usage.Events, e.Usage.Events),
+	}
 }
 
 // identity returns what all replicas' copies of an event have in common.

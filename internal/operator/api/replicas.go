@@ -75,9 +75,14 @@ func (p replicaPages) each(t *federation.Topology, visit func(session.ShardID, *
 	}
 }
 
-func (p replicaPages) merged(t *federation.Topology) (events []event.Event) {
-	p.each(t, func(_ session.ShardID, page *event.Page) { events = append(events, page.Events...) })
-	return timeline.Merge(events)
+func (p replicaPages) merged(t *federation.Topology) []event.Event {
+	homes := make([][]event.Event, len(t.Homes))
+	for i, shard := range t.Homes {
+		for _, page := range p[shard] {
+			homes[i] = append(homes[i], page.Events...)
+		}
+	}
+	return timeline.Merge(homes...)
 }
 
 // coverage says what the pages lack of a span. It leaves out the gaps of shards that do not matter.
