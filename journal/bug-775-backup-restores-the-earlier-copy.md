@@ -4,6 +4,6 @@
 
 **Cause.** Merging gives all homes' first passes one age, and each home's edits were counted from its own first pass. Eight homes are read at a time, so those begin far apart.
 
-**Fix.** The backup notes every home's count of edits before it reads any. The format is the same. It reads more a second time: all that was edited since the start, where it was since each home's turn. The ledgers are now read after the edits.
+**Fix.** The backup notes every home's count of edits before it reads any. The format is the same. It reads more a second time: all that was edited since the start, where it was since each home's turn.
 
 **Test.** `TestABackupRestoresTheLaterCopyThoughBothAreOfFirstPasses`.

@@ -135,10 +135,13 @@ func Write(ctx context.Context, c *client.Client, dir string) (*Contents, error)
 		err = w.texts(ctx)
 	}
 	if err == nil {
-		err = w.subscribers(ctx)
+		err = w.firstPasses(ctx)
 	}
 	if err == nil {
 		err = eachHome(ctx, t, w.ledger)
+	}
+	if err == nil {
+		err = w.file(editsFile, func(out io.Writer) error { return w.edits(ctx, out) })
 	}
 	if err == nil {
 		err = eachHome(ctx, t, w.notices)

@@ -27,21 +27,17 @@ const departedPatience = 10 * time.Second
 // hasFollowed reports whether a subscriber that had left one home has been read at another. A copy that was deleted in another realm is not that one.
 func (w *writer) hasFollowed(d admin.Departed) bool { return w.living.Get(d.IMSI) || w.deleted[d] }
 
-// subscribers writes each home's first pass, and then the edits.
-func (w *writer) subscribers(ctx context.Context) error {
+// firstPasses writes a file for each home.
+func (w *writer) firstPasses(ctx context.Context) error {
 	t := w.client.Topology()
 	if err := eachHome(ctx, t, w.markStart); err != nil {
 		return err
 	}
-	err := eachHome(ctx, t, func(ctx context.Context, home session.ShardID) error {
+	return eachHome(ctx, t, func(ctx context.Context, home session.ShardID) error {
 		return w.file(t.ShardName(home)+subscribersExt, func(out io.Writer) error {
 			return w.scan(ctx, home, false, func(page *model.SubscriberPage) error { return writePage(out, page) })
 		})
 	})
-	if err != nil {
-		return err
-	}
-	return w.file(editsFile, func(out io.Writer) error { return w.edits(ctx, out) })
 }
 
 // markStart notes how far a home's edits have come before any first pass begins. Those begin at different times, and merging gives

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strconv"
@@ -42,7 +43,8 @@ func TestABackupRestoresTheLaterCopyThoughBothAreOfFirstPasses(t *testing.T) {
 	defer c.Close()
 
 	w := newWriter(c, t.TempDir())
-	must(t, w.subscribers(t.Context()))
+	must(t, w.firstPasses(t.Context()))
+	must(t, w.file(editsFile, func(out io.Writer) error { return w.edits(t.Context(), out) }))
 	b := &Backup{Manifest: w.manifest, Topology: topology, dir: w.dir, homeKey: keys.Home}
 	var holders string
 	_, err = b.merge(func(s *model.Provisioned) error {
