@@ -83,7 +83,7 @@ func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, whe
 	every := cmd.Flags().Duration("every", 0, "keep going, with this pause between rounds, such as 1m")
 	as := charging.Consumer{Note: func(note string) { cmd.PrintErrln(note) }}
 	cmd.Flags().StringVar(&as.Name, "consumer", admin.DefaultConsumer, "each consumer gets every record, and the homes keep a record until all have it")
-	partner := cmd.Flags().String("partner", "", "take only the records of this partner's subscribers, as the consumer "+charging.PartnerPrefix+"NAME")
+	partner := cmd.Flags().String("partner", "", "take only the records of this partner's subscribers, as the consumer "+admin.PartnerPrefix+"NAME")
 	cmd.MarkFlagsMutuallyExclusive("consumer", "partner")
 	cmd.Flags().BoolVar(&as.TakeOver, "take-over", false, "once, to move billing to this directory or database, or to go on here after the federation was restored")
 	cmd.Flags().BoolVar(&as.Refill, "refill", false, "once, after this directory or database has lost records: fetch them again")
@@ -116,7 +116,7 @@ func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, whe
 			return err
 		}
 		if *partner != "" {
-			as.Name = charging.PartnerPrefix + *partner
+			as.Name = admin.PartnerPrefix + *partner
 		}
 		ctx := cmd.Context()
 		to, err := open(ctx, args[0], as)

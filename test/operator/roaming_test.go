@@ -169,6 +169,7 @@ func TestAPartnersDatabasePassesOverEverybodyElsesRecords(t *testing.T) {
 	phones.submit(3)
 	s.awaitUnexported(6)
 	s.says(0, "Delivered 0 records", "billing", "load", url, "--partner", "acme")
+	s.says(0, "Delivered 6 records", "billing", "export", t.TempDir()) // bug 851
 	s.awaitUnexported(0)
 }
 

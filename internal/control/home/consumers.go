@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/protocol/admin"
 	"baton/internal/usage/billing"
 )
@@ -15,7 +16,8 @@ const maxForgotten = 256
 
 // consumers is the named readers of the shard's ledger, and how far each has come.
 //
-// Invariants: a cursor never moves back, and the ledger is told to drop only the records that every cursor has passed.
+// Invariants: a cursor never moves back, and the ledger is told to drop only the records that every cursor has passed,
+// and that some consumer has stored.
 type consumers struct {
 	*env
 
@@ -132,7 +134,7 @@ func (cs *consumers) CommitLedger(ledger *billing.Ledger, r *admin.CommitLedger)
 		takeOver(&cursors[len(cursors)-1], r.Tenure)
 	}
 	cs.cursors, cs.cursorsKept = cursors, true
-	if len(cursors) == 0 {
+	if len(cursors) == 0 || cs.AtLevel(level.V4) && !admin.KeepsAll(cursors) {
 		return nil
 	}
 	return ledger.Commit(holes.Count(slices.MinFunc(cursors, func(a, b admin.Cursor) int { return cmp.Compare(a.Position, b.Position) }).Position))

@@ -110,7 +110,7 @@ func (r *Reshaper) checkConsumed(ctx context.Context, home session.ShardID) erro
 	if err != nil {
 		return err
 	}
-	if len(ledger.Cursors) == 0 && ledger.End > 0 {
+	if !admin.KeepsAll(ledger.Cursors) && ledger.End > 0 {
 		return fmt.Errorf("the ledger of %s has %d records, and no consumer has read them", name, ledger.End)
 	}
 	for _, cursor := range ledger.Cursors {

@@ -2,6 +2,8 @@ package admin
 
 import (
 	"math"
+	"slices"
+	"strings"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -45,6 +47,15 @@ type Cursor struct {
 	// TakeOvers are the latest, oldest first. They never change in place.
 	TakeOvers []TakeOver
 	Round     Round // the latest
+}
+
+// PartnerPrefix and a partner's name make the name of a consumer that gets only the records of that partner's subscribers.
+// A store belongs to one consumer, so no forgotten flag can put anybody else's records in a partner's.
+const PartnerPrefix = "partner."
+
+// KeepsAll reports whether some consumer stores every record. A partner's passes over everybody else's.
+func KeepsAll(cursors []Cursor) bool {
+	return slices.ContainsFunc(cursors, func(c Cursor) bool { return !strings.HasPrefix(c.Consumer, PartnerPrefix) })
 }
 
 // Round says that the store of a tenure may have the records up to a position, though the cursor is not there yet.

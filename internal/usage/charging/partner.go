@@ -6,15 +6,12 @@ import (
 	"strings"
 
 	"baton/internal/model/federation"
+	"baton/internal/protocol/admin"
 )
-
-// PartnerPrefix and a partner's name make the name of a consumer that gets only the records of that partner's subscribers.
-// A store belongs to one consumer, so no forgotten flag can put anybody else's records in a partner's.
-const PartnerPrefix = "partner."
 
 // partner returns nil for a consumer that gets every record.
 func (c *Consumer) partner(t *federation.Topology) (*federation.Partner, error) {
-	name, isPartner := strings.CutPrefix(c.Name, PartnerPrefix)
+	name, isPartner := strings.CutPrefix(c.Name, admin.PartnerPrefix)
 	if !isPartner {
 		return nil, nil
 	}
