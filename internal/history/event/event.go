@@ -77,7 +77,7 @@ type Event struct {
 // Usage is a sum of charging records.
 type Usage struct {
 	UplinkBytes, DownlinkBytes uint64
-	CallSeconds, Events        uint32
+	CallSeconds, Events, SMS   uint32
 }
 
 // Add adds a record.
@@ -89,6 +89,8 @@ func (u *Usage) Add(r *session.Usage) {
 		u.CallSeconds += r.Units
 	case session.UsageEvent:
 		u.Events += r.Units
+	case session.UsageText, session.UsageTextIn:
+		u.SMS += r.Units
 	}
 }
 
@@ -148,6 +150,7 @@ func (e *Event) CodeBody(c *wire.Codec) {
 		wire.Int(c, &e.Usage.DownlinkBytes)
 		wire.Int(c, &e.Usage.CallSeconds)
 		wire.Int(c, &e.Usage.Events)
+		wire.Int(c, &e.Usage.SMS)
 	case Renewed, Expired, Slowed:
 		wire.Int(c, &e.Bytes)
 	case CreditOut, Emergency:

@@ -43,7 +43,7 @@ func reconcile(m, e *event.Event) {
 	m.UnixMs = min(m.UnixMs, e.UnixMs)
 	m.Usage = event.Usage{
 		UplinkBytes: max(m.Usage.UplinkBytes, e.Usage.UplinkBytes), DownlinkBytes: max(m.Usage.DownlinkBytes, e.Usage.DownlinkBytes),
-		CallSeconds: max(m.Usage.CallSeconds, e.Usage.CallSeconds), Events: max(m.Usage.Events, e.Usage.Events),
+		CallSeconds: max(m.Usage.CallSeconds, e.Usage.CallSeconds), Events: max(m.Usage.Events, e.Usage.Events), SMS: max(m.Usage.SMS, e.Usage.SMS),
 	}
 }
 

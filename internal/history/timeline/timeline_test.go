@@ -64,3 +64,12 @@ func TestAGapIsWhatNoReplicaHas(t *testing.T) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
+
+func TestUsageNamesItsTexts(t *testing.T) {
+	var u event.Usage
+	u.Add(&session.Usage{Kind: session.UsageText, Units: 2})
+	u.Add(&session.Usage{Kind: session.UsageTextIn, Units: 1})
+	if got := usageText(&u); got != "Used 0 B up and 0 B down, 3 SMS" {
+		t.Errorf("got %q", got)
+	}
+}

@@ -167,6 +167,9 @@ func usageText(u *event.Usage) string {
 	if u.CallSeconds > 0 {
 		text += fmt.Sprintf(", %d s of calls", u.CallSeconds)
 	}
+	if u.SMS > 0 {
+		text += fmt.Sprintf(", %d SMS", u.SMS)
+	}
 	if u.Events > 0 {
 		text += fmt.Sprintf(", %d events", u.Events)
 	}

@@ -66,6 +66,7 @@ type Usage struct {
 	DownlinkBytes uint64 `json:"downlink_bytes"`
 	CallSeconds   uint32 `json:"call_seconds"`
 	Events        uint32 `json:"events"`
+	SMS           uint32 `json:"sms" doc:"Sent by the subscriber, or to it by an application"`
 }
 
 // Drops is some subscribers' dropped calls.
