@@ -4,10 +4,16 @@ These came from the seeds from 40,000 on, once edges could use a refuge and the 
 
 | bug | what happened | now |
 |---|---|---|
-| 665 (open) | A sender was billed for one packet twice. A handover's target was paused for 1.2 s, and a third edge took the UE meanwhile. The target then committed, and sent its backlog to a gNB that the UE had left. The sender had just had a new balance, so the two edges counted the packet under two accounts. | Nothing. A process can be paused between any check and its write. Receipts would need branches that the home could tell apart by packet. |
+| 665 | A sender was billed for one packet twice. A handover's target was paused for 1.2 s, and a third edge took the UE meanwhile. The target then committed, and sent its backlog to a gNB that the UE had left. The sender had just had a new balance, so the two edges counted the packet under two accounts. | It has 666's root and fix: see below. `TestASenderPaysOnceThoughAPausedTargetCommitsAfterAThirdEdge` |
 | 666 | A UE got packets twice. Its target delivered them and died before its source heard of the commit. The source had kept them too, and passed them on when a third edge fetched the UE. | A source in doubt marks its state blind, as a rescuer does. `TestAUEWhoseTargetDiedGetsNoPacketAgainAtAThirdEdge` |
 | 667 | A session was lost. The source took a new epoch after its snapshot, above the target's. The last state was late, so the target woke its dead grant, and the source let the UE go. | `Freeze` refuses a phone that has sought or taken an epoch since its snapshot. `TestAHandoverIsOffIfItsSourceTakesAnEpochAfterItsSnapshot` |
 | 668 | A UE was told to register again by the edge that had just fetched it. The home had refused that edge's old copy, and the refusal also stopped the rescue that the new copy needed. | A new copy clears it. The seed passed with that, and there is no scripted test. |
+
+**Bug 665** was at first thought to have no fix, since nothing can stop a paused target from sending. But that needs no stopping. What matters is that the third edge refuses every packet which the target may take.
+It can get the UE only by a rescue, or from a source that has cancelled and is in doubt, and with 666's fix it goes on blind in both cases. The test fails if that one line is taken out.
+
+The simulation had hidden how common this was. Two edges' counts of one packet merge by maximum unless the sender's balance changes between the copies, so nearly every double count gave a right bill.
+It now fails any phone's packet that two edges count, whatever the bill.
 
 **Bug 669** had been a stated limit, and was by then the commonest failure: three seeds, and probably a fourth. A UE answers a rescuer's challenge, and goes back to its old edge before it has the new key.
 That edge has not heard of the rescue, and gives it a new 5G-TMSI. When it has heard, it drops its copy, and the rescuer does not know the name.

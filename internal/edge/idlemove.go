@@ -24,6 +24,7 @@ const frozenWait = prepareWait + 2*time.Second
 // moveIdle offers an idle UE to another edge.
 func (e *Edge) moveIdle(u *ue, to session.NodeID) {
 	e.finish(u) // the target pages it, if packets wait
+	e.leaveGNB(u)
 	u.departure = &departure{to: to, began: e.now, idle: true}
 	e.after(&u.timer, prepareWait, func() { e.idleMoveFailed(u) })
 	note := &idleNote{context: u.context, idleFor: e.now.Sub(u.idleSince)}

@@ -58,7 +58,7 @@ func (e *Edge) uplink(c *connection, packet []byte) {
 	}
 }
 
-// downlink sends a packet that the proxy has billed. steer sees to it that there is a tunnel for it.
+// downlink sends a packet that the proxy has counted. steer sees to it that there is a tunnel for it.
 func (e *Edge) downlink(now mono.Time, phone proxy.UE, packet []byte) {
 	e.now = now
 	u := e.receiver(phone)
@@ -114,6 +114,7 @@ func (e *Edge) steerDownlink(u *ue) {
 	u.waiting = false
 	e.receivers = append(e.receivers, make([]*ue, max(u.phone.Slot()+1-len(e.receivers), 0))...)
 	e.receivers[u.phone.Slot()] = u
+	e.proxy.SetPath(u.phone, &u.conn.gnb.path.Path)
 	e.proxy.Release(e.now, u.phone)
 }
 
@@ -186,7 +187,7 @@ func (e *Edge) signalled(from netip.AddrPort, m gtpu.Message) {
 	case m.Type == gtpu.EchoRequest:
 		e.sendN3(from, gtpu.AppendEchoResponse(e.datagram[:0], m.Sequence))
 	case m.Type == gtpu.EchoResponse:
-		e.echoed(g)
+		e.echoed(g, m.Sequence)
 	case m.Type == gtpu.GPDU && m.TEID != 0 && !e.proxy.Restoring():
 		e.counters[UnknownTunnels]++
 		e.sendN3(g.tunnel, gtpu.AppendErrorIndication(e.datagram[:0], m.TEID, e.network.n3))

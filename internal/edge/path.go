@@ -1,41 +1,61 @@
 package edge
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/edge/gtpu"
+	"baton/internal/edge/proxy"
 )
 
-// Downlink is billed when it is sent on N3, so it is sent only to a gNB that shows itself there: by its uplink, or by answering
-// an Echo Request (TS 29.281 7.2.1). While a gNB's path is down, the proxy keeps its UEs' downlink, unbilled.
+// Downlink is sent only to a gNB that shows itself on N3: by its uplink, or by answering an Echo Request (TS 29.281 7.2.1).
+// While a gNB's path is down, the proxy keeps its UEs' downlink, unbilled.
+//
+// What has been sent reaches the bill once the gNB has answered a request that followed it. A gNB that had only stalled answers
+// the requests that waited in its socket beside the packets. One that had died or was cut off answers only later ones, or none,
+// and the packets are then written off.
 const (
+	// proveAfter is how soon a request follows a packet. With a core's patience for reports, it is within the second that may go unbilled.
+	proveAfter = 20 * time.Millisecond
 	// A path is looked at every pathEvery while it carries downlink, or is down.
 	pathEvery = 100 * time.Millisecond
 	// It is down after missesAllowed looks in silence, or after missesWithoutN2 if the gNB has no association either.
 	missesAllowed   = 5
 	missesWithoutN2 = 2
+	// After missesOfTheDead, which no association outlasts, its answers are no longer waited for.
+	missesOfTheDead = 100
 	// A gNB that has never answered an Echo Request is asked every probeEvery, and trusted for as long as it has an association.
 	probeEvery = time.Minute
 )
 
 // path is what an edge knows of N3 to one gNB.
 type path struct {
+	proxy.Path
 	heard, used bool // since the last look
 	down        bool
-	answers     bool // Echo Requests
 	misses      int
-	sequence    uint16
+	ignored     int    // looks since its last answer, at which it owed one and had sent uplink
+	usedIn      uint64 // the round of the last packet
+	downIn      uint64 // the round in which it went down, or zero once it has answered since
 	probeAt     mono.Time
 	timer       timer
+	prover      timer // runs from a round's first packet until its request
 }
+
+// owes reports whether the gNB has been sent packets that are neither proven nor written off.
+func (p *path) owes() bool { return p.Answers && p.Proven < p.usedIn }
 
 // usePath is called for each downlink packet, from within the proxy.
 func (e *Edge) usePath(g *gnb) {
-	if !g.path.used && !g.path.timer.runs() {
+	p := &g.path
+	if !p.used && !p.timer.runs() {
 		e.watchPath(g)
 	}
-	g.path.used = true
+	p.used, p.usedIn = true, p.Asked+1
+	if p.Answers && !p.prover.runs() {
+		e.after(&p.prover, proveAfter, func() { e.echo(g) })
+	}
 }
 
 func (e *Edge) watchPath(g *gnb) {
@@ -45,17 +65,24 @@ func (e *Edge) watchPath(g *gnb) {
 
 func (e *Edge) lookAtPath(g *gnb) {
 	p := &g.path
-	switch {
-	case p.heard && (!p.down || !p.answers): // uplink may have been on its way when the gNB died
+	lives := p.heard && (!p.down || !p.Answers) // uplink may have been on its way when the gNB died
+	missed := !lives && (p.Answers || g.association == nil)
+	if lives {
 		p.misses = 0
-	case p.answers || g.association == nil:
+	}
+	if missed {
 		p.misses++
+	}
+	if lives && p.owes() {
+		p.ignored++
+	}
+	if missed || p.owes() || !p.Answers && e.now >= p.probeAt {
 		e.echo(g)
 	}
-	if !p.answers && e.now >= p.probeAt {
-		e.echo(g)
+	if p.owes() && (p.ignored > missesAllowed || p.misses > missesOfTheDead) { // no answer is coming
+		e.settlePath(p, p.Asked)
 	}
-	if len(g.connections) > 0 && (p.used || p.misses > 0) {
+	if p.owes() || len(g.connections) > 0 && (p.used || p.misses > 0) {
 		e.watchPath(g)
 	} else {
 		p.used, p.misses = false, 0
@@ -64,14 +91,33 @@ func (e *Edge) lookAtPath(g *gnb) {
 }
 
 func (e *Edge) echo(g *gnb) {
-	g.path.sequence++
+	g.path.Asked++
 	g.path.probeAt = e.now.Add(probeEvery)
-	e.sendN3(g.tunnel, gtpu.AppendEchoRequest(e.datagram[:0], g.path.sequence))
+	e.sendN3(g.tunnel, gtpu.AppendEchoRequest(e.datagram[:0], uint16(g.path.Asked)))
 }
 
-func (e *Edge) echoed(g *gnb) {
-	g.path.answers, g.path.heard = true, true
+func (e *Edge) echoed(g *gnb, sequence uint16) {
+	p := &g.path
+	p.Answers, p.heard = true, true
+	if later := uint64(uint16(p.Asked) - sequence); later < p.Asked-p.Proven {
+		e.settlePath(p, p.Asked-later)
+	}
 	e.trustPath(g)
+}
+
+// settlePath lets the rounds up to one be billed. If that one began after the path had gone down, those from before are written off.
+func (e *Edge) settlePath(p *path, round uint64) {
+	if p.downIn != 0 && round > p.downIn && p.owes() {
+		e.proxy.WriteOffAll(e.now, &p.Path, p.downIn)
+	}
+	p.Proven, p.downIn, p.ignored = round, 0, 0
+}
+
+// leaveGNB precedes a UE's going on elsewhere. If its last gNB is down, the UE cannot wait to hear whether that had only stalled.
+func (e *Edge) leaveGNB(u *ue) {
+	if g := u.lastGNB; g != nil && g.path.down && u.hasPhone {
+		e.proxy.WriteOff(e.now, u.phone, &g.path.Path, g.path.usedIn)
+	}
 }
 
 func (e *Edge) trustPath(g *gnb) {
@@ -81,9 +127,9 @@ func (e *Edge) trustPath(g *gnb) {
 
 // doubtPath follows the end of a gNB's association. Most likely the gNB has ended too.
 func (e *Edge) doubtPath(g *gnb) {
-	g.path.misses = missesAllowed
-	e.setPath(g, true)
+	g.path.misses = max(g.path.misses, missesAllowed)
 	e.echo(g)
+	e.setPath(g, true)
 	e.watchPath(g)
 }
 
@@ -94,6 +140,7 @@ func (e *Edge) setPath(g *gnb, down bool) {
 	g.path.down = down
 	if down {
 		e.counters[PathsLost]++
+		g.path.downIn = cmp.Or(g.path.downIn, g.path.Asked)
 	}
 	for _, c := range g.inOrder(func(c *connection) bool { return c.ue != nil && c.ue.conn == c }) {
 		e.steerDownlink(c.ue)

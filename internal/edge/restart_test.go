@@ -41,15 +41,72 @@ var pathStories = []story{
 		r.requireWhole(p, 4*second)
 		r.requireExactBills()
 	}},
-	{"and under a second's worth for one that has died without a word", func(r *rig) {
+	{"nor for one that has died without a word", func(r *rig) {
 		p := r.served(r.a1)
 		r.download(p, second)
+		r.wait(50 * ms)
 		r.a1.dead = true
 		sent := r.download(p, 3*second)
 		r.require(sent <= 70, "%d packets were sent to it", sent)
 		r.a1.dead = false
 		r.wait(200 * ms)
 		r.require(len(p.down.heard) == p.down.sent-sent, "of %d packets %d were lost, and %d came", p.down.sent, sent, len(p.down.heard))
+		r.requireExactBills()
+	}},
+	{"nor if it never comes back, and its UE goes on under another gNB or another edge", func(r *rig) {
+		stays, leaves := r.served(r.a1), r.served(r.a1)
+		r.download(stays, second)
+		r.wait(50 * ms)
+		r.a1.dead = true
+		r.download(stays, 200*ms)
+		r.require(r.download(leaves, second) > 0, "nothing was sent to it")
+		stays.Camp(r.a2.GNB)
+		leaves.Camp(r.b1.GNB)
+		r.ping(stays)
+		r.ping(leaves)
+		r.handOver(stays, r.b1)
+		r.requireExactBills()
+	}},
+	{"nor if its UE is barred meanwhile", func(r *rig) {
+		p := r.served(r.a1)
+		r.download(p, second)
+		r.wait(50 * ms)
+		r.a1.dead = true
+		r.download(p, 200*ms)
+		r.change(p, admin.Change{Action: admin.Bar})
+		r.wait(15 * second)
+		r.requireExactBills()
+	}},
+	{"all is billed that a gNB takes after a stall", func(r *rig) {
+		p, barred := r.served(r.a1), r.served(r.a1)
+		r.download(p, second)
+		r.a1.wakesAt = r.Now().Add(5 * second)
+		r.download(barred, 200*ms)
+		r.download(p, 2*second)
+		r.change(barred, admin.Change{Action: admin.Bar})
+		r.wait(4 * second)
+		r.require(r.a.count(edge.PathsLost) == 1 && len(p.down.heard) == p.down.sent, "the path was never down, or packets are lost")
+		r.requireExactBills()
+	}},
+	{"and that one takes which has stopped answering Echo, but sends uplink", func(r *rig) {
+		p := r.served(r.a1)
+		hangUp := r.call(p)
+		r.wait(second)
+		r.a1.noEcho = true
+		r.wait(2 * second)
+		hangUp()
+		for range 40 {
+			r.sendUp(p, false)
+			r.wait(20 * ms)
+		}
+		r.requireExactBills()
+	}},
+	{"one that has never answered Echo is billed for until its association ends", func(r *rig) {
+		r.a1.noEcho = true
+		p := r.served(r.a1)
+		r.a1.dead = true
+		p.down.bytes += uint64(r.download(p, 3*second) * len(r.packet(p, farEnd, p.Address, 0, false)))
+		r.require(p.down.bytes > 0, "nothing was sent to it")
 		r.requireExactBills()
 	}},
 	{"a gNB that has lost only its association keeps its downlink", func(r *rig) {

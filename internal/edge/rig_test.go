@@ -83,6 +83,8 @@ type cell struct {
 	floods  bool                // it has begun connections for no UE, so what it is sent is dropped unread
 	dead    bool                // it hears no N3
 	deaf    bool                // it hears no N2
+	noEcho  bool                // it answers no Echo Request
+	wakesAt mono.Time           // until then its N3 waits unread
 }
 
 // phone is a UE, and what has passed between it and the data network.
@@ -95,7 +97,7 @@ type phone struct {
 type direction struct {
 	sent  int
 	heard []arrival
-	bytes uint64 // that the gateway passed on, or that edges sent on N3
+	bytes uint64 // that the gateway passed on, or that edges sent to a living gNB
 }
 
 type arrival struct {
@@ -243,7 +245,9 @@ func (o output) N3(to netip.AddrPort, datagram []byte) {
 	o.r.capture.gtp(datagram)
 	if m, _ := gtpu.Parse(datagram); m.Type == gtpu.GPDU && !o.r.onN3[string(m.Payload)] { // a second time, it is being forwarded
 		o.r.onN3[string(m.Payload)] = true
-		o.r.phoneIn(m.Payload).down.bytes += uint64(len(m.Payload))
+		if c := o.r.cells[to.Addr()]; c == nil || !c.dead {
+			o.r.phoneIn(m.Payload).down.bytes += uint64(len(m.Payload))
+		}
 	}
 	o.r.carry(o.n3, to.Addr(), slices.Clone(datagram))
 }
@@ -261,8 +265,13 @@ func (r *rig) carry(from, to netip.Addr, datagram []byte) {
 			}
 		}
 		r.require(r.cells[to] != nil, "a datagram goes to %v, which is no gNB", to)
-		if !r.cells[to].dead {
-			r.cells[to].GNB.N3(from, datagram)
+		m, _ := gtpu.Parse(datagram)
+		switch c := r.cells[to]; {
+		case c.dead, c.noEcho && m.Type == gtpu.EchoRequest:
+		case r.Now() < c.wakesAt:
+			r.After(c.wakesAt.Sub(r.Now()), func() { c.GNB.N3(from, datagram) })
+		default:
+			c.GNB.N3(from, datagram)
 		}
 	})
 }

@@ -174,6 +174,9 @@ func (e *Edge) connect(u *ue, c *connection) {
 		former.ue = nil
 		e.release(former, n2.CoreDetectedMobility)
 	}
+	if u.lastGNB != c.gnb {
+		e.leaveGNB(u)
+	}
 	u.conn, u.lastGNB, c.ue = c, c.gnb, u
 	u.hereSince, u.cameFrom = e.now, 0
 	c.emergency = u.session.emergency

@@ -26,12 +26,15 @@ type books struct {
 // countReceipt counts what another phone has sent, for that one's bill.
 func (p *phone) countReceipt(s *source, origin *frame.Origin, bytes int) {
 	ack := frame.Ack{By: s.Receiver, Credit: origin.Credit}
-	p.usage.count(p, s.receiptUnder(origin.Credit), ack.Receipt(session.ID(origin.ID), p.address), bytes)
+	receipt := s.receiptUnder(origin.Credit)
+	p.usage.count(p, receipt, ack.Receipt(session.ID(origin.ID), p.address), bytes)
+	p.noteUnproven(*receipt, bytes)
 }
 
 func (p *phone) countDownlink(class frame.Class, bytes int) {
 	account := session.Account{Session: p.id, Credit: p.wallet.profile.CreditVersion}
 	p.usage.count(p, &p.flows.received, session.Count{Account: account, Kind: session.Received, Receiver: uint64(p.branch())}, bytes)
+	p.noteUnproven(p.flows.received, bytes)
 	p.wallet.spend(p, uint64(bytes))
 	p.usage.noteDownlink(class, bytes)
 }
@@ -74,8 +77,9 @@ func (p *phone) report(others ...session.NodeID) {
 
 func (p *phone) reportTo(replicas []session.NodeID) {
 	p.settle()
-	counts := p.usage.nextReport()
+	counts := p.usage.nextReport(p)
 	m := radio.Report{Number: p.usage.reports, Overdue: p.usage.overdue(p), Spent: p.wallet.credit.Spent, Open: p.wallet.openUplink(), Counts: counts, Taken: p.taken(frame.Voice)}
+	p.leaveOpen(&m)
 	p.wallet.reported()
 	for _, node := range replicas {
 		if p.acknowledges() {

@@ -57,7 +57,8 @@ func (p *phone) answerClose(origin *frame.Origin, note *frame.Packet, m *frame.C
 	answer := frame.Answer{Ack: frame.Ack{By: s.Receiver, Credit: m.Credit}, Closed: m.Sent}
 	for _, receipt := range s.receipts {
 		if receipt.Credit == m.Credit {
-			answer.Taken = receipt.Bytes
+			answer.Taken = p.proven(receipt).Bytes
+			answer.Closed -= min(answer.Closed, p.unprovenOf(receipt)) // those are neither taken nor lost yet
 		}
 	}
 	p.sendNote(note.Source, frame.PhoneIncarnation(session.ID(origin.ID), origin.Epoch), false, &answer)

@@ -55,7 +55,7 @@ func (p *phone) reportLate() {
 	}
 	l.at = p.now.Add(p.vary(lateAfter << min(l.tries, lateDoublings)))
 	if p.covered(p.node.Core()) {
-		counts := p.usage.nextReport()
+		counts := p.usage.nextReport(p)
 		p.sendLate(l, p.usage.reports, counts)
 	}
 	l.tries++

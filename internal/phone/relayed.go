@@ -40,6 +40,7 @@ type relayed struct {
 	branch    session.Branch   // of the downlink's count
 	blind     bool             // it does not know which packets its predecessor took, and has yet to take a new epoch
 	adopted   bool             // it is blind, and its predecessor may have served it since any profile of which it knows
+	unproven  unproven
 	checkpointed
 	keyring
 	handover

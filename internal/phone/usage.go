@@ -61,6 +61,8 @@ type usageHost interface {
 	report(others ...session.NodeID)
 	expect(within time.Duration)
 	countChanged()
+	proven(n *count) session.Count
+	hasUnproven() bool
 	creditIsDry() bool
 	creditNeedsReport() bool
 }
@@ -182,14 +184,18 @@ func (u *usageReporter) step(host usageHost) {
 }
 
 // nextReport numbers a report, and returns its counts. If not all fit, the phone's own go first: nobody else has its downlink.
-func (u *usageReporter) nextReport() (counts []session.Count) {
+func (u *usageReporter) nextReport(host usageHost) (counts []session.Count) {
 	u.reports++
 	if len(u.counts) > radio.MaxCounts {
 		slices.SortStableFunc(u.counts, func(a, b *count) int { return cmp.Compare(a.rank(), b.rank()) })
 	}
 	for i, n := range u.counts {
+		reading := host.proven(n)
 		if i < radio.MaxCounts {
-			counts, n.reportedIn = append(counts, n.Count), cmp.Or(n.reportedIn, u.reports)
+			counts = append(counts, reading)
+		}
+		if i < radio.MaxCounts && reading.Bytes == n.Bytes {
+			n.reportedIn = cmp.Or(n.reportedIn, u.reports)
 		} else {
 			n.reportedIn = 0
 		}
@@ -224,6 +230,9 @@ func (u *usageReporter) sent(host usageHost, overdue bool) {
 	default:
 		u.savedBy = cmp.Or(u.savedBy, now.Add(overdueAfter))
 		u.reportAt = u.savedBy
+	}
+	if host.hasUnproven() {
+		u.reportAt = min(u.reportAt, now.Add(reportAfter))
 	}
 	host.wake(u.reportAt)
 }

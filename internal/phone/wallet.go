@@ -15,7 +15,7 @@ import (
 // Invariants:
 //   - open is the sum of the open bytes of the flow accounts of the present credit version.
 //   - A prepaid packet, sent or received, is allowed only if it fits in the allowance beside the spend and the open bytes.
-//   - Under one credit version the spend never falls.
+//   - Under one credit version the spend never falls below what a report has stated.
 type wallet struct {
 	profile session.Profile
 	credit  meter.Credit
@@ -104,6 +104,9 @@ func (w *wallet) spend(host walletHost, bytes uint64) {
 		w.balance(host)
 	}
 }
+
+// unspend takes back bytes that no report has called spent: see unproven.go.
+func (w *wallet) unspend(bytes uint64) { w.credit.Spent.Bytes -= bytes }
 
 // refund notes open bytes that never will be.
 func (w *wallet) refund(host walletHost, bytes uint64) {

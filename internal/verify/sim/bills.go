@@ -160,6 +160,7 @@ func (w *world) noteTaken(p *packet, by *subscriber, c *counter) {
 			s.carriedBy[by.handset.stamp.Node.Shard()] = true
 		}
 		if p.stranded {
+			w.countedTwice(p)
 			p.stranded = false
 			s.up.stranded -= d.bytes
 		}

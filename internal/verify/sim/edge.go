@@ -305,9 +305,18 @@ func (w *world) strand(to *subscriber, c *counter, ip []byte) {
 	p := w.packetIn(ip)
 	w.log("%v is sent by %s to a gNB that the UE has left", p, c.name)
 	to.down.take(delivery{at: w.now, bytes: uint64(p.bytes), receiver: c, by: to})
-	if p.from != nil && p.takenBy == nil && !p.stranded {
+	if p.takenBy != nil || p.stranded {
+		w.countedTwice(p)
+	} else if p.from != nil {
 		p.stranded = true
 		p.from.up.stranded += uint64(p.bytes)
+	}
+}
+
+// countedTwice fails if a packet that two edges have counted is a phone's. They may have counted it under two of that one's balances.
+func (w *world) countedTwice(p *packet) {
+	if p.from != nil && !p.from.lies {
+		w.fail("usage_exactly_once", "two edges count %v for its sender's bill", p)
 	}
 }
 

@@ -28,6 +28,7 @@ type site struct {
 	association edge.Association // the latest, which ends with the edge's life
 	associated  *loop            // that life
 	copies      map[proxy.UE]*ueCopy
+	gnbDead     bool // it takes nothing on N3
 }
 
 // ueCopy is what the checker knows of one UE at one edge.
@@ -140,7 +141,9 @@ func (w *world) carryOnN3(from, to netip.Addr, datagram []byte) {
 		for _, e := range w.edges {
 			switch s := e.site; to {
 			case s.gnbAt:
-				s.gnb.N3(from, datagram)
+				if !s.gnbDead {
+					s.gnb.N3(from, datagram)
+				}
 			case s.n3:
 				s.input(s.loop, func(now mono.Time) { s.whole.N3(now, netip.AddrPortFrom(from, federation.GTPPort), datagram) })
 			}
@@ -242,6 +245,9 @@ func (s *site) checkStamp(sub *subscriber, c *ueCopy, stamp phone.Stamp) {
 func (s *site) Packet(_ mono.Time, ue proxy.UE, from phone.Stamp, carried session.Epoch, ip []byte) {
 	sub, c := s.copyOf(ue)
 	s.checkStamp(sub, c, from)
+	if s.gnbDead {
+		return
+	}
 	here := slices.ContainsFunc(s.w.handsets, func(h *handset) bool {
 		u, whole := h.radio.(*nrUE)
 		return whole && h.sub == sub && u.Connected() && !u.inAir && u.Cell() == s.gnb
