@@ -18,11 +18,27 @@ The home begins a new record at another owner, at a count that is dated 30 s fro
 | Cut records as usual while the ledger is full | They would wait in memory: about 1.3 GB a day for 100,000 sessions that move every seven minutes. A session then makes one a day. |
 | Hold a record back until every former owner has reported | One dead plane would stop the bills of its 25,000 phones until it was retired. |
 
-**What is left.** A phone's counts run on across a handover. If its source is cut off, the target's first reading gets home first, and includes what the source carried since the cut. Those bytes, a lease's worth at most,
-are booked to the target, at the time of that reading. The sum is right. To mend it the phone must tell its new core where its counts stood when it arrived, which changes the radio's reports.
-In a sound handover up to half a second of uplink goes to the target, since a gateway's batch names only the latest epoch.
-
 **Cost.** Six bytes in each entry of the counts stream, and a record or two more for each handover of a busy session.
 
 **Tests.** `TestARecordSaysWhereAndWhenItsBytesWereCarried`, `TestABarrierIsAnsweredBehindADraftWhichKeepsItsDate`, and in the simulation `TestUsageIsDatedWhenItWasCarriedThoughItsHomeIsAway` and `TestBytesAreBookedToThePlaneThatCarriedThem`.
 The third at first passed without the gateway's ages: the anchor had kept the same count, and handed it in with a date. It now lets only the gateway through at first.
+
+## When the next core reports first
+
+That fix left a phone's counts running on across a handover. If the target's first reading got home first, it included what the source had carried since its last. That was put down to sources that are cut off.
+But a standard UE's target saves its first report at once, so it also happened in a sound N2 handover.
+
+The phone now adds a second reading of each count: where that stood when it left an epoch. It goes ahead of the count in every report until it is saved, and the home books the rise up to there to that epoch's owner.
+
+| option | verdict |
+|---|---|
+| A new count for each epoch | A row at the home for each handover, kept for a week |
+| The home subtracts what the target's replicas say they sent | Each replica reports alone, and data takes only one, so sound readings would be booked to the source. |
+| The phone names the old core | A phone could book its bytes to a core that it never used. |
+| **The phone names the epoch, and the home looks its owner up** | Chosen. The home already had the last four cores, and now keeps their shards too, in 3 bytes. |
+
+The reading is added when a count first rises or is reported under the new epoch, so an idle phone's move still costs nothing. It is an ordinary count of a new kind, which changes no format between the phone and the home. It needs level 4, and a phone of this release.
+
+**What is left** is in the manual's limits: such bytes are dated at the handover, and uplink's last batch may go to the target.
+
+**Test.** `TestBytesAreBookedToAPlaneThatReportsThemLast`, which demands the exact bytes.

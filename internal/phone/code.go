@@ -113,6 +113,7 @@ func (f *flows) code(c *stateCoder) {
 	c.count(&f.received)
 	c.count(&f.sentToPhones)
 	c.count(&f.takenByPhones)
+	wire.Int(c.Codec, &f.countedUnder)
 	c.Time(&f.voiceAt)
 	c.Time(&f.voiceTakenAt)
 	f.standing.Code(c.Codec, c.Now)

@@ -33,8 +33,9 @@ type flows struct {
 	filter   strangerFilter
 	received *count
 	// any packet these,
-	voiceAt      mono.Time // when it last sent voice
-	voiceTakenAt mono.Time // and last took a first copy of voice
+	countedUnder session.Epoch // when a count last rose: see phone.closeLastEpoch
+	voiceAt      mono.Time     // when it last sent voice
+	voiceTakenAt mono.Time     // and last took a first copy of voice
 	talk         talk
 	classifier   flow.Classifier
 	// and one that is sent the rest.

@@ -60,6 +60,7 @@ type usageHost interface {
 	waker
 	report(others ...session.NodeID)
 	expect(within time.Duration)
+	closeLastEpoch()
 	countChanged()
 	proven(n *count) session.Count
 	hasUnproven() bool
@@ -110,13 +111,15 @@ func (u *usageReporter) count(host usageHost, c **count, name session.Count, byt
 
 // raise merges a reading into the running count at *c, which it first replaces if that is another.
 func (u *usageReporter) raise(host usageHost, c **count, reading session.Count) {
-	switch {
-	case *c == nil || !(*c).Same(reading):
-		*c = &count{}
-	case reading.Bytes <= (*c).Bytes:
-		return
+	isAnother := *c == nil || !(*c).Same(reading)
+	rises := reading.Bytes > 0 && (isAnother || reading.Bytes > (*c).Bytes)
+	if rises {
+		host.closeLastEpoch()
 	}
-	if reading.Bytes == 0 {
+	if isAnother {
+		*c = &count{}
+	}
+	if !rises {
 		return
 	}
 	n := *c
@@ -185,9 +188,12 @@ func (u *usageReporter) step(host usageHost) {
 
 // nextReport numbers a report, and returns its counts. If not all fit, the phone's own go first: nobody else has its downlink.
 func (u *usageReporter) nextReport(host usageHost) (counts []session.Count) {
+	if u.hasUnsaved() {
+		host.closeLastEpoch()
+	}
 	u.reports++
 	if len(u.counts) > radio.MaxCounts {
-		slices.SortStableFunc(u.counts, func(a, b *count) int { return cmp.Compare(a.rank(), b.rank()) })
+		u.sortCounts()
 	}
 	for i, n := range u.counts {
 		reading := host.proven(n)
@@ -203,8 +209,21 @@ func (u *usageReporter) nextReport(host usageHost) (counts []session.Count) {
 	return counts
 }
 
+// addEarlier adds a reading from session.Count.AsOf. It goes ahead of its count, or the home would already have booked that rise.
+func (u *usageReporter) addEarlier(reading session.Count) {
+	u.counts = append(u.counts, &count{Count: reading, unsaved: true})
+	u.sortCounts()
+}
+
+func (u *usageReporter) sortCounts() {
+	slices.SortStableFunc(u.counts, func(a, b *count) int { return cmp.Compare(a.rank(), b.rank()) })
+}
+
 func (n *count) rank() int {
-	if n.Kind == session.Receipt {
+	switch {
+	case n.Kind.IsEarlier():
+		return -1
+	case n.Kind == session.Receipt:
 		return 1
 	}
 	return 0

@@ -187,6 +187,7 @@ func (bk *books) followOwner(t *billing.Tab, e session.Epoch) {
 
 // merge puts a count that a phone or its replicas have made on a tab. Some kinds bill nothing, and only bound what the phone may have taken.
 func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
+	n, by = bk.readEarlier(n, by)
 	switch n.Kind {
 	case session.SentDown:
 		bk.noteSent(t, n, by)

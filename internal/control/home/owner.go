@@ -6,6 +6,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/history/assignment"
 	"baton/internal/history/event"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
@@ -171,6 +172,9 @@ func (mb *mobility) wake(l *liveSession, unixMs int64) {
 func (mb *mobility) setOwner(l *liveSession, owner session.ShardID, e session.Epoch, how admin.How, unixMs int64) {
 	mb.noteMove(l, owner, e, how)
 	mb.mailboxes.Reachable(mb.subscribers.at(l.row).imsi)
+	if mb.AtLevel(level.V4) {
+		l.noteFormerShard()
+	}
 	mb.sessions.setOwner(l, owner, e)
 	if l.spare.Epoch < e {
 		mb.withdraw(l, &l.spare)

@@ -19,25 +19,26 @@ type sessions struct {
 
 // live is a session that has not ended.
 type liveSession struct {
-	id          session.ID
-	row         Row
-	address     session.Address
-	owner       session.ShardID // zero while parked
-	epoch       session.Epoch
-	proved      session.Epoch // the highest that the phone is known to have used
-	attempt     uint32        // of the last resumption granted
-	grant       session.Grant
-	spare       session.Grant // see spare.go
-	sought      session.Epoch // of the last spare that the phone asked for
-	unheard     unheard
-	recalled    bool
-	terminated  bool // its subscriber was deleted, or given other keys
-	whereabouts session.Whereabouts
-	root        session.RootKey
-	secrets     *secrets // nil unless an edge relays it
-	ticketKey   session.TicketKey
-	recent      [4]admin.Transfer
-	waiter      *SessionRequest
+	id           session.ID
+	row          Row
+	address      session.Address
+	owner        session.ShardID // zero while parked
+	epoch        session.Epoch
+	proved       session.Epoch // the highest that the phone is known to have used
+	attempt      uint32        // of the last resumption granted
+	grant        session.Grant
+	spare        session.Grant // see spare.go
+	sought       session.Epoch // of the last spare that the phone asked for
+	unheard      unheard
+	recalled     bool
+	terminated   bool                       // its subscriber was deleted, or given other keys
+	formerShards [recentTransfers - 1]uint8 // of the former owners in recent, within their cores; from level 4
+	whereabouts  session.Whereabouts
+	root         session.RootKey
+	secrets      *secrets // nil unless an edge relays it
+	ticketKey    session.TicketKey
+	recent       [recentTransfers]admin.Transfer
+	waiter       *SessionRequest
 }
 
 // parking says when a session was parked, and under which epoch.

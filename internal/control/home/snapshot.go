@@ -189,6 +189,9 @@ func (l *liveSession) code(c *wire.Codec) {
 		wire.Int(c, &t.Epoch)
 		wire.Int(c, &t.UnixMs)
 	}
+	if c.Since(4) {
+		c.Fixed(l.formerShards[:])
+	}
 	if wire.Optional(c, &l.waiter) {
 		l.waiter.Code(c)
 	}

@@ -69,7 +69,7 @@ func SplitUnreported(figure uint64) (report uint32, bytes uint64) {
 
 // OfPhone reports whether phones report counts of that kind.
 func (k CountKind) OfPhone() bool {
-	return k == Received || k == SentToPhones || k == Receipt || k == GatewayReceipt || k == TakenByPhones
+	return k.runsOn() || k == Receipt || k == GatewayReceipt || k.IsEarlier()
 }
 
 // Count is a running count of bytes. Two readings of one count are merged by

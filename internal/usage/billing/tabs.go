@@ -44,6 +44,8 @@ type Source struct {
 	Ownership       // zero for a receipt, which anybody may report
 	Owner     bool  // the ownership is the subscriber's present one
 	UnixMs    int64 // when the bytes were carried, as nearly as the source knows
+	// Carrier, unless it is zero, is the earlier owner that carried them.
+	Carrier Ownership
 }
 
 // Charger is told of the bytes that a count has added to the bill under a credit version.

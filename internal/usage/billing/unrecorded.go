@@ -1,6 +1,7 @@
 package billing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -63,6 +64,7 @@ func (s *Tabs) bill(t *Tab, a *account, by Source, up, down uint64, charge Charg
 	if up+down == 0 {
 		return
 	}
+	by.Ownership = cmp.Or(by.Carrier, by.Ownership)
 	if by.Epoch == 0 || by.Epoch > t.Ownership.Epoch { // the source has not owned this session
 		by.Ownership = t.Ownership
 	}

@@ -60,3 +60,54 @@ func TestBytesAreBookedToThePlaneThatCarriedThem(t *testing.T) {
 		s.require(booked+slack >= first && booked <= first+slack, "%d bytes are booked to the first plane, which carried %d", booked, first)
 	})
 }
+
+// bookedTo sums the records that name a core.
+func bookedTo(records []admin.Charge, core session.CoreID, sub *subscriber) (up, down uint64) {
+	for _, r := range records {
+		if r.Served.Core() == core && r.Usage.IMSI == sub.sim.IMSI {
+			up, down = up+r.Usage.UplinkBytes, down+r.Usage.DownlinkBytes
+		}
+	}
+	return up, down
+}
+
+// Bug 397. The target's first reading gets home before the source's last.
+func TestBytesAreBookedToAPlaneThatReportsThemLast(t *testing.T) {
+	stage(t, "a call on board a plane that is cut off", 3, usual(), func(s scene) {
+		a, b, records := s.attached(planeA), s.attached(planeA), s.keepRecords()
+		s.loseMessages(planeA, ground)
+		call := s.converse(a, b, voiceFlow)
+		s.run(12 * second)
+		s.hush(call)
+		s.run(2 * second)
+		up, down := a.up.taken, a.down.taken
+		s.setCover(a, cover{planeB, never})
+		s.servedBy(a, planeB, 5*second)
+		movedAt := s.now
+		s.run(5 * second)
+		call = s.converse(a, nil, voiceFlow)
+		s.run(12 * second)
+		s.hush(call)
+		s.intercept = nil
+		s.requireExactBills()
+		bookedUp, bookedDown := bookedTo(*records, planeA, a)
+		s.require(bookedUp == up && bookedDown == down, "%d and %d bytes are booked to the plane, which carried %d and %d", bookedUp, bookedDown, up, down)
+		for _, r := range *records {
+			dated := time.Duration(r.Usage.SavedUnixMs-startUnixMs) * ms
+			s.require(r.Served.Core() != planeA || r.Usage.IMSI != a.sim.IMSI || dated <= movedAt+second, "%+v is dated %v after the move", r, dated-movedAt)
+		}
+	})
+	stage(t, "a standard UE's handover", 3, withWholeEdges(), func(s scene) {
+		a, records := s.registered(planeA), s.keepRecords()
+		source, download := a.holder, s.converse(a, nil, dataFlow)
+		s.run(3 * second)
+		s.move(a, 2*second, planeB)
+		s.stepUntil(2*second, "the UE is lent", func() bool { return source.lent() != 0 })
+		down := a.down.taken
+		s.run(3 * second)
+		s.hush(download)
+		s.requireExactBills()
+		_, booked := bookedTo(*records, planeA, a)
+		s.require(booked == down, "%d bytes are booked to the first plane, which carried %d", booked, down)
+	})
+}

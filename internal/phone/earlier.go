@@ -1,0 +1,33 @@
+package phone
+
+import (
+	"slices"
+
+	"baton/internal/model/level"
+)
+
+// closeLastEpoch precedes each rise or report of a count. The first time under a new epoch, it adds the readings that say how much
+// the last core carried: see session.Count.AsOf. A count that is saved needs one too, since that core may be cut off from the home.
+func (p *phone) closeLastEpoch() {
+	f := p.flows
+	if f == nil || f.countedUnder == p.epoch {
+		return
+	}
+	left := f.countedUnder
+	f.countedUnder = p.epoch
+	if left == 0 || !p.cfg.Topology.AtLevel(level.V4) {
+		return
+	}
+	counts := slices.Clone(p.usage.counts)
+	for _, n := range [...]*count{f.received, f.sentToPhones, f.takenByPhones} {
+		if n != nil && !n.unsaved {
+			counts = append(counts, n)
+		}
+	}
+	for _, n := range counts {
+		reading, possible := p.proven(n).AsOf(left)
+		if possible && n.Session == p.id {
+			p.usage.addEarlier(reading)
+		}
+	}
+}
