@@ -255,7 +255,11 @@ func (p *phone) takeSignal(from Stamp, signal wire.Coder, newEpoch bool) {
 
 func (p *phone) takeStatus(from Stamp, m *radio.Status, newEpoch bool) {
 	credit := p.wallet.profile.CreditVersion
+	hadFree := p.wallet.profile.Grants(session.Free)
 	p.wallet.takeProfile(p, m)
+	if p.flows != nil && p.wallet.profile.Grants(session.Free) != hadFree { // a packet costs what it did when its user sent it, or is lost
+		p.flows.numberNothingAgain()
+	}
 	barred, noCredit := p.wallet.profile.Barred, p.wallet.outOfCredit()
 	changed := from.Version != p.version || barred != p.barred || noCredit != p.noCredit
 	p.version, p.barred, p.noCredit = from.Version, barred, noCredit

@@ -83,6 +83,26 @@ func TestEachStandingReachesOnlyItsDestinations(t *testing.T) {
 	}
 }
 
+// Bug 801.
+func TestAFreePacketThatWaitsInItsPhoneIsNotBilledUnderTheNextPlan(t *testing.T) {
+	stage(t, "for a gateway", 2, withDestinations(usual()), func(s scene) {
+		heal := s.afflict(s.gateways[0].linksWith(s.nodes), trouble{cuts: 1})
+		a := s.attached(planeA)
+		s.putPlan("free", session.Service{Voice: true, Data: true, FreeDestinations: true})
+		s.finishCalls()
+		s.edit(a, admin.Change{Action: admin.SetPlan, Plan: "free"})
+		s.run(second)
+		heal()
+		s.run(2 * second)
+		heal = s.afflict([]*link{&a.handset.up}, trouble{delay: 300 * ms})
+		s.send(a, nil, pingFlow.with(topUpPage))
+		heal()
+		s.edit(a, admin.Change{Action: admin.SetPlan, Plan: "default"})
+		s.run(second)
+		s.requireExactBills()
+	})
+}
+
 func TestNoAddressIsExemptUntilItIsNamed(t *testing.T) {
 	stage(t, "barred", 1, usual(), func(s scene) {
 		a := s.attached(planeA)
