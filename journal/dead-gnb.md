@@ -16,7 +16,7 @@ Only reports and answers to senders subtract that. A handover needs no more, sin
 **Late is not dead.** The first design wrote the bytes off when the path went down. A gNB that had only stalled would then deliver them free. So the edge waits for the first answer, and goes by its sequence number.
 A stalled gNB answers the requests that lay in its socket, and a restarted one only later ones.
 
-**A mistake on the way.** A UE that was barred meanwhile lost the list with its session, and its late report had the whole count.
+**Mistakes on the way.** A UE that was barred meanwhile lost the list with its session, and its late report had the whole count. And an edge that was stopping needed a second round of reports, 600 ms later, with its calls silent. It now takes the last packets on trust.
 
 **Cost.** Up to 60 Echo Requests a second for each gNB that is sent downlink, where TS 29.281 allows one a minute. No commercial gNB has been tried with that. Bills lag by 20 ms more.
 

@@ -56,3 +56,8 @@ Three more bytes in some reports failed two tests. Over ten seeds each, with tho
 | `TestALinkThatIsTooThinForItsCallsKeepsRoomForMessages` | 1 | 0, and one came near | Messages waited 2.2 s until the fourth second. Not traced. |
 
 The bytes were not needed, and are gone. Neither fault is mended.
+
+## A target with a thin card
+
+`TestTroubleMakesNoWork` allows 1.1 times the datagrams of a calm storm. With the whole target's cards overloaded, ten seeds give 0.97 to 1.10, and the test's own seed 1.09. A further count in each report took that just over.
+Coding the count in 7 bytes fewer took it back, which is luck. The extra datagrams come in the first second, when the mesh tries detours round a queue that no detour avoids, and each relay gets bundles of its own. That is not mended.

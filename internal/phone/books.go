@@ -102,6 +102,7 @@ func (p *phone) counted(report uint32) {
 func (b *Beam) CloseBooks(now mono.Time, i Index) {
 	p := b.at(now, i)
 	p.wallet.finalise()
+	p.trustUnproven()
 	if p.state == served && p.usage.hasUnsaved() {
 		p.usage.hurry(now)
 

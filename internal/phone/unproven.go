@@ -61,6 +61,13 @@ func (p *phone) noteUnproven(n *count, bytes int) {
 	u.rises = append(u.rises, next)
 }
 
+// trustUnproven precedes the end of the edge's process, whose calls would be silent while it waited for its gNBs.
+func (p *phone) trustUnproven() {
+	if p.relayed != nil {
+		p.relayed.unproven.rises = nil
+	}
+}
+
 // unprovenOf returns how many of a count's bytes are unproven.
 func (p *phone) unprovenOf(n *count) (bytes uint64) {
 	if p.relayed == nil {
