@@ -84,10 +84,12 @@ func (e *Edge) endRound(f *fetch) {
 		return
 	}
 	failed := f.rescue != nil && f.rescue.vector != nil
-	// An edge that is only behind may well have the UE.
-	f.slow = f.slow || slices.ContainsFunc(f.silent, e.proxy.Mesh().Reachable)
+	// An edge that is only behind may well have the UE. If that were rescued, its edge would go on to deliver its backlog under the old epoch.
+	behind := slices.DeleteFunc(slices.Clone(f.silent), func(edge session.NodeID) bool { return !e.proxy.Mesh().Reachable(edge) })
+	heldBehind := slices.ContainsFunc(e.dormantNames[f.name], func(d *dormant) bool { return slices.Contains(behind, d.holder) })
+	f.slow = f.slow || len(behind) > 0
 	// An edge that is itself cut off learns nothing from the others' silence, and could give the UE no new session.
-	lives := failed || f.coming || e.startRescue(f) || f.claimed || f.slow || !e.proxy.CanRegister(e.now)
+	lives := failed || f.coming || heldBehind || e.startRescue(f) || f.claimed || f.slow || !e.proxy.CanRegister(e.now)
 	switch {
 	case !failed && (f.rounds < silentRounds || lives && f.rounds < fetchRounds):
 		e.askAround(f)

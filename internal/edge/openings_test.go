@@ -63,6 +63,23 @@ var openingStories = []story{
 		r.Await(second, "the first has its packet", allHaveHeard(all))
 		r.requireExactBills()
 	}},
+	{"a UE is not rescued from an edge that is only behind", func(r *rig) {
+		p := r.sleepers(1, 7)[0]
+		r.announce(r.a, r.b, 7, 2*second, 100*second)
+		r.wait(3 * second)
+		r.a.Proxy().Yield(true)
+		for range 200 { // more than its last turn had room for
+			r.b.Proxy().Say(r.Now(), r.a.id, nil)
+		}
+		p.Camp(r.b1.GNB)
+		r.sendUp(p, false)
+		r.wait(4 * second)
+		r.a.Proxy().Yield(false)
+		r.Await(second, "the UE is served", p.Serving)
+		r.require(r.b.count(edge.Rescues) == 0, "it has been rescued")
+		r.wait(3 * second)
+		r.ping(p)
+	}},
 	{"a UE is fetched from an edge that is a second behind", func(r *rig) {
 		p := r.sleepers(1, 7)[0]
 		r.announce(r.a, r.b, 7, 2*second, 100*second)

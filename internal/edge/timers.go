@@ -9,7 +9,6 @@ import (
 
 // timer calls expire at a time. The zero timer is stopped.
 type timer struct {
-	at     mono.Time
 	place  int // one more than its index in timers, or zero
 	expire func()
 }
@@ -17,25 +16,29 @@ type timer struct {
 func (t *timer) runs() bool { return t.place != 0 }
 
 // timers is a heap of the timers that run, earliest first. A UE or a connection has a fixed number, which bounds it.
-type timers []*timer
+type timers []deadline
+
+// deadline has its timer's time, so that a comparison waits for no UE's memory.
+type deadline struct {
+	at    mono.Time
+	timer *timer
+}
 
 func (h timers) Len() int           { return len(h) }
 func (h timers) Less(i, j int) bool { return h[i].at < h[j].at }
 
 func (h timers) Swap(i, j int) {
 	h[i], h[j] = h[j], h[i]
-	h[i].place, h[j].place = i+1, j+1
+	h[i].timer.place, h[j].timer.place = i+1, j+1
 }
 
-func (h *timers) Push(t any) {
-	*h = append(*h, t.(*timer))
-	t.(*timer).place = len(*h)
-}
+// Push is only for heap.Interface. It would allocate, so after appends by itself.
+func (h *timers) Push(d any) { *h = append(*h, d.(deadline)) }
 
 func (h *timers) Pop() any {
 	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
+	t := (*h)[last].timer
+	(*h)[last], *h = deadline{}, (*h)[:last]
 	t.place = 0
 	return t
 }
@@ -43,8 +46,9 @@ func (h *timers) Pop() any {
 // after starts t, or starts it again.
 func (e *Edge) after(t *timer, d time.Duration, expire func()) {
 	e.stop(t)
-	t.at, t.expire = e.now.Add(d), expire
-	heap.Push(&e.timers, t)
+	e.timers = append(e.timers, deadline{e.now.Add(d), t})
+	t.place, t.expire = len(e.timers), expire
+	heap.Fix(&e.timers, t.place-1)
 }
 
 func (e *Edge) stop(t *timer) {

@@ -11,12 +11,14 @@ import (
 //  1. While a turn's packets take yieldAfter, signalling that can wait gets only one part in leastShare of the time. With none,
 //     a full loop would never make the handovers that relieve it. That doubles once signalling has been behind for
 //     starvedAfter, since a UE that is left under a setting satellite loses more than some frames.
-//  2. Once they take mostPacketsPercent of shareOver, the loop is pressed. Its calls give up their second legs to its own core.
+//  2. Once they take mostPacketsPercent of shareOver, the loop is pressed. Its calls give up their second legs to its own core,
+//     which are a quarter of their cost. Half that share is enough while signalling has been behind for laggingAfter.
 //  3. A pressed loop drops the packets that have waited staleAfter, unread. Every call loses some frames, and none falls silent.
 const (
 	yieldAfter         = 3 * time.Millisecond
 	leastShare         = 8
 	starvedAfter       = 2 * time.Second
+	laggingAfter       = 200 * time.Millisecond
 	shareOver          = 100 * time.Millisecond
 	mostPacketsPercent = 70
 	pressedFor         = time.Second
@@ -41,7 +43,11 @@ func (p *pressure) note(began, ended mono.Time, workWaits bool) bool {
 	if over < shareOver {
 		return false
 	}
-	tooMuch := p.packets > over/100*mostPacketsPercent
+	most := over / 100 * mostPacketsPercent
+	if ended.Sub(p.caughtUpAt) >= laggingAfter {
+		most /= 2
+	}
+	tooMuch := p.packets > most
 	p.since, p.packets = ended, 0
 	return tooMuch
 }

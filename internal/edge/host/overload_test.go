@@ -10,13 +10,15 @@ import (
 func TestOnlyALoopWhosePacketsKeepCrowdingOutOtherWorkIsPressed(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
-		packets, rest, pause time.Duration // of each turn, and in the packets of one
-		workWaits, pressed   bool
+		packets, rest, pause     time.Duration // of each turn, and in the packets of one
+		workWaits, lags, pressed bool
 	}{
-		"a storm that fits":           {packets: 2 * ms, rest: ms, workWaits: true},
-		"packets alone":               {packets: 9 * ms, rest: ms},
-		"one pause of a second":       {packets: ms / 10, rest: ms, pause: time.Second, workWaits: true},
-		"signalling with little time": {packets: 9 * ms, rest: ms, workWaits: true, pressed: true},
+		"a storm that fits":              {packets: 2 * ms, rest: ms, workWaits: true},
+		"signalling that lags behind it": {packets: ms, rest: ms, workWaits: true, lags: true, pressed: true},
+		"signalling that lags by itself": {packets: ms, rest: 9 * ms, workWaits: true, lags: true},
+		"packets alone":                  {packets: 9 * ms, rest: ms},
+		"one pause of a second":          {packets: ms / 10, rest: ms, pause: time.Second, workWaits: true},
+		"signalling with little time":    {packets: 9 * ms, rest: ms, workWaits: true, pressed: true},
 	} {
 		now, pressed := mono.Time(time.Hour), false
 		p := pressure{since: now}
@@ -27,6 +29,7 @@ func TestOnlyALoopWhosePacketsKeepCrowdingOutOtherWorkIsPressed(t *testing.T) {
 			}
 			pressed = p.note(now, ended, c.workWaits) || pressed
 			now = ended.Add(c.rest)
+			p.signalled(ended, now, c.lags)
 		}
 		if pressed != c.pressed {
 			t.Errorf("%s: pressed is %v", name, pressed)
