@@ -65,8 +65,9 @@ type loop struct {
 	turnedAt     mono.Time
 	dueAt        mono.Time
 	reportAt     mono.Time
-	unfinished   bool // the last turn has left signalling
-	keepsUEs     bool // in shared memory
+	waited       time.Duration // the longest that a datagram of this turn had
+	unfinished   bool          // the last turn has left signalling
+	keepsUEs     bool          // in shared memory
 	stopping     bool
 	pressure     pressure
 	figures      figures
@@ -103,6 +104,7 @@ func (l *loop) turn(limit mono.Time) {
 		l.peer.SetState(*s)
 	}
 	late, shed := l.figures.late, l.figures.shed
+	l.waited = 0
 	now = l.readCore(now, fromCore)
 	now = l.readN3(now)
 	l.edge.PacketsTook(now, now.Sub(l.turnedAt))
@@ -133,6 +135,9 @@ func (l *loop) signal(now mono.Time, packetsLate bool) {
 	}
 	l.edge.Proxy().Yield(yields)
 	room = l.readN2(room, func(e event) { l.take(now, e) })
+	if l.waited >= wakingWaitsAfter {
+		room /= leastShare
+	}
 	l.readOpenings(now, room)
 	l.dueAt = min(l.edge.Flush(now), l.reportAt)
 	l.unfinished = l.dueAt <= now+1 || l.queued() >= eventsPerTurn/openingCost || l.edge.Waking() > 0 && !l.stopping
@@ -143,29 +148,32 @@ func (l *loop) signal(now mono.Time, packetsLate bool) {
 
 // readCore takes a batch from the node's own socket, and what waits behind it. It returns the time after that, as does readN3.
 func (l *loop) readCore(now mono.Time, batch []udp.Datagram) mono.Time {
-	for until := now.Add(packetsFor); len(batch) > 0; {
+	for visit := beginVisit(now); len(batch) > 0; now = mono.Now() {
 		for i := range batch {
 			batch[i].Waited += now.Sub(l.core.ReadAt()) // the process may have been paused since
 		}
-		l.figures.shed += l.edge.FromCore(now, batch, l.pressure.patience(now))
-		if len(batch) < fullBatch || mono.Now() >= until {
-			batch = nil
-		} else {
+		patience := l.pressure.patience(now)
+		l.waited = max(l.waited, batch[0].Waited)
+		l.figures.shed += l.edge.FromCore(now, batch, patience)
+		if len(batch) >= fullBatch && visit.goesOn(mono.Now(), batch[len(batch)-1].Waited > patience) {
 			batch = l.core.Read(0, 0)
+		} else {
+			batch = nil
 		}
-		now = mono.Now()
 	}
 	return now
 }
 
 func (l *loop) readN3(now mono.Time) mono.Time {
-	for until, more := now.Add(packetsFor), true; more && now < until; more = l.n3.Backlog() {
-		batch := l.n3.Read(0, 0)
+	for visit, more := beginVisit(now), true; more; {
+		batch, patience := l.n3.Read(0, 0), l.pressure.patience(now)
 		for i := 0; i < len(batch) && batch[i].Waited >= lateAfter; i++ {
 			l.figures.late++
+			l.waited = max(l.waited, batch[i].Waited)
 		}
-		l.figures.shed += l.edge.FromGNBs(now, batch, l.pressure.patience(now))
+		l.figures.shed += l.edge.FromGNBs(now, batch, patience)
 		now = mono.Now()
+		more = l.n3.Backlog() && len(batch) > 0 && visit.goesOn(now, batch[len(batch)-1].Waited > patience)
 	}
 	return now
 }

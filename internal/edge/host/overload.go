@@ -11,11 +11,13 @@ import (
 //  1. While a turn's packets take yieldAfter, signalling that can wait gets only one part in leastShare of the time. With none,
 //     a full loop would never make the handovers that relieve it. That doubles once signalling has been behind for
 //     starvedAfter, since a UE that is left under a setting satellite loses more than some frames.
+//     One that is waking does not, so those get little of that part while packets have waited wakingWaitsAfter.
 //  2. Once they take mostPacketsPercent of shareOver, the loop is pressed. Its calls give up their second legs to its own core,
 //     which are a quarter of their cost. Half that share is enough while signalling has been behind for laggingAfter.
 //  3. A pressed loop drops the packets that have waited staleAfter, unread. Every call loses some frames, and none falls silent.
 const (
 	yieldAfter         = 3 * time.Millisecond
+	wakingWaitsAfter   = 20 * time.Millisecond
 	leastShare         = 8
 	starvedAfter       = 2 * time.Second
 	laggingAfter       = 200 * time.Millisecond
@@ -78,4 +80,20 @@ func (p *pressure) signalled(began, ended mono.Time, unfinished bool) {
 	}
 	dueAt := min(max(p.signalAt, began.Add(-2*packetsFor)), began) // it may have had to wait for the end of a turn
 	p.signalAt = dueAt.Add(parts * min(ended.Sub(began), packetsFor))
+}
+
+// visit is a turn's time at one socket. Its packetsFor begins after the last batch that was all stale, or else a loop that is
+// far behind could spend every visit on dropping, and carry nothing. That may take dropsFor.
+type visit struct{ began, until mono.Time }
+
+const dropsFor = 8 * packetsFor
+
+func beginVisit(now mono.Time) visit { return visit{now, now.Add(packetsFor)} }
+
+// goesOn follows a batch.
+func (v *visit) goesOn(now mono.Time, allStale bool) bool {
+	if allStale {
+		v.until = min(now, v.began.Add(dropsFor)).Add(packetsFor)
+	}
+	return now < v.until
 }

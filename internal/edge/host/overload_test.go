@@ -61,3 +61,17 @@ func TestSignallingNeitherStarvesPacketsNorIsStarved(t *testing.T) {
 		}
 	}
 }
+
+func TestALoopThatIsFarBehindReachesFreshPacketsInEachTurn(t *testing.T) {
+	const batch = time.Millisecond
+	for stale, wanted := range map[int]int{0: 5, 20: 25, 1000: 45} {
+		now, batches := mono.Time(time.Hour), 0
+		for v, more := beginVisit(now), true; more; batches++ {
+			now = now.Add(batch)
+			more = v.goesOn(now, batches < stale)
+		}
+		if batches != wanted {
+			t.Errorf("behind %d stale batches it reads %d", stale, batches)
+		}
+	}
+}
