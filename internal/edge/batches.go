@@ -18,18 +18,21 @@ import (
 
 // FromGNBs takes a batch of GTP-U datagrams, which it does not keep. It drops the uplink that has waited longer than patience, and returns how much that was.
 func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Duration) (shed uint64) {
-	for ; len(batch) > 0 && batch[0].Waited > patience; batch = batch[1:] {
-		if e.mayShed(batch[0].Data) {
+	for _, d := range batch {
+		e.wanted.Want(n2.TEID(gtpu.TEIDOf(d.Data)))
+	}
+	found := e.wanted.Find(&e.tunnels)
+	for i := 0; i < len(batch) && batch[i].Waited > patience; i++ {
+		e.prefetchSender(found[i], 0)
+	}
+	for ; len(batch) > 0 && batch[0].Waited > patience; batch, found = batch[1:], found[1:] {
+		if e.mayShed(found[0], batch[0].Data) {
 			shed++
 		} else {
 			e.N3(now, batch[0].From, batch[0].Data)
 		}
 	}
 	e.budget.current.shed += shed
-	for _, d := range batch {
-		e.wanted.Want(n2.TEID(gtpu.TEIDOf(d.Data)))
-	}
-	found := e.wanted.Find(&e.tunnels)
 	prefetch := func(i, link int) { e.prefetchSender(found[i], link) }
 	for i, d := range batch {
 		memory.Ahead(i, len(batch), 1+proxy.SenderLinks, 2, prefetch)
@@ -40,13 +43,12 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 }
 
 // mayShed is false for signalling, for emergency calls, and for forwarded packets, which have been billed.
-func (e *Edge) mayShed(datagram []byte) bool {
+func (e *Edge) mayShed(c *connection, datagram []byte) bool {
 	m, ok := gtpu.Parse(datagram)
 	packet := session.Packet(m.Payload)
 	if !ok || m.Type != gtpu.GPDU || !packet.Valid() || e.topology.ExemptionOf(packet.Destination()) == session.Emergency {
 		return false
 	}
-	c := e.tunnels.Get(n2.TEID(m.TEID))
 	return c != nil && c.teid == n2.TEID(m.TEID)
 }
 

@@ -18,6 +18,7 @@ type dormant struct {
 }
 
 // A UE that is still dormant when its window has closed is paged, at some time within lateSpread, so that it shows itself.
+// That waits while its holder is still sending others: a UE that has to be fetched costs both edges several times as much.
 const lateSpread = 2 * time.Second
 
 func (e *Edge) keepDormant(event *proxy.Event) {
@@ -38,6 +39,10 @@ func (e *Edge) keepDormant(event *proxy.Event) {
 }
 
 func (e *Edge) callLate(d *dormant, tries int) {
+	if cameAt := e.plan.cameAt[d.holder]; cameAt != 0 && e.now.Sub(cameAt) < fetchWait {
+		e.after(&d.timer, pagingWait, func() { e.callLate(d, tries) })
+		return
+	}
 	for _, g := range e.gnbs {
 		e.pageAt(g, &pageNote{name: d.context.tmsi, formerName: d.context.formerTMSI})
 	}

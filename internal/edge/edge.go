@@ -116,7 +116,7 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 		visits:       map[string]int{},
 		byTMSI:       map[n2.TMSI][]*ue{},
 		openings:     openings{byName: map[n2.TMSI]*opening{}, sought: map[n2.TMSI]struct{}{}},
-		plan:         plan{lines: map[session.NodeID]*line{}},
+		plan:         plan{lines: map[session.NodeID]*line{}, cameAt: map[session.NodeID]mono.Time{}},
 	}
 	p, err := proxy.New(cfg, core, e.downlink)
 	if err != nil {

@@ -72,6 +72,7 @@ func (e *Edge) arrivedIdle(u *ue) {
 		return
 	}
 	e.counters[IdleMovesIn]++
+	e.plan.cameAt[u.cameFrom] = e.now
 	e.finish(u)
 	u.arrival = nil
 	e.wakeOrRest(u, 0)

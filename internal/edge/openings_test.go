@@ -63,6 +63,25 @@ var openingStories = []story{
 		r.Await(second, "the first has its packet", allHaveHeard(all))
 		r.requireExactBills()
 	}},
+	{"UEs that are late because their edges are busy still move, and none is woken for that", func(r *rig) {
+		const crowd = 1500
+		all := r.sleepers(crowd, 7)
+		r.announce(r.a, r.b, 7, 3*second, second)
+		r.wait(3200 * ms)
+		r.b.turnsEvery = 150 * ms
+		r.wait(second)
+		for _, p := range all {
+			p.Camp(r.b1.GNB)
+		}
+		for _, p := range all[:100] {
+			r.sendDown(p, p.Address, false)
+		}
+		r.Await(15*second, "all have moved", func() bool { return r.b.count(edge.IdleMovesIn) == crowd })
+		r.require(r.b.count(edge.Fetches) < 50, "%d have been fetched", r.b.count(edge.Fetches))
+		r.b.turnsEvery = 0
+		r.Await(3*second, "they have their packets", allHaveHeard(all[:100]))
+		r.wait(5 * second)
+	}},
 	{"a UE is not rescued from an edge that is only behind", func(r *rig) {
 		p := r.sleepers(1, 7)[0]
 		r.announce(r.a, r.b, 7, 2*second, 100*second)

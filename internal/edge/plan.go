@@ -23,6 +23,9 @@ const (
 	// Idle moves that have had to wait catch up by lineStep every lineEvery.
 	lineStep  = 16
 	lineEvery = time.Millisecond
+	// However busy the edges are, a line may have one move under way for each lineShare UEs that wait, up to mostOwed.
+	lineShare = 8
+	mostOwed  = 512
 )
 
 // plan is the moves that are near, as the core last told them.
@@ -33,6 +36,7 @@ type plan struct {
 	askAt      mono.Time
 	windows    map[session.Cell][]window // each cell's in the order in which they close
 	lines      map[session.NodeID]*line
+	cameAt     map[session.NodeID]mono.Time // when an idle UE last came from each edge
 
 	unswept int // the residents before this index have yet to follow the plan
 	sweep   timer
@@ -130,8 +134,9 @@ func (e *Edge) planMove(u *ue, wait time.Duration) {
 
 // line is the idle UEs whose time to move to one edge has come, oldest first. They go as fast as both edges have room.
 type line struct {
-	ues   []*ue // of which those that are no longer inLine are passed over
-	timer timer // runs while there are any
+	ues    []*ue // of which those that are no longer inLine are passed over
+	moving []*ue // the latest that have left it, from the oldest that is still under way
+	timer  timer // runs while there are any
 }
 
 func (e *Edge) joinLine(u *ue) {
@@ -149,7 +154,7 @@ func (e *Edge) joinLine(u *ue) {
 }
 
 func (e *Edge) advanceLine(l *line, to session.NodeID) {
-	for left := lineStep; left > 0 && len(l.ues) > 0 && !e.proxy.Congested(e.now, to); left-- {
+	for left := lineStep; left > 0 && len(l.ues) > 0 && (l.isOwedMove() || !e.proxy.Congested(e.now, to)); left-- {
 		u := l.ues[0]
 		l.ues[0] = nil
 		l.ues = l.ues[1:]
@@ -165,11 +170,25 @@ func (e *Edge) advanceLine(l *line, to session.NodeID) {
 			e.planMove(u, idleRetry)
 		default:
 			e.moveIdle(u, to)
+			l.moving = append(l.moving, u)
 		}
 	}
 	if len(l.ues) > 0 {
 		e.after(&l.timer, lineEvery, func() { e.advanceLine(l, to) })
 	}
+}
+
+func (l *line) isOwedMove() bool {
+	for len(l.moving) > 0 && (len(l.moving) > mostOwed || !l.moving[0].isMovingIdle()) {
+		l.moving[0] = nil
+		l.moving = l.moving[1:]
+	}
+	return len(l.moving) < min(len(l.ues)/lineShare, mostOwed)
+}
+
+// isLateToMove reports whether a UE's satellite has set while it waits in line for an edge that answers. That edge will page it.
+func (e *Edge) isLateToMove(u *ue) bool {
+	return u.inLine && e.plan.at(u.window.closesUnixMs) <= e.now && e.proxy.Mesh().Reachable(u.window.to)
 }
 
 // unplanMove undoes planMove.

@@ -29,7 +29,7 @@ func (e *Edge) page(u *ue) {
 	var try func()
 	try = func() {
 		switch {
-		case u.ending == nil && e.isWaking(u):
+		case u.ending == nil && (e.isWaking(u) || e.isLateToMove(u)):
 		case tries == pagingTries:
 			e.unreachable(u)
 			return
