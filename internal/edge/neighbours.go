@@ -23,6 +23,7 @@ type fetch struct {
 	rounds     int
 	silent     []session.NodeID // the edges that have not answered in this round
 	coming     bool             // one has said that it has the UE
+	holder     session.NodeID   // the last that has, since all were asked. Only it is asked again.
 	claimed    bool             // in any round
 	deniedIn   int              // the round in which all had said that they do not, if none has claimed it since; or zero
 	slow       bool             // one that the mesh reaches has left a round unanswered
@@ -63,19 +64,38 @@ func (e *Edge) startFetch(c *connection, m *n2.InitialUEMessage, name n2.TMSI) {
 }
 
 func (e *Edge) askAround(f *fetch) {
-	f.rounds++
-	unanswered := f.silent
-	f.silent, f.coming = e.otherEdges(), false
+	f.holder = 0
+	e.ask(f, e.otherEdges())
+}
+
+func (e *Edge) ask(f *fetch, edges []session.NodeID) {
+	e.beginRound(f)
+	f.silent, f.coming = edges, false
 	question := notes.Append(nil, &fetchNote{conn: f.conn.AMF, round: f.rounds, name: f.name, pdu: f.message.NAS})
-	for _, edge := range f.silent {
-		// An edge that is behind has yet to read the last question. It is asked ever more seldom, in case it has lost that.
-		behind := slices.Contains(unanswered, edge) && e.proxy.Congested(e.now, edge)
-		if !behind || bits.OnesCount(uint(f.rounds)) == 1 {
-			e.proxy.Say(e.now, edge, question)
-		}
+	for _, edge := range edges {
+		e.proxy.Say(e.now, edge, question)
 	}
-	e.after(&f.conn.timer, fetchWait, func() { e.endRound(f) })
 	e.concludeFetch(f)
+}
+
+func (e *Edge) beginRound(f *fetch) {
+	f.rounds++
+	e.after(&f.conn.timer, fetchWait, func() { e.endRound(f) })
+}
+
+// askAgain spares the edges what it can, since a fetch that takes long is often one of thousands. An edge that
+// is behind has yet to read the last question, and is asked only at doubling intervals, in case it has lost that.
+func (e *Edge) askAgain(f *fetch, someBehind bool) {
+	switch {
+	case f.coming:
+		e.ask(f, []session.NodeID{f.holder})
+	case someBehind && bits.OnesCount(uint(f.rounds+1)) > 1:
+		e.beginRound(f)
+	case someBehind && f.holder != 0:
+		e.ask(f, f.silent)
+	default:
+		e.askAround(f)
+	}
 }
 
 func (e *Edge) endRound(f *fetch) {
@@ -92,7 +112,7 @@ func (e *Edge) endRound(f *fetch) {
 	lives := failed || f.coming || heldBehind || e.startRescue(f) || f.claimed || f.slow || !e.proxy.CanRegister(e.now)
 	switch {
 	case !failed && (f.rounds < silentRounds || lives && f.rounds < fetchRounds):
-		e.askAround(f)
+		e.askAgain(f, len(behind) > 0)
 	case lives:
 		e.release(f.conn, n2.NASUnspecified) // it is not told to give its session up
 	default:
@@ -174,7 +194,7 @@ func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, note *holderNote) {
 	}
 	f.silent = slices.DeleteFunc(f.silent, func(n session.NodeID) bool { return n == from })
 	if note.holds {
-		f.coming, f.claimed, f.deniedIn = true, true, 0
+		f.coming, f.claimed, f.holder, f.deniedIn = true, true, from, 0
 	}
 	e.concludeFetch(f)
 }
@@ -183,7 +203,10 @@ func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, note *holderNote) {
 // that it is moving between may both have answered while the other had it.
 func (e *Edge) concludeFetch(f *fetch) {
 	switch {
-	case len(f.silent) > 0 || f.coming || e.startRescue(f):
+	case len(f.silent) > 0 || f.coming:
+	case f.holder != 0:
+		e.askAround(f)
+	case e.startRescue(f):
 	case f.deniedIn != 0:
 		e.notFetched(f)
 	default:

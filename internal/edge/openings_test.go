@@ -7,6 +7,7 @@ import (
 	"baton/internal/edge"
 	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
+	"baton/internal/verify/nr"
 )
 
 func TestOpenings(t *testing.T) { play(t, openingStories, federation.Access{}, nil) }
@@ -81,6 +82,19 @@ var openingStories = []story{
 		r.b.turnsEvery = 0
 		r.Await(3*second, "they have their packets", allHaveHeard(all[:100]))
 		r.wait(5 * second)
+	}},
+	{"a handover passes the questions that wait at its target", func(r *rig) {
+		p := r.served(r.a1)
+		r.handOver(p, r.b1)
+		r.a.turnsEvery = 20 * ms
+		for range 20_000 {
+			r.b.Proxy().Say(r.Now(), r.a.id, nil)
+		}
+		r.wait(500 * ms)
+		r.require(r.b1.HandOver(p.UE, r.a1.GNB, nr.Completes), "the UE cannot be handed over")
+		r.Await(500*ms, "it has moved", func() bool { return p.Handovers == 2 })
+		r.a.turnsEvery = 0
+		r.wait(3 * second)
 	}},
 	{"a UE is not rescued from an edge that is only behind", func(r *rig) {
 		p := r.sleepers(1, 7)[0]

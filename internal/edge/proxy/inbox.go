@@ -11,10 +11,15 @@ import (
 // Other edges can ask for more than this one has time for beside its calls. So it acts on a few of their messages in each turn,
 // and the rest wait in order, as if the link were longer. If they wait long it tells their senders, which hold back what can
 // wait: see congestion.go. The frames of express.go do not wait.
+//
+// What was passed to Say may be overtaken by the messages of handovers, and never overtakes them. Every edge is asked about every
+// stranger, and a handover that waited behind thousands of those questions would time out.
 const (
 	formatBusy = 0x46
 	// messagesPerTurn take about half a millisecond.
 	messagesPerTurn = 96
+	// What was said gets one in saidShare of those while others wait.
+	saidShare = 4
 	// A sender is told when a message has waited busyAfter, and again as often. It holds back for busyFor.
 	busyAfter = 20 * time.Millisecond
 	busyFor   = 2 * busyAfter
@@ -25,6 +30,8 @@ const (
 // inbox is the messages from other edges that wait for their turn.
 type inbox struct {
 	letters   []letter // oldest first
+	said      []letter // likewise
+	posted    uint64
 	bytes     int
 	allowance int       // how many more may be acted on in this turn
 	turnedAt  mono.Time // when that was renewed
@@ -34,6 +41,7 @@ type inbox struct {
 type letter struct {
 	from    session.NodeID
 	cameAt  mono.Time
+	number  uint64 // in the order in which they came
 	message []byte
 }
 
@@ -44,7 +52,12 @@ func (p *Proxy) post(from session.NodeID, message []byte) {
 		return
 	}
 	in := &p.inbox
-	in.letters = append(in.letters, letter{from, p.now, message})
+	queue := &in.letters
+	if len(message) > 0 && message[0] == formatNeighbour {
+		queue = &in.said
+	}
+	in.posted++
+	*queue = append(*queue, letter{from, p.now, in.posted, message})
 	in.bytes += len(message)
 	p.readInbox()
 }
@@ -66,21 +79,27 @@ func (p *Proxy) turnInbox() {
 
 func (p *Proxy) readInbox() {
 	in := &p.inbox
-	for len(in.letters) > 0 && (in.allowance > 0 || in.bytes > maxInboxBytes) {
-		first := in.letters[0]
-		in.letters[0] = letter{}
-		in.letters = in.letters[1:]
-		in.bytes -= len(first.message)
+	for len(in.letters)+len(in.said) > 0 && (in.allowance > 0 || in.bytes > maxInboxBytes) {
 		in.allowance--
-		if p.now.Sub(first.cameAt) >= busyAfter {
-			p.sayBusy(first.from)
-		}
-		if len(first.message) > 0 && first.message[0] == formatNeighbour {
+		if len(in.said) > 0 && (len(in.letters) == 0 || in.allowance%saidShare == 0 && in.said[0].number < in.letters[0].number) {
+			first := p.takeLetter(&in.said)
 			p.events.add(Event{Kind: Heard, Edge: first.from, Data: first.message[1:]})
-		} else {
-			p.fromEdge(first.from, first.message)
+			continue
 		}
+		first := p.takeLetter(&in.letters)
+		p.fromEdge(first.from, first.message)
 	}
+}
+
+func (p *Proxy) takeLetter(queue *[]letter) letter {
+	first := (*queue)[0]
+	(*queue)[0] = letter{}
+	*queue = (*queue)[1:]
+	p.inbox.bytes -= len(first.message)
+	if p.now.Sub(first.cameAt) >= busyAfter {
+		p.sayBusy(first.from)
+	}
+	return first
 }
 
 func (p *Proxy) sayBusy(to session.NodeID) {
@@ -92,7 +111,7 @@ func (p *Proxy) sayBusy(to session.NodeID) {
 }
 
 func (p *Proxy) inboxDueAt() mono.Time {
-	if len(p.inbox.letters) == 0 {
+	if len(p.inbox.letters)+len(p.inbox.said) == 0 {
 		return mono.Never
 	}
 	return p.now + 1

@@ -19,7 +19,7 @@ const (
 	maxSayBacklogBytes = 256 << 10
 )
 
-// Say sends another edge some bytes, which it is given as Heard. They are in order with all else, unless too much waits: then they are dropped.
+// Say sends another edge some bytes, which it is given as Heard. They overtake nothing. If too much waits they are dropped.
 func (p *Proxy) Say(now mono.Time, edge session.NodeID, data []byte) {
 	limit := maxSayBacklogBytes
 	if p.mesh.Reachable(edge) {
