@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,7 +24,7 @@ var (
 
 func main() {
 	root := &cobra.Command{Use: "audit", Short: "Hold a federation to its promises, from outside", SilenceUsage: true}
-	root.AddCommand(recordCommand(), judgeCommand())
+	root.AddCommand(recordCommand(), judgeCommand(), wishCommand())
 	switch err := root.Execute(); {
 	case errors.Is(err, errBroken):
 		os.Exit(1)
@@ -37,12 +39,13 @@ func recordCommand() *cobra.Command {
 	var cfg drive.Config
 	cmd := &cobra.Command{Use: "record FEDERATION_DIR RECORD", Short: "Play a workload, on the gateway's machine, and print each move that it plans", Args: cobra.ExactArgs(2)}
 	cmd.Flags().IntVar(&cfg.Phones, "phones", 4400, "how many phones")
-	cmd.Flags().DurationVar(&cfg.For, "for", time.Minute, "how long they move and talk; end every fault 15 s before that")
+	cmd.Flags().DurationVar(&cfg.For, "for", time.Minute, "how long they move and talk; end every fault 15 s before that. After SIGUSR1 they do for 15 s more")
 	cmd.Flags().Uint64Var(&cfg.Seed, "seed", 1, "chooses the moves, the traffic and the operator's changes")
 	cmd.Flags().BoolVar(&cfg.Bulk, "bulk", false, "keep the first home busy with a bulk change")
 	cmd.Flags().BoolVar(&cfg.Uneven, "uneven", false, "delay what each replica sends by 0, 15 or 70 ms, and one datagram in 20 by 40 ms more")
 	cmd.Flags().BoolVar(&cfg.Rebalance, "rebalance", false, "set the balances of four callers 80 times a second")
 	cmd.Flags().StringVar(&cfg.Successor, "successor", "", "take backups, and in the end restore one into the federation that you then make and start in this directory")
+	cmd.Flags().DurationVar(&cfg.TextEvery, "text-every", time.Minute, "how often each phone sends three texts; 0 is never")
 	gatewayFaults := cmd.Flags().StringSlice("gateway", nil, "kill, stop, pause, slew or withdraw a gateway node, as kill:REPLICA:AT:FOR, such as pause:0:20s:5s")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		for _, text := range *gatewayFaults {
@@ -56,12 +59,24 @@ func recordCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		enough, stop := signal.NotifyContext(cmd.Context(), syscall.SIGUSR1)
+		defer stop()
+		cfg.Enough = enough.Done()
 		var log record.Log
 		cfg.Dir, cfg.Moves = args[0], cmd.OutOrStdout()
 		header, err := drive.Run(cmd.Context(), cfg, &log)
 		return errors.Join(err, log.Write(out, header), out.Close())
 	}
 	return cmd
+}
+
+func wishCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "wish FEDERATION_FILE NEW_FILE CHANGE...", Short: "Write a file for `baton apply`", Args: cobra.MinimumNArgs(3),
+		Long: "Wish writes a federation file with some changes. Each is one of add:CORE, subscribers:CORE:AT[,AT], addresses:CORE:AT[,AT],\n" +
+			"replicas:CORE:COUNT and retire:CORE. New nodes get the next free ports at the first node's address.",
+		RunE: func(_ *cobra.Command, args []string) error { return drive.Wish(args[0], args[1], args[2:]) },
+	}
 }
 
 func judgeCommand() *cobra.Command {

@@ -1,9 +1,9 @@
 #!/bin/bash
-# Audits a federation under schedules of faults, each in a network namespace of its own. Needs root, iproute2, nftables and curl.
+# Audits a federation under schedules of faults, each in namespaces of its own. Needs root, iproute2, nftables and curl.
 # Usage, from the repository's root: loopback.sh all|SCHEDULE[,SCHEDULE...] NEW_DIR [SEED]
-# $AT_ONCE schedules run together (default 1), and $BIN may name a directory that has baton and audit already built,
-# and for the schedule `clocks` a directory `stepped` that stepped.sh has filled.
-# $PHONES is 1100, 2200 or 4400: by default, the most that the processors can play.
+# $AT_ONCE schedules run together (default 1), each on its own share of the processors, and $BIN may name a directory that has the programs already built,
+# as build.sh leaves it.
+# $PHONES is 550, 1100, 2200 or 4400: by default, the most that the processors can play.
 # It exits 0 if every rule held, 1 if one was broken, 2 if a run could not be made, and 3 if one was short of processor time.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
@@ -14,13 +14,13 @@ if [[ $1 != --inside ]]; then
 	[[ $1 == all ]] || IFS=, read -ra schedules <<<"$1"
 	mkdir "$2"
 	out=$(realpath "$2")
-	if [[ ${BIN:-} ]]; then cp "$BIN"/{baton,audit} "$out"; else go build -o "$out/" ./cmd/baton ./cmd/audit; fi
-	if [[ " ${schedules[*]} " == *' clocks '* ]]; then
-		if [[ ${BIN:-} ]]; then cp -r "$BIN/stepped" "$out"; else "$here/stepped.sh" "$out/stepped"; fi
-	fi
-	each=$(($(nproc) / ${AT_ONCE:-1}))
-	export PHONES=${PHONES:-$((each >= 16 ? 4400 : each >= 6 ? 2200 : 1100))}
-	printf '%s\n' "${schedules[@]}" | xargs -P "${AT_ONCE:-1}" -I{} unshare --net "$0" --inside {} "$out" "${3:-1}" || true
+	if [[ ${BIN:-} ]]; then cp -r "$BIN" "$out/bin"; else "$here/build.sh" "$out/bin"; fi
+	export AT_ONCE=${AT_ONCE:-1}
+	each=$(($(nproc) / AT_ONCE))
+	export PHONES=${PHONES:-$((each >= 16 ? 4400 : each >= 6 ? 2200 : each >= 4 ? 1100 : 550))}
+	printf '%s\n' "${schedules[@]}" | xargs -P "$AT_ONCE" --process-slot-var LANE -I{} \
+		unshare --net --pid --mount-proc --kill-child "$0" --inside {} "$out" "${3:-1}" || true
+	rm -rf "$out"/*/{{federation,successor}/data,successor-backup-*}
 	echo "== all"
 	# Over all schedules, a rule with no case has not passed.
 	idle=0
@@ -35,20 +35,24 @@ if [[ $1 != --inside ]]; then
 fi
 
 schedule=$2 seed=$4 missed=
-PATH=$3:$PATH
-[[ $schedule != clocks ]] || PATH=$3/stepped:$PATH
+bin=$3/bin PATH=$3/bin:$PATH
+[[ $schedule != clocks ]] || PATH=$bin/stepped:$PATH
 mkdir "$3/$schedule"
 cd "$3/$schedule"
 echo 2 >status
 # The recorder and this script run ahead of the nodes, so that a fault lasts no longer than it says.
 renice --priority -10 $$ >/dev/null
+mapfile -t cpus < <(for range in $(taskset -pc $$ | sed 's/.* //; s/,/ /g'); do seq "${range%-*}" "${range#*-}"; done)
+first=$((LANE * ${#cpus[@]} / AT_ONCE))
+taskset -pc "$(IFS=,; echo "${cpus[*]:first:(LANE + 1) * ${#cpus[@]} / AT_ONCE - first}")" $$ >/dev/null
+mount -t tmpfs tmpfs /dev/shm # edges keep their UEs there
 ip link set lo up mtu 1500
 nft 'table ip audit { chain in { type filter hook input priority 0; }; chain out { type filter hook output priority 0; }; }'
 
 # Every process has a UDP port of its own, by which the packet filter knows it.
 nodes=({ground,plane}-{1,2,3}.0.{0,1,2})
 export BATON_DIR=federation
-declare -A pid port=([gateway.0.0]=17018 [gateway.0.1]=17019 [phones]=17118)
+declare -A pid port=([gateway.0.0]=17018 [gateway.0.1]=17019 [edge-1]=17020 [edge-2]=17021 [edge-3]=17022 [phones]=17118)
 for i in "${!nodes[@]}"; do port[${nodes[i]}]=$((17000 + i)); done
 
 # each NAMES prints the processes whose names begin with one of the words.
@@ -141,35 +145,45 @@ reached() { counters | grep "$1" >/dev/null || missed=$1; }
 succeed() {
 	until grep -q ^restore moves; do kill -0 "${pid[recorder]}"; sleep 0.1; done
 	counters >counters
-	signal KILL "${nodes[*]}"
+	signal KILL "${nodes[*]}" 2>/dev/null || true # those that were retired have stopped
 	sleep 1
 	BATON_DIR=successor
 	baton init --from-backup "$(sed -n 's/^restore //p' moves)" --keys-from federation --stopped-at now --pool 100.65.0.0/18 >/dev/null
-	start "${nodes[*]}" --first-start
+	nodes=() port=()
+	start_new_nodes
 }
 
+# shellcheck source=changes.sh
+. "$here/changes.sh"
+
 # There are a few more phones than addresses.
-baton init --ground 3 --no-orbit --lease 10s --pool "100.64.0.0/$((PHONES > 2200 ? 20 : PHONES > 1100 ? 21 : 22))" >/dev/null
+founder=$bin/baton
+[[ $schedule != upgrade && $schedule != elders ]] || founder=$bin/previous/baton
+[[ $schedule != edge* ]] || gnbs=(--gnb 127.0.2.1,127.0.2.2,127.0.2.3)
+"$founder" init "${gnbs[@]}" --ground 3 --no-orbit --lease 10s --pool "100.64.0.0/$((PHONES > 2200 ? 20 : PHONES > 1100 ? 21 : PHONES > 550 ? 22 : 23))" >/dev/null
 # On few processors the nodes' turns cost more than their packets.
 ((PHONES > 1100)) || echo 'bundle: 5ms' >>federation/federation.yaml
-trap 'kill -KILL "${pid[@]}" 2>/dev/null || true; rm -rf {federation,successor}/data successor-backup-*' EXIT
-start "${nodes[*]}" --first-start
+if [[ $founder == "$bin/baton" ]]; then start "${nodes[*]}" --first-start; else keep_running "$founder"; fi
+[[ $schedule != edge* ]] || start_edges 1 2 3
 for core in $(cores ground plane); do leader "$core" >/dev/null; done
 : >faults >moves
 read -ra more <<<"${options[$schedule]:-}"
-WALL_STEP=clocks/phones audit record federation record.gz --for "${length}s" --seed "$seed" --phones "$PHONES" "${more[@]}" >moves &
+length=${longest[$schedule]:-$length} audit=audit
+[[ $schedule != elders ]] || audit=$bin/previous/audit
+WALL_STEP=clocks/phones $audit record federation record.gz --for "${length}s" --seed "$seed" --phones "$PHONES" "${more[@]}" >moves &
 pid[recorder]=$!
 until [[ -s moves ]]; do kill -0 "${pid[recorder]}"; sleep 0.1; done
 began=$SECONDS
 at 5
 "$schedule"
 ((SECONDS - began < length - 10)) || missed="its end in time"
+[[ -z ${longest[$schedule]:-} || $schedule == elders ]] || kill -USR1 "${pid[recorder]}"
 [[ ${more[*]} != *--successor* ]] || succeed
 wait "${pid[recorder]}"
 unset 'pid[recorder]'
 [[ -e counters ]] || counters >counters
 status=0
-nice -n 10 audit judge record.gz faults >verdict 2>&1 || status=$?
+nice -n 10 "$audit" judge record.gz faults >verdict 2>&1 || status=$?
 if [[ -e own-rules ]]; then # that the schedule has judged itself
 	cat own-rules >>verdict
 	! grep -qv ' 0 broken' own-rules || status=1

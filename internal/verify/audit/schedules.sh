@@ -1,8 +1,16 @@
-# The audit's schedules of faults. loopback.sh has the verbs. Each must end 15 s before the traffic does.
+# The audit's schedules of faults. loopback.sh and changes.sh have the verbs. Each must end 15 s before the traffic does.
 # shellcheck shell=bash disable=SC2034
-schedules=(backups clocks restarts backlog homes blinks hiccups windows strands gateways uneven sites stalls planes blackouts cuts leaders crashes loners links radios fades desks overload calm)
+schedules=(upgrade growth shrinkage elders backups edges edge_cores texts clocks restarts backlog homes blinks hiccups windows strands gateways uneven sites stalls planes blackouts cuts leaders crashes loners links radios fades desks overload calm)
 length=100
+# These take as long as their commands do, up to so many seconds.
+declare -A longest=([growth]=300 [shrinkage]=300 [upgrade]=400 [elders]=150)
 declare -A options=(
+	[texts]='--text-every 6s'
+	[growth]='--successor successor --text-every 20s --gateway kill:0:31s:3s'
+	[shrinkage]='--successor successor --text-every 20s --gateway stop:1:23s:4s'
+	[upgrade]='--text-every 10s'
+	[edges]='--text-every 20s'
+	[edge_cores]='--text-every 20s --gateway kill:0:12s:3s'
 	[desks]=--bulk
 	[hiccups]='--gateway kill:0:10s:3s,kill:1:20s:3s'
 	[backups]='--successor successor'
@@ -270,4 +278,71 @@ clocks() {
 	printf '%-46s %9d judged %6d broken\n' coverage/moves_kept 3 $lost >own-rules
 	# The kernel's stamps do not step, so an idle recorder whose clock is wrong would take each gap between datagrams for a stall of its own.
 	step phones 0
+}
+
+# Each phone sends a text every 2 s. Homes' and planes' leaders die and return empty, a plane is cut off past its lease, and a home and a plane die whole.
+texts() {
+	local n core
+	for core in ground-1 plane-1 ground-2; do n=$(leader $core); aim plane plane; crash "$n"; sleep 2; wipe "$n"; revive "$n"; pause 3; done
+	aim plane-2 ''; sever plane-2 "$(but 'ground plane' plane-2)"; heal 14 cut plane-2; pause 6
+	aim plane plane; crash ground-3 blackout; sleep 6; revive ground-3 gone; pause 6
+	aim plane-3 ''; crash plane-3 blackout; sleep 3; revive plane-3 gone
+}
+
+# Standard UEs move among the planes. Their edges are restarted, killed, stopped and paused, and one loses its memory.
+edges() {
+	aim plane-1 plane; stop_edge USR1 1; start_edges 1; note hurt plane-1; pause 6
+	aim plane-2 plane 0.2; stop_edge KILL 2; sleep 1; start_edges 2; note edge_down plane-2; pause 6
+	aim plane plane-3 0.2; stop_edge KILL 3; start_edges 3; note edge_down plane-3; pause 6
+	aim plane-1 plane; stop_edge TERM 1; sleep 0.5; start_edges 1; note edge_down plane-1; pause 6
+	aim plane-2 plane 0.2; signal STOP edge-2; sleep 2; signal CONT edge-2; note edge_down plane-2; pause 6
+	stop_edge KILL 3; rm /dev/shm/baton-*-10.0.0*; sleep 2; start_edges 3; note edge_lost plane-3
+}
+
+# The cores behind the edges fail. Leaders die and pause, a plane dies whole, and one is cut off with its edge for longer than its lease.
+edge_cores() {
+	local n
+	n=$(leader plane-1); aim plane-1 plane; crash "$n"; sleep 2; wipe "$n"; revive "$n"; pause 2
+	n=$(leader ground-1); aim plane plane; crash "$n"; sleep 2; revive "$n"; pause 2
+	n=$(leader plane-2); aim plane plane-2; freeze "$n" 4; pause 2
+	aim plane-3 plane; sever 'plane-3 edge-3' "$(but 'ground plane edge' 'plane-3 edge-3')"; heal 14 cut plane-3; pause 8
+	aim plane-1 plane 0.2; crash plane-1 blackout; sleep 3; revive plane-1 gone
+}
+
+# A ground core is added. It takes subscribers and addresses from others, and a plane gets five replicas. The seed chooses which.
+growth() {
+	RANDOM=$seed
+	local giver=ground-$((1 + RANDOM % 3)) anchor=ground-$((1 + RANDOM % 3)) plane=plane-$((1 + RANDOM % 3))
+	reshape ground-1 add:ground-4
+	reshape "$giver ground-4" "subscribers:$giver:$giver,ground-4"
+	reshape "$anchor ground-4" "addresses:$anchor:ground-4"
+	reshape $plane "replicas:$plane:5"
+}
+
+# A ground core gets five replicas, and another is retired and then removed.
+shrinkage() {
+	RANDOM=$seed
+	local replaced=ground-$((1 + RANDOM % 2))
+	reshape $replaced "replicas:$replaced:5"
+	reshape "ground-3 $replaced" retire:ground-3 subscribers:ground-3:ground-1,ground-2
+	remove ground-3
+}
+
+# The last release goes forward, back and forward, and is finalised. The command is killed on the way, and so is a node.
+upgrade() {
+	RANDOM=$seed
+	take_to "$bin/baton"
+	take_to "$bin/previous/baton"
+	take_to "$bin/baton"
+	finalise
+	pause 10 # for texts
+}
+
+# The last release's own phones, gateways, operator and judge, while the nodes go forward and back.
+elders() {
+	RANDOM=$seed
+	take_to "$bin/baton"
+	take_to "$bin/previous/baton"
+	! grep -q ^upgrade_failed faults || missed='the end of its upgrades'
+	sed -i /^upgrade/d faults # that judge knows only faults
 }

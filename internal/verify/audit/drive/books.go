@@ -2,10 +2,14 @@ package drive
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
@@ -15,7 +19,11 @@ import (
 const (
 	readEvery = 700 * time.Millisecond
 	pageLimit = 5000
+	// readsAtOnce is how many subscribers are looked up together at the end.
+	readsAtOnce = 32
 )
+
+var textKinds = map[session.UsageKind]string{session.UsageText: record.SentText, session.UsageTextIn: record.ReceivedText}
 
 // consume reads a ledger until the phones are quiet and it has no more. It
 // commits one reading late, so that every entry is read twice.
@@ -36,7 +44,7 @@ func (r *run) consume(ctx context.Context, home session.ShardID, quiet *atomic.B
 			r.log.Add(record.Event{
 				Kind: record.Bill, At: r.clock(), Phone: i, Home: home, Position: page.First + uint64(n), Node: c.Served.Node(0),
 				Session: c.Usage.Session, Epoch: c.Usage.Epoch, Address: c.Usage.Address, Record: c.Usage.ID, Units: c.Usage.Units,
-				Up: int64(c.Usage.UplinkBytes), Down: int64(c.Usage.DownlinkBytes),
+				Up: int64(c.Usage.UplinkBytes), Down: int64(c.Usage.DownlinkBytes), Text: textKinds[c.Usage.Kind],
 			})
 		}
 		if last && stored == page.End {
@@ -55,17 +63,16 @@ func (r *run) consume(ctx context.Context, home session.ShardID, quiet *atomic.B
 
 // awaitDrain returns when the traffic is over and no node has usage on its way to a ledger, or when it is too late for that.
 func (r *run) awaitDrain(ctx context.Context) {
-	end := r.For + rollCall + settle
+	end := r.length() + rollCall + settle
 	pause(ctx, end-r.clock())
 	// Usage that passes from one node to another can slip through one round of questions.
 	for clean := 0; clean < 2 && r.clock() < end+drainLimit && pause(ctx, readEvery); {
 		clean++
-		for _, core := range r.serving() {
-			for replica := range r.topology.Replicas(core.Shard(0)) {
-				status, err := r.api.NodeStatus(ctx, core.Shard(0).Node(replica))
-				if err != nil || status.OutboxRecords+status.UnrecordedAccounts > 0 {
-					clean = 0
-				}
+		t := r.api.Topology()
+		for _, node := range slices.DeleteFunc(t.Nodes(), t.Stateless) {
+			status, err := r.api.NodeStatus(ctx, node)
+			if err != nil || status.OutboxRecords+status.UnrecordedAccounts > 0 {
+				clean = 0
 			}
 		}
 	}
@@ -94,18 +101,24 @@ func (r *run) eachSubscriber(ctx context.Context, visit func(session.IMSI, model
 
 // closeBooks asks the homes about every subscriber, and about their addresses.
 func (r *run) closeBooks(ctx context.Context) error {
+	var listed int64
+	var mailboxes errgroup.Group
+	mailboxes.SetLimit(readsAtOnce)
 	err := r.eachSubscriber(ctx, func(imsi session.IMSI, view model.SubscriberView) error {
+		listed++
 		if i, hasPhone := r.numbers[imsi]; hasPhone {
+			mailboxes.Go(func() error { return r.noteMailbox(ctx, i) })
 			return r.noteView(i, view)
 		}
 		r.contest.noteView(imsi, view)
 		return nil
 	})
-	if err != nil {
+	if err := errors.Join(err, mailboxes.Wait()); err != nil {
 		return err
 	}
-	for n := 1; n < len(r.office.accounts); n++ {
-		r.office.read(ctx, n, n, record.Shown)
+	r.office.readAll(ctx, record.Shown)
+	if r.api.Topology().LayoutVersion() > 0 {
+		return r.closeReshapedBooks(ctx, listed)
 	}
 	for _, home := range r.topology.Homes {
 		for replica := range r.topology.Replicas(home) {
@@ -131,7 +144,7 @@ func (r *run) noteView(i int, view model.SubscriberView) error {
 			return err
 		}
 		e.Address, e.Epoch = session.AddressOf(address), session.Epoch(s.Epoch)
-		if owner, err := r.topology.NodeNamed(s.Owner + ".0"); err == nil { // a parked session has none
+		if owner, err := r.api.Topology().NodeNamed(s.Owner + ".0"); err == nil { // a parked session has none
 			e.Core = owner.Core()
 		}
 	}

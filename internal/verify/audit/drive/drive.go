@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,9 @@ import (
 	"baton/internal/phone"
 	"baton/internal/verify/audit/record"
 )
+
+// WindDown is how long before the roll call the last fault must end.
+const WindDown = 15 * time.Second
 
 const (
 	warmUp   = 3 * time.Second // in which the phones attach, before the first move
@@ -33,12 +37,16 @@ const (
 type Config struct {
 	Dir           string // of a running federation that has no subscribers yet
 	Phones        int
-	For           time.Duration // until the roll call
+	For           time.Duration // until the roll call, unless Enough comes first
 	Seed          uint64
 	Bulk          bool // a bulk change keeps the first home busy
 	Uneven        bool // the ways to the phones and the gateways differ in length, and reorder
 	Rebalance     bool // the balances of a few callers are set 80 times a second
 	GatewayFaults []GatewayFault
+	// TextEvery is how often each phone sends a few texts. Zero is never.
+	TextEvery time.Duration
+	// Enough says that the faults are over. The roll call then follows after WindDown.
+	Enough <-chan struct{}
 	// Successor, if it is not empty, has backups taken, and is the directory of the federation that one is restored into. See restore.go.
 	Successor string
 	// Moves is told of each move as it is planned, so that faults can be aimed at it. A line has the Unix time at
@@ -49,7 +57,7 @@ type Config struct {
 // run is what the players share.
 type run struct {
 	Config
-	topology *federation.Topology
+	topology *federation.Topology // as the record began; api has the one in force
 	api      *client.Client
 	web      *web
 	log      *record.Log
@@ -59,7 +67,22 @@ type run struct {
 	numbers  map[session.IMSI]int
 	contest  *contest
 	office   *office
-	backups  []string // the directories of those that exited 0
+	backups  []string                         // the directories of those that exited 0
+	end      atomic.Int64                     // the time of the roll call
+	sky      atomic.Pointer[[]session.CoreID] // the cores that may come to cover a cell
+	serials  atomic.Uint64                    // of the last text
+}
+
+func (r *run) length() time.Duration { return time.Duration(r.end.Load()) }
+
+// awaitEnough brings the roll call forward when the faults are over.
+func (r *run) awaitEnough(ctx context.Context) {
+	select {
+	case <-r.Enough:
+		r.end.Store(int64(min(r.For, r.clock()+WindDown)))
+	case <-time.After(r.For):
+	case <-ctx.Done():
+	}
 }
 
 func (r *run) clock() time.Duration { return mono.Now().Sub(r.start) }
@@ -70,34 +93,43 @@ func Run(ctx context.Context, cfg Config, log *record.Log) (h record.Header, err
 	if r.api, err = client.Open(cfg.Dir); err != nil {
 		return h, err
 	}
-	defer r.api.Close()
+	api := r.api // a restore replaces that
+	defer api.Close()
 	r.api.Patience, r.topology = 2*time.Minute, r.api.Topology()
 	if len(r.topology.Cores) < 3 {
 		return h, errors.New("the federation needs two cores to move between, and a gateway")
 	}
+	r.end.Store(int64(r.For))
+	r.sky.Store(new(r.serving()))
 	if r.web, err = newWeb(cfg.Dir, r.api); err != nil {
 		return h, err
 	}
 	if err := r.provision(ctx); err != nil {
 		return h, fmt.Errorf("provisioning: %w", err)
 	}
-	f, err := r.newField()
+	application, err := r.newApplication(ctx)
+	if err != nil {
+		return h, fmt.Errorf("making an application: %w", err)
+	}
+	f, err := r.newField(ctx)
 	if err != nil {
 		return h, err
 	}
 	defer func() { err = errors.Join(err, f.close()) }()
 	r.start, r.began = mono.Now(), time.Now()
 	h = record.Header{Start: r.began, Lease: r.topology.Lease, Cores: map[string]session.CoreID{}}
-	for _, c := range r.topology.Cores {
-		h.Cores[c.Name] = c.ID
-	}
+	defer func() { // a reshape may add cores
+		for _, c := range api.Topology().Cores {
+			h.Cores[c.Name] = c.ID
+		}
+	}()
 
 	_, _ = fmt.Fprintln(r.Moves, unixSeconds(h.Start))
 
 	var drained, quiet atomic.Bool
 	players, playing := errgroup.WithContext(ctx)
 	players.Go(func() error { defer quiet.Store(true); return f.play(playing, &drained) })
-	players.Go(func() error { defer drained.Store(true); r.awaitDrain(playing); return nil })
+	players.Go(func() error { defer drained.Store(true); r.awaitEnough(playing); r.awaitDrain(playing); return nil })
 	players.Go(func() error { r.contest.play(playing); return nil })
 	players.Go(func() error { r.office.play(playing); return nil })
 	players.Go(func() error { r.rebalance(playing); return nil })
@@ -106,9 +138,8 @@ func Run(ctx context.Context, cfg Config, log *record.Log) (h record.Header, err
 	for desk := range desks {
 		players.Go(func() error { r.operate(playing, desk); return nil })
 	}
-	for _, home := range r.topology.Homes {
-		players.Go(func() error { return r.consume(playing, home, &quiet) })
-	}
+	players.Go(func() error { return r.follow(playing, &quiet) })
+	players.Go(func() error { return application.play(playing, &quiet) })
 	if err := players.Wait(); err != nil {
 		return h, err
 	}
@@ -121,7 +152,7 @@ func Run(ctx context.Context, cfg Config, log *record.Log) (h record.Header, err
 func unixSeconds(t time.Time) string { return fmt.Sprintf("%.3f", float64(t.UnixMilli())/1000) }
 
 // working reports whether the operator may still start a change.
-func (r *run) working() bool { return r.clock() < r.For-calmEnd }
+func (r *run) working() bool { return r.clock() < r.length()-calmEnd }
 
 // pause waits, and reports whether the run goes on.
 func pause(ctx context.Context, d time.Duration) bool {
@@ -132,3 +163,5 @@ func pause(ctx context.Context, d time.Duration) bool {
 		return true
 	}
 }
+
+func (r *run) filePath() string { return filepath.Join(r.Dir, federation.FileName) }

@@ -15,6 +15,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/phone"
 	"baton/internal/protocol/radio"
+	"baton/internal/texts/text"
 	"baton/internal/verify/audit/record"
 )
 
@@ -25,6 +26,7 @@ const (
 	floodPackets, floodBytes = 8, 1250 // in each turn
 	// phonesPort is added to the first gateway node's port, so that a packet filter can tell the phones' socket.
 	phonesPort = 100
+	retune     = 2 * time.Millisecond
 	lagNoted   = 50 * time.Millisecond
 )
 
@@ -36,6 +38,9 @@ type field struct {
 	socket    *udp.Conn
 	way       detour
 	beam      *phone.Beam
+	fileAt    mono.Time // when the phones next take the federation file in force
+	ran       *ran
+	texter    *texter
 	gateways  []*gatewayNode
 	users     []user
 	userOf    []int // by phone.Index
@@ -54,6 +59,7 @@ type field struct {
 // user is one phone's habits, and what it believes.
 type user struct {
 	phone          phone.Index // a new one at each restart
+	ue             *standardUE // in place of that, in a cell of standard UEs
 	cell           session.Cell
 	call, restless bool
 	partner        int
@@ -65,9 +71,9 @@ type user struct {
 	runs           []record.Event // the open one for each direction, class and partner
 }
 
-func (r *run) newField() (*field, error) {
+func (r *run) newField(ctx context.Context) (*field, error) {
 	f := &field{run: r, log: r.log, random: rand.New(rand.NewPCG(r.Seed, 0)), bySession: map[session.ID]int{}, air: map[onAir]*record.Event{}}
-	if err := f.openGateways(); err != nil {
+	if err := f.openGateways(ctx); err != nil {
 		return nil, errors.Join(err, f.closeGateways())
 	}
 	beside := f.gateways[0].socket.LocalAddr()
@@ -77,11 +83,19 @@ func (r *run) newField() (*field, error) {
 		return nil, errors.Join(err, f.closeGateways())
 	}
 	f.way = f.newDetour(len(f.gateways))
-	f.beam = phone.NewBeam(phone.Config{Topology: r.topology, Retune: 2 * time.Millisecond, Rand: crand.Reader}, f.socket, f)
+	f.texter = f.newTexter()
+	f.newBeam()
+	if err := f.openRAN(ctx); err != nil {
+		return nil, errors.Join(err, f.close())
+	}
 	return f, nil
 }
 
-func (f *field) close() error { return errors.Join(f.socket.Close(), f.closeGateways()) }
+func (f *field) newBeam() {
+	f.beam = phone.NewBeam(phone.Config{Topology: f.topology, Retune: retune, Rand: crand.Reader, Texts: f.texter}, f.socket, f)
+}
+
+func (f *field) close() error { return errors.Join(f.socket.Close(), f.closeGateways(), f.ran.close()) }
 
 func (f *field) elapsed() time.Duration { return f.now.Sub(f.start) }
 
@@ -111,7 +125,7 @@ func (f *field) cellOf(i int) session.Cell {
 	if f.users[i].partner < i && i/28%2 == 0 {
 		return session.Cell(i / 56 % len(f.serving()))
 	}
-	return session.Cell(i / 63 % cellCount)
+	return session.Cell(i / min(63, max(f.Phones/cellCount, 1)) % cellCount)
 }
 
 func (f *field) switchOn(i int) {
@@ -122,6 +136,11 @@ func (f *field) switchOn(i int) {
 // restart takes a phone's battery out, and has it attach at once.
 func (f *field) restart(i int) {
 	u := &f.users[i]
+	if u.ue != nil { // its edge has its counts, so it loses nothing that a bill needs
+		f.attach(i)
+		return
+	}
+	kept := text.Memory{Highest: f.beam.TextMemory(u.phone).Highest} // as a killed `baton phone` finds in its inbox
 	f.beam.SwitchOff(u.phone)
 	f.note(i, record.Event{Kind: record.Restart})
 	if u.address != 0 {
@@ -129,6 +148,7 @@ func (f *field) restart(i int) {
 	}
 	u.address = 0
 	f.switchOn(i)
+	f.beam.Recall(u.phone, kept)
 	f.beam.Cover(f.now, u.phone, f.cells[u.cell].beacons)
 	f.attach(i)
 }
@@ -136,7 +156,21 @@ func (f *field) restart(i int) {
 func (f *field) attach(i int) {
 	f.users[i].wanted = true
 	f.note(i, record.Event{Kind: record.Attach})
-	f.beam.Attach(f.now, f.users[i].phone)
+	if u := &f.users[i]; u.ue != nil {
+		u.ue.restart()
+	} else {
+		f.beam.Attach(f.now, u.phone)
+	}
+}
+
+func (f *field) detach(i int) {
+	f.users[i].wanted = false
+	f.note(i, record.Event{Kind: record.Detach})
+	if u := &f.users[i]; u.ue != nil {
+		u.ue.deregister()
+	} else {
+		f.beam.Detach(f.now, u.phone)
+	}
 }
 
 // listenerOf returns the phone that a talker sends voice to, or i for any other. Each listener has three talkers in one cell, and one in another.
@@ -162,8 +196,14 @@ func (f *field) populate() {
 		}
 		u.cell = f.cellOf(i)
 		f.cells[u.cell].users = append(f.cells[u.cell].users, i)
-		f.switchOn(i)
-		f.note(i, record.Event{Kind: record.Phone, Cell: u.cell, Core: f.sims[i].Home, Call: u.call, Partner: u.partner, Bytes: firstBalance(i)})
+		if f.isStandard(u.cell) {
+			u.ue = f.ran.newUE(i)
+		} else {
+			f.switchOn(i)
+		}
+		f.note(i, record.Event{
+			Kind: record.Phone, Cell: u.cell, Core: f.sims[i].Home, Call: u.call, Partner: u.partner, Bytes: firstBalance(i), Standard: u.ue != nil,
+		})
 	}
 }
 
@@ -173,7 +213,7 @@ func (f *field) play(ctx context.Context, drained *atomic.Bool) error {
 	f.populate()
 	f.rise()
 	for called := false; ctx.Err() == nil && !drained.Load(); {
-		if !called && f.elapsed() >= f.For {
+		if !called && f.elapsed() >= f.length() {
 			called = true
 			f.note(0, record.Event{Kind: record.RollCall})
 		}
@@ -181,6 +221,7 @@ func (f *field) play(ctx context.Context, drained *atomic.Bool) error {
 			return err
 		}
 	}
+	f.ran.noteUntaken()
 	f.closeRuns()
 	return nil
 }
@@ -188,6 +229,8 @@ func (f *field) play(ctx context.Context, drained *atomic.Bool) error {
 // turn sends what waits, takes what has come, and plays the ticks that are due.
 func (f *field) turn(ctx context.Context) error {
 	f.now = mono.Now()
+	f.followFile()
+	f.ran.flush()
 	f.beam.Flush(f.now)
 	f.socket.Flush()
 	f.flushGateways()
@@ -206,6 +249,8 @@ func (f *field) turn(ctx context.Context) error {
 	for _, d := range f.way.pass(f.now, datagrams) {
 		f.beam.Receive(f.now, d.Data)
 	}
+	f.texter.readLetters()
+	f.ran.turn()
 	if err := f.runGateways(); err != nil {
 		return err
 	}
@@ -222,24 +267,27 @@ func (f *field) turn(ctx context.Context) error {
 func (f *field) once(d time.Duration) bool { return f.random.Int64N(int64(d/tick/frameTicks)) == 0 }
 
 func (f *field) act(i, turn int) {
-	u := &f.users[i]
-	if f.elapsed() >= f.For {
-		if (f.returning || f.elapsed() < f.For+rollCall) && (turn+i)%50 == 0 {
+	u, dataEvery := &f.users[i], time.Second
+	if u.ue != nil {
+		u.ue.tend()
+		dataEvery = u.ue.dataEvery()
+	}
+	if f.elapsed() >= f.length() {
+		if (f.returning || f.elapsed() < f.length()+rollCall) && (turn+i)%50 == 0 {
 			f.send(i, i, session.MTU, false)
 			f.sendDown(i, session.MTU, false)
 		}
 		return
 	}
-	switch restless := u.restless && f.elapsed() < f.For-calmEnd; {
+	switch restless := u.restless && f.elapsed() < f.length()-calmEnd; {
 	case turn == i%97, restless && f.once(12*time.Second): // on an attached phone too
 		f.attach(i)
 	case restless && restarts(i) && f.once(10*time.Second):
 		f.restart(i)
 	case restless && u.wanted && f.once(12*time.Second):
-		u.wanted = false
-		f.note(i, record.Event{Kind: record.Detach})
-		f.beam.Detach(f.now, u.phone)
+		f.detach(i)
 	}
+	f.texter.act(i)
 	if u.call {
 		if f.send(i, u.partner, voiceBytes, true); u.partner == i {
 			f.sendDown(i, voiceBytes, true)
@@ -251,13 +299,13 @@ func (f *field) act(i, turn int) {
 	for n := 0; floods(i) && n < floodPackets; n++ {
 		f.send(i, i, floodBytes, false)
 	}
-	if f.once(time.Second) {
+	if f.once(dataEvery) {
 		f.send(i, u.partner, 64+f.random.IntN(200), false)
 	}
-	if f.once(time.Second) {
+	if f.once(dataEvery) {
 		f.sendDown(i, min(200+f.random.IntN(1400), session.MTU), false)
 	}
-	if u.address != 0 && f.once(4*time.Second) {
+	if u.ue == nil && u.address != 0 && f.once(4*time.Second) {
 		units := 1 + f.random.Uint32N(1000)
 		if id, ok := f.beam.Submit(f.now, u.phone, session.UsageEvent, units); ok {
 			f.note(i, record.Event{Kind: record.Submit, Record: id, Units: units})

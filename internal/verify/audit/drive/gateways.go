@@ -1,6 +1,7 @@
 package drive
 
 import (
+	"context"
 	crand "crypto/rand"
 	"errors"
 	"fmt"
@@ -12,7 +13,9 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/gateway"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/gossip"
 	"baton/internal/network/mesh"
 	"baton/internal/operator/deploy"
 	"baton/internal/verify/audit/record"
@@ -50,6 +53,9 @@ type gatewayNode struct {
 	config           mesh.Config
 	socket           *udp.Conn
 	way              detour
+	files            *gossip.Follower // fetches each revision from the homes, as in `baton gateway`
+	peer             *gossip.Peer
+	state            *gossip.State // that it goes by
 	boots            uint64
 	withdrawn        []session.CoreID // the ground cores to whose pools it has no route
 	fault            *GatewayFault    // in force
@@ -69,18 +75,22 @@ func (g *gatewayNode) clock(now mono.Time) mono.Time {
 	return now.Add(g.ahead)
 }
 
-func (f *field) openGateways() error {
+func (f *field) openGateways(ctx context.Context) error {
 	first, err := f.topology.NodeNamed(gatewayShard + ".0")
 	if err != nil {
 		return err
 	}
 	for replica := range f.topology.Replicas(first.Shard()) {
-		credentials, err := deploy.Credentials(f.Dir, fmt.Sprintf("%s.%d", gatewayShard, replica))
+		id := first.Shard().Node(replica)
+		own, err := deploy.OpenStateless(f.Dir, "", func(*federation.Topology) (session.NodeID, error) { return id, nil })
 		if err != nil {
 			return err
 		}
-		g := &gatewayNode{config: mesh.Config{Topology: f.topology, Credentials: credentials, Rand: crand.Reader}, way: f.newDetour(replica)}
-		g.socket, err = udp.Listen(f.topology.Node(credentials.Node).Address)
+		g := &gatewayNode{config: mesh.Config{Credentials: own.Credentials, Rand: crand.Reader}, way: f.newDetour(replica)}
+		host := gossip.Host{File: f.filePath(), DataDir: own.DataDir, Verify: own.Credentials.VerifyFile, Adopted: func() {}}
+		g.files = gossip.NewFollower(host, own.State)
+		go g.files.Run(ctx, func(gossip.Troubles) {})
+		g.socket, err = udp.Listen(f.topology.Node(id).Address)
 		if err != nil {
 			return err
 		}
@@ -98,8 +108,13 @@ func (f *field) openGateways() error {
 }
 
 func (f *field) boot(g *gatewayNode) (err error) {
-	g.boots++
+	g.boots, g.state = g.boots+1, g.files.State()
+	g.config.Topology = g.state.Topology
 	g.Gateway, err = gateway.New(g.config, g.socket, func(_ mono.Time, carried session.Epoch, ip []byte) { f.take(0, g, carried, ip) })
+	if err == nil {
+		g.peer = g.Gossip(*g.state, g.files.Fetched)
+		g.SetLacks(nil) // it then reports its release too
+	}
 	return err
 }
 
@@ -166,6 +181,11 @@ func (f *field) mend(g *gatewayNode) error {
 func (f *field) flushGateways() {
 	for _, g := range f.gateways {
 		if g.runs() {
+			if s := g.files.State(); s != g.state {
+				g.state = s
+				g.SetTopology(s.Topology)
+				g.peer.SetState(*s)
+			}
 			g.Flush(g.clock(f.now))
 			g.socket.Flush()
 			if g.withdrawn = nil; g.HasPeers() {

@@ -157,6 +157,18 @@ func (o *office) read(ctx context.Context, node, n int, kind record.Kind) {
 	}
 }
 
+func (o *office) readAll(ctx context.Context, kind record.Kind) {
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	for reader := range readsAtOnce {
+		readers.Go(func() {
+			for n := 1 + reader; n < len(o.accounts); n += readsAtOnce {
+				o.read(ctx, n, n, kind)
+			}
+		})
+	}
+}
+
 // racePlans has two desks set one plan at once, through different ground cores, and then asks each home what it is.
 func (o *office) racePlans(ctx context.Context) {
 	for round := 0; pause(ctx, time.Second) && o.working(); round++ {

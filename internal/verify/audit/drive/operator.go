@@ -55,6 +55,9 @@ func firstBalance(i int) int64 {
 func (r *run) subscriber(i int) model.Subscriber {
 	sim, balance := r.sims[i], uint64(firstBalance(i))
 	s := admin.Subscriber{IMSI: sim.IMSI, K: sim.K, OPc: sim.OPc, Prepaid: balance > 0, BalanceBytes: balance}
+	if r.TextEvery > 0 {
+		s.MSISDN = numberOf(i).MSISDN()
+	}
 	if floods(i) {
 		s.Plan = slowPlan.Name
 	}

@@ -64,6 +64,8 @@ func (f *field) build(owner int, source, destination session.Address, epoch sess
 // checksum covers the mark too. All the audit's voice is within the allowance, so nothing may clear it.
 func checksum(p []byte) uint32 { return crc32.ChecksumIEEE(p[:len(p)-4]) }
 
+func intact(p []byte) bool { return len(p) >= leastBytes && order.Uint32(p[len(p)-4:]) == checksum(p) }
+
 func setHeaderChecksum(header []byte) {
 	order.PutUint16(header[10:], 0)
 	var sum uint32
@@ -83,7 +85,11 @@ func (f *field) send(i, to, size int, voice bool) {
 	if u.address == 0 || destination == 0 {
 		return
 	}
-	f.beam.SendPacket(f.now, u.phone, f.build(i, u.address, destination, u.epoch, size, voice))
+	if packet := f.build(i, u.address, destination, u.epoch, size, voice); u.ue != nil {
+		u.ue.Send(packet)
+	} else {
+		f.beam.SendPacket(f.now, u.phone, packet)
+	}
 }
 
 func (f *field) sendDown(i, size int, voice bool) {
@@ -92,13 +98,14 @@ func (f *field) sendDown(i, size int, voice bool) {
 	}
 }
 
-// take checks a packet that reached a phone, or else a gateway node. It returns the packet's owner, and whether it is sound and the first copy.
+// take checks a packet that reached a phone, or else a gateway node. A UE is not told the carried epoch.
+// It returns the packet's owner, and whether it is sound and the first copy.
 func (f *field) take(receiver int, by *gatewayNode, carried session.Epoch, p session.Packet) (owner int, first bool) {
 	at := farEnd
 	if by == nil {
 		at = f.users[receiver].address
 	}
-	if len(p) < leastBytes || order.Uint32(p[len(p)-4:]) != checksum(p) {
+	if !intact(p) {
 		f.note(receiver, record.Event{Kind: record.Damaged, Text: "it was changed on the way"})
 		return 0, false
 	}
@@ -107,7 +114,7 @@ func (f *field) take(receiver int, by *gatewayNode, carried session.Epoch, p ses
 		return 0, false
 	}
 	owner = int(order.Uint32(p[ownerAt:]))
-	if carried < session.Epoch(order.Uint32(p[epochAt:])) {
+	if toUE := by == nil && f.users[receiver].ue != nil; !toUE && carried < session.Epoch(order.Uint32(p[epochAt:])) {
 		f.note(owner, record.Event{Kind: record.Damaged, Text: "under an epoch that its sender had left"})
 	}
 	sent := &f.users[owner].packets[order.Uint32(p[numberAt:])]

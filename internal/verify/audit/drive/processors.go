@@ -22,7 +22,7 @@ func (r *run) watchProcessors(ctx context.Context) error {
 		return err
 	}
 	var since time.Duration
-	for lastIdle, lastAll := int64(0), int64(0); r.clock() < r.For+rollCall && pause(ctx, time.Second); {
+	for lastIdle, lastAll := int64(0), int64(0); r.clock() < r.length()+rollCall && pause(ctx, time.Second); {
 		idle, all, err := processorTime(&mine)
 		if err != nil {
 			return err

@@ -18,6 +18,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
+	"baton/internal/phone"
 	"baton/internal/protocol/admin"
 	"baton/internal/verify/audit/record"
 )
@@ -57,10 +58,12 @@ func baton(ctx context.Context, args ...string) error {
 func (r *run) backUp(ctx context.Context) {
 	for n := 0; r.Successor != "" && pause(ctx, backupEvery) && r.working(); n++ {
 		dir, began := fmt.Sprintf("%s-backup-%d", r.Successor, n), r.clock()
-		if baton(ctx, "backup", "--dir", r.Dir, dir) == nil {
-			r.backups = append(r.backups, dir)
-			r.log.Add(record.Event{Kind: record.Backup, Since: began, At: r.clock()})
+		if err := baton(ctx, "backup", "--dir", r.Dir, dir); err != nil {
+			_, _ = fmt.Fprintf(os.Stderr, "the backup at %.1f s failed: %v\n", began.Seconds(), err)
+			continue
 		}
+		r.backups = append(r.backups, dir)
+		r.log.Add(record.Event{Kind: record.Backup, Since: began, At: r.clock()})
 	}
 }
 
@@ -69,13 +72,14 @@ func (r *run) restore(ctx context.Context, f *field) error {
 	if len(r.backups) == 0 {
 		return errors.New("no backup succeeded")
 	}
+	reshaped := r.api.Topology().LayoutVersion() > 0
 	chosen := rand.New(rand.NewPCG(r.Seed, 2000)).IntN(len(r.backups))
 	_, _ = fmt.Fprintln(r.Moves, "restore", r.backups[chosen])
 	if err := r.joinSuccessor(ctx); err != nil {
 		return fmt.Errorf("the successor: %w", err)
 	}
 	defer r.api.Close()
-	if err := f.joinSuccessor(); err != nil {
+	if err := f.joinSuccessor(ctx, reshaped); err != nil {
 		return err
 	}
 	phones, stop := context.WithCancel(ctx)
@@ -119,13 +123,33 @@ func (r *run) joinSuccessor(ctx context.Context) (err error) {
 }
 
 // joinSuccessor gives the phones the new file, and starts the gateway nodes with their new credentials.
-func (f *field) joinSuccessor() error {
+func (f *field) joinSuccessor(ctx context.Context, reshaped bool) error {
 	if err := f.closeGateways(); err != nil {
 		return err
 	}
 	f.log, f.returning, f.gateways, f.GatewayFaults, f.due = &record.Log{}, true, nil, nil, mono.Now()
-	f.beam.SetTopology(f.topology)
-	return f.openGateways()
+	if reshaped {
+		f.restartPhones()
+	} else {
+		f.beam.SetTopology(f.topology)
+	}
+	return f.openGateways(ctx)
+}
+
+// restartPhones does as `baton phone` does after a restore. The successor may lack cores and shards that the phones were tuned to.
+func (f *field) restartPhones() {
+	f.now, f.userOf = mono.Now(), nil
+	f.newBeam()
+	cores := coresOf(f.topology)
+	for i := range f.users {
+		u := &f.users[i]
+		u.address = 0
+		f.switchOn(i)
+		f.beam.Cover(f.now, u.phone, []phone.Beacon{{Core: cores[int(u.cell)%len(cores)], Until: mono.Never}})
+		if u.wanted {
+			f.attach(i)
+		}
+	}
 }
 
 // restoreAndGoOn does what a hurried operator might. It creates accounts before the restore, kills that and runs it again,
@@ -153,9 +177,7 @@ func (r *run) restoreAndGoOn(ctx context.Context, chosen int) error {
 	}
 	done.Units = missing
 	r.log.Add(done)
-	for n := 1; n < len(o.accounts); n++ {
-		o.read(ctx, n, n, record.Restored)
-	}
+	o.readAll(ctx, record.Restored)
 	for n := 1; n <= changed; n++ {
 		o.request(ctx, n, o.draw(random, n))
 	}

@@ -3,10 +3,10 @@ package drive
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/phone"
 	"baton/internal/verify/audit/record"
@@ -23,18 +23,14 @@ const (
 type cell struct {
 	users         []int
 	beacons       []phone.Beacon
+	coveredAt     mono.Time // when those last changed
 	core, next    session.CoreID
-	opens, closes mono.Time // equal for a move with no overlap
+	announced     session.CoreID // as the next, or zero
+	opens, closes mono.Time      // equal for a move with no overlap
 }
 
-func (r *run) serving() (cores []session.CoreID) {
-	for _, c := range r.topology.Cores {
-		if c.Kind != federation.Gateway {
-			cores = append(cores, c.ID)
-		}
-	}
-	return cores
-}
+// serving lists the cores that served phones as the record began.
+func (r *run) serving() []session.CoreID { return coresOf(r.topology) }
 
 // rise covers every cell. Each core keeps one for good, so that some phones outstay a lease there.
 func (f *field) rise() {
@@ -51,17 +47,26 @@ func (f *field) rise() {
 }
 
 func (f *field) cover(c *cell, beacons ...phone.Beacon) {
-	c.beacons = beacons
+	c.beacons, c.coveredAt = beacons, f.now
 	for _, i := range c.users {
-		f.beam.Cover(f.now, f.users[i].phone, beacons)
+		if u := &f.users[i]; u.ue == nil {
+			f.beam.Cover(f.now, u.phone, beacons)
+		}
 	}
 }
 
 func (f *field) turnSky(ctx context.Context) {
 	for i := range f.cells {
 		c, id := &f.cells[i], session.Cell(i)
+		if c.closes == mono.Never && !slices.Contains(*f.sky.Load(), c.core) { // its core is being retired
+			f.planMove(ctx, c, id)
+		}
+		// A core that is being retired takes only the phones of moves that were announced. So the cell of any other turns back.
+		if f.now >= c.closes && c.announced != c.next && c.core != c.next && !slices.Contains(*f.sky.Load(), c.next) {
+			c.core, c.next, c.announced, c.opens, c.closes = c.next, c.core, 0, f.now, f.now.Add(window)
+		}
 		if f.now >= c.opens {
-			f.note(0, record.Event{Kind: record.Cover, Cell: id, Core: c.next, Abrupt: c.opens == c.closes})
+			f.note(0, record.Event{Kind: record.Cover, Cell: id, Core: c.next, Announced: c.announced, Abrupt: c.opens == c.closes})
 			if c.opens < c.closes {
 				f.cover(c, phone.Beacon{Core: c.core, Until: c.closes}, phone.Beacon{Core: c.next, Until: mono.Never})
 			}
@@ -78,7 +83,10 @@ func (f *field) turnSky(ctx context.Context) {
 // planMove draws a cell's next move. A third follow the last at once, one in
 // twelve has no overlap, and one in six is announced with the wrong target.
 func (f *field) planMove(ctx context.Context, c *cell, id session.Cell) {
-	cores := f.serving()
+	cores := *f.sky.Load()
+	if f.isStandard(id) {
+		cores = f.ran.cores
+	}
 	other := func() session.CoreID {
 		for {
 			if core := cores[f.random.IntN(len(cores))]; core != c.core {
@@ -93,13 +101,14 @@ func (f *field) planMove(ctx context.Context, c *cell, id session.Cell) {
 	if f.random.IntN(12) == 0 {
 		overlap = 0
 	}
-	if f.elapsed()+dwell+overlap > f.For-calmEnd {
+	if f.elapsed()+dwell+overlap > f.length()-calmEnd {
 		return
 	}
 	c.next, c.opens, c.closes = other(), f.now.Add(dwell), f.now.Add(dwell+overlap)
-	opens := f.began.Add(f.clock() + dwell)
-	_, _ = fmt.Fprintf(f.Moves, "%s %s %s\n", unixSeconds(opens), f.topology.Core(c.core).Name, f.topology.Core(c.next).Name)
+	t, opens := f.api.Topology(), f.began.Add(f.clock()+dwell)
+	_, _ = fmt.Fprintf(f.Moves, "%s %s %s\n", unixSeconds(opens), t.Core(c.core).Name, t.Core(c.next).Name)
 	move := session.Move{Cells: []session.Cell{id}, To: c.next, OpensUnixMs: opens.UnixMilli(), ClosesUnixMs: opens.Add(window).UnixMilli()}
+	c.announced = 0
 	switch f.random.IntN(6) {
 	case 0, 1:
 		return
@@ -107,6 +116,7 @@ func (f *field) planMove(ctx context.Context, c *cell, id session.Cell) {
 		move.To = other()
 	}
 	from := c.core
+	c.announced = move.To
 	go func() {
 		ctx, cancel := context.WithTimeout(ctx, dwell+window)
 		defer cancel()

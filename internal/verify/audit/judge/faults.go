@@ -30,7 +30,23 @@ const (
 	Stall FaultKind = "stall"
 	// Hurt: any other fault of a minority of a core's nodes.
 	Hurt FaultKind = "hurt"
+	// EdgeDown: a core's edge is dead or paused. That excuses only standard UEs.
+	EdgeDown FaultKind = "edge_down"
+	// EdgeLost: the same, and its shared memory is gone too.
+	EdgeLost FaultKind = "edge_lost"
 )
+
+// The operator's commands are noted like faults, and excuse nothing.
+const (
+	// Reshape: `baton apply` changed the core, and exited 0 in the end.
+	Reshape FaultKind = "reshape"
+	// Upgrade: `baton upgrade` took the core to another release, or finalised one.
+	Upgrade       FaultKind = "upgrade"
+	ReshapeFailed FaultKind = "reshape_failed"
+	UpgradeFailed FaultKind = "upgrade_failed"
+)
+
+var faultKinds = []FaultKind{Cut, Gone, Down, Crash, Blackout, Stall, Hurt, EdgeDown, EdgeLost, Reshape, Upgrade, ReshapeFailed, UpgradeFailed}
 
 const (
 	// noteError is how far a fault's noted times may be from the true ones.
@@ -60,8 +76,8 @@ func ParseFaults(h record.Header, text string) (faults []Fault, err error) {
 		var core string
 		var from, until float64
 		_, err := fmt.Sscan(line, &kind, &core, &from, &until)
-		if err != nil || h.Cores[core] == 0 || until < from || !slices.Contains([]FaultKind{Cut, Gone, Down, Crash, Blackout, Stall, Hurt}, kind) {
-			return nil, fmt.Errorf("%q is not: cut, gone, down, crash, blackout, stall or hurt, a core's name, and two Unix times", line)
+		if err != nil || h.Cores[core] == 0 || until < from || !slices.Contains(faultKinds, kind) {
+			return nil, fmt.Errorf("%q is not one of %v, a core's name, and two Unix times", line, faultKinds)
 		}
 		faults = append(faults, Fault{kind, h.Cores[core], span{since(from), since(until)}})
 	}
@@ -70,6 +86,11 @@ func ParseFaults(h record.Header, text string) (faults []Fault, err error) {
 
 func (f Fault) stopsCore() bool { return f.Kind == Cut || f.Kind == Gone || f.Kind == Down }
 
+// stops is stopsCore for one phone. A standard UE needs the core's edge too.
+func (f Fault) stops(l *life) bool {
+	return f.stopsCore() || l.Standard && (f.Kind == EdgeDown || f.Kind == EdgeLost)
+}
+
 // mended is the fault and the time that service may take to return.
 func (f Fault) mended() span { return span{f.from - noteError, f.until + mending} }
 
@@ -77,7 +98,7 @@ func (f Fault) mended() span { return span{f.from - noteError, f.until + mending
 // lately covered it, was cut off or down, and a grace after each. It may then be unable to attach, move or hear of a change.
 func (c *court) unreachable(s span, l *life, grace time.Duration) (excused []span) {
 	for _, f := range c.faults {
-		if f.stopsCore() && (l.homedAt(f.Core, s) || c.covered(l, f.Core, span{s.from - mending, s.until})) {
+		if f.stops(l) && (l.homedAt(f.Core, s) || c.covered(l, f.Core, span{s.from - mending, s.until})) {
 			excused = append(excused, span{f.from - noteError, f.until + grace})
 		}
 	}
@@ -90,8 +111,8 @@ func (c *court) unserved(s span, l *life) (excused []span) {
 	for _, f := range c.faults {
 		x := f.mended()
 		switch {
-		case !f.stopsCore():
-		case f.Kind == Gone && f.Core != l.Core && !l.anchoredAt(f.Core, s) && c.alone(f):
+		case !f.stops(l):
+		case f.Kind == Gone && !l.Standard && f.Core != l.Core && !l.anchoredAt(f.Core, s) && c.alone(f):
 			excused = append(excused, c.coveredOnlyBy(f, l)...)
 		case l.anchoredAt(f.Core, s) || c.covered(l, f.Core, span{s.from - mending, s.until}):
 			excused = append(excused, x)

@@ -20,61 +20,76 @@ type Rule string
 
 // The rules. docs/design/audit.md states each.
 const (
-	OneCorePerEpoch Rule = "single_owner/one_core_per_epoch"
-	OldOwnerStops   Rule = "single_owner/old_owner_stops"
-	HomeAgrees      Rule = "single_owner/home_agrees"
-	PhoneFences     Rule = "stale_rejected/at_the_phone"
-	ReceiverFences  Rule = "stale_rejected/at_the_last_receiver"
-	SameSession     Rule = "identity_and_address/kept"
-	OneHolder       Rule = "identity_and_address/one_holder"
-	RightPacket     Rule = "identity_and_address/packets"
-	NoLeak          Rule = "identity_and_address/no_leak"
-	SessionSurvives Rule = "atomic_handover/session_survives"
-	NotStranded     Rule = "atomic_handover/not_stranded"
-	RecordsOnce     Rule = "usage_exactly_once/records"
-	NotOverbilled   Rule = "usage_exactly_once/bytes_at_most_delivered"
-	NotUnderbilled  Rule = "usage_exactly_once/bytes_at_least_delivered"
-	LedgerStands    Rule = "usage_exactly_once/ledger"
-	CutOffRefuses   Rule = "cut_off/refuses"
-	CutOffServes    Rule = "cut_off/serves"
-	CutOffCarries   Rule = "cut_off/carries_on_board"
-	CutOffStops     Rule = "cut_off/stops"
-	VersionsRise    Rule = "profile_order/versions_rise"
-	BitesInTime     Rule = "revocation/within_5s"
-	ProfileObeyed   Rule = "revocation/profile_obeyed"
-	ChangesLast     Rule = "operator/changes_last"
-	BarStands       Rule = "operator/bar_stands"
-	AsWritten       Rule = "operator/as_written"
-	RepeatsOnce     Rule = "operator/repeats_once"
-	PlansAgree      Rule = "operator/plans_agree"
-	RestoresWhole   Rule = "restore/whole"
-	RestoresOnce    Rule = "restore/once"
-	PhonesReturn    Rule = "restore/phones_return"
-	NothingReissued Rule = "restore/nothing_reissued"
-	BalanceAddsUp   Rule = "prepaid/balance_adds_up"
-	CreditBinds     Rule = "prepaid/overspend"
-	CreditLasts     Rule = "prepaid/whole_balance"
-	ArrivesOnce     Rule = "packets/arrive_once"
-	CallsSurvive    Rule = "calls/no_300ms_silence"
-	AttachesEnd     Rule = "service/attaches_end"
-	AllAnswer       Rule = "service/roll_call"
+	OneCorePerEpoch   Rule = "single_owner/one_core_per_epoch"
+	OldOwnerStops     Rule = "single_owner/old_owner_stops"
+	HomeAgrees        Rule = "single_owner/home_agrees"
+	PhoneFences       Rule = "stale_rejected/at_the_phone"
+	ReceiverFences    Rule = "stale_rejected/at_the_last_receiver"
+	SameSession       Rule = "identity_and_address/kept"
+	OneHolder         Rule = "identity_and_address/one_holder"
+	RightPacket       Rule = "identity_and_address/packets"
+	NoLeak            Rule = "identity_and_address/no_leak"
+	SessionSurvives   Rule = "atomic_handover/session_survives"
+	NotStranded       Rule = "atomic_handover/not_stranded"
+	RecordsOnce       Rule = "usage_exactly_once/records"
+	NotOverbilled     Rule = "usage_exactly_once/bytes_at_most_delivered"
+	NotUnderbilled    Rule = "usage_exactly_once/bytes_at_least_delivered"
+	LedgerStands      Rule = "usage_exactly_once/ledger"
+	CutOffRefuses     Rule = "cut_off/refuses"
+	CutOffServes      Rule = "cut_off/serves"
+	CutOffCarries     Rule = "cut_off/carries_on_board"
+	CutOffStops       Rule = "cut_off/stops"
+	VersionsRise      Rule = "profile_order/versions_rise"
+	BitesInTime       Rule = "revocation/within_5s"
+	ProfileObeyed     Rule = "revocation/profile_obeyed"
+	ChangesLast       Rule = "operator/changes_last"
+	BarStands         Rule = "operator/bar_stands"
+	AsWritten         Rule = "operator/as_written"
+	RepeatsOnce       Rule = "operator/repeats_once"
+	PlansAgree        Rule = "operator/plans_agree"
+	RestoresWhole     Rule = "restore/whole"
+	RestoresOnce      Rule = "restore/once"
+	PhonesReturn      Rule = "restore/phones_return"
+	NothingReissued   Rule = "restore/nothing_reissued"
+	BalanceAddsUp     Rule = "prepaid/balance_adds_up"
+	CreditBinds       Rule = "prepaid/overspend"
+	CreditLasts       Rule = "prepaid/whole_balance"
+	ArrivesOnce       Rule = "packets/arrive_once"
+	CallsSurvive      Rule = "calls/no_300ms_silence"
+	AttachesEnd       Rule = "service/attaches_end"
+	AllAnswer         Rule = "service/roll_call"
+	TextsArrive       Rule = "texts/none_lost"
+	TextsOnce         Rule = "texts/once"
+	TextsInOrder      Rule = "texts/in_order"
+	TextsIntact       Rule = "texts/intact"
+	TextsBilled       Rule = "texts/billed_once"
+	ReportsTrue       Rule = "texts/reports"
+	EdgesConform      Rule = "standard_ue/conforms"
+	ApplyEnds         Rule = "reshape/apply_ends"
+	ReshapeKeepsCalls Rule = "reshape/no_call_dropped"
+	OneHomeEach       Rule = "reshape/one_home_each"
+	RetiredIsEmpty    Rule = "reshape/retired_is_empty"
+	UpgradeEnds       Rule = "upgrade/ends"
+	UpgradeKeepsCalls Rule = "upgrade/no_call_dropped"
 )
 
 // Rules lists every rule.
-var Rules = []Rule{
+var Rules = slices.Concat([]Rule{
 	OneCorePerEpoch, OldOwnerStops, HomeAgrees, PhoneFences, ReceiverFences, SameSession, OneHolder, RightPacket, NoLeak,
 	SessionSurvives, NotStranded, RecordsOnce, NotOverbilled, NotUnderbilled, LedgerStands, CutOffRefuses, CutOffServes,
 	CutOffCarries, CutOffStops, VersionsRise, BitesInTime, ProfileObeyed, ChangesLast, BarStands, AsWritten, RepeatsOnce, PlansAgree,
 	RestoresWhole, RestoresOnce, PhonesReturn, NothingReissued, BalanceAddsUp, CreditBinds, CreditLasts, ArrivesOnce,
-	CallsSurvive, AttachesEnd, AllAnswer,
-}
+	CallsSurvive, AttachesEnd, AllAnswer, TextsArrive, TextsOnce, TextsInOrder, TextsIntact, TextsBilled, ReportsTrue,
+	ApplyEnds, ReshapeKeepsCalls, OneHomeEach, RetiredIsEmpty, UpgradeEnds, UpgradeKeepsCalls, EdgesConform,
+}, forUEs(sharedWithUEs))
 
 // No want of processor time excuses a rule but these.
 var (
 	// prompt lists the rules that demand service in time, which a machine that is full may be unable to give.
-	prompt = []Rule{HomeAgrees, NotStranded, CutOffServes, CutOffCarries, PhonesReturn, CreditLasts, CallsSurvive, AttachesEnd, AllAnswer}
+	prompt = withUEs(HomeAgrees, NotStranded, CutOffServes, CutOffCarries, PhonesReturn, CreditLasts, CallsSurvive, AttachesEnd, AllAnswer,
+		ReshapeKeepsCalls, UpgradeKeepsCalls)
 	// timed lists those that rest on when the recorder saw something.
-	timed = append([]Rule{OldOwnerStops, CutOffRefuses, CutOffStops, BitesInTime}, prompt...)
+	timed = append(withUEs(OldOwnerStops, CutOffRefuses, CutOffStops, BitesInTime), prompt...)
 )
 
 const (
@@ -149,10 +164,14 @@ type court struct {
 	backups       []span
 	restored      span // the backup that was
 	restoredAt    time.Duration
+	ofUE          bool // the phone that is being judged is a standard UE
 }
 
 // hold judges one case. The words describe it if it is broken.
 func (c *court) hold(r Rule, kept bool, e *record.Event, format string, args ...any) {
+	if c.ofUE {
+		r = r.ForUEs()
+	}
 	t := c.Tallies[r]
 	if t.Cases++; kept {
 		return
@@ -167,8 +186,10 @@ func subject(e *record.Event) string {
 	switch {
 	case e.Account != 0:
 		return fmt.Sprint("account ", e.Account)
-	case e.Kind == record.Plan || e.Kind == record.Restore:
+	case slices.Contains([]record.Kind{record.Plan, record.Restore, record.Census, record.Retired, record.Irregular, command}, e.Kind):
 		return "the " + string(e.Kind)
+	case e.Phone == record.Application:
+		return "the application"
 	}
 	return fmt.Sprint("phone ", e.Phone)
 }
@@ -182,6 +203,18 @@ func (c *court) add(l *life, e *record.Event) {
 	case record.Restart:
 		l.restarts = append(l.restarts, e)
 	}
+}
+
+// phone applies the rules that are about one phone. Those about epochs and versions need a native one, since a UE is told neither.
+func (c *court) phone(l *life) {
+	own := []func(*life){c.phoneFence, c.sessions, c.records, c.cutOff, c.versions, c.onBoard, c.returns}
+	if c.ofUE = l.Standard; c.ofUE {
+		own = []func(*life){c.ueSessions, c.ueReachable}
+	}
+	for _, check := range append(own, c.owners, c.receiverFence, c.packets, c.bytes, c.revocations, c.lastWord, c.credit, c.calls, c.losses, c.attaches) {
+		check(l)
+	}
+	c.ofUE = false
 }
 
 // Judge applies every rule. It refuses a record that was cut short.
@@ -201,8 +234,11 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 	books, accounts := ledgers{}, map[int][]*record.Event{}
 	var stall, crowded time.Duration
 	var stalls []span
+	var post []*record.Event
 	for _, e := range events {
 		switch l := c.lives[e.Phone]; {
+		case slices.Contains(textKinds, e.Kind):
+			post = append(post, e)
 		case l == nil || c.lives[l.Partner] == nil:
 			return nil, fmt.Errorf("an event names phone %d, which the record does not describe", e.Phone)
 		case e.Kind == record.Cover:
@@ -232,7 +268,16 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 			c.hold(BarStands, e.Barred, e, "the bar of %s, answered at %.3f s, was undone by the unbar before it", e.Text, e.Since.Seconds())
 		case e.Kind == record.Pool:
 			c.hold(NoLeak, e.Units == 0, e, "home %v holds %d addresses for nobody", e.Home, e.Units)
-		case e.Home == 0 || c.ledger(books, e):
+		case e.Kind == record.Census:
+			c.hold(OneHomeEach, e.Up == e.Down, e, "%d subscribers are listed, and the homes hold %d", e.Up, e.Down)
+		case e.Kind == record.Retired:
+			c.hold(RetiredIsEmpty, e.Units == 0, e, "%s still has %d subscribers and sessions", e.Text, e.Units)
+		case e.Kind == record.Irregular:
+			c.hold(EdgesConform, false, e, "%s", e.Text)
+		case e.Home != 0 && !c.ledger(books, e):
+		case e.Kind == record.Bill && e.Text != "":
+			post = append(post, e)
+		default:
 			c.add(l, e)
 		}
 	}
@@ -249,13 +294,10 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 		c.Figures["moves of phones' subscribers between homes"] += int64(len(l.homes) - 1)
 	}
 	for _, i := range slices.Sorted(maps.Keys(c.lives)) {
-		for _, check := range []func(*life){
-			c.owners, c.phoneFence, c.receiverFence, c.sessions, c.records, c.bytes, c.cutOff, c.versions, c.revocations,
-			c.lastWord, c.credit, c.calls, c.losses, c.attaches, c.onBoard, c.returns,
-		} {
-			check(c.lives[i])
-		}
+		c.phone(c.lives[i])
 	}
+	c.texts(post)
+	c.commands()
 	if stall > stallLimit || mostInASecond(stalls) > silenceLimit {
 		c.Unjudged = timed
 	} else if crowded > crowdedLimit {

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -26,7 +27,8 @@ var (
 type story map[string]*record.Event
 
 // sound tells of a caller who is handed over, of a prepaid phone that is barred,
-// of one that sits out a cut, and of a call on board in that cut. An account is changed, backed up and restored. It gives every rule a case.
+// of one that sits out a cut, and of a call on board in that cut. An account is changed, backed up and restored.
+// Texts are traded. It gives every rule a case but those of standard UEs.
 func sound() story {
 	return story{
 		"caller":    {Kind: record.Phone, Call: true, Core: 1},
@@ -97,6 +99,22 @@ func sound() story {
 		"near returned":   {Kind: record.Returned, Phone: 3, At: 95 * s, Session: 22, Epoch: 3},
 		"far returned":    {Kind: record.Returned, Phone: 4, At: 95 * s, Session: 23, Epoch: 3},
 
+		"text":          {Kind: record.TextSent, At: 10 * s, Partner: 3, Position: 1, Units: 1, Report: true},
+		"long text":     {Kind: record.TextSent, At: 22 * s, Partner: 3, Position: 2, Units: 3},
+		"text saved":    {Kind: record.TextSaved, At: 11 * s, Position: 1},
+		"long saved":    {Kind: record.TextSaved, At: 23 * s, Position: 2},
+		"text read":     {Kind: record.TextRead, Phone: 3, At: 12 * s, Position: 1},
+		"long read":     {Kind: record.TextRead, Phone: 3, At: 24 * s, Position: 2},
+		"text report":   {Kind: record.TextReport, At: 13 * s, Position: 1, Text: record.Delivered},
+		"text bill":     {Kind: record.Bill, At: 72100 * ms, Home: home, Position: 3, Units: 1, Text: record.SentText},
+		"long bill":     {Kind: record.Bill, At: 72200 * ms, Home: home, Position: 4, Units: 3, Text: record.SentText},
+		"warning":       {Kind: record.TextSent, Phone: record.Application, At: 14 * s, Partner: 1, Position: 3, Units: 1},
+		"warning saved": {Kind: record.TextSaved, Phone: record.Application, At: 15 * s, Position: 3},
+		"warning bill":  {Kind: record.Bill, Phone: 1, At: 72300 * ms, Home: home, Position: 5, Units: 1, Text: record.ReceivedText},
+		"mailbox":       {Kind: record.Mailbox, Phone: 1, At: 81 * s, Units: 1},
+
+		"census":   {Kind: record.Census, At: 82 * s, Up: 6, Down: 6},
+		"retired":  {Kind: record.Retired, At: 82 * s},
 		"commit":   {Kind: record.Commit, At: 73 * s, Home: home, Position: 2},
 		"cursor":   {Kind: record.Cursor, At: 74 * s, Home: home, Position: 2},
 		"rebarred": {Kind: record.Rebarred, At: 81 * s, Barred: true},
@@ -116,7 +134,7 @@ func (st story) again(name string, at time.Duration) *record.Event {
 
 func (st story) judge(t *testing.T, moreFaults string) *Verdict {
 	t.Helper()
-	faults, err := ParseFaults(header, "cut a 1020 1045\n"+moreFaults)
+	faults, err := ParseFaults(header, "cut a 1020 1045\nreshape home 1001 1003\nupgrade home 1001 1003\n"+moreFaults)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -132,19 +150,25 @@ func (st story) judge(t *testing.T, moreFaults string) *Verdict {
 }
 
 func TestASoundRecordPassesEveryRule(t *testing.T) {
-	v := sound().judge(t, "")
+	phones, ues := sound().judge(t, ""), soundUEs().judge(t, "")
 	for _, r := range Rules {
+		v := phones
+		if strings.HasPrefix(string(r), "standard_ue/") {
+			v = ues
+		}
 		if tally := v.Tallies[r]; tally.Cases == 0 || tally.Broken > 0 {
 			t.Errorf("%s: %+v", r, tally)
 		}
 	}
 }
 
-var spoilers = []struct {
+type spoiler struct {
 	rule  Rule
 	name  string
 	spoil func(story)
-}{
+}
+
+var spoilers = []spoiler{
 	{OneCorePerEpoch, "on the air", func(st story) { st.again("air", 3*s).Node = second }},
 	{OneCorePerEpoch, "on a bill", func(st story) { st["bytes"].Node = first }},
 	{OldOwnerStops, "after a ticket", func(st story) { st.again("air", 6*s) }},
@@ -170,7 +194,7 @@ var spoilers = []struct {
 	{NotStranded, "slow", func(st story) { st["arrived"].At = 8 * s }},
 	{NotStranded, "never", func(st story) { delete(st, "arrived") }},
 	{RecordsOnce, "lost", func(st story) { delete(st, "record") }},
-	{RecordsOnce, "twice", func(st story) { st.again("record", 75*s).Position++ }},
+	{RecordsOnce, "twice", func(st story) { st.again("record", 75*s).Position = 6 }},
 	{RecordsOnce, "changed", func(st story) { st["record"].Units++ }},
 	{NotOverbilled, "one byte", func(st story) { st["bytes"].Up++ }},
 	{NotUnderbilled, "one byte", func(st story) { st["bytes"].Down-- }},
@@ -218,13 +242,23 @@ var spoilers = []struct {
 
 func TestEveryRuleCanFail(t *testing.T) {
 	tested := map[Rule]bool{}
-	for _, x := range spoilers {
-		st := sound()
-		x.spoil(st)
-		if tested[x.rule] = true; !slices.Contains(st.judge(t, "").Broken(), x.rule) {
-			t.Errorf("%s misses %q", x.rule, x.name)
+	expect := func(r Rule, name string, v *Verdict) {
+		if tested[r] = true; !slices.Contains(v.Broken(), r) {
+			t.Errorf("%s misses %q", r, name)
 		}
 	}
+	for _, x := range slices.Concat(spoilers, textSpoilers, reshapeSpoilers) {
+		st := sound()
+		x.spoil(st)
+		expect(x.rule, x.name, st.judge(t, ""))
+	}
+	for _, x := range ueSpoilers {
+		st := soundUEs()
+		x.spoil(st)
+		expect(x.rule.ForUEs(), x.name, st.judge(t, ""))
+	}
+	expect(ApplyEnds, "exit 1", sound().judge(t, "reshape_failed home 1004 1005\n"))
+	expect(UpgradeEnds, "exit 2", sound().judge(t, "upgrade_failed home 1004 1005\n"))
 	if len(tested) != len(Rules) {
 		t.Errorf("%d of %d rules were made to fail", len(tested), len(Rules))
 	}

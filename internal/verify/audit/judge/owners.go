@@ -22,11 +22,17 @@ const (
 func (c *court) owners(l *life) {
 	owner, named := map[session.Epoch]session.ShardID{}, map[session.Epoch]session.ID{}
 	for _, e := range l.of(record.Attached, record.Arrived, record.Air, record.Bill) {
+		if l.Standard && e.Kind != record.Bill {
+			continue
+		}
 		if owner[e.Epoch] == 0 {
 			owner[e.Epoch], named[e.Epoch] = e.Node.Shard(), e.Session
 		}
 		c.hold(OneCorePerEpoch, owner[e.Epoch] == e.Node.Shard() && named[e.Epoch] == e.Session, e,
 			"%s: shard %v used epoch %d for session %d, and %v for %d", e.Kind, e.Node.Shard(), e.Epoch, e.Session, owner[e.Epoch], named[e.Epoch])
+	}
+	if l.Standard {
+		return
 	}
 	air := l.of(record.Air)
 	var surrendered, renounced bool
@@ -171,10 +177,14 @@ func (c *court) sessions(l *life) {
 			c.hold(SameSession, !known || address == e.Address, e, "a bill gives session %d the address %v", e.Session, e.Address)
 		case record.End:
 			served(e.At)
-		case record.Damaged, record.Doubled, record.Downlink, record.Uplink:
-			c.hold(RightPacket, e.Kind != record.Damaged, e, "a packet arrived, but %s", e.Text)
-			c.hold(ArrivesOnce, e.Kind != record.Doubled, e, "a packet of its %s arrived again (voice: %v)", e.Text, e.Voice)
 		}
+	}
+}
+
+func (c *court) packets(l *life) {
+	for _, e := range l.of(record.Damaged, record.Doubled, record.Downlink, record.Uplink) {
+		c.hold(RightPacket, e.Kind != record.Damaged, e, "a packet arrived, but %s", e.Text)
+		c.hold(ArrivesOnce, e.Kind != record.Doubled, e, "a packet of its %s arrived again (voice: %v)", e.Text, e.Voice)
 	}
 }
 
@@ -194,7 +204,7 @@ func (c *court) addresses(events []*record.Event) {
 	for _, e := range events {
 		switch last := holder[e.Address]; {
 		case e.Kind == record.Attached:
-			if last == nil {
+			if last == nil || c.lives[last.Phone].deregisteredUntold(last, e.At) {
 				last = e
 			}
 			c.hold(OneHolder, last == e, e, "it was given %v, which phone %d still had", e.Address, last.Phone)

@@ -59,7 +59,9 @@ func (c *court) revocations(l *life) {
 			}
 			obeyed = obeyed && (run.Kind == record.Uplink || run.Version != change.Version)
 		}
-		c.hold(ProfileObeyed, obeyed, change, "version %d (%s) carried what it forbids", change.Version, change.Text)
+		if !l.Standard {
+			c.hold(ProfileObeyed, obeyed, change, "version %d (%s) carried what it forbids", change.Version, change.Text)
+		}
 		if until-change.At > revocationLimit {
 			s := span{change.At, last}
 			took := longest(s, c.unreachable(s, l, noteError))
@@ -85,7 +87,9 @@ func (c *court) lastWord(l *life) {
 		case record.Attach, record.Detach:
 			wanted = e.Kind == record.Attach
 		case record.Attached, record.Arrived, record.Ended:
-			place, noAddress = e, false
+			place, noAddress = e, noAddress && l.Standard && e.At > c.rollCall // a UE is told to wait for up to 30 s
+		case record.Moved:
+			place = &record.Event{Phone: e.Phone, At: e.At, Address: place.Address, Node: e.Core.Shard(0).Node(0)}
 		case record.Refused:
 			noAddress = e.Cause == session.CausePoolExhausted
 		case record.Uplink, record.Downlink:
@@ -104,7 +108,7 @@ func (c *court) lastWord(l *life) {
 	if !wanted || profile.NoData || noAddress {
 		return
 	}
-	if l.Bytes > 0 && len(l.restarts) > 0 { // what it left open when it lost its memory may be held for 10 minutes
+	if l.Bytes > 0 && (len(l.restarts) > 0 || c.lostItsEdge(l)) { // what was open when its memory went may be held for 10 minutes
 		return
 	}
 	if l.Bytes > 0 { // what is left must be too little for a full-size packet each way, or else they must have passed
@@ -112,6 +116,6 @@ func (c *court) lastWord(l *life) {
 		return
 	}
 	c.hold(AllAnswer, up && down, place, "a full-size packet passed at the roll call: up %v, down %v", up, down)
-	c.hold(HomeAgrees, view.Address == place.Address && view.Epoch == place.Epoch && view.Core == place.Node.Core(), place,
+	c.hold(HomeAgrees, view.Address == place.Address && (l.Standard || view.Epoch == place.Epoch) && view.Core == place.Node.Core(), place,
 		"it has %v under epoch %d at core %d; the home says %v, %d, %d", place.Address, place.Epoch, place.Node.Core(), view.Address, view.Epoch, view.Core)
 }

@@ -147,6 +147,7 @@ func (c *court) calls(l *life) {
 				silence := longest(s, c.mute(s, l))
 				c.most("longest unexcused silence, ms", silence.Milliseconds())
 				c.hold(CallsSurvive, silence <= silenceLimit, run, "%s silent from %.3f s for %v", kind, s.from.Seconds(), s.until-s.from)
+				c.silenceInCommand(run, s, silence)
 			}
 			heard = run.At
 		}

@@ -77,10 +77,10 @@ func (c *court) bytes(l *life) {
 
 func (c *court) direction(l *life, end *record.Event, kind record.Kind, billed int64) {
 	var delivered, under int64
-	runs := l.of(kind)
+	runs := slices.DeleteFunc(l.of(kind, record.Untaken), func(e *record.Event) bool { return e.Kind != kind && e.Text != string(kind) })
 	for _, run := range runs {
 		delivered += run.Bytes
-		under += c.lostWithGateway(run, unbilledByGateway) + c.lostWithPhone(l, run, runs)
+		under += c.lostWithGateway(run, unbilledByGateway) + c.lostWithPhone(l, run, runs) + c.lostWithEdge(run)
 		if kind == record.Uplink && run.Partner != l.Phone { // only its receiver counts it
 			under += c.lostWithPhone(c.lives[run.Partner], run, runs)
 		}
@@ -188,9 +188,9 @@ func (c *court) credit(l *life) {
 		switch e.Kind {
 		case record.Bill:
 			billed += e.Up + e.Down
-		case record.Uplink, record.Downlink:
+		case record.Uplink, record.Downlink, record.Untaken:
 			carried += e.Bytes
-			forgiven += c.lostWithGateway(e, overspentByDeath)
+			forgiven += c.lostWithGateway(e, overspentByDeath) + c.lostWithEdge(e)
 			for _, f := range c.faults {
 				switch {
 				case f.Kind != Crash && f.Kind != Blackout || !c.carries(f, l):

@@ -16,15 +16,15 @@ import (
 )
 
 // Format is the version of the record that this build reads and writes.
-const Format = 4
+const Format = 5
 
 // Kind names an event. Each constant lists the fields that it sets, beyond At and Phone.
 type Kind string
 
 // What the driver did.
 const (
-	Phone    Kind = "phone"     // Cell, Core (its home), Call, Partner, Bytes (a prepaid balance)
-	Cover    Kind = "cover"     // Cell, Core, and Abrupt if the last core went with no overlap
+	Phone    Kind = "phone"     // Cell, Core (its home), Call, Partner, Bytes (a prepaid balance), Standard if it is a standard UE
+	Cover    Kind = "cover"     // Cell, Core, Announced (the core that the plan named, if any), and Abrupt if the last core went with no overlap
 	Attach   Kind = "attach"    //
 	Detach   Kind = "detach"    //
 	Restart  Kind = "restart"   // the phone is switched off and on, and loses its memory
@@ -62,6 +62,33 @@ const (
 	Damaged Kind = "damaged" // a packet arrived changed, at another address, or under an epoch older than its sender's: Text
 )
 
+// What only standard UEs and their gNBs saw. A UE knows no epoch, version or session, so its other events have none.
+const (
+	// Moved is a UE's arrival at the gNB of another Core: Resumed if it came with no handover.
+	Moved Kind = "moved"
+	// Untaken is a packet that a gNB took from its edge, and that reached no UE. It is noted for the
+	// receiver and for a sender that is a phone: Bytes, Text (the direction), Partner (the other end).
+	Untaken Kind = "untaken"
+	// Irregular is something that an edge did against the standard: Text.
+	Irregular Kind = "irregular"
+)
+
+// Application stands for the program that trades texts through the API, in place of a phone's number.
+const Application = -1
+
+// What became of texts. Position is a text's serial number, which rises along each sender's texts.
+const (
+	TextSent  Kind = "text_sent"  // Position, Partner (the receiver), Units (how many SMS it takes), Report if the sender asked for one
+	TextSaved Kind = "text_saved" // Position
+	// TextRead is a text at its receiver: Position, Text (what is wrong with it, if anything), and
+	// Bytes, which changes when an acknowledgement of a UE's may have been lost.
+	TextRead Kind = "text_read"
+	// TextReport is a report at the sender: Position, Text (the outcome), Bytes (likewise).
+	TextReport Kind = "text_report"
+	// Mailbox is what waits for a phone at the end: Units (texts), Bytes (reports).
+	Mailbox Kind = "mailbox"
+)
+
 // What the operator and the billing consumer saw.
 const (
 	// Change was asked at Since and answered at At: Text, Version, Bytes (of a top-up), Core (the home that a Create names),
@@ -70,7 +97,7 @@ const (
 	// Failed is a request that was refused or never answered: Text.
 	Failed Kind = "failed"
 	// Bill is one reading of a ledger's entry: Home, Position, Node (the serving shard's
-	// first), Session, Epoch, Address, and Record and Units, or Up and Down.
+	// first), Session, Epoch, Address, and Record and Units, or Up and Down. A text has Units, and Text is SentText or ReceivedText.
 	Bill Kind = "bill"
 	// Cursor is where a ledger said that it starts, asked at Since: Home, Position.
 	Cursor Kind = "cursor"
@@ -82,7 +109,12 @@ const (
 	// another then read and barred: Since (when the bar was answered), Barred, Text (the IMSI).
 	Rebarred Kind = "rebarred"
 	// Pool is a home's count at the end: Home, Units (the addresses that are neither free nor a session's).
+	// Once subscribers have moved, homes lend each other addresses, and one event has the sum for all.
 	Pool Kind = "pool"
+	// Census follows a reshape: Up (the subscribers that a listing has), Down (those that the homes hold between them).
+	Census Kind = "census"
+	// Retired is a shard that has been retired and still runs: Text (its name), Units (the subscribers and sessions that it has).
+	Retired Kind = "retired"
 )
 
 // What the clerks saw of their accounts, which are subscribers with no phone. Account numbers them, from one.
@@ -120,6 +152,10 @@ const (
 	Delete = "delete"
 	Create = "create"
 
+	SentText     = "sent_text"
+	ReceivedText = "received_text" // from an application
+	Delivered    = "delivered"
+
 	Bar        = "bar"
 	Unbar      = "unbar"
 	SetPlan    = "set_plan"
@@ -136,6 +172,7 @@ type Event struct {
 	Account   int              `json:"account,omitempty"`
 	Cell      session.Cell     `json:"cell,omitempty"`
 	Core      session.CoreID   `json:"core,omitempty"`
+	Announced session.CoreID   `json:"announced,omitempty"`
 	Home      session.ShardID  `json:"home,omitempty"`
 	Node      session.NodeID   `json:"node,omitempty"`
 	Session   session.ID       `json:"session,omitempty"`
@@ -155,6 +192,8 @@ type Event struct {
 	Plan      string           `json:"plan,omitempty"`
 	Prepaid   bool             `json:"prepaid,omitempty"`
 	Call      bool             `json:"call,omitempty"`
+	Standard  bool             `json:"standard,omitempty"`
+	Report    bool             `json:"report,omitempty"`
 	Voice     bool             `json:"voice,omitempty"`
 	Abrupt    bool             `json:"abrupt,omitempty"`
 	Resumed   bool             `json:"resumed,omitempty"`

@@ -1,0 +1,91 @@
+package judge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/verify/audit/record"
+)
+
+// soundUEs is the sound story, with standard UEs for its caller and its prepaid phone.
+func soundUEs() story {
+	st := sound()
+	st["caller"].Standard, st["payer"].Standard = true, true
+	delete(st, "left")
+	st["arrived"] = &record.Event{Kind: record.Moved, At: 2010 * ms, Core: 3}
+	return st
+}
+
+func (st story) endSession() { st["ended"] = &record.Event{Kind: record.Ended, At: 65 * s} }
+
+var ueSpoilers = []spoiler{
+	{EdgesConform, "a wrong key", func(st story) { st["x"] = &record.Event{Kind: record.Irregular, At: 5 * s} }},
+	{OneCorePerEpoch, "two bills", func(st story) { e := st.again("bytes", 72400*ms); e.Position, e.Node = 6, first }},
+	{HomeAgrees, "another owner than its gNB's", func(st story) { st["view"].Core = 2 }},
+	{HomeAgrees, "another address", func(st story) { st["view"].Address++ }},
+	{ReceiverFences, "a nanosecond late", func(st story) { st.again("up 1", 2020*ms+1) }},
+	{SameSession, "billed address", func(st story) { st["bytes"].Address++ }},
+	{RightPacket, "damaged", func(st story) { st["x"] = &record.Event{Kind: record.Damaged, At: 5 * s} }},
+	{SessionSurvives, "ended", story.endSession},
+	{NotStranded, "never paged", func(st story) {
+		st["x"] = &record.Event{Kind: record.Lost, Since: 50 * s, At: 50 * s, Text: string(record.Downlink)}
+		st.again("x", 55100*ms)
+	}},
+	{NotOverbilled, "one byte", func(st story) { st["bytes"].Down++ }},
+	{NotUnderbilled, "one byte", func(st story) { st["bytes"].Up-- }},
+	{NotUnderbilled, "what its gNB took", func(st story) {
+		st["x"] = &record.Event{Kind: record.Untaken, At: 5 * s, Bytes: 1, Text: string(record.Downlink)}
+	}},
+	{BitesInTime, "late", func(st story) { st["payer down"].At = 8100 * ms }},
+	{BalanceAddsUp, "top-up twice", func(st story) { st["payer view"].Balance++ }},
+	{CreditBinds, "one byte", func(st story) { st["payer down"].Bytes = 5001 }},
+	{CreditLasts, "locked up", func(st story) { st["payer view"].Balance = 2600 }},
+	{ArrivesOnce, "doubled", func(st story) { st["x"] = &record.Event{Kind: record.Doubled, At: 5 * s} }},
+	{CallsSurvive, "in the handover", func(st story) { st["down 2"].Since = 2330 * ms }},
+	{AttachesEnd, "slow", func(st story) { st["payer attached"].At = 12 * s }},
+	{AllAnswer, "no full-size packet", func(st story) { delete(st, "full down") }},
+}
+
+func TestWhatAnEdgesFaultAllows(t *testing.T) {
+	silence := func(st story) { st["down 2"].Since = 4 * s }
+	underbill := func(bytes int64) func(story) { return func(st story) { st["bytes"].Down -= bytes } }
+	for name, c := range map[string]struct {
+		st     story
+		spoil  func(story)
+		faults string
+		rule   Rule
+		broken bool
+	}{
+		"a UE's silence":                  {soundUEs(), silence, "edge_down b 1002 1003\n", CallsSurvive.ForUEs(), false},
+		"not a phone's":                   {sound(), silence, "edge_down b 1002 1003\n", CallsSurvive, true},
+		"not at another edge":             {soundUEs(), silence, "edge_down far 1002 1003\n", CallsSurvive.ForUEs(), true},
+		"a session, with its memory":      {soundUEs(), story.endSession, "edge_lost b 1062 1063\n", SessionSurvives.ForUEs(), false},
+		"no session, for a kill":          {soundUEs(), story.endSession, "edge_down b 1061 1065\n", SessionSurvives.ForUEs(), true},
+		"no session that has gone on":     {soundUEs(), story.endSession, "edge_lost b 1050 1051\n", SessionSurvives.ForUEs(), true},
+		"its last bytes, with its memory": {soundUEs(), underbill(50), "edge_lost a 1002 1003\n", NotUnderbilled.ForUEs(), false},
+		"no earlier bytes":                {soundUEs(), underbill(70), "edge_lost a 1002 1003\n", NotUnderbilled.ForUEs(), true},
+		"no byte, for a kill":             {soundUEs(), underbill(1), "edge_down a 1002 1003\n", NotUnderbilled.ForUEs(), true},
+	} {
+		if c.spoil(c.st); slices.Contains(c.st.judge(t, c.faults).Broken(), c.rule) != c.broken {
+			t.Errorf("%s: broken should be %v", name, c.broken)
+		}
+	}
+}
+
+func TestABarredUEsAddressIsFreeOnlyIfItPassesNothingMore(t *testing.T) {
+	for name, c := range map[string]struct {
+		st     story
+		at     time.Duration
+		broken bool
+	}{
+		"after its last packet": {soundUEs(), 5 * s, false},
+		"before that":           {soundUEs(), 3500 * ms, true},
+		"a native phone's":      {sound(), 5 * s, true},
+	} {
+		c.st.again("far attached", c.at).Address = c.st["payer attached"].Address
+		if slices.Contains(c.st.judge(t, "").Broken(), OneHolder) != c.broken {
+			t.Errorf("%s: broken should be %v", name, c.broken)
+		}
+	}
+}
