@@ -60,13 +60,25 @@ func (f *fileFollower) run(ctx context.Context) {
 		case d := <-f.fetched:
 			troubles.NotSaved = f.takeFetched(ctx, d)
 		case <-time.After(federation.RereadEvery):
-			troubles.Rejected = watcher.Check(f.Topology, f.adopt)
+			troubles.Rejected = watcher.Check(f.Topology, f.takeFile)
 		}
 		if errors.Is(troubles.Rejected, federation.ErrBehind) {
 			troubles.Rejected = nil
 		}
 		report(troubles)
 	}
+}
+
+// takeFile takes what the machine's file says. It refuses an edit by hand, as the nodes do: they would not be where that has them.
+func (f *fileFollower) takeFile(t *federation.Topology) error {
+	public, err := federation.New(t.Public())
+	if err != nil {
+		return err
+	}
+	if t.Revision == f.Topology.Revision && !restores(t, f.Topology) && public.Digest() != f.Topology.Digest() {
+		return federation.ErrEdited
+	}
+	return f.adopt(t)
 }
 
 func (f *fileFollower) takeFetched(ctx context.Context, d signed.Document) error {
