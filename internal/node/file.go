@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"baton/internal/base/durable"
 	"baton/internal/model/federation"
 	"baton/internal/network/gossip"
 	"baton/internal/protocol/admin"
@@ -35,7 +37,8 @@ type files struct {
 	node      *Node
 	dataDir   string
 	started   federation.Node
-	dismissed chan error // why the process must stop; has room for one
+	inForce   atomic.Pointer[gossip.State] // the last that had a place for this process
+	dismissed chan error                   // why the process must stop; has room for one
 
 	mu         sync.Mutex // orders the writes of the federation file
 	member     bool       // the disk has been part of its shard
@@ -45,6 +48,7 @@ type files struct {
 func newFiles(n *Node, o *Options, state gossip.State) *files {
 	f := &files{node: n, dataDir: o.DataDir, started: *o.Topology.Node(n.self), dismissed: make(chan error, 1)}
 	f.Follower = gossip.NewFollower(gossip.Host{File: o.File, DataDir: o.DataDir, Verify: o.Credentials.VerifyFile, Adopted: f.adopt}, state)
+	f.inForce.Store(&state)
 	return f
 }
 
@@ -61,6 +65,7 @@ func (f *files) adopt() {
 	if n.topology.Swap(s.Topology) != s.Topology {
 		n.driver.SetTopology(s.Topology)
 	}
+	f.inForce.Store(&s)
 	n.driver.SetDocuments(s)
 	n.tokens.take(s.Documents)
 }
@@ -72,6 +77,9 @@ func (n *Node) Take(ctx context.Context, d signed.Document) error {
 	}
 	return n.files.remember()
 }
+
+// FileText returns the federation file that the node's loops go by, in YAML.
+func (n *Node) FileText() []byte { return n.files.inForce.Load().Text() }
 
 // FollowFiles adopts each new document until ctx ends. A bad one raises a warning and changes nothing.
 // It returns an error, and the node must stop, when the federation file has no place for this process.
@@ -138,13 +146,13 @@ func (f *files) remember() error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.member = f.member || f.node.Status().Term > 0
-	t := f.State().Topology
-	if !f.member || t == f.remembered {
+	s := f.State()
+	if !f.member || s.Topology == f.remembered {
 		return nil
 	}
-	if err := t.Save(federation.RememberedPath(f.dataDir)); err != nil {
+	if err := durable.WriteFile(federation.RememberedPath(f.dataDir), s.Text(), 0o644); err != nil {
 		return err
 	}
-	f.remembered = t
+	f.remembered = s.Topology
 	return nil
 }

@@ -25,6 +25,8 @@ var ErrEdited = errors.New("it has an edit that is not in force: run `baton appl
 // Watcher notices changes to a federation file, and to the addresses of the names in the one in force.
 type Watcher struct {
 	Path string
+	// InForce is the text of the file in force, if the caller has it. A file with that text need not be parsed.
+	InForce []byte
 	// Unresolved lists the names that failed when they were last looked up.
 	Unresolved error
 
@@ -57,6 +59,10 @@ func (w *Watcher) reread(inForce *Topology, adopt func(*Topology) error) (adopte
 	}
 	if w.text != nil && bytes.Equal(text, w.text) && (w.rejection == nil || w.beside == inForce) {
 		return false, w.rejection
+	}
+	if w.InForce != nil && bytes.Equal(text, w.InForce) {
+		w.text, w.rejection, w.resolveAt = text, nil, time.Time{}
+		return false, nil
 	}
 	t, err := Parse(FileName, text)
 	if err == nil {

@@ -206,6 +206,7 @@ func (f *Follower) takeFetched(ctx context.Context, d signed.Document) {
 func (f *Follower) check(w *federation.Watcher) Troubles {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	w.InForce = f.State().text
 	rejected := w.Check(f.State().Topology, f.takeFile)
 	if rejected == nil || errors.Is(rejected, federation.ErrBehind) {
 		rejected = f.refusal

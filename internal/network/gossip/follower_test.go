@@ -1,6 +1,8 @@
 package gossip_test
 
 import (
+	"bytes"
+	"context"
 	"encoding/json"
 	"net/netip"
 	"os"
@@ -64,5 +66,45 @@ func TestAnEditIsTakenOnlyAsALaterRevision(t *testing.T) {
 				t.Errorf("%s, at revision %d: taken %v, %v", what, revision, taken, err)
 			}
 		}
+	}
+}
+
+// Bug 820. Allocations stand for processor time, and do not vary.
+func TestARevisionIsParsedOnceHoweverItComes(t *testing.T) {
+	o, dir := newOffice(t), t.TempDir()
+	file, public := o.file(signed.File, 1), o.file(signed.PublicFile, 1)
+	host := gossip.Host{File: filepath.Join(dir, federation.FileName), DataDir: dir, Verify: o.authority.PublicKey().VerifyFile, Adopted: func() {}}
+	must(t, os.WriteFile(host.File, file.Text(), 0o644))
+	once := testing.AllocsPerRun(1, func() {
+		next, err := federation.Load(host.File)
+		must(t, err)
+		gossip.NewState(next)
+	})
+	fromPeers := func(f *gossip.Follower) {
+		must(t, f.Take(t.Context(), file))
+		must(t, f.Take(t.Context(), public))
+	}
+	fromMachine := func(f *gossip.Follower) {
+		ctx, stop := context.WithCancel(t.Context())
+		f.Run(ctx, func(troubles gossip.Troubles) {
+			must(t, troubles.Rejected)
+			stop()
+		})
+	}
+	first := gossip.NewState(o.first)
+	for order, ways := range [][]func(*gossip.Follower){{fromPeers, fromMachine}, {fromMachine, fromPeers}} {
+		var f *gossip.Follower
+		took := testing.AllocsPerRun(1, func() {
+			f = gossip.NewFollower(host, first)
+			ways[0](f)
+			ways[1](f)
+		})
+		if s := f.State(); took > 1.1*once || len(s.Documents) != 2 || !bytes.Equal(s.Text(), file.Text()) {
+			t.Errorf("order %d: %.1f times the work, for revision %d and %d documents", order, took/once, s.Topology.Revision, len(s.Documents))
+		}
+	}
+	public.Revision++
+	if _, err := first.With(public, host.Verify); err == nil {
+		t.Error("the public file was taken as a revision that it does not state")
 	}
 }

@@ -5,11 +5,14 @@
 package gossip
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
 	"go.yaml.in/yaml/v4"
 
+	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/protocol/signed"
 )
@@ -18,11 +21,16 @@ import (
 type State struct {
 	Topology  *federation.Topology
 	Documents signed.Set
-	digest    string // of Topology; it takes too long to work out on a packet loop
+	// These are Topology in YAML, and the digest of that. Encoding takes milliseconds, and far longer among hundreds of cores.
+	text   []byte
+	digest string
 }
 
 // NewState returns the state of a process that has only its machine's file.
-func NewState(t *federation.Topology) State { return State{Topology: t, digest: t.Digest()} }
+func NewState(t *federation.Topology) State { return State{}.goingBy(t) }
+
+// Text returns Topology in YAML. The caller must not change it.
+func (s *State) Text() []byte { return s.text }
 
 // With checks a document, and returns the state that has it. It may take tens of milliseconds.
 func (s State) With(d signed.Document, verify signed.Verifier) (State, error) {
@@ -30,7 +38,7 @@ func (s State) With(d signed.Document, verify signed.Verifier) (State, error) {
 	if err != nil || !s.Documents.Lacks(d.Version) {
 		return s, err
 	}
-	t, err := parse(d.Version, text)
+	t, err := s.check(d.Version, text)
 	if err != nil {
 		return s, err
 	}
@@ -63,9 +71,25 @@ func (s State) WithFile(t *federation.Topology) (State, error) {
 func (s State) goingBy(t *federation.Topology) State {
 	t = t.WithRevoked(s.Documents.Revoked().Nodes)
 	if t != s.Topology {
-		s.Topology, s.digest = t, t.Digest()
+		s.text, _ = yamlfile.Encode(&t.File) // a File always encodes
+		s.Topology, s.digest = t, federation.DigestOf(s.text)
 	}
 	return s
+}
+
+// check is parse, but does not read whole a file that the process has already, or the public one, which it only passes on.
+// Every process takes each revision at the same moment, so those that share a machine would hold up each other's packets.
+func (s State) check(v signed.Version, text []byte) (*federation.Topology, error) {
+	switch {
+	case v.Kind == signed.File && bytes.Equal(text, s.text):
+		return s.Topology, checkRevision(v, s.Topology.Revision)
+	case v.Kind == signed.PublicFile: // its signature shows its kind
+		var stated struct{ Revision uint64 }
+		head, _, _ := bytes.Cut(text, []byte("\nmcc:")) // a File's revision is encoded before this key
+		err := yaml.Unmarshal(head, &stated)
+		return nil, cmp.Or(err, checkRevision(v, stated.Revision))
+	}
+	return parse(v, text)
 }
 
 // parse fails unless a signed text is of the kind and revision that its unsigned header gives. It returns the federation file, if it is one.
@@ -87,8 +111,15 @@ func parse(v signed.Version, text []byte) (t *federation.Topology, err error) {
 		}
 	case signed.Revocations:
 	}
-	if stated.Revision != v.Revision {
-		return nil, fmt.Errorf("it has revision %d, and was sent as %d", stated.Revision, v.Revision)
+	if err := checkRevision(v, stated.Revision); err != nil {
+		return nil, err
 	}
 	return t, nil
+}
+
+func checkRevision(v signed.Version, stated uint64) error {
+	if stated != v.Revision {
+		return fmt.Errorf("it has revision %d, and was sent as %d", stated, v.Revision)
+	}
+	return nil
 }

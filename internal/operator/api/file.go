@@ -24,8 +24,7 @@ import (
 func (s *server) fileRoutes(cfg Config) {
 	route(s, monitors, http.MethodGet, "/v1/node/file", "get-node-file", "Show the federation file that this node goes by",
 		func(context.Context, *nothing) (*reply[model.NodeFile], error) {
-			text, err := yamlfile.Encode(s.node.Topology().File)
-			return &reply[model.NodeFile]{model.NodeFile{YAML: string(text)}}, err
+			return &reply[model.NodeFile]{model.NodeFile{YAML: string(cfg.FileText())}}, nil
 		})
 	route(s, monitors, http.MethodPut, "/v1/node/file", "put-node-file", "Give this node a later revision of the federation file, signed by the authority",
 		func(ctx context.Context, in *struct{ Body model.SignedFile }) (*nothing, error) {

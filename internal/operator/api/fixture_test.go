@@ -129,7 +129,7 @@ func newFixture(t *testing.T, nodeName string) *fixture {
 	}
 	credentials, err := deploy.Credentials(dir, nodeName)
 	must(t, err)
-	f.cfg = Config{Dir: dir, DataDir: t.TempDir(), Node: f.homes, CallNode: func(context.Context, session.NodeID, any) (any, error) { return event.Page{}, nil }, Credentials: credentials, Log: slog.New(slog.DiscardHandler), Warn: func(string, error) {}}
+	f.cfg = Config{Dir: dir, DataDir: t.TempDir(), Node: f.homes, FileText: func() []byte { return nil }, CallNode: func(context.Context, session.NodeID, any) (any, error) { return event.Page{}, nil }, Credentials: credentials, Log: slog.New(slog.DiscardHandler), Warn: func(string, error) {}}
 	f.server, err = newServer(f.cfg)
 	must(t, err)
 	t.Cleanup(func() { must(t, f.server.guard.audit.close()) })

@@ -43,6 +43,8 @@ type TokenRelay interface {
 type Config struct {
 	// Take gives the node a document, which it checks.
 	Take func(context.Context, signed.Document) error
+	// FileText returns the node's federation file, in YAML.
+	FileText func() []byte
 	// Relay is nil for an API that has no peers.
 	Relay TokenRelay
 	// CallNode reads histories.

@@ -89,7 +89,7 @@ func (r *Reshaper) drafted(t *federation.Topology) bool {
 	return err == nil && draft.WithRevoked(t.Credentials).Digest() == t.Digest()
 }
 
-// offerWithFile gives the nodes the documents that go with a federation file.
+// offerWithFile gives the nodes a federation file, and the documents that go with it.
 func (r *Reshaper) offerWithFile(ctx context.Context, t *federation.Topology, nodes []session.NodeID) error {
 	revocations, err := r.signRevoked(signed.Revoked{Nodes: t.Credentials})
 	if err != nil {
@@ -99,7 +99,11 @@ func (r *Reshaper) offerWithFile(ctx context.Context, t *federation.Topology, no
 	if err != nil {
 		return err
 	}
-	r.offerDocuments(ctx, nodes, append(revocations, public))
+	file, err := r.signDocument(signed.File, t.File)
+	if err != nil {
+		return err
+	}
+	r.offerDocuments(ctx, nodes, append(revocations, file, public))
 	return nil
 }
 

@@ -233,6 +233,9 @@ func (r *Reshaper) checkMajority(next *federation.Topology, have []session.NodeI
 
 // offer gives t to those of the nodes that answer. A survey shows which have taken it.
 func (r *Reshaper) offer(ctx context.Context, t *federation.Topology, nodes []session.NodeID) error {
+	if t.AtLevel(level.V4) {
+		return cmp.Or(r.offerWithFile(ctx, t, nodes), ctx.Err())
+	}
 	text, err := textOf(t.File)
 	if err != nil {
 		return err
@@ -246,10 +249,7 @@ func (r *Reshaper) offer(ctx context.Context, t *federation.Topology, nodes []se
 		offering.Go(func() { _ = r.Client.OfferFile(ctx, id, file) })
 	}
 	offering.Wait()
-	if t.AtLevel(level.V4) {
-		err = r.offerWithFile(ctx, t, nodes)
-	}
-	return cmp.Or(err, ctx.Err())
+	return ctx.Err()
 }
 
 // lagging offers the file in force to every node, and returns those that do not go by it afterwards.
