@@ -203,7 +203,7 @@ func (c *chaos) fadeRadio() {
 
 // loseSite cuts the power of every node at one site. It empties the disks of those that their shards can spare.
 func (c *chaos) loseSite() {
-	site, wipe, d := c.topology.Site(oneOf(c.world, c.nodesOfCore(oneOf(c.world, c.topology.Grounds...))...).id), c.chance(0.3), c.awhile()
+	site, wipe, d := c.topology.Site(oneOf(c.world, c.nodesOfCore(oneOf(c.world, c.topology.RunningGrounds...))...).id), c.chance(0.3), c.awhile()
 	c.log("site %d is lost for %v", site, d)
 	if c.layout.sites > 0 {
 		c.mark("one of several sites is lost")
