@@ -151,19 +151,26 @@ func unused(t *federation.Topology, shard session.ShardID) bool {
 
 // open publishes the second step, once nobody who carries packets can lack the first.
 func (r *Reshaper) open(ctx context.Context, opened federation.File) error {
-	if err := r.awaitLayout(ctx, slices.DeleteFunc(shardsOf(r.topology()), r.abandons)); err != nil {
+	t := r.topology()
+	shards := slices.DeleteFunc(shardsOf(t), r.abandons)
+	servesNobody := func(s session.ShardID) bool { return !t.TakesSessions(s) && !t.Leaving(s) }
+	if err := r.awaitLayout(ctx, slices.DeleteFunc(slices.Clone(shards), servesNobody)); err != nil {
+		return err
+	}
+	learntAt := time.Now().Add(federation.PhonesLearn) // phones learn from the shards that serve them, while the new ones start
+	if err := r.awaitLayout(ctx, slices.DeleteFunc(shards, func(s session.ShardID) bool { return !servesNobody(s) })); err != nil {
 		return err
 	}
 	if err := r.awaitGateways(ctx); err != nil {
 		return err
 	}
-	if r.topology().ReplacesShards() {
-		if err := r.awaitTime(ctx, time.Now().Add(federation.PhonesLearn), "the phones are learning of the new shards"); err != nil {
-			return err
-		}
-	}
 	if err := r.briefNewShards(ctx, opened.Layout.Serving); err != nil {
 		return err
+	}
+	if r.topology().ReplacesShards() {
+		if err := r.awaitTime(ctx, learntAt, "the phones are learning of the new shards"); err != nil {
+			return err
+		}
 	}
 	r.Say("Every shard and gateway has version %d of the layout, so it can be used.", r.topology().LayoutVersion())
 	return r.Publish(ctx, opened)
