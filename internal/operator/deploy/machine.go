@@ -128,7 +128,11 @@ func (m *Machine) Up(ctx context.Context, nodes []session.NodeID, firstStart boo
 	if err != nil {
 		return 0, err
 	}
+	inService := slices.ContainsFunc(m.Topology.Nodes(), m.Runs)
 	for _, id := range stopped {
+		if inService && started > 0 && slices.Contains(founders, id) { // nobody waits for a new shard, as they do for one that is down
+			time.Sleep(StartInterval())
+		}
 		var flags []string
 		if slices.Contains(founders, id) {
 			flags = append(flags, "--first-start")

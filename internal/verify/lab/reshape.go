@@ -6,11 +6,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/operator/deploy"
 	"baton/internal/verify/lab/history"
 	"baton/internal/verify/lab/scenario"
@@ -129,12 +131,24 @@ func (r *run) followRevision(next revision) error {
 		return err
 	}
 	r.api.SetTopology(t)
-	return r.eachNode(func(n *node) error {
+	var mu sync.Mutex
+	var added []session.NodeID
+	err = r.eachNode(func(n *node) error {
 		if n.list(t.Node(n.id) != nil) {
-			return n.start(false)
+			mu.Lock()
+			defer mu.Unlock()
+			added = append(added, n.id)
 		}
 		return nil
 	})
+	slices.Sort(added)
+	for i, id := range added {
+		if i > 0 {
+			time.Sleep(deploy.StartInterval()) // as `baton apply` does where it starts them itself
+		}
+		err = errors.Join(err, r.nodes[id].start(false))
+	}
+	return err
 }
 
 // list notes whether the federation file has the node, and reports whether that has just added it.
