@@ -46,13 +46,26 @@ func (s *server) search(ctx context.Context, in *searchRequest) (*reply[model.Su
 			return &reply[model.SubscriberList]{list}, nil
 		}
 	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var headStarts map[session.ShardID]func() (admin.SubscriberPage, error)
+	if in.Prefix != "" && int(place) < len(t.Homes) {
+		headStarts = s.searchAhead(ctx, t.Homes[place+1:], in.Prefix)
+	}
 	for began := time.Now(); int(place) < len(t.Homes); {
 		if len(list.Subscribers) >= in.Limit || time.Since(began) > searchLimit {
 			list.Next = strings.TrimSuffix(fmt.Sprintf("%d-%d.%d", place, cursor, rehomings), ".0")
 			break
 		}
 		shard := t.Homes[place]
-		page, err := s.searchShard(ctx, shard, admin.ScanSubscribers{Cursor: cursor, Prefix: in.Prefix, Limit: in.Limit - len(list.Subscribers)})
+		var page admin.SubscriberPage
+		var err error
+		if headStart := headStarts[shard]; headStart != nil {
+			delete(headStarts, shard)
+			page, err = headStart()
+		} else {
+			page, err = s.searchShard(ctx, shard, admin.ScanSubscribers{Cursor: cursor, Prefix: in.Prefix, Limit: in.Limit - len(list.Subscribers)})
+		}
 		switch {
 		case errors.Is(err, admin.ErrUnavailable) && in.Prefix != "" && ctx.Err() == nil:
 			list.Unreachable, page.End = append(list.Unreachable, t.ShardName(shard)), true
@@ -72,6 +85,31 @@ func (s *server) search(ctx context.Context, in *searchRequest) (*reply[model.Su
 		}
 	}
 	return &reply[model.SubscriberList]{list}, nil
+}
+
+// searchAhead has some homes pass over the rows before their first match, all at once, since a search for one subscriber finds none at most homes.
+// Each home's function waits for a page that has no subscriber, and says where to go on.
+func (s *server) searchAhead(ctx context.Context, homes []session.ShardID, prefix string) map[session.ShardID]func() (admin.SubscriberPage, error) {
+	headStarts, began := map[session.ShardID]func() (admin.SubscriberPage, error){}, time.Now()
+	for _, home := range homes {
+		skip := sync.OnceValues(func() (admin.SubscriberPage, error) {
+			scan := admin.ScanSubscribers{Prefix: prefix, Limit: 1}
+			for {
+				page, err := s.searchShard(ctx, home, scan)
+				if len(page.Subscribers) > 0 {
+					page.Subscribers, page.Next, page.End = nil, scan.Cursor, false
+					return page, nil
+				}
+				if err != nil || page.End || time.Since(began) > searchLimit {
+					return page, err
+				}
+				scan.Cursor = page.Next
+			}
+		})
+		headStarts[home] = skip
+		go func() { _, _ = skip() }() // its next caller gets the outcome
+	}
+	return headStarts
 }
 
 // searchShard waits out an election, and no longer. A search then goes on without the shard, and

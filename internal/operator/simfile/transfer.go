@@ -119,22 +119,20 @@ func Export(ctx context.Context, c *client.Client, w io.Writer, prefixes bool) (
 	if err := out.Write([]string{"imsi", "k", "opc", "msisdn", "plan", "home", "anchor", "barred", "balance_bytes", "fixed_address"}); err != nil {
 		return 0, err
 	}
-	for _, shard := range t.Homes {
-		err := c.Scan(ctx, shard, func(page *model.SubscriberPage) error {
-			if page.Rehomings != t.LayoutInForce().DoneRehomings {
-				return errors.New("subscribers have changed homes since this directory's federation file was written; run `baton pull`, and export again")
-			}
-			for i := range page.Subscribers {
-				if err := out.Write(cellsOf(t, &page.Subscribers[i], prefixes)); err != nil {
-					return err
-				}
-			}
-			rows += len(page.Subscribers)
-			return nil
-		})
-		if err != nil {
-			return rows, err
+	err = c.Scan(ctx, func(page *model.SubscriberPage) error {
+		if page.Rehomings != t.LayoutInForce().DoneRehomings {
+			return errors.New("subscribers have changed homes since this directory's federation file was written; run `baton pull`, and export again")
 		}
+		for i := range page.Subscribers {
+			if err := out.Write(cellsOf(t, &page.Subscribers[i], prefixes)); err != nil {
+				return err
+			}
+		}
+		rows += len(page.Subscribers)
+		return nil
+	})
+	if err != nil {
+		return rows, err
 	}
 	out.Flush()
 	return rows, out.Error()

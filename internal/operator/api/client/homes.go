@@ -1,11 +1,14 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
+	"baton/internal/base/fanout"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -15,30 +18,54 @@ func (c *Client) homePath(shard session.ShardID) string {
 	return "/v1/compact/homes/" + c.Topology().ShardName(shard)
 }
 
-// Scan calls each with every page of a home shard's subscribers.
-func (c *Client) Scan(ctx context.Context, shard session.ShardID, each func(*model.SubscriberPage) error) error {
-	return c.pages(ctx, shard, "/subscribers?", each)
+// homesAtOnce is how many homes Scan reads side by side. Each page waits for a round trip among its shard's sites.
+const homesAtOnce = 16
+
+// Scan calls each with every page of the subscribers. It takes a page from each of several homes in turn, so the order is the same every time.
+func (c *Client) Scan(ctx context.Context, each func(*model.SubscriberPage) error) error {
+	cursors := map[session.ShardID]uint32{}
+	for left := slices.Clone(c.Topology().Homes); len(left) > 0; {
+		asked := slices.Clone(left[:min(len(left), homesAtOnce)])
+		pages, failures := fanout.Try(asked, func(home session.ShardID) (*model.SubscriberPage, error) {
+			return c.page(ctx, home, "/subscribers?", cursors[home])
+		})
+		if err := cmp.Or(failures...); err != nil {
+			return err
+		}
+		for i, page := range pages {
+			cursors[asked[i]] = page.Next
+			if page.End {
+				left = slices.DeleteFunc(left, func(home session.ShardID) bool { return home == asked[i] })
+			}
+			if err := each(page); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
-// ScanForBackup is Scan with sealed keys, which only the homes can open, and with the subscribers that were deleted.
+// ScanForBackup is Scan for one home, with sealed keys, which only the homes can open, and with the subscribers that were deleted.
 // It may leave out those that no operation has edited, from the one with that number on.
 func (c *Client) ScanForBackup(ctx context.Context, shard session.ShardID, editedFrom uint64, each func(*model.SubscriberPage) error) error {
-	return c.pages(ctx, shard, fmt.Sprintf("/backup?edited_from=%d&", editedFrom), each)
-}
-
-func (c *Client) pages(ctx context.Context, shard session.ShardID, query string, each func(*model.SubscriberPage) error) error {
+	query := fmt.Sprintf("/backup?edited_from=%d&", editedFrom)
 	for cursor := uint32(0); ; {
-		var page model.SubscriberPage
-		path := fmt.Sprintf("%s%scursor=%d", c.homePath(shard), query, cursor)
-		if err := c.do(ctx, request{http.MethodGet, path, shard, nil, &page}); err != nil {
+		page, err := c.page(ctx, shard, query, cursor)
+		if err != nil {
 			return err
 		}
 		cursor = page.Next
 		end := page.End
-		if err := each(&page); err != nil || end {
+		if err := each(page); err != nil || end {
 			return err
 		}
 	}
+}
+
+func (c *Client) page(ctx context.Context, shard session.ShardID, query string, cursor uint32) (*model.SubscriberPage, error) {
+	var page model.SubscriberPage
+	path := fmt.Sprintf("%s%scursor=%d", c.homePath(shard), query, cursor)
+	return &page, c.do(ctx, request{http.MethodGet, path, shard, nil, &page})
 }
 
 // Home says whether a home shard waits for a restore.

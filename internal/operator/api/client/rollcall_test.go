@@ -46,9 +46,8 @@ func (f ailing) RoundTrip(r *http.Request) (*http.Response, error) {
 	return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(bytes.NewReader(body))}, err
 }
 
-func TestARollCallsWaitsDoNotAddUp(t *testing.T) {
-	layout := deploy.DefaultLayout()
-	layout.Grounds, layout.GroundShards, layout.Planes, layout.Replicas = 2, 1, 2, 3
+func clientOfLayout(t *testing.T, layout deploy.Layout) *Client {
+	t.Helper()
 	f, err := layout.File()
 	must(t, err)
 	dir := t.TempDir()
@@ -56,6 +55,13 @@ func TestARollCallsWaitsDoNotAddUp(t *testing.T) {
 	must(t, err)
 	c, err := Open(dir)
 	must(t, err)
+	return c
+}
+
+func TestARollCallsWaitsDoNotAddUp(t *testing.T) {
+	layout := deploy.DefaultLayout()
+	layout.Grounds, layout.GroundShards, layout.Planes, layout.Replicas = 2, 1, 2, 3
+	c := clientOfLayout(t, layout)
 	c.http.Transport = ailing{c.Topology()}
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
