@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"baton/internal/base/fanout"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
@@ -215,8 +217,11 @@ func billingShowCommand(dir *string) *cobra.Command {
 			var records, up, down uint64
 			units := map[session.UsageKind]uint64{}
 			// Every home is read: a deleted subscriber has none, and may still have records.
-			for _, home := range c.Topology().HomesEver(imsi) {
-				err := charging.Peek(cmd.Context(), c, home, func(page admin.LedgerPage) error {
+			var adding sync.Mutex
+			failures := fanout.Map(c.Topology().HomesEver(imsi), func(home session.ShardID) error {
+				return charging.Peek(cmd.Context(), c, home, func(page admin.LedgerPage) error {
+					adding.Lock()
+					defer adding.Unlock()
 					for i := range page.Records {
 						if u := &page.Records[i].Usage; u.IMSI == imsi {
 							records, up, down = records+1, up+u.UplinkBytes, down+u.DownlinkBytes
@@ -225,9 +230,9 @@ func billingShowCommand(dir *string) *cobra.Command {
 					}
 					return nil
 				})
-				if err != nil {
-					return err
-				}
+			})
+			if err := cmp.Or(failures...); err != nil {
+				return err
 			}
 			if records == 0 { // zeros would pass for the bill of somebody who exists
 				if _, err := c.Subscriber(cmd.Context(), imsi); err != nil {

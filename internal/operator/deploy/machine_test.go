@@ -47,3 +47,25 @@ func TestUpStartsANodeWhoseOldProcessExitsMeanwhile(t *testing.T) {
 }
 
 func (*leaving) PredatesLevels(context.Context, session.NodeID) bool { return false }
+
+// allReady is a Prober to which every node is ready.
+type allReady struct{ leaving }
+
+func (*allReady) Ready(context.Context, session.NodeID) error { return nil }
+
+// Bug 820.
+func TestNewNodesStartInTurnBesideRunningOnes(t *testing.T) {
+	dir, topology := create(t, DefaultLayout())
+	m := &Machine{Dir: dir, Topology: topology, Executable: filepath.Join(t.TempDir(), "baton"), Prober: &allReady{}, Patience: time.Minute}
+	must(t, os.WriteFile(m.Executable, []byte("#!/bin/sh\nexec sleep 60\n"), 0o700))
+	nodes := topology.Nodes()[:6]
+	_, err := m.Up(t.Context(), nodes[:3], true)
+	must(t, err)
+	began := time.Now()
+	_, err = m.Up(t.Context(), nodes[3:], true)
+	if took := time.Since(began); err != nil || took < 2*StartInterval() {
+		t.Errorf("three nodes were started in %v: %v", took, err)
+	}
+	_, err = m.Down(t.Context(), nodes)
+	must(t, err)
+}

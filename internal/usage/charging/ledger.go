@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/base/fanout"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -59,13 +60,14 @@ func bounds(ctx context.Context, src Source, home session.ShardID) (admin.Ledger
 // cursor alone. It passes over any that the consumer takes meanwhile.
 func Peek(ctx context.Context, src Source, home session.ShardID, each func(admin.LedgerPage) error) error {
 	at, err := bounds(ctx, src, home)
-	for from := at.Committed; err == nil && from < at.End; {
-		var page admin.LedgerPage
-		page, err = src.ReadLedger(ctx, home, from, pageRecords)
-		if err != nil || len(page.Records) == 0 {
-			break
-		}
-		from, err = page.First+uint64(len(page.Records)), each(page)
+	if err != nil {
+		return err
 	}
-	return err
+	read := func(from uint64) (admin.LedgerPage, error) { return src.ReadLedger(ctx, home, from, pageRecords) }
+	return fanout.Pages(at.Committed, at.End, read, func(page admin.LedgerPage) (uint64, error) {
+		if len(page.Records) == 0 {
+			return 0, nil
+		}
+		return page.First + uint64(len(page.Records)), each(page)
+	})
 }

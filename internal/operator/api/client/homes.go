@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"time"
@@ -49,17 +50,21 @@ func (c *Client) Scan(ctx context.Context, each func(*model.SubscriberPage) erro
 // It may leave out those that no operation has edited, from the one with that number on.
 func (c *Client) ScanForBackup(ctx context.Context, shard session.ShardID, editedFrom uint64, each func(*model.SubscriberPage) error) error {
 	query := fmt.Sprintf("/backup?edited_from=%d&", editedFrom)
-	for cursor := uint32(0); ; {
-		page, err := c.page(ctx, shard, query, cursor)
-		if err != nil {
-			return err
+	read := func(cursor uint64) (*model.SubscriberPage, error) { return c.page(ctx, shard, query, uint32(cursor)) }
+	var cursor uint64
+	return fanout.Pages(0, math.MaxUint32, read, func(page *model.SubscriberPage) (next uint64, err error) {
+		if page.End && cursor > 0 { // its plans must cover the subscribers of every other page, so it must be read after them
+			page, err = read(cursor)
 		}
-		cursor = page.Next
-		end := page.End
-		if err := each(page); err != nil || end {
-			return err
+		switch {
+		case err != nil:
+			return 0, err
+		case page.End:
+			return 0, each(page)
 		}
-	}
+		cursor = uint64(page.Next)
+		return cursor, each(page)
+	})
 }
 
 func (c *Client) page(ctx context.Context, shard session.ShardID, query string, cursor uint32) (*model.SubscriberPage, error) {
