@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
 )
@@ -124,6 +125,14 @@ func TestAReckoningComesBehindTheDraftsThatItsHomeMayBeWaitingFor(t *testing.T) 
 		new(stream.Inbox).Accept(&batch, func(entry []byte) { entries = append(entries, peer.CountEntries.Decode(entry)) })
 		if _, answered := entries[len(entries)-1].(*peer.Reckoned); !answered || len(entries) != c.counts+1 {
 			t.Errorf("%s: the home is sent %+v", name, entries)
+		}
+		for taken := range len(entries) { // bug 821
+			r.streams.To(countsKey(c.asks)).Trim(stream.Position(taken))
+			st := admin.NodeStatus{Counters: map[string]uint64{}}
+			r.Describe(&st)
+			if st.OutboxAnswers != 1 {
+				t.Errorf("%s: with %d entries taken, %d count as answers", name, taken, st.OutboxAnswers)
+			}
 		}
 	}
 }

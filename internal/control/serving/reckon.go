@@ -61,6 +61,8 @@ func (s *State) reckon(m *Reckon) {
 	}
 }
 
+var reckonedTag = peer.CountEntries.Append(nil, &peer.Reckoned{})[0]
+
 func (s *State) answerFirstReckoning() {
 	rs := &s.reckonings
 	first := rs.open[0]

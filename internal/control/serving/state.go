@@ -175,6 +175,7 @@ func (s *State) Describe(st *admin.NodeStatus) {
 	st.Counters["activations"], st.Counters["releases"] = s.tally.activations, s.tally.releases
 	st.GapBuckets = slices.Clone(s.tally.gaps)
 	st.Draining, st.OutboxRecords = s.Draining, s.streams.Backlog(stream.Usage)+s.streams.Backlog(stream.Counts)+len(s.drafts.byRef)
+	st.OutboxAnswers = s.streams.Tagged(stream.Counts, reckonedTag)
 }
 
 // Replace tells the edge how s differs from the state that it replaces.

@@ -94,7 +94,7 @@ func (r *Reshaper) awaitLastEntries(ctx context.Context, going []session.ShardID
 	for i := 0; err == nil && i < len(going); i++ {
 		err = await(ctx, r.Machine.Patience, r.Say, func() error {
 			status, err := r.Client.Status(ctx)
-			if leader := status.Leaders()[going[i]]; leader == nil || leader.FeedBacklog+leader.OutboxRecords+leader.UnrecordedAccounts > 0 {
+			if leader := status.Leaders()[going[i]]; leader == nil || leader.FeedBacklog+leader.OutboxRecords-leader.OutboxAnswers+leader.UnrecordedAccounts > 0 {
 				return cmp.Or(err, fmt.Errorf("%s may have usage to pass on", t.ShardName(going[i])))
 			}
 			return nil

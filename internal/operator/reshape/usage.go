@@ -47,7 +47,7 @@ func recordsMade(ctx context.Context, c *client.Client, t *federation.Topology) 
 			err = errors.Join(err, fmt.Errorf("%w, and may hold usage", silence))
 		}
 		for _, leader := range leaders {
-			if leader.OutboxRecords+leader.UnrecordedAccounts > 0 {
+			if leader.OutboxRecords-leader.OutboxAnswers+leader.UnrecordedAccounts > 0 {
 				err = errors.Join(err, fmt.Errorf("%s holds usage that is in no record yet", t.ShardName(leader.Node.Shard())))
 			}
 		}

@@ -70,6 +70,8 @@ type NodeStatus struct {
 	Granted       int     `json:"granted"` // of Serving, those with an open grant
 	OutboxRecords int     `json:"outbox_records"`
 	Leases        []Lease `json:"leases"`
+	// OutboxAnswers are those of OutboxRecords that hold no usage, but answer a home's reckoning. Homes ask even an empty shard.
+	OutboxAnswers int `json:"outbox_answers,omitempty"`
 	// Admission is set at a leader, from level 4.
 	Admission *Admission `json:"admission,omitempty"`
 

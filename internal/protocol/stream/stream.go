@@ -270,6 +270,20 @@ func (s *Set) Backlog(lane Lane) (n int) {
 	return n
 }
 
+// Tagged counts the entries that begin with a tag, among the first few of each of a lane's outboxes.
+func (s *Set) Tagged(lane Lane, tag byte) (n int) {
+	const few = 16
+	for _, o := range s.Outboxes {
+		for p := o.first; o.Key.Lane == lane && p < min(o.End(), o.first+few); p++ {
+			entry := o.data[o.start(p):]
+			if length, at := binary.Uvarint(entry); length > 0 && entry[at] == tag {
+				n++
+			}
+		}
+	}
+	return n
+}
+
 // Bytes returns what the entries in a lane's outboxes take.
 func (s *Set) Bytes(lane Lane) (n int) {
 	for _, o := range s.Outboxes {
