@@ -36,6 +36,7 @@ const (
 )
 
 // target returns the nth of the cores that are better than the phone's own, round and round, or zero.
+// A core that drains would not take the phone back, so the phone leaves it only for one that lasts as long.
 func (p *phone) target(n int) session.CoreID {
 	if p.relayed != nil { // its edge moves it
 		return 0
@@ -43,7 +44,7 @@ func (p *phone) target(n int) session.CoreID {
 	own := p.beacons[p.beacon(p.node.Core())]
 	better := make([]session.CoreID, 0, 4)
 	for _, beacon := range p.beacons {
-		if beacon.Core != own.Core && (beacon.Until > own.Until || p.unwelcome) {
+		if beacon.Core != own.Core && (beacon.Until > own.Until || p.unwelcome && beacon.Until == own.Until) {
 			better = append(better, beacon.Core)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"baton/internal/base/fanout"
 	"baton/internal/model/federation"
 	"baton/internal/model/orbit"
 	"baton/internal/model/session"
@@ -75,7 +76,36 @@ func drains(c federation.Core) bool { return c.Retire && len(c.ShardIDs()) > 0 }
 // drainCores drains the cores that the file asks to have retired.
 func (r *Reshaper) drainCores(ctx context.Context) error {
 	draining := slices.DeleteFunc(slices.Clone(r.topology().Cores), func(c federation.Core) bool { return !drains(c) || slices.Contains(r.Abandoned, c.Name) })
+	for _, core := range draining {
+		if err := await(ctx, r.Machine.Patience, r.Say, func() error { return checkNoArrivals(ctx, r.Client, core) }); err != nil {
+			return err
+		}
+	}
 	return drain(ctx, r.Client, draining, r.Machine.Patience, r.quietFor(shardsIn(draining)), r.Say)
+}
+
+// planPatience is how long a core has to show its coverage plan. One that is silent could hand nobody over.
+const planPatience = 2 * time.Second
+
+// checkNoArrivals fails while a coverage plan has a move to a core. If that core drained, it would refuse those phones as their cover ended.
+// With an orbit, checkCover has shown that they have other cover.
+func checkNoArrivals(ctx context.Context, c *client.Client, to federation.Core) error {
+	t := c.Topology()
+	if t.Orbit != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, planPatience)
+	defer cancel()
+	others := slices.DeleteFunc(slices.Clone(t.Cores), func(from federation.Core) bool {
+		return !from.Kind.Serves() || from.ID == to.ID || len(from.ShardIDs()) == 0
+	})
+	return cmp.Or(fanout.Map(others, func(from federation.Core) error {
+		plan, _ := c.Moves(ctx, from.ID, admin.MoveFilter{To: to.ID}) // see planPatience
+		if len(plan.Moves) == 0 {
+			return nil
+		}
+		return fmt.Errorf("%[1]s is to hand phones to %[2]s, which drains once those moves have closed; `baton moves withdraw %[1]s --to %[2]s` takes them back", from.Name, to.Name)
+	})...)
 }
 
 // removePlanes takes the planes among them out of the file.
@@ -146,7 +176,7 @@ func checkEmpty(ctx context.Context, c *client.Client, shards []session.ShardID)
 		}
 		sessions += leader.Serving + leader.Released
 		if core.Kind != federation.Ground {
-			records += leader.OutboxRecords
+			records += leader.OutboxRecords - leader.OutboxAnswers
 		}
 		lastOfCore := i+1 == len(shards) || shards[i+1].Core() != core.ID
 		if lastOfCore && sessions+records > 0 {

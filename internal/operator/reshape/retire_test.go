@@ -8,27 +8,28 @@ import (
 	"strings"
 	"testing"
 
+	"baton/internal/model/federation"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
 )
 
-// emptiness is checkEmpty of a core, when a node lists those leaders for ground-1 and then plane-1.
-func emptiness(t *testing.T, name string, leaders ...admin.NodeStatus) error {
+func smallFile(t *testing.T) federation.File {
 	layout := deploy.DefaultLayout()
 	layout.Grounds, layout.GroundShards, layout.Planes, layout.Replicas = 1, 1, 1, 1
 	f, err := layout.File()
 	if err != nil {
 		t.Fatal(err)
 	}
-	var status model.Status
-	for i, core := range f.Cores[:len(leaders)] {
-		leaders[i].Node = core.ID.Shard(0).Node(0)
-		status.Shards = append(status.Shards, model.ShardStatus{Core: core.Name, Leader: &leaders[i]})
-	}
+	f.Orbit = nil
+	return f
+}
+
+// clientAnswered returns a client of a federation whose first node gives every request one answer.
+func clientAnswered(t *testing.T, f federation.File, answer any) *client.Client {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		if err := json.NewEncoder(w).Encode(status); err != nil {
+		if err := json.NewEncoder(w).Encode(answer); err != nil {
 			t.Error(err)
 		}
 	}))
@@ -43,6 +44,18 @@ func emptiness(t *testing.T, name string, leaders ...admin.NodeStatus) error {
 		t.Fatal(err)
 	}
 	t.Cleanup(c.Close)
+	return c
+}
+
+// emptiness is checkEmpty of a core, when a node lists those leaders for ground-1 and then plane-1.
+func emptiness(t *testing.T, name string, leaders ...admin.NodeStatus) error {
+	f := smallFile(t)
+	var status model.Status
+	for i, core := range f.Cores[:len(leaders)] {
+		leaders[i].Node = core.ID.Shard(0).Node(0)
+		status.Shards = append(status.Shards, model.ShardStatus{Core: core.Name, Leader: &leaders[i]})
+	}
+	c := clientAnswered(t, f, status)
 	return checkEmpty(t.Context(), c, c.Topology().CoreNamed(name).ShardIDs())
 }
 
@@ -61,5 +74,26 @@ func TestOnlyAPlanesDrainWaitsForItsOutbox(t *testing.T) {
 		if err := emptiness(t, core, busy, busy); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%s: got %v, want %s", core, err, want)
 		}
+	}
+}
+
+// Bug 821.
+func TestAShardThatOnlyAnswersReckoningsIsEmpty(t *testing.T) {
+	for records, empty := range map[int]bool{2: true, 3: false} {
+		leader := admin.NodeStatus{OutboxRecords: records, OutboxAnswers: 2}
+		if err := emptiness(t, "plane-1", leader, leader); (err == nil) != empty {
+			t.Errorf("with two answers among %d records: %v", records, err)
+		}
+	}
+}
+
+// Bug 822.
+func TestACoreIsNotDrainedWhilePhonesAreToMoveToIt(t *testing.T) {
+	f := smallFile(t)
+	c := clientAnswered(t, f, map[string]any{"moves": []model.Move{{To: "plane-1"}}})
+	c.Topology().CoreNamed("plane-1").Retire = true
+	r := &Reshaper{Client: c, Machine: &deploy.Machine{}, Say: t.Logf}
+	if err := r.drainCores(t.Context()); !strings.Contains(fmt.Sprint(err), "baton moves withdraw ground-1 --to plane-1") {
+		t.Errorf("got %v", err)
 	}
 }
