@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,10 +37,7 @@ func (c *Client) RollCall(ctx context.Context) (model.Status, []NodeAnswer, erro
 	limited, stop := context.WithTimeout(ctx, rollCallLimit)
 	defer stop()
 	t, questions, sound := c.Topology(), map[session.NodeID]*question{}, make(chan session.NodeID, 1)
-	for _, id := range t.Nodes() {
-		if t.Stateless(id) {
-			continue
-		}
+	ask := func(id session.NodeID) {
 		q := &question{answer: NodeAnswer{ID: id}, done: make(chan struct{})}
 		questions[id] = q
 		asking.Go(func() {
@@ -53,16 +51,33 @@ func (c *Client) RollCall(ctx context.Context) (model.Status, []NodeAnswer, erro
 			}
 		})
 	}
+	for _, home := range firstHomes(t) {
+		for replica := range t.Replicas(home) {
+			ask(home.Node(replica))
+		}
+	}
 	select {
 	case id := <-sound:
 		c.prefer(id)
 	case <-time.After(probeEvery):
+	}
+	for _, id := range t.Nodes() {
+		if !t.Stateless(id) && questions[id] == nil {
+			ask(id)
+		}
 	}
 	status, err := c.Status(ctx)
 	if err != nil {
 		return status, nil, err
 	}
 	return status, awaitAnswers(t, status, questions), nil
+}
+
+// firstHomes returns one home of each of a few cores. Their nodes are asked first, since an answer would otherwise wait behind a thousand handshakes.
+func firstHomes(t *federation.Topology) []session.ShardID {
+	const few = 4
+	homes := slices.CompactFunc(slices.Clone(t.Homes), func(a, b session.ShardID) bool { return a.Core() == b.Core() })
+	return homes[:min(len(homes), few)]
 }
 
 // gathersWell reports whether the node leads a home. Every shard asks such a node for leases, so it has a link to each already.
