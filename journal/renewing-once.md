@@ -52,3 +52,6 @@ In the second run of `lost-satellite` no bar was timed: the radios were cut 0.1 
 | `baton status` | It asks for exceptions only. With 300 cores of one node, 3 of them homes, the answer has 181 kB in place of 878, and the command took 0.24 to 0.47 s in five runs. With 20 homes, before leases kept no spare links, the 300 processes overran 10 processors, and it took 7 to 10 s. |
 | Claims of numbers | Nothing, beyond their going to homes only. Claiming at one shard needs a directory of numbers there, filled from the present holders, and a way to take back a claim whose write never came. |
 | Rounds of reckonings, and the streams that they open | Nothing. Uplink to a phone may have been taken at any core, so a round waits for all. Uplink to a gateway needs only gateways and ground shards, but a phone that remembers states one sum for both. Until then a silent plane keeps some open bytes of credit held. |
+
+`paths/rounds-without-planes.patch` has rounds that wait for planes only for uplink to phones, with tests and no model. It was not taken. It would not lower an idle shard's traffic, which is leases: an idle federation has no rounds.
+To reach 1 Mbit/s among 240 homes, one request would have to renew the leases of all the homes of a core or a site. That changes `spec/lease.pml`, and was not begun.
