@@ -1,17 +1,33 @@
 package node
 
 import (
+	"runtime"
 	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/network/flight"
 )
 
+const (
+	// A node pumps its socket only if that leaves a processor each for its two loops and the garbage collector.
+	processorsToPump = 4
+	// pumpFor is how long the pump goes on once the loop has time to spare, which may be the pump's own doing.
+	pumpFor = 10 * time.Second
+)
+
 // runPackets gives the packet loop its turns, until the node stops.
 func (n *Node) runPackets(loop flight.Loop) {
-	var notBefore, next mono.Time
+	mayPump := min(runtime.GOMAXPROCS(0), runtime.NumCPU()) >= processorsToPump
+	var notBefore, next, pumpUntil mono.Time
 	for !n.stopping.Load() {
 		notBefore, next = n.driver.Packets.Turn(loop.Read(n.socket, notBefore, next))
+		switch {
+		case mayPump && n.driver.Packets.PressedByCalls():
+			pumpUntil = notBefore.Add(pumpFor)
+			n.socket.Start()
+		case notBefore > pumpUntil:
+			n.socket.Stop()
+		}
 	}
 }
 

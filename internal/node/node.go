@@ -45,7 +45,7 @@ type Options struct {
 	FirstStart  bool
 	AcceptLoss  bool // see replica.Config
 	ViaHome     bool // see shard.Config
-	Socket      udp.Socket
+	Socket      udp.TimedSocket
 	FS          vfs.FS
 	WallClock   func() time.Time
 	Log         *slog.Logger
@@ -58,7 +58,7 @@ type Options struct {
 type Node struct {
 	topology atomic.Pointer[federation.Topology]
 	driver   *driver.Driver
-	socket   udp.Socket
+	socket   *udp.Pump
 	disk     *store.Store
 	history  *eventstore.Store // or nil
 	calls    sync.Map          // of chan []byte, by call identifier
@@ -91,7 +91,12 @@ func Start(o Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{self: self, socket: o.Socket, disk: disk, serial: o.Credentials.Serial, stopped: make(chan struct{})}
+	runFirst := func() {
+		if o.Topology.HasMachine(self) {
+			cpu.RunFirst()
+		}
+	}
+	n := &Node{self: self, socket: udp.NewPump(o.Socket, runFirst), disk: disk, serial: o.Credentials.Serial, stopped: make(chan struct{})}
 	disk.Announce(n.wakeControl)
 	n.topology.Store(o.Topology)
 	recalled := gossip.Recall(o.Topology, o.DataDir, o.Credentials.VerifyFile)
@@ -103,7 +108,7 @@ func Start(o Options) (*Node, error) {
 	n.driver, err = driver.New(driver.Config{
 		Topology: o.Topology, Credentials: o.Credentials, FirstStart: o.FirstStart, AcceptLoss: o.AcceptLoss, ViaHome: o.ViaHome,
 		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log, Flight: o.Flight,
-		Socket: o.Socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
+		Socket: n.socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
 		DescribeHost: n.describe, SwapFile: n.swap, Fetched: n.files.Fetched, Documents: recalled,
 		History: n.openHistory(&o), Spawn: func(work func()) { go work() },
 	}, saved)
@@ -112,9 +117,7 @@ func Start(o Options) (*Node, error) {
 	}
 	n.files.adopt()
 	n.loops.Go(func() {
-		if o.Topology.HasMachine(self) {
-			cpu.RunFirst()
-		}
+		runFirst()
 		n.runPackets(flight.Loop{Recorder: o.Flight})
 	})
 	n.loops.Go(func() {

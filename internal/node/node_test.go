@@ -181,7 +181,7 @@ func TestNodeStopsWhenItsDiskFails(t *testing.T) {
 	}
 }
 
-type shortSocket struct{ udp.Socket }
+type shortSocket struct{ udp.TimedSocket }
 
 func (shortSocket) CheckBuffer() error { return errors.New("too short") }
 

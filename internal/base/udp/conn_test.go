@@ -37,7 +37,7 @@ func listen(t testing.TB, address string) *Conn {
 
 func loopback(t testing.TB) *Conn { return listen(t, "127.0.0.1:0") }
 
-func gather(t *testing.T, c *Conn, count int) (got []Datagram) {
+func gather(t *testing.T, c Socket, count int) (got []Datagram) {
 	t.Helper()
 	for deadline := mono.Now().Add(patience); len(got) < count; {
 		if mono.Now() > deadline {
