@@ -30,9 +30,11 @@ const (
 	leastLive             = 32 << 20
 	// The share is of at least leastBase in all. Half that saves a small node 14 MiB, and costs a storm 5% more time.
 	leastBase = 64 << 20
-	// A process that is pressed for time, or was within pressedFor, allows at least this much garbage.
-	pressedBytes = 64 << 20
+	// A process that is pressed for time, or was within pressedFor, allows at least this much garbage. A footprint's storm makes that in under 2 s.
+	pressedBytes = 192 << 20
 	pressedFor   = time.Second
+	// A roomy heap always allows this much.
+	roomyBytes = 64 << 20
 	// backstopPercent is the runtime's own limit, which is never near.
 	backstopPercent = 400
 )
@@ -50,24 +52,24 @@ const (
 // each goroutine that allocates, for the whole collection if a snapshot has
 // just taken the room. It starts fewer while pressed, which it calls from another goroutine, reports true.
 func PrepareHeap(ctx context.Context, hugeBytes int, pressed func() bool) {
-	prepareHeap(ctx, hugeBytes, 1, pressed)
+	prepareHeap(ctx, hugeBytes, 1, pressedBytes, pressed)
 }
 
 // PrepareRoomyHeap is PrepareHeap with four times the garbage, for a process that makes much.
 func PrepareRoomyHeap(ctx context.Context, hugeBytes int) {
-	prepareHeap(ctx, hugeBytes, 4, func() bool { return true })
+	prepareHeap(ctx, hugeBytes, 4, roomyBytes, func() bool { return true })
 }
 
-func prepareHeap(ctx context.Context, hugeBytes int, times float64, pressed func() bool) {
+func prepareHeap(ctx context.Context, hugeBytes int, times, garbage float64, pressed func() bool) {
 	space := claim(hugeBytes)
 	_ = unix.Madvise(space, unix.MADV_HUGEPAGE)
 	start, size := uintptr(unsafe.Pointer(unsafe.SliceData(space))), uintptr(len(space))
 	debug.FreeOSMemory()
 	debug.SetGCPercent(backstopPercent)
-	go keepHeap(ctx, start, size, times, pressed)
+	go keepHeap(ctx, start, size, times, garbage, pressed)
 }
 
-func keepHeap(ctx context.Context, start, size uintptr, times float64, pressed func() bool) {
+func keepHeap(ctx context.Context, start, size uintptr, times, garbage float64, pressed func() bool) {
 	var pressedAt time.Time
 	heap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}}
 	ticker := time.NewTicker(lookEvery)
@@ -81,12 +83,17 @@ func keepHeap(ctx context.Context, start, size uintptr, times float64, pressed f
 		limit := func(share float64) uint64 {
 			return live + uint64(share*max(times*max(float64(live), leastLive), leastBase))
 		}
-		if held >= limit(share) && (time.Since(pressedAt) > pressedFor || held >= live+uint64(share/mostShare*pressedBytes)) {
+		calm := time.Since(pressedAt) > pressedFor
+		if held >= limit(share) && (calm || held >= live+uint64(share/mostShare*garbage)) {
 			runtime.GC()
 			share = leastShare + rand.Float64()*(mostShare-leastShare)
 		}
+		ahead := uint64(leastLive) // more than is allocated until the next look
+		if calm {
+			ahead /= 4
+		}
 		overshoot := uint64(times-1) * min(live, leastLive) // what a process that makes much garbage allocates until the collection has ended
-		for want := min(uintptr(max(limit(mostShare), held+leastLive/4)+overshoot), size); mapped < want; mapped += hugePageBytes {
+		for want := min(uintptr(max(limit(mostShare), held+ahead)+overshoot), size); mapped < want; mapped += hugePageBytes {
 			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+mapped, hugePageBytes, unix.MADV_POPULATE_WRITE)
 		}
 		select {

@@ -29,20 +29,21 @@ const (
 
 // call is what a replica knows of the admission of a session's call.
 type call struct {
-	place admission.Place
-	// refusedAt is when the call was last refused, or zero if it has had a place since.
-	refusedAt, phoneToldAt, nodesToldAt mono.Time
-	deferredAt                          mono.Time // when its reservation was first deferred, or zero if it has had a place since
-	anchorToldAt                        mono.Time // of that
-	passedAt                            mono.Time // when a frame last went up, while it is thinned
+	// Every frame needs these, up to admission.CarryBytes of the place: see prefetch.go.
+	exempt    *exempt   // nil until it is needed
+	refusedAt mono.Time // when the call was last refused, or zero if it has had a place since
+	place     admission.Place
+
+	phoneToldAt, nodesToldAt mono.Time
+	deferredAt               mono.Time // when its reservation was first deferred, or zero if it has had a place since
+	anchorToldAt             mono.Time // of that
+	passedAt                 mono.Time // when a frame last went up, while it is thinned
 
 	// These are the source's, in a handover.
 	answerFrom session.ShardID // the target that last answered
 	noRoom     bool            // what it said
 	firstFull  session.ShardID // the first target that had no room
 	fullSince  mono.Time
-
-	exempt *exempt // nil until it is needed
 }
 
 func (b *bearer) callState() *call {

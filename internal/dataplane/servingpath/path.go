@@ -159,6 +159,7 @@ type timer struct {
 // run calls due for the timers that have come, and returns when the next does.
 func (q *queue) run(p *Path, due func(timer)) mono.Time {
 	for i := 0; i < timerBatch && len(*q) > 0 && (*q)[0].at <= p.now(); i++ {
+		fetchForTimer(*q)
 		t := (*q)[0]
 		(*q)[0], *q = timer{}, (*q)[1:]
 		due(t)

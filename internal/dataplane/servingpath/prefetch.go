@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/memory"
 	"baton/internal/base/table"
+	"baton/internal/dataplane/admission"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 	"baton/internal/usage/meter"
@@ -13,6 +14,7 @@ import (
 // A call's state is used once in 20 ms, and has left the nearest caches by then. These are the parts that a packet needs.
 const (
 	heldBytes     = unsafe.Offsetof(session.Held{}.Context) + unsafe.Offsetof(session.Context{}.IMSI)
+	callBytes     = unsafe.Offsetof(call{}.place) + admission.CarryBytes
 	uplinkBytes   = unsafe.Offsetof(traffic{}.meter) + meter.UplinkBytes
 	downlinkBytes = unsafe.Offsetof(traffic{}.partner)
 )
@@ -41,7 +43,7 @@ func (b *bearer) fetchForPacket(trafficBytes uintptr) {
 		memory.Prefetch(b.Held, heldBytes)
 		radio.PrefetchCipher(b.cipher)
 		memory.Prefetch(b.traffic, trafficBytes)
-		memory.Prefetch(b.call, 1)
+		memory.Prefetch(b.call, callBytes)
 	}
 }
 
@@ -80,6 +82,9 @@ func (p *Path) fetchForRecord(batch []Record, bearers []*bearer, i int) {
 			p.fetchForUplink(bearers[j])
 		}
 	}
+	if j := i + ahead/2; j < len(bearers) && batch[j].Kind == radio.KindSignal && bearers[j] != nil && bearers[j].traffic != nil {
+		bearers[j].traffic.meter.PrefetchCounts()
+	}
 	if next := bearers[min(i+1, len(bearers)-1)]; next.receiver() != nil {
 		memory.PrefetchAll(&next.traffic.partner)
 		memory.PrefetchAll(next.receiver())
@@ -95,6 +100,15 @@ func (b *bearer) receiver() *bearer {
 		return nil
 	}
 	return b.traffic.receiver
+}
+
+// fetchForTimer precedes the first timer of a queue. Timers fall due by the thousand.
+func fetchForTimer(q queue) {
+	if len(q) > 4*ahead {
+		memory.PrefetchAll(q[4*ahead].b)
+		memory.Prefetch(q[2*ahead].b.Held, heldBytes)
+		memory.Prefetch(q[2*ahead].b.traffic, uplinkBytes)
+	}
 }
 
 // Expect names a session that is about to be held, dropped or told something.

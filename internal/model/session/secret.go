@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/binary"
+	"hash"
+	"sync"
 )
 
 // RootKey is the root of a session's keys, made from its K_AMF. The phone and the home hold it; no serving core does.
@@ -27,6 +29,23 @@ type VoucherKey [16]byte
 // Warrant lets one shard bill one subscriber under one epoch.
 type Warrant uint64
 
+// hasher has room for what a hash would otherwise move to the heap.
+type hasher struct {
+	hash.Hash
+	room [sha256.BlockSize]byte
+}
+
+var hashers = sync.Pool{New: func() any { return &hasher{Hash: sha256.New()} }}
+
+// sum256 is sha256.Sum256. In a build with a profile that allocates three times, which was a tenth of a node's garbage.
+func sum256(in []byte) [sha256.Size]byte {
+	h := hashers.Get().(*hasher)
+	defer hashers.Put(h)
+	h.Reset()
+	h.Write(append(h.room[:0], in...))
+	return [sha256.Size]byte(h.Sum(h.room[:0]))
+}
+
 // derive is a pseudorandom function of a key, a purpose and two numbers. Its
 // input has one length and its output is truncated, so SHA-256 needs no HMAC.
 func derive(key []byte, purpose byte, a, b uint64) [16]byte {
@@ -35,7 +54,7 @@ func derive(key []byte, purpose byte, a, b uint64) [16]byte {
 	in[32] = purpose
 	binary.BigEndian.PutUint64(in[33:], a)
 	binary.BigEndian.PutUint64(in[41:], b)
-	sum := sha256.Sum256(in[:])
+	sum := sum256(in[:])
 	return [16]byte(sum[:16])
 }
 
@@ -73,7 +92,7 @@ func (k *Key) Wish(number uint32, core CoreID) uint32 {
 func (k *Key) SignalKey() [32]byte {
 	in := [1 + len(k)]byte{'s'}
 	copy(in[1:], k[:])
-	return sha256.Sum256(in[:])
+	return sum256(in[:])
 }
 
 // CountIs authenticates the home's answer to a question about a count.
