@@ -22,7 +22,7 @@ func (n *Node) runPackets(loop flight.Loop) {
 	for !n.stopping.Load() {
 		notBefore, next = n.driver.Packets.Turn(loop.Read(n.socket, notBefore, next))
 		switch {
-		case mayPump && n.driver.Packets.PressedByCalls():
+		case mayPump && n.driver.Packets.Crowded():
 			pumpUntil = notBefore.Add(pumpFor)
 			n.socket.Start()
 		case notBefore > pumpUntil:

@@ -25,6 +25,8 @@ const (
 	// slows it too. With fewer packets a second than pressedFrom it has only been kept from its processor, or has no calls to keep waiting.
 	pressedPercent = 50
 	pressedFrom    = 100_000
+	// A pressed loop is crowded from this many small packets a second. With fewer, its machine probably has no processor to spare either.
+	crowdedFrom = 300_000
 )
 
 // pace sets the least time from one turn to the next. A turn costs as much as about a hundred packets, so
@@ -33,6 +35,7 @@ type pace struct {
 	least   time.Duration // the file's bundle
 	turn    time.Duration
 	pressed atomic.Bool // any goroutine may read it
+	crowded bool
 
 	since          mono.Time // when this window began
 	packets, bytes int
@@ -50,10 +53,12 @@ func (p *pace) count(now mono.Time, packets, bytes int, worked time.Duration) {
 	perS := time.Duration(p.packets) * time.Second / window
 	wanted := max(min(busyTurn*perS/busyAt, busyTurn), min(longestTurn*perS/longestTurnAt, longestTurn))
 	p.turn = max(p.least, min(wanted, lengthening*p.least))
-	if p.bytes > p.packets*bulkBytes {
+	bulk := p.bytes > p.packets*bulkBytes
+	if bulk {
 		p.turn = min(p.least, window*bulkPerTurn/time.Duration(p.bytes))
 	}
 	p.percent += (100*p.worked/window - p.percent) / 4
 	p.pressed.Store(p.percent > pressedPercent && perS >= pressedFrom)
+	p.crowded = p.pressed.Load() && perS >= crowdedFrom && !bulk
 	p.since, p.packets, p.bytes, p.worked = now, 0, 0, 0
 }

@@ -158,8 +158,8 @@ func (l *PacketLoop) flush() mono.Time {
 // Forwarding reports whether the forwarding lease holds then.
 func (l *PacketLoop) Forwarding(at mono.Time) bool { return at < l.path.Serving.ForwardUntil() }
 
-// PressedByCalls reports whether the loop has little time to spare from small packets. A stream of large ones needs short turns more than it needs time.
-func (l *PacketLoop) PressedByCalls() bool { return l.pace.pressed.Load() && l.pace.turn >= busyTurn }
+// Crowded reports whether the loop has little time to spare from small packets. A stream of large ones needs short turns more than it needs time.
+func (l *PacketLoop) Crowded() bool { return l.pace.crowded }
 
 // order has the loop call run. Any goroutine may call it.
 func (l *PacketLoop) order(run func(*PacketLoop)) {
