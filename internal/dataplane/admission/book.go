@@ -14,6 +14,7 @@ import (
 	"math"
 	"slices"
 	"time"
+	"unsafe"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
@@ -80,6 +81,9 @@ type Place struct {
 	since      mono.Time // when it was admitted, or zero if it was Settled
 	deferredAt mono.Time
 }
+
+// CarryBytes is how much of a Place each frame needs.
+const CarryBytes = unsafe.Offsetof(Place{}.Session)
 
 // Held reports whether the call has its place.
 func (p *Place) Held() bool { return p.held }
