@@ -49,6 +49,7 @@ func (c *session) deliver(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		c.awaitSubmits()
 		for i := range letters {
 			for _, m := range messagesOf(&letters[i]) {
 				at.queue = append(at.queue, delivery{body: m.bytes()})

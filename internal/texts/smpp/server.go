@@ -48,6 +48,8 @@ type Server struct {
 	binding sync.Mutex
 	// reading holds the inbox's cursor while no connection is delivering. One delivers at a time, which keeps the order.
 	reading chan *cursor
+	// saving has a channel for each batch of submit_sm that the home may have, which is closed once the batch has been answered.
+	saving sync.Map
 }
 
 // Serve takes connections until ctx ends, and then closes the listener.
@@ -68,11 +70,13 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		if err != nil {
 			return err
 		}
-		sessions.Go(func() {
-			c := &session{Server: s, conn: conn, submits: make(chan *pdu, batchTexts), answers: make(chan *pdu, window)}
-			s.Log.Printf("%v has gone: %v", conn.RemoteAddr(), c.run(ctx))
-		})
+		sessions.Go(func() { s.serveConn(ctx, conn) })
 	}
+}
+
+func (s *Server) serveConn(ctx context.Context, conn net.Conn) {
+	c := &session{Server: s, conn: conn, submits: make(chan *pdu, batchTexts), answers: make(chan *pdu, window)}
+	s.Log.Printf("%v has gone: %v", conn.RemoteAddr(), c.run(ctx))
 }
 
 // session is one connection.

@@ -40,15 +40,27 @@ func (c *session) save(ctx context.Context) error {
 				texts, awaited = append(texts, t), append(awaited, answer)
 			}
 		}
-		if err := c.send(ctx, texts, awaited); err != nil {
-			return err
+		answered := make(chan struct{})
+		c.saving.Store(answered, nil)
+		err := c.send(ctx, texts, awaited)
+		if err == nil {
+			err = c.write(answers...)
 		}
-		if err := c.write(answers...); err != nil {
+		c.saving.Delete(answered)
+		close(answered)
+		if err != nil {
 			return err
 		}
 		if batch[len(batch)-1].command == unbind {
 			return errUnbound
 		}
+	}
+}
+
+// awaitSubmits waits for the answers to the submit_sm that are being saved, on any connection. A client drops a receipt whose id it has yet to be given.
+func (s *Server) awaitSubmits() {
+	for answered := range s.saving.Range {
+		<-answered.(chan struct{})
 	}
 }
 
