@@ -12,3 +12,20 @@ at this size, and each wakes two nodes and two tunnels.
 ## The second question
 
 **What does one node of the whole cost?** Two slices tell, on 93 machines. All 280 planes beside 3 of the ground cores give a ground node its full load. All 20 ground cores beside 42 of the planes do that for a plane's node.
+
+Both runs met my limit of 230 s before their verdicts, since provisioning took far longer than I had allowed. What they did show, with 6 million subscribers and 750,000 phones:
+
+| slice | provisioning | machines, % busy under calls | the storm | the new ground core |
+|---|---|---|---|---|
+| 20 ground cores, 42 planes; three nodes to a machine | 161 s | Planes' 40 to 88, crowds' about 77 | 739,611 moves in 12 s, and one that nobody had asked for | In force after 20 s |
+| 3 ground cores, 280 planes; 13 planes' nodes to a machine | 67 s | Planes' 80 to 98, ground's 55 to 97 | 513,168 moves in 14 s, and thousands before it | Not in force after 28 s |
+
+The second slice was badly cut. A plane's phones share one anchor, so each anchor there had the calls of 47 planes, where the whole gives it 7.
+
+**An import's work grows with the number of homes.** Each new IMSI is looked for twice and claimed once at every ground core, so that no two can create it. On one machine, 10 cores took 111,000 subscribers a second
+and 20 took 40,000. The profile is flat: gob, the mesh, the log and the collector have a tenth or so each. Only claiming an IMSI at one shard would mend that, and it needs a directory.
+
+## The third question
+
+**Does the whole keep its promises and its calls?** That takes 470 machines: 70 crowds and 120 ground nodes with 4 processors each, and three planes' nodes on each of 280 with 3.
+Most of them idle while subscribers are imported. So if 40 million would take over ten minutes, the run is begun again with only the 5 million that have phones.
