@@ -29,3 +29,10 @@ and 20 took 40,000. The profile is flat: gob, the mesh, the log and the collecto
 
 **Does the whole keep its promises and its calls?** That takes 470 machines: 70 crowds and 120 ground nodes with 4 processors each, and three planes' nodes on each of 280 with 3.
 Most of them idle while subscribers are imported. So if 40 million would take over ten minutes, the run is begun again with only the 5 million that have phones.
+
+It gave no verdict. 70 importers put in 100,000 subscribers a second for 40 s, and then 20,000. Begun again, the 5 million took 402 s, and my limit ended the run with two thirds of the phones attached.
+That is [bug 860](bug-860-many-importers.md). The slice's 161 s had been a warning, and I had read it as a cost, not as a collapse.
+
+## The fourth question
+
+**Do fewer batches in flight end that collapse?** It needs only the 120 ground nodes and enough importers to fill their gates: 56 machines.
