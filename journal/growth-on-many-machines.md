@@ -36,3 +36,4 @@ That is [bug 860](bug-860-many-importers.md). The slice's 161 s had been a warni
 ## The fourth question
 
 **Do fewer batches in flight end that collapse?** It needs only the 120 ground nodes and enough importers to fill their gates: 56 machines.
+Sixteen importers did not bring it on, so that is asked again with all seventy, on 110 machines.
