@@ -98,7 +98,7 @@ func invalidItem(i int, err error) error {
 
 // auditedPut names every subscriber that was created or updated, and counts the rest.
 func (s *server) auditedPut(ctx context.Context, subscribers []model.Subscriber) ([]admin.Result, error) {
-	leave, err := s.imports.enter(ctx, s.node.Topology(), len(subscribers))
+	leave, err := s.imports.enter(ctx, len(subscribers))
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +123,7 @@ func (s *server) auditedPut(ctx context.Context, subscribers []model.Subscriber)
 
 func (s *server) auditedChange(ctx context.Context, changes []model.Change) ([]admin.Result, error) {
 	others := slices.DeleteFunc(slices.Clone(changes), func(c model.Change) bool { return c.Action == admin.Bar })
-	leave, err := s.imports.enter(ctx, s.node.Topology(), len(others)) // a bar waits for no batch
+	leave, err := s.imports.enter(ctx, len(others)) // a bar waits for no batch
 	if err != nil {
 		return nil, err
 	}

@@ -117,7 +117,7 @@ func (s *server) load(ctx context.Context, in *loadRequest) (*compactReply, erro
 		return nil, invalid(err)
 	}
 	audit(ctx, map[string]int{"plans": len(page.Plans), "subscribers": len(page.Subscribers)})
-	leave, err := s.imports.enter(ctx, s.node.Topology(), len(page.Subscribers))
+	leave, err := s.imports.enter(ctx, len(page.Subscribers))
 	if err != nil {
 		return nil, err
 	}

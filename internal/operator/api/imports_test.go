@@ -53,7 +53,7 @@ func TestLargeBatchesWaitTheirTurnAndSmallOnesDoNot(t *testing.T) {
 	expect(t, f.put("ground-1"), http.StatusOK, "created")
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
-	_, err := f.server.imports.enter(ctx, f.server.node.Topology(), model.SmallBatch+1)
+	_, err := f.server.imports.enter(ctx, model.SmallBatch+1)
 	if refusal, ok := errors.AsType[huma.StatusError](err); !ok || refusal.GetStatus() != http.StatusTooManyRequests {
 		t.Errorf("a batch that finds no place is told %v", err)
 	}

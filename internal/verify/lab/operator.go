@@ -18,6 +18,9 @@ import (
 // provisionChunk is how many subscribers are in the runner's memory at once.
 const provisionChunk = 250_000
 
+// importers is how many hosts provision. Each keeps a batch under way for every home shard, and a node works on four at once.
+const importers = 4
+
 // provision creates this host's part of the subscribers, and on the first host the plans that `replan` needs.
 func (r *run) provision(ctx context.Context) error {
 	for _, step := range r.Plan.Steps {
@@ -29,6 +32,7 @@ func (r *run) provision(ctx context.Context) error {
 		}
 	}
 	hosts := indexesOf(r.Hosts, runsPhones)
+	hosts = hosts[:min(len(hosts), importers)]
 	part := slices.Index(hosts, r.HostIndex)
 	if part < 0 {
 		return nil
