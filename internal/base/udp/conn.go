@@ -20,10 +20,11 @@ const bufferBytes = 16 << 20
 // Conn is the real Socket, for Linux and IPv4. It bypasses Go's network poller,
 // which would wake a thread for every datagram that arrives.
 type Conn struct {
-	fd    int
-	local netip.AddrPort
-	in    receiver
-	out   transmitter
+	fd      int
+	local   netip.AddrPort
+	in      receiver
+	out     *transmitter
+	courier *Courier // or nil
 
 	watched, polled []unix.PollFd
 
@@ -53,7 +54,7 @@ func Listen(addr netip.AddrPort) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on UDP %v: %w", addr, err)
 	}
-	c := &Conn{fd: fd}
+	c := &Conn{fd: fd, out: new(transmitter)}
 	if err := c.bind(addr); err != nil {
 		return nil, fmt.Errorf("listen on UDP %v: %w", addr, errors.Join(err, unix.Close(fd)))
 	}
@@ -106,8 +107,10 @@ func (c *Conn) Close() error {
 
 // Counters adds the socket's counters. Call it from the goroutine that drives the socket.
 func (c *Conn) Counters(into map[string]uint64) {
-	into["udp_datagrams_sent"] += c.out.sent
-	into["udp_datagrams_refused"] += c.out.refused
+	for _, t := range c.courier.counted(c) {
+		into["udp_datagrams_sent"] += t.sent
+		into["udp_datagrams_refused"] += t.refused
+	}
 	into["udp_datagrams_received"] += c.in.received
 	into["udp_receive_overflows"] += uint64(c.in.overflows)
 }

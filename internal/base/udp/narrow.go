@@ -26,7 +26,7 @@ type pathTest struct {
 
 // testPaths sends the first datagram of each run that is due a test, and leaves the rest of the run queued.
 func (c *Conn) testPaths() {
-	t := &c.out
+	t := c.out
 	if t.tested == nil {
 		t.tested = map[pathTest]bool{}
 	}

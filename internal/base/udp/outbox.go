@@ -89,7 +89,7 @@ func (o *Outbox) Send(to netip.AddrPort, data []byte) { o.SendLabelled(to, data,
 
 // SendLabelled queues a datagram. It refuses what a Conn does. If the memory is full, it first flushes as a full Conn does.
 func (o *Outbox) SendLabelled(to netip.AddrPort, data []byte, label Label) {
-	if !o.out.takes(to, data) {
+	if !o.takes(to, data) {
 		return
 	}
 	if !o.makeRoom(int(o.head.end) + entryHeader + len(data)) {
@@ -111,7 +111,13 @@ func (o *Outbox) SendLabelled(to netip.AddrPort, data []byte, label Label) {
 
 // Flush implements Socket.
 func (o *Outbox) Flush() {
-	for at := o.head.done; at < o.head.end; {
+	o.courier.finish()
+	o.sendUpTo(o.head.end)
+	o.Discard()
+}
+
+func (o *Outbox) sendUpTo(end uint32) {
+	for at := o.head.done; at < end; {
 		entry, next := o.entryAt(at)
 		if o.out.isFull(len(entry) - entryHeader) {
 			o.Conn.Flush()
@@ -125,11 +131,12 @@ func (o *Outbox) Flush() {
 		at = next
 	}
 	o.Conn.Flush()
-	o.Discard()
+	o.head.done = end
 }
 
 // Discard implements Socket.
 func (o *Outbox) Discard() {
+	o.courier.finish()
 	o.head.end = 0
 	o.head.done = 0
 }

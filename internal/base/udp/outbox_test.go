@@ -23,6 +23,8 @@ func sendNumbers(t *testing.T, dir string, to netip.AddrPort, turns int) {
 	}
 	number := native.Uint64(books.Bytes())
 	o := NewOutbox(conn, memory, func(l Label) bool { return l[0] <= number })
+	courier := NewCourier(o, loopback(t))
+	defer courier.Close()
 	for range turns {
 		for i := range 300 {
 			number++
@@ -30,7 +32,12 @@ func sendNumbers(t *testing.T, dir string, to netip.AddrPort, turns int) {
 			o.SendLabelled(to, binary.BigEndian.AppendUint64(make([]byte, 0, size), number)[:size], Label{number})
 		}
 		native.PutUint64(books.Bytes(), number)
-		o.Flush()
+		if rand.N(2) == 0 {
+			o.Flush()
+			continue
+		}
+		courier.Take()
+		courier.Wake()
 	}
 }
 

@@ -87,8 +87,8 @@ func (t *transmitter) init(in *receipts) {
 // Send implements Socket. It refuses, and counts, a datagram that is empty,
 // longer than MaxPayload or not for an IPv4 address.
 func (c *Conn) Send(to netip.AddrPort, data []byte) {
-	t := &c.out
-	if !t.takes(to, data) {
+	t := c.out
+	if !c.takes(to, data) {
 		return
 	}
 	if t.data == nil {
@@ -110,9 +110,10 @@ func (t *transmitter) warnOfFlush() {
 	}
 }
 
-func (t *transmitter) takes(to netip.AddrPort, data []byte) bool {
+func (c *Conn) takes(to netip.AddrPort, data []byte) bool {
 	if len(data) == 0 || len(data) > MaxPayload || !to.Addr().Is4() {
-		t.refused++
+		c.courier.finish()
+		c.out.refused++
 		return false
 	}
 	return true
@@ -165,7 +166,10 @@ func (t *transmitter) runFor(to unix.RawSockaddrInet4, mark Mark, size int) int 
 
 // Flush implements Socket. What the kernel will not take is dropped and counted.
 func (c *Conn) Flush() {
-	t := &c.out
+	t := c.out
+	if t.count > 0 {
+		c.courier.finish()
+	}
 	c.testPaths()
 	for next := 0; next < t.count && !t.stale(); {
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(c.fd),

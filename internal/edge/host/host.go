@@ -1,7 +1,7 @@
 // Package host is the program of an edge. It runs the pure edge.Edge between its sockets.
 //
 //	N2: SCTP ── a reader and a writer for each association, which code NGAP ──┐
-//	N3: UDP ──────────────────────────────────────────────────────────────────┼── one loop
+//	N3: UDP ──────────────────────────────────────────────────────────────────┼── one loop, and a courier for its sends
 //	the node's own UDP socket: the radio and the mesh ────────────────────────┘
 package host
 
@@ -102,6 +102,8 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	l.n3 = udp.NewOutbox(n3, unsent, proxy.WasCounted(ues))
 	n3.BeforeFullFlush(l.edge.Proxy().KeepBooks)
 	core.BeforeFullFlush(l.edge.Proxy().KeepBooks)
+	l.courier = udp.NewCourier(l.n3, core)
+	defer l.courier.Close()
 	lab.Watch(l.edge.Proxy(), l.n3)
 	if ues != nil {
 		if left := l.edge.Retain(mono.Now(), ues); left > 0 {

@@ -43,13 +43,14 @@ const (
 
 // loop owns the Edge, and is its edge.Output. Other goroutines use only the three queues, files, latest, stranger and core.Wake.
 type loop struct {
-	self   session.NodeID
-	log    *slog.Logger
-	health *Health
-	edge   *edge.Edge
-	core   Socket
-	n3     *udp.Outbox
-	stalls flight.Loop
+	self    session.NodeID
+	log     *slog.Logger
+	health  *Health
+	edge    *edge.Edge
+	core    Socket
+	n3      *udp.Outbox
+	courier *udp.Courier
+	stalls  flight.Loop
 
 	urgent, events, openings chan event // see queueFor
 	latest                   atomic.Pointer[federation.Topology]
@@ -117,10 +118,24 @@ func (l *loop) turn(limit mono.Time) {
 	}
 	l.signal(now, l.figures.late > late)
 	l.edge.Proxy().KeepBooks()
-	l.n3.Flush()
+	l.send()
+}
+
+// send ends a turn. A loop that has no time to sleep before its next leaves the system calls to its courier.
+func (l *loop) send() {
+	busy := mono.Now().Sub(l.turnedAt) >= gather
+	if !busy {
+		l.n3.Flush()
+	}
 	l.dueAt = min(l.dueAt, l.edge.Proxy().FlushMesh(mono.Now()))
+	if busy {
+		l.courier.Take()
+	}
 	l.core.Flush()
-	cpu.Stay() // a full loop never waits. The writers are woken after this, or they would run in its place.
+	cpu.Stay() // a full loop never waits. The courier and the writers are woken after this, or they would run in its place.
+	if busy {
+		l.courier.Wake()
+	}
 	l.flushN2()
 }
 
@@ -185,7 +200,7 @@ func (l *loop) N3(to netip.AddrPort, datagram []byte) {
 
 // markOf asks routers to expedite the voice flow (TS 23.501 5.8.2.7). It goes by the flow, since the data network can mark any packet.
 func (l *loop) markOf(datagram []byte) udp.Mark {
-	if m, _ := gtpu.Parse(datagram); n2.QFI(m.QFI) == n2.VoiceFlow && !l.topology.Unmarked {
+	if m, _ := gtpu.Parse(datagram); n2.QFI(m.QFI) == n2.VoiceFlow && !l.latest.Load().Unmarked {
 		return udp.MarkVoice
 	}
 	return udp.MarkNone
