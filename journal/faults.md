@@ -330,7 +330,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 394 | [A step of the wall clock made waiting datagrams young](bug-394-clock-step-makes-datagrams-young.md) | Fixed | `TestNoStepOfTheWallClockMakesADatagramYounger` |
 | 395 | [A clock that is ahead for a second erases a coverage plan](bug-395-clock-step-erases-a-plan.md) | Fixed | `TestWrongClocksEraseNoCoveragePlan` |
 | 396 | [A gateway was ready, and billed, while nothing got out](bug-396-gateway-ready-while-nothing-gets-out.md) | Fixed | `TestANodeIsReadyOnlyWhilePacketsGetOutAndBack` |
-| 397 | [Usage was dated when it got home, and booked to the next plane](bug-397-usage-dated-on-arrival.md) | Fixed | `TestUsageIsDatedWhenItWasCarriedThoughItsHomeIsAway` |
+| 397 | [Usage was dated when it got home, and booked to the next plane](bug-397-usage-dated-on-arrival.md) | Fixed | `TestBytesAreBookedToAPlaneThatReportsThemLast` |
 | 398 | [A slow plan never carried a fragmented datagram](bug-398-slow-plan-drops-fragments.md) | Fixed | `TestASlowPlanPassesOrDropsWholeDatagramsAtItsRate` |
 | 399 | [A console's delayed Unbar lifted a later Bar](bug-399-late-unbar-from-the-console.md) | Fixed | `TestADelayedUnbarLiftsNoLaterBar` |
 | 400 | [A second tab dismissed a top-up that the first was sending](bug-400-second-tab-dismisses-a-top-up.md) | Fixed | `TestATopUpThatOneTabIsSendingIsNoStrayInAnother` |
@@ -419,7 +419,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 622 | [A restore renewed an allowance twice](bug-622-restore-renews-twice.md) | Fixed | `TestARestoreRenewsNobodyWhoHasTheComingMonth` |
 | 623 | [An import counted allowances and bundles twice](bug-623-import-counts-expiring-bytes-twice.md) | Fixed | `TestNoImportCountsBytesThatExpireTwice` |
 | 624 | [Thresholds went by next month's allowance](bug-624-thresholds-of-the-wrong-size.md) | Fixed | `TestThresholdsGoByTheAllowanceThatWasGiven` |
-| 625 | [`apply` took a pool that cannot be routed](bug-625-pool-that-cannot-be-routed.md) | Fixed | `TestApplyGrowsAndShrinksUnderCalls` |
+| 625 | [`apply` and `init` took a pool that cannot be routed](bug-625-pool-that-cannot-be-routed.md) | Fixed | `TestABadLayoutLeavesNothingBehind` |
 | 626 | [A prepaid subscriber ran out, and no webhook said so](bug-626-no-notice-at-the-end-of-a-prepaid-allowance.md) | Fixed | `TestAPrepaidAllowanceIsUsedUpWhenNoFullPacketFits` |
 | 650 | [A storm filled an edge's loop, and every call dropped](bug-650-a-full-edge.md) | Fixed while the edge has the processor time; see 515 | `TestStorms`, `TestSignallingNeitherStarvesPacketsNorIsStarved` |
 | 651 | [An edge sent billed packets into a tunnel that it had released](bug-651-answer-for-a-released-tunnel.md) | Fixed | `TestStorms` |
@@ -428,7 +428,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 662 | [Downlink was billed and sent to a released tunnel](bug-613-two-registrations.md) | Fixed | `TestSessions` |
 | 663 | [Two edges billed one sender's packets](bug-613-two-registrations.md) | Fixed | `TestASourceThatHasThawedCountsNoPhonesPacketThatItsTargetMayTake` |
 | 664 | [An upgrade left an edge stopped](edge-restart.md) | Fixed | `TestAnEdgeIsUpgradedUnderCallsOnlyIfTheirGNBRetainsThem` |
-| 665 | [A paused target and a third edge billed one sender's packet twice (open)](bug-665-second-sweep-of-whole-edges.md) | **Open** | None |
+| 665 | [A paused target and a third edge billed one sender's packet twice](bug-665-second-sweep-of-whole-edges.md) | Fixed | `TestASenderPaysOnceThoughAPausedTargetCommitsAfterAThirdEdge` |
 | 666 | [A UE got its dead target's packets again at a third edge](bug-665-second-sweep-of-whole-edges.md) | Fixed | `TestAUEWhoseTargetDiedGetsNoPacketAgainAtAThirdEdge` |
 | 667 | [A source that took an epoch after its snapshot lost the session](bug-665-second-sweep-of-whole-edges.md) | Fixed | `TestAHandoverIsOffIfItsSourceTakesAnEpochAfterItsSnapshot` |
 | 668 | [An edge sent away a UE that it had just fetched](bug-665-second-sweep-of-whole-edges.md) | Fixed | None |
@@ -436,7 +436,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 670 | [UEs were sent away because their edge was behind](bug-670-holder-that-is-behind.md) | Fixed | `TestAUEIsNotSentAwayBecauseItsEdgeIsSecondsBehind` |
 | 671 | [Edges that have fallen behind do not catch up (open)](bug-670-holder-that-is-behind.md) | **Open** | None |
 | 710 | [A plane that its beacons overload carries no emergency call](bug-710-beacons-starve-emergency-calls.md) | Open | `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload` |
-| 711 | [The lab reports a broken bar during a standard emergency call (open)](bug-711-bar-during-a-standard-emergency.md) | **Open** | None |
+| 711 | [A bar during a standard UE's emergency call never deregistered it](bug-711-bar-during-a-standard-emergency.md) | Fixed | `TestABarredUEIsDeregisteredThoughItSaysNothingAfterItsEmergencyCall` |
 | 720 | [The lab sent its bills to a gateway's host](bug-720-bills-sent-to-a-gateways-host.md) | Fixed | `TestHostsWithPhonesPassBillsWhileTheirGatewaysAreElsewhere` |
 | 721 | [A busy host and a stalling one took both legs of a call](peak-with-recorders.md) | Partly fixed | `TestCallsOutliveAHostThatKeepsStallingBesideABusyOne` |
 | 740 | [A backup lost or doubled a moving subscriber's texts](bug-740-backup-misses-a-moving-mailbox.md) | Fixed | `TestABackupHasAMailboxWheneverThatChangesHomes` |
@@ -444,3 +444,21 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 742 | [A restore sent a native phone its old letters again](bug-742-restore-repeats-letters.md) | Fixed | `TestARestoreRepeatsNoLetterToAPhoneThatHasHadALaterOne` |
 | 744 | [Emergency calls were listed twice after a home was emptied](bug-744-emergencies-listed-twice.md) | Fixed | `TestAnEmergencyThatAnHeirHasTooIsListedOnce` |
 | 760 | [A history denied its own earliest lines](bug-760-history-denies-its-own-lines.md) | Fixed | `TestAHistoryDoesNotDenyItsEarliestLines` |
+| 770 | [An earlier renewal day gave a second allowance at once](bug-770-earlier-day-renews-at-once.md) | Fixed | `TestNoChangeOfDayOrZoneEndsAMonthEarly` |
+| 771 | [A kept count was refused after its anchor had parted](bug-771-kept-count-after-its-anchor-has-parted.md) | Fixed | `TestAKeptCountIsBilledThoughItsAnchorHasPartedSince` |
+| 772 | [After a rehoming, a text overtook its sender's first](bug-772-text-overtakes-after-rehoming.md) | Fixed | `TestAHomeThatHasASendersEarlierSessionWaitsForItsParts` |
+| 773 | [A deleted sender's texts went out under the next with its IMSI](bug-773-deleted-senders-texts.md) | Fixed | `TestNoTextOfADeletedSenderGoesOutUnderTheNextWithItsIMSI` |
+| 774 | [Texts kept a retired home from ever draining](bug-774-texts-keep-a-retired-home-draining.md) | Fixed | `TestOnlyAPlanesDrainWaitsForItsOutbox` |
+| 775 | [A backup restored the earlier of two copies](bug-775-backup-restores-the-earlier-copy.md) | Fixed | `TestABackupRestoresTheLaterCopyThoughBothAreOfFirstPasses` |
+| 776 | [A replica took a superseded revision, and refused the later one for ever](bug-776-superseded-revision-is-taken.md) | Fixed | `TestNoNodeGoesByALoggedRevisionThatHasBeenSuperseded` |
+| 777 | [Who had an address was wrong after a rehoming](bug-777-who-had-after-rehoming.md) | Fixed | `TestASessionThatHasChangedHomesIsFoundForAllItsTimeAndNoMore` |
+| 778 | [A history lacked some usage after a rehoming](bug-778-history-lacks-a-homes-usage.md) | Fixed | `TestEachHomesUsageIsInAHistoryOnce` |
+| 779 | [An SMPP receipt overtook the answer that gave its id](bug-779-receipt-overtakes-its-id.md) | Fixed | `TestNoReceiptOvertakesTheAnswerThatGivesItsID` |
+| 800 | [A dead gNB's downlink was billed](dead-gnb.md) | Fixed | `TestNobodyPaysForWhatADeadGNBWasSent` |
+| 801 | [A free packet that waited in its phone was billed under the next plan](bug-801-free-packet-billed-under-the-next-plan.md) | Fixed | `TestAFreePacketThatWaitsInItsPhoneIsNotBilledUnderTheNextPlan` |
+| 802 | [A phone followed an edit by hand that the nodes ignored](bug-802-phone-follows-an-edit.md) | Fixed | `TestAPhoneFollowsNoEditByHand` |
+| 820 | [A reshape starved the calls on a machine that many nodes share](bug-820-reshape-starves-its-machine.md) | Partly fixed | `TestARevisionIsParsedOnceHoweverItComes`, `TestNewNodesStartInTurnBesideRunningOnes` |
+| 821 | [Under load, a retired ground core could not be removed](bug-821-retired-core-never-empty.md) | Fixed | `TestAShardThatOnlyAnswersReckoningsIsEmpty` |
+| 822 | [Retiring a core dropped the calls that were moving to it](bug-822-retiring-a-core-drops-arrivals.md) | Fixed | `TestACallDoesNotLeaveADrainingCoreForOneThatIsSetting`, `TestACoreIsNotDrainedWhilePhonesAreToMoveToIt` |
+| 850 | [A stopped shard gives no reason](bug-850-a-stopped-shard-gives-no-reason.md) | Fixed | `TestStatusSaysWhatAStoppedShardWaitsFor` |
+| 851 | [A partner's export dropped everybody else's records](bug-851-partner-consumer-drops-records.md) | Fixed | `TestAPartnersDatabasePassesOverEverybodyElsesRecords` |
