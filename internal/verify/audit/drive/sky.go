@@ -62,7 +62,8 @@ func (f *field) turnSky(ctx context.Context) {
 			f.planMove(ctx, c, id)
 		}
 		// A core that is being retired takes only the phones of moves that were announced. So the cell of any other turns back.
-		if f.now >= c.closes && c.announced != c.next && c.core != c.next && !slices.Contains(*f.sky.Load(), c.next) {
+		open := c.core != c.next && (f.now >= c.opens || c.opens == mono.Never)
+		if open && c.announced != c.next && !slices.Contains(*f.sky.Load(), c.next) {
 			c.core, c.next, c.announced, c.opens, c.closes = c.next, c.core, 0, f.now, f.now.Add(window)
 		}
 		if f.now >= c.opens {
