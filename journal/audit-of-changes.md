@@ -35,6 +35,8 @@ Each was written from the manual, and met something that the manual states elsew
 | A UE that gets an address after the roll call has failed it. | An empty pool tells a UE to wait for up to 30 s. | It is not called. |
 | Cells go on moving into a core that is being retired. | A draining core refuses a move that nobody announced, by design. | Such a cell turns back. An announced move must still be taken. |
 
+A second reading accepted those seven, and found an excuse that was too wide: any session of a prepaid UE could end. Now only its PDU session may, and not its registration.
+
 ## Wrong guesses
 
 - **Half the phones would fit two processors.** With 1,100 or 550, a schedule took 1.7 to 2.0 of them and had silences of seconds. Most of the cost is the 18 nodes' turns. On four it takes about 3.2.

@@ -96,7 +96,7 @@ func (u *standardUE) noteAddress() {
 		return
 	}
 	if user.address != 0 {
-		u.ran.note(u.number, record.Event{Kind: record.Ended, Address: user.address, Text: u.causes()})
+		u.ran.note(u.number, record.Event{Kind: record.Ended, Address: user.address, Text: u.causes(), Registered: u.Registered()})
 	}
 	if user.address = address; address != 0 {
 		u.ran.holders[address], u.restartAt = u.number, mono.Never

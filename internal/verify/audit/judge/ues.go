@@ -68,7 +68,7 @@ func (c *court) ueSessions(l *life) {
 				c.Figures[moveFigure(e)]++
 			}
 		case record.Ended:
-			excused := asked || l.Bytes > 0 || l.denied(span{born - outageLimit, e.At}) || c.outlivedItsEdge(l, span{served - overtaken, e.At})
+			excused := asked || l.Bytes > 0 && e.Registered || l.denied(span{born - outageLimit, e.At}) || c.outlivedItsEdge(l, span{served - overtaken, e.At})
 			c.hold(SessionSurvives, excused, e, "its session ended unasked: %s", e.Text)
 			attached = false
 		case record.Bill:

@@ -28,6 +28,10 @@ var ueSpoilers = []spoiler{
 	{SameSession, "billed address", func(st story) { st["bytes"].Address++ }},
 	{RightPacket, "damaged", func(st story) { st["x"] = &record.Event{Kind: record.Damaged, At: 5 * s} }},
 	{SessionSurvives, "ended", story.endSession},
+	{SessionSurvives, "a prepaid one was deregistered", func(st story) {
+		delete(st, "bar")
+		st["x"] = &record.Event{Kind: record.Ended, Phone: 1, At: 65 * s}
+	}},
 	{NotStranded, "never paged", func(st story) {
 		st["x"] = &record.Event{Kind: record.Lost, Since: 50 * s, At: 50 * s, Text: string(record.Downlink)}
 		st.again("x", 55100*ms)

@@ -43,7 +43,7 @@ const (
 	Arrived  Kind = "arrived"  // Session, Address, Resumed
 	Saved    Kind = "saved"    // Record
 	Refused  Kind = "refused"  // Cause
-	Ended    Kind = "ended"    // Cause
+	Ended    Kind = "ended"    // Cause. For a UE, Text (its last causes), and Registered if it has lost only its PDU session.
 	Rejected Kind = "rejected" // a stale or replayed message
 	// Downlink is a run of packets that the phone accepted: Since, Voice, Bytes, Units (how many), and
 	// Partner (the sender, or the phone itself for its far end).
@@ -164,43 +164,44 @@ const (
 
 // Event is one line of the record. Times count from Header.Start. No two things that phones and far ends saw have the same time.
 type Event struct {
-	Kind      Kind             `json:"kind"`
-	At        time.Duration    `json:"at"`
-	Since     time.Duration    `json:"since,omitempty"`
-	Phone     int              `json:"phone"`
-	Partner   int              `json:"partner,omitempty"` // the phone itself if it calls a far end
-	Account   int              `json:"account,omitempty"`
-	Cell      session.Cell     `json:"cell,omitempty"`
-	Core      session.CoreID   `json:"core,omitempty"`
-	Announced session.CoreID   `json:"announced,omitempty"`
-	Home      session.ShardID  `json:"home,omitempty"`
-	Node      session.NodeID   `json:"node,omitempty"`
-	Session   session.ID       `json:"session,omitempty"`
-	Address   session.Address  `json:"address,omitempty"`
-	Epoch     session.Epoch    `json:"epoch,omitempty"`
-	Next      session.Epoch    `json:"next,omitempty"`
-	Version   session.Version  `json:"version,omitempty"`
-	Record    session.RecordID `json:"record,omitempty"`
-	Cause     session.Cause    `json:"cause,omitempty"`
-	Units     uint32           `json:"units,omitempty"`
-	Position  uint64           `json:"position,omitempty"`
-	Bytes     int64            `json:"bytes,omitempty"`
-	Up        int64            `json:"up,omitempty"`
-	Down      int64            `json:"down,omitempty"`
-	Balance   int64            `json:"balance,omitempty"`
-	Text      string           `json:"text,omitempty"`
-	Plan      string           `json:"plan,omitempty"`
-	Prepaid   bool             `json:"prepaid,omitempty"`
-	Call      bool             `json:"call,omitempty"`
-	Standard  bool             `json:"standard,omitempty"`
-	Report    bool             `json:"report,omitempty"`
-	Voice     bool             `json:"voice,omitempty"`
-	Abrupt    bool             `json:"abrupt,omitempty"`
-	Resumed   bool             `json:"resumed,omitempty"`
-	Renounced bool             `json:"renounced,omitempty"`
-	Barred    bool             `json:"barred,omitempty"`
-	NoVoice   bool             `json:"no_voice,omitempty"`
-	NoData    bool             `json:"no_data,omitempty"`
+	Kind       Kind             `json:"kind"`
+	At         time.Duration    `json:"at"`
+	Since      time.Duration    `json:"since,omitempty"`
+	Phone      int              `json:"phone"`
+	Partner    int              `json:"partner,omitempty"` // the phone itself if it calls a far end
+	Account    int              `json:"account,omitempty"`
+	Cell       session.Cell     `json:"cell,omitempty"`
+	Core       session.CoreID   `json:"core,omitempty"`
+	Announced  session.CoreID   `json:"announced,omitempty"`
+	Home       session.ShardID  `json:"home,omitempty"`
+	Node       session.NodeID   `json:"node,omitempty"`
+	Session    session.ID       `json:"session,omitempty"`
+	Address    session.Address  `json:"address,omitempty"`
+	Epoch      session.Epoch    `json:"epoch,omitempty"`
+	Next       session.Epoch    `json:"next,omitempty"`
+	Version    session.Version  `json:"version,omitempty"`
+	Record     session.RecordID `json:"record,omitempty"`
+	Cause      session.Cause    `json:"cause,omitempty"`
+	Units      uint32           `json:"units,omitempty"`
+	Position   uint64           `json:"position,omitempty"`
+	Bytes      int64            `json:"bytes,omitempty"`
+	Up         int64            `json:"up,omitempty"`
+	Down       int64            `json:"down,omitempty"`
+	Balance    int64            `json:"balance,omitempty"`
+	Text       string           `json:"text,omitempty"`
+	Plan       string           `json:"plan,omitempty"`
+	Prepaid    bool             `json:"prepaid,omitempty"`
+	Call       bool             `json:"call,omitempty"`
+	Standard   bool             `json:"standard,omitempty"`
+	Registered bool             `json:"registered,omitempty"`
+	Report     bool             `json:"report,omitempty"`
+	Voice      bool             `json:"voice,omitempty"`
+	Abrupt     bool             `json:"abrupt,omitempty"`
+	Resumed    bool             `json:"resumed,omitempty"`
+	Renounced  bool             `json:"renounced,omitempty"`
+	Barred     bool             `json:"barred,omitempty"`
+	NoVoice    bool             `json:"no_voice,omitempty"`
+	NoData     bool             `json:"no_data,omitempty"`
 }
 
 // Header is the record's first line.
