@@ -21,7 +21,10 @@ import (
 const localLayout = "2006-01-02 15:04:05.000 MST"
 
 // moment is a flag that names a time.
-type moment struct{ time.Time }
+type moment struct {
+	time.Time
+	undated bool // it was given as a time of day
+}
 
 func momentFlag(cmd *cobra.Command, name, usage string) *moment {
 	m := &moment{}
@@ -42,7 +45,15 @@ func (m *moment) String() string {
 // Set implements pflag.Value.
 func (m *moment) Set(text string) (err error) {
 	m.Time, err = parseMoment(text, time.Now())
+	m.undated = strings.Contains(text, ":") && !strings.Contains(text, "-")
 	return err
+}
+
+// follow makes m the end of a period. A time of day that was taken for yesterday's, and so precedes the start, is today's.
+func (m *moment) follow(start time.Time) {
+	if m.undated && m.Before(start) {
+		m.Time = m.AddDate(0, 0, 1)
+	}
 }
 
 // parseMoment reads a time in now's zone, unless it has its own. One with no date is the latest such time.
@@ -65,6 +76,9 @@ func parseMoment(text string, now time.Time) (time.Time, error) {
 
 // momentsOf returns the query that has those of a command's times that were given.
 func momentsOf(cmd *cobra.Command, names ...string) url.Values {
+	if slices.Contains(names, "until") {
+		cmd.Flag("until").Value.(*moment).follow(cmd.Flag("since").Value.(*moment).Time)
+	}
 	query := url.Values{}
 	for _, name := range names {
 		if value := cmd.Flag(name).Value.String(); value != "" {

@@ -33,3 +33,17 @@ func TestAHistoryDoesNotDenyItsEarliestLines(t *testing.T) {
 		t.Errorf("it says %q", &said)
 	}
 }
+
+// Bug 852.
+func TestAPeriodMayEndLaterToday(t *testing.T) {
+	cmd := &cobra.Command{}
+	momentFlag(cmd, "since", "")
+	momentFlag(cmd, "until", "")
+	end := time.Now().Add(10 * time.Minute).Truncate(time.Minute)
+	if err := cmd.ParseFlags([]string{"--since", "30m", "--until", end.Format("15:04")}); err != nil {
+		t.Fatal(err)
+	}
+	if got := momentsOf(cmd, "since", "until").Get("until"); got != end.Format(time.RFC3339) {
+		t.Errorf("it ends at %s, and not at %v", got, end)
+	}
+}

@@ -22,7 +22,7 @@ func init() { commands = append(commands, subscriberCommand) }
 func subscriberCommand() *cobra.Command {
 	return group("subscriber", "Provision subscribers",
 		importCommand, exportCommand, subscriberAddCommand, subscriberShowCommand, subscriberListCommand, topUpCommand, addBundleCommand, historyCommand, dropsCommand, whoHadCommand, emergenciesCommand, addStandInsCommand,
-		changeCommand("bar IMSI", "Stop all service, within 5 s where its core can be reached; the session and its address stay", admin.Bar, cobra.ExactArgs(1)),
+		changeCommand("bar IMSI", "Stop all service, within 5 s where its core can be reached; a native phone keeps its session and address", admin.Bar, cobra.ExactArgs(1)),
 		changeCommand("unbar IMSI", "Lift a bar", admin.Unbar, cobra.ExactArgs(1)),
 		changeCommand("set-plan IMSI PLAN", "Give a subscriber another plan", admin.SetPlan, cobra.ExactArgs(2)),
 		changeCommand("set-balance IMSI BYTES", "Make a subscriber prepaid, with a balance such as 5GB", admin.SetBalance, cobra.ExactArgs(2)),
@@ -161,6 +161,13 @@ func payment(s model.SubscriberView) string {
 		return "postpaid"
 	}
 	text := humanize.Comma(s.BalanceBytes) + " bytes prepaid"
+	expires := s.AllowanceBytes
+	for _, b := range s.Bundles {
+		expires += b.Bytes
+	}
+	if expires > 0 {
+		text += " (" + count(expires) + " of them in its allowance and bundles)"
+	}
 	if s.HeldBytes > 0 {
 		text += " (" + humanize.Comma(int64(s.HeldBytes)) + " held until the counts of an earlier session are in)"
 	}
