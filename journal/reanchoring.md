@@ -64,3 +64,4 @@ Each ran once, on part of a machine whose load was 80 to 140. Phones changed pla
 In the last three the lab's own phones ran 0.3 to 9.8 s late. The stalls began when the new nodes all started at once, and came again while 20,000 sessions changed shards in the middle of a storm, beside the parcels.
 So it is not known whether replacing every shard at once drops calls where each node has its own processors. If it does, close one core's shards at a time.
 An earlier run with 80 nodes ended in a panic: the lab asked for the status of a node that was yet to be added.
+[Bug 820](bug-820-reshape-starves-its-machine.md) has the causes of those stalls, and the later runs.
