@@ -52,7 +52,7 @@ These are 300 cores of one node each, three of them homes, under TLS on 10 proce
 | Two planes are dead | 1.87, 1.85, 1.92 | 1.70, 1.81, 1.66 |
 | And the first ground node and another plane are paused | 3.00, 2.86, 2.89 | 1.85, **3.00, 2.09** |
 
-The likely cause of the last row was that a leader's answer came too late among 300 handshakes. Four homes are now asked before the rest.STATUS2
+The likely cause of the last row was that a leader's answer came too late among 300 handshakes. Four homes are now asked before the rest. That row then took 1.83, 1.81 and 1.80 s, against 2.87, 2.69 and 2.60. The first took 0.69, 0.90 and 0.72 on a busier machine, against 1.30, 0.72 and 1.20.
 The command takes 2 ms of a processor for each node, so with a thousand nodes its machine needs two processors or more.
 
 ## Every figure
