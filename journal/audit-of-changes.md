@@ -37,6 +37,9 @@ Each was written from the manual, and met something that the manual states elsew
 
 A second reading accepted those seven, and found an excuse that was too wide: any session of a prepaid UE could end. Now only its PDU session may, and not its registration.
 
+An eighth came later. A UE lost one packet with its edge's memory, sent nothing for 23 s, and lost the packet by which it learned of that. It was served 145 ms later, and the judge called it stranded for 23 s.
+Its 5 s now count from its first try after such an edge is back.
+
 ## Wrong guesses
 
 - **Half the phones would fit two processors.** With 1,100 or 550, a schedule took 1.7 to 2.0 of them and had silences of seconds. Most of the cost is the 18 nodes' turns. On four it takes about 3.2.

@@ -126,9 +126,26 @@ func (c *court) mayHaveContext(l *life, core session.CoreID, s span) bool {
 }
 
 func (c *court) lostItsEdge(l *life) bool {
-	return l.Standard && slices.ContainsFunc(c.faults, func(f Fault) bool {
-		return f.Kind == EdgeLost && c.mayHaveContext(l, f.Core, span{l.silentAround(f).from - overlap, f.until})
-	})
+	return l.Standard && len(c.unaware(l)) > 0
+}
+
+// unaware returns the times from the loss of a UE's context until its first packet after that edge was back, by which it learns of that.
+func (c *court) unaware(l *life) (spans []span) {
+	for _, f := range c.faults {
+		if f.Kind != EdgeLost {
+			continue
+		}
+		silent := l.silentAround(f)
+		for _, e := range l.of(record.Lost) {
+			if e.Text == string(record.Uplink) && e.At > f.until {
+				silent.until = min(silent.until, max(e.Since, f.until))
+			}
+		}
+		if c.mayHaveContext(l, f.Core, span{silent.from - overlap, f.until}) {
+			spans = append(spans, span{f.from, silent.until})
+		}
+	}
+	return spans
 }
 
 // silentAround returns the time from a UE's last word before a fault until its first after it.
@@ -196,6 +213,8 @@ func (c *court) ueReachable(l *life) {
 				excused := c.mute(s, l)
 				if direction == record.Downlink {
 					excused = append(excused, c.unpaged(l)...)
+				} else {
+					excused = append(excused, c.unaware(l)...)
 				}
 				c.hold(NotStranded, longest(s, excused) <= outageLimit, e, "all its %s data has been lost for %v", direction, e.At-since)
 			}

@@ -54,6 +54,13 @@ var ueSpoilers = []spoiler{
 func TestWhatAnEdgesFaultAllows(t *testing.T) {
 	silence := func(st story) { st["down 2"].Since = 4 * s }
 	underbill := func(bytes int64) func(story) { return func(st story) { st["bytes"].Down -= bytes } }
+	lose := func(times ...time.Duration) func(story) {
+		return func(st story) {
+			for _, at := range times {
+				st[at.String()] = &record.Event{Kind: record.Lost, Since: at, At: at, Text: string(record.Uplink)}
+			}
+		}
+	}
 	for name, c := range map[string]struct {
 		st     story
 		spoil  func(story)
@@ -61,6 +68,8 @@ func TestWhatAnEdgesFaultAllows(t *testing.T) {
 		rule   Rule
 		broken bool
 	}{
+		"the packet that finds it empty":  {soundUEs(), lose(10*s, 40*s), "edge_lost b 1010 1011\n", NotStranded.ForUEs(), false},
+		"none 5 s after that":             {soundUEs(), lose(10*s, 40*s, 45100*ms), "edge_lost b 1010 1011\n", NotStranded.ForUEs(), true},
 		"a UE's silence":                  {soundUEs(), silence, "edge_down b 1002 1003\n", CallsSurvive.ForUEs(), false},
 		"not a phone's":                   {sound(), silence, "edge_down b 1002 1003\n", CallsSurvive, true},
 		"not at another edge":             {soundUEs(), silence, "edge_down far 1002 1003\n", CallsSurvive.ForUEs(), true},
