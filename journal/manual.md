@@ -26,9 +26,11 @@ One flag, `--recover`, was considered. It cannot work: an empty database that ha
 - `baton status` gave no reason for a stopped shard: [bug 850](bug-850-a-stopped-shard-gives-no-reason.md).
 - Nothing said which systemd units belong on a machine. `baton bundle` now does.
 - An edge's unit took no flags, so its metrics could not be scraped from another machine.
+- A model that had not seen the code then followed the guides. It found [bug 852](bug-852-a-period-that-ends-yesterday.md), [bug 853](bug-853-an-allowance-shown-twice.md), and about fifteen gaps. Most were words in a command's output that the page had not explained.
 
 ## For a later maintainer
 
 - Growth, edges and partners all need the federation file edited by hand, with the next id and free ports. Commands like `add-plane` for those would remove the longest passages of the guides.
+- The hand-written pages still have 59,000 words. The lab's, the history's and the protocol's are the longest, and much of them keeps the old terse style.
 - Under systemd a first start is a file in `/run` that the operator must remove.
 - Tests check that the guides' commands and flags exist, and their links. No test runs the guides from end to end.
