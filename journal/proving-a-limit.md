@@ -29,7 +29,7 @@ Each row adds to the one before. The simulation has 24 settled calls, and room f
 The last two lab figures are of runs whose phones were at most 36 ms late. With 47, 81 and 223 ms, like builds gave 988; 1,903, then 995; 2,154, and 697; 1,476. One with 639 ms was lost.
 On a shared machine they gave 998; 2,274, then 1,000; 2,284, and 680; 1,175. Two of nearly the final rules, 528 and 117 ms late, gave 138; 171 and 231; 364. So the scenario passes only on a calm machine.
 
-The last was traced, and shows two faults that are **not mended:**
+The last was traced, and shows two faults. **Neither is mended,** but the first has [a patch](#a-third-round):
 
 - After a passing queue, the deferred calls all came back together: 1,500 a second at one replica, where the storm brings 550. They had overfilled the link before their load showed. Reservations need a pace after any deferral.
 - That queue rose in steps, so the mesh did not count it as built by degrees. It reported none while 95 ms stood and a tenth was lost.
@@ -39,6 +39,42 @@ The cause was a burst of usage records, and pacing those made them clear under 1
 
 **Guessed wrong:** that deferring a move costs nothing. In `sick-anchor.yaml` one node's queue deferred a third of the calls, and the gap's p99.9 was 125 ms.
 The anchor marked frames as copied while it withheld them, so a phone could leave before copies flowed again. It no longer does, and a queue that lasts at one node defers nothing. Two runs then passed, with 50 ms.
+
+### A third round
+
+On a calm machine the scenario still failed, so stalls were not the cause. The flight records of the calm runs showed two queues:
+
+| from | calls on the link | cause | thinned |
+|---|---|---|---|
+| 0.5 s into the storm | About 1,800 | Second legs, its own and others', fill it before the gates shut | 200 to 700, for about 300 ms |
+| 1.5 s | 3,000 to 3,500 | The calls that the first queue deferred all ask again within 250 ms | 550 to 1,100, which are then ended |
+
+The second overflowed the link, and so hurt settled calls. The first cost its calls just over 1% of their frames, and they then kept their places while whole calls were ended.
+
+| each adds to the one before | calls clear, of the 2,000 needed; every run on a calm machine | settled calls clear |
+|---|---|---|
+| Before | 2,245; 1,872; 1,763; 2,416; 2,450; 1,566; 2,363; 1,895 | 990, 996 and 945 in three; otherwise all |
+| A reservation that has been deferred keeps to the cautious pace | 1,982; 2,155; 2,004 | All |
+| A queue thins first the young calls that an earlier one thinned | 2,199; 2,391 | All |
+| But only in the place of other young calls. The best. | 2,396; 2,412; 2,383; 2,291; 2,237 | All |
+
+The last row is of five new seeds on 32 processors, in turn with the last five of the first. The third row dropped calls in two simulated deaths behind thin links, under 8 seeds of 10: a call that was thinned once could be thinned again for ever, and so be ended.
+Ending the thinning as soon as one measure showed a tenth to spare gave 2,423 and 2,288, which is within the noise, and was dropped. The second row's build was also played three times on ten processors that other work had overloaded, with the phones 290 to 540 ms late. It kept 658, 1 and 111 calls clear.
+
+**The last row is only [a patch](paths/pace-deferred-calls.patch).** With it and [the log's fix](bug-810-log-lags-behind-a-busy-loop.md), `TestAStormOntoThinLinksHurtsNoSettledCall` kept 23 of its 24 settled calls clear. The rest of the simulation passed.
+The third row had passed that test under 8 seeds of 8. Trace that one call, compare many seeds with and without the patch, and then apply it.
+
+**A stated rate is left as it was,** and its simulated storm on 2 Mbit/s still misses under some seeds. About 1.1 s into the storm, something overflows that link, with the budget's calls taking three quarters of it. A first burst of messages is the likely cause, and is not traced.
+
+| `TestAStatedRateKeepsItsBudgetClearInAStorm/bytes` | seeds that pass |
+|---|---|
+| Before | 6 of 8 |
+| Deferred calls paced there too | 0 of 4 |
+| And a free place kept for reservations, ahead of redials | 3 of 8 |
+| And no young call thinned at once | 4 of 6, but the other two lost a settled call |
+
+A slow pace for *all* reservations after a queue was reasoned out and not built. Sources give up their calls after 1.5 s, so the link would meet that flood before its limit was proved.
+Nor was a mechanism deleted. Without thinning the link overflows, and without deferral the second queue is the whole storm.
 
 ## The processor
 
@@ -60,11 +96,11 @@ In the lab, three nodes on one processor had 1,000 calls and were handed 12,000.
 They fail about 4 s after the window opens, when the calls that were kept back are handed over all the same. That work takes over half of each node. **Handovers themselves need a pace,** and have none.
 
 **Refusing calls that fit.** A budget allows for a dead node, and is measured while a storm takes a quarter to a half of the time. On a busy machine `full-footprint.yaml` so got budgets of 4,200 to 6,400 for 8,250 calls, and dropped 4,112 and 15,512.
-A budget is now proved only if the calls that want a place would not fit with every node alive. That scenario has not been played since.
+A budget is now proved only if the calls that want a place would not fit with every node alive. It [still fails](pumping-the-socket.md#three-shards-need-a-larger-machine), for want of processors.
 
 ## Callers who pause
 
 A phone and its replica counted a call as over 100 ms after a frame, and a pausing caller sends every 160 ms. Such a call moved with no copies. Each frame also drew its turn to move again, so a storm took 2.5 s and not 5.4. Both now count 200 ms.
 
 `disaster.yaml` dropped 3,209, 4,167 and 14 calls without that, and 0, 8 and 22,351 with it, the last on a disturbed machine. Six later runs dropped 0, 14, 51, 361, 3,396 and 23,998, most of them refused while other scenarios shared the machine.
-The gap's p99.9 was never under 120 ms, where 50 is the bound. Its serving loops are about 90% busy before the storm, so second legs are being shed when the node dies. Only a cheaper loop can mend that.
+The gap's p99.9 was never under 120 ms, where 50 is the bound. Its serving loops are about 90% busy before the storm, so second legs are being shed when the node dies. Only [a cheaper loop](pumping-the-socket.md) can mend that.

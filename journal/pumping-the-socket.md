@@ -27,7 +27,8 @@ In turn, on 32 AMD processors, with the same seeds. "Withheld" is how long the h
 | Before | 25 | 123 | 833 | 20,458 | 80; 180 | 118 |
 | After | 93 | 0 | 0 | 2,172 | 75; 170 | 149 |
 
-"After" also had a wider window for the log. In its calm run the loops were 71% busy before the storm, where they had been about 90%, and 91% after the death.
+"After" also had [a wider window for the log](bug-810-log-lags-behind-a-busy-loop.md). In its calm run the loops were 71% busy before the storm, where they had been about 90%, and 91% after the death.
+Two later runs on a slower machine, without that window and with it, lost no frame; their gaps were 124 and 75 ms.
 The nodes take about a tenth more time in all. So on 18 processors, which the scenario fills, a first form of the pump did not help: 20,321 calls dropped with it, and 24,688 without.
 
 **The scenario still fails,** on its bound of 50 ms for the gap. With 600 phones the p99.9 is already 39 ms, so no loop may fall 10 ms behind. The calm run's were up to 57 ms behind.
