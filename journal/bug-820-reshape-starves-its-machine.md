@@ -29,6 +29,7 @@ On 18 processors of a busy virtual machine, of which 16 were the run's own. The 
 | Shrinks | All three waits overlap | 35 | 26.3 | **0** | 200 | 623 |
 | Shrinks | The same | 2 | 26.1 | **15** | 337 | 638 |
 | Grows | The same | 12 | 25.0 | **0** | 204 | 549 |
+| Grows | The same | 2 | 24.3 | **0** | 200 | 487 |
 
 The fifth row's gain is not all the code's. The rest of the machine was quieter, and the shorter wait moved the opening of the new shards from the first second of a storm to just before it.
 
