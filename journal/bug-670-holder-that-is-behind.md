@@ -23,3 +23,5 @@ The lab still counted 39 violations of `single_owner` and 51 of `stale_rejected`
 
 An earlier build's one run, also on a busy machine, had kept every promise, with 5 calls dropped and 1 UE stranded. Whether the builds or the machine's other work made the difference is not known.
 A guess at what keeps the edges behind: every stranger asks every other edge again each second, whether or not its last question has been read.
+
+[Bugs 791 and 792](bug-790-bars-behind-a-backlog.md) have the causes.

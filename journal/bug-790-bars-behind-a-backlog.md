@@ -1,0 +1,54 @@
+# Bugs 790 to 792: what waited behind an edge's backlog
+
+[bug-650](bug-650-a-full-edge.md) names the two machines. Both share their hosts, so a single run shows a cause and no more.
+
+## 790: a bar took 6 s
+
+In `standard-storm`, seed 302, 114 of 250 bars took over 5 s. The packets stopped at once, since a core's signal is never queued. But an idle UE has to be paged to be told.
+The lab had just sent all 25,000 UEs a packet, the edge had paged every one, and the barred UE's answer joined the end of their answers. Those go after handovers, and the second storm began 3 s later.
+
+| option | why, or why not |
+|---|---|
+| Take first messages before handovers | The calls would wait instead, as they did before 650. |
+| Only pace the pages | UEs also wake by themselves, and a barred one may have answered an earlier page. |
+| Queue first messages in the `Edge`, by the name that they claim, and take those that are sought first | Chosen, with the pages paced too (`edge/openings.go`). |
+
+The name is read from the NAS message. A first try used NGAP's optional 5G-S-TMSI, which the lab's gNB does not send, and its test failed.
+No bar has taken over 0.34 s in any run since, edges with half a processor included.
+
+Pacing does not make pages faster. It leaves a UE idle for as long as the edge has no time for it, and an idle UE moves for a fraction of the cost.
+
+## 791: a UE was rescued from an edge that was only behind
+
+With an edge kept to one processor of the EPYC, the lab counted 1,393 violations of `single_owner`. A target rescues a stranger after a second of its holder's silence. A holder that is seconds behind is silent too, and then delivers its backlog under the old epoch.
+This cause is from reading the code, and a scripted run then showed the rescue. A holder that the mesh still reaches is now waited for. The overloaded runs since have had no such violation.
+An edge that is both behind and cut off from the others can still do it.
+
+## 792: work multiplied under a backlog
+
+This is what was left of [671](bug-670-holder-that-is-behind.md). We kept each edge to one processor, shared that with busy loops, and printed every queue's length each second. The guess in 671 was only one of five causes.
+
+| cause | how it showed | change |
+|---|---|---|
+| A repeated fetch restarted the move that the first had begun | From the code. With both edges 700 ms behind, a scripted move began again and again. | Only a question from another connection does. |
+| A target paged every UE that was late, and its source those with packets | 12,000 first messages waited within 4 s of the window's end. Each became a fetch, and most a challenge too. | Neither pages while the moves are still coming. |
+| A target with long turns always said that it was busy | 35 idle moves a second, of the 4,000 that were due | A line may have one move under way for each eight UEs in it. |
+| Every stranger asked every edge again each second | 8,192 strangers, and 7,843 handovers that timed out behind their questions | Questions queue apart from handovers. A repeat goes only to the edge that has claimed the UE, and to a silent one at doubling intervals. |
+| A turn spent its 5 ms at a socket on dropping | 220,000 packets dropped and 2,000 carried in a second, for 5 s | The 5 ms begin after the last stale batch. |
+
+`bad-day` with `access: nr`, one run each. The changes were not run one at a time.
+
+| build | edges had | promises broken | sessions lost | stranded | longest storm |
+|---|---|---|---|---|---|
+| 790, and the [budget](edge-budget.md) | A share of 12 processors of the EPYC | `single_owner` 819, `stale_rejected` 1,276, `atomic_handover` 1 | 0 | 19,977 | 44 s |
+| And 791, and the first and last rows | Half a processor of the Xeon | `atomic_handover` 2,025 | 3,873 | 22,271 | 90 s |
+| All | One processor of the Xeon | None | 0 | 5,155 | 24 s |
+| All | A share of 32 of the EPYC | None | 0 | 12,350 | 14 s |
+
+In the last two every handover completed. The lab calls a UE stranded if a packet has waited a second for it when the run ends, and in the last run these were waiting for their pages.
+The third dropped 2,592 calls, and had no backlog left 3 s after the run's end. The fourth dropped none.
+
+## Still open
+
+- With a third of a processor, an edge's data, pages and refused uplink fill it by themselves. It was not run so after the last changes.
+- A first message that has waited longer than its UE does is still answered.
