@@ -37,3 +37,9 @@ That is [bug 860](bug-860-many-importers.md). The slice's 161 s had been a warni
 
 **Do fewer batches in flight end that collapse?** It needs only the 120 ground nodes and enough importers to fill their gates: 56 machines.
 Sixteen importers did not bring it on, so that is asked again with all seventy, on 110 machines.
+They do not, so the lab now imports from four hosts.
+
+## The fifth question
+
+The third is still open, and there is budget for one more try, on 470 machines of 3 processors. It has only the 5 million subscribers with phones, so that it is sure to reach a verdict.
+272 of the machines then play the peak, to tell **whether this release's last changes have helped or harmed it.**
