@@ -43,3 +43,28 @@ They do not, so the lab now imports from four hosts.
 
 The third is still open, and there is budget for one more try, on 470 machines of 3 processors. It has only the 5 million subscribers with phones, so that it is sure to reach a verdict.
 272 of the machines then play the peak, to tell **whether this release's last changes have helped or harmed it.**
+
+**It gave no verdict either.** Commit 1bb30e7 started in 14 s. The import slowed after a minute, and stood at 2,692,552 for the last six. Two of the 120 ground machines had stopped answering most of their peers, by the machines' own account.
+They were at sites 4 and 6, so they may have held two replicas of one home, and a new subscriber needs every home. I had fetched only the first host's files, so that is not shown. It also weakens bug 860's evidence, since that cluster may have had sick machines too.
+
+So **300 cores have never carried calls with two legs, and 40 million subscribers have never been provisioned.** What is known at that size:
+
+- 960 nodes start and are ready in 6 to 14 s.
+- Phones attach at 47,000 a second. 3.2 million had sessions when the limit came.
+- `status` took 1.5 to 3.8 s with all nodes up, before it was made to ask the nodes side by side. On the last cluster it took 1.6 to 9.3 s. The goal is 2.
+
+The rest of that cluster, which still had those two machines:
+
+| run of 1bb30e7 | outcome |
+|---|---|
+| `tidewater-faults` | 6,354 calls dropped; gap p50 33 ms, p99.9 15.5 s. One phone was unserved for 5.9 s, which breaks `atomic_handover`. 44 GB were billed exactly. The worst silences were in two crowds that stalled for up to 3.5 s, and 351,356 of 451,269 were not explained. |
+| `tidewater-peak` | Played to its end. 126 records were still in outboxes after 70 s, and the budget ended before the check. Not traced. |
+| A quarter of `tidewater-faults`, with standard UEs | All 250,000 registered, in 60 s. After 38 s of dialling 3,787 calls were still not up, and the budget ended. Edges now refuse calls, which may be why. |
+
+cf372a3 had [dropped 17](peak-with-recorders.md) on other machines. One run on each cannot tell a worse build from worse machines, and the question stays open.
+
+**Done badly.** About 850 core-hours went to two clusters that never reached the storm.
+
+- The planes' 280 machines idled while subscribers were imported. The lab should provision with the ground machines alone, or restore a backup, and take the planes' machines afterwards.
+- Nothing tried the machines first. Ten seconds of echoes under load would have found the sick ones, which can be replaced.
+- The script went on for six minutes after the import had stopped. It needed a limit on headway, and not only on time.
