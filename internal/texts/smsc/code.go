@@ -142,14 +142,17 @@ func (s *State) Take(imsi session.IMSI, given []byte) {
 	c := wire.Reader(given)
 	wire.Int(&c, &serial)
 	s.serial = max(s.serial, serial)
+	owner := text.Subscriber(imsi)
+	a := s.account(owner)
 	if !c.More() {
+		a.deletedIn = 0 // it is another realm's, whose sessions may have a higher prefix than this subscriber's
+		s.tidy(owner, a)
 		return
 	}
-	a := s.account(text.Subscriber(imsi))
 	s.countAll(a, -1)
 	a.unfinished = nil
 	a.Code(&c)
 	a.shift(s.after(0))
 	s.countAll(a, 1)
-	s.leader.prompt(text.Subscriber(imsi))
+	s.leader.prompt(owner)
 }

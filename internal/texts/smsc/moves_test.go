@@ -44,6 +44,15 @@ func TestASenderThatReturnsToARealmDoesNotWaitForWhatItSentElsewhere(t *testing.
 	h.b.requireMailbox(bob, "a", "c")
 }
 
+// Bug 780. Ann was deleted at this home, and began a session with a lower prefix in another realm, which has now been rehomed here.
+func TestADeletionAtItsNewHomeVoidsNoTextOfARehomedSender(t *testing.T) {
+	h := newHomes(t)
+	h.a.Removed(imsi(ann), h.session+1)
+	move(ann, h.b, h.a)
+	h.hand(7, 1, text.Part{Body: "a"})
+	h.b.requireMailbox(bob, "a")
+}
+
 // Bug 774. A retired home that is still sent texts never falls quiet.
 func TestNoTextGoesToAReceiversFormerHomeOnceTheLayoutHasChanged(t *testing.T) {
 	h := newHomes(t)
