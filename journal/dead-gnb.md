@@ -11,7 +11,7 @@
 | Probe on N2 where there is no Echo | NGAP has no request that changes nothing. TS 29.281 obliges a gNB to answer Echo. |
 
 The chosen way had first been rejected, on the guess that every stored count would need a second figure. It needs none. Stored and transferred states keep the whole count, and a short list beside the phone says how much of it is unproven.
-Only reports and answers to senders subtract that. A handover needs no more, since a UE that reaches its target has had a command that followed those packets.
+Only reports and answers to senders subtract that. A handover's target takes them on trust, [unless the path is down](bug-781-handover-from-a-gnb-without-n3.md).
 
 **Late is not dead.** The first design wrote the bytes off when the path went down. A gNB that had only stalled would then deliver them free. So the edge waits for the first answer, and goes by its sequence number.
 A stalled gNB answers the requests that lay in its socket, and a restarted one only later ones.

@@ -26,6 +26,16 @@ func (r *rig) download(p *phone, d time.Duration) int {
 	return len(r.onN3) - before
 }
 
+// servedBehindDeadN3 returns a UE of a1, whose edge has given that gNB's path up after packets were lost on it.
+func (r *rig) servedBehindDeadN3() *phone {
+	p := r.served(r.a1)
+	r.download(p, second)
+	r.wait(50 * ms)
+	r.a1.dead = true
+	r.require(r.download(p, 2*second) > 0 && r.a.count(edge.PathsLost) == 1, "nothing was lost, or the path is not down")
+	return p
+}
+
 var pathStories = []story{
 	{"nothing is billed for a gNB that has died and ended its association", func(r *rig) {
 		p := r.served(r.a1)
@@ -65,6 +75,18 @@ var pathStories = []story{
 		r.ping(stays)
 		r.ping(leaves)
 		r.handOver(stays, r.b1)
+		r.requireExactBills()
+	}},
+	{"nor for one that has lost only N3, and hands its UE to another edge", func(r *rig) {
+		p := r.servedBehindDeadN3()
+		r.handOver(p, r.b1)
+		r.requireExactBills()
+	}},
+	{"or first to a neighbour, over Xn", func(r *rig) {
+		p := r.servedBehindDeadN3()
+		r.require(r.a1.HandOverXn(p.UE, r.a2.GNB), "the UE cannot be handed over")
+		r.wait(second)
+		r.handOver(p, r.b1)
 		r.requireExactBills()
 	}},
 	{"nor if its UE is barred meanwhile", func(r *rig) {

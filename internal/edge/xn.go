@@ -76,6 +76,7 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 	e.counters[PathSwitches]++
 	e.abandonDeparture(u)
 	e.markEnd(c)
+	e.leaveGNB(u)
 	before := c.xn
 	c.xn = &xnSwitch{former: c.gnb.tunnel.Addr(), switched: e.now}
 	delete(c.gnb.connections, c.RAN)
