@@ -34,6 +34,24 @@ var openingStories = []story{
 		r.a.full = false
 		r.Await(second, "the others have their packets", allHaveHeard(others))
 	}},
+	{"UEs wake in the order in which they asked, and no more in a turn than it has room for", func(r *rig) {
+		all := r.sleepers(100, 7)
+		r.a.full = true
+		for _, p := range all {
+			r.sendUp(p, false)
+			r.wait(ms)
+		}
+		r.wait(100 * ms)
+		r.a.full, r.a.turnsEvery = false, 200*ms
+		for taken := 0; taken < len(all); {
+			r.Await(second, "a turn", func() bool { return r.a.Waking() < len(all)-taken })
+			taken += openingsPerTurn
+			r.wait(100 * ms)
+			for i, p := range all {
+				r.require(p.Serving() == (i < taken), "with room for %d so far, that UE %d is served is %v", taken, i, p.Serving())
+			}
+		}
+	}},
 	{"pages wait while answers do, and none is repeated or given up", func(r *rig) {
 		all := r.sleepers(100, 7)
 		r.a.full = true

@@ -29,6 +29,8 @@ const (
 	hop = ms
 	// patience is how long a packet may have waited for an edge.
 	patience = 30 * ms
+	// openingsPerTurn is how many UEs may wake in one of its turns.
+	openingsPerTurn = 16
 )
 
 var (
@@ -164,7 +166,7 @@ func (r *rig) newSite(id session.NodeID) *site {
 			s.PacketsTook(r.Now(), r.Now().Sub(s.turnedAt)*time.Duration(s.Status().GNBs[0].Calls*s.callTakes)/100)
 		}
 		s.turnedAt = r.Now()
-		room := 16
+		room := openingsPerTurn
 		if s.full {
 			room = 0
 		}

@@ -30,3 +30,13 @@ func TestAHandoverPassesAFootprintThatIsWaking(t *testing.T) {
 		t.Fatalf("it takes %v, and leaves room for %d", taken, room)
 	}
 }
+
+func TestATurnTakesNoMoreOrdinaryMessagesThanItHasRoomFor(t *testing.T) {
+	l := newLoop(Edge{Credentials: &pki.Credentials{}})
+	for range eventsPerTurn + 1 {
+		l.events <- event{}
+	}
+	if room := l.readN2(eventsPerTurn, func(event) {}); room != 0 || l.queued() != 1 {
+		t.Errorf("it leaves %d messages, and room for %d", l.queued(), room)
+	}
+}
