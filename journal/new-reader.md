@@ -49,4 +49,4 @@ Each explanation was written down before any caller was read. Tests were read fo
 | `stream.Batch.Code` | Codes a batch, with a checksum of its entries. | Partly wrong: the sum is of the entries before it. `Waiting` was taken for the number of lanes. |
 | `flow.Outbound.FlowTo` | Voice takes the new gateway node, and data stays with the old. | Not followed: `standIn`, and why the mark differs from the class. |
 
-The last seven are not mended.
+The last seven are mended: six by comments, and `takeContext` by the names `makeUpEmergencyKey`, `unauthenticated` and `supported`.

@@ -108,7 +108,9 @@ func (w *way) usedAt() mono.Time {
 }
 
 // FlowTo returns the flow for a packet to a peer, or nil if its receiver has to be asked for.
-// It goes by the packet's mark and not its class, so that a conversation is never split between two gateway nodes.
+// Packets that are marked as voice turn to a new gateway node at once. Others stay with the old one, which may translate their
+// addresses, until it is given up for dead or, if the move was to even out load, until they have paused for dataStaysFor.
+// Marked packets beyond the voice allowance are of the data class, so going by class would split a call between two nodes.
 func (o *Outbound) FlowTo(now mono.Time, peer federation.Peer, marked bool) *Flow {
 	w := o.find(peer)
 	if w == nil {

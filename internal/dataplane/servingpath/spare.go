@@ -10,7 +10,8 @@ import (
 // A spare grant may lie beside a session's bearer. The phone seals a record under it only once it has
 // renounced the bearer's epoch, so the first such record makes the spare this replica's bearer, ahead of the log.
 
-// bearerFor returns the bearer of a sealed record's session, or nil.
+// bearerFor returns the bearer of a sealed record's session, or nil. If the record is sealed under the spare,
+// it first makes that the bearer, which inherits the downlink packets that were kept for the phone.
 func (p *Path) bearerFor(r *radio.Record) *bearer {
 	b := p.bearers.Get(r.Session)
 	if b == nil || r.Epoch == b.Epoch || b.Spare == nil || r.Epoch != b.Spare.Epoch || !r.SealedUnder(b.Spare.Key) {

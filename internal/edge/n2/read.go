@@ -100,6 +100,7 @@ func (r *reader) cell(location *ie.UserLocationInformation) Cell {
 	return Cell(binary.BigEndian.Uint64(word[:]) >> (64 - 36))
 }
 
+// causeOf reads a cause. One that is missing, or of an unknown group, is "unspecified".
 func causeOf(c *ie.Cause) Cause {
 	switch c := maybe(c).Choice.(type) {
 	case *ie.CauseRadioNetwork:

@@ -150,14 +150,14 @@ type Batch struct {
 	Urgent bool
 	Data   []byte
 
-	Sum      Sum    // before From
+	Sum      Sum    // of the stream's entries before From, not of Data
 	Unsummed uint32 // how many of its first entries an earlier release made
 }
 
 // Code implements wire.Coder.
 func (b *Batch) Code(c *wire.Codec) {
 	wire.Int(c, &b.Lane)
-	if b.Lane >= Waiting {
+	if b.Lane >= Waiting { // only the lanes before it are sent
 		c.Fail()
 	}
 	wire.Int(c, &b.From)

@@ -84,7 +84,7 @@ func (r *run) consume(ctx context.Context) error {
 	return inParallel(r.ledgers, func(l *ledger) error { return r.api.CommitLedger(ctx, l.shard, l.cursor) })
 }
 
-// drain records the export until all usage has reached it, or no more does.
+// drain passes the ledgers' records on to the checker, until all usage has reached the ledgers or no more does.
 func (r *run) drain(ctx context.Context) error {
 	reading, stop := context.WithCancel(ctx)
 	var reader sync.WaitGroup

@@ -44,8 +44,9 @@ func (u *UE) identity() *ie.MobileId5GS {
 	return u.suci()
 }
 
-// takesNullContext reports whether a Security Mode Command is for an emergency without authentication. If so, the UE makes up a key (TS 33.501 10.2.2.3).
-func (u *UE) takesNullContext(m *nas.SecModeCmd) bool {
+// makeUpEmergencyKey stands in for the challenge if a Security Mode Command is for an emergency without authentication,
+// and reports whether it is (TS 33.501 10.2.2.3).
+func (u *UE) makeUpEmergencyKey(m *nas.SecModeCmd) bool {
 	u.Unauthenticated = u.emergency && m.Ngksi.Ksi == 0 && *m.SelectedNASSecAlgos == ie.NASSecAlgos{}
 	if u.Unauthenticated {
 		u.offered = make([]byte, 32)

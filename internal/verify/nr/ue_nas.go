@@ -103,7 +103,7 @@ func (u *UE) authenticate(m *nas.AuthReq) {
 func (u *UE) takeContext(pdu []byte) {
 	unchecked, _ := nas.Parse(pdu, nil) // it names the algorithms with which it is checked below
 	m, ok := unchecked.(*nas.SecModeCmd)
-	null := ok && u.takesNullContext(m)
+	unauthenticated := ok && u.makeUpEmergencyKey(m)
 	if !ok || u.offered == nil {
 		u.network.fault("%v: %x is no Security Mode Command after a challenge", u.IMSI, pdu)
 		return
@@ -112,8 +112,8 @@ func (u *UE) takeContext(pdu []byte) {
 	keys := nas.NewSecCtx(nas.UESide, nas.Bearer3GPP, nea, nia,
 		derive(u.offered, 0x69, []byte{1}, []byte{byte(nea)})[16:], derive(u.offered, 0x69, []byte{2}, []byte{byte(nia)})[16:])
 	_, err := nas.Parse(pdu, keys)
-	offered := u.Algorithm == 0 || (uint8(nia) == u.Algorithm && (nea == 0 || uint8(nea) == u.Algorithm))
-	if err != nil || !null && (nia == 0 || !offered) || *m.ReplayedUESecCapabilities != *u.capabilities() {
+	supported := u.Algorithm == 0 || (uint8(nia) == u.Algorithm && (nea == 0 || uint8(nea) == u.Algorithm))
+	if err != nil || !unauthenticated && (nia == 0 || !supported) || *m.ReplayedUESecCapabilities != *u.capabilities() {
 		u.network.fault("%v: Security Mode Command for NEA%d and NIA%d is wrong: %v", u.IMSI, nea, nia, err)
 		return
 	}

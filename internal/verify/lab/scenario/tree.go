@@ -105,6 +105,8 @@ func (r *reader) set(root *node, path string, value *node) {
 	at.name = name
 }
 
+// descend takes one step of an override's path: to a list's item, by index or name, or to a mapping's key, which it adds if need be.
+// It returns nil for a scalar, or a list with no such item.
 func (n *node) descend(step string) *node {
 	if n.kind == list {
 		for i, item := range n.items {
