@@ -17,7 +17,7 @@ Three at a time overloaded the processors, and said nothing. `perf record` of a 
 | The control loop sleeps on a futex (`cpu.Bell`), and not on a channel | −2.2% and −2.8% in `one-storm` | A channel wakes a second thread. | Kept |
 | Prefetching to the second cache, not the first | −1.5% in `bench/frames` | Crowds the same | Kept |
 | A small heap is collected half as often | −4.8% in `one-storm` | 14 MiB more for each node | Kept |
-| Building with a profile (`default.pgo`) | −6.5% in `bench/frames` | Crowds and gateways the same. An earlier trial, in turn, could not tell it from noise. A cold build takes 4.5 more processor-minutes, for which CI has no room yet. | Not yet |
+| Building with a profile (`default.pgo`) | −6.5% in `bench/frames` | Crowds and gateways the same. An earlier trial, in turn, could not tell it from noise. A cold build takes 4.5 more processor-minutes, and CI still ends in 21 minutes. | Yes |
 | Headers written in whole words; a table's whole slot prefetched | −0.3% and −1% | That is noise. An anchor's downlink at 20,000 calls fell from 270 to 202 ns a frame. | Kept |
 | A fresh ticket is prefetched | Not timed | It was a tenth of a serving path's profile at 20,000 calls, in the second after a handover. | Kept |
 | Turns of 3 ms from 180,000 packets a second | −4% in `single-faults` | The median delay rose 1.2 ms, and the p99 passed its bound of 55 ms. | No |

@@ -9,7 +9,7 @@ import (
 
 var (
 	testName  = regexp.MustCompile(`\bTest[A-Z]\w+`)
-	marksABug = regexp.MustCompile(`(known\.Bug|showBug|showBugWithin)\(t, \d`)
+	marksABug = regexp.MustCompile(`(known\.Bug|showBug|showBugWithin|showViolation)\(t, \d`)
 )
 
 func TestTheKnownIssuesNameEveryTestThatIsExpectedToFailAndNoOther(t *testing.T) {

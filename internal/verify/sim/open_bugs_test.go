@@ -19,6 +19,11 @@ func showBugWithin(t *testing.T, number int, seeds uint64, promise string, l lay
 		w := newWorld(seed, steps())
 		v = w.play(func() { w.build(l); script(scene{w}) })
 	}
+	showViolation(t, number, promise, v)
+}
+
+// showViolation puts a violation of that promise down to the bug, and fails on any other.
+func showViolation(t *testing.T, number int, promise string, v *Violation) {
 	switch {
 	case v == nil:
 		known.Bug(t, number, nil)

@@ -1,0 +1,15 @@
+# The main job, in turn with the last release
+
+cd0bc24 and 1bb30e7 played `one-storm` alternately on one otherwise idle machine of 32 AMD EPYC processors, with seeds 401 to 403, which nothing had been tuned on.
+
+| | cd0bc24 | 1bb30e7 |
+|---|---|---|
+| Calls dropped, and frames lost | 0 | 0 |
+| Gap p99.9, ms | 12.2, 13.8, 18.0 | 12.0, 12.1, 7.5 |
+| Longest silence, ms | 44, 34, 38 | 39, 32, 28 |
+| Nodes' processor time, s | 42.6, 38.7, 39.0 | 37.9, 32.9, 31.2 |
+| Crowds' processor time, s | 24.3, 22.1, 22.2 | 21.4, 18.2, 17.2 |
+| Nodes' memory, MiB | 1,294, 1,295, 1,329 | 1,599, 1,611, 1,605 |
+
+So the job costs a sixth less time and a quarter more memory. The first pair was slower for both, so the machine drifts by about as much as the gain; each pair taken alone shows it too.
+In `bench/frames` the two builds' ranges overlap. The first version, 77f6e4e, was not in these turns.
