@@ -16,7 +16,7 @@ Prefetching took 12%, and no other function over 2.2%. A load that misses takes 
 | option | outcome |
 |---|---|
 | Sends on a second thread, `udp.Courier` | Built. A loop that has time to sleep still sends by itself, and so does one whose courier has had no processor. |
-| A UE's state fetched at once for its signalling, and one allocation for a handover's message | Kept only as [a patch](paths/edge-prefetch-and-writer-order.patch). The rows marked Both have it. |
+| A UE's state fetched at once for its signalling, and one allocation for a handover's message | Taken. The rows marked Both have it. |
 | Sealing, or parsing NAS, on another thread | Each is under 4% of the loop. |
 | UEs split over loops | Not built. An edge already uses 1.5 processors, so on two this could gain a third at most. It is the way to use more. |
 

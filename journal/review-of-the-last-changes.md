@@ -27,7 +27,7 @@ All is from reading, unless it names a test.
 
 ## Open, and not reproduced
 
-- **N2 can overtake N3.** A turn's N3 datagrams used to leave before its N2 messages. The courier and the N2 writers are now woken together. A release can then reach a gNB ahead of downlink that is billed, by up to a turn. No network orders the two either.
+- **N2 can overtake N3.** A turn's N3 datagrams used to leave before its N2 messages. The courier and the N2 writers are now woken together. A release can then reach a gNB ahead of downlink that is billed, by up to a turn. No network orders the two either. Since mended: the writers wait for the courier.
 - **The pump widens a stall.** A loop that was stopped in mid-turn discards what it has queued, but not what it flushed up to 0.5 ms before. The pump sends that up to 1 s late. The socket's own second begins anew then, so two stops could hold a datagram for 2 s.
 - **776's guard believes a sibling's word for 3.5 s.** A file that two replicas publish past their log within that time is not seen.
 - **An SMPP client that stops reading** holds up every receipt of its server until the write times out (779).

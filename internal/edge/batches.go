@@ -93,6 +93,14 @@ func (e *Edge) prefetchReceiver(slot, link int) {
 	}
 }
 
+// prefetchUE asks at once for what a procedure would wait for line by line. u may be nil.
+func (e *Edge) prefetchUE(u *ue) {
+	if u != nil {
+		memory.PrefetchAll(u)
+		e.proxy.Prefetch(u.phone)
+	}
+}
+
 // A packet needs only the first fields of its UE and its connection.
 const (
 	ueHotBytes         = unsafe.Offsetof(ue{}.voice) + unsafe.Offsetof(voiceWatch{}.timer)

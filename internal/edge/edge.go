@@ -228,6 +228,7 @@ func (e *Edge) fromGNB(g *gnb, m n2.Message) {
 }
 
 func (e *Edge) onConnection(c *connection, ids n2.IDs, m n2.Message) {
+	e.prefetchUE(c.ue)
 	e.touch(c.ue)
 	switch m := m.(type) {
 	case *n2.UEContextReleaseComplete:

@@ -23,6 +23,7 @@ type stateCoder struct {
 }
 
 func (p *phone) appendState(buf []byte, now mono.Time, packets bool) []byte {
+	p.prefetchWhole()
 	codec := wire.Writer(buf)
 	p.code(&stateCoder{Coder: flow.Coder{Codec: &codec, Now: now}, packets: packets})
 	return codec.Buffer()

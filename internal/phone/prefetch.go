@@ -57,6 +57,16 @@ func (b *Beam) PrefetchSender(i Index, link int) {
 	}
 }
 
+// prefetchWhole is for signalling, which would otherwise wait for one line after another.
+func (p *phone) prefetchWhole() {
+	memory.PrefetchAll(p)
+	memory.PrefetchAll(p.flows)
+	memory.PrefetchAll(p.relayed)
+}
+
+// Prefetch starts to bring a phone into the cache.
+func (b *Beam) Prefetch(i Index) { memory.PrefetchAll(b.phones[i]) }
+
 func (p *phone) prefetchFrom(offset uintptr) {
 	memory.PrefetchPart(p, offset, hotBytes)
 	memory.PrefetchPart(p, transferAt, transferAt+transferHotBytes)

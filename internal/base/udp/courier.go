@@ -9,7 +9,7 @@ const outboxRestartsAt = 2 << 20
 // datagrams and then a Conn's, in the order that their Flush would, and the Outbox's promise through a kill still holds.
 //
 // It has one turn's datagrams at most. If it has not begun when the loop needs them gone, the loop sends them itself,
-// so the loop never waits for a processor to be free. Only the loop may call its methods.
+// so the loop never waits for a processor to be free. Only the loop may call its methods, but for Finish.
 type Courier struct {
 	outbox *Outbox
 	conn   *Conn
@@ -30,7 +30,7 @@ func NewCourier(o *Outbox, c *Conn) *Courier {
 	o.courier, c.courier = k, k
 	go func() {
 		for range k.bell {
-			k.finish()
+			k.Finish()
 		}
 	}()
 	return k
@@ -38,7 +38,7 @@ func NewCourier(o *Outbox, c *Conn) *Courier {
 
 // Take takes what the sockets have queued, in place of their Flush. Wake must follow.
 func (k *Courier) Take() {
-	k.finish()
+	k.Finish()
 	if k.outbox.head.done >= outboxRestartsAt {
 		k.outbox.Flush()
 	}
@@ -57,8 +57,8 @@ func (k *Courier) Wake() {
 	}
 }
 
-// finish returns once what was taken has been sent. k may be nil.
-func (k *Courier) finish() {
+// Finish returns once what was taken has been sent. k may be nil.
+func (k *Courier) Finish() {
 	if k == nil {
 		return
 	}
@@ -73,13 +73,13 @@ func (k *Courier) finish() {
 
 // Close sends what it has taken, and ends its goroutine.
 func (k *Courier) Close() {
-	k.finish()
+	k.Finish()
 	close(k.bell)
 }
 
 // counted returns the batches that have a socket's counts. k may be nil.
 func (k *Courier) counted(c *Conn) []*transmitter {
-	k.finish()
+	k.Finish()
 	if k != nil && c == k.conn {
 		return []*transmitter{c.out, k.second.out}
 	}

@@ -111,7 +111,7 @@ func (o *Outbox) SendLabelled(to netip.AddrPort, data []byte, label Label) {
 
 // Flush implements Socket.
 func (o *Outbox) Flush() {
-	o.courier.finish()
+	o.courier.Finish()
 	o.sendUpTo(o.head.end)
 	o.Discard()
 }
@@ -136,7 +136,7 @@ func (o *Outbox) sendUpTo(end uint32) {
 
 // Discard implements Socket.
 func (o *Outbox) Discard() {
-	o.courier.finish()
+	o.courier.Finish()
 	o.head.end = 0
 	o.head.done = 0
 }

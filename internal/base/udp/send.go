@@ -112,7 +112,7 @@ func (t *transmitter) warnOfFlush() {
 
 func (c *Conn) takes(to netip.AddrPort, data []byte) bool {
 	if len(data) == 0 || len(data) > MaxPayload || !to.Addr().Is4() {
-		c.courier.finish()
+		c.courier.Finish()
 		c.out.refused++
 		return false
 	}
@@ -168,7 +168,7 @@ func (t *transmitter) runFor(to unix.RawSockaddrInet4, mark Mark, size int) int 
 func (c *Conn) Flush() {
 	t := c.out
 	if t.count > 0 {
-		c.courier.finish()
+		c.courier.Finish()
 	}
 	c.testPaths()
 	for next := 0; next < t.count && !t.stale(); {

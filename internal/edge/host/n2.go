@@ -133,6 +133,7 @@ func (l *loop) readOpenings(now mono.Time, room int) {
 
 func (l *loop) write(a *association) {
 	for batch := range a.queue {
+		l.courier.Finish() // or a release could overtake the billed packets of its turn
 		if l.writeBatch(a, batch) != nil {
 			a.Abort() // its reader tells the loop
 			return

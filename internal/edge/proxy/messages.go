@@ -149,7 +149,8 @@ func (m *downlink) Code(c *wire.Codec) {
 }
 
 func (p *Proxy) send(to session.NodeID, m message) {
-	p.mesh.Send(p.now, to, urgent, messages.Append([]byte{formatHandover}, m))
+	p.message = messages.Append(append(p.message[:0], formatHandover), m)
+	p.mesh.Send(p.now, to, urgent, append([]byte(nil), p.message...))
 }
 
 // forward sends a packet of a frozen UE to its target, unless too much waits for that.

@@ -30,6 +30,14 @@ func (p *Proxy) PrefetchSender(id UE, link int) {
 	p.beam.PrefetchSender(id.index(), link)
 }
 
+// Prefetch fetches what signalling will need first.
+func (p *Proxy) Prefetch(id UE) {
+	if i := id.Slot(); i >= 0 && i < len(p.ues) {
+		cache.PrefetchAll(p.ues[i])
+		p.beam.Prefetch(id.index())
+	}
+}
+
 // ExpectDatagrams says which datagrams Receive will be given next. It then calls also for three links of each receiver's slot.
 func (p *Proxy) ExpectDatagrams(datagrams []udp.Datagram, also func(slot, link int)) {
 	p.beam.Expect(datagrams, func(i phone.Index, link int) {

@@ -104,6 +104,7 @@ type Proxy struct {
 	dormants      dormants
 	rejections    rejections
 	state, record []byte // room for a checkpoint, and for a record
+	message       []byte // and for a message, which is then allocated once
 	figures       figures
 	witness       Witness
 	neighbours    []*neighbour
