@@ -392,3 +392,27 @@ Two phones overspent by about 1 kB each, which is [bug 362](bug-362-acknowledged
 With so few phones `carries_on_board` had no case.
 
 [audit-of-changes.md](audit-of-changes.md) goes on from here.
+
+## The last record before 0.5.0
+
+Commit 4eaf321: all 24 schedules with seed 1 and 1,100 phones, three at a time on 8 processors. **Three runs broke a rule.**
+
+| promise | cases | broken |
+|---|--:|--:|
+| `single_owner` | 6,701,042 | 0 |
+| `stale_rejected` | 7,557,697 | 0 |
+| `identity_and_address` | 7,936,107 | 0 |
+| `atomic_handover` | 561,697 | 0 |
+| `usage_exactly_once` | 3,049,493 | 2 |
+| `cut_off` | 4,420 | 0 |
+| `profile_order` | 5,450,737 | 0 |
+| `revocation` | 58,222 | 0 |
+| The API | 285,849 | 0 |
+| Restores | 2,201 | 0 |
+| Prepaid credit | 6,723 | 2 |
+| Packets | 6,688,543 | 0 |
+| Calls | 1,541,322 | 0 |
+| Service | 86,428 | 0 |
+
+Two phones overspent by about 1 kB each, which is [bug 362](bug-362-acknowledged-and-then-taken.md). Two bills were 7 and 16 bytes shorter than the judge allowed after a gateway node's death.
+With so few phones `carries_on_board` has no case.

@@ -1,6 +1,6 @@
 # Bug 823: uplink goes unbilled in one simulated move of anchors
 
-Open. The cause is not known, nor whether the fault is the product's or the checker's.
+Open; `TestKnownUplinkIsBilledThoughAGatewayDiesAsItsAnchorMoves` plays it. The cause is not known, nor whether the fault is the product's or the checker's.
 
     go test ./internal/verify/sim -run 'TestReanchoringSeeds$' -seeds 1 -first 14001 -steps
 

@@ -388,7 +388,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 512 | [A revoked edge went on carrying its UEs](bug-512-revoked-edge-carries-on.md) | Fixed | `TestARevokedEdgeCarriesNothingMoreAndItsUEsAreServedElsewhere` |
 | 513 | [The lab took voice that had lost its mark for doubled data](bug-513-lab-takes-unmarked-voice-for-copies.md) | Fixed | `TestAFrameThatHasLostItsMarkIsDeliveredOnceAndNotHeard` |
 | 514 | [Standard UEs' calls dropped when their whole plane died](bug-514-standard-calls-die-with-their-plane.md) | Fixed | `TestAStandardCallOutlivesItsPlane` |
-| 515 | [The standard storm misses its bounds in some runs (open)](bug-650-a-full-edge.md) | **Open** | `TestKnownTheStandardStormMeetsItsBounds` |
+| 515 | [The standard storm misses its bound on the gap in some runs (open)](edge-second-thread.md) | **Open** | `TestKnownTheStandardStormMeetsItsBounds` |
 | 530 | [A feeder cut dropped calls that were moving between edges](standard-storm.md#530-calls-dropped-under-a-cut-feeder) | Fixed | `TestACallIsHandedToTheGroundWhileTheFeederIsCut` |
 | 531 | [The two ends of a call between UEs moved in the worst order](standard-storm.md#531-the-two-ends-of-a-call) | Fixed | `TestTheEndsOfACallMoveTogetherOrWellApart` |
 | 532 | [Checkpoints kept a footprint's handovers waiting](standard-storm.md#532-a-storm-that-did-not-finish) | Fixed | `TestAHandoverDoesNotWaitBehindCheckpoints` |
@@ -434,7 +434,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 668 | [An edge sent away a UE that it had just fetched](bug-665-second-sweep-of-whole-edges.md) | Fixed | None |
 | 669 | [A UE that went back in the middle of its rescue lost its session](bug-665-second-sweep-of-whole-edges.md) | Fixed | `TestAUEThatGoesBackInTheMiddleOfItsRescueKeepsItsSession` |
 | 670 | [UEs were sent away because their edge was behind](bug-670-holder-that-is-behind.md) | Fixed | `TestAUEIsNotSentAwayBecauseItsEdgeIsSecondsBehind` |
-| 671 | [Edges that have fallen behind do not catch up (open)](bug-670-holder-that-is-behind.md) | **Open** | None |
+| 671 | [A full edge pages late, so `bad-day` strands standard UEs (open)](bug-790-bars-behind-a-backlog.md) | **Open**; the collapse is 792 | `TestKnownStandardUEsGetThroughABadDay` |
 | 710 | [A plane that its beacons overload carries no emergency call](bug-710-beacons-starve-emergency-calls.md) | Open | `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload` |
 | 711 | [A bar during a standard UE's emergency call never deregistered it](bug-711-bar-during-a-standard-emergency.md) | Fixed | `TestABarredUEIsDeregisteredThoughItSaysNothingAfterItsEmergencyCall` |
 | 720 | [The lab sent its bills to a gateway's host](bug-720-bills-sent-to-a-gateways-host.md) | Fixed | `TestHostsWithPhonesPassBillsWhileTheirGatewaysAreElsewhere` |
@@ -454,11 +454,22 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 777 | [Who had an address was wrong after a rehoming](bug-777-who-had-after-rehoming.md) | Fixed | `TestASessionThatHasChangedHomesIsFoundForAllItsTimeAndNoMore` |
 | 778 | [A history lacked some usage after a rehoming](bug-778-history-lacks-a-homes-usage.md) | Fixed | `TestEachHomesUsageIsInAHistoryOnce` |
 | 779 | [An SMPP receipt overtook the answer that gave its id](bug-779-receipt-overtakes-its-id.md) | Fixed | `TestNoReceiptOvertakesTheAnswerThatGivesItsID` |
+| 780 | [A deletion at its new home voided a rehomed sender's texts](bug-780-deletion-voids-a-rehomed-senders-texts.md) | Fixed | `TestADeletionAtItsNewHomeVoidsNoTextOfARehomedSender` |
+| 781 | [A handover from a gNB without N3 billed what that had lost](bug-781-handover-from-a-gnb-without-n3.md) | Fixed | `TestGNBsThatFail` |
+| 790 | [A bar waited 6 s behind UEs that were waking](bug-790-bars-behind-a-backlog.md) | Fixed | `TestOpenings` |
+| 791 | [A UE was rescued from an edge that was only behind](bug-790-bars-behind-a-backlog.md) | Fixed | `TestOpenings` |
+| 792 | [Work multiplied under an edge's backlog](bug-790-bars-behind-a-backlog.md) | Fixed | `TestOpenings`, `TestBudget`, `TestALoopThatIsFarBehindReachesFreshPacketsInEachTurn` |
 | 800 | [A dead gNB's downlink was billed](dead-gnb.md) | Fixed | `TestNobodyPaysForWhatADeadGNBWasSent` |
 | 801 | [A free packet that waited in its phone was billed under the next plan](bug-801-free-packet-billed-under-the-next-plan.md) | Fixed | `TestAFreePacketThatWaitsInItsPhoneIsNotBilledUnderTheNextPlan` |
 | 802 | [A phone followed an edit by hand that the nodes ignored](bug-802-phone-follows-an-edit.md) | Fixed | `TestAPhoneFollowsNoEditByHand` |
+| 810 | [A busy shard lost its forwarding leases in an election](bug-810-log-lags-behind-a-busy-loop.md) | **Open** | None |
 | 820 | [A reshape starved the calls on a machine that many nodes share](bug-820-reshape-starves-its-machine.md) | Partly fixed | `TestARevisionIsParsedOnceHoweverItComes`, `TestNewNodesStartInTurnBesideRunningOnes` |
 | 821 | [Under load, a retired ground core could not be removed](bug-821-retired-core-never-empty.md) | Fixed | `TestAShardThatOnlyAnswersReckoningsIsEmpty` |
 | 822 | [Retiring a core dropped the calls that were moving to it](bug-822-retiring-a-core-drops-arrivals.md) | Fixed | `TestACallDoesNotLeaveADrainingCoreForOneThatIsSetting`, `TestACoreIsNotDrainedWhilePhonesAreToMoveToIt` |
+| 823 | [Uplink goes unbilled in one simulated move of anchors](bug-823-uplink-unbilled-after-anchors-move.md) | **Open** | `TestKnownUplinkIsBilledThoughAGatewayDiesAsItsAnchorMoves` |
+| 835 | [Under load, a retired ground core's removal does not end](bug-835-removal-never-ends-under-load.md) | **Open** | The audit's `shrinkage` |
 | 850 | [A stopped shard gives no reason](bug-850-a-stopped-shard-gives-no-reason.md) | Fixed | `TestStatusSaysWhatAStoppedShardWaitsFor` |
 | 851 | [A partner's export dropped everybody else's records](bug-851-partner-consumer-drops-records.md) | Fixed | `TestAPartnersDatabasePassesOverEverybodyElsesRecords` |
+| 852 | [A period that ends later today was refused](bug-852-a-period-that-ends-yesterday.md) | Fixed | `TestAPeriodMayEndLaterToday` |
+| 853 | [An allowance seemed to be counted twice](bug-853-an-allowance-shown-twice.md) | Fixed | `TestABalanceSaysHowMuchOfItExpires` |
+| 860 | [Many imports at once slow each other tenfold (open)](bug-860-many-importers.md) | **Open** | None |
