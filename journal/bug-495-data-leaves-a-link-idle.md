@@ -7,3 +7,5 @@
 **Tried:** cutting only to the measured rate from the start. Data had 89% of what the calls left, but calls beside it were silent for 300 ms, where 200 is allowed. So the first cut still halves.
 
 **Test.** `TestDataThatOverfillsALinkWithALongQueueStillFillsIt` demands 90% of the link.
+
+**Still open.** [On real processes](bills-checked-again.md) that link delivers about 6,000 packets, where cd0bc24 delivered 8,140.

@@ -372,7 +372,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 481 | [A restarted edge answered a rescued UE from its old copy](bug-481-restarted-edge-uses-a-rescued-copy.md) | Fixed | `TestAnEdgeThatRestartsUsesNoCopyOfAUEThatWasRescuedMeanwhile` |
 | 482 | [A late commit of an idle move took a UE from its call](bug-482-late-commit-of-an-idle-move.md) | Fixed | `TestALateCommitOfAnIdleMoveTakesNoUEFromItsCall` |
 | 483 | [An edge that was cut off answered a rescued UE from its old copy](bug-481-restarted-edge-uses-a-rescued-copy.md) | Fixed | `TestAnEdgeThatWasCutOffUsesNoCopyOfAUEThatWasRescuedMeanwhile` |
-| 495 | [A link that data overfilled carried a third less than it could](bug-495-data-leaves-a-link-idle.md) | Fixed | `TestDataThatOverfillsALinkWithALongQueueStillFillsIt` |
+| 495 | [A link that data overfilled carried a third less than it could](bug-495-data-leaves-a-link-idle.md) | **Open** on real processes | `TestDataThatOverfillsALinkWithALongQueueStillFillsIt` |
 | 500 | [A refill of the old place took its successor's records](bug-500-refill-of-a-place-that-was-left.md) | Fixed | `TestAStoreThatWasLeftIsNotRefilledWithItsSuccessorsRecordsUnasked` |
 | 501 | [The manual's way back from a finalised upgrade did not work](bug-501-no-way-back-after-finalise.md) | Fixed | `TestTheLastReleaseGoesForwardBackForwardAndIsFinalisedUnderCalls` |
 | 502 | [A billing job of the earlier release stopped at `finalise`](bug-502-old-billing-job-stops.md) | Fixed | `TestTheLastReleaseGoesForwardBackForwardAndIsFinalisedUnderCalls` |

@@ -15,6 +15,8 @@ import (
 
 const (
 	followEvery = 500 * time.Millisecond
+	// removalSeenIn is how long after the nodes the recorder may learn that a home has been removed.
+	removalSeenIn = 5 * time.Second
 	// phonesFollowEvery is how often a phone asks for the file in force.
 	phonesFollowEvery = 5 * time.Second
 )
@@ -35,10 +37,14 @@ func (r *run) follow(ctx context.Context, quiet *atomic.Bool) error {
 			present, remove := context.WithCancel(ctx)
 			removals[home] = remove
 			consumers.Go(func() error {
-				if err := r.consume(present, home, quiet); !r.api.Topology().Gone(home) {
-					return err
+				err := r.consume(present, home, quiet)
+				if err != nil {
+					pause(present, removalSeenIn)
 				}
-				return nil // what the ledger still had is missing from the bills
+				if r.api.Topology().Gone(home) {
+					return nil // what the ledger still had is missing from the bills
+				}
+				return err
 			})
 		}
 		for home, remove := range removals {
