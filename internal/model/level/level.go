@@ -13,9 +13,10 @@ type Level uint8
 const (
 	V3 Level = 3 // that of a federation file which states none
 	V4 Level = 4
+	V5 Level = 5
 
 	Oldest = V3
-	Newest = V4
+	Newest = V5
 )
 
 // Logged is the level of the log entry that a state machine is applying. Its zero value is the newest level.
