@@ -69,13 +69,13 @@ func keepTo(t *testing.T, processors int) {
 // A plane's node gets about an eighth of a processor, and its shard elects again and again.
 func TestKnownAStarvedFederationBreaksNoPromise(t *testing.T) {
 	keepTo(t, 8)
-	known.Bug(t, 89, play(t, "overload-ends.yaml", nil))
+	known.BugByChance(t, 89, play(t, "overload-ends.yaml", nil))
 }
 
 // The scenario demands that its shard keeps 7,000 calls of 16,000. It must keep as many of 28,000.
 func TestKnownAShardKeepsItsCallsHoweverManyMoreCome(t *testing.T) {
 	needProcessors(t, 32)
-	known.Bug(t, 95, play(t, "overload.yaml", []string{"GOMAXPROCS=1"},
+	known.BugByChance(t, 95, play(t, "overload.yaml", []string{"GOMAXPROCS=1"},
 		"--set", "phones.gulf.count=7000",
 		"--set", "expect.calls.dropped={max: 21000}"))
 }
@@ -83,10 +83,10 @@ func TestKnownAShardKeepsItsCallsHoweverManyMoreCome(t *testing.T) {
 // The whole peak takes 272 machines. This quarter of it is made for 68, so one machine can drop calls for want of processors alone.
 func TestKnownThePeakDropsNoCall(t *testing.T) {
 	needProcessors(t, 32)
-	known.Bug(t, 204, play(t, "quarter-faults.yaml", nil))
+	known.BugByChance(t, 204, play(t, "quarter-faults.yaml", nil))
 }
 
 func TestKnownAThinTargetAndADisasterMeetTheirBounds(t *testing.T) {
 	needProcessors(t, 32)
-	known.Bug(t, 95, errors.Join(play(t, "thin-target.yaml", nil), play(t, "disaster.yaml", nil)))
+	known.BugByChance(t, 95, errors.Join(play(t, "thin-target.yaml", nil), play(t, "disaster.yaml", nil)))
 }

@@ -10,12 +10,12 @@ import (
 
 func TestKnownTheStandardStormMeetsItsBounds(t *testing.T) {
 	needProcessors(t, 16)
-	known.Bug(t, 515, play(t, "standard-storm.yaml", nil))
+	known.BugByChance(t, 515, play(t, "standard-storm.yaml", nil))
 }
 
 func TestKnownStandardUEsGetThroughABadDay(t *testing.T) {
 	needProcessors(t, 16)
-	known.Bug(t, 671, play(t, "bad-day.yaml", nil, "--set", "phones.gulf.access=nr"))
+	known.BugByChance(t, 671, play(t, "bad-day.yaml", nil, "--set", "phones.gulf.access=nr"))
 }
 
 // requireStandardCalls plays events against 800 standard UEs, none of whose calls may drop.

@@ -9,7 +9,7 @@ import (
 
 var (
 	testName  = regexp.MustCompile(`\bTest[A-Z]\w+`)
-	marksABug = regexp.MustCompile(`(known\.Bug|showBug|showBugWithin|showViolation)\(t, \d`)
+	marksABug = regexp.MustCompile(`(known\.Bug|known\.BugByChance|showBug|showBugWithin|showViolation)\(t, \d`)
 )
 
 func TestTheKnownIssuesNameEveryTestThatIsExpectedToFailAndNoOther(t *testing.T) {
