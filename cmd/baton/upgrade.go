@@ -95,7 +95,7 @@ func finaliseCommand(dir *string) *cobra.Command {
 		if err := nameUnboundTokens(cmd, *dir); err != nil {
 			return err
 		}
-		return say(cmd, "The federation is at level %d. Give phones of the earlier release the output of `baton upgrade phone-file`.\n"+
+		return say(cmd, "The federation is at level %d.\n"+
 			"A billing job of the earlier release now delivers nothing, so restart any that is left with this one.", level.Newest)
 	})
 	return cmd
@@ -123,7 +123,7 @@ func phoneFileCommand(dir *string) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			text, err := yamlfile.Encode(t.ForOldPhones())
+			text, err := yamlfile.Encode(t.ForPreviousRelease())
 			_, unwritten := cmd.OutOrStdout().Write(text)
 			return errors.Join(err, unwritten)
 		},

@@ -55,7 +55,7 @@ func TestRealSatellitesAreFlownOverPackedCells(t *testing.T) {
 	if now := s.topology().Orbit.Fleet[0].Satellites[0]; now.Catalog != first.Catalog || now.NodeDeg == first.NodeDeg {
 		t.Errorf("plane 1 began with %+v, and now begins with %+v", first, now)
 	}
-	if old := s.ok("upgrade", "phone-file"); strings.Contains(old, "orbit:") || !strings.Contains(read(t, filepath.Join(s.dir, "federation.yaml")), "packed_cells:") {
-		t.Errorf("old phones get:\n%.1000s", old)
+	if !strings.Contains(read(t, filepath.Join(s.dir, "federation.yaml")), "packed_cells:") {
+		t.Error("the file does not pack its cells")
 	}
 }

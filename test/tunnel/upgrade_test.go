@@ -122,13 +122,12 @@ func (r *rollout) awaitUpgraded(want int) (status statusJSON) {
 		for _, release := range status.Releases {
 			has[release.Level] += len(release.Who)
 		}
-		return has[level.Newest] == want && has[level.Oldest] == 11-want
+		return has[level.Newest] == want && has[level.Previous] == 11-want
 	}, func() string { return fmt.Sprintf("want %d upgraded: %v", want, status.Releases) })
 	return status
 }
 
-// caller is a phone that moves from plane to plane in a call, which is a ping marked as voice. It is always in a move,
-// with the default overlap of 2 s. That outlasts the election which follows the stop of a leader of the last release.
+// caller is a phone that moves from plane to plane in a call, which is a ping marked as voice. It has 1 s for each move.
 type caller struct {
 	imsi, address string
 	host          *host
@@ -138,7 +137,7 @@ type caller struct {
 func (r *rollout) startCaller(binary, imsi string, flags ...string) *caller {
 	c := &caller{imsi: imsi, host: newHost(r.t, r.dir)}
 	c.phone = r.core.start(append([]string{binary, "phone", "sims.csv", "--imsi", imsi, "--netns", c.host.name,
-		"--at", "plane-1,plane-2", "--every", "2s"}, flags...)...)
+		"--at", "plane-1,plane-2", "--every", "2s", "--overlap", "1s"}, flags...)...)
 	c.phone.says("attached at", 1)
 	c.address = regexp.MustCompile(`address (\S+) `).FindStringSubmatch(c.phone.output())[1]
 	c.host.run("nft", `table ip test { counter down {}; chain in { type filter hook prerouting priority -450; iifname "baton0" counter name down; }; }`)
@@ -197,7 +196,7 @@ func TestTheLastReleaseGoesForwardBackForwardAndIsFinalisedUnderCalls(t *testing
 
 	r.roll(r.new, "ground-1.0.1", "plane-1.0.2", "plane-2.0.0", "gateway.0.1")
 	status := r.awaitUpgraded(4)
-	r.refuses("runs a release of level 3", "upgrade", "finalise")
+	r.refuses("of level 4", "upgrade", "finalise")
 	r.kill(fmt.Sprint("ground-1.0.", status.Shards[0].Leader.Leader))
 	callers[0].awaitHandovers(1)
 	r.roll(r.new)
@@ -223,6 +222,7 @@ func TestTheLastReleaseGoesForwardBackForwardAndIsFinalisedUnderCalls(t *testing
 		}
 	}
 	r.refuses("has been finalised", "upgrade", "--to", r.old)
+	callers[0].phone.says("of the federation file, by radio", 1)
 	for _, c := range callers {
 		c.awaitHandovers(1)
 	}

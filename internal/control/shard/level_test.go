@@ -53,14 +53,14 @@ func TestOnlyTheLogRaisesAReplicasLevelAndNothingLowersIt(t *testing.T) {
 
 	w.finalise(leader)
 	w.run(time.Second)
-	w.wantLevel(level.V4, w.nodes...)
+	w.wantLevel(level.Newest, w.nodes...)
 
 	for _, m := range w.nodes { // each comes back with the earlier file
 		m.start(false)
 	}
 	w.run(10 * time.Second)
-	w.wantLevel(level.V4, w.nodes...)
-	if got := w.leader(firstHome).lead.level; got != level.V4 {
+	w.wantLevel(level.Newest, w.nodes...)
+	if got := w.leader(firstHome).lead.level; got != level.Newest {
 		t.Errorf("the next leader writes format %d", got)
 	}
 }
@@ -86,19 +86,19 @@ func TestANewKindFromTheGroundRaisesTheLevelAndOneFromAPlaneWaits(t *testing.T) 
 	}
 }
 
-// The last release knows these many kinds. One more in the same list would be sent to it.
+// Each earlier release knows so many kinds. One more at its level would be sent to it.
 func TestEveryNewKindHasItsLevel(t *testing.T) {
 	for name, of := range map[string]struct {
 		*wire.Union
-		known int
+		atLevel3, atLevel4 int
 	}{
-		"commands": {commands, 44}, "messages": {messages, 29}, "feed entries": {peer.FeedEntries, 14}, "reports": {peer.Reports, 9},
-		"counts": {peer.CountEntries, 2}, "changes": {admin.Changes, 14}, "answers": {admin.Answers, 6},
+		"commands": {commands, 44, 61}, "messages": {messages, 29, 41}, "feed entries": {peer.FeedEntries, 14, 19}, "reports": {peer.Reports, 9, 11},
+		"counts": {peer.CountEntries, 2, 5}, "changes": {admin.Changes, 14, 23}, "answers": {admin.Answers, 6, 8},
 	} {
 		for _, sample := range wiretest.Samples(of.Union) {
-			tag := int(sample[0])
-			if kind := of.Decode(sample); (levelOf(of.Union, kind) > level.V3) != (tag >= of.known) {
-				t.Errorf("of the %s, %T is number %d and has level %d; add new kinds with Since", name, kind, tag, levelOf(of.Union, kind))
+			tag, kind := int(sample[0]), of.Decode(sample)
+			if has := levelOf(of.Union, kind); (has > level.V3) != (tag >= of.atLevel3) || (has > level.V4) != (tag >= of.atLevel4) {
+				t.Errorf("of the %s, %T is number %d and has level %d; add new kinds with Since", name, kind, tag, has)
 			}
 		}
 	}

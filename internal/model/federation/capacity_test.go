@@ -30,8 +30,5 @@ func TestACapacityIsCheckedAndKeptFromOldPhones(t *testing.T) {
 		if (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 			t.Errorf("%v: got %v, and wanted %q", c.capacity, err, c.refusal)
 		}
-		if kept := f.ForOldPhones().Cores[c.core].Capacity; kept != (federation.Capacity{}) {
-			t.Errorf("old phones are shown %v", kept)
-		}
 	}
 }

@@ -154,19 +154,6 @@ func TestWhatGrowthRefuses(t *testing.T) {
 	}
 }
 
-func TestAPhoneOfLevel3AgreesWithItsSourceAboutAGrownFederation(t *testing.T) {
-	grown := applied(t, topologyOf(t, sample()), growEveryWay)
-	phone := topologyOf(t, grown.ForOldPhones())
-	for id := range session.ID(100) {
-		if expected, given := phone.ServingShard(3, id), grown.TargetShard(3, 0, id); expected != given {
-			t.Fatalf("it expects %v, and is sent to %v", expected, given)
-		}
-	}
-	if a := grown.Cores[0].MorePools[0].Block().First; !phone.PeerOf(a).Phone() || phone.Layout != nil {
-		t.Errorf("it takes %v for the data network, or is given a layout", a)
-	}
-}
-
 func TestARefoundedFederationKeepsItsHomes(t *testing.T) {
 	grown := applied(t, topologyOf(t, sample()), growEveryWay)
 	same, repooled := grown.Clone(), grown.Clone()

@@ -32,16 +32,16 @@ func TestALevelRisesOnlyWithARevisionAndNeverFalls(t *testing.T) {
 	}
 }
 
-func TestTheFileForOldPhonesHasNothingOfLevel4AndKeepsEveryCoresID(t *testing.T) {
+func TestTheFilesForPhonesAndForTheLastReleaseStateALevelThatThoseSpeak(t *testing.T) {
 	file := federationtest.Small().Clone()
-	federationtest.AddEdge(&file, federationtest.Plane.Core(), 1)
-	text, err := yamlfile.Encode(file.ForOldPhones())
-	if err != nil {
-		t.Fatal(err)
-	}
-	old, err := federation.Parse("for old phones", text)
-	if err != nil || old.AtLevel(level.V4) || len(old.Cores) != len(file.Cores) || strings.Contains(string(text), "kind: edge") {
-		t.Errorf("%v:\n%s", err, text)
+	for name, given := range map[string]federation.File{"phones": file.Public(), "the last release": file.ForPreviousRelease()} {
+		text, err := yamlfile.Encode(given)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if read, err := federation.Parse(name, text); err != nil || read.Level != level.V4 || file.Level != level.Newest {
+			t.Errorf("for %s: %v:\n%s", name, err, text)
+		}
 	}
 }
 
@@ -50,8 +50,5 @@ func TestPackedCellsNeedLevel4(t *testing.T) {
 	file.Level, file.Orbit = 0, &orbit.Config{PackedCells: "eJw"}
 	if _, err := file.Sky(); !strings.Contains(fmt.Sprint(err), "need level 4") {
 		t.Errorf("at level 3: %v", err)
-	}
-	if file.ForOldPhones().Orbit != nil || file.Orbit == nil {
-		t.Error("the sky must leave the old phones' copy, and no other")
 	}
 }

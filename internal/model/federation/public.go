@@ -3,6 +3,8 @@ package federation
 import (
 	"net/netip"
 	"time"
+
+	"baton/internal/model/level"
 )
 
 // hiddenHost stands for every gateway node's address. It is on loopback, so no phone makes a route to it.
@@ -14,7 +16,7 @@ var hiddenHost = netip.AddrFrom4([4]byte{127, 255, 255, 254})
 func (f *File) Public() File {
 	public := f.Clone()
 	public.Access, public.Restore, public.FormerPools, public.TopUpsKnownFrom, public.Credentials = Access{}, Restore{}, nil, time.Time{}, nil
-	public.Partners = nil
+	public.Level, public.Partners = min(f.Level, level.OfPhones), nil
 	var hidden uint16 // gateway nodes, each of which needs an address of its own
 	for i, c := range public.Cores {
 		if c.Kind == Edge {

@@ -68,7 +68,7 @@ func TestAFoundingCoreCanBeRemoved(t *testing.T) {
 	if removed.ServingShard(2, session.ID(1)) != 0 || len(removed.RunningGrounds) != 1 {
 		t.Errorf("the core still serves, among %v", removed.RunningGrounds)
 	}
-	for _, phone := range []federation.File{removed.ForOldPhones(), removed.Public()} {
+	for _, phone := range []federation.File{removed.ForPreviousRelease(), removed.Public()} {
 		if a := old.Cores[1].Pool.Block().First; !topologyOf(t, phone).PeerOf(a).Phone() {
 			t.Errorf("a phone takes %v for the data network", a)
 		}

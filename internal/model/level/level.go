@@ -15,8 +15,13 @@ const (
 	V4 Level = 4
 	V5 Level = 5
 
-	Oldest = V3
-	Newest = V5
+	Oldest   = V3 // every shard's log starts here, and a federation of the last release may not have left it
+	Previous = V4 // the newest that the last release speaks
+	Newest   = V5
+
+	// OfPhones is the last level that changed what a native phone does. Its file states no higher one,
+	// since a phone refuses a file whose level it does not speak.
+	OfPhones = V4
 )
 
 // Logged is the level of the log entry that a state machine is applying. Its zero value is the newest level.

@@ -95,6 +95,6 @@ finalise() {
 	local kind=upgrade
 	pause 0
 	operate upgrade finalise
-	finish && grep -q '^level: 4' federation/federation.yaml || kind=upgrade_failed
+	finish && grep -q '^level: 5' federation/federation.yaml || kind=upgrade_failed
 	note $kind ground-1
 }

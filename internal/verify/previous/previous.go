@@ -10,7 +10,7 @@ import (
 )
 
 // Commit is the last release.
-const Commit = "cd0bc242e772fc4a314eb061ede934eda9266a6c"
+const Commit = "f761cafe90613a959f351519e07d135f46ccd603"
 
 // Binary builds that release from the repository's history. $BATON_PREVIOUS names a binary to use instead.
 // With neither, as in a shallow clone, the test is skipped.

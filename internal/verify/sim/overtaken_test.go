@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -49,7 +50,7 @@ func TestAPacketThatAReportHasAcknowledgedIsNotSpentTwice(t *testing.T) {
 	t.Run("likewise at level 3", func(t *testing.T) {
 		for seed := range uint64(3) {
 			w := newWorld(seed, steps())
-			w.unfinalised = true
+			w.firstLevel = level.V3
 			if v := w.play(func() { w.build(usual()); overtaken(scene{w}) }); v != nil {
 				t.Errorf("seed %d: %v", seed, v)
 			}

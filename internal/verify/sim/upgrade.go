@@ -7,10 +7,10 @@ import (
 	"baton/internal/model/level"
 )
 
-// RunUpgrade is Run in a federation that starts at the oldest level, and is finalised amid the faults, or later, or never.
-func RunUpgrade(seed uint64, trace io.Writer) Result {
+// RunUpgrade is Run in a federation that starts at an earlier level, and is finalised amid the faults, or later, or never.
+func RunUpgrade(from level.Level, seed uint64, trace io.Writer) Result {
 	c := &chaos{world: newWorld(seed, trace)}
-	c.unfinalised = true
+	c.firstLevel = from
 	c.after(c.between(2*second, oneOf(c.world, 6*second, 12*second, 60*second)), c.finalise)
 	return c.result()
 }

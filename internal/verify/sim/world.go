@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"baton/internal/control/shard"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/phone"
 )
@@ -67,9 +69,9 @@ type world struct {
 	agenda
 	layout         layout
 	topology       *federation.Topology
-	unfinalised    bool       // it is built at the oldest level
-	anyDestination bool       // each stream with the data network draws its address there, and each plan its FreeDestinations
-	published      *published // nil unless documents are published in it
+	firstLevel     level.Level // at which it is built; zero is the newest
+	anyDestination bool        // each stream with the data network draws its address there, and each plan its FreeDestinations
+	published      *published  // nil unless documents are published in it
 	entropy        *rand.ChaCha8
 	random         *rand.Rand
 	trace          io.Writer // may be nil
@@ -146,7 +148,8 @@ func (w *world) build(l layout) {
 	if l.destinations {
 		file.Destinations = destinations
 	}
-	if w.unfinalised {
+	file.Level = cmp.Or(w.firstLevel, file.Level)
+	if file.Level == level.V3 { // which a file does not state
 		file.Level = 0
 	}
 	if l.sites > 0 {
