@@ -1,12 +1,16 @@
-# Bug 823: uplink goes unbilled in one simulated move of anchors
+# Bug 823: a gateway that dies behind a lossy link leaves too much unbilled
 
-Open; `TestKnownUplinkIsBilledThoughAGatewayDiesAsItsAnchorMoves` plays it. The cause is not known, nor whether the fault is the product's or the checker's.
+**Open, and traced.** `TestAGatewayThatIsKilledBehindALossyLinkLeavesLittleUnbilled` shows it, and depends on no seed's draw of faults.
 
-    go test ./internal/verify/sim -run 'TestReanchoringSeeds$' -seeds 1 -first 14001 -steps
+**Found by** the simulation, in one of 11,050 random reshapes: seed 14001 of `TestReanchoringSeeds`, at release 0.6.0. Of 3,000 bytes of uplink none was billed, where 2,000 may go unbilled.
 
-Subscriber 001001000000002 is billed 160 bytes of uplink. 3,160 were taken, of which the checker excuses 2,000, so 1,000 are missing.
+**The first guess was wrong:** that an anchor parted with a gateway's counts before it had handed them home. The reshape plays no part.
 
-In that seed a gateway dies twice. Node 2.0.0, of the core whose pool has the address, has 826 ms of delay to the gateway from 35.6 s, the phone changes core at 39.7 s, ranges change anchors, and a shard is removed.
-Look first at the gateway's counts that an anchor keeps, which it must hand home before it parts.
+| time, s | what happened |
+|---|---|
+| 31.31 | The gateway's links out begin to lose 90%. |
+| 31.83, 31.90, 31.96 | It sends out three of the phone's packets. Every Ack of those is lost. |
+| 31.90 | One frame of another phone's call gets through, so the anchor's confirmations advance, and held packets are let go. |
+| 32.02 | It dies with its machine. |
 
-It is the one broken promise in 11,050 seeds of random reshapes under faults. Commit 93af9c4 fails in the same way.
+**Cause.** A gateway sends packets out while its anchor confirms *some* later datagram. It takes that to mean that the earlier Acks have arrived, which holds through a cut and not under loss. A script with a call beside a sparse upload leaves 700 ms unbilled, where 100 are promised. With no loss, 20 seeds of it keep the bound.

@@ -50,6 +50,24 @@ func TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled(t *testing.T) {
 	})
 }
 
+// The call's frames keep the anchor's confirmations advancing, while every Ack of the sparse flow is lost.
+func TestAGatewayThatIsKilledBehindALossyLinkLeavesLittleUnbilled(t *testing.T) {
+	showBugWithin(t, 823, 20, "usage_exactly_once", usual(), func(s scene) {
+		g, caller, sender, upload := s.gateways[0], s.attached(planeA), s.attached(planeA), &talk{}
+		call := s.converse(caller, nil, voiceFlow)
+		s.stream(upload, sender, nil, flow{bytes: 1000, every: 100 * ms})
+		s.run(2 * second)
+		heal := s.afflict(g.linksOut(), trouble{lossPct: 90})
+		s.run(700 * ms)
+		g.kill()
+		s.hush(call)
+		s.hush(upload)
+		heal()
+		g.start()
+		s.settle()
+	})
+}
+
 // One half of the liar takes the packets unheard, and the other answers that they never came.
 func TestALiarCannotHaveItsSenderOverspend(t *testing.T) {
 	showBug(t, 218, "overspent", usual(), func(s scene) {

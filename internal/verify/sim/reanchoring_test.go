@@ -18,11 +18,6 @@ func TestReanchoringSeeds(t *testing.T) {
 	}, nil)
 }
 
-func TestKnownUplinkIsBilledThoughAGatewayDiesAsItsAnchorMoves(t *testing.T) {
-	t.Parallel()
-	showViolation(t, 823, "usage_exactly_once", RunReanchoring(14001, steps()).Violation)
-}
-
 func TestReanchoringSeedsWithEdges(t *testing.T) {
 	run := func(seed uint64, trace io.Writer) Result {
 		return (&chaos{world: newWorld(seed, trace), growing: true, reanchoring: true, standard: true}).result()
