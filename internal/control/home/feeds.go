@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
@@ -13,6 +14,8 @@ import (
 //
 // Invariants: a shard applies its feed in order, so a position in it stands for all that came before. Every shard that has been fed has a holder.
 type feeds struct {
+	level *level.Logged // the home's
+
 	streams      *stream.Set
 	holders      []*holder // in the order of first use, which is the same at every replica
 	holderOf     map[session.ShardID]*holder

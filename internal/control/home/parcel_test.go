@@ -16,7 +16,7 @@ var ofAHome = map[reflect.Type]struct{ travels, stays string }{
 	reflect.TypeFor[*env]():            {"ledger mailboxes", "self founding key layout prefix level closed old booksOpen upgraded minute unixMs loggedUnixMs history"},
 	reflect.TypeFor[*subscribers]():    {"pages rows deleted maybeDoubled byIMSI byNumber planChanges", ""},
 	reflect.TypeFor[*sessions]():       {"Table parked parkings", ""},
-	reflect.TypeFor[*feeds]():          {"", "streams holders holderOf longestLease quiet scratch"},
+	reflect.TypeFor[*feeds]():          {"", "level streams holders holderOf longestLease quiet scratch"},
 	reflect.TypeFor[*addresses]():      {"", "blocks abroad silent awaited closingTwice ended loans chosenAnchor"},
 	reflect.TypeFor[*directory]():      {"tabs", "notes finished"},
 	reflect.TypeFor[*plans]():          {"list", "revision numbers free changed monthOf"},

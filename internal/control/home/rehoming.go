@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
@@ -97,17 +98,23 @@ var betweenHomes = wire.NewUnion(
 // fragmentBytes keeps a feed's entries far below the size of a log entry, however much a subscriber has.
 const fragmentBytes = 32 << 10
 
-// send puts a message in another home's feed.
+// send puts a message in another home's feed, in the format of this home's level. The kind of its fragments raises that home to the level.
 func (fs *feeds) send(to session.ShardID, message wire.Coder, urgent bool) {
-	for data := betweenHomes.Append(nil, message); len(data) > 0; {
+	format := uint8(max(fs.level.Level(), level.V4))
+	for data := betweenHomes.AppendAs(format, nil, message); len(data) > 0; {
 		size := min(len(data), fragmentBytes)
-		fs.feed(to, &peer.Fragment{Data: data[:size], More: size < len(data)}, urgent)
+		fragment := peer.Fragment{Data: data[:size], More: size < len(data)}
+		if fs.level.Has(level.V5) {
+			fs.feed(to, &peer.FormattedFragment{Fragment: fragment, Format: format}, urgent)
+		} else {
+			fs.feed(to, &fragment, urgent)
+		}
 		data = data[size:]
 	}
 }
 
 // FedFragment applies an entry of another home's feed. b is nil unless this replica leads.
-func (rh *rehoming) FedFragment(from session.ShardID, f *peer.Fragment, b *Bookkeeper) {
+func (rh *rehoming) FedFragment(from session.ShardID, f *peer.FormattedFragment, b *Bookkeeper) {
 	data := f.Data
 	if earlier := rh.fragments[from]; f.More || earlier != nil {
 		data = append(earlier, f.Data...)
@@ -117,7 +124,9 @@ func (rh *rehoming) FedFragment(from session.ShardID, f *peer.Fragment, b *Bookk
 		return
 	}
 	delete(rh.fragments, from)
-	switch m := betweenHomes.Decode(data).(type) {
+	c := wire.Reader(data)
+	c.SetFormat(f.Format)
+	switch m := betweenHomes.Read(&c).(type) {
 	case *parcel:
 		rh.adopt(from, m)
 	case *forwarded:

@@ -31,8 +31,8 @@ func newPair(t *testing.T) *pair {
 	p.taker.elect(1)
 	f := p.founding.Clone()
 	f.Level, f.Cores[0].SubscribersAt = level.V4, []string{f.Cores[1].Name}
-	p.SetLevel(level.V4)
-	p.taker.SetLevel(level.V4)
+	p.SetLevel(level.V5)
+	p.taker.SetLevel(level.V5)
 	p.Assignments.Tend()
 	p.publish(f)
 	return p
@@ -53,7 +53,7 @@ func (p *pair) step() {
 
 // deliver has one home take what another has sent it.
 func deliver(from, to *fixture) {
-	for _, fragment := range fed[*peer.Fragment](from, to.self) {
+	for _, fragment := range fed[*peer.FormattedFragment](from, to.self) {
 		to.Rehoming.FedFragment(from.self, fragment, nil)
 	}
 	from.confirm(to.self)

@@ -69,7 +69,7 @@ func (s *State) makeParts(streams *stream.Set) {
 	s.subscribers = &subscribers{}
 	s.sessions = &sessions{env: &s.env}
 	s.tabs = &billing.Tabs{}
-	s.Feeds = &feeds{streams: streams, holderOf: map[session.ShardID]*holder{}}
+	s.Feeds = &feeds{level: &s.level, streams: streams, holderOf: map[session.ShardID]*holder{}}
 	s.Addresses = &addresses{
 		env: &s.env, feeds: s.Feeds, silent: map[session.ShardID]bool{}, awaited: map[session.Address]awaited{},
 		closingTwice: map[session.Address]struct{}{}, loans: loans{lastUsers: map[session.Address]session.ID{}},

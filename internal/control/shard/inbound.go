@@ -105,8 +105,9 @@ func (s *Shard) feed(from session.ShardID, entries []wire.Coder, index uint64) {
 			m.serving.Feed(from, e, index)
 			m.anchor.Feed(e)
 		} else if fragment, ok := entry.(*peer.Fragment); ok && m.home != nil {
-			m.home.Provisioning.SetOperations(m.answers.count())
-			m.home.Rehoming.FedFragment(from, fragment, s.bookkeeper())
+			s.feedFragment(from, &peer.FormattedFragment{Fragment: *fragment, Format: uint8(level.V4)})
+		} else if fragment, ok := entry.(*peer.FormattedFragment); ok && m.home != nil {
+			s.feedFragment(from, fragment)
 		} else if request, ok := entry.(*peer.Reckon); ok {
 			m.serving.FeedReckon(from, request)
 		} else if barrier, ok := entry.(*peer.Barrier); ok {
@@ -117,6 +118,12 @@ func (s *Shard) feed(from session.ShardID, entries []wire.Coder, index uint64) {
 			m.home.Plans.FedWithTariff(from, plan)
 		}
 	}
+}
+
+func (s *Shard) feedFragment(from session.ShardID, f *peer.FormattedFragment) {
+	m := s.machine
+	m.home.Provisioning.SetOperations(m.answers.count())
+	m.home.Rehoming.FedFragment(from, f, s.bookkeeper())
 }
 
 func (m *machine) report(from session.ShardID, reports []wire.Coder, unixMs int64) {

@@ -19,6 +19,8 @@ var FeedEntries = wire.NewUnion(
 	&Left{},
 	&Adopted{},
 	&Fragment{},
+).Since(5,
+	&FormattedFragment{},
 )
 
 // FeedEntry is an entry of a feed. It is about one session.

@@ -55,3 +55,15 @@ func (e *Fragment) Code(c *wire.Codec) {
 	c.Bytes(&e.Data)
 	c.Bool(&e.More)
 }
+
+// FormattedFragment is a Fragment that says in which format its message is coded. That of a plain one is 4.
+type FormattedFragment struct {
+	Fragment
+	Format uint8
+}
+
+// Code implements wire.Coder.
+func (e *FormattedFragment) Code(c *wire.Codec) {
+	e.Fragment.Code(c)
+	wire.Int(c, &e.Format)
+}
