@@ -26,6 +26,7 @@ type cell struct {
 	coveredAt     mono.Time // when those last changed
 	core, next    session.CoreID
 	announced     session.CoreID // as the next, or zero
+	plannedAt     time.Duration  // by the record's clock
 	opens, closes mono.Time      // equal for a move with no overlap
 }
 
@@ -61,13 +62,8 @@ func (f *field) turnSky(ctx context.Context) {
 		if c.closes == mono.Never && !slices.Contains(*f.sky.Load(), c.core) { // its core is being retired
 			f.planMove(ctx, c, id)
 		}
-		// A core that is being retired takes only the phones of moves that were announced. So the cell of any other turns back.
-		open := c.core != c.next && (f.now >= c.opens || c.opens == mono.Never)
-		if open && c.announced != c.next && !slices.Contains(*f.sky.Load(), c.next) {
-			c.core, c.next, c.announced, c.opens, c.closes = c.next, c.core, 0, f.now, f.now.Add(window)
-		}
 		if f.now >= c.opens {
-			f.note(0, record.Event{Kind: record.Cover, Cell: id, Core: c.next, Announced: c.announced, Abrupt: c.opens == c.closes})
+			f.note(0, record.Event{Kind: record.Cover, Cell: id, Core: c.next, Announced: c.announced, Since: c.plannedAt, Abrupt: c.opens == c.closes})
 			if c.opens < c.closes {
 				f.cover(c, phone.Beacon{Core: c.core, Until: c.closes}, phone.Beacon{Core: c.next, Until: mono.Never})
 			}
@@ -109,7 +105,7 @@ func (f *field) planMove(ctx context.Context, c *cell, id session.Cell) {
 	t, opens := f.api.Topology(), f.began.Add(f.clock()+dwell)
 	_, _ = fmt.Fprintf(f.Moves, "%s %s %s\n", unixSeconds(opens), t.Core(c.core).Name, t.Core(c.next).Name)
 	move := session.Move{Cells: []session.Cell{id}, To: c.next, OpensUnixMs: opens.UnixMilli(), ClosesUnixMs: opens.Add(window).UnixMilli()}
-	c.announced = 0
+	c.announced, c.plannedAt = 0, f.clock()
 	switch f.random.IntN(6) {
 	case 0, 1:
 		return

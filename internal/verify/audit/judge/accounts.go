@@ -46,16 +46,21 @@ type period struct {
 	span
 }
 
-// account follows one account through its requests. It stops at one that got no answer, and at the first thing that is wrong.
+// account follows one account through its requests. One that got no answer may take effect at any later time, or never.
+// It stops at the first thing that is wrong.
 func (c *court) account(events []*record.Event) {
 	var past []period
 	var now standing
 	var made uint64
+	var unanswered *record.Event
 	rule, cause, restored := AsWritten, events[0], false
 	for _, e := range events {
 		kept := true
 		switch {
 		case e.Kind == record.Shown:
+			if unanswered != nil && shown(e) == now.after(unanswered) {
+				now, unanswered = shown(e), nil
+			}
 			kept = shown(e) == now
 			c.hold(rule, kept, e, "it is %+v after %s (request %d), and should be %+v", shown(e), cause.Text, cause.Position, now)
 		case e.Kind == record.Restored:
@@ -63,13 +68,13 @@ func (c *court) account(events []*record.Event) {
 				return p.standing == shown(e) && p.from <= c.restored.until && p.until >= c.restored.from
 			})
 			c.hold(RestoresWhole, kept, e, "it was restored as %+v, which it never was from %v to %v", shown(e), c.restored.from, c.restored.until)
-			now, restored, rule = shown(e), true, RestoresOnce
+			now, unanswered, restored, rule = shown(e), nil, true, RestoresOnce
 		case len(past) > 0 && e.Position <= made:
 			rule, cause = RepeatsOnce, e
 			c.hold(rule, e.Units == http.StatusOK || e.Units == 0, e, "the repeat of %s (request %d) was answered %d", e.Text, e.Position, e.Units)
 		case e.Units == 0:
 			c.Figures["requests that got no answer"]++
-			return
+			unanswered, cause, past = e, e, append(past, period{now.after(e), span{e.Since, never}})
 		default:
 			kept = e.Units == http.StatusOK
 			c.hold(AsWritten, kept, e, "%s (request %d) was answered %d, when it was %+v", e.Text, e.Position, e.Units, now)

@@ -86,8 +86,9 @@ var Rules = slices.Concat([]Rule{
 // No want of processor time excuses a rule but these.
 var (
 	// prompt lists the rules that demand service in time, which a machine that is full may be unable to give.
-	prompt = withUEs(HomeAgrees, NotStranded, CutOffServes, CutOffCarries, PhonesReturn, CreditLasts, CallsSurvive, AttachesEnd, AllAnswer,
-		ReshapeKeepsCalls, UpgradeKeepsCalls)
+	prompt = withUEs(NotStranded, CutOffServes, CutOffCarries, PhonesReturn, CallsSurvive, AttachesEnd, ReshapeKeepsCalls, UpgradeKeepsCalls)
+	// final lists those about the roll call, in which a phone has four tries. Only a want of time during that excuses them.
+	final = withUEs(HomeAgrees, CreditLasts, AllAnswer)
 	// timed lists those that rest on when the recorder saw something.
 	timed = append(withUEs(OldOwnerStops, CutOffRefuses, CutOffStops, BitesInTime), prompt...)
 )
@@ -99,6 +100,8 @@ const (
 	// If its processors were full for crowdedLimit in all, what was on time still counts, but what was late may be the machine's fault.
 	stallLimit   = silenceLimit / 3
 	crowdedLimit = 3 * time.Second
+	// rollCallLasts is how long phones trade full-size packets at the end, one each second.
+	rollCallLasts = 4 * time.Second
 )
 
 // Tally is how one rule fared.
@@ -233,7 +236,7 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 	}
 	books, accounts := ledgers{}, map[int][]*record.Event{}
 	var stall, crowded time.Duration
-	var stalls []span
+	var stalls, full []span
 	var post []*record.Event
 	for _, e := range events {
 		switch l := c.lives[e.Phone]; {
@@ -255,7 +258,7 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 		case e.Kind == record.Lag:
 			stall, stalls = max(stall, e.At-e.Since), append(stalls, span{e.Since, e.At})
 		case e.Kind == record.Crowded:
-			crowded += e.At - e.Since
+			crowded, full = crowded+e.At-e.Since, append(full, span{e.Since, e.At})
 		case e.Account != 0:
 			accounts[e.Account] = append(accounts[e.Account], e)
 		case e.Kind == record.Plan:
@@ -301,7 +304,15 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 	if stall > stallLimit || mostInASecond(stalls) > silenceLimit {
 		c.Unjudged = timed
 	} else if crowded > crowdedLimit {
-		c.Unjudged = slices.DeleteFunc(slices.Clone(prompt), func(r Rule) bool { return c.Tallies[r].Broken == 0 })
+		c.Unjudged = c.lookBroken(prompt)
+	}
+	if longest(span{c.rollCall, c.rollCall + rollCallLasts}, append(full, stalls...)) <= time.Second {
+		c.Unjudged = slices.Concat(c.Unjudged, c.lookBroken(final))
 	}
 	return &c.Verdict, nil
+}
+
+// lookBroken returns those of the rules that some case has broken.
+func (c *court) lookBroken(rules []Rule) []Rule {
+	return slices.DeleteFunc(slices.Clone(rules), func(r Rule) bool { return c.Tallies[r].Broken == 0 })
 }

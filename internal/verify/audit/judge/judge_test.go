@@ -73,6 +73,7 @@ func sound() story {
 		"near attach":    {Kind: record.Attach, Phone: 3, At: 1 * ms},
 		"near attached":  {Kind: record.Attached, Phone: 3, At: 3 * s, Node: first, Epoch: 1, Session: 10, Address: 100},
 		"near hears":     {Kind: record.Downlink, Phone: 3, Partner: 4, Since: 3 * s, At: 60 * s, Node: second, Epoch: 1, Voice: true},
+		"near speaks":    {Kind: record.Uplink, Phone: 3, Partner: 4, Since: 3 * s, At: 60 * s, Epoch: 1, Voice: true},
 		"near full up":   {Kind: record.Uplink, Phone: 3, Partner: 3, Since: 61 * s, At: 61 * s, Epoch: 1, Bytes: 1300},
 		"near full down": {Kind: record.Downlink, Phone: 3, Partner: 3, Since: 61 * s, At: 61 * s, Epoch: 1, Bytes: 1300},
 		"near view":      {Kind: record.View, Phone: 3, At: 81 * s, Address: 100, Epoch: 1, Core: 2},
@@ -219,6 +220,8 @@ var spoilers = []spoiler{
 	}},
 	{CreditLasts, "locked up", func(st story) { st["payer view"].Balance = 2600 }},
 	{CallsSurvive, "in the handover", func(st story) { st["down 2"].Since = 2330 * ms }},
+	{CallsSurvive, "from the start", func(st story) { delete(st, "down 1"); delete(st, "down 2") }},
+	{CallsSurvive, "long after a move with no overlap", func(st story) { st["move"].Abrupt, st["down 2"].Since = true, 3*s }},
 	{CallsSurvive, "to the end", func(st story) { st["up 2"].At = 59 * s }},
 	{AttachesEnd, "slow", func(st story) { st["sitter attached"].At = 11 * s }},
 	{CutOffCarries, "silent", func(st story) { st.again("near hears", 60*s).Since = 22330 * ms; st["near hears"].At = 22 * s }},
@@ -305,27 +308,45 @@ func TestAnOldOwnerMayBeHeardLateOnlyThroughAStallThatBeganInItsTime(t *testing.
 	}
 }
 
-func TestAnOldOwnerMaySendOnOnlyWhileItCannotBeToldAndNobodyTakesItsPackets(t *testing.T) {
-	for name, c := range map[string]struct {
-		fault                    string
-		ticket, taken, ruleHolds bool
+func TestARenouncedOwnerMustStopThoughNobodyCanTellIt(t *testing.T) {
+	st := sound()
+	st["left"].Renounced, st["arrived"].Resumed = true, true
+	st.again("air", 9*s)
+	if v := st.judge(t, "cut b 1001 1008"); !slices.Contains(v.Broken(), OldOwnerStops) {
+		t.Error(v)
+	}
+}
+
+func TestOnlyAWantOfTimeInTheRollCallExcusesIt(t *testing.T) {
+	for _, c := range []struct {
+		kind record.Kind
+		span
+		broken bool
 	}{
-		"the new core is cut off":        {fault: "cut b 1001 1008", ruleHolds: true},
-		"and the phone takes a packet":   {fault: "cut b 1001 1008", taken: true},
-		"and the old one gave a ticket":  {fault: "cut b 1001 1008", ticket: true},
-		"it was mended long before":      {fault: "cut b 1001 1005"},
-		"it was cut off only afterwards": {fault: "cut b 1003 1008"},
-		"another core is":                {fault: "cut far 1001 1008"},
-		"it was only starved":            {fault: "down b 1001 1008"},
+		{record.Lag, span{10 * s, 15 * s}, true},
+		{record.Crowded, span{10 * s, 59 * s}, true},
+		{record.Lag, span{61 * s, 61200 * ms}, true},
+		{record.Crowded, span{60 * s, 63 * s}, false},
 	} {
 		st := sound()
-		st["left"].Renounced, st["arrived"].Resumed = !c.ticket, !c.ticket
-		st.again("air", 9*s)
-		if c.taken {
-			st.again("down 1", 9*s)
+		delete(st, "full down")
+		st["short"] = &record.Event{Kind: c.kind, Since: c.from, At: c.until}
+		if slices.Contains(st.judge(t, "").Broken(), AllAnswer) != c.broken {
+			t.Errorf("%+v", c)
 		}
-		if holds := !slices.Contains(st.judge(t, c.fault).Broken(), OldOwnerStops); holds != c.ruleHolds {
-			t.Errorf("%s: the rule holds: %v", name, holds)
+	}
+}
+
+func TestAnUnansweredRequestTakesEffectOnceOrNever(t *testing.T) {
+	for shown, broken := range map[[2]int64]bool{{10, 10}: false, {10, 15}: false, {15, 15}: false, {15, 10}: true, {15, 20}: true, {20, 20}: true} {
+		st := sound()
+		for _, name := range []string{"barred", "repeat", "restored", "deleted", "gone"} {
+			delete(st, name)
+		}
+		st["topped up"].Units, st["shown again"].Barred = 0, false
+		st["shown"].Balance, st["shown again"].Balance = shown[0], shown[1]
+		if slices.Contains(st.judge(t, "").Broken(), AsWritten) != broken {
+			t.Errorf("after a top-up of 10 by 5, with %v shown, broken should be %v", shown, broken)
 		}
 	}
 }

@@ -53,29 +53,8 @@ func (c *court) owners(l *life) {
 			}
 		}
 		c.most("old owner on air after the new, ms", (last.At - next.At).Milliseconds())
-		stopped := last.At-next.At <= grace
-		if untold := c.untoldUntil(next); !stopped && renounced && untold > 0 {
-			stopped = last.At-untold <= grace && !l.tookBelow(next)
-		}
-		c.hold(OldOwnerStops, stopped, last, "node %v sent packets under epoch %d, %v after epoch %d began", last.Node, last.Epoch, last.At-next.At, next.Epoch)
+		c.hold(OldOwnerStops, last.At-next.At <= grace, last, "node %v sent packets under epoch %d, %v after epoch %d began", last.Node, last.Epoch, last.At-next.At, next.Epoch)
 	}
-}
-
-// untoldUntil returns until when the core at which a phone arrived could tell no other, or zero if it could at once.
-// An owner that the phone has renounced meanwhile sees only a silent phone, as in a fade.
-// A core that is Down may only be starved, or have lost its radios, and can still tell the others.
-func (c *court) untoldUntil(arrival *record.Event) (until time.Duration) {
-	for _, f := range c.faults {
-		if f.Kind == Cut && f.Core == arrival.Node.Core() && f.from-noteError <= arrival.At && arrival.At <= f.until {
-			until = max(until, f.until)
-		}
-	}
-	return until
-}
-
-// tookBelow reports whether the phone took a packet of an earlier epoch after an arrival.
-func (l *life) tookBelow(arrival *record.Event) bool {
-	return slices.ContainsFunc(l.of(record.Downlink), func(e *record.Event) bool { return e.At > arrival.At && e.Epoch < arrival.Epoch })
 }
 
 // heldBefore returns the highest epoch that the phone knew before an arrival.
@@ -204,7 +183,7 @@ func (c *court) addresses(events []*record.Event) {
 	for _, e := range events {
 		switch last := holder[e.Address]; {
 		case e.Kind == record.Attached:
-			if last == nil || c.lives[last.Phone].deregisteredUntold(last, e.At) {
+			if last == nil {
 				last = e
 			}
 			c.hold(OneHolder, last == e, e, "it was given %v, which phone %d still had", e.Address, last.Phone)

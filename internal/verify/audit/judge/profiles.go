@@ -108,7 +108,7 @@ func (c *court) lastWord(l *life) {
 	if !wanted || profile.NoData || noAddress {
 		return
 	}
-	if l.Bytes > 0 && (len(l.restarts) > 0 || c.lostItsEdge(l)) { // what was open when its memory went may be held for 10 minutes
+	if l.Bytes > 0 && c.mayHaveCreditHeld(l, never) {
 		return
 	}
 	if l.Bytes > 0 { // what is left must be too little for a full-size packet each way, or else they must have passed

@@ -18,6 +18,10 @@ const (
 	// leaseMargin is how much of a lease may have gone when a cut begins.
 	leaseMargin = 3 * time.Second
 	saveLimit   = 2 * time.Second
+	// dialLimit is how long after its attach a call may take to begin.
+	dialLimit = time.Second
+	// resumeLimit is how long a phone may take to find a core that has come with no overlap.
+	resumeLimit = time.Second
 	// attachLimit allows for a phone's own pauses between tries.
 	attachLimit = 10 * time.Second
 )
@@ -108,7 +112,7 @@ func (c *court) mute(s span, l *life) (excused []span) {
 		excused = append(excused, c.unserved(s, end)...)
 		for _, e := range c.covers[end.Cell] {
 			if e.Abrupt { // the phone had no core, through nobody's fault
-				excused = append(excused, span{e.At - frameEvery, e.At + outageLimit})
+				excused = append(excused, span{e.At - frameEvery, e.At + resumeLimit})
 			}
 		}
 	}
@@ -132,23 +136,23 @@ func (c *court) losses(l *life) {
 	}
 }
 
-// calls measures every silence of a steady call, at its listeners.
+// calls measures every silence of a steady call, at its listeners, from when both have attached.
 func (c *court) calls(l *life) {
-	if !c.steadyCall(l) {
+	partner := c.lives[l.Partner]
+	if !c.steadyCall(l) || len(l.attaches) == 0 || len(partner.attaches) == 0 {
 		return
 	}
 	for _, kind := range []record.Kind{record.Uplink, record.Downlink} {
-		var heard time.Duration
+		heard := max(l.attaches[0].At, partner.attaches[0].At) + dialLimit
 		for _, run := range append(l.of(kind), &record.Event{Phone: l.Phone, Voice: true, Since: c.rollCall, At: c.rollCall}) {
 			if !run.Voice {
 				continue
 			}
-			if s := (span{heard + frameEvery, run.Since}); heard != 0 {
-				silence := longest(s, c.mute(s, l))
-				c.most("longest unexcused silence, ms", silence.Milliseconds())
-				c.hold(CallsSurvive, silence <= silenceLimit, run, "%s silent from %.3f s for %v", kind, s.from.Seconds(), s.until-s.from)
-				c.silenceInCommand(run, s, silence)
-			}
+			s := span{heard + frameEvery, run.Since}
+			silence := longest(s, c.mute(s, l))
+			c.most("longest unexcused silence, ms", silence.Milliseconds())
+			c.hold(CallsSurvive, silence <= silenceLimit, run, "%s silent from %.3f s for %v", kind, s.from.Seconds(), s.until-s.from)
+			c.silenceInCommand(run, s, silence)
 			heard = run.At
 		}
 	}

@@ -91,8 +91,7 @@ func (c *court) mayPass(later, earlier *letter) bool {
 	}
 	counts := l.restarts
 	if l.Standard {
-		// A UE may be rescued wherever it turns up with no handover.
-		counts = slices.DeleteFunc(l.of(record.Attached, record.Moved), func(e *record.Event) bool { return e.Kind == record.Moved && !e.Resumed })
+		counts = l.attaches
 	}
 	between := span{earlier.sent.At, cmp.Or(later.saved, later.read).At}
 	anew := slices.ContainsFunc(counts, func(e *record.Event) bool { return between.meets(span{e.At, e.At}) })
@@ -105,7 +104,7 @@ func (c *court) mayPass(later, earlier *letter) bool {
 func (c *court) textEnded(t *letter, mailboxes map[int]record.Event) {
 	from, to := mailboxes[t.sent.Phone], mailboxes[t.sent.Partner]
 	receiver := c.lives[t.sent.Partner]
-	mayFail := receiver != nil && receiver.deleted(span{0, never})
+	mayFail := receiver != nil && receiver.absent(span{t.sent.At, cmp.Or(t.report, &record.Event{At: never}).At})
 	reportWaits := func() bool {
 		from.Bytes--
 		mailboxes[t.sent.Phone] = from
@@ -128,6 +127,11 @@ func (c *court) textEnded(t *letter, mailboxes map[int]record.Event) {
 		c.Figures["texts that wait in a mailbox at the end"]++
 	}
 	c.hold(TextsArrive, ended || mayFail && reportWaits(), t.saved, "text %d to phone %d was saved, and is lost", t.sent.Position, t.sent.Partner)
+}
+
+// absent reports whether the subscriber may not have existed at some time of s.
+func (l *life) absent(s span) bool {
+	return l.during(s, func(change *record.Event) bool { return change.Text == record.Delete })
 }
 
 // alwaysServed reports whether nothing may be left in a party's mailbox.

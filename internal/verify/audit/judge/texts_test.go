@@ -23,6 +23,11 @@ var textSpoilers = []spoiler{
 	{TextsBilled, "to a stranger too", func(st story) { e := st.again("text bill", 72400*ms); e.Position, e.Phone = 6, 4 }},
 	{ReportsTrue, "never made", func(st story) { delete(st, "text report") }},
 	{ReportsTrue, "delivered to nobody", func(st story) { delete(st, "text read") }},
+	{ReportsTrue, "failed long before its receiver was deleted", func(st story) {
+		delete(st, "text read")
+		st["text report"].Text = "unknown_number"
+		st["x"] = &record.Event{Kind: record.Change, Phone: 3, Since: 50 * s, At: 50 * s, Text: record.Delete}
+	}},
 	{ReportsTrue, "failed for no reason", func(st story) { delete(st, "text read"); st["text report"].Text = "unknown_number" }},
 }
 

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -14,8 +15,8 @@ const (
 	unbilledByEdge = 600 * time.Millisecond
 	// edgeAwaited is how long a UE that turns up at another edge waits for a dead one, before it is told to register afresh.
 	edgeAwaited = 3 * time.Second
-	// pagedFor is how long a packet waits for an idle UE.
-	pagedFor = 8 * time.Second
+	// copiedWithin is how long after its announcement the target edge of a move has a copy of each UE.
+	copiedWithin = 2 * time.Second
 )
 
 // sharedWithUEs lists the rules that hold for standard UEs too. Their cases are counted apart.
@@ -68,7 +69,7 @@ func (c *court) ueSessions(l *life) {
 				c.Figures[moveFigure(e)]++
 			}
 		case record.Ended:
-			excused := asked || l.Bytes > 0 && e.Registered || l.denied(span{born - outageLimit, e.At}) || c.outlivedItsEdge(l, span{served - overtaken, e.At})
+			excused := asked || e.Registered && c.mayBeSpent(l, e.At) || l.denied(span{born - outageLimit, e.At}) || c.outlivedItsEdge(l, born, span{served - overtaken, e.At})
 			c.hold(SessionSurvives, excused, e, "its session ended unasked: %s", e.Text)
 			attached = false
 		case record.Bill:
@@ -89,44 +90,63 @@ func moveFigure(e *record.Event) string {
 
 // denied reports whether the operator forbade the subscriber all service at some time of s. A UE is then told that its session has ended.
 func (l *life) denied(s span) bool {
+	return l.during(s, func(change *record.Event) bool { return change.NoVoice && change.NoData })
+}
+
+// during reports whether a change of some sort may have been the subscriber's latest at some time of s.
+func (l *life) during(s span, is func(change *record.Event) bool) bool {
 	changes := l.of(record.Change)
 	for i, e := range changes {
-		if e.NoVoice && e.NoData && e.Since <= s.until && (i+1 == len(changes) || changes[i+1].At >= s.from) {
+		if is(e) && e.Since <= s.until && (i+1 == len(changes) || changes[i+1].At >= s.from) {
 			return true
 		}
 	}
 	return false
 }
 
-// deregisteredUntold reports whether a UE's session had been ended at some time by a bar or a deletion. One that is idle
-// learns of that only when it next connects, and no packet of its may pass in between.
-func (l *life) deregisteredUntold(attached *record.Event, at time.Duration) bool {
-	if !l.Standard || !l.denied(span{attached.At, at}) {
-		return false
-	}
-	for _, e := range l.of(record.Uplink, record.Downlink, record.Ended) {
-		if e.At > at {
-			return e.Kind == record.Ended
+// mayBeSpent reports whether a prepaid UE may have had too little credit for a full-size packet each way at some time.
+// A top-up takes a while to reach its core, and the credit for lost packets to come back.
+func (c *court) mayBeSpent(l *life, at time.Duration) bool {
+	left := l.Bytes
+	for _, e := range l.of(record.Change, record.Uplink, record.Downlink, record.Untaken, record.Lost) {
+		switch settled := e.At < at-outageLimit; {
+		case cmp.Or(e.Since, e.At) > at:
+		case e.Kind == record.Change && settled:
+			left += e.Bytes
+		case e.Kind == record.Lost && !settled:
+			left -= int64(e.Units) * session.MTU
+		case e.Kind != record.Change && e.Kind != record.Lost:
+			left -= e.Bytes
 		}
 	}
-	return true
+	return l.Bytes > 0 && (left < 2*session.MTU || c.mayHaveCreditHeld(l, at))
 }
 
-// outlivedItsEdge reports whether a UE's context was out of reach during s: its edge lost its memory, or stayed dead or cut off while the UE moved to another.
-func (c *court) outlivedItsEdge(l *life, s span) bool {
+// mayHaveCreditHeld reports whether a phone or its edge had lost its memory by some time. What was then open may be held for 10 minutes.
+func (c *court) mayHaveCreditHeld(l *life, at time.Duration) bool {
+	return len(l.restarts) > 0 && l.restarts[0].At <= at || l.Standard && slices.ContainsFunc(c.unaware(l), func(s span) bool { return s.from <= at })
+}
+
+// outlivedItsEdge reports whether a UE's context was out of reach during s, with no rescue due: its edge lost its memory,
+// or stayed dead or cut off while the UE moved to another. born is when its session began.
+func (c *court) outlivedItsEdge(l *life, born time.Duration, s span) bool {
 	return slices.ContainsFunc(c.faults, func(f Fault) bool {
 		gone := f.Kind == EdgeLost || (f.Kind == EdgeDown || f.Kind == Cut) && f.until-f.from > edgeAwaited && !c.stays(l, span{f.from - overlap, f.until})
-		return gone && f.meets(s) && c.mayHaveContext(l, f.Core, span{s.from - overlap, f.until})
+		return gone && f.meets(s) && c.covered(l, f.Core, span{s.from - overlap, f.until}) && !c.rescueDue(l, f, span{born, s.until})
 	})
 }
 
-// mayHaveContext reports whether a core's edge may have got a UE during s. An idle UE's context follows the plan, even one that is wrong.
-func (c *court) mayHaveContext(l *life, core session.CoreID, s span) bool {
-	return c.covered(l, core, s) || slices.ContainsFunc(c.covers[l.Cell], func(e *record.Event) bool { return e.Announced == core && s.meets(span{e.At, e.At}) })
-}
-
-func (c *court) lostItsEdge(l *life) bool {
-	return l.Standard && len(c.unaware(l)) > 0
+// rescueDue reports whether a session ended at the target of a move that had been announced before its edge failed.
+func (c *court) rescueDue(l *life, f Fault, lasted span) bool {
+	covers := slices.DeleteFunc(slices.Clone(c.covers[l.Cell]), func(e *record.Event) bool { return e.At > lasted.until })
+	if len(covers) < 2 {
+		return false
+	}
+	source, move := covers[len(covers)-2], covers[len(covers)-1]
+	copied := max(move.Since, lasted.from) + copiedWithin
+	return source.Core == f.Core && move.Announced == move.Core && copied < f.from && !slices.ContainsFunc(c.faults, func(other Fault) bool {
+		return other != f && other.stops(l) && other.mended().meets(span{move.Since, lasted.until})
+	})
 }
 
 // unaware returns the times from the loss of a UE's context until its first packet after that edge was back, by which it learns of that.
@@ -141,7 +161,7 @@ func (c *court) unaware(l *life) (spans []span) {
 				silent.until = min(silent.until, max(e.Since, f.until))
 			}
 		}
-		if c.mayHaveContext(l, f.Core, span{silent.from - overlap, f.until}) {
+		if c.covered(l, f.Core, span{silent.from - overlap, f.until}) {
 			spans = append(spans, span{f.from, silent.until})
 		}
 	}
@@ -159,22 +179,6 @@ func (l *life) silentAround(f Fault) span {
 		}
 	}
 	return silent
-}
-
-// unpaged returns the times at which a packet for a UE may wait in vain, because the edge with its context fails before the last page.
-// After that edge has lost its memory, nobody can page the UE until it next sends.
-func (c *court) unpaged(l *life) (excused []span) {
-	for _, f := range c.faults {
-		silent := l.silentAround(f)
-		if !f.stops(l) || !c.mayHaveContext(l, f.Core, span{silent.from - overlap, f.until}) {
-			continue
-		}
-		if f.Kind != EdgeLost {
-			silent.until = f.until
-		}
-		excused = append(excused, span{max(f.from-pagedFor, silent.from), silent.until + mending})
-	}
-	return excused
 }
 
 // lostWithEdge returns the bytes of a run that an edge had just sent to a UE when it lost its memory.
@@ -211,9 +215,7 @@ func (c *court) ueReachable(l *life) {
 				since = min(since, e.Since)
 				s := span{since, e.At}
 				excused := c.mute(s, l)
-				if direction == record.Downlink {
-					excused = append(excused, c.unpaged(l)...)
-				} else {
+				if direction == record.Uplink {
 					excused = append(excused, c.unaware(l)...)
 				}
 				c.hold(NotStranded, longest(s, excused) <= outageLimit, e, "all its %s data has been lost for %v", direction, e.At-since)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/model/session"
 	"baton/internal/verify/audit/record"
 )
 
@@ -86,19 +87,40 @@ func TestWhatAnEdgesFaultAllows(t *testing.T) {
 	}
 }
 
-func TestABarredUEsAddressIsFreeOnlyIfItPassesNothingMore(t *testing.T) {
+func TestASessionMayEndWithItsEdgeOnlyIfNoRescueWasDue(t *testing.T) {
 	for name, c := range map[string]struct {
-		st     story
-		at     time.Duration
-		broken bool
+		announced session.CoreID
+		at        time.Duration
+		broken    bool
 	}{
-		"after its last packet": {soundUEs(), 5 * s, false},
-		"before that":           {soundUEs(), 3500 * ms, true},
-		"a native phone's":      {sound(), 5 * s, true},
+		"announced in time": {2, 50 * s, true},
+		"announced late":    {2, 60 * s, false},
+		"for another core":  {4, 50 * s, false},
+		"unannounced":       {0, 50 * s, false},
 	} {
-		c.st.again("far attached", c.at).Address = c.st["payer attached"].Address
-		if slices.Contains(c.st.judge(t, "").Broken(), OneHolder) != c.broken {
+		st := soundUEs()
+		st["back"] = &record.Event{Kind: record.Cover, At: 62 * s, Core: 2, Announced: c.announced, Since: c.at + ms}
+		if st.endSession(); slices.Contains(st.judge(t, "cut b 1061 1066\n").Broken(), SessionSurvives.ForUEs()) != c.broken {
 			t.Errorf("%s: broken should be %v", name, c.broken)
 		}
+	}
+}
+
+func TestAPrepaidUEsSessionMayEndOnlyWhenItsBalanceIsSpent(t *testing.T) {
+	for balance, broken := range map[int64]bool{5000: false, 6600: true} {
+		st := soundUEs()
+		delete(st, "bar")
+		st["payer"].Bytes, st["x"] = balance, &record.Event{Kind: record.Ended, Phone: 1, At: 65 * s, Registered: true}
+		if slices.Contains(st.judge(t, "").Broken(), SessionSurvives.ForUEs()) != broken {
+			t.Errorf("with %d bytes, of which 4000 are spent, broken should be %v", balance, broken)
+		}
+	}
+}
+
+func TestABarredUEsAddressIsItsOwnUntilItIsTold(t *testing.T) {
+	st := soundUEs()
+	st.again("far attached", 5*s).Address = st["payer attached"].Address
+	if v := st.judge(t, ""); !slices.Contains(v.Broken(), OneHolder) {
+		t.Error(v)
 	}
 }

@@ -24,7 +24,7 @@ type Kind string
 // What the driver did.
 const (
 	Phone    Kind = "phone"     // Cell, Core (its home), Call, Partner, Bytes (a prepaid balance), Standard if it is a standard UE
-	Cover    Kind = "cover"     // Cell, Core, Announced (the core that the plan named, if any), and Abrupt if the last core went with no overlap
+	Cover    Kind = "cover"     // Cell, Core, Announced (the core that the plan named at Since, if any), and Abrupt if the last core went with no overlap
 	Attach   Kind = "attach"    //
 	Detach   Kind = "detach"    //
 	Restart  Kind = "restart"   // the phone is switched off and on, and loses its memory
