@@ -400,6 +400,21 @@ func TestAFaultAllowsOnlyAMomentOfThePhonesOwnBytes(t *testing.T) {
 	}
 }
 
+func TestOnlyAGreetingPastTheLimitOnStrangersIsFree(t *testing.T) {
+	for _, x := range []struct {
+		before, unbilled int64
+		allowed          bool
+	}{{1_000_000, 4096, true}, {1_000_000, 4097, false}, {900_000, 1, false}} {
+		st := sound()
+		st["flood"] = &record.Event{Kind: record.Downlink, Partner: 2, Since: 5 * s, At: 10 * s, Epoch: 2, Bytes: x.before}
+		st["greeting"] = &record.Event{Kind: record.Downlink, Partner: 3, Since: 11 * s, At: 12 * s, Epoch: 2, Bytes: 5000}
+		st["bytes"].Down += x.before + 5000 - x.unbilled
+		if broken := slices.Contains(st.judge(t, "").Broken(), NotUnderbilled); broken == x.allowed {
+			t.Errorf("%+v: broken is %v", x, broken)
+		}
+	}
+}
+
 func TestAPhoneThatLeavesWithoutAWordOwesEveryByte(t *testing.T) {
 	st := sound()
 	st["asked"] = &record.Event{Kind: record.Attach, At: 61500 * ms}

@@ -2,6 +2,7 @@ package judge
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"baton/internal/model/session"
@@ -17,6 +18,9 @@ const (
 	unbilledByGateway = 100 * time.Millisecond
 	overspentByDeath  = 100 * time.Millisecond
 )
+
+// A phone pays for unansweredLimit from those that it has not sent to. After that it takes a greeting from each, free.
+const unansweredLimit, greetingBytes = 1_000_000, 4096
 
 type book struct {
 	entries   []record.Event
@@ -90,11 +94,41 @@ func (c *court) direction(l *life, end *record.Event, kind record.Kind, billed i
 			}
 		}
 	}
+	if kind == record.Downlink {
+		under += c.greetings(l, runs)
+	}
 	c.hold(NotOverbilled, billed <= delivered, end, "%s: billed %d bytes, delivered %d", kind, billed, delivered)
 	c.hold(NotUnderbilled, billed >= delivered-under, end, "%s: billed %d bytes, delivered %d; its faults allow %d fewer", kind, billed, delivered, under)
 	c.Figures["bytes delivered"] += delivered
 	c.Figures["bytes delivered and not billed"] += max(delivered-billed, 0)
 	c.Figures["bytes billed and not delivered"] += max(billed-delivered, 0)
+}
+
+// greetings returns the most bytes of a phone's downlink that strangers' greetings can account for.
+// The first bytes of a stranger's session are free only if the phone has by then paid its limit.
+func (c *court) greetings(l *life, runs []*record.Event) (free int64) {
+	runs = slices.DeleteFunc(slices.Clone(runs), func(run *record.Event) bool { return run.Partner == l.Phone || run.Partner == l.Partner })
+	type stranger struct{ phone, session int }
+	taken := map[stranger]int64{}
+	for _, run := range runs {
+		attaches := c.lives[run.Partner].attaches
+		from := stranger{run.Partner, sort.Search(len(attaches), func(i int) bool { return attaches[i].At > run.At })}
+		greeting := min(run.Bytes, greetingBytes-taken[from])
+		taken[from] += run.Bytes
+		if greeting > 0 && bytesBegunBy(runs, run.At) > unansweredLimit {
+			free += greeting
+		}
+	}
+	return free
+}
+
+func bytesBegunBy(runs []*record.Event, at time.Duration) (bytes int64) {
+	for _, run := range runs {
+		if run.Since <= at {
+			bytes += run.Bytes
+		}
+	}
+	return bytes
 }
 
 // lostWithPhone returns the bytes of a run that are in the last second of such runs before a phone was switched off.
