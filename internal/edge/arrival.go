@@ -127,7 +127,8 @@ func (e *Edge) abandonArrival(u *ue) {
 }
 
 // arrived takes HandoverNotify (TS 38.413 8.4.3). From here the UE is this connection's.
-func (e *Edge) arrived(u *ue) {
+func (e *Edge) arrived(u *ue, at n2.Location) {
+	e.relocate(u, at) // before the commit sends the uplink that has waited
 	c := u.arrival.conn
 	u.arrival = nil
 	e.stop(&c.timer)

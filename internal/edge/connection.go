@@ -50,17 +50,10 @@ const releaseWait = 5 * time.Second
 const lateUplinkWait = 500 * time.Millisecond
 
 func (e *Edge) newConnection(g *gnb, u *ue) *connection {
-	e.lastID = e.lastID%maxAMFID + 1
-	for e.connections[e.lastID] != nil {
-		e.lastID = e.lastID%maxAMFID + 1
-	}
-	c := &connection{IDs: n2.IDs{AMF: e.lastID}, gnb: g, ue: u}
+	c := &connection{IDs: n2.IDs{AMF: e.newID()}, gnb: g, ue: u}
 	e.connections[c.AMF], g.unnamed[c.AMF] = c, c
 	return c
 }
-
-// maxAMFID leaves 8 of the 40 bits unused, since some gNBs keep the ID in 32.
-const maxAMFID = 1<<32 - 1
 
 // name gives c the gNB's ID for it. A gNB that uses an ID again has lost the connection that had it (TS 38.413 10.6).
 func (e *Edge) name(c *connection, id n2.RANID) {

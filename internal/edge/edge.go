@@ -53,7 +53,7 @@ type Edge struct {
 	gnbs         []*gnb // in file order
 	associations map[Association]*association
 	connections  map[n2.AMFID]*connection
-	lastID       n2.AMFID
+	lastSerial   uint64                            // see ids.go
 	tunnels      table.Table[n2.TEID, *connection] // those for uplink, and those for forwarded packets
 	wanted       table.Batch[n2.TEID, *connection]
 	receivers    []*ue // by the slot of its phone, each UE whose downlink has been released
@@ -65,6 +65,7 @@ type Edge struct {
 	dormants     map[session.ID]*dormant
 	dormantNames map[n2.TMSI][]*dormant
 	fetches      map[n2.TMSI][]*fetch
+	answerers    answerers
 	openings     openings
 	entrance     entrance
 	deliveries   deliveries
@@ -105,6 +106,7 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 	}
 	e := &Edge{
 		self: cfg.Credentials.Node, rand: cfg.Rand, out: out,
+		answerers:    answerers{&processMemory{}},
 		associations: map[Association]*association{},
 		connections:  map[n2.AMFID]*connection{},
 		byDownlink:   map[n2.Tunnel]*connection{},
@@ -261,6 +263,7 @@ func (e *Edge) onConnection(c *connection, ids n2.IDs, m n2.Message) {
 func (e *Edge) onServing(u *ue, ids n2.IDs, m n2.Message) {
 	switch m := m.(type) {
 	case *n2.UplinkNASTransport:
+		e.relocate(u, m.Location)
 		e.uplinkMessage(u, m.NAS)
 	case *n2.InitialContextSetupResponse:
 		e.activated(u, m.Ready, u.conn.sessionInContext)
@@ -294,7 +297,7 @@ func (e *Edge) onTarget(u *ue, ids n2.IDs, m n2.Message) {
 		}
 	case *n2.HandoverNotify:
 		if c.hasRANID {
-			e.arrived(u)
+			e.arrived(u, m.Location)
 			return
 		}
 	}

@@ -21,6 +21,10 @@ import (
 const (
 	// standInTries is how many stand-ins are drawn for a UE, since another may have each.
 	standInTries = 16
+	// standInWait is how long a stand-in's home has to lend it. Another home may be quicker.
+	standInWait = 3 * time.Second
+	// standInLooks is how many are looked at in one draw, for one whose home is in reach.
+	standInLooks = 64
 	// standInIdle is how long an idle UE keeps its stand-in, and can be called back.
 	standInIdle = 10 * time.Minute
 	// barWatchEvery is how often a barred UE is looked at, while an emergency keeps it registered.
@@ -45,10 +49,28 @@ func (e *Edge) lendStandIn(u *ue) bool {
 	u.security, u.roamer = security{}, false
 	e.endVisit(r)
 	e.dropPhone(u)
-	e.awaitCore(u)
-	imsi := access.StandIn(int(e.random()) % access.StandIns())
-	e.setPhone(u, e.proxy.Register(e.now, proxy.Identity{IMSI: imsi, Emergency: true}, u.cell))
+	e.awaitCoreFor(u, standInWait)
+	e.setPhone(u, e.proxy.Register(e.now, proxy.Identity{IMSI: e.drawStandIn(&r.draw), Emergency: true}, u.cell))
 	return true
+}
+
+// draw is one registration's walk through the stand-ins. They number a power of ten, so a stride that ends in 1 meets each once.
+type draw struct{ at, stride int }
+
+// drawStandIn returns the next stand-in whose home the edge hears, or failing that any.
+func (e *Edge) drawStandIn(d *draw) (imsi session.IMSI) {
+	t, access := e.topology, &e.network.access
+	if d.stride == 0 {
+		*d = draw{at: int(e.random()), stride: 10*int(e.random()) + 1}
+	}
+	for range standInLooks {
+		d.at = (d.at + d.stride) % access.StandIns()
+		imsi = access.StandIn(d.at)
+		if e.proxy.HearsHome(e.now, t.HomeShard(t.DefaultHome(imsi), imsi)) {
+			break
+		}
+	}
+	return imsi
 }
 
 // registerAfresh gives a known UE's connection to a new registration.

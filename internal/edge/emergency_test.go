@@ -14,6 +14,8 @@ import (
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/aka"
+	"baton/internal/verify/nr"
 )
 
 var withStandIns = federation.Access{UnauthenticatedIMSIs: "00101999999999"}
@@ -21,10 +23,16 @@ var withStandIns = federation.Access{UnauthenticatedIMSIs: "00101999999999"}
 // newEmergencyRig makes the far end an emergency centre.
 func newEmergencyRig(t *testing.T, access federation.Access) *rig {
 	r := newRigWith(t, access, nil, federationtest.Other.Core(), netip.PrefixFrom(farEnd, 32))
-	for n := range access.StandIns() {
-		edgetest.Ask(r.World, home, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: access.StandIn(n), K: [16]byte{9}, Barred: true}}})
-	}
+	r.addStandIns()
 	return r
+}
+
+func (r *rig) addStandIns() {
+	for n := range r.file.Access.StandIns() {
+		imsi := r.file.Access.StandIn(n)
+		put := admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: imsi, K: [16]byte{9}, Barred: true}}}
+		edgetest.Ask(r.World, r.Topology.HomeShard(r.Topology.DefaultHome(imsi), imsi), put)
+	}
 }
 
 func (r *rig) dialEmergency(p *phone, at *cell) {
@@ -216,4 +224,70 @@ func TestAStandInIsLentToOneUEAtATimeAndOnlyWhileItIsBarred(t *testing.T) {
 	}
 	r.wait(11 * time.Minute)
 	dial()
+}
+
+// Bug 908.
+func TestAnEmergencyRecordNamesTheCellThatTheGNBLastReported(t *testing.T) {
+	for name, travel := range map[string]func(*rig, *phone){
+		"in Handover Notify, at another edge": func(r *rig, p *phone) { r.handOver(p, r.b1) },
+		"in Handover Notify":                  func(r *rig, p *phone) { r.handOver(p, r.a2) },
+		"in Path Switch Request":              func(r *rig, p *phone) { r.a1.HandOverXn(p.UE, r.a2.GNB) },
+		"with a NAS message":                  func(r *rig, p *phone) { r.dialEmergency(p, r.a1) },
+		"before the edge restarted": func(r *rig, p *phone) {
+			r.a2.Retains = true
+			r.handOver(p, r.a2)
+			r.restart(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newEmergencyRig(t, federation.Access{})
+			p := r.newPhone()
+			p.Patch = 10
+			r.switchOn(p, r.a1)
+			p.Patch = 30
+			travel(r, p)
+			r.wait(second)
+			r.ping(p)
+			r.wait(3 * second)
+			uses := r.emergencyUses()
+			r.require(len(uses) == 1 && uses[0].Cell == 30, "the uses are %+v", uses)
+		})
+	}
+}
+
+// dialWithoutSIMs has UEs dial at the same moment.
+func (r *rig) dialWithoutSIMs(n int) (callers []*nr.UE) {
+	for i := range n {
+		u := r.network.NewUE(session.IMSI{}, aka.Keys{})
+		u.DialEmergency([]*cell{r.a1, r.b1}[i%2].GNB)
+		callers = append(callers, u)
+	}
+	return callers
+}
+
+// Bug 911.
+func TestCallersWhoDialAtOnceTakeNobodysStandIn(t *testing.T) {
+	r := newEmergencyRig(t, federation.Access{UnauthenticatedIMSIs: "0010199999999"})
+	callers := r.dialWithoutSIMs(50)
+	r.wait(10 * second)
+	for _, u := range callers {
+		r.require(u.Serving() && u.Registrations == 1, "after %d registrations a caller is %v", u.Registrations, u)
+	}
+}
+
+// Bug 911.
+func TestStandInsComeFromALivingHome(t *testing.T) {
+	for dead, within := range map[time.Duration]time.Duration{0: 12 * second, 15 * second: second} {
+		access := federation.Access{UnauthenticatedIMSIs: "0010199999999"}
+		file := rigFile(2, access, federationtest.Other.Core(), netip.PrefixFrom(farEnd, 32))
+		r := newRigOf(t, file, nil)
+		r.addStandIns()
+		r.cutOff(r.Topology.Homes[1].Node(0))
+		r.wait(dead)
+		callers := r.dialWithoutSIMs(20)
+		r.wait(within)
+		for _, u := range callers {
+			r.require(u.Serving(), "%v after a home's death a caller dialled, and %v later it is %v", dead, within, u)
+		}
+	}
 }

@@ -34,12 +34,17 @@ func (r *rig) requireCall(p *phone, limit time.Duration) {
 	r.require(max(up, down) <= limit, "the call is silent for %v up and %v down", up, down)
 }
 
+// reboot starts an edge with an empty memory.
+func (r *rig) reboot(s *site) {
+	s.memory, s.paths = nil, nil
+	s.start()
+}
+
 // killWithItsMachine leaves edge a dead for a while, and then starts it with an empty memory.
 func (r *rig) killWithItsMachine(meanwhile func()) {
 	r.a.kill()
 	meanwhile()
-	r.a.memory = nil
-	r.a.start()
+	r.reboot(r.a)
 	r.a1.connect()
 	r.a2.connect()
 	r.wait(second)

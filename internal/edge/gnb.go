@@ -160,13 +160,14 @@ func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
 		e.refusal = nil
 	}
 	a.gnb, g.association, g.name = g, a, m.Name
-	e.tell(g, &n2.NGSetupResponse{Name: e.network.name, GUAMI: e.network.guami, Slice: e.network.slice, Retains: m.Retains})
-	if !m.Retains {
+	retained := m.Retains && len(g.connections) > 0 // by both ends. Otherwise the gNB drops its UEs, and their IDs.
+	e.tell(g, &n2.NGSetupResponse{Name: e.network.name, GUAMI: e.network.guami, Slice: e.network.slice, Retains: retained})
+	if !retained {
 		e.dropConnections(g)
 	}
 	e.stop(&g.timer)
 	e.keepCarriers(g)
-	e.trustPath(g)
+	e.probePath(g)
 	if e.entrance.overloaded {
 		e.tell(g, &n2.OverloadStart{})
 	}

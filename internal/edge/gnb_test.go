@@ -115,9 +115,9 @@ var gnbStories = []story{
 			by.Send(&ngap.UEContextReleaseRequest{AMFUENGAPID: &ie.AMFUENGAPID{Value: amf}, RANUENGAPID: &ie.RANUENGAPID{Value: ran}, Cause: &ie.Cause{Choice: &ie.CauseMisc{}}})
 			r.wait(10 * ms)
 		}
-		release(r.a2, 1, 1)
+		release(r.a2, p.AMFID(), 1)
 		r.require(refusedFor(r.a2, ie.CauseRadioNetwork{Value: ie.CauseRadioNetworkPresentUnknownLocalUENGAPID}), "for another gNB's UE: %+v", r.a2.Refusal)
-		release(r.a1, 1, 2)
+		release(r.a1, p.AMFID(), 2)
 		r.require(refusedFor(r.a1, ie.CauseRadioNetwork{Value: ie.CauseRadioNetworkPresentInconsistentRemoteUENGAPID}), "for a wrong pair: %+v", r.a1.Refusal)
 		hangUp()
 		r.requireWhole(p, 30*ms)

@@ -106,16 +106,19 @@ func (e *Edge) strangerSpoke(c *connection, pdu []byte) {
 	case f.rescue.isUnderWay(e.now):
 		e.rescueAnswered(f, pdu)
 	case f.challenger != 0 && len(pdu) <= maxFirstMessage:
+		f.answer = slices.Clone(pdu)
 		e.proxy.Say(e.now, f.challenger, notes.Append(nil, &answerNote{fetchNote{conn: c.AMF, name: f.name, pdu: pdu}}))
 	}
 }
 
 // inquiryAnswered takes the UE's answer, as the asker heard it.
 func (e *Edge) inquiryAnswered(asker session.NodeID, note *answerNote) {
-	u := e.sender(note.name, note.pdu)
-	if u == nil {
+	named := e.byTMSI[note.name]
+	i := slices.IndexFunc(named, func(u *ue) bool { return u.ending == nil && u.verifier(note.pdu) != nil })
+	if i < 0 {
 		return
 	}
+	u := named[i]
 	q := u.inquiryBy(asker)
 	if q == nil || q.conn != note.conn || q.vector == nil || q.failed {
 		return

@@ -119,9 +119,6 @@ func (e *Edge) Retain(now mono.Time, m proxy.Memory) (left int) {
 	e.now = now
 	left = e.proxy.KeepUEsIn(now, m)
 	e.hearCore()
-	if len(m.Bytes()) > 0 {
-		e.lastID = n2.AMFID(e.random()) // a gNB may still have connections that were not kept
-	}
 	return left
 }
 

@@ -143,12 +143,12 @@ func (e *Edge) recognise(name n2.TMSI, pdu []byte) (*ue, nas.Message) {
 		if !u.registered || u.security.usedUp() || u.isGivenUp() || !u.maySeal() {
 			continue
 		}
-		if plain, ok := u.security.open(pdu); ok {
+		if first := u.security.openFirst(pdu); first != nil {
 			if name == u.tmsi {
 				e.confirmName(u)
 			}
 			u.former = nil
-			return u, u.security.firstMessage(plain)
+			return u, first
 		}
 	}
 	return nil, nil
@@ -168,15 +168,18 @@ func (e *Edge) returned(u *ue, c *connection, cell n2.Cell, first nas.Message) {
 		e.serviceRequested(u, m)
 	case *nas.DeregReqUEOrig:
 		e.deregistered(u, m)
-	default:
-		e.counters[NASRefused]++
-		e.release(c, n2.NASUnspecified)
 	}
 }
 
-// firstMessage parses the message that open last took. If that has a ciphered container with such a message, it returns the one
-// inside, which has the elements that are not sent in clear (TS 24.501 4.4.6).
-func (s *security) firstMessage(opened []byte) nas.Message {
+// openFirst is open for a connection's first message. It returns nil, and changes nothing, unless that is one of the requests with which
+// a UE opens a connection (TS 24.501 3.1): any other was said on another connection, and has been overheard. If the request has a
+// ciphered container, it returns the request inside, which has the elements that are not sent in clear (TS 24.501 4.4.6).
+func (s *security) openFirst(pdu []byte) nas.Message {
+	after := *s
+	opened, verified := after.open(pdu)
+	if !verified {
+		return nil
+	}
 	m, _ := parseMM(opened)
 	var container *ie.NASMsgCntr
 	switch m := m.(type) {
@@ -184,7 +187,11 @@ func (s *security) firstMessage(opened []byte) nas.Message {
 		container = m.NASMsgCntr
 	case *nas.SvcReq:
 		container = m.NASMsgCntr
+	case *nas.DeregReqUEOrig:
+	default:
+		return nil
 	}
+	*s = after
 	if container == nil {
 		return m
 	}

@@ -30,6 +30,7 @@ type fetch struct {
 	rescue     *rescue          // once none has, and a copy here has verified it
 	refused    bool             // the home has said that this copy is old
 	challenger session.NodeID   // the edge that has challenged it
+	answer     []byte           // the last message that has been passed on to that edge
 }
 
 const (
@@ -144,10 +145,10 @@ func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 	}
 }
 
-// sender returns the UE whose context verifies a message, or nil. The message's count is left for whichever edge acts on it.
+// sender returns the UE whose context verifies a connection's first message, or nil. The message's count is left for whichever edge acts on it.
 func (e *Edge) sender(name n2.TMSI, pdu []byte) *ue {
 	for _, u := range e.byTMSI[name] {
-		if u.ending == nil && u.verifier(pdu) != nil {
+		if u.ending == nil && u.opensWith(pdu) {
 			return u
 		}
 	}
@@ -233,6 +234,8 @@ func (e *Edge) takeUp(f *fetch) {
 	if u != nil {
 		e.endFetch(f.conn)
 		e.returned(u, f.conn, f.message.Cell, first)
+		// The holder has acted on the answer, and could not take its count, which follows the first message's. That one gives the gNB's key.
+		u.security.open(f.answer)
 		return
 	}
 	if u = e.sender(f.name, f.message.NAS); u != nil && u.lentTo == 0 && f.rescue == nil { // it needs only a new key

@@ -32,7 +32,7 @@ func (e *Edge) N3(now mono.Time, from netip.AddrPort, datagram []byte) {
 		e.relayForwarded(c, from.Addr(), m, datagram)
 	case m.Type != gtpu.GPDU:
 	case from.Addr() == c.gnb.tunnel.Addr():
-		c.gnb.path.heard = true
+		c.gnb.path.heardUplink = true
 		e.uplink(c, m.Payload)
 	default:
 		e.uplinkFromAnother(c, from.Addr(), m.Payload)
@@ -152,7 +152,6 @@ func (e *Edge) newTEID(c *connection) n2.TEID {
 // openTunnel opens the uplink of a UE's session on a connection, and returns what its gNB is to be asked for.
 func (e *Edge) openTunnel(c *connection, u *ue) n2.SessionSetup {
 	c.teid, c.phone, c.emergency = e.newTEID(c), u.phone, u.session.emergency
-	e.proxy.Locate(u.phone, u.cell)
 	return n2.SessionSetup{
 		ID: u.session.id, Slice: e.network.slice, BitsPerS: u.session.bitsPerS, Flows: u.session.flows, Emergency: c.emergency,
 		Uplink: n2.Tunnel{Addr: e.network.n3, TEID: c.teid},
@@ -212,7 +211,13 @@ func (e *Edge) setDownlink(c *connection, t n2.Tunnel, flows n2.Flows) {
 		delete(e.byDownlink, c.downlink)
 	}
 	c.downlink, c.flows = t, flows
-	if t.Exists() {
-		e.byDownlink[t] = c
+	if !t.Exists() {
+		return
 	}
+	// A gNB that gives a tunnel to another UE has lost the connection that had it.
+	if lost := e.byDownlink[t]; lost != nil && lost.gnb == c.gnb && lost.ue != nil && lost.ue != c.ue {
+		e.closeTunnel(lost)
+		e.release(lost, n2.TransportUnavailable)
+	}
+	e.byDownlink[t] = c
 }

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
@@ -9,7 +8,7 @@ import (
 	"baton/internal/edge/proxy"
 )
 
-// Downlink is sent only to a gNB that shows itself on N3: by its uplink, or by answering an Echo Request (TS 29.281 7.2.1).
+// Downlink is sent only to a gNB that N3 reaches, which it shows by answering Echo Requests (TS 29.281 7.2.1). Uplink shows only the other direction.
 // While a gNB's path is down, the proxy keeps its UEs' downlink, unbilled.
 //
 // What has been sent reaches the bill once the gNB has answered a request that followed it. A gNB that had only stalled answers
@@ -20,27 +19,27 @@ const (
 	proveAfter = 20 * time.Millisecond
 	// A path is looked at every pathEvery while it carries downlink, or is down.
 	pathEvery = 100 * time.Millisecond
-	// It is down after missesAllowed looks in silence, or after missesWithoutN2 if the gNB has no association either.
+	// It is down after missesAllowed looks with no answer, or after missesWithoutN2 if the gNB has no association either.
 	missesAllowed   = 5
 	missesWithoutN2 = 2
 	// After missesOfTheDead, which no association outlasts, its answers are no longer waited for.
 	missesOfTheDead = 100
-	// A gNB that has never answered an Echo Request is asked every probeEvery, and trusted for as long as it has an association.
-	probeEvery = time.Minute
+	// A gNB that has never answered an Echo Request is asked every probeEvery, and trusted for as long as it has an association or sends uplink.
+	probeEvery = time.Second
 )
 
 // path is what an edge knows of N3 to one gNB.
 type path struct {
 	proxy.Path
-	heard, used bool // since the last look
-	down        bool
-	misses      int
-	ignored     int    // looks since its last answer, at which it owed one and had sent uplink
-	usedIn      uint64 // the round of the last packet
-	downIn      uint64 // the round in which it went down, or zero once it has answered since
-	probeAt     mono.Time
-	timer       timer
-	prover      timer // runs from a round's first packet until its request
+	answered, heardUplink, used bool // since the last look
+
+	down    bool
+	misses  int
+	usedIn  uint64 // the round of the last packet
+	downIn  uint64 // the round in which it last went down, or zero once it has answered since
+	probeAt mono.Time
+	timer   timer
+	prover  timer // runs from a round's first packet until its request
 }
 
 // owes reports whether the gNB has been sent packets that are neither proven nor written off.
@@ -59,13 +58,13 @@ func (e *Edge) usePath(g *gnb) {
 }
 
 func (e *Edge) watchPath(g *gnb) {
-	g.path.heard, g.path.used = false, false
+	g.path.answered, g.path.heardUplink, g.path.used = false, false, false
 	e.after(&g.path.timer, pathEvery, func() { e.lookAtPath(g) })
 }
 
 func (e *Edge) lookAtPath(g *gnb) {
 	p := &g.path
-	lives := p.heard && (!p.down || !p.Answers) // uplink may have been on its way when the gNB died
+	lives := p.answered || p.heardUplink && !p.Answers
 	missed := !lives && (p.Answers || g.association == nil)
 	if lives {
 		p.misses = 0
@@ -73,13 +72,10 @@ func (e *Edge) lookAtPath(g *gnb) {
 	if missed {
 		p.misses++
 	}
-	if lives && p.owes() {
-		p.ignored++
-	}
 	if missed || p.owes() || !p.Answers && e.now >= p.probeAt {
 		e.echo(g)
 	}
-	if p.owes() && (p.ignored > missesAllowed || p.misses > missesOfTheDead) { // no answer is coming
+	if p.owes() && p.misses > missesOfTheDead { // no answer is coming
 		e.settlePath(p, p.Asked)
 	}
 	if p.owes() || len(g.connections) > 0 && (p.used || p.misses > 0) {
@@ -87,7 +83,8 @@ func (e *Edge) lookAtPath(g *gnb) {
 	} else {
 		p.used, p.misses = false, 0
 	}
-	e.setPath(g, p.misses > missesAllowed || p.misses > missesWithoutN2 && g.association == nil)
+	staysDown := p.down && p.misses > 0
+	e.setPath(g, staysDown || p.misses > missesAllowed || p.misses > missesWithoutN2 && g.association == nil)
 }
 
 func (e *Edge) echo(g *gnb) {
@@ -98,7 +95,11 @@ func (e *Edge) echo(g *gnb) {
 
 func (e *Edge) echoed(g *gnb, sequence uint16) {
 	p := &g.path
-	p.Answers, p.heard = true, true
+	if !p.Answers {
+		e.answerers.forget(g)
+		e.answerers.note(g)
+	}
+	p.Answers, p.answered = true, true
 	if later := uint64(uint16(p.Asked) - sequence); later < p.Asked-p.Proven {
 		e.settlePath(p, p.Asked-later)
 	}
@@ -110,7 +111,7 @@ func (e *Edge) settlePath(p *path, round uint64) {
 	if p.downIn != 0 && round > p.downIn && p.owes() {
 		e.proxy.WriteOffAll(e.now, &p.Path, p.downIn)
 	}
-	p.Proven, p.downIn, p.ignored = round, 0, 0
+	p.Proven, p.downIn = round, 0
 }
 
 // leaveGNB precedes a UE's going on elsewhere. If its last gNB is down, the UE cannot wait to hear whether that had only stalled.
@@ -118,6 +119,20 @@ func (e *Edge) leaveGNB(u *ue) {
 	if g := u.lastGNB; g != nil && g.path.down && u.hasPhone {
 		e.proxy.WriteOff(e.now, u.phone, &g.path.Path, g.path.usedIn)
 	}
+}
+
+// probePath follows NG Setup. So an edge knows whether a gNB answers Echo before it has a packet for it.
+func (e *Edge) probePath(g *gnb) {
+	p := &g.path
+	e.echo(g)
+	if e.answerers.has(g) {
+		p.Answers = true
+		return
+	}
+	e.settlePath(p, p.Asked) // another gNB may have been in its place
+	p.Answers = false
+	e.answerers.forget(g)
+	e.trustPath(g)
 }
 
 func (e *Edge) trustPath(g *gnb) {
@@ -140,7 +155,7 @@ func (e *Edge) setPath(g *gnb, down bool) {
 	g.path.down = down
 	if down {
 		e.counters[PathsLost]++
-		g.path.downIn = cmp.Or(g.path.downIn, g.path.Asked)
+		g.path.downIn = g.path.Asked
 	}
 	for _, c := range g.inOrder(func(c *connection) bool { return c.ue != nil && c.ue.conn == c }) {
 		e.steerDownlink(c.ue)

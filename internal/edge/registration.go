@@ -10,7 +10,6 @@ import (
 
 	"baton/internal/edge/n2"
 	"baton/internal/model/session"
-	"baton/internal/protocol/peer"
 )
 
 // registration is a UE's first registration at this federation, or its first since the edges lost its context (TS 23.502 4.2.2.2).
@@ -26,11 +25,12 @@ import (
 //
 // To the core, a registration is a whole attach. So a registered UE has an address before it asks for a PDU session.
 type registration struct {
-	resynced bool   // the UE has refused one challenge's SQN
-	keyed    bool   // the core has given K_AMF
-	secured  bool   // the UE has taken the security context into use
-	standIns int    // how many have been drawn for it
-	visit    *visit // nil unless it is a roamer's
+	challenge challenge
+	keyed     bool // the core has given K_AMF
+	secured   bool // the UE has taken the security context into use
+	standIns  int  // how many have been drawn for it
+	draw      draw
+	visit     *visit // nil unless it is a roamer's
 }
 
 // coreWait is how long the core has for each step. It is within the UE's own 15 s for the whole (T3510).
@@ -89,12 +89,12 @@ func (e *Edge) beforeSecurity(u *ue, pdu []byte) {
 			return
 		}
 	case *nas.AuthRsp:
-		if u.procedure == authenticating {
+		if u.answersChallenge() {
 			e.authenticationAnswered(u, m)
 			return
 		}
 	case *nas.AuthFailure:
-		if u.procedure == authenticating {
+		if u.answersChallenge() {
 			e.authenticationFailed(u, m)
 			return
 		}
@@ -134,64 +134,6 @@ func (e *Edge) awaitCore(u *ue) { e.awaitCoreFor(u, coreWait) }
 func (e *Edge) awaitCoreFor(u *ue, wait time.Duration) {
 	u.procedure = awaitingCore
 	e.after(&u.timer, wait, func() { e.reject(u, tryLater) })
-}
-
-// challenged takes the home's challenge.
-func (e *Edge) challenged(u *ue, rand, autn [16]byte) {
-	switch r := u.registration; {
-	case r == nil || r.keyed:
-	case r.standIns > 0:
-		e.proxy.Answer(e.now, u.phone, [16]byte{})
-	case r.visit != nil:
-		e.askGround(u, peer.AskRoaming{Step: peer.HomeChallenge, RAND: rand})
-	default:
-		e.authenticate(u, rand, autn)
-	}
-}
-
-// authenticate puts a challenge to the UE (TS 24.501 5.4.1.3).
-func (e *Edge) authenticate(u *ue, rand, autn [16]byte) {
-	ask := func() { e.say(u, authenticationRequest(u.security.ksi, rand, autn)) }
-	e.begin(u, authenticating, ask, func() { e.forget(u) })
-}
-
-func (e *Edge) authenticationAnswered(u *ue, m *nas.AuthRsp) {
-	if m.AuthRspParam == nil || len(m.AuthRspParam.Res) != 16 {
-		e.rejectAuthentication(u)
-		return
-	}
-	if u.roamer {
-		e.askGround(u, peer.AskRoaming{Step: peer.PartnerConfirm, RESStar: [16]byte(m.AuthRspParam.Res)})
-		return
-	}
-	e.awaitCore(u)
-	e.proxy.Answer(e.now, u.phone, [16]byte(m.AuthRspParam.Res))
-}
-
-// authenticationFailed takes the UE's refusal of a challenge. One SQN that is out of range is mended (TS 33.501 6.1.3.3).
-func (e *Edge) authenticationFailed(u *ue, m *nas.AuthFailure) {
-	outOfRange := m.Cause5GMM.Value == ie.Cause5GMM_SynchFailure && m.AuthFailureParam != nil && len(m.AuthFailureParam.Value) == 14
-	if !outOfRange || u.registration.resynced {
-		e.rejectAuthentication(u)
-		return
-	}
-	u.registration.resynced = true
-	e.counters[Resynchronisations]++
-	if u.roamer {
-		e.askGround(u, peer.AskRoaming{Step: peer.PartnerResync, AUTS: [14]byte(m.AuthFailureParam.Value)})
-		return
-	}
-	e.awaitCore(u)
-	e.proxy.Resync(e.now, u.phone, [14]byte(m.AuthFailureParam.Value))
-}
-
-func (e *Edge) rejectAuthentication(u *ue) {
-	e.counters[AuthenticationsFailed]++
-	if e.lendStandIn(u) {
-		return
-	}
-	e.say(u, &nas.AuthRej{})
-	e.forgetBecause(u, n2.AuthenticationFailure)
 }
 
 // keyed starts Security Mode Control with the key that the core has given (TS 24.501 5.4.2).

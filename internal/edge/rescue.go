@@ -29,7 +29,7 @@ import (
 // rescue is the authentication of a UE from a copy of its context that may be stale. It is part of a fetch.
 type rescue struct {
 	session session.ID
-	number  uint64 // of the request for a vector. Its low half names the connection.
+	number  uint64 // of the request for a vector
 	context context
 	service session.Service
 	first   nas.Message
@@ -63,6 +63,12 @@ func (x *context) verifier(pdu []byte) *security {
 	return nil
 }
 
+// opensWith reports whether a UE may open a connection with a message. The message's count is not taken.
+func (x *context) opensWith(pdu []byte) bool {
+	s := x.verifier(pdu)
+	return s != nil && new(*s).openFirst(pdu) != nil
+}
+
 // nextKeySet returns the ngKSI for a challenge. A UE refuses that of its keys, and some that of their last challenge.
 func (x *context) nextKeySet(inUse uint8) uint8 {
 	x.challenges++
@@ -72,7 +78,7 @@ func (x *context) nextKeySet(inUse uint8) uint8 {
 // copyFor returns the copy from which a stranger could be rescued, or a nil context.
 func (e *Edge) copyFor(f *fetch) (session.ID, *context, session.Service) {
 	for _, d := range e.dormantNames[f.name] {
-		if e.proxy.PrefersDormant(d.session) && d.context.verifier(f.message.NAS) != nil {
+		if e.proxy.PrefersDormant(d.session) && d.context.opensWith(f.message.NAS) {
 			return d.session, &d.context, d.service
 		}
 	}
@@ -89,11 +95,10 @@ func (e *Edge) startRescue(f *fetch) bool {
 		return false
 	}
 	if f.rescue == nil {
-		r := &rescue{session: id, number: uint64(e.random()|1)<<32 | uint64(f.conn.AMF), service: service, after: *x.verifier(f.message.NAS)}
+		r := &rescue{session: id, number: e.newRequestNumber(f.conn), service: service, after: *x.verifier(f.message.NAS)}
 		r.ksi = x.nextKeySet(r.after.ksi)
 		r.context = *x
-		plain, _ := r.after.open(f.message.NAS)
-		r.first = r.after.firstMessage(plain)
+		r.first = r.after.openFirst(f.message.NAS)
 		f.rescue = r
 	}
 	e.proxy.AskVector(e.now, f.rescue.session, f.rescue.number)
@@ -107,7 +112,7 @@ func (r *rescue) isUnderWay(now mono.Time) bool {
 
 // challengeStranger takes the home's answer, if it is for a rescue.
 func (e *Edge) challengeStranger(v *peer.Vector) {
-	c := e.connections[n2.AMFID(uint32(v.Number))]
+	c := e.requester(v.Number)
 	if c == nil || c.fetch == nil {
 		return
 	}

@@ -62,6 +62,7 @@ type site struct {
 	n3     netip.Addr
 	wake   func()
 	memory memory
+	paths  memory
 	behind bool // its host always has more input
 	yields bool // in every other turn
 	links  map[edge.Association]*cell
@@ -87,6 +88,7 @@ type cell struct {
 	deaf    bool                // it hears no N2
 	noEcho  bool                // it answers no Echo Request
 	wakesAt mono.Time           // until then its N3 waits unread
+	hearsAt mono.Time           // until then its N2 does
 }
 
 // phone is a UE, and what has passed between it and the data network.
@@ -113,23 +115,36 @@ func newRig(t *testing.T, access federation.Access, c *capture) *rig {
 
 // newRigWith puts edge b in front of any core.
 func newRigWith(t *testing.T, access federation.Access, c *capture, behindB session.CoreID, emergency ...netip.Prefix) *rig {
+	return newRigOf(t, rigFile(1, access, behindB, emergency...), c)
+}
+
+// rigFile returns a rig's federation.
+func rigFile(grounds int, access federation.Access, behindB session.CoreID, emergency ...netip.Prefix) federation.File {
 	one := func(kind federation.Kind) federationtest.Core {
 		return federationtest.Core{Kind: kind, Shards: 1, Replicas: 1}
 	}
-	file := federationtest.File(1<<15, one(federation.Ground), one(federation.Plane), one(federation.Plane))
-	a, b := federationtest.AddEdge(&file, federationtest.Plane.Core(), 1), federationtest.AddEdge(&file, behindB, 3)
+	cores := []federationtest.Core{one(federation.Ground), one(federation.Plane), one(federation.Plane)}
+	for range grounds - 1 {
+		cores = append(cores, one(federation.Ground))
+	}
+	file := federationtest.File(1<<15, cores...)
+	a := federationtest.AddEdge(&file, federationtest.Plane.Core(), 1)
+	federationtest.AddEdge(&file, behindB, 3)
 	listed := &file.Cores[a.Core()-1].Edge.GNBs
 	*listed = append(*listed, federation.GNB{ID: 2, Address: (*listed)[0].Address.Next()})
 	access.DNS = []netip.Addr{dns.Prev(), dns} // the test UE keeps the last
 	file.Access, file.Destinations.Emergency = access, emergency
+	return file
+}
 
+func newRigOf(t *testing.T, file federation.File, c *capture) *rig {
 	r := &rig{World: edgetest.New(t, file), T: t, file: file, cells: map[netip.Addr]*cell{}, onN3: map[string]bool{}, capture: c}
 	r.OnPacket = r.reachedFarEnd
 	r.network = &nr.Network{
 		MCC: file.MCC, MNC: file.MNC, Access: file.AccessOrDefault(), HomeKey: r.Topology.HomeKey,
 		Clock: r.World, Rand: r.Rand, Fault: func(err error) { t.Error(err) }, Radio: 4 * ms, Retune: 20 * ms,
 	}
-	r.a, r.b = r.newSite(a), r.newSite(b)
+	r.a, r.b = r.newSite(r.Topology.Edges()[0]), r.newSite(r.Topology.Edges()[1])
 	r.a1, r.a2, r.b1 = r.listedCell(r.a, 0), r.listedCell(r.a, 1), r.listedCell(r.b, 0)
 	r.wait(2 * second)
 	r.require(r.a1.Ready && r.a2.Ready && r.b1.Ready, "the gNBs are not set up")
@@ -190,6 +205,7 @@ func (s *site) start() int {
 	r.require(err == nil, "%v", err)
 	s.links = map[edge.Association]*cell{}
 	s.wake()
+	s.RetainPaths(&s.paths)
 	return s.Retain(r.Now(), &s.memory)
 }
 
@@ -236,7 +252,11 @@ func (o output) N2(a edge.Association, _ uint16, m n2.Message) {
 	b, err := n2.Encode(m)
 	o.r.require(err == nil, "%v", err)
 	o.r.capture.ngap(b)
-	o.r.After(hop, func() {
+	delay := hop
+	if c := o.links[a]; c != nil {
+		delay = max(hop, c.hearsAt.Sub(o.r.Now()))
+	}
+	o.r.After(delay, func() {
 		if c := o.links[a]; c != nil && c.link == a && !c.deaf {
 			c.GNB.N2(b)
 		}
@@ -332,7 +352,7 @@ func (l link) N3(to netip.Addr, datagram []byte) {
 func (r *rig) provisioned(n int, terms admin.Subscriber) []*phone {
 	var put admin.PutSubscribers
 	for range n {
-		imsi, err := session.ParseIMSI(fmt.Sprintf("00101%010d", len(r.phones)))
+		imsi, err := session.ParseIMSI(fmt.Sprintf("%s%s%0*d", r.file.MCC, r.file.MNC, 12-len(r.file.MNC), len(r.phones)))
 		r.require(err == nil, "%v", err)
 		terms.IMSI, terms.K, terms.OPc = imsi, [16]byte{1, byte(len(r.phones))}, [16]byte{2}
 		p := &phone{index: uint32(len(r.phones)), UE: r.network.NewUE(imsi, aka.Keys{K: terms.K, OPc: terms.OPc})}
@@ -467,6 +487,14 @@ func (r *rig) requireHeard(p *phone, gap time.Duration) {
 // requireExactBills deregisters every UE, and compares the ledger with what crossed the gateway and N3.
 func (r *rig) requireExactBills() {
 	r.Helper()
+	billed := r.finalBills()
+	for _, p := range r.phones {
+		r.require(billed[p.IMSI] == [2]uint64{p.up.bytes, p.down.bytes}, "%v is billed %v, for %d up and %d down", p.IMSI, billed[p.IMSI], p.up.bytes, p.down.bytes)
+	}
+}
+
+// finalBills deregisters every UE, and returns the uplink and the downlink that the ledger then has for each.
+func (r *rig) finalBills() map[session.IMSI][2]uint64 {
 	for _, p := range r.phones {
 		p.Deregister(false)
 	}
@@ -480,11 +508,8 @@ func (r *rig) requireExactBills() {
 		}
 		from = page.First + uint64(len(page.Records))
 		if from >= page.End {
-			break
+			return billed
 		}
-	}
-	for _, p := range r.phones {
-		r.require(billed[p.IMSI] == [2]uint64{p.up.bytes, p.down.bytes}, "%v is billed %v, for %d up and %d down", p.IMSI, billed[p.IMSI], p.up.bytes, p.down.bytes)
 	}
 }
 

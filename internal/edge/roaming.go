@@ -8,7 +8,6 @@ import (
 
 	"github.com/free5gc/nas/ie"
 
-	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -21,7 +20,7 @@ import (
 type visit struct {
 	partner string
 	node    session.NodeID
-	number  uint64           // its low half names the connection
+	number  uint64           // of its requests
 	awaits  peer.RoamingStep // or zero
 	rand    [16]byte         // of the home's latest challenge
 	kamf    [32]byte         // the partner's, once the UE has a phone
@@ -51,7 +50,7 @@ func (e *Edge) beginVisit(u *ue, p *federation.Partner, id *ie.MobileId5GS, outp
 	default:
 		e.visits[p.Name]++
 		u.roamer = true
-		u.registration.visit = &visit{partner: p.Name, node: node, number: uint64(e.random())<<32 | uint64(u.conn.AMF)}
+		u.registration.visit = &visit{partner: p.Name, node: node, number: e.newRequestNumber(u.conn)}
 		e.askGround(u, peer.AskRoaming{Step: peer.PartnerChallenge, SUCI: suci})
 	}
 }
@@ -87,7 +86,7 @@ func (e *Edge) askGround(u *ue, m peer.AskRoaming) {
 }
 
 func (e *Edge) groundAnswered(from session.NodeID, m *peer.Roaming) {
-	c := e.connections[n2.AMFID(uint32(m.Number))]
+	c := e.requester(m.Number)
 	if c == nil || c.ue == nil || c.ue.registration == nil {
 		return
 	}

@@ -7,12 +7,14 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
 )
 
 // A story is played on a new rig. When it ends, every UE deregisters, and nothing of them may be left.
@@ -120,5 +122,24 @@ func TestTsharkFindsNothingMalformed(t *testing.T) {
 		if !strings.Contains(strings.ToLower(shown), strings.ToLower(want)) {
 			t.Errorf("tshark saw no %q", want)
 		}
+	}
+}
+
+// Bug 895. NGAP and NAS order the digits of such an MNC differently.
+func TestTsharkReadsAnMNCOfThreeDigitsInEveryMessage(t *testing.T) {
+	c, file := &capture{seen: map[string]bool{}}, rigFile(1, federation.Access{NullCiphering: true}, federationtest.Other.Core())
+	file.MCC, file.MNC = "310", "412"
+	r := newRigOf(t, file, c)
+	p := r.served(r.a1)
+	r.handOver(p, r.b1)
+	r.sleep(p)
+	r.sendDown(p, p.Address, false)
+	r.Await(second, "the UE is paged", func() bool { return len(p.down.heard) == 1 })
+
+	// A line of tshark's ends in the field's value.
+	codes := regexp.MustCompile(`(?m)^Mobile (Country|Network) Code.* (\d+)$`).FindAllStringSubmatch(dissect(t, c.n2.Bytes(), "-S", "38412,38412,60"), -1)
+	r.require(len(codes) >= 2*7, "tshark saw only %d codes", len(codes))
+	for _, code := range codes {
+		r.require(code[2] == map[string]string{"Country": file.MCC, "Network": file.MNC}[code[1]], "tshark read %q", code[0])
 	}
 }

@@ -24,7 +24,7 @@ type context struct {
 	// (TS 24.501 5.4.4.6); from then on they are the same. Zero is none.
 	tmsi, formerTMSI n2.TMSI
 	address          session.Address
-	cell             session.Cell // where it last opened a connection
+	cell             session.Cell // where a gNB last said that it was
 	challenges       uint8        // how many it has had since it registered
 	session          pduSession
 	emergencyOnly    bool // it is registered for emergency services
@@ -184,6 +184,20 @@ func (e *Edge) connect(u *ue, c *connection) {
 	e.stop(&u.unheard)
 	e.unplanMove(u)
 	if u.registered {
+		e.proxy.Locate(u.phone, u.cell)
+		e.followPlan(u)
+	}
+}
+
+// relocate takes a gNB's word of where a connected UE is. Emergency records name that cell, and the UE follows that cell's plan.
+func (e *Edge) relocate(u *ue, at n2.Location) {
+	if !at.HasCell || session.Cell(at.Cell) == u.cell {
+		return
+	}
+	u.cell = session.Cell(at.Cell)
+	e.touch(u)
+	e.proxy.Locate(u.phone, u.cell)
+	if u.registered && !u.inHandover() {
 		e.followPlan(u)
 	}
 }

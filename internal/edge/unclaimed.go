@@ -27,7 +27,7 @@ func (e *Edge) reclaim(name n2.TMSI, pdu []byte) {
 	if len(e.unclaimed) == 0 || name == 0 || e.sender(name, pdu) != nil {
 		return
 	}
-	i := slices.IndexFunc(e.unclaimed, func(u *ue) bool { return u.verifier(pdu) != nil })
+	i := slices.IndexFunc(e.unclaimed, func(u *ue) bool { return u.opensWith(pdu) })
 	if i < 0 {
 		return
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // An Xn handover is the gNBs' own business, until the target asks for the path to be switched (TS 23.502 4.9.1.2). It needs
-// both gNBs at one edge. The connection keeps its AMF ID and its uplink tunnel, and changes gNB.
+// both gNBs at one edge. The connection keeps its AMF ID and its uplink tunnel, and changes gNB. No other edge knows that ID: see ids.go.
 
 // xnSwitch is the uplink that crosses a path switch. The target sends on the tunnel before the edge has heard of the move, and
 // the source after.
@@ -83,6 +83,7 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 	c.gnb, u.lastGNB = g, g
 	e.name(c, m.RAN)
 	e.setDownlink(c, s.Downlink, s.Flows)
+	e.relocate(u, m.Location)
 
 	done := &n2.PathSwitchRequestAcknowledge{
 		IDs: c.IDs, Slice: e.network.slice, NextHop: u.security.switched(),

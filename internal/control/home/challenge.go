@@ -84,15 +84,16 @@ type challenges struct {
 	toAMF     map[Row]*challenge     // each subscriber's latest vector for a third party
 	unlogged  map[attempt]*challenge // a later one does not displace it: its phone may be the one that is still there
 	bySession map[session.ID]*challenge
-	expiring  []*challenge // oldest first
-	vectors   []*challenge // likewise
+	borrowers map[Row]*challenge // each stand-in's latest to have been answered
+	expiring  []*challenge       // oldest first
+	vectors   []*challenge       // likewise
 	contests  contests
 }
 
 func newChallenges() challenges {
 	return challenges{
 		unlogged: map[attempt]*challenge{}, toPhone: map[asker]*challenge{}, toAMF: map[Row]*challenge{}, bySession: map[session.ID]*challenge{},
-		contests: contests{byRow: map[Row]contest{}},
+		borrowers: map[Row]*challenge{}, contests: contests{byRow: map[Row]contest{}},
 	}
 }
 
@@ -101,6 +102,9 @@ func (cs *challenges) expire(now mono.Time) {
 		c := cs.expiring[0]
 		if by := (asker{c.row, c.caller.Edge}); cs.toPhone[by] == c {
 			delete(cs.toPhone, by)
+		}
+		if cs.borrowers[c.row] == c {
+			delete(cs.borrowers, c.row)
 		}
 		delete(cs.bySession, c.Session)
 		delete(cs.unlogged, attempt{c.row, c.caller.Transaction})
@@ -202,14 +206,17 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 	switch {
 	case sub.gone, id.Home() != l.state.prefix && id != sub.latest:
 		return session.CauseChallengeExpired
-	case c.caller.StandIn && l.state.Authentication.vetStandIn(sub, id) != session.CauseNone:
-		return l.state.Authentication.vetStandIn(sub, id)
 	case !c.caller.StandIn && !session.Same(resStar, c.xres):
 		return session.CauseAuthentication
 	case sub.barred && (sub.deleted || !c.caller.Emergency):
 		return session.CauseBarred
 	case sub.keyDigest() != c.keys:
 		return session.CauseAuthentication
+	}
+	if c.caller.StandIn {
+		if cause := l.lendStandIn(c, sub); cause != session.CauseNone {
+			return cause
+		}
 	}
 	if c.unanswered > 0 && l.state.sessions.Get(sub.latest) != nil {
 		l.challenges.contests.note(c.at, c.row, sub.latest)

@@ -16,3 +16,15 @@ func (au *authentication) vetStandIn(sub *subscriber, toBe session.ID) session.C
 	}
 	return session.CauseNone
 }
+
+// lendStandIn is vetStandIn for the answer to a challenge. A session that this leader has proposed counts as one that has begun.
+func (l *Leader) lendStandIn(c *challenge, sub *subscriber) session.Cause {
+	if other := l.challenges.borrowers[c.row]; other != nil && other != c && other.Session > sub.latest {
+		return session.CausePoolExhausted
+	}
+	cause := l.state.Authentication.vetStandIn(sub, c.Session)
+	if cause == session.CauseNone {
+		l.challenges.borrowers[c.row] = c
+	}
+	return cause
+}

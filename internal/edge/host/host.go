@@ -34,6 +34,8 @@ const (
 	saveEvery      = 100 * time.Millisecond
 	// mostMemoryBytes is room for several footprints. Only what is used is allocated.
 	mostMemoryBytes = 1 << 30
+	// mostPathsBytes is room for 32 times the gNBs that an edge may list.
+	mostPathsBytes = 64 << 10
 )
 
 // ErrRestart is the cause with which to end the context of Run if another process follows at once. The last counts are left to
@@ -105,6 +107,10 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	l.courier = udp.NewCourier(l.n3, core)
 	defer l.courier.Close()
 	lab.Watch(l.edge.Proxy(), l.n3)
+	if memory, unusable := e.memory("paths1", mostPathsBytes); unusable == nil {
+		defer func() { err = errors.Join(err, memory.Close(l.stopping && l.leavesNothing())) }()
+		l.edge.RetainPaths(memory)
+	}
 	if ues != nil {
 		if left := l.edge.Retain(mono.Now(), ues); left > 0 {
 			e.Log.Info("it goes on with the UEs of its last process", "ues", left)

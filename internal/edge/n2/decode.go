@@ -116,7 +116,7 @@ func (r *reader) message(parsed ngap.Message) Message {
 	case *ngap.InitialUEMessage:
 		return &InitialUEMessage{RAN: RANID(need(r, m.RANUENGAPID).Value), NAS: need(r, m.NASPDU).Value, TMSI: r.tmsi(m.FiveGSTMSI), Cell: r.cell(need(r, m.UserLocationInformation))}
 	case *ngap.UplinkNASTransport:
-		return &UplinkNASTransport{IDs: r.ids(m.AMFUENGAPID, m.RANUENGAPID), NAS: need(r, m.NASPDU).Value}
+		return &UplinkNASTransport{IDs: r.ids(m.AMFUENGAPID, m.RANUENGAPID), NAS: need(r, m.NASPDU).Value, Location: r.location(m.UserLocationInformation)}
 	case *ngap.InitialContextSetupResponse:
 		out := &InitialContextSetupResponse{IDs: r.ids(m.AMFUENGAPID, m.RANUENGAPID)}
 		for _, s := range maybe(m.PDUSessionResourceSetupListCxtRes).List {
@@ -157,7 +157,7 @@ func (r *reader) message(parsed ngap.Message) Message {
 	case *ngap.HandoverFailure:
 		return &HandoverFailure{AMF: AMFID(need(r, m.AMFUENGAPID).Value), Cause: causeOf(m.Cause)}
 	case *ngap.HandoverNotify:
-		return &HandoverNotify{r.ids(m.AMFUENGAPID, m.RANUENGAPID)}
+		return &HandoverNotify{r.ids(m.AMFUENGAPID, m.RANUENGAPID), r.location(m.UserLocationInformation)}
 	case *ngap.HandoverCancel:
 		return &HandoverCancel{r.ids(m.AMFUENGAPID, m.RANUENGAPID)}
 	case *ngap.UplinkRANStatusTransfer:
@@ -166,6 +166,7 @@ func (r *reader) message(parsed ngap.Message) Message {
 		return &UplinkRANStatusTransfer{IDs: r.ids(m.AMFUENGAPID, m.RANUENGAPID), Container: container}
 	case *ngap.PathSwitchRequest:
 		out := &PathSwitchRequest{IDs: r.ids(m.SourceAMFUENGAPID, m.RANUENGAPID), Algorithms: algorithmsOf(maybe(m.UESecurityCapabilities))}
+		out.Location = r.location(m.UserLocationInformation)
 		for _, s := range need(r, m.PDUSessionResourceToBeSwitchedDLList).List {
 			out.Ready = append(out.Ready, r.switched(s))
 		}

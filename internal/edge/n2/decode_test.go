@@ -40,7 +40,7 @@ func TestAnotherGNBsMessagesAreRead(t *testing.T) {
 		&NGSetupRequest{PLMN: plmn, GNB: 8, Name: "PacketRusher", Areas: []Area{{TAI{plmn, 1}, []Slice{{1, []byte{0, 0, 1}}}}}},
 		&PDUSessionResourceSetupResponse{IDs: ids, Ready: session("198.51.100.10")},
 		&HandoverRequestAcknowledge{IDs: ids, Ready: session("198.51.100.11"), Container: []byte{0, 3, 0, 0, 17}},
-		&HandoverNotify{ids},
+		&HandoverNotify{ids, Location{0x9000, true}},
 	} {
 		if got := Decode(messages[reflect.TypeOf(want).Elem().Name()]); !reflect.DeepEqual(got, want) {
 			t.Errorf("%+v, and not %+v", got, want)
@@ -52,7 +52,7 @@ func TestAnotherGNBsMessagesAreRead(t *testing.T) {
 }
 
 func TestAnMNCOfThreeDigits(t *testing.T) {
-	if got := NewPLMN("310", "410"); got != (PLMN{0x13, 0x00, 0x14}) {
+	if got := NewPLMN("310", "410"); got != (PLMN{0x13, 0x40, 0x01}) {
 		t.Errorf("310-410 is %x", got)
 	}
 }

@@ -54,6 +54,7 @@ type (
 	UplinkNASTransport struct {
 		IDs
 		NAS []byte
+		Location
 	}
 	// InitialContextSetupResponse says that the radio is secured (9.2.2.2).
 	InitialContextSetupResponse struct {
@@ -117,7 +118,10 @@ type (
 		Cause Cause
 	}
 	// HandoverNotify says that the UE has reached the target (9.2.3.7).
-	HandoverNotify struct{ IDs }
+	HandoverNotify struct {
+		IDs
+		Location
+	}
 	// HandoverCancel says that the source keeps the UE (9.2.3.11).
 	HandoverCancel struct{ IDs }
 	// UplinkRANStatusTransfer gives the source's PDCP counts, for the target (9.2.3.13).
@@ -130,6 +134,7 @@ type (
 		IDs
 		Algorithms Algorithms
 		Ready      []SessionReady
+		Location
 	}
 )
 

@@ -89,6 +89,13 @@ func (r *reader) tmsi(s *ie.FiveGSTMSI) *TMSI {
 	return new(TMSI(r.number(need(r, s.FiveGTMSI).Value, 32)))
 }
 
+func (r *reader) location(l *ie.UserLocationInformation) Location {
+	if _, onNR := maybe(l).Choice.(*ie.UserLocationInformationNR); !onNR {
+		return Location{}
+	}
+	return Location{r.cell(l), true}
+}
+
 // cell returns zero for a UE that is not on NR.
 func (r *reader) cell(location *ie.UserLocationInformation) Cell {
 	nr, ok := location.Choice.(*ie.UserLocationInformationNR)

@@ -95,7 +95,7 @@ func decodeDirectly(b []byte) Message {
 		m = &InitialUEMessage{RAN: RANID(s.whole(e.ran, 2)), NAS: slices.Clone(s.sized(&e.nas)), TMSI: s.tmsi(e.tmsi), Cell: s.cell(e.location)}
 	case initiating | ngap.ProcedureCodeUplinkNASTransport:
 		e := s.elements(body, noSessions)
-		m = &UplinkNASTransport{IDs: s.ids(&e), NAS: s.sized(&e.nas)}
+		m = &UplinkNASTransport{IDs: s.ids(&e), NAS: s.sized(&e.nas), Location: Location{s.cell(e.location), true}}
 	case successful | ngap.ProcedureCodeInitialContextSetup:
 		e := s.elements(body, ie.ProtocolIEIDPDUSessionResourceSetupListCxtRes)
 		m = &InitialContextSetupResponse{IDs: s.ids(&e), Ready: s.ready(e.sessions)}

@@ -31,15 +31,17 @@ func (i IDs) Connection() IDs { return i }
 // PLMN is a network's MCC and MNC, as three octets (9.3.3.5).
 type PLMN [3]byte
 
-// NewPLMN codes an MCC of three digits and an MNC of two or three.
-func NewPLMN(mcc, mnc string) PLMN {
-	digit := func(s string, i int) byte {
-		if i >= len(s) {
-			return 0xf
-		}
-		return s[i] - '0'
+// NewPLMN codes an MCC of three digits and an MNC of two or three. The digits are in order, and a filler precedes an MNC of two.
+// NAS has another order for an MNC of three, whose last digit it puts in the filler's place (TS 24.501 9.11.3.4).
+func NewPLMN(mcc, mnc string) (plmn PLMN) {
+	const filler = string('0' + 0xf)
+	if len(mnc) == 2 {
+		mnc = filler + mnc
 	}
-	return PLMN{digit(mcc, 1)<<4 | digit(mcc, 0), digit(mnc, 2)<<4 | digit(mcc, 2), digit(mnc, 1)<<4 | digit(mnc, 0)}
+	for i, digit := range []byte(mcc + mnc) {
+		plmn[i/2] |= (digit - '0') << (4 * (i % 2))
+	}
+	return plmn
 }
 
 // TAI is a tracking area (9.3.3.11). Its code has 24 bits.
@@ -71,6 +73,12 @@ type GNBID uint32
 // Cell is the low 32 bits of an NR cell identity (9.3.1.7). A satellite's gNB reports a mapped one, which names a patch of ground
 // whichever satellite covers it (TS 38.300 16.14.5).
 type Cell uint32
+
+// Location is where a gNB says that a UE is (9.3.1.16). A message that lacks it is taken all the same.
+type Location struct {
+	Cell    Cell
+	HasCell bool
+}
 
 // SessionID is a PDU session's number within its UE (9.3.1.50).
 type SessionID uint8

@@ -237,9 +237,12 @@ func (p *Proxy) HearsCore(now mono.Time) bool {
 
 // CanRegister reports whether the edge hears its core and some home.
 func (p *Proxy) CanRegister(now mono.Time) bool {
-	return p.HearsCore(now) && slices.ContainsFunc(p.topology.Homes, func(home session.ShardID) bool {
-		return p.mesh.Usable(now, p.mesh.Pick(now, home, p.leaders[home]))
-	})
+	return p.HearsCore(now) && slices.ContainsFunc(p.topology.Homes, func(home session.ShardID) bool { return p.HearsHome(now, home) })
+}
+
+// HearsHome reports whether the edge hears some node of a home.
+func (p *Proxy) HearsHome(now mono.Time, home session.ShardID) bool {
+	return p.mesh.Usable(now, p.mesh.Pick(now, home, p.leaders[home]))
 }
 
 // Report sends a message to each node of that shard, unless the last is still waiting for it.

@@ -3,8 +3,10 @@ package nr
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"math/bits"
 	"net/netip"
 	"reflect"
+	"strings"
 
 	"github.com/free5gc/ngap/aper"
 	"github.com/free5gc/ngap/ie"
@@ -17,9 +19,13 @@ func radioCause(value aper.Enumerated) *ie.Cause {
 	return &ie.Cause{Choice: &ie.CauseRadioNetwork{Value: value}}
 }
 
+// plmn has six digits in order, each octet's first in its low half. A filler precedes an MNC of two (TS 38.413 9.3.3.5).
 func (g *GNB) plmn() *ie.PLMNIdentity {
-	mcc, mnc := g.network.MCC, g.network.MNC+"f"
-	b, _ := hex.DecodeString(string([]byte{mcc[1], mcc[0], mnc[2], mcc[2], mnc[1], mnc[0]})) // all are digits
+	n := g.network
+	b, _ := hex.DecodeString(n.MCC + strings.Repeat("f", 3-len(n.MNC)) + n.MNC) // all are digits
+	for i := range b {
+		b[i] = bits.RotateLeft8(b[i], 4)
+	}
 	return &ie.PLMNIdentity{Value: b}
 }
 

@@ -31,6 +31,8 @@ const commonStream, ueStream = 0, 1
 // GNB is a standard base station.
 type GNB struct {
 	ID uint32
+	// Name is its RAN node name.
+	Name string
 	// Forwards has it take forwarded downlink as a handover's target. Direct has it say, as a source, that it can reach the target.
 	Forwards, Direct bool
 	// VoiceAtOnce has it treat voice as RLC's unacknowledged mode does: as a target it takes none forwarded, and holds none for an end marker.
@@ -75,7 +77,7 @@ type GNB struct {
 // NewGNB returns a gNB whose tunnels end at n3. Call SetUp once its association is up.
 func (n *Network) NewGNB(id uint32, n3 netip.Addr, link Link) *GNB {
 	return &GNB{
-		ID: id, network: n, n3: n3, link: link,
+		ID: id, Name: "nr", network: n, n3: n3, link: link,
 		Heard: map[string]int{}, rrcs: map[int64]*rrc{}, tunnels: map[uint32]*rrc{}, listeners: map[uint32][]*UE{},
 		byAMFID: map[int64]*rrc{}, byUplink: map[tunnel]*rrc{},
 	}
@@ -106,7 +108,7 @@ func (g *GNB) SetUp() {
 	}
 	g.retained = retained != nil
 	g.Send(&ngap.NGSetupRequest{
-		GlobalRANNodeID: g.globalID(), RANNodeName: &ie.RANNodeName{Value: "nr"}, SupportedTAList: g.Areas(),
+		GlobalRANNodeID: g.globalID(), RANNodeName: &ie.RANNodeName{Value: aper.PrintableString(g.Name)}, SupportedTAList: g.Areas(),
 		DefaultPagingDRX: &ie.PagingDRX{Value: ie.PagingDRXPresentV128}, UERetentionInformation: retained,
 	})
 }

@@ -47,6 +47,9 @@ func Uplink(teid uint32, qfi uint8, packet []byte) []byte {
 // Tunnel returns the TEID on which a connected UE's gNB sends its uplink.
 func (u *UE) Tunnel() uint32 { return u.rrc.uplink.teid }
 
+// AMFID returns the edge's ID for a connected UE's connection.
+func (u *UE) AMFID() int64 { return u.rrc.amf.Value }
+
 // Echo sends an Echo Request.
 func (g *GNB) Echo(to netip.Addr) { g.link.N3(to, gtp(2, echoRequest, 0, []byte{0, 7, 0, 0})) }
 

@@ -33,6 +33,10 @@ type UE struct {
 	Home session.CoreID
 	// DNN is the data network that it asks for, if any.
 	DNN string
+	// KeepsPartialContext has it refuse the ngKSI of the last challenge that it answered, as well as that of its keys (TS 24.501 5.4.1.3.6).
+	KeepsPartialContext bool
+	// SIMTakes is how long its SIM needs for each challenge. Further ones wait their turn.
+	SIMTakes time.Duration
 	// IgnoresNAS has it answer nothing, as one that only replays what it has overheard.
 	IgnoresNAS bool
 	// OnPacket is given each IP packet that it receives, and does not keep it. It may be nil.
@@ -76,6 +80,9 @@ type UE struct {
 	asked    int      // how often it has
 	unsent   [][]byte // uplink that waits for a radio bearer
 	lastSent []byte
+
+	offeredKSI uint8 // the ngKSI of offered
+	atSIM      int   // the challenges that it has yet to answer
 
 	emergency bool // it wants that service
 	answering bool // its last Service Request was for a page

@@ -34,7 +34,7 @@ func (u *UE) hear(pdu []byte) {
 	case *nas.IdReq:
 		u.say(&nas.IdRsp{MobileId: u.suci()})
 	case *nas.AuthReq:
-		u.authenticate(m)
+		u.askSIM(m)
 	case *nas.AuthRej:
 		u.AuthRejected = true
 		u.refused(ie.Cause5GMM_IllegalUE, nil)
@@ -79,8 +79,24 @@ func mayBePlain(m nas.Message) bool {
 	return false
 }
 
+// askSIM answers a challenge in its turn, unless its connection has ended by then.
+func (u *UE) askSIM(m *nas.AuthReq) {
+	if u.SIMTakes == 0 {
+		u.authenticate(m)
+		return
+	}
+	u.atSIM++
+	askedOn := u.rrc
+	u.network.Clock.After(time.Duration(u.atSIM)*u.SIMTakes, func() {
+		u.atSIM--
+		if u.rrc == askedOn {
+			u.authenticate(m)
+		}
+	})
+}
+
 func (u *UE) authenticate(m *nas.AuthReq) {
-	if m.Ngksi.Ksi == u.ksi {
+	if m.Ngksi.Ksi == u.ksi || u.KeepsPartialContext && u.offered != nil && m.Ngksi.Ksi == u.offeredKSI {
 		u.say(&nas.AuthFailure{Cause5GMM: &ie.Cause5GMM{Value: ie.Cause5GMM_NgksiAlreadyInUse}})
 		return
 	}
@@ -91,6 +107,7 @@ func (u *UE) authenticate(m *nas.AuthReq) {
 	case aka.Accepted:
 		kseaf := derive(r.KAUSF[:], 0x6c, []byte(name))
 		u.offered = derive(kseaf, 0x6d, []byte(u.IMSI.String()), m.ABBA.Abba)
+		u.offeredKSI = m.Ngksi.Ksi
 		u.say(&nas.AuthRsp{AuthRspParam: &ie.AuthRspParam{Res: r.RESStar[:]}})
 	case aka.SyncFailure:
 		u.say(&nas.AuthFailure{Cause5GMM: &ie.Cause5GMM{Value: ie.Cause5GMM_SynchFailure}, AuthFailureParam: &ie.AuthFailureParam{Value: r.AUTS[:]}})

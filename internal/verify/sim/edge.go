@@ -34,6 +34,7 @@ type edgeNode struct {
 	all      []*ueContext // of its latest life, in the order in which they began
 	waiting  []func()     // what its gNBs have said while it was paused
 	slate    slate
+	paths    slate
 	dormant  map[session.ID]*handset
 	former   []*ueContext // of its last life, while its gNBs retain them
 	counted  []*counter   // of every context since the machine was last lost
@@ -136,7 +137,7 @@ func (e *edgeNode) kill() {
 	for _, c := range e.former {
 		c.lose()
 	}
-	e.slate, e.former, e.counted = nil, nil, nil
+	e.slate, e.paths, e.former, e.counted = nil, nil, nil, nil
 }
 
 // killProcess leaves the machine running, and its gNBs retain their UEs. That excuses no unbilled byte, and no lost session.

@@ -1,0 +1,50 @@
+package edge
+
+import (
+	"math/bits"
+
+	"baton/internal/edge/n2"
+)
+
+// All edges are one AMF to their gNBs, so after an Xn handover a gNB may show its edge an AMF UE NGAP ID that another edge gave out, or
+// that this one gave out before its machine restarted. That ID is all that a Path Switch Request says of its UE.
+//
+// Invariant: no two edges give out the same ID. Bit 31 and those below it hold the number of the edge's core, lowest bit first, so an
+// edge's range only narrows as the federation grows. The other bits are a serial, which each process begins at random.
+const (
+	// leastCoreBits lets a small federation grow with no change of any range.
+	leastCoreBits = 6
+	// leastSerialBits is room for far more connections than an edge can have. Some gNBs keep an ID in 32 of its 40 bits,
+	// so a serial uses those above only in a federation of over a thousand cores.
+	leastSerialBits = 22
+)
+
+// newID returns an ID that no connection has.
+func (e *Edge) newID() n2.AMFID {
+	lowBits := 32 - max(bits.Len(uint(len(e.topology.Cores))), leastCoreBits)
+	own := uint64(bits.Reverse32(uint32(e.self.Core())))
+	if e.lastSerial == 0 {
+		e.lastSerial = uint64(e.random())
+	}
+	for {
+		e.lastSerial++
+		serial := e.lastSerial % (1 << max(lowBits, leastSerialBits))
+		id := n2.AMFID(serial>>lowBits<<32 | own | serial%(1<<lowBits))
+		if e.connections[id] == nil {
+			return id
+		}
+	}
+}
+
+// amfIDBits is the length of an AMF UE NGAP ID (TS 38.413 9.3.3.1).
+const amfIDBits = 40
+
+// newRequestNumber returns the number of a request that is made to another node for a connection. The answer repeats it.
+func (e *Edge) newRequestNumber(c *connection) uint64 {
+	return uint64(e.random())<<amfIDBits | uint64(c.AMF)
+}
+
+// requester returns the connection for which a request was made, or nil.
+func (e *Edge) requester(number uint64) *connection {
+	return e.connections[n2.AMFID(number%(1<<amfIDBits))]
+}

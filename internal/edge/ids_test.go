@@ -1,0 +1,105 @@
+package edge_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/edge"
+	"baton/internal/edge/n2"
+	"baton/internal/model/federation"
+)
+
+// requireOwnDownlink demands that a UE gets all its packets, and another UE none of them.
+func (r *rig) requireOwnDownlink(owner, other *phone) {
+	r.Helper()
+	r.download(owner, second)
+	r.wait(second)
+	r.require(len(owner.down.heard) == owner.down.sent && len(other.down.heard) == 0,
+		"of %d packets their UE got %d, and another UE %d", owner.down.sent, len(owner.down.heard), len(other.down.heard))
+}
+
+// Bug 891.
+func TestNoIDGivesAUEAnothersSession(t *testing.T) {
+	play(t, []story{
+		{"a path switch from another edge, which has drawn the same random numbers", func(r *rig) {
+			r.a.SetRand(rand.NewChaCha8([32]byte{}))
+			r.b.SetRand(rand.NewChaCha8([32]byte{}))
+			moves, stays := r.served(r.a1), r.served(r.b1)
+			r.a1.HandOverXn(moves.UE, r.b1.GNB)
+			r.wait(100 * ms)
+			r.requireOwnDownlink(stays, moves)
+			r.ping(moves)
+		}},
+		{"a path switch from a gNB that has yet to notice its edge's reboot", func(r *rig) {
+			moves := r.served(r.a1)
+			r.reboot(r.a)
+			r.a2.connect()
+			r.wait(second)
+			stays := r.served(r.a2)
+			r.a1.HandOverXn(moves.UE, r.a2.GNB)
+			r.wait(100 * ms)
+			r.requireOwnDownlink(stays, moves)
+			r.a1.connect()
+		}},
+		{"a gNB retains no UE that its edge has lost", func(r *rig) {
+			r.a1.Retains = true
+			r.served(r.a1)
+			r.killWithItsMachine(func() {})
+			r.require(r.a1.Connections() == 0, "the gNB was told that the edge has its UEs")
+		}},
+		{"a gNB gives a tunnel that it has lost to another UE", func(r *rig) {
+			before := r.a1.LastTEID
+			first := r.served(r.a1)
+			r.a1.LoseTunnel(first.UE)
+			r.a1.LastTEID = before
+			r.requireOwnDownlink(first, r.served(r.a1))
+		}},
+	}, federation.Access{}, nil)
+}
+
+// requireHarmless opens a connection with a message, under a UE's 5G-TMSI, and demands that the UE keeps its own.
+func (r *rig) requireHarmless(p *phone, pdu []byte, at *cell) {
+	r.Helper()
+	at.site.do(func() { at.site.take(at.link, &n2.InitialUEMessage{RAN: 99, NAS: pdu, TMSI: new(n2.TMSI(p.TMSI()))}) })
+	r.wait(13 * second)
+	r.require(p.Serving(), "the UE has lost its connection")
+}
+
+// Bug 923.
+func TestAReplayedAnswerToAChallengeChangesNothing(t *testing.T) {
+	// fetch has an idle UE speak under edge b, and returns its Authentication Response.
+	fetch := func(r *rig, p *phone) []byte {
+		r.sleep(p)
+		p.Camp(r.b1.GNB)
+		r.sendUp(p, false)
+		request := string(p.LastNAS())
+		r.Await(second, "the UE answers a challenge", func() bool { return string(p.LastNAS()) != request })
+		answer := p.LastNAS()
+		r.Await(second, "the UE is served", p.Serving)
+		r.wait(second)
+		return answer
+	}
+	play(t, []story{
+		{"on a new connection", func(r *rig) {
+			p := r.served(r.a1)
+			r.requireHarmless(p, fetch(r, p), r.b1)
+		}},
+		{"on the UE's own connection", func(r *rig) {
+			p := r.served(r.a1)
+			p.SendNAS(fetch(r, p))
+			r.wait(second)
+			r.require(r.b.count(edge.NASRefused) == 1 && p.MMCause == 0, "the replay is answered with cause %d", p.MMCause)
+		}},
+	}, federation.Access{NullCiphering: true}, nil)
+}
+
+// Bug 923. An edge drops some messages without taking their counts, and a gNB may lose any.
+func TestOnlyARequestOpensAConnection(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p, thief := r.served(r.a1), r.newPhone()
+	thief.StealContext(p.UE, r.a2.GNB)
+	thief.SendProtected(&nas.CfgUpdateComplete{})
+	r.requireHarmless(p, thief.LastNAS(), r.a2)
+}

@@ -1,0 +1,31 @@
+# Bug 891: an Xn path switch gave a UE another subscriber's session
+
+**Found by** a model that tested the edges from outside.
+
+**How it showed.** A gNB handed its UE by Xn to a gNB of another edge. That edge switched the path of its own UE with the same AMF UE NGAP ID. The UE that moved got all of a stranger's packets, and the stranger paid.
+
+**Cause.** That ID is all that a Path Switch Request says of its UE: it names no source gNB, and has no MAC. All edges share one GUAMI, and each fresh one counted its IDs from 1. So did one whose machine had restarted.
+
+| option | verdict |
+|---|---|
+| Draw IDs at random | With 25,000 connections at each of two edges, and a gNB that hands them all across, some switch hits a stranger 14% of the time. |
+| A GUAMI for each edge | A UE would register at each change of satellite. |
+| The core's number in a fixed 14 of 40 bits | Some gNBs keep an ID in 32 bits. |
+| Hold the downlink until the UE has answered a protected NAS message | It is the only proof, and would add a radio round trip to every Xn handover's gap. |
+| **The core's number, bits reversed, at the top of 32 bits, and a serial that begins at random** | Chosen. With the bits reversed, a range only narrows as cores are added. Up to 63 cores a serial has 26 bits. |
+
+**The other handlers.**
+
+| message or ID | finding |
+|---|---|
+| All that name a connection, NG Reset, Error Indication, Handover Failure | `find` and `named` already demand that it is the sender's. |
+| NG Setup | **Wrong.** The edge said that it had retained the UEs whenever the gNB had, also after a reboot. The gNB then kept stale IDs for good. It now says so only if it has a connection of that gNB. |
+| A gNB's downlink TEID, in any answer | **Wrong.** If a gNB gave the TEID of a UE that it had lost to another, the edge sent both UEs' packets there. It now releases the first. |
+| Uplink TEIDs | Random, and taken only from the tunnel's gNB. |
+| 5G-TMSIs | Two UEs may share one, and the MAC tells them apart. Two unauthenticated callers have no MAC, and share one with a chance of 2^-32. |
+
+**What is left.** Between a reboot of the edge's machine and the source gNB's next NG Setup, a stale ID meets a live one by chance: once in 67,000 such handovers, with 1,000 connections. The same holds for IDs given out before the cores passed 63, 127 and so on. An edge's `cache/` may be lost, so a count of its lives there would not close that.
+
+**Cost.** None. Rescues and roamers' visits now have 24 random bits in a request's number, in place of 32.
+
+**Test.** `TestNoIDGivesAUEAnothersSession`. Its four stories all failed before. One older story took the first ID to be 1, and now asks the gNB.
