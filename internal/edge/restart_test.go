@@ -110,21 +110,22 @@ var pathStories = []story{
 		r.require(r.a.count(edge.PathsLost) == 1 && len(p.down.heard) == p.down.sent, "the path was never down, or packets are lost")
 		r.requireExactBills()
 	}},
-	{"and that one takes which has stopped answering Echo, but sends uplink", func(r *rig) {
+	{"one that has stopped answering Echo is sent no more, though it sends uplink", func(r *rig) {
 		p := r.served(r.a1)
-		hangUp := r.call(p)
-		r.wait(second)
+		r.download(p, second)
+		r.wait(50 * ms)
 		r.a1.noEcho = true
-		r.wait(2 * second)
+		proven := p.down.bytes
+		hangUp := r.call(p)
+		r.wait(12 * second)
 		hangUp()
-		for range 40 {
-			r.sendUp(p, false)
-			r.wait(20 * ms)
-		}
+		r.wait(second)
+		r.require(len(p.down.heard) <= 100+35, "%d packets were sent to it", len(p.down.heard))
+		p.down.bytes = proven // the edge cannot tell it from a gNB that N3 no longer reaches
 		r.requireExactBills()
 	}},
 	{"one that has never answered Echo is billed for until its association ends", func(r *rig) {
-		r.a1.noEcho = true
+		r.replaceWithMute(r.a1)
 		p := r.served(r.a1)
 		r.a1.dead = true
 		p.down.bytes += uint64(r.download(p, 3*second) * len(r.packet(p, farEnd, p.Address, 0, false)))
