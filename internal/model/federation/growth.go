@@ -232,46 +232,6 @@ func (f *File) BuryCore(id session.CoreID) {
 	}
 }
 
-// Refound suits a file that has grown to a new federation. That has the same homes, and no retired shards of planes.
-// It has the same ranges too unless the pools differ, so that fixed addresses can be restored.
-func (f *File) Refound() {
-	*f = f.Clone()
-	for i := range f.Cores {
-		c := &f.Cores[i]
-		c.Shards = slices.DeleteFunc(c.Shards, func(s Shard) bool { return s.Retire && c.Kind == Plane }) // the layout may name a ground shard's place
-	}
-	if f.Layout == nil {
-		return
-	}
-	l := Layout{Realms: slices.Clone(f.Layout.Realms), Ranges: f.Layout.rangesAfterMoves(), Rehomings: f.Layout.Rehomings}
-	l.OpenRehomings, l.DoneRehomings, l.InheritedRehomings = len(l.Rehomings), len(l.Rehomings), len(l.Rehomings)
-	for _, s := range f.Layout.Serving {
-		if slices.ContainsFunc(f.Cores[s.Core-1].Shards, func(s Shard) bool { return s.Retire }) {
-			l.Serving = append(l.Serving, s)
-		}
-	}
-	if l.checkCovers(f) != nil {
-		l.Ranges = nil
-		for i := range l.Realms {
-			l.Realms[i].Pools = nil
-		}
-		for _, c := range f.Cores {
-			if slices.ContainsFunc(c.Shards, func(s Shard) bool { return s.Retire }) {
-				l.Ranges = append(l.Ranges, l.newRanges(&c)...)
-			} else {
-				l.Ranges = append(l.Ranges, cutEqually(c.ID, len(c.Shards), c.Pools())...)
-			}
-		}
-	}
-	for i, anchor := range f.wantedAnchors(l.Ranges) {
-		if anchor != l.Ranges[i].Anchor() {
-			l.Ranges[i].MovedTo = refTo(anchor)
-		}
-	}
-	l.OpenRanges = len(l.Ranges)
-	f.setNextLayout(l)
-}
-
 // checkCovers fails unless every address of a core's pools is in just one range, of that core, and no other address is.
 func (l *Layout) checkCovers(f *File) error {
 	for _, c := range f.Cores {
