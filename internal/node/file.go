@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"baton/internal/base/durable"
+	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/network/gossip"
 	"baton/internal/protocol/admin"
@@ -150,7 +151,7 @@ func (f *files) remember() error {
 	if !f.member || s.Topology == f.remembered {
 		return nil
 	}
-	if err := durable.WriteFile(federation.RememberedPath(f.dataDir), s.Text(), 0o644); err != nil {
+	if err := durable.WriteFile(federation.RememberedPath(f.dataDir), yamlfile.WithChecksum(s.Text()), 0o644); err != nil {
 		return err
 	}
 	f.remembered = s.Topology

@@ -100,13 +100,16 @@ func Start(o Options) (*Node, error) {
 	disk.Announce(n.wakeControl)
 	n.topology.Store(o.Topology)
 	recalled := gossip.Recall(o.Topology, o.DataDir, o.Credentials.VerifyFile)
+	if recalled.Topology.Revision == o.Topology.Revision { // the signed text outranks the copy, from the first turn of the loops
+		n.topology.Store(recalled.Topology)
+	}
 	n.files, n.tokens = newFiles(n, &o, recalled), tokens
 	n.warnings = warnings{log: o.Log, texts: map[string]string{}}
 	if socket, ok := o.Socket.(interface{ CheckBuffer() error }); ok {
 		n.Warn(admin.ShortBuffer, socket.CheckBuffer())
 	}
 	n.driver, err = driver.New(driver.Config{
-		Topology: o.Topology, Credentials: o.Credentials, FirstStart: o.FirstStart, AcceptLoss: o.AcceptLoss, ViaHome: o.ViaHome,
+		Topology: n.Topology(), Credentials: o.Credentials, FirstStart: o.FirstStart, AcceptLoss: o.AcceptLoss, ViaHome: o.ViaHome,
 		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log, Flight: o.Flight,
 		Socket: n.socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
 		DescribeHost: n.describe, SwapFile: n.swap, Fetched: n.files.Fetched, Documents: recalled,

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"baton/internal/base/yamlfile"
 )
 
 // Stored state rests on some settings of the file. With another pool or weight, two homes would give out one address; with
@@ -193,11 +195,14 @@ func RememberedPath(dataDir string) string { return filepath.Join(dataDir, FileN
 
 // Remembered reads that file. It returns nil if the disk has none yet.
 func Remembered(dataDir string) (*Topology, error) {
-	t, err := Load(RememberedPath(dataDir))
-	if errors.Is(err, fs.ErrNotExist) {
+	err := yamlfile.Verify(RememberedPath(dataDir))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return nil, nil
+	case err != nil:
+		return nil, err
 	}
-	return t, err
+	return Load(RememberedPath(dataDir))
 }
 
 // KeepingPlanesOf returns t with its retired planes and shards as old had them, for a phone that may still be tuned to one.

@@ -49,11 +49,25 @@ func (s State) With(d signed.Document, verify signed.Verifier) (State, error) {
 		return next.goingBy(s.Topology), nil
 	case d.Kind == signed.File && t.Revision > s.Topology.Revision:
 		next, err = next.WithFile(t)
+	case d.Kind == signed.File && s.corrects(t):
+		return next.goingBy(t.WithRevoked(s.Topology.Credentials)), nil
 	}
 	if err != nil {
 		return s, err
 	}
 	return next, nil
+}
+
+// corrects reports whether a signed file is to replace the unsigned copy of the same revision that the process started from,
+// which an edit or damage has changed. The difference must be one that a running process could follow in a later revision.
+func (s State) corrects(t *federation.Topology) bool {
+	if t == s.Topology || t.Revision != s.Topology.Revision {
+		return false
+	}
+	later := *t.WithRevoked(s.Topology.Credentials)
+	differs := later.Digest() != s.digest
+	later.Revision++
+	return differs && later.Succeeds(s.Topology) == nil
 }
 
 // WithFile returns the state that goes by another federation file. The caller vouches for its source.
