@@ -12,7 +12,7 @@ func pullCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "pull",
 		Short: "Bring this directory's federation file and tokens up to date",
-		Long: "Pull replaces federation.yaml and tokens.yaml with those in force, if those are later revisions. An edit of a file\n" +
+		Long: "Pull replaces federation.yaml and tokens.yaml with those in force, if those are later revisions, and takes every revocation. An edit of a file\n" +
 			"that it replaces is lost. It is for a directory with secrets/ that another operator has overtaken: no other needs it.",
 		Args: cobra.NoArgs,
 	}

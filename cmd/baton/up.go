@@ -100,14 +100,19 @@ func checkUnedited(ctx context.Context, dir string, c *client.Client) error {
 	return deploy.CheckUnedited(c.Topology(), lastGood)
 }
 
-// loadUnedited reads the federation file, and refuses one that the nodes would.
+// loadUnedited reads the federation file, and refuses one that the nodes would. It adds the revocations that they know of.
 func loadUnedited(ctx context.Context, dir string) (*federation.Topology, error) {
 	c, err := connectAsAnybody(dir)
 	if err != nil {
 		return nil, err
 	}
 	defer c.Close()
-	return c.Topology(), checkUnedited(ctx, dir, c)
+	t := c.Topology().WithRevoked(deploy.Latest(dir, c.Topology()).Credentials)
+	c.SetTopology(t)
+	if inForce, silence := c.FileInForce(ctx); silence == nil {
+		t = t.WithRevoked(inForce.Credentials)
+	}
+	return t, checkUnedited(ctx, dir, c)
 }
 
 func upCommand() *cobra.Command {

@@ -42,8 +42,23 @@ func kept(dataDir string) signed.Set {
 	return s.Documents
 }
 
-// KeptRevision returns the revision that the federation file in a data directory claims to have. It is much quicker than Recall.
-func KeptRevision(dataDir string) uint64 { return kept(dataDir).Latest(signed.File).Revision }
+// Later returns the federation file of a data directory if that is a later revision, and else t, with the directory's revocations.
+// Unless there is a later revision it is much quicker than Recall.
+func Later(t *federation.Topology, dataDir string, verify signed.Verifier) *federation.Topology {
+	documents := kept(dataDir)
+	if documents.Latest(signed.File).Revision > t.Revision {
+		return Recall(t, dataDir, verify).Topology
+	}
+	for _, d := range documents {
+		if d.Kind != signed.Revocations {
+			continue
+		}
+		if _, err := d.Open(verify); err == nil {
+			t = t.WithRevoked(signed.Set{d}.Revoked().Nodes)
+		}
+	}
+	return t
+}
 
 // Recall returns t with the documents of a data directory. It passes over any of another federation.
 func Recall(t *federation.Topology, dataDir string, verify signed.Verifier) State {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"baton/internal/base/durable"
+	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
@@ -42,7 +43,14 @@ func NodesOf(t *federation.Topology, words []string) ([]session.NodeID, error) {
 // Bundle writes a tar archive of all that a machine needs to run some nodes: the shared files and their credentials. It has nothing of secrets/.
 func Bundle(out io.Writer, dir string, t *federation.Topology, nodes []session.NodeID) error {
 	archive := tar.NewWriter(out)
-	for _, name := range []string{federation.FileName, access.TokensFile, access.AuthorityFile} {
+	text, err := yamlfile.Encode(t.File)
+	if err != nil {
+		return err
+	}
+	if err := addContent(archive, federation.FileName, text, 0o644); err != nil {
+		return err
+	}
+	for _, name := range []string{access.TokensFile, access.AuthorityFile} {
 		if err := addFile(archive, name, filepath.Join(dir, name), 0o644); err != nil {
 			return err
 		}
@@ -88,6 +96,10 @@ func addFile(archive *tar.Writer, name, path string, mode int64) error {
 	if err != nil {
 		return err
 	}
+	return addContent(archive, name, content, mode)
+}
+
+func addContent(archive *tar.Writer, name string, content []byte, mode int64) error {
 	header := &tar.Header{Name: name, Mode: mode, Size: int64(len(content)), ModTime: time.Now().Truncate(time.Second)}
 	if mode == 0o600 {
 		header.Uname = unitUser
@@ -95,6 +107,6 @@ func addFile(archive *tar.Writer, name, path string, mode int64) error {
 	if err := archive.WriteHeader(header); err != nil {
 		return err
 	}
-	_, err = archive.Write(content)
+	_, err := archive.Write(content)
 	return err
 }

@@ -56,9 +56,7 @@ func Latest(dir string, t *federation.Topology) *federation.Topology {
 			continue
 		}
 		for _, dataDir := range []string{DataDir(dir, name), cacheDir(dir, name), filepath.Join(unitDisks, name)} {
-			if gossip.KeptRevision(dataDir) > t.Revision {
-				t = gossip.Recall(t, dataDir, credentials.VerifyFile).Topology
-			}
+			t = gossip.Later(t, dataDir, credentials.VerifyFile)
 		}
 	}
 	return t

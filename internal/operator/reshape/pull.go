@@ -13,19 +13,23 @@ import (
 )
 
 // Pull saves the latest federation file and tokens that this machine's disks or the running ground nodes have, and returns their revisions.
+// The file has every revocation that any of them knows of, since those need no revision.
 func (r *Reshaper) Pull(ctx context.Context) (file, tokens uint64, err error) {
 	own := r.topology()
 	latest := deploy.Latest(r.Machine.Dir, own)
 	r.goBy(latest)
 	inForce, silence := r.Client.FileInForce(ctx)
-	if silence == nil && inForce.Revision > latest.Revision {
-		latest = inForce
+	switch {
+	case silence != nil:
+	case inForce.Revision > latest.Revision:
+		latest = inForce.WithRevoked(latest.Credentials)
+	default:
+		latest = latest.WithRevoked(inForce.Credentials)
 	}
-	if latest.Revision > own.Revision {
-		latest = latest.WithRevoked(own.Credentials)
-		if err := latest.Succeeds(own); err != nil {
-			return 0, 0, fmt.Errorf("the file in force does not follow this directory's; undo any edit of that: %w", err)
-		}
+	if err := latest.Succeeds(own); err != nil && latest.Revision > own.Revision {
+		return 0, 0, fmt.Errorf("the file in force does not follow this directory's; undo any edit of that: %w", err)
+	}
+	if latest != own {
 		if err := latest.Save(filepath.Join(r.Machine.Dir, federation.FileName)); err != nil {
 			return 0, 0, err
 		}

@@ -129,11 +129,13 @@ func (c *Client) Tokens(ctx context.Context) (string, error) {
 func (c *Client) FileInForce(ctx context.Context) (latest *federation.Topology, err error) {
 	nodes := c.candidates(0)
 	texts, _ := fanout.Try(nodes, func(node session.NodeID) (string, error) { return c.NodeFile(ctx, node) }) // one that is down has no say
+	var credentials []federation.Credential
 	for _, text := range slices.Compact(slices.DeleteFunc(texts, func(text string) bool { return text == "" })) {
 		t, err := federation.Parse("the file in force", []byte(text))
 		if err != nil {
 			return nil, err
 		}
+		credentials = append(credentials, t.Credentials...)
 		if latest == nil || t.Revision > latest.Revision {
 			latest = t
 		}
@@ -141,7 +143,7 @@ func (c *Client) FileInForce(ctx context.Context) (latest *federation.Topology, 
 	if latest == nil {
 		return nil, errors.New("no ground node answers")
 	}
-	return latest, nil
+	return latest.WithRevoked(credentials), nil // a revocation needs no revision, so any of them may be alone in having one
 }
 
 // Status returns the status of every shard's leader, as one ground node gathers it.
