@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"path/filepath"
 	"strings"
 	"time"
@@ -41,6 +42,7 @@ func withReshaper(dir *string, run func(*cobra.Command, *reshape.Reshaper) error
 			return err
 		}
 		r := &reshape.Reshaper{Client: c, Machine: m, NoStart: noStart, Say: narrate(cmd)}
+		r.Source = fmt.Sprintf("the %s that `%s` read", federation.FileName, strings.Join(append([]string{cmd.CommandPath()}, cmd.Flags().Args()...), " "))
 		r.WithoutMajority, _ = cmd.Flags().GetBool("without-majority")
 		r.Emptied, err = emptied(cmd, c.Topology())
 		if err != nil {
@@ -89,7 +91,8 @@ func applyCommand() *cobra.Command {
 		Short: "Change a running federation to match an edited federation file",
 		Long: "Apply compares FILE, or else the directory's own federation file, with the one that the nodes go by. It prints the\n" +
 			"changes, and makes them in an order that drops no call. It starts the nodes of this machine that do not run.\n" +
-			"It exits 1 if something is left to wait for, and 2 if it refuses. It is safe to kill, and to run again.",
+			"It exits 1 if something is left to wait for, and 2 if it refuses. It is safe to kill, and to run again.\n" +
+			"It refuses a FILE that was copied before another change, which it would undo.",
 		Example: "  cp federation/federation.yaml next.yaml; $EDITOR next.yaml\n  baton apply --check next.yaml\n  baton apply next.yaml",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -104,6 +107,10 @@ func applyCommand() *cobra.Command {
 		path := append(args, filepath.Join(*dir, federation.FileName))[0]
 		return withReshaper(dir, func(cmd *cobra.Command, r *reshape.Reshaper) error {
 			wish, err := federation.Load(path)
+			if err != nil {
+				return err
+			}
+			r.Source, err = filepath.Abs(path)
 			if err != nil {
 				return err
 			}

@@ -102,7 +102,8 @@ func TestOfTwoDirectoriesOneGetsARevision(t *testing.T) {
 	overtaken.Wait()
 	first.says(2, "`baton pull`", "apply", "--no-start", longer)
 	first.says(0, "revision 1 of the federation file", "pull")
-	first.says(0, "Revision 2 is in force", "apply", "--no-start", longer)
+	first.says(2, "is a copy of revision 0", "apply", "--no-start", longer) // bug 878
+	first.says(0, "Revision 2 is in force", "apply", "--no-start", first.wish(func(f *federation.File) { f.Lease *= 2 }))
 }
 
 func TestAddPlanePublishesNoUncheckedEdit(t *testing.T) {

@@ -91,11 +91,15 @@ func TestAGroundCoreIsRetiredAndThenRemoved(t *testing.T) {
 	s.awaitSubmitted(bills, 2*subscribers)
 	phones.stop()
 
-	backups := map[string]string{"10.8.0.0/16": midway, "10.9.0.0/16": s.backUp()}
+	backups := map[string][]string{
+		midway:     {"--pool", "10.8.0.0/16"},
+		s.backUp(): {"--pool", "10.9.0.0/16"},
+		s.backUp(): {"--pool", "10.10.0.0/16", "--from", s.wish(func(f *federation.File) { f.Layout = nil })}, // bug 934
+	}
 	s.ok("down")
-	for pool, backup := range backups {
+	for backup, flags := range backups {
 		next := newSite(t)
-		next.ok("init", "--from-backup", backup, "--keys-from", s.dir, "--stopped-at", "now", "--pool", pool)
+		next.ok(append([]string{"init", "--from-backup", backup, "--keys-from", s.dir, "--stopped-at", "now"}, flags...)...)
 		next.up()
 		next.says(0, "Restored 8 subscribers", "restore", backup)
 		restored := next.street(subscribers)
@@ -108,11 +112,11 @@ func TestAGroundCoreIsRetiredAndThenRemoved(t *testing.T) {
 func TestAMoveOfAnchorsWaitsForEveryShardAndCanBeCalledOff(t *testing.T) {
 	t.Parallel()
 	s := start(t, "--ground", "2", "--planes", "1", "--replicas", "1", "--no-orbit")
-	before := s.wish(func(*federation.File) {})
 	s.ok("down", "plane-1")
 	wish := s.wish(func(f *federation.File) { f.Cores[0].AddressesAt = []string{"ground-2"} })
 	s.says(2, "without a majority", "apply", "--without-majority", wish)
 	s.says(1, "plane-1.0 does not answer", "apply", "--no-start", "--wait", "10s", wish)
+	before := s.wish(func(f *federation.File) { f.Cores[0].AddressesAt = nil })
 	s.says(1, "Call off the move", "apply", "--no-start", "--wait", "1m", before) // the plane has yet to take the file
 	if now := s.topology(); now.Reanchoring() != federation.Anchored || now.Ranges()[0].Anchor().Core() != 1 {
 		t.Errorf("the layout is %+v", now.Layout)

@@ -149,6 +149,9 @@ func (r *Reshaper) PublishAtOnce(ctx context.Context, wish *federation.Topology)
 		return err
 	}
 	t, err := carryOver(from, wish)
+	if err == nil {
+		err = r.admitCopy(&Plan{from: from, wish: t}, wish.Revision)
+	}
 	if err != nil {
 		return fmt.Errorf("nothing was changed: %w", err)
 	}

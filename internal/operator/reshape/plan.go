@@ -44,6 +44,9 @@ func (r *Reshaper) Plan(ctx context.Context, wished *federation.Topology) (*Plan
 			p.founded = append(p.founded, c.ID)
 		}
 	}
+	if err := r.admitCopy(p, wished.Revision); err != nil {
+		return nil, fmt.Errorf("nothing was changed: %w", err)
+	}
 	if err := r.check(ctx, p); err != nil {
 		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}

@@ -146,6 +146,9 @@ func (r *Reshaper) Publish(ctx context.Context, f federation.File) error {
 
 func (r *Reshaper) publish(ctx context.Context, t *federation.Topology) (err error) {
 	old := r.topology()
+	if err := r.recordStep(old, t); err != nil {
+		return err
+	}
 	if t.Revision > old.Revision && !old.AtLevel(level.V4) {
 		if err := r.claim(ctx, t); err != nil {
 			return err

@@ -1,7 +1,7 @@
 // Package reshape changes a running federation to match an edited federation file.
 //
 // A change is a series of steps. Each is one revision of the file, which is saved in the federation's
-// directory and then offered to every node. The package keeps no record of its own: it works out the
+// directory and then offered to every node. The package keeps no record of its progress: it works out the
 // next step from the wish and from what the nodes say, so it can be killed anywhere and run again.
 package reshape
 
@@ -33,6 +33,7 @@ var ErrUnfinished = errors.New("run this command again to go on waiting")
 type Reshaper struct {
 	Client    *client.Client
 	Machine   *deploy.Machine
+	Source    string   // names where the wish comes from, in the same way at each run
 	NoStart   bool     // a supervisor runs this machine's nodes
 	InPlace   bool     // the wish is the directory's own file, so no step may hold a part of it back
 	Abandoned []string // planes to retire without a drain
@@ -50,7 +51,8 @@ type Reshaper struct {
 	LeaveRetiring bool
 	Say           func(format string, args ...any) // several goroutines may call it at once
 
-	unnumbered bool // it has published a revocation with no new revision
+	admitted   fileCopy // that the wish is
+	unnumbered bool     // it has published a revocation with no new revision
 }
 
 // Apply carries out a plan. It returns the nodes that it had no need of and that have not taken the new file.
