@@ -90,7 +90,7 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	if err := deploy.NoteDisk(f.dir, f.name, f.data); err != nil {
 		o.Log.Info("its disk's place is not noted in the federation's directory", "error", err)
 	}
-	desk := roaming.NewDesk(roaming.Config{Dir: f.dir, HomeKey: o.Credentials.HomeKey, Topology: n.Topology, Put: api.Putter(n), Warn: n.Warn})
+	desk := roaming.NewDesk(roaming.Config{Dir: f.dir, HomeKey: o.Credentials.HomeKey, Topology: n.Topology, Enrol: api.RoamerEnroller(n), Warn: n.Warn})
 	n.ServeRoamers(desk.Answer)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Wait(ctx) })

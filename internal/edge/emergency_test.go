@@ -291,3 +291,90 @@ func TestStandInsComeFromALivingHome(t *testing.T) {
 		}
 	}
 }
+
+// Bug 922.
+func TestAnEmergencySessionCarriesNoOtherDownlink(t *testing.T) {
+	r := newEmergencyRig(t, federation.Access{})
+	p := r.served(r.a1)
+	hearsOthers := func() bool {
+		before := len(p.down.heard)
+		r.SendPacket(r.packet(p, farEnd.Next(), p.Address, int(r.Now()/1e6), false))
+		r.wait(second)
+		return len(p.down.heard) > before
+	}
+	r.require(r.reachesOthers(p) && hearsOthers(), "its usual session carries nothing")
+	up, down := p.up.bytes, p.down.bytes
+	r.dialEmergency(p, r.a1)
+	r.require(!hearsOthers(), "the emergency session carries a host's packet")
+	r.handOver(p, r.b1)
+	r.require(!hearsOthers(), "it does so at the next edge")
+	r.sleep(p)
+	r.require(!hearsOthers() && p.Pages == 0, "the UE is paged for one")
+	r.ping(p)
+	p.up.bytes, p.down.bytes = up, down // the centre's packets are free
+	p.EndEmergency()
+	r.Await(2*second, "it has its usual session", p.Serving)
+	r.wait(second)
+	r.require(hearsOthers(), "its usual session carries nothing")
+	r.requireExactBills()
+}
+
+// Bug 909.
+func TestAnEmergencyCallerWaitsForNoSilentCore(t *testing.T) {
+	const balance = 1 << 20
+	for name, c := range map[string]struct {
+		terms admin.Subscriber
+		fixed bool
+	}{
+		"postpaid":             {},
+		"prepaid":              {terms: admin.Subscriber{Prepaid: true, BalanceBytes: balance}},
+		"with a fixed address": {fixed: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			file := rigFile(1, federation.Access{}, federationtest.Other.Core(), netip.PrefixFrom(farEnd, 32))
+			file.Lease = time.Minute
+			r := newRigOf(t, file, nil)
+			p := r.provisioned(1, c.terms)[0]
+			if c.fixed {
+				r.change(p, admin.Change{Action: admin.FixAddress})
+			}
+			former := r.switchOn(p, r.a1).Address
+			r.sleep(p)
+			r.a.kill()
+			r.cutOff(federationtest.Plane)
+			r.wait(2 * second)
+
+			p.Camp(r.b1.GNB)
+			p.DialEmergency(r.b1.GNB)
+			r.Await(6*second, "the UE has an emergency session", p.Serving)
+			r.require(p.EmergencyOnly && !p.Unauthenticated, "it is %v", p)
+			r.require(p.Address != former, "it has the address that the silent core may still serve")
+			r.ping(p)
+			r.require(!r.reachesOthers(p) && r.emergencyUses()[0].IMSI == p.IMSI, "it has other service, or its call is not recorded")
+
+			p.EndEmergency()
+			p.Deregister(false)
+			r.wait(second)
+			p.SwitchOn(r.b1.GNB)
+			r.wait(5 * second)
+			switch {
+			case c.fixed:
+				r.require(!p.Serving(), "its fixed address is served by two cores")
+			case c.terms.Prepaid:
+				r.require(p.Serving() && !r.reachesOthers(p), "it spends the credit that the silent core has")
+			}
+			r.Drop = nil
+			r.wait(time.Minute)
+			r.require(r.reachesOthers(p) && (p.Address == former) == c.fixed, "once that core is back, it is %v", p)
+		})
+	}
+}
+
+func TestAnEmergencyRegistrationKeepsTheAddressOfACoreThatAnswers(t *testing.T) {
+	r := newEmergencyRig(t, federation.Access{})
+	p := r.served(r.a1)
+	former := p.Address
+	p.LosePower()
+	r.dialEmergency(p, r.b1)
+	r.require(p.Address == former, "it is %v", p)
+}

@@ -106,6 +106,7 @@ func (e *Edge) steerDownlink(u *ue) {
 	if !u.hasPhone {
 		return
 	}
+	e.proxy.Confine(u.phone, u.session.emergency)
 	betweenGNBs := u.departure != nil && u.departure.commanded
 	if u.conn == nil || !u.conn.downlink.Exists() || u.conn.settling || u.conn.gnb.path.down || betweenGNBs {
 		e.proxy.Hold(u.phone)

@@ -16,11 +16,12 @@ const maxKeptBytes = 256 << 10
 
 // kept is the downlink that a relayed phone has put aside.
 type kept struct {
-	holding bool // its edge has no tunnel for it
-	told    bool // the edge knows that some are packets
-	taking  bool // some are yet to be taken, though bodies is empty
-	bodies  [][]byte
-	bytes   int
+	holding  bool // its edge has no tunnel for it
+	confined bool // its UE's session is for an emergency
+	told     bool // the edge knows that some are packets
+	taking   bool // some are yet to be taken, though bodies is empty
+	bodies   [][]byte
+	bytes    int
 }
 
 func (k *kept) keep(body []byte) {
@@ -46,7 +47,7 @@ func (b *Beam) Release(now mono.Time, i Index) {
 // Discard drops what a relayed phone has kept.
 func (b *Beam) Discard(i Index) {
 	k := &b.phones[i].relayed.kept
-	*k = kept{holding: k.holding}
+	*k = kept{holding: k.holding, confined: k.confined}
 }
 
 // TakeForwarded takes a record's body that came for the phone at its last edge.
@@ -105,7 +106,7 @@ func (p *phone) holdsPacket(origin *frame.Origin, packet *frame.Packet, body []b
 		return false
 	}
 	s := p.sourceOf(origin, packet)
-	if s == nil || s.Judge(origin.Epoch, packet) != flow.First {
+	if s == nil || p.isConfinedFrom(packet.Source) || s.Judge(origin.Epoch, packet) != flow.First {
 		return true
 	}
 	r.keep(body)

@@ -230,7 +230,13 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 		l.post.ToNode(c.caller.Edge, &peer.Authenticated{Session: id, IMSI: sub.imsi, KAMF: c.kamf, Secret: session.NewEpochSecret(&l.state.key, &a.Root, 0)})
 	}
 	a.Last = last.Open(&a.Root)
-	return l.request(&a.SessionRequest, a)
+	cause := l.request(&a.SessionRequest, a)
+	if cause != session.CauseAwaitingOwner || !l.mayOvertake(&c.caller, sub, at.Shard) {
+		return cause
+	}
+	a.Overtakes = true
+	l.post.Propose(l.place(a), true)
+	return session.CauseNone
 }
 
 // VetVector completes a request for a vector before it is logged.

@@ -3,12 +3,14 @@ package home
 import (
 	"slices"
 
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/usage/billing"
 )
 
 // Downlink is billed on the phone's word alone, and a core cannot tell a lie from a bad radio. So the home compares that
 // word with what the replicas have sent. A phone that denies too much of it is sent less, and the operator is told.
+// A standard UE can deny nothing: its edge counts for it.
 
 const (
 	// A phone may deny freeDenial, and one byte more for every deniedOneIn that it has taken.
@@ -22,9 +24,14 @@ const (
 func (bk *books) noteSent(t *billing.Tab, n session.Count, by billing.Source) {
 	sub := bk.subscribers.at(Row(t.Row))
 	rise := t.NoteSent(n, by)
-	if n.Credit == sub.creditVersion {
-		sub.denied = min(sub.denied+int64(rise), billing.MaxCount)
+	if n.Credit != sub.creditVersion {
+		return
 	}
+	most := int64(billing.MaxCount)
+	if l := bk.sessions.Get(t.Session); l != nil && l.secrets != nil && bk.AtLevel(level.V5) {
+		most = max(sub.denied, 0) // it only offsets what the UE has taken, which would otherwise excuse a later phone
+	}
+	sub.denied = min(sub.denied+int64(rise), most)
 }
 
 // noteReceived follows the billing of some downlink under the present credit version.

@@ -1,6 +1,9 @@
 package home
 
-import "baton/internal/model/session"
+import (
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+)
 
 // A stand-in is attached with no proof of its keys: see federation.Access.UnauthenticatedIMSIs. That is safe only while it is barred,
 // so that it reaches nothing but the emergency destinations, and while nobody is being served under it.
@@ -27,4 +30,25 @@ func (l *Leader) lendStandIn(c *challenge, sub *subscriber) session.Cause {
 		l.challenges.borrowers[c.row] = c
 	}
 	return cause
+}
+
+// An attach waits until no core can be serving the subscriber's last session, which for a silent core is the rest of its lease.
+// A UE that has registered for an emergency overtakes that wait. Its session is a new one, on an address that no such core has, and its edge
+// lets it reach only the emergency destinations. The last session's address and credit are kept from every other, as after a renunciation,
+// until its cores have dropped it or lost their leases. spec/overtaking.pml is the model.
+
+// mayOvertake reports whether an attach that would wait need not. A native phone says Emergency in every attach, and so may not.
+func (l *Leader) mayOvertake(by *Caller, sub *subscriber, at session.ShardID) bool {
+	return by.Emergency && by.Edge != 0 && l.state.AtLevel(level.V5) && l.state.Addresses.poolFor(sub, at) != nil
+}
+
+// overtake begins a session in place of one that any core may still be serving.
+func (mb *mobility) overtake(old *liveSession, k *SessionRequest, unixMs int64) {
+	if owner, epoch := old.owner, old.epoch; owner != 0 {
+		mb.dismissOwner(old)
+		mb.park(old, unixMs)
+		mb.holds.noteUnheard(old, &old.unheard.owners, owner, epoch)
+	}
+	old.waiter = nil
+	mb.begin(k, old, unixMs)
 }

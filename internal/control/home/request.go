@@ -22,6 +22,7 @@ type SessionRequest struct {
 	Root      session.RootKey   // attach
 	TicketKey session.TicketKey // attach
 	Last      session.LastSpend // attach
+	Overtakes bool              // attach: see emergency.go
 	Held      session.Epoch     // resumption
 	Attempt   uint32            // resumption
 	Proof     session.Tag       // resumption
@@ -46,6 +47,9 @@ func (k *SessionRequest) Code(c *wire.Codec) {
 			if k.Edge != 0 {
 				wire.Int(c, &k.Serial)
 			}
+		}
+		if c.Since(5) {
+			c.Bool(&k.Overtakes)
 		}
 		return
 	}
@@ -87,6 +91,10 @@ func (mb *mobility) Request(k *SessionRequest, unixMs int64) {
 		mb.begin(k, nil, unixMs)
 		return
 	}
+	if k.Overtakes {
+		mb.overtake(l, k, unixMs)
+		return
+	}
 	if mb.upgraded && mb.needsSpare(l, k) {
 		mb.spareFor(l, k)
 		return
@@ -94,9 +102,9 @@ func (mb *mobility) Request(k *SessionRequest, unixMs int64) {
 	if k.Attach && l.secrets != nil {
 		l.secrets.superseded = true
 	}
-	overtakes := l.settling() && l.waiter.ID != k.ID
+	replacesSettler := l.settling() && l.waiter.ID != k.ID
 	l.waiter = k
-	if overtakes {
+	if replacesSettler {
 		return
 	}
 	if l.provesSurrender(k) {
@@ -152,7 +160,7 @@ func (mb *mobility) begin(k *SessionRequest, old *liveSession, unixMs int64) {
 		mb.end(old, address, displaced)
 	}
 	switch {
-	case address == 0:
+	case address == 0, k.Overtakes && mb.addresses.isAwaited(address):
 		address = mb.addresses.allocateFor(sub, k)
 	case mb.addresses.isAwaited(address), (old == nil || old.address != address) && !mb.addresses.maySucceed(k.ID, address): // it is fixed
 		address = 0

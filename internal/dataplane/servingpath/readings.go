@@ -45,6 +45,9 @@ func (p *Path) report(b *bearer, m *radio.Report) {
 	// A sender that has stopped may have detached, and its bill waits for this phone's count. So that is saved, in place of a draft.
 	senderStopped := p.draftDue(b) && repeatsReceipt(b.ID, m, t.meter.Draft(b.Held).Counts)
 	t.meter.Report(b.ID, m, b.counter)
+	if p.links.Topology.HasEdgeAt(b.Radio) {
+		t.meter.Excuse()
+	}
 	if (t.meter.Dry() || t.meter.Spent() != m.Spent && b.Profile.Prepaid && p.first(b)) && p.serves(b) {
 		p.signal(b, &radio.Status{})
 	}

@@ -16,3 +16,10 @@ func (p *Proxy) Locate(id UE, cell session.Cell) {
 func (p *Proxy) InEmergency(now mono.Time, id UE) bool {
 	return p.find(id) != nil && p.beam.InEmergency(now, id.index())
 }
+
+// Confine says whether a UE takes packets only from the emergency destinations.
+func (p *Proxy) Confine(id UE, toEmergency bool) {
+	if p.find(id) != nil {
+		p.beam.Confine(id.index(), toEmergency)
+	}
+}

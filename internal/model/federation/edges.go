@@ -123,13 +123,14 @@ func (f *File) AccessOrDefault() Access {
 
 // edgeIndex finds the edges that are not retired.
 type edgeIndex struct {
-	all   []session.NodeID
-	cores map[session.NodeID]session.CoreID
-	gnbs  map[uint32]session.NodeID
+	all    []session.NodeID
+	cores  map[session.NodeID]session.CoreID
+	gnbs   map[uint32]session.NodeID
+	radios map[netip.AddrPort]bool
 }
 
 func (t *Topology) indexEdges() {
-	t.edges = edgeIndex{cores: map[session.NodeID]session.CoreID{}, gnbs: map[uint32]session.NodeID{}}
+	t.edges = edgeIndex{cores: map[session.NodeID]session.CoreID{}, gnbs: map[uint32]session.NodeID{}, radios: map[netip.AddrPort]bool{}}
 	for _, c := range t.Cores {
 		if !c.isEdgeInService() {
 			continue
@@ -137,6 +138,7 @@ func (t *Topology) indexEdges() {
 		id := c.ID.Shard(0).Node(0)
 		t.edges.all = append(t.edges.all, id)
 		t.edges.cores[id] = t.CoreNamed(c.Edge.Core).ID
+		t.edges.radios[c.Shards[0].Nodes[0].Address] = true
 		for _, g := range c.Edge.GNBs {
 			t.edges.gnbs[g.ID] = id
 		}
@@ -166,6 +168,9 @@ func (t *Topology) EdgesOf(core session.CoreID) []session.NodeID {
 
 // EdgeOfGNB returns the edge that lists a gNB, or zero.
 func (t *Topology) EdgeOfGNB(id uint32) session.NodeID { return t.edges.gnbs[id] }
+
+// HasEdgeAt reports whether a phone's radio is the socket of an edge.
+func (t *Topology) HasEdgeAt(radio session.Endpoint) bool { return t.edges.radios[radio.AddrPort()] }
 
 // CheckEdgeStays fails if an edge that runs under old needs a new process for t. It takes every other change as it runs.
 func (t *Topology) CheckEdgeStays(old *Topology, n session.NodeID) error {

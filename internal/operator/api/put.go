@@ -28,10 +28,10 @@ type located struct {
 
 // locate looks for the items' subscribers at every home. Once it has found them all, the other homes no longer matter.
 func (r *round) locate(ctx context.Context, items []int) error {
-	t, candidates, found := r.topology, places{}, r.found
+	candidates, found := places{}, r.found
 	for _, i := range items {
 		found[i] = located{}
-		for _, ground := range t.Realms {
+		for _, ground := range r.realms() {
 			candidates.add(r.shardOf(ground, i), i)
 		}
 	}
@@ -76,6 +76,12 @@ func (r *round) needsOneCopy(i int) bool {
 // put creates or updates each subscriber at the one home where it lives, or is to live. That takes a further round
 // if a rival has come between, or if rows compete. The request's deadline bounds the rounds.
 func (s *server) put(ctx context.Context, subscribers model.Subscribers) ([]admin.Result, error) {
+	return s.putBy(ctx, round{subscribers: subscribers})
+}
+
+// putBy is put by rounds that each begin as a copy of one.
+func (s *server) putBy(ctx context.Context, each round) ([]admin.Result, error) {
+	subscribers := each.subscribers
 	named := slices.Clone(subscribers)
 	for i := range named {
 		named[i].Terms &^= admin.WholeBalance // the level sets that, and a repeat must be known across an upgrade
@@ -91,7 +97,8 @@ func (s *server) put(ctx context.Context, subscribers model.Subscribers) ([]admi
 			return b.results, err
 		}
 		began := time.Now()
-		r := &round{batch: b, subscribers: subscribers, found: make([]located, len(subscribers))}
+		r := each
+		r.batch, r.found = b, make([]located, len(subscribers))
 		if err := r.run(ctx); errors.Is(err, errUnclaimed) {
 			time.Sleep(rand.N(time.Since(began) + 1)) // or two rivals might outbid each other in step
 		} else if err != nil {
@@ -108,6 +115,25 @@ type round struct {
 	found       []located
 	taken       map[int]bool // the rows whose number another subscriber has
 	ballot      admin.Ballot
+	// enrolsAt is set for a roamer's registration. Only that home is asked, and the row's plan is only for a new subscriber.
+	enrolsAt session.CoreID
+}
+
+// realms returns those at which the round's subscribers may live.
+func (r *round) realms() []session.CoreID {
+	if r.enrolsAt != 0 {
+		return []session.CoreID{r.enrolsAt}
+	}
+	return r.topology.Realms
+}
+
+// row returns what is written for an item.
+func (r *round) row(i int) admin.Subscriber {
+	row := r.subscribers[i].Subscriber
+	if r.enrolsAt != 0 && r.found[i].home != 0 {
+		row.Plan = ""
+	}
+	return row
 }
 
 func (r *round) run(ctx context.Context) error {
@@ -127,7 +153,7 @@ func (r *round) run(ctx context.Context) error {
 	brings := func(_ session.ShardID, i int) int { return len(r.subscribers[i].TopUps) }
 	return targets.eachWith(brings, func(shard session.ShardID, items []int) error {
 		return r.write(forFormerPart(ctx, items[0]), shard, r.undone(items), func(items []int) admin.Part {
-			rows := pick(items, func(i int) admin.Subscriber { return r.subscribers[i].Subscriber })
+			rows := pick(items, r.row)
 			return admin.Part{Put: admin.PutSubscribers{Subscribers: rows}, Ballot: r.ballot}
 		})
 	})
@@ -140,7 +166,7 @@ func (r *round) claimAndLook(ctx context.Context, items []int) error {
 	for _, i := range items {
 		if r.found[i].home == 0 {
 			absent = append(absent, i)
-			for _, ground := range t.Realms {
+			for _, ground := range r.realms() {
 				wanted.add(r.shardOf(ground, i), admin.ClaimedIMSI(r.imsi(i)))
 			}
 		}
@@ -173,7 +199,7 @@ func (r *round) place(items []int) (targets, refused places, outcomes map[int]ad
 		home := cmp.Or(r.found[i].home, sub.Home, homes[sub.IMSI], t.DefaultHome(sub.IMSI))
 		shard := r.shardOf(home, i)
 		switch {
-		case sub.Home != 0 && sub.Home != home, r.found[i].doubled:
+		case sub.Home != 0 && sub.Home != home, r.found[i].doubled, r.misplacesRoamer(i, home):
 			refused[shard], outcomes[i] = append(refused[shard], i), admin.OtherHome
 		case r.taken[i]:
 			refused[shard], outcomes[i] = append(refused[shard], i), admin.NumberTaken

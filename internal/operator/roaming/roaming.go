@@ -46,7 +46,8 @@ type Config struct {
 	Dir      string // the federation's directory
 	HomeKey  [32]byte
 	Topology func() *federation.Topology
-	Put      func(context.Context, admin.Subscriber) error
+	// Enrol creates a subscriber. One that exists is given the keys, and keeps its plan.
+	Enrol func(context.Context, admin.Subscriber) error
 	// Warn raises a warning in the node's status, or lowers it if cause is nil.
 	Warn func(code string, cause error)
 }
@@ -176,7 +177,11 @@ func (d *Desk) admit(ctx context.Context, p *federation.Partner, a *ausf, v *vis
 		return peer.Roaming{}, errors.New("its AUSF has vouched for an IMSI of another network")
 	}
 	keys := d.keysOf(imsi)
-	if err := d.cfg.Put(ctx, admin.Subscriber{IMSI: imsi, K: keys.K, OPc: keys.OPc, Plan: p.Plan, Terms: admin.ReplaceKeys}); err != nil {
+	err = d.cfg.Enrol(ctx, admin.Subscriber{IMSI: imsi, K: keys.K, OPc: keys.OPc, Plan: p.Plan, Terms: admin.ReplaceKeys})
+	if errors.Is(err, admin.ErrUnavailable) { // the home has warnings of its own
+		return peer.Roaming{}, errNotNow
+	}
+	if err != nil {
 		return peer.Roaming{}, fmt.Errorf("its subscriber cannot be given the plan %.70q: %w", p.Plan, err)
 	}
 	v.imsi = imsi

@@ -69,7 +69,7 @@ func newRig(t *testing.T) *rig {
 	r.Desk = NewDesk(Config{
 		Dir: dir, HomeKey: [32]byte{5}, Topology: func() *federation.Topology { return topology },
 		Warn: func(_ string, cause error) { r.warning = cause },
-		Put: func(_ context.Context, s admin.Subscriber) error {
+		Enrol: func(_ context.Context, s admin.Subscriber) error {
 			r.put = append(r.put, s)
 			return r.putFails
 		},
@@ -179,6 +179,11 @@ func TestOnlyWhatAnOperatorMustMendRaisesAWarning(t *testing.T) {
 		if r.warning != nil {
 			t.Errorf("the warning has stayed: %v", r.warning)
 		}
+	}
+	r.putFails = admin.ErrUnavailable
+	r.register(session.CauseHomeBusy, 199)
+	if r.warning != nil {
+		t.Errorf("the partner is blamed for a silent home: %v", r.warning)
 	}
 	r.putFails = errors.New("no such plan")
 	r.register(session.CauseHomeBusy, 200)

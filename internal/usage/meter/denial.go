@@ -66,3 +66,9 @@ func (m *Meter) settle(denied uint64) {
 	}
 	m.denied = narrow(denied)
 }
+
+// Excuse follows a report that an edge has made for a UE. What an edge has not counted it has discarded, or its gNB has lost, so the UE has had none of it.
+func (m *Meter) Excuse() {
+	m.denied, m.repeater = 0, nil
+	m.drawn = min(m.drawn, m.credit.Spent.Under(m.profile.CreditVersion))
+}

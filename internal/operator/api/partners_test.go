@@ -1,0 +1,72 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"testing"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
+	"baton/internal/protocol/admin"
+)
+
+// withRoamer returns a federation with a partner, a subscriber of that partner's as it is enrolled, and its default home.
+func withRoamer(t *testing.T) (*fixture, admin.Subscriber, session.CoreID) {
+	f := newFixture(t, "ground-1.0.0")
+	f.topology.Partners = []federation.Partner{{Name: "acme", MCC: "999", MNC: "70", Plan: "visitors"}}
+	for _, state := range f.states {
+		for _, name := range []string{"visitors", "slow"} {
+			must(t, state.Plans.Put(admin.Plan{Name: name}))
+		}
+	}
+	imsi, err := session.ParseIMSI("999700000000001")
+	must(t, err)
+	return f, admin.Subscriber{IMSI: imsi, K: [16]byte{1}, Plan: "visitors", Terms: admin.ReplaceKeys}, f.topology.DefaultHome(imsi)
+}
+
+// Bug 867.
+func TestARoamerKeepsThePlanThatItWasGiven(t *testing.T) {
+	f, roamer, _ := withRoamer(t)
+	path, enrol := "/v1/subscribers/"+roamer.IMSI.String(), RoamerEnroller(f.homes)
+	must(t, enrol(t.Context(), roamer))
+	expect(t, f.do(access.Admin, http.MethodGet, path, ""), http.StatusOK, `"plan":"visitors"`)
+	expect(t, f.do(access.Admin, http.MethodPut, path+"/plan", `{"plan":"slow"}`), http.StatusOK, "")
+	must(t, enrol(t.Context(), roamer))
+	expect(t, f.do(access.Admin, http.MethodGet, path, ""), http.StatusOK, `"plan":"slow"`)
+}
+
+// Bug 912.
+func TestANewRoamerNeedsOnlyItsOwnHome(t *testing.T) {
+	f, roamer, own := withRoamer(t)
+	silence := func(ownHome bool) {
+		f.setBefore(func(_ context.Context, shard session.ShardID, _ any) error {
+			if (shard.Core() == own) == ownHome {
+				return admin.ErrUnavailable
+			}
+			return nil
+		})
+	}
+	silence(true)
+	if err := RoamerEnroller(f.homes)(t.Context(), roamer); !errors.Is(err, admin.ErrUnavailable) || f.copies() != 0 {
+		t.Errorf("with its home silent, it has %d copies: %v", f.copies(), err)
+	}
+	silence(false)
+	if err := RoamerEnroller(f.homes)(t.Context(), roamer); err != nil || f.copies() != 1 {
+		t.Errorf("with the others silent, it has %d copies: %v", f.copies(), err)
+	}
+}
+
+func TestARoamerLivesAtOneHome(t *testing.T) {
+	f, roamer, own := withRoamer(t)
+	other := own%3 + 1
+	body := fmt.Sprintf(`{"k":%q,"opc":%[1]q,"home":%q}`, testKey, f.topology.Core(other).Name)
+	expect(t, f.do(access.Admin, http.MethodPut, "/v1/subscribers/"+roamer.IMSI.String(), body), http.StatusConflict, "another home")
+
+	f.states[f.topology.HomeShard(other, roamer.IMSI)].Provisioning.Put(&roamer) // as an earlier release allowed
+	if err := RoamerEnroller(f.homes)(t.Context(), roamer); err != nil || f.copies() != 1 {
+		t.Errorf("it has %d copies: %v", f.copies(), err)
+	}
+}
