@@ -22,18 +22,20 @@ type Texting struct {
 	OnLetter func(*text.Letter)
 	// OnSent is told that the network has taken all of a text, or else the RP cause for which it has refused it.
 	OnSent func(label string, cause uint8)
+	// Intercept sees each CP message first. If it returns true, the UE leaves the answers to its caller, which has SaySMS.
+	Intercept func(*sms.Message) bool
 
 	unconfirmed int // its acknowledgements of which the network has not said that it heard them
 	outbox      []submit
 	*references
-	tries   uint8 // counts its RP-DATA, and is the reference of the last
-	partial map[group][]*tpdu.TPDU
+	tries uint8 // counts its RP-DATA, and is the reference of the last
 }
 
 // references is on the SIM.
 type references struct {
 	reference uint8 // the last TP-MR
 	labels    map[uint8]string
+	partial   map[group][]*tpdu.TPDU // it has acknowledged these, and so has stored them
 }
 
 func (u *UE) openReferences() *references {
@@ -43,7 +45,7 @@ func (u *UE) openReferences() *references {
 	return u.references
 }
 
-// TakeSIMOf has the UE go on with another's TP-MR.
+// TakeSIMOf has the UE go on with another's TP-MR and stored SMS.
 func (u *UE) TakeSIMOf(other *UE) { u.references = other.openReferences() }
 
 type submit struct {
@@ -95,7 +97,7 @@ func (u *UE) submit() {
 	wait, try := reconnectWait, u.tries
 	switch next := &u.outbox[0]; {
 	case u.Settled() && u.secured:
-		u.saySMS(&sms.Message{Kind: sms.Data, Transaction: try % 7, Reference: try, TPDU: u.network.must(next.MarshalBinary())})
+		u.SaySMS(&sms.Message{Kind: sms.Data, Transaction: try % 7, Reference: try, TPDU: u.network.must(next.MarshalBinary())})
 		next.FirstOctet |= tpdu.FoRD
 		wait = submitWait
 	case u.on && u.rrc == nil:
@@ -108,7 +110,8 @@ func (u *UE) submit() {
 	})
 }
 
-func (u *UE) saySMS(m *sms.Message) {
+// SaySMS sends one CP message.
+func (u *UE) SaySMS(m *sms.Message) {
 	u.say(&nas.ULNASTransport{
 		PayloadCntrType: &ie.PayloadCntrType{Value: ie.PayloadCntrType_SMS},
 		PayloadCntr:     &ie.PayloadCntr{Pct: ie.PayloadCntrType_SMS, Contents: m.Encode(true)},
@@ -121,18 +124,20 @@ func (u *UE) hearSMS(container []byte) {
 	case err != nil:
 		u.network.fault("%v: SMS container %x: %w", u.IMSI, container, err)
 		return
+	case u.Intercept != nil && u.Intercept(m):
+		return
 	case m.Kind == sms.Heard:
 		if !m.ToOpener {
 			u.unconfirmed--
 		}
 		return
 	}
-	u.saySMS(m.Answer(sms.Heard, 0))
+	u.SaySMS(m.Answer(sms.Heard, 0))
 	switch {
 	case m.Kind == sms.Data:
 		u.takeTPDU(m.TPDU)
 		u.unconfirmed++
-		u.saySMS(m.Answer(sms.Accepted, 0))
+		u.SaySMS(m.Answer(sms.Accepted, 0))
 	case len(u.outbox) > 0 && m.Reference == u.tries && m.Cause != sms.CauseCongestion:
 		end := 0
 		if m.Kind == sms.Rejected {
@@ -168,7 +173,7 @@ func (u *UE) takeTPDU(b []byte) {
 
 // collect returns a long text's SMS once it has them all. Its first SMS begins it anew, in case an earlier text has left some.
 func (u *UE) collect(g group, number int, t *tpdu.TPDU) []*tpdu.TPDU {
-	if u.partial == nil {
+	if u.openReferences().partial == nil {
 		u.partial = map[group][]*tpdu.TPDU{}
 	}
 	if u.partial[g] == nil || number == 1 {
