@@ -20,6 +20,8 @@ type Query struct {
 	Span
 	// IMSI names a subscriber. The answer has whole hours from the latest back, until it has Limit events.
 	IMSI session.IMSI
+	// OnlyCreations leaves out all of that IMSI's events but those that gave it a new holder. A replica of level 4 ignores it.
+	OnlyCreations bool
 	// With no IMSI, the answer has the silences of the first Limit subscribers above After that have any.
 	After session.IMSI
 	Limit int

@@ -85,7 +85,7 @@ func (r *reader) readSubscriber() {
 			r.page.More, r.page.Floor = true, floor
 			return
 		}
-		r.gather(hour, bucketOf(r.IMSI), r.IMSI.Key(), func(*event.Event) bool { return true })
+		r.gather(hour, bucketOf(r.IMSI), r.IMSI.Key(), func(e *event.Event) bool { return !r.OnlyCreations || e.Kind == event.Created })
 	}
 }
 

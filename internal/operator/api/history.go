@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -95,7 +96,19 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 		return nil, err
 	}
 
-	lines := timeline.Lines(t, pages.merged(t), event.Span{From: floor, Until: span.Until})
+	events := pages.merged(t)
+	created := timeline.LastCreation(events)
+	if !in.Until.IsZero() {
+		since := event.Span{From: span.Until, Until: time.Now().UnixMilli()}.Widened(timeline.MarginMs)
+		later := s.askReplicas(ctx, t, event.Query{Span: since, IMSI: imsi, OnlyCreations: true, Limit: math.MaxInt})
+		created = max(created, timeline.LastCreation(later.merged(t)))
+	}
+	lines, earlier := timeline.LinesByHolder(t, events, event.Span{From: floor, Until: span.Until}, created)
+	if in.Number == "" {
+		lines = append(lines, earlier...)
+	} else { // a number names only its present holder
+		span.From = min(max(span.From, created), span.Until)
+	}
 	if len(lines) > in.Limit {
 		floor = lines[in.Limit-1].At.UnixMilli()
 		lines = slices.DeleteFunc(lines, func(l model.Event) bool { return l.At.UnixMilli() < floor })

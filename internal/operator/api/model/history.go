@@ -58,6 +58,8 @@ type Event struct {
 	LengthMs uint32    `json:"length_ms,omitempty" doc:"Of a silence"`
 	Lasting  bool      `json:"lasting,omitempty" doc:"Nobody saw the silence end, so it was at least that long"`
 	Usage    *Usage    `json:"usage,omitempty"`
+
+	EarlierHolder bool `json:"earlier_holder,omitempty" doc:"It is of a deleted subscriber, whose IMSI has been given out again"`
 }
 
 // Usage sums up to five minutes of charging records.

@@ -1,0 +1,35 @@
+package timeline
+
+import (
+	"slices"
+
+	"baton/internal/history/event"
+	"baton/internal/model/federation"
+	"baton/internal/operator/api/model"
+)
+
+// Events are kept by IMSI, and an IMSI may be given out again. All before its last creation are those of earlier holders.
+
+// LastCreation returns when the events' IMSI was last given to a subscriber, or zero.
+func LastCreation(events []event.Event) (unixMs int64) {
+	for i := range events {
+		if events[i].Kind == event.Created {
+			unixMs = max(unixMs, events[i].UnixMs)
+		}
+	}
+	return unixMs
+}
+
+// LinesByHolder is Lines for an IMSI that was last given out at that time. The lines of its earlier holders are marked.
+func LinesByHolder(t *federation.Topology, events []event.Event, within event.Span, createdUnixMs int64) (last, earlier []model.Event) {
+	lines := Lines(t, events, within)
+	n := slices.IndexFunc(lines, func(l model.Event) bool { return l.At.UnixMilli() < createdUnixMs })
+	if n < 0 {
+		return lines, nil
+	}
+	last, earlier = lines[:n:n], lines[n:]
+	for i := range earlier {
+		earlier[i].EarlierHolder, earlier[i].Text = true, "Earlier holder of this IMSI: "+earlier[i].Text
+	}
+	return last, earlier
+}
