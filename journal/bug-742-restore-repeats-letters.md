@@ -6,6 +6,6 @@
 But numbers jump to the time, in microseconds. If a home had given none for an hour before the backup, its next was an hour beyond that allowance.
 The phone that had that letter seemed to have had another mailbox's, and was sent all the restored ones under new numbers.
 
-**Fix.** A restored mailbox takes every number up to the time of the restore for its own. If the new home's clock is behind the old one's, letters can still be repeated; none is lost.
+**Fix.** A restored mailbox takes every number up to the time of the restore for its own. A new home whose clock was behind the old one's still repeated letters. So a backup now has the number that the old clock had reached: `TestARestoreOntoASlowerClockRepeatsNoLetter`.
 
 **Test.** `TestARestoreRepeatsNoLetterToAPhoneThatHasHadALaterOne`.

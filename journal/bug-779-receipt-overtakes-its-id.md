@@ -6,4 +6,6 @@
 
 **Fix.** Before it delivers a page of the inbox, the server waits until the batches that are being saved have been answered, on every connection. A lock would have let one slow client hold up the others' submits too.
 
+A client that had stopped reading then held up every receipt for the 30 s of a write. The wait now ends a second after the home's answer: `TestAClientThatDoesNotReadHoldsUpNoOthersReceipts`.
+
 **Test.** `TestNoReceiptOvertakesTheAnswerThatGivesItsID`.

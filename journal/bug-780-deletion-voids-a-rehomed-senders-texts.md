@@ -7,6 +7,6 @@ A subscriber moves to a realm with a lower prefix, attaches there, and sends no 
 
 **Fix.** A subscriber that arrives replaces the note of the deletion even if it brings no mailbox, as it already did if it brought one.
 
-**What is left.** A part of the deleted subscriber's can still go out under the living one, if it has the lower prefix and lies in a cut-off core throughout the rehoming. That is from reading.
+**What was left.** A part of the deleted subscriber's could still go out under the living one, if it lay in a cut-off core throughout the rehoming. [Generations](bug-919-names-given-out-again.md) ended that.
 
 **Test.** `TestADeletionAtItsNewHomeVoidsNoTextOfARehomedSender`.

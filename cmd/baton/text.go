@@ -52,7 +52,7 @@ func applicationDeleteCommand(dir *string) *cobra.Command {
 			if err := c.DeleteApplication(cmd.Context(), args[0]); err != nil {
 				return err
 			}
-			return say(cmd, "Deleted %s. Revoke its tokens too, or they would serve the next application of that name.", args[0])
+			return say(cmd, "Deleted %s. Revoke its tokens too: the name cannot be used again while they last.", args[0])
 		})}
 }
 
@@ -80,7 +80,7 @@ func textSendCommand(dir *string) *cobra.Command {
 	flags := cmd.Flags()
 	application := flags.String("application", "", "send it as this application")
 	phoneDir := flags.String("phone", "", "have it sent by the running phone whose --texts is this `directory`")
-	from := flags.String("from", "", "one of the application's numbers (default: its first)")
+	from := flags.String("from", "", "one of the application's numbers (default: its first that is no pattern)")
 	var terms text.Terms
 	flags.BoolVar(&terms.WantsReport, "report", false, "report its delivery, as a failure always is")
 	flags.DurationVar(&terms.Validity, "validity", text.DefaultValidity, "how long it may wait for its receiver, up to 168h")

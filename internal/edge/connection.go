@@ -39,8 +39,6 @@ type connection struct {
 	xn         *xnSwitch
 	relay      *relay      // at a handover's source, if forwarded packets go through the edge
 	forwards   []n2.Tunnel // at its target, where those go
-
-	sms smsDelivery
 }
 
 // releaseWait is how long a gNB has to confirm a release. Its ID for the connection is then free.

@@ -160,6 +160,7 @@ func (e *Edge) returned(u *ue, c *connection, cell n2.Cell, first nas.Message) {
 	e.abandonDeparture(u)
 	e.finish(u)
 	e.connect(u, c)
+	u.sms.reconnects()
 	e.steer(u)
 	switch m := first.(type) {
 	case *nas.RegReq:

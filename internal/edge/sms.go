@@ -7,34 +7,58 @@ import (
 	"github.com/free5gc/nas/ie"
 	nas "github.com/free5gc/nas/message"
 
-	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/phone"
 	"baton/internal/texts/sms"
+	"baton/internal/texts/text"
 )
 
 // The edge is its UEs' SMSF (TS 23.502 4.13.3). It has no timer for that: a UE repeats its own SMS, and the home repeats a delivery.
 
-// smsWait is how long a UE has to answer an SMS, before the home's next repeat sends it again.
-const smsWait = 10 * time.Second
+const (
+	// smsWait is how long a UE has to answer an SMS, before the home's next repeat sends it again.
+	smsWait = 10 * time.Second
+	// relayWait is the longest TR1M (TS 24.011 10). A UE's CP layer repeats nothing of a transaction after that.
+	relayWait = 45 * time.Second
+)
 
-// smsContext is the part of a UE's context that is about SMS.
+// smsContext is the part of a UE's context that is about SMS. Its times are by the core's wall clock, so that they hold at the next edge.
 type smsContext struct {
 	allowed bool // it asked for SMS over NAS when it last registered
+	dated   bool // the times are coded too, which needs level 5
 
-	// Its last SMS-SUBMIT, which is open until it has been answered.
+	// Its last SMS-SUBMIT, which is open until it has been answered. digest is zero once the UE has confirmed that answer.
 	open                   bool
 	transaction, reference uint8
 	digest                 uint32
+	submittedUnixMs        int64
 
-	// It has acknowledged so many TPDUs of that letter, and so many of all.
+	// It has acknowledged so many TPDUs of that letter, and so many of all. total is the RP reference of the next.
 	letter       uint64
 	taken, total uint8
+	sentUnixMs   int64 // when it was sent that one, or zero
+	rejected     bool  // it has refused that one for good. This is not coded, so the next edge may ask once more.
 }
+
+// The forms in which an smsContext is coded.
+const (
+	withoutSMS uint8 = iota
+	withSMS
+	withDatedSMS
+)
 
 // Code implements wire.Coder.
 func (s *smsContext) Code(c *wire.Codec) {
-	c.Bool(&s.allowed)
+	form := withoutSMS
+	switch {
+	case s.allowed && s.dated:
+		form = withDatedSMS
+	case s.allowed:
+		form = withSMS
+	}
+	wire.Int(c, &form)
+	s.allowed, s.dated = form != withoutSMS, form == withDatedSMS
 	if !s.allowed {
 		return
 	}
@@ -45,7 +69,28 @@ func (s *smsContext) Code(c *wire.Codec) {
 	wire.Int(c, &s.letter)
 	wire.Int(c, &s.taken)
 	wire.Int(c, &s.total)
+	if s.dated {
+		wire.Int(c, &s.submittedUnixMs)
+		wire.Int(c, &s.sentUnixMs)
+	}
 }
+
+func (e *Edge) coreUnixMs() int64 { return e.plan.toldUnixMs + e.now.Sub(e.plan.toldAt).Milliseconds() }
+
+// date returns the present as a time for an smsContext.
+func (e *Edge) date(s *smsContext) int64 {
+	s.dated = e.topology.AtLevel(level.V5)
+	return e.coreUnixMs()
+}
+
+// isWithin allows for a clock that is behind the one that gave the time.
+func (e *Edge) isWithin(d time.Duration, unixMs int64) bool {
+	ageMs := e.coreUnixMs() - unixMs
+	return max(ageMs, -ageMs) < d.Milliseconds()
+}
+
+// reconnects takes a UE's first message on a new connection. Unlike a handover, that ends the transaction of an SMS that it was sent.
+func (s *smsContext) reconnects() { s.sentUnixMs = 0 }
 
 // registers takes a UE's whole Registration Request. A periodic one need not ask again (TS 24.501 5.5.1.3.2).
 func (s *smsContext) registers(m *nas.RegReq) {
@@ -57,13 +102,6 @@ func (s *smsContext) registers(m *nas.RegReq) {
 		s.allowed = m.UpdateType5GS != nil && m.UpdateType5GS.SMSRequested
 	}
 	s.allowed = s.allowed && m.RegType5GS.Value != ie.RegType_EmergReg
-}
-
-// smsDelivery is the TPDU that a UE has yet to answer on this connection.
-type smsDelivery struct {
-	letter uint64 // or zero
-	last   bool   // of that letter
-	sentAt mono.Time
 }
 
 func (e *Edge) saySMS(u *ue, m *sms.Message) {
@@ -86,24 +124,28 @@ func (e *Edge) hearSMS(u *ue, container []byte) {
 		e.counters[NASRefused]++
 		return
 	}
+	s := &u.sms
+	if m.Kind == sms.Heard && !m.ToOpener && m.Transaction == s.transaction && !s.open {
+		s.digest = 0
+	}
 	if m.Kind == sms.Heard || m.Kind == sms.Failed || !u.hasPhone {
 		return
 	}
 	e.saySMS(u, m.Answer(sms.Heard, 0))
-	switch sent := &u.conn.sms; {
+	answersDelivery := s.letter != 0 && m.Reference == s.total
+	switch {
 	case m.Kind == sms.Data:
 		e.submitted(u, m)
 	case m.Kind == sms.MemoryFree:
-		*sent = smsDelivery{}
+		s.sentUnixMs = 0
 		e.saySMS(u, m.Answer(sms.Accepted, 0))
-	case m.Kind == sms.Accepted && sent.letter != 0 && m.Reference == u.sms.total:
+	case m.Kind == sms.Accepted && answersDelivery:
 		e.counters[SMSDelivered]++
-		u.sms.taken++
-		u.sms.total++
-		if sent.last {
-			e.proxy.KeepLetter(e.now, u.phone, sent.letter)
-		}
-		*sent = smsDelivery{}
+		s.taken++
+		s.total++
+		s.sentUnixMs = 0
+	case m.Kind == sms.Rejected && answersDelivery && !sms.IsTemporary(m.Cause):
+		s.rejected = e.topology.AtLevel(level.V5) // an earlier home cannot be told
 	}
 	e.tendSMS(u)
 }
@@ -111,8 +153,8 @@ func (e *Edge) hearSMS(u *ue, container []byte) {
 // submitted takes an RP-DATA. Its RP-ACK waits until a core has saved the part.
 func (e *Edge) submitted(u *ue, m *sms.Message) {
 	s := &u.sms
-	part, cause := sms.ReadSubmit(m.TPDU, time.UnixMilli(e.plan.toldUnixMs).Add(e.now.Sub(e.plan.toldAt)))
-	part.Again = part.Again || part.Digest == s.digest
+	part, cause := sms.ReadSubmit(m.TPDU, time.UnixMilli(e.coreUnixMs()))
+	part.Again = part.Again || part.Digest == s.digest && (s.open || e.repeatsTransaction(s, m))
 	switch {
 	case !s.allowed:
 		cause = sms.CauseNotSubscribed
@@ -128,6 +170,12 @@ func (e *Edge) submitted(u *ue, m *sms.Message) {
 		return
 	}
 	s.open, s.transaction, s.reference, s.digest = true, m.Transaction, m.Reference, part.Digest
+	s.submittedUnixMs = e.date(s)
+}
+
+// repeatsTransaction reports whether an RP-DATA may be the last one again, as a UE's CP layer sends it: unchanged, with no TP-RD.
+func (e *Edge) repeatsTransaction(s *smsContext, m *sms.Message) bool {
+	return m.Transaction == s.transaction && m.Reference == s.reference && (s.submittedUnixMs == 0 || e.isWithin(relayWait, s.submittedUnixMs))
 }
 
 func causeOf(err error) uint8 {
@@ -149,14 +197,21 @@ func (u *ue) hearsSMS() bool {
 	return u.conn != nil && u.conn.secured && u.conn.gnb.association != nil && u.maySeal()
 }
 
-// isAwaited reports whether the UE may yet answer it.
-func (d *smsDelivery) isAwaited(now mono.Time) bool {
-	return d.letter != 0 && now.Sub(d.sentAt) < smsWait
+// awaitsAnswer reports whether the UE may yet answer an SMS that it was sent.
+func (e *Edge) awaitsAnswer(s *smsContext) bool {
+	return s.sentUnixMs != 0 && !s.rejected && e.isWithin(smsWait, s.sentUnixMs)
 }
 
 // isDueSMS reports whether a letter waits, for which a UE can now be paged or sent an SMS.
 func (e *Edge) isDueSMS(u *ue) bool {
-	return u.isFreeForSMS() && e.proxy.NextLetter(u.phone) != nil && (u.conn == nil || u.hearsSMS() && !u.conn.sms.isAwaited(e.now))
+	if !u.isFreeForSMS() {
+		return false
+	}
+	letter := e.proxy.NextLetter(u.phone)
+	if letter == nil || u.sms.rejected && letter.Number == u.sms.letter { // the home drops that one first
+		return false
+	}
+	return u.conn == nil || u.hearsSMS() && !e.awaitsAnswer(&u.sms)
 }
 
 // tendSMS sees to what a UE is due. Its RP-ACK waits for no turn, or the UE would send its SMS again.
@@ -166,34 +221,60 @@ func (e *Edge) tendSMS(u *ue) {
 		e.counters[SMSSubmitted]++
 		e.saySMS(u, &sms.Message{Kind: sms.Accepted, Transaction: s.transaction, ToOpener: true, Reference: s.reference})
 	}
+	e.reportProgress(u)
 	if e.isDueSMS(u) {
 		e.deliverInTurn(u)
 	}
 }
 
-// deliverSMS sends a UE its next SMS, or pages it.
+// takenOf returns how many of a letter's SMS the UE has acknowledged, under this context or an earlier one.
+func (e *Edge) takenOf(u *ue, letter *text.Letter) uint8 {
+	taken := e.proxy.TakenOf(u.phone, letter.Number)
+	if u.sms.letter == letter.Number {
+		return max(taken, u.sms.taken)
+	}
+	return taken
+}
+
+// reportProgress tells the home what its last delivery shows that it has yet to hear.
+func (e *Edge) reportProgress(u *ue) {
+	if !u.hasPhone || !u.sms.allowed {
+		return
+	}
+	letter := e.proxy.NextLetter(u.phone)
+	for letter != nil && int(e.takenOf(u, letter)) >= len(sms.Deliveries(letter)) {
+		e.proxy.KeepLetter(e.now, u.phone, letter.Number)
+		letter = e.proxy.NextLetter(u.phone)
+	}
+	if s := &u.sms; letter != nil && letter.Number == s.letter && (s.rejected || s.taken > e.proxy.TakenOf(u.phone, s.letter)) {
+		e.proxy.KeepPart(e.now, u.phone, text.Partial{Number: s.letter, Taken: s.taken, Rejected: s.rejected})
+	}
+}
+
+// deliverSMS sends a UE that is due an SMS its next, or pages it.
 func (e *Edge) deliverSMS(u *ue) {
 	if u.conn == nil {
 		e.page(u)
 		return
 	}
-	s, sent := &u.sms, &u.conn.sms
-	for letter := e.proxy.NextLetter(u.phone); letter != nil && !sent.isAwaited(e.now); letter = e.proxy.NextLetter(u.phone) {
-		if s.letter != letter.Number {
-			s.letter, s.taken = letter.Number, 0
-			s.total++ // so that a late answer to a letter that has expired is not taken for this one's
-		}
-		left := sms.Deliveries(letter)
-		left = left[min(int(s.taken), len(left)):]
-		if len(left) == 0 {
-			e.proxy.KeepLetter(e.now, u.phone, letter.Number)
-			continue
-		}
-		coded, err := left[0].MarshalBinary()
-		if err != nil {
-			e.counters[CodingFaults]++
-		}
-		*sent = smsDelivery{letter.Number, len(left) == 1, e.now}
-		e.saySMS(u, &sms.Message{Kind: sms.Data, Transaction: s.total % 7, Reference: s.total, TPDU: coded})
+	if e.proxy.DropStaleLetters(e.now, u.phone) {
+		u.pagedForSMS = true // it keeps its turn
+		return
 	}
+	s, letter := &u.sms, e.proxy.NextLetter(u.phone)
+	taken, all := e.takenOf(u, letter), sms.Deliveries(letter)
+	if int(taken) >= len(all) {
+		e.tendSMS(u)
+		return
+	}
+	if s.letter != letter.Number || s.taken != taken {
+		s.letter, s.taken, s.rejected = letter.Number, taken, false
+		s.total++ // so that a late answer to another SMS is not taken for this one's
+	}
+	coded, err := all[taken].MarshalBinary()
+	if err != nil {
+		e.counters[CodingFaults]++
+	}
+	s.sentUnixMs = e.date(s)
+	e.saySMS(u, &sms.Message{Kind: sms.Data, Transaction: s.total % 7, Reference: s.total, TPDU: coded})
 }

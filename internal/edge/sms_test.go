@@ -10,6 +10,7 @@ import (
 
 	"github.com/free5gc/nas/ie"
 	nas "github.com/free5gc/nas/message"
+	"github.com/warthog618/sms/encoding/tpdu"
 
 	"baton/internal/edge"
 	"baton/internal/edge/edgetest"
@@ -94,7 +95,100 @@ func (r *rig) textABusyEdge(setBusy func(bool)) {
 	}
 }
 
+// refuse has a UE answer its SMS with RP-ERROR, once it has taken so many. It counts those that it is sent.
+func (t *texter) refuse(after int, cause *uint8) (sent *int) {
+	sent = new(int)
+	t.Intercept = func(m *sms.Message) bool {
+		if m.Kind != sms.Data {
+			return false
+		}
+		*sent++
+		refuses := *sent > after && *cause != 0
+		if refuses {
+			t.SaySMS(m.Answer(sms.Heard, 0))
+			t.SaySMS(m.Answer(sms.Rejected, *cause))
+		}
+		return refuses
+	}
+	return sent
+}
+
 var smsStories = []story{
+	{"bug 913: an SMS that a UE rejects is reported, and holds up no other", func(r *rig) {
+		a, b, cause := r.texter(r.a1), r.texter(r.b1), uint8(sms.CauseProtocolError)
+		sent := b.refuse(0, &cause)
+		a.SendText(b.number, "unwelcome", "it is ", text.Terms{})
+		r.requireLetters(a, 2*second, "it is rejected")
+		cause = 0
+		a.SendText(b.number, "next", "", text.Terms{})
+		r.requireLetters(b, second, "next")
+		r.require(*sent == 2, "it was sent %d SMS", *sent)
+	}},
+	{"bug 874: a text that has expired does not reach a UE that frees its memory", func(r *rig) {
+		a, b, cause := r.texter(r.a1), r.texter(r.b1), uint8(sms.CauseMemoryFull)
+		b.refuse(0, &cause)
+		a.SendText(b.number, "lasting", "", text.Terms{})
+		a.SendText(b.number, "code", "it has ", text.Terms{Validity: 10 * time.Minute})
+		r.requireLetters(a, 11*time.Minute, "it has expired")
+		r.wait(20 * second)
+		cause = 0
+		b.SaySMS(&sms.Message{Kind: sms.MemoryFree})
+		r.requireLetters(b, second, "lasting")
+	}},
+	{"bug 874: nor does the only one", func(r *rig) {
+		a, b, cause := r.texter(r.a1), r.texter(r.b1), uint8(sms.CauseMemoryFull)
+		b.refuse(0, &cause)
+		a.SendText(b.number, "code", "it has ", text.Terms{Validity: 10 * time.Minute})
+		r.requireLetters(a, 11*time.Minute, "it has expired")
+		cause = 0
+		b.SaySMS(&sms.Message{Kind: sms.MemoryFree})
+		r.requireLetters(b, second)
+	}},
+	{"bug 877: a handover before the RP-ACK doubles no SMS", func(r *rig) {
+		a, b := r.texter(r.a1), r.texter(r.a1)
+		var sent []*sms.Message
+		b.Intercept = func(m *sms.Message) bool {
+			if m.Kind == sms.Data {
+				sent = append(sent, m)
+				b.SaySMS(m.Answer(sms.Heard, 0))
+			}
+			return true
+		}
+		a.SendText(b.number, "once", "it is ", text.Terms{WantsReport: true})
+		r.Await(second, "the SMS arrives", func() bool { return len(sent) > 0 })
+		r.a1.HandOver(b.UE, r.b1.GNB, nr.Completes)
+		r.wait(2 * second)
+		b.SaySMS(sent[0].Answer(sms.Accepted, 0))
+		r.requireLetters(a, second, "it is delivered")
+		r.require(len(sent) == 1 && b.Handovers == 1, "it was sent %d SMS, in %d handovers", len(sent), b.Handovers)
+	}},
+	{"bug 877: a UE that is switched on again is sent only the SMS that it lacks", func(r *rig) {
+		a, b, cause := r.texter(r.a1), r.texter(r.a1), uint8(sms.CauseMemoryFull)
+		sent, long := b.refuse(2, &cause), strings.Repeat("long ", 100)
+		a.SendText(b.number, long, "", text.Terms{})
+		r.requireLetters(b, second)
+		b.LosePower()
+		cause, *sent = 0, 0
+		r.switchOn(b.phone, r.a1)
+		r.requireLetters(b, 2*second, long)
+		r.require(*sent == 2, "it was sent %d SMS", *sent)
+	}},
+	{"bug 873: the same SMS is new in a new transaction, and a repeat in the same", func(r *rig) {
+		a, b := r.texter(r.a1), r.texter(r.b1)
+		alarm, err := (&tpdu.TPDU{Direction: tpdu.MO, FirstOctet: tpdu.FirstOctet(tpdu.MtSubmit), DA: sms.AddressOf(b.number), UD: []byte("ALARM")}).MarshalBinary()
+		r.require(err == nil, "%v", err)
+		submit := func(reference uint8, hearsAnswer bool) {
+			a.Intercept = func(*sms.Message) bool { return !hearsAnswer }
+			a.SaySMS(&sms.Message{Kind: sms.Data, Reference: reference, TPDU: alarm})
+			r.wait(second)
+		}
+		submit(1, false)
+		submit(2, false)
+		submit(2, true)
+		r.requireLetters(b, second, "ALARM", "ALARM")
+		submit(2, true)
+		r.requireLetters(b, second, "ALARM", "ALARM", "ALARM")
+	}},
 	{"short, long and non-Latin texts, with reports", func(r *rig) {
 		a, b := r.texter(r.a1), r.texter(r.b1)
 		bodies := []string{"Gale warning {€}", "", strings.Repeat("long ", 100), strings.Repeat("шторм🌊", 30)}

@@ -29,7 +29,7 @@ var staysBehind = []string{
 	// These rates and measures begin anew, as the next core's do.
 	"flows.classifier", "flows.pace", "exempt.rates", "exempt.locatedUnder", "flows.unacknowledged", "flows.marks", "flows.talk", "phone.troubles", "Outbound.asks",
 	// The home delivers letters again.
-	"texts.sendAt", "texts.sentTo", "texts.tries", "texts.unserved", "texts.assembly", "texts.letters", "texts.mailbox",
+	"texts.sendAt", "texts.sentTo", "texts.tries", "texts.unserved", "texts.assembly", "texts.letters", "texts.mailbox", "texts.partial", "texts.deliveredAt",
 	// A relayed phone has none of these.
 	"phone.sim", "phone.records", "phone.attaching", "phone.attachBackoff", "phone.abandoned", "phone.relocation", "books.last", "books.formerHomes",
 }

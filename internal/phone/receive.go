@@ -243,6 +243,8 @@ func (p *phone) takeSignal(from Stamp, signal wire.Coder, newEpoch bool) {
 	case *text.Saved:
 		p.heardFrom(from.Node)
 		p.textSaved(from.Node, m)
+	case *text.Partial:
+		p.texting().partial = *m
 	case *text.Delivery:
 		p.textDelivered(from.Node, m)
 	case *radio.Noted:

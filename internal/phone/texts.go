@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/wire"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/texts/text"
@@ -48,9 +49,11 @@ type texts struct {
 	tries    uint8
 	unserved mono.Time // since when it has had parts and no core, or zero
 
-	assembly text.Assembly
-	letters  []text.Letter   // that have come, and that its host has yet to keep
-	mailbox  session.ShardID // where those are from
+	assembly    text.Assembly
+	letters     []text.Letter   // that have come, and that its host has yet to keep
+	mailbox     session.ShardID // where those are from
+	deliveredAt mono.Time       // when they last came
+	partial     text.Partial    // the last that the home has told of
 }
 
 func (p *phone) texting() *texts {
@@ -218,15 +221,8 @@ func (p *phone) textDelivered(from session.NodeID, m *text.Delivery) {
 		p.signal(from, &text.Took{Home: m.Home, Number: t.Highest})
 		return
 	}
-	known := t.Highest
-	if len(t.letters) > 0 {
-		known = t.letters[len(t.letters)-1].Number
-	}
-	// Those before the head of the mailbox have expired.
-	t.letters = slices.DeleteFunc(t.letters, func(l text.Letter) bool { return l.Number < m.First })
-	if m.Last > known {
-		t.mailbox = m.Home
-		t.letters = append(t.letters, slices.DeleteFunc(t.assembly.Add(m), func(l text.Letter) bool { return l.Number <= known })...)
+	if letters := t.assembly.Add(m); letters != nil { // any that it no longer has have expired
+		t.letters, t.mailbox, t.deliveredAt = letters, m.Home, p.now
 	}
 	if len(t.letters) > 0 {
 		p.cfg.Texts.Arrived(p.now, p.index)
@@ -251,9 +247,42 @@ func (b *Beam) Keep(now mono.Time, i Index, number uint64) {
 		t.letters = nil
 	}
 	p.outdate()
+	p.tellMailbox(&text.Took{Home: t.mailbox, Number: number})
+}
+
+// tellMailbox may lose the message. The home repeats its delivery until it has heard.
+func (p *phone) tellMailbox(m wire.Coder) {
 	if p.state == served && p.away == 0 && !p.frozen() {
-		p.signal(p.node, &text.Took{Home: t.mailbox, Number: number})
+		p.signal(p.node, m)
 	}
+}
+
+// TakenOf returns how many of a letter's SMS its home knows the UE to have acknowledged.
+func (b *Beam) TakenOf(i Index, number uint64) uint8 {
+	if t := b.phones[i].texts; t != nil && t.partial.Number == number {
+		return t.partial.Taken
+	}
+	return 0
+}
+
+// KeepPart tells the home how far a standard UE has got with one of Letters. It fills in m.Home.
+func (b *Beam) KeepPart(now mono.Time, i Index, m text.Partial) {
+	if p := b.at(now, i); p.cfg.Topology.AtLevel(level.V5) {
+		m.Home = p.texting().mailbox
+		p.tellMailbox(&m)
+	}
+}
+
+// DropStaleLetters reports whether Letters came more than text.DeliveryLease ago, so that they may have expired. If so, it drops them and asks for those that still wait.
+func (b *Beam) DropStaleLetters(now mono.Time, i Index) bool {
+	p := b.at(now, i)
+	t := p.texts
+	if t == nil || len(t.letters) == 0 || now.Sub(t.deliveredAt) < text.DeliveryLease {
+		return false
+	}
+	t.letters = nil
+	p.tellMailbox(&text.Took{Home: t.mailbox})
+	return true
 }
 
 // TextMemory returns what a phone that is about to be switched off should store.

@@ -25,8 +25,17 @@ func (u *Union) Since(format uint8, members ...Coder) *Union {
 	return u
 }
 
-// FormatOf returns the format that brought a member, or zero if NewUnion listed it.
-func (u *Union) FormatOf(member Coder) uint8 { return u.formats[u.tag(member)] }
+// Formatted is a member whose content may be of a later format than its kind.
+type Formatted interface{ Format() uint8 }
+
+// FormatOf returns the format that brought a member or its content, or zero if NewUnion listed it.
+func (u *Union) FormatOf(member Coder) uint8 {
+	format := u.formats[u.tag(member)]
+	if content, ok := member.(Formatted); ok {
+		return max(format, content.Format())
+	}
+	return format
+}
 
 func (u *Union) tag(member Coder) uint8 {
 	tag, ok := u.tags[reflect.TypeOf(member)]

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/aka"
@@ -62,6 +63,9 @@ func (s *State) SkipAhead(m *SkipAhead, ledger *billing.Ledger, unixMs int64) {
 		sub.version = raised(sub.version, session.Version(seconds*admin.VersionsPerSecond), math.MaxUint32)
 	}
 	s.Consumers.skip(ledger, seconds*admin.RecordsPerSecond)
+	if s.AtLevel(level.V5) {
+		s.mailboxes.AcceptLoss()
+	}
 }
 
 // SkipSessions is among a leader's first commands. A home that starts on old copies of its disks cannot tell that from having been

@@ -5,7 +5,9 @@ import (
 	"slices"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
 )
 
@@ -17,6 +19,10 @@ type Mailboxes interface {
 	Reachable(imsi session.IMSI)
 	// Removed follows its deletion. last is its last session, or zero.
 	Removed(imsi session.IMSI, last session.ID)
+	// Succeeded follows the creation of a subscriber whose IMSI another has had. epoch is the highest that was issued so far.
+	Succeeded(imsi session.IMSI, epoch session.Epoch)
+	// AcceptLoss says that the end of the log is gone.
+	AcceptLoss()
 	// Give removes the texts of a subscriber that is Settled, for another home to Take.
 	Settled(imsi session.IMSI) bool
 	Give(imsi session.IMSI) []byte
@@ -27,12 +33,14 @@ type Mailboxes interface {
 
 type noMailboxes struct{}
 
-func (noMailboxes) Reachable(session.IMSI)             {}
-func (noMailboxes) Removed(session.IMSI, session.ID)   {}
-func (noMailboxes) Settled(session.IMSI) bool          { return true }
-func (noMailboxes) Give(session.IMSI) []byte           { return nil }
-func (noMailboxes) Take(session.IMSI, []byte)          {}
-func (noMailboxes) Accept(session.ShardID, wire.Coder) {}
+func (noMailboxes) Reachable(session.IMSI)                {}
+func (noMailboxes) Removed(session.IMSI, session.ID)      {}
+func (noMailboxes) Succeeded(session.IMSI, session.Epoch) {}
+func (noMailboxes) AcceptLoss()                           {}
+func (noMailboxes) Settled(session.IMSI) bool             { return true }
+func (noMailboxes) Give(session.IMSI) []byte              { return nil }
+func (noMailboxes) Take(session.IMSI, []byte)             {}
+func (noMailboxes) Accept(session.ShardID, wire.Coder)    {}
 
 // SetMailboxes must precede the first log entry.
 func (en *env) SetMailboxes(m Mailboxes) { en.mailboxes = m }
@@ -91,7 +99,7 @@ func (s *State) ForwardText(from session.ShardID, id session.ID, imsi session.IM
 	}
 	to := cmp.Or(s.Directory.Elsewhere(id), s.Directory.MovedTo(imsi))
 	if to != 0 {
-		s.Feeds.send(to, &forwardedText{from, text.Envelope{Body: entry}}, true)
+		s.Feeds.send(to, &forwardedText{from, text.Envelope{Body: entry, Level: s.Level()}}, true)
 	}
 	return to != 0
 }
@@ -105,7 +113,7 @@ func (s *State) ForwardReport(report *text.Text) bool {
 	if _, sub := s.subscribers.find(imsi); sub != nil || next == 0 || next == s.self || s.Directory.HomeOf(report.Realm, imsi) == s.self {
 		return false
 	}
-	s.Feeds.send(s.route(slot), &forwardedText{s.self, text.Envelope{Body: report}}, true)
+	s.Feeds.send(s.route(slot), &forwardedText{s.self, text.Envelope{Body: report, Level: s.Level()}}, true)
 	return true
 }
 
@@ -134,8 +142,19 @@ func (s *State) SealerOf(id session.ID) (imsi session.IMSI, key session.Key, kno
 	default:
 		sub = s.subscribers.at(Row(s.tabs.Peek(id).Row))
 	}
+	if sub.deleted && s.AtLevel(level.V5) { // another row may stand for its IMSI now
+		return imsi, key, false
+	}
 	return sub.imsi, late.Key, sub.latest == id
 }
+
+// HoldsNumber reports whether a ballot has the claim of a number.
+func (s *State) HoldsNumber(b admin.Ballot, n session.MSISDN) bool {
+	return s.Ballots.holds(b, admin.ClaimedNumber(n))
+}
+
+// Level is that of the log entry which is being applied.
+func (s *State) Level() level.Level { return s.level.Level() }
 
 // IsGround reports whether the log's layout has a core on the ground.
 func (en *env) IsGround(core session.CoreID) bool { return slices.Contains(en.layout.Grounds, core) }

@@ -142,8 +142,11 @@ func forHomes(change wire.Coder) bool {
 func (s *Shard) propose(op *operation, once *admin.Once, change wire.Coder) {
 	op.name = op.id
 	_, isClaim := change.(*admin.Claim)
+	grant, isGrant := change.(*admin.GrantApplication)
 	switch part, isPart := change.(*admin.Part); {
 	case !op.keyed:
+	case isGrant:
+		op.name = nameOf(once.Key, admin.Changes.Append(nil, &admin.GrantApplication{Application: grant.Application, Round: grant.Round}))
 	case isPart:
 		op.name = partName(once.Key, part.Number)
 	case isClaim:
@@ -223,7 +226,7 @@ func (s *Shard) read(request any) any {
 	case admin.ReadNotices:
 		return m.home.Notices.Read(r.From)
 	case admin.ListApplications:
-		return m.texts.Applications()
+		return m.texts.Applications(r)
 	case admin.GetParcels:
 		return m.home.Rehoming.Parcels()
 	case admin.SaveTexts:
@@ -237,7 +240,7 @@ func (s *Shard) read(request any) any {
 		}
 		return box
 	case admin.CheckNumbers:
-		return m.home.NumbersTaken(&r)
+		return m.texts.AddTakenNumbers(&r, m.home.NumbersTaken(&r))
 	case admin.ScanSubscribers:
 		r.Lately = s.pastCounts.at(s.now.Add(-admin.MovePatience))
 		return m.home.Provisioning.Scan(&r, m.answers.count(), admin.NewKeySealer(s.cfg.BackupKey))
@@ -307,7 +310,7 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 		err = m.home.Assignments.Load(r)
 	case *admin.LoadNotices:
 		err = m.home.Notices.Load(r)
-	case *admin.PutApplication, *admin.SendTexts, *admin.TakeLetters, *admin.LoadTexts:
+	case *admin.PutApplication, *admin.GrantApplication, *admin.SendTexts, *admin.TakeLetters, *admin.RejectLetters, *admin.LoadTexts:
 		answer, err = m.texts.Write(r)
 	case *admin.CommitNotices:
 		err = m.home.Notices.Commit(r)

@@ -168,7 +168,7 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 	case *text.Envelope:
 		d, delivers := m.Body.(*text.Deliver)
 		if delivers {
-			s.cfg.Edge.Tell(d.Session, &d.Piece)
+			s.deliverText(d)
 		}
 		return delivers
 	case *nodeCall:

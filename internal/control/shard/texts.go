@@ -31,13 +31,27 @@ const (
 
 // Text takes a phone's part or acknowledgement from this node's packet path.
 func (s *Shard) Text(m wire.Coder) {
-	confirm, confirms := m.(*text.Confirm)
-	switch {
-	case !confirms:
+	var home session.ShardID
+	switch m := m.(type) {
+	case *text.Confirm:
+		home = m.Took.Home
+	case *text.Progress:
+		home = m.Partial.Home
+	default:
 		s.Signal(&text.Envelope{Body: m})
-	case s.cfg.Topology.IsHome(confirm.Took.Home):
-		textPost{s}.ToHome(confirm.Took.Home, m)
+		return
 	}
+	if s.cfg.Topology.IsHome(home) {
+		textPost{s}.ToHome(home, m)
+	}
+}
+
+// deliverText passes a home's piece to its phone.
+func (s *Shard) deliverText(m *text.Deliver) {
+	if m.Taken > 0 {
+		s.cfg.Edge.Tell(m.Session, &text.Partial{Home: m.Piece.Home, Number: m.Piece.First, Taken: m.Taken})
+	}
+	s.cfg.Edge.Tell(m.Session, &m.Piece)
 }
 
 // maySayOfTexts is entitled for the body of a text.Envelope.
@@ -48,7 +62,7 @@ func (s *Shard) maySayOfTexts(from session.NodeID, body wire.Coder) bool {
 		return from.Shard() == s.cfg.Self.Shard()
 	case *text.Deliver:
 		return fromGround
-	case *text.Confirm:
+	case *text.Confirm, *text.Progress:
 		return s.ground
 	case *text.Ask, *text.Holders:
 		return s.ground && fromGround
@@ -68,6 +82,8 @@ func (l *lead) takeText(from session.NodeID, body wire.Coder) {
 		}
 	case *text.Confirm:
 		l.texts.Confirm(from.Shard(), m)
+	case *text.Progress:
+		l.texts.Progress(from.Shard(), m)
 	case *text.Ask:
 		if s.status.Quorum { // a deposed leader would deny a new subscriber
 			post.ToHome(from.Shard(), s.machine.texts.Holders(m))
@@ -105,7 +121,7 @@ func (m *machine) keepText(home session.ShardID, part wire.Coder, mostBytes int)
 	if m.streams.Kept(stream.Key{Peer: home, Lane: stream.Counts}) >= maxTextEntries || m.streams.Bytes(stream.Counts) >= mostBytes {
 		return false
 	}
-	m.scratch = smsc.Enqueue(m.streams, home, part, m.scratch)
+	m.scratch = smsc.Enqueue(m.streams, home, &text.Envelope{Body: part}, m.scratch)
 	return true
 }
 
@@ -151,7 +167,7 @@ func (p textPost) ToHome(home session.ShardID, m wire.Coder) {
 }
 
 func (p textPost) ToCore(node session.NodeID, m *text.Deliver) {
-	p.post.put(destination{node: node, anyReplica: true, bulk: true}, &text.Envelope{Body: m})
+	p.post.put(destination{node: node, anyReplica: true, bulk: true}, &text.Envelope{Body: m, Level: p.machine.level})
 }
 
 func (p textPost) Page(id session.ID) { p.page(id) }

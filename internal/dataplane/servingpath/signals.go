@@ -64,7 +64,7 @@ func (p *Path) clear(from session.Endpoint, m wire.Coder) {
 func (p *Path) takeSignal(b *bearer, signal wire.Coder) {
 	// These ask nothing of the log, or have a limit of their own.
 	switch m := signal.(type) {
-	case *text.Part, *text.Took:
+	case *text.Part, *text.Took, *text.Partial:
 		p.takeText(b, m)
 		return
 	case *radio.Activate:

@@ -27,6 +27,8 @@ func (p *Path) takeText(b *bearer, signal wire.Coder) {
 	switch m := signal.(type) {
 	case *text.Took:
 		p.control.Text(&text.Confirm{Took: *m, Proof: proof})
+	case *text.Partial:
+		p.control.Text(&text.Progress{Partial: *m, Proof: proof})
 	case *text.Part:
 		switch {
 		case !m.Valid():

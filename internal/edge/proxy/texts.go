@@ -21,7 +21,7 @@ func (p *Proxy) HasUnsavedSMS(id UE) bool {
 
 // NextLetter returns the oldest that waits for the UE, or nil. It is valid until the next call of the Proxy.
 func (p *Proxy) NextLetter(id UE) *text.Letter {
-	if p.find(id) == nil || len(p.beam.Letters(id.index())) == 0 {
+	if u := p.find(id); u == nil || u.phase == closing || len(p.beam.Letters(id.index())) == 0 {
 		return nil
 	}
 	return &p.beam.Letters(id.index())[0]
@@ -32,6 +32,21 @@ func (p *Proxy) KeepLetter(now mono.Time, id UE, number uint64) {
 	if p.at(now, id) != nil {
 		p.beam.Keep(now, id.index(), number)
 	}
+}
+
+// TakenOf returns how many SMS of NextLetter the UE is known to have acknowledged, at any edge.
+func (p *Proxy) TakenOf(id UE, number uint64) uint8 { return p.beam.TakenOf(id.index(), number) }
+
+// KeepPart says that the UE has acknowledged some of a letter, or has rejected it.
+func (p *Proxy) KeepPart(now mono.Time, id UE, m text.Partial) {
+	if p.at(now, id) != nil {
+		p.beam.KeepPart(now, id.index(), m)
+	}
+}
+
+// DropStaleLetters reports whether the UE's letters may have expired. It then drops them, and Texts follows if any still waits.
+func (p *Proxy) DropStaleLetters(now mono.Time, id UE) bool {
+	return p.at(now, id) != nil && p.beam.DropStaleLetters(now, id.index())
 }
 
 func (p observer) Saved(now mono.Time, i phone.Index, _ string) { p.Arrived(now, i) }

@@ -64,6 +64,8 @@ type Restore struct {
 	// LostSeconds is for how long its forerunners ran with no backup of it. Every
 	// subscriber's SQN, epoch and profile version start above what that time could use.
 	LostSeconds uint64 `yaml:"lost_seconds"`
+	// RanSeconds is from the backup until the old federation stopped, with no margin. Texts have used up that much of their validity. It came with level 5.
+	RanSeconds uint64 `yaml:"ran_seconds,omitempty"`
 	// StartsClosed has the homes serve nobody until the backup is loaded. Federations that earlier releases restored lack it.
 	StartsClosed bool `yaml:"starts_closed,omitempty"`
 }

@@ -39,5 +39,6 @@ func (t *Topology) keepsLevel(old *Topology) error {
 func (f *File) ForPreviousRelease() File {
 	old := f.Clone()
 	old.Level, old.Access, old.Partners = min(old.Level, level.Previous), Access{}, nil
+	old.Restore.RanSeconds = 0
 	return old
 }

@@ -19,6 +19,8 @@ import (
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/stream"
+	"baton/internal/texts/smsc"
+	"baton/internal/usage/billing"
 )
 
 const (
@@ -37,6 +39,7 @@ type homes struct {
 
 	mu     sync.Mutex
 	states map[session.ShardID]*home.State
+	texts  map[session.ShardID]*smsc.State
 }
 
 func (h *homes) setBefore(before hook) { h.before.Store(&before) }
@@ -82,7 +85,19 @@ func (h *homes) Call(ctx context.Context, shard session.ShardID, request any) (a
 	case admin.ScanSubscribers:
 		return state.Provisioning.Scan(&r, 0, admin.KeySealer{}), nil
 	case admin.CheckNumbers:
-		return state.NumbersTaken(&r), nil
+		return h.texts[shard].AddTakenNumbers(&r, state.NumbersTaken(&r)), nil
+	case admin.ListApplications:
+		return h.texts[shard].Applications(r), nil
+	case admin.FindParties:
+		return h.texts[shard].Find(r), nil
+	case admin.LoadTexts:
+		return admin.Done{OK: true}, nil
+	case admin.GrantApplication, admin.PutApplication, admin.SendTexts:
+		answer, err := h.texts[shard].Write(admin.AsChange(r))
+		if err != nil {
+			return nil, admin.Refusal{Reason: err.Error()}
+		}
+		return admin.AsAnswer(answer), nil
 	case admin.ChangeSubscribers:
 		return state.Provisioning.Part(&admin.Part{Change: r}, 0).Results, nil
 	case admin.Part:
@@ -117,9 +132,10 @@ func newFixture(t *testing.T, nodeName string) *fixture {
 	dir := t.TempDir()
 	topology, err := deploy.Create(dir, file)
 	must(t, err)
-	f := &fixture{homes: &homes{topology: topology, states: map[session.ShardID]*home.State{}}, tokens: map[access.Role]string{}}
+	f := &fixture{homes: &homes{topology: topology, states: map[session.ShardID]*home.State{}, texts: map[session.ShardID]*smsc.State{}}, tokens: map[access.Role]string{}}
 	for _, shard := range topology.GroundShards {
 		f.states[shard] = home.New(shard, topology, [32]byte{}, &stream.Set{})
+		f.texts[shard] = smsc.New(shard, f.states[shard], &billing.Ledger{}, &stream.Set{})
 	}
 	for _, role := range access.Roles {
 		must(t, access.EditTokens(dir, func(tokens *access.Tokens) (err error) {

@@ -29,11 +29,6 @@ type ApplicationPath struct {
 	Application string `path:"application" pattern:"^[a-z0-9][a-z0-9-]{0,14}$" patternDescription:"up to 15 small letters, digits and hyphens"`
 }
 
-type applicationRequest struct {
-	ApplicationPath
-	Body model.ApplicationTerms
-}
-
 type sendRequest struct {
 	ApplicationPath
 	Body model.Texts
@@ -49,6 +44,11 @@ type inboxRequest struct {
 type takenRequest struct {
 	ApplicationPath
 	Body model.Taken
+}
+
+type rejectedRequest struct {
+	ApplicationPath
+	Body model.Rejected
 }
 
 func (s *server) textRoutes() {
@@ -68,6 +68,7 @@ func (s *server) textRoutes() {
 			_, err := askOfTexts(ctx, s, admin.TakeLetters{Application: in.Application, Through: through})
 			return nil, err
 		})
+	route(s, rule{role: access.Texts, audited: true, application: ownOnly}, http.MethodPut, one+"/inbox/rejected", "reject-letters", "Drop texts that the application refuses for good, and tell their senders", s.rejectLetters)
 	route(s, looks, http.MethodGet, "/v1/subscribers/{imsi}/mailbox", "get-mailbox", "Count the texts that wait for a subscriber", s.mailbox)
 	s.textBackupRoutes()
 }
@@ -96,35 +97,6 @@ func askOfTexts[A any](ctx context.Context, s *server, request admin.Request[A])
 	return ask(ctx, s, t.Homes[0], request)
 }
 
-func (s *server) applications(ctx context.Context, _ *nothing) (*reply[model.Applications], error) {
-	all, err := askOfTexts(ctx, s, admin.ListApplications{})
-	list := model.Applications{Applications: []model.Application{}}
-	for _, a := range all.List {
-		list.Applications = append(list.Applications, model.Application{Name: a.Name, ApplicationTerms: model.ApplicationTerms{Numbers: a.Numbers}, Waiting: a.Waiting})
-	}
-	return &reply[model.Applications]{list}, err
-}
-
-func (s *server) putApplication(ctx context.Context, in *applicationRequest) (*nothing, error) {
-	audit(ctx, in.Body)
-	put := admin.PutApplication{Application: admin.Application{Name: in.Application}}
-	for _, given := range in.Body.Numbers {
-		number, err := text.ParseSender(given)
-		if prefix, isPrefix := strings.CutSuffix(given, "*"); given == "*" {
-			number, err = "*", nil
-		} else if isPrefix {
-			number, err = text.ParseNumber(prefix)
-			number += "*"
-		}
-		if err != nil {
-			return nil, invalid(err)
-		}
-		put.Numbers = append(put.Numbers, string(number))
-	}
-	_, err := askOfTexts(ctx, s, put)
-	return nil, err
-}
-
 func (s *server) sendTexts(ctx context.Context, in *sendRequest) (*reply[model.TextIDs], error) {
 	audit(ctx, map[string]int{"texts": len(in.Body.Texts)})
 	request, places := admin.SendTexts{Application: in.Application}, make([]int, len(in.Body.Texts))
@@ -134,6 +106,9 @@ func (s *server) sendTexts(ctx context.Context, in *sendRequest) (*reply[model.T
 			return nil, invalid(fmt.Errorf("text %d: %w", i, err))
 		}
 		places[i], request.Parts = len(request.Parts), append(request.Parts, parts...)
+	}
+	if err := s.checkSenders(ctx, &request); err != nil {
+		return nil, err
 	}
 	saved, err := askOfTexts(ctx, s, request)
 	switch {
@@ -188,6 +163,22 @@ func (s *server) inbox(ctx context.Context, in *inboxRequest) (*reply[model.Inbo
 		}
 		time.Sleep(inboxPoll)
 	}
+}
+
+func (s *server) rejectLetters(ctx context.Context, in *rejectedRequest) (*nothing, error) {
+	if !s.node.Topology().AtLevel(level.V5) {
+		return nil, huma.Error409Conflict("the earlier release cannot reject a text; run `baton upgrade finalise` first")
+	}
+	request := admin.RejectLetters{Application: in.Application}
+	for _, written := range in.Body.Numbers {
+		number, err := strconv.ParseUint(written, 10, 64)
+		if err != nil {
+			return nil, invalid(fmt.Errorf("%.40q is not a letter's number", written))
+		}
+		request.Numbers = append(request.Numbers, number)
+	}
+	_, err := askOfTexts(ctx, s, request)
+	return nil, err
 }
 
 func letterView(l *text.Letter) model.Letter {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -50,10 +51,18 @@ func (s *server) loadTexts(ctx context.Context, in *loadTextsRequest) (*nothing,
 	if err != nil {
 		return nil, err
 	}
-	shares := map[session.ShardID][]admin.KeptTexts{}
+	shares, passed := map[session.ShardID][]admin.KeptTexts{}, map[session.ShardID][]text.Text{}
 	for _, kept := range page.Kept {
 		for i := range kept.Texts {
-			kept.Texts[i].Realm = homeOf[kept.Texts[i].Sender].realm
+			waiting := &kept.Texts[i]
+			sender := homeOf[waiting.Sender]
+			waiting.Realm = sender.realm
+			waiting.Expires -= time.Duration(t.Restore.RanSeconds) * time.Second
+			if kept.Stage == admin.InMailboxes || waiting.Origin != (text.Origin{}) { // only an Origin tells which parts a text was made of
+				name := *waiting
+				name.Body = ""
+				passed[sender.shard] = append(passed[sender.shard], name)
+			}
 		}
 		home := homeOf[kept.Owner].shard
 		shares[home] = append(shares[home], kept)
@@ -62,6 +71,7 @@ func (s *server) loadTexts(ctx context.Context, in *loadTextsRequest) (*nothing,
 	for _, home := range t.Homes {
 		// The page's nonce names it.
 		share := admin.LoadTexts{ID: binary.BigEndian.Uint64(in.Body.Sealed), Serial: page.Serial + in.Body.LostSeconds*admin.LettersPerSecond, Kept: shares[home]}
+		share.Level, share.Passed = t.LevelInForce(), passed[home]
 		if home == t.Homes[0] {
 			share.Applications = page.Applications
 		}

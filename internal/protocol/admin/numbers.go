@@ -10,7 +10,7 @@ import (
 // CheckNumbers asks a home shard which of these numbers some other subscriber has.
 type CheckNumbers struct{ Numbers []Number }
 
-// Number is a subscriber, of any home, and the MSISDN that it is to have.
+// Number is a subscriber, of any home, and the MSISDN that it is to have. With no IMSI it stands for an application.
 type Number struct {
 	IMSI   session.IMSI
 	MSISDN session.MSISDN

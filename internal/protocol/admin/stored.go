@@ -21,6 +21,9 @@ var (
 		&SendTexts{},
 		&TakeLetters{},
 		&LoadTexts{},
+	).Since(5,
+		&GrantApplication{},
+		&RejectLetters{},
 	)
 	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{}, &PartDone{}, &PlanDefined{}).Since(4,
 		&Withdrawn{},
@@ -68,6 +71,10 @@ func AsChange(request any) wire.Coder {
 	case RememberTopUps:
 		return &r
 	case PutApplication:
+		return &r
+	case GrantApplication:
+		return &r
+	case RejectLetters:
 		return &r
 	case SendTexts:
 		return &r

@@ -2,8 +2,10 @@ package admin
 
 import (
 	"encoding/gob"
+	"strings"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/texts/text"
 )
@@ -27,19 +29,49 @@ type Application struct {
 	Numbers []string
 }
 
-// PutApplication creates or changes an application, or deletes it.
+// ExactNumbers returns those that are neither patterns nor names.
+func (a *Application) ExactNumbers() (numbers []text.Address) {
+	for _, number := range a.Numbers {
+		if text.Address(number).IsNumber() {
+			numbers = append(numbers, text.Address(number))
+		}
+	}
+	return numbers
+}
+
+// DefaultSender returns the first that is no pattern, if there is one.
+func (a *Application) DefaultSender() text.Address {
+	for _, number := range a.Numbers {
+		if !strings.HasSuffix(number, "*") {
+			return text.Address(number)
+		}
+	}
+	return ""
+}
+
+// GrantApplication creates or changes an application whose new numbers have been claimed under a ballot, and found free: see Claim.
+// It is answered with a Done that is not OK if the ballot has been outbid.
+type GrantApplication struct {
+	Application
+	Round  uint32 // counts the tries of one client's request. A repeat of a try has another ballot.
+	Ballot Ballot
+}
+
+// PutApplication deletes an application. Below level 5 it also creates or changes one.
 type PutApplication struct {
 	Application
 	Delete bool
 }
 
-// ListApplications asks for them all.
-type ListApplications struct{}
+// ListApplications asks for them all, or for the one that it names.
+type ListApplications struct{ Only string }
 
 // ApplicationInfo is an application and its figures.
 type ApplicationInfo struct {
 	Application
 	Waiting int // letters in its inbox
+	// Doubted has those of its exact numbers that a subscriber may have too.
+	Doubted []text.Address
 }
 
 // Applications answers ListApplications.
@@ -53,7 +85,7 @@ type SendTexts struct {
 
 // OutsidePart is an application's part. The home gives it its label.
 type OutsidePart struct {
-	From text.Address // if it is empty, the first of the application's numbers
+	From text.Address // if it is empty, the application's DefaultSender
 	Part text.Part
 	// Whole says that the text's other parts are beside it, in order. They then share one label.
 	Whole bool
@@ -84,6 +116,12 @@ type Mailbox struct {
 type TakeLetters struct {
 	Application string
 	Through     uint64
+}
+
+// RejectLetters says that an application refuses some of its letters for good.
+type RejectLetters struct {
+	Application string
+	Numbers     []uint64
 }
 
 // TextStage is a place in which a home keeps texts. A backup reads them in this order, which is the texts' own, and so misses none that move meanwhile.
@@ -118,7 +156,13 @@ type LoadTexts struct {
 	Serial       uint64 // that no letter's number is above
 	Applications []KeptApplication
 	Kept         []KeptTexts
+	// Passed has the page's texts and reports whose senders are this home's, with no bodies, so that it drops its copies of an earlier stage.
+	Passed []text.Text
+	Level  level.Level // see text.CodeLevel
 }
+
+// Format implements wire.Formatted.
+func (r *LoadTexts) Format() uint8 { return uint8(r.Level) }
 
 // FindParties asks a home, which may be closed, which of these it has.
 type FindParties struct{ Parties []text.Party }
@@ -137,6 +181,8 @@ type KeptTexts struct {
 	Parts []byte // WithSenders has this in place of Texts. Only a home can read it.
 }
 
+func (GrantApplication) answer() (a Done)         { return a }
+func (RejectLetters) answer() (a Done)            { return a }
 func (PutApplication) answer() (a Done)           { return a }
 func (ListApplications) answer() (a Applications) { return a }
 func (SendTexts) answer() (a TextsSaved)          { return a }
@@ -149,7 +195,7 @@ func (LoadTexts) answer() (a Done)                { return a }
 func init() {
 	for _, v := range []any{
 		PutApplication{}, ListApplications{}, Applications{}, SendTexts{}, TextsSaved{}, ReadMailbox{}, Mailbox{}, TakeLetters{},
-		SaveTexts{}, SavedTexts{}, LoadTexts{}, FindParties{},
+		SaveTexts{}, SavedTexts{}, LoadTexts{}, FindParties{}, GrantApplication{}, RejectLetters{},
 	} {
 		gob.Register(v)
 	}
@@ -165,6 +211,19 @@ func (a *Application) Code(c *wire.Codec) {
 func (r *PutApplication) Code(c *wire.Codec) {
 	r.Application.Code(c)
 	c.Bool(&r.Delete)
+}
+
+// Code implements wire.Coder.
+func (r *GrantApplication) Code(c *wire.Codec) {
+	r.Application.Code(c)
+	wire.Int(c, &r.Round)
+	r.Ballot.Code(c)
+}
+
+// Code implements wire.Coder.
+func (r *RejectLetters) Code(c *wire.Codec) {
+	c.String(&r.Application)
+	wire.Ints(c, &r.Numbers)
 }
 
 // Code implements wire.Coder.
@@ -191,6 +250,7 @@ func (r *TakeLetters) Code(c *wire.Codec) {
 
 // Code implements wire.Coder.
 func (r *LoadTexts) Code(c *wire.Codec) {
+	text.CodeLevel(c, &r.Level)
 	wire.Int(c, &r.ID)
 	wire.Int(c, &r.Serial)
 	wire.List(c, &r.Applications, (*KeptApplication).Code)
@@ -200,6 +260,9 @@ func (r *LoadTexts) Code(c *wire.Codec) {
 		wire.List(c, &k.Texts, (*text.Text).Code)
 		c.Bytes(&k.Parts)
 	})
+	if c.Since(5) {
+		wire.List(c, &r.Passed, (*text.Text).Code)
+	}
 }
 
 // Code implements wire.Coder.

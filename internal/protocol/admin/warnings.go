@@ -24,6 +24,8 @@ const (
 	LedgerFull = "ledger_full"
 	// NoticesFull: The shard makes no more webhook notices. Run `baton billing notify`.
 	NoticesFull = "notices_full"
+	// NumberContested: An application has a number that a subscriber has too, as an earlier release allowed. The subscriber gets its texts. Take the number from one of them.
+	NumberContested = "number_contested"
 	// TextsFull: The shard has used 90% of its room for texts. `baton application list` shows whether an inbox is not being read.
 	TextsFull = "texts_full"
 	// AnchorFull: The shard has given out all its addresses in one ground core's pool. If that is so of every pool, its subscribers cannot attach. Add addresses.

@@ -22,6 +22,8 @@ var signals = wire.NewUnion(
 	&text.Delivery{},
 	&text.Took{},
 	&Relocate{},
+).Since(5,
+	&text.Partial{},
 )
 
 // Pass is what a phone carries from the source to the target.

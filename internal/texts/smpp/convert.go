@@ -34,6 +34,9 @@ func textOf(body []byte, now time.Time) (t model.Text, _ status) {
 	if _, err := text.ParseSender(t.From); err != nil && t.From != "" {
 		return t, badSource
 	}
+	if m.class&classType != 0 || m.class&classMode == classForward {
+		return t, badClass
+	}
 	if m.schedule != "" {
 		return t, badSchedule
 	}
@@ -64,7 +67,7 @@ func textOf(body []byte, now time.Time) (t model.Text, _ status) {
 
 // part returns the message's body, and its place in a long text, which either a header or the sar parameters give.
 func (m *message) part() (text.Part, status) {
-	t := tpdu.TPDU{DCS: tpdu.DCS(m.coding), UD: slices.Concat(m.data, m.option(tagPayload))}
+	t := tpdu.TPDU{PID: m.protocol, DCS: tpdu.DCS(m.coding), UD: slices.Concat(m.data, m.option(tagPayload))}
 	if m.class&classHeader != 0 {
 		n, err := t.UDH.UnmarshalBinary(t.UD)
 		if err != nil {
@@ -81,7 +84,7 @@ func (m *message) part() (text.Part, status) {
 		for i, b := range t.UD {
 			runes[i] = rune(b)
 		}
-		part, refusal := readUserData(&tpdu.TPDU{DCS: tpdu.DcsUCS2Data, UDH: t.UDH})
+		part, refusal := readUserData(&tpdu.TPDU{PID: t.PID, DCS: tpdu.DcsUCS2Data, UDH: t.UDH})
 		part.Wide, part.Body = false, string(runes)
 		return part, refusal
 	case m.coding != 0 && m.coding < 16 && t.DCS != tpdu.DcsUCS2Data:
@@ -159,10 +162,10 @@ func receipt(l *model.Letter, id string) message {
 	case text.Expired.String():
 		word, state = "EXPIRED", 3
 	}
-	data, _, _ := tpdu.EncodeUserData(fmt.Appendf(nil, "id:%s sub:001 dlvrd:%03d submit date:%s done date:%s stat:%s err:%03d text:%s",
-		id, delivered, l.SavedAt.Format(layout), l.Report.At.Format(layout), word, 1-delivered, l.Report.Outcome))
+	data := fmt.Appendf(nil, "id:%s sub:001 dlvrd:%03d submit date:%s done date:%s stat:%s err:%03d text:%s",
+		id, delivered, l.SavedAt.Format(layout), l.Report.At.Format(layout), word, 1-delivered, l.Report.Outcome)
 	return message{
-		source: addressOf(l.To), destination: addressOf(l.From), class: classReceipt, data: data,
+		source: addressOf(l.To), destination: addressOf(l.From), class: classReceipt, coding: codingASCII, data: data,
 		options: []option{{tagReceiptedID, appendString(nil, id)}, {tagState, []byte{state}}},
 	}
 }

@@ -16,18 +16,22 @@ const (
 	retryWait  = time.Second
 	// takeWait is how long a server that is stopping tries to tell the home what has been delivered.
 	takeWait = 10 * time.Second
+	// pageLease is for how long after it was read a page of the inbox may be sent. Its letters may expire.
+	pageLease = time.Second
 )
 
 // cursor is how far the inbox has been delivered. It outlasts a connection, so the next repeats only what was not answered.
 type cursor struct {
-	queue []delivery
+	queue  []delivery
+	readAt time.Time // when the inbox last had the letters of the queue
 	// answered is the last letter that has been answered whole, like all before it, and taken the last of which the home knows that.
 	answered, taken string
 }
 
 type delivery struct {
-	body     []byte
-	ends     string // makes it only a mark, for the end of the letter with that number
+	letter   string // its number
+	isReport bool
+	body     []byte // nil makes it only a mark, for the end of the letter
 	sequence uint32 // under which it awaits an answer on this connection, or zero
 	done     bool
 }
@@ -49,12 +53,13 @@ func (c *session) deliver(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		at.readAt = time.Now()
 		c.awaitSubmits()
 		for i := range letters {
 			for _, m := range messagesOf(&letters[i]) {
-				at.queue = append(at.queue, delivery{body: m.bytes()})
+				at.queue = append(at.queue, delivery{letter: letters[i].Number, isReport: letters[i].Report != nil, body: m.bytes()})
 			}
-			at.queue = append(at.queue, delivery{ends: letters[i].Number, done: true})
+			at.queue = append(at.queue, delivery{letter: letters[i].Number, done: true})
 		}
 	}
 }
@@ -77,11 +82,14 @@ func (c *session) drain(ctx context.Context, at *cursor, sequence *uint32) error
 	for i := range at.queue {
 		at.queue[i].sequence = 0
 	}
-	for len(at.queue) > 0 {
+	for {
+		if err := c.dropExpired(ctx, at); err != nil || len(at.queue) == 0 {
+			return err
+		}
 		var fresh []*pdu
 		for i, seen := 0, 0; i < len(at.queue) && seen < window; i++ {
 			d := &at.queue[i]
-			if d.ends == "" {
+			if d.body != nil {
 				seen++
 			}
 			if !d.done && d.sequence == 0 {
@@ -97,41 +105,94 @@ func (c *session) drain(ctx context.Context, at *cursor, sequence *uint32) error
 			return err
 		}
 	}
+}
+
+// dropExpired reads the page again once its lease has run out, and gives up what is unsent of the letters that have left it.
+func (c *session) dropExpired(ctx context.Context, at *cursor) error {
+	if len(at.queue) == 0 || time.Since(at.readAt) < pageLease {
+		return nil
+	}
+	letters, err := c.API.Inbox(ctx, c.Application, at.answered, pageLetters, 0)
+	if err != nil {
+		c.takeAnswers(ctx, at)
+		return err
+	}
+	at.readAt = time.Now()
+	waiting := map[string]bool{}
+	for i := range letters {
+		waiting[letters[i].Number] = true
+	}
+	at.giveUp(func(letter string) bool { return !waiting[letter] })
+	at.advance()
 	return nil
+}
+
+// giveUp leaves those deliveries of the letters that await an answer, since they fill the window.
+func (at *cursor) giveUp(matches func(letter string) bool) {
+	for i := range at.queue {
+		if d := &at.queue[i]; d.sequence == 0 && matches(d.letter) {
+			d.done = true
+		}
+	}
+}
+
+func (at *cursor) advance() {
+	for ; len(at.queue) > 0 && at.queue[0].done; at.queue = at.queue[1:] {
+		if at.queue[0].body == nil {
+			at.answered = at.queue[0].letter
+		}
+	}
 }
 
 // awaitAnswer takes every answer that has come before it gives up, since the connection may have ended just behind them.
 func (c *session) awaitAnswer(ctx context.Context, at *cursor) error {
 	select {
 	case p := <-c.answers:
-		c.answered(at, p)
+		c.answered(ctx, at, p)
 	case <-time.After(answerWait):
 		return errors.New("it does not answer deliver_sm")
 	case <-ctx.Done():
 	}
 	err := ctx.Err()
-	for len(c.answers) > 0 {
-		c.answered(at, <-c.answers)
-	}
+	c.takeAnswers(ctx, at)
 	return err
 }
 
-func (c *session) answered(at *cursor, p *pdu) {
+func (c *session) takeAnswers(ctx context.Context, at *cursor) {
+	for len(c.answers) > 0 {
+		c.answered(ctx, at, <-c.answers)
+	}
+}
+
+func (c *session) answered(ctx context.Context, at *cursor, p *pdu) {
 	i := slices.IndexFunc(at.queue, func(d delivery) bool { return d.sequence == p.sequence })
+	if i < 0 || p.sequence == 0 {
+		return
+	}
+	d := &at.queue[i]
+	d.sequence = 0
 	switch {
-	case i < 0 || p.sequence == 0:
 	case p.status == statusOK && p.command != genericNack:
-		at.queue[i].done = true
-	case p.status == permanentAppError || p.status == rejectedByApp:
-		c.Log.Printf("%v has rejected a deliver_sm for good, so it is dropped", c.conn.RemoteAddr())
-		at.queue[i].done = true
-	default:
-		at.queue[i].sequence = 0
+		d.done = true
+	case p.status.isTemporary():
 		time.Sleep(retryWait)
+	case d.isReport: // nobody is told of a report's fate
+		d.done = true
+	default:
+		c.reject(ctx, at, d.letter, p.status)
 	}
-	for ; len(at.queue) > 0 && at.queue[0].done; at.queue = at.queue[1:] {
-		if at.queue[0].ends != "" {
-			at.answered = at.queue[0].ends
-		}
+	at.advance()
+}
+
+// reject has the home tell a text's sender. Until it has, the text stays in the queue, or it would be taken as delivered with the next.
+func (c *session) reject(ctx context.Context, at *cursor, letter string, why status) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), takeWait)
+	defer cancel()
+	c.Log.Printf("%v has rejected text %s with status %#x", c.conn.RemoteAddr(), letter, uint32(why))
+	if err := c.API.RejectLetters(ctx, c.Application, letter); err != nil {
+		c.Log.Printf("text %s is sent again, since its rejection was not saved: %v", letter, err)
+		time.Sleep(retryWait)
+		return
 	}
+	at.giveUp(func(other string) bool { return other == letter })
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 )
@@ -32,16 +33,26 @@ const (
 	badCommand        status = 0x03
 	wrongBind         status = 0x04
 	alreadyBound      status = 0x05
+	systemError       status = 0x08
 	badSource         status = 0x0a
 	badDestination    status = 0x0b
 	bindFailed        status = 0x0d
 	queueFull         status = 0x14
+	badClass          status = 0x43
 	submitFailed      status = 0x45
+	throttled         status = 0x58
 	badSchedule       status = 0x61
 	badExpiry         status = 0x62
+	temporaryAppError status = 0x64
 	permanentAppError status = 0x65
 	rejectedByApp     status = 0x66
+	unknownError      status = 0xff
 )
+
+// isTemporary reports whether a refusal is about the client's state, and not about the message.
+func (s status) isTemporary() bool {
+	return slices.Contains([]status{statusOK, badCommand, wrongBind, systemError, queueFull, throttled, temporaryAppError, unknownError}, s)
+}
 
 // The optional parameters (5.3.2).
 const (
@@ -56,6 +67,9 @@ const (
 
 // The bits of esm_class (5.2.12).
 const (
+	classMode    = 0x03
+	classForward = 0x02 // the mode in which the answer says that the text has been delivered
+	classType    = 0x3c // zero for a text, and else some acknowledgement
 	classReceipt = 0x04
 	classHeader  = 0x40
 )
@@ -127,7 +141,7 @@ func (a *address) append(b []byte) []byte { return appendString(append(b, a.kind
 // message is the body of a submit_sm or a deliver_sm (4.4.1, 4.6.1), less the fields that mean nothing here.
 type message struct {
 	source, destination address
-	class               uint8
+	class, protocol     uint8
 	schedule, validity  string
 	registered, coding  uint8
 	data                []byte
@@ -136,7 +150,7 @@ type message struct {
 
 func (m *message) read(in cryptobyte.String) bool {
 	var service string
-	ok := readString(&in, &service) && m.source.read(&in) && m.destination.read(&in) && in.ReadUint8(&m.class) && in.Skip(2) &&
+	ok := readString(&in, &service) && m.source.read(&in) && m.destination.read(&in) && in.ReadUint8(&m.class) && in.ReadUint8(&m.protocol) && in.Skip(1) &&
 		readString(&in, &m.schedule) && readString(&in, &m.validity) && in.ReadUint8(&m.registered) && in.Skip(1) &&
 		in.ReadUint8(&m.coding) && in.Skip(1) && in.ReadUint8LengthPrefixed((*cryptobyte.String)(&m.data))
 	for ok && !in.Empty() {
@@ -148,7 +162,7 @@ func (m *message) read(in cryptobyte.String) bool {
 }
 
 func (m *message) bytes() []byte {
-	b := append(m.destination.append(m.source.append(appendString(nil, ""))), m.class, 0, 0)
+	b := append(m.destination.append(m.source.append(appendString(nil, ""))), m.class, m.protocol, 0)
 	b = append(appendString(appendString(b, m.schedule), m.validity), m.registered, 0, m.coding, 0, uint8(len(m.data)))
 	b = append(b, m.data...)
 	for _, o := range m.options {

@@ -26,6 +26,7 @@ type API interface {
 	SendTexts(ctx context.Context, application string, texts []model.Text) ([]string, error)
 	Inbox(ctx context.Context, application, after string, limit int, wait time.Duration) ([]model.Letter, error)
 	TakeLetters(ctx context.Context, application, through string) error
+	RejectLetters(ctx context.Context, application string, numbers ...string) error
 }
 
 const (

@@ -40,6 +40,9 @@ func TestSubmits(t *testing.T) {
 		"an absolute time":        {message: message{validity: "270102050000004+"}, want: model.Text{ValiditySeconds: 3600}},
 		"a past time":             {message: message{validity: "260102050000000+"}, refusal: badExpiry},
 		"a schedule":              {message: message{schedule: "000001000000000R"}, refusal: badSchedule},
+		"an acknowledgement":      {message: message{class: 0x08}, refusal: badClass},
+		"forward mode":            {message: message{class: classForward}, refusal: badClass},
+		"a silent SMS":            {message: message{protocol: 0x40}, refusal: submitFailed},
 		"binary data":             {message: message{coding: 4}, refusal: submitFailed},
 		"UTF-8 as the alphabet":   {message: message{data: []byte("é")}, refusal: submitFailed},
 		"seventeen segments":      {message: message{class: classHeader, data: []byte("\x05\x00\x03\x07\x11\x01")}, refusal: badMessageLength},
@@ -67,9 +70,10 @@ func FuzzSubmit(f *testing.F) {
 // home is an API that refuses texts from 666.
 type home struct {
 	sync.Mutex
-	saved   []string
-	letters []model.Letter
-	taken   chan string
+	saved    []string
+	letters  []model.Letter
+	taken    chan string
+	rejected []string
 }
 
 func (h *home) SendTexts(_ context.Context, _ string, texts []model.Text) (ids []string, _ error) {
@@ -84,9 +88,25 @@ func (h *home) SendTexts(_ context.Context, _ string, texts []model.Text) (ids [
 	return ids, nil
 }
 
-func (h *home) Inbox(ctx context.Context, _, after string, _ int, _ time.Duration) ([]model.Letter, error) {
-	if after == "" {
-		return h.letters, nil
+func (h *home) drop(numbers ...string) {
+	h.Lock()
+	defer h.Unlock()
+	h.letters = slices.DeleteFunc(h.letters, func(l model.Letter) bool { return slices.Contains(numbers, l.Number) })
+}
+
+func (h *home) RejectLetters(_ context.Context, _ string, numbers ...string) error {
+	h.drop(numbers...)
+	h.rejected = append(h.rejected, numbers...)
+	return nil
+}
+
+// Inbox needs numbers of one length.
+func (h *home) Inbox(ctx context.Context, _, after string, _ int, wait time.Duration) ([]model.Letter, error) {
+	h.Lock()
+	letters := slices.DeleteFunc(slices.Clone(h.letters), func(l model.Letter) bool { return l.Number <= after })
+	h.Unlock()
+	if len(letters) > 0 || wait == 0 {
+		return letters, nil
 	}
 	<-ctx.Done()
 	return nil, ctx.Err()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"baton/internal/operator/api/client"
@@ -40,21 +41,31 @@ func (c *session) save(ctx context.Context) error {
 				texts, awaited = append(texts, t), append(awaited, answer)
 			}
 		}
-		answered := make(chan struct{})
-		c.saving.Store(answered, nil)
-		err := c.send(ctx, texts, awaited)
-		if err == nil {
-			err = c.write(answers...)
-		}
-		c.saving.Delete(answered)
-		close(answered)
-		if err != nil {
+		if err := c.sendAndAnswer(ctx, texts, awaited, answers); err != nil {
 			return err
 		}
 		if batch[len(batch)-1].command == unbind {
 			return errUnbound
 		}
 	}
+}
+
+// readGrace is for how long a client that does not read its answers holds up the receipts of the others.
+const readGrace = time.Second
+
+func (c *session) sendAndAnswer(ctx context.Context, texts []model.Text, awaited, answers []*pdu) error {
+	answered := make(chan struct{})
+	c.saving.Store(answered, nil)
+	release := sync.OnceFunc(func() {
+		c.saving.Delete(answered)
+		close(answered)
+	})
+	defer release()
+	if err := c.send(ctx, texts, awaited); err != nil {
+		return err
+	}
+	defer time.AfterFunc(readGrace, release).Stop()
+	return c.write(answers...)
 }
 
 // awaitSubmits waits for the answers to the submit_sm that are being saved, on any connection. A client drops a receipt whose id it has yet to be given.

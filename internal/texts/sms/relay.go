@@ -27,6 +27,19 @@ const (
 	CauseInvalid          = 95
 )
 
+// IsTemporary reports whether the cause of a UE's RP-ERROR leaves hope for the same SMS: no memory, a temporary failure, congestion, or no resources.
+func IsTemporary(cause uint8) bool {
+	return cause == CauseMemoryFull || cause == causeTemporaryFailure || cause == CauseCongestion || cause == causeNoResources
+}
+
+// Further RP causes, which a UE gives.
+const (
+	CauseMemoryFull       = 22
+	causeTemporaryFailure = 41
+	causeNoResources      = 47
+	CauseProtocolError    = 111
+)
+
 // Message is what a NAS transport's container holds.
 type Message struct {
 	Kind        Kind

@@ -28,6 +28,40 @@ func TestASubmitIsRead(t *testing.T) {
 	}
 }
 
+// Bug 872.
+func TestNationalAlphabetsAreRead(t *testing.T) {
+	for want, c := range map[string]struct {
+		element, language byte
+		septets           string
+		cause             uint8
+	}{
+		"Teşekkürler": {singleShift, 1, "Te\x1bsekk\x7erler", 0},
+		"मदद":         {lockingShift, 6, "B++", 0},
+		"B++":         {25, 6, "B++", 0}, // an element of EMS
+		"":            {lockingShift, 99, "B++", CauseNotImplemented},
+	} {
+		part, cause := ReadUserData(&tpdu.TPDU{UDH: tpdu.UserDataHeader{{ID: c.element, Data: []byte{c.language}}}, UD: []byte(c.septets)})
+		if part.Body != want || cause != c.cause {
+			t.Errorf("%q is read as %q, with cause %d", want, part.Body, cause)
+		}
+	}
+}
+
+// Bug 916.
+func TestPaddedAndSilentSubmits(t *testing.T) {
+	for coded, want := range map[string]uint8{
+		"01010481070000000731d98c56b3dd00": 0,
+		"01010481070000000731d98c56b3dd1a": 0, // CR in the spare bits
+		"01010481070000000731d98c56b3dd":   CauseInvalid,
+		"01010481070040000731d98c56b3dd00": CauseNotImplemented, // type 0
+	} {
+		b, _ := hex.DecodeString(coded)
+		if part, cause := ReadSubmit(b, time.Time{}); cause != want || cause == 0 && part.Body != "1234567" {
+			t.Errorf("%s is read as %q, with cause %d", coded, part.Body, cause)
+		}
+	}
+}
+
 // FuzzSubmit demands that whatever an edge takes from a UE is a part that its core will save.
 func FuzzSubmit(f *testing.F) {
 	f.Add(submitted)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/warthog618/sms/encoding/gsm7"
+	"github.com/warthog618/sms/encoding/gsm7/charset"
 	"github.com/warthog618/sms/encoding/tpdu"
 
 	"baton/internal/texts/text"
@@ -43,17 +45,34 @@ func ReadSubmit(b []byte, now time.Time) (part text.Part, cause uint8) {
 func Unmarshal(b []byte, direction tpdu.Direction) (t *tpdu.TPDU, ok bool) {
 	defer func() { ok = recover() == nil && ok }()
 	t = &tpdu.TPDU{Direction: direction}
-	return t, t.UnmarshalBinary(b) == nil
+	if t.UnmarshalBinary(b) == nil {
+		return t, true
+	}
+	// Seven spare bits may end the user data. Some UEs fill them with CR, and the library takes only zeros.
+	b = slices.Clone(b)
+	b[len(b)-1] &= 1
+	t = &tpdu.TPDU{Direction: direction}
+	return t, t.UnmarshalBinary(b) == nil && len(t.UD) > 0
 }
 
-// The elements of a user data header that address a port, as data for a program does (TS 23.040 9.2.3.24).
-const shortPorts, longPorts = 0x04, 0x05
+// The elements of a user data header (TS 23.040 9.2.3.24).
+const (
+	shortPorts, longPorts     = 0x04, 0x05
+	singleShift, lockingShift = 0x24, 0x25
+)
+
+// isForProgram reports whether an SMS is not meant to be shown: it is for a port, the ME or the SIM, it is silent (TS 23.040 9.2.3.9),
+// or it only sets a message waiting indicator (TS 23.038 4). A letter has only a body, so its receiver would show it.
+func isForProgram(t *tpdu.TPDU) bool {
+	const silent, firstDownload, lastDownload, indicatorGroup = 0x40, 0x7c, 0x7f, 0xc
+	return t.PID == silent || firstDownload <= t.PID && t.PID <= lastDownload || t.DCS>>4 == indicatorGroup ||
+		slices.ContainsFunc(t.UDH, func(e tpdu.InformationElement) bool { return e.ID == shortPorts || e.ID == longPorts })
+}
 
 // ReadUserData returns a part with only its body and its place in its text, or the RP cause for which it is refused.
 func ReadUserData(t *tpdu.TPDU) (part text.Part, cause uint8) {
 	alphabet, err := t.Alphabet()
-	forProgram := slices.ContainsFunc(t.UDH, func(e tpdu.InformationElement) bool { return e.ID == shortPorts || e.ID == longPorts })
-	if err != nil || alphabet == tpdu.Alpha8Bit || t.DCS.Compressed() || forProgram {
+	if err != nil || alphabet == tpdu.Alpha8Bit || t.DCS.Compressed() || isForProgram(t) {
 		return part, CauseNotImplemented
 	}
 	part = text.Part{Count: 1, Wide: alphabet == tpdu.AlphaUCS2, Body: string(t.UD)}
@@ -64,19 +83,36 @@ func ReadUserData(t *tpdu.TPDU) (part text.Part, cause uint8) {
 		return part, CauseRejected
 	}
 	if !part.Wide {
-		body, err := tpdu.DecodeUserData(t.UD, t.UDH, alphabet, tpdu.WithAllCharsets)
-		if err != nil || slices.ContainsFunc(t.UD, func(septet byte) bool { return septet > 0x7f }) {
-			return part, CauseInvalid
-		}
-		part.Body = string(body)
+		part.Body, cause = decodeSeptets(t)
 	}
-	return part, 0
+	return part, cause
+}
+
+// decodeSeptets goes by the national tables that the header names. The library's DecodeUserData looks for those under the wrong identifiers.
+func decodeSeptets(t *tpdu.TPDU) (body string, cause uint8) {
+	var tables []gsm7.DecoderOption
+	for _, e := range t.UDH {
+		switch {
+		case e.ID != singleShift && e.ID != lockingShift:
+		case len(e.Data) != 1 || int(e.Data[0]) >= charset.End:
+			return "", CauseNotImplemented
+		case e.ID == singleShift:
+			tables = append(tables, gsm7.WithExtCharset(int(e.Data[0])))
+		default:
+			tables = append(tables, gsm7.WithCharset(int(e.Data[0])))
+		}
+	}
+	decoded, err := gsm7.Decode(t.UD, tables...)
+	if err != nil || slices.ContainsFunc(t.UD, func(septet byte) bool { return septet > 0x7f }) {
+		return "", CauseInvalid
+	}
+	return string(decoded), 0
 }
 
 // statuses has the TP-Status of each outcome (TS 23.040 9.2.3.15).
 var statuses = [...]byte{
 	text.Delivered: 0x00, text.Expired: 0x46, text.UnknownNumber: 0x43, text.MailboxFull: 0x61, text.ReceiverGone: 0x48, text.Congested: 0x60,
-	text.NoNumber: 0x63, text.Barred: 0x63, text.Incomplete: 0x40, text.Overtaken: 0x44, text.Malformed: 0x40,
+	text.NoNumber: 0x63, text.Barred: 0x63, text.Incomplete: 0x40, text.Overtaken: 0x44, text.Malformed: 0x40, text.Rejected: 0x42,
 }
 
 // OutcomeOf returns the first outcome that has a TP-Status, or zero.
@@ -92,7 +128,7 @@ func Deliveries(l *text.Letter) (all []tpdu.TPDU) {
 		return text.Segment(t, l.Body, uint8(l.Number%groups))
 	}
 	t.FirstOctet = t.FirstOctet.WithMTI(tpdu.SmsStatusReport.MTI())
-	t.RA, t.DT, t.ST = AddressOf(l.To), stamp(l.DoneUnixMs), statuses[min(l.Outcome, text.Malformed)]
+	t.RA, t.DT, t.ST = AddressOf(l.To), stamp(l.DoneUnixMs), statuses[min(l.Outcome, text.LastOutcome)]
 	for _, t.MR = range []byte(l.Label) {
 		all = append(all, t)
 	}

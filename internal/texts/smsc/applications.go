@@ -2,11 +2,13 @@ package smsc
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
 )
@@ -18,14 +20,17 @@ type applications struct {
 	list    []admin.KeptApplication // in order of creation
 	numbers map[string]text.Party
 	parties map[text.Party]bool
+	titles  map[text.Address]title
 }
 
 func (t *applications) index() {
-	t.numbers, t.parties = map[string]text.Party{}, map[text.Party]bool{}
+	titles := t.titles
+	t.numbers, t.parties, t.titles = map[string]text.Party{}, map[text.Party]bool{}, map[text.Address]title{}
 	for _, a := range t.list {
 		t.parties[a.Party] = true
 		for _, number := range a.Numbers {
 			t.numbers[number] = a.Party
+			t.titles[text.Address(number)] = titles[text.Address(number)]
 		}
 	}
 }
@@ -59,6 +64,10 @@ func (s *State) Write(change wire.Coder) (wire.Coder, error) {
 	switch r := change.(type) {
 	case *admin.SendTexts:
 		return s.sendTexts(r)
+	case *admin.GrantApplication:
+		return s.grant(r)
+	case *admin.RejectLetters:
+		err = s.rejectLetters(r)
 	case *admin.PutApplication:
 		err = s.putApplication(r)
 	case *admin.TakeLetters:
@@ -116,6 +125,9 @@ func (s *State) sendTexts(r *admin.SendTexts) (*admin.TextsSaved, error) {
 		if len(whole) == 0 {
 			part.Part.Label = string(binary.BigEndian.AppendUint64(nil, saved.First+uint64(i)))
 		}
+		if s.atLevel(level.V5) {
+			part.Part.ID = text.ID{Run: saved.First + uint64(i)}
+		}
 		if !in.Whole {
 			s.join(sender, a, &part)
 			continue
@@ -139,7 +151,14 @@ func (s *State) checkParts(sender *admin.KeptApplication, parts []admin.OutsideP
 		if !parts[i].Part.Valid() {
 			return fmt.Errorf("part %d is malformed", i)
 		}
-		if parts[i].From == "" && len(sender.Numbers) > 0 {
+		switch {
+		case parts[i].From != "":
+		case s.atLevel(level.V5):
+			parts[i].From = sender.DefaultSender()
+			if parts[i].From == "" {
+				return errors.New("the application has only patterns, so say from which number it sends")
+			}
+		case len(sender.Numbers) > 0:
 			parts[i].From = text.Address(strings.TrimSuffix(sender.Numbers[0], "*"))
 		}
 		if parts[i].From == "" || s.applications.holder(parts[i].From, true) != sender.Party {
@@ -154,21 +173,42 @@ func (s *State) takeLetters(r *admin.TakeLetters) error {
 	if err != nil {
 		return err
 	}
-	letters := s.waitingFor(owner)
-	switch n := upTo(letters, r.Through); {
-	case n > 0 && letters[n-1].Number != r.Through:
+	a, found := s.accounts.Get(owner)
+	if !found {
+		return nil
+	}
+	through, shown := a.letters[:upTo(a.letters, r.Through)], 0
+	for i := range through {
+		if !s.isWithheld(owner, &through[i]) {
+			shown++
+		}
+	}
+	// The letter may have expired, or been rejected, since it was read.
+	mayHaveLeft := s.atLevel(level.V5) && r.Through <= max(a.lapsed, s.lostThrough)
+	switch {
+	case len(through) > 0 && s.letter(owner, r.Through) == nil && !mayHaveLeft:
 		return fmt.Errorf("the inbox has no letter %d", r.Through)
-	case n > admin.MaxTexts:
-		return fmt.Errorf("that would drop %d letters; the most at a time is %d", n, admin.MaxTexts)
+	case shown > admin.MaxTexts:
+		return fmt.Errorf("that would drop %d letters; the most at a time is %d", shown, admin.MaxTexts)
 	}
 	s.take(owner, r.Through)
 	return nil
 }
 
+func (s *State) rejectLetters(r *admin.RejectLetters) error {
+	owner, err := s.applications.named(r.Application)
+	if err == nil {
+		s.reject(owner, r.Numbers)
+	}
+	return err
+}
+
 // Applications answers admin.ListApplications.
-func (s *State) Applications() (all admin.Applications) {
+func (s *State) Applications(r admin.ListApplications) (all admin.Applications) {
 	for _, a := range s.applications.list {
-		all.List = append(all.List, admin.ApplicationInfo{Application: a.Application, Waiting: len(s.waitingFor(a.Party))})
+		if r.Only == "" || r.Only == a.Name {
+			all.List = append(all.List, admin.ApplicationInfo{Application: a.Application, Waiting: len(s.waitingFor(a.Party)), Doubted: s.doubted(&a.Application)})
+		}
 	}
 	slices.SortFunc(all.List, func(a, b admin.ApplicationInfo) int { return strings.Compare(a.Name, b.Name) })
 	return all
@@ -195,6 +235,9 @@ func (s *State) Mailbox(r *admin.ReadMailbox) (box admin.Mailbox, err error) {
 	for _, t := range a.letters[upTo(a.letters, r.After):] {
 		if len(box.Letters) >= min(r.Limit, admin.MaxTexts) || room <= 0 {
 			break
+		}
+		if s.isWithheld(owner, &t) {
+			continue
 		}
 		if !owner.IsApplication() {
 			t.Body = ""

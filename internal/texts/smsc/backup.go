@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
 )
@@ -19,7 +20,10 @@ type page struct {
 // Save answers admin.SaveTexts.
 func (s *State) Save(from admin.SaveTexts) admin.SavedTexts {
 	p := page{State: s, room: pageBytes}
-	p.Page.Serial = s.serial
+	p.Page.Level = s.home.Level()
+	if s.serial != 0 || s.accounts.Len() > 0 {
+		p.Page.Serial = max(s.serial, s.serialOfTime()) // where its next number would be, whatever the restored home's clock says
+	}
 	if from == (admin.SaveTexts{}) {
 		p.Page.Applications = s.applications.list
 	}
@@ -71,11 +75,15 @@ func (p *page) addTexts(from, at admin.SaveTexts, texts []text.Text) bool {
 }
 
 func (p *page) addSender(at admin.SaveTexts, a *account) bool {
-	parts := wire.Append(nil, &account{runs: a.runs, outdated: true, floor: a.floor, unfinished: a.unfinished})
+	sender := account{runs: a.runs, outdated: true, floor: a.floor, generation: a.generation, recent: a.recent, joined: a.joined, unfinished: a.unfinished}
+	c := wire.Writer(nil)
+	text.CodeLevel(&c, &p.Page.Level)
+	sender.Code(&c)
+	parts := c.Buffer()
 	if !p.fits(at, lookBytes+len(parts)) {
 		return false
 	}
-	if len(a.runs) > 0 || a.floor != 0 || a.unfinished != nil {
+	if a.hasSender() {
 		p.Page.Kept = append(p.Page.Kept, admin.KeptTexts{Owner: at.Party, Parts: parts})
 	}
 	return true
@@ -99,6 +107,7 @@ func (s *State) load(r *admin.LoadTexts) error {
 		s.applications.list = r.Applications
 		s.applications.index()
 	}
+	s.dropEarlierCopies(r.Passed)
 	for _, kept := range r.Kept {
 		a := s.account(kept.Owner)
 		if kept.Stage == admin.WithSenders {
@@ -106,6 +115,9 @@ func (s *State) load(r *admin.LoadTexts) error {
 		}
 		for _, t := range kept.Texts {
 			t.Expires += s.after(0)
+			if s.atLevel(level.V5) { // both homes' clocks round a wait up, and the text may have been reported as expired meanwhile
+				t.Expires -= 2 * clockStep
+			}
 			if kept.Stage == admin.InTransit {
 				t.Number = s.nextSerial()
 				s.queue(&t)
@@ -115,6 +127,89 @@ func (s *State) load(r *admin.LoadTexts) error {
 		}
 	}
 	return nil
+}
+
+// textName is the same in every copy of a text, and in its report. One that was taken in below level 5 has no Origin, and goes by its label.
+type textName struct {
+	sender text.Party
+	origin text.Origin
+	unixMs int64
+	label  string
+}
+
+func nameOf(t *text.Text) (name textName, named bool) {
+	if t.Origin != (text.Origin{}) {
+		return textName{sender: t.Sender, origin: t.Origin}, true
+	}
+	return textName{sender: t.Sender, unixMs: t.UnixMs, label: t.Label}, t.Label != ""
+}
+
+// dropEarlierCopies is given texts of this home's senders that a backup has read in a later stage. It may have read them in an earlier one too.
+func (s *State) dropEarlierCopies(passed []text.Text) {
+	names := map[text.Address]map[textName]int{}
+	var numbers []text.Address
+	for i := range passed {
+		t := &passed[i]
+		s.dropParts(t)
+		if names[t.To] == nil {
+			names[t.To], numbers = map[textName]int{}, append(numbers, t.To)
+		}
+		if name, named := nameOf(t); named {
+			names[t.To][name]++
+		}
+	}
+	for _, to := range numbers {
+		s.dropFromTransit(to, names[to])
+	}
+}
+
+func (s *State) dropFromTransit(to text.Address, names map[textName]int) {
+	r, waiting := s.transit.Get(to)
+	if !waiting {
+		return
+	}
+	var copies []text.Text
+	r.texts, copies = extract(r.texts, len(r.texts), func(t *text.Text) bool {
+		name, _ := nameOf(t)
+		if names[name] == 0 {
+			return false
+		}
+		names[name]--
+		return true
+	})
+	for i := range copies {
+		s.leaveTransit(&copies[i])
+	}
+	if len(r.texts) == 0 {
+		s.transit.Delete(to)
+	}
+}
+
+// dropParts brings a sender's intake up to a text that has left it. Parts are taken in order, so all before its last have had their turn.
+func (s *State) dropParts(t *text.Text) {
+	a, found := s.accounts.Get(t.Sender)
+	if !found || t.Origin == (text.Origin{}) {
+		return
+	}
+	last := t.Origin.Last
+	if a.unfinished != nil {
+		if i := slices.IndexFunc(a.joins, func(parts []arrival) bool { return parts[0].Part.ID == t.Origin.First }); i >= 0 {
+			s.endJoin(a, i)
+		}
+	}
+	for i := a.firstEarly(last.Run); i >= 0 && a.early[i].Part.ID.Number <= last.Number; i = a.firstEarly(last.Run) {
+		s.bytes -= weight(a.early[i].Part.Body)
+		a.early = slices.Delete(a.early, i, i+1)
+	}
+	if i := a.placeOf(last.Run); i >= 0 {
+		a.runs[i].Number = max(a.runs[i].Number, last.Number+1)
+	}
+	if i := a.firstEarly(last.Run); i >= 0 && a.early[i].Part.ID.Number == last.Number+1 { // it waits only for the home to open
+		next := a.early[i]
+		next.until = s.clock
+		a.early = slices.Insert(slices.Delete(a.early, i, i+1), 0, next)
+	}
+	s.tidy(t.Sender, a)
 }
 
 // loadLetter passes over a second copy: a mailbox that moved during the backup was read at both its homes.
@@ -130,7 +225,9 @@ func (s *State) loadLetter(a *account, t *text.Text) {
 func (s *State) loadSender(a *account, parts []byte) {
 	s.countAll(a, -1)
 	*a = account{}
-	_ = wire.Decode(parts, a) // a home has coded and sealed it
+	c := wire.Reader(parts) // a home has coded and sealed it
+	text.CodeLevel(&c, new(level.Level))
+	a.Code(&c)
 	for part := range a.parts {
 		part.until = s.after(LongestWait)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
@@ -15,6 +16,9 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Int(c, &s.serial)
 	wire.Int(c, &s.clock)
 	wire.Ints(c, &s.loaded)
+	if c.Since(5) {
+		wire.Int(c, &s.lostThrough)
+	}
 	s.applications.code(c)
 	codeTable(c, &s.accounts, func(p *text.Party, a *account) {
 		wire.Int(c, p)
@@ -58,6 +62,16 @@ func (t *applications) code(c *wire.Codec) {
 	if c.Reading() {
 		t.index()
 	}
+	if !c.Since(5) {
+		return
+	}
+	for _, a := range t.list {
+		for _, number := range a.ExactNumbers() {
+			known := t.titles[number]
+			wire.Int(c, &known)
+			t.titles[number] = known
+		}
+	}
 }
 
 // Code leaves out travelling, which follows from the routes.
@@ -72,6 +86,12 @@ func (a *account) Code(c *wire.Codec) {
 	wire.Int(c, &a.deletedIn)
 	wire.Int(c, &a.lapsed)
 	wire.Int(c, &a.floor)
+	if c.Since(5) {
+		wire.Int(c, &a.generation)
+		wire.Int(c, &a.lossSeen)
+		wire.List(c, &a.recent, (*submission).code)
+		wire.List(c, &a.joined, func(d *digests, c *wire.Codec) { wire.Ints(c, (*[]uint32)(d)) })
+	}
 	if wire.Optional(c, &a.unfinished) {
 		codeArrivals(&a.early, c)
 		wire.List(c, &a.skipped, (*text.ID).Code)
@@ -84,6 +104,9 @@ func codeArrivals(list *[]arrival, c *wire.Codec) {
 		a.Code(c)
 		a.from.Code(c)
 		wire.Int(c, &a.until)
+		if c.Since(5) {
+			c.Bool(&a.suspect)
+		}
 	})
 }
 
@@ -127,10 +150,12 @@ func (s *State) Settled(imsi session.IMSI) bool {
 // Give removes all that the home keeps for a settled subscriber, and returns it for the next home's Take.
 func (s *State) Give(imsi session.IMSI) []byte {
 	c := wire.Writer(nil)
+	text.CodeLevel(&c, new(s.home.Level()))
 	wire.Int(&c, &s.serial)
 	if a, found := s.accounts.Delete(text.Subscriber(imsi)); found {
 		s.countAll(a, -1)
 		a.shift(-s.clock)
+		a.lossSeen -= s.lostThrough
 		a.Code(&c)
 	}
 	return c.Buffer()
@@ -140,18 +165,20 @@ func (s *State) Give(imsi session.IMSI) []byte {
 func (s *State) Take(imsi session.IMSI, given []byte) {
 	var serial uint64
 	c := wire.Reader(given)
+	text.CodeLevel(&c, new(level.Level))
 	wire.Int(&c, &serial)
 	s.serial = max(s.serial, serial)
 	owner := text.Subscriber(imsi)
 	a := s.account(owner)
 	if !c.More() {
-		a.deletedIn = 0 // it is another realm's, whose sessions may have a higher prefix than this subscriber's
+		a.deletedIn, a.generation = 0, 0 // they are another realm's, whose sessions may have a higher prefix than this subscriber's
 		s.tidy(owner, a)
 		return
 	}
 	s.countAll(a, -1)
-	a.unfinished = nil
+	*a = account{travelling: a.travelling}
 	a.Code(&c)
+	a.lossSeen += s.lostThrough
 	a.shift(s.after(0))
 	s.countAll(a, 1)
 	s.leader.prompt(owner)

@@ -1,6 +1,7 @@
 package smsc
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	// deliveriesAtOnce keeps a turn short, whatever waits: it allows 50,000 a second.
 	deliveriesAtOnce = 512
 	// answerWait is how long a letter that has been sent is kept past its validity, in case its receiver's answer is on the way.
-	answerWait = 5 * time.Second
+	answerWait = text.DeliveryLease + 2*time.Second
 )
 
 // round is the attempts to deliver the head of one mailbox.
@@ -114,7 +115,7 @@ func (l *Leader) deliver(p text.Party, r *round) (extra int) {
 		node := to.Owner.Node((to.Address.Replicas(replicas).Of(0) + int(r.tries)) % replicas)
 		pieces := l.pack(letters)
 		for i := range pieces {
-			l.post.ToCore(node, &text.Deliver{Session: to.Session, Piece: pieces[i]})
+			l.post.ToCore(node, &text.Deliver{Session: to.Session, Piece: pieces[i], Taken: letters[0].Taken})
 		}
 		r.sentAt, extra = l.now, len(pieces)-1
 	}
@@ -140,17 +141,39 @@ func (l *Leader) pack(letters []text.Text) []text.Delivery {
 	return d.Pieces(l.encoded)
 }
 
+// expire waits until no delivery of a subscriber's letters is in force, the last leader's included.
 func (l *Leader) expire(p text.Party) {
-	if r := l.rounds[p]; r == nil || r.sentAt == 0 || l.now.Sub(r.sentAt) >= answerWait {
+	var sentAt mono.Time
+	if to, _ := l.s.home.Correspondent(p.IMSI()); !p.IsApplication() && to.Session != 0 {
+		sentAt = cmp.Or(l.began, l.now)
+	}
+	if r := l.rounds[p]; r != nil {
+		sentAt = max(sentAt, r.sentAt)
+	}
+	if sentAt == 0 || l.now.Sub(sentAt) >= answerWait {
 		l.post.Propose(&text.Expire{Party: p})
 	}
 }
 
-// Confirm takes a core's word that a phone has kept some letters. A repeat costs no log write.
+// Progress takes a core's word of how far a standard UE has got with a letter.
+func (l *Leader) Progress(from session.ShardID, m *text.Progress) {
+	t := l.s.letter(text.Subscriber(m.Proof.IMSI), m.Partial.Number)
+	isNews := t != nil && (m.Partial.Rejected || m.Partial.Taken > t.Taken)
+	if isNews && m.Proof.Served == from && l.s.home.Warrants(&m.Proof) {
+		l.post.Propose(m)
+	}
+}
+
+// Confirm takes a core's word that a phone has kept some letters, or wants them sent again. A repeat costs no log write.
 func (l *Leader) Confirm(from session.ShardID, m *text.Confirm) {
 	p := text.Subscriber(m.Proof.IMSI)
-	letters := l.s.waitingFor(p)
-	if m.Proof.Served != from || upTo(letters, m.Took.Number) == 0 || m.Took.Number > math.MaxInt64 || !l.s.home.Warrants(&m.Proof) {
+	if m.Proof.Served != from || m.Took.Number > math.MaxInt64 || !l.s.home.Warrants(&m.Proof) {
+		return
+	}
+	if m.Took.Number == 0 {
+		l.prompt(p)
+	}
+	if upTo(l.s.waitingFor(p), m.Took.Number) == 0 {
 		return
 	}
 	l.posted(p)

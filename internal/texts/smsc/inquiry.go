@@ -78,9 +78,10 @@ func (l *Leader) inquire() {
 	l.last++
 	q, ask := &inquiry{id: l.last, through: l.s.serial, endsAt: l.now.Add(inquiryWait)}, &text.Ask{Inquiry: l.last}
 	for _, s := range searches {
-		if home := l.known[s.number]; home != 0 && !l.t.Gone(home) {
+		doubted := l.s.isDoubted(s.number)
+		if home := l.known[s.number]; home != 0 && !l.t.Gone(home) && !doubted {
 			l.decide(text.Route{To: s.number, Home: home})
-		} else if _, waiting := l.s.transit.Get(s.number); !waiting {
+		} else if _, waiting := l.s.transit.Get(s.number); !waiting && !doubted {
 			l.routed(s.number)
 		} else {
 			q.searches, ask.Numbers = append(q.searches, s), append(ask.Numbers, s.number)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/base/flaw"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/texts/text"
 )
@@ -19,15 +20,12 @@ const (
 	// maxEarly bounds a sender's parts that wait so, and maxSkipped those that are remembered as given up.
 	maxEarly   = 1024
 	maxSkipped = 1024
-	// A sender with this many texts that lack parts loses the oldest.
-	maxJoins        = 16
-	maxOutsideJoins = 1024
 )
 
 // run is how far a sender has got under one count.
 type run struct {
 	text.ID // of its next part
-	// These are digests: see isResent.
+	// These digests are written only below level 5: see wasResentAtLevel4.
 	last     uint32 // of its last part
 	doubtful uint32 // of its first, if that was sent again and the original has not come
 }
@@ -44,6 +42,8 @@ type arrival struct {
 	text.Handed
 	from  text.Address  // only an application gives it
 	until time.Duration // when it stops waiting
+	// suspect marks a segment that may be a stray repeat from a text which is whole already: see join.go.
+	suspect bool
 }
 
 // void leaves of a part only its place in its run, so that no later one waits for it.
@@ -77,7 +77,9 @@ func (s *State) hand(h *text.Handed) {
 	}
 	sender, id := text.Subscriber(h.Proof.IMSI), h.Part.ID
 	a, part := s.account(sender), arrival{Handed: *h, until: s.after(LongestWait)}
-	if h.Proof.ID <= a.deletedIn {
+	afterLoss := a.lossSeen != s.lostThrough
+	a.lossSeen = s.lostThrough
+	if a.isFormerHolders(&h.Proof) {
 		part.void()
 	}
 	run, known := s.runOf(sender, a, id.Run)
@@ -90,13 +92,25 @@ func (s *State) hand(h *text.Handed) {
 	case !slices.ContainsFunc(a.unfinish().early, func(e arrival) bool { return e.Part.ID == id }):
 		a.early = append(a.early, part)
 		s.bytes += weight(part.Part.Body)
-		if h.Part.Anew && (!known || a.outdated) && !s.home.HasSession(h.Part.Earlier) {
+		if afterLoss || h.Part.Anew && (!known || a.outdated) && !s.home.HasSession(h.Part.Earlier) {
 			s.giveUp(sender, a, id)
 		} else if len(a.early) > maxEarly {
 			s.giveUp(sender, a, a.early[0].Part.ID)
 		}
 	}
 	s.tidy(sender, a)
+}
+
+// isFormerHolders reports whether a part was sent by a subscriber that has been deleted. Session ids are in order only under one prefix,
+// so the epoch decides. A sealed part has none, but opens only under a subscriber's last session.
+func (a *account) isFormerHolders(p *text.Proof) bool {
+	switch {
+	case a.generation == 0:
+		return p.ID <= a.deletedIn
+	case p.Epoch == 0:
+		return p.ID == a.deletedIn
+	}
+	return p.Epoch <= a.generation
 }
 
 // runOf makes a run the sender's latest.
@@ -144,32 +158,16 @@ func (s *State) release(sender text.Party, a *account, next *run) {
 }
 
 func (s *State) takeInTurn(sender text.Party, a *account, r *run, part *arrival) {
-	p := &part.Part
-	resent := a.isResent(r, p)
-	r.Number, r.last = max(r.Number, p.ID.Number+1), p.Digest
-	if resent || part.isVoid() {
-		return
+	r.Number = max(r.Number, part.Part.ID.Number+1)
+	var resent bool
+	if s.atLevel(level.V5) {
+		resent = a.noteSubmission(part)
+	} else {
+		resent = a.wasResentAtLevel4(r, &part.Part)
 	}
-	if p.Again && p.ID.Number == 1 {
-		r.doubtful = p.Digest
+	if !resent && !part.isVoid() {
+		s.join(sender, a, part)
 	}
-	s.join(sender, a, part)
-}
-
-// isResent reports whether a part is the second to come of a standard UE's SMS and its repeat (TS 23.040 9.2.3.25).
-// A UE repeats only its last SMS. If it has registered anew meanwhile, the repeat begins a run, and may come before the original.
-func (a *account) isResent(own *run, p *text.Part) bool {
-	for i := range a.runs {
-		switch r := &a.runs[i]; {
-		case p.Digest == 0:
-		case p.Again && r.last == p.Digest:
-			return true
-		case r != own && r.doubtful == p.Digest:
-			r.doubtful = 0
-			return true
-		}
-	}
-	return false
 }
 
 // giveUp lets a run's parts go on, up to that one, without those that are missing before them.
@@ -197,64 +195,36 @@ func (s *State) late(sender text.Party, a *account, part *arrival) {
 	}
 }
 
-// join takes a part in its turn. A text takes its place in the order when its last part does.
-func (s *State) join(sender text.Party, a *account, part *arrival) {
-	p := &part.Part
-	if p.Count == 1 {
-		s.admit(sender, []arrival{*part})
-		return
-	}
-	i := slices.IndexFunc(a.unfinish().joins, func(parts []arrival) bool {
-		first := &parts[0]
-		return first.Part.Group == p.Group && first.Part.To == p.To && first.Part.Count == p.Count && first.from == part.from
-	})
-	if i >= 0 && slices.ContainsFunc(a.joins[i], func(had arrival) bool { return had.Part.Index == p.Index }) {
-		s.abandon(sender, a, i) // its sender has begun again
-		i = -1
-	}
-	if i < 0 {
-		if len(a.joins) >= maxJoins && (!sender.IsApplication() || len(a.joins) >= maxOutsideJoins) {
-			s.abandon(sender, a, 0)
-		}
-		i, a.joins = len(a.joins), append(a.joins, nil)
-	}
-	part.until = s.after(LongestWait)
-	a.joins[i] = append(a.joins[i], *part)
-	s.bytes += weight(p.Body)
-	if len(a.joins[i]) == int(p.Count) {
-		s.admit(sender, s.endJoin(a, i))
-	}
-}
-
-func (s *State) endJoin(a *account, i int) []arrival {
-	parts := a.joins[i]
-	a.joins = slices.Delete(a.joins, i, i+1)
-	for i := range parts {
-		s.bytes -= weight(parts[i].Part.Body)
-	}
-	slices.SortFunc(parts, func(a, b arrival) int { return cmp.Compare(a.Part.Index, b.Part.Index) })
-	return parts
-}
-
-func (s *State) abandon(sender text.Party, a *account, join int) {
-	s.conclude(s.compose(sender, s.endJoin(a, join)), text.Incomplete)
-}
-
-// compose makes one text of its parts. A core's clock decides nothing, so the validity runs from now.
+// compose makes one text of its parts, which are in the order in which they came, and sorts them.
+// A core's clock decides nothing, so the validity runs from now.
 func (s *State) compose(sender text.Party, arrivals []arrival) *text.Text {
+	origin := text.Origin{First: arrivals[0].Part.ID, Last: arrivals[len(arrivals)-1].Part.ID}
+	slices.SortStableFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.Part.Index, b.Part.Index) })
 	last := &arrivals[len(arrivals)-1]
 	t := &text.Text{
 		Letter: text.Letter{From: last.from, To: last.Part.To, UnixMs: min(last.UnixMs, s.unixMs)}, Sender: sender,
 		Expires: s.after(cmp.Or(last.Part.Validity, text.DefaultValidity)),
 	}
-	var labels strings.Builder
-	parts := make([]text.Part, len(arrivals))
+	var labels, asked strings.Builder
+	parts := make([]text.Part, 0, len(arrivals))
 	for i := range arrivals {
-		parts[i] = arrivals[i].Part
-		labels.WriteString(parts[i].Label)
-		t.WantsReport = t.WantsReport || parts[i].WantsReport
+		p := &arrivals[i].Part
+		if i == 0 || p.Index != arrivals[i-1].Part.Index { // a repeat adds only its label
+			parts = append(parts, *p)
+		}
+		labels.WriteString(p.Label)
+		if p.WantsReport {
+			t.WantsReport = true
+			asked.WriteString(p.Label)
+		}
 	}
 	t.Label, t.Body = labels.String(), text.Join(parts)
+	if s.atLevel(level.V5) {
+		t.Origin, t.Generation = origin, s.generationOf(sender)
+		if asked.Len() < labels.Len() {
+			t.Asked = asked.String()
+		}
+	}
 	if !sender.IsApplication() {
 		subscriber, _ := s.home.Correspondent(sender.IMSI())
 		t.From, t.Realm = subscriber.Number, subscriber.Realm
@@ -267,7 +237,7 @@ func (s *State) admit(sender text.Party, parts []arrival) {
 	switch t := s.compose(sender, parts); {
 	case t.From == "":
 		s.conclude(t, text.NoNumber)
-	case len(t.Body) > text.MaxBodyBytes:
+	case len(t.Body) > text.MaxBodyBytes, s.atLevel(level.V5) && len(parts) > 1 && text.Segments(t.Body) > text.MaxSegments:
 		s.conclude(t, text.Malformed)
 	case sender.IsApplication(): // it has been promised room, and is billed where it arrives
 		s.dispatch(t)
@@ -288,6 +258,7 @@ func (s *State) full() bool { return s.bytes >= MaxBytes || s.ledger.Full() }
 // forgetSender drops what a deleted subscriber has yet to send, here or in a core. Its phone may go on counting, under the next with its IMSI.
 func (s *State) forgetSender(a *account, last session.ID) {
 	a.deletedIn, a.outdated = max(a.deletedIn, last), true
+	a.recent, a.joined = nil, nil
 	for part := range a.parts {
 		s.bytes -= len(part.Part.Body)
 		part.void()
@@ -295,6 +266,22 @@ func (s *State) forgetSender(a *account, last session.ID) {
 	for a.unfinished != nil && len(a.joins) > 0 {
 		s.endJoin(a, 0)
 	}
+}
+
+// Succeeded follows the creation of a subscriber whose IMSI another has had, at any home. epoch is the highest that was issued so far.
+func (s *State) Succeeded(imsi session.IMSI, epoch session.Epoch) {
+	owner := text.Subscriber(imsi)
+	a := s.account(owner)
+	s.forgetSender(a, 0)
+	a.generation = epoch
+	s.tidy(owner, a)
+}
+
+func (s *State) generationOf(p text.Party) session.Epoch {
+	if a, found := s.accounts.Get(p); found {
+		return a.generation
+	}
+	return 0
 }
 
 // overdue reports whether any of a sender's waits is over.

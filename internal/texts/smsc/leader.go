@@ -1,6 +1,7 @@
 package smsc
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
@@ -36,6 +37,9 @@ type Leader struct {
 	steppedAt mono.Time // when the clock last was, or zero
 	t         *federation.Topology
 	workAt    mono.Time
+	began     mono.Time // its first tick
+
+	checkTitlesAt mono.Time
 
 	courier
 	inquiries
@@ -85,6 +89,7 @@ func (l *Leader) Flush(now mono.Time, t *federation.Topology) mono.Time {
 // Tick repeats what has gone unanswered, and looks at the next few accounts and routes.
 func (l *Leader) Tick(now mono.Time, t *federation.Topology) {
 	l.now, l.t = now, t
+	l.began = cmp.Or(l.began, now)
 	if l.s.home.Closed() { // a text from transit would overtake the letters that are still to be loaded
 		return
 	}
@@ -97,6 +102,7 @@ func (l *Leader) Tick(now mono.Time, t *federation.Topology) {
 	}
 	l.repeatDeliveries()
 	l.repeatInquiries()
+	l.checkTitles()
 	l.sweepAccounts()
 	l.sweepRoutes()
 }

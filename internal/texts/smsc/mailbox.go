@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/texts/text"
 )
@@ -71,6 +72,10 @@ func (s *State) conclude(t *text.Text, outcome text.Outcome) {
 	}
 	report := *t
 	report.Body, report.Outcome, report.DoneUnixMs = "", outcome, s.unixMs
+	report.Asked, report.Taken = "", 0
+	if outcome == text.Delivered && t.Asked != "" {
+		report.Label = t.Asked
+	}
 	switch home := s.home.HomeOfSender(t.Sender, t.Realm); {
 	case home == s.self || s.exists(t.Sender):
 		s.postReport(&report)
@@ -85,7 +90,11 @@ func (s *State) postReport(report *text.Text) {
 	if !to.IsApplication() && s.home.ForwardReport(report) {
 		return
 	}
-	if s.exists(to) && len(s.waitingFor(to)) < 2*roomOf(to) && s.bytes < MaxBytes+MaxBytes/4 {
+	switch {
+	case !s.exists(to) || report.Generation != s.generationOf(to):
+	case len(s.waitingFor(to)) >= 2*roomOf(to) || s.bytes >= MaxBytes+MaxBytes/4:
+		s.reportsDropped++
+	default:
 		report.Expires = s.after(text.MaxValidity)
 		s.file(to, *report)
 	}
@@ -107,15 +116,69 @@ func (s *State) confirm(owner text.Party, highest uint64) {
 		return
 	}
 	a := s.account(owner)
-	if a.letters[n-1].Number == highest || highest <= a.lapsed {
+	if a.letters[n-1].Number == highest || highest <= max(a.lapsed, s.lostThrough) {
 		s.take(owner, highest)
 		return
 	}
 	a.floor = max(highest, a.letters[len(a.letters)-1].Number)
 	for i := range a.letters {
 		a.letters[i].Number = s.nextLetter(a)
+		a.letters[i].Taken = 0 // the reference that joins its SMS follows from its number
 	}
 	s.leader.prompt(owner)
+}
+
+// letter returns the one with that number in a mailbox, or nil.
+func (s *State) letter(owner text.Party, number uint64) *text.Text {
+	letters := s.waitingFor(owner)
+	if n := upTo(letters, number); n > 0 && letters[n-1].Number == number {
+		return &letters[n-1]
+	}
+	return nil
+}
+
+// progress notes how far a standard UE has got, so that any edge goes on from there.
+func (s *State) progress(owner text.Party, m *text.Partial) {
+	switch t := s.letter(owner, m.Number); {
+	case t == nil:
+	case m.Rejected:
+		s.reject(owner, []uint64{m.Number})
+	default:
+		t.Taken = max(t.Taken, m.Taken)
+	}
+}
+
+// reject drops the letters that their receiver has refused for good. It passes over numbers that the mailbox lacks.
+func (s *State) reject(owner text.Party, numbers []uint64) {
+	a, found := s.accounts.Get(owner)
+	if !found || len(numbers) == 0 {
+		return
+	}
+	numbers = slices.Sorted(slices.Values(numbers))
+	var ended []text.Text
+	a.letters, ended = extract(a.letters, upTo(a.letters, slices.Max(numbers)), func(t *text.Text) bool {
+		_, named := slices.BinarySearch(numbers, t.Number)
+		return named
+	})
+	s.fail(owner, a, ended, text.Rejected)
+}
+
+// fail reports letters that have been taken out of a mailbox. A report may come to that same mailbox.
+func (s *State) fail(owner text.Party, a *account, ended []text.Text, outcome text.Outcome) {
+	for i := range ended {
+		s.count(&ended[i], -1)
+		a.lapsed = max(a.lapsed, ended[i].Number)
+		s.conclude(&ended[i], outcome)
+	}
+	s.tidy(owner, a)
+	s.leader.prompt(owner)
+}
+
+func (s *State) hasExpired(t *text.Text) bool { return t.Expires <= s.clock }
+
+// isWithheld reports whether an inbox no longer shows a letter that the sweep has yet to reach.
+func (s *State) isWithheld(owner text.Party, t *text.Text) bool {
+	return owner.IsApplication() && s.hasExpired(t) && s.atLevel(level.V5)
 }
 
 // take drops the letters that their receiver has kept.
@@ -129,7 +192,11 @@ func (s *State) take(owner text.Party, through uint64) {
 	a.letters = a.letters[n:]
 	for i := range taken {
 		s.count(&taken[i], -1)
-		s.conclude(&taken[i], text.Delivered)
+		outcome := text.Delivered
+		if s.isWithheld(owner, &taken[i]) {
+			outcome = text.Expired
+		}
+		s.conclude(&taken[i], outcome)
 	}
 	clear(taken)
 	s.tidy(owner, a)
@@ -182,35 +249,29 @@ func (s *State) expireAccount(p text.Party) {
 		return
 	}
 	s.expireParts(p, a)
-	// A report may come to this same mailbox, so the letters are out of it before any is made.
 	var ended []text.Text
 	outcome := text.Expired
 	if s.exists(p) {
-		a.letters = s.dropExpired(a.letters, func(t *text.Text) { ended = append(ended, *t) })
+		a.letters, ended = extract(a.letters, expiryLooks, s.hasExpired)
 	} else {
 		n := min(len(a.letters), expiryLooks)
 		ended, a.letters, outcome = a.letters[:n], a.letters[n:], text.ReceiverGone
 	}
-	for i := range ended {
-		s.count(&ended[i], -1)
-		a.lapsed = max(a.lapsed, ended[i].Number)
-		s.conclude(&ended[i], outcome)
-	}
-	s.tidy(p, a)
-	s.leader.prompt(p)
+	s.fail(p, a, ended, outcome)
 }
 
-// dropExpired shows dropped each expired text near the head of a queue, in order, and returns the queue without them.
-func (s *State) dropExpired(texts []text.Text, dropped func(*text.Text)) []text.Text {
-	head := texts[:min(len(texts), expiryLooks)]
-	kept := slices.DeleteFunc(head, func(t text.Text) bool {
-		if t.Expires <= s.clock {
-			dropped(&t)
+// extract takes those that match out of the first texts of a queue. It moves no text behind them.
+func extract(texts []text.Text, first int, matches func(*text.Text) bool) (rest, out []text.Text) {
+	head := texts[:min(len(texts), first)]
+	kept := head[:0]
+	for i := range head {
+		if matches(&head[i]) {
+			out = append(out, head[i])
+		} else {
+			kept = append(kept, head[i])
 		}
-		return t.Expires <= s.clock
-	})
-	gone := len(head) - len(kept)
-	copy(head[gone:], kept)
-	clear(head[:gone])
-	return texts[gone:]
+	}
+	copy(head[len(out):], kept)
+	clear(head[:len(out)])
+	return texts[len(out):], out
 }

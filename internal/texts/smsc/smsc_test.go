@@ -11,6 +11,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
@@ -33,7 +34,10 @@ type homes struct {
 	now      mono.Time
 	a, b     *centre
 	plane    session.ShardID
-	session  session.ID // in which Ann hands in her parts
+	session  session.ID    // in which Ann hands in her parts
+	epoch    session.Epoch // likewise
+	unixMs   int64         // by her core's clock
+	level    level.Logged
 	later    []func()
 }
 
@@ -87,14 +91,16 @@ func (c *centre) HomeOfSender(text.Party, session.CoreID) session.ShardID { retu
 func (*centre) SealerOf(session.ID) (session.IMSI, session.Key, bool) {
 	return imsi(ann), session.Key{1}, true
 }
-func (c *centre) HasSession(id session.ID) bool              { return id != 0 && id == c.session }
-func (c *centre) Closed() bool                               { return c.closed }
-func (*centre) Warrants(*text.Proof) bool                    { return true }
-func (c *centre) IsGround(core session.CoreID) bool          { return core != c.h.plane.Core() }
-func (*centre) Full() bool                                   { return false }
-func (c *centre) Append(_ session.ShardID, u *session.Usage) { c.billed = append(c.billed, u.Units) }
-func (*centre) ToCore(session.NodeID, *text.Deliver)         {}
-func (*centre) Page(session.ID)                              {}
+func (c *centre) HasSession(id session.ID) bool               { return id != 0 && id == c.session }
+func (c *centre) Level() level.Level                          { return c.h.level.Level() }
+func (*centre) HoldsNumber(admin.Ballot, session.MSISDN) bool { return true }
+func (c *centre) Closed() bool                                { return c.closed }
+func (*centre) Warrants(*text.Proof) bool                     { return true }
+func (c *centre) IsGround(core session.CoreID) bool           { return core != c.h.plane.Core() }
+func (*centre) Full() bool                                    { return false }
+func (c *centre) Append(_ session.ShardID, u *session.Usage)  { c.billed = append(c.billed, u.Units) }
+func (*centre) ToCore(session.NodeID, *text.Deliver)          {}
+func (*centre) Page(session.ID)                               {}
 
 func (c *centre) Propose(command wire.Coder) {
 	c.h.later = append(c.h.later, func() { c.Apply(command) })
@@ -150,7 +156,7 @@ func (h *homes) hand(run uint64, number uint32, p text.Part) {
 	if p.To == "" {
 		p.To = bob
 	}
-	h.a.Accept(h.plane, &text.Handed{Part: p, Proof: text.Proof{Ref: session.Ref{ID: h.session}, IMSI: imsi(ann), Served: h.plane}})
+	h.a.Accept(h.plane, &text.Handed{Part: p, UnixMs: h.unixMs, Proof: text.Proof{Ref: session.Ref{ID: h.session, Epoch: h.epoch}, IMSI: imsi(ann), Served: h.plane}})
 }
 
 func (c *centre) requireMailbox(owner string, want ...string) {
@@ -305,7 +311,7 @@ func TestAPlaneHandsInOnlyItsOwnPhonesParts(t *testing.T) {
 func TestABackupOfManyPagesIsLoadedOnceHoweverOftenItIsSent(t *testing.T) {
 	const texts = 10_000
 	old, restored := newHomes(t), newHomes(t)
-	if _, err := old.a.Write(&admin.PutApplication{Application: admin.Application{Name: "shore", Numbers: []string{"7000"}}}); err != nil {
+	if _, err := old.a.Write(&admin.GrantApplication{Application: admin.Application{Name: "shore", Numbers: []string{"7000"}}}); err != nil {
 		t.Fatal(err)
 	}
 	for n := range uint32(texts) {

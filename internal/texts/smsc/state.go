@@ -2,7 +2,7 @@
 //
 // A text passes three stages, each in a file:
 //
-//	intake.go    at the sender's home: drop repeats, put parts in order, join them, and bill
+//	intake.go    at the sender's home: drop repeats, put parts in order, have join.go join them, and bill
 //	transit.go   from there to the receiver's home, which inquiry.go finds
 //	mailbox.go   at the receiver's home, until courier.go has delivered it
 //
@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
@@ -42,6 +43,10 @@ type Home interface {
 	Warrants(p *text.Proof) bool
 	// SealerOf returns the subscriber and the report key of a session that is remembered.
 	SealerOf(id session.ID) (imsi session.IMSI, key session.Key, known bool)
+	// HoldsNumber reports whether a ballot has the claim of a number.
+	HoldsNumber(b admin.Ballot, n session.MSISDN) bool
+	// Level is that of the log entry which is being applied.
+	Level() level.Level
 	// IsGround goes by the log's layout.
 	IsGround(core session.CoreID) bool
 }
@@ -70,13 +75,24 @@ type account struct {
 	travelling int32
 	// outdated says that runs is from a backup, or from before a deletion, so that parts which seem to be missing may have been taken since.
 	outdated bool
-	// deletedIn is the last session of a deleted subscriber. No part from that or an earlier one may go out under the next to have its IMSI.
+	// deletedIn is the last session of the last subscriber to be deleted with this IMSI.
 	deletedIn session.ID
+	// generation is the highest epoch of the IMSI's earlier holders, or zero. The present holder's epochs are all above it.
+	generation session.Epoch
+	// lossSeen is State.lostThrough as it was when the sender was last heard from.
+	lossSeen uint64
+	recent   []submission // a standard UE's last SMS, oldest first
+	joined   []digests    // the last long texts that came in segments, oldest first
 	*unfinished
 }
 
 func (a *account) empty() bool {
-	return len(a.letters) == 0 && len(a.runs) == 0 && a.travelling == 0 && a.floor == 0 && a.deletedIn == 0 && a.unfinished == nil
+	return len(a.letters) == 0 && a.travelling == 0 && a.deletedIn == 0 && !a.hasSender()
+}
+
+// hasSender reports whether a backup needs more of the account than its letters.
+func (a *account) hasSender() bool {
+	return len(a.runs) > 0 || a.floor != 0 || a.generation != 0 || len(a.joined) > 0 || a.unfinished != nil
 }
 
 // State is a home shard's texts.
@@ -91,6 +107,8 @@ type State struct {
 
 	// serial is the last number given to a letter, a label or an application.
 	serial uint64
+	// lostThrough is above every number that was given in log entries whose loss has been accepted, or is zero.
+	lostThrough uint64
 	// clock times every wait. It counts the steps in the log, so no wall clock ends one. It stands while nothing waits.
 	clock        time.Duration
 	accounts     btree.Map[text.Party, *account]
@@ -101,6 +119,7 @@ type State struct {
 	bytes, letters int
 	outcomes       map[text.Outcome]uint64 // for the operator; not replicated
 	accepted       uint64                  // likewise
+	reportsDropped uint64                  // likewise
 	unixMs         int64                   // of the entry that is being applied
 	scratch        []byte
 }
@@ -113,6 +132,11 @@ func New(self session.ShardID, home Home, ledger Ledger, streams *stream.Set) *S
 // BeginEntry gives the time of the log entry whose commands follow.
 func (s *State) BeginEntry(unixMs int64) { s.unixMs = unixMs }
 
+func (s *State) atLevel(l level.Level) bool { return s.home.Level() >= l }
+
+// AcceptLoss says that the end of the home's log is gone. Phones have sent parts and kept letters of which it knows nothing.
+func (s *State) AcceptLoss() { s.lostThrough = s.nextSerial() }
+
 const clockStep = 2 * time.Second
 
 // after returns the first reading of the clock at which that long has surely passed.
@@ -120,8 +144,12 @@ func (s *State) after(wait time.Duration) time.Duration { return s.clock + wait 
 
 // nextSerial keeps up with the time, in case the home has started on old disks.
 func (s *State) nextSerial() uint64 {
-	s.serial = max(s.serial+1, uint64(max(s.unixMs, 0))*(admin.LettersPerSecond/1000))
+	s.serial = max(s.serial+1, s.serialOfTime())
 	return s.serial
+}
+
+func (s *State) serialOfTime() uint64 {
+	return uint64(max(s.unixMs, 0)) * (admin.LettersPerSecond / 1000)
 }
 
 // Apply carries out a command of the home's own log.
@@ -129,9 +157,12 @@ func (s *State) Apply(command wire.Coder) {
 	switch c := command.(type) {
 	case *text.Confirm:
 		s.confirm(text.Subscriber(c.Proof.IMSI), c.Took.Number)
+	case *text.Progress:
+		s.progress(text.Subscriber(c.Proof.IMSI), &c.Partial)
 	case *text.Elapsed:
 		s.clock += clockStep
 	case *text.Route:
+		s.noteHolder(c)
 		s.route(c)
 	case *text.Expire:
 		s.expireTransit(c.To)
@@ -166,12 +197,12 @@ func (s *State) Accept(from session.ShardID, entry wire.Coder) {
 }
 
 func (s *State) send(to session.ShardID, entry wire.Coder) {
-	s.scratch = Enqueue(s.streams, to, entry, s.scratch)
+	s.scratch = Enqueue(s.streams, to, &text.Envelope{Body: entry, Level: s.home.Level()}, s.scratch)
 }
 
 // Enqueue appends an entry to the counts stream for a home. It returns scratch, for the next call.
-func Enqueue(streams *stream.Set, to session.ShardID, entry wire.Coder, scratch []byte) []byte {
-	scratch = peer.CountEntries.Append(scratch[:0], &text.Envelope{Body: entry})
+func Enqueue(streams *stream.Set, to session.ShardID, entry *text.Envelope, scratch []byte) []byte {
+	scratch = peer.CountEntries.Append(scratch[:0], entry)
 	streams.To(stream.Key{Peer: to, Lane: stream.Counts}).Append(scratch, stream.Options{Urgent: true})
 	return scratch
 }
@@ -212,11 +243,13 @@ func weight(body string) int { return overheadBytes + len(body) }
 func (s *State) Describe(st *admin.NodeStatus) {
 	st.TextsWaiting = s.letters
 	st.Counters["texts_accepted"] = s.accepted
-	for outcome := text.Delivered; outcome <= text.Malformed; outcome++ {
+	st.Counters["texts_reports_dropped"] = s.reportsDropped
+	for outcome := text.Delivered; outcome <= text.LastOutcome; outcome++ {
 		if n := s.outcomes[outcome]; n > 0 {
 			st.Counters["texts_"+outcome.String()] = n
 		}
 	}
+	s.applications.warn(st)
 	if s.bytes >= MaxBytes*9/10 {
 		st.Warnings = append(st.Warnings, admin.Warning{Code: admin.TextsFull, Text: "its room for texts is nearly used up, and new ones will fail as congested: see that each application reads its inbox"})
 	}

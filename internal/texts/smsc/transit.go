@@ -52,10 +52,13 @@ func (s *State) count(t *text.Text, change int) {
 	s.bytes += change * weight(t.Body)
 }
 
-// holder returns the party here that has a number, or zero.
+// holder returns the party here that has a number, or zero. byPrefix says that every home has denied that a subscriber has it.
 func (s *State) holder(number text.Address, byPrefix bool) text.Party {
 	if subscriber, left := s.home.HolderOf(number.MSISDN()); subscriber != 0 || left {
 		return subscriber
+	}
+	if !byPrefix && s.isDoubted(number) {
+		return 0
 	}
 	return s.applications.holder(number, byPrefix)
 }
@@ -145,10 +148,12 @@ func (s *State) expireTransit(to text.Address) {
 	if !waiting {
 		return
 	}
-	r.texts = slices.Concat(r.texts[:r.sent], s.dropExpired(r.texts[r.sent:], func(t *text.Text) {
-		s.conclude(t, text.Expired)
-		s.leaveTransit(t)
-	}))
+	unsent, expired := extract(r.texts[r.sent:], expiryLooks, s.hasExpired)
+	r.texts = slices.Concat(r.texts[:r.sent], unsent)
+	for i := range expired {
+		s.conclude(&expired[i], text.Expired)
+		s.leaveTransit(&expired[i])
+	}
 	if len(r.texts) == 0 {
 		s.transit.Delete(to)
 	}

@@ -2,30 +2,49 @@ package text
 
 import (
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"time"
 )
 
 // Envelope is anything about texts that is a message between nodes, a command in a log, or an entry of the counts stream.
 // Whoever takes one acts only on the kinds of body that may come that way.
-type Envelope struct{ Body wire.Coder }
+type Envelope struct {
+	Body wire.Coder
+	// Level is that under which Body is coded: see CodeLevel.
+	Level level.Level
+}
 
 var bodies = wire.NewUnion(
 	&Handed{}, &Stowed{}, &Consignment{}, &Receipt{}, &Text{},
 	&Deliver{}, &Confirm{}, &Ask{}, &Holders{}, &Route{}, &Expire{}, &Elapsed{},
+).Since(5,
+	&Progress{},
 )
+
+// Format implements wire.Formatted.
+func (e *Envelope) Format() uint8 {
+	if e.Body == nil {
+		return 0
+	}
+	return max(uint8(e.Level), bodies.FormatOf(e.Body))
+}
 
 // Code implements wire.Coder.
 func (e *Envelope) Code(c *wire.Codec) {
 	var body []byte
 	if !c.Reading() && e.Body != nil {
-		body = bodies.Append(nil, e.Body)
+		mark := wire.Writer(nil)
+		CodeLevel(&mark, &e.Level)
+		body = bodies.AppendAs(uint8(max(e.Level, level.V4)), mark.Buffer(), e.Body)
 	}
 	c.Bytes(&body)
 	if !c.Reading() || len(body) == 0 {
 		return
 	}
-	e.Body = bodies.Decode(body)
+	inner := wire.Reader(body)
+	CodeLevel(&inner, &e.Level)
+	e.Body = bodies.Read(&inner)
 	if e.Body == nil {
 		c.Fail()
 	}
@@ -107,7 +126,19 @@ type Text struct {
 	WantsReport bool
 	// Expires is by the clock of the home that keeps the text. Anywhere else it is the time that is left.
 	Expires time.Duration
+
+	// The rest is zero in a text that was taken in below level 5.
+	Origin Origin
+	// Generation tells the sender from other holders of its IMSI.
+	Generation session.Epoch
+	// Asked has the labels of the parts that want a report of delivery, unless all do.
+	Asked string
+	// Taken is how many of the letter's SMS a standard UE has acknowledged.
+	Taken uint8
 }
+
+// Origin names a text among its sender's, in every stage: by the IDs of the first and the last of its parts to be taken in.
+type Origin struct{ First, Last ID }
 
 // Code implements wire.Coder.
 func (t *Text) Code(c *wire.Codec) {
@@ -119,6 +150,13 @@ func (t *Text) Code(c *wire.Codec) {
 	wire.Int(c, &t.Realm)
 	c.Bool(&t.WantsReport)
 	wire.Int(c, &t.Expires)
+	if c.Since(5) {
+		t.Origin.First.Code(c)
+		t.Origin.Last.Code(c)
+		wire.Int(c, &t.Generation)
+		c.String(&t.Asked)
+		wire.Int(c, &t.Taken)
+	}
 }
 
 // Consignment takes texts for one number from their senders' home to the home that is thought to have the number. It takes all or none.
@@ -151,12 +189,16 @@ func (m *Receipt) Code(c *wire.Codec) {
 type Deliver struct {
 	Session session.ID
 	Piece   Delivery
+	Taken   uint8 // the first letter's
 }
 
 // Code implements wire.Coder.
 func (m *Deliver) Code(c *wire.Codec) {
 	wire.Int(c, &m.Session)
 	m.Piece.Code(c)
+	if c.Since(5) {
+		wire.Int(c, &m.Taken)
+	}
 }
 
 // Confirm is a phone's Took, on its way to its home's log.
@@ -168,6 +210,18 @@ type Confirm struct {
 // Code implements wire.Coder.
 func (m *Confirm) Code(c *wire.Codec) {
 	m.Took.Code(c)
+	m.Proof.Code(c)
+}
+
+// Progress is an edge's Partial, on its way to the home's log.
+type Progress struct {
+	Partial Partial
+	Proof   Proof
+}
+
+// Code implements wire.Coder.
+func (m *Progress) Code(c *wire.Codec) {
+	m.Partial.Code(c)
 	m.Proof.Code(c)
 }
 

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/crypto/chacha20poly1305"
 
@@ -35,6 +36,8 @@ const (
 	maxPieces  = 8
 	// DeliveryBytes is the most that the letters of one delivery may take. The longest letter fits.
 	DeliveryBytes = pieceBytes * maxPieces
+	// DeliveryLease is for how long after a delivery an edge may pass its letters on. A home lets none expire so soon after it has sent it.
+	DeliveryLease = 3 * time.Second
 )
 
 // Delivery is a piece of the letters that head a mailbox, from number First to Last.
@@ -103,7 +106,7 @@ func (a *Assembly) Add(m *Delivery) (letters []Letter) {
 	return letters
 }
 
-// Took says that the receiver has kept every letter that it was sent, up to its highest number.
+// Took says that the receiver has kept every letter that it was sent, up to its highest number. Zero asks for a new delivery.
 type Took struct {
 	Home   session.ShardID // of the Delivery
 	Number uint64
@@ -113,6 +116,23 @@ type Took struct {
 func (m *Took) Code(c *wire.Codec) {
 	wire.Int(c, &m.Home)
 	wire.Int(c, &m.Number)
+}
+
+// Partial says how far a standard UE has got with a letter that it has not taken whole. An edge sends it to the home,
+// and the core sends it back ahead of each later piece of that letter. A native phone that has the SIM by then ignores it.
+type Partial struct {
+	Home     session.ShardID // of the Delivery
+	Number   uint64
+	Taken    uint8 // how many of its SMS the UE has acknowledged
+	Rejected bool  // the UE has refused the next for good
+}
+
+// Code implements wire.Coder.
+func (m *Partial) Code(c *wire.Codec) {
+	wire.Int(c, &m.Home)
+	wire.Int(c, &m.Number)
+	wire.Int(c, &m.Taken)
+	c.Bool(&m.Rejected)
 }
 
 // Sealed is a part that only the home can read, under the report key of the phone's last session.

@@ -206,11 +206,15 @@ const (
 	Barred       // the sender is
 	Incomplete   // some of its parts never came
 	Overtaken    // it lay in a cut-off core for so long that later texts were let past it
-	Malformed
+	Malformed    // its parts together pass the limit on length
+	Rejected     // its receiver has refused it for good
+
+	LastOutcome = Rejected
 )
 
 var outcomeWords = [...]string{
 	"", "delivered", "expired", "unknown_number", "mailbox_full", "receiver_gone", "congested", "sender_has_no_number", "barred", "incomplete", "overtaken", "malformed",
+	"rejected",
 }
 
 func (o Outcome) String() string {

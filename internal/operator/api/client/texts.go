@@ -54,6 +54,11 @@ func (c *Client) TakeLetters(ctx context.Context, application, through string) e
 	return c.ofApplication(ctx, http.MethodPut, application, "/inbox/taken", model.Taken{Through: through}, nil)
 }
 
+// RejectLetters drops letters that an application refuses for good, and has their senders told.
+func (c *Client) RejectLetters(ctx context.Context, application string, numbers ...string) error {
+	return c.ofApplication(ctx, http.MethodPut, application, "/inbox/rejected", model.Rejected{Numbers: numbers}, nil)
+}
+
 // Mailbox counts what waits for a subscriber.
 func (c *Client) Mailbox(ctx context.Context, imsi session.IMSI) (box model.Mailbox, err error) {
 	err = c.do(ctx, request{http.MethodGet, "/v1/subscribers/" + imsi.String() + "/mailbox", 0, nil, &box})

@@ -24,7 +24,7 @@ var outcomes = map[admin.Outcome]struct{ name, cause string }{
 	admin.FeedFull:       {"feed_full", "a core that holds the session has missed too many changes; try again when it is back"},
 	admin.Invalid:        {"invalid", "the home found the request invalid"},
 	admin.OtherHome:      {"other_home", "the IMSI lives at another home; name that home or none, or delete it there first"},
-	admin.NumberTaken:    {"number_taken", "another subscriber has this MSISDN; give that one another first, or delete it"},
+	admin.NumberTaken:    {"number_taken", "another subscriber has this MSISDN, or an application has; give that one another first, or delete it"},
 	admin.OtherKeys:      {"other_keys", "the subscriber has other keys; to replace its SIM, give --replace-keys (replace_keys in JSON)"},
 	admin.OtherStanding:  {"other_bar_or_balance", "the subscriber exists, with another bar or balance; say --bar-and-balance keep or replace (bar_and_balance in JSON)"},
 	admin.TopUpsFull:     {"top_ups_full", "this IMSI has had the most top-ups that a home remembers, 524,288; set its balance instead"},

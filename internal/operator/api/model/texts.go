@@ -25,7 +25,7 @@ type Applications struct {
 
 // Text is one that an application sends.
 type Text struct {
-	From            string   `json:"from,omitempty" doc:"By default the first of the application's numbers"`
+	From            string   `json:"from,omitempty" doc:"By default the first of the application's numbers that is no pattern"`
 	To              string   `json:"to"`
 	Text            string   `json:"text"`
 	Report          bool     `json:"report,omitempty" doc:"Report its delivery. A failure is always reported"`
@@ -77,6 +77,11 @@ type Inbox struct {
 // Taken says that an application has stored its letters up to one.
 type Taken struct {
 	Through string `json:"through" pattern:"^[0-9]{1,19}$" doc:"That letter's number"`
+}
+
+// Rejected names the letters that an application refuses for good.
+type Rejected struct {
+	Numbers []string `json:"numbers" minItems:"1" maxItems:"2000" doc:"Those letters' numbers"`
 }
 
 // Mailbox says what waits for a subscriber, but not what it says or who sent it.

@@ -1,0 +1,151 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/history/event"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+	"baton/internal/texts/text"
+)
+
+func (f *fixture) putShop(number string) *httptest.ResponseRecorder {
+	return f.do(access.Admin, http.MethodPut, "/v1/applications/shop", fmt.Sprintf(`{"numbers":[%q]}`, number))
+}
+
+func (f *fixture) sendFrom(number string) *httptest.ResponseRecorder {
+	return f.do(access.Admin, http.MethodPost, "/v1/applications/shop/texts", fmt.Sprintf(`{"texts":[{"from":%q,"to":"1","text":"hello"}]}`, number))
+}
+
+// Bug 917.
+func TestAnApplicationAndASubscriberDoNotGetOneNumber(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	expect(t, f.putAll(sim(1, "ground-2", "555")), http.StatusOK, "created")
+	expect(t, f.putShop("+555"), http.StatusConflict, "a subscriber has 555")
+	expect(t, f.putShop("777"), http.StatusNoContent, "")
+	expect(t, f.putAll(sim(2, "ground-3", "00777")), http.StatusOK, "number_taken")
+}
+
+// Bug 917.
+func TestOfAnApplicationAndASubscriberThatRaceOneGetsTheNumber(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	f.justBeforeAWrite(func() { expect(t, f.putShop("555"), http.StatusNoContent, "") })
+	expect(t, f.putAll(sim(1, "ground-2", "555")), http.StatusOK, "number_taken")
+	f.setBefore(func(_ context.Context, _ session.ShardID, request any) error {
+		if _, writes := request.(admin.GrantApplication); writes {
+			f.setBefore(nil)
+			expect(t, f.putAll(sim(2, "ground-2", "777")), http.StatusOK, "created")
+		}
+		return nil
+	})
+	expect(t, f.putShop("777"), http.StatusConflict, "a subscriber has 777")
+}
+
+// Bugs 918 and 949.
+func TestAPatternDoesNotCoverASubscribersNumber(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	expect(t, f.putShop("44*"), http.StatusNoContent, "")
+	expect(t, f.putAll(sim(1, "ground-3", "4455")), http.StatusOK, "created")
+	expect(t, f.sendFrom("+4455"), http.StatusConflict, "a subscriber has 4455")
+	expect(t, f.sendFrom("4456"), http.StatusOK, "ids")
+	expect(t, f.sendFrom(""), http.StatusConflict, "only patterns")
+}
+
+func TestAnApplicationSendsFromItsOwnNumberWhileAnotherHomeIsDown(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	expect(t, f.putShop("7000"), http.StatusNoContent, "")
+	f.setBefore(func(_ context.Context, shard session.ShardID, _ any) error {
+		if shard.Core() == 2 {
+			return admin.ErrUnavailable
+		}
+		return nil
+	})
+	expect(t, f.sendFrom(""), http.StatusOK, "ids")
+	expect(t, f.putShop("7000"), http.StatusNoContent, "")
+	expect(t, f.putShop("7001"), http.StatusServiceUnavailable, "ground-2")
+}
+
+// Bug 919.
+func TestNoApplicationIsCreatedUnderAnEarlierOnesToken(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	edit := func(change func(*access.Tokens) error) {
+		must(t, access.EditTokens(f.cfg.Dir, change))
+		must(t, f.server.guard.tokens.reload())
+	}
+	expect(t, f.putShop("7000"), http.StatusNoContent, "")
+	edit(func(tokens *access.Tokens) error {
+		_, err := tokens.Add("shop/till", access.Texts)
+		return err
+	})
+	expect(t, f.putShop("7001"), http.StatusNoContent, "")
+	expect(t, f.do(access.Admin, http.MethodDelete, "/v1/applications/shop", ""), http.StatusNoContent, "")
+	expect(t, f.putShop("7002"), http.StatusConflict, "shop/till")
+	edit(func(tokens *access.Tokens) error { return tokens.Revoke("shop/till") })
+	expect(t, f.putShop("7002"), http.StatusNoContent, "")
+}
+
+// Bug 919.
+func TestAHistoryTellsTheHoldersOfAnIMSIApart(t *testing.T) {
+	f, now := newFixture(t, "ground-1.0.0"), time.Now()
+	expect(t, f.putAll(sim(1, "ground-1", "555")), http.StatusOK, "created")
+	f.server.callNode = func(_ context.Context, _ session.NodeID, request any) (any, error) {
+		q, page := request.(event.Query), event.Page{}
+		for i, kind := range []event.Kind{event.Edited, event.Created, event.Edited, event.Created} {
+			if e := (event.Event{Kind: kind, IMSI: q.IMSI, UnixMs: now.Add(-time.Duration(i+1) * time.Hour).UnixMilli()}); q.Has(e.UnixMs) {
+				page.Events = append(page.Events, e)
+			}
+		}
+		return page, nil
+	}
+	beforeTheLast := "&until=" + now.Add(-150*time.Minute).UTC().Format(time.RFC3339)
+	for query, want := range map[string][]bool{
+		"number=555": {false, false}, "number=555" + beforeTheLast: nil,
+		"imsi=" + testIMSI: {false, false, true, true}, "imsi=" + testIMSI + beforeTheLast: {true, true},
+	} {
+		var history model.History
+		answer := f.do(access.Places, http.MethodGet, "/v1/history?"+query, "")
+		expect(t, answer, http.StatusOK, "")
+		must(t, json.Unmarshal(answer.Body.Bytes(), &history))
+		var marks []bool
+		for _, e := range history.Events {
+			marks = append(marks, e.EarlierHolder)
+		}
+		if !slices.Equal(marks, want) {
+			t.Errorf("%s: the events are marked %v, and not %v", query, marks, want)
+		}
+	}
+}
+
+// Bugs 875 and 876.
+func TestARestoreAgesATextAndNamesItToItsSendersHome(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	f.topology.Restore.RanSeconds = 600
+	expect(t, f.put("ground-2"), http.StatusOK, "created")
+	imsi, err := session.ParseIMSI(testIMSI)
+	must(t, err)
+	waiting := text.Text{Sender: text.ApplicationParty(1), Expires: time.Hour}
+	page := admin.LoadTexts{Serial: 1, Kept: []admin.KeptTexts{{Owner: text.Subscriber(imsi), Stage: admin.InMailboxes, Texts: []text.Text{waiting}}}}
+	body, err := json.Marshal(model.TextPage{Sealed: f.server.sealer.SealTexts(&page)})
+	must(t, err)
+	shares := map[session.ShardID]admin.LoadTexts{}
+	f.setBefore(func(_ context.Context, shard session.ShardID, request any) error {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		shares[shard], _ = request.(admin.LoadTexts) // which is each home's last request
+		return nil
+	})
+	expect(t, f.do(access.Admin, http.MethodPost, "/v1/compact/texts", string(body)), http.StatusNoContent, "")
+	kept, passed := shares[f.topology.HomeShard(2, imsi)].Kept, shares[f.topology.Homes[0]].Passed
+	if len(kept) != 1 || kept[0].Texts[0].Expires != 50*time.Minute || len(passed) != 1 {
+		t.Errorf("the receiver's home is given %+v, and the sender's %+v", kept, passed)
+	}
+}

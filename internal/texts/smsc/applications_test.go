@@ -1,0 +1,143 @@
+package smsc
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/level"
+	"baton/internal/protocol/admin"
+	"baton/internal/texts/text"
+)
+
+const shop, shopNumber = "shop", "7000"
+
+func newShop(t *testing.T) *homes {
+	h := newHomes(t)
+	h.write(&admin.GrantApplication{Application: admin.Application{Name: shop, Numbers: []string{shopNumber}}})
+	return h
+}
+
+func (h *homes) write(change wire.Coder) {
+	h.Helper()
+	if _, err := h.a.Write(change); err != nil {
+		h.Fatal(err)
+	}
+}
+
+// send has the shop send Bob a part.
+func (h *homes) send(p text.Part) {
+	p.To = bob
+	h.write(&admin.SendTexts{Application: shop, Parts: []admin.OutsidePart{{Part: p}}})
+}
+
+// requireInbox wants each text's body, and for each report the count of its ids and its outcome.
+func (h *homes) requireInbox(want ...string) []text.Text {
+	h.Helper()
+	h.run(time.Second)
+	box, err := h.a.Mailbox(&admin.ReadMailbox{Application: shop, Limit: admin.MaxTexts})
+	var got []string
+	for _, t := range box.Letters {
+		got = append(got, map[bool]string{false: t.Body, true: fmt.Sprint(len(t.Label)/8, " ", t.Outcome)}[t.IsReport()])
+	}
+	if err != nil || !slices.Equal(got, want) {
+		h.Fatalf("the inbox has %q, and not %q: %v", got, want, err)
+	}
+	return box.Letters
+}
+
+// Bug 870. All the texts have three segments, and one reference. A segment's body ends in its number.
+func TestARepeatedSegmentSplicesNoTexts(t *testing.T) {
+	for sent, want := range map[string]string{
+		"A1 A2 A2 A3 B1 B2 B3":          "A1A2A3 B1B2B3",
+		"A1 A2 A3 A3 B1 B2 B3":          "A1A2A3 B1B2B3",
+		"A1 A2 A3 A2 A3 B1 B2 B3":       "A1A2A3 B1B2B3",
+		"A1 A2 A3 B1 B2 B3 A3 B1 B2 B3": "A1A2A3 B1B2B3 B1B2B3",
+		"A1 A2 A1 A2 A3":                "A1A2A3",
+		"A3 A2 A1 A3 A2 A1":             "A1A2A3 A1A2A3",
+		"A1 A2 A3 A1 B2 A3":             "A1A2A3 A1B2A3",
+		"A1 A2 A1 B2 B3 C1 C2 C3":       "A1B2B3 C1C2C3",
+	} {
+		t.Run(sent, func(t *testing.T) {
+			h := newShop(t)
+			for body := range strings.FieldsSeq(sent) {
+				h.send(text.Part{Count: 3, Index: body[1] - '1', Body: body, Terms: text.Terms{WantsReport: true}})
+			}
+			h.b.requireMailbox(bob, strings.Fields(want)...)
+			h.b.takeAll(bob)
+			h.run(time.Second)
+			box, _ := h.a.Mailbox(&admin.ReadMailbox{Application: shop, Limit: admin.MaxTexts})
+			reported := 0
+			for _, report := range box.Letters {
+				reported += len(report.Label) / 8
+			}
+			if reported != len(strings.Fields(sent)) {
+				t.Errorf("%d segments are reported", reported)
+			}
+		})
+	}
+}
+
+// Bug 1011.
+func TestOnlyTheSegmentsThatAskAreReportedAsDelivered(t *testing.T) {
+	h := newShop(t)
+	h.send(text.Part{Count: 2, Body: "a", Terms: text.Terms{WantsReport: true}})
+	h.send(text.Part{Count: 2, Index: 1, Body: "b"})
+	h.b.requireMailbox(bob, "ab")
+	h.b.takeAll(bob)
+	h.requireInbox("1 delivered")
+}
+
+// Bugs 871 and 931.
+func TestAnInboxIsTakenThroughALetterThatHasLeftIt(t *testing.T) {
+	h := newShop(t)
+	for i, validity := range []time.Duration{0, 0, 0, 4 * time.Second} {
+		h.hand(1, uint32(i+1), text.Part{To: shopNumber, Body: fmt.Sprint(i), Terms: text.Terms{WantsReport: true, Validity: validity}})
+	}
+	letters := h.requireInbox("0", "1", "2", "3")
+	h.write(&admin.RejectLetters{Application: shop, Numbers: []uint64{letters[1].Number}})
+	h.write(&admin.TakeLetters{Application: shop, Through: letters[1].Number})
+	h.run(10 * time.Second)
+	if _, err := h.a.Write(&admin.TakeLetters{Application: shop, Through: 1 << 60}); err == nil {
+		t.Error("a number that no letter had is taken")
+	}
+	h.write(&admin.TakeLetters{Application: shop, Through: letters[3].Number})
+	h.a.requireMailbox(ann, "1 rejected", "0 delivered", "3 expired", "2 delivered")
+}
+
+// Bug 949.
+func TestAnExpiredTextFarDownAnInboxIsNotGivenOut(t *testing.T) {
+	h := newShop(t)
+	for n := range uint32(expiryLooks) {
+		h.hand(1, n+1, text.Part{To: shopNumber})
+	}
+	h.hand(1, expiryLooks+1, text.Part{To: shopNumber, Body: "code", Terms: text.Terms{WantsReport: true, Validity: time.Second}})
+	h.run(10 * time.Second)
+	letters := h.a.waitingFor(h.a.applications.list[0].Party)
+	if box, err := h.a.Mailbox(&admin.ReadMailbox{Application: shop, After: letters[expiryLooks-1].Number, Limit: 1}); err != nil || len(box.Letters) > 0 {
+		t.Errorf("the inbox gives %+v: %v", box.Letters, err)
+	}
+	h.write(&admin.TakeLetters{Application: shop, Through: letters[expiryLooks].Number})
+	h.a.requireMailbox(ann, "code expired")
+}
+
+// Bug 917.
+func TestASubscriberWinsANumberThatLevel4GaveToAnApplicationToo(t *testing.T) {
+	h := newHomes(t)
+	h.level = level.At(level.V4)
+	h.write(&admin.PutApplication{Application: admin.Application{Name: shop, Numbers: []string{shopNumber, bob}}})
+	h.level = level.At(level.V5)
+	h.hand(1, 1, text.Part{Body: "private"})
+	h.b.requireMailbox(bob, "private")
+	st := admin.NodeStatus{Counters: map[string]uint64{}}
+	h.a.Describe(&st)
+	if len(st.Warnings) != 1 || !strings.Contains(st.Warnings[0].Text, bob) {
+		t.Errorf("the warnings are %+v", st.Warnings)
+	}
+	h.b.away = true // the other number needs it no longer
+	h.hand(1, 2, text.Part{To: shopNumber, Body: "order"})
+	h.requireInbox("order")
+}

@@ -1,0 +1,93 @@
+package smsc
+
+import (
+	"cmp"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+	"baton/internal/texts/text"
+)
+
+// A standard UE that gets no RP-ACK sends its SMS again, with the same TP-MR and with TP-RD set (TS 23.040 9.2.3.25).
+// Its edge may give the repeat an ID of its own, so the home knows the pair by their digest, which covers the TP-MR.
+
+// maxSubmissions is far below the 256 SMS after which a TP-MR comes round.
+const maxSubmissions = 16
+
+// submission is an SMS that a home has taken from a standard UE.
+type submission struct {
+	digest uint32
+	// epoch and unixMs order a UE's SMS. One epoch is one serving shard's, and so has one clock.
+	epoch  session.Epoch
+	unixMs int64
+	// awaitsOriginal is the run of an SMS that came with TP-RD, until its original has come by another.
+	awaitsOriginal uint64
+}
+
+func (m *submission) code(c *wire.Codec) {
+	wire.Int(c, &m.digest)
+	wire.Int(c, &m.epoch)
+	wire.Int(c, &m.unixMs)
+	wire.Int(c, &m.awaitsOriginal)
+}
+
+func (m *submission) follows(other *submission) bool {
+	return cmp.Or(cmp.Compare(m.epoch, other.epoch), cmp.Compare(m.unixMs, other.unixMs)) > 0
+}
+
+// noteSubmission reports whether a part is the second to come of an SMS and its repeat, which were saved within LongestWait of each other.
+// The original comes second if it lay in a cut-off core while the UE registered anew. One without TP-RD that was sent later is a new SMS.
+func (a *account) noteSubmission(part *arrival) (resent bool) {
+	p := &part.Part
+	if p.Digest == 0 {
+		return false
+	}
+	this := submission{digest: p.Digest, epoch: part.Proof.Epoch, unixMs: part.UnixMs}
+	a.takeOverDigests(this.unixMs)
+	for i := range a.recent {
+		had := &a.recent[i]
+		switch apartMs := max(this.unixMs-had.unixMs, had.unixMs-this.unixMs); {
+		case had.digest != this.digest || apartMs > LongestWait.Milliseconds():
+		case p.Again:
+			return true
+		case had.awaitsOriginal != 0 && had.awaitsOriginal != p.ID.Run && !this.follows(had):
+			had.awaitsOriginal = 0
+			return true
+		}
+	}
+	if p.Again {
+		this.awaitsOriginal = p.ID.Run
+	}
+	a.recent = keepLast(append(a.recent, this), maxSubmissions)
+	return false
+}
+
+func keepLast[T any](list []T, n int) []T { return list[max(len(list)-n, 0):] }
+
+// takeOverDigests gives a date to the digests that level 4 has left, in the log or in a backup.
+func (a *account) takeOverDigests(unixMs int64) {
+	for i := range a.runs {
+		r := &a.runs[i]
+		if r.last != 0 {
+			a.recent = append(a.recent, submission{digest: r.last, unixMs: unixMs})
+		}
+		r.last, r.doubtful = 0, 0
+	}
+}
+
+// wasResentAtLevel4 is noteSubmission for the log entries of that level, which knows only each run's first and last SMS, and no times.
+func (a *account) wasResentAtLevel4(own *run, p *text.Part) (resent bool) {
+	for i := 0; i < len(a.runs) && p.Digest != 0 && !resent; i++ {
+		switch r := &a.runs[i]; {
+		case p.Again && r.last == p.Digest:
+			resent = true
+		case r != own && r.doubtful == p.Digest:
+			r.doubtful, resent = 0, true
+		}
+	}
+	own.last = p.Digest
+	if !resent && p.Again && p.ID.Number == 1 {
+		own.doubtful = p.Digest
+	}
+	return resent
+}

@@ -1,0 +1,13 @@
+# Bug 871: a rejected text was reported as delivered
+
+**Found by** a model that tested applications and SMPP from outside.
+
+**How it showed.** A client answered 0x65 or 0x66, and the sender was told `delivered`.
+
+**Cause.** An inbox could only be taken. The server dropped the text and took it with the rest.
+
+**Fix.** The outcome `rejected`, and `PUT /inbox/rejected`. The server has the home save a rejection before it takes a later letter.
+
+**Cost.** A log write for each rejection. Below level 5 the home cannot save one, so the text is offered again until the upgrade is finalised or the text expires.
+
+**Tests.** `TestATextThatIsRefusedForGoodIsReportedAndHoldsUpNoOther`, `TestAnInboxIsTakenThroughALetterThatHasLeftIt`.
