@@ -143,6 +143,9 @@ func (w *wallet) balance(host walletHost) {
 // outOfCredit reports what the phone's user is told. The crumbs that come back at the very end are used without a word.
 func (w *wallet) outOfCredit() bool {
 	const crumbs = 4 * session.MTU
+	if w.profile.Grace { // its home is about to slow it
+		return false
+	}
 	return w.dry() || w.shortAt != 0 || w.ranOut && w.left() < crumbs
 }
 

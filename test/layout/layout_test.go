@@ -20,6 +20,7 @@ var layers = []string{"base", "model", "protocol", "replica", "network", "contro
 
 // strays gives the layer of each package that is filed by its subject, and not with the others of its layer.
 var strays = map[string]string{
+	"usage/balance": "control",
 	"usage/billing": "control", "usage/meter": "dataplane", "usage/charging": "operator", "gateway/host": "tun", "gateway/egress": "tun",
 	"history/event": "protocol", "history/assignment": "protocol", "history/eventstore": "node", "history/timeline": "operator",
 	"texts/text": "protocol", "texts/sms": "protocol", "texts/smsc": "control", "texts/smpp": "operator",

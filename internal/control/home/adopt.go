@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
@@ -43,7 +44,7 @@ func (rh *rehoming) adopt(giver session.ShardID, p *parcel) {
 		}
 		plan := plans[b.sub.plan]
 		row := rh.unpack(b, plan)
-		if !b.sub.deleted && (b.owed || rh.plans.list[plan] != p.plans[b.sub.plan].Plan) {
+		if !b.sub.deleted && (b.owed || b.ofLevel4 && rh.AtLevel(level.V5) || rh.plans.list[plan] != p.plans[b.sub.plan].Plan) {
 			rh.profiles.newProfile(rh.subscribers.at(row))
 		}
 		rh.allowances.renewIfDue(row)

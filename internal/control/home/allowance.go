@@ -1,16 +1,18 @@
 package home
 
 import (
-	"slices"
+	"math"
 
+	"baton/internal/model/level"
 	"baton/internal/protocol/admin"
+	"baton/internal/usage/balance"
 )
 
-// A subscriber's month and its bundles are bytes that expire. The bill draws on the month, then on the bundle that expires first.
-// Cores know nothing of them. For a prepaid subscriber they are a part of the balance, which rises and falls with them.
-// For a postpaid one they decide only whether its plan slows it.
+// Package balance has the rules for a subscriber's month, its bundles and its lasting credit. Cores know nothing of those parts.
+// For a prepaid subscriber they are told an allowance, which rises and falls with their sum.
+// For a postpaid one the parts decide only whether its plan slows it.
 
-// allowances grants, draws on and expires the months and the bundles of subscribers.
+// allowances makes every change to a subscriber's credit: it opens the parts, changes them, and commits them.
 //
 // Invariant: a subscriber gets each month of its plan once, however often that is renewed: see renewal.go.
 type allowances struct {
@@ -20,34 +22,78 @@ type allowances struct {
 	bundles     *bundles
 	profiles    *profiles
 	notices     *notices
+	holds       *holds
+	// newCredit starts the credit version that a subscriber's next profile will have, with that allowance.
+	newCredit func(sub *subscriber, allowance uint64)
 
 	renewals renewals
 }
 
-// credit adds bytes to the balance, if there is one.
-func (sub *subscriber) credit(bytes uint64) {
-	if sub.prepaid {
-		sub.allowance += bytes
+// open returns a copy of the parts of a subscriber's credit, for commit.
+func (al *allowances) open(sub *subscriber) balance.Parts {
+	al.plans.noteOverdraft(sub)
+	parts := al.bundles.partsOf(sub)
+	parts = parts.Clone()
+	parts.SetBack(al.agreedUnixMs)
+	return parts
+}
+
+// commit stores a subscriber's parts, and does all that follows from their change but for the new profile.
+func (al *allowances) commit(sub *subscriber, parts *balance.Parts) {
+	al.notices.notifyOfChange(sub, parts)
+	al.bundles.store(sub, parts)
+	al.follow(sub)
+}
+
+// follow brings the overdraft and the holds into line with the stored parts.
+func (al *allowances) follow(sub *subscriber) {
+	al.endOverdraft(sub)
+	al.plans.noteOverdraft(sub)
+	al.holds.cover(sub)
+}
+
+// topUp adds lasting credit to a prepaid balance.
+func (al *allowances) topUp(sub *subscriber, bytes uint64) {
+	if !al.AtLevel(level.V5) {
+		sub.level4Credit(bytes)
+		return
 	}
+	parts := al.open(sub)
+	parts.TopUp(bytes)
+	al.commit(sub, &parts)
 }
 
-// forfeit takes bytes that expire out again, but for those that have paid off a debt.
-func (sub *subscriber) forfeit(bytes uint64) {
-	if sub.prepaid {
-		sub.allowance -= min(bytes, uint64(max(sub.balance(), 0)))
+// setBalance makes a subscriber prepaid, with so much lasting credit.
+func (al *allowances) setBalance(sub *subscriber, bytes uint64) {
+	expiring := al.bundles.expiring(sub)
+	bytes = min(bytes, math.MaxInt64-expiring)
+	if !al.AtLevel(level.V5) {
+		sub.prepaid = true
+		al.newCredit(sub, bytes+expiring)
+		return
 	}
+	parts := al.open(sub)
+	parts.SetLasting(bytes)
+	al.notices.notifyOfChange(sub, &parts)
+	sub.prepaid = true
+	al.newCredit(sub, uint64(parts.Sum()))
+	al.follow(sub)
 }
 
-// expiring returns all that is left of a subscriber's month and bundles.
-func (bs *bundles) expiring(sub *subscriber) uint64 {
-	left := admin.Allowances{MonthBytes: sub.monthBytes, Bundles: bs.of[sub.imsi]}
-	return left.Bytes()
-}
-
-// hasBalance reports whether a subscriber's balance is so many bytes, either as it is shown or as it is set, which is without those that expire.
-func (bs *bundles) hasBalance(sub *subscriber, bytes uint64) bool {
-	shown := uint64(max(sub.balance(), 0))
-	return bytes == shown || bytes == shown-min(shown, bs.expiring(sub))
+// hasBalance reports whether a request gives the balance that a prepaid subscriber has.
+func (al *allowances) hasBalance(sub *subscriber, in *admin.Subscriber) bool {
+	if !al.AtLevel(level.V5) {
+		return al.level4HasBalance(sub, in.BalanceBytes)
+	}
+	parts, given := al.bundles.partsOf(sub), int64(min(in.BalanceBytes, math.MaxInt64))
+	whole := in.Terms.Has(admin.WholeBalance)
+	switch {
+	case !in.Terms.Has(admin.ReplaceStanding): // it may repeat the request that created the subscriber, whose figure was the lasting part
+		return given == max(parts.Lasting, 0) || whole && given == parts.Sum()
+	case whole:
+		return given == parts.Sum()
+	}
+	return given == parts.Lasting
 }
 
 // lastingPart returns how much of a request's balance does not expire. It reports false if that would be less than nothing.
@@ -57,26 +103,6 @@ func (bs *bundles) lastingPart(sub *subscriber, in *admin.Subscriber) (uint64, b
 	}
 	expiring := bs.expiring(sub)
 	return in.BalanceBytes - min(in.BalanceBytes, expiring), in.BalanceBytes >= expiring
-}
-
-func (bs *bundles) allowances(sub *subscriber) admin.Allowances {
-	return admin.Allowances{Month: sub.month, MonthSize: sub.monthSize, MonthBytes: sub.monthBytes, Bundles: slices.Clone(bs.of[sub.imsi])}
-}
-
-// draw takes billed bytes from a subscriber's month, and then from its bundles.
-func (al *allowances) draw(row Row, bytes uint64) {
-	al.renewIfDue(row)
-	sub := al.subscribers.at(row)
-	al.notices.notifyOfAllowance(sub, bytes)
-	switch {
-	case bytes < sub.monthBytes:
-		sub.monthBytes -= bytes
-	case al.bundles.expiring(sub) > 0:
-		before := al.profiles.of(sub)
-		al.bundles.draw(sub.imsi, bytes-sub.monthBytes)
-		sub.monthBytes = 0
-		al.profiles.reprofile(row, before)
-	}
 }
 
 // planChanged gives a plan's subscribers their new profiles, and ends their months if it has no allowance any more.

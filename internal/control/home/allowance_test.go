@@ -16,7 +16,7 @@ func (f *fixture) sell(tariff session.Tariff) {
 }
 
 func (f *fixture) use(bytes uint64) {
-	f.Books.charge(0, session.Account{Session: f.sub().latest, Credit: f.sub().creditVersion}, bytes)
+	f.Books.charge(0, session.Account{Session: f.sub().latest, Credit: f.sub().creditVersion}, bytes, f.unixMs)
 }
 
 func (f *fixture) beginMonth(month session.Month) {
@@ -28,7 +28,7 @@ func (f *fixture) buy(key string, bytes uint64, expiresUnix int64) admin.Outcome
 }
 
 func (f *fixture) reach(unix int64) {
-	f.BeginEntry(unix * 1000)
+	f.BeginEntry(unix*1000, unix*1000)
 	f.Logged(unix * 1000)
 	f.Chore(&Chore{})
 }
@@ -103,7 +103,7 @@ func TestARestoreRenewsNobodyWhoHasTheComingMonth(t *testing.T) {
 	for month, want := range []uint64{30, 30, 1000} {
 		f.beginMonth(session.Month(4 + month))
 		f.Chore(&Chore{})
-		f.require(sub.monthBytes == want, "in month %d it has %d bytes, want %d", 4+month, sub.monthBytes, want)
+		f.require(sub.thisMonth.Bytes == want, "in month %d it has %d bytes, want %d", 4+month, sub.thisMonth.Bytes, want)
 	}
 }
 
@@ -140,7 +140,7 @@ func TestAPrepaidAllowanceIsUsedUpWhenNoFullPacketFits(t *testing.T) {
 		notices int
 	}{{10_000 - session.MTU, 0}, {1200, 1}, {100, 1}} {
 		f.use(step.bytes)
-		f.require(len(f.Notices.Read(0).Notices) == step.notices, "with %d bytes left it has made %+v", f.sub().monthBytes, f.Notices.Read(0))
+		f.require(len(f.Notices.Read(0).Notices) == step.notices, "with %d bytes left it has made %+v", f.sub().thisMonth.Bytes, f.Notices.Read(0))
 	}
 }
 
@@ -156,10 +156,10 @@ func TestAPrepaidSubscriberIsSlowedWithNoBalanceAndRunsUpNoDebt(t *testing.T) {
 		balance       int64
 		rate, allowed uint64
 	}{
-		{func() { f.use(999) }, 1, 0, 1000 + graceBytes},
+		{func() { f.use(999) }, 1, 0, 1000 + session.GraceBytes},
 		{func() { f.use(1) }, 0, slow, endlessBytes},
 		{func() { f.use(5000) }, 0, slow, endlessBytes},
-		{func() { f.buy("a", 100, 50) }, 100, 0, 6100 + graceBytes},
+		{func() { f.buy("a", 100, 50) }, 100, 0, 6100 + session.GraceBytes},
 		{func() { f.use(130) }, 0, slow, endlessBytes},
 		{func() { f.buy("b", 100, 50); f.reach(50) }, 0, slow, endlessBytes},
 		{func() { f.sell(session.Tariff{SlowedBitsPerS: slow}) }, 0, 0, 6130},

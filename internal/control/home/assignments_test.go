@@ -16,7 +16,7 @@ func TestASessionFromBeforeTheRegisterIsKnownOnlyFromItsStart(t *testing.T) {
 		f.SetLevel(level.V3)
 		l := f.attach(source)
 		f.SetLevel(level.V4)
-		f.BeginEntry(began)
+		f.BeginEntry(began, began)
 		if endsFirst {
 			f.Rehoming.Report(source, &peer.Surrender{Ref: l.ref(), Detach: true}, began)
 		}

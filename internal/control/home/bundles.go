@@ -11,12 +11,16 @@ import (
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/usage/balance"
 )
 
-// bundles holds every bundle that has bytes left, in both of its indexes. The zero value is empty.
+// bundles keeps the parts of subscribers' credit that their rows have no room for. The zero value is empty.
+//
+// Invariant: every bundle that has bytes left is in both of its indexes.
 type bundles struct {
-	of       map[session.IMSI][]admin.Bundle // by expiry
+	of       map[session.IMSI][]balance.Bundle // by expiry
 	byExpiry *btree.BTreeG[expiry]
+	ended    map[uint64][]balance.Remainder // by IMSI.Key
 }
 
 type expiry struct {
@@ -28,33 +32,86 @@ func (e expiry) before(other expiry) bool {
 	return cmp.Or(cmp.Compare(e.unix, other.unix), cmp.Compare(e.imsi, other.imsi)) < 0
 }
 
-// add joins a bundle to any that expires with it.
-func (bs *bundles) add(imsi session.IMSI, b admin.Bundle) {
-	if bs.of == nil {
-		bs.of, bs.byExpiry = map[session.IMSI][]admin.Bundle{}, btree.NewBTreeGOptions(expiry.before, btree.Options{NoLocks: true})
+// partsOf returns a view of the parts of a subscriber's credit. What is kept by IMSI belongs to the living subscriber alone.
+func (bs *bundles) partsOf(sub *subscriber) balance.Parts {
+	parts := balance.Parts{Month: sub.thisMonth, LastMonth: sub.lastMonth}
+	if !sub.deleted {
+		parts.Bundles, parts.Ended = bs.of[sub.imsi], bs.ended[sub.imsi.Key()]
 	}
-	i, found := slices.BinarySearchFunc(bs.of[imsi], b.ExpiresUnix, func(has admin.Bundle, unix int64) int { return cmp.Compare(has.ExpiresUnix, unix) })
-	if found {
-		bs.of[imsi][i].Bytes += b.Bytes
-		return
+	if sub.prepaid {
+		parts.Lasting = sub.balance() - int64(parts.Expiring())
 	}
-	bs.of[imsi] = slices.Insert(bs.of[imsi], i, b)
-	bs.byExpiry.Set(expiry{b.ExpiresUnix, imsi.Key()})
+	return parts
 }
 
-// draw takes up to so many bytes from a subscriber's bundles, and drops those that it empties.
-func (bs *bundles) draw(imsi session.IMSI, bytes uint64) {
-	list := bs.of[imsi]
-	for ; len(list) > 0 && list[0].Bytes <= bytes; list = list[1:] {
-		bytes -= list[0].Bytes
-		bs.byExpiry.Delete(expiry{list[0].ExpiresUnix, imsi.Key()})
+// store is the inverse of partsOf. A row has the lasting credit as a part of its allowance.
+func (bs *bundles) store(sub *subscriber, parts *balance.Parts) {
+	sub.thisMonth, sub.lastMonth = parts.Month, parts.LastMonth
+	if !sub.deleted {
+		bs.put(sub.imsi, parts.Bundles)
+		bs.putEnded(sub.imsi, parts.Ended)
 	}
-	if len(list) == 0 {
-		delete(bs.of, imsi)
+	if sub.prepaid {
+		sub.allowance = sub.spent + uint64(parts.Sum())
+	}
+}
+
+// expiring returns all that is left of a subscriber's month and bundles.
+func (bs *bundles) expiring(sub *subscriber) uint64 {
+	parts := balance.Parts{Month: sub.thisMonth, Bundles: bs.of[sub.imsi]}
+	return parts.Expiring()
+}
+
+func (bs *bundles) allowances(sub *subscriber) admin.Allowances {
+	left := admin.Allowances{Month: sub.month, MonthSize: sub.monthSize, MonthBytes: sub.thisMonth.Bytes}
+	for _, b := range bs.of[sub.imsi] {
+		left.Bundles = append(left.Bundles, admin.Bundle{Bytes: b.Bytes, ExpiresUnix: b.ExpiresUnix})
+	}
+	return left
+}
+
+// add joins a bundle to any that expires with it. It pays no debt.
+func (bs *bundles) add(imsi session.IMSI, b balance.Bundle) {
+	bs.put(imsi, balance.WithBundle(slices.Clone(bs.of[imsi]), b))
+}
+
+// put replaces a subscriber's bundles with a list that shares no memory with them.
+func (bs *bundles) put(imsi session.IMSI, list []balance.Bundle) {
+	had := bs.of[imsi]
+	if slices.EqualFunc(had, list, func(a, b balance.Bundle) bool { return a.ExpiresUnix == b.ExpiresUnix }) {
+		copy(had, list)
 		return
 	}
-	list[0].Bytes -= bytes
+	if bs.of == nil {
+		bs.of, bs.byExpiry = map[session.IMSI][]balance.Bundle{}, btree.NewBTreeGOptions(expiry.before, btree.Options{NoLocks: true})
+	}
+	for _, b := range had {
+		bs.byExpiry.Delete(expiry{b.ExpiresUnix, imsi.Key()})
+	}
+	for _, b := range list {
+		bs.byExpiry.Set(expiry{b.ExpiresUnix, imsi.Key()})
+	}
 	bs.of[imsi] = list
+	if len(list) == 0 {
+		delete(bs.of, imsi)
+	}
+}
+
+func (bs *bundles) putEnded(imsi session.IMSI, list []balance.Remainder) {
+	if len(list) == 0 {
+		delete(bs.ended, imsi.Key())
+		return
+	}
+	if bs.ended == nil {
+		bs.ended = map[uint64][]balance.Remainder{}
+	}
+	bs.ended[imsi.Key()] = list
+}
+
+// remove drops all that is kept for an IMSI.
+func (bs *bundles) remove(imsi session.IMSI) {
+	bs.put(imsi, nil)
+	bs.putEnded(imsi, nil)
 }
 
 func (bs *bundles) overdue(unixMs int64) bool {
@@ -71,22 +128,48 @@ func (al *allowances) expireBundles() {
 	for left := al.quota(); left.Any() && bs.overdue(al.loggedUnixMs); left.Change() {
 		first, _ := bs.byExpiry.Min()
 		row, sub := al.subscribers.find(session.IMSIOfKey(first.imsi))
-		before, unused := al.profiles.of(sub), bs.of[sub.imsi][0].Bytes
-		bs.draw(sub.imsi, unused)
-		balance := sub.balance()
-		sub.forfeit(unused)
-		al.notices.notifyOfBalance(sub, balance)
+		before := al.profiles.of(sub)
+		unused := al.expireBundle(sub)
 		al.note(sub, event.Event{Kind: event.Expired, Bytes: unused})
 		al.profiles.reprofile(row, before)
 	}
 }
 
+// expireBundle ends a subscriber's first.
+func (al *allowances) expireBundle(sub *subscriber) (unused uint64) {
+	if !al.AtLevel(level.V5) {
+		return al.level4Expire(sub)
+	}
+	parts := al.open(sub)
+	unused = parts.ExpireBundle(al.agreedUnixMs)
+	al.commit(sub, &parts)
+	return unused
+}
+
+// addBundle adds one that vetBundle has passed.
+func (al *allowances) addBundle(sub *subscriber, bytes uint64, expiresUnix int64) {
+	b := balance.Bundle{Grant: balance.Grant{Bytes: bytes}, ExpiresUnix: expiresUnix}
+	if !al.AtLevel(level.V5) {
+		sub.level4Credit(bytes)
+		al.bundles.add(sub.imsi, b)
+		return
+	}
+	b.FromUnixMs = al.agreedUnixMs
+	parts := al.open(sub)
+	parts.AddBundle(b)
+	al.commit(sub, &parts)
+}
+
 // vetBundle says why a bundle that is not a repeat cannot be added, or returns zero.
 func (al *allowances) vetBundle(sub *subscriber, ch *admin.Change) admin.Outcome {
+	nowUnixMs := al.agreedUnixMs // by which it would expire
+	if !al.AtLevel(level.V5) {
+		nowUnixMs = al.unixMs
+	}
 	switch {
 	case !al.AtLevel(level.V4) || ch.Bytes == 0 || ch.Bytes > admin.MaxBalanceBytes:
 		return admin.Invalid
-	case ch.ExpiresUnix <= al.unixMs/1000:
+	case ch.ExpiresUnix <= nowUnixMs/1000:
 		return admin.Expired
 	case len(al.bundles.of[sub.imsi]) >= admin.MaxBundles:
 		return admin.BundlesFull
@@ -103,7 +186,7 @@ func (bs *bundles) code(c *wire.Codec) {
 	}
 	wire.List(c, &order, func(e *expiry, c *wire.Codec) {
 		wire.Int(c, &e.imsi)
-		var b admin.Bundle
+		var b balance.Bundle
 		for _, has := range bs.of[session.IMSIOfKey(e.imsi)] {
 			if has.ExpiresUnix == e.unix {
 				b = has
@@ -114,4 +197,11 @@ func (bs *bundles) code(c *wire.Codec) {
 			bs.add(session.IMSIOfKey(e.imsi), b)
 		}
 	})
+	if c.Since(5) {
+		wire.Map(c, &bs.ended, codeRemainders)
+	}
+}
+
+func codeRemainders(list *[]balance.Remainder, c *wire.Codec) {
+	wire.List(c, list, (*balance.Remainder).Code)
 }

@@ -8,6 +8,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
+	"baton/internal/usage/balance"
 )
 
 // Change makes one edit.
@@ -67,11 +68,10 @@ func (pv *provisioning) edit(sub *subscriber, ch *admin.Change, unixMs int64) ad
 		if ch.Bytes > math.MaxInt64 {
 			return admin.Invalid
 		}
-		if !pv.books.hasRoomForBalance(sub) {
+		if !pv.books.holds.hasRoomForBalance(sub) {
 			return admin.AccountsFull
 		}
-		sub.prepaid = true
-		pv.books.newCredit(sub, sub.version+1, min(ch.Bytes+pv.bundles.expiring(sub), math.MaxInt64))
+		pv.allowances.setBalance(sub, ch.Bytes)
 	case admin.SetPostpaid:
 		if !sub.prepaid {
 			return admin.Unchanged
@@ -108,8 +108,9 @@ func (pv *provisioning) remove(sub *subscriber, unixMs int64) {
 	pv.subscribers.renumbered(row, sub.msisdn, session.MSISDN{})
 	sub.k, sub.opc, sub.msisdn, sub.anchor = [16]byte{}, [16]byte{}, session.MSISDN{}, 0
 	pv.subscribers.setDeleted(sub, true)
-	sub.month, sub.monthSize, sub.monthBytes = 0, 0, 0
-	pv.bundles.draw(sub.imsi, math.MaxUint64)
+	sub.month, sub.monthSize = 0, 0
+	sub.thisMonth, sub.lastMonth = balance.Grant{}, balance.Grant{}
+	pv.bundles.remove(sub.imsi)
 	pv.mobility.terminate(sub, unixMs)
 	if pv.AtLevel(level.V4) {
 		pv.mailboxes.Removed(sub.imsi, sub.latest)

@@ -1,7 +1,6 @@
 package home
 
 import (
-	"math"
 	"slices"
 
 	"baton/internal/base/table"
@@ -17,7 +16,7 @@ import (
 //  1. The home checks that the sender may speak for the session.
 //  2. It finds the session's tab, which keeps the greatest reading of each count. Only a rise above that is billed,
 //     so a count may come late, twice and by any road. A phone that no core serves enters here, by late.go.
-//  3. The rise comes off a prepaid balance at once, and joins the session's next record.
+//  3. The rise comes off the subscriber's credit at once (charge.go), and joins the session's next record.
 //  4. A beat moves the records that are due into the ledger.
 //
 // How long a tab is kept is in barrier.go, and what is held back for counts that are still to come, in hold.go.
@@ -208,8 +207,8 @@ func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
 		defer sub.noteToPhones(t, sent, billed)
 	}
 	bk.bill(t, under, func(charge billing.Charger) bool {
-		return bk.tabs.Merge(t, n, by, func(credit session.Version, bytes uint64) {
-			charge(credit, bytes)
+		return bk.tabs.Merge(t, n, by, func(credit session.Version, bytes uint64, carriedUnixMs int64) {
+			charge(credit, bytes, carriedUnixMs)
 			if by.Shard != 0 && !bk.old {
 				bk.noteArrears(sub, bytes, by)
 			}
@@ -229,42 +228,14 @@ func (bk *books) mergeGateway(t *billing.Tab, n session.Count, under session.Epo
 func (bk *books) bill(t *billing.Tab, under session.Epoch, add func(billing.Charger) bool) {
 	sub := bk.subscribers.at(Row(t.Row))
 	before := sub.standing()
-	taken := add(func(credit session.Version, bytes uint64) {
-		bk.charge(Row(t.Row), session.Account{Session: t.Session, Credit: credit}, bytes)
+	taken := add(func(credit session.Version, bytes uint64, carriedUnixMs int64) {
+		bk.charge(Row(t.Row), session.Account{Session: t.Session, Credit: credit}, bytes, carriedUnixMs)
 	})
 	if !taken {
 		bk.refused++
 		return
 	}
 	bk.profiles.tellOwner(sub, before, under)
-}
-
-// charge takes billed bytes from the balance, if they were carried under the present one.
-func (bk *books) charge(row Row, a session.Account, bytes uint64) {
-	sub := bk.subscribers.at(row)
-	if bk.old {
-		sub.oldCharge(a.Credit, bytes)
-		bk.holds.oldHolds.billed(row, a, bytes)
-		return
-	}
-	if !sub.prepaid || a.Credit == sub.creditVersion {
-		bk.allowances.draw(row, bytes)
-	}
-	if !sub.prepaid || a.Credit != sub.creditVersion {
-		return
-	}
-	bytes = min(bytes, math.MaxInt64-sub.spent)
-	sub.spent += bytes
-	bk.noteCharge(sub, bytes)
-	bk.notices.notifyOfBalance(sub, sub.balance()+int64(bytes))
-	bk.allowances.forgiveOverdraft(row, bytes)
-	if sub.isIn(a.Session) {
-		sub.own += bytes
-	} else if h := bk.holds.holdOf(row, a.Session); h != nil {
-		bk.holds.revise(h, func() { h.billed += bytes })
-	} else {
-		bk.holds.setEarlier(sub, sub.earlier+bytes)
-	}
 }
 
 // Beat records that a leader has seen billing.BeatEvery pass.

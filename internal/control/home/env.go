@@ -29,7 +29,8 @@ type env struct {
 
 	minute       uint64 // as the log counts them: see elapsed.go
 	unixMs       int64  // of the log entry that is being applied
-	loggedUnixMs int64  // of the last that has been
+	agreedUnixMs int64  // likewise, but it falls when clocks are set back: see shard/time.go
+	loggedUnixMs int64  // the agreed time of the last that has been
 
 	ledger    *billing.Ledger
 	history   event.Recorder // not replicated, and may be nil
@@ -39,8 +40,10 @@ type env struct {
 // SetLedger gives the ledger that the shard keeps beside its home.
 func (en *env) SetLedger(ledger *billing.Ledger) { en.ledger = ledger }
 
-// BeginEntry gives the time of the log entry that is about to be applied.
-func (en *env) BeginEntry(unixMs int64) { en.unixMs = unixMs }
+// BeginEntry gives the times of the log entry that is about to be applied.
+func (en *env) BeginEntry(unixMs, agreedUnixMs int64) {
+	en.unixMs, en.agreedUnixMs = unixMs, agreedUnixMs
+}
 
 // AtLevel reports whether the log has reached a level.
 func (en *env) AtLevel(l level.Level) bool { return en.level.Has(l) }

@@ -35,9 +35,9 @@ func (pv *provisioning) noteChange(sub *subscriber, ch *admin.Change) {
 	pv.note(sub, event.Event{Kind: event.Changed, Action: ch.Action, Version: sub.version, Plan: ch.Plan, Bytes: ch.Bytes, Address: sub.fixed})
 }
 
-// noteCharge follows the taking of some bytes from a prepaid balance.
-func (bk *books) noteCharge(sub *subscriber, bytes uint64) {
-	if left := sub.balance(); left >= session.MTU || left+int64(bytes) < session.MTU {
+// noteCharge follows the taking of some bytes from a prepaid balance, which stood so before.
+func (bk *books) noteCharge(sub *subscriber, before int64) {
+	if sub.balance() >= session.MTU || before < session.MTU {
 		return
 	}
 	out := event.Event{Kind: event.CreditOut}

@@ -1,9 +1,11 @@
 package home
 
 import (
+	"cmp"
 	"slices"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/usage/billing"
 )
@@ -46,11 +48,17 @@ type hold struct {
 	silent  []reckoning // see unheard
 	minute  uint64
 	beats   uint8
+
+	endedUnixMs int64  // by when its session had ended; zero for a hold from below level 5
+	covered     uint64 // of what is still to be billed, the part that a month or a bundle which has ended would pay
 }
 
 func (h *hold) known() uint64 { return max(h.billed, h.spend) }
 
 func (h *hold) bytes() uint64 { return max(h.known(), h.guess) }
+
+// kept returns what the subscriber's other sessions are not allowed.
+func (h *hold) kept() uint64 { return h.bytes() - min(h.covered, h.bytes()-h.billed) }
 
 func (h *hold) missed() billing.Missed {
 	if h.ending == detached {
@@ -63,7 +71,7 @@ func (h *hold) binds(sub *subscriber) bool { return sub.prepaid && sub.creditVer
 
 // holds keeps back prepaid credit for the sessions that have ended, and whose bills may not be whole.
 //
-// Invariant: a subscriber's earlier includes the bytes of each of its holds under its present balance. revise keeps the two in step.
+// Invariant: a subscriber's earlier includes what each of its holds under its present balance keeps. revise keeps the two in step.
 type holds struct {
 	*env
 	subscribers *subscribers
@@ -72,6 +80,7 @@ type holds struct {
 	feeds       *feeds
 	profiles    *profiles
 	barriers    *barriers
+	bundles     *bundles
 
 	list      []*hold
 	bySession map[session.ID]*hold
@@ -79,6 +88,13 @@ type holds struct {
 	reckoned  uint64 // the last hold for which a round has ended
 	round     holdRound
 	oldHolds  oldHolds
+}
+
+func (hs *holds) beginNow(h *hold) {
+	if hs.AtLevel(level.V5) {
+		h.endedUnixMs = hs.agreedUnixMs
+	}
+	hs.begin(h)
 }
 
 // begin numbers a new hold, and adds it.
@@ -112,7 +128,7 @@ func (hs *holds) holdEnded(row Row, how ending, silent []reckoning) {
 	sub := hs.subscribers.at(row)
 	if sub.prepaid {
 		h := &hold{row: row, session: sub.latest, credit: sub.creditVersion, billed: sub.own, spend: sub.reported, ending: how, silent: silent, minute: hs.minute}
-		hs.begin(h)
+		hs.beginNow(h)
 		h.guess = sub.allowed()
 		if len(silent) == 0 {
 			h.guess = min(h.guess, hs.knownAndOpen(h))
@@ -169,7 +185,7 @@ func (hs *holds) beginSpend(row Row, last *session.LastSpend) {
 	}
 	if t := hs.tabs.Fetch(last.Session, hs.minute); t != nil && Row(t.Row) == row && sub.prepaid && last.CreditVersion == sub.creditVersion {
 		if hs.bySession[t.Session] == nil { // it is over, but the phone may have counts that nobody has heard
-			hs.begin(&hold{row: row, session: t.Session, credit: sub.creditVersion, billed: t.Billed(sub.creditVersion), minute: hs.minute})
+			hs.beginNow(&hold{row: row, session: t.Session, credit: sub.creditVersion, billed: t.Billed(sub.creditVersion), minute: hs.minute})
 		}
 		hs.takeWord(hs.holdOf(row, t.Session), min(last.Bytes, sub.allowance), min(last.Open, sub.allowance))
 	}
@@ -189,10 +205,36 @@ func (hs *holds) takeWord(h *hold, spend, open uint64) {
 
 // revise changes a hold, and the latest session's allowance with it.
 func (hs *holds) revise(h *hold, change func()) {
-	sub, before := hs.subscribers.at(h.row), h.bytes()
+	sub, before := hs.subscribers.at(h.row), h.kept()
 	change()
-	if h.binds(sub) && h.bytes() != before {
-		hs.setEarlier(sub, sub.earlier-before+h.bytes())
+	if h.binds(sub) && h.kept() != before {
+		hs.setEarlier(sub, sub.earlier-before+h.kept())
+	}
+}
+
+// cover follows a change of a subscriber's credit. Each hold keeps back only what its bytes would take from the balance, if they
+// were billed now. So credit that expires while it is held leaves the hold too.
+func (hs *holds) cover(sub *subscriber) {
+	if !sub.prepaid || sub.deleted || len(hs.list) == 0 {
+		return
+	}
+	row, _ := hs.subscribers.rowOf(sub.imsi)
+	var own []*hold
+	for _, id := range hs.tabs.EndedOf(uint32(row)) {
+		if h := hs.holdOf(row, id); h != nil {
+			own = append(own, h)
+		}
+	}
+	if len(own) == 0 {
+		return
+	}
+	slices.SortFunc(own, func(a, b *hold) int { return cmp.Compare(a.session, b.session) })
+	parts := hs.bundles.partsOf(sub)
+	parts = parts.Clone()
+	for _, h := range own {
+		open, before := h.bytes()-h.billed, parts.Sum()
+		parts.Charge(open, h.endedUnixMs)
+		hs.revise(h, func() { h.covered = open - uint64(before-parts.Sum()) })
 	}
 }
 
@@ -308,4 +350,8 @@ func (h *hold) code(c *wire.Codec) {
 	wire.List(c, &h.silent, (*reckoning).code)
 	wire.Int(c, &h.minute)
 	wire.Int(c, &h.beats)
+	if c.Since(5) {
+		wire.Int(c, &h.endedUnixMs)
+		wire.Int(c, &h.covered)
+	}
 }

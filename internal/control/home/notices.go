@@ -6,6 +6,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/usage/balance"
 )
 
 // maxNotices bounds those that wait, to 12 MB. Past it no more are made, and the home warns.
@@ -31,10 +32,17 @@ func (n *notices) notify(sub *subscriber, percent uint8, left uint64) {
 	}
 }
 
-// notifyOfAllowance precedes the taking of some bytes from a subscriber's month.
-func (n *notices) notifyOfAllowance(sub *subscriber, bytes uint64) {
-	tariff, left := &n.plans.list[sub.plan].Tariff, sub.monthBytes-min(bytes, sub.monthBytes)
-	for _, percent := range tariff.NotifyAt {
+// notifyOfChange precedes every storing of a subscriber's credit, whatever has changed it.
+func (n *notices) notifyOfChange(sub *subscriber, after *balance.Parts) {
+	n.notifyOfAllowance(sub, after.Month.Bytes)
+	if sub.prepaid && !sub.deleted {
+		n.notifyOfBalance(sub, sub.balance(), after.Sum())
+	}
+}
+
+// notifyOfAllowance precedes the fall of a subscriber's month to so many bytes.
+func (n *notices) notifyOfAllowance(sub *subscriber, left uint64) {
+	for _, percent := range n.plans.list[sub.plan].Tariff.NotifyAt {
 		if percent == 0 {
 			return
 		}
@@ -42,16 +50,15 @@ func (n *notices) notifyOfAllowance(sub *subscriber, bytes uint64) {
 		if percent == 100 && sub.prepaid && sub.monthSize >= session.MTU {
 			mark = session.MTU - 1 // it stops at the last packet that fits, and may never use the rest
 		}
-		if left <= mark && mark < sub.monthBytes {
+		if left <= mark && mark < sub.thisMonth.Bytes {
 			n.notify(sub, percent, left)
 		}
 	}
 }
 
-// notifyOfBalance follows a change that may have lowered a prepaid balance.
-func (n *notices) notifyOfBalance(sub *subscriber, before int64) {
-	if mark := int64(n.plans.list[sub.plan].Tariff.NotifyBelowBytes); mark != 0 && sub.balance() < mark && mark <= before {
-		n.notify(sub, 0, uint64(max(sub.balance(), 0)))
+func (n *notices) notifyOfBalance(sub *subscriber, before, after int64) {
+	if mark := int64(n.plans.list[sub.plan].Tariff.NotifyBelowBytes); mark != 0 && after < mark && mark <= before {
+		n.notify(sub, 0, uint64(max(after, 0)))
 	}
 }
 

@@ -1,25 +1,29 @@
 package home
 
-import "baton/internal/model/session"
+import (
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+)
 
 // A plan may slow a prepaid subscriber whose balance is gone, in place of stopping it. A phone stops itself at its profile's
 // allowance, and its home hears of that only afterwards. So such a profile allows more than was paid, and the home forgives the rest:
 //
-//	while it has a balance   graceBytes more, which keeps a call up until its bill has come
-//	once it has none         any amount, at the slow rate, and none of it as voice
+//	while it has credit that is not held   session.GraceBytes more, which keeps a call up until its bill has come
+//	once it has none                       any amount, at the slow rate
 //
-// The forgiven bytes are in the charging records. They never become a debt, so a top-up is usable in full.
-const (
-	graceBytes   = 512 << 10
-	endlessBytes = 1 << 62
-)
+// The forgiven bytes are in the charging records, and never become a debt. The credit that ends an overdraft begins a
+// credit version, and no count of an earlier one is charged. So a top-up is usable in full, however late those come.
+const endlessBytes = 1 << 62
 
 func (ps *plans) mayOverdraw(sub *subscriber) bool {
 	tariff := &ps.list[sub.plan].Tariff
 	return sub.prepaid && tariff.SlowsPrepaid && tariff.SlowedBitsPerS != 0
 }
 
-func (ps *plans) overdrawn(sub *subscriber) bool { return ps.mayOverdraw(sub) && sub.balance() <= 0 }
+// overdrawn reports whether a prepaid subscriber is slowed where another plan would stop it.
+func (ps *plans) overdrawn(sub *subscriber) bool {
+	return ps.mayOverdraw(sub) && (sub.balance() <= 0 || ps.AtLevel(level.V5) && sub.own >= sub.allowed())
+}
 
 // toldAllowance returns the allowance in a subscriber's profile.
 func (ps *plans) toldAllowance(sub *subscriber) uint64 {
@@ -29,18 +33,22 @@ func (ps *plans) toldAllowance(sub *subscriber) uint64 {
 	case ps.overdrawn(sub):
 		return endlessBytes
 	}
-	return sub.allowed() + graceBytes
+	return sub.allowed() + session.GraceBytes
 }
 
-// forgiveOverdraft follows the taking of some bytes from a balance.
-func (al *allowances) forgiveOverdraft(row Row, bytes uint64) {
-	sub := al.subscribers.at(row)
-	if !al.plans.overdrawn(sub) {
+func (ps *plans) noteOverdraft(sub *subscriber) {
+	sub.overdrew = sub.prepaid && sub.overdrew || ps.mayOverdraw(sub) && sub.balance() <= 0
+}
+
+// endOverdraft starts a credit version if a subscriber has a balance again. What its phone has denied stands.
+func (al *allowances) endOverdraft(sub *subscriber) {
+	if !sub.overdrew || sub.balance() <= 0 {
 		return
 	}
-	beyond := uint64(-sub.balance())
-	sub.credit(min(beyond, bytes))
-	if beyond < bytes { // it had a balance until now
-		al.profiles.reprofile(row, session.Profile{})
+	denied, slowed := sub.denied, sub.slowed
+	if al.holds.hasRoomForBalance(sub) {
+		al.newCredit(sub, uint64(sub.balance()))
 	}
+	sub.denied, sub.slowed = denied, slowed
+	sub.overdrew = false
 }

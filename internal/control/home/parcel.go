@@ -1,13 +1,14 @@
 package home
 
 import (
-	"math"
 	"slices"
 
 	"baton/internal/base/wire"
 	"baton/internal/history/assignment"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/usage/balance"
 	"baton/internal/usage/billing"
 )
 
@@ -33,8 +34,10 @@ type belongings struct {
 	statement billing.Statement
 	holds     []hold // each with its age in place of its minute
 	topUps    []admin.PastTopUp
-	bundles   []admin.Bundle
+	bundles   []balance.Bundle
+	ended     []balance.Remainder
 	mailbox   []byte
+	ofLevel4  bool // its giver followed the rules of that level
 }
 
 func (p *parcel) Code(c *wire.Codec) {
@@ -63,8 +66,13 @@ func (b *belongings) code(c *wire.Codec) {
 	b.statement.Code(c)
 	wire.List(c, &b.holds, (*hold).code)
 	wire.List(c, &b.topUps, (*admin.PastTopUp).Code)
-	wire.List(c, &b.bundles, (*admin.Bundle).Code)
+	wire.List(c, &b.bundles, (*balance.Bundle).Code)
 	c.Bytes(&b.mailbox)
+	if c.Since(5) {
+		codeRemainders(&b.ended, c)
+	} else {
+		b.ofLevel4 = true
+	}
 }
 
 // liveID returns the session that has not ended, or zero.
@@ -114,7 +122,8 @@ func (rh *rehoming) pack(row Row, p *parcel) *belongings {
 	b.statement = rh.tabs.Withdraw(uint32(row), b.liveID(), rh.books.recorder(rh.ledger, rh.unixMs))
 	if listed, _ := rh.subscribers.rowOf(sub.imsi); listed == row { // what is kept by IMSI is not a deleted row's of another realm
 		b.bundles, b.mailbox = slices.Clone(rh.bundles.of[sub.imsi]), rh.mailboxes.Give(sub.imsi)
-		rh.bundles.draw(sub.imsi, math.MaxUint64)
+		b.ended = rh.bundles.ended[sub.imsi.Key()]
+		rh.bundles.remove(sub.imsi)
 	}
 	for _, id := range b.statement.Sessions() {
 		if h := rh.holds.bySession[id]; h != nil {
@@ -168,10 +177,20 @@ func (rh *rehoming) unpack(b *belongings, plan int) Row {
 	for _, bundle := range b.bundles {
 		rh.bundles.add(sub.imsi, bundle)
 	}
+	if len(b.ended) > 0 {
+		rh.bundles.putEnded(sub.imsi, b.ended)
+	}
+	converts := b.ofLevel4 && rh.AtLevel(level.V5)
+	if converts {
+		rh.allowances.convert(sub)
+	}
 	rh.tabs.Deposit(uint32(row), b.liveID(), &b.statement, rh.minute, rh.ledger)
 	for _, h := range b.holds {
 		h.row, h.minute = row, rh.minute-min(h.minute, rh.minute)
 		rh.holds.begin(&h)
+		if converts {
+			rh.holds.convert(&h)
+		}
 	}
 	rh.list(row)
 	if len(b.mailbox) > 0 && !sub.unlisted {

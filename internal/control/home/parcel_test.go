@@ -13,17 +13,17 @@ import (
 // ofAHome says of each field of each part of a home's state whether a parcel takes a subscriber's share of it.
 var ofAHome = map[reflect.Type]struct{ travels, stays string }{
 	reflect.TypeFor[*State]():          {"tabs", "env elapsed losses prefetcher"},
-	reflect.TypeFor[*env]():            {"ledger mailboxes", "self founding key layout prefix level closed old booksOpen upgraded minute unixMs loggedUnixMs history"},
+	reflect.TypeFor[*env]():            {"ledger mailboxes", "self founding key layout prefix level closed old booksOpen upgraded minute unixMs agreedUnixMs loggedUnixMs history"},
 	reflect.TypeFor[*subscribers]():    {"pages rows deleted maybeDoubled byIMSI byNumber planChanges", ""},
 	reflect.TypeFor[*sessions]():       {"Table parked parkings", ""},
 	reflect.TypeFor[*feeds]():          {"", "level streams holders holderOf longestLease quiet scratch"},
 	reflect.TypeFor[*addresses]():      {"", "blocks abroad silent awaited closingTwice ended loans chosenAnchor"},
 	reflect.TypeFor[*directory]():      {"tabs", "notes finished"},
 	reflect.TypeFor[*plans]():          {"list", "revision numbers free changed monthOf"},
-	reflect.TypeFor[*bundles]():        {"of byExpiry", ""},
+	reflect.TypeFor[*bundles]():        {"of byExpiry ended", ""},
 	reflect.TypeFor[*profiles]():       {"refresh", ""},
 	reflect.TypeFor[*notices]():        {"", "first waiting"},
-	reflect.TypeFor[*allowances]():     {"renewals", ""},
+	reflect.TypeFor[*allowances]():     {"renewals", "newCredit"},
 	reflect.TypeFor[*topUps]():         {"order dropped byKey latest counts pasts pastOf", ""},
 	reflect.TypeFor[*barriers]():       {"tabs", "raised horizon passedAt"},
 	reflect.TypeFor[*holds]():          {"tabs list bySession", "made reckoned round oldHolds"},
@@ -78,6 +78,7 @@ func TestAllOfASubscriberTravels(t *testing.T) {
 	sent.statement = billing.Statement{} // its own package tests that
 	// A snapshot has none of these either, and a session with a waiter does not move.
 	sent.sub.planChanges, sent.sub.edited, sent.sub.writtenOff = 0, 0, 0
+	sent.ofLevel4 = false
 	sent.live.id, sent.live.row, sent.live.waiter = 0, 0, nil
 	w := wire.Writer(nil)
 	sent.code(&w)

@@ -170,10 +170,16 @@ func (ps *plans) promiseOf(plan int, was, is *session.Tariff) session.Promise {
 		return session.Promise{}
 	}
 	present := ps.monthOf(plan)
-	if was.Promised.Month == present || was.RenewsOn == is.RenewsOn && was.Zone == is.Zone {
+	given := session.Promise{Month: present, RenewsOn: was.RenewsOn, Zone: was.Zone}
+	switch {
+	case was.RenewsOn == is.RenewsOn && was.Zone == is.Zone:
+		return was.Promised
+	case was.Promised.Month != present:
+		return given
+	case !ps.AtLevel(level.V5):
 		return was.Promised
 	}
-	return session.Promise{Month: present, RenewsOn: was.RenewsOn, Zone: was.Zone}
+	return was.Promised.Later(given)
 }
 
 func setIf[T any](part admin.TariffParts, field *T, value T) {

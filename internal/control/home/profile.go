@@ -30,6 +30,7 @@ func (pr *profiles) of(sub *subscriber) session.Profile {
 	return session.Profile{
 		Version: sub.version, Barred: sub.barred, Service: pr.service(sub),
 		Prepaid: sub.prepaid, AllowanceBytes: pr.plans.toldAllowance(sub), CreditVersion: sub.creditVersion,
+		Grace: pr.AtLevel(level.V5) && pr.plans.mayOverdraw(sub) && !pr.plans.overdrawn(sub),
 	}
 }
 
@@ -42,7 +43,11 @@ func (pr *profiles) service(sub *subscriber) session.Service {
 	if pr.pastAllowance(sub) {
 		service.SlowTo(pr.plans.list[sub.plan].Tariff.SlowedBitsPerS)
 	}
-	if pr.plans.overdrawn(sub) { // or marked packets would be free, and fast
+	switch {
+	case !pr.plans.overdrawn(sub):
+	case service.Voice && !service.Data && pr.AtLevel(level.V5): // its calls cannot pass as data
+		service.SlowVoiceTo(pr.plans.list[sub.plan].Tariff.SlowedBitsPerS)
+	default: // or marked packets would be free, and fast
 		service.Voice, service.VoiceKbitPerS = false, 0
 	}
 	return service

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton/internal/history/event"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/aka"
@@ -84,7 +85,7 @@ func (pv *provisioning) standingChanges(sub *subscriber, in *admin.Subscriber) (
 	default:
 		changes = append(changes, admin.Change{Action: admin.Unbar})
 	}
-	otherBalance := in.Terms.Has(admin.GivesBalance) && !pv.bundles.hasBalance(sub, in.BalanceBytes)
+	otherBalance := in.Terms.Has(admin.GivesBalance) && !pv.allowances.hasBalance(sub, in)
 	switch {
 	case !in.Terms.Has(admin.GivesPayment):
 	case in.Prepaid && (!sub.prepaid || otherBalance):
@@ -137,6 +138,9 @@ func (pv *provisioning) Put(in *admin.Subscriber) admin.Result {
 		pv.subscribers.setMaybeDoubled(sub, false)
 		sub.version++
 		pv.books.newCredit(sub, sub.version, in.BalanceBytes)
+		if pv.AtLevel(level.V5) { // the counts of the IMSI's last holder may still come
+			sub.chargedFrom = sub.creditVersion
+		}
 		pv.topUps.inherit(sub.imsi, in.TopUps)
 		if in.Terms.Has(admin.Moved) {
 			pv.topUps.past(sub.imsi).movedAt = pv.clock

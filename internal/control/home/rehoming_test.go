@@ -171,7 +171,7 @@ func TestAMonthIsNotGrantedAgainAtAHomeThatIsBehind(t *testing.T) {
 	p.Plans.store(monthly)
 	p.taker.Plans.store(monthly)
 	p.Allowances.Renew(&Renew{Plan: monthly.Name, Month: 700})
-	p.Allowances.draw(0, 400)
+	p.use(400)
 	p.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.AddBundle, Bytes: 50, Key: "bundle", ExpiresUnix: 99}, 0)
 	p.move()
 	p.taker.Allowances.Renew(&Renew{Plan: monthly.Name, Month: 700})

@@ -79,6 +79,15 @@ func (ms months) mayBegin(m session.Month) bool {
 	return len(ms) == 0 || !slices.Contains(ms, m) && m > slices.Min(ms)
 }
 
+// isAheadOf reports whether all were begun by clocks that ran ahead of a month. A change of day sets the month back by only one.
+func (ms months) isAheadOf(m session.Month) bool { return len(ms) > 0 && m < slices.Min(ms)-1 }
+
+// isNews reports whether a Renew of that month would change anything.
+func (al *allowances) isNews(plan int, m session.Month) bool {
+	begun := al.renewals.of(plan)
+	return begun.mayBegin(m) || al.AtLevel(level.V5) && begun.isAheadOf(m)
+}
+
 // Renew applies the command.
 func (al *allowances) Renew(m *Renew) {
 	plan := al.plans.named(m.Plan)
@@ -86,7 +95,11 @@ func (al *allowances) Renew(m *Renew) {
 		return
 	}
 	tariff, begun := &al.plans.list[plan].Tariff, al.renewals.of(plan)
-	if tariff.AllowanceBytes == 0 || tariff.RenewsOn != m.RenewsOn || tariff.Zone != m.Zone || !begun.mayBegin(m.Month) {
+	if tariff.AllowanceBytes == 0 || tariff.RenewsOn != m.RenewsOn || tariff.Zone != m.Zone || !al.isNews(plan, m.Month) {
+		return
+	}
+	if begun.isAheadOf(m.Month) { // the allowance that subscribers have stands for this month, and the next is due
+		al.renewals.months[plan] = slices.Insert(begun, 0, m.Month)
 		return
 	}
 	begun = slices.DeleteFunc(begun, func(early session.Month) bool { return early > m.Month }) // it is due again in its time
@@ -123,14 +136,19 @@ func (al *allowances) renewIfDue(row Row) bool {
 
 // grantMonth replaces what is left of a subscriber's allowance with all of its plan's. Its caller sees to the profile.
 func (al *allowances) grantMonth(sub *subscriber) {
-	sub.forfeit(sub.monthBytes)
-	sub.month, sub.monthSize, sub.monthBytes = al.renewals.of(int(sub.plan)).present(), 0, 0
+	sub.month, sub.monthSize = al.renewals.of(int(sub.plan)).present(), 0
 	if sub.month != 0 {
 		sub.monthSize = al.plans.list[sub.plan].Tariff.AllowanceBytes
-		sub.monthBytes = sub.monthSize
-		sub.credit(sub.monthBytes)
-		al.note(sub, event.Event{Kind: event.Renewed, Bytes: sub.monthBytes})
+		al.note(sub, event.Event{Kind: event.Renewed, Bytes: sub.monthSize})
 	}
+	if !al.AtLevel(level.V5) {
+		sub.level4BeginMonth()
+		return
+	}
+	parts := al.open(sub)
+	parts.BeginMonth(sub.monthSize, al.agreedUnixMs)
+	sub.thisMonth.Bytes = sub.monthSize // from which a debt may take it past a threshold
+	al.commit(sub, &parts)
 }
 
 func (r *renewals) code(c *wire.Codec) {
@@ -162,7 +180,7 @@ func (b *Bookkeeper) WatchCalendar(unixMs int64) {
 			continue
 		}
 		month := p.Tariff.MonthAt(time.UnixMilli(unixMs), w.zone)
-		if s.Allowances.renewals.of(plan).mayBegin(month) {
+		if s.Allowances.isNews(plan, month) {
 			b.post.Propose(&Renew{p.Name, p.Tariff.RenewsOn, p.Tariff.Zone, month}, true)
 		}
 	}

@@ -1,8 +1,10 @@
 package home
 
 import (
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/usage/balance"
 )
 
 // A closed shard has no sessions, and nothing but Load writes its subscribers. So a load needs none of
@@ -62,9 +64,12 @@ func (pv *provisioning) load(in *admin.Saved) admin.Outcome {
 		sub.version++
 		pv.books.newCredit(sub, sub.version, in.BalanceBytes)
 		sub.spent, sub.earlier = in.DebtBytes, in.DebtBytes
-		sub.month, sub.monthSize, sub.monthBytes = in.Allowances.Month, in.Allowances.MonthSize, in.Allowances.MonthBytes
+		sub.month, sub.monthSize, sub.thisMonth.Bytes = in.Allowances.Month, in.Allowances.MonthSize, in.Allowances.MonthBytes
 		for _, b := range in.Allowances.Bundles {
-			pv.bundles.add(sub.imsi, b)
+			pv.bundles.add(sub.imsi, balance.Bundle{Grant: balance.Grant{Bytes: b.Bytes}, ExpiresUnix: b.ExpiresUnix})
+		}
+		if pv.AtLevel(level.V5) { // the backup may be from below it
+			pv.allowances.convert(sub)
 		}
 	}
 	if in.FixedAddress == 0 {

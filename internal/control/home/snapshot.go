@@ -153,10 +153,16 @@ func (sub *subscriber) code(c *wire.Codec) {
 	if c.Since(4) {
 		wire.Int(c, &sub.month)
 		wire.Int(c, &sub.monthSize)
-		wire.Int(c, &sub.monthBytes)
+		wire.Int(c, &sub.thisMonth.Bytes)
 		wire.Int(c, &sub.realm)
 		c.Bool(&sub.gone)
 		c.Bool(&sub.unlisted)
+	}
+	if c.Since(5) {
+		wire.Int(c, &sub.thisMonth.FromUnixMs)
+		sub.lastMonth.Code(c)
+		wire.Int(c, &sub.chargedFrom)
+		c.Bool(&sub.overdrew)
 	}
 }
 

@@ -31,8 +31,8 @@ func (sub *subscriber) held() uint64 {
 func (sub *subscriber) isIn(id session.ID) bool { return sub.inSession && id == sub.latest }
 
 // hasRoomForBalance reports whether the subscriber's session can keep the counts of another credit version apart.
-func (bk *books) hasRoomForBalance(sub *subscriber) bool {
-	return !sub.inSession || !bk.tabs.Get(sub.latest).AccountsFull(bk.barriers.safeMinute())
+func (hs *holds) hasRoomForBalance(sub *subscriber) bool {
+	return !sub.inSession || !hs.tabs.Get(sub.latest).AccountsFull(hs.barriers.safeMinute())
 }
 
 // newCredit starts a credit version. The session's counts under the last one may still be on their way.
@@ -45,6 +45,9 @@ func (bk *books) newCredit(sub *subscriber, credit session.Version, allowance ui
 		}
 		bk.tab(l.id).OpenAccount(credit, since, bk.minute, bk.barriers.safeMinute())
 		l.unheard = unheard{} // they will never hear of this one
+	}
+	if sub.overdrew {
+		sub.chargedFrom, sub.overdrew = credit, false
 	}
 	sub.creditVersion, sub.allowance = credit, allowance
 	sub.spent, sub.own, sub.reported, sub.earlier, sub.writtenOff = 0, 0, 0, 0, 0

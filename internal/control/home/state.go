@@ -36,10 +36,10 @@ type State struct {
 	bundles        *bundles        // bytes that expire
 	profiles       *profiles       // what cores are told of a subscriber
 	Notices        *notices        // thresholds that were crossed
-	Allowances     *allowances     // months and bundles
 	TopUps         *topUps         // their idempotency keys
 	Barriers       *barriers       // how far saved usage has come
 	Holds          *holds          // credit kept back for ended sessions
+	Allowances     *allowances     // changes of credit
 	Assignments    *assignments    // who had which address when
 	Books          *books          // from counts to the ledger
 	Consumers      *consumers      // the ledger's readers
@@ -85,14 +85,15 @@ func (s *State) makeParts(streams *stream.Set) {
 		env: &s.env, subscribers: s.subscribers, sessions: s.sessions, feeds: s.Feeds, plans: s.Plans, bundles: s.bundles,
 	}
 	s.Notices = &notices{env: &s.env, plans: s.Plans}
-	s.Allowances = &allowances{
-		env: &s.env, subscribers: s.subscribers, plans: s.Plans, bundles: s.bundles, profiles: s.profiles, notices: s.Notices,
-	}
 	s.TopUps = &topUps{env: &s.env}
 	s.Barriers = &barriers{env: &s.env, tabs: s.tabs, feeds: s.Feeds}
 	s.Holds = &holds{
 		env: &s.env, subscribers: s.subscribers, sessions: s.sessions, tabs: s.tabs, feeds: s.Feeds, profiles: s.profiles,
-		barriers: s.Barriers,
+		barriers: s.Barriers, bundles: s.bundles,
+	}
+	s.Allowances = &allowances{
+		env: &s.env, subscribers: s.subscribers, plans: s.Plans, bundles: s.bundles, profiles: s.profiles, notices: s.Notices,
+		holds: s.Holds, newCredit: func(sub *subscriber, allowance uint64) { s.Books.newCredit(sub, sub.version+1, allowance) },
 	}
 	s.Assignments = &assignments{env: &s.env, subscribers: s.subscribers, sessions: s.sessions}
 	s.Books = &books{

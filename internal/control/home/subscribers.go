@@ -7,6 +7,7 @@ import (
 	"baton/internal/base/memory"
 	"baton/internal/base/table"
 	"baton/internal/model/session"
+	"baton/internal/usage/balance"
 	"baton/internal/usage/billing"
 )
 
@@ -23,6 +24,7 @@ type subscriber struct {
 	deleted       bool
 	inSession     bool           // latest has not ended
 	slowed        bool           // see denial.go
+	overdrew      bool           // under its credit version: see overdraft.go
 	maybeDoubled  bool           // see copies.go
 	gone          bool           // to another home. It counts as deleted.
 	unlisted      bool           // another row stands for its IMSI: see State.list
@@ -35,11 +37,13 @@ type subscriber struct {
 	version       session.Version
 	planChanges   session.Version // how many of its plan's changes version includes: see subscribers.at
 	creditVersion session.Version
+	chargedFrom   session.Version // counts under an earlier credit version are billed, and take no credit
 	fixed         session.Address
 	sqn           uint64
-	monthSize     uint64 // of that allowance
-	monthBytes    uint64 // what is left of it
-	allowance     uint64
+	monthSize     uint64        // of that allowance
+	thisMonth     balance.Grant // what is left of it
+	lastMonth     balance.Grant
+	allowance     uint64 // the balance, and all that has been billed under its credit version
 	spent         uint64 // billed
 	own           uint64 // of that, to its live session
 	reported      uint64 // the greatest spend of that session that an owner has reported

@@ -240,9 +240,10 @@ func (pv *provisioning) topUp(sub *subscriber, ch *admin.Change) admin.Outcome {
 		return admin.BalanceFull
 	}
 	pv.topUps.remember(sub.imsi, past)
-	sub.credit(ch.Bytes)
 	if bundle {
-		pv.bundles.add(sub.imsi, admin.Bundle{Bytes: ch.Bytes, ExpiresUnix: ch.ExpiresUnix})
+		pv.allowances.addBundle(sub, ch.Bytes, ch.ExpiresUnix)
+	} else {
+		pv.allowances.topUp(sub, ch.Bytes)
 	}
 	pv.profiles.newProfile(sub)
 	return admin.Updated

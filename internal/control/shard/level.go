@@ -27,7 +27,11 @@ func (m *machine) raiseLevel(to level.Level) {
 	if to <= m.level {
 		return
 	}
+	from := m.level
 	m.setLevel(to)
+	if m.home != nil && from < level.V5 && to >= level.V5 {
+		m.home.ConvertCredit()
+	}
 	m.serving.ConvertPlan()
 }
 

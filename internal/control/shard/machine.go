@@ -92,7 +92,7 @@ func (r replicated) Apply(index uint64, entry []byte) {
 	m.raiseLevel(written)
 	unixMs := m.readTime(&c)
 	if m.home != nil {
-		m.home.BeginEntry(unixMs)
+		m.home.BeginEntry(unixMs, m.agreedUnixMs)
 		m.texts.BeginEntry(unixMs)
 	}
 	if r.cfg.History != nil {

@@ -117,6 +117,12 @@ func TestNoChangeOfDayOrZoneEndsAMonthEarly(t *testing.T) {
 		{"2027-04-08T12:00:00Z", 20, "", false},
 		{"2027-05-19T12:00:00Z", 20, "", false},
 		{"2027-05-20T00:00:00Z", 20, "", true},
+		{"2027-05-21T00:00:00Z", 28, "", false},
+		{"2027-06-24T00:00:00Z", 22, "", false}, // bug 866
+		{"2027-06-28T00:00:00Z", 22, "", true},
+		{"2027-07-01T00:00:00Z", 22, "Pacific/Honolulu", false},
+		{"2027-07-22T05:00:00Z", 22, "Asia/Tokyo", false},
+		{"2027-07-22T10:00:00Z", 22, "Asia/Tokyo", true},
 	} {
 		w.setClocks(step.at)
 		tariff := session.Tariff{AllowanceBytes: uint64(i+1) * 1000, RenewsOn: step.day, Zone: step.zone}

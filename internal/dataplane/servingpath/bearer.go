@@ -148,7 +148,8 @@ func (p *Path) Hold(h *session.Held) {
 		return
 	}
 	was, oldProfile := b.Phase, b.Profile
-	if h.Profile.CreditVersion != oldProfile.CreditVersion || h.Phase > session.Serving {
+	// A reading has one date, by which its home picks the month and the bundles that pay. So none spans two profiles.
+	if h.Profile != oldProfile || h.Phase > session.Serving {
 		p.save(b)
 	}
 	p.links.Keep(h.Grant.Target, 1)

@@ -80,3 +80,15 @@ func TestAReportIsSavedAtOnceWhenItCannotWait(t *testing.T) {
 		}
 	}
 }
+
+// Bug 864. A reading has one date, and the new profile may follow a bundle that pays only for later bytes.
+func TestNoReadingSpansTwoProfiles(t *testing.T) {
+	r := newRig(0)
+	h := r.hold(0, session.Serving)
+	h.keepReporting(3 * time.Second)
+	h.Profile.Version++
+	r.Hold(h.Held)
+	if r.asked.saved != 1 {
+		t.Errorf("%d readings", r.asked.saved)
+	}
+}

@@ -2,6 +2,7 @@ package session
 
 import (
 	"cmp"
+	"math"
 
 	"baton/internal/base/wire"
 )
@@ -23,6 +24,9 @@ type Service struct {
 	UnansweredBytes uint64
 }
 
+// GraceBytes is how much may pass a balance at full speed, under a plan that slows a prepaid subscriber.
+const GraceBytes = 512 << 10
+
 // LeastVoiceKbitPerS is the lowest cap on voice. The headers of 50 packets a second take as much.
 const LeastVoiceKbitPerS = 16
 
@@ -37,11 +41,21 @@ func (s *Service) SlowTo(bitsPerS uint64) {
 	s.RateBitsPerS = min(cmp.Or(s.RateBitsPerS, bitsPerS), bitsPerS)
 }
 
+// SlowVoiceTo caps voice as near to a rate as a cap can be, unless the cap is lower.
+func (s *Service) SlowVoiceTo(bitsPerS uint64) {
+	if kbitPerS := max(bitsPerS/1000, LeastVoiceKbitPerS); kbitPerS <= uint64(cmp.Or(s.VoiceKbitPerS, math.MaxUint8)) {
+		s.VoiceKbitPerS = uint8(kbitPerS)
+	}
+}
+
 // Profile is what a core must know to decide whether to carry a packet.
 type Profile struct {
 	Version Version
 	Barred  bool
 	Prepaid bool
+	// Grace, from level 5, says that the last GraceBytes of the allowance are past the balance. The home then slows
+	// the session, so to run out of that allowance is only a pause.
+	Grace   bool
 	Service Service
 	// AllowanceBytes is all that this session may spend under CreditVersion: what was paid, less the most that
 	// earlier sessions may have spent. A top-up raises it; setting the balance starts a new CreditVersion.
@@ -50,10 +64,13 @@ type Profile struct {
 }
 
 // Code implements wire.Coder.
-func (s *Service) Code(c *wire.Codec) {
+func (s *Service) Code(c *wire.Codec) { s.codeWith(c, new(bool)) }
+
+// codeWith also codes a profile's Grace, in a bit that a phone of level 4 ignores.
+func (s *Service) codeWith(c *wire.Codec, hasGrace *bool) {
 	s.codeVoice(c)
 	// Stored streams have no format to go by, so a second bit beside Data says whether UnansweredBytes follows.
-	const data, unanswered, free, listed = 1, 2, 4, 8
+	const data, unanswered, free, listed, grace = 1, 2, 4, 8, 16
 	var bits uint8
 	if s.Data {
 		bits = data
@@ -67,8 +84,12 @@ func (s *Service) Code(c *wire.Codec) {
 	if s.ListedVoice {
 		bits |= listed
 	}
+	if *hasGrace {
+		bits |= grace
+	}
 	wire.Int(c, &bits)
 	if c.Reading() {
+		*hasGrace = bits&grace != 0
 		s.Data, s.FreeDestinations, s.ListedVoice, s.UnansweredBytes = bits&data != 0, bits&free != 0, bits&listed != 0, 0
 	}
 	wire.Int(c, &s.RateBitsPerS)
@@ -98,7 +119,7 @@ func (s *Service) codeVoice(c *wire.Codec) {
 func (p *Profile) Code(c *wire.Codec) {
 	wire.Int(c, &p.Version)
 	c.Bool(&p.Barred)
-	p.Service.Code(c)
+	p.Service.codeWith(c, &p.Grace)
 	c.Bool(&p.Prepaid)
 	wire.Int(c, &p.AllowanceBytes)
 	wire.Int(c, &p.CreditVersion)

@@ -1,6 +1,8 @@
 package session
 
 import (
+	"slices"
+	"strings"
 	"time"
 	_ "time/tzdata" // every node must know each zone that the API has accepted
 
@@ -30,11 +32,30 @@ type Tariff struct {
 	Deleted  bool
 }
 
-// Promise is the month in which a tariff's day or zone was last changed, and those that it began under. It ends no earlier than they say.
+// Promise is the month in which a tariff's day or zone was last changed, and the latest of its former days. It ends no earlier than that.
 type Promise struct {
 	Month    Month  `json:"month"`
 	RenewsOn uint8  `json:"renews_on"`
-	Zone     string `json:"zone"`
+	Zone     string `json:"zone"` // or several, with commas between: the day must have begun in them all
+}
+
+// Later returns the promise that keeps two for one month. It looks up no zone, so that a log entry may call it.
+func (p Promise) Later(other Promise) Promise {
+	switch {
+	case p.day() < other.day():
+		return other
+	case p.day() == other.day() && !slices.Contains(p.zones(), other.Zone):
+		p.Zone += "," + other.Zone
+	}
+	return p
+}
+
+func (p Promise) zones() []string { return strings.Split(p.Zone, ",") }
+
+// day returns that of the calendar month after p.Month on which that period ends.
+func (p Promise) day() int {
+	days := time.Date(0, time.Month(p.Month)+3, 0, 0, 0, 0, 0, time.UTC).Day()
+	return min(max(int(p.RenewsOn), 1), days)
 }
 
 // Code implements wire.Coder.
@@ -58,7 +79,9 @@ type Month uint16
 
 // MonthAt returns the period that has a time. zone looks up a time zone by its name.
 func (t *Tariff) MonthAt(at time.Time, zone func(string) *time.Location) Month {
-	if p := t.Promised; p.Month != 0 && monthAt(at.In(zone(p.Zone)), p.RenewsOn) == p.Month {
+	p := t.Promised
+	lastsIn := func(name string) bool { return monthAt(at.In(zone(name)), p.RenewsOn) == p.Month }
+	if p.Month != 0 && slices.ContainsFunc(p.zones(), lastsIn) {
 		return p.Month
 	}
 	return monthAt(at.In(zone(t.Zone)), t.RenewsOn)

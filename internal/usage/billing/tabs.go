@@ -48,8 +48,8 @@ type Source struct {
 	Carrier Ownership
 }
 
-// Charger is told of the bytes that a count has added to the bill under a credit version.
-type Charger func(credit session.Version, bytes uint64)
+// Charger is told of the bytes that a count has added to the bill under a credit version, and of their date.
+type Charger func(credit session.Version, bytes uint64, carriedUnixMs int64)
 
 // Get returns a session's tab if that is in memory, or nil.
 func (s *Tabs) Get(id session.ID) *Tab { return s.bySession.Get(id) }

@@ -35,7 +35,7 @@ func newBooks(n session.ID) *books {
 	return b
 }
 
-func (b *books) charge(credit session.Version, bytes uint64) { b.charged[credit] += bytes }
+func (b *books) charge(credit session.Version, bytes uint64, _ int64) { b.charged[credit] += bytes }
 
 func (b *books) merge(n session.Count, by Source) bool {
 	return b.Merge(b.Get(n.Session), n, by, b.charge)

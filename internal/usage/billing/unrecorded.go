@@ -77,7 +77,7 @@ func (s *Tabs) bill(t *Tab, a *account, by Source, up, down uint64, charge Charg
 	if t.ended {
 		s.closing = append(s.closing, t)
 	}
-	charge(a.credit, up+down)
+	charge(a.credit, up+down, by.UnixMs)
 }
 
 // nextRecord returns the unrecorded bytes that an account's next are to join.

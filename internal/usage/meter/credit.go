@@ -23,6 +23,11 @@ func (c *Credit) Dry(p *session.Profile) bool {
 	return p.Prepaid && (c.Left(p) == 0 || c.Spent.CreditVersion == p.CreditVersion && c.Spent.ShortOf >= p.AllowanceBytes)
 }
 
+// InGrace reports whether the balance is gone, and the session goes on at full speed only until its home knows that.
+func (c *Credit) InGrace(p *session.Profile) bool {
+	return p.Grace && c.Left(p) <= session.GraceBytes
+}
+
 // Add spends some bytes.
 func (c *Credit) Add(p *session.Profile, bytes uint64) {
 	if p.Prepaid {

@@ -222,7 +222,7 @@ func (m *Meter) Urgent(id session.ID) bool {
 		return false
 	}
 	large := m.carriedMiB()-m.mibAtReading >= maxUnsavedBytes>>20 || len(m.counts) > radio.MaxCounts/2
-	return m.unsaved && (m.Dry() || large || slices.ContainsFunc(m.counts, final))
+	return m.unsaved && (m.Dry() || m.credit.InGrace(&m.profile) || large || slices.ContainsFunc(m.counts, final))
 }
 
 func narrow(bytes uint64) uint32 { return uint32(min(bytes, math.MaxUint32)) }

@@ -341,3 +341,16 @@ func TestAReplicaThatHasCarriedNothingPassesOnWhatIsOpenToPhones(t *testing.T) {
 		}
 	}
 }
+
+// Bug 900.
+func TestTheHomeIsToldAtOnceWhenTheGraceBegins(t *testing.T) {
+	for spent, want := range map[uint64]bool{999: false, 1000: true} {
+		r := newReplica(1000 + session.GraceBytes)
+		r.held.Profile.Grace = true
+		r.Follow(&r.held)
+		r.hear(radio.Report{Spent: session.Spend{CreditVersion: 1, Bytes: spent}})
+		if r.Urgent(r.held.ID) != want {
+			t.Errorf("with %d of 1000 spent, urgent is %v", spent, !want)
+		}
+	}
+}

@@ -1,0 +1,69 @@
+package home
+
+import (
+	"math"
+
+	"baton/internal/history/event"
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/usage/balance"
+)
+
+// charge takes billed bytes from the credit that was in force when they were carried.
+func (bk *books) charge(row Row, a session.Account, bytes uint64, carriedUnixMs int64) {
+	if bk.old || !bk.AtLevel(level.V5) {
+		bk.level4Charge(row, a, bytes)
+		return
+	}
+	bk.allowances.renewIfDue(row)
+	sub := bk.subscribers.at(row)
+	if a.Credit < sub.chargedFrom {
+		return
+	}
+	before, wasSlowed := bk.profiles.of(sub), bk.profiles.pastAllowance(sub)
+	parts := bk.allowances.open(sub)
+	carriedUnixMs = min(carriedUnixMs, bk.agreedUnixMs)
+	if sub.prepaid && a.Credit == sub.creditVersion {
+		bk.chargeBalance(row, a.Session, &parts, min(bytes, math.MaxInt64-sub.spent), carriedUnixMs)
+	} else { // any lasting credit that they were carried under has been replaced
+		parts.Draw(bytes, carriedUnixMs)
+		bk.allowances.commit(sub, &parts)
+	}
+	switch {
+	case sub.version == before.Version:
+		bk.profiles.reprofile(row, before)
+	case !wasSlowed && bk.profiles.pastAllowance(sub): // a hold has changed, and has fed the profile
+		bk.note(sub, event.Event{Kind: event.Slowed})
+	}
+}
+
+// chargeBalance is charge for bytes of the present credit version. It commits the parts, with the bill of the session between.
+func (bk *books) chargeBalance(row Row, id session.ID, parts *balance.Parts, bytes uint64, carriedUnixMs int64) {
+	sub := bk.subscribers.at(row)
+	before := sub.balance()
+	if h := bk.holds.holdOf(row, id); h != nil && h.endedUnixMs != 0 { // so what has covered the hold pays
+		carriedUnixMs = min(carriedUnixMs, h.endedUnixMs)
+	}
+	parts.Charge(bytes, carriedUnixMs)
+	if sub.overdrew || bk.allowances.plans.mayOverdraw(sub) {
+		parts.Forgive(bytes)
+	}
+	bk.notices.notifyOfChange(sub, parts)
+	sub.spent += bytes
+	bk.allowances.bundles.store(sub, parts)
+	bk.noteCharge(sub, before)
+	bk.addToSession(row, id, bytes)
+	bk.allowances.follow(sub)
+}
+
+// addToSession raises the bill of one of a prepaid subscriber's sessions.
+func (bk *books) addToSession(row Row, id session.ID, bytes uint64) {
+	sub := bk.subscribers.at(row)
+	if sub.isIn(id) {
+		sub.own += bytes
+	} else if h := bk.holds.holdOf(row, id); h != nil {
+		bk.holds.revise(h, func() { h.billed += bytes })
+	} else {
+		bk.holds.setEarlier(sub, sub.earlier+bytes)
+	}
+}

@@ -1,0 +1,278 @@
+package home
+
+import (
+	"fmt"
+	"testing"
+
+	"baton/internal/base/wire"
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
+)
+
+// shop is a till with a clock, that sells to its first subscriber.
+type shop struct {
+	*till
+	nowUnixMs int64
+	keys      int
+	carried   map[session.Account]uint64
+}
+
+func newShop() *shop {
+	s := &shop{till: newTill(), carried: map[session.Account]uint64{}}
+	s.pass(1_000_000)
+	return s
+}
+
+func (s *shop) pass(ms int64) (nowUnixMs int64) {
+	s.nowUnixMs += ms
+	s.BeginEntry(s.nowUnixMs, s.nowUnixMs)
+	s.Logged(s.nowUnixMs)
+	return s.nowUnixMs
+}
+
+func (s *shop) define(plan string, tariff session.Tariff) {
+	s.Plans.store(admin.Plan{Name: plan, Service: session.Service{Voice: true, Data: true}, Tariff: tariff})
+	s.renew(plan)
+}
+
+func (s *shop) renew(plan string) {
+	s.Allowances.Renew(&Renew{Plan: plan, Month: s.Plans.monthOf(s.Plans.named(plan)) + 1})
+	s.Allowances.renewSome()
+}
+
+func (s *shop) change(ch admin.Change) admin.Outcome {
+	s.keys++
+	ch.IMSI, ch.Key = payer(0), fmt.Sprint(s.keys)
+	return s.Provisioning.Change(&ch, 0).Outcome
+}
+
+func (s *shop) sellBundle(bytes uint64, seconds int64) admin.Outcome {
+	return s.change(admin.Change{Action: admin.AddBundle, Bytes: bytes, ExpiresUnix: s.nowUnixMs/1000 + seconds})
+}
+
+// carry has the phone take some bytes now, and returns what reports them.
+func (s *shop) carry(bytes uint64) (report func()) {
+	x := s.present(0)
+	s.carried[x.account()] += bytes
+	counts := peer.Counts{Ref: x.Ref(), IMSI: x.IMSI, Warrant: x.Warrant, Counts: []session.Count{x.received(s.carried[x.account()])}}
+	dated := &peer.DatedCounts{Counts: counts, UnixMs: s.nowUnixMs}
+	return func() { s.Books.DatedCounts(x.shard, dated) }
+}
+
+func (s *shop) info() admin.SubscriberInfo { return s.Provisioning.info(s.subscribers.at(0)) }
+
+func (s *shop) usable() int64 {
+	x := s.present(0)
+	return max(int64(x.Profile.AllowanceBytes-x.Spent.Bytes), 0)
+}
+
+// Bug 862.
+func TestCreditThatExpiresWhileItIsHeldLeavesTheHold(t *testing.T) {
+	for name, c := range map[string]struct{ give, end func(*shop) }{
+		"a bundle": {func(s *shop) { s.sellBundle(20_000, 10) }, func(s *shop) { s.Chore(&Chore{}) }},
+		"a month": {
+			func(s *shop) { s.change(admin.Change{Action: admin.SetPlan, Plan: "monthly"}) },
+			func(s *shop) { s.change(admin.Change{Action: admin.SetPlan, Plan: admin.DefaultPlan}) },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShop()
+			s.define("monthly", session.Tariff{AllowanceBytes: 20_000})
+			s.change(admin.Change{Action: admin.SetBalance, Bytes: 1000})
+			c.give(s)
+			s.attach(0, firstPlane)
+			report := s.carry(21_000)
+			s.abandon(secondPlane)
+			s.pass(10_000)
+			c.end(s)
+			s.restart(t)
+			s.pass(1)
+			s.change(admin.Change{Action: admin.TopUp, Bytes: 5000})
+			s.requireCredit(t, 5000, 6000)
+			report()
+			s.requireCredit(t, 5000, 5000)
+		})
+	}
+}
+
+func TestABundleThatAHeldSessionNeverHadFreesNothingByExpiring(t *testing.T) {
+	s := newShop()
+	s.attach(0, firstPlane)
+	s.abandon(secondPlane)
+	s.pass(1000)
+	s.sellBundle(20_000, 10)
+	s.requireCredit(t, 20_000, startingBalance+20_000)
+	s.pass(10_000)
+	s.Chore(&Chore{})
+	s.requireCredit(t, 0, startingBalance)
+}
+
+// Bug 1000.
+func TestLateBytesOfADeletedSubscriberCostTheNextHolderNothing(t *testing.T) {
+	for _, prepaid := range []bool{false, true} {
+		s := newShop()
+		s.define("monthly", session.Tariff{AllowanceBytes: 20_000})
+		x := s.attach(0, firstPlane)
+		s.change(admin.Change{Action: admin.Delete})
+		s.Provisioning.Put(&admin.Subscriber{IMSI: payer(0), Plan: "monthly", Prepaid: prepaid})
+		s.pass(1000)
+		s.count(x, 0, x.received(3000))
+		if left := s.info().Allowances.MonthBytes; left != 20_000 || s.billed(0) != 3000 {
+			t.Errorf("%d bytes are billed, and the next holder has %d", s.billed(0), left)
+		}
+	}
+}
+
+// Bug 865. The subscriber has an allowance of 10, and 20 besides.
+func TestAGivenBalanceHasOneMeaning(t *testing.T) {
+	const replace, whole = admin.ReplaceStanding, admin.WholeBalance
+	for _, c := range []struct {
+		terms   admin.Terms
+		given   uint64
+		outcome admin.Outcome
+		want    int64
+	}{
+		{replace, 30, admin.Updated, 40},
+		{replace, 20, admin.Unchanged, 30},
+		{replace | whole, 20, admin.Updated, 20},
+		{replace | whole, 30, admin.Unchanged, 30},
+		{0, 30, admin.OtherStanding, 30},
+		{0, 20, admin.Unchanged, 30},
+		{whole, 30, admin.Unchanged, 30},
+		{whole, 20, admin.Unchanged, 30}, // a repeat of its creation
+	} {
+		s := newShop()
+		s.define(admin.DefaultPlan, session.Tariff{AllowanceBytes: 10})
+		s.change(admin.Change{Action: admin.SetBalance, Bytes: 20})
+		in := admin.Subscriber{IMSI: payer(0), Prepaid: true, BalanceBytes: c.given, Terms: c.terms | admin.GivesPayment | admin.GivesBalance}
+		if got := s.Provisioning.Provision(&in, 0).Outcome; got != c.outcome || s.balance(0) != c.want {
+			t.Errorf("%+v: it is answered %v, and leaves %d", c, got, s.balance(0))
+		}
+	}
+}
+
+// Bug 930.
+func TestAnOverdrawnSubscriberWithOnlyVoiceKeepsItsCalls(t *testing.T) {
+	for _, c := range []struct {
+		slowed    uint64
+		cap, want uint8
+	}{{128_000, 0, 128}, {128_000, 48, 48}, {8000, 0, 16}, {1_000_000, 0, 0}} {
+		s := newShop()
+		s.Plans.store(admin.Plan{
+			Name: admin.DefaultPlan, Service: session.Service{Voice: true, VoiceKbitPerS: c.cap}, Tariff: session.Tariff{SlowsPrepaid: true, SlowedBitsPerS: c.slowed},
+		})
+		s.change(admin.Change{Action: admin.SetBalance})
+		if got := s.info().Profile.Service; !got.Voice || got.Data || got.VoiceKbitPerS != c.want {
+			t.Errorf("%+v: it gets %+v", c, got)
+		}
+	}
+}
+
+// Bug 1001.
+func TestAPlanThatSlowsDoesNotStopASubscriberWhoseCreditIsHeld(t *testing.T) {
+	s := newShop()
+	s.define(admin.DefaultPlan, session.Tariff{SlowsPrepaid: true, SlowedBitsPerS: 64_000})
+	s.attach(0, firstPlane)
+	held := s.abandon(secondPlane).Profile
+	s.Holds.Retired(&Retired{firstPlane})
+	s.run(holdFor)
+	freed := s.present(0).Profile
+	if held.AllowanceBytes != endlessBytes || held.Service.RateBitsPerS != 64_000 || !freed.Grace || freed.Version <= held.Version {
+		t.Errorf("it is served under %+v, and then under %+v", held, freed)
+	}
+}
+
+// Bug 938.
+func TestABundleIsSoldWhileTheLoggedTimeStandsAhead(t *testing.T) {
+	s := newShop()
+	x := s.attach(0, firstPlane)
+	s.BeginEntry(s.nowUnixMs+1e10, s.nowUnixMs)
+	outcome := s.sellBundle(5000, 3600)
+	s.deliver(x, 2000)
+	if left := s.info().Allowances; outcome != admin.Updated || left.Bytes() != 3000 {
+		t.Errorf("the sale is answered %v, and it has %+v", outcome, left)
+	}
+}
+
+// Bug 1002.
+func TestAPlanThatBeganUnderWrongClocksRenewsOnceForEachMonth(t *testing.T) {
+	for name, c := range map[string]struct{ seen, want []session.Month }{
+		"they were ahead":           {[]session.Month{60, 10, 10, 11, 12, 60}, []session.Month{60, 60, 60, 11, 12, 60}},
+		"they fall behind for once": {[]session.Month{60, 10, 60, 61}, []session.Month{60, 60, 60, 61}},
+	} {
+		f := newFixture(t)
+		f.sell(session.Tariff{AllowanceBytes: 1000})
+		f.SetLevel(level.V5)
+		for i, month := range c.seen {
+			f.beginMonth(month)
+			f.Chore(&Chore{})
+			f.require(f.sub().month == c.want[i], "%s: after %d the subscriber has month %d", name, c.seen[:i+1], f.sub().month)
+		}
+	}
+}
+
+// upgrade takes the state through a snapshot of format 4, and raises its level.
+func (s *shop) upgrade(t *testing.T) {
+	w := wire.Writer(nil)
+	w.SetFormat(uint8(level.V4))
+	s.Code(&w)
+	s.Books.Code(&w)
+	s.State = New(s.self, s.founding, s.key, s.Feeds.streams)
+	r := wire.Reader(w.Buffer())
+	r.SetFormat(uint8(level.V4))
+	s.Code(&r)
+	s.Books.Code(&r)
+	if r.Err() != nil || r.More() {
+		t.Fatal("the snapshot does not open")
+	}
+	s.ConvertCredit()
+	s.pass(1)
+}
+
+func TestADebtFromLevel4IsPaidOnce(t *testing.T) {
+	s := newShop()
+	s.SetLevel(level.V4)
+	s.change(admin.Change{Action: admin.SetBalance})
+	s.deliver(s.attach(0, firstPlane), 3000)
+	s.sellBundle(4000, 10)
+	s.upgrade(t)
+	s.requireCredit(t, 1000, 1000)
+	if left := s.info().Allowances; left.Bytes() != 1000 {
+		t.Errorf("it has %+v", left)
+	}
+	s.change(admin.Change{Action: admin.TopUp, Bytes: 5000})
+	s.pass(10_000)
+	s.Chore(&Chore{})
+	s.requireCredit(t, 5000, 5000)
+}
+
+func TestADebtInABackupOfLevel4IsPaidOnce(t *testing.T) {
+	s := newShop()
+	saved := admin.Saved{Allowances: admin.Allowances{Bundles: []admin.Bundle{{Bytes: 4000, ExpiresUnix: 9000}}}}
+	saved.Subscriber = admin.Subscriber{IMSI: payer(2), Plan: admin.DefaultPlan, Prepaid: true, BalanceBytes: 1000}
+	s.Provisioning.load(&saved)
+	if got := s.Provisioning.info(s.subscribers.at(2)); got.BalanceBytes != 1000 || got.Allowances.Bytes() != 1000 {
+		t.Errorf("it has %d, with %+v", got.BalanceBytes, got.Allowances)
+	}
+}
+
+func TestAHoldFromLevel4SwallowsNoTopUp(t *testing.T) {
+	for _, lifeS := range []int64{5, 15} { // its bundle expires before the upgrade, or after
+		s := newShop()
+		s.SetLevel(level.V4)
+		s.change(admin.Change{Action: admin.SetBalance, Bytes: 1000})
+		s.sellBundle(20_000, lifeS)
+		s.attach(0, firstPlane)
+		s.abandon(secondPlane)
+		s.pass(10_000)
+		s.Chore(&Chore{})
+		s.upgrade(t)
+		s.pass(10_000)
+		s.Chore(&Chore{})
+		s.requireCredit(t, 0, 1000)
+		s.change(admin.Change{Action: admin.TopUp, Bytes: 5000})
+		s.requireCredit(t, 5000, 6000)
+	}
+}
