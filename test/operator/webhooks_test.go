@@ -36,6 +36,9 @@ func TestEachThresholdIsSentUnderOneIDUntilItsReceiverTakesIt(t *testing.T) {
 		mu.Lock()
 		defer mu.Unlock()
 		seen[r.Header.Get("webhook-id")] = fmt.Sprint(n.Data.MSISDN, " ", n.Type, " ", n.Data.Percent)
+		if r.URL.Path == "/choosy" && n.Data.Percent == 80 {
+			http.NotFound(w, r)
+		}
 		if r.URL.Path == "/moved" {
 			http.Redirect(w, r, "/", http.StatusFound)
 		}
@@ -61,7 +64,8 @@ func TestEachThresholdIsSentUnderOneIDUntilItsReceiverTakesIt(t *testing.T) {
 	s.up()
 	backup := filepath.Join(t.TempDir(), "backup")
 	s.ok("backup", backup)
-	s.says(0, "Delivered 3 notices", "billing", "notify", receiver.URL, "--secret-file", secret)
+	s.says(2, "keeps 1 notices", "billing", "notify", receiver.URL+"/choosy", "--secret-file", secret)
+	s.says(0, "Delivered 1 notices", "billing", "notify", receiver.URL, "--secret-file", secret)
 	s.says(0, "Delivered 0 notices", "billing", "notify", receiver.URL, "--secret-file", secret)
 	s.restoredFrom(backup).says(0, "Delivered 3 notices", "billing", "notify", receiver.URL, "--secret-file", secret)
 	mu.Lock()

@@ -84,6 +84,11 @@ func (n *notices) Commit(r *admin.CommitNotices) error {
 	if sent > uint64(len(n.waiting)) {
 		return admin.Refusal{Reason: "the position is past the last notice"}
 	}
+	for i, notice := range n.waiting[:sent] {
+		if slices.Contains(r.Again, n.first+uint64(i)) {
+			n.waiting = append(n.waiting, notice)
+		}
+	}
 	n.first, n.waiting = n.first+sent, n.waiting[sent:]
 	return nil
 }

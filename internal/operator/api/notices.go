@@ -55,8 +55,11 @@ func (s *server) noticeRoutes() {
 		func(ctx context.Context, in *noticeCursorRequest) (*nothing, error) {
 			audit(ctx, in.Body)
 			shard, err := s.noticesOf(in.ShardPath, in.Body.Ledger)
+			if len(in.Body.Again) > 0 && !s.node.Topology().AtLevel(level.V5) {
+				return nil, errTariffTooEarly
+			}
 			if err == nil {
-				_, err = ask(ctx, s, shard, admin.CommitNotices{Position: in.Body.Position})
+				_, err = ask(ctx, s, shard, admin.CommitNotices{Position: in.Body.Position, Again: in.Body.Again})
 			}
 			return nil, err
 		})

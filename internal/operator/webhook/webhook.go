@@ -14,15 +14,10 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"baton/internal/model/session"
-	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 )
 
@@ -31,14 +26,19 @@ const (
 	// Each home has up to postsAtOnce requests under way, and each may take postLimit.
 	postsAtOnce = 8
 	postLimit   = 15 * time.Second
+	longestWait = 2 * time.Minute
 	answerBytes = 64 << 10
 )
 
 // Sender posts to one receiver.
 type Sender struct {
-	url    string
-	key    []byte
-	client *http.Client
+	// Drop, unless it is nil, is given each notice that the receiver refuses. If it returns nil, that notice is given up for good.
+	Drop func(n *model.Notice, why error) error
+
+	refused map[string]refusal // in the last round, by id
+	url     string
+	key     []byte
+	client  *http.Client
 }
 
 // NewSender takes a secret in base64, with or without whsec_ before it.
@@ -58,38 +58,47 @@ func NewSender(to, secret string) (*Sender, error) {
 	}}, nil
 }
 
-// Deliver sends all that wait, and returns how many it has. A home that is out of reach does not stop the others.
-func (s *Sender) Deliver(ctx context.Context, c *client.Client) (uint64, error) {
-	var sent atomic.Uint64
-	var group sync.WaitGroup
-	homes := c.Topology().Homes
-	failures := make([]error, len(homes))
-	for i, home := range homes {
-		group.Go(func() { failures[i] = s.deliverFrom(ctx, c, home, &sent) })
-	}
-	group.Wait()
-	return sent.Load(), errors.Join(failures...)
+// refusal is a 4xx: the receiver has looked at a notice, and will not have it.
+type refusal struct {
+	error
+	at time.Time
 }
 
-func (s *Sender) deliverFrom(ctx context.Context, c *client.Client, home session.ShardID, sent *atomic.Uint64) error {
-	for {
-		page, err := c.Notices(ctx, home)
-		if err != nil || len(page.Notices) == 0 {
+// slowDown is a 429, with the wait that the receiver asks for.
+type slowDown struct {
+	error
+	wait time.Duration
+}
+
+// postInTurn is post that waits out a rate limit, for up to longestWait.
+func (s *Sender) postInTurn(ctx context.Context, n *model.Notice) error {
+	for began := time.Now(); ; {
+		err := s.post(ctx, n)
+		limit, limited := errors.AsType[slowDown](err)
+		if !limited || time.Since(began)+limit.wait > longestWait {
 			return err
 		}
-		posts, posting := errgroup.WithContext(ctx)
-		posts.SetLimit(postsAtOnce)
-		for i := range page.Notices {
-			posts.Go(func() error { return s.post(posting, &page.Notices[i]) })
-		}
-		if err := posts.Wait(); err != nil {
+		select {
+		case <-ctx.Done():
 			return err
+		case <-time.After(limit.wait):
 		}
-		if err := c.CommitNotices(ctx, home, page.Next); err != nil {
-			return err
-		}
-		sent.Add(uint64(len(page.Notices)))
 	}
+}
+
+// verdict returns nil if the receiver has taken the notice.
+func verdict(n *model.Notice, answer *http.Response) error {
+	err := fmt.Errorf("the receiver answered notice %s with %s", n.ID, answer.Status)
+	switch status := answer.StatusCode; {
+	case status/100 == 2:
+		return nil
+	case status == http.StatusTooManyRequests:
+		seconds, _ := strconv.ParseUint(answer.Header.Get("Retry-After"), 10, 16) // zero if it gives none, or a date
+		return slowDown{err, time.Duration(max(seconds, 1)) * time.Second}
+	case status/100 == 4 && status != http.StatusRequestTimeout:
+		return refusal{err, time.Now()}
+	}
+	return err
 }
 
 func (s *Sender) post(ctx context.Context, n *model.Notice) error {
@@ -112,8 +121,5 @@ func (s *Sender) post(ctx context.Context, n *model.Notice) error {
 		return err
 	}
 	_, _ = io.Copy(io.Discard, io.LimitReader(answer.Body, answerBytes)) // only so that the connection can be used again
-	if answer.StatusCode/100 != 2 {
-		err = fmt.Errorf("the receiver answered notice %s with %s", n.ID, answer.Status)
-	}
-	return errors.Join(err, answer.Body.Close())
+	return errors.Join(verdict(n, answer), answer.Body.Close())
 }

@@ -34,7 +34,10 @@ type NoticePage struct {
 }
 
 // CommitNotices drops those before a position.
-type CommitNotices struct{ Position uint64 }
+type CommitNotices struct {
+	Position uint64
+	Again    []uint64 // from level 5: the positions among those that go to the back of the queue instead
+}
 
 // LoadNotices gives a closed shard some from a backup. One that comes twice is sent twice, under one name.
 type LoadNotices struct{ Notices []Notice }
@@ -64,4 +67,9 @@ func (n *Notice) Code(c *wire.Codec) {
 func (r *LoadNotices) Code(c *wire.Codec) { wire.List(c, &r.Notices, (*Notice).Code) }
 
 // Code implements wire.Coder.
-func (r *CommitNotices) Code(c *wire.Codec) { wire.Int(c, &r.Position) }
+func (r *CommitNotices) Code(c *wire.Codec) {
+	wire.Int(c, &r.Position)
+	if len(r.Again) > 0 || c.Reading() && c.More() {
+		wire.Ints(c, &r.Again)
+	}
+}

@@ -10,8 +10,9 @@ type Notices struct {
 
 // NoticeCursor is the first notice that has not been sent.
 type NoticeCursor struct {
-	Ledger   string `json:"ledger" minLength:"1" maxLength:"200"`
-	Position uint64 `json:"position"`
+	Ledger   string   `json:"ledger" minLength:"1" maxLength:"200"`
+	Position uint64   `json:"position"`
+	Again    []uint64 `json:"again,omitempty" maxItems:"256" doc:"The positions before it of notices that were not taken. They go to the back of the queue."`
 }
 
 // Notice is a webhook's body.
