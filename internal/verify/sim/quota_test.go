@@ -59,6 +59,7 @@ var neverPlayed = map[string]string{
 	"home.Delivered":         earlierLevel,
 	"home.Upgrade":           earlierLevel,
 	"home.WriteOff":          earlierLevel,
+	"peer.Fragment":          earlierLevel,
 	"peer.Stage":             earlierLevel,
 	"serving.ActivateAdding": earlierLevel,
 	"serving.AddBytes":       earlierLevel,
