@@ -10,7 +10,10 @@ import (
 	"baton/internal/protocol/admin"
 )
 
-const usualEdgeSeeds = 100
+const (
+	usualEdgeSeeds      = 500 // the rarest of edgeBranches comes in about one seed of 60
+	usualWholeEdgeSeeds = 100
+)
 
 var edgeBranches = []string{
 	"handed over between edges", "a handover between edges fails", "a handover within a core", "a UE comes back from a handover", "a UE is paged",
@@ -24,7 +27,7 @@ var wholeEdgeBranches = []string{
 }
 
 func TestWholeEdgeSeeds(t *testing.T) {
-	playSeeds(t, RunWholeEdges, usualEdgeSeeds, wholeEdgeBranches, nil)
+	playSeeds(t, RunWholeEdges, usualWholeEdgeSeeds, wholeEdgeBranches, nil)
 }
 
 func withEdges() layout {
