@@ -52,3 +52,12 @@ func TestPackedCellsNeedLevel4(t *testing.T) {
 		t.Errorf("at level 3: %v", err)
 	}
 }
+
+// Nodes whose fingerprints differ do not hear each other, so no new key may change that of an older file.
+func TestAFileHasTheFingerprintThatTheLastReleaseGaveIt(t *testing.T) {
+	file := federationtest.Small().Clone()
+	file.Restore = federation.Restore{LostSeconds: 7, StartsClosed: true}
+	if got := fmt.Sprintf("%x", topologyOf(t, file).Fingerprint()); got != "234768a2c470d215bbf52d901f85643b63f2613705e15db29eafe4de9ad0ee30" {
+		t.Errorf("it is %s", got)
+	}
+}

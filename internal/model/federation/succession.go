@@ -21,13 +21,13 @@ import (
 // setting is one such value.
 type setting struct{ name, value string }
 
-// identity lists the settings that tell one federation from another.
+// identity lists the settings that tell one federation from another. Their text goes into the fingerprint, so it is the same in every release.
 func (f *File) identity() []setting {
 	return []setting{
 		{"the network", f.MCC + "-" + f.MNC},
 		{"home_public_key", strings.ToLower(f.HomePublicKey)},
 		{"the generation", fmt.Sprint(f.Generation)},
-		{"restore", fmt.Sprint(f.Restore)},
+		{"restore", fmt.Sprintf("{%s %d %t}", f.Restore.Backup, f.Restore.LostSeconds, f.Restore.StartsClosed)},
 	}
 }
 
