@@ -18,10 +18,6 @@ import (
 // settle lets phones and other cores find a restarted node before its neighbour goes.
 const settle = time.Second
 
-// calmBeforeElection passes with no restart before a leader of level 3 is stopped, since that costs its shard an election.
-// For 3.1 s after a shard loses a node, its unforeseen moves may end in a resumption, and that cannot wait for a leader.
-const calmBeforeElection = 3500 * time.Millisecond
-
 // Restart restarts the nodes one at a time, each only while its shard
 // can do without it. It takes leaders last, so that a shard has one election.
 func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted func(name string, took time.Duration)) error {
@@ -49,21 +45,15 @@ func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted
 	}
 	// Going across the shards first lets one settle while the next is worked on.
 	slices.SortStableFunc(followers, func(a, b session.NodeID) int { return a.Replica() - b.Replica() })
-	settled, lastStop := map[session.ShardID]time.Time{}, time.Now()
+	settled := map[session.ShardID]time.Time{}
 	for _, id := range slices.Concat(followers, leaders, edges) {
 		if err := pause(ctx, time.Until(settled[id.Shard()])); err != nil {
 			return err
-		}
-		if status, _ := m.Prober.NodeStatus(ctx, id); status.Leader == id.Replica() && status.Release.Level < level.V4 { // restart reports a failure
-			if err := pause(ctx, time.Until(lastStop.Add(calmBeforeElection))); err != nil {
-				return err
-			}
 		}
 		began := time.Now()
 		if err := m.restart(ctx, id); err != nil {
 			return err
 		}
-		lastStop = time.Now()
 		settled[id.Shard()] = time.Now().Add(settle)
 		restarted(m.Topology.NodeName(id), time.Since(began))
 	}
