@@ -55,7 +55,7 @@ func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 		f.Origin.Ack, f.Logged = p.owed.ride(now, to.To), g.logged()
 		g.passesVoice(now, p, ip.Source())
 	}
-	if !g.sendLegs(p, anchor, &f) {
+	if !g.sendLegs(p, g.anchorFor(p, anchor, &f.Packet), &f) {
 		p.owed = owed // an Ack is not shed with its frame
 	}
 }

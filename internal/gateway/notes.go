@@ -10,7 +10,8 @@ import (
 // sendNote sends a phone a note by one leg, for one session or with zero for any. far is the address on the data network that it is about.
 func (g *Gateway) sendNote(to frame.Incarnation, p *phone, far session.Address, leg session.Leg, body wire.Coder) {
 	f := frame.Frame{Kind: frame.Inbound, Leg: leg, Logged: g.logged(), Origin: frame.Origin{ID: p.origin}, Packet: frame.PackNote(g.packed[:], far, p.address, to, body)}
-	g.links.Send(g.links.Pick(g.links.Topology.AnchorOf(p.address), p.address, 0, leg), &f)
+	anchor := g.anchorFor(p, g.links.Topology.AnchorOf(p.address), &f.Packet)
+	g.links.Send(g.links.Pick(anchor, p.address, 0, leg), &f)
 }
 
 // takeNote takes a note from a phone, or in its name.

@@ -46,6 +46,7 @@ type phone struct {
 	place       int               // in phones.all
 	passedAt    mono.Time         // when a node that is stopping last passed the phone on
 	interrupted frame.Interrupted // the last that was counted
+	detour      detour
 }
 
 // uplink is the gateway's end of a session's flows.

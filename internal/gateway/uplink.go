@@ -31,11 +31,14 @@ func (g *Gateway) sheds(f *frame.Frame) bool {
 	return shed && g.links.Level != 0
 }
 
-// vouches reports whether a node may send this one a phone's frame: an anchor of its address, or a gateway node that passes on an Ask.
+// vouches reports whether a node may send this one a phone's frame: an anchor of its address, a gateway node that passes on an Ask, or a detour.
 func (g *Gateway) vouches(from session.NodeID, f *frame.Frame) bool {
+	return g.anchors(from.Shard(), f.Packet.Source) || g.links.Topology.Serves(from, f.Packet.Destination) && f.Packet.Ask() != nil || g.takesDetour(from, &f.Packet)
+}
+
+func (g *Gateway) anchors(shard session.ShardID, a session.Address) bool {
 	t := g.links.Topology
-	return t.AnchorOf(f.Packet.Source) == from.Shard() || t.SecondAnchorOf(f.Packet.Source) == from.Shard() ||
-		t.Serves(from, f.Packet.Destination) && f.Packet.Ask() != nil
+	return t.AnchorOf(a) == shard || t.SecondAnchorOf(a) == shard
 }
 
 func (g *Gateway) takeArrivals(now mono.Time) {
@@ -59,16 +62,17 @@ func (g *Gateway) take(now mono.Time) {
 	for i := range g.arrivals {
 		f := &g.arrivals[i]
 		p := g.phones.at(now, f.Packet.Source, g.senders.Next(uplinkLinks, uplinkLead, (*phone).prefetchUplink))
+		g.noteWay(p, &f.Packet)
 		if f.Packet.Note() {
 			g.takeNote(p, f)
 		} else {
-			g.sendOut(now, p, f, heard)
+			g.sendOut(now, p, f, g.anchor.Shard(), heard)
 		}
 	}
 }
 
 // sendOut delivers the first copy of a packet that is stamped for this node, or holds it unless its anchor hears this node.
-func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, heard bool) {
+func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, by session.ShardID, heard bool) {
 	u := g.phones.uplinkOf(now, p, f)
 	if u == nil || g.stop.closed {
 		g.answer(p, f, f.Refusal())
@@ -77,7 +81,11 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, heard bool) {
 	if g.stop.since != 0 {
 		g.passOn(p, f)
 	}
-	if len(p.uplinks) > 1 && p.fences(&f.Origin) || u.Judge(f.Origin.Epoch, &f.Packet) != flow.First {
+	proved := f.Origin.Epoch
+	if proved > u.Epoch && !g.anchors(by, p.address) { // a detour raises no fence
+		proved = u.Epoch
+	}
+	if len(p.uplinks) > 1 && p.fences(&f.Origin) || u.Judge(proved, &f.Packet) != flow.First {
 		return
 	}
 	t := u.tallyOf(f.Origin.Credit)
@@ -88,7 +96,7 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, heard bool) {
 		g.hold(now.Add(-g.waited), f)
 		return
 	}
-	u.Take(now, f.Origin.Epoch, &f.Packet)
+	u.Take(now, proved, &f.Packet)
 	ip := f.Packet.Unpack(&g.unpacked)
 	if f.Packet.Class == frame.Voice {
 		p.classifier.Heard(ip)

@@ -49,6 +49,8 @@ func (p *Path) Frame(from session.NodeID, f *frame.Frame) {
 		p.Uplink(from.Shard(), f)
 	case frame.Inbound:
 		p.Inbound(from, f)
+	case frame.Outbound:
+		p.Detour(from, f)
 	case frame.Claim:
 		if p.routes.anchors(f.Address) {
 			p.Claim(from.Shard(), f)
@@ -124,6 +126,9 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 	r, note := p.routes.at(f.Packet.Destination), f.Packet.Note()
 	if note || f.Origin.Ack.By != 0 {
 		p.keepAck(from, r, f)
+	}
+	if r == nil {
+		r = p.detourFor(f)
 	}
 	switch {
 	case !p.links.Topology.Is(from.Core(), sender):

@@ -38,6 +38,7 @@ type Path struct {
 	kept        keptAcks
 	tickets     tickets
 	refusals    refusals
+	detours     detours
 	note        [frame.MaxHeader + frame.MaxNote]byte
 }
 
@@ -45,6 +46,7 @@ type Path struct {
 func New(links *leg.Links, counts *stats.Counts, save func(session.Reading)) *Path {
 	p := &Path{links: links, counts: counts, kept: keptAcks{save: save}, gateways: map[session.ShardID]bool{}}
 	p.refusals.of = map[callAt]refusal{}
+	p.detours.byAddress = map[session.Address]*detour{}
 	p.FollowLayout()
 	return p
 }

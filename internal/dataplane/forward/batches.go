@@ -83,13 +83,13 @@ func (p *Path) Frame(from session.NodeID, b []byte, waited time.Duration) {
 		return
 	}
 	kind, to := frame.KindOf(b), &p.serving
-	if kind == frame.Uplink || kind == frame.Inbound {
+	if kind == frame.Uplink || kind == frame.Inbound || kind == frame.Outbound {
 		to = &p.anchor
 	}
 	a := to.next()
 	a.From = from
 	switch {
-	case !a.Parse(b) || kind == frame.Outbound:
+	case !a.Parse(b):
 		p.counts.Add(stats.Malformed)
 	case kind == frame.Claim || kind == frame.Fence || a.Kind == frame.Place: // a ticket may always raise the fence
 		*p.anchor.next() = *a

@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/stats"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -100,10 +101,13 @@ func (p *Path) fence(b *bearer, from session.ShardID, f *frame.Frame) {
 	}
 }
 
-// maySend reports whether a shard may send the phone a packet: its anchor, the source that passes
+// maySend reports whether a shard may send the phone a packet: its anchor, a detour, the source that passes
 // on what reaches it late, a sibling that does likewise, or a shard that serves the other end of an on-board call.
 func (p *Path) maySend(from session.ShardID, b *bearer, f *frame.Frame) bool {
 	if p.isAnchor(from, b) || from == b.Source && (b.Phase == session.Staged || p.within(passOnFor, b.wokeAt)) {
+		return true
+	}
+	if p.links.MayDetour(&f.Packet, f.Packet.Source) && p.links.Topology.Is(from.Core(), federation.Ground) {
 		return true
 	}
 	if from == p.links.Self.Shard() {

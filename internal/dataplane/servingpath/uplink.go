@@ -192,11 +192,15 @@ func (p *Path) toAnchor(b *bearer, f *frame.Frame) {
 	if data || p.within(ticketFor, b.wokeAt) || f.Packet.Number%ticketEvery == 0 {
 		f.Ticket, f.Renounced = b.Ticket, b.renounced
 	}
+	anchor := p.links.AnchorFor(b.anchor, &f.Packet, f.Packet.Destination)
+	if anchor != b.anchor {
+		f.Kind = frame.Outbound // which names its session in full
+	}
 	var to session.NodeID
 	if data {
-		to = p.links.Pick(b.anchor, b.Address, 0, f.Leg)
+		to = p.links.Pick(anchor, b.Address, 0, f.Leg)
 	} else {
-		to = p.links.VoiceAnchor(b.anchor, b.Address, f.Replicas, f.Leg)
+		to = p.links.VoiceAnchor(anchor, b.Address, f.Replicas, f.Leg)
 	}
 	if !data && f.Leg == 0 {
 		p.routePlace(b, to)

@@ -19,7 +19,7 @@ type Kind uint8
 // The kinds of frame.
 const (
 	Uplink   Kind = iota // from a serving core to the sender's anchor
-	Outbound             // from an anchor to a gateway
+	Outbound             // from an anchor to a gateway; from level 5, also from a serving core on a detour
 	Inbound              // from a gateway or the sender's anchor, to the receiver's anchor
 	Downlink             // to the receiver's serving core
 	Claim                // tells an anchor, or a sibling, who serves a session and through which replicas
