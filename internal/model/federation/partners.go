@@ -24,7 +24,7 @@ type Partner struct {
 	MCC  string `yaml:"mcc" json:"mcc"`                       // its mobile country code
 	MNC  string `yaml:"mnc" json:"mnc"`                       // its mobile network code
 	AUSF string `yaml:"ausf,omitempty" json:"ausf,omitempty"` // the API root of its Nausf_UEAuthentication, with plain http only to a private address; with none, its subscribers can no longer register
-	Plan string `yaml:"plan" json:"plan"`                     // the plan that each of its subscribers is given whenever it registers
+	Plan string `yaml:"plan" json:"plan"`                     // the plan that each of its subscribers is given when it first registers
 }
 
 // Network returns MCC-MNC.

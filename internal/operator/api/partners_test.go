@@ -70,3 +70,10 @@ func TestARoamerLivesAtOneHome(t *testing.T) {
 		t.Errorf("it has %d copies: %v", f.copies(), err)
 	}
 }
+
+// Bug 984.
+func TestAnAgreementsPlanCannotBeDeleted(t *testing.T) {
+	f, _, _ := withRoamer(t)
+	f.topology.Partners[0].AUSF = "https://ausf.acme.example"
+	expect(t, f.do(access.Admin, http.MethodDelete, "/v1/plans/visitors", ""), http.StatusConflict, "the agreement with acme")
+}

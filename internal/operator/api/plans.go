@@ -85,6 +85,11 @@ func (s *server) deletePlan(ctx context.Context, in *planPath) (*nothing, error)
 }
 
 func (s *server) checkUnused(ctx context.Context, plan string) error {
+	for _, p := range s.node.Topology().Partners {
+		if p.Plan == plan && p.AUSF != "" {
+			return huma.Error409Conflict(fmt.Sprintf("the agreement with %s gives new roamers this plan; name another in the federation file first", p.Name))
+		}
+	}
 	member, silent := s.anyOf(ctx, admin.ScanSubscribers{Plan: plan})
 	if member != nil {
 		return huma.Error409Conflict(fmt.Sprintf("the plan has subscribers, %v among them; give them another first", member.IMSI))

@@ -18,13 +18,14 @@ import (
 	"path"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"baton/internal/model/session"
 	"baton/internal/protocol/aka"
 )
 
-// CredentialsDir is in a federation's directory, and may have these for each partner. They are read afresh for each request or connection.
+// CredentialsDir is in a federation's directory, and may have these for each partner. They are read afresh for each request.
 //
 //	NAME.token    a bearer token
 //	NAME.pem      a client certificate, and its key
@@ -36,19 +37,18 @@ const maxAnswerBytes = 16 << 10
 // ausf is a client of one partner's Nausf_UEAuthentication (TS 29.509), for 5G-AKA. It connects only to the
 // API root in the federation file: it follows no redirect, and takes from a link only the name of the context.
 type ausf struct {
-	files     string // the path of its credentials, less their endings
-	transport *http.Transport
+	files string // the path of its credentials, less their endings
+
+	mu           sync.Mutex
+	certificates certificates // with which transport connects
+	transport    *http.Transport
 }
 
+// certificates is the text of a partner's two PEM files.
+type certificates struct{ own, authorities []byte }
+
 func newAUSF(dir, partner string) *ausf {
-	a := &ausf{files: filepath.Join(dir, CredentialsDir, partner)}
-	a.transport = &http.Transport{
-		DialContext: dialer.DialContext, DialTLSContext: a.dialTLS, IdleConnTimeout: time.Minute,
-		Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{SendPingTimeout: stepLimit, PingTimeout: stepLimit},
-	}
-	a.transport.Protocols.SetHTTP2(true)
-	a.transport.Protocols.SetUnencryptedHTTP2(true)
-	return a
+	return &ausf{files: filepath.Join(dir, CredentialsDir, partner)}
 }
 
 var dialer = net.Dialer{Timeout: stepLimit}
@@ -62,23 +62,43 @@ func (a *ausf) credential(ending string) ([]byte, error) {
 	return text, err
 }
 
-func (a *ausf) dialTLS(ctx context.Context, network, address string) (net.Conn, error) {
+// currentTransport returns one whose connections all have the certificates that are in the files now.
+func (a *ausf) currentTransport() (*http.Transport, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	own, errOwn := a.credential(".pem")
+	authorities, errAuthorities := a.credential(".ca.pem")
+	if err := errors.Join(errOwn, errAuthorities); err != nil {
+		return nil, err
+	}
+	if a.transport != nil {
+		if bytes.Equal(own, a.certificates.own) && bytes.Equal(authorities, a.certificates.authorities) {
+			return a.transport, nil
+		}
+		a.transport.CloseIdleConnections() // the others end once they have been idle
+	}
+	a.certificates = certificates{own, authorities}
+	a.transport = &http.Transport{
+		DialContext: dialer.DialContext, DialTLSContext: a.certificates.dial, IdleConnTimeout: time.Minute,
+		Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{SendPingTimeout: stepLimit, PingTimeout: stepLimit},
+	}
+	a.transport.Protocols.SetHTTP2(true)
+	a.transport.Protocols.SetUnencryptedHTTP2(true)
+	return a.transport, nil
+}
+
+func (c certificates) dial(ctx context.Context, network, address string) (net.Conn, error) {
 	config := &tls.Config{NextProtos: []string{"h2"}}
-	authorities, err := a.credential(".ca.pem")
-	if err != nil {
-		return nil, err
-	}
-	if authorities != nil {
+	if c.authorities != nil {
 		config.RootCAs = x509.NewCertPool()
-		config.RootCAs.AppendCertsFromPEM(authorities)
+		config.RootCAs.AppendCertsFromPEM(c.authorities)
 	}
-	own, err := a.credential(".pem")
-	if own != nil {
-		config.Certificates = make([]tls.Certificate, 1)
-		config.Certificates[0], err = tls.X509KeyPair(own, own)
-	}
-	if err != nil {
-		return nil, err
+	if c.own != nil {
+		pair, err := tls.X509KeyPair(c.own, c.own)
+		if err != nil {
+			return nil, err
+		}
+		config.Certificates = []tls.Certificate{pair}
 	}
 	return (&tls.Dialer{NetDialer: &dialer, Config: config}).DialContext(ctx, network, address)
 }
@@ -174,7 +194,11 @@ func (a *ausf) call(ctx context.Context, method, target string, request, answer 
 	if token != nil {
 		r.Header.Set("Authorization", "Bearer "+string(bytes.TrimSpace(token)))
 	}
-	response, err := a.transport.RoundTrip(r)
+	transport, err := a.currentTransport()
+	if err != nil {
+		return "", err
+	}
+	response, err := transport.RoundTrip(r)
 	if err != nil {
 		return "", fmt.Errorf("its AUSF does not answer: %w", err)
 	}

@@ -218,3 +218,20 @@ func TestAPartnerThatHangsUsesUpOnlyItsOwnRoom(t *testing.T) {
 	close(release)
 	asking.Wait()
 }
+
+// Bug 975.
+func TestAPartnersCertificatesTakeEffectOnAConnectionThatIsOpen(t *testing.T) {
+	for _, name := range []string{"acme.pem", "acme.ca.pem"} {
+		r := newRig(t)
+		file := filepath.Join(r.cfg.Dir, CredentialsDir, name)
+		r.register(session.CauseNone, 1)
+		if err := os.Rename(file, file+".away"); err != nil {
+			t.Fatal(err)
+		}
+		r.expect(session.CauseHomeBusy, edge, 2, peer.PartnerChallenge)
+		if err := os.Rename(file+".away", file); err != nil {
+			t.Fatal(err)
+		}
+		r.register(session.CauseNone, 3)
+	}
+}
