@@ -85,6 +85,7 @@ func (e *Edge) command(u *ue, ready *readyNote) {
 	if !d.local && !e.lend(u) {
 		return
 	}
+	e.proxy.ExpectStragglers(u.phone)
 	d.commanded, d.target = true, ready.conn
 	e.after(&u.timer, moveWait, func() { e.neverArrived(u) })
 	e.steer(u)

@@ -59,7 +59,8 @@ func (b *Beam) advance(now mono.Time) { b.now = now }
 // Flush runs the timers that are due, sends the bundles, and returns when to call it again.
 func (b *Beam) Flush(now mono.Time) (next mono.Time) {
 	b.advance(now)
-	next = b.timers.run(now)
+	next = b.monitor.heartbeat.run(b)
+	next = min(next, b.timers.run(now))
 	b.writer.Flush()
 	return next
 }

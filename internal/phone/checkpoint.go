@@ -1,7 +1,10 @@
 package phone
 
 import (
+	"time"
+
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
@@ -18,12 +21,15 @@ type checkpointed struct {
 	counterAt  uint32
 	reportsAt  uint32
 	booksDirty bool // see changedBooks
+	// filterDirty says that its strangerFilter has changed. filterRate limits the checkpoints for that.
+	filterDirty bool
+	filterRate  flow.Rate
 }
 
 // outdate has the edge take a new checkpoint.
 func (p *phone) outdate() {
 	if r := p.relayed; r != nil && p.address != 0 {
-		r.checkpointed = checkpointed{at: p.now, counterAt: p.counter, reportsAt: p.usage.reports, booksDirty: r.booksDirty}
+		r.checkpointed = checkpointed{at: p.now, counterAt: p.counter, reportsAt: p.usage.reports, booksDirty: r.booksDirty, filterRate: r.filterRate}
 		p.relay.Outdated(p.index)
 		p.noteBooks()
 	}
@@ -47,6 +53,30 @@ func (p *phone) noteSent(class frame.Class) {
 func (p *phone) noteSealed() {
 	if r := p.relayed; r != nil && (p.counter-r.counterAt >= skippedCounters/2 || p.usage.reports-r.reportsAt >= skippedReports/2) {
 		p.outdate()
+	}
+}
+
+// Only a checkpoint says whom a phone has answered, and what strangers have cost it. So one follows each change of those, within
+// filterBurst at once and then one every filterEvery: a UE that sends to thousands of hosts must not take its edge's time.
+const (
+	filterEvery = time.Second
+	filterBurst = 8
+)
+
+func (p *phone) filterChanged() {
+	if r := p.relayed; r != nil && !r.filterDirty {
+		r.filterDirty = true
+		p.wake(p.now)
+	}
+}
+
+func (p *phone) stepCheckpoint() {
+	switch r := p.relayed; {
+	case r == nil || !r.filterDirty || p.address == 0:
+	case r.filterRate.Allows(p.now, filterEvery, filterBurst*filterEvery):
+		p.outdate()
+	default:
+		p.wake(p.now.Add(filterEvery))
 	}
 }
 

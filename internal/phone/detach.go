@@ -12,6 +12,9 @@ import (
 // cut off, the next attach waits out its lease. Only a phone that is served can tell
 // a core. So one that is between cores withdraws: it finishes its attach or
 // resumption, unseen by its user, and then says goodbye.
+//
+// An edge has told its UE that the session is over, and has no battery to spare. So a relayed phone goes on until its core or its
+// home confirms the end, for as long as it would search. It never goes on with an attach, which could end its UE's next session.
 const (
 	detachRetry = 250 * time.Millisecond
 	detachTries = 12
@@ -43,9 +46,17 @@ func (p *phone) mayHaveSession() bool {
 	return p.state != idle && (p.state != identifying || p.abandoned)
 }
 
+// OwesGoodbye reports whether a relayed phone that has been detached has a session whose end nobody has confirmed.
+func (b *Beam) OwesGoodbye(i Index) bool { return b.phones[i].owesGoodbye() }
+
+func (p *phone) owesGoodbye() bool { return p.relayed != nil && p.id != 0 && p.attaching == nil }
+
 func (p *phone) withdraw() {
 	p.dropAddress(session.CauseNone)
 	p.quit, p.flows, p.withdrawBy = false, nil, p.now.Add(withdrawFor)
+	if p.owesGoodbye() {
+		p.withdrawBy = mono.Never
+	}
 }
 
 func (p *phone) detach() {
@@ -56,7 +67,7 @@ func (p *phone) detach() {
 
 func (p *phone) sayGoodbye() {
 	if p.tries == detachTries || !p.covered(p.node.Core()) {
-		p.forget()
+		p.goodbyeUnanswered()
 		return
 	}
 	if p.tries > 0 {
@@ -64,6 +75,16 @@ func (p *phone) sayGoodbye() {
 	}
 	p.askToDetach()
 	p.retry(p.now.Add(detachRetry))
+}
+
+// goodbyeUnanswered has a relayed phone search. A core that has ended the session is silent too, and only the home can say so.
+func (p *phone) goodbyeUnanswered() {
+	if !p.owesGoodbye() {
+		p.forget()
+		return
+	}
+	p.withdraw()
+	p.search()
 }
 
 // askToDetach hands over the phone's counts first. The core saves them as it surrenders the session.

@@ -14,6 +14,7 @@
 // The rest is in parts. Each has its own state and invariants, and only its own methods change it (test/layout checks that).
 //
 //	one for each Beam    monitor          what has been heard of each replica
+//	                     heartbeat        whether an edge may have missed a word from its core
 //	                     timers           when each phone is next stepped
 //	                     unwritten        packets that the user has yet to write
 //	                     changedBooks     books that an edge has yet to store

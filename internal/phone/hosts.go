@@ -70,6 +70,7 @@ func (sf *strangerFilter) mayAnswerHost(host filterHost, ip session.Packet) bool
 		return sf.charge(host, sf.hosts.strangerAt(address), len(ip))
 	}
 	sf.hosts.remember(address)
+	host.filterChanged()
 	if s := sf.hosts.strangers[address]; s != nil {
 		sf.forgive(s)
 		sf.readmit(host, s, address)

@@ -40,6 +40,7 @@ type monitor struct {
 	lastView    *shardView // of lastShard
 	loads       table.Table[session.NodeID, load]
 	loadedUntil mono.Time // no node's level holds beyond this
+	heartbeat   heartbeat
 }
 
 // monitorLink is all that a monitor needs of its Beam.
@@ -119,6 +120,7 @@ func (mon *monitor) askForBeacons(now mono.Time, node session.NodeID) {
 
 // takeWelcome takes a cookie, and times the radio. A real phone would work that time out from the ephemeris in the beacon.
 func (mon *monitor) takeWelcome(now mono.Time, from session.NodeID, m *radio.Welcome) {
+	mon.heartbeat.welcomed(now, from, m.Token)
 	a, s, askedAt := mon.shard(from.Shard()), mon.replica(from), mono.Time(m.Token-mon.secret)
 	if askedAt <= s.askedAt || askedAt < a.listeningSince || askedAt > now {
 		return

@@ -84,6 +84,7 @@ func (p *phone) step() {
 		p.stepStaged()
 		return
 	}
+	p.stepCheckpoint()
 	p.stepLate()
 	p.stepTexts()
 	switch was := p.state; {

@@ -29,6 +29,7 @@ type filterHost interface {
 	noteSender
 	clock() mono.Time
 	mostUnanswered() uint64
+	filterChanged()
 	exemptionOf(far session.Address) session.Exemption
 }
 
@@ -83,6 +84,7 @@ func (sf *strangerFilter) charge(host filterHost, s *stranger, bytes int) bool {
 	}
 	s.paid += uint64(bytes)
 	sf.unanswered += uint64(bytes)
+	host.filterChanged()
 	return true
 }
 
@@ -113,7 +115,10 @@ func (sf *strangerFilter) mayAnswer(host filterHost, ip session.Packet, to frame
 	if ip.Rebuff() {
 		return sf.settle(a, a.session) || sf.charge(host, &a.stranger, len(ip))
 	}
-	a.answered = to
+	if a.answered != to {
+		a.answered = to
+		host.filterChanged()
+	}
 	sf.settle(a, a.session)
 	sf.readmit(host, &a.stranger, ip.Destination())
 	return true

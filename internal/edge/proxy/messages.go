@@ -186,6 +186,7 @@ func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
 		return
 	case *cancel:
 		p.repeatRejection(from, m.move)
+		u.cancelComeback(from, m.move)
 	}
 	switch {
 	case u == nil:

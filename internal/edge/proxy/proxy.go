@@ -136,6 +136,7 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Proxy, error) {
 	p.random = rand.New(p.entropy)
 	p.beam = phone.NewBeam(phone.Config{Topology: cfg.Topology, Rand: cfg.Rand, Flight: cfg.Flight, Texts: observer{p}}, out, observer{p})
 	p.beam.SetRelay(p.self, observer{p})
+	p.beam.WatchCore(p.core)
 	p.mesh.SetReady(true)
 	return p, nil
 }

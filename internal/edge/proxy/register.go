@@ -138,7 +138,7 @@ func (p *Proxy) letGo(u *ue, cause session.Cause) {
 		p.reject(u, cause, nil)
 		return
 	}
-	u.phase = closing
+	u.phase, u.data = closing, nil
 	p.beam.Hold(u.id.index())
 	p.beam.Discard(u.id.index())
 	p.cancel(u)
@@ -153,10 +153,10 @@ func (p *Proxy) close(u *ue) {
 	p.setDeadline(u, closeEvery)
 }
 
-// tendClosing removes a UE whose phone has no more to do. Counts cannot be replaced, so it waits for those for as long as the home would take them.
+// tendClosing removes a UE whose phone has no more to do. It waits for its counts, and for its session's end, for as long as the home would take them.
 func (p *Proxy) tendClosing(u *ue) {
 	i, giveUpAt := u.id.index(), u.closeBy
-	if p.beam.Unsaved(i) {
+	if p.beam.Unsaved(i) || p.beam.OwesGoodbye(i) {
 		giveUpAt = giveUpAt.Add(session.AddressLifetime)
 	}
 	switch {

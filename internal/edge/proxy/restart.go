@@ -49,7 +49,7 @@ func (r *stateRecord) Code(c *wire.Codec) {
 // ownRecord is what the proxy and the edge know of a UE.
 type ownRecord struct {
 	imsi   session.IMSI
-	over   bool      // only its counts matter
+	over   bool      // the edge has let it go. If it has no data then, its session is to end too.
 	lent   []attempt // see departure
 	source attempt   // the edge that it comes from, and that move, until that edge has let it go
 	data   []byte
@@ -234,6 +234,10 @@ func (p *Proxy) restore(l *left, wait time.Duration) bool {
 	u.blocks, u.imsi, u.data = l.blocks, l.own.imsi, slices.Clone(l.own.data)
 	u.lent, u.cancelled = l.own.lent, slices.Clone(l.own.lent)
 	p.beam.Outdate(i) // it has skipped numbers, and so must the next process
+	if l.own.over && len(u.data) == 0 && len(u.lent) == 0 {
+		p.letGo(u, session.CauseNone)
+		return false
+	}
 	if l.isOver() {
 		p.retire(u)
 		return false

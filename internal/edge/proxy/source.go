@@ -35,6 +35,9 @@ type departure struct {
 	cancelled []attempt
 	lent      []attempt // those that were frozen, the present one included, and whose targets may have the UE
 	thawedAt  mono.Time // when the last of those was cancelled
+	trailed   bool      // see ExpectStragglers
+	leftAt    mono.Time
+	comeback  *comeback // that waits for the last of the downlink, or nil
 }
 
 func (d *departure) lentTo() session.NodeID {
@@ -82,7 +85,7 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 		return
 	}
 	u.attempt = attempt{target, move{p.beam.Standing(id.index()).ID, p.random.Uint64() | 1}}
-	u.askedAt, u.outrun = now, false
+	u.askedAt, u.outrun, u.trailed = now, false, false
 	p.setDeadline(u, preparePatience)
 	p.send(target, &prepare{move: u.move, IMSI: u.imsi, State: state, Data: data})
 }
@@ -119,6 +122,14 @@ func (p *Proxy) freeze(u *ue, in func(state []byte) message) {
 	u.frozen = true
 	p.sendLastState(u, p.beam.Freeze(p.now, u.id.index()), in)
 	p.beam.ForwardKept(u.id.index())
+}
+
+// ExpectStragglers follows Freeze for a UE that is connected, and so may have downlink on its way here. If the target hands it
+// straight back, that waits for stragglersFor. The UE is served there meanwhile.
+func (p *Proxy) ExpectStragglers(id UE) {
+	if u := p.find(id); u != nil {
+		u.trailed = true
+	}
 }
 
 // IsFrozen reports whether a UE's packets are being passed to a target. That can be so from before Prepared.
@@ -259,7 +270,7 @@ func (p *Proxy) depart(u *ue, to attempt) {
 	if !u.frozen {
 		p.beam.Freeze(p.now, u.id.index())
 	}
-	u.phase, u.attempt, u.frozen = departed, to, true
+	u.phase, u.attempt, u.frozen, u.leftAt = departed, to, true, p.now
 	p.keepOwn(u)
 	p.endStandby(u)
 	p.figures[handoversOut]++

@@ -29,8 +29,36 @@ type arrival struct {
 	dueAt, endsAt mono.Time
 }
 
+// comeback is a request to take back a UE that has only just left. A Beam has one phone for a session, and the old one has yet to
+// pass on the last of its downlink.
+type comeback struct {
+	from session.NodeID
+	*prepare
+}
+
+// endLinger retires a UE that has departed, and stages it again if it is coming back.
+func (p *Proxy) endLinger(u *ue) {
+	back := u.comeback
+	p.retire(u)
+	if back != nil {
+		p.prepareAsked(back.from, nil, back.prepare)
+	}
+}
+
+// cancelComeback takes the cancel of any move. u may be nil.
+func (u *ue) cancelComeback(from session.NodeID, m move) {
+	if u != nil && u.comeback != nil && u.comeback.from == from && u.comeback.move == m {
+		u.comeback = nil
+	}
+}
+
 // prepareAsked stages a UE. held is the one that has its session here already, or nil.
 func (p *Proxy) prepareAsked(from session.NodeID, held *ue, m *prepare) {
+	if held != nil && held.phase == departed && held.trailed && p.now.Sub(held.leftAt) < stragglersFor {
+		held.comeback = &comeback{from, m}
+		p.setDeadline(held, stragglersFor-p.now.Sub(held.leftAt))
+		return
+	}
 	if held != nil {
 		p.makeWay(held, from, phone.SessionOf(m.State).Epoch)
 	}

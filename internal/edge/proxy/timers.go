@@ -32,6 +32,8 @@ const (
 	uplinkProves = 50 * time.Millisecond
 	// lingerFor is how long the two edges of a handover pass on what still comes.
 	lingerFor = 2 * time.Second
+	// stragglersFor is how long after a UE has left its downlink may still come to the source, until its anchor has turned.
+	stragglersFor = 250 * time.Millisecond
 	// A closing UE is looked at every closeEvery, for closePatience if all its counts are saved.
 	closeEvery    = time.Second
 	closePatience = 10 * time.Second
@@ -103,7 +105,7 @@ func (p *Proxy) overdue(u *ue) {
 	case committing:
 		p.commit(u)
 	case departed:
-		p.retire(u)
+		p.endLinger(u)
 	case closing:
 		p.tendClosing(u)
 	}

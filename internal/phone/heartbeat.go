@@ -1,0 +1,115 @@
+package phone
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+// A core repeats a new profile for 10 s, and tells of a session's end once. A phone that misses that learns it from its next packet,
+// but an edge has UEs that send none. So it keeps a heartbeat with each replica of its core, on the radio: the mesh would route round
+// a cut. Once a replica that has missed a beat answers again, each phone that uses it asks for its Status.
+const (
+	beatEvery = 250 * time.Millisecond
+	// probesPerBeat paces those phones. It also bounds the probes that are unanswered, so a replica that answers beats and cannot yet
+	// serve sends no more phones than that searching.
+	probesPerBeat = 1024
+)
+
+// heartbeat is that, for a whole Beam.
+//
+// Invariant: after a replica has missed a beat and answered a later one, each of its served phones is heard from or probed.
+type heartbeat struct {
+	core     session.CoreID // zero unless the Beam is an edge's
+	token    uint64         // of the latest beat. It begins at random, and rises by one.
+	beatAt   mono.Time      // when the next is due
+	replicas map[session.NodeID]*pulse
+	again    bool // a replica has come back since the latest sweep began
+	unswept  int  // the phones below this index have yet to be looked at
+	probed   []probed
+}
+
+// pulse is one replica's part of a heartbeat.
+type pulse struct {
+	answered uint64    // the latest token that it has returned
+	backAt   mono.Time // when it last answered after a missed beat, or zero
+}
+
+// probed is a probe that may be unanswered.
+type probed struct {
+	phone *phone
+	at    mono.Time
+}
+
+// WatchCore starts the heartbeat of an edge's Beam.
+func (b *Beam) WatchCore(core session.CoreID) {
+	b.monitor.heartbeat.start(core, ^b.monitor.secret)
+}
+
+func (h *heartbeat) start(core session.CoreID, token uint64) {
+	h.core, h.token, h.replicas = core, token, map[session.NodeID]*pulse{}
+}
+
+// run sends the beat and the probes that are due, and returns when it must next be called.
+func (h *heartbeat) run(b *Beam) mono.Time {
+	if h.core == 0 || len(b.free) == len(b.phones) {
+		return mono.Never
+	}
+	if b.now >= h.beatAt {
+		h.beatAt = b.now.Add(beatEvery)
+		h.beat(&b.env)
+		h.sweep(b.phones)
+	}
+	return h.beatAt
+}
+
+// beat asks each replica for a Welcome. With no cookie, that starts no beacons.
+func (h *heartbeat) beat(e *env) {
+	for i := range e.cfg.Topology.Core(h.core).Shards {
+		shard := h.core.Shard(i)
+		for replica := range e.replicasOf(shard) {
+			node := shard.Node(replica)
+			if h.replicas[node] == nil {
+				h.replicas[node] = &pulse{answered: h.token}
+			}
+			e.sendClear(node, &radio.Listen{Token: h.token + 1})
+		}
+	}
+	h.token++
+}
+
+// welcomed takes the token of any Welcome.
+func (h *heartbeat) welcomed(now mono.Time, from session.NodeID, token uint64) {
+	r := h.replicas[from]
+	if r == nil {
+		return
+	}
+	beats := token - r.answered
+	if beats > h.token-r.answered {
+		return
+	}
+	r.answered = token
+	if beats > 1 {
+		r.backAt, h.again = now, true
+	}
+}
+
+// sweep probes the next phones that have not been heard from since their replica came back.
+func (h *heartbeat) sweep(phones []*phone) {
+	h.probed = slices.DeleteFunc(h.probed, func(q probed) bool { return q.phone.address == 0 || q.phone.heardAt > q.at })
+	if h.unswept == 0 && h.again {
+		h.unswept, h.again = len(phones), false
+	}
+	for h.unswept > 0 && len(h.probed) < probesPerBeat {
+		h.unswept--
+		p := phones[h.unswept]
+		if r := h.replicas[p.node]; r != nil && p.heardAt < r.backAt && p.state == served && !p.frozen() {
+			p.askForStatus(p.node)
+			p.expectAnswer(signalPatience)
+			h.probed = append(h.probed, probed{p, p.now})
+		}
+	}
+}
