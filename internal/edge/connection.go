@@ -24,14 +24,18 @@ type connection struct {
 
 	n2.IDs
 	hasRANID bool // false at a handover's target, until it acknowledges
+	listedAt rosterSlot
 	secured  bool // the gNB has been given a key
 	// sessionInContext is set if the request that gave it the key also asked for the session.
 	sessionInContext bool
-	setups           int // PDU Session Resource Setup Requests that the gNB has yet to answer
+	establishing     uint8 // the PTI of the UE's request for a new session, until the gNB has set that up
+	setups           int   // PDU Session Resource Setup Requests that the gNB has yet to answer
 	timer            timer
 	// settling holds the downlink of a UE that has answered a page, until settleBy at the latest.
 	settling bool
 	settleBy timer
+
+	refusals refusals
 
 	fetch      *fetch // until another edge has said whose it is
 	queued     bool   // its first message has joined the entrance, and it has not been released
@@ -48,8 +52,15 @@ const releaseWait = 5 * time.Second
 const lateUplinkWait = 500 * time.Millisecond
 
 func (e *Edge) newConnection(g *gnb, u *ue) *connection {
-	c := &connection{IDs: n2.IDs{AMF: e.newID()}, gnb: g, ue: u}
-	e.connections[c.AMF], g.unnamed[c.AMF] = c, c
+	c := e.addConnection(g, e.newID())
+	c.ue = u
+	return c
+}
+
+func (e *Edge) addConnection(g *gnb, id n2.AMFID) *connection {
+	c := &connection{IDs: n2.IDs{AMF: id}, gnb: g}
+	e.connections[id], g.unnamed[id] = c, c
+	e.roster.list(c)
 	return c
 }
 
@@ -61,6 +72,7 @@ func (e *Edge) name(c *connection, id n2.RANID) {
 	c.RAN, c.hasRANID = id, true
 	c.gnb.connections[id] = c
 	delete(c.gnb.unnamed, c.AMF)
+	e.roster.list(c)
 }
 
 func (e *Edge) send(c *connection, m n2.Message) { e.tellAbout(c.gnb, c.AMF, m) }
@@ -94,7 +106,7 @@ func (e *Edge) release(c *connection, cause n2.Cause) {
 	e.send(c, &n2.UEContextReleaseCommand{IDs: c.IDs, OnlyAMF: !c.hasRANID, Cause: cause})
 	e.stop(&c.timer)
 	if c.gnb.association != nil { // or else keepCarriers will ask again
-		e.after(&c.timer, releaseWait, func() { e.closed(c) })
+		e.after(&c.timer, releaseWait, func() { e.giveUp(c) })
 	}
 	e.part(c)
 }
@@ -104,6 +116,7 @@ func (e *Edge) closed(c *connection) {
 	e.endFetch(c)
 	e.stop(&c.timer)
 	e.stop(&c.settleBy)
+	e.roster.strike(&c.listedAt)
 	delete(e.connections, c.AMF)
 	delete(c.gnb.unnamed, c.AMF)
 	if c.gnb.connections[c.RAN] == c {

@@ -108,6 +108,8 @@ func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
 	u.address, u.service, u.noCredit, u.barred = event.Address, event.Service, event.NoCredit, event.Barred
 	if e.isShutOut(u) {
 		e.ended(u, session.CauseBarred)
+	}
+	if u.gone {
 		return
 	}
 	e.watchBar(u)
@@ -128,6 +130,8 @@ func (e *Edge) ended(u *ue, cause session.Cause) {
 	switch {
 	case cause == session.CauseMovedOn: // the UE is another edge's, so it is told nothing
 		e.forget(u)
+	case u.registered && u.hasPhone && cause == session.CauseBarred:
+		e.shutOut(u)
 	case u.registered && (cause == session.CauseBarred || cause == session.CauseUnknownSubscriber):
 		e.end(u, ending{cause: e.denial(u, cause)})
 	case u.registered:

@@ -45,7 +45,7 @@ const (
 func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 	c := u.conn
 	var edge session.NodeID
-	if m.Target != nil && m.Target.PLMN == e.network.guami.PLMN {
+	if m.Target != nil && c.gnb.broadcasts(m.Target.PLMN) {
 		edge = e.topology.EdgeOfGNB(uint32(m.Target.ID))
 	}
 	refuse := func(cause n2.Cause) {

@@ -5,6 +5,7 @@ import (
 	nas "github.com/free5gc/nas/message"
 
 	"baton/internal/edge/n2"
+	"baton/internal/model/session"
 )
 
 // deregistered takes a UE's own Deregistration Request (TS 24.501 5.5.2.2). Its address is given up, and its bill closed.
@@ -27,6 +28,7 @@ func (e *Edge) end(u *ue, why ending) {
 	if u.ending != nil {
 		return
 	}
+	e.stop(&u.paging)
 	e.counters[Deregistrations]++
 	e.failDeparture(u, n2.OtherProcedure)
 	u.ending = &why
@@ -43,6 +45,37 @@ func (e *Edge) end(u *ue, why ending) {
 	}
 	e.tellEnding(u)
 }
+
+// shutOut deregisters a barred UE, or calls it to that end. Its core stops its packets. Its session lasts until the UE has been told,
+// so that nobody else gets an address which it believes it has. Until then it moves and is restored as any other.
+func (e *Edge) shutOut(u *ue) {
+	if u.ending != nil {
+		return
+	}
+	if u.mayBePaged() {
+		e.stop(&u.paging)
+		e.page(u)
+		return
+	}
+	if u.conn == nil {
+		return
+	}
+	e.failDeparture(u, n2.OtherProcedure)
+	if !u.inHandover() && u.maySeal() { // or else it is told when it has arrived or come back
+		e.noteBar(u)
+		e.tellEnding(u)
+	}
+}
+
+// noteBar makes a UE's bar the reason for its end, if it is shut out and has no other.
+func (e *Edge) noteBar(u *ue) {
+	if u.ending == nil && e.isShutOut(u) {
+		e.counters[Deregistrations]++
+		u.ending = &ending{cause: e.denial(u, session.CauseBarred)}
+	}
+}
+
+func (e *Edge) isToBeDismissed(u *ue) bool { return u.ending != nil || e.isShutOut(u) }
 
 func (e *Edge) tellEnding(u *ue) {
 	const access3GPP = 1

@@ -66,6 +66,7 @@ type Edge struct {
 	dormantNames map[n2.TMSI][]*dormant
 	fetches      map[n2.TMSI][]*fetch
 	answerers    answerers
+	roster       roster
 	openings     openings
 	entrance     entrance
 	deliveries   deliveries
@@ -171,6 +172,7 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 		e.plan.askAt = e.proxy.AskForPlan(now)
 	}
 	for {
+		e.releaseInherited()
 		e.keepAndSend()
 		next := e.proxy.Flush(now)
 		if !e.hearCore() {

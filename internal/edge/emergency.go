@@ -98,7 +98,7 @@ func (e *Edge) isShutOut(u *ue) bool {
 
 // watchBar deregisters a barred UE once its emergency is over. That is only a silence, which no message marks.
 func (e *Edge) watchBar(u *ue) {
-	if !u.barred || u.emergencyOnly || u.ending != nil {
+	if !u.barred || u.emergencyOnly || e.isToBeDismissed(u) {
 		return
 	}
 	e.after(&u.barWatch, barWatchEvery, func() {

@@ -30,9 +30,11 @@ type gnb struct {
 	tunnel      netip.AddrPort
 	path        path
 	name        string
+	areas       []n2.Area
 	association *association // nil until NG Setup, and after that association ends
 	connections map[n2.RANID]*connection
 	unnamed     map[n2.AMFID]*connection // those to which it has yet to give an ID
+	unconfirmed []unconfirmed            // oldest first
 	timer       timer                    // runs while it has connections and no association
 }
 
@@ -101,7 +103,7 @@ func (e *Edge) keepCarriers(g *gnb) {
 		case c.hasRANID:
 			e.release(c, n2.ReleasedByCore)
 		default:
-			e.closed(c)
+			e.giveUp(c)
 		}
 	}
 }
@@ -125,6 +127,7 @@ func (e *Edge) listGNBs(listed []federation.GNB) {
 			e.abort(g.association)
 		}
 		e.dropConnections(g)
+		e.releaseUnconfirmed(g, false)
 	}
 }
 
@@ -138,13 +141,11 @@ func (e *Edge) findGNB(id n2.GNBID) *gnb {
 }
 
 // setUp is NG Setup (TS 38.413 8.7.1). It erases what the gNB had, as a reset does, unless the gNB has retained its UEs.
+// A gNB that networks share may have another's PLMN in its global ID, so only what it broadcasts counts (8.7.1.4).
 func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
 	g := e.findGNB(m.GNB)
 	cause, ok := e.checkAreas(m.Areas)
-	switch {
-	case m.PLMN != e.network.guami.PLMN:
-		cause, ok = n2.UnknownPLMN, false
-	case g == nil || g.Address != a.peer || (a.gnb != nil && a.gnb != g):
+	if g == nil || g.Address != a.peer || (a.gnb != nil && a.gnb != g) {
 		cause, ok = n2.OperatorIntervention, false
 	}
 	if !ok {
@@ -160,6 +161,7 @@ func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
 		e.refusal = nil
 	}
 	a.gnb, g.association, g.name = g, a, m.Name
+	g.areas = m.Areas
 	retained := m.Retains && len(g.connections) > 0 // by both ends. Otherwise the gNB drops its UEs, and their IDs.
 	e.tell(g, &n2.NGSetupResponse{Name: e.network.name, GUAMI: e.network.guami, Slice: e.network.slice, Retains: retained})
 	if !retained {
@@ -167,10 +169,20 @@ func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
 	}
 	e.stop(&g.timer)
 	e.keepCarriers(g)
+	e.releaseUnconfirmed(g, retained)
+	for _, c := range g.inOrder((*connection).awaitsModification) {
+		e.modifyAfresh(c)
+		e.resume(c.ue)
+	}
 	e.probePath(g)
 	if e.entrance.overloaded {
 		e.tell(g, &n2.OverloadStart{})
 	}
+}
+
+// broadcasts reports whether a gNB serves a network.
+func (g *gnb) broadcasts(plmn n2.PLMN) bool {
+	return slices.ContainsFunc(g.areas, func(a n2.Area) bool { return a.TAI.PLMN == plmn })
 }
 
 // checkAreas reports whether a gNB serves the federation's tracking area and slice, and if not, which it lacks.
@@ -186,6 +198,19 @@ func (e *Edge) checkAreas(areas []n2.Area) (n2.Cause, bool) {
 		}
 	}
 	return cause, false
+}
+
+// trackingAreas returns the federation's tracking area, and as many of a gNB's others in this network as a list holds
+// (TS 24.501 9.11.3.9, TS 38.413 9.2.4.1). A UE that is in one of those must find it in its list, and be paged there.
+func (n *network) trackingAreas(g *gnb) []n2.TAI {
+	const most = 16
+	list := []n2.TAI{n.tai}
+	for _, area := range g.areas {
+		if area.TAI.PLMN == n.tai.PLMN && len(list) < most && !slices.Contains(list, area.TAI) {
+			list = append(list, area.TAI)
+		}
+	}
+	return list
 }
 
 // hasSlice reports whether s is the network's. An SD of all ones is the same as none (TS 23.003 28.4.2).
@@ -206,6 +231,9 @@ func (e *Edge) updateConfiguration(g *gnb, m *n2.RANConfigurationUpdate) {
 	}
 	if m.Name != "" {
 		g.name = m.Name
+	}
+	if len(m.Areas) > 0 {
+		g.areas = m.Areas
 	}
 	e.tell(g, &n2.RANConfigurationUpdateAcknowledge{})
 }

@@ -23,7 +23,7 @@ const frozenWait = prepareWait + 2*time.Second
 
 // moveIdle offers an idle UE to another edge.
 func (e *Edge) moveIdle(u *ue, to session.NodeID) {
-	e.finish(u) // the target pages it, if packets wait
+	e.finish(u)
 	e.leaveGNB(u)
 	u.departure = &departure{to: to, began: e.now, idle: true}
 	e.after(&u.timer, prepareWait, func() { e.idleMoveFailed(u) })
@@ -34,6 +34,11 @@ func (e *Edge) moveIdle(u *ue, to session.NodeID) {
 
 func (u *ue) isMovingIdle() bool { return u.departure != nil && u.departure.idle }
 
+// mayBePaged reports whether a UE is idle, and still this edge's to call.
+func (u *ue) mayBePaged() bool {
+	return u.conn == nil && (!u.inHandover() || u.isMovingIdle() && !u.departure.commanded && u.departure.askedBy == 0)
+}
+
 // isGivenUp reports whether another edge has an idle UE's context by now, or soon will.
 func (u *ue) isGivenUp() bool { return u.isMovingIdle() && u.departure.commanded }
 
@@ -42,12 +47,14 @@ func (e *Edge) sendIdle(u *ue) {
 		return
 	}
 	u.departure.commanded = true
+	e.stop(&u.paging) // the target pages it, if packets wait
 	e.touch(u)
 	e.after(&u.timer, moveWait, func() { e.idleMoveFailed(u) })
 }
 
 func (e *Edge) idleMoveFailed(u *ue) {
 	e.counters[IdleMovesFailed]++
+	u.moveFailed = true
 	e.abandonDeparture(u)
 	e.wakeOrRest(u, idleRetry)
 }

@@ -119,6 +119,7 @@ func (e *Edge) Retain(now mono.Time, m proxy.Memory) (left int) {
 	e.now = now
 	left = e.proxy.KeepUEsIn(now, m)
 	e.hearCore()
+	e.releaseInherited()
 	return left
 }
 
@@ -133,12 +134,15 @@ func (e *Edge) restore(event *proxy.Event) {
 	u.cameFrom = u.lentTo
 	e.enrol(u)
 	g := e.findGNB(r.gnb)
-	if !r.downlink.Exists() || g == nil || g.tunnel.Addr() != r.downlink.Addr || e.connections[r.ids.AMF] != nil || e.tunnels.Get(r.teid) != nil {
+	tunnelsStand := r.downlink.Exists() && g != nil && g.tunnel.Addr() == r.downlink.Addr && !e.roster.readdressed
+	if !tunnelsStand || e.connections[r.ids.AMF] != nil || e.tunnels.Get(r.teid) != nil {
 		u.idleSince = e.now
 		if r.idleSince != 0 {
 			u.idleSince = min(r.idleSince, e.now)
 		}
-		e.releaseLost(r.gnb, r.ids)
+		if g != nil {
+			e.releaseLost(g, r.ids, true)
+		}
 		e.rest(u, 0)
 		return
 	}
@@ -151,22 +155,6 @@ func (e *Edge) restore(event *proxy.Event) {
 	e.keepCall(u)
 	e.steer(u)
 	e.awaitSetUp(g)
-}
-
-// releaseLost has a gNB release a connection that the edge's last process had, and this one does not go on with. A gNB that
-// retains its UEs would otherwise keep that UE connected, and deaf to pages.
-func (e *Edge) releaseLost(at n2.GNBID, ids n2.IDs) {
-	g := e.findGNB(at)
-	if g == nil || ids.AMF == 0 || e.connections[ids.AMF] != nil || g.connections[ids.RAN] != nil {
-		return
-	}
-	c := &connection{IDs: ids, gnb: g}
-	e.connections[c.AMF] = c
-	e.name(c, c.RAN)
-	e.release(c, n2.ReleasedByCore)
-	if g.association == nil {
-		e.awaitSetUp(g)
-	}
 }
 
 // retainWait is how long the connections of a gNB that has no association go on carrying packets. If it sets up again by then,

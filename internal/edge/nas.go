@@ -162,6 +162,7 @@ func (e *Edge) returned(u *ue, c *connection, cell n2.Cell, first nas.Message) {
 	e.connect(u, c)
 	u.sms.reconnects()
 	e.steer(u)
+	e.noteBar(u)
 	switch m := first.(type) {
 	case *nas.RegReq:
 		e.updateRegistration(u, m)

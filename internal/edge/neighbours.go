@@ -137,7 +137,9 @@ func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 			e.fetchAnswered(c.fetch, from, note)
 		}
 	case *lostNote:
-		e.releaseLost(note.gnb, note.ids)
+		if g := e.findGNB(note.gnb); g != nil && (g.association != nil || len(g.connections) > 0) { // or else its NG Setup drops them all
+			e.releaseLost(g, note.ids, true)
+		}
 	case *pageNote:
 		for _, g := range e.gnbs {
 			e.pageAt(g, note)
@@ -161,6 +163,9 @@ func (e *Edge) fetchAsked(asker session.NodeID, note *fetchNote) bool {
 	u := e.sender(note.name, note.pdu)
 	switch {
 	case u == nil:
+		return false
+	case e.isShutOut(u) && !u.isGivenUp(): // the asker has it register afresh, which tells it of its bar
+		e.forget(u)
 		return false
 	case e.isExpectedAt(u, asker):
 		e.surrender(u, asker, note.conn)

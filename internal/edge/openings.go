@@ -127,7 +127,7 @@ func (e *Edge) TakeOpenings(now mono.Time, room int) {
 		q.pages[0] = nil
 		q.pages = q.pages[1:]
 		u.awaitsPage = false
-		if !u.gone && u.waiting && u.conn == nil && !u.inHandover() {
+		if !u.gone && u.waiting && u.mayBePaged() {
 			e.page(u)
 		}
 	}

@@ -122,7 +122,7 @@ func (e *Edge) steerDownlink(u *ue) {
 // packetWaits gets a tunnel for the packets that the proxy keeps, unless one is on its way.
 func (e *Edge) packetWaits(u *ue) {
 	switch {
-	case u.inHandover():
+	case u.inHandover() && !u.mayBePaged():
 	case !u.session.exists():
 		e.discardWaiting(u)
 	case u.conn == nil:

@@ -186,9 +186,10 @@ func (l *line) isOwedMove() bool {
 	return len(l.moving) < min(len(l.ues)/lineShare, mostOwed)
 }
 
-// isLateToMove reports whether a UE's satellite has set while it waits in line for an edge that answers. That edge will page it.
+// isLateToMove reports whether a UE's satellite has set while it waits to move to an edge that answers. That edge will page it.
 func (e *Edge) isLateToMove(u *ue) bool {
-	return u.inLine && e.plan.at(u.window.closesUnixMs) <= e.now && e.proxy.Mesh().Reachable(u.window.to)
+	waits := u.inLine || u.isMovingIdle() && !u.moveFailed
+	return waits && e.plan.at(u.window.closesUnixMs) <= e.now && e.proxy.Mesh().Reachable(u.window.to)
 }
 
 // unplanMove undoes planMove.

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"time"
@@ -219,7 +220,7 @@ func (e *Edge) updateRegistration(u *ue, m *nas.RegReq) {
 	case u.ending != nil:
 		e.tellEnding(u)
 		return
-	case initial && u.emergencyOnly: // it has to prove a subscriber who is not barred
+	case initial && u.emergencyOnly, !u.takeCapabilities(m): // it has to prove a subscriber who is not barred, or agree on algorithms
 		e.reject(u, refusal{cause: ie.Cause5GMM_UEIdCannotBeDerivedByTheNw})
 		return
 	}
@@ -238,6 +239,20 @@ func (e *Edge) updateRegistration(u *ue, m *nas.RegReq) {
 	e.accept(u, accept, activate)
 }
 
+// takeCapabilities notes those that a UE states as it registers again, for its next gNBs. It reports false if they lack an algorithm
+// that its NAS keys are for.
+func (x *context) takeCapabilities(m *nas.RegReq) bool {
+	if m.UESecCapability == nil || x.unauthenticated() {
+		return true
+	}
+	stated, err := m.UESecCapability.MarshalBinary()
+	if err != nil || !capabilities(stated).include(x.security.nea, x.security.nia) {
+		return false
+	}
+	x.capabilities = stated
+	return true
+}
+
 // accept sends Registration Accept, with a new 5G-GUTI.
 func (e *Edge) accept(u *ue, m *nas.RegAccept, activateSession bool) {
 	const access3GPP = 1
@@ -246,14 +261,32 @@ func (e *Edge) accept(u *ue, m *nas.RegAccept, activateSession bool) {
 	m.RegResult5GS = &ie.RegResult5GS{Value: access3GPP, SMSAllowed: u.sms.allowed}
 	e.offerEmergency(u, m)
 	m.GUTI5G = n.guti(u.tmsi)
-	m.TAIList = &ie.TrackingAreaIdList5GS{TAI: []ie.TrackingAreaId5GS{{PlmnId: n.plmn, TAC: fmt.Sprintf("%06x", n.tai.TAC)}}}
+	m.TAIList = new(ie.TrackingAreaIdList5GS)
+	for _, tai := range n.trackingAreas(u.conn.gnb) {
+		m.TAIList.TAI = append(m.TAIList.TAI, ie.TrackingAreaId5GS{PlmnId: n.plmn, TAC: fmt.Sprintf("%06x", tai.TAC)})
+	}
 	m.AllowedNSSAI = &ie.NSSAI{SNSSAIs: []ie.SNSSAI{n.nasSlice}}
 	m.T3512Value = &ie.GPRSTimer3{Unit: ie.TimerIncIn_1Hour, Value: uint8(periodicUpdate / time.Hour)}
 	send := func() {
-		e.deliver(u, m, activateSession)
+		e.deliver(u, withAreas{m}, activateSession)
 		activateSession = false
 	}
 	e.begin(u, accepting, send, func() { e.resume(u) })
+}
+
+// withAreas is an accept that may list several tracking areas. The library writes each with its PLMN, and yet marks the list
+// as of a type that has the PLMN once (TS 24.501 9.11.3.9).
+type withAreas struct{ *nas.RegAccept }
+
+// MarshalBinary implements nas.Message.
+func (m withAreas) MarshalBinary() ([]byte, error) {
+	b, err := m.RegAccept.MarshalBinary()
+	if err != nil || len(m.TAIList.TAI) == 1 {
+		return b, err
+	}
+	list, err := m.TAIList.MarshalBinary()
+	b[bytes.Index(b, list)] = ie.Set2Bits76(list[0], ie.ConstDiffPlmnId)
+	return b, err
 }
 
 func (n *network) guti(tmsi n2.TMSI) *ie.MobileId5GS {
@@ -288,6 +321,10 @@ var tryLater = refusal{cause: ie.Cause5GMM_Congestion, backOff: true}
 func (e *Edge) reject(u *ue, why refusal) {
 	if e.lendStandIn(u) {
 		return
+	}
+	if u.registration != nil && !u.registration.keyed {
+		// A UE takes 15 to 30 minutes for a T3346 that is not protected. With none it tries again after T3511, 10 s (TS 24.501 5.5.1.2.5, 5.5.1.2.7).
+		why.backOff = false
 	}
 	e.say(u, e.rejection(why))
 	e.forget(u)

@@ -63,6 +63,7 @@ type site struct {
 	wake   func()
 	memory memory
 	paths  memory
+	roster memory
 	behind bool // its host always has more input
 	yields bool // in every other turn
 	links  map[edge.Association]*cell
@@ -206,6 +207,7 @@ func (s *site) start() int {
 	s.links = map[edge.Association]*cell{}
 	s.wake()
 	s.RetainPaths(&s.paths)
+	s.RetainConnections(&s.roster)
 	return s.Retain(r.Now(), &s.memory)
 }
 

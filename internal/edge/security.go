@@ -87,6 +87,11 @@ func (c capabilities) choose(nullCiphering bool) (nea, nia uint8, ok bool) {
 	return nea, nia, hasNEA && hasNIA
 }
 
+// include reports whether they have both algorithms. Every UE has NEA0.
+func (c capabilities) include(nea, nia uint8) bool {
+	return len(c) >= 2 && (nea == 0 || c[0]&(0x80>>nea) != 0) && c[1]&(0x80>>nia) != 0
+}
+
 // forGNB returns them as NGAP lists them, without algorithm 0 (TS 38.413 9.3.1.86).
 func (c capabilities) forGNB() n2.Algorithms {
 	var octets [4]byte

@@ -18,18 +18,18 @@ const (
 	overlap = time.Minute
 )
 
-// page calls an idle UE, for a packet that waits or for a message (TS 23.502 4.2.3.3).
+// page calls an idle UE, for a packet that waits or for a message (TS 23.502 4.2.3.3). It goes on while the UE is only offered to
+// another edge, since that move may fail any number of times.
 func (e *Edge) page(u *ue) {
-	if u.procedure != noProcedure {
+	if u.paging.runs() {
 		return
 	}
-	u.procedure = paging
 	e.counters[Pages]++
 	tries := 0
 	var try func()
 	try = func() {
 		switch {
-		case u.ending == nil && (e.isWaking(u) || e.isLateToMove(u)):
+		case !e.isToBeDismissed(u) && (e.isWaking(u) || e.isLateToMove(u)):
 		case tries == pagingTries:
 			e.unreachable(u)
 			return
@@ -37,15 +37,16 @@ func (e *Edge) page(u *ue) {
 			tries++
 			e.callFor(u, tries)
 		}
-		e.after(&u.timer, pagingWait, try)
+		e.after(&u.paging, pagingWait, try)
 	}
 	try()
 }
 
 // callFor is one try at paging. The first is by the gNB where the UE was last, if that is known, the next by all this edge's,
-// and the last by all the federation's. Each also goes by the other satellite, while the UE's cell is between two.
+// and the last by all the federation's. So is the second, for a UE that is to be dismissed.
+// Each also goes by the other satellite, while the UE's cell is between two.
 func (e *Edge) callFor(u *ue, try int) {
-	names := &pageNote{u.tmsi, u.formerTMSI, u.ending != nil}
+	names := &pageNote{u.tmsi, u.formerTMSI, e.isToBeDismissed(u)}
 	onlyLast := try == 1 && u.lastGNB != nil && u.lastGNB.association != nil
 	for _, g := range e.gnbs {
 		if !onlyLast || g == u.lastGNB {
@@ -54,7 +55,7 @@ func (e *Edge) callFor(u *ue, try int) {
 	}
 	var others []session.NodeID
 	switch {
-	case try == pagingTries:
+	case try == pagingTries, try == 2 && names.ending:
 		others = e.otherEdges()
 	case u.window.to != 0 && e.plan.at(u.window.opensUnixMs) <= e.now:
 		others = append(others, u.window.to)
@@ -68,7 +69,7 @@ func (e *Edge) callFor(u *ue, try int) {
 
 func (e *Edge) pageAt(g *gnb, names *pageNote) {
 	page := func(name n2.TMSI) {
-		e.tell(g, &n2.Paging{GUAMI: e.network.guami, TAI: e.network.tai, TMSI: name})
+		e.tell(g, &n2.Paging{GUAMI: e.network.guami, TAIs: e.network.trackingAreas(g), TMSI: name})
 		if names.ending {
 			e.openings.seek(name)
 		}
@@ -80,7 +81,6 @@ func (e *Edge) pageAt(g *gnb, names *pageNote) {
 }
 
 func (e *Edge) unreachable(u *ue) {
-	e.finish(u)
 	e.counters[PagesUnanswered]++
 	if u.ending != nil {
 		e.forget(u)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"strings"
@@ -197,6 +198,7 @@ func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq)
 	if m.PDUSessType != nil && m.PDUSessType.Value == ie.PDUSessType_IPv4v6 {
 		accept.Cause5GSM = smCause(ie.Cause5GSM_PDUSessTypeIpv4OnlyAllowed)
 	}
+	u.conn.establishing = m.PTI
 	e.activate(u, e.sealed(u, e.wrapped(m.PDUSessId, configured{accept, &n.access})))
 }
 
@@ -236,7 +238,7 @@ func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstR
 		return ie.Cause5GSM_SvcOptNotSupported
 	case u.emergencyOnly && !emergency:
 		return ie.Cause5GSM_OperatorDeterminedBarring
-	case outer.DNN != nil && !emergency && !strings.EqualFold(outer.DNN.Value, e.network.access.DNN):
+	case outer.DNN != nil && !emergency && !e.network.hasDNN(outer.DNN.Value):
 		return ie.Cause5GSM_MissingOrUnknownDNN
 	case kind == ie.PDUSessType_IPv6:
 		return ie.Cause5GSM_PDUSessTypeIpv4OnlyAllowed
@@ -248,6 +250,11 @@ func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstR
 		return ie.Cause5GSM_InsufRsrc
 	}
 	return 0
+}
+
+// hasDNN reports whether a name is that of the network's data network, alone or with its operator identifier (TS 23.003 9.1.2, 9A).
+func (n *network) hasDNN(name string) bool {
+	return strings.EqualFold(name, n.access.DNN) || strings.EqualFold(name, fmt.Sprintf("%s.mnc%03s.mcc%s.gprs", n.access.DNN, n.plmn.MNC, n.plmn.MCC))
 }
 
 // activate asks the gNB of a connected UE for its session's resources (TS 38.413 8.2.1), with a NAS message or none.
@@ -267,14 +274,31 @@ func (e *Edge) activated(u *ue, ready []n2.SessionReady, isForSession bool) {
 		e.stop(&c.timer)
 	case ok:
 		e.stop(&c.timer)
+		c.establishing = 0
 		e.setDownlink(c, s.Downlink, s.Flows)
 		e.steer(u)
 	case isForSession:
 		e.stop(&c.timer)
-		e.counters[SessionsRejected]++
-		e.releaseSession(u, 0, ie.Cause5GSM_InsufRsrc)
+		e.notActivated(u)
 	}
 	e.resume(u)
+}
+
+// notActivated follows a gNB's refusal of a session's resources. One that the UE already has stays, for its next connection
+// (TS 23.502 4.2.3.2). A new one is rejected, since the gNB has not passed the accept on (4.3.2.2.1), and released in case it has.
+func (e *Edge) notActivated(u *ue) {
+	const cause = ie.Cause5GSM_InsufRsrc
+	c, id := u.conn, uint8(u.session.id)
+	e.counters[SessionsRejected]++
+	if c.establishing == 0 {
+		e.discardWaiting(u) // or it would be paged for them again at once
+		e.release(c, n2.ReleasedByCore)
+		return
+	}
+	e.say(u, e.wrapped(id, &nas.PDUSessEstRej{PDUSessId: id, PTI: c.establishing, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}))
+	c.establishing = 0
+	e.closeTunnel(c)
+	e.releaseSession(u, 0, cause)
 }
 
 // usable returns the UE's session among those that a gNB has set up. Its tunnel must end at the gNB's listed address, or a gNB
@@ -300,6 +324,7 @@ func (e *Edge) resourcesLost(u *ue, m *n2.PDUSessionResourceNotify) {
 	if m.LostFlows.Has(n2.DataFlow) || slices.Contains(m.LostSessions, u.session.id) {
 		e.release(u.conn, n2.ReleasedByCore)
 	}
+	e.resume(u)
 }
 
 // releaseSession ends a connected UE's session, and tells it (TS 24.501 6.3.3). The UE stays registered, and keeps its address.

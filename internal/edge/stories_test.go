@@ -104,7 +104,7 @@ func dissect(t *testing.T, messages []byte, headers ...string) string {
 func TestTsharkFindsNothingMalformed(t *testing.T) {
 	c := &capture{seen: map[string]bool{}}
 	t.Run("stories", func(t *testing.T) {
-		play(t, slices.Concat(gnbStories, registrationStories, sessionStories, idleStories, handoverStories, failureStories, overloadStories, smsStories), federation.Access{NullCiphering: true, SD: "00a1b2"}, c)
+		play(t, slices.Concat(gnbStories, registrationStories, sessionStories, idleStories, handoverStories, failureStories, overloadStories, smsStories, ueStories, conformanceStories), federation.Access{NullCiphering: true, SD: "00a1b2"}, c)
 	})
 	shown := dissect(t, c.n2.Bytes(), "-S", "38412,38412,60") + dissect(t, c.n3.Bytes(), "-u", "2152,2152")
 	for _, want := range []string{

@@ -85,7 +85,7 @@ type ue struct {
 	departure    *departure    // this edge is a handover's source
 	arrival      *arrival      // this edge is its target; one between two of its own gNBs has both
 
-	// ending is set once the core has ended its session, until the UE has been told.
+	// ending is set once the core has ended its session, or it is connected and barred, until the UE has been told.
 	ending          *ending
 	barWatch        timer // runs while a bar waits for the end of an emergency
 	radioCapability []byte
@@ -107,6 +107,8 @@ type ue struct {
 	hereSince          mono.Time      // when it last opened a connection here, or its context came
 	cameFrom           session.NodeID // the edge that its context came from, or came back from, unless it has connected since
 	unheard, moveTimer timer
+	paging             timer
+	moveFailed         bool // since it was last connected
 	inLine             bool // its moveTimer has expired, and it waits for room to move
 }
 
@@ -121,7 +123,6 @@ const (
 	securing
 	accepting // Registration Complete
 	renaming  // Configuration Update Complete
-	paging
 	modifying // PDU Session Modification Complete
 	releasingSession
 	deregistering
@@ -178,10 +179,11 @@ func (e *Edge) connect(u *ue, c *connection) {
 		e.leaveGNB(u)
 	}
 	u.conn, u.lastGNB, c.ue = c, c.gnb, u
-	u.hereSince, u.cameFrom = e.now, 0
+	u.hereSince, u.cameFrom, u.moveFailed = e.now, 0, false
 	c.emergency = u.session.emergency
 	e.touch(u)
 	e.stop(&u.unheard)
+	e.stop(&u.paging)
 	e.unplanMove(u)
 	if u.registered {
 		e.proxy.Locate(u.phone, u.cell)
@@ -206,6 +208,9 @@ func (e *Edge) relocate(u *ue, at n2.Location) {
 func (e *Edge) disconnected(u *ue) {
 	switch {
 	case u.gone:
+	case u.ending != nil && u.hasPhone: // it may not have heard of its bar
+		u.ending = nil
+		e.idle(u)
 	case !u.registered || u.ending != nil:
 		e.forget(u)
 	case u.departure != nil && u.departure.commanded:
@@ -237,6 +242,9 @@ func (e *Edge) rest(u *ue, wait time.Duration) {
 	if u.waiting {
 		e.packetWaits(u)
 	}
+	if e.isShutOut(u) && wait == 0 {
+		e.page(u)
+	}
 }
 
 // forget drops a UE, ends its session at the core, and releases whatever connections it has.
@@ -251,6 +259,7 @@ func (e *Edge) forgetBecause(u *ue, cause n2.Cause) {
 	e.abandonArrival(u)
 	e.finish(u)
 	e.stop(&u.unheard)
+	e.stop(&u.paging)
 	e.stop(&u.barWatch)
 	e.unplanMove(u)
 	e.stop(&u.voice.timer)

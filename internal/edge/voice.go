@@ -30,11 +30,15 @@ type voiceWatch struct {
 	timer     timer           // runs while inCall
 	since     mono.Time       // when its call began here
 	toldAt    mono.Time       // when its gateway was last told of a refusal
-	// refused is the change that the UE or its gNB last refused, or did not answer. It is not asked for again during this call.
-	refused pduSession
 	// asked is the change that is being made, and modified whether the gNB has answered for its part.
 	asked    pduSession
 	modified bool
+}
+
+// refusals is what is not asked for again on a connection, until its gNB changes or sets up again, or the UE's call ends.
+type refusals struct {
+	voiceFlow bool       // the gNB has had no room for one, or has given it up
+	change    pduSession // the last that the UE has refused, or that was never answered
 }
 
 // expedited is the first six bits of the IPv4 type of service that marks voice (DSCP 46).
@@ -70,25 +74,33 @@ func (e *Edge) watchVoice(u *ue) {
 	e.setInCall(u, u.voice.inCall && e.now.Sub(u.voice.heard) < voiceQuiet)
 	if u.voice.inCall {
 		e.after(&u.voice.timer, voiceQuiet, func() { e.watchVoice(u) })
-	} else {
-		u.voice.refused = pduSession{}
+	} else if u.conn != nil {
+		u.conn.refusals = refusals{}
 	}
 	e.resume(u)
 }
 
 // modifyIfDue brings a connected UE's session into line with its plan and its call (TS 24.501 6.3.2, TS 23.502 4.3.3.2).
 func (e *Edge) modifyIfDue(u *ue) {
+	c := u.conn
+	if u.session.flows.Has(n2.VoiceFlow) && !c.flows.Has(n2.VoiceFlow) {
+		c.refusals.voiceFlow = u.voice.inCall
+	}
 	want := pduSession{id: u.session.id, bitsPerS: rateOf(u.service), flows: onlyData, emergency: u.session.emergency}
-	if u.voice.inCall && (u.service.Voice || want.emergency) {
+	if u.voice.inCall && (u.service.Voice || want.emergency) && !c.refusals.voiceFlow {
 		want.flows = want.flows.With(n2.VoiceFlow)
 	}
-	if want == u.session || want == u.voice.refused {
+	if want == u.session || want == c.refusals.change {
 		return
 	}
-	c, add, remove := u.conn, want.flows&^u.session.flows, u.session.flows&^want.flows
+	add, remove := want.flows&^u.session.flows, u.session.flows&^want.flows
 	command := e.wrapped(uint8(want.id), modification(want, add, remove))
 	u.voice.asked, u.voice.modified = want, false
+	remove &= c.flows
 	c.flows &^= remove
+	if want.bitsPerS != u.session.bitsPerS {
+		u.session.bitsPerS = inDoubt(want.bitsPerS)
+	}
 	first := true
 	send := func() {
 		switch {
@@ -100,9 +112,26 @@ func (e *Edge) modifyIfDue(u *ue) {
 		first = false
 	}
 	e.begin(u, modifying, send, func() {
-		u.voice.refused = want
+		c.refusals.change = want
 		e.resume(u)
 	})
+}
+
+// inDoubt returns what a context says of a rate that the UE has been sent, and may or may not have. It is as good as that rate
+// for a gNB, and equal to neither that nor the one before. So whichever edge has the UE next tells it its plan's rate again.
+func inDoubt(bitsPerS uint64) uint64 { return bitsPerS - 1 }
+
+// awaitsModification reports whether a connection's UE lacks a change of its session that its gNB may have missed.
+func (c *connection) awaitsModification() bool {
+	return c.ue != nil && (c.ue.procedure == modifying || c.refusals != refusals{})
+}
+
+// modifyAfresh forgets what was asked of a connection's last gNB, or on its last association. resume asks again.
+func (e *Edge) modifyAfresh(c *connection) {
+	c.refusals = refusals{}
+	if c.ue.procedure == modifying {
+		e.finish(c.ue)
+	}
 }
 
 func modification(want pduSession, add, remove n2.Flows) *nas.PDUSessModCmd {
@@ -136,7 +165,8 @@ func (e *Edge) resourcesModified(u *ue, added n2.Flows) {
 	}
 	u.voice.modified = true
 	if u.voice.asked.flows&^u.session.flows&^added != 0 {
-		e.modificationAnswered(u, false) // it has no room for the flow
+		u.conn.refusals.voiceFlow = true
+		e.modificationAnswered(u, false)
 	}
 }
 
@@ -148,7 +178,7 @@ func (e *Edge) modificationAnswered(u *ue, taken bool) {
 	if taken {
 		u.session = u.voice.asked
 	} else {
-		u.voice.refused = u.voice.asked
+		u.conn.refusals.change = u.voice.asked
 		u.conn.flows &= u.session.flows
 	}
 	e.finish(u)

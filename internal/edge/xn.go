@@ -100,5 +100,6 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 			}
 		}
 	}
+	e.modifyAfresh(c)
 	e.stay(u)
 }

@@ -111,6 +111,10 @@ func (e Edge) Run(ctx context.Context) (err error) {
 		defer func() { err = errors.Join(err, memory.Close(l.stopping && l.leavesNothing())) }()
 		l.edge.RetainPaths(memory)
 	}
+	if memory, unusable := e.memory("roster1", mostMemoryBytes); unusable == nil {
+		defer func() { err = errors.Join(err, memory.Close(l.stopping && l.leavesNothing())) }()
+		l.edge.RetainConnections(memory)
+	}
 	if ues != nil {
 		if left := l.edge.Retain(mono.Now(), ues); left > 0 {
 			e.Log.Info("it goes on with the UEs of its last process", "ues", left)

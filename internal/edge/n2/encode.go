@@ -81,10 +81,11 @@ func (w *writer) message(m Message) ngap.Message {
 	case *Paging:
 		amf := m.GUAMI.ie()
 		name := &ie.FiveGSTMSI{AMFSetID: amf.AMFSetID, AMFPointer: amf.AMFPointer, FiveGTMSI: &ie.FiveGTMSI{Value: bits(uint32(m.TMSI), 32).Bytes}}
-		return &ngap.Paging{
-			UEPagingIdentity: &ie.UEPagingIdentity{Choice: name},
-			TAIListForPaging: &ie.TAIListForPaging{List: []ie.TAIListForPagingItem{{TAI: m.TAI.ie()}}},
+		areas := new(ie.TAIListForPaging)
+		for _, tai := range m.TAIs {
+			areas.List = append(areas.List, ie.TAIListForPagingItem{TAI: tai.ie()})
 		}
+		return &ngap.Paging{UEPagingIdentity: &ie.UEPagingIdentity{Choice: name}, TAIListForPaging: areas}
 
 	case *HandoverRequest:
 		return w.handoverRequest(m)

@@ -219,7 +219,7 @@ type (
 	Paging struct {
 		GUAMI GUAMI
 		TMSI  TMSI
-		TAI   TAI
+		TAIs  []TAI
 	}
 
 	// HandoverRequest asks the target to prepare for a UE (9.2.3.4).

@@ -45,6 +45,8 @@ type GNB struct {
 	Retains bool
 	// Full has it refuse handovers and voice flows.
 	Full bool
+	// NoSessions has it refuse the resources of every session.
+	NoSessions bool
 	// OnDownlink is given each packet that it takes from an edge, but for forwarded ones, and does not keep it. It may be nil.
 	OnDownlink func(u *UE, qfi uint8, packet []byte)
 
@@ -54,6 +56,8 @@ type GNB struct {
 	Refusal *ie.Cause
 	// Heard counts the NGAP messages that it has taken, by the name of their type, and the GTP-U ones other than packets.
 	Heard map[string]int
+	// PagedIn is how many tracking areas its last Paging named.
+	PagedIn int
 	// TurnedAway counts the connections that it has refused while its edge was overloaded.
 	TurnedAway int
 
@@ -190,6 +194,7 @@ func (g *GNB) take(b []byte, parsed ngap.Message, malformed error) {
 	case *ngap.OverloadStop:
 		g.overloaded = false
 	case *ngap.Paging:
+		g.PagedIn = len(m.TAIListForPaging.List)
 		name := m.UEPagingIdentity.Choice.(*ie.FiveGSTMSI).FiveGTMSI.Value
 		for _, u := range g.listeners[binary.BigEndian.Uint32(name)] {
 			g.cross(false, 0, u.paged)

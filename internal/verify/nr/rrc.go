@@ -154,7 +154,7 @@ func (r *rrc) setUpContext(m *ngap.InitialContextSetupRequest) {
 	r.down(func(u *UE) { u.secureRadio(m.SecurityKey.Value.Bytes) })
 	r.deliverNAS(m.NASPDU)
 	response := &ngap.InitialContextSetupResponse{AMFUENGAPID: r.amf, RANUENGAPID: r.ran}
-	if list := m.PDUSessionResourceSetupListCxtReq; list != nil {
+	if list := m.PDUSessionResourceSetupListCxtReq; list != nil && !r.gnb.NoSessions {
 		r.openSession(list.List[0].PDUSessionID, list.List[0].PDUSessionResourceSetupRequestTransfer)
 		item := ie.PDUSessionResourceSetupItemCxtRes{PDUSessionID: r.session, PDUSessionResourceSetupResponseTransfer: r.startBearer()}
 		response.PDUSessionResourceSetupListCxtRes = &ie.PDUSessionResourceSetupListCxtRes{List: []ie.PDUSessionResourceSetupItemCxtRes{item}}
@@ -166,6 +166,10 @@ func (r *rrc) setUpSession(m *ngap.PDUSessionResourceSetupRequest) {
 	asked := m.PDUSessionResourceSetupListSUReq.List[0]
 	if r.algorithms == nil || r.teid != 0 {
 		r.gnb.network.fault("gNB %d: a session is set up with no security, or twice", r.gnb.ID)
+	}
+	if r.gnb.NoSessions {
+		r.send(&ngap.PDUSessionResourceSetupResponse{AMFUENGAPID: r.amf, RANUENGAPID: r.ran})
+		return
 	}
 	r.openSession(asked.PDUSessionID, asked.PDUSessionResourceSetupRequestTransfer)
 	r.deliverNAS(asked.PDUSessionNASPDU)

@@ -47,6 +47,9 @@ func Uplink(teid uint32, qfi uint8, packet []byte) []byte {
 // Tunnel returns the TEID on which a connected UE's gNB sends its uplink.
 func (u *UE) Tunnel() uint32 { return u.rrc.uplink.teid }
 
+// Ciphers returns the NR encryption algorithms that a connected UE's gNB has been told that it has, with NEA1 in the highest bit.
+func (u *UE) Ciphers() byte { return u.rrc.algorithms.NRencryptionAlgorithms.Value.Bytes[0] }
+
 // AMFID returns the edge's ID for a connected UE's connection.
 func (u *UE) AMFID() int64 { return u.rrc.amf.Value }
 

@@ -37,6 +37,8 @@ type UE struct {
 	KeepsPartialContext bool
 	// SIMTakes is how long its SIM needs for each challenge. Further ones wait their turn.
 	SIMTakes time.Duration
+	// DistrustsPlainBackOff has it ignore the length of a T3346 that is not protected, as TS 24.501 5.5.1.2.5 demands.
+	DistrustsPlainBackOff bool
 	// IgnoresNAS has it answer nothing, as one that only replays what it has overheard.
 	IgnoresNAS bool
 	// OnPacket is given each IP packet that it receives, and does not keep it. It may be nil.
@@ -49,6 +51,7 @@ type UE struct {
 	Address          netip.Addr // valid while it has a session
 	DNS              netip.Addr
 	MTU              uint16
+	Areas            []ie.TrackingAreaId5GS
 	BitsPerS         uint64
 	HasVoiceFlow     bool
 	MMCause, SMCause uint8
@@ -103,7 +106,10 @@ const (
 	retryWait = 15 * time.Second
 	// reconnectWait stands for T3511, after a registration has lost its connection.
 	reconnectWait = 200 * time.Millisecond
-	maxUnsent     = 64
+	// abnormalWait is T3511 itself, after a rejection that names no time. plainBackOff is the least default of T3346.
+	abnormalWait = 10 * time.Second
+	plainBackOff = 15 * time.Minute
+	maxUnsent    = 64
 )
 
 // NewUE returns a UE that is switched off.

@@ -45,6 +45,7 @@ func (u *UE) hear(pdu []byte) {
 	case *nas.RegAccept:
 		u.Registrations++
 		u.EmergencyOffered, u.EmergencyOnly = m.NwFeatureSupport5GS != nil && m.NwFeatureSupport5GS.EMC != 0, m.RegResult5GS.EmergRegistered
+		u.Areas = m.TAIList.TAI
 		u.rename(m.GUTI5G)
 		u.say(&nas.RegComplete{})
 		u.accepted(m.PDUSessStatus)
@@ -167,7 +168,13 @@ func (u *UE) refused(cause uint8, backOff *ie.GPRSTimer2) {
 	case cause == ie.Cause5GMM_UEIdCannotBeDerivedByTheNw:
 		u.retry(0, again)
 	case cause == ie.Cause5GMM_Congestion && backOff != nil:
-		u.retry(2*time.Second*time.Duration(backOff.Value), again)
+		wait := 2 * time.Second * time.Duration(backOff.Value)
+		if !u.secured && u.DistrustsPlainBackOff {
+			wait = plainBackOff
+		}
+		u.retry(wait, again)
+	case cause == ie.Cause5GMM_Congestion:
+		u.retry(abnormalWait, again)
 	default:
 		u.on = false // its SIM counts as invalid until it is switched on again
 	}

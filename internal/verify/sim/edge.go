@@ -35,6 +35,7 @@ type edgeNode struct {
 	waiting  []func()     // what its gNBs have said while it was paused
 	slate    slate
 	paths    slate
+	roster   slate
 	dormant  map[session.ID]*handset
 	former   []*ueContext // of its last life, while its gNBs retain them
 	counted  []*counter   // of every context since the machine was last lost
@@ -137,7 +138,7 @@ func (e *edgeNode) kill() {
 	for _, c := range e.former {
 		c.lose()
 	}
-	e.slate, e.paths, e.former, e.counted = nil, nil, nil, nil
+	e.slate, e.paths, e.roster, e.former, e.counted = nil, nil, nil, nil, nil
 }
 
 // killProcess leaves the machine running, and its gNBs retain their UEs. That excuses no unbilled byte, and no lost session.

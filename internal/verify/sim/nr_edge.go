@@ -77,6 +77,7 @@ func (s *site) startWhole(cfg mesh.Config) (err error) {
 	s.proxy, s.copies, s.whole.OnSeal = s.whole.Proxy(), map[proxy.UE]*ueCopy{}, s.checkCount
 	s.proxy.SetWitness(s)
 	s.whole.RetainPaths(&s.paths)
+	s.whole.RetainConnections(&s.roster)
 	s.whole.Retain(s.clock.read(), &s.slate)
 	life := s.loop
 	w.after(w.between(ms, oneOf(w, 10*ms, 500*ms)), func() {
