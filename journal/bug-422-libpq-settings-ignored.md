@@ -7,6 +7,6 @@
 **The same elsewhere.** It also ignored a list of revoked certificates, a least TLS version, `PGREQUIREPEER` and `PGHOSTADDR`.
 
 **Fix.** One table has those settings. Each is obeyed, or refused by its name before anything connects. Where `PGREQUIRESSL=1` meets `sslmode=disable`, libpq goes by the second; `load` refuses, since one of the two is a mistake.
-A file `~/.postgresql/root.crl` that no setting names is still not read.
+The file `~/.postgresql/root.crl`, which libpq reads with no setting, is obeyed: a certificate that it lists is refused, and so is one whose issuer's list has expired. `TestTheDefaultListOfRevokedCertificatesIsObeyed` shows that.
 
 **Tests.** `TestLibpqsSettingsAreObeyedOrRefusedByName` and `TestNothingIsSentInClearIfTLSIsRequired`.

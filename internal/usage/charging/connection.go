@@ -66,7 +66,7 @@ func obeyLibpq(config *pgconn.Config) error {
 		}
 	}
 	c.DialFunc = c.dialer.DialContext
-	return nil
+	return c.obeyDefaultCRL()
 }
 
 // only accepts the values that ask for what pgx does anyway.
