@@ -5,6 +5,6 @@ It advises setting the file aside, which loses what the file knows of pools, lea
 
 **Fix.** A released binary cannot be changed. `baton upgrade phone-file` already prints the file as that release reads it, so the manual now puts that beside a copy of the keys.
 
-**What is left.** The copy has no `successors/`. After an earlier restore from the same directory, the operator must not give that restore's pool again.
+**Earlier restores.** The copy had no `successors/`, so an earlier restore's pool could be given out again. Those notes are now written as the last release reads them, and the manual copies them. `TestARestoreFinalisesNoUpgradeAndUndoesNone` checks their level.
 
 **Test.** `TestTheLastReleaseGoesForwardBackForwardAndIsFinalisedUnderCalls` ends by taking those steps.

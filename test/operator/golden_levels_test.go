@@ -38,6 +38,9 @@ func TestDataOfLevel3OpensWholeBeforeAndAfterItIsFinalised(t *testing.T) {
 func TestABackupOfLevel3Restores(t *testing.T) {
 	t.Parallel()
 	s, _ := restored(t, goldenLevel3)
+	if got := s.topology().LevelInForce(); got != 3 { // bug 881
+		t.Errorf("the restore has raised the level to %d", got)
+	}
 	var records []charging.Record
 	for line := range strings.Lines(s.ok("billing", "recover", filepath.Join(goldenLevel3, "backup"))) {
 		var r charging.Record

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,4 +108,38 @@ func TestAPlaneLeavesASkyWithShellsAndAnotherTakesItsPlace(t *testing.T) {
 		f.Cores = append(f.Cores, federation.Core{ID: 6, Name: "plane-4", Kind: federation.Plane, Shards: []federation.Shard{s.newShard()}})
 	}))
 	s.says(0, "every cell, all the time", "sky", "report")
+}
+
+// Bug 989.
+func TestAnAbandonedPlaneWaitsForNoOtherToDrain(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "2", "--replicas", "1", "--no-orbit")
+	s.provision(1)
+	s.street(1).attach("plane-2")
+	s.ok("down", "plane-1")
+	both := s.wish(func(f *federation.File) { f.Cores[1].Retire, f.Cores[2].Retire = true, true })
+	s.says(1, "plane-2 is still draining", "apply", "--no-start", "--wait", "1ms", "--abandon", "plane-1", both)
+	if kind := s.topology().Cores[1].Kind; kind != federation.Retired {
+		t.Errorf("plane-1 is still a %s", kind)
+	}
+}
+
+// Bug 936.
+func TestAGiverKeepsItsShareOfTheFreeAddresses(t *testing.T) {
+	t.Parallel()
+	const fixed, free = 23, 7
+	s := start(t, "--ground", "2", "--planes", "0", "--replicas", "1", "--pool", "10.1.0.0/26")
+	for i := range fixed {
+		s.ok("subscriber", "add", s.imsi(i), "--k", simK, "--opc", simOPc, "--home", "ground-1")
+		s.desk("ground-1.0.0").gets(200, "", "PUT", "/v1/subscribers/"+s.imsi(i)+"/address", "{}")
+	}
+	s.ok("apply", "--wait", "1m", s.wish(func(f *federation.File) { f.Cores[0].SubscribersAt = []string{"ground-1", "ground-2"} }))
+	if left := s.leaders().Shards[0].Leader.AddressesFree; left < free/2 || left > free/2+1 {
+		t.Errorf("the giver keeps %d of %d free addresses", left, free)
+	}
+	for _, text := range []string{s.ok("upgrade", "phone-file"), s.ok("bundle", "--phone", "--out", "-")} {
+		if strings.Contains(text, "unused:") {
+			t.Error("a file for the last release has a key that it refuses")
+		}
+	}
 }

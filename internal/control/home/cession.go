@@ -94,6 +94,18 @@ func (as *addresses) cede() {
 	as.wakeResting()
 }
 
+// unusedShare returns what federation.Rehoming.Unused is to be. Pools that are full or empty divide fairly wherever they are cut.
+func (as *addresses) unusedShare() uint16 {
+	var free, size uint64
+	for _, p := range as.logged {
+		if p.held > 0 && p.held < p.Size {
+			free += uint64(p.Size - p.held)
+			size += uint64(p.Size)
+		}
+	}
+	return uint16(free * federation.WholeShare / max(size, 1))
+}
+
 // takeCeded adds a pool. If it comes after a later version, some of it may have to go on.
 func (as *addresses) takeCeded(m *cededPool) {
 	as.setPools(append(as.logged, &m.pool))

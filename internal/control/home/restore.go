@@ -36,7 +36,7 @@ func (pv *provisioning) Load(r *admin.Load) (*admin.Results, error) {
 func (pv *provisioning) load(in *admin.Saved) admin.Outcome {
 	plan := pv.plans.named(in.Plan)
 	switch {
-	case in.IMSI.Key() == 0 && pv.HasRehomed() && pv.addresses.poolOf(in.FixedAddress) != nil:
+	case in.IMSI.Key() == 0 && (pv.HasRehomed() || len(pv.layout.Foreign) > 0) && pv.addresses.poolOf(in.FixedAddress) != nil:
 		pv.addresses.poolOf(in.FixedAddress).reserve(in.FixedAddress)
 		return admin.Unchanged
 	case in.IMSI.Key() == 0:

@@ -77,19 +77,21 @@ func (t *Topology) foundingAllotments(realms []Realm, place int, r Range) (block
 	return blocks
 }
 
-// cession is a home's giving up so many parts in wholeShare of the addresses that it has. In an open round only half of those go.
+// cession is a home's giving up so many parts in WholeShare of the addresses that it has. In an open round only half of those go.
 type cession struct {
 	from, to session.ShardID
 	share    uint64
+	unused   uint64 // see Rehoming.Unused
 	half     bool
 }
 
-const wholeShare = 1 << 16
+// WholeShare is the denominator of a share of a home's addresses.
+const WholeShare = 1 << 16
 
 // cessions weighs each slot as its part of its realm's weight.
 func (t *Topology) cessions(l *Layout) (cessions []cession) {
 	d, loads := (&Layout{Realms: l.Realms}).directory(), map[session.ShardID]uint64{}
-	slotWeight := func(r *RealmSlots) uint64 { return t.Core(r.Realm).weight() * wholeShare / uint64(len(r.Homes)) }
+	slotWeight := func(r *RealmSlots) uint64 { return t.Core(r.Realm).weight() * WholeShare / uint64(len(r.Homes)) }
 	for i := range d {
 		for _, home := range d[i].Homes {
 			loads[home] += slotWeight(&d[i])
@@ -98,14 +100,14 @@ func (t *Topology) cessions(l *Layout) (cessions []cession) {
 	for i, r := range l.Rehomings[:l.OpenRehomings] {
 		from, to, realm := r.From.ID(), r.To.ID(), d.Of(r.Realm)
 		moved := uint64(r.apply(realm.Homes)) * slotWeight(realm)
-		cessions = append(cessions, cession{from, to, moved * wholeShare / max(loads[from], 1), i >= l.DoneRehomings})
+		cessions = append(cessions, cession{from, to, moved * WholeShare / max(loads[from], 1), uint64(r.Unused), i >= l.DoneRehomings})
 		loads[from] -= moved
 		loads[to] += moved
 	}
 	return cessions
 }
 
-// cut takes the share from the end of the giver's blocks in one range. So it splits one block at most.
+// cut takes the share as one run of the giver's addresses in one range. So it splits two blocks at most.
 func (c cession) cut(blocks []Allotment) (kept, ceded []Allotment) {
 	var has uint64
 	for _, b := range blocks {
@@ -113,19 +115,24 @@ func (c cession) cut(blocks []Allotment) (kept, ceded []Allotment) {
 			has += uint64(b.Size)
 		}
 	}
-	due := uint32((has*c.share + wholeShare/2) / wholeShare)
+	due := uint32((has*c.share + WholeShare/2) / WholeShare)
+	after := uint32(((has-uint64(due))*c.unused + WholeShare/2) / WholeShare)
 	for i := len(blocks) - 1; due > 0; i-- {
-		b := &blocks[i]
+		b := blocks[i]
 		if b.Home != c.from {
 			continue
 		}
-		size := min(due, b.Size)
-		b.Size -= size
+		tail := min(after, b.Size)
+		size := min(due, b.Size-tail)
+		head := b.Size - size - tail
+		after -= tail
 		due -= size
-		ceded = append(ceded, b.with(Block{b.First + session.Address(b.Size), size}, c.from))
-		if b.Size == 0 {
-			blocks = slices.Delete(blocks, i, i+1)
+		if size == 0 && tail > 0 {
+			continue
 		}
+		ceded = append(ceded, b.with(Block{b.First + session.Address(head), size}, c.from))
+		left := []Allotment{b.with(Block{b.First, head}, c.from), b.with(Block{b.First + session.Address(head+size), tail}, c.from)}
+		blocks = slices.Replace(blocks, i, i+1, slices.DeleteFunc(left, func(a Allotment) bool { return a.Size == 0 })...)
 	}
 	return blocks, ceded
 }

@@ -51,7 +51,7 @@ type File struct {
 	Destinations    Destinations  `yaml:"destinations,omitempty"`       // the addresses that count as emergency, free or voice
 	Partners        []Partner     `yaml:"partners,omitempty"`           // up to 64 carriers whose subscribers may roam here
 	Restore         Restore       `yaml:"restore,omitempty"`            // the backup that the federation was made from; written by `baton init --from-backup`
-	FormerPools     []FormerPool  `yaml:"former_pools,omitempty"`       // addresses that phones of an earlier federation may still hold; only `baton init --from-backup` writes and reads them
+	FormerPools     []FormerPool  `yaml:"former_pools,omitempty"`       // addresses that phones of an earlier federation may still hold; written by `baton init --from-backup`
 	TopUpsKnownFrom time.Time     `yaml:"top_ups_known_from,omitempty"` // set after restoring a backup that had no top-ups' keys; an earlier payment is refused, since it may have been credited already
 	Credentials     []Credential  `yaml:"credentials,omitempty"`        // the nodes that have been revoked or renewed; written by `baton credentials`
 	Cores           []Core        `yaml:"cores"`                        // every core, in the order of their ids

@@ -33,6 +33,8 @@ type Layout struct {
 	DoneRehomings int        `yaml:"done_rehomings,omitempty"`
 	// The first InheritedRehomings are those of a federation that this one was made from.
 	InheritedRehomings int `yaml:"inherited_rehomings,omitempty"`
+	// InheritedLoans says that a restore may have given a home's subscribers fixed addresses of another's blocks. It needs level 5.
+	InheritedLoans bool `yaml:"inherited_loans,omitempty"`
 }
 
 // Realm is a founding ground core, as the name of a set of subscribers. SIMs name it, so it never changes.
@@ -146,6 +148,9 @@ func (l *Layout) validate(t *Topology) error {
 		return t.Is(core, Ground) && shard >= 0 && shard < len(t.Core(core).Shards)
 	}
 	mayAnchor := func(s ShardRef) bool { return s == ShardRef{} || t.Is(s.Core, Ground) && has(s.Core, s.Shard) }
+	if l.InheritedLoans && !t.AtLevel(level.V5) {
+		return errLayoutEdited
+	}
 	if l.Version == 0 || l.Reanchoring > Parting || len(l.Realms) == 0 || l.OpenRanges < 0 || l.OpenRanges > len(l.Ranges) {
 		return errLayoutEdited
 	}

@@ -40,5 +40,6 @@ func (f *File) ForPreviousRelease() File {
 	old := f.Clone()
 	old.Level, old.Access, old.Partners = min(old.Level, level.Previous), Access{}, nil
 	old.Restore.RanSeconds = 0
+	old.Layout = f.Layout.belowLevel5()
 	return old
 }

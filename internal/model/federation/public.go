@@ -17,6 +17,7 @@ func (f *File) Public() File {
 	public := f.Clone()
 	public.Access, public.Restore, public.FormerPools, public.TopUpsKnownFrom, public.Credentials = Access{}, Restore{}, nil, time.Time{}, nil
 	public.Level, public.Partners = min(f.Level, level.OfPhones), nil
+	public.Layout = f.Layout.belowLevel5()
 	var hidden uint16 // gateway nodes, each of which needs an address of its own
 	for i, c := range public.Cores {
 		if c.Kind == Edge {

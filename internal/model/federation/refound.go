@@ -1,6 +1,11 @@
 package federation
 
-import "slices"
+import (
+	"slices"
+
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+)
 
 // Refound suits a file that has grown to a new federation. That has the same homes, and no retired shards of planes.
 // It has the same ranges too unless the pools differ, so that fixed addresses can be restored.
@@ -74,4 +79,22 @@ func (f *File) layOutAfresh() {
 	}
 	f.Layout = &l
 	f.Open()
+}
+
+// MakeRoomFor lets a refounded file hold all that a backup of old has, whatever has been edited.
+// Records name their cores, so one that f lacks is kept as a name. In the same pools, a fixed address may now be in another home's block.
+func (f *File) MakeRoomFor(old *Topology) {
+	var oldPools []Pool
+	for _, was := range old.Cores {
+		oldPools = append(oldPools, was.Pools()...)
+		if !was.Kind.Stateless() && !slices.ContainsFunc(f.Cores, func(c Core) bool { return c.Name == was.Name }) {
+			f.Cores = append(f.Cores, Core{ID: session.CoreID(len(f.Cores) + 1), Name: was.Name, Kind: Retired})
+		}
+	}
+	l := f.LayoutInForce()
+	keepsAddresses := slices.ContainsFunc(l.Ranges, func(r Range) bool { return slices.ContainsFunc(oldPools, Pool{r.First, r.Size}.Overlaps) })
+	if keepsAddresses && len(l.homes()) > 1 && f.AtLevel(level.V5) {
+		l.InheritedLoans = true
+		f.setNextLayout(l)
+	}
 }

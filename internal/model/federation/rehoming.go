@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"baton/internal/base/yamlfile"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -24,6 +25,9 @@ type Rehoming struct {
 	To    ShardRef       `yaml:"to,flow"`
 	First int            `yaml:"first"`
 	Last  int            `yaml:"last"`
+	// Unused places the addresses that are ceded: so many parts in WholeShare of those that the giver keeps lie after them. It needs level 5.
+	// A home gives out a block from its start. If that part of the block is unused, both homes get their shares of the free addresses.
+	Unused uint16 `yaml:"unused,omitempty"`
 }
 
 // ShardRef is a shard, as the file writes it.
@@ -71,6 +75,27 @@ func (t *Topology) stepRehoming(l *Layout) bool {
 	return true
 }
 
+// PlaceCessions sets Unused in the rehomings that f announces, and that old lacks.
+func (f *File) PlaceCessions(old *Topology, unusedAt func(giver session.ShardID) uint16) {
+	for i := len(old.layout.Rehomings); i < len(f.Layout.Rehomings) && f.AtLevel(level.V5); i++ {
+		r := &f.Layout.Rehomings[i]
+		r.Unused = unusedAt(r.From.ID())
+	}
+}
+
+// belowLevel5 returns the layout for a reader that is of level 4, and allocates no address. It is nil if l is.
+func (l *Layout) belowLevel5() *Layout {
+	if l == nil {
+		return nil
+	}
+	old := *l
+	old.Rehomings, old.InheritedLoans = slices.Clone(l.Rehomings), false
+	for i := range old.Rehomings {
+		old.Rehomings[i].Unused = 0
+	}
+	return &old
+}
+
 // planRound leaves for a later round whatever would have a shard both give and take, since a taker's ids must be above its givers'.
 func (t *Topology) planRound() (round []Rehoming) {
 	for _, r := range t.WantedRehomings() {
@@ -95,7 +120,7 @@ func (t *Topology) WantedRehomings() (wanted []Rehoming) {
 		for _, giver := range slots.holders() {
 			for end := len(slots); surplus[giver] > 0; {
 				count := min(surplus[giver], -surplus[takers[0]])
-				r := Rehoming{realm.Realm, refTo(giver), refTo(takers[0]), slots[:end].countBack(giver, count), end - 1}
+				r := Rehoming{Realm: realm.Realm, From: refTo(giver), To: refTo(takers[0]), First: slots[:end].countBack(giver, count), Last: end - 1}
 				wanted, end = append(wanted, r), r.First
 				surplus[giver] -= count
 				surplus[takers[0]] += count
@@ -223,7 +248,7 @@ func (l *Layout) validateRehomings(t *Topology) error {
 	exists := func(s ShardRef) bool { return t.Core(s.Core) != nil && s.Shard >= 0 && s.Shard < MaxShards }
 	for i, r := range l.Rehomings {
 		realm := slices.IndexFunc(l.Realms, func(realm Realm) bool { return realm.Core == r.Realm })
-		if realm < 0 || r.First < 0 || r.Last >= l.Realms[realm].slotCount() || !exists(r.From) || !exists(r.To) || r.From == r.To {
+		if realm < 0 || r.First < 0 || r.Last >= l.Realms[realm].slotCount() || !exists(r.From) || !exists(r.To) || r.From == r.To || r.Unused != 0 && !t.AtLevel(level.V5) {
 			return yamlfile.At(errLayoutEdited, "rehomings", i)
 		}
 	}

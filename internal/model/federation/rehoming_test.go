@@ -87,6 +87,7 @@ func TestEveryStepKeepsOneAllocatorAndRisingPrefixes(t *testing.T) {
 		}
 		now = nextRevision(t, now, f)
 		for next, more := now.NextMoveStep(); more; next, more = now.NextMoveStep() {
+			next.PlaceCessions(now, func(giver session.ShardID) uint16 { return uint16(now.Revision%4) * 20_000 })
 			now = nextRevision(t, now, next)
 			checkAllocators(t, now)
 			round, open := now.PendingRehomings()

@@ -16,7 +16,7 @@ type HomeLayout struct {
 	Directory Directory
 	Issuers   Issuers
 	Blocks    []Allotment // its own
-	Foreign   []Allotment // the other homes', by address; listed only once there is a rehoming
+	Foreign   []Allotment // the other homes', by address; listed only if Topology.LendsAddresses
 
 	Anchorages  []Anchorage // by range
 	Reanchoring Reanchoring
@@ -91,7 +91,7 @@ func (t *Topology) homeLayout(shard session.ShardID, l *Layout) HomeLayout {
 		switch {
 		case a.Home == shard:
 			h.Blocks = append(h.Blocks, a)
-		case a.Size > 0 && len(l.Rehomings) > 0:
+		case a.Size > 0 && l.lends():
 			h.Foreign = append(h.Foreign, a)
 		}
 	}
@@ -132,6 +132,11 @@ func (t *Topology) indexLayout() {
 		}
 	}
 }
+
+// LendsAddresses reports whether a subscriber may have an address that another home allocates.
+func (t *Topology) LendsAddresses() bool { return t.layout.lends() }
+
+func (l *Layout) lends() bool { return len(l.Rehomings) > 0 || l.InheritedLoans }
 
 // LayoutVersion returns the version of the layout, which is zero until the federation first grows.
 func (t *Topology) LayoutVersion() uint64 { return t.layout.Version }

@@ -10,8 +10,10 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/history/assignment"
+	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/operator/api/client"
 )
 
 // From level 4, a backup has a file of each home's address assignments: a gob stream of pages, as package assignment codes them.
@@ -48,5 +50,24 @@ func (w *writer) assignments(ctx context.Context, home session.ShardID) error {
 			err = cmp.Or(err, pages.Encode(page))
 		}
 		return err
+	})
+}
+
+// loadAssignments has each record name its core by the id that the new federation has for it.
+func (b *Backup) loadAssignments(ctx context.Context, c *client.Client) error {
+	t, renumbered := c.Topology(), map[session.CoreID]session.CoreID{}
+	for _, was := range b.Topology.Cores {
+		renumbered[was.ID] = session.CoreID(slices.IndexFunc(t.Cores, func(is federation.Core) bool { return is.Name == was.Name }) + 1)
+	}
+	return loadPages(ctx, b, t, assignmentsExt, func(ctx context.Context, home session.ShardID, saved []byte) error {
+		var page []byte
+		err := assignment.Each(saved, func(r *assignment.Record) {
+			r.Core = renumbered[r.Core]
+			page = wire.Append(page, r)
+		})
+		if err != nil {
+			return err
+		}
+		return c.LoadAssignments(ctx, home, page)
 	})
 }

@@ -60,6 +60,7 @@ func TestASuccessorWaitsUntilNoOldAddressCanBeLive(t *testing.T) {
 				return
 			}
 			want := federation.Restore{Backup: "b", LostSeconds: 1000 + uint64((c.now.Sub(began) + clockSlack + 4*time.Hour).Seconds()), StartsClosed: true}
+			want.RanSeconds = 3601 // the successor has its forerunner's level
 			if err != nil || f.Restore != want || f.Generation <= old.Generation {
 				t.Errorf("got %+v in generation %d, %v; want %+v", f.Restore, f.Generation, err, want)
 			}

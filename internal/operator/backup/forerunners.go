@@ -56,10 +56,12 @@ func (b *Backup) forerunners() []forerunner {
 }
 
 // NoteSuccessor leaves word in the directory that has the keys of a federation that was made with them.
+// The last release can read it, since going back after `finalise` is a restore by that release.
 func NoteSuccessor(keysDir string, t *federation.Topology) error {
 	dir := filepath.Join(keysDir, successorsDir)
 	if err := durable.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	return t.Save(filepath.Join(dir, fmt.Sprintf("%d.yaml", t.Generation)))
+	note := t.ForPreviousRelease()
+	return note.Save(filepath.Join(dir, fmt.Sprintf("%d.yaml", t.Generation)))
 }

@@ -25,11 +25,12 @@ func (b *Backup) pagedFiles(exts ...string) (names []string) {
 	return names
 }
 
-// loadPages gives each file of a kind to some home of a new federation.
+// loadPages gives each file of a kind to some home of a new federation that has slots.
+// A home passes such state on when it gives away its last slot, so one that has none would take it along when it is removed.
 func loadPages[Page any](ctx context.Context, b *Backup, into *federation.Topology, ext string, load func(context.Context, session.ShardID, Page) error) error {
-	names, homes := b.pagedFiles(ext), into.Homes
+	names, homes := b.pagedFiles(ext), slices.DeleteFunc(slices.Clone(into.Homes), into.Issuers().Emptied)
 	return eachHome(ctx, into, func(ctx context.Context, home session.ShardID) (err error) {
-		for i := slices.Index(homes, home); i < len(names) && err == nil; i += len(homes) {
+		for i := slices.Index(homes, home); i >= 0 && i < len(names) && err == nil; i += len(homes) {
 			err = b.read(names[i], func(content io.Reader) error {
 				return eachPage(gob.NewDecoder(content), func(page Page) error { return load(ctx, home, page) })
 			})

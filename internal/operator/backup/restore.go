@@ -157,7 +157,7 @@ func (b *Backup) Load(ctx context.Context, c *client.Client, progress func(subsc
 	if err := b.loadConsumers(ctx, c); err != nil {
 		return Loaded{}, err
 	}
-	if err := loadPages(ctx, b, c.Topology(), assignmentsExt, c.LoadAssignments); err != nil {
+	if err := b.loadAssignments(ctx, c); err != nil {
 		return Loaded{}, err
 	}
 	if err := loadPages(ctx, b, c.Topology(), noticesExt, c.LoadNotices); err != nil {
@@ -237,7 +237,7 @@ func (l *loader) add(ctx context.Context, s *model.Provisioned) error {
 // lenderOf returns the home that allocates an address, if a subscriber of another may have that, and otherwise zero.
 func (l *loader) lenderOf(a session.Address) session.ShardID {
 	t := l.client.Topology()
-	if a == 0 || len(t.Issuers()) == 0 {
+	if a == 0 || !t.LendsAddresses() {
 		return 0
 	}
 	if l.blocks == nil {

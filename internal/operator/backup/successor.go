@@ -64,6 +64,7 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 		if err := was.leavePools(f, stopped, now); err != nil {
 			return err
 		}
+		f.Level = max(f.Level, was.Level) // a restore neither finalises an upgrade nor undoes that
 		since := now.Sub(b.Began) + clockSlack
 		if b.OlderDisks { // the time that a loss has skipped for may begin before the backup
 			since += admin.LongestLoss
@@ -92,6 +93,7 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 		f.TopUpsKnownFrom = finished.UTC().Truncate(time.Second).Add(time.Second)
 	}
 	f.Generation = federation.NewGeneration(made)
+	f.MakeRoomFor(old)
 	return nil
 }
 

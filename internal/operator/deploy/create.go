@@ -75,7 +75,9 @@ func complete(f federation.File, keys HomeKeys) (*federation.Topology, error) {
 	public := aka.PublicKey(keys.Home)
 	f.HomePublicKey = hex.EncodeToString(public[:])
 	f.Format = cmp.Or(f.Format, federation.Format)
-	f.Level = cmp.Or(f.Level, level.Newest)
+	if f.Restore.Backup == "" { // a successor has its forerunners' level, and level 3 is written as none
+		f.Level = cmp.Or(f.Level, level.Newest)
+	}
 	f.Generation = cmp.Or(f.Generation, federation.NewGeneration(time.Now()))
 	if _, err := f.Sky(); err != nil {
 		return nil, yamlfile.At(err, "orbit")

@@ -31,6 +31,9 @@ func (r *Reshaper) checkLayout(p *Plan) error {
 	if err := federation.CheckRoutable(p.wish.Ranges()[len(p.from.Ranges()):]); err != nil {
 		return err
 	}
+	if err := p.from.CheckFormerPools(p.wish.Ranges()[len(p.from.Ranges()):], time.Now()); err != nil {
+		return err
+	}
 	for _, edge := range p.wish.Edges() {
 		c, was := p.wish.Core(p.wish.CoreOfEdge(edge)), p.from.Core(p.wish.CoreOfEdge(edge))
 		sameFate := func(a, b federation.Shard) bool { return a.Retire == b.Retire }
@@ -111,11 +114,10 @@ func (r *Reshaper) openLayout(ctx context.Context) error {
 
 // awaitClosed waits until the closed shards serve nobody.
 func (r *Reshaper) awaitClosed(ctx context.Context) error {
-	t := r.topology()
-	if len(t.ClosedShards()) == 0 {
+	closed := r.topology().ClosedShards()
+	if len(closed) == 0 {
 		return nil
 	}
-	closed := slices.DeleteFunc(t.ClosedShards(), r.abandons)
 	if err := r.awaitLayout(ctx, closed); err != nil {
 		return err
 	}

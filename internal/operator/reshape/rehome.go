@@ -75,6 +75,9 @@ func (r *Reshaper) move(ctx context.Context) error {
 		if err := r.awaitMoveStep(ctx); err != nil {
 			return err
 		}
+		if err := r.placeCessions(ctx, &next); err != nil {
+			return err
+		}
 		if err := r.Publish(ctx, next); err != nil {
 			return err
 		}
@@ -82,6 +85,19 @@ func (r *Reshaper) move(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// placeCessions has the givers of a round that a step announces keep their shares of their free addresses.
+func (r *Reshaper) placeCessions(ctx context.Context, next *federation.File) error {
+	status, err := r.Client.Status(ctx)
+	leaders := status.Leaders()
+	next.PlaceCessions(r.topology(), func(giver session.ShardID) uint16 {
+		if leaders[giver] == nil { // it keeps some addresses at each end
+			return federation.WholeShare / 2
+		}
+		return leaders[giver].Rehoming.Unused
+	})
+	return err
 }
 
 // awaitMoveStep waits for both kinds of move. The last thing before a switch of anchors is the check that they are reached.

@@ -23,16 +23,13 @@ import (
 const lastReadings = 4 * time.Second
 
 // retire finishes any change of the layout. Subscribers and ranges move while shards and cores drain.
-// But a move waits for every shard, so those that are abandoned must go first.
+// Those that are abandoned go first, since a move waits for every shard, and another's drain may never end.
 func (r *Reshaper) retire(ctx context.Context, behind []session.NodeID) ([]session.NodeID, error) {
 	if r.LeaveRetiring {
 		return behind, nil
 	}
 	before := r.topology().Revision
-	steps := []step{r.openLayout, together(r.awaitClosed, r.drainCores, r.move), r.removeClosed, r.removePlanes, r.removeGrounds}
-	if len(r.Abandoned) > 0 {
-		steps = []step{r.openLayout, r.awaitClosed, r.removeClosed, r.drainCores, r.removePlanes, r.move, r.removeGrounds}
-	}
+	steps := []step{r.openLayout, r.removeAbandoned, together(r.awaitClosed, r.drainCores, r.move), r.removeClosed, r.removePlanes, r.removeGrounds}
 	for _, take := range steps {
 		if err := take(ctx); err != nil {
 			return nil, err
@@ -75,7 +72,7 @@ func drains(c federation.Core) bool { return c.Retire && len(c.ShardIDs()) > 0 }
 
 // drainCores drains the cores that the file asks to have retired.
 func (r *Reshaper) drainCores(ctx context.Context) error {
-	draining := slices.DeleteFunc(slices.Clone(r.topology().Cores), func(c federation.Core) bool { return !drains(c) || slices.Contains(r.Abandoned, c.Name) })
+	draining := slices.DeleteFunc(slices.Clone(r.topology().Cores), func(c federation.Core) bool { return !drains(c) })
 	for _, core := range draining {
 		if err := await(ctx, r.Machine.Patience, r.Say, func() error { return checkNoArrivals(ctx, r.Client, core) }); err != nil {
 			return err
@@ -115,6 +112,25 @@ func (r *Reshaper) removePlanes(ctx context.Context) error {
 		return nil
 	}
 	return r.remove(ctx, afterRetiring(t))
+}
+
+// removeAbandoned takes the planes and shards out of the file that are to have no drain.
+func (r *Reshaper) removeAbandoned(ctx context.Context) error {
+	if len(r.Abandoned) == 0 {
+		return nil
+	}
+	t := r.topology()
+	without := t.Clone()
+	shards := slices.DeleteFunc(t.ClosedShards(), func(s session.ShardID) bool { return !r.abandons(s) })
+	if len(shards) > 0 {
+		without.RemoveClosed(shards)
+	}
+	for _, c := range t.Cores {
+		if c.Kind == federation.Plane && slices.Contains(r.Abandoned, c.Name) {
+			without.BuryCore(c.ID)
+		}
+	}
+	return r.remove(ctx, without)
 }
 
 // remove publishes a file that lacks some nodes, and stops those of them that run on this machine.

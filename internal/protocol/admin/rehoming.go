@@ -21,6 +21,8 @@ type Rehoming struct {
 
 	ForLeaving       int `json:"for_leaving,omitempty" doc:"Entries that it has yet to send to ground shards which are being retired, or to get through them"`
 	RestingAddresses int `json:"resting_addresses,omitempty" doc:"Addresses that were fixed at a later home, and that it cannot give out yet"`
+
+	Unused uint16 `json:"unused,omitempty" doc:"The free addresses in 65,536, of its blocks that are partly in use"`
 }
 
 // LeaveOutRehomed drops the items whose outcome is Rehomed, so that a repeat does not take them for done.
