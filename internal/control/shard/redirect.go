@@ -120,13 +120,14 @@ func (s *Shard) bookkeeper() *home.Bookkeeper {
 	return s.lead.books
 }
 
+// entriesForLeaving counts what must arrive before a ground shard is removed. The first is never removed, and is sent texts for ever.
 func (s *Shard) entriesForLeaving() (entries int) {
 	t := s.cfg.Topology
 	if s.ground && slices.ContainsFunc(t.GroundShards, t.Leaving) {
 		entries = s.machine.home.Rehoming.AwaitedMarkers(t.Gone)
 	}
 	for _, o := range s.machine.streams.Outboxes {
-		if to := o.Key.Peer; t.Is(to.Core(), federation.Ground) && t.Leaving(to) {
+		if to := o.Key.Peer; t.Is(to.Core(), federation.Ground) && t.Leaving(to) && to != t.PlansKeeper() {
 			entries += o.Len()
 		}
 	}
