@@ -7,6 +7,6 @@
 
 **Fix.** An edge that its core hears is refused as a gateway is, for a renewal or a move. To restart it instead would drop its gNBs' associations unasked, and cannot be done from another machine.
 
-**What is left.** An edge whose core does not answer is not known to run, and is renewed.
+An edge whose core does not answer may be running, so it is refused too, unless it has been revoked. `TestNoEdgeThatMayBeRunningIsShutOut` shows that.
 
 **Test.** `TestAnEdgeIsAddedRestartedAndRevoked`.

@@ -67,13 +67,13 @@ func finaliseCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "finalise",
 		Short: "Raise the federation to this release's level, after which the earlier release cannot run",
-		Long: "Finalise checks that every node and gateway runs this release, and then applies a revision of the federation file with its level.\n" +
+		Long: "Finalise checks that every node, gateway and edge runs this release, and then applies a revision of the federation file with its level.\n" +
 			"That turns on whatever the release changes in stored data and messages. It needs secrets/, and exits as `baton apply` does.",
 		Args: cobra.NoArgs,
 	}
 	reshapeFlags(cmd)
 	check := cmd.Flags().Bool("check", false, "only check, and print what would be done")
-	stopped := cmd.Flags().StringSlice("stopped", nil, "`nodes` or gateways that do not run, and whose machines have this release")
+	stopped := cmd.Flags().StringSlice("stopped", nil, "`nodes`, gateways or edges that do not run, and whose machines have this release")
 	cmd.RunE = withReshaper(dir, func(cmd *cobra.Command, r *reshape.Reshaper) error {
 		raised := r.Client.Topology().Clone()
 		if raised.Level != level.Newest { // otherwise this finishes a run that was killed
@@ -86,17 +86,19 @@ func finaliseCommand(dir *string) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := apply(cmd, r, wish, *check); err != nil || *check {
+		err = apply(cmd, r, wish, *check)
+		published := err == nil || errors.Is(err, errVerdict) && r.Client.Topology().Level == level.Newest // a stopped node takes it later
+		if !published || *check {
+			return err
+		}
+		if err := nameUnboundTokens(cmd, *dir); err != nil {
 			return err
 		}
 		if err := r.AwaitLevel(cmd.Context()); err != nil {
 			return verdictOf(cmd, err)
 		}
-		if err := nameUnboundTokens(cmd, *dir); err != nil {
-			return err
-		}
-		return say(cmd, "The federation is at level %d.\n"+
-			"A billing job of the earlier release now delivers nothing, so restart any that is left with this one.", level.Newest)
+		return cmp.Or(say(cmd, "The federation is at level %d.\n"+
+			"A billing job of the earlier release now delivers nothing, so restart any that is left with this one.", level.Newest), err)
 	})
 	return cmd
 }

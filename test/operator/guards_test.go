@@ -294,3 +294,15 @@ func TestARevocationTakesNoSilenceForAShardThatHasStopped(t *testing.T) {
 	defer s.signal("ground-1.0.2", syscall.SIGCONT)
 	s.says(2, "would lose its majority and stop", "credentials", "revoke", "ground-1.0.1", "--no-start", "--wait", "1s")
 }
+
+// Bugs 511 and 981.
+func TestNoEdgeThatMayBeRunningIsShutOut(t *testing.T) {
+	t.Parallel()
+	s := startWithEdges(newSite(t))
+	s.shows(`edge-1.0.0 waits for gNB 1`)
+	s.says(2, "edge-1.0.0 is running", "apply", s.wish(func(f *federation.File) {
+		f.Cores[s.topology().Edges()[0].Core()-1].Shards[0].Nodes[0].Retire = true
+	}))
+	s.ok("down", "plane-1")
+	s.says(2, "edge-1.0.0 may be running", "credentials", "renew", "edge-1", "--no-start")
+}

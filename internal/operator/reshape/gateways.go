@@ -20,13 +20,14 @@ const gatewayPatience = 4 * time.Second
 // hearsay is what the ground nodes know of the gateway nodes, which have no API.
 type hearsay struct {
 	up, joined map[session.NodeID]bool
+	unknown    map[session.NodeID]bool // edges whose cores do not answer
 	revision   map[session.NodeID]uint64
 	reports    []admin.GatewayFile
 	files      []admin.PeerFile
 }
 
 func (r *Reshaper) askAboutGateways(ctx context.Context, t *federation.Topology) hearsay {
-	h := hearsay{up: map[session.NodeID]bool{}, joined: map[session.NodeID]bool{}, revision: map[session.NodeID]uint64{}}
+	h := hearsay{up: map[session.NodeID]bool{}, joined: map[session.NodeID]bool{}, unknown: map[session.NodeID]bool{}, revision: map[session.NodeID]uint64{}}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	for _, id := range reachableGround(t) {
@@ -57,7 +58,7 @@ func (r *Reshaper) askAboutEdges(ctx context.Context, t *federation.Topology, h 
 	for _, id := range t.Edges() {
 		leader := leaders[t.CoreOfEdge(id).Shard(0)]
 		if leader == nil {
-			h.joined[id] = true
+			h.joined[id], h.unknown[id] = true, true
 		} else if report := leader.Edge(id); report != nil {
 			h.up[id], h.joined[id], h.revision[id] = true, true, report.Revision
 		}
@@ -86,9 +87,13 @@ func (r *Reshaper) checkGatewayChanges(ctx context.Context, from, wish *federati
 	return errors.Join(why, ctx.Err())
 }
 
-// displaced lists the gateway nodes and edges that need a new process to get from one file to the other.
+// displaced lists the gateway nodes and edges that need a new process to get from one file to the other, and the edges that are retired.
+// A gateway node that is retired is still heard, and others take its calls. Neither holds for an edge.
 func displaced(from, wish *federation.Topology) []session.NodeID {
-	return slices.DeleteFunc(slices.Concat(from.GatewaysInService(), from.Edges()), func(id session.NodeID) bool { return !needsRestart(from, wish, id) })
+	return slices.DeleteFunc(slices.Concat(from.GatewaysInService(), from.Edges()), func(id session.NodeID) bool {
+		retired := from.EdgeOf(id) != nil && wish.EdgeOf(id) == nil
+		return !retired && !needsRestart(from, wish, id)
+	})
 }
 
 func (h hearsay) allows(from, wish *federation.Topology) error {
@@ -96,6 +101,9 @@ func (h hearsay) allows(from, wish *federation.Topology) error {
 	for _, id := range displaced(from, wish) {
 		if runs(id) {
 			return fmt.Errorf("%s is running, and would be shut out before its counts are saved; stop it first, or revoke it if it was stolen", from.NodeName(id))
+		}
+		if h.unknown[id] && !from.Revoked(id) && wish.EdgeOf(id) != nil {
+			return fmt.Errorf("%s may be running, since its core does not answer, and would be shut out; bring that core back, or stop the edge and revoke it first", from.NodeName(id))
 		}
 	}
 	for _, id := range from.GatewaysInService() {

@@ -18,13 +18,13 @@ const releasePatience = 4 * time.Second
 
 // checkLevel refuses to raise the level unless every node and gateway that may run again is known to speak it.
 // One that does not would stop at its next log entry, or lose the messages of its peers.
-func (r *Reshaper) checkLevel(ctx context.Context, p *Plan) error {
+func (r *Reshaper) checkLevel(ctx context.Context, from, to *federation.Topology) error {
 	for _, name := range r.Stopped {
-		if _, err := p.from.NodeNamed(name); err != nil {
+		if _, err := from.NodeNamed(name); err != nil {
 			return err
 		}
 	}
-	if p.wish.Level == p.from.Level {
+	if to.Level == from.Level {
 		return nil
 	}
 	var why error
@@ -32,7 +32,7 @@ func (r *Reshaper) checkLevel(ctx context.Context, p *Plan) error {
 		var releases model.Releases
 		releases, why = r.Client.Releases(ctx)
 		if why == nil {
-			why = allSpeak(p.from, p.wish.Level, releases, r.Stopped)
+			why = allSpeak(from, to.Level, releases, r.Stopped)
 		}
 		return why
 	})

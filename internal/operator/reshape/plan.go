@@ -169,7 +169,7 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 	if err := r.checkRehoming(ctx, p); err != nil {
 		return err
 	}
-	if err := r.checkLevel(ctx, p); err != nil {
+	if err := r.checkLevel(ctx, p.from, p.wish); err != nil {
 		return err
 	}
 	if err := r.checkGatewayChanges(ctx, p.from, p.wish); err != nil {
@@ -254,6 +254,8 @@ func (p *Plan) describe() {
 			line("Add the edge %[1]s. It serves when you run `baton up %[1]s` on its machine.", c.Name)
 		case slices.Contains(p.founded, c.ID):
 			line("Add the %s %s.", c.Kind, c.Name)
+		case from.EdgeOf(c.ID.Shard(0).Node(0)) != nil && c.Shards[0].Nodes[0].Retire:
+			line("Retire the edge %s.", c.Name)
 		case was != nil && !slices.Equal(was.Routes, c.Routes):
 			line("Change the routes of %s from %v to %v.", c.Name, was.Routes, c.Routes)
 		case was != nil && !reflect.DeepEqual(from.EdgeOf(c.ID.Shard(0).Node(0)), wish.EdgeOf(c.ID.Shard(0).Node(0))):

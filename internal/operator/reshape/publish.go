@@ -102,7 +102,10 @@ func (r *Reshaper) inForce(ctx context.Context, wish *federation.Topology) (*fed
 		return nil, errNoGround
 	case saved.Revision > latest.Revision:
 		saved = saved.WithRevoked(credentials)
-		return saved, saved.Succeeds(latest)
+		if err := saved.Succeeds(latest); err != nil {
+			return nil, err
+		}
+		return saved, r.checkLevel(ctx, latest, saved) // a machine may have gone back since that run
 	case saved.Revision < latest.Revision && !r.drafted(latest):
 		return nil, fmt.Errorf("this machine's %s is refused: %w; `baton pull` brings it up to date", federation.FileName, saved.Succeeds(latest))
 	}
