@@ -10,4 +10,4 @@ All three sites showed `0/3`, though six of the nine nodes were running. An oper
 
 **Fix.** It also keeps the answers of a silent shard's nodes, and prints a line for each. That adds at most 0.2 s, since those requests were already under way beside the 1.5 s wait for the shard. `TestStatusSaysWhatAStoppedShardWaitsFor` shows it.
 
-**Left.** The table of sites still counts such nodes as down.
+The table of sites counts such nodes as up too, which `TestAFederationWithNoSitesIsRepairedByMachine` checks.

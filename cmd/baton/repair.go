@@ -58,15 +58,23 @@ func (r *repair) nodes(t *federation.Topology) (waiting, placed []session.NodeID
 	return deploy.GroundNodesAt(t, r.site), placed
 }
 
+func (r *repair) findsSite(t *federation.Topology) bool {
+	return len(deploy.GroundNodesAt(t, r.site))+len(deploy.MovedFrom(t, r.site)) > 0
+}
+
 // run works out the file that the repair wants, and applies it.
 func (r *repair) run(cmd *cobra.Command, reshaper *reshape.Reshaper) error {
 	ctx, began := cmd.Context(), time.Now()
-	wish, err := r.wish(ctx, reshaper.Client)
+	t := reshaper.Client.Topology()
+	if !r.findsSite(t) {
+		t = deploy.WithSitesByMachine(t)
+	}
+	wish, err := r.wish(ctx, reshaper.Client, t)
 	if err != nil {
 		return err
 	}
 	if !r.back { // their disks stay at the lost site
-		leaving, _ := r.nodes(reshaper.Client.Topology())
+		leaving, _ := r.nodes(t)
 		reshaper.Emptied = append(reshaper.Emptied, leaving...)
 	}
 	reshaper.LeaveRetiring = true
@@ -96,9 +104,8 @@ func (r *repair) run(cmd *cobra.Command, reshaper *reshape.Reshaper) error {
 	return say(cmd, "%d nodes are ready at other sites after %v. When %s is back, run `baton repair %[3]s --return`.", len(plan.Awaited), took, r.site)
 }
 
-func (r *repair) wish(ctx context.Context, c *client.Client) (*federation.Topology, error) {
-	t := c.Topology()
-	if len(deploy.GroundNodesAt(t, r.site))+len(deploy.MovedFrom(t, r.site)) == 0 {
+func (r *repair) wish(ctx context.Context, c *client.Client, t *federation.Topology) (*federation.Topology, error) {
+	if !r.findsSite(t) {
 		return nil, fmt.Errorf("no ground node is at a site named %.70q, or has been moved from one; `baton status` lists the sites", r.site)
 	}
 	waiting, _ := r.nodes(t)
@@ -145,7 +152,7 @@ func (r *repair) hosts(t *federation.Topology, status model.Status) (hosts []dep
 		}
 		hosts = append(hosts, deploy.Host{Site: site, Address: parsed[0]})
 	}
-	for _, site := range status.Sites {
+	for _, site := range model.StatusOf(t, status.Shards).Sites {
 		if len(r.to) == 0 && site.NodesUp > 0 {
 			hosts = append(hosts, deploy.HostsAt(t, site.Name)...)
 		}

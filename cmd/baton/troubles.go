@@ -58,7 +58,7 @@ func machineFindings(t *federation.Topology, dir string, answers []client.NodeAn
 		// A plane is shown the reader's token, which may have been revoked on purpose.
 		unknownToken := refused && refusal.Status == http.StatusUnauthorized && t.Is(a.ID.Core(), federation.Ground)
 		if unknownToken || a.Tokens.Digest != "" && a.Tokens.Digest != latest.Digest {
-			add(admin.TokensMissed, "it goes by other tokens, and may take one that was revoked; run `baton apply`")
+			add(admin.TokensMissed, "it goes by other tokens, and may take one that was revoked; run `baton apply`, after `baton pull` if another operator has changed them")
 		}
 		if distrust, ok := errors.AsType[*tls.CertificateVerificationError](a.Err); ok {
 			add(admin.CertificateRefused, "its API's certificate is refused: "+distrust.Err.Error())
@@ -84,6 +84,7 @@ func diagnose(t *federation.Topology, status model.Status, machines findings) (t
 			troubles = append(troubles, fmt.Sprintf("%[1]s is lost: no shard hears its nodes there. If it stays away, run `baton repair %[1]s`", site.Name))
 		}
 	}
+	troubles = append(troubles, lostMachines(t, status)...)
 	for _, c := range t.Credentials {
 		if c.Revoked {
 			troubles = append(troubles, fmt.Sprintf("%[1]s is revoked; `baton credentials renew %[1]s` lets it in again with new credentials", c.Node))
@@ -120,6 +121,21 @@ func diagnose(t *federation.Topology, status model.Status, machines findings) (t
 		}
 	}
 	return troubles, notes
+}
+
+// lostMachines is for a federation whose file names no sites. A repair counts each of its machines as one.
+func lostMachines(t *federation.Topology, status model.Status) (troubles []string) {
+	sited := deploy.WithSitesByMachine(t)
+	if sited == t {
+		return nil
+	}
+	for _, site := range model.StatusOf(sited, status.Shards).Sites {
+		if site.Lost {
+			troubles = append(troubles, fmt.Sprintf("the machine %v is lost: no shard hears its ground nodes. If it stays away, run `baton repair %s`",
+				deploy.HostsAt(sited, site.Name)[0].Address, site.Name))
+		}
+	}
+	return troubles
 }
 
 // diagnoseLeaderless says which nodes of the silent shards do not answer, and what the others are waiting for.

@@ -256,3 +256,17 @@ func TestStatusWarnsOfWhatOneSiteHolds(t *testing.T) {
 	s.ok("apply", "--at-once")
 	s.statusShows("the loss of site-2 would leave no majority of ground-2.0;", "site-1 holds the only gateway to 0.0.0.0/0")
 }
+
+// Bug 935.
+func TestAFederationWithNoSitesIsRepairedByMachine(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "2", "--planes", "0", "--host", "127.0.0.1,127.0.0.2,127.0.0.3")
+	s.ok("down", "ground-1.0.2", "ground-2.0.2")
+	s.reports("baton repair site-3")
+	s.says(0, "2 nodes are ready at other sites", "repair", "site-3", "--to", "spare=127.0.0.4", "--wait", "40s")
+	s.allIsWell()
+	s.says(0, "site-3 has its 2 nodes again", "repair", "site-3", "--return", "--wait", "40s")
+
+	s.ok("down", "ground-2.0.1", "ground-2.0.2")
+	s.shows(`ground-2.0 +\? (?s:.*)\nsite-1 +2/2 `) // bug 850: the stopped shard's last node is up
+}

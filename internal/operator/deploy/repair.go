@@ -31,6 +31,31 @@ func hostOf(t *federation.Topology, id session.NodeID) Host {
 	return Host{t.SiteName(t.Site(id)), n.Address.Addr(), n.Host, n.Listen}
 }
 
+// WithSitesByMachine returns t with a site for each machine of its ground nodes, numbered in file order.
+// It is t itself if that names a ground node's site, or has too few such machines to survive the loss of one.
+func WithSitesByMachine(t *federation.Topology) *federation.Topology {
+	f := t.Clone()
+	var machines []string
+	for _, shard := range t.GroundShards {
+		nodes := f.Cores[shard.Core()-1].Shards[shard.Index()].Nodes
+		for r, n := range nodes {
+			if n.Site != "" {
+				return t
+			}
+			machine := cmp.Or(n.Host, n.Address.Addr().String())
+			if !slices.Contains(machines, machine) {
+				machines = append(machines, machine)
+			}
+			nodes[r].Site = federation.NumberedSite(slices.Index(machines, machine) + 1)
+		}
+	}
+	sited, err := federation.New(f) // fails if a plane has such a name
+	if err != nil || len(machines) < federation.MinSites {
+		return t
+	}
+	return sited
+}
+
 // HostsAt lists the machines that have a ground node at a site.
 func HostsAt(t *federation.Topology, site string) []Host {
 	var hosts []Host

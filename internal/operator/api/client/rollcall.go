@@ -70,7 +70,21 @@ func (c *Client) RollCall(ctx context.Context) (model.Status, []NodeAnswer, erro
 	if err != nil {
 		return status, nil, err
 	}
-	return status, awaitAnswers(t, status, questions), nil
+	answers := awaitAnswers(t, status, questions)
+	countLeaderless(t, status.Sites, answers)
+	return status, answers, nil
+}
+
+// countLeaderless counts the nodes that answer for themselves as up, where their shard has no leader to say so.
+func countLeaderless(t *federation.Topology, sites []model.SiteStatus, answers []NodeAnswer) {
+	for _, a := range answers {
+		i := slices.IndexFunc(sites, func(s model.SiteStatus) bool { return s.NodesUnknown > 0 && s.Name == t.SiteName(t.Site(a.ID)) })
+		if a.Leaderless && a.Err == nil && i >= 0 {
+			sites[i].NodesUnknown--
+			sites[i].NodesUp++
+			sites[i].Lost = false
+		}
+	}
 }
 
 // firstHomes returns one home of each of a few cores. Their nodes are asked first, since an answer would otherwise wait behind a thousand handshakes.
