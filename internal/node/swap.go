@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"baton/internal/base/fanout"
@@ -14,11 +15,17 @@ import (
 	"baton/internal/protocol/signed"
 )
 
-// Every second a follower tells its leader which release it runs, and each tells the other which tokens are in force.
+// Every second a node tells its leader which release it runs, and each tells the other which tokens are in force.
 // Below level 4 there is no gossip, so those calls also carry the federation file, and a ground leader makes them to every shard.
 
 // askAgainAfter is how long another shard's word holds. The leader that gave it may have died before its followers had the file.
 const askAgainAfter = 10 * time.Second
+
+// swapPatience lets an overloaded leader answer, since the API refuses even a bar while none has.
+const swapPatience = 4 * time.Second
+
+// otherLeadersAsked bounds the links that a ground node opens in one round, while its own shard has no leader.
+const otherLeadersAsked = 4
 
 // said is which revision a shard's leader had, and when.
 type said struct {
@@ -70,12 +77,19 @@ func (n *Node) swapWithLeaders(ctx context.Context) {
 }
 
 func (n *Node) shardsToSwapWith(heard map[session.ShardID]said) (shards []session.ShardID) {
-	if n.Status().Leader != n.self.Replica() {
-		return []session.ShardID{n.self.Shard()}
-	}
+	shards = []session.ShardID{n.self.Shard()}
 	t, revision := n.Topology(), n.files.State().Documents.Latest(signed.File).Revision
-	if t.AtLevel(level.V4) || revision == 0 || !t.Is(n.self.Core(), federation.Ground) {
-		return nil
+	if !t.Is(n.self.Core(), federation.Ground) {
+		return shards
+	}
+	if len(heard) > 0 && !n.tokens.currentWithin(swapPatience) { // any ground leader can say which tokens are in force
+		for _, i := range rand.Perm(len(t.GroundShards))[:min(len(t.GroundShards), otherLeadersAsked)] {
+			shards = append(shards, t.GroundShards[i])
+		}
+		return shards
+	}
+	if t.AtLevel(level.V4) || revision == 0 || n.Status().Leader != n.self.Replica() {
+		return shards
 	}
 	for _, id := range t.Nodes() {
 		word := heard[id.Shard()]
@@ -89,13 +103,15 @@ func (n *Node) shardsToSwapWith(heard map[session.ShardID]said) (shards []sessio
 
 // swapWith returns the revision that a shard's leader had, or zero if it did not answer. It fails if the leader needs a file that cannot be sent.
 func (n *Node) swapWith(ctx context.Context, shard session.ShardID) (uint64, error) {
-	asking, cancel := context.WithTimeout(ctx, federation.RereadEvery)
+	asking, cancel := context.WithTimeout(ctx, swapPatience)
 	defer cancel()
+	asked := time.Now()
 	theirs, silence := admin.Do(asking, n, shard, admin.SwapFile(n.word(^uint64(0))))
 	if silence == nil {
 		if shard == n.self.Shard() {
 			n.tokens.hear(theirs.Tokens)
 		}
+		n.tokens.hearLeader(asked, theirs.Tokens)
 		n.takeSwapped(theirs)
 		return theirs.Revision, n.passOn(asking, shard, theirs.Revision)
 	}

@@ -7,8 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"baton/internal/base/durable"
+	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/signed"
 	"baton/internal/replica/store"
@@ -21,6 +23,8 @@ const doubtFile = "tokens.doubted"
 //
 // A node with an empty disk has only its machine's list, which may be of any age. It is in doubt until a peer that is not
 // has named the revision in force, and it goes by that or a later one.
+//
+// Any node may have missed a revocation while it was stopped or cut off. It is current while a ground leader's word is recent.
 type TokenRelay struct {
 	dataDir string
 	arrived chan struct{}
@@ -32,7 +36,14 @@ type TokenRelay struct {
 	doubts    bool
 	heard     bool   // while it doubts: a peer has named a revision
 	vouched   uint64 // the highest that one has
+
+	leaderHas   uint64    // the revision of the signed list at the last leader that answered
+	leaderAsked time.Time // when that was asked
 }
+
+// leadersWordLasts bounds how long a node that is cut off takes a token that has since been revoked.
+// It outlasts a swap that its own shard fails to answer, and then one that another is slow to.
+const leadersWordLasts = 2 * (swapPatience + federation.RereadEvery)
 
 // newTokenRelay must run before the disk is opened. A first start, or accepting a loss, is the operator's word that no peer knows better.
 func newTokenRelay(o *Options) (*TokenRelay, error) {
@@ -117,7 +128,7 @@ func (r *TokenRelay) doubt() error {
 func (r *TokenRelay) word() admin.TokensWord {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return admin.TokensWord{InForce: r.inForce, Doubts: r.doubt() != nil}
+	return admin.TokensWord{InForce: r.inForce, Doubts: r.doubt() != nil, Signed: r.documents.Latest(signed.Tokens).Revision}
 }
 
 // hear takes the word of a sibling or a ground node.
@@ -127,6 +138,22 @@ func (r *TokenRelay) hear(w admin.TokensWord) {
 	if !w.Doubts {
 		r.heard, r.vouched = true, max(r.vouched, w.InForce)
 	}
+}
+
+// hearLeader takes the word of a leader, which answers only with a quorum.
+func (r *TokenRelay) hearLeader(asked time.Time, w admin.TokensWord) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.leaderHas, r.leaderAsked = w.Signed, asked
+}
+
+// Current reports whether the node has every signed list that some leader had a moment ago.
+func (r *TokenRelay) Current() bool { return r.currentWithin(leadersWordLasts) }
+
+func (r *TokenRelay) currentWithin(age time.Duration) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return time.Since(r.leaderAsked) < age && r.documents.Latest(signed.Tokens).Revision >= r.leaderHas
 }
 
 // noteSettled has the disk forget a doubt that is over. If that fails, the next start only asks again.

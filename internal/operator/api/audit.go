@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,6 +37,15 @@ type auditLog struct {
 	limit    time.Duration // for a line to reach the disk
 	failures atomic.Uint64
 	files    map[access.Role]*auditFile
+
+	mu     sync.Mutex
+	missed map[access.Role]missedLine // the first of each file that is failing
+}
+
+// missedLine is a line that could not be written. It has its request's answer.
+type missedLine struct {
+	line  auditLine
+	cause error
 }
 
 // auditLine is a request, or with a Status its answer. The two share an ID.
@@ -52,7 +63,7 @@ type auditLine struct {
 type auditKey struct{}
 
 func newAuditLog(dataDir string, log *slog.Logger) *auditLog {
-	a := &auditLog{log: log, limit: callLimit, files: map[access.Role]*auditFile{}}
+	a := &auditLog{log: log, limit: callLimit, files: map[access.Role]*auditFile{}, missed: map[access.Role]missedLine{}}
 	for _, role := range access.Roles {
 		name := string(role)
 		if role == access.Admin {
@@ -83,15 +94,62 @@ func (a *auditLog) around(w http.ResponseWriter, r *http.Request, token access.T
 
 func (a *auditLog) write(role access.Role, line *auditLine) (ok bool) {
 	line.Time = time.Now().UTC()
-	text, err := json.Marshal(line)
+	err := a.append(role, line, line.Status == 0)
 	if err == nil {
-		err = a.files[role].append(auditWrite{append(text, '\n'), line.Status == 0, make(chan error, 1)}, a.limit)
+		return true
 	}
+	a.failures.Add(1)
+	a.log.Error("cannot write the audit log", "error", err)
+	missed := missedLine{*line, err}
+	missed.line.Status = cmp.Or(line.Status, http.StatusServiceUnavailable)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if _, failing := a.missed[role]; !failing {
+		a.missed[role] = missed
+	}
+	return false
+}
+
+func (a *auditLog) append(role access.Role, line *auditLine, synced bool) error {
+	text, err := json.Marshal(line)
 	if err != nil {
-		a.failures.Add(1)
-		a.log.Error("cannot write the audit log", "error", err)
+		return err
 	}
-	return err == nil
+	return a.files[role].append(auditWrite{append(text, '\n'), synced, make(chan error, 1)}, a.limit)
+}
+
+// retry writes the missed lines again, and says why the node refuses changes, or returns nil.
+// Clients leave a node that has refused them, so no request may come to show that its disk is mended.
+func (a *auditLog) retry() error {
+	for _, role := range access.Roles {
+		a.mu.Lock()
+		missed, failing := a.missed[role]
+		a.mu.Unlock()
+		if !failing {
+			continue
+		}
+		if a.append(role, &missed.line, true) != nil {
+			return fmt.Errorf("it cannot write its audit log, so its API refuses changes: %w", missed.cause)
+		}
+		a.mu.Lock()
+		delete(a.missed, role)
+		a.mu.Unlock()
+	}
+	return nil
+}
+
+// watch reports the outcome of a retry every second, until ctx ends.
+func (a *auditLog) watch(ctx context.Context, report func(error)) {
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-tick.C:
+			report(a.retry())
+		}
+	}
 }
 
 // close leaves alone a file whose disk is busy, since that may hang.
@@ -117,6 +175,7 @@ type auditFile struct {
 	writing chan struct{} // has room for one; guards the rest
 	file    *lumberjack.Logger
 	left    fs.FileInfo // the file as the last line left it
+	torn    bool        // a write that failed has left part of a line
 }
 
 type auditWrite struct {
@@ -175,7 +234,14 @@ func (f *auditFile) write(text []byte, sync bool) error {
 			return err
 		}
 	}
-	if _, err := f.file.Write(text); err != nil {
+	if f.torn {
+		text = append([]byte{'\n'}, text...)
+	}
+	written, err := f.file.Write(text)
+	if written > 0 {
+		f.torn = text[written-1] != '\n'
+	}
+	if err != nil {
 		return err
 	}
 	f.left, err = os.Stat(path)

@@ -56,3 +56,14 @@ func TestAChangeIsRefusedWhileTheAuditLogsDiskHangs(t *testing.T) {
 		t.Error("the change was made")
 	}
 }
+
+// Bug 985.
+func TestTheAuditLogHasTheBarAndBalanceThatAPutSets(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	expect(t, f.put("ground-1"), http.StatusOK, "created")
+	const body = `{"barred": true, "balance_bytes": 7654321, "bar_and_balance": "replace"}`
+	expect(t, f.do(access.Admin, http.MethodPut, "/v1/subscribers/"+testIMSI, body), http.StatusOK, "updated")
+	if log := readAudit(t, f); !strings.Contains(log, testIMSI+`","barred":true`) || !strings.Contains(log, `"balance_bytes":7654321`) {
+		t.Errorf("the log has %s", log)
+	}
+}

@@ -109,16 +109,45 @@ func (s *server) auditedPut(ctx context.Context, subscribers []model.Subscriber)
 		Created []string `json:"created,omitempty"`
 		Updated []string `json:"updated,omitempty"`
 		InDoubt []string `json:"in_doubt,omitempty"`
+
+		Standings []standing `json:"standings,omitempty"`
 	}
 	detail.Asked = len(subscribers)
 	lists := [...]*[]string{0: &detail.InDoubt, admin.Created: &detail.Created, admin.Updated: &detail.Updated}
 	for i, r := range results {
 		if int(r.Outcome) < len(lists) && lists[r.Outcome] != nil {
 			*lists[r.Outcome] = append(*lists[r.Outcome], subscribers[i].IMSI.String())
+			detail.Standings = appendStanding(detail.Standings, &subscribers[i].Subscriber)
 		}
 	}
 	audit(ctx, detail)
 	return results, err
+}
+
+// standing is a bar or a balance that a put has set. An operator repeats those from the audit log after a restore.
+type standing struct {
+	IMSI         string  `json:"imsi"`
+	Barred       *bool   `json:"barred,omitempty"`
+	Prepaid      *bool   `json:"prepaid,omitempty"`
+	BalanceBytes *uint64 `json:"balance_bytes,omitempty"`
+}
+
+// appendStanding leaves out what only a plain import gives a new subscriber, but for a bar. Millions of those would push the rest out of the log.
+func appendStanding(list []standing, in *admin.Subscriber) []standing {
+	if !in.Terms.Has(admin.ReplaceStanding) && !in.Barred {
+		return list
+	}
+	s := standing{IMSI: in.IMSI.String()}
+	if in.Terms.Has(admin.GivesBar) || in.Barred {
+		s.Barred = new(in.Barred)
+	}
+	if in.Terms.Has(admin.GivesPayment) {
+		s.Prepaid = new(in.Prepaid)
+	}
+	if in.Terms.Has(admin.GivesBalance) {
+		s.BalanceBytes = new(in.BalanceBytes)
+	}
+	return append(list, s)
 }
 
 func (s *server) auditedChange(ctx context.Context, changes []model.Change) ([]admin.Result, error) {

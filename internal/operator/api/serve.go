@@ -37,6 +37,7 @@ type TokenRelay interface {
 	Arrived() <-chan struct{}
 	Latest() signed.Set
 	Doubt(inForce uint64) error
+	Current() bool
 }
 
 // Config is what Serve needs.
@@ -115,6 +116,7 @@ func Serve(ctx context.Context, cfg Config) error {
 	pulsing, stopPulse := context.WithCancel(ctx)
 	defer stopPulse()
 	go s.pulse.run(pulsing)
+	go s.guard.audit.watch(pulsing, func(failure error) { cfg.Warn(admin.AuditFailing, failure) })
 	reload := time.NewTicker(time.Second)
 	defer reload.Stop()
 	var arrived <-chan struct{}

@@ -43,6 +43,7 @@ func (SwapFile) answer() (a SignedFile) { return a }
 type TokensWord struct {
 	InForce uint64 // the revision that it goes by
 	Doubts  bool   // its disk was empty, so it may go by a list from before a revocation
+	Signed  uint64 // the revision of the latest signed list that it has, which gossip brings to any node that it can answer
 }
 
 // Publish commits a revision of the federation file in the log of the first ground shard. It is refused if another file has that revision, or a later one.

@@ -88,6 +88,8 @@ const (
 	TokensDoubted = "tokens_doubted"
 	// TokensBehind: The `tokens.yaml` on the node's machine is out of date. Only the previous release raises this. Copy the latest there.
 	TokensBehind = "tokens_behind"
+	// AuditFailing: The node cannot write its audit log, so its API refuses changes. Make room on its disk, or mend that.
+	AuditFailing = "audit_failing"
 	// CertificateEnds: The API's TLS certificate expires within 30 days. Run `baton enrol`, and give the machine a new bundle.
 	CertificateEnds = "certificate_ends"
 	// NameUnresolved: A host name in the federation file does not resolve on this node, which keeps its last address. Check DNS.
@@ -108,7 +110,7 @@ const (
 
 // OfMachine reports whether the warning is one of those.
 func (w Warning) OfMachine() bool {
-	return slices.Contains([]string{FileRejected, FileBehind, FileNotPassed, FileNotSaved, FileDiffers, TokensRejected, TokensBehind, TokensUnheard, TokensDoubted, CertificateEnds, NameUnresolved, ShortBuffer, Overloaded, MarkDropped, HistoryStopped, ClockOff, PartnerFailing}, w.Code)
+	return slices.Contains([]string{FileRejected, FileBehind, FileNotPassed, FileNotSaved, FileDiffers, TokensRejected, TokensBehind, TokensUnheard, TokensDoubted, AuditFailing, CertificateEnds, NameUnresolved, ShortBuffer, Overloaded, MarkDropped, HistoryStopped, ClockOff, PartnerFailing}, w.Code)
 }
 
 // FollowerWarning is one of those, as a follower has told its leader.
