@@ -17,3 +17,15 @@ A mark on the disk keeps the doubt across a restart. The node is not ready until
 | Refuse the `monitor` role's routes too | `replace` and the offer of a later list need them. They show nothing of any subscriber. |
 
 **Test.** `TestNodesPassARevocationOnToOneThatWasAwayOrIsEmpty`, `TestAnEmptyNodeRefusesEveryTokenUntilItHasTheListInForce`.
+
+## A node that was away
+
+It took a revoked token until it heard a peer: at each restart, and for as long as it was cut off. A ground node now serves a token only within 10 s of asking a ground leader, and with the signed list that the leader had.
+It asks its own each second, and up to four others while that is silent, so a node whose shard has stopped still serves the others' subscribers. A request waits up to 2 s for that word, so a restart refuses nobody.
+`/v1/status`, `/v1/whoami` and the tokens' hashes are exempt with the monitor's routes, which answers the objection above: a shard with no quorum can still be asked what it lacks.
+
+**Cost.** A node that reaches no ground leader no longer shows the histories on its own disk. A leader asks itself each second. A swap may take 4 s in place of 1, so that overload does not close the API.
+
+**What no fix can do.** A shard that keeps its quorum while it is cut off from the operator and from every other shard cannot learn of a revocation. `token revoke` names its nodes, and exits 1.
+
+`TestNodesPassARevocationOnToOneThatWasAwayOrIsEmpty` shows it, with the siblings paused.

@@ -6,6 +6,7 @@ In 200 seeds gossip had always won that race. With gossip to the third held up f
 
 **Fix.** A replica of the first ground shard hands its process no logged file while a majority of the shard may go by a later one. It usually knows better within a second.
 
-**What is left.** The log still ignores the fallback's claims. If it resumes between one operator's claim and offer, and commits a second operator's file just then, that file is superseded. This was not reproduced, and has no test.
+**The log and the claims.** The log ignored the fallback's claims. If it resumed between one operator's claim and offer, a second operator was told that a file was written, and that file was superseded.
+The node that carries a commit now takes the claim for it, so whichever operator comes second is refused. `TestTheLogAndAClaimDoNotBothGiveOutARevision` plays both orders. That leaves a commit through a node that the first operator could not reach.
 
 **Test.** `TestNoNodeGoesByALoggedRevisionThatHasBeenSuperseded`.

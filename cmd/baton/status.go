@@ -153,6 +153,7 @@ func drainCommand() *cobra.Command {
 	off := cmd.Flags().Bool("off", false, "let the core take phones again")
 	wait := cmd.Flags().Duration("wait", 2*time.Minute, "how long to wait for it to empty")
 	cmd.RunE = withClient(dirFlag(cmd), func(cmd *cobra.Command, c *client.Client, args []string) error {
+		c.SetTopology(c.LaterFile(cmd.Context()))
 		core := c.Topology().CoreNamed(args[0])
 		if core == nil {
 			return fmt.Errorf("no core is named %q", args[0])

@@ -42,6 +42,9 @@ func tokenCreateCommand(dir *string) *cobra.Command {
 		var secret string
 		err := access.EditTokens(*dir, func(t *access.Tokens) (err error) {
 			secret, err = t.Add(name, access.Role(*role))
+			if r.Client.Topology().AtLevel(level.V5) {
+				t.NoteIssued(secret)
+			}
 			if err == nil && binds {
 				err = t.Bind(name, *networks)
 			}
@@ -122,7 +125,7 @@ func withTokens(dir *string, run func(cmd *cobra.Command, r *reshape.Reshaper, n
 		if err != nil {
 			return err
 		}
-		r := &reshape.Reshaper{Client: c, Machine: m}
+		r := &reshape.Reshaper{Client: c, Machine: m, Later: c.LaterFile(cmd.Context())}
 		if err := r.CheckTokens(cmd.Context()); err != nil {
 			return err
 		}

@@ -87,3 +87,19 @@ func TestARevocationWithNoRevisionReachesEveryDirectory(t *testing.T) {
 		}
 	}
 }
+
+// Bug 988.
+func TestADirectoryThatIsBehindLeavesOutNoNewNode(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "1", "--replicas", "1")
+	behind := s.copyFiles()
+	s.ok("apply", "--wait", "1m", s.wish(func(f *federation.File) { f.Cores[1].Shards = append(f.Cores[1].Shards, s.newShard()) }))
+	const subscribers = 16
+	s.provision(subscribers)
+	phones := s.street(subscribers)
+	phones.attach("plane-1")
+	behind.says(1, "16 sessions", "drain", "plane-1", "--wait", "1ms")
+	phones.stop()
+	s.ok("down", "plane-1.1")
+	behind.says(1, "plane-1.1.0, at", "token", "revoke", "monitor")
+}

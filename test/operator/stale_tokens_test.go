@@ -4,7 +4,9 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"baton/internal/model/federation"
@@ -73,7 +75,18 @@ func TestNodesPassARevocationOnToOneThatWasAwayOrIsEmpty(t *testing.T) {
 			return nil
 		})
 	}
+	for _, sibling := range []string{"ground-1.0.0", "ground-1.0.1"} {
+		s.signal(sibling, syscall.SIGSTOP)
+	}
 	stop := s.supervise("ground-1.0.2")
+	s.goesBy("ground-1.0.2", "lease", true)
+	alone := d.send("GET", "/v1/partners", "") // it needs no shard to answer that
+	for _, sibling := range []string{"ground-1.0.0", "ground-1.0.1"} {
+		s.signal(sibling, syscall.SIGCONT)
+	}
+	if !strings.HasPrefix(alone, "503") {
+		t.Errorf("a node that hears no leader answers the revoked token with %s", alone)
+	}
 	awaitRefusal(true)
 	s.allIsWell()
 	stop()
@@ -112,4 +125,43 @@ func TestAnEmptyNodeRefusesEveryTokenUntilItHasTheListInForce(t *testing.T) {
 	d.gets(503, "where its shard has 1", "GET", "/v1/whoami", "")
 	s.ok("apply", "--no-start")
 	d.gets(200, "admin", "GET", "/v1/whoami", "")
+}
+
+// Bug 1030. Each operator reaches a node that the other does not, and the second counts more revisions.
+func TestTwoOperatorsWhoAreApartLoseNoToken(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "2", "--planes", "0", "--replicas", "1")
+	first, second := s.copyFiles(), s.copyFiles()
+	s.ok("down", "ground-2")
+	secrets := []string{first.ok("token", "create", "noc")}
+	s.ok("down")
+	s.supervise("ground-2.0.0")
+	s.goesBy("ground-2.0.0", "lease", true)
+	secrets = append(secrets, second.ok("token", "create", "desk"), second.ok("token", "create", "till"))
+	s.supervise("ground-1.0.0")
+	takes := func(node, secret, status string) {
+		t.Helper()
+		d := s.desk(node)
+		d.token = strings.TrimSpace(secret)
+		eventually(t, func() error {
+			if answer := d.send("GET", "/v1/whoami", ""); !strings.HasPrefix(answer, status) {
+				return errors.New(answer)
+			}
+			return nil
+		})
+	}
+	takes("ground-1.0.0", secrets[2], "200")
+	takes("ground-1.0.0", secrets[0], "200")
+	second.says(0, "and 3 of the tokens", "pull")
+	second.ok("apply", "--no-start")
+	takes("ground-2.0.0", secrets[0], "200")
+
+	must(t, access.EditTokens(second.dir, func(tokens *access.Tokens) error { // by hand, with no revocation
+		tokens.Tokens = slices.DeleteFunc(tokens.Tokens, func(k access.Token) bool { return k.Name == "noc" })
+		return nil
+	}))
+	second.ok("apply", "--no-start")
+	first.ok("pull")
+	first.ok("apply", "--no-start")
+	takes("ground-1.0.0", secrets[0], "401")
 }

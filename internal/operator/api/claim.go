@@ -19,6 +19,15 @@ type fileClaim struct {
 	until    time.Time
 }
 
+// takeCommitted keeps a revision that the log has given out from any writer that would go round that log.
+// It fails if one has come first, since that one's file will supersede the log's.
+func (c *fileClaim) takeCommitted(now time.Time, revision uint64) error {
+	if err := c.take(now, revision-1, revision, "another directory"); err != nil {
+		return fmt.Errorf("%w past the log, and may supersede this one; run `baton pull` to see which is in force", err)
+	}
+	return nil
+}
+
 func (c *fileClaim) take(now time.Time, inForce, revision uint64, by string) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -46,7 +46,7 @@ func (s *server) nodeRoutes() {
 			status.Tokens = s.guard.tokens.inForce.Load().Edition()
 			return &reply[admin.NodeStatus]{status}, nil
 		})
-	route(s, looks, http.MethodGet, "/v1/whoami", "whoami", "Show the token's name and role",
+	route(s, looks.evenCutOff(), http.MethodGet, "/v1/whoami", "whoami", "Show the token's name and role",
 		func(ctx context.Context, _ *nothing) (*reply[access.Token], error) {
 			return &reply[access.Token]{tokenOf(ctx)}, nil
 		})
@@ -69,7 +69,7 @@ func (s *server) ready(context.Context, *nothing) (*reply[health], error) {
 }
 
 func (s *server) coreRoutes() {
-	route(s, looks, http.MethodGet, "/v1/status", "get-status", "Show the status of every shard's leader", s.status)
+	route(s, looks.evenCutOff(), http.MethodGet, "/v1/status", "get-status", "Show the status of every shard's leader", s.status)
 	route(s, changes, http.MethodPost, "/v1/cores/{core}/moves", "announce-moves", "Add to a core's coverage plan", s.announce)
 	route(s, changes, http.MethodPut, "/v1/cores/{core}/drain", "drain", "Make a core send its phones away and take no more, or end that",
 		func(ctx context.Context, in *coreBody[model.Drain]) (*nothing, error) {

@@ -41,19 +41,18 @@ func (s *server) fileRoutes(cfg Config) {
 		func(ctx context.Context, in *struct{ Body model.Documents }) (*nothing, error) {
 			return nil, take(ctx, cfg, in.Body.Documents...)
 		})
-	route(s, changes, http.MethodGet, "/v1/tokens/backup", "back-up-tokens", "Show the hashes of the tokens that this node goes by",
+	route(s, changes.evenCutOff(), http.MethodGet, "/v1/tokens/backup", "back-up-tokens", "Show the hashes of the tokens that this node goes by",
 		func(context.Context, *nothing) (*reply[model.NodeFile], error) {
 			text, err := yamlfile.Encode(s.guard.tokens.inForce.Load())
 			return &reply[model.NodeFile]{model.NodeFile{YAML: string(text)}}, err
 		})
-	var claim fileClaim
 	route(s, monitors, http.MethodPut, "/v1/node/file/claim", "claim-node-file", "Have this node keep a revision of the federation file for one writer, below level 4",
 		func(_ context.Context, in *struct{ Body model.FileClaim }) (*nothing, error) {
 			t, err := signedTopology(cfg, in.Body.SignedFile)
 			if err != nil {
 				return nil, err
 			}
-			if err := claim.take(time.Now(), s.node.Topology().Revision, t.Revision, in.Body.By); err != nil {
+			if err := s.claim.take(time.Now(), s.node.Topology().Revision, t.Revision, in.Body.By); err != nil {
 				return nil, huma.Error409Conflict(err.Error())
 			}
 			return nil, nil
@@ -88,8 +87,13 @@ func (s *server) publishRoute(cfg Config) {
 			if _, err := gossip.NewState(t).With(in.Body, cfg.Credentials.VerifyFile); err != nil {
 				return nil, huma.Error409Conflict(err.Error())
 			}
-			_, err := ask(ctx, s, t.GroundShards[0], admin.Publish{Document: in.Body})
-			return nil, err
+			if _, err := ask(ctx, s, t.GroundShards[0], admin.Publish{Document: in.Body}); err != nil {
+				return nil, err
+			}
+			if err := s.claim.takeCommitted(time.Now(), in.Body.Revision); err != nil {
+				return nil, huma.Error409Conflict(err.Error())
+			}
+			return nil, nil
 		})
 }
 

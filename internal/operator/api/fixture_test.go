@@ -80,6 +80,8 @@ func (h *homes) Call(ctx context.Context, shard session.ShardID, request any) (a
 	case admin.Claim:
 		state.Provisioning.ClaimIdentities(&r)
 		return admin.Done{OK: true}, nil
+	case admin.Publish:
+		return admin.Done{OK: true}, nil
 	case admin.GetTopUps:
 		return state.TopUps.Get(&r), nil
 	case admin.ScanSubscribers:

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/felixge/httpsnoop"
@@ -42,6 +43,14 @@ type rule struct {
 	locatesWith string
 	application applicationRule
 	partners    bool // see orPartner
+	cutOff      bool // see evenCutOff
+}
+
+// evenCutOff is for a route that an operator needs while no shard has a leader, and that shows nothing of any subscriber.
+// A node serves it by the tokens that it has, as it does the monitor's routes.
+func (r rule) evenCutOff() rule {
+	r.cutOff = true
+	return r
 }
 
 // guard stands before every route. It checks the token, the role, the size
@@ -143,6 +152,13 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	token, known := g.identify(r)
+	if known && rule.role != access.Monitor && !rule.cutOff && g.relay != nil && !g.relay.Current() {
+		if !g.awaitCurrent(r.Context()) {
+			refuse(w, http.StatusServiceUnavailable, "no ground shard's leader answers this node, so it may not know of a revoked token; use another")
+			return
+		}
+		token, known = g.identify(r)
+	}
 	if !known {
 		g.unauthorised.Add(1)
 		w.Header().Set("WWW-Authenticate", "Bearer")
@@ -193,6 +209,20 @@ func (g *guard) stale() error {
 		return nil
 	}
 	return g.relay.Doubt(g.tokens.inForce.Load().Revision)
+}
+
+// currentPatience outlasts a round of asking the leaders, so a node that has just come back refuses nobody.
+const currentPatience = 2 * time.Second
+
+// awaitCurrent reports whether the node has caught up with a leader's tokens in time. Those are then in force.
+func (g *guard) awaitCurrent(ctx context.Context) bool {
+	for giveUp := time.Now().Add(currentPatience); !g.relay.Current(); time.Sleep(currentPatience / 100) {
+		if ctx.Err() != nil || time.Now().After(giveUp) {
+			return false
+		}
+	}
+	g.tokens.relayed(g.relay.Latest())
+	return true
 }
 
 // refuseUnrouted gives the mux's own 404 or 405 the form of the routes' errors.

@@ -130,6 +130,7 @@ func (k *tokenKeeper) adopt(tokens *access.Tokens) error {
 		if err := tokens.Succeeds(old); err != nil {
 			return fmt.Errorf("%w: %w", errTokensBehind, err)
 		}
+		tokens = tokens.Keeping(old)
 		if tokens.Edition() == old.Edition() {
 			return nil
 		}

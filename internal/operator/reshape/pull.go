@@ -7,7 +7,9 @@ import (
 	"path/filepath"
 	"slices"
 
+	"baton/internal/base/fanout"
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/deploy"
 )
@@ -39,11 +41,12 @@ func (r *Reshaper) Pull(ctx context.Context) (file, tokens uint64, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
-	tokens, err = access.CatchUp(r.Machine.Dir, slices.MaxFunc(lists, func(a, b *access.Tokens) int { return cmp.Compare(a.Revision, b.Revision) }))
+	tokens, err = access.CatchUp(r.Machine.Dir, lists...)
 	return latest.Revision, tokens, err
 }
 
-// tokenLists returns at least one list: those of this machine's disks, and that of a ground node unless they are silent.
+// tokenLists returns at least one list: those of this machine's disks, and of the ground nodes unless they are silent.
+// It asks them all, since two operators may have given them different lists of one revision.
 func (r *Reshaper) tokenLists(ctx context.Context, silence error) (lists []*access.Tokens, err error) {
 	for _, id := range servers(r.topology()) {
 		if remembered := r.rememberedBy(id); remembered != nil {
@@ -57,10 +60,16 @@ func (r *Reshaper) tokenLists(ctx context.Context, silence error) (lists []*acce
 	default:
 		return lists, nil
 	}
-	text, err := r.Client.Tokens(ctx)
-	if err != nil {
-		return nil, err
+	texts, failures := fanout.Try(reachableGround(r.topology()), func(id session.NodeID) (string, error) { return r.Client.NodeTokens(ctx, id) })
+	if !slices.Contains(failures, nil) {
+		return nil, cmp.Or(failures...)
 	}
-	inForce, err := access.ParseTokens([]byte(text))
-	return append(lists, inForce), err
+	for _, text := range slices.Compact(slices.DeleteFunc(texts, func(text string) bool { return text == "" })) {
+		inForce, err := access.ParseTokens([]byte(text))
+		if err != nil {
+			return nil, err
+		}
+		lists = append(lists, inForce)
+	}
+	return lists, nil
 }

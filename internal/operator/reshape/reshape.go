@@ -39,6 +39,8 @@ type Reshaper struct {
 	Abandoned []string // planes to retire without a drain
 	Removed   []string // retired ground shards that are to lose their nodes
 	Stopped   []string // nodes and gateways that do not run, and by the operator's word speak a level that is to be raised
+	// Later, unless it is nil, is the file in force for a command that goes ahead in a directory that is behind.
+	Later *federation.Topology
 	// Emptied are nodes that will start with empty disks, and so may get credentials that open no earlier one.
 	Emptied []session.NodeID
 	// MayStopShards lets a revocation go ahead although a ground shard needs the node.

@@ -61,10 +61,20 @@ func (r *Reshaper) withLatestTokens(try func(*access.Tokens) ([]session.NodeID, 
 }
 
 // OfferTokens gives the directory's tokens to every node. It returns those that have not taken them.
+// The nodes of its own file come first, so that no node's word of a later file can keep a revocation from them.
 func (r *Reshaper) OfferTokens(ctx context.Context) (behind []session.NodeID, err error) {
-	return r.withLatestTokens(func(tokens *access.Tokens) ([]session.NodeID, error) {
-		return r.offerTokens(ctx, tokens, reachable(r.topology()))
-	})
+	offer := func(nodes []session.NodeID) ([]session.NodeID, error) {
+		return r.withLatestTokens(func(tokens *access.Tokens) ([]session.NodeID, error) { return r.offerTokens(ctx, tokens, nodes) })
+	}
+	own := r.topology()
+	behind, err = offer(reachable(own))
+	if err != nil || r.Later == nil || r.Later == own {
+		return behind, err
+	}
+	r.goBy(r.Later)
+	return offer(slices.DeleteFunc(reachable(r.Later), func(id session.NodeID) bool {
+		return own.Node(id) != nil && !needsRestart(own, r.Later, id) && !slices.Contains(behind, id)
+	}))
 }
 
 // hasTokens reports whether a node's tokens are as late as the directory's, once it has been offered those. With an empty disk it has only its machine's.

@@ -3,6 +3,7 @@
 package access
 
 import (
+	"cmp"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
@@ -93,6 +94,8 @@ type Tokens struct {
 	Tokens   []Token `yaml:"tokens"`
 	// Revoked has the hashes of the tokens that `baton token` has ended. They show a list that was edited from a stale copy.
 	Revoked []string `yaml:"revoked,omitempty"`
+	// Issued has the hashes of the tokens that `baton token` has made, from level 5 on. See Keeping.
+	Issued []string `yaml:"issued,omitempty"`
 }
 
 // LoadTokens reads a federation directory's tokens.
@@ -171,11 +174,18 @@ func EditTokens(dir string, edit func(*Tokens) error) error {
 	})
 }
 
-// CatchUp replaces a federation directory's tokens with the list in force, unless that is earlier, and returns the revision that it then has. No revocation is lost.
-func CatchUp(dir string, later *Tokens) (revision uint64, err error) {
+// CatchUp replaces a federation directory's tokens with the latest of its own and some other lists, and returns the revision that it then has.
+// It keeps the revocations and the new tokens of them all. If that makes another list than the latest, it has the next revision.
+func CatchUp(dir string, others ...*Tokens) (revision uint64, err error) {
 	err = rewriteTokens(dir, func(t *Tokens) error {
-		if later.Revision >= t.Revision {
-			*t = *later.Without(t.Revoked)
+		lists := append(slices.Clip(others), t)
+		merged := slices.MaxFunc(lists, func(a, b *Tokens) int { return cmp.Compare(a.Revision, b.Revision) })
+		for _, list := range lists {
+			merged = merged.Without(list.Revoked).Keeping(list)
+		}
+		*t = *merged
+		if slices.ContainsFunc(others, func(list *Tokens) bool { return list.Revision == t.Revision && list.Edition() != t.Edition() }) {
+			t.Revision++
 		}
 		revision = t.Revision
 		return nil
@@ -253,6 +263,31 @@ func (t *Tokens) Without(hashes []string) *Tokens {
 	next.Tokens = slices.DeleteFunc(slices.Clone(t.Tokens), func(k Token) bool { return revoked[k.SHA256] })
 	return &next
 }
+
+// Keeping returns the list with the tokens that were issued in another, and that its own writer never saw. It is t itself if there are none.
+// Two operators who cannot reach each other may each make a token. One that was deleted by hand is still in Issued, and stays deleted.
+func (t *Tokens) Keeping(other *Tokens) *Tokens {
+	seen := slices.Sorted(slices.Values(t.Issued))
+	unseen := slices.DeleteFunc(slices.Clone(other.Issued), func(hash string) bool {
+		_, found := slices.BinarySearch(seen, hash)
+		return found
+	})
+	if len(unseen) == 0 {
+		return t
+	}
+	next := *t
+	next.Issued, next.Tokens = slices.Concat(t.Issued, unseen), slices.Clip(t.Tokens)
+	for _, k := range other.Tokens {
+		listed := slices.ContainsFunc(t.Tokens, func(own Token) bool { return own.SHA256 == k.SHA256 })
+		if !listed && slices.Contains(unseen, k.SHA256) && !slices.Contains(t.Revoked, k.SHA256) {
+			next.Tokens = append(next.Tokens, k)
+		}
+	}
+	return &next
+}
+
+// NoteIssued has other lists keep the token that Add has just made. Releases below level 5 cannot read the result.
+func (t *Tokens) NoteIssued(secret string) { t.Issued = append(t.Issued, digest(secret)) }
 
 // Find returns the token that has this secret. It compares hashes, so its
 // timing tells nothing of any secret.

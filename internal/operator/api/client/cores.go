@@ -125,6 +125,13 @@ func (c *Client) Tokens(ctx context.Context) (string, error) {
 	return file.YAML, err
 }
 
+// NodeTokens asks one node, once, for the tokens that it goes by.
+func (c *Client) NodeTokens(ctx context.Context, node session.NodeID) (string, error) {
+	var file model.NodeFile
+	err := c.send(ctx, node, request{method: http.MethodGet, path: "/v1/tokens/backup", answer: &file}, oneNodeLimit)
+	return file.YAML, err
+}
+
 // FileInForce returns the latest federation file that a running ground node goes by. It asks each once.
 func (c *Client) FileInForce(ctx context.Context) (latest *federation.Topology, err error) {
 	nodes := c.candidates(0)
@@ -144,6 +151,21 @@ func (c *Client) FileInForce(ctx context.Context) (latest *federation.Topology, 
 		return nil, errors.New("no ground node answers")
 	}
 	return latest.WithRevoked(credentials), nil // a revocation needs no revision, so any of them may be alone in having one
+}
+
+// LaterFile returns the file in force if that succeeds the client's own, and otherwise the client's own.
+// It is for a command that must reach every node or shard, since another operator may have added some.
+func (c *Client) LaterFile(ctx context.Context) *federation.Topology {
+	own := c.Topology()
+	inForce, err := c.FileInForce(ctx)
+	if err != nil || inForce.Revision <= own.Revision {
+		return own
+	}
+	later := inForce.WithRevoked(own.Credentials)
+	if later.Succeeds(own) != nil {
+		return own
+	}
+	return later
 }
 
 // Status returns the status of every shard's leader, as one ground node gathers it.
