@@ -39,6 +39,8 @@ const (
 	visitLifetime   = 20 * time.Second // longer than a UE waits for its registration (T3510)
 	stepLimit       = 4 * time.Second
 	troubleLifetime = 5 * time.Minute
+	// Each new reason is a line in the node's log, so one stands for at least reasonStands.
+	reasonStands = 100 * time.Millisecond
 )
 
 // Config is what a Desk needs.
@@ -59,7 +61,7 @@ type Desk struct {
 
 	mu       sync.Mutex
 	lines    map[string]*line // by the partner's name
-	troubles map[string]string
+	troubles map[string]trouble
 }
 
 // line is all that a node keeps for one partner.
@@ -92,7 +94,7 @@ var (
 
 // NewDesk returns a Desk, which connects to a partner when it is first asked to.
 func NewDesk(cfg Config) *Desk {
-	return &Desk{cfg: cfg, lines: map[string]*line{}, troubles: map[string]string{}}
+	return &Desk{cfg: cfg, lines: map[string]*line{}, troubles: map[string]trouble{}}
 }
 
 // Counters implements metrics.Counting.
@@ -225,21 +227,38 @@ func (d *Desk) visitFor(l *line, name visitName, m *peer.AskRoaming) *visit {
 	return l.visits[name]
 }
 
-// noteTrouble names a partner in the node's warning from a failure until one of its subscribers is admitted, or for troubleLifetime.
+// trouble is a partner's latest failure.
+type trouble struct {
+	text   string
+	since  time.Time
+	expiry *time.Timer
+}
+
+// noteTrouble names a partner in the node's warning, with its latest failure, until one of its subscribers is admitted or that is troubleLifetime old.
 func (d *Desk) noteTrouble(partner string, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if _, had := d.troubles[partner]; had == (err != nil) {
+	last, had := d.troubles[partner]
+	switch {
+	case !had && err == nil:
 		return
+	case had && err != nil && time.Since(last.since) < reasonStands:
+		return
+	case had:
+		last.expiry.Stop()
+		delete(d.troubles, partner)
 	}
-	delete(d.troubles, partner)
 	if err != nil {
-		d.troubles[partner] = fmt.Sprintf("subscribers of %s cannot register: %.300s", partner, err)
-		time.AfterFunc(troubleLifetime, func() { d.noteTrouble(partner, nil) })
+		expiry := time.AfterFunc(troubleLifetime, func() { d.noteTrouble(partner, nil) })
+		d.troubles[partner] = trouble{fmt.Sprintf("subscribers of %s cannot register: %.300s", partner, err), time.Now(), expiry}
+	}
+	var texts []string
+	for _, name := range slices.Sorted(maps.Keys(d.troubles)) {
+		texts = append(texts, d.troubles[name].text)
 	}
 	var all error
-	if len(d.troubles) > 0 {
-		all = errors.New(strings.Join(slices.Sorted(maps.Values(d.troubles)), "; "))
+	if len(texts) > 0 {
+		all = errors.New(strings.Join(texts, "; "))
 	}
 	d.cfg.Warn(admin.PartnerFailing, all)
 }
