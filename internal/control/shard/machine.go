@@ -96,7 +96,7 @@ func (r replicated) Apply(index uint64, entry []byte) {
 		m.texts.BeginEntry(unixMs)
 	}
 	if r.cfg.History != nil {
-		r.cfg.History.BeginEntry(unixMs)
+		r.cfg.History.BeginEntry(unixMs, m.ledger.End())
 	}
 	for c.More() && m.failure == nil {
 		rest := c.Buffer()

@@ -33,11 +33,13 @@ func (s *Shard) CallNode(to session.NodeID, id uint64, request []byte) {
 }
 
 func (s *Shard) nodeCalled(from session.NodeID, c *nodeCall) {
-	history := s.cfg.History
+	history, outOfTouch := s.cfg.History, s.now >= s.status.ForwardUntil
 	read := func() (any, error) {
 		request, err := admin.Decode(c.request)
 		if q, isQuery := request.(event.Query); isQuery && history != nil {
-			return history.Read(&q)
+			page, err := history.Read(&q)
+			page.Lapsed = page.Lapsed || outOfTouch
+			return page, err
 		}
 		return event.Page{}, err
 	}

@@ -123,5 +123,8 @@ func (r replicated) Restore(chunks []*chunk.Chunk) error {
 	r.machine, r.lead = m, nil
 	m.serving.Replace(old.serving)
 	m.anchor.Replace(old.anchor)
+	if r.cfg.History != nil {
+		r.cfg.History.BeginEntry(m.logged.unixMs, m.ledger.End())
+	}
 	return nil
 }

@@ -168,8 +168,9 @@ func (e *Event) codePlace(c *wire.Codec) {
 // Recorder is a replica's store, as its control loop sees it. No method waits for a disk, or keeps what it is given.
 type Recorder interface {
 	Record(e Event)
-	// BeginEntry gives the time of the log entry that is about to be applied.
-	BeginEntry(unixMs int64)
+	// BeginEntry gives the time of the log entry that is about to be applied, and the ledger's end before it.
+	// A snapshot counts as an entry with no records, at the time of the last that it stands for.
+	BeginEntry(unixMs int64, ledgerEnd uint64)
 	// Billed takes each charging record of that entry.
 	Billed(served session.ShardID, u session.Usage)
 	// InTouch says that the replica has just heard from its shard. A longer pause between two calls is a gap.

@@ -36,6 +36,8 @@ type Page struct {
 	Last  session.IMSI
 	// Whole lists the times of which the replica has every event, oldest first.
 	Whole []Span
+	// Lapsed says that the last of those is not being extended: the replica is out of touch with its shard, or has missed events.
+	Lapsed bool
 }
 
 func init() {

@@ -75,36 +75,11 @@ func eachIn(run []byte, hour uint32, only uint64, visit func(*event.Event)) erro
 	return nil
 }
 
-// window is the usage of one event.UsageWindow. The log's time decides when it ends, so all replicas make the same sums.
-type window struct {
-	number uint32
-	sums   [outagesBucket + 1]map[tenure]*sum
-	count  int
-}
-
-type tenure struct {
-	imsi  uint64 // its Key
-	epoch session.Epoch
-}
-
-type sum struct {
-	unixMs int64
-	core   session.CoreID
-	event.Usage
-}
-
-func (w *window) encode(bucket uint16, into runs) {
-	for t, s := range w.sums[bucket] {
-		into.add(bucket, &event.Event{
-			Kind: event.Used, UnixMs: s.unixMs, IMSI: session.IMSIOfKey(t.imsi), Core: s.core, Epoch: t.epoch, Serial: w.number, Usage: s.Usage,
-		})
-	}
-}
-
 // batch is what one flush writes. It does not change once the flush has taken it.
 type batch struct {
 	runs    runs
 	windows []*window // that have ended
+	open    *window   // only in the last batch of a life
 	bytes   int
 }
 
@@ -113,8 +88,11 @@ type buffer struct {
 	mu               sync.Mutex
 	waiting, writing batch
 	window           *window
+	position         uint64   // in the ledger, of the record that the log will add next
+	resumed          bool     // window has what the last life left of it
+	postponed        []func() // the calls that came before that
 	whole            []event.Span
-	broken           bool // events have been shed since the last span
+	broken           bool // events have been missed since the last span
 	shed             uint64
 	full             chan struct{}
 }
@@ -157,51 +135,22 @@ func (b *buffer) Record(e event.Event) {
 	b.grew(b.waiting.runs.add(bucketOf(e.IMSI), &e))
 }
 
-// BeginEntry implements event.Recorder.
-func (b *buffer) BeginEntry(unixMs int64) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if number := uint32(unixMs / windowMs); number != b.window.number {
-		b.endWindow(number)
-	}
-}
-
-func (b *buffer) endWindow(next uint32) {
-	switch {
-	case b.window.count == 0:
-	case b.hasRoom():
-		b.waiting.windows = append(b.waiting.windows, b.window)
-		b.grew(min(b.window.count*sumBytes, maxWaitingBytes/2)) // one window alone sheds nothing
-	default:
-		b.whole = until(b.whole, int64(b.window.number)*windowMs)
-	}
-	b.window = &window{number: next}
-}
-
-// Billed implements event.Recorder.
-func (b *buffer) Billed(served session.ShardID, u session.Usage) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	sums, t := &b.window.sums[bucketOf(u.IMSI)], tenure{u.IMSI.Key(), u.Epoch}
-	if *sums == nil {
-		*sums = map[tenure]*sum{}
-	}
-	s := (*sums)[t]
-	if s == nil {
-		s = &sum{unixMs: max(u.SavedUnixMs, 0), core: served.Core()}
-		(*sums)[t] = s
-		b.window.count++
-	}
-	s.Add(&u)
-}
-
 // InTouch implements event.Recorder.
 func (b *buffer) InTouch(unixMs int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if !b.resumed {
+		b.postpone(func() { b.inTouch(unixMs) })
+		return
+	}
+	b.inTouch(unixMs)
+}
+
+func (b *buffer) inTouch(unixMs int64) {
 	last := len(b.whole) - 1
 	switch {
 	case b.waiting.bytes >= maxWaitingBytes:
+	case b.window.partial && unixMs/windowMs <= int64(b.window.number):
 	case last < 0 || b.broken || unixMs > b.whole[last].Until+touchMs:
 		b.whole = append(b.whole[max(0, last+2-maxSpans):], event.Span{From: unixMs, Until: unixMs})
 		b.broken = false
@@ -227,10 +176,11 @@ func (b *buffer) take(closing bool) (batch, []event.Span) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if closing {
+		b.waiting.open = b.window
 		b.endWindow(b.window.number)
 	}
 	b.writing, b.waiting = b.waiting, batch{runs: runs{}}
-	if b.window.count > 0 {
+	if b.window.hasNews() {
 		return b.writing, until(b.whole, int64(b.window.number)*windowMs)
 	}
 	return b.writing, slices.Clone(b.whole)
@@ -268,12 +218,11 @@ func (b *buffer) spans() []event.Span {
 	return slices.Clone(b.whole)
 }
 
-// follow puts the spans of earlier lives before those of this one.
-func (b *buffer) follow(earlier []event.Span) {
+// lapsed reports whether the store has missed anything since its last span.
+func (b *buffer) lapsed() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.broken = b.broken || len(b.whole) == 0
-	b.whole = append(earlier, b.whole...)
+	return b.broken
 }
 
 // forgetBefore follows the deletion of all earlier events.

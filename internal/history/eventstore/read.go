@@ -43,7 +43,7 @@ func (s *Store) Read(q *event.Query) (page event.Page, err error) {
 		return page, errStopped
 	}
 	// The spans are read first and the disk last, so nothing that they cover can be missed on its way there.
-	r := reader{Query: q, page: event.Page{Whole: s.spans()}, opener: store.NewOpener(s.cfg.Keys), unwritten: map[uint16]runs{}}
+	r := reader{Query: q, page: event.Page{Whole: s.spans(), Lapsed: s.lapsed()}, opener: store.NewOpener(s.cfg.Keys), unwritten: map[uint16]runs{}}
 	for _, bucket := range []uint16{bucketOf(q.IMSI), silencesBucket, stopsBucket, outagesBucket} {
 		r.unwritten[bucket] = s.unwritten(bucket)
 	}

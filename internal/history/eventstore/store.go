@@ -8,6 +8,7 @@
 package eventstore
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -33,8 +34,11 @@ const (
 	format        = 1
 )
 
-// stateKey sorts after every slot.
-var stateKey = []byte{0xff}
+// These sort after every slot. windowKey has the open window of usage, from a clean stop until the next flush.
+var (
+	stateKey  = []byte{0xff}
+	windowKey = []byte{0xff, 1}
+)
 
 // Config places a Store.
 type Config struct {
@@ -159,18 +163,27 @@ func (st *state) Code(c *wire.Codec) {
 }
 
 func (s *Store) loadState(db *pebble.DB) error {
-	value, closer, err := db.Get(stateKey)
+	st, open := state{}, &window{}
+	errState := load(db, stateKey, func(value []byte) error { return wire.Decode(value, &st) })
+	errWindow := load(db, windowKey, func(sealed []byte) error {
+		plain, err := store.NewOpener(s.cfg.Keys).Open(nil, windowKey, sealed)
+		return cmp.Or(err, wire.Decode(plain, open))
+	})
+	s.flushes = st.flushes
+	s.resume(st.whole, open)
+	return errors.Join(errState, errWindow)
+}
+
+// load decodes a key's value, if it has one.
+func load(db *pebble.DB, key []byte, decode func([]byte) error) error {
+	value, closer, err := db.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	var st state
-	err = errors.Join(wire.Decode(value, &st), closer.Close())
-	s.flushes = st.flushes
-	s.follow(st.whole)
-	return err
+	return errors.Join(decode(value), closer.Close())
 }
 
 func hourKey(hour uint32) []byte { return binary.BigEndian.AppendUint32(make([]byte, 0, 14), hour) }
@@ -204,11 +217,21 @@ func (s *Store) flush(sealer *store.Sealer, closing bool) (err error) {
 	if err := commit.Set(stateKey, wire.Append(nil, &state{s.flushes, whole}), nil); err != nil {
 		return err
 	}
+	if err := saveWindow(commit, sealer, taken.open); err != nil {
+		return err
+	}
 	if err := commit.Commit(pebble.Sync); err != nil {
 		return err
 	}
 	s.written()
 	return s.trim(whole)
+}
+
+func saveWindow(commit *pebble.Batch, sealer *store.Sealer, open *window) error {
+	if open == nil {
+		return commit.Delete(windowKey, nil)
+	}
+	return commit.Set(windowKey, sealer.Seal(nil, windowKey, wire.Append(nil, open)), nil)
 }
 
 // trim deletes the hours that are older than event.Kept, and then the oldest for which there is no room. saved is the spans on the disk.

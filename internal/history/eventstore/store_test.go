@@ -63,7 +63,7 @@ func TestEventsAndGapsOutlastARestart(t *testing.T) {
 	for n := range 2000 {
 		s.Record(move(n, monday+5000))
 	}
-	s.BeginEntry(monday)
+	s.BeginEntry(monday, 0)
 	for _, bytes := range []uint64{100, 20} {
 		s.Billed(session.CoreID(7).Shard(0), session.Usage{IMSI: imsiOf(5), Epoch: 900, Kind: session.UsageMetered, UplinkBytes: bytes, SavedUnixMs: monday + 6000})
 	}
@@ -96,7 +96,7 @@ func TestAPowerCutLeavesAGapWhereItLosesEvents(t *testing.T) {
 	defer s.Close()
 	touch(s, monday, monday+windowMs+60_000)
 	s.Record(move(1, monday))
-	s.BeginEntry(monday + windowMs)
+	s.BeginEntry(monday+windowMs, 0)
 	s.Billed(0, session.Usage{IMSI: imsiOf(1), UplinkBytes: 1, SavedUnixMs: monday + windowMs})
 	flushNow(s)
 	s.Record(move(1, monday+windowMs+60_000))
@@ -217,7 +217,7 @@ func BenchmarkAWeek(b *testing.B) {
 	for minute := range int64(minutes) {
 		at := monday + minute*60_000
 		touch(s, at, at+60_000)
-		s.BeginEntry(at)
+		s.BeginEntry(at, uint64(minute)*phones*3/10)
 		for n, imsi := range imsis {
 			e := event.Event{Kind: event.Moved, IMSI: imsi, UnixMs: at + int64(n%60_000), How: admin.ByHandover, Core: 7, Other: 8, Cell: session.Cell(n % 20_000), Epoch: session.Epoch(1000 + (int(minute)+n%7)/7)}
 			if (int(minute)+n)%7 == 0 {

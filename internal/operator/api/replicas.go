@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -86,11 +87,13 @@ func (p replicaPages) merged(t *federation.Topology) []event.Event {
 }
 
 // coverage says what the pages lack of a span. It leaves out the gaps of shards that do not matter.
+// The time after a shard's last span is a gap too, unless one of its replicas is still recording.
 func (p replicaPages) coverage(t *federation.Topology, span event.Span, matters func(session.ShardID) bool) (c model.Coverage) {
-	whole, nowMs := map[session.ShardID][]event.Span{}, int64(0)
+	whole, latest, nowMs := map[session.ShardID][]event.Span{}, map[session.ShardID]int64{}, int64(0)
 	p.each(t, func(shard session.ShardID, page *event.Page) {
 		for _, s := range page.Whole {
-			whole[shard], nowMs = append(whole[shard], s), max(nowMs, s.Until)
+			whole[shard] = append(whole[shard], s)
+			latest[shard], nowMs = max(latest[shard], s.Until), max(nowMs, s.Until)
 		}
 	})
 	for _, shard := range t.Homes {
@@ -98,9 +101,12 @@ func (p replicaPages) coverage(t *federation.Topology, span event.Span, matters 
 			c.Unreachable = append(c.Unreachable, t.ShardName(shard))
 			continue
 		}
+		recording := slices.ContainsFunc(p[shard], func(page event.Page) bool {
+			return !page.Lapsed && len(page.Whole) > 0 && page.Whole[len(page.Whole)-1].Until > nowMs-lagMs
+		})
 		for _, gap := range timeline.Gaps(event.Span{Until: span.Until}, whole[shard]) {
 			switch until := timeline.Time(gap.Until); {
-			case !matters(shard) || gap.Until <= span.From || len(whole[shard]) > 0 && gap.From > nowMs-lagMs:
+			case !matters(shard) || gap.Until <= span.From || recording && gap.From >= latest[shard]:
 			case gap.From > 0 || len(whole[shard]) == 0:
 				c.Gaps = append(c.Gaps, model.Gap{Shard: t.ShardName(shard), From: timeline.Time(max(gap.From, span.From)), Until: until})
 			case until.After(c.KeptSince):

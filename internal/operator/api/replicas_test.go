@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/history/event"
 	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 )
 
@@ -20,5 +21,27 @@ func TestEachHomesUsageIsInAHistoryOnce(t *testing.T) {
 	}
 	if got := pages.merged(&federation.Topology{Homes: []session.ShardID{1, 2}}); !slices.Equal(got, []event.Event{given, silence, taken}) {
 		t.Errorf("got %+v", got)
+	}
+}
+
+// Bug 886.
+func TestTheTimeSinceAReplicaLapsedIsAGap(t *testing.T) {
+	topology := federationtest.Small()
+	home := topology.Homes[0]
+	cutOff := event.Page{Whole: []event.Span{{From: 1000, Until: 59_000}}, Lapsed: true}
+	back := event.Page{Whole: []event.Span{{From: 1000, Until: 59_000}, {From: 59_800, Until: 59_900}}}
+	steady := event.Page{Whole: []event.Span{{From: 1000, Until: 59_900}}}
+	for name, c := range map[string]struct {
+		pages []event.Page
+		gaps  int
+	}{
+		"one that is cut off":         {[]event.Page{cutOff}, 1},
+		"one that has just come back": {[]event.Page{back}, 1},
+		"beside one that records":     {[]event.Page{cutOff, back, steady}, 0},
+	} {
+		got := replicaPages{home: c.pages}.coverage(topology, event.Span{From: 2000, Until: 61_000}, func(session.ShardID) bool { return true })
+		if len(got.Gaps) != c.gaps {
+			t.Errorf("%s: got %+v", name, got)
+		}
 	}
 }

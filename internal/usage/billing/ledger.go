@@ -70,6 +70,9 @@ func (l *Ledger) SetLevel(at level.Logged) { l.level = at }
 // Full reports whether the ledger refuses more.
 func (l *Ledger) Full() bool { return l.bytes >= MaxBytes }
 
+// End returns the position that the next record will get.
+func (l *Ledger) End() uint64 { return l.end }
+
 // Backlog returns how many records are past the cursor.
 func (l *Ledger) Backlog() uint64 { return l.end - l.committed }
 

@@ -15,7 +15,7 @@ import (
 type chronicle struct{ events []historic.Event }
 
 func (c *chronicle) Record(e historic.Event)                   { c.events = append(c.events, e) }
-func (*chronicle) BeginEntry(int64)                            {}
+func (*chronicle) BeginEntry(int64, uint64)                    {}
 func (*chronicle) Billed(session.ShardID, session.Usage)       {}
 func (*chronicle) InTouch(int64)                               {}
 func (*chronicle) Read(*historic.Query) (historic.Page, error) { return historic.Page{}, nil }

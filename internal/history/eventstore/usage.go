@@ -1,0 +1,166 @@
+package eventstore
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/history/event"
+	"baton/internal/model/session"
+)
+
+// window is the usage of one event.UsageWindow. The log's time decides when it ends, so all replicas make the same sums.
+// A node that stops hands it on to its next life, whose log may begin at a snapshot in the middle of it.
+//
+// Invariant: unless it is partial, its sums have each of its records before the position end exactly once.
+type window struct {
+	number uint32
+	sums   [outagesBucket + 1]map[tenure]*sum
+	count  int
+
+	end         uint64 // in the ledger
+	entryUnixMs int64  // of the last log entry that it has seen
+	partial     bool   // the replica then claims none of the rest of its time
+	written     bool   // the last life wrote its sums, and none has changed since
+}
+
+func (w *window) hasNews() bool { return w.count > 0 && !w.written }
+
+type tenure struct {
+	imsi  uint64 // its Key
+	epoch session.Epoch
+}
+
+type sum struct {
+	unixMs int64
+	core   session.CoreID
+	event.Usage
+}
+
+func (w *window) used(t tenure, s *sum) event.Event {
+	return event.Event{Kind: event.Used, UnixMs: s.unixMs, IMSI: session.IMSIOfKey(t.imsi), Core: s.core, Epoch: t.epoch, Serial: w.number, Usage: s.Usage}
+}
+
+func (w *window) encode(bucket uint16, into runs) {
+	if !w.hasNews() {
+		return
+	}
+	for t, s := range w.sums[bucket] {
+		e := w.used(t, s)
+		into.add(bucket, &e)
+	}
+}
+
+// sumOf returns a tenure's sum, and begins it as first if there is none.
+func (w *window) sumOf(imsi session.IMSI, epoch session.Epoch, first sum) *sum {
+	sums, t := &w.sums[bucketOf(imsi)], tenure{imsi.Key(), epoch}
+	if *sums == nil {
+		*sums = map[tenure]*sum{}
+	}
+	s := (*sums)[t]
+	if s == nil {
+		s = new(first)
+		(*sums)[t] = s
+		w.count++
+	}
+	return s
+}
+
+// Code implements wire.Coder.
+func (w *window) Code(c *wire.Codec) {
+	wire.Int(c, &w.number)
+	wire.Int(c, &w.end)
+	wire.Int(c, &w.entryUnixMs)
+	c.Bool(&w.partial)
+	var used []event.Event
+	for _, sums := range &w.sums {
+		for t, s := range sums {
+			used = append(used, w.used(t, s))
+		}
+	}
+	wire.List(c, &used, (*event.Event).Code)
+	if c.Reading() {
+		w.written = true
+		for i := range used {
+			e := &used[i]
+			w.sumOf(e.IMSI, e.Epoch, sum{e.UnixMs, e.Core, e.Usage})
+		}
+	}
+}
+
+// BeginEntry implements event.Recorder.
+func (b *buffer) BeginEntry(unixMs int64, ledgerEnd uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.resumed {
+		b.postpone(func() { b.beginEntry(unixMs, ledgerEnd) })
+		return
+	}
+	b.beginEntry(unixMs, ledgerEnd)
+}
+
+func (b *buffer) beginEntry(unixMs int64, ledgerEnd uint64) {
+	b.position = ledgerEnd
+	summed := b.window.end
+	if ledgerEnd < summed && unixMs <= b.window.entryUnixMs { // the log is being replayed
+		return
+	}
+	if number := uint32(unixMs / windowMs); number != b.window.number || ledgerEnd < summed { // a ledger that has lost its end fills those positions again
+		b.endWindow(number)
+	}
+	if ledgerEnd != summed {
+		b.window.partial, b.broken = true, true
+	}
+	b.window.end, b.window.entryUnixMs = ledgerEnd, unixMs
+}
+
+func (b *buffer) endWindow(next uint32) {
+	switch {
+	case !b.window.hasNews():
+	case b.hasRoom():
+		b.waiting.windows = append(b.waiting.windows, b.window)
+		b.grew(min(b.window.count*sumBytes, maxWaitingBytes/2)) // one window alone sheds nothing
+	default:
+		b.whole = until(b.whole, int64(b.window.number)*windowMs)
+	}
+	b.window = &window{number: next}
+}
+
+// Billed implements event.Recorder.
+func (b *buffer) Billed(served session.ShardID, u session.Usage) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.resumed {
+		kept := u
+		b.postpone(func() { b.billed(served, &kept) })
+		return
+	}
+	b.billed(served, &u)
+}
+
+func (b *buffer) billed(served session.ShardID, u *session.Usage) {
+	b.position++
+	if b.position <= b.window.end {
+		return
+	}
+	b.window.end, b.window.written = b.position, false
+	b.window.sumOf(u.IMSI, u.Epoch, sum{unixMs: max(u.SavedUnixMs, 0), core: served.Core()}).Add(u)
+}
+
+// postpone keeps a call until the disk has opened. Once one has been shed so are all later ones, and the next entry shows what is missing.
+func (b *buffer) postpone(call func()) {
+	if b.hasRoom() {
+		b.postponed = append(b.postponed, call)
+		b.grew(sumBytes)
+	}
+}
+
+// resume takes up the spans and the open window of the last life.
+func (b *buffer) resume(whole []event.Span, open *window) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	hasShed := b.broken
+	b.whole, b.window, b.broken = whole, open, true
+	b.waiting.bytes -= len(b.postponed) * sumBytes
+	for _, call := range b.postponed {
+		call()
+	}
+	b.postponed, b.resumed, b.broken = nil, true, b.broken || hasShed
+}
