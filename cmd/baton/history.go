@@ -23,7 +23,8 @@ const localLayout = "2006-01-02 15:04:05.000 MST"
 // moment is a flag that names a time.
 type moment struct {
 	time.Time
-	undated bool // it was given as a time of day
+	undated bool      // it was given as a time of day
+	end     time.Time // of the minute or the day, if it was given no more exactly
 }
 
 func momentFlag(cmd *cobra.Command, name, usage string) *moment {
@@ -44,7 +45,7 @@ func (m *moment) String() string {
 
 // Set implements pflag.Value.
 func (m *moment) Set(text string) (err error) {
-	m.Time, err = parseMoment(text, time.Now())
+	m.Time, m.end, err = parseMoment(text, time.Now())
 	m.undated = strings.Contains(text, ":") && !strings.Contains(text, "-")
 	return err
 }
@@ -57,21 +58,28 @@ func (m *moment) follow(start time.Time) {
 }
 
 // parseMoment reads a time in now's zone, unless it has its own. One with no date is the latest such time.
-func parseMoment(text string, now time.Time) (time.Time, error) {
+// If it names a whole minute or day, end is when that is over.
+func parseMoment(text string, now time.Time) (at, end time.Time, err error) {
 	if ago, err := time.ParseDuration(text); err == nil && ago >= 0 {
-		return now.Add(-ago), nil
+		return now.Add(-ago), end, nil
 	}
-	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02 15:04", time.DateOnly} {
+	for _, layout := range []string{time.RFC3339, time.DateTime, minuteLayout, time.DateOnly} {
 		if at, err := time.ParseInLocation(layout, text, now.Location()); err == nil {
-			return at, nil
+			return at, endOf(at, layout), nil
 		}
 		for _, day := range []time.Time{now, now.AddDate(0, 0, -1)} {
 			if at, err := time.ParseInLocation(layout, day.Format(time.DateOnly)+" "+text, now.Location()); err == nil && !at.After(now) {
-				return at, nil
+				return at, endOf(at, layout), nil
 			}
 		}
 	}
-	return time.Time{}, errors.New(`write 14:02, "2027-01-05 14:02", 2027-01-05T14:02:00Z or 90m`)
+	return at, end, errors.New(`write 14:02, "2027-01-05 14:02", 2027-01-05T14:02:00Z or 90m`)
+}
+
+const minuteLayout = "2006-01-02 15:04"
+
+func endOf(start time.Time, layout string) time.Time {
+	return map[string]time.Time{minuteLayout: start.Add(time.Minute), time.DateOnly: start.AddDate(0, 0, 1)}[layout]
 }
 
 // momentsOf returns the query that has those of a command's times that were given.
@@ -83,6 +91,9 @@ func momentsOf(cmd *cobra.Command, names ...string) url.Values {
 	for _, name := range names {
 		if value := cmd.Flag(name).Value.String(); value != "" {
 			query.Set(name, value)
+		}
+		if end := cmd.Flag(name).Value.(*moment).end; name == "at" && !end.IsZero() {
+			query.Set("at_until", end.Format(time.RFC3339))
 		}
 	}
 	return query
@@ -146,7 +157,8 @@ func waysToName(name string) (parameters []string, value string) {
 func wholeHistory(cmd *cobra.Command, c *client.Client, name string) (history model.History, err error) {
 	const limit = "5000"
 	parameters, value := waysToName(name)
-	for _, parameter := range parameters {
+	var parameter string
+	for _, parameter = range parameters {
 		query := momentsOf(cmd, "since", "until", "at")
 		query.Set(parameter, value)
 		query.Set("limit", limit)
@@ -155,9 +167,12 @@ func wholeHistory(cmd *cobra.Command, c *client.Client, name string) (history mo
 			break
 		}
 	}
+	if parameter == "address" { // which may change hands between two pages
+		parameter, value = "imsi", history.IMSI
+	}
 	for err == nil && !history.Next.IsZero() {
 		query := momentsOf(cmd, "since")
-		query.Set("imsi", history.IMSI)
+		query.Set(parameter, value)
 		query.Set("until", history.Next.Format(time.RFC3339Nano))
 		query.Set("limit", limit)
 		var page model.History

@@ -21,14 +21,14 @@ func (v *View) Emergencies(q admin.FindEmergencies) (found admin.AssignmentPage,
 			records = append(records, *r)
 		}
 	})
-	uses := slices.DeleteFunc(firstOfEachUse(records), func(r Record) bool { return r.UnixMs < q.FromUnixMs })
-	for _, r := range Latest(uses, q.Limit) {
+	for _, r := range Latest(UsesFrom(records, q.FromUnixMs), q.Limit) {
 		found.Records = wire.Append(found.Records, &r)
 	}
 	return found, err
 }
 
-func firstOfEachUse(records []Record) []Record {
+// UsesFrom keeps the first record of each use that began at a time or later.
+func UsesFrom(records []Record, fromUnixMs int64) []Record {
 	slices.SortStableFunc(records, func(a, b Record) int { return cmp.Compare(a.UnixMs, b.UnixMs) })
 	latest := map[Record]int64{} // by a record without its time
 	return slices.DeleteFunc(records, func(r Record) bool {
@@ -36,7 +36,7 @@ func firstOfEachUse(records []Record) []Record {
 		r.UnixMs = 0
 		before, seen := latest[r]
 		latest[r] = at
-		return seen && at-before < SameUseMs
+		return at < fromUnixMs || seen && at-before < SameUseMs
 	})
 }
 

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -19,6 +21,21 @@ import (
 type addressRequest struct {
 	Address string    `path:"address" json:"address"`
 	At      time.Time `query:"at" json:"at,omitzero" doc:"A time in whole seconds stands for that second. Default: any time"`
+	AtUntil time.Time `query:"at_until" json:"at_until,omitzero" doc:"Makes at the start of a period that ends before this time"`
+}
+
+// period returns the first and the last millisecond that the request asks about, if it has a time.
+func (in *addressRequest) period() (from, to int64, err error) {
+	from = in.At.UnixMilli()
+	switch {
+	case in.AtUntil.IsZero() && in.At.Nanosecond() == 0:
+		return from, from + 999, nil
+	case in.AtUntil.IsZero():
+		return from, from, nil
+	case in.At.IsZero() || in.AtUntil.UnixMilli() <= from:
+		return 0, 0, invalid(errors.New("at_until needs an earlier at"))
+	}
+	return from, in.AtUntil.UnixMilli() - 1, nil
 }
 
 type laneRequest struct {
@@ -74,17 +91,14 @@ func (s *server) assignments(ctx context.Context, in *addressRequest) (found mod
 	if err != nil || !address.Is4() {
 		return found, invalid(fmt.Errorf("%.50q is not an IPv4 address", in.Address))
 	}
-	if err := needsLevel4(t); err != nil {
+	from, to, err := in.period()
+	if err := cmp.Or(err, needsLevel4(t)); err != nil {
 		return found, err
 	}
 	var records []assignment.Record
 	records, found.Unreachable = askHomes(ctx, s, func(ctx context.Context, home session.ShardID) ([]assignment.Record, error) {
 		return recordsIn(admin.Do(ctx, s.node, home, admin.FindAssignments{Address: session.AddressOf(address)}))
 	})
-	from, to := in.At.UnixMilli(), in.At.UnixMilli()
-	if in.At.Nanosecond() == 0 {
-		to += 999
-	}
 	for _, a := range assignment.Assignments(records) {
 		if in.At.IsZero() || a.Overlaps(from, to, time.Now().UnixMilli()) {
 			found.Assignments = append(found.Assignments, assignmentView(t, &a))
@@ -107,15 +121,17 @@ func assignmentView(t *federation.Topology, a *assignment.Assignment) model.Assi
 	return view
 }
 
-// holderOfAddress refuses to guess between two subscribers who had it within one second.
+// holderOfAddress refuses to guess between two subscribers who had it within the time given, or while a home that may know of another is silent.
 func (s *server) holderOfAddress(ctx context.Context, in *addressRequest) (imsi session.IMSI, err error) {
 	found, err := s.assignments(ctx, in)
-	if err != nil {
+	if err := cmp.Or(err, unanswered(found.Unreachable)); err != nil {
 		return imsi, err
 	}
-	latest, earliest := found.Assignments[0], found.Assignments[len(found.Assignments)-1]
-	if !in.At.IsZero() && latest.IMSI != earliest.IMSI {
-		return imsi, invalid(fmt.Errorf("both %s and %s had that address then; ask by IMSI", earliest.IMSI, latest.IMSI))
+	latest := found.Assignments[0]
+	for _, earlier := range found.Assignments {
+		if !in.At.IsZero() && earlier.IMSI != latest.IMSI {
+			return imsi, invalid(fmt.Errorf("both %s and %s had that address then; give a more exact time, or ask by IMSI", earlier.IMSI, latest.IMSI))
+		}
 	}
 	return session.ParseIMSI(latest.IMSI)
 }

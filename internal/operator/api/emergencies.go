@@ -14,6 +14,9 @@ import (
 	"baton/internal/protocol/admin"
 )
 
+// mostEmergencies is the most that one page has.
+const mostEmergencies = 5000
+
 type emergenciesRequest struct {
 	Period
 	IMSI  string `query:"imsi" json:"imsi,omitempty" pattern:"^[0-9]{6,15}$" patternDescription:"an IMSI"`
@@ -38,23 +41,34 @@ func (s *server) emergencies(ctx context.Context, in *emergenciesRequest) (*repl
 	}
 	q := admin.FindEmergencies{FromUnixMs: span.From, UntilUnixMs: span.Until, Limit: in.Limit}
 	copy(q.IMSI[:], in.IMSI)
-	records, silent := askHomes(ctx, s, func(ctx context.Context, home session.ShardID) ([]assignment.Record, error) {
-		return recordsIn(admin.Do(ctx, s.node, home, q))
-	})
+	records, silent := s.findEmergencies(ctx, q)
+	records = assignment.Latest(records, in.Limit)
 	list := model.Emergencies{Uses: []model.EmergencyUse{}, Unreachable: silent}
-	for _, r := range assignment.Latest(records, in.Limit) {
+	if len(records) == 0 {
+		return &reply[model.Emergencies]{list}, nil
+	}
+	oldest := records[len(records)-1].UnixMs
+	if len(records) >= in.Limit && oldest != span.From {
+		list.Next = timeline.Time(oldest)
+	}
+	if len(silent) == 0 { // the first record of a use may be at another home, and before this page
+		q.FromUnixMs, q.UntilUnixMs, q.Limit = oldest-assignment.SameUseMs, oldest, mostEmergencies
+		earlier, _ := s.findEmergencies(ctx, q) // without them a use may be listed twice, and none is left out
+		records = append(records, earlier...)
+	}
+	for _, r := range assignment.Latest(assignment.UsesFrom(records, oldest), len(records)) {
 		list.Uses = append(list.Uses, model.EmergencyUse{
 			At: timeline.Time(r.UnixMs), IMSI: r.IMSI.String(), Session: fmt.Sprintf("%016x", uint64(r.Session)),
 			Address: r.Address.String(), Core: coreName(t, r.Core), Cell: uint32(r.Cell),
 		})
 	}
-	if len(list.Uses) >= in.Limit {
-		list.Next = list.Uses[len(list.Uses)-1].At
-	}
-	if list.Next.UnixMilli() == span.From {
-		list.Next = time.Time{}
-	}
 	return &reply[model.Emergencies]{list}, nil
+}
+
+func (s *server) findEmergencies(ctx context.Context, q admin.FindEmergencies) (records []assignment.Record, silent []string) {
+	return askHomes(ctx, s, func(ctx context.Context, home session.ShardID) ([]assignment.Record, error) {
+		return recordsIn(admin.Do(ctx, s.node, home, q))
+	})
 }
 
 func recordsIn(page admin.AssignmentPage, failure error) (records []assignment.Record, err error) {

@@ -46,6 +46,7 @@ type historyRequest struct {
 	Number  string    `query:"number" json:"number,omitempty" doc:"The MSISDN that the subscriber has now"`
 	Address string    `query:"address" json:"address,omitempty"`
 	At      time.Time `query:"at" json:"at,omitzero" doc:"When the subscriber had the address. Default: last"`
+	AtUntil time.Time `query:"at_until" json:"at_until,omitzero" doc:"Makes at the start of a period that ends before this time"`
 	Period
 	Limit int `query:"limit" json:"-" default:"200" minimum:"1" maximum:"5000"`
 }
@@ -116,7 +117,8 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 	if floor > span.From {
 		history.Next, span.From = timeline.Time(floor), floor
 	}
-	history.Events, history.Coverage = lines, pages.coverage(t, span, func(shard session.ShardID) bool { return homes[shard] })
+	anyHome := err != nil // may be its present one, or have been its last
+	history.Events, history.Coverage = lines, pages.coverage(t, span, func(shard session.ShardID) bool { return anyHome || homes[shard] })
 	return &reply[model.History]{history}, nil
 }
 
@@ -127,8 +129,8 @@ func (s *server) whose(ctx context.Context, in *historyRequest) (imsi session.IM
 	case len(given) != 1:
 		return imsi, invalid(errors.New("give one of imsi, number and address"))
 	case in.Address != "":
-		return s.holderOfAddress(ctx, &addressRequest{in.Address, in.At})
-	case !in.At.IsZero():
+		return s.holderOfAddress(ctx, &addressRequest{in.Address, in.At, in.AtUntil})
+	case !in.At.IsZero() || !in.AtUntil.IsZero():
 		return imsi, invalid(errors.New("at goes only with address; for a part of a history, give since and until"))
 	case in.Number != "":
 		return s.holderOfNumber(ctx, in.Number)

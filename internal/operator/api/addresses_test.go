@@ -1,0 +1,98 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/netip"
+	"testing"
+	"time"
+
+	"baton/internal/base/wire"
+	"baton/internal/history/assignment"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+)
+
+// registers stands in for the homes' registers of addresses and emergencies.
+type registers struct {
+	*homes
+	records map[session.ShardID][]assignment.Record
+	silent  session.ShardID
+}
+
+// withRegisters gives the first homes a list of records each.
+func withRegisters(t *testing.T, lists ...[]assignment.Record) (*fixture, *registers) {
+	f := newFixture(t, "ground-1.0.0")
+	g := &registers{homes: f.homes, records: map[session.ShardID][]assignment.Record{}}
+	for i, records := range lists {
+		g.records[f.topology.Homes[i]] = records
+	}
+	f.server.node = g
+	return f, g
+}
+
+func (g *registers) Call(ctx context.Context, shard session.ShardID, request any) (any, error) {
+	q, ofEmergencies := request.(admin.FindEmergencies)
+	if _, ofAddress := request.(admin.FindAssignments); !ofAddress && !ofEmergencies {
+		return g.homes.Call(ctx, shard, request)
+	}
+	if shard == g.silent {
+		return nil, admin.ErrUnavailable
+	}
+	var page admin.AssignmentPage
+	for _, r := range g.records[shard] {
+		if !ofEmergencies || q.FromUnixMs <= r.UnixMs && r.UnixMs < q.UntilUnixMs {
+			page.Records = wire.Append(page.Records, &r)
+		}
+	}
+	return page, nil
+}
+
+var someMinute = time.Now().Add(-time.Hour).Truncate(time.Minute).UTC()
+
+func recordAt(second int64, kind assignment.Kind, id session.ID, imsi string) assignment.Record {
+	address := session.AddressOf(netip.MustParseAddr("100.64.0.1"))
+	return assignment.Record{Kind: kind, UnixMs: someMinute.UnixMilli() + 1000*second, Session: id, IMSI: session.IMSI([]byte(imsi)), Address: address}
+}
+
+// Bug 982.
+func TestAMinuteNamesEveryHolderOfAnAddress(t *testing.T) {
+	const other = "001010000000002"
+	f, _ := withRegisters(t, []assignment.Record{
+		recordAt(-9, assignment.Assigned, 1, testIMSI), recordAt(4, assignment.Assigned, 2, other), recordAt(58, assignment.Assigned, 3, testIMSI),
+	})
+	at, until := "at="+someMinute.Format(time.RFC3339), "at_until="+someMinute.Add(time.Minute).Format(time.RFC3339)
+	expect(t, f.do(access.Admin, http.MethodGet, "/v1/addresses/100.64.0.1?"+at+"&"+until, ""), http.StatusOK, other)
+	expect(t, f.do(access.Admin, http.MethodGet, "/v1/history?address=100.64.0.1&"+at+"&"+until, ""), http.StatusUnprocessableEntity, "both "+other)
+	expect(t, f.do(access.Admin, http.MethodGet, "/v1/addresses/100.64.0.1?"+until, ""), http.StatusUnprocessableEntity, "needs an earlier at")
+}
+
+// Bug 1060.
+func TestAHistoryByAddressIsRefusedWhileAHomeIsSilent(t *testing.T) {
+	f, g := withRegisters(t, []assignment.Record{recordAt(0, assignment.Assigned, 1, testIMSI)}, []assignment.Record{recordAt(9, assignment.Assigned, 2, "001010000000002")})
+	f.put("ground-1")
+	g.silent = f.topology.Homes[1]
+	expect(t, f.do(access.Admin, http.MethodGet, "/v1/history?address=100.64.0.1", ""), http.StatusServiceUnavailable, f.topology.ShardName(g.silent))
+}
+
+// Bug 744. The subscriber changed homes between the records of a call's two legs.
+func TestAnEmergencyWithARecordAtEachOfTwoHomesIsListedOnce(t *testing.T) {
+	use := func(second int64, id session.ID) assignment.Record {
+		return recordAt(second, assignment.Emergency, id, testIMSI)
+	}
+	f, _ := withRegisters(t, []assignment.Record{use(-50, 7), use(0, 1)}, []assignment.Record{use(1, 1), use(50, 8)})
+	for _, limit := range []string{"1", "2", "3", "200"} {
+		uses := 0
+		for until := time.Now(); !until.IsZero(); {
+			var page model.Emergencies
+			must(t, json.Unmarshal(f.do(access.Admin, http.MethodGet, "/v1/emergencies?limit="+limit+"&until="+until.UTC().Format(time.RFC3339Nano), "").Body.Bytes(), &page))
+			uses, until = uses+len(page.Uses), page.Next
+		}
+		if uses != 3 {
+			t.Errorf("pages of %s list %d uses, want 3", limit, uses)
+		}
+	}
+}
