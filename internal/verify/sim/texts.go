@@ -51,6 +51,7 @@ type texting struct {
 	inboxCursor   uint64
 	earlyReports  []text.Letter // that it has read before the answer that gives their labels
 	outsideIsDeaf bool
+	tellsProgress bool // phones speak of each delivery as an edge does of a long text
 }
 
 type conversation struct {
@@ -191,6 +192,9 @@ func (h texter) Arrived(mono.Time, phone.Index) {
 		if len(letters) > 0 {
 			last := letters[len(letters)-1].Number
 			h.w.texting.highest[h.sub] = max(h.w.texting.highest[h.sub], last)
+			if h.w.texting.tellsProgress {
+				h.do(func(b *phone.Beam, now mono.Time) { b.KeepPart(now, 0, text.Partial{Number: last, Taken: 1}) })
+			}
 			h.do(func(b *phone.Beam, now mono.Time) { b.Keep(now, 0, last) })
 		}
 	})

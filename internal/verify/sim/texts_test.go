@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
 )
 
@@ -113,6 +114,9 @@ func TestTexts(t *testing.T) {
 func (s scene) playTexts() {
 	a, b := s.correspondents()
 	s.openApplication()
+	ask(s.world, s.topology.Homes[0], admin.GrantApplication{Application: admin.Application{Name: "abroad", Numbers: []string{"33*"}}})
+	ask(s.world, s.topology.Homes[0], admin.RejectLetters{Application: application, Numbers: []uint64{1}})
+	s.texting.tellsProgress = true
 	s.delivered(s.text(a, b), 5*second)
 	b.handset.detach()
 	unread := s.sendText(conversation{nil, b, s.numberOf(b)}, "ahoy", text.Terms{Validity: second})
