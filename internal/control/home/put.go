@@ -145,6 +145,9 @@ func (pv *provisioning) Put(in *admin.Subscriber) admin.Result {
 		if in.Terms.Has(admin.Moved) {
 			pv.topUps.past(sub.imsi).movedAt = pv.clock
 		}
+		if (known || in.Terms.Has(admin.Moved)) && pv.AtLevel(level.V5) {
+			pv.mailboxes.Succeeded(sub.imsi, sub.epoch)
+		}
 		sub.edited = pv.operation
 		pv.notePut(sub, event.Created)
 		pv.allowances.grantMonth(sub)
