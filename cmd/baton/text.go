@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -14,9 +15,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
+	"baton/internal/operator/deploy"
 	"baton/internal/phone/tunnel"
 	"baton/internal/protocol/admin"
 	"baton/internal/texts/smpp"
@@ -131,6 +134,7 @@ func textInboxCommand(dir *string) *cobra.Command {
 		var wait time.Duration
 		if *follow {
 			wait, c.Patience, c.FailIfDown = 15*time.Second, time.Hour, false
+			go followDirectory(cmd.Context(), c, *dir)
 		}
 		ctx, out := cmd.Context(), bufio.NewWriter(cmd.OutOrStdout())
 		for after := ""; ; {
@@ -151,6 +155,16 @@ func textInboxCommand(dir *string) *cobra.Command {
 		}
 	})
 	return cmd
+}
+
+// followDirectory has a client that runs for long go by each later revision of its directory's file, so that it finds nodes which have moved.
+func followDirectory(ctx context.Context, c *client.Client, dir string) {
+	for ; ctx.Err() == nil; time.Sleep(federation.RereadEvery) {
+		_ = deploy.Refresh(dir) // as in connect
+		if t, err := deploy.Load(dir); err == nil && t.IsLaterThan(c.Topology()) {
+			c.SetTopology(t)
+		}
+	}
 }
 
 func textMailboxCommand(dir *string) *cobra.Command {
@@ -211,6 +225,7 @@ func textSMPPCommand(dir *string) *cobra.Command {
 			listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{pair}})
 		}
 		c.Patience, c.FailIfDown = admin.KeyLifetime/2, false
+		go followDirectory(cmd.Context(), c, *dir)
 		server.Log.Printf("listening on %v", listener.Addr())
 		return server.Serve(cmd.Context(), listener)
 	})

@@ -204,7 +204,7 @@ func (e *Edge) awaitsAnswer(s *smsContext) bool {
 
 // isDueSMS reports whether a letter waits, for which a UE can now be paged or sent an SMS.
 func (e *Edge) isDueSMS(u *ue) bool {
-	if !u.isFreeForSMS() {
+	if !u.isFreeForSMS() || u.barred {
 		return false
 	}
 	letter := e.proxy.NextLetter(u.phone)

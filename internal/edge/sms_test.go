@@ -113,6 +113,23 @@ func (t *texter) refuse(after int, cause *uint8) (sent *int) {
 	return sent
 }
 
+// Bug 976.
+func TestABarredUEIsNotSentATextThatItsEdgeHolds(t *testing.T) {
+	r := newEmergencyRig(t, federation.Access{})
+	a, b, cause := r.texter(r.a1), r.texter(r.a1), uint8(sms.CauseMemoryFull)
+	b.refuse(0, &cause)
+	r.dialEmergency(b.phone, r.a1)
+	a.SendText(b.number, "code", "", text.Terms{})
+	r.wait(second)
+	r.change(b.phone, admin.Change{Action: admin.Bar})
+	r.wait(second)
+	cause = 0
+	b.SaySMS(&sms.Message{Kind: sms.MemoryFree})
+	r.requireLetters(b, second)
+	r.change(b.phone, admin.Change{Action: admin.Unbar})
+	r.requireLetters(b, 2*second, "code")
+}
+
 var smsStories = []story{
 	{"bug 913: an SMS that a UE rejects is reported, and holds up no other", func(r *rig) {
 		a, b, cause := r.texter(r.a1), r.texter(r.b1), uint8(sms.CauseProtocolError)

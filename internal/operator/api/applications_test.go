@@ -7,14 +7,18 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"baton/internal/control/home"
 	"baton/internal/history/event"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/stream"
 	"baton/internal/texts/text"
 )
 
@@ -24,6 +28,75 @@ func (f *fixture) putShop(number string) *httptest.ResponseRecorder {
 
 func (f *fixture) sendFrom(number string) *httptest.ResponseRecorder {
 	return f.do(access.Admin, http.MethodPost, "/v1/applications/shop/texts", fmt.Sprintf(`{"texts":[{"from":%q,"to":"1","text":"hello"}]}`, number))
+}
+
+func (f *fixture) editTokens(t *testing.T, change func(*access.Tokens) error) {
+	must(t, access.EditTokens(f.cfg.Dir, change))
+	must(t, f.server.guard.tokens.reload())
+}
+
+func (f *fixture) grantShop(t *testing.T) {
+	f.editTokens(t, func(tokens *access.Tokens) (err error) {
+		f.tokens[access.Texts], err = tokens.Add("shop/till", access.Texts)
+		return err
+	})
+}
+
+func (f *fixture) revokeShop(t *testing.T) {
+	f.editTokens(t, func(tokens *access.Tokens) error { return tokens.Revoke("shop/till") })
+}
+
+const shopInbox = "/v1/applications/shop/inbox"
+
+func newShop(t *testing.T) *fixture {
+	f := newFixture(t, "ground-1.0.0")
+	expect(t, f.putShop("7000"), http.StatusNoContent, "")
+	f.grantShop(t)
+	return f
+}
+
+func (f *fixture) textShop(texts int) *httptest.ResponseRecorder {
+	return f.do(access.Admin, http.MethodPost, "/v1/applications/shop/texts", `{"texts":[`+strings.Repeat(`,{"to":"7000","text":"code"}`, texts)[1:]+`]}`)
+}
+
+// Bug 973.
+func TestATokenThatIsRevokedWhileItWaitsIsGivenNoText(t *testing.T) {
+	f := newShop(t)
+	f.setBefore(func(context.Context, session.ShardID, any) error {
+		f.setBefore(nil)
+		f.revokeShop(t)
+		expect(t, f.textShop(1), http.StatusOK, "ids")
+		return nil
+	})
+	expect(t, f.do(access.Texts, http.MethodGet, shopInbox+"?wait_seconds=20", ""), http.StatusUnauthorized, "revoked")
+}
+
+// Bug 979.
+func TestOneRequestTakesAnyNumberOfLetters(t *testing.T) {
+	f, last := newShop(t), "0"
+	for range 5 {
+		expect(t, f.textShop(1000), http.StatusOK, "ids")
+		var page model.Inbox
+		must(t, json.Unmarshal(f.do(access.Texts, http.MethodGet, shopInbox+"?limit=1000&after="+last, "").Body.Bytes(), &page))
+		last = page.Letters[999].Number
+	}
+	expect(t, f.do(access.Texts, http.MethodPut, shopInbox+"/taken", `{"through":"`+last+`"}`), http.StatusNoContent, "")
+	expect(t, f.do(access.Texts, http.MethodGet, shopInbox, ""), http.StatusOK, `"waiting":0`)
+}
+
+// Bug 968.
+func TestATextThatWasFirstSentBeforeARestoreIsNotSavedAgain(t *testing.T) {
+	f := newShop(t)
+	f.topology.Restore = federation.Restore{Backup: "b", StartsClosed: true}
+	first := home.New(f.topology.Homes[0], f.topology, [32]byte{}, &stream.Set{})
+	first.Provisioning.Open(&admin.Open{}, time.Now().Add(-time.Second).UnixMilli())
+	f.states[f.topology.Homes[0]] = first
+	for age, want := range map[string]int{"0": http.StatusOK, "60000": http.StatusServiceUnavailable} {
+		r, w := httptest.NewRequest(http.MethodPost, "/v1/applications/shop/texts", strings.NewReader(`{"texts":[{"to":"1","text":"paid"}]}`)), httptest.NewRecorder()
+		r.Header = http.Header{"Authorization": {"Bearer " + f.tokens[access.Texts]}, model.RepeatHeader: {"key"}, model.AgeHeader: {age}}
+		f.server.ServeHTTP(w, r)
+		expect(t, w, want, "")
+	}
 }
 
 // Bug 917.
@@ -77,19 +150,12 @@ func TestAnApplicationSendsFromItsOwnNumberWhileAnotherHomeIsDown(t *testing.T) 
 // Bug 919.
 func TestNoApplicationIsCreatedUnderAnEarlierOnesToken(t *testing.T) {
 	f := newFixture(t, "ground-1.0.0")
-	edit := func(change func(*access.Tokens) error) {
-		must(t, access.EditTokens(f.cfg.Dir, change))
-		must(t, f.server.guard.tokens.reload())
-	}
 	expect(t, f.putShop("7000"), http.StatusNoContent, "")
-	edit(func(tokens *access.Tokens) error {
-		_, err := tokens.Add("shop/till", access.Texts)
-		return err
-	})
+	f.grantShop(t)
 	expect(t, f.putShop("7001"), http.StatusNoContent, "")
 	expect(t, f.do(access.Admin, http.MethodDelete, "/v1/applications/shop", ""), http.StatusNoContent, "")
 	expect(t, f.putShop("7002"), http.StatusConflict, "shop/till")
-	edit(func(tokens *access.Tokens) error { return tokens.Revoke("shop/till") })
+	f.revokeShop(t)
 	expect(t, f.putShop("7002"), http.StatusNoContent, "")
 }
 

@@ -90,11 +90,13 @@ func (h *homes) Call(ctx context.Context, shard session.ShardID, request any) (a
 		return h.texts[shard].AddTakenNumbers(&r, state.NumbersTaken(&r)), nil
 	case admin.ListApplications:
 		return h.texts[shard].Applications(r), nil
+	case admin.ReadMailbox:
+		return h.texts[shard].Mailbox(&r)
 	case admin.FindParties:
 		return h.texts[shard].Find(r), nil
 	case admin.LoadTexts:
 		return admin.Done{OK: true}, nil
-	case admin.GrantApplication, admin.PutApplication, admin.SendTexts:
+	case admin.GrantApplication, admin.PutApplication, admin.SendTexts, admin.TakeLetters:
 		answer, err := h.texts[shard].Write(admin.AsChange(r))
 		if err != nil {
 			return nil, admin.Refusal{Reason: err.Error()}

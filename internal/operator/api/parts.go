@@ -85,6 +85,15 @@ func (b *batch) survey(ctx context.Context, shard session.ShardID, items []int, 
 	return held, err
 }
 
+// refuseRepeatFromBeforeRestore precedes a change that is no batch. It makes a survey of nobody.
+func (s *server) refuseRepeatFromBeforeRestore(ctx context.Context, shard session.ShardID) error {
+	if repeatOf(ctx).firstSent.IsZero() {
+		return nil
+	}
+	_, err := s.newBatch(ctx, 0, nil).survey(ctx, shard, nil, false)
+	return err
+}
+
 func (b *batch) noteDone(shard session.ShardID, got *admin.Surveyed) {
 	for number := range got.Done {
 		b.note(shard, number, &got.Done[number])

@@ -108,10 +108,8 @@ func (s *server) definePlan(ctx context.Context, definition admin.DefinePlan) (a
 	if definition.Sets != 0 && !t.AtLevel(level.V4) {
 		return admin.Plan{}, errTariffTooEarly
 	}
-	if !repeatOf(ctx).firstSent.IsZero() { // a survey of nobody, which refuses a repeat from before a restore
-		if _, err := s.newBatch(ctx, 0, nil).survey(ctx, t.PlansKeeper(), nil, false); err != nil {
-			return admin.Plan{}, err
-		}
+	if err := s.refuseRepeatFromBeforeRestore(ctx, t.PlansKeeper()); err != nil {
+		return admin.Plan{}, err
 	}
 	defined, err := ask(ctx, s, t.PlansKeeper(), definition)
 	if err != nil {

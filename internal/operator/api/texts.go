@@ -62,12 +62,7 @@ func (s *server) textRoutes() {
 		})
 	route(s, rule{role: access.Texts, audited: true, application: ownOrAdmin}, http.MethodPost, one+"/texts", "send-texts", "Save texts, all or none, for delivery in this order", s.sendTexts)
 	route(s, rule{role: access.Texts, application: ownOnly}, http.MethodGet, one+"/inbox", "read-inbox", "Read an application's texts and reports. Only its own token may", s.inbox)
-	route(s, rule{role: access.Texts, audited: true, application: ownOnly}, http.MethodPut, one+"/inbox/taken", "take-letters", "Drop the letters that the application has stored, as delivered",
-		func(ctx context.Context, in *takenRequest) (*nothing, error) {
-			through, _ := strconv.ParseUint(in.Body.Through, 10, 64) // it has passed its pattern
-			_, err := askOfTexts(ctx, s, admin.TakeLetters{Application: in.Application, Through: through})
-			return nil, err
-		})
+	route(s, rule{role: access.Texts, audited: true, application: ownOnly}, http.MethodPut, one+"/inbox/taken", "take-letters", "Drop the letters that the application has stored, as delivered", s.takeLetters)
 	route(s, rule{role: access.Texts, audited: true, application: ownOnly}, http.MethodPut, one+"/inbox/rejected", "reject-letters", "Drop texts that the application refuses for good, and tell their senders", s.rejectLetters)
 	route(s, looks, http.MethodGet, "/v1/subscribers/{imsi}/mailbox", "get-mailbox", "Count the texts that wait for a subscriber", s.mailbox)
 	s.textBackupRoutes()
@@ -93,6 +88,11 @@ func askOfTexts[A any](ctx context.Context, s *server, request admin.Request[A])
 	t := s.node.Topology()
 	if !t.AtLevel(level.V4) {
 		return answer, errTextsTooEarly
+	}
+	if admin.AsChange(request) != nil && t.Restore.Backup != "" {
+		if err := s.refuseRepeatFromBeforeRestore(ctx, t.Homes[0]); err != nil {
+			return answer, err
+		}
 	}
 	return ask(ctx, s, t.Homes[0], request)
 }
@@ -150,10 +150,24 @@ func partsOf(t *model.Text) (outside []admin.OutsidePart, err error) {
 	return outside, err
 }
 
+// checkStillInForce is for a request that has waited since its token was judged.
+func (g *guard) checkStillInForce(token access.Token) error {
+	switch {
+	case !slices.Contains(g.tokens.inForce.Load().Tokens, token):
+		return huma.Error401Unauthorized("the token has been revoked")
+	case g.tokens.doubted.Load() || g.stale() != nil:
+		return huma.Error503ServiceUnavailable("this node may not know of a revoked token")
+	}
+	return nil
+}
+
 func (s *server) inbox(ctx context.Context, in *inboxRequest) (*reply[model.Inbox], error) {
 	giveUp := time.Now().Add(time.Duration(in.WaitSeconds) * time.Second)
 	for {
 		box, err := askOfTexts(ctx, s, admin.ReadMailbox{Application: in.Application, After: in.After, Limit: in.Limit})
+		if err := s.guard.checkStillInForce(tokenOf(ctx)); err != nil {
+			return nil, err
+		}
 		if err != nil || len(box.Letters) > 0 || time.Now().After(giveUp) {
 			inbox := model.Inbox{Letters: make([]model.Letter, len(box.Letters)), Waiting: box.Waiting}
 			for i := range box.Letters {
@@ -162,6 +176,18 @@ func (s *server) inbox(ctx context.Context, in *inboxRequest) (*reply[model.Inbo
 			return &reply[model.Inbox]{inbox}, err
 		}
 		time.Sleep(inboxPoll)
+	}
+}
+
+// takeLetters asks until the home has dropped them all. That needs no key, under which it would get the first answer again.
+func (s *server) takeLetters(ctx context.Context, in *takenRequest) (*nothing, error) {
+	through, _ := strconv.ParseUint(in.Body.Through, 10, 64) // it has passed its pattern
+	ctx = context.WithValue(ctx, repeatKey{}, repeat{})
+	for {
+		done, err := askOfTexts(ctx, s, admin.TakeLetters{Application: in.Application, Through: through})
+		if err != nil || done.OK {
+			return nil, err
+		}
 	}
 }
 

@@ -130,6 +130,7 @@ func openTexts(h *handset) (_ *texter, err error) {
 		return nil, fmt.Errorf("%s: %w", t.memoryPath(), err)
 	}
 	t.memory.Highest = max(t.memory.Highest, highest)
+	t.memory.Last = text.ID{} // a new run: the directory may be an old copy, whose next numbers have been used
 	go t.accept()
 	return t, errors.Join(os.Chmod(path(socketFile), 0o600), durable.Sync(h.TextsDir))
 }

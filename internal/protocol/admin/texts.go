@@ -112,7 +112,7 @@ type Mailbox struct {
 	Held    int // parts that the owner has sent, and that wait for earlier ones
 }
 
-// TakeLetters says that an application has kept its letters up to a number.
+// TakeLetters says that an application has kept its letters up to a number. The home drops MaxTexts at most, and its Done is not OK if more are left.
 type TakeLetters struct {
 	Application string
 	Through     uint64
@@ -142,6 +142,7 @@ type SaveTexts struct {
 	Party text.Party
 	To    text.Address
 	After uint64
+	Join  string `json:",omitempty"` // or with that unfinished text of the party's
 }
 
 // SavedTexts answers SaveTexts.
@@ -179,6 +180,8 @@ type KeptTexts struct {
 	Stage TextStage
 	Texts []text.Text
 	Parts []byte // WithSenders has this in place of Texts. Only a home can read it.
+	// OnlyJoins says that Parts adds unfinished texts to what an earlier entry has for the owner.
+	OnlyJoins bool
 }
 
 func (GrantApplication) answer() (a Done)         { return a }
@@ -259,6 +262,9 @@ func (r *LoadTexts) Code(c *wire.Codec) {
 		wire.Int(c, &k.Stage)
 		wire.List(c, &k.Texts, (*text.Text).Code)
 		c.Bytes(&k.Parts)
+		if c.Since(5) {
+			c.Bool(&k.OnlyJoins)
+		}
 	})
 	if c.Since(5) {
 		wire.List(c, &r.Passed, (*text.Text).Code)

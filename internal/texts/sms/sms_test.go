@@ -2,12 +2,14 @@ package sms
 
 import (
 	"encoding/hex"
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/warthog618/sms/encoding/tpdu"
 
+	"baton/internal/base/known"
 	"baton/internal/texts/text"
 )
 
@@ -60,6 +62,16 @@ func TestPaddedAndSilentSubmits(t *testing.T) {
 			t.Errorf("%s is read as %q, with cause %d", coded, part.Body, cause)
 		}
 	}
+}
+
+func TestAFlashSMSKeepsItsClass(t *testing.T) {
+	const flash = 0x10
+	part, _ := ReadUserData(&tpdu.TPDU{DCS: flash, UD: []byte("now")})
+	var wrong error
+	if Deliveries(&text.Letter{Body: part.Body})[0].DCS != flash {
+		wrong = errors.New("it is delivered as an ordinary SMS")
+	}
+	known.Bug(t, 916, wrong)
 }
 
 // FuzzSubmit demands that whatever an edge takes from a UE is a part that its core will save.

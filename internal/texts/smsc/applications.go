@@ -71,7 +71,7 @@ func (s *State) Write(change wire.Coder) (wire.Coder, error) {
 	case *admin.PutApplication:
 		err = s.putApplication(r)
 	case *admin.TakeLetters:
-		err = s.takeLetters(r)
+		return s.takeLetters(r)
 	case *admin.LoadTexts:
 		err = s.load(r)
 	}
@@ -168,31 +168,23 @@ func (s *State) checkParts(sender *admin.KeptApplication, parts []admin.OutsideP
 	return nil
 }
 
-func (s *State) takeLetters(r *admin.TakeLetters) error {
+func (s *State) takeLetters(r *admin.TakeLetters) (*admin.Done, error) {
 	owner, err := s.applications.named(r.Application)
-	if err != nil {
-		return err
-	}
-	a, found := s.accounts.Get(owner)
-	if !found {
-		return nil
-	}
-	through, shown := a.letters[:upTo(a.letters, r.Through)], 0
-	for i := range through {
-		if !s.isWithheld(owner, &through[i]) {
-			shown++
-		}
+	letters := s.waitingFor(owner)
+	n := upTo(letters, r.Through)
+	if err != nil || n == 0 {
+		return &admin.Done{OK: true}, err
 	}
 	// The letter may have expired, or been rejected, since it was read.
-	mayHaveLeft := s.atLevel(level.V5) && r.Through <= max(a.lapsed, s.lostThrough)
+	mayHaveLeft := s.atLevel(level.V5) && r.Through <= max(s.account(owner).lapsed, s.lostThrough)
 	switch {
-	case len(through) > 0 && s.letter(owner, r.Through) == nil && !mayHaveLeft:
-		return fmt.Errorf("the inbox has no letter %d", r.Through)
-	case shown > admin.MaxTexts:
-		return fmt.Errorf("that would drop %d letters; the most at a time is %d", shown, admin.MaxTexts)
+	case letters[n-1].Number != r.Through && !mayHaveLeft:
+		return nil, fmt.Errorf("the inbox has no letter %d", r.Through)
+	case n > admin.MaxTexts && !s.atLevel(level.V5):
+		return nil, fmt.Errorf("that would drop %d letters; the most at a time is %d", n, admin.MaxTexts)
 	}
-	s.take(owner, r.Through)
-	return nil
+	s.take(owner, letters[min(n, admin.MaxTexts)-1].Number)
+	return &admin.Done{OK: n <= admin.MaxTexts}, nil
 }
 
 func (s *State) rejectLetters(r *admin.RejectLetters) error {

@@ -1,12 +1,14 @@
 package smsc
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
 	"baton/internal/protocol/admin"
@@ -81,6 +83,36 @@ func TestARepeatedSegmentSplicesNoTexts(t *testing.T) {
 	}
 }
 
+// Bug 965. A backup and a restore come between the first segments and the second.
+func TestAnApplicationMayBeginManyLongTextsAtOnce(t *testing.T) {
+	const texts = 10_000
+	old, restored := newShop(t), newHomes(t)
+	sendAll := func(h *homes, index uint8) {
+		for group := range uint16(texts) {
+			part := text.Part{To: shopNumber, Group: group, Index: index, Count: 2, Body: strings.Repeat("x", 153)}
+			h.write(&admin.SendTexts{Application: shop, Parts: []admin.OutsidePart{{Part: part}}})
+		}
+		h.run(time.Second)
+	}
+	sendAll(old, 0)
+	restored.a.closed = true
+	for next, id := (&admin.SaveTexts{}), uint64(0); next != nil; id++ {
+		saved := old.a.Save(*next)
+		saved.Page.ID, next = id, saved.Next
+		restored.write(&saved.Page)
+		if bytes := len(wire.Append(nil, &saved.Page)); bytes > 2*pageBytes {
+			t.Errorf("a page has %d bytes", bytes)
+		}
+	}
+	restored.a.closed = false
+	restored.run(time.Second)
+	sendAll(restored, 1)
+	inbox := restored.a.waitingFor(restored.a.applications.list[0].Party)
+	if len(inbox) != texts || slices.ContainsFunc(inbox, func(t text.Text) bool { return t.IsReport() }) {
+		t.Errorf("the inbox has %d letters, and the outcomes are %v", len(inbox), restored.a.outcomes)
+	}
+}
+
 // Bug 1011.
 func TestOnlyTheSegmentsThatAskAreReportedAsDelivered(t *testing.T) {
 	h := newShop(t)
@@ -120,7 +152,9 @@ func TestAnExpiredTextFarDownAnInboxIsNotGivenOut(t *testing.T) {
 	if box, err := h.a.Mailbox(&admin.ReadMailbox{Application: shop, After: letters[expiryLooks-1].Number, Limit: 1}); err != nil || len(box.Letters) > 0 {
 		t.Errorf("the inbox gives %+v: %v", box.Letters, err)
 	}
-	h.write(&admin.TakeLetters{Application: shop, Through: letters[expiryLooks].Number})
+	for _, through := range []uint64{letters[0].Number, letters[expiryLooks].Number} {
+		h.write(&admin.TakeLetters{Application: shop, Through: through})
+	}
 	h.a.requireMailbox(ann, "code expired")
 }
 
@@ -140,4 +174,15 @@ func TestASubscriberWinsANumberThatLevel4GaveToAnApplicationToo(t *testing.T) {
 	h.b.away = true // the other number needs it no longer
 	h.hand(1, 2, text.Part{To: shopNumber, Body: "order"})
 	h.requireInbox("order")
+}
+
+func TestATextBetweenApplicationsMakesAChargingRecord(t *testing.T) {
+	h := newShop(t)
+	h.write(&admin.SendTexts{Application: shop, Parts: []admin.OutsidePart{{Part: text.Part{To: shopNumber, Count: 1, Body: "a"}}}})
+	h.requireInbox("a")
+	var wrong error
+	if len(h.a.billed) == 0 {
+		wrong = errors.New("it is delivered with no record")
+	}
+	known.Bug(t, 949, wrong)
 }

@@ -2,6 +2,7 @@ package smsc
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"baton/internal/base/wire"
@@ -38,14 +39,14 @@ func (s *State) Save(from admin.SaveTexts) admin.SavedTexts {
 		if from.Stage == admin.InMailboxes {
 			return p.addTexts(from, at, a.letters)
 		}
-		return p.addSender(at, a)
+		return p.addSender(from, at, a)
 	})
 	return p.SavedTexts
 }
 
 // fits uses up some room, or else notes where the next page begins.
 func (p *page) fits(at admin.SaveTexts, bytes int) bool {
-	if p.room <= 0 {
+	if bytes > p.room && p.room < pageBytes {
 		p.Next = &at
 	}
 	p.room -= bytes
@@ -74,18 +75,39 @@ func (p *page) addTexts(from, at admin.SaveTexts, texts []text.Text) bool {
 	return p.fits(at, lookBytes)
 }
 
-func (p *page) addSender(at admin.SaveTexts, a *account) bool {
+func (p *page) addSender(from, at admin.SaveTexts, a *account) bool {
+	if !a.hasSender() {
+		return p.fits(at, lookBytes)
+	}
 	sender := account{runs: a.runs, outdated: true, floor: a.floor, generation: a.generation, recent: a.recent, joined: a.joined, unfinished: a.unfinished}
-	c := wire.Writer(nil)
-	text.CodeLevel(&c, &p.Page.Level)
-	sender.Code(&c)
-	parts := c.Buffer()
-	if !p.fits(at, lookBytes+len(parts)) {
+	if a.unfinished == nil || !p.atLevel(level.V5) {
+		return p.addAccount(at, &sender)
+	}
+	// Its joins may fill many pages, so each follows by itself.
+	sender.unfinished = &unfinished{early: a.early, skipped: a.skipped}
+	if at.Party == from.Party {
+		at.Join = from.Join
+	}
+	if at.Join == "" && !p.addAccount(at, &sender) {
 		return false
 	}
-	if a.hasSender() {
-		p.Page.Kept = append(p.Page.Kept, admin.KeptTexts{Owner: at.Party, Parts: parts})
+	a.joins.byKey.Ascend(at.Join, func(key string, j *join) bool {
+		var one account
+		one.unfinish().joins.begin(key).parts = j.parts
+		at.Join = key
+		return p.addAccount(at, &one)
+	})
+	return p.Next == nil
+}
+
+func (p *page) addAccount(at admin.SaveTexts, a *account) bool {
+	c := wire.Writer(nil)
+	text.CodeLevel(&c, &p.Page.Level)
+	a.Code(&c)
+	if !p.fits(at, lookBytes+len(c.Buffer())) {
+		return false
 	}
+	p.Page.Kept = append(p.Page.Kept, admin.KeptTexts{Owner: at.Party, Parts: c.Buffer(), OnlyJoins: at.Join != ""})
 	return true
 }
 
@@ -111,7 +133,7 @@ func (s *State) load(r *admin.LoadTexts) error {
 	for _, kept := range r.Kept {
 		a := s.account(kept.Owner)
 		if kept.Stage == admin.WithSenders {
-			s.loadSender(a, kept.Parts)
+			s.loadSender(a, &kept)
 		}
 		for _, t := range kept.Texts {
 			t.Expires += s.after(0)
@@ -148,6 +170,7 @@ func nameOf(t *text.Text) (name textName, named bool) {
 func (s *State) dropEarlierCopies(passed []text.Text) {
 	names := map[text.Address]map[textName]int{}
 	var numbers []text.Address
+	s.dropJoins(passed)
 	for i := range passed {
 		t := &passed[i]
 		s.dropParts(t)
@@ -185,6 +208,30 @@ func (s *State) dropFromTransit(to text.Address, names map[textName]int) {
 	}
 }
 
+// dropJoins drops the beginnings of texts that have become whole.
+func (s *State) dropJoins(passed []text.Text) {
+	firsts := map[text.Party]map[text.ID]bool{}
+	for i := range passed {
+		if t := &passed[i]; t.Origin != (text.Origin{}) {
+			if firsts[t.Sender] == nil {
+				firsts[t.Sender] = map[text.ID]bool{}
+			}
+			firsts[t.Sender][t.Origin.First] = true
+		}
+	}
+	for _, sender := range slices.Sorted(maps.Keys(firsts)) {
+		a, found := s.accounts.Get(sender)
+		if !found || a.unfinished == nil {
+			continue
+		}
+		for _, j := range a.joins.byAge.Values() {
+			if firsts[sender][j.parts[0].Part.ID] {
+				s.endJoin(a, j)
+			}
+		}
+	}
+}
+
 // dropParts brings a sender's intake up to a text that has left it. Parts are taken in order, so all before its last have had their turn.
 func (s *State) dropParts(t *text.Text) {
 	a, found := s.accounts.Get(t.Sender)
@@ -192,11 +239,6 @@ func (s *State) dropParts(t *text.Text) {
 		return
 	}
 	last := t.Origin.Last
-	if a.unfinished != nil {
-		if i := slices.IndexFunc(a.joins, func(parts []arrival) bool { return parts[0].Part.ID == t.Origin.First }); i >= 0 {
-			s.endJoin(a, i)
-		}
-	}
 	for i := a.firstEarly(last.Run); i >= 0 && a.early[i].Part.ID.Number <= last.Number; i = a.firstEarly(last.Run) {
 		s.bytes -= weight(a.early[i].Part.Body)
 		a.early = slices.Delete(a.early, i, i+1)
@@ -222,14 +264,24 @@ func (s *State) loadLetter(a *account, t *text.Text) {
 	s.count(t, 1)
 }
 
-func (s *State) loadSender(a *account, parts []byte) {
-	s.countAll(a, -1)
-	*a = account{}
-	c := wire.Reader(parts) // a home has coded and sealed it
+func (s *State) loadSender(a *account, kept *admin.KeptTexts) {
+	var saved account
+	c := wire.Reader(kept.Parts) // a home has coded and sealed it
 	text.CodeLevel(&c, new(level.Level))
-	a.Code(&c)
-	for part := range a.parts {
+	saved.Code(&c)
+	for part := range saved.parts {
 		part.until = s.after(LongestWait)
 	}
-	s.countAll(a, 1)
+	s.countAll(&saved, 1)
+	if !kept.OnlyJoins {
+		s.countAll(a, -1)
+		*a = saved
+		return
+	}
+	for key, j := range saved.unfinish().joins.byKey.Scan {
+		if had, found := a.unfinish().joins.byKey.Get(key); found {
+			s.endJoin(a, had)
+		}
+		a.joins.begin(key).parts = j.parts
+	}
 }

@@ -95,7 +95,7 @@ func (a *account) Code(c *wire.Codec) {
 	if wire.Optional(c, &a.unfinished) {
 		codeArrivals(&a.early, c)
 		wire.List(c, &a.skipped, (*text.ID).Code)
-		wire.List(c, &a.joins, codeArrivals)
+		a.joins.code(c)
 	}
 }
 
@@ -132,12 +132,16 @@ func (u *unfinished) parts(yield func(*arrival) bool) {
 	if u == nil {
 		return
 	}
-	for _, parts := range append([][]arrival{u.early}, u.joins...) {
+	each := func(parts []arrival) bool {
 		for i := range parts {
 			if !yield(&parts[i]) {
-				return
+				return false
 			}
 		}
+		return true
+	}
+	if each(u.early) {
+		u.joins.byAge.Scan(func(_ uint64, j *join) bool { return each(j.parts) })
 	}
 }
 

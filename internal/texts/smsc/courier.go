@@ -144,7 +144,7 @@ func (l *Leader) pack(letters []text.Text) []text.Delivery {
 // expire waits until no delivery of a subscriber's letters is in force, the last leader's included.
 func (l *Leader) expire(p text.Party) {
 	var sentAt mono.Time
-	if to, _ := l.s.home.Correspondent(p.IMSI()); !p.IsApplication() && to.Session != 0 {
+	if l.hasSession(p) {
 		sentAt = cmp.Or(l.began, l.now)
 	}
 	if r := l.rounds[p]; r != nil {
@@ -153,6 +153,14 @@ func (l *Leader) expire(p text.Party) {
 	if sentAt == 0 || l.now.Sub(sentAt) >= answerWait {
 		l.post.Propose(&text.Expire{Party: p})
 	}
+}
+
+func (l *Leader) hasSession(p text.Party) bool {
+	if p.IsApplication() {
+		return false
+	}
+	subscriber, _ := l.s.home.Correspondent(p.IMSI())
+	return subscriber.Session != 0
 }
 
 // Progress takes a core's word of how far a standard UE has got with a letter.

@@ -35,6 +35,19 @@ func TestARepeatIsKnownBehindAnotherSMSAndAcrossAnUpgrade(t *testing.T) {
 	h.b.requireMailbox(bob, "a", "b")
 }
 
+// Meanwhile its SIM has been in another UE, and its subscriber has been deleted and created again.
+func TestTheLastSMSOfARunIsKnownBehindAnyNumberOfOthers(t *testing.T) {
+	h := newHomes(t)
+	h.hand(1, 1, text.Part{Body: "a", Digest: 5})
+	for n := range uint32(100) {
+		h.hand(2, n+1, text.Part{To: ann, Digest: 100 + n})
+	}
+	h.a.Removed(imsi(ann), h.session)
+	h.session++
+	h.hand(3, 1, text.Part{Body: "a", Digest: 5, Again: true})
+	h.b.requireMailbox(bob, "a")
+}
+
 func (c *centre) takeAll(owner string) {
 	letters := c.waitingFor(text.Subscriber(imsi(owner)))
 	c.Apply(&text.Confirm{Took: text.Took{Number: letters[len(letters)-1].Number}, Proof: text.Proof{IMSI: imsi(owner)}})
@@ -147,6 +160,16 @@ func TestAnAcceptedLossHoldsUpNoTextAndRepeatsNone(t *testing.T) {
 	h.hand(1, 3, text.Part{Body: "c"})
 	h.hand(1, 5, text.Part{Body: "waits"})
 	h.b.requireMailbox(bob, "c")
+}
+
+// Bug 977. The log's time stands at zero, so both homes count from one serial, as after a restore.
+func TestAnotherHomesNumberAcknowledgesNoLetterOfANewSubscriber(t *testing.T) {
+	h := newHomes(t)
+	h.b.Succeeded(imsi(bob), 1)
+	h.hand(1, 1, text.Part{Body: "a"})
+	h.b.requireMailbox(bob, "a")
+	h.b.Apply(&text.Confirm{Took: text.Took{Number: h.b.serial}, Proof: text.Proof{IMSI: imsi(bob)}})
+	h.b.requireMailbox(bob, "a")
 }
 
 // Bug 949.

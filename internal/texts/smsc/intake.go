@@ -2,6 +2,8 @@ package smsc
 
 import (
 	"cmp"
+	"fmt"
+	"hash/crc32"
 	"slices"
 	"strings"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"baton/internal/base/flaw"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
 )
 
@@ -32,9 +35,9 @@ type run struct {
 
 // unfinished is what only a sender in the middle of something has.
 type unfinished struct {
-	early   []arrival   // parts that have come before an earlier one, oldest first
-	skipped []text.ID   // parts that were waited for in vain
-	joins   [][]arrival // the parts so far of each text that lacks some, oldest first
+	early   []arrival // parts that have come before an earlier one, oldest first
+	skipped []text.ID // parts that were waited for in vain
+	joins   joins
 }
 
 // arrival is a part at its sender's home.
@@ -255,16 +258,15 @@ func (s *State) admit(sender text.Party, parts []arrival) {
 
 func (s *State) full() bool { return s.bytes >= MaxBytes || s.ledger.Full() }
 
-// forgetSender drops what a deleted subscriber has yet to send, here or in a core. Its phone may go on counting, under the next with its IMSI.
+// forgetSender drops what a deleted subscriber has yet to send, here or in a core. Its phone may go on counting, and repeat an SMS, under the next with its IMSI.
 func (s *State) forgetSender(a *account, last session.ID) {
 	a.deletedIn, a.outdated = max(a.deletedIn, last), true
-	a.recent, a.joined = nil, nil
 	for part := range a.parts {
 		s.bytes -= len(part.Part.Body)
 		part.void()
 	}
-	for a.unfinished != nil && len(a.joins) > 0 {
-		s.endJoin(a, 0)
+	for a.unfinished != nil && a.joins.count() > 0 {
+		s.endJoin(a, a.joins.oldest())
 	}
 }
 
@@ -274,6 +276,10 @@ func (s *State) Succeeded(imsi session.IMSI, epoch session.Epoch) {
 	a := s.account(owner)
 	s.forgetSender(a, 0)
 	a.generation = epoch
+	// Its phone may have a number from another home, which must not pass for one of this mailbox's: see confirm.
+	// Serials that are ahead of the time, as after a restore, run in step. So the mailbox begins up to a second's numbers further on.
+	offset := crc32.ChecksumIEEE(fmt.Appendln(nil, s.self, imsi, epoch)) % admin.LettersPerSecond
+	a.floor = max(a.floor, s.nextSerial()+uint64(offset))
 	s.tidy(owner, a)
 }
 
@@ -294,14 +300,14 @@ func (u *unfinished) earlyOverdue(clock time.Duration) bool {
 }
 
 func (u *unfinished) joinOverdue(clock time.Duration) bool {
-	return u != nil && len(u.joins) > 0 && u.joins[0][0].until <= clock
+	return u != nil && u.joins.count() > 0 && u.joins.oldest().parts[0].until <= clock
 }
 
 func (s *State) expireParts(sender text.Party, a *account) {
 	for a.earlyOverdue(s.clock) {
 		s.giveUp(sender, a, a.early[0].Part.ID)
 	}
-	for a.joinOverdue(s.clock) {
-		s.abandon(sender, a, 0)
+	for left := expiryLooks; left > 0 && a.joinOverdue(s.clock); left-- {
+		s.abandonOldest(sender, a)
 	}
 }

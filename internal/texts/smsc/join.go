@@ -17,9 +17,11 @@ import (
 //     It completes only another copy of that text.
 
 const (
-	// A sender with this many texts that lack parts loses the oldest. As many whole ones are remembered.
-	maxJoins        = 16
-	maxOutsideJoins = 1024
+	// A subscriber with this many texts that lack parts loses the oldest. An application's are bounded by MaxBytes.
+	maxJoins = 256
+	// So many of a subscriber's and of an application's whole texts are remembered. Below level 5 these bound their joins.
+	maxJoined        = 16
+	maxOutsideJoined = 1024
 	// maxJoinParts bounds one text's segments and their repeats.
 	maxJoinParts = 4 * text.MaxSegments
 )
@@ -29,18 +31,21 @@ type digests []uint32
 
 func (a *arrival) digest() uint32 {
 	p := &a.Part
-	return crc32.ChecksumIEEE(fmt.Appendln(nil, a.from, p.To, p.Group, p.Count, p.Wide, p.Body))
+	return crc32.ChecksumIEEE(fmt.Appendln(nil, a.joinKey(), p.Wide, p.Body))
 }
 
-func (a *arrival) isOfTextOf(b *arrival) bool {
-	return a.Part.Group == b.Part.Group && a.Part.To == b.Part.To && a.Part.Count == b.Part.Count && a.from == b.from
-}
-
-func joinsOf(sender text.Party) int {
+func joinedOf(sender text.Party) int {
 	if sender.IsApplication() {
-		return maxOutsideJoins
+		return maxOutsideJoined
 	}
-	return maxJoins
+	return maxJoined
+}
+
+func (s *State) hasRoomToJoin(sender text.Party, a *account) bool {
+	if !s.atLevel(level.V5) {
+		return a.joins.count() < joinedOf(sender)
+	}
+	return sender.IsApplication() || a.joins.count() < maxJoins
 }
 
 // join takes a part in its turn. A text takes its place in the order when its last part does.
@@ -49,31 +54,33 @@ func (s *State) join(sender text.Party, a *account, part *arrival) {
 		s.admit(sender, []arrival{*part})
 		return
 	}
-	i := slices.IndexFunc(a.unfinish().joins, func(parts []arrival) bool { return part.isOfTextOf(&parts[0]) })
+	key := part.joinKey()
+	j, waiting := a.unfinish().joins.byKey.Get(key)
 	var begun []arrival
-	if i >= 0 && s.beginsAgain(a.joins[i], part) {
+	if waiting && s.beginsAgain(j.parts, part) {
 		var ended []arrival
-		ended, begun = splitAtNewBeginning(s.endJoin(a, i), part.Part.Index)
+		ended, begun = splitAtNewBeginning(s.endJoin(a, j), part.Part.Index)
 		s.conclude(s.compose(sender, ended), text.Incomplete)
-		i = -1
+		waiting = false
 	}
-	if i < 0 {
-		if len(a.joins) >= joinsOf(sender) {
-			s.abandon(sender, a, 0)
+	if !waiting {
+		if !s.hasRoomToJoin(sender, a) {
+			s.abandonOldest(sender, a)
 		}
-		i, a.joins = len(a.joins), append(a.joins, nil)
+		j = a.joins.begin(key)
 	}
 	for _, next := range append(begun, *part) {
-		s.addPart(sender, a, i, next)
+		s.addPart(sender, a, j, next)
 	}
-	whole := a.digestsIfWhole(a.joins[i])
+	whole := a.digestsIfWhole(j.parts)
 	if whole == nil {
 		return
 	}
 	if s.atLevel(level.V5) && (sender.IsApplication() || part.Part.Digest != 0) { // a native phone's repeats keep their IDs
-		a.joined = keepLast(append(a.joined, whole), joinsOf(sender))
+		a.joined = append(a.joined, whole)
+		a.joined = a.joined[max(len(a.joined)-joinedOf(sender), 0):]
 	}
-	s.admit(sender, s.endJoin(a, i))
+	s.admit(sender, s.endJoin(a, j))
 }
 
 // beginsAgain reports whether a part cannot be of the text that waits under its reference.
@@ -104,11 +111,11 @@ func splitAtNewBeginning(parts []arrival, index uint8) (ended, begun []arrival) 
 }
 
 // addPart also reports the suspect segments whose place the part takes.
-func (s *State) addPart(sender text.Party, a *account, join int, part arrival) {
+func (s *State) addPart(sender text.Party, a *account, j *join, part arrival) {
 	part.until = s.after(LongestWait)
-	part.suspect = a.isSuspect(a.joins[join], &part)
+	part.suspect = a.isSuspect(j.parts, &part)
 	var strays []arrival
-	a.joins[join] = append(slices.DeleteFunc(a.joins[join], func(had arrival) bool {
+	j.parts = append(slices.DeleteFunc(j.parts, func(had arrival) bool {
 		isStray := had.suspect && had.Part.Index == part.Part.Index
 		if isStray {
 			strays = append(strays, had)
@@ -153,15 +160,14 @@ func (a *account) digestsIfWhole(parts []arrival) digests {
 }
 
 // endJoin returns the parts in the order in which they came.
-func (s *State) endJoin(a *account, i int) []arrival {
-	parts := a.joins[i]
-	a.joins = slices.Delete(a.joins, i, i+1)
-	for i := range parts {
-		s.bytes -= weight(parts[i].Part.Body)
+func (s *State) endJoin(a *account, j *join) []arrival {
+	a.joins.remove(j)
+	for i := range j.parts {
+		s.bytes -= weight(j.parts[i].Part.Body)
 	}
-	return parts
+	return j.parts
 }
 
-func (s *State) abandon(sender text.Party, a *account, join int) {
-	s.conclude(s.compose(sender, s.endJoin(a, join)), text.Incomplete)
+func (s *State) abandonOldest(sender text.Party, a *account) {
+	s.conclude(s.compose(sender, s.endJoin(a, a.joins.oldest())), text.Incomplete)
 }

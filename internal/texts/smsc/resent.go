@@ -2,6 +2,7 @@ package smsc
 
 import (
 	"cmp"
+	"slices"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -20,15 +21,17 @@ type submission struct {
 	// epoch and unixMs order a UE's SMS. One epoch is one serving shard's, and so has one clock.
 	epoch  session.Epoch
 	unixMs int64
-	// awaitsOriginal is the run of an SMS that came with TP-RD, until its original has come by another.
-	awaitsOriginal uint64
+	run    uint64
+	// awaitsOriginal marks an SMS that came with TP-RD, until its original has come by another run.
+	awaitsOriginal bool
 }
 
 func (m *submission) code(c *wire.Codec) {
 	wire.Int(c, &m.digest)
 	wire.Int(c, &m.epoch)
 	wire.Int(c, &m.unixMs)
-	wire.Int(c, &m.awaitsOriginal)
+	wire.Int(c, &m.run)
+	c.Bool(&m.awaitsOriginal)
 }
 
 func (m *submission) follows(other *submission) bool {
@@ -42,7 +45,7 @@ func (a *account) noteSubmission(part *arrival) (resent bool) {
 	if p.Digest == 0 {
 		return false
 	}
-	this := submission{digest: p.Digest, epoch: part.Proof.Epoch, unixMs: part.UnixMs}
+	this := submission{digest: p.Digest, epoch: part.Proof.Epoch, unixMs: part.UnixMs, run: p.ID.Run, awaitsOriginal: p.Again}
 	a.takeOverDigests(this.unixMs)
 	for i := range a.recent {
 		had := &a.recent[i]
@@ -50,26 +53,32 @@ func (a *account) noteSubmission(part *arrival) (resent bool) {
 		case had.digest != this.digest || apartMs > LongestWait.Milliseconds():
 		case p.Again:
 			return true
-		case had.awaitsOriginal != 0 && had.awaitsOriginal != p.ID.Run && !this.follows(had):
-			had.awaitsOriginal = 0
+		case had.awaitsOriginal && had.run != this.run && !this.follows(had):
+			had.awaitsOriginal = false
 			return true
 		}
 	}
-	if p.Again {
-		this.awaitsOriginal = p.ID.Run
-	}
-	a.recent = keepLast(append(a.recent, this), maxSubmissions)
+	a.recent = append(a.recent, this)
+	a.forgetSubmissions()
 	return false
 }
 
-func keepLast[T any](list []T, n int) []T { return list[max(len(list)-n, 0):] }
+// forgetSubmissions keeps the last maxSubmissions, and the last of each run that is remembered: the end of a run may have cost that one its RP-ACK.
+func (a *account) forgetSubmissions() {
+	for i := len(a.recent) - maxSubmissions - 1; i >= 0; i-- {
+		run := a.recent[i].run
+		if a.placeOf(run) < 0 || slices.ContainsFunc(a.recent[i+1:], func(later submission) bool { return later.run == run }) {
+			a.recent = slices.Delete(a.recent, i, i+1)
+		}
+	}
+}
 
 // takeOverDigests gives a date to the digests that level 4 has left, in the log or in a backup.
 func (a *account) takeOverDigests(unixMs int64) {
 	for i := range a.runs {
 		r := &a.runs[i]
 		if r.last != 0 {
-			a.recent = append(a.recent, submission{digest: r.last, unixMs: unixMs})
+			a.recent = append(a.recent, submission{digest: r.last, unixMs: unixMs, run: r.Run})
 		}
 		r.last, r.doubtful = 0, 0
 	}

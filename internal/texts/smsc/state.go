@@ -135,7 +135,13 @@ func (s *State) BeginEntry(unixMs int64) { s.unixMs = unixMs }
 func (s *State) atLevel(l level.Level) bool { return s.home.Level() >= l }
 
 // AcceptLoss says that the end of the home's log is gone. Phones have sent parts and kept letters of which it knows nothing.
-func (s *State) AcceptLoss() { s.lostThrough = s.nextSerial() }
+func (s *State) AcceptLoss() {
+	s.serial += lostSerials
+	s.lostThrough = s.nextSerial()
+}
+
+// lostSerials is skipped at a loss, in case the serial is ahead of the time, as it is for some hours after a restore.
+const lostSerials = 10 * admin.LettersPerSecond
 
 const clockStep = 2 * time.Second
 
@@ -219,7 +225,7 @@ func (s *State) account(p text.Party) *account {
 
 // tidy drops what an account no longer needs.
 func (s *State) tidy(p text.Party, a *account) {
-	if a.unfinished != nil && len(a.early)+len(a.skipped)+len(a.joins) == 0 {
+	if a.unfinished != nil && len(a.early)+len(a.skipped)+a.joins.count() == 0 {
 		a.unfinished = nil
 	}
 	if len(a.letters) == 0 {
