@@ -147,7 +147,7 @@ func (l *life) judgeOnBoardCall(silences []period) {
 		}
 		for _, owed := range cuts.and(l.owedBy(o.core)).and(l.partner.owedBy(o.core)) {
 			promise.Checked++
-			i := slices.IndexFunc(silences, func(s period) bool { return min(s.Until, owed.Until).Sub(max(s.From, owed.From)) > dropSilence })
+			i := slices.IndexFunc(silences, func(s period) bool { return min(s.Until, owed.Until).Sub(max(s.From, owed.From)) > history.DropSilence })
 			if i >= 0 {
 				l.fail(promise, silences[i].From, "%s, cut off but within its lease, left its on-board call silent for %v", l.world.name(o.core), silences[i].length())
 			}

@@ -29,7 +29,7 @@ func (l *life) noteSilences(live periods) {
 			if !isLong(p) {
 				continue
 			}
-			s := explain.Silence{IMSI: l.IMSI.String(), From: p.From, Until: p.Until, Dropped: p.length() > dropSilence, Listener: l.around(p)}
+			s := explain.Silence{IMSI: l.IMSI.String(), From: p.From, Until: p.Until, Dropped: p.length() > history.DropSilence, Listener: l.around(p)}
 			if l.partner != nil {
 				s.Speaker = l.partner.around(p)
 			}

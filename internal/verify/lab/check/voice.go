@@ -8,9 +8,6 @@ import (
 	"baton/internal/verify/lab/history"
 )
 
-// dropSilence is the longest silence that a call survives.
-const dropSilence = 300 * time.Millisecond
-
 // judgeVoice measures the phone's calls. If it is the one that answers for them
 // (of a local call's two phones, the one with the lower IMSI), it returns their silences.
 func (l *life) judgeVoice() []period {
@@ -57,7 +54,7 @@ func (l *life) judgeVoice() []period {
 	whole := l.losesFewFrames() && (l.partner == nil || l.partner.losesFewFrames())
 	for _, silence := range longest {
 		call := Calls{Count: 1, LongestSilenceMs: milliseconds(silence)}
-		if silence > dropSilence {
+		if silence > history.DropSilence {
 			call.Dropped = 1
 		} else if whole {
 			call.Clear = 1

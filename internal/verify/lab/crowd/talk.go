@@ -58,8 +58,10 @@ func (t talk) unsentAfter(turn uint64) (turns uint8) {
 
 // hearUnsent counts the turns that had no frame, after the last that was heard, as heard on time up to now.
 // A silence is thus how late the next frame that was sent came, and one spacing.
+// One that drops the call counts whole, from the last frame that really came.
 func (s *stream) hearUnsent(now mono.Time, log *history.Log) {
-	for ; s.unsent > 0 && s.last.Add(history.FrameSpacing) <= now; s.unsent-- {
+	survives := now.Sub(s.last) <= history.DropSilence
+	for ; survives && s.unsent > 0 && s.last.Add(history.FrameSpacing) <= now; s.unsent-- {
 		s.hear(s.last.Add(history.FrameSpacing), log)
 	}
 	s.unsent = 0

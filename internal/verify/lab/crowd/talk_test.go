@@ -38,3 +38,12 @@ func TestAPauseIsNoSilenceButALateFrameAfterItIs(t *testing.T) {
 		t.Errorf("the silence is %v", s.longest)
 	}
 }
+
+func TestAPauseCountsTowardsASilenceThatDropsTheCall(t *testing.T) {
+	began := mono.Time(time.Hour)
+	s := stream{live: true, answered: true, last: began, unsent: pauseEvery - 1}
+	s.hearUnsent(began.Add(history.DropSilence+time.Millisecond), nil)
+	if s.last != began {
+		t.Errorf("%v of the silence count as heard", s.last.Sub(began))
+	}
+}

@@ -201,3 +201,6 @@ func writeJSON(path string, v any) error {
 	}
 	return os.WriteFile(path, append(text, '\n'), 0o644)
 }
+
+// DropSilence is the longest silence that a call survives.
+const DropSilence = 300 * time.Millisecond
