@@ -84,6 +84,7 @@ func TestAPartnersSubscribersRegisterMoveAndAreBilledToIt(t *testing.T) {
 	s.agreeWith("acme", partner)
 	mute := s.agreeWithMute()
 	s.says(0, "999-070", "partners")
+	s.says(2, `"vistors", which does not exist`, "apply", s.wish(func(f *federation.File) { f.Partners[0].Plan = "vistors" }))
 	s.says(2, "to end the agreement, remove its ausf", "apply", s.wish(func(f *federation.File) { f.Partners = nil }))
 	s.says(2, `no partner is named "acne"`, "billing", "export", t.TempDir(), "--partner", "acne")
 	theirBills := t.TempDir()

@@ -175,6 +175,9 @@ func (r *Reshaper) check(ctx context.Context, p *Plan) error {
 	if err := r.checkGatewayChanges(ctx, p.from, p.wish); err != nil {
 		return err
 	}
+	if err := r.checkPartners(ctx, p); err != nil {
+		return err
+	}
 	if err := r.checkRevocations(ctx, p); err != nil {
 		return err
 	}
@@ -240,7 +243,7 @@ func (p *Plan) describe() {
 		case was == nil:
 			line("Add the partner %s, of the network %s. It can never be renamed or removed.", partner.Name, partner.Network())
 		case *was != partner:
-			line("Change the agreement with %s, for its subscribers that register from now on.", partner.Name)
+			line("Change the agreement with %s, for its subscribers that register from now on. Those that have been here keep their plans.", partner.Name)
 		}
 	}
 	for i, list := range wish.Destinations.Lists() {
