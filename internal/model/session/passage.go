@@ -15,6 +15,8 @@ const (
 // Passage is what the mesh has measured of one direction of a link.
 type Passage struct {
 	Queue Queue
+	// Drains says that the queue has been getting shorter, by more than jitter or a drifting delay explains.
+	Drains bool
 	// BytesPerS is the rate at which the sender's frames come out of the queue, or zero if that is not known.
 	BytesPerS float64
 }

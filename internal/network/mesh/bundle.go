@@ -117,7 +117,7 @@ func (m *Mesh) Carry(now mono.Time, to session.NodeID, c session.Carriage, size 
 		m.count[framesThrottled]++
 		return nil
 	case c.Route == 0:
-	case !t.gate.admit(now):
+	case !t.gate.admit(now), t.crowdsOut(now):
 		m.count[framesShed]++
 		return m.spare[:size]
 	default:
@@ -149,6 +149,9 @@ func (m *Mesh) chunk(now mono.Time, p *peer, b *bundle, kind, size int) []byte {
 
 // emit sends one of the peer's bundles along its route, or holds it until there are keys.
 func (m *Mesh) emit(now mono.Time, p *peer, b *bundle) {
+	if p.current != nil && b == p.bundles[forVoice] && p.table.triesDirect(now) {
+		m.transmitPadding(now, p, b)
+	}
 	switch {
 	case p.current != nil && b == p.bundles[forSecond] && p.table.secondTwice():
 		m.transmitTwice(now, p, b)
@@ -205,6 +208,14 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 		m.count[frameDatagramsSent]++
 	}
 	b.clear()
+}
+
+// transmitPadding sends a probe as large as a bundle by the direct link.
+func (m *Mesh) transmitPadding(now mono.Time, p *peer, like *bundle) {
+	padding, direct := bundle{mark: like.mark}, p.table.direct()
+	padding.add(chunkPadding, max(like.size-chunkHeader, 0))
+	direct.pingDue, direct.framesAt = true, now
+	m.transmit(now, p, direct, &padding)
 }
 
 // transmitTwice sends one datagram of frames by the primary and by the alternate. The peer takes the first
@@ -336,7 +347,7 @@ func (m *Mesh) takeChunk(now mono.Time, p *peer, s stamp, kind int, value []byte
 	case kind == chunkPadding:
 		return true
 	case kind == chunkReport:
-		return m.takeReport(now, p, s, p.takeRoom(s, value))
+		return m.takeReport(now, p, s, p.takeRoom(now, s, value))
 	case kind == chunkReached:
 		return m.takeReached(now, p, value)
 	case kind < chunkAck:

@@ -49,12 +49,15 @@ func (t *table) measure(now mono.Time, r *route, oneWay stamp, lost bool) {
 	overfull := warned || losing && t.primary.loss.atMost() > heavyLoss/2
 	// A wait that shedding has not cured, and that costs next to no loss, is the route's own jitter.
 	incurable := g.state == shut && now.Sub(g.since) > reopening/2 && !overfull && !t.throttle.sheds(now)
-	r.delay.take(now, oneWay, losing || r.loss.lately(rebaseClean), !shedding || incurable)
+	r.delay.take(now, oneWay, losing || r.loss.lately(rebaseClean) || r.wasThin(now), !shedding || incurable)
 	r.transient.follow(now, r, g)
 	// A route that was first measured behind a queue shows no delay, only its loss.
 	tried := shedding || r == t.alternate && g.returning(now)
 	if r.fills() || tried && r.swells() || lost && overfull {
 		r.fullAt, r.probation.thin = now, r.probation.on
+	}
+	if r.delay.builtUp() && r.delay.queued() >= longQueue && !r.transient.explain(r) {
+		r.thinAt = now
 	}
 }
 
@@ -62,7 +65,7 @@ func (t *table) measure(now mono.Time, r *route, oneWay stamp, lost bool) {
 // It takes a queue that grows by degrees, or one that overflows: see route.fills.
 func (t *table) setGate(now mono.Time) {
 	g, first, second := &t.gate, t.primary, cmp.Or(t.second(now), t.primary)
-	if second.state != live || second == t.direct() { // a guess, or a trial that ends by itself
+	if second.state != live { // a guess
 		second = first
 	}
 	warned := within(now, g.warnedAt, reportFor)
@@ -86,7 +89,10 @@ func (t *table) setGate(now mono.Time) {
 	switch {
 	case thin && g.state != shut:
 		g.state, g.since = shut, now
+	case thin && second.swells() && !first.swells():
+		second.recheck(now)
 	case thin:
+		first.recheck(now)
 	case g.state == shut:
 		g.state, g.since, g.openedAt = opening, now, now
 	case turned: // the primary may be nearly as full as the alternate
@@ -95,6 +101,9 @@ func (t *table) setGate(now mono.Time) {
 		g.since = max(g.since, now.Add(-reopening))
 	case g.state == opening && now.Sub(g.since) >= reopening+reopening/3: // by when the whole of leg 1 has shown its effect
 		g.state, g.openedAt = open, 0
+		if !first.loss.lately(reopening) { // or leg 0 would now leave it for an overflow that is over
+			first.loss.forget()
+		}
 	}
 }
 
@@ -115,7 +124,7 @@ func (t *table) turnSecond(now mono.Time) (begun bool) {
 	switch {
 	case t.primary.wasFull(now):
 		g.returnedAt = 0
-	case g.shares && !shares && g.state == open:
+	case g.shares && !shares:
 		g.returnedAt = now
 	}
 	g.shares = shares
@@ -124,7 +133,7 @@ func (t *table) turnSecond(now mono.Time) (begun bool) {
 
 // returning reports whether leg 1 is on its way back from the primary, or has yet to show its effect on the alternate.
 func (g *gate) returning(now mono.Time) bool {
-	return g.state == open && within(now, g.returnedAt, reopening+reopening/3)
+	return g.state != shut && within(now, g.returnedAt, reopening+reopening/3)
 }
 
 // admit reports whether one more frame may pass.

@@ -60,6 +60,9 @@ func (l *lossMeter) take(now mono.Time, number, count uint16) (missing int) {
 	return missing
 }
 
+// forget drops the estimate, once the cause of the loss has passed.
+func (l *lossMeter) forget() { l.lost, l.all, l.recent = 0, 0, 0 }
+
 // lately reports whether a datagram went missing within that long of the last report.
 func (l *lossMeter) lately(span time.Duration) bool {
 	return l.missedAt != 0 && l.at.Sub(l.missedAt) < span
@@ -114,8 +117,11 @@ func (d *delayMeter) take(now mono.Time, sample stamp, lossy, calm bool) {
 	wait := min(sample.sub(d.base), queueLimit)
 	weight := time.Duration(1)
 	d.recent += (wait - d.recent) / 4
-	if step > reportFor { // it has only probes
-		d.recent, weight = min(d.recent, wait), 16
+	if step > minSilence { // it has only probes
+		d.recent = min(d.recent, wait)
+	}
+	if step > reportFor {
+		weight = 16
 	}
 	if calm && !d.queues() {
 		d.jitter += (wait - d.jitter) * weight / 128

@@ -3,6 +3,7 @@ package mesh
 import (
 	"container/heap"
 	"encoding/binary"
+	"flag"
 	"fmt"
 	"hash/fnv"
 	"math/rand/v2"
@@ -138,10 +139,12 @@ func must[T any](v T, err error) func(testing.TB) T {
 	}
 }
 
+var deal = flag.Uint64("deal", 0, "plays every test under other seeds")
+
 func newNetwork(t testing.TB, seed uint64, grounds, planes int) *network {
 	n := &network{
 		t:        t,
-		rand:     rand.New(rand.NewPCG(seed, 1)),
+		rand:     rand.New(rand.NewPCG(seed, 1+*deal)),
 		entropy:  rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}),
 		topology: testTopology(t, grounds, planes),
 		nodes:    map[session.NodeID]*node{},

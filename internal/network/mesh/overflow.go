@@ -33,6 +33,8 @@ const (
 	dataDrainsIn = 400 * time.Millisecond
 	// A queue that outlasts vainCuts cuts of voice is not this node's doing. It is left alone until it has gone.
 	vainCuts = 6
+	// A queue stands while its length changes by less than one part in levelSlope of the time that passes.
+	levelSlope = 32
 
 	maxSpans = int(maxRoundTrip / throttleStep)
 )
@@ -45,6 +47,8 @@ type overflow struct {
 
 	// delivers is the bytes of frames a second that come out of the route's queue. It is zero while there is none.
 	delivers float64
+	// drained is by how much the queue has lately got shorter, beyond the slope that drains takes for none.
+	drained time.Duration
 	// spilledAt is when it last lost a datagram behind a long queue.
 	spilledAt mono.Time
 
@@ -93,8 +97,8 @@ func (o *overflow) lasting() time.Duration {
 	return throttleFor / 2
 }
 
-// settled reports whether voice has been cut again and again.
-func (o *overflow) settled() bool { return o.voiceCutAt.Sub(o.firstVoiceCutAt) > throttleFor }
+// settled reports whether voice has been cut again and again, for as long as three brief limits last.
+func (o *overflow) settled() bool { return o.voiceCutAt.Sub(o.firstVoiceCutAt) > throttleFor*3/2 }
 
 // cutsVoice reports whether the limit applies to voice too. A link that has lately overflowed need not do so again.
 func (o *overflow) cutsVoice(now mono.Time) bool { return within(now, o.voiceCutAt, cleanAfter) }
@@ -125,6 +129,9 @@ func (o *overflow) take(now mono.Time, e entry) (cut bool) {
 	arrived := float64(after.count-before.count) / float64(max(after.number-before.number, 1))
 	passed := min(arrived*float64(took)/float64(max(took+growth, 1)), 2) // as a share of what was sent: over the whole while the queue drains
 	measured := before.left != 0 && after.number != before.number
+	if measured {
+		o.drained = min(max(o.drained-growth-took/levelSlope, 0), 2*o.leastDrained())
+	}
 	o.measure(now, sent, passed, measured)
 	switch {
 	case !o.queues(now):
@@ -166,7 +173,7 @@ func (o *overflow) take(now mono.Time, e entry) (cut bool) {
 func (o *overflow) measure(now mono.Time, sent span, passed float64, known bool) {
 	switch delivered := passed * (sent.bytesPerS + sent.mixed); {
 	case !o.mayQueue(now):
-		o.delivers = 0
+		o.delivers, o.drained = 0, 0
 		return
 	case known:
 		o.delivers = (delivered + cmp.Or(o.delivers, delivered)) / 2
@@ -206,14 +213,14 @@ func (o *overflow) queues(now mono.Time) bool {
 
 // mayQueue is queues with no allowance for jitter. A link that is nearly full has much, which would hide its queue until that overflowed.
 func (o *overflow) mayQueue(now mono.Time) bool {
-	return o.queues(now) || o.route.delay.builtUp() && o.route.tripShowsQueue()
+	return o.queues(now) || o.route.mayQueue(now) && o.route.tripShowsQueue()
 }
 
 // lasts takes a step with a queue, and reports whether the route has overflowed for overflowFor.
 // A queue that stands, and loses little, may be another's, and harms neither calls nor messages much.
 func (o *overflow) lasts(now mono.Time, took, growth time.Duration) bool {
 	r := o.route
-	loss, grows := r.loss.atLeast(), growth > took/32
+	loss, grows := r.loss.atLeast(), growth > took/levelSlope
 	switch {
 	case drains(took, growth):
 		o.fullFor = o.fullFor * 7 / 8
@@ -226,7 +233,12 @@ func (o *overflow) lasts(now mono.Time, took, growth time.Duration) bool {
 }
 
 // drains reports whether a queue that grew so much in a step is emptying.
-func drains(took, growth time.Duration) bool { return growth < -took/32 }
+func drains(took, growth time.Duration) bool { return growth < -took/levelSlope }
+
+// keepsDraining is drains over as many steps as it takes to rule out jitter.
+func (o *overflow) keepsDraining() bool { return o.drained > o.leastDrained() }
+
+func (o *overflow) leastDrained() time.Duration { return queueLimit/2 + o.route.delay.unrest() }
 
 // shareFlood follows news of a route that has a throttle. A shard's replicas share their core's links, so they tell each other of a flood.
 func (m *Mesh) shareFlood(o *overflow) {

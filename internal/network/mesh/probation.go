@@ -50,8 +50,8 @@ func (p *probation) serve(now mono.Time, better, loaded bool) bool {
 	return !p.on
 }
 
-// onTrial reports whether a thin route is near the end of its term. It then carries leg 1,
-// since only load can show whether it is still thin, and leg 1 is load that may be lost.
+// onTrial reports whether a thin route is near the end of its term. Only load can show whether it is still thin, so it then
+// carries as much padding as the primary does voice. Leg 1 would not do: the same call's leg 0 may be on that link, from another replica.
 func (p *probation) onTrial(now mono.Time) bool {
 	return p.thin && now.Sub(p.worseAt) >= p.term-trialFor
 }

@@ -15,6 +15,8 @@ const (
 	// A report gives a session.Passage in 16 bits: its queue, and the logarithm of its rate in this many steps to each doubling.
 	stepsPerDoubling = 1 << 8
 	rateBits         = 13
+	// From level 5, this is added to the grade of a queue that drains.
+	drainingGrades = session.FullQueue - session.FaintQueue
 	// Busy hosts have queues under longQueue all the time.
 	longQueue = 40 * time.Millisecond
 )
@@ -30,10 +32,12 @@ const roomSize = 3
 func (m *Mesh) roomFor(now mono.Time, p *peer) room {
 	r := room{level: max(m.level, p.table.callsShedBelow(now))}
 	if m.chart.topology.AtLevel(level.V4) {
-		r.passes = p.table.passes(now)
+		passage := p.table.passes(now)
 		if within(now, p.table.copiedAt, outdated) { // faint queues are common, and matter only to a peer that calls are moving to
-			r.passes = cmp.Or(r.passes, p.table.faint(now))
+			passage = cmp.Or(passage, p.table.faint(now))
 		}
+		passage.Drains = passage.Drains && m.chart.topology.AtLevel(level.V5)
+		r.passes = packPassage(passage)
 	}
 	return r
 }
@@ -49,7 +53,7 @@ func (r room) append(report []byte) []byte {
 }
 
 // takeRoom notes the room with which a report ends, and returns the rest.
-func (p *peer) takeRoom(s stamp, report []byte) []byte {
+func (p *peer) takeRoom(now mono.Time, s stamp, report []byte) []byte {
 	var said room
 	switch end := len(report) / entrySize * entrySize; len(report) - end {
 	case 1:
@@ -60,14 +64,17 @@ func (p *peer) takeRoom(s stamp, report []byte) []byte {
 	if s == p.latest.stamp {
 		p.room, p.table.peerSheds = said, said.level > 0
 	}
+	if said.passes != 0 && passageOf(said.passes).Queue >= session.LongQueue { // calls load both ways alike
+		p.table.primary.thinAt = now
+	}
 	return report
 }
 
-// passes returns the primary's session.Passage as a report gives it, which is zero if there is no queue.
-func (t *table) passes(now mono.Time) uint16 {
+// passes returns the primary's session.Passage, which is zero if there is no queue.
+func (t *table) passes(now mono.Time) session.Passage {
 	h, r := t.throttle, t.primary
 	if h == nil || !h.overflow.mayQueue(now) {
-		return 0
+		return session.Passage{}
 	}
 	queue, queued, loss := session.ShortQueue, r.delay.queued(), r.loss.atLeast()
 	switch {
@@ -77,20 +84,34 @@ func (t *table) passes(now mono.Time) uint16 {
 		queue = session.LongQueue
 	}
 	rate := cmp.Or(h.overflow.delivers, h.bytesPerS*framesShare) // a measure takes a round trip through the queue
-	return uint16(queue)<<rateBits | uint16(min(math.Log2(1+rate)*stepsPerDoubling, 1<<rateBits-1))
+	return session.Passage{Queue: queue, Drains: h.overflow.keepsDraining(), BytesPerS: rate}
 }
 
 // faint is passes for a queue that may have begun to build up.
-func (t *table) faint(now mono.Time) uint16 {
+func (t *table) faint(now mono.Time) session.Passage {
 	r := t.primary
 	if r.delay.grown < faintQueue+r.delay.unrest() || !r.tripShowsQueue() || !within(now, r.framesAt, reportFor) {
+		return session.Passage{}
+	}
+	return session.Passage{Queue: session.FaintQueue}
+}
+
+func packPassage(p session.Passage) uint16 {
+	if p.Queue == session.NoQueue {
 		return 0
 	}
-	return uint16(session.FaintQueue) << rateBits
+	if p.Drains {
+		p.Queue += drainingGrades
+	}
+	return uint16(p.Queue)<<rateBits | uint16(min(math.Log2(1+p.BytesPerS)*stepsPerDoubling, 1<<rateBits-1))
 }
 
 func passageOf(passes uint16) session.Passage {
-	return session.Passage{Queue: session.Queue(passes >> rateBits), BytesPerS: math.Exp2(float64(passes%(1<<rateBits))/stepsPerDoubling) - 1}
+	p := session.Passage{Queue: session.Queue(passes >> rateBits), BytesPerS: math.Exp2(float64(passes%(1<<rateBits))/stepsPerDoubling) - 1}
+	if p.Queue > session.FullQueue {
+		p.Queue, p.Drains = p.Queue-drainingGrades, true
+	}
+	return p
 }
 
 // Passes returns what is known of the link between this node and another, each way.
@@ -99,7 +120,7 @@ func (m *Mesh) Passes(now mono.Time, id session.NodeID) (there, back session.Pas
 	if p == nil || !p.up {
 		return there, back
 	}
-	return passageOf(cmp.Or(p.table.passes(now), p.table.faint(now))), passageOf(p.room.passes)
+	return cmp.Or(p.table.passes(now), p.table.faint(now)), passageOf(p.room.passes)
 }
 
 // DatagramsSent returns how many this node has sent.

@@ -63,6 +63,7 @@ type route struct {
 	echoed     mono.Time        // when the latest datagram that was reported left
 	framesAt   mono.Time        // when the last frame left
 	fullAt     mono.Time        // when it was last seen to be full
+	thinAt     mono.Time        // and to have built up a long queue
 	lostAt     mono.Time        // if silent: when the first unanswered datagram left
 	marks      queue[mono.Time] // when unanswered datagrams left
 
@@ -116,7 +117,8 @@ func (r *route) take(now mono.Time, e entry, reported stamp, t *table) bool {
 		if r.state == silent && (missing >= marksToLose || missing > 0 && r.bypassed) {
 			r.blame(now)
 		}
-		r.loss.lost, r.loss.all, r.loss.recent, r.leastSample = 0, 0, 0, 0
+		r.loss.forget()
+		r.leastSample = 0
 	}
 	oneWay := reported.add(-e.held) - e.stamp
 	r.time(now, max(now.Sub(left)-e.held, 1))
@@ -246,6 +248,11 @@ func (r *route) fills() bool { return r.grows() || r.overflows() }
 func (r *route) grows() bool  { return r.delay.grows() && !r.transient.explain(r) }
 func (r *route) swells() bool { return r.delay.swells() && !r.transient.explain(r) }
 
+// recheck probes a route whose frames may all be shed. Only news of it can open the gate.
+func (r *route) recheck(now mono.Time) {
+	r.pingDue = r.pingDue || now.Sub(r.askedAt) >= reserveProbe
+}
+
 // creeps reports whether the route has a queue that has grown slowly, and has lost nothing yet.
 func (r *route) creeps(now mono.Time) bool {
 	const slowly = 4 // it is given at most a quarter more than it carries
@@ -256,6 +263,14 @@ func (r *route) creeps(now mono.Time) bool {
 func (r *route) full() bool { return r.delay.queues() || r.overflows() }
 
 func (r *route) wasFull(now mono.Time) bool { return within(now, r.fullAt, relapse) }
+
+// wasThin outlasts wasFull. Admission keeps a thin link nearly full and with no queue, so that nothing else shows that it has no room.
+func (r *route) wasThin(now mono.Time) bool { return within(now, r.thinAt, rebaseLossy) }
+
+// mayQueue reports whether the route's delay may be a queue. On a thin link, bursts of messages build one in steps.
+func (r *route) mayQueue(now mono.Time) bool {
+	return r.delay.builtUp() || r.delay.queues() && r.wasThin(now)
+}
 
 func (r *route) congested() bool { return r.full() || r.loss.atLeast() > heavyLoss }
 

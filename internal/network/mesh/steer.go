@@ -85,7 +85,7 @@ func (t *table) chooseAlternate(now mono.Time) {
 			best = r
 		}
 	}
-	t.alternate = best
+	t.alternate, t.hadAlternate = best, t.hadAlternate || best != nil
 }
 
 // mayStay reports whether the alternate is still fit. One that has just fallen silent may be the only route that works,

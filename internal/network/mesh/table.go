@@ -30,9 +30,10 @@ type table struct {
 	// primary is the best route. It is a guess if no route is live.
 	primary *route
 	// alternate is the best of the others that stand by, or nil.
-	alternate *route
-	gate      gate
-	throttle  *throttle // nil while the primary has room
+	alternate    *route
+	hadAlternate bool
+	gate         gate
+	throttle     *throttle // nil while the primary has room
 	// lateness is by how much its answers have lately been overdue, though nothing was lost. That may be a stall or a queue, at either end or between them.
 	lateness  mono.Lateness
 	copiedAt  mono.Time // when it last carried a copy for a handover
@@ -152,12 +153,14 @@ func (t *table) first() *route {
 	return t.primary
 }
 
+// triesDirect reports whether the direct link is to be loaded with padding: see probation.onTrial.
+func (t *table) triesDirect(now mono.Time) bool {
+	d := t.direct()
+	return d.probation.onTrial(now) && d.state == live && t.primary != d && t.gate.state == open
+}
+
 // second returns the route for leg 1, or nil if that is to be the same.
 func (t *table) second(now mono.Time) *route {
-	d := t.direct()
-	if d.probation.onTrial(now) && d.state == live && t.primary != d && t.gate.state == open {
-		return d
-	}
 	if t.alternate == nil && t.primary.standsBy && t.first() != t.primary {
 		return t.primary
 	}
@@ -173,7 +176,12 @@ func (t *table) second(now mono.Time) *route {
 // onlyDetourFull reports whether the alternate is short of room, and the primary has not been.
 func (t *table) onlyDetourFull(now mono.Time) bool {
 	const rest = relapse - reopening // so leg 1 is wholly back on it after relapse
-	return t.alternate != nil && within(now, t.alternate.fullAt, rest) && !t.primary.wasFull(t.alternate.fullAt)
+	return t.alternate != nil && within(now, t.alternate.fullAt, rest) && !t.primary.wasFull(t.alternate.fullAt) && !t.primary.wasThin(now)
+}
+
+// crowdsOut reports whether leg 1 has lost its alternate, and would join leg 0 on a primary that has lately had no room for it.
+func (t *table) crowdsOut(now mono.Time) bool {
+	return t.primary.wasThin(now) && t.primary == t.direct() && t.hadAlternate && t.second(now) == nil
 }
 
 // secondTwice reports whether leg 1 takes the primary as well as the alternate: see standing.linkOnly.

@@ -51,7 +51,7 @@ type throttle struct {
 func (t *table) tendThrottle(now mono.Time) {
 	h, crowded := t.throttle, t.gate.state != open
 	switch {
-	case !crowded && !t.primary.wasFull(now) && !t.primary.delay.builtUp() && (!h.limits(now) && !h.cutsVoice(now) || h.overflow.route != t.primary):
+	case !crowded && !t.primary.wasFull(now) && !t.primary.mayQueue(now) && (!h.limits(now) && !h.cutsVoice(now) || h.overflow.route != t.primary):
 		t.throttle = nil
 		return
 	case h == nil, !crowded && h.overflow.route != t.primary:

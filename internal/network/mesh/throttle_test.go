@@ -237,7 +237,7 @@ func TestADelayThatTheRoundTripLacksIsNoQueue(t *testing.T) {
 			}
 			r.time(now, trip)
 			routes.measure(now, r, stamp(0).add(at/12), false)
-			if at > time.Second && (h.overflow.queues(now) != isQueue || (routes.passes(now) != 0) != isQueue) {
+			if at > time.Second && (h.overflow.queues(now) != isQueue || (routes.passes(now).Queue != session.NoQueue) != isQueue) {
 				t.Fatalf("after %v, a delay of %v is misjudged with a round trip of %v", at, r.delay.queued(), trip)
 			}
 		}
