@@ -17,6 +17,7 @@ import (
 	"unsafe"
 
 	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/flight"
@@ -74,12 +75,15 @@ type Place struct {
 	traffic             [2]struct{ packets, bytes uint32 } // of one leg since the last visit, by Direction
 	via                 session.NodeID                     // the anchor replica of its first leg, or zero while it uses none
 	held, listed        bool
+	sized               bool // load is by the call's own packets
 	thinned, wasThinned bool // now, and at any time since the last visit
 	emergency, reserved bool // see emergency.go
 
-	Session    session.ID
-	since      mono.Time // when it was admitted, or zero if it was Settled
-	deferredAt mono.Time
+	Session     session.ID
+	since       mono.Time // when it was admitted, or zero if it was Settled
+	deferredAt  mono.Time
+	load        Load
+	measuredFor time.Duration // the span that load is a mean over
 }
 
 // CarryBytes is how much of a Place each frame needs.
@@ -90,6 +94,9 @@ func (p *Place) Held() bool { return p.held }
 
 // Thinned reports whether the call has its place, but its link has no room for all of its frames.
 func (p *Place) Thinned() bool { return p.thinned }
+
+// deferred reports whether the call's source is still keeping it for want of a place.
+func (p *Place) deferred(now mono.Time) bool { return within(now, p.deferredAt, DeferralLasts) }
 
 // Keep notes that the place is still wanted.
 func (p *Place) Keep(now mono.Time) { p.heardAt = now }
@@ -103,8 +110,11 @@ const (
 	Down
 )
 
-// Carry notes a packet of the call.
-func (p *Place) Carry(now mono.Time, d Direction, bytes int) {
+// Carry notes a packet of a call that has a place.
+func (b *Book) Carry(now mono.Time, p *Place, d Direction, bytes int) {
+	if !p.sized {
+		b.weigh(p, callOf(min(bytes, flow.VoiceBitsPerS/8/usualPacketsPerS)))
+	}
 	p.heardAt = now
 	p.traffic[d].packets++
 	p.traffic[d].bytes += uint32(bytes)
@@ -138,14 +148,13 @@ type Book struct {
 	tickAt   mono.Time
 
 	visits     []visit // every place that is held, and some that no longer are, in the order of their last visits
-	calls      int
-	reserved   int // how many of those are in the room that is kept for emergencies
+	load       Load
+	reserved   int // how many of its calls are in the room that is kept for emergencies
 	allowance  int // how many more it may admit before the next Tick
 	full       bool
 	admittedAt mono.Time
 	links      []*link
 
-	cost     cost
 	budget   int
 	machine  machine
 	siblings siblings
@@ -153,6 +162,7 @@ type Book struct {
 	// These are for the outlook.
 	arrivals     []arrival
 	capacity     federation.Capacity
+	capacityAt   mono.Time // when that last changed
 	lastBudget   int
 	lastBudgetAt mono.Time
 }
@@ -177,7 +187,7 @@ func (b *Book) Admit(now mono.Time, p *Place, why Request, via session.NodeID) V
 		case l.full():
 			b.note(now, via, flight.LinkFull)
 			return Refused
-		case why == Reserving && l.defers(now):
+		case why == Reserving && l.defers(now, p, b.capacity.FeederMbit != 0):
 			return b.putOff(now, p, via, flight.LinkQueued)
 		case why == Reserving && b.machine.short:
 			return b.putOff(now, p, 0, flight.NodesBusy)
@@ -188,6 +198,7 @@ func (b *Book) Admit(now mono.Time, p *Place, why Request, via session.NodeID) V
 		p.since, b.admittedAt, l.admittedAt = now, now, now
 	}
 	p.held, p.heardAt, p.via = true, now, via
+	p.load, p.sized, p.measuredFor = callOf(usualPacketBytes), false, 0
 	b.count(p, 1)
 	if !p.listed {
 		p.listed = true
@@ -255,9 +266,9 @@ func (b *Book) working(shard session.ShardID) (replicas int) {
 }
 
 func (b *Book) count(p *Place, change int) {
-	b.calls += change
+	b.load.add(p.load, change)
 	l := b.linkTo(p.via.Shard())
-	l.calls += change
+	l.load.add(p.load, change)
 	l.callsVia[p.via.Replica()] += change
 	if p.thinned {
 		l.thinned += change
@@ -269,13 +280,15 @@ func (b *Book) Tick(now mono.Time, s Supply) {
 	tick := min(now.Sub(b.tickAt), 2*TickEvery) // a stall of this replica proves nothing
 	b.tickAt = now
 	b.visit(now)
-	b.machine.measure(now, tick, s, b.calls)
-	stated := s.stated(&b.cost)
-	reports := b.reports(now, stated, b.machine.budget(now, s, &b.cost))
+	b.machine.measure(now, tick, s, b.load.Calls)
+	load := b.shardLoad(now)
+	stated := min(fit(float64(s.Calls), 1), s.byRates(load))
+	reports := b.reports(now, stated, b.machine.budget(now, s, b.load))
 	calls := callsIn(reports)
 	measured := b.tendMachine(now, tick, b.measuredBudget(reports), calls)
 	b.budget = min(stated, measured)
 	b.remember(now, s, calls)
+	b.keepToRates(now, s, load, calls)
 	b.full = calls >= b.budget || measured != Unlimited && b.machine.short
 	b.allowance = b.partOf(now, max(b.budget-calls, 0), s.Replicas)
 	for _, l := range b.links {
@@ -308,7 +321,7 @@ func (b *Book) visit(now mono.Time) {
 			b.Free(p)
 		}
 		if p.held && !p.wasThinned && p.since < v.at && now.Sub(p.heardAt) < visitEvery/2 { // it has lasted the whole span
-			b.cost.add(now, p, now.Sub(v.at))
+			b.measureCall(p, now.Sub(v.at))
 		}
 		if p.held && p.wasThinned { // word of that crossed a full link
 			b.host.Thin(p.Session, p.thinned)

@@ -48,12 +48,13 @@ func (replica) Replicas(session.ShardID) int { return replicas }
 func (replica) Thin(session.ID, bool)        {}
 func (r replica) Displace(id session.ID)     { r.refuse(r.callers[id]) }
 
-func (r replica) Passes(session.NodeID) (up, down session.Passage) {
+func (r replica) Passes(id session.NodeID) (up, down session.Passage) {
 	room := r.room(r.index)
-	if l := r.books[r.index].linkTo(anchor); l.calls <= room {
+	l := r.books[r.index].linkTo(anchor)
+	if l.load.Calls <= room || id.Replica() != r.index {
 		return up, down
 	}
-	return session.Passage{Queue: session.FullQueue, BytesPerS: float64(room * usualPacketsPerS * (usualPacketBytes + frameOverhead))}, down
+	return session.Passage{Queue: session.FullQueue, Drains: l.load.Calls-l.thinned < room, BytesPerS: float64(room * usualPacketsPerS * (usualPacketBytes + frameOverhead))}, down
 }
 
 func (r replica) Tell(sibling session.NodeID, report *Report) {
@@ -96,7 +97,7 @@ func (s *shard) run(span time.Duration) {
 			deliver()
 		}
 		for _, b := range s.books {
-			supply := s.supply(b.calls)
+			supply := s.supply(b.load.Calls)
 			supply.Shards, supply.Replicas = 1, replicas
 			b.Tick(s.now, supply)
 		}
@@ -104,7 +105,7 @@ func (s *shard) run(span time.Duration) {
 			switch {
 			case s.now < c.speaksAt:
 			case c.place.Held():
-				c.place.Carry(s.now, Direction(s.now/mono.Time(TickEvery)%2), usualPacketBytes)
+				s.books[i%replicas].Carry(s.now, &c.place, Direction(s.now/mono.Time(TickEvery)%2), usualPacketBytes)
 			case s.books[i%replicas].Admit(s.now, &c.place, Arriving, anchor.Node(i%replicas)) == Refused:
 				s.refuse(c)
 			}
@@ -116,7 +117,9 @@ func neverRefused(callers []*caller) int {
 	return len(slices.DeleteFunc(slices.Clone(callers), func(c *caller) bool { return c.refusals > 0 }))
 }
 
-func (s *shard) calls() int { return s.books[0].calls + s.books[1].calls + s.books[2].calls }
+func (s *shard) calls() int {
+	return s.books[0].load.Calls + s.books[1].load.Calls + s.books[2].load.Calls
+}
 
 func TestEachKindOfLimitGivesABudgetThatHoldsHoweverManyCall(t *testing.T) {
 	const budget = 900

@@ -23,7 +23,7 @@ func (b *Book) AdmitEmergency(now mono.Time, p *Place, why Request, via session.
 	linkFull := b.linkTo(via.Shard()).full()
 	switch {
 	case why == Settled || !b.full && !linkFull:
-	case b.reserved <= b.calls/reservedOneIn:
+	case b.reserved <= b.load.Calls/reservedOneIn:
 		p.reserved = true
 		b.reserved++
 	default:

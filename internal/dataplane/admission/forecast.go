@@ -90,5 +90,7 @@ func (b *Book) remember(now mono.Time, s Supply, calls int) {
 	case calls > b.lastBudget || s.Capacity != b.capacity || now.Sub(b.lastBudgetAt) > limitRemembered:
 		b.lastBudget = Unlimited
 	}
-	b.capacity = s.Capacity
+	if s.Capacity != b.capacity {
+		b.capacity, b.capacityAt = s.Capacity, now
+	}
 }

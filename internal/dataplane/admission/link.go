@@ -15,7 +15,7 @@ import (
 //
 //	a queue             reservations are deferred, and their sources keep those calls
 //	too little room     the calls that do not fit are thinned, the newest first, until the queue has gone
-//	for provedAfter     those calls lose their places, and what is left is the link's limit
+//	for provedAfter     if thinning has helped (trial.go), those calls lose their places, and what is left is the link's limit
 const (
 	// For cautiousFor after a faint queue, reservations add at most cautiousGrowth of the link's calls in a second.
 	cautiousFor    = 100 * time.Millisecond
@@ -24,13 +24,15 @@ const (
 	sickFor = 5 * time.Second
 	// A queue hardly drains while the calls take more than drainsAt of the link.
 	drainsAt = 0.95
-	// A call that was admitted within youngFor is a likely cause of a shortage, and is thinned at once.
+	// A call that was admitted during a shortage, or within youngFor before it, is its likely cause, and is thinned at once.
 	// Older calls are thinned only for a full queue, and once the shortage has lasted thinOldAfter.
 	youngFor     = 2 * time.Second
 	thinOldAfter = 300 * time.Millisecond
 	// A single measure may be of a stall. So a link's room is a mean over roomRemembered, which begins at no less than firstRoom of the calls.
 	roomRemembered = 250 * time.Millisecond
 	firstRoom      = 0.8
+	// A change of route looks like a queue that empties at once, so no measure counts for more than mostRoom of the calls.
+	mostRoom = 1.4
 
 	// A limit grows, slowly at first, to find any new room. It has doubled after a span, and ends after two.
 	// The span doubles whenever the link proves as thin again, since each trial ends some calls that it had let in.
@@ -42,21 +44,28 @@ const (
 // link is a replica's way to one anchor.
 type link struct {
 	anchor     session.ShardID
-	calls      int
-	thinned    int                         // of those
+	load       Load
+	thinned    int                         // of its calls
 	callsVia   [federation.MaxReplicas]int // by the anchor's replica
 	admittedAt mono.Time
 
-	queue     session.Queue // the worst that this replica has
-	queued    bool          // this replica has one, or its siblings have
-	swelledAt mono.Time     // when it last had any
-	fullAt    mono.Time     // when its queue was last full
-	sample    float64       // the calls that fit by the mesh's latest measure, or zero
-	room      float64       // the mean of those, or zero while there is no queue to tell by
-	shortage  shortage
-	thinnedAt mono.Time
-	alone     shortage  // of queues that no sibling shares
-	sickAt    mono.Time // when those last showed that one node is at fault
+	queue      session.Queue // the worst that this replica has
+	queued     bool          // this replica has one, or its siblings have
+	swelledAt  mono.Time     // when it last had any
+	fullAt     mono.Time     // when its queue was last full
+	drains     bool          // its queue is getting shorter
+	strays     int           // Way.Spare, of its ways that have too few calls to be in the sample
+	sample     float64       // the calls that fit by the mesh's latest measure, or zero
+	room       float64       // the mean of those, or zero while there is no queue to tell by
+	lastRoom   float64       // what that was when thinning last helped, at measuredAt
+	measuredAt mono.Time
+	shortage   shortage
+	roomyAt    mono.Time // when that began
+	trial      trial
+	thinnedAt  mono.Time
+	spares     bool      // it then thinned fewer calls than it was to
+	alone      shortage  // of queues that no sibling shares
+	sickAt     mono.Time // when those last showed that one node is at fault
 
 	limit  int
 	fitted int // the calls that the last cut left, or zero once many more have fitted
@@ -75,38 +84,77 @@ func (b *Book) linkTo(anchor session.ShardID) *link {
 }
 
 // full reports whether the link has proved thin, and has no room for another call.
-func (l *link) full() bool { return l.calls >= l.limit || l.queued && l.limit != Unlimited }
+func (l *link) full() bool { return l.load.Calls >= l.limit || l.queued && l.limit != Unlimited }
 
 // defers reports whether a reservation is to wait. At the first sign of a queue they slow down, so that a thin link is overfilled by little.
-func (l *link) defers(now mono.Time) bool {
-	cautious := l.swelledAt != 0 && now.Sub(l.swelledAt) < cautiousFor
-	return l.queued || cautious && now.Sub(l.admittedAt).Seconds()*cautiousGrowth*float64(l.calls) < 1
+// Those that have been deferred all ask again within a quarter of a second. So they keep to that pace, unless the link's stated rate bounds them.
+func (l *link) defers(now mono.Time, p *Place, stated bool) bool {
+	cautious := within(now, l.swelledAt, cautiousFor) || l.suspect(now) || p.deferred(now) && !stated
+	return l.queued || cautious && now.Sub(l.admittedAt).Seconds()*cautiousGrowth*float64(l.load.Calls) < 1
+}
+
+// suspect reports whether thinning has lately helped the link, and it has more calls than fitted then.
+func (l *link) suspect(now mono.Time) bool {
+	return (within(now, l.measuredAt, youngFor) || l.limit != Unlimited) && l.lacks(l.lastRoom)
 }
 
 func (l *link) carries(p *Place) bool { return p.via.Shard() == l.anchor }
 
 // appendWays adds a link's ways to a report, and notes what the mesh has just measured of them.
 func (b *Book) appendWays(ways []Way, l *link) []Way {
-	var measured, fitting int // calls
-	l.queue = session.NoQueue
+	var measured, fitting float64 // calls
+	l.queue, l.drains, l.strays = session.NoQueue, false, 0
 	for replica, calls := range l.callsVia {
-		if calls == 0 {
+		if calls == 0 && replica >= b.host.Replicas(l.anchor) {
 			continue
 		}
 		w := Way{Via: l.anchor.Node(replica), Calls: calls}
-		if 2*calls*b.host.Replicas(l.anchor) >= l.calls { // a few stray calls measure nothing
-			up, down := b.host.Passes(w.Via)
-			l.queue = max(l.queue, up.Queue, down.Queue)
-			w.Queued, w.Relieved = max(up.Queue, down.Queue) >= session.ShortQueue, l.thinned > 0 || l.limit != Unlimited
-			room := min(fit(up.BytesPerS, b.cost.bytesPerS(Up, frameOverhead)), fit(down.BytesPerS, b.cost.bytesPerS(Down, frameOverhead)))
-			if room != Unlimited {
-				measured, fitting = measured+calls, fitting+room
+		passage, room := l.narrower(b.host.Passes(w.Via))
+		w.Spare = max(int(room)-calls, 0)
+		if calls > 0 && 2*calls*b.host.Replicas(l.anchor) >= l.load.Calls {
+			l.queue, l.drains = max(l.queue, passage.Queue), l.drains || passage.Drains
+			w.Queued, w.Relieved = passage.Queue >= session.ShortQueue, l.thinned > 0 || l.limit != Unlimited
+			if room > 0 {
+				measured, fitting = measured+float64(calls), fitting+room
+			}
+		} else { // a few stray calls show no shortage
+			l.strays += w.Spare
+		}
+		if calls > 0 || w.Spare > 0 {
+			ways = append(ways, w)
+		}
+	}
+	l.sample = float64(l.load.Calls) * fitting / max(measured, 1)
+	return ways
+}
+
+// narrower returns the direction of a way that has room for fewer calls, with the worse queue of the two. Its room is zero if neither is measured.
+func (l *link) narrower(up, down session.Passage) (passage session.Passage, room float64) {
+	for d, p := range [...]session.Passage{Up: up, Down: down} {
+		fits := p.BytesPerS / l.load.bytesPerS(Direction(d), frameOverhead)
+		if fits > 0 && (room == 0 || fits < room) {
+			passage, room = p, fits
+		}
+	}
+	passage.Queue = max(up.Queue, down.Queue)
+	return passage, room
+}
+
+// addSpare adds to the sample this replica's part of the room that data and second legs take on the shard's other ways.
+// The replicas share the link, so those are to be shed before any call of theirs is.
+func (l *link) addSpare(reports []*Report) {
+	if l.sample == 0 {
+		return
+	}
+	spare := l.strays
+	for _, r := range reports[1:] {
+		for _, w := range r.Ways {
+			if w.Via.Shard() == l.anchor {
+				spare += w.Spare
 			}
 		}
-		ways = append(ways, w)
 	}
-	l.sample = float64(l.calls) * min(float64(fitting)/float64(max(measured, 1)), 2)
-	return ways
+	l.sample = min(l.sample+float64(spare)/float64(max(len(reports)-1, 1)), mostRoom*float64(l.load.Calls))
 }
 
 // queueOf reads the replicas' reports, of which the first is this one's. It reports whether this replica has a queue, and whether the link has.
@@ -152,15 +200,21 @@ func (b *Book) tendLink(now mono.Time, tick time.Duration, l *link, reports []*R
 	if l.queue == session.FullQueue {
 		l.fullAt = now
 	}
-	l.measure(tick, shared, b.capacity.FeederMbit != 0)
-	short := l.room != 0 && drainsAt*l.room < float64(l.calls)
+	l.addSpare(reports)
+	l.measure(now, tick, shared, b.capacity.FeederMbit != 0)
+	l.followTrial(now, tick)
+	short := l.lacks(l.room) && !l.acquitted(now)
+	if l.shortage.lasted == 0 {
+		l.roomyAt = now
+	}
+	lasting := l.shortage.count(tick, short)
 	switch {
-	case l.shortage.count(tick, short):
-		b.cut(now, l)
 	case !short:
 		b.thin(now, l, 0)
+	case lasting && (l.trial.helps() || l.limit != Unlimited && l.spares): // or it thins only what it has let in since a trial that helped
+		b.cut(now, l)
 	case now.Sub(l.thinnedAt) >= reportTakes:
-		b.thin(now, l, l.calls-int(usable*l.room+0.5))
+		b.thin(now, l, l.toThin())
 	}
 	l.growLimit(now)
 	if l.limit == Unlimited && l.cutAt != 0 {
@@ -168,17 +222,29 @@ func (b *Book) tendLink(now mono.Time, tick time.Duration, l *link, reports []*R
 	}
 }
 
+// lacks reports whether a measure of the link's room, if there is one, is too little for its calls.
+func (l *link) lacks(room float64) bool { return room != 0 && drainsAt*room < float64(l.load.Calls) }
+
+// excess returns how many of the link's calls do not fit.
+func (l *link) excess() int { return l.load.Calls - int(usable*l.room+0.5) }
+
 // measure follows the link's room. Where the budget allows for the link's stated rate, a queue that loses nothing is a burst of messages.
-func (l *link) measure(tick time.Duration, queued, stated bool) {
+// A link that is suspect goes back to its last room at the first sign of a queue.
+func (l *link) measure(now mono.Time, tick time.Duration, queued, stated bool) {
 	alarming := l.queue == session.FullQueue || l.queue == session.LongQueue && !stated
-	switch {
-	case !queued:
+	switch again := l.queue != session.NoQueue && l.suspect(now); {
+	case again && l.room == 0:
+		l.room = l.lastRoom
+	case !again && !queued:
 		l.room = 0
 	case l.sample == 0, l.room == 0 && !alarming:
 	case l.room == 0:
-		l.room = max(l.sample, firstRoom*float64(l.calls))
+		l.room = max(l.sample, firstRoom*float64(l.load.Calls))
 	default:
 		l.room += (l.sample - l.room) * float64(tick) / float64(roomRemembered)
+	}
+	if l.room != 0 && l.trial.helps() {
+		l.lastRoom, l.measuredAt = l.room, now
 	}
 }
 
@@ -189,10 +255,12 @@ func (b *Book) thin(now mono.Time, l *link, calls int) {
 	}
 	l.thinnedAt = now
 	harmful := l.shortage.lasted >= thinOldAfter && now.Sub(l.fullAt) < thinOldAfter
+	harmful = harmful || l.trial.share != 0 && l.room < firstRoom*float64(l.load.Calls) // the queue would be full if the trial ended
 	for i, p := range b.newestFirst(l.carries) {
-		young := now.Sub(p.since) < youngFor || l.limit != Unlimited && p.since > l.cutAt
+		young := l.roomyAt.Sub(p.since) < youngFor || l.limit != Unlimited && p.since > l.cutAt
 		b.setThinned(now, p, i < calls && (p.thinned || young || harmful))
 	}
+	l.spares = l.thinned < calls
 }
 
 func (b *Book) setThinned(now mono.Time, p *Place, thinned bool) {
@@ -208,15 +276,15 @@ func (b *Book) setThinned(now mono.Time, p *Place, thinned bool) {
 	}
 }
 
-// cut takes the thinned calls off a link, and keeps what is left as its limit.
+// cut takes the thinned calls that do not fit off a link, and keeps what is left as its limit.
 func (b *Book) cut(now mono.Time, l *link) {
-	b.displace(now, l.thinned, func(p *Place) bool { return p.thinned && l.carries(p) })
+	b.displace(now, l.excess(), func(p *Place) bool { return p.thinned && l.carries(p) })
 	if l.limit == Unlimited {
 		l.span = firstSpan
 	} else if l.admittedAt > l.cutAt {
 		l.span = min(2*l.span, longestSpan)
 	}
-	l.fitted, l.cutAt, l.shortage = max(l.calls, 1), now, shortage{}
+	l.fitted, l.cutAt, l.shortage, l.trial = max(l.load.Calls, 1), now, shortage{}, trial{}
 	b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Peer: l.anchor.Node(0), Value: uint64(l.fitted)})
 }
 
@@ -227,7 +295,7 @@ func (l *link) growLimit(now mono.Time) {
 		return
 	}
 	l.limit = Unlimited
-	if disproved := !l.queued && 2*l.calls > 3*l.fitted; disproved || now.Sub(l.cutAt) > limitRemembered {
+	if disproved := !l.queued && 2*l.load.Calls > 3*l.fitted; disproved || now.Sub(l.cutAt) > limitRemembered {
 		l.fitted = 0
 	}
 }
@@ -238,7 +306,7 @@ func (b *Book) linkBudget() int {
 	for _, l := range b.links {
 		fitted += l.fitted
 		if l.fitted == 0 {
-			others += l.calls
+			others += l.load.Calls
 		}
 	}
 	if fitted == 0 {

@@ -48,7 +48,7 @@ type machine struct {
 }
 
 // budget returns how many calls a shard of such replicas can carry with one of them dead, or Unlimited if this one is too idle to tell.
-func (m *machine) budget(now mono.Time, s Supply, c *cost) int {
+func (m *machine) budget(now mono.Time, s Supply, c Load) int {
 	packets := c.packetsPerS()
 	survivors := float64(max(s.Replicas-1, 1))
 	budget := Unlimited
@@ -84,7 +84,7 @@ func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, calls in
 		b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Value: uint64(measured)})
 		b.takeBack(now, measured)
 	}
-	m.short = calls >= measured || usable*float64(b.calls+1) > float64(b.shareOf(measured)) || m.provedAt != 0 && m.level > triage.NewCalls
+	m.short = calls >= measured || usable*float64(b.load.Calls+1) > float64(b.shareOf(measured)) || m.provedAt != 0 && m.level > triage.NewCalls
 	if m.provedAt == 0 {
 		return Unlimited
 	}
@@ -94,7 +94,7 @@ func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, calls in
 // overwhelmed reports whether this replica's calls, with those that it has deferred, would not fit even if no node died.
 // While they would, none is refused for the sake of a death that may never come.
 func (b *Book) overwhelmed(budget int) bool {
-	wanted := b.calls
+	wanted := b.load.Calls
 	for _, d := range b.machine.deferred {
 		if !d.place.held {
 			wanted++
@@ -106,7 +106,7 @@ func (b *Book) overwhelmed(budget int) bool {
 // putOff defers a reservation.
 func (b *Book) putOff(now mono.Time, p *Place, via session.NodeID, why string) Verdict {
 	b.note(now, via, why)
-	if p.deferredAt == 0 || now.Sub(p.deferredAt) >= DeferralLasts {
+	if !p.deferred(now) {
 		p.deferredAt = now
 		b.machine.deferred = append(b.machine.deferred, visit{p, now})
 	}
@@ -119,7 +119,7 @@ func (b *Book) keepBudget(now mono.Time, tick time.Duration, measured, calls int
 	m.proved = min(m.proved*(1+budgetRises*tick.Seconds()), float64(measured))
 	if m.unfit > 0 && now.Sub(m.endedAt) >= endTakes {
 		m.endedAt = now
-		b.displace(now, int(math.Ceil(min(m.unfit, mostEnded)*float64(b.calls))), func(*Place) bool { return true })
+		b.displace(now, int(math.Ceil(min(m.unfit, mostEnded)*float64(b.load.Calls))), func(*Place) bool { return true })
 	}
 	switch {
 	case float64(calls) >= usable*m.proved:
@@ -140,10 +140,10 @@ func (b *Book) shareOf(budget int) int { return (budget-1)/max(b.working(b.self.
 // takeBack displaces the calls that a surge has brought in while the budget was being measured and proved, if they take the share that is not for calls.
 func (b *Book) takeBack(now mono.Time, budget int) {
 	own := b.shareOf(budget)
-	if usable*float64(b.calls) > float64(own) {
+	if usable*float64(b.load.Calls) > float64(own) {
 		b.machine.endedAt = now
 		surge := now.Add(-2 * provedAfter)
-		b.displace(now, b.calls-own, func(p *Place) bool { return p.since > surge })
+		b.displace(now, b.load.Calls-own, func(p *Place) bool { return p.since > surge })
 	}
 }
 

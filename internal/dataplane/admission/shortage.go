@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"baton/internal/base/mono"
+)
 
 const (
 	// provedAfter is how long a shortage must last before any call is refused or ended for it. Hosts stall for up to
@@ -22,3 +26,6 @@ func (s *shortage) count(tick time.Duration, short bool) (lasting bool) {
 	s.lasted = min(s.lasted+tick, provedAfter)
 	return s.lasted == provedAfter
 }
+
+// within reports whether something happened, and less than that long ago.
+func within(now, then mono.Time, span time.Duration) bool { return then != 0 && now.Sub(then) < span }

@@ -25,6 +25,7 @@ type Report struct {
 	Pressing bool
 	Budget   int // by the sender's own machine, if that is strained
 	Ways     []Way
+	Load     Load // from level 5
 }
 
 // Way is the first legs between one serving replica and one anchor replica.
@@ -34,10 +35,24 @@ type Way struct {
 	Queued bool
 	// Relieved says that the sender has thinned or limited its calls to that anchor, and so may have no queue left.
 	Relieved bool
+	// Spare is how many calls would fit in what else comes out of the way's queue: data and second legs. From level 5.
+	Spare int
 }
 
 // Code implements wire.Coder.
 func (r *Report) Code(c *wire.Codec) {
+	(*Level4Report)(r).Code(c)
+	r.Load.Code(c)
+	for i := range r.Ways {
+		wire.Int(c, &r.Ways[i].Spare)
+	}
+}
+
+// Level4Report is a Report as it is sent below level 5.
+type Level4Report Report
+
+// Code implements wire.Coder.
+func (r *Level4Report) Code(c *wire.Codec) {
 	c.Bool(&r.Pressing)
 	wire.Int(c, &r.Budget)
 	wire.List(c, &r.Ways, func(w *Way, c *wire.Codec) {
@@ -69,25 +84,39 @@ type siblings struct {
 // Take takes a sibling's report, and keeps it.
 func (b *Book) Take(now mono.Time, from session.NodeID, r *Report) {
 	b.siblings.latest[from.Replica()], b.siblings.heardAt[from.Replica()] = *r, now
+	for _, w := range r.Ways {
+		b.linkTo(w.Via.Shard()) // this replica may have data there, though it has had no call
+	}
 }
 
 // reports returns this replica's present report, and then those of its siblings that still hold.
 func (b *Book) reports(now mono.Time, stated, measured int) []*Report {
 	s := &b.siblings
 	own := &s.latest[b.self.Replica()]
-	nearBudget := 2*b.calls*b.host.Replicas(b.self.Shard()) >= min(stated, measured)
-	*own = Report{Pressing: nearBudget, Budget: measured, Ways: own.Ways[:0]}
+	nearBudget := 2*b.load.Calls*b.host.Replicas(b.self.Shard()) >= min(stated, measured)
+	*own = Report{Pressing: nearBudget, Budget: measured, Ways: own.Ways[:0], Load: b.load}
 	for _, l := range b.links {
 		own.Ways = b.appendWays(own.Ways, l)
 	}
 	own.Pressing = own.Pressing || slices.ContainsFunc(own.Ways, func(w Way) bool { return w.Queued })
 	s.fresh = append(s.fresh[:0], own)
 	for replica, at := range s.heardAt {
-		if at != 0 && now.Sub(at) < reportLasts {
+		if within(now, at, reportLasts) {
 			s.fresh = append(s.fresh, &s.latest[replica])
 		}
 	}
 	return s.fresh
+}
+
+// shardLoad returns the load of this replica, and of the siblings that are reporting.
+func (b *Book) shardLoad(now mono.Time) Load {
+	load := b.load
+	for replica, at := range b.siblings.heardAt {
+		if within(now, at, reportLasts) {
+			load.add(b.siblings.latest[replica].Load, 1)
+		}
+	}
+	return load
 }
 
 // measuredBudget returns the middle one of the replicas' budgets. Each allows for a dead replica, so one that is slow need not lower it.

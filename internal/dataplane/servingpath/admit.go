@@ -72,7 +72,7 @@ func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet
 	case replicas.Of(0) != p.links.Self.Replica():
 		return c == nil || p.admitsSecondLeg(b)
 	case c != nil && c.place.Held():
-		c.place.Carry(p.now(), b.directionOf(packet), len(packet.Bytes))
+		p.book.Carry(p.now(), &c.place, b.directionOf(packet), len(packet.Bytes))
 		return !c.place.Thinned() || p.passesThinned(b, packet)
 	case !p.keepsBook() || b.Phase > session.Serving:
 		return true
@@ -85,6 +85,9 @@ func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet
 		why = admission.Arriving
 	}
 	verdict := p.askForPlace(b, why)
+	if verdict == admission.Admitted {
+		p.book.Carry(p.now(), &b.call.place, b.directionOf(packet), len(packet.Bytes))
+	}
 	if verdict != admission.Refused && b.call.refusedAt == 0 {
 		return true
 	}

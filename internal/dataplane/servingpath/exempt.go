@@ -71,7 +71,7 @@ func (p *Path) admitEmergency(b *bearer, f *frame.Frame) {
 		p.book.AdmitEmergency(p.now(), place, why, p.links.Pick(b.anchor, b.Address, 0, 0))
 		p.withdrawRefusal(b)
 	}
-	place.Carry(p.now(), admission.Up, len(f.Packet.Bytes))
+	p.book.Carry(p.now(), place, admission.Up, len(f.Packet.Bytes))
 }
 
 // deliverExempt sends the first copy of a packet whose mark the phone's profile grants.

@@ -1,0 +1,81 @@
+package admission
+
+import (
+	"cmp"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+)
+
+// Delay and loss do not show that calls overfill a link: its path may have got longer, it may lose at random, or others may fill it.
+// So thinning is a trial. It leaves the calls a little less than the link delivers, and a queue of theirs then drains, by that little.
+//
+//	the queue drains so    the calls are its cause, and some may be ended
+//	it drains faster       somebody else has yielded, and all the calls fit
+//	it does not drain      the calls are acquitted, and are whole again
+const (
+	// thinnedShare is how much of its rate a thinned call keeps.
+	thinnedShare = 0.2
+	// Thinning has helped once the queue has drained under it for helpsAfter.
+	helpsAfter = 160 * time.Millisecond
+	// Thinned calls still send, and the room is known only roughly. So for each round in which the queue stands, the calls are left deeperShare as much of it.
+	round       = 600 * time.Millisecond
+	deeperShare = 0.8
+	// An acquittal holds for firstSpan, unless the queue's grade gets worse, or the link comes to deliver under worseShare of the share that it did.
+	worseShare = 0.8
+)
+
+// trial is what thinning has shown of one shortage.
+type trial struct {
+	helped, stood time.Duration // for how long the queue has drained with calls thinned, and has not since
+	share         float64       // of the room that the calls are left, or zero in the first round
+	room          float64       // as the round began
+
+	// These are of the last acquittal.
+	acquittedAt mono.Time
+	queue       session.Queue
+	delivered   float64 // as link.delivered
+}
+
+func (t *trial) helps() bool { return t.helped >= helpsAfter }
+
+// toThin returns how many of the calls of a link that is short of room are to be thinned.
+func (l *link) toThin() int {
+	if l.trial.share == 0 {
+		return l.excess()
+	}
+	return int((float64(l.load.Calls)-l.trial.share*l.room)/(1-thinnedShare) + 0.5)
+}
+
+// delivered returns the share that so much room is of what the link's calls now send.
+func (l *link) delivered(room float64) float64 {
+	return min(room/(float64(l.load.Calls)-(1-thinnedShare)*float64(l.thinned)), 1)
+}
+
+// acquitted reports whether thinning has lately been in vain against a queue like the present one.
+func (l *link) acquitted(now mono.Time) bool { return within(now, l.trial.acquittedAt, firstSpan) }
+
+// followTrial takes one tick, once the link has been measured.
+func (l *link) followTrial(now mono.Time, tick time.Duration) {
+	switch t := &l.trial; {
+	case l.acquitted(now):
+		settled := now.Sub(t.acquittedAt) >= provedAfter // the measure is no longer of thinned calls
+		if l.queue > t.queue || settled && l.room != 0 && l.delivered(l.room) < worseShare*t.delivered {
+			*t = trial{}
+		}
+	case l.shortage.lasted == 0, l.sample != 0 && !l.lacks(usable*l.sample):
+		*t = trial{}
+	case l.thinned == 0:
+	case l.room == 0: // a short queue goes before it is seen to drain. That may be chance, so it has to happen twice.
+		t.helped, t.stood = t.helped+helpsAfter/2, 0
+	case l.drains:
+		t.helped, t.stood = t.helped+tick, 0
+	case t.stood < round:
+		t.stood += tick
+	case t.share != 0 && (l.spares || l.room < t.room*(1+deeperShare)/2): // what the link delivers has only fallen with what it is sent
+		*t = trial{acquittedAt: now, queue: l.queue, delivered: l.delivered(l.sample)}
+	default:
+		t.stood, t.share, t.room = 0, cmp.Or(t.share, 1)*deeperShare, l.room
+	}
+}
