@@ -65,10 +65,27 @@ func (p *Path) SetBook(book *admission.Book) { p.book = book }
 
 func (p *Path) keepsBook() bool { return p.book != nil && p.links.Topology.AtLevel(level.V4) }
 
-// admits reports whether a voice packet, either way, is of a call that this shard carries. replicas are the phone's.
+// isCall reports whether the session's profile has a packet of the voice class carried as voice. The meter drops the others, or holds them to its rules for data.
+func (p *Path) isCall(b *bearer, packet *frame.Packet) bool {
+	far, service := packet.Source, &b.Profile.Service
+	if far == b.Address {
+		far = packet.Destination
+	}
+	switch {
+	case packet.Exempt() && b.Profile.Grants(packet.Exemption()):
+		return true
+	case b.Profile.Barred, b.Profile.Prepaid && b.traffic != nil && b.traffic.meter.Dry():
+		return false
+	}
+	return service.Voice && p.links.Topology.CarriesVoice(service, far)
+}
+
+// admits reports whether a packet of the voice class, either way, has a place at this shard or needs none. replicas are the phone's.
 func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet) bool {
 	c := b.call
 	switch {
+	case !p.isCall(b, packet):
+		return true
 	case replicas.Of(0) != p.links.Self.Replica():
 		return c == nil || p.admitsSecondLeg(b)
 	case c != nil && c.place.Held():
@@ -88,7 +105,7 @@ func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet
 	if verdict == admission.Admitted {
 		p.book.Carry(p.now(), &b.call.place, b.directionOf(packet), len(packet.Bytes))
 	}
-	if verdict != admission.Refused && b.call.refusedAt == 0 {
+	if verdict != admission.Refused && !p.refused(b) {
 		return true
 	}
 	p.counts.Add(stats.NoPlace)
@@ -105,7 +122,21 @@ func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet
 
 // arrives reports whether a packet is of a call that is new at this shard.
 func (p *Path) arrives(b *bearer, packet *frame.Packet) bool {
-	return packet.Unproved() || b.call != nil && b.call.refusedAt != 0 || b.wokeAt > p.caughtUpAt && p.within(arrivingFor, b.wokeAt)
+	sawPhoneCome := b.wokeAt > p.caughtUpAt
+	return packet.Unproved() || p.refused(b) || sawPhoneCome && (!b.mayHaveCall || p.within(arrivingFor, b.wokeAt))
+}
+
+// refused reports whether a refusal of the session's call still holds.
+func (p *Path) refused(b *bearer) bool {
+	return b.call != nil && p.within(admission.RefusalLasts, b.call.refusedAt)
+}
+
+// useReplicas notes which replicas the phone uses. Only that of its first leg knows whether it has had a place.
+func (p *Path) useReplicas(b *bearer, replicas session.Replicas) {
+	if replicas.Of(0) != p.replicasOf(b).Of(0) && b.Phase == session.Serving {
+		b.mayHaveCall = true
+	}
+	b.replicas = replicas
 }
 
 // passesThinned reports whether a frame of a thinned call goes on. The anchor has thinned the downlink already.
@@ -138,7 +169,7 @@ func (p *Path) admitsSecondLeg(b *bearer) bool {
 	if b.Phase == session.Serving { // or this replica stands in for the first, and holds a reservation
 		p.freePlace(b)
 	}
-	refused := p.within(admission.RefusalLasts, b.call.refusedAt)
+	refused := p.refused(b)
 	if refused {
 		p.counts.Add(stats.NoPlace)
 	}
@@ -154,7 +185,7 @@ func (p *Path) askForPlace(b *bearer, why admission.Request) admission.Verdict {
 	verdict := p.book.Admit(p.now(), &c.place, why, p.links.Pick(b.anchor, b.Address, 0, 0))
 	switch verdict {
 	case admission.Admitted:
-		p.withdrawRefusal(b)
+		p.placed(b)
 	case admission.Deferred:
 		p.putOff(b)
 	}
@@ -173,7 +204,9 @@ func (p *Path) putOff(b *bearer) {
 	}
 }
 
-func (p *Path) withdrawRefusal(b *bearer) {
+// placed follows the giving of a place, and takes back any refusal.
+func (p *Path) placed(b *bearer) {
+	b.mayHaveCall = true
 	if c := b.call; c.refusedAt != 0 || c.deferredAt != 0 {
 		c.refusedAt, c.deferredAt, c.nodesToldAt = 0, 0, 0
 		p.tellNodes(b, frame.Admitted)
@@ -196,7 +229,7 @@ func (p *Path) routePlace(b *bearer, via session.NodeID) {
 // refuse notes that a call has no place, and tells the other nodes unless it has within that time.
 func (p *Path) refuse(b *bearer, every time.Duration) {
 	c := b.call
-	if c.refusedAt == 0 {
+	if !p.refused(b) {
 		p.counts.Add(stats.CallsRefused)
 	}
 	c.refusedAt = p.now()

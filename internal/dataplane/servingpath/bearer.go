@@ -44,6 +44,8 @@ type bearer struct {
 	unlogged bool             // the log lacks the ticket, or has another address for the phone
 	// renounced says that the phone woke it by itself, and spareDoubted that its spare is to be doubted.
 	renounced, spareDoubted bool
+	// mayHaveCall says that the session has had a place at this shard, or may have had one from another replica.
+	mayHaveCall bool
 	// claimsDue is how often a call's frames are still to repeat the claim that named those replicas.
 	claimsDue uint8
 	wished    uint32 // the number of the phone's latest request to resume here
@@ -191,8 +193,10 @@ func (p *Path) keepWhatIsAhead(b *bearer, h *session.Held) *session.Held {
 func (p *Path) open(h *session.Held) {
 	old := p.bearers.Get(h.ID)
 	doubted := !p.caughtUp || old != nil && old.spareDoubted && old.SpareEpoch() == h.Epoch
+	stayed := old != nil && old.Phase == session.Serving
 	p.forget(old)
 	b := &bearer{Held: h, lease: p.lease(h.Lessor()), anchor: p.links.Topology.AnchorOf(h.Address), doubted: doubted, spareDoubted: !p.caughtUp}
+	b.mayHaveCall = stayed && old.mayHaveCall
 	p.bearers.Put(b.ID, b)
 	other := p.byAddress.Get(b.Address)
 	if other == nil || b.Phase <= session.Serving {

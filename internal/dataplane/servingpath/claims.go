@@ -51,7 +51,7 @@ func (p *Path) tellSiblings(b *bearer) {
 func (p *Path) Claim(f *frame.Frame) {
 	b := p.bearers.Get(session.ID(f.Origin.ID))
 	if b != nil && b.Epoch == f.Origin.Epoch && f.Replicas.Within(p.links.Topology.Replicas(p.links.Self.Shard())) {
-		b.replicas = f.Replicas
+		p.useReplicas(b, f.Replicas)
 	}
 }
 

@@ -69,7 +69,7 @@ func (p *Path) admitEmergency(b *bearer, f *frame.Frame) {
 			why = admission.Arriving
 		}
 		p.book.AdmitEmergency(p.now(), place, why, p.links.Pick(b.anchor, b.Address, 0, 0))
-		p.withdrawRefusal(b)
+		p.placed(b)
 	}
 	p.book.Carry(p.now(), place, admission.Up, len(f.Packet.Bytes))
 }

@@ -122,7 +122,7 @@ func (p *Path) hear(b *bearer, from session.Endpoint, replicas session.Replicas)
 		return
 	}
 	changed := replicas != p.replicasOf(b)
-	b.replicas = replicas
+	p.useReplicas(b, replicas)
 	if changed && b.Phase == session.Serving && p.leased(b) && b.signals.Allows(p.now(), signalEvery, signalBurst) {
 		b.claimsDue = reclaims
 		p.claim(b, 0)

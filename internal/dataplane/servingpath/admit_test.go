@@ -1,0 +1,108 @@
+package servingpath
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/dataplane/admission"
+	"baton/internal/dataplane/pathtest"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+	"baton/internal/protocol/radio"
+)
+
+// loneHost is the admission.Host of a replica that has no siblings to count with, and links with room.
+type loneHost struct{ *Path }
+
+func (loneHost) Gone(session.NodeID) bool                         { return false }
+func (loneHost) Replicas(session.ShardID) int                     { return 1 }
+func (loneHost) Passes(session.NodeID) (up, down session.Passage) { return up, down }
+func (loneHost) Tell(session.NodeID, *admission.Report)           {}
+
+// newRigForOneCall has a budget of one call.
+func newRigForOneCall(replica int) *rig {
+	r := newRig(replica)
+	r.SetBook(admission.NewBook(r.links.Self, loneHost{r.Path}, nil))
+	r.pass(time.Second)
+	return r
+}
+
+// pass lets time pass for the book too.
+func (r *rig) pass(d time.Duration) {
+	r.wait(d)
+	r.book.Tick(r.now(), admission.Supply{Capacity: federation.Capacity{Calls: 1}, Shards: 1, Replicas: 1})
+}
+
+// speaks sends a marked packet, and reports whether that goes on to the anchor.
+func (h *handset) speaks() bool {
+	return slices.ContainsFunc(h.send(pathtest.FarEnd, frame.Voice), func(s pathtest.Sent) bool { return s.Kind == frame.Uplink })
+}
+
+// fill has another phone dial, and reports whether that has taken the place.
+func (r *rig) fill() bool {
+	h, self := r.hold(9, session.Serving), r.links.Self.Replica()
+	h.replicas = session.NewReplicas(self, (self+1)%3)
+	defer r.pass(admission.TickEvery)
+	return h.speaks()
+}
+
+// Bug 926. The replica that refused the call has restarted, so no word comes that it has admitted the next.
+func TestARefusalLapses(t *testing.T) {
+	for age, carried := range map[time.Duration]bool{2 * time.Second: false, admission.RefusalLasts: true} {
+		r := newRigForOneCall(2)
+		h := r.hold(0, session.Serving)
+		r.Frame(here.Node(0), &frame.Frame{Kind: frame.Place, Address: h.Address, Admission: frame.Refused})
+		r.pass(age)
+		r.fill()
+		h.replicas = session.NewReplicas(2, 1)
+		if h.speaks() != carried {
+			t.Errorf("%v after a refusal, a call that changes replicas is carried: %v", age, !carried)
+		}
+	}
+}
+
+// Bug 927.
+func TestOnlyWhatThePlanCarriesAsVoiceNeedsAPlace(t *testing.T) {
+	for name, c := range map[string]struct {
+		profile session.Profile
+		carried bool
+	}{
+		"no voice":          {session.Profile{Service: session.Service{Data: true}}, true},
+		"only listed voice": {session.Profile{Service: session.Service{Data: true, Voice: true, ListedVoice: true}}, true},
+		"barred":            {session.Profile{Service: session.Service{Data: true, Voice: true}, Barred: true}, false},
+		"no credit":         {session.Profile{Service: session.Service{Data: true, Voice: true}, Prepaid: true}, false},
+	} {
+		r := newRigForOneCall(0)
+		h := r.hold(0, session.Serving)
+		h.Profile, h.Profile.Version = c.profile, 2
+		r.Hold(h.Held)
+		for range 4 {
+			h.speaks()
+			r.pass(time.Second / 2)
+		}
+		if !r.fill() {
+			t.Errorf("%s: its marked packets have taken a call's place", name)
+		}
+		if h.speaks() != c.carried {
+			t.Errorf("%s: at a full shard, its marked packets are carried: %v", name, !c.carried)
+		}
+	}
+}
+
+// Bug 929. Its packets say that the call is established, wherever that was.
+func TestOnlyACallThatPausedAtThisShardIsSureOfItsPlace(t *testing.T) {
+	for _, spokeHere := range []bool{false, true} {
+		r := newRigForOneCall(0)
+		h := r.hold(0, session.Staged)
+		h.signal(&radio.Activate{Pass: h.pass()})
+		if spokeHere {
+			h.speaks()
+		}
+		r.pass(3 * time.Second)
+		if !r.fill() || h.speaks() != spokeHere {
+			t.Errorf("a call that has spoken here (%v) is misjudged", spokeHere)
+		}
+	}
+}
