@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +19,7 @@ import (
 const (
 	anchor, plane session.ShardID = 1 << 8, 2 << 8
 	replicas                      = 3
+	callBytesPerS                 = usualPacketsPerS * (usualPacketBytes + frameOverhead)
 )
 
 // caller redials about 2 s after each refusal.
@@ -25,6 +27,7 @@ type caller struct {
 	place    Place
 	speaksAt mono.Time
 	refusals int
+	bytes    int // of each packet, if not the usual
 }
 
 // shard is three books, whose reports take a tick to arrive, and their callers.
@@ -36,6 +39,8 @@ type shard struct {
 	post    []func()
 	supply  func(calls int) Supply // of a replica that carries so many
 	room    func(replica int) int  // of its link, in calls
+	// passes, if it is set, stands for room. It is given the first legs that a replica sends, in whole calls.
+	passes func(replica int, sent float64) session.Passage
 }
 
 type replica struct {
@@ -51,10 +56,13 @@ func (r replica) Displace(id session.ID)     { r.refuse(r.callers[id]) }
 func (r replica) Passes(id session.NodeID) (up, down session.Passage) {
 	room := r.room(r.index)
 	l := r.books[r.index].linkTo(anchor)
+	if r.passes != nil && id.Replica() == r.index {
+		return up, r.passes(r.index, float64(l.load.Calls)-(1-thinnedShare)*float64(l.thinned))
+	}
 	if l.load.Calls <= room || id.Replica() != r.index {
 		return up, down
 	}
-	return session.Passage{Queue: session.FullQueue, Drains: l.load.Calls-l.thinned < room, BytesPerS: float64(room * usualPacketsPerS * (usualPacketBytes + frameOverhead))}, down
+	return session.Passage{Queue: session.FullQueue, Drains: l.load.Calls-l.thinned < room, BytesPerS: float64(room * callBytesPerS)}, down
 }
 
 func (r replica) Tell(sibling session.NodeID, report *Report) {
@@ -105,7 +113,7 @@ func (s *shard) run(span time.Duration) {
 			switch {
 			case s.now < c.speaksAt:
 			case c.place.Held():
-				s.books[i%replicas].Carry(s.now, &c.place, Direction(s.now/mono.Time(TickEvery)%2), usualPacketBytes)
+				s.books[i%replicas].Carry(s.now, &c.place, Direction(s.now/mono.Time(TickEvery)%2), cmp.Or(c.bytes, usualPacketBytes))
 			case s.books[i%replicas].Admit(s.now, &c.place, Arriving, anchor.Node(i%replicas)) == Refused:
 				s.refuse(c)
 			}
@@ -246,7 +254,7 @@ func TestAProvedBudgetFollowsNoPeakAndGivesUpItsNewestCalls(t *testing.T) {
 	supply.PacketsPerS *= 3
 	s.run(300 * time.Millisecond)
 	supply.PacketsPerS /= 3
-	if s.calls() > budget*110/100 {
+	if s.calls() > budget*105/100 {
 		t.Errorf("a peak of the measure has let in %d calls", s.calls())
 	}
 	supply.Level, supply.Unfit = triage.Established, 0.2

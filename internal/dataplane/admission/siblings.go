@@ -93,7 +93,7 @@ func (b *Book) Take(now mono.Time, from session.NodeID, r *Report) {
 func (b *Book) reports(now mono.Time, stated, measured int) []*Report {
 	s := &b.siblings
 	own := &s.latest[b.self.Replica()]
-	nearBudget := 2*b.load.Calls*b.host.Replicas(b.self.Shard()) >= min(stated, measured)
+	nearBudget := 2*b.load.Calls*b.host.Replicas(b.self.Shard()) >= min(stated, measured, b.budget) // a proved budget lags behind the measure
 	*own = Report{Pressing: nearBudget, Budget: measured, Ways: own.Ways[:0], Load: b.load}
 	for _, l := range b.links {
 		own.Ways = b.appendWays(own.Ways, l)

@@ -1,0 +1,99 @@
+package admission
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/network/flight"
+)
+
+// settledShard has so many calls at each replica, none of them young.
+func settledShard(calls int) *shard {
+	s := newShard()
+	s.dial(replicas*calls, TickEvery)
+	s.run(2 * youngFor)
+	return s
+}
+
+// Bug 924. The queue drains whenever the download yields, and two replicas carry nothing but calls.
+func TestDataAtOneReplicaIsRoomForTheCallsOfAll(t *testing.T) {
+	s := settledShard(10)
+	s.passes = func(replica int, sent float64) session.Passage {
+		if replica == 0 {
+			sent += 100
+		}
+		return session.Passage{Queue: session.FullQueue, Drains: true, BytesPerS: 0.9 * sent * callBytesPerS}
+	}
+	s.run(4 * reportTakes)
+	early := s.decisions(flight.Thinned)
+	s.run(10 * time.Second)
+	if neverRefused(s.callers) < len(s.callers) || s.decisions(flight.Thinned) > early {
+		t.Errorf("%d calls were kept, and %d thinned", neverRefused(s.callers), s.decisions(flight.Thinned)-early)
+	}
+}
+
+// Bug 925.
+func TestThinningThatCuresNothingEndsAndLeavesNoLimit(t *testing.T) {
+	for _, loss := range []float64{0.02, 0.05, 0.25} {
+		s := settledShard(30)
+		s.passes = func(_ int, sent float64) session.Passage {
+			return session.Passage{Queue: session.FullQueue, BytesPerS: (1 - loss) * sent * callBytesPerS}
+		}
+		s.run(2 * time.Second)
+		tried := s.decisions(flight.Thinned)
+		s.dial(30, time.Second)
+		s.run(10 * time.Second)
+		thinned := slices.ContainsFunc(s.callers, func(c *caller) bool { return c.place.Thinned() })
+		if neverRefused(s.callers) < len(s.callers) || thinned || s.decisions(flight.Thinned) > tried {
+			t.Errorf("with a loss of %v, %d calls were kept, and %d thinned after the trial", loss, neverRefused(s.callers), s.decisions(flight.Thinned)-tried)
+		}
+	}
+}
+
+func TestDeferredReservationsDoNotAllReturnAtOnce(t *testing.T) {
+	s := settledShard(300)
+	book, waiting := s.books[0], make([]Place, 300)
+	ask := func() (admitted int) {
+		for i := range waiting {
+			if book.Admit(s.now, &waiting[i], Reserving, anchor.Node(0)) == Admitted {
+				admitted++
+			}
+		}
+		return admitted
+	}
+	s.room = func(int) int { return 290 }
+	s.run(100 * time.Millisecond)
+	ask()
+	s.room = func(int) int { return Unlimited }
+	s.run(2 * cautiousFor)
+	if admitted := ask(); admitted != 1 {
+		t.Errorf("%d were admitted in one instant", admitted)
+	}
+	if book.Admit(s.now, &Place{}, Reserving, anchor.Node(0)) != Admitted {
+		t.Error("a new reservation waits too")
+	}
+}
+
+// Bug 928.
+func TestLargeCallsThatComeTogetherKeepToAStatedRate(t *testing.T) {
+	const g711Bytes, fit = 200, 151 // in 65% of 20 Mbit/s
+	s, capacity := newShard(), federation.Capacity{FeederMbit: 20}
+	s.supply = func(int) Supply { return Supply{Capacity: capacity} }
+	s.run(time.Second)
+	for _, c := range s.dial(2*fit, TickEvery) {
+		c.bytes = g711Bytes
+	}
+	s.run(300 * time.Millisecond)
+	admitted := s.calls()
+	if admitted < fit-replicas || admitted > fit+replicas {
+		t.Errorf("it has %d calls", admitted)
+	}
+	capacity.FeederMbit /= 2
+	s.run(5 * time.Second)
+	if s.calls() != admitted {
+		t.Errorf("a lower limit has left %d calls of %d", s.calls(), admitted)
+	}
+}
