@@ -1,0 +1,14 @@
+# Bug 928: G.711 calls took 128% of a stated feeder
+
+**Found by** a model that tested calls from outside. It handed 32 calls of 200-byte packets to a shard that stated 2 Mbit/s. All were kept, where 65% of the link holds 15.
+
+**Cause.** The budget went by a fading mean of past calls, which began at 80 bytes and first changed a second after a call's admission. By then all were in, and a budget that falls ends no call.
+
+**Fix.** The mean is gone. Each place has its own rate: 50 a second of its first packet's size, and then what it sends. From level 5 the replicas swap their sums.
+A reservation has had no packet, and one tick can give many places. So places of the last 1.25 s are taken back if their calls turn out too large. Like `calls`, that holds to within one for each replica: the outside case keeps 17.
+
+**Failed try.** Taking small calls at their face value raised a simulated budget from 41 to 48, which is over 65% of the link once headers are counted. A mean below the usual is still steadied as before. One above it no longer is.
+
+**Cost.** 48 bytes more for each call, outside the part that a frame reads.
+
+**Test.** `TestLargeCallsThatComeTogetherKeepToAStatedRate`.
