@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -24,7 +25,7 @@ const (
 	sickFor = 5 * time.Second
 	// A queue hardly drains while the calls take more than drainsAt of the link.
 	drainsAt = 0.95
-	// A call that was admitted during a shortage, or within youngFor before it, is its likely cause, and is thinned at once.
+	// A call that was admitted within youngFor, or during a shortage, is its likely cause, and is thinned at once.
 	// Older calls are thinned only for a full queue, and once the shortage has lasted thinOldAfter.
 	youngFor     = 2 * time.Second
 	thinOldAfter = 300 * time.Millisecond
@@ -33,6 +34,9 @@ const (
 	firstRoom      = 0.8
 	// A change of route looks like a queue that empties at once, so no measure counts for more than mostRoom of the calls.
 	mostRoom = 1.4
+
+	// Bursts of messages are no smaller on a small link. So a cut leaves them the room of this many calls, or a fifth of the link if that is less.
+	messagesTake = 4
 
 	// A limit grows, slowly at first, to find any new room. It has doubled after a span, and ends after two.
 	// The span doubles whenever the link proves as thin again, since each trial ends some calls that it had let in.
@@ -62,6 +66,9 @@ type link struct {
 	shortage   shortage
 	roomyAt    mono.Time // when that began
 	trial      trial
+	troubledAt mono.Time // when it last had any queue, or a thinned call
+	outran     int       // its calls when its queue last drained faster than thinning explains, at outranAt
+	outranAt   mono.Time
 	thinnedAt  mono.Time
 	spares     bool      // it then thinned fewer calls than it was to
 	alone      shortage  // of queues that no sibling shares
@@ -211,7 +218,7 @@ func (b *Book) tendLink(now mono.Time, tick time.Duration, l *link, reports []*R
 	switch {
 	case !short:
 		b.thin(now, l, 0)
-	case lasting && (l.trial.helps() || l.limit != Unlimited && l.spares): // or it thins only what it has let in since a trial that helped
+	case lasting && l.proved(now):
 		b.cut(now, l)
 	case now.Sub(l.thinnedAt) >= reportTakes:
 		b.thin(now, l, l.toThin())
@@ -235,6 +242,7 @@ func (l *link) measure(now mono.Time, tick time.Duration, queued, stated bool) {
 	switch again := l.queue != session.NoQueue && l.suspect(now); {
 	case again && l.room == 0:
 		l.room = l.lastRoom
+	case l.sample == 0 && l.thinned > 0 && l.trial.helped > 0 && !l.trial.helps(): // the queue has drained away, and the trial is about to show that
 	case !again && !queued:
 		l.room = 0
 	case l.sample == 0, l.room == 0 && !alarming:
@@ -257,7 +265,7 @@ func (b *Book) thin(now mono.Time, l *link, calls int) {
 	harmful := l.shortage.lasted >= thinOldAfter && now.Sub(l.fullAt) < thinOldAfter
 	harmful = harmful || l.trial.share != 0 && l.room < firstRoom*float64(l.load.Calls) // the queue would be full if the trial ended
 	for i, p := range b.newestFirst(l.carries) {
-		young := l.roomyAt.Sub(p.since) < youngFor || l.limit != Unlimited && p.since > l.cutAt
+		young := now.Sub(p.since) < youngFor || p.since > l.roomyAt || l.limit != Unlimited && p.since > l.cutAt
 		b.setThinned(now, p, i < calls && (p.thinned || young || harmful))
 	}
 	l.spares = l.thinned < calls
@@ -278,7 +286,10 @@ func (b *Book) setThinned(now mono.Time, p *Place, thinned bool) {
 
 // cut takes the thinned calls that do not fit off a link, and keeps what is left as its limit.
 func (b *Book) cut(now mono.Time, l *link) {
-	b.displace(now, l.excess(), func(p *Place) bool { return p.thinned && l.carries(p) })
+	l.room = min(l.room, cmp.Or(l.trial.room, l.room)) // words about thinned calls add to the later measures
+	excess := max(l.excess(), l.load.Calls-int(max(l.room-messagesTake, firstRoom*l.room)+0.5))
+	b.thin(now, l, excess)
+	b.displace(now, excess, func(p *Place) bool { return p.thinned && l.carries(p) })
 	if l.limit == Unlimited {
 		l.span = firstSpan
 	} else if l.admittedAt > l.cutAt {

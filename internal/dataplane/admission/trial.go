@@ -22,6 +22,8 @@ const (
 	// Thinned calls still send, and the room is known only roughly. So for each round in which the queue stands, the calls are left deeperShare as much of it.
 	round       = 600 * time.Millisecond
 	deeperShare = 0.8
+	// Calls that pass whole with no queue for fitsAfter fit.
+	fitsAfter = 400 * time.Millisecond
 	// An acquittal holds for firstSpan, unless the queue's grade gets worse, or the link comes to deliver under worseShare of the share that it did.
 	worseShare = 0.8
 )
@@ -39,6 +41,15 @@ type trial struct {
 }
 
 func (t *trial) helps() bool { return t.helped >= helpsAfter }
+
+// proved reports whether the trial has shown which calls do not fit. Those that have been let in beyond a proved limit need no new one.
+func (l *link) proved(now mono.Time) bool {
+	if within(now, l.outranAt, youngFor) && usable*float64(l.load.Calls-1) <= float64(l.outran) {
+		return false
+	}
+	steady := l.sample == 0 || l.sample >= drainsAt*l.room // or the mean has yet to fall to the link's room
+	return steady && (l.trial.helps() || l.limit != Unlimited && l.thinned > 0 && l.spares)
+}
 
 // toThin returns how many of the calls of a link that is short of room are to be thinned.
 func (l *link) toThin() int {
@@ -58,24 +69,32 @@ func (l *link) acquitted(now mono.Time) bool { return within(now, l.trial.acquit
 
 // followTrial takes one tick, once the link has been measured.
 func (l *link) followTrial(now mono.Time, tick time.Duration) {
+	if l.queue != session.NoQueue || l.thinned > 0 {
+		l.troubledAt = now
+	}
 	switch t := &l.trial; {
 	case l.acquitted(now):
 		settled := now.Sub(t.acquittedAt) >= provedAfter // the measure is no longer of thinned calls
 		if l.queue > t.queue || settled && l.room != 0 && l.delivered(l.room) < worseShare*t.delivered {
 			*t = trial{}
 		}
-	case l.shortage.lasted == 0, l.sample != 0 && !l.lacks(usable*l.sample):
+	case l.drains && l.sample != 0 && !l.lacks(usable*l.sample):
+		l.outranAt, l.outran = now, l.load.Calls
+		*t, l.measuredAt = trial{}, 0
+	case !within(now, l.troubledAt, fitsAfter):
+		*t, l.shortage = trial{}, shortage{}
+	case l.shortage.lasted == 0:
 		*t = trial{}
 	case l.thinned == 0:
 	case l.room == 0: // a short queue goes before it is seen to drain. That may be chance, so it has to happen twice.
 		t.helped, t.stood = t.helped+helpsAfter/2, 0
-	case l.drains:
+	case l.drains, l.queue < session.ShortQueue:
 		t.helped, t.stood = t.helped+tick, 0
 	case t.stood < round:
 		t.stood += tick
 	case t.share != 0 && (l.spares || l.room < t.room*(1+deeperShare)/2): // what the link delivers has only fallen with what it is sent
 		*t = trial{acquittedAt: now, queue: l.queue, delivered: l.delivered(l.sample)}
 	default:
-		t.stood, t.share, t.room = 0, cmp.Or(t.share, 1)*deeperShare, l.room
+		*t = trial{share: cmp.Or(t.share, 1) * deeperShare, room: l.room}
 	}
 }

@@ -169,6 +169,8 @@ func (p *pacer) refill(now mono.Time, roundTrip time.Duration) {
 		burst := max(int(rate*burstTime.Seconds()), minBurst)
 		if Lane(lane) == Urgent {
 			burst += 2 * minBurst
+		} else if window < minBurst {
+			burst = max(window, thinWindow) // or it would fill a thin link's queue by itself
 		}
 		earned := int(math.Ceil(rate * elapsed.Seconds()))
 		// With one burst for each turn, a loop that is short of processor time would slow its shard's log the most when it has the most to save.
