@@ -1,8 +1,5 @@
 # Bug 810: a busy shard lost its forwarding leases in an election
 
-**Open.** [A fix](paths/log-behind-busy-loops.patch) passes the mesh's tests, but the whole simulation has played it only together with [another change](proving-a-limit.md#a-third-round), and one test then failed.
-The fault has not been seen since the [socket's pump](pumping-the-socket.md), but only one run has had that without the fix.
-
 In two runs of `disaster.yaml`, the source's surviving replicas stopped forwarding about 2.2 s after their leader died, for up to a second. One of those runs was on a calm machine, and dropped 14,605 calls.
 
 A forwarding lease lasts 3 s, and an election took 0.8 s. But a follower's lease begins only once it has applied what was committed when it asked. In a trace of an overloaded follower, the lease left fell from 2.9 to 1.55 s before any node had died.
@@ -21,4 +18,8 @@ With the second row, three runs never had under 2.1 s of lease, and no backlog. 
 **Guessed wrong:** that the queue alone would show it. With turns of 4 ms and a queue of 80, the old code passed 9.3 MB/s.
 A larger window at all times was not tried, since a ground shard's replicas may share a thin link with its calls.
 
-**Test.** It is in the patch, and fails without the rest of that.
+**Fix.** The table's last row. It was held back for a while, since `TestAStormOntoThinLinksHurtsNoSettledCall` lost a call with it and [another change](proving-a-limit.md#a-third-round). That test [failed about one seed in eight](thinning-as-a-trial.md) with neither.
+
+**Cost.** Up to 2 MiB in flight between two replicas that are behind, where it was 256 KiB.
+
+**Test.** `TestReplicasThatAreBehindWithTheirPacketsStillPassAFootprintsLog`. `disaster.yaml` has not been played with the last row.

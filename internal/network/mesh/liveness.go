@@ -136,6 +136,7 @@ func (m *Mesh) takeReport(now mono.Time, p *peer, reported stamp, value []byte) 
 		news = true
 		if p.streams != nil && e.route == int(p.table.primary.slot) {
 			waited := now.Sub(m.arrivedAt) // for this node, which sending less would not shorten
+			p.streams.noteUnread(waited+e.held, p.table.primary)
 			p.streams.sample(now, max(p.table.primary.lastSample-waited, 1))
 		}
 	}

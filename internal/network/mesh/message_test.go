@@ -143,6 +143,29 @@ func TestReplicasThatAreShortOfProcessorTimeStillPassTheirLog(t *testing.T) {
 	}
 }
 
+// Bug 810. A whole footprint in calls logs some 5 MB/s in a storm, and a replica whose log lags loses its forwarding lease.
+func TestReplicasThatAreBehindWithTheirPacketsStillPassAFootprintsLog(t *testing.T) {
+	const turn, span = 12 * ms, 2 * time.Second
+	for _, behind := range [][2]time.Duration{{0, 120 * ms}, {120 * ms, 0}, {120 * ms, 120 * ms}} {
+		n := newNetwork(t, 1, 1, 1)
+		a, b := n.node(n.planes[0], 0), n.node(n.planes[0], 1)
+		n.run(time.Second)
+		n.every(turn, func() {
+			a.behind, b.behind = min(a.behind+turn/4, behind[0]), min(b.behind+turn/4, behind[1])
+			a.hostStalledUntil, b.hostStalledUntil = n.now.Add(turn-ms/2), n.now.Add(turn-ms/2)
+		})
+		received := saturate(n, a, b)
+		n.run(span / 4)
+		*received = 0
+		n.run(span)
+		rate := float64(*received) / 1e6 / span.Seconds()
+		t.Logf("%v: %.1f MB/s, %d of %d datagrams resent", behind, rate, a.count[segmentsResent], a.count[datagramsSent])
+		if rate < 7 {
+			t.Error("that is too little")
+		}
+	}
+}
+
 func TestBulkDoesNotHoldUpFramesOnAThinLink(t *testing.T) {
 	cases := []struct {
 		name           string

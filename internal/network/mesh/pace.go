@@ -19,6 +19,9 @@ const (
 	maxWindow     = maxUnacked * maxSegment
 	// nearWindow is the least inside a core. Its log goes that way, and must not slow down because its processors are busy.
 	nearWindow = 256 << 10
+	// What waits for a packet loop is on no link. So inside a core, a window more may be in flight for each such wait, up to mostWindows in all.
+	waitPerWindow = 20 * time.Millisecond
+	mostWindows   = 8
 	// rushWindow is what a burst of Urgent may start with, on a link that has never shown a queue.
 	rushWindow = 96 << 10
 	// urgentWindow is what Urgent may have in flight however small the window is.
@@ -47,8 +50,9 @@ const (
 // pacer decides how fast messages go to one peer.
 type pacer struct {
 	window, floor int
-	urgentFloor   int        // urgentWindow, or more beside many frames
-	credit        [lanes]int // bytes that may be sent now
+	urgentFloor   int           // urgentWindow, or more beside many frames
+	unread        time.Duration // how long the latest round trip waited for the two packet loops
+	credit        [lanes]int    // bytes that may be sent now
 	bytesPerS     [lanes]int
 	refilledAt    mono.Time
 	held          [lanes]bool // it has had to wait for credit since then
@@ -160,11 +164,28 @@ func (p *pacer) adjust(now mono.Time, step time.Duration) {
 	}
 }
 
+// noteUnread takes a round trip's wait for the two packet loops. A route that queues or loses has no room for more,
+// and its reports may seem to have waited only because earlier ones were lost.
+func (p *pacer) noteUnread(waited time.Duration, r *route) {
+	p.unread = waited
+	if r.delay.queues() || r.loss.lately(outdated) {
+		p.unread = 0
+	}
+}
+
+// allowed returns how much may be in flight.
+func (p *pacer) allowed() int {
+	if p.floor != nearWindow {
+		return p.window
+	}
+	return max(p.window, min(p.window, nearWindow)*min(1+int(p.unread/waitPerWindow), mostWindows))
+}
+
 // refill spreads each lane's window over a little less than a round trip.
 func (p *pacer) refill(now mono.Time, roundTrip time.Duration) {
 	elapsed := min(now.Sub(p.refilledAt), time.Second)
 	p.refilledAt = now
-	for lane, window := range [lanes]int{Urgent: max(p.window, p.urgentFloor), Bulk: p.window} {
+	for lane, window := range [lanes]int{Urgent: max(p.allowed(), p.urgentFloor), Bulk: p.allowed()} {
 		rate := float64(window) * 1.125 / max(roundTrip, time.Millisecond).Seconds()
 		burst := max(int(rate*burstTime.Seconds()), minBurst)
 		if Lane(lane) == Urgent {
@@ -174,7 +195,7 @@ func (p *pacer) refill(now mono.Time, roundTrip time.Duration) {
 		}
 		earned := int(math.Ceil(rate * elapsed.Seconds()))
 		// With one burst for each turn, a loop that is short of processor time would slow its shard's log the most when it has the most to save.
-		if p.held[lane] && p.floor == nearWindow && elapsed > stallSlack {
+		if p.held[lane] && p.floor == nearWindow && max(elapsed, p.unread) > stallSlack {
 			burst = max(burst, earned)
 		}
 		p.bytesPerS[lane], p.held[lane] = int(rate), false
@@ -185,8 +206,8 @@ func (p *pacer) refill(now mono.Time, roundTrip time.Duration) {
 // allowedAt returns when the lane may send, or Never if it must wait for an ack. Bulk makes way for Urgent.
 func (p *pacer) allowedAt(now mono.Time, lane Lane, urgentInFlight, bulkInFlight int) mono.Time {
 	switch {
-	case lane == Urgent && urgentInFlight >= max(p.window, p.urgentFloor),
-		lane == Bulk && bulkInFlight > 0 && urgentInFlight+bulkInFlight >= max(p.window, minWindow):
+	case lane == Urgent && urgentInFlight >= max(p.allowed(), p.urgentFloor),
+		lane == Bulk && bulkInFlight > 0 && urgentInFlight+bulkInFlight >= max(p.allowed(), minWindow):
 		p.limitedAt = now
 		return mono.Never
 	case p.credit[lane] <= 0:
