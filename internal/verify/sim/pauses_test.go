@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"baton/internal/base/known"
 	"baton/internal/model/session"
 )
 
@@ -73,7 +74,15 @@ func (s scene) requireNoDrops(phones []*subscriber) {
 
 // About one seed in 200 drops a call, so it takes -takes 2000 to be sure of one.
 func TestNoCallDropsOrLosesMuchWhileThreeCoresEachPauseANode(t *testing.T) {
-	showBugWithin(t, 475, 30, "test", withRelay(), scene.requireLittleLossInPauses)
+	t.Parallel()
+	for seed := range max(30, *takes) {
+		w := newWorld(seed, steps())
+		v := w.play(func() { w.build(withRelay()); scene{w}.requireLittleLossInPauses() })
+		if v != nil {
+			showViolation(t, 475, "test", v)
+		}
+	}
+	known.BugByChance(t, 475, nil)
 }
 
 // With second copies shed, only leg 0 carries a call, so that must go to the one replica that is left.
