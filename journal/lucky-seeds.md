@@ -55,7 +55,7 @@ Three more bytes in some reports failed two tests. Over ten seeds each, with tho
 | `TestLegOneIsWholeASecondAfterTheFeedersHaveRoom` | 1 | 1 | The throttle cut voice 63 ms after the link had mended, by old reports. Its limit lasts a second, and only then does the gate begin to open. |
 | `TestALinkThatIsTooThinForItsCallsKeepsRoomForMessages` | 1 | 0, and one came near | Messages waited 2.2 s until the fourth second. Not traced. |
 
-The bytes were not needed, and are gone. Neither fault is mended.
+The bytes were not needed, and are gone. Bugs [1042](bug-1042-second-legs-come-back-late.md) and [1043](bug-1043-thin-links-still-overflow.md) have what was found later.
 
 ## A target with a thin card
 

@@ -62,9 +62,9 @@ The last row is of five new seeds on 32 processors, in turn with the last five o
 Ending the thinning as soon as one measure showed a tenth to spare gave 2,423 and 2,288, which is within the noise, and was dropped. The second row's build was also played three times on ten processors that other work had overloaded, with the phones 290 to 540 ms late. It kept 658, 1 and 111 calls clear.
 
 **The last row is only [a patch](paths/pace-deferred-calls.patch).** With it and [the log's fix](bug-810-log-lags-behind-a-busy-loop.md), `TestAStormOntoThinLinksHurtsNoSettledCall` kept 23 of its 24 settled calls clear. The rest of the simulation passed.
-The third row had passed that test under 8 seeds of 8. Trace that one call, compare many seeds with and without the patch, and then apply it.
+The third row had passed that test under 8 seeds of 8. The pace of deferred reservations has [since been applied](thinning-as-a-trial.md). The order of thinning has not.
 
-**A stated rate is left as it was,** and its simulated storm on 2 Mbit/s still misses under some seeds. About 1.1 s into the storm, something overflows that link, with the budget's calls taking three quarters of it. A first burst of messages is the likely cause, and is not traced.
+**A stated rate is left as it was,** and its simulated storm on 2 Mbit/s still misses under some seeds. About 1.1 s into the storm, something overflows that link, with the budget's calls taking three quarters of it. A first burst of messages was the guess. It was [second legs](bug-1041-second-legs-overfill-thin-links.md).
 
 | `TestAStatedRateKeepsItsBudgetClearInAStorm/bytes` | seeds that pass |
 |---|---|

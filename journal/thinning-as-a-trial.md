@@ -28,8 +28,11 @@ A wrong acquittal is costly: it gives twice the link's load back at once. `TestA
 | The last room is kept only if thinning helped. Otherwise it was often that of a queue of second legs. | 14 of 16 |
 | Rounds go deeper until the delivered rate falls; calls stay young while the shortage lasts | 12 of 16 |
 | A later round may thin older calls, if a fifth of all do not fit | 11 of 12 |
+| Only calls admitted during a shortage stay young. The wider rule ended calls in 7 of 8 deaths of a node behind a busy card. | 7 of 12 |
+| A cut waits for a steady mean, and a queue that drains away counts as helped | 10 of 12 |
+| A queue that drains too fast rules out a cut for 2 s. Without that, another shard's download ended calls in 2 runs of 8; with it, in none of 32. | 6 of 8 |
 
-The differences between the last rows are within chance. Each was made for a failure that a trace showed. In the seed that still fails, a link goes from 80% to 130% in 300 ms before it has ever had a queue, and tickets make its first measures too high.
+The differences between the last rows are within chance. Each was made for a failure that a trace showed. What is left is [bug 1043](bug-1043-thin-links-still-overflow.md).
 
 ## Limits
 
