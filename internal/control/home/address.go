@@ -141,8 +141,8 @@ type closing struct {
 // retire frees an address once each of its anchors has applied everything fed to it so far. Serving cores may be awaited too.
 // No later session than lastUser has had it.
 func (as *addresses) retire(a session.Address, lastUser session.ID) {
-	if as.poolOf(a) == nil {
-		as.loans.lastUsers[a] = lastUser
+	if earlier := as.loans.lastUsers[a]; earlier != 0 || as.poolOf(a) == nil {
+		as.loans.lastUsers[a] = max(lastUser, earlier)
 	}
 	if second := as.secondAnchorOf(a); second != 0 {
 		as.closingTwice[a] = struct{}{}

@@ -2,21 +2,25 @@ package home
 
 import (
 	"math/bits"
+	"net/netip"
+	"slices"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
 // Only its allocator knows whether an address is free. A session that changes homes, or whose block is ceded, has its address on loan:
 // its home gives it to no other session, unless it is fixed, and returns it when it would have freed it.
+// A fixed one may since have had a session with a higher prefix than its allocator's, which can then give it to nobody: see succession.go.
+// It rests at that session's issuer, which may fix it again, until the allocator has a later prefix.
 
 // loans is the addresses that a home is giving back to their allocators, or has been given back.
 type loans struct {
-	// lastUsers has, for each borrowed address that is being retired, a session no earlier than any that has had it.
+	// lastUsers has, for each borrowed address that is being retired or has been fixed again, a session no earlier than any that has had it.
 	lastUsers map[session.Address]session.ID
-	// resting is the addresses that have come back and cannot be given out yet: their block is on its way
-	// here, or they were fixed and have had a session with a higher prefix than this home's.
+	// resting is the addresses that are free and in no pool: their block is on its way here, or their allocator's prefix is too low.
 	resting []returnedAddress
 }
 
@@ -38,25 +42,84 @@ func (m *returnedAddress) Code(c *wire.Codec) {
 
 // free frees an address that this home has retired.
 func (as *addresses) free(a session.Address) {
-	last := as.loans.lastUsers[a]
-	delete(as.loans.lastUsers, a)
-	as.release(returnedAddress{a, last})
+	as.release(returnedAddress{a, as.loans.takeLastUser(a)})
+}
+
+func (ls *loans) takeLastUser(a session.Address) session.ID {
+	last := ls.lastUsers[a]
+	delete(ls.lastUsers, a)
+	return last
 }
 
 func (as *addresses) release(m returnedAddress) {
-	switch p, other := as.poolOf(m.address), as.foreignBlockOf(m.address); {
+	switch p, keeper := as.poolOf(m.address), as.keeperOf(m); {
 	case p != nil && m.lastUser.Home() <= as.prefix:
 		as.noteEnd(m.lastUser, m.address)
 		p.free(m.address)
-	case p == nil && other != nil:
-		as.feeds.send(other.Home, &m, false)
+	case keeper != as.self:
+		as.feeds.send(keeper, &m, false)
 	default:
 		as.loans.resting = append(as.loans.resting, m)
 	}
 }
 
-// wakeResting follows a change of the pools or of the prefix.
-func (as *addresses) wakeResting() {
+// keeperOf returns the home that is to have a free address.
+func (as *addresses) keeperOf(m returnedAddress) session.ShardID {
+	allocator := as.self
+	if other := as.foreignBlockOf(m.address); other != nil && as.poolOf(m.address) == nil {
+		allocator = other.Home
+	}
+	issuer := as.Issuer(m.lastUser) // no home, until this one has logged the layout with that prefix
+	if as.AtLevel(level.V5) && m.lastUser.Home() > as.latestPrefix(allocator) && slices.Contains(as.layout.Homes, issuer) {
+		return issuer
+	}
+	return allocator
+}
+
+// latestPrefix returns the highest prefix that a home has, or will have once any pending round opens.
+func (en *env) latestPrefix(home session.ShardID) session.ShardID {
+	latest := home
+	for _, issuer := range en.layout.Issuers {
+		if issuer.Home == home {
+			latest = max(latest, issuer.Prefix)
+		}
+	}
+	return latest
+}
+
+// takeResting holds a borrowed address that rests here, for a subscriber to have fixed. Zero wants any that suits it. It returns zero if there is none.
+func (as *addresses) takeResting(sub *subscriber, wanted session.Address) session.Address {
+	for i, m := range as.loans.resting {
+		suits := m.address == wanted || wanted == 0 && as.mayAnchorAt(sub, as.anchorOf(m.address))
+		if suits && as.AtLevel(level.V5) && as.foreignBlockOf(m.address) != nil && m.lastUser.Home() <= as.prefix {
+			as.loans.resting = slices.Delete(as.loans.resting, i, i+1)
+			as.noteLastUser(m)
+			return m.address
+		}
+	}
+	return 0
+}
+
+// noteLastUser keeps a fixed address from any session before one that it had under an earlier subscriber.
+func (as *addresses) noteLastUser(m returnedAddress) {
+	if m.lastUser != 0 {
+		as.loans.lastUsers[m.address] = m.lastUser
+		as.noteEnd(m.lastUser, m.address)
+	}
+}
+
+// restingListed bounds a status.
+const restingListed = 256
+
+func (ls *loans) listResting() (list []netip.Addr) {
+	for _, m := range ls.resting[:min(len(ls.resting), restingListed)] {
+		list = append(list, m.address.Addr())
+	}
+	return list
+}
+
+// WakeResting follows a change of the pools, of the prefix or of the level.
+func (as *addresses) WakeResting() {
 	resting := as.loans.resting
 	as.loans.resting = nil
 	for _, m := range resting {
@@ -91,7 +154,7 @@ func (as *addresses) cede() {
 		}
 	}
 	as.set(kept)
-	as.wakeResting()
+	as.WakeResting()
 }
 
 // unusedShare returns what federation.Rehoming.Unused is to be. Pools that are full or empty divide fairly wherever they are cut.
@@ -114,7 +177,7 @@ func (as *addresses) takeCeded(m *cededPool) {
 		return
 	}
 	as.takeNextPrefix()
-	as.wakeResting()
+	as.WakeResting()
 }
 
 // split returns the parts of a pool that lie in some blocks.

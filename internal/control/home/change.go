@@ -123,7 +123,12 @@ func (pv *provisioning) fixAddress(sub *subscriber, a session.Address) admin.Out
 	case sub.fixed != 0 && (a == 0 || a == sub.fixed):
 		return admin.Unchanged
 	case l != nil && (a == 0 || a == l.address):
-		a = l.address
+		return pv.setFixed(sub, l.address)
+	}
+	rested := pv.addresses.takeResting(sub, a)
+	switch {
+	case rested != 0:
+		a = rested
 	case a == 0:
 		p := pv.addresses.poolFor(sub, pv.self)
 		if p == nil {

@@ -28,16 +28,17 @@ type parcelPlan struct {
 
 // belongings is all that a home has of one subscriber. TestAllOfASubscriberTravels fails for state that is added to a home and not here.
 type belongings struct {
-	sub       subscriber // whose plan is a place in the parcel's
-	live      *liveSession
-	owed      bool // its cores have yet to be fed its profile
-	statement billing.Statement
-	holds     []hold // each with its age in place of its minute
-	topUps    []admin.PastTopUp
-	bundles   []balance.Bundle
-	ended     []balance.Remainder
-	mailbox   []byte
-	ofLevel4  bool // its giver followed the rules of that level
+	sub        subscriber // whose plan is a place in the parcel's
+	live       *liveSession
+	owed       bool // its cores have yet to be fed its profile
+	statement  billing.Statement
+	holds      []hold // each with its age in place of its minute
+	topUps     []admin.PastTopUp
+	bundles    []balance.Bundle
+	ended      []balance.Remainder
+	mailbox    []byte
+	fixedAfter session.ID // see loans.lastUsers
+	ofLevel4   bool       // its giver followed the rules of that level
 }
 
 func (p *parcel) Code(c *wire.Codec) {
@@ -70,6 +71,7 @@ func (b *belongings) code(c *wire.Codec) {
 	c.Bytes(&b.mailbox)
 	if c.Since(5) {
 		codeRemainders(&b.ended, c)
+		wire.Int(c, &b.fixedAfter)
 	} else {
 		b.ofLevel4 = true
 	}
@@ -119,6 +121,7 @@ func (rh *rehoming) pack(row Row, p *parcel) *belongings {
 		topUps: slices.Concat(rh.topUps.peek(sub.imsi).topUps, rh.topUps.latestOf(sub.imsi)),
 	}
 	b.sub.plan = p.placeOf(parcelPlan{rh.plans.list[sub.plan], rh.allowances.renewals.of(int(sub.plan)).present()})
+	b.fixedAfter = rh.addresses.loans.takeLastUser(sub.fixed)
 	b.statement = rh.tabs.Withdraw(uint32(row), b.liveID(), rh.books.recorder(rh.ledger, rh.unixMs))
 	if listed, _ := rh.subscribers.rowOf(sub.imsi); listed == row { // what is kept by IMSI is not a deleted row's of another realm
 		b.bundles, b.mailbox = slices.Clone(rh.bundles.of[sub.imsi]), rh.mailboxes.Give(sub.imsi)
@@ -174,6 +177,7 @@ func (rh *rehoming) unpack(b *belongings, plan int) Row {
 	rh.subscribers.renumbered(row, session.MSISDN{}, sub.msisdn)
 	rh.books.listSlowed(row)
 	rh.topUps.inherit(sub.imsi, b.topUps)
+	rh.addresses.noteLastUser(returnedAddress{sub.fixed, b.fixedAfter})
 	for _, bundle := range b.bundles {
 		rh.bundles.add(sub.imsi, bundle)
 	}

@@ -199,8 +199,8 @@ func TestABorrowedAddressGoesBackAndNeverToALowerSession(t *testing.T) {
 		p.require(next.id > first.id && (next.address == first.address) == fixed, "%x on %v follows %x on %v", next.id, next.address, first.id, first.address)
 		p.taker.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.UnfixAddress}, 0)
 		detach(next)
-		p.require(p.Addresses.poolOf(first.address).reserve(first.address) != fixed && (len(p.Addresses.loans.resting) == 1) == fixed,
-			"fixed: %v, and %d addresses rest", fixed, len(p.Addresses.loans.resting))
+		p.require(p.Addresses.poolOf(first.address).reserve(first.address) != fixed && (len(p.taker.Addresses.loans.resting) == 1) == fixed,
+			"fixed: %v, and %d addresses rest", fixed, len(p.taker.Addresses.loans.resting))
 	}
 }
 

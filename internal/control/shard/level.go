@@ -31,6 +31,7 @@ func (m *machine) raiseLevel(to level.Level) {
 	m.setLevel(to)
 	if m.home != nil && from < level.V5 && to >= level.V5 {
 		m.home.ConvertCredit()
+		m.home.Addresses.WakeResting()
 	}
 	m.serving.ConvertPlan()
 }

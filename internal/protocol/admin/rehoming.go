@@ -2,6 +2,7 @@ package admin
 
 import (
 	"encoding/gob"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -20,9 +21,10 @@ type Rehoming struct {
 	Awaits    session.ShardID `json:"awaits,omitempty" doc:"A shard whose answer it needs"`
 
 	ForLeaving       int `json:"for_leaving,omitempty" doc:"Entries that it has yet to send to ground shards which are being retired, or to get through them"`
-	RestingAddresses int `json:"resting_addresses,omitempty" doc:"Addresses that were fixed at a later home, and that it cannot give out yet"`
+	RestingAddresses int `json:"resting_addresses,omitempty" doc:"Free addresses that it gives to no new session, since they were fixed for subscribers who changed homes"`
 
-	Unused uint16 `json:"unused,omitempty" doc:"The free addresses in 65,536, of its blocks that are partly in use"`
+	Resting []netip.Addr `json:"resting,omitempty" doc:"The first 256 of those"`
+	Unused  uint16       `json:"unused,omitempty" doc:"The free addresses in 65,536, of its blocks that are partly in use"`
 }
 
 // LeaveOutRehomed drops the items whose outcome is Rehomed, so that a repeat does not take them for done.
