@@ -52,6 +52,7 @@ func (w *world) stepWhenHomesMay(then func()) {
 	next, more := w.topology.NextMoveStep()
 	round, open := w.topology.PendingRehomings()
 	step := func() {
+		next.PlaceCessions(w.topology, func(session.ShardID) uint16 { return uint16(w.topology.Revision%3) * (federation.WholeShare / 3) })
 		w.publish(next)
 		w.rehome(then)
 	}

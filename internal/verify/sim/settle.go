@@ -187,8 +187,16 @@ func (w *world) checkAddresses() {
 	}
 	resting := 0
 	for _, home := range w.topology.Homes {
+		for _, a := range w.nodeByID[home.Node(0)].status().Rehoming.Resting {
+			if _, held := holders[session.AddressOf(a)]; held {
+				w.fail("identity_and_address", "%v rests at %v, and is held elsewhere too", a, home)
+			}
+			holders[session.AddressOf(a)] = session.IMSI{}
+			resting++
+		}
+	}
+	for _, home := range w.topology.Homes {
 		size, inUse, st := 0, 0, w.nodeByID[home.Node(0)].status()
-		resting += st.Rehoming.RestingAddresses
 		for _, b := range w.topology.Blocks(home) {
 			size += int(b.Size)
 			for a := range holders {
@@ -197,7 +205,7 @@ func (w *world) checkAddresses() {
 				}
 			}
 		}
-		if st.AddressesHeld != inUse+st.Rehoming.RestingAddresses || st.AddressesHeld+st.AddressesFree != size {
+		if st.AddressesHeld != inUse || st.AddressesHeld+st.AddressesFree != size {
 			w.fail("identity_and_address", "%v has %d addresses in use, %d held and %d free, of %d", home, inUse, st.AddressesHeld, st.AddressesFree, size)
 		}
 	}
