@@ -43,6 +43,8 @@ type GNB struct {
 	LastTEID uint32
 	// Retains has it keep its UEs when it sets up again (TS 38.413 8.7.1.1).
 	Retains bool
+	// EndsUnanswered has it give up, when it has set up again, what it had asked on its last association. One that dials always does.
+	EndsUnanswered bool
 	// Full has it refuse handovers and voice flows.
 	Full bool
 	// NoSessions has it refuse the resources of every session.
@@ -179,7 +181,7 @@ func (g *GNB) take(b []byte, parsed ngap.Message, malformed error) {
 		if g.retained && m.UERetentionInformation == nil {
 			g.dropAll()
 		}
-		if g.dials {
+		if g.dials || g.EndsUnanswered {
 			g.endUnanswered()
 		}
 	case *ngap.NGSetupFailure:

@@ -231,6 +231,7 @@ func (g *GNB) HandOverXn(u *UE, target *GNB) bool {
 
 func (r *rrc) askToSwitch() {
 	g := r.gnb
+	r.switching = true
 	transfer := ie.PathSwitchRequestTransfer{DLNGUUPTNLInformation: g.endOf(r.teid), QosFlowAcceptedList: new(ie.QosFlowAcceptedList)}
 	for _, qfi := range r.flows {
 		transfer.QosFlowAcceptedList.List = append(transfer.QosFlowAcceptedList.List, ie.QosFlowAcceptedItem{QosFlowIdentifier: flowID(qfi)})
@@ -247,5 +248,5 @@ func (r *rrc) switched(m *ngap.PathSwitchRequestAcknowledge) {
 	var t ie.PathSwitchRequestAcknowledgeTransfer
 	r.gnb.unpack(*m.PDUSessionResourceSwitchedList.List[0].PathSwitchRequestAcknowledgeTransfer, &t)
 	r.setUplink(tunnelOf(t.ULNGUUPTNLInformation))
-	r.nextHop, r.pathSwitched = m.SecurityContext, true
+	r.nextHop, r.pathSwitched, r.switching = m.SecurityContext, true, false
 }

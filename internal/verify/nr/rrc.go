@@ -30,6 +30,7 @@ type rrc struct {
 
 	move         *move  // as a handover's source
 	forwardsAt   uint32 // as its target: where it takes forwarded packets, until their end marker
+	switching    bool   // as an Xn target: its request has had no answer
 	pathSwitched bool   // as an Xn target: the edge has taken its request
 	forwarded    [][]byte
 	fresh        [][]byte // new downlink, which waits for the UE and for that end marker
