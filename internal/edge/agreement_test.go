@@ -93,6 +93,18 @@ var coreStories = []story{
 	}},
 	{"silent UEs are told what came during a long cut", missedDuring(15 * second)},
 	{"and during a short one", missedDuring(300 * ms)},
+	{"so is one whose own packet is answered first", func(r *rig) {
+		p := r.served(r.a1)
+		r.ping(p)
+		r.wait(5 * second)
+		r.cutFromCore()
+		r.setRate(p, "fast", 50e6)
+		r.wait(15 * second)
+		r.Drop = nil
+		r.wait(250 * ms)
+		r.sendUp(p, false)
+		r.awaitRate(p, 50e6)
+	}},
 	{"a stream that a UE has asked for outlasts a restart", func(r *rig) {
 		r.a1.Retains = true
 		p := r.served(r.a1)

@@ -21,21 +21,22 @@ const (
 
 // heartbeat is that, for a whole Beam.
 //
-// Invariant: after a replica has missed a beat and answered a later one, each of its served phones is heard from or probed.
+// Invariant: after a replica has missed a beat and answered a later one, each of its served phones is probed.
 type heartbeat struct {
 	core     session.CoreID // zero unless the Beam is an edge's
 	token    uint64         // of the latest beat. It begins at random, and rises by one.
 	beatAt   mono.Time      // when the next is due
 	replicas map[session.NodeID]*pulse
-	again    bool // a replica has come back since the latest sweep began
-	unswept  int  // the phones below this index have yet to be looked at
+	sweeps   uint64 // how many have begun
+	again    bool   // a replica has come back since the latest began
+	unswept  int    // the phones below this index have yet to be looked at
 	probed   []probed
 }
 
 // pulse is one replica's part of a heartbeat.
 type pulse struct {
-	answered uint64    // the latest token that it has returned
-	backAt   mono.Time // when it last answered after a missed beat, or zero
+	answered uint64 // the latest token that it has returned
+	due      uint64 // the number of the sweep that is to probe its phones, or has last done so
 }
 
 // probed is a probe that may be unanswered.
@@ -82,7 +83,7 @@ func (h *heartbeat) beat(e *env) {
 }
 
 // welcomed takes the token of any Welcome.
-func (h *heartbeat) welcomed(now mono.Time, from session.NodeID, token uint64) {
+func (h *heartbeat) welcomed(from session.NodeID, token uint64) {
 	r := h.replicas[from]
 	if r == nil {
 		return
@@ -93,20 +94,20 @@ func (h *heartbeat) welcomed(now mono.Time, from session.NodeID, token uint64) {
 	}
 	r.answered = token
 	if beats > 1 {
-		r.backAt, h.again = now, true
+		r.due, h.again = h.sweeps+1, true
 	}
 }
 
-// sweep probes the next phones that have not been heard from since their replica came back.
+// sweep probes the next phones whose replica has come back. That a phone has heard from it since says nothing of its profile.
 func (h *heartbeat) sweep(phones []*phone) {
 	h.probed = slices.DeleteFunc(h.probed, func(q probed) bool { return q.phone.address == 0 || q.phone.heardAt > q.at })
 	if h.unswept == 0 && h.again {
-		h.unswept, h.again = len(phones), false
+		h.sweeps, h.unswept, h.again = h.sweeps+1, len(phones), false
 	}
 	for h.unswept > 0 && len(h.probed) < probesPerBeat {
 		h.unswept--
 		p := phones[h.unswept]
-		if r := h.replicas[p.node]; r != nil && p.heardAt < r.backAt && p.state == served && !p.frozen() {
+		if r := h.replicas[p.node]; r != nil && r.due == h.sweeps && p.state == served && !p.frozen() {
 			p.askForStatus(p.node)
 			p.expectAnswer(signalPatience)
 			h.probed = append(h.probed, probed{p, p.now})

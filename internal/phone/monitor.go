@@ -120,7 +120,7 @@ func (mon *monitor) askForBeacons(now mono.Time, node session.NodeID) {
 
 // takeWelcome takes a cookie, and times the radio. A real phone would work that time out from the ephemeris in the beacon.
 func (mon *monitor) takeWelcome(now mono.Time, from session.NodeID, m *radio.Welcome) {
-	mon.heartbeat.welcomed(now, from, m.Token)
+	mon.heartbeat.welcomed(from, m.Token)
 	a, s, askedAt := mon.shard(from.Shard()), mon.replica(from), mono.Time(m.Token-mon.secret)
 	if askedAt <= s.askedAt || askedAt < a.listeningSince || askedAt > now {
 		return
