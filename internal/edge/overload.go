@@ -26,6 +26,8 @@ const (
 	maxRegistering = 20_000
 
 	maxQueued = 1 << 16
+	// mostRelief keeps Overload Stop well below the length at which Overload Start would follow again.
+	mostRelief = maxQueued * 7 / 16
 	// queueWait leaves a registration a third of the UE's 15 s (T3510).
 	queueWait = 10 * time.Second
 	// returnEvery is a rate that an edge keeps up beside a footprint's calls.
@@ -122,7 +124,7 @@ func (e *Edge) tellOfLoad() {
 	switch q := &e.entrance; {
 	case !q.overloaded && (len(q.queue) >= maxQueued/2 || q.isSlow(e.now)):
 		e.counters[Overloads]++
-		q.overloaded, q.relief = true, min(len(q.queue)/2, maxQueued/4)
+		q.overloaded, q.relief = true, min(len(q.queue)/2, mostRelief)
 		notice = &n2.OverloadStart{}
 	case q.overloaded && len(q.queue) <= q.relief:
 		q.overloaded, q.relievedAt = false, e.now

@@ -49,11 +49,11 @@ var overloadStories = []story{
 		r.b1.HandOver(caller.UE, r.a1.GNB, nr.Completes)
 		r.sendDown(sleeper, sleeper.Address, false)
 		r.Await(200*ms, "the call has moved, and the page is answered", func() bool { return caller.Handovers == 1 && len(sleeper.down.heard) == 1 })
-		r.wait(6 * second)
+		r.wait(4 * second)
 		hangUp()
 		r.requireWhole(caller, 60*ms)
 		r.require(r.a1.Heard["OverloadStart"] == 1 && r.a1.Heard["OverloadStop"] == 1, "the gNB has heard %v", r.a1.Heard)
-		r.Await(4*second, "the one that was rejected is back", early.Serving)
+		r.Await(6*second, "the one that was rejected is back", early.Serving)
 		r.Await(20*second, "and the one that was turned away", late.Serving)
 		r.wait(10 * second)
 	}},

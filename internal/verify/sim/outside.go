@@ -135,7 +135,7 @@ func (h *handset) Event(_ mono.Time, _ phone.Index, e phone.Event) {
 
 func (h *handset) checkAttached(e *phone.Event) {
 	for _, other := range h.w.handsets {
-		ended := other.sub.mayLoseSession || other.sub.endedByBar == other.session // though its phone may not have heard
+		ended := other.sub.mayLoseSession // though its phone may not have heard
 		if other.address == e.Address && other.sub != h.sub && other == other.sub.handset && !ended {
 			h.w.fail("identity_and_address", "%v and %v both hold %v", h, other, e.Address)
 		}
