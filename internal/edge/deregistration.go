@@ -83,5 +83,5 @@ func (e *Edge) tellEnding(u *ue) {
 	if u.ending.cause != 0 {
 		request.Cause5GMM = mmCause(u.ending.cause)
 	}
-	e.begin(u, deregistering, func() { e.say(u, request) }, func() { e.forgetBecause(u, n2.Deregistered) })
+	e.begin(u, deregistering, func() { e.say(u, request) }, func() { e.release(u.conn, n2.Deregistered) })
 }

@@ -41,6 +41,8 @@ func TestUEsAreReachableAfterAnyLoss(t *testing.T) {
 					r.lose(random, cells)
 				case 1:
 					replan(p)
+				case 2:
+					r.upsetRarely(random, p)
 				default:
 					r.act(random, p, cells)
 				}
@@ -48,13 +50,29 @@ func TestUEsAreReachableAfterAnyLoss(t *testing.T) {
 			}
 			r.wait(time.Minute)
 			for _, p := range crowd {
+				if p.MMCause != 0 && !p.Registered() { // it has been told of a bar
+					r.switchOn(p, r.a1)
+				}
 				r.require(p.Address.IsValid(), "it has no session: %v", p)
-				r.Log(p)
 				r.reach(p, 8*second)
 				r.awaitRate(p, rateOf[p])
 			}
 		}
 	})
+}
+
+// upsetRarely bars a UE for a moment, or announces a move.
+func (r *rig) upsetRarely(random *rand.Rand, p *phone) {
+	switch random.IntN(12) {
+	case 0, 1:
+		r.change(p, admin.Change{Action: admin.Bar})
+		r.wait(time.Duration(random.IntN(20)) * ms)
+		r.change(p, admin.Change{Action: admin.Unbar})
+	case 2:
+		r.announce(r.a, r.b, 0, 0, 200*ms)
+	case 3:
+		r.announce(r.b, r.a, 0, 0, 200*ms)
+	}
 }
 
 // lose causes a fault that ends within 15 s.

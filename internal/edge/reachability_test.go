@@ -187,6 +187,12 @@ var ueStories = []story{
 		r.Await(2*second, "it is told", func() bool { return p.MMCause == ie.Cause5GMM_5GSSvcNotAllowed })
 		r.awaitNoSession(p)
 	}},
+	{"one that has lost its radio unnoticed is paged to be told", func(r *rig) {
+		p := r.served(r.a1)
+		p.Camp(r.a2.GNB)
+		r.change(p, admin.Change{Action: admin.Bar})
+		r.Await(33*second, "it is told", func() bool { return p.MMCause == ie.Cause5GMM_5GSSvcNotAllowed })
+	}},
 	{"one that is out of cover keeps it through a restart, and through its bar", func(r *rig) {
 		unbarred, barred := r.served(r.a1), r.served(r.a1)
 		for _, p := range []*phone{unbarred, barred} {

@@ -98,9 +98,9 @@ func (g *GNB) sendOn(stream uint16, m ngap.Message) {
 func (g *GNB) endUnanswered() {
 	for _, r := range g.contexts() {
 		switch {
-		case r.teid == 0, r.switching && g.EndsUnanswered:
+		case r.teid == 0:
 			r.drop()
-		case r.releasing:
+		case r.releasing, r.switching && g.EndsUnanswered:
 			r.askForRelease(ie.CauseRadioNetworkPresentUserInactivity)
 		case r.move != nil && r.move.forward == nil:
 			r.move = nil
