@@ -239,7 +239,7 @@ func (e *edgeNode) Send(to netip.AddrPort, data []byte) {
 		e.send(weighed(data), func() { e.w.sendOnMesh(e.place, to, data) })
 		return
 	}
-	n := e.w.nodes[e.w.places[to]]
+	n := e.w.nodeByID[e.w.stations[e.w.places[to]].id]
 	e.w.checkNonces(e, data)
 	e.send(weighed(data), func() {
 		up, _ := e.linksTo(n)
