@@ -126,6 +126,7 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	g.requests.Add(1)
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set(model.NodeHeader, g.node)
+	w.Header().Set(model.RevisionHeader, fmt.Sprint(g.topology().Revision))
 	if r.URL.Path == "/healthz" {
 		w.Header().Set(model.FileHeader, g.file())
 	}

@@ -112,6 +112,8 @@ type Error struct {
 		Message  string `json:"message"`
 		Location string `json:"location"`
 	} `json:"errors"`
+
+	behind bool // the node has an earlier federation file than the client
 }
 
 func (e *Error) Error() string {

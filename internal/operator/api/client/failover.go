@@ -10,6 +10,8 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -93,6 +95,8 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 					silent[node.Core()]++
 				}
 				slices.SortStableFunc(nodes[i+1:], func(a, b session.NodeID) int { return silent[a.Core()]/silentNodes - silent[b.Core()]/silentNodes })
+			case refusal.behind && refusal.Status == http.StatusNotFound && strings.Contains(r.path, c.Topology().ShardName(r.near)):
+				answered = last // the node may have yet to learn that the shard is a home
 			case refusal.Status != http.StatusServiceUnavailable && refusal.Status != http.StatusTooManyRequests:
 				return last
 			case refusal.Status == http.StatusServiceUnavailable:
@@ -204,7 +208,8 @@ func (c *Client) send(ctx context.Context, node session.NodeID, r request, limit
 		if json.Unmarshal(body, refusal) != nil {
 			refusal.Detail = string(bytes.TrimSpace(body))
 		}
-		refusal.Status = resp.StatusCode
+		revision, unstated := strconv.ParseUint(resp.Header.Get(model.RevisionHeader), 10, 64)
+		refusal.Status, refusal.behind = resp.StatusCode, unstated == nil && revision < c.Topology().Revision
 		return refusal
 	}
 	switch answer := r.answer.(type) {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
 )
@@ -116,5 +117,22 @@ func TestARequestDoesNotWaitAtANodeThatIsCutOff(t *testing.T) {
 	cutOff.Close()
 	if !left.Load() || well.Load() != 1 {
 		t.Errorf("left the cut-off node: %v; the good one had %d calls", left.Load(), well.Load())
+	}
+}
+
+// Bug 1031.
+func TestANodeThatHasYetToLearnOfAHomeDoesNotDenyItsLedger(t *testing.T) {
+	behind := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(model.RevisionHeader, "0")
+		http.Error(w, `{"detail":"that is not a home shard"}`, http.StatusNotFound)
+	}))
+	defer behind.Close()
+	for revision, want := range []int{http.StatusNotFound, http.StatusTeapot} {
+		c := clientOf(t, behind.Listener.Addr().String(), answering(t, http.StatusTeapot, new(atomic.Int32)))
+		c.Topology().Revision = uint64(revision)
+		_, err := c.ReadLedger(t.Context(), c.Topology().Homes[0], 0, 1)
+		if answer, ok := errors.AsType[*Error](err); !ok || answer.Status != want {
+			t.Errorf("a client of revision %d gets %v", revision, err)
+		}
 	}
 }

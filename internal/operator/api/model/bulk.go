@@ -32,6 +32,9 @@ const NodeHeader = "Baton-Node"
 // FileHeader has the digest of the federation file that the node goes by, for those who have no token to read that with.
 const FileHeader = "Baton-File"
 
+// RevisionHeader has the revision of the federation file that the node went by when a request came.
+const RevisionHeader = "Baton-Revision"
+
 // AgeHeader says how many milliseconds ago the request was first sent. A shard
 // whose memory does not go back that far then does nothing, and the answer is 503.
 const AgeHeader = "Idempotency-Age"
