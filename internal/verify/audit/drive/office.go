@@ -149,8 +149,8 @@ func (o *office) read(ctx context.Context, node, n int, kind record.Kind) {
 		return
 	}
 	e := record.Event{Kind: kind, At: o.clock(), Account: n, Barred: view.Barred, Prepaid: view.Prepaid, Balance: view.BalanceBytes, Plan: view.Plan}
-	if home, err := o.topology.NodeNamed(view.Home + ".0.0"); err == nil {
-		e.Core = home.Core()
+	if home := o.topology.CoreNamed(view.Home); home != nil {
+		e.Core = home.ID
 	}
 	if o.log.Add(e); kind == record.Restored {
 		o.accounts[n].home = e.Core
