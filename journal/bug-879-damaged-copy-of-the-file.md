@@ -13,8 +13,10 @@
 
 To fall back on the signed document without a word was not chosen: the disk has shown that it is failing, and somebody should know.
 
+**The same elsewhere.** The disk's `tokens.yaml` has a checksum too. A damaged revision there made the node refuse every later list. It passes over such a copy, as it did one that does not parse.
+
 **What is left.** A machine's own file is edited by people, so it has no checksum. At revision 0, a gateway, an edge or an empty node has nothing to check it against.
 
 **Cost.** 74 bytes.
 
-**Test.** `TestANodeGoesByNoDamagedCopyOfTheFile`.
+**Test.** `TestANodeGoesByNoDamagedCopyOfTheFile`, `TestANodeGoesByNoDamagedCopyOfItsTokens`.

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"baton/internal/base/durable"
+	"baton/internal/base/yamlfile"
 	"baton/internal/operator/api/access"
 	"baton/internal/protocol/signed"
 )
@@ -42,7 +44,8 @@ var errTokensBehind = errors.New("this machine's " + access.TokensFile + " is ou
 // that a bad file keeps no node from coming back, and an old one revives no token.
 func newTokenKeeper(dir, dataDir string) (*tokenKeeper, error) {
 	k := &tokenKeeper{dir: dir, dataDir: dataDir, saving: make(chan struct{}, 1)}
-	if remembered, err := access.LoadTokens(dataDir); err == nil {
+	remembered, err := access.LoadTokens(dataDir)
+	if err == nil && yamlfile.Verify(filepath.Join(dataDir, access.TokensFile)) == nil { // the signed documents make up for a damaged copy
 		k.inForce.Store(remembered)
 		k.saved = remembered
 	}
@@ -163,7 +166,11 @@ func (k *tokenKeeper) save(tokens *access.Tokens) error {
 	if tokens == k.saved {
 		return nil
 	}
-	if err := new(*tokens).Save(k.dataDir); err != nil {
+	text, err := yamlfile.Encode(tokens)
+	if err == nil {
+		err = durable.WriteFile(filepath.Join(k.dataDir, access.TokensFile), yamlfile.WithChecksum(text), 0o644)
+	}
+	if err != nil {
 		return fmt.Errorf("its disk cannot keep the new tokens: %w", err)
 	}
 	k.saved = tokens

@@ -132,3 +132,19 @@ func TestOfTwoOffersOfOneRevisionTheFirstStays(t *testing.T) {
 	}
 	expect(t, f.do("first", http.MethodGet, "/v1/whoami", ""), http.StatusOK, "first")
 }
+
+// Bug 879. With a revision that damage has raised, the node would refuse every later list.
+func TestANodeGoesByNoDamagedCopyOfItsTokens(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	want := f.server.guard.tokens.inForce.Load().Edition()
+	must(t, f.server.guard.tokens.remember(t.Context()))
+	path := filepath.Join(f.cfg.DataDir, access.TokensFile)
+	text, err := os.ReadFile(path)
+	must(t, err)
+	must(t, os.WriteFile(path, []byte(strings.Replace(string(text), "revision: ", "revision: 9", 1)), 0o600))
+	restarted, err := newTokenKeeper(f.cfg.Dir, f.cfg.DataDir)
+	must(t, err)
+	if got := restarted.inForce.Load().Edition(); got != want {
+		t.Errorf("it goes by %+v, and not by %+v", got, want)
+	}
+}

@@ -51,3 +51,25 @@ func TestRevokingANameEndsEveryTokenThatHasIt(t *testing.T) {
 		t.Errorf("%+v are left, %v", tokens.Tokens, err)
 	}
 }
+
+// Bug 991.
+func TestCatchingUpEndsATieOfTwoLists(t *testing.T) {
+	dir := t.TempDir()
+	var lists []*Tokens
+	for _, name := range []string{"one", "two"} {
+		list := &Tokens{Revision: 1}
+		secret, err := list.Add(name, Reader)
+		list.NoteIssued(secret)
+		if err != nil || list.Save(dir) != nil {
+			t.Fatal("the list was not made:", err)
+		}
+		lists = append(lists, list)
+	}
+	for range 2 {
+		revision, err := CatchUp(dir, lists...)
+		merged, unread := LoadTokens(dir)
+		if err != nil || unread != nil || revision != 2 || len(merged.Tokens) != 2 {
+			t.Errorf("the directory has %+v: %v, %v", merged, err, unread)
+		}
+	}
+}
