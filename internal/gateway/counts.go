@@ -28,7 +28,7 @@ type messenger interface {
 }
 
 // counts takes a gateway's running counts to the subscribers' homes, and repeats each batch until it is logged.
-// A home that is out of reach costs one entry for each of its sessions, and loses nothing.
+// A home that is out of reach costs one entry and at most maxSteps for each of its sessions, and loses nothing.
 type counts struct {
 	messenger messenger
 	tellsAges bool // the federation is at a level that has peer.LateReceipts
@@ -47,7 +47,7 @@ type homeCounts struct {
 
 	inFlight *peer.Receipts
 	sent     []*tally    // in it
-	takenAt  []mono.Time // when each came to its value there
+	takenAt  []mono.Time // when each of its counts came to that value
 	roseAt   mono.Time   // of its oldest tally
 	number   uint64
 	repeats  int
@@ -60,6 +60,13 @@ type homeCounts struct {
 
 func newCounts(random uint64, m messenger) *counts {
 	return &counts{number: random, messenger: m, byShard: map[session.ShardID]*homeCounts{}}
+}
+
+// raise counts bytes that have been delivered.
+func (c *counts) raise(now mono.Time, t *tally, bytes uint64) {
+	t.keepStep(now)
+	t.Taken += bytes
+	c.add(now, t)
 }
 
 // add has a tally that has risen sent to its home, which must be a ground shard.
@@ -165,18 +172,30 @@ func (c *counts) flush(now mono.Time, latest frame.Incarnation) mono.Time {
 
 // cut fills a batch with the oldest entries.
 func (h *homeCounts) cut(now mono.Time, batch *peer.Receipts) {
-	batch.Uplinks = make([]peer.Uplink, min(len(h.waiting), peer.MaxUplinks))
-	h.takenAt = make([]mono.Time, len(batch.Uplinks))
-	for i := range batch.Uplinks {
-		t := h.waiting[i]
-		t.waiting, h.takenAt[i] = false, t.lastAt
-		batch.Uplinks[i] = peer.Uplink{Serial: peer.SerialAt(h.shard, t.session), Credit: t.Credit, Epoch: t.epoch, Bytes: t.Taken, Before: batch.Latest.Life() - t.By.Life()}
+	tallies := 0
+	for _, t := range h.waiting {
+		if len(batch.Uplinks)+len(t.pastSteps()) >= peer.MaxUplinks {
+			break
+		}
+		for _, s := range t.pastSteps() {
+			h.enter(batch, t, s)
+		}
+		h.enter(batch, t, t.present())
+		t.waiting, t.steps = false, nil
+		tallies++
 	}
-	h.sent, h.waiting, h.roseAt = h.waiting[:len(batch.Uplinks)], h.waiting[len(batch.Uplinks):], h.waiting[0].roseAt
+	h.sent, h.waiting, h.roseAt = h.waiting[:tallies], h.waiting[tallies:], h.waiting[0].roseAt
 	h.inFlight, h.number, h.repeats, h.repeatAt = batch, batch.Number, 0, now
 	if len(h.waiting) == 0 {
 		h.waiting, h.batchAt = nil, now.Add(batchEvery)
 	}
+}
+
+// enter adds one value of a tally to a batch.
+func (h *homeCounts) enter(batch *peer.Receipts, t *tally, s step) {
+	u := peer.Uplink{Serial: peer.SerialAt(h.shard, t.session), Credit: t.Credit, Epoch: s.epoch, Bytes: s.bytes, Before: batch.Latest.Life() - t.By.Life()}
+	batch.Uplinks = append(batch.Uplinks, u)
+	h.takenAt = append(h.takenAt, s.at)
 }
 
 // send tries the replicas in turn, since one that is heard may have no way to its leader.

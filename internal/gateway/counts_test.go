@@ -69,8 +69,7 @@ func (r *countsRig) take(a session.Account, bytes uint64) {
 	if r.tallies[a] == nil {
 		r.tallies[a] = &tally{Ack: frame.Ack{By: countsLife, Credit: a.Credit}, session: a.Session}
 	}
-	r.tallies[a].Taken += bytes
-	r.add(r.now, r.tallies[a])
+	r.raise(r.now, r.tallies[a], bytes)
 }
 
 // exchange lets three seconds pass, and answers what is then sent to the homes that are reachable.
@@ -199,5 +198,43 @@ func TestCountsForAHomeThatIsRemovedGoToItsHeir(t *testing.T) {
 	r.pass(time.Second)
 	if len(r.sent) != 1 || r.arrive(r.sent[0]).node.Shard() != countsHomes[1] || r.billed[sent] != 10 || r.billed[waiting] != 20 {
 		t.Errorf("%d batches have billed %v", len(r.sent), r.billed)
+	}
+}
+
+// Bug 952. Each packet is one byte, so a count is also a packet's number.
+func TestBytesThatWaitForTheirHomeKeepTheirDates(t *testing.T) {
+	for name, c := range map[string]struct{ outage, every, mostLate time.Duration }{
+		"a steady upload":  {45 * time.Second, 100 * time.Millisecond, 6 * time.Second},
+		"a sparse one":     {time.Minute, 14 * time.Second, time.Second},
+		"an hour's outage": {time.Hour, time.Second, 3 * time.Minute},
+	} {
+		r, account := newCountsRig(), session.Account{Session: session.NewID(countsHomes[0], 1)}
+		r.tellsAges = true
+		var carried []mono.Time
+		for range c.outage / c.every {
+			r.take(account, 1)
+			carried = append(carried, r.now)
+			r.pass(c.every)
+		}
+		billed := uint64(0)
+		for !r.saved() {
+			r.sent = nil
+			r.pass(3 * time.Second)
+			batch := peer.ReadGatewayMessage(r.sent[0].msg).(*peer.LateReceipts)
+			if len(batch.Uplinks) > maxSteps {
+				t.Errorf("%s: one tally has %d counts", name, len(batch.Uplinks))
+			}
+			for i, u := range batch.Uplinks {
+				date := r.now.Add(-time.Duration(batch.AgesS[i]) * time.Second)
+				if late := date.Sub(carried[billed]); late > c.mostLate || date < carried[u.Bytes-1] {
+					t.Errorf("%s: bytes %d to %d are dated %v after the first", name, billed, u.Bytes, late)
+				}
+				billed = u.Bytes
+			}
+			r.receive(r.now, r.sent[0].node, &peer.Logged{Number: batch.Number})
+		}
+		if billed != uint64(len(carried)) {
+			t.Errorf("%s: %d bytes of %d are billed", name, billed, len(carried))
+		}
 	}
 }

@@ -21,6 +21,7 @@ type tally struct {
 	slot    uint32        // on the slate, or zero
 	roseAt  mono.Time     // when it began to wait
 	lastAt  mono.Time     // when it last rose
+	steps   *steps        // nil unless it has risen during a long wait
 }
 
 // tallies is an uplink's. Most never have a second.

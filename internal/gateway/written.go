@@ -63,8 +63,7 @@ func (g *Gateway) conclude(o *outcome) {
 	}
 	t.epoch = max(t.epoch, o.epoch)
 	if !o.exempt {
-		t.Taken += uint64(o.bytes)
-		g.counts.add(g.links.Now, t)
+		g.counts.raise(g.links.Now, t, uint64(o.bytes))
 	}
 	g.owe(o)
 }
