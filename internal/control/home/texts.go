@@ -148,6 +148,16 @@ func (s *State) SealerOf(id session.ID) (imsi session.IMSI, key session.Key, kno
 	return sub.imsi, late.Key, sub.latest == id
 }
 
+// LastServed returns the address of a session that SealerOf knows, and its latest owner and epoch.
+func (s *State) LastServed(id session.ID) (session.Address, session.ShardID, session.Epoch) {
+	if l := s.sessions.Get(id); l != nil {
+		latest := l.ownership()
+		return l.address, latest.Shard, latest.Epoch
+	}
+	t := s.tabs.Peek(id)
+	return t.Address, t.Ownership.Shard, t.Ownership.Epoch
+}
+
 // HoldsNumber reports whether a ballot has the claim of a number.
 func (s *State) HoldsNumber(b admin.Ballot, n session.MSISDN) bool {
 	return s.Ballots.holds(b, admin.ClaimedNumber(n))

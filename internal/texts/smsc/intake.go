@@ -68,9 +68,18 @@ func (s *State) unseal(from session.ShardID, m *text.Stowed) {
 		return
 	}
 	part, authentic := m.Sealed.Open(key)
-	if sender, held := s.home.Correspondent(imsi); authentic && held && !sender.Barred {
-		s.hand(&text.Handed{Part: part, UnixMs: m.UnixMs, Proof: text.Proof{Ref: session.Ref{ID: m.Sealed.Session}, IMSI: imsi, Served: from}})
+	if sender, held := s.home.Correspondent(imsi); !authentic || !held || sender.Barred {
+		return
 	}
+	proof := text.Proof{Ref: session.Ref{ID: m.Sealed.Session}, IMSI: imsi, Served: from}
+	if s.atLevel(level.V5) {
+		address, owner, epoch := s.home.LastServed(proof.ID)
+		proof.Address = address
+		if owner == from { // any other shard may have carried the part without ever serving its phone
+			proof.Epoch = epoch
+		}
+	}
+	s.hand(&text.Handed{Part: part, UnixMs: m.UnixMs, Proof: proof})
 }
 
 // hand takes a phone's part, which may be a repeat, and may have overtaken earlier ones by way of another core.
@@ -105,7 +114,7 @@ func (s *State) hand(h *text.Handed) {
 }
 
 // isFormerHolders reports whether a part was sent by a subscriber that has been deleted. Session ids are in order only under one prefix,
-// so the epoch decides. A sealed part has none, but opens only under a subscriber's last session.
+// so the epoch decides. A sealed part may have none, but opens only under a subscriber's last session.
 func (a *account) isFormerHolders(p *text.Proof) bool {
 	switch {
 	case a.generation == 0:

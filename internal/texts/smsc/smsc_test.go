@@ -48,7 +48,7 @@ type centre struct {
 	has          map[session.IMSI]bool
 	gave         map[session.IMSI]session.ShardID
 	session      session.ID // the one that it holds
-	billed       []uint32
+	billed       []session.Usage
 	closed, away bool
 }
 
@@ -98,9 +98,13 @@ func (c *centre) Closed() bool                                { return c.closed 
 func (*centre) Warrants(*text.Proof) bool                     { return true }
 func (c *centre) IsGround(core session.CoreID) bool           { return core != c.h.plane.Core() }
 func (*centre) Full() bool                                    { return false }
-func (c *centre) Append(_ session.ShardID, u *session.Usage)  { c.billed = append(c.billed, u.Units) }
+func (c *centre) Append(_ session.ShardID, u *session.Usage)  { c.billed = append(c.billed, *u) }
 func (*centre) ToCore(session.NodeID, *text.Deliver)          {}
 func (*centre) Page(session.ID)                               {}
+
+func (c *centre) LastServed(session.ID) (session.Address, session.ShardID, session.Epoch) {
+	return 100, c.h.plane, 3
+}
 
 func (c *centre) Propose(command wire.Coder) {
 	c.h.later = append(c.h.later, func() { c.Apply(command) })
@@ -306,6 +310,22 @@ func TestAPlaneHandsInOnlyItsOwnPhonesParts(t *testing.T) {
 	part.Body = "sealed"
 	h.a.Accept(h.plane, &text.Stowed{Sealed: *text.Seal(1, session.Key{1}, &part)})
 	h.a.requireMailbox(ann, "sealed")
+}
+
+// Bug 953.
+func TestATextThatACutOffCoreCarriedIsBilledWithItsSessionsAddress(t *testing.T) {
+	for byOwner, epoch := range map[bool]session.Epoch{true: 3, false: 0} {
+		h := newHomes(t)
+		carrier := h.b.self
+		if byOwner {
+			carrier = h.plane
+		}
+		part := text.Part{ID: text.ID{Run: 1, Number: 1}, To: ann, Count: 1, Body: "sealed"}
+		h.a.Accept(carrier, &text.Stowed{Sealed: *text.Seal(1, session.Key{1}, &part)})
+		if len(h.a.billed) != 1 || h.a.billed[0].Address != 100 || h.a.billed[0].Epoch != epoch {
+			t.Errorf("%+v are billed", h.a.billed)
+		}
+	}
 }
 
 func TestABackupOfManyPagesIsLoadedOnceHoweverOftenItIsSent(t *testing.T) {

@@ -43,6 +43,8 @@ type Home interface {
 	Warrants(p *text.Proof) bool
 	// SealerOf returns the subscriber and the report key of a session that is remembered.
 	SealerOf(id session.ID) (imsi session.IMSI, key session.Key, known bool)
+	// LastServed returns the address of a session that SealerOf knows, and its latest owner and epoch.
+	LastServed(id session.ID) (session.Address, session.ShardID, session.Epoch)
 	// HoldsNumber reports whether a ballot has the claim of a number.
 	HoldsNumber(b admin.Ballot, n session.MSISDN) bool
 	// Level is that of the log entry which is being applied.
