@@ -67,7 +67,11 @@ func (s *Shard) Call(to session.ShardID, id uint64, request []byte) {
 	s.post.ToLeader(to, &call{id, request})
 }
 
+// answer replies to a call. A replica that is halting gives no reply, so that the caller asks its successor: a refusal would be final.
 func (s *Shard) answer(to session.NodeID, id uint64, answer any) {
+	if s.machine.failure != nil {
+		return
+	}
 	if read, slow := answer.(slowRead); slow {
 		s.answerSlowly(id, read, func(r *reply) { s.sendReply(to, r) })
 		return
@@ -248,7 +252,7 @@ func (s *Shard) read(request any) any {
 		page := m.home.Consumers.ReadLedger(&m.ledger, &r)
 		if err := m.ledger.Unreadable; err != nil {
 			m.failure = err
-			return admin.Refusal{Reason: "its leader cannot read its disk, and stops"}
+			return nil
 		}
 		return page
 	}
