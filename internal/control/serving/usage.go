@@ -2,6 +2,7 @@ package serving
 
 import (
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
@@ -23,6 +24,11 @@ func (s *State) outbox(b *peer.Bill) *stream.Outbox {
 
 func (s *State) save(b *peer.Bill, unixMs int64) {
 	b.SavedUnixMs = unixMs
+	if b.Kind == session.UsageEmergency && s.AtLevel(level.V5) {
+		s.scratch = peer.CountEntries.Append(s.scratch[:0], &peer.EmergencyUse{Bill: *b})
+		s.streams.To(countsKey(s.HomeOf(b.Session))).Append(s.scratch, stream.Options{})
+		return
+	}
 	s.scratch = wire.Append(s.scratch[:0], b)
 	s.outbox(b).Append(s.scratch, stream.Options{})
 }

@@ -9,6 +9,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/control/home"
 	"baton/internal/control/serving"
+	"baton/internal/history/assignment"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
@@ -149,6 +150,25 @@ func TestARecordThatWaitsForAFullLedgerIsBilledAfterAMonth(t *testing.T) {
 	a.run(10 * time.Second)
 	if bytes, calls := a.bill(); bytes != 700 || calls != 4 {
 		t.Errorf("%d bytes of 700 and %d calls of 4 are billed", bytes, calls)
+	}
+}
+
+// Bug 950. A call record waits ahead of it.
+func TestAnEmergencyIsListedWhileTheLedgerIsFull(t *testing.T) {
+	a := newAbsence(t)
+	x := a.attach(1, a.other)
+	a.setPending(billing.MaxBytes)
+	a.submit(a.other, x, 1)
+	u := session.Usage{IMSI: x.IMSI, Session: x.ID, Epoch: x.Epoch, Kind: session.UsageEmergency, ID: 2, Units: 77}
+	a.other.Signal(&serving.Submit{Bill: peer.Bill{Usage: u, Warrant: x.Warrant}})
+	a.run(2 * time.Second)
+	view := a.home.machine.home.Assignments.View()
+	page, err := view.Emergencies(admin.FindEmergencies{UntilUnixMs: 1 << 60, Limit: 10})
+	succeed(t, err)
+	var uses []assignment.Record
+	succeed(t, assignment.Each(page.Records, func(r *assignment.Record) { uses = append(uses, *r) }))
+	if len(uses) != 1 || uses[0].IMSI != x.IMSI || uses[0].Cell != 77 || !a.home.machine.ledger.Full() {
+		t.Errorf("it lists %+v", uses)
 	}
 }
 

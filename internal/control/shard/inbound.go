@@ -143,6 +143,10 @@ func (m *machine) count(from session.ShardID, entries []wire.Coder) {
 			m.home.Books.DatedCounts(from, e)
 		case *text.Envelope:
 			m.texts.Accept(from, e.Body)
+		case *peer.EmergencyUse:
+			if e.Kind == session.UsageEmergency { // no other record may pass a full ledger
+				m.bill(from, []peer.Bill{e.Bill})
+			}
 		case *peer.BarrierReached:
 			m.home.Barriers.Reached(from, e)
 		case *peer.Reckoned:

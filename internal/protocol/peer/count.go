@@ -13,7 +13,12 @@ var CountEntries = wire.NewUnion(&Counts{}, &Reckoned{}).Since(4,
 	&DatedCounts{},
 	&BarrierReached{},
 	&text.Envelope{},
+).Since(5,
+	&EmergencyUse{},
 )
+
+// EmergencyUse is the record of a use of the emergency service. It takes no room in the ledger, so it avoids the usage stream, which a full ledger stops.
+type EmergencyUse struct{ Bill }
 
 // MaxCounts is the most in one entry, which keeps a full batch of the stream within a log entry.
 const MaxCounts = 8
