@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"baton/internal/base/known"
+	"baton/internal/model/session"
 )
 
 // showBug plays a script that is expected to break a promise. Any other failure is the test's own.
@@ -83,6 +84,36 @@ func TestALiarCannotHaveItsSenderOverspend(t *testing.T) {
 		appear()
 		if s.run(20 * second); a.used() > balance {
 			s.fail("overspent", "%d bytes bought %d", balance, a.used())
+		}
+	})
+}
+
+// One half of the liar gives its core a receipt, which is slow to reach the home. The other tells the sender that those packets never came.
+func TestALiarCannotHaveItsSenderBilledPastItsBalance(t *testing.T) {
+	showBug(t, 218, "overdrawn", usual(), func(s scene) {
+		const balance = 200_000
+		a, b, upload := s.attached(planeA), s.attached(planeB), &talk{}
+		s.prepay(a, balance)
+		s.stream(upload, a, b, dataFlow)
+		s.run(second)
+		taker := s.split(b)
+		s.intercept = func(_, _ session.NodeID, msg []byte) bool { return hasCounts(msg) }
+		hear := s.afflict([]*link{&a.handset.down}, trouble{cuts: 1})
+		appear := b.handset.fade()
+		s.run(800 * ms)
+		s.hush(upload)
+		s.run(2 * second)
+		taker.fade()
+		appear()
+		hear()
+		s.stream(&talk{}, a, nil, dataFlow)
+		s.run(25 * second)
+		s.intercept = nil
+		s.run(30 * second)
+		s.export(a.home)
+		s.run(second)
+		if a.prepaid.billed > balance {
+			s.fail("overdrawn", "%d bytes are billed to a balance of %d", a.prepaid.billed, balance)
 		}
 	})
 }

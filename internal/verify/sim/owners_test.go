@@ -301,12 +301,7 @@ func TestSpendOfAPhoneThatDetachesIsNotAllowedAgain(t *testing.T) {
 		const balance = 8000
 		a, download := s.attached(planeA), &talk{}
 		s.prepay(a, balance)
-		s.intercept = func(_, _ session.NodeID, msg []byte) bool {
-			return slices.ContainsFunc(shard.MessagesIn(msg), func(m wire.Coder) bool {
-				batch, ok := m.(*stream.Batch)
-				return ok && batch.Lane == stream.Counts
-			})
-		}
+		s.intercept = func(_, _ session.NodeID, msg []byte) bool { return hasCounts(msg) }
 		s.stream(download, nil, a, dataFlow)
 		s.stepUntil(second, "most of it is spent", func() bool { return a.used() >= balance*3/4 })
 		a.handset.detach()
@@ -338,5 +333,13 @@ func TestASIMInASecondDeviceWaitsUntilACutOffCoreHasStoppedServingTheFirst(t *te
 		onBoard := neighbour.down.taken
 		s.run(3 * second)
 		s.require(onBoard > 10_000 && neighbour.down.taken == onBoard, "%d bytes went on board before, and %d since", onBoard, neighbour.down.taken-onBoard)
+	})
+}
+
+// hasCounts reports whether a message between nodes has a batch of a counts stream.
+func hasCounts(msg []byte) bool {
+	return slices.ContainsFunc(shard.MessagesIn(msg), func(m wire.Coder) bool {
+		batch, ok := m.(*stream.Batch)
+		return ok && batch.Lane == stream.Counts
 	})
 }
