@@ -92,20 +92,21 @@ func TestMain(m *testing.M) {
 // seedsOr returns the number of seeds that the command line asks for, if it does.
 func seedsOr(usual uint64) uint64 { return cmp.Or(*seedCount, usual) }
 
-// seedsOfBug218 have been traced to a phone that lies, and overdraws its sender. A change to any message moves that kind to other numbers.
-var seedsOfBug218 = []uint64{521}
+// byLiar reports whether a seed's only violation is that of TestALiarCannotHaveItsSenderBilledPastItsBalance.
+func byLiar(r Result) bool { return r.ByLiar }
 
-func TestSeeds(t *testing.T) { playSeeds(t, Run, usualSeeds, rareBranches, seedsOfBug218) }
+func TestSeeds(t *testing.T) { playSeeds(t, Run, usualSeeds, rareBranches, byLiar) }
 
 func TestLoadedSeeds(t *testing.T) { playSeeds(t, RunLoaded, usualLoadedSeeds, overloadBranches, nil) }
 
-func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, usual uint64, branches []string, ofBug218 []uint64) {
+func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, usual uint64, branches []string, isBug218 func(Result) bool) {
 	count := seedsOr(usual)
 	var simulated time.Duration
 	seedsWith, totals := map[string]int{}, map[string]int{}
 	byLiars := map[uint64]error{}
 	note := func(seed uint64, r Result) bool {
-		if simulated += r.Simulated; r.ByLiar && slices.Contains(ofBug218, seed) {
+		simulated += r.Simulated
+		if isBug218 != nil && isBug218(r) {
 			byLiars[seed] = r.Violation
 		} else if r.Violation != nil {
 			t.Errorf("seed %d: %v", seed, r.Violation)
@@ -117,6 +118,9 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, usual uint64, b
 		return true
 	}
 	sweep(run, *firstSeed, count, note)
+	if most := 2 + count/1000; uint64(len(byLiars)) > most {
+		t.Errorf("bug 218 is too rare to explain more than %d of these: %v", most, byLiars)
+	}
 	for _, seed := range slices.Sorted(maps.Keys(byLiars)) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { known.Bug(t, 218, byLiars[seed]) })
 	}
