@@ -281,7 +281,8 @@ func (w *world) noteDeath(n *node) {
 type commits struct {
 	index uint64
 	at    time.Duration
-	pause period // the latest that has ended, less its first second
+	// pauses are the latest that have ended, each less its first second. Between them the shard never had a quorum for long enough to save its readings.
+	pauses []period
 }
 
 func (c *commits) note(now time.Duration, applied uint64) {
@@ -289,9 +290,24 @@ func (c *commits) note(now time.Duration, applied uint64) {
 		return
 	}
 	if now > c.at+unbilledPerLoss {
-		c.pause = period{c.at + unbilledPerLoss, now}
+		c.pauses = c.unsaved(now)
 	}
 	c.index, c.at = applied, now
+}
+
+// unsaved returns the pauses that no whole second of quorum has followed, with the present one if there is any.
+func (c *commits) unsaved(now time.Duration) (pauses []period) {
+	paused, quorumUntil := now > c.at+unbilledPerLoss, now
+	if paused {
+		quorumUntil = c.at
+	}
+	if len(c.pauses) > 0 && quorumUntil < c.pauses[len(c.pauses)-1].to+unbilledPerLoss {
+		pauses = slices.Clone(c.pauses)
+	}
+	if paused {
+		pauses = append(pauses, period{c.at + unbilledPerLoss, now})
+	}
+	return pauses
 }
 
 // unsaved returns when a node may have forwarded, with no quorum, traffic that its shard has not logged since.
@@ -301,10 +317,12 @@ func (n *node) unsaved() (periods []period) {
 	if len(n.status().VotedOut) > 0 {
 		most = forwardsInAPair
 	}
-	for _, p := range []period{c.pause, {c.at + unbilledPerLoss, n.w.now}} {
-		if p.from < p.to && n.w.now < p.to+unbilledPerLoss {
-			periods = append(periods, period{p.from, min(p.to, p.from+most)})
+	for _, p := range slices.Backward(c.unsaved(n.w.now)) { // the limit is on their sum
+		span := min(p.to-p.from, most)
+		if span > 0 {
+			periods = append(periods, period{p.from, p.from + span})
 		}
+		most -= span
 	}
 	return periods
 }
