@@ -94,3 +94,11 @@ A file that another user could have written is refused. The node then runs witho
 The seeds now also kill the process alone, for which the checker allows nothing.
 
 **Tests.** `TestAGatewayProcessThatIsKilledBehindASlowLinkLeavesNothingUnbilled`, and with real processes `TestTheExportHasAllThatAGatewayTookBeforeItWasCutOffAndKilled`.
+
+## The overdraft, as a script
+
+Seed 5644's kind showed only in whichever seed drew it, and `TestSeeds` excused it by number. Each change of a message moved it.
+`TestALiarCannotHaveItsSenderBilledPastItsBalance` now plays it: 243,500 bytes are billed to a balance of 200,000. The receipt must be on its way to the home while the sender spends its refund.
+A first script kept the half that took the packets unheard until then, and its receipt was never billed.
+
+`TestSeeds` knows the kind by its cause: it is the seed's only violation, and no more than a liar took of that balance. More than two such seeds in 900 fail it.

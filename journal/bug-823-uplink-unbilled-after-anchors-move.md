@@ -14,3 +14,26 @@
 | 32.02 | It dies with its machine. |
 
 **Cause.** A gateway sends packets out while its anchor confirms *some* later datagram. It takes that to mean that the earlier Acks have arrived, which holds through a cut and not under loss. A script with a call beside a sparse upload leaves 700 ms unbilled, where 100 are promised. With no loss, 20 seeds of it keep the bound.
+
+## An attempt that failed: repeating Acks under loss
+
+Holding a session's packets until its own Ack is confirmed [drops calls](bug-218-liars-and-starved-gateways.md#the-exact-rule-tried-again). This attempt holds nothing more.
+For a second after a sign of loss, the node repeats the Acks of the last 200 ms every 10 ms, by both legs, for up to 32 sessions. Whichever datagram advances the confirmations is then likely to have them.
+
+Seeds of 40 that left too much unbilled, in the test's script with one sparse sender, and with six:
+
+| loss | today | the sign is a held packet | or a loss that the mesh has measured |
+|---|---|---|---|
+| 10, 30 and 50% | 0, 0 | 0, 0 (at 30%) | Not run |
+| 70% | 5, 5 | 4, 4 | 0, 0 |
+| 90% | 27, 31 | 1, 1 | 1, 0 |
+
+No run lost an uplink frame of the call, of 1,200 in each. It is still not in the code:
+
+- It only makes the fault rarer.
+- It makes work out of trouble. When a gateway stalls, `TestTroubleMakesNoWork` counts 1.42 times the records of a calm storm, and fails.
+- It helps 32 sessions, which is all of a test's and few of a real node's. Without that cap each session costs 200 notes a second, on a link that may be losing because it is full.
+
+The patch is `paths/repeat-acks-under-loss.patch`.
+
+**What is left to try.** The mesh's reports could name the datagrams that are missing. A node would then repeat only the Acks that were lost, and hold only a session whose Ack is *known* to be lost, which a slow path never causes. That changes a message.
