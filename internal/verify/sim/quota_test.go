@@ -87,12 +87,13 @@ func TestWork(t *testing.T) {
 	}
 	quota.Rows = smallQuota
 	one := func(kind federation.Kind) federationtest.Core { return coreOf(kind, 1, 1) }
-	l := usual()
+	l := withDestinations(usual())
 	l.cores, l.pool, l.lease = []federationtest.Core{one(federation.Ground), one(federation.Ground), one(federation.Plane), one(federation.Plane)}, 2048, 10*second
 	playSeed(t, 1, l, func(s scene) {
 		s.probes += eventsPerCall * tableRows
 		phones := s.fillTables()
 		clear(loops.Applied)
+		s.playEmergency(phones[5])
 		s.playEveryChange()
 		s.playEveryMove(phones)
 		s.playEveryAttach(phones)
@@ -289,6 +290,14 @@ func (s scene) playLateReports(phones []*subscriber) {
 	s.run(3 * second)
 	s.intercept = nil
 	s.hush(talk)
+}
+
+// playEmergency has a phone's use of the emergency service recorded at its home.
+func (s scene) playEmergency(a *subscriber) {
+	call := s.converse(a, nil, emergencyCall)
+	s.run(2 * second)
+	s.hush(call)
+	s.require(len(s.emergencyUses(a)) == 1, "the emergency call is not recorded once")
 }
 
 // playLongAbsence loses the phones with their plane, until the home has ended all their sessions and the plane is retired.
