@@ -6,7 +6,9 @@
 With no loss at all it still ended new calls, and set a limit that refused others.
 
 **Fix.** No measurement of one load can tell the two apart, so [thinning is now a trial](thinning-as-a-trial.md). No call is ended, and no limit is set, unless the queue drains for it.
+A queue also counts as full only above 6% of loss, where it was 1%. Without that the trial took up to 12% of the frames, and a thinned call that loses two in a row is silent for 300 ms.
 
-**Cost.** The trial thins some calls for about 1.2 s, at most once in 16 s while the link stays as it is. That took 1% of the uplink's frames in 16 simulated seconds with no loss, and 3 to 12% with loss.
+**Cost.** The trial thins the newest calls for about 1.2 s, at most once in 16 s while the link stays as it is. That took about 1.5% of the uplink's frames in 16 simulated seconds.
+A link that established calls overfill by under 6% is left to lose those frames.
 
 **Tests.** `TestThinningThatCuresNothingEndsAndLeavesNoLimit`, and `TestADelayThatDriftsEndsNoCall`, which failed all 12 of its runs before.

@@ -7,8 +7,9 @@
 **Fix.** The mean is gone. Each place has its own rate: 50 a second of its first packet's size, and then what it sends. From level 5 the replicas swap their sums.
 A reservation has had no packet, and one tick can give many places. So places of the last 1.25 s are taken back if their calls turn out too large. Like `calls`, that holds to within one for each replica: the outside case keeps 17.
 
-**Failed try.** Taking small calls at their face value raised a simulated budget from 41 to 48, which is over 65% of the link once headers are counted. A mean below the usual is still steadied as before. One above it no longer is.
+**Failed tries.** Taking places back whenever the budget was exceeded ended new calls at a failover, when calls count twice for a moment. The budget must now have fallen since the place was given.
+Taking small calls at their face value raised a simulated budget from 41 to 48, which is over 65% of the link once headers are counted. A mean below the usual is still steadied as before. One above it no longer is.
 
-**Cost.** 48 bytes more for each call, outside the part that a frame reads.
+**Cost.** 56 bytes more for each call, outside the part that a frame reads.
 
-**Test.** `TestLargeCallsThatComeTogetherKeepToAStatedRate`.
+**Tests.** `TestLargeCallsThatComeTogetherKeepToAStatedRate`, `TestSettledCallsBeyondAStatedRateTakeNoNewCallsPlace`.

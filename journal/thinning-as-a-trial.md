@@ -4,7 +4,7 @@
 
 | option | verdict |
 |---|---|
-| Call a queue full only above 5% of loss (reasoned) | Many TCP connections lose more than that, and a lossless drift would still end new calls. |
+| Call a queue full only above 5% of loss (reasoned) | Not enough by itself. Many TCP connections lose more than that, and a lossless drift would still end new calls. |
 | Take loss that comes before the delay's peak for random (reasoned) | It fails when the loss begins second. |
 | Delete admission's measure, and leave it to the throttle | That keeps [no settled call](admission.md) clear. |
 | Delete the throttle's cuts of voice | [Tried before](admission.md#what-was-not-deleted): some links have no serving shard. |
@@ -31,6 +31,9 @@ A wrong acquittal is costly: it gives twice the link's load back at once. `TestA
 | Only calls admitted during a shortage stay young. The wider rule ended calls in 7 of 8 deaths of a node behind a busy card. | 7 of 12 |
 | A cut waits for a steady mean, and a queue that drains away counts as helped | 10 of 12 |
 | A queue that drains too fast rules out a cut for 2 s. Without that, another shard's download ended calls in 2 runs of 8; with it, in none of 32. | 6 of 8 |
+| A long queue makes a route full whatever its jitter, and a full queue caps the mean at the calls | 16 of 16 |
+| A queue is full only above 6% of loss | 15 of 16 new seeds |
+| A long queue under a proved limit thins older calls too. Without that, emergency calls were unclear under 3 seeds of 16, against 1 of 24 before all this; with it, none of 24. | 12 of 12 |
 
 The differences between the last rows are within chance. Each was made for a failure that a trace showed. What is left is [bug 1043](bug-1043-thin-links-still-overflow.md).
 

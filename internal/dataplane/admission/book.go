@@ -81,6 +81,7 @@ type Place struct {
 
 	Session     session.ID
 	since       mono.Time // when it was admitted, or zero if it was Settled
+	budget      int       // the shard's, then
 	deferredAt  mono.Time
 	load        Load
 	measuredFor time.Duration // the span that load is a mean over
@@ -195,6 +196,7 @@ func (b *Book) Admit(now mono.Time, p *Place, why Request, via session.NodeID) V
 			return Undecided
 		}
 		b.allowance--
+		p.budget = b.budget
 		p.since, b.admittedAt, l.admittedAt = now, now, now
 	}
 	p.held, p.heardAt, p.via = true, now, via

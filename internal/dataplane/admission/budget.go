@@ -66,5 +66,7 @@ func (b *Book) keepToRates(now mono.Time, s Supply, load Load, calls int) {
 		return
 	}
 	given := max(now.Add(-visitEvery*5/2), b.capacityAt) // a call is first measured at its second visit
-	b.displace(now, min(b.load.Calls-b.shareOf(budget), calls-budget), func(p *Place) bool { return p.since >= given })
+	b.displace(now, min(b.load.Calls-b.shareOf(budget), calls-budget), func(p *Place) bool {
+		return p.since >= given && budget+s.Replicas < p.budget
+	})
 }

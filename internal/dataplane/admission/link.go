@@ -26,7 +26,7 @@ const (
 	// A queue hardly drains while the calls take more than drainsAt of the link.
 	drainsAt = 0.95
 	// A call that was admitted within youngFor, or during a shortage, is its likely cause, and is thinned at once.
-	// Older calls are thinned only for a full queue, and once the shortage has lasted thinOldAfter.
+	// Older calls wait at least thinOldAfter: see harmful.
 	youngFor     = 2 * time.Second
 	thinOldAfter = 300 * time.Millisecond
 	// A single measure may be of a stall. So a link's room is a mean over roomRemembered, which begins at no less than firstRoom of the calls.
@@ -53,26 +53,22 @@ type link struct {
 	callsVia   [federation.MaxReplicas]int // by the anchor's replica
 	admittedAt mono.Time
 
-	queue      session.Queue // the worst that this replica has
-	queued     bool          // this replica has one, or its siblings have
-	swelledAt  mono.Time     // when it last had any
-	fullAt     mono.Time     // when its queue was last full
-	drains     bool          // its queue is getting shorter
-	strays     int           // Way.Spare, of its ways that have too few calls to be in the sample
-	sample     float64       // the calls that fit by the mesh's latest measure, or zero
-	room       float64       // the mean of those, or zero while there is no queue to tell by
-	lastRoom   float64       // what that was when thinning last helped, at measuredAt
-	measuredAt mono.Time
-	shortage   shortage
-	roomyAt    mono.Time // when that began
-	trial      trial
-	troubledAt mono.Time // when it last had any queue, or a thinned call
-	outran     int       // its calls when its queue last drained faster than thinning explains, at outranAt
-	outranAt   mono.Time
-	thinnedAt  mono.Time
-	spares     bool      // it then thinned fewer calls than it was to
-	alone      shortage  // of queues that no sibling shares
-	sickAt     mono.Time // when those last showed that one node is at fault
+	queue     session.Queue // the worst that this replica has
+	queued    bool          // this replica has one, or its siblings have
+	swelledAt mono.Time     // when it last had any
+	fullAt    mono.Time     // when its queue was last full
+	drains    bool          // its queue is getting shorter
+	strays    int           // Way.Spare, of its ways that have too few calls to be in the sample
+	sample    float64       // the calls that fit by the mesh's latest measure, or zero
+	room      float64       // the mean of those, or zero while there is no queue to tell by
+	shortage  shortage
+	roomyAt   mono.Time // when that began
+	trial     trial
+	findings
+	thinnedAt mono.Time
+	spares    bool      // it then thinned fewer calls than it was to
+	alone     shortage  // of queues that no sibling shares
+	sickAt    mono.Time // when those last showed that one node is at fault
 
 	limit  int
 	fitted int // the calls that the last cut left, or zero once many more have fitted
@@ -249,11 +245,22 @@ func (l *link) measure(now mono.Time, tick time.Duration, queued, stated bool) {
 	case l.room == 0:
 		l.room = max(l.sample, firstRoom*float64(l.load.Calls))
 	default:
+		if l.lacks(l.sample) && l.queue == session.FullQueue { // any more was data and second legs, which have been shed
+			l.room = min(l.room, float64(l.load.Calls))
+		}
 		l.room += (l.sample - l.room) * float64(tick) / float64(roomRemembered)
 	}
 	if l.room != 0 && l.trial.helps() {
 		l.lastRoom, l.measuredAt = l.room, now
 	}
+}
+
+// harmful reports whether a shortage is bad enough to thin older calls for.
+func (l *link) harmful(now mono.Time) bool {
+	overflows := l.shortage.lasted >= thinOldAfter && within(now, l.fullAt, thinOldAfter)
+	wouldOverflow := l.trial.share != 0 && l.room < firstRoom*float64(l.load.Calls) // if the trial ended
+	limitTooHigh := l.limit != Unlimited && l.shortage.lasted >= thinOldAfter && l.queue >= session.LongQueue
+	return overflows || wouldOverflow || limitTooHigh
 }
 
 // thin leaves up to so many of a link's newest calls thinned, and the others whole.
@@ -262,8 +269,7 @@ func (b *Book) thin(now mono.Time, l *link, calls int) {
 		return
 	}
 	l.thinnedAt = now
-	harmful := l.shortage.lasted >= thinOldAfter && now.Sub(l.fullAt) < thinOldAfter
-	harmful = harmful || l.trial.share != 0 && l.room < firstRoom*float64(l.load.Calls) // the queue would be full if the trial ended
+	harmful := l.harmful(now)
 	for i, p := range b.newestFirst(l.carries) {
 		young := now.Sub(p.since) < youngFor || p.since > l.roomyAt || l.limit != Unlimited && p.since > l.cutAt
 		b.setThinned(now, p, i < calls && (p.thinned || young || harmful))

@@ -97,3 +97,19 @@ func TestLargeCallsThatComeTogetherKeepToAStatedRate(t *testing.T) {
 		t.Errorf("a lower limit has left %d calls of %d", s.calls(), admitted)
 	}
 }
+
+// At a failover, a replica's calls count twice until its last report has lapsed.
+func TestSettledCallsBeyondAStatedRateTakeNoNewCallsPlace(t *testing.T) {
+	s := newShard()
+	s.supply = func(int) Supply { return Supply{Capacity: federation.Capacity{FeederMbit: 2}} } // a budget of 34
+	s.run(time.Second)
+	s.dial(30, TickEvery)
+	s.run(visitEvery)
+	for range 10 {
+		s.books[0].Admit(s.now, &Place{}, Settled, anchor.Node(0))
+	}
+	s.run(visitEvery)
+	if neverRefused(s.callers) < len(s.callers) {
+		t.Errorf("only %d were kept", neverRefused(s.callers))
+	}
+}

@@ -40,9 +40,19 @@ type trial struct {
 	delivered   float64 // as link.delivered
 }
 
+// findings is what a link keeps from one trial to the next.
+type findings struct {
+	lastRoom   float64 // its room when thinning last helped, at measuredAt
+	measuredAt mono.Time
+	outran     int // its calls when its queue last drained faster than thinning explains, at outranAt
+	outranAt   mono.Time
+	troubledAt mono.Time // when it last had any queue, or a thinned call
+}
+
 func (t *trial) helps() bool { return t.helped >= helpsAfter }
 
 // proved reports whether the trial has shown which calls do not fit. Those that have been let in beyond a proved limit need no new one.
+// Nothing is proved against about as many calls as have just been seen to fit.
 func (l *link) proved(now mono.Time) bool {
 	if within(now, l.outranAt, youngFor) && usable*float64(l.load.Calls-1) <= float64(l.outran) {
 		return false

@@ -57,7 +57,7 @@ func (t *table) measure(now mono.Time, r *route, oneWay stamp, lost bool) {
 		r.fullAt, r.probation.thin = now, r.probation.on
 	}
 	if r.delay.builtUp() && r.delay.queued() >= longQueue && !r.transient.explain(r) {
-		r.thinAt = now
+		r.thinAt, r.fullAt = now, now
 	}
 }
 

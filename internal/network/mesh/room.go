@@ -17,6 +17,8 @@ const (
 	rateBits         = 13
 	// From level 5, this is added to the grade of a queue that drains.
 	drainingGrades = session.FullQueue - session.FaintQueue
+	// A feeder may lose 5% with no queue, and now and then seem to lose randomLoss. So less is no sign that a queue is full.
+	randomLoss = 0.06
 	// Busy hosts have queues under longQueue all the time.
 	longQueue = 40 * time.Millisecond
 )
@@ -78,7 +80,7 @@ func (t *table) passes(now mono.Time) session.Passage {
 	}
 	queue, queued, loss := session.ShortQueue, r.delay.queued(), r.loss.atLeast()
 	switch {
-	case loss > heavyLoss, queued >= longQueue && loss > poorLoss, queued > floodQueue:
+	case loss > heavyLoss, queued >= longQueue && loss > randomLoss, queued > floodQueue:
 		queue = session.FullQueue
 	case queued >= longQueue:
 		queue = session.LongQueue

@@ -93,8 +93,18 @@ func (s scene) counted(name string) (sum uint64) {
 }
 
 func TestAStormOntoThinLinksHurtsNoSettledCall(t *testing.T) {
+	stage(t, "three planes", 1, fourPlanes(), stormOntoThinLinks(t, 10*second, 19*second))
+}
+
+// The link overflows within the round trip that it takes to see its queue.
+func TestASuddenStormOntoThinLinksHurtsNoSettledCall(t *testing.T) {
+	showBug(t, 1043, "test", fourPlanes(), stormOntoThinLinks(t, 2*second, 4*second))
+}
+
+// stormOntoThinLinks hands a plane many more calls than its links have room for, in one window, and judges them after a span.
+func stormOntoThinLinks(t *testing.T, window, span time.Duration) func(scene) {
 	const settledCalls, room = 24, 72
-	stage(t, "three planes", 1, fourPlanes(), func(s scene) {
+	return func(s scene) {
 		settled := s.attachedUnder(lastPlane, settledCalls)
 		var arriving []*subscriber
 		for core := ground + 1; core < lastPlane; core++ {
@@ -108,8 +118,8 @@ func TestAStormOntoThinLinksHurtsNoSettledCall(t *testing.T) {
 		began := s.now
 		s.thin(lastPlane, room)
 		s.run(second)
-		s.moveAll(arriving, 10*second, lastPlane)
-		s.run(19 * second)
+		s.moveAll(arriving, window, lastPlane)
+		s.run(span)
 		kept, came := s.clearCalls(settled, began), s.clearCalls(arriving, began)
 		t.Logf("%d settled calls and %d arrivals are clear; %d were displaced", kept, came, s.counted("calls_displaced"))
 		s.require(kept == settledCalls && kept+came >= room*2/3, "that is too few")
@@ -117,7 +127,7 @@ func TestAStormOntoThinLinksHurtsNoSettledCall(t *testing.T) {
 			s.servedBy(a, lastPlane, 0)
 		}
 		s.hush(talks...)
-	})
+	}
 }
 
 // toldFull counts the phones that have been told that there is no room for their calls.

@@ -112,7 +112,9 @@ func TestADelayThatDriftsEndsNoCall(t *testing.T) {
 				step++
 				return step < steps || c.returns && step < 6*steps
 			})
+			began := s.now
 			talks = append(talks, s.dialInTurn(later, 2*second)...)
+			s.require(s.wholeCalls(settled, began) == len(settled), "only %d settled calls are whole", s.wholeCalls(settled, began))
 			s.requireNoCallRefused()
 			s.hush(talks...)
 		})
