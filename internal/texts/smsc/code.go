@@ -81,6 +81,9 @@ func (a *account) Code(c *wire.Codec) {
 		r.Code(c)
 		wire.Int(c, &r.last)
 		wire.Int(c, &r.doubtful)
+		if c.Since(5) {
+			wire.Int(c, &r.session)
+		}
 	})
 	c.Bool(&a.outdated)
 	wire.Int(c, &a.deletedIn)

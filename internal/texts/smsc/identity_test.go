@@ -48,6 +48,22 @@ func TestTheLastSMSOfARunIsKnownBehindAnyNumberOfOthers(t *testing.T) {
 	h.b.requireMailbox(bob, "a")
 }
 
+// Bug 951. A cut-off core has a copy of the first text.
+func TestARunIsRememberedWhileACoreMayHaveItsParts(t *testing.T) {
+	h := newHomes(t)
+	h.a.session = h.session
+	h.hand(1, 1, text.Part{Body: "a"})
+	h.session++
+	for run := range uint64(100) {
+		h.hand(2+run, 1, text.Part{To: ann})
+	}
+	h.hand(1, 1, text.Part{Body: "a"})
+	h.b.requireMailbox(bob, "a")
+	if runs := h.a.account(text.Subscriber(imsi(ann))).runs; len(runs) != keptRuns {
+		t.Errorf("it keeps %d runs, whose sessions every core is done with", len(runs))
+	}
+}
+
 func (c *centre) takeAll(owner string) {
 	letters := c.waitingFor(text.Subscriber(imsi(owner)))
 	c.Apply(&text.Confirm{Took: text.Took{Number: letters[len(letters)-1].Number}, Proof: text.Proof{IMSI: imsi(owner)}})

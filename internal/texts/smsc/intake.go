@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// maxRuns is how many times a sender can lose its count before the home forgets where its earliest had got to.
-	maxRuns = 16
+	// A home remembers where a sender's last keptRuns had got to, and up to maxRuns while some core may still have parts of them.
+	keptRuns = 16
+	maxRuns  = 1024
 	// LongestWait is how long a part waits for its sender's earlier parts, and a text for its other parts. It outlasts an orbit.
 	LongestWait = 2 * time.Hour
 	// maxEarly bounds a sender's parts that wait so, and maxSkipped those that are remembered as given up.
@@ -27,7 +28,8 @@ const (
 
 // run is how far a sender has got under one count.
 type run struct {
-	text.ID // of its next part
+	text.ID            // of its next part
+	session session.ID // in which its last new part was handed in, from level 5 on
 	// These digests are written only below level 5: see wasResentAtLevel4.
 	last     uint32 // of its last part
 	doubtful uint32 // of its first, if that was sent again and the original has not come
@@ -95,6 +97,9 @@ func (s *State) hand(h *text.Handed) {
 		part.void()
 	}
 	run, known := s.runOf(sender, a, id.Run)
+	if s.atLevel(level.V5) && id.Number >= run.Number {
+		run.session = h.Proof.ID
+	}
 	switch {
 	case id.Number < run.Number && !flaw.On(flaw.TextRepeats):
 		s.late(sender, a, &part)
@@ -129,11 +134,12 @@ func (a *account) isFormerHolders(p *text.Proof) bool {
 func (s *State) runOf(sender text.Party, a *account, name uint64) (r *run, known bool) {
 	found := run{ID: text.ID{Run: name, Number: 1}}
 	i := a.placeOf(name)
-	switch {
-	case i >= 0:
+	if i >= 0 {
 		found = a.runs[i]
 		a.runs = slices.Delete(a.runs, i, i+1)
-	case len(a.runs) == maxRuns:
+	}
+	// The home has a session at least until every core has emptied its stream since that ended.
+	for len(a.runs) >= maxRuns || len(a.runs) >= keptRuns && (a.runs[0].session == 0 || !s.home.HasSession(a.runs[0].session)) {
 		s.giveUp(sender, a, text.ID{Run: a.runs[0].Run, Number: ^uint32(0)})
 		a.runs = slices.Delete(a.runs, 0, 1)
 	}

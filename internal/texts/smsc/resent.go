@@ -65,11 +65,20 @@ func (a *account) noteSubmission(part *arrival) (resent bool) {
 
 // forgetSubmissions keeps the last maxSubmissions, and the last of each run that is remembered: the end of a run may have cost that one its RP-ACK.
 func (a *account) forgetSubmissions() {
-	for i := len(a.recent) - maxSubmissions - 1; i >= 0; i-- {
+	old := len(a.recent) - maxSubmissions
+	if old <= 0 {
+		return
+	}
+	lacksLast := make(map[uint64]bool, len(a.runs))
+	for i := range a.runs {
+		lacksLast[a.runs[i].Run] = true
+	}
+	for i := len(a.recent) - 1; i >= 0; i-- {
 		run := a.recent[i].run
-		if a.placeOf(run) < 0 || slices.ContainsFunc(a.recent[i+1:], func(later submission) bool { return later.run == run }) {
+		if i < old && !lacksLast[run] {
 			a.recent = slices.Delete(a.recent, i, i+1)
 		}
+		lacksLast[run] = false
 	}
 }
 
