@@ -168,6 +168,7 @@ func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq)
 	if cause := e.whyNoSession(u, outer, m); cause != 0 {
 		e.counters[SessionsRejected]++
 		e.say(u, e.wrapped(m.PDUSessId, &nas.PDUSessEstRej{PDUSessId: m.PDUSessId, PTI: m.PTI, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}))
+		e.proxy.NoteRefusal(e.now, u.phone, e.refusalOf(u, cause))
 		e.proxy.Probe(e.now, u.phone) // with no session the UE sends no packet, which would show that its standing is out of date
 		return
 	}
@@ -252,6 +253,23 @@ func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstR
 	return 0
 }
 
+// refusalOf returns what a subscriber's history says of a cause from whyNoSession.
+func (e *Edge) refusalOf(u *ue, cause uint8) session.Cause {
+	switch {
+	case cause == ie.Cause5GSM_OperatorDeterminedBarring && u.emergencyOnly:
+		return session.CauseBarred
+	case cause == ie.Cause5GSM_OperatorDeterminedBarring:
+		return session.CauseNoService
+	case cause == ie.Cause5GSM_InsufRsrc && e.whyNotServed(u) == cause:
+		return session.CauseNoCredit
+	case cause == ie.Cause5GSM_MissingOrUnknownDNN:
+		return session.CauseUnknownDNN
+	case cause == ie.Cause5GSM_PDUSessTypeIpv4OnlyAllowed, cause == ie.Cause5GSM_UnknownPDUSessType:
+		return session.CauseSessionType
+	}
+	return session.CauseSessionRequest
+}
+
 // hasDNN reports whether a name is that of the network's data network, alone or with its operator identifier (TS 23.003 9.1.2, 9A).
 func (n *network) hasDNN(name string) bool {
 	return strings.EqualFold(name, n.access.DNN) || strings.EqualFold(name, fmt.Sprintf("%s.mnc%03s.mcc%s.gprs", n.access.DNN, n.plmn.MNC, n.plmn.MCC))
@@ -290,6 +308,7 @@ func (e *Edge) notActivated(u *ue) {
 	const cause = ie.Cause5GSM_InsufRsrc
 	c, id := u.conn, uint8(u.session.id)
 	e.counters[SessionsRejected]++
+	e.proxy.NoteRefusal(e.now, u.phone, session.CauseGNBResources)
 	if c.establishing == 0 {
 		e.discardWaiting(u) // or it would be paged for them again at once
 		e.release(c, n2.ReleasedByCore)

@@ -15,8 +15,7 @@ const (
 	// A silence of over dropAfter in a call is a drop. After overAfter the call has ended, and the next frame begins another, unless it is awaited.
 	dropAfter = session.DropsAfter
 	overAfter = time.Minute
-	// A silence may never end. So it counts once the far end has talked on for lostAfter, which is longer than one takes to hang up.
-	lostAfter = 5 * time.Second
+	lostAfter = session.LostAfter
 	// mostSkipped is the frames of overAfter at 100 a second. A longer leap is a new numbering.
 	mostSkipped = 6000
 	// A report covers this many seconds of frames, and of drops.

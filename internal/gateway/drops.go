@@ -13,7 +13,7 @@ import (
 
 // Each drop that a gateway counts goes into its subscriber's history. It is the only witness of a phone that is never served again.
 
-// maxDrops bounds those of one second. More are only counted.
+// maxDrops bounds those of one second. More are only counted, and every home is told that its history lacks some.
 const maxDrops = 1 << 15
 
 // drop is a silence that has been counted.
@@ -47,6 +47,9 @@ func (g *Gateway) reportDrops(now mono.Time) {
 		})
 	}
 	for _, home := range t.Homes {
+		if len(drops) == maxDrops && t.AtLevel(level.V5) {
+			byHome[home] = append(byHome[home], event.Sighting{Ago: overAfter, Event: event.Event{Kind: event.Shed, LengthMs: event.Milliseconds(overAfter)}})
+		}
 		for some := range slices.Chunk(byHome[home], event.MaxSightings) {
 			message := (&event.Sightings{List: some}).Message()
 			for replica := range t.Replicas(home) {

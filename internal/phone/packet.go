@@ -169,6 +169,7 @@ func (p *phone) stamp(ip session.Packet) *sent {
 			f.unacknowledged.sent(p.now, to.To, starting)
 			f.marks.sent(p.now, &s.packet)
 		}
+		p.watchReceiver(to.To)
 		if starting && p.state == served && p.askAt != 0 { // calls move first
 			p.plan()
 		}

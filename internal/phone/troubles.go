@@ -16,6 +16,7 @@ import (
 // So the phone notes its silences and refusals, and tells whichever core serves it next. This changes nothing that the phone does.
 //
 // A far end may simply stop talking. So a silence counts only if frames turn out to be missing, or the phone has seen a cause for it.
+// A gateway is the witness of a phone that is lost for good. In turn a phone is that of its gateway, and of another phone.
 
 const (
 	// suspectAfter is how long a call hears nothing before its phone looks for a cause. A cause that lasts as long is believed.
@@ -42,6 +43,9 @@ type talk struct {
 	offeredAt mono.Time      // when its user last gave it voice, which it may have been unable to send
 	takenFrom mono.Time      // since when the far end has been heard without a pause
 	takenAt   session.CoreID // where it last was
+
+	offeredFrom mono.Time // since when its user has given it voice without a pause
+	lost        bool      // it has reported the present silence as the loss of its receiver
 }
 
 // troubles is nil until a phone has had any. It outlives the session.
@@ -82,6 +86,7 @@ func (p *phone) offeredVoice() {
 	paused := last == 0 || p.now.Sub(last) > dropsAfter
 	unheard := p.now.Sub(f.voiceTakenAt)
 	if paused {
+		f.talk.offeredFrom, f.talk.lost = p.now, false
 		p.endSilence()
 	}
 	if paused && last != 0 && f.talk.takenFrom <= last && unheard <= dropsAfter || p.pausedBothWays(last) {
@@ -89,6 +94,26 @@ func (p *phone) offeredVoice() {
 	}
 	if unheard >= suspectAfter {
 		p.seekCause(!paused)
+	}
+}
+
+// watchReceiver follows each voice frame that is sent. It reports a call whose far end has fallen silent while the phone talks on,
+// once its gateway has stopped acknowledging too, or once another phone has been silent for longer than one takes to hang up.
+func (p *phone) watchReceiver(to frame.Incarnation) {
+	f := p.flows
+	unheard := p.now.Sub(f.voiceTakenAt)
+	if unheard < lastingAfter || f.talk.lost || f.talk.offeredFrom > f.voiceTakenAt || p.inSilence() {
+		return
+	}
+	report := radio.Trouble{Symptom: session.SymptomDownlinkLost, Lasting: true, Length: unheard, Core: f.talk.takenAt, Cell: p.cell}
+	if to.Phone() {
+		f.talk.lost = unheard > session.LostAfter
+	} else {
+		f.talk.lost = p.now.Sub(f.unacknowledged.since) >= lastingAfter
+		report.Target = to.Gateway().Core()
+	}
+	if f.talk.lost {
+		p.noteTrouble(trouble{report, f.voiceTakenAt})
 	}
 }
 
@@ -200,6 +225,10 @@ func (p *phone) heardAgain(from *source, number frame.Number) {
 	high, _ := from.Window(frame.Voice).Latest()
 	missing := from.Began(frame.Voice) && number > high+1 && p.now.Sub(f.voiceTakenAt) < callOverAfter
 	explained := p.inSilence() && p.troubles.open.from == f.voiceTakenAt && p.now.Sub(p.troubles.open.seenAt) <= dropsAfter
+	if f.talk.lost && from.Began(frame.Voice) && number == high+1 { // the far end had only paused
+		p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomMuted, Length: p.now.Sub(f.voiceTakenAt), Core: f.talk.takenAt, Cell: p.cell}, f.voiceTakenAt})
+	}
+	f.talk.lost = false
 	if !missing && !explained {
 		p.endSilence()
 		return
@@ -236,6 +265,11 @@ func (p *phone) noteEvent(e *Event) {
 		// The edge ends the UE's PDU session, so no further frame will show the silence.
 		p.noteTrouble(trouble{radio.Trouble{Symptom: session.SymptomNoCredit, Lasting: true, Core: p.node.Core(), Cell: p.cell}, p.now})
 	}
+}
+
+// NoteRefusal has a phone report a refusal that its edge has made.
+func (b *Beam) NoteRefusal(now mono.Time, i Index, cause session.Cause) {
+	b.at(now, i).noteRefusal(cause)
 }
 
 func (p *phone) noteRefusal(cause session.Cause) {

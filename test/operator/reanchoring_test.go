@@ -84,6 +84,7 @@ func TestAGroundCoreIsRetiredAndThenRemoved(t *testing.T) {
 		return nil
 	})
 	s.says(0, "Nothing to change.", "apply", "--remove", "ground-2", wish)
+	s.says(0, "Gap: ground-2.0 may lack events", "subscriber", "history", s.imsi(0)) // bug 1062
 	s.allIsWell()
 	s.says(2, "no core that serves phones", "drain", "ground-2")
 	s.ok("upgrade", "phone-file")

@@ -51,6 +51,8 @@ type Challenge struct {
 type Phones interface {
 	Challenge(to *Caller, c Challenge)
 	Refuse(to *Caller, cause session.Cause)
+	// Unanswered notes that a challenge has expired, and that its phone has answered none since. That is all that a home sees of a SIM with other keys.
+	Unanswered(by *Caller)
 }
 
 type challenge struct {
@@ -97,10 +99,15 @@ func newChallenges() challenges {
 	}
 }
 
-func (cs *challenges) expire(now mono.Time) {
+func (cs *challenges) expire(now mono.Time, phones Phones) {
 	for len(cs.expiring) > 0 && now.Sub(cs.expiring[0].at) > challengeLifetime {
 		c := cs.expiring[0]
-		if by := (asker{c.row, c.caller.Edge}); cs.toPhone[by] == c {
+		by := asker{c.row, c.caller.Edge}
+		latest := cs.toPhone[by]
+		if c.sqn != 0 && c.unanswered > 0 && latest != nil && latest.unanswered >= c.unanswered {
+			phones.Unanswered(&c.caller)
+		}
+		if latest == c {
 			delete(cs.toPhone, by)
 		}
 		if cs.borrowers[c.row] == c {

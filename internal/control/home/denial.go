@@ -64,6 +64,7 @@ func (bk *books) judgeDenial(row Row) {
 	sub.slowed = slowed
 	bk.listSlowed(row)
 	bk.profiles.newProfile(sub)
+	bk.noteDenial(sub)
 }
 
 // forgiveDenial is part of a change that gives the subscriber a new profile.

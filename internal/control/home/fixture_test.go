@@ -66,6 +66,7 @@ func (f *fixture) ToNode(_ session.NodeID, m wire.Coder) { f.sent = append(f.sen
 func (f *fixture) ToLeader(session.ShardID, wire.Coder)  {}
 func (f *fixture) Propose(command wire.Coder, _ bool)    { f.proposed = append(f.proposed, command) }
 func (f *fixture) Challenge(_ *Caller, c Challenge)      { f.challenges = append(f.challenges, c) }
+func (f *fixture) Unanswered(*Caller)                    {}
 func (f *fixture) Refuse(_ *Caller, c session.Cause)     { f.refusals = append(f.refusals, c) }
 
 func (f *fixture) require(ok bool, format string, args ...any) {

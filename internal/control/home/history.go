@@ -2,6 +2,7 @@ package home
 
 import (
 	"baton/internal/history/event"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -28,11 +29,31 @@ func (mb *mobility) noteMove(l *liveSession, to session.ShardID, e session.Epoch
 // notePut follows the creation or the update of a subscriber.
 func (pv *provisioning) notePut(sub *subscriber, kind event.Kind) {
 	pv.note(sub, event.Event{Kind: kind, Version: sub.version, Plan: pv.plans.list[sub.plan].Name})
+	if kind == event.Edited {
+		pv.profiles.noteSlowed(sub)
+	}
 }
 
 // noteChange follows a change that has had an effect.
 func (pv *provisioning) noteChange(sub *subscriber, ch *admin.Change) {
 	pv.note(sub, event.Event{Kind: event.Changed, Action: ch.Action, Version: sub.version, Plan: ch.Plan, Bytes: ch.Bytes, Address: sub.fixed})
+	if ch.Action == admin.SetPlan || ch.Action == admin.SetBalance || ch.Action == admin.SetPostpaid {
+		pv.profiles.noteSlowed(sub)
+	}
+}
+
+// noteSlowed follows a change that may have left a subscriber slowed by its plan.
+func (pr *profiles) noteSlowed(sub *subscriber) {
+	if pr.pastAllowance(sub) {
+		pr.note(sub, event.Event{Kind: event.Slowed})
+	}
+}
+
+// noteDenial follows a change in whether a subscriber is slowed for the downlink that its phone denies.
+func (bk *books) noteDenial(sub *subscriber) {
+	if sub.slowed && bk.AtLevel(level.V5) { // the last release would blame its allowance
+		bk.note(sub, event.Event{Kind: event.Slowed, Bytes: uint64(sub.denied)})
+	}
 }
 
 // noteCharge follows the taking of some bytes from a prepaid balance, which stood so before.

@@ -50,7 +50,7 @@ func (l *Leader) Tick(now mono.Time) {
 	l.probeAnchors(now)
 	l.reclaim()
 	l.state.Mobility.settle(now, l.post)
-	l.challenges.expire(now)
+	l.challenges.expire(now, l.phones)
 	l.logElapsed(now)
 }
 

@@ -2,7 +2,6 @@ package home
 
 import (
 	"baton/internal/base/flaw"
-	"baton/internal/history/event"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
@@ -76,9 +75,7 @@ func (pr *profiles) reprofile(row Row, before session.Profile) {
 	}
 	sub.version++
 	pr.oweProfile(row)
-	if pr.pastAllowance(sub) {
-		pr.note(sub, event.Event{Kind: event.Slowed})
-	}
+	pr.noteSlowed(sub)
 }
 
 func (pr *profiles) feedProfile(sub *subscriber) {

@@ -84,8 +84,11 @@ func (r *refresh) planChanged(plan int) {
 	r.until[plan] = r.end
 }
 
-func (r *refresh) wants(sub *subscriber) bool {
-	return sub.inSession && int(sub.plan) < len(r.until) && r.next < r.until[sub.plan]
+func (r *refresh) wants(sub *subscriber) bool { return sub.inSession && r.isFor(sub) }
+
+// isFor reports whether a subscriber's plan has changed within the last lap.
+func (r *refresh) isFor(sub *subscriber) bool {
+	return int(sub.plan) < len(r.until) && r.next < r.until[sub.plan]
 }
 
 // owes reports whether any core has yet to be fed a subscriber's profile.
@@ -101,7 +104,11 @@ func (pr *profiles) refreshProfiles() {
 			r.next += lap - r.next%lap
 			continue
 		}
-		if sub := pr.subscribers.at(r.next.row()); r.wants(sub) {
+		sub := pr.subscribers.at(r.next.row())
+		if r.isFor(sub) && !sub.deleted && !sub.gone {
+			pr.noteSlowed(sub)
+		}
+		if r.wants(sub) {
 			left.Change()
 			pr.oweProfile(r.next.row())
 		} else {

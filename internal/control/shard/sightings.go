@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/control/home"
 	"baton/internal/history/event"
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
@@ -34,6 +35,7 @@ type sightings struct {
 
 	recorded map[uint64]uint8         // in this minute, by IMSI.Key
 	refused  map[uint64]session.Cause // likewise, by the leader
+	crowded  bool                     // recorded is full
 	resetAt  mono.Time
 	touched  mono.Time // the end of the forwarding lease, when the history was last told of it
 }
@@ -55,13 +57,37 @@ func (s *Shard) Troubled(id session.ID, m *radio.Trouble) {
 
 func (s *Shard) sight(home session.ShardID, seen event.Sighting) {
 	ss := &s.sightings
-	if len(ss.waiting[home]) >= maxSighted || s.level() < level.V4 {
+	if s.level() < level.V4 {
+		return
+	}
+	if len(ss.waiting[home]) >= maxSighted {
+		s.shedSighting(home, seen.Ago)
 		return
 	}
 	if len(ss.waiting) == 0 {
 		ss.waiting, ss.sendAt = map[session.ShardID][]sighted{}, s.now.Add(sightingsEvery)
 	}
 	ss.waiting[home] = append(ss.waiting[home], sighted{seen, s.now})
+}
+
+// shedSighting has a full queue end with word of the time whose sightings it has had no room for.
+func (s *Shard) shedSighting(home session.ShardID, ago time.Duration) {
+	if s.level() < level.V5 {
+		return
+	}
+	waiting := s.sightings.waiting[home]
+	if last := waiting[len(waiting)-1]; last.Event.Kind == event.Shed {
+		ago, waiting = max(ago, last.Ago+s.now.Sub(last.at)), waiting[:len(waiting)-1]
+	}
+	shed := event.Sighting{Ago: ago, Event: event.Event{Kind: event.Shed, LengthMs: event.Milliseconds(ago)}}
+	s.sightings.waiting[home] = append(waiting, sighted{shed, s.now})
+}
+
+// recordShed records that events of a span have been left out: those of one subscriber, or of anybody if there is no IMSI.
+func (s *Shard) recordShed(imsi session.IMSI, fromUnixMs, toUnixMs int64) {
+	for at := fromUnixMs; at <= toUnixMs && s.level() >= level.V5; at += event.LongestShedMs {
+		s.cfg.History.Record(event.Event{Kind: event.Shed, IMSI: imsi, UnixMs: at, LengthMs: uint32(min(toUnixMs+1-at, event.LongestShedMs))})
+	}
 }
 
 // sightHere has this home's replicas record what its leader has seen.
@@ -72,8 +98,21 @@ func (s *Shard) sightHere(e event.Event, ago time.Duration) {
 
 // noteRefusal records that this home has refused one of its subscribers an attach. The phone may never be served, and so never say.
 func (s *Shard) noteRefusal(imsi session.IMSI, at session.CoreID, cell session.Cell, cause session.Cause) {
+	if !cause.Passing() {
+		s.sightRefusal(imsi, at, cell, cause)
+	}
+}
+
+// Unanswered implements home.Phones. A refusal that has just been noted says more.
+func (p phones) Unanswered(by *home.Caller) {
+	if p.sightings.refused[by.IMSI.Key()] == session.CauseNone {
+		p.sightRefusal(by.IMSI, by.Relay.Node.Core(), event.NoCell, session.CauseChallengeExpired)
+	}
+}
+
+func (s *Shard) sightRefusal(imsi session.IMSI, at session.CoreID, cell session.Cell, cause session.Cause) {
 	ss := &s.sightings
-	if cause.Passing() || imsi.Key() == 0 || ss.refused[imsi.Key()] == cause || len(ss.refused) >= maxSightedSubscribers {
+	if imsi.Key() == 0 || ss.refused[imsi.Key()] == cause || len(ss.refused) >= maxSightedSubscribers {
 		return
 	}
 	if ss.refused == nil {
@@ -91,7 +130,7 @@ func (s *Shard) tendHistory() mono.Time {
 		s.cfg.History.InTouch(s.agreedUnixMs())
 	}
 	if s.now >= ss.resetAt {
-		ss.recorded, ss.refused, ss.resetAt = nil, nil, s.now.Add(time.Minute)
+		ss.recorded, ss.refused, ss.crowded, ss.resetAt = nil, nil, false, s.now.Add(time.Minute)
 	}
 	if len(ss.waiting) == 0 {
 		return mono.Never
@@ -140,6 +179,10 @@ func (s *Shard) takeSightings(from session.NodeID, encoded []byte) {
 	}
 	for i := range m.List {
 		seen, e := &m.List[i], &m.List[i].Event
+		if e.Kind == event.Shed {
+			s.takeShed(unixMs-int64(event.Milliseconds(seen.Ago)), e.LengthMs)
+			continue
+		}
 		if seen.Session == 0 && from.Shard() == s.cfg.Self.Shard() {
 			s.cfg.History.Record(*e)
 			continue
@@ -151,10 +194,33 @@ func (s *Shard) takeSightings(from session.NodeID, encoded []byte) {
 		if e.Kind != event.Silence && e.Kind != event.Refused || !s.machine.home.Books.Identify(seen.Session, e) {
 			continue
 		}
-		if ss.recorded[e.IMSI.Key()] < sightingsEach && len(ss.recorded) < maxSightedSubscribers {
-			ss.recorded[e.IMSI.Key()]++
-			s.cfg.History.Record(*e)
-		}
+		s.recordSighted(e)
+	}
+}
+
+// recordSighted records an event if the minute has room for it. For the first that is left out, it records a gap up to the minute's end.
+func (s *Shard) recordSighted(e *event.Event) {
+	ss, key := &s.sightings, e.IMSI.Key()
+	resetUnixMs := s.agreedUnixMs() + max(ss.resetAt.Sub(s.now), 0).Milliseconds()
+	switch count := ss.recorded[key]; {
+	case ss.crowded || count > sightingsEach:
+	case len(ss.recorded) >= maxSightedSubscribers:
+		ss.crowded = true
+		s.recordShed(session.IMSI{}, e.UnixMs, resetUnixMs)
+	case count == sightingsEach:
+		ss.recorded[key]++
+		s.recordShed(e.IMSI, e.UnixMs, resetUnixMs)
+	default:
+		ss.recorded[key]++
+		s.cfg.History.Record(*e)
+	}
+}
+
+// takeShed takes a witness's word that it has shed sightings. It counts as a sighting of nobody.
+func (s *Shard) takeShed(fromUnixMs int64, lengthMs uint32) {
+	if ss := &s.sightings; ss.recorded[0] < sightingsEach {
+		ss.recorded[0]++
+		s.recordShed(session.IMSI{}, fromUnixMs, min(fromUnixMs+int64(lengthMs), s.agreedUnixMs()))
 	}
 }
 

@@ -333,6 +333,13 @@ func (p *Proxy) Probe(now mono.Time, id UE) {
 	}
 }
 
+// NoteRefusal puts a refusal of the edge's own in the history of a UE's subscriber.
+func (p *Proxy) NoteRefusal(now mono.Time, id UE, cause session.Cause) {
+	if u := p.at(now, id); u != nil && u.phase == resident {
+		p.beam.NoteRefusal(now, id.index(), cause)
+	}
+}
+
 // Hold keeps a UE's downlink, unbilled, and has a Waiting event say when there is some. A new UE's is held.
 func (p *Proxy) Hold(id UE) {
 	if p.at(p.now, id) != nil {

@@ -42,7 +42,11 @@ const (
 	Expired                   // a bundle did, with Bytes unused
 	Slowed                    // it has no allowance or bundle left, and its plan slows it
 	Emergency                 // it began to use the emergency service at Core, or went on there
+	Shed                      // events of the next LengthMs were left out: the IMSI's, or anybody's if it has none. It came with level 5.
 )
+
+// LongestShedMs bounds a Shed event, so that a reader finds it within the margin of any span that it touches.
+const LongestShedMs = 60_000
 
 // UsageWindow is how much of a home's time one Used event sums.
 const UsageWindow = 5 * time.Minute
@@ -153,6 +157,8 @@ func (e *Event) CodeBody(c *wire.Codec) {
 		wire.Int(c, &e.Usage.SMS)
 	case Renewed, Expired, Slowed:
 		wire.Int(c, &e.Bytes)
+	case Shed:
+		wire.Int(c, &e.LengthMs)
 	case CreditOut, Emergency:
 		e.codePlace(c)
 	default:

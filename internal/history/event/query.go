@@ -15,13 +15,15 @@ func (s Span) Has(unixMs int64) bool { return s.From <= unixMs && unixMs < s.Unt
 // Widened returns the span with a margin at both ends.
 func (s Span) Widened(ms int64) Span { return Span{s.From - ms, s.Until + ms} }
 
-// Query asks one replica for the events of a span, and for the outages in it. It is answered with a Page.
+// Query asks one replica for the events of a span, and for the outages and the shedding in it. It is answered with a Page.
 type Query struct {
 	Span
 	// IMSI names a subscriber. The answer has whole hours from the latest back, until it has Limit events.
 	IMSI session.IMSI
 	// OnlyCreations leaves out all of that IMSI's events but those that gave it a new holder. A replica of level 4 ignores it.
 	OnlyCreations bool
+	// ServedBy is a core whose outages are wanted, besides those of the cores that the events name.
+	ServedBy session.CoreID
 	// With no IMSI, the answer has the silences of the first Limit subscribers above After that have any.
 	After session.IMSI
 	Limit int

@@ -14,7 +14,7 @@ import (
 const (
 	// buckets divide the subscribers. A reader scans one, and each flush writes a value for each that has news.
 	buckets = 512
-	// Three more hold what is read without an IMSI: copies of the silences and of the events that stop a subscriber's calls, and the outages.
+	// Three more hold what is read without an IMSI: copies of the silences and of the events that stop a subscriber's calls, and the events that have no IMSI.
 	silencesBucket = buckets
 	stopsBucket    = buckets + 1
 	outagesBucket  = buckets + 2
@@ -124,12 +124,12 @@ func (b *buffer) Record(e event.Event) {
 	switch {
 	case e.UnixMs < 0 || !b.hasRoom():
 		return
-	case e.Kind == event.Outage:
+	case e.Kind == event.Outage || e.Kind == event.Shed && e.IMSI.Key() == 0:
 		b.grew(b.waiting.runs.add(outagesBucket, &e))
 		return
 	case e.Kind == event.Silence:
 		b.grew(b.waiting.runs.add(silencesBucket, &e))
-	case e.Kind == event.CreditOut || e.Bars():
+	case e.Kind == event.CreditOut || e.Kind == event.Shed || e.Detached || e.Bars():
 		b.grew(b.waiting.runs.add(stopsBucket, &e))
 	}
 	b.grew(b.waiting.runs.add(bucketOf(e.IMSI), &e))

@@ -111,19 +111,19 @@ func (r *reader) readSilences() {
 	}
 }
 
-// readOutages adds those of the cores that some silence names.
+// readOutages adds those of the cores that some silence or move names, and the times at which anybody's events were shed.
 func (r *reader) readOutages() {
-	named := map[session.CoreID]bool{}
+	if r.OnlyCreations {
+		return
+	}
+	named := map[session.CoreID]bool{r.ServedBy: true}
 	for i := range r.page.Events {
-		if e := &r.page.Events[i]; e.Kind == event.Silence {
+		if e := &r.page.Events[i]; e.Kind == event.Silence || e.Kind == event.Moved {
 			named[e.Core], named[e.Other] = true, true
 		}
 	}
-	if len(named) == 0 {
-		return
-	}
 	for hour := range r.hours {
-		r.gather(hour, outagesBucket, 0, func(e *event.Event) bool { return named[e.Core] })
+		r.gather(hour, outagesBucket, 0, func(e *event.Event) bool { return named[e.Core] || e.Kind == event.Shed })
 	}
 }
 

@@ -241,3 +241,16 @@ func BenchmarkAWeek(b *testing.B) {
 	b.ReportMetric(float64(s.db.Metrics().DiskSpaceUsage())/1e9, "GB")
 	b.ReportMetric(filling.Seconds(), "s-to-fill")
 }
+
+// Bug 1061.
+func TestEveryReaderGetsWordOfShedEvents(t *testing.T) {
+	s := open(t, roomy{vfs.NewMem()}, "h", 1<<30)
+	defer s.Close()
+	shed := event.Event{Kind: event.Shed, UnixMs: monday, LengthMs: 5000}
+	s.Record(shed)
+	for _, imsi := range []session.IMSI{{}, imsiOf(1)} {
+		if page := read(t, s, event.Query{Span: event.Span{From: monday, Until: monday + 1}, IMSI: imsi, Limit: 9}); !slices.Equal(page.Events, []event.Event{shed}) {
+			t.Errorf("a reader of %q gets %+v", imsi, page.Events)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"math"
 	"slices"
 
 	"baton/internal/history/event"
@@ -34,6 +35,8 @@ const (
 	// A home learns that the credit has run out within creditMs, and a bar takes effect within barMs.
 	creditMs = 15_000
 	barMs    = 5_000
+	// A detach is dated within detachMs of its phone's last frame.
+	detachMs = 1000
 	// mutedMs is how long a phone's report of a pause stands for its later ones.
 	mutedMs = 20_000
 
@@ -56,7 +59,7 @@ func Drops(events []event.Event) (drops []Drop) {
 		for n < len(events) && events[n].IMSI == events[0].IMSI {
 			n++
 		}
-		if events[0].Kind == event.Outage { // they have no IMSI, and so come first
+		if events[0].IMSI == (session.IMSI{}) { // outages have none, and so come first
 			outages = events[:n]
 		}
 		drops = append(drops, evidence{events[:n], outages}.drops()...)
@@ -73,16 +76,51 @@ func (v evidence) drops() (drops []Drop) {
 		if e.Kind != event.Silence {
 			continue
 		}
+		e.Symptom = symptomOf(&e)
 		if len(drops) == 0 || e.UnixMs > drops[len(drops)-1].EndUnixMs()+slackMs {
 			drops = append(drops, Drop{Event: e})
 			continue
 		}
 		drops[len(drops)-1].join(e)
 	}
+	drops = slices.DeleteFunc(drops, v.followsDetach)
 	for i := range drops {
 		drops[i].Cause, drops[i].Culprit = v.cause(&drops[i].Event)
 	}
 	return drops
+}
+
+// A phone reports both of these as a lasting session.SymptomDownlinkLost, which every release can pass on.
+const (
+	symptomFarEndSilent session.Symptom = math.MaxUint8 - iota
+	symptomGatewaySilent
+)
+
+func symptomOf(silence *event.Event) session.Symptom {
+	switch {
+	case silence.Symptom != session.SymptomDownlinkLost || !silence.Lasting:
+		return silence.Symptom
+	case silence.Other != 0:
+		return symptomGatewaySilent
+	}
+	return symptomFarEndSilent
+}
+
+// followsDetach reports whether all that was seen is a far end that talked on to a phone which had left.
+func (v evidence) followsDetach(d Drop) bool {
+	return d.Symptom == session.SymptomUnheard && v.hasNear(&d.Event, detachMs, detachMs, func(e *event.Event) bool { return e.Detached })
+}
+
+// hasNear reports whether the subscriber has some event about the time when a silence began.
+func (v evidence) hasNear(silence *event.Event, beforeMs, afterMs int64, is func(*event.Event) bool) bool {
+	span := event.Span{From: silence.UnixMs - beforeMs, Until: silence.UnixMs + afterMs}
+	first, _ := slices.BinarySearchFunc(v.own, span.From, func(e event.Event, from int64) int { return int(e.UnixMs - from) })
+	for i := first; i < len(v.own) && span.Has(v.own[i].UnixMs); i++ {
+		if is(&v.own[i]) {
+			return true
+		}
+	}
+	return false
 }
 
 // join adds a later report of the same silence.
@@ -99,7 +137,7 @@ func (d *Drop) join(e event.Event) {
 
 // weight says how much a symptom tells.
 func weight(s session.Symptom) int {
-	vague := []session.Symptom{session.SymptomUnheard, session.SymptomMuted, session.SymptomUplinkLost, session.SymptomDownlinkLost}
+	vague := []session.Symptom{symptomFarEndSilent, session.SymptomUnheard, session.SymptomMuted, symptomGatewaySilent, session.SymptomUplinkLost, session.SymptomDownlinkLost}
 	if i := slices.Index(vague, s); i >= 0 {
 		return i
 	}
@@ -118,7 +156,7 @@ func (v evidence) cause(silence *event.Event) (Cause, session.CoreID) {
 	switch down := v.wasUnheard(core, silence); {
 	case plainCauses[symptom] != "":
 		return plainCauses[symptom], core
-	case down && symptom == session.SymptomDownlinkLost: // its phone still heard it
+	case down && (symptom == session.SymptomDownlinkLost || symptom == symptomGatewaySilent || symptom == symptomFarEndSilent): // its phone still heard it
 		return CutOff, core
 	case down:
 		return CoreDown, core
@@ -128,30 +166,24 @@ func (v evidence) cause(silence *event.Event) (Cause, session.CoreID) {
 		return Handover, core
 	case symptom == session.SymptomCoreSilent:
 		return Radio, core
+	case symptom == symptomGatewaySilent:
+		return Gateway, core
+	case symptom == symptomFarEndSilent:
+		return Unheard, core
 	}
 	return v.causeWithoutPhone(silence), core
 }
 
 // causeWithoutPhone goes by what else happened at the time, where the phone has seen no cause or has not said.
 func (v evidence) causeWithoutPhone(silence *event.Event) Cause {
-	near := func(beforeMs, afterMs int64, is func(*event.Event) bool) bool {
-		span := event.Span{From: silence.UnixMs - beforeMs, Until: silence.UnixMs + afterMs}
-		first, _ := slices.BinarySearchFunc(v.own, span.From, func(e event.Event, from int64) int { return int(e.UnixMs - from) })
-		for i := first; i < len(v.own) && span.Has(v.own[i].UnixMs); i++ {
-			if is(&v.own[i]) {
-				return true
-			}
-		}
-		return false
-	}
 	switch {
-	case near(barMs, slackMs, (*event.Event).Bars):
+	case v.hasNear(silence, barMs, slackMs, (*event.Event).Bars):
 		return Barred
-	case silence.Symptom == session.SymptomUnheard && near(creditMs, creditMs, func(e *event.Event) bool { return e.Kind == event.CreditOut }):
+	case silence.Symptom == session.SymptomUnheard && v.hasNear(silence, creditMs, creditMs, func(e *event.Event) bool { return e.Kind == event.CreditOut }):
 		return NoCredit
 	case silence.Symptom != session.SymptomUnheard:
 		return Loss
-	case !silence.Lasting && near(mutedMs+slackMs, 0, func(e *event.Event) bool { return e.Symptom == session.SymptomMuted }):
+	case !silence.Lasting && v.hasNear(silence, mutedMs+slackMs, 0, func(e *event.Event) bool { return e.Symptom == session.SymptomMuted }):
 		return Muted
 	}
 	return Unheard
@@ -160,6 +192,6 @@ func (v evidence) causeWithoutPhone(silence *event.Event) Cause {
 // wasUnheard reports whether a home had stopped hearing a core when a silence began.
 func (v evidence) wasUnheard(core session.CoreID, silence *event.Event) bool {
 	return slices.ContainsFunc(v.outages, func(o event.Event) bool {
-		return o.Core == core && o.UnixMs <= silence.UnixMs+slackMs && silence.UnixMs <= o.EndUnixMs()
+		return o.Kind == event.Outage && o.Core == core && o.UnixMs <= silence.UnixMs+slackMs && silence.UnixMs <= o.EndUnixMs()
 	})
 }

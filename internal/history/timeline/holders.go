@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"baton/internal/history/event"
-	"baton/internal/model/federation"
 	"baton/internal/operator/api/model"
 )
 
@@ -20,9 +19,8 @@ func LastCreation(events []event.Event) (unixMs int64) {
 	return unixMs
 }
 
-// LinesByHolder is Lines for an IMSI that was last given out at that time. The lines of its earlier holders are marked.
-func LinesByHolder(t *federation.Topology, events []event.Event, within event.Span, createdUnixMs int64) (last, earlier []model.Event) {
-	lines := Lines(t, events, within)
+// ByHolder divides the Lines of an IMSI that was last given out at that time. Those of its earlier holders are marked.
+func ByHolder(lines []model.Event, createdUnixMs int64) (last, earlier []model.Event) {
 	n := slices.IndexFunc(lines, func(l model.Event) bool { return l.At.UnixMilli() < createdUnixMs })
 	if n < 0 {
 		return lines, nil

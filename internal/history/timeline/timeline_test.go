@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"baton/internal/history/event"
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -71,5 +72,44 @@ func TestUsageNamesItsTexts(t *testing.T) {
 	u.Add(&session.Usage{Kind: session.UsageTextIn, Units: 1})
 	if got := usageText(&u); got != "Used 0 B up and 0 B down, 3 SMS" {
 		t.Errorf("got %q", got)
+	}
+}
+
+// Bug 888.
+func TestAnOutageIsShownForAsLongAsTheSubscriberStayed(t *testing.T) {
+	outage := []event.Event{{Kind: event.Outage, Core: 2, UnixMs: 10_000, LengthMs: 1000, Lasting: true}, {Kind: event.Outage, Core: 2, UnixMs: 11_000, LengthMs: 97_000}}
+	moved := func(at int64, from, to session.CoreID) event.Event {
+		return event.Event{Kind: event.Moved, IMSI: somebody, UnixMs: at, Other: from, Core: to}
+	}
+	for name, c := range map[string]struct {
+		moves    []event.Event
+		servedBy session.CoreID
+		wantMs   []uint32
+	}{
+		"there throughout":   {nil, 2, []uint32{98_000}},
+		"elsewhere":          {nil, 3, nil},
+		"it left before":     {[]event.Event{moved(5000, 2, 3)}, 3, nil},
+		"it left meanwhile":  {[]event.Event{moved(30_000, 2, 3)}, 3, []uint32{20_000}},
+		"it was parked":      {[]event.Event{moved(5000, 0, 2), moved(70_000, 2, 0)}, 0, []uint32{98_000}},
+		"it came afterwards": {[]event.Event{moved(150_000, 3, 2)}, 2, nil},
+	} {
+		var got []uint32
+		for _, l := range Lines(federationtest.Small(), Merge(outage, c.moves), event.Span{Until: 200_000}, c.servedBy) {
+			if l.Kind == "outage" {
+				got = append(got, l.LengthMs)
+			}
+		}
+		if !slices.Equal(got, c.wantMs) {
+			t.Errorf("%s: got %v, want %v", name, got, c.wantMs)
+		}
+	}
+}
+
+// Bug 889.
+func TestCreditIsWrittenExactly(t *testing.T) {
+	for bytes, want := range map[uint64]string{10_400_000_000: "10,400 MB", 1_050_000: "1.05 MB", 5_000_001: "5.000001 MB", 5000: "5,000 B"} {
+		if got := changeText(&event.Event{Action: admin.TopUp, Bytes: bytes}); got != "Topped up by "+want {
+			t.Errorf("got %q, want %s", got, want)
+		}
 	}
 }

@@ -21,8 +21,9 @@ import (
 const sameRefusalMs = 2000
 
 // Lines returns one subscriber's history within a span, latest first, from events that Merge has returned.
-func Lines(t *federation.Topology, events []event.Event, within event.Span) []model.Event {
-	lines := []model.Event{}
+// servedBy is its core at the span's end, if that is known.
+func Lines(t *federation.Topology, events []event.Event, within event.Span, servedBy session.CoreID) []model.Event {
+	lines := outageLines(t, events, within, servedBy)
 	var refused, emergency event.Event
 	for i := range events {
 		e := &events[i]
@@ -34,7 +35,7 @@ func Lines(t *federation.Topology, events []event.Event, within event.Span) []mo
 			repeat = e.Core == emergency.Core && e.Cell == emergency.Cell && e.UnixMs-emergency.UnixMs < assignment.SameUseMs
 			emergency = *e
 		}
-		if e.Kind != event.Silence && e.Kind != event.Outage && !repeat && within.Has(e.UnixMs) {
+		if e.Kind != event.Silence && e.Kind != event.Outage && e.Kind != event.Shed && !repeat && within.Has(e.UnixMs) {
 			lines = append(lines, line(t, e))
 		}
 	}
@@ -80,11 +81,11 @@ var causeTexts = map[Cause]string{
 	Barred:      "the subscriber was barred, or its plan allows nothing",
 	Overload:    "the network had no room, and shed the call",
 	Surrendered: "CORE had given up the session",
-	Gateway:     "its gateway node failed",
+	Gateway:     "its gateway node failed, or could not be reached",
 	Access:      "no voice came from the gNB: the UE lost its radio, or was muted",
 	Loss:        "frames were lost on the way, though CORE ran",
 	Unheard:     "the phone sent nothing while the far end talked, and has not said why",
-	Muted:       "the phone had no voice to send",
+	Muted:       "one end had no voice to send",
 }
 
 // Line describes a drop.
@@ -93,6 +94,9 @@ func (d *Drop) Line(t *federation.Topology) model.Event {
 	l.Kind, l.Cause, l.LengthMs, l.Lasting = "drop", string(d.Cause), d.LengthMs, d.Lasting
 	length := (time.Duration(d.LengthMs) * time.Millisecond).Round(10 * time.Millisecond)
 	why := strings.ReplaceAll(causeTexts[d.Cause], "CORE", cmp.Or(nameOf(t, d.Culprit), "its core"))
+	if d.Cause == Unheard && d.Symptom == symptomFarEndSilent {
+		why = "the other phone sent nothing while this one talked"
+	}
 	switch {
 	case d.Cause == Muted:
 		l.Kind, l.Text = "pause", fmt.Sprintf("Call paused for %s: %s", length, why)
@@ -117,6 +121,9 @@ func line(t *federation.Topology, e *event.Event) model.Event {
 		}
 	case event.Refused:
 		l.Kind, l.Cause, l.Text = "refusal", e.Cause.Name(), "Refused: "+e.Cause.String()
+		if e.Cause == session.CauseChallengeExpired {
+			l.Text = "Not authenticated: the phone did not answer its challenge. Its SIM has other keys, or it lost its radio"
+		}
 	case event.Created:
 		l.Kind, l.Cause, l.Text = "change", "create", "Created, on plan "+e.Plan
 	case event.Edited:
@@ -126,11 +133,14 @@ func line(t *federation.Topology, e *event.Event) model.Event {
 	case event.Used:
 		l.Kind, l.Usage, l.Text = "usage", new(model.Usage(e.Usage)), usageText(&e.Usage)
 	case event.Renewed:
-		l.Kind, l.Cause, l.Text = "credit", "renewal", "Allowance renewed to "+humanize.Bytes(e.Bytes)
+		l.Kind, l.Cause, l.Text = "credit", "renewal", "Allowance renewed to "+credit(e.Bytes)
 	case event.Expired:
-		l.Kind, l.Cause, l.Text = "credit", "expiry", "A bundle expired, with "+humanize.Bytes(e.Bytes)+" unused"
+		l.Kind, l.Cause, l.Text = "credit", "expiry", "A bundle expired, with "+credit(e.Bytes)+" unused"
 	case event.Slowed:
 		l.Kind, l.Cause, l.Text = "credit", "slowed", "Slowed, with no allowance or bundle left"
+		if e.Bytes != 0 {
+			l.Text = "Slowed, since its phone denies having got " + humanize.Bytes(e.Bytes) + " of downlink"
+		}
 	case event.Emergency:
 		l.Kind, l.Text = "emergency", "Used the emergency service"
 	case event.CreditOut:
@@ -156,10 +166,20 @@ func moveWords(how admin.How, l *model.Event) (kind, text string) {
 func changeText(e *event.Event) string {
 	return map[admin.Action]string{
 		admin.Bar: "Barred", admin.Unbar: "Unbarred", admin.SetPlan: "Put on plan " + e.Plan, admin.SetPostpaid: "Made postpaid",
-		admin.SetBalance: "Balance set to " + humanize.Bytes(e.Bytes), admin.TopUp: "Topped up by " + humanize.Bytes(e.Bytes),
+		admin.SetBalance: "Balance set to " + credit(e.Bytes), admin.TopUp: "Topped up by " + credit(e.Bytes),
 		admin.FixAddress: "Address fixed at " + e.Address.String(), admin.UnfixAddress: "Address no longer fixed", admin.Delete: "Deleted",
-		admin.AddBundle: "Given a bundle of " + humanize.Bytes(e.Bytes),
+		admin.AddBundle: "Given a bundle of " + credit(e.Bytes),
 	}[e.Action]
+}
+
+// credit writes an amount of credit to the byte, since a desk holds it against a payment.
+func credit(bytes uint64) string {
+	const megabyte = 1_000_000
+	if bytes < megabyte {
+		return humanize.Comma(int64(bytes)) + " B"
+	}
+	fraction := strings.TrimRight(fmt.Sprintf(".%06d", bytes%megabyte), ".0")
+	return humanize.Comma(int64(bytes/megabyte)) + fraction + " MB"
 }
 
 func usageText(u *event.Usage) string {

@@ -11,6 +11,7 @@ import (
 
 	"go4.org/netipx"
 
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -211,6 +212,15 @@ func (f *File) RemoveClosed(shards []session.ShardID) {
 	}
 	l.Serving = append([]Serving(nil), slices.DeleteFunc(l.Serving, func(s Serving) bool { return len(f.Cores[s.Core-1].ShardIDs()) == 0 })...)
 	f.setNextLayout(l)
+}
+
+// NoteRemovedHomes follows RemoveClosed. It dates the removal of each home of old that f lacks.
+func (f *File) NoteRemovedHomes(old *Topology, unixMs int64) {
+	for _, home := range old.Homes {
+		if f.AtLevel(level.V5) && !slices.Contains(f.Cores[home.Core()-1].ShardIDs(), home) {
+			f.Layout.RemovedHomes = append(slices.Clip(f.Layout.RemovedHomes), RemovedHome{old.ShardName(home), unixMs})
+		}
+	}
 }
 
 // BuryShard leaves only a shard's place, in a Clone.

@@ -35,6 +35,14 @@ type Layout struct {
 	InheritedRehomings int `yaml:"inherited_rehomings,omitempty"`
 	// InheritedLoans says that a restore may have given a home's subscribers fixed addresses of another's blocks. It needs level 5.
 	InheritedLoans bool `yaml:"inherited_loans,omitempty"`
+	// RemovedHomes lists the homes that have taken their subscribers' histories with them. It needs level 5.
+	RemovedHomes []RemovedHome `yaml:"removed_homes,omitempty"`
+}
+
+// RemovedHome says when a home shard lost its nodes.
+type RemovedHome struct {
+	Name   string `yaml:"name"`
+	UnixMs int64  `yaml:"unix_ms"`
 }
 
 // Realm is a founding ground core, as the name of a set of subscribers. SIMs name it, so it never changes.
@@ -148,7 +156,7 @@ func (l *Layout) validate(t *Topology) error {
 		return t.Is(core, Ground) && shard >= 0 && shard < len(t.Core(core).Shards)
 	}
 	mayAnchor := func(s ShardRef) bool { return s == ShardRef{} || t.Is(s.Core, Ground) && has(s.Core, s.Shard) }
-	if l.InheritedLoans && !t.AtLevel(level.V5) {
+	if (l.InheritedLoans || len(l.RemovedHomes) > 0) && !t.AtLevel(level.V5) {
 		return errLayoutEdited
 	}
 	if l.Version == 0 || l.Reanchoring > Parting || len(l.Realms) == 0 || l.OpenRanges < 0 || l.OpenRanges > len(l.Ranges) {

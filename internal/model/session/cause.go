@@ -23,7 +23,12 @@ const (
 	CauseLeaseExpired
 	CauseFull
 	CauseMovedOn  // only an edge is told this
-	CauseNoCredit // only a phone's Trouble has this
+	CauseNoCredit // only a phone's Trouble has this, and those that follow
+	CauseNoService
+	CauseUnknownDNN
+	CauseSessionType
+	CauseSessionRequest
+	CauseGNBResources
 )
 
 var causeTexts = [...]struct{ name, text string }{
@@ -46,6 +51,11 @@ var causeTexts = [...]struct{ name, text string }{
 	CauseFull:              {"full", "the core has no room for another call"},
 	CauseMovedOn:           {"moved_on", "another edge has the session"},
 	CauseNoCredit:          {"no_credit", "the prepaid balance is used up"},
+	CauseNoService:         {"no_service", "the plan allows neither voice nor data"},
+	CauseUnknownDNN:        {"unknown_dnn", "the UE asked for another DNN; check its APN setting"},
+	CauseSessionType:       {"session_type", "the UE asked for a PDU session that is not IPv4; check its APN setting"},
+	CauseSessionRequest:    {"session_request", "the UE asked for a second PDU session, or its request was not valid"},
+	CauseGNBResources:      {"gnb_resources", "the gNB did not set up the PDU session"},
 }
 
 // Passing reports whether a cause only has a phone wait, or ask again, in the ordinary course of an attach or a move.

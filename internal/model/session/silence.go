@@ -17,7 +17,7 @@ const (
 
 	// A phone sees these.
 
-	SymptomDownlinkLost // frames did not come, though its core seemed well
+	SymptomDownlinkLost // frames did not come, though its core seemed well. If it lasts, the call's gateway or its other phone is silent.
 	SymptomHandover     // it was on its way to another core
 	SymptomCoreSilent   // its core did not answer
 	SymptomNoCover      // its core's cover had ended
@@ -38,3 +38,7 @@ const (
 
 // OfPhone reports whether phones report that symptom.
 func (s Symptom) OfPhone() bool { return s > SymptomNone && s < SymptomUplinkLost }
+
+// LostAfter is how long one end of a call talks on unanswered before that counts as a drop, since the silence may never end.
+// It is longer than one takes to hang up.
+const LostAfter = 5 * time.Second

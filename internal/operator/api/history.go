@@ -77,19 +77,20 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 	}
 	in.IMSI = imsi.String()
 	history := model.History{IMSI: in.IMSI}
-	pages := s.askReplicas(ctx, t, event.Query{Span: span.Widened(timeline.MarginMs), IMSI: imsi, Limit: in.Limit})
+	limited, cancel := context.WithTimeout(ctx, statusLimit)
+	defer cancel()
+	info, home, err := s.find(limited, imsi)
+	servedBy := coreAt(info.Session.Recent, span.Until)
+	pages := s.askReplicas(ctx, t, event.Query{Span: span.Widened(timeline.MarginMs), IMSI: imsi, ServedBy: servedBy, Limit: in.Limit})
 	homes, floor := map[session.ShardID]bool{}, span.From
 	pages.each(t, func(shard session.ShardID, page *event.Page) {
-		if len(page.Events) > 0 {
+		if slices.ContainsFunc(page.Events, func(e event.Event) bool { return e.IMSI == imsi }) {
 			homes[shard] = true
 		}
 		if page.More {
 			floor = max(floor, page.Floor+timeline.MarginMs)
 		}
 	})
-	limited, cancel := context.WithTimeout(ctx, statusLimit)
-	defer cancel()
-	info, home, err := s.find(limited, imsi)
 	switch {
 	case err == nil:
 		history.MSISDN, homes[t.HomeShard(home, imsi)] = info.MSISDN.String(), true
@@ -97,6 +98,11 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 		return nil, err
 	}
 
+	pages.each(t, func(shard session.ShardID, page *event.Page) {
+		if !homes[shard] { // that it did not hear a core says nothing of this subscriber
+			page.Events = nil
+		}
+	})
 	events := pages.merged(t)
 	created := timeline.LastCreation(events)
 	if !in.Until.IsZero() {
@@ -104,7 +110,7 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 		later := s.askReplicas(ctx, t, event.Query{Span: since, IMSI: imsi, OnlyCreations: true, Limit: math.MaxInt})
 		created = max(created, timeline.LastCreation(later.merged(t)))
 	}
-	lines, earlier := timeline.LinesByHolder(t, events, event.Span{From: floor, Until: span.Until}, created)
+	lines, earlier := timeline.ByHolder(timeline.Lines(t, events, event.Span{From: floor, Until: span.Until}, servedBy), created)
 	if in.Number == "" {
 		lines = append(lines, earlier...)
 	} else { // a number names only its present holder
@@ -120,6 +126,16 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 	anyHome := err != nil // may be its present one, or have been its last
 	history.Events, history.Coverage = lines, pages.coverage(t, span, func(shard session.ShardID) bool { return anyHome || homes[shard] })
 	return &reply[model.History]{history}, nil
+}
+
+// coreAt returns the core that a session had at a time, or zero if its recent transfers do not say.
+func coreAt(recent []admin.Transfer, unixMs int64) (core session.CoreID) {
+	for _, transfer := range recent {
+		if transfer.UnixMs < unixMs {
+			core = transfer.To
+		}
+	}
+	return core
 }
 
 // whose finds the subscriber that a request names.

@@ -96,10 +96,16 @@ func (p replicaPages) coverage(t *federation.Topology, span event.Span, matters 
 			latest[shard], nowMs = max(latest[shard], s.Until), max(nowMs, s.Until)
 		}
 	})
+	for _, removed := range t.LayoutInForce().RemovedHomes {
+		c.Gaps = appendGap(c.Gaps, removed.Name, event.Span{Until: removed.UnixMs}, span)
+	}
 	for _, shard := range t.Homes {
 		if len(p[shard]) == 0 {
 			c.Unreachable = append(c.Unreachable, t.ShardName(shard))
 			continue
+		}
+		if matters(shard) {
+			c.Gaps = append(c.Gaps, p.shed(t, shard, span)...)
 		}
 		recording := slices.ContainsFunc(p[shard], func(page event.Page) bool {
 			return !page.Lapsed && len(page.Whole) > 0 && page.Whole[len(page.Whole)-1].Until > nowMs-lagMs
@@ -115,4 +121,25 @@ func (p replicaPages) coverage(t *federation.Topology, span event.Span, matters 
 		}
 	}
 	return c
+}
+
+// shed returns the parts of a span of which a shard, or a witness of its subscribers, has left events out.
+func (p replicaPages) shed(t *federation.Topology, shard session.ShardID, span event.Span) (gaps []model.Gap) {
+	var events []event.Event
+	for _, page := range p[shard] {
+		events = append(events, page.Events...)
+	}
+	for _, e := range timeline.Joined(events, event.Shed) {
+		gaps = appendGap(gaps, t.ShardName(shard), event.Span{From: e.UnixMs, Until: e.EndUnixMs()}, span)
+	}
+	return gaps
+}
+
+// appendGap adds the part of a gap that is within a span.
+func appendGap(gaps []model.Gap, shard string, gap, within event.Span) []model.Gap {
+	from, until := max(gap.From, within.From), min(gap.Until, within.Until)
+	if from >= until {
+		return gaps
+	}
+	return append(gaps, model.Gap{Shard: shard, From: timeline.Time(from), Until: timeline.Time(until)})
 }

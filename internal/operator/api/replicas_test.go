@@ -45,3 +45,15 @@ func TestTheTimeSinceAReplicaLapsedIsAGap(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1061.
+func TestTheTimeOfShedEventsIsAGap(t *testing.T) {
+	topology := federationtest.Small()
+	page := event.Page{Whole: []event.Span{{From: 1, Until: 200_000}}, Events: []event.Event{
+		{Kind: event.Shed, UnixMs: 1000, LengthMs: 60_000}, {Kind: event.Shed, UnixMs: 61_000, LengthMs: 9000},
+	}}
+	got := replicaPages{topology.Homes[0]: {page, page}}.coverage(topology, event.Span{From: 2000, Until: 100_000}, func(session.ShardID) bool { return true }).Gaps
+	if len(got) != 1 || got[0].From.UnixMilli() != 2000 || got[0].Until.UnixMilli() != 70_000 {
+		t.Errorf("got %+v", got)
+	}
+}

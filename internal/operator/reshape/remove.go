@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -79,6 +80,7 @@ func (r *Reshaper) removeGrounds(ctx context.Context) error {
 	}
 	without := t.Clone()
 	without.RemoveClosed(going)
+	without.NoteRemovedHomes(t, time.Now().UnixMilli())
 	return r.remove(ctx, without)
 }
 

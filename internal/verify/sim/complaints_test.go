@@ -45,6 +45,11 @@ func TestAHistoryHasEachDropWithItsTimePlaceAndCause(t *testing.T) {
 			s.after(2*second, s.cut(plane, others))
 			s.after(2*second, s.cut(others, plane))
 		}, timeline.CutOff},
+		"a gateway that is dead until after the call": {func(s scene, _ *subscriber) {
+			s.gateways[0].kill()
+			s.after(10*second, s.gateways[0].start)
+		}, timeline.Gateway},
+		"a detach while the far end talks": {func(_ scene, a *subscriber) { a.handset.detach() }, ""},
 		"a dead gateway": {func(s scene, _ *subscriber) {
 			s.gateways[0].kill()
 			s.after(second, s.gateways[0].start)
@@ -73,4 +78,75 @@ func TestAHistoryHasEachDropWithItsTimePlaceAndCause(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Bug 887. No gateway sees a call between two phones.
+func TestAPhoneIsTheWitnessOfAnotherThatFallsSilent(t *testing.T) {
+	for name, c := range map[string]struct {
+		talksOn time.Duration
+		resumes bool
+		want    []timeline.Cause
+	}{
+		"for good":                {8 * second, false, []timeline.Cause{timeline.Unheard}},
+		"for a pause":             {8 * second, true, []timeline.Cause{timeline.Muted}},
+		"as the first to hang up": {3 * second, false, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l, history := usual(), &chronicle{}
+			l.history = history
+			playSeed(t, 1, l, func(s scene) {
+				a, b, fromA, fromB := s.attached(planeA), s.attached(planeA), &talk{}, &talk{}
+				s.stream(fromA, a, b, voiceFlow)
+				s.stream(fromB, b, a, voiceFlow)
+				s.run(2 * second)
+				fromB.over = true
+				s.run(c.talksOn)
+				if c.resumes {
+					s.stream(fromA, b, a, voiceFlow)
+					s.run(second)
+				}
+				s.hush(fromA)
+				s.run(second)
+				var got []timeline.Cause
+				for _, d := range timeline.Drops(timeline.Merge(history.events)) {
+					if d.IMSI == a.sim.IMSI {
+						got = append(got, d.Cause)
+					}
+				}
+				s.require(slices.Equal(got, c.want), "it has %v", got)
+			})
+		})
+	}
+}
+
+func (c *chronicle) hasRefusal(cause session.Cause) bool {
+	return slices.ContainsFunc(c.events, func(e historic.Event) bool { return e.Kind == historic.Refused && e.Cause == cause })
+}
+
+// Bug 888.
+func TestAHistoryHasTheRefusalOfAPDUSession(t *testing.T) {
+	l, history := withWholeEdges(), &chronicle{}
+	l.history = history
+	playSeed(t, 1, l, func(s scene) {
+		a := s.registered(planeA)
+		s.edit(a, admin.Change{Action: admin.SetBalance})
+		s.within(25*second, "its history has the refusal", func() bool { return history.hasRefusal(session.CauseNoCredit) })
+	})
+}
+
+// Bug 888. Such a SIM rejects the challenge, and is never served, so its phone tells nobody.
+func TestAHistoryHasTheAttemptsOfASIMWithOtherKeys(t *testing.T) {
+	l, history := usual(), &chronicle{}
+	l.history = history
+	playSeed(t, 1, l, func(s scene) {
+		s.attached(planeA)
+		s.run(12 * second)
+		s.require(!history.hasRefusal(session.CauseChallengeExpired), "a challenge that was answered is listed")
+		a := s.provisioned(planeA)
+		a.handset.sim.K[0]++
+		a.handset.makeBeam()
+		a.handset.attach()
+		s.refused(a, session.CauseAuthentication)
+		s.within(12*second, "its history has the attempt", func() bool { return history.hasRefusal(session.CauseChallengeExpired) })
+	})
 }

@@ -38,7 +38,7 @@ func union[T comparable](some, more []T) []T {
 	return some
 }
 
-// Gap is a time in which no replica that answered was recording a home shard's events.
+// Gap is a time in which no replica that answered was recording a home shard's events, or in which some were shed.
 type Gap struct {
 	Shard string    `json:"shard"`
 	From  time.Time `json:"from"`
@@ -48,15 +48,15 @@ type Gap struct {
 // Event is one line of a history.
 type Event struct {
 	At       time.Time `json:"at"`
-	Kind     string    `json:"kind" enum:"attach,move,park,end,drop,pause,refusal,change,usage,credit,emergency"`
+	Kind     string    `json:"kind" enum:"attach,move,park,end,drop,pause,refusal,change,usage,credit,emergency,outage"`
 	Core     string    `json:"core,omitempty"`
 	Cell     *uint32   `json:"cell,omitempty"`
 	Cause    string    `json:"cause,omitempty" doc:"A word for programs"`
 	Text     string    `json:"text" doc:"A sentence for people"`
 	From     string    `json:"from,omitempty" doc:"The core that a move left"`
 	Address  string    `json:"address,omitempty"`
-	LengthMs uint32    `json:"length_ms,omitempty" doc:"Of a silence"`
-	Lasting  bool      `json:"lasting,omitempty" doc:"Nobody saw the silence end, so it was at least that long"`
+	LengthMs uint32    `json:"length_ms,omitempty" doc:"Of a silence or an outage"`
+	Lasting  bool      `json:"lasting,omitempty" doc:"Nobody saw it end, so it was at least that long"`
 	Usage    *Usage    `json:"usage,omitempty"`
 
 	EarlierHolder bool `json:"earlier_holder,omitempty" doc:"It is of a deleted subscriber, whose IMSI has been given out again"`

@@ -1,0 +1,61 @@
+package timeline
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"baton/internal/history/event"
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
+)
+
+// Joined returns the events of a kind that lasts, with those of one core that touch made one. They come by time.
+func Joined(events []event.Event, kind event.Kind) (joined []event.Event) {
+	events = slices.DeleteFunc(slices.Clone(events), func(e event.Event) bool { return e.Kind != kind })
+	slices.SortStableFunc(events, func(a, b event.Event) int { return cmp.Compare(a.UnixMs, b.UnixMs) })
+	latest := map[session.CoreID]int{}
+	for _, e := range events {
+		i, has := latest[e.Core]
+		switch {
+		case !has || e.UnixMs > joined[i].EndUnixMs()+slackMs:
+			latest[e.Core] = len(joined)
+			joined = append(joined, e)
+		case e.EndUnixMs() > joined[i].EndUnixMs():
+			joined[i].LengthMs, joined[i].Lasting = uint32(e.EndUnixMs()-joined[i].UnixMs), e.Lasting
+		}
+	}
+	return joined
+}
+
+// outageLines describes the times within a span for which a subscriber stayed at a core that its home did not hear.
+func outageLines(t *federation.Topology, events []event.Event, within event.Span, servedBy session.CoreID) []model.Event {
+	lines := []model.Event{}
+	moves := slices.DeleteFunc(slices.Clone(events), func(e event.Event) bool { return e.Kind != event.Moved && e.Kind != event.Ended })
+	if len(moves) > 0 { // the first says where it was until then
+		servedBy = moves[0].Other
+	}
+	for _, o := range Joined(events, event.Outage) {
+		for ; len(moves) > 0 && moves[0].UnixMs <= o.UnixMs; moves = moves[1:] {
+			servedBy = moves[0].Core
+		}
+		from, until, lasting := max(o.UnixMs, within.From), o.EndUnixMs(), o.Lasting
+		left := slices.IndexFunc(moves, func(e event.Event) bool { return e.Core != 0 || e.Kind == event.Ended }) // a parked session has no service either
+		if left >= 0 && moves[left].UnixMs < until {
+			until, lasting = moves[left].UnixMs, false
+		}
+		if o.Core != servedBy || from >= min(until, within.Until) {
+			continue
+		}
+		l := model.Event{At: Time(from), Kind: "outage", Core: nameOf(t, o.Core), Cause: string(CoreDown), LengthMs: uint32(until - from), Lasting: lasting}
+		length := (time.Duration(l.LengthMs) * time.Millisecond).Round(100 * time.Millisecond)
+		l.Text = fmt.Sprintf("%s was down or cut off from the ground, for %s", cmp.Or(l.Core, "Its core"), length)
+		if lasting {
+			l.Text += " or more"
+		}
+		lines = append(lines, l)
+	}
+	return lines
+}
