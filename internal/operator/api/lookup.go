@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,11 +25,42 @@ const searchLimit = 2 * time.Second
 
 type searchRequest struct {
 	Prefix string `query:"prefix" pattern:"^[0-9]{0,15}$" patternDescription:"up to 15 digits"`
+	Whole  bool   `query:"whole" doc:"Only subscribers whose whole IMSI or MSISDN is the prefix"`
 	Cursor string `query:"cursor" doc:"The last page's next"`
 	Limit  int    `query:"limit" default:"50" minimum:"1" maximum:"1000"`
 }
 
+// searchWhole finds the subscribers that have some digits as their IMSI or their number.
+func (s *server) searchWhole(ctx context.Context, digits string) (*reply[model.SubscriberList], error) {
+	var imsis []session.IMSI
+	if imsi, err := session.ParseIMSI(digits); err == nil {
+		imsis = append(imsis, imsi)
+	}
+	list := model.SubscriberList{Subscribers: []model.SubscriberView{}}
+	if number, err := session.ParseMSISDN(digits); err == nil && number.Key() != 0 {
+		var holder *admin.SubscriberInfo
+		holder, list.Unreachable = s.anyOf(ctx, admin.ScanSubscribers{Number: number})
+		if holder != nil {
+			imsis = append(imsis, holder.IMSI)
+		}
+	}
+	for _, imsi := range slices.Compact(imsis) {
+		view, err := s.getSubscriber(ctx, &SubscriberPath{imsi.String()})
+		if refusal, is := errors.AsType[huma.StatusError](err); is && refusal.GetStatus() == http.StatusNotFound {
+			continue
+		}
+		if err != nil {
+			return nil, err
+		}
+		list.Subscribers = append(list.Subscribers, view.Body)
+	}
+	return &reply[model.SubscriberList]{list}, nil
+}
+
 func (s *server) search(ctx context.Context, in *searchRequest) (*reply[model.SubscriberList], error) {
+	if in.Whole {
+		return s.searchWhole(ctx, in.Prefix)
+	}
 	t := s.node.Topology()
 	list := model.SubscriberList{Subscribers: []model.SubscriberView{}}
 	var place, cursor uint32 // the shard's place in Homes, and the cursor within it

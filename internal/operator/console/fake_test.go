@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -37,6 +38,7 @@ type fake struct {
 	statuses    map[session.CoreID]*admin.NodeStatus // nil: the core is silent
 	storm       bool                                 // plane-1 hands over to plane-2
 	subscribers []admin.SubscriberInfo               // of ground-1
+	events      []event.Event                        // of ground-1
 	topUps      map[string]bool
 	homeDown    bool          // it answers nothing about subscribers
 	loseAnswers bool          // of changes
@@ -89,7 +91,7 @@ func (f *fake) serve(t *testing.T, node string) (stop func()) {
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var serving sync.WaitGroup
-	config := api.Config{Dir: f.dir, DataDir: t.TempDir(), Node: f, CallNode: func(context.Context, session.NodeID, any) (any, error) { return event.Page{}, nil }, Credentials: credentials, Log: slog.New(slog.DiscardHandler), Warn: func(string, error) {}}
+	config := api.Config{Dir: f.dir, DataDir: t.TempDir(), Node: f, CallNode: f.callNode, Credentials: credentials, Log: slog.New(slog.DiscardHandler), Warn: func(string, error) {}}
 	serving.Go(func() {
 		if err := api.Serve(ctx, config); err != nil {
 			t.Error(err)
@@ -188,7 +190,7 @@ func (f *fake) Call(_ context.Context, shard session.ShardID, request any) (any,
 		if f.statuses[shard.Core()] == nil {
 			return nil, admin.ErrUnavailable
 		}
-		found := held(r.Prefix)
+		found := slices.DeleteFunc(held(r.Prefix), func(s admin.SubscriberInfo) bool { return r.Number.Key() != 0 && s.MSISDN != r.Number })
 		return admin.SubscriberPage{Subscribers: found[:min(len(found), r.Limit)], End: len(found) <= r.Limit}, nil
 	case admin.Survey:
 		return admin.Surveyed{Held: held(r.Get.IMSIs[0].String())}, nil
@@ -202,6 +204,18 @@ func (f *fake) Call(_ context.Context, shard session.ShardID, request any) (any,
 		return admin.PartDone{Places: r.Places, Results: results}, err
 	}
 	return nil, admin.Refusal{Reason: fmt.Sprintf("the console has no use for %T", request)}
+}
+
+func (f *fake) callNode(_ context.Context, node session.NodeID, request any) (any, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var page event.Page
+	for _, e := range f.events {
+		if q, _ := request.(event.Query); node.Core() == 1 && e.IMSI == q.IMSI {
+			page.Events = append(page.Events, e)
+		}
+	}
+	return page, nil
 }
 
 func (f *fake) status(core session.CoreID) (admin.NodeStatus, error) {
@@ -234,6 +248,7 @@ func (f *fake) change(c admin.Change) ([]admin.Result, error) {
 		} else {
 			f.topUps[c.Key] = true
 			s.BalanceBytes += int64(c.Bytes)
+			f.events = append(f.events, event.Event{Kind: event.Changed, Action: c.Action, IMSI: c.IMSI, UnixMs: time.Now().UnixMilli(), Bytes: c.Bytes})
 		}
 	}
 	if f.loseAnswers {

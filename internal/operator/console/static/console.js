@@ -59,8 +59,8 @@ async function refresh(fleet, who) {
   }
   if (!signedIn) return;
   last = { overview, answered: new Date() };
-  followOverview(overview);
   fleet.update(overview, status, at);
+  followOverview(overview, fleet);
   byId("who").textContent = `network ${overview.network} · via ${overview.node} · ${who.name === who.role ? who.name : `${who.name} (${who.role})`}`;
   byId("stale").hidden = true;
   main.classList.remove("stale");

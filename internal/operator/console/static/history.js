@@ -1,13 +1,14 @@
-// A subscriber's timeline, and the lists of dropped calls and emergencies. Each read is audited, so the page makes none by itself.
+// A subscriber's timeline, and the lists of dropped calls and emergencies. Each read is audited, so the page makes one only after its user has acted.
 
 import { call } from "./api.js";
 import { byId, html } from "./dom.js";
 
-const levels = { drop: "bad", refusal: "warn", emergency: "warn", credit: "warn", usage: "muted", pause: "muted" };
+const levels = { drop: "bad", outage: "bad", refusal: "warn", emergency: "warn", credit: "warn", usage: "muted", pause: "muted" };
 const needsRole = "Histories say where phones have been, so they take a token with the role places or admin.";
 
 let mayLocate = false;
 let reads = 0; // an answer to any read but the latest is dropped
+let shownIMSI; // whose history is on the card
 let open = () => {};
 
 export function startHistory(role, openSubscriber) {
@@ -20,6 +21,7 @@ export function startHistory(role, openSubscriber) {
 
 export function hideHistory() {
   reads++;
+  shownIMSI = undefined;
   byId("history").hidden = true;
   byId("timeline").replaceChildren();
 }
@@ -44,9 +46,11 @@ function show(title, route, query, nextQuery) {
   hideHistory();
   const mine = reads;
   const note = (text) => (byId("history-note").textContent = text);
+  const zone = `times in ${Intl.DateTimeFormat().resolvedOptions().timeZone}`;
+  shownIMSI = query.imsi;
   byId("history").hidden = false;
   byId("history-title").textContent = title;
-  byId("history-zone").textContent = `times in ${Intl.DateTimeFormat().resolvedOptions().timeZone}`;
+  byId("history-zone").textContent = zone;
   byId("history-lacks").replaceChildren();
   byId("history-again").onclick = () => show(title, route, query, nextQuery);
   byId("history-tools").hidden = !mayLocate;
@@ -58,12 +62,13 @@ function show(title, route, query, nextQuery) {
     try {
       const page = await call("GET", `${route}?${new URLSearchParams(pageQuery)}`);
       if (mine !== reads) return;
+      if (pageQuery === query) byId("history-zone").textContent = `read at ${new Date().toLocaleTimeString("en-GB")}; ${zone}`;
       byId("timeline").append(...(page.events ?? page.drops ?? page.uses.map(asEvent)).map(row));
       byId("history-lacks").append(...lacks(page).filter((item) => !byId("history-lacks").textContent.includes(item.textContent)));
       Object.assign(byId("history-more"), { hidden: !page.next, onclick: () => read(nextQuery(page)) });
       note(byId("timeline").rows.length ? "" : "There is nothing to show.");
     } catch (error) {
-      if (mine === reads) note(error.message);
+      if (mine === reads) note(error.status === 404 ? "No subscriber has had that IMSI in the last week." : error.message);
     }
   }
   read(query);
@@ -71,6 +76,11 @@ function show(title, route, query, nextQuery) {
 
 export const showHistory = ({ imsi, msisdn }) =>
   show(`History of ${msisdn ? `+${msisdn}` : imsi}`, "v1/history", { imsi }, (page) => ({ imsi, until: page.next }));
+
+// rereadHistory follows a change that this page has made to a subscriber.
+export function rereadHistory(imsi) {
+  if (imsi === shownIMSI) byId("history-again").click();
+}
 
 function showDrops() {
   show("Dropped calls of the last 15 minutes", "v1/drops", {}, (page) => ({ cursor: page.next }));

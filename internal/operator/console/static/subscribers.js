@@ -2,16 +2,18 @@
 
 import { call } from "./api.js";
 import { byId, count, html } from "./dom.js";
-import { hideHistory, holderRows, showHistory, startHistory } from "./history.js";
+import { hideHistory, holderRows, rereadHistory, showHistory, startHistory } from "./history.js";
 import { showTexts, startTexts } from "./texts.js";
 import { beginTopUp, putAside, settleTopUp, unanswered } from "./topups.js";
 
 const mostFound = 20;
+const shortestIMSI = 6;
 const mostMegabytes = 1e6;
 const searchKey = "baton-search"; // what is in the box outlasts a reload, and goes with the token
 
 let mayChange = false;
 let conditionalUnbar = true; // false only until an upgrade is finalised
+let silentShards = []; // by name
 let shown = null; // the subscriber whose facts are on the page
 let typing; // the timer of the next search
 let searches = 0; // an answer to any search but the latest is dropped
@@ -50,7 +52,11 @@ export function startSubscribers(role) {
   search();
 }
 
-export const followOverview = (overview) => (conditionalUnbar = overview.conditional_unbar);
+export function followOverview(overview, fleet) {
+  conditionalUnbar = overview.conditional_unbar;
+  silentShards = fleet.silentShards;
+  for (const place of document.querySelectorAll("[data-owner]")) showOwner(place);
+}
 
 export function stopSubscribers() {
   forgetSearch();
@@ -93,15 +99,29 @@ async function search() {
       byId("found-at").textContent = `listed at ${new Date().toLocaleTimeString("en-GB")}; choose one to follow it`;
       cursor = page.next;
     } while (cursor && found.length < mostFound);
+    if (cursor && prefix) { // a whole number may begin more others than the list has room for
+      const whole = await call("GET", `v1/subscribers?${new URLSearchParams({ prefix, whole: true })}`);
+      if (mine !== searches) return;
+      silent.push(...(whole.unreachable ?? []).filter((home) => !silent.includes(home)));
+      byId("found").prepend(...whole.subscribers.map((subscriber) => rowOf(subscriber.imsi) ?? row(subscriber)));
+    }
     searchFailed = silent.length > 0;
     if (searchFailed) return note(`${silent.join(", ")} did not answer, so there may be other matches.`);
     note(cursor ? `The first ${found.length}. Type more digits to narrow the search.` : found.length ? "" : "No subscriber matches.");
     if (found.length === 1) select(found[0]);
+    if (found.length === 0 && prefix.length >= shortestIMSI) offerHistory(prefix);
   } catch (error) {
     if (mine !== searches) return;
     searchFailed = true;
     note(`${error.status === 503 ? "A home did not answer, so some subscribers may be missing." : error.message} The page will try again.`);
   }
+}
+
+// offerHistory follows a search that has found nobody, since a history outlasts its subscriber.
+function offerHistory(imsi) {
+  const open = html("button", { id: "former-history", class: "plain" }, "Look for a deleted subscriber's history under this IMSI");
+  open.onclick = () => showHistory({ imsi });
+  byId("search-note").append(" ", open);
 }
 
 async function searchAddress(mine, note) {
@@ -118,7 +138,13 @@ async function searchAddress(mine, note) {
 function state({ barred, session }) {
   if (barred) return html("span", { class: "bad" }, "barred");
   if (!session) return html("span", { class: "muted" }, "no session");
-  return session.parked ? html("span", { class: "warn" }, "parked") : html("span", { class: "good" }, `on ${session.owner}`);
+  return session.parked ? html("span", { class: "warn" }, "parked") : showOwner(html("span", { "data-owner": session.owner }));
+}
+
+// A session stays on a dead shard until its lease has ended.
+function showOwner(place) {
+  const silent = silentShards.includes(place.dataset.owner);
+  return Object.assign(place, { className: silent ? "bad" : "good", textContent: `on ${place.dataset.owner}${silent ? ", which does not answer" : ""}` });
 }
 
 const details = (subscriber) => [subscriber.msisdn ? `+${subscriber.msisdn}` : "", subscriber.plan, state(subscriber)];
@@ -243,6 +269,7 @@ async function change(imsi, action, body) {
   try {
     const { version } = await call("POST", `v1/subscribers/${imsi}/${action}`, body);
     await refreshSubscriber();
+    rereadHistory(imsi);
     return { version };
   } catch (error) {
     return { error };
