@@ -29,7 +29,15 @@ const maxRefusals = 2
 // challenged takes the home's challenge.
 func (e *Edge) challenged(u *ue, rand, autn [16]byte) {
 	switch r := u.registration; {
-	case r == nil || r.keyed:
+	case r == nil:
+	case r.secured && r.standIns == 0 && r.visit == nil: // the attach has begun again. Its last keys protect the new challenge.
+		if !r.rekeying {
+			u.security.ksi = (u.security.ksi + 1) % noKeySet
+		}
+		r.rekeying = true
+		e.authenticate(u, rand, autn)
+	case r.keyed && r.standIns == 0:
+		e.forget(u) // it registers again
 	case r.standIns > 0:
 		e.proxy.Answer(e.now, u.phone, [16]byte{})
 	case r.visit != nil:
@@ -59,6 +67,20 @@ func (u *ue) answersChallenge() bool {
 		return false
 	}
 	return u.procedure == authenticating
+}
+
+// rechallengeAnswered takes a protected message of a UE that has yet to get an address. Any other is a repeat of Security Mode Complete.
+func (e *Edge) rechallengeAnswered(u *ue, m nas.Message) {
+	switch m := m.(type) {
+	case *nas.AuthRsp:
+		if u.answersChallenge() {
+			e.authenticationAnswered(u, m)
+		}
+	case *nas.AuthFailure:
+		if u.answersChallenge() {
+			e.authenticationFailed(u, m)
+		}
+	}
 }
 
 func (e *Edge) authenticationAnswered(u *ue, m *nas.AuthRsp) {

@@ -280,7 +280,8 @@ func (e *Edge) secureMessage(u *ue, m nas.Message) (cause uint8) {
 		return 0
 	}
 	if !u.registered {
-		return 0 // a repeat of Security Mode Complete, while the core has yet to give an address
+		e.rechallengeAnswered(u, m)
+		return 0
 	}
 	switch m := m.(type) {
 	case *nas.RegReq:

@@ -29,6 +29,7 @@ type registration struct {
 	challenge challenge
 	keyed     bool // the core has given K_AMF
 	secured   bool // the UE has taken the security context into use
+	rekeying  bool // it has been challenged again since
 	standIns  int  // how many have been drawn for it
 	draw      draw
 	visit     *visit // nil unless it is a roamer's
@@ -139,10 +140,10 @@ func (e *Edge) awaitCoreFor(u *ue, wait time.Duration) {
 
 // keyed starts Security Mode Control with the key that the core has given (TS 24.501 5.4.2).
 func (e *Edge) keyed(u *ue, kamf [32]byte) {
-	if u.registration == nil || u.registration.keyed {
+	if u.registration == nil || u.registration.keyed && !u.registration.rekeying {
 		return
 	}
-	u.registration.keyed = true
+	u.registration.keyed, u.registration.secured, u.registration.rekeying = true, false, false
 	if u.roamer {
 		kamf = u.registration.visit.kamf
 	}

@@ -59,7 +59,10 @@ func (s *security) Code(c *wire.Codec) {
 	}
 }
 
-func (s *security) setKey(kamf [32]byte) { s.kamf, s.kint = kamf, [16]byte{} }
+// setKey starts a new context, with the same ngKSI and algorithms.
+func (s *security) setKey(kamf [32]byte) {
+	*s = security{kamf: kamf, ksi: s.ksi, nea: s.nea, nia: s.nia}
+}
 
 // capabilities is the value of a UE security capability element (TS 24.501 9.11.3.54): an octet each for NEA, NIA, and
 // perhaps EEA and EIA, whose highest bit is algorithm 0.

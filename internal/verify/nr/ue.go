@@ -125,6 +125,9 @@ func (u *UE) String() string {
 // Registered reports whether the UE holds itself to be registered.
 func (u *UE) Registered() bool { return u.state >= registered }
 
+// HasKeys reports whether it has taken a NAS security context.
+func (u *UE) HasKeys() bool { return u.keys != nil }
+
 // Connected reports whether it has a radio connection.
 func (u *UE) Connected() bool { return u.rrc != nil }
 

@@ -164,3 +164,22 @@ func TestAUEIsNotSentAwayBecauseItsEdgeIsSecondsBehind(t *testing.T) {
 		s.require(a.handset.radio.(*nrUE).Sessions == 1, "the UE has a new session")
 	})
 }
+
+// Bug 1051. A home gives an edge the keys before the attach is in its log.
+func TestARegistrationOutlivesTheLeaderThatGaveItsKeys(t *testing.T) {
+	stage(t, "the attach dies with that leader", 4, withWholeEdges(), func(s scene) {
+		s.registered(planeA)
+		a := s.provisioned(planeA)
+		a.standard = true
+		leader := s.leaderOf(a.home)
+		s.switchOn(a).attach()
+		u := a.handset.radio.(*nrUE)
+		s.within(second, "the UE answers its challenge", func() bool { return u.SQN != 0 })
+		s.loseMessages(a.home.Core(), a.home.Core())
+		s.within(second, "it has its keys", u.HasKeys)
+		leader.kill(diskKept)
+		s.intercept = nil
+		s.servedBy(a, planeA, 8*second)
+		s.require(u.MMCause == 0, "it was rejected first: %v", u.UE)
+	})
+}
