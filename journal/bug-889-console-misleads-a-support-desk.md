@@ -9,7 +9,7 @@
 | A top-up of 10,400 MB read "10 GB". | Amounts had two digits. | Credit is written in exact megabytes. | `TestCreditIsWrittenExactly` |
 | The history stayed as it was after a change on the same page. | It was read once, and had no date. | It is read again after each such change, and says when. | `TestTheHistoryFollowsAChangeAndSaysItsAge` |
 | A whole number that begins 20 others was not listed. | The list has the first 20 matches. | A full list also asks for whole matches, by the new parameter `whole`, and puts them first. | `TestAWholeNumberIsFoundThoughItBeginsManyOthers` |
-| A clean detach while the far end sent was "Call dropped". | A gateway does not learn of a detach. | A silence that only a gateway saw, within 1 s of a detach, is no drop. | `TestAHistoryHasEachDropWithItsTimePlaceAndCause` |
+| A clean detach while the far end sent was "Call dropped". | A gateway does not learn of a detach. | A silence that only a gateway saw, within 1 s of a detach, is no drop. | `TestEachDropIsToldOnceWithItsCause` |
 
 The four tests of the page run in Chromium.
 

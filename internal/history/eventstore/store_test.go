@@ -249,7 +249,7 @@ func TestEveryReaderGetsWordOfShedEvents(t *testing.T) {
 	shed := event.Event{Kind: event.Shed, UnixMs: monday, LengthMs: 5000}
 	s.Record(shed)
 	for _, imsi := range []session.IMSI{{}, imsiOf(1)} {
-		if page := read(t, s, event.Query{Span: event.Span{From: monday, Until: monday + 1}, IMSI: imsi, Limit: 9}); !slices.Equal(page.Events, []event.Event{shed}) {
+		if page := read(t, s, event.Query{Span: event.Span{From: monday, Until: monday + 1}, IMSI: imsi, ServedBy: 7, Limit: 9}); !slices.Equal(page.Events, []event.Event{shed}) {
 			t.Errorf("a reader of %q gets %+v", imsi, page.Events)
 		}
 	}

@@ -28,17 +28,19 @@ func TestEachDropIsToldOnceWithItsCause(t *testing.T) {
 		events []event.Event
 		want   []Cause
 	}{
-		"a core that the ground heard":   {[]event.Event{lost, silent, outage(2, at-100), outage(1, at-5000), outage(1, at+500)}, []Cause{Radio}},
-		"one that it did not":            {[]event.Event{lost, silent, outage(1, at-100)}, []Cause{CoreDown}},
-		"a phone that never came back":   {[]event.Event{unheard, outage(1, at-100)}, []Cause{CoreDown}},
-		"a dead target":                  {[]event.Event{silence(at, 400, session.SymptomHandover), outage(2, at-100)}, []Cause{CoreDown}},
-		"a paused replica's late copy":   {[]event.Event{datedLate, silent}, []Cause{Radio}},
-		"two in one call":                {[]event.Event{silent, silence(at+2000, 400, session.SymptomUplinkLost)}, []Cause{Radio, Loss}},
-		"pauses":                         {[]event.Event{unheard, silence(at, 800, session.SymptomMuted), silence(at+9000, 500, session.SymptomUnheard)}, []Cause{Muted, Muted}},
-		"a pause in which frames go":     {[]event.Event{lost, silence(at, 800, session.SymptomMuted)}, []Cause{Loss}},
-		"an old phone without credit":    {[]event.Event{unheard, {Kind: event.CreditOut, IMSI: somebody, UnixMs: at + 900}}, []Cause{NoCredit}},
-		"an old phone that was barred":   {[]event.Event{unheard, {Kind: event.Changed, Action: admin.Bar, IMSI: somebody, UnixMs: at - 50}}, []Cause{Barred}},
-		"another's bar explains nothing": {[]event.Event{unheard, {Kind: event.Changed, Action: admin.Bar, IMSI: session.IMSI{'2'}, UnixMs: at - 50}}, []Cause{Unheard}},
+		"a core that the ground heard":     {[]event.Event{lost, silent, outage(2, at-100), outage(1, at-5000), outage(1, at+500)}, []Cause{Radio}},
+		"one that it did not":              {[]event.Event{lost, silent, outage(1, at-100)}, []Cause{CoreDown}},
+		"a phone that never came back":     {[]event.Event{unheard, outage(1, at-100)}, []Cause{CoreDown}},
+		"a dead target":                    {[]event.Event{silence(at, 400, session.SymptomHandover), outage(2, at-100)}, []Cause{CoreDown}},
+		"a paused replica's late copy":     {[]event.Event{datedLate, silent}, []Cause{Radio}},
+		"two in one call":                  {[]event.Event{silent, silence(at+2000, 400, session.SymptomUplinkLost)}, []Cause{Radio, Loss}},
+		"pauses":                           {[]event.Event{unheard, silence(at, 800, session.SymptomMuted), silence(at+9000, 500, session.SymptomUnheard)}, []Cause{Muted, Muted}},
+		"a pause in which frames go":       {[]event.Event{lost, silence(at, 800, session.SymptomMuted)}, []Cause{Loss}},
+		"an old phone without credit":      {[]event.Event{unheard, {Kind: event.CreditOut, IMSI: somebody, UnixMs: at + 900}}, []Cause{NoCredit}},
+		"an old phone that was barred":     {[]event.Event{unheard, {Kind: event.Changed, Action: admin.Bar, IMSI: somebody, UnixMs: at - 50}}, []Cause{Barred}},
+		"a detach while the far end talks": {[]event.Event{unheard, {Kind: event.Ended, Detached: true, IMSI: somebody, UnixMs: at + 60}}, nil},
+		"a detach long after a drop":       {[]event.Event{unheard, {Kind: event.Ended, Detached: true, IMSI: somebody, UnixMs: at + 4000}}, []Cause{Unheard}},
+		"another's bar explains nothing":   {[]event.Event{unheard, {Kind: event.Changed, Action: admin.Bar, IMSI: session.IMSI{'2'}, UnixMs: at - 50}}, []Cause{Unheard}},
 	} {
 		var got []Cause
 		for _, d := range Drops(Merge(slices.Concat(c.events, c.events))) {

@@ -49,7 +49,6 @@ func TestAHistoryHasEachDropWithItsTimePlaceAndCause(t *testing.T) {
 			s.gateways[0].kill()
 			s.after(10*second, s.gateways[0].start)
 		}, timeline.Gateway},
-		"a detach while the far end talks": {func(_ scene, a *subscriber) { a.handset.detach() }, ""},
 		"a dead gateway": {func(s scene, _ *subscriber) {
 			s.gateways[0].kill()
 			s.after(second, s.gateways[0].start)
