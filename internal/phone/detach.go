@@ -92,5 +92,5 @@ func (p *phone) askToDetach() {
 	if p.usage.hasUnsaved() {
 		p.report()
 	}
-	p.signal(p.node, &radio.Leave{Detach: true, Spent: p.wallet.credit.Spent})
+	p.signal(p.node, &radio.Leave{Detach: true, Spent: p.provenSpend()})
 }

@@ -140,7 +140,7 @@ func (p *phone) forget() {
 	}
 	p.bySession.Delete(p.id)
 	p.keepTextKey()
-	p.wallet.endSession(p.id, &p.last)
+	p.wallet.endSession(p.id, p.provenSpend(), &p.last)
 	p.state, p.id, p.address, p.epoch, p.fence, p.version = idle, 0, 0, 0, 0, 0
 	p.attaching, p.cipher, p.flows, p.quit = nil, radio.Cipher{}, nil, false
 	p.contact, p.legs, p.transfer = contact{deafUntil: p.deafUntil}, legs{}, transfer{}

@@ -262,7 +262,7 @@ func (p *phone) takeStatus(from Stamp, m *radio.Status, newEpoch bool) {
 	if p.flows != nil && p.wallet.profile.Grants(session.Free) != hadFree { // a packet costs what it did when its user sent it, or is lost
 		p.flows.numberNothingAgain()
 	}
-	barred, noCredit := p.wallet.profile.Barred, p.wallet.outOfCredit()
+	barred, noCredit := p.wallet.profile.Barred, p.wallet.saysNoCredit(p)
 	changed := from.Version != p.version || barred != p.barred || noCredit != p.noCredit
 	p.version, p.barred, p.noCredit = from.Version, barred, noCredit
 	p.heardFrom(from.Node)

@@ -119,7 +119,7 @@ func (p *phone) moveTo(g session.Grant, pass radio.Pass) {
 }
 
 func (p *phone) activation() *radio.Activate {
-	m := &radio.Activate{Pass: p.pass, Spent: p.wallet.credit.Spent, Taken: p.taken(frame.Voice, frame.Data)}
+	m := &radio.Activate{Pass: p.pass, Spent: p.provenSpend(), Taken: p.taken(frame.Voice, frame.Data)}
 	if p.flows != nil && p.flows.received != nil {
 		m.Received = p.flows.received.Bytes
 	}

@@ -97,13 +97,24 @@ func (p *phone) spentOn(n *count) bool {
 	return p.wallet.profile.Prepaid && n != nil && n.Kind == session.Received && n.Account == session.Account{Session: p.id, Credit: p.wallet.credit.Spent.CreditVersion}
 }
 
-// leaveOpen has a report call the unproven part of its spend open, since a core never lowers a spend.
+// provenSpend returns the spend that a core may be told, since it never lowers one.
+func (p *phone) provenSpend() session.Spend {
+	spent := p.wallet.credit.Spent
+	if p.flows != nil && p.spentOn(p.flows.received) {
+		spent.Bytes -= p.unprovenOf(p.flows.received)
+	}
+	return spent
+}
+
+// leaveOpen has a report call the unproven part of its spend open. A report follows each proof,
+// so this is also where credit runs out that had ended in unproven bytes.
 func (p *phone) leaveOpen(m *radio.Report) {
-	if p.flows == nil || !p.spentOn(p.flows.received) {
+	if p.relayed == nil || p.flows == nil || !p.spentOn(p.flows.received) {
 		return
 	}
+	p.wallet.balance(p)
+	m.Spent = p.provenSpend()
 	if bytes := p.unprovenOf(p.flows.received); bytes > 0 {
-		m.Spent.Bytes -= bytes
 		m.Open.Credit = p.wallet.profile.CreditVersion
 		m.Open.Bytes += bytes
 	}
@@ -127,5 +138,6 @@ func (b *Beam) WriteOff(now mono.Time, i Index, path *Path, round uint64) {
 		}
 	}
 	u.rises = slices.DeleteFunc(u.rises, lost)
+	p.wallet.tellOfCredit(p)
 	p.outdate() // books can only raise a checkpoint's counts
 }

@@ -39,6 +39,8 @@ type walletHost interface {
 	noteSender
 	sessionID() session.ID
 	toldNoCredit() bool
+	isRelayed() bool
+	hasUnproven() bool
 	refreshStatus()
 	expect(within time.Duration)
 	outdate()
@@ -106,7 +108,10 @@ func (w *wallet) spend(host walletHost, bytes uint64) {
 }
 
 // unspend takes back bytes that no report has called spent: see unproven.go.
-func (w *wallet) unspend(bytes uint64) { w.credit.Spent.Bytes -= bytes }
+func (w *wallet) unspend(bytes uint64) {
+	w.credit.Spent.Bytes -= bytes
+	w.shortAt = 0
+}
 
 // refund notes open bytes that never will be.
 func (w *wallet) refund(host walletHost, bytes uint64) {
@@ -116,13 +121,13 @@ func (w *wallet) refund(host walletHost, bytes uint64) {
 		w.refunded = true
 		host.reportBy(host.clock().Add(reportAfter))
 	}
-	if host.toldNoCredit() && !w.outOfCredit() {
+	if host.toldNoCredit() && !w.saysNoCredit(host) {
 		host.refreshStatus()
 	}
 }
 
 // balance follows a change of the figures. What a core has stated may include the open bytes, but
-// the rest of it is spent. Once nothing is open the credit can run out, and the core is then told.
+// the rest of it is spent. Once nothing is open or unproven the credit can run out, and the core is then told. That is final.
 func (w *wallet) balance(host walletHost) {
 	profile := &w.profile
 	if !profile.Prepaid {
@@ -133,14 +138,18 @@ func (w *wallet) balance(host walletHost) {
 		w.credit.Add(profile, w.told-spent-w.open)
 	}
 	stopped := w.credit.Spent.CreditVersion == profile.CreditVersion && w.credit.Spent.ShortOf >= profile.AllowanceBytes
-	if !stopped && w.open == 0 && (w.shortAt != 0 || w.credit.Left(profile) == 0) {
+	switch {
+	case stopped || w.open > 0 || w.shortAt == 0 && w.left() > 0:
+	case host.hasUnproven():
+		w.tellOfCredit(host)
+	default:
 		w.credit.Stop(profile)
 		host.reportBy(host.clock())
 		host.expect(signalPatience)
 	}
 }
 
-// outOfCredit reports what the phone's user is told. The crumbs that come back at the very end are used without a word.
+// outOfCredit reports whether the credit has ended, but for the crumbs that may come back at the very end.
 func (w *wallet) outOfCredit() bool {
 	const crumbs = 4 * session.MTU
 	if w.profile.Grace { // its home is about to slow it
@@ -149,9 +158,15 @@ func (w *wallet) outOfCredit() bool {
 	return w.dry() || w.shortAt != 0 || w.ranOut && w.left() < crumbs
 }
 
+// saysNoCredit reports what the phone's user is told. A native phone uses the crumbs without a word.
+// A standard UE could not, since its edge ends the PDU session at that word.
+func (w *wallet) saysNoCredit(host walletHost) bool {
+	return w.outOfCredit() && (!host.isRelayed() || w.dry() || w.shortAt != 0 && w.open == 0)
+}
+
 // tellOfCredit asks for the Status with which the user is told that the credit has run out, or come back. It reports whether one is needed.
 func (w *wallet) tellOfCredit(host walletHost) bool {
-	news := w.outOfCredit() != host.toldNoCredit()
+	news := w.saysNoCredit(host) != host.toldNoCredit()
 	if news {
 		host.refreshStatus()
 	}
@@ -176,10 +191,12 @@ func (w *wallet) takeProfile(host walletHost, m *radio.Status) {
 }
 
 // endSession empties the wallet at the end of a session, or of an attempt at one. It leaves the figures in last, for the next attach to state.
-func (w *wallet) endSession(id session.ID, last *session.LastSpend) {
+// Spend that is not proven counts as open.
+func (w *wallet) endSession(id session.ID, proven session.Spend, last *session.LastSpend) {
 	switch credit := w.profile.CreditVersion; {
 	case w.profile.Prepaid:
-		*last = session.LastSpend{Session: id, CreditVersion: credit, Bytes: w.credit.Spent.Under(credit), Open: w.open}
+		unproven := w.credit.Spent.Under(credit) - proven.Under(credit)
+		*last = session.LastSpend{Session: id, CreditVersion: credit, Bytes: proven.Under(credit), Open: w.open + unproven}
 	case w.profile.Version != 0:
 		*last = session.LastSpend{}
 	case id != 0: // the home may have begun it

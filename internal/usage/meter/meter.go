@@ -44,6 +44,7 @@ type Meter struct {
 	// drawn is what had been spent when the Meter began under this credit version, and half of what it has carried since.
 	drawn        uint64
 	unsaved      bool
+	stopped      bool   // by the phone's latest report, at the present allowance
 	mibAtReading uint16 // of what it had carried; it wraps
 	unconfirmed  uint32 // see session.Unconfirmed; this is the part that went to gateways
 	credit       Credit
@@ -82,6 +83,7 @@ func (m *Meter) Follow(h *session.Held) {
 	if !sameCap(&h.Profile.Service, &m.profile.Service) {
 		m.policy.data = nil
 	}
+	m.stopped = m.stopped && h.Profile.CreditVersion == m.profile.CreditVersion && h.Profile.AllowanceBytes == m.profile.AllowanceBytes
 	m.profile = h.Profile
 	m.Inherit(h.Spent)
 }
@@ -181,6 +183,7 @@ func (m *Meter) Report(id session.ID, r *radio.Report, counter uint32) {
 	if r.Number < m.report {
 		return
 	}
+	m.stopped = r.Spent.CreditVersion == m.profile.CreditVersion && r.Spent.ShortOf == m.profile.AllowanceBytes
 	was := m.branch(id)
 	m.report, m.counts, m.unsaved = r.Number, append(m.counts[:0], r.Counts...), true
 	toPhones := min(r.Open.ToPhones, r.Open.Bytes)
@@ -248,7 +251,7 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	tell(session.CarriedToPhones, session.VoiceShare, m.toPhones[frame.Voice])
 	tell(session.CarriedToPhones, session.DataShare(replica), m.toPhones[frame.Data])
 	if m.profile.Prepaid {
-		tell(session.Unreported, uint64(replica), session.UnreportedFigure(m.report, m.downlink.unreported()))
+		tell(session.Unreported, uint64(replica), session.UnreportedFigure(m.report, m.unreported()))
 		tell(session.Unconfirmed, uint64(replica), session.UnreportedFigure(m.report, uint64(m.unconfirmed)))
 	}
 	if m.sentToPhones > 0 { // also if it is postpaid: it may be given a balance, which has paid for none of those
@@ -256,6 +259,15 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	}
 	m.unsaved, m.mibAtReading = false, m.carriedMiB()
 	return session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Address: h.Address, Warrant: h.Warrant, Spent: m.Spent(), Counts: counts, Report: m.report}
+}
+
+// unreported returns the most downlink that the phone may have taken beyond its reports. One that has reported that it
+// has stopped at this allowance takes nothing more, though it acknowledges nothing either.
+func (m *Meter) unreported() uint64 {
+	if m.stopped {
+		return 0
+	}
+	return m.downlink.unreported()
 }
 
 // Draft returns the phone's latest report, for the log to keep until the next Reading.

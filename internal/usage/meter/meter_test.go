@@ -354,3 +354,22 @@ func TestTheHomeIsToldAtOnceWhenTheGraceBegins(t *testing.T) {
 		}
 	}
 }
+
+// Bug 946.
+func TestNothingIsHeldForThePacketThatDidNotFit(t *testing.T) {
+	r := newReplica(1000)
+	unreported := func() uint64 {
+		_, bytes := session.SplitUnreported(r.word(session.Unreported)[2])
+		return bytes
+	}
+	r.down(frame.Data, 1300)
+	before := unreported()
+	r.hear(radio.Report{Spent: session.Spend{CreditVersion: 1, ShortOf: 1000}})
+	stopped := unreported()
+	r.held.Profile.AllowanceBytes += 5000
+	r.Follow(&r.held)
+	r.down(frame.Data, 500)
+	if toppedUp := unreported(); before != 1300 || stopped != 0 || toppedUp < 500 {
+		t.Errorf("%d bytes are unreported, %d once it has stopped, and %d after a top-up", before, stopped, toppedUp)
+	}
+}

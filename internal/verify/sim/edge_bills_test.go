@@ -65,3 +65,29 @@ func TestASenderPaysOnceThoughAPausedTargetCommitsAfterAThirdEdge(t *testing.T) 
 		s.checkBills()
 	})
 }
+
+// Bug 893.
+func TestCreditThatRanOutInPacketsForADeadGNBComesBack(t *testing.T) {
+	stage(t, "and then runs out for good", 3, withWholeEdges(), func(s scene) {
+		const balance = 20_000
+		a, packets := s.registered(planeA), flow{bytes: 1100, every: 5 * ms}
+		s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: balance})
+		s.run(second)
+		greeting := s.converse(a, nil, voiceFlow)
+		s.run(200 * ms)
+		s.hush(greeting)
+
+		for _, dead := range []bool{true, false} {
+			a.holder.gnbDead = dead
+			download := &talk{}
+			s.stream(download, nil, a, packets)
+			s.run(second)
+			s.hush(download)
+			a.holder.gnbDead = false
+			s.run(15 * second)
+		}
+		s.requireExactBills()
+		used := a.up.taken + a.down.taken
+		s.require(used+uint64(packets.bytes) > balance && used <= balance, "it could use %d bytes", used)
+	})
+}
