@@ -1,6 +1,6 @@
 # One owner for the parts of a balance
 
-**The problem.** A balance was one sum, with the month, the bundles, the debt and the holds kept beside it. Each of seven operations had to remember each of those, and most forgot one: bugs 861 to 865, 869 and 1000.
+**The problem.** A balance was one sum, with the month, the bundles, the debt and the holds kept beside it. Each of seven operations had to remember each of those, and most forgot one: bugs 861 to 865, 869 and 967.
 
 Now `balance.Parts` has the parts, and the balance is their sum. A home opens a copy, changes it and commits it. The commit alone makes notices, ends an overdraft and revises the holds.
 A row stores no lasting credit: that is its balance less the rest. So old snapshots, parcels and backups need only one conversion, which is to have the month and the bundles pay any debt.

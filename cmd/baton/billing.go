@@ -162,17 +162,7 @@ func waiting(ctx context.Context, c *client.Client) (map[string]uint64, error) {
 	if err := c.Follow(ctx); err != nil {
 		return nil, err
 	}
-	records := map[string]uint64{}
-	for _, home := range c.Topology().Homes {
-		page, err := c.ReadLedger(ctx, home, 0, 1)
-		if err != nil {
-			return nil, err
-		}
-		for _, cursor := range page.Cursors {
-			records[cursor.Consumer] += page.Holes.Count(page.End) - page.Holes.Count(cursor.Position)
-		}
-	}
-	return records, nil
+	return charging.Waiting(ctx, c)
 }
 
 func billingConsumersCommand(dir *string) *cobra.Command {
@@ -219,7 +209,7 @@ func billingShowCommand(dir *string) *cobra.Command {
 			// Every home is read: a deleted subscriber has none, and may still have records.
 			var adding sync.Mutex
 			failures := fanout.Map(c.Topology().HomesEver(imsi), func(home session.ShardID) error {
-				return charging.Peek(cmd.Context(), c, home, func(page admin.LedgerPage) error {
+				return charging.PeekUnexported(cmd.Context(), c, home, imsi, func(page admin.LedgerPage) error {
 					adding.Lock()
 					defer adding.Unlock()
 					for i := range page.Records {

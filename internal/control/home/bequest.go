@@ -9,13 +9,14 @@ import (
 	"baton/internal/base/quota"
 	"baton/internal/base/wire"
 	"baton/internal/history/assignment"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
 // A home that gives away its last slot may be retired. So its heir gets what others would still ask it for: the notes of the
-// sessions that it has issued, the names of the requests that it has answered, and its register of addresses.
-// Its ledger stays, since consumers have positions in that.
+// sessions that it has issued, the requests that it has answered, and its register of addresses.
+// Its ledger stays, since consumers have positions in that. The removal notes its end: see federation.RemovedLedger.
 
 // bequest is one message of all that a home sends its heir.
 type bequest struct {
@@ -63,7 +64,7 @@ func (rh *rehoming) bequeath(answered Answered) {
 	sent.requests = max(sent.requests, answered.Forgotten)
 	unsent := answered.Names[sent.requests-answered.Forgotten:]
 	if some := unsent[:min(len(unsent), quota.Looks())]; len(some) > 0 {
-		m.requests = append(m.requests, requestNames{home: rh.self, names: some})
+		m.requests = append(m.requests, requestNames{home: rh.self, names: some, answers: rh.answersTo(some, answered)})
 		sent.requests += uint64(len(some))
 	}
 	if sent.notes == len(all.order) && len(unsent) <= quota.Looks() {
@@ -77,6 +78,16 @@ func (rh *rehoming) bequeath(answered Answered) {
 		}
 	}
 	rh.consign(rh.layout.Heir, m, nil)
+}
+
+func (rh *rehoming) answersTo(names []uint64, answered Answered) (answers [][]byte) {
+	if !rh.AtLevel(level.V5) {
+		return nil
+	}
+	for _, name := range names {
+		answers = append(answers, answered.ByName[name])
+	}
+	return answers
 }
 
 func (rh *rehoming) inherit(m *bequest) {
@@ -95,24 +106,40 @@ func (rh *rehoming) inherit(m *bequest) {
 type Answered struct {
 	Forgotten uint64
 	Names     []uint64
+	ByName    map[uint64][]byte // their answers, where those are kept
 }
 
-// requestNames is some of another home's. Once that has been removed, a repeat of one is in doubt, and is not carried out again.
+// requestNames is some of another home's. Once that has been removed, a repeat of one gets its answer here, and is not carried out again.
 type requestNames struct {
-	home  session.ShardID
-	names []uint64
-	at    time.Duration // when they came, by the clock of this home's requests
+	home    session.ShardID
+	names   []uint64
+	answers [][]byte      // beside names; none below level 5
+	at      time.Duration // when they came, by the clock of this home's requests
 }
 
 func (r *requestNames) code(c *wire.Codec) {
 	wire.Int(c, &r.home)
 	wire.Ints(c, &r.names)
 	wire.Int(c, &r.at)
+	if c.Since(5) {
+		wire.List(c, &r.answers, codeCopy)
+	}
 }
 
-// AnsweredByRemovedHome reports whether a home that this one is the heir of, and that nobody can ask any more, has answered a request.
-func (rh *rehoming) AnsweredByRemovedHome(name uint64, gone func(session.ShardID) bool) bool {
-	return slices.ContainsFunc(rh.requests, func(r requestNames) bool { return gone(r.home) && slices.Contains(r.names, name) })
+// InheritedAnswer reports whether a home that this one is the heir of has answered a request. The answer is empty if it was not kept.
+func (rh *rehoming) InheritedAnswer(home session.ShardID, name uint64) (answer []byte, answered bool) {
+	for _, r := range rh.requests {
+		if r.home != home {
+			continue
+		}
+		switch i := slices.Index(r.names, name); {
+		case i >= len(r.answers):
+			return nil, true
+		case i >= 0:
+			return r.answers[i], true
+		}
+	}
+	return nil, false
 }
 
 // setClock dates what has come since the last request, and drops the names that no repeat can have any more.

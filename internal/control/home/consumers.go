@@ -22,8 +22,8 @@ type consumers struct {
 	*env
 
 	cursors     []admin.Cursor
-	cursorsKept bool        // one has been committed under the present rules
-	forgotten   []string    // the latest consumers to have been ended
+	cursorsKept bool // one has been committed under the present rules
+	forgotten   forgottenConsumers
 	holes       admin.Holes // the positions that were skipped after a loss
 }
 
@@ -150,5 +150,21 @@ func (cs *consumers) skip(ledger *billing.Ledger, positions uint64) {
 func (cs *consumers) code(c *wire.Codec) {
 	wire.List(c, &cs.cursors, (*admin.Cursor).Code)
 	c.Bool(&cs.cursorsKept)
-	wire.List(c, &cs.forgotten, func(name *string, c *wire.Codec) { c.String(name) })
+	cs.forgotten.Code(c)
+}
+
+// forgottenConsumers names the latest to have been ended.
+type forgottenConsumers []string
+
+func (f *forgottenConsumers) Code(c *wire.Codec) {
+	wire.List(c, (*[]string)(f), func(name *string, c *wire.Codec) { c.String(name) })
+}
+
+// learnForgotten is for a new home. A consumer that has a cursor here already has begun again.
+func (cs *consumers) learnForgotten(names *forgottenConsumers) {
+	for _, name := range *names {
+		if placeOf(cs.cursors, name) < 0 {
+			cs.forgotten = withMember(cs.forgotten, name)
+		}
+	}
 }

@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -92,7 +93,7 @@ func (s *State) SetLayout(l federation.HomeLayout) bool {
 	s.layout, s.prefix = l, max(s.prefix, l.Prefix)
 	s.Addresses.setPools(pools)
 	s.Addresses.cede()
-	s.Plans.briefNewHomes(old.Homes)
+	s.briefNewHomes(old.Homes)
 	if l.Reanchoring != old.Reanchoring {
 		s.reanchoring.beginStep()
 	}
@@ -173,4 +174,19 @@ func (as *addresses) blockOf(a session.Address) *federation.Allotment {
 		}
 	}
 	return nil
+}
+
+// briefNewHomes has the first home tell those that the last version of the layout lacked what the operator has told all the others.
+func (s *State) briefNewHomes(known []session.ShardID) {
+	for _, home := range s.layout.Homes {
+		if s.self != s.layout.Homes[0] || slices.Contains(known, home) {
+			continue
+		}
+		for _, p := range s.Plans.List() {
+			s.Plans.feedDefinition(home, &p)
+		}
+		if len(s.Consumers.forgotten) > 0 && s.AtLevel(level.V5) {
+			s.Feeds.send(home, &s.Consumers.forgotten, true)
+		}
+	}
 }

@@ -116,18 +116,6 @@ func (ps *plans) feedDefinition(home session.ShardID, p *admin.Plan) {
 	ps.feeds.feed(home, entry, true)
 }
 
-// briefNewHomes has the keeper feed every plan to the homes that the last version of the layout lacked.
-func (ps *plans) briefNewHomes(known []session.ShardID) {
-	for _, home := range ps.layout.Homes {
-		if ps.self != ps.layout.Homes[0] || slices.Contains(known, home) {
-			continue
-		}
-		for _, p := range ps.List() {
-			ps.feedDefinition(home, &p)
-		}
-	}
-}
-
 // definedTariff returns the Tariff that a definition leaves a plan with.
 func (ps *plans) definedTariff(r *admin.DefinePlan) (t session.Tariff, err error) {
 	plan, given := ps.named(r.Plan.Name), &r.Plan.Tariff

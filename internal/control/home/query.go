@@ -115,7 +115,7 @@ func (pv *provisioning) info(sub *subscriber) admin.SubscriberInfo {
 	if sub.deleted {
 		info.TopUps = pv.topUps.count(sub.imsi)
 	}
-	if l := pv.sessions.Get(sub.latest); l != nil {
+	if l := pv.sessions.Get(sub.latest); l != nil && !pv.books.isOfLastHolder(l) {
 		info.Session = admin.SessionInfo{
 			ID: l.id, Address: l.address, Owner: l.owner, Epoch: l.epoch,
 			Target: l.grant.Target, TargetEpoch: l.grant.Epoch, Recalled: l.recalled,
@@ -123,4 +123,9 @@ func (pv *provisioning) info(sub *subscriber) admin.SubscriberInfo {
 		}
 	}
 	return info
+}
+
+// isOfLastHolder reports whether a session was terminated before its subscriber's credit version began, as by the deletion of an earlier one with that IMSI.
+func (bk *books) isOfLastHolder(l *liveSession) bool {
+	return l.terminated && !bk.tabs.Get(l.id).MayKnowBalance(l.epoch)
 }

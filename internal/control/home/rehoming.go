@@ -93,7 +93,7 @@ func codeCopy(data *[]byte, c *wire.Codec) {
 var betweenHomes = wire.NewUnion(
 	&parcel{}, &forwarded{}, &forwardedReceipts{}, &cleared{}, &flushed{}, &allGiven{},
 	&cededPool{}, &returnedAddress{}, &bequest{}, &attestation{}, &forwardedText{},
-)
+).Since(5, &forgottenConsumers{})
 
 // fragmentBytes keeps a feed's entries far below the size of a log entry, however much a subscriber has.
 const fragmentBytes = 32 << 10
@@ -147,6 +147,8 @@ func (rh *rehoming) FedFragment(from session.ShardID, f *peer.FormattedFragment,
 		rh.addresses.release(*m)
 	case *bequest:
 		rh.inherit(m)
+	case *forgottenConsumers:
+		rh.consumers.learnForgotten(m)
 	case *attestation:
 		b.takeAttestation(from, m)
 	default:

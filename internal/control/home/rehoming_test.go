@@ -69,7 +69,7 @@ func (f *fixture) confirm(shards ...session.ShardID) {
 }
 
 func (p *pair) give() {
-	p.Rehoming.Give(&Give{Takers: []session.ShardID{otherGround}}, Answered{Names: []uint64{77}})
+	p.Rehoming.Give(&Give{Takers: []session.ShardID{otherGround}}, Answered{Names: []uint64{77}, ByName: map[uint64][]byte{77: []byte("barred")}})
 	deliver(p.fixture, p.taker)
 }
 
@@ -252,11 +252,14 @@ func TestAnHeirKnowsWhatItsForerunnerDid(t *testing.T) {
 	p := newPair(t)
 	l := p.attach(source)
 	p.giveEverything()
-	removed := func(session.ShardID) bool { return true }
 	p.taker.SetClock(time.Hour)
-	p.require(p.taker.Rehoming.AnsweredByRemovedHome(77, removed) && !p.taker.Rehoming.AnsweredByRemovedHome(78, removed), "a repeat is not told from a new request")
+	answer, repeat := p.taker.Rehoming.InheritedAnswer(self, 77)
+	_, another := p.taker.Rehoming.InheritedAnswer(self, 78)
+	p.require(string(answer) == "barred", "a repeat is answered %q", answer) // bug 883
+	p.require(repeat && !another, "a repeat is not told from a new request")
 	p.taker.SetClock(2*time.Hour + admin.KeyLifetime)
-	p.require(!p.taker.Rehoming.AnsweredByRemovedHome(77, removed), "the names are kept for ever")
+	_, repeat = p.taker.Rehoming.InheritedAnswer(self, 77)
+	p.require(!repeat, "the names are kept for ever")
 
 	var kinds []assignment.Kind
 	page, _ := p.taker.Assignments.View().Find(l.address)
@@ -325,4 +328,13 @@ func TestAKeptCountIsBilledThoughItsAnchorHasPartedSince(t *testing.T) {
 	}
 	deliver(p.fixture, p.taker)
 	p.require(p.taker.sub().balance() == 10_000-700, "the balance is %d", p.taker.sub().balance())
+}
+
+// Bug 884.
+func TestANewHomeRefusesTheConsumersThatWereForgotten(t *testing.T) {
+	p := newPair(t)
+	p.require(p.Consumers.CommitLedger(p.ledger, &admin.CommitLedger{Consumer: "old", Forget: true}) == nil, "it is not forgotten")
+	p.briefNewHomes([]session.ShardID{self})
+	deliver(p.fixture, p.taker)
+	p.require(p.taker.Consumers.CommitLedger(p.taker.ledger, &admin.CommitLedger{Consumer: "old"}) != nil, "it has a cursor at the new home")
 }

@@ -154,7 +154,7 @@ func (s *Shard) applyToHome(command wire.Coder, unixMs int64) bool {
 	case *home.Reclaim:
 		m.home.Mobility.Reclaim(c, unixMs)
 	case *home.Give:
-		m.home.Rehoming.Give(c, home.Answered{Forgotten: m.keyed.forgotten, Names: m.keyed.order})
+		m.home.Rehoming.Give(c, home.Answered{Forgotten: m.keyed.forgotten, Names: m.keyed.order, ByName: m.keyed.byName})
 		if s.lead != nil {
 			s.lead.home.Given()
 		}

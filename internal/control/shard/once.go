@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton/internal/base/wire"
-	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
@@ -70,23 +69,37 @@ func (m *machine) survey(r *admin.Survey, clock time.Duration, unixMs int64) any
 	if r.Key == "" {
 		return found
 	}
-	removed := func(home session.ShardID) bool { return slices.Contains(r.Removed, home) }
-	if !m.keyed.reaches(found.Since) || m.home.Rehoming.AnsweredByRemovedHome(partName(r.Key, 0), removed) {
+	found.Marked = m.keyed.has(markName(r.Key))
+	done, whole := partsDone(r.Key, func(name uint64) ([]byte, bool) { return m.keyed.byName[name], m.keyed.has(name) })
+	if !whole || !m.keyed.reaches(found.Since) {
 		return admin.InDoubt{}
 	}
-	found.Marked = m.keyed.has(markName(r.Key))
+	found.Done = done
+	for _, home := range r.Removed {
+		done, whole := partsDone(r.Key, func(name uint64) ([]byte, bool) { return m.home.Rehoming.InheritedAnswer(home, name) })
+		if !whole {
+			return admin.InDoubt{}
+		}
+		if len(done) > 0 {
+			found.Inherited = append(found.Inherited, admin.PartsDone{Home: home, Done: done})
+		}
+	}
+	return found
+}
+
+// partsDone returns one home's answers to the parts of a batch, and whether it has kept them all.
+func partsDone(key string, answerTo func(name uint64) ([]byte, bool)) (parts []admin.PartDone, whole bool) {
 	for {
-		answer, remembered := m.keyed.byName[partName(r.Key, len(found.Done))]
-		if !remembered {
-			break
+		answer, answered := answerTo(partName(key, len(parts)))
+		if !answered {
+			return parts, true
 		}
 		done, kept := admin.Answers.Decode(answer).(*admin.PartDone)
 		if !kept {
-			return admin.InDoubt{}
+			return nil, false
 		}
-		found.Done = append(found.Done, *done)
+		parts = append(parts, *done)
 	}
-	return found
 }
 
 // answerOperation says what an operation answered when it was carried out, or that this is in doubt.

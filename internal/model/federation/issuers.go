@@ -94,16 +94,21 @@ func (t *Topology) Rehomed(imsi session.IMSI, earlier, later session.ShardID) bo
 	if later < freshPrefix(0) || max(earlier, later) >= freshPrefix(len(l.Rehomings)) {
 		return later >= freshPrefix(0)
 	}
-	firstIssuer := func(prefix session.ShardID) session.ShardID {
-		if prefix < freshPrefix(0) {
-			return prefix
-		}
-		return l.Rehomings[prefix-freshPrefix(0)].To.ID()
-	}
 	return slices.ContainsFunc(l.Realms, func(realm Realm) bool {
 		homes := l.pastHomes(realm, t.directory.SlotOf(realm.Core, imsi).number())
-		return slices.Contains(homes, firstIssuer(earlier)) && slices.Contains(homes, firstIssuer(later))
+		return slices.Contains(homes, t.FirstIssuer(earlier)) && slices.Contains(homes, t.FirstIssuer(later))
 	})
+}
+
+// FirstIssuer returns the home that began the sessions with a prefix, or zero for a prefix that is newer than the file.
+func (t *Topology) FirstIssuer(prefix session.ShardID) session.ShardID {
+	switch {
+	case prefix < freshPrefix(0):
+		return prefix
+	case prefix >= freshPrefix(len(t.layout.Rehomings)):
+		return 0
+	}
+	return t.layout.Rehomings[prefix-freshPrefix(0)].To.ID()
 }
 
 // pastHomes lists every shard that has held a slot, or is about to.

@@ -35,6 +35,8 @@ type Layout struct {
 	InheritedRehomings int `yaml:"inherited_rehomings,omitempty"`
 	// InheritedLoans says that a restore may have given a home's subscribers fixed addresses of another's blocks. It needs level 5.
 	InheritedLoans bool `yaml:"inherited_loans,omitempty"`
+	// RemovedLedgers only grows. It needs level 5.
+	RemovedLedgers []RemovedLedger `yaml:"removed_ledgers,omitempty"`
 	// RemovedHomes lists the homes that have taken their subscribers' histories with them. It needs level 5.
 	RemovedHomes []RemovedHome `yaml:"removed_homes,omitempty"`
 }

@@ -90,7 +90,7 @@ func (l *Layout) belowLevel5() *Layout {
 	}
 	old := *l
 	old.Rehomings, old.InheritedLoans = slices.Clone(l.Rehomings), false
-	old.RemovedHomes = nil
+	old.RemovedHomes, old.RemovedLedgers = nil, nil
 	for i := range old.Rehomings {
 		old.Rehomings[i].Unused = 0
 	}

@@ -96,6 +96,9 @@ func (b *batch) askFormerHomes(ctx context.Context, shard session.ShardID) error
 		group.Go(func() error {
 			got, err := admin.Do(ctx, b.node, former, admin.Survey{Key: b.repeat.key, Age: b.repeat.age(), Removed: removed})
 			b.noteDone(former, &got)
+			for _, parts := range got.Inherited {
+				b.noteDone(parts.Home, &admin.Surveyed{Done: parts.Done})
+			}
 			if err == nil || b.hurried && !errors.Is(err, errForgotten) {
 				return nil
 			}

@@ -73,15 +73,29 @@ func (r *Reshaper) removeGrounds(ctx context.Context) error {
 	if err := r.awaitLastEntries(ctx, going); err != nil {
 		return err
 	}
+	without := t.Clone()
 	for _, shard := range slices.DeleteFunc(slices.Clone(going), func(s session.ShardID) bool { return !t.IsHome(s) }) {
 		if err := await(ctx, r.Machine.Patience, r.Say, func() error { return r.checkConsumed(ctx, shard) }); err != nil {
 			return err
 		}
+		ledger, err := r.Client.ReadLedger(ctx, shard, 0, 1)
+		if err != nil {
+			return err
+		}
+		without.EndLedger(shard, afterLastRecord(ledger))
 	}
-	without := t.Clone()
 	without.RemoveClosed(going)
 	without.NoteRemovedHomes(t, time.Now().UnixMilli())
 	return r.remove(ctx, without)
+}
+
+// afterLastRecord returns a ledger's end, or the start of any hole that it ends in.
+func afterLastRecord(ledger admin.LedgerPage) uint64 {
+	records := ledger.Holes.Count(ledger.End)
+	if records == 0 {
+		return 0
+	}
+	return ledger.Holes.Position(records-1) + 1
 }
 
 // awaitLastEntries waits until the shards that go have taken all that any other had for them, and then until they have passed that on.

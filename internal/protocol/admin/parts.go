@@ -45,6 +45,8 @@ type Survey struct {
 type Surveyed struct {
 	Held []SubscriberInfo
 	Done []PartDone // in the order of their numbers
+	// Inherited is what the Survey's removed homes had done, if the shard is their heir. It is from level 5.
+	Inherited []PartsDone
 	// Marked says that an attempt at the batch has looked here in vain, so another home may have its answers.
 	Marked bool
 	// Since is a time by the shard's own clock before which the batch was not sent.
@@ -59,6 +61,12 @@ type Surveyed struct {
 	RestoredUnixMs int64
 	// UnixMs is the present, by the same clocks. The previous release leaves it zero.
 	UnixMs int64
+}
+
+// PartsDone is what one home has done of a batch.
+type PartsDone struct {
+	Home session.ShardID
+	Done []PartDone
 }
 
 func (Part) answer() (a PartDone)   { return a }

@@ -85,12 +85,13 @@ type round struct {
 	store string              // what messages call it
 	only  *federation.Partner // whose records it takes, or nil for all
 
-	keys    []string        // of the store's positions, before any delivery
-	fresh   bool            // the store had no position
-	unbound bool            // it had some, and all in the ledgers of other federations
-	began   bool            // and has been given its first ones
-	alive   bool            // where it has no position, a `billing forget` was meant for an earlier store
-	listed  map[string]bool // the consumers of the ledgers that answered the survey
+	keys      []string        // of the store's positions, before any delivery
+	fresh     bool            // the store had no position
+	unbound   bool            // it had some, and all in the ledgers of other federations
+	began     bool            // and has been given its first ones
+	alive     bool            // where it has no position, a `billing forget` was meant for an earlier store
+	forgotten bool            // in a ledger where it has a position
+	listed    map[string]bool // the consumers of the ledgers that answered the survey
 
 	tenure, latest uint64 // the store's, and the highest that it knows of: see tenure.go
 }
@@ -131,7 +132,11 @@ func (c *Consumer) run(ctx context.Context, src Source, s store, called string, 
 		}
 	}
 	r.alive = r.fresh && c.Refill || r.outlivesForgetting(surveyed)
+	r.forgotten = r.wasForgotten(surveyed)
 	records, err := eachLedger(src, func(home session.ShardID) (uint64, error) { return deliver(r, home) })
+	if err == nil || !r.fresh { // a new store that has been refused must get no position
+		err = errors.Join(err, r.checkRemoved(ctx, s))
+	}
 	if err == nil {
 		*c = Consumer{Name: c.Name, Note: c.Note}
 	}
@@ -187,6 +192,11 @@ func (r *round) start(ctx context.Context, s store, surveyed map[session.ShardID
 		positions[r.key(ledger)] = r.takeUp(ledger, at.Committed)
 		return nil
 	})
+	for _, removed := range r.src.Topology().RemovedLedgers() {
+		if len(positions) > 0 {
+			positions[r.key(r.src.Topology().LedgerName(removed.Home.ID()))] = removed.End
+		}
+	}
 	r.keys, r.began = slices.Sorted(maps.Keys(positions)), true
 	return s.start(ctx, positions)
 }
@@ -197,15 +207,18 @@ func (r *round) hasPosition(home session.ShardID) bool {
 
 // outlivesForgetting reports whether the store has begun in this federation, and no ledger that it is in says that it has since been forgotten.
 func (r *round) outlivesForgetting(surveyed map[session.ShardID]admin.LedgerPage) bool {
-	homes := r.src.Topology().Homes
-	return r.began || slices.ContainsFunc(homes, r.hasPosition) &&
-		!slices.ContainsFunc(homes, func(home session.ShardID) bool { return r.hasPosition(home) && surveyed[home].Forgotten })
+	return r.began || slices.ContainsFunc(r.src.Topology().Homes, r.hasPosition) && !r.wasForgotten(surveyed)
+}
+
+func (r *round) wasForgotten(surveyed map[session.ShardID]admin.LedgerPage) bool {
+	return !r.began && slices.ContainsFunc(r.src.Topology().Homes, func(home session.ShardID) bool { return r.hasPosition(home) && surveyed[home].Forgotten })
 }
 
 // look returns a ledger's bounds. It undoes a `billing forget` for a take-over, and at a home that the store's first round has missed.
 func (r *round) look(ctx context.Context, home session.ShardID) (admin.LedgerPage, error) {
 	at, err := bounds(ctx, r.src, home)
 	switch {
+	case err == nil && r.forgotten && !r.TakeOver && !r.hasPosition(home): // a new home may not have heard
 	case err != nil || !at.Forgotten:
 		return at, err
 	case r.TakeOver || r.alive && !r.hasPosition(home):

@@ -14,6 +14,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"baton/internal/base/durable"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -252,6 +253,10 @@ func (f *Files) release(src Source) error {
 			err = os.Remove(f.hidden(l.name, part))
 		case l.state == ready:
 			err = durable.WriteFile(f.hidden(l.name, due), nil, 0o640)
+			isRemoved := slices.ContainsFunc(t.RemovedLedgers(), func(r federation.RemovedLedger) bool { return t.LedgerName(r.Home.ID()) == l.ledger })
+			if err == nil && isRemoved {
+				err = writePosition(f.positionPath(l.ledger), l.to)
+			}
 			if err == nil {
 				f.Note(fmt.Sprintf("Finishing %s, which an export from an earlier federation left hidden.", l.name))
 				err = f.show(l.name)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -63,8 +64,53 @@ func Peek(ctx context.Context, src Source, home session.ShardID, each func(admin
 	if err != nil {
 		return err
 	}
+	return peekFrom(ctx, src, home, at.Committed, at.End, each)
+}
+
+// PeekUnexported is Peek from the first record that any consumer of a subscriber's records has yet to take.
+func PeekUnexported(ctx context.Context, src Source, home session.ShardID, imsi session.IMSI, each func(admin.LedgerPage) error) error {
+	at, err := bounds(ctx, src, home)
+	if err != nil {
+		return err
+	}
+	first := at.End
+	if !admin.KeepsAll(at.Cursors) { // the carrier's own consumer is yet to come
+		first = at.Committed
+	}
+	for _, cursor := range at.Cursors {
+		name, isPartner := strings.CutPrefix(cursor.Consumer, admin.PartnerPrefix)
+		if partner := src.Topology().PartnerNamed(name); !isPartner || partner != nil && partner.Has(imsi.String()) {
+			first = min(first, cursor.Position)
+		}
+	}
+	return peekFrom(ctx, src, home, first, at.End, each)
+}
+
+// Waiting returns how many records the ledgers keep for each consumer. A ledger that has yet to hear of one owes it all that it keeps.
+func Waiting(ctx context.Context, src Source) (map[string]uint64, error) {
+	var kept uint64
+	records, keptWhereListed := map[string]uint64{}, map[string]uint64{}
+	for _, home := range src.Topology().Homes {
+		page, err := src.RereadLedger(ctx, home, 0, 1)
+		if err != nil {
+			return nil, err
+		}
+		from := func(position uint64) uint64 { return page.Holes.Count(page.End) - page.Holes.Count(position) }
+		kept += from(page.First)
+		for _, cursor := range page.Cursors {
+			records[cursor.Consumer] += from(cursor.Position)
+			keptWhereListed[cursor.Consumer] += from(page.First)
+		}
+	}
+	for name := range records {
+		records[name] += kept - keptWhereListed[name]
+	}
+	return records, nil
+}
+
+func peekFrom(ctx context.Context, src Source, home session.ShardID, first, end uint64, each func(admin.LedgerPage) error) error {
 	read := func(from uint64) (admin.LedgerPage, error) { return src.ReadLedger(ctx, home, from, pageRecords) }
-	return fanout.Pages(at.Committed, at.End, read, func(page admin.LedgerPage) (uint64, error) {
+	return fanout.Pages(first, end, read, func(page admin.LedgerPage) (uint64, error) {
 		if len(page.Records) == 0 {
 			return 0, nil
 		}

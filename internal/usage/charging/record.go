@@ -3,6 +3,7 @@
 package charging
 
 import (
+	"cmp"
 	"strconv"
 	"time"
 
@@ -81,17 +82,22 @@ func (r *Record) values() []any {
 func Records(t *federation.Topology, home session.ShardID, page admin.LedgerPage) []Record {
 	ledger, homeName := t.LedgerName(home), t.ShardName(home)
 	servedNames := map[session.ShardID]string{}
+	issuers := map[session.ShardID]string{} // their ledgers, by prefix. A session keeps that name when it changes homes.
 	records := make([]Record, len(page.Records))
 	for i := range page.Records {
 		u, served, position := &page.Records[i].Usage, page.Records[i].Served, int64(page.First)+int64(i)
 		if servedNames[served] == "" {
 			servedNames[served] = t.ShardName(served)
 		}
+		prefix := u.Session.Home()
+		if issuers[prefix] == "" {
+			issuers[prefix] = t.LedgerName(cmp.Or(t.FirstIssuer(prefix), home))
+		}
 		r := Record{
 			RecordID: ledger + "_" + strconv.FormatInt(position, 10), RecordType: chargingFunctionRecord,
 			RecordingNetworkFunctionID: homeName, LocalRecordSequenceNumber: position,
 			SubscriberIdentifier: "imsi-" + u.IMSI.String(), NetworkFunctionality: "iSMF", NetworkFunctionName: servedNames[served],
-			ChargingSessionIdentifier: ledger + "_s" + strconv.FormatUint(uint64(u.Session), 16), PDUIPv4Address: u.Address.String(),
+			ChargingSessionIdentifier: issuers[prefix] + "_s" + strconv.FormatUint(uint64(u.Session), 16), PDUIPv4Address: u.Address.String(),
 			RecordOpeningTime: Instant(u.SavedUnixMs), CauseForRecClosing: normalRelease, RatingGroup: int64(u.Kind),
 			DataTotalVolume: int64(u.UplinkBytes + u.DownlinkBytes), DataVolumeUplink: int64(u.UplinkBytes), DataVolumeDownlink: int64(u.DownlinkBytes),
 			Epoch: int64(u.Epoch),
