@@ -11,4 +11,7 @@
 
 **A try that failed.** Dropping only the rule of four packets passed `whole_balance` and broke `session_survives`: the UEs came back, and ran into the holds.
 
+**Afterwards** `whole_balance` held for 17 UEs of 17, in one run on two full processors. Three UEs that had left a cut-off plane lost sessions while their credit was held, until about 15 s after that plane was back.
+The manual has that hold, and `session_survives` does not allow it. The wait of 16 s to attach that one run showed has not been traced.
+
 **Tests.** `TestNothingIsHeldForThePacketThatDidNotFit`, `TestARelayedPhoneIsNotOutOfCreditWhileCrumbsAreLeft`.

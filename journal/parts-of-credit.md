@@ -18,6 +18,8 @@ A row stores no lasting credit: that is its balance less the rest. So old snapsh
 A reading has one date, that of its first draft, and spans up to 10 s. So a replica now saves its reading at every new profile. That leaves about a second on the wrong side of a prepaid renewal, an expiry or a sale.
 A postpaid renewal makes no new profile, and leaves up to 10 s. Making one would send a message to every attached phone at midnight.
 
+A receipt is dated by its receiver's reading, which the sender's profile does not cut. At first, uplink to a busy phone so missed a new bundle for up to 10 s. It is now charged as of that reading's end.
+
 The parts go by the agreed time. The logged time stands for up to an hour after clocks are set back, and a bundle that was sold then would have begun in the future.
 
 ## Holds

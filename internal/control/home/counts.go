@@ -2,6 +2,7 @@ package home
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
@@ -208,7 +209,7 @@ func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
 	}
 	bk.bill(t, under, func(charge billing.Charger) bool {
 		return bk.tabs.Merge(t, n, by, func(credit session.Version, bytes uint64, carriedUnixMs int64) {
-			charge(credit, bytes, carriedUnixMs)
+			charge(credit, bytes, carriedUnixMs+lateness(n.Kind).Milliseconds())
 			if by.Shard != 0 && !bk.old {
 				bk.noteArrears(sub, bytes, by)
 			}
@@ -217,6 +218,15 @@ func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
 			}
 		})
 	})
+}
+
+// lateness returns how long after its date a count is charged. A receipt is dated by the start of its receiver's reading,
+// which no change of the sender's credit cuts short. What came before such a change is in the sender's own reading.
+func lateness(kind session.CountKind) time.Duration {
+	if kind == session.Receipt {
+		return session.PhoneCountTakes
+	}
+	return 0
 }
 
 // mergeGateway puts a gateway node's count on a tab.

@@ -276,3 +276,17 @@ func TestAHoldFromLevel4SwallowsNoTopUp(t *testing.T) {
 		s.requireCredit(t, 5000, 6000)
 	}
 }
+
+func TestUplinkToABusyPhoneUsesABundleThatWasJustBought(t *testing.T) {
+	s := newShop()
+	x, receiversDraft := s.attach(0, firstPlane), s.nowUnixMs
+	s.pass(5000)
+	s.sellBundle(5000, 3600)
+	s.pass(5000)
+	s.count(x, 0, session.Count{Account: session.Account{Session: x.ID}, Kind: session.SentToPhones, Bytes: 2000})
+	receipt := session.Count{Account: x.account(), Kind: session.Receipt, Bytes: 2000}
+	s.Books.DatedCounts(secondPlane, &peer.DatedCounts{Counts: peer.Counts{Counts: []session.Count{receipt}}, UnixMs: receiversDraft})
+	if left := s.info().Allowances; left.Bytes() != 3000 {
+		t.Errorf("it has %+v", left)
+	}
+}
