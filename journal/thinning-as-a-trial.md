@@ -37,6 +37,11 @@ A wrong acquittal is costly: it gives twice the link's load back at once. `TestA
 
 The differences between the last rows are within chance. Each was made for a failure that a trace showed. What is left is [bug 1043](bug-1043-thin-links-still-overflow.md).
 
+## Cost
+
+`thin-target.yaml` was played at a tenth of its size, with links of 14 Mbit/s, under two seeds, in turn with the build before. Both builds kept all 100 settled calls clear, and about 290 calls in all.
+Of those, 255 and 256 were clear, where 289 and 287 had been. The likely reason is that a later round thins calls which are then kept. The scenario has not been played at full size.
+
 ## Limits
 
 A delay that falls by over 3% of the time that passes, just as calls are thinned, passes for a queue that drains.

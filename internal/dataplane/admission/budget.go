@@ -62,7 +62,7 @@ func (s Supply) byRates(c Load) int {
 // A place is given by the mean call, before a packet of its own has been counted. calls is the shard's.
 func (b *Book) keepToRates(now mono.Time, s Supply, load Load, calls int) {
 	budget := s.byRates(load)
-	if calls <= budget+s.Replicas {
+	if calls <= budget {
 		return
 	}
 	given := max(now.Add(-visitEvery*5/2), b.capacityAt) // a call is first measured at its second visit
