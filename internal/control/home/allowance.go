@@ -80,12 +80,22 @@ func (al *allowances) setBalance(sub *subscriber, bytes uint64) {
 	al.follow(sub)
 }
 
+// partsMeant returns the parts that a request's balance is about. One that replaces it follows the month of any new plan.
+func (al *allowances) partsMeant(sub *subscriber, in *admin.Subscriber) balance.Parts {
+	parts, plan := al.bundles.partsOf(sub), al.plans.named(in.Plan)
+	if al.AtLevel(level.V5) && in.Terms.Has(admin.ReplaceStanding) && plan >= 0 && plan != int(sub.plan) {
+		parts = parts.Clone()
+		parts.BeginMonth(al.monthSizeOf(plan), al.agreedUnixMs)
+	}
+	return parts
+}
+
 // hasBalance reports whether a request gives the balance that a prepaid subscriber has.
 func (al *allowances) hasBalance(sub *subscriber, in *admin.Subscriber) bool {
 	if !al.AtLevel(level.V5) {
 		return al.level4HasBalance(sub, in.BalanceBytes)
 	}
-	parts, given := al.bundles.partsOf(sub), int64(min(in.BalanceBytes, math.MaxInt64))
+	parts, given := al.partsMeant(sub, in), int64(min(in.BalanceBytes, math.MaxInt64))
 	whole := in.Terms.Has(admin.WholeBalance)
 	switch {
 	case !in.Terms.Has(admin.ReplaceStanding): // it may repeat the request that created the subscriber, whose figure was the lasting part
@@ -97,11 +107,12 @@ func (al *allowances) hasBalance(sub *subscriber, in *admin.Subscriber) bool {
 }
 
 // lastingPart returns how much of a request's balance does not expire. It reports false if that would be less than nothing.
-func (bs *bundles) lastingPart(sub *subscriber, in *admin.Subscriber) (uint64, bool) {
+func (al *allowances) lastingPart(sub *subscriber, in *admin.Subscriber) (uint64, bool) {
 	if !sub.prepaid || !in.Terms.Has(admin.WholeBalance) {
 		return in.BalanceBytes, true
 	}
-	expiring := bs.expiring(sub)
+	parts := al.partsMeant(sub, in)
+	expiring := parts.Expiring()
 	return in.BalanceBytes - min(in.BalanceBytes, expiring), in.BalanceBytes >= expiring
 }
 

@@ -290,3 +290,32 @@ func TestUplinkToABusyPhoneUsesABundleThatWasJustBought(t *testing.T) {
 		t.Errorf("it has %+v", left)
 	}
 }
+
+// Bugs 1118 and 1119.
+func TestAPutOfAPlanAndABalanceIsOneChange(t *testing.T) {
+	for _, c := range []struct {
+		from, to string
+		given    uint64 // zero makes it postpaid
+		outcome  admin.Outcome
+		notices  int
+	}{
+		{"monthly", "none", 1000, admin.Updated, 0},
+		{"monthly", "none", 1200, admin.Updated, 0},
+		{"monthly", "none", 0, admin.Updated, 0},
+		{"monthly", "none", 7, admin.Updated, 1},
+		{"none", "monthly", 1200, admin.Updated, 0},
+		{"none", "monthly", 999, admin.BalanceTooLow, 0},
+	} {
+		s := newShop()
+		s.define("monthly", session.Tariff{AllowanceBytes: 1000})
+		s.define("none", session.Tariff{NotifyBelowBytes: 50})
+		s.change(admin.Change{Action: admin.SetBalance})
+		s.change(admin.Change{Action: admin.SetPlan, Plan: c.from})
+		in := admin.Subscriber{IMSI: payer(0), Plan: c.to, Prepaid: c.given != 0, BalanceBytes: c.given}
+		in.Terms = admin.ReplaceStanding | admin.WholeBalance | admin.GivesPayment | admin.GivesBalance
+		outcome := s.Provisioning.Provision(&in, 0).Outcome
+		if outcome != c.outcome || outcome == admin.Updated && s.balance(0) != int64(c.given) || len(s.Notices.waiting) != c.notices {
+			t.Errorf("%+v: it is answered %v, and leaves %d and the notices %v", c, outcome, s.balance(0), s.Notices.waiting)
+		}
+	}
+}

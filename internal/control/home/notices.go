@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/usage/balance"
@@ -21,6 +22,7 @@ type notices struct {
 
 	first   uint64 // the position of waiting[0]
 	waiting []admin.Notice
+	inSteps bool // only within a command: see beginSteps
 }
 
 func (n *notices) notify(sub *subscriber, percent uint8, left uint64) {
@@ -35,8 +37,20 @@ func (n *notices) notify(sub *subscriber, percent uint8, left uint64) {
 // notifyOfChange precedes every storing of a subscriber's credit, whatever has changed it.
 func (n *notices) notifyOfChange(sub *subscriber, after *balance.Parts) {
 	n.notifyOfAllowance(sub, after.Month.Bytes)
-	if sub.prepaid && !sub.deleted {
+	if sub.prepaid && !sub.deleted && !n.inSteps {
 		n.notifyOfBalance(sub, sub.balance(), after.Sum())
+	}
+}
+
+// beginSteps has the steps of one request count as one change of the balance, which is judged at their end.
+func (n *notices) beginSteps(sub *subscriber) (end func()) {
+	before, wasPrepaid := sub.balance(), sub.prepaid
+	n.inSteps = true
+	return func() {
+		n.inSteps = false
+		if wasPrepaid && sub.prepaid && n.AtLevel(level.V5) {
+			n.notifyOfBalance(sub, before, sub.balance())
+		}
 	}
 }
 

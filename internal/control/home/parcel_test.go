@@ -115,7 +115,7 @@ var ofAHome = map[reflect.Type][]struct {
 	reflect.TypeFor[*profiles](): {{"refresh", paths{moves, empty, anew, kept, asLogged}}},
 	reflect.TypeFor[*notices](): {
 		{"waiting", paths{stays, drained, saved, kept, asLogged}},
-		{"first", local},
+		{"first inSteps", local},
 	},
 	reflect.TypeFor[*allowances](): {
 		{"renewals", paths{copied, ends, anew, kept, asLogged}},

@@ -63,6 +63,7 @@ func (pv *provisioning) Provision(in *admin.Subscriber, unixMs int64) admin.Resu
 	case !possible:
 		return admin.Result{Outcome: admin.BalanceTooLow, Version: sub.version}
 	}
+	defer pv.allowances.notices.beginSteps(sub)()
 	result := pv.Put(in)
 	if result.Outcome != admin.Updated && result.Outcome != admin.Unchanged {
 		return result
@@ -89,7 +90,7 @@ func (pv *provisioning) standingChanges(sub *subscriber, in *admin.Subscriber) (
 	switch {
 	case !in.Terms.Has(admin.GivesPayment):
 	case in.Prepaid && (!sub.prepaid || otherBalance):
-		bytes, possible := pv.bundles.lastingPart(sub, in)
+		bytes, possible := pv.allowances.lastingPart(sub, in)
 		return append(changes, admin.Change{Action: admin.SetBalance, Bytes: bytes}), possible
 	case !in.Prepaid && sub.prepaid:
 		changes = append(changes, admin.Change{Action: admin.SetPostpaid})

@@ -134,11 +134,18 @@ func (al *allowances) renewIfDue(row Row) bool {
 	return true
 }
 
+// monthSizeOf returns a plan's allowance, or zero until it has begun a month.
+func (al *allowances) monthSizeOf(plan int) uint64 {
+	if al.renewals.of(plan).present() == 0 {
+		return 0
+	}
+	return al.plans.list[plan].Tariff.AllowanceBytes
+}
+
 // grantMonth replaces what is left of a subscriber's allowance with all of its plan's. Its caller sees to the profile.
 func (al *allowances) grantMonth(sub *subscriber) {
-	sub.month, sub.monthSize = al.renewals.of(int(sub.plan)).present(), 0
+	sub.month, sub.monthSize = al.renewals.of(int(sub.plan)).present(), al.monthSizeOf(int(sub.plan))
 	if sub.month != 0 {
-		sub.monthSize = al.plans.list[sub.plan].Tariff.AllowanceBytes
 		al.note(sub, event.Event{Kind: event.Renewed, Bytes: sub.monthSize})
 	}
 	if !al.AtLevel(level.V5) {
