@@ -106,6 +106,10 @@ func (e *Edge) dropPhone(u *ue) {
 // profileChanged takes what the core says of a UE's address, plan and credit.
 func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
 	u.address, u.service, u.noCredit, u.barred = event.Address, event.Service, event.NoCredit, event.Barred
+	if !u.barred && u.ending != nil { // it has not answered, so it may never have heard of its bar
+		u.ending = nil
+		e.finish(u)
+	}
 	if e.isShutOut(u) {
 		e.ended(u, session.CauseBarred)
 	}

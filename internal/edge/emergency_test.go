@@ -378,3 +378,32 @@ func TestAnEmergencyRegistrationKeepsTheAddressOfACoreThatAnswers(t *testing.T) 
 	r.dialEmergency(p, r.b1)
 	r.require(p.Address == former, "it is %v", p)
 }
+
+// Bug 1103.
+func TestAUEThatHasNotHeardOfItsBarCanDial(t *testing.T) {
+	r := newEmergencyRig(t, federation.Access{})
+	p := r.served(r.a1)
+	r.sleep(p)
+	r.outOfCover(p)
+	r.change(p, admin.Change{Action: admin.Bar})
+	r.wait(12 * second)
+	p.Camp(r.a1.GNB)
+	r.dialEmergency(p, r.a1)
+	r.ping(p)
+}
+
+// Bug 1101.
+func TestACallerWhoOnlyListensKeepsItsDetour(t *testing.T) {
+	r := newRigOf(t, rigFile(2, federation.Access{}, federationtest.Other.Core(), netip.PrefixFrom(farEnd, 32)), nil)
+	anchor := r.Topology.GroundShards[1]
+	p := r.switchOn(r.provisioned(1, admin.Subscriber{Anchor: anchor.Core()})[0], r.a1)
+	a, gateway := r.Topology.Node(anchor.Node(0)).Address, r.Topology.Node(r.Topology.GatewayNodes(session.AddressOf(farEnd))[0]).Address
+	r.Drop = func(from, to netip.AddrPort) bool { return from == a && to != gateway || to == a && from != gateway }
+	r.wait(4 * second)
+	r.dialEmergency(p, r.a1)
+	hangUp := r.call(p)
+	r.wait(2 * second)
+	hangUp()
+	r.wait(10 * second)
+	r.reach(p, second)
+}

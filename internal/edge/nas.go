@@ -272,11 +272,11 @@ func (e *Edge) secureMessage(u *ue, m nas.Message) (cause uint8) {
 	case *nas.DeregReqUEOrig:
 		e.deregistered(u, m)
 		return 0
+	case *nas.DeregAcceptUETerm: // also of a request that an unbar or a restart has overtaken
+		e.forgetBecause(u, n2.Deregistered)
+		return 0
 	}
 	if u.procedure == deregistering {
-		if m.MsgType() == nas.MsgTypeDeregAcceptUETerm {
-			e.forgetBecause(u, n2.Deregistered)
-		}
 		return 0
 	}
 	if !u.registered {

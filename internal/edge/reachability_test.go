@@ -193,6 +193,20 @@ var ueStories = []story{
 		r.change(p, admin.Change{Action: admin.Bar})
 		r.Await(33*second, "it is told", func() bool { return p.MMCause == ie.Cause5GMM_5GSSvcNotAllowed })
 	}},
+	{"one that is unbarred before it could be told is not told", func(r *rig) {
+		r.a1.Retains = true
+		p := r.served(r.a1)
+		r.a1.deaf = true
+		r.change(p, admin.Change{Action: admin.Bar})
+		r.wait(second)
+		r.change(p, admin.Change{Action: admin.Unbar})
+		r.wait(second)
+		r.a1.deaf = false
+		r.a1.connect()
+		r.wait(time.Minute)
+		r.requireUnbroken(p)
+		r.ping(p)
+	}},
 	{"one that is out of cover keeps it through a restart, and through its bar", func(r *rig) {
 		unbarred, barred := r.served(r.a1), r.served(r.a1)
 		for _, p := range []*phone{unbarred, barred} {

@@ -91,12 +91,18 @@ func (e *Edge) unreachable(u *ue) {
 
 // serviceRequested takes a Service Request that the UE's context has verified (TS 24.501 5.6.1).
 func (e *Edge) serviceRequested(u *ue, m *nas.SvcReq) {
+	wasPaged := m.SvcType.Value == ie.SvcType_MobileTermSvc
+	if u.ending != nil && !wasPaged && e.topology.HasEmergency() {
+		// Its user may be dialling. A deregistration would end that call, and this cause has it register for it (5.6.1.5).
+		e.say(u, &nas.SvcRej{Cause5GMM: mmCause(ie.Cause5GMM_UEIdCannotBeDerivedByTheNw)})
+		e.forget(u)
+		return
+	}
 	if u.ending != nil {
 		e.tellEnding(u)
 		return
 	}
 	e.counters[ServiceRequests]++
-	wasPaged := m.SvcType.Value == ie.SvcType_MobileTermSvc
 	accept := &nas.SvcAccept{PDUSessStatus: e.compareSessions(u, m.PDUSessStatus)}
 	if m.UplinkDataStatus != nil {
 		accept.PDUSessReactivationResult = u.session.notReactivated(m.UplinkDataStatus)

@@ -11,7 +11,7 @@ import (
 
 // A core repeats a new profile for 10 s, and tells of a session's end once. A phone that misses that learns it from its next packet,
 // but an edge has UEs that send none. So it keeps a heartbeat with each replica of its core, on the radio: the mesh would route round
-// a cut. Once a replica that has missed a beat answers again, each phone that uses it asks for its Status.
+// a cut. Once a replica that has missed a beat answers again, each phone that uses it or a silent sibling asks for its Status.
 const (
 	beatEvery = 250 * time.Millisecond
 	// probesPerBeat paces those phones. It also bounds the probes that are unanswered, so a replica that answers beats and cannot yet
@@ -93,8 +93,14 @@ func (h *heartbeat) welcomed(from session.NodeID, token uint64) {
 		return
 	}
 	r.answered = token
-	if beats > 1 {
-		r.due, h.again = h.sweeps+1, true
+	if beats <= 1 {
+		return
+	}
+	r.due, h.again = h.sweeps+1, true
+	for replica := 0; h.replicas[from.Shard().Node(replica)] != nil; replica++ {
+		if sibling := h.replicas[from.Shard().Node(replica)]; h.token-sibling.answered > 1 { // this one has been speaking for it
+			sibling.due = r.due
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package anchorpath
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -19,13 +20,14 @@ const detourLasts = time.Minute
 
 // detours has at most one route for each address of the pools.
 type detours struct {
-	byAddress map[session.Address]*detour
-	sweptAt   mono.Time
+	byAddress  map[session.Address]*detour
+	announceAt mono.Time
 }
 
 type detour struct {
 	route
-	heardAt, announcedAt mono.Time
+	centre  session.Address // that it last called
+	heardAt mono.Time
 }
 
 func (d *detour) lasts(now mono.Time) bool { return d != nil && now.Sub(d.heardAt) < detourLasts }
@@ -43,36 +45,50 @@ func (p *Path) Detour(from session.NodeID, f *frame.Frame) {
 		p.counts.Add(stats.Stale)
 		return
 	}
-	if d == nil {
-		d = p.detours.add(now, a)
+	isNew := !d.lasts(now)
+	if isNew {
+		d = &detour{}
+		p.detours.byAddress[a] = d
 	}
+	d.centre = f.Packet.Destination
 	d.Route, d.heardAt = session.Route{ID: id, Address: a, Epoch: f.Origin.Epoch, Owner: from.Shard()}, now
 	p.count(f)
 	gateways := t.GatewayNodes(f.Packet.Destination)
 	if !p.toGateway(gateways, f) {
 		p.counts.Add(stats.Unknown)
 	}
-	if now.Sub(d.announcedAt) >= leg.DetourAnnouncedEvery {
-		p.announce(d, gateways, f.Packet.Destination)
+	if isNew {
+		p.announce(d)
 	}
 }
 
 // announce introduces a caller to every gateway node, since its downlink may enter at one that still hears its anchor.
-func (p *Path) announce(d *detour, gateways []session.NodeID, centre session.Address) {
-	d.announcedAt = p.links.Now
-	note := frame.PackNote(p.note[:], d.Address, centre, 0, &frame.Use{To: d.incarnation()})
-	for _, node := range gateways {
+func (p *Path) announce(d *detour) {
+	note := frame.PackNote(p.note[:], d.Address, d.centre, 0, &frame.Use{To: d.incarnation()})
+	for _, node := range p.links.Topology.GatewayNodes(d.centre) {
 		p.links.Send(node, &frame.Frame{Kind: frame.Outbound, Origin: frame.Origin{ID: uint64(d.ID), Epoch: d.Epoch}, Packet: note})
 	}
 }
 
-func (ds *detours) add(now mono.Time, a session.Address) *detour {
-	if now.Sub(ds.sweptAt) >= detourLasts {
-		ds.sweptAt = now
-		maps.DeleteFunc(ds.byAddress, func(_ session.Address, d *detour) bool { return !d.lasts(now) })
+// announceDetours repeats that for each detour whose anchor is still away, since its caller may only be listening. It drops those that are over.
+func (p *Path) announceDetours() (next mono.Time) {
+	ds, now := &p.detours, p.links.Now
+	if len(ds.byAddress) == 0 {
+		return mono.Never
 	}
-	ds.byAddress[a] = &detour{}
-	return ds.byAddress[a]
+	if now < ds.announceAt {
+		return ds.announceAt
+	}
+	for _, a := range slices.Sorted(maps.Keys(ds.byAddress)) {
+		switch d := ds.byAddress[a]; {
+		case !d.lasts(now):
+			delete(ds.byAddress, a)
+		case !p.links.Hears(p.links.Topology.AnchorOf(a)):
+			p.announce(d)
+		}
+	}
+	ds.announceAt = now.Add(leg.DetourAnnouncedEvery)
+	return ds.announceAt
 }
 
 // detourFor returns the route of an Inbound for an address that this shard does not anchor, or nil.

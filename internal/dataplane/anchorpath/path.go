@@ -83,7 +83,7 @@ func (p *Path) Routed(logged session.Route) {
 }
 
 // Flush runs the timers, and returns when to call it again.
-func (p *Path) Flush() mono.Time { return min(p.handAcks(), p.logTickets()) }
+func (p *Path) Flush() mono.Time { return min(p.handAcks(), p.logTickets(), p.announceDetours()) }
 
 // Closed forgets the route of a session.
 func (p *Path) Closed(id session.ID, a session.Address) {

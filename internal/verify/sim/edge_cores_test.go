@@ -39,3 +39,25 @@ func TestAnEdgeThatIsCutOffTellsNoStrangerToGiveUpItsSession(t *testing.T) {
 		s.require(a.handset.radio.(*nrUE).Sessions == 1, "the UE has a new session")
 	})
 }
+
+// Bug 1100.
+func TestSilentUEsOfADeadReplicaAreToldWhatCameDuringACut(t *testing.T) {
+	stage(t, "they are barred", 2, withWholeEdges(), func(s scene) {
+		var ues []*subscriber
+		for range 6 {
+			ues = append(ues, s.registered(planeA))
+		}
+		s.nodeByID[ues[0].handset.stamp.Node].kill(diskKept)
+		s.run(5 * second)
+		heal := s.afflict([]*link{&s.edges[1].up, &s.edges[1].down}, trouble{cuts: 1})
+		for _, ue := range ues {
+			s.edit(ue, admin.Change{Action: admin.Bar})
+		}
+		s.run(15 * second)
+		s.require(ues[0].handset.served, "it has been told through the cut")
+		heal()
+		for _, ue := range ues {
+			s.within(5*second, "it is told", func() bool { return !ue.handset.served })
+		}
+	})
+}
