@@ -8,7 +8,7 @@
 
 **Fix.** A run notes the session of its last part, and stays while the home has that session. That lasts until a week after every core has emptied its counts stream. Keeping more runs for everybody would have cost that memory for ever, for each sensor that registers anew to send one text.
 
-**What is left.** The home still forgets a run beyond 1,024 later ones.
+**What is left.** The home still forgets a run beyond 1,024 later ones: `TestARunIsRememberedBehindAnyNumberOfOthers`.
 
 **Cost.** Up to 64 bytes for each run of about the last week, where a sender had 16 at most. Level 5.
 

@@ -1,10 +1,12 @@
 package smsc
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
 	"baton/internal/protocol/admin"
@@ -62,6 +64,22 @@ func TestARunIsRememberedWhileACoreMayHaveItsParts(t *testing.T) {
 	if runs := h.a.account(text.Subscriber(imsi(ann))).runs; len(runs) != keptRuns {
 		t.Errorf("it keeps %d runs, whose sessions every core is done with", len(runs))
 	}
+}
+
+func TestARunIsRememberedBehindAnyNumberOfOthers(t *testing.T) {
+	h := newHomes(t)
+	h.a.session = h.session
+	h.hand(1, 1, text.Part{Body: "a"})
+	for run := range uint64(maxRuns) {
+		h.hand(2+run, 1, text.Part{To: ann})
+	}
+	h.hand(1, 1, text.Part{Body: "a"})
+	h.run(time.Second)
+	var wrong error
+	if copies := len(h.b.waitingFor(text.Subscriber(imsi(bob)))); copies != 1 {
+		wrong = fmt.Errorf("the text is delivered %d times", copies)
+	}
+	known.Bug(t, 951, wrong)
 }
 
 func (c *centre) takeAll(owner string) {
