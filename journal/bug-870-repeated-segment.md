@@ -13,7 +13,8 @@
 | The first segment always begins a text | Loses texts whose segments come out of order, as over two connections. |
 | Drop a segment like the one in its place | Mends the case, but a repeated *last* segment finds no text, and completes the next. The client also knows only the repeat's id. |
 | Also drop a segment like one of a finished text | Loses the second of two texts with the same ending, with no report. |
-| **Keep the repeat's id. Let a segment like one of a finished text complete only a copy of that text.** | Chosen. Every id is reported. |
+| Let such a segment complete only a copy of that text | [Bug 1117](bug-1117-repeated-ending-makes-a-copy.md) |
+| **Keep the repeat's id. Let a segment like one of a finished text complete none.** | Chosen. Every id is reported. It leaves [bug 1116](bug-1116-ending-out-of-order.md). |
 
 If a text's first segment is never sent, and the next has the same reference, the two are still joined. That cannot be told from one text out of order.
 

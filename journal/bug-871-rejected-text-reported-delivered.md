@@ -8,6 +8,6 @@
 
 **Fix.** The outcome `rejected`, and `PUT /inbox/rejected`. The server has the home save a rejection before it takes a later letter.
 
-**Cost.** A log write for each rejection. Below level 5 the home cannot save one, so the text is offered again until the upgrade is finalised or the text expires.
+**Cost.** A log write for each page with a rejection. Below level 5 the home cannot save one: see [bug 1120](bug-1120-rejection-before-finalise.md).
 
 **Tests.** `TestATextThatIsRefusedForGoodIsReportedAndHoldsUpNoOther`, `TestAnInboxIsTakenThroughALetterThatHasLeftIt`.

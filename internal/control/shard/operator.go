@@ -163,11 +163,14 @@ func (s *Shard) propose(op *operation, once *admin.Once, change wire.Coder) {
 		s.lead.home.VetVector(s.now, vector)
 		op.request = admin.Changes.Append(nil, vector)
 	}
+	texts, isTexts := change.(*admin.SendTexts)
 	switch {
 	case len(op.request) > MaxRequestBytes:
 		s.answer(op.origin, op.id, admin.Refusal{Reason: fmt.Sprintf("the request takes %d bytes in the log; the most is %d", len(op.request), MaxRequestBytes)})
 	case !isClaim && !s.machine.isNew(op, s.clock()):
 		s.answerOperation(op)
+	case isTexts && texts.Refusal != "":
+		s.answer(op.origin, op.id, admin.Refusal{Reason: texts.Refusal})
 	case s.machine.answeredFormerly(once.FormerKey, change):
 		s.answer(op.origin, op.id, admin.InDoubt{})
 	case once.Deadline.Term != 0 && once.Deadline.Term < s.lead.term: // all that its leader logged has been applied here

@@ -84,6 +84,25 @@ func TestOneRequestTakesAnyNumberOfLetters(t *testing.T) {
 	expect(t, f.do(access.Texts, http.MethodGet, shopInbox, ""), http.StatusOK, `"waiting":0`)
 }
 
+// Bug 1122. Only the home knows whether the request was saved before the subscriber had the number.
+func TestTheHomeDecidesARepeatFromASubscribersNumber(t *testing.T) {
+	f, refusal := newFixture(t, "ground-1.0.0"), ""
+	expect(t, f.putShop("44*"), http.StatusNoContent, "")
+	expect(t, f.putAll(sim(1, "ground-3", "4455")), http.StatusOK, "created")
+	f.setBefore(func(_ context.Context, _ session.ShardID, request any) error {
+		if texts, sends := request.(admin.SendTexts); sends {
+			refusal = texts.Refusal
+		}
+		return nil
+	})
+	r := httptest.NewRequest(http.MethodPost, "/v1/applications/shop/texts", strings.NewReader(`{"texts":[{"from":"4455","to":"1","text":"paid"}]}`))
+	r.Header = http.Header{"Authorization": {"Bearer " + f.tokens[access.Admin]}, model.RepeatHeader: {"key"}}
+	f.server.ServeHTTP(httptest.NewRecorder(), r)
+	if !strings.Contains(refusal, "a subscriber has 4455") {
+		t.Errorf("the home is to refuse a new request with %q", refusal)
+	}
+}
+
 // Bug 968.
 func TestATextThatWasFirstSentBeforeARestoreIsNotSavedAgain(t *testing.T) {
 	f := newShop(t)

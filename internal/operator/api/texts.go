@@ -108,7 +108,12 @@ func (s *server) sendTexts(ctx context.Context, in *sendRequest) (*reply[model.T
 		places[i], request.Parts = len(request.Parts), append(request.Parts, parts...)
 	}
 	if err := s.checkSenders(ctx, &request); err != nil {
-		return nil, err
+		refusal, _ := errors.AsType[huma.StatusError](err)
+		mayBeSaved := repeatOf(ctx).key != "" && s.node.Topology().AtLevel(level.V5) // before the subscriber had the number
+		if !mayBeSaved || refusal == nil || refusal.GetStatus() != http.StatusConflict {
+			return nil, err
+		}
+		request.Refusal = err.Error()
 	}
 	saved, err := askOfTexts(ctx, s, request)
 	switch {

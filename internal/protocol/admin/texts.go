@@ -81,6 +81,8 @@ type Applications struct{ List []ApplicationInfo }
 type SendTexts struct {
 	Application string
 	Parts       []OutsidePart
+	// Refusal has the leader refuse the request, unless it repeats one that was carried out. It is never logged, and needs level 5.
+	Refusal string
 }
 
 // OutsidePart is an application's part. The home gives it its label.

@@ -26,6 +26,8 @@ type cursor struct {
 	readAt time.Time // when the inbox last had the letters of the queue
 	// answered is the last letter that has been answered whole, like all before it, and taken the last of which the home knows that.
 	answered, taken string
+	// rejected has the texts of whose rejection the home does not know. No letter is taken meanwhile, or they would count as delivered.
+	rejected []string
 }
 
 type delivery struct {
@@ -70,6 +72,14 @@ func (c *session) take(ctx context.Context, at *cursor) error {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), takeWait)
 	defer cancel()
+	for len(at.rejected) > 0 {
+		n := min(len(at.rejected), pageLetters)
+		if err := c.API.RejectLetters(ctx, c.Application, at.rejected[:n]...); err != nil {
+			c.Log.Printf("delivered letters stay in the inbox until a rejection can be saved: %v", err)
+			return nil
+		}
+		at.rejected = at.rejected[n:]
+	}
 	err := c.API.TakeLetters(ctx, c.Application, at.answered)
 	if err == nil {
 		at.taken = at.answered
@@ -114,7 +124,7 @@ func (c *session) dropExpired(ctx context.Context, at *cursor) error {
 	}
 	letters, err := c.API.Inbox(ctx, c.Application, at.answered, pageLetters, 0)
 	if err != nil {
-		c.takeAnswers(ctx, at)
+		c.takeAnswers(at)
 		return err
 	}
 	at.readAt = time.Now()
@@ -148,23 +158,23 @@ func (at *cursor) advance() {
 func (c *session) awaitAnswer(ctx context.Context, at *cursor) error {
 	select {
 	case p := <-c.answers:
-		c.answered(ctx, at, p)
+		c.answered(at, p)
 	case <-time.After(answerWait):
 		return errors.New("it does not answer deliver_sm")
 	case <-ctx.Done():
 	}
 	err := ctx.Err()
-	c.takeAnswers(ctx, at)
+	c.takeAnswers(at)
 	return err
 }
 
-func (c *session) takeAnswers(ctx context.Context, at *cursor) {
+func (c *session) takeAnswers(at *cursor) {
 	for len(c.answers) > 0 {
-		c.answered(ctx, at, <-c.answers)
+		c.answered(at, <-c.answers)
 	}
 }
 
-func (c *session) answered(ctx context.Context, at *cursor, p *pdu) {
+func (c *session) answered(at *cursor, p *pdu) {
 	i := slices.IndexFunc(at.queue, func(d delivery) bool { return d.sequence == p.sequence })
 	if i < 0 || p.sequence == 0 {
 		return
@@ -179,20 +189,9 @@ func (c *session) answered(ctx context.Context, at *cursor, p *pdu) {
 	case d.isReport: // nobody is told of a report's fate
 		d.done = true
 	default:
-		c.reject(ctx, at, d.letter, p.status)
+		c.Log.Printf("%v has rejected text %s with status %#x", c.conn.RemoteAddr(), d.letter, uint32(p.status))
+		at.rejected = append(at.rejected, d.letter)
+		at.giveUp(func(letter string) bool { return letter == d.letter })
 	}
 	at.advance()
-}
-
-// reject has the home tell a text's sender. Until it has, the text stays in the queue, or it would be taken as delivered with the next.
-func (c *session) reject(ctx context.Context, at *cursor, letter string, why status) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), takeWait)
-	defer cancel()
-	c.Log.Printf("%v has rejected text %s with status %#x", c.conn.RemoteAddr(), letter, uint32(why))
-	if err := c.API.RejectLetters(ctx, c.Application, letter); err != nil {
-		c.Log.Printf("text %s is sent again, since its rejection was not saved: %v", letter, err)
-		time.Sleep(retryWait)
-		return
-	}
-	at.giveUp(func(other string) bool { return other == letter })
 }

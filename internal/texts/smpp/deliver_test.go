@@ -46,6 +46,28 @@ func TestATextThatIsRefusedForGoodIsReportedAndHoldsUpNoOther(t *testing.T) {
 	}
 }
 
+// Bug 1120.
+func TestARejectionThatCannotBeSavedHoldsUpNoText(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &home{taken: make(chan string, 2), level4: true}
+		for n := 10; n < 40; n++ {
+			h.letters = append(h.letters, model.Letter{Number: strconv.Itoa(n), Text: strconv.Itoa(n)})
+		}
+		e := pipes(t, h)(bindReceiver)
+		for n := 10; n < 40; n++ {
+			p := e.expect(deliverSM, statusOK)
+			if !strings.HasSuffix(string(p.body), strconv.Itoa(n)) {
+				t.Fatalf("it is sent %q in place of %d", p.body, n)
+			}
+			e.send(*p.answer(map[int]status{10: permanentAppError}[n], nil))
+		}
+		synctest.Wait()
+		if len(h.taken) > 0 {
+			t.Error("the rejected text is taken as delivered")
+		}
+	})
+}
+
 // Bug 874.
 func TestATextIsNotSentAgainOnceItHasExpired(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

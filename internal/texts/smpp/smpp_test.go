@@ -74,6 +74,7 @@ type home struct {
 	letters  []model.Letter
 	taken    chan string
 	rejected []string
+	level4   bool // it cannot save a rejection
 }
 
 func (h *home) SendTexts(_ context.Context, _ string, texts []model.Text) (ids []string, _ error) {
@@ -95,6 +96,9 @@ func (h *home) drop(numbers ...string) {
 }
 
 func (h *home) RejectLetters(_ context.Context, _ string, numbers ...string) error {
+	if h.level4 {
+		return &client.Error{Status: http.StatusConflict}
+	}
 	h.drop(numbers...)
 	h.rejected = append(h.rejected, numbers...)
 	return nil

@@ -125,9 +125,6 @@ func (s *State) sendTexts(r *admin.SendTexts) (*admin.TextsSaved, error) {
 		if len(whole) == 0 {
 			part.Part.Label = string(binary.BigEndian.AppendUint64(nil, saved.First+uint64(i)))
 		}
-		if s.atLevel(level.V5) {
-			part.Part.ID = text.ID{Run: saved.First + uint64(i)}
-		}
 		if !in.Whole {
 			s.join(sender, a, &part)
 			continue

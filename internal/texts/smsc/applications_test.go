@@ -58,6 +58,8 @@ func TestARepeatedSegmentSplicesNoTexts(t *testing.T) {
 		"A1 A2 A3 A3 B1 B2 B3":          "A1A2A3 B1B2B3",
 		"A1 A2 A3 A2 A3 B1 B2 B3":       "A1A2A3 B1B2B3",
 		"A1 A2 A3 B1 B2 B3 A3 B1 B2 B3": "A1A2A3 B1B2B3 B1B2B3",
+		"A1 A2 A3 A3 A1 A2 B3 C1 C2 C3": "A1A2A3 A1A2B3 C1C2C3", // bug 1117
+		"A3 A2 A1 A3 B2 B1 C3 C2 C1":    "A1A2A3 B1B2A3 C1C2C3", // a sender that keeps no order
 		"A1 A2 A1 A2 A3":                "A1A2A3",
 		"A3 A2 A1 A3 A2 A1":             "A1A2A3 A1A2A3",
 		"A1 A2 A3 A1 B2 A3":             "A1A2A3 A1B2A3",
@@ -111,6 +113,20 @@ func TestAnApplicationMayBeginManyLongTextsAtOnce(t *testing.T) {
 	if len(inbox) != texts || slices.ContainsFunc(inbox, func(t text.Text) bool { return t.IsReport() }) {
 		t.Errorf("the inbox has %d letters, and the outcomes are %v", len(inbox), restored.a.outcomes)
 	}
+}
+
+// Bug 1115.
+func TestARestoreKeepsSegmentsFromLevel4(t *testing.T) {
+	old, restored := newShop(t), newHomes(t)
+	old.level = level.At(level.V4)
+	old.send(text.Part{Group: 1, Count: 2, Body: "a"})
+	old.send(text.Part{Group: 2, Count: 2, Body: "c"})
+	old.level = level.At(level.V5)
+	restored.restoreStage(old.a, admin.WithSenders)
+	old.send(text.Part{Group: 1, Count: 2, Index: 1, Body: "b"})
+	restored.restoreStage(old.a, admin.InTransit)
+	restored.send(text.Part{Group: 2, Count: 2, Index: 1, Body: "d"})
+	restored.b.requireMailbox(bob, "ab", "cd")
 }
 
 // Bug 1011.
@@ -185,4 +201,18 @@ func TestATextBetweenApplicationsMakesAChargingRecord(t *testing.T) {
 		wrong = errors.New("it is delivered with no record")
 	}
 	known.Bug(t, 949, wrong)
+}
+
+// The first five are also what a sender in order gives, if it repeats A2.
+func TestATextOutOfOrderMayEndLikeTheLastInOrder(t *testing.T) {
+	h := newShop(t)
+	for body := range strings.FieldsSeq("A1 A2 A2 B1 C2 C1") {
+		h.send(text.Part{Count: 2, Index: body[1] - '1', Body: body})
+	}
+	h.run(time.Second)
+	var wrong error
+	if second := h.b.waitingFor(text.Subscriber(imsi(bob)))[1].Body; second != "B1A2" {
+		wrong = fmt.Errorf("%s is delivered", second)
+	}
+	known.Bug(t, 1116, wrong)
 }

@@ -225,7 +225,7 @@ func (s *State) dropJoins(passed []text.Text) {
 			continue
 		}
 		for _, j := range a.joins.byAge.Values() {
-			if firsts[sender][j.parts[0].Part.ID] {
+			if firsts[sender][j.parts[0].id()] {
 				s.endJoin(a, j)
 			}
 		}

@@ -2,6 +2,7 @@ package smsc
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -49,6 +50,14 @@ type arrival struct {
 	until time.Duration // when it stops waiting
 	// suspect marks a segment that may be a stray repeat from a text which is whole already: see join.go.
 	suspect bool
+}
+
+// id names the part among its sender's. An application's has no ID, and its label is a serial number.
+func (a *arrival) id() text.ID {
+	if a.from != "" && len(a.Part.Label) == text.MaxLabelBytes {
+		return text.ID{Run: binary.BigEndian.Uint64([]byte(a.Part.Label))}
+	}
+	return a.Part.ID
 }
 
 // void leaves of a part only its place in its run, so that no later one waits for it.
@@ -216,7 +225,7 @@ func (s *State) late(sender text.Party, a *account, part *arrival) {
 // compose makes one text of its parts, which are in the order in which they came, and sorts them.
 // A core's clock decides nothing, so the validity runs from now.
 func (s *State) compose(sender text.Party, arrivals []arrival) *text.Text {
-	origin := text.Origin{First: arrivals[0].Part.ID, Last: arrivals[len(arrivals)-1].Part.ID}
+	origin := text.Origin{First: arrivals[0].id(), Last: arrivals[len(arrivals)-1].id()}
 	slices.SortStableFunc(arrivals, func(a, b arrival) int { return cmp.Compare(a.Part.Index, b.Part.Index) })
 	last := &arrivals[len(arrivals)-1]
 	t := &text.Text{

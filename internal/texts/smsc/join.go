@@ -13,8 +13,8 @@ import (
 //
 //   - A segment like the one that waits in its place is a repeat, and shares that text's fate.
 //   - One that differs begins the next text, and the last is reported as incomplete.
-//   - One that is like a segment of a text which is whole already, and that follows no beginning, is suspect.
-//     It completes only another copy of that text.
+//   - One that follows no beginning, and is like a segment of a whole text that came in order, is suspect. It completes no text.
+//     A sender whose segments come in any order may as well have begun its next text so.
 
 const (
 	// A subscriber with this many texts that lack parts loses the oldest. An application's are bounded by MaxBytes.
@@ -72,11 +72,11 @@ func (s *State) join(sender text.Party, a *account, part *arrival) {
 	for _, next := range append(begun, *part) {
 		s.addPart(sender, a, j, next)
 	}
-	whole := a.digestsIfWhole(j.parts)
-	if whole == nil {
+	if !isWhole(j.parts) {
 		return
 	}
-	if s.atLevel(level.V5) && (sender.IsApplication() || part.Part.Digest != 0) { // a native phone's repeats keep their IDs
+	whole := digestsIfInOrder(j.parts)
+	if whole != nil && s.atLevel(level.V5) && (sender.IsApplication() || part.Part.Digest != 0) { // a native phone's repeats keep their IDs
 		a.joined = append(a.joined, whole)
 		a.joined = a.joined[max(len(a.joined)-joinedOf(sender), 0):]
 	}
@@ -138,23 +138,25 @@ func (a *account) isSuspect(waiting []arrival, part *arrival) bool {
 	return slices.ContainsFunc(a.joined, func(d digests) bool { return index < len(d) && d[index] == digest })
 }
 
-// digestsIfWhole returns nil unless the parts make a text.
-func (a *account) digestsIfWhole(parts []arrival) digests {
+func isWhole(parts []arrival) bool {
 	var present uint32
-	suspect := false
 	for i := range parts {
-		present |= 1 << parts[i].Part.Index
-		suspect = suspect || parts[i].suspect
+		if !parts[i].suspect {
+			present |= 1 << parts[i].Part.Index
+		}
 	}
-	if present != 1<<parts[0].Part.Count-1 {
-		return nil
-	}
-	whole := make(digests, parts[0].Part.Count)
+	return present == 1<<parts[0].Part.Count-1
+}
+
+// digestsIfInOrder returns nil if one of a whole text's parts came before an earlier one.
+func digestsIfInOrder(parts []arrival) (whole digests) {
 	for i := range parts {
-		whole[parts[i].Part.Index] = parts[i].digest()
-	}
-	if suspect && !slices.ContainsFunc(a.joined, func(d digests) bool { return slices.Equal(d, whole) }) {
-		return nil
+		switch index := int(parts[i].Part.Index); {
+		case index > len(whole):
+			return nil
+		case index == len(whole):
+			whole = append(whole, parts[i].digest())
+		}
 	}
 	return whole
 }
