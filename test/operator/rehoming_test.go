@@ -30,7 +30,7 @@ func (s *site) awaitRound() {
 }
 
 // setBalanceOnce sends the same request, with the same key, each time.
-func (s *site) setBalanceOnce(imsi string, wanted int) {
+func (s *site) setBalanceOnce(imsi string) {
 	s.t.Helper()
 	t := s.topology()
 	url := "http://" + t.Node(t.Homes[0].Node(0)).API + "/v1/subscribers/" + imsi + "/balance"
@@ -40,7 +40,7 @@ func (s *site) setBalanceOnce(imsi string, wanted int) {
 	answer, err := http.DefaultClient.Do(request)
 	must(s.t, err)
 	must(s.t, answer.Body.Close())
-	if answer.StatusCode != wanted {
+	if answer.StatusCode != http.StatusOK {
 		s.t.Fatalf("%s answers %s", url, answer.Status)
 	}
 }
@@ -52,7 +52,7 @@ func TestAHomeIsRetiredAndThenRemoved(t *testing.T) {
 	s.ok("apply", "--wait", "1m", s.wish(func(f *federation.File) {
 		f.Cores[0].Shards, f.Cores[0].SubscribersAt = append(f.Cores[0].Shards, s.newShard()), []string{"ground-1.1"}
 	}))
-	s.setBalanceOnce(s.imsi(0), http.StatusOK)
+	s.setBalanceOnce(s.imsi(0))
 	phones := s.street(4)
 	phones.attach("plane-1")
 	phones.submit(1)
@@ -69,7 +69,11 @@ func TestAHomeIsRetiredAndThenRemoved(t *testing.T) {
 	s.exported(bills)
 	s.ok("apply", "--wait", "1m", "--remove", "ground-1.1", retired)
 	s.says(0, "Nothing to change.", "apply", retired)
-	s.setBalanceOnce(s.imsi(0), http.StatusServiceUnavailable)
+	version := s.subscriber(s.imsi(0)).Version
+	s.setBalanceOnce(s.imsi(0)) // bug 883
+	if s.subscriber(s.imsi(0)).Version != version {
+		t.Error("the repeat was carried out again")
+	}
 	phones.submit(1)
 	s.awaitSubmitted(bills, 8)
 	s.says(0, s.imsi(1), "subscriber", "who-had", s.subscriber(s.imsi(1)).Session.Address)
@@ -134,7 +138,7 @@ func TestSubscribersChangeHomesInMidCall(t *testing.T) {
 	}
 	bills := t.TempDir()
 	s.exported(bills)
-	s.setBalanceOnce(movers[0], http.StatusOK)
+	s.setBalanceOnce(movers[0])
 	phones := s.street(callers)
 	phones.attach("plane-1")
 	phones.call()
@@ -178,7 +182,7 @@ func TestSubscribersChangeHomesInMidCall(t *testing.T) {
 	if emptied := s.leaders().Leaders()[session.CoreID(2).Shard(0)]; emptied.Subscribers+emptied.Sessions+emptied.AddressesFree != 0 {
 		t.Errorf("ground-2.0 is left with %+v", emptied)
 	}
-	s.setBalanceOnce(movers[0], http.StatusOK)
+	s.setBalanceOnce(movers[0])
 	if now := s.subscriber(movers[0]); now.Version != version || now.Home != "ground-2" {
 		t.Errorf("after a repeated request at version %d, the subscriber is %+v", version, now)
 	}
