@@ -4,6 +4,6 @@
 
 **Cause.** An IMSI keeps its row, and a postpaid subscriber drew on its month for a count of any credit version.
 
-**Fix.** A row remembers the version at which its subscriber was created. Earlier counts are billed, and take no credit. Dates would not do: a phone's late report is dated when it arrives. A session that was terminated before that version is no longer shown.
+**Fix.** A row remembers the version at which its subscriber was created. Earlier counts are billed, and take no credit. Dates would not do: a phone's late report is dated when it arrives. A session that was terminated before that version is marked, and the API leaves it out. At first the home left it out, and two simulated seeds then found an address held for nobody.
 
 **Test.** `TestLateBytesOfADeletedSubscriberCostTheNextHolderNothing`.

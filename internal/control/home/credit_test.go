@@ -119,7 +119,7 @@ func TestLateBytesOfADeletedSubscriberCostTheNextHolderNothing(t *testing.T) {
 		s.Provisioning.Put(&admin.Subscriber{IMSI: payer(0), Plan: "monthly", Prepaid: prepaid})
 		s.pass(1000)
 		s.count(x, 0, x.received(3000))
-		if left := s.info().Allowances.MonthBytes; left != 20_000 || s.billed(0) != 3000 || s.info().Session.ID != 0 {
+		if left := s.info().Allowances.MonthBytes; left != 20_000 || s.billed(0) != 3000 || !s.info().Session.OfLastHolder {
 			t.Errorf("%d bytes are billed, and the next holder has %d, and %+v", s.billed(0), left, s.info().Session)
 		}
 	}

@@ -115,10 +115,10 @@ func (pv *provisioning) info(sub *subscriber) admin.SubscriberInfo {
 	if sub.deleted {
 		info.TopUps = pv.topUps.count(sub.imsi)
 	}
-	if l := pv.sessions.Get(sub.latest); l != nil && !pv.books.isOfLastHolder(l) {
+	if l := pv.sessions.Get(sub.latest); l != nil {
 		info.Session = admin.SessionInfo{
 			ID: l.id, Address: l.address, Owner: l.owner, Epoch: l.epoch,
-			Target: l.grant.Target, TargetEpoch: l.grant.Epoch, Recalled: l.recalled,
+			Target: l.grant.Target, TargetEpoch: l.grant.Epoch, Recalled: l.recalled, OfLastHolder: pv.books.isOfLastHolder(l),
 			Recent: slices.DeleteFunc(slices.Clone(l.recent[:]), func(t admin.Transfer) bool { return t.Epoch == 0 }),
 		}
 	}

@@ -238,7 +238,7 @@ func subscriberView(t *federation.Topology, info *admin.SubscriberInfo, home ses
 }
 
 func sessionView(t *federation.Topology, info admin.SessionInfo) *model.SessionView {
-	if info.ID == 0 {
+	if info.ID == 0 || info.OfLastHolder {
 		return nil
 	}
 	view := &model.SessionView{

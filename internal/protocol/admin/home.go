@@ -225,6 +225,8 @@ type SessionInfo struct {
 	TargetEpoch session.Epoch
 	Recalled    bool
 	Recent      []Transfer // the last few, oldest first
+	// OfLastHolder says that it is an earlier SIM's, and lasts only to hold its address.
+	OfLastHolder bool
 }
 
 // Transfer is one change of owner.
