@@ -1,0 +1,86 @@
+# What became of the faults that 0.6.0 left outside its known issues
+
+The journal and the limits of 0.6.0 held these faults, which its README did not list. The last two rows were added since. None has been shown not to be a fault.
+
+An open fault's test is expected to fail. "Only read" means that the code or the design implies the fault, and that no test shows it. "Not reproduced" mostly means that nobody has tried again.
+
+| bug | fault | state | test, or what is known |
+|---|---|---|---|
+| | 126 usage records stayed in outboxes after a peak | Open: seen, not reproduced | In a later try 97 nodes of 97 ended empty.* |
+| | On 272 machines a phone was unserved for 5.9 s | Open: seen, not reproduced | |
+| | An overloaded storm counted 11 texts as lost | Open: seen, not reproduced | In a later try all 19,063 arrived.* |
+| 791 | An edge that is behind and cut off delivers under an old epoch | Open: only read | It was seen only before the fix for an edge that is behind. |
+| 792, 671 | Starved edges lose sessions and calls | Open: seen, not reproduced | 671's test plays only the slow paging. |
+| | 3,437 phones were stranded beside a paused node's plane | Open: seen, not reproduced | |
+| | An import into 300 cores stood still for six minutes | Open: seen, not reproduced | |
+| | Two bills were 7 and 16 bytes too short after a gateway's death | Open: seen, not reproduced | A later try did not show it.* |
+| | `tidewater-uneven` dropped 31,609 calls before 0.5.0 | Open: seen, not reproduced | It has not been run again. |
+| | An honest phone at 80% radio loss is named a cheat | Open: seen, not reproduced | One seed of 25 |
+| | UEs lost their sessions with a cut-off or dead edge | Open: seen, not reproduced | 996 and 1160 show two causes, which may not be all. |
+| 995 | A barred idle UE's address went to another phone | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
+| | A rescued UE's texts passed those in a cut-off core | Open: seen, not reproduced | |
+| | A paged UE answered no ping, and was billed | Open: seen, not reproduced | |
+| | An edge that was paused for 6 s sent its stale uplink | Open: seen, not reproduced | |
+| 388 | A phone that only received spent credit again | Open: seen, not reproduced | |
+| 385 | Two phones lost a quarter of their uplink beside a lossy leader | Open: seen, not reproduced | |
+| 721 | A busy host beside a stalling one drops a call | Open: seen, not reproduced | Three seeds of 120 |
+| 1041 | A storm overflows a link with a stated rate | Fixed | `TestLegOneReturnsToARestedAlternateByDegrees`. 1043 is left. |
+| | A queue that rises in steps is not reported | Open: seen, not reproduced | Not tried since the reports changed |
+| 510 | Idle moves end late at 30% loss on crosslinks | Open: seen, not reproduced | |
+| 222 | A replica knew no leader for 90 s after an overload | Open: seen, not reproduced | |
+| | A text had no report after a second | Open: seen, not reproduced | |
+| 780 | A deleted sender's text went out under the next holder | Fixed | `TestNoPartOfADeletedSenderGoesOutAfterARehoming` |
+| 621 | A confirmed revision is superseded with no warning | Open: only read | |
+| 776 | A second operator's committed file was superseded | Fixed | `TestTheLogAndAClaimDoNotBothGiveOutARevision`. A commit through a node that the first cannot reach is left, and only read. |
+| 1030 | One of two lists of tokens lost its new token | Fixed | `TestTwoOperatorsWhoAreApartLoseNoToken` |
+| 403 | A node that was away took a revoked token | Fixed | `TestNodesPassARevocationOnToOneThatWasAwayOrIsEmpty` |
+| 401 | A host that pings first drains a phone | Open, with a test | `TestAHostCannotDrainAPhoneByPingingItFirst` |
+| 377 | A stranger's thousand attaches have its victim slowed | Open: only read | A simulated 1,400, with 3,750 bytes each, raised no `downlink_denied`. Why was not traced, so that rules nothing out. |
+| 422 | `billing load` ignored `root.crl` | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
+| | The pump lets a barred phone's datagram out up to 2 s late | Open: only read | |
+| 779 | An SMPP client that did not read held up all receipts | Fixed | `TestAClientThatDoesNotReadHoldsUpNoOthersReceipts` |
+| 217 | A restarted anchor replica has its lease before a sibling's fence | Open: only read | |
+| 375 | A shard that was down in a gateway's move leaves packets unbilled | Open: only read | |
+| | An edge tries to rescue a UE that a third has claimed | Open: only read | |
+| | A count that is stuck on two hops comes after its credit was returned | Open: only read | |
+| 480 | A count behind 1,024 later branches is refused | Open, with a test | `TestACountIsBilledBehindAnyNumberOfLaterBranches` |
+| 893 | Credit that ran out towards a dead gNB did not come back | Fixed | `TestCreditThatRanOutInPacketsForADeadGNBComesBack` |
+| 800 | An edge sends more Echo Requests than TS 29.281 allows | Open: only read | |
+| 555 | An edge that restarts late bills a turn that nobody takes | Open: only read | |
+| | A phone with a file from before `finalise` pays for emergency traffic | Open: only read | |
+| 911 | Two edges drew one stand-in | Fixed | `TestCallersWhoDialAtOnceTakeNobodysStandIn` |
+| 1002 | A first allowance under fast clocks renewed nobody | Fixed | `TestAPlanThatBeganUnderWrongClocksRenewsOnceForEachMonth` |
+| 742 | A restore onto a slower clock repeated texts | Fixed | `TestARestoreOntoASlowerClockRepeatsNoLetter` |
+| 744 | An emergency call was listed twice | Fixed | `TestAnEmergencyWithARecordAtEachOfTwoHomesIsListedOnce` |
+| 1011 | Every segment got an SMPP receipt | Fixed | `TestOnlyTheSegmentsThatAskAreReportedAsDelivered` |
+| 822 | A draining core refuses a call with no other cover | Open, with a test | `TestADrainingCoreTakesACallThatHasNoOtherCover` |
+| 507 | A call drops if its target edge is killed as it arrives | Open: only read | Twelve simulated restarts, 5 ms apart in a handover and with no time away, dropped no call. A real one takes longer. |
+| 383 | An election that outlasts a window drops the call | Open: only read | |
+| 511 | Renewing an edge whose core was silent cut it off | Fixed | `TestNoEdgeThatMayBeRunningIsShutOut` |
+| 612 | An unheard gateway drops a new pool's packets, and one that restarts with no home is not ready | Open: only read | |
+| 501 | Going back after `finalise` gave a pool out again | Fixed | `TestARestoreFinalisesNoUpgradeAndUndoesNone` |
+| 394, 505 | Clock steps that cancel make old datagrams young, and a fast clock costs second legs | Open: only read | |
+| 850 | `status` counted a stopped shard's running nodes as down | Fixed | `TestAFederationWithNoSitesIsRepairedByMachine` |
+| | A roamer cannot be rescued | Open: only read | |
+| 218, 591 | A cut-off gateway that dies leaves half a second unbilled | Open, with a test | `TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled` |
+| 218 | A liar overdraws a prepaid sender | Open, with a test | `TestALiarCannotHaveItsSenderBilledPastItsBalance` |
+| 216 | Two cores serve a phone with two radios | Open, with a test | `TestAPhoneWithTwoRadiosIsServedByOneCore` |
+| 217 | A stalled gateway sends an old epoch's packets | Open, with a test | `TestAGatewayNodeThatHasStalledSendsOutNoEpochBelowItsStandIns`. The fence that a restart of all replicas loses has none. |
+| 192 | A shard with a majority saves nothing for 21 s | Open, with a test | `TestTheThirdStandsInWithinFiveSeconds` |
+| 245 | A call drops if one core stalls just as the other is cut off | Open, with a test | `TestACallSurvivesAStallJustAsTheOtherCoreIsCutOff` |
+| 154, 159 | A top-up's key works again at another shard, and the console lists it at one address | Open, with a test | `TestATopUpsKeyIsRefusedForASubscriberOfAnotherHome`, `TestKnownAnUnansweredTopUpIsListedAtAnAddressThatIsTypedIn` |
+| 304 | A home on mostly old disks gives addresses out again | Open: only read | |
+| 215 | A database that loses over 512 MiB cannot be refilled | Open: only read | |
+| 397, 952 | Usage is dated late, or booked to the wrong core | Open, with a test | `TestUplinkKeepsItsDateThoughItsGatewayIsKilledWhileItsHomeIsAway` shows one way to a late date. The wrong core has none. |
+| 380 | `--without-majority` gives one revision to two files | Open: shown, with no test that fails | `TestTwoFilesOfOneRevisionRaiseAWarning` brings it about, and demands only the warning. |
+| 1161, 892 | A standard UE pays for lost downlink | Open, with a test | `TestAUEPaysForNoDownlinkThatItsRadioLoses`, `TestNothingIsBilledForAGNBThatN3HasNeverReached`. The 600 ms that go unbilled have none. |
+| 1160, 996, 997 | An edge's death loses calls and sessions, and idle UEs cannot be paged | Open, with a test | `TestACallOutlivesItsEdgesMachine`, `TestAUEWithLittleCreditIsRescued`, `TestASilentUEIsReachedOrToldAfterItsEdgeHasLostItsMemory` |
+| | Texts overtake others, or are lost with an abandoned core or a deleted sender | Open: only read | |
+| 887, 1062 | A history missed drops, and named no gap after `--remove` | Fixed | `TestAHistoryHasEachDropWithItsTimePlaceAndCause`, `TestAGroundCoreIsRetiredAndThenRemoved` |
+| | Wrong clocks misdate usage, and what a firewall drops is billed | Open: only read | |
+| 392 | Messages take 2 s behind a policer, and nothing throttles the radio | Open: only read | |
+| | N2 and N3 authenticate nobody, cores and edges can forge usage, certificates never expire, and the rest that [security.md](../docs/reference/security.md) admits | Open: only read | |
+| 426 | A cut-off old owner sends on | Open, with a test | `TestAnOldOwnerThatIsCutOffSendsNothingOnceItsPhoneHasResumedElsewhere` |
+| 1072 | A history lacks the usage that waits for a full ledger | Open: seen, not reproduced | |
+
+\* By a model that tested from outside, with at most 30 phones. That is far below the load of the first runs.
