@@ -127,5 +127,6 @@ func (pv *provisioning) info(sub *subscriber) admin.SubscriberInfo {
 
 // isOfLastHolder reports whether a session was terminated before its subscriber's credit version began, as by the deletion of an earlier one with that IMSI.
 func (bk *books) isOfLastHolder(l *liveSession) bool {
-	return l.terminated && !bk.tabs.Get(l.id).MayKnowBalance(l.epoch)
+	t := bk.tabs.Get(l.id)
+	return l.terminated && t != nil && !t.MayKnowBalance(t.Ownership.Epoch) // its parking raises l.epoch
 }
