@@ -1,0 +1,14 @@
+# Bugs 947, 948 and 999: what the audit still fails
+
+All are open, and only the audit's schedules show them.
+
+**Found by** models that ran the audit from outside. The last record of 0.6.0, at seed 7, had five violations that were never written down: four prepaid UEs with 2.7 to 8.5 kB that passed no packet, and one UE that waited 16 s to attach. Those match bugs 946 and 1051, which are fixed.
+
+| bug | schedule | how it shows | what is known |
+|---|---|---|---|
+| 947 | `edges` | A call is silent for 300 to 328 ms as its edge restarts in place, and 740 ms on full processors. | In one such run the new process took 270 ms from its launch to its first restored UE. Three other starts took 50 to 107 ms. |
+| 948 | `planes`, `blackouts` | A phone waits 11.1 or 11.6 s to attach beside a dead plane, with a lease of 10 s. | Not traced, and not run again |
+| 999 | `edge_cores` | `texts/in_order` broke twice at seed 12. | It fits a rescued UE, whose texts pass those that its cut-off core holds. |
+| 999 | `edge_cores` | Three or four prepaid UEs lost their PDU session with 5GSM #26 at seed 11, and had credit again 15 s after a cut. | It fits the hold for a silent former core. The judge does not excuse that. |
+
+`edge_cores` also shows bug 996.
