@@ -117,7 +117,7 @@ func (s *server) auditedPut(ctx context.Context, subscribers []model.Subscriber)
 	for i, r := range results {
 		if int(r.Outcome) < len(lists) && lists[r.Outcome] != nil {
 			*lists[r.Outcome] = append(*lists[r.Outcome], subscribers[i].IMSI.String())
-			detail.Standings = appendStanding(detail.Standings, &subscribers[i].Subscriber)
+			detail.Standings = appendStanding(detail.Standings, &subscribers[i].Subscriber, r.Outcome)
 		}
 	}
 	audit(ctx, detail)
@@ -133,8 +133,9 @@ type standing struct {
 }
 
 // appendStanding leaves out what only a plain import gives a new subscriber, but for a bar. Millions of those would push the rest out of the log.
-func appendStanding(list []standing, in *admin.Subscriber) []standing {
-	if !in.Terms.Has(admin.ReplaceStanding) && !in.Barred {
+func appendStanding(list []standing, in *admin.Subscriber, outcome admin.Outcome) []standing {
+	beginsBarred := in.Barred && outcome != admin.Updated
+	if !in.Terms.Has(admin.ReplaceStanding) && !beginsBarred {
 		return list
 	}
 	s := standing{IMSI: in.IMSI.String()}
