@@ -82,12 +82,13 @@ type tokenKey struct{}
 func tokenOf(ctx context.Context) access.Token { return ctx.Value(tokenKey{}).(access.Token) }
 
 func newGuard(cfg Config) (*guard, error) {
-	tokens, err := newTokenKeeper(cfg.Dir, cfg.DataDir)
-	g := &guard{mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log), tokens: tokens, relay: cfg.Relay}
 	t, self := cfg.Node.Topology(), cfg.Credentials.Node
+	onGround := t.Is(self.Core(), federation.Ground)
+	tokens, err := newTokenKeeper(cfg.Dir, cfg.DataDir, onGround)
+	g := &guard{mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log), tokens: tokens, relay: cfg.Relay}
 	g.file, g.topology = digestOf(cfg.Node), cfg.Node.Topology
 	g.node = t.NodeName(self)
-	if !t.Is(self.Core(), federation.Ground) {
+	if !onGround {
 		g.plane = g.node
 	}
 	return g, err

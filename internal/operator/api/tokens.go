@@ -20,7 +20,9 @@ import (
 // tokenKeeper holds the tokens that a node goes by: the latest revision that its machine's file or the operator has given it.
 type tokenKeeper struct {
 	dir, dataDir string
-	inForce      atomic.Pointer[access.Tokens]
+	// merges says that the node keeps the tokens which a later list has never seen. A plane does not, since no command can fetch its list.
+	merges  bool
+	inForce atomic.Pointer[access.Tokens]
 	// doubted says that the file cannot be read, and so may hold a revocation. The offer of a later revision settles that, until the file changes again.
 	doubted atomic.Bool
 
@@ -42,10 +44,9 @@ var errTokensBehind = errors.New("this machine's " + access.TokensFile + " is ou
 
 // newTokenKeeper starts from the tokens that the node's disk remembers, so
 // that a bad file keeps no node from coming back, and an old one revives no token.
-func newTokenKeeper(dir, dataDir string) (*tokenKeeper, error) {
-	k := &tokenKeeper{dir: dir, dataDir: dataDir, saving: make(chan struct{}, 1)}
-	remembered, err := access.LoadTokens(dataDir)
-	if err == nil && yamlfile.Verify(filepath.Join(dataDir, access.TokensFile)) == nil { // the signed documents make up for a damaged copy
+func newTokenKeeper(dir, dataDir string, merges bool) (*tokenKeeper, error) {
+	k := &tokenKeeper{dir: dir, dataDir: dataDir, merges: merges, saving: make(chan struct{}, 1)}
+	if remembered := access.Remembered(dataDir); remembered != nil { // the signed documents make up for a damaged copy
 		k.inForce.Store(remembered)
 		k.saved = remembered
 	}
@@ -133,7 +134,9 @@ func (k *tokenKeeper) adopt(tokens *access.Tokens) error {
 		if err := tokens.Succeeds(old); err != nil {
 			return fmt.Errorf("%w: %w", errTokensBehind, err)
 		}
-		tokens = tokens.Keeping(old)
+		if k.merges {
+			tokens = tokens.Keeping(old)
+		}
 		if tokens.Edition() == old.Edition() {
 			return nil
 		}

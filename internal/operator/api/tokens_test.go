@@ -44,7 +44,7 @@ func TestANodeThatCannotReadItsTokensTakesThemOnlyForMonitoring(t *testing.T) {
 	spoil("tokens: [")
 	gets(http.StatusServiceUnavailable)
 
-	restarted, err := newTokenKeeper(f.cfg.Dir, f.cfg.DataDir)
+	restarted, err := newTokenKeeper(f.cfg.Dir, f.cfg.DataDir, true)
 	must(t, err)
 	if !restarted.doubted.Load() {
 		t.Error("a restart ends the doubt")
@@ -142,9 +142,29 @@ func TestANodeGoesByNoDamagedCopyOfItsTokens(t *testing.T) {
 	text, err := os.ReadFile(path)
 	must(t, err)
 	must(t, os.WriteFile(path, []byte(strings.Replace(string(text), "revision: ", "revision: 9", 1)), 0o600))
-	restarted, err := newTokenKeeper(f.cfg.Dir, f.cfg.DataDir)
+	restarted, err := newTokenKeeper(f.cfg.Dir, f.cfg.DataDir, true)
 	must(t, err)
 	if got := restarted.inForce.Load().Edition(); got != want {
 		t.Errorf("it goes by %+v, and not by %+v", got, want)
+	}
+}
+
+// Bug 1131. A plane with a list of its own would block every token command.
+func TestOnlyTheGroundKeepsATokenThatALaterListHasNeverSeen(t *testing.T) {
+	for node, keeps := range map[string]bool{"ground-1.0.0": true, "plane-1.0.0": false} {
+		f := newFixture(t, node)
+		k := f.server.guard.tokens
+		first, err := access.LoadTokens(f.cfg.Dir)
+		must(t, err)
+		later := *first
+		first.Revision, later.Revision = first.Revision+1, first.Revision+2
+		secret, err := first.Add("apart", access.Monitor)
+		must(t, err)
+		first.NoteIssued(secret)
+		must(t, k.offered(t.Context(), first))
+		must(t, k.offered(t.Context(), &later))
+		if _, kept := k.inForce.Load().Find(secret); kept != keeps {
+			t.Errorf("%s keeps it: %v", node, kept)
+		}
 	}
 }

@@ -42,7 +42,33 @@ func (r *Reshaper) Pull(ctx context.Context) (file, tokens uint64, err error) {
 		return 0, 0, err
 	}
 	tokens, err = access.CatchUp(r.Machine.Dir, lists...)
+	if err == nil {
+		tokens, err = r.endTieWithPlanes(ctx)
+	}
 	return latest.Revision, tokens, err
+}
+
+// endTieWithPlanes gives the directory's tokens the next revision if a plane has another list of theirs, and returns the revision that they then have.
+// A plane tells only its list's edition. Its revocations reach the ground by themselves.
+func (r *Reshaper) endTieWithPlanes(ctx context.Context) (revision uint64, err error) {
+	tokens, err := access.LoadTokens(r.Machine.Dir)
+	if err != nil {
+		return 0, err
+	}
+	t := r.topology()
+	planes := slices.DeleteFunc(reachable(t), func(id session.NodeID) bool { return t.Is(id.Core(), federation.Ground) })
+	tied := failing(planes, func(id session.NodeID) bool {
+		status, err := r.Client.NodeStatus(ctx, id)
+		return err == nil && status.Tokens.Revision == tokens.Revision && status.Tokens != tokens.Edition()
+	})
+	if len(tied) == 0 {
+		return tokens.Revision, nil
+	}
+	err = access.EditTokens(r.Machine.Dir, func(next *access.Tokens) error {
+		revision = next.Revision
+		return nil
+	})
+	return revision, err
 }
 
 // tokenLists returns at least one list: those of this machine's disks, and of the ground nodes unless they are silent.

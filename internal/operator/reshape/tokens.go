@@ -130,11 +130,10 @@ func (r *Reshaper) offerTokens(ctx context.Context, tokens *access.Tokens, nodes
 
 // rememberedBy returns the tokens on the disk of a node of this directory, or nil.
 func (r *Reshaper) rememberedBy(id session.NodeID) *access.Tokens {
-	tokens, _ := access.LoadTokens(deploy.DataDir(r.Machine.Dir, r.topology().NodeName(id))) // nil if it has none
 	if !r.Machine.Has(id) {
 		return nil
 	}
-	return tokens
+	return access.Remembered(deploy.DataDir(r.Machine.Dir, r.topology().NodeName(id)))
 }
 
 // comesToRemember gives a running node of this directory time to read the file by itself.

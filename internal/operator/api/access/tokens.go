@@ -107,6 +107,15 @@ func LoadTokens(dir string) (*Tokens, error) {
 	return &t, nil
 }
 
+// Remembered returns the tokens in a node's data directory, or nil if it has none or they are damaged.
+func Remembered(dataDir string) *Tokens {
+	tokens, err := LoadTokens(dataDir)
+	if err != nil || yamlfile.Verify(filepath.Join(dataDir, TokensFile)) != nil {
+		return nil
+	}
+	return tokens
+}
+
 // ParseTokens is LoadTokens for text in memory.
 func ParseTokens(text []byte) (*Tokens, error) {
 	var t Tokens
