@@ -158,15 +158,33 @@ func (as *addresses) cede() {
 }
 
 // unusedShare returns what federation.Rehoming.Unused is to be. Pools that are full or empty divide fairly wherever they are cut.
+// The ceded run is to straddle that edge of the used part which has more free addresses beyond it, so each home gets its share of those.
 func (as *addresses) unusedShare() uint16 {
-	var free, size uint64
+	var before, after, size uint64
 	for _, p := range as.logged {
 		if p.held > 0 && p.held < p.Size {
-			free += uint64(p.Size - p.held)
+			head, tail := p.freeEnds()
+			before += uint64(head)
+			after += uint64(tail)
 			size += uint64(p.Size)
 		}
 	}
-	return uint16(free * federation.WholeShare / max(size, 1))
+	if before > after {
+		after = size - before
+	}
+	return uint16(after * federation.WholeShare / max(size, 1))
+}
+
+// freeEnds counts the addresses before the first that is held, and after the last. The pool must hold one.
+func (p *pool) freeEnds() (head, tail uint32) {
+	first, last := 0, len(p.taken)-1
+	for p.taken[first] == 0 {
+		first++
+	}
+	for p.taken[last] == 0 {
+		last--
+	}
+	return uint32(first*64 + bits.TrailingZeros64(p.taken[first])), p.Size - uint32(last*64+bits.Len64(p.taken[last]))
 }
 
 // takeCeded adds a pool. If it comes after a later version, some of it may have to go on.

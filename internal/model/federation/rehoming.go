@@ -26,7 +26,7 @@ type Rehoming struct {
 	First int            `yaml:"first"`
 	Last  int            `yaml:"last"`
 	// Unused places the addresses that are ceded: so many parts in WholeShare of those that the giver keeps lie after them. It needs level 5.
-	// A home gives out a block from its start. If that part of the block is unused, both homes get their shares of the free addresses.
+	// Each home so gets its share of that last part of the block, and of the rest.
 	Unused uint16 `yaml:"unused,omitempty"`
 }
 

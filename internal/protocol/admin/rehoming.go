@@ -24,7 +24,7 @@ type Rehoming struct {
 	RestingAddresses int `json:"resting_addresses,omitempty" doc:"Free addresses that it gives to no new session, since they were fixed for subscribers who changed homes"`
 
 	Resting []netip.Addr `json:"resting,omitempty" doc:"The first 256 of those"`
-	Unused  uint16       `json:"unused,omitempty" doc:"The free addresses in 65,536, of its blocks that are partly in use"`
+	Unused  uint16       `json:"unused,omitempty" doc:"The addresses in 65,536, of its blocks that are partly in use, that lie after the best place to cut them"`
 }
 
 // LeaveOutRehomed drops the items whose outcome is Rehomed, so that a repeat does not take them for done.
