@@ -17,7 +17,6 @@ import (
 	"unsafe"
 
 	"baton/internal/base/mono"
-	"baton/internal/dataplane/flow"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/flight"
@@ -84,6 +83,7 @@ type Place struct {
 	budget      int       // the shard's, then
 	deferredAt  mono.Time
 	load        Load
+	first       [2]sample     // by Direction, until it is sized
 	measuredFor time.Duration // the span that load is a mean over
 }
 
@@ -114,7 +114,7 @@ const (
 // Carry notes a packet of a call that has a place.
 func (b *Book) Carry(now mono.Time, p *Place, d Direction, bytes int) {
 	if !p.sized {
-		b.weigh(p, callOf(min(bytes, flow.VoiceBitsPerS/8/usualPacketsPerS)))
+		b.size(now, p, d, bytes)
 	}
 	p.heardAt = now
 	p.traffic[d].packets++
@@ -201,6 +201,7 @@ func (b *Book) Admit(now mono.Time, p *Place, why Request, via session.NodeID) V
 	}
 	p.held, p.heardAt, p.via = true, now, via
 	p.load, p.sized, p.measuredFor = callOf(usualPacketBytes), false, 0
+	clear(p.first[:])
 	b.count(p, 1)
 	if !p.listed {
 		p.listed = true

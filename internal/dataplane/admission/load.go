@@ -3,12 +3,18 @@ package admission
 import (
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/dataplane/flow"
 )
 
 const (
-	// Until a call has been measured, it is taken for this many packets a second each way. Until it has had a packet, each is taken for this many bytes.
+	// Until a call has been measured, it is taken for at most this many packets a second each way. Until it has been sized, each is taken for this many bytes.
 	usualPacketsPerS, usualPacketBytes = 50, 80
+	// Packets over largePacketBytes are large. Below that, jitter misleads a short sample more than the usual pace does.
+	largePacketBytes = 96
+	// sampledFor is how long large packets are counted before their call is sized.
+	sampledFor = 100 * time.Millisecond
 	// rateRemembered is about how long a measure of a call counts for.
 	rateRemembered = 2 * time.Second
 )
@@ -71,6 +77,29 @@ func (b *Book) weigh(p *Place, load Load) {
 	b.count(p, -1)
 	p.load, p.sized = load, true
 	b.count(p, 1)
+}
+
+// sample counts a call's first packets in one direction.
+type sample struct {
+	since   mono.Time
+	packets int
+}
+
+// size gives a call a load by its first packets. A large one may be of a fast codec or a long frame, which only their pace tells apart.
+func (b *Book) size(now mono.Time, p *Place, d Direction, bytes int) {
+	s := &p.first[d]
+	if s.packets == 0 {
+		s.since = now
+	}
+	switch span := now.Sub(s.since); {
+	case bytes <= largePacketBytes:
+		b.weigh(p, callOf(bytes))
+	case span >= sampledFor:
+		perS := min(int((time.Duration(s.packets)*time.Second+span/2)/span), usualPacketsPerS)
+		r := Rate{perS, min(perS*bytes, flow.VoiceBitsPerS/8)}
+		b.weigh(p, Load{1, [2]Rate{r, r}})
+	}
+	s.packets++
 }
 
 // measureCall takes the traffic of a call that has lasted the whole of a span.
