@@ -87,12 +87,12 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 151 | [A withdrawn create took a confirmed top-up with it](bug-151-withdrawn-create.md) | Fixed | `TestTheLoserOfARaceIsNeverSeen` |
 | 152 | [One number had two holders](bug-152-one-number-two-holders.md) | Fixed | `TestOfTwoRacersOneGetsTheNumber` |
 | 153 | [A moved subscriber's numbers began again](bug-153-numbers-begin-again.md) | Fixed | `TestASubscribersNumbersGoOnAtItsNextHome` |
-| 154 | [Top-ups counted twice after a move](bug-154-top-ups-past-one-message.md) | Limit | `TestMoreTopUpsThanAMessageCarriesMoveWithTheirSubscriber` |
+| 154 | [Top-ups counted twice after a move](bug-154-top-ups-past-one-message.md) | **Open** | `TestMoreTopUpsThanAMessageCarriesMoveWithTheirSubscriber` |
 | 155 | [A repeat ran the rows that had been refused](bug-155-repeat-of-a-refusal.md) | Fixed | `TestARepeatIsRefusedAsAtFirstThoughTheCauseIsMended` |
 | 156 | [A late unbar undid a later bar](bug-156-late-unbar.md) | Fixed | `TestChangesWithoutAKeyDoNotCrowdOutOneThatHasOne` |
 | 157 | [Two `apply` commands gave one revision to two files](bug-157-two-applies-one-revision.md); [Two desks set one plan, and one change was lost](bug-157-two-desks-one-plan.md) | Fixed | `TestARevisionIsKeptForOneWriter`, `TestTwoDesksEachKeepTheirFieldOfAPlan` |
 | 158 | [A mistyped filter withdrew every move](bug-158-skipped-filter.md) | Fixed | `TestAFilterThatIsNotUnderstoodWithdrawsNothing` |
-| 159 | [The console lifted a later bar, and paid twice](bug-159-console-changes.md) | Limit | `TestAnUnansweredTopUpIsNotSentOnTopOfItsReplacement` |
+| 159 | [The console lifted a later bar, and paid twice](bug-159-console-changes.md) | **Open** | `TestAnUnansweredTopUpIsNotSentOnTopOfItsReplacement` |
 | 160 | [A restarted phone got its whole balance again](bug-160-late-count-after-a-surrender.md) | Fixed | `TestAPhoneThatRestartsAsItsOldPlaneIsCutOffDoesNotSpendAgain` |
 | 161 | [Credit spent on board a cut-off plane was spent again](bug-161-spent-on-board.md) | Fixed | `TestACoreThatIsBackForAMomentFreesNoCredit` |
 | 162 | [Uplink to a silent receiver was spent again](bug-162-silent-receiver.md) | Fixed | `TestUplinkThatAGatewayWhichIsCutOffHasTakenIsNotSpentAgain` |
@@ -125,7 +125,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 189 | [The reader of a log could hang or kill a node](bug-189-log-reader-stops-a-node.md) | Fixed | `TestAReaderThatStallsCostsOnlyLines` |
 | 190 | [A silent home held up the others](bug-190-one-home-holds-up-another.md) | Fixed | `TestRequestsForASilentHomeLeaveRoomForTheOthers` |
 | 191 | [A revocation, or an edit in place, stopped a shard](bug-191-commands-that-stop-a-shard.md); [A small addition cost as much as the whole coverage plan](bug-191-restart-replays-small-plans.md) | Fixed | `TestARevocationStopsNoShardUnasked`, `TestASmallAdditionDoesNotRebuildALargePlan` |
-| 192 | [A majority runs, and a bar waits for 21 s](bug-192-pledge-holds-the-third-out.md) | Limit | `TestAPartnerThatIsOnlyCutOffMayStillVouch` |
+| 192 | [A majority runs, and a bar waits for 21 s](bug-192-pledge-holds-the-third-out.md) | **Open** | `TestAPartnerThatIsOnlyCutOffMayStillVouch` |
 | 193 | [`up` guessed when a shard was new](bug-137-up-founds-an-empty-home.md) | Fixed | `TestAFirstStartMayFollowAPlainOne` |
 | 194 | [`baton phone` ended its own session every second](bug-194-phone-attaches-every-second.md) | Fixed | `TestAPhoneKeepsTheSessionThatFollowsOneThatEnded` |
 | 195 | [A phone with many senders gave up its session, or went deaf](bug-195-a-full-table-of-flows.md) | Fixed | `TestAPhoneWithManySendersKeepsItsEpochAndHearsNewOnes` |
@@ -149,9 +149,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 213 | [A suspended machine served past its lease](bug-213-suspend-stops-the-clock.md) | Fixed | `TestASuspendCountsAndASettingOfTheClockDoesNot` |
 | 214 | [With most disks empty, a shard went on from the best log left](bug-214-most-disks-empty.md) | Fixed | `TestMostlyEmptyDisksWaitUntilTheLossIsAccepted` |
 | 215 | [A database that failed over lost records that the home had dropped](bug-215-database-fails-over.md) | Fixed | `TestAStoreThatLosesManyRecordsCanBeRefilled` |
-| 216 | [Two cores can still serve one phone (open)](bug-216-two-cores-serving.md) | Limit | `TestASIMInASecondDeviceWaitsUntilACutOffCoreHasStoppedServingTheFirst` |
-| 217 | [Three fences that lapse (one fixed, one narrowed)](bug-217-fences-that-lapse.md) | Limit | `TestAnEarlierSessionStaysFencedWhileTheLaterOneIsQuiet` |
-| 218 | [A liar's sender, and a starved gateway](bug-218-liars-and-starved-gateways.md) | Limit | `TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled`, `TestALiarCannotHaveItsSenderOverspend`, expected to fail |
+| 216 | [Two cores can still serve one phone (open)](bug-216-two-cores-serving.md) | **Open** | `TestASIMInASecondDeviceWaitsUntilACutOffCoreHasStoppedServingTheFirst` |
+| 217 | [Three fences that lapse (one fixed, one narrowed)](bug-217-fences-that-lapse.md) | **Open** | `TestAnEarlierSessionStaysFencedWhileTheLaterOneIsQuiet` |
+| 218 | [A liar's sender, and a starved gateway](bug-218-liars-and-starved-gateways.md) | **Open** | `TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled`, `TestALiarCannotHaveItsSenderOverspend`, expected to fail |
 | 219 | [A billing backlog outgrows the sizing](bug-219-backlog-in-memory.md) | Fixed | `TestABacklogOfPagesTakesNoMoreMemoryAsItGrowsOrAfterARestart` |
 | 220 | [A snapshot of millions of subscribers cost an election](bug-220-snapshot-costs-an-election.md) | Fixed | `TestALongSnapshotCostsNoElection` |
 | 221 | [Calls drop on long detours and thin links](bug-221-calls-on-detours-and-thin-links.md) | **Open** | `TestAnAnchorNodesDeathDropsNoCallWhileThinLinksShedSecondLegs` |
@@ -178,7 +178,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 242 | [A request from before the backup ran again after the restore](bug-242-repeat-across-a-restore.md) | Fixed | `TestARequestFromBeforeTheRestoreIsInDoubt` |
 | 243 | [`restore` opened an empty home, and said that it had restored everybody](bug-243-restore-opens-an-empty-home.md) | Fixed | `TestAHomeThatIsLostAfterARestoreIsNotRestoredAgain` |
 | 244 | [A withdrawn grant was left out of the hold](bug-244-withdrawn-grant-left-out.md) | Fixed | `TestAllIsHeldForAGrantThatWasWithdrawnFromASilentCore` |
-| 245 | [Bounds that hold only on the seeds that the tests play](bug-245-bounds-that-hold-by-luck.md) | Limit | `TestADownloadLosesLittleToADeadRadioWhateverItsPhase` |
+| 245 | [Bounds that hold only on the seeds that the tests play](bug-245-bounds-that-hold-by-luck.md) | **Open** | `TestADownloadLosesLittleToADeadRadioWhateverItsPhase` |
 | 246 | [After an upgrade a new consumer dropped the old one's records](bug-246-upgrade-forgets-idle-consumer.md) | Fixed | `TestAHomeThatAConsumersFirstRoundMissedKeepsRecordsForIt` |
 | 247 | [A late cursor brought a forgotten consumer back](bug-247-late-cursor-revives-consumer.md) | Fixed | `TestAForgottenConsumerStaysSoUntilItIsBegunAgain` |
 | 248 | [With over 32 busy senders, a phone never reported its own downlink](bug-248-busy-senders-fill-the-report.md) | Fixed | `TestAPhoneWithMoreBusySendersThanAReportHoldsReportsEveryCount` |
@@ -310,10 +310,10 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 374 | [Calls were invited back to a slow gateway node](bug-374-invited-to-a-slow-gateway.md) | Fixed | `TestCallsAreNotInvitedBackToAGatewayNodeWhileItIsSlow` |
 | 375 | [A moved gateway node's old process displaced the new one](bug-375-moved-gateway-returns.md) | Fixed | `TestAReplicaWhoseFileHasAMovedGatewaysOldPlaceForwardsNothing` |
 | 376 | [`up` and `replace` failed on a node with a volume of its own](bug-376-node-on-a-volume-of-its-own.md) | Fixed | `TestReplaceStartsANodeAgainWhoseDiskItCannotSetAside` |
-| 377 | [A stranger drained a phone by attaching again](bug-377-stranger-attaches-again.md) | Fixed | `TestStrangersCannotDrainAPhoneHoweverManyTheyAre` |
+| 377 | [A stranger drained a phone by attaching again](bug-377-stranger-attaches-again.md) | **Open** | `TestStrangersCannotDrainAPhoneHoweverManyTheyAre` |
 | 378 | [A prepaid phone dropped packets on a radio that only reorders](bug-378-prepaid-phone-drops-late-packets.md) | Fixed | `TestAPrepaidPhoneLosesNothingOnARadioThatOnlyReorders` |
 | 379 | [With several gateway nodes, most silent calls are not counted](bug-379-silence-unseen-with-several-gateway-nodes.md) | Fixed | `TestASilentCallCountsWhicheverNodeItsDownlinkEntersBy` |
-| 380 | [Across a partition, two operators give one revision to two files](bug-380-two-files-of-one-revision-across-a-partition.md) | Fixed | `TestOperatorsWhoReachNoNodeInCommonWriteOneFileForARevision`, `TestARevocationWithNoQuorumOutlastsAnotherOperatorsRevision` |
+| 380 | [Across a partition, two operators give one revision to two files](bug-380-two-files-of-one-revision-across-a-partition.md) | **Open** | `TestOperatorsWhoReachNoNodeInCommonWriteOneFileForARevision`, `TestARevocationWithNoQuorumOutlastsAnotherOperatorsRevision` |
 | 381 | [A gateway's trials of translated addresses gave wrong bills](bug-381-trials-give-wrong-bills.md) | Fixed | `TestAGatewayBillsWhatArrivesBesideATranslationWithNoState` |
 | 382 | [A second `--refill --since-take-over` skipped the store's own records](bug-382-second-refill-skips-its-own.md) | Fixed | `TestASecondRefillSkipsNoneOfTheStoresOwnRecords` |
 | 383 | [A call surrendered while its target held an election, and dropped](bug-383-surrender-during-an-election.md) | Fixed | `TestACallSurvivesAnElectionAtItsTargetLateInAShortWindow` |
@@ -334,7 +334,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 398 | [A slow plan never carried a fragmented datagram](bug-398-slow-plan-drops-fragments.md) | Fixed | `TestASlowPlanPassesOrDropsWholeDatagramsAtItsRate` |
 | 399 | [A console's delayed Unbar lifted a later Bar](bug-399-late-unbar-from-the-console.md) | Fixed | `TestADelayedUnbarLiftsNoLaterBar` |
 | 400 | [A second tab dismissed a top-up that the first was sending](bug-400-second-tab-dismisses-a-top-up.md) | Fixed | `TestATopUpThatOneTabIsSendingIsNoStrayInAnother` |
-| 401 | [Anybody on the data network could spend a phone's credit](bug-401-data-network-drains-credit.md) | Fixed | `TestAPhonePaysForLittleFromOneThatItHasNotAnswered` |
+| 401 | [Anybody on the data network could spend a phone's credit](bug-401-data-network-drains-credit.md) | **Open** | `TestAPhonePaysForLittleFromOneThatItHasNotAnswered` |
 | 402 | [Phones reached the gateway's machine, and private networks](bug-402-phones-reach-private-networks.md) | Fixed | `TestAPacketIsAdmittedOnlyIfItMayAndWillGetOut` |
 | 403 | [A revoked token works again on a node with an emptied disk](bug-403-empty-disk-revives-a-token.md) | Fixed | `TestNodesPassARevocationOnToOneThatWasAwayOrIsEmpty` |
 | 404 | [One `amf` token gets keys in the name of any serving network](bug-404-amf-token-names-any-network.md) | Fixed | `TestAnAMFTokenGetsKeysOnlyInTheNamesOfItsOwnNetworks` |
@@ -355,11 +355,11 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 419 | [An alert for a gateway node that never ran](bug-419-alert-for-a-gateway-that-never-ran.md) | Fixed | `TestOnlyAGatewayNodeThatHasRunCanBeDown` |
 | 420 | [`baton restart` beside another release asks for a token](bug-420-restart-asks-for-a-token.md) | Fixed | `TestRestartNamesAReleaseThatItCannotRunBeside` |
 | 421 | [A first packet was lost after a top-up](bug-421-first-packet-after-a-top-up.md) | Fixed | `TestPacketsThatHadNoCreditUseUpNoRate` |
-| 422 | [`billing load` ignored a demand for encryption](bug-422-libpq-settings-ignored.md) | Fixed | `TestNothingIsSentInClearIfTLSIsRequired` |
+| 422 | [`billing load` ignored a demand for encryption](bug-422-libpq-settings-ignored.md) | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
 | 423 | [Nausf's answers to a wrong method or coding; the least kernel; Parquet's encodings](bug-425-console-and-report.md) | Fixed | `TestAWrongMethodOrCodingIsAnsweredWithTheRightOne` |
 | 424 | [The lab's page hid an outage, and what each fault did](bug-425-console-and-report.md) | Fixed | `TestEachFaultShowsWhatItDidAlsoOnANarrowScreen` |
 | 425 | [Six small faults of the console](bug-425-console-and-report.md) | Fixed | `TestProblemsComeFirstAndOnlyTheyAreRed` |
-| 426 | [An old owner sent on for 5 to 8 s](bug-426-old-owner-that-cannot-be-told.md) | No bug | `TestAnOldOwnerMaySendOnOnlyWhileItCannotBeToldAndNobodyTakesItsPackets` |
+| 426 | [An old owner sent on for 5 to 8 s](bug-426-old-owner-that-cannot-be-told.md) | **Open** | `TestAnOldOwnerMaySendOnOnlyWhileItCannotBeToldAndNobodyTakesItsPackets` |
 | 430 | [A leader that is told to stop costs its shard an election](bug-430-stopping-leader-costs-an-election.md) | Fixed | `TestRestartsDropNoCallInShortMovesThatNobodyForesaw` |
 | 435 | [A replica that had halted could still give a snapshot](bug-435-snapshot-of-a-halted-replica.md) | Fixed | `TestAReplicaThatHasHaltedGivesNoSnapshot` |
 | 440 | [Many large requests at once starve a node's control loop](bug-440-decoding-starves-the-log.md) | Fixed | `TestALargeBodyWaitsItsTurnToBeDecodedAndASmallOneDoesNot` |
@@ -368,13 +368,13 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 475 | [Pauses in three cores at once can drop a call (partly fixed)](bug-475-pauses-in-three-cores.md) | **Open** | `TestAPlanesReplicaKeepsItsAnchorReplicaWhenTheLegsChangePlaces` |
 | 476 | [A call left a sound core when its own radio stalled](lucky-seeds.md) | Fixed | `TestCallStaysThroughAStallOfItsOwnRadio` |
 | 477 | [A sound route gave way to a guess through a dead relay](lucky-seeds.md) | Fixed | `TestNoFrameIsLostWithASiteWhileTheSendingGatewayLives` |
-| 480 | [A long session's downlink was underbilled once its branches ran out](bug-480-branches-run-out.md) | Fixed | `TestAUEIsBilledExactlyAfterMoreFailedHandoversThanAHomeKeepsBranches` |
+| 480 | [A long session's downlink was underbilled once its branches ran out](bug-480-branches-run-out.md) | **Open** | `TestAUEIsBilledExactlyAfterMoreFailedHandoversThanAHomeKeepsBranches` |
 | 481 | [A restarted edge answered a rescued UE from its old copy](bug-481-restarted-edge-uses-a-rescued-copy.md) | Fixed | `TestAnEdgeThatRestartsUsesNoCopyOfAUEThatWasRescuedMeanwhile` |
 | 482 | [A late commit of an idle move took a UE from its call](bug-482-late-commit-of-an-idle-move.md) | Fixed | `TestALateCommitOfAnIdleMoveTakesNoUEFromItsCall` |
 | 483 | [An edge that was cut off answered a rescued UE from its old copy](bug-481-restarted-edge-uses-a-rescued-copy.md) | Fixed | `TestAnEdgeThatWasCutOffUsesNoCopyOfAUEThatWasRescuedMeanwhile` |
 | 495 | [A link that data overfilled carried a third less than it could](bug-495-data-leaves-a-link-idle.md) | **Open** on real processes | `TestDataThatOverfillsALinkWithALongQueueStillFillsIt` |
 | 500 | [A refill of the old place took its successor's records](bug-500-refill-of-a-place-that-was-left.md) | Fixed | `TestAStoreThatWasLeftIsNotRefilledWithItsSuccessorsRecordsUnasked` |
-| 501 | [The manual's way back from a finalised upgrade did not work](bug-501-no-way-back-after-finalise.md) | Fixed | `TestTheLastReleaseGoesForwardBackForwardAndIsFinalisedUnderCalls` |
+| 501 | [The manual's way back from a finalised upgrade did not work](bug-501-no-way-back-after-finalise.md) | Fixed | `TestARestoreFinalisesNoUpgradeAndUndoesNone` |
 | 502 | [A billing job of the earlier release stopped at `finalise`](bug-502-old-billing-job-stops.md) | Fixed | `TestTheLastReleaseGoesForwardBackForwardAndIsFinalisedUnderCalls` |
 | 503 | [`status` blamed an edge for its silent core](bug-503-edge-blamed-for-its-core.md) | Fixed | `TestAnEdgeIsCalledDownOnlyByACoreThatAnswers` |
 | 504 | [Downlink was billed for a gNB that had died](bug-504-downlink-for-a-dead-gnb.md) | Fixed | `TestGNBsThatFail` |
@@ -384,7 +384,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 508 | [A UE was sent NAS that it could not open](bug-506-stale-stamp-in-the-lab.md) | Fixed | `TestWholeEdgeSeeds` |
 | 509 | [An idle phone was not told of a bar that came while its core had no lease](bug-509-bar-that-came-before-the-lease.md) | Fixed | `TestAnIdlePhoneIsToldOfABarThatCameWhileItsCoreHadNoLease` |
 | 510 | [Lossy crosslinks dropped standard UEs' calls](bug-506-stale-stamp-in-the-lab.md) | Fixed | `TestStandardCallsMoveBesideALossyCrosslink` |
-| 511 | [Renewing a running edge's credentials took it out of service](bug-511-renewal-cuts-off-a-running-edge.md) | Fixed | `TestAnEdgeIsAddedRestartedAndRevoked` |
+| 511 | [Renewing a running edge's credentials took it out of service](bug-511-renewal-cuts-off-a-running-edge.md) | Fixed | `TestNoEdgeThatMayBeRunningIsShutOut` |
 | 512 | [A revoked edge went on carrying its UEs](bug-512-revoked-edge-carries-on.md) | Fixed | `TestARevokedEdgeCarriesNothingMoreAndItsUEsAreServedElsewhere` |
 | 513 | [The lab took voice that had lost its mark for doubled data](bug-513-lab-takes-unmarked-voice-for-copies.md) | Fixed | `TestAFrameThatHasLostItsMarkIsDeliveredOnceAndNotHeard` |
 | 514 | [Standard UEs' calls dropped when their whole plane died](bug-514-standard-calls-die-with-their-plane.md) | Fixed | `TestAStandardCallOutlivesItsPlane` |
@@ -408,14 +408,14 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 580 | [A large federation file is not passed on, and nobody is told](bug-580-large-file-is-not-passed-on.md) | Fixed | `TestAMachineNeedsNothingAfterItsBundle` |
 | 581 | [A cut-off core's beacon outgrows a datagram](bug-581-beacon-outgrows-a-datagram.md) | Fixed | `TestABeaconFitsADatagramHoweverManyShardsAreLost` |
 | 590 | [Nobody had an address in its session's last moments](bug-590-address-released-early.md) | Fixed | `TestASessionHadItsAddressWhileTheEntryThatEndsItWasFilling` |
-| 591 | [An overloaded gateway that is cut off and then dies leaves too much unbilled](bug-591-overloaded-gateway-cut-off.md) | A limit: see 218 | `TestAGatewayThatIsOverloadedCutOffAndKilledLeavesLittleUnbilled` |
+| 591 | [An overloaded gateway that is cut off and then dies leaves too much unbilled](bug-591-overloaded-gateway-cut-off.md) | **Open** | `TestAGatewayThatIsOverloadedCutOffAndKilledLeavesLittleUnbilled` |
 | 600 | [The lab judged standard UEs as native phones](bug-600-standard-ues-judged-as-native.md) | Fixed | `TestTheHistoryNamesTheGroupsOfStandardUEs` |
 | 610 | [The wrong subscriber was named for an address](bug-610-holder-of-an-unknown-time.md) | Fixed | `TestASessionWhoseStartHasExpiredDidNotHaveAnothersAddress` |
 | 611 | [A rollback lost the signed federation file](bug-611-signed-file-lost-in-a-rollback.md) | Fixed | `TestThePreviousReleaseCanPassOnARevisionThatWasKeptBeforeFinalising` |
 | 612 | [A gateway node came back ready, without a new pool](bug-612-gateway-returns-with-an-old-file.md) | Fixed | `TestAGatewayThatMissedANewPoolIsGivenNoneOfItsPackets` |
 | 613 | [A UE that registered twice lost its second session](bug-613-two-registrations.md) | Fixed | `TestAUEThatRegistersTwiceKeepsTheSecondSession` |
 | 620 | [A quick renewal undid part of an edge's revocation](bug-620-renewal-undoes-a-revocation.md) | Fixed | `TestARenewalLeavesARevokedEdgeNoSession` |
-| 621 | [Two restarted replicas of three could not publish a revision](bug-621-two-restarted-replicas-publish-nothing.md) | Fixed | `TestARevisionThatFoundNoMajorityLeavesNoSecondFile` |
+| 621 | [Two restarted replicas of three could not publish a revision](bug-621-two-restarted-replicas-publish-nothing.md) | **Open** | `TestARevisionThatFoundNoMajorityLeavesNoSecondFile` |
 | 622 | [A restore renewed an allowance twice](bug-622-restore-renews-twice.md) | Fixed | `TestARestoreRenewsNobodyWhoHasTheComingMonth` |
 | 623 | [An import counted allowances and bundles twice](bug-623-import-counts-expiring-bytes-twice.md) | Fixed | `TestNoImportCountsBytesThatExpireTwice` |
 | 624 | [Thresholds went by next month's allowance](bug-624-thresholds-of-the-wrong-size.md) | Fixed | `TestThresholdsGoByTheAllowanceThatWasGiven` |
@@ -450,7 +450,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 773 | [A deleted sender's texts went out under the next with its IMSI](bug-773-deleted-senders-texts.md) | Fixed | `TestNoTextOfADeletedSenderGoesOutUnderTheNextWithItsIMSI` |
 | 774 | [Texts kept a retired home from ever draining](bug-774-texts-keep-a-retired-home-draining.md) | Fixed | `TestOnlyAPlanesDrainWaitsForItsOutbox` |
 | 775 | [A backup restored the earlier of two copies](bug-775-backup-restores-the-earlier-copy.md) | Fixed | `TestABackupRestoresTheLaterCopyThoughBothAreOfFirstPasses` |
-| 776 | [A replica took a superseded revision, and refused the later one for ever](bug-776-superseded-revision-is-taken.md) | Fixed | `TestNoNodeGoesByALoggedRevisionThatHasBeenSuperseded` |
+| 776 | [A replica took a superseded revision, and refused the later one for ever](bug-776-superseded-revision-is-taken.md) | Fixed | `TestTheLogAndAClaimDoNotBothGiveOutARevision` |
 | 777 | [Who had an address was wrong after a rehoming](bug-777-who-had-after-rehoming.md) | Fixed | `TestASessionThatHasChangedHomesIsFoundForAllItsTimeAndNoMore` |
 | 778 | [A history lacked some usage after a rehoming](bug-778-history-lacks-a-homes-usage.md) | Fixed | `TestEachHomesUsageIsInAHistoryOnce` |
 | 779 | [An SMPP receipt overtook the answer that gave its id](bug-779-receipt-overtakes-its-id.md) | Fixed | `TestNoReceiptOvertakesTheAnswerThatGivesItsID` |
@@ -462,14 +462,176 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 800 | [A dead gNB's downlink was billed](dead-gnb.md) | Fixed | `TestNobodyPaysForWhatADeadGNBWasSent` |
 | 801 | [A free packet that waited in its phone was billed under the next plan](bug-801-free-packet-billed-under-the-next-plan.md) | Fixed | `TestAFreePacketThatWaitsInItsPhoneIsNotBilledUnderTheNextPlan` |
 | 802 | [A phone followed an edit by hand that the nodes ignored](bug-802-phone-follows-an-edit.md) | Fixed | `TestAPhoneFollowsNoEditByHand` |
-| 810 | [A busy shard lost its forwarding leases in an election](bug-810-log-lags-behind-a-busy-loop.md) | **Open** | None |
-| 820 | [A reshape starved the calls on a machine that many nodes share](bug-820-reshape-starves-its-machine.md) | Partly fixed | `TestARevisionIsParsedOnceHoweverItComes`, `TestNewNodesStartInTurnBesideRunningOnes` |
+| 810 | [A busy shard lost its forwarding leases in an election](bug-810-log-lags-behind-a-busy-loop.md) | Fixed | `TestReplicasThatAreBehindWithTheirPacketsStillPassAFootprintsLog` |
+| 820 | [A reshape starved the calls on a machine that many nodes share](bug-820-reshape-starves-its-machine.md) | **Open** | `TestARevisionIsParsedOnceHoweverItComes`, `TestNewNodesStartInTurnBesideRunningOnes` |
 | 821 | [Under load, a retired ground core could not be removed](bug-821-retired-core-never-empty.md) | Fixed | `TestAShardThatOnlyAnswersReckoningsIsEmpty` |
-| 822 | [Retiring a core dropped the calls that were moving to it](bug-822-retiring-a-core-drops-arrivals.md) | Fixed | `TestACallDoesNotLeaveADrainingCoreForOneThatIsSetting`, `TestACoreIsNotDrainedWhilePhonesAreToMoveToIt` |
-| 823 | [Uplink goes unbilled in one simulated move of anchors](bug-823-uplink-unbilled-after-anchors-move.md) | **Open** | `TestKnownUplinkIsBilledThoughAGatewayDiesAsItsAnchorMoves` |
-| 835 | [Under load, a retired ground core's removal does not end](bug-835-removal-never-ends-under-load.md) | **Open** | The audit's `shrinkage` |
-| 850 | [A stopped shard gives no reason](bug-850-a-stopped-shard-gives-no-reason.md) | Fixed | `TestStatusSaysWhatAStoppedShardWaitsFor` |
+| 822 | [Retiring a core dropped the calls that were moving to it](bug-822-retiring-a-core-drops-arrivals.md) | **Open** | `TestACallDoesNotLeaveADrainingCoreForOneThatIsSetting`, `TestACoreIsNotDrainedWhilePhonesAreToMoveToIt` |
+| 823 | [A gateway that dies behind a lossy link leaves too much unbilled](bug-823-uplink-unbilled-after-anchors-move.md) | **Open** | None |
+| 835 | [Under load, removing a ground core may never end](bug-835-removal-never-ends-under-load.md) | Fixed | `TestARemovalWaitsForNoEntryToTheFirstShard` |
+| 850 | [`baton status` gave no reason for a stopped shard](bug-850-a-stopped-shard-gives-no-reason.md) | Fixed | `TestAFederationWithNoSitesIsRepairedByMachine` |
 | 851 | [A partner's export dropped everybody else's records](bug-851-partner-consumer-drops-records.md) | Fixed | `TestAPartnersDatabasePassesOverEverybodyElsesRecords` |
 | 852 | [A period that ends later today was refused](bug-852-a-period-that-ends-yesterday.md) | Fixed | `TestAPeriodMayEndLaterToday` |
 | 853 | [An allowance seemed to be counted twice](bug-853-an-allowance-shown-twice.md) | Fixed | `TestABalanceSaysHowMuchOfItExpires` |
 | 860 | [Many imports at once slow each other tenfold (open)](bug-860-many-importers.md) | **Open** | None |
+| 861 | [A debt was taken twice](bug-861-a-debt-is-taken-twice.md) | Fixed | `TestCreditAgreesWithItsModelHoweverLateCountsCome` |
+| 862 | [A hold outlasted its credit, and swallowed a top-up](bug-862-a-hold-swallows-a-top-up.md) | Fixed | `TestCreditThatExpiresWhileItIsHeldLeavesTheHold` |
+| 863 | [Bytes that were carried slowly were charged to a later top-up](bug-863-slowed-bytes-take-a-top-up.md) | Fixed | `TestCreditAgreesWithItsModelHoweverLateCountsCome` |
+| 864 | [A late count missed its allowance, or was paid for again](bug-864-late-counts-and-the-wrong-part.md) | Fixed | `TestCreditAgreesWithItsModelHoweverLateCountsCome` |
+| 865 | [Replacing a balance could succeed and change nothing](bug-865-a-replaced-balance-is-kept.md) | Fixed | `TestAGivenBalanceHasOneMeaning` |
+| 866 | [A second change of a plan's day renewed everybody at once](bug-866-a-second-change-of-day.md) | Fixed | `TestNoChangeOfDayOrZoneEndsAMonthEarly` |
+| 867 | [A roamer undid a change of its plan by switching off and on](bug-867-a-roamer-undid-its-change-of-plan.md) | Fixed | `TestARoamerKeepsThePlanThatItWasGiven` |
+| 868 | [`--refill` succeeded without a removed ledger's records](bug-868-refill-and-a-removed-ledger.md) | **Open** | `TestAStoreThatLosesRecordsOfARemovedLedgerIsToldUntilThatIsAccepted` |
+| 869 | [A change of plan or balance made no notice of a low balance](bug-869-no-notice-of-a-low-balance.md) | Fixed | `TestCreditAgreesWithItsModelHoweverLateCountsCome` |
+| 870 | [A repeated segment spliced long texts together](bug-870-repeated-segment.md) | Fixed | `TestARepeatedSegmentSplicesNoTexts` |
+| 871 | [A rejected text was reported as delivered](bug-871-rejected-text-reported-delivered.md) | Fixed | `TestATextThatIsRefusedForGoodIsReportedAndHoldsUpNoOther` |
+| 872 | [An SMS in a national alphabet was garbled](bug-872-national-alphabets.md) | Fixed | `TestNationalAlphabetsAreRead` |
+| 873 | [A new SMS was taken for a repeat](bug-873-new-sms-taken-for-a-repeat.md) | Fixed | `TestANewSMSLikeAnEarlierOneIsDelivered` |
+| 874 | [A text that had expired was delivered](bug-874-expired-text-delivered.md) | Fixed | `TestSMS` |
+| 875 | [A restore delivered texts that had expired](bug-875-restore-delivers-expired-texts.md) | Fixed | `TestARestoreAgesATextAndNamesItToItsSendersHome` |
+| 876 | [A restore doubled the texts that were in transit](bug-876-restore-doubles-texts.md) | Fixed | `TestATextThatABackupHasReadInTwoStagesIsRestoredOnce` |
+| 877 | [An SMS came again though no acknowledgement was lost](bug-877-acknowledged-sms-come-again.md) | Fixed | `TestSMS` |
+| 878 | [Running `apply` again undid a repair](bug-878-stale-copy-undoes-a-repair.md) | Fixed | `TestAStaleCopyUndoesNoLaterChange` |
+| 879 | [One flipped bit made a lease of 10 s one of 90 s](bug-879-damaged-copy-of-the-file.md) | Fixed | `TestANodeGoesByNoDamagedCopyOfTheFile` |
+| 880 | [A second `finalise` raised the level unchecked](bug-880-second-finalise-unchecked.md) | Fixed | `TestNoCommandFinishesAKilledFinaliseUnchecked` |
+| 881 | [A restore before `finalise` raised the level](bug-881-restore-changes-the-level.md) | Fixed | `TestARestoreFinalisesNoUpgradeAndUndoesNone` |
+| 882 | [A node refused every change, and `status` said that all was well](bug-882-full-disk-all-is-well.md) | Fixed | `TestStatusNamesANodeWhileItsAuditLogIsFull` |
+| 883 | [A keyed repeat got 503 once its home was removed](bug-883-a-repeat-after-a-removal.md) | Fixed | `TestAnHeirKnowsWhatItsForerunnerDid` |
+| 884 | [A forgotten consumer began again at a new home](bug-884-a-forgotten-consumer-returns.md) | Fixed | `TestANewHomeRefusesTheConsumersThatWereForgotten` |
+| 885 | [A restart lost usage from histories](bug-885-restart-loses-usage-from-histories.md) | Fixed | `TestUsageAcrossARestartIsWholeOrNotClaimed` |
+| 886 | [A cut-off node gave a stale history as whole](bug-886-stale-history-given-as-whole.md) | Fixed | `TestTheTimeSinceAReplicaLapsedIsAGap` |
+| 887 | [A dropped call that never resumed was not listed](bug-887-dropped-calls-with-no-witness.md) | Fixed | `TestAHistoryHasEachDropWithItsTimePlaceAndCause`, `TestAPhoneIsTheWitnessOfAnotherThatFallsSilent` |
+| 888 | [Histories lacked refusals, slowings and outages](bug-888-histories-lack-refusals-and-outages.md) | Fixed | `TestAHistoryHasTheRefusalOfAPDUSession`, `TestAHistoryHasTheAttemptsOfASIMWithOtherKeys`, `TestASlowingByAChangeOfPlanIsInTheHistory`, `TestAnOutageIsShownForAsLongAsTheSubscriberStayed` |
+| 889 | [The console misled a support desk in six ways](bug-889-console-misleads-a-support-desk.md) | Fixed | `TestADeletedSubscribersHistoryIsFoundByIMSI`, `TestASubscriberOnADeadPlaneIsNotShownAsServed`, `TestCreditIsWrittenExactly`, `TestTheHistoryFollowsAChangeAndSaysItsAge`, `TestAWholeNumberIsFoundThoughItBeginsManyOthers`, `TestEachDropIsToldOnceWithItsCause` |
+| 890 | [`partner_failing` kept its first reason](bug-890-partner-warning-keeps-its-first-reason.md) | Fixed | `TestTheWarningHasAPartnersLatestFailure` |
+| 891 | [An Xn path switch gave a UE another subscriber's session](bug-891-a-path-switch-took-a-strangers-session.md) | Fixed | `TestNoIDGivesAUEAnothersSession` |
+| 892 | [Downlink that a cut of N3 lost was billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | **Open** | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
+| 893 | [Credit that was written off for a dead gNB could not be used](bug-893-written-off-credit.md) | Fixed | `TestCreditThatRanOutInPacketsForADeadGNBComesBack` |
+| 894 | [Downlink that an edge discarded was held against the UE](bug-894-discarded-downlink-was-held-against-the-ue.md) | Fixed | `TestDownlinkThatAnEdgeDiscardsIsNotHeldAgainstItsUE` |
+| 895 | [A network with a three-digit MNC refused every standard gNB](bug-895-an-mnc-of-three-digits.md) | Fixed | `TestTsharkReadsAnMNCOfThreeDigitsInEveryMessage` |
+| 896 | [An interrupted registration ended in Authentication Reject](bug-896-a-good-sim-was-rejected.md) | Fixed | `TestOnlyAWrongKeyGetsAuthenticationReject` |
+| 897 | [An edge vouched for connections that it had lost](bug-897-an-edge-vouched-for-lost-connections.md) | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
+| 898 | [A UE that deregistered during a cut kept its session](bug-898-a-goodbye-was-given-up.md) | Fixed | `TestAnEdgeAndItsCoreComeToAgree` |
+| 899 | [A change of plan that crossed a handover never reached the UE](bug-899-a-new-rate-was-asked-for-once.md) | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
+| 900 | [`--slow-prepaid` ended a downloading UE's session](bug-900-a-slowed-ue-loses-its-session.md) | Fixed | `TestTheHomeIsToldAtOnceWhenTheGraceBegins` |
+| 901 | [A failing idle move stopped paging](bug-901-a-failing-idle-move-stopped-paging.md) | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
+| 902 | [A restart stranded a UE between an edge's own gNBs](bug-902-a-restart-stranded-a-ue-between-gnbs.md) | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
+| 903 | [A restart cut off a stream that the UE had asked for](bug-903-a-restart-cut-off-a-stream.md) | Fixed | `TestAnEdgeAndItsCoreComeToAgree` |
+| 904 | [A new N3 address left connected UEs without uplink](bug-904-a-new-n3-address-cut-the-uplink.md) | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
+| 905 | [A handover straight back lost downlink](bug-905-a-handover-straight-back-lost-downlink.md) | Fixed | `TestAnEdgeAndItsCoreComeToAgree` |
+| 906 | [A shared gNB was refused](bug-906-a-shared-gnb-was-refused.md) | Fixed | `TestPeersThatDifferFromTheUsual` |
+| 907 | [The network's own DNN was refused in full](bug-907-a-full-dnn-was-refused.md) | Fixed | `TestPeersThatDifferFromTheUsual` |
+| 908 | [An emergency record named a cell that the caller had left](bug-908-an-emergency-record-named-a-former-cell.md) | Fixed | `TestAnEmergencyRecordNamesTheCellThatTheGNBLastReported` |
+| 909 | [An emergency caller waited out a dead satellite's lease](bug-909-an-emergency-caller-waited-out-a-lease.md) | **Open** | `TestAnEmergencyCallerWaitsForNoSilentCore` |
+| 910 | [An attached phone could not call the centre while its anchor was away](bug-910-an-emergency-call-needed-its-anchor.md) | Fixed | `TestAnEmergencyCallGoesRoundAnAnchorThatHasGone` |
+| 911 | [Stand-ins were lent twice, or sought at a dead home](bug-911-stand-ins-lent-twice-or-by-the-dead.md) | Fixed | `TestCallersWhoDialAtOnceTakeNobodysStandIn` |
+| 912 | [A new roamer needed every home](bug-912-a-new-roamer-needed-every-home.md) | **Open** | `TestANewRoamerNeedsOnlyItsOwnHome` |
+| 913 | [A UE's RP-ERROR was ignored](bug-913-rp-error-ignored.md) | Fixed | `TestSMS` |
+| 914 | [A silent home sent UEs away for 15 to 30 minutes](bug-914-a-silent-home-sent-ues-away-for-long.md) | Fixed | `TestPeersThatDifferFromTheUsual` |
+| 915 | [An unknown NGAP extension loses its message](bug-915-an-unknown-extension-loses-a-message.md) | **Open** | `TestAnUnknownExtensionThatMayBeIgnoredIsPassedOver` |
+| 916 | [Smaller departures in SMS and SMPP](bug-916-sms-and-smpp-departures.md) | **Open** | `TestPaddedAndSilentSubmits` |
+| 916 | [Smaller departures from NGAP and NAS](bug-916-smaller-departures-in-ngap-and-nas.md) | **Open** | `TestPeersThatDifferFromTheUsual`, `TestAnEdgeAndItsUEsComeToAgree` |
+| 917 | [An application could have a subscriber's number](bug-917-application-with-a-subscribers-number.md) | Fixed | `TestAnApplicationAndASubscriberDoNotGetOneNumber` |
+| 918 | [A pattern let an application send as a subscriber](bug-918-pattern-sends-as-a-subscriber.md) | Fixed | `TestAPatternDoesNotCoverASubscribersNumber` |
+| 919 | [The next holder of a name got what was the last one's](bug-919-names-given-out-again.md) | Fixed | `TestNoReportGoesToTheNextHolderOfAnIMSI` |
+| 920 | [`baton pull` missed a revocation](bug-920-pull-misses-a-revocation.md) | Fixed | `TestARevocationWithNoRevisionReachesEveryDirectory` |
+| 921 | [`finalise --stopped` never named the unbound tokens](bug-921-finalise-hides-unbound-tokens.md) | Fixed | `TestFinaliseNamesUnboundTokensThoughANodeIsStopped` |
+| 922 | [An emergency session carried ordinary downlink](bug-922-an-emergency-session-carried-other-downlink.md) | Fixed | `TestAnEmergencySessionCarriesNoOtherDownlink` |
+| 923 | [A replayed Authentication Response disconnected its UE](bug-923-a-replayed-answer-disconnected-a-ue.md) | Fixed | `TestAReplayedAnswerToAChallengeChangesNothing` |
+| 924 | [One phone's download ended other phones' calls](bug-924-a-download-ends-calls.md) | Fixed | `TestDataAtOneReplicaIsRoomForTheCallsOfAll` |
+| 925 | [A drifting delay and a little loss ended half the calls](bug-925-drift-and-loss-end-calls.md) | Fixed | `TestADelayThatDriftsEndsNoCall` |
+| 926 | [A refusal long ago dropped a later call](bug-926-an-old-refusal.md) | Fixed | `TestARefusalLapses` |
+| 927 | [Subscribers with no voice took the places of calls](bug-927-data-takes-the-places-of-calls.md) | Fixed | `TestOnlyWhatThePlanCarriesAsVoiceNeedsAPlace` |
+| 928 | [G.711 calls took 128% of a stated feeder](bug-928-large-calls-overfill-a-stated-feeder.md) | Fixed | `TestLargeCallsThatComeTogetherKeepToAStatedRate` |
+| 929 | [Phones that had spoken at another core passed the budget](bug-929-calls-from-another-core-pass-the-budget.md) | Fixed | `TestOnlyACallThatPausedAtThisShardIsSureOfItsPlace` |
+| 930 | [`--slow-prepaid` stopped the calls of a plan with only voice](bug-930-a-slowed-voice-plan-stops-calls.md) | Fixed | `TestAnOverdrawnSubscriberWithOnlyVoiceKeepsItsCalls` |
+| 931 | [An expired text locked SMPP clients out](bug-931-expired-text-locks-smpp-out.md) | Fixed | `TestAnInboxIsTakenThroughALetterThatHasLeftIt` |
+| 932 | [One refused text stopped an inbox](bug-932-one-refused-text-stops-an-inbox.md) | Fixed | `TestATextThatIsRefusedForGoodIsReportedAndHoldsUpNoOther` |
+| 933 | [One refused notice, or a rate limit, stopped all of a home's webhooks](bug-933-one-notice-stops-all-webhooks.md) | Fixed | `TestNoticesThatAreNotTakenHoldUpNoOthersAndAreNotLost` |
+| 934 | [A restore with `layout` deleted never finished](bug-934-restore-without-layout.md) | Fixed | `TestAFileWithNoLayoutIsRefoundedOnTheShardsThatStay` |
+| 935 | [Two ground cores on three machines could not be repaired](bug-935-no-sites-no-repair.md) | Fixed | `TestAFederationWithNoSitesIsRepairedByMachine` |
+| 936 | [After a move, the giver had no address left](bug-936-giver-has-no-address-left.md) | Fixed | `TestAGiverKeepsItsShareOfTheFreeAddresses` |
+| 937 | [A moved subscriber's fixed address could be given to nobody](bug-937-fixed-address-lost-after-a-move.md) | Fixed | `TestAnAddressThatItsAllocatorCannotUseCanBeFixedWhereItWas` |
+| 938 | [After clocks were set right, every bundle was refused as expired](bug-938-no-bundle-after-wrong-clocks.md) | Fixed | `TestABundleIsSoldWhileTheLoggedTimeStandsAhead` |
+| 939 | [The audit failed a right bill](bug-939-audit-fails-a-greeting.md) | Fixed | `TestOnlyAGreetingPastTheLimitOnStrangersIsFree` |
+| 940, 944, 945 | [Checks that are missing](bug-940-checks-that-are-missing.md) | **Open** | None |
+| 941 to 943 | [Rules of the audit could not fail](bug-941-audit-rules-that-could-not-fail.md) | Fixed | `TestEveryRuleCanFail` |
+| 946 | [Prepaid UEs ended with 3 to 7 kB that they could not use](bug-946-the-last-kilobytes.md) | Fixed | `TestNothingIsHeldForThePacketThatDidNotFit` |
+| 947, 948, 999 | [What the audit still fails](bug-947-what-the-audit-still-fails.md) | **Open** | The audit's schedules |
+| 949 | [Smaller faults of applications' texts](bug-949-smaller-faults-of-applications.md) | **Open** | `TestAPatternDoesNotCoverASubscribersNumber` |
+| 950 | [A full ledger hid emergency calls](bug-950-a-full-ledger-hid-emergencies.md) | Fixed | `TestAnEmergencyIsListedWhileTheLedgerIsFull` |
+| 951 | [A text from a forgotten run was delivered and billed twice](bug-951-forgotten-run.md) | **Open** | `TestARunIsRememberedWhileACoreMayHaveItsParts` |
+| 952 | [An outage's uplink was dated at its end](bug-952-uplink-dated-at-an-outages-end.md) | **Open** | `TestBytesThatWaitForTheirHomeKeepTheirDates` |
+| 953 | [A text that a cut-off core carried was billed with no address](bug-953-a-carried-text-had-no-address.md) | Fixed | `TestATextThatACutOffCoreCarriedIsBilledWithItsSessionsAddress` |
+| 954 | [A gateway that is killed between a write and its count leaves those packets unbilled](bug-954-killed-between-write-and-count.md) | **Open** | `TestAGatewayThatIsKilledJustAfterAWriteLeavesItsCount` |
+| 965 | [A long text to 1,100 subscribers reached none](bug-965-many-long-texts-at-once.md) | Fixed | `TestAnApplicationMayBeginManyLongTextsAtOnce` |
+| 966 | [A phone on an old directory had its texts swallowed](bug-966-old-directory-swallows-texts.md) | Fixed | `TestAnOldDirectoryReusesNoID` |
+| 967 | [A deleted subscriber's late bytes came off the next holder's allowance](bug-967-the-last-holders-bytes.md) | Fixed | `TestLateBytesOfADeletedSubscriberCostTheNextHolderNothing` |
+| 968 | [A keyed text was saved again after a restore](bug-968-keyed-text-saved-again.md) | Fixed | `TestATextThatWasFirstSentBeforeARestoreIsNotSavedAgain` |
+| 969 | [SMPP delivered a text that was reported as expired](bug-969-smpp-delivers-an-expired-text.md) | Fixed | `TestATextIsNotSentAgainOnceItHasExpired` |
+| 970 | [A session that changed homes was billed under two identifiers](bug-970-two-identifiers-for-a-session.md) | Fixed | `TestASessionHasOneIdentifierInEveryLedger` |
+| 971 | [`billing consumers` left out a home that the job had never reached](bug-971-nothing-seems-to-wait.md) | Fixed | `TestRecordsWaitForAConsumerAtAHomeThatItHasYetToReach` |
+| 972 | [`billing show` counted exported records, once a partner had a job](bug-972-show-counts-exported-records.md) | Fixed | `TestOnlyItsOwnSubscribersRecordsAreUnexportedForAPartner` |
+| 973 | [A revoked token read an inbox through a long poll](bug-973-long-poll-outlives-its-token.md) | Fixed | `TestATokenThatIsRevokedWhileItWaitsIsGivenNoText` |
+| 974 | [A silent UE missed what came while its edge was cut off](bug-974-a-silent-ue-missed-what-came-in-a-cut.md) | Fixed | `TestAnEdgeAndItsCoreComeToAgree` |
+| 975 | [A partner's new certificate was not used](bug-975-a-partners-new-certificate-was-not-used.md) | Fixed | `TestAPartnersCertificatesTakeEffectOnAConnectionThatIsOpen` |
+| 976 | [A barred UE got a text that its edge held](bug-976-barred-ue-gets-a-held-text.md) | Fixed | `TestSMS` |
+| 977 | [After a restore, texts were lost and reported as delivered](bug-977-restored-homes-count-in-step.md) | Fixed | `TestAnotherHomesNumberAcknowledgesNoLetterOfANewSubscriber` |
+| 978 | [The SMPP server never found nodes that had moved](bug-978-smpp-misses-moved-nodes.md) | Fixed | `TestAClientThatRunsForLongFollowsItsDirectory` |
+| 979 | [Taking more than 2,000 letters was refused](bug-979-large-take-refused.md) | Fixed | `TestOneRequestTakesAnyNumberOfLetters` |
+| 980 | [`finalise` passed over an edge that it did not hear](bug-980-finalise-passes-over-an-edge.md) | Fixed | `TestFinaliseRefusesWhileAnEdgeIsNotHeard` |
+| 981 | [Retiring an edge dropped its calls, unasked](bug-981-retiring-a-running-edge.md) | Fixed | `TestNoEdgeThatMayBeRunningIsShutOut` |
+| 982 | [`who-had --at 14:02` named the wrong subscriber](bug-982-who-had-looks-at-one-second.md) | Fixed | `TestAtStandsForAllOfTheMinuteOrDayThatItNames`, `TestAMinuteNamesEveryHolderOfAnAddress` |
+| 983 | [A restore gave emergency records another core's name](bug-983-restore-renames-cores.md) | Fixed | `TestEmergencyRecordsOutlastARestoreIntoOtherCores` |
+| 984 | [An agreement's plan could be deleted, or mistyped](bug-984-an-agreement-with-no-plan.md) | Fixed | `TestAnAgreementsPlanCannotBeDeleted` |
+| 985 | [The audit log did not list a bar that an import had made](bug-985-audit-log-lacks-bars.md) | Fixed | `TestTheAuditLogHasTheBarAndBalanceThatAPutSets` |
+| 986 | [A removal after a restore lost emergency records](bug-986-restore-into-an-emptied-home.md) | Fixed | `TestEmergencyRecordsOutlastARestoreIntoOtherCores` |
+| 987 | [A planned restore into the same pools lost fixed addresses](bug-987-restore-loses-fixed-addresses.md) | Fixed | `TestAPlannedRestoreIntoTheSamePoolsKeepsEveryFixedAddress` |
+| 988 | [`token revoke` and `drain` went by a directory's old file](bug-988-commands-go-by-an-old-file.md) | Fixed | `TestADirectoryThatIsBehindLeavesOutNoNewNode` |
+| 989 | [`--abandon` waited for another plane's drain](bug-989-abandon-waits-for-a-drain.md) | Fixed | `TestAnAbandonedPlaneWaitsForNoOtherToDrain` |
+| 990 | [`apply` gave out the old pool straight after a restore](bug-990-apply-gives-out-an-old-pool.md) | Fixed | `TestEmergencyRecordsOutlastARestoreIntoOtherCores` |
+| 991 | [Two lists of tokens of one revision blocked every revocation](bug-991-forked-tokens-block-a-revocation.md) | Fixed | `TestCatchingUpEndsATieOfTwoLists` |
+| 995 | [A barred UE's address went to another phone before it was told](bug-995-a-barred-ue-lost-its-address-untold.md) | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
+| 996 | [A UE with little credit is not rescued](bug-996-a-ue-with-little-credit-is-not-rescued.md) | **Open** | `TestAUEWithLittleCreditIsRescued` |
+| 997 | [Silent UEs cannot be reached after their edge has lost its memory](bug-997-silent-ues-after-an-edges-reboot.md) | **Open** | `TestASilentUEIsReachedOrToldAfterItsEdgeHasLostItsMemory` |
+| 998 | [A new key changed every federation's fingerprint](bug-998-a-new-key-changed-the-fingerprint.md) | Fixed | `TestAFileHasTheFingerprintThatTheLastReleaseGaveIt` |
+| 1001 | [Held credit stopped a subscriber whose plan should slow it](bug-1001-held-credit-stops-a-slowed-plan.md) | Fixed | `TestAPlanThatSlowsDoesNotStopASubscriberWhoseCreditIsHeld` |
+| 1002 | [A plan that began while clocks were ahead renewed nobody until that date](bug-1002-a-first-allowance-under-wrong-clocks.md) | Fixed | `TestAPlanThatBeganUnderWrongClocksRenewsOnceForEachMonth` |
+| 1010 | [An accepted loss held texts up and repeated others](bug-1010-accepted-loss-and-texts.md) | Fixed | `TestAnAcceptedLossHoldsUpNoTextAndRepeatsNone` |
+| 1011 | [Every segment got a receipt, though one had asked](bug-1011-a-receipt-for-each-segment.md) | Fixed | `TestOnlyTheSegmentsThatAskAreReportedAsDelivered` |
+| 1030 | [Of two lists of tokens, one lost its new token](bug-1030-two-lists-of-tokens.md) | Fixed | `TestTwoOperatorsWhoAreApartLoseNoToken` |
+| 1031 | [A node that was a moment behind denied a new home's ledger](bug-1031-new-home-is-denied.md) | Fixed | `TestANodeThatHasYetToLearnOfAHomeDoesNotDenyItsLedger` |
+| 1040 | [At a peak of its measure, each replica gave the same places](bug-1040-replicas-give-the-same-places.md) | Fixed | `TestAProvedBudgetFollowsNoPeakAndGivesUpItsNewestCalls` |
+| 1041 | [Second legs and messages overfilled links that had room for their calls](bug-1041-second-legs-overfill-thin-links.md) | Fixed, but for 1043 | `TestLegOneReturnsToARestedAlternateByDegrees` |
+| 1042 | [Second legs came back late, or by the first leg's feeder](bug-1042-second-legs-come-back-late.md) | Fixed, but for 1043 | `TestADirectLinkOnTrialTakesNoLegOffItsRoute` |
+| 1043 | [A thin link still overflows before it is measured (open)](bug-1043-thin-links-still-overflow.md) | **Open** | `TestAStormOntoThinLinksHurtsNoSettledCall` |
+| 1050 | [One lost datagram hides a session's end from a silent UE](bug-1050-one-lost-datagram-hides-a-sessions-end.md) | **Open** | `TestASilentUEIsToldOfItsDeletionThoughOneDatagramIsLost` |
+| 1051 | [A registration hung when its home's leader died](bug-1051-a-second-challenge-was-ignored.md) | Fixed | `TestARegistrationOutlivesTheLeaderThatGaveItsKeys` |
+| 1060 | [A history by address ignored a home that did not answer](bug-1060-history-by-address-ignores-a-silent-home.md) | Fixed | `TestAHistoryByAddressIsRefusedWhileAHomeIsSilent` |
+| 1061 | [Histories shed events with no gap named](bug-1061-shed-events-leave-no-gap.md) | Fixed | `TestAFullQueueOfSightingsSaysWhatTimeItLacks`, `TestASubscriberWithTooManySightingsGetsAGap`, `TestEveryReaderGetsWordOfShedEvents`, `TestTheTimeOfShedEventsIsAGap` |
+| 1062 | [A history did not say that it lacked a removed shard's events](bug-1062-history-after-a-removal.md) | Fixed | `TestAGroundCoreIsRetiredAndThenRemoved` |
+| 1070 | [A damaged page of a ledger was answered with 409](bug-1070-a-damaged-page-answered-409.md) | Fixed | `TestALeaderThatCannotReadItsLedgerHaltsWithoutRefusing` |
+| 1071 | [The simulation's checker forgot a pause](bug-1071-the-checker-forgot-a-pause.md) | Fixed | `TestTheCheckerRemembersAPauseUntilItsShardHasHadTimeToSave` |
+| 1072 | [A history lacks the usage that waits for a full ledger](bug-950-a-full-ledger-hid-emergencies.md) | **Open** | None |
+| 1100 | [Silent UEs of a dead replica missed their bars](bug-1100-a-dead-replicas-ues-missed-their-bars.md) | Fixed | `TestSilentUEsOfADeadReplicaAreToldWhatCameDuringACut` |
+| 1101 | [An emergency caller who only listened lost the centre](bug-1101-a-listening-caller-lost-the-centre.md) | Fixed | `TestACallerWhoOnlyListensKeepsItsDetour` |
+| 1102 | [No emergency call passes an anchor that has lost the gateway](bug-1102-an-anchor-without-its-gateway.md) | **Open** | `TestAnEmergencyCallGoesRoundAnAnchorThatHasLostTheGateway` |
+| 1103 | [A barred UE that dialled was dismissed](bug-1103-a-barred-ue-that-dialled-was-dismissed.md) | Fixed | `TestAUEThatHasNotHeardOfItsBarCanDial` |
+| 1104 | [An unbarred UE was dismissed as barred](bug-1104-an-unbarred-ue-was-dismissed.md) | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
+| 1115 | [A restore dropped segments from level 4](bug-1115-restore-drops-old-segments.md) | Fixed | `TestARestoreKeepsSegmentsFromLevel4` |
+| 1116 | [A text out of order that ends like the last is spliced (open)](bug-1116-ending-out-of-order.md) | **Open** | `TestATextOutOfOrderMayEndLikeTheLastInOrder` |
+| 1117 | [A repeated last segment still spliced texts](bug-1117-repeated-ending-makes-a-copy.md) | Fixed | `TestARepeatedSegmentSplicesNoTexts` |
+| 1118 | [A PUT of a plan and a balance left another balance than it gave](bug-1118-a-put-of-plan-and-balance.md) | Fixed | `TestAPutOfAPlanAndABalanceIsOneChange` |
+| 1119 | [A PUT of a plan and a balance sent a false `balance.low`](bug-1119-a-false-notice-of-a-low-balance.md) | Fixed | `TestAPutOfAPlanAndABalanceIsOneChange` |
+| 1120 | [Before `finalise`, a rejected text stopped an SMPP inbox](bug-1120-rejection-before-finalise.md) | Fixed | `TestARejectionThatCannotBeSavedHoldsUpNoText` |
+| 1122 | [The repeat of a saved text was refused](bug-1122-repeat-of-a-saved-text-refused.md) | Fixed | `TestTheHomeDecidesARepeatFromASubscribersNumber` |
+| 1130 | [`who-had --at 14:02` failed during an upgrade](bug-1130-who-had-fails-during-an-upgrade.md) | Fixed | `TestAPeriodsHoldersAreFoundAtANodeOfLevel4` |
+| 1131 | [A token that only a plane had taken blocked every revocation](bug-1131-a-planes-token-blocks-revocations.md) | Fixed | `TestOnlyTheGroundKeepsATokenThatALaterListHasNeverSeen` |
+| 1132 | [`pull` spread a disk's damaged copy of the tokens](bug-1132-pull-spreads-damaged-tokens.md) | **Open** | `TestPullTakesNoDamagedTokensAndEndsATieWithAPlane` |
+| 1133 | [Calls with 60 ms frames were ended, though they fitted](bug-1133-long-frames-lose-their-places.md) | Fixed | `TestCallsWithLongFramesKeepTheirPlaces` |
+| 1134 | [After a move, the taker had no address left](bug-1134-taker-has-no-address-left.md) | Fixed | `TestACessionStraddlesAnEdgeOfTheAddressesInUse` |
+| 1135 | [The audit log listed a bar that an import did not set](bug-1135-audit-lists-a-bar-not-set.md) | Fixed | `TestTheAuditLogListsOnlyABarThatWasSet` |
+| 1145 | [Slow bytes take a top-up while credit is held](bug-1145-slow-bytes-take-a-top-up.md) | **Open** | None |
+| 1146 | [A dishonest plane can take over an emergency call's detour](bug-1146-a-plane-takes-over-a-detour.md) | **Open** | None |
+| 1147 | [A rehoming forgets a delivery's lease](bug-1147-rehoming-forgets-a-lease.md) | **Open** | None |
+| 1160 | [A dead edge's machine drops calls](open-faults.md) | **Open** | `TestACallOutlivesItsEdgesMachine` |
+| 1161 | [A UE pays for downlink that the radio loses](open-faults.md) | **Open** | `TestAUEPaysForNoDownlinkThatItsRadioLoses` |
