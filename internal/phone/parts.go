@@ -26,9 +26,9 @@ type noteSender interface {
 
 func (p *phone) sessionID() session.ID { return p.id }
 
-// toldNoCredit reports whether the phone's user was last told that the credit has run out.
 func (p *phone) isRelayed() bool { return p.relayed != nil }
 
+// toldNoCredit reports whether the phone's user was last told that the credit has run out.
 func (p *phone) toldNoCredit() bool { return p.noCredit }
 
 // refreshStatus asks leg 0 for a Status, with which the user is told of any change.

@@ -63,6 +63,7 @@ func TestCallsOutliveTheirSubscribersMoves(t *testing.T) {
 
 // playRehoming empties a home with full tables, gives it half of its subscribers back, and has them return their addresses.
 func (s scene) playRehoming(phones []*subscriber) {
+	ask(s.world, ground.Shard(0), admin.CommitLedger{Consumer: "ended", Forget: true}) // which the new home is told
 	call := s.converse(phones[1], nil, flow{bytes: 100, every: 100 * ms})
 	s.textWhile(func() { s.reshape(homeAt(1, 1)) })
 	s.hush(call)
