@@ -114,7 +114,7 @@ func (e *Edge) settlePath(p *path, round uint64) {
 	p.Proven, p.downIn = round, 0
 }
 
-// leaveGNB precedes a UE's going on elsewhere. If its last gNB is down, the UE cannot wait to hear whether that had only stalled.
+// leaveGNB precedes a UE's going on elsewhere, or in another session. If its last gNB is down, the UE cannot wait to hear whether that had only stalled.
 func (e *Edge) leaveGNB(u *ue) {
 	if g := u.lastGNB; g != nil && g.path.down && u.hasPhone {
 		e.proxy.WriteOff(e.now, u.phone, &g.path.Path, g.path.usedIn)
