@@ -21,7 +21,7 @@ Each bug's entry has its own runs. Models that wrote none of the code tested fro
 All are fixed but 1102 and 1116. [A second reading](review-of-level-5.md) added 1145 to 1147, which are open.
 Those testers aimed at under half of the fixes, and nobody has tried to break the fixes of their finds.
 
-141 cases of faults that 0.6.0 had fixed were played again, and were right. The other cases were not played.
+141 cases of faults that 0.6.0 had fixed were played again, and were right. One more, of fault 101, could not be set up on busy processors. The others were not played.
 The upgrade from 0.6.0 under calls passed 20 times of 20, with a longest loss of 100 ms, before most fixes.
 
 ## What the fixes cost
