@@ -6,7 +6,8 @@
 
 **Fix.** Unproven bytes count as open, so the credit runs out only in the report that follows their proof. A write-off tells the edge that there is credit again.
 That alone changed nothing: the request for a Status also stated the whole spend. Now an activation, a detach and the next attach all state only what is proven.
-One seed of three still failed: the UE registered afresh before its gNB had answered again, and the unproven bytes were held for ten minutes. The end of a session now writes them off if the gNB is down, as a move does. Thirty seeds pass.
+One seed of three still failed: the UE registered afresh before its gNB had answered again, and the unproven bytes were held for ten minutes. A new registration now writes them off if the gNB is down, as a move does. Thirty seeds pass.
+Doing so at the end of every session was wrong: a bar behind a stalled gNB left delivered bytes unbilled, which `TestGNBsThatFail` showed.
 
 **Cost.** The core hears of the end of a UE's credit up to 600 ms later. Its edge hears at once.
 

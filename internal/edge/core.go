@@ -97,7 +97,6 @@ func (e *Edge) unsetPhone(u *ue) {
 
 // dropPhone ends a UE's session at the core, if it has one.
 func (e *Edge) dropPhone(u *ue) {
-	e.leaveGNB(u)
 	if u.hasPhone {
 		e.proxy.Detach(e.now, u.phone)
 	}
