@@ -13,7 +13,7 @@ A row stores no lasting credit: that is its balance less the rest. So old snapsh
 | A credit version for each month and bundle | Exact. But a version ends every hold and refuses a moment of uplink, and the old version's counts would have to lower the new one's allowance. |
 | End a part only when every core has answered a barrier | One core that is away would keep every subscriber's expired bundles in the balance. |
 | **Go by the count's date, and keep what a part had left at its end** | Chosen. Counts have dates already, for their records. |
-| **A credit version only where an overdraft ends** | Chosen too. With dates alone, a reading that began slowly could bring 10 s of full speed free. No hold matters at a balance of zero. |
+| **A credit version only where an overdraft ends** | Chosen too. With dates alone, a reading that began slowly could bring 10 s of full speed free. No hold matters at a balance of zero, and [others are carried over](bug-1145-slow-bytes-take-a-top-up.md). |
 
 A reading has one date, that of its first draft, and spans up to 10 s. So a replica now saves its reading at every new profile. That leaves about a second on the wrong side of a prepaid renewal, an expiry or a sale.
 A postpaid renewal makes no new profile, and leaves up to 10 s. Making one would send a message to every attached phone at midnight.

@@ -58,7 +58,7 @@ func (al *allowances) topUp(sub *subscriber, bytes uint64) {
 		sub.level4Credit(bytes)
 		return
 	}
-	parts := al.open(sub)
+	parts := al.openForCredit(sub)
 	parts.TopUp(bytes)
 	al.commit(sub, &parts)
 }

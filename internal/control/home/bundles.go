@@ -155,7 +155,7 @@ func (al *allowances) addBundle(sub *subscriber, bytes uint64, expiresUnix int64
 		return
 	}
 	b.FromUnixMs = al.agreedUnixMs
-	parts := al.open(sub)
+	parts := al.openForCredit(sub)
 	parts.AddBundle(b)
 	al.commit(sub, &parts)
 }

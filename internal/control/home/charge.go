@@ -17,13 +17,16 @@ func (bk *books) charge(row Row, a session.Account, bytes uint64, carriedUnixMs 
 	}
 	bk.allowances.renewIfDue(row)
 	sub := bk.subscribers.at(row)
-	if a.Credit < sub.chargedFrom {
+	h := bk.holds.holdFor(row, a)
+	if h != nil {
+		bytes = h.chargeable(h.billed+bytes) - h.billed
+	} else if a.Credit < sub.chargedFrom {
 		return
 	}
 	before, wasSlowed := bk.profiles.of(sub), bk.profiles.pastAllowance(sub)
 	parts := bk.allowances.open(sub)
 	carriedUnixMs = min(carriedUnixMs, bk.agreedUnixMs)
-	if sub.prepaid && a.Credit == sub.creditVersion {
+	if h != nil || sub.prepaid && a.Credit == sub.creditVersion {
 		bk.chargeBalance(row, a.Session, &parts, min(bytes, math.MaxInt64-sub.spent), carriedUnixMs)
 	} else { // any lasting credit that they were carried under has been replaced
 		parts.Draw(bytes, carriedUnixMs)

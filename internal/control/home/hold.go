@@ -51,11 +51,22 @@ type hold struct {
 
 	endedUnixMs int64  // by when its session had ended; zero for a hold from below level 5
 	covered     uint64 // of what is still to be billed, the part that a month or a bundle which has ended would pay
+
+	carriedInto session.Version // the later credit version that it binds, or zero: see overdraft.go
+	ceiling     uint64          // the most that its session is charged, once it has been carried
 }
 
 func (h *hold) known() uint64 { return max(h.billed, h.spend) }
 
-func (h *hold) bytes() uint64 { return max(h.known(), h.guess) }
+func (h *hold) bytes() uint64 { return h.chargeable(max(h.known(), h.guess)) }
+
+// chargeable returns how much of a bill of its session would be charged.
+func (h *hold) chargeable(bill uint64) uint64 {
+	if h.carriedInto == 0 {
+		return bill
+	}
+	return min(bill, h.ceiling)
+}
 
 // kept returns what the subscriber's other sessions are not allowed.
 func (h *hold) kept() uint64 { return h.bytes() - min(h.covered, h.bytes()-h.billed) }
@@ -67,7 +78,9 @@ func (h *hold) missed() billing.Missed {
 	return billing.FewMissed
 }
 
-func (h *hold) binds(sub *subscriber) bool { return sub.prepaid && sub.creditVersion == h.credit }
+func (h *hold) binds(sub *subscriber) bool {
+	return sub.prepaid && sub.creditVersion == cmp.Or(h.carriedInto, h.credit)
+}
 
 // holds keeps back prepaid credit for the sessions that have ended, and whose bills may not be whole.
 //
@@ -121,6 +134,30 @@ func (hs *holds) holdOf(row Row, id session.ID) *hold {
 		return nil
 	}
 	return h
+}
+
+// holdFor returns the hold of a subscriber's session if that is for its counts under one credit version, or nil.
+func (hs *holds) holdFor(row Row, a session.Account) *hold {
+	h := hs.holdOf(row, a.Session)
+	if h == nil || h.credit != a.Credit {
+		return nil
+	}
+	return h
+}
+
+// of returns a subscriber's holds under its present balance, by session.
+func (hs *holds) of(sub *subscriber) (own []*hold) {
+	if !sub.prepaid || sub.deleted || len(hs.list) == 0 {
+		return nil
+	}
+	row, _ := hs.subscribers.rowOf(sub.imsi)
+	for _, id := range hs.tabs.EndedOf(uint32(row)) {
+		if h := hs.holdOf(row, id); h != nil {
+			own = append(own, h)
+		}
+	}
+	slices.SortFunc(own, func(a, b *hold) int { return cmp.Compare(a.session, b.session) })
+	return own
 }
 
 // holdEnded follows the end of a subscriber's session.
@@ -187,8 +224,9 @@ func (hs *holds) beginSpend(row Row, last *session.LastSpend) {
 		if hs.bySession[t.Session] == nil { // it is over, but the phone may have counts that nobody has heard
 			hs.beginNow(&hold{row: row, session: t.Session, credit: sub.creditVersion, billed: t.Billed(sub.creditVersion), minute: hs.minute})
 		}
-		hs.takeWord(hs.holdOf(row, t.Session), min(last.Bytes, sub.allowance), min(last.Open, sub.allowance))
 	}
+	remembers := hs.holdFor(row, session.Account{Session: last.Session, Credit: last.CreditVersion})
+	hs.takeWord(remembers, min(last.Bytes, sub.allowance), min(last.Open, sub.allowance))
 	sub.inSession = true
 	if sub.prepaid && sub.latest != 0 { // its allowance may not be the last one's
 		sub.version++
@@ -215,20 +253,10 @@ func (hs *holds) revise(h *hold, change func()) {
 // cover follows a change of a subscriber's credit. Each hold keeps back only what its bytes would take from the balance, if they
 // were billed now. So credit that expires while it is held leaves the hold too.
 func (hs *holds) cover(sub *subscriber) {
-	if !sub.prepaid || sub.deleted || len(hs.list) == 0 {
-		return
-	}
-	row, _ := hs.subscribers.rowOf(sub.imsi)
-	var own []*hold
-	for _, id := range hs.tabs.EndedOf(uint32(row)) {
-		if h := hs.holdOf(row, id); h != nil {
-			own = append(own, h)
-		}
-	}
+	own := hs.of(sub)
 	if len(own) == 0 {
 		return
 	}
-	slices.SortFunc(own, func(a, b *hold) int { return cmp.Compare(a.session, b.session) })
 	parts := hs.bundles.partsOf(sub)
 	parts = parts.Clone()
 	for _, h := range own {
@@ -353,5 +381,7 @@ func (h *hold) code(c *wire.Codec) {
 	if c.Since(5) {
 		wire.Int(c, &h.endedUnixMs)
 		wire.Int(c, &h.covered)
+		wire.Int(c, &h.carriedInto)
+		wire.Int(c, &h.ceiling)
 	}
 }

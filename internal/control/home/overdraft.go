@@ -3,6 +3,7 @@ package home
 import (
 	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/usage/balance"
 )
 
 // A plan may slow a prepaid subscriber whose balance is gone, in place of stopping it. A phone stops itself at its profile's
@@ -13,6 +14,9 @@ import (
 //
 // The forgiven bytes are in the charging records, and never become a debt. The credit that ends an overdraft begins a
 // credit version, and no count of an earlier one is charged. So a top-up is usable in full, however late those come.
+//
+// The exception is the counts of a session whose credit is held. Its hold is carried into the new version, with a ceiling:
+// what the balance could still have paid for it before the new credit came.
 const endlessBytes = 1 << 62
 
 func (ps *plans) mayOverdraw(sub *subscriber) bool {
@@ -38,17 +42,47 @@ func (ps *plans) toldAllowance(sub *subscriber) uint64 {
 
 func (ps *plans) noteOverdraft(sub *subscriber) {
 	sub.overdrew = sub.prepaid && sub.overdrew || ps.mayOverdraw(sub) && sub.balance() <= 0
+	sub.ranOut = sub.prepaid && sub.ranOut || ps.overdrawn(sub)
 }
 
-// endOverdraft starts a credit version if a subscriber has a balance again. What its phone has denied stands.
+// endOverdraft starts a credit version if a subscriber has a balance again.
 func (al *allowances) endOverdraft(sub *subscriber) {
 	if !sub.overdrew || sub.balance() <= 0 {
 		return
 	}
-	denied, slowed := sub.denied, sub.slowed
 	if al.holds.hasRoomForBalance(sub) {
-		al.newCredit(sub, uint64(sub.balance()))
+		al.forgiveUnbilled(sub)
 	}
-	sub.denied, sub.slowed = denied, slowed
 	sub.overdrew = false
+}
+
+// forgiveUnbilled starts a credit version with the same balance. What the phone has denied stands.
+func (al *allowances) forgiveUnbilled(sub *subscriber) {
+	denied, slowed := sub.denied, sub.slowed
+	al.newCredit(sub, uint64(sub.balance()))
+	sub.chargedFrom = sub.creditVersion
+	sub.denied, sub.slowed = denied, slowed
+}
+
+// openForCredit is open for a change that adds credit. It first ends the overdraft of a subscriber whose whole balance is held.
+func (al *allowances) openForCredit(sub *subscriber) balance.Parts {
+	parts := al.open(sub)
+	if !sub.ranOut || sub.balance() <= 0 || sub.own < sub.allowed() || !al.holds.hasRoomForBalance(sub) {
+		return parts
+	}
+	held := al.holds.of(sub)
+	al.forgiveUnbilled(sub)
+	sub.version++ // the same log entry may go on to start another credit version
+	trial := parts.Clone()
+	for _, h := range held {
+		trial.Charge(h.bytes()-h.billed, h.endedUnixMs)
+		unpaid := uint64(max(-trial.Lasting, 0))
+		trial.Forgive(unpaid)
+		h.ceiling = h.bytes() - unpaid
+		h.carriedInto = sub.creditVersion
+		sub.spent += h.billed
+		sub.allowance += h.billed
+		sub.earlier += h.kept()
+	}
+	return parts
 }

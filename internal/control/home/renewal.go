@@ -152,7 +152,7 @@ func (al *allowances) grantMonth(sub *subscriber) {
 		sub.level4BeginMonth()
 		return
 	}
-	parts := al.open(sub)
+	parts := al.openForCredit(sub)
 	parts.BeginMonth(sub.monthSize, al.agreedUnixMs)
 	sub.thisMonth.Bytes = sub.monthSize // from which a debt may take it past a threshold
 	al.commit(sub, &parts)

@@ -163,6 +163,7 @@ func (sub *subscriber) code(c *wire.Codec) {
 		sub.lastMonth.Code(c)
 		wire.Int(c, &sub.chargedFrom)
 		c.Bool(&sub.overdrew)
+		c.Bool(&sub.ranOut)
 	}
 }
 

@@ -51,20 +51,17 @@ func (bk *books) newCredit(sub *subscriber, credit session.Version, allowance ui
 	}
 	sub.creditVersion, sub.allowance = credit, allowance
 	sub.spent, sub.own, sub.reported, sub.earlier, sub.writtenOff = 0, 0, 0, 0, 0
-	sub.denied, sub.slowed = 0, false
+	sub.denied, sub.slowed, sub.ranOut = 0, false, false
 }
 
 // noteSpend merges the spend of a session that a serving shard reports.
 func (bk *books) noteSpend(row Row, id session.ID, spent session.Spend, by billing.Source) {
 	sub := bk.subscribers.at(row)
-	if !sub.prepaid || spent.CreditVersion != sub.creditVersion {
-		return
-	}
-	if bk.old || sub.isIn(id) {
+	if sub.prepaid && spent.CreditVersion == sub.creditVersion && (bk.old || sub.isIn(id)) {
 		before := sub.standing()
 		sub.reported = max(sub.reported, min(spent.Bytes, sub.allowance))
 		bk.profiles.tellOwner(sub, before, by.Epoch)
-	} else if h := bk.holds.holdOf(row, id); h != nil {
+	} else if h := bk.holds.holdFor(row, session.Account{Session: id, Credit: spent.CreditVersion}); h != nil {
 		bk.holds.revise(h, func() { h.spend = max(h.spend, min(spent.Bytes, sub.allowance)) })
 	}
 }

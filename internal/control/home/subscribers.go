@@ -25,6 +25,7 @@ type subscriber struct {
 	inSession     bool           // latest has not ended
 	slowed        bool           // see denial.go
 	overdrew      bool           // under its credit version: see overdraft.go
+	ranOut        bool           // likewise, though some of its credit may only have been held
 	maybeDoubled  bool           // see copies.go
 	gone          bool           // to another home. It counts as deleted.
 	unlisted      bool           // another row stands for its IMSI: see State.list
