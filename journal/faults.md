@@ -630,7 +630,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1133 | [Calls with 60 ms frames were ended, though they fitted](bug-1133-long-frames-lose-their-places.md) | Fixed | `TestCallsWithLongFramesKeepTheirPlaces` |
 | 1134 | [After a move, the taker had no address left](bug-1134-taker-has-no-address-left.md) | Fixed | `TestACessionStraddlesAnEdgeOfTheAddressesInUse` |
 | 1135 | [The audit log listed a bar that an import did not set](bug-1135-audit-lists-a-bar-not-set.md) | Fixed | `TestTheAuditLogListsOnlyABarThatWasSet` |
-| 1145 | [Slow bytes take a top-up while credit is held](bug-1145-slow-bytes-take-a-top-up.md) | **Open** | None |
+| 1145 | [Slow bytes took a top-up while credit was held](bug-1145-slow-bytes-take-a-top-up.md) | Fixed | `TestSlowBytesTakeNoTopUpWhileCreditIsHeld` |
 | 1146 | [A dishonest plane can take over an emergency call's detour](bug-1146-a-plane-takes-over-a-detour.md) | **Open** | None |
 | 1147 | [A rehoming forgets a delivery's lease](bug-1147-rehoming-forgets-a-lease.md) | **Open** | None |
 | 1160 | [A dead edge's machine drops calls](open-faults.md) | **Open** | `TestACallOutlivesItsEdgesMachine` |
