@@ -15,7 +15,10 @@
 Books are written UE by UE, and a checkpoint may come in mid-turn. So each packet is labelled with the slate's version, and is owed only if its UE has a later record.
 
 **Result.** The same run has 1,684 exact bills, of 127,807,353 bytes. It costs one more copy of each downlink packet.
-If the next process starts only after the gNB has dropped the tunnel, up to a turn's packets are sent and billed, and nobody takes them.
+
+**The next process no longer sends them.** A model that read this entry saw that the gNB may have dropped the tunnel by then, at once if it does not retain its UEs. Those packets were billed, and nobody took them: 440 bytes for 264 in `TestNobodyPaysForWhatAKilledEdgeHadYetToSend`.
+The outbox says exactly which were not sent, and no core or sender has heard of them, since [no gNB has answered for them](dead-gnb.md). So the third option has become easy, and the next process takes them off the UE's count, its spend and their sender's receipt. The label says whether the UE paid.
+A kill now loses that turn's packets, as it does those in the socket. A second kill, between the clearing of the outbox and that UE's restoring, leaves them billed.
 
 **Another fault on the way.** In about 7 of 100 restarts within milliseconds, the file's lock was still held, though the killed process had been reaped. An edge would then have started with none of its UEs, and a gateway without its counts. They now wait for the lock.
 

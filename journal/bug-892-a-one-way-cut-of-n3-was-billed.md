@@ -21,6 +21,34 @@
 
 **Cost.** A gNB that has answered Echo and then stops is sent no downlink, though it may be well, and its last 600 ms go unbilled. To the edge it is exactly a gNB behind a one-way cut. TS 29.281 obliges it to answer. A story had demanded that such a gNB be served and billed for. It now demands the opposite.
 
-**What is left.** A gNB that N3 has not reached since the edge's machine started cannot be told from one without Echo, which must be served. Its downlink is billed: `TestNothingIsBilledForAGNBThatN3HasNeverReached` is expected to fail. A cut of under 600 ms is billed too, since one lost answer says nothing of the packets before it.
+## A gNB that has never answered, and short cuts
 
-**Tests.** `TestDownlinkThatACutOfN3LosesIsNotBilled`, whose five stories failed before, and `TestAGNBWithoutEchoIsServedAndBilledFor`.
+That fix trusted a gNB that had never answered, so 3 s of downlink to one that N3 had never reached were all billed. It also let one answer vouch for all earlier rounds unless the path had gone down: nine cuts of 30 to 590 ms had 112,552 bytes billed for 88,000.
+
+Now one rule does both. A round, which is the packets between two requests, is billed only if both are answered.
+
+| for a gNB that has never answered Echo | verdict |
+|---|---|
+| Trust it | The bug |
+| Send it nothing | It must be served. |
+| A key in the federation file that says "trust it" | The bug again for whoever sets it, and a new level of the file |
+| Read the UE's uplink for TCP acknowledgements | A UE could pay nothing by using UDP. |
+| **Ask in a second way, and bill only what is answered for** | Chosen. TS 29.281 7.3.1 has a G-PDU for no tunnel answered by Error Indication, whose TEID carries the request's number. |
+
+The G-PDU goes only while Echo is unanswered, since a gNB may log each. By their sources, UERANSIM and the kernel module that PacketRusher uses answer Echo. UERANSIM of early 2021 answers neither.
+
+| for a lost request | verdict |
+|---|---|
+| Write off the round before it | A cut ends within the round after it, which would be billed. |
+| Write off only after two in a row | Cuts of up to 60 ms stay billed. |
+| **Write off the rounds on both sides** | Chosen. Answers that the edge's own socket has dropped do not count as lost. |
+
+**Cost.** Each cut leaves up to 40 ms of delivered downlink unbilled. So a link that loses 1% each way has about 4% unbilled, where 1% was overbilled.
+
+**What is left.**
+
+- A gNB that breaks both clauses gets its downlink free, and `baton status` says so. It sends the edge exactly what one behind a cut does, so one of the two must be misbilled: `TestAGNBThatAnswersNothingIsServedAndBilledFor` is expected to fail.
+- A loss that takes no request with it is billed: [bug 1161](bug-1161-loss-behind-a-living-gnb.md).
+- So are the first 600 ms of a cut, if the UE leaves for another edge or the edge restarts within them.
+
+**Tests.** `TestDownlinkThatACutOfN3LosesIsNotBilled`, whose stories failed before, `TestAGNBWithoutEchoIsServedAndBilledFor` and `TestAnswersThatTheEdgesOwnSocketDropsCostNoBill`. A story that demanded a bill for a dead gNB without Echo is gone.

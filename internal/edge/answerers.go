@@ -8,8 +8,8 @@ import (
 	"baton/internal/edge/proxy"
 )
 
-// answerers is the gNBs that have answered an Echo Request. It outlasts the process, since the next could not tell such a gNB,
-// while N3 is cut, from one without Echo. Each entry is a gNB's ID, and the checksum of the RAN node name under which it answered.
+// answerers is the gNBs that have answered a request on N3. It outlasts the process, since the next could not tell such a gNB,
+// while N3 is cut, from one that never answers. Each entry is a gNB's ID, and the checksum of the RAN node name under which it answered.
 // A gNB that sets up under another name may be of another make. Zeros are no entry.
 type answerers struct{ proxy.Memory }
 
@@ -29,7 +29,10 @@ func (m *processMemory) Grow() bool {
 func (e *Edge) RetainPaths(m proxy.Memory) {
 	e.answerers = answerers{m}
 	for _, g := range e.gnbs {
-		g.path.Answers = e.answerers.entryOf(g) != nil
+		g.path.answers = e.answerers.entryOf(g) != nil
+		if g.path.answers { // perhaps only to a G-PDU
+			g.path.straysUpTo = 1
+		}
 	}
 }
 

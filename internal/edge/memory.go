@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 	"baton/internal/base/wire"
+	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
 	"baton/internal/model/session"
@@ -121,6 +123,16 @@ func (e *Edge) Retain(now mono.Time, m proxy.Memory) (left int) {
 	e.hearCore()
 	e.releaseInherited()
 	return left
+}
+
+// Unsent takes a datagram that the last process had queued for N3, before Retain. It reports whether that is still to be sent.
+func (e *Edge) Unsent(label udp.Label, datagram []byte) bool {
+	if label == (udp.Label{}) {
+		return true
+	}
+	m, _ := gtpu.Parse(datagram)
+	e.proxy.Unsent(label, m.Payload)
+	return false
 }
 
 func (e *Edge) restore(event *proxy.Event) {

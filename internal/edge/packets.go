@@ -193,15 +193,17 @@ func (e *Edge) signalled(from netip.AddrPort, m gtpu.Message) {
 		e.sendN3(g.tunnel, gtpu.AppendErrorIndication(e.datagram[:0], m.TEID, e.network.n3))
 	case m.Type == gtpu.ErrorIndication:
 		if teid, ok := m.LostTunnel(); ok {
-			e.tunnelLost(n2.Tunnel{Addr: from.Addr(), TEID: n2.TEID(teid)})
+			e.tunnelLost(g, n2.Tunnel{Addr: from.Addr(), TEID: n2.TEID(teid)})
 		}
 	}
 }
 
 // tunnelLost releases the connection whose gNB has lost its tunnel. The next packet pages the UE, which gets a new one (TS 23.527 5.3.2).
-func (e *Edge) tunnelLost(t n2.Tunnel) {
-	c := e.byDownlink[t]
-	if c != nil && c.ue != nil && c.ue.conn == c && !c.ue.inHandover() {
+func (e *Edge) tunnelLost(g *gnb, t n2.Tunnel) {
+	switch c := e.byDownlink[t]; {
+	case c == nil:
+		e.strayRefused(g, t.TEID)
+	case c.ue != nil && c.ue.conn == c && !c.ue.inHandover():
 		e.release(c, n2.TransportUnavailable)
 	}
 }

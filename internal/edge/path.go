@@ -3,17 +3,19 @@ package edge
 import (
 	"time"
 
-	"baton/internal/base/mono"
 	"baton/internal/edge/gtpu"
+	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
 )
 
-// Downlink is sent only to a gNB that N3 reaches, which it shows by answering Echo Requests (TS 29.281 7.2.1). Uplink shows only the other direction.
-// While a gNB's path is down, the proxy keeps its UEs' downlink, unbilled.
+// A gNB shows that N3 reaches it by answering requests. Uplink shows only the other direction. A request is an Echo Request
+// (TS 29.281 7.2.1). While those go unanswered it is also an empty G-PDU for no tunnel, which draws an Error Indication (7.3.1).
 //
-// What has been sent reaches the bill once the gNB has answered a request that followed it. A gNB that had only stalled answers
-// the requests that waited in its socket beside the packets. One that had died or was cut off answers only later ones, or none,
-// and the packets are then written off.
+// A round is the packets between two requests. It is billed if the gNB answers both, and is otherwise written off. A gNB that had only
+// stalled answers every request, since they waited in its socket beside the packets.
+//
+// While the path of a gNB that has ever answered is down, the proxy keeps its UEs' downlink. One that has never answered is sent
+// downlink for as long as it has an association or sends uplink, and none of that is billed.
 const (
 	// proveAfter is how soon a request follows a packet. With a core's patience for reports, it is within the second that may go unbilled.
 	proveAfter = 20 * time.Millisecond
@@ -24,8 +26,10 @@ const (
 	missesWithoutN2 = 2
 	// After missesOfTheDead, which no association outlasts, its answers are no longer waited for.
 	missesOfTheDead = 100
-	// A gNB that has never answered an Echo Request is asked every probeEvery, and trusted for as long as it has an association or sends uplink.
-	probeEvery = time.Second
+	// strayRounds is how many requests have a G-PDU after an Echo Request that was not answered.
+	strayRounds = 10
+	// strayTEIDs is the upper half of such a G-PDU's TEID. The lower is the request's number.
+	strayTEIDs = 0xfffe
 )
 
 // path is what an edge knows of N3 to one gNB.
@@ -33,17 +37,20 @@ type path struct {
 	proxy.Path
 	answered, heardUplink, used bool // since the last look
 
-	down    bool
-	misses  int
-	usedIn  uint64 // the round of the last packet
-	downIn  uint64 // the round in which it last went down, or zero once it has answered since
-	probeAt mono.Time
-	timer   timer
-	prover  timer // runs from a round's first packet until its request
+	answers    bool // it has ever answered
+	down       bool
+	misses     int
+	usedIn     uint64 // the round of the last packet
+	answeredIn uint64 // the latest round whose request was answered
+	lookedIn   uint64 // the latest that had ended by the last look
+	deafUpTo   uint64 // the edge's own socket may have dropped the answers up to this round
+	straysUpTo uint64 // the requests up to this round have a G-PDU
+	timer      timer
+	prover     timer // runs from a round's first packet until its request
 }
 
 // owes reports whether the gNB has been sent packets that are neither proven nor written off.
-func (p *path) owes() bool { return p.Answers && p.Proven < p.usedIn }
+func (p *path) owes() bool { return p.Settled < p.usedIn }
 
 // usePath is called for each downlink packet, from within the proxy.
 func (e *Edge) usePath(g *gnb) {
@@ -52,7 +59,7 @@ func (e *Edge) usePath(g *gnb) {
 		e.watchPath(g)
 	}
 	p.used, p.usedIn = true, p.Asked+1
-	if p.Answers && !p.prover.runs() {
+	if !p.prover.runs() {
 		e.after(&p.prover, proveAfter, func() { e.echo(g) })
 	}
 }
@@ -64,20 +71,27 @@ func (e *Edge) watchPath(g *gnb) {
 
 func (e *Edge) lookAtPath(g *gnb) {
 	p := &g.path
-	lives := p.answered || p.heardUplink && !p.Answers
-	missed := !lives && (p.Answers || g.association == nil)
+	lives := p.answered || p.heardUplink && !p.answers
+	missed := !lives && (p.answers || g.association == nil)
 	if lives {
 		p.misses = 0
 	}
 	if missed {
 		p.misses++
 	}
-	if missed || p.owes() || !p.Answers && e.now >= p.probeAt {
+	if !p.answered {
+		p.straysUpTo = p.Asked + strayRounds
+	}
+	if !p.answered || p.owes() {
 		e.echo(g)
 	}
-	if p.owes() && p.misses > missesOfTheDead { // no answer is coming
-		e.settlePath(p, p.Asked)
+	switch {
+	case !p.answers:
+		e.writeOff(p, p.lookedIn)
+	case p.misses > missesOfTheDead:
+		e.writeOff(p, p.Asked)
 	}
+	p.lookedIn = p.Asked
 	if p.owes() || len(g.connections) > 0 && (p.used || p.misses > 0) {
 		e.watchPath(g)
 	} else {
@@ -87,52 +101,88 @@ func (e *Edge) lookAtPath(g *gnb) {
 	e.setPath(g, staysDown || p.misses > missesAllowed || p.misses > missesWithoutN2 && g.association == nil)
 }
 
+// echo ends a round with a request.
 func (e *Edge) echo(g *gnb) {
-	g.path.Asked++
-	g.path.probeAt = e.now.Add(probeEvery)
-	e.sendN3(g.tunnel, gtpu.AppendEchoRequest(e.datagram[:0], uint16(g.path.Asked)))
+	p := &g.path
+	p.Asked++
+	e.sendN3(g.tunnel, gtpu.AppendEchoRequest(e.datagram[:0], uint16(p.Asked)))
+	stray := n2.Tunnel{Addr: g.tunnel.Addr(), TEID: strayTEIDs<<16 | n2.TEID(uint16(p.Asked))}
+	if p.Asked <= p.straysUpTo && e.byDownlink[stray] == nil {
+		e.sendN3(g.tunnel, gtpu.AppendDownlink(e.datagram[:0], uint32(stray.TEID), uint8(n2.DataFlow), nil))
+	}
 }
 
-func (e *Edge) echoed(g *gnb, sequence uint16) {
+// echoed takes the answer to a request, and reports whether that is its first and no later request has been answered.
+func (e *Edge) echoed(g *gnb, sequence uint16) (first bool) {
 	p := &g.path
-	if !p.Answers {
+	if !p.answers {
 		e.answerers.forget(g)
 		e.answerers.note(g)
 	}
-	p.Answers, p.answered = true, true
-	if later := uint64(uint16(p.Asked) - sequence); later < p.Asked-p.Proven {
+	p.answers, p.answered = true, true
+	later := uint64(uint16(p.Asked) - sequence)
+	first = later < p.Asked-p.answeredIn
+	if first {
 		e.settlePath(p, p.Asked-later)
 	}
 	e.trustPath(g)
+	return first
 }
 
-// settlePath lets the rounds up to one be billed. If that one began after the path had gone down, those from before are written off.
-func (e *Edge) settlePath(p *path, round uint64) {
-	if p.downIn != 0 && round > p.downIn && p.owes() {
-		e.proxy.WriteOffAll(e.now, &p.Path, p.downIn)
+// strayRefused takes an Error Indication for a tunnel that no UE has, which may be the answer to a request.
+func (e *Edge) strayRefused(g *gnb, teid n2.TEID) {
+	if teid>>16 == strayTEIDs && e.echoed(g, uint16(teid)) {
+		g.path.straysUpTo = g.path.Asked + strayRounds
 	}
-	p.Proven, p.downIn = round, 0
+}
+
+// settlePath follows the answer that ends a round. If a request before it was lost, so may have been the packets on either side of that.
+func (e *Edge) settlePath(p *path, round uint64) {
+	if round-1 > max(p.answeredIn, p.deafUpTo) {
+		p.straysUpTo = p.Asked + strayRounds
+		e.writeOff(p, round)
+	}
+	p.answeredIn, p.Settled = round, max(p.Settled, round)
+}
+
+// writeOff takes the unsettled rounds up to one off every bill.
+func (e *Edge) writeOff(p *path, round uint64) {
+	if p.owes() && round > p.Settled {
+		e.counters[WriteOffs]++
+		e.proxy.WriteOffAll(e.now, &p.Path, round)
+	}
+	p.Settled = max(p.Settled, round)
+}
+
+// N3Overflowed says that the host's socket has dropped datagrams. The answers among them say nothing against a path that is up.
+func (e *Edge) N3Overflowed() {
+	for _, g := range e.gnbs {
+		if !g.path.down {
+			g.path.deafUpTo = g.path.Asked
+		}
+	}
 }
 
 // leaveGNB precedes a UE's going on elsewhere, or in another session. If its last gNB is down, the UE cannot wait to hear whether that had only stalled.
 func (e *Edge) leaveGNB(u *ue) {
-	if g := u.lastGNB; g != nil && g.path.down && u.hasPhone {
+	if g := u.lastGNB; g != nil && g.path.InDoubt && u.hasPhone {
 		e.proxy.WriteOff(e.now, u.phone, &g.path.Path, g.path.usedIn)
 	}
 }
 
-// probePath follows NG Setup. So an edge knows whether a gNB answers Echo before it has a packet for it.
+// probePath follows NG Setup. So an edge knows whether a gNB answers before it has a packet for it.
 func (e *Edge) probePath(g *gnb) {
 	p := &g.path
-	e.echo(g)
-	if e.answerers.has(g) {
-		p.Answers = true
-		return
+	if !e.answerers.has(g) { // another gNB may have been in its place
+		e.writeOff(p, p.Asked+1)
+		e.answerers.forget(g)
 	}
-	e.settlePath(p, p.Asked) // another gNB may have been in its place
-	p.Answers = false
-	e.answerers.forget(g)
-	e.trustPath(g)
+	p.answers = e.answerers.has(g)
+	e.echo(g)
+	e.watchPath(g)
+	if !p.answers {
+		e.trustPath(g)
+	}
 }
 
 func (e *Edge) trustPath(g *gnb) {
@@ -149,13 +199,14 @@ func (e *Edge) doubtPath(g *gnb) {
 }
 
 func (e *Edge) setPath(g *gnb, down bool) {
+	e.proxy.DoubtPath(e.now, &g.path.Path, down || !g.path.answers)
 	if g.path.down == down {
 		return
 	}
 	g.path.down = down
 	if down {
 		e.counters[PathsLost]++
-		g.path.downIn = g.path.Asked
+		g.path.deafUpTo = 0
 	}
 	for _, c := range g.inOrder(func(c *connection) bool { return c.ue != nil && c.ue.conn == c }) {
 		e.steerDownlink(c.ue)

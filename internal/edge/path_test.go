@@ -2,10 +2,15 @@ package edge_test
 
 import (
 	"fmt"
+	"net/netip"
+	"slices"
 	"testing"
 
 	"baton/internal/base/known"
+	"baton/internal/base/udp"
 	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/protocol/admin"
 )
 
 // Bug 892.
@@ -57,19 +62,66 @@ func TestDownlinkThatACutOfN3LosesIsNotBilled(t *testing.T) {
 			r.wait(10 * second)
 			r.requireExactBills()
 		}},
+		{"the edge is killed once it knows", func(r *rig) { // bug 1221
+			r.servedBehindDeadN3()
+			r.restart(0)
+			r.wait(second)
+			r.requireExactBills()
+		}},
+		{"or stopped", func(r *rig) {
+			r.servedBehindDeadN3()
+			for range 3 {
+				r.a.do(func() { r.a.Proxy().Stop(r.Now(), true) })
+				r.wait(100 * ms)
+			}
+			r.restart(0)
+			r.wait(second)
+			r.requireExactBills()
+		}},
+		{"but all is billed if it is killed just after a stall", func(r *rig) {
+			p := r.served(r.a1)
+			r.a1.wakesAt = r.Now().Add(2 * second)
+			r.trickle(p, 200*ms)
+			r.wait(1810 * ms)
+			r.restart(0)
+			r.wait(second)
+			r.requireExactBills()
+		}},
+		{"N3 has never reached the gNB", func(r *rig) {
+			r.a1.dead = true
+			r.killWithItsMachine(func() {})
+			p := r.served(r.a1)
+			r.require(r.download(p, 3*second) == 300 && r.a.Status().GNBs[0].Mute, "it is not served, or not shown as mute")
+			r.wait(second)
+			r.requireExactBills()
+		}},
+		{"the cut is too short for the path to go down", func(r *rig) {
+			p := r.served(r.a1)
+			const round = 3 * 88 // bytes
+			cuts := uint64(0)
+			for lasts := 30 * ms; lasts < 600*ms; lasts += 70 * ms {
+				r.trickle(p, second)
+				r.a1.dead = true
+				r.trickle(p, lasts)
+				r.a1.dead = false
+				cuts++
+			}
+			r.download(p, second)
+			billed, heard := r.finalBills()[p.IMSI][1], uint64(len(p.down.heard))*88
+			r.require(billed <= heard && billed+cuts*2*round >= heard, "%d bytes are billed, for %d", billed, heard)
+		}},
 	}, federation.Access{}, nil)
 }
 
-// replaceWithMute puts a gNB of another make, which answers no Echo Request, in a cell's place.
-func (r *rig) replaceWithMute(c *cell) {
-	c.noEcho, c.Name = true, "mute"
+// replace puts a gNB of another make in a cell's place.
+func (r *rig) replace(c *cell) {
+	c.Name = "another"
 	c.connect()
 	r.wait(second)
 }
 
-func TestAGNBWithoutEchoIsServedAndBilledFor(t *testing.T) {
-	r := newRig(t, federation.Access{}, nil)
-	r.replaceWithMute(r.a1)
+// servedThroughARestart returns a UE of a1 that has been sent packets before and after one, and has lost none.
+func (r *rig) servedThroughARestart() *phone {
 	p := r.served(r.a1)
 	r.download(p, 3*second)
 	r.restart(0)
@@ -77,19 +129,69 @@ func TestAGNBWithoutEchoIsServedAndBilledFor(t *testing.T) {
 	r.download(p, 3*second)
 	r.ping(p)
 	r.requireWhole(p, 2*second)
+	return p
+}
+
+func TestAGNBWithoutEchoIsServedAndBilledFor(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.a1.noEcho = true
+	r.replace(r.a1)
+	r.servedThroughARestart()
 	r.requireExactBills()
 }
 
-// An edge cannot tell this gNB from one without Echo.
-func TestNothingIsBilledForAGNBThatN3HasNeverReached(t *testing.T) {
+// An edge cannot tell this gNB from one that N3 has never reached.
+func TestAGNBThatAnswersNothingIsServedAndBilledFor(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)
-	r.a1.dead = true
-	r.killWithItsMachine(func() {})
-	p := r.served(r.a1)
-	r.download(p, 3*second)
+	r.a1.mute = true
+	r.replace(r.a1)
+	p := r.servedThroughARestart()
 	var wrong error
-	if billed := r.finalBills()[p.IMSI][1]; billed > 0 {
-		wrong = fmt.Errorf("%d bytes are billed, and none arrived", billed)
+	if billed := r.finalBills()[p.IMSI][1]; billed != p.down.bytes {
+		wrong = fmt.Errorf("%d bytes are billed, of %d", billed, p.down.bytes)
 	}
 	known.Bug(t, 892, wrong)
+}
+
+func TestAnswersThatTheEdgesOwnSocketDropsCostNoBill(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.trickle(p, second)
+	r.a1.mute = true
+	r.trickle(p, 200*ms)
+	r.a.N3Overflowed()
+	r.a1.mute = false
+	r.download(p, second)
+	r.requireExactBills()
+}
+
+// Bug 555.
+func TestNobodyPaysForWhatAKilledEdgeHadYetToSend(t *testing.T) {
+	r := newRigWith(t, federation.Access{}, nil, federationtest.Other.Core(), netip.PrefixFrom(dns, 32))
+	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0], r.a1)
+	sender := r.served(r.b1)
+	p.Send(r.packet(sender, p.Address, sender.Address, 0, false))
+	r.ping(p)
+	sender.Send(r.packet(p, sender.Address, p.Address, 0, false))
+	r.wait(2 * second)
+
+	r.a.dying = true
+	sender.Send(r.packet(p, sender.Address, p.Address, 1, false))
+	r.sendDown(p, p.Address, false)
+	r.SendPacket(r.packet(p, dns, p.Address, 0, false)) // it is free
+	r.Await(second, "the three are queued", func() bool {
+		return len(slices.DeleteFunc(slices.Clone(r.a.outbox), func(q queued) bool { return q.label == udp.Label{} })) == 3
+	})
+	r.a.kill()
+	r.a1.Reset()
+	r.wait(5 * second)
+	r.a.start()
+	r.a1.connect()
+	r.wait(second)
+	r.ping(p)
+
+	const packet = 88
+	bills := r.finalBills()
+	r.require(len(p.down.heard) == 3 && bills[p.IMSI] == [2]uint64{3 * packet, 3 * packet}, "the UE has heard %d packets, and is billed %v", len(p.down.heard), bills[p.IMSI])
+	r.require(bills[sender.IMSI] == [2]uint64{packet, packet}, "their sender is billed %v", bills[sender.IMSI])
 }

@@ -15,13 +15,18 @@ import (
 func TestGNBsThatFail(t *testing.T) { play(t, pathStories, federation.Access{}, nil) }
 func TestRestarts(t *testing.T)     { play(t, restartStories, federation.Access{}, nil) }
 
-// download sends a UE a packet every 10 ms, for a while, and returns how many of them its edge has sent on N3.
-func (r *rig) download(p *phone, d time.Duration) int {
-	before := len(r.onN3)
+// trickle sends a UE a packet every 10 ms, for a while.
+func (r *rig) trickle(p *phone, d time.Duration) {
 	for range d / (10 * ms) {
 		r.sendDown(p, p.Address, false)
 		r.wait(10 * ms)
 	}
+}
+
+// download is trickle, and returns how many of the packets the UE's edge has sent on N3.
+func (r *rig) download(p *phone, d time.Duration) int {
+	before := len(r.onN3)
+	r.trickle(p, d)
 	r.wait(20 * ms)
 	return len(r.onN3) - before
 }
@@ -110,11 +115,11 @@ var pathStories = []story{
 		r.require(r.a.count(edge.PathsLost) == 1 && len(p.down.heard) == p.down.sent, "the path was never down, or packets are lost")
 		r.requireExactBills()
 	}},
-	{"one that has stopped answering Echo is sent no more, though it sends uplink", func(r *rig) {
+	{"one that has stopped answering is sent no more, though it sends uplink", func(r *rig) {
 		p := r.served(r.a1)
 		r.download(p, second)
 		r.wait(50 * ms)
-		r.a1.noEcho = true
+		r.a1.mute = true
 		proven := p.down.bytes
 		hangUp := r.call(p)
 		r.wait(12 * second)
@@ -122,14 +127,6 @@ var pathStories = []story{
 		r.wait(second)
 		r.require(len(p.down.heard) <= 100+35, "%d packets were sent to it", len(p.down.heard))
 		p.down.bytes = proven // the edge cannot tell it from a gNB that N3 no longer reaches
-		r.requireExactBills()
-	}},
-	{"one that has never answered Echo is billed for until its association ends", func(r *rig) {
-		r.replaceWithMute(r.a1)
-		p := r.served(r.a1)
-		r.a1.dead = true
-		p.down.bytes += uint64(r.download(p, 3*second) * len(r.packet(p, farEnd, p.Address, 0, false)))
-		r.require(p.down.bytes > 0, "nothing was sent to it")
 		r.requireExactBills()
 	}},
 	{"a gNB that has lost only its association keeps its downlink", func(r *rig) {

@@ -75,6 +75,15 @@ type site struct {
 	callTakes  int // per cent of its time
 	turnedAt   mono.Time
 	full       bool // its turns have no room for UEs that wake
+	// While dying is set, what it sends on N3 stays in its outbox, for its next process.
+	dying  bool
+	outbox []queued
+}
+
+type queued struct {
+	to       netip.AddrPort
+	label    udp.Label
+	datagram []byte
 }
 
 // cell is a gNB and its sockets.
@@ -88,6 +97,7 @@ type cell struct {
 	dead    bool                // it hears no N3
 	deaf    bool                // it hears no N2
 	noEcho  bool                // it answers no Echo Request
+	mute    bool                // nor a G-PDU for no tunnel
 	wakesAt mono.Time           // until then its N3 waits unread
 	hearsAt mono.Time           // until then its N2 does
 }
@@ -206,6 +216,13 @@ func (s *site) start() int {
 	r.require(err == nil, "%v", err)
 	s.links = map[edge.Association]*cell{}
 	s.wake()
+	s.dying = false
+	for _, q := range s.outbox {
+		if s.Unsent(q.label, q.datagram) {
+			output{s}.N3(q.to, q.datagram)
+		}
+	}
+	s.outbox = nil
 	s.RetainPaths(&s.paths)
 	s.RetainConnections(&s.roster)
 	return s.Retain(r.Now(), &s.memory)
@@ -266,8 +283,12 @@ func (o output) N2(a edge.Association, _ uint16, m n2.Message) {
 }
 
 func (o output) N3(to netip.AddrPort, datagram []byte) {
+	if o.dying {
+		o.outbox = append(o.outbox, queued{to, o.Proxy().Delivery(), slices.Clone(datagram)})
+		return
+	}
 	o.r.capture.gtp(datagram)
-	if m, _ := gtpu.Parse(datagram); m.Type == gtpu.GPDU && !o.r.onN3[string(m.Payload)] { // a second time, it is being forwarded
+	if m, _ := gtpu.Parse(datagram); m.Type == gtpu.GPDU && len(m.Payload) > 0 && !o.r.onN3[string(m.Payload)] { // a second time, it is being forwarded
 		o.r.onN3[string(m.Payload)] = true
 		if c := o.r.cells[to.Addr()]; c == nil || !c.dead {
 			o.r.phoneIn(m.Payload).down.bytes += uint64(len(m.Payload))
@@ -291,7 +312,7 @@ func (r *rig) carry(from, to netip.Addr, datagram []byte) {
 		r.require(r.cells[to] != nil, "a datagram goes to %v, which is no gNB", to)
 		m, _ := gtpu.Parse(datagram)
 		switch c := r.cells[to]; {
-		case c.dead, c.noEcho && m.Type == gtpu.EchoRequest:
+		case c.dead, c.noEcho && m.Type == gtpu.EchoRequest, c.mute && m.Type != gtpu.EndMarker && len(m.Payload) == 0:
 		case r.Now() < c.wakesAt:
 			r.After(c.wakesAt.Sub(r.Now()), func() { c.GNB.N3(from, datagram) })
 		default:

@@ -25,6 +25,7 @@ type GNBStatus struct {
 	Up      bool // it has completed NG Setup, and its association lasts
 	UEs     int  // its connections
 	Calls   int  // of those, the ones that have lately carried voice
+	Mute    bool // it has been sent downlink, and has never answered on N3
 }
 
 // Refusal is the last thing that the edge refused a gNB because their settings differ. It lasts until that address next sets up.
@@ -44,7 +45,8 @@ func (e *Edge) Status() Status {
 		}
 	}
 	for _, g := range e.gnbs {
-		s.GNBs = append(s.GNBs, GNBStatus{ID: g.ID, Name: g.name, Address: g.Address, Up: g.association != nil, UEs: len(g.connections), Calls: calls[g]})
+		mute := !g.path.answers && g.path.usedIn > g.path.answeredIn
+		s.GNBs = append(s.GNBs, GNBStatus{ID: g.ID, Name: g.name, Address: g.Address, Up: g.association != nil, UEs: len(g.connections), Calls: calls[g], Mute: mute})
 	}
 	return s
 }
@@ -138,6 +140,7 @@ const (
 	WrongPeers
 	UnknownTunnels
 	PathsLost // times that a gNB's downlink was held, since it was not heard on N3
+	WriteOffs // times that downlink went unbilled, since a request beside it was not answered
 
 	counterCount
 )
@@ -161,7 +164,7 @@ var counterNames = [counterCount]string{
 	CallsRefused:  "calls_refused",
 	UplinkPackets: "uplink_packets", UplinkBytes: "uplink_bytes", DownlinkPackets: "downlink_packets", DownlinkBytes: "downlink_bytes",
 	DownlinkLost: "downlink_lost", ForwardedPackets: "forwarded_packets",
-	BadDatagrams: "bad_datagrams", WrongPeers: "wrong_peers", UnknownTunnels: "unknown_tunnels", PathsLost: "paths_lost",
+	BadDatagrams: "bad_datagrams", WrongPeers: "wrong_peers", UnknownTunnels: "unknown_tunnels", PathsLost: "paths_lost", WriteOffs: "write_offs",
 }
 
 // String returns the counter's name in metrics.

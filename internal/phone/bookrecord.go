@@ -60,7 +60,7 @@ func (c *changedBooks) take(keep func(i Index, books []byte)) {
 	for _, p := range c.phones {
 		p.relayed.booksDirty = false
 		if keep != nil && p.state != off {
-			c.buffer = p.appendBooks(c.buffer[:0])
+			c.buffer = p.appendSure(c.buffer[:0], func(buf []byte) []byte { return p.appendBooks(buf) })
 			keep(p.index, c.buffer)
 		}
 	}

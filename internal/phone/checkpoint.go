@@ -82,7 +82,8 @@ func (p *phone) stepCheckpoint() {
 
 // Checkpoint appends a phone's checkpoint to buf. It has keys. It changes nothing, so a Relay may call it.
 func (b *Beam) Checkpoint(buf []byte, i Index) []byte {
-	return b.phones[i].appendState(buf, b.now, false)
+	p := b.phones[i]
+	return p.appendSure(buf, func(buf []byte) []byte { return p.appendState(buf, b.now, false) })
 }
 
 // AskVector returns the request with which an edge that has a phone's state asks for a challenge, or nil if the state is malformed.

@@ -10,16 +10,17 @@ import (
 
 // A relayed phone counts a packet when its edge sends it on N3, but the gNB may have died by then. So the bytes are unproven until
 // that gNB has answered an Echo Request that followed them. No core and no sender is told of unproven bytes, which lets the phone
-// take them off its counts again. Its checkpoints, books and last state do include them: a successor takes them to have arrived.
+// take them off its counts again. Its checkpoints, books and last state do include them, and a successor takes them to have arrived.
+// But while their path is in doubt its checkpoints and books leave them out, since a successor could not write them off.
 
 // Path is how far one gNB has shown itself alive. The edge changes it, and that gNB's phones read it.
 type Path struct {
-	// Answers says that the gNB has answered an Echo Request. Until it has, it is taken on trust.
-	Answers bool
 	// Asked counts the Echo Requests. A packet belongs to the round of the next.
 	Asked uint64
-	// Proven is the latest round that has been answered.
-	Proven uint64
+	// Settled is the latest round that has been answered or written off.
+	Settled uint64
+	// InDoubt says that the later rounds are most likely lost. Change it only by Beam.DoubtPath.
+	InDoubt bool
 }
 
 // unproven is a relayed phone's bytes whose rounds may not have been answered.
@@ -36,7 +37,44 @@ type rise struct {
 	bytes uint64
 }
 
-func (r rise) proven() bool { return r.round <= r.path.Proven }
+func (r rise) proven() bool { return r.round <= r.path.Settled }
+
+func (r rise) inDoubt() bool { return r.path.InDoubt && !r.proven() }
+
+// DoubtPath sets a path's InDoubt, and has the records written anew that this changes.
+func (b *Beam) DoubtPath(now mono.Time, path *Path, inDoubt bool) {
+	if path.InDoubt == inDoubt {
+		return
+	}
+	path.InDoubt = inDoubt
+	for _, p := range b.phones {
+		if p.relayed != nil && slices.ContainsFunc(p.relayed.unproven.rises, func(r rise) bool { return r.path == path }) {
+			b.at(now, p.index).outdate()
+		}
+	}
+}
+
+// appendSure has a relayed phone's state or books appended as they would be without the bytes that are in doubt.
+func (p *phone) appendSure(buf []byte, appendTo func([]byte) []byte) []byte {
+	rises, spent := p.relayed.unproven.rises, &p.wallet.credit.Spent
+	whole := spent.Bytes
+	for _, r := range rises {
+		if r.inDoubt() {
+			r.count.Bytes -= r.bytes
+		}
+		if r.inDoubt() && p.spentOn(r.count) {
+			spent.Bytes -= r.bytes
+		}
+	}
+	buf = appendTo(buf)
+	spent.Bytes = whole
+	for _, r := range rises {
+		if r.inDoubt() {
+			r.count.Bytes += r.bytes
+		}
+	}
+	return buf
+}
 
 // SetPath says to which gNB a relayed phone's downlink goes from now on.
 func (b *Beam) SetPath(i Index, path *Path) { b.phones[i].relayed.unproven.path = path }
@@ -47,7 +85,7 @@ func (p *phone) noteUnproven(n *count, bytes int) {
 		return
 	}
 	u := &p.relayed.unproven
-	if u.path == nil || !u.path.Answers {
+	if u.path == nil {
 		return
 	}
 	u.rises = slices.DeleteFunc(u.rises, rise.proven)
@@ -64,6 +102,7 @@ func (p *phone) noteUnproven(n *count, bytes int) {
 // trustUnproven precedes the end of the edge's process, whose calls would be silent while it waited for its gNBs.
 func (p *phone) trustUnproven() {
 	if p.relayed != nil {
+		p.writeOff(rise.inDoubt)
 		p.relayed.unproven.rises = nil
 	}
 }
@@ -122,22 +161,55 @@ func (p *phone) leaveOpen(m *radio.Report) {
 
 // WriteOff takes a path's unproven bytes, up to a round, off a relayed phone's counts and its spend.
 func (b *Beam) WriteOff(now mono.Time, i Index, path *Path, round uint64) {
-	p := b.at(now, i)
+	b.at(now, i).writeOff(func(r rise) bool { return r.path == path && r.round <= round && !r.proven() })
+}
+
+func (p *phone) writeOff(lost func(rise) bool) {
 	u := &p.relayed.unproven
-	lost := func(r rise) bool { return r.path == path && r.round <= round && !r.proven() }
 	if !slices.ContainsFunc(u.rises, lost) {
 		return
 	}
 	for _, r := range u.rises {
-		if !lost(r) {
-			continue
-		}
-		r.count.Bytes -= r.bytes
-		if p.spentOn(r.count) {
-			p.wallet.unspend(r.bytes)
+		if lost(r) {
+			p.uncount(r.count, r.bytes)
 		}
 	}
 	u.rises = slices.DeleteFunc(u.rises, lost)
 	p.wallet.tellOfCredit(p)
 	p.outdate() // books can only raise a checkpoint's counts
+}
+
+// DeliveryIsPaid reports whether a relayed phone pays for the packet that the Observer is being given.
+func (b *Beam) DeliveryIsPaid() bool { return b.unwritten.packets[0].paid }
+
+// Undelivered is a packet that a relayed phone has counted, and its edge never sent.
+type Undelivered struct {
+	From  session.Address
+	Bytes uint64
+	Paid  bool
+}
+
+// TakeBack takes such a packet off the counts and the spend of a phone that has just been restored. It was among the last that
+// the phone took, so it is in the latest counts, and nobody has been told of it.
+func (b *Beam) TakeBack(i Index, packet Undelivered) {
+	p := b.phones[i]
+	if n := p.flows.received; packet.Paid && n.reading() >= packet.Bytes {
+		p.uncount(n, packet.Bytes)
+	}
+	var receipt *count
+	for _, s := range p.flows.sources.fromPhones {
+		if s.address == packet.From && len(s.receipts) > 0 {
+			receipt = s.receipts[len(s.receipts)-1]
+		}
+	}
+	if receipt.reading() >= packet.Bytes {
+		p.uncount(receipt, packet.Bytes)
+	}
+}
+
+func (p *phone) uncount(n *count, bytes uint64) {
+	n.Bytes -= bytes
+	if p.spentOn(n) {
+		p.wallet.unspend(bytes)
+	}
 }

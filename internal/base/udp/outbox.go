@@ -45,9 +45,9 @@ const (
 
 var native = binary.NativeEndian
 
-// NewOutbox takes over a Conn that has sent nothing. It first sends what an earlier process has left, if owed says so of its label.
+// NewOutbox takes over a Conn that has sent nothing. It first sends what an earlier process has left, if owed says so. That is asked once of each.
 // With a nil Memory, or a full one, it leaves nothing to the next.
-func NewOutbox(c *Conn, m Memory, owed func(Label) bool) *Outbox {
+func NewOutbox(c *Conn, m Memory, owed func(label Label, datagram []byte) bool) *Outbox {
 	o := &Outbox{Conn: c, memory: m}
 	if !o.makeRoom(sendBytes) {
 		o.memory, o.bytes = nil, make([]byte, headBytes+sendBytes)
@@ -56,7 +56,8 @@ func NewOutbox(c *Conn, m Memory, owed func(Label) bool) *Outbox {
 	for at := o.head.done; at < o.head.end; {
 		entry, next := o.entryAt(at)
 		run := int(native.Uint16(entry[runAt:]))
-		if run != 0 && o.head.receipts.sent(run-1, entry[ordinalAt]) || !owed(Label{native.Uint64(entry[labelAt:]), native.Uint64(entry[labelAt+8:])}) {
+		settled := native.Uint16(entry[portAt:]) == 0 || run != 0 && o.head.receipts.sent(run-1, entry[ordinalAt])
+		if settled || !owed(Label{native.Uint64(entry[labelAt:]), native.Uint64(entry[labelAt+8:])}, entry[entryHeader:]) {
 			native.PutUint16(entry[portAt:], 0)
 		}
 		native.PutUint16(entry[runAt:], 0)

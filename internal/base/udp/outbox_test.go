@@ -22,7 +22,7 @@ func sendNumbers(t *testing.T, dir string, to netip.AddrPort, turns int) {
 		t.Fatal(err)
 	}
 	number := native.Uint64(books.Bytes())
-	o := NewOutbox(conn, memory, func(l Label) bool { return l[0] <= number })
+	o := NewOutbox(conn, memory, func(l Label, _ []byte) bool { return l[0] <= number })
 	courier := NewCourier(o, loopback(t))
 	defer courier.Close()
 	for range turns {

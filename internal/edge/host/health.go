@@ -57,7 +57,7 @@ func (h *Health) Counters(into map[string]uint64) { maps.Copy(into, h.read().cou
 func (l *loop) report(now mono.Time) {
 	status, before := l.edge.Status(), l.health.read()
 	r := &reading{unready: l.unready(now), counters: l.counters(status.Counters), report: peer.EdgeReport{
-		Revision: l.topology.Revision, Release: level.This(), Refusal: l.refusal(now, status.Refusal),
+		Revision: l.topology.Revision, Release: level.This(), Refusal: l.refusal(now, &status),
 		Registered: status.Registered, Connected: status.Connected, Sessions: status.Sessions,
 	}}
 	for _, g := range status.GNBs {
@@ -90,12 +90,18 @@ func (l *loop) unready(now mono.Time) error {
 	return nil
 }
 
-func (l *loop) refusal(now mono.Time, ofSetup *edge.Refusal) string {
-	if ofSetup != nil {
+// refusal returns what the operator has to mend between the edge and a gNB, if anything.
+func (l *loop) refusal(now mono.Time, status *edge.Status) string {
+	if ofSetup := status.Refusal; ofSetup != nil {
 		return fmt.Sprintf("it refused gNB %d at %v: %s", ofSetup.GNB, ofSetup.Address, ofSetup.Why)
 	}
 	if s := l.stranger.Load(); s != nil && now.Sub(s.at) < strangerShownFor && !l.lists(l.topology, s.address) {
 		return fmt.Sprintf("it refused SCTP from %v, which is not among its gnbs", s.address)
+	}
+	for _, g := range status.GNBs {
+		if g.Up && g.Mute {
+			return fmt.Sprintf("gNB %d has never answered on N3, so its downlink is not billed; check that GTP-U reaches it, and that it answers Echo", g.ID)
+		}
 	}
 	return ""
 }

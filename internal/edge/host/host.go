@@ -18,7 +18,6 @@ import (
 	"baton/internal/base/shm"
 	"baton/internal/base/udp"
 	"baton/internal/edge"
-	"baton/internal/edge/proxy"
 	"baton/internal/edge/sctp"
 	"baton/internal/network/flight"
 	"baton/internal/network/gossip"
@@ -101,7 +100,7 @@ func (e Edge) Run(ctx context.Context) (err error) {
 		defer func() { err = errors.Join(err, memory.Close(true)) }()
 		unsent = memory
 	}
-	l.n3 = udp.NewOutbox(n3, unsent, proxy.WasCounted(ues))
+	l.n3 = udp.NewOutbox(n3, unsent, l.edge.Unsent)
 	n3.BeforeFullFlush(l.edge.Proxy().KeepBooks)
 	core.BeforeFullFlush(l.edge.Proxy().KeepBooks)
 	l.courier = udp.NewCourier(l.n3, core)

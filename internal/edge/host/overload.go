@@ -25,6 +25,9 @@ const (
 	mostPacketsPercent = 70
 	pressedFor         = time.Second
 	staleAfter         = 80 * time.Millisecond
+	// Any loop drops the packets that have waited uselessAfter, as they have behind a pause of its process. They would be billed,
+	// though their senders have given them up, and could pass a bar that came meanwhile.
+	uselessAfter = time.Second
 )
 
 // pressure measures how much of the loop's time packets take while other work waits.
@@ -61,7 +64,7 @@ func (p *pressure) patience(now mono.Time) time.Duration {
 	if now < p.until {
 		return staleAfter
 	}
-	return mono.Never.Sub(0)
+	return uselessAfter
 }
 
 // yields reports whether signalling is to wait, in a turn whose packets lasted from began to ended.

@@ -75,3 +75,9 @@ func TestALoopThatIsFarBehindReachesFreshPacketsInEachTurn(t *testing.T) {
 		}
 	}
 }
+
+func TestALoopThatHasBeenPausedDropsWhatHasWaited(t *testing.T) {
+	if patience := new(pressure).patience(mono.Time(time.Hour)); patience < 300*time.Millisecond || patience >= 2*time.Second {
+		t.Errorf("a loop with time to spare carries packets that have waited %v", patience)
+	}
+}

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"baton/internal/base/udp"
+	"baton/internal/model/session"
 	"baton/internal/phone"
 )
 
@@ -11,14 +12,22 @@ import (
 //  2. KeepBooks writes its count to the slate. So may a checkpoint before that.
 //  3. Only then does the outbox send it, or any core hear of the count.
 //
-// The next process sends what the outbox has left, if WasCounted says that the slate has its count.
+// The next process does not send what the outbox has left, since the gNB may have dropped the tunnel by then. If the slate has
+// such a packet's count, it takes that back.
+
+// A label is the serial number of a UE, and the slate's version. unpaidLabel is set above the former if the UE does not pay for the packet.
+const unpaidLabel = 1 << 32
 
 // Delivery returns the label of the packet that Deliver is being given. At any other time that is zero.
 func (p *Proxy) Delivery() udp.Label {
 	if p.delivering == 0 {
 		return udp.Label{}
 	}
-	return udp.Label{uint64(p.delivering >> indexBits), p.slate.version}
+	label := udp.Label{uint64(p.delivering >> indexBits), p.slate.version}
+	if !p.beam.DeliveryIsPaid() {
+		label[0] |= unpaidLabel
+	}
+	return label
 }
 
 // KeepBooks keeps the counts of all that has been given to Deliver. Call it before anything is sent, which may be from within Send of a socket.
@@ -30,21 +39,28 @@ func (p *Proxy) KeepBooks() {
 	p.beam.TakeBooks(func(i phone.Index, books []byte) { p.keepBooks(p.ues[i], books) })
 }
 
-// WasCounted returns a test of whether the process that left a slate, which may be nil, had kept the count of a packet. Use it before KeepUEsIn. A zero label passes.
-func WasCounted(m Memory) func(udp.Label) bool {
-	var countedUpTo map[uint64]uint64 // the slate's version, by the serial number of a UE
-	return func(label udp.Label) bool {
-		if label == (udp.Label{}) {
-			return true
-		}
-		if countedUpTo == nil && m != nil { // labels come in rising order, and most processes leave none
-			countedUpTo = map[uint64]uint64{}
-			for _, r := range new(slate).open(m) {
-				if serial := r.key >> partBits; r.version > label[1] && part(r.key&(1<<partBits-1)) != ownPart {
-					countedUpTo[serial] = max(countedUpTo[serial], r.version)
-				}
-			}
-		}
-		return countedUpTo[label[0]] > label[1]
+// unsent is a downlink packet that the last process had queued for N3 when it was killed.
+type unsent struct {
+	phone.Undelivered
+	version uint64 // a later record of its UE's state or books has its count
+}
+
+// Unsent takes a packet that the last process has left in its outbox. Call it before KeepUEsIn.
+func (p *Proxy) Unsent(label udp.Label, ip session.Packet) {
+	if !ip.Valid() {
+		return
 	}
+	serial := uint32(label[0])
+	packet := phone.Undelivered{From: ip.Source(), Bytes: uint64(len(ip)), Paid: label[0]&unpaidLabel == 0}
+	p.unsent[serial] = append(p.unsent[serial], unsent{packet, label[1]})
+}
+
+// takeBackUnsent follows the restoring of a UE's phone.
+func (p *Proxy) takeBackUnsent(l *left, i phone.Index) {
+	for _, packet := range p.unsent[l.serial] {
+		if l.countedUpTo > packet.version {
+			p.beam.TakeBack(i, packet.Undelivered)
+		}
+	}
+	delete(p.unsent, l.serial)
 }

@@ -31,3 +31,9 @@ func (p *Proxy) WriteOffAll(now mono.Time, path *Path, round uint64) {
 		}
 	}
 }
+
+// DoubtPath says whether what a gNB has not answered for is to go unbilled if the process ends.
+func (p *Proxy) DoubtPath(now mono.Time, path *Path, inDoubt bool) {
+	p.now = now
+	p.beam.DoubtPath(now, path, inDoubt)
+}

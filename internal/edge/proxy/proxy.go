@@ -96,6 +96,7 @@ type Proxy struct {
 	leaders       map[session.ShardID]int // the replica of each home that last answered
 	warmAt        mono.Time
 	unrestored    []*left
+	unsent        map[uint32][]unsent // by the serial number of one of those
 	restoredAt    mono.Time
 	resumeAt      mono.Time // when the next of those is to ask its core
 	slate         slate
@@ -120,7 +121,7 @@ type Witness interface {
 
 // New returns a Proxy with no UEs, for the edge that has the credentials.
 func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Proxy, error) {
-	p := &Proxy{deliver: deliver, leaders: map[session.ShardID]int{}}
+	p := &Proxy{deliver: deliver, leaders: map[session.ShardID]int{}, unsent: map[uint32][]unsent{}}
 	p.dormants.bySession = map[session.ID]*list.Element{}
 	var err error
 	p.mesh, err = mesh.New(cfg, out, handler{p})

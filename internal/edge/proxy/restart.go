@@ -138,10 +138,11 @@ func (p *Proxy) keepState(u *ue, state []byte) {
 
 // left is the records of one UE of an earlier process.
 type left struct {
-	serial  uint32
-	blocks  [parts]block
-	version uint64 // of the latest
-	own     ownRecord
+	serial      uint32
+	blocks      [parts]block
+	version     uint64 // of the latest
+	countedUpTo uint64 // the version of its state or its books, whichever is later
+	own         ownRecord
 }
 
 // KeepUEsIn gives a new Proxy its slate, before any UE, and returns how many UEs an earlier process has left there to be served.
@@ -200,6 +201,9 @@ func (p *Proxy) readSlate(m Memory) (all []*left) {
 			all = append(all, l)
 		}
 		l.blocks[which], l.version, p.serial = r.block, max(l.version, r.version), max(p.serial, serial)
+		if which != ownPart {
+			l.countedUpTo = max(l.countedUpTo, r.version)
+		}
 		if which == ownPart && wire.Decode(p.slate.read(r.block), &l.own) != nil {
 			l.own = ownRecord{}
 		}
@@ -233,6 +237,7 @@ func (p *Proxy) restore(l *left, wait time.Duration) bool {
 	u := p.addAs(l.serial, i, resident)
 	u.blocks, u.imsi, u.data = l.blocks, l.own.imsi, slices.Clone(l.own.data)
 	u.lent, u.cancelled = l.own.lent, slices.Clone(l.own.lent)
+	p.takeBackUnsent(l, i)
 	p.beam.Outdate(i) // it has skipped numbers, and so must the next process
 	if l.own.over && len(u.data) == 0 && len(u.lent) == 0 {
 		p.letGo(u, session.CauseNone)
