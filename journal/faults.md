@@ -634,4 +634,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1146 | [A dishonest plane can take over an emergency call's detour](bug-1146-a-plane-takes-over-a-detour.md) | **Open** | None |
 | 1147 | [A rehoming forgets a delivery's lease](bug-1147-rehoming-forgets-a-lease.md) | **Open** | None |
 | 1160 | [A dead edge's machine drops calls](open-faults.md) | **Open** | `TestACallOutlivesItsEdgesMachine` |
-| 1161 | [A UE pays for downlink that the radio loses](open-faults.md) | **Open** | `TestAUEPaysForNoDownlinkThatItsRadioLoses` |
+| 1161 | [A UE pays for downlink that the radio loses](bug-1161-loss-behind-a-living-gnb.md) | **Open** | `TestAUEPaysForNoDownlinkThatItsRadioLoses` |
+| 1221 | [A restart billed downlink that the edge knew to be lost](bug-1221-a-restart-billed-a-known-cut.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
+| 1280 | [An edge that had been paused sent its whole backlog](bug-1280-a-paused-edge-sent-its-backlog.md) | Fixed | `TestALoopThatHasBeenPausedDropsWhatHasWaited` |

@@ -20,7 +20,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 995 | A barred idle UE's address went to another phone | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
 | | A rescued UE's texts passed those in a cut-off core | Open: seen, not reproduced | |
 | | A paged UE answered no ping, and was billed | Open: seen, not reproduced | |
-| | An edge that was paused for 6 s sent its stale uplink | Open: seen, not reproduced | |
+| 1280 | An edge that was paused for 6 s sent its stale uplink | Fixed | `TestALoopThatHasBeenPausedDropsWhatHasWaited` |
 | 388 | A phone that only received spent credit again | Open: seen, not reproduced | |
 | 385 | Two phones lost a quarter of their uplink beside a lossy leader | Open: seen, not reproduced | |
 | 721 | A busy host beside a stalling one drops a call | Open: seen, not reproduced | Three seeds of 120 |
@@ -46,7 +46,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 480 | A count behind 1,024 later branches is refused | Open, with a test | `TestACountIsBilledBehindAnyNumberOfLaterBranches` |
 | 893 | Credit that ran out towards a dead gNB did not come back | Fixed | `TestCreditThatRanOutInPacketsForADeadGNBComesBack` |
 | 800 | An edge sends more Echo Requests than TS 29.281 allows | Open: only read | |
-| 555 | An edge that restarts late bills a turn that nobody takes | Open: only read | |
+| 555 | An edge that restarts late bills a turn that nobody takes | Fixed | `TestNobodyPaysForWhatAKilledEdgeHadYetToSend` |
 | | A phone with a file from before `finalise` pays for emergency traffic | Open: only read | |
 | 911 | Two edges drew one stand-in | Fixed | `TestCallersWhoDialAtOnceTakeNobodysStandIn` |
 | 1002 | A first allowance under fast clocks renewed nobody | Fixed | `TestAPlanThatBeganUnderWrongClocksRenewsOnceForEachMonth` |
@@ -73,7 +73,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 215 | A database that loses over 512 MiB cannot be refilled | Open: only read | |
 | 397, 952 | Usage is dated late, or booked to the wrong core | Open, with a test | `TestUplinkKeepsItsDateThoughItsGatewayIsKilledWhileItsHomeIsAway` shows one way to a late date. The wrong core has none. |
 | 380 | `--without-majority` gives one revision to two files | Open: shown, with no test that fails | `TestTwoFilesOfOneRevisionRaiseAWarning` brings it about, and demands only the warning. |
-| 1161, 892 | A standard UE pays for lost downlink | Open, with a test | `TestAUEPaysForNoDownlinkThatItsRadioLoses`, `TestNothingIsBilledForAGNBThatN3HasNeverReached`. The 600 ms that go unbilled have none. |
+| 1161, 892 | A standard UE pays for lost downlink | Open, with a test | `TestAUEPaysForNoDownlinkThatItsRadioLoses`, `TestAGNBThatAnswersNothingIsServedAndBilledFor`. The 600 ms that go unbilled have none. |
 | 1160, 996, 997 | An edge's death loses calls and sessions, and idle UEs cannot be paged | Open, with a test | `TestACallOutlivesItsEdgesMachine`, `TestAUEWithLittleCreditIsRescued`, `TestASilentUEIsReachedOrToldAfterItsEdgeHasLostItsMemory` |
 | | Texts overtake others, or are lost with an abandoned core or a deleted sender | Open: only read | |
 | 887, 1062 | A history missed drops, and named no gap after `--remove` | Fixed | `TestAHistoryHasEachDropWithItsTimePlaceAndCause`, `TestAGroundCoreIsRetiredAndThenRemoved` |
