@@ -11,8 +11,19 @@ Counts merge by maximum, so no message or rule changed. The same case is now dat
 
 Queueing a whole batch every 5 s would do the same with no bound on memory.
 
-**Cost.** 24 bytes for each step, and at most 32 steps for each session that sends during an outage. After 160 s every other step is dropped, and so on at each doubling: an hour's outage is dated within 3 minutes.
-
-**What is left.** The slate has no times. A count that a killed gateway's next process is the first to report is dated at that process's start.
-
 **Test.** `TestBytesThatWaitForTheirHomeKeepTheirDates`.
+
+## A kill, and a long outage
+
+That fix left two faults. The slate had no times, so what a killed gateway's next process handed in was dated at its start. And each count kept only 32 values, so an hour's outage was dated up to 3 minutes late, however much memory was free.
+
+**Fix.** A slot has its time, in four bytes that were unused, so 0.6.0 still reads it. Each earlier value has a slot of its own, and so has each value in a batch that is not logged. The next process hands them in oldest first.
+All counts now share room for a million values, and a count is thinned only beyond that, or after 11 hours.
+
+**Cost.** Up to 24 MB of memory and 32 MB of `/dev/shm` more, during an outage.
+
+**What is left.** Any memory is finite. 1,000 steady senders fill this in 87 minutes, and 25,000 in 200 s. Beyond that the dates grow coarser by halves, and the sums stay exact.
+
+**Runs.** The first case, on real processes, was right three times, and so was its control.
+
+**Tests.** `TestUplinkKeepsItsDateThoughItsGatewayIsKilledWhileItsHomeIsAway`, which had been expected to fail, `TestTheSlateKeepsEachStepWithItsDate` and `TestManyWaitingTalliesShareABoundOnTheirSteps`.

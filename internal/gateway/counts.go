@@ -28,12 +28,13 @@ type messenger interface {
 }
 
 // counts takes a gateway's running counts to the subscribers' homes, and repeats each batch until it is logged.
-// A home that is out of reach costs one entry and at most maxSteps for each of its sessions, and loses nothing.
+// A home that is out of reach costs one entry and some steps for each of its sessions, and loses nothing.
 type counts struct {
 	messenger messenger
 	tellsAges bool // the federation is at a level that has peer.LateReceipts
 	issuers   federation.Issuers
 	slate     slate
+	steps     int           // of all the waiting tallies
 	homes     []*homeCounts // in order of first use
 	byShard   map[session.ShardID]*homeCounts
 	number    uint64 // of the last batch. It begins at random, so that an answer to an earlier process matches none.
@@ -46,9 +47,9 @@ type homeCounts struct {
 	batchAt mono.Time
 
 	inFlight *peer.Receipts
-	sent     []*tally    // in it
-	takenAt  []mono.Time // when each of its counts came to that value
-	roseAt   mono.Time   // of its oldest tally
+	sent     []*tally  // in it
+	values   []step    // of its counts
+	roseAt   mono.Time // of its oldest tally
 	number   uint64
 	repeats  int
 	repeatAt mono.Time
@@ -64,7 +65,7 @@ func newCounts(random uint64, m messenger) *counts {
 
 // raise counts bytes that have been delivered.
 func (c *counts) raise(now mono.Time, t *tally, bytes uint64) {
-	t.keepStep(now)
+	c.keepStep(now, t)
 	t.Taken += bytes
 	c.add(now, t)
 }
@@ -72,7 +73,7 @@ func (c *counts) raise(now mono.Time, t *tally, bytes uint64) {
 // add has a tally that has risen sent to its home, which must be a ground shard.
 func (c *counts) add(now mono.Time, t *tally) {
 	t.lastAt = now
-	c.slate.write(t)
+	t.slot = c.slate.write(t.slot, t, t.present())
 	if t.waiting {
 		return
 	}
@@ -93,7 +94,9 @@ func (c *counts) forget(gone func(session.ShardID) bool) {
 		for _, t := range append(unlogged, h.waiting...) {
 			heir := c.homeOf(t)
 			t.waiting, heir.waiting = true, append(heir.waiting, t)
+			t.slot = c.slate.write(t.slot, t, t.present())
 		}
+		c.endBatch(h)
 		delete(c.byShard, h.shard)
 	}
 	c.homes = slices.DeleteFunc(c.homes, func(h *homeCounts) bool { return gone(h.shard) })
@@ -120,7 +123,7 @@ func (c *counts) receive(now mono.Time, from session.NodeID, message wire.Coder)
 	switch m := message.(type) {
 	case *peer.Logged:
 		if h := c.byShard[from.Shard()]; h != nil && m.Number == h.number {
-			c.logged(h)
+			c.endBatch(h)
 			h.replica = from.Replica()
 		}
 	case *peer.Reckon:
@@ -128,14 +131,12 @@ func (c *counts) receive(now mono.Time, from session.NodeID, message wire.Coder)
 	}
 }
 
-// logged ends a home's batch. A tally that has risen since keeps its slot.
-func (c *counts) logged(h *homeCounts) {
-	for _, t := range h.sent {
-		if !t.waiting {
-			c.slate.erase(t)
-		}
+// endBatch forgets a home's batch, and takes its counts off the slate.
+func (c *counts) endBatch(h *homeCounts) {
+	for _, value := range h.values {
+		c.slate.erase(value.slot)
 	}
-	h.inFlight, h.sent, h.takenAt = nil, nil, nil
+	h.inFlight, h.sent, h.values = nil, nil, nil
 }
 
 // reckon answers a home that has logged all that was counted when it first asked. The home repeats its request until then.
@@ -155,7 +156,7 @@ func (c *counts) flush(now mono.Time, latest frame.Incarnation) mono.Time {
 	for _, h := range c.homes {
 		if h.inFlight == nil && len(h.waiting) > 0 && now >= h.batchAt {
 			c.number++
-			h.cut(now, &peer.Receipts{Number: c.number, Latest: latest})
+			c.cut(now, h, &peer.Receipts{Number: c.number, Latest: latest})
 		}
 		if h.inFlight != nil && now >= h.repeatAt {
 			c.send(now, h)
@@ -171,7 +172,7 @@ func (c *counts) flush(now mono.Time, latest frame.Incarnation) mono.Time {
 }
 
 // cut fills a batch with the oldest entries.
-func (h *homeCounts) cut(now mono.Time, batch *peer.Receipts) {
+func (c *counts) cut(now mono.Time, h *homeCounts, batch *peer.Receipts) {
 	tallies := 0
 	for _, t := range h.waiting {
 		if len(batch.Uplinks)+len(t.pastSteps()) >= peer.MaxUplinks {
@@ -180,7 +181,14 @@ func (h *homeCounts) cut(now mono.Time, batch *peer.Receipts) {
 		for _, s := range t.pastSteps() {
 			h.enter(batch, t, s)
 		}
-		h.enter(batch, t, t.present())
+		present := t.present()
+		if t.unwritten == 0 {
+			present.slot, t.slot = t.slot, 0
+		} else {
+			present.slot = c.slate.write(0, t, present)
+		}
+		h.enter(batch, t, present)
+		c.steps -= len(t.pastSteps())
 		t.waiting, t.steps = false, nil
 		tallies++
 	}
@@ -195,7 +203,7 @@ func (h *homeCounts) cut(now mono.Time, batch *peer.Receipts) {
 func (h *homeCounts) enter(batch *peer.Receipts, t *tally, s step) {
 	u := peer.Uplink{Serial: peer.SerialAt(h.shard, t.session), Credit: t.Credit, Epoch: s.epoch, Bytes: s.bytes, Before: batch.Latest.Life() - t.By.Life()}
 	batch.Uplinks = append(batch.Uplinks, u)
-	h.takenAt = append(h.takenAt, s.at)
+	h.values = append(h.values, s)
 }
 
 // send tries the replicas in turn, since one that is heard may have no way to its leader.
@@ -211,9 +219,9 @@ func (c *counts) send(now mono.Time, h *homeCounts) {
 }
 
 func (h *homeCounts) withAges(now mono.Time) *peer.LateReceipts {
-	late := &peer.LateReceipts{Receipts: *h.inFlight, AgesS: make([]uint32, len(h.takenAt))}
-	for i, at := range h.takenAt {
-		late.AgesS[i] = uint32(now.Sub(at) / time.Second)
+	late := &peer.LateReceipts{Receipts: *h.inFlight, AgesS: make([]uint32, len(h.values))}
+	for i, value := range h.values {
+		late.AgesS[i] = uint32(now.Sub(value.at) / time.Second)
 	}
 	return late
 }

@@ -206,7 +206,8 @@ func TestBytesThatWaitForTheirHomeKeepTheirDates(t *testing.T) {
 	for name, c := range map[string]struct{ outage, every, mostLate time.Duration }{
 		"a steady upload":  {45 * time.Second, 100 * time.Millisecond, 6 * time.Second},
 		"a sparse one":     {time.Minute, 14 * time.Second, time.Second},
-		"an hour's outage": {time.Hour, time.Second, 3 * time.Minute},
+		"an hour's outage": {time.Hour, time.Second, 6 * time.Second},
+		"a day's":          {24 * time.Hour, time.Second, 21 * time.Second},
 	} {
 		r, account := newCountsRig(), session.Account{Session: session.NewID(countsHomes[0], 1)}
 		r.tellsAges = true

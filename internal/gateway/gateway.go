@@ -54,7 +54,8 @@ type Gateway struct {
 	drops    flight.Sampler
 
 	writesLater bool
-	unwritten   []outcome // oldest first
+	unwritten   []outcome  // oldest first
+	writeCount  WriteCount // of the packet that Deliver has
 	// The homes have logged all that was counted before loggedUpTo.
 	loggedUpTo mono.Time
 

@@ -13,7 +13,10 @@ import (
 const (
 	stepEvery = 5 * time.Second
 	// A tally with maxSteps drops every other one, and takes the next ones half as often. Only the dates lose by that.
-	maxSteps = 32
+	// So does one with fewSteps, once the node has sharedSteps in all.
+	maxSteps    = 1 << 13
+	fewSteps    = 32
+	sharedSteps = 1 << 20
 )
 
 // step is a value that a tally has had.
@@ -21,6 +24,7 @@ type step struct {
 	bytes uint64
 	epoch session.Epoch
 	at    mono.Time // when it came to that value
+	slot  slot
 }
 
 // steps is the earlier values of a waiting tally.
@@ -30,10 +34,10 @@ type steps struct {
 	since mono.Time // of the first rise after the last of them
 }
 
-func (t *tally) present() step { return step{t.Taken, t.epoch, t.lastAt} }
+func (t *tally) present() step { return step{bytes: t.Taken, epoch: t.epoch, at: t.lastAt} }
 
 // keepStep precedes a rise. It keeps the present value, if the oldest bytes that no step covers would otherwise be dated too late.
-func (t *tally) keepStep(now mono.Time) {
+func (c *counts) keepStep(now mono.Time, t *tally) {
 	if !t.waiting || now.Sub(t.roseAt) < stepEvery {
 		return
 	}
@@ -44,18 +48,30 @@ func (t *tally) keepStep(now mono.Time) {
 	if now.Sub(s.since) < s.every {
 		return
 	}
-	s.past = append(s.past, t.present())
+	kept := t.present()
+	if c.slate.used() < sharedSteps { // the rest of it is for the tallies
+		kept.slot = c.slate.write(0, t, kept)
+	}
+	s.past = append(s.past, kept)
 	s.since = now
-	if len(s.past) == maxSteps {
-		s.thin()
+	c.steps++
+	if len(s.past) == maxSteps || len(s.past) >= fewSteps && c.steps > sharedSteps {
+		c.thin(s)
 	}
 }
 
-func (s *steps) thin() {
-	for i := range maxSteps / 2 {
-		s.past[i] = s.past[2*i+1]
+// thin keeps the last step, and every other one before it.
+func (c *counts) thin(s *steps) {
+	var kept []step
+	for i, past := range s.past {
+		if (len(s.past)-i)%2 == 1 {
+			kept = append(kept, past)
+		} else {
+			c.slate.erase(past.slot)
+		}
 	}
-	s.past = s.past[:maxSteps/2]
+	c.steps -= len(s.past) - len(kept)
+	s.past = kept
 	s.every *= 2
 }
 

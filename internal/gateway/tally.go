@@ -15,13 +15,14 @@ const maxTallies = 64
 // tally is the running count of what an uplink has taken under one credit version.
 type tally struct {
 	frame.Ack
-	session session.ID
-	epoch   session.Epoch // the highest that it was carried under
-	waiting bool          // for a batch to its home
-	slot    uint32        // on the slate, or zero
-	roseAt  mono.Time     // when it began to wait
-	lastAt  mono.Time     // when it last rose
-	steps   *steps        // nil unless it has risen during a long wait
+	session   session.ID
+	epoch     session.Epoch // the highest that it was carried under
+	waiting   bool          // for a batch to its home
+	slot      slot          // zero unless it is waiting, or has packets that are unwritten
+	unwritten uint32        // packets
+	roseAt    mono.Time     // when it began to wait
+	lastAt    mono.Time     // when it last rose
+	steps     *steps        // nil unless it has risen during a long wait
 }
 
 // tallies is an uplink's. Most never have a second.

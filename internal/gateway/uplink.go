@@ -106,6 +106,5 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, by session.Sh
 	} else {
 		ip.Unmark()
 	}
-	g.deliver(now, f.Origin.Epoch, ip)
-	g.follow(&outcome{p: p, tally: t, far: f.Packet.Destination, epoch: f.Origin.Epoch, bytes: uint16(f.Packet.Size), voice: f.Packet.Class == frame.Voice, exempt: f.Packet.Exempt()})
+	g.write(now, ip, &outcome{p: p, tally: t, far: f.Packet.Destination, epoch: f.Origin.Epoch, bytes: uint16(f.Packet.Size), voice: f.Packet.Class == frame.Voice, exempt: f.Packet.Exempt()})
 }

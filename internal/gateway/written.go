@@ -24,6 +24,38 @@ type outcome struct {
 // CountWhenWritten says that Deliver only queues a packet, and that Written will follow.
 func (g *Gateway) CountWhenWritten() { g.writesLater = true }
 
+// WriteCount returns the count that the write of a packet is to raise. Only Deliver may ask. The count is valid until Written has been told of that packet.
+func (g *Gateway) WriteCount() WriteCount { return g.writeCount }
+
+// write delivers a packet, and counts it now or once it has been written.
+func (g *Gateway) write(now mono.Time, ip []byte, o *outcome) {
+	g.writeCount = WriteCount{}
+	if g.writesLater && !o.exempt {
+		g.writeCount = g.counts.beginWrite(now, o.tally, o.epoch)
+	}
+	g.deliver(now, o.epoch, ip)
+	g.follow(o)
+}
+
+// beginWrite gives a tally a slot, which it keeps until endWrite.
+func (c *counts) beginWrite(now mono.Time, t *tally, carried session.Epoch) WriteCount {
+	c.keepStep(now, t)
+	t.unwritten++
+	t.slot = c.slate.write(t.slot, t, step{bytes: t.Taken, epoch: max(t.epoch, carried), at: now})
+	if t.slot == 0 {
+		return WriteCount{}
+	}
+	return WriteCount{c.slate.taken(t.slot), markName(t.slot, t.By.Life())}
+}
+
+func (c *counts) endWrite(t *tally) {
+	t.unwritten--
+	if t.unwritten == 0 && !t.waiting {
+		c.slate.erase(t.slot)
+		t.slot = 0
+	}
+}
+
 // Written says of each of the next packets that Deliver was given whether the interface took it.
 func (g *Gateway) Written(now mono.Time, taken []bool) {
 	g.links.Now = now
@@ -39,6 +71,9 @@ func (g *Gateway) Written(now mono.Time, taken []bool) {
 		}
 		if taken[0] {
 			g.conclude(o)
+		}
+		if !o.exempt {
+			g.counts.endWrite(o.tally)
 		}
 		taken = taken[1:]
 	}

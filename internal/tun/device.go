@@ -133,6 +133,9 @@ func (d *Device) Close() error {
 		for _, fd := range l.queues {
 			err = errors.Join(err, unix.Close(fd))
 		}
+		if l.ring != nil {
+			err = errors.Join(err, unix.Close(l.ring.fd))
+		}
 	}
 	return err
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/cilium/ebpf"
 	"github.com/cilium/ebpf/asm"
 	"golang.org/x/sys/unix"
+
+	"baton/internal/gateway"
 )
 
 // One read of a queue takes up to readPackets, or readBytes. The rest wait in the kernel, which drops and counts what does not fit.
@@ -23,6 +25,7 @@ const (
 type lane struct {
 	queues []int // file descriptors
 	room   [offloadBytes + maxJoined]byte
+	ring   *ring // nil unless the kernel records its last write
 
 	writtenBytes, failedWrites atomic.Uint64
 	unreadable                 atomic.Uint64 // packets that made no sense
@@ -120,4 +123,21 @@ func (l *lane) Takes() bool {
 func (l *lane) write(offered []byte) unix.Errno {
 	_, errno := call(unix.SYS_WRITE, l.queues[0], offered)
 	return errno
+}
+
+// writeAndCount reports whether the interface took a packet, and if so raises a count by so many bytes.
+func (l *lane) writeAndCount(offered []byte, count gateway.WriteCount, bytes uint64) (taken bool) {
+	switch {
+	case count == gateway.WriteCount{}:
+		return l.write(offered) == 0
+	case l.ring == nil:
+		taken = l.write(offered) == 0
+	default:
+		taken = l.ring.write(l.queues[0], offered, count.Mark(bytes))
+		defer l.ring.forgetWrite()
+	}
+	if taken {
+		count.Add(bytes)
+	}
+	return taken
 }

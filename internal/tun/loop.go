@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
+	"baton/internal/gateway"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/flight"
@@ -54,13 +55,14 @@ func (t traffic) String() string {
 // keeps only the protocol, and has other goroutines work the interface's lanes meanwhile.
 type Loop struct {
 	traffic
-	lanes   []*lane
-	Socket  *udp.Conn
-	Stalls  flight.Loop
-	gather  time.Duration
-	Turned  func(now mono.Time, queue, spare time.Duration) // may be nil
-	Written func(now mono.Time, taken []bool)               // may be nil
-	spare   time.Duration                                   // of the last turn
+	lanes      []*lane
+	Socket     *udp.Conn
+	Stalls     flight.Loop
+	gather     time.Duration
+	Turned     func(now mono.Time, queue, spare time.Duration) // may be nil
+	Written    func(now mono.Time, taken []bool)               // may be nil
+	WriteCount func() gateway.WriteCount                       // of the packet that Deliver has; may be nil
+	spare      time.Duration                                   // of the last turn
 	// WritesAtOnce has what a turn's datagrams deliver written before the endpoint is given anything else.
 	WritesAtOnce bool
 	// The protocol fills one shift. The other is idle, or at work.
@@ -217,6 +219,10 @@ func (l *Loop) send(now mono.Time, s *shift, e endpoint) (err error) {
 
 // Deliver queues a packet for the interface.
 func (l *Loop) Deliver(_ mono.Time, _ session.Epoch, ip []byte) {
-	l.Filling.add(ip)
+	var count gateway.WriteCount
+	if l.WriteCount != nil {
+		count = l.WriteCount()
+	}
+	l.Filling.add(ip, count)
 	l.handled, l.handledBytes = l.handled+1, l.handledBytes+len(ip)
 }

@@ -125,14 +125,14 @@ func follows(last, next []byte, headers int) bool {
 		plainSegment(next) == headers
 }
 
-// join returns a batch's packet i, joined in room with the segments that follow it, and the place of the first that it has left.
+// join returns a batch's packet i, joined in room with the segments that follow it before end, and the place of the first that it has left.
 // The packets of the batch have an empty offload header each.
-func join(batch *packets, i int, room []byte) (offered []byte, next int) {
+func join(batch *packets, i, end int, room []byte) (offered []byte, next int) {
 	first := batch.at(i)
 	last := first[offloadBytes:]
 	size, headers := len(last), plainSegment(last)
 	offered = first
-	for next = i + 1; headers > 0 && next < batch.len() && len(last) == size; next++ {
+	for next = i + 1; headers > 0 && next < end && len(last) == size; next++ {
 		ip := batch.at(next)[offloadBytes:]
 		if len(ip) > size || len(offered)+len(ip) > maxJoined || !follows(last, ip, headers) {
 			break

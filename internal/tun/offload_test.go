@@ -54,7 +54,7 @@ func TestTCPIsCutIntoSoundSegmentsAndJoinedAgain(t *testing.T) {
 				t.Fatalf("segment %d is %x", i, ip[:headers])
 			}
 		}
-		joined, next := join(withOffloads(&segments), 0, make([]byte, offloadBytes+maxJoined))
+		joined, next := join(withOffloads(&segments), 0, segments.len(), make([]byte, offloadBytes+maxJoined))
 		if next != segments.len() || !cut(&again, joined) || !bytes.Equal(again.bytes, segments.bytes) {
 			t.Errorf("%d of %d segments were joined, or they came back changed", next, segments.len())
 		}
@@ -67,7 +67,7 @@ func TestASegmentThatDiffersInAnyBitIsNotJoined(t *testing.T) {
 	for bit := range 8 * len(segments.at(1)) {
 		batch := withOffloads(&segments)
 		batch.at(1)[offloadBytes+bit/8] ^= 1 << (bit % 8)
-		if _, next := join(batch, 0, make([]byte, maxJoined)); next != 1 {
+		if _, next := join(batch, 0, batch.len(), make([]byte, maxJoined)); next != 1 {
 			t.Fatalf("it is joined with bit %d flipped", bit)
 		}
 	}
@@ -82,7 +82,7 @@ func FuzzOffloads(f *testing.F) {
 		if len(offered) <= maxJoined && cut(&segments, offered) {
 			batch, room := withOffloads(&segments), make([]byte, offloadBytes+maxJoined)
 			for i := 0; i < batch.len(); {
-				_, i = join(batch, i, room)
+				_, i = join(batch, i, batch.len(), room)
 			}
 		}
 	})

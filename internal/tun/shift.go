@@ -22,8 +22,9 @@ type shift struct {
 type exchange struct {
 	*lane
 	out, in packets
-	places  []int // of out's packets, in taken
-	more    bool  // may be waiting
+	places  []int                // of out's packets, in taken
+	counts  []gateway.WriteCount // of the same
+	more    bool                 // may be waiting
 	err     error
 }
 
@@ -36,10 +37,11 @@ func newShift(lanes []*lane) *shift {
 }
 
 // add queues a packet for the interface. One sender's all take one lane, so they stay in order.
-func (s *shift) add(ip session.Packet) {
+func (s *shift) add(ip session.Packet, count gateway.WriteCount) {
 	var offload [offloadBytes]byte
 	x := &s.lanes[uint32(ip.Source())%uint32(len(s.lanes))]
 	x.out.add(offload[:], ip)
+	x.counts = append(x.counts, count)
 	x.places, s.taken = append(x.places, len(s.taken)), append(s.taken, false)
 }
 
@@ -66,19 +68,27 @@ func (s *shift) Write() {
 // writeLane empties an exchange. It cannot fail: a malformed packet is enough to have a write refused.
 // The process may be paused at any point, so it looks at the clock before each write.
 func (s *shift) writeLane(x *exchange) {
-	for i := 0; i < x.out.len(); {
-		offered, next := join(&x.out, i, x.room[:])
-		if time.Since(s.readAt) >= gateway.StaleAfter || x.write(offered) != 0 {
+	for i, end := 0, 0; i < x.out.len(); {
+		for end < x.out.len() && x.counts[end] == x.counts[i] { // one write raises one count
+			end++
+		}
+		offered, next := join(&x.out, i, end, x.room[:])
+		var bytes uint64
+		for joined := i; joined < next; joined++ {
+			bytes += uint64(len(x.out.at(joined)) - offloadBytes)
+		}
+		taken := time.Since(s.readAt) < gateway.StaleAfter && x.writeAndCount(offered, x.counts[i], bytes)
+		if taken {
+			x.writtenBytes.Add(bytes)
+		} else {
 			x.failedWrites.Add(1)
-			i = next
 		}
 		for ; i < next; i++ {
-			s.taken[x.places[i]] = true
-			x.writtenBytes.Add(uint64(len(x.out.at(i)) - offloadBytes))
+			s.taken[x.places[i]] = taken
 		}
 	}
 	x.out.clear()
-	x.places = x.places[:0]
+	x.places, x.counts = x.places[:0], x.counts[:0]
 }
 
 func (s *shift) read() {

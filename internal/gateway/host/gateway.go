@@ -88,17 +88,15 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 	}
 	door.files = gossip.NewFollower(gossip.Host{File: g.File, DataDir: g.DataDir, Verify: g.Credentials.VerifyFile, Adopted: socket.Wake}, g.State)
 	door.peer, door.state = door.Gossip(g.State, door.files.Fetched), door.files.State()
-	if counts, unusable := g.slate(); unusable != nil {
+	if slate, unusable := g.openSlate(); unusable != nil {
 		g.Log.Printf("if it is killed, its last counts are lost: %v", unusable)
 	} else {
-		defer func() { err = errors.Join(err, counts.Close(door.Saved())) }()
-		if left := door.KeepCountsIn(mono.Now(), counts); left > 0 {
-			g.Log.Printf("it hands in the counts that its last process left unsaved: %d", left)
-		}
+		defer func() { err = errors.Join(err, slate.close(door.Saved())) }()
+		door.keepCountsOn(slate)
 	}
 	door.CountWhenWritten()
 	l.Stalls.Recorder = g.Flight
-	l.Turned, l.Written = door.Turned, door.written
+	l.Turned, l.Written, l.WriteCount = door.Turned, door.written, door.WriteCount
 	door.egress, err = egress.Open(device, g.policy(g.Topology))
 	if err != nil {
 		return err

@@ -111,3 +111,31 @@ func TestBytesAreBookedToAPlaneThatReportsThemLast(t *testing.T) {
 		s.require(booked == down, "%d bytes are booked to the first plane, which carried %d", booked, down)
 	})
 }
+
+// Bug 952.
+func TestUplinkKeepsItsDateThoughItsGatewayIsKilledWhileItsHomeIsAway(t *testing.T) {
+	stage(t, "18 s after its last packet", 3, usual(), func(s scene) {
+		a, records, g, upload := s.anchoredAt(otherGround, planeA), s.keepRecords(), s.gateways[0], &talk{}
+		s.intercept = func(from, to session.NodeID, _ []byte) bool { return from.Core() != ground && to.Core() == ground }
+		began := s.now
+		s.stream(upload, a, nil, dataFlow)
+		s.run(2 * second)
+		s.hush(upload)
+		s.run(18 * second)
+		g.killProcess()
+		g.start()
+		s.run(2 * second)
+		s.intercept = func(from, to session.NodeID, _ []byte) bool {
+			return from.Core() != ground && from != g.id && to.Core() == ground
+		}
+		s.run(4 * second)
+		s.intercept = nil
+		s.requireExactBills()
+		s.require(len(*records) > 0, "there is no record")
+		for _, r := range *records {
+			if after := time.Duration(r.Usage.SavedUnixMs-startUnixMs)*ms - began; after > 13*second {
+				s.fail("misdated", "%d bytes are dated %v after 2 s of traffic began", r.Usage.UplinkBytes, after)
+			}
+		}
+	})
+}

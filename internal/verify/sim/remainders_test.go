@@ -2,9 +2,7 @@ package sim
 
 import (
 	"testing"
-	"time"
 
-	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
@@ -15,35 +13,6 @@ func withAndWithout(t *testing.T, l layout, script func(s scene, trigger bool)) 
 	playSeed(t, seed, l, func(s scene) { script(s, false) })
 	w := newWorld(seed, steps())
 	return w.play(func() { w.build(l); script(scene{w}, true) })
-}
-
-func TestUplinkKeepsItsDateThoughItsGatewayIsKilledWhileItsHomeIsAway(t *testing.T) {
-	showViolation(t, 952, "misdated", withAndWithout(t, usual(), func(s scene, killed bool) {
-		a, records, g, upload := s.anchoredAt(otherGround, planeA), s.keepRecords(), s.gateways[0], &talk{}
-		s.intercept = func(from, to session.NodeID, _ []byte) bool { return from.Core() != ground && to.Core() == ground }
-		began := s.now
-		s.stream(upload, a, nil, dataFlow)
-		s.run(2 * second)
-		s.hush(upload)
-		s.run(18 * second)
-		if killed {
-			g.killProcess()
-			g.start()
-		}
-		s.run(2 * second)
-		s.intercept = func(from, to session.NodeID, _ []byte) bool {
-			return from.Core() != ground && from != g.id && to.Core() == ground
-		}
-		s.run(4 * second)
-		s.intercept = nil
-		s.requireExactBills()
-		s.require(len(*records) > 0, "there is no record")
-		for _, r := range *records {
-			if after := time.Duration(r.Usage.SavedUnixMs-startUnixMs)*ms - began; after > 13*second {
-				s.fail("misdated", "%d bytes are dated %v after 2 s of traffic began", r.Usage.UplinkBytes, after)
-			}
-		}
-	}))
 }
 
 func TestARestartedPhoneWaitsForNoDeadCoreToCallTheCentre(t *testing.T) {
