@@ -560,7 +560,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 949 | [Smaller faults of applications' texts](bug-949-smaller-faults-of-applications.md) | **Open** | `TestAPatternDoesNotCoverASubscribersNumber` |
 | 950 | [A full ledger hid emergency calls](bug-950-a-full-ledger-hid-emergencies.md) | Fixed | `TestAnEmergencyIsListedWhileTheLedgerIsFull` |
 | 951 | [A text from a forgotten run was delivered and billed twice](bug-951-forgotten-run.md) | **Open** | `TestARunIsRememberedWhileACoreMayHaveItsParts` |
-| 952 | [An outage's uplink was dated at its end](bug-952-uplink-dated-at-an-outages-end.md) | **Open** | `TestBytesThatWaitForTheirHomeKeepTheirDates` |
+| 952 | [An outage's uplink was dated at its end](bug-952-uplink-dated-at-an-outages-end.md) | Fixed | `TestUplinkKeepsItsDateThoughItsGatewayIsKilledWhileItsHomeIsAway` |
 | 953 | [A text that a cut-off core carried was billed with no address](bug-953-a-carried-text-had-no-address.md) | Fixed | `TestATextThatACutOffCoreCarriedIsBilledWithItsSessionsAddress` |
 | 954 | [A gateway that is killed between a write and its count leaves those packets unbilled](bug-954-killed-between-write-and-count.md) | **Open** | `TestAGatewayThatIsKilledJustAfterAWriteLeavesItsCount` |
 | 965 | [A long text to 1,100 subscribers reached none](bug-965-many-long-texts-at-once.md) | Fixed | `TestAnApplicationMayBeginManyLongTextsAtOnce` |
