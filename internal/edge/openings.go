@@ -25,7 +25,8 @@ const (
 	urgentPerTurn = 8
 	// Pages wait once a message has waited pagesWaitAfter.
 	pagesWaitAfter = 50 * time.Millisecond
-	// maxOpenings bounds the messages that wait. Further ones stay with the host, and SCTP's window holds the gNBs back.
+	// maxOpenings bounds the messages that wait. Further ones are dropped, and their UEs ask again: if they held
+	// their gNB back, its handovers would wait behind them. Urgent ones have as much room again.
 	maxOpenings = 1 << 15
 	// maxSought bounds the names in openings.sought. Past it they are forgotten, and each comes back with its next page.
 	maxSought = 1 << 16
@@ -49,9 +50,6 @@ type opening struct {
 	since   mono.Time
 }
 
-// RoomForOpenings returns how many more messages QueueOpening may be given.
-func (e *Edge) RoomForOpenings() int { return maxOpenings - e.openings.waiting }
-
 // Waking returns how many first messages and pages wait for TakeOpenings.
 func (e *Edge) Waking() int { return e.openings.waiting + len(e.openings.pages) }
 
@@ -59,8 +57,13 @@ func (e *Edge) Waking() int { return e.openings.waiting + len(e.openings.pages) 
 func (e *Edge) QueueOpening(now mono.Time, from Association, m *n2.InitialUEMessage) {
 	plain := unverified(m.NAS)
 	q, o := &e.openings, &opening{from, m, claimedName(plain), now}
+	emergency := asksForEmergency(plain)
+	_, sought := q.sought[o.name]
+	if q.waiting >= 2*maxOpenings || q.waiting >= maxOpenings && !emergency && !sought {
+		return
+	}
 	q.waiting++
-	if asksForEmergency(plain) {
+	if emergency {
 		q.emergencies = append(q.emergencies, o)
 	} else {
 		q.others = append(q.others, o)
@@ -69,7 +72,7 @@ func (e *Edge) QueueOpening(now mono.Time, from Association, m *n2.InitialUEMess
 		return
 	}
 	q.byName[o.name] = o
-	if _, sought := q.sought[o.name]; sought {
+	if sought {
 		q.seek(o.name)
 	}
 }

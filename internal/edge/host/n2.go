@@ -121,7 +121,7 @@ func (l *loop) readN2(room int, take func(event)) int {
 
 // readOpenings shows the Edge the first messages that have come, and has it act on some.
 func (l *loop) readOpenings(now mono.Time, room int) {
-	for range min(len(l.openings), l.edge.RoomForOpenings(), queuedPerTurn) {
+	for range min(len(l.openings), queuedPerTurn) {
 		if e := <-l.openings; !l.stopping {
 			l.edge.QueueOpening(now, e.from.id, e.message.(*n2.InitialUEMessage))
 		}

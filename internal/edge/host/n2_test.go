@@ -4,22 +4,27 @@ import (
 	"slices"
 	"testing"
 
+	"baton/internal/edge"
 	"baton/internal/edge/n2"
 	"baton/internal/network/pki"
 )
 
 func TestAHandoverPassesAFootprintThatIsWaking(t *testing.T) {
-	const waking = waitingOpenings
+	const waking = 75_000 // more than the host's queue and the edge's hold together
 	l := newLoop(Edge{Credentials: &pki.Credentials{}})
+	l.edge = new(edge.Edge)
 	give := func(m n2.Message) {
 		select {
-		case l.queueFor(m) <- event{message: m}:
+		case l.queueFor(m) <- event{from: new(association), message: m}:
 		default:
 			t.Fatalf("a reader has to wait with a %T", m)
 		}
 	}
 	for i := range waking {
 		give(&n2.InitialUEMessage{RAN: n2.RANID(i)})
+		if i%queuedPerTurn == 0 {
+			l.readOpenings(0, 0) // a turn that packets have filled
+		}
 	}
 	required, notify := &n2.HandoverRequired{}, &n2.HandoverNotify{}
 	give(required)
