@@ -33,6 +33,8 @@ type Network struct {
 	Fault func(error)
 	// Radio is the delay between a UE and its gNB, each way. Retune is how long a UE is deaf as it changes gNB.
 	Radio, Retune time.Duration
+	// InOrder says that a gNB is given each packet before any N2 message that its edge sent later. Its tunnels then close at their release.
+	InOrder bool
 }
 
 func (n *Network) fault(format string, args ...any) { n.Fault(fmt.Errorf(format, args...)) }

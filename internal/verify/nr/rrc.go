@@ -101,10 +101,14 @@ func (r *rrc) down(f func(u *UE)) {
 
 func (r *rrc) hasUE() bool { return r.ue != nil && r.ue.rrc == r }
 
-// releaseTime is how long a UE takes to act on RRCRelease (TS 38.331 5.3.8.3). Its tunnel lasts as long, since N2 may overtake N3.
+// releaseTime is how long a UE takes to act on RRCRelease (TS 38.331 5.3.8.3). Its tunnel lasts as long where N2 may overtake N3.
 const releaseTime = 60 * time.Millisecond
 
 func (g *GNB) closeTunnel(teid uint32) {
+	if g.network.InOrder {
+		delete(g.tunnels, teid)
+		return
+	}
 	g.network.Clock.After(releaseTime, func() { delete(g.tunnels, teid) })
 }
 

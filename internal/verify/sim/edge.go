@@ -37,9 +37,10 @@ type edgeNode struct {
 	paths    slate
 	roster   slate
 	dormant  map[session.ID]*handset
-	former   []*ueContext // of its last life, while its gNBs retain them
-	counted  []*counter   // of every context since the machine was last lost
-	up, down link         // its radio, to and from its core
+	former   []*ueContext     // of its last life, while its gNBs retain them
+	counted  []*counter       // of every context since the machine was last lost
+	up, down link             // its radio, to and from its core
+	refuges  []session.CoreID // the cores that its UEs have been due at, whose radios it may use too
 }
 
 // ueContext is one UE at one edge.
@@ -240,6 +241,9 @@ func (e *edgeNode) Send(to netip.AddrPort, data []byte) {
 		return
 	}
 	n := e.w.nodeByID[e.w.stations[e.w.places[to]].id]
+	if core := n.id.Core(); core != e.core && !slices.Contains(e.refuges, core) {
+		e.w.fail("single_owner", "edge %v uses the radio of %v, where none of its UEs has been due", e.id, n.id)
+	}
 	e.w.checkNonces(e, data)
 	e.send(weighed(data), func() {
 		up, _ := e.linksTo(n)

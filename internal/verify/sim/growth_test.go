@@ -88,6 +88,18 @@ func TestCallsOutliveTheResizingOfTheirPlane(t *testing.T) {
 	})
 }
 
+func TestACallIsHandedOverThoughItsPhoneHasNotHeardOfAShardsRemoval(t *testing.T) {
+	two := usual()
+	two.cores[planeB-1].Shards = 2
+	showBug(t, 1310, "test", two, func(s scene) {
+		phones, requireNoDrop := s.callers()
+		s.toPhones = 1000 * time.Hour
+		s.reshape(func(f *federation.File) { f.Cores[planeB-1].Shards[1].Retire = true })
+		s.handOver(planeB, phones...)
+		requireNoDrop()
+	})
+}
+
 func TestANewPoolWaitsForACoreThatIsCutOff(t *testing.T) {
 	small := usual()
 	small.pool = 2

@@ -173,6 +173,11 @@ func (w *world) tellCore(c session.CoreID, request admin.Request[admin.Done]) {
 // announce tells a core that a cell's window opens after lead.
 func (w *world) announce(from, to session.CoreID, cell session.Cell, lead, window time.Duration) {
 	opens := startUnixMs + (w.now + lead).Milliseconds()
+	for _, e := range w.edges {
+		if e.core == from {
+			e.refuges = append(e.refuges, to)
+		}
+	}
 	w.tellCore(from, admin.Announce{Moves: []session.Move{
 		{Cells: []session.Cell{cell}, To: to, OpensUnixMs: opens, ClosesUnixMs: opens + window.Milliseconds()},
 	}})
