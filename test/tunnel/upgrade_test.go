@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/model/level"
 	"baton/internal/operator/api/model"
 	"baton/internal/verify/previous"
@@ -277,5 +278,8 @@ func TestRestartsDropNoCallInShortMovesThatNobodyForesaw(t *testing.T) {
 		if shard.Leader.Counters["replica_campaigns"] > 0 {
 			t.Errorf("the leader of %s came by an election", shard.Name)
 		}
+	}
+	if strings.Contains(c.phone.output(), "resumed") {
+		known.BugByChance(t, 1311, fmt.Errorf("a move was missed: %v", c.phone))
 	}
 }
