@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"baton/internal/history/event"
+	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 )
 
@@ -22,7 +23,7 @@ func LastCreation(events []event.Event) (unixMs int64) {
 // ByHolder divides the Lines of an IMSI that was last given out at that time. Those of its earlier holders are marked.
 func ByHolder(lines []model.Event, createdUnixMs int64) (last, earlier []model.Event) {
 	n := slices.IndexFunc(lines, func(l model.Event) bool { return l.At.UnixMilli() < createdUnixMs })
-	if n < 0 {
+	if n < 0 || !slices.ContainsFunc(lines[n:], showsAHolder) {
 		return lines, nil
 	}
 	last, earlier = lines[:n:n], lines[n:]
@@ -31,3 +32,6 @@ func ByHolder(lines []model.Event, createdUnixMs int64) (last, earlier []model.E
 	}
 	return last, earlier
 }
+
+// showsAHolder is false for the refusal of a phone that was switched on before anybody had its IMSI.
+func showsAHolder(l model.Event) bool { return l.Cause != session.CauseUnknownSubscriber.Name() }

@@ -115,3 +115,13 @@ func TestCreditIsWrittenExactly(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1246.
+func TestARefusalOfAnUnknownIMSIShowsNoEarlierHolder(t *testing.T) {
+	lines := Lines(federationtest.Small(), []event.Event{
+		{Kind: event.Refused, IMSI: somebody, UnixMs: 1000, Cause: session.CauseUnknownSubscriber}, {Kind: event.Created, IMSI: somebody, UnixMs: 4000},
+	}, event.Span{Until: 9000}, 0)
+	if last, earlier := ByHolder(lines, 4000); len(last) != 2 || earlier != nil {
+		t.Errorf("its holder has %v, and earlier ones %v", last, earlier)
+	}
+}

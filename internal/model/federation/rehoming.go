@@ -58,6 +58,26 @@ func (t *Topology) PendingRehomings() (round []Rehoming, open bool) {
 	return l.Rehomings[l.DoneRehomings:], l.OpenRehomings > l.DoneRehomings
 }
 
+// HomesSoFar returns each shard that has held a subscriber's slot in this federation, or is taking it.
+func (t *Topology) HomesSoFar(realm session.CoreID, imsi session.IMSI) []session.ShardID {
+	l, slot := &t.layout, t.directory.SlotOf(realm, imsi).number()
+	founded := slices.IndexFunc(l.Realms, func(r Realm) bool { return r.Core == realm })
+	if founded < 0 {
+		return nil
+	}
+	homes := []session.ShardID{l.Realms[founded].slots()[slot]}
+	for i, r := range l.Rehomings[:l.OpenRehomings] {
+		if r.Realm != realm || r.From.ID() != homes[len(homes)-1] || slot < r.First || slot > r.Last {
+			continue
+		}
+		if i < l.InheritedRehomings {
+			homes = nil
+		}
+		homes = append(homes, r.To.ID())
+	}
+	return homes
+}
+
 // stepRehoming takes the next step of a round in a copy of the layout, and reports false if every slot is where the file wants it.
 func (t *Topology) stepRehoming(l *Layout) bool {
 	switch round, open := t.PendingRehomings(); {

@@ -62,6 +62,10 @@ func TestAFourthHomeTakesAQuarterAndNobodyElseMoves(t *testing.T) {
 	}
 	moved := 0
 	for i := range 100_000 {
+		want := slices.Compact([]session.ShardID{before.HomeShard(1, nthIMSI(i)), after.HomeShard(1, nthIMSI(i))})
+		if got := after.HomesSoFar(1, nthIMSI(i)); !slices.Equal(got, want) {
+			t.Fatalf("%v has been at %v, want %v", nthIMSI(i), got, want)
+		}
 		switch home := after.HomeShard(1, nthIMSI(i)); home {
 		case fourth:
 			moved++

@@ -93,7 +93,10 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 	})
 	switch {
 	case err == nil:
-		history.MSISDN, homes[t.HomeShard(home, imsi)] = info.MSISDN.String(), true
+		history.MSISDN = info.MSISDN.String()
+		for _, shard := range t.HomesSoFar(home, imsi) { // one that has lost its events returns none
+			homes[shard] = true
+		}
 	case len(homes) == 0: // one that has been deleted, or whose home has no leader, may still have a history
 		return nil, err
 	}
@@ -113,7 +116,7 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 	lines, earlier := timeline.ByHolder(timeline.Lines(t, events, event.Span{From: floor, Until: span.Until}, servedBy), created)
 	if in.Number == "" {
 		lines = append(lines, earlier...)
-	} else { // a number names only its present holder
+	} else if len(earlier) > 0 || len(lines) == 0 || lines[len(lines)-1].At.UnixMilli() >= created { // a number names only its present holder
 		span.From = min(max(span.From, created), span.Until)
 	}
 	if len(lines) > in.Limit {
