@@ -66,8 +66,8 @@ func (r *repair) findsSite(t *federation.Topology) bool {
 func (r *repair) run(cmd *cobra.Command, reshaper *reshape.Reshaper) error {
 	ctx, began := cmd.Context(), time.Now()
 	t := reshaper.Client.Topology()
-	if !r.findsSite(t) {
-		t = deploy.WithSitesByMachine(t)
+	if sited := deploy.WithSitesByMachine(t); !r.findsSite(t) || len(deploy.GroundNodesAt(sited, r.site)) > len(deploy.GroundNodesAt(t, r.site)) {
+		t = sited
 	}
 	wish, err := r.wish(ctx, reshaper.Client, t)
 	if err != nil {

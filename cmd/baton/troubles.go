@@ -130,7 +130,7 @@ func lostMachines(t *federation.Topology, status model.Status) (troubles []strin
 		return nil
 	}
 	for _, site := range model.StatusOf(sited, status.Shards).Sites {
-		if site.Lost {
+		if site.Lost && t.SiteNamed(site.Name) == 0 {
 			troubles = append(troubles, fmt.Sprintf("the machine %v is lost: no shard hears its ground nodes. If it stays away, run `baton repair %s`",
 				deploy.HostsAt(sited, site.Name)[0].Address, site.Name))
 		}

@@ -31,26 +31,36 @@ func hostOf(t *federation.Topology, id session.NodeID) Host {
 	return Host{t.SiteName(t.Site(id)), n.Address.Addr(), n.Host, n.Listen}
 }
 
-// WithSitesByMachine returns t with a site for each machine of its ground nodes, numbered in file order.
-// It is t itself if that names a ground node's site, or has too few such machines to survive the loss of one.
+// WithSitesByMachine returns t with each ground node that has no site at that of another on its machine. If none has a site, and
+// there are enough machines to survive the loss of one, each machine is a site, numbered in file order. It is t itself if nothing changes.
 func WithSitesByMachine(t *federation.Topology) *federation.Topology {
 	f := t.Clone()
-	var machines []string
+	machineOf := func(n *federation.Node) string { return cmp.Or(n.Host, n.Address.Addr().String()) }
+	sites := map[string]string{} // by machine
+	var siteless []*federation.Node
 	for _, shard := range t.GroundShards {
 		nodes := f.Cores[shard.Core()-1].Shards[shard.Index()].Nodes
-		for r, n := range nodes {
-			if n.Site != "" {
-				return t
+		for r := range nodes {
+			if n := &nodes[r]; n.Site == "" {
+				siteless = append(siteless, n)
+			} else {
+				sites[machineOf(n)] = n.Site
 			}
-			machine := cmp.Or(n.Host, n.Address.Addr().String())
-			if !slices.Contains(machines, machine) {
-				machines = append(machines, machine)
-			}
-			nodes[r].Site = federation.NumberedSite(slices.Index(machines, machine) + 1)
 		}
 	}
+	if len(sites) == 0 {
+		for _, n := range siteless {
+			sites[machineOf(n)] = cmp.Or(sites[machineOf(n)], federation.NumberedSite(len(sites)+1))
+		}
+		if len(sites) < federation.MinSites {
+			return t
+		}
+	}
+	for _, n := range siteless {
+		n.Site = sites[machineOf(n)]
+	}
 	sited, err := federation.New(f) // fails if a plane has such a name
-	if err != nil || len(machines) < federation.MinSites {
+	if err != nil || !slices.ContainsFunc(siteless, func(n *federation.Node) bool { return n.Site != "" }) {
 		return t
 	}
 	return sited

@@ -96,3 +96,27 @@ func TestAMovedNodeIsCertifiedAtItsNewAddress(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1243.
+func TestANodeWithNoSiteIsAtThatOfItsMachine(t *testing.T) {
+	l := deploy.DefaultLayout()
+	l.Grounds, l.Planes, l.Hosts = 2, 0, nil
+	for i := range 3 {
+		l.Hosts = append(l.Hosts, netip.AddrFrom4([4]byte{192, 0, 2, byte(i + 1)}))
+	}
+	f, err := l.File()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for r, site := range []string{"east", "west", "north"} {
+		f.Cores[1].Shards[0].Nodes[r].Site = site
+	}
+	topology, err := deploy.Create(t.TempDir(), f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sited := deploy.WithSitesByMachine(topology)
+	if nodes, hosts := deploy.GroundNodesAt(sited, "north"), deploy.HostsAt(sited, "north"); len(nodes) != 2 || len(hosts) != 1 {
+		t.Errorf("the site has %v, on %v", nodes, hosts)
+	}
+}
