@@ -86,6 +86,7 @@ func (s *Shard) newLead() *lead {
 		l.home = home.NewLeader(s.now, l.term, s.machine.home, &s.post, phones{s}, s.random)
 		l.books = home.NewBookkeeper(s.machine.home, &s.post)
 		l.books.Term = l.term
+		l.cores = newCoreWatch(s.now, s.cfg.Topology)
 		l.texts = smsc.NewLeader(s.machine.texts, textPost{s}, s.boot+l.term<<32)
 		if losses := replica.Losses(l.term); losses > s.machine.home.Losses() {
 			l.add(&home.SkipAhead{Losses: losses}, true)

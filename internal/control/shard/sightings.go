@@ -26,7 +26,9 @@ const (
 	maxSightedSubscribers = 1 << 17
 	// A core whose nodes ask a home for no lease for outageAfter has an outage. One that lasts is recorded again in each outageAgain.
 	outageAfter = time.Second
-	outageAgain = 30 * time.Second
+	outageAgain = event.OutageAgain
+	// leaderFoundWithin is how long a core that works may take to turn to a new leader.
+	leaderFoundWithin = 3 * time.Second
 )
 
 type sightings struct {
@@ -228,8 +230,20 @@ func (s *Shard) takeShed(fromUnixMs int64, lengthMs uint32) {
 type coreWatch []heardCore // by CoreID
 
 type heardCore struct {
-	at      mono.Time // zero if it has not been in this term
+	at      mono.Time // or when this term began; zero for a core that asks for no leases
+	unheard bool      // in this term
 	notedAt mono.Time // when its present outage was last recorded, or zero
+}
+
+// newCoreWatch counts a core that a new leader does not hear as down since its election.
+func newCoreWatch(now mono.Time, t *federation.Topology) coreWatch {
+	cores := make(coreWatch, len(t.Cores)+1)
+	for _, node := range t.Nodes() {
+		if !t.Core(node.Core()).Kind.Stateless() {
+			cores[node.Core()] = heardCore{at: now, unheard: true}
+		}
+	}
+	return cores
 }
 
 func (l *lead) heardCore(core session.CoreID) {
@@ -245,6 +259,9 @@ func (l *lead) heardCore(core session.CoreID) {
 func (l *lead) watchCores() {
 	for core, heard := range l.cores {
 		due := heard.at.Add(outageAfter)
+		if heard.unheard {
+			due = heard.at.Add(leaderFoundWithin)
+		}
 		if heard.notedAt != 0 {
 			due = heard.notedAt.Add(outageAgain)
 		}
@@ -258,6 +275,10 @@ func (l *lead) watchCores() {
 func (l *lead) noteOutage(core session.CoreID, lasting bool) {
 	heard := &l.cores[core]
 	length := l.s.now.Sub(max(heard.at, heard.notedAt))
+	outage := event.Event{Kind: event.Outage, Core: core, LengthMs: event.Milliseconds(length), Lasting: lasting}
+	if heard.unheard {
+		outage.Other = core
+	}
 	heard.notedAt = l.s.now
-	l.s.sightHere(event.Event{Kind: event.Outage, Core: core, LengthMs: event.Milliseconds(length), Lasting: lasting}, length)
+	l.s.sightHere(outage, length)
 }

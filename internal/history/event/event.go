@@ -37,7 +37,7 @@ const (
 	Changed                   // by Action, with Plan, Bytes or Address
 	Used                      // the sum of the charging records of one Epoch that were made in one UsageWindow
 	CreditOut                 // the balance no longer holds a packet
-	Outage                    // a home did not hear Core for LengthMs. It has no IMSI.
+	Outage                    // a home did not hear Core for LengthMs. It has no IMSI. Other is Core if it began before the leader's election.
 	Renewed                   // its month began, with an allowance of Bytes
 	Expired                   // a bundle did, with Bytes unused
 	Slowed                    // it has no allowance or bundle left, and its plan slows it
@@ -47,6 +47,9 @@ const (
 
 // LongestShedMs bounds a Shed event, so that a reader finds it within the margin of any span that it touches.
 const LongestShedMs = 60_000
+
+// OutageAgain is how often an Outage that lasts is recorded.
+const OutageAgain = 30 * time.Second
 
 // UsageWindow is how much of a home's time one Used event sums.
 const UsageWindow = 5 * time.Minute

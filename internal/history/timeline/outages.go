@@ -20,7 +20,7 @@ func Joined(events []event.Event, kind event.Kind) (joined []event.Event) {
 	for _, e := range events {
 		i, has := latest[e.Core]
 		switch {
-		case !has || e.UnixMs > joined[i].EndUnixMs()+slackMs:
+		case !has || e.UnixMs > joined[i].EndUnixMs()+slackMs && !outlastsElection(&joined[i], &e):
 			latest[e.Core] = len(joined)
 			joined = append(joined, e)
 		case e.EndUnixMs() > joined[i].EndUnixMs():
@@ -28,6 +28,12 @@ func Joined(events []event.Event, kind event.Kind) (joined []event.Event) {
 		}
 	}
 	return joined
+}
+
+// outlastsElection reports whether an outage that one leader left open is that which the next has found.
+func outlastsElection(left, found *event.Event) bool {
+	const election = 5 * time.Second
+	return left.Lasting && found.Other == found.Core && found.UnixMs <= left.EndUnixMs()+(event.OutageAgain+election).Milliseconds()
 }
 
 // outageLines describes the times within a span for which a subscriber stayed at a core that its home did not hear.

@@ -149,3 +149,25 @@ func TestAHistoryHasTheAttemptsOfASIMWithOtherKeys(t *testing.T) {
 		s.within(12*second, "its history has the attempt", func() bool { return history.hasRefusal(session.CauseChallengeExpired) })
 	})
 }
+
+// Bug 1245.
+func TestAnOutageOutlastsAnElectionAtTheHome(t *testing.T) {
+	for seed := range uint64(4) {
+		l, history := usual(), &chronicle{}
+		l.history = history
+		playSeed(t, seed, l, func(s scene) {
+			s.attached(planeA)
+			for _, n := range s.nodesOfCore(planeA) {
+				n.kill(diskPowerCut)
+				s.after(20*second, n.start)
+			}
+			s.run(8 * second)
+			for _, home := range s.topology.Homes {
+				s.leaderOf(home).kill(diskPowerCut)
+			}
+			s.run(18 * second)
+			outages := timeline.Joined(history.events, historic.Outage)
+			s.require(len(outages) == 1 && outages[0].Core == planeA && outages[0].LengthMs >= 20_000 && !outages[0].Lasting, "the outages are %+v", outages)
+		})
+	}
+}
