@@ -1,6 +1,7 @@
 # A federation gains a ground core, pools, shards and a plane, and then gives up shards and that plane, while calls go on.
 seed: 7
 federation: {ground: 2, planes: 2, shards: {ground: 1, plane: 2}, address_pool: 6000}
+paced: true
 phones:
   - {name: moving, count: 8000, at: plane-1, calls: 10%, local_calls: 1%, data: 20%, prepaid: 30%}
   - {name: still, count: 3000, at: plane-2, calls: 10%, local_calls: 2%, data: 20%, prepaid: 30%}

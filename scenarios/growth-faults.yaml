@@ -3,6 +3,7 @@ seed: 5
 federation: {ground: 20, planes: 280, shards: {ground: 2, plane: 1}, bundle: 4ms}
 subscribers: 40000000
 sizing: {crowd_frames: 250000, crowd_phones: 72000}
+paced: true
 phones:
   - {name: sky, count: 17858, at: plane-1..280, calls: 2%, data: 20%, prepaid: 30%}
 run_for: 70s

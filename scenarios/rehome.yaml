@@ -2,6 +2,7 @@
 seed: 43
 federation: {ground: 1, planes: 2}
 subscribers: 1000000
+paced: true
 phones:
   - {name: gulf, count: 25000, at: plane-1, calls: 10%, local_calls: 1%, data: 20%, prepaid: 30%}
 run_for: 45s

@@ -2,6 +2,7 @@
 seed: 41
 federation: {ground: 2, planes: 2, replicas: 1, shards: {ground: 1, plane: 1}}
 subscribers: 40000
+paced: true
 phones:
   - {name: gulf, count: 2000, at: plane-1, anchor: ground-2, calls: 10%, local_calls: 1%, data: 20%, prepaid: 30%}
 run_for: 66s

@@ -143,7 +143,7 @@ func (r *run) followRevision(next revision) error {
 	})
 	slices.Sort(added)
 	for i, id := range added {
-		if i > 0 {
+		if i > 0 && r.Plan.Paced {
 			time.Sleep(deploy.StartInterval()) // as `baton apply` does where it starts them itself
 		}
 		err = errors.Join(err, r.nodes[id].start(false))

@@ -139,7 +139,7 @@ func (c *Crowd) Fault(err error) {
 	}
 }
 
-// dialEvery is the time between two UEs' turns to dial. A call begins with signalling, and a carrier's do not all begin in one instant.
+// dialEvery is the time between two UEs' turns to dial, in a paced run. A call begins with signalling.
 const dialEvery = 300 * time.Microsecond
 
 // dialInTurn begins the calls whose turn has come.
@@ -149,7 +149,7 @@ func (c *Crowd) dialInTurn(now mono.Time) {
 		return
 	}
 	s.dialAt = max(s.dialAt, now.Add(-history.FrameSpacing))
-	for ; int(s.dialled) < len(c.handsets) && s.dialAt <= now; s.dialAt = s.dialAt.Add(dialEvery) {
+	for ; int(s.dialled) < len(c.handsets) && (s.dialAt <= now || !c.plan.Paced); s.dialAt = s.dialAt.Add(dialEvery) {
 		s.dialled++
 		c.reviewCall(now, s.dialled-1)
 	}

@@ -106,7 +106,7 @@ func New(ctx context.Context, cfg Config, observer Observer) *RAN {
 	}
 	r.network = nr.Network{
 		MCC: t.MCC, MNC: t.MNC, Access: t.AccessOrDefault(), HomeKey: t.HomeKey,
-		Clock: r, Rand: rand.Reader, Fault: observer.Fault, Retune: cfg.Plan.Links.Retune,
+		Clock: r, Rand: rand.Reader, Fault: observer.Fault, Retune: cfg.Plan.Links.Retune, InOrder: true,
 	}
 	for _, edge := range cfg.Plan.Edges {
 		if place := slices.Index(edge.Crowds, cfg.Crowd); place >= 0 {

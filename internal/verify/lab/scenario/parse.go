@@ -66,8 +66,8 @@ func (r *reader) scenario(root *node) {
 	r.read(root, fields{
 		"seed": into(&r.Seed, r.seed), "federation": r.federation, "links": r.links, "sizing": r.sizing,
 		"subscribers": into(&r.Subscribers, r.between(1, maxSubscribers)), "run_for": into(&r.RunFor, r.atLeast(ms)),
-		"texts_per_s": into(&r.TextsPerS, r.between(0, 1_000_000)),
-		"expect":      r.expect, "orbit": later, "random": later, "phones": later, "events": later,
+		"texts_per_s": into(&r.TextsPerS, r.between(0, 1_000_000)), "paced": into(&r.Paced, r.flag),
+		"expect": r.expect, "orbit": later, "random": later, "phones": later, "events": later,
 	}, "federation", "phones", "run_for")
 	if r.err != nil {
 		return

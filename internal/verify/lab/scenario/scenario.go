@@ -24,15 +24,17 @@ type Scenario struct {
 	Federation  Federation
 	Subscribers int
 	TextsPerS   int // that all the phones together send each other
-	Links       Links
-	Groups      []Group
-	RunFor      time.Duration
-	Events      []Event
-	Expect      []Bound
-	Orbit       *Orbit
-	Random      *Random
-	Sizing      Sizing
-	Variants    []string // their names, in the order of the file
+	// Paced spreads out what would come at once: standard UEs' dialling, the handovers of those with no call, and the starts of new nodes.
+	Paced    bool
+	Links    Links
+	Groups   []Group
+	RunFor   time.Duration
+	Events   []Event
+	Expect   []Bound
+	Orbit    *Orbit
+	Random   *Random
+	Sizing   Sizing
+	Variants []string // their names, in the order of the file
 }
 
 // Federation describes the cores. Ground cores have ids from 1, and planes follow them.
