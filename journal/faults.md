@@ -635,5 +635,13 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1147 | [A rehoming forgets a delivery's lease](bug-1147-rehoming-forgets-a-lease.md) | **Open** | None |
 | 1160 | [A dead edge's machine drops calls](open-faults.md) | **Open** | `TestACallOutlivesItsEdgesMachine` |
 | 1161 | [A UE pays for downlink that the radio loses](bug-1161-loss-behind-a-living-gnb.md) | **Open** | `TestAUEPaysForNoDownlinkThatItsRadioLoses` |
+| 1200 | [A history named no gap of a former home](bug-1200-a-former-homes-gap.md) | Fixed | `TestAHistoryNamesTheGapOfAFormerHome` |
 | 1221 | [A restart billed downlink that the edge knew to be lost](bug-1221-a-restart-billed-a-known-cut.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
+| 1243 | [`repair` left nodes with no site on the lost machine](bug-1243-repair-with-some-sites.md) | Fixed | `TestANodeWithNoSiteIsAtThatOfItsMachine` |
+| 1245 | [An election at the home hid the rest of an outage](bug-1245-an-election-hides-an-outage.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
+| 1246 | [A new customer's refusals were ascribed to an earlier holder](bug-1246-an-earlier-holder-that-never-was.md) | Fixed | `TestARefusalOfAnUnknownIMSIShowsNoEarlierHolder` |
 | 1280 | [An edge that had been paused sent its whole backlog](bug-1280-a-paused-edge-sent-its-backlog.md) | Fixed | `TestALoopThatHasBeenPausedDropsWhatHasWaited` |
+| 1310 | [A phone that has not heard of a shard's removal is not handed over](bug-1310-a-removed-shard-unheard.md) | **Open** | `TestACallIsHandedOverThoughItsPhoneHasNotHeardOfAShardsRemoval` |
+| 1311 | [A planned restart can turn an unforeseen move into a resumption](bug-1311-a-restart-misses-a-move.md) | **Open** | `TestRestartsDropNoCallInShortMovesThatNobodyForesaw` |
+| 1312 | [A busy node holds three times the garbage that 0.5.0 did](bug-1312-a-busy-nodes-garbage.md) | **Open** | `TestABusyHeapHoldsAtMost70MBOfGarbage` |
+| 1313 | [A flood of first messages held up its gNB's handovers](bug-1313-full-queues-hold-handovers.md) | Fixed | `TestAHandoverPassesAFootprintThatIsWaking` |
