@@ -59,7 +59,7 @@ func (al *allowances) topUp(sub *subscriber, bytes uint64) {
 		return
 	}
 	parts := al.openForCredit(sub)
-	parts.TopUp(bytes)
+	parts.TopUp(bytes, al.agreedUnixMs)
 	al.commit(sub, &parts)
 }
 
@@ -77,6 +77,7 @@ func (al *allowances) setBalance(sub *subscriber, bytes uint64) {
 	al.notices.notifyOfChange(sub, &parts)
 	sub.prepaid = true
 	al.newCredit(sub, uint64(parts.Sum()))
+	al.plans.renewGrace(sub)
 	al.follow(sub)
 }
 
@@ -119,7 +120,7 @@ func (al *allowances) lastingPart(sub *subscriber, in *admin.Subscriber) (uint64
 // planChanged gives a plan's subscribers their new profiles, and ends their months if it has no allowance any more.
 func (al *allowances) planChanged(plan int, was admin.Plan) {
 	if was.Tariff.AllowanceBytes != 0 && al.plans.list[plan].Tariff.AllowanceBytes == 0 {
-		al.renewals.set(plan, nil)
+		al.endMonths(plan)
 	}
 	al.subscribers.planChanged(plan)
 	al.profiles.feedPlan(plan)

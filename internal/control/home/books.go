@@ -141,6 +141,9 @@ func (sub *subscriber) codeSpend(c *wire.Codec) {
 	wire.Int(c, &sub.reported)
 	wire.Int(c, &sub.earlier)
 	sub.codeDoubts(c)
+	if c.Since(5) {
+		wire.Int(c, &sub.grace)
+	}
 }
 
 // codeDoubts codes what suggests that a subscriber's cores or its phone may be lying.

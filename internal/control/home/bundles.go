@@ -34,7 +34,7 @@ func (e expiry) before(other expiry) bool {
 
 // partsOf returns a view of the parts of a subscriber's credit. What is kept by IMSI belongs to the living subscriber alone.
 func (bs *bundles) partsOf(sub *subscriber) balance.Parts {
-	parts := balance.Parts{Month: sub.thisMonth, LastMonth: sub.lastMonth}
+	parts := balance.Parts{Month: sub.thisMonth, LastMonth: sub.lastMonth, Grace: uint64(sub.grace)}
 	if !sub.deleted {
 		parts.Bundles, parts.Ended = bs.of[sub.imsi], bs.ended[sub.imsi.Key()]
 	}
@@ -47,6 +47,7 @@ func (bs *bundles) partsOf(sub *subscriber) balance.Parts {
 // store is the inverse of partsOf. A row has the lasting credit as a part of its allowance.
 func (bs *bundles) store(sub *subscriber, parts *balance.Parts) {
 	sub.thisMonth, sub.lastMonth = parts.Month, parts.LastMonth
+	sub.grace = uint32(parts.Grace)
 	if !sub.deleted {
 		bs.put(sub.imsi, parts.Bundles)
 		bs.putEnded(sub.imsi, parts.Ended)

@@ -26,8 +26,9 @@ type creditModel struct {
 	now, lasting int64
 	pots         []*pot
 	slows        bool
-	setBalances  int // bytes from before the last take no lasting credit
-	overdrafts   int // that have ended; bytes from before the last take nothing
+	topUps       []*pot // the parts of lasting that came while it slows
+	setBalances  int    // bytes from before the last take no lasting credit
+	overdrafts   int    // that have ended; bytes from before the last take nothing
 }
 
 func (m *creditModel) at(when int64) []*pot {
@@ -70,16 +71,31 @@ func (m *creditModel) count(bytes int64, then creditModel) {
 	if then.overdrafts < m.overdrafts {
 		return
 	}
-	debt, rest := min(m.lasting, 0), m.draw(bytes, then.now)
-	if then.setBalances == m.setBalances {
+	rest := m.draw(bytes, then.now)
+	switch {
+	case then.setBalances < m.setBalances:
+	case m.slows:
+		m.lasting -= m.paidByThen(rest, then.now)
+	default:
 		m.lasting -= rest
-	}
-	if m.balance() < 0 && m.slows {
-		m.lasting = debt
 	}
 }
 
-// Bugs 861, 863, 864 and 869.
+// paidByThen returns how many of some bytes the lasting credit of that time pays for.
+func (m *creditModel) paidByThen(bytes, when int64) (paid int64) {
+	undated := m.lasting
+	for _, p := range slices.Backward(m.topUps) {
+		undated -= p.left
+		if p.from <= when {
+			part := min(bytes-paid, p.left)
+			p.left -= part
+			paid += part
+		}
+	}
+	return min(bytes, paid+undated)
+}
+
+// Bugs 861, 863, 864, 869 and 1203.
 func TestCreditAgreesWithItsModelHoweverLateCountsCome(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &creditModel{lasting: 1000, slows: rapid.Bool().Draw(t, "slows")}
@@ -123,9 +139,10 @@ func TestCreditAgreesWithItsModelHoweverLateCountsCome(t *testing.T) {
 			case "top up":
 				s.change(admin.Change{Action: admin.TopUp, Bytes: uint64(bytes)})
 				m.lasting += bytes
+				m.topUps = append(m.topUps, &pot{left: bytes, from: m.now})
 			case "set":
 				s.change(admin.Change{Action: admin.SetBalance, Bytes: uint64(bytes)})
-				m.lasting = bytes
+				m.lasting, m.topUps = bytes, nil
 				m.setBalances++
 			case "plan":
 				if next := rapid.SampledFrom(sizes).Draw(t, "plan"); next != size {

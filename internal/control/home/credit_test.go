@@ -319,3 +319,58 @@ func TestAPutOfAPlanAndABalanceIsOneChange(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1203.
+func TestBytesThatPassTheBalanceAtACutOffCoreTakeNoLaterCredit(t *testing.T) {
+	const balance, later = 100_000, 1_000_000
+	for name, add := range map[string]func(*shop){
+		"a bundle": func(s *shop) { s.sellBundle(later, 1000) },
+		"a month":  func(s *shop) { s.change(admin.Change{Action: admin.SetPlan, Plan: "monthly"}) },
+		"two top-ups": func(s *shop) {
+			s.change(admin.Change{Action: admin.TopUp, Bytes: later / 2})
+			s.pass(1000)
+			s.change(admin.Change{Action: admin.TopUp, Bytes: later / 2})
+		},
+	} {
+		for _, pastGrace := range []int64{-1000, 1000} {
+			s := newShop()
+			s.define("slow", session.Tariff{SlowsPrepaid: true, SlowedBitsPerS: 64_000})
+			s.define("monthly", session.Tariff{AllowanceBytes: later})
+			s.change(admin.Change{Action: admin.SetPlan, Plan: "slow"})
+			s.change(admin.Change{Action: admin.SetBalance, Bytes: balance})
+			s.attach(0, firstPlane)
+			report := s.carry(uint64(balance + session.GraceBytes + pastGrace))
+			s.pass(1000)
+			add(s)
+			s.restart(t)
+			s.pass(1000)
+			report()
+			if got, want := s.info().BalanceBytes, later-max(pastGrace, 0); got != want {
+				t.Errorf("%s, and %d bytes past the grace: the balance is %d, want %d", name, pastGrace, got, want)
+			}
+		}
+	}
+}
+
+// Bug 1202.
+func TestAnAllowanceThatFollowsARemovalAtOnceReachesEverySubscriber(t *testing.T) {
+	s := newShop()
+	give := func(bytes uint64) {
+		s.Plans.store(admin.Plan{Name: "monthly", Tariff: session.Tariff{AllowanceBytes: bytes}})
+	}
+	renew := func() { // as a leader does, every half second
+		s.Allowances.Renew(&Renew{Plan: "monthly", Month: 700})
+		s.Chore(&Chore{})
+	}
+	give(1000)
+	renew()
+	s.change(admin.Change{Action: admin.SetPlan, Plan: "monthly"})
+	give(0)
+	give(5000)
+	s.restart(t)
+	renew()
+	renew()
+	if got := s.info().Allowances.MonthBytes; got != 5000 {
+		t.Errorf("its allowance is %d", got)
+	}
+}

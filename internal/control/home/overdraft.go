@@ -45,6 +45,13 @@ func (ps *plans) noteOverdraft(sub *subscriber) {
 	sub.ranOut = sub.prepaid && sub.ranOut || ps.overdrawn(sub)
 }
 
+// renewGrace precedes new credit. The phone may have passed its balance already, at a core that has yet to say so.
+func (ps *plans) renewGrace(sub *subscriber) {
+	if ps.mayOverdraw(sub) {
+		sub.grace = session.GraceBytes
+	}
+}
+
 // endOverdraft starts a credit version if a subscriber has a balance again.
 func (al *allowances) endOverdraft(sub *subscriber) {
 	if !sub.overdrew || sub.balance() <= 0 {
@@ -61,11 +68,13 @@ func (al *allowances) forgiveUnbilled(sub *subscriber) {
 	denied, slowed := sub.denied, sub.slowed
 	al.newCredit(sub, uint64(sub.balance()))
 	sub.chargedFrom = sub.creditVersion
+	al.plans.renewGrace(sub)
 	sub.denied, sub.slowed = denied, slowed
 }
 
 // openForCredit is open for a change that adds credit. It first ends the overdraft of a subscriber whose whole balance is held.
 func (al *allowances) openForCredit(sub *subscriber) balance.Parts {
+	al.plans.renewGrace(sub)
 	parts := al.open(sub)
 	if !sub.ranOut || sub.balance() <= 0 || sub.own < sub.allowed() || !al.holds.hasRoomForBalance(sub) {
 		return parts

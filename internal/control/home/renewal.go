@@ -41,6 +41,8 @@ func (m *Renew) Code(c *wire.Codec) {
 type renewals struct {
 	months    []months // by plan
 	next, end walked
+	// The walk has taken every removed allowance away at cleared. Until then no plan begins a first month, which a row that still had that month would miss.
+	cleared walked
 }
 
 // months lists those that a plan has begun, in that order.
@@ -85,6 +87,9 @@ func (ms months) isAheadOf(m session.Month) bool { return len(ms) > 0 && m < sli
 // isNews reports whether a Renew of that month would change anything.
 func (al *allowances) isNews(plan int, m session.Month) bool {
 	begun := al.renewals.of(plan)
+	if len(begun) == 0 && al.renewals.next < al.renewals.cleared {
+		return false
+	}
 	return begun.mayBegin(m) || al.AtLevel(level.V5) && begun.isAheadOf(m)
 }
 
@@ -104,6 +109,14 @@ func (al *allowances) Renew(m *Renew) {
 	}
 	begun = slices.DeleteFunc(begun, func(early session.Month) bool { return early > m.Month }) // it is due again in its time
 	al.renewals.set(plan, append(begun[max(len(begun)+1-keptMonths, 0):], m.Month))
+}
+
+// endMonths follows the removal of a plan's allowance.
+func (al *allowances) endMonths(plan int) {
+	al.renewals.set(plan, nil)
+	if al.AtLevel(level.V5) {
+		al.renewals.cleared = al.renewals.end
+	}
 }
 
 // renewSome takes the walk one quota further.
@@ -162,6 +175,9 @@ func (r *renewals) code(c *wire.Codec) {
 	wire.List(c, &r.months, func(begun *months, c *wire.Codec) { wire.Ints(c, (*[]session.Month)(begun)) })
 	wire.Int(c, &r.next)
 	wire.Int(c, &r.end)
+	if c.Since(5) {
+		wire.Int(c, &r.cleared)
+	}
 }
 
 // calendarWatch is what a leader keeps to see months begin and bundles expire.

@@ -39,6 +39,7 @@ type subscriber struct {
 	planChanges   session.Version // how many of its plan's changes version includes: see subscribers.at
 	creditVersion session.Version
 	chargedFrom   session.Version // counts under an earlier credit version are billed, and take no credit
+	grace         uint32          // see balance.Parts
 	fixed         session.Address
 	sqn           uint64
 	monthSize     uint64        // of that allowance

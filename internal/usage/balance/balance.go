@@ -30,12 +30,23 @@ type Bundle struct {
 	ExpiresUnix int64
 }
 
-// Remainder is a Grant that has ended. It pays only for bytes that were carried before then.
+// Remainder is a Grant that is kept for late counts. That of a month or a bundle pays only for bytes that were carried before it ended.
 type Remainder struct {
 	Grant
 	UntilUnixMs int64
-	OfMonth     bool
+	Of          Source
 }
+
+// Source says what a Remainder is of.
+type Source uint8
+
+// The sources.
+const (
+	OfBundle Source = iota
+	OfMonth
+	// OfTopUp is no credit of its own. It dates a part of the lasting credit, and ends as it begins.
+	OfTopUp
+)
 
 // Parts is a subscriber's credit. The zero value has none.
 //
@@ -45,7 +56,9 @@ type Parts struct {
 	Month     Grant
 	Bundles   []Bundle    // by expiry; none is empty
 	LastMonth Grant       // which ended as Month began
-	Ended     []Remainder // of bundles and earlier months, each kind in the order of their ends
+	Ended     []Remainder // each kind in the order of their ends
+	// Grace is how many more bytes are let off that have passed the credit of their date, where later credit would pay for them.
+	Grace uint64
 }
 
 // Expiring returns what is left of the month and the bundles.
@@ -61,7 +74,12 @@ func (p *Parts) Expiring() uint64 {
 func (p *Parts) Sum() int64 { return p.Lasting + int64(p.Expiring()) }
 
 // TopUp adds credit that does not expire.
-func (p *Parts) TopUp(bytes uint64) { p.Lasting += int64(bytes) }
+func (p *Parts) TopUp(bytes uint64, nowUnixMs int64) {
+	p.Lasting += int64(bytes)
+	if p.Grace > 0 {
+		p.keep(Remainder{Grant{bytes, nowUnixMs}, nowUnixMs, OfTopUp}, nowUnixMs)
+	}
+}
 
 // SetLasting replaces the credit that does not expire, or the debt.
 func (p *Parts) SetLasting(bytes uint64) { p.Lasting = int64(bytes) }
@@ -92,7 +110,7 @@ func (p *Parts) ExpireBundle(nowUnixMs int64) uint64 {
 
 // BeginMonth replaces what is left of the month with so many bytes.
 func (p *Parts) BeginMonth(bytes uint64, nowUnixMs int64) {
-	p.keep(Remainder{Grant: p.LastMonth, UntilUnixMs: p.Month.FromUnixMs, OfMonth: true}, nowUnixMs)
+	p.keep(Remainder{Grant: p.LastMonth, UntilUnixMs: p.Month.FromUnixMs, Of: OfMonth}, nowUnixMs)
 	p.LastMonth = p.Month
 	p.Month = Grant{Bytes: bytes, FromUnixMs: nowUnixMs}
 	p.PayDebt()
@@ -100,7 +118,11 @@ func (p *Parts) BeginMonth(bytes uint64, nowUnixMs int64) {
 
 func (p *Parts) keep(r Remainder, nowUnixMs int64) {
 	kept := slices.DeleteFunc(append(p.Ended, r), func(r Remainder) bool { return r.Bytes == 0 || nowUnixMs-r.UntilUnixMs > KeptMs })
-	p.Ended = kept[max(len(kept)-MaxRemainders, 0):]
+	if len(kept) > MaxRemainders {
+		least := max(slices.IndexFunc(kept, func(r Remainder) bool { return r.Of == OfTopUp }), 0)
+		kept = slices.Delete(kept, least, least+1)
+	}
+	p.Ended = kept
 }
 
 // Draw takes bytes from the month that was in force when they were carried, and then from the bundles that were, in order of
@@ -111,19 +133,19 @@ func (p *Parts) Draw(bytes uint64, carriedUnixMs int64) (rest uint64) {
 			g.pay(&bytes)
 		}
 	}
-	drawEnded := func(ofMonth bool) {
+	drawEnded := func(of Source) {
 		for i := range p.Ended {
-			if r := &p.Ended[i]; r.OfMonth == ofMonth && carriedUnixMs < r.UntilUnixMs {
+			if r := &p.Ended[i]; r.Of == of && carriedUnixMs < r.UntilUnixMs {
 				drawIfBegun(&r.Grant)
 			}
 		}
 	}
-	drawEnded(true)
+	drawEnded(OfMonth)
 	if carriedUnixMs < p.Month.FromUnixMs {
 		drawIfBegun(&p.LastMonth)
 	}
 	drawIfBegun(&p.Month)
-	drawEnded(false)
+	drawEnded(OfBundle)
 	for i := range p.Bundles {
 		drawIfBegun(&p.Bundles[i].Grant)
 	}
@@ -133,8 +155,37 @@ func (p *Parts) Draw(bytes uint64, carriedUnixMs int64) (rest uint64) {
 
 // Charge is Draw for a prepaid subscriber, whose lasting credit pays the rest.
 func (p *Parts) Charge(bytes uint64, carriedUnixMs int64) {
-	p.Lasting -= int64(p.Draw(bytes, carriedUnixMs))
+	rest := int64(p.Draw(bytes, carriedUnixMs))
+	paid := min(rest, max(p.Lasting-p.toppedUpAfter(carriedUnixMs), 0))
+	p.drawTopUps(uint64(paid), carriedUnixMs)
+	p.Lasting -= paid
+	unpaid := uint64(rest - paid)
+	if p.Sum() > 0 {
+		letOff := min(unpaid, p.Grace)
+		p.Grace -= letOff
+		unpaid -= letOff
+	}
+	p.Lasting -= int64(unpaid)
 	p.PayDebt()
+}
+
+// toppedUpAfter returns what is left of the top-ups that came after some time.
+func (p *Parts) toppedUpAfter(unixMs int64) (bytes int64) {
+	for _, r := range p.Ended {
+		if r.Of == OfTopUp && r.FromUnixMs > unixMs {
+			bytes += int64(r.Bytes)
+		}
+	}
+	return bytes
+}
+
+// drawTopUps puts bytes down to the latest top-ups that they could have used, which leaves the most for earlier counts.
+func (p *Parts) drawTopUps(bytes uint64, carriedUnixMs int64) {
+	for i, r := range slices.Backward(p.Ended) {
+		if r.Of == OfTopUp && r.FromUnixMs <= carriedUnixMs {
+			p.Ended[i].pay(&bytes)
+		}
+	}
 }
 
 // Forgive lets off up to so many bytes of a debt.
@@ -209,5 +260,5 @@ func (b *Bundle) Code(c *wire.Codec) {
 func (r *Remainder) Code(c *wire.Codec) {
 	r.Grant.Code(c)
 	wire.Int(c, &r.UntilUnixMs)
-	c.Bool(&r.OfMonth)
+	wire.Int(c, &r.Of)
 }
