@@ -1,5 +1,28 @@
-# Bug 1146: a dishonest plane can take over an emergency call's detour
+# Bug 1146: a dishonest plane could take over an emergency call's detour
 
-Open; no fix has been tried. **Found by** a model that looked for counter-examples to level 5. [Its review](review-of-level-5.md#counter-examples) has the steps.
+**Found by** a model that looked for counter-examples to level 5, by reading. It came with the fix of [bug 910](bug-910-an-emergency-call-needed-its-anchor.md), which had no model.
 
-`anchorpath.Detour` takes any plane's word for the session id. It was only read, and has no test. It came with the fix of bug 910, before which such a call reached nobody.
+**How it showed.** While an anchor is away, any plane sends one packet from the caller's address under a higher session id. The ground shard then dropped the caller's packets as stale, and sent the centre's to that plane.
+
+**Cause.** Only the anchor had the key to check a ticket, so the other shard took the plane's word.
+
+| option | verdict |
+|---|---|
+| The first to speak keeps the detour | A plane would speak first for every address. |
+| Show the warrant, which any ground node can check | It names no address, and a grantee has one before the phone has come. |
+| A new proof in each session's context | Two more kinds of feed entry, and 16 bytes in every context, for a rare call |
+| Derive the session's ticket key from the home key | One line. But a session from before `finalise` would have no detour for as long as it lasted, which can be weeks. |
+| **Derive each ticket from the home key and the address** | Chosen. Every owner has its ticket already, no grantee has, and the Claim frame carries it. No message changes. |
+
+**The fix.** `spec/detours.pml` came first. A serving replica sends its Claim to every replica of the detour's shard, ahead of the first packet and then at most every 100 ms. A packet passes only from the shard, session and epoch of the latest Claim.
+The model needs two rules at the gateway as well. A former owner can use another ground shard, which has never heard the caller. So the gateway follows only the latest epoch. And a detour now raises the gateway's fence, or a former owner that had pushed the window ahead would stall the call.
+
+**A try that was dropped.** The home could issue the new form from `finalise` on, and take either. But a spare that becomes the grant is staged again, and its target keeps the first digest. So a session notes the first epoch that has the new form.
+
+**Bug 1290,** found by reading beside this. `refuse` took it that a frame's address has a route at this anchor. A detour's voice frame that found its link full, with no usable replica for the other leg, ended the node with a nil pointer.
+
+**Cost.** One more hash for each ticket at the home, and two at the anchor. One epoch in each session at the home.
+
+**What is left.** A former owner can call from the address until the present holder does, since only the anchor and the home know the fence. An epoch from before `finalise` has no detour, as in 0.6.0.
+
+**Tests.** `TestNoPlaneTakesOverADetour`, `TestADetourCarriesOnlyEmergencyPacketsOfTheLatestEpoch`, `TestAnEpochKeepsItsTicketAcrossFinalise` and `TestADetoursPacketThatFindsNoRoomIsOnlyLost`. It takes a changed program, so no case has real processes.

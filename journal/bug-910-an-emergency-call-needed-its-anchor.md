@@ -17,8 +17,8 @@
 
 **A failed try.** At first a gateway took a detour only if it had lost the anchor itself. In the simulation a ground core that is cut off from all other cores still reaches the gateways, and no packet passed. That check is now the other ground shard's. A gateway answers by the way that the call last came, and the shard tells every gateway node of a detour once a second, since the downlink may enter at any.
 
-**Cost.** Nobody checks a detour's origin. While a ground core is away, a dishonest plane can call the centre from its addresses, and push a flow's window ahead, as a former owner can. The phone's next epoch mends that. It can bill nobody, close no flow and raise no fence. The detour has no Promela model.
+**Cost.** Nobody checks a detour's origin. While a ground core is away, a dishonest plane can call the centre from its addresses, and push a flow's window ahead, as a former owner can. The phone's next epoch mends that. It can bill nobody, close no flow and raise no fence. [Bug 1146](bug-1146-a-plane-takes-over-a-detour.md) showed that this was worse than thought, and its fix has the origin proved.
 
 **What is left.** The centre cannot be the first to speak while the anchor is away. A gateway node with a peer withdraws the route to the lost core's pools, and has it again only while a call's uplink passes it.
 
-**Tests.** `TestAnEmergencyCallGoesRoundAnAnchorThatHasGone`, all of whose nine runs failed before. `TestADetourCarriesOnlyEmergencyPacketsAndRaisesNoFence` and `TestAPlaneCannotGoRoundAnAnchorThatLivesOrForAnythingButAnEmergency`.
+**Tests.** `TestAnEmergencyCallGoesRoundAnAnchorThatHasGone`, all of whose nine runs failed before. `TestADetourCarriesOnlyEmergencyPacketsOfTheLatestEpoch` and `TestAPlaneCannotGoRoundAnAnchorThatLivesOrForAnythingButAnEmergency`.

@@ -8,14 +8,16 @@ import (
 	"baton/internal/protocol/frame"
 )
 
-// An emergency call whose anchor has gone comes by another ground shard, which cannot check its origin: see leg/detour.go.
+// An emergency call may come by another ground shard than its anchor: see leg/detour.go. That shard has checked the
+// epoch's ticket, but lacks the anchor's fence, so it may pass on a former owner's packet.
 //
-// Invariant: what comes by a detour adds nothing to a bill, closes no flow and raises no fence.
+// Invariant: what comes by a detour adds nothing to a bill, closes no flow, and does nothing under an epoch below one that has come.
 
 // detour is the ground shard by which an address's emergency packets have lately come, if that is not its anchor.
 type detour struct {
-	by    session.ShardID
-	until mono.Time
+	by     session.ShardID
+	until  mono.Time
+	latest session.Ref // by any way
 }
 
 func (g *Gateway) takesDetour(from session.NodeID, p *frame.Packet) bool {
@@ -26,15 +28,23 @@ func (g *Gateway) takesDetour(from session.NodeID, p *frame.Packet) bool {
 	return !p.Note() || p.Ask() != nil || p.Use() != nil
 }
 
-// noteWay follows each packet of the datagram in hand.
-func (g *Gateway) noteWay(p *phone, packet *frame.Packet) {
-	switch {
-	case !g.takesDetour(g.anchor, packet):
-	case !g.anchors(g.anchor.Shard(), p.address):
-		p.detour = detour{g.anchor.Shard(), g.links.Now.Add(3 * leg.DetourAnnouncedEvery)}
-	case !packet.Note(): // an anchor sends notes in a phone's name, whether or not it reaches the phone
-		p.detour = detour{}
+// noteWay precedes each frame of the datagram in hand. It reports false for one that a former owner has sent by a detour.
+func (g *Gateway) noteWay(p *phone, f *frame.Frame) bool {
+	if !g.takesDetour(g.anchor, &f.Packet) {
+		return true
 	}
+	d, ref := &p.detour, session.Ref{ID: session.ID(f.Origin.ID), Epoch: f.Origin.Epoch}
+	switch {
+	case g.anchors(g.anchor.Shard(), p.address):
+		if !f.Packet.Note() { // an anchor sends notes in a phone's name, whether or not it reaches the phone
+			*d = detour{latest: ref}
+		}
+	case f.Origin.Precedes(d.latest) || p.fences(&f.Origin):
+		return false
+	default:
+		*d = detour{g.anchor.Shard(), g.links.Now.Add(3 * leg.DetourAnnouncedEvery), ref}
+	}
+	return true
 }
 
 // anchorFor returns the ground shard by which a packet goes to a phone.

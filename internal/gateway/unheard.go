@@ -106,7 +106,7 @@ func (g *Gateway) releaseHeard(now mono.Time) {
 		for kept, b := range u.packets.all(now) {
 			if kept.by[0].Shard() == h.shard && f.Parse(b) {
 				kept.by[0] = 0
-				g.sendOut(now, g.phones.at(now, f.Packet.Source, nil), &f, h.shard, true)
+				g.sendOut(now, g.phones.at(now, f.Packet.Source, nil), &f, true)
 			}
 		}
 		return true

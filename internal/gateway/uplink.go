@@ -62,17 +62,19 @@ func (g *Gateway) take(now mono.Time) {
 	for i := range g.arrivals {
 		f := &g.arrivals[i]
 		p := g.phones.at(now, f.Packet.Source, g.senders.Next(uplinkLinks, uplinkLead, (*phone).prefetchUplink))
-		g.noteWay(p, &f.Packet)
+		if !g.noteWay(p, f) {
+			continue
+		}
 		if f.Packet.Note() {
 			g.takeNote(p, f)
 		} else {
-			g.sendOut(now, p, f, g.anchor.Shard(), heard)
+			g.sendOut(now, p, f, heard)
 		}
 	}
 }
 
 // sendOut delivers the first copy of a packet that is stamped for this node, or holds it unless its anchor hears this node.
-func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, by session.ShardID, heard bool) {
+func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, heard bool) {
 	u := g.phones.uplinkOf(now, p, f)
 	if u == nil || g.stop.closed {
 		g.answer(p, f, f.Refusal())
@@ -81,11 +83,7 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, by session.Sh
 	if g.stop.since != 0 {
 		g.passOn(p, f)
 	}
-	proved := f.Origin.Epoch
-	if proved > u.Epoch && !g.anchors(by, p.address) { // a detour raises no fence
-		proved = u.Epoch
-	}
-	if len(p.uplinks) > 1 && p.fences(&f.Origin) || u.Judge(proved, &f.Packet) != flow.First {
+	if len(p.uplinks) > 1 && p.fences(&f.Origin) || u.Judge(f.Origin.Epoch, &f.Packet) != flow.First {
 		return
 	}
 	t := u.tallyOf(f.Origin.Credit)
@@ -96,7 +94,7 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, by session.Sh
 		g.hold(now.Add(-g.waited), f)
 		return
 	}
-	u.Take(now, proved, &f.Packet)
+	u.Take(now, f.Origin.Epoch, &f.Packet)
 	ip := f.Packet.Unpack(&g.unpacked)
 	if f.Packet.Class == frame.Voice {
 		p.classifier.Heard(ip)

@@ -92,7 +92,7 @@ func (h *till) stage(row Row, target session.ShardID) {
 func (h *till) handOver(row Row, target session.ShardID) holding {
 	h.stage(row, target)
 	l := h.liveOf(row)
-	h.Rehoming.Report(target, &peer.Confirm{Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(l.grant.Epoch, target)}, 0)
+	h.Rehoming.Report(target, &peer.Confirm{Ref: l.grantRef(), Ticket: h.Mobility.ticket(l, l.grant.Epoch, target)}, 0)
 	return h.present(row)
 }
 

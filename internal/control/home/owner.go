@@ -77,7 +77,7 @@ func (mb *mobility) applyReport(from session.ShardID, report wire.Coder, unixMs 
 			mb.serveWaiter(l, unixMs)
 		}
 	case *peer.Confirm:
-		if l := mb.sessions.granted(r.Ref); l != nil && session.Same(r.Ticket, l.ticketKey.Ticket(r.Epoch, from)) {
+		if l := mb.sessions.granted(r.Ref); l != nil && session.Same(r.Ticket, mb.ticket(l, r.Epoch, from)) {
 			l.proved, l.whereabouts.Radio = r.Epoch, r.Radio
 			source := l.owner
 			mb.completeGrant(l, unixMs)
@@ -107,12 +107,6 @@ func (mb *mobility) applyReport(from session.ShardID, report wire.Coder, unixMs 
 			mb.serveWaiter(l, unixMs)
 		}
 	}
-}
-
-// issueEpoch is the only source of epochs.
-func (mb *mobility) issueEpoch(l *liveSession) session.Epoch {
-	mb.subscribers.at(l.row).epoch++
-	return mb.subscribers.at(l.row).epoch
 }
 
 // context returns all that a shard needs to serve a session under an epoch.
@@ -162,7 +156,7 @@ func (mb *mobility) completeGrant(l *liveSession, unixMs int64) {
 // wake completes a grant whose target may never have been shown the ticket.
 func (mb *mobility) wake(l *liveSession, unixMs int64) {
 	mb.feeds.feed(l.grant.Target, &peer.Wake{
-		Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(l.grant.Epoch, l.grant.Target),
+		Ref: l.grantRef(), Ticket: mb.ticket(l, l.grant.Epoch, l.grant.Target),
 		Spent: mb.subscribers.at(l.row).spend(),
 	}, true)
 	mb.completeGrant(l, unixMs)

@@ -107,7 +107,7 @@ func TestReportsThatOvertakeTheirPredecessorsWait(t *testing.T) {
 	l := p.move()
 	grant := l.grantRef()
 	p.taker.Rehoming.Report(target, &peer.Ask{Ref: grant, Target: source}, 0)
-	p.Rehoming.Report(target, &peer.Confirm{Ref: grant, Ticket: l.ticketKey.Ticket(grant.Epoch, target)}, 0)
+	p.Rehoming.Report(target, &peer.Confirm{Ref: grant, Ticket: p.Mobility.ticket(l, grant.Epoch, target)}, 0)
 	p.Rehoming.Report(target, &peer.EndMarker{ID: l.id}, 0)
 	deliver(p.fixture, p.taker)
 	p.require(l.owner == target && l.grant.Target == source, "the owner is %v, with the grant %+v", l.owner, l.grant)

@@ -46,7 +46,7 @@ func (f *fixture) nextSecret(h heldSecret, edge session.NodeID, at session.Shard
 }
 
 func (f *fixture) wakeGrant(l *liveSession, h heldSecret, at session.ShardID) {
-	f.Rehoming.Report(at, &peer.Renounced{Confirm: peer.Confirm{Ref: h.Ref, Ticket: l.ticketKey.Ticket(h.Epoch, at)}}, 0)
+	f.Rehoming.Report(at, &peer.Renounced{Confirm: peer.Confirm{Ref: h.Ref, Ticket: f.Mobility.ticket(l, h.Epoch, at)}}, 0)
 }
 
 func TestAnEdgeIsGivenKeysOnlyForTheRightAnswerToItsOwnChallenge(t *testing.T) {

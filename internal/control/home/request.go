@@ -215,7 +215,7 @@ func (mb *mobility) own(l *liveSession, k *SessionRequest, how admin.How, unixMs
 		l.secrets = &secrets{first: e, latest: e, givenTo: [givenKept]given{{e, k.Edge, k.Serial}}}
 	}
 	mb.setOwner(l, k.Shard, e, how, unixMs)
-	own := &peer.Own{Context: mb.context(l, e, k.Shard), Ticket: l.ticketKey.Ticket(e, k.Shard)}
+	own := &peer.Own{Context: mb.context(l, e, k.Shard), Ticket: mb.ticket(l, e, k.Shard)}
 	own.Context.Spent = own.Context.Spent.Max(k.Spent)
 	mb.feeds.feed(k.Shard, own, true)
 }

@@ -66,7 +66,7 @@ func TestAResumptionNeverGoesBackBehindATicket(t *testing.T) {
 	f := newFixture(t)
 	l := f.staged()
 	old := l.epoch
-	f.Rehoming.Report(target, &peer.Confirm{Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(l.grant.Epoch, target)}, 0)
+	f.Rehoming.Report(target, &peer.Confirm{Ref: l.grantRef(), Ticket: f.Mobility.ticket(l, l.grant.Epoch, target)}, 0)
 	f.Mobility.Request(f.resume(l, old, source), 0)
 	f.require(!l.recalled, "a request from before the handover has recalled the session")
 }

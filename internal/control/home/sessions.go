@@ -39,6 +39,8 @@ type liveSession struct {
 	ticketKey    session.TicketKey
 	recent       [recentTransfers]admin.Transfer
 	waiter       *SessionRequest
+
+	groundTicketsFrom session.Epoch // the first that was issued at level 5, or zero
 }
 
 // parking says when a session was parked, and under which epoch.

@@ -189,6 +189,9 @@ func (l *liveSession) code(c *wire.Codec) {
 		l.secrets.code(c)
 	}
 	c.Fixed(l.ticketKey[:])
+	if c.Since(5) {
+		wire.Int(c, &l.groundTicketsFrom)
+	}
 	for i := range l.recent {
 		t := &l.recent[i]
 		wire.Int(c, &t.To)

@@ -14,7 +14,7 @@ import (
 
 // stage feeds a dormant grant to its target, and returns its ticket. A spare has no source.
 func (mb *mobility) stage(l *liveSession, g session.Grant, source session.ShardID, request session.Tag) session.Ticket {
-	ticket := l.ticketKey.Ticket(g.Epoch, g.Target)
+	ticket := mb.ticket(l, g.Epoch, g.Target)
 	stage := peer.Stage{Context: mb.context(l, g.Epoch, g.Target), Digest: ticket.Digest(), Source: source}
 	if !mb.upgraded {
 		mb.feeds.feed(g.Target, &stage, true)
@@ -101,7 +101,7 @@ func (mb *mobility) spareFor(l *liveSession, k *SessionRequest) {
 // renounced takes a target's word that the phone has woken a grant there, and so has left every earlier epoch.
 func (mb *mobility) renounced(from session.ShardID, r *peer.Renounced, unixMs int64) {
 	l := mb.sessions.Get(r.ID)
-	if l == nil || !session.Same(r.Ticket, l.ticketKey.Ticket(r.Epoch, from)) {
+	if l == nil || !session.Same(r.Ticket, mb.ticket(l, r.Epoch, from)) {
 		return
 	}
 	if r.Epoch <= l.epoch {

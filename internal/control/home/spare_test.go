@@ -19,7 +19,7 @@ func upgraded(t *testing.T) (*fixture, *liveSession) {
 }
 
 func (f *fixture) renounceFor(l *liveSession, g session.Grant) {
-	woken := peer.Confirm{Ref: session.Ref{ID: l.id, Epoch: g.Epoch}, Ticket: l.ticketKey.Ticket(g.Epoch, g.Target)}
+	woken := peer.Confirm{Ref: session.Ref{ID: l.id, Epoch: g.Epoch}, Ticket: f.Mobility.ticket(l, g.Epoch, g.Target)}
 	f.Rehoming.Report(g.Target, &peer.Renounced{Confirm: woken}, 0)
 }
 
@@ -42,7 +42,7 @@ func TestOnlyThePhonesRenunciationOfThatGrantUnlocksIt(t *testing.T) {
 	stage := fed[*peer.LockedStage](f, target)[0]
 	held, e := session.Held{Ticket: stage.Lock, Digest: stage.Digest}, l.grant.Epoch
 	ticket, unlocked := held.Unlock(l.root.Renunciation(e, target))
-	f.require(unlocked && ticket == l.ticketKey.Ticket(e, target), "the renunciation does not yield the ticket")
+	f.require(unlocked && ticket == f.Mobility.ticket(l, e, target), "the renunciation does not yield the ticket")
 	for _, wrong := range []session.Ticket{{}, ticket, l.root.Renunciation(e, source), l.root.Renunciation(e+1, target)} {
 		_, unlocked = held.Unlock(wrong)
 		f.require(!unlocked, "%x unlocks it", wrong)
@@ -68,7 +68,7 @@ func TestARenunciationWithdrawsOnlyTheGrantsThatItPasses(t *testing.T) {
 	f, l := upgraded(t)
 	f.Rehoming.Report(source, &peer.AskBack{Ref: l.ref()}, 0)
 	planned, back := l.grant, l.spare
-	f.Rehoming.Report(source, &peer.Renounced{Confirm: peer.Confirm{Ref: l.grantRef(), Ticket: l.ticketKey.Ticket(planned.Epoch, target)}}, 0)
+	f.Rehoming.Report(source, &peer.Renounced{Confirm: peer.Confirm{Ref: l.grantRef(), Ticket: f.Mobility.ticket(l, planned.Epoch, target)}}, 0)
 	f.require(l.owner == source && l.grant == planned, "the source has woken its target's grant")
 
 	f.renounceFor(l, planned)

@@ -55,6 +55,7 @@ func (p *Path) Frame(from session.NodeID, f *frame.Frame) {
 		if p.routes.anchors(f.Address) {
 			p.Claim(from.Shard(), f)
 		}
+		p.claimDetour(from.Shard(), f)
 	case frame.Fence:
 		p.Fence(from.Shard(), f)
 	case frame.Place:
@@ -85,7 +86,14 @@ func (p *Path) Uplink(from session.ShardID, f *frame.Frame) {
 		if !p.links.Send(p.links.Onward(from, anchor, f), f) {
 			p.refuse(p.links.Pick(anchor, f.Packet.Destination, 0, 1), f, 0)
 		}
-	} else if !p.toGateway(gateways, f) {
+	} else {
+		p.sendOut(0, gateways, f)
+	}
+}
+
+// sendOut sends a phone's frame towards the data network. See passOn for after.
+func (p *Path) sendOut(after session.ShardID, gateways []session.NodeID, f *frame.Frame) {
+	if !p.passOn(after, f) && !p.toGateway(gateways, f) {
 		p.counts.Add(stats.Unknown)
 	}
 }
@@ -102,7 +110,7 @@ func (p *Path) owned(a session.Address, from session.ShardID, f *frame.Frame) *r
 		p.counts.Add(stats.Unknown)
 		return nil
 	}
-	if f.Origin.Epoch > r.Epoch && session.Same(f.Ticket, r.TicketKey.Ticket(f.Origin.Epoch, from)) {
+	if f.Origin.Epoch > r.Epoch && p.showsTicket(r, from, f) {
 		p.followTicket(r, f.Origin.Epoch, from)
 	}
 	if (f.Origin.Epoch != r.Epoch || from != r.Owner) && !flaw.On(flaw.Fencing) {
@@ -127,12 +135,17 @@ func (p *Path) Inbound(from session.NodeID, f *frame.Frame) {
 	if note || f.Origin.Ack.By != 0 {
 		p.keepAck(from, r, f)
 	}
-	if r == nil {
-		r = p.detourFor(f)
+	if !p.links.Topology.Is(from.Core(), sender) && !p.isPassedOn(from, f, f.Packet.Source) {
+		p.counts.Add(stats.Unauthentic)
+		return
+	}
+	if r == nil && p.links.MayDetour(&f.Packet, f.Packet.Source) {
+		if p.passBack(from, f) {
+			return
+		}
+		r = p.detourTo(f.Packet.Destination)
 	}
 	switch {
-	case !p.links.Topology.Is(from.Core(), sender):
-		p.counts.Add(stats.Unauthentic)
 	case r == nil && f.Origin.Phone() && f.Packet.Closes():
 		p.sayGone(from, f)
 	case r == nil:

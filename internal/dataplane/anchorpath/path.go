@@ -30,6 +30,7 @@ type Path struct {
 	counts *stats.Counts
 	routes routes
 
+	homeKey     [32]byte
 	gateways    map[session.ShardID]bool // that links are kept to
 	invitations flow.Rate
 	pages       flow.Rate
@@ -43,8 +44,8 @@ type Path struct {
 }
 
 // New returns a Path with no routes. save takes a reading to its home.
-func New(links *leg.Links, counts *stats.Counts, save func(session.Reading)) *Path {
-	p := &Path{links: links, counts: counts, kept: keptAcks{save: save}, gateways: map[session.ShardID]bool{}}
+func New(links *leg.Links, counts *stats.Counts, homeKey [32]byte, save func(session.Reading)) *Path {
+	p := &Path{links: links, counts: counts, homeKey: homeKey, kept: keptAcks{save: save}, gateways: map[session.ShardID]bool{}}
 	p.refusals.of = map[callAt]refusal{}
 	p.detours.byAddress = map[session.Address]*detour{}
 	p.FollowLayout()
@@ -140,9 +141,10 @@ func (p *Path) copyToGrantee(from session.ShardID, f *frame.Frame) {
 	if r == nil || f.Origin.Epoch <= r.Epoch || from == r.Owner || p.links.Now < r.copyUntil {
 		return
 	}
-	ticket := r.TicketKey.Ticket(f.Origin.Epoch, from)
-	if session.Same(session.Tag(f.Ticket), ticket.Digest()) {
-		p.copyVoice(r, from, true)
+	for _, ticket := range p.ticketsOf(r, f.Origin.Epoch, from) {
+		if session.Same(session.Tag(f.Ticket), ticket.Digest()) {
+			p.copyVoice(r, from, true)
+		}
 	}
 }
 
@@ -161,6 +163,8 @@ func (p *Path) answer(from session.NodeID, r *route, f *frame.Frame, body wire.C
 	}
 	if f.Origin.Phone() {
 		answer.Kind = frame.Inbound
+	} else if !p.links.Topology.Stateless(from) {
+		answer.Hops = passedOn
 	}
 	p.links.Send(from, &answer)
 }

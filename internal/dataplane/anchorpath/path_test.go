@@ -24,7 +24,7 @@ type rig struct {
 
 func newRig() *rig {
 	links, mesh := pathtest.Links(pathtest.Ground.Node(0))
-	r := &rig{New(links, new(stats.Counts), nil), mesh, session.Route{
+	r := &rig{New(links, new(stats.Counts), homeKey, nil), mesh, session.Route{
 		ID: session.NewID(pathtest.Ground, 7), Address: pathtest.Address(0), Epoch: 2, Owner: source, TicketKey: session.TicketKey{1},
 	}}
 	r.Routed(r.route)

@@ -7,6 +7,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 )
 
 // A ticket raises a replica's fence at once, and only in memory. The home's route usually brings the same fence into the log, but
@@ -35,6 +36,17 @@ type shownTicket struct {
 
 // OnUnlogged names what to call with an epoch and its owner that the log lacks. It is called again until the log has them.
 func (p *Path) OnUnlogged(log func(session.Ref, session.ShardID)) { p.tickets.log = log }
+
+// ticketsOf returns the ticket of an owner if its epoch was issued at level 5, and if it was issued before.
+func (p *Path) ticketsOf(r *route, e session.Epoch, owner session.ShardID) [2]session.Ticket {
+	return [2]session.Ticket{session.GroundTicket(&p.homeKey, session.Ref{ID: r.ID, Epoch: e}, r.Address, owner), r.TicketKey.Ticket(e, owner)}
+}
+
+// showsTicket reports whether a frame proves that its sender owns a route under the frame's epoch.
+func (p *Path) showsTicket(r *route, from session.ShardID, f *frame.Frame) bool {
+	tickets := p.ticketsOf(r, f.Origin.Epoch, from)
+	return session.Same(f.Ticket, tickets[0]) || session.Same(f.Ticket, tickets[1])
+}
 
 func (p *Path) followTicket(r *route, e session.Epoch, owner session.ShardID) {
 	r.move(e, owner)

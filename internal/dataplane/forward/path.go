@@ -39,6 +39,8 @@ type Config struct {
 	Radio       udp.Sender
 	Mesh        leg.Mesh
 	Control     Control
+	// HomeKey checks tickets. It is zero except on ground nodes.
+	HomeKey [32]byte
 	// CookieKey and Describe are for the beacons: see beacon.Config.
 	CookieKey [32]byte
 	Describe  func(*radio.Beacon)
@@ -67,7 +69,7 @@ func New(cfg Config) *Path {
 	p.links.Keep(cfg.Self.Shard(), 1)
 	p.keepMovingAnchors(1)
 	p.Serving = servingpath.New(&p.links, &p.counts, p.writer, cfg.Control)
-	p.Anchor = anchorpath.New(&p.links, &p.counts, cfg.Control.Save)
+	p.Anchor = anchorpath.New(&p.links, &p.counts, cfg.HomeKey, cfg.Control.Save)
 	p.Anchor.OnUnreachable(func(id session.ID) { cfg.Control.Relay(&peer.Relay{Node: cfg.Self, Message: &radio.Page{Session: id}}) })
 	p.Anchor.OnUnlogged(cfg.Control.Shown)
 	p.beacons = beacon.NewSender(beacon.Config{Self: cfg.Self, Key: cfg.CookieKey, Writer: p.writer, Forwarding: p.Forwarding, Describe: cfg.Describe, Topology: p.Topology})

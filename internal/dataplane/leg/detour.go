@@ -1,6 +1,7 @@
 package leg
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/model/level"
@@ -8,8 +9,9 @@ import (
 	"baton/internal/protocol/frame"
 )
 
-// While a session's anchor has gone, its emergency packets take a detour through the first ground shard that answers.
-// anchorpath/detour.go is that shard's part, and gateway/detour.go a gateway's.
+// While a session's anchor has gone, its emergency packets take a detour through the first ground shard that answers. A ground shard
+// that has lost the gateways passes them on to the next. anchorpath/detour.go is a ground shard's part, gateway/detour.go a gateway's,
+// and spec/detours.pml the model.
 
 // DetourAnnouncedEvery is how often that shard tells all the gateway nodes of a detour that is in use.
 const DetourAnnouncedEvery = time.Second
@@ -24,12 +26,17 @@ func (l *Links) AnchorFor(anchor session.ShardID, p *frame.Packet, far session.A
 	if !l.MayDetour(p, far) || l.Hears(anchor) || !l.Topology.AtLevel(level.V5) {
 		return anchor
 	}
+	return cmp.Or(l.GroundAfter(0, anchor), anchor)
+}
+
+// GroundAfter returns the lowest ground shard above after that is heard, leaving one out. It is zero if there is none.
+func (l *Links) GroundAfter(after, not session.ShardID) (lowest session.ShardID) {
 	for _, other := range l.Topology.GroundShards {
-		if l.Hears(other) {
-			return other
+		if other > after && other != not && (lowest == 0 || other < lowest) && l.Hears(other) {
+			lowest = other
 		}
 	}
-	return anchor
+	return lowest
 }
 
 // Hears reports whether some replica of a shard is usable.

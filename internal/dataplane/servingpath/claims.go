@@ -34,6 +34,19 @@ func (p *Path) claim(b *bearer, target session.ShardID) {
 	p.links.SendToAll(p.secondAnchor(b), &f)
 }
 
+// claimDetour precedes each packet that takes a detour. It shows the ticket to every replica of that ground shard, since any
+// may get the downlink, and repeats that for one that has missed it or restarted.
+func (p *Path) claimDetour(b *bearer, by session.ShardID) {
+	x := b.exemptState()
+	if x.detour == by && p.within(askEvery, x.claimedAt) {
+		return
+	}
+	x.detour, x.claimedAt = by, p.now()
+	f := p.claimOf(b)
+	f.Ticket = b.Ticket
+	p.links.SendToAll(by, &f)
+}
+
 // hasVoice reports whether the session is known to have received voice.
 func (t *traffic) hasVoice() bool {
 	return slices.ContainsFunc(t.inbound, func(in flow.Inbound) bool { return in.Began(frame.Voice) })

@@ -3,6 +3,7 @@ package servingpath
 import (
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/dataplane/admission"
 	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/stats"
@@ -17,6 +18,8 @@ import (
 type exempt struct {
 	up, down meter.ExemptRates
 	emergency
+	detour    session.ShardID // that was last shown the ticket
+	claimedAt mono.Time
 }
 
 func (b *bearer) exemptState() *exempt {

@@ -194,6 +194,7 @@ func (p *Path) toAnchor(b *bearer, f *frame.Frame) {
 	}
 	anchor := p.links.AnchorFor(b.anchor, &f.Packet, f.Packet.Destination)
 	if anchor != b.anchor {
+		p.claimDetour(b, anchor)
 		f.Kind = frame.Outbound // which names its session in full
 	}
 	var to session.NodeID

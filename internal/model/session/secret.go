@@ -14,7 +14,7 @@ type RootKey [32]byte
 // Key protects the radio under one epoch.
 type Key [16]byte
 
-// TicketKey makes and checks a session's tickets. The home and the anchor hold it.
+// TicketKey makes and checks a session's proofs, and its tickets from before level 5. The home and the anchor hold it.
 type TicketKey [16]byte
 
 // Ticket proves that one shard may serve a session under one epoch.
@@ -111,6 +111,13 @@ func (r *RootKey) ResumeTag(held Epoch, attempt uint32, core CoreID) Tag {
 // Ticket returns the ticket of an owner.
 func (k *TicketKey) Ticket(e Epoch, owner ShardID) Ticket {
 	return derive(k[:], 't', uint64(e), uint64(owner))
+}
+
+// GroundTicket returns the ticket that a home issues from level 5 on. It derives from the homes' private key, so every ground
+// node can check it, and learns from it which session has the address.
+func GroundTicket(homeKey *[32]byte, r Ref, a Address, owner ShardID) Ticket {
+	key := TicketKey(derive(homeKey[:], 'g', uint64(r.ID), uint64(a)))
+	return key.Ticket(r.Epoch, owner)
 }
 
 // SurrenderProof returns the secret that the owner of an epoch reveals only by surrendering it.

@@ -97,6 +97,7 @@ func newPacketLoop(cfg *Config, control *ControlLoop) (l *PacketLoop, err error)
 	}
 	random := session.NewRandom(cfg.Rand)
 	path := forward.Config{Self: self, Topology: t, Incarnation: random.Uint64() | 1, Radio: cfg.Socket, Mesh: links, Control: signals{l}, Describe: l.writeBeacon}
+	path.HomeKey = cfg.Credentials.HomeKey
 	_, _ = random.Read(path.CookieKey[:]) // ChaCha8 never fails
 	l.path = forward.New(path)
 	l.places.book = admission.NewBook(self, bookHost{l}, cfg.Flight)

@@ -22,6 +22,11 @@ const MaxGatewayOrigin = 1 << 28
 // Phone reports whether the origin is a phone.
 func (o *Origin) Phone() bool { return o.ID >= MaxGatewayOrigin }
 
+// Precedes reports whether a phone's origin is earlier than another epoch at the same address, which passes to sessions in the order of their IDs.
+func (o *Origin) Precedes(r session.Ref) bool {
+	return o.ID < uint64(r.ID) || o.ID == uint64(r.ID) && o.Epoch < r.Epoch
+}
+
 // Account returns what a phone's packet is billed to.
 func (o *Origin) Account() session.Account {
 	return session.Account{Session: session.ID(o.ID), Credit: o.Credit}

@@ -52,3 +52,23 @@ func TestAnEmergencyCallGoesRoundAnAnchorThatHasGone(t *testing.T) {
 		s.require(s.reaches(a, emergencyCall), "it does not reach the centre")
 	})
 }
+
+// Bug 1102.
+func TestAnEmergencyCallPassesAnAnchorThatHasLostTheGateways(t *testing.T) {
+	l := withDestinations(usual())
+	l.spareGateway, l.anyIngress = true, true
+	stage(t, "", 3, l, func(s scene) {
+		a := s.attached(planeA)
+		for _, g := range s.gateways {
+			s.afflict(s.gatewayTo(g, s.nodesOfCore(s.topology.AnchorOf(a.handset.address).Core())), trouble{cuts: 1})
+		}
+		s.run(5 * second)
+		s.send(a, nil, emergencyCall)
+		s.run(second)
+		s.require(s.reaches(a, emergencyCall), "it does not reach the centre")
+		s.handOver(planeB, a)
+		s.run(second)
+		s.require(s.reaches(a, emergencyCall), "it does not reach the centre after a handover")
+		s.require(!s.reaches(a, voiceFlow), "its other packets have passed")
+	})
+}
