@@ -162,6 +162,9 @@ func (s *server) lookUp(ctx context.Context, in *SubscriberPath) (admin.Subscrib
 	if err != nil {
 		return admin.SubscriberInfo{}, 0, invalid(err)
 	}
+	if !maySee(s.node.Topology(), tokenOf(ctx), in.IMSI) { // the guard saw only the request, which may have named a number
+		return admin.SubscriberInfo{}, 0, failure(admin.NoSubscriber)
+	}
 	return s.find(ctx, imsi)
 }
 

@@ -77,3 +77,19 @@ func TestAnAgreementsPlanCannotBeDeleted(t *testing.T) {
 	f.topology.Partners[0].AUSF = "https://ausf.acme.example"
 	expect(t, f.do(access.Admin, http.MethodDelete, "/v1/plans/visitors", ""), http.StatusConflict, "the agreement with acme")
 }
+
+// Bug 1240.
+func TestAPartnerFindsNoOtherNetworksSubscriberByItsNumber(t *testing.T) {
+	f, _, _ := withRoamer(t)
+	must(t, access.EditTokens(f.cfg.Dir, func(tokens *access.Tokens) error { return tokens.Bind("test-partner", []string{"999-70"}) }))
+	must(t, f.server.guard.audit.close())
+	var err error
+	f.server, err = newServer(f.cfg)
+	must(t, err)
+	body := fmt.Sprintf(`{"k":%q,"opc":%[1]q,"msisdn":"99970123456"}`, testKey)
+	expect(t, f.do(access.Admin, http.MethodPut, "/v1/subscribers/"+testIMSI, body), http.StatusOK, "")
+	for _, path := range []string{"/v1/subscribers?prefix=99970123456", "/v1/subscribers?prefix=99970123456&whole=true"} {
+		expect(t, f.do(access.Reader, http.MethodGet, path, ""), http.StatusOK, testIMSI)
+		expect(t, f.do(access.Partner, http.MethodGet, path, ""), http.StatusOK, `"subscribers":[]`)
+	}
+}
