@@ -1,9 +1,9 @@
 package charging
 
 import (
-	"bytes"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -13,31 +13,47 @@ import (
 	"time"
 )
 
-// obeyDefaultCRL refuses the certificates that libpq's default list revokes, if there is such a file.
+// crl is a list of revoked certificates. The successor of this type refuses lists of version 1, which `openssl ca` writes and libpq takes.
+type crl = pkix.CertificateList //nolint:staticcheck // see above
+
+// obeyDefaultCRL checks the server's chain against libpq's default list, if there is such a file.
+// Like libpq, it does so only where the chain is verified against a file of roots. No such attempt falls back to clear text.
 func (c *connection) obeyDefaultCRL() error {
 	path := filepath.Join(os.Getenv("HOME"), ".postgresql", "root.crl")
 	if found, _ := os.Stat(path); found == nil { // as for libpq, a home that a service may not enter has none
 		return nil
 	}
-	lists, err := readCRLs(path)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
 	for _, a := range c.attempts() {
-		if a.TLSConfig != nil {
-			a.TLSConfig.VerifyConnection = func(state tls.ConnectionState) error { return checkRevoked(path, lists, state.PeerCertificates) }
+		if !verifiesByRootFile(a.TLSConfig) {
+			continue
 		}
+		lists, err := readCRLs(path)
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+		a.TLSConfig.VerifyConnection = revocations{path, lists, a.TLSConfig.RootCAs}.check
 	}
 	return nil
 }
 
-func readCRLs(path string) (lists []*x509.RevocationList, err error) {
+func verifiesByRootFile(config *tls.Config) bool {
+	if config == nil || config.RootCAs == nil || config.InsecureSkipVerify && config.VerifyPeerCertificate == nil {
+		return false
+	}
+	system, _ := x509.SystemCertPool() // nil if there is none
+	return !config.RootCAs.Equal(system)
+}
+
+func readCRLs(path string) (lists []*crl, err error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
 	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
-		list, err := x509.ParseRevocationList(block.Bytes)
+		if block.Type != "X509 CRL" {
+			continue
+		}
+		list, err := x509.ParseDERCRL(block.Bytes) //nolint:staticcheck // see crl
 		if err != nil {
 			return nil, err
 		}
@@ -49,18 +65,68 @@ func readCRLs(path string) (lists []*x509.RevocationList, err error) {
 	return lists, nil
 }
 
-func checkRevoked(path string, lists []*x509.RevocationList, chain []*x509.Certificate) error {
-	for _, certificate := range chain {
-		names := func(e x509.RevocationListEntry) bool { return e.SerialNumber.Cmp(certificate.SerialNumber) == 0 }
-		for _, list := range lists {
-			switch {
-			case !bytes.Equal(list.RawIssuer, certificate.RawIssuer):
-			case slices.ContainsFunc(list.RevokedCertificateEntries, names):
-				return fmt.Errorf("%s revokes the certificate of %v", path, certificate.Subject)
-			case !list.NextUpdate.IsZero() && time.Now().After(list.NextUpdate):
-				return fmt.Errorf("%s has expired; get a later list from %v", path, list.Issuer)
+// revocations is the lists of one file, and the roots that they go with.
+type revocations struct {
+	path  string
+	lists []*crl
+	roots *x509.CertPool
+}
+
+// check goes by verified chains, since a server need not send an intermediate authority that the file of roots has.
+func (r revocations) check(state tls.ConnectionState) error {
+	options := x509.VerifyOptions{Roots: r.roots, Intermediates: x509.NewCertPool()}
+	for _, sent := range state.PeerCertificates[1:] {
+		options.Intermediates.AddCert(sent)
+	}
+	chains, err := state.PeerCertificates[0].Verify(options)
+	if err != nil {
+		return err
+	}
+	all := slices.Concat(chains...)
+	for i := 0; i < len(all); i++ {
+		if err := r.checkCertificate(all[i]); err != nil {
+			return err
+		}
+		for _, issuer := range issuersOf(*all[i], options) {
+			if !slices.ContainsFunc(all, issuer.Equal) {
+				all = append(all, issuer)
 			}
 		}
+	}
+	return nil
+}
+
+// issuersOf goes on where Verify ends a chain: at an intermediate authority that is among the roots.
+func issuersOf(certificate x509.Certificate, options x509.VerifyOptions) (issuers []*x509.Certificate) {
+	certificate.Raw = certificate.RawTBSCertificate // so that it is not itself found there
+	chains, _ := certificate.Verify(options)        // a true root has none
+	for _, chain := range chains {
+		issuers = append(issuers, chain[1:]...)
+	}
+	return issuers
+}
+
+// checkCertificate demands a current list from a certificate's issuer, and that none names it. The file is the user's own, and is trusted as its roots are.
+func (r revocations) checkCertificate(certificate *x509.Certificate) error {
+	names := func(e pkix.RevokedCertificate) bool { return e.SerialNumber.Cmp(certificate.SerialNumber) == 0 }
+	listed, current := false, false
+	for _, list := range r.lists {
+		var issuer pkix.Name
+		issuer.FillFromRDNSequence(&list.TBSCertList.Issuer)
+		if issuer.String() != certificate.Issuer.String() {
+			continue
+		}
+		if slices.ContainsFunc(list.TBSCertList.RevokedCertificates, names) {
+			return fmt.Errorf("%s revokes the certificate of %v", r.path, certificate.Subject)
+		}
+		listed = true
+		current = current || list.TBSCertList.NextUpdate.IsZero() || !list.HasExpired(time.Now())
+	}
+	switch {
+	case !listed:
+		return fmt.Errorf("%s has no list from %v", r.path, certificate.Issuer)
+	case !current:
+		return fmt.Errorf("%s has expired; get a later list from %v", r.path, certificate.Issuer)
 	}
 	return nil
 }

@@ -1,13 +1,16 @@
 package charging
 
 import (
-	"crypto"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"encoding/pem"
 	"fmt"
 	"math/big"
+	"net"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -18,38 +21,79 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// Bug 422.
+// issue returns a certificate for loopback that may issue others, under the one key of the test. A nil issuer makes it a root.
+func issue(t *testing.T, key ed25519.PrivateKey, name string, issuer *x509.Certificate) *x509.Certificate {
+	wanted := &x509.Certificate{
+		SerialNumber: new(big.Int).SetBytes([]byte(name)), Subject: pkix.Name{CommonName: name}, IPAddresses: []net.IP{{127, 0, 0, 1}},
+		NotAfter: time.Now().Add(time.Hour), IsCA: true, BasicConstraintsValid: true,
+	}
+	if issuer == nil {
+		issuer = wanted
+	}
+	der, err := x509.CreateCertificate(rand.Reader, wanted, issuer, key.Public(), key)
+	must(t, err)
+	certificate, err := x509.ParseCertificate(der)
+	must(t, err)
+	return certificate
+}
+
+func asPEM(kind string, der []byte) string {
+	return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
+}
+
+// Bugs 422, 1241 and 1242.
 func TestTheDefaultListOfRevokedCertificatesIsObeyed(t *testing.T) {
-	server := httptest.NewTLSServer(nil) // its certificate is its own issuer
+	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	root := issue(t, key, "root", nil)
+	upper := issue(t, key, "upper", root)
+	middle := issue(t, key, "middle", upper)
+	leaf := issue(t, key, "leaf", middle)
+	list := func(version int, issuer *x509.Certificate, lasts time.Duration, revoked ...*x509.Certificate) string {
+		var l crl
+		l.SignatureAlgorithm.Algorithm = asn1.ObjectIdentifier{1, 3, 101, 112} // Ed25519
+		body := &l.TBSCertList
+		body.Version, body.Signature, body.Issuer = version-1, l.SignatureAlgorithm, issuer.Subject.ToRDNSequence()
+		body.ThisUpdate, body.NextUpdate = time.Now().UTC(), time.Now().UTC().Add(lasts)
+		for _, c := range revoked {
+			body.RevokedCertificates = append(body.RevokedCertificates, pkix.RevokedCertificate{SerialNumber: c.SerialNumber, RevocationTime: body.ThisUpdate})
+		}
+		der, err := asn1.Marshal(l)
+		must(t, err)
+		return asPEM("X509 CRL", der)
+	}
+	server := httptest.NewUnstartedServer(nil)
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{{Certificate: [][]byte{leaf.Raw}, PrivateKey: key}}}
+	server.StartTLS()
 	defer server.Close()
-	issuer := *server.Certificate()
-	issuer.KeyUsage |= x509.KeyUsageCRLSign
-	home := t.TempDir()
-	t.Setenv("HOME", home)
-	must(t, os.Mkdir(filepath.Join(home, ".postgresql"), 0o700))
-	for want, c := range map[string]struct {
-		revoked *big.Int
-		lasts   time.Duration
-	}{
-		"revokes the certificate": {issuer.SerialNumber, time.Hour},
-		"has expired":             {big.NewInt(1), -time.Hour},
-		"<nil>":                   {big.NewInt(1), time.Hour},
+	dir := filepath.Join(t.TempDir(), ".postgresql")
+	t.Setenv("HOME", filepath.Dir(dir))
+	must(t, os.Mkdir(dir, 0o700))
+	roots := filepath.Join(dir, "root.crt")
+	must(t, os.WriteFile(roots, []byte(asPEM("CERTIFICATE", root.Raw)+asPEM("CERTIFICATE", upper.Raw)+asPEM("CERTIFICATE", middle.Raw)), 0o600))
+	const hour = time.Hour
+	for _, c := range []struct{ mode, lists, want string }{
+		{"verify-full", list(2, upper, hour) + list(2, middle, hour), "<nil>"},
+		{"verify-full", list(1, upper, hour) + list(1, middle, hour), "<nil>"},
+		{"verify-full", list(2, upper, hour, middle) + list(2, middle, hour), "revokes the certificate of CN=middle"},
+		{"verify-ca", list(1, upper, hour) + list(1, middle, hour, leaf), "revokes the certificate of CN=leaf"},
+		{"require", list(2, upper, hour) + list(2, middle, hour, leaf), "revokes the certificate of CN=leaf"},
+		{"require", list(2, upper, hour) + list(2, middle, -hour), "has expired"},
+		{"verify-full", list(2, upper, hour), "no list from CN=middle"},
+		{"prefer", list(2, middle, -hour), "<nil>"}, // its next attempt would be in clear text
+		{"verify-full", list(2, root, hour, upper) + list(2, upper, hour) + list(2, middle, hour), "revokes the certificate of CN=upper"},
 	} {
-		list, err := x509.CreateRevocationList(rand.Reader, &x509.RevocationList{
-			Number: big.NewInt(1), ThisUpdate: issuer.NotBefore, NextUpdate: time.Now().Add(c.lasts),
-			RevokedCertificateEntries: []x509.RevocationListEntry{{SerialNumber: c.revoked, RevocationTime: time.Now()}},
-		}, &issuer, server.TLS.Certificates[0].PrivateKey.(crypto.Signer))
+		must(t, os.WriteFile(filepath.Join(dir, "root.crl"), []byte(list(2, root, hour)+c.lists), 0o600))
+		config, err := pgconn.ParseConfig("postgres://billing@127.0.0.1/billing?sslrootcert=" + roots + "&sslmode=" + c.mode)
 		must(t, err)
-		must(t, os.WriteFile(filepath.Join(home, ".postgresql", "root.crl"), pem.EncodeToMemory(&pem.Block{Type: "X509 CRL", Bytes: list}), 0o600))
-		config, err := pgconn.ParseConfig("postgres://billing@127.0.0.1/billing?sslmode=require")
-		must(t, err)
-		must(t, obeyLibpq(config))
-		conn, err := tls.Dial("tcp", server.Listener.Addr().String(), config.TLSConfig)
+		var conn *tls.Conn
+		if err = obeyLibpq(config); err == nil {
+			conn, err = tls.Dial("tcp", server.Listener.Addr().String(), config.TLSConfig)
+		}
 		if err == nil {
 			must(t, conn.Close())
 		}
-		if !strings.Contains(fmt.Sprint(err), want) {
-			t.Errorf("got %v, want %s", err, want)
+		if !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("%s: got %v, want %s", c.mode, err, c.want)
 		}
 	}
 }

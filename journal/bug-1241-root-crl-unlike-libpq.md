@@ -1,0 +1,13 @@
+# Bugs 1241 and 1242: `billing load` read `root.crl` otherwise than libpq
+
+**Found by** a model that tested the operator's tools from outside, with psql as its judge. They came with, or were left by, the fix of [bug 422](bug-422-libpq-settings-ignored.md).
+
+| how it showed | cause | fix |
+|---|---|---|
+| With no `sslmode` and an expired list, the records went in clear text. | The list failed an attempt that verified nothing, and pgx took its next. | The list applies only where a file of roots is verified against, and that has no attempt in clear text. |
+| An intermediate authority in `root.crt` that the list revoked was accepted. | Only the certificates that the server sent were checked. | The verified chains are, and each issuer must have a list. |
+| A list of version 1 stopped every run. | Go's present parser refuses it. | Its earlier parser, which is deprecated and still kept, takes both. |
+
+**What differs still.** A list's signature is not checked: whoever can write `root.crl` can write `root.crt`.
+
+**Test.** `TestTheDefaultListOfRevokedCertificatesIsObeyed`. It used to demand a refusal under `sslmode=require` with no roots, where libpq and 0.6.0 connect, and where an impostor needs no revoked certificate.
