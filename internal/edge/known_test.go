@@ -9,8 +9,6 @@ import (
 
 	"baton/internal/base/known"
 	"baton/internal/model/federation"
-	"baton/internal/model/federation/federationtest"
-	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
@@ -65,22 +63,4 @@ func TestASilentUEIsToldOfItsDeletionThoughOneDatagramIsLost(t *testing.T) {
 		}
 	}
 	known.Bug(t, 1050, wrong)
-}
-
-func TestAnEmergencyCallGoesRoundAnAnchorThatHasLostTheGateway(t *testing.T) {
-	r := newRigOf(t, rigFile(2, federation.Access{}, federationtest.Other.Core(), netip.PrefixFrom(farEnd, 32)), nil)
-	anchor := r.Topology.GroundShards[1]
-	p := r.switchOn(r.provisioned(1, admin.Subscriber{Anchor: anchor.Core()})[0], r.a1)
-	r.dialEmergency(p, r.a1)
-	r.ping(p)
-	a, b := r.Topology.Node(anchor.Node(0)).Address, r.Topology.Node(r.Topology.GatewayNodes(session.AddressOf(farEnd))[0]).Address
-	r.Drop = func(from, to netip.AddrPort) bool { return from == a && to == b || from == b && to == a }
-	r.wait(10 * second)
-	defer r.call(p)()
-	r.wait(20 * second)
-	var wrong error
-	if len(p.up.heard) == 1 {
-		wrong = errors.New("none of its frames has reached the centre in 20 s")
-	}
-	known.Bug(t, 1102, wrong)
 }

@@ -24,7 +24,7 @@ import (
 // passedOn is the Hops of a frame that one ground shard passes to another, on its way to or from a gateway.
 const passedOn = 1
 
-// detourLasts is how long after its last uplink a caller can be called back. A core that has lost the caller's home serves it for about as long.
+// detourLasts is how long after its last claim a caller can be called back. A core that has lost the caller's home serves it for about as long.
 const detourLasts = time.Minute
 
 // detours has at most one route for each address of the pools.
@@ -52,6 +52,9 @@ func (p *Path) hasLostAnchorOf(a session.Address) bool {
 // claimDetour takes a serving core's ticket for an address whose anchor is away.
 func (p *Path) claimDetour(from session.ShardID, f *frame.Frame) {
 	if !p.links.Topology.Is(p.links.Self.Core(), federation.Ground) || f.Ticket == (session.Ticket{}) || !p.hasLostAnchorOf(f.Address) {
+		return
+	}
+	if f.Target != p.links.Self.Shard() && !p.detours.byAddress[f.Address].lasts(p.links.Now) { // a handover moves a detour, and opens none
 		return
 	}
 	ref := session.Ref{ID: session.ID(f.Origin.ID), Epoch: f.Origin.Epoch}

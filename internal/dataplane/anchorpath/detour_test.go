@@ -49,7 +49,7 @@ func ticketOf(r session.Ref, owner session.ShardID) session.Ticket {
 }
 
 func (r *detourRig) claim(from session.ShardID, as session.Ref, ticket session.Ticket) {
-	r.Frame(from.Node(0), &frame.Frame{Kind: frame.Claim, Origin: originOf(as), Address: pathtest.Address(0), Ticket: ticket})
+	r.Frame(from.Node(0), &frame.Frame{Kind: frame.Claim, Origin: originOf(as), Address: pathtest.Address(0), Ticket: ticket, Target: secondGround})
 }
 
 // offer returns the shard that a packet is sent on to, or zero.

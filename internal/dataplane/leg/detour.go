@@ -23,10 +23,18 @@ func (l *Links) MayDetour(p *frame.Packet, far session.Address) bool {
 
 // AnchorFor returns the ground shard for a packet between a phone and a far address. That is the phone's anchor, unless the packet takes a detour.
 func (l *Links) AnchorFor(anchor session.ShardID, p *frame.Packet, far session.Address) session.ShardID {
-	if !l.MayDetour(p, far) || l.Hears(anchor) || !l.Topology.AtLevel(level.V5) {
+	if !l.MayDetour(p, far) {
 		return anchor
 	}
-	return cmp.Or(l.GroundAfter(0, anchor), anchor)
+	return cmp.Or(l.DetourOf(anchor), anchor)
+}
+
+// DetourOf returns the ground shard that takes an anchor's emergency packets in its place, or zero if none does.
+func (l *Links) DetourOf(anchor session.ShardID) session.ShardID {
+	if len(l.Topology.Destinations.Emergency) == 0 || l.Hears(anchor) || !l.Topology.AtLevel(level.V5) {
+		return 0
+	}
+	return l.GroundAfter(0, anchor)
 }
 
 // GroundAfter returns the lowest ground shard above after that is heard, leaving one out. It is zero if there is none.

@@ -32,9 +32,10 @@ func (p *Path) claim(b *bearer, target session.ShardID) {
 		}
 	}
 	p.links.SendToAll(p.secondAnchor(b), &f)
+	p.links.SendToAll(p.links.DetourOf(b.anchor), &f) // an emergency caller may only be listening
 }
 
-// claimDetour precedes each packet that takes a detour. It shows the ticket to every replica of that ground shard, since any
+// claimDetour goes with each packet that takes a detour, either way. It shows the ticket to every replica of that ground shard, since any
 // may get the downlink, and repeats that for one that has missed it or restarted.
 func (p *Path) claimDetour(b *bearer, by session.ShardID) {
 	x := b.exemptState()
@@ -43,7 +44,7 @@ func (p *Path) claimDetour(b *bearer, by session.ShardID) {
 	}
 	x.detour, x.claimedAt = by, p.now()
 	f := p.claimOf(b)
-	f.Ticket = b.Ticket
+	f.Ticket, f.Target = b.Ticket, by
 	p.links.SendToAll(by, &f)
 }
 

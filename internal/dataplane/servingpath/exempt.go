@@ -89,6 +89,10 @@ func (p *Path) deliverExempt(b *bearer, in *flow.Inbound, f *frame.Frame) {
 		t.voiceAt = p.now()
 	}
 	t.earnNote()
+	by := p.links.AnchorFor(b.anchor, &f.Packet, f.Packet.Source)
+	if by != b.anchor {
+		p.claimDetour(b, by)
+	}
 	if p.seal(b, withoutMark(f)) {
 		p.counts.Add(stats.Downlink)
 	}

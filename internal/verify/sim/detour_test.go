@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 )
 
 // Bug 910.
@@ -71,4 +72,38 @@ func TestAnEmergencyCallPassesAnAnchorThatHasLostTheGateways(t *testing.T) {
 		s.require(s.reaches(a, emergencyCall), "it does not reach the centre after a handover")
 		s.require(!s.reaches(a, voiceFlow), "its other packets have passed")
 	})
+}
+
+// Bug 1225.
+func TestACallerWhoOnlyListensIsFollowedOnItsDetour(t *testing.T) {
+	for name, meanwhile := range map[string]func(scene, *subscriber){
+		"it is handed over": func(s scene, a *subscriber) {
+			s.move(a, 2*second, planeB)
+			s.servedBy(a, planeB, 5*second)
+		},
+		"it listens for over a minute": func(s scene, a *subscriber) {
+			for range 35 {
+				s.send(nil, a, emergencyCall)
+				s.run(2 * second)
+			}
+		},
+	} {
+		stage(t, name, 2, withDestinations(usual()), func(s scene) {
+			a := s.provisioned(planeA)
+			ask(s.world, a.home, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: a.sim.IMSI, KeepKeys: true, Anchor: otherGround}}})
+			a.handset.attach()
+			s.servedBy(a, planeA, 5*second)
+			s.isolate(otherGround)
+			s.run(5 * second)
+			talk := s.converse(a, nil, emergencyCall)
+			s.run(2 * second)
+			s.hush(talk)
+			meanwhile(s, a)
+			s.run(5 * second)
+			since := s.now
+			s.send(nil, a, emergencyCall)
+			s.run(second)
+			s.require(s.heardBytes(nil, a, since) > 0, "it does not hear the centre")
+		})
+	}
 }
