@@ -7,7 +7,6 @@ import (
 	"github.com/tidwall/btree"
 
 	"baton/internal/base/wire"
-	"baton/internal/history/event"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -131,7 +130,7 @@ func (al *allowances) expireBundles() {
 		row, sub := al.subscribers.find(session.IMSIOfKey(first.imsi))
 		before := al.profiles.of(sub)
 		unused := al.expireBundle(sub)
-		al.note(sub, event.Event{Kind: event.Expired, Bytes: unused})
+		al.noteExpiry(sub, first.unix, unused)
 		al.profiles.reprofile(row, before)
 	}
 }

@@ -1,6 +1,8 @@
 package home
 
 import (
+	"cmp"
+
 	"baton/internal/history/event"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -14,7 +16,7 @@ func (en *env) SetHistory(r event.Recorder) { en.history = r }
 
 func (en *env) note(sub *subscriber, e event.Event) {
 	if en.history != nil {
-		e.IMSI, e.UnixMs = sub.imsi, en.unixMs
+		e.IMSI, e.UnixMs = sub.imsi, cmp.Or(e.UnixMs, en.unixMs)
 		en.history.Record(e)
 	}
 }
@@ -40,6 +42,15 @@ func (pv *provisioning) noteChange(sub *subscriber, ch *admin.Change) {
 	if ch.Action == admin.SetPlan || ch.Action == admin.SetBalance || ch.Action == admin.SetPostpaid {
 		pv.profiles.noteSlowed(sub)
 	}
+}
+
+// noteExpiry dates a bundle's end by its expiry, which no other of the subscriber's has. One entry may end several.
+func (en *env) noteExpiry(sub *subscriber, expiredUnix int64, unused uint64) {
+	e := event.Event{Kind: event.Expired, Bytes: unused}
+	if en.AtLevel(level.V5) {
+		e.UnixMs = expiredUnix * 1000
+	}
+	en.note(sub, e)
 }
 
 // noteSlowed follows a change that may have left a subscriber slowed by its plan.
