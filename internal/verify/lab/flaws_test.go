@@ -28,6 +28,7 @@ func TestTheCheckerNamesThePromiseThatEachFlawBreaks(t *testing.T) {
 		"revocation":    {flaw.Revocation, "revocation"},
 		"text_repeats":  {flaw.TextRepeats, "texts_once_in_order"},
 
+		"late_owner with nr":   {flaw.Fencing, "stale_rejected"},
 		"lease_expiry with nr": {flaw.LeaseExpiry, "cut_off"},
 		"revocation with nr":   {flaw.Revocation, "revocation"},
 	} {
