@@ -1,11 +1,35 @@
-# Bug 1116: a text out of order that ends like the last is spliced (open)
+# Bug 1116: a text out of order that ended like the last was spliced
 
 **Found by** a model that tried to break the fixes of texts on real processes.
 
 **How it showed.** Three texts under one reference came as A1 A2, A2 B1, C2 C1. The phone got B1 C2, which was reported as delivered.
 
-**Cause.** The fix of [bug 870](bug-870-repeated-segment.md) takes the second A2 for a repeat. The first five segments are exactly what a client in order sends if it repeats A2, and then B1 C2 is right. So no rule on order and content serves both.
+**Cause.** The fix of [bug 870](bug-870-repeated-segment.md) took the second A2 for a repeat. The first five segments are exactly what a client in order sends if it repeats A2, and then B1 C2 is right. So no rule on order and content serves both.
 
-**Tries.** Only texts that came in order now make a segment suspect, which spares a sender that never keeps order. Failing both readings was tried on paper: C1 is left, and the next text out of order completes it. The fix stays, since the old fault needed only a reconnection, where this needs a change of order and an equal ending. The SMPP server could say which segments follow a reconnection; that has not been tried.
+**Fix.** A client repeats only what it has had no answer to, and the SMPP server knows what that can be: the connection has ended with no unbind, or has been silent since a new one opened, or the answer took a second. It marks each segment that is like an earlier one as new, or as a likely repeat (`smpp/repeats.go`).
+The home trusts a new one. A likely repeat completes no text if its sender has kept order and has begun none. Otherwise it completes one only if no other segment takes its place within 4 s. With no mark, as from a UE or just after the server's restart, the rule of bug 870 stands.
 
-**Test.** `TestATextOutOfOrderMayEndLikeTheLastInOrder`.
+| option | verdict |
+|---|---|
+| Fail both readings | C1 is left, and the next text out of order completes it. |
+| Give the home a number for each connection, and keep nothing in the server | A client that deals its segments over two connections still looks as if it had reconnected. |
+| Keep both readings, and deliver the one that leaves nothing over when the sender pauses | A sender that pauses within a text is spliced, and every text under the reference waits. |
+| Mark all that a broken connection had carried | Senders in order, with texts alike, lost a text in 251 runs of 1,000. So the server also goes by what a client has sent since. |
+| Put the mark in the request's body | A node of 0.6.0 refuses an unknown key. It is in the query. |
+
+**Runs.** A random client sends 12 texts under one reference, over 1 or 3 connections. It may shuffle segments, keep half of them from the last text, and break after a sixth of them. Runs with a wrong or missing text, with no pause between texts:
+
+| client | no marks, of 200 | marks, of 3,000 |
+|---|---|---|
+| In order, with anything else | 0 | 0 |
+| Shuffled, and alike | 72 | 0 |
+| Shuffled, with breaks | 80 | 0 |
+| Shuffled, alike, with breaks | 115 | 229 |
+
+On real processes the cases of 870, 965, 1116 and 1117 were right three times each, and so were their controls.
+
+**What is left (open).** The last row. After A1 A2 and a break, A2 B1 C2 is either a repeat and the text B1 C2, or the text B1 A2 and the start of a third. Both clients send the same bytes over the same connections at the same times, and each has another right answer. SMPP has no field that tells them apart.
+
+**Cost.** The server remembers the last 32 segments of 16,384 references. A segment like one on another open connection waits 50 ms, in case that has just ended. Level 5.
+
+**Tests.** `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat`, `TestSegmentsAreJoinedInRandomOrdersAndWithRepeats`, and for what is left `TestTextsThatShareASegmentAreJoinedAcrossABreak`.

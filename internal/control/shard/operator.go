@@ -147,8 +147,11 @@ func (s *Shard) propose(op *operation, once *admin.Once, change wire.Coder) {
 	op.name = op.id
 	_, isClaim := change.(*admin.Claim)
 	grant, isGrant := change.(*admin.GrantApplication)
+	texts, isTexts := change.(*admin.SendTexts)
 	switch part, isPart := change.(*admin.Part); {
 	case !op.keyed:
+	case isTexts:
+		op.name = nameOf(once.Key, admin.Changes.Append(nil, &admin.SendTexts{Application: texts.Application, Parts: texts.Parts}))
 	case isGrant:
 		op.name = nameOf(once.Key, admin.Changes.Append(nil, &admin.GrantApplication{Application: grant.Application, Round: grant.Round}))
 	case isPart:
@@ -163,7 +166,9 @@ func (s *Shard) propose(op *operation, once *admin.Once, change wire.Coder) {
 		s.lead.home.VetVector(s.now, vector)
 		op.request = admin.Changes.Append(nil, vector)
 	}
-	texts, isTexts := change.(*admin.SendTexts)
+	if isTexts {
+		op.request = admin.Changes.AppendAs(uint8(s.lead.level), nil, texts)
+	}
 	switch {
 	case len(op.request) > MaxRequestBytes:
 		s.answer(op.origin, op.id, admin.Refusal{Reason: fmt.Sprintf("the request takes %d bytes in the log; the most is %d", len(op.request), MaxRequestBytes)})

@@ -83,6 +83,16 @@ type SendTexts struct {
 	Parts       []OutsidePart
 	// Refusal has the leader refuse the request, unless it repeats one that was carried out. It is never logged, and needs level 5.
 	Refusal string
+	// Repeats is empty, or has one for each part. It is logged from level 5 on, and is no part of what names the request under its key.
+	Repeats []text.Repeat
+}
+
+// RepeatOf returns what is known of the part at that place.
+func (r *SendTexts) RepeatOf(i int) text.Repeat {
+	if i >= len(r.Repeats) {
+		return text.UnknownRepeat
+	}
+	return r.Repeats[i]
 }
 
 // OutsidePart is an application's part. The home gives it its label.
@@ -239,6 +249,9 @@ func (r *SendTexts) Code(c *wire.Codec) {
 		p.Part.Code(c)
 		c.Bool(&p.Whole)
 	})
+	if c.Reading() && c.More() || len(r.Repeats) > 0 && c.Since(5) {
+		wire.Ints(c, &r.Repeats)
+	}
 }
 
 // Code implements wire.Coder.

@@ -16,7 +16,7 @@ import (
 
 // pipes returns a way to bind to one server with no sockets.
 func pipes(t *testing.T, api API) (bind func(command uint32) esme) {
-	s := &Server{API: api, Application: "shore", Password: "secret", Log: log.New(io.Discard, "", 0), reading: make(chan *cursor, 1)}
+	s := &Server{API: api, Application: "shore", Password: "secret", Log: log.New(io.Discard, "", 0), reading: make(chan *cursor, 1), history: newHistory()}
 	s.reading <- &cursor{}
 	return func(command uint32) esme {
 		near, far := net.Pipe()

@@ -50,13 +50,15 @@ type Server struct {
 	// reading holds the inbox's cursor while no connection is delivering. One delivers at a time, which keeps the order.
 	reading chan *cursor
 	// saving has a channel for each batch of submit_sm that the home may have, which is closed once the batch has been answered.
-	saving sync.Map
+	saving  sync.Map
+	history *history
 }
 
 // Serve takes connections until ctx ends, and then closes the listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	s.reading = make(chan *cursor, 1)
 	s.reading <- &cursor{}
+	s.history = newHistory()
 	listener = netutil.LimitListener(listener, maxConnections)
 	ctx, cancel := context.WithCancel(ctx)
 	var sessions sync.WaitGroup
@@ -76,7 +78,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 func (s *Server) serveConn(ctx context.Context, conn net.Conn) {
-	c := &session{Server: s, conn: conn, submits: make(chan *pdu, batchTexts), answers: make(chan *pdu, window)}
+	c := &session{Server: s, conn: conn, submits: make(chan request, batchTexts), answers: make(chan *pdu, window)}
 	s.Log.Printf("%v has gone: %v", conn.RemoteAddr(), c.run(ctx))
 }
 
@@ -85,14 +87,22 @@ type session struct {
 	*Server
 	conn    net.Conn
 	writing sync.Mutex
-	submits chan *pdu // to save, in order
-	answers chan *pdu // to deliver_sm
+	known   *connection
+	submits chan request // to save, in order
+	answers chan *pdu    // to deliver_sm
+}
+
+// request is a submit_sm or an unbind.
+type request struct {
+	*pdu
+	cameAt time.Time
 }
 
 var errUnbound = errors.New("it has unbound")
 
 func (c *session) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
+	c.known = &connection{openedAt: time.Now(), ended: ctx.Done()}
 	context.AfterFunc(ctx, func() { _ = c.conn.Close() }) // nothing is left to say
 	group.Go(func() error {
 		in, bound := bufio.NewReader(c.conn), uint32(0)
@@ -105,6 +115,8 @@ func (c *session) run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
+			now := time.Now()
+			c.history.heard(c.known, now)
 			switch {
 			case bound == 0 && isBind(p.command):
 				bound, err = p.command, c.bind(p)
@@ -115,7 +127,7 @@ func (c *session) run(ctx context.Context) error {
 					group.Go(func() error { return c.deliver(ctx) })
 				}
 			case bound != 0 && (p.command == unbind || p.command == submitSM && bound != bindReceiver):
-				err = pass(ctx, c.submits, p)
+				err = pass(ctx, c.submits, request{p, now})
 			default:
 				err = c.answerOther(p)
 			}
@@ -134,7 +146,7 @@ func isBind(command uint32) bool {
 	return command == bindReceiver || command == bindTransmitter || command == bindTransceiver
 }
 
-func pass(ctx context.Context, to chan<- *pdu, p *pdu) error {
+func pass(ctx context.Context, to chan<- request, p request) error {
 	select {
 	case to <- p:
 		return nil

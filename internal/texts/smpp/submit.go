@@ -17,7 +17,7 @@ const batchTexts = 128
 // save hands texts to the home one request at a time, so they keep the order of the connection. An unbind waits its turn among them.
 func (c *session) save(ctx context.Context) error {
 	for {
-		var batch []*pdu
+		var batch []request
 		select {
 		case <-ctx.Done():
 			return ctx.Err()
@@ -27,21 +27,7 @@ func (c *session) save(ctx context.Context) error {
 		for len(batch) < batchTexts && len(c.submits) > 0 && batch[len(batch)-1].command != unbind {
 			batch = append(batch, <-c.submits)
 		}
-		var texts []model.Text
-		var answers, awaited []*pdu
-		for _, p := range batch {
-			answer := p.answer(statusOK, nil)
-			answers = append(answers, answer)
-			if p.command == unbind {
-				continue
-			}
-			var t model.Text
-			t, answer.status = textOf(p.body, time.Now())
-			if answer.status == statusOK {
-				texts, awaited = append(texts, t), append(awaited, answer)
-			}
-		}
-		if err := c.sendAndAnswer(ctx, texts, awaited, answers); err != nil {
+		if err := c.sendAndAnswer(ctx, batch); err != nil {
 			return err
 		}
 		if batch[len(batch)-1].command == unbind {
@@ -50,10 +36,42 @@ func (c *session) save(ctx context.Context) error {
 	}
 }
 
+// submission is a well-formed submit_sm.
+type submission struct {
+	text    model.Text
+	segment *segment // nil for a whole text
+	answer  *pdu
+}
+
+// read returns an answer for each request, and the submissions whose answers the home has yet to decide.
+func (c *session) read(batch []request) (answers []*pdu, submissions []submission) {
+	for _, p := range batch {
+		s := submission{answer: p.answer(statusOK, nil)}
+		answers = append(answers, s.answer)
+		if p.command == unbind {
+			continue
+		}
+		s.text, s.answer.status = textOf(p.body, time.Now())
+		if s.answer.status != statusOK {
+			continue
+		}
+		s.segment = segmentOf(&s.text, c.known, p.cameAt)
+		if s.segment != nil {
+			if c.history.hingesOnAnother(s.segment) {
+				time.Sleep(time.Until(p.cameAt.Add(closeLag)))
+			}
+			s.text.Segment.Repeat = c.history.add(s.segment)
+		}
+		submissions = append(submissions, s)
+	}
+	return answers, submissions
+}
+
 // readGrace is for how long a client that does not read its answers holds up the receipts of the others.
 const readGrace = time.Second
 
-func (c *session) sendAndAnswer(ctx context.Context, texts []model.Text, awaited, answers []*pdu) error {
+func (c *session) sendAndAnswer(ctx context.Context, batch []request) error {
+	answers, submissions := c.read(batch)
 	answered := make(chan struct{})
 	c.saving.Store(answered, nil)
 	release := sync.OnceFunc(func() {
@@ -61,11 +79,27 @@ func (c *session) sendAndAnswer(ctx context.Context, texts []model.Text, awaited
 		close(answered)
 	})
 	defer release()
-	if err := c.send(ctx, texts, awaited); err != nil {
+	if err := c.send(ctx, submissions); err != nil {
 		return err
 	}
+	for _, s := range submissions {
+		if s.segment != nil {
+			c.history.decided(s.segment, s.answer.status == statusOK, time.Now())
+		}
+	}
+	if batch[len(batch)-1].command == unbind {
+		c.history.unbound(c.known)
+	}
 	defer time.AfterFunc(readGrace, release).Stop()
-	return c.write(answers...)
+	if err := c.write(answers...); err != nil {
+		return err
+	}
+	for _, s := range submissions {
+		if s.segment != nil {
+			c.history.answered(s.segment, time.Now())
+		}
+	}
+	return nil
 }
 
 // awaitSubmits waits for the answers to the submit_sm that are being saved, on any connection. A client drops a receipt whose id it has yet to be given.
@@ -76,13 +110,18 @@ func (s *Server) awaitSubmits() {
 }
 
 // send fills in each text's answer. SMPP has no answer for a text that may have been saved, so that is an error, which ends the connection.
-func (c *session) send(ctx context.Context, texts []model.Text, answers []*pdu) error {
-	if len(texts) == 0 {
+func (c *session) send(ctx context.Context, submissions []submission) error {
+	if len(submissions) == 0 {
 		return nil
+	}
+	texts, hasSegments := make([]model.Text, len(submissions)), false
+	for i, s := range submissions {
+		texts[i] = s.text
+		hasSegments = hasSegments || s.segment != nil
 	}
 	ids, err := c.API.SendTexts(ctx, c.Application, texts)
 	for i, id := range ids {
-		answers[i].body = appendString(nil, id)
+		submissions[i].answer.body = appendString(nil, id)
 	}
 	refusal, refused := errors.AsType[*client.Error](err)
 	if !refused {
@@ -92,15 +131,15 @@ func (c *session) send(ctx context.Context, texts []model.Text, answers []*pdu) 
 	switch half := len(texts) / 2; {
 	case why == statusOK:
 		return err
-	case why == queueFull || half == 0:
-		for _, answer := range answers {
-			answer.status = why
+	case why == queueFull && !hasSegments || half == 0: // a home may have room only for the segments that it awaits
+		for _, s := range submissions {
+			s.answer.status = why
 		}
 		return nil
 	default: // one has spoiled it for the others
-		if err := c.send(ctx, texts[:half], answers[:half]); err != nil {
+		if err := c.send(ctx, submissions[:half]); err != nil {
 			return err
 		}
-		return c.send(ctx, texts[half:], answers[half:])
+		return c.send(ctx, submissions[half:])
 	}
 }

@@ -13,7 +13,11 @@ import (
 	"baton/internal/texts/text"
 )
 
-const maxApplications = 1024
+const (
+	maxApplications = 1024
+	// maxReservedBytes is where an application may begin no more texts in segments. The rest of MaxBytes is more than one request can reserve.
+	maxReservedBytes = MaxBytes * 7 / 8
+)
 
 // applications is the table that the first home keeps.
 type applications struct {
@@ -110,7 +114,7 @@ func (s *State) sendTexts(r *admin.SendTexts) (*admin.TextsSaved, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case s.full():
+	case !s.hasRoomFor(sender, r.Parts):
 		return &admin.TextsSaved{Refusal: text.Congested}, nil
 	case len(s.waitingFor(sender)) >= MaxOutsideLetters: // its reports would find no room
 		return &admin.TextsSaved{Refusal: text.MailboxFull}, nil
@@ -126,17 +130,33 @@ func (s *State) sendTexts(r *admin.SendTexts) (*admin.TextsSaved, error) {
 			part.Part.Label = string(binary.BigEndian.AppendUint64(nil, saved.First+uint64(i)))
 		}
 		if !in.Whole {
-			s.join(sender, a, &part)
+			s.join(sender, a, &part, r.RepeatOf(i))
 			continue
 		}
 		whole = append(whole, part)
 		if len(whole) == int(in.Part.Count) {
-			s.admit(sender, whole)
+			s.admitInTurn(sender, a, whole)
 			whole = whole[:0]
 		}
 	}
 	s.tidy(sender, a)
 	return saved, nil
+}
+
+// hasRoomFor keeps room for the segments that an application's unfinished texts lack. Beginnings would otherwise fill the home, and shut out their own endings.
+func (s *State) hasRoomFor(sender text.Party, parts []admin.OutsidePart) bool {
+	a, found := s.accounts.Get(sender)
+	switch {
+	case s.full():
+		return false
+	case !s.atLevel(level.V5) || !found || a.unfinished == nil || s.bytes+a.joins.reserved < maxReservedBytes:
+		return true
+	}
+	return !slices.ContainsFunc(parts, func(p admin.OutsidePart) bool {
+		segment := arrival{Handed: text.Handed{Part: p.Part}, from: p.From}
+		_, awaited := a.joins.byKey.Get(segment.joinKey())
+		return !awaited && !p.Whole && p.Part.Count > 1
+	})
 }
 
 // checkParts also gives each part a sender.

@@ -203,16 +203,56 @@ func TestATextBetweenApplicationsMakesAChargingRecord(t *testing.T) {
 	known.Bug(t, 949, wrong)
 }
 
-// The first five are also what a sender in order gives, if it repeats A2.
-func TestATextOutOfOrderMayEndLikeTheLastInOrder(t *testing.T) {
-	h := newShop(t)
-	for body := range strings.FieldsSeq("A1 A2 A2 B1 C2 C1") {
+// sendSegments has the shop send Bob halves of texts. A segment's body ends in its number.
+func (h *homes) sendSegments(bodies string) {
+	for body := range strings.FieldsSeq(bodies) {
 		h.send(text.Part{Count: 2, Index: body[1] - '1', Body: body})
 	}
-	h.run(time.Second)
-	var wrong error
-	if second := h.b.waitingFor(text.Subscriber(imsi(bob)))[1].Body; second != "B1A2" {
-		wrong = fmt.Errorf("%s is delivered", second)
+}
+
+// Bug 1270.
+func TestAnEndingThatLevel4LeftOverSplicesNoTexts(t *testing.T) {
+	h := newShop(t)
+	h.level = level.At(level.V4)
+	h.sendSegments("A1 A2 A2")
+	h.level = level.At(level.V5)
+	h.sendSegments("B1 B2 C1 C2")
+	h.b.requireMailbox(bob, "A1A2", "B1B2", "C1C2")
+}
+
+func TestATextOutOfOrderIsJoinedAcrossAnUpgrade(t *testing.T) {
+	for _, followed := range []bool{false, true} {
+		h, want := newShop(t), []string{"A1A2"}
+		h.level = level.At(level.V4)
+		h.send(text.Part{Group: 1, Count: 2, Body: "older"})
+		h.sendSegments("A2")
+		h.level = level.At(level.V5)
+		h.sendSegments("A1")
+		if followed {
+			h.send(text.Part{Count: 1, Body: "next"})
+			want = append(want, "next")
+		}
+		h.run(doubtWait)
+		h.b.requireMailbox(bob, want...)
 	}
-	known.Bug(t, 1116, wrong)
+}
+
+// Bug 1271. The home's other texts are left out, but for their weight.
+func TestAHomeKeepsRoomForTheEndingsOfTextsThatItHasLetBegin(t *testing.T) {
+	h := newShop(t)
+	h.a.bytes = maxReservedBytes - 1<<20
+	isSaved := func(n int, index uint8) bool {
+		part := text.Part{To: text.Address(fmt.Sprint(n)), Index: index, Count: 3, Body: strings.Repeat("€", 153)}
+		saved, err := h.a.sendTexts(&admin.SendTexts{Application: shop, Parts: []admin.OutsidePart{{Part: part}}})
+		return err == nil && saved.Refusal == 0
+	}
+	begun := 0
+	for isSaved(begun, 0) {
+		begun++
+	}
+	for n := range max(begun, 1) {
+		if !isSaved(n, 1) || !isSaved(n, 2) {
+			t.Fatalf("text %d of %d cannot be finished", n, begun)
+		}
+	}
 }

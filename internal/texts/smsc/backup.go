@@ -93,7 +93,7 @@ func (p *page) addSender(from, at admin.SaveTexts, a *account) bool {
 	}
 	a.joins.byKey.Ascend(at.Join, func(key string, j *join) bool {
 		var one account
-		one.unfinish().joins.begin(key).parts = j.parts
+		one.unfinish().joins.put(&join{key: key, parts: j.parts})
 		at.Join = key
 		return p.addAccount(at, &one)
 	})
@@ -225,7 +225,7 @@ func (s *State) dropJoins(passed []text.Text) {
 			continue
 		}
 		for _, j := range a.joins.byAge.Values() {
-			if firsts[sender][j.parts[0].id()] {
+			if slices.ContainsFunc(j.parts, func(part arrival) bool { return firsts[sender][part.id()] }) { // a stray may have come before it
 				s.endJoin(a, j)
 			}
 		}
@@ -282,6 +282,6 @@ func (s *State) loadSender(a *account, kept *admin.KeptTexts) {
 		if had, found := a.unfinish().joins.byKey.Get(key); found {
 			s.endJoin(a, had)
 		}
-		a.joins.begin(key).parts = j.parts
+		a.joins.put(&join{key: key, parts: j.parts})
 	}
 }

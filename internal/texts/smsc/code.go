@@ -93,7 +93,7 @@ func (a *account) Code(c *wire.Codec) {
 		wire.Int(c, &a.generation)
 		wire.Int(c, &a.lossSeen)
 		wire.List(c, &a.recent, (*submission).code)
-		wire.List(c, &a.joined, func(d *digests, c *wire.Codec) { wire.Ints(c, (*[]uint32)(d)) })
+		wire.List(c, &a.joined, (*joinedText).code)
 	}
 	if wire.Optional(c, &a.unfinished) {
 		codeArrivals(&a.early, c)
@@ -108,7 +108,7 @@ func codeArrivals(list *[]arrival, c *wire.Codec) {
 		a.from.Code(c)
 		wire.Int(c, &a.until)
 		if c.Since(5) {
-			c.Bool(&a.suspect)
+			wire.Int(c, &a.standing)
 		}
 	})
 }

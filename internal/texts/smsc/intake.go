@@ -46,10 +46,9 @@ type unfinished struct {
 // arrival is a part at its sender's home.
 type arrival struct {
 	text.Handed
-	from  text.Address  // only an application gives it
-	until time.Duration // when it stops waiting
-	// suspect marks a segment that may be a stray repeat from a text which is whole already: see join.go.
-	suspect bool
+	from     text.Address  // only an application gives it
+	until    time.Duration // when it stops waiting
+	standing standing      // of a segment that is in a join
 }
 
 // id names the part among its sender's. An application's has no ID, and its label is a serial number.
@@ -193,7 +192,7 @@ func (s *State) takeInTurn(sender text.Party, a *account, r *run, part *arrival)
 		resent = a.wasResentAtLevel4(r, &part.Part)
 	}
 	if !resent && !part.isVoid() {
-		s.join(sender, a, part)
+		s.join(sender, a, part, text.UnknownRepeat)
 	}
 }
 
@@ -324,7 +323,7 @@ func (u *unfinished) earlyOverdue(clock time.Duration) bool {
 }
 
 func (u *unfinished) joinOverdue(clock time.Duration) bool {
-	return u != nil && u.joins.count() > 0 && u.joins.oldest().parts[0].until <= clock
+	return u != nil && u.joins.count() > 0 && u.joins.oldest().deadline() <= clock
 }
 
 func (s *State) expireParts(sender text.Party, a *account) {
@@ -332,6 +331,6 @@ func (s *State) expireParts(sender text.Party, a *account) {
 		s.giveUp(sender, a, a.early[0].Part.ID)
 	}
 	for left := expiryLooks; left > 0 && a.joinOverdue(s.clock); left-- {
-		s.abandonOldest(sender, a)
+		s.endOldestJoin(sender, a)
 	}
 }

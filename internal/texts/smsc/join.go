@@ -4,17 +4,18 @@ import (
 	"fmt"
 	"hash/crc32"
 	"slices"
+	"time"
 
+	"baton/internal/base/wire"
 	"baton/internal/model/level"
 	"baton/internal/texts/text"
 )
 
-// The segments of a long text share only a reference, which their sender uses again, and SMPP cannot mark a repeat. So content decides:
+// The segments of a long text share only a reference, which their sender uses again, and neither SMPP nor SMS marks every repeat.
 //
 //   - A segment like the one that waits in its place is a repeat, and shares that text's fate.
 //   - One that differs begins the next text, and the last is reported as incomplete.
-//   - One that follows no beginning, and is like a segment of a whole text that came in order, is suspect. It completes no text.
-//     A sender whose segments come in any order may as well have begun its next text so.
+//   - One like a segment of a whole text may be a stray repeat, which must not complete the next text. Its standing says how far it is trusted.
 
 const (
 	// A subscriber with this many texts that lack parts loses the oldest. An application's are bounded by MaxBytes.
@@ -24,10 +25,30 @@ const (
 	maxOutsideJoined = 1024
 	// maxJoinParts bounds one text's segments and their repeats.
 	maxJoinParts = 4 * text.MaxSegments
+	// doubtWait is how long a text that needs a doubtful segment waits for another to take that one's place.
+	doubtWait = 4 * time.Second
 )
 
-// digests has one for each segment of a text.
-type digests []uint32
+// standing is how far a segment is trusted to be of the text that waits under its reference. A later segment displaces one that is not sound.
+type standing uint8
+
+const (
+	unjudged standing = iota // it came below level 5, which takes all for sound
+	sound
+	doubtful // it completes a text that nothing else has completed within doubtWait
+	suspect  // it completes none
+)
+
+// joinedText is what is remembered of a whole text.
+type joinedText struct {
+	digests []uint32 // of each segment
+	inOrder bool     // no segment came before an earlier one
+}
+
+func (t *joinedText) code(c *wire.Codec) {
+	wire.Ints(c, &t.digests)
+	c.Bool(&t.inOrder)
+}
 
 func (a *arrival) digest() uint32 {
 	p := &a.Part
@@ -49,44 +70,85 @@ func (s *State) hasRoomToJoin(sender text.Party, a *account) bool {
 }
 
 // join takes a part in its turn. A text takes its place in the order when its last part does.
-func (s *State) join(sender text.Party, a *account, part *arrival) {
+func (s *State) join(sender text.Party, a *account, part *arrival, repeat text.Repeat) {
 	if part.Part.Count == 1 {
-		s.admit(sender, []arrival{*part})
+		s.admitInTurn(sender, a, []arrival{*part})
 		return
 	}
 	key := part.joinKey()
 	j, waiting := a.unfinish().joins.byKey.Get(key)
+	if waiting && s.atLevel(level.V5) {
+		judgeInherited(j.parts)
+	}
 	var begun []arrival
-	if waiting && s.beginsAgain(j.parts, part) {
+	if waiting && s.beginsAgain(j, part, repeat) {
+		if a.standingOf(j.parts, part, repeat) != sound && !j.isHeld() {
+			s.conclude(s.compose(sender, []arrival{*part}), text.Incomplete)
+			return
+		}
 		var ended []arrival
 		ended, begun = splitAtNewBeginning(s.endJoin(a, j), part.Part.Index)
-		s.conclude(s.compose(sender, ended), text.Incomplete)
+		s.finish(sender, a, ended)
 		waiting = false
 	}
 	if !waiting {
 		if !s.hasRoomToJoin(sender, a) {
-			s.abandonOldest(sender, a)
+			s.endOldestJoin(sender, a)
 		}
-		j = a.joins.begin(key)
+		j = &join{key: key}
 	}
-	for _, next := range append(begun, *part) {
-		s.addPart(sender, a, j, next)
+	for _, earlier := range begun {
+		s.addPart(sender, a, j, earlier, text.NoRepeat)
 	}
-	if !isWhole(j.parts) {
+	s.addPart(sender, a, j, *part, repeat)
+	a.joins.put(j)
+	if isWhole(j.parts, sound) {
+		s.admitInTurn(sender, a, s.endJoin(a, j))
+	}
+}
+
+// admitInTurn admits a whole text behind those for the same number that wait out their doubtWait.
+func (s *State) admitInTurn(sender text.Party, a *account, parts []arrival) {
+	if a.unfinished != nil {
+		for _, j := range a.joins.heldFor(parts[0].Part.To) {
+			s.finish(sender, a, s.endJoin(a, j))
+		}
+	}
+	s.finish(sender, a, parts)
+}
+
+// finish admits the text of a join that has ended, or reports it as incomplete.
+func (s *State) finish(sender text.Party, a *account, parts []arrival) {
+	if !isWhole(parts, doubtful) {
+		s.conclude(s.compose(sender, parts), text.Incomplete)
 		return
 	}
-	whole := digestsIfInOrder(j.parts)
-	if whole != nil && s.atLevel(level.V5) && (sender.IsApplication() || part.Part.Digest != 0) { // a native phone's repeats keep their IDs
-		a.joined = append(a.joined, whole)
+	last := &parts[len(parts)-1]
+	if last.standing != unjudged && (sender.IsApplication() || last.Part.Digest != 0) { // a native phone's repeats keep their IDs
+		a.joined = append(a.joined, joinedTextOf(parts))
 		a.joined = a.joined[max(len(a.joined)-joinedOf(sender), 0):]
 	}
-	s.admit(sender, s.endJoin(a, j))
+	s.admit(sender, parts)
+}
+
+// judgeInherited doubts the segments that level 4 took before their text's first. After one repeat, it left each text's ending to wait for the next text.
+func judgeInherited(parts []arrival) {
+	verdict := doubtful
+	for i := range parts {
+		if parts[i].Part.Index == 0 {
+			verdict = sound
+		}
+		if parts[i].standing == unjudged {
+			parts[i].standing = verdict
+		}
+	}
 }
 
 // beginsAgain reports whether a part cannot be of the text that waits under its reference.
-func (s *State) beginsAgain(waiting []arrival, part *arrival) bool {
-	return len(waiting) >= maxJoinParts || slices.ContainsFunc(waiting, func(had arrival) bool {
-		return had.Part.Index == part.Part.Index && !had.suspect && (!s.atLevel(level.V5) || !had.hasBodyOf(part))
+func (s *State) beginsAgain(j *join, part *arrival, repeat text.Repeat) bool {
+	mayRepeat := s.atLevel(level.V5) && (repeat != text.NoRepeat || !j.isHeld())
+	return len(j.parts) >= maxJoinParts || slices.ContainsFunc(j.parts, func(had arrival) bool {
+		return had.Part.Index == part.Part.Index && had.standing <= sound && (!mayRepeat || !had.hasBodyOf(part))
 	})
 }
 
@@ -110,13 +172,15 @@ func splitAtNewBeginning(parts []arrival, index uint8) (ended, begun []arrival) 
 	return parts[:cut], parts[cut:]
 }
 
-// addPart also reports the suspect segments whose place the part takes.
-func (s *State) addPart(sender text.Party, a *account, j *join, part arrival) {
+// addPart also reports the segments whose place the part takes.
+func (s *State) addPart(sender text.Party, a *account, j *join, part arrival, repeat text.Repeat) {
 	part.until = s.after(LongestWait)
-	part.suspect = a.isSuspect(j.parts, &part)
+	if s.atLevel(level.V5) {
+		part.standing = a.standingOf(j.parts, &part, repeat)
+	}
 	var strays []arrival
 	j.parts = append(slices.DeleteFunc(j.parts, func(had arrival) bool {
-		isStray := had.suspect && had.Part.Index == part.Part.Index
+		isStray := had.standing > sound && had.Part.Index == part.Part.Index
 		if isStray {
 			strays = append(strays, had)
 		}
@@ -129,34 +193,44 @@ func (s *State) addPart(sender text.Party, a *account, j *join, part arrival) {
 	}
 }
 
-func (a *account) isSuspect(waiting []arrival, part *arrival) bool {
-	index := int(part.Part.Index)
-	if index == 0 || slices.ContainsFunc(waiting, func(had arrival) bool { return !had.suspect }) {
-		return false
+// standingOf judges a segment by its sender's word, and by the whole texts that had one like it.
+// A sender that has kept order does not begin a text with a later segment, so that is a stray.
+func (a *account) standingOf(waiting []arrival, part *arrival, repeat text.Repeat) standing {
+	isBegun := part.Part.Index == 0 || slices.ContainsFunc(waiting, func(had arrival) bool { return had.standing != suspect })
+	if repeat == text.NoRepeat || repeat != text.LikelyRepeat && isBegun {
+		return sound
 	}
-	digest := part.digest()
-	return slices.ContainsFunc(a.joined, func(d digests) bool { return index < len(d) && d[index] == digest })
+	index, digest := int(part.Part.Index), part.digest()
+	for _, whole := range slices.Backward(a.joined) {
+		switch {
+		case index >= len(whole.digests) || whole.digests[index] != digest:
+		case whole.inOrder && !isBegun:
+			return suspect
+		case repeat == text.LikelyRepeat:
+			return doubtful
+		}
+	}
+	return sound
 }
 
-func isWhole(parts []arrival) bool {
+// isWhole reports whether each segment is there, with that standing or a better one.
+func isWhole(parts []arrival, worst standing) bool {
 	var present uint32
 	for i := range parts {
-		if !parts[i].suspect {
+		if parts[i].standing <= worst {
 			present |= 1 << parts[i].Part.Index
 		}
 	}
 	return present == 1<<parts[0].Part.Count-1
 }
 
-// digestsIfInOrder returns nil if one of a whole text's parts came before an earlier one.
-func digestsIfInOrder(parts []arrival) (whole digests) {
+func joinedTextOf(parts []arrival) joinedText {
+	whole, next := joinedText{digests: make([]uint32, parts[0].Part.Count), inOrder: true}, uint8(0)
 	for i := range parts {
-		switch index := int(parts[i].Part.Index); {
-		case index > len(whole):
-			return nil
-		case index == len(whole):
-			whole = append(whole, parts[i].digest())
-		}
+		index := parts[i].Part.Index
+		whole.digests[index] = parts[i].digest()
+		whole.inOrder = whole.inOrder && index <= next
+		next = max(next, index+1)
 	}
 	return whole
 }
@@ -170,6 +244,6 @@ func (s *State) endJoin(a *account, j *join) []arrival {
 	return j.parts
 }
 
-func (s *State) abandonOldest(sender text.Party, a *account) {
-	s.conclude(s.compose(sender, s.endJoin(a, a.joins.oldest())), text.Incomplete)
+func (s *State) endOldestJoin(sender text.Party, a *account) {
+	s.finish(sender, a, s.endJoin(a, a.joins.oldest()))
 }

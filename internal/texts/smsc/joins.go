@@ -2,10 +2,12 @@ package smsc
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/tidwall/btree"
 
 	"baton/internal/base/wire"
+	"baton/internal/texts/text"
 )
 
 // join is the parts so far of a text that lacks some, in the order in which they came.
@@ -20,6 +22,8 @@ type joins struct {
 	byKey btree.Map[string, *join]
 	byAge btree.Map[uint64, *join]
 	last  uint64
+	// reserved is the room that the joins may yet need.
+	reserved int
 }
 
 // joinKey is what the parts of one text have in common.
@@ -29,20 +33,62 @@ func (a *arrival) joinKey() string {
 
 func (t *joins) count() int { return t.byKey.Len() }
 
-func (t *joins) begin(key string) *join {
+// notHeld is set in the place of a join that is not held, so that those which are come first.
+const notHeld = 1 << 63
+
+// isHeld reports whether a join waits only for the end of its doubtWait.
+func (j *join) isHeld() bool { return j.place&notHeld == 0 }
+
+func (j *join) deadline() time.Duration {
+	if j.isHeld() {
+		return j.parts[len(j.parts)-1].until - LongestWait + doubtWait
+	}
+	return j.parts[0].until
+}
+
+// put adds a join, or notes that it has changed. No other may have its key.
+func (t *joins) put(j *join) {
+	held := isWhole(j.parts, doubtful)
+	if !held && !j.isHeld() {
+		return
+	}
+	t.remove(j)
 	t.last++
-	j := &join{key: key, place: t.last}
-	t.byKey.Set(key, j)
+	j.place = t.last
+	if !held {
+		j.place |= notHeld
+	}
+	t.byKey.Set(j.key, j)
 	t.byAge.Set(j.place, j)
-	return j
+	t.reserved += reservationOf(&j.parts[0].Part)
 }
 
 func (t *joins) remove(j *join) {
-	t.byKey.Delete(j.key)
-	t.byAge.Delete(j.place)
+	if _, had := t.byKey.Delete(j.key); had {
+		t.byAge.Delete(j.place)
+		t.reserved -= reservationOf(&j.parts[0].Part)
+	}
 }
 
-// oldest returns nil if there is none.
+// reservationOf returns the most that the other segments of a part's text can weigh.
+func reservationOf(p *text.Part) int {
+	return int(p.Count-1) * (overheadBytes + text.MaxBodyBytes/text.MaxSegments)
+}
+
+// heldFor returns the held joins for a number, oldest first.
+func (t *joins) heldFor(to text.Address) (held []*join) {
+	for _, j := range t.byAge.Scan {
+		if !j.isHeld() {
+			break
+		}
+		if j.parts[0].Part.To == to {
+			held = append(held, j)
+		}
+	}
+	return held
+}
+
+// oldest returns the join whose wait ends first, or nil.
 func (t *joins) oldest() *join {
 	_, j, _ := t.byAge.Min()
 	return j
@@ -63,6 +109,6 @@ func (t *joins) code(c *wire.Codec) {
 			c.Fail()
 			return
 		}
-		t.begin(parts[0].joinKey()).parts = parts
+		t.put(&join{key: parts[0].joinKey(), parts: parts})
 	}
 }

@@ -84,7 +84,7 @@ type account struct {
 	// lossSeen is State.lostThrough as it was when the sender was last heard from.
 	lossSeen uint64
 	recent   []submission // a standard UE's last SMS, oldest first
-	joined   []digests    // the last long texts that came in segments, oldest first
+	joined   []joinedText // the last long texts that came in segments, oldest first
 	*unfinished
 }
 

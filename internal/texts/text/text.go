@@ -141,6 +141,16 @@ func (p *Part) Code(c *wire.Codec) {
 	c.Bool(&p.Again)
 }
 
+// Repeat is what an application knows of a segment that is like one which it has sent before.
+type Repeat uint8
+
+// These are logged.
+const (
+	UnknownRepeat Repeat = iota
+	NoRepeat             // the earlier one was answered, so this is of another text
+	LikelyRepeat         // the earlier one's answer may have been lost
+)
+
 // Split checks a whole text against the limits, and cuts it into parts, which have no ID, Label or Group yet.
 func Split(to Address, body string, terms Terms) ([]Part, error) {
 	switch {

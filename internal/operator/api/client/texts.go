@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"strconv"
+	"strings"
 	"time"
 
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
+	"baton/internal/texts/text"
 )
 
 func (c *Client) ofApplication(ctx context.Context, method, name, rest string, body, answer any) error {
@@ -37,8 +40,20 @@ func (c *Client) DeleteApplication(ctx context.Context, name string) error {
 // SendTexts saves all the texts or none, and returns their ids.
 func (c *Client) SendTexts(ctx context.Context, application string, texts []model.Text) ([]string, error) {
 	var saved model.TextIDs
-	err := c.ofApplication(ctx, http.MethodPost, application, "/texts", model.Texts{Texts: texts}, &saved)
+	query := "?new=" + placesOf(texts, text.NoRepeat) + "&repeated=" + placesOf(texts, text.LikelyRepeat)
+	err := c.ofApplication(ctx, http.MethodPost, application, "/texts"+query, model.Texts{Texts: texts}, &saved)
 	return saved.IDs, err
+}
+
+// placesOf lists the segments of which that is known.
+func placesOf(texts []model.Text, repeat text.Repeat) string {
+	var places []string
+	for i, t := range texts {
+		if t.Segment != nil && t.Segment.Repeat == repeat {
+			places = append(places, strconv.Itoa(i))
+		}
+	}
+	return strings.Join(places, ",")
 }
 
 // Inbox returns an application's letters after a number, which may be empty. It waits so long for the first.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/protocol/admin"
+	"baton/internal/texts/text"
 )
 
 // ApplicationTerms is what an operator says of an application.
@@ -39,6 +40,8 @@ type Segment struct {
 	Number uint8  `json:"number" minimum:"1"`
 	Count  uint8  `json:"count" minimum:"1"`
 	UTF16  []byte `json:"utf16,omitempty" doc:"In place of the text, high byte first, since it may end in half a character"`
+	// Repeat travels in the query, since a node of 0.6.0 refuses a body with an unknown key.
+	Repeat text.Repeat `json:"-"`
 }
 
 // Texts is a request to save them all, in this order, or none.

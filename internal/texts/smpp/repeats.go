@@ -1,0 +1,218 @@
+package smpp
+
+import (
+	"hash/crc32"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"baton/internal/operator/api/model"
+	"baton/internal/texts/text"
+)
+
+// SMPP cannot mark a repeat, and two long texts under one reference may have a segment in common. But a client repeats only a submit_sm
+// whose answer it has not had. Only the server can know which those may be, so it tells the home, which joins the segments.
+
+const (
+	// So many references are remembered, each with so many of its last segments.
+	maxReferences = 1 << 14
+	maxSegments   = 2 * text.MaxSegments
+	// clientPatience is less than any client waits for an answer.
+	clientPatience = time.Second
+	// readLag is how far behind its connection a client may be in reading answers, while it still writes.
+	readLag = 5 * time.Second
+	// closeLag is how long a connection's end may take to show, after its client has turned to another.
+	closeLag = 50 * time.Millisecond
+)
+
+// connection is what is remembered of a session. history's lock guards all but its first two fields.
+type connection struct {
+	openedAt time.Time
+	ended    <-chan struct{}
+
+	heardAt    time.Time
+	unbound    bool
+	unanswered int       // segments
+	decidedAt  time.Time // when the last one's answer was ready
+	pipelines  bool      // its client has sent a segment before the last one's answer
+}
+
+func (c *connection) hasEnded() bool {
+	select {
+	case <-c.ended:
+		return true
+	default:
+		return false
+	}
+}
+
+// reference is what the segments of one text share.
+type reference struct {
+	from, to string
+	group    uint16
+	count    uint8
+}
+
+// segment is one that a client has submitted.
+type segment struct {
+	reference
+	number             uint8
+	digest             uint32
+	over               *connection
+	cameAt, answeredAt time.Time
+	repeat             text.Repeat
+	text               uint32   // which of its reference's texts it is of
+	latest             progress // of its reference, once it had come
+}
+
+// progress is the latest text under a reference, and which of its segments have come.
+type progress struct {
+	text, numbers uint32
+	outOfOrder    bool
+}
+
+func (p *progress) add(number uint8) {
+	bit := uint32(1) << (number - 1)
+	if p.numbers&bit != 0 {
+		*p = progress{text: p.text + 1}
+	}
+	p.outOfOrder = p.outOfOrder || p.numbers != bit-1
+	p.numbers |= bit
+}
+
+// segmentOf returns nil for a whole text.
+func segmentOf(t *model.Text, over *connection, cameAt time.Time) *segment {
+	g := t.Segment
+	if g == nil {
+		return nil
+	}
+	digest := crc32.ChecksumIEEE(append([]byte(t.Text), g.UTF16...))
+	return &segment{reference: reference{t.From, t.To, g.Group, g.Count}, number: g.Number, digest: digest, over: over, cameAt: cameAt}
+}
+
+// mayLackAnswer reports whether a client may have had no answer to a segment when it sent the same again.
+func (s *segment) mayLackAnswer(again *segment) bool {
+	answeredAt := s.answeredAt
+	if answeredAt.IsZero() {
+		answeredAt = again.cameAt
+	}
+	switch {
+	case min(answeredAt.Sub(s.cameAt), again.cameAt.Sub(s.cameAt)) >= clientPatience:
+		return true
+	case s.over == again.over || s.over.unbound || s.over.heardAt.Sub(answeredAt) >= readLag:
+		return false
+	}
+	return s.over.hasEnded() || s.over.heardAt.Before(again.over.openedAt) // a connection that the network has lost stays open here
+}
+
+// history has the last segments under each reference that have not been refused, oldest first.
+type history struct {
+	mu       sync.Mutex
+	segments *simplelru.LRU[reference, []*segment]
+}
+
+func newHistory() *history {
+	segments, _ := simplelru.NewLRU[reference, []*segment](maxReferences, nil) // it fails only for a size of zero
+	return &history{segments: segments}
+}
+
+// heard notes a client's PDU.
+func (h *history) heard(c *connection, now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	c.heardAt = now
+}
+
+func (h *history) unbound(c *connection) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	c.unbound = true
+}
+
+// sinceLike returns a reference's segments from the last that is like s on, or nil.
+func (h *history) sinceLike(s *segment) []*segment {
+	earlier, _ := h.segments.Peek(s.reference)
+	for i, had := range slices.Backward(earlier) {
+		if had.number == s.number && had.digest == s.digest {
+			return earlier[i:]
+		}
+	}
+	return nil
+}
+
+// hingesOnAnother reports whether a segment would be judged otherwise if another connection turned out to have ended.
+func (h *history) hingesOnAnother(s *segment) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	since := h.sinceLike(s)
+	return since != nil && since[0].over != s.over && !since[0].over.hasEnded()
+}
+
+// add judges a segment, and remembers it.
+func (h *history) add(s *segment) text.Repeat {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s.over.pipelines = s.over.pipelines || s.over.unanswered > 0 || s.cameAt.Before(s.over.decidedAt)
+	s.over.unanswered++
+	earlier, _ := h.segments.Peek(s.reference)
+	since := h.sinceLike(s)
+	s.repeat = judge(s, since)
+	if len(earlier) > 0 {
+		s.latest = earlier[len(earlier)-1].latest
+	}
+	if s.repeat == text.LikelyRepeat {
+		s.text = since[0].text
+	} else {
+		s.latest.add(s.number)
+		s.text = s.latest.text
+	}
+	h.segments.Add(s.reference, append(earlier[max(len(earlier)+1-maxSegments, 0):], s))
+	return s.repeat
+}
+
+// judge goes by two habits of clients. They repeat all that followed an unanswered submit_sm on its connection.
+// And one that waits for each answer repeats nothing of a text once it has sent a later one's segment since the break.
+func judge(s *segment, since []*segment) text.Repeat {
+	isLaterTextSinceBreak := func(had *segment) bool {
+		return had.text > since[0].text && (had.over.openedAt.After(since[0].cameAt) || had.cameAt.After(s.over.openedAt))
+	}
+	switch {
+	case since == nil: // an earlier process may have had one like it
+		return text.UnknownRepeat
+	case !since[0].mayLackAnswer(s), beginsWholeText(since): // a whole text that is sent again is delivered again
+		return text.NoRepeat
+	case !since[0].over.pipelines && slices.ContainsFunc(since, isLaterTextSinceBreak):
+		return text.NoRepeat
+	}
+	return text.LikelyRepeat
+}
+
+// beginsWholeText reports whether the first segment began a text that came in order, and that ended over its connection or after its answer.
+func beginsWholeText(segments []*segment) bool {
+	first := segments[0]
+	whole := progress{text: first.text, numbers: 1<<first.count - 1}
+	return first.number == 1 && slices.ContainsFunc(segments, func(s *segment) bool {
+		follows := s.over == first.over || !first.answeredAt.IsZero() && s.cameAt.After(first.answeredAt)
+		return follows && s.number == s.count && s.latest == whole
+	})
+}
+
+// decided precedes a segment's answer. One that is refused is forgotten, since its client must send it again.
+func (h *history) decided(s *segment, saved bool, now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s.over.unanswered--
+	s.over.decidedAt = now
+	if all, _ := h.segments.Peek(s.reference); !saved {
+		h.segments.Add(s.reference, slices.DeleteFunc(all, func(had *segment) bool { return had == s }))
+	}
+}
+
+// answered follows it.
+func (h *history) answered(s *segment, now time.Time) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	s.answeredAt = now
+}

@@ -1,0 +1,229 @@
+package smpp
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"baton/internal/base/known"
+	"baton/internal/model/level"
+	modelsession "baton/internal/model/session"
+	"baton/internal/operator/api/model"
+	"baton/internal/protocol/admin"
+	"baton/internal/texts/smsc"
+	"baton/internal/texts/text"
+)
+
+// centre is an API with a real SMS centre behind it, whose one application texts itself.
+type centre struct {
+	API
+	smsc.Home
+	smsc.Ledger
+	mu    sync.Mutex
+	state *smsc.State
+}
+
+func (*centre) Level() level.Level                                                { return level.Newest }
+func (*centre) Full() bool                                                        { return false }
+func (*centre) HomeOfSender(text.Party, modelsession.CoreID) modelsession.ShardID { return 1 }
+func (*centre) HolderOf(modelsession.MSISDN) (text.Party, bool)                   { return 0, false }
+func (*centre) HoldsNumber(admin.Ballot, modelsession.MSISDN) bool                { return true }
+
+func newCentre(t *testing.T) *centre {
+	c := &centre{}
+	c.state = smsc.New(1, c, c, nil)
+	if _, err := c.state.Write(&admin.GrantApplication{Application: admin.Application{Name: "shore", Numbers: []string{"1"}}}); err != nil {
+		t.Fatal(err)
+	}
+	return c
+}
+
+func (c *centre) SendTexts(_ context.Context, application string, texts []model.Text) ([]string, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	request := admin.SendTexts{Application: application}
+	for _, t := range texts {
+		request.Parts = append(request.Parts, admin.OutsidePart{Part: text.Part{To: "1", Index: t.Segment.Number - 1, Count: t.Segment.Count, Body: t.Text}})
+		request.Repeats = append(request.Repeats, t.Segment.Repeat)
+	}
+	_, err := c.state.Write(&request)
+	return make([]string, len(texts)), err
+}
+
+// pause lets ten seconds pass.
+func (c *centre) pause() {
+	for range 5 {
+		c.state.Apply(&text.Elapsed{})
+	}
+	c.state.Apply(&text.Expire{Party: text.ApplicationParty(1)})
+}
+
+func (c *centre) delivered() (bodies []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pause()
+	box, _ := c.state.Mailbox(&admin.ReadMailbox{Application: "shore", Limit: admin.MaxTexts})
+	for _, letter := range box.Letters {
+		if !letter.IsReport() {
+			bodies = append(bodies, letter.Body)
+		}
+	}
+	return bodies
+}
+
+// Bugs 1116 and 1117. "xA1" is the first of two segments, over connection x, and "x" alone breaks that connection.
+// Segments with a plus between them are sent without a wait for answers.
+func TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat(t *testing.T) {
+	for script, want := range map[string]string{
+		"xA1 yA2 yA2 xB1 yC2 xC1":         "A1A2 B1A2 C1C2",
+		"xA1 yA2 xA2 yB1 yC2 xC1":         "A1A2 B1A2 C1C2",
+		"xA1 xA2 xA2 xB1 xC2 xC1":         "A1A2 B1A2 C1C2",
+		"xA1 xA2 x zA2 zA1 zB2 zC1 zC2":   "A1A2 A1B2 C1C2",
+		"xA1 xA2 zA2 zB1 zB2":             "A1A2 B1B2", // the server has not noticed the break
+		"xA1+A2+B1 x zA2 zB1 zB2 zC1 zC2": "A1A2 B1B2 C1C2",
+		"xA1 xA2 xB1 x zA2 zB1 zB2":       "A1A2 B1B2", // bug 1222
+		"xA1 xA2 xB1 x zA2 zC1 zC2":       "A1A2 B1A2 C1C2",
+		"xA2 xA1 x zA1 zB2 zB1 zC2 zC1":   "A1A2 B1B2 C1C2",
+	} {
+		t.Run(script, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				if got := play(t, script); got != want {
+					t.Errorf("%s are delivered", got)
+				}
+			})
+		})
+	}
+}
+
+// distant is an API that takes a millisecond.
+type distant struct{ API }
+
+func (d distant) SendTexts(ctx context.Context, application string, texts []model.Text) ([]string, error) {
+	time.Sleep(time.Millisecond)
+	return d.API.SendTexts(ctx, application, texts)
+}
+
+func play(t *testing.T, script string) (delivered string) {
+	c := newCentre(t)
+	bind := pipes(t, distant{c})
+	over := map[byte]esme{'x': bind(bindTransmitter), 'y': bind(bindTransmitter)}
+	for step := range strings.FieldsSeq(script) {
+		time.Sleep(time.Millisecond)
+		if over[step[0]].Conn == nil {
+			over[step[0]] = bind(bindTransmitter)
+		}
+		e, bodies := over[step[0]], strings.Split(step[1:], "+")
+		if len(step) == 1 {
+			_ = e.Close()
+			continue
+		}
+		for _, body := range bodies {
+			m := message{destination: address{text: "1"}, class: classHeader, data: append([]byte{5, 0, 3, 7, 2, body[1] - '0'}, body...)}
+			e.send(pdu{command: submitSM, body: m.bytes()})
+		}
+		for range bodies {
+			e.expect(submitSM|answerBit, statusOK)
+		}
+	}
+	return strings.Join(c.delivered(), " ")
+}
+
+// sender is a client that sends all its texts under one reference, one after another.
+type sender struct {
+	connections int
+	shuffles    bool // each text's segments
+	alike       bool // half its segments are like the last text's
+	breaks      bool // its connections may break, and it then repeats the last segments of its text
+	pauses      bool // between texts
+}
+
+// play returns the texts that it has sent.
+func (s sender) play(t *testing.T, c *centre, random *rand.Rand) (sent []string) {
+	h, now, count := newHistory(), time.Unix(1, 0), 2+random.IntN(3)
+	over, end := make([]*connection, s.connections), make([]chan struct{}, s.connections)
+	connect := func(i int) {
+		end[i] = make(chan struct{})
+		over[i] = &connection{openedAt: now, ended: end[i]}
+	}
+	submit := func(i, index int, body string) {
+		now = now.Add(time.Millisecond)
+		one := model.Text{Text: body, Segment: &model.Segment{Number: uint8(index + 1), Count: uint8(count)}}
+		h.heard(over[i], now)
+		g := segmentOf(&one, over[i], now)
+		one.Segment.Repeat = h.add(g)
+		if _, err := c.SendTexts(t.Context(), "shore", []model.Text{one}); err != nil {
+			t.Fatal(err)
+		}
+		now = now.Add(time.Millisecond)
+		h.decided(g, true, now)
+		h.answered(g, now)
+	}
+	for i := range over {
+		connect(i)
+	}
+	bodies := make([]string, count)
+	for n := range 12 {
+		order, unique := random.Perm(count), random.IntN(count)
+		if !s.shuffles {
+			slices.Sort(order)
+		}
+		for place, index := range order {
+			if n == 0 || index == unique || !s.alike || random.IntN(2) == 0 {
+				bodies[index] = fmt.Sprintf("%c%d", 'A'+n, index+1)
+			}
+			submit(random.IntN(len(over)), index, bodies[index])
+			for s.breaks && random.IntN(6) == 0 {
+				for i := range over {
+					close(end[i])
+					connect(i)
+				}
+				for _, again := range order[random.IntN(place+1) : place+1] {
+					submit(random.IntN(len(over)), again, bodies[again])
+				}
+			}
+		}
+		sent = append(sent, strings.Join(bodies, ""))
+		if s.pauses {
+			now = now.Add(10 * time.Second)
+			c.pause()
+		}
+	}
+	return sent
+}
+
+func (s sender) check(t *testing.T) (wrong error) {
+	const seeds = 200
+	failed := 0
+	for seed := range uint64(seeds) {
+		c := newCentre(t)
+		sent := s.play(t, c, rand.New(rand.NewPCG(seed, 0)))
+		if got := slices.Compact(c.delivered()); !slices.Equal(got, sent) { // a whole text that is sent again is delivered again
+			failed++
+			wrong = fmt.Errorf("%d seeds of %d fail. In seed %d, %s are sent and %s delivered", failed, seeds, seed, sent, got)
+		}
+	}
+	return wrong
+}
+
+// Bugs 870, 1116 and 1117.
+func TestSegmentsAreJoinedInRandomOrdersAndWithRepeats(t *testing.T) {
+	for habits := range 32 {
+		s := sender{1 + 2*(habits&1), habits&2 != 0, habits&4 != 0, habits&8 != 0, habits&16 != 0}
+		if s.alike && s.breaks && s.shuffles { // see the next test
+			continue
+		}
+		if err := s.check(t); err != nil {
+			t.Errorf("%+v: %v", s, err)
+		}
+	}
+}
+
+func TestTextsThatShareASegmentAreJoinedAcrossABreak(t *testing.T) {
+	known.Bug(t, 1116, sender{connections: 3, shuffles: true, alike: true, breaks: true}.check(t))
+}
