@@ -322,7 +322,7 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 		err = m.home.Assignments.Load(r)
 	case *admin.LoadNotices:
 		err = m.home.Notices.Load(r)
-	case *admin.PutApplication, *admin.GrantApplication, *admin.SendTexts, *admin.TakeLetters, *admin.RejectLetters, *admin.LoadTexts:
+	case *admin.PutApplication, *admin.GrantApplication, *admin.SendTexts, *admin.TakeLetters, *admin.SettleLetters, *admin.LoadTexts:
 		answer, err = m.texts.Write(r)
 	case *admin.CommitNotices:
 		err = m.home.Notices.Commit(r)

@@ -3,8 +3,10 @@ package api
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"strings"
 	"time"
@@ -177,5 +179,14 @@ func (s *server) checkSenders(ctx context.Context, r *admin.SendTexts) error {
 	for i := range r.Parts {
 		senders[i] = cmp.Or(r.Parts[i].From, usual)
 	}
-	return s.refuseSubscribersNumbers(ctx, needingCheck(&a, senders))
+	numbers := needingCheck(&a, senders)
+	err = s.refuseSubscribersNumbers(ctx, numbers)
+	if refusal, _ := errors.AsType[huma.StatusError](err); refusal == nil || refusal.GetStatus() != http.StatusServiceUnavailable {
+		return err
+	}
+	unchecked := make([]error, len(numbers))
+	for i, number := range numbers {
+		unchecked[i] = &huma.ErrorDetail{Location: model.UncheckedSender, Message: string(number)}
+	}
+	return huma.Error503ServiceUnavailable(err.Error(), unchecked...)
 }

@@ -212,6 +212,11 @@ func (s *server) inbox(ctx context.Context, in *inboxRequest) (*reply[model.Inbo
 func (s *server) takeLetters(ctx context.Context, in *takenRequest) (*nothing, error) {
 	through, _ := strconv.ParseUint(in.Body.Through, 10, 64) // it has passed its pattern
 	ctx = context.WithValue(ctx, repeatKey{}, repeat{})
+	if len(in.Body.Also) > 0 {
+		if err := s.settleLetters(ctx, admin.SettleLetters{Application: in.Application, Outcome: text.Delivered}, in.Body.Also); err != nil {
+			return nil, err
+		}
+	}
 	for {
 		done, err := askOfTexts(ctx, s, admin.TakeLetters{Application: in.Application, Through: through})
 		if err != nil || done.OK {
@@ -221,19 +226,22 @@ func (s *server) takeLetters(ctx context.Context, in *takenRequest) (*nothing, e
 }
 
 func (s *server) rejectLetters(ctx context.Context, in *rejectedRequest) (*nothing, error) {
+	return nil, s.settleLetters(ctx, admin.SettleLetters{Application: in.Application, Outcome: text.Rejected}, in.Body.Numbers)
+}
+
+func (s *server) settleLetters(ctx context.Context, request admin.SettleLetters, numbers []string) error {
 	if !s.node.Topology().AtLevel(level.V5) {
-		return nil, huma.Error409Conflict("the earlier release cannot reject a text; run `baton upgrade finalise` first")
+		return huma.Error409Conflict("the earlier release cannot reject a text, or take one out of turn; run `baton upgrade finalise` first")
 	}
-	request := admin.RejectLetters{Application: in.Application}
-	for _, written := range in.Body.Numbers {
+	for _, written := range numbers {
 		number, err := strconv.ParseUint(written, 10, 64)
 		if err != nil {
-			return nil, invalid(fmt.Errorf("%.40q is not a letter's number", written))
+			return invalid(fmt.Errorf("%.40q is not a letter's number", written))
 		}
 		request.Numbers = append(request.Numbers, number)
 	}
 	_, err := askOfTexts(ctx, s, request)
-	return nil, err
+	return err
 }
 
 func letterView(l *text.Letter) model.Letter {

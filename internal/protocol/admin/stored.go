@@ -23,7 +23,7 @@ var (
 		&LoadTexts{},
 	).Since(5,
 		&GrantApplication{},
-		&RejectLetters{},
+		&SettleLetters{},
 	)
 	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{}, &PartDone{}, &PlanDefined{}).Since(4,
 		&Withdrawn{},
@@ -74,7 +74,7 @@ func AsChange(request any) wire.Coder {
 		return &r
 	case GrantApplication:
 		return &r
-	case RejectLetters:
+	case SettleLetters:
 		return &r
 	case SendTexts:
 		return &r

@@ -130,10 +130,11 @@ type TakeLetters struct {
 	Through     uint64
 }
 
-// RejectLetters says that an application refuses some of its letters for good.
-type RejectLetters struct {
+// SettleLetters says that an application has kept some of its letters, or refuses them for good, whatever becomes of those before them.
+type SettleLetters struct {
 	Application string
 	Numbers     []uint64
+	Outcome     text.Outcome // Delivered or Rejected
 }
 
 // TextStage is a place in which a home keeps texts. A backup reads them in this order, which is the texts' own, and so misses none that move meanwhile.
@@ -197,7 +198,7 @@ type KeptTexts struct {
 }
 
 func (GrantApplication) answer() (a Done)         { return a }
-func (RejectLetters) answer() (a Done)            { return a }
+func (SettleLetters) answer() (a Done)            { return a }
 func (PutApplication) answer() (a Done)           { return a }
 func (ListApplications) answer() (a Applications) { return a }
 func (SendTexts) answer() (a TextsSaved)          { return a }
@@ -210,7 +211,7 @@ func (LoadTexts) answer() (a Done)                { return a }
 func init() {
 	for _, v := range []any{
 		PutApplication{}, ListApplications{}, Applications{}, SendTexts{}, TextsSaved{}, ReadMailbox{}, Mailbox{}, TakeLetters{},
-		SaveTexts{}, SavedTexts{}, LoadTexts{}, FindParties{}, GrantApplication{}, RejectLetters{},
+		SaveTexts{}, SavedTexts{}, LoadTexts{}, FindParties{}, GrantApplication{}, SettleLetters{},
 	} {
 		gob.Register(v)
 	}
@@ -236,9 +237,10 @@ func (r *GrantApplication) Code(c *wire.Codec) {
 }
 
 // Code implements wire.Coder.
-func (r *RejectLetters) Code(c *wire.Codec) {
+func (r *SettleLetters) Code(c *wire.Codec) {
 	c.String(&r.Application)
 	wire.Ints(c, &r.Numbers)
+	wire.Int(c, &r.Outcome)
 }
 
 // Code implements wire.Coder.

@@ -16,6 +16,8 @@ const (
 	retryWait  = time.Second
 	// takeWait is how long a server that is stopping tries to tell the home what has been delivered.
 	takeWait = 10 * time.Second
+	// takeEvery is how long the home may go without hearing of an answer. It would report the text as expired.
+	takeEvery = 250 * time.Millisecond
 	// pageLease is for how long after it was read a page of the inbox may be sent. Its letters may expire.
 	pageLease = time.Second
 )
@@ -28,6 +30,9 @@ type cursor struct {
 	answered, taken string
 	// rejected has the texts of whose rejection the home does not know. No letter is taken meanwhile, or they would count as delivered.
 	rejected []string
+	// takeDue fires when the home must be told of the answers since it last was. It is nil if there are none.
+	takeDue <-chan time.Time
+	refused bool // the client has refused one for now, since the last pause
 }
 
 type delivery struct {
@@ -36,6 +41,8 @@ type delivery struct {
 	body     []byte // nil makes it only a mark, for the end of the letter
 	sequence uint32 // under which it awaits an answer on this connection, or zero
 	done     bool
+	// unsettled is set in a mark until the home knows of its letter's answers, or the letter is given up.
+	unsettled bool
 }
 
 func (c *session) deliver(ctx context.Context) error {
@@ -56,18 +63,20 @@ func (c *session) deliver(ctx context.Context) error {
 			return err
 		}
 		at.readAt = time.Now()
-		c.awaitSubmits()
+		c.awaitSubmits(letters)
 		for i := range letters {
 			for _, m := range messagesOf(&letters[i]) {
 				at.queue = append(at.queue, delivery{letter: letters[i].Number, isReport: letters[i].Report != nil, body: m.bytes()})
 			}
-			at.queue = append(at.queue, delivery{letter: letters[i].Number, done: true})
+			at.queue = append(at.queue, delivery{letter: letters[i].Number, done: true, unsettled: true})
 		}
 	}
 }
 
 func (c *session) take(ctx context.Context, at *cursor) error {
-	if at.taken == at.answered {
+	at.takeDue = nil
+	passed := at.passed()
+	if at.taken == at.answered && len(passed)+len(at.rejected) == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), takeWait)
@@ -80,11 +89,37 @@ func (c *session) take(ctx context.Context, at *cursor) error {
 		}
 		at.rejected = at.rejected[n:]
 	}
+	if len(passed) > 0 {
+		if err := c.API.TakeLetters(ctx, c.Application, "0", passed...); err != nil {
+			c.Log.Printf("letters that have passed a refused one stay in the inbox with it: %v", err)
+		}
+	}
+	if at.taken == at.answered {
+		return nil
+	}
 	err := c.API.TakeLetters(ctx, c.Application, at.answered)
 	if err == nil {
 		at.taken = at.answered
 	}
 	return err
+}
+
+// passed returns, once, the letters that have been answered whole behind one that has not.
+func (at *cursor) passed() (letters []string) {
+	whole := true
+	for i := range at.queue {
+		d := &at.queue[i]
+		if d.body != nil {
+			whole = whole && d.done
+			continue
+		}
+		if whole && d.unsettled {
+			d.unsettled = false
+			letters = append(letters, d.letter)
+		}
+		whole = true
+	}
+	return letters
 }
 
 // drain sends the queue. One that the client refuses for now is sent again, and up to a window of later ones may pass it.
@@ -93,6 +128,11 @@ func (c *session) drain(ctx context.Context, at *cursor, sequence *uint32) error
 		at.queue[i].sequence = 0
 	}
 	for {
+		if at.refused {
+			if err := c.pause(ctx, at); err != nil {
+				return err
+			}
+		}
 		if err := c.dropExpired(ctx, at); err != nil || len(at.queue) == 0 {
 			return err
 		}
@@ -112,6 +152,22 @@ func (c *session) drain(ctx context.Context, at *cursor, sequence *uint32) error
 			return err
 		}
 		if err := c.awaitAnswer(ctx, at); err != nil {
+			return err
+		}
+	}
+}
+
+// pause precedes the repeat of what the client has refused for now. It takes the answers that come meanwhile.
+func (c *session) pause(ctx context.Context, at *cursor) error {
+	paused, cancel := context.WithTimeout(ctx, retryWait)
+	defer cancel()
+	for {
+		err := c.awaitAnswer(paused, at)
+		if paused.Err() != nil {
+			at.refused = false
+			return ctx.Err()
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -141,7 +197,7 @@ func (c *session) dropExpired(ctx context.Context, at *cursor) error {
 func (at *cursor) giveUp(matches func(letter string) bool) {
 	for i := range at.queue {
 		if d := &at.queue[i]; d.sequence == 0 && matches(d.letter) {
-			d.done = true
+			d.done, d.unsettled = true, false
 		}
 	}
 }
@@ -159,6 +215,10 @@ func (c *session) awaitAnswer(ctx context.Context, at *cursor) error {
 	select {
 	case p := <-c.answers:
 		c.answered(at, p)
+	case <-at.takeDue:
+		err := c.take(ctx, at)
+		c.takeAnswers(at)
+		return err
 	case <-time.After(answerWait):
 		return errors.New("it does not answer deliver_sm")
 	case <-ctx.Done():
@@ -181,11 +241,14 @@ func (c *session) answered(at *cursor, p *pdu) {
 	}
 	d := &at.queue[i]
 	d.sequence = 0
+	if at.takeDue == nil {
+		at.takeDue = time.After(takeEvery)
+	}
 	switch {
 	case p.status == statusOK && p.command != genericNack:
 		d.done = true
 	case p.status.isTemporary():
-		time.Sleep(retryWait)
+		at.refused = true
 	case d.isReport: // nobody is told of a report's fate
 		d.done = true
 	default:

@@ -28,21 +28,23 @@ func pipes(t *testing.T, api API) (bind func(command uint32) esme) {
 // Bugs 871 and 932.
 func TestATextThatIsRefusedForGoodIsReportedAndHoldsUpNoOther(t *testing.T) {
 	for _, refusal := range []status{permanentAppError, rejectedByApp, badDestination} {
-		h := &home{taken: make(chan string, 2)}
-		for n := 10; n < 40; n++ {
-			h.letters = append(h.letters, model.Letter{Number: strconv.Itoa(n), Text: strconv.Itoa(n)})
-		}
-		e := serve(t, h)().bind(bindReceiver, "secret", statusOK)
-		for n := 10; n < 40; n++ {
-			p := e.expect(deliverSM, statusOK)
-			if !strings.HasSuffix(string(p.body), strconv.Itoa(n)) {
-				t.Fatalf("after %#x it is sent %q in place of %d", refusal, p.body, n)
+		synctest.Test(t, func(t *testing.T) {
+			h := &home{taken: make(chan string, 2)}
+			for n := 10; n < 40; n++ {
+				h.letters = append(h.letters, model.Letter{Number: strconv.Itoa(n), Text: strconv.Itoa(n)})
 			}
-			e.send(*p.answer(map[int]status{10: refusal}[n], nil))
-		}
-		if <-h.taken != "39" || !slices.Equal(h.rejected, []string{"10"}) {
-			t.Errorf("after %#x the home is told that %v were rejected", refusal, h.rejected)
-		}
+			e := pipes(t, h)(bindReceiver)
+			for n := 10; n < 40; n++ {
+				p := e.expect(deliverSM, statusOK)
+				if !strings.HasSuffix(string(p.body), strconv.Itoa(n)) {
+					t.Fatalf("after %#x it is sent %q in place of %d", refusal, p.body, n)
+				}
+				e.send(*p.answer(map[int]status{10: refusal}[n], nil))
+			}
+			if <-h.taken != "39" || !slices.Equal(h.rejected, []string{"10"}) {
+				t.Errorf("after %#x the home is told that %v were rejected", refusal, h.rejected)
+			}
+		})
 	}
 }
 
@@ -84,6 +86,22 @@ func TestATextIsNotSentAgainOnceItHasExpired(t *testing.T) {
 		h.drop("1")
 		if p := bind(bindReceiver).expect(deliverSM, statusOK); !strings.HasSuffix(string(p.body), "later") {
 			t.Errorf("it is sent %q", p.body)
+		}
+	})
+}
+
+// Bug 1220.
+func TestTheHomeHearsOfEachAnswerWithinASecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &home{taken: make(chan string, 2), letters: []model.Letter{{Number: "1"}, {Number: "2"}, {Number: "3"}, {Number: "4"}}}
+		e := pipes(t, h)(bindReceiver)
+		for _, answer := range []status{statusOK, temporaryAppError, statusOK} {
+			e.send(*e.expect(deliverSM, statusOK).answer(answer, nil))
+		}
+		e.expect(deliverSM, statusOK)
+		time.Sleep(time.Second / 2)
+		if len(h.taken) != 2 || <-h.taken != "0 3" || <-h.taken != "1" {
+			t.Error("the first and the third are not taken")
 		}
 	})
 }

@@ -2,11 +2,15 @@ package smpp
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 )
 
@@ -60,4 +64,42 @@ func TestAReceiptIsASCII(t *testing.T) {
 	if m := receipt(&model.Letter{Report: &model.Report{Outcome: "unknown_number"}}, "1"); !strings.HasSuffix(string(m.data), "text:unknown_number") {
 		t.Errorf("it is %q", m.data)
 	}
+}
+
+// Bug 1223.
+func TestASlowSubmitHoldsUpNoText(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newSlowHome()
+		h.letters[0].Report = nil
+		e := pipes(t, h)(bindTransceiver)
+		e.send(pdu{command: submitSM, body: (&message{destination: address{text: "1"}}).bytes()})
+		e.expect(deliverSM, statusOK)
+		e.expect(submitSM|answerBit, statusOK)
+	})
+}
+
+// lonelyHome cannot ask another whether a subscriber has 8012.
+type lonelyHome struct{ home }
+
+func (h *lonelyHome) SendTexts(ctx context.Context, application string, texts []model.Text) ([]string, error) {
+	time.Sleep(time.Second)
+	if !slices.ContainsFunc(texts, func(t model.Text) bool { return t.From == "+8012" }) {
+		return h.home.SendTexts(ctx, application, texts)
+	}
+	var refusal client.Error
+	err := json.Unmarshal([]byte(`{"status":503,"errors":[{"location":"unchecked sender","message":"8012"}]}`), &refusal)
+	return nil, errors.Join(err, &refusal)
+}
+
+// Bug 1223.
+func TestOnlyATextWhoseSenderCannotBeCheckedIsRefusedForNow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e := pipes(t, &lonelyHome{})(bindTransmitter)
+		for _, from := range []string{"7000", "", "+8012", "7000"} {
+			e.send(pdu{command: submitSM, body: (&message{source: address{text: from}, destination: address{text: "1"}}).bytes()})
+		}
+		for _, want := range []status{statusOK, statusOK, queueFull, statusOK} {
+			e.expect(submitSM|answerBit, want)
+		}
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"log"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -25,7 +26,7 @@ import (
 type API interface {
 	SendTexts(ctx context.Context, application string, texts []model.Text) ([]string, error)
 	Inbox(ctx context.Context, application, after string, limit int, wait time.Duration) ([]model.Letter, error)
-	TakeLetters(ctx context.Context, application, through string) error
+	TakeLetters(ctx context.Context, application, through string, also ...string) error
 	RejectLetters(ctx context.Context, application string, numbers ...string) error
 }
 
@@ -50,7 +51,9 @@ type Server struct {
 	// reading holds the inbox's cursor while no connection is delivering. One delivers at a time, which keeps the order.
 	reading chan *cursor
 	// saving has a channel for each batch of submit_sm that the home may have, which is closed once the batch has been answered.
+	// Its value is what lastID was when the batch began. Ids rise, so the batch has none up to that.
 	saving  sync.Map
+	lastID  atomic.Uint64
 	history *history
 }
 

@@ -116,8 +116,8 @@ func (h *home) Inbox(ctx context.Context, _, after string, _ int, wait time.Dura
 	return nil, ctx.Err()
 }
 
-func (h *home) TakeLetters(_ context.Context, _, through string) error {
-	h.taken <- through
+func (h *home) TakeLetters(_ context.Context, _, through string, also ...string) error {
+	h.taken <- strings.Join(append([]string{through}, also...), " ")
 	return nil
 }
 

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
+	"baton/internal/texts/text"
 )
 
 // batchTexts is how many submit_sm that have come meanwhile share a request. That many of the longest fit one.
@@ -73,7 +76,7 @@ const readGrace = time.Second
 func (c *session) sendAndAnswer(ctx context.Context, batch []request) error {
 	answers, submissions := c.read(batch)
 	answered := make(chan struct{})
-	c.saving.Store(answered, nil)
+	c.saving.Store(answered, c.lastID.Load())
 	release := sync.OnceFunc(func() {
 		c.saving.Delete(answered)
 		close(answered)
@@ -102,11 +105,43 @@ func (c *session) sendAndAnswer(ctx context.Context, batch []request) error {
 	return nil
 }
 
-// awaitSubmits waits for the answers to the submit_sm that are being saved, on any connection. A client drops a receipt whose id it has yet to be given.
-func (s *Server) awaitSubmits() {
-	for answered := range s.saving.Range {
-		<-answered.(chan struct{})
+// awaitSubmits waits for the answers to the submit_sm that a report may be of, on any connection. A client drops a receipt whose id it has yet to be given.
+func (s *Server) awaitSubmits(letters []model.Letter) {
+	var highest uint64
+	for _, letter := range letters {
+		if letter.Report == nil {
+			continue
+		}
+		for _, id := range letter.Report.IDs {
+			highest = max(highest, numberOf(id))
+		}
 	}
+	for answered, lastID := range s.saving.Range {
+		if highest > lastID.(uint64) {
+			<-answered.(chan struct{})
+		}
+	}
+}
+
+func numberOf(id string) uint64 {
+	number, _ := strconv.ParseUint(id, 10, 64) // the home has made it
+	return number
+}
+
+// refuseFrom refuses for now the texts from those numbers, and returns the others. If none names such a number, it is the default sender.
+func refuseFrom(numbers []string, submissions []submission) (others []submission) {
+	for _, s := range submissions {
+		from, _ := text.ParseSender(s.text.From) // textOf has checked it
+		if slices.Contains(numbers, string(from)) {
+			s.answer.status = queueFull
+		} else {
+			others = append(others, s)
+		}
+	}
+	if len(others) == len(submissions) && numbers[0] != "" {
+		return refuseFrom([]string{""}, others)
+	}
+	return others
 }
 
 // send fills in each text's answer. SMPP has no answer for a text that may have been saved, so that is an error, which ends the connection.
@@ -122,10 +157,14 @@ func (c *session) send(ctx context.Context, submissions []submission) error {
 	ids, err := c.API.SendTexts(ctx, c.Application, texts)
 	for i, id := range ids {
 		submissions[i].answer.body = appendString(nil, id)
+		c.lastID.Store(numberOf(id))
 	}
 	refusal, refused := errors.AsType[*client.Error](err)
 	if !refused {
 		return err
+	}
+	if unchecked := refusal.UncheckedSenders(); unchecked != nil {
+		return c.send(ctx, refuseFrom(unchecked, submissions))
 	}
 	why := map[int]status{http.StatusInsufficientStorage: queueFull, http.StatusConflict: badSource, http.StatusUnprocessableEntity: submitFailed}[refusal.Status]
 	switch half := len(texts) / 2; {

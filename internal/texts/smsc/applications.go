@@ -70,8 +70,8 @@ func (s *State) Write(change wire.Coder) (wire.Coder, error) {
 		return s.sendTexts(r)
 	case *admin.GrantApplication:
 		return s.grant(r)
-	case *admin.RejectLetters:
-		err = s.rejectLetters(r)
+	case *admin.SettleLetters:
+		err = s.settleLetters(r)
 	case *admin.PutApplication:
 		err = s.putApplication(r)
 	case *admin.TakeLetters:
@@ -204,10 +204,10 @@ func (s *State) takeLetters(r *admin.TakeLetters) (*admin.Done, error) {
 	return &admin.Done{OK: n <= admin.MaxTexts}, nil
 }
 
-func (s *State) rejectLetters(r *admin.RejectLetters) error {
+func (s *State) settleLetters(r *admin.SettleLetters) error {
 	owner, err := s.applications.named(r.Application)
 	if err == nil {
-		s.reject(owner, r.Numbers)
+		s.settle(owner, r.Numbers, r.Outcome)
 	}
 	return err
 }

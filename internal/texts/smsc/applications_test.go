@@ -146,7 +146,7 @@ func TestAnInboxIsTakenThroughALetterThatHasLeftIt(t *testing.T) {
 		h.hand(1, uint32(i+1), text.Part{To: shopNumber, Body: fmt.Sprint(i), Terms: text.Terms{WantsReport: true, Validity: validity}})
 	}
 	letters := h.requireInbox("0", "1", "2", "3")
-	h.write(&admin.RejectLetters{Application: shop, Numbers: []uint64{letters[1].Number}})
+	h.write(&admin.SettleLetters{Application: shop, Numbers: []uint64{letters[1].Number}, Outcome: text.Rejected})
 	h.write(&admin.TakeLetters{Application: shop, Through: letters[1].Number})
 	h.run(10 * time.Second)
 	if _, err := h.a.Write(&admin.TakeLetters{Application: shop, Through: 1 << 60}); err == nil {
@@ -154,6 +154,19 @@ func TestAnInboxIsTakenThroughALetterThatHasLeftIt(t *testing.T) {
 	}
 	h.write(&admin.TakeLetters{Application: shop, Through: letters[3].Number})
 	h.a.requireMailbox(ann, "1 rejected", "0 delivered", "3 expired", "2 delivered")
+}
+
+// Bug 1220.
+func TestALetterIsTakenAheadOfAnEarlierOne(t *testing.T) {
+	h := newShop(t)
+	h.hand(1, 1, text.Part{To: shopNumber, Body: "stuck"})
+	h.hand(1, 2, text.Part{To: shopNumber, Body: "code", Terms: text.Terms{WantsReport: true}})
+	letters := h.requireInbox("stuck", "code")
+	h.write(&admin.SettleLetters{Application: shop, Numbers: []uint64{letters[1].Number}, Outcome: text.Delivered})
+	h.requireInbox("stuck")
+	h.write(&admin.TakeLetters{Application: shop, Through: letters[1].Number})
+	h.requireInbox()
+	h.a.requireMailbox(ann, "code delivered")
 }
 
 // Bug 949.

@@ -142,14 +142,14 @@ func (s *State) progress(owner text.Party, m *text.Partial) {
 	switch t := s.letter(owner, m.Number); {
 	case t == nil:
 	case m.Rejected:
-		s.reject(owner, []uint64{m.Number})
+		s.settle(owner, []uint64{m.Number}, text.Rejected)
 	default:
 		t.Taken = max(t.Taken, m.Taken)
 	}
 }
 
-// reject drops the letters that their receiver has refused for good. It passes over numbers that the mailbox lacks.
-func (s *State) reject(owner text.Party, numbers []uint64) {
+// settle drops the letters that their receiver has answered out of turn. It passes over numbers that the mailbox lacks.
+func (s *State) settle(owner text.Party, numbers []uint64, outcome text.Outcome) {
 	a, found := s.accounts.Get(owner)
 	if !found || len(numbers) == 0 {
 		return
@@ -160,7 +160,7 @@ func (s *State) reject(owner text.Party, numbers []uint64) {
 		_, named := slices.BinarySearch(numbers, t.Number)
 		return named
 	})
-	s.fail(owner, a, ended, text.Rejected)
+	s.fail(owner, a, ended, outcome)
 }
 
 // fail reports letters that have been taken out of a mailbox. A report may come to that same mailbox.

@@ -115,7 +115,7 @@ func (s scene) playTexts() {
 	a, b := s.correspondents()
 	s.openApplication()
 	ask(s.world, s.topology.Homes[0], admin.GrantApplication{Application: admin.Application{Name: "abroad", Numbers: []string{"33*"}}})
-	ask(s.world, s.topology.Homes[0], admin.RejectLetters{Application: application, Numbers: []uint64{1}})
+	ask(s.world, s.topology.Homes[0], admin.SettleLetters{Application: application, Numbers: []uint64{1}, Outcome: text.Rejected})
 	s.texting.tellsProgress = true
 	s.delivered(s.text(a, b), 5*second)
 	b.handset.detach()

@@ -113,7 +113,8 @@ type Error struct {
 		Location string `json:"location"`
 	} `json:"errors"`
 
-	behind bool // the node has an earlier federation file than the client
+	behind  bool // the node has an earlier federation file than the client
+	inDoubt bool // an earlier attempt at the request may have been carried out
 }
 
 func (e *Error) Error() string {

@@ -66,6 +66,7 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 	tired := func(why error) bool { return time.Now().After(giveUp) && !whole.worthWaiting(why, c.Slowed) }
 	ctx = context.WithValue(ctx, repeatKey{}, &identity{name: rand.Text()})
 	var answered error // a node's own word says more than a refused connection
+	var inDoubt bool
 	for lap := 1; ; lap++ {
 		last := errors.New("every one is revoked")
 		// A core that is cut off takes seconds to say so, at each of its nodes. So a lap has one 503 from each at most.
@@ -86,6 +87,10 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 			down = down && errors.Is(last, syscall.ECONNREFUSED)
 			refusal, isAnswer := errors.AsType[*Error](last)
 			whole.note(refusal, last)
+			if isAnswer {
+				refusal.inDoubt = inDoubt
+			}
+			inDoubt = inDoubt || !errors.Is(last, syscall.ECONNREFUSED)
 			switch {
 			case last == nil || ctx.Err() != nil:
 				return last
@@ -97,7 +102,7 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 				slices.SortStableFunc(nodes[i+1:], func(a, b session.NodeID) int { return silent[a.Core()]/silentNodes - silent[b.Core()]/silentNodes })
 			case refusal.behind && refusal.Status == http.StatusNotFound && strings.Contains(r.path, c.Topology().ShardName(r.near)):
 				answered = last // the node may have yet to learn that the shard is a home
-			case refusal.Status != http.StatusServiceUnavailable && refusal.Status != http.StatusTooManyRequests:
+			case refusal.Status != http.StatusServiceUnavailable && refusal.Status != http.StatusTooManyRequests, refusal.UncheckedSenders() != nil:
 				return last
 			case refusal.Status == http.StatusServiceUnavailable:
 				answered, unable[node.Core()] = last, true

@@ -136,3 +136,19 @@ func TestANodeThatHasYetToLearnOfAHomeDoesNotDenyItsLedger(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1223.
+func TestAnUncheckedSenderEndsARequestUnlessAnEarlierAttemptMayHaveSavedIt(t *testing.T) {
+	unchecked := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, `{"errors":[{"location":"unchecked sender","message":"8012"}]}`, http.StatusServiceUnavailable)
+	}))
+	defer unchecked.Close()
+	for want, first := range []string{answering(t, http.StatusServiceUnavailable, new(atomic.Int32)), unchecked.Listener.Addr().String()} {
+		c := clientOf(t, first, unchecked.Listener.Addr().String())
+		c.Patience = []time.Duration{time.Second, time.Hour}[want]
+		_, err := c.SendTexts(t.Context(), "desk", nil)
+		if refusal, ok := errors.AsType[*Error](err); !ok || len(refusal.UncheckedSenders()) != want {
+			t.Errorf("it gets %v, and not %d senders", err, want)
+		}
+	}
+}

@@ -45,6 +45,16 @@ func (c *Client) SendTexts(ctx context.Context, application string, texts []mode
 	return saved.IDs, err
 }
 
+// UncheckedSenders returns the numbers for whose sake SendTexts has saved nothing for now: a subscriber of a silent home may have one.
+func (e *Error) UncheckedSenders() (numbers []string) {
+	for _, detail := range e.Errors {
+		if detail.Location == model.UncheckedSender && !e.inDoubt {
+			numbers = append(numbers, detail.Message)
+		}
+	}
+	return numbers
+}
+
 // placesOf lists the segments of which that is known.
 func placesOf(texts []model.Text, repeat text.Repeat) string {
 	var places []string
@@ -64,9 +74,9 @@ func (c *Client) Inbox(ctx context.Context, application, after string, limit int
 	return inbox.Letters, err
 }
 
-// TakeLetters drops an application's letters up to that one.
-func (c *Client) TakeLetters(ctx context.Context, application, through string) error {
-	return c.ofApplication(ctx, http.MethodPut, application, "/inbox/taken", model.Taken{Through: through}, nil)
+// TakeLetters drops an application's letters up to that one, and any others that are named.
+func (c *Client) TakeLetters(ctx context.Context, application, through string, also ...string) error {
+	return c.ofApplication(ctx, http.MethodPut, application, "/inbox/taken", model.Taken{Through: through, Also: also}, nil)
 }
 
 // RejectLetters drops letters that an application refuses for good, and has their senders told.

@@ -49,6 +49,9 @@ type Texts struct {
 	Texts []Text `json:"texts" minItems:"1" maxItems:"1000"`
 }
 
+// UncheckedSender is the location of a 503's error whose message is a number that a silent home's subscriber may have. That attempt has saved nothing.
+const UncheckedSender = "unchecked sender"
+
 // TextIDs answers Texts.
 type TextIDs struct {
 	IDs []string `json:"ids" doc:"By which reports name them"`
@@ -79,7 +82,8 @@ type Inbox struct {
 
 // Taken says that an application has stored its letters up to one.
 type Taken struct {
-	Through string `json:"through" pattern:"^[0-9]{1,19}$" doc:"That letter's number"`
+	Through string   `json:"through" pattern:"^[0-9]{1,19}$" doc:"That letter's number"`
+	Also    []string `json:"also,omitempty" maxItems:"2000" doc:"Later letters that it has stored, though it has yet to store one before them"`
 }
 
 // Rejected names the letters that an application refuses for good.
