@@ -15,7 +15,6 @@ The home trusts a new one. A likely repeat completes no text if its sender has k
 | Give the home a number for each connection, and keep nothing in the server | A client that deals its segments over two connections still looks as if it had reconnected. |
 | Keep both readings, and deliver the one that leaves nothing over when the sender pauses | A sender that pauses within a text is spliced, and every text under the reference waits. |
 | Mark all that a broken connection had carried | Senders in order, with texts alike, lost a text in 251 runs of 1,000. So the server also goes by what a client has sent since. |
-| Put the mark in the request's body | A node of 0.6.0 refuses an unknown key. It is in the query. |
 
 **Runs.** A random client sends 12 texts under one reference, over 1 or 3 connections. It may shuffle segments, keep half of them from the last text, and break after a sixth of them. Runs with a wrong or missing text, with no pause between texts:
 
@@ -30,6 +29,6 @@ On real processes the cases of 870, 965, 1116 and 1117 were right three times ea
 
 **What is left (open).** The last row. After A1 A2 and a break, A2 B1 C2 is either a repeat and the text B1 C2, or the text B1 A2 and the start of a third. Both clients send the same bytes over the same connections at the same times, and each has another right answer. SMPP has no field that tells them apart.
 
-**Cost.** The server remembers the last 32 segments of 16,384 references. A segment like one on another open connection waits 50 ms, in case that has just ended. Level 5.
+**Cost.** The server remembers the last 32 segments of 16,384 references. A segment like one on another open connection waits 50 ms, in case that has just ended. Level 5, also in the server's federation file.
 
 **Tests.** `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat`, `TestSegmentsAreJoinedInRandomOrdersAndWithRepeats`, and for what is left `TestTextsThatShareASegmentAreJoinedAcrossABreak`.

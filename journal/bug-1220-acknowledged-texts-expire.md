@@ -8,6 +8,8 @@
 
 **Fix.** It tells the home within 250 ms of an answer, also while it pauses after a refusal. `PUT /inbox/taken` has `also` for the letters that have passed another.
 
+**Runs.** Its case was right three times on real processes, and so was its control.
+
 **Cost.** Up to four takes a second from a slow client. `also` needs level 5.
 
 **Tests.** `TestTheHomeHearsOfEachAnswerWithinASecond`, `TestALetterIsTakenAheadOfAnEarlierOne`.

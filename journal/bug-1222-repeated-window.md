@@ -8,6 +8,8 @@
 
 **Fix.** That of [bug 1116](bug-1116-ending-out-of-order.md). The second A2 is a likely repeat, and B2 takes its place.
 
+**Runs.** Its case was right three times on real processes, and so was its control.
+
 **Cost.** If B did end like A, it waits for 4 to 6 s, or until its sender's next text to that number.
 
 **Test.** A case of `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat`.

@@ -8,6 +8,8 @@
 
 **Fix.** That 503 names the senders that could not be checked. Unless an earlier attempt may have saved the batch, the server refuses their texts with 0x14, and sends the others. A page waits only if it has a report whose id is above the last that was given before the batch began.
 
+**Runs.** Its case was right three times on real processes, and so was its control.
+
 **Cost.** A text from such a number is refused, and not repeated, once a home has been silent for as long as the API waits.
 
 **Tests.** `TestASlowSubmitHoldsUpNoText`, `TestOnlyATextWhoseSenderCannotBeCheckedIsRefusedForNow`, `TestAnUncheckedSenderEndsARequestUnlessAnEarlierAttemptMayHaveSavedIt`.

@@ -31,9 +31,7 @@ type ApplicationPath struct {
 
 type sendRequest struct {
 	ApplicationPath
-	New      []int `query:"new" maxItems:"1000" doc:"The places, from 0, of segments that are no repeats, though they are like earlier ones"`
-	Repeated []int `query:"repeated" maxItems:"1000" doc:"Those of segments that are like one whose answer may have been lost"`
-	Body     model.Texts
+	Body model.Texts
 }
 
 type inboxRequest struct {
@@ -109,10 +107,11 @@ func (s *server) sendTexts(ctx context.Context, in *sendRequest) (*reply[model.T
 		}
 		places[i], request.Parts = len(request.Parts), append(request.Parts, parts...)
 	}
-	var err error
-	request.Repeats, err = in.repeats(places, len(request.Parts))
-	if err != nil {
-		return nil, invalid(err)
+	request.Repeats = make([]text.Repeat, len(request.Parts))
+	for i, t := range in.Body.Texts {
+		if t.Segment != nil {
+			request.Repeats[places[i]] = t.Segment.Repeat
+		}
 	}
 	if err := s.checkSenders(ctx, &request); err != nil {
 		refusal, _ := errors.AsType[huma.StatusError](err)
@@ -136,23 +135,6 @@ func (s *server) sendTexts(ctx context.Context, in *sendRequest) (*reply[model.T
 		answer.IDs = append(answer.IDs, strconv.FormatUint(saved.First+uint64(place), 10))
 	}
 	return &reply[model.TextIDs]{answer}, nil
-}
-
-// repeats returns what the query says of each of that many parts. places has each text's first.
-func (in *sendRequest) repeats(places []int, parts int) ([]text.Repeat, error) {
-	if len(in.New)+len(in.Repeated) == 0 {
-		return nil, nil
-	}
-	repeats := make([]text.Repeat, parts)
-	for repeat, texts := range map[text.Repeat][]int{text.NoRepeat: in.New, text.LikelyRepeat: in.Repeated} {
-		for _, i := range texts {
-			if i < 0 || i >= len(places) || repeats[places[i]] != text.UnknownRepeat {
-				return nil, fmt.Errorf("`new` and `repeated` name text %d twice, or there is no such text", i)
-			}
-			repeats[places[i]] = repeat
-		}
-	}
-	return repeats, nil
 }
 
 func partsOf(t *model.Text) (outside []admin.OutsidePart, err error) {

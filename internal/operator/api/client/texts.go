@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
-	"strconv"
-	"strings"
+	"slices"
 	"time"
 
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -40,8 +40,10 @@ func (c *Client) DeleteApplication(ctx context.Context, name string) error {
 // SendTexts saves all the texts or none, and returns their ids.
 func (c *Client) SendTexts(ctx context.Context, application string, texts []model.Text) ([]string, error) {
 	var saved model.TextIDs
-	query := "?new=" + placesOf(texts, text.NoRepeat) + "&repeated=" + placesOf(texts, text.LikelyRepeat)
-	err := c.ofApplication(ctx, http.MethodPost, application, "/texts"+query, model.Texts{Texts: texts}, &saved)
+	if !c.Topology().AtLevel(level.V5) {
+		texts = withoutRepeats(texts)
+	}
+	err := c.ofApplication(ctx, http.MethodPost, application, "/texts", model.Texts{Texts: texts}, &saved)
 	return saved.IDs, err
 }
 
@@ -55,15 +57,16 @@ func (e *Error) UncheckedSenders() (numbers []string) {
 	return numbers
 }
 
-// placesOf lists the segments of which that is known.
-func placesOf(texts []model.Text, repeat text.Repeat) string {
-	var places []string
+// withoutRepeats leaves out a key that the earlier release refuses.
+func withoutRepeats(texts []model.Text) []model.Text {
+	texts = slices.Clone(texts)
 	for i, t := range texts {
-		if t.Segment != nil && t.Segment.Repeat == repeat {
-			places = append(places, strconv.Itoa(i))
+		if t.Segment != nil {
+			texts[i].Segment = new(*t.Segment)
+			texts[i].Segment.Repeat = text.UnknownRepeat
 		}
 	}
-	return strings.Join(places, ",")
+	return texts
 }
 
 // Inbox returns an application's letters after a number, which may be empty. It waits so long for the first.
