@@ -3,6 +3,7 @@ package edge_test
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -116,6 +117,30 @@ func TestAnEdgeThatWasCutOffUsesNoCopyOfAUEThatWasRescuedMeanwhile(t *testing.T)
 	p.Camp(r.a1.GNB)
 	r.sendUp(p, false)
 	r.Await(5*second, "the UE is served by its old edge", p.Serving)
+	r.ping(p)
+	r.requireUnbroken(p)
+}
+
+// Bug 1281. The edge learns from the home that its copy is old, and still has that when the UE comes back.
+func TestARestartKeepsAUEBesideAnEndedCopyOfIt(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.sleepers(1, 7)[0]
+	r.announce(r.a, r.b, 7, time.Minute, 5*second)
+	r.wait(2 * second)
+	r.ping(p)
+	r.a.kill()
+	p.Camp(r.b1.GNB)
+	r.sendUp(p, false)
+	r.wait(5 * second)
+	a, b := r.Topology.Node(r.a.id).Address, r.Topology.Node(r.b.id).Address
+	r.Drop = func(from, to netip.AddrPort) bool { return from == b && to == a }
+	r.a.start()
+	r.a1.connect()
+	r.Await(5*second, "the old copy has ended", func() bool { return r.a.Status().Registered == 0 })
+	r.Drop = nil
+	r.handOver(p, r.a1)
+	r.restart(0)
+	r.wait(second)
 	r.ping(p)
 	r.requireUnbroken(p)
 }

@@ -105,18 +105,18 @@ func (e *Edge) dropPhone(u *ue) {
 
 // profileChanged takes what the core says of a UE's address, plan and credit.
 func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
+	if event.Barred && !u.barred {
+		u.barStandsAt = e.now.Add(barSettles)
+	}
 	u.address, u.service, u.noCredit, u.barred = event.Address, event.Service, event.NoCredit, event.Barred
 	if !u.barred && u.ending != nil { // it has not answered, so it may never have heard of its bar
 		u.ending = nil
 		e.finish(u)
 	}
-	if e.isShutOut(u) {
-		e.ended(u, session.CauseBarred)
-	}
+	e.applyBar(u)
 	if u.gone {
 		return
 	}
-	e.watchBar(u)
 	e.touch(u)
 	if event.Kind == proxy.Attached && u.window.to != 0 {
 		e.proxy.Standby(e.now, u.phone, u.window.to) // the proxy takes none while a commit waits

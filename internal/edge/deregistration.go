@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"time"
+
 	"github.com/free5gc/nas/ie"
 	nas "github.com/free5gc/nas/message"
 
@@ -46,6 +48,20 @@ func (e *Edge) end(u *ue, why ending) {
 	e.tellEnding(u)
 }
 
+// barSettles is how long a bar stands before it deregisters its UE, which cannot be undone. A core that has been cut off tells of
+// each profile that it has missed, also of a bar that has been lifted since.
+const barSettles = 500 * time.Millisecond
+
+// applyBar deregisters a UE that is shut out, or watches one whose emergency puts that off.
+func (e *Edge) applyBar(u *ue) {
+	if e.isShutOut(u) {
+		e.ended(u, session.CauseBarred)
+	}
+	if !u.gone {
+		e.watchBar(u)
+	}
+}
+
 // shutOut deregisters a barred UE, or calls it to that end. Its core stops its packets. Its session lasts until the UE has been told,
 // so that nobody else gets an address which it believes it has. Until then it moves and is restored as any other.
 func (e *Edge) shutOut(u *ue) {
@@ -60,6 +76,10 @@ func (e *Edge) shutOut(u *ue) {
 	if u.conn == nil {
 		return
 	}
+	if e.now < u.barStandsAt {
+		e.after(&u.barWatch, u.barStandsAt.Sub(e.now), func() { e.applyBar(u) })
+		return
+	}
 	e.failDeparture(u, n2.OtherProcedure)
 	if !u.inHandover() && u.maySeal() { // or else it is told when it has arrived or come back
 		e.noteBar(u)
@@ -69,7 +89,7 @@ func (e *Edge) shutOut(u *ue) {
 
 // noteBar makes a UE's bar the reason for its end, if it is shut out and has no other.
 func (e *Edge) noteBar(u *ue) {
-	if u.ending == nil && e.isShutOut(u) {
+	if u.ending == nil && e.isShutOut(u) && e.now >= u.barStandsAt {
 		e.counters[Deregistrations]++
 		u.ending = &ending{cause: e.denial(u, session.CauseBarred)}
 	}

@@ -67,6 +67,8 @@ type Edge struct {
 	fetches      map[n2.TMSI][]*fetch
 	answerers    answerers
 	roster       roster
+	names        nameList
+	search       search
 	openings     openings
 	entrance     entrance
 	deliveries   deliveries
@@ -118,6 +120,7 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 		callers:      map[session.Address]*ue{},
 		visits:       map[string]int{},
 		byTMSI:       map[n2.TMSI][]*ue{},
+		search:       search{byName: map[n2.TMSI]*untold{}},
 		openings:     openings{byName: map[n2.TMSI]*opening{}, sought: map[n2.TMSI]struct{}{}},
 		plan:         plan{lines: map[session.NodeID]*line{}, cameAt: map[session.NodeID]mono.Time{}},
 	}

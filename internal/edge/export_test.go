@@ -22,7 +22,16 @@ func (e *Edge) SetBudget(now mono.Time, calls int) { e.budget.calls, e.budget.re
 
 // Holds lists what the edge keeps for UEs. It is empty if that is nothing.
 func (e *Edge) Holds() string {
-	counts := [...]int{len(e.connections), e.tunnels.Len(), len(e.byDownlink), len(e.byPhone), len(e.byTMSI), len(e.timers), len(e.dormants), len(e.dormantNames), len(e.fetches), e.registering, len(e.residents), e.census.connected, e.census.sessions, len(e.entrance.queue)}
+	timers := len(e.timers)
+	for _, u := range e.search.all { // it is paged for an hour, whatever has become of it
+		if u.timer.runs() {
+			timers--
+		}
+	}
+	if e.search.pacer.runs() {
+		timers--
+	}
+	counts := [...]int{len(e.connections), e.tunnels.Len(), len(e.byDownlink), len(e.byPhone), len(e.byTMSI), timers, len(e.dormants), len(e.dormantNames), len(e.fetches), e.registering, len(e.residents), e.census.connected, e.census.sessions, len(e.entrance.queue)}
 	if counts == [len(counts)]int{} {
 		return ""
 	}

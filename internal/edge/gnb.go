@@ -175,6 +175,7 @@ func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
 		e.resume(c.ue)
 	}
 	e.probePath(g)
+	e.searchAnew()
 	if e.entrance.overloaded {
 		e.tell(g, &n2.OverloadStart{})
 	}

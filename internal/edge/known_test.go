@@ -33,19 +33,6 @@ func TestAUEWithLittleCreditIsRescued(t *testing.T) {
 	known.Bug(t, 996, wrong)
 }
 
-func TestASilentUEIsReachedOrToldAfterItsEdgeHasLostItsMemory(t *testing.T) {
-	r := newRig(t, federation.Access{}, nil)
-	p := r.served(r.a1)
-	r.killWithItsMachine(func() {})
-	r.sendDown(p, p.Address, false)
-	r.wait(time.Minute)
-	var wrong error
-	if len(p.down.heard) == 0 && p.Registered() && p.Sessions == 1 {
-		wrong = errors.New("a minute later it believes that it has its session, and its packet has not come")
-	}
-	known.Bug(t, 997, wrong)
-}
-
 func TestASilentUEIsToldOfItsDeletionThoughOneDatagramIsLost(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)
 	crowd := []*phone{r.served(r.a1), r.served(r.a1)}

@@ -76,6 +76,9 @@ func (e *Edge) keepAndSend() {
 	for _, u := range e.touched {
 		u.touched = false
 		e.recount(u)
+		if u.registered {
+			e.listNames(u.place)
+		}
 		if u.registered && u.hasPhone {
 			e.keep(u)
 		}

@@ -101,6 +101,7 @@ func (e *Edge) stranger(c *connection, m *n2.InitialUEMessage) {
 }
 
 func (e *Edge) answerStranger(c *connection, m *n2.InitialUEMessage) {
+	e.searchAnswered(claimedName(unverified(m.NAS)))
 	claimed, _ := parseMM(unverified(m.NAS))
 	switch claimed := claimed.(type) {
 	case *nas.RegReq:
@@ -275,6 +276,7 @@ func (e *Edge) secureMessage(u *ue, m nas.Message) (cause uint8) {
 		return 0
 	case *nas.DeregAcceptUETerm: // also of a request that an unbar or a restart has overtaken
 		e.forgetBecause(u, n2.Deregistered)
+		e.endSearch(u.tmsi)
 		return 0
 	}
 	if u.procedure == deregistering {

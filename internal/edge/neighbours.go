@@ -159,12 +159,14 @@ func (e *Edge) sender(name n2.TMSI, pdu []byte) *ue {
 
 // fetchAsked takes another edge's question, and reports whether the UE may be on its way there.
 func (e *Edge) fetchAsked(asker session.NodeID, note *fetchNote) bool {
+	e.searchAnswered(note.name)
 	e.reclaim(note.name, note.pdu)
 	u := e.sender(note.name, note.pdu)
 	switch {
 	case u == nil:
 		return false
 	case e.isShutOut(u) && !u.isGivenUp(): // the asker has it register afresh, which tells it of its bar
+		e.searchFor(&u.context)
 		e.forget(u)
 		return false
 	case e.isExpectedAt(u, asker):

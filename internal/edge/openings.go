@@ -60,6 +60,7 @@ func (e *Edge) QueueOpening(now mono.Time, from Association, m *n2.InitialUEMess
 	emergency := asksForEmergency(plain)
 	_, sought := q.sought[o.name]
 	if q.waiting >= 2*maxOpenings || q.waiting >= maxOpenings && !emergency && !sought {
+		e.counters[OpeningsDropped]++
 		return
 	}
 	q.waiting++

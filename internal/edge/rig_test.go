@@ -64,8 +64,9 @@ type site struct {
 	memory memory
 	paths  memory
 	roster memory
-	behind bool // its host always has more input
-	yields bool // in every other turn
+	names  []byte // on its disk
+	behind bool   // its host always has more input
+	yields bool   // in every other turn
 	links  map[edge.Association]*cell
 	stale  bool // its datagrams have waited longer than patience
 	shed   uint64
@@ -153,7 +154,7 @@ func newRigOf(t *testing.T, file federation.File, c *capture) *rig {
 	r.OnPacket = r.reachedFarEnd
 	r.network = &nr.Network{
 		MCC: file.MCC, MNC: file.MNC, Access: file.AccessOrDefault(), HomeKey: r.Topology.HomeKey,
-		Clock: r.World, Rand: r.Rand, Fault: func(err error) { t.Error(err) }, Radio: 4 * ms, Retune: 20 * ms,
+		Clock: r.World, Rand: r.Rand, Fault: func(err error) { t.Error(err) }, Radio: 4 * ms, Retune: 20 * ms, InOrder: true,
 	}
 	r.a, r.b = r.newSite(r.Topology.Edges()[0]), r.newSite(r.Topology.Edges()[1])
 	r.a1, r.a2, r.b1 = r.listedCell(r.a, 0), r.listedCell(r.a, 1), r.listedCell(r.b, 0)
@@ -223,6 +224,7 @@ func (s *site) start() int {
 		}
 	}
 	s.outbox = nil
+	s.RecallNames(s.names)
 	s.RetainPaths(&s.paths)
 	s.RetainConnections(&s.roster)
 	return s.Retain(r.Now(), &s.memory)
@@ -238,6 +240,7 @@ func (s *site) batchOf(d udp.Datagram) []udp.Datagram {
 // kill ends the process, at the end of a turn.
 func (s *site) kill() {
 	s.Proxy().KeepBooks()
+	s.names = s.AppendNames(nil)
 	s.Edge = nil
 }
 

@@ -62,7 +62,11 @@ func (e *Edge) callFor(u *ue, try int) {
 	case u.cameFrom != 0 && e.now.Sub(u.hereSince) < overlap:
 		others = append(others, u.cameFrom)
 	}
-	for _, edge := range others {
+	e.pageThrough(others, names)
+}
+
+func (e *Edge) pageThrough(edges []session.NodeID, names *pageNote) {
+	for _, edge := range edges {
 		e.proxy.Say(e.now, edge, notes.Append(nil, names))
 	}
 }
@@ -85,6 +89,9 @@ func (e *Edge) unreachable(u *ue) {
 	if u.ending != nil {
 		e.forget(u)
 		return
+	}
+	if e.isShutOut(u) {
+		e.searchFor(&u.context)
 	}
 	e.discardWaiting(u)
 }

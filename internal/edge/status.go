@@ -102,7 +102,8 @@ const (
 	StandInsLent
 	EmergencySessions
 	RegistrationsQueued
-	Overloads // times that the gNBs were sent Overload Start
+	OpeningsDropped // first messages for which the queue had no room
+	Overloads       // times that the gNBs were sent Overload Start
 	AuthenticationsFailed
 	Resynchronisations
 	Deregistrations
@@ -153,7 +154,7 @@ var counterNames = [counterCount]string{
 	CodingFaults: "coding_faults", ProceduresTimedOut: "procedures_timed_out",
 	EmergencyRegistrations: "emergency_registrations", StandInsLent: "unauthenticated_registrations", EmergencySessions: "emergency_sessions",
 	Registrations: "registrations", RegistrationUpdates: "registration_updates", RegistrationsRejected: "registrations_rejected",
-	RegistrationsQueued: "registrations_queued", Overloads: "overloads",
+	RegistrationsQueued: "registrations_queued", Overloads: "overloads", OpeningsDropped: "openings_dropped",
 	AuthenticationsFailed: "authentications_failed", Resynchronisations: "resynchronisations", Deregistrations: "deregistrations",
 	SessionsEstablished: "sessions_established", SessionsRejected: "sessions_rejected",
 	SMSSubmitted: "sms_submitted", SMSRefused: "sms_refused", SMSDelivered: "sms_delivered", SMSQueued: "sms_queued",

@@ -65,13 +65,14 @@ type ue struct {
 	turn  turn
 
 	context
-	hasPhone  bool
-	sessionID session.ID
-	attached  bool // its core has served it, since it came to this process
-	service   session.Service
-	noCredit  bool
-	barred    bool
-	waiting   bool // the proxy keeps packets for it
+	hasPhone    bool
+	sessionID   session.ID
+	attached    bool // its core has served it, since it came to this process
+	service     session.Service
+	noCredit    bool
+	barred      bool
+	barStandsAt mono.Time // see barSettles
+	waiting     bool      // the proxy keeps packets for it
 
 	registered bool
 	place      int  // in Edge.residents, if it is registered
@@ -255,6 +256,9 @@ func (e *Edge) forgetBecause(u *ue, cause n2.Cause) {
 		return
 	}
 	u.gone = true
+	if u.registered && u.ending != nil {
+		e.searchFor(&u.context)
+	}
 	e.abandonDeparture(u)
 	e.abandonArrival(u)
 	e.finish(u)
@@ -276,6 +280,7 @@ func (e *Edge) forgetBecause(u *ue, cause n2.Cause) {
 func (e *Edge) enrol(u *ue) {
 	for _, name := range u.names() {
 		e.byTMSI[name] = append(e.byTMSI[name], u)
+		e.endSearch(name)
 	}
 	e.residents = append(e.residents, u)
 	u.registered, u.place, u.hereSince = true, len(e.residents)-1, e.now
@@ -292,6 +297,7 @@ func (e *Edge) disenrol(u *ue) {
 	last := len(e.residents) - 1
 	e.residents[u.place], e.residents[last].place = e.residents[last], u.place
 	e.residents[last], e.residents = nil, e.residents[:last]
+	e.listNames(u.place)
 	u.registered = false
 	e.touch(u)
 }

@@ -45,7 +45,7 @@ var ErrRestart = errors.New("the edge is being restarted")
 type Edge struct {
 	gossip.State        // that it starts with
 	File         string // the federation file of its machine
-	DataDir      string // where it keeps the later revisions
+	DataDir      string // where it keeps the later revisions, and its UEs' 5G-TMSIs
 	Credentials  *pki.Credentials
 	Health       *Health
 	Log          *slog.Logger
@@ -113,6 +113,13 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	if memory, unusable := e.memory("roster1", mostMemoryBytes); unusable == nil {
 		defer func() { err = errors.Join(err, memory.Close(l.stopping && l.leavesNothing())) }()
 		l.edge.RetainConnections(memory)
+	}
+	if store, last, unusable := openNameStore(e.DataDir, e.Log); unusable != nil {
+		warnOfNames(e.Log, unusable)
+	} else {
+		defer store.close()
+		l.names = store
+		l.edge.RecallNames(last)
 	}
 	if ues != nil {
 		if left := l.edge.Retain(mono.Now(), ues); left > 0 {

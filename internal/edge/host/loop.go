@@ -51,6 +51,7 @@ type loop struct {
 	n3      *udp.Outbox
 	courier *udp.Courier
 	stalls  flight.Loop
+	names   *nameStore // or nil
 
 	urgent, events, openings chan event // see queueFor
 	latest                   atomic.Pointer[federation.Topology]
@@ -119,6 +120,7 @@ func (l *loop) turn(limit mono.Time) {
 	l.signal(now, l.figures.late > late)
 	l.edge.Proxy().KeepBooks()
 	l.send()
+	l.keepNames(now)
 }
 
 // send ends a turn. A loop that has no time to sleep before its next leaves the system calls to its courier.

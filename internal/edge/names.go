@@ -1,0 +1,58 @@
+package edge
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"baton/internal/edge/n2"
+)
+
+// An edge that has lost its memory has no key under which to tell a UE so. But a page needs only the UE's 5G-TMSI, which is no
+// secret, so the host keeps those on disk. The next process searches for each UE that it has not restored: see search.go.
+
+// A UE's entry in the list of names is its 5G-TMSI and its former one, of four bytes each.
+const nameEntryBytes = 8
+
+// nameList has an entry for each resident, in the order of Edge.residents.
+type nameList struct {
+	entries []byte
+	changed bool // since AppendNames
+}
+
+func appendNameEntry(b []byte, name, former n2.TMSI) []byte {
+	return binary.BigEndian.AppendUint64(b, uint64(name)<<32|uint64(former))
+}
+
+// listNames brings the list up to date with the number of residents, and with the one at a place.
+func (e *Edge) listNames(place int) {
+	l, length := &e.names, len(e.residents)*nameEntryBytes
+	l.changed = l.changed || length != len(l.entries)
+	l.entries = slices.Grow(l.entries, max(length-len(l.entries), 0))[:length]
+	if place >= len(e.residents) {
+		return
+	}
+	u, entry := e.residents[place], l.entries[place*nameEntryBytes:]
+	before := [nameEntryBytes]byte(entry)
+	appendNameEntry(entry[:0], u.tmsi, u.formerTMSI)
+	l.changed = l.changed || before != [nameEntryBytes]byte(entry)
+}
+
+// NamesChanged reports whether AppendNames has something new.
+func (e *Edge) NamesChanged() bool { return e.names.changed }
+
+// AppendNames appends the list of names, for the next process's RecallNames.
+func (e *Edge) AppendNames(b []byte) []byte {
+	e.names.changed = false
+	b = append(b, e.names.entries...)
+	for _, u := range e.search.all {
+		b = appendNameEntry(b, u.name, u.formerName)
+	}
+	return b
+}
+
+// RecallNames gives a new edge the last list of an earlier process, before Retain. The search begins when a gNB has set up.
+func (e *Edge) RecallNames(list []byte) {
+	for ; len(list) >= nameEntryBytes; list = list[nameEntryBytes:] {
+		e.addUntold(n2.TMSI(binary.BigEndian.Uint32(list)), n2.TMSI(binary.BigEndian.Uint32(list[4:])))
+	}
+}
