@@ -45,6 +45,8 @@ type GNB struct {
 	Retains bool
 	// EndsUnanswered has it give up, when it has set up again, what it had asked on its last association. One that dials always does.
 	EndsUnanswered bool
+	// Restarted says that an earlier life has used its UE IDs, so a message about one of those may name a context of this life.
+	Restarted bool
 	// Full has it refuse handovers and voice flows.
 	Full bool
 	// NoSessions has it refuse the resources of every session.
@@ -235,6 +237,9 @@ func (g *GNB) about(amf *ie.AMFUENGAPID, ran *ie.RANUENGAPID, f func(*rrc)) {
 	switch {
 	case r == nil:
 		g.Send(&ngap.ErrorIndication{AMFUENGAPID: amf, RANUENGAPID: ran, Cause: radioCause(ie.CauseRadioNetworkPresentUnknownLocalUENGAPID)})
+	case r.amf != nil && r.amf.Value != amf.Value && g.Restarted:
+		r.drop()
+		g.Send(&ngap.ErrorIndication{AMFUENGAPID: amf, RANUENGAPID: ran, Cause: radioCause(ie.CauseRadioNetworkPresentInconsistentRemoteUENGAPID)})
 	case r.amf != nil && r.amf.Value != amf.Value:
 		g.network.fault("gNB %d: UE context %d has AMF ID %d, and not %d", g.ID, ran.Value, r.amf.Value, amf.Value)
 	default:

@@ -60,6 +60,7 @@ type counter struct {
 	lostAt   time.Duration // when it was switched off or died, or zero
 	unbilled time.Duration // how much of its traffic may be lost with it
 	fences   map[origin]session.Epoch
+	site     *site // if it is a UE at a whole edge
 }
 
 // origin is a subscriber on one address.
@@ -194,7 +195,8 @@ func (s *subscriber) owed() (up, down uint64) {
 	if s.lies {
 		down = 0
 	}
-	return up - min(up, s.up.excused(&s.books)), down - min(down, s.down.excused(&s.books))
+	w := s.handset.w
+	return up - min(up, s.up.excused(&s.books)+w.unproven(&s.up)), down - min(down, s.down.excused(&s.books)+w.unproven(&s.down))
 }
 
 // denied returns how much of what a balance bought was taken by a phone that had split, and is missing from that phone's own

@@ -41,17 +41,18 @@ func (c *chaos) result() Result {
 // chaos is a world with the faults that it suffers now.
 type chaos struct {
 	*world
-	renewOnce   bool
-	loaded      bool
-	growing     bool // its layout changes
-	rehoming    bool
-	reanchoring bool      // so do anchors, and shards are replaced
-	standard    bool      // it has edges
-	whole       bool      // see layout.wholeEdges
-	aimedEdge   *edgeNode // like aim
-	over        bool
-	repairs     []func()
-	aim         *node // of the fault that is being drawn, if it has one
+	renewOnce    bool
+	loaded       bool
+	growing      bool // its layout changes
+	rehoming     bool
+	reanchoring  bool      // so do anchors, and shards are replaced
+	standard     bool      // it has edges
+	whole        bool      // see layout.wholeEdges
+	troubledGNBs bool      // likewise
+	aimedEdge    *edgeNode // like aim
+	over         bool
+	repairs      []func()
+	aim          *node // of the fault that is being drawn, if it has one
 	// windowsClose is when the last move ends.
 	windowsClose time.Duration
 }
@@ -120,6 +121,9 @@ func (c *chaos) script() {
 	c.ambush(c.schedule(faults, oneOf(c.world, 300*ms, second, 4*second)), oneOf(c.world, 0, 0.05, 0.3))
 	c.run(oneOf(c.world, lengths...))
 	c.heal()
+	if c.troubledGNBs {
+		c.demandReachability()
+	}
 	if c.growing {
 		c.finishReshaping()
 	}
@@ -177,6 +181,7 @@ func (c *chaos) drawLayout() layout {
 			l.edges = append(l.edges, session.CoreID(i+1))
 		}
 		l.edges, l.wholeEdges = append(l.edges, oneOf(w, l.edges...)), c.whole
+		l.troubledGNBs = c.troubledGNBs
 	}
 	return l
 }

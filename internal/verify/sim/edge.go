@@ -169,7 +169,7 @@ func (e *edgeNode) markCounters() {
 	e.proxy.Counters(counters)
 	if e.site != nil {
 		own := e.site.whole.Status().Counters
-		counters["idle moves"], counters["fetches"] = own[edge.IdleMovesIn], own[edge.Fetches]
+		counters["idle moves"], counters["fetches"], counters["path switches"] = own[edge.IdleMovesIn], own[edge.Fetches], own[edge.PathSwitches]
 		if own[edge.CodingFaults]+own[edge.DownlinkLost] > 0 {
 			e.w.fail("usage_exactly_once", "edge %v has miscoded a message, or billed a packet that it could not send: %v", e.id, own)
 		}

@@ -23,14 +23,15 @@ var (
 func (c *chaos) troubleEdges() {
 	w := c.world
 	c.ran = ran{standsBy: w.chance(0.6), rejected: oneOf(w, 0, 0.1), returned: oneOf(w, 0, 0.2), raced: oneOf(w, 0, 0.3), airTime: oneOf(w, 5*ms, 30*ms, 100*ms)}
-	for _, e := range c.edges {
-		if e.site != nil {
-			g := e.site.gnb
-			g.Forwards, g.Direct, g.Retains = w.chance(0.5), w.chance(0.5), w.chance(0.5)
-		}
+	for _, t := range c.towers() {
+		t.gnb.Forwards, t.gnb.Direct, t.gnb.Retains = w.chance(0.5), w.chance(0.5), w.chance(0.5)
 	}
 	c.schedule(edgeDeeds, oneOf(w, 200*ms, second))
 	urn, share := c.schedule(edgeFaults, oneOf(w, second, 4*second)), oneOf(w, 0, 0.05, 0.2)
+	if c.troubledGNBs {
+		c.schedule([]deed{{1, (*chaos).handOverXn}}, oneOf(w, 200*ms, second))
+		urn = append(urn, c.schedule(gnbFaults, oneOf(w, 500*ms, 2*second))...)
+	}
 	c.ran.onStep = func(e *edgeNode) {
 		if !c.chance(share) {
 			return

@@ -259,3 +259,9 @@ func TestASourceHandsInItsCountsThoughItsCoreAndItsTargetDie(t *testing.T) {
 		s.require(a.down.billed == a.down.taken && a.down.taken > 0, "%d of %d bytes are billed", a.down.billed, a.down.taken)
 	})
 }
+
+const usualGNBSeeds = 60
+
+var gnbBranches = []string{"path switches", "an Xn handover to another edge", "N2 is cut one way", "an association ends", "N3 is cut one way", "a gNB restarts", "an edge dies"}
+
+func TestGNBSeeds(t *testing.T) { playSeeds(t, RunTroubledGNBs, usualGNBSeeds, gnbBranches, nil) }

@@ -8,27 +8,26 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/edge"
+	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/phone"
 	"baton/internal/verify/nr"
 )
 
-// This file runs a whole edge, with its NAS, NGAP and GTP-U, against a gNB of package nr. nr_ue.go has the UEs.
+// This file runs a whole edge, with its NAS, NGAP and GTP-U, against the gNBs of nr_gnb.go and the UEs of nr_ue.go.
 
-// site is a whole edge and its one gNB. It is the edge's edge.Output, and its proxy.Witness.
+// site is a whole edge and its gNBs. It is the edge's edge.Output, and its proxy.Witness.
 type site struct {
 	*edgeNode
-	whole       *edge.Edge // of its latest life
-	gnb         *nr.GNB
-	n3, gnbAt   netip.Addr
-	association edge.Association // the latest, which ends with the edge's life
-	associated  *loop            // that life
-	copies      map[proxy.UE]*ueCopy
-	gnbDead     bool // it takes nothing on N3
+	*tower // the first
+	towers []*tower
+	whole  *edge.Edge // of its latest life
+	n3     netip.Addr
+	names  []byte // on its disk
+	copies map[proxy.UE]*ueCopy
 }
 
 // ueCopy is what the checker knows of one UE at one edge.
@@ -46,8 +45,9 @@ type nasCount struct {
 // radioNetwork is a world's standard gNBs.
 type radioNetwork struct {
 	nr.Network
-	nowhere *nr.GNB // at which a UE with no cover camps
-	sealed  map[nasCount]session.NodeID
+	nowhere      *nr.GNB // at which a UE with no cover camps
+	sealed       map[nasCount]session.NodeID
+	associations edge.Association // so far
 }
 
 // After implements nr.Clock.
@@ -62,14 +62,21 @@ func (w *world) buildSites() {
 	r.nowhere, w.radios = r.NewGNB(0, netip.Addr{}, noLink{}), r
 	for _, e := range w.edges {
 		settings := t.EdgeOf(e.id)
-		e.site = &site{edgeNode: e, n3: settings.N3.Addr(), gnbAt: settings.GNBs[0].Address}
-		e.site.gnb = r.NewGNB(settings.GNBs[0].ID, e.site.gnbAt, gnbLink{e.site})
+		e.site = &site{edgeNode: e, n3: settings.N3.Addr()}
+		for _, listed := range settings.GNBs {
+			t := &tower{at: e.site, listed: listed}
+			t.boot()
+			e.site.towers = append(e.site.towers, t)
+		}
+		e.site.tower = e.site.towers[0]
 	}
 }
 
-// startWhole starts the edge's process. Its gNB notices after a while.
+// startWhole starts the edge's process. Its gNBs notice after a while.
 func (s *site) startWhole(cfg mesh.Config) (err error) {
-	w := s.w
+	if s.whole != nil {
+		s.names = s.whole.AppendNames(nil)
+	}
 	s.whole, err = edge.New(cfg, s.edgeNode, s)
 	if err != nil {
 		return err
@@ -78,15 +85,11 @@ func (s *site) startWhole(cfg mesh.Config) (err error) {
 	s.proxy.SetWitness(s)
 	s.whole.RetainPaths(&s.paths)
 	s.whole.RetainConnections(&s.roster)
+	s.whole.RecallNames(s.names)
 	s.whole.Retain(s.clock.read(), &s.slate)
-	life := s.loop
-	w.after(w.between(ms, oneOf(w, 10*ms, 500*ms)), func() {
-		s.input(life, func(now mono.Time) {
-			s.association, s.associated = s.association+1, life
-			s.whole.AssociationUp(now, s.association, s.gnbAt, 2)
-			s.gnb.SetUp()
-		})
-	})
+	for _, t := range s.towers {
+		t.redial()
+	}
 	return nil
 }
 
@@ -114,8 +117,8 @@ func (s *site) N2(a edge.Association, _ uint16, m n2.Message) {
 		s.w.fail("crash", "%v", err)
 	}
 	s.w.after(edgeDelay, func() {
-		if a == s.association {
-			s.gnb.N2(coded)
+		for _, t := range s.towers {
+			t.hearN2(a, coded)
 		}
 	})
 	s.tookStep()
@@ -130,45 +133,17 @@ func connectionOf(m n2.Message) (ids n2.IDs) {
 
 // N3 implements edge.Output.
 func (s *site) N3(to netip.AddrPort, datagram []byte) {
+	if m, _ := gtpu.Parse(datagram); m.Type == gtpu.EchoRequest {
+		s.w.towerAt(to.Addr()).noteRequest(m.Sequence)
+	}
 	s.w.carryOnN3(s.n3, to.Addr(), slices.Clone(datagram))
 }
 
 // Abort implements edge.Output.
-func (s *site) Abort(edge.Association) {
-	s.w.fail("standard", "edge %v aborts its gNB's association", s.id)
-}
-
-func (w *world) carryOnN3(from, to netip.Addr, datagram []byte) {
-	w.after(edgeDelay, func() {
-		for _, e := range w.edges {
-			switch s := e.site; to {
-			case s.gnbAt:
-				if !s.gnbDead {
-					s.gnb.N3(from, datagram)
-				}
-			case s.n3:
-				s.input(s.loop, func(now mono.Time) { s.whole.N3(now, netip.AddrPortFrom(from, federation.GTPPort), datagram) })
-			}
-		}
-	})
-}
-
-// gnbLink is a site as its gNB's nr.Link.
-type gnbLink struct{ *site }
-
-func (l gnbLink) N2(_ uint16, coded []byte) {
-	life, a := l.associated, l.association
-	l.w.after(edgeDelay, func() {
-		l.input(life, func(now mono.Time) {
-			m := n2.Decode(coded)
-			l.w.log("edge %v hears %T %v", l.id, m, connectionOf(m))
-			l.whole.N2(now, a, m)
-		})
-	})
-}
-
-func (l gnbLink) N3(to netip.Addr, datagram []byte) {
-	l.w.carryOnN3(l.gnbAt, to, slices.Clone(datagram))
+func (s *site) Abort(a edge.Association) {
+	if slices.ContainsFunc(s.towers, func(t *tower) bool { return t.association == a }) {
+		s.w.fail("standard", "edge %v aborts its gNB's association", s.id)
+	}
 }
 
 // noLink is an nr.Link to nobody.
@@ -183,6 +158,7 @@ func (s *site) copyOf(ue proxy.UE) (*subscriber, *ueCopy) {
 	sub := s.w.byIMSI[imsi]
 	if sub != nil && s.copies[ue] == nil {
 		c := &ueCopy{counter: newCounter(fmt.Sprintf("%v at edge %v as %x", imsi, s.id, ue), s.w.unbilledPerPhone)}
+		c.counter.site = s
 		s.copies[ue], s.counted = c, append(s.counted, c.counter)
 	}
 	return sub, s.copies[ue]
@@ -247,12 +223,13 @@ func (s *site) checkStamp(sub *subscriber, c *ueCopy, stamp phone.Stamp) {
 func (s *site) Packet(_ mono.Time, ue proxy.UE, from phone.Stamp, carried session.Epoch, ip []byte) {
 	sub, c := s.copyOf(ue)
 	s.checkStamp(sub, c, from)
+	s.w.packetIn(ip).countedFor = sub
 	if s.gnbDead {
 		return
 	}
 	here := slices.ContainsFunc(s.w.handsets, func(h *handset) bool {
 		u, whole := h.radio.(*nrUE)
-		return whole && h.sub == sub && u.Connected() && !u.inAir && u.Cell() == s.gnb
+		return whole && h.sub == sub && u.Connected() && !u.inAir && u.site() == s
 	})
 	if here {
 		s.w.taken(sub, c.counter, carried, ip)

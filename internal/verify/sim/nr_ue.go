@@ -21,6 +21,7 @@ type nrUE struct {
 	cancelAt   time.Duration // when it gives up the last, or zero
 	patient    bool          // its user does not switch it off and on when it is refused a session
 	heard      map[int]bool  // the packets, by number
+	reachedAt  time.Duration // when the latest of the far end's was sent
 	// strandedAt is when the edge that has its context last did not answer the one that it is under.
 	strandedAt time.Duration
 }
@@ -46,8 +47,10 @@ func (w *world) newNRUE(h *handset) *nrUE {
 
 // site returns the one that the UE is under, or nil.
 func (u *nrUE) site() *site {
-	if i := slices.IndexFunc(u.h.w.edges, func(e *edgeNode) bool { return e.site.gnb == u.Cell() }); i >= 0 {
-		return u.h.w.edges[i].site
+	for _, e := range u.h.w.edges {
+		if slices.ContainsFunc(e.site.towers, func(t *tower) bool { return t.gnb == u.Cell() && !t.off }) {
+			return e.site
+		}
 	}
 	return nil
 }
@@ -101,7 +104,7 @@ func (u *nrUE) moveTo(e *edgeNode) {
 		if w.chance(w.ran.returned) {
 			ending = oneOf(w, nr.Cancels, nr.Vanishes)
 		}
-		if u.Cell().HandOver(u.UE, e.site.gnb, ending) {
+		if to := e.site.anyGNB(); to != w.radios.nowhere && u.Cell().HandOver(u.UE, to, ending) {
 			u.handOverAt, u.cancelAt = w.now+handOverEvery, w.now+relocationTimer
 		}
 	}
@@ -111,7 +114,7 @@ func (u *nrUE) moveTo(e *edgeNode) {
 func (u *nrUE) camp(e *edgeNode) {
 	w, to := u.h.w, u.h.w.radios.nowhere
 	if e != nil {
-		to = e.site.gnb
+		to = e.site.anyGNB()
 	}
 	w.log("%v camps at gNB %d", u.h, to.ID)
 	recovers := u.Connected() && u.Registered()
@@ -198,6 +201,12 @@ func (u *nrUE) sentAway() {
 
 func (u *nrUE) received(ip []byte) {
 	p := u.h.w.packetIn(ip)
+	if p.countedFor != u.h.sub {
+		u.h.w.fail("identity_and_address", "%v hears %v, which is for %v", u.h, p, p.countedFor.sim.IMSI)
+	}
+	if p.from == nil {
+		u.reachedAt = max(u.reachedAt, p.sentAt)
+	}
 	if u.heard[p.number] && (p.from == nil || !p.from.lies) {
 		u.h.w.fail("each_once", "%v hears %v twice", u.h, p)
 	}

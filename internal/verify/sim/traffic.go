@@ -25,18 +25,19 @@ const (
 
 // packet is one IP packet. A nil party is the far end.
 type packet struct {
-	number    int
-	from, to  *subscriber
-	sender    *counter        // if it is from a phone
-	version   session.Version // the profile that its sender knew
-	ip        session.Packet
-	bytes     int
-	sentAt    time.Duration
-	heardAt   time.Duration // of its first copy
-	copies    int           // that its addressee took
-	takenBy   *counter
-	stranded  bool // an edge has sent it to a gNB that its UE had left, and nobody has taken it since
-	excessive bool // a gateway may clear its mark
+	number     int
+	from, to   *subscriber
+	sender     *counter        // if it is from a phone
+	version    session.Version // the profile that its sender knew
+	ip         session.Packet
+	bytes      int
+	sentAt     time.Duration
+	heardAt    time.Duration // of its first copy
+	copies     int           // that its addressee took
+	takenBy    *counter
+	countedFor *subscriber // by the last whole edge that sent it on N3
+	stranded   bool        // an edge has sent it to a gNB that its UE had left, and nobody has taken it since
+	excessive  bool        // a gateway may clear its mark
 }
 
 func (p *packet) String() string {

@@ -23,6 +23,7 @@ type layout struct {
 	cores        []federationtest.Core // numbered from 1; a gateway is added last
 	edges        []session.CoreID      // an edge is added in front of each
 	wholeEdges   bool                  // those run whole, and not only their proxies
+	troubledGNBs bool                  // each of those has two, and they and their links fail
 	pool         uint32                // addresses at each ground core
 	lease        time.Duration
 	logBytes     int
@@ -162,6 +163,9 @@ func (w *world) build(l layout) {
 	}
 	for i, core := range l.edges {
 		federationtest.AddEdge(&file, core, uint32(1+i))
+		if settings := file.Cores[len(file.Cores)-1].Edge; l.troubledGNBs {
+			settings.GNBs = append(settings.GNBs, federation.GNB{ID: uint32(101 + i), Address: settings.GNBs[0].Address.Next()})
+		}
 	}
 	t, err := federation.New(file)
 	if err != nil {
