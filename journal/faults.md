@@ -592,7 +592,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 991 | [Two lists of tokens of one revision blocked every revocation](bug-991-forked-tokens-block-a-revocation.md) | Fixed | `TestCatchingUpEndsATieOfTwoLists` |
 | 995 | [A barred UE's address went to another phone before it was told](bug-995-a-barred-ue-lost-its-address-untold.md) | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
 | 996 | [A UE with little credit is not rescued](bug-996-a-ue-with-little-credit-is-not-rescued.md) | **Open** | `TestAUEWithLittleCreditIsRescued` |
-| 997 | [Silent UEs cannot be reached after their edge has lost its memory](bug-997-silent-ues-after-an-edges-reboot.md) | **Open** | `TestASilentUEIsReachedOrToldAfterItsEdgeHasLostItsMemory` |
+| 997 | [Silent UEs could not be reached after their edge had lost its memory](bug-997-silent-ues-after-an-edges-reboot.md) | Fixed | `TestASilentUEIsReachedOrToldAfterItsEdgeHasLostItsMemory` |
 | 998 | [A new key changed every federation's fingerprint](bug-998-a-new-key-changed-the-fingerprint.md) | Fixed | `TestAFileHasTheFingerprintThatTheLastReleaseGaveIt` |
 | 1001 | [Held credit stopped a subscriber whose plan should slow it](bug-1001-held-credit-stops-a-slowed-plan.md) | Fixed | `TestAPlanThatSlowsDoesNotStopASubscriberWhoseCreditIsHeld` |
 | 1002 | [A plan that began while clocks were ahead renewed nobody until that date](bug-1002-a-first-allowance-under-wrong-clocks.md) | Fixed | `TestAPlanThatBeganUnderWrongClocksRenewsOnceForEachMonth` |
@@ -640,12 +640,15 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1221 | [A restart billed downlink that the edge knew to be lost](bug-1221-a-restart-billed-a-known-cut.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
 | 1222 | [A client that repeated its window spliced two texts](bug-1222-repeated-window.md) | Fixed | `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat` |
 | 1223 | [While any home was down, one `submit_sm` stopped an SMPP inbox](bug-1223-one-submit-stops-an-inbox.md) | Fixed | `TestASlowSubmitHoldsUpNoText` |
+| 1226 | [A bar that had been lifted dismissed a UE](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestABarThatIsLiftedAtOnceDismissesNobody` |
+| 1227 | [An idle UE was never told of an end that came during a cut of N2](bug-1227-untold-ues.md) | Fixed | `TestAnIdleUELearnsOfItsEndAfterACutOfN2` |
 | 1243 | [`repair` left nodes with no site on the lost machine](bug-1243-repair-with-some-sites.md) | Fixed | `TestANodeWithNoSiteIsAtThatOfItsMachine` |
 | 1245 | [An election at the home hid the rest of an outage](bug-1245-an-election-hides-an-outage.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
 | 1246 | [A new customer's refusals were ascribed to an earlier holder](bug-1246-an-earlier-holder-that-never-was.md) | Fixed | `TestARefusalOfAnUnknownIMSIShowsNoEarlierHolder` |
 | 1270 | [An ending that 0.6.0 left over went on splicing](bug-1270-ending-left-over-by-level-4.md) | Fixed | `TestAnEndingThatLevel4LeftOverSplicesNoTexts` |
 | 1271 | [Unfinished texts filled a home, and shut out their own endings](bug-1271-beginnings-fill-a-home.md) | Fixed | `TestAHomeKeepsRoomForTheEndingsOfTextsThatItHasLetBegin` |
 | 1280 | [An edge that had been paused sent its whole backlog](bug-1280-a-paused-edge-sent-its-backlog.md) | Fixed | `TestALoopThatHasBeenPausedDropsWhatHasWaited` |
+| 1281 | [An ended copy of a UE took the live one's place](bug-1281-an-ended-copy-took-a-ues-place.md) | Fixed | `TestARestartKeepsAUEBesideAnEndedCopyOfIt` |
 | 1310 | [A phone that has not heard of a shard's removal is not handed over](bug-1310-a-removed-shard-unheard.md) | **Open** | `TestACallIsHandedOverThoughItsPhoneHasNotHeardOfAShardsRemoval` |
 | 1311 | [A planned restart can turn an unforeseen move into a resumption](bug-1311-a-restart-misses-a-move.md) | **Open** | `TestRestartsDropNoCallInShortMovesThatNobodyForesaw` |
 | 1312 | [A busy node holds three times the garbage that 0.5.0 did](bug-1312-a-busy-nodes-garbage.md) | **Open** | `TestABusyHeapHoldsAtMost70MBOfGarbage` |

@@ -74,7 +74,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 397 | Usage is dated late, or booked to the wrong core | Open: only read | 952 is fixed. |
 | 380 | `--without-majority` gives one revision to two files | Open: shown, with no test that fails | `TestTwoFilesOfOneRevisionRaiseAWarning` brings it about, and demands only the warning. |
 | 1161, 892 | A standard UE pays for lost downlink | Open, with a test | `TestAUEPaysForNoDownlinkThatItsRadioLoses`, `TestAGNBThatAnswersNothingIsServedAndBilledFor`. The 600 ms that go unbilled have none. |
-| 1160, 996, 997 | An edge's death loses calls and sessions, and idle UEs cannot be paged | Open, with a test | `TestACallOutlivesItsEdgesMachine`, `TestAUEWithLittleCreditIsRescued`, `TestASilentUEIsReachedOrToldAfterItsEdgeHasLostItsMemory` |
+| 1160, 996 | An edge's death loses calls and sessions | Open, with a test | `TestACallOutlivesItsEdgesMachine`, `TestAUEWithLittleCreditIsRescued` |
 | | Texts overtake others, or are lost with an abandoned core or a deleted sender | Open: only read | |
 | 887, 1062 | A history missed drops, and named no gap after `--remove` | Fixed | `TestAHistoryHasEachDropWithItsTimePlaceAndCause`, `TestAGroundCoreIsRetiredAndThenRemoved` |
 | | Wrong clocks misdate usage, and what a firewall drops is billed | Open: only read | |
