@@ -66,7 +66,7 @@ func (sf *strangerFilter) mayAnswerHost(host filterHost, ip session.Packet) bool
 	switch {
 	case sf.hosts.answered(address), host.exemptionOf(address) != session.Charged:
 		return true
-	case ip.Rebuff():
+	case ip.Automatic():
 		return sf.charge(host, sf.hosts.strangerAt(address), len(ip))
 	}
 	sf.hosts.remember(address)

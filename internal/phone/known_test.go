@@ -5,24 +5,22 @@ import (
 	"testing"
 
 	"baton/internal/base/known"
-	"baton/internal/dataplane/pathtest"
 )
 
-func TestAHostCannotDrainAPhoneByPingingItFirst(t *testing.T) {
-	flood := func(pinged bool) error {
+// The forger uses the address of a name server that the phone has asked once, and sends to a closed port.
+func TestAHostCannotDrainAPhoneFromAnAnsweredAddress(t *testing.T) {
+	flood := func(forged bool) error {
 		v, host := newVictim(), hostAt(farHost)
-		if pinged {
-			reply := pathtest.UDP(pathtest.Address(0), host.address, 0, 0, 84, false)
-			reply[9], reply[20] = 1, 0 // ICMP, echo reply
-			v.phone.flows.filter.mayAnswer(v.phone, reply, host.receiver())
+		if forged {
+			v.answer(host)
 		}
-		if paid, _ := v.flood(host, false); paid > v.most {
+		if paid, _ := v.flood(host, true); paid > v.most {
 			return fmt.Errorf("it has paid for %d bytes, and its plan allows %d", paid, v.most)
 		}
 		return nil
 	}
 	if wrong := flood(false); wrong != nil {
-		t.Fatalf("with no ping, %v", wrong)
+		t.Fatalf("from its own address, %v", wrong)
 	}
 	known.Bug(t, 401, flood(true))
 }

@@ -105,14 +105,14 @@ func (sf *strangerFilter) settle(a *acquaintance, id uint64) bool {
 	return true
 }
 
-// mayAnswer precedes each packet that the phone sends. It reports false only for a refusal that the
+// mayAnswer precedes each packet that the phone sends. It reports false only for a refusal or an echo that the
 // phone's kernel has sent a stranger unasked, if that is past the limit.
 func (sf *strangerFilter) mayAnswer(host filterHost, ip session.Packet, to frame.Incarnation) bool {
 	if !to.Phone() {
 		return sf.mayAnswerHost(host, ip)
 	}
 	a := sf.phones.at(ip.Destination())
-	if ip.Rebuff() {
+	if ip.Automatic() {
 		return sf.settle(a, a.session) || sf.charge(host, &a.stranger, len(ip))
 	}
 	if a.answered != to {

@@ -150,3 +150,20 @@ func TestAStreamStaysAnsweredHoweverManyOtherHostsThePhoneAsks(t *testing.T) {
 		t.Errorf("it keeps %d hosts", len(h.young)+len(h.aging))
 	}
 }
+
+// Bug 401.
+func TestAHostCannotDrainAPhoneByPingingItFirst(t *testing.T) {
+	for name, nth := range strangers {
+		v, pinger := newVictim(), nth(0)
+		for _, offset := range []byte{0, 160} { // the reply has two fragments
+			reply := pathtest.UDP(pathtest.Address(0), pinger.address, 0, 0, 84, false)
+			reply[7], reply[9], reply[20] = offset, 1, offset // ICMP, echo reply
+			if !v.phone.flows.filter.mayAnswer(v.phone, reply, pinger.receiver()) {
+				t.Errorf("%s: the ping is not answered", name)
+			}
+		}
+		if paid, _ := v.flood(pinger, false); paid > v.most {
+			t.Errorf("%s: it has paid for %d bytes, and its plan allows %d", name, paid, v.most)
+		}
+	}
+}

@@ -63,6 +63,14 @@ func (p Packet) Rebuff() bool {
 	return p[9] == tcpProtocol && len(rest) > flagsAt && rest[flagsAt]&reset != 0
 }
 
+// Automatic reports whether p shows no wish of its host's user: it is a Rebuff or the answer to a ping.
+// Nor does a later fragment, for which its datagram's first speaks.
+func (p Packet) Automatic() bool {
+	const echoReply = 0
+	at := int(p[0]&0xf) * 4
+	return p.LaterFragment() || p.Rebuff() || p[9] == icmpProtocol && at < len(p) && p[at] == echoReply
+}
+
 // Unmark clears the mark of Expedited Forwarding from a packet that has it, and mends its header's checksum (RFC 1624).
 func (p Packet) Unmark() {
 	if p[1]>>2 != expeditedForwarding {
