@@ -13,6 +13,6 @@
 
 The API now refuses to create a partner's subscriber at another home. A silent home of the federation's own no longer raises `partner_failing`.
 
-**Cost.** An import into an earlier release may have put a roamer at another home. So the others are still asked, and while one is silent a new roamer's registration takes a second more. If such a roamer registers while its home is silent, it gets a second copy, with no bar, until the homes are compared.
+**Cost.** The other homes are still asked, so while one is silent a new roamer's registration takes a second more. A roamer that lived at that one got a second copy, with no bar: see [bug 1224](bug-1224-a-stray-roamer-was-doubled.md).
 
 **Tests.** `TestANewRoamerNeedsOnlyItsOwnHome`, `TestARoamerLivesAtOneHome`, and a case in `TestOnlyWhatAnOperatorMustMendRaisesAWarning`.

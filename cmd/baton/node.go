@@ -90,7 +90,8 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	if err := deploy.NoteDisk(f.dir, f.name, f.data); err != nil {
 		o.Log.Info("its disk's place is not noted in the federation's directory", "error", err)
 	}
-	desk := roaming.NewDesk(roaming.Config{Dir: f.dir, HomeKey: o.Credentials.HomeKey, Topology: n.Topology, Enrol: api.RoamerEnroller(n), Warn: n.Warn})
+	roamers := api.NewRoamers(n)
+	desk := roaming.NewDesk(roaming.Config{Dir: f.dir, HomeKey: o.Credentials.HomeKey, Topology: n.Topology, Enrol: roamers.Enrol, Warn: n.Warn})
 	n.ServeRoamers(desk.Answer)
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Wait(ctx) })
@@ -99,6 +100,9 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	})
 	g.Go(func() error { return n.FollowFiles(ctx) })
 	go api.CompareHomes(ctx, n, o.Log)
+	if o.Topology.Is(o.Credentials.Node.Core(), federation.Ground) {
+		go roamers.Run(ctx)
+	}
 	if noMemory != nil && !f.firstStart {
 		g.Go(func() error { return n.InheritFile(ctx) })
 	}

@@ -2,6 +2,7 @@ package home
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sync"
 
@@ -79,6 +80,9 @@ func (pv *provisioning) Scan(q *admin.ScanSubscribers, operations uint64, sealer
 			continue
 		}
 		if numbered && sub.msisdn.International() != number || q.Plan != "" && pv.plans.list[sub.plan].Name != q.Plan {
+			continue
+		}
+		if q.Strays != nil && !q.Strays.Has(sub.imsi, cmp.Or(sub.realm, pv.self.Core())) {
 			continue
 		}
 		info := pv.info(sub)

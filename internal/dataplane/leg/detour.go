@@ -31,7 +31,7 @@ func (l *Links) AnchorFor(anchor session.ShardID, p *frame.Packet, far session.A
 
 // DetourOf returns the ground shard that takes an anchor's emergency packets in its place, or zero if none does.
 func (l *Links) DetourOf(anchor session.ShardID) session.ShardID {
-	if len(l.Topology.Destinations.Emergency) == 0 || l.Hears(anchor) || !l.Topology.AtLevel(level.V5) {
+	if !l.Topology.HasEmergency() || l.Hears(anchor) || !l.Topology.AtLevel(level.V5) {
 		return 0
 	}
 	return l.GroundAfter(0, anchor)

@@ -157,6 +157,9 @@ func (t *Topology) StartsClosed(shard session.ShardID) bool {
 func (t *Topology) PlansKeeper() session.ShardID { return t.Homes[0] }
 
 // DefaultHome returns the realm of a subscriber who was provisioned without one.
-func (t *Topology) DefaultHome(imsi session.IMSI) session.CoreID {
-	return t.Realms[(imsi.Hash()>>32)%uint64(len(t.Realms))]
+func (t *Topology) DefaultHome(imsi session.IMSI) session.CoreID { return DefaultHome(t.Realms, imsi) }
+
+// DefaultHome is Topology.DefaultHome for a federation with those realms.
+func DefaultHome(realms []session.CoreID, imsi session.IMSI) session.CoreID {
+	return realms[(imsi.Hash()>>32)%uint64(len(realms))]
 }

@@ -2,16 +2,12 @@ package api
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"strings"
-	"time"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
-	"baton/internal/protocol/admin"
 )
 
 func (s *server) partnersRoute() {
@@ -47,34 +43,4 @@ func maySee(t *federation.Topology, token access.Token, imsi string) bool {
 	}
 	p := t.PartnerOf(imsi)
 	return p != nil && token.IsBoundTo(p.Network())
-}
-
-// A roamer is created only at its IMSI's default home, so that one's claim is enough, and no other home need answer.
-
-// strayWait is how long the other homes have to say that they hold a roamer. Only an import into release 0.6.0 or earlier can have put it there.
-const strayWait = time.Second
-
-// RoamerEnroller returns what creates a roamer, or gives it its keys and leaves its plan, on a node that need serve no API.
-// If the roamer's home does not answer, its error is admin.ErrUnavailable.
-func RoamerEnroller(node Node) func(context.Context, admin.Subscriber) error {
-	s := &server{node: newOnceOnly(node)}
-	return func(ctx context.Context, sub admin.Subscriber) error {
-		search, stop := context.WithTimeout(ctx, strayWait)
-		defer stop()
-		_, home, err := s.find(search, sub.IMSI)
-		if err != nil {
-			home = node.Topology().DefaultHome(sub.IMSI)
-		}
-		results, err := s.putBy(ctx, round{subscribers: model.Subscribers{{Subscriber: sub}}, enrolsAt: home})
-		if err != nil {
-			return errors.Join(admin.ErrUnavailable, err)
-		}
-		return model.Failure(results[0].Outcome)
-	}
-}
-
-// misplacesRoamer reports whether a row would create a roamer at any but its default home.
-func (r *round) misplacesRoamer(i int, home session.CoreID) bool {
-	t := r.topology
-	return r.found[i].home == 0 && home != t.DefaultHome(r.imsi(i)) && t.PartnerOf(r.imsi(i).String()) != nil
 }

@@ -30,7 +30,7 @@ func withRoamer(t *testing.T) (*fixture, admin.Subscriber, session.CoreID) {
 // Bug 867.
 func TestARoamerKeepsThePlanThatItWasGiven(t *testing.T) {
 	f, roamer, _ := withRoamer(t)
-	path, enrol := "/v1/subscribers/"+roamer.IMSI.String(), RoamerEnroller(f.homes)
+	path, enrol := "/v1/subscribers/"+roamer.IMSI.String(), NewRoamers(f.homes).Enrol
 	must(t, enrol(t.Context(), roamer))
 	expect(t, f.do(access.Admin, http.MethodGet, path, ""), http.StatusOK, `"plan":"visitors"`)
 	expect(t, f.do(access.Admin, http.MethodPut, path+"/plan", `{"plan":"slow"}`), http.StatusOK, "")
@@ -49,12 +49,14 @@ func TestANewRoamerNeedsOnlyItsOwnHome(t *testing.T) {
 			return nil
 		})
 	}
+	roamers := NewRoamers(f.homes)
+	roamers.takeCensus(t.Context())
 	silence(true)
-	if err := RoamerEnroller(f.homes)(t.Context(), roamer); !errors.Is(err, admin.ErrUnavailable) || f.copies() != 0 {
+	if err := roamers.Enrol(t.Context(), roamer); !errors.Is(err, admin.ErrUnavailable) || f.copies() != 0 {
 		t.Errorf("with its home silent, it has %d copies: %v", f.copies(), err)
 	}
 	silence(false)
-	if err := RoamerEnroller(f.homes)(t.Context(), roamer); err != nil || f.copies() != 1 {
+	if err := roamers.Enrol(t.Context(), roamer); err != nil || f.copies() != 1 {
 		t.Errorf("with the others silent, it has %d copies: %v", f.copies(), err)
 	}
 }
@@ -66,7 +68,7 @@ func TestARoamerLivesAtOneHome(t *testing.T) {
 	expect(t, f.do(access.Admin, http.MethodPut, "/v1/subscribers/"+roamer.IMSI.String(), body), http.StatusConflict, "another home")
 
 	f.states[f.topology.HomeShard(other, roamer.IMSI)].Provisioning.Put(&roamer) // as an earlier release allowed
-	if err := RoamerEnroller(f.homes)(t.Context(), roamer); err != nil || f.copies() != 1 {
+	if err := NewRoamers(f.homes).Enrol(t.Context(), roamer); err != nil || f.copies() != 1 {
 		t.Errorf("it has %d copies: %v", f.copies(), err)
 	}
 }
@@ -91,5 +93,34 @@ func TestAPartnerFindsNoOtherNetworksSubscriberByItsNumber(t *testing.T) {
 	for _, path := range []string{"/v1/subscribers?prefix=99970123456", "/v1/subscribers?prefix=99970123456&whole=true"} {
 		expect(t, f.do(access.Reader, http.MethodGet, path, ""), http.StatusOK, testIMSI)
 		expect(t, f.do(access.Partner, http.MethodGet, path, ""), http.StatusOK, `"subscribers":[]`)
+	}
+}
+
+// Bugs 912 and 1224.
+func TestARoamerAtAnotherHomeIsNotDoubledWhileThatIsSilent(t *testing.T) {
+	for _, census := range []string{"before the agreement", "before the silence", "in the silence"} {
+		f, roamer, own := withRoamer(t)
+		other, roamers := own%3+1, NewRoamers(f.homes)
+		f.states[f.topology.HomeShard(other, roamer.IMSI)].Provisioning.Put(&roamer) // as a restore can
+		switch census {
+		case "before the agreement":
+			f.topology.Partners[0].MNC = "71"
+			roamers.takeCensus(t.Context())
+			f.topology.Partners[0].MNC = "70"
+		case "before the silence":
+			roamers.takeCensus(t.Context())
+		}
+		f.setBefore(func(_ context.Context, shard session.ShardID, _ any) error {
+			if shard.Core() == other {
+				return admin.ErrUnavailable
+			}
+			return nil
+		})
+		if census == "in the silence" {
+			roamers.takeCensus(t.Context())
+		}
+		if err := roamers.Enrol(t.Context(), roamer); !errors.Is(err, admin.ErrUnavailable) || f.copies() != 1 {
+			t.Errorf("with a census %s, it has %d copies: %v", census, f.copies(), err)
+		}
 	}
 }

@@ -161,6 +161,8 @@ type ScanSubscribers struct {
 	WithKeys bool
 	// MaybeDoubled leaves out all but those that are, and adds the deleted among them.
 	MaybeDoubled bool
+	// Strays, unless it is nil, leaves out all but those; from level 5.
+	Strays *Strays
 	// EditedFrom leaves out subscribers that no operation has edited, from the one with that number on. They count from one.
 	EditedFrom uint64
 	// Lately is for the shard's leader to set: how many operations it had carried out MovePatience ago.

@@ -14,7 +14,7 @@ import (
 )
 
 // crl is a list of revoked certificates. The successor of this type refuses lists of version 1, which `openssl ca` writes and libpq takes.
-type crl = pkix.CertificateList //nolint:staticcheck // see above
+type crl = pkix.CertificateList
 
 // obeyDefaultCRL checks the server's chain against libpq's default list, if there is such a file.
 // Like libpq, it does so only where the chain is verified against a file of roots. No such attempt falls back to clear text.
