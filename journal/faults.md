@@ -524,7 +524,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 909 | [An emergency caller waited out a dead satellite's lease](bug-909-an-emergency-caller-waited-out-a-lease.md) | **Open** | `TestAnEmergencyCallerWaitsForNoSilentCore` |
 | 910 | [An attached phone could not call the centre while its anchor was away](bug-910-an-emergency-call-needed-its-anchor.md) | Fixed | `TestAnEmergencyCallGoesRoundAnAnchorThatHasGone` |
 | 911 | [Stand-ins were lent twice, or sought at a dead home](bug-911-stand-ins-lent-twice-or-by-the-dead.md) | Fixed | `TestCallersWhoDialAtOnceTakeNobodysStandIn` |
-| 912 | [A new roamer needed every home](bug-912-a-new-roamer-needed-every-home.md) | **Open** | `TestANewRoamerNeedsOnlyItsOwnHome` |
+| 912 | [A new roamer needed every home](bug-912-a-new-roamer-needed-every-home.md) | Fixed | `TestANewRoamerNeedsOnlyItsOwnHome` |
 | 913 | [A UE's RP-ERROR was ignored](bug-913-rp-error-ignored.md) | Fixed | `TestSMS` |
 | 914 | [A silent home sent UEs away for 15 to 30 minutes](bug-914-a-silent-home-sent-ues-away-for-long.md) | Fixed | `TestPeersThatDifferFromTheUsual` |
 | 915 | [An unknown NGAP extension loses its message](bug-915-an-unknown-extension-loses-a-message.md) | **Open** | `TestAnUnknownExtensionThatMayBeIgnoredIsPassedOver` |
@@ -614,7 +614,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1072 | [A history lacks the usage that waits for a full ledger](bug-950-a-full-ledger-hid-emergencies.md) | **Open** | None |
 | 1100 | [Silent UEs of a dead replica missed their bars](bug-1100-a-dead-replicas-ues-missed-their-bars.md) | Fixed | `TestSilentUEsOfADeadReplicaAreToldWhatCameDuringACut` |
 | 1101 | [An emergency caller who only listened lost the centre](bug-1101-a-listening-caller-lost-the-centre.md) | Fixed | `TestACallerWhoOnlyListensKeepsItsDetour` |
-| 1102 | [No emergency call passes an anchor that has lost the gateway](bug-1102-an-anchor-without-its-gateway.md) | **Open** | `TestAnEmergencyCallGoesRoundAnAnchorThatHasLostTheGateway` |
+| 1102 | [No emergency call passed an anchor that had lost the gateway](bug-1102-an-anchor-without-its-gateway.md) | Fixed | `TestAnEmergencyCallGoesRoundAnAnchorThatHasLostTheGateway` |
 | 1103 | [A barred UE that dialled was dismissed](bug-1103-a-barred-ue-that-dialled-was-dismissed.md) | Fixed | `TestAUEThatHasNotHeardOfItsBarCanDial` |
 | 1104 | [An unbarred UE was dismissed as barred](bug-1104-an-unbarred-ue-was-dismissed.md) | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
 | 1115 | [A restore dropped segments from level 4](bug-1115-restore-drops-old-segments.md) | Fixed | `TestARestoreKeepsSegmentsFromLevel4` |
@@ -631,7 +631,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1134 | [After a move, the taker had no address left](bug-1134-taker-has-no-address-left.md) | Fixed | `TestACessionStraddlesAnEdgeOfTheAddressesInUse` |
 | 1135 | [The audit log listed a bar that an import did not set](bug-1135-audit-lists-a-bar-not-set.md) | Fixed | `TestTheAuditLogListsOnlyABarThatWasSet` |
 | 1145 | [Slow bytes took a top-up while credit was held](bug-1145-slow-bytes-take-a-top-up.md) | Fixed | `TestSlowBytesTakeNoTopUpWhileCreditIsHeld` |
-| 1146 | [A dishonest plane can take over an emergency call's detour](bug-1146-a-plane-takes-over-a-detour.md) | **Open** | None |
+| 1146 | [A dishonest plane could take over an emergency call's detour](bug-1146-a-plane-takes-over-a-detour.md) | Fixed | `TestNoPlaneTakesOverADetour` |
 | 1147 | [A rehoming forgets a delivery's lease](bug-1147-rehoming-forgets-a-lease.md) | **Open** | None |
 | 1160 | [A dead edge's machine drops calls](open-faults.md) | **Open** | `TestACallOutlivesItsEdgesMachine` |
 | 1161 | [A UE pays for downlink that the radio loses](bug-1161-loss-behind-a-living-gnb.md) | **Open** | `TestAUEPaysForNoDownlinkThatItsRadioLoses` |
@@ -640,8 +640,13 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1221 | [A restart billed downlink that the edge knew to be lost](bug-1221-a-restart-billed-a-known-cut.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
 | 1222 | [A client that repeated its window spliced two texts](bug-1222-repeated-window.md) | Fixed | `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat` |
 | 1223 | [While any home was down, one `submit_sm` stopped an SMPP inbox](bug-1223-one-submit-stops-an-inbox.md) | Fixed | `TestASlowSubmitHoldsUpNoText` |
+| 1224 | [After a restore onto more homes, barred roamers were served](bug-1224-a-stray-roamer-was-doubled.md) | Fixed | `TestARoamerAtAnotherHomeIsNotDoubledWhileThatIsSilent` |
+| 1225 | [An emergency caller who only listened lost the centre at a handover](bug-1225-a-listener-lost-its-detour-at-a-handover.md) | Fixed | `TestACallerWhoOnlyListensIsFollowedOnItsDetour` |
 | 1226 | [A bar that had been lifted dismissed a UE](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestABarThatIsLiftedAtOnceDismissesNobody` |
 | 1227 | [An idle UE was never told of an end that came during a cut of N2](bug-1227-untold-ues.md) | Fixed | `TestAnIdleUELearnsOfItsEndAfterACutOfN2` |
+| 1240 | [A partner's token read another network's subscriber](bug-1240-a-partner-read-another-networks-subscriber.md) | Fixed | `TestAPartnerFindsNoOtherNetworksSubscriberByItsNumber` |
+| 1241 | [An expired `root.crl` made `billing load` drop TLS](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
+| 1242 | [A revoked intermediate passed, and a list of version 1 stopped billing](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
 | 1243 | [`repair` left nodes with no site on the lost machine](bug-1243-repair-with-some-sites.md) | Fixed | `TestANodeWithNoSiteIsAtThatOfItsMachine` |
 | 1245 | [An election at the home hid the rest of an outage](bug-1245-an-election-hides-an-outage.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
 | 1246 | [A new customer's refusals were ascribed to an earlier holder](bug-1246-an-earlier-holder-that-never-was.md) | Fixed | `TestARefusalOfAnUnknownIMSIShowsNoEarlierHolder` |
@@ -649,6 +654,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1271 | [Unfinished texts filled a home, and shut out their own endings](bug-1271-beginnings-fill-a-home.md) | Fixed | `TestAHomeKeepsRoomForTheEndingsOfTextsThatItHasLetBegin` |
 | 1280 | [An edge that had been paused sent its whole backlog](bug-1280-a-paused-edge-sent-its-backlog.md) | Fixed | `TestALoopThatHasBeenPausedDropsWhatHasWaited` |
 | 1281 | [An ended copy of a UE took the live one's place](bug-1281-an-ended-copy-took-a-ues-place.md) | Fixed | `TestARestartKeepsAUEBesideAnEndedCopyOfIt` |
+| 1290 | [A detour's packet that found no room ended its node](bug-1146-a-plane-takes-over-a-detour.md) | Fixed | `TestADetoursPacketThatFindsNoRoomIsOnlyLost` |
 | 1310 | [A phone that has not heard of a shard's removal is not handed over](bug-1310-a-removed-shard-unheard.md) | **Open** | `TestACallIsHandedOverThoughItsPhoneHasNotHeardOfAShardsRemoval` |
 | 1311 | [A planned restart can turn an unforeseen move into a resumption](bug-1311-a-restart-misses-a-move.md) | **Open** | `TestRestartsDropNoCallInShortMovesThatNobodyForesaw` |
 | 1312 | [A busy node holds three times the garbage that 0.5.0 did](bug-1312-a-busy-nodes-garbage.md) | **Open** | `TestABusyHeapHoldsAtMost70MBOfGarbage` |

@@ -34,7 +34,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 776 | A second operator's committed file was superseded | Fixed | `TestTheLogAndAClaimDoNotBothGiveOutARevision`. A commit through a node that the first cannot reach is left, and only read. |
 | 1030 | One of two lists of tokens lost its new token | Fixed | `TestTwoOperatorsWhoAreApartLoseNoToken` |
 | 403 | A node that was away took a revoked token | Fixed | `TestNodesPassARevocationOnToOneThatWasAwayOrIsEmpty` |
-| 401 | A host that pings first drains a phone | Open, with a test | `TestAHostCannotDrainAPhoneByPingingItFirst` |
+| 401 | A host that forges an answered address drains a phone | Open, with a test | `TestAHostCannotDrainAPhoneFromAnAnsweredAddress`. One that pings first no longer does. |
 | 377 | A stranger's thousand attaches have its victim slowed | Open: only read | A simulated 1,400, with 3,750 bytes each, raised no `downlink_denied`. Why was not traced, so that rules nothing out. |
 | 422 | `billing load` ignored `root.crl` | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
 | | The pump lets a barred phone's datagram out up to 2 s late | Open: only read | |
