@@ -10,6 +10,15 @@
 
 **What is left.** The home still forgets a run beyond 1,024 later ones: `TestARunIsRememberedBehindAnyNumberOfOthers`.
 
+No home with bounded memory can close that. A cut-off core may hold a part of any of a sender's runs. Whether it must be delivered depends on whether another core has passed the same run on, and runs have random names. So the home needs the set of names, and a sender can add to that for as long as the cut lasts.
+
+| past the bound | what goes wrong instead |
+|---|---|
+| Keep every run | One phone can grow its account until no backup's page or parcel holds it. |
+| Drop every unknown run of an epoch that had a forgotten one | A text that no other core had is lost, with no report. |
+| Report it as `overtaken` | That is false if it was delivered, and loses it if not. |
+| **Deliver it** | It may come twice. Kept, since nothing is lost. |
+
 **Cost.** Up to 64 bytes for each run of about the last week, where a sender had 16 at most. Level 5.
 
 **Test.** `TestARunIsRememberedWhileACoreMayHaveItsParts`.

@@ -10,6 +10,6 @@
 
 Telling a copy by its inode fails for a machine's snapshot. Digests at the home would cover only as many parts as it kept.
 
-**Cost.** After an orderly restart, as after a kill, a text may overtake one whose core was cut off within 1.5 s before it saved that.
+**Cost.** It caused [bug 1272](bug-1272-a-restarted-phone-overtakes-its-texts.md).
 
 **Test.** `TestAnOldDirectoryReusesNoID`.

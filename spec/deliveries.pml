@@ -11,6 +11,7 @@ bit none_after_expiry, true_report, sent_once;
 #define R_HALT     4 /* breaks true_report: an edge sends nothing behind a rejected letter until the home has dropped that */
 #define R_AWAITED  5 /* breaks sent_once: a handover takes along that an SMS awaits its answer */
 #define R_RESUME   6 /* breaks sent_once: a new context goes on from what the home has heard */
+#define R_TAKER    7 /* breaks none_after_expiry: a home that takes a mailbox over takes it that the last has just delivered */
 
 #define LEASE 2
 #define SMS_OF(n) (3 - (n))
@@ -34,6 +35,7 @@ init {
 		:: older(age, LEASE); older(sinceSent, LEASE + 1)
 		:: !due -> printf("the first letter's validity ends\n"); due = 1
 		:: printf("another leader\n"); sinceSent = (KEPT(R_ELECTION) -> 0 : LEASE + 1)
+		:: printf("another home\n"); sinceSent = (KEPT(R_TAKER) -> 0 : LEASE + 1)
 		:: due && (waiting & BIT(1)) && (sinceSent > LEASE || !KEPT(R_OUTWAIT)) ->
 			printf("it is reported as expired\n"); waiting = waiting & ~BIT(1); expired = BIT(1)
 		:: waiting && !(due && (waiting & BIT(1))) ->

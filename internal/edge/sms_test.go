@@ -317,3 +317,42 @@ var smsStories = []story{
 		r.ping(a.phone)
 	}},
 }
+
+// Bug 999. Its plane and that plane's edge are cut off together, so the next edge knows nothing of the first text.
+func TestAUEsTextsPassNoneThatACutOffCoreHolds(t *testing.T) {
+	for name, goOn := range map[string]func(*rig, *texter){
+		"it is rescued": func(r *rig, a *texter) {
+			r.sleep(a.phone)
+			a.Camp(r.b1.GNB)
+			r.sendUp(a.phone, false)
+		},
+		"it registers afresh": func(r *rig, a *texter) {
+			a.LosePower()
+			a.SwitchOn(r.b1.GNB)
+		},
+	} {
+		for _, bodies := range [][]string{{"first", "second"}, {"second"}} {
+			t.Run(fmt.Sprint(name, bodies), func(t *testing.T) {
+				r := newRig(t, federation.Access{}, nil)
+				a, b := r.texter(r.a1), r.texter(r.b1)
+				r.announce(r.a, r.b, a.Patch, 2*time.Minute, 5*second)
+				r.wait(2 * second)
+				island := []netip.AddrPort{r.Topology.Node(federationtest.Plane).Address, r.Topology.Node(r.a.id).Address}
+				r.Drop = func(from, to netip.AddrPort) bool {
+					return slices.Contains(island, from) != slices.Contains(island, to)
+				}
+				if len(bodies) > 1 {
+					a.SendText(b.number, "first", "", text.Terms{})
+					r.Await(second, "it is acknowledged", func() bool { return len(a.answers) == 1 })
+				}
+				goOn(r, a)
+				r.Await(2*time.Minute, "the other edge serves it", func() bool { return r.b.Status().Sessions == 2 })
+				a.SendText(b.number, "second", "", text.Terms{})
+				r.wait(5 * second)
+				r.require(len(a.answers) == len(bodies) && len(b.got) == 2-len(bodies), "%q have come during the cut, and the answers are %v", b.got, a.answers)
+				r.Drop = nil
+				r.requireLetters(b, 30*second, bodies...)
+			})
+		}
+	}
+}

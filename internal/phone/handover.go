@@ -240,7 +240,7 @@ func (p *phone) skipPredecessor() {
 		r.branch = r.branch.Next(p.random.Uint32())
 	}
 	if p.texts != nil { // its predecessor may have numbered more
-		p.texts.Last.Run = 0
+		p.texts.BeginRun(p.random.Uint64())
 	}
 	p.skipUplink()
 }

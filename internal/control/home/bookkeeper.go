@@ -1,8 +1,11 @@
 package home
 
 import (
+	"slices"
+
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/usage/billing"
@@ -50,6 +53,11 @@ func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
 	b.tendBarrier(now, t)
 	b.askToAttest(now)
 	owners, _ := b.state.Holds.AwaitedOwners()
+	for _, h := range b.state.Feeds.holders { // a text may wait for any
+		if b.state.AtLevel(level.V5) && t.Gone(h.shard) && h.reckoned < uint64(b.state.Feeds.end(h.shard)) && !slices.Contains(owners, h.shard) {
+			owners = append(owners, h.shard)
+		}
+	}
 	for _, owner := range owners {
 		if t.Gone(owner) {
 			b.post.Propose(&Retired{owner}, false)

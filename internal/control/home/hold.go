@@ -344,8 +344,13 @@ type Retired struct{ Shard session.ShardID }
 // Code implements wire.Coder.
 func (r *Retired) Code(c *wire.Codec) { wire.Int(c, &r.Shard) }
 
-// Retired ends the holds' wait for that shard.
-func (hs *holds) Retired(r *Retired) { hs.wantHolds(holdWork{retired: r.Shard}) }
+// Retired ends every wait for that shard's reckoning.
+func (hs *holds) Retired(r *Retired) {
+	if h := hs.feeds.holderOf[r.Shard]; h != nil && hs.AtLevel(level.V5) {
+		h.reckoned = uint64(hs.feeds.end(r.Shard))
+	}
+	hs.wantHolds(holdWork{retired: r.Shard})
+}
 
 func (hs *holds) code(c *wire.Codec) {
 	wire.Int(c, &hs.made)

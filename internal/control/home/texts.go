@@ -9,6 +9,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
+	"baton/internal/usage/billing"
 )
 
 // This file is the State as an smsc.Home.
@@ -21,6 +22,8 @@ type Mailboxes interface {
 	Removed(imsi session.IMSI, last session.ID)
 	// Succeeded follows the creation of a subscriber whose IMSI another has had. epoch is the highest that was issued so far.
 	Succeeded(imsi session.IMSI, epoch session.Epoch)
+	// MayBeStranded says that a standard UE's session has ended, and that these cores may have texts from it.
+	MayBeStranded(imsi session.IMSI, asked []text.Reckoning)
 	// AcceptLoss says that the end of the log is gone.
 	AcceptLoss()
 	// Give removes the texts of a subscriber that is Settled, for another home to Take.
@@ -33,14 +36,15 @@ type Mailboxes interface {
 
 type noMailboxes struct{}
 
-func (noMailboxes) Reachable(session.IMSI)                {}
-func (noMailboxes) Removed(session.IMSI, session.ID)      {}
-func (noMailboxes) Succeeded(session.IMSI, session.Epoch) {}
-func (noMailboxes) AcceptLoss()                           {}
-func (noMailboxes) Settled(session.IMSI) bool             { return true }
-func (noMailboxes) Give(session.IMSI) []byte              { return nil }
-func (noMailboxes) Take(session.IMSI, []byte)             {}
-func (noMailboxes) Accept(session.ShardID, wire.Coder)    {}
+func (noMailboxes) Reachable(session.IMSI)                       {}
+func (noMailboxes) Removed(session.IMSI, session.ID)             {}
+func (noMailboxes) Succeeded(session.IMSI, session.Epoch)        {}
+func (noMailboxes) MayBeStranded(session.IMSI, []text.Reckoning) {}
+func (noMailboxes) AcceptLoss()                                  {}
+func (noMailboxes) Settled(session.IMSI) bool                    { return true }
+func (noMailboxes) Give(session.IMSI) []byte                     { return nil }
+func (noMailboxes) Take(session.IMSI, []byte)                    {}
+func (noMailboxes) Accept(session.ShardID, wire.Coder)           {}
 
 // SetMailboxes must precede the first log entry.
 func (en *env) SetMailboxes(m Mailboxes) { en.mailboxes = m }
@@ -119,6 +123,48 @@ func (s *State) ForwardReport(report *text.Text) bool {
 
 // HasSession reports whether this home has a session, or its tab.
 func (s *State) HasSession(id session.ID) bool { return s.Directory.Holds(id) }
+
+// ReckonFormerOwners asks the other shards that have had a proof's session, from that epoch on, for all that they have of it.
+func (s *State) ReckonFormerOwners(p *text.Proof, from session.Epoch) []text.Reckoning {
+	l := s.sessions.Get(p.ID)
+	if l == nil {
+		return nil
+	}
+	return s.Feeds.reckonOwners(l, func(o billing.Ownership) bool { return from <= o.Epoch && o.Epoch < p.Epoch && o.Shard != p.Served })
+}
+
+// reckonOwners asks each of a session's recent owners that is wanted, once.
+func (fs *feeds) reckonOwners(l *liveSession, wanted func(billing.Ownership) bool) (asked []text.Reckoning) {
+	owners := []billing.Ownership{l.ownership()}
+	for i, shard := range l.formerShards {
+		owners = append(owners, billing.Ownership{Shard: l.recent[i].To.Shard(int(shard)), Epoch: l.recent[i].Epoch})
+	}
+	for _, o := range owners {
+		isAsked := slices.ContainsFunc(asked, func(r text.Reckoning) bool { return r.Shard == o.Shard })
+		if fs.holderOf[o.Shard] != nil && !isAsked && wanted(o) {
+			asked = append(asked, text.Reckoning{Shard: o.Shard, Number: fs.reckon(o.Shard, true).number})
+		}
+	}
+	return asked
+}
+
+// noteStrandedTexts precedes the end of a session, after which nothing else would say which cut-off cores have served it.
+func (bk *books) noteStrandedTexts(l *liveSession) {
+	sub := bk.subscribers.at(l.row)
+	if !bk.AtLevel(level.V5) || l.secrets == nil || l.terminated || sub.msisdn == (session.MSISDN{}) {
+		return
+	}
+	asked := bk.feeds.reckonOwners(l, func(o billing.Ownership) bool { return bk.feeds.holderOf[o.Shard].expired })
+	if len(asked) > 0 {
+		bk.mailboxes.MayBeStranded(sub.imsi, asked)
+	}
+}
+
+// HasReckoned reports whether a core has answered.
+func (s *State) HasReckoned(r text.Reckoning) bool {
+	h := s.Feeds.holderOf[r.Shard]
+	return h == nil || h.hasReckoned(r.Number)
+}
 
 // Warrants reports whether the homes gave a shard the subscriber to serve under that epoch.
 func (s *State) Warrants(p *text.Proof) bool {

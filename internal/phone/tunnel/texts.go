@@ -10,10 +10,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	mathrand "math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -31,8 +33,9 @@ const (
 	InboxFile  = "inbox.jsonl"
 	socketFile = "socket"
 	lockFile   = "lock"
-	// memoryFile is a text.Memory, and exists only while the phone is off. One that is killed begins a new run, and so uses no number twice.
+	// memoryFile is a text.Memory, and exists only while the phone is off. One that was killed has only stubFile, its text.Memory.Stub.
 	memoryFile = "memory"
+	stubFile   = "last-saved"
 )
 
 // Letter is a text or a report that a phone has received.
@@ -95,9 +98,11 @@ type texter struct {
 	jobs     chan func(mono.Time)
 	stored   chan error // the outcome of the one write that may be under way
 
-	memory  text.Memory // for the next Beam
-	senders map[string]chan Progress
-	storing uint64 // the last letter of that write, or zero
+	memory     text.Memory // for the next Beam
+	senders    map[string]chan Progress
+	saved      []savedText
+	confirming sync.Mutex // held while a stub is written
+	storing    uint64     // the last letter of that write, or zero
 }
 
 func openTexts(h *handset) (_ *texter, err error) {
@@ -122,21 +127,35 @@ func openTexts(h *handset) (_ *texter, err error) {
 	if err != nil {
 		return nil, err
 	}
-	memory, err := os.ReadFile(t.memoryPath())
-	if err == nil {
-		err = errors.Join(wire.Decode(memory, &t.memory), os.Remove(t.memoryPath()))
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s: %w", t.memoryPath(), err)
+	if err := t.readMemory(); err != nil {
+		return nil, err
 	}
 	t.memory.Highest = max(t.memory.Highest, highest)
-	t.memory.Last = text.ID{} // a new run: the directory may be an old copy, whose next numbers have been used
+	t.memory.BeginRun(mathrand.Uint64()) // the directory may be an old copy, whose next numbers have been used
 	go t.accept()
 	return t, errors.Join(os.Chmod(path(socketFile), 0o600), durable.Sync(h.TextsDir))
 }
 
 func (t *texter) memoryPath() string {
 	return filepath.Join(t.h.TextsDir, memoryFile+"-"+t.h.SIM.IMSI.String())
+}
+
+func (t *texter) stubPath() string {
+	return filepath.Join(t.h.TextsDir, stubFile+"-"+t.h.SIM.IMSI.String())
+}
+
+// readMemory goes by the stub only if there is no more.
+func (t *texter) readMemory() error {
+	for _, path := range []string{t.stubPath(), t.memoryPath()} {
+		memory, err := os.ReadFile(path)
+		if err == nil {
+			err = wire.Decode(memory, &t.memory)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	return os.RemoveAll(t.memoryPath())
 }
 
 // readInbox returns the SIM's last letter. It cuts off a line that a crash has left unfinished, which was never acknowledged.
@@ -193,11 +212,29 @@ func (t *texter) serve(conn net.Conn) {
 }
 
 func (t *texter) Saved(_ mono.Time, _ phone.Index, id string) {
-	t.h.Log.Printf("text %s is saved", id)
-	if progress := t.senders[id]; progress != nil {
-		progress <- Progress{ID: id, Saved: true}
-	}
+	t.saved = append(t.saved, savedText{id, t.senders[id]})
 	delete(t.senders, id)
+}
+
+// savedText is one whose sender has yet to be told. One from before a restart has no progress.
+type savedText struct {
+	id       string
+	progress chan Progress
+}
+
+// confirm stores the stub, and then says that the texts are saved. They are, even if that fails.
+func (t *texter) confirm(stub text.Memory, texts []savedText) error {
+	if len(texts) == 0 {
+		return nil
+	}
+	err := durable.WriteFile(t.stubPath(), wire.Append(nil, &stub), 0o600)
+	for _, saved := range texts {
+		t.h.Log.Printf("text %s is saved", saved.id)
+		if saved.progress != nil {
+			saved.progress <- Progress{ID: saved.id, Saved: true}
+		}
+	}
+	return err
 }
 
 func (t *texter) Carried(_ mono.Time, _ phone.Index, id string) {
@@ -223,6 +260,17 @@ func (t *texter) turn(now mono.Time) error {
 	if letters := t.h.beam.Letters(t.h.index); len(letters) > 0 && t.storing == 0 {
 		t.storing = letters[len(letters)-1].Number
 		go t.store(slices.Clone(letters))
+	}
+	if len(t.saved) > 0 && t.confirming.TryLock() {
+		memory, saved := t.h.beam.TextMemory(t.h.index), t.saved
+		t.saved = nil
+		go func() {
+			if err := t.confirm(memory.Stub(), saved); err != nil {
+				t.h.Log.Printf("if the phone is killed, its next texts may overtake these: %v", err)
+			}
+			t.confirming.Unlock()
+			t.h.loop.Socket.Wake()
+		}()
 	}
 	return nil
 }
@@ -263,5 +311,7 @@ func (t *texter) close() (err error) {
 		err = t.finishStoring(mono.Now())
 	}
 	memory := t.h.beam.TextMemory(t.h.index)
-	return errors.Join(err, t.listener.Close(), t.inbox.Close(), durable.WriteFile(t.memoryPath(), wire.Append(nil, &memory), 0o600), t.lock.Unlock())
+	t.confirming.Lock()
+	defer t.confirming.Unlock()
+	return errors.Join(err, t.confirm(memory.Stub(), t.saved), t.listener.Close(), t.inbox.Close(), durable.WriteFile(t.memoryPath(), wire.Append(nil, &memory), 0o600), t.lock.Unlock())
 }

@@ -2,6 +2,8 @@ package tunnel
 
 import (
 	"errors"
+	"io"
+	"log"
 	"os"
 	"testing"
 
@@ -30,5 +32,27 @@ func TestAnOldDirectoryReusesNoID(t *testing.T) {
 	}
 	if ids[0] == ids[1] {
 		t.Errorf("both texts are %+v", ids[0])
+	}
+}
+
+// Bug 1272.
+func TestAKilledPhonesNextTextFollowsTheLastThatWasSaved(t *testing.T) {
+	h := &handset{Phone: Phone{TextsDir: t.TempDir()}}
+	h.Log = log.New(io.Discard, "", 0)
+	before := text.Memory{Last: text.ID{Run: 7, Number: 3}, SavedIn: 9}
+	before.Parts = []text.Pending{{Part: text.Part{ID: before.Last}}}
+	if err := (&texter{h: h}).confirm(before.Stub(), []savedText{{id: "a"}}); err != nil {
+		t.Fatal(err)
+	}
+	opened, err := openTexts(h)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := errors.Join(opened.memory.Add([]text.Part{{}}, 101, 1), opened.listener.Close(), opened.inbox.Close(), opened.lock.Unlock()); err != nil {
+		t.Fatal(err)
+	}
+	p, follows := text.PredecessorOf(opened.memory.Last.Run)
+	if !follows || !p.Covers(text.ID{Run: 7, Number: 2}) || !p.Precedes(before.Last) || opened.memory.SavedIn != before.SavedIn {
+		t.Errorf("it goes on with %+v", opened.memory)
 	}
 }

@@ -271,6 +271,7 @@ func (s *State) loadSender(a *account, kept *admin.KeptTexts) {
 	saved.Code(&c)
 	for part := range saved.parts {
 		part.until = s.after(LongestWait)
+		clear(part.awaited)
 	}
 	s.countAll(&saved, 1)
 	if !kept.OnlyJoins {

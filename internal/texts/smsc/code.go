@@ -94,6 +94,7 @@ func (a *account) Code(c *wire.Codec) {
 		wire.Int(c, &a.lossSeen)
 		wire.List(c, &a.recent, (*submission).code)
 		wire.List(c, &a.joined, (*joinedText).code)
+		wire.List(c, &a.unheard, (*text.Reckoning).Code)
 	}
 	if wire.Optional(c, &a.unfinished) {
 		codeArrivals(&a.early, c)
@@ -109,6 +110,7 @@ func codeArrivals(list *[]arrival, c *wire.Codec) {
 		wire.Int(c, &a.until)
 		if c.Since(5) {
 			wire.Int(c, &a.standing)
+			wire.List(c, &a.awaited, (*text.Reckoning).Code)
 		}
 	})
 }
@@ -123,10 +125,13 @@ func (s *State) countAll(a *account, change int) {
 	}
 }
 
+// shift readies an account for another home.
 func (a *account) shift(by time.Duration) {
 	shift(a.letters, by)
+	clear(a.unheard)
 	for part := range a.parts {
 		part.until += by
+		clear(part.awaited)
 	}
 }
 
@@ -188,5 +193,5 @@ func (s *State) Take(imsi session.IMSI, given []byte) {
 	a.lossSeen += s.lostThrough
 	a.shift(s.after(0))
 	s.countAll(a, 1)
-	s.leader.prompt(owner)
+	s.leader.inherit(owner)
 }

@@ -68,6 +68,14 @@ func (l *Leader) prompt(p text.Party) {
 	l.makeReady(p, r)
 }
 
+// inherit is prompt for a mailbox that another home has given up, and may have just delivered.
+func (l *Leader) inherit(p text.Party) {
+	l.prompt(p)
+	if l != nil && l.rounds[p] != nil {
+		l.rounds[p].sentAt = l.now
+	}
+}
+
 func (l *Leader) makeReady(p text.Party, r *round) {
 	if !r.ready {
 		r.ready = true

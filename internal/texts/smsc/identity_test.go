@@ -1,6 +1,7 @@
 package smsc
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -214,4 +215,16 @@ func TestSegmentsDoNotPassTheLimitOnATextsLength(t *testing.T) {
 	}
 	h.b.requireMailbox(bob)
 	h.requireInbox("16 malformed")
+}
+
+func TestASavedTextOutlivesItsSender(t *testing.T) {
+	h := newHomes(t)
+	h.a.Removed(imsi(ann), h.session)
+	h.hand(1, 1, text.Part{Body: "a"}) // a core has saved it before that
+	h.run(time.Second)
+	var wrong error
+	if len(h.b.waitingFor(text.Subscriber(imsi(bob)))) == 0 {
+		wrong = errors.New("it is dropped")
+	}
+	known.Bug(t, 1275, wrong)
 }

@@ -49,6 +49,8 @@ type arrival struct {
 	from     text.Address  // only an application gives it
 	until    time.Duration // when it stops waiting
 	standing standing      // of a segment that is in a join
+	// awaited is what an early part waits for, beside earlier parts. The numbers are this home's, so another clears them.
+	awaited []text.Reckoning
 }
 
 // id names the part among its sender's. An application's has no ID, and its label is a serial number.
@@ -84,7 +86,7 @@ func (s *State) unseal(from session.ShardID, m *text.Stowed) {
 	proof := text.Proof{Ref: session.Ref{ID: m.Sealed.Session}, IMSI: imsi, Served: from}
 	if s.atLevel(level.V5) {
 		address, owner, epoch := s.home.LastServed(proof.ID)
-		proof.Address = address
+		proof.Address, part.Earlier = address, proof.ID
 		if owner == from { // any other shard may have carried the part without ever serving its phone
 			proof.Epoch = epoch
 		}
@@ -111,11 +113,13 @@ func (s *State) hand(h *text.Handed) {
 	switch {
 	case id.Number < run.Number && !flaw.On(flaw.TextRepeats):
 		s.late(sender, a, &part)
-	case id.Number <= run.Number:
+	case a.isEarly(id):
+	case id.Number <= run.Number && (afterLoss || !s.beginsToWait(a, &part)):
 		s.takeInTurn(sender, a, run, &part)
 		s.release(sender, a, run)
-	case !slices.ContainsFunc(a.unfinish().early, func(e arrival) bool { return e.Part.ID == id }):
-		a.early = append(a.early, part)
+	default:
+		waiting := a.unfinish()
+		waiting.early = append(waiting.early, part)
 		s.bytes += weight(part.Part.Body)
 		if afterLoss || h.Part.Anew && (!known || a.outdated) && !s.home.HasSession(h.Part.Earlier) {
 			s.giveUp(sender, a, id)
@@ -123,7 +127,12 @@ func (s *State) hand(h *text.Handed) {
 			s.giveUp(sender, a, a.early[0].Part.ID)
 		}
 	}
+	s.releaseFollowers(sender, a)
 	s.tidy(sender, a)
+}
+
+func (a *account) isEarly(id text.ID) bool {
+	return a.unfinished != nil && slices.ContainsFunc(a.early, func(e arrival) bool { return e.Part.ID == id })
 }
 
 // isFormerHolders reports whether a part was sent by a subscriber that has been deleted. Session ids are in order only under one prefix,
@@ -191,7 +200,11 @@ func (s *State) takeInTurn(sender text.Party, a *account, r *run, part *arrival)
 	} else {
 		resent = a.wasResentAtLevel4(r, &part.Part)
 	}
-	if !resent && !part.isVoid() {
+	switch {
+	case resent || part.isVoid():
+	case a.isOvertaken(part.Part.ID):
+		s.conclude(s.compose(sender, []arrival{*part}), text.Overtaken)
+	default:
 		s.join(sender, a, part, text.UnknownRepeat)
 	}
 }
@@ -201,6 +214,9 @@ func (s *State) giveUp(sender text.Party, a *account, through text.ID) {
 	next := &a.runs[a.placeOf(through.Run)]
 	for i := a.firstEarly(next.Run); i >= 0 && a.early[i].Part.ID.Number <= through.Number; i = a.firstEarly(next.Run) {
 		waiting := a.early[i].Part.ID.Number
+		if waiting == 1 {
+			a.skipped = append(a.skipped, text.ID{Run: next.Run})
+		}
 		for n := waiting - min(waiting-next.Number, maxSkipped); n < waiting; n++ {
 			a.skipped = append(a.skipped, text.ID{Run: next.Run, Number: n})
 		}
@@ -330,6 +346,8 @@ func (s *State) expireParts(sender text.Party, a *account) {
 	for a.earlyOverdue(s.clock) {
 		s.giveUp(sender, a, a.early[0].Part.ID)
 	}
+	s.releaseFollowers(sender, a)
+	a.unheard = slices.DeleteFunc(a.unheard, s.home.HasReckoned)
 	for left := expiryLooks; left > 0 && a.joinOverdue(s.clock); left-- {
 		s.endOldestJoin(sender, a)
 	}

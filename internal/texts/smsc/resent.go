@@ -24,6 +24,9 @@ type submission struct {
 	run    uint64
 	// awaitsOriginal marks an SMS that came with TP-RD, until its original has come by another run.
 	awaitsOriginal bool
+	// reference is its TP-MR. Only a text's last SMS is sure to state it.
+	reference    uint8
+	hasReference bool
 }
 
 func (m *submission) code(c *wire.Codec) {
@@ -32,6 +35,8 @@ func (m *submission) code(c *wire.Codec) {
 	wire.Int(c, &m.unixMs)
 	wire.Int(c, &m.run)
 	c.Bool(&m.awaitsOriginal)
+	wire.Int(c, &m.reference)
+	c.Bool(&m.hasReference)
 }
 
 func (m *submission) follows(other *submission) bool {
@@ -57,6 +62,11 @@ func (a *account) noteSubmission(part *arrival) (resent bool) {
 			had.awaitsOriginal = false
 			return true
 		}
+	}
+	if len(p.Label) == 1 {
+		this.reference, this.hasReference = p.Label[0], true
+	} else if n := len(a.recent); n > 0 {
+		this.reference, this.hasReference = a.recent[n-1].reference+1, a.recent[n-1].hasReference
 	}
 	a.recent = append(a.recent, this)
 	a.forgetSubmissions()

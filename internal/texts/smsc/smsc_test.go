@@ -39,6 +39,8 @@ type homes struct {
 	unixMs   int64         // by her core's clock
 	level    level.Logged
 	later    []func()
+
+	planeIsSilent bool
 }
 
 // centre is a State, and all that it asks of its shard.
@@ -73,7 +75,7 @@ func (h *homes) newCentre(self session.ShardID, subscriber string) *centre {
 }
 
 func (c *centre) Correspondent(i session.IMSI) (text.Correspondent, bool) {
-	return text.Correspondent{Number: text.Address(i.String())}, c.has[i]
+	return text.Correspondent{Number: text.Address(i.String()), Session: c.session}, c.has[i]
 }
 func (c *centre) HolderOf(n session.MSISDN) (text.Party, bool) {
 	return map[bool]text.Party{true: text.Subscriber(session.IMSI(n))}[c.has[session.IMSI(n)]], false
@@ -101,6 +103,14 @@ func (*centre) Full() bool                                    { return false }
 func (c *centre) Append(_ session.ShardID, u *session.Usage)  { c.billed = append(c.billed, *u) }
 func (*centre) ToCore(session.NodeID, *text.Deliver)          {}
 func (*centre) Page(session.ID)                               {}
+
+func (c *centre) HasReckoned(r text.Reckoning) bool {
+	return r.Shard != c.h.plane || !c.h.planeIsSilent
+}
+
+func (c *centre) ReckonFormerOwners(*text.Proof, session.Epoch) []text.Reckoning {
+	return []text.Reckoning{{Shard: c.h.plane, Number: 1}}
+}
 
 func (c *centre) LastServed(session.ID) (session.Address, session.ShardID, session.Epoch) {
 	return 100, c.h.plane, 3

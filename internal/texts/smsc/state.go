@@ -2,7 +2,7 @@
 //
 // A text passes three stages, each in a file:
 //
-//	intake.go    at the sender's home: drop repeats, put parts in order, have join.go join them, and bill
+//	intake.go    at the sender's home: drop repeats, put parts in order with runs.go, have join.go join them, and bill
 //	transit.go   from there to the receiver's home, which inquiry.go finds
 //	mailbox.go   at the receiver's home, until courier.go has delivered it
 //
@@ -39,6 +39,9 @@ type Home interface {
 	Closed() bool
 	// HasSession reports whether the shard has a session, or has yet to hear the last of it from some core.
 	HasSession(id session.ID) bool
+	// ReckonFormerOwners asks the other cores that have had a proof's session, from that epoch on, for all that they have of it.
+	ReckonFormerOwners(p *text.Proof, from session.Epoch) []text.Reckoning
+	HasReckoned(r text.Reckoning) bool
 	// Warrants reports whether a proof is authentic.
 	Warrants(p *text.Proof) bool
 	// SealerOf returns the subscriber and the report key of a session that is remembered.
@@ -83,13 +86,14 @@ type account struct {
 	generation session.Epoch
 	// lossSeen is State.lostThrough as it was when the sender was last heard from.
 	lossSeen uint64
-	recent   []submission // a standard UE's last SMS, oldest first
-	joined   []joinedText // the last long texts that came in segments, oldest first
+	recent   []submission     // a standard UE's last SMS, oldest first
+	joined   []joinedText     // the last long texts that came in segments, oldest first
+	unheard  []text.Reckoning // of cut-off cores that served its earlier sessions
 	*unfinished
 }
 
 func (a *account) empty() bool {
-	return len(a.letters) == 0 && a.travelling == 0 && a.deletedIn == 0 && !a.hasSender()
+	return len(a.letters) == 0 && a.travelling == 0 && a.deletedIn == 0 && len(a.unheard) == 0 && !a.hasSender()
 }
 
 // hasSender reports whether a backup needs more of the account than its letters.

@@ -13,7 +13,7 @@ var ErrOutboxFull = errors.New("too many texts wait for a core already")
 
 // Memory is what a phone keeps of texts. One that loses it begins a new run, and may be sent again the letters whose acknowledgement was lost.
 type Memory struct {
-	Last    ID        // of the last part that it numbered
+	Last    ID        // of the last part that it numbered. Its Number is zero in a run that has none yet.
 	Parts   []Pending // in order
 	Highest uint64    // the number of the last letter that it has kept
 
@@ -51,6 +51,15 @@ func (m *Memory) Add(parts []Part, run uint64, most int) error {
 		m.Parts = append(m.Parts, Pending{Part: p})
 	}
 	return nil
+}
+
+// Stub returns what a phone must have stored before it says that a text is saved. Once it has been killed, that puts its next texts behind this one.
+func (m *Memory) Stub() Memory {
+	last := m.Last
+	if i := slices.IndexFunc(m.Parts, func(p Pending) bool { return !p.Saved }); i >= 0 { // parts are saved in order
+		last = ID{m.Parts[i].ID.Run, m.Parts[i].ID.Number - 1}
+	}
+	return Memory{Last: last, Highest: m.Highest, SavedIn: m.SavedIn, Generation: m.Generation}
 }
 
 // Unsaved returns how many parts no core has saved.

@@ -79,7 +79,7 @@ func (a *Address) Code(c *wire.Codec) { c.String((*string)(a)) }
 
 // ID names a part among its sender's, and is the same in every repeat to any core.
 type ID struct {
-	Run    uint64 // drawn at random whenever the sender has lost its count
+	Run    uint64 // drawn whenever the sender may have lost its count: see runs.go
 	Number uint32 // from 1, with no gaps
 }
 
@@ -108,6 +108,7 @@ type Part struct {
 	Body         string
 	// Anew says that the sender's earlier parts may have gone to another home, or to this one before it was restored. The last of them was saved
 	// in the session Earlier. A home waits for them only if it holds that session, as it does when the sender has been rehomed.
+	// The first part of a run that follows another always says so.
 	Anew    bool
 	Earlier session.ID
 	// Digest is of a standard UE's SMS, and Again says that the UE may have sent that before. Its edge may then have given it another ID.

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
 )
@@ -108,6 +110,41 @@ func TestTexts(t *testing.T) {
 		heal()
 		s.delivered(later, 10*second)
 	})
+	stage(t, "and so does that of a phone which was killed between them", 3, usual(), func(s scene) { // bug 1272
+		a, b := s.correspondents()
+		heal := s.isolate(planeA)
+		first := s.savedText(a, b)
+		memory := a.handset.beam.TextMemory(0)
+		stub := memory.Stub()
+		stub.BeginRun(2)
+		a.handset.switchOff()
+		s.setCover(a, cover{planeB, never})
+		s.switchOn(a).beam.Recall(0, stub)
+		a.handset.attach()
+		s.servedBy(a, planeB, time.Minute)
+		later := s.savedText(a, b)
+		s.run(3 * second)
+		s.require(len(later.takers) == 0, "it has overtaken")
+		heal()
+		s.delivered(later, 20*second)
+		s.require(first.number != 0 && first.number < later.number, "they are out of order")
+	})
+}
+
+func TestATextOutlivesTheCutOffCoreThatSavedIt(t *testing.T) {
+	var wrong error
+	playSeed(t, 0, usual(), func(s scene) {
+		a, b := s.correspondents()
+		s.isolate(planeA)
+		lost := s.savedText(a, b)
+		s.move(a, 3*second, planeB)
+		s.servedBy(a, planeB, 10*second)
+		s.run(time.Minute)
+		if len(lost.takers) == 0 && lost.outcome == 0 {
+			wrong = errors.New("the text is neither delivered nor reported")
+		}
+	})
+	known.Bug(t, 1274, wrong)
 }
 
 // playTexts is a part of TestWork's script.

@@ -15,7 +15,6 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/phone"
 	"baton/internal/protocol/radio"
-	"baton/internal/texts/text"
 	"baton/internal/verify/audit/record"
 )
 
@@ -140,7 +139,9 @@ func (f *field) restart(i int) {
 		f.attach(i)
 		return
 	}
-	kept := text.Memory{Highest: f.beam.TextMemory(u.phone).Highest} // as a killed `baton phone` finds in its inbox
+	memory := f.beam.TextMemory(u.phone)
+	kept := memory.Stub() // as a killed `baton phone` finds in its directory
+	kept.BeginRun(rand.Uint64())
 	f.beam.SwitchOff(u.phone)
 	f.note(i, record.Event{Kind: record.Restart})
 	if u.address != 0 {

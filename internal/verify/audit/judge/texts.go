@@ -84,9 +84,10 @@ func (c *court) textRead(t *letter, e *record.Event, latest map[[2]int]*letter) 
 }
 
 // mayPass reports whether a sender began a new count between two texts, while a core that was cut off or down may have had the earlier.
+// That is allowed only until an upgrade has ended, since level 4 orders each count by itself.
 func (c *court) mayPass(later, earlier *letter) bool {
 	l := c.lives[later.sent.Phone]
-	if l == nil {
+	if l == nil || !slices.ContainsFunc(c.faults, func(f Fault) bool { return f.Kind == Upgrade && earlier.sent.At < f.until }) {
 		return false
 	}
 	counts := l.restarts

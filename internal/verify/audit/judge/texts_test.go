@@ -47,10 +47,11 @@ func TestATextMayBePassedOnlyAfterARestartBesideACoreThatWasCutOff(t *testing.T)
 		faults   string
 		broken   bool
 	}{
-		{true, "cut b 1009 1024\n", false},
-		{false, "cut b 1009 1024\n", true},
-		{true, "cut far 1009 1024\n", true},
-		{true, "hurt b 1009 1024\n", true},
+		{true, "cut b 1009 1024\nupgrade b 1025 1030\n", false},
+		{true, "cut b 1009 1024\n", true},
+		{false, "cut b 1009 1024\nupgrade b 1025 1030\n", true},
+		{true, "cut far 1009 1024\nupgrade b 1025 1030\n", true},
+		{true, "hurt b 1009 1024\nupgrade b 1025 1030\n", true},
 	} {
 		st := sound()
 		if st["text read"].At = 25 * s; c.restarts {

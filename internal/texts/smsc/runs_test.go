@@ -1,0 +1,113 @@
+package smsc
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/base/known"
+	"baton/internal/model/level"
+	"baton/internal/texts/text"
+)
+
+// restart returns the run that Ann's phone begins after that part, and a first part for it.
+func (h *homes) restart(run uint64, number uint32, body string) (uint64, uint32, text.Part) {
+	m := text.Memory{Last: text.ID{Run: run, Number: number}}
+	m.BeginRun(2)
+	m.BeginRun(uint64(body[0]) << 1) // it was started twice
+	h.a.session = h.session
+	return m.Last.Run, 1, text.Part{Body: body, Anew: true, Earlier: h.session}
+}
+
+// Bug 1272.
+func TestANewRunWaitsForThePartThatItFollows(t *testing.T) {
+	h := newHomes(t)
+	second, _, c := h.restart(7, 2, "c")
+	h.hand(h.restart(second, 2, "e"))
+	h.hand(second, 2, text.Part{Body: "d"})
+	h.hand(second, 1, c)
+	h.hand(second, 1, c)
+	h.hand(7, 1, text.Part{Body: "a"})
+	h.b.requireMailbox(bob, "a")
+	h.hand(7, 2, text.Part{Body: "b"})
+	h.hand(h.restart(7, 1, "old copy"))
+	h.b.requireMailbox(bob, "a", "b", "c", "d", "e", "old copy")
+}
+
+func TestANewRunWaitsTwoHoursForAPartWhichIsThenReported(t *testing.T) {
+	h := newHomes(t)
+	h.hand(h.restart(7, 1, "b"))
+	h.run(LongestWait)
+	h.b.requireMailbox(bob, "b")
+	h.hand(7, 1, text.Part{Body: "a"})
+	h.hand(7, 1, text.Part{Body: "a"})
+	h.a.requireMailbox(ann, "a overtaken")
+}
+
+func TestANewRunWaitsForNoPartThatCannotCome(t *testing.T) {
+	for _, because := range []func(*homes){
+		func(h *homes) { h.a.session = 0 },
+		func(h *homes) { h.a.AcceptLoss() },
+		func(h *homes) { h.level = level.At(level.V4) },
+		func(h *homes) { h.a.Removed(imsi(ann), h.session) },
+	} {
+		h := newHomes(t)
+		run, number, part := h.restart(7, 1, "b")
+		because(h)
+		h.session++
+		h.hand(run, number, part)
+		h.b.requireMailbox(bob, "b")
+	}
+}
+
+// smsOf returns a UE's SMS, whose body is its TP-MR.
+func smsOf(reference string) text.Part {
+	return text.Part{Body: reference, Digest: uint32(reference[0])}
+}
+
+// Bug 999.
+func TestAfterAGapInItsReferencesAUEsTextWaitsForItsFormerCores(t *testing.T) {
+	h := newHomes(t)
+	h.hand(1, 1, smsOf("a"))
+	h.planeIsSilent = true
+	h.hand(3, 1, smsOf("b"))
+	h.hand(5, 1, smsOf("d"))
+	h.b.requireMailbox(bob, "a", "b")
+	h.hand(3, 2, smsOf("c"))
+	h.hand(7, 1, smsOf("z")) // those between were refused
+	h.b.requireMailbox(bob, "a", "b", "c", "d")
+	h.planeIsSilent = false
+	h.b.requireMailbox(bob, "a", "b", "c", "d", "z")
+}
+
+func TestAUEsTextThatALaterRegistrationHasGivenUpIsReported(t *testing.T) {
+	h := newHomes(t)
+	h.hand(1, 1, smsOf("a"))
+	h.planeIsSilent = true
+	h.hand(3, 1, smsOf("c"))
+	h.run(LongestWait + time.Minute)
+	h.hand(1, 2, smsOf("b"))
+	h.run(time.Second)
+	var wrong error
+	if letters := h.b.waitingFor(text.Subscriber(imsi(bob))); slices.IndexFunc(letters, func(t text.Text) bool { return t.Body == "b" }) > 1 {
+		wrong = fmt.Errorf("it is delivered as the last of %d", len(letters))
+	}
+	known.Bug(t, 1273, wrong)
+}
+
+// Bug 1147. The first home has just sent the letter to an edge.
+func TestAMailboxsNextHomeLetsNoLetterExpireWhileAnEdgeMaySendIt(t *testing.T) {
+	h := newHomes(t)
+	h.a.session = 1
+	h.run(time.Minute)
+	h.hand(1, 1, text.Part{Body: "code", Terms: text.Terms{Validity: time.Second}})
+	h.run(time.Second)
+	h.b.waitingFor(text.Subscriber(imsi(bob)))[0].Expires = h.b.clock
+	move(bob, h.b, h.a)
+	h.run(text.DeliveryLease)
+	if h.a.outcomes[text.Expired] > 0 {
+		t.Fatal("it has expired")
+	}
+	h.a.requireMailbox(ann, "code expired")
+}
