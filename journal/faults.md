@@ -594,6 +594,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 996 | [A UE with little credit is not rescued](bug-996-a-ue-with-little-credit-is-not-rescued.md) | **Open** | `TestAUEWithLittleCreditIsRescued` |
 | 997 | [Silent UEs could not be reached after their edge had lost its memory](bug-997-silent-ues-after-an-edges-reboot.md) | Fixed | `TestASilentUEIsReachedOrToldAfterItsEdgeHasLostItsMemory` |
 | 998 | [A new key changed every federation's fingerprint](bug-998-a-new-key-changed-the-fingerprint.md) | Fixed | `TestAFileHasTheFingerprintThatTheLastReleaseGaveIt` |
+| 999 | [A UE's texts passed those in a cut-off core](bug-999-a-ues-texts-pass-earlier-ones.md) | Fixed; 1273 is **open** | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | 1001 | [Held credit stopped a subscriber whose plan should slow it](bug-1001-held-credit-stops-a-slowed-plan.md) | Fixed | `TestAPlanThatSlowsDoesNotStopASubscriberWhoseCreditIsHeld` |
 | 1002 | [A plan that began while clocks were ahead renewed nobody until that date](bug-1002-a-first-allowance-under-wrong-clocks.md) | Fixed | `TestAPlanThatBeganUnderWrongClocksRenewsOnceForEachMonth` |
 | 1010 | [An accepted loss held texts up and repeated others](bug-1010-accepted-loss-and-texts.md) | Fixed | `TestAnAcceptedLossHoldsUpNoTextAndRepeatsNone` |
@@ -632,7 +633,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1135 | [The audit log listed a bar that an import did not set](bug-1135-audit-lists-a-bar-not-set.md) | Fixed | `TestTheAuditLogListsOnlyABarThatWasSet` |
 | 1145 | [Slow bytes took a top-up while credit was held](bug-1145-slow-bytes-take-a-top-up.md) | Fixed | `TestSlowBytesTakeNoTopUpWhileCreditIsHeld` |
 | 1146 | [A dishonest plane could take over an emergency call's detour](bug-1146-a-plane-takes-over-a-detour.md) | Fixed | `TestNoPlaneTakesOverADetour` |
-| 1147 | [A rehoming forgets a delivery's lease](bug-1147-rehoming-forgets-a-lease.md) | **Open** | None |
+| 1147 | [A rehoming forgot a delivery's lease](bug-1147-rehoming-forgets-a-lease.md) | Fixed | `TestAMailboxsNextHomeLetsNoLetterExpireWhileAnEdgeMaySendIt` |
 | 1160 | [A dead edge's machine drops calls](open-faults.md) | **Open** | `TestACallOutlivesItsEdgesMachine` |
 | 1161 | [A UE pays for downlink that the radio loses](bug-1161-loss-behind-a-living-gnb.md) | **Open** | `TestAUEPaysForNoDownlinkThatItsRadioLoses` |
 | 1200 | [A history named no gap of a former home](bug-1200-a-former-homes-gap.md) | Fixed | `TestAHistoryNamesTheGapOfAFormerHome` |
@@ -652,6 +653,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1246 | [A new customer's refusals were ascribed to an earlier holder](bug-1246-an-earlier-holder-that-never-was.md) | Fixed | `TestARefusalOfAnUnknownIMSIShowsNoEarlierHolder` |
 | 1270 | [An ending that 0.6.0 left over went on splicing](bug-1270-ending-left-over-by-level-4.md) | Fixed | `TestAnEndingThatLevel4LeftOverSplicesNoTexts` |
 | 1271 | [Unfinished texts filled a home, and shut out their own endings](bug-1271-beginnings-fill-a-home.md) | Fixed | `TestAHomeKeepsRoomForTheEndingsOfTextsThatItHasLetBegin` |
+| 1272 | [A restarted phone overtook its own texts](bug-1272-a-restarted-phone-overtakes-its-texts.md) | Fixed | `TestANewRunWaitsForThePartThatItFollows` |
+| 1274 | [Texts are lost with a cut-off core that never returns](bug-1274-texts-lost-with-a-core.md) | **Open** | `TestATextOutlivesTheCutOffCoreThatSavedIt` |
+| 1275 | [Saved texts are dropped with their sender](bug-1275-texts-lost-with-their-sender.md) | **Open** | `TestASavedTextOutlivesItsSender` |
 | 1280 | [An edge that had been paused sent its whole backlog](bug-1280-a-paused-edge-sent-its-backlog.md) | Fixed | `TestALoopThatHasBeenPausedDropsWhatHasWaited` |
 | 1281 | [An ended copy of a UE took the live one's place](bug-1281-an-ended-copy-took-a-ues-place.md) | Fixed | `TestARestartKeepsAUEBesideAnEndedCopyOfIt` |
 | 1290 | [A detour's packet that found no room ended its node](bug-1146-a-plane-takes-over-a-detour.md) | Fixed | `TestADetoursPacketThatFindsNoRoomIsOnlyLost` |

@@ -18,7 +18,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | | An honest phone at 80% radio loss is named a cheat | Open: seen, not reproduced | One seed of 25 |
 | | UEs lost their sessions with a cut-off or dead edge | Open: seen, not reproduced | 996 and 1160 show two causes, which may not be all. |
 | 995 | A barred idle UE's address went to another phone | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
-| | A rescued UE's texts passed those in a cut-off core | Open: seen, not reproduced | |
+| 999 | A rescued UE's texts passed those in a cut-off core | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | | A paged UE answered no ping, and was billed | Open: seen, not reproduced | |
 | 1280 | An edge that was paused for 6 s sent its stale uplink | Fixed | `TestALoopThatHasBeenPausedDropsWhatHasWaited` |
 | 388 | A phone that only received spent credit again | Open: seen, not reproduced | |
@@ -75,7 +75,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 380 | `--without-majority` gives one revision to two files | Open: shown, with no test that fails | `TestTwoFilesOfOneRevisionRaiseAWarning` brings it about, and demands only the warning. |
 | 1161, 892 | A standard UE pays for lost downlink | Open, with a test | `TestAUEPaysForNoDownlinkThatItsRadioLoses`, `TestAGNBThatAnswersNothingIsServedAndBilledFor`. The 600 ms that go unbilled have none. |
 | 1160, 996 | An edge's death loses calls and sessions | Open, with a test | `TestACallOutlivesItsEdgesMachine`, `TestAUEWithLittleCreditIsRescued` |
-| | Texts overtake others, or are lost with an abandoned core or a deleted sender | Open: only read | |
+| 1272 to 1275 | Texts overtake others, or are lost with an abandoned core or a deleted sender | Open, with a test | 1272 is fixed. `TestAUEsTextThatALaterRegistrationHasGivenUpIsReported`, `TestATextOutlivesTheCutOffCoreThatSavedIt`, `TestASavedTextOutlivesItsSender` |
 | 887, 1062 | A history missed drops, and named no gap after `--remove` | Fixed | `TestAHistoryHasEachDropWithItsTimePlaceAndCause`, `TestAGroundCoreIsRetiredAndThenRemoved` |
 | | Wrong clocks misdate usage, and what a firewall drops is billed | Open: only read | |
 | 392 | Messages take 2 s behind a policer, and nothing throttles the radio | Open: only read | |
