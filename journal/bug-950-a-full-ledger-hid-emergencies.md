@@ -14,6 +14,6 @@
 
 **Cost.** One new kind of entry, `peer.EmergencyUse`, from level 5. A record that was saved before `finalise` still waits.
 
-**What is left.** A history learns of usage from the ledger. While that is full it lacks the usage that waits, and names no gap. That is bug 1072, which was seen once and has not been worked on.
+The same run showed [bug 1072](bug-1072-a-full-ledger-left-no-gap.md).
 
 **Test.** `TestAnEmergencyIsListedWhileTheLedgerIsFull`.

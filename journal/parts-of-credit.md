@@ -32,7 +32,7 @@ So each hold is charged on trial, to a copy of the parts and at the date of its 
 - A row grows by 32 bytes, and a bundle by 8.
 - One more reading for each new profile of a session that has unsaved counts.
 - A count that is over 14 days late may find its bundle's remainder gone, and is paid from other credit.
-- A serving shard whose clocks are mostly behind has its bytes charged to earlier parts, and then to lasting credit.
+- A serving shard whose clocks were mostly behind had its bytes charged to earlier parts: [bug 1261](bug-1261-a-cores-wrong-clocks.md).
 - No message between parties was added, and no Promela model was changed.
 
 **Tests.** `TestCreditAgreesWithItsModelHoweverLateCountsCome` runs 60 random steps against a model of 60 lines, with counts held back and snapshots between.

@@ -97,6 +97,8 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 			s.reportSpend(e)
 			s.report(e, &peer.Surrender{Ref: c.Ref, Detach: c.Detach}, final)
 		}
+	case *SetSkew:
+		s.skews.set(c)
 	case *Submit:
 		s.submit(c, unixMs)
 	case *Drafts:

@@ -61,7 +61,7 @@ func (s *State) keepDrafts(c *Drafts, unixMs int64) {
 		unixMs = 0
 	}
 	for i := range c.Readings {
-		s.drafts.keep(&c.Readings[i], unixMs)
+		s.drafts.keep(&c.Readings[i], s.DateFor(s.HomeOf(c.Readings[i].ID), unixMs))
 	}
 }
 

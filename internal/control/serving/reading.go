@@ -35,12 +35,12 @@ func (s *State) CountsFull(home session.ShardID) bool {
 
 func (s *State) saveReadings(c *Readings, unixMs int64) {
 	for _, r := range fetched(s, c.Readings, (*session.Reading).Session) {
-		s.saveReading(r, unixMs)
+		s.saveReading(r, s.DateFor(s.HomeOf(r.ID), unixMs))
 	}
 }
 
 // saveReading passes a reading on whether or not the session is still held here.
-// Its counts are dated by its draft if it has one, since that was nearer to when the first of those bytes were carried.
+// The date is by its home's clock. Its counts are dated by its draft if it has one, since that was nearer to when the first of those bytes were carried.
 func (s *State) saveReading(r *session.Reading, unixMs int64) {
 	unixMs = cmp.Or(s.drafts.moveTo(r), unixMs)
 	e, home := s.sessions.Get(r.ID), s.HomeOf(r.ID)
@@ -56,7 +56,7 @@ func (s *State) saveReading(r *session.Reading, unixMs int64) {
 		case s.homeOfCount(r, n) == home:
 			own.Counts = append(own.Counts, n)
 		case n.Kind == session.Receipt:
-			s.PassOnReceipt(n, unixMs)
+			s.PassOnReceipt(n, unixMs+s.skews.aheadMs[s.HomeOf(n.Session)]-s.skews.aheadMs[home])
 		}
 	}
 	if len(own.Counts) == 0 && r.Spent.Bytes > 0 {

@@ -71,6 +71,7 @@ type State struct {
 	drafts     drafts
 	reckonings reckonings
 	homes      homes
+	skews      skews
 	meters     []meterSource // of AddBytes, least recently heard first
 
 	tally   tally
@@ -203,6 +204,9 @@ func (s *State) Code(c *wire.Codec) {
 	}
 	if c.Since(4) {
 		s.homes.code(c)
+	}
+	if c.Since(5) {
+		s.skews.code(c)
 	}
 	wire.List(c, &s.meters, func(m *meterSource, c *wire.Codec) {
 		wire.Int(c, &m.boot)

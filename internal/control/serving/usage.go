@@ -23,7 +23,7 @@ func (s *State) outbox(b *peer.Bill) *stream.Outbox {
 }
 
 func (s *State) save(b *peer.Bill, unixMs int64) {
-	b.SavedUnixMs = unixMs
+	b.SavedUnixMs = s.DateFor(s.HomeOf(b.Session), unixMs)
 	if b.Kind == session.UsageEmergency && s.AtLevel(level.V5) {
 		s.scratch = peer.CountEntries.Append(s.scratch[:0], &peer.EmergencyUse{Bill: *b})
 		s.streams.To(countsKey(s.HomeOf(b.Session))).Append(s.scratch, stream.Options{})

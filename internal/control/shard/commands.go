@@ -48,6 +48,8 @@ var commands = wire.NewUnion(
 	&home.Give{},
 	&home.Attest{},
 	&peer.Relocated{},
+).Since(5,
+	&serving.SetSkew{},
 )
 
 // apply hands a command to the role that owns its state.

@@ -65,7 +65,8 @@ func (s *Shard) reportedLate(r *peer.Relay, m *radio.LateReport) {
 
 func (s *Shard) applyLate(m *lateReport, unixMs int64) {
 	for _, receipt := range s.machine.home.Books.LateReport(m.session, m.number, m.counts) {
-		s.machine.serving.PassOnReceipt(receipt, unixMs)
+		serving := s.machine.serving
+		serving.PassOnReceipt(receipt, serving.DateFor(serving.HomeOf(receipt.Session), unixMs))
 	}
 	if s.lead != nil {
 		s.answerLate(m)

@@ -64,6 +64,7 @@ type lead struct {
 	layout      layoutWatch
 	cores       coreWatch
 	releases    releases
+	clocks      map[session.ShardID]homeClock
 	proposed    map[signed.Version]bool // the documents that it has put in the log
 	unreadable  string                  // says which batch was last refused for that
 }
@@ -108,6 +109,7 @@ func (l *lead) add(command wire.Coder, urgent bool) {
 	}
 	if len(l.entry) == 0 {
 		l.open()
+		l.logSkews()
 	}
 	l.entry = commands.AppendAs(uint8(l.level), l.entry, command)
 	switch {
@@ -153,6 +155,7 @@ func (l *lead) tick() {
 		return
 	}
 	l.tendLayout()
+	l.askTimes()
 	l.stowed = 0
 	l.serving.Sweep(s.now, s.agreedUnixMs(), s.cfg.Topology)
 	if s.cfg.Topology.IsHome(s.cfg.Self.Shard()) {

@@ -47,6 +47,9 @@ var messages = wire.NewUnion(
 	&redirected{},
 	&home.AskToAttest{},
 	&peer.Relocated{},
+).Since(5,
+	&askTime{},
+	&homeTime{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

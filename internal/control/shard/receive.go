@@ -79,13 +79,13 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return m.Lane == stream.Feed && fromGround || m.Lane != stream.Feed && s.ground
 	case *stream.Ack, *peer.ReadyRequest, *peer.Ready:
 		return true
-	case *peer.LeaseRequest:
+	case *peer.LeaseRequest, *askTime:
 		return s.ground
 	case *peer.Relay:
 		return s.ground && m.Node == from
 	case *peer.Identified, *nodeCall, *nodeReply, *redirected, *home.AskToAttest:
 		return s.ground && fromGround
-	case *peer.LeaseAnswer:
+	case *peer.LeaseAnswer, *homeTime:
 		return fromGround
 	case *peer.Answer:
 		return fromGround || from == s.cfg.Self
@@ -208,6 +208,12 @@ func (s *Shard) takeAsLeader(from session.NodeID, message wire.Coder) {
 		if s.status.Quorum {
 			l.serving.ReadyRequest(s.now, from, m)
 		}
+	case *askTime:
+		if s.status.Quorum {
+			s.post.ToNode(from, &homeTime{*m, s.agreedUnixMs()})
+		}
+	case *homeTime:
+		l.takeTime(from.Shard(), m)
 	case *serving.Here:
 		l.serving.Here(s.now, m)
 	default:

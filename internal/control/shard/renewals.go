@@ -25,7 +25,7 @@ func (s *Shard) renewer() session.NodeID {
 
 func isOfLeases(m wire.Coder) bool {
 	switch m.(type) {
-	case *peer.LeaseRequest, *peer.LeaseAnswer:
+	case *peer.LeaseRequest, *peer.LeaseAnswer, *askTime, *homeTime:
 		return true
 	}
 	return false

@@ -24,6 +24,8 @@ const (
 	// A replica records sightingsEach of one subscriber in a minute, and those of maxSightedSubscribers. So nobody can flush out the others' histories.
 	sightingsEach         = 60
 	maxSightedSubscribers = 1 << 17
+	// A history learns of usage from the ledger. While that is full, it is given one gap of fullLedgerGap after another.
+	fullLedgerGap = 10 * time.Second
 	// A core whose nodes ask a home for no lease for outageAfter has an outage. One that lasts is recorded again in each outageAgain.
 	outageAfter = time.Second
 	outageAgain = event.OutageAgain
@@ -39,6 +41,7 @@ type sightings struct {
 	refused  map[uint64]session.Cause // likewise, by the leader
 	crowded  bool                     // recorded is full
 	resetAt  mono.Time
+	gapUntil mono.Time // of the last fullLedgerGap
 	touched  mono.Time // the end of the forwarding lease, when the history was last told of it
 }
 
@@ -130,6 +133,10 @@ func (s *Shard) tendHistory() mono.Time {
 	if until := s.status.ForwardUntil; s.cfg.History != nil && until > ss.touched {
 		ss.touched = until
 		s.cfg.History.InTouch(s.agreedUnixMs())
+	}
+	if s.cfg.History != nil && s.now >= ss.gapUntil && s.machine.ledger.Full() {
+		ss.gapUntil = s.now.Add(fullLedgerGap)
+		s.recordShed(session.IMSI{}, s.agreedUnixMs()-time.Second.Milliseconds(), s.agreedUnixMs()+fullLedgerGap.Milliseconds()) // they overlap
 	}
 	if s.now >= ss.resetAt {
 		ss.recorded, ss.refused, ss.crowded, ss.resetAt = nil, nil, false, s.now.Add(time.Minute)

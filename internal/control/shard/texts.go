@@ -97,7 +97,7 @@ func (s *Shard) applyText(body wire.Coder, unixMs int64) {
 	switch m := body.(type) {
 	case *text.Handed:
 		home := s.machine.serving.HomeOf(m.Proof.ID)
-		m.UnixMs = unixMs
+		m.UnixMs = s.machine.serving.DateFor(home, unixMs)
 		answer := &text.Saved{ID: m.Part.ID, CutOff: !s.leases.Recent(s.now, home)}
 		if !s.machine.keepText(home, m, maxTextBytes) {
 			answer.Refusal = text.Congested
@@ -106,8 +106,9 @@ func (s *Shard) applyText(body wire.Coder, unixMs int64) {
 			s.cfg.Edge.Tell(m.Proof.ID, answer)
 		}
 	case *text.Stowed:
-		m.UnixMs = unixMs
-		kept := s.machine.keepText(s.machine.serving.HomeOf(m.Sealed.Session), m, maxStowedBytes)
+		home := s.machine.serving.HomeOf(m.Sealed.Session)
+		m.UnixMs = s.machine.serving.DateFor(home, unixMs)
+		kept := s.machine.keepText(home, m, maxStowedBytes)
 		if kept && int(m.Carrier) == s.cfg.Self.Replica() {
 			s.cfg.Edge.Answer(m.Radio, &text.Carried{ID: m.Sealed.ID})
 		}

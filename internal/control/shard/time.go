@@ -68,6 +68,7 @@ func (s *Shard) agreedUnixMs() int64 { return s.calendar.Agreed(s.now) }
 // readTime reads the time at the head of a log entry, and returns the date of its commands.
 func (m *machine) readTime(c *wire.Codec) (unixMs int64) {
 	wire.Int(c, &m.agreedUnixMs)
+	m.serving.BeginEntry(m.agreedUnixMs)
 	if m.level < level.V4 {
 		return m.agreedUnixMs
 	}

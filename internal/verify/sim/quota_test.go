@@ -102,6 +102,7 @@ func TestWork(t *testing.T) {
 		s.playLateReports(phones)
 		s.reshape(func(f *federation.File) { federationtest.AddPool(f, ground, 8) })
 		s.playLongAbsence(phones)
+		s.playWrongClock()
 	})
 	for _, play := range []func(scene, []*subscriber){scene.playRehoming, scene.playReanchoring} {
 		playSeed(t, 1, l, func(s scene) {
@@ -225,6 +226,16 @@ func (s scene) playRenewal() {
 	ask(w, home, admin.DefinePlan{Plan: monthly, Sets: admin.SetsAll})
 	ask(w, home, admin.CommitNotices{})
 	s.run(2 * second)
+}
+
+// playWrongClock starts a plane again, a minute behind its homes.
+func (s scene) playWrongClock() {
+	n := s.nodesOfCore(planeA)[0]
+	n.kill(diskKept)
+	n.wallError = -60 * second
+	n.start()
+	s.run(8 * second)
+	s.attached(planeA)
 }
 
 // playEveryMove moves all the phones, and one of them in every other way.

@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/control/calendar"
+	"baton/internal/control/serving"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+)
+
+// Bug 1261.
+func TestUsageIsDatedByItsHomesClockWhateverItsCoresReads(t *testing.T) {
+	const day, bundle, each = 24 * time.Hour, 100_000, 1000
+	w := newWorld(t, 1, oneOnGround, oneInOrbit)
+	a := &absence{world: w, home: w.nodes[0], other: w.nodes[1]}
+	setClock := func(m *member, ahead time.Duration) {
+		m.stepClock(ahead)
+		m.calendar = calendar.New(w.now, m.cfg.UnixMs(), 1)
+	}
+	setClock(a.home, 0)
+	setClock(a.other, -40*day)
+	w.run(askTimeEvery)
+	home := a.home.id.Shard()
+	w.ask(a.home, home, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: numbered(0)}}})
+	a.home.machine.home.Provisioning.Change(&admin.Change{IMSI: numbered(0), Action: admin.AddBundle, Key: "a", Bytes: bundle, ExpiresUnix: w.trueUnixMs()/1000 + 3600}, 0)
+	x := a.attach(0, a.other)
+	var bytes uint64
+	for i, ahead := range []time.Duration{-40 * day, 0, 40 * day, 0, -time.Minute} {
+		setClock(a.other, ahead)
+		from, carriedUnixMs := a.home.machine.ledger.End(), w.trueUnixMs()
+		bytes += each
+		a.other.Signal(&serving.Drafts{Readings: reading(x, bytes-1)})
+		a.submit(a.other, x, session.RecordID(1+i))
+		w.run(5 * time.Second)
+		setClock(a.other, ahead+day)
+		a.other.Signal(&serving.Readings{Readings: reading(x, bytes)})
+		w.run(5 * time.Second)
+		records := a.home.machine.ledger.Read(from, 10).Records
+		if len(records) < 2 {
+			t.Fatalf("with a clock that is %v ahead, the records are %+v", ahead, records)
+		}
+		for _, r := range records {
+			if off := time.Duration(r.Usage.SavedUnixMs-carriedUnixMs) * time.Millisecond; off.Abs() > time.Second {
+				t.Errorf("with a clock that is %v ahead, a record of kind %v is dated %v late", ahead, r.Usage.Kind, off)
+			}
+		}
+	}
+	left := a.home.machine.home.Provisioning.Get(&admin.GetSubscribers{IMSIs: []session.IMSI{numbered(0)}})[0].Allowances
+	if left.Bytes() != bundle-bytes {
+		t.Errorf("after %d bytes, its bundle of %d has %d left", bytes, bundle, left.Bytes())
+	}
+}

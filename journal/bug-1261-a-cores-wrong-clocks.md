@@ -1,0 +1,21 @@
+# Bug 1261: a core's wrong clocks had usage charged to the wrong credit
+
+**Found by** a model that read the limits of level 5. The fix of bug 864 charges a count to the month and bundles of its date, and had widened a limit to say so.
+
+**How it showed.** In a Go test, a plane whose clocks were 40 days behind dated its records so. Its bytes missed a bundle that was in force.
+
+**Cause.** Counts were dated by the serving shard's clock, and the parts of a balance by the home's.
+
+| option | verdict |
+|---|---|
+| The home raises a date to the start of its epoch | A phone that stays at one core would have all its usage dated at its attach. |
+| Each batch of counts bears its sender's time | A batch that waited in a cut looks like a slow clock, and a backlog may be from before the clocks were set right. |
+| Each renewal of a lease bears the home's time | A third more bytes in most of what an idle plane sends |
+| **A leader asks each home for its time every 10 s, and logs any difference** | Chosen |
+
+**Fix.** The leader keeps the home's time against its monotonic clock, and compares at the head of each log entry. So a step of its own clocks misdates nothing. Counts, records and texts are dated by their home's clock once the two differ by over 2 s.
+`spec/skews.pml` is the model: 218,377 states, and each of its four rules is needed.
+
+**Cost.** Two small messages for each home in 10 s, from level 5. A home whose own clocks are mostly wrong now misdates all its subscribers' records, where a plane with right clocks had dated some rightly. They are charged to the month and bundles that the home shows.
+
+**Test.** `TestUsageIsDatedByItsHomesClockWhateverItsCoresReads`.

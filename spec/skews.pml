@@ -1,0 +1,51 @@
+/* A serving shard dates usage by its home's clock, whatever its own reads.
+ * It follows internal/control/shard/skew.go and internal/control/serving/skew.go.
+ * The home's clock reads the true time. The shard's may step at any moment, and its leader may change. */
+#include "check.h"
+
+bit dated_rightly;
+
+#define R_PROMPT     1 /* breaks dated_rightly: a leader ignores an answer that was long on its way */
+#define R_MONOTONIC  2 /* breaks dated_rightly: it keeps the home's time against its monotonic clock, and not as a difference */
+#define R_EACH_ENTRY 3 /* breaks dated_rightly: it compares the clocks at the head of each entry, and not only at an answer */
+#define R_AT_SAVE    4 /* breaks dated_rightly: a draft is dated as it is logged, and not as it is passed on */
+
+#define END 7
+#define STEP 4      /* of a wrong clock, either way */
+#define PATIENCE 1  /* for an answer */
+#define TOLERANCE 1
+
+short now, error, askedAt, told, heard, skew, draft, draftAt, events;
+bit asked, answered, knows, drafted;
+
+#define WALL (now + error)
+#define HOMES (KEPT(R_MONOTONIC) -> now + heard : WALL + heard)
+#define NEAR(a, b, by) ((a) - (b) <= by && (b) - (a) <= by)
+
+inline compare() { when(!NEAR(WALL + skew, HOMES, TOLERANCE), skew = HOMES - WALL) }
+
+init {
+	do
+	:: d_step { now < END -> now++ }
+	:: atomic { events < 3 -> events++; if :: error = -STEP :: error = 0 :: error = STEP :: knows = 0; asked = 0; answered = 0 fi }
+	:: d_step { !asked -> asked = 1; askedAt = now }
+	:: d_step { asked && !answered -> answered = 1; told = now }
+	:: d_step {
+		answered ->
+		when(now - askedAt <= PATIENCE || !KEPT(R_PROMPT), knows = 1; heard = told - (KEPT(R_MONOTONIC) -> now : WALL); compare());
+		asked = 0; answered = 0; askedAt = 0; told = 0
+	}
+	/* Nothing is promised of what a new leader logs before its first answer. */
+	:: d_step {
+		knows && !drafted ->
+		when(KEPT(R_EACH_ENTRY), compare());
+		drafted = 1; draftAt = now; draft = WALL + (KEPT(R_AT_SAVE) -> skew : 0)
+	}
+	:: d_step {
+		drafted ->
+		when(!KEPT(R_AT_SAVE), draft = draft + skew);
+		promise(dated_rightly, NEAR(draft, draftAt, (PATIENCE + TOLERANCE)));
+		drafted = 0; draft = 0; draftAt = 0
+	}
+	od
+}
