@@ -612,7 +612,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1062 | [A history did not say that it lacked a removed shard's events](bug-1062-history-after-a-removal.md) | Fixed | `TestAGroundCoreIsRetiredAndThenRemoved` |
 | 1070 | [A damaged page of a ledger was answered with 409](bug-1070-a-damaged-page-answered-409.md) | Fixed | `TestALeaderThatCannotReadItsLedgerHaltsWithoutRefusing` |
 | 1071 | [The simulation's checker forgot a pause](bug-1071-the-checker-forgot-a-pause.md) | Fixed | `TestTheCheckerRemembersAPauseUntilItsShardHasHadTimeToSave` |
-| 1072 | [A history lacks the usage that waits for a full ledger](bug-950-a-full-ledger-hid-emergencies.md) | **Open** | None |
+| 1072 | [A history lacked the usage that waited for a full ledger](bug-1072-a-full-ledger-left-no-gap.md) | Fixed | `TestAHistoryHasAGapWhileTheLedgerIsFull` |
 | 1100 | [Silent UEs of a dead replica missed their bars](bug-1100-a-dead-replicas-ues-missed-their-bars.md) | Fixed | `TestSilentUEsOfADeadReplicaAreToldWhatCameDuringACut` |
 | 1101 | [An emergency caller who only listened lost the centre](bug-1101-a-listening-caller-lost-the-centre.md) | Fixed | `TestACallerWhoOnlyListensKeepsItsDetour` |
 | 1102 | [No emergency call passed an anchor that had lost the gateway](bug-1102-an-anchor-without-its-gateway.md) | Fixed | `TestAnEmergencyCallGoesRoundAnAnchorThatHasLostTheGateway` |
@@ -637,6 +637,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1160 | [A dead edge's machine drops calls](open-faults.md) | **Open** | `TestACallOutlivesItsEdgesMachine` |
 | 1161 | [A UE pays for downlink that the radio loses](bug-1161-loss-behind-a-living-gnb.md) | **Open** | `TestAUEPaysForNoDownlinkThatItsRadioLoses` |
 | 1200 | [A history named no gap of a former home](bug-1200-a-former-homes-gap.md) | Fixed | `TestAHistoryNamesTheGapOfAFormerHome` |
+| 1202 | [A removed allowance outlived its successor](bug-1202-a-removed-allowance-outlived-its-successor.md) | Fixed | `TestAnAllowanceThatFollowsARemovalAtOnceReachesEverySubscriber` |
+| 1203 | [Bytes that passed the balance at a cut-off core took later credit](bug-1203-grace-bytes-took-later-credit.md) | Fixed | `TestBytesThatPassTheBalanceAtACutOffCoreTakeNoLaterCredit` |
 | 1220 | [SMPP reported acknowledged texts as expired](bug-1220-acknowledged-texts-expire.md) | Fixed | `TestTheHomeHearsOfEachAnswerWithinASecond` |
 | 1221 | [A restart billed downlink that the edge knew to be lost](bug-1221-a-restart-billed-a-known-cut.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
 | 1222 | [A client that repeated its window spliced two texts](bug-1222-repeated-window.md) | Fixed | `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat` |
@@ -651,6 +653,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1243 | [`repair` left nodes with no site on the lost machine](bug-1243-repair-with-some-sites.md) | Fixed | `TestANodeWithNoSiteIsAtThatOfItsMachine` |
 | 1245 | [An election at the home hid the rest of an outage](bug-1245-an-election-hides-an-outage.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
 | 1246 | [A new customer's refusals were ascribed to an earlier holder](bug-1246-an-earlier-holder-that-never-was.md) | Fixed | `TestARefusalOfAnUnknownIMSIShowsNoEarlierHolder` |
+| 1261 | [A core's wrong clocks had usage charged to the wrong credit](bug-1261-a-cores-wrong-clocks.md) | Fixed | `TestUsageIsDatedByItsHomesClockWhateverItsCoresReads` |
 | 1270 | [An ending that 0.6.0 left over went on splicing](bug-1270-ending-left-over-by-level-4.md) | Fixed | `TestAnEndingThatLevel4LeftOverSplicesNoTexts` |
 | 1271 | [Unfinished texts filled a home, and shut out their own endings](bug-1271-beginnings-fill-a-home.md) | Fixed | `TestAHomeKeepsRoomForTheEndingsOfTextsThatItHasLetBegin` |
 | 1272 | [A restarted phone overtook its own texts](bug-1272-a-restarted-phone-overtakes-its-texts.md) | Fixed | `TestANewRunWaitsForThePartThatItFollows` |

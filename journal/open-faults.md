@@ -77,10 +77,11 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 1160, 996 | An edge's death loses calls and sessions | Open, with a test | `TestACallOutlivesItsEdgesMachine`, `TestAUEWithLittleCreditIsRescued` |
 | 1272 to 1275 | Texts overtake others, or are lost with an abandoned core or a deleted sender | Open, with a test | 1272 is fixed. `TestAUEsTextThatALaterRegistrationHasGivenUpIsReported`, `TestATextOutlivesTheCutOffCoreThatSavedIt`, `TestASavedTextOutlivesItsSender` |
 | 887, 1062 | A history missed drops, and named no gap after `--remove` | Fixed | `TestAHistoryHasEachDropWithItsTimePlaceAndCause`, `TestAGroundCoreIsRetiredAndThenRemoved` |
-| | Wrong clocks misdate usage, and what a firewall drops is billed | Open: only read | |
+| 1261 | A core's wrong clocks misdated usage | Fixed | `TestUsageIsDatedByItsHomesClockWhateverItsCoresReads` |
+| | A home's wrong clocks misdate usage, and what a firewall drops is billed | Open: only read | |
 | 392 | Messages take 2 s behind a policer, and nothing throttles the radio | Open: only read | |
 | | N2 and N3 authenticate nobody, cores and edges can forge usage, certificates never expire, and the rest that [security.md](../docs/reference/security.md) admits | Open: only read | |
 | 426 | A cut-off old owner sends on | Open, with a test | `TestAnOldOwnerThatIsCutOffSendsNothingOnceItsPhoneHasResumedElsewhere` |
-| 1072 | A history lacks the usage that waits for a full ledger | Open: seen, not reproduced | |
+| 1072 | A history lacked the usage that waited for a full ledger | Fixed | `TestAHistoryHasAGapWhileTheLedgerIsFull` |
 
 \* By a model that tested from outside, with at most 30 phones. That is far below the load of the first runs.
