@@ -86,6 +86,7 @@ func steps() io.Writer {
 // A world is small and short-lived, so at the usual pace the collector would run all the time.
 func TestMain(m *testing.M) {
 	debug.SetGCPercent(800)
+	flag.Uint64Var(&deal, "deal", 0, "plays every test under other seeds")
 	m.Run()
 }
 

@@ -99,9 +99,13 @@ type world struct {
 	growth
 }
 
+// deal is added to every seed's key, so that each value of it changes all runs as a change to a message does.
+var deal uint64
+
 func newWorld(seed uint64, trace io.Writer) *world {
 	var key [32]byte
 	binary.LittleEndian.PutUint64(key[:], seed)
+	binary.LittleEndian.PutUint64(key[8:], deal)
 	w := &world{entropy: rand.NewChaCha8(key), trace: trace, marks: map[string]int{}, nodeByID: map[session.NodeID]*node{}}
 	w.random, w.patience = rand.New(w.entropy), 1
 	w.ran, w.sealers = ran{airTime: 10 * ms}, map[session.Ref]*sealer{}
