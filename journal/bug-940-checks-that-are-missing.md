@@ -12,12 +12,20 @@ All are open. **Found by** models that tested from outside.
 
 These are as strict as before again: [the audit's](bug-941-audit-rules-that-could-not-fail.md), the upgrade's overlap of 1 s, the budget's 105%, the lab's count of a talker's pauses, the wait for Overload Stop, and a barred UE's address in the simulation.
 
-These are not:
+| the old rule or workload | now | result |
+|---|---|---|
+| The lab's UEs dial at once, and all are handed over in 30% of a window. | The default. `standard-storm` keeps the eased one, by `paced`, since its figures were measured so. | The lab's tests pass. |
+| A reshape's nodes start at once. | The default. The four shipped scenarios that reshape are `paced`, as `baton apply` is. | The lab's tests pass. |
+| A tunnel closes at its release. | So in the lab and the simulation, which give a gNB its packets before later N2 messages. The audit and the operator's tests read two sockets in no order, and keep the 60 ms. | Passes |
+| A restart ends no move in a resumption. | Demanded, and expected to fail now and then | [Bug 1311](bug-1311-a-restart-misses-a-move.md) |
+| A call's target shard is removed unheard. | Played, and expected to fail | [Bug 1310](bug-1310-a-removed-shard-unheard.md) |
+| Both of an edge's queues fill. | Played | [Bug 1313](bug-1313-full-queues-hold-handovers.md), fixed |
+| A simulated edge uses only its own core's radio. | Or that of a core where one of its UEs has been due. The old rule forbade the refuge, which is promised. | Passes |
+| A busy node takes 70 MB more. | Measured by a test, which is expected to fail | [Bug 1312](bug-1312-a-busy-nodes-garbage.md) |
+| A broken safeguard fails `stale_rejected` for standard UEs. | The old owner's links are slowed by 600 ms. At 150 ms and 900 ms the flaw did not show, and at 400 ms hardly. | 20 runs of 20 fail with the flaw, and none without. |
 
-- The lab's UEs dial 300 µs apart, its other handovers spread over 90% of a window, and a tunnel outlasts its release by 60 ms.
-- The lab starts a reshape's nodes in turn, and imports from 4 hosts.
-- The test of restarts allows a resumption.
-- No test has a call whose target shard is removed unheard, and none fills both of an edge's queues.
-- The simulation lets an edge use any radio, and lets a packet at a left gNB be billed or not.
-- A busy node is allowed 230 MB more, and not 70.
-- No broken safeguard shows `single_owner` or `stale_rejected` failing for standard UEs.
+These are left:
+
+- The simulation lets a packet for a gNB that its UE has left be billed or not. That excuses [bug 1161](bug-1161-loss-behind-a-living-gnb.md).
+- No broken safeguard shows `single_owner` failing for standard UEs in the lab. A UE hears one gNB, so a second owner's packets do not reach it: replays, delays and a move back all held. Two of the simulation's flaws do fail it for them.
+- The lab imports from 4 hosts. More need separate machines.
