@@ -39,7 +39,11 @@ func statusCommand() *cobra.Command {
 		troubles, notes := diagnose(t, status, machines)
 		ofEdges, edgeNotes := diagnoseEdges(t, status)
 		troubles, notes = slices.Concat(troubles, diagnoseLeaderless(t, answers), ofEdges), append(notes, edgeNotes...)
-		if note := upgradeNote(t, releases); note != "" {
+		inForce := t
+		if upgradeNote(t, releases) != "" { // another operator may have finalised
+			inForce = c.LaterFile(cmd.Context())
+		}
+		if note := upgradeNote(inForce, releases); note != "" {
 			notes = append(notes, note)
 		}
 		if *asJSON {
@@ -48,12 +52,12 @@ func statusCommand() *cobra.Command {
 				Machines findings       `json:"machines,omitempty"`
 				Level    level.Level    `json:"level"`
 				Releases []releaseGroup `json:"releases"`
-			}{status, machines, t.LevelInForce(), releases})
+			}{status, machines, inForce.LevelInForce(), releases})
 		} else {
 			if !*all {
 				status, troubles, notes = keepExceptions(t, status, troubles, notes)
 			}
-			err = errors.Join(printStatus(cmd, status), printReleases(cmd, t, releases), printTroubles(cmd, status, troubles, notes))
+			err = errors.Join(printStatus(cmd, status), printReleases(cmd, inForce, releases), printTroubles(cmd, status, troubles, notes))
 		}
 		if err == nil && len(troubles) > 0 {
 			return errVerdict

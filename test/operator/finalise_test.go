@@ -38,6 +38,7 @@ func TestARestoreFinalisesNoUpgradeAndUndoesNone(t *testing.T) {
 	s := startUnfinalised(t, "--ground", "1", "--planes", "0", "--replicas", "1")
 	backup, onTrial := s.backUp(), s.copyFiles()
 	s.ok("upgrade", "finalise", "--stopped", "gateway.0.0")
+	onTrial.says(0, "\n  \"level\": "+strconv.Itoa(int(level.Newest)), "status", "--json") // bug 1249
 	s.ok("down")
 	for keys, want := range map[*site]level.Level{onTrial: level.Previous, s: level.Newest} {
 		next := newSite(t)

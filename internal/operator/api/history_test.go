@@ -10,6 +10,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
+	"baton/internal/protocol/admin"
 )
 
 // Bug 1200.
@@ -37,4 +38,16 @@ func TestAHistoryNamesTheGapOfAFormerHome(t *testing.T) {
 		return event.Page{Whole: []event.Span{{From: 1, Until: time.Now().UnixMilli()}}}, nil
 	}
 	expect(t, f.do(access.Places, http.MethodGet, "/v1/history?imsi="+testIMSI, ""), http.StatusOK, `"shard":"`+f.topology.ShardName(visited[0]))
+}
+
+// Bug 1250.
+func TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	cutAt := time.Now().UnixMilli() - 500
+	f.setBefore(func(context.Context, session.ShardID, any) error { return admin.ErrUnavailable })
+	f.server.callNode = func(_ context.Context, _ session.NodeID, request any) (any, error) {
+		created := event.Event{Kind: event.Created, IMSI: request.(event.Query).IMSI, UnixMs: cutAt}
+		return event.Page{Events: []event.Event{created}, Whole: []event.Span{{From: 1, Until: cutAt}}}, nil
+	}
+	expect(t, f.do(access.Places, http.MethodGet, "/v1/history?imsi="+testIMSI, ""), http.StatusOK, `"gaps"`)
 }
