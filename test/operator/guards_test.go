@@ -300,9 +300,11 @@ func TestNoEdgeThatMayBeRunningIsShutOut(t *testing.T) {
 	t.Parallel()
 	s := startWithEdges(newSite(t))
 	s.shows(`edge-1.0.0 waits for gNB 1`)
-	s.says(2, "edge-1.0.0 is running", "apply", s.wish(func(f *federation.File) {
+	retired := s.wish(func(f *federation.File) {
 		f.Cores[s.topology().Edges()[0].Core()-1].Shards[0].Nodes[0].Retire = true
-	}))
+	})
+	s.says(2, "edge-1.0.0 is running", "apply", retired)
 	s.ok("down", "plane-1")
+	s.says(2, "edge-1.0.0 may be running", "apply", retired) // bug 1252
 	s.says(2, "edge-1.0.0 may be running", "credentials", "renew", "edge-1", "--no-start")
 }

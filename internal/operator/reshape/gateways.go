@@ -81,7 +81,7 @@ func (r *Reshaper) checkGatewayChanges(ctx context.Context, from, wish *federati
 	_ = await(ctx, gatewayPatience, func(string, ...any) {}, func() error { // why has the outcome
 		h := r.askAboutGateways(ctx, from)
 		r.askAboutEdges(ctx, from, h)
-		why = h.allows(from, wish)
+		why = h.allows(from, wish, slices.Concat(r.Abandoned, r.Removed))
 		return why
 	})
 	return errors.Join(why, ctx.Err())
@@ -96,13 +96,15 @@ func displaced(from, wish *federation.Topology) []session.NodeID {
 	})
 }
 
-func (h hearsay) allows(from, wish *federation.Topology) error {
+// allows is given the names of the cores that the operator has said are gone.
+func (h hearsay) allows(from, wish *federation.Topology, gone []string) error {
 	runs := func(id session.NodeID) bool { return h.up[id] }
 	for _, id := range displaced(from, wish) {
 		if runs(id) {
 			return fmt.Errorf("%s is running, and would be shut out before its counts are saved; stop it first, or revoke it if it was stolen", from.NodeName(id))
 		}
-		if h.unknown[id] && !from.Revoked(id) && wish.EdgeOf(id) != nil {
+		givenUp := h.unknown[id] && wish.EdgeOf(id) == nil && slices.Contains(gone, from.Core(from.CoreOfEdge(id)).Name)
+		if h.unknown[id] && !from.Revoked(id) && !givenUp {
 			return fmt.Errorf("%s may be running, since its core does not answer, and would be shut out; bring that core back, or stop the edge and revoke it first", from.NodeName(id))
 		}
 	}
