@@ -637,6 +637,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1160 | [A dead edge's machine drops calls](open-faults.md) | **Open** | `TestACallOutlivesItsEdgesMachine` |
 | 1161 | [A UE pays for downlink that the radio loses](bug-1161-loss-behind-a-living-gnb.md) | **Open** | `TestAUEPaysForNoDownlinkThatItsRadioLoses` |
 | 1200 | [A history named no gap of a former home](bug-1200-a-former-homes-gap.md) | Fixed | `TestAHistoryNamesTheGapOfAFormerHome` |
+| 1201 | [Bundles of one size that expired together made one line](bug-1201-equal-expiries.md) | Fixed | `TestBundlesThatOneEntryExpiresAreEachInTheHistory` |
 | 1202 | [A removed allowance outlived its successor](bug-1202-a-removed-allowance-outlived-its-successor.md) | Fixed | `TestAnAllowanceThatFollowsARemovalAtOnceReachesEverySubscriber` |
 | 1203 | [Bytes that passed the balance at a cut-off core took later credit](bug-1203-grace-bytes-took-later-credit.md) | Fixed | `TestBytesThatPassTheBalanceAtACutOffCoreTakeNoLaterCredit` |
 | 1220 | [SMPP reported acknowledged texts as expired](bug-1220-acknowledged-texts-expire.md) | Fixed | `TestTheHomeHearsOfEachAnswerWithinASecond` |
@@ -653,6 +654,10 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1243 | [`repair` left nodes with no site on the lost machine](bug-1243-repair-with-some-sites.md) | Fixed | `TestANodeWithNoSiteIsAtThatOfItsMachine` |
 | 1245 | [An election at the home hid the rest of an outage](bug-1245-an-election-hides-an-outage.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
 | 1246 | [A new customer's refusals were ascribed to an earlier holder](bug-1246-an-earlier-holder-that-never-was.md) | Fixed | `TestARefusalOfAnUnknownIMSIShowsNoEarlierHolder` |
+| 1249 | [`status` said that a finalised federation could go back](bug-1249-status-from-before-finalise.md) | Fixed | `TestARestoreFinalisesNoUpgradeAndUndoesNone` |
+| 1250 | [A node that had just been cut off gave a stale history as whole](bug-1250-a-history-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
+| 1251 | [The steps of a restore missed the bars that partners set](bug-1251-a-partners-bar-after-a-restore.md) | Fixed | None |
+| 1252 | [`apply` retired a running edge while its core was silent](bug-1252-an-edge-retired-in-a-silence.md) | Fixed | `TestNoEdgeThatMayBeRunningIsShutOut` |
 | 1261 | [A core's wrong clocks had usage charged to the wrong credit](bug-1261-a-cores-wrong-clocks.md) | Fixed | `TestUsageIsDatedByItsHomesClockWhateverItsCoresReads` |
 | 1270 | [An ending that 0.6.0 left over went on splicing](bug-1270-ending-left-over-by-level-4.md) | Fixed | `TestAnEndingThatLevel4LeftOverSplicesNoTexts` |
 | 1271 | [Unfinished texts filled a home, and shut out their own endings](bug-1271-beginnings-fill-a-home.md) | Fixed | `TestAHomeKeepsRoomForTheEndingsOfTextsThatItHasLetBegin` |
