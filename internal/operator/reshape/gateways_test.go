@@ -55,10 +55,10 @@ func TestNoChangeLeavesCallsToAGatewayThatDoesNotRun(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if err := onlyTheFirstRuns.allows(from, wish); (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
+		if err := onlyTheFirstRuns.allows(from, wish, nil); (err == nil) != (c.refusal == "") || err != nil && !strings.Contains(err.Error(), c.refusal) {
 			t.Errorf("%s: got %v, want %q", what, err, c.refusal)
 		}
-		if err := (hearsay{}).allows(from, wish); err != nil {
+		if err := (hearsay{}).allows(from, wish, nil); err != nil {
 			t.Errorf("%s, while no gateway runs: %v", what, err)
 		}
 	}
