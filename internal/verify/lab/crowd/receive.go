@@ -42,7 +42,9 @@ func (c *Crowd) carry(now mono.Time, kind history.Kind, p int32, f *flow, stamp 
 	}
 	f.last = now
 	c.count(&f.arrived, pkt)
-	c.progress.DeliveredBytes += uint64(pkt.size)
+	if c.charged(pkt) {
+		c.progress.DeliveredBytes += uint64(pkt.size)
+	}
 }
 
 func (c *Crowd) closeSpan(kind history.Kind, p int32, f *flow) {
@@ -126,9 +128,13 @@ func (c *Crowd) addressOf(p, other int32) session.Address {
 	return c.farEnd
 }
 
+func (c *Crowd) charged(p *packet) bool {
+	return len(c.emergency) == 0 || p.source != c.centre && p.destination != c.centre
+}
+
 // count keeps a packet to or from the emergency centre out of the history's bytes. So the checker lets it pass a bar and a balance, and fails any bill for it.
 func (c *Crowd) count(t *tally, p *packet) {
-	if len(c.emergency) == 0 || p.source != c.centre && p.destination != c.centre {
+	if c.charged(p) {
 		t.add(p)
 	}
 }
