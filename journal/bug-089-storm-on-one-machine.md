@@ -90,4 +90,15 @@ Earlier runs of one build differed as much, so no gain or loss can be read from 
 With [admission](admission.md), one run on 10 processors broke no promise, but its slowest bar took 4.4 s and it stranded 29 phones. The phones' own processes ran up to 5.3 s late, and 17,546 of 24,907 moves were resumptions.
 Admission rations neither those nor attaches, so the bug stays open.
 
+## A sibling that was behind counted as down
+
+**Found by** the simulation of [four times a shard's calls](bug-095-overload.md#four-times-the-calls), in which the leader dies. The two that were left had no leader for 3 s, or elected again and again, with queues of only 60 to 140 ms. A bar took over 5 s.
+
+**Cause.** A route's round trip leaves out the time that a datagram waited for the peer's loop. So once a peer fell behind at a stroke and was given up, each later probe was overdue before its answer came. The route came back only when probes had slowed to less than one in that wait: after 840 ms, for a queue of 60.
+No message goes to a peer that is down. With three replicas, a detour through the third hides this.
+
+**Fix.** For a sibling, the wait that its report names is allowed for. A sibling that falls 120 ms behind now counts as down for 90 ms, and not 200 (`TestASiblingThatFallsBehindAtOnceIsSoonUsableAgain`).
+
+**Tried:** the same for every peer. Calls then went back too soon to an anchor replica that kept stalling, and `TestCallsOutliveAHostThatKeepsStallingBesideABusyOne` failed 2 seeds of 10.
+
 **Test.** `TestASlowLogTakesNoRepeatOfWhatIsOnItsWay`. `TestReplicasThatAreShortOfProcessorTimeStillPassTheirLog` passes 1.87 MB/s, and 0.07 without the fix. `TestKnownAStarvedFederationBreaksNoPromise` is expected to fail, now and then.

@@ -282,3 +282,30 @@ func TestANodeThatFallsBehindWithItsSocketTakesNoPeerForSilent(t *testing.T) {
 	b.kill()
 	n.until(time.Second, "the verdict on a dead peer", func() bool { return !a.usable(b) })
 }
+
+// Bug 89. No message goes to a peer that counts as down, so a shard elected again and again while its replicas were busy.
+func TestASiblingThatFallsBehindAtOnceIsSoonUsableAgain(t *testing.T) {
+	n := newNetwork(t, 1, 1, 1)
+	a, b := n.node(n.planes[0], 0), n.node(n.planes[0], 1)
+	n.every(10*ms, func() {
+		a.send(b, Urgent, []byte{1})
+		b.send(a, Urgent, []byte{1})
+	})
+	n.node(n.planes[0], 2).kill()
+	n.cut(n.planes, n.grounds, true) // so that there is no detour
+	n.run(time.Second)
+	if !a.usable(b) {
+		t.Fatal("it is not usable to begin with")
+	}
+	b.behind = 120 * ms
+	var unusable time.Duration
+	for range 300 {
+		n.run(10 * ms)
+		if !a.usable(b) {
+			unusable += 10 * ms
+		}
+	}
+	if unusable > b.behind {
+		t.Errorf("it counted as down for %v", unusable)
+	}
+}

@@ -182,6 +182,7 @@ func (p *peer) survey(c *chart) {
 	if c.is(p.id, federation.Gateway) && len(c.topology.GatewayPeers(p.id)) > 1 {
 		p.table.leastSilence = gatewaySilence
 	}
+	p.table.sibling = p.id.Shard() == c.self.Shard()
 }
 
 // Warm sets up links to all of a shard's replicas, ahead of need. They are kept

@@ -123,7 +123,13 @@ func (r *route) take(now mono.Time, e entry, reported stamp, t *table) bool {
 	oneWay := reported.add(-e.held) - e.stamp
 	r.time(now, max(now.Sub(left)-e.held, 1))
 	t.measure(now, r, oneWay, missing > 0)
-	if convincing && now < r.overdueAt() {
+	// The round trip leaves out a datagram's wait for the peer's loop, so a peer stays silent for as long as it is behind.
+	// Calls are better off with another replica then, but a shard's log has no other way to a sibling.
+	var excused time.Duration
+	if t.sibling {
+		excused = e.held
+	}
+	if convincing && now.Add(-excused) < r.overdueAt() {
 		r.state, r.bypassed = live, false
 	}
 	return true

@@ -25,6 +25,7 @@ const (
 // its own, so a fault one way moves only the traffic that it harms.
 type table struct {
 	leastSilence time.Duration // in place of minSilence, if it is not zero
+	sibling      bool          // the peer is of this node's shard
 
 	routes [maxRoutes]route // the first is the direct link
 	// primary is the best route. It is a guess if no route is live.
@@ -53,7 +54,7 @@ type table struct {
 
 // reset forgets all that was measured.
 func (t *table) reset(now mono.Time) {
-	*t = table{troubleAt: now, leastSilence: t.leastSilence}
+	*t = table{troubleAt: now, leastSilence: t.leastSilence, sibling: t.sibling}
 	for i := range t.routes {
 		t.routes[i].slot = byte(i)
 	}
