@@ -25,4 +25,26 @@ One such loop is gone: see [bug 89](bug-089-storm-on-one-machine.md#a-slow-log-t
 **Admission** has since ended it where a link or a stated capacity is the limit, but not for a storm onto processors that are only measured: see [Proving a limit](proving-a-limit.md#the-processor).
 Midway through that work, the marked test's 28,000 calls left 17, 5,327 and 5,427 clear, with the lab 330 to 540 ms late.
 
-**Test.** `TestNoLevelOutlastsAnOverloadHoweverLittleTimeIsSpare`, `TestAnUnevenHopKeepsMostOfTheCallsThatItCanCarry`. `TestKnownAShardKeepsItsCallsHoweverManyMoreCome` is expected to fail.
+## Four times the calls
+
+`fourfold_test.go` gives one plane processors for a budget of about 36 calls. It has 15, and three emergency calls begin. 129 more are handed over in one window, or dialled within 4 s. Four subscribers are barred meanwhile, and in half the cases the leader dies after 3 s.
+Each byte that its replicas read or sent was charged to its kind, four times a second. At first no settled call outlived the handovers, and bars took over 5 s. The causes, in the order in which they showed:
+
+| what the trace showed | change |
+|---|---|
+| Beacons for calls that were still at their source took 70% of the processors. | A subscription says whether it is optional, and a replica that is short of time ends those. |
+| The budget rose from 16 to 47 while the nodes drowned. Calls whose frames were dropped measured as small ones. | No call is measured over a span with a queue, and no budget rises while new calls are shed. |
+| A queue stood at 150 ms for seconds, with the count of packets under the capacity. Handovers and the log took the rest. | A queue of 60 ms ends the calls that came with the shortage, and from 100 ms their packets are dropped. |
+| A phone gave up a target that took 160 ms to answer its ticket, resumed at its source, and was handed over again, round and round. | It waits for a target that has said that it is overloaded. |
+| Refused calls moved at 40 a second, where the window allows 15. | They spread over the whole window. A source lets one go only on a fresh answer, which a replica with a queue does not give. |
+| An ended call sent on for 300 ms, and for ever if its packets were dropped unread. | One note ends it, sent when it loses its place or as its source releases it. |
+| After a death, the calls that had changed replicas were all equally old, so settled ones were ended first. | Replicas tell each other their calls' ages. |
+| With a replica dead, its new callers became established on their second legs, and were then given places as settled calls. | The second leg's replica refuses them. |
+| All the dead replica's calls went to one sibling, which was carrying only some of their second legs. | They are shared if that one is shedding. |
+
+**Tried and dropped.** Telling siblings only of calls that are admitted under strain missed those that never had a place. Naming only the old calls, with no age, left a replica's own settled calls behind any that it had taken over.
+Letting the note only make a call new, so that the target's first refusal ends it, left more to send. The first note was also sent for a grant that was only staged, which the simulation reported as a second owner.
+
+**Cost.** A call has no refuge at a core that is short of time. A call that its target has refused for 1.5 s no longer gets a place that comes free in the 300 ms after its move.
+
+**Test.** `TestAShardThatIsOfferedFourTimesItsCallsKeepsItsPromises`, `TestNoLevelOutlastsAnOverloadHoweverLittleTimeIsSpare`, `TestAnUnevenHopKeepsMostOfTheCallsThatItCanCarry`. `TestKnownAShardKeepsItsCallsHoweverManyMoreCome` is expected to fail.

@@ -1,10 +1,23 @@
-# Bug 710: a plane that its beacons overload carries no emergency call
+# Bug 710: a plane that its beacons overloaded carried no emergency call
 
-**Open.** In the simulation, a plane has 120 calls, each from a socket of its own and standing for 50, and its processors are slowed until they have four times their work. No call is then clear, nor is any of three emergency calls.
+**Found by** the simulation. A plane has 120 calls, each from a socket of its own and standing for 50, and its processors are slowed until they have four times their work. No call was then clear, nor any of three emergency calls that began 2 s later.
 
-**What is known.** One replica dropped 9,839 packets as late and only 1,239 by rank. It sent 40,048 radio records, of which 4,495 were packets. So shedding leaves it too much that is never shed, most likely the beacons for refused callers, who go on listening. They were not measured apart.
-Letting an emergency packet wait 300 ms, and not 150, cured the same test at 2.5 times, and did not help here.
+**How it was traced.** Each byte that a replica read or sent was charged to its kind, and printed four times a second.
 
-**What a fix needs.** The queue is the socket's, and is read in order. So either the beacons must slow down for phones that have no place, or emergencies need a socket of their own. Phones behind an edge share their beacons.
+**Cause.** Beacons took 48% of the processors, and reading packets only to drop them 30%. The queue grew past 700 ms, where an emergency's packet may wait 300. It was also a trap. A packet that is dropped unread is not refused, so no phone gave up.
+The places lapsed, so the book had no call to end, and the level spared established calls because the book was to end them.
 
-**Test.** `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload`, which is expected to fail.
+| each adds to the one before | seeds with all three clear |
+|---|---|
+| [Optional beacons are ended](bug-095-overload.md#four-times-the-calls), which these are not | 0 of 5 |
+| A replica whose queue passes 190 ms sheds by lot again, and sends a fifth of its beacons | 1 of 5 |
+| A call that dials again stays new until it has heard from its core | 1 of 5 |
+| A tenth of the beacons, for as long as the queue is over 60 ms | 7 of 8, and 5 of 6 after other changes |
+| Such a queue raises the level, whatever the count of packets | 14 of 15 |
+| Tried in place of the last: a phone skips a redial after a level that shed established calls | 14 of 15 |
+
+**What is left.** In the fifteenth seed one of the three lost over 1% of its frames. In a like case that was traced, the last readings of the 117 calls that had dropped together held two replicas over 300 ms behind, just as it began.
+
+**Cost.** Beacons that come seldom make a core seem silent, so its calls leave for a refuge if they have one. It is dropping all their packets by then.
+
+**Test.** `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload`.

@@ -20,7 +20,7 @@ var staysBehind = []string{
 	"phone.env", "phone.streams", "phone.state", "phone.replicas", "phone.index", "phone.node", "phone.cipher", "phone.beacons",
 	"phone.contact", "phone.legs", "phone.alarms", "phone.retryAt", "phone.tries", "flows.listenAt", "flows.strandedAt", "flows.saidMutedAt",
 	"usageReporter.reportAt", "usageReporter.reportedAt", "books.reportWindow", "usageReporter.unreported", "usageReporter.savedBy", "usageReporter.turnedAt", "books.late", "count.reportedIn",
-	"transfer.ticket", "transfer.trial", "transfer.visit", "transfer.askAt", "transfer.giveUpAt", "transfer.asks", "transfer.unwelcome",
+	"transfer.ticket", "transfer.trial", "transfer.visit", "transfer.askAt", "transfer.laterTurn", "transfer.refusalUntold", "transfer.giveUpAt", "transfer.asks", "transfer.unwelcome",
 	"transfer.leftAt", "transfer.preparedAt", "transfer.fledFrom", "transfer.offerTakes", "transfer.arrivedAt", "transfer.confirmAt", "transfer.askedToLeave",
 	"transfer.renounced", "transfer.doubts", "transfer.farewell", "transfer.surrendered", "sent.refused", "recent.oldest",
 	// Or to one edge.

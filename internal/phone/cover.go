@@ -100,8 +100,10 @@ func (p *phone) listen() {
 		return
 	}
 	p.flows.listenAt = p.now.Add(listenEvery)
+	// A core that has no place for a call which has just arrived has said so by then.
+	placed := p.state == served && p.now.Sub(p.arrivedAt) >= dropsAfter && !p.flows.standing.InDoubt(p.now)
 	for _, c := range p.beacons {
-		p.monitor.listen(p.now, p.shardAt(c.Core))
+		p.monitor.listen(p.now, p.shardAt(c.Core), placed && c.Core == p.node.Core() || p.inEmergency())
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -106,7 +107,7 @@ func (p *phone) tendLegs() bool {
 		p.turnAt = 0
 	case !up.Has(first):
 		s, carried := &a.replicas[first], call && up.Has(second) && p.bringsVoice() // by leg 1
-		if carried {
+		if carried && p.monitor.levelOf(p.now, p.second()) <= triage.SecondLegs {   // one that sheds some has no room for all as first legs
 			wanted = p.replicas.With(0, second)
 		}
 		p.replaceFirst(wanted, s.heardAt.Add(-max(s.Quiet, frameEvery)-a.roundTrip()), !carried)

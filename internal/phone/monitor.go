@@ -52,6 +52,7 @@ type monitorLink interface {
 // shardView is what a Beam has heard of one shard.
 type shardView struct {
 	listenedAt, listeningSince mono.Time
+	neededAt, dismissedAt      mono.Time // see listen
 	heardAt, steadySince       mono.Time // of any replica
 	hearsAt                    mono.Time // when any last showed that it hears a phone
 	// trip is the least round trip of the last second or two, since an answer that met a storm's queue must not slow every call's escape.
@@ -94,9 +95,16 @@ func (mon *monitor) replica(node session.NodeID) *replicaView {
 	return &mon.shard(node.Shard()).replicas[node.Replica()]
 }
 
-// listen asks a shard's replicas for beacons, at most once in listenEvery.
-func (mon *monitor) listen(now mono.Time, shard session.ShardID) {
+// listen asks a shard's replicas for beacons, at most once in listenEvery. needed is the opposite of radio.Listen.Optional, for one phone.
+// A shard that has ended an optional subscription is left alone for a while. It is then not listened to, so its silence means nothing.
+func (mon *monitor) listen(now mono.Time, shard session.ShardID, needed bool) {
 	a := mon.shard(shard)
+	if needed {
+		a.neededAt, a.dismissedAt = now, 0
+	}
+	if a.dismissed(now) {
+		return
+	}
 	if !a.listened(now) {
 		a.listeningSince, a.down = now, 0
 	} else if now.Sub(a.listenedAt) < listenEvery {
@@ -115,7 +123,8 @@ func (mon *monitor) keepAlive(node session.NodeID) {
 
 // askForBeacons hides the time in the token, so that only a Welcome from the way to the replica brings it back.
 func (mon *monitor) askForBeacons(now mono.Time, node session.NodeID) {
-	mon.link.sendClear(node, &radio.Listen{Token: mon.secret + uint64(now), Cookie: mon.replica(node).Cookie, Level: level.Newest})
+	optional := !mon.shard(node.Shard()).needed(now)
+	mon.link.sendClear(node, &radio.Listen{Token: mon.secret + uint64(now), Cookie: mon.replica(node).Cookie, Level: level.Newest, Optional: optional})
 }
 
 // takeWelcome takes a cookie, and times the radio. A real phone would work that time out from the ephemeris in the beacon.
@@ -151,6 +160,32 @@ func (mon *monitor) takeBeacon(now mono.Time, from session.NodeID, m *radio.Beac
 	s.Beacon, s.deaf = *m, min(sentBy, s.spokenAt).Sub(max(sentBy.Add(-m.Quiet), s.spokenSince)) >= beaconPatience
 	s.reroutedAt = now.Add(-m.Rerouted)
 	mon.hear(now, from, now.Add(-m.Quiet))
+	switch {
+	case !m.Last:
+	case a.needed(now): // it has become so since the last Listen
+		mon.askForBeacons(now, from)
+	case a.listened(now) && a.mostHaveDismissed():
+		a.listenedAt, a.dismissedAt = 0, now
+	}
+}
+
+func (a *shardView) dismissed(now mono.Time) bool {
+	return a.dismissedAt != 0 && now.Sub(a.dismissedAt) < radio.ListenLasts
+}
+
+func (a *shardView) needed(now mono.Time) bool {
+	return a.neededAt != 0 && now.Sub(a.neededAt) < 2*listenEvery
+}
+
+// mostHaveDismissed reports whether half of the replicas, or more, have ended the present subscription. Fewer only seem down.
+func (a *shardView) mostHaveDismissed() bool {
+	ended := 0
+	for i := range a.replicas {
+		if s := &a.replicas[i]; s.Last && s.heardAt >= a.listeningSince {
+			ended++
+		}
+	}
+	return 2*ended >= len(a.replicas)
 }
 
 // timeQueue notes whether the radio is thin: every replica's beacons keep coming, but ever later. A delay that sets in at once is a

@@ -26,7 +26,7 @@ func (p *phone) takeNote(origin *frame.Origin, note *frame.Packet) {
 	case *frame.Ask:
 		p.sendNote(note.Source, 0, false, &frame.Use{Ask: *m, To: p.incarnation()})
 	case *frame.Full:
-		p.callRefused()
+		p.takeFull(note.Source)
 	case *frame.Use:
 		p.toldReceiver(origin, note.Source, m)
 		if !origin.Phone() && m.Refused.Number != 0 && p.flows != nil && note.Receiver.SameReceiver(p.incarnation()) {

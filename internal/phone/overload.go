@@ -36,6 +36,17 @@ func (mon *monitor) levelOf(now mono.Time, node session.NodeID) triage.Level {
 	return 0
 }
 
+// overloaded reports whether a shard has lately said that it has no time for new calls, or for optional beacons.
+func (mon *monitor) overloaded(now mono.Time, shard session.ShardID) bool {
+	a := mon.shard(shard)
+	for replica := range a.replicas {
+		if mon.levelOf(now, shard.Node(replica)) >= triage.NewCalls {
+			return true
+		}
+	}
+	return a.dismissed(now)
+}
+
 // offer sends one leg's copy of a packet, unless its replica would shed it. It reports whether it has.
 func (p *phone) offer(to session.NodeID, leg session.Leg, kind radio.Kind, packet *frame.Packet) bool {
 	if p.monitor.levelOf(p.now, to).Sheds(packet, leg) {
@@ -45,10 +56,28 @@ func (p *phone) offer(to session.NodeID, leg session.Leg, kind radio.Kind, packe
 	return true
 }
 
+// takeFull takes a Full note. A call that has no place at all is given up at once, as a new one is.
+func (p *phone) takeFull(source session.Address) {
+	if source == frame.AnyFarEnd && p.flows != nil {
+		p.flows.standing.Disprove(p.now)
+	}
+	p.callRefused()
+}
+
 // callRefused follows word that some hop has no room for the phone's call.
 func (p *phone) callRefused() {
 	if p.flows != nil && p.flows.standing.Refused(p.now, p.vary(triage.RedialAfter)) {
 		p.recordRefusal()
+		p.refusalUntold = true
+	}
+	if p.requestedAt == 0 || p.now.Sub(p.requestedAt) > corePatience { // or it is the target's refusal, and follows the arrival there
+		p.tellRefusal()
+	}
+}
+
+func (p *phone) tellRefusal() {
+	if p.refusalUntold {
+		p.refusalUntold = false
 		p.emit(Event{Kind: Refused, Cause: session.CauseFull})
 	}
 }

@@ -161,6 +161,9 @@ func (p *phone) stamp(ip session.Packet) *sent {
 	s.packet.SetExemption(exemption)
 	p.noteSent(class)
 	if s.packet.Class == frame.Voice {
+		if f.standing.Redials(p.now) && p.now.Sub(p.heardAt) > dropsAfter { // a core that drops its packets unread does not refuse it either
+			f.standing.Disprove(p.now)
+		}
 		f.standing.Speak(p.now, &s.packet)
 		starting := !p.inCall(p.now)
 		f.voiceAt, f.spoke.Far = p.now, ip.Destination()
@@ -215,7 +218,8 @@ func (p *phone) eachRecent(since mono.Time, visit func(*sent)) {
 		if s.lastAt < since || p.now.Sub(s.at) > recentFor {
 			continue
 		}
-		if p.mayRepeat(s) {
+		held := s.packet.Class == frame.Voice && p.flows.standing.Held(p.now) && !s.packet.Emergency()
+		if !held && p.mayRepeat(s) {
 			s.lastAt = p.now
 			visit(s)
 		}

@@ -17,6 +17,8 @@ const (
 	windowShare   = 0.85
 	callsShare    = 0.6
 	headStart     = 0.35
+	// The calls that an overloaded target has no place for spread over laterShare, in the same order.
+	laterShare = 0.94
 	// spreadAtMost is the span that calls go by in any longer window.
 	spreadAtMost = 9 * time.Second
 	// firstTurnTakes is how long after its turn a phone that must retune may still be moving, having waited for a proof of the radio.
@@ -63,6 +65,7 @@ func (p *phone) plan() {
 	}
 	at, until := p.now, p.beacons[p.beacon(p.node.Core())].Until
 	p.giveUpAt = 0
+	var later mono.Time
 	if until != mono.Never {
 		window := until.Sub(p.now)
 		p.giveUpAt = until.Add(-min(lastMoment, window/4))
@@ -72,11 +75,13 @@ func (p *phone) plan() {
 			if p.inCall(p.now) {
 				from, to = p.turnInCall(callsShare*min(span, float64(spreadAtMost)), float64(window-lastChance))
 			}
-			at = at.Add(time.Duration(from + p.random.Float64()*(to-from)))
+			turn := from + p.random.Float64()*(to-from)
+			at = at.Add(time.Duration(turn))
+			later = p.now.Add(time.Duration(turn * laterShare / callsShare))
 		}
 	}
 	if p.askAt == 0 || at < p.askAt {
-		p.askAt = at
+		p.askAt, p.laterTurn = at, later
 	}
 	p.wake(p.askAt)
 }
@@ -193,11 +198,19 @@ func (p *phone) callStaysUntil() mono.Time {
 // often, or they would all move in the instant that it returns. One that is held for a proof has a target that is ready.
 func (p *phone) untilNextAsk(held bool) time.Duration {
 	until := p.beacons[p.beacon(p.node.Core())].Until
+	if later := min(p.laterTurn, p.lastAsk()).Sub(p.now); later > heardRetry && !held && p.isTurnedAway() {
+		return later
+	}
 	if held || p.asks <= promptAsks || until == mono.Never || p.target(0) != p.target(1) {
 		return heardRetry
 	}
 	most := min(slowestAsk, until.Sub(p.now)/4)
 	return max(heardRetry, time.Duration((1+p.random.Float64())*float64(most)/2))
+}
+
+// isTurnedAway reports whether a call has asked in vain for its only target, which is overloaded.
+func (p *phone) isTurnedAway() bool {
+	return p.asks > 1 && p.inCall(p.now) && !p.inEmergency() && p.target(0) == p.target(1) && p.monitor.overloaded(p.now, p.shardAt(p.target(0)))
 }
 
 // followPartner brings the phone's next request forward, so that both ends of an on-board call move together if they go to one core.

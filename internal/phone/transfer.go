@@ -21,24 +21,26 @@ type transfer struct {
 	visit
 	pass radio.Pass // for its present epoch, if a handover brought it
 
-	askAt        mono.Time // when it next asks to move, or zero
-	giveUpAt     mono.Time // when it asks for a surrender instead, or zero
-	asks         uint16
-	unwelcome    bool // its core is draining
-	leftAt       mono.Time
-	preparedAt   mono.Time     // when its call asked for its grants
-	fledFrom     mono.Time     // when the core that it has left for its silence was last heard, unless it has turned back
-	offerTakes   time.Duration // at the core that it has fled to
-	arrivedAt    mono.Time
-	confirmAt    mono.Time       // zero unless its renunciation may be in no log: see unlogged.go
-	servedBy     session.ShardID // where its present epoch is served
-	attempt      uint32
-	wishes       uint32         // see radio.Resume
-	askedToLeave session.Epoch  // under which it last asked for a surrender
-	renounced    bool           // it has renounced, and not been served since
-	doubts       bool           // it has been told that its session has ended, with no proof
-	farewell     radio.Farewell // to the core that it renounced then
-	surrendered  session.Tag    // the proof
+	askAt         mono.Time // when it next asks to move, or zero
+	laterTurn     mono.Time // when its call moves, if its target is overloaded and has had no place for it
+	giveUpAt      mono.Time // when it asks for a surrender instead, or zero
+	asks          uint16
+	refusalUntold bool // see callRefused
+	unwelcome     bool // its core is draining
+	leftAt        mono.Time
+	preparedAt    mono.Time     // when its call asked for its grants
+	fledFrom      mono.Time     // when the core that it has left for its silence was last heard, unless it has turned back
+	offerTakes    time.Duration // at the core that it has fled to
+	arrivedAt     mono.Time
+	confirmAt     mono.Time       // zero unless its renunciation may be in no log: see unlogged.go
+	servedBy      session.ShardID // where its present epoch is served
+	attempt       uint32
+	wishes        uint32         // see radio.Resume
+	askedToLeave  session.Epoch  // under which it last asked for a surrender
+	renounced     bool           // it has renounced, and not been served since
+	doubts        bool           // it has been told that its session has ended, with no proof
+	farewell      radio.Farewell // to the core that it renounced then
+	surrendered   session.Tag    // the proof
 }
 
 // ticket is a release that waits for a lull in the call.
@@ -141,6 +143,9 @@ func (p *phone) showTicket() {
 	if p.pass.Ticket != (session.Ticket{}) {
 		wait = ticketRetry
 	}
+	if p.awaitsOverloadedTarget() {
+		wait = signalPatience
+	}
 	if call {
 		wait += p.monitor.shard(p.node.Shard()).trip
 	} else if p.tries > 0 {
@@ -157,11 +162,16 @@ func (p *phone) showTicket() {
 func (p *phone) leaveTarget() bool {
 	waited := p.now.Sub(p.askedAt)
 	overdue := p.ignored(p.askedAt) || p.inCall(p.now) && waited >= p.roundTrip()+answerPatience // it may have dropped the grant
-	if waited < corePatience && (!overdue || p.pass.Ticket == session.Ticket{} || p.alternative() == 0) {
+	if waited < corePatience && (!overdue || p.awaitsOverloadedTarget() || p.pass.Ticket == session.Ticket{} || p.alternative() == 0) {
 		return false
 	}
 	p.abandon()
 	return true
+}
+
+// awaitsOverloadedTarget reports whether a phone expects its ticket to wait in a queue. To go back would only cost the target a second handover.
+func (p *phone) awaitsOverloadedTarget() bool {
+	return p.monitor.overloaded(p.now, p.node.Shard()) && (p.flows == nil || !p.inEmergency())
 }
 
 // showTicketAgain answers a replica that missed the ticket, and has dropped the packets since.
@@ -206,6 +216,7 @@ func (p *phone) arrive(from Stamp, address session.Address, resumed bool) {
 		p.outdate()
 	}
 	p.emit(e)
+	p.tellRefusal()
 	if p.quit || p.withdrawBy != 0 {
 		p.detach()
 		return

@@ -78,7 +78,9 @@ type Place struct {
 	thinned, wasThinned bool // now, and at any time since the last visit
 	emergency, reserved bool // see emergency.go
 
-	Session     session.ID
+	Session session.ID
+	// Began stands in for the admission of a call that is Settled.
+	Began       mono.Time
 	since       mono.Time // when it was admitted, or zero if it was Settled
 	budget      int       // the shard's, then
 	deferredAt  mono.Time
@@ -137,6 +139,8 @@ type Host interface {
 	Tell(sibling session.NodeID, r *Report)
 	// Thin follows a change in whether a call is thinned, and may be repeated.
 	Thin(id session.ID, thinned bool)
+	// TellAge tells the siblings how long a call has had its place.
+	TellAge(id session.ID, age time.Duration)
 	// Displace ends a call that has lost its place.
 	Displace(id session.ID)
 }
@@ -153,6 +157,7 @@ type Book struct {
 	reserved   int // how many of its calls are in the room that is kept for emergencies
 	allowance  int // how many more it may admit before the next Tick
 	full       bool
+	spentAt    mono.Time // when the shard's calls were last at its budget
 	admittedAt mono.Time
 	links      []*link
 
@@ -197,7 +202,7 @@ func (b *Book) Admit(now mono.Time, p *Place, why Request, via session.NodeID) V
 		}
 		b.allowance--
 		p.budget = b.budget
-		p.since, b.admittedAt, l.admittedAt = now, now, now
+		p.since, p.Began, b.admittedAt, l.admittedAt = now, now, now, now
 	}
 	p.held, p.heardAt, p.via = true, now, via
 	p.load, p.sized, p.measuredFor = callOf(usualPacketBytes), false, 0
@@ -209,6 +214,12 @@ func (b *Book) Admit(now mono.Time, p *Place, why Request, via session.NodeID) V
 	}
 	return Admitted
 }
+
+// Full reports whether a new call would be refused, whatever its link.
+func (b *Book) Full() bool { return b.full }
+
+// Calls returns how many places are held.
+func (b *Book) Calls() int { return b.load.Calls }
 
 // Route names the anchor replica of the first leg of a call that has a place, or zero if it is switched on board.
 func (b *Book) Route(p *Place, via session.NodeID) {
@@ -236,7 +247,9 @@ func (b *Book) newestFirst(among func(*Place) bool) (places []*Place) {
 			places = append(places, v.place)
 		}
 	}
-	slices.SortFunc(places, func(a, b *Place) int { return cmp.Or(cmp.Compare(b.since, a.since), cmp.Compare(a.Session, b.Session)) })
+	slices.SortFunc(places, func(a, b *Place) int {
+		return cmp.Or(cmp.Compare(cmp.Or(b.since, b.Began), cmp.Or(a.since, a.Began)), cmp.Compare(a.Session, b.Session))
+	})
 	return places
 }
 
@@ -288,11 +301,15 @@ func (b *Book) Tick(now mono.Time, s Supply) {
 	stated := min(fit(float64(s.Calls), 1), s.byRates(load))
 	reports := b.reports(now, stated, b.machine.budget(now, s, b.load))
 	calls := callsIn(reports)
-	measured := b.tendMachine(now, tick, b.measuredBudget(reports), calls)
+	measured := b.tendMachine(now, tick, b.measuredBudget(reports), reports[0].Budget, calls)
 	b.budget = min(stated, measured)
 	b.remember(now, s, calls)
 	b.keepToRates(now, s, load, calls)
-	b.full = calls >= b.budget || measured != Unlimited && b.machine.short
+	if calls >= b.budget {
+		b.spentAt = now
+	}
+	// A call that changes replicas has left one's count before it is in the other's report.
+	b.full = within(now, b.spentAt, reportEvery+reportTakes) || measured != Unlimited && b.machine.short
 	b.allowance = b.partOf(now, max(b.budget-calls, 0), s.Replicas)
 	for _, l := range b.links {
 		b.tendLink(now, tick, l, reports)
@@ -323,7 +340,8 @@ func (b *Book) visit(now mono.Time) {
 		if now.Sub(p.heardAt) >= lapsesAfter {
 			b.Free(p)
 		}
-		if p.held && !p.wasThinned && p.since < v.at && now.Sub(p.heardAt) < visitEvery/2 { // it has lasted the whole span
+		whole := !p.wasThinned && b.machine.lateAt < v.at                           // or it would seem smaller for the frames that were dropped
+		if p.held && whole && p.since < v.at && now.Sub(p.heardAt) < visitEvery/2 { // it has lasted the whole span
 			b.measureCall(p, now.Sub(v.at))
 		}
 		if p.held && p.wasThinned { // word of that crossed a full link

@@ -48,10 +48,11 @@ type replica struct {
 	index int
 }
 
-func (replica) Gone(session.NodeID) bool     { return false }
-func (replica) Replicas(session.ShardID) int { return replicas }
-func (replica) Thin(session.ID, bool)        {}
-func (r replica) Displace(id session.ID)     { r.refuse(r.callers[id]) }
+func (replica) Gone(session.NodeID) bool          { return false }
+func (replica) Replicas(session.ShardID) int      { return replicas }
+func (replica) Thin(session.ID, bool)             {}
+func (replica) TellAge(session.ID, time.Duration) {}
+func (r replica) Displace(id session.ID)          { r.refuse(r.callers[id]) }
 
 func (r replica) Passes(id session.NodeID) (up, down session.Passage) {
 	room := r.room(r.index)

@@ -1,6 +1,8 @@
 package admission
 
 import (
+	"time"
+
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
@@ -30,6 +32,8 @@ type Supply struct {
 	// Level and Unfit are as from the loop's triage.Governor.
 	Level triage.Level
 	Unfit float64
+	// Queue has stood before the loop for some time, and Waited is the one of its last turn.
+	Queue, Waited time.Duration
 	// DatagramsPerS is what it now receives or sends, whichever is more, leaving out those of data.
 	DatagramsPerS float64
 }

@@ -27,6 +27,9 @@ const (
 	// Calls that have been ended go on sending for up to endTakes. No more than mostEnded of them go at once, since a measure may be of a burst.
 	endTakes  = 400 * time.Millisecond
 	mostEnded = 0.25
+	// The calls that were admitted within surgeTakes before a budget was proved are taken for the cause of the shortage.
+	surgeTakes = 2 * provedAfter
+	agesEvery  = 5 * time.Second // see tellAges
 	// datagramsRemembered is about how long a count of datagrams counts for.
 	datagramsRemembered = 300 * time.Millisecond
 )
@@ -35,14 +38,19 @@ const (
 type machine struct {
 	level            triage.Level
 	unfit            float64
+	queue            time.Duration
 	shedAt           mono.Time
-	datagrams, calls float64 // fading means: a second, and of this replica
+	lateAt           mono.Time // when a queue that costs packets last stood
+	datagrams, calls float64   // fading means: a second, and of this replica
 
+	reached      bool      // the shard's calls are at its measure
 	short        bool      // by a measure that may not be proved yet, the shard is full or this replica has over its share
 	deferred     []visit   // the reservations of the last DeferralLasts, oldest first
 	turnedAwayAt mono.Time // when it last refused a reservation
 	shortage     shortage
 	proved       float64   // the budget, while provedAt is set
+	surgedAt     mono.Time // when the calls that led to that budget began to come
+	agesToldAt   mono.Time
 	endedAt      mono.Time // when it last ended calls
 	provedAt     mono.Time // when a proved budget was last reached, or zero once it has ended
 }
@@ -52,7 +60,7 @@ func (m *machine) budget(now mono.Time, s Supply, c Load) int {
 	packets := c.packetsPerS()
 	survivors := float64(max(s.Replicas-1, 1))
 	budget := Unlimited
-	if m.provedAt != 0 || m.shedAt != 0 && now.Sub(m.shedAt) < strainLasts {
+	if m.strained(now) {
 		budget = fit(usable*s.PacketsPerS*survivors, packets)
 	}
 	if m.calls >= 1 && m.datagrams >= usable*float64(s.Datagrams)/2 {
@@ -61,34 +69,61 @@ func (m *machine) budget(now mono.Time, s Supply, c Load) int {
 	return budget
 }
 
+func (m *machine) strained(now mono.Time) bool {
+	return m.provedAt != 0 || within(now, m.shedAt, strainLasts)
+}
+
 // measure takes one tick of a replica that has the first legs of so many calls.
 func (m *machine) measure(now mono.Time, tick time.Duration, s Supply, calls int) {
-	m.level, m.unfit = s.Level, s.Unfit
+	m.level, m.unfit, m.queue = s.Level, s.Unfit, s.Waited
 	if s.Level > 0 {
 		m.shedAt = now
+	}
+	if s.Queue >= triage.Prompt {
+		m.lateAt = now
 	}
 	weight := float64(tick) / float64(datagramsRemembered)
 	m.datagrams += (s.DatagramsPerS - m.datagrams) * weight
 	m.calls += (float64(calls) - m.calls) * weight
 }
 
-// tendMachine takes the shard's measured budget and its calls. It returns that budget if it is proved, and otherwise Unlimited.
-func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, calls int) int {
+// tendMachine takes the shard's measured budget, this replica's own, and the shard's calls. It returns that budget if it is proved, and otherwise Unlimited.
+func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, own, calls int) int {
 	m := &b.machine
 	m.deferred = m.deferred[sort.Search(len(m.deferred), func(i int) bool { return now.Sub(m.deferred[i].at) < DeferralLasts }):]
+	if m.provedAt == 0 {
+		m.surgedAt = now.Add(-surgeTakes)
+	}
 	switch {
 	case m.provedAt != 0:
 		measured = b.keepBudget(now, tick, measured, calls)
-	case m.shortage.count(tick, calls >= measured) && b.overwhelmed(measured):
+	case m.shortage.count(tick, calls >= measured) && b.overwhelmed(measured), m.unfit > 0 && calls >= measured:
 		m.provedAt, m.proved, m.shortage = now, float64(measured), shortage{}
 		b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Value: uint64(measured)})
 		b.takeBack(now, measured)
 	}
-	m.short = calls >= measured || usable*float64(b.load.Calls+1) > float64(b.shareOf(measured)) || m.provedAt != 0 && m.level > triage.NewCalls
+	m.short = calls >= measured || usable*float64(b.load.Calls+1) > float64(b.shareOf(measured))
+	m.reached = calls >= measured
+	b.tellAges(now)
 	if m.provedAt == 0 {
 		return Unlimited
 	}
+	m.short = m.short || m.level > triage.NewCalls || b.load.Calls*b.survivors() >= own || within(now, m.endedAt, surgeTakes)
 	return measured
+}
+
+// tellAges tells the siblings how old each call is, during a shortage. One that takes a call over can then end the newest first.
+func (b *Book) tellAges(now mono.Time) {
+	m := &b.machine
+	if !b.EndsCalls() || within(now, m.agesToldAt, agesEvery) {
+		return
+	}
+	m.agesToldAt = now
+	for _, v := range b.visits {
+		if v.place.held {
+			b.host.TellAge(v.place.Session, now.Sub(v.place.Began))
+		}
+	}
 }
 
 // overwhelmed reports whether this replica's calls, with those that it has deferred, would not fit even if no node died.
@@ -100,8 +135,11 @@ func (b *Book) overwhelmed(budget int) bool {
 			wanted++
 		}
 	}
-	return wanted*max(b.host.Replicas(b.self.Shard())-1, 1) >= budget
+	return wanted*b.survivors() >= budget
 }
+
+// survivors returns how many replicas a budget counts on.
+func (b *Book) survivors() int { return max(b.host.Replicas(b.self.Shard())-1, 1) }
 
 // putOff defers a reservation.
 func (b *Book) putOff(now mono.Time, p *Place, via session.NodeID, why string) Verdict {
@@ -116,10 +154,12 @@ func (b *Book) putOff(now mono.Time, p *Place, via session.NodeID, why string) V
 // keepBudget follows the measure with a budget that has been proved, and returns that.
 func (b *Book) keepBudget(now mono.Time, tick time.Duration, measured, calls int) int {
 	m := &b.machine
-	m.proved = min(m.proved*(1+budgetRises*tick.Seconds()), float64(measured))
-	if m.unfit > 0 && now.Sub(m.endedAt) >= endTakes {
-		m.endedAt = now
-		b.displace(now, int(math.Ceil(min(m.unfit, mostEnded)*float64(b.load.Calls))), func(*Place) bool { return true })
+	if m.level <= triage.NewCalls {
+		m.proved *= 1 + budgetRises*tick.Seconds()
+	}
+	m.proved = min(m.proved, float64(measured))
+	if now.Sub(m.endedAt) >= endTakes {
+		b.endExcess(now)
 	}
 	switch {
 	case float64(calls) >= usable*m.proved:
@@ -131,8 +171,33 @@ func (b *Book) keepBudget(now mono.Time, tick time.Duration, measured, calls int
 	return int(m.proved)
 }
 
+// endExcess ends the newest calls of a replica with a proved budget, if their packets alone are too many for it.
+// If it is behind for other work, such as handovers, it gives that up to half of its share, out of the calls that came with the shortage.
+func (b *Book) endExcess(now mono.Time) {
+	m := &b.machine
+	part := func(share float64) int { return int(math.Ceil(share * float64(b.load.Calls))) }
+	unfit, before := part(min(m.unfit, mostEnded)), b.load.Calls
+	if m.lateAt == now && m.level >= triage.NewCalls {
+		b.displace(now, min(part(mostEnded), before-(b.shareOf(int(m.proved))+1)/2), m.cameWithShortage)
+	}
+	b.displace(now, unfit-(before-b.load.Calls), func(p *Place) bool { return m.cameWithShortage(p) || triage.Hopeless(m.queue+TickEvery) })
+	if b.load.Calls < before {
+		m.endedAt = now
+	}
+}
+
+func (m *machine) cameWithShortage(p *Place) bool { return p.Began > m.surgedAt }
+
 // EndsCalls reports whether the book ends the newest calls when Supply.Unfit says so. Its node then need shed none by lot.
-func (b *Book) EndsCalls() bool { return b.machine.provedAt != 0 }
+func (b *Book) EndsCalls() bool { return b.machine.provedAt != 0 || b.machine.reached }
+
+// Swamped reports whether a replica that is short of time has a queue, so that handovers which bring it no call are to wait.
+func (b *Book) Swamped() bool { return b.EndsCalls() && b.machine.queue > triage.Prompt }
+
+// Yields reports whether a call's packets are now to be dropped, so that those of the calls from before the shortage are in time.
+func (b *Book) Yields(p *Place) bool {
+	return b.machine.queue > triage.YieldAfter && b.EndsCalls() && !p.emergency && b.machine.cameWithShortage(p)
+}
 
 // shareOf returns an equal share of a budget, rounded up.
 func (b *Book) shareOf(budget int) int { return (budget-1)/max(b.working(b.self.Shard()), 1) + 1 }
@@ -142,8 +207,7 @@ func (b *Book) takeBack(now mono.Time, budget int) {
 	own := b.shareOf(budget)
 	if usable*float64(b.load.Calls) > float64(own) {
 		b.machine.endedAt = now
-		surge := now.Add(-2 * provedAfter)
-		b.displace(now, b.load.Calls-own, func(p *Place) bool { return p.since > surge })
+		b.displace(now, b.load.Calls-own, b.machine.cameWithShortage)
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 const (
 	// rideAfter is how soon after its last a beacon joins a datagram that is going anyway.
 	rideAfter = radio.BeaconEvery / 2
+	seldom    = 10 * radio.BeaconEvery // see Ration
 	// A cookie is made anew in each cookieLife, and is good until the end of the next.
 	cookieLife = time.Minute
 	// maxListeners bounds the subscriptions, and maxPerHost those of one IP address. Past either, a Listen gets only its answer.
@@ -45,6 +46,8 @@ type listener struct {
 	at            session.Endpoint
 	cookie        radio.Cookie
 	level         level.Level
+	optional      bool
+	dismissed     bool // its next beacon is its last
 	until, sentAt mono.Time
 }
 
@@ -57,6 +60,9 @@ type Sender struct {
 	byEndpoint map[session.Endpoint]*listener
 	perHost    map[netip.Addr]int
 	dueAt      mono.Time
+	every      time.Duration
+	// optional is how many listeners are optional. It exceeds mostOptional only until the next beacon is due.
+	optional, mostOptional int
 
 	heardAt        mono.Time
 	describedAt    mono.Time
@@ -71,12 +77,21 @@ type Sender struct {
 func NewSender(cfg Config) *Sender {
 	return &Sender{
 		cfg: cfg, mac: hmac.New(sha256.New, cfg.Key[:]),
-		byEndpoint: map[session.Endpoint]*listener{}, perHost: map[netip.Addr]int{}, dueAt: mono.Never,
+		byEndpoint: map[session.Endpoint]*listener{}, perHost: map[netip.Addr]int{}, dueAt: mono.Never, mostOptional: maxListeners, every: radio.BeaconEvery,
 	}
 }
 
 // Heard notes a phone's record, other than a Listen.
 func (s *Sender) Heard(now mono.Time) { s.heardAt = now }
+
+// Ration sets how many optional subscriptions the replica has time for, and whether it is too far behind to serve any call.
+// The others' beacons then come seldom, and only say that it is there.
+func (s *Sender) Ration(optional int, drowning bool) {
+	s.mostOptional, s.every = optional, radio.BeaconEvery
+	if drowning {
+		s.every = seldom
+	}
+}
 
 // SetFile takes the file that radio.AskFile is answered from.
 func (s *Sender) SetFile(revision uint64, file []byte) { s.revision, s.file = revision, file }
@@ -98,18 +113,30 @@ func (s *Sender) Listen(now mono.Time, from session.Endpoint, m *radio.Listen) {
 	l := s.byEndpoint[from]
 	earlier := s.cookie(now.Add(-cookieLife), from)
 	proved := hmac.Equal(m.Cookie[:], cookie[:]) || hmac.Equal(m.Cookie[:], earlier[:])
-	if host := hostOf(from); proved && l == nil && len(s.listeners) < maxListeners && s.perHost[host] < maxPerHost {
+	dismissed := m.Optional && s.optional >= s.mostOptional
+	if host := hostOf(from); proved && l == nil && !dismissed && len(s.listeners) < maxListeners && s.perHost[host] < maxPerHost {
 		l = &listener{at: from}
 		s.listeners, s.byEndpoint[from], s.dueAt = append(s.listeners, l), l, now
 		s.perHost[host]++
 	}
 	if proved && l != nil {
 		l.cookie, l.level, l.until = cookie, m.Level, now.Add(radio.ListenLasts)
+		s.setOptional(l, m.Optional)
 		return
 	}
 	s.describe(now)
-	if len(s.beacon.LostHomes)+len(s.beacon.LostAnchors) <= radio.MaxLostInWelcome {
-		s.send(now, &listener{at: from, cookie: cookie})
+	if proved && dismissed || len(s.beacon.LostHomes)+len(s.beacon.LostAnchors) <= radio.MaxLostInWelcome {
+		s.send(now, &listener{at: from, cookie: cookie, dismissed: dismissed})
+	}
+}
+
+func (s *Sender) setOptional(l *listener, optional bool) {
+	if l.optional {
+		s.optional--
+	}
+	l.optional = optional
+	if optional {
+		s.optional++
 	}
 }
 
@@ -130,7 +157,7 @@ func (s *Sender) Flush(now mono.Time) mono.Time {
 		return mono.Never
 	}
 	for to := range s.cfg.Writer.Destinations {
-		if l := s.byEndpoint[to]; l != nil && now.Sub(l.sentAt) >= rideAfter {
+		if l := s.byEndpoint[to]; l != nil && now.Sub(l.sentAt) >= s.every-rideAfter {
 			s.send(now, l)
 		}
 	}
@@ -140,19 +167,23 @@ func (s *Sender) Flush(now mono.Time) mono.Time {
 	s.dueAt = mono.Never
 	s.listeners = slices.DeleteFunc(s.listeners, func(l *listener) bool { return s.lapses(now, l) })
 	for _, l := range s.listeners {
-		if now.Sub(l.sentAt) >= radio.BeaconEvery {
+		if now.Sub(l.sentAt) >= s.every {
 			s.send(now, l)
 		}
-		s.dueAt = min(s.dueAt, l.sentAt.Add(radio.BeaconEvery))
+		s.dueAt = min(s.dueAt, l.sentAt.Add(s.every))
 	}
 	return s.dueAt
 }
 
-// lapses forgets a listener that has stopped asking, and reports whether it has.
+// lapses forgets a listener that has stopped asking or is beyond the ration, and reports whether it has.
 func (s *Sender) lapses(now mono.Time, l *listener) bool {
-	if now < l.until {
+	l.dismissed = l.optional && s.optional > s.mostOptional
+	if l.dismissed {
+		s.send(now, l)
+	} else if now < l.until {
 		return false
 	}
+	s.setOptional(l, false)
 	host := hostOf(l.at)
 	delete(s.byEndpoint, l.at)
 	s.perHost[host]--
@@ -183,5 +214,6 @@ func (s *Sender) send(now mono.Time, l *listener) {
 		m = &s.forOld
 	}
 	m.Cookie, m.SentAt, m.Quiet = l.cookie, now, min(now.Sub(s.heardAt), radio.ListenLasts)
+	m.Last = l.dismissed
 	s.cfg.Writer.Clear(radio.Path{To: l.at, Node: s.cfg.Self}, m)
 }

@@ -110,6 +110,9 @@ func (p *Path) keepMovingAnchors(users int) {
 // SetPublicFile takes what phones may fetch: see radio.AskFile.
 func (p *Path) SetPublicFile(revision uint64, file []byte) { p.beacons.SetFile(revision, file) }
 
+// RationBeacons is beacon.Sender.Ration.
+func (p *Path) RationBeacons(optional int, drowning bool) { p.beacons.Ration(optional, drowning) }
+
 // Topology returns the federation.
 func (p *Path) Topology() *federation.Topology { return p.links.Topology }
 

@@ -41,10 +41,13 @@ type call struct {
 
 	// These are the source's, in a handover.
 	answerFrom session.ShardID // the target that last answered
-	noRoom     bool            // what it said
+	answer     frame.Admission // what it said
+	askedAgain bool            // since then
 	firstFull  session.ShardID // the first target that had no room
 	fullSince  mono.Time
 }
+
+func (c *call) noRoom() bool { return c.answerFrom != 0 && c.answer != frame.Admitted }
 
 func (b *bearer) callState() *call {
 	if b.call == nil {
@@ -86,7 +89,7 @@ func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet
 	switch {
 	case !p.isCall(b, packet):
 		return true
-	case replicas.Of(0) != p.links.Self.Replica():
+	case replicas.Of(0) != p.links.Self.Replica() && !p.standsIn(b, replicas, packet):
 		return c == nil || p.admitsSecondLeg(b)
 	case c != nil && c.place.Held():
 		p.book.Carry(p.now(), &c.place, b.directionOf(packet), len(packet.Bytes))
@@ -118,6 +121,12 @@ func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet
 		p.refuse(b, tellAnchorEvery)
 	}
 	return false
+}
+
+// standsIn reports whether this replica refuses a new call for that of its first leg, which is down.
+// The call would otherwise become established on its second leg alone, and then be given a place as Settled.
+func (p *Path) standsIn(b *bearer, replicas session.Replicas, packet *frame.Packet) bool {
+	return packet.Unproved() && p.keepsBook() && p.book.Full() && b.Phase == session.Serving && !p.links.Usable(p.links.Self.Shard().Node(replicas.Of(0)))
 }
 
 // arrives reports whether a packet is of a call that is new at this shard.
@@ -182,6 +191,9 @@ func (p *Path) askForPlace(b *bearer, why admission.Request) admission.Verdict {
 	if why == admission.Reserving && p.within(admission.RefusalLasts, c.deferredAt) && !p.within(admission.DeferralLasts, c.deferredAt) {
 		why = admission.Arriving // its source keeps it no longer
 	}
+	if why == admission.Settled {
+		c.place.Began = p.began(b)
+	}
 	verdict := p.book.Admit(p.now(), &c.place, why, p.links.Pick(b.anchor, b.Address, 0, 0))
 	switch verdict {
 	case admission.Admitted:
@@ -190,6 +202,27 @@ func (p *Path) askForPlace(b *bearer, why admission.Request) admission.Verdict {
 		p.putOff(b)
 	}
 	return verdict
+}
+
+// began returns when a Settled call is taken to have been admitted. In a shortage, one that is not known to be older counts as new:
+// it may never have had a place, if the replica of its first leg is down.
+func (p *Path) began(b *bearer) mono.Time {
+	switch c := b.call; {
+	case c.refusedAt != 0:
+		return p.now()
+	case c.place.Began != 0:
+		return c.place.Began
+	case p.book.EndsCalls() && p.links.Topology.AtLevel(level.V5):
+		return p.now()
+	}
+	return b.wokeAt
+}
+
+// TellAge tells the siblings how long a session's call has had its place.
+func (p *Path) TellAge(id session.ID, age time.Duration) {
+	if b := p.bearers.Get(id); b != nil && p.links.Topology.AtLevel(level.V5) {
+		p.links.SendToAll(p.links.Self.Shard(), &frame.Frame{Kind: frame.Place, Address: b.Address, Admission: frame.Aged, Age: frame.AgeOf(age)})
+	}
 }
 
 // putOff notes that a call's reservation is deferred, and tells its anchor unless it has lately.
@@ -258,12 +291,15 @@ func (p *Path) tellPhoneFull(b *bearer, far session.Address) {
 	}
 }
 
-// Displace ends the call of a session that has lost its place. The phone is told in answer to its next frame.
+// Displace ends the call of a session that has lost its place.
 func (p *Path) Displace(id session.ID) {
 	if b := p.bearers.Get(id); b != nil && b.call != nil {
 		p.counts.Add(stats.CallsDisplaced)
 		b.call.refusedAt = p.now()
 		p.refuse(b, 0)
+		if p.serves(b) && b.Phase == session.Serving && !b.doubted {
+			p.sayFull(b, frame.AnyFarEnd)
+		}
 	}
 }
 
@@ -278,8 +314,10 @@ func (p *Path) takePlace(from session.NodeID, f *frame.Frame) {
 		p.takeAnswer(from.Shard(), b, f.Admission)
 	case f.Admission == frame.Refused:
 		b.callState().refusedAt = p.now()
+	case f.Admission == frame.Aged:
+		b.callState().place.Began = p.now().Add(-f.Age.Duration())
 	case b.call != nil:
-		b.call.refusedAt = 0
+		b.call.refusedAt, b.call.place.Began = 0, p.now()
 	}
 }
 
@@ -292,7 +330,7 @@ func (p *Path) askToReserve(b *bearer) {
 
 // reserveFor is the target's step.
 func (p *Path) reserveFor(source session.NodeID, b *bearer) {
-	if b.Phase != session.Staged || source.Shard() != b.Source {
+	if b.Phase != session.Staged || source.Shard() != b.Source || p.refused(b) && p.book.Swamped() {
 		return
 	}
 	p.links.Send(source, &frame.Frame{Kind: frame.Place, Address: b.Address, Admission: p.reserve(b)})
@@ -321,8 +359,8 @@ func (p *Path) takeAnswer(target session.ShardID, b *bearer, a frame.Admission) 
 		return
 	}
 	c := b.callState()
-	c.answerFrom, c.noRoom = target, a != frame.Admitted
-	if c.noRoom && !p.within(admission.RefusalLasts, c.fullSince) {
+	c.answerFrom, c.answer, c.askedAgain = target, a, false
+	if c.noRoom() && !p.within(admission.RefusalLasts, c.fullSince) {
 		c.firstFull, c.fullSince = target, p.now()
 	}
 }
@@ -331,20 +369,25 @@ func (p *Path) takeAnswer(target session.ShardID, b *bearer, a frame.Admission) 
 func (p *Path) awaitsAnswer(b *bearer) bool {
 	t := b.traffic
 	asked := p.keepsBook() && !p.inEmergency(b) && b.Grant.Target.Core() == t.wanted.Target
-	return asked && (b.call == nil || b.call.answerFrom != b.Grant.Target)
+	return asked && (b.call == nil || b.call.answerFrom != b.Grant.Target || b.call.askedAgain)
 }
 
 // diverts reports whether a source keeps back a call's request to move, since the target has no room.
 // It does so until the phone asks for the first such target after admission.DeferralLasts: it then has no other, or has tried them all.
+// Even then the target must have answered again, which one that has no time for the handover does not.
 func (p *Path) diverts(b *bearer, target session.CoreID) bool {
 	c := b.call
-	if c == nil || !c.noRoom || p.inEmergency(b) || c.answerFrom.Core() != target || !p.within(admission.RefusalLasts, c.fullSince) {
+	if c == nil || !c.noRoom() || p.inEmergency(b) || c.answerFrom.Core() != target || !p.within(admission.RefusalLasts, c.fullSince) {
 		return false
 	}
-	return c.answerFrom != c.firstFull || p.within(admission.DeferralLasts, c.fullSince)
+	return c.askedAgain || c.answerFrom != c.firstFull || p.within(admission.DeferralLasts, c.fullSince)
 }
 
 // keptBack reports whether a source still has a call because its target has no place for it, and so no use for its frames.
 func (b *bearer) keptBack() bool {
-	return b.Phase == session.Serving && b.call != nil && b.call.noRoom && b.call.answerFrom == b.Grant.Target
+	return b.Phase == session.Serving && b.call != nil && b.call.noRoom() && b.call.answerFrom == b.Grant.Target
+}
+
+func (b *bearer) refusedAtTarget() bool {
+	return b.call != nil && b.call.answerFrom == b.Grant.Target && b.call.answer == frame.Refused
 }

@@ -7,6 +7,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
@@ -50,6 +51,9 @@ func (p *Path) heard(b *bearer, m radio.Heard) {
 		p.claim(b, shard)
 		if t.wanted.Target == 0 {
 			t.wanted, t.copyAskedAt = m, p.now()
+			if b.keptBack() {
+				b.call.askedAgain = true
+			}
 			return
 		}
 	}
@@ -146,6 +150,9 @@ func (p *Path) tellStopped(b *bearer) {
 	if b.Phase == session.Surrendered {
 		p.signal(b, &radio.Surrendered{Proof: b.SurrenderProof, Pass: b.pass(b.Epoch)})
 		return
+	}
+	if p.lingers(b) && b.refusedAtTarget() && !p.inEmergency(b) {
+		p.sayFull(b, frame.AnyFarEnd) // or it would go on sending to that target for 300 ms
 	}
 	// The two ends of an on-board call leave together, since each would otherwise wait for the other's frame.
 	lull := p.lingers(b) && !p.inCallOnBoard(b)

@@ -34,6 +34,11 @@ func (c *Call) Held(now mono.Time) bool { return now < c.heldUntil }
 // Redials reports whether a call that was refused is trying again, and has yet to prove that there is room.
 func (c *Call) Redials(now mono.Time) bool { return c.heldUntil != 0 && now < c.provedAt }
 
+// InDoubt reports whether the call is new, held back or being refused.
+func (c *Call) InDoubt(now mono.Time) bool {
+	return now < c.provedAt || c.Held(now) || c.refusedAt != 0 && now.Sub(c.refusedAt) <= refusalLasts
+}
+
 // Speak notes a voice packet that the origin has just packed, and marks it if the call is not established yet.
 func (c *Call) Speak(now mono.Time, p *frame.Packet) {
 	if c.spokeAt == 0 || now.Sub(c.spokeAt) > overAfter {
@@ -51,6 +56,9 @@ func (c *Call) Answered(p *frame.Packet) {
 		c.heldUntil = 0
 	}
 }
+
+// Disprove makes an established call a new one.
+func (c *Call) Disprove(now mono.Time) { c.provedAt = now.Add(provedAfter) }
 
 // Refused notes that some hop has no room for the call by either leg. It reports whether the call is
 // now held back, for wait. It will then try again as a new one. Origins must vary wait, so that they do not all return together.

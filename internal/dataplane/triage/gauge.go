@@ -155,3 +155,19 @@ func (q *Gauge) Capacity() float64 {
 
 // Busy returns the count of packets over the capacity, in the busiest of the last few windows.
 func (q *Gauge) Busy() float64 { return q.read().mostLoad }
+
+// Queue returns the queue that has stood through the last few windows, whatever its cause, or zero if none has.
+func (q *Gauge) Queue() time.Duration {
+	if stood := q.read().stood; stood >= standing {
+		return stood
+	}
+	return 0
+}
+
+// Waited returns the queue of the last turn.
+func (q *Gauge) Waited() time.Duration { return q.last.Queue }
+
+// Drowning reports whether the loop drops every ordinary packet as late, and has not begun to catch up by that.
+func (q *Gauge) Drowning() bool { return q.read().drowning() }
+
+func (r reading) drowning() bool { return Hopeless(r.stood - 2*window) }

@@ -11,6 +11,8 @@ import (
 const (
 	// A process sheds what takes it over fullLoad. It takes new calls, and takes back what it has shed, up to easyLoad.
 	fullLoad, easyLoad = 0.95, 0.88
+	// drownedLoad is the least that a drowning loop is taken to have.
+	drownedLoad = 1.25
 	// regainPerWindow is how fast a level that sheds calls falls, unless most of the load has gone: five ranks a second.
 	regainPerWindow = 0.1
 	// Data and second legs come back at one rank in a window once the level has not risen for this long.
@@ -93,6 +95,8 @@ func (g *Governor) adjust(now mono.Time, r reading) {
 	case level < Established && r.stood >= standing && load > fullLoad:
 		// The ranks below may hold any part of the load, so the next count must show whether calls have to go.
 		g.exact, g.roseAt = min(fits(load), float64(Established)), now
+	case level >= Established && r.drowning(): // work that the count leaves out, such as beacons, goes with the calls too
+		g.exact, g.roseAt = min(fits(max(r.leastLoad, drownedLoad)), float64(highest)), now
 	case level >= Established && r.stood >= Prompt && r.leastLoad > 1:
 		g.exact, g.roseAt = min(fits(r.leastLoad), float64(highest)), now
 	case level > NewCalls && r.leastLoad > easyLoad:

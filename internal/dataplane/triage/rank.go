@@ -81,8 +81,9 @@ func (l Level) Sheds(p *frame.Packet, leg session.Leg) bool { return l != 0 && R
 // A packet that has waited too long for a process is dropped: first the second copies of voice, then data.
 const (
 	// Prompt is a wait for which nothing is dropped.
-	Prompt        = 60 * time.Millisecond
-	dataLateAfter = 100 * time.Millisecond
+	Prompt = 60 * time.Millisecond
+	// YieldAfter is the longest that data may wait, or a call that has come to a full shard.
+	YieldAfter = 100 * time.Millisecond
 	// LateAfter is the longest that an ordinary packet may wait. It rides out a stall.
 	LateAfter = 150 * time.Millisecond
 	// An emergency's may wait until it is of no use. A process that is far behind keeps its queue near LateAfter.
@@ -100,5 +101,5 @@ func Late(p *frame.Packet, leg session.Leg, waited time.Duration) bool {
 	if p.Emergency() {
 		return waited > emergencyLateAfter
 	}
-	return leg != 0 || Hopeless(waited) || p.Class == frame.Data && waited > dataLateAfter
+	return leg != 0 || Hopeless(waited) || p.Class == frame.Data && waited > YieldAfter
 }

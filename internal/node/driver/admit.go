@@ -26,6 +26,8 @@ const datagramsEvery = 100 * time.Millisecond
 type places struct {
 	book               *admission.Book
 	tickAt, forecastAt mono.Time
+	rationUntil        mono.Time // see rationBeacons
+	byLot              bool      // the loop has been drowning, and its level has shed established calls since
 
 	// The datagrams since countedAt, and their rate before then.
 	received, dataBytes int
@@ -41,6 +43,8 @@ func (l bookHost) Gone(id session.NodeID) bool        { return l.mesh.Gone(l.now
 func (l bookHost) Replicas(shard session.ShardID) int { return l.path.Topology().Replicas(shard) }
 func (l bookHost) Thin(id session.ID, thinned bool)   { l.path.Serving.Thin(id, thinned) }
 func (l bookHost) Displace(id session.ID)             { l.path.Serving.Displace(id) }
+
+func (l bookHost) TellAge(id session.ID, age time.Duration) { l.path.Serving.TellAge(id, age) }
 
 func (l bookHost) Passes(id session.NodeID) (up, down session.Passage) {
 	return l.mesh.Passes(l.now, id)
@@ -77,13 +81,31 @@ func (l *PacketLoop) tickBook() {
 	core := l.path.Topology().Core(l.self.Core())
 	p.book.Tick(l.now, admission.Supply{
 		Capacity: core.Capacity, Shards: max(len(core.ShardIDs()), 1), Replicas: l.replicas,
-		PacketsPerS: l.pressure.Capacity(), Level: l.governor.Level(), Unfit: l.governor.Unfit(), DatagramsPerS: p.datagramsPerS,
+		PacketsPerS: l.pressure.Capacity(), Level: l.governor.Level(), Unfit: l.governor.Unfit(),
+		Queue: l.pressure.Queue(), Waited: l.pressure.Waited(), DatagramsPerS: p.datagramsPerS,
 	})
+	l.rationBeacons()
 	var floor triage.Level
 	if p.book.NeedsSlack(l.now) {
 		floor = triage.NewCalls
 	}
-	l.governor.Bound(floor, l.inOrbit && p.book.EndsCalls()) // on the ground it also anchors calls that are in no book of its own
+	p.byLot = l.pressure.Drowning() || p.byLot && l.governor.Level() > triage.Established
+	// On the ground it also anchors calls that are in no book of its own. Nor are those whose packets it drops unread.
+	l.governor.Bound(floor, l.inOrbit && p.book.EndsCalls() && !p.byLot)
+}
+
+// rationBeacons keeps the optional beacons of a node that is short of time to a small part of its work.
+func (l *PacketLoop) rationBeacons() {
+	const lasts, callsForEach = time.Second, 8
+	p := &l.places
+	if l.pressure.Queue() > 0 || l.governor.Level() > triage.SecondLegs || p.book.EndsCalls() {
+		p.rationUntil = l.now.Add(lasts)
+	}
+	ration := admission.Unlimited
+	if l.now < p.rationUntil {
+		ration = p.book.Calls() / callsForEach
+	}
+	l.path.RationBeacons(ration, p.byLot && l.pressure.Waited() > triage.Prompt)
 }
 
 // takePlaces reports whether a message is one of those, and acts on it. The control loop counts any that is malformed.

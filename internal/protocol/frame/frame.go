@@ -71,6 +71,7 @@ type Frame struct {
 	Phase session.Phase
 	// Admission is what a Place says.
 	Admission Admission
+	Age       Age // if that is Aged
 
 	body []byte // the origin and the packet as they came: see Arrival
 }

@@ -15,6 +15,8 @@ import (
 //	       <-- Welcome, Beacon ----           no more bytes than the Listen, so a forged sender gains nothing
 //	       -- Listen, cookie ----->           and again several times a second
 //	       <-- Beacon, Beacon ... -           until ListenLasts after the last
+//
+// A subscription costs the replica about as much as a call. So one that is short of time ends those that are Optional, with a Last beacon.
 
 const (
 	// BeaconEvery is the longest that a replica leaves a listener without a Beacon. It is a little
@@ -25,7 +27,9 @@ const (
 	// MaxLostInWelcome is how many shards a Beacon may list, and still follow a Welcome within the size of a Listen.
 	MaxLostInWelcome = 8
 
-	listenPadding = 88
+	listenPadding = 86
+	// lastBit is Beacon.Last, in the byte of Beacon.Busy.
+	lastBit = 0x80
 )
 
 // Cookie shows that a socket receives at the address that it sends from. It also keeps strangers from forging beacons to it.
@@ -41,6 +45,7 @@ type Beacon struct {
 	Busy        uint8             // the share of its capacity that it uses, in percent; 100 while one of its anchors sheds
 	LostHomes   []session.ShardID // whose grants it could not offer now
 	LostAnchors []session.ShardID // that do not answer it
+	Last        bool              // the subscription has ended. Only one that is Optional does.
 	// These continue the two lists: see lost.go.
 	MoreHomes, MoreAnchors []Run
 }
@@ -52,7 +57,14 @@ func (m *Beacon) Code(c *wire.Codec) {
 	wire.Int(c, &m.Quiet)
 	wire.Int(c, &m.GroundTrip)
 	wire.Int(c, &m.Rerouted)
-	wire.Int(c, &m.Busy)
+	busy := m.Busy
+	if m.Last {
+		busy |= lastBit
+	}
+	wire.Int(c, &busy)
+	if c.Reading() {
+		m.Busy, m.Last = busy&^lastBit, busy&lastBit != 0
+	}
 	wire.Ints(c, &m.LostHomes)
 	wire.Ints(c, &m.LostAnchors)
 	if c.Reading() && c.More() || len(m.MoreHomes)+len(m.MoreAnchors) > 0 {
@@ -66,14 +78,17 @@ type Listen struct {
 	Token  uint64 // of the sender's choice
 	Cookie Cookie
 	Level  level.Level // that the sender speaks. One of level 3 has zero here, as padding.
+	// Optional says that the socket has neither an established call at this shard, nor an emergency. Before level 5 it is padding too.
+	Optional bool
 }
 
 // Code implements wire.Coder.
 func (m *Listen) Code(c *wire.Codec) {
-	var padding [listenPadding - 1]byte
+	var padding [listenPadding]byte
 	wire.Int(c, &m.Token)
 	c.Fixed(m.Cookie[:])
 	wire.Int(c, &m.Level)
+	c.Bool(&m.Optional)
 	c.Fixed(padding[:])
 }
 

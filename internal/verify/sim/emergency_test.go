@@ -309,7 +309,7 @@ func TestAnEmergencyCallIsNotShedByAnyProcess(t *testing.T) {
 	stage(t, "a gateway", 1, busyWithDestinations(), dialsInOverload(4, func(scene) []*node { return nil }))
 }
 
-// Every phone here has a socket to itself, and so its own beacons.
+// Bug 710. Every phone here has a socket to itself, and so its own beacons.
 func TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload(t *testing.T) {
-	showBug(t, 710, "test", busyWithDestinations(), dialsInOverload(4, firstPlane))
+	stage(t, "four times", 1, busyWithDestinations(), dialsInOverload(4, firstPlane))
 }
