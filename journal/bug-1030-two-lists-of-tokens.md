@@ -14,7 +14,7 @@
 
 **Fix.** From level 5 `tokens.yaml` has `issued`. A node keeps what a new list has never seen. `baton pull` merges the lists of all ground nodes under a new revision, and the next `apply` or `token` command offers that.
 
-**What is left.** Until then a token works only at the nodes that have had it, and `status` warns `tokens_missed`. Of two `token bind` at once, the later revision wins.
+**What is left.** Until then a token works only at the nodes that have had it, and `status` warns `tokens_missed`.
 
 **Cost.** 70 bytes for each token ever made.
 

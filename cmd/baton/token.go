@@ -81,7 +81,7 @@ func tokenBindCommand(dir *string) *cobra.Command {
 		if _, err := deploy.Authority(*dir); err != nil {
 			return err
 		}
-		if err := access.EditTokens(*dir, func(t *access.Tokens) error { return t.Bind(name, *networks) }); err != nil {
+		if err := access.EditTokens(*dir, func(t *access.Tokens) error { return t.Rebind(name, *networks) }); err != nil {
 			return err
 		}
 		if err := offerTokens(cmd, r); err != nil {

@@ -92,7 +92,7 @@ type Tokens struct {
 	// Revision counts the edits by `baton token`. A node never goes back to an earlier one.
 	Revision uint64  `yaml:"revision,omitempty"`
 	Tokens   []Token `yaml:"tokens"`
-	// Revoked has the hashes of the tokens that `baton token` has ended. They show a list that was edited from a stale copy.
+	// Revoked has the hashes of the tokens that `baton token` has ended, and of its withdrawals of networks. They show a list that was edited from a stale copy.
 	Revoked []string `yaml:"revoked,omitempty"`
 	// Issued has the hashes of the tokens that `baton token` has made, from level 5 on. See Keeping.
 	Issued []string `yaml:"issued,omitempty"`
@@ -254,22 +254,26 @@ func (t *Tokens) Revoke(name string) error {
 
 // Without returns the list with those hashes revoked too. It is t itself if they all are.
 func (t *Tokens) Without(hashes []string) *Tokens {
-	revoked := map[string]bool{}
+	isNews := map[string]bool{}
 	for _, hash := range t.Revoked {
-		revoked[hash] = true
+		isNews[hash] = false
 	}
 	next := *t
-	next.Revoked = slices.Clip(t.Revoked)
+	next.Revoked, next.Tokens = slices.Clip(t.Revoked), []Token{}
 	for _, hash := range hashes {
-		if !revoked[hash] {
-			revoked[hash] = true
+		if _, revoked := isNews[hash]; !revoked {
+			isNews[hash] = true
 			next.Revoked = append(next.Revoked, hash)
 		}
 	}
 	if len(next.Revoked) == len(t.Revoked) {
 		return t
 	}
-	next.Tokens = slices.DeleteFunc(slices.Clone(t.Tokens), func(k Token) bool { return revoked[k.SHA256] })
+	for _, k := range t.Tokens {
+		if _, revoked := isNews[k.SHA256]; !revoked {
+			next.Tokens = append(next.Tokens, k.narrowed(isNews))
+		}
+	}
 	return &next
 }
 

@@ -1,0 +1,18 @@
+# Bug 1247: a network that `token bind` had withdrawn came back
+
+**Found by** a model that tested the operator's tools from outside. 0.6.0 has it too.
+
+**How it showed.** While two ground cores were apart, one operator narrowed an `amf` token, and another made two tokens. Afterwards every node gave the token keys for the withdrawn network, and `status` said that all was well.
+
+**Cause.** Only revocations and new tokens outlived the list that lost.
+
+| option | verdict |
+|---|---|
+| A version for each token's networks, merged as new tokens are | The other side would learn of it only at the next `pull` and `apply`. |
+| **A withdrawal is a revocation** | Chosen. Its hash joins `revoked`, which already travels by itself. No format changes. |
+
+**Fix.** A list loses the network when it first gets that hash. So a later `bind` can give it back, and the next withdrawal has the next hash.
+
+**Cost.** Of two bindings at once, a token keeps only what both leave it. A network that the losing list added must be bound again. A node of 0.6.0 passes the hash on, and does not act on it.
+
+**Test.** `TestAWithdrawnNetworkStaysWithdrawnWhicheverListWins`.
