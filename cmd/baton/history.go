@@ -220,6 +220,13 @@ func dropsCommand(dir *string) *cobra.Command {
 	return cmd
 }
 
+func holderText(imsi string, earlier bool) string {
+	if earlier {
+		return imsi + " (earlier holder)"
+	}
+	return imsi
+}
+
 func whoHadCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{Use: "who-had ADDRESS", Short: "Show who has had an address in the last week, or at one time", Args: cobra.ExactArgs(1)}
 	momentFlag(cmd, "at", "at this time")
@@ -239,7 +246,7 @@ func whoHadCommand(dir *string) *cobra.Command {
 			if a.BackedUp {
 				until += " or later"
 			}
-			t.row(cmp.Or(local(a.From), "earlier"), until, a.IMSI, a.Session, a.Core, cellText(a.Cell))
+			t.row(cmp.Or(local(a.From), "earlier"), until, holderText(a.IMSI, a.EarlierHolder), a.Session, a.Core, cellText(a.Cell))
 		}
 		defer sayCoverage(cmd, &model.Coverage{Unreachable: found.Unreachable})
 		return t.print(cmd)

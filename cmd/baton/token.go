@@ -42,7 +42,7 @@ func tokenCreateCommand(dir *string) *cobra.Command {
 		var secret string
 		err := access.EditTokens(*dir, func(t *access.Tokens) (err error) {
 			secret, err = t.Add(name, access.Role(*role))
-			if r.Client.Topology().AtLevel(level.V5) {
+			if r.Later.AtLevel(level.V5) {
 				t.NoteIssued(secret)
 			}
 			if err == nil && binds {

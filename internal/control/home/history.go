@@ -21,9 +21,16 @@ func (en *env) note(sub *subscriber, e event.Event) {
 	}
 }
 
+// noteOfSession leaves out what befalls a session after its IMSI has been given out again. That would pass for the next holder's.
+func (mb *mobility) noteOfSession(l *liveSession, e event.Event) {
+	if !mb.books.isOfLastHolder(l) {
+		mb.note(mb.subscribers.at(l.row), e)
+	}
+}
+
 // noteMove precedes a change of owner.
 func (mb *mobility) noteMove(l *liveSession, to session.ShardID, e session.Epoch, how admin.How) {
-	mb.note(mb.subscribers.at(l.row), event.Event{
+	mb.noteOfSession(l, event.Event{
 		Kind: event.Moved, How: how, Core: to.Core(), Other: l.owner.Core(), Cell: l.whereabouts.Cell, Epoch: e, Address: l.address,
 	})
 }

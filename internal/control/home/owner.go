@@ -239,7 +239,7 @@ func (mb *mobility) end(l *liveSession, keep session.Address, how ending) {
 	mb.withdraw(l, &l.spare)
 	mb.addresses.feedAnchors(l.address, &peer.Close{ID: l.id}, false)
 	mb.assignments.register(assignment.Released, l, 0)
-	mb.note(mb.subscribers.at(l.row), event.Event{Kind: event.Ended, Detached: how == detached, Address: l.address})
+	mb.noteOfSession(l, event.Event{Kind: event.Ended, Detached: how == detached, Address: l.address})
 	mb.books.noteStrandedTexts(l)
 	mb.books.endTab(l, how)
 	mb.sessions.remove(l)

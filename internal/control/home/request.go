@@ -3,6 +3,7 @@ package home
 import (
 	"baton/internal/base/wire"
 	"baton/internal/history/assignment"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
@@ -155,6 +156,9 @@ func (mb *mobility) begin(k *SessionRequest, old *liveSession, unixMs int64) {
 		mb.withdraw(old, &old.spare)
 	}
 	address := mb.addresses.addressInHand(sub, old, k.Shard)
+	if old != nil && mb.AtLevel(level.V5) && mb.books.isOfLastHolder(old) { // its peers may still be sending to it
+		address = sub.fixed
+	}
 	mb.holds.oldHoldOpenBytes(k.Row, old != nil)
 	if old != nil {
 		mb.end(old, address, displaced)

@@ -22,6 +22,8 @@ type Query struct {
 	IMSI session.IMSI
 	// OnlyCreations leaves out all of that IMSI's events but those that gave it a new holder. A replica of level 4 ignores it.
 	OnlyCreations bool
+	// CreationsOf, in place of IMSI, asks the same of many.
+	CreationsOf []session.IMSI
 	// ServedBy is a core whose outages are wanted, besides those of the cores that the events name.
 	ServedBy session.CoreID
 	// With no IMSI, the answer has the silences of the first Limit subscribers above After that have any.

@@ -14,10 +14,12 @@ import (
 const (
 	// buckets divide the subscribers. A reader scans one, and each flush writes a value for each that has news.
 	buckets = 512
-	// Three more hold what is read without an IMSI: copies of the silences and of the events that stop a subscriber's calls, and the events that have no IMSI.
-	silencesBucket = buckets
-	stopsBucket    = buckets + 1
-	outagesBucket  = buckets + 2
+	// Four more hold what is read without an IMSI: copies of the silences, of the events that stop a subscriber's calls and of the creations, and the events that have no IMSI.
+	silencesBucket  = buckets
+	stopsBucket     = buckets + 1
+	outagesBucket   = buckets + 2
+	creationsBucket = buckets + 3
+	allBuckets      = buckets + 4
 
 	hourMs   = int64(time.Hour / time.Millisecond)
 	windowMs = int64(event.UsageWindow / time.Millisecond)
@@ -127,6 +129,8 @@ func (b *buffer) Record(e event.Event) {
 	case e.Kind == event.Outage || e.Kind == event.Shed && e.IMSI.Key() == 0:
 		b.grew(b.waiting.runs.add(outagesBucket, &e))
 		return
+	case e.Kind == event.Created:
+		b.grew(b.waiting.runs.add(creationsBucket, &e))
 	case e.Kind == event.Silence:
 		b.grew(b.waiting.runs.add(silencesBucket, &e))
 	case e.Kind == event.CreditOut || e.Kind == event.Shed || e.Detached || e.Bars():

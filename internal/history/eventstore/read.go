@@ -44,16 +44,19 @@ func (s *Store) Read(q *event.Query) (page event.Page, err error) {
 	}
 	// The spans are read first and the disk last, so nothing that they cover can be missed on its way there.
 	r := reader{Query: q, page: event.Page{Whole: s.spans(), Lapsed: s.lapsed()}, opener: store.NewOpener(s.cfg.Keys), unwritten: map[uint16]runs{}}
-	for _, bucket := range []uint16{bucketOf(q.IMSI), silencesBucket, stopsBucket, outagesBucket} {
+	for _, bucket := range []uint16{bucketOf(q.IMSI), silencesBucket, stopsBucket, outagesBucket, creationsBucket} {
 		r.unwritten[bucket] = s.unwritten(bucket)
 	}
 	r.disk, err = s.db.NewIter(nil)
 	if err != nil {
 		return page, err
 	}
-	if q.IMSI.Key() != 0 {
+	switch {
+	case len(q.CreationsOf) > 0:
+		r.readCreations()
+	case q.IMSI.Key() != 0:
 		r.readSubscriber()
-	} else {
+	default:
 		r.readSilences()
 	}
 	r.readOutages()
@@ -86,6 +89,16 @@ func (r *reader) readSubscriber() {
 			return
 		}
 		r.gather(hour, bucketOf(r.IMSI), r.IMSI.Key(), func(e *event.Event) bool { return !r.OnlyCreations || e.Kind == event.Created })
+	}
+}
+
+func (r *reader) readCreations() {
+	wanted := map[session.IMSI]bool{}
+	for _, imsi := range r.CreationsOf {
+		wanted[imsi] = true
+	}
+	for hour := range r.hours {
+		r.gather(hour, creationsBucket, 0, func(e *event.Event) bool { return wanted[e.IMSI] })
 	}
 }
 

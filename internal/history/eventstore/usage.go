@@ -12,7 +12,7 @@ import (
 // Invariant: unless it is partial, its sums have each of its records before the position end exactly once.
 type window struct {
 	number uint32
-	sums   [outagesBucket + 1]map[tenure]*sum
+	sums   [allBuckets]map[tenure]*sum
 	count  int
 
 	end         uint64 // in the ledger

@@ -54,6 +54,11 @@ func (s *server) addressRoutes() {
 		func(ctx context.Context, in *addressRequest) (*reply[model.Assignments], error) {
 			audit(ctx, in)
 			found, err := s.assignments(ctx, in)
+			mentions := make([]mention, len(found.Assignments))
+			for i, a := range found.Assignments {
+				mentions[i] = mention{a.IMSI, a.From, &found.Assignments[i].EarlierHolder}
+			}
+			s.markEarlierHolders(ctx, mentions)
 			return &reply[model.Assignments]{found}, err
 		})
 	const path = "/v1/compact/homes/{shard}/assignments"

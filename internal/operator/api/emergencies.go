@@ -62,6 +62,11 @@ func (s *server) emergencies(ctx context.Context, in *emergenciesRequest) (*repl
 			Address: r.Address.String(), Core: coreName(t, r.Core), Cell: uint32(r.Cell),
 		})
 	}
+	mentions := make([]mention, len(list.Uses))
+	for i, use := range list.Uses {
+		mentions[i] = mention{use.IMSI, use.At, &list.Uses[i].EarlierHolder}
+	}
+	s.markEarlierHolders(ctx, mentions)
 	return &reply[model.Emergencies]{list}, nil
 }
 

@@ -190,7 +190,7 @@ func (g *guard) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			g.oversized.Add(1)
 			refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("a body may have %d bytes at most; send smaller batches", maxBodyBytes))
 		default:
-			ctx, err := withRepeat(r.Context(), token.Name, r.Header)
+			ctx, err := withRepeat(r.Context(), g.tokens.inForce.Load().Holder(token), r.Header)
 			if err != nil {
 				refuse(w, http.StatusBadRequest, err.Error())
 				return

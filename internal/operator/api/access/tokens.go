@@ -302,6 +302,15 @@ func (t *Tokens) Keeping(other *Tokens) *Tokens {
 // NoteIssued has other lists keep the token that Add has just made. Releases below level 5 cannot read the result.
 func (t *Tokens) NoteIssued(secret string) { t.Issued = append(t.Issued, digest(secret)) }
 
+// Holder returns what tells a token's requests from all others'. The next application of a name has tokens of the same names.
+// A token from before level 5 goes by its name all the same, or a repeat would not be known across the upgrade.
+func (t *Tokens) Holder(k Token) string {
+	if k.Role == Texts && slices.Contains(t.Issued, k.SHA256) {
+		return k.SHA256
+	}
+	return k.Name
+}
+
 // Find returns the token that has this secret. It compares hashes, so its
 // timing tells nothing of any secret.
 func (t *Tokens) Find(secret string) (Token, bool) {

@@ -22,6 +22,8 @@ type EmergencyUse struct {
 	Address string    `json:"address" doc:"The phone's, which is what the emergency centre saw"`
 	Core    string    `json:"core"`
 	Cell    uint32    `json:"cell"`
+
+	EarlierHolder bool `json:"earlier_holder,omitempty" doc:"It is of a deleted subscriber, whose IMSI has been given out again"`
 }
 
 // Destinations is the lists of the federation file.

@@ -99,6 +99,8 @@ type Assignment struct {
 	BackedUp bool      `json:"backed_up,omitempty" doc:"It still lasted at until, when the backup was made that has been restored"`
 	Core     string    `json:"core,omitempty" doc:"Where it attached"`
 	Cell     *uint32   `json:"cell,omitempty"`
+
+	EarlierHolder bool `json:"earlier_holder,omitempty" doc:"It is of a deleted subscriber, whose IMSI has been given out again"`
 }
 
 var howNames = map[admin.How]string{admin.ByAttach: "attach", admin.ByHandover: "handover", admin.ByResume: "resume", admin.ByParking: "parking", admin.ByRenunciation: "renunciation"}

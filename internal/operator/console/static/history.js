@@ -87,7 +87,7 @@ function showDrops() {
   byId("history").scrollIntoView({ block: "nearest" });
 }
 
-const asEvent = (use) => ({ ...use, kind: "emergency", text: `From ${use.address}` });
+const asEvent = (use) => ({ ...use, kind: "emergency", text: `${use.earlier_holder ? "Earlier holder of this IMSI: " : ""}From ${use.address}` });
 
 function showEmergencies() {
   const since = new Date(Date.now() - 24 * 3600 * 1000).toISOString();
