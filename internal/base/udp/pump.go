@@ -21,6 +21,8 @@ const (
 	// Flush waits while this many parcels have yet to be sent.
 	maxUnsentParcels = 16
 	countEvery       = 50 * time.Millisecond
+	// parcelLasts is as long as a turn may take before its loop discards what it has queued.
+	parcelLasts = 150 * time.Millisecond
 )
 
 // TimedSocket is a Socket that can be pumped.
@@ -39,7 +41,8 @@ type TimedSocket interface {
 type Pump struct {
 	socket  TimedSocket
 	prepare func()
-	worker  *pumpWorker // nil while it is stopped
+	lasts   time.Duration // parcelLasts, but in tests
+	worker  *pumpWorker   // nil while it is stopped
 
 	unread, unsent parcels
 	sending        *parcel   // what has been queued since the last Flush
@@ -106,7 +109,7 @@ func (q *parcels) giveBack(p *parcel) {
 // NewPump returns a Pump that is stopped. Each of its goroutines first calls prepare.
 func NewPump(socket TimedSocket, prepare func()) *Pump {
 	return &Pump{
-		socket: socket, prepare: prepare,
+		socket: socket, prepare: prepare, lasts: parcelLasts,
 		unread: parcels{full: make(chan *parcel, 2*maxUnreadParcels), bytesEach: messageBytes}, // with room for any last batch
 		unsent: parcels{full: make(chan *parcel, maxUnsentParcels), bytesEach: sendBytes},
 	}
@@ -154,11 +157,11 @@ func (p *Pump) run(w *pumpWorker) {
 	p.sendParcels()
 }
 
-// sendParcels sends what has been flushed, unless the process has been stopped for heldAtMost since it was queued.
+// sendParcels sends what has been flushed, unless the process has been stopped for parcelLasts since it was queued.
 func (p *Pump) sendParcels() {
 	for range len(p.unsent.full) {
 		sent := <-p.unsent.full
-		fresh := func() bool { return mono.Now().Sub(sent.at) < heldAtMost }
+		fresh := func() bool { return mono.Now().Sub(sent.at) < p.lasts }
 		if fresh() {
 			for _, d := range sent.datagrams {
 				p.socket.Send(d.From, d.Data)
