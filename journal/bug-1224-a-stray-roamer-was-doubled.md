@@ -20,3 +20,4 @@
 **What is left.** An import of a partner's IMSI with another `home`, through a node that does not have the new agreement yet, can slip behind the census.
 
 **Test.** `TestARoamerAtAnotherHomeIsNotDoubledWhileThatIsSilent`.
+The finder's case was right three times of three, and so was its control. Those of bugs 867 and 912 were right once each.

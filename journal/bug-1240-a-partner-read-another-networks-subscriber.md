@@ -9,3 +9,4 @@
 **Fix.** The check is now in `lookUp`, through which the routes that show one subscriber go. A new caller cannot forget it.
 
 **Test.** `TestAPartnerFindsNoOtherNetworksSubscriberByItsNumber`.
+On real processes, each of the finder's cases was right three times of three, and so was its control.

@@ -11,3 +11,4 @@
 **What differs still.** A list's signature is not checked: whoever can write `root.crl` can write `root.crt`.
 
 **Test.** `TestTheDefaultListOfRevokedCertificatesIsObeyed`. It used to demand a refusal under `sslmode=require` with no roots, where libpq and 0.6.0 connect, and where an impostor needs no revoked certificate.
+On real processes, each of the finder's cases was right three times of three, and so was its control.

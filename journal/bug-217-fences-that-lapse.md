@@ -73,3 +73,11 @@ It needs no timer and does not wait. Its question goes ahead of every other mess
 **What cannot be closed.** The fence is lost if every replica that was shown the ticket restarts within about 1.3 s. The last receiver still fences.
 
 **Tests.** `TestAnAnchorReplicaThatRestartsAtOnceHasTheTicketFromItsSiblings` passes for 20 seeds, and fails for 10 of 10 if nobody is asked. `TestAReplicaThatRestartsAtOnceStillRefusesAnOwnerThatATicketHasFenced`, and `spec/run fences ASK_SIBLINGS`.
+
+## The anchor replica: a slower sibling (ruled out)
+
+A model that read level 4 doubted this: a lease needs only the leader, so a fence that only the other sibling has might come after it.
+A fix was written, which held the lease back for up to 1.3 s. Its test showed that it did nothing, and it was dropped. A replica asks for no lease until it has [recovered](../docs/design/replication.md#recovery), and that takes an answer from every sibling, or 4.2 s in a shard of four or more. Each answer comes behind that sibling's fences.
+Only one of the last two voters recovers on its partner's word. The third has then been lost to the shard, so this is the case in which no living replica has the ticket.
+
+**Test.** `TestAnAnchorReplicaThatRestartsWaitsForASlowSiblingsFences`.

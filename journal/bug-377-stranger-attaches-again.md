@@ -20,6 +20,13 @@ Past the limit a session still gets 4 kB through, so that a flood keeps no calle
 **Second fix.** That left each further attach costing its victim 4 kB. A phone must take a greeting, since it cannot tell a stranger's next session from an honest caller. But it need not pay for it.
 Past the limit a greeting is left out of the phone's count, and the kernel's refusal of it is not sent. The sender still pays. A thousand sessions had cost 4.7 MB, and now cost the limit.
 
-Free bytes look like denied downlink to the replica, which tolerates 4 MB. So after about a thousand attaches the victim's data is slowed until it has taken enough again. That changes no bill.
+**What is left.** Bytes that a phone takes free or refuses look like denied downlink, of which a replica tolerates 4 MB. It takes far fewer than the thousand attaches that were first reckoned: a new session's whole burst passes before the phone's note is back.
+Ninety attaches with 125 kB each left the victim 15 kB of its next download of 125 kB. That changes no bill. `TestAStrangersAttachesSlowNoneOfItsVictimsData` is expected to fail. These ways were weighed, and none was written:
+
+| option | verdict |
+|---|---|
+| The phone reports what it has refused, and is excused that | A liar would download free from a host that it never answers. |
+| After one refusal, a replica itself stops each new sender at 4 kB | It cannot tell a one-way stream that the phone answered at an earlier core, and a phone of 0.6.0 never says. That would cut off honest streams. And 4 kB an attach still adds up. |
+| The same, and the replica leaves greetings out of its count | Whole, if the phone tells each new replica whom it has answered. That is a new signal of up to 2,048 addresses, and a search for each packet. It is the fix left to try. |
 
 **Tests.** `TestStrangersCannotDrainAPhoneHoweverManyTheyAre`, `TestAfterAFloodANewCallerIsGreetedFree` and `TestWhatAnAnsweredSenderHadSentLeavesRoomForOthers`. They replace four tests of the first fix, and play hosts as well: see [bug 401](bug-401-data-network-drains-credit.md).

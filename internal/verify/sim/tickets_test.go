@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"baton/internal/model/federation"
@@ -63,4 +64,25 @@ func TestAnAnchorReplicaThatRestartsAtOnceHasTheTicketFromItsSiblings(t *testing
 		s.intercept = nil
 		heal()
 	})
+}
+
+// The sibling may be the only one that has been shown a ticket.
+func TestAnAnchorReplicaThatRestartsWaitsForASlowSiblingsFences(t *testing.T) {
+	for _, replicas := range []int{3, 5} {
+		l := usual()
+		l.cores[0] = coreOf(federation.Ground, 1, replicas)
+		stage(t, fmt.Sprint(replicas, " replicas"), 2, l, func(s scene) {
+			shard := ground.Shard(0)
+			s.run(second)
+			followers := s.nodesWhere(func(n *node) bool { return n.id.Shard() == shard && n != s.leaderOf(shard) })
+			restarted := followers[0]
+			restarted.kill(diskKept)
+			heal := s.sever(followers[1:2], s.nodes)
+			restarted.start()
+			s.run(1300 * ms) // by when a ticket has been logged
+			s.require(!restarted.ready(), "it forwards without its sibling's fences")
+			heal()
+			s.within(10*second, "it forwards again", restarted.ready)
+		})
+	}
 }
