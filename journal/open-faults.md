@@ -35,11 +35,11 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 1030 | One of two lists of tokens lost its new token | Fixed | `TestTwoOperatorsWhoAreApartLoseNoToken` |
 | 403 | A node that was away took a revoked token | Fixed | `TestNodesPassARevocationOnToOneThatWasAwayOrIsEmpty` |
 | 401 | A host that forges an answered address drains a phone | Open, with a test | `TestAHostCannotDrainAPhoneFromAnAnsweredAddress`. One that pings first no longer does. |
-| 377 | A stranger's thousand attaches have its victim slowed | Open: only read | A simulated 1,400, with 3,750 bytes each, raised no `downlink_denied`. Why was not traced, so that rules nothing out. |
+| 377 | A stranger's attaches have its victim slowed | Open, with a test | `TestAStrangersAttachesSlowNoneOfItsVictimsData` |
 | 422 | `billing load` ignored `root.crl` | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
-| | The pump lets a barred phone's datagram out up to 2 s late | Open: only read | |
+| 1294 | The pump let a barred phone's datagram out up to 2 s late | Fixed | `TestAPumpThatStallsSendsNothingStaleAndStallsItsReader` |
 | 779 | An SMPP client that did not read held up all receipts | Fixed | `TestAClientThatDoesNotReadHoldsUpNoOthersReceipts` |
-| 217 | A restarted anchor replica has its lease before a sibling's fence | Open: only read | |
+| 217 | A restarted anchor replica has its lease before a sibling's fence | Ruled out | `TestAnAnchorReplicaThatRestartsWaitsForASlowSiblingsFences` |
 | 375 | A shard that was down in a gateway's move leaves packets unbilled | Open: only read | |
 | | An edge tries to rescue a UE that a third has claimed | Open: only read | |
 | | A count that is stuck on two hops comes after its credit was returned | Open: only read | |
