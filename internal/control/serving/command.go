@@ -45,6 +45,13 @@ type Surrender struct {
 	Spent  session.Spend // as the phone left it. Its last reading is saved only afterwards.
 }
 
+// OpenSurrender is the Surrender of a prepaid phone that has left uplink open. The home must hold that credit before it hears of the end:
+// the last reading comes later, and the subscriber's next session may begin at once.
+type OpenSurrender struct {
+	Surrender
+	Open session.OpenUplink
+}
+
 // Apply carries out a command that was logged at index. Each checks the state
 // afresh, so of a release, an abort and a surrender only the first takes effect.
 func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
@@ -88,6 +95,11 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 		if e := s.sessions.Get(c.ID); e != nil {
 			s.report(e, &peer.Unwanted{Ref: c.Ref}, stream.Options{})
 		}
+	case *OpenSurrender:
+		if e := s.in(Serving, c.Ref); e != nil {
+			s.report(e, &peer.Counts{Ref: c.Ref, IMSI: e.IMSI, Warrant: e.Warrant, Counts: c.Open[:]}, stream.Options{})
+		}
+		s.Apply(&c.Surrender, index, unixMs)
 	case *Surrender:
 		if e := s.in(Serving, c.Ref); e != nil {
 			e.raiseSpent(c.Spent)
@@ -210,5 +222,13 @@ func (m *Surrender) Code(c *wire.Codec) {
 	c.Bool(&m.Detach)
 	if c.Since(3) {
 		m.Spent.Code(c)
+	}
+}
+
+// Code implements wire.Coder.
+func (m *OpenSurrender) Code(c *wire.Codec) {
+	m.Surrender.Code(c)
+	for i := range m.Open {
+		m.Open[i].Code(c)
 	}
 }

@@ -50,6 +50,7 @@ var commands = wire.NewUnion(
 	&peer.Relocated{},
 ).Since(5,
 	&serving.SetSkew{},
+	&serving.OpenSurrender{},
 )
 
 // apply hands a command to the role that owns its state.

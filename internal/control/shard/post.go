@@ -50,6 +50,7 @@ var messages = wire.NewUnion(
 ).Since(5,
 	&askTime{},
 	&homeTime{},
+	&serving.OpenSurrender{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

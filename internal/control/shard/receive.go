@@ -100,7 +100,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 	case *reply, *tracer:
 		return true // it must quote an identifier that only the shard called was told
 	case *serving.Heard, *serving.Here, *serving.Tell, *serving.Activate, *serving.Surrender, *serving.Submit, *serving.Readings, *serving.Drafts,
-		*serving.Prepare, *serving.Renounced, *anchor.Shown, *peer.Relocated:
+		*serving.OpenSurrender, *serving.Prepare, *serving.Renounced, *anchor.Shown, *peer.Relocated:
 		return fromOwn
 	}
 	return false
@@ -255,7 +255,7 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		l.serving.Heard(s.now, s.cfg.Topology, m)
 	case *serving.Prepare:
 		l.serving.Prepare(s.now, s.cfg.Topology, m)
-	case *serving.Surrender, *serving.Renounced:
+	case *serving.Surrender, *serving.OpenSurrender, *serving.Renounced:
 		l.add(m, true)
 	case *serving.Activate, *serving.Submit, *serving.Readings, *serving.Drafts, *anchor.Shown, *peer.Relocated:
 		l.add(m, false)

@@ -24,6 +24,8 @@ func requestIn(command wire.Coder) any {
 		return *c
 	case *serving.Surrender:
 		return *c
+	case *serving.OpenSurrender:
+		return c.Surrender
 	case *serving.Ask:
 		return *c
 	case *serving.AskBack:

@@ -21,7 +21,7 @@ func (p *Path) renewKey(b *bearer) {
 	sealed := max(b.counter, b.records.High())
 	worn := sealed >= wornInCall || sealed >= wornAtRest && !p.within(inCall, b.traffic.voiceAt)
 	if worn && b.Phase == session.Serving && p.within(homeNearFor, p.renewedAt[b.Lessor()]) {
-		p.control.Leave(b.Ref(), false, b.spent())
+		p.control.Leave(b.Ref(), false, b.spent(), p.openUplink(b))
 	}
 }
 

@@ -54,7 +54,7 @@ type Control interface {
 	// Relocated says that the phone is in another cell than the log has.
 	Relocated(r session.Ref, cell session.Cell)
 	// Leave asks for a surrender.
-	Leave(r session.Ref, detach bool, spent session.Spend)
+	Leave(r session.Ref, detach bool, spent session.Spend, open session.OpenUplink)
 	// Troubled is a phone's report for its history.
 	Troubled(id session.ID, m *radio.Trouble)
 	// Text is given a text.Handed, a text.Stowed or a text.Confirm.

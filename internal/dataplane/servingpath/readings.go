@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -145,6 +146,14 @@ func (p *Path) save(b *bearer) {
 		b.traffic.savedAt, b.traffic.unsavedAt = p.now(), 0
 		p.control.Save(b.traffic.meter.Reading(b.Held, p.links.Self.Replica()))
 	}
+}
+
+// openUplink returns what a surrender is to tell the home.
+func (p *Path) openUplink(b *bearer) session.OpenUplink {
+	if b.traffic == nil || !p.links.Topology.AtLevel(level.V5) {
+		return session.OpenUplink{}
+	}
+	return b.traffic.meter.OpenUplink(b.ID, p.links.Self.Replica())
 }
 
 // SaveAll hands over every reading, before the process stops.

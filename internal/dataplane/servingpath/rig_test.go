@@ -48,12 +48,12 @@ func (a *asked) Renounced(r session.Ref, t session.Ticket, at session.Endpoint, 
 func (a *asked) Activated(session.Ref, session.Ticket, session.Endpoint, session.Spend) {
 	a.activated++
 }
-func (a *asked) Here(session.Ref, time.Duration)        { a.here++ }
-func (a *asked) Leave(session.Ref, bool, session.Spend) { a.others++ }
-func (a *asked) Text(wire.Coder)                        { a.others++ }
-func (a *asked) Relocated(session.Ref, session.Cell)    { a.others++ }
-func (a *asked) Troubled(session.ID, *radio.Trouble)    { a.others++ }
-func (a *asked) Submit(peer.Bill)                       { a.others++ }
+func (a *asked) Here(session.Ref, time.Duration)                            { a.here++ }
+func (a *asked) Leave(session.Ref, bool, session.Spend, session.OpenUplink) { a.others++ }
+func (a *asked) Text(wire.Coder)                                            { a.others++ }
+func (a *asked) Relocated(session.Ref, session.Cell)                        { a.others++ }
+func (a *asked) Troubled(session.ID, *radio.Trouble)                        { a.others++ }
+func (a *asked) Submit(peer.Bill)                                           { a.others++ }
 
 func (a *asked) Save(r session.Reading) {
 	if !r.Draft {

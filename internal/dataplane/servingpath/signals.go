@@ -110,7 +110,7 @@ func (p *Path) takeRequest(b *bearer, signal wire.Coder) {
 	case *radio.Prepare:
 		p.control.Prepare(b.Ref(), *m)
 	case *radio.Leave:
-		p.control.Leave(b.Ref(), m.Detach, b.spent().Max(m.Spent))
+		p.control.Leave(b.Ref(), m.Detach, b.spent().Max(m.Spent), p.openUplink(b))
 	case *radio.Here:
 		p.control.Here(b.Ref(), m.Waited)
 	case *radio.Locate:

@@ -54,6 +54,9 @@ const (
 // ToPhones is set in the Receiver of the Unconfirmed count of uplink to other phones.
 const ToPhones = 1 << 6
 
+// OpenUplink is both of a replica's Unconfirmed counts. It is zero if nothing is open.
+type OpenUplink [2]Count
+
 // unreportedBits is room for more than a replica sends before it waits for the phone.
 const unreportedBits = 30
 

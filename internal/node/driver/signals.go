@@ -106,8 +106,13 @@ func (l signals) Relocated(r session.Ref, cell session.Cell) {
 	l.signal(&peer.Relocated{Ref: r, Cell: cell}, signalEvery)
 }
 
-func (l signals) Leave(r session.Ref, detach bool, spent session.Spend) {
-	l.signal(&serving.Surrender{Ref: r, Detach: detach, Spent: spent}, signalEvery)
+func (l signals) Leave(r session.Ref, detach bool, spent session.Spend, open session.OpenUplink) {
+	surrender := serving.Surrender{Ref: r, Detach: detach, Spent: spent}
+	if open == (session.OpenUplink{}) {
+		l.signal(&surrender, signalEvery)
+	} else {
+		l.signal(&serving.OpenSurrender{Surrender: surrender, Open: open}, signalEvery)
+	}
 }
 
 func (l signals) Troubled(id session.ID, m *radio.Trouble) {

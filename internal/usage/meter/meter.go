@@ -261,6 +261,18 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	return session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Address: h.Address, Warrant: h.Warrant, Spent: m.Spent(), Counts: counts, Report: m.report}
 }
 
+// OpenUplink returns the session.Unconfirmed counts that the next Reading would have, if the phone is prepaid and has any bytes open.
+func (m *Meter) OpenUplink(id session.ID, replica int) session.OpenUplink {
+	if !m.profile.Prepaid || m.unconfirmed == 0 && m.openToPhones == 0 {
+		return session.OpenUplink{}
+	}
+	figure := func(receiver int, bytes uint32) session.Count {
+		account := session.Account{Session: id, Credit: m.profile.CreditVersion}
+		return session.Count{Account: account, Kind: session.Unconfirmed, Receiver: uint64(receiver), Bytes: session.UnreportedFigure(m.report, uint64(bytes))}
+	}
+	return session.OpenUplink{figure(replica, m.unconfirmed), figure(session.ToPhones|replica, m.openToPhones)}
+}
+
 // unreported returns the most downlink that the phone may have taken beyond its reports. One that has reported that it
 // has stopped at this allowance takes nothing more, though it acknowledges nothing either.
 func (m *Meter) unreported() uint64 {

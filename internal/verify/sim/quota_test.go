@@ -100,6 +100,7 @@ func TestWork(t *testing.T) {
 		s.playTexts()
 		s.playRenewal()
 		s.playLateReports(phones)
+		s.playOpenSurrender(phones[7])
 		s.reshape(func(f *federation.File) { federationtest.AddPool(f, ground, 8) })
 		s.playLongAbsence(phones)
 		s.playWrongClock()
@@ -226,6 +227,19 @@ func (s scene) playRenewal() {
 	ask(w, home, admin.DefinePlan{Plan: monthly, Sets: admin.SetsAll})
 	ask(w, home, admin.CommitNotices{})
 	s.run(2 * second)
+}
+
+// playOpenSurrender has a prepaid phone detach in mid-upload.
+func (s scene) playOpenSurrender(a *subscriber) {
+	upload := &talk{}
+	s.prepay(a, 1e9)
+	s.stream(upload, a, nil, flow{bytes: 100, every: 2 * ms})
+	s.run(second)
+	a.handset.detach()
+	s.hush(upload)
+	s.run(2 * second)
+	a.handset.attach()
+	s.run(3 * second)
 }
 
 // playWrongClock starts a plane again, a minute behind its homes.
