@@ -15,3 +15,5 @@
 **Cost.** After a removal, a first allowance of any plan waits for that walk. It takes level 5.
 
 **Test.** `TestAnAllowanceThatFollowsARemovalAtOnceReachesEverySubscriber`.
+
+The finder's script was right three times, and so was its control.

@@ -18,3 +18,5 @@ The test's model had the same rule, and so agreed.
 **Cost.** 4 bytes in a row, and 32 for each recent top-up on such a plan. A top-up gives up its place among the 32 remainders first, and then counts as old credit.
 
 **Tests.** `TestBytesThatPassTheBalanceAtACutOffCoreTakeNoLaterCredit`. The model of `TestCreditAgreesWithItsModelHoweverLateCountsCome` now has the manual's rule, and failed without the fix; 5,000 of its runs pass.
+
+The finder's script was right three times, and so was its control.

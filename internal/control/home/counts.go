@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
@@ -187,6 +188,7 @@ func (bk *books) followOwner(t *billing.Tab, e session.Epoch) {
 
 // merge puts a count that a phone or its replicas have made on a tab. Some kinds bill nothing, and only bound what the phone may have taken.
 func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
+	doubt := bk.undatedIn(t, n)
 	n, by = bk.readEarlier(n, by)
 	switch n.Kind {
 	case session.SentDown:
@@ -209,7 +211,11 @@ func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
 	}
 	bk.bill(t, under, func(charge billing.Charger) bool {
 		return bk.tabs.Merge(t, n, by, func(credit session.Version, bytes uint64, carriedUnixMs int64) {
-			charge(credit, bytes, carriedUnixMs+lateness(n.Kind).Milliseconds())
+			if bk.AtLevel(level.V5) {
+				t.NoteRise(n.Kind, carriedUnixMs)
+			}
+			dated := bk.chargeUndated(sub, doubt, credit, bytes, carriedUnixMs, charge)
+			charge(credit, dated, carriedUnixMs+lateness(n.Kind).Milliseconds())
 			if by.Shard != 0 && !bk.old {
 				bk.noteArrears(sub, bytes, by)
 			}

@@ -18,6 +18,14 @@ func (l *liveSession) noteFormerShard() {
 	l.formerShards[len(l.formerShards)-1] = uint8(l.owner.Index())
 }
 
+// placeOfEpoch returns where an owner's epoch is among a session's recent transfers, or -1. A nil session has none.
+func (l *liveSession) placeOfEpoch(e session.EpochBits) int {
+	if l == nil {
+		return -1
+	}
+	return slices.IndexFunc(l.recent[:], func(t admin.Transfer) bool { return t.To != 0 && session.EpochBits(t.Epoch) == e })
+}
+
 // readEarlier turns a phone's word of where a count stood when it left an epoch into that reading, and a source that books it to the
 // epoch's owner, no later than the next took over. An epoch that is not among the recent ones is taken for the reporter's.
 // Any other count is returned as it is.
@@ -30,7 +38,7 @@ func (bk *books) readEarlier(n session.Count, by billing.Source) (session.Count,
 	if l == nil {
 		return reading, by
 	}
-	i := slices.IndexFunc(l.recent[:], func(t admin.Transfer) bool { return t.To != 0 && session.EpochBits(t.Epoch) == left })
+	i := l.placeOfEpoch(left)
 	switch {
 	case i == len(l.formerShards): // the counts have overtaken the news of the handover
 		by.Carrier = l.ownership()

@@ -125,6 +125,20 @@ func (p *Parts) keep(r Remainder, nowUnixMs int64) {
 	p.Ended = kept
 }
 
+// EndedBetween returns what is left of the months and bundles that ended after one time, and no later than another.
+func (p *Parts) EndedBetween(afterUnixMs, byUnixMs int64) (ended []Remainder) {
+	note := func(r Remainder) {
+		if r.Of != OfTopUp && r.Bytes > 0 && afterUnixMs < r.UntilUnixMs && r.UntilUnixMs <= byUnixMs && r.FromUnixMs < r.UntilUnixMs {
+			ended = append(ended, r)
+		}
+	}
+	for _, r := range p.Ended {
+		note(r)
+	}
+	note(Remainder{p.LastMonth, p.Month.FromUnixMs, OfMonth})
+	return ended
+}
+
 // Draw takes bytes from the month that was in force when they were carried, and then from the bundles that were, in order of
 // expiry. It returns what those cannot pay.
 func (p *Parts) Draw(bytes uint64, carriedUnixMs int64) (rest uint64) {

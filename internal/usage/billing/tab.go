@@ -38,6 +38,7 @@ type Tab struct {
 	index       int                 // in Tabs.list
 	accounts    []account           // oldest first
 	shares      shares
+	roseUnixMs  [2]int64    // the dates of the latest bills for its downlink, and for its uplink
 	phones      *toPhones   // nil until there is a count of that kind
 	unreported  *unreported // likewise
 	unconfirmed *unreported // likewise
@@ -157,6 +158,21 @@ func (t *Tab) Heard(n session.Count) uint64 {
 	return r.bytes
 }
 
+// RoseUnixMs returns the latest date that NoteRise has been given for the direction of a kind of count, or zero.
+func (t *Tab) RoseUnixMs(kind session.CountKind) int64 { return *t.rose(kind) }
+
+// NoteRise follows a bill for a count of a phone or a core.
+func (t *Tab) NoteRise(kind session.CountKind, unixMs int64) {
+	*t.rose(kind) = max(*t.rose(kind), unixMs)
+}
+
+func (t *Tab) rose(kind session.CountKind) *int64 {
+	if kind == session.Received {
+		return &t.roseUnixMs[0]
+	}
+	return &t.roseUnixMs[1]
+}
+
 // NoteSent merges a replica's count of the downlink that it has sent, and returns by how much the replicas' sum has risen.
 func (t *Tab) NoteSent(n session.Count, by Source) uint64 {
 	a := t.account(n.Credit)
@@ -194,6 +210,10 @@ func (t *Tab) code(c *wire.Codec) {
 	}
 	if c.Since(4) {
 		t.codeClosedLives(c)
+	}
+	if c.Since(5) {
+		wire.Int(c, &t.roseUnixMs[0])
+		wire.Int(c, &t.roseUnixMs[1])
 	}
 }
 

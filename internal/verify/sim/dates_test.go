@@ -139,3 +139,32 @@ func TestUplinkKeepsItsDateThoughItsGatewayIsKilledWhileItsHomeIsAway(t *testing
 		}
 	})
 }
+
+func TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst(t *testing.T) {
+	l := usual()
+	l.lease = time.Minute
+	showViolation(t, 397, "misdated", withAndWithout(t, l, func(s scene, moves bool) {
+		a, b, records := s.attached(planeA), s.attached(planeA), s.keepRecords()
+		s.loseMessages(planeA, ground)
+		call := s.converse(a, b, voiceFlow)
+		s.run(2 * second)
+		s.hush(call)
+		ended := s.now
+		s.run(20 * second)
+		if moves {
+			s.setCover(a, cover{planeB, never})
+			s.servedBy(a, planeB, 5*second)
+			call = s.converse(a, nil, voiceFlow)
+			s.run(second)
+			s.hush(call)
+		}
+		s.run(12 * second)
+		s.intercept = nil
+		s.requireExactBills()
+		for _, r := range *records {
+			if late := time.Duration(r.Usage.SavedUnixMs-startUnixMs)*ms - ended; late > 12*second && r.Served.Core() == planeA {
+				s.fail("misdated", "a record is dated %v after its last byte", late)
+			}
+		}
+	}))
+}

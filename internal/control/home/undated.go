@@ -1,0 +1,51 @@
+package home
+
+import (
+	"math"
+
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/usage/billing"
+)
+
+// A phone's count is dated by the core that first saves it. That may be long after its bytes were carried, if the phone was out of
+// cover or its last core is cut off. The home then knows only that they came after the count's last rise. The subscriber has the
+// benefit of that doubt: a month or a bundle that has ended since then pays for them, as far as it can.
+
+// undated is how many bytes of a count's rise may be from any time since another.
+type undated struct {
+	bytes       uint64
+	sinceUnixMs int64
+}
+
+// undatedIn precedes the merging of a count.
+func (bk *books) undatedIn(t *billing.Tab, n session.Count) undated {
+	switch {
+	case !bk.AtLevel(level.V5):
+	case n.Kind == session.Received:
+		return undated{t.Unreported(), t.RoseUnixMs(n.Kind)}
+	case n.Kind.IsEarlier():
+		reading, left := n.Earlier()
+		l := bk.sessions.Get(n.Session)
+		if i := l.placeOfEpoch(left); i >= 0 && i+1 < len(l.recent) && l.recent[i+1].How != admin.ByHandover {
+			return undated{math.MaxUint64, max(l.recent[i].UnixMs, t.RoseUnixMs(reading.Kind))}
+		}
+	}
+	return undated{}
+}
+
+// chargeUndated charges bytes to the parts that have ended while they may have been carried. It returns the bytes that are left.
+func (bk *books) chargeUndated(sub *subscriber, u undated, credit session.Version, bytes uint64, byUnixMs int64, charge billing.Charger) uint64 {
+	if u.bytes == 0 {
+		return bytes
+	}
+	parts := bk.allowances.bundles.partsOf(sub)
+	for _, ended := range parts.EndedBetween(u.sinceUnixMs, byUnixMs) {
+		paid := min(bytes, u.bytes, ended.Bytes)
+		charge(credit, paid, ended.UntilUnixMs-1)
+		bytes -= paid
+		u.bytes -= paid
+	}
+	return bytes
+}
