@@ -330,7 +330,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 394 | [A step of the wall clock made waiting datagrams young](bug-394-clock-step-makes-datagrams-young.md) | Fixed | `TestNoStepOfTheWallClockMakesADatagramYounger` |
 | 395 | [A clock that is ahead for a second erases a coverage plan](bug-395-clock-step-erases-a-plan.md) | Fixed | `TestWrongClocksEraseNoCoveragePlan` |
 | 396 | [A gateway was ready, and billed, while nothing got out](bug-396-gateway-ready-while-nothing-gets-out.md) | Fixed | `TestANodeIsReadyOnlyWhilePacketsGetOutAndBack` |
-| 397 | [Usage was dated when it got home, and booked to the next plane](bug-397-usage-dated-on-arrival.md) | Fixed | `TestBytesAreBookedToAPlaneThatReportsThemLast` |
+| 397 | [Usage was dated when it got home, and booked to the next plane](bug-397-usage-dated-on-arrival.md) | **Open** | `TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst`, expected to fail |
 | 398 | [A slow plan never carried a fragmented datagram](bug-398-slow-plan-drops-fragments.md) | Fixed | `TestASlowPlanPassesOrDropsWholeDatagramsAtItsRate` |
 | 399 | [A console's delayed Unbar lifted a later Bar](bug-399-late-unbar-from-the-console.md) | Fixed | `TestADelayedUnbarLiftsNoLaterBar` |
 | 400 | [A second tab dismissed a top-up that the first was sending](bug-400-second-tab-dismisses-a-top-up.md) | Fixed | `TestATopUpThatOneTabIsSendingIsNoStrayInAnother` |
@@ -640,6 +640,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1201 | [Bundles of one size that expired together made one line](bug-1201-equal-expiries.md) | Fixed | `TestBundlesThatOneEntryExpiresAreEachInTheHistory` |
 | 1202 | [A removed allowance outlived its successor](bug-1202-a-removed-allowance-outlived-its-successor.md) | Fixed | `TestAnAllowanceThatFollowsARemovalAtOnceReachesEverySubscriber` |
 | 1203 | [Bytes that passed the balance at a cut-off core took later credit](bug-1203-grace-bytes-took-later-credit.md) | Fixed | `TestBytesThatPassTheBalanceAtACutOffCoreTakeNoLaterCredit` |
+| 1205 | [A cut-off core's bytes missed their bundle](bug-1205-late-dates-took-other-credit.md) | Fixed | `TestWhatACutOffCoreCarriedIsPaidByABundleThatHasExpiredSince` |
+| 1206 | [Bytes before a loss of cover missed their bundle](bug-1205-late-dates-took-other-credit.md) | Fixed | `TestWhatCameBeforeALossOfCoverIsPaidByABundleThatHasExpiredSince` |
 | 1220 | [SMPP reported acknowledged texts as expired](bug-1220-acknowledged-texts-expire.md) | Fixed | `TestTheHomeHearsOfEachAnswerWithinASecond` |
 | 1221 | [A restart billed downlink that the edge knew to be lost](bug-1221-a-restart-billed-a-known-cut.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
 | 1222 | [A client that repeated its window spliced two texts](bug-1222-repeated-window.md) | Fixed | `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat` |
@@ -659,6 +661,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1250 | [A node that had just been cut off gave a stale history as whole](bug-1250-a-history-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
 | 1251 | [The steps of a restore missed the bars that partners set](bug-1251-a-partners-bar-after-a-restore.md) | Fixed | None |
 | 1252 | [`apply` retired a running edge while its core was silent](bug-1252-an-edge-retired-in-a-silence.md) | Fixed | `TestNoEdgeThatMayBeRunningIsShutOut` |
+| 1260 | [A UE that registered afresh spent its open uplink again](bug-1260-open-uplink-spent-again.md) | Fixed | `TestAUEThatRegistersAfreshDoesNotSpendItsOpenUplinkAgain` |
 | 1261 | [A core's wrong clocks had usage charged to the wrong credit](bug-1261-a-cores-wrong-clocks.md) | Fixed | `TestUsageIsDatedByItsHomesClockWhateverItsCoresReads` |
 | 1270 | [An ending that 0.6.0 left over went on splicing](bug-1270-ending-left-over-by-level-4.md) | Fixed | `TestAnEndingThatLevel4LeftOverSplicesNoTexts` |
 | 1271 | [Unfinished texts filled a home, and shut out their own endings](bug-1271-beginnings-fill-a-home.md) | Fixed | `TestAHomeKeepsRoomForTheEndingsOfTextsThatItHasLetBegin` |

@@ -71,7 +71,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 154, 159 | A top-up's key works again at another shard, and the console lists it at one address | Open, with a test | `TestATopUpsKeyIsRefusedForASubscriberOfAnotherHome`, `TestKnownAnUnansweredTopUpIsListedAtAnAddressThatIsTypedIn` |
 | 304 | A home on mostly old disks gives addresses out again | Open: only read | |
 | 215 | A database that loses over 512 MiB cannot be refilled | Open: only read | |
-| 397 | Usage is dated late, or booked to the wrong core | Open: only read | 952 is fixed. |
+| 397 | Usage is dated late, or booked to the wrong core | Open, with a test | `TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst`. The wrong core has none. |
 | 380 | `--without-majority` gives one revision to two files | Open: shown, with no test that fails | `TestTwoFilesOfOneRevisionRaiseAWarning` brings it about, and demands only the warning. |
 | 1161, 892 | A standard UE pays for lost downlink | Open, with a test | `TestAUEPaysForNoDownlinkThatItsRadioLoses`, `TestAGNBThatAnswersNothingIsServedAndBilledFor`. The 600 ms that go unbilled have none. |
 | 1160, 996 | An edge's death loses calls and sessions | Open, with a test | `TestACallOutlivesItsEdgesMachine`, `TestAUEWithLittleCreditIsRescued` |
