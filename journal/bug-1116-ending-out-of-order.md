@@ -7,7 +7,7 @@
 **Cause.** The fix of [bug 870](bug-870-repeated-segment.md) took the second A2 for a repeat. The first five segments are exactly what a client in order sends if it repeats A2, and then B1 C2 is right. So no rule on order and content serves both.
 
 **Fix.** A client repeats only what it has had no answer to, and the SMPP server knows what that can be: the connection has ended with no unbind, or has been silent since a new one opened, or the answer took a second. It marks each segment that is like an earlier one as new, or as a likely repeat (`smpp/repeats.go`).
-The home trusts a new one. A likely repeat completes no text if its sender has kept order and has begun none. Otherwise it completes one only if no other segment takes its place within 4 s. With no mark, as from a UE or just after the server's restart, the rule of bug 870 stands.
+The home trusts a new one. A likely repeat completes no text if its sender has kept order and has begun none. Otherwise it completes one only if no other segment takes its place within 4 s. With no mark, as from a UE, the rule of bug 870 stands.
 
 | option | verdict |
 |---|---|
@@ -27,7 +27,7 @@ The home trusts a new one. A likely repeat completes no text if its sender has k
 
 On real processes the cases of 870, 965, 1116 and 1117 were right three times each, and so were their controls.
 
-**What is left (open).** The last row. After A1 A2 and a break, A2 B1 C2 is either a repeat and the text B1 C2, or the text B1 A2 and the start of a third. Both clients send the same bytes over the same connections at the same times, and each has another right answer. SMPP has no field that tells them apart.
+**What is left (open).** The last row. After A1 A2 and a break, A2 B1 C2 is either a repeat and the text B1 C2, or the text B1 A2 and the start of a third. Both clients send the same bytes over the same connections at the same times, and each has another right answer. SMPP has no field that tells them apart. [After the server's restart](bug-1231-restarted-smpp-server-splices.md) either a shuffle or a likeness can be enough.
 
 **Cost.** The server remembers the last 32 segments of 16,384 references. A segment like one on another open connection waits 50 ms, in case that has just ended. Level 5, also in the server's federation file.
 

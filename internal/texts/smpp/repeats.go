@@ -67,20 +67,28 @@ type segment struct {
 	latest             progress // of its reference, once it had come
 }
 
-// progress is the latest text under a reference, and which of its segments have come.
+// progress is the latest text under a reference, and which of its segments have come, repeats apart.
 type progress struct {
 	text, numbers uint32
-	outOfOrder    bool
+	outOfOrder    bool // that text
+	// This process may have begun in the middle of a text. Until a segment has failed to follow the last, a first one begins each later text.
+	last      uint8
+	hasJumped bool
 }
 
-func (p *progress) add(number uint8) {
-	bit := uint32(1) << (number - 1)
-	if p.numbers&bit != 0 {
-		*p = progress{text: p.text + 1}
+func (p *progress) add(s *segment) {
+	bit := uint32(1) << (s.number - 1)
+	p.hasJumped = p.hasJumped || p.last != 0 && s.number != p.last%s.count+1
+	if p.numbers&bit != 0 || s.number == 1 && !p.hasJumped && p.text > 0 {
+		p.text, p.numbers, p.outOfOrder = p.text+1, 0, false
 	}
 	p.outOfOrder = p.outOfOrder || p.numbers != bit-1
 	p.numbers |= bit
+	p.last = s.number
 }
+
+// isAligned is false while texts that look out of order may be the ends and beginnings of some in order.
+func (p *progress) isAligned() bool { return p.hasJumped || !p.outOfOrder }
 
 // segmentOf returns nil for a whole text.
 func segmentOf(t *model.Text, over *connection, cameAt time.Time) *segment {
@@ -158,14 +166,14 @@ func (h *history) add(s *segment) text.Repeat {
 	s.over.unanswered++
 	earlier, _ := h.segments.Peek(s.reference)
 	since := h.sinceLike(s)
-	s.repeat = judge(s, since)
 	if len(earlier) > 0 {
 		s.latest = earlier[len(earlier)-1].latest
 	}
-	if s.repeat == text.LikelyRepeat {
+	s.repeat = judge(s, since)
+	if s.repeat == text.LikelyRepeat && since != nil {
 		s.text = since[0].text
 	} else {
-		s.latest.add(s.number)
+		s.latest.add(s)
 		s.text = s.latest.text
 	}
 	h.segments.Add(s.reference, append(earlier[max(len(earlier)+1-maxSegments, 0):], s))
@@ -179,11 +187,13 @@ func judge(s *segment, since []*segment) text.Repeat {
 		return had.text > since[0].text && (had.over.openedAt.After(since[0].cameAt) || had.cameAt.After(s.over.openedAt))
 	}
 	switch {
-	case since == nil: // an earlier process may have had one like it
-		return text.UnknownRepeat
+	case since == nil && s.number > 1 && s.latest.text == 0 && s.latest.numbers%2 == 0: // its beginning may have gone to an earlier process, whose connections have all broken
+		return text.LikelyRepeat
+	case since == nil:
+		return text.NoRepeatSinceStart
 	case !since[0].mayLackAnswer(s), beginsWholeText(since): // a whole text that is sent again is delivered again
 		return text.NoRepeat
-	case !since[0].over.pipelines && slices.ContainsFunc(since, isLaterTextSinceBreak):
+	case !since[0].over.pipelines && s.latest.isAligned() && slices.ContainsFunc(since, isLaterTextSinceBreak):
 		return text.NoRepeat
 	}
 	return text.LikelyRepeat
@@ -192,10 +202,9 @@ func judge(s *segment, since []*segment) text.Repeat {
 // beginsWholeText reports whether the first segment began a text that came in order, and that ended over its connection or after its answer.
 func beginsWholeText(segments []*segment) bool {
 	first := segments[0]
-	whole := progress{text: first.text, numbers: 1<<first.count - 1}
 	return first.number == 1 && slices.ContainsFunc(segments, func(s *segment) bool {
 		follows := s.over == first.over || !first.answeredAt.IsZero() && s.cameAt.After(first.answeredAt)
-		return follows && s.number == s.count && s.latest == whole
+		return follows && s.number == s.count && s.latest.last == s.count && s.latest.text == first.text && !s.latest.outOfOrder
 	})
 }
 

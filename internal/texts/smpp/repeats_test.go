@@ -2,6 +2,7 @@ package smpp
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -78,7 +79,7 @@ func (c *centre) delivered() (bodies []string) {
 }
 
 // Bugs 1116 and 1117. "xA1" is the first of two segments, over connection x, and "x" alone breaks that connection.
-// Segments with a plus between them are sent without a wait for answers.
+// Segments with a plus between them are sent without a wait for answers, and "!" restarts the server.
 func TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat(t *testing.T) {
 	for script, want := range map[string]string{
 		"xA1 yA2 yA2 xB1 yC2 xC1":         "A1A2 B1A2 C1C2",
@@ -88,6 +89,8 @@ func TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat(t *testing.T) {
 		"xA1 xA2 zA2 zB1 zB2":             "A1A2 B1B2", // the server has not noticed the break
 		"xA1+A2+B1 x zA2 zB1 zB2 zC1 zC2": "A1A2 B1B2 C1C2",
 		"xA1 xA2 xB1 x zA2 zB1 zB2":       "A1A2 B1B2", // bug 1222
+		"xA1 xA2 xB1 ! zA2 zB1 zB2":       "A1A2 B1B2", // bug 1231
+		"xA1 xA2 xB1 ! zA2 zC1 zA2":       "A1A2 B1A2 C1A2",
 		"xA1 xA2 xB1 x zA2 zC1 zC2":       "A1A2 B1A2 C1C2",
 		"xA2 xA1 x zA1 zB2 zB1 zC2 zC1":   "A1A2 B1B2 C1C2",
 	} {
@@ -115,6 +118,10 @@ func play(t *testing.T, script string) (delivered string) {
 	over := map[byte]esme{'x': bind(bindTransmitter), 'y': bind(bindTransmitter)}
 	for step := range strings.FieldsSeq(script) {
 		time.Sleep(time.Millisecond)
+		if step == "!" {
+			bind = pipes(t, distant{c})
+			continue
+		}
 		if over[step[0]].Conn == nil {
 			over[step[0]] = bind(bindTransmitter)
 		}
@@ -140,6 +147,7 @@ type sender struct {
 	shuffles    bool // each text's segments
 	alike       bool // half its segments are like the last text's
 	breaks      bool // its connections may break, and it then repeats the last segments of its text
+	restarts    bool // the server does, at half the breaks
 	pauses      bool // between texts
 }
 
@@ -179,6 +187,9 @@ func (s sender) play(t *testing.T, c *centre, random *rand.Rand) (sent []string)
 			}
 			submit(random.IntN(len(over)), index, bodies[index])
 			for s.breaks && random.IntN(6) == 0 {
+				if s.restarts && random.IntN(2) == 0 {
+					h = newHistory()
+				}
 				for i := range over {
 					close(end[i])
 					connect(i)
@@ -213,9 +224,9 @@ func (s sender) check(t *testing.T) (wrong error) {
 
 // Bugs 870, 1116 and 1117.
 func TestSegmentsAreJoinedInRandomOrdersAndWithRepeats(t *testing.T) {
-	for habits := range 32 {
-		s := sender{1 + 2*(habits&1), habits&2 != 0, habits&4 != 0, habits&8 != 0, habits&16 != 0}
-		if s.alike && s.breaks && s.shuffles { // see the next test
+	for habits := range 64 {
+		s := sender{1 + 2*(habits&1), habits&2 != 0, habits&4 != 0, habits&8 != 0, habits&16 != 0, habits&32 != 0}
+		if s.breaks && (s.alike && s.shuffles || s.restarts && (s.alike || s.shuffles)) { // see the next test
 			continue
 		}
 		if err := s.check(t); err != nil {
@@ -225,5 +236,9 @@ func TestSegmentsAreJoinedInRandomOrdersAndWithRepeats(t *testing.T) {
 }
 
 func TestTextsThatShareASegmentAreJoinedAcrossABreak(t *testing.T) {
-	known.Bug(t, 1116, sender{connections: 3, shuffles: true, alike: true, breaks: true}.check(t))
+	known.Bug(t, 1116, errors.Join(
+		sender{connections: 3, breaks: true, shuffles: true, alike: true}.check(t),
+		sender{connections: 3, breaks: true, shuffles: true, restarts: true}.check(t),
+		sender{connections: 3, breaks: true, alike: true, restarts: true}.check(t),
+	))
 }

@@ -60,6 +60,7 @@ func TestARepeatedSegmentSplicesNoTexts(t *testing.T) {
 		"A1 A2 A3 B1 B2 B3 A3 B1 B2 B3": "A1A2A3 B1B2B3 B1B2B3",
 		"A1 A2 A3 A3 A1 A2 B3 C1 C2 C3": "A1A2A3 A1A2B3 C1C2C3", // bug 1117
 		"A3 A2 A1 A3 B2 B1 C3 C2 C1":    "A1A2A3 B1B2A3 C1C2C3", // a sender that keeps no order
+		"A1 A2 A3 B1 A3 B1 B2 B3":       "A1A2A3 B1B2B3",        // bug 1231
 		"A1 A2 A1 A2 A3":                "A1A2A3",
 		"A3 A2 A1 A3 A2 A1":             "A1A2A3 A1A2A3",
 		"A1 A2 A3 A1 B2 A3":             "A1A2A3 A1B2A3",

@@ -178,6 +178,9 @@ func (s *State) addPart(sender text.Party, a *account, j *join, part arrival, re
 	if s.atLevel(level.V5) {
 		part.standing = a.standingOf(j.parts, &part, repeat)
 	}
+	if repeat == text.UnknownRepeat {
+		a.doubtSinceOriginal(j.parts, &part)
+	}
 	var strays []arrival
 	j.parts = append(slices.DeleteFunc(j.parts, func(had arrival) bool {
 		isStray := had.standing > sound && had.Part.Index == part.Part.Index
@@ -193,11 +196,23 @@ func (s *State) addPart(sender text.Party, a *account, j *join, part arrival, re
 	}
 }
 
+// doubtSinceOriginal is for a part that may repeat one which waits. What came between the two may have been repeats as well, of a whole text.
+func (a *account) doubtSinceOriginal(waiting []arrival, part *arrival) {
+	original := slices.IndexFunc(waiting, func(had arrival) bool { return had.Part.Index == part.Part.Index && had.standing == sound })
+	for i := original + 1; original >= 0 && i < len(waiting); i++ {
+		had := &waiting[i]
+		followsGap := had.Part.Index > waiting[i-1].Part.Index+1
+		if had.standing == sound && (followsGap || waiting[i-1].standing == doubtful) {
+			had.standing = a.standingOf(waiting, had, text.LikelyRepeat)
+		}
+	}
+}
+
 // standingOf judges a segment by its sender's word, and by the whole texts that had one like it.
 // A sender that has kept order does not begin a text with a later segment, so that is a stray.
 func (a *account) standingOf(waiting []arrival, part *arrival, repeat text.Repeat) standing {
 	isBegun := part.Part.Index == 0 || slices.ContainsFunc(waiting, func(had arrival) bool { return had.standing != suspect })
-	if repeat == text.NoRepeat || repeat != text.LikelyRepeat && isBegun {
+	if repeat == text.NoRepeat || repeat == text.UnknownRepeat && isBegun {
 		return sound
 	}
 	index, digest := int(part.Part.Index), part.digest()
@@ -206,7 +221,7 @@ func (a *account) standingOf(waiting []arrival, part *arrival, repeat text.Repea
 		case index >= len(whole.digests) || whole.digests[index] != digest:
 		case whole.inOrder && !isBegun:
 			return suspect
-		case repeat == text.LikelyRepeat:
+		case repeat == text.LikelyRepeat, repeat == text.NoRepeatSinceStart && !whole.inOrder:
 			return doubtful
 		}
 	}

@@ -147,9 +147,10 @@ type Repeat uint8
 
 // These are logged.
 const (
-	UnknownRepeat Repeat = iota
-	NoRepeat             // the earlier one was answered, so this is of another text
-	LikelyRepeat         // the earlier one's answer may have been lost
+	UnknownRepeat      Repeat = iota
+	NoRepeat                  // the earlier one was answered, so this is of another text
+	LikelyRepeat              // the earlier one's answer may have been lost
+	NoRepeatSinceStart        // its process has sent none like it, but an earlier process may have
 )
 
 // Split checks a whole text against the limits, and cuts it into parts, which have no ID, Label or Group yet.
