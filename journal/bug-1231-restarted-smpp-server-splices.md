@@ -10,7 +10,7 @@
 
 **Failed tries.** A process that begins in the middle of a text counts the texts wrongly, and so took a repeat for a later text's segment: 1 run of 200. Counting first segments only, and giving up at any disorder, made shuffled senders six times worse. Beginning a text at every first segment until the first disorder broke a shuffled sender with no restart: 1 run of 1,000.
 
-**Runs.** The random client of [bug 1116](bug-1116-ending-out-of-order.md), with a restart at half its breaks, went wrong in 0 runs of 1,000 in order, in 13 with texts alike, and in 10 shuffled. Those two stay open under that number. Shuffled, with a restart at every break, it had been 80 of 200.
+**Runs.** Its case was right three times on real processes, and so was its control. The random client of [bug 1116](bug-1116-ending-out-of-order.md), with a restart at half its breaks, went wrong in 0 runs of 1,000 in order, in 13 with texts alike, and in 10 shuffled. Those two stay open under that number. Shuffled, with a restart at every break, it had been 80 of 200.
 
 **Cost.** None.
 

@@ -144,9 +144,7 @@ func (p *phone) handIn(part *text.Part) {
 		return
 	}
 	p.keepTextKey()
-	part.Earlier = t.SavedIn
-	_, follows := text.PredecessorOf(part.ID.Run)
-	part.Anew = t.SavedIn != 0 && (follows && part.ID.Number == 1 || t.SavedIn.Home() != t.Session.Home() || t.Generation != uint64(p.cfg.Topology.Generation))
+	t.NameEarlier(part)
 	switch to := p.node.Shard().Node((p.node.Replica() + int(t.tries)) % replicas); {
 	case p.state == served:
 		p.signal(to, part)

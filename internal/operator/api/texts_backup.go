@@ -112,7 +112,7 @@ func (s *server) findParties(ctx context.Context, page *admin.LoadTexts) (map[te
 	var mu sync.Mutex
 	for home, parties := range candidates {
 		questions.Go(func() error {
-			found, err := ask(ctx, s, home.shard, admin.FindParties{Parties: parties})
+			found, err := ask(ctx, s, home.shard, admin.FindParties{Parties: parties, Realm: home.realm})
 			mu.Lock()
 			defer mu.Unlock()
 			for _, p := range found.Parties {

@@ -178,8 +178,11 @@ type LoadTexts struct {
 // Format implements wire.Formatted.
 func (r *LoadTexts) Format() uint8 { return uint8(r.Level) }
 
-// FindParties asks a home, which may be closed, which of these it has.
-type FindParties struct{ Parties []text.Party }
+// FindParties asks a home, which may be closed, which of these subscribers it has in a realm. It may have those of several.
+type FindParties struct {
+	Parties []text.Party
+	Realm   session.CoreID // zero is any
+}
 
 // KeptApplication is an application as its home keeps it.
 type KeptApplication struct {

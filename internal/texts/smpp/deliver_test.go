@@ -41,8 +41,8 @@ func TestATextThatIsRefusedForGoodIsReportedAndHoldsUpNoOther(t *testing.T) {
 				}
 				e.send(*p.answer(map[int]status{10: refusal}[n], nil))
 			}
-			if <-h.taken != "39" || !slices.Equal(h.rejected, []string{"10"}) {
-				t.Errorf("after %#x the home is told that %v were rejected", refusal, h.rejected)
+			if taken := <-h.taken; taken != "39" || !slices.Equal(h.rejected, []string{"10"}) {
+				t.Errorf("after %#x the home is told that %v were rejected, and %s taken", refusal, h.rejected, taken)
 			}
 		})
 	}

@@ -62,9 +62,24 @@ type segment struct {
 	digest             uint32
 	over               *connection
 	cameAt, answeredAt time.Time
-	repeat             text.Repeat
+	isLikelyRepeat     bool
 	text               uint32   // which of its reference's texts it is of
 	latest             progress // of its reference, once it had come
+
+	afterRepeats bool // its connection has carried nothing under its reference but likely repeats of later segments, in order
+	inSequence   bool // its connection has just carried all before it in order
+}
+
+// follow notes what a segment's connection has carried before it.
+func (s *segment) follow(earlier []*segment) {
+	var last *segment
+	for _, had := range earlier {
+		if had.over == s.over {
+			last = had
+		}
+	}
+	s.inSequence = s.number == 1 || last != nil && last.inSequence && s.number == last.number+1
+	s.afterRepeats = last == nil || last.afterRepeats && last.number > 1 && last.isLikelyRepeat && s.number == last.number%s.count+1
 }
 
 // progress is the latest text under a reference, and which of its segments have come, repeats apart.
@@ -169,43 +184,41 @@ func (h *history) add(s *segment) text.Repeat {
 	if len(earlier) > 0 {
 		s.latest = earlier[len(earlier)-1].latest
 	}
-	s.repeat = judge(s, since)
-	if s.repeat == text.LikelyRepeat && since != nil {
+	s.follow(earlier)
+	s.isLikelyRepeat = isLikelyRepeat(s, since)
+	if s.isLikelyRepeat && since != nil && (!s.inSequence || s.latest.outOfOrder) {
 		s.text = since[0].text
 	} else {
 		s.latest.add(s)
 		s.text = s.latest.text
 	}
 	h.segments.Add(s.reference, append(earlier[max(len(earlier)+1-maxSegments, 0):], s))
-	return s.repeat
+	return s.mark(since != nil)
 }
 
-// judge goes by two habits of clients. They repeat all that followed an unanswered submit_sm on its connection.
-// And one that waits for each answer repeats nothing of a text once it has sent a later one's segment since the break.
-func judge(s *segment, since []*segment) text.Repeat {
-	isLaterTextSinceBreak := func(had *segment) bool {
-		return had.text > since[0].text && (had.over.openedAt.After(since[0].cameAt) || had.cameAt.After(s.over.openedAt))
+// isLikelyRepeat goes by a habit of clients that wait for each answer: they repeat nothing of a text once they have sent a later one's segment since the break.
+func isLikelyRepeat(s *segment, since []*segment) bool {
+	if since == nil { // its beginning may have gone to an earlier process, whose connections have all broken
+		return s.number > 1 && s.latest.text == 0 && s.latest.numbers%2 == 0
 	}
-	switch {
-	case since == nil && s.number > 1 && s.latest.text == 0 && s.latest.numbers%2 == 0: // its beginning may have gone to an earlier process, whose connections have all broken
-		return text.LikelyRepeat
-	case since == nil:
-		return text.NoRepeatSinceStart
-	case !since[0].mayLackAnswer(s), beginsWholeText(since): // a whole text that is sent again is delivered again
-		return text.NoRepeat
-	case !since[0].over.pipelines && s.latest.isAligned() && slices.ContainsFunc(since, isLaterTextSinceBreak):
-		return text.NoRepeat
-	}
-	return text.LikelyRepeat
-}
-
-// beginsWholeText reports whether the first segment began a text that came in order, and that ended over its connection or after its answer.
-func beginsWholeText(segments []*segment) bool {
-	first := segments[0]
-	return first.number == 1 && slices.ContainsFunc(segments, func(s *segment) bool {
-		follows := s.over == first.over || !first.answeredAt.IsZero() && s.cameAt.After(first.answeredAt)
-		return follows && s.number == s.count && s.latest.last == s.count && s.latest.text == first.text && !s.latest.outOfOrder
+	original := since[0]
+	hasMovedOn := !original.over.pipelines && s.latest.isAligned() && slices.ContainsFunc(since, func(had *segment) bool {
+		return had.text > original.text && (had.over.openedAt.After(original.cameAt) || had.cameAt.After(s.over.openedAt))
 	})
+	return !hasMovedOn && original.mayLackAnswer(s)
+}
+
+// mark goes by another: a client repeats all that followed an unanswered submit_sm. So a text in order that it begins again comes whole, and is delivered again.
+func (s *segment) mark(hasOriginal bool) text.Repeat {
+	switch {
+	case s.number == 1 && s.afterRepeats && (s.isLikelyRepeat || !hasOriginal):
+		return text.FirstAfterRepeats
+	case s.isLikelyRepeat && !s.inSequence:
+		return text.LikelyRepeat
+	case s.isLikelyRepeat || !hasOriginal:
+		return text.NoRepeatIfInOrder
+	}
+	return text.NoRepeat
 }
 
 // decided precedes a segment's answer. One that is refused is forgotten, since its client must send it again.

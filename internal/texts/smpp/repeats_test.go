@@ -242,3 +242,44 @@ func TestTextsThatShareASegmentAreJoinedAcrossABreak(t *testing.T) {
 		sender{connections: 3, breaks: true, alike: true, restarts: true}.check(t),
 	))
 }
+
+// Bug 1232. The client has up to six submit_sm unanswered at each break, and repeats them in order.
+func TestAWindowOfTextsFromOneTemplateIsRepeated(t *testing.T) {
+	const count, texts = 3, 30
+	for common := range count + 1 {
+		var bodies, sent []string
+		for i := range count * texts {
+			bodies = append(bodies, fmt.Sprintf("%d.%d ", map[bool]int{false: 1 + i/count}[i%count == common], i%count))
+		}
+		for whole := range slices.Chunk(bodies, count) {
+			sent = append(sent, strings.Join(whole, ""))
+		}
+		slices.Sort(sent)
+		failed := 0
+		for seed := range uint64(200) {
+			c, h, now, random := newCentre(t), newHistory(), time.Unix(1, 0), rand.New(rand.NewPCG(seed, 0))
+			for answered := 0; answered < len(bodies); {
+				end := make(chan struct{})
+				now = now.Add(time.Millisecond)
+				over, until := &connection{openedAt: now, ended: end, pipelines: true}, answered+1+random.IntN(20)
+				for i := answered; i < min(until, len(bodies)); i++ {
+					now = now.Add(time.Millisecond)
+					one := model.Text{Text: bodies[i], Segment: &model.Segment{Number: uint8(i%count + 1), Count: count}}
+					one.Segment.Repeat = h.add(segmentOf(&one, over, now))
+					if _, err := c.SendTexts(t.Context(), "shore", []model.Text{one}); err != nil {
+						t.Fatal(err)
+					}
+				}
+				close(end)
+				answered = max(answered, until-random.IntN(7))
+			}
+			if got := slices.Compact(slices.Sorted(slices.Values(c.delivered()))); !slices.Equal(got, sent) {
+				failed++
+				t.Logf("seed %d has %d texts, and these were not sent: %q", seed, len(got), slices.DeleteFunc(got, func(s string) bool { return slices.Contains(sent, s) }))
+			}
+		}
+		if failed > 0 {
+			t.Errorf("with segment %d in common, %d seeds fail", common+1, failed)
+		}
+	}
+}

@@ -195,6 +195,9 @@ func (c *session) bind(p *pdu) error {
 }
 
 func (c *session) write(pdus ...*pdu) error {
+	if len(pdus) == 0 {
+		return nil
+	}
 	var b []byte
 	for _, p := range pdus {
 		b = p.append(b)

@@ -113,7 +113,10 @@ func (p *page) addAccount(at admin.SaveTexts, a *account) bool {
 
 // Find answers admin.FindParties.
 func (s *State) Find(r admin.FindParties) admin.FindParties {
-	return admin.FindParties{Parties: slices.DeleteFunc(r.Parties, func(p text.Party) bool { return !s.exists(p) })}
+	return admin.FindParties{Parties: slices.DeleteFunc(r.Parties, func(p text.Party) bool {
+		subscriber, held := s.home.Correspondent(p.IMSI())
+		return !held || r.Realm != 0 && subscriber.Realm != r.Realm
+	})}
 }
 
 // load needs the pages in the order in which they were saved. Letters keep their numbers, so a phone that has had them since drops them.
@@ -277,6 +280,9 @@ func (s *State) loadSender(a *account, kept *admin.KeptTexts) {
 	if !kept.OnlyJoins {
 		s.countAll(a, -1)
 		*a = saved
+		if s.atLevel(level.V5) { // its next part waits for none, as after any loss
+			a.lossSeen = s.lostThrough - 1
+		}
 		return
 	}
 	for key, j := range saved.unfinish().joins.byKey.Scan {

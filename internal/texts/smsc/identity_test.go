@@ -10,6 +10,7 @@ import (
 	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
 )
@@ -227,4 +228,14 @@ func TestASavedTextOutlivesItsSender(t *testing.T) {
 		wrong = errors.New("it is dropped")
 	}
 	known.Bug(t, 1275, wrong)
+}
+
+// Bug 1208.
+func TestAHomeOfTwoRealmsFindsASubscriberOnlyInItsOwn(t *testing.T) {
+	h := newHomes(t)
+	for realm, want := range map[session.CoreID]int{1: 1, 2: 0} {
+		if found := h.a.Find(admin.FindParties{Parties: []text.Party{text.Subscriber(imsi(ann))}, Realm: realm}); len(found.Parties) != want {
+			t.Errorf("in realm %d it finds %v", realm, found.Parties)
+		}
+	}
 }

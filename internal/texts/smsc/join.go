@@ -80,14 +80,18 @@ func (s *State) join(sender text.Party, a *account, part *arrival, repeat text.R
 	if waiting && s.atLevel(level.V5) {
 		judgeInherited(j.parts)
 	}
+	if waiting && repeat == text.FirstAfterRepeats {
+		a.confirmRepeats(j, part)
+	}
 	var begun []arrival
 	if waiting && s.beginsAgain(j, part, repeat) {
-		if a.standingOf(j.parts, part, repeat) != sound && !j.isHeld() {
+		var ended []arrival
+		ended, begun = splitAtNewBeginning(j.parts, part.Part.Index)
+		if len(begun) == 0 && a.standingOf(j.parts, part, repeat) != sound {
 			s.conclude(s.compose(sender, []arrival{*part}), text.Incomplete)
 			return
 		}
-		var ended []arrival
-		ended, begun = splitAtNewBeginning(s.endJoin(a, j), part.Part.Index)
+		s.endJoin(a, j)
 		s.finish(sender, a, ended)
 		waiting = false
 	}
@@ -142,6 +146,19 @@ func judgeInherited(parts []arrival) {
 			parts[i].standing = verdict
 		}
 	}
+}
+
+// confirmRepeats is for a first segment that follows likely repeats. If it has come before, its sender is going through a whole window again.
+func (a *account) confirmRepeats(j *join, first *arrival) {
+	if a.standingOf(j.parts, first, text.LikelyRepeat) == sound && !slices.ContainsFunc(j.parts, func(had arrival) bool { return had.hasBodyOf(first) }) {
+		return
+	}
+	for i := range j.parts {
+		if j.parts[i].standing == doubtful {
+			j.parts[i].standing = suspect
+		}
+	}
+	a.joins.put(j)
 }
 
 // beginsAgain reports whether a part cannot be of the text that waits under its reference.
@@ -221,7 +238,7 @@ func (a *account) standingOf(waiting []arrival, part *arrival, repeat text.Repea
 		case index >= len(whole.digests) || whole.digests[index] != digest:
 		case whole.inOrder && !isBegun:
 			return suspect
-		case repeat == text.LikelyRepeat, repeat == text.NoRepeatSinceStart && !whole.inOrder:
+		case repeat == text.LikelyRepeat, repeat != text.UnknownRepeat && !whole.inOrder:
 			return doubtful
 		}
 	}

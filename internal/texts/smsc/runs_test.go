@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/base/known"
 	"baton/internal/model/level"
+	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
 )
 
@@ -110,4 +111,23 @@ func TestAMailboxsNextHomeLetsNoLetterExpireWhileAnEdgeMaySendIt(t *testing.T) {
 		t.Fatal("it has expired")
 	}
 	h.a.requireMailbox(ann, "code expired")
+}
+
+// Bug 1207. The restore has lost Ann's second part.
+func TestAfterARestoreNoTextWaitsForOneThatWasLost(t *testing.T) {
+	old, restored := newHomes(t), newHomes(t)
+	old.hand(1, 1, text.Part{To: nobody})
+	restored.restoreStage(old.a, admin.WithSenders)
+	restored.hand(1, 3, text.Part{Body: "c"})
+	restored.hand(1, 5, text.Part{Body: "waits"})
+	restored.b.requireMailbox(bob, "c")
+}
+
+// Bug 1207. The backup is from before Ann's first part, and her phone has yet to get the restored federation's file.
+func TestAPartNamesTheOtherSessionThatSavedTheOneBefore(t *testing.T) {
+	h, part := newHomes(t), text.Part{Body: "b"}
+	h.session, h.a.session = 2, 2
+	(&text.Memory{SavedIn: 1, Session: 2}).NameEarlier(&part)
+	h.hand(1, 2, part)
+	h.b.requireMailbox(bob, "b")
 }

@@ -75,7 +75,7 @@ func (h *homes) newCentre(self session.ShardID, subscriber string) *centre {
 }
 
 func (c *centre) Correspondent(i session.IMSI) (text.Correspondent, bool) {
-	return text.Correspondent{Number: text.Address(i.String()), Session: c.session}, c.has[i]
+	return text.Correspondent{Number: text.Address(i.String()), Session: c.session, Realm: 1}, c.has[i]
 }
 func (c *centre) HolderOf(n session.MSISDN) (text.Party, bool) {
 	return map[bool]text.Party{true: text.Subscriber(session.IMSI(n))}[c.has[session.IMSI(n)]], false

@@ -62,6 +62,13 @@ func (m *Memory) Stub() Memory {
 	return Memory{Last: last, Highest: m.Highest, SavedIn: m.SavedIn, Generation: m.Generation}
 }
 
+// NameEarlier fills in a part's Anew and Earlier, before it is handed in.
+func (m *Memory) NameEarlier(p *Part) {
+	_, follows := PredecessorOf(p.ID.Run)
+	p.Earlier = m.SavedIn
+	p.Anew = m.SavedIn != 0 && (m.SavedIn != m.Session || follows && p.ID.Number == 1)
+}
+
 // Unsaved returns how many parts no core has saved.
 func (m *Memory) Unsaved() (n int) {
 	for i := range m.Parts {

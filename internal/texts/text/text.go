@@ -106,9 +106,8 @@ type Part struct {
 	Index, Count uint8  // Index is from 0
 	Wide         bool   // Body is UTF-16, high byte first, and not UTF-8. Either may be cut in the middle of a character.
 	Body         string
-	// Anew says that the sender's earlier parts may have gone to another home, or to this one before it was restored. The last of them was saved
-	// in the session Earlier. A home waits for them only if it holds that session, as it does when the sender has been rehomed.
-	// The first part of a run that follows another always says so.
+	// Anew says that the sender's last part was saved in another session or run. That session is Earlier. A home that does not have it,
+	// as after a restore, waits for no earlier parts.
 	Anew    bool
 	Earlier session.ID
 	// Digest is of a standard UE's SMS, and Again says that the UE may have sent that before. Its edge may then have given it another ID.
@@ -147,10 +146,11 @@ type Repeat uint8
 
 // These are logged.
 const (
-	UnknownRepeat      Repeat = iota
-	NoRepeat                  // the earlier one was answered, so this is of another text
-	LikelyRepeat              // the earlier one's answer may have been lost
-	NoRepeatSinceStart        // its process has sent none like it, but an earlier process may have
+	UnknownRepeat     Repeat = iota
+	NoRepeat                 // the earlier one was answered, so this is of another text
+	LikelyRepeat             // the earlier one's answer may have been lost
+	NoRepeatIfInOrder        // it can repeat only a segment of a text that came out of order
+	FirstAfterRepeats        // it begins a text, and if it is like an earlier segment, the likely repeats just before it were repeats
 )
 
 // Split checks a whole text against the limits, and cuts it into parts, which have no ID, Label or Group yet.

@@ -40,7 +40,7 @@ type Segment struct {
 	Number uint8       `json:"number" minimum:"1"`
 	Count  uint8       `json:"count" minimum:"1"`
 	UTF16  []byte      `json:"utf16,omitempty" doc:"In place of the text, high byte first, since it may end in half a character"`
-	Repeat text.Repeat `json:"repeat,omitempty" maximum:"3" doc:"1 if it is no repeat, though it may be like an earlier text's; 2 if it is like one whose answer may have been lost; 3 if only an earlier process can have sent one like it. By default its content decides"`
+	Repeat text.Repeat `json:"repeat,omitempty" maximum:"4" doc:"1 if it is no repeat, though it may be like an earlier text's; 2 if it is like one whose answer may have been lost; 3 if it can repeat only one of a text that came out of order; 4 for a first segment after nothing but some of kind 2. By default its content decides"`
 }
 
 // Texts is a request to save them all, in this order, or none.
