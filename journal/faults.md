@@ -642,6 +642,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1203 | [Bytes that passed the balance at a cut-off core took later credit](bug-1203-grace-bytes-took-later-credit.md) | Fixed | `TestBytesThatPassTheBalanceAtACutOffCoreTakeNoLaterCredit` |
 | 1205 | [A cut-off core's bytes missed their bundle](bug-1205-late-dates-took-other-credit.md) | Fixed | `TestWhatACutOffCoreCarriedIsPaidByABundleThatHasExpiredSince` |
 | 1206 | [Bytes before a loss of cover missed their bundle](bug-1205-late-dates-took-other-credit.md) | Fixed | `TestWhatCameBeforeALossOfCoverIsPaidByABundleThatHasExpiredSince` |
+| 1207 | [After a restore, a phone's new texts were held for two hours](bug-1207-texts-held-after-a-restore.md) | Fixed | `TestAfterARestoreNoTextWaitsForOneThatWasLost` |
+| 1208 | [A restore gave waiting texts the wrong realm, and their reports were lost](bug-1208-restore-misfiles-a-senders-realm.md) | Fixed | `TestAHomeOfTwoRealmsFindsASubscriberOnlyInItsOwn` |
 | 1220 | [SMPP reported acknowledged texts as expired](bug-1220-acknowledged-texts-expire.md) | Fixed | `TestTheHomeHearsOfEachAnswerWithinASecond` |
 | 1221 | [A restart billed downlink that the edge knew to be lost](bug-1221-a-restart-billed-a-known-cut.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
 | 1222 | [A client that repeated its window spliced two texts](bug-1222-repeated-window.md) | Fixed | `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat` |
@@ -650,6 +652,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1225 | [An emergency caller who only listened lost the centre at a handover](bug-1225-a-listener-lost-its-detour-at-a-handover.md) | Fixed | `TestACallerWhoOnlyListensIsFollowedOnItsDetour` |
 | 1226 | [A bar that had been lifted dismissed a UE](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestABarThatIsLiftedAtOnceDismissesNobody` |
 | 1227 | [An idle UE was never told of an end that came during a cut of N2](bug-1227-untold-ues.md) | Fixed | `TestAnIdleUELearnsOfItsEndAfterACutOfN2` |
+| 1231 | [After the SMPP server's restart, a repeated window spliced every later text](bug-1231-restarted-smpp-server-splices.md) | Fixed | `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat` |
+| 1232 | [A repeated window spliced texts](bug-1232-repeated-window-from-a-template.md) | Fixed | `TestAWindowOfTextsFromOneTemplateIsRepeated` |
 | 1240 | [A partner's token read another network's subscriber](bug-1240-a-partner-read-another-networks-subscriber.md) | Fixed | `TestAPartnerFindsNoOtherNetworksSubscriberByItsNumber` |
 | 1241 | [An expired `root.crl` made `billing load` drop TLS](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
 | 1242 | [A revoked intermediate passed, and a list of version 1 stopped billing](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
