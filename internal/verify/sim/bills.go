@@ -244,7 +244,8 @@ func (w *world) checkBalances(s *subscriber) {
 		}
 	}
 	for _, version := range slices.Sorted(maps.Keys(s.balances)) {
-		b := s.balances[version]
+		b := *s.balances[version]
+		b.delivered -= min(b.delivered, w.unproven(&s.up)+w.unproven(&s.down)) // their credit may have come back
 		overspent := &Violation{"revocation", w.now, fmt.Sprintf("%v has overspent balance %d, which was %d: %d bytes are billed and %d delivered; deaths allow %d more",
 			s.sim.IMSI, version, b.paid, b.billed, b.delivered, allowed)}
 		switch {

@@ -71,7 +71,10 @@ func (c *chaos) endAssociation(t *tower) {
 	c.log("gNB %d gives its association up", t.listed.ID)
 	t.association, t.gnb.Ready, t.n2Up.waiting, t.n2Down.waiting = 0, false, nil, nil
 	if c.chance(0.5) {
-		s.input(t.associated, func(now mono.Time) { s.whole.AssociationDown(now, ended) })
+		s.input(t.associated, func(now mono.Time) {
+			t.rounds = append(t.rounds, round{endedAt: c.now}) // the edge now takes the gNB for dead
+			s.whole.AssociationDown(now, ended)
+		})
 	}
 	t.redial()
 }
@@ -107,7 +110,7 @@ func (w *world) demandReachability() {
 		})
 		return unreached < 0
 	}) {
-		w.fail("progress", "%v believes that it has a session, and cannot be reached", w.subscribers[unreached].handset)
+		w.fail("progress", "%v believes that it has a session, and cannot be reached", w.subscribers[unreached].handset.radio)
 	}
 	pings.over = true
 }

@@ -57,7 +57,7 @@ func (u *nrUE) site() *site {
 
 func (u *nrUE) measure() {
 	h, w := u.h, u.h.w
-	u.inAir = u.inAir && u.Connected()
+	u.inAir = u.inAir && u.Connected() && u.site() != nil
 	if u.cancelAt != 0 && w.now >= u.cancelAt {
 		u.cancelAt = 0
 		u.Cell().Cancel(u.UE)
