@@ -11,3 +11,5 @@
 **Cost.** Nine more pages at every edge for a UE that is off when it is barred, or has registered elsewhere. They share 2,000 a second.
 
 **Test.** `TestAnIdleUELearnsOfItsEndAfterACutOfN2`.
+
+**Bug 1228** had the same cause. A restarted edge sent a connected UE its Deregistration Request before the gNB had set up, and then forgot it.

@@ -133,6 +133,7 @@ func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
 func (e *Edge) ended(u *ue, cause session.Cause) {
 	switch {
 	case cause == session.CauseMovedOn: // the UE is another edge's, so it is told nothing
+		e.searchIfRenamed(u)
 		e.forget(u)
 	case u.registered && u.hasPhone && cause == session.CauseBarred:
 		e.shutOut(u)

@@ -124,6 +124,9 @@ func (e *Edge) left(u *ue) {
 	} else {
 		e.counters[HandoversOut]++
 	}
+	if u.departure == nil {
+		e.searchIfRenamed(u)
+	}
 	e.unsetPhone(u)
 	u.departure = nil
 	e.leaveSource(u)

@@ -1,9 +1,7 @@
 package edge_test
 
 import (
-	"errors"
 	"fmt"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -31,23 +29,4 @@ func TestAUEWithLittleCreditIsRescued(t *testing.T) {
 		wrong = fmt.Errorf("it is told 5GMM #%d", little.MMCause)
 	}
 	known.Bug(t, 996, wrong)
-}
-
-func TestASilentUEIsToldOfItsDeletionThoughOneDatagramIsLost(t *testing.T) {
-	r := newRig(t, federation.Access{}, nil)
-	crowd := []*phone{r.served(r.a1), r.served(r.a1)}
-	r.wait(5 * second)
-	edge := r.Topology.Node(r.a.id).Address
-	var wrong error
-	for _, p := range crowd { // a beat falls within one of the two losses at most
-		r.Drop = func(_, to netip.AddrPort) bool { return to == edge }
-		r.change(p, admin.Change{Action: admin.Delete})
-		r.wait(30 * ms)
-		r.Drop = nil
-		r.wait(30*second + 80*ms)
-		if p.Registered() {
-			wrong = errors.New("30 s later it has not been told")
-		}
-	}
-	known.Bug(t, 1050, wrong)
 }

@@ -1,10 +1,12 @@
 package edge_test
 
 import (
+	"net/netip"
 	"testing"
 
 	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
+	"baton/internal/texts/text"
 )
 
 // Bug 997.
@@ -71,4 +73,48 @@ func TestABarThatIsLiftedAtOnceDismissesNobody(t *testing.T) {
 	r.wait(5 * second)
 	r.requireUnbroken(p)
 	r.ping(p)
+}
+
+// Bug 1050.
+func TestASilentUEIsToldOfItsDeletionThoughOneDatagramIsLost(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	crowd := []*phone{r.served(r.a1), r.served(r.a1)}
+	r.wait(5 * second)
+	edge := r.Topology.Node(r.a.id).Address
+	for _, p := range crowd { // a beat falls within one of the two losses at most
+		r.Drop = func(_, to netip.AddrPort) bool { return to == edge }
+		r.change(p, admin.Change{Action: admin.Delete})
+		r.wait(30 * ms)
+		r.Drop = nil
+		r.wait(30*second + 80*ms)
+		r.require(!p.Registered(), "30 s later it has not been told")
+	}
+}
+
+// Bug 1230.
+func TestATextPagesAUEWhoseIdleMoveKeepsFailing(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	sender, receiver := r.texter(r.a1), r.texter(r.a1)
+	r.sleep(receiver.phone)
+	r.b.kill()
+	r.announce(r.a, r.b, 0, 0, second)
+	r.wait(1500 * ms)
+	sender.SendText(receiver.number, "code", "", text.Terms{})
+	r.requireLetters(receiver, second, "code")
+}
+
+// Bug 1282.
+func TestAUEThatMissedItsSessionsReleaseIsPagedForAPacket(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.a1.deaf = true
+	r.change(p, admin.Change{Action: admin.SetBalance})
+	r.wait(second)
+	r.a1.deaf = false
+	r.a1.connect()
+	r.change(p, admin.Change{Action: admin.SetBalance, Bytes: 1 << 20})
+	r.wait(second)
+	r.require(p.Address.IsValid() && r.a.Status().Sessions == 0, "the UE and its edge agree")
+	r.sendDown(p, p.Address, false)
+	r.Await(15*second, "the UE has a new session", func() bool { return p.Sessions == 2 })
 }

@@ -123,7 +123,7 @@ func (e *Edge) steerDownlink(u *ue) {
 func (e *Edge) packetWaits(u *ue) {
 	switch {
 	case u.inHandover() && !u.mayBePaged():
-	case !u.session.exists():
+	case !u.session.exists() && (u.conn != nil || u.knowsNoSession):
 		e.discardWaiting(u)
 	case u.conn == nil:
 		e.pageInTurn(u)

@@ -65,6 +65,13 @@ func (e *Edge) searchFor(x *context) {
 	}
 }
 
+// searchIfRenamed takes a UE that another edge has rescued. If that one does not know the name which the UE has from this one, it cannot page it.
+func (e *Edge) searchIfRenamed(u *ue) {
+	if u.renamed {
+		e.searchFor(&u.context)
+	}
+}
+
 func (e *Edge) endSearch(name n2.TMSI) {
 	s := &e.search
 	u := s.byName[name]

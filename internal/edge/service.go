@@ -201,7 +201,7 @@ func (e *Edge) resume(u *ue) {
 		e.ended(u, session.CauseBarred)
 	case u.session.exists() && e.whyNotServed(u) != 0:
 		e.releaseSession(u, 0, e.whyNotServed(u))
-	case u.session.exists() && u.conn.teid == 0 && u.waiting:
+	case u.session.exists() && u.conn.secured && u.conn.teid == 0 && u.waiting:
 		e.activate(u, nil)
 	case u.tmsi != u.formerTMSI:
 		command := &nas.CfgUpdateCmd{CfgUpdateInd: &ie.CfgUpdateInd{ACK: true}, GUTI5G: e.network.guti(u.tmsi)}

@@ -63,6 +63,7 @@ func (e *Edge) compareSessions(u *ue, theirs *ie.PDUSessStatus) *ie.PDUSessStatu
 	if !theirs.PSI[u.session.id] {
 		e.dropSession(u)
 	}
+	u.knowsNoSession = !slices.Contains(theirs.PSI[:], true)
 	ours := &ie.PDUSessStatus{}
 	ours.PSI[u.session.id] = u.session.exists()
 	return ours
@@ -134,6 +135,7 @@ func (e *Edge) payload(u *ue, m *nas.ULNASTransport) {
 		}
 		e.releaseSession(u, transaction, ie.Cause5GSM_RegularDeactivation)
 	case *nas.PDUSessRelComplete:
+		u.knowsNoSession = true
 		if u.procedure == releasingSession {
 			e.finish(u)
 			e.resume(u)
@@ -375,7 +377,7 @@ func (e *Edge) dropSession(u *ue) {
 }
 
 func (e *Edge) eraseSession(u *ue) {
-	u.session = pduSession{}
+	u.session, u.knowsNoSession = pduSession{}, false
 	e.steer(u)
 	e.discardWaiting(u)
 }

@@ -188,9 +188,9 @@ func causeOf(err error) uint8 {
 	return sms.CauseCongestion
 }
 
-// isFreeForSMS is false in a handover, whose target goes on from the context.
+// isFreeForSMS is false in a handover, whose target goes on from the context. An idle UE is paged until it has been given up.
 func (u *ue) isFreeForSMS() bool {
-	return u.sms.allowed && u.hasPhone && u.registered && u.ending == nil && u.procedure == noProcedure && !u.inHandover()
+	return u.sms.allowed && u.hasPhone && u.registered && u.ending == nil && u.procedure == noProcedure && (!u.inHandover() || u.mayBePaged())
 }
 
 func (u *ue) hearsSMS() bool {

@@ -72,11 +72,14 @@ type ue struct {
 	noCredit    bool
 	barred      bool
 	barStandsAt mono.Time // see barSettles
-	waiting     bool      // the proxy keeps packets for it
+	// knowsNoSession says that the UE has shown that it has no PDU session. Until then it may have missed the release, and is paged for packets.
+	knowsNoSession bool
+	waiting        bool // the proxy keeps packets for it
 
 	registered bool
 	place      int  // in Edge.residents, if it is registered
 	gone       bool // the edge has forgotten it
+	renamed    bool // by this process
 	lastGNB    *gnb // where it is paged first
 
 	// A UE is in one procedure at a time, or in one handover.
@@ -313,7 +316,7 @@ func (e *Edge) rename(u *ue) {
 	for u.tmsi == 0 || u.tmsi == ^n2.TMSI(0) || e.byTMSI[u.tmsi] != nil {
 		u.tmsi = n2.TMSI(e.random())
 	}
-	e.byTMSI[u.tmsi] = []*ue{u}
+	e.byTMSI[u.tmsi], u.renamed = []*ue{u}, true
 	e.touch(u)
 }
 

@@ -75,7 +75,9 @@ func (p *phone) expectAnswer(within time.Duration) {
 	p.wake(p.probeAt)
 }
 
-func (e *env) idlePatience() time.Duration { return cmp.Or(e.cfg.KeepAlive, idlePatience) }
+func (e *env) idlePatience() time.Duration {
+	return cmp.Or(e.cfg.KeepAlive, e.monitor.heartbeat.idlePatience, idlePatience)
+}
 
 // Probe has a served phone ask its core for a word, unless it has had one in the last second.
 func (b *Beam) Probe(now mono.Time, i Index) { b.at(now, i).probe() }

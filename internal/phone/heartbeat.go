@@ -17,6 +17,10 @@ const (
 	// probesPerBeat paces those phones. It also bounds the probes that are unanswered, so a replica that answers beats and cannot yet
 	// serve sends no more phones than that searching.
 	probesPerBeat = 1024
+	// A loss between two beats goes unseen. So a silent phone also asks after leastIdlePatience, or after idlePerPhone for each phone
+	// of the Beam if that is longer.
+	leastIdlePatience = 20 * time.Second
+	idlePerPhone      = 4 * time.Millisecond
 )
 
 // heartbeat is that, for a whole Beam.
@@ -31,6 +35,8 @@ type heartbeat struct {
 	again    bool   // a replica has come back since the latest began
 	unswept  int    // the phones below this index have yet to be looked at
 	probed   []probed
+
+	idlePatience time.Duration
 }
 
 // pulse is one replica's part of a heartbeat.
@@ -61,6 +67,7 @@ func (h *heartbeat) run(b *Beam) mono.Time {
 	}
 	if b.now >= h.beatAt {
 		h.beatAt = b.now.Add(beatEvery)
+		h.idlePatience = min(max(time.Duration(len(b.phones)-len(b.free))*idlePerPhone, leastIdlePatience), idlePatience)
 		h.beat(&b.env)
 		h.sweep(b.phones)
 	}
