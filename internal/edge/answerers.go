@@ -30,9 +30,6 @@ func (e *Edge) RetainPaths(m proxy.Memory) {
 	e.answerers = answerers{m}
 	for _, g := range e.gnbs {
 		g.path.answers = e.answerers.entryOf(g) != nil
-		if g.path.answers { // perhaps only to a G-PDU
-			g.path.straysUpTo = 1
-		}
 	}
 }
 

@@ -26,9 +26,7 @@ const (
 	missesWithoutN2 = 2
 	// After missesOfTheDead, which no association outlasts, its answers are no longer waited for.
 	missesOfTheDead = 100
-	// strayRounds is how many requests have a G-PDU after an Echo Request that was not answered.
-	strayRounds = 10
-	// strayTEIDs is the upper half of such a G-PDU's TEID. The lower is the request's number.
+	// strayTEIDs is the upper half of the empty G-PDU's TEID. The lower is the request's number.
 	strayTEIDs = 0xfffe
 )
 
@@ -38,13 +36,13 @@ type path struct {
 	answered, heardUplink, used bool // since the last look
 
 	answers    bool // it has ever answered
+	echoes     bool // it has answered an Echo Request
 	down       bool
 	misses     int
 	usedIn     uint64 // the round of the last packet
 	answeredIn uint64 // the latest round whose request was answered
 	lookedIn   uint64 // the latest that had ended by the last look
 	deafUpTo   uint64 // the edge's own socket may have dropped the answers up to this round
-	straysUpTo uint64 // the requests up to this round have a G-PDU
 	timer      timer
 	prover     timer // runs from a round's first packet until its request
 }
@@ -58,7 +56,11 @@ func (e *Edge) usePath(g *gnb) {
 	if !p.used && !p.timer.runs() {
 		e.watchPath(g)
 	}
-	p.used, p.usedIn = true, p.Asked+1
+	p.used = true
+	if !p.owes() && p.answeredIn < p.Asked { // a gNB may open its socket only for its first tunnel
+		e.echo(g)
+	}
+	p.usedIn = p.Asked + 1
 	if !p.prover.runs() {
 		e.after(&p.prover, proveAfter, func() { e.echo(g) })
 	}
@@ -79,10 +81,7 @@ func (e *Edge) lookAtPath(g *gnb) {
 	if missed {
 		p.misses++
 	}
-	if !p.answered {
-		p.straysUpTo = p.Asked + strayRounds
-	}
-	if !p.answered || p.owes() {
+	if missed || p.owes() {
 		e.echo(g)
 	}
 	switch {
@@ -107,39 +106,42 @@ func (e *Edge) echo(g *gnb) {
 	p.Asked++
 	e.sendN3(g.tunnel, gtpu.AppendEchoRequest(e.datagram[:0], uint16(p.Asked)))
 	stray := n2.Tunnel{Addr: g.tunnel.Addr(), TEID: strayTEIDs<<16 | n2.TEID(uint16(p.Asked))}
-	if p.Asked <= p.straysUpTo && e.byDownlink[stray] == nil {
+	ignoresEcho := p.Asked > 1 && !p.echoes && (p.used || p.owes()) || p.down && p.misses > 2*missesAllowed
+	if ignoresEcho && e.byDownlink[stray] == nil {
 		e.sendN3(g.tunnel, gtpu.AppendDownlink(e.datagram[:0], uint32(stray.TEID), uint8(n2.DataFlow), nil))
 	}
 }
 
-// echoed takes the answer to a request, and reports whether that is its first and no later request has been answered.
-func (e *Edge) echoed(g *gnb, sequence uint16) (first bool) {
+// echoed takes an Echo Response.
+func (e *Edge) echoed(g *gnb, sequence uint16) {
+	g.path.echoes = true
+	e.takeAnswer(g, sequence)
+}
+
+// strayRefused takes an Error Indication for a tunnel that no UE has, which may be the answer to a request.
+func (e *Edge) strayRefused(g *gnb, teid n2.TEID) {
+	if teid>>16 == strayTEIDs && uint16(teid) != uint16(g.path.answeredIn) {
+		g.path.echoes = false // or that answer would have come first
+		e.takeAnswer(g, uint16(teid))
+	}
+}
+
+func (e *Edge) takeAnswer(g *gnb, sequence uint16) {
 	p := &g.path
 	if !p.answers {
 		e.answerers.forget(g)
 		e.answerers.note(g)
 	}
 	p.answers, p.answered = true, true
-	later := uint64(uint16(p.Asked) - sequence)
-	first = later < p.Asked-p.answeredIn
-	if first {
+	if later := uint64(uint16(p.Asked) - sequence); later < p.Asked-p.answeredIn {
 		e.settlePath(p, p.Asked-later)
 	}
 	e.trustPath(g)
-	return first
-}
-
-// strayRefused takes an Error Indication for a tunnel that no UE has, which may be the answer to a request.
-func (e *Edge) strayRefused(g *gnb, teid n2.TEID) {
-	if teid>>16 == strayTEIDs && e.echoed(g, uint16(teid)) {
-		g.path.straysUpTo = g.path.Asked + strayRounds
-	}
 }
 
 // settlePath follows the answer that ends a round. If a request before it was lost, so may have been the packets on either side of that.
 func (e *Edge) settlePath(p *path, round uint64) {
 	if round-1 > max(p.answeredIn, p.deafUpTo) {
-		p.straysUpTo = p.Asked + strayRounds
 		e.writeOff(p, round)
 	}
 	p.answeredIn, p.Settled = round, max(p.Settled, round)
@@ -174,12 +176,12 @@ func (e *Edge) leaveGNB(u *ue) {
 func (e *Edge) probePath(g *gnb) {
 	p := &g.path
 	if !e.answerers.has(g) { // another gNB may have been in its place
+		p.echoes = false
 		e.writeOff(p, p.Asked+1)
 		e.answerers.forget(g)
 	}
 	p.answers = e.answerers.has(g)
 	e.echo(g)
-	e.watchPath(g)
 	if !p.answers {
 		e.trustPath(g)
 	}

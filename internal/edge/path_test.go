@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"baton/internal/base/known"
 	"baton/internal/base/udp"
@@ -194,4 +195,20 @@ func TestNobodyPaysForWhatAKilledEdgeHadYetToSend(t *testing.T) {
 	bills := r.finalBills()
 	r.require(len(p.down.heard) == 3 && bills[p.IMSI] == [2]uint64{3 * packet, 3 * packet}, "the UE has heard %d packets, and is billed %v", len(p.down.heard), bills[p.IMSI])
 	r.require(bills[sender.IMSI] == [2]uint64{packet, packet}, "their sender is billed %v", bills[sender.IMSI])
+}
+
+// Bug 1283.
+func TestAGNBThatOpensItsSocketLateIsBilledForAllAndSentNoEmptyPacket(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.a1.dead = true
+	r.replace(r.a1)
+	r.a1.dead = false
+	late, sound := r.served(r.a1), r.served(r.a2)
+	for pause := range 30 {
+		r.ping(late)
+		r.ping(sound)
+		r.wait(time.Duration(pause) * 7 * ms)
+	}
+	r.requireExactBills()
+	r.require(r.a2.emptyPackets == 0, "a gNB that answers Echo is sent %d empty packets", r.a2.emptyPackets)
 }

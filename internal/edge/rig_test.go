@@ -101,6 +101,8 @@ type cell struct {
 	mute    bool                // nor a G-PDU for no tunnel
 	wakesAt mono.Time           // until then its N3 waits unread
 	hearsAt mono.Time           // until then its N2 does
+
+	emptyPackets int // that it has been sent
 }
 
 // phone is a UE, and what has passed between it and the data network.
@@ -314,6 +316,9 @@ func (r *rig) carry(from, to netip.Addr, datagram []byte) {
 		}
 		r.require(r.cells[to] != nil, "a datagram goes to %v, which is no gNB", to)
 		m, _ := gtpu.Parse(datagram)
+		if m.Type == gtpu.GPDU && len(m.Payload) == 0 {
+			r.cells[to].emptyPackets++
+		}
 		switch c := r.cells[to]; {
 		case c.dead, c.noEcho && m.Type == gtpu.EchoRequest, c.mute && m.Type != gtpu.EndMarker && len(m.Payload) == 0:
 		case r.Now() < c.wakesAt:
