@@ -45,8 +45,6 @@ type GNB struct {
 	Retains bool
 	// EndsUnanswered has it give up, when it has set up again, what it had asked on its last association. One that dials always does.
 	EndsUnanswered bool
-	// Restarted says that an earlier life has used its UE IDs, so a message about one of those may name a context of this life.
-	Restarted bool
 	// Full has it refuse handovers and voice flows.
 	Full bool
 	// NoSessions has it refuse the resources of every session.
@@ -68,8 +66,9 @@ type GNB struct {
 	network    *Network
 	n3         netip.Addr
 	link       Link
-	retained   bool // its last NG Setup said so
-	overloaded bool // its edge is
+	retained   bool  // its last NG Setup said so
+	overloaded bool  // its edge is
+	usedBefore int64 // the highest ID of an earlier life
 	lastID     int64
 	spare      []*transit
 	rrcs       map[int64]*rrc // by RAN UE NGAP ID
@@ -90,6 +89,9 @@ func (n *Network) NewGNB(id uint32, n3 netip.Addr, link Link) *GNB {
 		byAMFID: map[int64]*rrc{}, byUplink: map[tunnel]*rrc{},
 	}
 }
+
+// Succeed makes a new gNB the next life of another. A message about one of that one's UEs may name an ID that is in use again.
+func (g *GNB) Succeed(last *GNB) { g.usedBefore = max(last.usedBefore, last.lastID) }
 
 // Connections returns how many UE contexts the gNB has.
 func (g *GNB) Connections() int { return len(g.rrcs) }
@@ -237,7 +239,7 @@ func (g *GNB) about(amf *ie.AMFUENGAPID, ran *ie.RANUENGAPID, f func(*rrc)) {
 	switch {
 	case r == nil:
 		g.Send(&ngap.ErrorIndication{AMFUENGAPID: amf, RANUENGAPID: ran, Cause: radioCause(ie.CauseRadioNetworkPresentUnknownLocalUENGAPID)})
-	case r.amf != nil && r.amf.Value != amf.Value && g.Restarted:
+	case r.amf != nil && r.amf.Value != amf.Value && ran.Value <= g.usedBefore:
 		r.drop()
 		g.Send(&ngap.ErrorIndication{AMFUENGAPID: amf, RANUENGAPID: ran, Cause: radioCause(ie.CauseRadioNetworkPresentInconsistentRemoteUENGAPID)})
 	case r.amf != nil && r.amf.Value != amf.Value:

@@ -42,6 +42,7 @@ type tally struct {
 
 // delivery is a packet that its last receiver took.
 type delivery struct {
+	packet   int // its number
 	at       time.Duration
 	bytes    uint64
 	receiver *counter
@@ -60,7 +61,6 @@ type counter struct {
 	lostAt   time.Duration // when it was switched off or died, or zero
 	unbilled time.Duration // how much of its traffic may be lost with it
 	fences   map[origin]session.Epoch
-	site     *site // if it is a UE at a whole edge
 }
 
 // origin is a subscriber on one address.
@@ -149,7 +149,7 @@ func (b *books) balance(credit session.Version) *balance {
 
 // noteTaken books a packet to its sender and its receiver, either of which may be the far end.
 func (w *world) noteTaken(p *packet, by *subscriber, c *counter) {
-	d := delivery{at: w.now, bytes: uint64(p.bytes), receiver: c, by: by}
+	d := delivery{packet: p.number, at: w.now, bytes: uint64(p.bytes), receiver: c, by: by}
 	if by != nil {
 		by.down.take(d)
 		if c == by.handset.counter {

@@ -310,7 +310,7 @@ func (w *world) strand(to *subscriber, c *counter, ip []byte) {
 	w.mark("a packet is sent to a gNB that the UE has left")
 	p := w.packetIn(ip)
 	w.log("%v is sent by %s to a gNB that the UE has left", p, c.name)
-	to.down.take(delivery{at: w.now, bytes: uint64(p.bytes), receiver: c, by: to})
+	to.down.take(delivery{packet: p.number, at: w.now, bytes: uint64(p.bytes), receiver: c, by: to})
 	if p.takenBy != nil || p.stranded {
 		w.countedTwice(p)
 	} else if p.from != nil {

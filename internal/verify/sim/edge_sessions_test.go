@@ -50,11 +50,11 @@ func TestAUEWithLittleCreditKeepsItsSessionThoughItsSourceMissesTheRejection(t *
 func TestAUEThatIsRefusedASessionLearnsOfATopUpThatItsEdgeMissed(t *testing.T) {
 	stage(t, "for longer than the core repeats it", 2, withWholeEdges(), func(s scene) {
 		a := s.registered(planeA)
+		a.handset.radio.(*nrUE).patient = true
 		s.edit(a, admin.Change{Action: admin.SetBalance})
 		s.run(2 * second)
 		heal := s.afflict([]*link{&a.holder.down}, trouble{cuts: 1})
 		s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 1 << 30})
-		a.handset.radio.(*nrUE).switchOnAt, a.handset.radio.(*nrUE).patient = never, true
 		s.run(12 * second)
 		heal()
 		s.within(25*second, "it has a session", func() bool { return a.handset.served })

@@ -133,8 +133,11 @@ func connectionOf(m n2.Message) (ids n2.IDs) {
 
 // N3 implements edge.Output.
 func (s *site) N3(to netip.AddrPort, datagram []byte) {
-	if m, _ := gtpu.Parse(datagram); m.Type == gtpu.EchoRequest {
-		s.w.towerAt(to.Addr()).noteRequest(m.Sequence)
+	m, _ := gtpu.Parse(datagram)
+	if t, p := s.w.towerAt(to.Addr()), s.w.packetIn(m.Payload); m.Type == gtpu.EchoRequest {
+		t.noteRequest(m.Sequence)
+	} else if t != nil && p != nil {
+		p.sentTo = append(p.sentTo, t)
 	}
 	s.w.carryOnN3(s.n3, to.Addr(), slices.Clone(datagram))
 }
@@ -158,7 +161,6 @@ func (s *site) copyOf(ue proxy.UE) (*subscriber, *ueCopy) {
 	sub := s.w.byIMSI[imsi]
 	if sub != nil && s.copies[ue] == nil {
 		c := &ueCopy{counter: newCounter(fmt.Sprintf("%v at edge %v as %x", imsi, s.id, ue), s.w.unbilledPerPhone)}
-		c.counter.site = s
 		s.copies[ue], s.counted = c, append(s.counted, c.counter)
 	}
 	return sub, s.copies[ue]

@@ -95,7 +95,7 @@ func (t *tower) boot() {
 	t.gnb, t.off = w.radios.NewGNB(t.listed.ID, t.listed.Address, link), false
 	link.life, t.gnb.EndsUnanswered = t.gnb, w.layout.troubledGNBs
 	if last != nil {
-		t.gnb.Restarted = true
+		t.gnb.Succeed(last)
 		t.gnb.Forwards, t.gnb.Direct, t.gnb.Retains = last.Forwards, last.Direct, last.Retains
 	}
 }
@@ -177,7 +177,7 @@ func (w *world) unproven(of *tally) (bytes uint64) {
 		return 0
 	}
 	for _, d := range of.deliveries {
-		if s := d.receiver.site; s != nil && slices.ContainsFunc(s.towers, func(t *tower) bool { return t.doubts(d.at) }) {
+		if slices.ContainsFunc(w.packets[d.packet].sentTo, func(t *tower) bool { return t.doubts(d.at) }) {
 			bytes += d.bytes
 		}
 	}

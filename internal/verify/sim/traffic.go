@@ -36,8 +36,9 @@ type packet struct {
 	copies     int           // that its addressee took
 	takenBy    *counter
 	countedFor *subscriber // by the last whole edge that sent it on N3
-	stranded   bool        // an edge has sent it to a gNB that its UE had left, and nobody has taken it since
-	excessive  bool        // a gateway may clear its mark
+	sentTo     []*tower
+	stranded   bool // an edge has sent it to a gNB that its UE had left, and nobody has taken it since
+	excessive  bool // a gateway may clear its mark
 }
 
 func (p *packet) String() string {
