@@ -37,3 +37,6 @@ func (e *Edge) Holds() string {
 	}
 	return fmt.Sprint("connections, tunnels, downlinks, phones, TMSIs, timers, dormants, their names, fetches, registering, registered and connected UEs, sessions and applicants: ", counts)
 }
+
+// Timers counts all that run.
+func (e *Edge) Timers() int { return len(e.timers) }

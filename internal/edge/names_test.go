@@ -3,6 +3,7 @@ package edge_test
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
@@ -117,4 +118,16 @@ func TestAUEThatMissedItsSessionsReleaseIsPagedForAPacket(t *testing.T) {
 	r.require(p.Address.IsValid() && r.a.Status().Sessions == 0, "the UE and its edge agree")
 	r.sendDown(p, p.Address, false)
 	r.Await(15*second, "the UE has a new session", func() bool { return p.Sessions == 2 })
+}
+
+func TestTheSearchForAUEEnds(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.sleep(p)
+	p.LosePower()
+	r.change(p, admin.Change{Action: admin.Delete})
+	r.wait(time.Minute)
+	r.require(len(r.a.AppendNames(nil)) > 0, "it is not searched for")
+	r.wait(70 * time.Minute)
+	r.require(len(r.a.AppendNames(nil)) == 0 && r.a.Timers() == 0, "it still is")
 }

@@ -87,6 +87,7 @@ type challenges struct {
 	unlogged  map[attempt]*challenge // a later one does not displace it: its phone may be the one that is still there
 	bySession map[session.ID]*challenge
 	borrowers map[Row]*challenge // each stand-in's latest to have been answered
+	answered  map[Row]session.ID // each subscriber's latest to have been answered
 	expiring  []*challenge       // oldest first
 	vectors   []*challenge       // likewise
 	contests  contests
@@ -95,7 +96,7 @@ type challenges struct {
 func newChallenges() challenges {
 	return challenges{
 		unlogged: map[attempt]*challenge{}, toPhone: map[asker]*challenge{}, toAMF: map[Row]*challenge{}, bySession: map[session.ID]*challenge{},
-		borrowers: map[Row]*challenge{}, contests: contests{byRow: map[Row]contest{}},
+		borrowers: map[Row]*challenge{}, answered: map[Row]session.ID{}, contests: contests{byRow: map[Row]contest{}},
 	}
 }
 
@@ -112,6 +113,9 @@ func (cs *challenges) expire(now mono.Time, phones Phones) {
 		}
 		if cs.borrowers[c.row] == c {
 			delete(cs.borrowers, c.row)
+		}
+		if cs.answered[c.row] == c.Session {
+			delete(cs.answered, c.row)
 		}
 		delete(cs.bySession, c.Session)
 		delete(cs.unlogged, attempt{c.row, c.caller.Transaction})
@@ -160,8 +164,9 @@ func (l *Leader) Attach(now mono.Time, a *Attach) {
 	if repeat {
 		last.caller = a.Caller
 	}
+	outrun := last.sqn != 0 && last.Session < l.challenges.answered[row] // that attach would displace this one, though it is the earlier
 	switch {
-	case repeat || last.unanswered >= maxUnanswered && refused == 0:
+	case repeat || last.unanswered >= maxUnanswered && refused == 0 && !outrun:
 		if last.sqn != 0 {
 			l.phones.Challenge(&a.Caller, last.Challenge)
 		}
@@ -229,6 +234,7 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 		l.challenges.contests.note(c.at, c.row, sub.latest)
 	}
 	c.unanswered = 0
+	l.challenges.answered[c.row] = max(l.challenges.answered[c.row], id)
 	a := &Authenticated{Keys: c.keys, SessionRequest: SessionRequest{
 		Row: c.row, ID: id, Shard: at.Shard, Whereabouts: at.Whereabouts, Attach: true, Root: c.kamf.Fresh(transaction), TicketKey: l.random16(),
 	}}

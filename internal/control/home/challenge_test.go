@@ -138,3 +138,15 @@ func TestANewLeaderRefusesNoAttachThatTheLastOneGranted(t *testing.T) {
 	f.require(repeat(unanswered, source) == session.CauseChallengeExpired, "the phone is left to wait for a session that was not granted")
 	f.require(len(f.proposed) == 0, "an unchecked response has proposed %v", f.proposed)
 }
+
+// Bug 1284.
+func TestNoChallengeIsRepeatedBehindALaterOneThatWasAnswered(t *testing.T) {
+	f := newFixture(t)
+	for range maxUnanswered {
+		f.challenge(Attach{Caller: Caller{Edge: sourceEdge}})
+	}
+	earlier := f.challenge(Attach{Caller: Caller{Edge: targetEdge}})
+	f.leader.Respond(earlier.Session, 0, f.answer(earlier, 0).RESStar, nil, Place{Shard: target})
+	later := f.challenge(Attach{Caller: Caller{Edge: sourceEdge}})
+	f.require(later.Session > earlier.Session, "the later attach gets the earlier session")
+}
