@@ -605,7 +605,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1041 | [Second legs and messages overfilled links that had room for their calls](bug-1041-second-legs-overfill-thin-links.md) | Fixed, but for 1043 | `TestLegOneReturnsToARestedAlternateByDegrees` |
 | 1042 | [Second legs came back late, or by the first leg's feeder](bug-1042-second-legs-come-back-late.md) | Fixed, but for 1043 | `TestADirectLinkOnTrialTakesNoLegOffItsRoute` |
 | 1043 | [A thin link still overflows before it is measured (open)](bug-1043-thin-links-still-overflow.md) | **Open** | `TestAStormOntoThinLinksHurtsNoSettledCall` |
-| 1050 | [One lost datagram hides a session's end from a silent UE](bug-1050-one-lost-datagram-hides-a-sessions-end.md) | **Open** | `TestASilentUEIsToldOfItsDeletionThoughOneDatagramIsLost` |
+| 1050 | [One lost datagram hides a session's end from a silent UE](bug-1050-one-lost-datagram-hides-a-sessions-end.md) | Fixed | `TestASilentUEIsToldOfItsDeletionThoughOneDatagramIsLost` |
 | 1051 | [A registration hung when its home's leader died](bug-1051-a-second-challenge-was-ignored.md) | Fixed | `TestARegistrationOutlivesTheLeaderThatGaveItsKeys` |
 | 1060 | [A history by address ignored a home that did not answer](bug-1060-history-by-address-ignores-a-silent-home.md) | Fixed | `TestAHistoryByAddressIsRefusedWhileAHomeIsSilent` |
 | 1061 | [Histories shed events with no gap named](bug-1061-shed-events-leave-no-gap.md) | Fixed | `TestAFullQueueOfSightingsSaysWhatTimeItLacks`, `TestASubscriberWithTooManySightingsGetsAGap`, `TestEveryReaderGetsWordOfShedEvents`, `TestTheTimeOfShedEventsIsAGap` |
@@ -651,7 +651,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1224 | [After a restore onto more homes, barred roamers were served](bug-1224-a-stray-roamer-was-doubled.md) | Fixed | `TestARoamerAtAnotherHomeIsNotDoubledWhileThatIsSilent` |
 | 1225 | [An emergency caller who only listened lost the centre at a handover](bug-1225-a-listener-lost-its-detour-at-a-handover.md) | Fixed | `TestACallerWhoOnlyListensIsFollowedOnItsDetour` |
 | 1226 | [A bar that had been lifted dismissed a UE](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestABarThatIsLiftedAtOnceDismissesNobody` |
-| 1227 | [An idle UE was never told of an end that came during a cut of N2](bug-1227-untold-ues.md) | Fixed | `TestAnIdleUELearnsOfItsEndAfterACutOfN2` |
+| 1227, 1228 | [An idle UE was never told of an end that came during a cut of N2](bug-1227-untold-ues.md) | Fixed | `TestAnIdleUELearnsOfItsEndAfterACutOfN2` |
+| 1230 | [A failing idle move held texts back](bug-1230-a-failing-move-held-texts.md) | Fixed | `TestATextPagesAUEWhoseIdleMoveKeepsFailing` |
 | 1231 | [After the SMPP server's restart, a repeated window spliced every later text](bug-1231-restarted-smpp-server-splices.md) | Fixed | `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat` |
 | 1232 | [A repeated window spliced texts](bug-1232-repeated-window-from-a-template.md) | Fixed | `TestAWindowOfTextsFromOneTemplateIsRepeated` |
 | 1240 | [A partner's token read another network's subscriber](bug-1240-a-partner-read-another-networks-subscriber.md) | Fixed | `TestAPartnerFindsNoOtherNetworksSubscriberByItsNumber` |
@@ -674,6 +675,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1275 | [Saved texts are dropped with their sender](bug-1275-texts-lost-with-their-sender.md) | **Open** | `TestASavedTextOutlivesItsSender` |
 | 1280 | [An edge that had been paused sent its whole backlog](bug-1280-a-paused-edge-sent-its-backlog.md) | Fixed | `TestALoopThatHasBeenPausedDropsWhatHasWaited` |
 | 1281 | [An ended copy of a UE took the live one's place](bug-1281-an-ended-copy-took-a-ues-place.md) | Fixed | `TestARestartKeepsAUEBesideAnEndedCopyOfIt` |
+| 1282 | [What the simulation of troubled gNBs found](bug-1282-what-troubled-gnbs-found.md) | Fixed | `TestAUEThatMissedItsSessionsReleaseIsPagedForAPacket` |
+| 1283 | [A gNB's first packets went unbilled](bug-1283-a-first-round-went-unbilled.md) | Fixed | `TestAGNBThatOpensItsSocketLateIsBilledForAllAndSentNoEmptyPacket` |
+| 1284 | [A UE's earlier attach displaced its later one](bug-1284-a-repeated-challenge-lost-its-place.md) | Fixed | `TestNoChallengeIsRepeatedBehindALaterOneThatWasAnswered` |
 | 1290 | [A detour's packet that found no room ended its node](bug-1146-a-plane-takes-over-a-detour.md) | Fixed | `TestADetoursPacketThatFindsNoRoomIsOnlyLost` |
 | 1291 | [The next holder of an IMSI got the last one's address](bug-1291-what-the-next-holder-still-got.md) | Fixed | `TestTheNextHoldersOfANameGetNothingOfTheLast` |
 | 1292 | [`who-had` and `emergencies` marked no earlier holder](bug-1291-what-the-next-holder-still-got.md) | Fixed | `TestTheNextHoldersOfANameGetNothingOfTheLast` |
