@@ -13,8 +13,8 @@
 | Each renewal of a lease bears the home's time | A third more bytes in most of what an idle plane sends |
 | **A leader asks each home for its time every 10 s, and logs any difference** | Chosen |
 
-**Fix.** The leader keeps the home's time against its monotonic clock, and compares at the head of each log entry. So a step of its own clocks misdates nothing. Counts, records and texts are dated by their home's clock once the two differ by over 2 s.
-`spec/skews.pml` is the model: 218,377 states, and each of its four rules is needed.
+**Fix.** The leader keeps the home's time against its monotonic clock, and compares at the head of each log entry. So a step of its own clocks misdates nothing, once it has had an answer. [Bug 1330](bug-1330-a-skew-outlived-its-clocks.md) was in the time before that. Counts, records and texts are dated by their home's clock once the two differ by over 2 s.
+`spec/skews.pml` is the model.
 
 **Cost.** Two small messages for each home in 10 s, from level 5. A home whose own clocks are mostly wrong now misdates all its subscribers' records, where a plane with right clocks had dated some rightly. They are charged to the month and bundles that the home shows.
 

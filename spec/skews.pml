@@ -3,26 +3,27 @@
  * The home's clock reads the true time. The shard's may step at any moment, and its leader may change. */
 #include "check.h"
 
-bit dated_rightly;
+bit dated_rightly, no_worse;
 
 #define R_PROMPT     1 /* breaks dated_rightly: a leader ignores an answer that was long on its way */
 #define R_MONOTONIC  2 /* breaks dated_rightly: it keeps the home's time against its monotonic clock, and not as a difference */
 #define R_EACH_ENTRY 3 /* breaks dated_rightly: it compares the clocks at the head of each entry, and not only at an answer */
 #define R_AT_SAVE    4 /* breaks dated_rightly: a draft is dated as it is logged, and not as it is passed on */
+#define R_RUN_ON     5 /* breaks no_worse: a leader with no answer keeps a skew only if the clock has run on from the last entry */
 
 #define END 7
-#define STEP 4      /* of a wrong clock, either way */
+#define STEP 20     /* of a wrong clock, either way */
 #define PATIENCE 1  /* for an answer */
 #define TOLERANCE 1
 
-short now, error, askedAt, told, heard, skew, draft, draftAt, events;
+short now, error, askedAt, told, heard, skew, draft, draftAt, lastWall, events;
 bit asked, answered, knows, drafted;
 
 #define WALL (now + error)
 #define HOMES (KEPT(R_MONOTONIC) -> now + heard : WALL + heard)
 #define NEAR(a, b, by) ((a) - (b) <= by && (b) - (a) <= by)
 
-inline compare() { when(!NEAR(WALL + skew, HOMES, TOLERANCE), skew = HOMES - WALL) }
+inline compare() { when(!NEAR(WALL + skew, HOMES, TOLERANCE), skew = HOMES - WALL); lastWall = WALL }
 
 init {
 	do
@@ -32,10 +33,16 @@ init {
 	:: d_step { asked && !answered -> answered = 1; told = now }
 	:: d_step {
 		answered ->
-		when(now - askedAt <= PATIENCE || !KEPT(R_PROMPT), knows = 1; heard = told - (KEPT(R_MONOTONIC) -> now : WALL); compare());
+		when(now - askedAt <= PATIENCE || !KEPT(R_PROMPT), knows = 1; heard = told - (KEPT(R_MONOTONIC) -> now : WALL); when(!KEPT(R_EACH_ENTRY), compare()));
 		asked = 0; answered = 0; askedAt = 0; told = 0
 	}
-	/* Nothing is promised of what a new leader logs before its first answer. */
+	/* Before a leader's first answer, a date must be right or else be its own clock's. */
+	:: d_step {
+		!knows && !drafted ->
+		when(KEPT(R_RUN_ON) && !NEAR(WALL, lastWall, PATIENCE), skew = 0);
+		lastWall = WALL;
+		promise(no_worse, skew == 0 || NEAR(WALL + skew, now, (PATIENCE + TOLERANCE)))
+	}
 	:: d_step {
 		knows && !drafted ->
 		when(KEPT(R_EACH_ENTRY), compare());
@@ -43,6 +50,7 @@ init {
 	}
 	:: d_step {
 		drafted ->
+		when(knows && KEPT(R_EACH_ENTRY), compare());
 		when(!KEPT(R_AT_SAVE), draft = draft + skew);
 		promise(dated_rightly, NEAR(draft, draftAt, (PATIENCE + TOLERANCE)));
 		drafted = 0; draft = 0; draftAt = 0

@@ -19,6 +19,8 @@ const (
 	timePatience = 1500 * time.Millisecond
 	// Dates that are within skewToleranceMs of a home's are left as they are.
 	skewToleranceMs = 2000
+	// A shard's clocks have not stepped since its last entry if they are at most runOnMs past that. One that carries traffic logs every second, but for an election.
+	runOnMs = 10_000
 )
 
 // askTime asks a home's leader for its agreed time.
@@ -46,7 +48,7 @@ func (m *homeTime) Code(c *wire.Codec) {
 // homeClock is what a leader knows of one home's time.
 type homeClock struct {
 	askAt  mono.Time
-	readAt mono.Time // when it read unixMs; zero until the first answer
+	readAt mono.Time // when it read unixMs; zero until it has an answer, or has had to guess
 	unixMs int64
 }
 
@@ -57,19 +59,23 @@ func (l *lead) askTimes() {
 		if s.now < clock.askAt || home == s.cfg.Self.Shard() || s.level() < level.V5 || !s.leases.Recent(s.now, home) {
 			continue
 		}
-		if l.clocks == nil {
-			l.clocks = map[session.ShardID]homeClock{}
-		}
 		clock.askAt = s.now.Add(timePatience)
-		l.clocks[home] = clock
+		l.setClock(home, clock)
 		s.post.ToLeader(home, &askTime{l.term, s.now})
 	}
 }
 
+func (l *lead) setClock(home session.ShardID, clock homeClock) {
+	if l.clocks == nil {
+		l.clocks = map[session.ShardID]homeClock{}
+	}
+	l.clocks[home] = clock
+}
+
 func (l *lead) takeTime(home session.ShardID, m *homeTime) {
-	clock, asked := l.clocks[home]
+	_, asked := l.clocks[home]
 	took := l.s.now.Sub(m.askedAt)
-	if asked && m.term == l.term && m.askedAt > clock.readAt && took >= 0 && took <= timePatience {
+	if asked && m.term == l.term && took >= 0 && took <= timePatience {
 		l.clocks[home] = homeClock{askAt: l.s.now.Add(askTimeEvery), readAt: m.askedAt.Add(took / 2), unixMs: m.unixMs}
 	}
 }
@@ -81,13 +87,20 @@ func (l *lead) logSkews() {
 	own.follow(agreedUnixMs)
 	for _, home := range s.cfg.Topology.Homes {
 		clock := l.clocks[home]
-		if clock.readAt == 0 {
+		aheadMs, differs := s.machine.serving.Skew(home)
+		if clock.readAt == 0 && !differs {
 			continue
+		}
+		if clock.readAt == 0 { // an earlier leader's skew holds only for the clocks that it was measured on
+			clock.readAt, clock.unixMs = s.now, agreedUnixMs
+			if sinceMs := agreedUnixMs - s.machine.agreedUnixMs; sinceMs >= -skewToleranceMs && sinceMs <= runOnMs {
+				clock.unixMs += aheadMs
+			}
+			l.setClock(home, clock)
 		}
 		homeUnixMs := clock.unixMs + s.now.Sub(clock.readAt).Milliseconds()
 		near := func(unixMs int64) bool { return max(unixMs-homeUnixMs, homeUnixMs-unixMs) <= skewToleranceMs }
 		agrees := near(own.unixMs) && near(agreedUnixMs)
-		aheadMs, differs := s.machine.serving.Skew(home)
 		if differs && !near(agreedUnixMs+aheadMs) || !differs && !agrees {
 			l.add(&serving.SetSkew{Home: home, AheadMs: homeUnixMs - agreedUnixMs, Agrees: agrees}, false)
 		}

@@ -15,10 +15,6 @@ func TestUsageIsDatedByItsHomesClockWhateverItsCoresReads(t *testing.T) {
 	const day, bundle, each = 24 * time.Hour, 100_000, 1000
 	w := newWorld(t, 1, oneOnGround, oneInOrbit)
 	a := &absence{world: w, home: w.nodes[0], other: w.nodes[1]}
-	setClock := func(m *member, ahead time.Duration) {
-		m.stepClock(ahead)
-		m.calendar = calendar.New(w.now, m.cfg.UnixMs(), 1)
-	}
 	setClock(a.home, 0)
 	setClock(a.other, -40*day)
 	w.run(askTimeEvery)
@@ -51,4 +47,36 @@ func TestUsageIsDatedByItsHomesClockWhateverItsCoresReads(t *testing.T) {
 	if left.Bytes() != bundle-bytes {
 		t.Errorf("after %d bytes, its bundle of %d has %d left", bytes, bundle, left.Bytes())
 	}
+}
+
+// Bug 1330.
+func TestALeaderWithNoAnswerKeepsASkewOnlyIfItsClocksHaveRunOn(t *testing.T) {
+	const wrong = 1000 * time.Hour
+	for _, c := range []struct{ before, after time.Duration }{{wrong, 0}, {-wrong, 0}, {wrong, wrong}, {-wrong, -wrong}} {
+		w := newWorld(t, 1, oneOnGround, oneInOrbit)
+		a := &absence{world: w, home: w.nodes[0], other: w.nodes[1]}
+		setClock(a.home, 0)
+		setClock(a.other, c.before)
+		w.run(askTimeEvery)
+		w.ask(a.home, a.home.id.Shard(), admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: numbered(0)}}})
+		x := a.attach(0, a.other)
+		w.lost = func(from, to session.NodeID) bool { return from != to }
+		setClock(a.other, c.after)
+		clear(a.other.lead.clocks) // as in a new term
+		carriedUnixMs := w.trueUnixMs()
+		a.submit(a.other, x, 1)
+		w.run(time.Second)
+		w.heal()
+		w.run(5 * time.Second)
+		records := a.home.machine.ledger.Read(0, 10).Records
+		if len(records) != 1 || time.UnixMilli(records[0].Usage.SavedUnixMs).Sub(time.UnixMilli(carriedUnixMs)).Abs() > time.Second {
+			t.Errorf("with %+v, what was carried at %d has the records %+v", c, carriedUnixMs, records)
+		}
+	}
+}
+
+// setClock is startClock for a shard of one replica.
+func setClock(m *member, ahead time.Duration) {
+	m.stepClock(ahead)
+	m.calendar = calendar.New(m.w.now, m.cfg.UnixMs(), 1)
 }
