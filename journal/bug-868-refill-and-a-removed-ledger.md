@@ -12,6 +12,17 @@
 
 A store that is short of that end still gets all other records, and each round fails and names the missing ones, until `--take-over --force`. A store that begins later is given the end as its position.
 
-**What is left.** The records cannot be fetched again, and a removal below level 5 leaves no end.
+A removal below level 5 leaves no end.
 
 **Test.** `TestAStoreThatLosesRecordsOfARemovedLedgerIsToldUntilThatIsAccepted`.
+
+## The records themselves
+
+That fix named the records, and they were still gone. Now `apply --remove` first writes all that the ledger keeps to a file in the federation's directory, and does not go on if it cannot. A job that lacks some names that file.
+The operator adds them as after a restore, by `recordId`. A job could not read the file by itself, since it may run on another machine.
+
+**Cost.** A removal reads up to 512 MiB of records once more. That was not timed. The file has subscribers' usage in it, and only its owner can read it.
+
+**A lead that was wrong.** A model that read the first fix thought that `--take-over --refill` would name a removed ledger's records after a restore too. `Refound` builds a new layout, which lists no removed ledger. The test now plays that, with real processes.
+
+**Test.** `TestAHomeIsRetiredAndThenRemoved`.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"os/exec"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -69,6 +71,9 @@ func TestAHomeIsRetiredAndThenRemoved(t *testing.T) {
 	s.exported(bills)
 	s.ok("apply", "--wait", "1m", "--remove", "ground-1.1", retired)
 	s.says(0, "Nothing to change.", "apply", retired)
+	if copied := s.removedRecords(); strings.Count(copied, `"recordId":"ground-1.1_`) != 4 { // bug 868
+		t.Errorf("the copy of the removed ledger has %s", copied)
+	}
 	version := s.subscriber(s.imsi(0)).Version
 	s.setBalanceOnce(s.imsi(0)) // bug 883
 	if s.subscriber(s.imsi(0)).Version != version {
@@ -83,6 +88,18 @@ func TestAHomeIsRetiredAndThenRemoved(t *testing.T) {
 	next := s.successor(backup)
 	next.ok("restore", backup)
 	next.street(4).attach("plane-1")
+	next.ok("billing", "export", bills, "--take-over", "--refill") // it has no ledger of the removed home
+}
+
+// removedRecords returns the lines of the copy of the one ledger that has been removed.
+func (s *site) removedRecords() string {
+	paths, err := filepath.Glob(filepath.Join(s.dir, "removed-ledgers", "*"))
+	if err != nil || len(paths) != 1 {
+		s.t.Fatalf("the copies are %q: %v", paths, err)
+	}
+	lines, err := exec.CommandContext(s.t.Context(), "gzip", "-dc", paths[0]).Output()
+	must(s.t, err)
+	return string(lines)
 }
 
 // awaitSubmitted waits until billing has exactly so many of the records that phones submit.

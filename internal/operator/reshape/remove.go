@@ -10,6 +10,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/usage/charging"
 )
 
 // A ground shard is retired in two steps. First all service leaves it: its sessions, its subscribers and its addresses.
@@ -82,6 +83,11 @@ func (r *Reshaper) removeGrounds(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		path, err := charging.CopyLedger(ctx, r.Client, shard, r.Machine.Dir)
+		if err != nil {
+			return fmt.Errorf("copying the ledger of %s: %w", t.ShardName(shard), err)
+		}
+		r.Say("The records that %s kept are in %s, should billing lose any.", t.ShardName(shard), path)
 		without.EndLedger(shard, afterLastRecord(ledger))
 	}
 	without.RemoveClosed(going)
