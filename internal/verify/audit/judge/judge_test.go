@@ -402,10 +402,13 @@ func TestAFaultAllowsOnlyAMomentOfThePhonesOwnBytes(t *testing.T) {
 
 func TestOnlyAGreetingPastTheLimitOnStrangersIsFree(t *testing.T) {
 	for _, x := range []struct {
-		before, unbilled int64
-		allowed          bool
-	}{{1_000_000, 4096, true}, {1_000_000, 4097, false}, {900_000, 1, false}} {
+		before, unbilled  int64
+		answered, allowed bool
+	}{{1_000_000, 4096, false, true}, {1_000_000, 4097, false, false}, {900_000, 1, false, false}, {1_000_000, 1, true, false}} {
 		st := sound()
+		if x.answered {
+			st["answer"] = &record.Event{Kind: record.Uplink, Partner: 3, Since: 4 * s, At: 4 * s, Epoch: 2}
+		}
 		st["flood"] = &record.Event{Kind: record.Downlink, Partner: 2, Since: 5 * s, At: 10 * s, Epoch: 2, Bytes: x.before}
 		st["greeting"] = &record.Event{Kind: record.Downlink, Partner: 3, Since: 11 * s, At: 12 * s, Epoch: 2, Bytes: 5000}
 		st["bytes"].Down += x.before + 5000 - x.unbilled

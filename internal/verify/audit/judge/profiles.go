@@ -108,11 +108,8 @@ func (c *court) lastWord(l *life) {
 	if !wanted || profile.NoData || noAddress {
 		return
 	}
-	if l.Bytes > 0 && c.mayHaveCreditHeld(l, never) {
-		return
-	}
 	if l.Bytes > 0 { // what is left must be too little for a full-size packet each way, or else they must have passed
-		c.hold(CreditLasts, up && down || view.Balance < 2*session.MTU, place, "it has %d bytes left, and a full-size packet passed: up %v, down %v", view.Balance, up, down)
+		c.hold(CreditLasts, up && down || view.Balance-c.mostHeld(l, view.At) < 2*session.MTU, place, "it has %d bytes left, and a full-size packet passed: up %v, down %v", view.Balance, up, down)
 		return
 	}
 	c.hold(AllAnswer, up && down, place, "a full-size packet passed at the roll call: up %v, down %v", up, down)

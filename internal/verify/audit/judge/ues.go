@@ -119,12 +119,7 @@ func (c *court) mayBeSpent(l *life, at time.Duration) bool {
 			left -= e.Bytes
 		}
 	}
-	return l.Bytes > 0 && (left < 2*session.MTU || c.mayHaveCreditHeld(l, at))
-}
-
-// mayHaveCreditHeld reports whether a phone or its edge had lost its memory by some time. What was then open may be held for 10 minutes.
-func (c *court) mayHaveCreditHeld(l *life, at time.Duration) bool {
-	return len(l.restarts) > 0 && l.restarts[0].At <= at || l.Standard && slices.ContainsFunc(c.unaware(l), func(s span) bool { return s.from <= at })
+	return l.Bytes > 0 && left-c.mostHeld(l, at) < 2*session.MTU
 }
 
 // outlivedItsEdge reports whether a UE's context was out of reach during s, with no rescue due: its edge lost its memory,

@@ -124,3 +124,21 @@ func TestABarredUEsAddressIsItsOwnUntilItIsTold(t *testing.T) {
 		t.Error(v)
 	}
 }
+
+func TestALostMemoryExcusesOnlyTheCreditThatWasOpen(t *testing.T) {
+	const lost = "edge_lost b 1004 1005\n"
+	for _, x := range []struct {
+		balance int64
+		faults  string
+		broken  bool
+	}{{10_000, lost, false}, {100_000, lost, true}, {100_000, lost + "cut b 1004 1006\n", false}} {
+		st := soundUEs()
+		delete(st, "bar")
+		st["payer"].Bytes = x.balance
+		st.again("payer attached", 30*s)
+		st["x"] = &record.Event{Kind: record.Ended, Phone: 1, At: 65 * s, Registered: true}
+		if broken := slices.Contains(st.judge(t, x.faults).Broken(), SessionSurvives.ForUEs()); broken != x.broken {
+			t.Errorf("%+v: broken is %v", x, broken)
+		}
+	}
+}

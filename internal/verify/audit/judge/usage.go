@@ -107,7 +107,9 @@ func (c *court) direction(l *life, end *record.Event, kind record.Kind, billed i
 // greetings returns the most bytes of a phone's downlink that strangers' greetings can account for.
 // The first bytes of a stranger's session are free only if the phone has by then paid its limit.
 func (c *court) greetings(l *life, runs []*record.Event) (free int64) {
-	runs = slices.DeleteFunc(slices.Clone(runs), func(run *record.Event) bool { return run.Partner == l.Phone || run.Partner == l.Partner })
+	runs = slices.DeleteFunc(slices.Clone(runs), func(run *record.Event) bool {
+		return run.Partner == l.Phone || run.Partner == l.Partner || c.hadAnswered(l, run)
+	})
 	type stranger struct{ phone, session int }
 	taken := map[stranger]int64{}
 	for _, run := range runs {
@@ -120,6 +122,19 @@ func (c *court) greetings(l *life, runs []*record.Event) (free int64) {
 		}
 	}
 	return free
+}
+
+// hadAnswered reports whether a phone had sent to the sender of a run before it began, in the sessions that both still had at its end.
+func (c *court) hadAnswered(l *life, run *record.Event) bool {
+	var began time.Duration
+	for _, e := range slices.Concat(l.attaches, c.lives[run.Partner].attaches) {
+		if e.At <= run.At {
+			began = max(began, e.At)
+		}
+	}
+	return slices.ContainsFunc(l.events, func(e *record.Event) bool {
+		return e.Kind == record.Uplink && e.Partner == run.Partner && e.Since > began+overtaken && e.Since < run.Since
+	})
 }
 
 func bytesBegunBy(runs []*record.Event, at time.Duration) (bytes int64) {
