@@ -10,7 +10,9 @@ import (
 
 func TestKnownTheStandardStormMeetsItsBounds(t *testing.T) {
 	needProcessors(t, 16)
-	known.BugByChance(t, 515, play(t, "standard-storm.yaml", nil))
+	for _, paced := range []string{"paced=true", "paced=false"} {
+		t.Run(paced, func(t *testing.T) { known.BugByChance(t, 515, play(t, "standard-storm.yaml", nil, "--set", paced)) })
+	}
 }
 
 func TestKnownStandardUEsGetThroughABadDay(t *testing.T) {

@@ -36,6 +36,7 @@ const (
 type sightings struct {
 	waiting map[session.ShardID][]sighted // by home
 	sendAt  mono.Time
+	unnoted map[report]bool // that have waited for their home, and that their phones therefore repeat
 
 	recorded map[uint64]uint8         // in this minute, by IMSI.Key
 	refused  map[uint64]session.Cause // likewise, by the leader
@@ -45,6 +46,12 @@ type sightings struct {
 	touched  mono.Time // the end of the forwarding lease, when the history was last told of it
 }
 
+// report is a phone's, with no age.
+type report struct {
+	session session.ID
+	trouble radio.Trouble
+}
+
 type sighted struct {
 	event.Sighting
 	at mono.Time
@@ -52,12 +59,23 @@ type sighted struct {
 
 // Troubled takes a phone's report from this node's packet path.
 func (s *Shard) Troubled(id session.ID, m *radio.Trouble) {
+	ss, home, this := &s.sightings, s.machine.serving.HomeOf(id), report{id, *m}
+	this.trouble.Ago = 0
+	if ss.unnoted[this] {
+		return
+	}
+	if !s.leases.Recent(s.now, home) && len(ss.unnoted) < maxSighted {
+		if ss.unnoted == nil {
+			ss.unnoted = map[report]bool{}
+		}
+		ss.unnoted[this] = true
+	}
 	e := event.Event{Kind: event.Refused, Core: m.Core, Cell: m.Cell, Cause: m.Cause}
 	if m.Symptom.OfPhone() {
 		e = event.Event{Kind: event.Silence, Core: m.Core, Other: m.Target, Cell: m.Cell, Symptom: m.Symptom, LengthMs: event.Milliseconds(m.Length), Lasting: m.Lasting}
 	}
 	e.Serial = uint32(s.now.Add(-m.Ago)) | 1
-	s.sight(s.machine.serving.HomeOf(id), event.Sighting{Session: id, Ago: m.Ago, Event: e})
+	s.sight(home, event.Sighting{Session: id, Ago: m.Ago, Event: e})
 }
 
 func (s *Shard) sight(home session.ShardID, seen event.Sighting) {
@@ -140,6 +158,9 @@ func (s *Shard) tendHistory() mono.Time {
 	}
 	if s.now >= ss.resetAt {
 		ss.recorded, ss.refused, ss.crowded, ss.resetAt = nil, nil, false, s.now.Add(time.Minute)
+		if len(ss.waiting) == 0 {
+			ss.unnoted = nil
+		}
 	}
 	if len(ss.waiting) == 0 {
 		return mono.Never

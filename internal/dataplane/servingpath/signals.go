@@ -121,7 +121,9 @@ func (p *Path) takeRequest(b *bearer, signal wire.Coder) {
 		}
 	case *radio.Trouble:
 		p.control.Troubled(b.ID, m)
-		p.signal(b, &radio.Noted{Number: m.Number})
+		if p.within(homeNearFor, p.renewedAt[b.Lessor()]) { // or the report waits only in this process, so the phone keeps it too
+			p.signal(b, &radio.Noted{Number: m.Number})
+		}
 	case *radio.Submit:
 		if m.ID == 0 || m.Kind != session.UsageCall && m.Kind != session.UsageEvent {
 			p.counts.Add(stats.Malformed)

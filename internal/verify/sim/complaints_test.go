@@ -171,3 +171,31 @@ func TestAnOutageOutlastsAnElectionAtTheHome(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1204.
+func TestADropAtACutOffCoreOutlivesItsNodesRestarts(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		l, history := usual(), &chronicle{}
+		l.history, l.lease = history, time.Minute
+		playSeed(t, 1, l, func(s scene) {
+			a, b, plane := s.attached(planeA), s.attached(planeA), s.nodesOfCore(planeA)
+			call := s.converse(a, b, voiceFlow)
+			heal := s.sever(plane, slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(plane, n) }))
+			s.run(3 * second)
+			s.after(800*ms, s.fade(a))
+			s.run(4 * second)
+			s.hush(call)
+			for _, n := range plane {
+				if restarts {
+					n.kill(diskKept)
+					n.start()
+				}
+				s.run(2 * second)
+			}
+			heal()
+			s.run(20 * second)
+			drops := slices.DeleteFunc(timeline.Drops(timeline.Merge(history.events)), func(d timeline.Drop) bool { return d.IMSI != a.sim.IMSI })
+			s.require(len(drops) == 1, "with restarts %v, it has %+v", restarts, drops)
+		})
+	}
+}
