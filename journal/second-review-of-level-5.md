@@ -1,7 +1,7 @@
 # A second review of level 5
 
 A model that wrote none of it read the changes from 525b064a to 72a9fba7: what tests and docs now allow, the Promela models, and the arguments that no fix is possible.
-Its runs were Go tests in one process. None used real processes, and Spin was not run. The rest is by reading. This is the state at that commit; [faults.md](faults.md) has the present one.
+Its runs were Go tests in one process. None used real processes, and Spin was not run. The rest is by reading. The last section goes on to 37a50e14, and [faults.md](faults.md) has the present one.
 
 ## Counter-examples
 
@@ -62,3 +62,19 @@ Its runs were Go tests in one process. None used real processes, and Spin was no
 | 1274 | Holds for a standard UE and for a killed phone. Its test has a living native phone. | Hand the last seconds' saved parts to the next core. The home drops repeats, so that needs no new message. |
 | 1275 | Does not hold, and nothing was tried. A run showed that a text which waits at the home is dropped too, and such waits are now more common. | Keep the number with the deleted account, and deliver unless another holds it by then. |
 | 1273, 1310 to 1312 | They claim no such argument. | All |
+
+## From there to 37a50e14
+
+This part was only read. By then 1330 had a fix, the excuses for a gNB's sibling and for a restarted gNB were narrowed, and the test of `standard-storm` played both workloads.
+
+| change | verdict |
+|---|---|
+| c922a152: unproven bytes are not counted as spent. | The old rule was wrong for packets that a cut lost. The new one is too wide: it takes the whole run's off every balance, also those that the UE heard. Its other two changes are right. |
+| 960b7488, the pump's shorter stall, and the start of bug 661's story | Right, and as strict |
+| Bug 710 leaves the README. | Too soon. One seed of 15 still fails, and its test plays one. |
+| The fix of 1232 widens the row for 1116. | It says so. But shuffled senders now fail 1 run of 1,000, in a class that the passing test claims. |
+| `skews` has `no_worse`. | That holds since a step is longer than the model's whole run. In the code, a clock that is set back during a stop of about the same length keeps its skew. |
+| The limits say that only a home's wrong clocks misdate usage. | So do a plane's, until its leader has had an answer. No known issue says that. |
+| Bugs 377 and 397 | Each names a fix that is left to try. |
+
+The new admissions in `security.md`, and the ruling out in bug 217, were not checked against the code.
