@@ -36,3 +36,8 @@ It takes level 4. **Cost:** one entry in each ground shard for each revision. A 
 
 **Tests.** `TestAGatewayProcessThatAMoveLeftBehindIsRefused` and `TestAReplicaWhoseFileHasAMovedGatewaysOldPlaceForwardsNothing`. The second replaces a marked test of the mesh alone, which asked that the stale replica have no link.
 It still has one, and gives it no packet, since it forwards none. The finder's script on real machines was not run again.
+
+## A shard that was wholly down during the move
+
+It has no entry for the move, and its files are old. Until it hears a node with the new file, all its inputs are those of a federation in which nothing has moved. To forward nothing until then would stop every shard that restarts while it is cut off.
+By reading, its replicas keep the old process's Acks meanwhile, and hand them home once that is shut out. So the loss is that of a gateway whose machine dies. No test plays it.

@@ -18,3 +18,16 @@ A closed branch is never billed again: the rows stay full, and their earliest on
 Branches of uplink to phones had the same limit, and share the fix.
 
 **Tests.** `TestAUEIsBilledExactlyAfterMoreFailedHandoversThanAHomeKeepsBranches` and `TestAnAccountKeepsItsLatestBranchesAndBillsNoneTwice`. The second replaces a test which demanded that a full account refuse a new branch.
+
+## Why some bound must stay
+
+To bill a late reading exactly, a home must know that branch's greatest reading so far. Two histories that differ only in that reading need different answers to the same count. So exactness takes memory for every branch that can still be reported.
+A core may be cut off for any time, and a UE may fail any number of handovers meanwhile. So with finite memory a home must at last refuse a count, risk billing one twice, or end the session. It refuses, which never costs the subscriber.
+
+| a later bound | why it was not built |
+|---|---|
+| 65,536 rows for an account | A dishonest edge with 12,500 UEs could take 26 GB of each home replica, where it can now take 400 MB. |
+| Close a branch only behind the horizon of barriers | The horizon stands still while any core is away, so that is no bound. |
+| A pool of spare rows that all accounts share | It moves the bound and does not remove it. It needs a floor in each account, and a new format of archive. |
+
+`TestACountIsBilledBehindAnyNumberOfLaterBranches` stays expected to fail.

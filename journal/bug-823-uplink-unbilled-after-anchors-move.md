@@ -37,3 +37,15 @@ No run lost an uplink frame of the call, of 1,200 in each. It is still not in th
 The patch is `paths/repeat-acks-under-loss.patch`.
 
 **What is left to try.** The mesh's reports could name the datagrams that are missing. A node would then repeat only the Acks that were lost, and hold only a session whose Ack is *known* to be lost, which a slow path never causes. That changes a message.
+
+## No one fix for all of a gateway's losses
+
+Bugs 218, 591, 823, 952 and 954 all have a count that only the gateway knows. They differ in what survives it.
+
+| what survives | bugs | |
+|---|---|---|
+| The machine | 952, 954 | Fixed, by putting more on the slate. |
+| Only the anchor, over 100 ms away | 218, 591 | [No fix is possible.](bug-218-liars-and-starved-gateways.md#why-the-other-two-have-no-fix) |
+| Only the anchor, behind heavy loss | 823 | A fix may exist. |
+
+The mesh's reports already say *how many* datagrams are missing since the last report. That is too coarse for a busy node: with 20 datagrams between reports and 10% loss, seven Acks of eight would be in doubt. This was reckoned, and not built.

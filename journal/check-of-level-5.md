@@ -37,7 +37,7 @@ The upgrade from 0.6.0 under calls passed 20 times of 20, with a longest loss of
 ## Failures that are not traced
 
 - The case of bug 925 failed one run of five on shared processors: all 12 calls were silent for over a second.
-- One deal of `TestTextingUESeeds` billed 9,200 bytes on a balance of 8,000, at seed 280. Another delivered a text twice at seed 10, probably by the first fix of 873.
+- One deal of `TestTextingUESeeds` billed 9,200 bytes on a balance of 8,000, at seed 280: since traced, as [bug 1260](bug-1260-open-uplink-spent-again.md). Another delivered a text twice at seed 10, probably by the first fix of 873.
 - An emergency call was silent for 350 ms when its anchor's only replica was killed, on busy processors.
 - Idle UEs that were barred during a cut of N2 had not been told 25 s after it.
 - [Four tests of thin links](bug-1043-thin-links-still-overflow.md) fail on some other deals of their seeds, and so can `TestLoadedSeeds` and `TestTroubleMakesNoWork`.

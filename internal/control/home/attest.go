@@ -64,6 +64,50 @@ type attester struct {
 	wanted     map[session.NodeID]struct{} // since it last asked
 }
 
+func (b *Bookkeeper) attester(home session.ShardID) *attester {
+	if b.attesters[home] == nil {
+		b.attesters[home] = &attester{map[session.NodeID]mono.Time{}, map[session.NodeID]struct{}{}}
+	}
+	return b.attesters[home]
+}
+
+// secondHops holds attestations back once a session may have moved twice. Its issuer has then sent some counts by way of
+// a giver, in whose feed they may still wait. So an attestation counts only when every other home's feed has answered a later question.
+type secondHops struct {
+	waiting, flushing map[attested]mono.Time // when each party was asked to reckon
+	askedAt           mono.Time              // for the answers that flushing waits for
+	awaited           []session.ShardID
+	needed            bool // somebody has lacked an attestation since askedAt. The answers themselves call for no more.
+}
+
+type attested struct {
+	by    session.ShardID
+	party session.NodeID
+}
+
+func (b *Bookkeeper) flushSecondHops(now mono.Time, t *federation.Topology) {
+	h := &b.secondHops
+	if len(h.flushing) == 0 && len(h.waiting) > 0 && h.needed {
+		*h = secondHops{flushing: h.waiting, askedAt: now, awaited: slices.Clone(t.Homes)}
+	}
+	b.stopAwaiting(func(home session.ShardID) bool { return home == b.state.self || !slices.Contains(t.Homes, home) })
+	for _, home := range h.awaited {
+		b.attester(home).wanted[home.Node(0)] = struct{}{}
+	}
+}
+
+func (b *Bookkeeper) stopAwaiting(done func(home session.ShardID) bool) {
+	h := &b.secondHops
+	h.awaited = slices.DeleteFunc(h.awaited, done)
+	if len(h.awaited) > 0 {
+		return
+	}
+	for of, at := range h.flushing { // the order does not matter
+		b.attester(of.by).reckonedAt[of.party] = at
+	}
+	h.flushing = nil
+}
+
 func partiesOf(cores []session.ShardID, gateways ...session.NodeID) []session.NodeID {
 	parties := slices.Clone(gateways)
 	for _, core := range cores {
@@ -82,12 +126,10 @@ func (b *Bookkeeper) forwardedSince(since mono.Time, prefixes []session.ShardID,
 		if home == s.self {
 			continue
 		}
-		if b.attesters[home] == nil {
-			b.attesters[home] = &attester{map[session.NodeID]mono.Time{}, map[session.NodeID]struct{}{}}
-		}
 		for _, party := range parties {
-			if at, told := b.attesters[home].reckonedAt[party]; !told || at < since {
-				b.attesters[home].wanted[party] = struct{}{}
+			if at, told := b.attester(home).reckonedAt[party]; !told || at < since {
+				b.attester(home).wanted[party] = struct{}{}
+				b.secondHops.needed = true
 				all = false
 			}
 		}
@@ -95,7 +137,8 @@ func (b *Bookkeeper) forwardedSince(since mono.Time, prefixes []session.ShardID,
 	return all
 }
 
-func (b *Bookkeeper) askToAttest(now mono.Time) {
+func (b *Bookkeeper) askToAttest(now mono.Time, t *federation.Topology) {
+	b.flushSecondHops(now, t)
 	for _, home := range slices.Sorted(maps.Keys(b.attesters)) {
 		if v := b.attesters[home]; len(v.wanted) > 0 {
 			b.post.ToLeader(home, &AskToAttest{b.Term, now, slices.Sorted(maps.Keys(v.wanted))})
@@ -128,7 +171,17 @@ func (b *Bookkeeper) takeAttestation(from session.ShardID, m *attestation) {
 	if b == nil || m.Term != b.Term || b.attesters[from] == nil {
 		return
 	}
+	h := &b.secondHops
+	b.stopAwaiting(func(home session.ShardID) bool { return home == from && m.AskedAt >= h.askedAt })
+	if h.waiting == nil {
+		h.waiting = map[attested]mono.Time{}
+	}
 	for i, party := range m.Parties {
-		b.attesters[from].reckonedAt[party] = m.AskedAt.Add(-m.ages[i] - m.ages[i]/driftDivisor)
+		at := m.AskedAt.Add(-m.ages[i] - m.ages[i]/driftDivisor)
+		if b.state.layout.Finished < 2 {
+			b.attesters[from].reckonedAt[party] = at
+		} else {
+			h.waiting[attested{from, party}] = at
+		}
 	}
 }

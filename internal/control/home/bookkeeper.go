@@ -15,16 +15,17 @@ import (
 type Bookkeeper struct {
 	Term uint64
 
-	state     *State
-	post      peer.Post
-	beatAt    mono.Time
-	rounds    rounds
-	calendar  calendarWatch
-	barrier   barrierWatch
-	inquiries map[session.ShardID]inquiry
-	gateways  map[session.NodeID]gatewayInquiry
-	attesters map[session.ShardID]*attester
-	upgrading bool // it has proposed an Upgrade
+	state      *State
+	post       peer.Post
+	beatAt     mono.Time
+	rounds     rounds
+	calendar   calendarWatch
+	barrier    barrierWatch
+	inquiries  map[session.ShardID]inquiry
+	gateways   map[session.NodeID]gatewayInquiry
+	attesters  map[session.ShardID]*attester
+	secondHops secondHops
+	upgrading  bool // it has proposed an Upgrade
 }
 
 // NewBookkeeper begins a term.
@@ -51,7 +52,7 @@ func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
 	b.askGatewaysAgain(t)
 	b.tendRound(now, t)
 	b.tendBarrier(now, t)
-	b.askToAttest(now)
+	b.askToAttest(now, t)
 	owners, _ := b.state.Holds.AwaitedOwners()
 	for _, h := range b.state.Feeds.holders { // a text may wait for any
 		if b.state.AtLevel(level.V5) && t.Gone(h.shard) && h.reckoned < uint64(b.state.Feeds.end(h.shard)) && !slices.Contains(owners, h.shard) {

@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/control/calendar"
 	"baton/internal/control/serving"
 	"baton/internal/model/session"
@@ -49,30 +51,44 @@ func TestUsageIsDatedByItsHomesClockWhateverItsCoresReads(t *testing.T) {
 	}
 }
 
+// datedWithNoAnswer changes how far a cut-off plane's clock is ahead, and judges the date of its next leader's first record.
+func datedWithNoAnswer(t *testing.T, before, after time.Duration) error {
+	w := newWorld(t, 1, oneOnGround, oneInOrbit)
+	a := &absence{world: w, home: w.nodes[0], other: w.nodes[1]}
+	setClock(a.home, 0)
+	setClock(a.other, before)
+	w.run(askTimeEvery)
+	w.ask(a.home, a.home.id.Shard(), admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: numbered(0)}}})
+	x := a.attach(0, a.other)
+	w.lost = func(from, to session.NodeID) bool { return from != to }
+	setClock(a.other, after)
+	clear(a.other.lead.clocks) // as in a new term
+	carriedUnixMs := w.trueUnixMs()
+	a.submit(a.other, x, 1)
+	w.run(time.Second)
+	w.heal()
+	w.run(5 * time.Second)
+	records := a.home.machine.ledger.Read(0, 10).Records
+	if len(records) != 1 {
+		t.Fatalf("the records are %+v", records)
+	}
+	if off := time.UnixMilli(records[0].Usage.SavedUnixMs).Sub(time.UnixMilli(carriedUnixMs)); off.Abs() > time.Second {
+		return fmt.Errorf("with a clock that was %v ahead, and is %v, a record is dated %v late", before, after, off)
+	}
+	return nil
+}
+
 // Bug 1330.
 func TestALeaderWithNoAnswerKeepsASkewOnlyIfItsClocksHaveRunOn(t *testing.T) {
-	const wrong = 1000 * time.Hour
-	for _, c := range []struct{ before, after time.Duration }{{wrong, 0}, {-wrong, 0}, {wrong, wrong}, {-wrong, -wrong}} {
-		w := newWorld(t, 1, oneOnGround, oneInOrbit)
-		a := &absence{world: w, home: w.nodes[0], other: w.nodes[1]}
-		setClock(a.home, 0)
-		setClock(a.other, c.before)
-		w.run(askTimeEvery)
-		w.ask(a.home, a.home.id.Shard(), admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: numbered(0)}}})
-		x := a.attach(0, a.other)
-		w.lost = func(from, to session.NodeID) bool { return from != to }
-		setClock(a.other, c.after)
-		clear(a.other.lead.clocks) // as in a new term
-		carriedUnixMs := w.trueUnixMs()
-		a.submit(a.other, x, 1)
-		w.run(time.Second)
-		w.heal()
-		w.run(5 * time.Second)
-		records := a.home.machine.ledger.Read(0, 10).Records
-		if len(records) != 1 || time.UnixMilli(records[0].Usage.SavedUnixMs).Sub(time.UnixMilli(carriedUnixMs)).Abs() > time.Second {
-			t.Errorf("with %+v, what was carried at %d has the records %+v", c, carriedUnixMs, records)
-		}
+	for _, wrong := range []time.Duration{1000 * time.Hour, -1000 * time.Hour} {
+		succeed(t, datedWithNoAnswer(t, wrong, 0))
+		succeed(t, datedWithNoAnswer(t, wrong, wrong))
 	}
+}
+
+func TestUsageKeepsItsDateThoughACutOffCoreRestartsWithWrongClocks(t *testing.T) {
+	succeed(t, datedWithNoAnswer(t, 0, 0))
+	known.Bug(t, 1261, datedWithNoAnswer(t, 0, time.Hour))
 }
 
 // setClock is startClock for a shard of one replica.

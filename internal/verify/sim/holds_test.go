@@ -155,3 +155,27 @@ func TestWhatAPhoneSentJustAsItMovedAndDiedIsNotSpentAgain(t *testing.T) {
 		}
 	})
 }
+
+// Bug 388.
+func TestWhatAPhoneTookJustAsItMovedAndDiedIsNotSpentAgain(t *testing.T) {
+	stage(t, "within 250 ms", 20, usual(), func(s scene) {
+		const balance = 300_000
+		a, b, download := s.attached(planeA), s.attached(planeB), &talk{}
+		s.prepay(a, balance)
+		s.askForDownload(a)
+		s.stream(download, b, a, flow{bytes: 1200, every: 25 * ms})
+		s.stream(download, nil, a, flow{bytes: 1200, every: 25 * ms})
+		s.run(s.between(500*ms, second))
+		epoch := a.handset.stamp.Epoch
+		s.move(a, second, planeB)
+		s.stepUntil(2*second, "it leaves", func() bool { return !a.handset.served || a.handset.stamp.Epoch > epoch })
+		s.run(s.between(0, 250*ms))
+		download.over = true
+		s.run(s.between(0, 40*ms)) // packets for a dead phone are held too, and could hide a short hold
+		s.restartPhone(a)
+		s.run(25 * second)
+		s.stream(&talk{}, a, nil, flow{bytes: 500, every: 5 * ms})
+		s.run(4 * second)
+		s.require(a.used() > balance/2 && a.used() <= balance, "%d bytes bought %d", balance, a.used())
+	})
+}
