@@ -148,7 +148,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 212 | [The manual contradicted itself, and its example was refused](bug-212-the-manual.md) | Fixed, but for X3 to X5 | `TestInitTakesTheManualsExample` |
 | 213 | [A suspended machine served past its lease](bug-213-suspend-stops-the-clock.md) | Fixed | `TestASuspendCountsAndASettingOfTheClockDoesNot` |
 | 214 | [With most disks empty, a shard went on from the best log left](bug-214-most-disks-empty.md) | Fixed | `TestMostlyEmptyDisksWaitUntilTheLossIsAccepted` |
-| 215 | [A database that failed over lost records that the home had dropped](bug-215-database-fails-over.md) | Fixed | `TestAStoreThatLosesManyRecordsCanBeRefilled` |
+| 215 | [A database that failed over lost records that the home had dropped](bug-215-database-fails-over.md) | **Open** | `TestAnyNumberOfExportedRecordsCanBeReadAgain`, expected to fail |
 | 216 | [Two cores can still serve one phone (open)](bug-216-two-cores-serving.md) | **Open** | `TestASIMInASecondDeviceWaitsUntilACutOffCoreHasStoppedServingTheFirst` |
 | 217 | [Three fences that lapse (one fixed, one narrowed)](bug-217-fences-that-lapse.md) | **Open** | `TestAnEarlierSessionStaysFencedWhileTheLaterOneIsQuiet` |
 | 218 | [A liar's sender, and a starved gateway](bug-218-liars-and-starved-gateways.md) | **Open** | `TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled`, `TestALiarCannotHaveItsSenderOverspend`, expected to fail |
@@ -480,7 +480,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 865 | [Replacing a balance could succeed and change nothing](bug-865-a-replaced-balance-is-kept.md) | Fixed | `TestAGivenBalanceHasOneMeaning` |
 | 866 | [A second change of a plan's day renewed everybody at once](bug-866-a-second-change-of-day.md) | Fixed | `TestNoChangeOfDayOrZoneEndsAMonthEarly` |
 | 867 | [A roamer undid a change of its plan by switching off and on](bug-867-a-roamer-undid-its-change-of-plan.md) | Fixed | `TestARoamerKeepsThePlanThatItWasGiven` |
-| 868 | [`--refill` succeeded without a removed ledger's records](bug-868-refill-and-a-removed-ledger.md) | **Open** | `TestAStoreThatLosesRecordsOfARemovedLedgerIsToldUntilThatIsAccepted` |
+| 868 | [`--refill` succeeded without a removed ledger's records](bug-868-refill-and-a-removed-ledger.md) | Fixed | `TestAHomeIsRetiredAndThenRemoved` |
 | 869 | [A change of plan or balance made no notice of a low balance](bug-869-no-notice-of-a-low-balance.md) | Fixed | `TestCreditAgreesWithItsModelHoweverLateCountsCome` |
 | 870 | [A repeated segment spliced long texts together](bug-870-repeated-segment.md) | Fixed | `TestARepeatedSegmentSplicesNoTexts` |
 | 871 | [A rejected text was reported as delivered](bug-871-rejected-text-reported-delivered.md) | Fixed | `TestATextThatIsRefusedForGoodIsReportedAndHoldsUpNoOther` |
@@ -667,7 +667,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1251 | [The steps of a restore missed the bars that partners set](bug-1251-a-partners-bar-after-a-restore.md) | Fixed | None |
 | 1252 | [`apply` retired a running edge while its core was silent](bug-1252-an-edge-retired-in-a-silence.md) | Fixed | `TestNoEdgeThatMayBeRunningIsShutOut` |
 | 1260 | [A UE that registered afresh spent its open uplink again](bug-1260-open-uplink-spent-again.md) | Fixed | `TestAUEThatRegistersAfreshDoesNotSpendItsOpenUplinkAgain` |
-| 1261 | [A core's wrong clocks had usage charged to the wrong credit](bug-1261-a-cores-wrong-clocks.md) | Fixed | `TestUsageIsDatedByItsHomesClockWhateverItsCoresReads` |
+| 1261 | [A core's wrong clocks had usage charged to the wrong credit](bug-1261-a-cores-wrong-clocks.md) | **Open** | `TestUsageKeepsItsDateThoughACutOffCoreRestartsWithWrongClocks`, expected to fail |
+| 1262 | [A count on its second hop could come after its credit was returned](bug-1262-a-count-on-two-hops.md) | **Open** | `TestAnIssuersWordCountsOnlyOnceTheGiversFeedHasFollowedIt` |
 | 1270 | [An ending that 0.6.0 left over went on splicing](bug-1270-ending-left-over-by-level-4.md) | Fixed | `TestAnEndingThatLevel4LeftOverSplicesNoTexts` |
 | 1271 | [Unfinished texts filled a home, and shut out their own endings](bug-1271-beginnings-fill-a-home.md) | Fixed | `TestAHomeKeepsRoomForTheEndingsOfTextsThatItHasLetBegin` |
 | 1272 | [A restarted phone overtook its own texts](bug-1272-a-restarted-phone-overtakes-its-texts.md) | Fixed | `TestANewRunWaitsForThePartThatItFollows` |
@@ -688,3 +689,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1311 | [A planned restart can turn an unforeseen move into a resumption](bug-1311-a-restart-misses-a-move.md) | **Open** | `TestRestartsDropNoCallInShortMovesThatNobodyForesaw` |
 | 1312 | [A busy node holds three times the garbage that 0.5.0 did](bug-1312-a-busy-nodes-garbage.md) | **Open** | `TestABusyHeapHoldsAtMost70MBOfGarbage` |
 | 1313 | [A flood of first messages held up its gNB's handovers](bug-1313-full-queues-hold-handovers.md) | Fixed | `TestAHandoverPassesAFootprintThatIsWaking` |
+| 1330 | [A logged skew outlived the clocks that it was measured on](bug-1330-a-skew-outlived-its-clocks.md) | Fixed | `TestALeaderWithNoAnswerKeepsASkewOnlyIfItsClocksHaveRunOn` |
