@@ -35,19 +35,6 @@ func (p *Path) claim(b *bearer, target session.ShardID) {
 	p.links.SendToAll(p.links.DetourOf(b.anchor), &f) // an emergency caller may only be listening
 }
 
-// claimDetour goes with each packet that takes a detour, either way. It shows the ticket to every replica of that ground shard, since any
-// may get the downlink, and repeats that for one that has missed it or restarted.
-func (p *Path) claimDetour(b *bearer, by session.ShardID) {
-	x := b.exemptState()
-	if x.detour == by && p.within(askEvery, x.claimedAt) {
-		return
-	}
-	x.detour, x.claimedAt = by, p.now()
-	f := p.claimOf(b)
-	f.Ticket, f.Target = b.Ticket, by
-	p.links.SendToAll(by, &f)
-}
-
 // hasVoice reports whether the session is known to have received voice.
 func (t *traffic) hasVoice() bool {
 	return slices.ContainsFunc(t.inbound, func(in flow.Inbound) bool { return in.Began(frame.Voice) })

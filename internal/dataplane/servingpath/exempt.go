@@ -3,7 +3,6 @@ package servingpath
 import (
 	"time"
 
-	"baton/internal/base/mono"
 	"baton/internal/dataplane/admission"
 	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/stats"
@@ -18,8 +17,7 @@ import (
 type exempt struct {
 	up, down meter.ExemptRates
 	emergency
-	detour    session.ShardID // that was last shown the ticket
-	claimedAt mono.Time
+	detour detour
 }
 
 func (b *bearer) exemptState() *exempt {
@@ -40,6 +38,7 @@ func (p *Path) exemptUplink(b *bearer, f *frame.Frame, waited time.Duration) {
 		return
 	case mark == session.Emergency:
 		p.noteEmergency(b)
+		p.watchCall(b, packet.Destination)
 		if voice {
 			p.admitEmergency(b, f)
 		}
@@ -89,9 +88,8 @@ func (p *Path) deliverExempt(b *bearer, in *flow.Inbound, f *frame.Frame) {
 		t.voiceAt = p.now()
 	}
 	t.earnNote()
-	by := p.links.AnchorFor(b.anchor, &f.Packet, f.Packet.Source)
-	if by != b.anchor {
-		p.claimDetour(b, by)
+	if f.Packet.Emergency() {
+		p.watchCall(b, f.Packet.Source)
 	}
 	if p.seal(b, withoutMark(f)) {
 		p.counts.Add(stats.Downlink)

@@ -15,6 +15,7 @@
 //	admit.go     a call is given a place, or refused
 //	exempt.go    free and emergency packets pass the meter by
 //	emergency.go each use of the emergency service is recorded
+//	detour.go    an emergency call goes round an anchor that is away
 //	overload.go  what is shed when this replica, or an anchor, has no room
 //	bearer.go    one session, following the replicated state
 //
@@ -84,8 +85,9 @@ type Path struct {
 	notices, readings, drops, partners queue
 	justFenced                         []justFenced // oldest first
 
-	uses useRecords
-	lap  claimLap
+	callers queue // see detour.go
+	uses    useRecords
+	lap     claimLap
 
 	// These are the keys of the batch in hand.
 	byID          table.Batch[session.ID, *bearer]
@@ -140,7 +142,7 @@ func (p *Path) lease(home session.ShardID) *mono.Time {
 // Flush runs the timers, and returns when to call it again.
 func (p *Path) Flush() mono.Time {
 	next := min(p.notices.run(p, p.notify), p.readings.run(p, p.readingDue), p.partners.run(p, p.tellPartner))
-	next = min(next, p.drops.run(p, func(t timer) { p.forget(t.b) }), p.repeatRecords(), p.claimAtNewAnchors())
+	next = min(next, p.drops.run(p, func(t timer) { p.forget(t.b) }), p.repeatRecords(), p.callers.run(p, p.renewDetour), p.claimAtNewAnchors())
 	return next
 }
 

@@ -107,3 +107,20 @@ func TestACallerWhoOnlyListensIsFollowedOnItsDetour(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1334.
+func TestACallerWhoHasFallenSilentIsGivenADetour(t *testing.T) {
+	stage(t, "", 2, withDestinations(usual()), func(s scene) {
+		a := s.attached(planeA)
+		talk := s.converse(a, nil, emergencyCall)
+		s.run(2 * second)
+		s.hush(talk)
+		s.run(2 * second)
+		s.isolate(s.topology.AnchorOf(a.handset.address).Core())
+		s.run(5 * second)
+		since := s.now
+		s.send(nil, a, emergencyCall)
+		s.run(second)
+		s.require(s.heardBytes(nil, a, since) > 0, "it does not hear the centre")
+	})
+}

@@ -1,0 +1,15 @@
+# Bug 1334: a caller who had fallen silent before its anchor went got no detour
+
+**Found by** a model that looked for counter-examples to `spec/detours.pml`, and showed it in the simulation.
+
+**How it showed.** A caller spoke for 2 s, and fell silent. Its anchor was then cut off, and it heard none of the centre's 50 packets. A listener also lost the centre when its detour's shard restarted.
+
+**Cause.** Only a packet that reached or left the serving core opened a detour, and the centre's could not reach it.
+
+**Fix.** A serving replica looks at each emergency call that it has carried once a second, for a minute after its last packet. If the anchor is away, it sends a note in the caller's name, which goes as a packet would. So the model's step in which the caller speaks now recurs by itself. That takes the place of the claims that [bug 1225](bug-1225-a-listener-lost-its-detour-at-a-handover.md) sent with the downlink.
+
+**Cost.** A timer for each such call.
+
+**What is left.** If both ends are silent through a handover, and the anchor goes only after that, the new core knows of no call. And a packet is passed on only to higher ground shards, so it finds no gateway if its plane hears none but one that has lost them, and only a lower one has them. The model has all ground shards heard alike.
+
+**Test.** `TestACallerWhoHasFallenSilentIsGivenADetour`.
