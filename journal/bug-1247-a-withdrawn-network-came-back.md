@@ -16,3 +16,4 @@
 **Cost.** Of two bindings at once, a token keeps only what both leave it. A network that the losing list added must be bound again. A node of 0.6.0 passes the hash on, and does not act on it.
 
 **Test.** `TestAWithdrawnNetworkStaysWithdrawnWhicheverListWins`.
+The finder's case was right three times of three, and so was its control.

@@ -19,6 +19,10 @@
 
 **Cost.** A copy of the SIM, at a core that is cut off from the home and still reaches its anchor, loses its way to the gateways when the caller is served. Before, it lost that at the lease's end. Its calls on board go on.
 
-**What is left.** A native phone says `Emergency` in every attach, since it cannot know what its user will dial. If that overtook, no attach would ever wait. One that has its memory renounces a dead core. One that has been restarted as well waits for the lease.
+**What is left.** A native phone says `Emergency` in every attach, since it cannot know what its user will dial. If that overtook, no attach would ever wait. One that has its memory renounces a dead core. One that has been restarted as well waits for the lease. So does a UE's ordinary registration. If the UE is not registered when its user dials, it registers for the emergency, which overtakes.
+
+**A try for native phones** is [kept as a patch](paths/every-attach-overtakes.patch). Every attach overtakes a silent core, unless its address is fixed. The open test then passes, and no checker objects in a script with the old core cut off. It was not taken, since the new session has full service.
+A second device with the SIM would be served beside the first, which the promises rule out. And a phone would lose its address whenever its last core took 700 ms to answer.
+The fix left to try has the home bar such a session until the old cores have dropped theirs. That bar must pass through profile versions, rehoming and a second attach, and `overtaking.pml` has none of those.
 
 **Tests.** `TestAnEmergencyCallerWaitsForNoSilentCore`, with no stand-ins, and `TestAnEmergencyRegistrationKeepsTheAddressOfACoreThatAnswers`. With the rig's lease of a few seconds the first was served in time without the fix, so it sets a minute.

@@ -65,7 +65,7 @@ type Frame struct {
 	Renounced bool
 	// Address is the session's in a Claim, a Fence or a Place, and the receiver's in a Found.
 	Address session.Address
-	// Target, in a Claim, is a shard to which the anchor is to copy voice for a while.
+	// Target, in a Claim, is a shard to which the anchor is to copy voice for a while. One that opens a detour names its receiver.
 	Target session.ShardID
 	// Phase is the receiver's, in a Found.
 	Phase session.Phase
