@@ -47,7 +47,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 893 | Credit that ran out towards a dead gNB did not come back | Fixed | `TestCreditThatRanOutInPacketsForADeadGNBComesBack` |
 | 800 | An edge sends more Echo Requests than TS 29.281 allows | Open: only read | |
 | 555 | An edge that restarts late bills a turn that nobody takes | Fixed | `TestNobodyPaysForWhatAKilledEdgeHadYetToSend` |
-| | A phone with a file from before `finalise` pays for emergency traffic | Open: only read | |
+| 1295 | A phone with a file from before level 4 pays for emergency traffic | Open, with a test | `TestAPhoneWithAnOldFilePaysForNoEmergencyCall` |
 | 911 | Two edges drew one stand-in | Fixed | `TestCallersWhoDialAtOnceTakeNobodysStandIn` |
 | 1002 | A first allowance under fast clocks renewed nobody | Fixed | `TestAPlanThatBeganUnderWrongClocksRenewsOnceForEachMonth` |
 | 742 | A restore onto a slower clock repeated texts | Fixed | `TestARestoreOntoASlowerClockRepeatsNoLetter` |
