@@ -684,9 +684,11 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1292 | [`who-had` and `emergencies` marked no earlier holder](bug-1291-what-the-next-holder-still-got.md) | Fixed | `TestTheNextHoldersOfANameGetNothingOfTheLast` |
 | 1293 | [The next application of a name got the last one's answers](bug-1291-what-the-next-holder-still-got.md) | Fixed | `TestTheNextHoldersOfANameGetNothingOfTheLast` |
 | 1294 | [The pump sent stale datagrams](bug-1294-the-pump-sent-stale-datagrams.md) | Fixed | `TestAPumpThatStallsSendsNothingStaleAndStallsItsReader` |
+| 1295 | [A phone whose file is from before level 4 pays for emergency calls](bug-1295-a-phone-with-no-authority-key.md) | **Open** | `TestAPhoneWithAnOldFilePaysForNoEmergencyCall` |
 | 1300 | [A call that changed replicas left its place free for a moment](bug-1300-a-moving-call-left-its-place.md) | Fixed | `TestAFullShardKeepsItsCallsThroughANodesDeathAndReturn` |
 | 1310 | [A phone that has not heard of a shard's removal is not handed over](bug-1310-a-removed-shard-unheard.md) | **Open** | `TestACallIsHandedOverThoughItsPhoneHasNotHeardOfAShardsRemoval` |
 | 1311 | [A planned restart can turn an unforeseen move into a resumption](bug-1311-a-restart-misses-a-move.md) | **Open** | `TestRestartsDropNoCallInShortMovesThatNobodyForesaw` |
 | 1312 | [A busy node holds three times the garbage that 0.5.0 did](bug-1312-a-busy-nodes-garbage.md) | **Open** | `TestABusyHeapHoldsAtMost70MBOfGarbage` |
 | 1313 | [A flood of first messages held up its gNB's handovers](bug-1313-full-queues-hold-handovers.md) | Fixed | `TestAHandoverPassesAFootprintThatIsWaking` |
 | 1330 | [A logged skew outlived the clocks that it was measured on](bug-1330-a-skew-outlived-its-clocks.md) | Fixed | `TestALeaderWithNoAnswerKeepsASkewOnlyIfItsClocksHaveRunOn` |
+| 1334 | [A caller who had fallen silent got no detour](bug-1334-a-silent-caller-had-no-detour.md) | Fixed | `TestACallerWhoHasFallenSilentIsGivenADetour` |
