@@ -105,7 +105,7 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 	unconfirmed := errors.As(err, &status) && status.GetStatus() != http.StatusNotFound
 	pages.each(t, func(shard session.ShardID, page *event.Page) {
 		page.Lapsed = page.Lapsed || unconfirmed // a replica's lease outlasts a cut
-		if !homes[shard] { // that it did not hear a core says nothing of this subscriber
+		if !homes[shard] {                       // that it did not hear a core says nothing of this subscriber
 			page.Events = nil
 		}
 	})
