@@ -8,8 +8,10 @@
 
 **Fix.** Both read it through `access.Remembered`, which checks it.
 
-**What is left.** A copy that 0.6.0 wrote has no checksum until the tokens next change.
+A copy that 0.6.0 wrote has no checksum. It now yields to the signed list on the same disk, or else to the machine's own file, if that is of the same revision or a later one. Its revocations are kept. A node replaces it as it starts. Only rewriting it would have put a checksum on the damage.
+
+A copy that is later than both is still believed: nothing else has that revision. 0.6.0 keeps the signed list of each that it is offered.
 
 **Cost.** None.
 
-**Test.** `TestPullTakesNoDamagedTokensAndEndsATieWithAPlane`.
+**Tests.** `TestPullTakesNoDamagedTokensAndEndsATieWithAPlane`, `TestACopyWithNoChecksumYieldsToASoundListAndIsReplaced`. The first case was right three times on real processes, and so was its control.

@@ -8,4 +8,8 @@ Open. **Found by** a model that read the limits of 0.6.0 against its promises.
 
 Keeping a deleted subscriber's number from everybody until every core has been heard would allow both. One dead plane would then block the reuse of every number. That was weighed, and not built.
 
+A second reader proposed keeping the number with the deleted subscriber, and delivering unless somebody holds it now. That needs a question to every home between intake and transit. It has not been tried.
+
+**Mended in part.** A text that waits at the home for an earlier one now goes out just before the deletion: `TestATextThatWaitsAtItsHomeGoesOutBeforeItsSenderIsDeleted`.
+
 **Test.** `TestASavedTextOutlivesItsSender`.

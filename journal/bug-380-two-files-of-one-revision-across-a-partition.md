@@ -33,3 +33,7 @@ From level 4 on, the first ground shard's log [gives out the revisions](pulling-
 A revocation no longer takes a revision when it has no quorum, and a repair needs that shard like any other change. So two files can share a revision only at an operator's word, `--without-majority` or `--at-once`, and no revocation is lost even then.
 
 **Test.** `TestARevocationWithNoQuorumOutlastsAnotherOperatorsRevision`, `TestOfTwoDirectoriesOneGetsARevision` and `TestPublishingSeeds`.
+
+## Why the rest stays open
+
+Those flags exist to publish when no majority can be reached. Two operators who use them on two sides of a partition cannot learn of each other, so both publish, and their files differ. All that a design can choose is what happens when the sides meet. Distinct numbers, by a random step or a writer's name, would let one file supersede the other with no word. With one number the nodes see the conflict, and warn. `TestTwoFilesOfOneRevisionRaiseAWarning` demands the warning, and is expected to fail for the two files.

@@ -13,6 +13,16 @@
 
 The fallback needs most of the first shard's APIs, so no other operator has that log on the far side of a partition. It changes no pool or shard, which needs every shard's log anyway.
 
-**What is left.** A revision that was confirmed, and that no ground node which answers has taken, is superseded without a warning. That takes the loss of all who had it within the moment between its commit and its offer. Level 3 has a window of the same kind.
+## A confirmed revision was superseded
+
+That left a revision which was confirmed, and which no ground node that answers had taken, as when all three replicas stop just after its commit. The fallback superseded it with no word.
+
+**Fix.** A confirmed revision is in a majority's logs, applied or not, and the fallback needs a majority. So a node refuses a claim if its log has another file of that revision. A mark in the later file, from which nodes could warn, would only have told of the loss.
+
+**Cost.** The fallback is also refused for a file that a log has and that was never confirmed. The operator must then start the third replica, or use `--without-majority`.
+
+**Tests.** `TestARestartedMajorityKnowsOfARevisionThatOnlyItsLeaderApplied`, `TestNoClaimSupersedesAFileThatALogHas`.
+
+## The first fix
 
 **Test.** `TestARevisionThatFoundNoMajorityLeavesNoSecondFile` has its first demand back: the second operator publishes through the two, and all three end with that file.

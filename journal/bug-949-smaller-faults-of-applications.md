@@ -6,8 +6,8 @@
 
 **Cause.** The default sender was the first number less its star. Segments were measured one by one. Only the sweep looked at validity, and only at the head of an inbox. A charging record belongs to a subscriber.
 
-**Fix.** The default sender is no pattern. A joined text is measured. An inbox withholds an expired text wherever it is, and reports it as expired. **The charging record is open:** records have no field for an application, and every consumer keys them by IMSI.
+**Fix.** The default sender is no pattern. A joined text is measured. An inbox withholds an expired text wherever it is, and reports it as expired. A text between applications makes a record of rating group 6, for `app-NAME`. The ledger has the name in the IMSI's place, with its digits as capitals, so that no consumer takes an application for a subscriber. An application's text that reaches nobody is not charged.
 
-**Cost.** Level 5.
+**Cost.** Level 5. A program that reads records meets a new group, with no IMSI.
 
-**Tests.** `TestAPatternDoesNotCoverASubscribersNumber`, `TestSegmentsDoNotPassTheLimitOnATextsLength`, `TestAnExpiredTextFarDownAnInboxIsNotGivenOut`.
+**Tests.** `TestAPatternDoesNotCoverASubscribersNumber`, `TestSegmentsDoNotPassTheLimitOnATextsLength`, `TestAnExpiredTextFarDownAnInboxIsNotGivenOut`, `TestATextBetweenApplicationsMakesAChargingRecord`.

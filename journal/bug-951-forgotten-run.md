@@ -22,3 +22,5 @@ No home with bounded memory can close that. A cut-off core may hold a part of an
 **Cost.** Up to 64 bytes for each run of about the last week, where a sender had 16 at most. Level 5.
 
 **Test.** `TestARunIsRememberedWhileACoreMayHaveItsParts`.
+
+**Not tried.** A second reader proposed refusing a sender's texts while it has 1,024 such runs. The core that acknowledges would have to hear that from the home, and a cut-off one cannot. Forgetting first the runs whose cores have all reckoned would leave only a sender with 1,024 runs at cut-off cores.

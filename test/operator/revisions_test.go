@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/deploy"
@@ -117,6 +118,17 @@ func TestTwoFilesOfOneRevisionRaiseAWarning(t *testing.T) {
 	second.says(1, "has not taken the file", "apply", "--no-start", "--without-majority", wish)
 	s.supervise("ground-1.0.0")
 	s.statusShows("has another federation file as revision 1")
+	files, api := map[string]bool{}, s.client()
+	for _, id := range s.topology().Nodes()[:3] {
+		file, err := api.NodeFile(t.Context(), id)
+		must(t, err)
+		files[file] = true
+	}
 	second.ok("apply", "--no-start", wish)
 	s.allIsWell()
+	var wrong error
+	if len(files) > 1 {
+		wrong = fmt.Errorf("until the next apply the nodes went by %d files", len(files))
+	}
+	known.Bug(t, 380, wrong)
 }

@@ -24,3 +24,9 @@ func Verify(path string) error {
 	}
 	return err
 }
+
+// HasChecksum reports whether a file can be read, and Verify would notice damage to it.
+func HasChecksum(path string) bool {
+	text, _ := ReadFile(path)
+	return bytes.HasPrefix(text, []byte(checksumPrefix))
+}

@@ -18,7 +18,8 @@ import (
 type Mailboxes interface {
 	// Reachable says that the subscriber has a new core, or is no longer barred. It changes no replicated state.
 	Reachable(imsi session.IMSI)
-	// Removed follows its deletion. last is its last session, or zero.
+	// Removing precedes its deletion, and Removed follows that. last is its last session, or zero.
+	Removing(imsi session.IMSI)
 	Removed(imsi session.IMSI, last session.ID)
 	// Succeeded follows the creation of a subscriber whose IMSI another has had. epoch is the highest that was issued so far.
 	Succeeded(imsi session.IMSI, epoch session.Epoch)
@@ -37,6 +38,7 @@ type Mailboxes interface {
 type noMailboxes struct{}
 
 func (noMailboxes) Reachable(session.IMSI)                       {}
+func (noMailboxes) Removing(session.IMSI)                        {}
 func (noMailboxes) Removed(session.IMSI, session.ID)             {}
 func (noMailboxes) Succeeded(session.IMSI, session.Epoch)        {}
 func (noMailboxes) MayBeStranded(session.IMSI, []text.Reckoning) {}

@@ -141,7 +141,9 @@ func (b *buffer) billed(served session.ShardID, u *session.Usage) {
 		return
 	}
 	b.window.end, b.window.written = b.position, false
-	b.window.sumOf(u.IMSI, u.Epoch, sum{unixMs: max(u.SavedUnixMs, 0), core: served.Core()}).Add(u)
+	if u.Kind != session.UsageTextRelayed { // it is in no subscriber's history
+		b.window.sumOf(u.IMSI, u.Epoch, sum{unixMs: max(u.SavedUnixMs, 0), core: served.Core()}).Add(u)
+	}
 }
 
 // postpone keeps a call until the disk has opened. Once one has been shed so are all later ones, and the next entry shows what is missing.

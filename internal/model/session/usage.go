@@ -1,6 +1,10 @@
 package session
 
-import "baton/internal/base/wire"
+import (
+	"strings"
+
+	"baton/internal/base/wire"
+)
 
 // RecordID names a record that the access side submits: the epoch of the
 // phone's first attach since it was switched on, then a count. It is unique
@@ -12,12 +16,32 @@ type UsageKind uint8
 
 // The kinds of usage.
 const (
-	UsageMetered UsageKind = iota + 1 // bytes that a core carried
-	UsageCall                         // submitted; Units is seconds
-	UsageEvent                        // submitted; Units is a count
-	UsageText                         // a text that the subscriber sent; Units is its SMS
-	UsageTextIn                       // likewise, one that an application sent to it
+	UsageMetered     UsageKind = iota + 1 // bytes that a core carried
+	UsageCall                             // submitted; Units is seconds
+	UsageEvent                            // submitted; Units is a count
+	UsageText                             // a text that the subscriber sent; Units is its SMS
+	UsageTextIn                           // likewise, one that an application sent to it
+	UsageTextRelayed                      // likewise, one between applications. Its IMSI is the sender's ApplicationPayer.
 )
+
+var (
+	hideDigits = strings.NewReplacer("0", "A", "1", "B", "2", "C", "3", "D", "4", "E", "5", "F", "6", "G", "7", "H", "8", "I", "9", "J")
+	showDigits = strings.NewReplacer("A", "0", "B", "1", "C", "2", "D", "3", "E", "4", "F", "5", "G", "6", "H", "7", "I", "8", "J", "9")
+)
+
+// ApplicationPayer puts an application's name in the place of a record's IMSI. Its digits become capitals, which no name has, so it is no subscriber's.
+func ApplicationPayer(name string) (payer IMSI) {
+	copy(payer[:], hideDigits.Replace(name))
+	return payer
+}
+
+// Payer names who is charged for a record.
+func (u *Usage) Payer() string {
+	if u.Kind == UsageTextRelayed {
+		return "app-" + showDigits.Replace(u.IMSI.String())
+	}
+	return "imsi-" + u.IMSI.String()
+}
 
 // UsageEmergency is a use of the emergency service, from level 4; Units is the Cell. A replica submits it, and its
 // ID is that replica's own. The home puts it in its register of addresses and not in its ledger, since it names a place.

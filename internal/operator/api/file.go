@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -47,9 +48,12 @@ func (s *server) fileRoutes(cfg Config) {
 			return &reply[model.NodeFile]{model.NodeFile{YAML: string(text)}}, err
 		})
 	route(s, monitors, http.MethodPut, "/v1/node/file/claim", "claim-node-file", "Have this node keep a revision of the federation file for one writer, below level 4",
-		func(_ context.Context, in *struct{ Body model.FileClaim }) (*nothing, error) {
+		func(ctx context.Context, in *struct{ Body model.FileClaim }) (*nothing, error) {
 			t, err := signedTopology(cfg, in.Body.SignedFile)
 			if err != nil {
+				return nil, err
+			}
+			if err := checkNotLogged(ctx, cfg, t.Revision, in.Body.YAML); err != nil {
 				return nil, err
 			}
 			if err := s.claim.take(time.Now(), s.node.Topology().Revision, t.Revision, in.Body.By); err != nil {
@@ -95,6 +99,16 @@ func (s *server) publishRoute(cfg Config) {
 			}
 			return nil, nil
 		})
+}
+
+// checkNotLogged keeps a claim from superseding a file that may have been confirmed, though no node that runs has applied it.
+func checkNotLogged(ctx context.Context, cfg Config, revision uint64, text string) error {
+	logged, err := cfg.LoggedFile(ctx)
+	if err == nil && logged.Revision >= revision && string(logged.Text()) != text {
+		return huma.Error409Conflict(fmt.Sprintf("a node's log has another file as revision %d, which may have been confirmed; start its shard's other nodes, and run `baton pull`. "+
+			"If they are lost, add --without-majority", logged.Revision))
+	}
+	return err
 }
 
 func take(ctx context.Context, cfg Config, documents ...signed.Document) error {

@@ -18,6 +18,7 @@ import (
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/signed"
 	"baton/internal/protocol/stream"
 	"baton/internal/texts/smsc"
 	"baton/internal/usage/billing"
@@ -121,6 +122,7 @@ func (h *homes) copies() (n int) {
 }
 
 type fixture struct {
+	logged signed.Document
 	*homes
 	cfg    Config
 	server *server
@@ -150,6 +152,7 @@ func newFixture(t *testing.T, nodeName string) *fixture {
 	credentials, err := deploy.Credentials(dir, nodeName)
 	must(t, err)
 	f.cfg = Config{Dir: dir, DataDir: t.TempDir(), Node: f.homes, FileText: func() []byte { return nil }, CallNode: func(context.Context, session.NodeID, any) (any, error) { return event.Page{}, nil }, Credentials: credentials, Log: slog.New(slog.DiscardHandler), Warn: func(string, error) {}}
+	f.cfg.LoggedFile = func(context.Context) (signed.Document, error) { return f.logged, nil }
 	f.server, err = newServer(f.cfg)
 	must(t, err)
 	t.Cleanup(func() { must(t, f.server.guard.audit.close()) })

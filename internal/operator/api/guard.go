@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"baton/internal/model/federation"
+	"baton/internal/network/gossip"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 )
@@ -84,7 +85,8 @@ func tokenOf(ctx context.Context) access.Token { return ctx.Value(tokenKey{}).(a
 func newGuard(cfg Config) (*guard, error) {
 	t, self := cfg.Node.Topology(), cfg.Credentials.Node
 	onGround := t.Is(self.Core(), federation.Ground)
-	tokens, err := newTokenKeeper(cfg.Dir, cfg.DataDir, onGround)
+	documents := gossip.Recall(cfg.Node.Topology(), cfg.DataDir, cfg.Credentials.VerifyFile).Documents
+	tokens, err := newTokenKeeper(cfg.Dir, cfg.DataDir, documents, onGround)
 	g := &guard{mux: http.NewServeMux(), rules: map[string]rule{}, audit: newAuditLog(cfg.DataDir, cfg.Log), tokens: tokens, relay: cfg.Relay}
 	g.file, g.topology = digestOf(cfg.Node), cfg.Node.Topology
 	g.node = t.NodeName(self)

@@ -46,6 +46,8 @@ type Config struct {
 	Take func(context.Context, signed.Document) error
 	// FileText returns the node's federation file, in YAML.
 	FileText func() []byte
+	// LoggedFile returns the latest in the node's log, committed or not.
+	LoggedFile func(context.Context) (signed.Document, error)
 	// Relay is nil for an API that has no peers.
 	Relay TokenRelay
 	// CallNode reads histories.

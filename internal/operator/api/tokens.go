@@ -44,11 +44,13 @@ var errTokensBehind = errors.New("this machine's " + access.TokensFile + " is ou
 
 // newTokenKeeper starts from the tokens that the node's disk remembers, so
 // that a bad file keeps no node from coming back, and an old one revives no token.
-func newTokenKeeper(dir, dataDir string, merges bool) (*tokenKeeper, error) {
+func newTokenKeeper(dir, dataDir string, documents signed.Set, merges bool) (*tokenKeeper, error) {
 	k := &tokenKeeper{dir: dir, dataDir: dataDir, merges: merges, saving: make(chan struct{}, 1)}
-	if remembered := access.Remembered(dataDir); remembered != nil { // the signed documents make up for a damaged copy
+	if remembered := access.Remembered(dataDir, documents.Latest(signed.Tokens).Text(), dir); remembered != nil { // the signed documents make up for a damaged copy
 		k.inForce.Store(remembered)
-		k.saved = remembered
+		if yamlfile.HasChecksum(filepath.Join(dataDir, access.TokensFile)) {
+			k.saved = remembered
+		}
 	}
 	if err := k.reload(); k.inForce.Load() == nil {
 		return nil, errors.Unwrap(err)

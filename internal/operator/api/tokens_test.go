@@ -9,7 +9,9 @@ import (
 	"strings"
 	"testing"
 
+	"baton/internal/base/yamlfile"
 	"baton/internal/operator/api/access"
+	"baton/internal/protocol/signed"
 )
 
 func TestANodeThatCannotReadItsTokensTakesThemOnlyForMonitoring(t *testing.T) {
@@ -44,7 +46,7 @@ func TestANodeThatCannotReadItsTokensTakesThemOnlyForMonitoring(t *testing.T) {
 	spoil("tokens: [")
 	gets(http.StatusServiceUnavailable)
 
-	restarted, err := newTokenKeeper(f.cfg.Dir, f.cfg.DataDir, true)
+	restarted, err := newTokenKeeper(f.cfg.Dir, f.cfg.DataDir, nil, true)
 	must(t, err)
 	if !restarted.doubted.Load() {
 		t.Error("a restart ends the doubt")
@@ -142,7 +144,7 @@ func TestANodeGoesByNoDamagedCopyOfItsTokens(t *testing.T) {
 	text, err := os.ReadFile(path)
 	must(t, err)
 	must(t, os.WriteFile(path, []byte(strings.Replace(string(text), "revision: ", "revision: 9", 1)), 0o600))
-	restarted, err := newTokenKeeper(f.cfg.Dir, f.cfg.DataDir, true)
+	restarted, err := newTokenKeeper(f.cfg.Dir, f.cfg.DataDir, nil, true)
 	must(t, err)
 	if got := restarted.inForce.Load().Edition(); got != want {
 		t.Errorf("it goes by %+v, and not by %+v", got, want)
@@ -165,6 +167,25 @@ func TestOnlyTheGroundKeepsATokenThatALaterListHasNeverSeen(t *testing.T) {
 		must(t, k.offered(t.Context(), &later))
 		if _, kept := k.inForce.Load().Find(secret); kept != keeps {
 			t.Errorf("%s keeps it: %v", node, kept)
+		}
+	}
+}
+
+// Bug 1132. The machine's file is older than the node's copy, or as late.
+func TestACopyWithNoChecksumYieldsToASoundListAndIsReplaced(t *testing.T) {
+	for ahead := range uint64(2) {
+		f := newFixture(t, "ground-1.0.0")
+		list := *f.server.guard.tokens.inForce.Load()
+		list.Revision += ahead
+		text, err := yamlfile.Encode(&list)
+		must(t, err)
+		documents := signed.Set{signed.New(signed.Tokens, list.Revision, text, nil)}[:ahead]
+		path := filepath.Join(f.cfg.DataDir, access.TokensFile)
+		must(t, os.WriteFile(path, []byte(strings.Replace(string(text), "name: ", "name: x", 1)), 0o600))
+		restarted, err := newTokenKeeper(f.cfg.Dir, f.cfg.DataDir, documents, true)
+		must(t, err)
+		if got := restarted.inForce.Load().Edition(); got != list.Edition() || !yamlfile.HasChecksum(path) {
+			t.Errorf("it goes by %+v, and not by %+v, or has kept its copy", got, list.Edition())
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/network/gossip"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
@@ -133,7 +135,13 @@ func (r *Reshaper) rememberedBy(id session.NodeID) *access.Tokens {
 	if !r.Machine.Has(id) {
 		return nil
 	}
-	return access.Remembered(deploy.DataDir(r.Machine.Dir, r.topology().NodeName(id)))
+	name := r.topology().NodeName(id)
+	dataDir := deploy.DataDir(r.Machine.Dir, name)
+	var documents signed.Set
+	if credentials, err := deploy.Credentials(r.Machine.Dir, name); err == nil && !yamlfile.HasChecksum(filepath.Join(dataDir, access.TokensFile)) {
+		documents = gossip.Recall(r.topology(), dataDir, credentials.VerifyFile).Documents
+	}
+	return access.Remembered(dataDir, documents.Latest(signed.Tokens).Text(), r.Machine.Dir)
 }
 
 // comesToRemember gives a running node of this directory time to read the file by itself.

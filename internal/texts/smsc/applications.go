@@ -23,15 +23,15 @@ const (
 type applications struct {
 	list    []admin.KeptApplication // in order of creation
 	numbers map[string]text.Party
-	parties map[text.Party]bool
+	parties map[text.Party]string // their names
 	titles  map[text.Address]title
 }
 
 func (t *applications) index() {
 	titles := t.titles
-	t.numbers, t.parties, t.titles = map[string]text.Party{}, map[text.Party]bool{}, map[text.Address]title{}
+	t.numbers, t.parties, t.titles = map[string]text.Party{}, map[text.Party]string{}, map[text.Address]title{}
 	for _, a := range t.list {
-		t.parties[a.Party] = true
+		t.parties[a.Party] = a.Name
 		for _, number := range a.Numbers {
 			t.numbers[number] = a.Party
 			t.titles[text.Address(number)] = titles[text.Address(number)]
@@ -39,7 +39,10 @@ func (t *applications) index() {
 	}
 }
 
-func (t *applications) has(p text.Party) bool { return t.parties[p] }
+func (t *applications) has(p text.Party) bool { return t.parties[p] != "" }
+
+// nameOf returns "" for an application that has been deleted.
+func (t *applications) nameOf(p text.Party) string { return t.parties[p] }
 
 func (t *applications) place(name string) int {
 	return slices.IndexFunc(t.list, func(a admin.KeptApplication) bool { return a.Name == name })

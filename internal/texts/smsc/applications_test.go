@@ -1,16 +1,15 @@
 package smsc
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
 )
@@ -210,11 +209,12 @@ func TestATextBetweenApplicationsMakesAChargingRecord(t *testing.T) {
 	h := newShop(t)
 	h.write(&admin.SendTexts{Application: shop, Parts: []admin.OutsidePart{{Part: text.Part{To: shopNumber, Count: 1, Body: "a"}}}})
 	h.requireInbox("a")
-	var wrong error
-	if len(h.a.billed) == 0 {
-		wrong = errors.New("it is delivered with no record")
+	if len(h.a.billed) != 1 || h.a.billed[0].Payer() != "app-shop" || h.a.billed[0].Units != 1 {
+		t.Errorf("%+v are billed", h.a.billed)
 	}
-	known.Bug(t, 949, wrong)
+	if u := (session.Usage{IMSI: session.ApplicationPayer(ann), Kind: session.UsageTextRelayed}); u.IMSI == imsi(ann) || u.Payer() != "app-"+ann {
+		t.Errorf("an application that is named like an IMSI is billed as %s", u.Payer())
+	}
 }
 
 // sendSegments has the shop send Bob halves of texts. A segment's body ends in its number.

@@ -214,7 +214,7 @@ func (s *State) giveUp(sender text.Party, a *account, through text.ID) {
 	next := &a.runs[a.placeOf(through.Run)]
 	for i := a.firstEarly(next.Run); i >= 0 && a.early[i].Part.ID.Number <= through.Number; i = a.firstEarly(next.Run) {
 		waiting := a.early[i].Part.ID.Number
-		if waiting == 1 {
+		if next.Number == 1 && s.atLevel(level.V5) {
 			a.skipped = append(a.skipped, text.ID{Run: next.Run})
 		}
 		for n := waiting - min(waiting-next.Number, maxSkipped); n < waiting; n++ {

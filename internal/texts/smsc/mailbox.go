@@ -39,6 +39,9 @@ func (s *State) post(receiver text.Party, t *text.Text) {
 		return
 	case t.Sender.IsApplication() && !receiver.IsApplication():
 		s.ledger.Append(s.self, &session.Usage{IMSI: receiver.IMSI(), Kind: session.UsageTextIn, Units: uint32(text.Segments(t.Body)), SavedUnixMs: s.unixMs})
+	case t.Sender.IsApplication() && s.atLevel(level.V5):
+		payer := session.ApplicationPayer(s.applications.nameOf(t.Sender))
+		s.ledger.Append(s.self, &session.Usage{IMSI: payer, Kind: session.UsageTextRelayed, Units: uint32(text.Segments(t.Body)), SavedUnixMs: s.unixMs})
 	}
 	s.file(receiver, *t)
 }

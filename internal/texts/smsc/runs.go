@@ -25,8 +25,35 @@ func (s *State) mustWait(a *account, part *arrival) bool {
 func (s *State) beginsToWait(a *account, part *arrival) bool {
 	if from, gap := a.gapBefore(&part.Part); gap && s.atLevel(level.V5) {
 		part.awaited = append(s.home.ReckonFormerOwners(&part.Proof, from), a.unheard...)
+		part.awaited = append(part.awaited, a.awaitedBeside(part.awaited)...)
 	}
 	return s.mustWait(a, part)
+}
+
+// awaitedBeside returns what the early parts wait for, of other shards than these.
+func (a *account) awaitedBeside(others []text.Reckoning) (awaited []text.Reckoning) {
+	isListed := map[session.ShardID]bool{}
+	for _, r := range others {
+		isListed[r.Shard] = true
+	}
+	for part := range a.parts {
+		for _, r := range part.awaited {
+			if !isListed[r.Shard] {
+				isListed[r.Shard] = true
+				awaited = append(awaited, r)
+			}
+		}
+	}
+	return awaited
+}
+
+// Removing passes on the parts that wait for earlier ones, while their sender still has its number.
+func (s *State) Removing(imsi session.IMSI) {
+	sender := text.Subscriber(imsi)
+	a, found := s.accounts.Get(sender)
+	for found && a.unfinished != nil && len(a.early) > 0 {
+		s.giveUp(sender, a, a.early[0].Part.ID)
+	}
 }
 
 // MayBeStranded notes the cores that may have texts from a UE's session, which has ended.
@@ -49,7 +76,8 @@ func (a *account) gapBefore(p *text.Part) (from session.Epoch, gap bool) {
 			return last.epoch, last.hasReference && first-last.reference > 1 // it may be that one's repeat
 		}
 	}
-	return 0, len(a.runs) == 1 && first > 1
+	hasSentBefore := slices.ContainsFunc(a.runs, func(r run) bool { return r.Run != p.ID.Run && r.Number > 1 }) // with no TP-MR that is known
+	return 0, !hasSentBefore && first > 1
 }
 
 // awaitsPredecessor reports whether some core may still have the part that this one follows. None has if the home is done with that one's session.
@@ -61,21 +89,22 @@ func (s *State) awaitsPredecessor(a *account, p *text.Part) bool {
 	return !slices.ContainsFunc(a.runs, func(r run) bool { return before.Precedes(r.ID) })
 }
 
-// nextFollower returns a run whose first part has waited, and need no longer, or nil.
-func (s *State) nextFollower(a *account) *run {
+// nextFollower returns the earliest run whose first part has waited, and need no longer, or nil.
+func (s *State) nextFollower(a *account) (next *run) {
 	if a.unfinished == nil {
 		return nil
 	}
+	var epoch session.Epoch
 	for i := range a.early {
 		part := &a.early[i]
-		if part.Part.ID.Number > 1 && len(part.awaited) == 0 {
+		if part.Part.ID.Number > 1 && len(part.awaited) == 0 || next != nil && part.Proof.Epoch >= epoch {
 			continue
 		}
 		if r := &a.runs[a.placeOf(part.Part.ID.Run)]; r.ID == part.Part.ID && !s.mustWait(a, part) {
-			return r
+			next, epoch = r, part.Proof.Epoch
 		}
 	}
-	return nil
+	return next
 }
 
 func (s *State) releaseFollowers(sender text.Party, a *account) {

@@ -8,6 +8,7 @@ import (
 
 	"baton/internal/base/known"
 	"baton/internal/model/level"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
 )
@@ -129,5 +130,36 @@ func TestAPartNamesTheOtherSessionThatSavedTheOneBefore(t *testing.T) {
 	h.session, h.a.session = 2, 2
 	(&text.Memory{SavedIn: 1, Session: 2}).NameEarlier(&part)
 	h.hand(1, 2, part)
+	h.b.requireMailbox(bob, "b")
+}
+
+// Bug 1332.
+func TestAUEsTextPassesNoneThatWaitsUnderItsLastRegistration(t *testing.T) {
+	h := newHomes(t)
+	h.planeIsSilent = true
+	for _, epoch := range []session.Epoch{2, 3, 1} {
+		h.epoch = epoch
+		h.hand(2*uint64(epoch)+1, 1, smsOf(" abc"[epoch:epoch+1]))
+	}
+	h.planeIsSilent = false
+	h.b.requireMailbox(bob, "a", "b", "c")
+}
+
+// Bug 1333.
+func TestARunThatGivesUpItsOwnFirstPartGivesUpThoseBefore(t *testing.T) {
+	h := newHomes(t)
+	run, _, _ := h.restart(7, 1, "b")
+	h.hand(run, 2, text.Part{Body: "c"})
+	h.run(LongestWait + time.Minute)
+	h.hand(7, 1, text.Part{Body: "a"})
+	h.a.requireMailbox(ann, "a overtaken")
+}
+
+// Bug 1275.
+func TestATextThatWaitsAtItsHomeGoesOutBeforeItsSenderIsDeleted(t *testing.T) {
+	h := newHomes(t)
+	h.hand(1, 2, text.Part{Body: "b"})
+	h.a.Removing(imsi(ann))
+	h.a.Removed(imsi(ann), h.session)
 	h.b.requireMailbox(bob, "b")
 }

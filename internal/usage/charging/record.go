@@ -43,7 +43,7 @@ type Record struct {
 	RecordType                 int64   `json:"recordType" parquet:"recordType" doc:"200, chargingFunctionRecord"`
 	RecordingNetworkFunctionID string  `json:"recordingNetworkFunctionID" parquet:"recordingNetworkFunctionID,dict" doc:"The home shard"`
 	LocalRecordSequenceNumber  int64   `json:"localRecordSequenceNumber" parquet:"localRecordSequenceNumber" doc:"The position in its ledger"`
-	SubscriberIdentifier       string  `json:"subscriberIdentifier" parquet:"subscriberIdentifier" doc:"imsi- and the IMSI"`
+	SubscriberIdentifier       string  `json:"subscriberIdentifier" parquet:"subscriberIdentifier" doc:"imsi- and the IMSI, or in rating group 6 app- and an application's name"`
 	NetworkFunctionality       string  `json:"networkFunctionality" parquet:"networkFunctionality,dict" doc:"iSMF, the part that a serving core plays"`
 	NetworkFunctionName        string  `json:"networkFunctionName" parquet:"networkFunctionName,dict" doc:"The shard that served the phone"`
 	ChargingSessionIdentifier  string  `json:"chargingSessionIdentifier" parquet:"chargingSessionIdentifier"`
@@ -96,7 +96,7 @@ func Records(t *federation.Topology, home session.ShardID, page admin.LedgerPage
 		r := Record{
 			RecordID: ledger + "_" + strconv.FormatInt(position, 10), RecordType: chargingFunctionRecord,
 			RecordingNetworkFunctionID: homeName, LocalRecordSequenceNumber: position,
-			SubscriberIdentifier: "imsi-" + u.IMSI.String(), NetworkFunctionality: "iSMF", NetworkFunctionName: servedNames[served],
+			SubscriberIdentifier: u.Payer(), NetworkFunctionality: "iSMF", NetworkFunctionName: servedNames[served],
 			ChargingSessionIdentifier: issuers[prefix] + "_s" + strconv.FormatUint(uint64(u.Session), 16), PDUIPv4Address: u.Address.String(),
 			RecordOpeningTime: Instant(u.SavedUnixMs), CauseForRecClosing: normalRelease, RatingGroup: int64(u.Kind),
 			DataTotalVolume: int64(u.UplinkBytes + u.DownlinkBytes), DataVolumeUplink: int64(u.UplinkBytes), DataVolumeDownlink: int64(u.DownlinkBytes),
@@ -107,7 +107,7 @@ func Records(t *federation.Topology, home session.ShardID, page admin.LedgerPage
 			r.CauseForRecClosing = partialRecord
 		case session.UsageCall:
 			r.Duration = int64(u.Units)
-		case session.UsageEvent, session.UsageText, session.UsageTextIn:
+		case session.UsageEvent, session.UsageText, session.UsageTextIn, session.UsageTextRelayed:
 			r.ServiceSpecificUnits = int64(u.Units)
 		}
 		if u.ID != 0 {

@@ -107,13 +107,28 @@ func LoadTokens(dir string) (*Tokens, error) {
 	return &t, nil
 }
 
-// Remembered returns the tokens in a node's data directory, or nil if it has none or they are damaged.
-func Remembered(dataDir string) *Tokens {
+// remembered returns the tokens in a node's data directory, or nil if it has none or they are damaged.
+// An earlier release's copy has no checksum. It yields, but for its revocations, to the first of the sound lists that is as late. Those may be nil.
+func remembered(dataDir string, sound ...*Tokens) *Tokens {
 	tokens, err := LoadTokens(dataDir)
 	if err != nil || yamlfile.Verify(filepath.Join(dataDir, TokensFile)) != nil {
 		return nil
 	}
+	i := slices.IndexFunc(sound, func(other *Tokens) bool { return other != nil && other.Revision >= tokens.Revision })
+	if i >= 0 && !yamlfile.HasChecksum(filepath.Join(dataDir, TokensFile)) {
+		return sound[i].Without(tokens.Revoked)
+	}
 	return tokens
+}
+
+// Remembered returns the tokens in a node's data directory, or nil. It takes the list among a node's signed documents and that of its machine's directory for the sound ones.
+func Remembered(dataDir string, signedText []byte, dir string) *Tokens {
+	own, _ := LoadTokens(dir) // nil if it cannot be read
+	signed, err := ParseTokens(signedText)
+	if err != nil {
+		signed = nil
+	}
+	return remembered(dataDir, signed, own)
 }
 
 // ParseTokens is LoadTokens for text in memory.
