@@ -27,7 +27,9 @@ The home trusts a new one. A likely repeat completes no text if its sender has k
 
 On real processes the cases of 870, 965, 1116 and 1117 were right three times each, and so were their controls.
 
-**What is left (open).** The last row. After A1 A2 and a break, A2 B1 C2 is either a repeat and the text B1 C2, or the text B1 A2 and the start of a third. Both clients send the same bytes over the same connections at the same times, and each has another right answer. SMPP has no field that tells them apart. [After the server's restart](bug-1231-restarted-smpp-server-splices.md) either a shuffle or a likeness can be enough.
+**What is left (open).** The last row. After A1 A2 and a break, A2 B1 C2 is either a repeat and the text B1 C2, or the text B1 A2 and the start of a third. Both clients send the same bytes over the same connections at the same times, and each has another right answer. SMPP has no field that tells them apart. [After the server's restart](bug-1231-restarted-smpp-server-splices.md) either a shuffle or a likeness can be enough, and a shuffle with breaks alone fails one run in 1,000. [Bug 1232](bug-1232-repeated-window-from-a-template.md) has the latest figures.
+
+That shows that both clients cannot be served, and not that one must be spliced. A second reader proposed reporting all under the reference as incomplete, until it has been quiet. The home cannot tell the rare case from a plain repeat, so that would fail the next texts after every repeated ending, the case of bug 1117 too. It has not been built.
 
 **Cost.** The server remembers the last 32 segments of 16,384 references. A segment like one on another open connection waits 50 ms, in case that has just ended. Level 5, also in the server's federation file.
 

@@ -40,7 +40,7 @@ A peer shard does, since [bug 295](bug-295-cut-off-peer-hides-a-loss.md). A phon
 The second was built later, since a wrong bill is worse than a home that needs a restore. Every term begins with `SkipSessions`, which skips 4,000 ids for each second since the last entry, by the time that a majority agrees on.
 It adds no 30 minutes of slack. That would be added again at each election of the lost time, and the ids after the rollback would then lie below the lost ones: the test has three such elections.
 It would also use up the ids in 150,000 elections, and a second's worth takes 270 million. The price is that the lost time must have averaged under 4,000 new sessions a second.
-An idle home now logs an entry every ten minutes, so that a restore's margin covers what an election may skip. The other numbers are still given out again, as docs/design/replication.md says.
+An idle home now logs an entry every ten minutes, so that a restore's margin covers what an election may skip. The other numbers are still given out again, as docs/design/replication.md says. `TestAHomeWhoseDisksAreAllOldIssuesNoAddressAgain` shows that for a fixed address. Skipping cannot mend it: a pool is finite, and the lost time may have given out any free address of it.
 
 A subscriber that only the lost entries had starts its numbers anew if it is created again.
 

@@ -15,6 +15,6 @@ The rule moved from the process into `gateway.Gateway`, so the simulation now ru
 
 **A wrong guess.** The first test timed packets that were sent every 50 ms after the cut had healed, and passed without the fix: none waited 200 ms. So the harm is less than the second that was feared. The test now also looks at the moment when an anchor would first use the node.
 
-**What is left.** A node that hears the ground, and is not heard by it, counts as away only once the mesh calls those links unusable.
+**What is left.** A node that hears the ground, and is not heard by it, counts as away only once the mesh calls those links unusable. That was only read: with just its outward links cut, three seeds lost no packet (`TestAGatewayThatWasNotHeardIsGivenNoneOfANewPoolsPackets`).
 
 **Test.** `TestAGatewayThatMissedANewPoolIsGivenNoneOfItsPackets`. Two of its three seeds fail without the fix.

@@ -1,8 +1,10 @@
 package home
 
 import (
+	"fmt"
 	"testing"
 
+	"baton/internal/base/known"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
@@ -22,4 +24,24 @@ func TestACessionStraddlesAnEdgeOfTheAddressesInUse(t *testing.T) {
 			t.Errorf("%+v is cut around %d", c, edge)
 		}
 	}
+}
+
+// Only the second quarter of the pool is free.
+func TestACessionOfHalfHasSomeOfTheFreeAddressesBetweenUsedOnes(t *testing.T) {
+	const size = 256
+	p := &pool{}
+	p.Size = size
+	for a := range session.Address(size) {
+		if a < size/4 || a >= size/2 {
+			p.reserve(a)
+		}
+	}
+	var as addresses
+	as.logged = []*pool{p}
+	first := size/2 - int(as.unusedShare())*(size/2)/federation.WholeShare
+	var wrong error
+	if first <= size/4 || first >= size/2 {
+		wrong = fmt.Errorf("the ceded half begins at %d, so one home has all the free addresses", first)
+	}
+	known.Bug(t, 1134, wrong)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/base/chunk"
+	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -156,4 +157,33 @@ func TestAHomeWhoseDisksAreAllOldIssuesNoSessionAgain(t *testing.T) {
 	if next := challenged(); next <= lost {
 		t.Errorf("session %v is issued after %v", next, lost)
 	}
+}
+
+func TestAHomeWhoseDisksAreAllOldIssuesNoAddressAgain(t *testing.T) {
+	w := newDatedWorld(t)
+	home := w.nodes[0].id.Shard()
+	both := manySubscribers(0, 2)
+	w.ask(w.leader(home), home, both)
+	w.run(time.Second)
+	var copies []*memdisk.Disk
+	for _, m := range w.nodes {
+		copies = append(copies, m.disk.Clone())
+	}
+	fix := func(n int) session.Address {
+		imsi := both.Subscribers[n].IMSI
+		w.ask(w.leader(home), home, admin.ChangeSubscribers{Changes: []admin.Change{{IMSI: imsi, Action: admin.FixAddress}}})
+		return w.ask(w.leader(home), home, admin.GetSubscribers{IMSIs: []session.IMSI{imsi}}).([]admin.SubscriberInfo)[0].FixedAddress
+	}
+	lost := fix(0)
+	for i, m := range w.nodes {
+		m.disk = *copies[i]
+		m.start(false)
+		m.startClock(0)
+	}
+	w.run(5 * time.Second)
+	var wrong error
+	if lost != 0 && fix(1) == lost {
+		wrong = fmt.Errorf("%v is given to a second subscriber", lost)
+	}
+	known.Bug(t, 304, wrong)
 }

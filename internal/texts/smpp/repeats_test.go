@@ -222,7 +222,7 @@ func (s sender) check(t *testing.T) (wrong error) {
 	return wrong
 }
 
-// Bugs 870, 1116 and 1117.
+// Bugs 870, 1116 and 1117. A sender that shuffles and breaks passes these seeds, and fails seed 993: that is part of the open bug 1116.
 func TestSegmentsAreJoinedInRandomOrdersAndWithRepeats(t *testing.T) {
 	for habits := range 64 {
 		s := sender{1 + 2*(habits&1), habits&2 != 0, habits&4 != 0, habits&8 != 0, habits&16 != 0, habits&32 != 0}

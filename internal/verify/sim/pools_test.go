@@ -68,6 +68,15 @@ func TestAGatewayThatMissedANewPoolDropsNoCallWhenItIsBack(t *testing.T) {
 
 // Bug 612.
 func TestAGatewayThatMissedANewPoolIsGivenNoneOfItsPackets(t *testing.T) {
+	missANewPool(t, func(g *gatewayNode) []*link { return slices.Concat(g.linksIn(), g.linksOut()) })
+}
+
+// Bug 612.
+func TestAGatewayThatWasNotHeardIsGivenNoneOfANewPoolsPackets(t *testing.T) {
+	missANewPool(t, (*gatewayNode).linksOut)
+}
+
+func missANewPool(t *testing.T, cut func(*gatewayNode) []*link) {
 	l := withTwoAddresses()
 	l.spareGateway = true
 	stage(t, "until it has pulled the file", 3, l, func(s scene) {
@@ -78,7 +87,7 @@ func TestAGatewayThatMissedANewPoolIsGivenNoneOfItsPackets(t *testing.T) {
 		s.run(5 * second)
 		s.attached(planeA)
 		s.attached(planeA)
-		heal := s.afflict(slices.Concat(g.linksIn(), g.linksOut()), trouble{cuts: 1})
+		heal := s.afflict(cut(g), trouble{cuts: 1})
 		s.withheld = map[session.NodeID]bool{g.id: true}
 		s.reshape(func(f *federation.File) { federationtest.AddPool(f, ground, 32) })
 		text, _ := yamlfile.Encode(s.topology.File)
