@@ -237,7 +237,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 301 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | Fixed | `TestASnapshotOfManySubscribersIsTakenInSteps` |
 | 302 | [A node that was moved by hand and started at once was never accepted](bug-302-a-quick-move-by-hand-refused.md) | Fixed | `TestANodeThatIsMovedAtOnceMayStartAtOnce` |
 | 303 | [A gateway that could forward was not ready](bug-300-a-forwarding-gateway-not-ready.md) | The same as 300 | `TestAGatewayThatCannotForwardIsNotReady` |
-| 304 | [After `--accept-loss`, a subscriber was billed for another's bytes](bug-304-a-loss-that-only-a-gateway-saw.md) | Fixed | `TestAHomeWhoseDisksAreAllOldIssuesNoSessionAgain` |
+| 304 | [After `--accept-loss`, a subscriber was billed for another's bytes](bug-304-a-loss-that-only-a-gateway-saw.md) | **Open** for old disks | `TestAHomeWhoseDisksAreAllOldIssuesNoAddressAgain` |
 | 305 | [Uplink that was open under an old balance was held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | The same as 298 | `TestWhatWasOpenUnderAnOldBalanceIsNotHeldAgainstANewOne` |
 | 306 | [A forgotten consumer was refused at a home that its new store had missed](bug-306-forgotten-consumer-at-a-missed-home.md) | Fixed | `TestANewStoreUndoesAForgettingAtTheHomeThatItHadMissed` |
 | 307 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | The same as 301 | `TestASnapshotOfManySubscribersIsTakenInSteps` |
@@ -313,7 +313,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 377 | [A stranger drained a phone by attaching again](bug-377-stranger-attaches-again.md) | **Open** | `TestStrangersCannotDrainAPhoneHoweverManyTheyAre` |
 | 378 | [A prepaid phone dropped packets on a radio that only reorders](bug-378-prepaid-phone-drops-late-packets.md) | Fixed | `TestAPrepaidPhoneLosesNothingOnARadioThatOnlyReorders` |
 | 379 | [With several gateway nodes, most silent calls are not counted](bug-379-silence-unseen-with-several-gateway-nodes.md) | Fixed | `TestASilentCallCountsWhicheverNodeItsDownlinkEntersBy` |
-| 380 | [Across a partition, two operators give one revision to two files](bug-380-two-files-of-one-revision-across-a-partition.md) | **Open** | `TestOperatorsWhoReachNoNodeInCommonWriteOneFileForARevision`, `TestARevocationWithNoQuorumOutlastsAnotherOperatorsRevision` |
+| 380 | [Across a partition, two operators give one revision to two files](bug-380-two-files-of-one-revision-across-a-partition.md) | **Open** | `TestTwoFilesOfOneRevisionRaiseAWarning` |
 | 381 | [A gateway's trials of translated addresses gave wrong bills](bug-381-trials-give-wrong-bills.md) | Fixed | `TestAGatewayBillsWhatArrivesBesideATranslationWithNoState` |
 | 382 | [A second `--refill --since-take-over` skipped the store's own records](bug-382-second-refill-skips-its-own.md) | Fixed | `TestASecondRefillSkipsNoneOfTheStoresOwnRecords` |
 | 383 | [A call surrendered while its target held an election, and dropped](bug-383-surrender-during-an-election.md) | Fixed | `TestACallSurvivesAnElectionAtItsTargetLateInAShortWindow` |
@@ -415,7 +415,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 612 | [A gateway node came back ready, without a new pool](bug-612-gateway-returns-with-an-old-file.md) | Fixed | `TestAGatewayThatMissedANewPoolIsGivenNoneOfItsPackets` |
 | 613 | [A UE that registered twice lost its second session](bug-613-two-registrations.md) | Fixed | `TestAUEThatRegistersTwiceKeepsTheSecondSession` |
 | 620 | [A quick renewal undid part of an edge's revocation](bug-620-renewal-undoes-a-revocation.md) | Fixed | `TestARenewalLeavesARevokedEdgeNoSession` |
-| 621 | [Two restarted replicas of three could not publish a revision](bug-621-two-restarted-replicas-publish-nothing.md) | **Open** | `TestARevisionThatFoundNoMajorityLeavesNoSecondFile` |
+| 621 | [Two restarted replicas of three could not publish a revision](bug-621-two-restarted-replicas-publish-nothing.md) | Fixed | `TestNoClaimSupersedesAFileThatALogHas` |
 | 622 | [A restore renewed an allowance twice](bug-622-restore-renews-twice.md) | Fixed | `TestARestoreRenewsNobodyWhoHasTheComingMonth` |
 | 623 | [An import counted allowances and bundles twice](bug-623-import-counts-expiring-bytes-twice.md) | Fixed | `TestNoImportCountsBytesThatExpireTwice` |
 | 624 | [Thresholds went by next month's allowance](bug-624-thresholds-of-the-wrong-size.md) | Fixed | `TestThresholdsGoByTheAllowanceThatWasGiven` |
@@ -450,7 +450,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 773 | [A deleted sender's texts went out under the next with its IMSI](bug-773-deleted-senders-texts.md) | Fixed | `TestNoTextOfADeletedSenderGoesOutUnderTheNextWithItsIMSI` |
 | 774 | [Texts kept a retired home from ever draining](bug-774-texts-keep-a-retired-home-draining.md) | Fixed | `TestOnlyAPlanesDrainWaitsForItsOutbox` |
 | 775 | [A backup restored the earlier of two copies](bug-775-backup-restores-the-earlier-copy.md) | Fixed | `TestABackupRestoresTheLaterCopyThoughBothAreOfFirstPasses` |
-| 776 | [A replica took a superseded revision, and refused the later one for ever](bug-776-superseded-revision-is-taken.md) | Fixed | `TestTheLogAndAClaimDoNotBothGiveOutARevision` |
+| 776 | [A replica took a superseded revision, and refused the later one for ever](bug-776-superseded-revision-is-taken.md) | **Open** | `TestAClaimKeepsOutACommitThroughAnotherNode` |
 | 777 | [Who had an address was wrong after a rehoming](bug-777-who-had-after-rehoming.md) | Fixed | `TestASessionThatHasChangedHomesIsFoundForAllItsTimeAndNoMore` |
 | 778 | [A history lacked some usage after a rehoming](bug-778-history-lacks-a-homes-usage.md) | Fixed | `TestEachHomesUsageIsInAHistoryOnce` |
 | 779 | [An SMPP receipt overtook the answer that gave its id](bug-779-receipt-overtakes-its-id.md) | Fixed | `TestNoReceiptOvertakesTheAnswerThatGivesItsID` |
@@ -557,7 +557,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 941 to 943 | [Rules of the audit could not fail](bug-941-audit-rules-that-could-not-fail.md) | Fixed | `TestEveryRuleCanFail` |
 | 946 | [Prepaid UEs ended with 3 to 7 kB that they could not use](bug-946-the-last-kilobytes.md) | Fixed | `TestNothingIsHeldForThePacketThatDidNotFit` |
 | 947, 948, 999 | [What the audit still fails](bug-947-what-the-audit-still-fails.md) | **Open** | The audit's schedules |
-| 949 | [Smaller faults of applications' texts](bug-949-smaller-faults-of-applications.md) | **Open** | `TestAPatternDoesNotCoverASubscribersNumber` |
+| 949 | [Smaller faults of applications' texts](bug-949-smaller-faults-of-applications.md) | Fixed | `TestATextBetweenApplicationsMakesAChargingRecord` |
 | 950 | [A full ledger hid emergency calls](bug-950-a-full-ledger-hid-emergencies.md) | Fixed | `TestAnEmergencyIsListedWhileTheLedgerIsFull` |
 | 951 | [A text from a forgotten run was delivered and billed twice](bug-951-forgotten-run.md) | **Open** | `TestARunIsRememberedWhileACoreMayHaveItsParts` |
 | 952 | [An outage's uplink was dated at its end](bug-952-uplink-dated-at-an-outages-end.md) | Fixed | `TestUplinkKeepsItsDateThoughItsGatewayIsKilledWhileItsHomeIsAway` |
@@ -627,9 +627,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1122 | [The repeat of a saved text was refused](bug-1122-repeat-of-a-saved-text-refused.md) | Fixed | `TestTheHomeDecidesARepeatFromASubscribersNumber` |
 | 1130 | [`who-had --at 14:02` failed during an upgrade](bug-1130-who-had-fails-during-an-upgrade.md) | Fixed | `TestAPeriodsHoldersAreFoundAtANodeOfLevel4` |
 | 1131 | [A token that only a plane had taken blocked every revocation](bug-1131-a-planes-token-blocks-revocations.md) | Fixed | `TestOnlyTheGroundKeepsATokenThatALaterListHasNeverSeen` |
-| 1132 | [`pull` spread a disk's damaged copy of the tokens](bug-1132-pull-spreads-damaged-tokens.md) | **Open** | `TestPullTakesNoDamagedTokensAndEndsATieWithAPlane` |
+| 1132 | [`pull` spread a disk's damaged copy of the tokens](bug-1132-pull-spreads-damaged-tokens.md) | Fixed | `TestACopyWithNoChecksumYieldsToASoundListAndIsReplaced` |
 | 1133 | [Calls with 60 ms frames were ended, though they fitted](bug-1133-long-frames-lose-their-places.md) | Fixed | `TestCallsWithLongFramesKeepTheirPlaces` |
-| 1134 | [After a move, the taker had no address left](bug-1134-taker-has-no-address-left.md) | Fixed | `TestACessionStraddlesAnEdgeOfTheAddressesInUse` |
+| 1134 | [After a move, the taker had no address left](bug-1134-taker-has-no-address-left.md) | **Open** | `TestACessionOfHalfHasSomeOfTheFreeAddressesBetweenUsedOnes` |
 | 1135 | [The audit log listed a bar that an import did not set](bug-1135-audit-lists-a-bar-not-set.md) | Fixed | `TestTheAuditLogListsOnlyABarThatWasSet` |
 | 1145 | [Slow bytes took a top-up while credit was held](bug-1145-slow-bytes-take-a-top-up.md) | Fixed | `TestSlowBytesTakeNoTopUpWhileCreditIsHeld` |
 | 1146 | [A dishonest plane could take over an emergency call's detour](bug-1146-a-plane-takes-over-a-detour.md) | Fixed | `TestNoPlaneTakesOverADetour` |
@@ -652,6 +652,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1225 | [An emergency caller who only listened lost the centre at a handover](bug-1225-a-listener-lost-its-detour-at-a-handover.md) | Fixed | `TestACallerWhoOnlyListensIsFollowedOnItsDetour` |
 | 1226 | [A bar that had been lifted dismissed a UE](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestABarThatIsLiftedAtOnceDismissesNobody` |
 | 1227, 1228 | [An idle UE was never told of an end that came during a cut of N2](bug-1227-untold-ues.md) | Fixed | `TestAnIdleUELearnsOfItsEndAfterACutOfN2` |
+| 1229 | [A keyed text with no age was saved again after a restore](bug-1229-a-repeat-under-a-new-token.md) | Not changed: a new token makes a new request | `TestATextThatWasFirstSentBeforeARestoreIsNotSavedAgain` |
 | 1230 | [A failing idle move held texts back](bug-1230-a-failing-move-held-texts.md) | Fixed | `TestATextPagesAUEWhoseIdleMoveKeepsFailing` |
 | 1231 | [After the SMPP server's restart, a repeated window spliced every later text](bug-1231-restarted-smpp-server-splices.md) | Fixed | `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat` |
 | 1232 | [A repeated window spliced texts](bug-1232-repeated-window-from-a-template.md) | Fixed | `TestAWindowOfTextsFromOneTemplateIsRepeated` |
@@ -691,4 +692,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1312 | [A busy node holds three times the garbage that 0.5.0 did](bug-1312-a-busy-nodes-garbage.md) | **Open** | `TestABusyHeapHoldsAtMost70MBOfGarbage` |
 | 1313 | [A flood of first messages held up its gNB's handovers](bug-1313-full-queues-hold-handovers.md) | Fixed | `TestAHandoverPassesAFootprintThatIsWaking` |
 | 1330 | [A logged skew outlived the clocks that it was measured on](bug-1330-a-skew-outlived-its-clocks.md) | Fixed | `TestALeaderWithNoAnswerKeepsASkewOnlyIfItsClocksHaveRunOn` |
+| 1332, 1333 | [A run passed another that waited](bug-1332-a-second-registration-passes-the-first.md) | Fixed | `TestAUEsTextPassesNoneThatWaitsUnderItsLastRegistration` |
 | 1334 | [A caller who had fallen silent got no detour](bug-1334-a-silent-caller-had-no-detour.md) | Fixed | `TestACallerWhoHasFallenSilentIsGivenADetour` |

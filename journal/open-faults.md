@@ -30,8 +30,8 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 222 | A replica knew no leader for 90 s after an overload | Open: seen, not reproduced | |
 | | A text had no report after a second | Open: seen, not reproduced | |
 | 780 | A deleted sender's text went out under the next holder | Fixed | `TestNoPartOfADeletedSenderGoesOutAfterARehoming` |
-| 621 | A confirmed revision is superseded with no warning | Open: only read | |
-| 776 | A second operator's committed file was superseded | Fixed | `TestTheLogAndAClaimDoNotBothGiveOutARevision`. A commit through a node that the first cannot reach is left, and only read. |
+| 621 | A confirmed revision was superseded with no warning | Fixed | `TestNoClaimSupersedesAFileThatALogHas` |
+| 776 | A second operator's committed file is superseded | Open, with a test | Only through a node that the first cannot reach: `TestAClaimKeepsOutACommitThroughAnotherNode` |
 | 1030 | One of two lists of tokens lost its new token | Fixed | `TestTwoOperatorsWhoAreApartLoseNoToken` |
 | 403 | A node that was away took a revoked token | Fixed | `TestNodesPassARevocationOnToOneThatWasAwayOrIsEmpty` |
 | 401 | A host that forges an answered address drains a phone | Open, with a test | `TestAHostCannotDrainAPhoneFromAnAnsweredAddress`. One that pings first no longer does. |
@@ -57,7 +57,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 507 | A call drops if its target edge is killed as it arrives | Open: only read | Twelve simulated restarts, 5 ms apart in a handover and with no time away, dropped no call. A real one takes longer. |
 | 383 | An election that outlasts a window drops the call | Open: only read | |
 | 511 | Renewing an edge whose core was silent cut it off | Fixed | `TestNoEdgeThatMayBeRunningIsShutOut` |
-| 612 | An unheard gateway drops a new pool's packets, and one that restarts with no home is not ready | Open: only read | |
+| 612 | An unheard gateway drops a new pool's packets, and one that restarts with no home is not ready | Open: only read | The first did not show in three simulated seeds. |
 | 501 | Going back after `finalise` gave a pool out again | Fixed | `TestARestoreFinalisesNoUpgradeAndUndoesNone` |
 | 394, 505 | Clock steps that cancel make old datagrams young, and a fast clock costs second legs | Open: only read | |
 | 850 | `status` counted a stopped shard's running nodes as down | Fixed | `TestAFederationWithNoSitesIsRepairedByMachine` |
@@ -69,10 +69,10 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 192 | A shard with a majority saves nothing for 21 s | Open, with a test | `TestTheThirdStandsInWithinFiveSeconds` |
 | 245 | A call drops if one core stalls just as the other is cut off | Open, with a test | `TestACallSurvivesAStallJustAsTheOtherCoreIsCutOff` |
 | 154, 159 | A top-up's key works again at another shard, and the console lists it at one address | Open, with a test | `TestATopUpsKeyIsRefusedForASubscriberOfAnotherHome`, `TestKnownAnUnansweredTopUpIsListedAtAnAddressThatIsTypedIn` |
-| 304 | A home on mostly old disks gives addresses out again | Open: only read | |
+| 304 | A home on mostly old disks gives addresses out again | Open, with a test | `TestAHomeWhoseDisksAreAllOldIssuesNoAddressAgain` |
 | 215 | A database that loses over 512 MiB cannot be refilled | Open: only read | |
 | 397 | Usage is dated late, or booked to the wrong core | Open, with a test | `TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst`. The wrong core has none. |
-| 380 | `--without-majority` gives one revision to two files | Open: shown, with no test that fails | `TestTwoFilesOfOneRevisionRaiseAWarning` brings it about, and demands only the warning. |
+| 380 | `--without-majority` gives one revision to two files | Open, with a test | `TestTwoFilesOfOneRevisionRaiseAWarning` |
 | 1161, 892 | A standard UE pays for lost downlink | Open, with a test | `TestAUEPaysForNoDownlinkThatItsRadioLoses`, `TestAGNBThatAnswersNothingIsServedAndBilledFor`. The 600 ms that go unbilled have none. |
 | 1160, 996 | An edge's death loses calls and sessions | Open, with a test | `TestACallOutlivesItsEdgesMachine`, `TestAUEWithLittleCreditIsRescued` |
 | 1272 to 1275 | Texts overtake others, or are lost with an abandoned core or a deleted sender | Open, with a test | 1272 is fixed. `TestAUEsTextThatALaterRegistrationHasGivenUpIsReported`, `TestATextOutlivesTheCutOffCoreThatSavedIt`, `TestASavedTextOutlivesItsSender` |
