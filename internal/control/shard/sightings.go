@@ -280,6 +280,8 @@ func (l *lead) heardCore(core session.CoreID) {
 	}
 	if l.cores[core].notedAt != 0 {
 		l.noteOutage(core, false)
+	} else if l.cores[core].unheard && l.s.level() >= level.V5 { // which ends any outage that the last leader left open
+		l.s.sightHere(event.Event{Kind: event.Outage, Core: core, Other: core}, 0)
 	}
 	l.cores[core] = heardCore{at: l.s.now}
 }

@@ -37,7 +37,7 @@ const (
 	Changed                   // by Action, with Plan, Bytes or Address
 	Used                      // the sum of the charging records of one Epoch that were made in one UsageWindow
 	CreditOut                 // the balance no longer holds a packet
-	Outage                    // a home did not hear Core for LengthMs. It has no IMSI. Other is Core if it began before the leader's election.
+	Outage                    // a home did not hear Core for LengthMs. It has no IMSI. Other is Core if it began before the leader's election; with no length, it only ends such a one.
 	Renewed                   // its month began, with an allowance of Bytes
 	Expired                   // a bundle did, with Bytes unused
 	Slowed                    // it has no allowance or bundle left, and its plan slows it

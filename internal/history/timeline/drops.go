@@ -192,6 +192,6 @@ func (v evidence) causeWithoutPhone(silence *event.Event) Cause {
 // wasUnheard reports whether a home had stopped hearing a core when a silence began.
 func (v evidence) wasUnheard(core session.CoreID, silence *event.Event) bool {
 	return slices.ContainsFunc(v.outages, func(o event.Event) bool {
-		return o.Kind == event.Outage && o.Core == core && o.UnixMs <= silence.UnixMs+slackMs && silence.UnixMs <= o.EndUnixMs()
+		return o.Kind == event.Outage && o.Core == core && o.LengthMs > 0 && o.UnixMs <= silence.UnixMs+slackMs && silence.UnixMs <= o.EndUnixMs()
 	})
 }

@@ -19,8 +19,9 @@ func Joined(events []event.Event, kind event.Kind) (joined []event.Event) {
 	latest := map[session.CoreID]int{}
 	for _, e := range events {
 		i, has := latest[e.Core]
-		switch {
-		case !has || e.UnixMs > joined[i].EndUnixMs()+slackMs && !outlastsElection(&joined[i], &e):
+		switch goesOn := has && outlastsElection(&joined[i], &e); {
+		case kind == event.Outage && e.LengthMs == 0 && !goesOn:
+		case !has || e.UnixMs > joined[i].EndUnixMs()+slackMs && !goesOn:
 			latest[e.Core] = len(joined)
 			joined = append(joined, e)
 		case e.EndUnixMs() > joined[i].EndUnixMs():

@@ -161,11 +161,12 @@ func TestAnOutageOutlastsAnElectionAtTheHome(t *testing.T) {
 				n.kill(diskPowerCut)
 				s.after(20*second, n.start)
 			}
-			s.run(8 * second)
+			election := []time.Duration{8 * second, 19 * second}[seed%2] // bug 1362 is the second
+			s.run(election)
 			for _, home := range s.topology.Homes {
 				s.leaderOf(home).kill(diskPowerCut)
 			}
-			s.run(18 * second)
+			s.run(26*second - election)
 			outages := timeline.Joined(history.events, historic.Outage)
 			s.require(len(outages) == 1 && outages[0].Core == planeA && outages[0].LengthMs >= 20_000 && !outages[0].Lasting, "the outages are %+v", outages)
 		})
