@@ -2,13 +2,23 @@
 
 **How it was found.** In the audit's `shrinkage` schedule a cell was moving from a plane to `ground-3` as that began to drain. A call that had arrived was sent back to the plane, which had 0.7 s of cover left. `ground-3` was then its only cover, and refused it for 780 ms.
 
-**Two causes.**
+**Three causes.**
 
 1. A phone that is told to go took any other core. It now takes only one that lasts at least as long as its own, and otherwise stays, as one does that hears no other.
 2. `baton apply` drained a core whatever the coverage plans said. It now waits until no plan has a move to that core, and names the command that withdraws one. With an orbit it already refused a retirement that leaves a cell uncovered.
+3. A draining core refused every resumption. So it stranded a phone that came by a move of which no core was told, and one of its own that had lost its radio for long. It now resumes a native phone. Its beacons still send phones to any other core, and it tells one that it has taken to go.
 
-**Not chosen:** let a draining core take a phone that has no other cover. That is the whole cure, but the phone would have to say so in three messages, and `Refuses` is a rule of the log. It needs a level and a model.
+It had been thought that the phone must say that it has no other cover, in three messages, and that `Refuses` is a rule of the log. Neither holds. A phone resumes only when it has lost its core, and no entry's effect depends on the drain. So the fix has no new message and no level.
 
-**What is left.** A draining core still refuses a phone that comes by a move of which no core was told, or one that is announced after the drain began. `baton drain` does not look at the plans.
+| option | verdict |
+|---|---|
+| Say READY to handovers too (reasoned) | Idle phones hear no beacons, so they would come though they had a choice. Two draining cores would pass a phone to and fro. |
+| Resume phones at a retiring core to the end (reasoned) | One that came between the last check and the removal would leave its usage behind. So such a shard takes phones only while it still serves some. |
+| Resume standard UEs too (reasoned) | A gNB would never be refused, and so never try another core. |
 
-**Tests.** `TestACallDoesNotLeaveADrainingCoreForOneThatIsSetting`, in which the call was silent for 2.1 s before, and `TestACoreIsNotDrainedWhilePhonesAreToMoveToIt`.
+**Cost.** The call comes by a surrender and a resumption, at the end of its window. In 16 plays, half of them with a retune, none was silent for 300 ms.
+
+**What is left.** A retiring shard that is already empty takes nobody, and a draining core takes no standard UE and no attach. The audit's cells therefore still turn back from a retiring core.
+
+**Tests.** `TestACallDoesNotLeaveADrainingCoreForOneThatIsSetting`, in which the call was silent for 2.1 s before, `TestACoreIsNotDrainedWhilePhonesAreToMoveToIt`, and `TestADrainingCoreTakesACallThatHasNoOtherCover`.
+`TestADrainingCoreTakesNoPhoneThatHasOtherCover` and `TestARetiringCoreTakesNoPhoneOnceItIsEmpty` hold the limits. Each passed 8 seeds of 8.

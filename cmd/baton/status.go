@@ -151,7 +151,8 @@ func drainCommand() *cobra.Command {
 		Use:   "drain CORE",
 		Short: "Have a core hand its sessions over and take no more",
 		Long: "Drain waits until the core serves nobody and its usage has reached the homes. It exits 1 if that takes too long:\n" +
-			"a phone that hears no other core stays, and is still served. A ground core goes on being a home and an anchor.",
+			"a phone that hears no other core stays, and is still served. One that loses its own core may still come.\n" +
+			"A ground core goes on being a home and an anchor.",
 		Args: cobra.ExactArgs(1),
 	}
 	off := cmd.Flags().Bool("off", false, "let the core take phones again")

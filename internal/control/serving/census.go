@@ -19,11 +19,15 @@ type Census struct {
 
 // Describe adds the figures to a status.
 func (c *Census) Describe(now mono.Time, s *State, st *admin.NodeStatus) {
+	c.refresh(now, s)
+	st.Staged, st.Serving, st.Granted, st.Released = c.staged, c.serving, c.granted, c.released
+}
+
+func (c *Census) refresh(now mono.Time, s *State) {
 	if now >= c.restsUntil {
 		*c = Census{restsUntil: now.Add(time.Duration(len(s.list)) * restPerSession)}
 		c.count(s)
 	}
-	st.Staged, st.Serving, st.Granted, st.Released = c.staged, c.serving, c.granted, c.released
 }
 
 func (c *Census) count(s *State) {

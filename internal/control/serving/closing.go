@@ -14,6 +14,13 @@ const closingGrants = 100
 // Refuses reports whether the shard takes no more sessions.
 func (s *State) Refuses() bool { return s.Draining || s.Closed }
 
+// Shelters reports whether a shard that Refuses still resumes a phone that has lost its core. Its beacons go on sending
+// phones to any other. One whose core is being retired does so only until it is empty, since it may be removed from then on.
+func (s *State) Shelters(now mono.Time, t *federation.Topology, census *Census) bool {
+	census.refresh(now, s)
+	return !s.Closed && (!t.Core(s.self.Core()).Retire || census.serving > 0)
+}
+
 // handToSibling takes one step with a session of a closed shard. It pages the phone too, so that one which has gone is parked.
 func (l *Leader) handToSibling(now mono.Time, t *federation.Topology, e *entry) {
 	self := l.state.self.Shard()

@@ -126,7 +126,7 @@ func (e *entry) spare() *Held {
 // It offers nothing that a surrender is about to close: the proof of one closes every grant, and its report the planned one.
 func (s *State) Offer(m *radio.Resume) *radio.Offer {
 	e := s.sessions.Get(m.Held.ID)
-	if e == nil || s.Refuses() || m.Proof != (session.Tag{}) {
+	if e == nil || m.Proof != (session.Tag{}) {
 		return nil
 	}
 	grant := cmp.Or(e.Spare, e.Held)

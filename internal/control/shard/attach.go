@@ -50,7 +50,7 @@ func (s *Shard) Relay(r *peer.Relay) {
 	case s.namesForeignEdge(r.Message):
 		s.refuse(r, session.CauseAuthentication)
 		return
-	case s.machine.serving.Refuses() && !isAboutCounts(r.Message):
+	case s.turnsAway(r):
 		s.refuse(r, session.CauseDraining)
 		return
 	}
@@ -65,13 +65,18 @@ func (s *Shard) Relay(r *peer.Relay) {
 	s.refuse(r, session.CauseHomeUnreachable)
 }
 
-// isAboutCounts reports whether a message asks for no session. A core that is being drained still relays those.
-func isAboutCounts(m wire.Coder) bool {
-	switch m.(type) {
-	case *radio.Question, *radio.LateReport:
-		return true
+// turnsAway reports whether a shard that is being emptied refuses a message.
+func (s *Shard) turnsAway(r *peer.Relay) bool {
+	if !s.machine.serving.Refuses() {
+		return false
 	}
-	return false
+	switch r.Message.(type) {
+	case *radio.Question, *radio.LateReport: // these ask for no session
+		return false
+	case *radio.Resume: // a native phone that asks has lost its core, while a standard UE's gNB can keep it
+		return s.cfg.Topology.HasEdgeAt(r.Radio) || !s.machine.serving.Shelters(s.now, s.cfg.Topology, &s.census)
+	}
+	return true
 }
 
 // LostHomes lists the homes whose phones Relay would refuse.
@@ -87,7 +92,7 @@ func (s *Shard) LostHomes() (lost []session.ShardID) {
 // offer answers a Resume with a grant that is staged here, and reports whether there was one.
 func (s *Shard) offer(r *peer.Relay) bool {
 	m, resumes := r.Message.(*radio.Resume)
-	if !resumes {
+	if !resumes || s.turnsAway(r) {
 		return false
 	}
 	offer := s.machine.serving.Offer(m)

@@ -22,3 +22,56 @@ func TestACallDoesNotLeaveADrainingCoreForOneThatIsSetting(t *testing.T) {
 		s.requireNoSilence(a, nil, 100*ms)
 	})
 }
+
+// Bug 822.
+func TestADrainingCoreTakesACallThatHasNoOtherCover(t *testing.T) {
+	for name, l := range map[string]layout{"at once": usual(), "retuning": retuning()} {
+		stage(t, name, 2, l, func(s scene) {
+			a := s.attached(planeA)
+			talk := s.converse(a, nil, voiceFlow)
+			s.tellCore(planeB, admin.Drain{On: true})
+			s.run(second)
+			s.move(a, 2*second, planeB)
+			s.run(5 * second)
+			s.servedBy(a, planeB, 0)
+			s.coverByBoth(a)
+			s.servedBy(a, planeA, 5*second)
+			s.hush(talk)
+			s.requireNoSilence(a, nil, dropLimit)
+			s.settle()
+		})
+	}
+}
+
+func TestADrainingCoreTakesNoPhoneThatHasOtherCover(t *testing.T) {
+	stage(t, "in a call or idle", 2, usual(), func(s scene) {
+		caller, idle := s.attached(planeA), s.attached(planeA)
+		talk := s.converse(caller, nil, voiceFlow)
+		s.tellCore(planeB, admin.Drain{On: true})
+		s.run(second)
+		s.moveAll([]*subscriber{caller, idle}, 30*second, planeB, otherGround)
+		s.run(30 * second)
+		s.allServedBy([]*subscriber{caller, idle}, otherGround)
+		s.hush(talk)
+		s.require(s.leaderOf(planeB.Shard(0)).status().Counters["activations"] == 0, "the draining core has taken a session")
+	})
+}
+
+func TestARetiringCoreTakesNoPhoneOnceItIsEmpty(t *testing.T) {
+	stage(t, "but does until then", 2, usual(), func(s scene) {
+		stayer, early, late := s.attached(planeB), s.attached(planeA), s.attached(planeA)
+		wish := s.topology.Clone()
+		wish.Cores[planeB-1].Retire = true
+		s.publish(wish)
+		s.tellCore(planeB, admin.Drain{On: true})
+		s.run(5 * second)
+		s.setCover(early, cover{planeB, never})
+		s.servedBy(early, planeB, 5*second)
+		s.coverByBoth(stayer)
+		s.coverByBoth(early)
+		s.allServedBy([]*subscriber{stayer, early}, planeA)
+		s.setCover(late, cover{planeB, never})
+		s.run(5 * second)
+		s.require(!late.handset.served, "a core that may be removed at any time has taken a session")
+	})
+}

@@ -2,8 +2,6 @@ package sim
 
 import (
 	"testing"
-
-	"baton/internal/protocol/admin"
 )
 
 // withAndWithout demands that a script breaks nothing without its trigger, and returns what it breaks with it.
@@ -26,21 +24,6 @@ func TestARestartedPhoneWaitsForNoDeadCoreToCallTheCentre(t *testing.T) {
 		s.converse(a, nil, emergencyCall)
 		if s.run(15 * second); s.heardBytes(a, nil, 0) == 0 {
 			s.fail("unserved", "the centre has heard nothing in 15 s")
-		}
-	}))
-}
-
-func TestADrainingCoreTakesACallThatHasNoOtherCover(t *testing.T) {
-	showViolation(t, 822, "unserved", withAndWithout(t, usual(), func(s scene, draining bool) {
-		a := s.attached(planeA)
-		s.converse(a, nil, voiceFlow)
-		s.tellCore(planeB, admin.Drain{On: draining})
-		s.run(second)
-		s.move(a, 2*second, planeB)
-		s.run(3 * second)
-		since := s.now
-		if s.run(5 * second); s.heardBytes(a, nil, since) == 0 {
-			s.fail("unserved", "nothing is heard of it for 5 s after its move")
 		}
 	}))
 }
