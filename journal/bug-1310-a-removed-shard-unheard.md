@@ -6,6 +6,10 @@
 
 **Cause.** A phone tries the target's radio, and listens for its beacons, at the shard that its own file names. Only a phone that searches turns to another.
 
-**Not fixed, and nothing was tried.** A removal takes over 10 s, and a served phone asks for the file every 5 s. A fix would have the serving core name the target's shard to the phone.
+**Fix.** A phone whose ping goes unanswered also pings the target's other shards. If one answers, and it has no other target, it asks to move *untried* when it would otherwise ask for a surrender. Its source knows the real shard, and releases it on a proof of that shard's radio, as it does a phone that must retune.
 
-**Test.** `TestACallIsHandedOverThoughItsPhoneHasNotHeardOfAShardsRemoval`, which is expected to fail.
+Having the serving core name the shard would need a new signal. Taking a sibling's answer for a proof would send calls to a shard whose own radios are dead.
+
+**Cost.** A ping to each other shard with each repeated trial. Such a phone moves late in its window. Phones of 0.6.0 still resume.
+
+**Test.** `TestACallIsHandedOverThoughItsPhoneHasNotHeardOfAShardsRemoval`, which passed 8 seeds of 8.

@@ -155,7 +155,7 @@ func (p *phone) askToMove() {
 		return
 	case p.proved(m.Target):
 		m.Trial = radio.Answered
-	case p.cfg.Retune == 0:
+	case p.cfg.Retune == 0 && !p.goesBySibling(m.Target):
 		p.tryRadio()
 		return
 	case p.now < p.lastChance():

@@ -35,12 +35,19 @@ type trial struct {
 	nonce           uint32
 	tried           session.CoreID
 	pings           uint8 // since the last answer
+	bySibling       bool  // another shard of that core has answered
 	returned        bool  // it is on its way back
 }
 
 // proved reports whether the target's radio has lately answered this phone.
 func (p *phone) proved(target session.CoreID) bool {
 	return p.tried == target && p.provedAt != 0 && p.now.Sub(p.provedAt) < provedFor+p.cfg.Retune
+}
+
+// goesBySibling reports whether a phone's only target has answered, though not by the shard that its file names, and it can wait no longer.
+// That shard may have been removed. So it asks untried, and its source judges the radio of the shard that it is really to go to.
+func (p *phone) goesBySibling(target session.CoreID) bool {
+	return p.tried == target && p.bySibling && p.target(0) == p.target(1) && p.now >= p.lastAsk()
 }
 
 // scout follows the core's request for a trial. A call makes none.
@@ -64,12 +71,15 @@ func (p *phone) tryRadio() {
 	}
 	target := p.nextTarget()
 	if p.tried != target || p.pings == 0 {
-		p.nonce = p.random.Uint32()
+		p.nonce, p.bySibling = p.random.Uint32(), false
 	}
 	p.tried, p.provedAt = target, 0
 	p.pings = min(p.pings, 254) + 1
 	if p.cfg.Retune == 0 {
 		p.ping(p.pings > 1 || p.inCall(p.now))
+		if p.pings > 1 && p.cfg.Topology.Core(target) != nil {
+			p.pingSiblings()
+		}
 		p.askAt = p.now.Add(p.patience())
 		return
 	}
@@ -106,12 +116,25 @@ func (p *phone) ping(everyReplica bool) {
 	}
 }
 
+// pingSiblings tries one replica of each other shard of the target, under the complement of the nonce.
+func (p *phone) pingSiblings() {
+	t := p.cfg.Topology
+	for _, shard := range t.Core(p.tried).ShardIDs() {
+		if t.MayServe(shard) && shard != t.ServingShard(p.tried, p.id) {
+			p.sendClear(shard.Node(p.address.Replicas(t.Replicas(shard)).Of(0)), &radio.Ping{Session: p.id, Nonce: ^p.nonce})
+		}
+	}
+}
+
 // pinged takes the answer.
 func (p *phone) pinged(from session.CoreID, m *radio.Ping) {
-	if p == nil || p.state != served || p.pings == 0 || from != p.tried || m.Nonce != p.nonce || !p.covered(from) || p.now < p.deafUntil {
+	if p == nil || p.state != served || p.pings == 0 || from != p.tried || !p.covered(from) || p.now < p.deafUntil {
 		return
 	}
-	if p.cfg.Retune > 0 && (p.away == 0 || p.returned) {
+	if m.Nonce == ^p.nonce {
+		p.bySibling = true
+	}
+	if m.Nonce != p.nonce || p.cfg.Retune > 0 && (p.away == 0 || p.returned) {
 		return
 	}
 	p.provedAt, p.pings, p.backAt = p.now, 0, p.now

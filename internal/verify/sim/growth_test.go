@@ -88,10 +88,11 @@ func TestCallsOutliveTheResizingOfTheirPlane(t *testing.T) {
 	})
 }
 
+// Bug 1310.
 func TestACallIsHandedOverThoughItsPhoneHasNotHeardOfAShardsRemoval(t *testing.T) {
 	two := usual()
 	two.cores[planeB-1].Shards = 2
-	showBug(t, 1310, "test", two, func(s scene) {
+	stage(t, "by another shard's answer", 2, two, func(s scene) {
 		phones, requireNoDrop := s.callers()
 		s.toPhones = 1000 * time.Hour
 		s.reshape(func(f *federation.File) { f.Cores[planeB-1].Shards[1].Retire = true })
