@@ -192,6 +192,7 @@ func (b *Book) hasTwoLegs(shard session.ShardID) bool {
 // tendLink takes the steps above.
 func (b *Book) tendLink(now mono.Time, tick time.Duration, l *link, reports []*Report) {
 	own, shared := b.queueOf(l, reports)
+	shared = shared || own && l.thinned > 0 // a queue that was shared counts until it has gone, though a sibling's goes first
 	if l.alone.count(tick, own && !shared) {
 		l.sickAt = now
 	}
@@ -250,7 +251,7 @@ func (l *link) measure(now mono.Time, tick time.Duration, queued, stated bool) {
 		}
 		l.room += (l.sample - l.room) * float64(tick) / float64(roomRemembered)
 	}
-	if l.room != 0 && l.trial.helps() {
+	if l.room != 0 && l.trial.helped > 0 {
 		l.lastRoom, l.measuredAt = l.room, now
 	}
 }

@@ -113,3 +113,39 @@ func TestSettledCallsBeyondAStatedRateTakeNoNewCallsPlace(t *testing.T) {
 		t.Errorf("only %d were kept", neverRefused(s.callers))
 	}
 }
+
+// floodedShard has 100 calls at each replica, of which 70 are young, behind links with a long queue and room for 50.
+// Only those replicas have the queue for which queued says so.
+func floodedShard(queued func(replica int) bool) *shard {
+	s := settledShard(30)
+	s.dial(replicas*70, TickEvery)
+	s.passes = func(replica int, _ float64) session.Passage {
+		if !queued(replica) {
+			return session.Passage{}
+		}
+		return session.Passage{Queue: session.LongQueue, BytesPerS: 50 * callBytesPerS}
+	}
+	return s
+}
+
+// Bug 1321.
+func TestThinnedCallsLeaveALongQueueRoomToDrain(t *testing.T) {
+	s := floodedShard(func(int) bool { return true })
+	s.run(round - 100*time.Millisecond)
+	l := s.books[0].linkTo(anchor)
+	if sent := float64(l.load.Calls) - (1-thinnedShare)*float64(l.thinned); sent > drainsAt*l.room {
+		t.Errorf("the calls send as much as %.0f whole ones, into room for %.0f", sent, l.room)
+	}
+}
+
+// Bug 1321.
+func TestCallsStayThinnedWhileOnlyTheirOwnReplicasQueueIsLeft(t *testing.T) {
+	shared := true
+	s := floodedShard(func(replica int) bool { return shared || replica == 0 })
+	s.run(200 * time.Millisecond)
+	shared = false
+	s.run(200 * time.Millisecond)
+	if s.books[0].linkTo(anchor).thinned == 0 || s.books[1].linkTo(anchor).thinned != 0 {
+		t.Error("the thinning does not follow each replica's queue")
+	}
+}

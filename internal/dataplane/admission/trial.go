@@ -63,10 +63,13 @@ func (l *link) proved(now mono.Time) bool {
 
 // toThin returns how many of the calls of a link that is short of room are to be thinned.
 func (l *link) toThin() int {
-	if l.trial.share == 0 {
-		return l.excess()
+	switch {
+	case l.trial.share != 0:
+		return int((float64(l.load.Calls)-l.trial.share*l.room)/(1-thinnedShare) + 0.5)
+	case l.queue >= session.LongQueue: // it must drain, and what thinned calls still send would keep it at the brink
+		return int(float64(l.excess())/(1-thinnedShare) + 0.5)
 	}
-	return int((float64(l.load.Calls)-l.trial.share*l.room)/(1-thinnedShare) + 0.5)
+	return l.excess()
 }
 
 // delivered returns the share that so much room is of what the link's calls now send.

@@ -51,6 +51,9 @@ func (t *table) measure(now mono.Time, r *route, oneWay stamp, lost bool) {
 	incurable := g.state == shut && now.Sub(g.since) > reopening/2 && !overfull && !t.throttle.sheds(now)
 	r.delay.take(now, oneWay, losing || r.loss.lately(rebaseClean) || r.wasThin(now), !shedding || incurable)
 	r.transient.follow(now, r, g)
+	if t.queuesAtRelay(now, r) {
+		r.transient = transientQueues{}
+	}
 	// A route that was first measured behind a queue shows no delay, only its loss.
 	tried := shedding || r == t.alternate && g.returning(now)
 	if r.fills() || tried && r.swells() || lost && overfull {
@@ -59,6 +62,12 @@ func (t *table) measure(now mono.Time, r *route, oneWay stamp, lost bool) {
 	if r.delay.builtUp() && r.delay.queued() >= longQueue && !r.transient.explain(r) {
 		r.thinAt, r.fullAt = now, now
 	}
+}
+
+// queuesAtRelay reports whether a detour is building up a queue that the primary lacks. That is never taken for transient:
+// many senders share a relay's links, so its last queue may have drained only because the others left.
+func (t *table) queuesAtRelay(now mono.Time, r *route) bool {
+	return len(r.via) > 0 && r.delay.builtUp() && !t.primary.delay.queues() && !t.primary.transient.seen(now)
 }
 
 // setGate follows news of the routes. Delay alone never shuts an open gate, since hosts stall and paths change.

@@ -19,6 +19,8 @@ const (
 	alibi = answerDelay + pingEvery
 	// hopGuess is what a relay is assumed to add to a round trip, until measured.
 	hopGuess = 50 * time.Millisecond
+	// thinRest is how long leg 1 keeps off an alternate that has had a long queue. That lets a storm onto the relay's core find its links' room undisturbed.
+	thinRest = 5 * time.Second
 )
 
 // table holds the routes to one peer, and steers between them. Each direction has
@@ -177,7 +179,11 @@ func (t *table) second(now mono.Time) *route {
 // onlyDetourFull reports whether the alternate is short of room, and the primary has not been.
 func (t *table) onlyDetourFull(now mono.Time) bool {
 	const rest = relapse - reopening // so leg 1 is wholly back on it after relapse
-	return t.alternate != nil && within(now, t.alternate.fullAt, rest) && !t.primary.wasFull(t.alternate.fullAt) && !t.primary.wasThin(now)
+	a := t.alternate
+	if a == nil || t.primary.wasFull(a.fullAt) || t.primary.wasThin(now) {
+		return false
+	}
+	return within(now, a.fullAt, rest) || within(now, a.thinAt, thinRest)
 }
 
 // crowdsOut reports whether leg 1 has lost its alternate, and would join leg 0 on a primary that has lately had no room for it.

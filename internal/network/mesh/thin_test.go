@@ -49,7 +49,7 @@ func TestLegOneReturnsToARestedAlternateByDegrees(t *testing.T) {
 	if routes.second(now) != nil {
 		t.Fatal("leg 1 has not left the alternate")
 	}
-	now = routes.rest(now, relapse-reopening+200*ms)
+	now = routes.rest(now, thinRest+200*ms)
 	back := 0
 	for range 100 {
 		if routes.second(now) != nil && !routes.gate.staysOnPrimary(now) {
@@ -91,5 +91,15 @@ func TestADirectLinkOnTrialTakesNoLegOffItsRoute(t *testing.T) {
 	now = now.Add(minProbation - trialFor/2)
 	if !routes.direct().probation.onTrial(now) || routes.second(now) != routes.alternate {
 		t.Error("leg 1 has left the alternate")
+	}
+}
+
+// Bug 1320. The last queue drained because other senders left the relay.
+func TestLegOneLeavesARelayWhoseLastQueueSeemedTransient(t *testing.T) {
+	routes, now := twoRoutes()
+	routes.alternate.transient.lastAt = now
+	now = routes.fill(now, routes.alternate)
+	if routes.second(now) != nil {
+		t.Error("leg 1 stays behind a queue of 60 ms")
 	}
 }
