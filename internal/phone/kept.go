@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
+	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
 
@@ -57,11 +58,21 @@ func (p *phone) takeForwarded(body []byte) {
 	switch {
 	case p.relayed.frozen:
 		p.passOn(body)
+	case p.state == served && p.wallet.profile.Barred && !p.passesBar(body): // it has waited since before the bar
 	case p.state == served:
 		p.takePacket(Stamp{p.node, p.epoch, p.wallet.profile.Version}, false, body)
 	case !p.takeEarly(body):
 		p.relayed.keep(body)
 	}
+}
+
+// passesBar reports whether a record holds a note, or a packet that even a barred profile allows.
+func (p *phone) passesBar(body []byte) bool {
+	var (
+		origin frame.Origin
+		packet frame.Packet
+	)
+	return packet.Parse(origin.Parse(body)) && (packet.Note() || p.exemptionOf(packet.Source) != session.Charged)
 }
 
 // takesEarly reports whether a phone that has been committed may deliver forwarded voice before its new core has answered. Its
