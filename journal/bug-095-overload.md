@@ -45,6 +45,21 @@ Each byte that its replicas read or sent was charged to its kind, four times a s
 **Tried and dropped.** Telling siblings only of calls that are admitted under strain missed those that never had a place. Naming only the old calls, with no age, left a replica's own settled calls behind any that it had taken over.
 Letting the note only make a call new, so that the target's first refusal ends it, left more to send. The first note was also sent for a grant that was only staged, which the simulation reported as a second owner.
 
+**On real processes** (`test/known/testdata/starved-shard.yaml`), a plane's three nodes share one processor with four busy loops, for a budget of about 1,200. It has 400 calls, and is handed 4,200. The first run showed three more causes:
+
+- A loop that is behind has turns of 50 ms, and each counted for only 20. So a shortage took 2 s to prove.
+- One replica proved its budget and ended calls. The shard's count then fell under the budget, so another never proved its own, and went from 745 calls to 1,475. A replica that has over its share now proves it too.
+- With two replicas left, the budget was the greater of their measures. It is now the mean.
+
+| build | leader dies | settled calls dropped, of 400 | slowest bar | the lab ran late by |
+|---|---|---|---|---|
+| Before | No | 145; 0 | 0.7; 0.3 s | 23; 18 ms |
+| The simulation's changes | Yes | 145 | 1.3 s | 41 ms |
+| And those three | Yes | 0; 56 | 1.1; 1.8 s | 81; 1,035 ms |
+
+In every run all ten emergency calls were clear, no session was lost, and the bills were exact.
+The simulation then passed five new seeds of five in three of its cases. With handovers and a death, one seed lost one call of 15: two replicas have just enough time for those handovers beside 18 calls.
+
 **Cost.** A call has no refuge at a core that is short of time. A call that its target has refused for 1.5 s no longer gets a place that comes free in the 300 ms after its move.
 
 **Test.** `TestAShardThatIsOfferedFourTimesItsCallsKeepsItsPromises`, `TestNoLevelOutlastsAnOverloadHoweverLittleTimeIsSpare`, `TestAnUnevenHopKeepsMostOfTheCallsThatItCanCarry`. `TestKnownAShardKeepsItsCallsHoweverManyMoreCome` is expected to fail.

@@ -293,7 +293,8 @@ func (b *Book) count(p *Place, change int) {
 
 // Tick works out the budget, and what this replica may give of it.
 func (b *Book) Tick(now mono.Time, s Supply) {
-	tick := min(now.Sub(b.tickAt), 2*TickEvery) // a stall of this replica proves nothing
+	tick := min(now.Sub(b.tickAt), 2*TickEvery)        // a stall of this replica proves nothing
+	turn := max(tick, min(now.Sub(b.tickAt), s.Queue)) // but a loop that is behind has long turns
 	b.tickAt = now
 	b.visit(now)
 	b.machine.measure(now, tick, s, b.load.Calls)
@@ -301,7 +302,7 @@ func (b *Book) Tick(now mono.Time, s Supply) {
 	stated := min(fit(float64(s.Calls), 1), s.byRates(load))
 	reports := b.reports(now, stated, b.machine.budget(now, s, b.load))
 	calls := callsIn(reports)
-	measured := b.tendMachine(now, tick, b.measuredBudget(reports), reports[0].Budget, calls)
+	measured := b.tendMachine(now, turn, b.measuredBudget(reports), reports[0].Budget, calls)
 	b.budget = min(stated, measured)
 	b.remember(now, s, calls)
 	b.keepToRates(now, s, load, calls)

@@ -43,7 +43,6 @@ type machine struct {
 	lateAt           mono.Time // when a queue that costs packets last stood
 	datagrams, calls float64   // fading means: a second, and of this replica
 
-	reached      bool      // the shard's calls are at its measure
 	short        bool      // by a measure that may not be proved yet, the shard is full or this replica has over its share
 	deferred     []visit   // the reservations of the last DeferralLasts, oldest first
 	turnedAwayAt mono.Time // when it last refused a reservation
@@ -94,16 +93,17 @@ func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, own, cal
 	if m.provedAt == 0 {
 		m.surgedAt = now.Add(-surgeTakes)
 	}
+	// The others may have ended their share of the calls already, or have died.
+	reached := calls >= measured || b.overShare(measured)
 	switch {
 	case m.provedAt != 0:
 		measured = b.keepBudget(now, tick, measured, calls)
-	case m.shortage.count(tick, calls >= measured) && b.overwhelmed(measured), m.unfit > 0 && calls >= measured:
+	case m.shortage.count(tick, reached) && b.overwhelmed(measured), m.unfit > 0 && reached:
 		m.provedAt, m.proved, m.shortage = now, float64(measured), shortage{}
 		b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Value: uint64(measured)})
 		b.takeBack(now, measured)
 	}
-	m.short = calls >= measured || usable*float64(b.load.Calls+1) > float64(b.shareOf(measured))
-	m.reached = calls >= measured
+	m.short = calls >= measured || b.overShare(measured)
 	b.tellAges(now)
 	if m.provedAt == 0 {
 		return Unlimited
@@ -124,6 +124,10 @@ func (b *Book) tellAges(now mono.Time) {
 			b.host.TellAge(v.place.Session, now.Sub(v.place.Began))
 		}
 	}
+}
+
+func (b *Book) overShare(budget int) bool {
+	return usable*float64(b.load.Calls+1) > float64(b.shareOf(budget))
 }
 
 // overwhelmed reports whether this replica's calls, with those that it has deferred, would not fit even if no node died.
@@ -189,7 +193,7 @@ func (b *Book) endExcess(now mono.Time) {
 func (m *machine) cameWithShortage(p *Place) bool { return p.Began > m.surgedAt }
 
 // EndsCalls reports whether the book ends the newest calls when Supply.Unfit says so. Its node then need shed none by lot.
-func (b *Book) EndsCalls() bool { return b.machine.provedAt != 0 || b.machine.reached }
+func (b *Book) EndsCalls() bool { return b.machine.provedAt != 0 || b.machine.short }
 
 // Swamped reports whether a replica that is short of time has a queue, so that handovers which bring it no call are to wait.
 func (b *Book) Swamped() bool { return b.EndsCalls() && b.machine.queue > triage.Prompt }

@@ -130,6 +130,9 @@ func (b *Book) measuredBudget(reports []*Report) int {
 		budgets = append(budgets, Unlimited)
 	}
 	slices.Sort(budgets)
+	if len(budgets) == 2 && b.survivors() == 2 && budgets[1] != Unlimited { // that death has come, so both count
+		return (budgets[0] + budgets[1]) / 2
+	}
 	return budgets[len(budgets)/2]
 }
 
