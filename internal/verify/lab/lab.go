@@ -295,9 +295,7 @@ func (r *run) warmUp(ctx context.Context) error {
 			r.say("dialling")
 			return r.tell(ctx, crowd.Command{Do: crowd.Dial})
 		},
-		func() error {
-			return r.settle(ctx, "calls to come up", setUpPatience, func(s standing) int { return unless(s.Dialled, s.Calls-s.CallsUp, r.Plan.Phones) })
-		},
+		func() error { return r.phase(ctx, "calls-to-come-up", func() error { return r.awaitCalls(ctx) }) },
 	}
 	for _, step := range steps {
 		if err := cmp.Or(step(), context.Cause(ctx)); err != nil {
@@ -305,6 +303,19 @@ func (r *run) warmUp(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// awaitCalls waits until every call is heard both ways. An edge that is short of time refuses calls without telling their UEs,
+// and lets a few in at a time. So with edges the run goes on after setUpPatience, and the calls that have not come up count as dropped.
+func (r *run) awaitCalls(ctx context.Context) error {
+	giveUpAt := time.Now().Add(setUpPatience)
+	return r.awaitPhones(ctx, "calls to come up", setUpPatience, func(s standing) int {
+		if len(r.Plan.Edges) > 0 && s.Dialled && s.CallsUp > 0 && time.Now().After(giveUpAt) {
+			r.say("the clock starts with %d calls that have not come up", s.Calls-s.CallsUp)
+			return 0
+		}
+		return unless(s.Dialled, s.Calls-s.CallsUp, r.Plan.Phones)
+	})
 }
 
 // unless returns n if it is known yet, and otherwise the most that it could be.
