@@ -16,8 +16,9 @@ The places lapsed, so the book had no call to end, and the level spared establis
 | Such a queue raises the level, whatever the count of packets | 14 of 15 |
 | Tried in place of the last: a phone skips a redial after a level that shed established calls | 14 of 15 |
 
-**What is left.** In the fifteenth seed one of the three lost over 1% of its frames. In a like case that was traced, the last readings of the 117 calls that had dropped together held two replicas over 300 ms behind, just as it began.
+**What is left.** In one seed of 40, one of the three loses three uplink frames in its first 100 ms, which is over 1% of those that are judged. The last readings of the 117 calls that have dropped together then hold a replica 370 ms behind.
+Letting an emergency's packet wait 400 ms changed nothing. Where the three are lost was not found.
 
 **Cost.** Beacons that come seldom make a core seem silent, so its calls leave for a refuge if they have one. It is dropping all their packets by then.
 
-**Test.** `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload`.
+**Test.** `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload`. `TestAnEmergencyCallLosesNoFramesAsAPlanesOtherCallsDrop` is expected to fail.

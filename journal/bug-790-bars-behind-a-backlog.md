@@ -48,7 +48,31 @@ This is what was left of [671](bug-670-holder-that-is-behind.md). We kept each e
 In the last two every handover completed. The lab calls a UE stranded if a packet has waited a second for it when the run ends, and in the last run these were waiting for their pages.
 The third dropped 2,592 calls, and had no backlog left 3 s after the run's end. The fourth dropped none.
 
+## An edge with several times its calls
+
+`test/known/testdata/starved-edge.yaml`: an edge shares one processor with five busy loops, and carries 600 to 900 calls when it has nothing else to do. It has 200. It is handed 2,000 more within 3 s, and 2,000 other UEs. Ten emergency calls begin, and 100 subscribers are barred.
+Each measure of its budget was printed. Before the changes it had admitted 1,300 calls when it first acted, 2.3 s after it had begun to drop every call's packets.
+
+| cause | change |
+|---|---|
+| Stale packets were dropped alike. | Those of the calls from before the shortage may wait twice as long, so the queue settles below that. |
+| The budget waited for eight measures. | The calls that came with the shortage are ended after three in which the older ones lost packets. |
+| A gateway had to be told for 300 ms, and a refused call whose packets were dropped unread was never reported to it. | An edge's note is final. It goes at the refusal, and one stale packet in 400 ms is read so that it goes again. |
+| Refused calls' uplink counted as a shortage, so the budget was halved again and again. | It does not count. The older calls are ended only if they are late themselves. |
+
+| build, one run each | settled calls dropped | emergency calls clear | slowest bar | stranded | the lab ran late by |
+|---|---|---|---|---|---|
+| Before | 200 | 10 | 1.3 s | 790 | 86 ms |
+| The first row, and a final note | 200 | 10 | 1.2 s | 0 | 49 ms |
+| The first two and the last, but by a mistake no final note | 200 | 0 | 1.2 s | 0 | 106 ms |
+| All | 200 | 0 | 2.4 s | 1,191 | 58 ms |
+| The same, ended 3 s after the window | **0** | 10 | 1.0 s | 124 | 28 ms |
+| Nearly the same, with four busy loops, while other work starved the whole lab | 200 | 0 | 5.8 s | 1,664 | 496 ms |
+
+No run lost a session, or broke `single_owner`. The first found [bug 1301](bug-1301-kept-packets-passed-a-bar.md), and 20 packets on a voice flow whose removal had overtaken them: a refused call's downlink now takes the default flow.
+The last billed 149 UEs for a few frames of downlink that did not reach them. The lab's gNBs were reading 672 ms late, and it was not traced.
+
 ## Still open
 
-- With a third of a processor, an edge's data, pages and refused uplink fill it by themselves. It was not run so after the last changes.
+- **That is no cure.** A UE cannot be told that its call is refused, so it goes on sending. Merely to read and drop 2,000 such uplinks takes about half of this edge, and the handovers and pages take the rest. Whether the settled calls survive depends on the host's speed in that minute.
 - A first message that has waited longer than its UE does is still answered.

@@ -18,6 +18,7 @@ import (
 
 // FromGNBs takes a batch of GTP-U datagrams, which it does not keep. It drops the uplink that has waited longer than patience, and returns how much that was.
 func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Duration) (shed uint64) {
+	e.budget.noteQueue(batch, patience)
 	for _, d := range batch {
 		e.wanted.Want(n2.TEID(gtpu.TEIDOf(d.Data)))
 	}
@@ -26,13 +27,15 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 		e.prefetchSender(found[i], 0)
 	}
 	for ; len(batch) > 0 && batch[0].Waited > patience; batch, found = batch[1:], found[1:] {
-		if e.mayShed(found[0], batch[0].Data) {
+		if c := found[0]; e.mayShed(c, batch[0].Data) && (swamps(batch[0].Waited, patience) || !e.isSenior(c.ue)) {
 			shed++
+			if c.ue == nil || now >= c.ue.voice.heldUntil { // or it would have been dropped in any case
+				e.budget.current.shed++
+			}
 		} else {
 			e.N3(now, batch[0].From, batch[0].Data)
 		}
 	}
-	e.budget.current.shed += shed
 	prefetch := func(i, link int) { e.prefetchSender(found[i], link) }
 	for i, d := range batch {
 		memory.Ahead(i, len(batch), 1+proxy.SenderLinks, 2, prefetch)
@@ -69,8 +72,10 @@ func (e *Edge) prefetchSender(c *connection, link int) {
 
 // FromCore takes a batch of datagrams of the radio and the mesh. It changes them, and does not keep them. It sheds as FromGNBs does.
 func (e *Edge) FromCore(now mono.Time, batch []udp.Datagram, patience time.Duration) (shed uint64) {
+	e.budget.noteQueue(batch, patience)
 	for ; len(batch) > 0 && batch[0].Waited > patience; batch = batch[1:] {
-		shed += e.proxy.ReceiveStale(now, batch[0])
+		e.now, e.budget.swamped = now, swamps(batch[0].Waited, patience)
+		shed += e.proxy.ReceiveStale(now, batch[0], e.sparesDownlink)
 	}
 	e.budget.current.shed += shed
 	e.proxy.ExpectDatagrams(batch, e.prefetchReceiver)

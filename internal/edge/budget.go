@@ -7,11 +7,12 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
 )
 
-// An edge that has to drop stale packets hurts all its calls alike. If that lasts, it keeps to a budget of calls, as a shard does.
+// An edge that has to drop stale packets spares the calls that it had before the shortage, for as long as it can. If that lasts, it keeps to a budget of calls, as a shard does.
 // It ends its newest calls, and refuses those that begin or arrive while it has no room. Their UEs keep their sessions and
 // their data, and each call tries again about 2 s later. An emergency call is never refused.
 //
@@ -20,19 +21,27 @@ const (
 	measureOver = 100 * time.Millisecond
 	// A host that stalls drops packets too, so a shortage counts only after shortFor measures.
 	shortFor = 8
+	// The calls that came with it are ended sooner if most packets are dropped, and the others' too have been in swampedFor measures.
+	swampedFor = 3
 	// packetsPercent is how much of the loop's time the packets of a full budget take. Sending them and signalling need the rest.
 	packetsPercent = 60
 	// A budget rises by at most risePercent in a measure, and ends once no call has been refused for budgetLasts.
 	risePercent = 3
 	budgetLasts = 10 * time.Second
-	// refuseEvery is how often a refused call's gateway is told. See triage.Call.Refused.
+	// The calls that began within surgeTakes before a shortage are taken for its cause. The others' packets may wait seniorPatience times as long.
+	surgeTakes     = 2 * time.Second
+	seniorPatience = 2
+	// refuseEvery is how often a refused call's gateway is told, while its voice keeps coming.
 	refuseEvery = 80 * time.Millisecond
+	retellAfter = 5 * refuseEvery // if it comes stale
 )
 
 // budget is how many calls the edge has time for.
 type budget struct {
 	calls     int // or zero for any number
 	refusedAt mono.Time
+	surgedAt  mono.Time     // calls from before then are senior
+	swamped   bool          // the datagram that is being read is too late for them too
 	untold    []refusedCall // whose gateways are told in the next Flush
 
 	since    mono.Time
@@ -49,17 +58,42 @@ type refusedCall struct {
 // load is what packets have cost over some time.
 type load struct {
 	over, took           time.Duration
+	swamped              int    // measures in which even the senior calls have lost packets
 	carried, voice, shed uint64 // packets. voice is part of carried.
 }
 
 func (l load) plus(m load) load {
-	return load{l.over + m.over, l.took + m.took, l.carried + m.carried, l.voice + m.voice, l.shed + m.shed}
+	return load{l.over + m.over, l.took + m.took, l.swamped + m.swamped, l.carried + m.carried, l.voice + m.voice, l.shed + m.shed}
 }
 
 // fitting returns how many calls would fit, if so many have made this load.
 func (l load) fitting(calls int) int {
 	needed := float64(max(l.took, l.over/100)) * float64(l.carried+l.shed+1) / float64(l.carried+1)
 	return int(float64(calls) * float64(l.over) * packetsPercent / 100 / needed)
+}
+
+func (e *Edge) isSenior(u *ue) bool {
+	return u != nil && u.voice.inCall && u.voice.since < e.budget.surgedAt
+}
+
+func swamps(waited, patience time.Duration) bool { return waited/seniorPatience >= patience }
+
+// sparesDownlink reports whether a stale packet for a phone is to be read. A few of a refused call's are, or its gateway would never be told.
+func (e *Edge) sparesDownlink(slot int) bool {
+	if slot >= len(e.receivers) || e.receivers[slot] == nil {
+		return false
+	}
+	u := e.receivers[slot]
+	if e.budget.calls == 0 || u.voice.inCall {
+		return !e.budget.swamped && e.isSenior(u)
+	}
+	return u.voice.heldUntil != 0 && e.now.Sub(u.voice.toldAt) >= retellAfter
+}
+
+func (b *budget) noteQueue(batch []udp.Datagram, patience time.Duration) {
+	if len(batch) > 0 && swamps(batch[0].Waited, patience) {
+		b.current.swamped = 1
+	}
 }
 
 // PacketsTook says how long a turn has spent in FromCore and FromGNBs. An edge that is never told has no budget.
@@ -69,6 +103,9 @@ func (e *Edge) PacketsTook(now mono.Time, took time.Duration) {
 	b.current.took += min(took, measureOver)
 	if now.Sub(b.since) < measureOver {
 		return
+	}
+	if b.calls == 0 && b.short == 0 {
+		b.surgedAt = now.Add(-surgeTakes)
 	}
 	measure := b.current
 	measure.over = min(now.Sub(b.since), 2*measureOver)
@@ -87,11 +124,24 @@ func (e *Edge) fallShort(measure load) {
 	b := &e.budget
 	b.short++
 	b.shortage = b.shortage.plus(measure)
-	if b.short < shortFor {
+	urgent := b.shortage.swamped >= swampedFor && measure.shed > measure.carried
+	if b.short < shortFor && !urgent {
 		return
 	}
-	calls := len(e.callers)
-	b.calls = max(min(b.shortage.fitting(calls), calls*9/10), calls/2, 1)
+	calls, seniors := len(e.callers), e.seniorCalls()
+	least := max(seniors, calls/2)
+	switch {
+	case urgent && seniors < calls*9/10:
+		least = max(seniors, calls/4)
+	case b.short < shortFor:
+		return
+	case b.shortage.swamped < swampedFor: // the senior calls are in time
+	case b.calls == 0:
+		least = calls / 2
+	default: // most of the load may be the refused calls'
+		least = min(least, calls*3/4)
+	}
+	b.calls = max(min(b.shortage.fitting(calls), calls*9/10), least, 1)
 	b.short, b.shortage, b.refusedAt = 0, load{}, e.now
 	newestFirst := slices.SortedFunc(maps.Values(e.callers), func(u, v *ue) int {
 		return cmp.Or(cmp.Compare(v.voice.since, u.voice.since), cmp.Compare(v.address, u.address))
@@ -101,6 +151,16 @@ func (e *Edge) fallShort(measure load) {
 			e.refuseCall(u)
 		}
 	}
+}
+
+// seniorCalls counts emergency calls too.
+func (e *Edge) seniorCalls() (calls int) {
+	for _, u := range e.callers {
+		if e.isSenior(u) || e.isEmergencyCall(u, u.voice.peer) {
+			calls++
+		}
+	}
+	return calls
 }
 
 func (e *Edge) keepUp(measure load) {
@@ -140,6 +200,9 @@ func (e *Edge) refuseCall(u *ue) {
 	e.setInCall(u, false)
 	e.budget.refusedAt = e.now
 	u.voice.heldUntil = e.now.Add(triage.RedialAfter/2 + e.within(triage.RedialAfter))
+	if u.voice.peer != 0 { // its downlink may be dropped unread
+		e.stopDownlink(u, u.voice.peer)
+	}
 }
 
 // stopDownlink follows a voice packet for a UE whose call has no place. It is called from within the proxy.

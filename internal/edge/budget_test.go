@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/edge"
 	"baton/internal/model/federation"
+	"baton/internal/protocol/admin"
 )
 
 func TestBudget(t *testing.T) { play(t, budgetStories, federation.Access{}, nil) }
@@ -65,6 +66,40 @@ var budgetStories = []story{
 		hangUpLate()
 		r.wait(second)
 		r.requireExactBills()
+	}},
+	{"an edge that a surge puts behind loses no frame of the calls that it had, and stops the others' downlink at once", func(r *rig) {
+		r.a.callTakes = 1
+		settled, hangUp := r.callers(3)
+		r.wait(2 * second)
+		surge, hangUpSurge := r.callers(2)
+		r.a.callTakes, r.a.behindBy = 40, patience*3/2
+		r.Await(2*second, "calls are refused", func() bool { return r.a.count(edge.CallsRefused) > 0 })
+		r.wait(100 * ms)
+		r.a.behindBy = 0
+		heard := len(surge[1].down.heard)
+		r.wait(200 * ms)
+		r.require(len(surge[1].down.heard) == heard, "a refused call has had %d more frames", len(surge[1].down.heard)-heard)
+		r.a.behindBy = patience * 3 / 2
+		r.wait(3 * second)
+		r.a.behindBy = 0
+		hangUp()
+		hangUpSurge()
+		for _, p := range settled {
+			r.requireWhole(p, 60*ms)
+		}
+	}},
+	{"what has been kept for a UE is not delivered after its bar", func(r *rig) {
+		p := r.served(r.a1)
+		r.ping(p)
+		r.a1.wakesAt, r.a1.hearsAt = r.Now().Add(2*second), r.Now().Add(3*second)
+		r.sendDown(p, p.Address, false) // which waits at the gNB
+		r.wait(second)
+		heard := len(p.down.heard) + 1
+		r.sendDown(p, p.Address, false)
+		r.wait(200 * ms)
+		r.change(p, admin.Change{Action: admin.Bar})
+		r.Await(5*second, "the UE is told of its bar", func() bool { return !p.Registered() })
+		r.require(len(p.down.heard) == heard, "it has had %d packets, and not %d", len(p.down.heard), heard)
 	}},
 	{"a stall of half a second ends no call", func(r *rig) {
 		_, hangUp := r.callers(4)

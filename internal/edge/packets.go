@@ -69,9 +69,8 @@ func (e *Edge) downlink(now mono.Time, phone proxy.UE, packet []byte) {
 	c, flow := u.conn, n2.DataFlow
 	if isVoice(packet) {
 		if far := session.Packet(packet).Source(); !e.voiceHeard(u, far) {
-			e.stopDownlink(u, far)
-		}
-		if c.flows.Has(n2.VoiceFlow) {
+			e.stopDownlink(u, far) // its voice flow is about to go, and that message may overtake this packet
+		} else if c.flows.Has(n2.VoiceFlow) {
 			flow = n2.VoiceFlow
 		}
 	}

@@ -57,19 +57,20 @@ type rig struct {
 // site is an edge and its sockets.
 type site struct {
 	*edge.Edge
-	r      *rig
-	id     session.NodeID
-	n3     netip.Addr
-	wake   func()
-	memory memory
-	paths  memory
-	roster memory
-	names  []byte // on its disk
-	behind bool   // its host always has more input
-	yields bool   // in every other turn
-	links  map[edge.Association]*cell
-	stale  bool // its datagrams have waited longer than patience
-	shed   uint64
+	r        *rig
+	id       session.NodeID
+	n3       netip.Addr
+	wake     func()
+	memory   memory
+	paths    memory
+	roster   memory
+	names    []byte // on its disk
+	behind   bool   // its host always has more input
+	yields   bool   // in every other turn
+	links    map[edge.Association]*cell
+	stale    bool // its datagrams have waited longer than patience
+	shed     uint64
+	behindBy time.Duration // how long they have otherwise waited
 	// turnsEvery, if it is set, is how long its calls make each turn.
 	turnsEvery time.Duration
 	turnAt     mono.Time
@@ -233,6 +234,7 @@ func (s *site) start() int {
 }
 
 func (s *site) batchOf(d udp.Datagram) []udp.Datagram {
+	d.Waited += s.behindBy
 	if s.stale {
 		d.Waited = 2 * patience
 	}

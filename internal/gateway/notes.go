@@ -22,6 +22,9 @@ func (g *Gateway) takeNote(p *phone, f *frame.Frame) {
 	case *frame.Close:
 		g.close(p, f, m)
 	case *frame.Full:
+		if f.Packet.Receiver != 0 { // it is from the phone's edge. A hop that sheds for a moment stamps none.
+			p.standing.Disprove(g.links.Now)
+		}
 		g.refused(p)
 	case *frame.Interrupted:
 		if f.Packet.Receiver == g.phones.current && *m != p.interrupted { // it comes by both legs

@@ -20,6 +20,7 @@ type Beam struct {
 	expected  table.Expected[session.ID, phone]
 	alsoFetch func(i Index, link int) // see Expect
 	shed      *uint64                 // see Shedding
+	spared    func(slot int) bool     // likewise
 }
 
 // NewBeam returns a Beam with no phones. It panics if cfg.Rand fails.

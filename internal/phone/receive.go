@@ -40,20 +40,18 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 	}
 }
 
-// Shedding has Receive drop packets unread for the length of a call, but for those of emergency calls. It returns how many it has.
-func (b *Beam) Shedding(call func()) (packets uint64) {
-	b.shed = &packets
+// Shedding has Receive drop packets unread for the length of a call, but for those of emergency calls and of phones that are spared.
+// It returns how many it has.
+func (b *Beam) Shedding(spared func(slot int) bool, call func()) (packets uint64) {
+	b.shed, b.spared = &packets, spared
 	call()
 	b.shed = nil
 	return packets
 }
 
 func (b *Beam) mayShed(id session.ID) bool {
-	if !b.cfg.Topology.HasEmergency() {
-		return true
-	}
 	p := b.bySession.Get(id)
-	return p == nil || p.flows == nil || !p.inEmergency()
+	return p == nil || p.flows == nil || !p.inEmergency() && !b.spared(int(p.index))
 }
 
 // hears reports whether a phone's one radio can take something from that node now.

@@ -45,16 +45,16 @@ func (p *Proxy) Congested(now mono.Time, edge session.NodeID) bool {
 // Pressed says that packets leave the loop too little time. Each call then keeps to one replica of the core for a few seconds.
 func (p *Proxy) Pressed(now mono.Time) { p.beam.Pressed(now) }
 
-// RefuseVoice has the gateway for an address hold back its voice to a UE for about 2 s, if it is told so for 300 ms.
+// RefuseVoice has the gateway for an address hold back its voice to a UE for about 2 s.
 func (p *Proxy) RefuseVoice(now mono.Time, id UE, far session.Address) {
 	if u := p.at(now, id); u != nil && u.phase == resident && !u.frozen {
 		p.beam.RefuseVoice(now, id.index(), far)
 	}
 }
 
-// ReceiveStale is Receive for a datagram whose packets are to be dropped unread. It returns how many those were.
-func (p *Proxy) ReceiveStale(now mono.Time, d udp.Datagram) uint64 {
-	return p.beam.Shedding(func() { p.Receive(now, d) })
+// ReceiveStale is Receive for a datagram whose packets are to be dropped unread, unless their UE's Slot is spared. It returns how many those were.
+func (p *Proxy) ReceiveStale(now mono.Time, d udp.Datagram, spared func(slot int) bool) uint64 {
+	return p.beam.Shedding(spared, func() { p.Receive(now, d) })
 }
 
 func (p *Proxy) oweCheckpoint(u *ue) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"baton/internal/base/known"
 	"baton/internal/base/mono"
 	"baton/internal/history/assignment"
 	"baton/internal/model/session"
@@ -312,4 +313,19 @@ func TestAnEmergencyCallIsNotShedByAnyProcess(t *testing.T) {
 // Bug 710. Every phone here has a socket to itself, and so its own beacons.
 func TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload(t *testing.T) {
 	stage(t, "four times", 1, busyWithDestinations(), dialsInOverload(4, firstPlane))
+}
+
+// One seed of 40 loses a few of a call's first frames.
+func TestAnEmergencyCallLosesNoFramesAsAPlanesOtherCallsDrop(t *testing.T) {
+	t.Parallel()
+	w := newWorld(7, steps())
+	v := w.play(func() {
+		w.build(busyWithDestinations())
+		dialsInOverload(4, firstPlane)(scene{w})
+	})
+	if v == nil {
+		known.BugByChance(t, 710, nil)
+		return
+	}
+	showViolation(t, 710, "test", v)
 }
