@@ -1,10 +1,10 @@
 # Bugs 940, 944 and 945: checks that are missing
 
-All are open. **Found by** models that tested from outside.
+944 and 945 are open. **Found by** models that tested from outside.
 
 | bug | gap |
 |---|---|
-| 940 | The lab cannot play an edge past its capacity. With 6,250 calls of standard UEs it waits for 551 to come up. |
+| 940 | The lab could not play an edge past its capacity. With 6,250 calls of standard UEs it waited for 551 to come up. An edge on a sixth of a processor let its last calls in so slowly that the lab gave up after 260 s. It now starts its clock after 30 s. |
 | 944 | The audit has no allowances, bundles, webhooks, emergency service, roaming, histories or admission. |
 | 945 | The test gNB and UE share the product's libraries. They now refuse, repeat and lose messages only where a fix's test needed that. |
 

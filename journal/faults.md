@@ -435,7 +435,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 669 | [A UE that went back in the middle of its rescue lost its session](bug-665-second-sweep-of-whole-edges.md) | Fixed | `TestAUEThatGoesBackInTheMiddleOfItsRescueKeepsItsSession` |
 | 670 | [UEs were sent away because their edge was behind](bug-670-holder-that-is-behind.md) | Fixed | `TestAUEIsNotSentAwayBecauseItsEdgeIsSecondsBehind` |
 | 671 | [A full edge pages late, so `bad-day` strands standard UEs (open)](bug-790-bars-behind-a-backlog.md) | **Open**; the collapse is 792 | `TestKnownStandardUEsGetThroughABadDay` |
-| 710 | [A plane that its beacons overloaded carried no emergency call](bug-710-beacons-starve-emergency-calls.md) | Fixed | `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload` |
+| 710 | [A plane that its beacons overloaded carried no emergency call](bug-710-beacons-starve-emergency-calls.md) | **Open** in 1 run of 40 | `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload`, `TestAnEmergencyCallLosesNoFramesAsAPlanesOtherCallsDrop` |
 | 711 | [A bar during a standard UE's emergency call never deregistered it](bug-711-bar-during-a-standard-emergency.md) | Fixed | `TestABarredUEIsDeregisteredThoughItSaysNothingAfterItsEmergencyCall` |
 | 720 | [The lab sent its bills to a gateway's host](bug-720-bills-sent-to-a-gateways-host.md) | Fixed | `TestHostsWithPhonesPassBillsWhileTheirGatewaysAreElsewhere` |
 | 721 | [A busy host and a stalling one took both legs of a call](peak-with-recorders.md) | Partly fixed | `TestCallsOutliveAHostThatKeepsStallingBesideABusyOne` |
@@ -458,7 +458,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 781 | [A handover from a gNB without N3 billed what that had lost](bug-781-handover-from-a-gnb-without-n3.md) | Fixed | `TestGNBsThatFail` |
 | 790 | [A bar waited 6 s behind UEs that were waking](bug-790-bars-behind-a-backlog.md) | Fixed | `TestOpenings` |
 | 791 | [A UE was rescued from an edge that was only behind](bug-790-bars-behind-a-backlog.md) | Fixed | `TestOpenings` |
-| 792 | [Work multiplied under an edge's backlog](bug-790-bars-behind-a-backlog.md) | Fixed | `TestOpenings`, `TestBudget`, `TestALoopThatIsFarBehindReachesFreshPacketsInEachTurn` |
+| 792 | [Work multiplied under an edge's backlog](bug-790-bars-behind-a-backlog.md) | **Open** | `TestOpenings`, `TestBudget`, `TestALoopThatIsFarBehindReachesFreshPacketsInEachTurn`, `TestKnownAStarvedEdgeKeepsItsCallsAndPromises` |
 | 800 | [A dead gNB's downlink was billed](dead-gnb.md) | Fixed | `TestNobodyPaysForWhatADeadGNBWasSent` |
 | 801 | [A free packet that waited in its phone was billed under the next plan](bug-801-free-packet-billed-under-the-next-plan.md) | Fixed | `TestAFreePacketThatWaitsInItsPhoneIsNotBilledUnderTheNextPlan` |
 | 802 | [A phone followed an edit by hand that the nodes ignored](bug-802-phone-follows-an-edit.md) | Fixed | `TestAPhoneFollowsNoEditByHand` |
@@ -553,7 +553,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 937 | [A moved subscriber's fixed address could be given to nobody](bug-937-fixed-address-lost-after-a-move.md) | Fixed | `TestAnAddressThatItsAllocatorCannotUseCanBeFixedWhereItWas` |
 | 938 | [After clocks were set right, every bundle was refused as expired](bug-938-no-bundle-after-wrong-clocks.md) | Fixed | `TestABundleIsSoldWhileTheLoggedTimeStandsAhead` |
 | 939 | [The audit failed a right bill](bug-939-audit-fails-a-greeting.md) | Fixed | `TestOnlyAGreetingPastTheLimitOnStrangersIsFree` |
-| 940, 944, 945 | [Checks that are missing](bug-940-checks-that-are-missing.md) | **Open** | None |
+| 940, 944, 945 | [Checks that are missing](bug-940-checks-that-are-missing.md) | **Open**, but for 940 | None |
 | 941 to 943 | [Rules of the audit could not fail](bug-941-audit-rules-that-could-not-fail.md) | Fixed | `TestEveryRuleCanFail` |
 | 946 | [Prepaid UEs ended with 3 to 7 kB that they could not use](bug-946-the-last-kilobytes.md) | Fixed | `TestNothingIsHeldForThePacketThatDidNotFit` |
 | 947, 948, 999 | [What the audit still fails](bug-947-what-the-audit-still-fails.md) | **Open** | The audit's schedules |
@@ -687,6 +687,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1294 | [The pump sent stale datagrams](bug-1294-the-pump-sent-stale-datagrams.md) | Fixed | `TestAPumpThatStallsSendsNothingStaleAndStallsItsReader` |
 | 1295 | [A phone whose file is from before level 4 pays for emergency calls](bug-1295-a-phone-with-no-authority-key.md) | **Open** | `TestAPhoneWithAnOldFilePaysForNoEmergencyCall` |
 | 1300 | [A call that changed replicas left its place free for a moment](bug-1300-a-moving-call-left-its-place.md) | Fixed | `TestAFullShardKeepsItsCallsThroughANodesDeathAndReturn` |
+| 1301 | [Packets that an edge had kept were delivered after a bar](bug-1301-kept-packets-passed-a-bar.md) | Fixed | `TestBudget` |
 | 1310 | [A phone that has not heard of a shard's removal is not handed over](bug-1310-a-removed-shard-unheard.md) | Fixed | `TestACallIsHandedOverThoughItsPhoneHasNotHeardOfAShardsRemoval` |
 | 1311 | [A planned restart can turn an unforeseen move into a resumption](bug-1311-a-restart-misses-a-move.md) | **Open** | `TestRestartsDropNoCallInShortMovesThatNobodyForesaw` |
 | 1312 | [A busy node holds three times the garbage that 0.5.0 did](bug-1312-a-busy-nodes-garbage.md) | **Open** | `TestABusyHeapHoldsAtMost70MBOfGarbage` |

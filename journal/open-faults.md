@@ -9,8 +9,8 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | | 126 usage records stayed in outboxes after a peak | Open: seen, not reproduced | In a later try 97 nodes of 97 ended empty.* |
 | | On 272 machines a phone was unserved for 5.9 s | Open: seen, not reproduced | |
 | | An overloaded storm counted 11 texts as lost | Open: seen, not reproduced | In a later try all 19,063 arrived.* |
-| 791 | An edge that is behind and cut off delivers under an old epoch | Open: only read | It was seen only before the fix for an edge that is behind. |
-| 792, 671 | Starved edges lose sessions and calls | Open: seen, not reproduced | 671's test plays only the slow paging. |
+| 791 | An edge that is behind and cut off delivers under an old epoch | Open: only read | It was seen only before the fix for an edge that is behind. Since bug 1280, no packet is delivered after waiting a second, which is how long a rescue waits to begin. |
+| 792, 671 | Starved edges lose sessions and calls | Open, with a test | `TestKnownAStarvedEdgeKeepsItsCallsAndPromises` loses calls. None of its six runs lost a session. |
 | | 3,437 phones were stranded beside a paused node's plane | Open: seen, not reproduced | |
 | | An import into 300 cores stood still for six minutes | Open: seen, not reproduced | |
 | | Two bills were 7 and 16 bytes too short after a gateway's death | Open: seen, not reproduced | A later try did not show it.* |
