@@ -171,7 +171,8 @@ func (p *phone) leaveTarget() bool {
 
 // awaitsOverloadedTarget reports whether a phone expects its ticket to wait in a queue. To go back would only cost the target a second handover.
 func (p *phone) awaitsOverloadedTarget() bool {
-	return p.monitor.overloaded(p.now, p.node.Shard()) && (p.flows == nil || !p.inEmergency())
+	died := p.now.Sub(p.silentSince(p.monitor.shard(p.node.Shard()))) >= 2*beaconPatience
+	return !died && p.monitor.overloaded(p.now, p.node.Shard()) && (p.flows == nil || !p.inEmergency())
 }
 
 // showTicketAgain answers a replica that missed the ticket, and has dropped the packets since.

@@ -218,9 +218,6 @@ func (b *Book) Admit(now mono.Time, p *Place, why Request, via session.NodeID) V
 // Full reports whether a new call would be refused, whatever its link.
 func (b *Book) Full() bool { return b.full }
 
-// Calls returns how many places are held.
-func (b *Book) Calls() int { return b.load.Calls }
-
 // Route names the anchor replica of the first leg of a call that has a place, or zero if it is switched on board.
 func (b *Book) Route(p *Place, via session.NodeID) {
 	if p.via != via {

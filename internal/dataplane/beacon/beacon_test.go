@@ -173,3 +173,16 @@ func TestABeaconFitsADatagramHoweverManyShardsAreLost(t *testing.T) {
 		}
 	}
 }
+
+func TestARationEndsOnlyOptionalSubscriptions(t *testing.T) {
+	for _, optional := range []bool{false, true} {
+		r := newRig()
+		r.subscribe(socket)
+		r.Listen(r.now, socket, &radio.Listen{Cookie: r.cookie, Optional: optional})
+		r.Ration(0, false)
+		r.run(time.Second, 0)
+		if r.last.Last != optional || (r.beacons <= 2) != optional {
+			t.Errorf("optional: %v; %d beacons, of which the latest is %+v", optional, r.beacons, r.last)
+		}
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
+	"baton/internal/protocol/radio"
 )
 
 // These messages pass between packet loops, as fences do.
@@ -96,14 +97,14 @@ func (l *PacketLoop) tickBook() {
 
 // rationBeacons keeps the optional beacons of a node that is short of time to a small part of its work.
 func (l *PacketLoop) rationBeacons() {
-	const lasts, callsForEach = time.Second, 8
+	const lasts, share = time.Second, 0.02
 	p := &l.places
 	if l.pressure.Queue() > 0 || l.governor.Level() > triage.SecondLegs || p.book.EndsCalls() {
 		p.rationUntil = l.now.Add(lasts)
 	}
 	ration := admission.Unlimited
 	if l.now < p.rationUntil {
-		ration = p.book.Calls() / callsForEach
+		ration = int(share * l.pressure.Capacity() * radio.BeaconEvery.Seconds())
 	}
 	l.path.RationBeacons(ration, p.byLot && l.pressure.Waited() > triage.Prompt)
 }
