@@ -640,6 +640,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1201 | [Bundles of one size that expired together made one line](bug-1201-equal-expiries.md) | Fixed | `TestBundlesThatOneEntryExpiresAreEachInTheHistory` |
 | 1202 | [A removed allowance outlived its successor](bug-1202-a-removed-allowance-outlived-its-successor.md) | Fixed | `TestAnAllowanceThatFollowsARemovalAtOnceReachesEverySubscriber` |
 | 1203 | [Bytes that passed the balance at a cut-off core took later credit](bug-1203-grace-bytes-took-later-credit.md) | Fixed | `TestBytesThatPassTheBalanceAtACutOffCoreTakeNoLaterCredit` |
+| 1204 | [Restarts at a cut-off core lost the drops that it had acknowledged](bug-1204-a-restart-in-a-cut-loses-drops.md) | Fixed | `TestADropAtACutOffCoreOutlivesItsNodesRestarts` |
 | 1205 | [A cut-off core's bytes missed their bundle](bug-1205-late-dates-took-other-credit.md) | Fixed | `TestWhatACutOffCoreCarriedIsPaidByABundleThatHasExpiredSince` |
 | 1206 | [Bytes before a loss of cover missed their bundle](bug-1205-late-dates-took-other-credit.md) | Fixed | `TestWhatCameBeforeALossOfCoverIsPaidByABundleThatHasExpiredSince` |
 | 1207 | [After a restore, a phone's new texts were held for two hours](bug-1207-texts-held-after-a-restore.md) | Fixed | `TestAfterARestoreNoTextWaitsForOneThatWasLost` |
@@ -697,3 +698,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1330 | [A logged skew outlived the clocks that it was measured on](bug-1330-a-skew-outlived-its-clocks.md) | Fixed | `TestALeaderWithNoAnswerKeepsASkewOnlyIfItsClocksHaveRunOn` |
 | 1332, 1333 | [A run passed another that waited](bug-1332-a-second-registration-passes-the-first.md) | Fixed | `TestAUEsTextPassesNoneThatWaitsUnderItsLastRegistration` |
 | 1334 | [A caller who had fallen silent got no detour](bug-1334-a-silent-caller-had-no-detour.md) | Fixed | `TestACallerWhoHasFallenSilentIsGivenADetour` |
+| 1362 | [An outage that ended just after an election was never closed](bug-1362-an-outage-that-ends-at-an-election.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
