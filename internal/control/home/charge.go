@@ -50,6 +50,8 @@ func (bk *books) chargeBalance(row Row, id session.ID, parts *balance.Parts, byt
 	parts.Charge(bytes, carriedUnixMs)
 	if sub.overdrew || bk.allowances.plans.mayOverdraw(sub) {
 		parts.Forgive(bytes)
+	} else {
+		parts.ForgiveByGrace(bytes)
 	}
 	bk.notices.notifyOfChange(sub, parts)
 	sub.spent += bytes

@@ -11,7 +11,7 @@ import (
 
 // A phone's count is dated by the core that first saves it. That may be long after its bytes were carried, if the phone was out of
 // cover or its last core is cut off. The home then knows only that they came after the count's last rise. The subscriber has the
-// benefit of that doubt: a month or a bundle that has ended since then pays for them, as far as it can.
+// benefit of that doubt: a month or a bundle that has ended since then pays for them, as far as it can. So does the grace of a plan that slows.
 
 // undated is how many bytes of a count's rise may be from any time since another.
 type undated struct {
@@ -23,7 +23,7 @@ type undated struct {
 func (bk *books) undatedIn(t *billing.Tab, n session.Count) undated {
 	switch {
 	case !bk.AtLevel(level.V5):
-	case n.Kind == session.Received:
+	case n.Kind == session.Received && t.RoseUnixMs(n.Kind) != 0:
 		return undated{t.Unreported(), t.RoseUnixMs(n.Kind)}
 	case n.Kind.IsEarlier():
 		reading, left := n.Earlier()
@@ -46,6 +46,16 @@ func (bk *books) chargeUndated(sub *subscriber, u undated, credit session.Versio
 		charge(credit, paid, ended.UntilUnixMs-1)
 		bytes -= paid
 		u.bytes -= paid
+	}
+	parts = bk.allowances.bundles.partsOf(sub)
+	inDoubt := min(bytes, u.bytes)
+	if parts.Grace == 0 || inDoubt == 0 {
+		return bytes
+	}
+	if covered := parts.Covered(inDoubt, u.sinceUnixMs); covered < inDoubt { // they may have passed the balance of that time
+		paid := min(inDoubt, covered+parts.Grace)
+		charge(credit, paid, u.sinceUnixMs)
+		bytes -= paid
 	}
 	return bytes
 }

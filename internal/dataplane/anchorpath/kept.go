@@ -21,6 +21,8 @@ const (
 	keptFor = 3 * frame.LoggedWithin
 	// A home stops asking an anchor that it has moved its sessions from. So until then that one keeps no Ack for longer than keptWhileParting.
 	keptWhileParting = time.Second
+	// A count is dated when it is handed home. While the homes do not log a gateway's own, no Ack waits for longer than keptUnlogged.
+	keptUnlogged = 7 * time.Second
 	// handsPerTurn keeps a turn short when a large gateway dies.
 	handsPerTurn = 128
 )
@@ -38,6 +40,7 @@ type keptAcks struct {
 type life struct {
 	by              frame.Incarnation
 	heardAt, agedAt mono.Time
+	unloggedAt      mono.Time // since when it has said that the homes are behind, or zero
 	older, newer    *table.Table[session.Address, keptAck]
 }
 
@@ -61,7 +64,10 @@ func (p *Path) keepAck(from session.NodeID, r *route, f *frame.Frame) {
 		return
 	}
 	l := p.kept.lifeOf(now, ack.By)
-	l.heardAt = now
+	l.heardAt, l.unloggedAt = now, cmp.Or(l.unloggedAt, now)
+	if f.Logged {
+		l.unloggedAt = 0
+	}
 	if f.Logged && now.Sub(l.agedAt) >= keptFor {
 		l.older, l.newer, l.agedAt = l.newer, new(table.Table[session.Address, keptAck]), now
 	}
@@ -130,6 +136,9 @@ func (k *keptAcks) hand(l *life, a keptAck) {
 func (k *keptAcks) endOf(l *life) mono.Time {
 	if k.parting {
 		return l.agedAt.Add(keptWhileParting)
+	}
+	if l.unloggedAt != 0 {
+		return min(l.heardAt.Add(silentAfter), l.unloggedAt.Add(keptUnlogged))
 	}
 	return l.heardAt.Add(silentAfter)
 }

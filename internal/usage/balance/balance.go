@@ -170,7 +170,7 @@ func (p *Parts) Draw(bytes uint64, carriedUnixMs int64) (rest uint64) {
 // Charge is Draw for a prepaid subscriber, whose lasting credit pays the rest.
 func (p *Parts) Charge(bytes uint64, carriedUnixMs int64) {
 	rest := int64(p.Draw(bytes, carriedUnixMs))
-	paid := min(rest, max(p.Lasting-p.toppedUpAfter(carriedUnixMs), 0))
+	paid := min(rest, p.lastingAt(carriedUnixMs))
 	p.drawTopUps(uint64(paid), carriedUnixMs)
 	p.Lasting -= paid
 	unpaid := uint64(rest - paid)
@@ -183,14 +183,15 @@ func (p *Parts) Charge(bytes uint64, carriedUnixMs int64) {
 	p.PayDebt()
 }
 
-// toppedUpAfter returns what is left of the top-ups that came after some time.
-func (p *Parts) toppedUpAfter(unixMs int64) (bytes int64) {
+// lastingAt returns the lasting credit, less what is left of the top-ups that came after some time.
+func (p *Parts) lastingAt(unixMs int64) int64 {
+	bytes := p.Lasting
 	for _, r := range p.Ended {
 		if r.Of == OfTopUp && r.FromUnixMs > unixMs {
-			bytes += int64(r.Bytes)
+			bytes -= int64(r.Bytes)
 		}
 	}
-	return bytes
+	return max(bytes, 0)
 }
 
 // drawTopUps puts bytes down to the latest top-ups that they could have used, which leaves the most for earlier counts.
@@ -207,6 +208,20 @@ func (p *Parts) Forgive(bytes uint64) {
 	if p.Lasting < 0 {
 		p.Lasting = min(p.Lasting+int64(bytes), 0)
 	}
+}
+
+// ForgiveByGrace is Forgive as far as the grace goes, for bytes that may have been carried under an earlier plan.
+func (p *Parts) ForgiveByGrace(bytes uint64) {
+	letOff := min(bytes, p.Grace, uint64(max(-p.Lasting, 0)))
+	p.Grace -= letOff
+	p.Forgive(letOff)
+}
+
+// Covered returns how many of some bytes the credit of their date would pay for.
+func (p *Parts) Covered(bytes uint64, carriedUnixMs int64) uint64 {
+	trial := p.Clone()
+	rest := trial.Draw(bytes, carriedUnixMs)
+	return bytes - rest + min(rest, uint64(p.lastingAt(carriedUnixMs)))
 }
 
 // PayDebt takes any debt from the month and the bundles. Each method does so for itself: call it for parts from elsewhere.

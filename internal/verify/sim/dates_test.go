@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -167,4 +168,33 @@ func TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst(t *testing.T) {
 			}
 		}
 	}))
+}
+
+// Bug 1347.
+func TestUplinkKeepsItsDatesThoughItsAnchorReportsAKilledGatewaysCountFirst(t *testing.T) {
+	l := usual()
+	l.lease = time.Minute
+	stage(t, "after 40 s of upload", 2, l, func(s scene) {
+		a, records, g, upload := s.anchoredAt(otherGround, planeA), s.keepRecords(), s.gateways[0], &talk{}
+		s.intercept = func(from, to session.NodeID, _ []byte) bool { return from.Core() != ground && to.Core() == ground }
+		began := s.now
+		s.stream(upload, a, nil, flow{bytes: 1000, every: 100 * ms})
+		s.run(40 * second)
+		s.hush(upload)
+		g.killProcess()
+		g.start()
+		s.intercept = func(from, to session.NodeID, _ []byte) bool {
+			return from.Core() != ground && from.Core() != otherGround && to.Core() == ground
+		}
+		s.run(6 * second)
+		s.intercept = nil
+		s.requireExactBills()
+		var billed uint64
+		for _, r := range slices.SortedFunc(slices.Values(*records), func(a, b admin.Charge) int { return int(a.Usage.SavedUnixMs - b.Usage.SavedUnixMs) }) {
+			late := time.Duration(r.Usage.SavedUnixMs-startUnixMs)*ms - began - time.Duration(billed/1000)*100*ms
+			s.require(late < 13*second, "%d bytes are dated %v after the first of them", r.Usage.UplinkBytes, late)
+			billed += r.Usage.UplinkBytes
+		}
+		s.require(billed > 300_000, "only %d bytes are billed", billed)
+	})
 }
