@@ -12,3 +12,10 @@
 
 **Test.** `TestTheDefaultListOfRevokedCertificatesIsObeyed`. It used to demand a refusal under `sslmode=require` with no roots, where libpq and 0.6.0 connect, and where an impostor needs no revoked certificate.
 On real processes, each of the finder's cases was right three times of three, and so was its control.
+
+## Bug 1363: that fix let a revoked certificate through
+
+**Found by** a model that tried to break it. With `root.crt` there, a revoked certificate was taken under `sslmode=prefer`, under `PGREQUIRESSL=1`, and where the roots equalled the machine's. libpq verifies in every mode if it has roots, and pgx does not.
+
+**Fix.** Wherever there are roots, a revocation refuses the attempt. In those three cases a list that has expired, or is missing, still does not. Under `prefer` a revoked server is then tried in clear text, as libpq does. The test has a case for `prefer`.
+The finder's case was right three times of three, and so was its control.

@@ -11,9 +11,16 @@
 | A version for each token's networks, merged as new tokens are | The other side would learn of it only at the next `pull` and `apply`. |
 | **A withdrawal is a revocation** | Chosen. Its hash joins `revoked`, which already travels by itself. No format changes. |
 
-**Fix.** A list loses the network when it first gets that hash. So a later `bind` can give it back, and the next withdrawal has the next hash.
+**Fix.** A list loses the network when it first gets that hash. So a later `bind` can give it back.
 
 **Cost.** Of two bindings at once, a token keeps only what both leave it. A network that the losing list added must be bound again. A node of 0.6.0 passes the hash on, and does not act on it.
 
 **Test.** `TestAWithdrawnNetworkStaysWithdrawnWhicheverListWins`.
+The finder's case was right three times of three, and so was its control.
+
+## Bug 1361: two withdrawals had one hash
+
+**Found by** a model that tried to break that fix. One operator withdrew a network and gave it back, and another, apart, withdrew it. Withdrawals were numbered, so both made the same hash, and the second passed for old news.
+
+**Fix.** Half of the hash names the token and the network, and half is random. `TestOneOperatorsWithdrawalIsNotTakenForAnothers`.
 The finder's case was right three times of three, and so was its control.

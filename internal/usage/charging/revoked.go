@@ -17,27 +17,28 @@ import (
 type crl = pkix.CertificateList
 
 // obeyDefaultCRL checks the server's chain against libpq's default list, if there is such a file.
-// Like libpq, it does so only where the chain is verified against a file of roots. No such attempt falls back to clear text.
+// Like libpq, it does so only where there are roots.
 func (c *connection) obeyDefaultCRL() error {
 	path := filepath.Join(os.Getenv("HOME"), ".postgresql", "root.crl")
 	if found, _ := os.Stat(path); found == nil { // as for libpq, a home that a service may not enter has none
 		return nil
 	}
 	for _, a := range c.attempts() {
-		if !verifiesByRootFile(a.TLSConfig) {
+		if a.TLSConfig == nil || a.TLSConfig.RootCAs == nil {
 			continue
 		}
+		strict := verifiesByRootFile(a.TLSConfig)
 		lists, err := readCRLs(path)
-		if err != nil {
+		if err != nil && strict {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		a.TLSConfig.VerifyConnection = revocations{path, lists, a.TLSConfig.RootCAs}.check
+		a.TLSConfig.VerifyConnection = revocations{path, lists, a.TLSConfig.RootCAs, strict}.check
 	}
 	return nil
 }
 
 func verifiesByRootFile(config *tls.Config) bool {
-	if config == nil || config.RootCAs == nil || config.InsecureSkipVerify && config.VerifyPeerCertificate == nil {
+	if config.InsecureSkipVerify && config.VerifyPeerCertificate == nil {
 		return false
 	}
 	system, _ := x509.SystemCertPool() // nil if there is none
@@ -70,6 +71,9 @@ type revocations struct {
 	path  string
 	lists []*crl
 	roots *x509.CertPool
+	// strict demands a chain, and a current list for all of it. Otherwise only a revocation refuses the server:
+	// the next attempt may be in clear text, and nobody keeps the lists of all the machine's roots.
+	strict bool
 }
 
 // check goes by verified chains, since a server need not send an intermediate authority that the file of roots has.
@@ -79,7 +83,7 @@ func (r revocations) check(state tls.ConnectionState) error {
 		options.Intermediates.AddCert(sent)
 	}
 	chains, err := state.PeerCertificates[0].Verify(options)
-	if err != nil {
+	if err != nil && r.strict {
 		return err
 	}
 	all := slices.Concat(chains...)
@@ -123,6 +127,7 @@ func (r revocations) checkCertificate(certificate *x509.Certificate) error {
 		current = current || list.TBSCertList.NextUpdate.IsZero() || !list.HasExpired(time.Now())
 	}
 	switch {
+	case !r.strict:
 	case !listed:
 		return fmt.Errorf("%s has no list from %v", r.path, certificate.Issuer)
 	case !current:

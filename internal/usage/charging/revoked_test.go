@@ -41,7 +41,7 @@ func asPEM(kind string, der []byte) string {
 	return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der}))
 }
 
-// Bugs 422, 1241 and 1242.
+// Bugs 422, 1241, 1242 and 1363.
 func TestTheDefaultListOfRevokedCertificatesIsObeyed(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	root := issue(t, key, "root", nil)
@@ -79,6 +79,7 @@ func TestTheDefaultListOfRevokedCertificatesIsObeyed(t *testing.T) {
 		{"require", list(2, upper, hour) + list(2, middle, hour, leaf), "revokes the certificate of CN=leaf"},
 		{"require", list(2, upper, hour) + list(2, middle, -hour), "has expired"},
 		{"verify-full", list(2, upper, hour), "no list from CN=middle"},
+		{"prefer", list(2, middle, hour, leaf), "revokes the certificate of CN=leaf"},
 		{"prefer", list(2, middle, -hour), "<nil>"}, // its next attempt would be in clear text
 		{"verify-full", list(2, root, hour, upper) + list(2, upper, hour) + list(2, middle, hour), "revokes the certificate of CN=upper"},
 	} {

@@ -269,15 +269,15 @@ func (t *Tokens) Revoke(name string) error {
 
 // Without returns the list with those hashes revoked too. It is t itself if they all are.
 func (t *Tokens) Without(hashes []string) *Tokens {
-	isNews := map[string]bool{}
+	revoked := map[string]bool{}
 	for _, hash := range t.Revoked {
-		isNews[hash] = false
+		revoked[hash] = true
 	}
 	next := *t
 	next.Revoked, next.Tokens = slices.Clip(t.Revoked), []Token{}
 	for _, hash := range hashes {
-		if _, revoked := isNews[hash]; !revoked {
-			isNews[hash] = true
+		if !revoked[hash] {
+			revoked[hash] = true
 			next.Revoked = append(next.Revoked, hash)
 		}
 	}
@@ -285,8 +285,8 @@ func (t *Tokens) Without(hashes []string) *Tokens {
 		return t
 	}
 	for _, k := range t.Tokens {
-		if _, revoked := isNews[k.SHA256]; !revoked {
-			next.Tokens = append(next.Tokens, k.narrowed(isNews))
+		if !revoked[k.SHA256] {
+			next.Tokens = append(next.Tokens, k.narrowed(next.Revoked[len(t.Revoked):]))
 		}
 	}
 	return &next

@@ -2,6 +2,7 @@ package access
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,9 +11,11 @@ import (
 // The withdrawal of a network from a token is a revocation. It has a hash in Tokens.Revoked, and so holds whichever of two lists wins.
 // A list loses the network when it first gets that hash. One that has both was edited afterwards, and has given the network back.
 
-// withdrawal returns the hash of the nth withdrawal of a network from the token.
-func (k Token) withdrawal(network string, nth int) string {
-	return digest(fmt.Sprintln("withdrawal", k.SHA256, network, nth))
+// grantDigits of a withdrawal's hash name its token and network. The rest are random, so that no two withdrawals are the same.
+const grantDigits = 32
+
+func (k Token) grantOf(network string) string {
+	return digest(fmt.Sprintln("withdrawal", k.SHA256, network))[:grantDigits]
 }
 
 // grants returns the token's networks. The empty one stands for all, where none is written.
@@ -31,28 +34,19 @@ func (t *Tokens) Rebind(name string, networks []string) error {
 	}
 	for _, k := range before {
 		for _, network := range k.grants() {
-			if k.Name != name || slices.Contains(networks, network) {
-				continue
+			if k.Name == name && !slices.Contains(networks, network) {
+				t.Revoked = append(t.Revoked, k.grantOf(network)+digest(rand.Text())[grantDigits:])
 			}
-			nth := 0
-			for slices.Contains(t.Revoked, k.withdrawal(network, nth)) {
-				nth++
-			}
-			t.Revoked = append(t.Revoked, k.withdrawal(network, nth))
 		}
 	}
 	return nil
 }
 
-// narrowed returns the token without the networks whose withdrawals are news. isNews has a key for every revoked hash.
-func (k Token) narrowed(isNews map[string]bool) Token {
+// narrowed returns the token without the networks that some hashes withdraw.
+func (k Token) narrowed(hashes []string) Token {
 	kept := slices.DeleteFunc(k.grants(), func(network string) bool {
-		for nth := 0; ; nth++ {
-			news, revoked := isNews[k.withdrawal(network, nth)]
-			if news || !revoked {
-				return news
-			}
-		}
+		grant := k.grantOf(network)
+		return slices.ContainsFunc(hashes, func(hash string) bool { return strings.HasPrefix(hash, grant) })
 	})
 	if len(kept) < len(k.grants()) {
 		k.Networks = cmp.Or(strings.Join(kept, " "), NoNetworks)

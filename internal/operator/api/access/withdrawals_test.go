@@ -31,3 +31,20 @@ func TestAWithdrawnNetworkStaysWithdrawnWhicheverListWins(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1361.
+func TestOneOperatorsWithdrawalIsNotTakenForAnothers(t *testing.T) {
+	both := []string{"999-70", "999-71"}
+	after := func(bindings ...[]string) *Tokens {
+		list := &Tokens{Tokens: []Token{{Name: "amf", Role: AMF, Networks: "999-70 999-71"}}}
+		for _, networks := range bindings {
+			if err := list.Rebind("amf", networks); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return list
+	}
+	if got := after(both[:1], both).Without(after(both[:1]).Revoked).Tokens[0].Networks; got != both[0] {
+		t.Errorf("it has %s", got)
+	}
+}
