@@ -19,3 +19,6 @@
 **Cost.** Two small messages for each home in 10 s, from level 5. A home whose own clocks are mostly wrong now misdates all its subscribers' records, where a plane with right clocks had dated some rightly. They are charged to the month and bundles that the home shows.
 
 **Test.** `TestUsageIsDatedByItsHomesClockWhateverItsCoresReads`.
+
+**A test that the new messages upset.** `TestFollowersOfACutOffLeaderLoseTheirWordInTime` saw recent word 1.53 and 1.54 s after a cut, where 1.5 s are allowed. It read each replica's status as of its control loop's last turn, and an idle loop sleeps.
+A real attach wakes the loop first. The test now does too, with the same limit and seeds. Over 150 seeds the word then lasts at most 1.4 s.

@@ -29,6 +29,7 @@ func (s scene) withRecentWord(plane session.CoreID) (leases int) {
 		if n.life == nil {
 			continue
 		}
+		n.life.shard.Advance(n.clock.read()) // as its loop would for an attach; a status is as of the last turn
 		for _, l := range n.status().Leases {
 			if l.Recent {
 				leases++
