@@ -269,9 +269,6 @@ func (p *phone) beginEpoch() {
 	p.outdate()
 }
 
-// ampleCredit is far more than a UE spends before its home has heard what its last edge had counted.
-const ampleCredit = 64 << 20
-
 // MayGoOnBlind reports whether another edge may go on from a phone's present state, though this one spends on.
 // With little credit it may not, since both would spend it.
 func (b *Beam) MayGoOnBlind(i Index) bool {
@@ -279,7 +276,7 @@ func (b *Beam) MayGoOnBlind(i Index) bool {
 	if r := p.relayed; r.staged && r.offered && (r.balance > p.version || r.offer.Version > r.least) { // it may have a new balance
 		return false
 	}
-	return p.wallet.covers(ampleCredit)
+	return p.wallet.covers(session.AmpleCreditBytes)
 }
 
 // forgetAll refuses every packet that is stamped for a life before the phone's new one, since its predecessor may have taken it. Senders then learn the new stamp.

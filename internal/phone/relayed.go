@@ -28,7 +28,7 @@ type Relay interface {
 	Offered(p Index)
 	// Waiting says that a phone whose downlink is held has a packet.
 	Waiting(p Index)
-	// Outdated says that a phone needs a new checkpoint, before anything more is sent. It may call Checkpoint and MayGoOnBlind.
+	// Outdated says that a phone needs a new checkpoint, before anything more is sent. It may call Checkpoint and MayBeRescued.
 	Outdated(p Index)
 	// Forward is given each downlink record's body that comes for a frozen phone. It is valid only during the call.
 	Forward(p Index, body []byte)
@@ -237,8 +237,8 @@ func (p *phone) awaitsSecret(from session.NodeID, m *radio.Offer) bool {
 	return true
 }
 
-// TakeSecret takes the home's answer to a request.
-func (b *Beam) TakeSecret(now mono.Time, m *peer.Secret) {
+// TakeSecret takes the home's answer to a request. creditIsSafe says that it came as a peer.RescueSecret.
+func (b *Beam) TakeSecret(now mono.Time, m *peer.Secret, creditIsSafe bool) {
 	b.advance(now)
 	p := b.bySession.Get(m.Grant.ID)
 	if p == nil || p.relayed == nil || m.Number == 0 || m.Number != p.relayed.request {
@@ -250,7 +250,7 @@ func (b *Beam) TakeSecret(now mono.Time, m *peer.Secret) {
 	case p.state != searching || r.frozen:
 	case m.Cause == session.CauseMovedOn:
 		p.end(m.Cause)
-	case m.Cause == session.CauseSessionGone, r.adopted && m.Balance > p.version: // it has a new balance, and may have spent from that
+	case m.Cause == session.CauseSessionGone, r.adopted && !creditIsSafe && (m.Balance > p.version || !p.wallet.covers(session.AmpleCreditBytes)):
 		p.startAfresh()
 	case m.Grant.Epoch <= p.epoch:
 		p.emit(Event{Kind: Refused, Cause: m.Cause})

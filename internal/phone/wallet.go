@@ -159,9 +159,12 @@ func (w *wallet) outOfCredit() bool {
 }
 
 // saysNoCredit reports what the phone's user is told. A native phone uses the crumbs without a word.
-// A standard UE could not, since its edge ends the PDU session at that word.
+// A standard UE could not, since its edge ends the PDU session at that word. For that reason it is not told while its credit is only held.
 func (w *wallet) saysNoCredit(host walletHost) bool {
-	return w.outOfCredit() && (!host.isRelayed() || w.dry() || w.shortAt != 0 && w.open == 0)
+	if !host.isRelayed() {
+		return w.outOfCredit()
+	}
+	return w.outOfCredit() && !w.profile.Held && (w.dry() || w.shortAt != 0 && w.open == 0)
 }
 
 // tellOfCredit asks for the Status with which the user is told that the credit has run out, or come back. It reports whether one is needed.

@@ -87,7 +87,7 @@ func (bk *books) prefetchTabs() {
 
 func (bk *books) retention() billing.Retention {
 	holds := bk.holds
-	held := func(id session.ID) bool { return holds.bySession[id] != nil }
+	held := func(id session.ID) bool { return holds.bySession[id] != nil || holds.byRescue[id] != nil }
 	return billing.Retention{Minute: bk.minute, Horizon: bk.barriers.safeMinute(), Room: bk.endedTabsKept(), Holds: len(holds.bySession), Held: held}
 }
 

@@ -188,8 +188,12 @@ func (rh *rehoming) isSettled(row Row, gone []session.ShardID) bool {
 		return true
 	}
 	awaited := func(r reckoning) bool { return rh.feeds.unanswered(r) && !slices.Contains(gone, r.shard) }
+	waits := func(h *hold) bool { return h.wakes != 0 || slices.ContainsFunc(h.silent, awaited) }
+	if h := rh.holds.byRescue[sub.latest]; h != nil && waits(h) {
+		return false
+	}
 	for _, id := range rh.tabs.EndedOf(uint32(row)) {
-		if h := rh.holds.bySession[id]; h != nil && slices.ContainsFunc(h.silent, awaited) {
+		if slices.ContainsFunc(rh.holds.ofSession(id), waits) {
 			return false
 		}
 	}

@@ -34,6 +34,7 @@ const (
 	displaced  ending = iota // downlink, and uplink to phones
 	detached                 // uplink to phones
 	remembered               // nothing: its phone has said what it spent
+	rescued                  // as displaced, but the session lives on: see rescue.go
 )
 
 type hold struct {
@@ -53,6 +54,7 @@ type hold struct {
 	covered     uint64 // of what is still to be billed, the part that a month or a bundle which has ended would pay
 
 	carriedInto session.Version // the later credit version that it binds, or zero: see overdraft.go
+	wakes       session.Epoch   // a rescuer's, until the hold has asked its cores to reckon
 	ceiling     uint64          // the most that its session is charged, once it has been carried
 }
 
@@ -70,6 +72,9 @@ func (h *hold) chargeable(bill uint64) uint64 {
 
 // kept returns what the subscriber's other sessions are not allowed.
 func (h *hold) kept() uint64 { return h.bytes() - min(h.covered, h.bytes()-h.billed) }
+
+// isPending reports whether the hold keeps a guess that it is about to revise.
+func (h *hold) isPending() bool { return h.beats < holdBeats && h.guess > h.known() }
 
 func (h *hold) missed() billing.Missed {
 	if h.ending == detached {
@@ -95,8 +100,11 @@ type holds struct {
 	barriers    *barriers
 	bundles     *bundles
 
+	abandonRescue func(*liveSession)
+
 	list      []*hold
 	bySession map[session.ID]*hold
+	byRescue  map[session.ID]*hold // the latest of each session
 	made      uint64
 	reckoned  uint64 // the last hold for which a round has ended
 	round     holdRound
@@ -119,12 +127,30 @@ func (hs *holds) begin(h *hold) {
 
 func (hs *holds) add(h *hold) {
 	if hs.bySession == nil {
-		hs.bySession = map[session.ID]*hold{}
+		hs.bySession, hs.byRescue = map[session.ID]*hold{}, map[session.ID]*hold{}
 	}
 	hs.list = append(hs.list, h)
 	if h.session != 0 {
-		hs.bySession[h.session] = h
+		hs.indexOf(h)[h.session] = h
 	}
+}
+
+func (hs *holds) indexOf(h *hold) map[session.ID]*hold {
+	if h.ending == rescued {
+		return hs.byRescue
+	}
+	return hs.bySession
+}
+
+func (hs *holds) unindex(h *hold) {
+	if h.ending != rescued || hs.byRescue[h.session] == h {
+		delete(hs.indexOf(h), h.session)
+	}
+}
+
+// ofSession returns the hold for a session's end and the one for its rescue, where it has them.
+func (hs *holds) ofSession(id session.ID) []*hold {
+	return slices.DeleteFunc([]*hold{hs.bySession[id], hs.byRescue[id]}, func(h *hold) bool { return h == nil })
 }
 
 // holdOf returns the hold of a subscriber's session under its present balance, or nil.
@@ -152,12 +178,19 @@ func (hs *holds) of(sub *subscriber) (own []*hold) {
 	}
 	row, _ := hs.subscribers.rowOf(sub.imsi)
 	for _, id := range hs.tabs.EndedOf(uint32(row)) {
-		if h := hs.holdOf(row, id); h != nil {
-			own = append(own, h)
-		}
+		own = append(own, hs.ofSession(id)...)
 	}
-	slices.SortFunc(own, func(a, b *hold) int { return cmp.Compare(a.session, b.session) })
+	if h := hs.byRescue[sub.latest]; h != nil && !slices.Contains(own, h) {
+		own = append(own, h)
+	}
+	own = slices.DeleteFunc(own, func(h *hold) bool { return h.row != row || !h.binds(sub) })
+	slices.SortStableFunc(own, func(a, b *hold) int { return cmp.Compare(a.session, b.session) })
 	return own
+}
+
+// anyPending reports whether some of a subscriber's credit is likely to come back soon.
+func (hs *holds) anyPending(sub *subscriber) bool {
+	return hs.AtLevel(level.V5) && sub.earlier > 0 && slices.ContainsFunc(hs.of(sub), (*hold).isPending)
 }
 
 // holdEnded follows the end of a subscriber's session.
@@ -181,6 +214,9 @@ func (hs *holds) knownAndOpen(h *hold) uint64 {
 	switch h.ending {
 	case displaced:
 		return bytes + t.OpenToPhones(h.missed()) + t.Unreported()
+	case rescued:
+		downlink, uplink := t.KeptFigures()
+		return downlink + uplink
 	case detached:
 		return bytes + t.OpenToPhones(h.missed())
 	}
@@ -194,6 +230,9 @@ func (hs *holds) unconfirmed(h *hold) uint64 {
 		return 0
 	case h.ending == remembered:
 		return h.guess
+	case h.ending == rescued:
+		_, uplink := hs.tabs.Get(h.session).KeptFigures()
+		return uplink
 	}
 	return h.spend + hs.tabs.Get(h.session).Unconfirmed(h.missed())
 }
@@ -243,9 +282,9 @@ func (hs *holds) takeWord(h *hold, spend, open uint64) {
 
 // revise changes a hold, and the latest session's allowance with it.
 func (hs *holds) revise(h *hold, change func()) {
-	sub, before := hs.subscribers.at(h.row), h.kept()
+	sub, before, wasPending := hs.subscribers.at(h.row), h.kept(), h.isPending()
 	change()
-	if h.binds(sub) && h.kept() != before {
+	if h.binds(sub) && (h.kept() != before || h.isPending() != wasPending && hs.AtLevel(level.V5)) {
 		hs.setEarlier(sub, sub.earlier-before+h.kept())
 	}
 }
@@ -291,7 +330,7 @@ func (hs *holds) lapsed(h *hold) bool {
 // running reports whether a beat would bring a hold's next step nearer.
 func (hs *holds) running(h *hold) bool {
 	if h.beats < holdBeats {
-		return hs.awaitedOwner(h) == 0 || hs.lapsed(h)
+		return h.wakes != 0 || hs.awaitedOwner(h) == 0 || hs.lapsed(h)
 	}
 	return h.bytes() == h.billed || hs.minute > h.minute+holdMinutes && h.guess > hs.stillOpen(h) || hs.lapsed(h)
 }
@@ -307,7 +346,7 @@ func (hs *holds) beatHold(h *hold) bool {
 	hs.revise(h, func() { hs.step(h) })
 	over := h.beats == holdBeats && h.bytes() == h.billed
 	if over {
-		delete(hs.bySession, h.session)
+		hs.unindex(h)
 	}
 	return over
 }
@@ -316,6 +355,8 @@ func (hs *holds) step(h *hold) {
 	switch {
 	case hs.lapsed(h):
 		h.beats, h.guess, h.spend = holdBeats, 0, 0
+	case h.wakes != 0:
+		hs.awaitWaking(h)
 	case h.beats < holdBeats-1:
 		h.beats++
 	default:
@@ -388,5 +429,6 @@ func (h *hold) code(c *wire.Codec) {
 		wire.Int(c, &h.covered)
 		wire.Int(c, &h.carriedInto)
 		wire.Int(c, &h.ceiling)
+		wire.Int(c, &h.wakes)
 	}
 }

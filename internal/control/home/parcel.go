@@ -129,7 +129,7 @@ func (rh *rehoming) pack(row Row, p *parcel) *belongings {
 		rh.bundles.remove(sub.imsi)
 	}
 	for _, id := range b.statement.Sessions() {
-		if h := rh.holds.bySession[id]; h != nil {
+		for _, h := range rh.holds.ofSession(id) {
 			b.holds = append(b.holds, rh.holds.withdrawHold(h))
 		}
 	}
@@ -159,7 +159,7 @@ func (p *parcel) placeOf(plan parcelPlan) uint16 {
 func (hs *holds) withdrawHold(h *hold) hold {
 	packed := *h
 	packed.silent, packed.minute = nil, hs.minute-h.minute
-	delete(hs.bySession, h.session)
+	hs.unindex(h)
 	*h = hold{number: h.number, row: h.row, ending: remembered, beats: holdBeats}
 	return packed
 }

@@ -112,7 +112,7 @@ var ofAHome = map[reflect.Type][]struct {
 		{"of byExpiry", paths{moves, empty, saved, reset, asLogged}},
 		{"ended", paths{moves, empty, anew, reset, asLogged}},
 	},
-	reflect.TypeFor[*profiles](): {{"refresh", paths{moves, empty, anew, kept, asLogged}}},
+	reflect.TypeFor[*profiles](): {{"refresh", paths{moves, empty, anew, kept, asLogged}}, {"anyPending", local}},
 	reflect.TypeFor[*notices](): {
 		{"waiting", paths{stays, drained, saved, kept, asLogged}},
 		{"first inSteps", local},
@@ -124,8 +124,8 @@ var ofAHome = map[reflect.Type][]struct {
 	reflect.TypeFor[*topUps]():   {{"order dropped byKey latest counts pasts pastOf", paths{copied, ends, saved, kept, asLogged}}},
 	reflect.TypeFor[*barriers](): {{"raised horizon passedAt", local}},
 	reflect.TypeFor[*holds](): {
-		{"list bySession", paths{moves, empty, anew, reset, asLogged}},
-		{"made reckoned round oldHolds", local},
+		{"list bySession byRescue", paths{moves, empty, anew, reset, asLogged}},
+		{"made reckoned round oldHolds abandonRescue", local},
 	},
 	reflect.TypeFor[*assignments](): {
 		{"Register", paths{stays, inherited, saved, kept, asLogged}},

@@ -17,6 +17,7 @@ type profiles struct {
 	feeds       *feeds
 	plans       *plans
 	bundles     *bundles
+	anyPending  func(*subscriber) bool // of its holds
 
 	refresh refresh
 }
@@ -30,6 +31,7 @@ func (pr *profiles) of(sub *subscriber) session.Profile {
 		Version: sub.version, Barred: sub.barred, Service: pr.service(sub),
 		Prepaid: sub.prepaid, AllowanceBytes: pr.plans.toldAllowance(sub), CreditVersion: sub.creditVersion,
 		Grace: pr.AtLevel(level.V5) && pr.plans.mayOverdraw(sub) && !pr.plans.overdrawn(sub),
+		Held:  pr.anyPending(sub),
 	}
 }
 

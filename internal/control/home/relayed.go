@@ -2,6 +2,7 @@ package home
 
 import (
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 )
@@ -143,6 +144,9 @@ func (mb *mobility) GiveSecret(g *GiveSecret) *peer.Secret {
 			k.rescuer, k.rescued = g.Edge, e
 		}
 	}
+	if mb.HoldsFor(g) {
+		mb.holdRescued(l)
+	}
 	sub := mb.subscribers.at(l.row)
 	answer := &peer.Secret{Grant: session.Ref{ID: l.id, Epoch: k.latest}, Number: g.Number, Secret: *mb.secret(l, k.latest), Version: sub.version}
 	if sub.prepaid {
@@ -150,6 +154,9 @@ func (mb *mobility) GiveSecret(g *GiveSecret) *peer.Secret {
 	}
 	return answer
 }
+
+// HoldsFor reports whether the home sees to it that a request's edge spends no credit which another edge may have spent.
+func (mb *mobility) HoldsFor(g *GiveSecret) bool { return g.Rescue && mb.AtLevel(level.V5) }
 
 // latestAt returns the epoch that a shard would offer, or zero.
 func (l *liveSession) latestAt(shard session.ShardID) session.Epoch {

@@ -108,6 +108,7 @@ func (s *State) makeParts(streams *stream.Set) {
 		env: &s.env, subscribers: s.subscribers, sessions: s.sessions, feeds: s.Feeds, addresses: s.Addresses, profiles: s.profiles,
 		holds: s.Holds, assignments: s.Assignments, books: s.Books,
 	}
+	s.Holds.abandonRescue, s.profiles.anyPending = s.Mobility.abandonRescue, s.Holds.anyPending
 	s.Provisioning = &provisioning{
 		env: &s.env, subscribers: s.subscribers, sessions: s.sessions, addresses: s.Addresses, directory: s.Directory, plans: s.Plans,
 		bundles: s.bundles, profiles: s.profiles, allowances: s.Allowances, topUps: s.TopUps, books: s.Books, claims: s.Ballots,

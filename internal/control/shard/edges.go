@@ -66,7 +66,11 @@ func (s *Shard) askedForSecret(edge session.NodeID, m *peer.AskSecret) {
 }
 
 func (s *Shard) applyGiveSecret(c *home.GiveSecret) {
-	answer := s.machine.home.Mobility.GiveSecret(c)
+	secret := s.machine.home.Mobility.GiveSecret(c)
+	var answer wire.Coder = secret
+	if s.machine.home.Mobility.HoldsFor(c) {
+		answer = &peer.RescueSecret{Secret: *secret}
+	}
 	if s.lead != nil && s.machine.home.Directory.Elsewhere(c.Held.ID) == 0 { // or else the edge asks again, and is redirected
 		s.post.toEdge(c.Edge, answer)
 	}

@@ -397,11 +397,17 @@ func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 			p.events.add(Event{Kind: Planned, Plan: m})
 		}
 	case *peer.Secret:
-		if p.topology.MayHold(from.Shard(), m.Grant.ID) {
-			p.leaders[from.Shard()] = from.Replica()
-			p.beam.TakeSecret(p.now, m)
-		}
+		p.secretGiven(from, m, false)
+	case *peer.RescueSecret:
+		p.secretGiven(from, &m.Secret, true)
 	default:
 		p.figures[malformed]++
+	}
+}
+
+func (p *Proxy) secretGiven(from session.NodeID, m *peer.Secret, creditIsSafe bool) {
+	if p.topology.MayHold(from.Shard(), m.Grant.ID) {
+		p.leaders[from.Shard()] = from.Replica()
+		p.beam.TakeSecret(p.now, m, creditIsSafe)
 	}
 }

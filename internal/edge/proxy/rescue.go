@@ -107,7 +107,7 @@ func (p *Proxy) Rescue(now mono.Time, id session.ID) UE {
 		return 0
 	case own.lentTo() == 0:
 		return own.id
-	case !p.beam.MayGoOnBlind(own.id.index()):
+	case !p.beam.MayBeRescued(own.id.index()):
 		p.dropCopy(own, session.CauseMovedOn)
 		return 0
 	default:

@@ -34,7 +34,7 @@ type dormants struct {
 
 // Standby has another edge keep a UE's checkpoint and what the edge Remembers of it, in place of any that does. Zero is none.
 // It lasts for as long as the UE is here, if it is called again within ten minutes. Left follows if that edge rescues the UE.
-// A prepaid UE has no standby while it has less than 64 MiB of credit. Any UE may be served through that edge's core if its own fails.
+// Below level 5, a prepaid UE has no standby while it has less than 64 MiB of credit. Any UE may be served through that edge's core if its own fails.
 func (p *Proxy) Standby(now mono.Time, id UE, edge session.NodeID) {
 	u := p.at(now, id)
 	if u == nil || u.phase != resident || edge == p.self {
@@ -60,7 +60,7 @@ func (p *Proxy) refreshStandby(u *ue) {
 func (p *Proxy) standbyTakes(u *ue) bool {
 	switch {
 	case u.standby.target == 0 || u.phase != resident:
-	case !p.beam.MayGoOnBlind(u.id.index()):
+	case !p.beam.MayBeRescued(u.id.index()):
 		p.withdraw(u)
 	case !p.hasRoomForCheckpoint(u.standby.target):
 		p.oweCheckpoint(u)

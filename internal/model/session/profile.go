@@ -48,6 +48,9 @@ func (s *Service) SlowVoiceTo(bitsPerS uint64) {
 	}
 }
 
+// AmpleCreditBytes is far more than a UE spends before its home has heard what its last edge had counted.
+const AmpleCreditBytes = 64 << 20
+
 // Profile is what a core must know to decide whether to carry a packet.
 type Profile struct {
 	Version Version
@@ -55,7 +58,9 @@ type Profile struct {
 	Prepaid bool
 	// Grace, from level 5, says that the last GraceBytes of the allowance are past the balance. The home then slows
 	// the session, so to run out of that allowance is only a pause.
-	Grace   bool
+	Grace bool
+	// Held, from level 5, says that the home keeps credit back until it has heard from a core, so the allowance is likely to rise.
+	Held    bool
 	Service Service
 	// AllowanceBytes is all that this session may spend under CreditVersion: what was paid, less the most that
 	// earlier sessions may have spent. A top-up raises it; setting the balance starts a new CreditVersion.
@@ -64,13 +69,13 @@ type Profile struct {
 }
 
 // Code implements wire.Coder.
-func (s *Service) Code(c *wire.Codec) { s.codeWith(c, new(bool)) }
+func (s *Service) Code(c *wire.Codec) { s.codeWith(c, new(Profile)) }
 
-// codeWith also codes a profile's Grace, in a bit that a phone of level 4 ignores.
-func (s *Service) codeWith(c *wire.Codec, hasGrace *bool) {
+// codeWith also codes a profile's Grace and Held, in bits that a phone of level 4 ignores.
+func (s *Service) codeWith(c *wire.Codec, p *Profile) {
 	s.codeVoice(c)
 	// Stored streams have no format to go by, so a second bit beside Data says whether UnansweredBytes follows.
-	const data, unanswered, free, listed, grace = 1, 2, 4, 8, 16
+	const data, unanswered, free, listed, grace, held = 1, 2, 4, 8, 16, 32
 	var bits uint8
 	if s.Data {
 		bits = data
@@ -84,12 +89,15 @@ func (s *Service) codeWith(c *wire.Codec, hasGrace *bool) {
 	if s.ListedVoice {
 		bits |= listed
 	}
-	if *hasGrace {
+	if p.Grace {
 		bits |= grace
+	}
+	if p.Held {
+		bits |= held
 	}
 	wire.Int(c, &bits)
 	if c.Reading() {
-		*hasGrace = bits&grace != 0
+		p.Grace, p.Held = bits&grace != 0, bits&held != 0
 		s.Data, s.FreeDestinations, s.ListedVoice, s.UnansweredBytes = bits&data != 0, bits&free != 0, bits&listed != 0, 0
 	}
 	wire.Int(c, &s.RateBitsPerS)
@@ -119,7 +127,7 @@ func (s *Service) codeVoice(c *wire.Codec) {
 func (p *Profile) Code(c *wire.Codec) {
 	wire.Int(c, &p.Version)
 	c.Bool(&p.Barred)
-	p.Service.codeWith(c, &p.Grace)
+	p.Service.codeWith(c, p)
 	c.Bool(&p.Prepaid)
 	wire.Int(c, &p.AllowanceBytes)
 	wire.Int(c, &p.CreditVersion)

@@ -8,7 +8,8 @@ import (
 // FormatEdge is the first byte of a message between an edge and a home. Keys travel only in these, and so only on the mesh.
 const FormatEdge = 0x43
 
-var edgeMessages = wire.NewUnion(&Authenticated{}, &AskSecret{}, &Secret{}, &AskCoverage{}, &Coverage{}, &AskVector{}, &Vector{}, &AskRoaming{}, &Roaming{})
+var edgeMessages = wire.NewUnion(&Authenticated{}, &AskSecret{}, &Secret{}, &AskCoverage{}, &Coverage{}, &AskVector{}, &Vector{}, &AskRoaming{}, &Roaming{}).
+	Since(5, &RescueSecret{})
 
 // EdgeMessage codes one of the messages of this file.
 func EdgeMessage(m wire.Coder) []byte { return edgeMessages.Append([]byte{FormatEdge}, m) }
@@ -82,3 +83,6 @@ func (m *Secret) Code(c *wire.Codec) {
 	wire.Int(c, &m.Balance)
 	wire.Int(c, &m.Cause)
 }
+
+// RescueSecret is a Secret for a rescuer. From its Version on, the profile allows no credit that the UE's old edge may have spent.
+type RescueSecret struct{ Secret }

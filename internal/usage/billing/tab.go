@@ -38,11 +38,12 @@ type Tab struct {
 	index       int                 // in Tabs.list
 	accounts    []account           // oldest first
 	shares      shares
-	roseUnixMs  [2]int64    // the dates of the latest bills for its downlink, and for its uplink
-	phones      *toPhones   // nil until there is a count of that kind
-	unreported  *unreported // likewise
-	unconfirmed *unreported // likewise
-	old         *oldTab     // nil unless the old rules apply
+	roseUnixMs  [2]int64     // the dates of the latest bills for its downlink, and for its uplink
+	phones      *toPhones    // nil until there is a count of that kind
+	unreported  *unreported  // likewise
+	unconfirmed *unreported  // likewise
+	old         *oldTab      // nil unless the old rules apply
+	kept        *keptFigures // nil unless it has been rescued with little credit
 }
 
 // Late is what a home needs to take the reports of a phone that no core serves.
@@ -207,6 +208,9 @@ func (t *Tab) code(c *wire.Codec) {
 	}
 	if wire.Optional(c, &t.unconfirmed) {
 		t.unconfirmed.code(c)
+	}
+	if c.Since(5) && wire.Optional(c, &t.kept) {
+		t.kept.code(c)
 	}
 	if c.Since(4) {
 		t.codeClosedLives(c)

@@ -57,6 +57,7 @@ func (t *Tab) NoteUnreported(n session.Count, by Source) {
 	if n.Credit != t.latest().credit {
 		return
 	}
+	t.kept.note(n, by.Epoch)
 	if *kept == nil {
 		*kept = &unreported{}
 	}
@@ -96,6 +97,7 @@ func (t *Tab) noteFigureToPhones() {
 
 // dropFigures follows a new balance. Their bytes can be billed only to an earlier one.
 func (t *Tab) dropFigures() {
+	t.kept = nil
 	t.noteFigureToPhones()
 	for _, u := range [...]*unreported{t.unreported, t.unconfirmed} {
 		if u != nil {

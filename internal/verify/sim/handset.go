@@ -26,9 +26,9 @@ type subscriber struct {
 	standard bool // its phones are standard UEs
 	// lostWithEdge is the last session that a whole edge had when its machine died.
 	lostWithEdge session.ID
-	// endedByBar is the last that a whole edge has heard to be barred, and unrescued the last that one could not rescue for its credit.
-	endedByBar, unrescued session.ID
-	holder                *site // the whole edge that has its latest epoch, or nil
+	// endedByBar is the last that a whole edge has heard to be barred.
+	endedByBar session.ID
+	holder     *site // the whole edge that has its latest epoch, or nil
 
 	busy    bool // the operator awaits an answer about it
 	deleted bool

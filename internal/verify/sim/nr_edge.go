@@ -188,23 +188,9 @@ func (s *site) Event(_ mono.Time, ue proxy.UE, e phone.Event) {
 		if e.Renounced && e.NextEpoch > sub.renouncedBelow {
 			sub.renouncedBelow, h.counter, sub.holder = e.NextEpoch, c.counter, s
 		}
-	case phone.Ended:
-		if s.cannotRescue(sub, ue, c, e.Cause) {
-			sub.unrescued = h.session
-		}
 	default:
 	}
 	s.tookStep()
-}
-
-// cannotRescue reports whether a copy has ended for one of the two reasons that docs/design/edges.md gives a prepaid UE.
-func (s *site) cannotRescue(sub *subscriber, ue proxy.UE, c *ueCopy, cause session.Cause) bool {
-	const ampleCredit = 64 << 20
-	known := sub.balances[sub.profiles[s.proxy.VersionOf(ue)].CreditVersion]
-	if cause == session.CauseSessionGone {
-		return c.stamp.Epoch == 0 && sub.prepaid != nil && sub.prepaid != known // its balance has been set since its checkpoint
-	}
-	return s.proxy.LentTo(ue) != 0 && sub.profiles[s.proxy.VersionOf(ue)].Prepaid && known.paid < known.delivered+ampleCredit && c.stamp.Epoch >= sub.renouncedBelow
 }
 
 func (s *site) checkStamp(sub *subscriber, c *ueCopy, stamp phone.Stamp) {

@@ -187,8 +187,6 @@ func (u *nrUE) sentAway() {
 	switch {
 	case h.address == 0 || h.sub.mayLoseSession:
 	case h.sub.endedByBar == h.session:
-	case h.sub.unrescued == h.session:
-		w.mark("a prepaid UE loses its session, since it cannot be rescued")
 	case h.sub.lostWithEdge == h.session:
 		w.mark("a UE loses its session with its edge's machine")
 	case w.now-u.strandedAt < fetchPatience:

@@ -1,0 +1,73 @@
+package home
+
+import (
+	"slices"
+
+	"baton/internal/model/session"
+)
+
+// A rescued UE goes on from an old checkpoint, and its old edge may have spent any amount since, or be spending still. So the home
+// holds all that the session has left, until each core that may have carried it has reckoned. It then holds what those cores had
+// carried and nobody has reported, as for a session that has ended. spec/rescues.pml is the model.
+//
+// The hold is of a live session, whose counts are billed to that session and not to the hold.
+
+// wakingBeats is how long a rescuer has to wake its grant.
+const wakingBeats = holdBeats - 2
+
+// holdRescued precedes the answer that gives a rescuer a secret.
+func (mb *mobility) holdRescued(l *liveSession) {
+	hs := mb.holds
+	sub := hs.subscribers.at(l.row)
+	left := sub.allowed() - min(sub.spend().Bytes, sub.allowed())
+	if !sub.prepaid || left >= session.AmpleCreditBytes || hs.profiles.plans.mayOverdraw(sub) {
+		return
+	}
+	h := hs.byRescue[l.id]
+	if h == nil || h.credit != sub.creditVersion {
+		h = &hold{row: l.row, session: l.id, credit: sub.creditVersion, ending: rescued}
+		hs.beginNow(h)
+	}
+	cores := []session.ShardID{l.owner, l.grant.Target, l.spare.Target}
+	for _, r := range hs.feeds.silentCores(l, displaced) {
+		cores = append(cores, r.shard)
+	}
+	for _, core := range cores {
+		if core != 0 && !slices.ContainsFunc(h.silent, func(r reckoning) bool { return r.shard == core }) {
+			h.silent = append(h.silent, reckoning{shard: core})
+		}
+	}
+	mb.books.openBooks()
+	mb.books.tab(l.id).KeepFiguresBelow(l.secrets.rescued)
+	hs.revise(h, func() {
+		h.guess += left
+		h.wakes, h.minute, h.beats = l.secrets.rescued, hs.minute, 0
+	})
+}
+
+// awaitWaking is a beat of a rescue's hold whose cores have yet to be asked. A reckoning covers only the epochs that have ended.
+func (hs *holds) awaitWaking(h *hold) {
+	l := hs.sessions.Get(h.session)
+	unwoken := l != nil && l.proved < h.wakes
+	if unwoken && h.beats < wakingBeats {
+		h.beats++
+		return
+	}
+	if unwoken {
+		hs.abandonRescue(l)
+	}
+	for i, r := range h.silent {
+		h.silent[i] = hs.feeds.reckon(r.shard, true)
+	}
+	h.wakes, h.beats = 0, holdBeats-1
+}
+
+// abandonRescue withdraws the grants whose secrets a rescuer may have, so that the old edge can have the credit back.
+func (mb *mobility) abandonRescue(l *liveSession) {
+	if l.spare.Epoch >= l.secrets.rescued {
+		mb.withdraw(l, &l.spare)
+	}
+	if l.grant.Epoch >= l.secrets.rescued { // an edge uses no ticket, so its source cannot have released to it
+		mb.withdraw(l, &l.grant)
+	}
+}
