@@ -41,7 +41,8 @@ The G-PDU goes only while Echo is unanswered, since a gNB may log each. By their
 |---|---|
 | Write off the round before it | A cut ends within the round after it, which would be billed. |
 | Write off only after two in a row | Cuts of up to 60 ms stay billed. |
-| **Write off the rounds on both sides** | Chosen. Answers that the edge's own socket has dropped do not count as lost. |
+| **Write off the rounds on both sides** | Chosen. |
+| But not if the edge's own socket has overflowed meanwhile | Tried, and taken out as bug 1331: a second reading showed 21,120 bytes billed for 17,600, with one overflow in a cut of 400 ms. An edge whose socket drops answers now leaves those rounds unbilled. |
 
 **Cost.** Each cut leaves up to 40 ms of delivered downlink unbilled. So a link that loses 1% each way has about 4% unbilled, where 1% was overbilled.
 
@@ -49,6 +50,6 @@ The G-PDU goes only while Echo is unanswered, since a gNB may log each. By their
 
 - A gNB that breaks both clauses gets its downlink free, and `baton status` says so. It sends the edge exactly what one behind a cut does, so one of the two must be misbilled: `TestAGNBThatAnswersNothingIsServedAndBilledFor` is expected to fail.
 - A loss that takes no request with it is billed: [bug 1161](bug-1161-loss-behind-a-living-gnb.md).
-- So are the first 600 ms of a cut, if the UE leaves for another edge or the edge restarts within them.
+- So are the first 600 ms of a cut, if the UE leaves for another edge or the edge restarts within them. To write off whatever is unproven at that moment would leave the last round before every handover unbilled, with no fault. A source could keep those bytes in a branch of its own until it knows, but a sender's receipt has no branches. Not tried.
 
-**Tests.** `TestDownlinkThatACutOfN3LosesIsNotBilled`, whose stories failed before, `TestAGNBWithoutEchoIsServedAndBilledFor` and `TestAnswersThatTheEdgesOwnSocketDropsCostNoBill`. A story that demanded a bill for a dead gNB without Echo is gone.
+**Tests.** `TestDownlinkThatACutOfN3LosesIsNotBilled`, whose stories failed before and `TestAGNBWithoutEchoIsServedAndBilledFor`. A story that demanded a bill for a dead gNB without Echo is gone.

@@ -131,3 +131,19 @@ func TestTheSearchForAUEEnds(t *testing.T) {
 	r.wait(70 * time.Minute)
 	r.require(len(r.a.AppendNames(nil)) == 0 && r.a.Timers() == 0, "it still is")
 }
+
+// Bug 1285. The refusal takes as long as when a third edge is silent.
+func TestABarredUEKeepsItsAddressWhileAnotherEdgeAsksAfterIt(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.sleep(p)
+	p.Camp(r.b1.GNB)
+	r.change(p, admin.Change{Action: admin.Bar})
+	r.wait(200 * ms)
+	r.b1.hearsAt = r.Now().Add(3 * second)
+	r.sendUp(p, false)
+	r.wait(2 * second)
+	r.require(p.Address.IsValid() && r.atHome(p).Session.ID != 0, "its address is free before it has been told")
+	r.awaitNoSession(p)
+	r.require(!p.Address.IsValid(), "it has not been told")
+}

@@ -166,14 +166,24 @@ func (e *Edge) fetchAsked(asker session.NodeID, note *fetchNote) bool {
 	case u == nil:
 		return false
 	case e.isShutOut(u) && !u.isGivenUp(): // the asker has it register afresh, which tells it of its bar
-		e.searchFor(&u.context)
-		e.forget(u)
+		e.leaveToAsker(u)
 		return false
 	case e.isExpectedAt(u, asker):
 		e.surrender(u, asker, note.conn)
 		return true
 	}
 	return u.isGivenUp() || e.inquire(u, asker, note)
+}
+
+// leaveToAsker keeps a barred UE's session, and so its address, until the edge that it is under has had time to refuse it.
+func (e *Edge) leaveToAsker(u *ue) {
+	e.abandonDeparture(u)
+	if u.conn != nil {
+		e.release(u.conn, n2.CoreDetectedMobility)
+	}
+	e.unplanMove(u)
+	e.searchFor(&u.context)
+	e.after(&u.unheard, (silentRounds+1)*fetchWait, func() { e.forget(u) })
 }
 
 // surrender moves a UE to the edge under which it has spoken, on a connection of that edge's.

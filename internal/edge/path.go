@@ -42,7 +42,6 @@ type path struct {
 	usedIn     uint64 // the round of the last packet
 	answeredIn uint64 // the latest round whose request was answered
 	lookedIn   uint64 // the latest that had ended by the last look
-	deafUpTo   uint64 // the edge's own socket may have dropped the answers up to this round
 	timer      timer
 	prover     timer // runs from a round's first packet until its request
 }
@@ -141,7 +140,7 @@ func (e *Edge) takeAnswer(g *gnb, sequence uint16) {
 
 // settlePath follows the answer that ends a round. If a request before it was lost, so may have been the packets on either side of that.
 func (e *Edge) settlePath(p *path, round uint64) {
-	if round-1 > max(p.answeredIn, p.deafUpTo) {
+	if round-1 > p.answeredIn {
 		e.writeOff(p, round)
 	}
 	p.answeredIn, p.Settled = round, max(p.Settled, round)
@@ -154,15 +153,6 @@ func (e *Edge) writeOff(p *path, round uint64) {
 		e.proxy.WriteOffAll(e.now, &p.Path, round)
 	}
 	p.Settled = max(p.Settled, round)
-}
-
-// N3Overflowed says that the host's socket has dropped datagrams. The answers among them say nothing against a path that is up.
-func (e *Edge) N3Overflowed() {
-	for _, g := range e.gnbs {
-		if !g.path.down {
-			g.path.deafUpTo = g.path.Asked
-		}
-	}
 }
 
 // leaveGNB precedes a UE's going on elsewhere, or in another session. If its last gNB is down, the UE cannot wait to hear whether that had only stalled.
@@ -208,7 +198,6 @@ func (e *Edge) setPath(g *gnb, down bool) {
 	g.path.down = down
 	if down {
 		e.counters[PathsLost]++
-		g.path.deafUpTo = 0
 	}
 	for _, c := range g.inOrder(func(c *connection) bool { return c.ue != nil && c.ue.conn == c }) {
 		e.steerDownlink(c.ue)

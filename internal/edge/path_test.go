@@ -154,18 +154,6 @@ func TestAGNBThatAnswersNothingIsServedAndBilledFor(t *testing.T) {
 	known.Bug(t, 892, wrong)
 }
 
-func TestAnswersThatTheEdgesOwnSocketDropsCostNoBill(t *testing.T) {
-	r := newRig(t, federation.Access{}, nil)
-	p := r.served(r.a1)
-	r.trickle(p, second)
-	r.a1.mute = true
-	r.trickle(p, 200*ms)
-	r.a.N3Overflowed()
-	r.a1.mute = false
-	r.download(p, second)
-	r.requireExactBills()
-}
-
 // Bug 555.
 func TestNobodyPaysForWhatAKilledEdgeHadYetToSend(t *testing.T) {
 	r := newRigWith(t, federation.Access{}, nil, federationtest.Other.Core(), netip.PrefixFrom(dns, 32))

@@ -115,9 +115,6 @@ func (c *Conn) Counters(into map[string]uint64) {
 	into["udp_receive_overflows"] += uint64(c.in.overflows)
 }
 
-// Overflows counts the datagrams that the full socket had dropped before the latest that has been read.
-func (c *Conn) Overflows() uint32 { return c.in.overflows }
-
 // swapPort converts a port between host and network byte order.
 func swapPort(port uint16) uint16 {
 	if one := uint16(1); *(*byte)(unsafe.Pointer(&one)) == 0 {

@@ -183,11 +183,7 @@ func (l *loop) readCore(now mono.Time, batch []udp.Datagram) mono.Time {
 
 func (l *loop) readN3(now mono.Time) mono.Time {
 	for visit, more := beginVisit(now), true; more; {
-		overflows := l.n3.Overflows()
 		batch, patience := l.n3.Read(0, 0), l.pressure.patience(now)
-		if l.n3.Overflows() != overflows {
-			l.edge.N3Overflowed()
-		}
 		for i := 0; i < len(batch) && batch[i].Waited >= lateAfter; i++ {
 			l.figures.late++
 			l.waited = max(l.waited, batch[i].Waited)

@@ -72,6 +72,7 @@ type origin struct {
 // balance is what the operator has paid in under one credit version, what has been billed to it, and what was surely delivered under it.
 type balance struct {
 	paid, billed, delivered uint64
+	bought                  tally                  // the packets of delivered
 	toLiars                 map[*subscriber]uint64 // of delivered, what each has taken since it split
 }
 
@@ -173,6 +174,7 @@ func (w *world) noteTaken(p *packet, by *subscriber, c *counter) {
 // spend books a packet to the balance that its phone knew, unless a newer one may have been in force on its way.
 func (s *subscriber) spend(known session.Version, p *packet, by *subscriber) {
 	if b := s.balances[s.profiles[known].CreditVersion]; b != nil && b == s.prepaid && s.settled < p.sentAt {
+		b.bought.take(delivery{packet: p.number, at: s.handset.w.now, bytes: uint64(p.bytes)})
 		if b.delivered += uint64(p.bytes); by != nil && by.lies {
 			b.toLiars[by] += uint64(p.bytes)
 		}
@@ -245,7 +247,7 @@ func (w *world) checkBalances(s *subscriber) {
 	}
 	for _, version := range slices.Sorted(maps.Keys(s.balances)) {
 		b := *s.balances[version]
-		b.delivered -= min(b.delivered, w.unproven(&s.up)+w.unproven(&s.down)) // their credit may have come back
+		b.delivered -= min(b.delivered, w.unproven(&b.bought)) // their credit may have come back
 		overspent := &Violation{"revocation", w.now, fmt.Sprintf("%v has overspent balance %d, which was %d: %d bytes are billed and %d delivered; deaths allow %d more",
 			s.sim.IMSI, version, b.paid, b.billed, b.delivered, allowed)}
 		switch {
