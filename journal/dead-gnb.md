@@ -18,7 +18,7 @@ A stalled gNB answers the requests that lay in its socket, and a restarted one o
 
 **Mistakes on the way.** A UE that was barred meanwhile lost the list with its session, and its late report had the whole count. And an edge that was stopping needed a second round of reports, 600 ms later, with its calls silent. It now takes the last packets on trust.
 
-**Cost.** Up to 60 Echo Requests a second for each gNB that is sent downlink, where TS 29.281 allows one a minute. No commercial gNB has been tried with that. Bills lag by 20 ms more.
+**Cost.** Up to 60 Echo Requests a second for each gNB that is sent downlink, where TS 29.281 allows one a minute. No commercial gNB has been tried with that, and `TestAGNBIsSentOneEchoRequestAMinute` is expected to fail. At the allowed rate a dead gNB would cost a minute of wrong bills. A G-PDU for no tunnel has no such limit, but a gNB may log each, and UERANSIM does not answer it. Bills lag by 20 ms more.
 
 **What is left** is in the manual's limits. Also, a prepaid UE whose credit ran out within the lost packets gets that back only with its next session or top-up, since its core has been told that it has stopped.
 

@@ -40,3 +40,6 @@ func (e *Edge) Holds() string {
 
 // Timers counts all that run.
 func (e *Edge) Timers() int { return len(e.timers) }
+
+// EchoRequests counts those that the first gNB has been sent.
+func (e *Edge) EchoRequests() uint64 { return e.gnbs[0].path.Asked }

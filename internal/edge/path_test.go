@@ -200,3 +200,13 @@ func TestAGNBThatOpensItsSocketLateIsBilledForAllAndSentNoEmptyPacket(t *testing
 	r.requireExactBills()
 	r.require(r.a2.emptyPackets == 0, "a gNB that answers Echo is sent %d empty packets", r.a2.emptyPackets)
 }
+
+func TestAGNBIsSentOneEchoRequestAMinute(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.download(r.served(r.a1), 3*second)
+	var wrong error
+	if r.a.EchoRequests() > 1 {
+		wrong = fmt.Errorf("it is sent %d in 5 s", r.a.EchoRequests())
+	}
+	known.Bug(t, 800, wrong)
+}

@@ -12,7 +12,7 @@ import (
 
 const (
 	usualEdgeSeeds      = 500 // the rarest of edgeBranches comes in about one seed of 60
-	usualWholeEdgeSeeds = 100
+	usualWholeEdgeSeeds = 300 // a rescue comes in about one seed of 40
 )
 
 var edgeBranches = []string{
