@@ -459,7 +459,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 790 | [A bar waited 6 s behind UEs that were waking](bug-790-bars-behind-a-backlog.md) | Fixed | `TestOpenings` |
 | 791 | [A UE was rescued from an edge that was only behind](bug-790-bars-behind-a-backlog.md) | Fixed | `TestOpenings` |
 | 792 | [Work multiplied under an edge's backlog](bug-790-bars-behind-a-backlog.md) | **Open** | `TestOpenings`, `TestBudget`, `TestALoopThatIsFarBehindReachesFreshPacketsInEachTurn`, `TestKnownAStarvedEdgeKeepsItsCallsAndPromises` |
-| 800 | [A dead gNB's downlink was billed](dead-gnb.md) | Fixed | `TestNobodyPaysForWhatADeadGNBWasSent` |
+| 800 | [A dead gNB's downlink was billed](dead-gnb.md) | **Open** | `TestNobodyPaysForWhatADeadGNBWasSent` |
 | 801 | [A free packet that waited in its phone was billed under the next plan](bug-801-free-packet-billed-under-the-next-plan.md) | Fixed | `TestAFreePacketThatWaitsInItsPhoneIsNotBilledUnderTheNextPlan` |
 | 802 | [A phone followed an edit by hand that the nodes ignored](bug-802-phone-follows-an-edit.md) | Fixed | `TestAPhoneFollowsNoEditByHand` |
 | 810 | [A busy shard lost its forwarding leases in an election](bug-810-log-lags-behind-a-busy-loop.md) | Fixed | `TestReplicasThatAreBehindWithTheirPacketsStillPassAFootprintsLog` |
@@ -591,7 +591,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 990 | [`apply` gave out the old pool straight after a restore](bug-990-apply-gives-out-an-old-pool.md) | Fixed | `TestEmergencyRecordsOutlastARestoreIntoOtherCores` |
 | 991 | [Two lists of tokens of one revision blocked every revocation](bug-991-forked-tokens-block-a-revocation.md) | Fixed | `TestCatchingUpEndsATieOfTwoLists` |
 | 995 | [A barred UE's address went to another phone before it was told](bug-995-a-barred-ue-lost-its-address-untold.md) | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
-| 996 | [A UE with little credit is not rescued](bug-996-a-ue-with-little-credit-is-not-rescued.md) | **Open** | `TestAUEWithLittleCreditIsRescued` |
+| 996 | [A UE with little credit was not rescued](bug-996-a-ue-with-little-credit-is-not-rescued.md) | Fixed | `TestAUEWithLittleCreditIsRescued` |
 | 997 | [Silent UEs could not be reached after their edge had lost its memory](bug-997-silent-ues-after-an-edges-reboot.md) | Fixed | `TestASilentUEIsReachedOrToldAfterItsEdgeHasLostItsMemory` |
 | 998 | [A new key changed every federation's fingerprint](bug-998-a-new-key-changed-the-fingerprint.md) | Fixed | `TestAFileHasTheFingerprintThatTheLastReleaseGaveIt` |
 | 999 | [A UE's texts passed those in a cut-off core](bug-999-a-ues-texts-pass-earlier-ones.md) | Fixed; 1273 is **open** | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
@@ -681,6 +681,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1282 | [What the simulation of troubled gNBs found](bug-1282-what-troubled-gnbs-found.md) | Fixed | `TestAUEThatMissedItsSessionsReleaseIsPagedForAPacket` |
 | 1283 | [A gNB's first packets went unbilled](bug-1283-a-first-round-went-unbilled.md) | Fixed | `TestAGNBThatOpensItsSocketLateIsBilledForAllAndSentNoEmptyPacket` |
 | 1284 | [A UE's earlier attach displaced its later one](bug-1284-a-repeated-challenge-lost-its-place.md) | Fixed | `TestNoChallengeIsRepeatedBehindALaterOneThatWasAnswered` |
+| 1285 | [A barred UE's address went to another before it was told](bug-1285-a-barred-ues-address-was-freed-early.md) | Fixed | `TestABarredUEKeepsItsAddressWhileAnotherEdgeAsksAfterIt` |
 | 1290 | [A detour's packet that found no room ended its node](bug-1146-a-plane-takes-over-a-detour.md) | Fixed | `TestADetoursPacketThatFindsNoRoomIsOnlyLost` |
 | 1291 | [The next holder of an IMSI got the last one's address](bug-1291-what-the-next-holder-still-got.md) | Fixed | `TestTheNextHoldersOfANameGetNothingOfTheLast` |
 | 1292 | [`who-had` and `emergencies` marked no earlier holder](bug-1291-what-the-next-holder-still-got.md) | Fixed | `TestTheNextHoldersOfANameGetNothingOfTheLast` |
@@ -696,6 +697,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1320 | [Second legs stayed on a thin relay until its link overflowed](bug-1320-second-legs-stay-on-a-thin-relay.md) | Fixed | `TestLegOneLeavesARelayWhoseLastQueueSeemedTransient` |
 | 1321 | [Thinning left a queue at the brink, and ended too soon](bug-1321-thinning-left-a-queue-at-the-brink.md) | Fixed | `TestThinnedCallsLeaveALongQueueRoomToDrain` |
 | 1330 | [A logged skew outlived the clocks that it was measured on](bug-1330-a-skew-outlived-its-clocks.md) | Fixed | `TestALeaderWithNoAnswerKeepsASkewOnlyIfItsClocksHaveRunOn` |
+| 1331 | [An overflow at an edge had a cut of N3 billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
 | 1332, 1333 | [A run passed another that waited](bug-1332-a-second-registration-passes-the-first.md) | Fixed | `TestAUEsTextPassesNoneThatWaitsUnderItsLastRegistration` |
 | 1334 | [A caller who had fallen silent got no detour](bug-1334-a-silent-caller-had-no-detour.md) | Fixed | `TestACallerWhoHasFallenSilentIsGivenADetour` |
 | 1362 | [An outage that ended just after an election was never closed](bug-1362-an-outage-that-ends-at-an-election.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |

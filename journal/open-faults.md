@@ -45,7 +45,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | | A count that is stuck on two hops comes after its credit was returned | Open: only read | |
 | 480 | A count behind 1,024 later branches is refused | Open, with a test | `TestACountIsBilledBehindAnyNumberOfLaterBranches` |
 | 893 | Credit that ran out towards a dead gNB did not come back | Fixed | `TestCreditThatRanOutInPacketsForADeadGNBComesBack` |
-| 800 | An edge sends more Echo Requests than TS 29.281 allows | Open: only read | |
+| 800 | An edge sends more Echo Requests than TS 29.281 allows | Open, with a test | `TestAGNBIsSentOneEchoRequestAMinute` |
 | 555 | An edge that restarts late bills a turn that nobody takes | Fixed | `TestNobodyPaysForWhatAKilledEdgeHadYetToSend` |
 | 1295 | A phone with a file from before level 4 pays for emergency traffic | Open, with a test | `TestAPhoneWithAnOldFilePaysForNoEmergencyCall` |
 | 911 | Two edges drew one stand-in | Fixed | `TestCallersWhoDialAtOnceTakeNobodysStandIn` |
@@ -74,7 +74,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 397 | Usage is dated late, or booked to the wrong core | Open, with a test | `TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst`. The wrong core has none. |
 | 380 | `--without-majority` gives one revision to two files | Open, with a test | `TestTwoFilesOfOneRevisionRaiseAWarning` |
 | 1161, 892 | A standard UE pays for lost downlink | Open, with a test | `TestAUEPaysForNoDownlinkThatItsRadioLoses`, `TestAGNBThatAnswersNothingIsServedAndBilledFor`. The 600 ms that go unbilled have none. |
-| 1160, 996 | An edge's death loses calls and sessions | Open, with a test | `TestACallOutlivesItsEdgesMachine`, `TestAUEWithLittleCreditIsRescued` |
+| 1160 | An edge's death loses calls and sessions | Open, with a test | `TestACallOutlivesItsEdgesMachine` |
 | 1272 to 1275 | Texts overtake others, or are lost with an abandoned core or a deleted sender | Open, with a test | 1272 is fixed. `TestAUEsTextThatALaterRegistrationHasGivenUpIsReported`, `TestATextOutlivesTheCutOffCoreThatSavedIt`, `TestASavedTextOutlivesItsSender` |
 | 887, 1062 | A history missed drops, and named no gap after `--remove` | Fixed | `TestAHistoryHasEachDropWithItsTimePlaceAndCause`, `TestAGroundCoreIsRetiredAndThenRemoved` |
 | 1261 | A core's wrong clocks misdated usage | Fixed | `TestUsageIsDatedByItsHomesClockWhateverItsCoresReads` |

@@ -82,13 +82,15 @@ func (s *State) makeParts(streams *stream.Set) {
 	}
 	s.bundles = &bundles{}
 	s.profiles = &profiles{
-		env: &s.env, subscribers: s.subscribers, sessions: s.sessions, feeds: s.Feeds, plans: s.Plans, bundles: s.bundles,
+		anyPending: func(sub *subscriber) bool { return s.Holds.anyPending(sub) },
+		env:        &s.env, subscribers: s.subscribers, sessions: s.sessions, feeds: s.Feeds, plans: s.Plans, bundles: s.bundles,
 	}
 	s.Notices = &notices{env: &s.env, plans: s.Plans}
 	s.TopUps = &topUps{env: &s.env}
 	s.Barriers = &barriers{env: &s.env, tabs: s.tabs, feeds: s.Feeds}
 	s.Holds = &holds{
-		env: &s.env, subscribers: s.subscribers, sessions: s.sessions, tabs: s.tabs, feeds: s.Feeds, profiles: s.profiles,
+		abandonRescue: func(l *liveSession) { s.Mobility.abandonRescue(l) },
+		env:           &s.env, subscribers: s.subscribers, sessions: s.sessions, tabs: s.tabs, feeds: s.Feeds, profiles: s.profiles,
 		barriers: s.Barriers, bundles: s.bundles,
 	}
 	s.Allowances = &allowances{
@@ -108,7 +110,6 @@ func (s *State) makeParts(streams *stream.Set) {
 		env: &s.env, subscribers: s.subscribers, sessions: s.sessions, feeds: s.Feeds, addresses: s.Addresses, profiles: s.profiles,
 		holds: s.Holds, assignments: s.Assignments, books: s.Books,
 	}
-	s.Holds.abandonRescue, s.profiles.anyPending = s.Mobility.abandonRescue, s.Holds.anyPending
 	s.Provisioning = &provisioning{
 		env: &s.env, subscribers: s.subscribers, sessions: s.sessions, addresses: s.Addresses, directory: s.Directory, plans: s.Plans,
 		bundles: s.bundles, profiles: s.profiles, allowances: s.Allowances, topUps: s.TopUps, books: s.Books, claims: s.Ballots,
