@@ -326,6 +326,14 @@ func TestAUEsTextsPassNoneThatACutOffCoreHolds(t *testing.T) {
 			a.Camp(r.b1.GNB)
 			r.sendUp(a.phone, false)
 		},
+		"it is rescued, and then registers": func(r *rig, a *texter) { // bug 1346
+			r.sleep(a.phone)
+			a.Camp(r.b1.GNB)
+			r.sendUp(a.phone, false)
+			r.Await(time.Minute, "it is rescued", func() bool { return r.b.Status().Sessions == 2 })
+			a.LosePower()
+			r.switchOn(a.phone, r.b1)
+		},
 		"it registers afresh": func(r *rig, a *texter) {
 			a.LosePower()
 			a.SwitchOn(r.b1.GNB)
@@ -333,7 +341,11 @@ func TestAUEsTextsPassNoneThatACutOffCoreHolds(t *testing.T) {
 	} {
 		for _, bodies := range [][]string{{"first", "second"}, {"second"}} {
 			t.Run(fmt.Sprint(name, bodies), func(t *testing.T) {
-				r := newRig(t, federation.Access{}, nil)
+				file := rigFile(1, federation.Access{}, federationtest.Other.Core())
+				if strings.HasSuffix(name, "registers") { // within the lease
+					file.Lease = 30 * second
+				}
+				r := newRigOf(t, file, nil)
 				a, b := r.texter(r.a1), r.texter(r.b1)
 				r.announce(r.a, r.b, a.Patch, 2*time.Minute, 5*second)
 				r.wait(2 * second)

@@ -129,7 +129,7 @@ func (p *phone) stepTexts() {
 		return
 	}
 	if p.now >= t.sendAt {
-		p.handIn(&part.Part)
+		p.handIn(part)
 		t.sendAt, t.sentTo = p.now.Add(p.vary(textRetry<<min(t.tries/2, textDoublings))), shard
 		t.tries++
 	}
@@ -137,14 +137,16 @@ func (p *phone) stepTexts() {
 }
 
 // handIn tries each of the core's replicas in turn.
-func (p *phone) handIn(part *text.Part) {
-	t := p.texts
+func (p *phone) handIn(pending *text.Pending) {
+	t, part := p.texts, &pending.Part
 	replicas := p.shardSize()
 	if replicas == 0 || p.away != 0 {
 		return
 	}
 	p.keepTextKey()
-	t.NameEarlier(part)
+	if !pending.Saved { // or it would name its own session
+		t.NameEarlier(part)
+	}
 	switch to := p.node.Shard().Node((p.node.Replica() + int(t.tries)) % replicas); {
 	case p.state == served:
 		p.signal(to, part)

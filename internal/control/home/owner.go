@@ -165,6 +165,9 @@ func (mb *mobility) wake(l *liveSession, unixMs int64) {
 // setOwner gives a session to a shard, or parks it, and tells its anchors.
 func (mb *mobility) setOwner(l *liveSession, owner session.ShardID, e session.Epoch, how admin.How, unixMs int64) {
 	mb.noteMove(l, owner, e, how)
+	if how == admin.ByRenunciation {
+		mb.books.noteStrandedTexts(l, l.owner)
+	}
 	mb.mailboxes.Reachable(mb.subscribers.at(l.row).imsi)
 	if mb.AtLevel(level.V4) {
 		l.noteFormerShard()
@@ -240,7 +243,7 @@ func (mb *mobility) end(l *liveSession, keep session.Address, how ending) {
 	mb.addresses.feedAnchors(l.address, &peer.Close{ID: l.id}, false)
 	mb.assignments.register(assignment.Released, l, 0)
 	mb.noteOfSession(l, event.Event{Kind: event.Ended, Detached: how == detached, Address: l.address})
-	mb.books.noteStrandedTexts(l)
+	mb.books.noteStrandedTexts(l, 0)
 	mb.books.endTab(l, how)
 	mb.sessions.remove(l)
 	if !mb.old {

@@ -150,13 +150,13 @@ func (fs *feeds) reckonOwners(l *liveSession, wanted func(billing.Ownership) boo
 	return asked
 }
 
-// noteStrandedTexts precedes the end of a session, after which nothing else would say which cut-off cores have served it.
-func (bk *books) noteStrandedTexts(l *liveSession) {
+// noteStrandedTexts precedes the end of a session, or its phone's renouncing its owner. A session remembers only its last few owners.
+func (bk *books) noteStrandedTexts(l *liveSession, renounced session.ShardID) {
 	sub := bk.subscribers.at(l.row)
 	if !bk.AtLevel(level.V5) || l.secrets == nil || l.terminated || sub.msisdn == (session.MSISDN{}) {
 		return
 	}
-	asked := bk.feeds.reckonOwners(l, func(o billing.Ownership) bool { return bk.feeds.holderOf[o.Shard].expired })
+	asked := bk.feeds.reckonOwners(l, func(o billing.Ownership) bool { return o.Shard == renounced || bk.feeds.holderOf[o.Shard].expired })
 	if len(asked) > 0 {
 		bk.mailboxes.MayBeStranded(sub.imsi, asked)
 	}

@@ -5,15 +5,15 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"baton/internal/operator/api/model"
 )
 
 // A client that gets no answer goes on to other nodes, and to other changes. So a request that has
 // waited must not run: its unbar would undo a later bar. A shard begins no change after its request's deadline.
 
 const (
-	// A request of up to smallBodyBytes has callLimit, and a larger one largeLimit.
-	smallBodyBytes = 16 << 10
-	largeLimit     = time.Minute
+	smallBodyBytes = model.SmallBodyBytes
 
 	// A process whose pulse misses pauseAfter has been paused. What it reads within backlogTime may have come meanwhile.
 	pulseEvery  = 100 * time.Millisecond
@@ -67,10 +67,7 @@ type deadlineKey struct{}
 
 // ServeHTTP gives a request its deadline, and hands it to the guard.
 func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	limit := callLimit
-	if r.ContentLength > smallBodyBytes || r.ContentLength < 0 {
-		limit = largeLimit
-	}
+	limit := model.ChangeLimit(r.ContentLength)
 	s.guard.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), deadlineKey{}, s.pulse.arrival(time.Now()).Add(limit))))
 }
 

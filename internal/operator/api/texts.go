@@ -113,16 +113,20 @@ func (s *server) sendTexts(ctx context.Context, in *sendRequest) (*reply[model.T
 			request.Repeats[places[i]] = t.Segment.Repeat
 		}
 	}
-	if err := s.checkSenders(ctx, &request); err != nil {
-		refusal, _ := errors.AsType[huma.StatusError](err)
+	unsendable := s.checkSenders(ctx, &request)
+	if unsendable != nil {
+		refusal, _ := errors.AsType[huma.StatusError](unsendable)
 		mayBeSaved := repeatOf(ctx).key != "" && s.node.Topology().AtLevel(level.V5) // before the subscriber had the number
-		if !mayBeSaved || refusal == nil || refusal.GetStatus() != http.StatusConflict {
-			return nil, err
+		if !mayBeSaved || refusal == nil || refusal.GetStatus() != http.StatusConflict && !isUnchecked(unsendable) {
+			return nil, unsendable
 		}
-		request.Refusal = err.Error()
+		request.Refusal = unsendable.Error()
+		ctx = context.WithValue(ctx, deadlineKey{}, nil) // it now changes nothing, and the check may have used up its time
 	}
 	saved, err := askOfTexts(ctx, s, request)
 	switch {
+	case err != nil && unsendable != nil && strings.Contains(err.Error(), request.Refusal):
+		return nil, unsendable
 	case err != nil:
 		return nil, err
 	case saved.Refusal == text.MailboxFull:
@@ -135,6 +139,11 @@ func (s *server) sendTexts(ctx context.Context, in *sendRequest) (*reply[model.T
 		answer.IDs = append(answer.IDs, strconv.FormatUint(saved.First+uint64(place), 10))
 	}
 	return &reply[model.TextIDs]{answer}, nil
+}
+
+func isUnchecked(err error) bool {
+	refusal, _ := errors.AsType[*huma.ErrorModel](err)
+	return refusal != nil && len(refusal.Errors) > 0 && refusal.Errors[0].Location == model.UncheckedSender
 }
 
 func partsOf(t *model.Text) (outside []admin.OutsidePart, err error) {

@@ -33,7 +33,7 @@ type connection struct {
 	ended    <-chan struct{}
 
 	heardAt    time.Time
-	unbound    bool
+	unbound    bool      // its client has, after the last segment's answer
 	unanswered int       // segments
 	decidedAt  time.Time // when the last one's answer was ready
 	pipelines  bool      // its client has sent a segment before the last one's answer
@@ -124,7 +124,7 @@ func (s *segment) mayLackAnswer(again *segment) bool {
 	switch {
 	case min(answeredAt.Sub(s.cameAt), again.cameAt.Sub(s.cameAt)) >= clientPatience:
 		return true
-	case s.over == again.over || s.over.unbound || s.over.heardAt.Sub(answeredAt) >= readLag:
+	case s.over == again.over || s.over.heardAt.Sub(answeredAt) >= readLag:
 		return false
 	}
 	return s.over.hasEnded() || s.over.heardAt.Before(again.over.openedAt) // a connection that the network has lost stays open here
@@ -148,10 +148,10 @@ func (h *history) heard(c *connection, now time.Time) {
 	c.heardAt = now
 }
 
-func (h *history) unbound(c *connection) {
+func (h *history) unbound(c *connection, cameAt time.Time) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	c.unbound = true
+	c.unbound = cameAt.After(c.decidedAt)
 }
 
 // sinceLike returns a reference's segments from the last that is like s on, or nil.
@@ -193,6 +193,9 @@ func (h *history) add(s *segment) text.Repeat {
 		s.text = s.latest.text
 	}
 	h.segments.Add(s.reference, append(earlier[max(len(earlier)+1-maxSegments, 0):], s))
+	if s.isLikelyRepeat && since != nil && since[0].over.unbound { // it could have read the answer, though it need not have
+		return text.UnknownRepeat
+	}
 	return s.mark(since != nil)
 }
 

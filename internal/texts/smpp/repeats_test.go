@@ -25,13 +25,13 @@ import (
 type centre struct {
 	API
 	smsc.Home
-	smsc.Ledger
 	mu    sync.Mutex
 	state *smsc.State
 }
 
 func (*centre) Level() level.Level                                                { return level.Newest }
 func (*centre) Full() bool                                                        { return false }
+func (*centre) Append(modelsession.ShardID, *modelsession.Usage)                  {}
 func (*centre) HomeOfSender(text.Party, modelsession.CoreID) modelsession.ShardID { return 1 }
 func (*centre) HolderOf(modelsession.MSISDN) (text.Party, bool)                   { return 0, false }
 func (*centre) HoldsNumber(admin.Ballot, modelsession.MSISDN) bool                { return true }
@@ -79,7 +79,7 @@ func (c *centre) delivered() (bodies []string) {
 }
 
 // Bugs 1116 and 1117. "xA1" is the first of two segments, over connection x, and "x" alone breaks that connection.
-// Segments with a plus between them are sent without a wait for answers, and "!" restarts the server.
+// Segments with a plus between them are sent without a wait for answers, "." is an unbind, and "!" restarts the server.
 func TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat(t *testing.T) {
 	for script, want := range map[string]string{
 		"xA1 yA2 yA2 xB1 yC2 xC1":         "A1A2 B1A2 C1C2",
@@ -91,6 +91,9 @@ func TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat(t *testing.T) {
 		"xA1 xA2 xB1 x zA2 zB1 zB2":       "A1A2 B1B2", // bug 1222
 		"xA1 xA2 xB1 ! zA2 zB1 zB2":       "A1A2 B1B2", // bug 1231
 		"xA1 xA2 xB1 ! zA2 zC1 zA2":       "A1A2 B1A2 C1A2",
+		"xA1 xA2+. zA2 zB1 zB2":           "A1A2 B1B2", // bug 1340
+		"xA1 xA2 x. zA2 zB1 zB2":          "A1A2 B1B2",
+		"xA2 xA1 x. zA2 zB1 zC2 zC1":      "A1A2 B1A2 C1C2",
 		"xA1 xA2 xB1 x zA2 zC1 zC2":       "A1A2 B1A2 C1C2",
 		"xA2 xA1 x zA1 zB2 zB1 zC2 zC1":   "A1A2 B1B2 C1C2",
 	} {
@@ -114,7 +117,7 @@ func (d distant) SendTexts(ctx context.Context, application string, texts []mode
 
 func play(t *testing.T, script string) (delivered string) {
 	c := newCentre(t)
-	bind := pipes(t, distant{c})
+	bind, count := pipes(t, distant{c}), map[bool]byte{false: 2, true: 3}[strings.Contains(script, "3")]
 	over := map[byte]esme{'x': bind(bindTransmitter), 'y': bind(bindTransmitter)}
 	for step := range strings.FieldsSeq(script) {
 		time.Sleep(time.Millisecond)
@@ -131,11 +134,15 @@ func play(t *testing.T, script string) (delivered string) {
 			continue
 		}
 		for _, body := range bodies {
-			m := message{destination: address{text: "1"}, class: classHeader, data: append([]byte{5, 0, 3, 7, 2, body[1] - '0'}, body...)}
+			if body == "." {
+				e.send(pdu{command: unbind})
+				continue
+			}
+			m := message{destination: address{text: "1"}, class: classHeader, data: append([]byte{5, 0, 3, 7, count, body[1] - '0'}, body...)}
 			e.send(pdu{command: submitSM, body: m.bytes()})
 		}
-		for range bodies {
-			e.expect(submitSM|answerBit, statusOK)
+		for _, body := range bodies {
+			e.expect(map[bool]uint32{false: submitSM, true: unbind}[body == "."]|answerBit, statusOK)
 		}
 	}
 	return strings.Join(c.delivered(), " ")
@@ -282,4 +289,14 @@ func TestAWindowOfTextsFromOneTemplateIsRepeated(t *testing.T) {
 			t.Errorf("with segment %d in common, %d seeds fail", common+1, failed)
 		}
 	}
+}
+
+func TestTextsWithOneMiddleAreJoinedAcrossTwoBreaks(t *testing.T) {
+	var wrong error
+	synctest.Test(t, func(t *testing.T) {
+		if got := play(t, "xA1 xM2 xA3 xB1 xM2 xB3 xC1 x vM2 vA3 v zM2 zA3 zB1 zM2 zB3 zC1 zM2 zC3"); strings.Contains(got, "C1M2A3") {
+			wrong = fmt.Errorf("%s are delivered", got)
+		}
+	})
+	known.Bug(t, 1340, wrong)
 }

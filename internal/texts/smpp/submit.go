@@ -91,7 +91,7 @@ func (c *session) sendAndAnswer(ctx context.Context, batch []request) error {
 		}
 	}
 	if batch[len(batch)-1].command == unbind {
-		c.history.unbound(c.known)
+		c.history.unbound(c.known, batch[len(batch)-1].cameAt)
 	}
 	defer time.AfterFunc(readGrace, release).Stop()
 	if err := c.write(answers...); err != nil {

@@ -114,6 +114,9 @@ func (s *State) hand(h *text.Handed) {
 	case id.Number < run.Number && !flaw.On(flaw.TextRepeats):
 		s.late(sender, a, &part)
 	case a.isEarly(id):
+		if s.atLevel(level.V5) && h.Part.Anew && !s.home.HasSession(h.Part.Earlier) { // a sealed copy cannot say that
+			s.giveUp(sender, a, id)
+		}
 	case id.Number <= run.Number && (afterLoss || !s.beginsToWait(a, &part)):
 		s.takeInTurn(sender, a, run, &part)
 		s.release(sender, a, run)

@@ -163,3 +163,26 @@ func TestATextThatWaitsAtItsHomeGoesOutBeforeItsSenderIsDeleted(t *testing.T) {
 	h.a.Removed(imsi(ann), h.session)
 	h.b.requireMailbox(bob, "b")
 }
+
+// Bug 1345. That is how an edge of 0.6.0 leaves a UE that it has rescued.
+func TestARunFollowsNoPartThatHasNoRun(t *testing.T) {
+	h := newHomes(t)
+	m := text.Memory{Last: text.ID{Number: 1}}
+	m.BeginRun(2)
+	if err := m.Add([]text.Part{{}}, 7, 1); err != nil {
+		t.Fatal(err)
+	}
+	h.a.session = h.session
+	h.hand(m.Last.Run, m.Last.Number, text.Part{Body: "b", Anew: true, Earlier: h.session})
+	h.b.requireMailbox(bob, "b")
+}
+
+// Bug 1343. The first copy was carried, and so could not say where the part before it went.
+func TestAnotherCopyOfAPartEndsItsWaitForWhatCannotCome(t *testing.T) {
+	h := newHomes(t)
+	run, number, part := h.restart(7, 1, "b")
+	h.hand(run, number, part)
+	part.Earlier = 99
+	h.hand(run, number, part)
+	h.b.requireMailbox(bob, "b")
+}

@@ -39,7 +39,7 @@ func (p Predecessor) Precedes(id ID) bool { return predecessorFrom(id).run == p.
 
 // BeginRun is for a Memory that may be out of date. Its next parts reuse no ID, and still follow Last.
 func (m *Memory) BeginRun(random uint64) {
-	p, follows := predecessorFrom(m.Last), true
+	p, follows := predecessorFrom(m.Last), m.Last.Run != 0
 	if m.Last.Number == 0 {
 		p, follows = PredecessorOf(m.Last.Run)
 	}

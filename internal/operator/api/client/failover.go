@@ -17,6 +17,7 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
@@ -65,8 +66,8 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 	giveUp, down := time.Now().Add(c.Patience), true
 	tired := func(why error) bool { return time.Now().After(giveUp) && !whole.worthWaiting(why, c.Slowed) }
 	ctx = context.WithValue(ctx, repeatKey{}, &identity{name: rand.Text()})
-	var answered error // a node's own word says more than a refused connection
-	var inDoubt bool
+	var answered error   // a node's own word says more than a refused connection
+	var lostAt time.Time // when the last attempt ended that may yet be carried out
 	for lap := 1; ; lap++ {
 		last := errors.New("every one is revoked")
 		// A core that is cut off takes seconds to say so, at each of its nodes. So a lap has one 503 from each at most.
@@ -83,14 +84,16 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 			if lap == 1 && i == 0 {
 				probe = "/readyz"
 			}
+			began := time.Now()
 			last = c.attempt(ctx, node, r, probe, time.Duration(lap)*probeLimit)
 			down = down && errors.Is(last, syscall.ECONNREFUSED)
 			refusal, isAnswer := errors.AsType[*Error](last)
 			whole.note(refusal, last)
-			if isAnswer {
-				refusal.inDoubt = inDoubt
+			if isAnswer && refusal.UncheckedSenders() != nil {
+				refusal.inDoubt = !lostAt.IsZero() && (refusal.behind || !c.outlasts(r, began.Sub(lostAt)))
+			} else if !errors.Is(last, syscall.ECONNREFUSED) {
+				lostAt = time.Now()
 			}
-			inDoubt = inDoubt || !errors.Is(last, syscall.ECONNREFUSED)
 			switch {
 			case last == nil || ctx.Err() != nil:
 				return last
@@ -122,6 +125,12 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 			return errors.Join(err, last)
 		}
 	}
+}
+
+// outlasts reports whether, so long after an attempt, a node can say for good whether that was carried out.
+func (c *Client) outlasts(r request, since time.Duration) bool {
+	body, _ := json.Marshal(r.body) // it has been sent
+	return c.Topology().AtLevel(level.V5) && since > model.ChangeLimit(int64(len(body)))
 }
 
 // candidates lists the ground nodes: the shard's own first, then its core's, and last those that failed lately, or whose core did.

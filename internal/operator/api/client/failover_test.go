@@ -152,3 +152,24 @@ func TestAnUncheckedSenderEndsARequestUnlessAnEarlierAttemptMayHaveSavedIt(t *te
 		}
 	}
 }
+
+// Bug 1344.
+func TestAnEarlierAttemptIsInDoubtOnlyUntilItCanNoLongerBegin(t *testing.T) {
+	var attempts atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body := `{"errors":[{"location":"unchecked sender","message":"8012"}]}`
+		if r.Method == http.MethodPost && attempts.Add(1) == 1 {
+			body = "{}"
+		}
+		if r.Method == http.MethodPost {
+			http.Error(w, body, http.StatusServiceUnavailable)
+		}
+	}))
+	defer node.Close()
+	c := clientOf(t, node.Listener.Addr().String())
+	c.Patience = 30 * time.Second
+	_, err := c.SendTexts(t.Context(), "desk", nil)
+	if refusal, ok := errors.AsType[*Error](err); !ok || refusal.UncheckedSenders() == nil || attempts.Load() < 3 {
+		t.Errorf("after %d attempts it gets %v", attempts.Load(), err)
+	}
+}

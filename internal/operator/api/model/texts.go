@@ -48,8 +48,20 @@ type Texts struct {
 	Texts []Text `json:"texts" minItems:"1" maxItems:"1000"`
 }
 
-// UncheckedSender is the location of a 503's error whose message is a number that a silent home's subscriber may have. That attempt has saved nothing.
+// UncheckedSender is the location of a 503's error whose message is a number that a silent home's subscriber may have. That attempt has saved nothing,
+// and from level 5 on no earlier one has so far.
 const UncheckedSender = "unchecked sender"
+
+// SmallBodyBytes is the most that a request may have, and count as small.
+const SmallBodyBytes = 16 << 10
+
+// ChangeLimit returns for how long after a request has reached a node's machine its change may still begin. A body of no stated length has -1 bytes.
+func ChangeLimit(bodyBytes int64) time.Duration {
+	if bodyBytes > SmallBodyBytes || bodyBytes < 0 {
+		return time.Minute
+	}
+	return 5 * time.Second
+}
 
 // TextIDs answers Texts.
 type TextIDs struct {

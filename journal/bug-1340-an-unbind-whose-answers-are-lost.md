@@ -1,0 +1,16 @@
+# Bug 1340: an unbind whose answers were lost spliced every later text
+
+**Found by** a model that tried to break the fixes of texts from outside.
+
+**How it showed.** A client sent A2 and an unbind, read neither answer, and repeated A2 on a new connection. Nine texts of ten were spliced.
+
+**Cause.** The fix of [bug 1116](bug-1116-ending-out-of-order.md) took an unbind for proof that every answer had been read.
+
+**Fix.** An unbind that came before the last answer counts for nothing. After a later one the server marks nothing, and the home goes by content.
+
+**What is left (open).** A second case has texts with one middle segment, and two breaks in a row, each repeated from two texts back. The repeated middle passes for a later text's, so the ending behind it is trusted: `TestTextsWithOneMiddleAreJoinedAcrossTwoBreaks`.
+Doubting whatever follows a likely repeat in order was tried. A client in order, with texts alike, then lost one in 14 runs of 200, where it loses none.
+
+**Cost.** A client that unbinds after each text can meet bug 1116, if one out of order ends like the last in order.
+
+**Test.** Cases of `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat`.
