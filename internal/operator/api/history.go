@@ -103,9 +103,9 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 
 	var status huma.StatusError
 	unconfirmed := errors.As(err, &status) && status.GetStatus() != http.StatusNotFound
+	pages.doubt(t, func(session.ShardID) bool { return unconfirmed })
 	pages.each(t, func(shard session.ShardID, page *event.Page) {
-		page.Lapsed = page.Lapsed || unconfirmed // a replica's lease outlasts a cut
-		if !homes[shard] {                       // that it did not hear a core says nothing of this subscriber
+		if !homes[shard] { // that it did not hear a core says nothing of this subscriber
 			page.Events = nil
 		}
 	})
@@ -227,7 +227,12 @@ func (s *server) drops(ctx context.Context, in *dropsRequest) (*reply[model.Drop
 	}
 	q := event.Query{Span: span.Widened(timeline.MarginMs), Limit: in.Limit}
 	copy(q.After[:], in.Cursor)
+	_, silent := askHomes(ctx, s, func(ctx context.Context, home session.ShardID) ([]struct{}, error) {
+		_, err := admin.Do(ctx, s.node, home, admin.GetSubscribers{})
+		return nil, err
+	})
 	pages := s.askReplicas(ctx, t, q)
+	pages.doubt(t, func(shard session.ShardID) bool { return slices.Contains(silent, t.ShardName(shard)) })
 	list := model.Drops{Drops: []model.Drop{}, Coverage: pages.coverage(t, span, func(session.ShardID) bool { return true })}
 	pages.each(t, func(_ session.ShardID, page *event.Page) {
 		if last := page.Last.String(); page.More && (list.Next == "" || last < list.Next) {

@@ -50,4 +50,5 @@ func TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer(t *testing.T) {
 		return event.Page{Events: []event.Event{created}, Whole: []event.Span{{From: 1, Until: cutAt}}}, nil
 	}
 	expect(t, f.do(access.Places, http.MethodGet, "/v1/history?imsi="+testIMSI, ""), http.StatusOK, `"gaps"`)
+	expect(t, f.do(access.Places, http.MethodGet, "/v1/drops", ""), http.StatusOK, `"gaps"`) // bug 1365
 }

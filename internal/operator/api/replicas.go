@@ -76,6 +76,11 @@ func (p replicaPages) each(t *federation.Topology, visit func(session.ShardID, *
 	}
 }
 
+// doubt has no replica of a shard whose leader is silent count as still recording, since its lease outlasts a cut.
+func (p replicaPages) doubt(t *federation.Topology, silent func(session.ShardID) bool) {
+	p.each(t, func(shard session.ShardID, page *event.Page) { page.Lapsed = page.Lapsed || silent(shard) })
+}
+
 func (p replicaPages) merged(t *federation.Topology) []event.Event {
 	homes := make([][]event.Event, len(t.Homes))
 	for i, shard := range t.Homes {
