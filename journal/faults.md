@@ -706,3 +706,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1345 | [A UE that was rescued before and after the upgrade had its texts held](bug-1345-a-rescue-across-an-upgrade-holds-texts.md) | Fixed | `TestARunFollowsNoPartThatHasNoRun` |
 | 1346 | [A rescued UE that registered afresh overtook its text](bug-1346-a-rescued-ue-registers-and-overtakes.md) | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | 1362 | [An outage that ended just after an election was never closed](bug-1362-an-outage-that-ends-at-an-election.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
+| 1365 | [A node that had just been cut off gave a stale list of drops as whole](bug-1365-drops-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
