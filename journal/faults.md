@@ -701,9 +701,12 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1332, 1333 | [A run passed another that waited](bug-1332-a-second-registration-passes-the-first.md) | Fixed | `TestAUEsTextPassesNoneThatWaitsUnderItsLastRegistration` |
 | 1334 | [A caller who had fallen silent got no detour](bug-1334-a-silent-caller-had-no-detour.md) | Fixed | `TestACallerWhoHasFallenSilentIsGivenADetour` |
 | 1340 | [An unbind whose answers were lost spliced every later text](bug-1340-an-unbind-whose-answers-are-lost.md) | **Open** in part | `TestTextsWithOneMiddleAreJoinedAcrossTwoBreaks` |
+| 1341 | [Grace took a later top-up if the next core reported it](bug-1341-grace-after-a-resume.md) | Fixed | `TestGraceAtACutOffCoreTakesNoTopUpThoughTheNextCoreReportsIt` |
+| 1342 | [Grace became a debt at a change of plan](bug-1342-grace-at-a-change-of-plan.md) | Fixed | `TestGraceBecomesNoDebtAtAChangeOfPlan` |
 | 1343 | [Texts waited for a part that their home had never had](bug-1343-a-wait-for-a-part-of-another-home.md) | Fixed | `TestAnotherCopyOfAPartEndsItsWaitForWhatCannotCome` |
 | 1344 | [A `submit_sm` in doubt still stopped an SMPP inbox](bug-1344-a-submit-in-doubt-stops-an-inbox.md) | Fixed | `TestAnEarlierAttemptIsInDoubtOnlyUntilItCanNoLongerBegin` |
 | 1345 | [A UE that was rescued before and after the upgrade had its texts held](bug-1345-a-rescue-across-an-upgrade-holds-texts.md) | Fixed | `TestARunFollowsNoPartThatHasNoRun` |
 | 1346 | [A rescued UE that registered afresh overtook its text](bug-1346-a-rescued-ue-registers-and-overtakes.md) | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
+| 1347 | [An anchor dated a whole outage's uplink at its gateway's death](bug-1347-an-anchor-misdated-an-outage.md) | Fixed | `TestUplinkKeepsItsDatesThoughItsAnchorReportsAKilledGatewaysCountFirst` |
 | 1362 | [An outage that ended just after an election was never closed](bug-1362-an-outage-that-ends-at-an-election.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
 | 1365 | [A node that had just been cut off gave a stale list of drops as whole](bug-1365-drops-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |

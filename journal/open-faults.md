@@ -21,7 +21,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 999 | A rescued UE's texts passed those in a cut-off core | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | | A paged UE answered no ping, and was billed | Open: seen, not reproduced | |
 | 1280 | An edge that was paused for 6 s sent its stale uplink | Fixed | `TestALoopThatHasBeenPausedDropsWhatHasWaited` |
-| 388 | A phone that only received spent credit again | Open: seen, not reproduced | |
+| 388 | A phone that only received spent credit again | Open: seen, not reproduced | None of 120 simulated seeds showed it. |
 | 385 | Two phones lost a quarter of their uplink beside a lossy leader | Open: seen, not reproduced | |
 | 721 | A busy host beside a stalling one drops a call | Open: seen, not reproduced | Three seeds of 120 |
 | 1041 | A storm overflows a link with a stated rate | Fixed | `TestLegOneReturnsToARestedAlternateByDegrees`. 1043 is left. |
@@ -42,7 +42,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 217 | A restarted anchor replica has its lease before a sibling's fence | Ruled out | `TestAnAnchorReplicaThatRestartsWaitsForASlowSiblingsFences` |
 | 375 | A shard that was down in a gateway's move leaves packets unbilled | Open: only read | |
 | | An edge tries to rescue a UE that a third has claimed | Open: only read | |
-| | A count that is stuck on two hops comes after its credit was returned | Open: only read | |
+| 1262 | A count that is stuck on two hops comes after its credit was returned | Open: only read | The second hop is fixed. Two cases of the first are left. |
 | 480 | A count behind 1,024 later branches is refused | Open, with a test | `TestACountIsBilledBehindAnyNumberOfLaterBranches` |
 | 893 | Credit that ran out towards a dead gNB did not come back | Fixed | `TestCreditThatRanOutInPacketsForADeadGNBComesBack` |
 | 800 | An edge sends more Echo Requests than TS 29.281 allows | Open, with a test | `TestAGNBIsSentOneEchoRequestAMinute` |
@@ -70,18 +70,20 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 245 | A call drops if one core stalls just as the other is cut off | Open, with a test | `TestACallSurvivesAStallJustAsTheOtherCoreIsCutOff` |
 | 154, 159 | A top-up's key works again at another shard, and the console lists it at one address | Open, with a test | `TestATopUpsKeyIsRefusedForASubscriberOfAnotherHome`, `TestKnownAnUnansweredTopUpIsListedAtAnAddressThatIsTypedIn` |
 | 304 | A home on mostly old disks gives addresses out again | Open, with a test | `TestAHomeWhoseDisksAreAllOldIssuesNoAddressAgain` |
-| 215 | A database that loses over 512 MiB cannot be refilled | Open: only read | |
+| 215 | A database that loses over 512 MiB cannot be refilled | Open, with a test | `TestAnyNumberOfExportedRecordsCanBeReadAgain` |
 | 397 | Usage is dated late, or booked to the wrong core | Open, with a test | `TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst`. The wrong core has none. |
 | 380 | `--without-majority` gives one revision to two files | Open, with a test | `TestTwoFilesOfOneRevisionRaiseAWarning` |
 | 1161, 892 | A standard UE pays for lost downlink | Open, with a test | `TestAUEPaysForNoDownlinkThatItsRadioLoses`, `TestAGNBThatAnswersNothingIsServedAndBilledFor`. The 600 ms that go unbilled have none. |
 | 1160 | An edge's death loses calls and sessions | Open, with a test | `TestACallOutlivesItsEdgesMachine` |
 | 1272 to 1275 | Texts overtake others, or are lost with an abandoned core or a deleted sender | Open, with a test | 1272 is fixed. `TestAUEsTextThatALaterRegistrationHasGivenUpIsReported`, `TestATextOutlivesTheCutOffCoreThatSavedIt`, `TestASavedTextOutlivesItsSender` |
 | 887, 1062 | A history missed drops, and named no gap after `--remove` | Fixed | `TestAHistoryHasEachDropWithItsTimePlaceAndCause`, `TestAGroundCoreIsRetiredAndThenRemoved` |
-| 1261 | A core's wrong clocks misdated usage | Fixed | `TestUsageIsDatedByItsHomesClockWhateverItsCoresReads` |
+| 1261 | A core's wrong clocks misdate usage until it hears its home | Open, with a test | `TestUsageKeepsItsDateThoughACutOffCoreRestartsWithWrongClocks` |
 | | A home's wrong clocks misdate usage, and what a firewall drops is billed | Open: only read | |
 | 392 | Messages take 2 s behind a policer, and nothing throttles the radio | Open: only read | |
 | | N2 and N3 authenticate nobody, cores and edges can forge usage, certificates never expire, and the rest that [security.md](../docs/reference/security.md) admits | Open: only read | |
 | 426 | A cut-off old owner sends on | Open, with a test | `TestAnOldOwnerThatIsCutOffSendsNothingOnceItsPhoneHasResumedElsewhere` |
 | 1072 | A history lacked the usage that waited for a full ledger | Fixed | `TestAHistoryHasAGapWhileTheLedgerIsFull` |
+| | Repeating a PUT that created a subscriber, with `replace`, lowers its balance by its allowance | Open: seen, not reproduced | Its figure leaves the allowance out at a creation, and includes it afterwards. |
+| | A phone and a UE failed the audit's roll call in `edges`, seed 1 | Open: seen, not reproduced | On two full processors |
 
 \* By a model that tested from outside, with at most 30 phones. That is far below the load of the first runs.
