@@ -37,20 +37,32 @@ func (p *phone) exemptionOf(far session.Address) session.Exemption {
 
 // maySendExempt is maySend for a packet that costs nothing.
 func (p *phone) maySendExempt(to *flow.Flow, class frame.Class, bytes int, e session.Exemption) bool {
-	if p.flows.exempt == nil {
-		p.flows.exempt = &exempt{}
-	}
-	x := p.flows.exempt
+	x := p.flows.exemptState()
 	if p.wallet.final || !x.rates.AllowsPhone(p.now, e, class, bytes) {
 		return false
 	}
 	p.wallet.flowAccountOf(p, to) // the gateway's Acks show that it lives, and are taken only for a flow that has books
+	if e == session.Emergency {
+		p.sayEmergency()
+	}
+	return true
+}
+
+func (f *flows) exemptState() *exempt {
+	if f.exempt == nil {
+		f.exempt = &exempt{}
+	}
+	return f.exempt
+}
+
+// sayEmergency goes with each packet for an emergency destination, even one that must wait for its gateway's name.
+func (p *phone) sayEmergency() {
+	x := p.flows.exemptState()
 	due := x.locatedUnder != p.epoch || p.now.Sub(x.locatedAt) >= locateEvery
-	if e == session.Emergency && due && p.state == served && p.away == 0 && p.now >= p.deafUntil {
+	if due && p.state == served && p.away == 0 && p.now >= p.deafUntil {
 		x.locatedAt, x.locatedUnder = p.now, p.epoch
 		p.signalLegs(true, &radio.Locate{Cell: p.cell})
 	}
-	return true
 }
 
 // InEmergency reports whether a phone has lately sent to an emergency destination.

@@ -60,6 +60,9 @@ func (p *phone) flowTo(ip session.Packet) *flow.Flow {
 	if to != nil && !p.flows.filter.mayAnswer(p, ip, to.To) {
 		return nil
 	}
+	if to == nil && p.exemptionOf(far) == session.Emergency {
+		p.sayEmergency()
+	}
 	if to == nil && out.Hold(p.now, peer, ip) && p.state == served {
 		p.sendNote(far, 0, true, &frame.Ask{})
 		p.expect(dataPatience)

@@ -55,7 +55,7 @@ func (p *Path) InEmergency(id session.ID) bool {
 	return b != nil && p.inEmergency(b)
 }
 
-// noteEmergency follows each packet from the phone.
+// noteEmergency follows each packet or Locate from the phone.
 func (p *Path) noteEmergency(b *bearer) {
 	e := &b.exemptState().emergency
 	if !p.within(session.EmergencyLasts, e.sentAt) {
@@ -67,7 +67,7 @@ func (p *Path) noteEmergency(b *bearer) {
 	e.sentAt = p.now()
 }
 
-// locate takes the phone's word of its cell.
+// locate takes the word of a phone that is calling, and its cell. Its packets may never come, if it knows no gateway.
 func (p *Path) locate(b *bearer, cell session.Cell) {
 	e := &b.exemptState().emergency
 	e.cell, e.locatedAt, p.uses.locatedAt = cell, p.now(), p.now()
@@ -79,6 +79,7 @@ func (p *Path) locate(b *bearer, cell session.Cell) {
 	case e.record.bill.Units != uint32(cell) && !p.within(relocateEvery, e.recordedAt):
 		p.recordUse(b, e)
 	}
+	p.noteEmergency(b)
 }
 
 func (p *Path) recordUse(b *bearer, e *emergency) {

@@ -329,3 +329,18 @@ func TestAnEmergencyCallLosesNoFramesAsAPlanesOtherCallsDrop(t *testing.T) {
 	}
 	showViolation(t, 710, "test", v)
 }
+
+// Bug 1364.
+func TestAnAttemptIsRecordedThoughItsPhoneKnowsNoGateway(t *testing.T) {
+	stage(t, "", 2, withDestinations(usual()), func(s scene) {
+		const sailedTo = 4711
+		s.gateways[0].kill()
+		a := s.attached(planeA)
+		a.handset.do(func(b *phone.Beam, _ mono.Time) { b.Locate(0, sailedTo) })
+		s.send(a, nil, emergencyCall)
+		s.run(5 * second)
+		s.gateways[0].start()
+		uses := s.emergencyUses(a)
+		s.require(len(uses) == 1 && uses[0].Cell == sailedTo, "its uses are %+v", uses)
+	})
+}
