@@ -708,5 +708,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1345 | [A UE that was rescued before and after the upgrade had its texts held](bug-1345-a-rescue-across-an-upgrade-holds-texts.md) | Fixed | `TestARunFollowsNoPartThatHasNoRun` |
 | 1346 | [A rescued UE that registered afresh overtook its text](bug-1346-a-rescued-ue-registers-and-overtakes.md) | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | 1347 | [An anchor dated a whole outage's uplink at its gateway's death](bug-1347-an-anchor-misdated-an-outage.md) | Fixed | `TestUplinkKeepsItsDatesThoughItsAnchorReportsAKilledGatewaysCountFirst` |
+| 1361 | [Two operators' withdrawals had one hash](bug-1247-a-withdrawn-network-came-back.md) | Fixed | `TestOneOperatorsWithdrawalIsNotTakenForAnothers` |
 | 1362 | [An outage that ended just after an election was never closed](bug-1362-an-outage-that-ends-at-an-election.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
+| 1363 | [`billing load` took a revoked certificate under `prefer`](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
+| 1364 | [An emergency attempt was not recorded if its phone knew no gateway](bug-1364-an-attempt-with-no-gateway.md) | Fixed | `TestAnAttemptIsRecordedThoughItsPhoneKnowsNoGateway` |
 | 1365 | [A node that had just been cut off gave a stale list of drops as whole](bug-1365-drops-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
