@@ -108,7 +108,9 @@ func symptomOf(silence *event.Event) session.Symptom {
 
 // followsDetach reports whether all that was seen is a far end that talked on to a phone which had left.
 func (v evidence) followsDetach(d Drop) bool {
-	return d.Symptom == session.SymptomUnheard && v.hasNear(&d.Event, detachMs, detachMs, func(e *event.Event) bool { return e.Detached })
+	stopped := v.hasNear(&d.Event, barMs, slackMs, (*event.Event).Bars) ||
+		v.hasNear(&d.Event, detachMs, detachMs, func(e *event.Event) bool { return e.Kind == event.CreditOut })
+	return d.Symptom == session.SymptomUnheard && !stopped && v.hasNear(&d.Event, detachMs, detachMs, func(e *event.Event) bool { return e.Detached })
 }
 
 // hasNear reports whether the subscriber has some event about the time when a silence began.

@@ -125,3 +125,17 @@ func TestARefusalOfAnUnknownIMSIShowsNoEarlierHolder(t *testing.T) {
 		t.Errorf("its holder has %v, and earlier ones %v", last, earlier)
 	}
 }
+
+// Bug 1314.
+func TestADetachHidesNoDropThatHasAnotherCause(t *testing.T) {
+	silence := event.Event{Kind: event.Silence, IMSI: somebody, UnixMs: 4000, LengthMs: 600, Lasting: true, Symptom: session.SymptomUnheard}
+	detach := event.Event{Kind: event.Ended, IMSI: somebody, UnixMs: 4950, Detached: true}
+	for want, other := range map[Cause]event.Event{
+		NoCredit: {Kind: event.CreditOut, IMSI: somebody, UnixMs: 4600},
+		Barred:   {Kind: event.Changed, IMSI: somebody, UnixMs: 3900, Action: admin.Bar},
+	} {
+		if drops := Drops(Merge([]event.Event{silence, detach, other})); len(drops) != 1 || drops[0].Cause != want {
+			t.Errorf("got %+v, want a drop for %s", drops, want)
+		}
+	}
+}
