@@ -694,6 +694,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1311 | [A planned restart can turn an unforeseen move into a resumption](bug-1311-a-restart-misses-a-move.md) | **Open** | `TestRestartsDropNoCallInShortMovesThatNobodyForesaw` |
 | 1312 | [A busy node holds three times the garbage that 0.5.0 did](bug-1312-a-busy-nodes-garbage.md) | **Open** | `TestABusyHeapHoldsAtMost70MBOfGarbage` |
 | 1313 | [A flood of first messages held up its gNB's handovers](bug-1313-full-queues-hold-handovers.md) | Fixed | `TestAHandoverPassesAFootprintThatIsWaking` |
+| 1314 | [A drop for want of credit left the history when the phone detached](bug-1314-a-detach-hides-a-drop.md) | Fixed | `TestADetachHidesNoDropThatHasAnotherCause` |
 | 1320 | [Second legs stayed on a thin relay until its link overflowed](bug-1320-second-legs-stay-on-a-thin-relay.md) | Fixed | `TestLegOneLeavesARelayWhoseLastQueueSeemedTransient` |
 | 1321 | [Thinning left a queue at the brink, and ended too soon](bug-1321-thinning-left-a-queue-at-the-brink.md) | Fixed | `TestThinnedCallsLeaveALongQueueRoomToDrain` |
 | 1330 | [A logged skew outlived the clocks that it was measured on](bug-1330-a-skew-outlived-its-clocks.md) | Fixed | `TestALeaderWithNoAnswerKeepsASkewOnlyIfItsClocksHaveRunOn` |
