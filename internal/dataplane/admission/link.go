@@ -67,6 +67,7 @@ type link struct {
 	findings
 	thinnedAt mono.Time
 	spares    bool      // it then thinned fewer calls than it was to
+	curable   bool      // a sibling has ended its own queue by thinning or ending calls
 	alone     shortage  // of queues that no sibling shares
 	sickAt    mono.Time // when those last showed that one node is at fault
 
@@ -183,6 +184,18 @@ func (b *Book) queueOf(l *link, reports []*Report) (own, shared bool) {
 	return own, (own || queues > 1) && (nearAgree || !b.hasTwoLegs(b.self.Shard())) && (farAgree || !b.hasTwoLegs(l.anchor))
 }
 
+// keptDownBySibling reports whether a sibling has thinned or limited its calls on the link, and has no queue.
+func (l *link) keptDownBySibling(reports []*Report) bool {
+	for _, r := range reports[1:] {
+		for _, w := range r.Ways {
+			if w.Via.Shard() == l.anchor && w.Relieved && !w.Queued {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // hasTwoLegs reports whether every call has two replicas of a shard.
 func (b *Book) hasTwoLegs(shard session.ShardID) bool {
 	replicas := b.host.Replicas(shard)
@@ -204,6 +217,7 @@ func (b *Book) tendLink(now mono.Time, tick time.Duration, l *link, reports []*R
 	if l.queue == session.FullQueue {
 		l.fullAt = now
 	}
+	l.curable = l.keptDownBySibling(reports)
 	l.addSpare(reports)
 	l.measure(now, tick, shared, b.capacity.FeederMbit != 0)
 	l.followTrial(now, tick)
@@ -251,7 +265,7 @@ func (l *link) measure(now mono.Time, tick time.Duration, queued, stated bool) {
 		}
 		l.room += (l.sample - l.room) * float64(tick) / float64(roomRemembered)
 	}
-	if l.room != 0 && l.trial.helped > 0 {
+	if l.room != 0 && l.trial.helps() {
 		l.lastRoom, l.measuredAt = l.room, now
 	}
 }
@@ -261,7 +275,8 @@ func (l *link) harmful(now mono.Time) bool {
 	overflows := l.shortage.lasted >= thinOldAfter && within(now, l.fullAt, thinOldAfter)
 	wouldOverflow := l.trial.share != 0 && l.room < firstRoom*float64(l.load.Calls) // if the trial ended
 	limitTooHigh := l.limit != Unlimited && l.shortage.lasted >= thinOldAfter && l.queue >= session.LongQueue
-	return overflows || wouldOverflow || limitTooHigh
+	tooFewYoung := l.trial.share != 0 && l.curable && l.queue >= session.LongQueue
+	return overflows || wouldOverflow || limitTooHigh || tooFewYoung
 }
 
 // thin leaves up to so many of a link's newest calls thinned, and the others whole.

@@ -149,3 +149,39 @@ func TestCallsStayThinnedWhileOnlyTheirOwnReplicasQueueIsLeft(t *testing.T) {
 		t.Error("the thinning does not follow each replica's queue")
 	}
 }
+
+// thinTo gives each replica's link room for so many calls. It has a long queue, which stands until they send less.
+func (s *shard) thinTo(room ...float64) {
+	s.passes = func(replica int, sent float64) session.Passage {
+		if s.books[replica].linkTo(anchor).limit != Unlimited && sent < room[replica] {
+			return session.Passage{}
+		}
+		return session.Passage{Queue: session.LongQueue, Drains: sent < room[replica], BytesPerS: room[replica] * callBytesPerS}
+	}
+}
+
+// Bug 1323.
+func TestASiblingsProofLetsOlderCallsBeThinned(t *testing.T) {
+	s := settledShard(100)
+	s.dial(replicas*10, TickEvery)
+	s.thinTo(99, 108, 108)
+	s.run(3 * time.Second)
+	if calls := s.books[0].load.Calls; calls > 99 {
+		t.Errorf("a replica has %d calls, and room for 99", calls)
+	}
+}
+
+// Bug 1323.
+func TestCallsThatHaveSinceFittedDisproveALinksLastRoom(t *testing.T) {
+	s := settledShard(20)
+	s.dial(replicas*80, TickEvery)
+	s.thinTo(50, 50, 50)
+	s.run(provedAfter - 100*time.Millisecond)
+	s.passes = nil
+	s.run(2 * fitsAfter)
+	s.passes = func(int, float64) session.Passage { return session.Passage{Queue: session.FaintQueue} }
+	s.run(4 * reportTakes)
+	if thinned := s.books[0].linkTo(anchor).thinned; thinned > 10 {
+		t.Errorf("a faint queue has thinned %d calls of 100", thinned)
+	}
+}

@@ -42,7 +42,7 @@ type trial struct {
 
 // findings is what a link keeps from one trial to the next.
 type findings struct {
-	lastRoom   float64 // its room when thinning last helped, at measuredAt
+	lastRoom   float64 // its room when thinning last helped, at measuredAt, or any more calls that have fitted since
 	measuredAt mono.Time
 	outran     int // its calls when its queue last drained faster than thinning explains, at outranAt
 	outranAt   mono.Time
@@ -96,6 +96,7 @@ func (l *link) followTrial(now mono.Time, tick time.Duration) {
 		*t, l.measuredAt = trial{}, 0
 	case !within(now, l.troubledAt, fitsAfter):
 		*t, l.shortage = trial{}, shortage{}
+		l.lastRoom = max(l.lastRoom, float64(l.load.Calls)) // it may have been measured in a stall, or behind second legs
 	case l.shortage.lasted == 0:
 		*t = trial{}
 	case l.thinned == 0:
