@@ -75,3 +75,18 @@ func TestARetiringCoreTakesNoPhoneOnceItIsEmpty(t *testing.T) {
 		s.require(!late.handset.served, "a core that may be removed at any time has taken a session")
 	})
 }
+
+func TestADrainingCoreTakesAStandardUEThatHasNoOtherCover(t *testing.T) {
+	showViolation(t, 822, "unserved", withAndWithout(t, withEdges(), func(s scene, draining bool) {
+		a := s.registered(planeA)
+		s.converse(a, nil, voiceFlow)
+		s.tellCore(planeB, admin.Drain{On: draining})
+		s.run(second)
+		s.move(a, 2*second, planeB)
+		s.run(3 * second)
+		since := s.now
+		if s.run(5 * second); s.heardBytes(a, nil, since) == 0 {
+			s.fail("unserved", "nothing is heard of it for 5 s after its move")
+		}
+	}))
+}

@@ -116,3 +116,15 @@ func TestTroubleMakesNoWork(t *testing.T) {
 		}
 	}
 }
+
+// All of a core's routes fall silent at once behind its queue, and the mesh probes and searches as it would after a cut.
+func TestAThinCardAtEveryNodeOfACoreMakesNoWork(t *testing.T) {
+	var calm work
+	playSeed(t, 0, loaded(), func(s scene) { calm = s.stormWith(func(scene) {}) })
+	showBugWithin(t, 1322, 150, "work", loaded(), func(s scene) {
+		most := s.stormWith(func(s scene) { troubles["has a thin card"](s, s.nodesOfCore(planeB)) })
+		if datagrams := float64(most.datagrams) / float64(calm.datagrams); datagrams > 1.1 {
+			s.fail("work", "a second has %.2f times the datagrams of a calm storm", datagrams)
+		}
+	})
+}
