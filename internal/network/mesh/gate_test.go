@@ -38,21 +38,29 @@ func TestLegOneIsWholeASecondAfterTheFeedersHaveRoom(t *testing.T) {
 		t.Run(fmt.Sprint(queue), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(3) {
-				n, c := callingPlane(t, seed, 3, 90, 2)
-				n.degrade(n.planes, n.grounds, func(k *simLink) { k.bitsPerS, k.queue = 3e6, queue })
-				if n.shedIn(3*time.Second) == 0 {
-					t.Fatal("nothing was shed")
-				}
-				n.degrade(n.planes, n.grounds, func(k *simLink) { k.bitsPerS = 0 })
-				n.run(time.Second + queue + 2*n.feeder)
-				shed := n.shedIn(500 * ms)
-				n.cut(n.planes[:1], n.grounds, true)
-				if o := c.during(time.Second); o.lost > 0 || shed > 0 {
-					t.Errorf("seed %d: %d frames were shed, and then a feeder was cut: %v", seed, shed, o)
+				if err := reopenAfter(t, seed, queue); err != nil {
+					t.Errorf("seed %d: %v", seed, err)
 				}
 			}
 		})
 	}
+}
+
+// reopenAfter makes all feeders thin for a while, with that queue. It fails unless leg 1 is whole a second after their room has shown.
+func reopenAfter(t *testing.T, seed uint64, queue time.Duration) error {
+	n, c := callingPlane(t, seed, 3, 90, 2)
+	n.degrade(n.planes, n.grounds, func(k *simLink) { k.bitsPerS, k.queue = 3e6, queue })
+	if n.shedIn(3*time.Second) == 0 {
+		t.Fatal("nothing was shed")
+	}
+	n.degrade(n.planes, n.grounds, func(k *simLink) { k.bitsPerS = 0 })
+	n.run(time.Second + queue + 2*n.feeder)
+	shed := n.shedIn(500 * ms)
+	n.cut(n.planes[:1], n.grounds, true)
+	if o := c.during(time.Second); o.lost > 0 || shed > 0 {
+		return fmt.Errorf("%d frames were shed, and then a feeder was cut: %v", shed, o)
+	}
+	return nil
 }
 
 // The gate has shut for all the feeders, and must not keep calls on the one that stays thin.

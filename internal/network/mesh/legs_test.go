@@ -171,6 +171,18 @@ func TestLossEverywhereMovesNoRoute(t *testing.T) {
 	}
 }
 
+// beginOnThinFeeders starts 90 calls at each plane in one instant, and plays their first second.
+func beginOnThinFeeders(t *testing.T, seed uint64, planes, legs, bitsPerS int, queue time.Duration) *traffic {
+	n := newNetwork(t, seed, 1, planes)
+	c := newTraffic(n, legs)
+	for _, plane := range n.planes {
+		c.dial(plane, n.grounds[0], 90)
+	}
+	n.degrade(n.planes, n.grounds, func(k *simLink) { k.bitsPerS, k.queue = bitsPerS, queue })
+	n.run(time.Second)
+	return c
+}
+
 // Every plane has calls, and no feeder has room for both legs.
 func TestTheSecondLegCausesNoOverload(t *testing.T) {
 	for _, planes := range []int{1, 3} {
@@ -179,14 +191,7 @@ func TestTheSecondLegCausesNoOverload(t *testing.T) {
 				t.Run(fmt.Sprint(planes, " planes/", queue, "/", bitsPerS), func(t *testing.T) {
 					t.Parallel()
 					play := func(legs int) outcome {
-						n := newNetwork(t, 1, 1, planes)
-						c := newTraffic(n, legs)
-						for _, plane := range n.planes {
-							c.dial(plane, n.grounds[0], 90)
-						}
-						n.degrade(n.planes, n.grounds, func(k *simLink) { k.bitsPerS, k.queue = bitsPerS, queue })
-						n.run(time.Second)
-						return c.during(10 * time.Second)
+						return beginOnThinFeeders(t, 1, planes, legs, bitsPerS, queue).during(10 * time.Second)
 					}
 					one, two := play(1), play(2)
 					t.Logf("one leg: %v\ntwo legs: %v", one, two)
