@@ -6,8 +6,7 @@
 |---|---|
 | The first round thinned just the calls that did not fit. They still send a fifth, so a queue of 90 ms stood for a second, and any burst overflowed it. | Behind a long queue, the round allows for that fifth. |
 | A replica made all its calls whole when its siblings' queues had gone, though its own had not. Its load leapt to 125%. | A queue that was shared counts until it has gone. |
-| A queue that drained in under 160 ms left no memory of the link's room, so the next was measured from the start. | Any draining under thinning keeps the room. |
 
 **Cost.** Up to a quarter more calls are thinned behind a long queue. No more are ended.
 
-**Tests.** `TestThinnedCallsLeaveALongQueueRoomToDrain` and `TestCallsStayThinnedWhileOnlyTheirOwnReplicasQueueIsLeft`. The third row has only the storm's test.
+**Tests.** `TestThinnedCallsLeaveALongQueueRoomToDrain` and `TestCallsStayThinnedWhileOnlyTheirOwnReplicasQueueIsLeft`.

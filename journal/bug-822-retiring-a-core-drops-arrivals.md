@@ -21,4 +21,4 @@ It had been thought that the phone must say that it has no other cover, in three
 **What is left.** A retiring shard that is already empty takes nobody, and a draining core takes no standard UE and no attach. The audit's cells therefore still turn back from a retiring core.
 
 **Tests.** `TestACallDoesNotLeaveADrainingCoreForOneThatIsSetting`, in which the call was silent for 2.1 s before, `TestACoreIsNotDrainedWhilePhonesAreToMoveToIt`, and `TestADrainingCoreTakesACallThatHasNoOtherCover`.
-`TestADrainingCoreTakesNoPhoneThatHasOtherCover` and `TestARetiringCoreTakesNoPhoneOnceItIsEmpty` hold the limits. Each passed 8 seeds of 8.
+`TestADrainingCoreTakesNoPhoneThatHasOtherCover` and `TestARetiringCoreTakesNoPhoneOnceItIsEmpty` hold the limits. Each passed 8 seeds of 8. `TestADrainingCoreTakesAStandardUEThatHasNoOtherCover` is expected to fail.

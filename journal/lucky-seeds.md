@@ -61,3 +61,15 @@ The bytes were not needed, and are gone. Bugs [1042](bug-1042-second-legs-come-b
 
 `TestTroubleMakesNoWork` allows 1.1 times the datagrams of a calm storm. With the whole target's cards overloaded, ten seeds give 0.97 to 1.10, and the test's own seed 1.09. A further count in each report took that just over.
 Coding the count in 7 bytes fewer took it back, which is luck. The extra datagrams come in the first second, when the mesh tries detours round a queue that no detour avoids, and each relay gets bundles of its own. That is not mended.
+
+## Playing another deal
+
+    go test ./internal/verify/sim ./internal/network/mesh -deal 3
+
+That changes every seed's draws, as a change to a message does. Deal 0 is the usual one. `-run`, `-take` and `-steps` work with it.
+
+| test | deals 1 to 5 |
+|---|---|
+| `TestLoadedSeeds` | All pass. |
+| `TestAStormOntoThinLinksHurtsNoSettledCall` | All pass, since bugs 1320 and 1321 were fixed. |
+| `TestTroubleMakesNoWork` | One failed, by [bug 1322](bug-1322-a-thin-card-makes-probes.md). |
