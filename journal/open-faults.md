@@ -53,7 +53,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 742 | A restore onto a slower clock repeated texts | Fixed | `TestARestoreOntoASlowerClockRepeatsNoLetter` |
 | 744 | An emergency call was listed twice | Fixed | `TestAnEmergencyWithARecordAtEachOfTwoHomesIsListedOnce` |
 | 1011 | Every segment got an SMPP receipt | Fixed | `TestOnlyTheSegmentsThatAskAreReportedAsDelivered` |
-| 822 | A draining core refuses a call with no other cover | Open for standard UEs: only read | Fixed for native phones: `TestADrainingCoreTakesACallThatHasNoOtherCover` |
+| 822 | A draining core refuses a call with no other cover | Open, with a test | `TestADrainingCoreTakesAStandardUEThatHasNoOtherCover`. It is fixed for native phones. |
 | 507 | A call drops if its target edge is killed as it arrives | Open: only read | Twelve simulated restarts, 5 ms apart in a handover and with no time away, dropped no call. A real one takes longer. |
 | 383 | An election that outlasts a window drops the call | Open: only read | |
 | 511 | Renewing an edge whose core was silent cut it off | Fixed | `TestNoEdgeThatMayBeRunningIsShutOut` |
