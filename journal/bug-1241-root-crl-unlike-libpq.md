@@ -19,3 +19,8 @@ On real processes, each of the finder's cases was right three times of three, an
 
 **Fix.** Wherever there are roots, a revocation refuses the attempt. In those three cases a list that has expired, or is missing, still does not. Under `prefer` a revoked server is then tried in clear text, as libpq does. The test has a case for `prefer`.
 The finder's case was right three times of three, and so was its control.
+
+## Bug 1368: `PGREQUIRESSL=1` verified no server
+
+The same model found that it only removed the attempts in clear text, and kept `prefer`'s, which verifies nothing. With roots it now verifies the chain, as `sslmode=require` does. `TestRequireSSLVerifiesTheServerIfThereAreRoots`.
+The finder's case was right three times of three, and so was its control.

@@ -13,7 +13,7 @@
 
 **Fix.** A list loses the network when it first gets that hash. So a later `bind` can give it back.
 
-**Cost.** Of two bindings at once, a token keeps only what both leave it. A network that the losing list added must be bound again. A node of 0.6.0 passes the hash on, and does not act on it.
+**Cost.** Of two bindings at once, a token keeps only those of its networks that both leave it. One that the winning list added stays, and one that the losing list added must be bound again. A node of 0.6.0 passes the hash on, and does not act on it.
 
 **Test.** `TestAWithdrawnNetworkStaysWithdrawnWhicheverListWins`.
 The finder's case was right three times of three, and so was its control.

@@ -10,7 +10,7 @@
 
 **Cost.** A timer for each such call.
 
-**What is left.** If both ends are silent through a handover, and the anchor goes only after that, the new core knows of no call. And a packet is passed on only to higher ground shards, so it finds no gateway if its plane hears none but one that has lost them, and only a lower one has them. The model has all ground shards heard alike.
+**What is left.** If both ends are silent through a handover, and the anchor goes only after that, the new core knows of no call: `TestACallerWhoHasMovedInSilenceIsGivenADetour` is expected to fail. And a packet is passed on only to higher ground shards, so it finds no gateway if its plane hears none but one that has lost them, and only a lower one has them. The model has all ground shards heard alike.
 
 **Test.** `TestACallerWhoHasFallenSilentIsGivenADetour`.
 A model that tested from outside found the same on real processes, as bug 1360, and saw both its cases right with this fix.

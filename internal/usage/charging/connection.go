@@ -2,6 +2,7 @@ package charging
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -95,8 +96,32 @@ func requireTLS(c *connection, value string) error {
 	if len(safe) == 0 {
 		return errors.New("sslmode=disable contradicts that")
 	}
+	for _, a := range safe {
+		if config := a.TLSConfig; config != nil && config.RootCAs != nil && config.VerifyPeerCertificate == nil {
+			config.VerifyPeerCertificate = chainVerifier(config.RootCAs)
+		}
+	}
 	c.Host, c.Port, c.TLSConfig, c.Fallbacks = safe[0].Host, safe[0].Port, safe[0].TLSConfig, safe[1:]
 	return nil
+}
+
+// chainVerifier returns the check that sslmode=require makes if there are roots.
+func chainVerifier(roots *x509.CertPool) func([][]byte, [][]*x509.Certificate) error {
+	return func(sent [][]byte, _ [][]*x509.Certificate) error {
+		chain, err := x509.ParseCertificates(slices.Concat(sent...))
+		if err == nil {
+			_, err = chain[0].Verify(optionsFor(chain, roots))
+		}
+		return err
+	}
+}
+
+func optionsFor(sent []*x509.Certificate, roots *x509.CertPool) x509.VerifyOptions {
+	options := x509.VerifyOptions{Roots: roots, Intermediates: x509.NewCertPool()}
+	for _, certificate := range sent[1:] {
+		options.Intermediates.AddCert(certificate)
+	}
+	return options
 }
 
 func tlsVersion(set func(*tls.Config, uint16)) func(*connection, string) error {

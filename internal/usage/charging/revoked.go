@@ -78,10 +78,7 @@ type revocations struct {
 
 // check goes by verified chains, since a server need not send an intermediate authority that the file of roots has.
 func (r revocations) check(state tls.ConnectionState) error {
-	options := x509.VerifyOptions{Roots: r.roots, Intermediates: x509.NewCertPool()}
-	for _, sent := range state.PeerCertificates[1:] {
-		options.Intermediates.AddCert(sent)
-	}
+	options := optionsFor(state.PeerCertificates, r.roots)
 	chains, err := state.PeerCertificates[0].Verify(options)
 	if err != nil && r.strict {
 		return err

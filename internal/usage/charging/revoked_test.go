@@ -98,3 +98,26 @@ func TestTheDefaultListOfRevokedCertificatesIsObeyed(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1368.
+func TestRequireSSLVerifiesTheServerIfThereAreRoots(t *testing.T) {
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	t.Setenv("HOME", t.TempDir())
+	t.Setenv("PGREQUIRESSL", "1")
+	other := issue(t, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), "other", nil)
+	for _, root := range []*x509.Certificate{server.Certificate(), other} {
+		roots := filepath.Join(t.TempDir(), "root.crt")
+		must(t, os.WriteFile(roots, []byte(asPEM("CERTIFICATE", root.Raw)), 0o600))
+		config, err := pgconn.ParseConfig("postgres://billing@127.0.0.1/billing?sslrootcert=" + roots)
+		must(t, err)
+		must(t, obeyLibpq(config))
+		conn, err := tls.Dial("tcp", server.Listener.Addr().String(), config.TLSConfig)
+		if err == nil {
+			must(t, conn.Close())
+		}
+		if (err != nil) != (root == other) {
+			t.Errorf("under %v: %v", root.Subject, err)
+		}
+	}
+}

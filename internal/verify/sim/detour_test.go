@@ -124,3 +124,24 @@ func TestACallerWhoHasFallenSilentIsGivenADetour(t *testing.T) {
 		s.require(s.heardBytes(nil, a, since) > 0, "it does not hear the centre")
 	})
 }
+
+func TestACallerWhoHasMovedInSilenceIsGivenADetour(t *testing.T) {
+	showViolation(t, 1334, "unserved", withAndWithout(t, withDestinations(usual()), func(s scene, moves bool) {
+		a := s.attached(planeA)
+		talk := s.converse(a, nil, emergencyCall)
+		s.run(2 * second)
+		s.hush(talk)
+		s.run(2 * second)
+		if moves {
+			s.move(a, 2*second, planeB)
+			s.servedBy(a, planeB, 5*second)
+		}
+		s.isolate(s.topology.AnchorOf(a.handset.address).Core())
+		s.run(5 * second)
+		since := s.now
+		s.send(nil, a, emergencyCall)
+		if s.run(second); s.heardBytes(nil, a, since) == 0 {
+			s.fail("unserved", "it does not hear the centre")
+		}
+	}))
+}
