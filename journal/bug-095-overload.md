@@ -59,7 +59,17 @@ Letting the note only make a call new, so that the target's first refusal ends i
 
 In every run all ten emergency calls were clear, no session was lost, and the bills were exact.
 The simulation then passed five new seeds of five in three of its cases. With handovers and a death, one seed lost one call of 15: two replicas have just enough time for those handovers beside 18 calls.
+Optional beacons were then rationed by a node's capacity, and not its calls. That build passed five further seeds in all four cases.
 
-**Cost.** A call has no refuge at a core that is short of time. A call that its target has refused for 1.5 s no longer gets a place that comes free in the 300 ms after its move.
+A smaller copy, of 250 and 2,500 calls beside eight busy loops, left the rest of the lab only two processors. So it ran 145 to 918 ms late, and shows starvation everywhere rather than of one shard. In turn, with the leader's death:
+
+| build | settled calls dropped | emergency calls clear, of 10 | resumptions | stranded | slowest bar | promises broken |
+|---|---|---|---|---|---|---|
+| This one | 246; 250 | 10; 0 | 91; 359 | 0; 842 | 1.7; 1.9 s | None |
+| 0.6.0 | 250; 250 | 5; 0 | 1,259; 2,311 | 0; 2,054 | 2.9; 4.1 s | None; `atomic_handover` 6 times |
+
+Its trace shows two things that were not tried. A turn closes at most one of the gauge's windows, so with turns of 80 ms the level took 0.8 s to rise; a standing queue could defer reservations meanwhile. And these nodes carried less than the 40,000 packets a second below which no capacity is believed.
+
+**Cost.** A call has no refuge at a core that is short of time. A call that its target has refused for 1.5 s no longer gets a place that comes free in the 300 ms after its move. The shipped storms have not been timed against these changes.
 
 **Test.** `TestAShardThatIsOfferedFourTimesItsCallsKeepsItsPromises`, `TestNoLevelOutlastsAnOverloadHoweverLittleTimeIsSpare`, `TestAnUnevenHopKeepsMostOfTheCallsThatItCanCarry`. `TestKnownAShardKeepsItsCallsHoweverManyMoreCome` is expected to fail.

@@ -20,5 +20,7 @@ The places lapsed, so the book had no call to end, and the level spared establis
 Letting an emergency's packet wait 400 ms changed nothing. Where the three are lost was not found.
 
 **Cost.** Beacons that come seldom make a core seem silent, so its calls leave for a refuge if they have one. It is dropping all their packets by then.
+At first those beacons also said that the replica had room, as its count of packets was low. Phones then repeated their voice at each change of legs, and `TestTroubleMakesPhonesSendNoMore` failed 2 seeds of 12. They now say that it is full, and it passes 40 of 40.
+Beacons every 132 ms, which a phone bears from a full replica, left an emergency call unclear in 1 seed of 12.
 
 **Test.** `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload`. `TestAnEmergencyCallLosesNoFramesAsAPlanesOtherCallsDrop` is expected to fail.

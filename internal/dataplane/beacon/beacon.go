@@ -197,6 +197,9 @@ func (s *Sender) describe(now mono.Time) {
 	if s.describedAt == 0 || now.Sub(s.describedAt) >= rideAfter {
 		s.describedAt = now
 		s.cfg.Describe(&s.beacon)
+		if s.every == seldom { // whatever its count of packets, so that phones repeat nothing to it
+			s.beacon.Busy = 100
+		}
 		t := s.cfg.Topology()
 		s.forOld, s.forNew = s.beacon.Bounded(level.V3, t.Homes, t.GroundShards), s.beacon.Bounded(level.V4, t.Homes, t.GroundShards)
 	}
