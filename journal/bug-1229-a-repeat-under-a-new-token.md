@@ -9,4 +9,4 @@
 **Tried.** Putting the last ten minutes' answers in the backup ([the patch](paths/keys-of-texts-in-a-backup.patch)) passed its own test, and failed the real case three times of three: a request's name covers its token's hash, so that an application's next holder learns nothing of the last one's.
 Refusing every key with no age for ten minutes after a restore would stop all programs that send none, just after an outage.
 
-**State.** Not changed. The reference now says that only a request with an age is safe to repeat across a restore.
+**State.** Open: `TestAKeyWithNoAgeIsNotTakenForNewJustAfterARestore`. The reference now says that only a request with an age is safe to repeat across a restore.

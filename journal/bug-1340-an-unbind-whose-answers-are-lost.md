@@ -11,6 +11,8 @@
 **What is left (open).** A second case has texts with one middle segment, and two breaks in a row, each repeated from two texts back. The repeated middle passes for a later text's, so the ending behind it is trusted: `TestTextsWithOneMiddleAreJoinedAcrossTwoBreaks`.
 Doubting whatever follows a likely repeat in order was tried. A client in order, with texts alike, then lost one in 14 runs of 200, where it loses none.
 
+**Runs.** Its first case was right three times on real processes, and so was its control.
+
 **Cost.** A client that unbinds after each text can meet bug 1116, if one out of order ends like the last in order.
 
 **Test.** Cases of `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat`.

@@ -8,6 +8,8 @@
 
 **Fix.** A part keeps what it said once it is saved. Any copy that names a session which the home lacks ends the wait.
 
+**Runs.** Its first case was right three times on real processes, and so was its control.
+
 **Cost.** None. A text that was only carried cannot say that, and waits until its phone is served, for up to two hours.
 
 **Test.** `TestAnotherCopyOfAPartEndsItsWaitForWhatCannotCome`.

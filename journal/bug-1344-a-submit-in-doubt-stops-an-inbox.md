@@ -8,6 +8,8 @@
 
 **Fix.** A node that cannot check a sender first asks the home whether the request has been saved. No attempt begins later than 5 s after it came, or a minute if it is large. The client believes a refusal that it has asked for after that.
 
+**Runs.** Its first case was right three times on real processes, and so was its control.
+
 **Cost.** Such a text, and a page with a newer report, wait that much longer. Level 5.
 
 **Test.** `TestAnEarlierAttemptIsInDoubtOnlyUntilItCanNoLongerBegin`.

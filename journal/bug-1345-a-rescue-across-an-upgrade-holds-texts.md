@@ -8,6 +8,8 @@
 
 **Fix.** A part with no run is followed by nothing.
 
+**Runs.** Its first case was right three times on real processes, and so was its control.
+
 **Cost.** None.
 
 **Test.** `TestARunFollowsNoPartThatHasNoRun`.

@@ -8,6 +8,8 @@
 
 **Fix.** An owner that a UE renounces is noted at once.
 
+**Runs.** Its first case was right three times on real processes, and so was its control.
+
 **Cost.** One entry in that core's feed for each rescued UE that has a number.
 
 **Test.** A case of `TestAUEsTextsPassNoneThatACutOffCoreHolds`.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/control/home"
 	"baton/internal/history/event"
 	"baton/internal/model/federation"
@@ -103,13 +105,30 @@ func TestTheHomeDecidesARepeatFromASubscribersNumber(t *testing.T) {
 	}
 }
 
-// Bug 968.
-func TestATextThatWasFirstSentBeforeARestoreIsNotSavedAgain(t *testing.T) {
+func newRestoredShop(t *testing.T) *fixture {
 	f := newShop(t)
 	f.topology.Restore = federation.Restore{Backup: "b", StartsClosed: true}
 	first := home.New(f.topology.Homes[0], f.topology, [32]byte{}, &stream.Set{})
 	first.Provisioning.Open(&admin.Open{}, time.Now().Add(-time.Second).UnixMilli())
 	f.states[f.topology.Homes[0]] = first
+	return f
+}
+
+func TestAKeyWithNoAgeIsNotTakenForNewJustAfterARestore(t *testing.T) {
+	f := newRestoredShop(t)
+	r, w := httptest.NewRequest(http.MethodPost, "/v1/applications/shop/texts", strings.NewReader(`{"texts":[{"to":"1","text":"paid"}]}`)), httptest.NewRecorder()
+	r.Header = http.Header{"Authorization": {"Bearer " + f.tokens[access.Texts]}, model.RepeatHeader: {"key"}}
+	f.server.ServeHTTP(w, r)
+	var wrong error
+	if w.Code == http.StatusOK {
+		wrong = errors.New("it is saved, though the backup may have it")
+	}
+	known.Bug(t, 1229, wrong)
+}
+
+// Bug 968.
+func TestATextThatWasFirstSentBeforeARestoreIsNotSavedAgain(t *testing.T) {
+	f := newRestoredShop(t)
 	for age, want := range map[string]int{"0": http.StatusOK, "60000": http.StatusServiceUnavailable} {
 		r, w := httptest.NewRequest(http.MethodPost, "/v1/applications/shop/texts", strings.NewReader(`{"texts":[{"to":"1","text":"paid"}]}`)), httptest.NewRecorder()
 		r.Header = http.Header{"Authorization": {"Bearer " + f.tokens[access.Texts]}, model.RepeatHeader: {"key"}, model.AgeHeader: {age}}

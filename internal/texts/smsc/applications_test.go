@@ -270,3 +270,15 @@ func TestAHomeKeepsRoomForTheEndingsOfTextsThatItHasLetBegin(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1348.
+func TestARecordNamesAnApplicationThatWasDeletedWhileItsTextWaited(t *testing.T) {
+	h := newShop(t)
+	h.write(&admin.GrantApplication{Application: admin.Application{Name: "abroad", Numbers: []string{"33*"}}})
+	h.write(&admin.SendTexts{Application: shop, Parts: []admin.OutsidePart{{Part: text.Part{To: "331", Count: 1}}}})
+	h.write(&admin.PutApplication{Application: admin.Application{Name: shop}, Delete: true})
+	h.run(time.Second)
+	if len(h.a.billed) != 1 || h.a.billed[0].Payer() != "app-shop" {
+		t.Errorf("%+v are billed", h.a.billed)
+	}
+}

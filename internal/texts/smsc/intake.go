@@ -266,6 +266,7 @@ func (s *State) compose(sender text.Party, arrivals []arrival) *text.Text {
 	t.Label, t.Body = labels.String(), text.Join(parts)
 	if s.atLevel(level.V5) {
 		t.Origin, t.Generation = origin, s.generationOf(sender)
+		t.Application = s.applications.nameOf(sender)
 		if asked.Len() < labels.Len() {
 			t.Asked = asked.String()
 		}

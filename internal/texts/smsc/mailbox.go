@@ -1,6 +1,7 @@
 package smsc
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -40,7 +41,7 @@ func (s *State) post(receiver text.Party, t *text.Text) {
 	case t.Sender.IsApplication() && !receiver.IsApplication():
 		s.ledger.Append(s.self, &session.Usage{IMSI: receiver.IMSI(), Kind: session.UsageTextIn, Units: uint32(text.Segments(t.Body)), SavedUnixMs: s.unixMs})
 	case t.Sender.IsApplication() && s.atLevel(level.V5):
-		payer := session.ApplicationPayer(s.applications.nameOf(t.Sender))
+		payer := session.ApplicationPayer(cmp.Or(t.Application, s.applications.nameOf(t.Sender)))
 		s.ledger.Append(s.self, &session.Usage{IMSI: payer, Kind: session.UsageTextRelayed, Units: uint32(text.Segments(t.Body)), SavedUnixMs: s.unixMs})
 	}
 	s.file(receiver, *t)

@@ -135,6 +135,8 @@ type Text struct {
 	Asked string
 	// Taken is how many of the letter's SMS a standard UE has acknowledged.
 	Taken uint8
+	// Application is the sender's name, if it is one. It may be deleted before the text is billed.
+	Application string
 }
 
 // Origin names a text among its sender's, in every stage: by the IDs of the first and the last of its parts to be taken in.
@@ -156,6 +158,7 @@ func (t *Text) Code(c *wire.Codec) {
 		wire.Int(c, &t.Generation)
 		c.String(&t.Asked)
 		wire.Int(c, &t.Taken)
+		c.String(&t.Application)
 	}
 }
 
