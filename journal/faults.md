@@ -653,7 +653,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1225 | [An emergency caller who only listened lost the centre at a handover](bug-1225-a-listener-lost-its-detour-at-a-handover.md) | Fixed | `TestACallerWhoOnlyListensIsFollowedOnItsDetour` |
 | 1226 | [A bar that had been lifted dismissed a UE](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestABarThatIsLiftedAtOnceDismissesNobody` |
 | 1227, 1228 | [An idle UE was never told of an end that came during a cut of N2](bug-1227-untold-ues.md) | Fixed | `TestAnIdleUELearnsOfItsEndAfterACutOfN2` |
-| 1229 | [A keyed text with no age was saved again after a restore](bug-1229-a-repeat-under-a-new-token.md) | Not changed: a new token makes a new request | `TestATextThatWasFirstSentBeforeARestoreIsNotSavedAgain` |
+| 1229 | [A keyed text with no age was saved again after a restore](bug-1229-a-repeat-under-a-new-token.md) | **Open** | `TestAKeyWithNoAgeIsNotTakenForNewJustAfterARestore` |
 | 1230 | [A failing idle move held texts back](bug-1230-a-failing-move-held-texts.md) | Fixed | `TestATextPagesAUEWhoseIdleMoveKeepsFailing` |
 | 1231 | [After the SMPP server's restart, a repeated window spliced every later text](bug-1231-restarted-smpp-server-splices.md) | Fixed | `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat` |
 | 1232 | [A repeated window spliced texts](bug-1232-repeated-window-from-a-template.md) | Fixed | `TestAWindowOfTextsFromOneTemplateIsRepeated` |
@@ -711,6 +711,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1345 | [A UE that was rescued before and after the upgrade had its texts held](bug-1345-a-rescue-across-an-upgrade-holds-texts.md) | Fixed | `TestARunFollowsNoPartThatHasNoRun` |
 | 1346 | [A rescued UE that registered afresh overtook its text](bug-1346-a-rescued-ue-registers-and-overtakes.md) | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | 1347 | [An anchor dated a whole outage's uplink at its gateway's death](bug-1347-an-anchor-misdated-an-outage.md) | Fixed | `TestUplinkKeepsItsDatesThoughItsAnchorReportsAKilledGatewaysCountFirst` |
+| 1348 | [A record of rating group 6 named no payer](bug-1348-a-record-names-no-payer.md) | Fixed | `TestARecordNamesAnApplicationThatWasDeletedWhileItsTextWaited` |
 | 1361 | [Two operators' withdrawals had one hash](bug-1247-a-withdrawn-network-came-back.md) | Fixed | `TestOneOperatorsWithdrawalIsNotTakenForAnothers` |
 | 1362 | [An outage that ended just after an election was never closed](bug-1362-an-outage-that-ends-at-an-election.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
 | 1363 | [`billing load` took a revoked certificate under `prefer`](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
