@@ -16,7 +16,7 @@ The places lapsed, so the book had no call to end, and the level spared establis
 | Such a queue raises the level, whatever the count of packets | 14 of 15 |
 | Tried in place of the last: a phone skips a redial after a level that shed established calls | 14 of 15 |
 
-**What is left.** In one seed of 40, one of the three loses three uplink frames in its first 100 ms, which is over 1% of those that are judged. The last readings of the 117 calls that have dropped together then hold a replica 370 ms behind.
+**What is left.** With the last build a call is unclear in 4 seeds of 60. In a seed of an earlier build that was traced, one of the three loses three uplink frames in its first 100 ms, which is over 1% of those that are judged. The last readings of the 117 calls that have dropped together then hold a replica 370 ms behind.
 Letting an emergency's packet wait 400 ms changed nothing. Where the three are lost was not found.
 
 **Cost.** Beacons that come seldom make a core seem silent, so its calls leave for a refuge if they have one. It is dropping all their packets by then.

@@ -435,7 +435,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 669 | [A UE that went back in the middle of its rescue lost its session](bug-665-second-sweep-of-whole-edges.md) | Fixed | `TestAUEThatGoesBackInTheMiddleOfItsRescueKeepsItsSession` |
 | 670 | [UEs were sent away because their edge was behind](bug-670-holder-that-is-behind.md) | Fixed | `TestAUEIsNotSentAwayBecauseItsEdgeIsSecondsBehind` |
 | 671 | [A full edge pages late, so `bad-day` strands standard UEs (open)](bug-790-bars-behind-a-backlog.md) | **Open**; the collapse is 792 | `TestKnownStandardUEsGetThroughABadDay` |
-| 710 | [A plane that its beacons overloaded carried no emergency call](bug-710-beacons-starve-emergency-calls.md) | **Open** in 1 run of 40 | `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload`, `TestAnEmergencyCallLosesNoFramesAsAPlanesOtherCallsDrop` |
+| 710 | [A plane that its beacons overloaded carried no emergency call](bug-710-beacons-starve-emergency-calls.md) | **Open** in 4 runs of 60 | `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload`, `TestAnEmergencyCallLosesNoFramesAsAPlanesOtherCallsDrop` |
 | 711 | [A bar during a standard UE's emergency call never deregistered it](bug-711-bar-during-a-standard-emergency.md) | Fixed | `TestABarredUEIsDeregisteredThoughItSaysNothingAfterItsEmergencyCall` |
 | 720 | [The lab sent its bills to a gateway's host](bug-720-bills-sent-to-a-gateways-host.md) | Fixed | `TestHostsWithPhonesPassBillsWhileTheirGatewaysAreElsewhere` |
 | 721 | [A busy host and a stalling one took both legs of a call](peak-with-recorders.md) | Partly fixed | `TestCallsOutliveAHostThatKeepsStallingBesideABusyOne` |
