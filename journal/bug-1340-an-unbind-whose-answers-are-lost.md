@@ -9,7 +9,7 @@
 **Fix.** An unbind that came before the last answer counts for nothing. After a later one the server marks nothing, and the home goes by content.
 
 **What is left (open).** A second case has texts with one middle segment, and two breaks in a row, each repeated from two texts back. The repeated middle passes for a later text's, so the ending behind it is trusted: `TestTextsWithOneMiddleAreJoinedAcrossTwoBreaks`.
-Doubting whatever follows a likely repeat in order was tried. A client in order, with texts alike, then lost one in 14 runs of 200, where it loses none.
+Doubting whatever follows a likely repeat in order was tried. A client in order, with texts alike, then lost one in 14 runs of 200, where it loses none. The finder's own random client in order lost a text in 3 sequences of 300, which were not traced.
 
 **Runs.** Its first case was right three times on real processes, and so was its control.
 
