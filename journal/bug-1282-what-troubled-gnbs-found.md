@@ -20,3 +20,5 @@ Nine more were the world's own mistakes:
 | 1 | The 20 ms before an association's end were demanded on the bill. |
 
 **What it does not judge.** It counts downlink as it leaves the edge, so a bill for what a cut lost would pass. The edge's own stories judge that.
+
+After these fixes, seeds 3,201 to 4,000 passed, and with bug 996's, seeds 1 to 500. A seed takes 0.34 s of one processor.

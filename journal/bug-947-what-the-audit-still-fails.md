@@ -11,4 +11,17 @@ All are open, and only the audit's schedules show them.
 | 999 | `edge_cores` | `texts/in_order` broke twice at seed 12. | It fits a rescued UE, whose texts pass those that its cut-off core holds. |
 | 999 | `edge_cores` | Three or four prepaid UEs lost their PDU session with 5GSM #26 at seed 11, and had credit again 15 s after a cut. | It fits the hold for a silent former core. The judge does not excuse that. |
 
-`edge_cores` also shows bug 996.
+## After the fixes of 996 and 997
+
+A UE now keeps its session while its credit is held. Four new seeds were run with 550 phones, on three processors that were often full. Four runs of eight passed.
+
+| seed | `edges` | `edge_cores` |
+|---|---|---|
+| 31 | Passed | Passed |
+| 32 | Passed | Time was not judged. Two UEs each lost a packet at one fault and their next, 15 s later, in the cut. The judge takes that for one outage. |
+| 33 | A UE could not use its last 4,075 bytes; not traced. Calls were silent for 435 ms at the restart in place, on full processors. | Passed |
+| 34 | An idle UE lost its session. Its move had been announced to the edge that then lost its memory, and it had gone to another. | Three texts came after a later one; not traced. |
+
+At seed 21, a UE that had to register afresh beside the cut could not use its last 4,268 bytes. That fits the 10 minutes' hold for what its old core had carried, which is what is left of 999. After a rescue, a model that tested from outside saw 88 kB held so. An old edge that lives knows the true figure, and no message carries that to the home.
+
+An edge with no UE takes 29 to 144 ms from its launch until it listens. Nothing has been tried for 947.

@@ -1,11 +1,15 @@
 package edge_test
 
 import (
+	"encoding/binary"
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
@@ -85,4 +89,43 @@ func TestAUEWithLittleCreditIsRescued(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { script(newRig(t, federation.Access{}, nil)) })
 	}
+}
+
+const largeBytes = 1200
+
+// sendLarge sends some large packets, at one a millisecond, or until the UE has lost its session.
+func (r *rig) sendLarge(from, heardAt *phone, to netip.Addr, packets int) {
+	for i := 0; i < packets && from.Address.IsValid(); i++ {
+		b, be := r.packet(heardAt, from.Address, to, i, false), binary.BigEndian
+		sum := uint32(^be.Uint16(b[10:])) + uint32(largeBytes-len(b))
+		b = append(b, make([]byte, largeBytes-len(b))...)
+		be.PutUint16(b[2:], largeBytes)
+		be.PutUint16(b[10:], ^uint16(sum+sum>>16))
+		be.PutUint16(b[24:], largeBytes-20)
+		from.Send(b)
+		r.wait(ms)
+	}
+}
+
+func TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: session.AmpleCreditBytes + 1<<20})[0], r.a1)
+	other := r.served(r.a1)
+	r.announce(r.a, r.b, 0, time.Minute, 10*second)
+	other.Send(r.packet(p, other.Address, p.Address, 0, false))
+	p.Send(r.packet(other, p.Address, other.Address, 0, false))
+	r.wait(5 * second)
+	r.cutOffWithCore()
+	r.sendLarge(p, other, other.Address, 4000)
+	p.Camp(r.b1.GNB)
+	r.sendUp(p, false)
+	r.wait(4 * second)
+	r.sendLarge(p, p, farEnd, 60000)
+	r.Drop = nil
+	r.wait(20 * second)
+	var wrong error
+	if balance := r.atHome(p).BalanceBytes; balance < 0 {
+		wrong = fmt.Errorf("its balance is %d", balance)
+	}
+	known.Bug(t, 1335, wrong)
 }
