@@ -703,6 +703,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1331 | [An overflow at an edge had a cut of N3 billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
 | 1332, 1333 | [A run passed another that waited](bug-1332-a-second-registration-passes-the-first.md) | Fixed | `TestAUEsTextPassesNoneThatWaitsUnderItsLastRegistration` |
 | 1334 | [A caller who had fallen silent got no detour](bug-1334-a-silent-caller-had-no-detour.md) | **Open** | `TestACallerWhoHasMovedInSilenceIsGivenADetour` |
+| 1335 | [A UE with over 64 MiB can overdraw across its rescue](bug-1335-ample-credit-is-spent-twice.md) | **Open** | `TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue` |
 | 1340 | [An unbind whose answers were lost spliced every later text](bug-1340-an-unbind-whose-answers-are-lost.md) | **Open** in part | `TestTextsWithOneMiddleAreJoinedAcrossTwoBreaks` |
 | 1341 | [Grace took a later top-up if the next core reported it](bug-1341-grace-after-a-resume.md) | Fixed | `TestGraceAtACutOffCoreTakesNoTopUpThoughTheNextCoreReportsIt` |
 | 1342 | [Grace became a debt at a change of plan](bug-1342-grace-at-a-change-of-plan.md) | Fixed | `TestGraceBecomesNoDebtAtAChangeOfPlan` |
