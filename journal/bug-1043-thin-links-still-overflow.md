@@ -36,6 +36,9 @@ It had begun to fail under its own seed. A trace found bugs [1320](bug-1320-seco
 | With 1320 and 1321 | 90; 224. 100; 239. 100; 243. 100; 254. 100; 267. In shorter runs, 100; 283 and 80; 180. |
 | With the first fix of [1323](bug-1323-a-trial-goes-by-wrong-findings.md), and no late turn | 100; 273. 100; 217 |
 | The same, on a machine that stalled: 16 to 60 late turns | 100; 196. 28; 51. 99; 204. 100; 132 |
+| With all the fixes, and 0 to 13 late turns | 0; 0. 100; 269. 100; 261. 100; 265. 76; 156 |
+
+So it still fails two seeds of five. The run with no clear call was not traced, as its records were not kept. Its seed was played again for a trace, and gave 100; 260. The scenario has not been played at full size with these fixes.
 
 ## The sudden storm
 

@@ -73,3 +73,4 @@ That changes every seed's draws, as a change to a message does. Deal 0 is the us
 | `TestLoadedSeeds` | All pass. |
 | `TestAStormOntoThinLinksHurtsNoSettledCall` | All pass, since bugs 1320 and 1321 were fixed. |
 | `TestTroubleMakesNoWork` | One failed, by [bug 1322](bug-1322-a-thin-card-makes-probes.md). |
+| The mesh's tests | Only deals 1 and 2 were played. Both fail, by bugs [1043](bug-1043-thin-links-still-overflow.md) and [1324](bug-1324-tests-that-miss-by-a-little.md). |

@@ -134,12 +134,7 @@ func TestAFeederCutAmongHostsThatStallLosesNoFrame(t *testing.T) {
 		t.Run(fmt.Sprint(longest), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(*seeds / 2) {
-				n, c := callingPlane(t, seed, 4, 30, 2)
-				n.card = 200 * time.Microsecond
-				n.stallHosts(longest, every)
-				n.run(3 * time.Second)
-				n.cut(n.planes[:1], n.grounds, true)
-				if o := c.during(time.Second); o.lost > 0 {
+				if o := cutAmongStalls(t, seed, longest, every); o.lost > 0 {
 					t.Errorf("seed %d: %v", seed, o)
 				}
 			}
@@ -216,4 +211,14 @@ func TestJitterThatComesWithLossDoesNotKeepTheGateShut(t *testing.T) {
 			}
 		})
 	}
+}
+
+// cutAmongStalls cuts a plane's feeder while hosts stall as in stallHosts, and plays the next second.
+func cutAmongStalls(t *testing.T, seed uint64, longest, every time.Duration) outcome {
+	n, c := callingPlane(t, seed, 4, 30, 2)
+	n.card = 200 * time.Microsecond
+	n.stallHosts(longest, every)
+	n.run(3 * time.Second)
+	n.cut(n.planes[:1], n.grounds, true)
+	return c.during(time.Second)
 }

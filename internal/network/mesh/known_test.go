@@ -32,3 +32,13 @@ func TestCallsThatBeginTogetherLoseLittleBehindAShortQueue(t *testing.T) {
 		return nil
 	}))
 }
+
+func TestAFeederCutAmongLongStallsNeverLosesAFrame(t *testing.T) {
+	t.Parallel()
+	known.Bug(t, 1324, firstFailure(func(seed uint64) error {
+		if o := cutAmongStalls(t, seed, 100*ms, 500*ms); o.lost > 0 {
+			return fmt.Errorf("%v", o)
+		}
+		return nil
+	}))
+}
