@@ -699,6 +699,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1321 | [Thinning left a queue at the brink, and ended too soon](bug-1321-thinning-left-a-queue-at-the-brink.md) | Fixed | `TestThinnedCallsLeaveALongQueueRoomToDrain` |
 | 1322 | [A queue at every node of a core makes the mesh send more (open)](bug-1322-a-thin-card-makes-probes.md) | **Open** | `TestAThinCardAtEveryNodeOfACoreMakesNoWork` |
 | 1323 | [A link's trial went by wrong findings](bug-1323-a-trial-goes-by-wrong-findings.md) | Fixed | `TestASiblingsProofLetsOlderCallsBeThinned` |
+| 1324 | [Five more tests miss their bounds under other deals (open)](bug-1324-tests-that-miss-by-a-little.md) | **Open** | `TestAFeederCutAmongLongStallsNeverLosesAFrame` |
 | 1330 | [A logged skew outlived the clocks that it was measured on](bug-1330-a-skew-outlived-its-clocks.md) | Fixed | `TestALeaderWithNoAnswerKeepsASkewOnlyIfItsClocksHaveRunOn` |
 | 1331 | [An overflow at an edge had a cut of N3 billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
 | 1332, 1333 | [A run passed another that waited](bug-1332-a-second-registration-passes-the-first.md) | Fixed | `TestAUEsTextPassesNoneThatWaitsUnderItsLastRegistration` |
