@@ -56,8 +56,9 @@ Letting the note only make a call new, so that the target's first refusal ends i
 | Before | No | 145; 0 | 0.7; 0.3 s | 23; 18 ms |
 | The simulation's changes | Yes | 145 | 1.3 s | 41 ms |
 | And those three | Yes | 0; 56 | 1.1; 1.8 s | 81; 1,035 ms |
+| The last build, in the marked test on 7 processors, with one seed | Yes | 31; 227; 352; 400 | 1.0 to 1.3 s | 13 to 23 ms |
 
-In every run all ten emergency calls were clear, no session was lost, and the bills were exact.
+In every run all ten emergency calls were clear, no session was lost, and the bills were exact. **But the settled calls are not kept.** The last four runs were calm, and were not traced.
 The simulation then passed five new seeds of five in three of its cases. With handovers and a death, one seed lost one call of 15: two replicas have just enough time for those handovers beside 18 calls.
 Optional beacons were then rationed by a node's capacity, and not its calls. That build passed five further seeds in all four cases.
 

@@ -68,6 +68,7 @@ Each measure of its budget was printed. Before the changes it had admitted 1,300
 | All | 200 | 0 | 2.4 s | 1,191 | 58 ms |
 | The same, ended 3 s after the window | **0** | 10 | 1.0 s | 124 | 28 ms |
 | Nearly the same, with four busy loops, while other work starved the whole lab | 200 | 0 | 5.8 s | 1,664 | 496 ms |
+| The last build, in the marked test on 7 processors: three runs of one seed | 72; 51; 140 | 10 | 1.2 to 1.5 s | 0 | 8 to 26 ms |
 
 No run lost a session, or broke `single_owner`. The first found [bug 1301](bug-1301-kept-packets-passed-a-bar.md), and 20 packets on a voice flow whose removal had overtaken them: a refused call's downlink now takes the default flow.
 The last billed 149 UEs for a few frames of downlink that did not reach them. The lab's gNBs were reading 672 ms late, and it was not traced.
