@@ -1,6 +1,6 @@
 # A third review of level 5
 
-A model that wrote none of it read the changes from 37a50e14, where [the second review](second-review-of-level-5.md) ends, to a96c09a6.
+A model that wrote none of it read the changes from 37a50e14, where [the second review](second-review-of-level-5.md) ends, to a96c09a6. The last section goes on to fe0cfe2c.
 Its runs were Go tests in one process. None used real processes, and Spin was not run. The rest is by reading. [faults.md](faults.md) has each bug's present state.
 
 ## Counter-examples
@@ -59,3 +59,14 @@ Only that of 375 shows that no fix is possible.
 | 909 | Holds against overtaking at every attach. But a phone need not guess what its user will dial. | Let its user say so, and overtake only then, as for a UE. Or the bar that it names. |
 | 948 | Holds, if the dead plane may have woken its grant. The promises of 0.6.0 allow this very wait, so the audit's judge demands more than they do. | Answer the waiting attach as the lease ends, and not at the phone's next try. That may still miss the test's limit. |
 | 1295 | Holds for a phone of 0.6.0 with no credit, which sends nothing. Not for the bill. | Leave such a phone's emergency uplink out of its bill. For newer phones, have the home vouch for the key. |
+
+## From there to fe0cfe2c
+
+By then 1229 and 1335 were listed, with tests. So was the handover of 1336, under 1334, but not its minute of silence.
+
+| change | verdict |
+|---|---|
+| 3e0cda53: two cases of `TestTroubleMakesNoWork` allow 1.2 times the datagrams, not 1.1. | **Rejected.** The old limit was right, since what passes it is bug 1322, and an expected failure is not as strict. With 1.1 restored, the two cases pass at 1.04 and 1.05. |
+| Bug 710's test plays seed 19, not 7. | Right. It is expected to fail, and needs a seed that does. |
+| Three of the mesh's tests share their steps with others. | They demand the same. |
+| Bugs 1322 and 1335 stay open. | Nothing was tried for either, and 1335 is a wrong answer. |
