@@ -111,11 +111,7 @@ func TestTroubleMakesNoWork(t *testing.T) {
 				most := s.stormWith(func(s scene) { trouble(s, nodes(s)) })
 				datagrams, records := float64(most.datagrams)/float64(calm.datagrams), float64(most.records)/float64(calm.records)
 				t.Logf("%s %s: %.2f times %d datagrams, and %.2f times %d records", place, name, datagrams, calm.datagrams, records, calm.records)
-				mostDatagrams := 1.1
-				if name == "has a thin card" && (place == "the source" || place == "the target") {
-					mostDatagrams = 1.2 // bug 1322, whose test below demands 1.1
-				}
-				s.require(datagrams <= mostDatagrams && records <= 1.1, "a second has %.2f times the datagrams and %.2f times the records of a calm storm", datagrams, records)
+				s.require(datagrams <= 1.1 && records <= 1.1, "a second has %.2f times the datagrams and %.2f times the records of a calm storm", datagrams, records)
 			})
 		}
 	}
