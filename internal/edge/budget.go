@@ -21,7 +21,7 @@ const (
 	measureOver = 100 * time.Millisecond
 	// A host that stalls drops packets too, so a shortage counts only after shortFor measures.
 	shortFor = 8
-	// The calls that came with it are ended sooner if most packets are dropped, and the others' too have been in swampedFor measures.
+	// Calls from before it are ended too only if their own packets have been dropped in swampedFor measures.
 	swampedFor = 3
 	// packetsPercent is how much of the loop's time the packets of a full budget take. Sending them and signalling need the rest.
 	packetsPercent = 60
@@ -124,17 +124,12 @@ func (e *Edge) fallShort(measure load) {
 	b := &e.budget
 	b.short++
 	b.shortage = b.shortage.plus(measure)
-	urgent := b.shortage.swamped >= swampedFor && measure.shed > measure.carried
-	if b.short < shortFor && !urgent {
+	if b.short < shortFor {
 		return
 	}
 	calls, seniors := len(e.callers), e.seniorCalls()
 	least := max(seniors, calls/2)
 	switch {
-	case urgent && seniors < calls*9/10:
-		least = max(seniors, calls/4)
-	case b.short < shortFor:
-		return
 	case b.shortage.swamped < swampedFor: // the senior calls are in time
 	case b.calls == 0:
 		least = calls / 2

@@ -101,6 +101,22 @@ var budgetStories = []story{
 		r.Await(5*second, "the UE is told of its bar", func() bool { return !p.Registered() })
 		r.require(len(p.down.heard) == heard, "it has had %d packets, and not %d", len(p.down.heard), heard)
 	}},
+	{"half a second far behind ends none of the calls that have just come", func(r *rig) { // bug 1315
+		r.a.callTakes = 1
+		r.wait(3 * second)
+		_, hangUp := r.callers(2)
+		r.a.callTakes = 40
+		for range 5 { // one frame in five gets through
+			r.a.behindBy = 3 * patience
+			r.wait(80 * ms)
+			r.a.behindBy = 0
+			r.wait(20 * ms)
+		}
+		r.a.callTakes = 1
+		r.wait(second)
+		hangUp()
+		r.require(r.a.count(edge.CallsRefused) == 0, "%d calls were refused", r.a.count(edge.CallsRefused))
+	}},
 	{"a stall of half a second ends no call", func(r *rig) {
 		_, hangUp := r.callers(4)
 		r.a.callTakes = 25

@@ -26,6 +26,7 @@ const (
 // nameStore writes that file on goroutines of its own, so that no disk holds the loop up.
 type nameStore struct {
 	lists   chan []byte // the loop sends only while it is empty
+	buffers [2][]byte   // used in turn. An empty channel means that the list before the last has been written.
 	writeAt mono.Time
 	done    chan struct{}
 }
@@ -94,7 +95,8 @@ func (l *loop) keepNames(now mono.Time) {
 	case now < s.writeAt || len(s.lists) > 0:
 		l.dueAt = min(l.dueAt, now.Add(namesEvery))
 	default:
-		s.lists <- l.edge.AppendNames(nil)
+		s.buffers = [2][]byte{s.buffers[1], l.edge.AppendNames(s.buffers[0][:0])}
+		s.lists <- s.buffers[1]
 		s.writeAt = now.Add(namesEvery)
 	}
 }
