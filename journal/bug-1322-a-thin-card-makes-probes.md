@@ -8,4 +8,4 @@
 
 **Not fixed, and nothing was tried.** Any wait before those probes would also delay the detour round a real cut.
 
-**Test.** `TestAThinCardAtEveryNodeOfACoreMakesNoWork` is expected to fail. It searches seeds, and showed the bug under 6 deals of 6. `TestTroubleMakesNoWork` allows these two cases 1.2 until it is fixed.
+**Test.** `TestAThinCardAtEveryNodeOfACoreMakesNoWork` is expected to fail. It searches seeds, and showed the bug under 6 deals of 6.

@@ -56,7 +56,7 @@ Each measure of its budget was printed. Before the changes it had admitted 1,300
 | cause | change |
 |---|---|
 | Stale packets were dropped alike. | Those of the calls from before the shortage may wait twice as long, so the queue settles below that. |
-| The budget waited for eight measures. | The calls that came with the shortage are ended after three in which the older ones lost packets. |
+| The budget waited for eight measures. | The calls that came with the shortage were ended after three in which the older ones lost packets. That caused [bug 1315](bug-1315-an-edge-ends-a-storms-calls.md), and was taken out after the runs below. |
 | A gateway had to be told for 300 ms, and a refused call whose packets were dropped unread was never reported to it. | An edge's note is final. It goes at the refusal, and one stale packet in 400 ms is read so that it goes again. |
 | Refused calls' uplink counted as a shortage, so the budget was halved again and again. | It does not count. The older calls are ended only if they are late themselves. |
 

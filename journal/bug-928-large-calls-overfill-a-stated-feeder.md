@@ -13,3 +13,5 @@ Taking small calls at their face value raised a simulated budget from 41 to 48, 
 **Cost.** 56 bytes more for each call, outside the part that a frame reads.
 
 **Tests.** `TestLargeCallsThatComeTogetherKeepToAStatedRate`, `TestSettledCallsBeyondAStatedRateTakeNoNewCallsPlace`.
+
+**Open again.** On four processors beside other load, the outside case kept 15, 18 and 20 calls, where 19 pass. On two it kept 22 to 32, and 20 to 32 at 525b064a. Not traced. Places are taken back only for 1.25 s, which is the first suspect.

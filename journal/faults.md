@@ -308,7 +308,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 372 | [`replace` failed on a mount point, and left a linked volume](bug-372-replace-on-a-volume.md) | Fixed | `TestADiskThatIsAVolumeIsSetAsideWithinIt` |
 | 373 | [One call was counted as several](bug-373-one-call-counted-as-several.md) | Fixed | `TestACallCountsOnceThoughItsPhoneIsInvitedForItsData` |
 | 374 | [Calls were invited back to a slow gateway node](bug-374-invited-to-a-slow-gateway.md) | Fixed | `TestCallsAreNotInvitedBackToAGatewayNodeWhileItIsSlow` |
-| 375 | [A moved gateway node's old process displaced the new one](bug-375-moved-gateway-returns.md) | Fixed | `TestAReplicaWhoseFileHasAMovedGatewaysOldPlaceForwardsNothing` |
+| 375 | [A moved gateway node's old process displaced the new one](bug-375-moved-gateway-returns.md) | Partly fixed | `TestAReplicaWhoseFileHasAMovedGatewaysOldPlaceForwardsNothing` |
 | 376 | [`up` and `replace` failed on a node with a volume of its own](bug-376-node-on-a-volume-of-its-own.md) | Fixed | `TestReplaceStartsANodeAgainWhoseDiskItCannotSetAside` |
 | 377 | [A stranger drained a phone by attaching again](bug-377-stranger-attaches-again.md) | **Open** | `TestStrangersCannotDrainAPhoneHoweverManyTheyAre` |
 | 378 | [A prepaid phone dropped packets on a radio that only reorders](bug-378-prepaid-phone-drops-late-packets.md) | Fixed | `TestAPrepaidPhoneLosesNothingOnARadioThatOnlyReorders` |
@@ -466,7 +466,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 820 | [A reshape starved the calls on a machine that many nodes share](bug-820-reshape-starves-its-machine.md) | **Open** | `TestARevisionIsParsedOnceHoweverItComes`, `TestNewNodesStartInTurnBesideRunningOnes` |
 | 821 | [Under load, a retired ground core could not be removed](bug-821-retired-core-never-empty.md) | Fixed | `TestAShardThatOnlyAnswersReckoningsIsEmpty` |
 | 822 | [Retiring a core dropped the calls that were moving to it](bug-822-retiring-a-core-drops-arrivals.md) | **Open** for standard UEs | `TestADrainingCoreTakesACallThatHasNoOtherCover` |
-| 823 | [A gateway that dies behind a lossy link leaves too much unbilled](bug-823-uplink-unbilled-after-anchors-move.md) | **Open** | None |
+| 823 | [A gateway that dies behind a lossy link leaves too much unbilled](bug-823-uplink-unbilled-after-anchors-move.md) | **Open** | `TestAGatewayThatIsKilledBehindALossyLinkLeavesLittleUnbilled` |
 | 835 | [Under load, removing a ground core may never end](bug-835-removal-never-ends-under-load.md) | Fixed | `TestARemovalWaitsForNoEntryToTheFirstShard` |
 | 850 | [`baton status` gave no reason for a stopped shard](bug-850-a-stopped-shard-gives-no-reason.md) | Fixed | `TestAFederationWithNoSitesIsRepairedByMachine` |
 | 851 | [A partner's export dropped everybody else's records](bug-851-partner-consumer-drops-records.md) | Fixed | `TestAPartnersDatabasePassesOverEverybodyElsesRecords` |
@@ -503,7 +503,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 888 | [Histories lacked refusals, slowings and outages](bug-888-histories-lack-refusals-and-outages.md) | Fixed | `TestAHistoryHasTheRefusalOfAPDUSession`, `TestAHistoryHasTheAttemptsOfASIMWithOtherKeys`, `TestASlowingByAChangeOfPlanIsInTheHistory`, `TestAnOutageIsShownForAsLongAsTheSubscriberStayed` |
 | 889 | [The console misled a support desk in six ways](bug-889-console-misleads-a-support-desk.md) | Fixed | `TestADeletedSubscribersHistoryIsFoundByIMSI`, `TestASubscriberOnADeadPlaneIsNotShownAsServed`, `TestCreditIsWrittenExactly`, `TestTheHistoryFollowsAChangeAndSaysItsAge`, `TestAWholeNumberIsFoundThoughItBeginsManyOthers`, `TestEachDropIsToldOnceWithItsCause` |
 | 890 | [`partner_failing` kept its first reason](bug-890-partner-warning-keeps-its-first-reason.md) | Fixed | `TestTheWarningHasAPartnersLatestFailure` |
-| 891 | [An Xn path switch gave a UE another subscriber's session](bug-891-a-path-switch-took-a-strangers-session.md) | Fixed | `TestNoIDGivesAUEAnothersSession` |
+| 891 | [An Xn path switch gave a UE another subscriber's session](bug-891-a-path-switch-took-a-strangers-session.md) | Partly fixed | `TestNoIDGivesAUEAnothersSession` |
 | 892 | [Downlink that a cut of N3 lost was billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | **Open** | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
 | 893 | [Credit that was written off for a dead gNB could not be used](bug-893-written-off-credit.md) | Fixed | `TestCreditThatRanOutInPacketsForADeadGNBComesBack` |
 | 894 | [Downlink that an edge discarded was held against the UE](bug-894-discarded-downlink-was-held-against-the-ue.md) | Fixed | `TestDownlinkThatAnEdgeDiscardsIsNotHeldAgainstItsUE` |
@@ -520,7 +520,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 905 | [A handover straight back lost downlink](bug-905-a-handover-straight-back-lost-downlink.md) | Fixed | `TestAnEdgeAndItsCoreComeToAgree` |
 | 906 | [A shared gNB was refused](bug-906-a-shared-gnb-was-refused.md) | Fixed | `TestPeersThatDifferFromTheUsual` |
 | 907 | [The network's own DNN was refused in full](bug-907-a-full-dnn-was-refused.md) | Fixed | `TestPeersThatDifferFromTheUsual` |
-| 908 | [An emergency record named a cell that the caller had left](bug-908-an-emergency-record-named-a-former-cell.md) | Fixed | `TestAnEmergencyRecordNamesTheCellThatTheGNBLastReported` |
+| 908 | [An emergency record named a cell that the caller had left](bug-908-an-emergency-record-named-a-former-cell.md) | Partly fixed | `TestAnEmergencyRecordNamesTheCellThatTheGNBLastReported` |
 | 909 | [An emergency caller waited out a dead satellite's lease](bug-909-an-emergency-caller-waited-out-a-lease.md) | **Open** | `TestAnEmergencyCallerWaitsForNoSilentCore` |
 | 910 | [An attached phone could not call the centre while its anchor was away](bug-910-an-emergency-call-needed-its-anchor.md) | Fixed | `TestAnEmergencyCallGoesRoundAnAnchorThatHasGone` |
 | 911 | [Stand-ins were lent twice, or sought at a dead home](bug-911-stand-ins-lent-twice-or-by-the-dead.md) | Fixed | `TestCallersWhoDialAtOnceTakeNobodysStandIn` |
@@ -541,7 +541,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 925 | [A drifting delay and a little loss ended half the calls](bug-925-drift-and-loss-end-calls.md) | Fixed | `TestADelayThatDriftsEndsNoCall` |
 | 926 | [A refusal long ago dropped a later call](bug-926-an-old-refusal.md) | Fixed | `TestARefusalLapses` |
 | 927 | [Subscribers with no voice took the places of calls](bug-927-data-takes-the-places-of-calls.md) | Fixed | `TestOnlyWhatThePlanCarriesAsVoiceNeedsAPlace` |
-| 928 | [G.711 calls took 128% of a stated feeder](bug-928-large-calls-overfill-a-stated-feeder.md) | Fixed | `TestLargeCallsThatComeTogetherKeepToAStatedRate` |
+| 928 | [G.711 calls took 128% of a stated feeder](bug-928-large-calls-overfill-a-stated-feeder.md) | Partly fixed | `TestLargeCallsThatComeTogetherKeepToAStatedRate` |
 | 929 | [Phones that had spoken at another core passed the budget](bug-929-calls-from-another-core-pass-the-budget.md) | Fixed | `TestOnlyACallThatPausedAtThisShardIsSureOfItsPlace` |
 | 930 | [`--slow-prepaid` stopped the calls of a plan with only voice](bug-930-a-slowed-voice-plan-stops-calls.md) | Fixed | `TestAnOverdrawnSubscriberWithOnlyVoiceKeepsItsCalls` |
 | 931 | [An expired text locked SMPP clients out](bug-931-expired-text-locks-smpp-out.md) | Fixed | `TestAnInboxIsTakenThroughALetterThatHasLeftIt` |
@@ -632,7 +632,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1134 | [After a move, the taker had no address left](bug-1134-taker-has-no-address-left.md) | **Open** | `TestACessionOfHalfHasSomeOfTheFreeAddressesBetweenUsedOnes` |
 | 1135 | [The audit log listed a bar that an import did not set](bug-1135-audit-lists-a-bar-not-set.md) | Fixed | `TestTheAuditLogListsOnlyABarThatWasSet` |
 | 1145 | [Slow bytes took a top-up while credit was held](bug-1145-slow-bytes-take-a-top-up.md) | Fixed | `TestSlowBytesTakeNoTopUpWhileCreditIsHeld` |
-| 1146 | [A dishonest plane could take over an emergency call's detour](bug-1146-a-plane-takes-over-a-detour.md) | Fixed | `TestNoPlaneTakesOverADetour` |
+| 1146 | [A dishonest plane could take over an emergency call's detour](bug-1146-a-plane-takes-over-a-detour.md) | Partly fixed | `TestNoPlaneTakesOverADetour` |
 | 1147 | [A rehoming forgot a delivery's lease](bug-1147-rehoming-forgets-a-lease.md) | Fixed | `TestAMailboxsNextHomeLetsNoLetterExpireWhileAnEdgeMaySendIt` |
 | 1160 | [A dead edge's machine drops calls](open-faults.md) | **Open** | `TestACallOutlivesItsEdgesMachine` |
 | 1161 | [A UE pays for downlink that the radio loses](bug-1161-loss-behind-a-living-gnb.md) | **Open** | `TestAUEPaysForNoDownlinkThatItsRadioLoses` |
@@ -640,8 +640,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1201 | [Bundles of one size that expired together made one line](bug-1201-equal-expiries.md) | Fixed | `TestBundlesThatOneEntryExpiresAreEachInTheHistory` |
 | 1202 | [A removed allowance outlived its successor](bug-1202-a-removed-allowance-outlived-its-successor.md) | Fixed | `TestAnAllowanceThatFollowsARemovalAtOnceReachesEverySubscriber` |
 | 1203 | [Bytes that passed the balance at a cut-off core took later credit](bug-1203-grace-bytes-took-later-credit.md) | Fixed | `TestBytesThatPassTheBalanceAtACutOffCoreTakeNoLaterCredit` |
-| 1204 | [Restarts at a cut-off core lost the drops that it had acknowledged](bug-1204-a-restart-in-a-cut-loses-drops.md) | Fixed | `TestADropAtACutOffCoreOutlivesItsNodesRestarts` |
-| 1205 | [A cut-off core's bytes missed their bundle](bug-1205-late-dates-took-other-credit.md) | Fixed | `TestWhatACutOffCoreCarriedIsPaidByABundleThatHasExpiredSince` |
+| 1204 | [Restarts at a cut-off core lost the drops that it had acknowledged](bug-1204-a-restart-in-a-cut-loses-drops.md) | Partly fixed | `TestADropAtACutOffCoreOutlivesItsNodesRestarts` |
+| 1205 | [A cut-off core's bytes missed their bundle](bug-1205-late-dates-took-other-credit.md) | Partly fixed | `TestWhatACutOffCoreCarriedIsPaidByABundleThatHasExpiredSince` |
 | 1206 | [Bytes before a loss of cover missed their bundle](bug-1205-late-dates-took-other-credit.md) | Fixed | `TestWhatCameBeforeALossOfCoverIsPaidByABundleThatHasExpiredSince` |
 | 1207 | [After a restore, a phone's new texts were held for two hours](bug-1207-texts-held-after-a-restore.md) | Fixed | `TestAfterARestoreNoTextWaitsForOneThatWasLost` |
 | 1208 | [A restore gave waiting texts the wrong realm, and their reports were lost](bug-1208-restore-misfiles-a-senders-realm.md) | Fixed | `TestAHomeOfTwoRealmsFindsASubscriberOnlyInItsOwn` |
@@ -649,9 +649,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1221 | [A restart billed downlink that the edge knew to be lost](bug-1221-a-restart-billed-a-known-cut.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
 | 1222 | [A client that repeated its window spliced two texts](bug-1222-repeated-window.md) | Fixed | `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat` |
 | 1223 | [While any home was down, one `submit_sm` stopped an SMPP inbox](bug-1223-one-submit-stops-an-inbox.md) | Fixed | `TestASlowSubmitHoldsUpNoText` |
-| 1224 | [After a restore onto more homes, barred roamers were served](bug-1224-a-stray-roamer-was-doubled.md) | Fixed | `TestARoamerAtAnotherHomeIsNotDoubledWhileThatIsSilent` |
+| 1224 | [After a restore onto more homes, barred roamers were served](bug-1224-a-stray-roamer-was-doubled.md) | Partly fixed | `TestARoamerAtAnotherHomeIsNotDoubledWhileThatIsSilent` |
 | 1225 | [An emergency caller who only listened lost the centre at a handover](bug-1225-a-listener-lost-its-detour-at-a-handover.md) | Fixed | `TestACallerWhoOnlyListensIsFollowedOnItsDetour` |
-| 1226 | [A bar that had been lifted dismissed a UE](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestABarThatIsLiftedAtOnceDismissesNobody` |
+| 1226 | [A bar that had been lifted dismissed a UE](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Partly fixed | `TestABarThatIsLiftedAtOnceDismissesNobody` |
 | 1227, 1228 | [An idle UE was never told of an end that came during a cut of N2](bug-1227-untold-ues.md) | Fixed | `TestAnIdleUELearnsOfItsEndAfterACutOfN2` |
 | 1229 | [A keyed text with no age was saved again after a restore](bug-1229-a-repeat-under-a-new-token.md) | **Open** | `TestAKeyWithNoAgeIsNotTakenForNewJustAfterARestore` |
 | 1230 | [A failing idle move held texts back](bug-1230-a-failing-move-held-texts.md) | Fixed | `TestATextPagesAUEWhoseIdleMoveKeepsFailing` |
@@ -661,9 +661,11 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1241 | [An expired `root.crl` made `billing load` drop TLS](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
 | 1242 | [A revoked intermediate passed, and a list of version 1 stopped billing](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
 | 1243 | [`repair` left nodes with no site on the lost machine](bug-1243-repair-with-some-sites.md) | Fixed | `TestANodeWithNoSiteIsAtThatOfItsMachine` |
+| 1244 | [The same as 1224](bug-1224-a-stray-roamer-was-doubled.md) | Partly fixed | `TestARoamerAtAnotherHomeIsNotDoubledWhileThatIsSilent` |
 | 1245 | [An election at the home hid the rest of an outage](bug-1245-an-election-hides-an-outage.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
 | 1246 | [A new customer's refusals were ascribed to an earlier holder](bug-1246-an-earlier-holder-that-never-was.md) | Fixed | `TestARefusalOfAnUnknownIMSIShowsNoEarlierHolder` |
-| 1247 | [A network that `token bind` had withdrawn came back](bug-1247-a-withdrawn-network-came-back.md) | Fixed | `TestAWithdrawnNetworkStaysWithdrawnWhicheverListWins` |
+| 1247 | [A network that `token bind` had withdrawn came back](bug-1247-a-withdrawn-network-came-back.md) | Partly fixed | `TestAWithdrawnNetworkStaysWithdrawnWhicheverListWins` |
+| 1248 | [A phone of 0.6.0 reports a rejected text as `outcome_12`](bug-1248-an-old-phone-and-a-new-outcome.md) | **Open** | None |
 | 1249 | [`status` said that a finalised federation could go back](bug-1249-status-from-before-finalise.md) | Fixed | `TestARestoreFinalisesNoUpgradeAndUndoesNone` |
 | 1250 | [A node that had just been cut off gave a stale history as whole](bug-1250-a-history-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
 | 1251 | [The steps of a restore missed the bars that partners set](bug-1251-a-partners-bar-after-a-restore.md) | Fixed | None |
@@ -674,6 +676,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1270 | [An ending that 0.6.0 left over went on splicing](bug-1270-ending-left-over-by-level-4.md) | Fixed | `TestAnEndingThatLevel4LeftOverSplicesNoTexts` |
 | 1271 | [Unfinished texts filled a home, and shut out their own endings](bug-1271-beginnings-fill-a-home.md) | Fixed | `TestAHomeKeepsRoomForTheEndingsOfTextsThatItHasLetBegin` |
 | 1272 | [A restarted phone overtook its own texts](bug-1272-a-restarted-phone-overtakes-its-texts.md) | Fixed | `TestANewRunWaitsForThePartThatItFollows` |
+| 1273 | [A UE's text that has waited two hours passes its later ones](bug-999-a-ues-texts-pass-earlier-ones.md) | **Open** | `TestAUEsTextThatALaterRegistrationHasGivenUpIsReported` |
 | 1274 | [Texts are lost with a cut-off core that never returns](bug-1274-texts-lost-with-a-core.md) | **Open** | `TestATextOutlivesTheCutOffCoreThatSavedIt` |
 | 1275 | [Saved texts are dropped with their sender](bug-1275-texts-lost-with-their-sender.md) | **Open** | `TestASavedTextOutlivesItsSender` |
 | 1280 | [An edge that had been paused sent its whole backlog](bug-1280-a-paused-edge-sent-its-backlog.md) | Fixed | `TestALoopThatHasBeenPausedDropsWhatHasWaited` |
@@ -695,6 +698,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1312 | [A busy node holds three times the garbage that 0.5.0 did](bug-1312-a-busy-nodes-garbage.md) | **Open** | `TestABusyHeapHoldsAtMost70MBOfGarbage` |
 | 1313 | [A flood of first messages held up its gNB's handovers](bug-1313-full-queues-hold-handovers.md) | Fixed | `TestAHandoverPassesAFootprintThatIsWaking` |
 | 1314 | [A drop for want of credit left the history when the phone detached](bug-1314-a-detach-hides-a-drop.md) | Fixed | `TestADetachHidesNoDropThatHasAnotherCause` |
+| 1315 | [An edge ended a third of a storm's calls after a short stall](bug-1315-an-edge-ends-a-storms-calls.md) | Fixed | `TestBudget` |
+| 1316 | [Failures with standard UEs that have not been traced](bug-1316-untraced-with-standard-ues.md) | **Open** | None |
 | 1320 | [Second legs stayed on a thin relay until its link overflowed](bug-1320-second-legs-stay-on-a-thin-relay.md) | Fixed | `TestLegOneLeavesARelayWhoseLastQueueSeemedTransient` |
 | 1321 | [Thinning left a queue at the brink, and ended too soon](bug-1321-thinning-left-a-queue-at-the-brink.md) | Fixed | `TestThinnedCallsLeaveALongQueueRoomToDrain` |
 | 1322 | [A queue at every node of a core makes the mesh send more (open)](bug-1322-a-thin-card-makes-probes.md) | **Open** | `TestAThinCardAtEveryNodeOfACoreMakesNoWork` |
@@ -705,6 +710,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1332, 1333 | [A run passed another that waited](bug-1332-a-second-registration-passes-the-first.md) | Fixed | `TestAUEsTextPassesNoneThatWaitsUnderItsLastRegistration` |
 | 1334 | [A caller who had fallen silent got no detour](bug-1334-a-silent-caller-had-no-detour.md) | **Open** | `TestACallerWhoHasMovedInSilenceIsGivenADetour` |
 | 1335 | [A UE with over 64 MiB can overdraw across its rescue](bug-1335-ample-credit-is-spent-twice.md) | **Open** | `TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue` |
+| 1336 | [The same as 1334](bug-1334-a-silent-caller-had-no-detour.md) | **Open** | `TestACallerWhoHasMovedInSilenceIsGivenADetour` |
 | 1340 | [An unbind whose answers were lost spliced every later text](bug-1340-an-unbind-whose-answers-are-lost.md) | **Open** in part | `TestTextsWithOneMiddleAreJoinedAcrossTwoBreaks` |
 | 1341 | [Grace took a later top-up if the next core reported it](bug-1341-grace-after-a-resume.md) | Fixed | `TestGraceAtACutOffCoreTakesNoTopUpThoughTheNextCoreReportsIt` |
 | 1342 | [Grace became a debt at a change of plan](bug-1342-grace-at-a-change-of-plan.md) | Fixed | `TestGraceBecomesNoDebtAtAChangeOfPlan` |
@@ -714,10 +720,11 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1346 | [A rescued UE that registered afresh overtook its text](bug-1346-a-rescued-ue-registers-and-overtakes.md) | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | 1347 | [An anchor dated a whole outage's uplink at its gateway's death](bug-1347-an-anchor-misdated-an-outage.md) | Fixed | `TestUplinkKeepsItsDatesThoughItsAnchorReportsAKilledGatewaysCountFirst` |
 | 1348 | [A record of rating group 6 named no payer](bug-1348-a-record-names-no-payer.md) | Fixed | `TestARecordNamesAnApplicationThatWasDeletedWhileItsTextWaited` |
+| 1360 | [The same as 1334](bug-1334-a-silent-caller-had-no-detour.md) | **Open** | `TestACallerWhoHasMovedInSilenceIsGivenADetour` |
 | 1361 | [Two operators' withdrawals had one hash](bug-1247-a-withdrawn-network-came-back.md) | Fixed | `TestOneOperatorsWithdrawalIsNotTakenForAnothers` |
 | 1362 | [An outage that ended just after an election was never closed](bug-1362-an-outage-that-ends-at-an-election.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
 | 1363 | [`billing load` took a revoked certificate under `prefer`](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
-| 1364 | [An emergency attempt was not recorded if its phone knew no gateway](bug-1364-an-attempt-with-no-gateway.md) | Fixed | `TestAnAttemptIsRecordedThoughItsPhoneKnowsNoGateway` |
+| 1364 | [An emergency attempt was not recorded if its phone knew no gateway](bug-1364-an-attempt-with-no-gateway.md) | Partly fixed | `TestAnAttemptIsRecordedThoughItsPhoneKnowsNoGateway` |
 | 1365 | [A node that had just been cut off gave a stale list of drops as whole](bug-1365-drops-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
 | 1366 | [An earlier holder's late emergency call is not marked](bug-1366-a-late-emergency-of-an-earlier-holder.md) | **Open** | None |
 | 1368 | [`PGREQUIRESSL=1` verified no server](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestRequireSSLVerifiesTheServerIfThereAreRoots` |

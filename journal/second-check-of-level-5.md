@@ -109,3 +109,11 @@ The flags of texts are bugs 1207 and 1208, and those of histories' changes 1200.
 **Judged only by the earlier record, on older code:** B1, B2, B4, B6, B10, B12, O5, O6, O7, O8, O12, O17, C1, C2, C6, U13, U15, U16, E8, R13, A8, A14, M1, M4, I1, I3, I4, P2, F4
 
 **Judged by no record:** O2, O4, O9, O10, O11, O13, O16, O21, O22, O23, O24, O25, O26, C5, C7, C8, C9, C11, C12, C13, C14, C15, C16, C17, C18, U4, U9, U12, U14, U18, E2, E4, E5, E6, E7, E9, E10, E11, E12, R2, R3, R4, R5, R7, R10, R11, A3, A7, A9, A10, A11, A12, A15, A16, A17, A18, A19, A20, A21, A22, A23, K2, K5, K8, K11, K12, G8, G9, G10, G11, G12, S1, S2, S3, S4, S5, S6, S7, S8, S9, S10, S11, S12, S13, S14, S15, S16, S17, M2, M3, M5, M6, M7, M8, M9, M10, M11, M12, M13, I2, I5, P1, P3, P4, P7, P8, P9, P10, L1, L2, L3, L4, L5, L6, L7, L8, L9, L10, F1, F2, F3, F5, F6, F7, F8, F9, F10, F11, F12, NR1, NR2, NR3, NR4, NR5, NR6, NR7, NR8, NR9, NR10, NR11, NR12, NR13, NR14, NR15, NR16, NR17, NR18, NR19, NR20, NR21, NR22, TX4, TX9, TX10, TX11, EM2, EM3, EM4, EM6, EM7, PL9, PL12, RO1, RO2, RO3, RO4, RO5, RO6, RO7, RO8, RO9, HI6, AD1, AD2, AD3, AD4, AD5, AD6, AD7, UP1, UP2, UP3, UP4, UP5, UP6, UP7, UP8, UP9, GR3, GR4, GR5, GR6, GR7, GR8, GR12, GR13, GR14, GR15, GR16
+
+## Trying to break the fixes
+
+Two more models found 1340 to 1348 and 1360 to 1368, but for 1367, in half an hour each. Four of those had been caused by a fix, and one more left a regression in place. Two second readers found 1330 to 1336.
+Nobody aimed at the changes for overload, at 1146 or 1147, or at the fixes of these finds. The fix of 1283 was not run with PacketRusher, which had shown it.
+
+The 85 outside cases of bugs 861 to 949 were played once at a96c09a6, five at a time on eight processors. 84 were right, and that of 928 was wrong.
+The story of bug 661 passes without its fix. The random test of joining texts fails at seed 993, beyond the 200 that it plays.
