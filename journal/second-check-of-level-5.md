@@ -112,7 +112,7 @@ The flags of texts are bugs 1207 and 1208, and those of histories' changes 1200.
 
 ## Trying to break the fixes
 
-Two more models found 1340 to 1348 and 1360 to 1368, but for 1367, in half an hour each. Four of those had been caused by a fix, and one more left a regression in place. Two second readers found 1330 to 1336.
+Two more models found 1340 to 1348 and 1360 to 1368, but for 1367, in half an hour each. Four of those had been caused by a fix. Two second readers found 1330 to 1336.
 Nobody aimed at the changes for overload, at 1146 or 1147, or at the fixes of these finds. The fix of 1283 was not run with PacketRusher, which had shown it.
 
 The 85 outside cases of bugs 861 to 949 were played once at a96c09a6, five at a time on eight processors. 84 were right, and that of 928 was wrong.
