@@ -157,7 +157,7 @@ func newRigOf(t *testing.T, file federation.File, c *capture) *rig {
 	r.OnPacket = r.reachedFarEnd
 	r.network = &nr.Network{
 		MCC: file.MCC, MNC: file.MNC, Access: file.AccessOrDefault(), HomeKey: r.Topology.HomeKey,
-		Clock: r.World, Rand: r.Rand, Fault: func(err error) { t.Error(err) }, Radio: 4 * ms, Retune: 20 * ms, InOrder: true,
+		Clock: r.World, Rand: r.Rand, Fault: func(err error) { t.Error(err) }, Radio: 4 * ms, Retune: 20 * ms, AfterPackets: func(f func()) { f() },
 	}
 	r.a, r.b = r.newSite(r.Topology.Edges()[0]), r.newSite(r.Topology.Edges()[1])
 	r.a1, r.a2, r.b1 = r.listedCell(r.a, 0), r.listedCell(r.a, 1), r.listedCell(r.b, 0)

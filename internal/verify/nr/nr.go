@@ -33,8 +33,9 @@ type Network struct {
 	Fault func(error)
 	// Radio is the delay between a UE and its gNB, each way. Retune is how long a UE is deaf as it changes gNB.
 	Radio, Retune time.Duration
-	// InOrder says that a gNB is given each packet before any N2 message that its edge sent later. Its tunnels then close at their release.
-	InOrder bool
+	// AfterPackets calls f once a gNB has been given every packet that was sent before the N2 message in hand.
+	// A tunnel then closes. If it is nil, a tunnel outlasts its release by releaseTime.
+	AfterPackets func(f func())
 }
 
 func (n *Network) fault(format string, args ...any) { n.Fault(fmt.Errorf(format, args...)) }

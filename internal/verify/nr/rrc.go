@@ -105,11 +105,12 @@ func (r *rrc) hasUE() bool { return r.ue != nil && r.ue.rrc == r }
 const releaseTime = 60 * time.Millisecond
 
 func (g *GNB) closeTunnel(teid uint32) {
-	if g.network.InOrder {
-		delete(g.tunnels, teid)
+	forget := func() { delete(g.tunnels, teid) }
+	if after := g.network.AfterPackets; after != nil {
+		after(forget)
 		return
 	}
-	g.network.Clock.After(releaseTime, func() { delete(g.tunnels, teid) })
+	g.network.Clock.After(releaseTime, forget)
 }
 
 func (r *rrc) drop() {

@@ -56,7 +56,7 @@ func (w *world) After(d time.Duration, f func()) { w.after(d, f) }
 func (w *world) buildSites() {
 	t, r := w.topology, &radioNetwork{sealed: map[nasCount]session.NodeID{}}
 	r.Network = nr.Network{
-		MCC: t.MCC, MNC: t.MNC, Access: t.AccessOrDefault(), HomeKey: t.HomeKey, Clock: w, Rand: w.entropy, Radio: radioDelay, Retune: w.layout.retune, InOrder: true,
+		MCC: t.MCC, MNC: t.MNC, Access: t.AccessOrDefault(), HomeKey: t.HomeKey, Clock: w, Rand: w.entropy, Radio: radioDelay, Retune: w.layout.retune, AfterPackets: func(f func()) { f() },
 		Fault: func(err error) { w.fail("standard", "%v", err) },
 	}
 	r.nowhere, w.radios = r.NewGNB(0, netip.Addr{}, noLink{}), r

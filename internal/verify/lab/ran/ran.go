@@ -69,6 +69,7 @@ type RAN struct {
 	sentAt   mono.Time // when what is being handled reached the process, which may be before now
 	rules    *links.Rules
 	inbox    chan func()
+	released []release // oldest first
 
 	cells  []*cell
 	byEdge map[netip.AddrPort]*cell // by its N3
@@ -92,6 +93,12 @@ type cell struct {
 	packets          []packetStamp // by UE
 }
 
+// release is a tunnel's. A packet that came before it may be read after it, so the tunnel closes at the first that came later.
+type release struct {
+	at    mono.Time
+	close func()
+}
+
 type packetStamp struct {
 	from    phone.Stamp
 	carried session.Epoch
@@ -106,7 +113,8 @@ func New(ctx context.Context, cfg Config, observer Observer) *RAN {
 	}
 	r.network = nr.Network{
 		MCC: t.MCC, MNC: t.MNC, Access: t.AccessOrDefault(), HomeKey: t.HomeKey,
-		Clock: r, Rand: rand.Reader, Fault: observer.Fault, Retune: cfg.Plan.Links.Retune, InOrder: true,
+		Clock: r, Rand: rand.Reader, Fault: observer.Fault, Retune: cfg.Plan.Links.Retune,
+		AfterPackets: func(f func()) { r.released = append(r.released, release{mono.Now(), f}) },
 	}
 	for _, edge := range cfg.Plan.Edges {
 		if place := slices.Index(edge.Crowds, cfg.Crowd); place >= 0 {
@@ -227,6 +235,9 @@ func (r *RAN) SendText(now mono.Time, p phone.Index, to text.Address, body, labe
 // Hear takes a datagram from the N3 socket.
 func (r *RAN) Hear(now mono.Time, d udp.Datagram) {
 	r.now, r.sentAt = now, now.Add(-d.Waited)
+	for ; len(r.released) > 0 && r.released[0].at < r.N3.ReadAt().Add(-d.Waited); r.released = r.released[1:] {
+		r.released[0].close()
+	}
 	switch c := r.byEdge[d.From]; {
 	case c == nil || len(d.Data) == 0:
 	case d.Data[0] == noteMark:
