@@ -17,8 +17,11 @@
 | 525b064a | The same seeds, on a busier machine | 0; 0; 0 | 53; 211; 190 |
 | With the rule | There | 0; 0; 886 | 61; 67; 2,892 |
 | Without it | There | 0; 0; 0 | 166; 71; 78 |
+| Without it, again | There | 0; 0; 0; 0 | 82; 103; 64; 90 |
+| 0.6.0 | Beside `bad-day`, on a machine of their own | 0; 0; 0 | 78; 68; 71 |
+| Without the rule | In turn with those | 0; 0; 0 | 128; 61; 76 |
 
-Three runs without a drop do not prove the cure. No run since the overload changes has met the bound of 60 ms, and the runs vary too much to say whether they cost any of that.
-`single-faults` passed all six of its runs, in 327 to 352 s of processor time against 0.6.0's 334 to 354.
+So 2 runs of 6 dropped calls with the rule, and none of 10 without. In one of the last, a storm took 10.6 s. No run since the overload changes has met the bound of 60 ms, and the runs vary too much to say whether they cost any of that.
+`single-faults` passed all six of its runs, in 327 to 352 s of processor time against 0.6.0's 334 to 354. So did `bad-day`, in 270 to 282 s against 266 to 284.
 
 **Test.** `TestBudget`, "half a second far behind ends none of the calls that have just come".

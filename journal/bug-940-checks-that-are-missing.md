@@ -16,7 +16,7 @@ These are as strict as before again: [the audit's](bug-941-audit-rules-that-coul
 |---|---|---|
 | The lab's UEs dial at once, and all are handed over in 30% of a window. | The default. `standard-storm` keeps the eased one, by `paced`, since its figures were measured so. | The lab's tests pass. |
 | A reshape's nodes start at once. | The default. The four shipped scenarios that reshape are `paced`, as `baton apply` is. | The lab's tests pass. |
-| A tunnel closes at its release. | So in the lab and the simulation, which give a gNB its packets before later N2 messages. The audit and the operator's tests read two sockets in no order, and keep the 60 ms. | Passes |
+| A tunnel closes at its release. | So in the lab and the simulation, which give a gNB its packets before later N2 messages. The audit and the operator's tests read two sockets in no order, and keep the 60 ms. | Passes, since [bug 1317](bug-1317-the-lab-dropped-a-timely-packet.md) |
 | A restart ends no move in a resumption. | Demanded, and expected to fail now and then | [Bug 1311](bug-1311-a-restart-misses-a-move.md) |
 | A call's target shard is removed unheard. | Played, and expected to fail | [Bug 1310](bug-1310-a-removed-shard-unheard.md) |
 | Both of an edge's queues fill. | Played | [Bug 1313](bug-1313-full-queues-hold-handovers.md), fixed |

@@ -700,6 +700,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1314 | [A drop for want of credit left the history when the phone detached](bug-1314-a-detach-hides-a-drop.md) | Fixed | `TestADetachHidesNoDropThatHasAnotherCause` |
 | 1315 | [An edge ended a third of a storm's calls after a short stall](bug-1315-an-edge-ends-a-storms-calls.md) | Fixed | `TestBudget` |
 | 1316 | [Failures with standard UEs that have not been traced](bug-1316-untraced-with-standard-ues.md) | **Open** | None |
+| 1317 | [The lab's gNB dropped packets that had come before their release](bug-1317-the-lab-dropped-a-timely-packet.md) | Fixed | `scenarios/standard-storm.yaml` |
 | 1320 | [Second legs stayed on a thin relay until its link overflowed](bug-1320-second-legs-stay-on-a-thin-relay.md) | Fixed | `TestLegOneLeavesARelayWhoseLastQueueSeemedTransient` |
 | 1321 | [Thinning left a queue at the brink, and ended too soon](bug-1321-thinning-left-a-queue-at-the-brink.md) | Fixed | `TestThinnedCallsLeaveALongQueueRoomToDrain` |
 | 1322 | [A queue at every node of a core makes the mesh send more (open)](bug-1322-a-thin-card-makes-probes.md) | **Open** | `TestAThinCardAtEveryNodeOfACoreMakesNoWork` |
