@@ -1,6 +1,7 @@
 package smsc
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -185,4 +186,24 @@ func TestAnotherCopyOfAPartEndsItsWaitForWhatCannotCome(t *testing.T) {
 	part.Earlier = 99
 	h.hand(run, number, part)
 	h.b.requireMailbox(bob, "b")
+}
+
+// Bug 1470. Ann's text a lies in a cut-off plane, and her phone has been killed since, or her UE has registered afresh.
+func TestNoTextWaitsAnHourForOneInACutOffCore(t *testing.T) {
+	for sender, send := range map[string]func(*homes){
+		"phone": func(h *homes) { h.hand(h.restart(7, 1, "b")) },
+		"UE":    func(h *homes) { h.hand(3, 1, smsOf("b")) },
+	} {
+		t.Run(sender, func(t *testing.T) {
+			h := newHomes(t)
+			h.planeIsSilent = true
+			send(h)
+			h.run(time.Hour)
+			var wrong error
+			if len(h.b.waitingFor(text.Subscriber(imsi(bob)))) == 0 {
+				wrong = errors.New("b still waits after an hour, though its sender, its receiver and their homes are all in reach")
+			}
+			known.Bug(t, 1470, wrong)
+		})
+	}
 }
