@@ -14,3 +14,5 @@ The better cure is for the target to restore the arrival and commit on the UE's 
 A UE that has a voice flow is now taken to be in its call, and no procedure starts while its gNB has no association.
 
 `TestRestarts` has both, and fails for each without its fix.
+
+**What is left.** `TestACallOutlivesARestartOfEitherEdgeInMidHandover` is expected to fail. It restarts either edge at 15 moments of a handover, with 20 ms away, and the gNB sets up again 300 ms later. A source's restart drops no call. A target's, from 16 to 52 ms after Handover Required, silences it for 395 to 415 ms.
