@@ -380,7 +380,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 504 | [Downlink was billed for a gNB that had died](bug-504-downlink-for-a-dead-gnb.md) | Fixed | `TestGNBsThatFail` |
 | 505 | [A peer's fast clock was taken for a queue](bug-505-fast-clock-taken-for-a-queue.md) | Fixed | `TestADelayThatTheRoundTripLacksIsNoQueue` |
 | 506 | [The lab said that a UE had accepted a superseded epoch](bug-506-stale-stamp-in-the-lab.md) | Fixed | None |
-| 507 | [A restart left UEs connected at their gNB, and deaf to pages](bug-507-connections-that-a-restart-lost.md) | Fixed | `TestRestarts` |
+| 507 | [A restart left UEs connected at their gNB, and deaf to pages](bug-507-connections-that-a-restart-lost.md) | **Open** for calls | `TestRestarts` |
 | 508 | [A UE was sent NAS that it could not open](bug-506-stale-stamp-in-the-lab.md) | Fixed | `TestWholeEdgeSeeds` |
 | 509 | [An idle phone was not told of a bar that came while its core had no lease](bug-509-bar-that-came-before-the-lease.md) | Fixed | `TestAnIdlePhoneIsToldOfABarThatCameWhileItsCoreHadNoLease` |
 | 510 | [Lossy crosslinks dropped standard UEs' calls](bug-506-stale-stamp-in-the-lab.md) | Fixed | `TestStandardCallsMoveBesideALossyCrosslink` |
@@ -730,3 +730,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1366 | [An earlier holder's late emergency call is not marked](bug-1366-a-late-emergency-of-an-earlier-holder.md) | **Open** | None |
 | 1368 | [`PGREQUIRESSL=1` verified no server](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestRequireSSLVerifiesTheServerIfThereAreRoots` |
 | 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
+| 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | **Open** | `TestAllDownlinkThatAUEHeardIsBilled` |

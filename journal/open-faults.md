@@ -54,7 +54,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 744 | An emergency call was listed twice | Fixed | `TestAnEmergencyWithARecordAtEachOfTwoHomesIsListedOnce` |
 | 1011 | Every segment got an SMPP receipt | Fixed | `TestOnlyTheSegmentsThatAskAreReportedAsDelivered` |
 | 822 | A draining core refuses a call with no other cover | Open, with a test | `TestADrainingCoreTakesAStandardUEThatHasNoOtherCover`. It is fixed for native phones. |
-| 507 | A call drops if its target edge is killed as it arrives | Open: only read | Twelve simulated restarts, 5 ms apart in a handover and with no time away, dropped no call. A real one takes longer. |
+| 507 | A call drops if its target edge is killed as it arrives | Open, with a test | `TestACallOutlivesARestartOfEitherEdgeInMidHandover` |
 | 383 | An election that outlasts a window drops the call | Open: only read | |
 | 511 | Renewing an edge whose core was silent cut it off | Fixed | `TestNoEdgeThatMayBeRunningIsShutOut` |
 | 612 | An unheard gateway drops a new pool's packets, and one that restarts with no home is not ready | Open: only read | The first did not show in three simulated seeds. |
@@ -73,7 +73,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 215 | A database that loses over 512 MiB cannot be refilled | Open, with a test | `TestAnyNumberOfExportedRecordsCanBeReadAgain` |
 | 397 | Usage is dated late, or booked to the wrong core | Open, with a test | `TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst`. The wrong core has none. |
 | 380 | `--without-majority` gives one revision to two files | Open, with a test | `TestTwoFilesOfOneRevisionRaiseAWarning` |
-| 1161, 892 | A standard UE pays for lost downlink | Open, with a test | `TestAUEPaysForNoDownlinkThatItsRadioLoses`, `TestAGNBThatAnswersNothingIsServedAndBilledFor`. The 600 ms that go unbilled have none. |
+| 1161, 892 | A standard UE pays for lost downlink | Open, with a test | `TestAUEPaysForNoDownlinkThatItsRadioLoses`, `TestAGNBThatAnswersNothingIsServedAndBilledFor`. What goes unbilled is bug 1480. |
 | 1160 | An edge's death loses calls and sessions | Open, with a test | `TestACallOutlivesItsEdgesMachine` |
 | 1272 to 1275 | Texts overtake others, or are lost with an abandoned core or a deleted sender | Open, with a test | 1272 is fixed. `TestAUEsTextThatALaterRegistrationHasGivenUpIsReported`, `TestATextOutlivesTheCutOffCoreThatSavedIt`, `TestASavedTextOutlivesItsSender` |
 | 887, 1062 | A history missed drops, and named no gap after `--remove` | Fixed | `TestAHistoryHasEachDropWithItsTimePlaceAndCause`, `TestAGroundCoreIsRetiredAndThenRemoved` |
