@@ -23,6 +23,7 @@ bit spent;
 short everSaid;   /* a bit for each list whose pages may be on the air */
 byte everSent;    /* the senders for which a packet may be */
 byte list = OPEN, staged, stagedFor;
+byte s, d;        /* a sender and a digest, within one step */
 
 inline page(digest, sender) {
   when(stagedFor != digest, stagedFor = digest; staged = 0);
@@ -34,7 +35,7 @@ inline page(digest, sender) {
   fi
 }
 
-inline tell() { page(said, 0); page(said, 1); page(said, 2) }
+inline tell() { d = said; page(d, 0); page(d, 1); page(d, 2) }
 
 /* A sender's packet reaches the replica, over a sound radio. */
 inline arrive(sender) {
@@ -45,7 +46,6 @@ inline arrive(sender) {
 }
 
 active proctype world() {
-  byte s, d;
   do
   :: atomic { changes < CHANGES -> changes++; select(s : 0 .. 2); answered = answered ^ BIT(s); everSent = everSent | (answered & BIT(s)); s = 0 }
   :: atomic { spent = !spent }
