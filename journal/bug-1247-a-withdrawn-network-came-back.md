@@ -24,3 +24,9 @@ The finder's case was right three times of three, and so was its control.
 
 **Fix.** Half of the hash names the token and the network, and half is random. `TestOneOperatorsWithdrawalIsNotTakenForAnothers`.
 The finder's case was right three times of three, and so was its control.
+
+## A withdrawal of all networks
+
+One operator bound a token to no network, and another, apart, added one. The first withdrew only those that its own list had, so the token went on working.
+
+**Fix.** Binding to none is one withdrawal, of every network that any list gives the token. `TestAWithdrawalOfAllNetworksTakesOneThatAnotherOperatorAdded` printed "a token that had 999-70 has 999-71" without it.

@@ -14,6 +14,9 @@ import (
 // grantDigits of a withdrawal's hash name its token and network. The rest are random, so that no two withdrawals are the same.
 const grantDigits = 32
 
+// everyNetwork stands in a withdrawal for all that a token has, in any list.
+const everyNetwork = "*"
+
 func (k Token) grantOf(network string) string {
 	return digest(fmt.Sprintln("withdrawal", k.SHA256, network))[:grantDigits]
 }
@@ -33,7 +36,11 @@ func (t *Tokens) Rebind(name string, networks []string) error {
 		return err
 	}
 	for _, k := range before {
-		for _, network := range k.grants() {
+		withdrawn := k.grants()
+		if len(networks) == 0 {
+			withdrawn = []string{everyNetwork}
+		}
+		for _, network := range withdrawn {
 			if k.Name == name && !slices.Contains(networks, network) {
 				t.Revoked = append(t.Revoked, k.grantOf(network)+digest(rand.Text())[grantDigits:])
 			}
@@ -44,10 +51,11 @@ func (t *Tokens) Rebind(name string, networks []string) error {
 
 // narrowed returns the token without the networks that some hashes withdraw.
 func (k Token) narrowed(hashes []string) Token {
-	kept := slices.DeleteFunc(k.grants(), func(network string) bool {
+	isWithdrawn := func(network string) bool {
 		grant := k.grantOf(network)
 		return slices.ContainsFunc(hashes, func(hash string) bool { return strings.HasPrefix(hash, grant) })
-	})
+	}
+	kept := slices.DeleteFunc(k.grants(), func(network string) bool { return isWithdrawn(network) || isWithdrawn(everyNetwork) })
 	if len(kept) < len(k.grants()) {
 		k.Networks = cmp.Or(strings.Join(kept, " "), NoNetworks)
 	}

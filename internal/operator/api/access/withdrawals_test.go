@@ -48,3 +48,19 @@ func TestOneOperatorsWithdrawalIsNotTakenForAnothers(t *testing.T) {
 		t.Errorf("it has %s", got)
 	}
 }
+
+// Bug 1247.
+func TestAWithdrawalOfAllNetworksTakesOneThatAnotherOperatorAdded(t *testing.T) {
+	for _, had := range []string{"999-70", NoNetworks} {
+		after := func(networks ...string) *Tokens {
+			list := &Tokens{Tokens: []Token{{Name: "amf", Role: AMF, Networks: had}}}
+			if err := list.Rebind("amf", networks); err != nil {
+				t.Fatal(err)
+			}
+			return list
+		}
+		if got := after("999-70", "999-71").Without(after().Revoked).Tokens[0].Networks; got != NoNetworks {
+			t.Errorf("a token that had %s has %s", had, got)
+		}
+	}
+}
