@@ -53,6 +53,7 @@ const describe = ({ texts, reports, oldest, held }) => [
 
 async function send(event) {
   event.preventDefault();
+  if (byId("text-form").inert) return; // it keeps the focus until the browser next draws
   const from = byId("text-from").selectedOptions[0];
   const { imsi, msisdn } = shown;
   byId("text-form").inert = true;
