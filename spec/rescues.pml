@@ -11,8 +11,10 @@ bit never_overspent, comes_back;
 #define R_RECKON 3 /* breaks never_overspent: the hold waits for the answers */
 #define R_ORPHANS 4 /* breaks never_overspent: and then still covers the old core's figure, which no later report includes */
 #define R_WITHDRAW 5 /* breaks comes_back: a grant that the rescuer does not wake is withdrawn */
+#define R_ANY_BALANCE 6 /* breaks never_overspent: it holds at any balance, since a cut may last until the old edge has spent it all */
 
 #define BALANCE 3
+#define AMPLE 3
 
 /* The home */
 byte billed, figure, held;
@@ -33,7 +35,7 @@ active proctype rescue() {
 		:: !oldDropped && oldSpent < BALANCE -> oldSpent++; printf("the old edge spends\n")
 		:: reported < oldSpent && !oldDropped -> reported = oldSpent
 		:: !oldReckoned && (billed != reported || figure != oldSpent - reported) -> billed = reported; figure = oldSpent - reported
-		:: !given -> given = true; when(KEPT(R_HOLD), held = LEFT); newAllowed = LEFT; printf("the rescuer has its secret\n")
+		:: !given -> given = true; when(KEPT(R_HOLD) && (KEPT(R_ANY_BALANCE) || LEFT < AMPLE), held = LEFT); newAllowed = LEFT; printf("the rescuer has its secret\n")
 		:: given && !dead && !awake -> dead = true; printf("the rescuer dies\n")
 		:: given && !dead && !awake && !newDropped -> awake = true; printf("it wakes its grant\n")
 		:: awake && !woken -> woken = true
