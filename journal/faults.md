@@ -594,6 +594,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 996 | [A UE with little credit was not rescued](bug-996-a-ue-with-little-credit-is-not-rescued.md) | Fixed | `TestAUEWithLittleCreditIsRescued` |
 | 997 | [Silent UEs could not be reached after their edge had lost its memory](bug-997-silent-ues-after-an-edges-reboot.md) | Fixed | `TestASilentUEIsReachedOrToldAfterItsEdgeHasLostItsMemory` |
 | 998 | [A new key changed every federation's fingerprint](bug-998-a-new-key-changed-the-fingerprint.md) | Fixed | `TestAFileHasTheFingerprintThatTheLastReleaseGaveIt` |
+| 999 | [Credit is held after a rescue](bug-999-credit-is-held-after-a-rescue.md) | **Open** | `TestARescuedUECanUseItsCreditWhileItsOldPlaneIsAway` |
 | 999 | [A UE's texts passed those in a cut-off core](bug-999-a-ues-texts-pass-earlier-ones.md) | Fixed; 1273 is **open** | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | 1001 | [Held credit stopped a subscriber whose plan should slow it](bug-1001-held-credit-stops-a-slowed-plan.md) | Fixed | `TestAPlanThatSlowsDoesNotStopASubscriberWhoseCreditIsHeld` |
 | 1002 | [A plan that began while clocks were ahead renewed nobody until that date](bug-1002-a-first-allowance-under-wrong-clocks.md) | Fixed | `TestAPlanThatBeganUnderWrongClocksRenewsOnceForEachMonth` |
@@ -710,7 +711,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1331 | [An overflow at an edge had a cut of N3 billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
 | 1332, 1333 | [A run passed another that waited](bug-1332-a-second-registration-passes-the-first.md) | Fixed | `TestAUEsTextPassesNoneThatWaitsUnderItsLastRegistration` |
 | 1334 | [A caller who had fallen silent got no detour](bug-1334-a-silent-caller-had-no-detour.md) | **Open** | `TestACallerWhoHasMovedInSilenceIsGivenADetour` |
-| 1335 | [A UE with over 64 MiB can overdraw across its rescue](bug-1335-ample-credit-is-spent-twice.md) | **Open** | `TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue` |
+| 1335, 1460 | [A UE with over 64 MiB spent credit twice](bug-1335-ample-credit-is-spent-twice.md) | Fixed | `TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue`, `TestAUEWithAmpleCreditSpendsNoneTwiceIfItsSourceIsCutOffInAHandover` |
 | 1336 | [The same as 1334](bug-1334-a-silent-caller-had-no-detour.md) | **Open** | `TestACallerWhoHasMovedInSilenceIsGivenADetour` |
 | 1340 | [An unbind whose answers were lost spliced every later text](bug-1340-an-unbind-whose-answers-are-lost.md) | **Open** in part | `TestTextsWithOneMiddleAreJoinedAcrossTwoBreaks` |
 | 1341 | [Grace took a later top-up if the next core reported it](bug-1341-grace-after-a-resume.md) | Fixed | `TestGraceAtACutOffCoreTakesNoTopUpThoughTheNextCoreReportsIt` |

@@ -11,11 +11,16 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/verify/nr"
 )
+
+func (r *rig) addressesOfA() (edge, core netip.AddrPort) {
+	return r.Topology.Node(r.a.id).Address, r.Topology.Node(r.Topology.CoreOfEdge(r.a.id).Shard(0).Node(0)).Address
+}
 
 // cutOffWithCore parts edge a and its core from all others.
 func (r *rig) cutOffWithCore() {
-	edge, core := r.Topology.Node(r.a.id).Address, r.Topology.Node(r.Topology.CoreOfEdge(r.a.id).Shard(0).Node(0)).Address
+	edge, core := r.addressesOfA()
 	r.Drop = func(from, to netip.AddrPort) bool {
 		return (from == edge || from == core) != (to == edge || to == core)
 	}
@@ -107,6 +112,7 @@ func (r *rig) sendLarge(from, heardAt *phone, to netip.Addr, packets int) {
 	}
 }
 
+// Bug 1335.
 func TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)
 	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: session.AmpleCreditBytes + 1<<20})[0], r.a1)
@@ -123,9 +129,55 @@ func TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue(t *testing.T) {
 	r.sendLarge(p, p, farEnd, 60000)
 	r.Drop = nil
 	r.wait(20 * second)
-	var wrong error
-	if balance := r.atHome(p).BalanceBytes; balance < 0 {
-		wrong = fmt.Errorf("its balance is %d", balance)
+	r.require(r.atHome(p).BalanceBytes >= 0, "its balance is %d", r.atHome(p).BalanceBytes)
+	r.requireUnbroken(p)
+	r.sendLarge(p, p, farEnd, 60000)
+	r.wait(20 * second)
+	home := r.atHome(p)
+	r.require(home.BalanceBytes >= 0 && home.BalanceBytes-int64(home.HeldBytes) < largeBytes, "its balance ends at %d, with %d held", home.BalanceBytes, home.HeldBytes)
+}
+
+// Bug 1460. The cut comes as the source freezes, and loses its last state.
+func TestAUEWithAmpleCreditSpendsNoneTwiceIfItsSourceIsCutOffInAHandover(t *testing.T) {
+	sendUntilCommanded := func(terms admin.Subscriber, mostPackets int) (r *rig, p *phone, packets int) {
+		r = newRig(t, federation.Access{}, nil)
+		p, other := r.switchOn(r.provisioned(1, terms)[0], r.a1), r.served(r.a1)
+		other.Send(r.packet(p, other.Address, p.Address, 0, false))
+		r.sendLarge(p, other, other.Address, 1000)
+		r.require(r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes), "the UE cannot be handed over")
+		for ; packets < mostPackets && r.a1.Heard["HandoverCommand"] == 0; packets++ {
+			r.sendLarge(p, other, other.Address, 1)
+		}
+		return r, p, packets
 	}
-	known.Bug(t, 1335, wrong)
+	_, _, untilFrozen := sendUntilCommanded(admin.Subscriber{}, 1000)
+	r, p, _ := sendUntilCommanded(admin.Subscriber{Prepaid: true, BalanceBytes: session.AmpleCreditBytes + 2<<20}, untilFrozen-3)
+	r.cutOffWithCore()
+	r.wait(4 * second)
+	if p.Handovers == 0 { // its source has kept it
+		r.Drop = nil
+		r.wait(10 * second)
+	}
+	r.sendLarge(p, p, farEnd, 60000)
+	r.Drop = nil
+	r.wait(20 * second)
+	balance := r.atHome(p).BalanceBytes
+	r.require(balance >= 0 && balance < largeBytes, "its balance is %d", balance)
+}
+
+func TestARescuedUECanUseItsCreditWhileItsOldPlaneIsAway(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 30})[0], r.a1)
+	r.announce(r.a, r.b, 0, time.Minute, 10*second)
+	r.wait(5 * second)
+	r.cutOffWithCore()
+	p.Camp(r.b1.GNB)
+	r.sendUp(p, false)
+	r.wait(30 * second)
+	r.require(p.Serving() && p.Registrations == 1, "it has not been rescued: %v", p)
+	var wrong error
+	if held := r.atHome(p).HeldBytes; held > 0 {
+		wrong = fmt.Errorf("it has spent nothing, and %d bytes are held", held)
+	}
+	known.Bug(t, 999, wrong)
 }

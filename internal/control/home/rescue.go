@@ -20,7 +20,7 @@ func (mb *mobility) holdRescued(l *liveSession) {
 	hs := mb.holds
 	sub := hs.subscribers.at(l.row)
 	left := sub.allowed() - min(sub.spend().Bytes, sub.allowed())
-	if !sub.prepaid || left >= session.AmpleCreditBytes || hs.profiles.plans.mayOverdraw(sub) {
+	if !sub.prepaid || hs.profiles.plans.mayOverdraw(sub) {
 		return
 	}
 	h := hs.byRescue[l.id]

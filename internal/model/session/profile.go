@@ -48,7 +48,7 @@ func (s *Service) SlowVoiceTo(bitsPerS uint64) {
 	}
 }
 
-// AmpleCreditBytes is far more than a UE spends before its home has heard what its last edge had counted.
+// AmpleCreditBytes is the least with which a prepaid UE is rescued below level 5, where its home holds none of its credit.
 const AmpleCreditBytes = 64 << 20
 
 // Profile is what a core must know to decide whether to carry a packet.
