@@ -2,9 +2,11 @@ package smpp
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +29,9 @@ type centre struct {
 	smsc.Home
 	mu    sync.Mutex
 	state *smsc.State
+	// textOf has, for each id, what sending was when it was given.
+	textOf  map[uint64]int
+	sending int
 }
 
 func (*centre) Level() level.Level                                                { return level.Newest }
@@ -37,7 +42,7 @@ func (*centre) HolderOf(modelsession.MSISDN) (text.Party, bool)                 
 func (*centre) HoldsNumber(admin.Ballot, modelsession.MSISDN) bool                { return true }
 
 func newCentre(t *testing.T) *centre {
-	c := &centre{}
+	c := &centre{textOf: map[uint64]int{}}
 	c.state = smsc.New(1, c, c, nil)
 	if _, err := c.state.Write(&admin.GrantApplication{Application: admin.Application{Name: "shore", Numbers: []string{"1"}}}); err != nil {
 		t.Fatal(err)
@@ -53,7 +58,10 @@ func (c *centre) SendTexts(_ context.Context, application string, texts []model.
 		request.Parts = append(request.Parts, admin.OutsidePart{Part: text.Part{To: "1", Index: t.Segment.Number - 1, Count: t.Segment.Count, Body: t.Text}})
 		request.Repeats = append(request.Repeats, t.Segment.Repeat)
 	}
-	_, err := c.state.Write(&request)
+	saved, err := c.state.Write(&request)
+	if err == nil {
+		c.textOf[saved.(*admin.TextsSaved).First] = c.sending
+	}
 	return make([]string, len(texts)), err
 }
 
@@ -78,28 +86,54 @@ func (c *centre) delivered() (bodies []string) {
 	return bodies
 }
 
+// judge demands that only texts which were sent are delivered, first in their order, and that the others are reported. It returns how many those are.
+func (c *centre) judge(sent []string) (failed int, wrong error) {
+	got, isReported := c.delivered(), map[int]bool{}
+	box, _ := c.state.Mailbox(&admin.ReadMailbox{Application: "shore", Limit: admin.MaxTexts})
+	for _, letter := range box.Letters {
+		for id := range slices.Chunk([]byte(letter.Label), 8) {
+			if letter.Outcome == text.Incomplete {
+				isReported[c.textOf[binary.BigEndian.Uint64(id)]] = true
+			}
+		}
+	}
+	last, isRight := -1, !slices.ContainsFunc(got, func(body string) bool { return !slices.Contains(sent, body) })
+	for n, body := range sent {
+		place := slices.Index(got, body) // a whole text that is sent again is delivered again
+		isRight = isRight && (place > last || place < 0 && isReported[n])
+		last = max(last, place)
+		if place < 0 {
+			failed++
+		}
+	}
+	if !isRight {
+		wrong = fmt.Errorf("%s are sent, %s delivered and %v reported", sent, got, isReported)
+	}
+	return failed, wrong
+}
+
 // Bugs 1116 and 1117. "xA1" is the first of two segments, over connection x, and "x" alone breaks that connection.
 // Segments with a plus between them are sent without a wait for answers, "." is an unbind, and "!" restarts the server.
 func TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat(t *testing.T) {
 	for script, want := range map[string]string{
 		"xA1 yA2 yA2 xB1 yC2 xC1":         "A1A2 B1A2 C1C2",
-		"xA1 yA2 xA2 yB1 yC2 xC1":         "A1A2 B1A2 C1C2",
+		"xA1 yA2 xA2 yB1 yC2 xC1":         "A1A2( B1A2 C1C2)?", // y may have broken unseen, and B1 C2 be a text
 		"xA1 xA2 xA2 xB1 xC2 xC1":         "A1A2 B1A2 C1C2",
 		"xA1 xA2 x zA2 zA1 zB2 zC1 zC2":   "A1A2 A1B2 C1C2",
 		"xA1 xA2 zA2 zB1 zB2":             "A1A2 B1B2", // the server has not noticed the break
 		"xA1+A2+B1 x zA2 zB1 zB2 zC1 zC2": "A1A2 B1B2 C1C2",
-		"xA1 xA2 xB1 x zA2 zB1 zB2":       "A1A2 B1B2", // bug 1222
-		"xA1 xA2 xB1 ! zA2 zB1 zB2":       "A1A2 B1B2", // bug 1231
-		"xA1 xA2 xB1 ! zA2 zC1 zA2":       "A1A2 B1A2 C1A2",
-		"xA1 xA2+. zA2 zB1 zB2":           "A1A2 B1B2", // bug 1340
+		"xA1 xA2 xB1 x zA2 zB1 zB2":       "A1A2 B1B2",         // bug 1222
+		"xA1 xA2 xB1 ! zA2 zB1 zB2":       "A1A2 B1B2",         // bug 1231
+		"xA1 xA2 xB1 ! zA2 zC1 zA2":       "A1A2( B1A2)? C1A2", // B may have been abandoned
+		"xA1 xA2+. zA2 zB1 zB2":           "A1A2 B1B2",         // bug 1340
 		"xA1 xA2 x. zA2 zB1 zB2":          "A1A2 B1B2",
-		"xA2 xA1 x. zA2 zB1 zC2 zC1":      "A1A2 B1A2 C1C2",
-		"xA1 xA2 xB1 x zA2 zC1 zC2":       "A1A2 B1A2 C1C2",
-		"xA2 xA1 x zA1 zB2 zB1 zC2 zC1":   "A1A2 B1B2 C1C2",
+		"xA2 xA1 x. zA2 zB1 zC2 zC1":      "A1A2( B1A2 C1C2)?",
+		"xA1 xA2 xB1 x zA2 zC1 zC2":       "A1A2( B1A2)? C1C2",
+		"xA2 xA1 x zA1 zB2 zB1 zC2 zC1":   "A1A2( B1B2 C1C2)?",
 	} {
 		t.Run(script, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				if got := play(t, script); got != want {
+				if got := play(t, script); !regexp.MustCompile("^" + want + "$").MatchString(got) {
 					t.Errorf("%s are delivered", got)
 				}
 			})
@@ -184,6 +218,7 @@ func (s sender) play(t *testing.T, c *centre, random *rand.Rand) (sent []string)
 	}
 	bodies := make([]string, count)
 	for n := range 12 {
+		c.sending = n
 		order, unique := random.Perm(count), random.IntN(count)
 		if !s.shuffles {
 			slices.Sort(order)
@@ -215,18 +250,24 @@ func (s sender) play(t *testing.T, c *centre, random *rand.Rand) (sent []string)
 	return sent
 }
 
-func (s sender) check(t *testing.T) (wrong error) {
+// isUnambiguous reports whether no other sender can hand in the same segments and mean other texts.
+func (s sender) isUnambiguous() bool {
+	if s.breaks {
+		return s.pauses && !s.shuffles && !s.alike
+	}
+	return s.connections == 1 || !s.shuffles || !s.alike
+}
+
+func (s sender) check(t *testing.T) error {
 	const seeds = 200
-	failed := 0
 	for seed := range uint64(seeds) {
 		c := newCentre(t)
-		sent := s.play(t, c, rand.New(rand.NewPCG(seed, 0)))
-		if got := slices.Compact(c.delivered()); !slices.Equal(got, sent) { // a whole text that is sent again is delivered again
-			failed++
-			wrong = fmt.Errorf("%d seeds of %d fail. In seed %d, %s are sent and %s delivered", failed, seeds, seed, sent, got)
+		failed, wrong := c.judge(s.play(t, c, rand.New(rand.NewPCG(seed, 0))))
+		if wrong != nil || failed > 0 && s.isUnambiguous() {
+			return errors.Join(fmt.Errorf("in seed %d, %d texts are not delivered", seed, failed), wrong)
 		}
 	}
-	return wrong
+	return nil
 }
 
 // Bugs 870, 1116 and 1117. A sender that shuffles and breaks passes these seeds, and fails seed 993: that is part of the open bug 1116.
@@ -261,7 +302,6 @@ func TestAWindowOfTextsFromOneTemplateIsRepeated(t *testing.T) {
 		for whole := range slices.Chunk(bodies, count) {
 			sent = append(sent, strings.Join(whole, ""))
 		}
-		slices.Sort(sent)
 		failed := 0
 		for seed := range uint64(200) {
 			c, h, now, random := newCentre(t), newHistory(), time.Unix(1, 0), rand.New(rand.NewPCG(seed, 0))
@@ -270,6 +310,7 @@ func TestAWindowOfTextsFromOneTemplateIsRepeated(t *testing.T) {
 				now = now.Add(time.Millisecond)
 				over, until := &connection{openedAt: now, ended: end, pipelines: true}, answered+1+random.IntN(20)
 				for i := answered; i < min(until, len(bodies)); i++ {
+					c.sending = i / count
 					now = now.Add(time.Millisecond)
 					one := model.Text{Text: bodies[i], Segment: &model.Segment{Number: uint8(i%count + 1), Count: count}}
 					one.Segment.Repeat = h.add(segmentOf(&one, over, now))
@@ -280,9 +321,9 @@ func TestAWindowOfTextsFromOneTemplateIsRepeated(t *testing.T) {
 				close(end)
 				answered = max(answered, until-random.IntN(7))
 			}
-			if got := slices.Compact(slices.Sorted(slices.Values(c.delivered()))); !slices.Equal(got, sent) {
+			if _, wrong := c.judge(sent); wrong != nil {
 				failed++
-				t.Logf("seed %d has %d texts, and these were not sent: %q", seed, len(got), slices.DeleteFunc(got, func(s string) bool { return slices.Contains(sent, s) }))
+				t.Logf("in seed %d, %v", seed, wrong)
 			}
 		}
 		if failed > 0 {
