@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [bug 870](bug-870-repeated-segment.md) took the second A2 for a repeat. The first five segments are exactly what a client in order sends if it repeats A2, and then B1 C2 is right. So no rule on order and content serves both.
 
-**Fix.** A client repeats only what it has had no answer to, and the SMPP server knows what that can be: the connection has ended with no unbind, or has been silent since a new one opened, or the answer took a second. It marks each segment that is like an earlier one as new, or as a likely repeat (`smpp/repeats.go`).
+**First fix.** A client repeats only what it has had no answer to, and the SMPP server knows what that can be: the connection has ended with no unbind, or has been silent since a new one opened, or the answer took a second. It marks each segment that is like an earlier one as new, or as a likely repeat (`smpp/repeats.go`).
 The home trusts a new one. A likely repeat completes no text if its sender has kept order and has begun none. Otherwise it completes one only if no other segment takes its place within 4 s. With no mark, as from a UE, the rule of bug 870 stands.
 
 | option | verdict |
@@ -27,10 +27,23 @@ The home trusts a new one. A likely repeat completes no text if its sender has k
 
 On real processes the cases of 870, 965, 1116 and 1117 were right three times each, and so were their controls.
 
-**What is left (open).** The last row. After A1 A2 and a break, A2 B1 C2 is either a repeat and the text B1 C2, or the text B1 A2 and the start of a third. Both clients send the same bytes over the same connections at the same times, and each has another right answer. SMPP has no field that tells them apart. [After the server's restart](bug-1231-restarted-smpp-server-splices.md) either a shuffle or a likeness can be enough, and a shuffle with breaks alone fails one run in 1,000. [Bug 1232](bug-1232-repeated-window-from-a-template.md) has the latest figures.
+**What that left.** The last row. After A1 A2 and a break, A2 B1 C2 is either a repeat and the text B1 C2, or the text B1 A2 and the start of a third. Both clients send the same bytes over the same connections at the same times, and each has another right answer. SMPP has no field that tells them apart. [After the server's restart](bug-1231-restarted-smpp-server-splices.md) either a shuffle or a likeness can be enough, and a shuffle with breaks alone fails one run in 1,000. [Bug 1232](bug-1232-repeated-window-from-a-template.md) has the latest figures.
 
 That shows that both clients cannot be served, and not that one must be spliced. A second reader proposed reporting all under the reference as incomplete, until it has been quiet. The home cannot tell the rare case from a plain repeat, so that would fail the next texts after every repeated ending, the case of bug 1117 too. It has not been built.
 
-**Cost.** The server remembers the last 32 segments of 16,384 references. A segment like one on another open connection waits 50 ms, in case that has just ended. Level 5, also in the server's federation file.
+**Its cost.** The server remembers the last 32 segments of 16,384 references. A segment like one on another open connection waits 50 ms, in case that has just ended. Level 5, also in the server's federation file.
 
-**Tests.** `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat`, `TestSegmentsAreJoinedInRandomOrdersAndWithRepeats`, and for what is left `TestTextsThatShareASegmentAreJoinedAcrossABreak`.
+**Second fix.** The marks are gone. The home [keeps every reading](joining-segments.md), and delivers only what all have.
+Before it, the random test printed for seed 150 of a shuffled client with restarts that I1I2 J1J2 K1K2 L1L2 were sent, and I1I2 I1J2 J1K2 K1L2 delivered. With slow answers not counted as breaks, their test prints that B1A2 is delivered.
+
+**What is left (open), and why no fix is possible.** Three senders that reuse a reference are still spliced. Up to the wrong text, each sends the same bytes at the same times as one that has had no fault, and whose text must be delivered.
+
+| segments | the sender that is spliced | the sender that means it |
+|---|---|---|
+| A1, a new connection, B2 | It has abandoned A, and sends B out of order. | Any text over two connections |
+| A1 A2, a new connection, A1 B2, a pause | It repeats A1, sends B out of order, and pauses in it. | It binds for each text, and its texts begin alike. |
+| A1 A2, another connection, B1 A2 | It repeats A2 in the middle of B. | Its texts end alike. |
+
+What follows would tell them apart, but may come at any time. No wait is long enough, and the first would be a wait for every long text.
+
+**Tests.** `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat`, `TestSegmentsAreJoinedInRandomOrdersAndWithRepeats`, `TestASegmentThatIsRepeatedBehindASlowAnswerSplicesNothing`, and for what is left `TestNoSenderThatReusesAReferenceIsSpliced`.

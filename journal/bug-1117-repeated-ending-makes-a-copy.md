@@ -9,3 +9,5 @@
 **Fix.** It completes none. A true second copy that comes out of order is reported as incomplete.
 
 **Test.** `TestARepeatedSegmentSplicesNoTexts`.
+
+**Since then.** [One rule](joining-segments.md) has replaced this fix, and passes its test.

@@ -13,3 +13,5 @@
 **Cost.** If B did end like A, it waits for 4 to 6 s, or until its sender's next text to that number.
 
 **Test.** A case of `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat`.
+
+**Since then.** [One rule](joining-segments.md) has replaced this fix, and passes its test.

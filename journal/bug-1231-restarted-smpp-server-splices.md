@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Tests.** Cases of `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat`, `TestARepeatedSegmentSplicesNoTexts` and `TestSegmentsAreJoinedInRandomOrdersAndWithRepeats`.
+
+**Since then.** [One rule](joining-segments.md) has replaced this fix, and passes its test.

@@ -23,3 +23,5 @@
 **Cost.** The last two were 13 and 84 before. They stay open as bug 1116.
 
 **Test.** `TestAWindowOfTextsFromOneTemplateIsRepeated`.
+
+**Since then.** [One rule](joining-segments.md) has replaced this fix, and passes its test.

@@ -11,3 +11,5 @@
 **Cost.** Such a true text waits 4 to 6 s. A sender that takes longer between B1 and B2 is still spliced, as it was by 0.6.0.
 
 **Tests.** `TestAnEndingThatLevel4LeftOverSplicesNoTexts`, `TestATextOutOfOrderIsJoinedAcrossAnUpgrade`.
+
+**Since then.** [One rule](joining-segments.md) has replaced this fix, and passes its test.

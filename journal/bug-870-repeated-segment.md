@@ -21,3 +21,5 @@ If a text's first segment is never sent, and the next has the same reference, th
 **Cost.** Four bytes for each segment of an application's last 1,024 long texts, and a UE's last 16. Level 5.
 
 **Test.** `TestARepeatedSegmentSplicesNoTexts`.
+
+**Since then.** [One rule](joining-segments.md) has replaced this fix, and passes its test.

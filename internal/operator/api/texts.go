@@ -107,10 +107,10 @@ func (s *server) sendTexts(ctx context.Context, in *sendRequest) (*reply[model.T
 		}
 		places[i], request.Parts = len(request.Parts), append(request.Parts, parts...)
 	}
-	request.Repeats = make([]text.Repeat, len(request.Parts))
+	request.Vias = make([]text.Via, len(request.Parts))
 	for i, t := range in.Body.Texts {
 		if t.Segment != nil {
-			request.Repeats[places[i]] = t.Segment.Repeat
+			request.Vias[places[i]] = text.Via{Connection: t.Segment.Connection, Breaks: t.Segment.Breaks}
 		}
 	}
 	unsendable := s.checkSenders(ctx, &request)

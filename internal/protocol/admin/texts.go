@@ -83,16 +83,16 @@ type SendTexts struct {
 	Parts       []OutsidePart
 	// Refusal has the leader refuse the request, unless it repeats one that was carried out. It is never logged, and needs level 5.
 	Refusal string
-	// Repeats is empty, or has one for each part. It is logged from level 5 on, and is no part of what names the request under its key.
-	Repeats []text.Repeat
+	// Vias is empty, or has one for each part. It is logged from level 5 on, and is no part of what names the request under its key.
+	Vias []text.Via
 }
 
-// RepeatOf returns what is known of the part at that place.
-func (r *SendTexts) RepeatOf(i int) text.Repeat {
-	if i >= len(r.Repeats) {
-		return text.UnknownRepeat
+// ViaOf returns the way by which the part at that place has come.
+func (r *SendTexts) ViaOf(i int) text.Via {
+	if i >= len(r.Vias) {
+		return text.Via{}
 	}
-	return r.Repeats[i]
+	return r.Vias[i]
 }
 
 // OutsidePart is an application's part. The home gives it its label.
@@ -254,8 +254,8 @@ func (r *SendTexts) Code(c *wire.Codec) {
 		p.Part.Code(c)
 		c.Bool(&p.Whole)
 	})
-	if c.Reading() && c.More() || len(r.Repeats) > 0 && c.Since(5) {
-		wire.Ints(c, &r.Repeats)
+	if c.Reading() && c.More() || len(r.Vias) > 0 && c.Since(5) {
+		wire.List(c, &r.Vias, (*text.Via).Code)
 	}
 }
 

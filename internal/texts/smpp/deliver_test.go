@@ -3,6 +3,7 @@ package smpp
 import (
 	"io"
 	"log"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"strconv"
@@ -16,7 +17,8 @@ import (
 
 // pipes returns a way to bind to one server with no sockets.
 func pipes(t *testing.T, api API) (bind func(command uint32) esme) {
-	s := &Server{API: api, Application: "shore", Password: "secret", Log: log.New(io.Discard, "", 0), reading: make(chan *cursor, 1), history: newHistory()}
+	s := &Server{API: api, Application: "shore", Password: "secret", Log: log.New(io.Discard, "", 0), reading: make(chan *cursor, 1)}
+	s.breaks.Store(rand.Uint32())
 	s.reading <- &cursor{}
 	return func(command uint32) esme {
 		near, far := net.Pipe()

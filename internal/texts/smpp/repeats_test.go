@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"regexp"
@@ -56,7 +57,7 @@ func (c *centre) SendTexts(_ context.Context, application string, texts []model.
 	request := admin.SendTexts{Application: application}
 	for _, t := range texts {
 		request.Parts = append(request.Parts, admin.OutsidePart{Part: text.Part{To: "1", Index: t.Segment.Number - 1, Count: t.Segment.Count, Body: t.Text}})
-		request.Repeats = append(request.Repeats, t.Segment.Repeat)
+		request.Vias = append(request.Vias, text.Via{Connection: t.Segment.Connection, Breaks: t.Segment.Breaks})
 	}
 	saved, err := c.state.Write(&request)
 	if err == nil {
@@ -113,13 +114,15 @@ func (c *centre) judge(sent []string) (failed int, wrong error) {
 }
 
 // Bugs 1116 and 1117. "xA1" is the first of two segments, over connection x, and "x" alone breaks that connection.
-// Segments with a plus between them are sent without a wait for answers, "." is an unbind, and "!" restarts the server.
+// Segments with a plus between them are sent without a wait for answers, "." is an unbind, "!" restarts the server, and "~" is a pause.
 func TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat(t *testing.T) {
 	for script, want := range map[string]string{
 		"xA1 yA2 yA2 xB1 yC2 xC1":         "A1A2 B1A2 C1C2",
 		"xA1 yA2 xA2 yB1 yC2 xC1":         "A1A2( B1A2 C1C2)?", // y may have broken unseen, and B1 C2 be a text
 		"xA1 xA2 xA2 xB1 xC2 xC1":         "A1A2 B1A2 C1C2",
 		"xA1 xA2 x zA2 zA1 zB2 zC1 zC2":   "A1A2 A1B2 C1C2",
+		"xA1 xA2 x vA1 vA2 v zA1 zA2":     "A1A2 A1A2 A1A2",
+		"xA1 xA2 yA2 yB1 yB2":             "A1A2 B1B2", // x has broken unseen
 		"xA1 xA2 zA2 zB1 zB2":             "A1A2 B1B2", // the server has not noticed the break
 		"xA1+A2+B1 x zA2 zB1 zB2 zC1 zC2": "A1A2 B1B2 C1C2",
 		"xA1 xA2 xB1 x zA2 zB1 zB2":       "A1A2 B1B2",         // bug 1222
@@ -149,6 +152,12 @@ func (d distant) SendTexts(ctx context.Context, application string, texts []mode
 	return d.API.SendTexts(ctx, application, texts)
 }
 
+// segmentOf is given a body that ends in its number.
+func segmentOf(body string, count byte) pdu {
+	m := message{destination: address{text: "1"}, class: classHeader, data: append([]byte{5, 0, 3, 7, count, body[1] - '0'}, body...)}
+	return pdu{command: submitSM, body: m.bytes()}
+}
+
 func play(t *testing.T, script string) (delivered string) {
 	c := newCentre(t)
 	bind, count := pipes(t, distant{c}), map[bool]byte{false: 2, true: 3}[strings.Contains(script, "3")]
@@ -157,6 +166,10 @@ func play(t *testing.T, script string) (delivered string) {
 		time.Sleep(time.Millisecond)
 		if step == "!" {
 			bind = pipes(t, distant{c})
+			continue
+		}
+		if step == "~" {
+			c.pause()
 			continue
 		}
 		if over[step[0]].Conn == nil {
@@ -172,14 +185,27 @@ func play(t *testing.T, script string) (delivered string) {
 				e.send(pdu{command: unbind})
 				continue
 			}
-			m := message{destination: address{text: "1"}, class: classHeader, data: append([]byte{5, 0, 3, 7, count, body[1] - '0'}, body...)}
-			e.send(pdu{command: submitSM, body: m.bytes()})
+			e.send(segmentOf(body, count))
 		}
 		for _, body := range bodies {
 			e.expect(map[bool]uint32{false: submitSM, true: unbind}[body == "."]|answerBit, statusOK)
 		}
 	}
 	return strings.Join(c.delivered(), " ")
+}
+
+func connectTo(s *Server) *session {
+	over := &session{Server: s}
+	over.noteBreak()
+	return over
+}
+
+func (c *centre) submit(t *testing.T, over *session, index, count int, body string) {
+	one := model.Text{Text: body, Segment: &model.Segment{Number: uint8(index + 1), Count: uint8(count)}}
+	over.mark(one.Segment, time.Now())
+	if _, err := c.SendTexts(t.Context(), "shore", []model.Text{one}); err != nil {
+		t.Fatal(err)
+	}
 }
 
 // sender is a client that sends all its texts under one reference, one after another.
@@ -190,29 +216,15 @@ type sender struct {
 	breaks      bool // its connections may break, and it then repeats the last segments of its text
 	restarts    bool // the server does, at half the breaks
 	pauses      bool // between texts
+	rebinds     bool // for each text
 }
 
 // play returns the texts that it has sent.
 func (s sender) play(t *testing.T, c *centre, random *rand.Rand) (sent []string) {
-	h, now, count := newHistory(), time.Unix(1, 0), 2+random.IntN(3)
-	over, end := make([]*connection, s.connections), make([]chan struct{}, s.connections)
-	connect := func(i int) {
-		end[i] = make(chan struct{})
-		over[i] = &connection{openedAt: now, ended: end[i]}
-	}
-	submit := func(i, index int, body string) {
-		now = now.Add(time.Millisecond)
-		one := model.Text{Text: body, Segment: &model.Segment{Number: uint8(index + 1), Count: uint8(count)}}
-		h.heard(over[i], now)
-		g := segmentOf(&one, over[i], now)
-		one.Segment.Repeat = h.add(g)
-		if _, err := c.SendTexts(t.Context(), "shore", []model.Text{one}); err != nil {
-			t.Fatal(err)
-		}
-		now = now.Add(time.Millisecond)
-		h.decided(g, true, now)
-		h.answered(g, now)
-	}
+	server, count := &Server{}, 2+random.IntN(3)
+	over := make([]*session, s.connections)
+	connect := func(i int) { over[i] = connectTo(server) }
+	submit := func(i, index int, body string) { c.submit(t, over[i], index, count, body) }
 	for i := range over {
 		connect(i)
 	}
@@ -230,10 +242,9 @@ func (s sender) play(t *testing.T, c *centre, random *rand.Rand) (sent []string)
 			submit(random.IntN(len(over)), index, bodies[index])
 			for s.breaks && random.IntN(6) == 0 {
 				if s.restarts && random.IntN(2) == 0 {
-					h = newHistory()
+					server.breaks.Add(1 << 20)
 				}
 				for i := range over {
-					close(end[i])
 					connect(i)
 				}
 				for _, again := range order[random.IntN(place+1) : place+1] {
@@ -242,8 +253,10 @@ func (s sender) play(t *testing.T, c *centre, random *rand.Rand) (sent []string)
 			}
 		}
 		sent = append(sent, strings.Join(bodies, ""))
+		if s.rebinds {
+			connect(0)
+		}
 		if s.pauses {
-			now = now.Add(10 * time.Second)
 			c.pause()
 		}
 	}
@@ -258,9 +271,10 @@ func (s sender) isUnambiguous() bool {
 	return s.connections == 1 || !s.shuffles || !s.alike
 }
 
+var seeds = flag.Uint64("seeds", 200, "how many to play for each random sender")
+
 func (s sender) check(t *testing.T) error {
-	const seeds = 200
-	for seed := range uint64(seeds) {
+	for seed := range *seeds {
 		c := newCentre(t)
 		failed, wrong := c.judge(s.play(t, c, rand.New(rand.NewPCG(seed, 0))))
 		if wrong != nil || failed > 0 && s.isUnambiguous() {
@@ -270,25 +284,20 @@ func (s sender) check(t *testing.T) error {
 	return nil
 }
 
-// Bugs 870, 1116 and 1117. A sender that shuffles and breaks passes these seeds, and fails seed 993: that is part of the open bug 1116.
+// Bugs 870, 1116 and 1117.
 func TestSegmentsAreJoinedInRandomOrdersAndWithRepeats(t *testing.T) {
+	senders := []sender{{connections: 1, alike: true, rebinds: true}, {connections: 1, alike: true, rebinds: true, pauses: true}}
 	for habits := range 64 {
-		s := sender{1 + 2*(habits&1), habits&2 != 0, habits&4 != 0, habits&8 != 0, habits&16 != 0, habits&32 != 0}
-		if s.breaks && (s.alike && s.shuffles || s.restarts && (s.alike || s.shuffles)) { // see the next test
-			continue
+		s := sender{1 + 2*(habits&1), habits&2 != 0, habits&4 != 0, habits&8 != 0, habits&16 != 0, habits&32 != 0, false}
+		if s.breaks || !s.restarts {
+			senders = append(senders, s)
 		}
+	}
+	for _, s := range senders {
 		if err := s.check(t); err != nil {
 			t.Errorf("%+v: %v", s, err)
 		}
 	}
-}
-
-func TestTextsThatShareASegmentAreJoinedAcrossABreak(t *testing.T) {
-	known.Bug(t, 1116, errors.Join(
-		sender{connections: 3, breaks: true, shuffles: true, alike: true}.check(t),
-		sender{connections: 3, breaks: true, shuffles: true, restarts: true}.check(t),
-		sender{connections: 3, breaks: true, alike: true, restarts: true}.check(t),
-	))
 }
 
 // Bug 1232. The client has up to six submit_sm unanswered at each break, and repeats them in order.
@@ -303,22 +312,14 @@ func TestAWindowOfTextsFromOneTemplateIsRepeated(t *testing.T) {
 			sent = append(sent, strings.Join(whole, ""))
 		}
 		failed := 0
-		for seed := range uint64(200) {
-			c, h, now, random := newCentre(t), newHistory(), time.Unix(1, 0), rand.New(rand.NewPCG(seed, 0))
+		for seed := range *seeds {
+			c, server, random := newCentre(t), &Server{}, rand.New(rand.NewPCG(seed, 0))
 			for answered := 0; answered < len(bodies); {
-				end := make(chan struct{})
-				now = now.Add(time.Millisecond)
-				over, until := &connection{openedAt: now, ended: end, pipelines: true}, answered+1+random.IntN(20)
+				over, until := connectTo(server), answered+1+random.IntN(20)
 				for i := answered; i < min(until, len(bodies)); i++ {
 					c.sending = i / count
-					now = now.Add(time.Millisecond)
-					one := model.Text{Text: bodies[i], Segment: &model.Segment{Number: uint8(i%count + 1), Count: count}}
-					one.Segment.Repeat = h.add(segmentOf(&one, over, now))
-					if _, err := c.SendTexts(t.Context(), "shore", []model.Text{one}); err != nil {
-						t.Fatal(err)
-					}
+					c.submit(t, over, i%count, count, bodies[i])
 				}
-				close(end)
 				answered = max(answered, until-random.IntN(7))
 			}
 			if _, wrong := c.judge(sent); wrong != nil {
@@ -332,12 +333,73 @@ func TestAWindowOfTextsFromOneTemplateIsRepeated(t *testing.T) {
 	}
 }
 
+// Bug 1340.
 func TestTextsWithOneMiddleAreJoinedAcrossTwoBreaks(t *testing.T) {
-	var wrong error
 	synctest.Test(t, func(t *testing.T) {
-		if got := play(t, "xA1 xM2 xA3 xB1 xM2 xB3 xC1 x vM2 vA3 v zM2 zA3 zB1 zM2 zB3 zC1 zM2 zC3"); strings.Contains(got, "C1M2A3") {
-			wrong = fmt.Errorf("%s are delivered", got)
+		if got := play(t, "xA1 xM2 xA3 xB1 xM2 xB3 xC1 x vM2 vA3 v zM2 zA3 zB1 zM2 zB3 zC1 zM2 zC3"); got != "A1M2A3 B1M2B3 C1M2C3" {
+			t.Errorf("%s are delivered", got)
 		}
 	})
-	known.Bug(t, 1340, wrong)
+}
+
+// slow is an API whose second answer takes two seconds.
+type slow struct {
+	API
+	requests int
+}
+
+func (s *slow) SendTexts(ctx context.Context, application string, texts []model.Text) ([]string, error) {
+	s.requests++
+	if s.requests == 2 {
+		time.Sleep(2 * time.Second)
+	}
+	return s.API.SendTexts(ctx, application, texts)
+}
+
+func TestASegmentThatIsRepeatedBehindASlowAnswerSplicesNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCentre(t)
+		e, bodies := pipes(t, &slow{API: c})(bindTransmitter), []string{"A2", "B1", "A2", "B1", "B2"}
+		e.send(segmentOf("A1", 2))
+		e.expect(submitSM|answerBit, statusOK)
+		for _, body := range bodies {
+			e.send(segmentOf(body, 2))
+			time.Sleep(400 * time.Millisecond)
+		}
+		for range bodies {
+			e.expect(submitSM|answerBit, statusOK)
+		}
+		if got := c.delivered(); !slices.Equal(got, []string{"A1A2", "B1B2"}) {
+			t.Errorf("%s are delivered", got)
+		}
+	})
+}
+
+// Up to the spliced text, each script is also that of a sender which means that text, and has had no fault.
+func TestNoSenderThatReusesAReferenceIsSpliced(t *testing.T) {
+	for script, spliced := range map[string]string{
+		"xA1 x zB2 zB1":           "A1B2", // A is abandoned, and B is out of order
+		"xA1 yA2 x zA1 zB2 ~ zB1": "A1B2", // B is out of order, behind a repeat, and has a pause in it
+		"xA1 xA2 yB1 yA2 yB2":     "B1A2", // A2 is repeated in the middle of B
+	} {
+		t.Run(script, func(t *testing.T) {
+			var wrong error
+			synctest.Test(t, func(t *testing.T) {
+				if got := play(t, script); strings.Contains(got, spliced) {
+					wrong = fmt.Errorf("%s are delivered", got)
+				}
+			})
+			known.Bug(t, 1116, wrong)
+		})
+	}
+}
+
+func TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats(t *testing.T) {
+	var wrong error
+	synctest.Test(t, func(t *testing.T) {
+		if got := play(t, "xA1 xA2 x vA2 vB1 vB2 vC1 v zC1 zC2"); !strings.Contains(got, "B1B2") {
+			wrong = fmt.Errorf("only %s are delivered", got)
+		}
+	})
+	known.Bug(t, 1471, wrong)
 }

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"log"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -52,16 +53,17 @@ type Server struct {
 	reading chan *cursor
 	// saving has a channel for each batch of submit_sm that the home may have, which is closed once the batch has been answered.
 	// Its value is what lastID was when the batch began. Ids rise, so the batch has none up to that.
-	saving  sync.Map
-	lastID  atomic.Uint64
-	history *history
+	saving sync.Map
+	lastID atomic.Uint64
+	// breaks counts the times at which a client may have lost answers, from a number that no earlier process is likely to have reached.
+	breaks atomic.Uint32
 }
 
 // Serve takes connections until ctx ends, and then closes the listener.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	s.reading = make(chan *cursor, 1)
 	s.reading <- &cursor{}
-	s.history = newHistory()
+	s.breaks.Store(rand.Uint32())
 	listener = netutil.LimitListener(listener, maxConnections)
 	ctx, cancel := context.WithCancel(ctx)
 	var sessions sync.WaitGroup
@@ -90,9 +92,12 @@ type session struct {
 	*Server
 	conn    net.Conn
 	writing sync.Mutex
-	known   *connection
 	submits chan request // to save, in order
 	answers chan *pdu    // to deliver_sm
+
+	// Only save uses these: see breaks.go.
+	number    uint32
+	slowUntil time.Time // when it last gave a slow answer
 }
 
 // request is a submit_sm or an unbind.
@@ -105,7 +110,6 @@ var errUnbound = errors.New("it has unbound")
 
 func (c *session) run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	c.known = &connection{openedAt: time.Now(), ended: ctx.Done()}
 	context.AfterFunc(ctx, func() { _ = c.conn.Close() }) // nothing is left to say
 	group.Go(func() error {
 		in, bound := bufio.NewReader(c.conn), uint32(0)
@@ -118,8 +122,6 @@ func (c *session) run(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			now := time.Now()
-			c.history.heard(c.known, now)
 			switch {
 			case bound == 0 && isBind(p.command):
 				bound, err = p.command, c.bind(p)
@@ -130,7 +132,7 @@ func (c *session) run(ctx context.Context) error {
 					group.Go(func() error { return c.deliver(ctx) })
 				}
 			case bound != 0 && (p.command == unbind || p.command == submitSM && bound != bindReceiver):
-				err = pass(ctx, c.submits, request{p, now})
+				err = pass(ctx, c.submits, request{p, time.Now()})
 			default:
 				err = c.answerOther(p)
 			}

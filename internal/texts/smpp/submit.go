@@ -19,6 +19,8 @@ const batchTexts = 128
 
 // save hands texts to the home one request at a time, so they keep the order of the connection. An unbind waits its turn among them.
 func (c *session) save(ctx context.Context) error {
+	c.noteBreak()
+	defer c.noteBreak()
 	for {
 		var batch []request
 		select {
@@ -41,9 +43,8 @@ func (c *session) save(ctx context.Context) error {
 
 // submission is a well-formed submit_sm.
 type submission struct {
-	text    model.Text
-	segment *segment // nil for a whole text
-	answer  *pdu
+	text   model.Text
+	answer *pdu
 }
 
 // read returns an answer for each request, and the submissions whose answers the home has yet to decide.
@@ -58,12 +59,8 @@ func (c *session) read(batch []request) (answers []*pdu, submissions []submissio
 		if s.answer.status != statusOK {
 			continue
 		}
-		s.segment = segmentOf(&s.text, c.known, p.cameAt)
-		if s.segment != nil {
-			if c.history.hingesOnAnother(s.segment) {
-				time.Sleep(time.Until(p.cameAt.Add(closeLag)))
-			}
-			s.text.Segment.Repeat = c.history.add(s.segment)
+		if s.text.Segment != nil {
+			c.mark(s.text.Segment, p.cameAt)
 		}
 		submissions = append(submissions, s)
 	}
@@ -85,23 +82,11 @@ func (c *session) sendAndAnswer(ctx context.Context, batch []request) error {
 	if err := c.send(ctx, submissions); err != nil {
 		return err
 	}
-	for _, s := range submissions {
-		if s.segment != nil {
-			c.history.decided(s.segment, s.answer.status == statusOK, time.Now())
-		}
-	}
-	if batch[len(batch)-1].command == unbind {
-		c.history.unbound(c.known, batch[len(batch)-1].cameAt)
-	}
 	defer time.AfterFunc(readGrace, release).Stop()
 	if err := c.write(answers...); err != nil {
 		return err
 	}
-	for _, s := range submissions {
-		if s.segment != nil {
-			c.history.answered(s.segment, time.Now())
-		}
-	}
+	c.noteAnswers(batch[0].cameAt)
 	return nil
 }
 
@@ -152,7 +137,7 @@ func (c *session) send(ctx context.Context, submissions []submission) error {
 	texts, hasSegments := make([]model.Text, len(submissions)), false
 	for i, s := range submissions {
 		texts[i] = s.text
-		hasSegments = hasSegments || s.segment != nil
+		hasSegments = hasSegments || s.text.Segment != nil
 	}
 	ids, err := c.API.SendTexts(ctx, c.Application, texts)
 	for i, id := range ids {

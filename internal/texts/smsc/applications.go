@@ -133,7 +133,7 @@ func (s *State) sendTexts(r *admin.SendTexts) (*admin.TextsSaved, error) {
 			part.Part.Label = string(binary.BigEndian.AppendUint64(nil, saved.First+uint64(i)))
 		}
 		if !in.Whole {
-			s.join(sender, a, &part, r.RepeatOf(i))
+			s.join(sender, a, &part, r.ViaOf(i))
 			continue
 		}
 		whole = append(whole, part)

@@ -70,7 +70,7 @@ func TestARepeatedSegmentSplicesNoTexts(t *testing.T) {
 			for body := range strings.FieldsSeq(sent) {
 				h.send(text.Part{Count: 3, Index: body[1] - '1', Body: body, Terms: text.Terms{WantsReport: true}})
 			}
-			h.run(doubtWait)
+			h.run(pauseWait)
 			h.b.requireMailbox(bob, strings.Fields(want)...)
 			h.b.takeAll(bob)
 			h.run(time.Second)
@@ -232,7 +232,7 @@ func TestAnEndingThatLevel4LeftOverSplicesNoTexts(t *testing.T) {
 	h.sendSegments("A1 A2 A2")
 	h.level = level.At(level.V5)
 	h.sendSegments("B1 B2 C1 C2")
-	h.run(doubtWait)
+	h.run(pauseWait)
 	h.b.requireMailbox(bob, "A1A2", "B1B2", "C1C2")
 }
 
@@ -248,7 +248,7 @@ func TestATextOutOfOrderIsJoinedAcrossAnUpgrade(t *testing.T) {
 			h.send(text.Part{Count: 1, Body: "next"})
 			want = append(want, "next")
 		}
-		h.run(doubtWait)
+		h.run(pauseWait)
 		h.b.requireMailbox(bob, want...)
 	}
 }

@@ -79,7 +79,7 @@ func (p *page) addSender(from, at admin.SaveTexts, a *account) bool {
 	if !a.hasSender() {
 		return p.fits(at, lookBytes)
 	}
-	sender := account{runs: a.runs, outdated: true, floor: a.floor, generation: a.generation, recent: a.recent, joined: a.joined, unfinished: a.unfinished}
+	sender := account{runs: a.runs, outdated: true, floor: a.floor, generation: a.generation, recent: a.recent, heard: a.heard, unfinished: a.unfinished}
 	if a.unfinished == nil || !p.atLevel(level.V5) {
 		return p.addAccount(at, &sender)
 	}
@@ -93,7 +93,7 @@ func (p *page) addSender(from, at admin.SaveTexts, a *account) bool {
 	}
 	a.joins.byKey.Ascend(at.Join, func(key string, j *join) bool {
 		var one account
-		one.unfinish().joins.put(&join{key: key, parts: j.parts})
+		one.unfinish().joins.put(j.unplaced())
 		at.Join = key
 		return p.addAccount(at, &one)
 	})
@@ -211,27 +211,46 @@ func (s *State) dropFromTransit(to text.Address, names map[textName]int) {
 	}
 }
 
-// dropJoins drops the beginnings of texts that have become whole.
+// dropJoins drops the parts of texts that have become whole. Those that came after them are left to be reported as incomplete.
 func (s *State) dropJoins(passed []text.Text) {
-	firsts := map[text.Party]map[text.ID]bool{}
+	ends := map[text.Party]map[text.ID]bool{}
 	for i := range passed {
 		if t := &passed[i]; t.Origin != (text.Origin{}) {
-			if firsts[t.Sender] == nil {
-				firsts[t.Sender] = map[text.ID]bool{}
+			if ends[t.Sender] == nil {
+				ends[t.Sender] = map[text.ID]bool{}
 			}
-			firsts[t.Sender][t.Origin.First] = true
+			ends[t.Sender][t.Origin.First], ends[t.Sender][t.Origin.Last] = true, true
 		}
 	}
-	for _, sender := range slices.Sorted(maps.Keys(firsts)) {
+	for _, sender := range slices.Sorted(maps.Keys(ends)) {
 		a, found := s.accounts.Get(sender)
 		if !found || a.unfinished == nil {
 			continue
 		}
 		for _, j := range a.joins.byAge.Values() {
-			if slices.ContainsFunc(j.parts, func(part arrival) bool { return firsts[sender][part.id()] }) { // a stray may have come before it
-				s.endJoin(a, j)
-			}
+			s.dropThrough(a, j, ends[sender])
 		}
+	}
+}
+
+// dropThrough drops a join's parts up to the last of those that are named.
+func (s *State) dropThrough(a *account, j *join, named map[text.ID]bool) {
+	gone := 0
+	for i := range j.parts {
+		if named[j.parts[i].id()] {
+			gone = i + 1
+		}
+	}
+	if gone == 0 {
+		return
+	}
+	s.takeParts(a, j, func(arrival) bool {
+		gone--
+		return gone >= 0
+	})
+	j.readings = nil
+	if len(j.parts) > 0 && j.isRead() {
+		a.joins.put(j)
 	}
 }
 
@@ -289,6 +308,6 @@ func (s *State) loadSender(a *account, kept *admin.KeptTexts) {
 		if had, found := a.unfinish().joins.byKey.Get(key); found {
 			s.endJoin(a, had)
 		}
-		a.joins.put(&join{key: key, parts: j.parts})
+		a.joins.put(j.unplaced())
 	}
 }

@@ -93,7 +93,7 @@ func (a *account) Code(c *wire.Codec) {
 		wire.Int(c, &a.generation)
 		wire.Int(c, &a.lossSeen)
 		wire.List(c, &a.recent, (*submission).code)
-		wire.List(c, &a.joined, (*joinedText).code)
+		wire.List(c, &a.heard, (*heard).code)
 		wire.List(c, &a.unheard, (*text.Reckoning).Code)
 	}
 	if wire.Optional(c, &a.unfinished) {
@@ -109,7 +109,8 @@ func codeArrivals(list *[]arrival, c *wire.Codec) {
 		a.from.Code(c)
 		wire.Int(c, &a.until)
 		if c.Since(5) {
-			wire.Int(c, &a.standing)
+			wire.Int(c, &a.serial)
+			wire.Int(c, &a.digest)
 			wire.List(c, &a.awaited, (*text.Reckoning).Code)
 		}
 	})

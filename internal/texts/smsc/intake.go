@@ -46,9 +46,9 @@ type unfinished struct {
 // arrival is a part at its sender's home.
 type arrival struct {
 	text.Handed
-	from     text.Address  // only an application gives it
-	until    time.Duration // when it stops waiting
-	standing standing      // of a segment that is in a join
+	from  text.Address  // only an application gives it
+	until time.Duration // when it stops waiting
+	piece               // of a part that is in a join
 	// awaited is what an early part waits for, beside earlier parts. The numbers are this home's, so another clears them.
 	awaited []text.Reckoning
 }
@@ -208,7 +208,7 @@ func (s *State) takeInTurn(sender text.Party, a *account, r *run, part *arrival)
 	case a.isOvertaken(part.Part.ID):
 		s.conclude(s.compose(sender, []arrival{*part}), text.Overtaken)
 	default:
-		s.join(sender, a, part, text.UnknownRepeat)
+		s.join(sender, a, part, text.Via{})
 	}
 }
 
@@ -353,6 +353,6 @@ func (s *State) expireParts(sender text.Party, a *account) {
 	s.releaseFollowers(sender, a)
 	a.unheard = slices.DeleteFunc(a.unheard, s.home.HasReckoned)
 	for left := expiryLooks; left > 0 && a.joinOverdue(s.clock); left-- {
-		s.endOldestJoin(sender, a)
+		s.endOldestWait(sender, a)
 	}
 }

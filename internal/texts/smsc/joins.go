@@ -10,12 +10,35 @@ import (
 	"baton/internal/texts/text"
 )
 
-// join is the parts so far of a text that lacks some, in the order in which they came.
+// join is the parts under one reference that have yet to leave in a text or a report, in the order in which they came.
 type join struct {
 	key   string
-	place uint64 // in joins.byAge. It is not replicated.
+	place uint64 // in joins.byAge, or zero. It is not replicated.
 	parts []arrival
+
+	// These are written from level 5 on.
+	serial   uint32 // of its last part
+	readings readings
+	via      text.Via // likewise
 }
+
+func (j *join) code(c *wire.Codec) {
+	codeArrivals(&j.parts, c)
+	if c.Since(5) {
+		wire.Int(c, &j.serial)
+		wire.List(c, (*[]reading)(&j.readings), (*reading).code)
+		j.via.Code(c)
+	}
+}
+
+// unplaced returns a copy for another table.
+func (j join) unplaced() *join {
+	j.place = 0
+	return &j
+}
+
+// isRead is false for a join that level 4 has left, and for a new one.
+func (j *join) isRead() bool { return j.serial != 0 }
 
 // joins is one sender's. An application may have begun a text to every subscriber. The zero joins is empty.
 type joins struct {
@@ -36,19 +59,19 @@ func (t *joins) count() int { return t.byKey.Len() }
 // notHeld is set in the place of a join that is not held, so that those which are come first.
 const notHeld = 1 << 63
 
-// isHeld reports whether a join waits only for the end of its doubtWait.
+// isHeld reports whether a join waits for its sender's pause.
 func (j *join) isHeld() bool { return j.place&notHeld == 0 }
 
 func (j *join) deadline() time.Duration {
 	if j.isHeld() {
-		return j.parts[len(j.parts)-1].until - LongestWait + doubtWait
+		return j.parts[len(j.parts)-1].until - LongestWait + pauseWait
 	}
 	return j.parts[0].until
 }
 
 // put adds a join, or notes that it has changed. No other may have its key.
 func (t *joins) put(j *join) {
-	held := isWhole(j.parts, doubtful)
+	held := j.isRead() && j.readings.awaitPause()
 	if !held && !j.isHeld() {
 		return
 	}
@@ -66,6 +89,7 @@ func (t *joins) put(j *join) {
 func (t *joins) remove(j *join) {
 	if _, had := t.byKey.Delete(j.key); had {
 		t.byAge.Delete(j.place)
+		j.place = 0
 		t.reserved -= reservationOf(&j.parts[0].Part)
 	}
 }
@@ -98,17 +122,18 @@ func (t *joins) code(c *wire.Codec) {
 	n := c.Count(t.count())
 	if !c.Reading() {
 		for _, j := range t.byAge.Scan {
-			codeArrivals(&j.parts, c)
+			j.code(c)
 		}
 		return
 	}
 	for range n {
-		var parts []arrival
-		codeArrivals(&parts, c)
-		if len(parts) == 0 {
+		j := &join{}
+		j.code(c)
+		if len(j.parts) == 0 {
 			c.Fail()
 			return
 		}
-		t.put(&join{key: parts[0].joinKey(), parts: parts})
+		j.key = j.parts[0].joinKey()
+		t.put(j)
 	}
 }

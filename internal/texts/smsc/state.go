@@ -87,7 +87,7 @@ type account struct {
 	// lossSeen is State.lostThrough as it was when the sender was last heard from.
 	lossSeen uint64
 	recent   []submission     // a standard UE's last SMS, oldest first
-	joined   []joinedText     // the last long texts that came in segments, oldest first
+	heard    []heard          // the last segments of long texts, oldest first
 	unheard  []text.Reckoning // of cut-off cores that served its earlier sessions
 	*unfinished
 }
@@ -98,7 +98,7 @@ func (a *account) empty() bool {
 
 // hasSender reports whether a backup needs more of the account than its letters.
 func (a *account) hasSender() bool {
-	return len(a.runs) > 0 || a.floor != 0 || a.generation != 0 || len(a.joined) > 0 || a.unfinished != nil
+	return len(a.runs) > 0 || a.floor != 0 || a.generation != 0 || len(a.heard) > 0 || a.unfinished != nil
 }
 
 // State is a home shard's texts.

@@ -141,17 +141,17 @@ func (p *Part) Code(c *wire.Codec) {
 	c.Bool(&p.Again)
 }
 
-// Repeat is what an application knows of a segment that is like one which it has sent before.
-type Repeat uint8
+// Via is the way by which an application's segment has come. The zero Via says nothing.
+type Via struct {
+	Connection uint32 // a segment repeats none that came by the same
+	Breaks     uint32 // it changes whenever any connection may have lost answers
+}
 
-// These are logged.
-const (
-	UnknownRepeat     Repeat = iota
-	NoRepeat                 // the earlier one was answered, so this is of another text
-	LikelyRepeat             // the earlier one's answer may have been lost
-	NoRepeatIfInOrder        // it can repeat only a segment of a text that came out of order
-	FirstAfterRepeats        // it begins a text, and if it is like an earlier segment, the likely repeats just before it were repeats
-)
+// Code implements wire.Coder.
+func (v *Via) Code(c *wire.Codec) {
+	wire.Int(c, &v.Connection)
+	wire.Int(c, &v.Breaks)
+}
 
 // Split checks a whole text against the limits, and cuts it into parts, which have no ID, Label or Group yet.
 func Split(to Address, body string, terms Terms) ([]Part, error) {

@@ -13,7 +13,6 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
-	"baton/internal/texts/text"
 )
 
 func (c *Client) ofApplication(ctx context.Context, method, name, rest string, body, answer any) error {
@@ -41,7 +40,7 @@ func (c *Client) DeleteApplication(ctx context.Context, name string) error {
 func (c *Client) SendTexts(ctx context.Context, application string, texts []model.Text) ([]string, error) {
 	var saved model.TextIDs
 	if !c.Topology().AtLevel(level.V5) {
-		texts = withoutRepeats(texts)
+		texts = withoutConnections(texts)
 	}
 	err := c.ofApplication(ctx, http.MethodPost, application, "/texts", model.Texts{Texts: texts}, &saved)
 	return saved.IDs, err
@@ -57,13 +56,13 @@ func (e *Error) UncheckedSenders() (numbers []string) {
 	return numbers
 }
 
-// withoutRepeats leaves out a key that the earlier release refuses.
-func withoutRepeats(texts []model.Text) []model.Text {
+// withoutConnections leaves out the keys that the earlier release refuses.
+func withoutConnections(texts []model.Text) []model.Text {
 	texts = slices.Clone(texts)
 	for i, t := range texts {
 		if t.Segment != nil {
 			texts[i].Segment = new(*t.Segment)
-			texts[i].Segment.Repeat = text.UnknownRepeat
+			texts[i].Segment.Connection, texts[i].Segment.Breaks = 0, 0
 		}
 	}
 	return texts

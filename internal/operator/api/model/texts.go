@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"baton/internal/protocol/admin"
-	"baton/internal/texts/text"
 )
 
 // ApplicationTerms is what an operator says of an application.
@@ -36,11 +35,13 @@ type Text struct {
 
 // Segment is a place in a long text.
 type Segment struct {
-	Group  uint16      `json:"group"`
-	Number uint8       `json:"number" minimum:"1"`
-	Count  uint8       `json:"count" minimum:"1"`
-	UTF16  []byte      `json:"utf16,omitempty" doc:"In place of the text, high byte first, since it may end in half a character"`
-	Repeat text.Repeat `json:"repeat,omitempty" maximum:"4" doc:"1 if it is no repeat, though it may be like an earlier text's; 2 if it is like one whose answer may have been lost; 3 if it can repeat only one of a text that came out of order; 4 for a first segment after nothing but some of kind 2. By default its content decides"`
+	Group  uint16 `json:"group"`
+	Number uint8  `json:"number" minimum:"1"`
+	Count  uint8  `json:"count" minimum:"1"`
+	UTF16  []byte `json:"utf16,omitempty" doc:"In place of the text, high byte first, since it may end in half a character"`
+
+	Connection uint32 `json:"connection,omitempty" doc:"Any number. A segment is not taken for a repeat of an earlier text's that had the same"`
+	Breaks     uint32 `json:"breaks,omitempty" doc:"A number that changes whenever any connection may have lost answers"`
 }
 
 // Texts is a request to save them all, in this order, or none.

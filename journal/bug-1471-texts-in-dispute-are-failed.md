@@ -1,0 +1,13 @@
+# Bug 1471: long texts whose segments can be read in two ways are failed
+
+Open. **Found by** the model that wrote [the present way of joining](joining-segments.md), whose cost it is. That file has the rates.
+
+**How it shows.** Under one reference and to one number, a client sends A1 A2, reconnects, sends A2 B1 B2 C1, reconnects, and sends C1 C2. B is reported as `incomplete`, though all of it came.
+
+**Cause.** A client whose texts are A1 A2, B1 A2, C1 B2 and C1 C2 can send the same bytes at the same times.
+
+Others that fail so, all under one reference and to one number: a text whose common ending is the first segment after a break; one made only of earlier texts' segments, on a new connection; and those of over 256 segments that follow a doubt with no pause.
+
+**Why it stays.** Preferring the reading that is in order was tried, and spliced texts. A sender can send a failed text again under another reference, and cannot take a wrong one back.
+
+**Test.** `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats`.
