@@ -620,7 +620,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1103 | [A barred UE that dialled was dismissed](bug-1103-a-barred-ue-that-dialled-was-dismissed.md) | Fixed | `TestAUEThatHasNotHeardOfItsBarCanDial` |
 | 1104 | [An unbarred UE was dismissed as barred](bug-1104-an-unbarred-ue-was-dismissed.md) | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
 | 1115 | [A restore dropped segments from level 4](bug-1115-restore-drops-old-segments.md) | Fixed | `TestARestoreKeepsSegmentsFromLevel4` |
-| 1116 | [A text out of order that ended like the last was spliced](bug-1116-ending-out-of-order.md) | **Open** | `TestTextsThatShareASegmentAreJoinedAcrossABreak` |
+| 1116 | [A text out of order that ended like the last was spliced](bug-1116-ending-out-of-order.md) | **Open** in part | `TestNoSenderThatReusesAReferenceIsSpliced` |
 | 1117 | [A repeated last segment still spliced texts](bug-1117-repeated-ending-makes-a-copy.md) | Fixed | `TestARepeatedSegmentSplicesNoTexts` |
 | 1118 | [A PUT of a plan and a balance left another balance than it gave](bug-1118-a-put-of-plan-and-balance.md) | Fixed | `TestAPutOfAPlanAndABalanceIsOneChange` |
 | 1119 | [A PUT of a plan and a balance sent a false `balance.low`](bug-1119-a-false-notice-of-a-low-balance.md) | Fixed | `TestAPutOfAPlanAndABalanceIsOneChange` |
@@ -713,7 +713,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1334 | [A caller who had fallen silent got no detour](bug-1334-a-silent-caller-had-no-detour.md) | **Open** | `TestACallerWhoHasMovedInSilenceIsGivenADetour` |
 | 1335, 1460 | [A UE with over 64 MiB spent credit twice](bug-1335-ample-credit-is-spent-twice.md) | Fixed | `TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue`, `TestAUEWithAmpleCreditSpendsNoneTwiceIfItsSourceIsCutOffInAHandover` |
 | 1336 | [The same as 1334](bug-1334-a-silent-caller-had-no-detour.md) | **Open** | `TestACallerWhoHasMovedInSilenceIsGivenADetour` |
-| 1340 | [An unbind whose answers were lost spliced every later text](bug-1340-an-unbind-whose-answers-are-lost.md) | **Open** in part | `TestTextsWithOneMiddleAreJoinedAcrossTwoBreaks` |
+| 1340 | [An unbind whose answers were lost spliced every later text](bug-1340-an-unbind-whose-answers-are-lost.md) | Fixed | `TestTextsWithOneMiddleAreJoinedAcrossTwoBreaks` |
 | 1341 | [Grace took a later top-up if the next core reported it](bug-1341-grace-after-a-resume.md) | Fixed | `TestGraceAtACutOffCoreTakesNoTopUpThoughTheNextCoreReportsIt` |
 | 1342 | [Grace became a debt at a change of plan](bug-1342-grace-at-a-change-of-plan.md) | Fixed | `TestGraceBecomesNoDebtAtAChangeOfPlan` |
 | 1343 | [Texts waited for a part that their home had never had](bug-1343-a-wait-for-a-part-of-another-home.md) | Fixed | `TestAnotherCopyOfAPartEndsItsWaitForWhatCannotCome` |
@@ -731,4 +731,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1366 | [An earlier holder's late emergency call is not marked](bug-1366-a-late-emergency-of-an-earlier-holder.md) | **Open** | None |
 | 1368 | [`PGREQUIRESSL=1` verified no server](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestRequireSSLVerifiesTheServerIfThereAreRoots` |
 | 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
+| 1471 | [Long texts whose segments can be read in two ways are failed](bug-1471-texts-in-dispute-are-failed.md) | **Open** | `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats` |
 | 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | **Open** | `TestAllDownlinkThatAUEHeardIsBilled` |
