@@ -12,6 +12,7 @@ bit none_after_expiry, true_report, sent_once;
 #define R_AWAITED  5 /* breaks sent_once: a handover takes along that an SMS awaits its answer */
 #define R_RESUME   6 /* breaks sent_once: a new context goes on from what the home has heard */
 #define R_TAKER    7 /* breaks none_after_expiry: a home that takes a mailbox over takes it that the last has just delivered */
+#define R_CROSSED  8 /* breaks sent_once: a source tells the home of an RP-ACK that has crossed its Handover Command */
 
 #define LEASE 2
 #define SMS_OF(n) (3 - (n))
@@ -61,6 +62,11 @@ init {
 			printf("RP-ERROR\n"); onAir = 0; awaited = 0; rejected = 1; rejections = rejections | BIT(letter);
 			when(!KEPT(R_HALT), held = held & ~BIT(letter))
 		:: printf("a handover\n"); held = 0; rejected = 0; when(!KEPT(R_AWAITED), awaited = 0)
+		/* The target waits for the answer until the source's word has reached the home. If that is lost, so is the acknowledgement. */
+		:: onAir ->
+			printf("an RP-ACK crosses a Handover Command\n"); stored[onAir] = max(stored[onAir], onAirIndex + 1); onAir = 0; awaited = 0; held = 0;
+			when(KEPT(R_CROSSED) && taken + 1 == SMS_OF(letter), waiting = waiting & ~(BIT(letter + 1) - 1));
+			when(KEPT(R_CROSSED) && taken + 1 < SMS_OF(letter), heard[letter] = 1)
 		:: printf("the UE registers anew\n");
 			for (k : 1 .. 2) { lost[k] = stored[k] - heard[k] };
 			held = 0; highest = 0; letter = 0; taken = 0; awaited = 0; rejected = 0; onAir = 0

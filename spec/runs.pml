@@ -3,7 +3,7 @@
  * A text is its place among all. Each follows one other: the last of its run, or the one that its run's name states. */
 #include "check.h"
 
-bit in_order, never_lost, no_vain_wait;
+bit in_order, never_lost, no_vain_wait, no_vain_report;
 
 #define R_NEW_RUN  1 /* breaks never_lost: a phone that starts numbers nothing in its old run */
 #define R_FOLLOW   2 /* breaks in_order: a run's first part waits for the part that the run follows */
@@ -11,12 +11,13 @@ bit in_order, never_lost, no_vain_wait;
 #define R_SAVED    4 /* breaks no_vain_wait: it stores only the ID of a part that a core has saved */
 #define R_OVERTAKE 5 /* breaks in_order: a part that a later run has given up is reported, and not delivered */
 
-#define R_RECKON   6 /* breaks in_order: a UE remembers only its TP-MR. After a gap in those, the home waits until the cores have passed on all. */
+#define R_RECKON   6 /* breaks no_vain_report: a UE remembers only its TP-MR. After a gap in those, the home waits until the cores have passed on all. */
+#define R_PASSED   7 /* breaks in_order: a text that one of a later run has passed is reported, though the home never knew that it was missing */
 
 #define N 4
 
 byte sent, last, stored, copy, confirmed; /* the phone; last, stored and copy are texts, and confirmed is a set */
-bit fresh, rolledBack, standard;
+bit fresh, rolledBack, standard, gaveUp;
 byte follows[N + 1], first, reused;       /* first and reused are sets: of runs' first parts, and of those with another's ID */
 byte logged, atCores, early, taken, skipped, got, reported, latest;
 byte t, i;
@@ -24,7 +25,7 @@ byte t, i;
 inline take(x) {
 	early = early & ~BIT(x); taken = taken | BIT(x);
 	if
-	:: skipped & BIT(x) -> reported = reported | BIT(x)
+	:: skipped & BIT(x) || standard && x < latest && KEPT(R_PASSED) -> promise(no_vain_report, !standard || gaveUp); reported = reported | BIT(x)
 	:: else -> promise(in_order, x > latest || rolledBack || !(confirmed & BIT(x))); latest = max(latest, x); got = got | BIT(x)
 	fi
 }
@@ -50,6 +51,7 @@ init {
 			standard && early & first & BIT(t) && !((atCores | early) % BIT(t)) -> printf("the cores have reckoned for text %d\n", t);
 			take(t); release(); skip
 		}
+		:: d_step { standard && early & first & BIT(t) -> printf("text %d waits no longer for the cores\n", t); gaveUp = 1; take(t); release(); skip }
 		:: !standard -> printf("the phone is killed\n"); last = stored; fresh = KEPT(R_NEW_RUN)
 		:: !standard -> copy = stored
 		:: !standard && copy != stored -> printf("its directory is put back\n"); stored = copy; last = copy; fresh = KEPT(R_NEW_RUN); rolledBack = 1
