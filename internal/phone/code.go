@@ -212,11 +212,11 @@ func (s *stranger) code(c *stateCoder) {
 
 func (h *hosts) code(c *stateCoder) {
 	wire.Int(c.Codec, &h.latest)
-	for _, answered := range [...]*map[session.Address]struct{}{&h.young, &h.aging} {
-		codeMap(c.Codec, answered, cmp.Compare, func(address *session.Address, _ *struct{}) { wire.Int(c.Codec, address) })
+	for _, answered := range [...]*map[flow.Sender]struct{}{&h.young, &h.aging} {
+		codeMap(c.Codec, answered, cmp.Compare, func(sender *flow.Sender, _ *struct{}) { wire.Int(c.Codec, sender) })
 	}
-	codeMap(c.Codec, &h.strangers, cmp.Compare, func(address *session.Address, s **stranger) {
-		wire.Int(c.Codec, address)
+	codeMap(c.Codec, &h.strangers, cmp.Compare, func(sender *flow.Sender, s **stranger) {
+		wire.Int(c.Codec, sender)
 		if c.Reading() {
 			*s = &stranger{}
 		}

@@ -18,7 +18,7 @@ import (
 var staysBehind = []string{
 	// They belong to one core or one radio.
 	"phone.env", "phone.streams", "phone.state", "phone.replicas", "phone.index", "phone.node", "phone.cipher", "phone.beacons",
-	"phone.contact", "phone.legs", "phone.alarms", "phone.retryAt", "phone.tries", "flows.listenAt", "flows.strandedAt", "flows.saidMutedAt",
+	"phone.contact", "phone.legs", "phone.alarms", "phone.retryAt", "phone.tries", "flows.listenAt", "flows.strandedAt", "flows.saidMutedAt", "flows.screens",
 	"usageReporter.reportAt", "usageReporter.reportedAt", "books.reportWindow", "usageReporter.unreported", "usageReporter.savedBy", "usageReporter.turnedAt", "books.late", "count.reportedIn",
 	"transfer.ticket", "transfer.trial", "transfer.visit", "transfer.askAt", "transfer.laterTurn", "transfer.refusalUntold", "transfer.giveUpAt", "transfer.asks", "transfer.unwelcome",
 	"transfer.leftAt", "transfer.preparedAt", "transfer.fledFrom", "transfer.offerTakes", "transfer.arrivedAt", "transfer.confirmAt", "transfer.askedToLeave",
@@ -27,7 +27,9 @@ var staysBehind = []string{
 	"relayed.challenge", "relayed.handover", "relayed.kept", "relayed.unproven", "relayed.adopted", "relayed.checkpointed", "keyring.next", "keyring.least", "keyring.balance", "keyring.nextSecret", "keyring.core", "keyring.request", "keyring.requests", "keyring.askAt",
 	"keyring.offer", "keyring.offeredBy", "keyring.missed", "wallet.final", "books.declines", "phone.quit", "phone.withdrawBy",
 	// These rates and measures begin anew, as the next core's do.
-	"flows.classifier", "flows.pace", "exempt.rates", "exempt.locatedUnder", "flows.unacknowledged", "flows.marks", "flows.talk", "phone.troubles", "Outbound.asks",
+	"flows.classifier", "flows.pace", "exempt.rates", "exempt.locatedUnder", "flows.unacknowledged", "flows.marks", "flows.talk", "phone.troubles", "Outbound.asks", "hosts.shuns",
+	// A fragment that follows its datagram's first across a move counts as a stranger's.
+	"hosts.up", "hosts.down",
 	// The home delivers letters again.
 	"texts.sendAt", "texts.sentTo", "texts.tries", "texts.unserved", "texts.assembly", "texts.letters", "texts.mailbox", "texts.partial", "texts.deliveredAt",
 	// A relayed phone has none of these.

@@ -118,7 +118,11 @@ func (p *phone) takeIfFirst(from Stamp, origin *frame.Origin, packet *frame.Pack
 	if s == nil || p.declines || p.isConfinedFrom(packet.Source) || s.Judge(origin.Epoch, packet) != flow.First || !s.mayCount(origin.Credit) {
 		return
 	}
-	terms := p.flows.filter.welcomes(p, origin, packet)
+	ip := packet.Unpack(&p.unpacked)
+	terms := p.flows.filter.welcomes(p, origin, packet, ip)
+	if terms == turnedAway || terms == takenFree {
+		p.metStranger(from.Node)
+	}
 	if terms == turnedAway || terms == takenPaid && !p.wallet.affords(p, packet.Size) || p.wallet.final {
 		return
 	}
@@ -130,7 +134,7 @@ func (p *phone) takeIfFirst(from Stamp, origin *frame.Origin, packet *frame.Pack
 	if terms != takenExempt {
 		p.reportWindow.take(p.now, from.Node)
 	}
-	ip := p.deliver(from, s, origin, packet, terms == takenPaid)
+	p.deliver(from, s, origin, packet, ip, terms == takenPaid)
 	if packet.Class == frame.Voice {
 		p.flows.classifier.Heard(ip)
 		p.tookVoice()

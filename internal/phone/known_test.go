@@ -7,8 +7,8 @@ import (
 	"baton/internal/base/known"
 )
 
-// The forger uses the address of a name server that the phone has asked once, and sends to a closed port.
-func TestAHostCannotDrainAPhoneFromAnAnsweredAddress(t *testing.T) {
+// The forger has seen the phone's packet, so it knows the port as well as the address.
+func TestAForgerThatKnowsAnAnsweredPortCannotDrainAPhone(t *testing.T) {
 	flood := func(forged bool) error {
 		v, host := newVictim(), hostAt(farHost)
 		if forged {

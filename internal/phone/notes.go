@@ -57,8 +57,13 @@ func (p *phone) flowTo(ip session.Packet) *flow.Flow {
 			to = out.Learn(p.now, peer, far, known)
 		}
 	}
-	if to != nil && !p.flows.filter.mayAnswer(p, ip, to.To) {
+	filter := &p.flows.filter
+	wasSpent := filter.spent(p)
+	if to != nil && !filter.mayAnswer(p, ip, to.To) {
 		return nil
+	}
+	if wasSpent && !filter.spent(p) {
+		p.liftScreens()
 	}
 	if to == nil && p.exemptionOf(far) == session.Emergency {
 		p.sayEmergency()

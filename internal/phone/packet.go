@@ -51,7 +51,8 @@ type flows struct {
 	marks          voiceMarks
 	spoke          radio.Muted // the conversation of its last voice
 	saidMutedAt    mono.Time
-	exempt         *exempt // nil until it is needed
+	exempt         *exempt  // nil until it is needed
+	screens        *screens // the same
 }
 
 func (p *phone) active() *flows {

@@ -245,6 +245,8 @@ func (p *phone) takeSignal(from Stamp, signal wire.Coder, newEpoch bool) {
 		p.texting().partial = *m
 	case *text.Delivery:
 		p.textDelivered(from.Node, m)
+	case *radio.Screening:
+		p.checkScreen(from.Node, m.Digest)
 	case *radio.Noted:
 		p.troubleNoted(m.Number)
 	case *radio.Denied:

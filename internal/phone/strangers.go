@@ -5,15 +5,13 @@ import (
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
+	"baton/internal/usage/meter"
 )
 
 // A phone pays for what it takes, and anybody can send to it. So it pays for only so much from strangers: the phones and
 // hosts that it has not answered, all together, since it cannot tell a new one from one that has another session or address.
-// Past that limit it takes a greeting free, so that it can still be called, and has its replicas drop the rest.
+// Past that limit it takes a greeting free, so that it can still be called, and has its replicas drop the rest: see guests.go.
 // Otherwise it would seem to deny what they send.
-
-// greetingBytes are taken from a stranger however much others have sent.
-const greetingBytes = 4096
 
 // strangerFilter judges each packet of a session by whether the phone has answered its sender.
 //
@@ -29,6 +27,7 @@ type filterHost interface {
 	noteSender
 	clock() mono.Time
 	mostUnanswered() uint64
+	answersSockets() bool
 	filterChanged()
 	exemptionOf(far session.Address) session.Exemption
 }
@@ -52,8 +51,10 @@ type stranger struct {
 
 // greets reports whether a packet is within its sender's greeting.
 func (s *stranger) greets(packet *frame.Packet) bool {
-	return s.paid+s.greeted+uint64(packet.Size) <= greetingBytes
+	return s.paid+s.greeted+uint64(packet.Size) <= meter.GreetingBytes
 }
+
+func (s *stranger) shunIsDue(now mono.Time) bool { return now.Sub(s.shunnedAt) >= flow.AskEvery }
 
 // acquaintance is what a phone has had from the session at another phone's address.
 type acquaintance struct {
@@ -86,6 +87,11 @@ func (sf *strangerFilter) charge(host filterHost, s *stranger, bytes int) bool {
 	sf.unanswered += uint64(bytes)
 	host.filterChanged()
 	return true
+}
+
+// spent reports whether the limit has no room for a large packet.
+func (sf *strangerFilter) spent(host filterHost) bool {
+	return sf.unanswered+session.MTU > host.mostUnanswered()
 }
 
 // forgive takes what a sender had cost out of that count, once it has been answered.
@@ -125,9 +131,9 @@ func (sf *strangerFilter) mayAnswer(host filterHost, ip session.Packet, to frame
 }
 
 // welcomes judges the first copy of a packet.
-func (sf *strangerFilter) welcomes(host filterHost, origin *frame.Origin, packet *frame.Packet) welcome {
+func (sf *strangerFilter) welcomes(host filterHost, origin *frame.Origin, packet *frame.Packet, ip session.Packet) welcome {
 	if !origin.Phone() {
-		return sf.welcomesHost(host, origin, packet)
+		return sf.welcomesHost(host, origin, packet, ip)
 	}
 	a := sf.phones.at(packet.Source)
 	if a.session != 0 && a.session < origin.ID { // the address has a new session
@@ -148,7 +154,7 @@ func (sf *strangerFilter) welcomes(host filterHost, origin *frame.Origin, packet
 // turnAway asks the replicas that carry a packet to send no more from its sender.
 func (sf *strangerFilter) turnAway(host filterHost, s *stranger, origin *frame.Origin, packet *frame.Packet) {
 	now := host.clock()
-	if now.Sub(s.shunnedAt) >= flow.AskEvery {
+	if s.shunIsDue(now) {
 		s.shunnedAt = now
 		host.sendNote(packet.Source, 0, packet.Class == frame.Voice, &frame.Shun{Session: origin.ID})
 	}

@@ -8,9 +8,13 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
+	"baton/internal/usage/meter"
 )
 
-const farHost = session.Address(192<<24 | 2<<8 | 1)
+const (
+	farHost = session.Address(192<<24 | 2<<8 | 1)
+	ntpPort = 123
+)
 
 // victim is a phone under the default plan.
 type victim struct {
@@ -27,13 +31,26 @@ func newVictim() *victim {
 type sender struct {
 	origin  frame.Origin
 	address session.Address
+	port    uint16 // the victim's
 }
 
 func phoneAt(address session.Address, nth uint64) sender {
-	return sender{frame.Origin{ID: frame.MaxGatewayOrigin + nth}, address}
+	return sender{origin: frame.Origin{ID: frame.MaxGatewayOrigin + nth}, address: address}
 }
 
-func hostAt(address session.Address) sender { return sender{frame.Origin{ID: 1}, address} }
+func hostAt(address session.Address) sender {
+	return sender{origin: frame.Origin{ID: 1}, address: address, port: 40000}
+}
+
+func (s sender) packet() session.Packet {
+	return pathtest.UDP(s.address, pathtest.Address(0), ntpPort, s.port, 1250, false)
+}
+
+func (v *victim) welcomes(from sender, ip session.Packet) welcome {
+	return v.phone.flows.filter.welcomes(v.phone, &from.origin, &frame.Packet{Source: ip.Source(), Size: len(ip)}, ip)
+}
+
+func (v *victim) send(ip session.Packet) bool { return v.phone.flows.filter.mayAnswer(v.phone, ip, 0) }
 
 func (s sender) receiver() frame.Incarnation {
 	if s.origin.Phone() {
@@ -44,17 +61,18 @@ func (s sender) receiver() frame.Incarnation {
 
 // flood sends until a packet is turned away, or twice the limit is taken. The victim's kernel refuses each packet if its port is closed.
 func (v *victim) flood(from sender, closed bool) (paid, free uint64) {
-	packet := &frame.Packet{Source: from.address, Size: 1250}
+	ip := from.packet()
 	refusal := pathtest.UDP(pathtest.Address(0), from.address, 0, 0, 576, false)
 	refusal[9], refusal[20] = 1, 3 // ICMP, destination unreachable
+	copy(refusal[28:], ip)
 	for paid+free < 2*v.most {
-		switch v.phone.flows.filter.welcomes(v.phone, &from.origin, packet) {
+		switch v.welcomes(from, ip) {
 		case turnedAway:
 			return paid, free
 		case takenPaid:
-			paid += uint64(packet.Size)
+			paid += uint64(len(ip))
 		case takenFree:
-			free += uint64(packet.Size)
+			free += uint64(len(ip))
 		}
 		if closed && v.phone.flows.filter.mayAnswer(v.phone, refusal, from.receiver()) {
 			paid += uint64(len(refusal))
@@ -64,7 +82,7 @@ func (v *victim) flood(from sender, closed bool) (paid, free uint64) {
 }
 
 func (v *victim) answer(to sender) {
-	v.phone.flows.filter.mayAnswer(v.phone, pathtest.UDP(pathtest.Address(0), to.address, 0, 0, 100, false), to.receiver())
+	v.phone.flows.filter.mayAnswer(v.phone, pathtest.UDP(pathtest.Address(0), to.address, to.port, ntpPort, 100, false), to.receiver())
 }
 
 // strangers gives the nth of each kind of stranger.
@@ -96,7 +114,7 @@ func TestAfterAFloodANewCallerIsGreetedFree(t *testing.T) {
 		v.flood(nth(0), false)
 		for n := 1; n <= 4; n++ {
 			v.phone.now = v.phone.now.Add(5 * time.Second)
-			if paid, free := v.flood(nth(n), false); paid > 0 || free < 2*session.MTU || free > greetingBytes {
+			if paid, free := v.flood(nth(n), false); paid > 0 || free < 2*session.MTU || free > meter.GreetingBytes {
 				t.Errorf("%s: of the next it takes %d bytes paid and %d free", name, paid, free)
 			}
 		}
@@ -128,7 +146,7 @@ func TestForgedAddressesGetLittleFreeAndDisplaceNoAnsweredHost(t *testing.T) {
 		_, free := v.flood(hostAt(farHost+session.Address(n)), false)
 		total += free
 	}
-	if most := uint64(10*greetingBitsPerS/8 + greetingBytes + session.MTU); total > most {
+	if most := uint64(10*1000 + meter.GreetingBytes + session.MTU); total > most {
 		t.Errorf("%d bytes are free in 10 s", total)
 	}
 	if paid, _ := v.flood(server, false); paid < 2*v.most || len(v.phone.flows.filter.hosts.strangers) > keptStrangers {
@@ -142,7 +160,7 @@ func TestAStreamStaysAnsweredHoweverManyOtherHostsThePhoneAsks(t *testing.T) {
 	v.answer(server)
 	for n := range 10 * keptHosts {
 		v.answer(hostAt(farHost + session.Address(n)))
-		if n%100 == 0 && v.phone.flows.filter.welcomes(v.phone, &server.origin, &frame.Packet{Source: server.address, Size: 1250}) != takenPaid {
+		if n%100 == 0 && v.welcomes(server, server.packet()) != takenPaid {
 			t.Fatalf("it has forgotten its server after %d others", n)
 		}
 	}

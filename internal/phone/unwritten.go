@@ -39,13 +39,12 @@ func (u *unwritten) continues(p *phone, origin *frame.Origin, packet *frame.Pack
 }
 
 // deliver gives a packet to the Observer, and counts it once that has written it. Voice does not wait.
-func (p *phone) deliver(from Stamp, s *source, origin *frame.Origin, packet *frame.Packet, paid bool) (ip []byte) {
+func (p *phone) deliver(from Stamp, s *source, origin *frame.Origin, packet *frame.Packet, ip []byte, paid bool) {
 	u := &p.unwritten
 	u.add(p, s, origin, packet, paid)
 	if p.cfg.Write == nil && p.relayed == nil {
 		u.count([]bool{true})
 	}
-	ip = packet.Unpack(&p.unpacked)
 	p.observer.Packet(p.now, p.index, from, origin.Epoch, ip)
 	if p.relayed != nil { // so that no checkpoint counts a packet which its edge has yet to queue
 		u.count([]bool{true})
@@ -53,7 +52,6 @@ func (p *phone) deliver(from Stamp, s *source, origin *frame.Origin, packet *fra
 	if packet.Class == frame.Voice {
 		p.settle()
 	}
-	return ip
 }
 
 // settle has the packets that wait written, and so counted.

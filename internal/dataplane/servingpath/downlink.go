@@ -186,7 +186,8 @@ func (p *Path) deliver(b *bearer, f *frame.Frame) {
 		p.deliverMarked(b, in, f)
 		return
 	}
-	if b.shuns(origin, packet) {
+	greeting, passes := p.screen(b, f)
+	if !passes {
 		p.counts.Add(stats.Policy)
 		return
 	}
@@ -218,6 +219,7 @@ func (p *Path) deliver(b *bearer, f *frame.Frame) {
 		return
 	}
 	t.meter.Keep(f)
+	t.meter.Greeted(greeting, packet)
 	in.Take(p.now(), origin.Epoch, packet)
 	if packet.Class == frame.Voice {
 		t.voiceAt = p.now()

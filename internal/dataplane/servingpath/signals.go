@@ -82,6 +82,9 @@ func (p *Path) takeSignal(b *bearer, signal wire.Coder) {
 			b.active().meter.Muted(b.Address, m)
 		}
 		return
+	case *radio.Guests:
+		b.active().meter.Guests(m)
+		return
 	case *radio.Live: // the phone answers every Restarted
 		return
 	case *radio.Here:

@@ -165,6 +165,9 @@ func (p *Path) uplink(b *bearer, r *Record, body []byte) {
 	}
 	p.counts.Add(stats.Uplink)
 	t.notes.shunned.forgive(f.Packet.Destination)
+	if t.meter.Screens() {
+		t.meter.Answers(&f.Packet)
+	}
 	if voice {
 		t.voiceAt, t.far, t.receiver = p.now(), f.Packet.Destination, nil
 	}

@@ -7,11 +7,13 @@ type Packet []byte
 
 const (
 	ipv4HeaderBytes     = 20
+	icmpHeaderBytes     = 8
 	expeditedForwarding = 46
 	icmpProtocol        = 1
 	tcpProtocol         = 6
 	udpProtocol         = 17
 	dnsPort             = 53
+	firstUserPort       = 1024
 	sipPort             = 5060
 	sipTLSPort          = 5061
 )
@@ -40,6 +42,40 @@ func (p Packet) Ports() (source, destination uint16) {
 // LaterFragment reports whether p is a fragment other than its datagram's first. It has no ports.
 func (p Packet) LaterFragment() bool { return binary.BigEndian.Uint16(p[6:])&0x1fff != 0 }
 
+// FirstFragment reports whether p begins a datagram that has more fragments.
+func (p Packet) FirstFragment() bool { return binary.BigEndian.Uint16(p[6:])&0x3fff == 0x2000 }
+
+// payload returns what follows the IP header.
+func (p Packet) payload() []byte { return p[min(int(p[0]&0xf)*4, len(p)):] }
+
+// ClientOf returns the protocol and the port, in the low 16 bits, of the end of a datagram that faces a service: the source, or else the destination.
+// A service replies only to that port. It is any end of TCP, or UDP at a system port (RFC 6335) or at that of SIP. For all else it returns zero.
+func (p Packet) ClientOf(serviceIsSource bool) (socket uint32, nameServer bool) {
+	client, service := p.Ports()
+	if serviceIsSource {
+		client, service = service, client
+	}
+	udpService := p[9] == udpProtocol && (service < firstUserPort || service == sipPort)
+	if p[9] != tcpProtocol && !udpService {
+		return 0, false
+	}
+	return uint32(p[9])<<16 | uint32(client), udpService && service == dnsPort
+}
+
+// Quoted returns the beginning of the packet that an ICMP error is about (RFC 792), or nil if p is anything else.
+func (p Packet) Quoted() Packet {
+	const unreachable, timeExceeded, parameterProblem = 3, 11, 12
+	rest := p.payload()
+	if p[9] != icmpProtocol || p.LaterFragment() || len(rest) < icmpHeaderBytes {
+		return nil
+	}
+	quoted := Packet(rest[icmpHeaderBytes:])
+	if rest[0] != unreachable && rest[0] != timeExceeded && rest[0] != parameterProblem || !quoted.Valid() {
+		return nil
+	}
+	return quoted
+}
+
 // CallSignalling reports whether p is what it takes to set up a call: SIP, with or without TLS, or DNS.
 func (p Packet) CallSignalling() bool {
 	if p.LaterFragment() || p[9] != udpProtocol && p[9] != tcpProtocol {
@@ -53,7 +89,7 @@ func (p Packet) CallSignalling() bool {
 // Rebuff reports whether p is how a host says that nothing listens: a TCP reset, or ICMP other than an echo.
 func (p Packet) Rebuff() bool {
 	const echoReply, echoRequest, flagsAt, reset = 0, 8, 13, 0x04
-	rest := p[min(int(p[0]&0xf)*4, len(p)):]
+	rest := p.payload()
 	switch {
 	case p.LaterFragment() || len(rest) == 0:
 		return false

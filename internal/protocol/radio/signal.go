@@ -24,6 +24,8 @@ var signals = wire.NewUnion(
 	&Relocate{},
 ).Since(5,
 	&text.Partial{},
+	&Guests{},
+	&Screening{},
 )
 
 // Pass is what a phone carries from the source to the target.

@@ -24,7 +24,7 @@ func (m *Meter) deniesMuch() bool { return m.denied > mostDenied && uint64(m.den
 
 // noteDenied follows a report, which has acknowledged so many more bytes of data. What was sent slowly adds to no debt.
 func (m *Meter) noteDenied(id session.ID, acknowledged uint64, r *radio.Report) {
-	denied := uint64(m.denied)
+	denied, acknowledged := uint64(m.denied), m.screen.lessGreetings(acknowledged)
 	if !m.deniesMuch() {
 		denied += acknowledged
 	}

@@ -3,7 +3,8 @@
 // The bill is made from the counts of last receivers, so a Meter counts nothing that is billed. It keeps the phone's
 // report and the gateways' acknowledgements (acks.go) until they are saved, so that two parties know each byte. And it
 // holds a dishonest phone to its plan (policy.go), to its balance (credit.go) and to the downlink that it has
-// acknowledged (downlink.go) and taken (denial.go, repeats.go). It is pure: the time is passed in.
+// acknowledged (downlink.go) and taken (denial.go, repeats.go). It keeps strangers from one that asks (screen.go).
+// It is pure: the time is passed in.
 package meter
 
 import (
@@ -61,6 +62,7 @@ type Meter struct {
 	openUnder    session.Version // the balance that the report's share of both was paid from
 	counts       []session.Count // in that report
 	repeater     *repeater
+	screen       *screen
 }
 
 // UplinkBytes is how much of a Meter is needed for voice to a gateway.
@@ -78,6 +80,7 @@ func (m *Meter) Follow(h *session.Held) {
 	if h.Profile.CreditVersion != m.profile.CreditVersion {
 		m.drawn = 0
 		m.downlink.restart()
+		m.screen.restart()
 		m.dropOpenBefore(h.Profile.CreditVersion)
 	}
 	if !sameCap(&h.Profile.Service, &m.profile.Service) {
@@ -246,8 +249,8 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 			counts = append(counts, session.Count{Account: account, Kind: kind, Receiver: share, Bytes: bytes})
 		}
 	}
-	tell(session.SentDown, session.VoiceShare, m.downlink.sentUnderAccount(frame.Voice))
-	tell(session.SentDown, session.DataShare(replica), m.downlink.sentUnderAccount(frame.Data))
+	tell(session.SentDown, session.VoiceShare, m.sentDown(frame.Voice))
+	tell(session.SentDown, session.DataShare(replica), m.sentDown(frame.Data))
 	tell(session.CarriedToPhones, session.VoiceShare, m.toPhones[frame.Voice])
 	tell(session.CarriedToPhones, session.DataShare(replica), m.toPhones[frame.Data])
 	if m.profile.Prepaid {
