@@ -20,13 +20,27 @@ Past the limit a session still gets 4 kB through, so that a flood keeps no calle
 **Second fix.** That left each further attach costing its victim 4 kB. A phone must take a greeting, since it cannot tell a stranger's next session from an honest caller. But it need not pay for it.
 Past the limit a greeting is left out of the phone's count, and the kernel's refusal of it is not sent. The sender still pays. A thousand sessions had cost 4.7 MB, and now cost the limit.
 
-**What is left.** Bytes that a phone takes free or refuses look like denied downlink, of which a replica tolerates 4 MB. It takes far fewer than the thousand attaches that were first reckoned: a new session's whole burst passes before the phone's note is back.
-Ninety attaches with 125 kB each left the victim 15 kB of its next download of 125 kB. That changes no bill. `TestAStrangersAttachesSlowNoneOfItsVictimsData` is expected to fail. These ways were weighed, and none was written:
+**Third fix.** Bytes that a phone took free or refused looked like denied downlink, of which a replica tolerates 4 MB. A new session's whole burst passed before the phone's note was back, and so did any flood from over 64 addresses.
+Ninety attaches with 125 kB each left the victim 15 kB of its next download of 125 kB. Past 16 MB the home would also have counted the flood as spent.
+
+A phone whose limit is used up now sends its replicas the list of the senders that it has answered. They pass on only greetings from any other, and leave those out of what they have sent. `spec/guests.pml` came first.
+The list needs no acknowledgement and no timer. Its digest is a sum of hashes, which shows when the pages are all there, and which a replica keeps up as it carries the phone's answers. A replica that meets a stranger names its digest, and a phone that meets one unannounced sends its list.
 
 | option | verdict |
 |---|---|
 | The phone reports what it has refused, and is excused that | A liar would download free from a host that it never answers. |
-| After one refusal, a replica itself stops each new sender at 4 kB | It cannot tell a one-way stream that the phone answered at an earlier core, and a phone of 0.6.0 never says. That would cut off honest streams. And 4 kB an attach still adds up. |
-| The same, and the replica leaves greetings out of its count | Whole, if the phone tells each new replica whom it has answered. That is a new signal of up to 2,048 addresses, and a search for each packet. It is the fix left to try. |
+| After one refusal, a replica itself stops each new sender at 4 kB | It cannot tell a one-way stream that the phone answered at an earlier core. And 4 kB an attach still adds up. |
+| A Bloom filter in one datagram | With 2,048 hosts it passes a tenth of a flood. |
+| Only the latest 128 senders | A flood would shut out the quiet ones, such as a registrar. |
+| **The whole list, in pages** | Chosen |
 
-**Tests.** `TestStrangersCannotDrainAPhoneHoweverManyTheyAre`, `TestAfterAFloodANewCallerIsGreetedFree` and `TestWhatAnAnsweredSenderHadSentLeavesRoomForOthers`. They replace four tests of the first fix, and play hosts as well: see [bug 401](bug-401-data-network-drains-credit.md).
+A first try told only the replica that carried the flood. When that died, its sibling passed 27 packets. The list now goes to all of a shard, ahead of the ticket in a handover, and to a replica that has restarted.
+
+**Its cost.** Two signals. Only a phone that has used up its limit sends any: up to 10 bytes for each sender, to each replica, at each move. A replica then searches a map for each of its packets. A liar gets 1 kB a second free from each replica, and 4 kB from each phone that helps it.
+A phone that has answered over 8,192 senders sends no list, and neither does one of 0.6.0. A node of 0.6.0 counts a list as malformed.
+
+**Runs.** On real processes, a phone asked a host once, and was then sent 16,000 packets from 250 addresses, with a handover among them. Of a download of 1,000 packets it got 32 from 0.6.0, and now all, three times of three and in the control. Bug 121's case was right.
+Without the fix the first three tests below printed "it gets 12 packets of a download of 100", "it gets 0 packets" and "it seems to deny 27 packets".
+
+**Tests.** `TestAStrangersAttachesSlowNoneOfItsVictimsData`, `TestAFloodFromAnyAddressesSlowsAndStopsNoAnsweredStream`, `TestNoFloodIsHeldAgainstAPhoneWhoseReplicaDies`, `TestNoFloodIsHeldAgainstAPhoneThatResumes`, `TestGreetingsAreNotHeldAgainstAPhoneAndGiveALiarLittle` and `TestAListCountsOnlyOnceItIsWhole`.
+Those of the earlier fixes are `TestStrangersCannotDrainAPhoneHoweverManyTheyAre`, `TestAfterAFloodANewCallerIsGreetedFree` and `TestWhatAnAnsweredSenderHadSentLeavesRoomForOthers`. They play hosts as well: see [bug 401](bug-401-data-network-drains-credit.md).

@@ -86,6 +86,16 @@ func (p *phone) metStranger(from session.NodeID) {
 	s := p.flows.screens
 	if s == nil || p.now.Sub(s[from.Replica()]) >= 2*meter.ScreeningEvery {
 		p.checkScreen(from, 0)
+		p.tellOthersGuests(from)
+	}
+}
+
+// tellOthersGuests sends the list to a replica's siblings, since the downlink turns to one if it dies.
+func (p *phone) tellOthersGuests(than session.NodeID) {
+	for replica := range p.shardSize() {
+		if replica != than.Replica() {
+			p.tellGuests(than.Shard().Node(replica), 0)
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"baton/internal/model/session"
@@ -87,4 +88,46 @@ func TestAFloodFromAnyAddressesSlowsAndStopsNoAnsweredStream(t *testing.T) {
 			s.hush(flood)
 		})
 	}
+}
+
+// floodPassed returns how many packets of a flood some nodes send a phone after a fault. Its home takes those for denied.
+func (s scene) floodPassed(victim *subscriber, nodes []*node, strike func()) uint64 {
+	sent := func() (packets uint64) {
+		for _, n := range nodes {
+			packets += n.status().Counters["packets_downlink"]
+		}
+		return packets
+	}
+	flood := s.floodFromAnywhere(victim)
+	defer s.hush(flood)
+	s.run(2 * second)
+	before := sent()
+	strike()
+	s.run(3 * second)
+	return sent() - before
+}
+
+// Bug 377.
+func TestNoFloodIsHeldAgainstAPhoneWhoseReplicaDies(t *testing.T) {
+	stage(t, "", 1, usual(), func(s scene) {
+		victim := s.attached(planeA)
+		first := s.onPath(planeA.Shard(0), victim)
+		others := slices.DeleteFunc(slices.Clone(s.nodesOfCore(planeA)), func(n *node) bool { return n == first })
+		passed := s.floodPassed(victim, others, func() { first.kill(diskKept) })
+		s.require(passed < 20, "it seems to deny %d packets", passed)
+	})
+}
+
+// Bug 377.
+func TestNoFloodIsHeldAgainstAPhoneThatResumes(t *testing.T) {
+	stage(t, "", 1, usual(), func(s scene) {
+		victim := s.attached(planeA)
+		victim.handset.up.delay, victim.handset.down.delay = 20*ms, 20*ms
+		passed := s.floodPassed(victim, s.nodesOfCore(planeB), func() {
+			s.killPlaneA()
+			s.setCover(victim, cover{planeB, never})
+			s.servedBy(victim, planeB, 5*second)
+		})
+		s.require(passed > 0 && passed < 20, "it is sent %d packets of the flood", passed)
+	})
 }
