@@ -310,7 +310,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 374 | [Calls were invited back to a slow gateway node](bug-374-invited-to-a-slow-gateway.md) | Fixed | `TestCallsAreNotInvitedBackToAGatewayNodeWhileItIsSlow` |
 | 375 | [A moved gateway node's old process displaced the new one](bug-375-moved-gateway-returns.md) | Partly fixed | `TestAReplicaWhoseFileHasAMovedGatewaysOldPlaceForwardsNothing` |
 | 376 | [`up` and `replace` failed on a node with a volume of its own](bug-376-node-on-a-volume-of-its-own.md) | Fixed | `TestReplaceStartsANodeAgainWhoseDiskItCannotSetAside` |
-| 377 | [A stranger drained a phone by attaching again](bug-377-stranger-attaches-again.md) | **Open** | `TestStrangersCannotDrainAPhoneHoweverManyTheyAre` |
+| 377 | [A stranger drained a phone by attaching again](bug-377-stranger-attaches-again.md) | Partly fixed | `TestAStrangersAttachesSlowNoneOfItsVictimsData` |
 | 378 | [A prepaid phone dropped packets on a radio that only reorders](bug-378-prepaid-phone-drops-late-packets.md) | Fixed | `TestAPrepaidPhoneLosesNothingOnARadioThatOnlyReorders` |
 | 379 | [With several gateway nodes, most silent calls are not counted](bug-379-silence-unseen-with-several-gateway-nodes.md) | Fixed | `TestASilentCallCountsWhicheverNodeItsDownlinkEntersBy` |
 | 380 | [Across a partition, two operators give one revision to two files](bug-380-two-files-of-one-revision-across-a-partition.md) | **Open** | `TestTwoFilesOfOneRevisionRaiseAWarning` |

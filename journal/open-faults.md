@@ -34,8 +34,8 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 776 | A second operator's committed file is superseded | Open, with a test | Only through a node that the first cannot reach: `TestAClaimKeepsOutACommitThroughAnotherNode` |
 | 1030 | One of two lists of tokens lost its new token | Fixed | `TestTwoOperatorsWhoAreApartLoseNoToken` |
 | 403 | A node that was away took a revoked token | Fixed | `TestNodesPassARevocationOnToOneThatWasAwayOrIsEmpty` |
-| 401 | A host that forges an answered address drains a phone | Open, with a test | `TestAHostCannotDrainAPhoneFromAnAnsweredAddress`. One that pings first no longer does. |
-| 377 | A stranger's attaches have its victim slowed | Open, with a test | `TestAStrangersAttachesSlowNoneOfItsVictimsData` |
+| 401 | A host that forges an answered address drains a phone | Open, with a test | `TestAForgerThatKnowsAnAnsweredPortCannotDrainAPhone`. One that pings first, or knows only a service's address, no longer does. |
+| 377 | A stranger's attaches have its victim slowed | Fixed | `TestAStrangersAttachesSlowNoneOfItsVictimsData`. A phone of 0.6.0 must be upgraded. |
 | 422 | `billing load` ignored `root.crl` | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
 | 1294 | The pump let a barred phone's datagram out up to 2 s late | Fixed | `TestAPumpThatStallsSendsNothingStaleAndStallsItsReader` |
 | 779 | An SMPP client that did not read held up all receipts | Fixed | `TestAClientThatDoesNotReadHoldsUpNoOthersReceipts` |
