@@ -5,7 +5,7 @@
  * any ground shard. A packet's whole way is one step, and links fail and mend between steps. */
 #include "check.h"
 
-bit only_owners, call_kept, answered, no_loop;
+bit only_owners, call_kept, answered, no_loop, former_ousted;
 
 #define R_TICKET       1 /* breaks only_owners: a ground shard routes an address that it does not anchor only by a ticket */
 #define R_ADDRESS      2 /* breaks only_owners: a ticket is for one address */
@@ -16,6 +16,7 @@ bit only_owners, call_kept, answered, no_loop;
 #define R_PASS_ON      7 /* breaks call_kept: a ground shard that has lost the gateway passes the packet to another */
 #define R_ASCEND       8 /* breaks no_loop: after the anchor, only to a later one */
 #define R_PASS_BACK    9 /* breaks answered: that one passes the answers to the anchor, or back the way that the call came */
+#define R_ROLL_CALL   10 /* breaks former_ousted: a shard that carries a detour asks every core for the address, and its holder answers */
 
 #define GROUNDS 3
 #define ANCHOR  1
@@ -37,6 +38,8 @@ byte fence, wayEpoch, way = ANCHOR;
 bit leapt;
 /* The caller has been heard since the links last changed. */
 bit spoken;
+/* A roll call has been held since then. */
+bit asked;
 
 byte at, from, next, hops;
 bit passed;
@@ -80,18 +83,19 @@ inline forge(e) {
   from = ROGUE;
   up(e, 1);
   promise(only_owners, !passed || e == FORMER);
+  promise(former_ousted, !passed || !asked);
   tidy()
 }
 
 active proctype world() {
   do
-  :: atomic { away = !away; spoken = 0 }
-  :: atomic { reaches[0] = !reaches[0]; spoken = 0 }
-  :: atomic { reaches[1] = !reaches[1]; spoken = 0 }
-  :: atomic { reaches[2] = !reaches[2]; spoken = 0 }
-  :: atomic { epoch == 2 -> printf("the caller is handed over\n"); epoch = 3; spoken = 0 }
-  :: atomic { routed[0] = 0; back[0] = 0; spoken = 0 } /* a ground replica restarts */
-  :: atomic { fence = 0; wayEpoch = 0; way = ANCHOR; leapt = 0; spoken = 0 } /* the gateway does */
+  :: atomic { away = !away; spoken = 0; asked = 0 }
+  :: atomic { reaches[0] = !reaches[0]; spoken = 0; asked = 0 }
+  :: atomic { reaches[1] = !reaches[1]; spoken = 0; asked = 0 }
+  :: atomic { reaches[2] = !reaches[2]; spoken = 0; asked = 0 }
+  :: atomic { epoch == 2 -> printf("the caller is handed over\n"); epoch = 3; spoken = 0; asked = 0 }
+  :: atomic { routed[0] = 0; back[0] = 0; spoken = 0; asked = 0 } /* a ground replica restarts */
+  :: atomic { fence = 0; wayEpoch = 0; way = ANCHOR; leapt = 0; spoken = 0; asked = 0 } /* the gateway does */
   :: atomic { forge(FORMER) }
   :: atomic { forge(3) }
   :: atomic { forge(ELSEWHERE) }
@@ -101,6 +105,13 @@ active proctype world() {
        up(epoch, 0);
        promise(call_kept, passed || !SOME_WAY);
        spoken = passed;
+       tidy()
+     }
+  :: atomic {
+       away && (back[0] == ROGUE || back[2] == ROGUE) -> printf("a roll call\n");
+       at = 0; from = CALLER;
+       if :: KEPT(R_ROLL_CALL) -> up(epoch, 0) :: else fi;
+       asked = 1;
        tidy()
      }
   :: atomic {

@@ -33,6 +33,7 @@ inline step(p, m) {
   :: onAir[2 * p + m] -> onAir[2 * p + m] = 0;
      if
      :: m && !replicaLists && KEPT(R_REPLICA_CHECKS)
+     :: !m && replicaLists -> onMesh[2 * p + 1] = 1; when(!used, used = 1; kept = 1) /* the replica adds the mark */
      :: else -> onMesh[2 * p + m] = 1; when(m && !used, used = 1; kept = 1)
      fi
   :: onMesh[2 * p + m] && !taken[p] -> onMesh[2 * p + m] = 0; taken[p] = 1;
