@@ -194,6 +194,7 @@ func (c *court) lostWithEdge(run *record.Event) (bytes int64) {
 }
 
 // ueReachable checks that a steady UE's data, idle or not, was never lost for longer than outageLimit on end.
+// A packet whose own loss a fault allows says nothing of the time before that fault, or after it.
 func (c *court) ueReachable(l *life) {
 	if !l.steady() || l.Partner != l.Phone {
 		return
@@ -207,12 +208,15 @@ func (c *court) ueReachable(l *life) {
 				since = never
 				c.hold(NotStranded, true, e, "")
 			case e.Text == string(direction):
-				since = min(since, e.Since)
-				s := span{since, e.At}
+				s := span{min(since, e.Since), e.At}
 				excused := c.mute(s, l)
 				if direction == record.Uplink {
 					excused = append(excused, c.unaware(l)...)
 				}
+				if longest(span{e.Since, e.At + 1}, excused) <= 0 {
+					continue
+				}
+				since = s.from
 				c.hold(NotStranded, longest(s, excused) <= outageLimit, e, "all its %s data has been lost for %v", direction, e.At-since)
 			}
 		}

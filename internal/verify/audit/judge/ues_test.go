@@ -71,6 +71,9 @@ func TestWhatAnEdgesFaultAllows(t *testing.T) {
 	}{
 		"the packet that finds it empty":  {soundUEs(), lose(10*s, 40*s), "edge_lost b 1010 1011\n", NotStranded.ForUEs(), false},
 		"none 5 s after that":             {soundUEs(), lose(10*s, 40*s, 45100*ms), "edge_lost b 1010 1011\n", NotStranded.ForUEs(), true},
+		"one packet, and one in a fault":  {soundUEs(), lose(10*s, 40*s), "edge_down b 1039 1041\n", NotStranded.ForUEs(), false},
+		"not two before the fault":        {soundUEs(), lose(10*s, 15100*ms, 40*s), "edge_down b 1039 1041\n", NotStranded.ForUEs(), true},
+		"nor one on each side of it":      {soundUEs(), lose(10*s, 40*s, 50*s), "edge_down b 1039 1041\n", NotStranded.ForUEs(), true},
 		"a UE's silence":                  {soundUEs(), silence, "edge_down b 1002 1003\n", CallsSurvive.ForUEs(), false},
 		"not a phone's":                   {sound(), silence, "edge_down b 1002 1003\n", CallsSurvive, true},
 		"not at another edge":             {soundUEs(), silence, "edge_down far 1002 1003\n", CallsSurvive.ForUEs(), true},
