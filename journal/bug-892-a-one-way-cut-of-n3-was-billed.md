@@ -50,6 +50,25 @@ The G-PDU goes only while Echo is unanswered, since a gNB may log each. By their
 
 - A gNB that breaks both clauses gets its downlink free, and `baton status` says so. It sends the edge exactly what one behind a cut does, so one of the two must be misbilled: `TestAGNBThatAnswersNothingIsServedAndBilledFor` is expected to fail.
 - A loss that takes no request with it is billed: [bug 1161](bug-1161-loss-behind-a-living-gnb.md).
-- So are the first 600 ms of a cut, if the UE leaves for another edge or the edge restarts within them. To write off whatever is unproven at that moment would leave the last round before every handover unbilled, with no fault. A source could keep those bytes in a branch of its own until it knows, but a sender's receipt has no branches. Not tried.
 
 **Tests.** `TestDownlinkThatACutOfN3LosesIsNotBilled`, whose stories failed before and `TestAGNBWithoutEchoIsServedAndBilledFor`. A story that demanded a bill for a dead gNB without Echo is gone.
+
+## A move or a restart within 600 ms of a cut
+
+A successor took the unproven bytes in a snapshot, a last state, a standby checkpoint or the books to have arrived. After 200 ms of a cut, 5,368 bytes were billed for 2,728, and a phone that had sent some of them paid too.
+
+| option | verdict |
+|---|---|
+| Write off whatever is unproven at that moment | Every handover and restart of a call would leave up to 20 ms unbilled, with no fault. |
+| The source keeps those bytes in a branch of its own | A sender's receipt has no branches. |
+| Prove them before Handover Command | It adds a round trip of N3 to every gap. |
+| **At a move, freeze at once and send the last state when they are proven or written off** | Chosen. The wait passes while the UE retunes. Snapshots and standby checkpoints leave unproven bytes out, which is safe since the home keeps a count's greatest reading and the source still reports its own. |
+| **At a restart, the books list them, and the next process asks again** | Chosen. It treats them as sent just now. The number of settled rounds is kept for each gNB, so no books need be rewritten at a proof. |
+
+No message has changed. To the target, a last state that waits is a late one, which `spec/edges.pml` has.
+
+**Cost.** One more Echo Request for a handover, at most one in a turn. A prepaid UE is told to go only once its target has the last state, so its gap grows by a round trip of N3, and in a cut its handover fails until the path is down. Any other call in a cut waits 100 ms at its target. The books of a call grow by 48 bytes.
+
+**What is left.** A cut that begins within 600 ms before a restart, and ends before the next process starts. That process receives exactly what it would from a gNB that had stalled, and answered while no edge ran. To write both off would leave the last round of every restart unbilled. `TestDownlinkIsNotBilledThoughItsCutEndsWhileTheEdgeIsAway` is expected to fail.
+
+**Test.** `TestDownlinkThatIsLostJustBeforeAMoveOrARestartIsNotBilled`. All twelve cases failed before, with "is billed [176 5368], for 176 up and 2728 down" or the like.

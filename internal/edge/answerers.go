@@ -9,11 +9,14 @@ import (
 )
 
 // answerers is the gNBs that have answered a request on N3. It outlasts the process, since the next could not tell such a gNB,
-// while N3 is cut, from one that never answers. Each entry is a gNB's ID, and the checksum of the RAN node name under which it answered.
-// A gNB that sets up under another name may be of another make. Zeros are no entry.
+// while N3 is cut, from one that never answers. A gNB that sets up under another name may be of another make.
+//
+//	the gNB's ID(4), the checksum of the RAN node name under which it answered(4), the rounds that have been settled(8)
+//
+// Zeros are no entry.
 type answerers struct{ proxy.Memory }
 
-const answererBytes = 8
+const answererBytes = 16
 
 // processMemory is a proxy.Memory that ends with the process.
 type processMemory []byte
@@ -29,7 +32,16 @@ func (m *processMemory) Grow() bool {
 func (e *Edge) RetainPaths(m proxy.Memory) {
 	e.answerers = answerers{m}
 	for _, g := range e.gnbs {
-		g.path.answers = e.answerers.entryOf(g) != nil
+		if entry := e.answerers.entryOf(g); entry != nil {
+			g.path.answers, g.path.Before = true, binary.BigEndian.Uint64(entry[8:])
+		}
+	}
+}
+
+// noteSettled follows the settling of a round.
+func (a answerers) noteSettled(g *gnb) {
+	if entry := a.entryOf(g); entry != nil {
+		binary.BigEndian.PutUint64(entry[8:], g.path.Before+g.path.Settled)
 	}
 }
 

@@ -54,6 +54,8 @@ func (e *Edge) hear(u *ue, event *proxy.Event) {
 	case proxy.Waiting:
 		u.waiting = true
 		e.packetWaits(u)
+	case proxy.Unproven:
+		e.endRoundNow(u.lastGNB)
 	case proxy.Texts:
 		e.tendSMS(u)
 	case proxy.Prepared:

@@ -122,6 +122,7 @@ func (e *Edge) keep(u *ue) {
 // association while its proxy is Restoring.
 func (e *Edge) Retain(now mono.Time, m proxy.Memory) (left int) {
 	e.now = now
+	e.proxy.OnReopen(e.reopenPath)
 	left = e.proxy.KeepUEsIn(now, m)
 	e.hearCore()
 	e.releaseInherited()

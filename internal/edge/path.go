@@ -55,7 +55,7 @@ func (e *Edge) usePath(g *gnb) {
 	if !p.used && !p.timer.runs() {
 		e.watchPath(g)
 	}
-	p.used = true
+	p.used, p.GNB = true, g.ID
 	if !p.owes() && p.answeredIn < p.Asked { // a gNB may open its socket only for its first tunnel
 		e.echo(g)
 	}
@@ -63,6 +63,24 @@ func (e *Edge) usePath(g *gnb) {
 	if !p.prover.runs() {
 		e.after(&p.prover, proveAfter, func() { e.echo(g) })
 	}
+}
+
+// endRoundNow sends the request that is due at once, since a call is silent until it is answered. g may be nil.
+func (e *Edge) endRoundNow(g *gnb) {
+	if g != nil && g.path.prover.runs() {
+		e.stop(&g.path.prover)
+		e.echo(g)
+	}
+}
+
+// reopenPath is a phone.Reopen. The answers that the last process waited for are lost, so those packets count as sent just now.
+func (e *Edge) reopenPath(id uint32, round uint64) *proxy.Path {
+	g := e.findGNB(n2.GNBID(id))
+	if g == nil || round <= g.path.Before {
+		return nil
+	}
+	e.usePath(g)
+	return &g.path.Path
 }
 
 func (e *Edge) watchPath(g *gnb) {
@@ -85,9 +103,9 @@ func (e *Edge) lookAtPath(g *gnb) {
 	}
 	switch {
 	case !p.answers:
-		e.writeOff(p, p.lookedIn)
+		e.writeOff(g, p.lookedIn)
 	case p.misses > missesOfTheDead:
-		e.writeOff(p, p.Asked)
+		e.writeOff(g, p.Asked)
 	}
 	p.lookedIn = p.Asked
 	if p.owes() || len(g.connections) > 0 && (p.used || p.misses > 0) {
@@ -133,26 +151,30 @@ func (e *Edge) takeAnswer(g *gnb, sequence uint16) {
 	}
 	p.answers, p.answered = true, true
 	if later := uint64(uint16(p.Asked) - sequence); later < p.Asked-p.answeredIn {
-		e.settlePath(p, p.Asked-later)
+		e.settlePath(g, p.Asked-later)
 	}
 	e.trustPath(g)
 }
 
 // settlePath follows the answer that ends a round. If a request before it was lost, so may have been the packets on either side of that.
-func (e *Edge) settlePath(p *path, round uint64) {
+func (e *Edge) settlePath(g *gnb, round uint64) {
+	p := &g.path
 	if round-1 > p.answeredIn {
-		e.writeOff(p, round)
+		e.writeOff(g, round)
 	}
 	p.answeredIn, p.Settled = round, max(p.Settled, round)
+	e.answerers.noteSettled(g)
 }
 
 // writeOff takes the unsettled rounds up to one off every bill.
-func (e *Edge) writeOff(p *path, round uint64) {
+func (e *Edge) writeOff(g *gnb, round uint64) {
+	p := &g.path
 	if p.owes() && round > p.Settled {
 		e.counters[WriteOffs]++
 		e.proxy.WriteOffAll(e.now, &p.Path, round)
 	}
 	p.Settled = max(p.Settled, round)
+	e.answerers.noteSettled(g)
 }
 
 // leaveGNB precedes a UE's going on elsewhere, or in another session. If its last gNB is down, the UE cannot wait to hear whether that had only stalled.
@@ -167,7 +189,7 @@ func (e *Edge) probePath(g *gnb) {
 	p := &g.path
 	if !e.answerers.has(g) { // another gNB may have been in its place
 		p.echoes = false
-		e.writeOff(p, p.Asked+1)
+		e.writeOff(g, p.Asked+1)
 		e.answerers.forget(g)
 	}
 	p.answers = e.answerers.has(g)

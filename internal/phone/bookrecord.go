@@ -3,6 +3,7 @@ package phone
 import (
 	"encoding/binary"
 
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -14,10 +15,12 @@ import (
 //	count         kind | count's kind | credit version, session, receiver, bytes
 //	flow account  a count that names it, and has what was sent; taken, lost, doubt
 //	source        kind | epoch, origin, receiver, the highest number of each class
+//	rise          a count that names it, and has its unproven bytes; gNB, round. From level 5.
 const (
 	countEntry = iota + 1
 	flowAccountEntry
 	sourceEntry
+	riseEntry
 )
 
 // bookRecord is a phone's books, as they are read.
@@ -26,6 +29,14 @@ type bookRecord struct {
 	counts       []session.Count // those that no core has saved, and the running counts of all that is in sources
 	sources      []sourceMark
 	flowAccounts []flowAccountMark // if it is prepaid
+	rises        []riseMark
+}
+
+// riseMark is a rise that was not proven. Its round counts from the edge's first process.
+type riseMark struct {
+	session.Count
+	gnb   uint32
+	round uint64
 }
 
 // flowAccountMark is the figures of a flow account.
@@ -60,7 +71,7 @@ func (c *changedBooks) take(keep func(i Index, books []byte)) {
 	for _, p := range c.phones {
 		p.relayed.booksDirty = false
 		if keep != nil && p.state != off {
-			c.buffer = p.appendSure(c.buffer[:0], func(buf []byte) []byte { return p.appendBooks(buf) })
+			c.buffer = p.appendWithout(rise.inDoubt, c.buffer[:0], func(buf []byte) []byte { return p.appendBooks(buf) })
 			keep(p.index, c.buffer)
 		}
 	}
@@ -99,6 +110,7 @@ func (p *phone) appendBooks(w words) words {
 		w = w.withCount(countEntry, &n.Count)
 	}
 	w = p.wallet.appendFlowAccounts(w)
+	w = p.appendRises(w)
 	if p.flows == nil {
 		return w
 	}
@@ -113,6 +125,17 @@ func (p *phone) appendBooks(w words) words {
 		}
 		for _, receipt := range s.receipts {
 			w = w.withSaved(receipt)
+		}
+	}
+	return w
+}
+
+func (p *phone) appendRises(w words) words {
+	for _, r := range p.relayed.unproven.rises {
+		if r.open() && !r.inDoubt() && p.cfg.Topology.AtLevel(level.V5) {
+			name := r.count.Count
+			name.Bytes = r.bytes
+			w = w.withCount(riseEntry, &name).with(uint64(r.path.GNB)).with(r.path.Before + r.round)
 		}
 	}
 	return w
@@ -152,6 +175,10 @@ func readBooks(w words) (k bookRecord, sound bool) {
 			k.counts = append(k.counts, n)
 		case flowAccountEntry:
 			k.flowAccounts = append(k.flowAccounts, flowAccountMark{count(first), next(), next(), next(), next()})
+		case riseEntry:
+			n := count(first)
+			n.Bytes = next()
+			k.rises = append(k.rises, riseMark{n, uint32(next()), next()})
 		case sourceEntry:
 			m := sourceMark{epoch: session.Epoch(first >> 32), origin: next(), receiver: frame.Incarnation(next())}
 			for class := range m.highest {

@@ -2,6 +2,7 @@ package phone
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/level"
@@ -37,6 +38,14 @@ func (p *phone) countDownlink(class frame.Class, bytes int) {
 	p.noteUnproven(p.flows.received, bytes)
 	p.wallet.spend(p, uint64(bytes))
 	p.usage.noteDownlink(class, bytes)
+}
+
+// reportPatience returns how long a count that has changed may go unreported.
+func (p *phone) reportPatience() time.Duration {
+	if p.relayed != nil {
+		return relayedReportAfter
+	}
+	return reportAfter
 }
 
 // acknowledges reports whether the phone can take more, and keeps no packet that it has yet to count.
@@ -102,10 +111,9 @@ func (p *phone) counted(report uint32) {
 func (b *Beam) CloseBooks(now mono.Time, i Index) {
 	p := b.at(now, i)
 	p.wallet.finalise()
-	p.trustUnproven()
-	if p.state == served && p.usage.hasUnsaved() {
+	waits := b.AwaitsProof(now, i) // a replica would put off saving a second report
+	if !waits && p.state == served && p.usage.hasUnsaved() {
 		p.usage.hurry(now)
-
 		p.report()
 	}
 }

@@ -84,7 +84,14 @@ func (p *phone) stepCheckpoint() {
 // Checkpoint appends a phone's checkpoint to buf. It has keys. It changes nothing, so a Relay may call it.
 func (b *Beam) Checkpoint(buf []byte, i Index) []byte {
 	p := b.phones[i]
-	return p.appendSure(buf, func(buf []byte) []byte { return p.appendState(buf, b.now, false) })
+	return p.appendWithout(rise.inDoubt, buf, func(buf []byte) []byte { return p.appendState(buf, b.now, false) })
+}
+
+// ProvenCheckpoint is Checkpoint for another edge.
+func (b *Beam) ProvenCheckpoint(i Index) []byte { return b.phones[i].provenState(b.now, false) }
+
+func (p *phone) provenState(now mono.Time, last bool) []byte {
+	return p.appendWithout(rise.open, nil, func(buf []byte) []byte { return p.appendState(buf, now, last) })
 }
 
 // AskVector returns the request with which an edge that has a phone's state asks for a challenge, or nil if the state is malformed.

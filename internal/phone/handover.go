@@ -63,21 +63,23 @@ func (b *Beam) snapshot(now mono.Time, i Index, last bool) []byte {
 	}
 	blind := p.relayed.blind
 	p.relayed.blind = blind || p.relayed.doubtUntil != 0 // an earlier target may have taken packets
-	state := p.appendState(nil, now, last)
+	state := p.provenState(now, last)
 	p.relayed.blind = blind
 	p.attempt, p.wishes = p.attempt+skippedAttempts, p.wishes+skippedWishes
 	return state
 }
 
-// Freeze stops a relayed phone, and returns its last state. Its core is told its counts first, in case that state is lost.
-func (b *Beam) Freeze(now mono.Time, i Index) []byte {
+// Freeze stops a relayed phone. Its core is told its counts first, in case its last state is lost.
+func (b *Beam) Freeze(now mono.Time, i Index) {
 	p := b.at(now, i)
 	if p.state == served && !p.relayed.frozen && p.usage.hasUnsaved() {
 		p.report()
 	}
 	p.relayed.frozen = true
-	return b.snapshot(now, i, true)
 }
+
+// LastState returns a frozen phone's state for Commit, once it AwaitsProof no longer.
+func (b *Beam) LastState(now mono.Time, i Index) []byte { return b.snapshot(now, i, true) }
 
 // ForwardKept passes on what a phone had kept before it was frozen.
 func (b *Beam) ForwardKept(i Index) {

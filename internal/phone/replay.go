@@ -14,6 +14,7 @@ const maxDisplaced = 32
 type replayGuard struct {
 	stream  uint64
 	records radio.Window
+	midway  bool // the edge's last process may have heard the counters that records lacks
 }
 
 // replayGuards has a guard for each stream heard in this epoch. A recording of a
@@ -21,6 +22,7 @@ type replayGuard struct {
 type replayGuards struct {
 	inUse     [3]replayGuard // by replica; more than three share
 	displaced []replayGuard
+	midway    bool // the epoch began under the edge's last process
 }
 
 // of returns the guard of an authentic stream.
@@ -36,13 +38,19 @@ func (g *replayGuards) of(node session.NodeID, stream uint64) *replayGuard {
 	if guard.stream != 0 {
 		g.displaced = append(g.displaced[max(len(g.displaced)+1-maxDisplaced, 0):], *guard)
 	}
-	*guard = replayGuard{stream: stream}
+	*guard = replayGuard{stream: stream, midway: g.midway}
 	return guard
 }
 
-// present returns the counters heard from a replica's present stream.
+// present returns the counters heard from a replica's present stream, for a report. A home holds credit for each gap that
+// a report names, so the counters from before a restart are closed first.
 func (g *replayGuards) present(node session.NodeID) *radio.Window {
-	return &g.inUse[node.Replica()%len(g.inUse)].records
+	guard := &g.inUse[node.Replica()%len(g.inUse)]
+	if guard.midway {
+		guard.midway = false
+		guard.records.Close()
+	}
+	return &guard.records
 }
 
 // showLife answers a replica that has lost its replay window, and has dropped the phone's packets and requests.

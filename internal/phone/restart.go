@@ -24,6 +24,7 @@ type Remains struct {
 	TakenAt mono.Time
 	Books   []byte // or nil
 	Frozen  bool   // another edge may have gone on from its last state
+	Reopen  Reopen
 }
 
 // Restore creates a phone from its remains. It asks its core to go on serving it after a wait, or at once if it was in a call.
@@ -41,12 +42,14 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID, wait ti
 	if !flaw.On(flaw.EdgeNonces) {
 		p.counter += min(skippedCounters, math.MaxUint32-p.counter)
 	}
+	p.streams.midway = true
 	p.usage.skipNumbers(skippedReports)
 	p.attempt, p.heardAt = p.attempt+skippedAttempts, now
 	p.keepLateKey()
 	p.skipUplink()
 	if books, sound := readBooks(from.Books); sound && !flaw.On(flaw.EdgeBooks) {
 		p.catchUp(&books)
+		p.inheritUnproven(books.rises, from.Reopen)
 	}
 	if from.Frozen {
 		p.relayed.branch = p.relayed.branch.Next(b.random.Uint32())

@@ -10,11 +10,15 @@ import (
 
 // A relayed phone counts a packet when its edge sends it on N3, but the gNB may have died by then. So the bytes are unproven until
 // that gNB has answered an Echo Request that followed them. No core and no sender is told of unproven bytes, which lets the phone
-// take them off its counts again. Its checkpoints, books and last state do include them, and a successor takes them to have arrived.
-// But while their path is in doubt its checkpoints and books leave them out, since a successor could not write them off.
+// take them off its counts again. No other edge is told of them either, since it could not learn their fate.
+// The edge's own next process can, so the books list them for it, unless their path is in doubt.
 
 // Path is how far one gNB has shown itself alive. The edge changes it, and that gNB's phones read it.
 type Path struct {
+	// GNB is the gNB's ID, by which the books name the path.
+	GNB uint32
+	// Before counts the rounds that the edge's earlier processes have settled. The other numbers begin at zero in each.
+	Before uint64
 	// Asked counts the Echo Requests. A packet belongs to the round of the next.
 	Asked uint64
 	// Settled is the latest round that has been answered or written off.
@@ -39,6 +43,8 @@ type rise struct {
 
 func (r rise) proven() bool { return r.round <= r.path.Settled }
 
+func (r rise) open() bool { return !r.proven() }
+
 func (r rise) inDoubt() bool { return r.path.InDoubt && !r.proven() }
 
 // DoubtPath sets a path's InDoubt, and has the records written anew that this changes.
@@ -54,22 +60,22 @@ func (b *Beam) DoubtPath(now mono.Time, path *Path, inDoubt bool) {
 	}
 }
 
-// appendSure has a relayed phone's state or books appended as they would be without the bytes that are in doubt.
-func (p *phone) appendSure(buf []byte, appendTo func([]byte) []byte) []byte {
+// appendWithout has a relayed phone's state or books appended as they would be without some rises.
+func (p *phone) appendWithout(omitted func(rise) bool, buf []byte, appendTo func([]byte) []byte) []byte {
 	rises, spent := p.relayed.unproven.rises, &p.wallet.credit.Spent
 	whole := spent.Bytes
 	for _, r := range rises {
-		if r.inDoubt() {
+		if omitted(r) {
 			r.count.Bytes -= r.bytes
 		}
-		if r.inDoubt() && p.spentOn(r.count) {
+		if omitted(r) && p.spentOn(r.count) {
 			spent.Bytes -= r.bytes
 		}
 	}
 	buf = appendTo(buf)
 	spent.Bytes = whole
 	for _, r := range rises {
-		if r.inDoubt() {
+		if omitted(r) {
 			r.count.Bytes += r.bytes
 		}
 	}
@@ -99,13 +105,35 @@ func (p *phone) noteUnproven(n *count, bytes int) {
 	u.rises = append(u.rises, next)
 }
 
-// trustUnproven precedes the end of the edge's process, whose calls would be silent while it waited for its gNBs.
-func (p *phone) trustUnproven() {
+// HasUnproven reports whether a relayed phone has counted bytes that its gNB has yet to answer for.
+func (b *Beam) HasUnproven(i Index) bool { return b.phones[i].hasUnproven() }
+
+// AwaitsProof is HasUnproven for a phone whose counts are about to be final. It first writes off the bytes that are in doubt.
+func (b *Beam) AwaitsProof(now mono.Time, i Index) bool {
+	p := b.at(now, i)
 	if p.relayed != nil {
 		p.writeOff(rise.inDoubt)
-		p.relayed.unproven.rises = nil
+	}
+	return p.hasUnproven()
+}
+
+// inheritUnproven makes the bytes that the last process had not proven part of their path's present round.
+func (p *phone) inheritUnproven(marks []riseMark, reopen Reopen) {
+	for _, m := range marks {
+		at := slices.IndexFunc(p.usage.counts, func(n *count) bool { return n.Same(m.Count) })
+		if at < 0 || p.proven(p.usage.counts[at]).Bytes < m.Bytes {
+			continue
+		}
+		path := reopen(m.gnb, m.round)
+		if path != nil {
+			u := &p.relayed.unproven
+			u.rises = append(u.rises, rise{p.usage.counts[at], path, path.Asked + 1, m.Bytes})
+		}
 	}
 }
+
+// Reopen returns the path of a gNB, and sees to it that a request follows. It returns nil if an earlier process had settled that round.
+type Reopen func(gnb uint32, round uint64) *Path
 
 // unprovenOf returns how many of a count's bytes are unproven.
 func (p *phone) unprovenOf(n *count) (bytes uint64) {
@@ -121,7 +149,7 @@ func (p *phone) unprovenOf(n *count) (bytes uint64) {
 }
 
 func (p *phone) hasUnproven() bool {
-	return p.relayed != nil && slices.ContainsFunc(p.relayed.unproven.rises, func(r rise) bool { return !r.proven() })
+	return p.relayed != nil && slices.ContainsFunc(p.relayed.unproven.rises, rise.open)
 }
 
 // proven returns the reading of a count that others may be told.
@@ -194,7 +222,7 @@ type Undelivered struct {
 func (b *Beam) TakeBack(i Index, packet Undelivered) {
 	p := b.phones[i]
 	if n := p.flows.received; packet.Paid && n.reading() >= packet.Bytes {
-		p.uncount(n, packet.Bytes)
+		p.takeBack(n, packet.Bytes)
 	}
 	var receipt *count
 	for _, s := range p.flows.sources.fromPhones {
@@ -203,7 +231,20 @@ func (b *Beam) TakeBack(i Index, packet Undelivered) {
 		}
 	}
 	if receipt.reading() >= packet.Bytes {
-		p.uncount(receipt, packet.Bytes)
+		p.takeBack(receipt, packet.Bytes)
+	}
+}
+
+// takeBack takes bytes off a count and off its latest rises, so that no write-off takes them off again.
+func (p *phone) takeBack(n *count, bytes uint64) {
+	p.uncount(n, bytes)
+	rises := p.relayed.unproven.rises
+	for i := range slices.Backward(rises) {
+		if r := &rises[i]; r.count == n {
+			part := min(r.bytes, bytes)
+			r.bytes -= part
+			bytes -= part
+		}
 	}
 }
 

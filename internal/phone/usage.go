@@ -19,6 +19,8 @@ const (
 	reportAfterBytes  = meter.MaxUnacknowledged / 8
 	reportAfterFrames = 30
 	dataReportAfter   = 80 * time.Millisecond
+	// An edge that dies may leave 600 ms unbilled, and that includes the wait for its gNB's answer and for a late turn.
+	relayedReportAfter = 500 * time.Millisecond
 	// A core saves a report within 10 s. One that it has not is repeated, and then every overdueEvery.
 	overdueAfter = 11 * time.Second
 	overdueEvery = 2 * time.Second
@@ -64,6 +66,7 @@ type usageHost interface {
 	countChanged()
 	proven(n *count) session.Count
 	hasUnproven() bool
+	reportPatience() time.Duration
 	creditIsDry() bool
 	creditNeedsReport() bool
 }
@@ -129,7 +132,7 @@ func (u *usageReporter) raise(host usageHost, c **count, reading session.Count) 
 	if !n.unsaved {
 		n.unsaved, u.counts = true, append(u.counts, n)
 	}
-	u.reportBy(host, host.clock().Add(reportAfter))
+	u.reportBy(host, host.clock().Add(host.reportPatience()))
 }
 
 // noteDownlink notes a packet that the next report will count.
@@ -160,7 +163,7 @@ func (u *usageReporter) reportSoon(host usageHost) {
 	case u.overdue(host):
 		u.reportBy(host, now)
 	case u.hasUnsaved() || host.creditIsDry():
-		u.reportBy(host, now.Add(reportAfter))
+		u.reportBy(host, now.Add(host.reportPatience()))
 	}
 }
 
@@ -251,7 +254,7 @@ func (u *usageReporter) sent(host usageHost, overdue bool) {
 		u.reportAt = u.savedBy
 	}
 	if host.hasUnproven() {
-		u.reportAt = min(u.reportAt, now.Add(reportAfter))
+		u.reportAt = min(u.reportAt, now.Add(host.reportPatience()))
 	}
 	host.wake(u.reportAt)
 }

@@ -48,6 +48,9 @@ const (
 	// Returned says that a target which had the last state never took the UE: see LentTo.
 	Returned
 
+	// Unproven says that the UE's last counts wait for its gNB to answer a request.
+	Unproven
+
 	// Vector gives the Vector that AskVector asked for. It has no UE if the session is only dormant here.
 	Vector
 

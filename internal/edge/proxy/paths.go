@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"slices"
+
 	"baton/internal/base/mono"
 	"baton/internal/phone"
 )
@@ -36,4 +38,29 @@ func (p *Proxy) WriteOffAll(now mono.Time, path *Path, round uint64) {
 func (p *Proxy) DoubtPath(now mono.Time, path *Path, inDoubt bool) {
 	p.now = now
 	p.beam.DoubtPath(now, path, inDoubt)
+}
+
+// OnReopen says who takes over the rounds that the last process had not settled. It must precede KeepUEsIn, if any UE has had a path.
+func (p *Proxy) OnReopen(reopen phone.Reopen) { p.reopen = reopen }
+
+// afterProof calls do, in place of any that waits, once a UE that takes no more packets has none unproven. That is when its gNB
+// has answered the next request, or its path has gone down.
+func (p *Proxy) afterProof(u *ue, do func()) {
+	u.onceProven = nil
+	if !p.beam.AwaitsProof(p.now, u.id.index()) {
+		do()
+		return
+	}
+	u.onceProven = do
+	p.proving = append(p.proving, u)
+	p.emitUnlessClosing(u, Event{Kind: Unproven})
+}
+
+func (p *Proxy) takeProofs() {
+	p.proving = slices.DeleteFunc(p.proving, func(u *ue) bool { return u.onceProven == nil || p.find(u.id) == nil })
+	for _, u := range p.proving {
+		if do := u.onceProven; do != nil && !p.beam.AwaitsProof(p.now, u.id.index()) {
+			p.afterProof(u, do)
+		}
+	}
 }

@@ -57,20 +57,21 @@ const (
 
 // ue is what the proxy keeps beside a UE's phone.
 type ue struct {
-	id       UE
-	phase    phase
-	imsi     session.IMSI
-	attached bool          // the edge has been told so
-	refusal  session.Cause // the latest
-	deadline mono.Time     // of its phase or its departure, or zero
-	closeBy  mono.Time     // if it is closing
-	checkAt  mono.Time     // see checkWithHome
-	standby  attempt       // zero unless another edge is sent its checkpoints
-	data     []byte        // see Remember
-	blocks   [parts]block
-	unkept   bool           // the slate has had no room for it
-	standsBy bool           // the standby edge has been sent a checkpoint
-	owedTo   session.NodeID // the standby edge for which its next checkpoint waits, or zero
+	id         UE
+	phase      phase
+	imsi       session.IMSI
+	attached   bool          // the edge has been told so
+	refusal    session.Cause // the latest
+	deadline   mono.Time     // of its phase or its departure, or zero
+	closeBy    mono.Time     // if it is closing
+	checkAt    mono.Time     // see checkWithHome
+	standby    attempt       // zero unless another edge is sent its checkpoints
+	data       []byte        // see Remember
+	blocks     [parts]block
+	unkept     bool           // the slate has had no room for it
+	standsBy   bool           // the standby edge has been sent a checkpoint
+	owedTo     session.NodeID // the standby edge for which its next checkpoint waits, or zero
+	onceProven func()         // see afterProof
 	departure
 	arrival *arrival // nil unless it has come from another edge, and that may have more to say
 }
@@ -101,7 +102,9 @@ type Proxy struct {
 	resumeAt      mono.Time // when the next of those is to ask its core
 	slate         slate
 	ring          ring
-	delivering    UE // see Delivery
+	reopen        phone.Reopen
+	proving       []*ue // see afterProof
+	delivering    UE    // see Delivery
 	dormants      dormants
 	rejections    rejections
 	state, record []byte // room for a checkpoint, and for a record
@@ -182,6 +185,7 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	p.restoreSome(restoredPerTurn)
 	p.keepLinks()
 	p.turnInbox()
+	p.takeProofs()
 	p.runTimers()
 	p.expireDormants()
 	p.sendOwedCheckpoints()

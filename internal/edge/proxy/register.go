@@ -188,9 +188,16 @@ func (p *Proxy) Stop(now mono.Time, calls bool) (saved bool) {
 	p.now, saved = now, !p.Restoring()
 	for _, u := range p.ues {
 		if u != nil && u.holdsBooks() && (calls || !p.beam.InCall(now, u.id.index())) {
-			p.beam.CloseBooks(now, u.id.index())
+			p.closeBooks(u)
 			saved = saved && !p.beam.Unsaved(u.id.index())
 		}
 	}
 	return saved
+}
+
+func (p *Proxy) closeBooks(u *ue) {
+	p.beam.CloseBooks(p.now, u.id.index())
+	if p.beam.HasUnproven(u.id.index()) {
+		p.afterProof(u, func() { p.closeBooks(u) })
+	}
 }

@@ -230,7 +230,7 @@ func (p *Proxy) restore(l *left, wait time.Duration) bool {
 		if earlier := p.withSession(phone.SessionOf(r.state).ID); earlier != nil && earlier.phase == closing {
 			p.retire(earlier) // the session has come back since that copy ended, so it owes no goodbye
 		}
-		remains := phone.Remains{State: r.state, TakenAt: min(r.takenAt, p.now), Books: p.slate.read(l.blocks[booksPart]), Frozen: len(l.own.lent) > 0}
+		remains := phone.Remains{State: r.state, TakenAt: min(r.takenAt, p.now), Books: p.slate.read(l.blocks[booksPart]), Frozen: len(l.own.lent) > 0, Reopen: p.reopen}
 		i, err = p.beam.Restore(p.now, remains, p.core, wait)
 	}
 	if err != nil {

@@ -71,6 +71,9 @@ func (p *Proxy) standbyTakes(u *ue) bool {
 }
 
 func (p *Proxy) sendStandby(u *ue, state []byte) {
+	if p.beam.HasUnproven(u.id.index()) {
+		state = p.beam.ProvenCheckpoint(u.id.index())
+	}
 	u.standsBy, u.owedTo = true, 0
 	p.send(u.standby.target, &standby{prepare{u.standby.move, u.imsi, state, u.data}})
 }
