@@ -733,3 +733,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
 | 1471 | [Long texts whose segments can be read in two ways are failed](bug-1471-texts-in-dispute-are-failed.md) | **Open** | `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats` |
 | 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | **Open** | `TestAllDownlinkThatAUEHeardIsBilled` |
+| 1481 | [An edge's death left more than 600 ms unbilled](bug-1481-a-dead-edge-left-over-600-ms-unbilled.md) | Fixed | `TestAnEdgeThatDiesWithItsMachineLeavesAtMost600msUnbilled` |
+| 1482 | [Credit was held after an edge's restart](bug-1482-credit-was-held-after-an-edges-restart.md) | Fixed | `TestNoCreditIsHeldForWhatAUETookBeforeItsEdgeRestarted` |
