@@ -17,7 +17,8 @@
 
 **Cost.** A federation with partners has each home's table scanned once for each start of a ground node, by one request at a time from each. A node that starts while a home is down enrols no new roamer until that is back, as in 0.6.0.
 
-**What is left.** An import of a partner's IMSI with another `home`, through a node that does not have the new agreement yet, can slip behind the census.
+**A second look.** It seemed that an import of a partner's IMSI with another `home`, through a node that did not have the new agreement yet, could slip behind the census. A fix was modelled, in which each home logs the partners' prefixes before it is scanned. Its test then showed that such a node refuses the IMSI, as not of this network, so the model was dropped.
+One way was real: a row that is checked just before an agreement ends, and placed after. No IMSI of another network is now created away from its default home, whatever the agreements. Without that `TestANodeThatLacksAnAgreementMakesNoStray` printed "it has 1 copies".
 
 **Test.** `TestARoamerAtAnotherHomeIsNotDoubledWhileThatIsSilent`.
 The finder's case was right three times of three, and so was its control. Those of bugs 867 and 912 were right once each.

@@ -10,6 +10,7 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/history/assignment"
+	"baton/internal/history/event"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
@@ -44,7 +45,7 @@ func (g *registers) Call(ctx context.Context, shard session.ShardID, request any
 	}
 	var page admin.AssignmentPage
 	for _, r := range g.records[shard] {
-		if !ofEmergencies || q.FromUnixMs <= r.UnixMs && r.UnixMs < q.UntilUnixMs {
+		if !ofEmergencies || r.Kind == assignment.Emergency && q.FromUnixMs <= r.UnixMs && r.UnixMs < q.UntilUnixMs {
 			page.Records = wire.Append(page.Records, &r)
 		}
 	}
@@ -94,5 +95,34 @@ func TestAnEmergencyWithARecordAtEachOfTwoHomesIsListedOnce(t *testing.T) {
 		if uses != 3 {
 			t.Errorf("pages of %s list %d uses, want 3", limit, uses)
 		}
+	}
+}
+
+// Bugs 1366 and 1490. The first session's plane is cut off while its IMSI is given out again.
+func TestAnEarlierHoldersLateEmergencyIsMarked(t *testing.T) {
+	f, _ := withRegisters(t, []assignment.Record{
+		recordAt(-600, assignment.Assigned, 1, testIMSI), recordAt(5, assignment.Assigned, 2, testIMSI),
+		recordAt(20, assignment.Emergency, 1, testIMSI), recordAt(50, assignment.Emergency, 2, testIMSI),
+	})
+	created := event.Event{Kind: event.Created, IMSI: session.IMSI([]byte(testIMSI)), UnixMs: someMinute.UnixMilli()}
+	useAt := func(second int64) event.Event {
+		return event.Event{Kind: event.Emergency, IMSI: created.IMSI, UnixMs: created.UnixMs + 1000*second}
+	}
+	f.put("ground-1")
+	f.server.callNode = func(_ context.Context, _ session.NodeID, request any) (any, error) {
+		if request.(event.Query).From > created.UnixMs {
+			return event.Page{}, nil
+		}
+		return event.Page{Events: []event.Event{created, useAt(20), useAt(50)}}, nil
+	}
+	var page model.Emergencies
+	must(t, json.Unmarshal(f.do(access.Admin, http.MethodGet, "/v1/emergencies", "").Body.Bytes(), &page))
+	if len(page.Uses) != 2 || page.Uses[0].EarlierHolder || !page.Uses[1].EarlierHolder {
+		t.Errorf("the uses are %+v", page.Uses)
+	}
+	var history model.History
+	must(t, json.Unmarshal(f.do(access.Admin, http.MethodGet, "/v1/history?imsi="+testIMSI, "").Body.Bytes(), &history))
+	if len(history.Events) != 2 || history.Events[0].At.UnixMilli() != useAt(50).UnixMs {
+		t.Errorf("the next holder's history has %d lines", len(history.Events))
 	}
 }

@@ -56,18 +56,20 @@ func (s *server) emergencies(ctx context.Context, in *emergenciesRequest) (*repl
 		earlier, _ := s.findEmergencies(ctx, q) // without them a use may be listed twice, and none is left out
 		records = append(records, earlier...)
 	}
-	for _, r := range assignment.Latest(assignment.UsesFrom(records, oldest), len(records)) {
-		list.Uses = append(list.Uses, model.EmergencyUse{
+	list.Uses = s.usesOf(ctx, assignment.Latest(assignment.UsesFrom(records, oldest), len(records)))
+	return &reply[model.Emergencies]{list}, nil
+}
+
+func (s *server) usesOf(ctx context.Context, records []assignment.Record) []model.EmergencyUse {
+	t, uses := s.node.Topology(), []model.EmergencyUse{}
+	for _, r := range records {
+		uses = append(uses, model.EmergencyUse{
 			At: timeline.Time(r.UnixMs), IMSI: r.IMSI.String(), Session: fmt.Sprintf("%016x", uint64(r.Session)),
 			Address: r.Address.String(), Core: coreName(t, r.Core), Cell: uint32(r.Cell),
 		})
 	}
-	mentions := make([]mention, len(list.Uses))
-	for i, use := range list.Uses {
-		mentions[i] = mention{use.IMSI, use.At, &list.Uses[i].EarlierHolder}
-	}
-	s.markEarlierHolders(ctx, mentions)
-	return &reply[model.Emergencies]{list}, nil
+	s.markEarlierCallers(ctx, uses)
+	return uses
 }
 
 func (s *server) findEmergencies(ctx context.Context, q admin.FindEmergencies) (records []assignment.Record, silent []string) {

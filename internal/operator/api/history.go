@@ -116,6 +116,7 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 		later := s.askReplicas(ctx, t, event.Query{Span: since, IMSI: imsi, OnlyCreations: true, Limit: math.MaxInt})
 		created = max(created, timeline.LastCreation(later.merged(t)))
 	}
+	events = s.withoutLateUses(ctx, events, created)
 	lines, earlier := timeline.ByHolder(timeline.Lines(t, events, event.Span{From: floor, Until: span.Until}, servedBy), created)
 	if in.Number == "" {
 		lines = append(lines, earlier...)

@@ -10,6 +10,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
+	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
 
@@ -122,5 +123,18 @@ func TestARoamerAtAnotherHomeIsNotDoubledWhileThatIsSilent(t *testing.T) {
 		if err := roamers.Enrol(t.Context(), roamer); !errors.Is(err, admin.ErrUnavailable) || f.copies() != 1 {
 			t.Errorf("with a census %s, it has %d copies: %v", census, f.copies(), err)
 		}
+	}
+}
+
+// Bug 1224. Other nodes may have the agreement, and a census that such a stray would slip behind.
+func TestANodeThatLacksAnAgreementMakesNoStray(t *testing.T) {
+	f, roamer, own := withRoamer(t)
+	other := own%3 + 1
+	f.topology.Partners = nil
+	body := fmt.Sprintf(`{"k":%q,"opc":%[1]q,"home":%q}`, testKey, f.topology.Core(other).Name)
+	expect(t, f.do(access.Admin, http.MethodPut, "/v1/subscribers/"+roamer.IMSI.String(), body), http.StatusUnprocessableEntity, "not of this network")
+	results, err := f.server.put(t.Context(), model.Subscribers{{Subscriber: roamer, Home: other}}) // the row was checked just before the agreement ended
+	if must(t, err); results[0].Outcome != admin.OtherHome || f.copies() != 0 {
+		t.Errorf("it has %d copies: %+v", f.copies(), results)
 	}
 }

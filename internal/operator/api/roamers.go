@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -121,8 +122,8 @@ func (r *Roamers) takeCensus(ctx context.Context) {
 	r.census.Store(c)
 }
 
-// misplacesRoamer reports whether a row would create a roamer at any but its default home.
+// misplacesRoamer reports whether a row would create a roamer at any but its default home. Other nodes may have an agreement that this one lacks.
 func (r *round) misplacesRoamer(i int, home session.CoreID) bool {
 	t := r.topology
-	return r.found[i].home == 0 && home != t.DefaultHome(r.imsi(i)) && t.PartnerOf(r.imsi(i).String()) != nil
+	return r.found[i].home == 0 && home != t.DefaultHome(r.imsi(i)) && !strings.HasPrefix(r.imsi(i).String(), t.MCC+t.MNC)
 }
