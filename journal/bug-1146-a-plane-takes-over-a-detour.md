@@ -23,6 +23,11 @@ The model needs two rules at the gateway as well. A former owner can use another
 
 **Cost.** One more hash for each ticket at the home, and two at the anchor. One epoch in each session at the home.
 
-**What is left.** A former owner can call from the address until the present holder does, since only the anchor and the home know the fence. An epoch from before `finalise` has no detour, as in 0.6.0.
+**Second fix.** A former owner could still call from the address, and take the centre's answers, until the present holder called. A replica that carries a detour now asks every other serving shard for the address, in the centre's name. The holder's phone answers that as it would any question, and its answer opens a detour under the later epoch. No message is new, so phones of 0.6.0 answer too. The model has it as `ROLL_CALL`.
+It costs a frame for each serving shard every 5 s for each detour, and about 500 a second at most from one replica. With many detours a former owner lasts longer. Every core learns which addresses have one.
+Without it `TestAFormerOwnerLosesItsDetourToTheHolder` printed "the centre's packet does not reach the holder", and `TestAFormerOwnersDetourHasTheOtherCoresAskedForItsAddress` "asked 0 times".
+
+**What is left.** A former owner's packets pass until the holder has answered, and for good if there is none in reach: `TestAFormerOwnerGetsNoPacketToTheCentreBeforeTheHolderHasAnswered`. No fix is whole. With the anchor, the home and the holder's core all away, the ground shard has the same inputs as if the phone had never left, and must then carry the call. To hold each call back for a roll call would only narrow that, at the cost of every true caller's first second.
+An epoch from before `finalise` has no detour, as in 0.6.0.
 
 **Tests.** `TestNoPlaneTakesOverADetour`, `TestADetourCarriesOnlyEmergencyPacketsOfTheLatestEpoch`, `TestAnEpochKeepsItsTicketAcrossFinalise` and `TestADetoursPacketThatFindsNoRoomIsOnlyLost`. It takes a changed program, so no case has real processes.

@@ -10,7 +10,11 @@
 
 **Cost.** A timer for each such call.
 
-**What is left.** If both ends are silent through a handover, and the anchor goes only after that, the new core knows of no call: `TestACallerWhoHasMovedInSilenceIsGivenADetour` is expected to fail. And a packet is passed on only to higher ground shards, so it finds no gateway if its plane hears none but one that has lost them, and only a lower one has them. The model has all ground shards heard alike.
+**Second fix, and bug 1336.** A core knew of no call if both ends were silent through a handover or its nodes' restarts, and any core forgot one after a minute. The phone now names the centre every 4 s and under each new epoch, for an hour after its last packet, by a note that it already had. A replica remembers that or a packet for an hour. An edge hands the centre's address on at the end of a UE's state, from level 5.
+A first try named it only when the phone changed replicas. An idle phone does not learn of a restart, and the note can be lost.
+Without the fix, four of the test's five cases printed "it does not hear the centre", for both seeds.
+
+**What is left.** A packet is passed on only to higher ground shards, so it finds no gateway if its plane hears none but one that has lost them, and only a lower one has them. The model has all ground shards heard alike.
 
 **Test.** `TestACallerWhoHasFallenSilentIsGivenADetour`.
 A model that tested from outside found the same on real processes, as bug 1360, and saw both its cases right with this fix.

@@ -19,10 +19,13 @@
 
 **Cost.** A copy of the SIM, at a core that is cut off from the home and still reaches its anchor, loses its way to the gateways when the caller is served. Before, it lost that at the lease's end. Its calls on board go on.
 
-**What is left.** A native phone says `Emergency` in every attach, since it cannot know what its user will dial. If that overtook, no attach would ever wait. One that has its memory renounces a dead core. One that has been restarted as well waits for the lease. So does a UE's ordinary registration. If the UE is not registered when its user dials, it registers for the emergency, which overtakes.
+**Native phones.** A native phone says `Emergency` in every attach, since it cannot know what its user will dial. If that overtook, no attach would ever wait. One that has its memory renounces a dead core. One that has been restarted as well waited for the lease, as a UE's ordinary registration does. If the UE is not registered when its user dials, it registers for the emergency, which overtakes.
 
 **A try for native phones** is [kept as a patch](paths/every-attach-overtakes.patch). Every attach overtakes a silent core, unless its address is fixed. The open test then passes, and no checker objects in a script with the old core cut off. It was not taken, since the new session has full service.
 A second device with the SIM would be served beside the first, which the promises rule out. And a phone would lose its address whenever its last core took 700 ms to answer.
-The fix left to try has the home bar such a session until the old cores have dropped theirs. That bar must pass through profile versions, rehoming and a second attach, and `overtaking.pml` has none of those.
+A bar on such a session, until the old cores have dropped theirs, would have to pass through profile versions, rehoming and a second attach.
+
+**The fix for native phones.** A phone with no address has no route, so it cannot see its user dial. Its user says so, with `baton phone --emergency`. That sets a bit in the attach, which 0.6.0 ignores, and the home then treats it as a UE's emergency registration. The phone confines the session, as an edge does. `TestARestartedPhoneWaitsForNoDeadCoreToCallTheCentre` now dials that way, and demands service in 3 s.
+A case with the old plane only cut off was tried too. The simulation's `single_owner` then objects, since it compares the epochs of all of a SIM's sessions, and the old plane still serves the old one. That is the cost above, which UEs have too. The checker was left as it is, and the case is not in the test.
 
 **Tests.** `TestAnEmergencyCallerWaitsForNoSilentCore`, with no stand-ins, and `TestAnEmergencyRegistrationKeepsTheAddressOfACoreThatAnswers`. With the rig's lease of a few seconds the first was served in time without the fix, so it sets a minute.

@@ -32,6 +32,7 @@ type phoneOptions struct {
 	at, routes     []string
 	every, overlap time.Duration
 	steer          bool
+	emergency      bool
 	cell           uint32
 
 	track             string
@@ -56,15 +57,17 @@ func phoneCommand() *cobra.Command {
 	flags.DurationVar(&o.overlap, "overlap", 2*time.Second, "with --at: how long both cores cover the phone in a move")
 	flags.BoolVar(&o.steer, "steer", false, "with --at: move to each core that a line of standard input names")
 	flags.StringVar(&o.texts, "texts", "", "keep the texts that come in this `directory`, and send those given to: baton text send --phone")
+	flags.BoolVar(&o.emergency, "emergency", false, "reach only the emergency destinations, and wait for no core that has died")
 	flags.Uint32Var(&o.cell, "cell", 0, "the cell that the phone is in")
 	flags.StringVar(&o.track, "track", "", "sail from cell to cell along the ship's track in this CSV or GPX `file`, starting now")
 	flags.Float64Var(&o.knots, "knots", 0, "with --track: the ship's speed, in place of the file's times")
 	flags.Float64Var(&o.trackSpeed, "track-speed", 1, "with --track: run through it so many times as fast")
+	cmd.MarkFlagsMutuallyExclusive("emergency", "texts")
 	cmd.MarkFlagsMutuallyExclusive("track", "at")
 	cmd.MarkFlagsMutuallyExclusive("track", "cell")
 	flags.StringSliceVar(&o.routes, "route", nil, "`prefixes` to send through the phone (default: other phones and the gateways' routes; 0.0.0.0/0 only with --netns)")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		p := tunnel.Phone{Cell: session.Cell(o.cell), Place: *place, TextsDir: o.texts, Log: narrator(cmd)}
+		p := tunnel.Phone{Cell: session.Cell(o.cell), Place: *place, TextsDir: o.texts, ForEmergency: o.emergency, Log: narrator(cmd)}
 		p.File = filepath.Join(*dir, federation.FileName)
 		p.Topology, err = deploy.Load(*dir)
 		if err != nil {
@@ -73,6 +76,9 @@ func phoneCommand() *cobra.Command {
 		p.Topology, err = tunnel.StartingTopology(p.Topology, p.File)
 		if err != nil {
 			return err
+		}
+		if o.emergency && !p.Topology.HasEmergency() {
+			return errors.New("--emergency needs a federation file that lists destinations.emergency")
 		}
 		p.SIM, err = o.sim(p.Topology, args[0])
 		if err != nil {

@@ -96,7 +96,7 @@ func (p *phone) newRequest(m radio.Attach) {
 	p.abandoned = p.abandoned || p.state == responding
 	p.forget()
 	if p.relayed == nil { // an application can dial only once its phone has an address, so a barred one asks for that ahead
-		m.Emergency = p.cfg.Topology.HasEmergency()
+		m.Emergency, m.Dialling = p.cfg.Topology.HasEmergency(), p.cfg.ForEmergency
 	}
 	m.Transaction = p.random.Uint64() | 1
 	p.state, p.attaching, p.byTransaction[m.Transaction] = identifying, &attaching{request: m}, p

@@ -25,6 +25,8 @@ type Config struct {
 	Flight *flight.Recorder
 	// Texts may be nil. The phones then take none, which wait at their homes.
 	Texts TextObserver
+	// ForEmergency has native phones wait for no silent core as they attach, and reach only the emergency destinations.
+	ForEmergency bool
 }
 
 // SIM is what a phone knows before it attaches.

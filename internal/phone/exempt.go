@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/wire"
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -17,15 +18,53 @@ import (
 // locateEvery is how often a phone that is using the emergency service names its cell.
 const locateEvery = time.Second
 
+// nameCentreEvery is how often one that has lately used it names the centre.
+const nameCentreEvery = 4 * time.Second
+
 // exempt is the part of a phone's flows that only such packets need.
 type exempt struct {
 	rates        meter.ExemptRates
 	locatedAt    mono.Time
 	locatedUnder session.Epoch
+	centre       session.Address // that it last sent to; an edge keeps none below level 5
+	namedAt      mono.Time
+	namedUnder   session.Epoch
 }
 
 // code keeps only when the phone last used the emergency service. Its rates begin anew, as the next core's do.
 func (x *exempt) code(c *stateCoder) { c.Time(&x.locatedAt) }
+
+// codeCentre ends a relayed phone's state, where level 4 has nothing.
+func (p *phone) codeCentre(c *stateCoder) {
+	if p.flows != nil && p.flows.exempt != nil && (c.Reading() && c.More() || p.flows.exempt.centre != 0) {
+		wire.Int(c.Codec, &p.flows.exempt.centre)
+	}
+}
+
+// noteCentre precedes each packet for an emergency destination.
+func (p *phone) noteCentre(centre session.Address) {
+	if p.keepsLevel5State() {
+		x := p.flows.exemptState()
+		x.centre, x.namedAt, x.namedUnder = centre, p.now, p.epoch
+		p.wake(p.now.Add(nameCentreEvery))
+	}
+}
+
+// stepCentre has the phone's replicas, which may know of no call, keep the way open for the centre to call back.
+func (p *phone) stepCentre() {
+	if p.state != served || p.flows == nil || p.flows.exempt == nil {
+		return
+	}
+	x := p.flows.exempt
+	if x.centre == 0 || p.now.Sub(x.locatedAt) >= session.CallBackWithin {
+		return
+	}
+	if x.namedUnder != p.epoch || p.now.Sub(x.namedAt) >= nameCentreEvery {
+		x.namedAt, x.namedUnder = p.now, p.epoch
+		p.sendNote(x.centre, 0, true, &frame.Use{To: p.incarnation()})
+	}
+	p.wake(x.namedAt.Add(nameCentreEvery))
+}
 
 // exemptionOf returns the exemption that a phone has for its traffic with an address.
 func (p *phone) exemptionOf(far session.Address) session.Exemption {
@@ -83,5 +122,5 @@ func (b *Beam) Locate(i Index, cell session.Cell) { b.phones[i].cell = cell }
 func (b *Beam) Confine(i Index, toEmergency bool) { b.phones[i].relayed.confined = toEmergency }
 
 func (p *phone) isConfinedFrom(source session.Address) bool {
-	return p.relayed != nil && p.relayed.confined && p.cfg.Topology.ExemptionOf(source) != session.Emergency
+	return (p.cfg.ForEmergency || p.relayed != nil && p.relayed.confined) && p.cfg.Topology.ExemptionOf(source) != session.Emergency
 }

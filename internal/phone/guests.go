@@ -6,7 +6,6 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 	"baton/internal/usage/meter"
@@ -18,8 +17,8 @@ import (
 // screens is when each replica was last sent the list, or showed that it has one.
 type screens [federation.MaxReplicas]mono.Time
 
-// answersSockets reports whether the phone answers a service for one port, and sends lists. An edge of level 4 could not take over such a state.
-func (p *phone) answersSockets() bool { return p.relayed == nil || p.cfg.Topology.AtLevel(level.V5) }
+// answersSockets reports whether the phone answers a service for one port, and sends lists.
+func (p *phone) answersSockets() bool { return p.keepsLevel5State() }
 
 // guests returns the senders that the phone has answered, in order, and their digest. That is zero if it wants nobody kept out.
 func (p *phone) guests() (list []uint64, digest uint64) {

@@ -65,7 +65,11 @@ func (p *phone) flowTo(ip session.Packet) *flow.Flow {
 	if wasSpent && !filter.spent(p) {
 		p.liftScreens()
 	}
-	if to == nil && p.exemptionOf(far) == session.Emergency {
+	emergency := p.exemptionOf(far) == session.Emergency
+	if emergency {
+		p.noteCentre(far)
+	}
+	if to == nil && emergency {
 		p.sayEmergency()
 	}
 	if to == nil && out.Hold(p.now, peer, ip) && p.state == served {

@@ -136,7 +136,7 @@ func (p *phone) stamp(ip session.Packet) *sent {
 		class = frame.Voice
 	}
 	refused := class == frame.Voice && p.flows != nil && p.flows.standing.Held(p.now)
-	denied := p.wallet.profile.Barred || !p.wallet.profile.Service.Voice && !p.wallet.profile.Service.Data
+	denied := p.cfg.ForEmergency || p.wallet.profile.Barred || !p.wallet.profile.Service.Voice && !p.wallet.profile.Service.Data
 	exemption := p.exemptionOf(ip.Destination())
 	if refused && exemption != session.Emergency || denied && exemption == session.Charged {
 		return nil

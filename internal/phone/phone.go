@@ -87,6 +87,7 @@ func (p *phone) step() {
 	p.stepCheckpoint()
 	p.stepLate()
 	p.stepTexts()
+	p.stepCentre()
 	switch was := p.state; {
 	case was == idle || was == off || p.withdrawBy != 0 && p.now >= p.withdrawBy:
 	case was == served:

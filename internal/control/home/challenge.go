@@ -31,6 +31,7 @@ type Caller struct {
 	Serial      uint32         // of that edge's credentials
 	Emergency   bool           // it is given a session even if it is barred
 	StandIn     bool           // and with no proof: see emergency.go
+	Dialling    bool           // see radio.Attach
 }
 
 // Attach is a phone's request for a challenge. After a synchronisation failure it has the RAND that the SIM refused, and its AUTS.

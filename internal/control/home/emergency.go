@@ -33,13 +33,13 @@ func (l *Leader) lendStandIn(c *challenge, sub *subscriber) session.Cause {
 }
 
 // An attach waits until no core can be serving the subscriber's last session, which for a silent core is the rest of its lease.
-// A UE that has registered for an emergency overtakes that wait. Its session is a new one, on an address that no such core has, and its edge
-// lets it reach only the emergency destinations. The last session's address and credit are kept from every other, as after a renunciation,
+// A caller that has asked for emergency service alone overtakes that wait. Its session is a new one, on an address that no such core has, and its edge
+// or phone lets it reach only the emergency destinations. The last session's address and credit are kept from every other, as after a renunciation,
 // until its cores have dropped it or lost their leases. spec/overtaking.pml is the model.
 
-// mayOvertake reports whether an attach that would wait need not. A native phone says Emergency in every attach, and so may not.
+// mayOvertake reports whether an attach that would wait need not. A native phone says Emergency in every attach, so it must also say Dialling.
 func (l *Leader) mayOvertake(by *Caller, sub *subscriber, at session.ShardID) bool {
-	return by.Emergency && by.Edge != 0 && l.state.AtLevel(level.V5) && l.state.Addresses.poolFor(sub, at) != nil
+	return by.Emergency && (by.Edge != 0 || by.Dialling) && l.state.AtLevel(level.V5) && l.state.Addresses.poolFor(sub, at) != nil
 }
 
 // overtake begins a session in place of one that any core may still be serving.

@@ -39,6 +39,8 @@ type detour struct {
 	relayed bool            // Owner is the ground shard that passes the call on, and not its serving core
 	centre  session.Address // that it last called through this replica, or zero
 	heardAt mono.Time
+	// calledAt is when it last had a roll call: see rollcall.go.
+	calledAt mono.Time
 }
 
 func (d *detour) lasts(now mono.Time) bool { return d != nil && now.Sub(d.heardAt) < detourLasts }
@@ -180,14 +182,17 @@ func (p *Path) announceDetours() (next mono.Time) {
 	if now < ds.announceAt {
 		return ds.announceAt
 	}
+	var inUse []*detour
 	for _, a := range slices.Sorted(maps.Keys(ds.byAddress)) {
 		switch d := ds.byAddress[a]; {
 		case !d.lasts(now):
 			delete(ds.byAddress, a)
 		case d.centre != 0 && p.hasLostAnchorOf(a):
 			p.announce(d)
+			inUse = append(inUse, d)
 		}
 	}
+	p.holdRollCalls(inUse)
 	ds.announceAt = now.Add(leg.DetourAnnouncedEvery)
 	return ds.announceAt
 }

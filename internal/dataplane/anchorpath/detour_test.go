@@ -1,9 +1,12 @@
 package anchorpath
 
 import (
+	"errors"
 	"net/netip"
 	"testing"
+	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/dataplane/stats"
@@ -143,4 +146,36 @@ func TestADetoursPacketThatFindsNoRoomIsOnlyLost(t *testing.T) {
 	if r.down(detourGateway, 0) != 0 {
 		t.Error("a full link has carried a packet")
 	}
+}
+
+// Bug 1146. The roll call is repeated, since it may be lost.
+func TestAFormerOwnersDetourHasTheOtherCoresAskedForItsAddress(t *testing.T) {
+	r := newDetourRig()
+	former := session.Ref{ID: r.caller.ID, Epoch: 1}
+	r.claim(roguePlane, former, ticketOf(former, roguePlane))
+	r.up(roguePlane, former, 0, pathtest.FarEnd)
+	asked := 0
+	for range 10 {
+		r.announceDetours()
+		r.links.Now = r.links.Now.Add(time.Second)
+		for _, sent := range r.mesh.Take() {
+			if sent.To.Shard() == callersPlane && sent.Kind == frame.Downlink && sent.Packet.Ask() != nil && sent.Packet.Destination == pathtest.Address(0) {
+				asked++
+			}
+		}
+	}
+	if asked != 2 {
+		t.Errorf("the holder's core is asked %d times in 10 s", asked)
+	}
+}
+
+func TestAFormerOwnerGetsNoPacketToTheCentreBeforeTheHolderHasAnswered(t *testing.T) {
+	r := newDetourRig()
+	former := session.Ref{ID: r.caller.ID, Epoch: 1}
+	r.claim(roguePlane, former, ticketOf(former, roguePlane))
+	var wrong error
+	if r.up(roguePlane, former, 0, pathtest.FarEnd) != 0 {
+		wrong = errors.New("its first packet is carried")
+	}
+	known.Bug(t, 1146, wrong)
 }

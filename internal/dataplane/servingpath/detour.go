@@ -1,8 +1,6 @@
 package servingpath
 
 import (
-	"time"
-
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/leg"
 	"baton/internal/model/session"
@@ -10,9 +8,8 @@ import (
 )
 
 // This is a serving replica's part of leg/detour.go. A caller may be silent when its anchor goes, or its detour's shard
-// restarts. So each replica that has carried the call keeps the way to it open, for callBackWithin after its last packet.
-
-const callBackWithin = time.Minute
+// restarts. So each replica that has carried the call keeps the way to it open, for session.CallBackWithin after its last packet.
+// The phone keeps naming the centre, for replicas that have not carried it.
 
 // detour is what a replica needs to keep an emergency call's way open.
 type detour struct {
@@ -21,6 +18,16 @@ type detour struct {
 	watched   bool            // in Path.callers
 	carriedAt mono.Time
 	claimedAt mono.Time
+}
+
+// noteToCentre follows a phone's note to an emergency destination.
+func (p *Path) noteToCentre(b *bearer, note *frame.Packet) {
+	switch {
+	case note.Use() != nil:
+		p.watchCall(b, note.Destination)
+	case note.Ask() != nil && note.Destination != p.links.Topology.MainRoute(): // it holds a packet; every phone asks about that route
+		p.noteEmergency(b)
+	}
 }
 
 // watchCall follows each emergency packet, either way.
@@ -40,7 +47,7 @@ func (p *Path) renewDetour(t timer) {
 		return
 	}
 	d := &b.exemptState().detour
-	d.watched = p.within(callBackWithin, d.carriedAt)
+	d.watched = p.within(session.CallBackWithin, d.carriedAt)
 	if !d.watched {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/stats"
+	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
 
@@ -45,7 +46,10 @@ func (p *Path) noteUp(b *bearer, f *frame.Frame) {
 	case !f.Packet.Bare() || f.Packet.Full() && p.links.Topology.AnchorOf(f.Packet.Destination) != 0: // or one phone could silence another
 		p.counts.Add(stats.Malformed)
 		return
-	case p.answerForGateway(b, &f.Packet):
+	case p.links.Topology.ExemptionOf(f.Packet.Destination) == session.Emergency:
+		p.noteToCentre(b, &f.Packet)
+	}
+	if p.answerForGateway(b, &f.Packet) {
 		return
 	}
 	t := b.active()

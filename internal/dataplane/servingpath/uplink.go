@@ -146,6 +146,9 @@ func (p *Path) uplink(b *bearer, r *Record, body []byte) {
 		p.noteUp(b, &f)
 		return
 	}
+	if !f.Packet.Exempt() && p.links.Topology.ExemptionOf(f.Packet.Destination) == session.Emergency { // the phone's file is out of date
+		f.Packet.SetExemption(session.Emergency)
+	}
 	if f.Packet.Exempt() {
 		p.exemptUplink(b, &f, r.Waited)
 		return

@@ -23,3 +23,6 @@ const EmergencyLasts = 30 * time.Second
 func (p *Profile) Grants(e Exemption) bool {
 	return e == Emergency || e == Free && p.Service.FreeDestinations && !p.Barred
 }
+
+// CallBackWithin is how long after an emergency call the centre can reach its caller, though that one's anchor is away.
+const CallBackWithin = time.Hour

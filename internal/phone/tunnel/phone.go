@@ -35,6 +35,8 @@ type Phone struct {
 	Log      *log.Logger      // is told, for people, what happens to the phone
 	Flight   *flight.Recorder // may be nil
 	TextsDir string           // see texts.go. Without one the phone takes no texts, which wait at its home.
+	// ForEmergency is that of phone.Config.
+	ForEmergency bool
 }
 
 // defaultRoutes returns the other phones' addresses and what lies behind the
@@ -127,7 +129,7 @@ type handset struct {
 // switchOn gives the handset a phone that knows nothing, and is about to attach.
 func (h *handset) switchOn() {
 	write := func() { h.loop.Settle(mono.Now()) }
-	cfg := phone.Config{Topology: h.Topology, KeepAlive: keepAlive, Write: write, Rand: rand.Reader, Flight: h.Flight}
+	cfg := phone.Config{Topology: h.Topology, KeepAlive: keepAlive, Write: write, Rand: rand.Reader, Flight: h.Flight, ForEmergency: h.ForEmergency}
 	if h.texts != nil {
 		cfg.Texts = h.texts
 		if h.beam != nil {

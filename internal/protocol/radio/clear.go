@@ -34,6 +34,8 @@ type Attach struct {
 	ProfileB bool // the SUCI's, which only a relayed attach can have
 	// Emergency asks for a session even if the subscriber is barred, for the emergency service alone. It came with level 4.
 	Emergency bool
+	// Dialling says that a native phone wants nothing else, as an edge does by Emergency alone. A node of level 4 ignores it.
+	Dialling bool
 	// Partner names the carrier whose IMSI the SUCI conceals, in a relayed attach. It is empty for the federation's own.
 	Partner string
 }
@@ -47,7 +49,7 @@ func (m *Attach) Code(c *wire.Codec) {
 		c.Fail()
 	}
 	// A phone's own attach must be coded as at level 3, where these bits were one flag.
-	const resync, relayed, emergency, roamer = 1, 2, 4, 8
+	const resync, relayed, emergency, roamer, dialling = 1, 2, 4, 8, 16
 	var bits uint8
 	if m.Resync {
 		bits = resync
@@ -61,8 +63,11 @@ func (m *Attach) Code(c *wire.Codec) {
 	if m.Partner != "" {
 		bits |= roamer
 	}
+	if m.Dialling {
+		bits |= dialling
+	}
 	wire.Int(c, &bits)
-	m.Resync, m.Emergency = bits&resync != 0, bits&emergency != 0
+	m.Resync, m.Emergency, m.Dialling = bits&resync != 0, bits&emergency != 0, bits&dialling != 0
 	if m.Resync {
 		c.Fixed(m.RAND[:])
 		c.Fixed(m.AUTS[:])

@@ -27,16 +27,52 @@ func TestARestartedPhoneAttachesWithinALeaseOfItsGranteesDeath(t *testing.T) {
 	}))
 }
 
+// forgetDestinations gives a phone a file from before level 4.
+func (s scene) forgetDestinations(a *subscriber) {
+	file := s.topology.Clone()
+	file.Destinations = federation.Destinations{}
+	own, err := federation.New(file)
+	s.require(err == nil, "%v", err)
+	a.handset.do(func(b *phone.Beam, _ mono.Time) { b.SetTopology(own) })
+	s.run(second)
+}
+
+// Bug 1295.
+func TestAnEmergencyCallThatItsPhoneDoesNotMarkIsRecordedAndItsUplinkFree(t *testing.T) {
+	stage(t, "", 2, withDestinations(usual()), func(s scene) {
+		const balance = 300_000
+		a, call := s.attached(planeA), &talk{}
+		s.prepay(a, balance)
+		s.forgetDestinations(a)
+		s.stream(call, a, nil, emergencyCall)
+		s.run(30 * second)
+		s.hush(call)
+		s.run(10 * second)
+		s.requireEachPacketOnce()
+		s.require(len(s.emergencyUses(a)) == 1, "the call is not recorded")
+		s.requireCredit(a, balance)
+	})
+}
+
+// Bug 1364. Like a phone of 0.6.0, it only asks for the centre's gateway.
+func TestAnAttemptIsRecordedThoughItsPhoneNamesNoCell(t *testing.T) {
+	stage(t, "", 2, withDestinations(usual()), func(s scene) {
+		s.gateways[0].kill()
+		a := s.attached(planeA)
+		s.forgetDestinations(a)
+		s.send(a, nil, emergencyCall)
+		s.run(5 * second)
+		s.gateways[0].start()
+		s.require(len(s.emergencyUses(a)) == 1, "the attempt is not recorded")
+	})
+}
+
 func TestAPhoneWithAnOldFilePaysForNoEmergencyCall(t *testing.T) {
 	showViolation(t, 1295, "unserved", withAndWithout(t, withDestinations(usual()), func(s scene, old bool) {
 		a := s.attached(planeA)
 		s.prepay(a, 0)
 		if old {
-			file := s.topology.Clone()
-			file.Destinations = federation.Destinations{}
-			own, err := federation.New(file)
-			s.require(err == nil, "%v", err)
-			a.handset.do(func(b *phone.Beam, _ mono.Time) { b.SetTopology(own) })
+			s.forgetDestinations(a)
 		}
 		if s.run(second); !s.reaches(a, emergencyCall) {
 			s.fail("unserved", "with no credit it does not reach the centre")

@@ -3,8 +3,10 @@ package sim
 import (
 	"testing"
 
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/frame"
 )
 
 // Bug 910.
@@ -108,40 +110,68 @@ func TestACallerWhoOnlyListensIsFollowedOnItsDetour(t *testing.T) {
 	}
 }
 
-// Bug 1334.
+// Bugs 1334 and 1336.
 func TestACallerWhoHasFallenSilentIsGivenADetour(t *testing.T) {
+	move := func(s scene, a *subscriber) {
+		s.move(a, 2*second, planeB)
+		s.servedBy(a, planeB, 5*second)
+	}
+	for name, c := range map[string]struct {
+		join      func(scene, session.CoreID) *subscriber
+		meanwhile func(scene, *subscriber)
+	}{
+		"at once":               {scene.attached, func(scene, *subscriber) {}},
+		"after five minutes":    {scene.attached, func(s scene, _ *subscriber) { s.run(300 * second) }},
+		"after a handover":      {scene.attached, move},
+		"after a UE's handover": {scene.registered, move},
+		"after its core's nodes have restarted": {scene.attached, func(s scene, _ *subscriber) {
+			for _, n := range s.nodesOfCore(planeA) {
+				s.restart(n)
+				s.run(5 * second)
+			}
+		}},
+	} {
+		stage(t, name, 2, withDestinations(withEdges()), func(s scene) {
+			a := c.join(s, planeA)
+			talk := s.converse(a, nil, emergencyCall)
+			s.run(2 * second)
+			s.hush(talk)
+			s.run(2 * second)
+			c.meanwhile(s, a)
+			s.isolate(s.topology.AnchorOf(a.handset.address).Core())
+			s.run(5 * second)
+			since := s.now
+			s.send(nil, a, emergencyCall)
+			s.run(second)
+			s.require(s.heardBytes(nil, a, since) > 0, "it does not hear the centre")
+		})
+	}
+}
+
+// Bug 1146. The plane that the phone has left shows its old ticket, and speaks for the address. The phone has never called.
+func TestAFormerOwnerLosesItsDetourToTheHolder(t *testing.T) {
 	stage(t, "", 2, withDestinations(usual()), func(s scene) {
-		a := s.attached(planeA)
-		talk := s.converse(a, nil, emergencyCall)
-		s.run(2 * second)
-		s.hush(talk)
-		s.run(2 * second)
-		s.isolate(s.topology.AnchorOf(a.handset.address).Core())
+		a := s.anchoredAt(otherGround, planeA)
+		address, rogue := a.handset.address, a.handset.stamp.Node
+		former := session.Ref{ID: a.handset.session, Epoch: a.handset.stamp.Epoch}
+		s.handOver(planeB, a)
+		s.isolate(otherGround)
 		s.run(5 * second)
+		origin := frame.Origin{ID: uint64(former.ID), Epoch: former.Epoch}
+		for _, n := range s.nodesOfCore(ground) {
+			ticket := session.GroundTicket(&federationtest.HomeKey, former, address, rogue.Shard())
+			for _, f := range []frame.Frame{
+				{Kind: frame.Claim, Origin: origin, Address: address, Ticket: ticket, Target: n.id.Shard()},
+				{Kind: frame.Outbound, Origin: origin, Packet: frame.PackNote(nil, address, emergencyCentre, 0, &frame.Use{To: frame.PhoneIncarnation(former.ID, former.Epoch)})},
+			} {
+				header, rest := f.Split(nil)
+				n.life.driver.Packets.Frame(0, rogue, append(header, rest...))
+			}
+		}
+		s.run(2 * second)
 		since := s.now
 		s.send(nil, a, emergencyCall)
 		s.run(second)
-		s.require(s.heardBytes(nil, a, since) > 0, "it does not hear the centre")
+		s.require(s.heardBytes(nil, a, since) > 0, "the centre's packet does not reach the holder")
 	})
-}
-
-func TestACallerWhoHasMovedInSilenceIsGivenADetour(t *testing.T) {
-	showViolation(t, 1334, "unserved", withAndWithout(t, withDestinations(usual()), func(s scene, moves bool) {
-		a := s.attached(planeA)
-		talk := s.converse(a, nil, emergencyCall)
-		s.run(2 * second)
-		s.hush(talk)
-		s.run(2 * second)
-		if moves {
-			s.move(a, 2*second, planeB)
-			s.servedBy(a, planeB, 5*second)
-		}
-		s.isolate(s.topology.AnchorOf(a.handset.address).Core())
-		s.run(5 * second)
-		since := s.now
-		s.send(nil, a, emergencyCall)
-		if s.run(second); s.heardBytes(nil, a, since) == 0 {
-			s.fail("unserved", "it does not hear the centre")
-		}
-	}))
 }

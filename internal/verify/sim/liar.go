@@ -20,7 +20,7 @@ type input struct {
 
 // makeBeam gives the handset the phone that its inputs so far lead to.
 func (h *handset) makeBeam() {
-	h.beam = phone.NewBeam(phone.Config{Topology: h.firstFile, Retune: h.w.layout.retune, KeepAlive: h.w.layout.keepAlive, Rand: rand.NewChaCha8(h.seed), Texts: h.textObserver()}, h, h)
+	h.beam = phone.NewBeam(phone.Config{Topology: h.firstFile, Retune: h.w.layout.retune, KeepAlive: h.w.layout.keepAlive, Rand: rand.NewChaCha8(h.seed), Texts: h.textObserver(), ForEmergency: h.sub.dialling}, h, h)
 	h.beam.Add(h.sim, h.sub.cell)
 	if h.w.texting != nil { // a phone stores its letters, and may lose all else
 		h.beam.Recall(0, text.Memory{Highest: h.w.texting.highest[h.sub]})

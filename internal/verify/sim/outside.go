@@ -22,6 +22,8 @@ type account struct {
 
 	// mayLoseSession is set once it has been deleted, or its SIM has been in two phones.
 	mayLoseSession bool
+	// dialling has its next phone attach for an emergency alone.
+	dialling bool
 	// lies is set once its phone has split.
 	lies bool
 	// carriedBy has every shard that has served or anchored it.

@@ -13,21 +13,6 @@ func withAndWithout(t *testing.T, l layout, script func(s scene, trigger bool)) 
 	return w.play(func() { w.build(l); script(scene{w}, true) })
 }
 
-func TestARestartedPhoneWaitsForNoDeadCoreToCallTheCentre(t *testing.T) {
-	showViolation(t, 909, "unserved", withAndWithout(t, withDestinations(usual()), func(s scene, restarted bool) {
-		a := s.attached(planeA)
-		s.killPlaneA()
-		s.setCover(a, cover{planeB, never})
-		if restarted {
-			s.restartPhone(a)
-		}
-		s.converse(a, nil, emergencyCall)
-		if s.run(15 * second); s.heardBytes(a, nil, 0) == 0 {
-			s.fail("unserved", "the centre has heard nothing in 15 s")
-		}
-	}))
-}
-
 func TestAnOldOwnerThatIsCutOffSendsNothingOnceItsPhoneHasResumedElsewhere(t *testing.T) {
 	showViolation(t, 426, "sent late", withAndWithout(t, usual(), func(s scene, cutOff bool) {
 		s.attached(planeB) // so that it has its lease
