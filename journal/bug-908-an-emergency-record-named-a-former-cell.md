@@ -10,7 +10,7 @@
 
 The same field picks the UE's window in the plan. So a connected UE that travels now gets the standby edge of the cell that it is in.
 
-**What is left.** A gNB need not report a change of cell within itself. A connected UE that makes one, and calls the centre on its usual session with no NAS message, is recorded in its last reported cell. Location Reporting Control would close that, and is a new procedure.
+**What is left.** A gNB need not report a change of cell within itself. A connected UE that makes one, and calls the centre on its usual session with no NAS message, is recorded in its last reported cell. Location Reporting Control would close that, and is a new procedure. `TestAnEmergencyRecordNamesACellThatTheGNBHasNotReported` is expected to fail.
 
 **Cost.** None that was measured.
 
