@@ -521,7 +521,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 906 | [A shared gNB was refused](bug-906-a-shared-gnb-was-refused.md) | Fixed | `TestPeersThatDifferFromTheUsual` |
 | 907 | [The network's own DNN was refused in full](bug-907-a-full-dnn-was-refused.md) | Fixed | `TestPeersThatDifferFromTheUsual` |
 | 908 | [An emergency record named a cell that the caller had left](bug-908-an-emergency-record-named-a-former-cell.md) | Partly fixed | `TestAnEmergencyRecordNamesTheCellThatTheGNBLastReported` |
-| 909 | [An emergency caller waited out a dead satellite's lease](bug-909-an-emergency-caller-waited-out-a-lease.md) | **Open** | `TestAnEmergencyCallerWaitsForNoSilentCore` |
+| 909 | [An emergency caller waited out a dead satellite's lease](bug-909-an-emergency-caller-waited-out-a-lease.md) | Fixed | `TestAnEmergencyCallerWaitsForNoSilentCore` |
 | 910 | [An attached phone could not call the centre while its anchor was away](bug-910-an-emergency-call-needed-its-anchor.md) | Fixed | `TestAnEmergencyCallGoesRoundAnAnchorThatHasGone` |
 | 911 | [Stand-ins were lent twice, or sought at a dead home](bug-911-stand-ins-lent-twice-or-by-the-dead.md) | Fixed | `TestCallersWhoDialAtOnceTakeNobodysStandIn` |
 | 912 | [A new roamer needed every home](bug-912-a-new-roamer-needed-every-home.md) | Fixed | `TestANewRoamerNeedsOnlyItsOwnHome` |
@@ -650,7 +650,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1221 | [A restart billed downlink that the edge knew to be lost](bug-1221-a-restart-billed-a-known-cut.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
 | 1222 | [A client that repeated its window spliced two texts](bug-1222-repeated-window.md) | Fixed | `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat` |
 | 1223 | [While any home was down, one `submit_sm` stopped an SMPP inbox](bug-1223-one-submit-stops-an-inbox.md) | Fixed | `TestASlowSubmitHoldsUpNoText` |
-| 1224 | [After a restore onto more homes, barred roamers were served](bug-1224-a-stray-roamer-was-doubled.md) | Partly fixed | `TestARoamerAtAnotherHomeIsNotDoubledWhileThatIsSilent` |
+| 1224 | [After a restore onto more homes, barred roamers were served](bug-1224-a-stray-roamer-was-doubled.md) | Fixed | `TestARoamerAtAnotherHomeIsNotDoubledWhileThatIsSilent` |
 | 1225 | [An emergency caller who only listened lost the centre at a handover](bug-1225-a-listener-lost-its-detour-at-a-handover.md) | Fixed | `TestACallerWhoOnlyListensIsFollowedOnItsDetour` |
 | 1226 | [A bar that had been lifted dismissed a UE](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Partly fixed | `TestABarThatIsLiftedAtOnceDismissesNobody` |
 | 1227, 1228 | [An idle UE was never told of an end that came during a cut of N2](bug-1227-untold-ues.md) | Fixed | `TestAnIdleUELearnsOfItsEndAfterACutOfN2` |
@@ -710,9 +710,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1330 | [A logged skew outlived the clocks that it was measured on](bug-1330-a-skew-outlived-its-clocks.md) | Fixed | `TestALeaderWithNoAnswerKeepsASkewOnlyIfItsClocksHaveRunOn` |
 | 1331 | [An overflow at an edge had a cut of N3 billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
 | 1332, 1333 | [A run passed another that waited](bug-1332-a-second-registration-passes-the-first.md) | Fixed | `TestAUEsTextPassesNoneThatWaitsUnderItsLastRegistration` |
-| 1334 | [A caller who had fallen silent got no detour](bug-1334-a-silent-caller-had-no-detour.md) | **Open** | `TestACallerWhoHasMovedInSilenceIsGivenADetour` |
+| 1334 | [A caller who had fallen silent got no detour](bug-1334-a-silent-caller-had-no-detour.md) | Fixed | `TestACallerWhoHasFallenSilentIsGivenADetour` |
 | 1335, 1460 | [A UE with over 64 MiB spent credit twice](bug-1335-ample-credit-is-spent-twice.md) | Fixed | `TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue`, `TestAUEWithAmpleCreditSpendsNoneTwiceIfItsSourceIsCutOffInAHandover` |
-| 1336 | [The same as 1334](bug-1334-a-silent-caller-had-no-detour.md) | **Open** | `TestACallerWhoHasMovedInSilenceIsGivenADetour` |
+| 1336 | [The same as 1334](bug-1334-a-silent-caller-had-no-detour.md) | Fixed | `TestACallerWhoHasFallenSilentIsGivenADetour` |
 | 1340 | [An unbind whose answers were lost spliced every later text](bug-1340-an-unbind-whose-answers-are-lost.md) | Fixed | `TestTextsWithOneMiddleAreJoinedAcrossTwoBreaks` |
 | 1341 | [Grace took a later top-up if the next core reported it](bug-1341-grace-after-a-resume.md) | Fixed | `TestGraceAtACutOffCoreTakesNoTopUpThoughTheNextCoreReportsIt` |
 | 1342 | [Grace became a debt at a change of plan](bug-1342-grace-at-a-change-of-plan.md) | Fixed | `TestGraceBecomesNoDebtAtAChangeOfPlan` |
@@ -728,10 +728,11 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1363 | [`billing load` took a revoked certificate under `prefer`](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
 | 1364 | [An emergency attempt was not recorded if its phone knew no gateway](bug-1364-an-attempt-with-no-gateway.md) | Partly fixed | `TestAnAttemptIsRecordedThoughItsPhoneKnowsNoGateway` |
 | 1365 | [A node that had just been cut off gave a stale list of drops as whole](bug-1365-drops-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
-| 1366 | [An earlier holder's late emergency call is not marked](bug-1366-a-late-emergency-of-an-earlier-holder.md) | **Open** | None |
+| 1366 | [An earlier holder's late emergency call was not marked](bug-1366-a-late-emergency-of-an-earlier-holder.md) | Fixed | `TestAnEarlierHoldersLateEmergencyIsMarked` |
 | 1368 | [`PGREQUIRESSL=1` verified no server](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestRequireSSLVerifiesTheServerIfThereAreRoots` |
 | 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
 | 1471 | [Long texts whose segments can be read in two ways are failed](bug-1471-texts-in-dispute-are-failed.md) | **Open** | `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats` |
 | 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | **Open** | `TestAllDownlinkThatAUEHeardIsBilled` |
 | 1481 | [An edge's death left more than 600 ms unbilled](bug-1481-a-dead-edge-left-over-600-ms-unbilled.md) | Fixed | `TestAnEdgeThatDiesWithItsMachineLeavesAtMost600msUnbilled` |
 | 1482 | [Credit was held after an edge's restart](bug-1482-credit-was-held-after-an-edges-restart.md) | Fixed | `TestNoCreditIsHeldForWhatAUETookBeforeItsEdgeRestarted` |
+| 1490 | [An earlier holder's emergency was in the next one's history](bug-1366-a-late-emergency-of-an-earlier-holder.md) | Fixed | `TestAnEarlierHoldersLateEmergencyIsMarked` |
