@@ -213,7 +213,8 @@ func (e *Edge) uplinkMessage(u *ue, pdu []byte) {
 		return
 	}
 	if u.departure != nil && u.departure.commanded {
-		return // the security context has gone to the target, and the UE will repeat itself there
+		e.hearCrossedSMS(u, pdu)
+		return // the security context has gone to the target, and the UE will repeat anything else there
 	}
 	// From here on all is protected and ciphered (TS 24.501 4.4.4.3, 4.4.5).
 	if !isCiphered(pdu) && u.security.nea != 0 {

@@ -132,22 +132,51 @@ func (e *Edge) hearSMS(u *ue, container []byte) {
 		return
 	}
 	e.saySMS(u, m.Answer(sms.Heard, 0))
-	answersDelivery := s.letter != 0 && m.Reference == s.total
-	switch {
-	case m.Kind == sms.Data:
+	switch m.Kind {
+	case sms.Data:
 		e.submitted(u, m)
-	case m.Kind == sms.MemoryFree:
+	case sms.MemoryFree:
 		s.sentUnixMs = 0
 		e.saySMS(u, m.Answer(sms.Accepted, 0))
-	case m.Kind == sms.Accepted && answersDelivery:
+	default:
+		e.takeSMSAnswer(s, m)
+	}
+	e.tendSMS(u)
+}
+
+// takeSMSAnswer takes an RP-ACK or an RP-ERROR for the SMS that a UE was last sent, and ignores anything else.
+func (e *Edge) takeSMSAnswer(s *smsContext, m *sms.Message) {
+	switch {
+	case s.letter == 0 || m.Reference != s.total:
+	case m.Kind == sms.Accepted:
 		e.counters[SMSDelivered]++
 		s.taken++
 		s.total++
 		s.sentUnixMs = 0
-	case m.Kind == sms.Rejected && answersDelivery && !sms.IsTemporary(m.Cause):
+	case m.Kind == sms.Rejected && !sms.IsTemporary(m.Cause):
 		s.rejected = e.topology.AtLevel(level.V5) // an earlier home cannot be told
 	}
-	e.tendSMS(u)
+}
+
+// hearCrossedSMS takes a NAS message that has crossed Handover Command, if it answers an SMS. The target learns of that from the home.
+func (e *Edge) hearCrossedSMS(u *ue, pdu []byte) {
+	if !isCiphered(pdu) && u.security.nea != 0 {
+		return
+	}
+	trial := u.security // the count is the target's to take
+	plain, ok := trial.open(pdu)
+	if !ok {
+		return
+	}
+	m, _ := parseMM(plain)
+	transport, ok := m.(*nas.ULNASTransport)
+	if !ok || transport.PayloadCntrType.Value != ie.PayloadCntrType_SMS {
+		return
+	}
+	if answer, err := sms.Decode(transport.PayloadCntr.Contents, true); err == nil {
+		e.takeSMSAnswer(&u.sms, answer)
+		e.reportProgress(u)
+	}
 }
 
 // submitted takes an RP-DATA. Its RP-ACK waits until a core has saved the part.
@@ -211,7 +240,8 @@ func (e *Edge) isDueSMS(u *ue) bool {
 	if letter == nil || u.sms.rejected && letter.Number == u.sms.letter { // the home drops that one first
 		return false
 	}
-	return u.conn == nil || u.hearsSMS() && !e.awaitsAnswer(&u.sms)
+	isAnswered := letter.Number > u.sms.letter || e.proxy.TakenOf(u.phone, u.sms.letter) > u.sms.taken // at its last edge
+	return u.conn == nil || u.hearsSMS() && (isAnswered || !e.awaitsAnswer(&u.sms))
 }
 
 // tendSMS sees to what a UE is due. Its RP-ACK waits for no turn, or the UE would send its SMS again.

@@ -113,6 +113,31 @@ func (t *texter) refuse(after int, cause *uint8) (sent *int) {
 	return sent
 }
 
+// acknowledgeInHandover has a new UE answer its first SMS so long after its gNB has asked to hand it over, or else at its target.
+func (r *rig) acknowledgeInHandover(from *texter, target *cell, body string, delay time.Duration) {
+	b := r.texter(r.a1)
+	var sent []*sms.Message
+	b.Intercept = func(m *sms.Message) bool {
+		if m.Kind == sms.Data {
+			sent = append(sent, m)
+		}
+		if m.Kind == sms.Data && len(sent) > 1 {
+			b.SaySMS(m.Answer(sms.Accepted, 0))
+		}
+		return true
+	}
+	from.got = nil
+	from.SendText(b.number, body, "", text.Terms{})
+	from.SendText(b.number, "next", "it is ", text.Terms{WantsReport: true})
+	r.Await(second, "the SMS arrives", func() bool { return len(sent) > 0 })
+	r.a1.HandOver(b.UE, target.GNB, nr.Completes)
+	r.wait(delay)
+	r.Await(second, "it has a gNB", b.Serving)
+	b.SaySMS(sent[0].Answer(sms.Accepted, 0))
+	r.requireLetters(from, 2*second, "it is delivered")
+	r.require(len(sent) == text.Segments(body)+1, "with a delay of %v it was sent %d SMS", delay, len(sent))
+}
+
 // Bug 976.
 func TestABarredUEIsNotSentATextThatItsEdgeHolds(t *testing.T) {
 	r := newEmergencyRig(t, federation.Access{})
@@ -178,6 +203,16 @@ var smsStories = []story{
 		b.SaySMS(sent[0].Answer(sms.Accepted, 0))
 		r.requireLetters(a, second, "it is delivered")
 		r.require(len(sent) == 1 && b.Handovers == 1, "it was sent %d SMS, in %d handovers", len(sent), b.Handovers)
+	}},
+	{"bug 1420: nor does an RP-ACK that crosses Handover Command", func(r *rig) {
+		a := r.texter(r.a1)
+		for _, target := range []*cell{r.b1, r.a2} {
+			for _, body := range []string{"once", strings.Repeat("long ", 40)} {
+				for delay := time.Duration(0); delay < 60*ms; delay += ms {
+					r.acknowledgeInHandover(a, target, body, delay)
+				}
+			}
+		}
 	}},
 	{"bug 877: a UE that is switched on again is sent only the SMS that it lacks", func(r *rig) {
 		a, b, cause := r.texter(r.a1), r.texter(r.a1), uint8(sms.CauseMemoryFull)

@@ -247,13 +247,15 @@ func (b *Beam) Keep(now mono.Time, i Index, number uint64) {
 	if len(t.letters) == 0 {
 		t.letters = nil
 	}
-	p.outdate()
+	if !p.frozen() { // its last state has gone, and Thaw asks for the next
+		p.outdate()
+	}
 	p.tellMailbox(&text.Took{Home: t.mailbox, Number: number})
 }
 
 // tellMailbox may lose the message. The home repeats its delivery until it has heard.
 func (p *phone) tellMailbox(m wire.Coder) {
-	if p.state == served && p.away == 0 && !p.frozen() {
+	if p.state == served && p.away == 0 {
 		p.signal(p.node, m)
 	}
 }
