@@ -31,8 +31,9 @@ type centre struct {
 	mu    sync.Mutex
 	state *smsc.State
 	// textOf has, for each id, what sending was when it was given.
-	textOf  map[uint64]int
-	sending int
+	textOf    map[uint64]int
+	sending   int
+	reference uint16 // of the next segments
 }
 
 func (*centre) Level() level.Level                                                { return level.Newest }
@@ -56,7 +57,7 @@ func (c *centre) SendTexts(_ context.Context, application string, texts []model.
 	defer c.mu.Unlock()
 	request := admin.SendTexts{Application: application}
 	for _, t := range texts {
-		request.Parts = append(request.Parts, admin.OutsidePart{Part: text.Part{To: "1", Index: t.Segment.Number - 1, Count: t.Segment.Count, Body: t.Text}})
+		request.Parts = append(request.Parts, admin.OutsidePart{Part: text.Part{To: "1", Group: t.Segment.Group, Index: t.Segment.Number - 1, Count: t.Segment.Count, Body: t.Text}})
 		request.Vias = append(request.Vias, text.Via{Connection: t.Segment.Connection, Breaks: t.Segment.Breaks})
 	}
 	saved, err := c.state.Write(&request)
@@ -78,6 +79,10 @@ func (c *centre) delivered() (bodies []string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.pause()
+	return c.inbox()
+}
+
+func (c *centre) inbox() (bodies []string) {
 	box, _ := c.state.Mailbox(&admin.ReadMailbox{Application: "shore", Limit: admin.MaxTexts})
 	for _, letter := range box.Letters {
 		if !letter.IsReport() {
@@ -201,7 +206,7 @@ func connectTo(s *Server) *session {
 }
 
 func (c *centre) submit(t *testing.T, over *session, index, count int, body string) {
-	one := model.Text{Text: body, Segment: &model.Segment{Number: uint8(index + 1), Count: uint8(count)}}
+	one := model.Text{Text: body, Segment: &model.Segment{Group: c.reference, Number: uint8(index + 1), Count: uint8(count)}}
 	over.mark(one.Segment, time.Now())
 	if _, err := c.SendTexts(t.Context(), "shore", []model.Text{one}); err != nil {
 		t.Fatal(err)
@@ -296,6 +301,31 @@ func TestSegmentsAreJoinedInRandomOrdersAndWithRepeats(t *testing.T) {
 	for _, s := range senders {
 		if err := s.check(t); err != nil {
 			t.Errorf("%+v: %v", s, err)
+		}
+	}
+}
+
+// Bug 1472. As Kannel does, the client counts its references up, and after a break sends what was unanswered in any order.
+func TestATextWithItsOwnReferenceIsDeliveredAsSoonAsItIsWhole(t *testing.T) {
+	const texts = 4
+	for seed := range *seeds {
+		c, server, random := newCentre(t), &Server{}, rand.New(rand.NewPCG(seed, 0))
+		over, count := connectTo(server), 2+random.IntN(3)
+		var come [texts]int
+		for range 4 * texts * count {
+			if random.IntN(4) == 0 {
+				over = connectTo(server)
+			}
+			if random.IntN(8) == 0 {
+				c.pause()
+			}
+			n, index := random.IntN(texts), random.IntN(count)
+			c.reference = uint16(n)
+			c.submit(t, over, index, count, fmt.Sprint(n))
+			come[n] |= 1 << index
+			if isWhole := come[n] == 1<<count-1; isWhole != slices.Contains(c.inbox(), strings.Repeat(fmt.Sprint(n), count)) {
+				t.Fatalf("in seed %d, text %d has the segments %b, and %s are delivered", seed, n, come[n], c.inbox())
+			}
 		}
 	}
 }

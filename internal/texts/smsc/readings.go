@@ -56,7 +56,9 @@ type reading struct {
 	inOrder bool
 	// mayRepeat says that no new segment has come since a break. A sender's repeats come before its new segments.
 	mayRepeat bool
-	lastNew   uint32 // the serial of its last new segment
+	// replaces says that the open text has taken the place of an abandoned one that began alike. It must then come in order.
+	replaces bool
+	lastNew  uint32 // the serial of its last new segment
 }
 
 func (r *reading) code(c *wire.Codec) {
@@ -64,6 +66,7 @@ func (r *reading) code(c *wire.Codec) {
 	r.open.code(c)
 	c.Bool(&r.inOrder)
 	c.Bool(&r.mayRepeat)
+	c.Bool(&r.replaces)
 	wire.Int(c, &r.lastNew)
 }
 
@@ -76,13 +79,14 @@ func (r reading) with(g *segment) reading {
 	r.open[g.index] = g.piece
 	if r.open.firstMissing() == g.count {
 		r.whole, r.open = append(slices.Clip(r.whole), r.open), draft{}
+		r.replaces = false
 	}
 	return r
 }
 
 // restart returns the reading in which an open text was abandoned, and a first segment begins the next.
-func restart(whole []draft, first *segment) reading {
-	return reading{whole: whole, inOrder: true}.with(first)
+func (r *reading) restart(first *segment) reading {
+	return reading{whole: r.whole, inOrder: true, replaces: r.open[0].digest == first.digest}.with(first)
 }
 
 // endsAtPause reports whether the reading needs a sender that keeps no order to be in the middle of a text.
@@ -103,6 +107,7 @@ func (all *readings) add(r reading) {
 	had := &(*all)[i]
 	had.whole, had.lastNew = common(had.whole, r.whole), max(had.lastNew, r.lastNew)
 	had.inOrder, had.mayRepeat = had.inOrder || r.inOrder, had.mayRepeat || r.mayRepeat
+	had.replaces = had.replaces && r.replaces
 }
 
 // common returns those of some texts that are among the others too.
@@ -119,10 +124,10 @@ func (all readings) after(g *segment, again *draft) (next readings) {
 	for _, r := range all {
 		had := r.open[g.index]
 		switch {
-		case had == piece{}:
+		case had == piece{} && (!r.replaces || r.awaits(g)):
 			next.add(r.with(g))
 		case g.index == 0 && r.inOrder:
-			next.add(restart(r.whole, g))
+			next.add(r.restart(g))
 		}
 		r.mayRepeat = r.mayRepeat || g.followsBreak
 		switch mayBeRepeat := g.isKnown && r.mayRepeat || g.mayStray && r.inOrder && !r.awaits(g); {
@@ -139,7 +144,7 @@ func (all readings) after(g *segment, again *draft) (next readings) {
 	case len(next) > maxReadings:
 		return nil
 	case len(next) == 0 && len(all) > 0 && g.index == 0:
-		return readings{restart(all.agreed(), g)}
+		return readings{(&reading{whole: all.agreed()}).restart(g)}
 	}
 	return next
 }
