@@ -1,15 +1,20 @@
-# Bug 1275: saved texts are dropped with their sender
+# Bug 1275: saved texts were dropped with their sender
 
-Open. **Found by** a model that read the limits of 0.6.0 against its promises.
+**Found by** a model that read the limits of 0.6.0 against its promises.
 
-**How it shows.** A core saves a text. Its sender is deleted before its home has taken that in. It is dropped.
+**How it showed.** A cut-off core saved a text. Its sender was deleted, or moved to another realm, before the cut ended. The text was dropped.
 
-**Why it stays.** The promise is that a text is delivered or its sender is told, and there is no sender left to tell. Delivering it needs a number to send from. The old one may be another subscriber's by then, at any home, and a text from it would be bug 780 again: the receiver would take it for the new holder's, and answer that one. Nothing that a receiver is shown tells two holders of a number apart.
+**Cause.** The deletion erased the number to send it from. The fix of [bug 773](bug-773-deleted-senders-texts.md) therefore voided such parts.
 
-Keeping a deleted subscriber's number from everybody until every core has been heard would allow both. One dead plane would then block the reuse of every number. That was weighed, and not built.
+**Fix.** The home keeps the number for as long as it has the subscriber's last session, which is a week after every core has been heard. A saved part goes out from that number, in its order, and is billed to its own session. It is joined to nothing of the IMSI's next holder, who gets no report of it. A sealed part is still dropped, since a phone can seal one at any time.
 
-A second reader proposed keeping the number with the deleted subscriber, and delivering unless somebody holds it now. That needs a question to every home between intake and transit. It has not been tried.
+| option | verdict |
+|---|---|
+| Keep the number from everybody until every core has been heard | One dead plane would block the reuse of every number. |
+| Ask every home whether the number has a new holder, and drop the text if so | A loss, and a new inquiry. |
+| **Send it from the old number, with the time at which it was saved** | Chosen. A text that waits a week in a mailbox already outlives its number so. |
 
-**Mended in part.** A text that waits at the home for an earlier one now goes out just before the deletion: `TestATextThatWaitsAtItsHomeGoesOutBeforeItsSenderIsDeleted`.
+**Cost.** A deleted subscriber's number is stored that much longer. After a move to another realm, such a text can come behind the sender's later ones, as one in transit always could. Level 5.
 
-**Test.** `TestASavedTextOutlivesItsSender`.
+**Tests.** `TestASavedTextOutlivesItsSender`, which without the fix printed `has [], and not ["ab" "c"]`, `TestADeletedSendersTextHasNothingOfTheNextWithItsIMSI`, `TestADeletedSendersNumberIsKeptOnlyForTextsThatACoreMayHaveSaved`, and a story of `TestTexts`.
+The simulation now demands a deleted sender's texts too. Its first form failed seeds 4 and 9 of `TestTextingUESeeds`. In both, a UE sent half a long text before its deletion and half as the next subscriber, which must not be joined.

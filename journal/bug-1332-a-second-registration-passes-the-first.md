@@ -6,7 +6,7 @@
 
 **1333.** A run whose own first part was given up did not give up its predecessor, which was then delivered late. It now does.
 
-**Left, under bug 1273.** A first text with TP-MR 0 can be passed by one with 1, since UEs begin with either. The model waits at every new registration, and the code only after a gap.
+**Left, and [reported since](bug-1273-a-late-text-was-not-reported.md).** A first text with TP-MR 0 can be passed by one with 1, since UEs begin with either. The model waits at every new registration, and the code only after a gap.
 
 **Cost.** None.
 

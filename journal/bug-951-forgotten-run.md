@@ -8,7 +8,7 @@
 
 **Fix.** A run notes the session of its last part, and stays while the home has that session. That lasts until a week after every core has emptied its counts stream. Keeping more runs for everybody would have cost that memory for ever, for each sensor that registers anew to send one text.
 
-**What is left.** The home still forgets a run beyond 1,024 later ones: `TestARunIsRememberedBehindAnyNumberOfOthers`.
+**What is left.** The home still forgets a run beyond 1,024 later ones. It then notes that run's last epoch, and reports any text from before that as `overtaken`. So none comes twice or is billed twice: `TestATextOfAForgottenRunIsNotDeliveredAgain`, which without that printed `has ["a" "a"]`. But the report is false if another core's copy was delivered: `TestARunIsRememberedBehindAnyNumberOfOthers`.
 
 No home with bounded memory can close that. A cut-off core may hold a part of any of a sender's runs. Whether it must be delivered depends on whether another core has passed the same run on, and runs have random names. So the home needs the set of names, and a sender can add to that for as long as the cut lasts.
 
@@ -16,11 +16,12 @@ No home with bounded memory can close that. A cut-off core may hold a part of an
 |---|---|
 | Keep every run | One phone can grow its account until no backup's page or parcel holds it. |
 | Drop every unknown run of an epoch that had a forgotten one | A text that no other core had is lost, with no report. |
-| Report it as `overtaken` | That is false if it was delivered, and loses it if not. |
-| **Deliver it** | It may come twice. Kept, since nothing is lost. |
+| **Report it as `overtaken`** | That is false if it was delivered. Chosen, since the receiver and the bill are then right. |
+| Deliver it | It may come twice, and be billed twice. That was the first choice. |
+| Refuse the sender's new runs | A sensor that registers for each text, every ten minutes, has 1,024 in the week for which sessions are kept. It would be refused with no fault. |
 
 **Cost.** Up to 64 bytes for each run of about the last week, where a sender had 16 at most. Level 5.
 
 **Test.** `TestARunIsRememberedWhileACoreMayHaveItsParts`.
 
-**Not tried.** A second reader proposed refusing a sender's texts while it has 1,024 such runs. The core that acknowledges would have to hear that from the home, and a cut-off one cannot. Forgetting first the runs whose cores have all reckoned would leave only a sender with 1,024 runs at cut-off cores.
+A second reader proposed forgetting first the runs whose cores have all been heard. But the home cannot know a run's cores. A phone hands a part to each core that it meets, in later sessions too, and a core that never served it carries one sealed. The one that matters is the one that has not been heard. So a run's cores are all cores, which is the present rule.

@@ -103,7 +103,7 @@ func (pv *provisioning) setBarred(sub *subscriber, barred bool) admin.Outcome {
 // remove bars a subscriber at once, erases its keys and ends its session.
 func (pv *provisioning) remove(sub *subscriber, unixMs int64) {
 	if pv.AtLevel(level.V5) {
-		pv.mailboxes.Removing(sub.imsi)
+		pv.mailboxes.Removing(sub.imsi, sub.latest)
 	}
 	pv.setBarred(sub, true)
 	pv.setFixed(sub, 0)

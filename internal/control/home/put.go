@@ -70,6 +70,9 @@ func (pv *provisioning) Provision(in *admin.Subscriber, unixMs int64) admin.Resu
 	}
 	if sub.keys() != keys {
 		pv.mobility.terminate(sub, unixMs)
+		if pv.AtLevel(level.V5) {
+			pv.mailboxes.Rekeyed(sub.imsi, sub.latest)
+		}
 	}
 	for i := range changes {
 		result = pv.apply(sub, &changes[i], unixMs)

@@ -19,8 +19,10 @@ type Mailboxes interface {
 	// Reachable says that the subscriber has a new core, or is no longer barred. It changes no replicated state.
 	Reachable(imsi session.IMSI)
 	// Removing precedes its deletion, and Removed follows that. last is its last session, or zero.
-	Removing(imsi session.IMSI)
+	Removing(imsi session.IMSI, last session.ID)
 	Removed(imsi session.IMSI, last session.ID)
+	// Rekeyed says that its keys have been replaced.
+	Rekeyed(imsi session.IMSI, last session.ID)
 	// Succeeded follows the creation of a subscriber whose IMSI another has had. epoch is the highest that was issued so far.
 	Succeeded(imsi session.IMSI, epoch session.Epoch)
 	// MayBeStranded says that a standard UE's session has ended, and that these cores may have texts from it.
@@ -38,7 +40,8 @@ type Mailboxes interface {
 type noMailboxes struct{}
 
 func (noMailboxes) Reachable(session.IMSI)                       {}
-func (noMailboxes) Removing(session.IMSI)                        {}
+func (noMailboxes) Rekeyed(session.IMSI, session.ID)             {}
+func (noMailboxes) Removing(session.IMSI, session.ID)            {}
 func (noMailboxes) Removed(session.IMSI, session.ID)             {}
 func (noMailboxes) Succeeded(session.IMSI, session.Epoch)        {}
 func (noMailboxes) MayBeStranded(session.IMSI, []text.Reckoning) {}

@@ -1,7 +1,9 @@
 package smsc
 
 import (
+	"cmp"
 	"github.com/tidwall/btree"
+	"slices"
 	"time"
 
 	"baton/internal/base/wire"
@@ -83,6 +85,9 @@ func (a *account) Code(c *wire.Codec) {
 		wire.Int(c, &r.doubtful)
 		if c.Since(5) {
 			wire.Int(c, &r.session)
+			wire.Int(c, &r.firstEpoch)
+			wire.Int(c, &r.lastEpoch)
+			wire.Int(c, &r.receivers)
 		}
 	})
 	c.Bool(&a.outdated)
@@ -91,6 +96,9 @@ func (a *account) Code(c *wire.Codec) {
 	wire.Int(c, &a.floor)
 	if c.Since(5) {
 		wire.Int(c, &a.generation)
+		wire.List(c, &a.formers, (*former).code)
+		wire.Int(c, &a.rekeyedIn)
+		wire.Int(c, &a.forgotten)
 		wire.Int(c, &a.lossSeen)
 		wire.List(c, &a.recent, (*submission).code)
 		wire.List(c, &a.heard, (*heard).code)
@@ -111,6 +119,7 @@ func codeArrivals(list *[]arrival, c *wire.Codec) {
 		if c.Since(5) {
 			wire.Int(c, &a.serial)
 			wire.Int(c, &a.digest)
+			a.formerNumber.Code(c)
 			wire.List(c, &a.awaited, (*text.Reckoning).Code)
 		}
 	})
@@ -185,12 +194,16 @@ func (s *State) Take(imsi session.IMSI, given []byte) {
 	a := s.account(owner)
 	if !c.More() {
 		a.deletedIn, a.generation = 0, 0 // they are another realm's, whose sessions may have a higher prefix than this subscriber's
+		a.forgetEpochs()
 		s.tidy(owner, a)
 		return
 	}
 	s.countAll(a, -1)
+	formers := a.formers
 	*a = account{travelling: a.travelling}
 	a.Code(&c)
+	a.formers = append(formers, a.formers...)
+	slices.SortStableFunc(a.formers, func(f, g former) int { return cmp.Compare(f.generation, g.generation) })
 	a.lossSeen += s.lostThrough
 	a.shift(s.after(0))
 	s.countAll(a, 1)

@@ -2,7 +2,6 @@ package smsc
 
 import (
 	"errors"
-	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -68,18 +67,34 @@ func TestARunIsRememberedWhileACoreMayHaveItsParts(t *testing.T) {
 	}
 }
 
-func TestARunIsRememberedBehindAnyNumberOfOthers(t *testing.T) {
-	h := newHomes(t)
-	h.a.session = h.session
+// handAgainBehindManyRuns has a cut-off core pass on its copy of a text, long after Ann's next core has.
+func (h *homes) handAgainBehindManyRuns() {
+	h.a.session, h.epoch = h.session, 2
 	h.hand(1, 1, text.Part{Body: "a"})
 	for run := range uint64(maxRuns) {
-		h.hand(2+run, 1, text.Part{To: ann})
+		h.epoch++
+		h.hand(2+run, 1, text.Part{To: shopNumber})
 	}
+	h.epoch = 1
 	h.hand(1, 1, text.Part{Body: "a"})
-	h.run(time.Second)
+}
+
+// Bug 951.
+func TestATextOfAForgottenRunIsNotDeliveredAgain(t *testing.T) {
+	h := newShop(t)
+	h.handAgainBehindManyRuns()
+	h.b.requireMailbox(bob, "a")
+	if len(h.a.billed) != maxRuns+1 {
+		t.Errorf("%d texts are billed", len(h.a.billed))
+	}
+}
+
+func TestARunIsRememberedBehindAnyNumberOfOthers(t *testing.T) {
+	h := newShop(t)
+	h.handAgainBehindManyRuns()
 	var wrong error
-	if copies := len(h.b.waitingFor(text.Subscriber(imsi(bob)))); copies != 1 {
-		wrong = fmt.Errorf("the text is delivered %d times", copies)
+	if h.a.outcomes[text.Overtaken] > 0 {
+		wrong = errors.New("the text is reported as overtaken, though it was delivered")
 	}
 	known.Bug(t, 951, wrong)
 }
@@ -216,18 +231,6 @@ func TestSegmentsDoNotPassTheLimitOnATextsLength(t *testing.T) {
 	}
 	h.b.requireMailbox(bob)
 	h.requireInbox("16 malformed")
-}
-
-func TestASavedTextOutlivesItsSender(t *testing.T) {
-	h := newHomes(t)
-	h.a.Removed(imsi(ann), h.session)
-	h.hand(1, 1, text.Part{Body: "a"}) // a core has saved it before that
-	h.run(time.Second)
-	var wrong error
-	if len(h.b.waitingFor(text.Subscriber(imsi(bob)))) == 0 {
-		wrong = errors.New("it is dropped")
-	}
-	known.Bug(t, 1275, wrong)
 }
 
 // Bug 1208.

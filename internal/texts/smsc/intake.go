@@ -3,8 +3,6 @@ package smsc
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
-	"hash/crc32"
 	"slices"
 	"strings"
 	"time"
@@ -12,7 +10,6 @@ import (
 	"baton/internal/base/flaw"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
-	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
 )
 
@@ -31,6 +28,9 @@ const (
 type run struct {
 	text.ID            // of its next part
 	session session.ID // in which its last new part was handed in, from level 5 on
+	// From level 5 on, its parts have come under epochs from firstEpoch to lastEpoch, and receivers has the bitOf each text's number.
+	firstEpoch, lastEpoch session.Epoch
+	receivers             uint64
 	// These digests are written only below level 5: see wasResentAtLevel4.
 	last     uint32 // of its last part
 	doubtful uint32 // of its first, if that was sent again and the original has not come
@@ -49,6 +49,8 @@ type arrival struct {
 	from  text.Address  // only an application gives it
 	until time.Duration // when it stops waiting
 	piece               // of a part that is in a join
+	// formerNumber is its sender's, once that has been deleted.
+	formerNumber text.Address
 	// awaited is what an early part waits for, beside earlier parts. The numbers are this home's, so another clears them.
 	awaited []text.Reckoning
 }
@@ -83,6 +85,9 @@ func (s *State) unseal(from session.ShardID, m *text.Stowed) {
 	if sender, held := s.home.Correspondent(imsi); !authentic || !held || sender.Barred {
 		return
 	}
+	if a, found := s.accounts.Get(text.Subscriber(imsi)); found && a.rekeyedIn == m.Sealed.Session {
+		return
+	}
 	proof := text.Proof{Ref: session.Ref{ID: m.Sealed.Session}, IMSI: imsi, Served: from}
 	if s.atLevel(level.V5) {
 		address, owner, epoch := s.home.LastServed(proof.ID)
@@ -91,11 +96,12 @@ func (s *State) unseal(from session.ShardID, m *text.Stowed) {
 			proof.Epoch = epoch
 		}
 	}
-	s.hand(&text.Handed{Part: part, UnixMs: m.UnixMs, Proof: proof})
+	s.hand(&text.Handed{Part: part, UnixMs: m.UnixMs, Proof: proof}, false)
 }
 
 // hand takes a phone's part, which may be a repeat, and may have overtaken earlier ones by way of another core.
-func (s *State) hand(h *text.Handed) {
+// A phone can seal a part at any time, so only one that is saved is known to be from before a deletion.
+func (s *State) hand(h *text.Handed, isSaved bool) {
 	if !h.Part.Valid() {
 		return
 	}
@@ -103,12 +109,19 @@ func (s *State) hand(h *text.Handed) {
 	a, part := s.account(sender), arrival{Handed: *h, until: s.after(LongestWait)}
 	afterLoss := a.lossSeen != s.lostThrough
 	a.lossSeen = s.lostThrough
-	if a.isFormerHolders(&h.Proof) {
+	switch {
+	case !a.isFormerHolders(&h.Proof):
+	case isSaved:
+		s.attribute(a, &part)
+	default:
 		part.void()
 	}
 	run, known := s.runOf(sender, a, id.Run)
 	if s.atLevel(level.V5) && id.Number >= run.Number {
 		run.session = h.Proof.ID
+	}
+	if s.atLevel(level.V5) {
+		run.noteEpoch(h.Proof.Epoch)
 	}
 	switch {
 	case id.Number < run.Number && !flaw.On(flaw.TextRepeats):
@@ -138,18 +151,6 @@ func (a *account) isEarly(id text.ID) bool {
 	return a.unfinished != nil && slices.ContainsFunc(a.early, func(e arrival) bool { return e.Part.ID == id })
 }
 
-// isFormerHolders reports whether a part was sent by a subscriber that has been deleted. Session ids are in order only under one prefix,
-// so the epoch decides. A sealed part may have none, but opens only under a subscriber's last session.
-func (a *account) isFormerHolders(p *text.Proof) bool {
-	switch {
-	case a.generation == 0:
-		return p.ID <= a.deletedIn
-	case p.Epoch == 0:
-		return p.ID == a.deletedIn
-	}
-	return p.Epoch <= a.generation
-}
-
 // runOf makes a run the sender's latest.
 func (s *State) runOf(sender text.Party, a *account, name uint64) (r *run, known bool) {
 	found := run{ID: text.ID{Run: name, Number: 1}}
@@ -161,6 +162,9 @@ func (s *State) runOf(sender text.Party, a *account, name uint64) (r *run, known
 	// The home has a session at least until every core has emptied its stream since that ended.
 	for len(a.runs) >= maxRuns || len(a.runs) >= keptRuns && (a.runs[0].session == 0 || !s.home.HasSession(a.runs[0].session)) {
 		s.giveUp(sender, a, text.ID{Run: a.runs[0].Run, Number: ^uint32(0)})
+		if len(a.runs) >= maxRuns {
+			a.forgotten = max(a.forgotten, a.runs[0].lastEpoch)
+		}
 		a.runs = slices.Delete(a.runs, 0, 1)
 	}
 	a.runs = append(a.runs, found)
@@ -275,6 +279,9 @@ func (s *State) compose(sender text.Party, arrivals []arrival) *text.Text {
 		subscriber, _ := s.home.Correspondent(sender.IMSI())
 		t.From, t.Realm = subscriber.Number, subscriber.Realm
 	}
+	if last.formerNumber != "" {
+		t.From, t.Generation = last.formerNumber, noGeneration
+	}
 	return t
 }
 
@@ -287,9 +294,14 @@ func (s *State) admit(sender text.Party, parts []arrival) {
 		s.conclude(t, text.Malformed)
 	case sender.IsApplication(): // it has been promised room, and is billed where it arrives
 		s.dispatch(t)
+	case s.account(sender).isPassed(parts):
+		s.conclude(t, text.Overtaken)
 	case s.full():
 		s.conclude(t, text.Congested)
 	default:
+		if s.atLevel(level.V5) {
+			s.account(sender).noteSent(parts)
+		}
 		proof := &parts[len(parts)-1].Proof
 		s.ledger.Append(proof.Served, &session.Usage{
 			IMSI: proof.IMSI, Session: proof.ID, Epoch: proof.Epoch, Address: proof.Address,
@@ -300,38 +312,6 @@ func (s *State) admit(sender text.Party, parts []arrival) {
 }
 
 func (s *State) full() bool { return s.bytes >= MaxBytes || s.ledger.Full() }
-
-// forgetSender drops what a deleted subscriber has yet to send, here or in a core. Its phone may go on counting, and repeat an SMS, under the next with its IMSI.
-func (s *State) forgetSender(a *account, last session.ID) {
-	a.deletedIn, a.outdated = max(a.deletedIn, last), true
-	for part := range a.parts {
-		s.bytes -= len(part.Part.Body)
-		part.void()
-	}
-	for a.unfinished != nil && a.joins.count() > 0 {
-		s.endJoin(a, a.joins.oldest())
-	}
-}
-
-// Succeeded follows the creation of a subscriber whose IMSI another has had, at any home. epoch is the highest that was issued so far.
-func (s *State) Succeeded(imsi session.IMSI, epoch session.Epoch) {
-	owner := text.Subscriber(imsi)
-	a := s.account(owner)
-	s.forgetSender(a, 0)
-	a.generation = epoch
-	// Its phone may have a number from another home, which must not pass for one of this mailbox's: see confirm.
-	// Serials that are ahead of the time, as after a restore, run in step. So the mailbox begins up to a second's numbers further on.
-	offset := crc32.ChecksumIEEE(fmt.Appendln(nil, s.self, imsi, epoch)) % admin.LettersPerSecond
-	a.floor = max(a.floor, s.nextSerial()+uint64(offset))
-	s.tidy(owner, a)
-}
-
-func (s *State) generationOf(p text.Party) session.Epoch {
-	if a, found := s.accounts.Get(p); found {
-		return a.generation
-	}
-	return 0
-}
 
 // overdue reports whether any of a sender's waits is over.
 func (u *unfinished) overdue(clock time.Duration) bool {
@@ -352,6 +332,7 @@ func (s *State) expireParts(sender text.Party, a *account) {
 	}
 	s.releaseFollowers(sender, a)
 	a.unheard = slices.DeleteFunc(a.unheard, s.home.HasReckoned)
+	a.formers = slices.DeleteFunc(a.formers, s.isDoneWith)
 	for left := expiryLooks; left > 0 && a.joinOverdue(s.clock); left-- {
 		s.endOldestWait(sender, a)
 	}

@@ -51,7 +51,7 @@ type joins struct {
 
 // joinKey is what the parts of one text have in common.
 func (a *arrival) joinKey() string {
-	return fmt.Sprintf("%s/%d/%d/%s", a.Part.To, a.Part.Group, a.Part.Count, a.from)
+	return fmt.Sprintf("%s/%d/%d/%s", a.Part.To, a.Part.Group, a.Part.Count, a.from+a.formerNumber)
 }
 
 func (t *joins) count() int { return t.byKey.Len() }

@@ -236,7 +236,7 @@ func (s *State) Removed(imsi session.IMSI, last session.ID) {
 // due reports whether an Expire would do anything to an account.
 func (s *State) due(p text.Party, a *account) bool {
 	return a.overdue(s.clock) || s.nextFollower(a) != nil || slices.ContainsFunc(a.unheard, s.home.HasReckoned) ||
-		anyExpired(a.letters, s.clock) || len(a.letters) > 0 && !s.exists(p)
+		slices.ContainsFunc(a.formers, s.isDoneWith) || anyExpired(a.letters, s.clock) || len(a.letters) > 0 && !s.exists(p)
 }
 
 func anyExpired(texts []text.Text, clock time.Duration) bool {

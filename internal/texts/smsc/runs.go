@@ -1,6 +1,8 @@
 package smsc
 
 import (
+	"cmp"
+	"hash/crc32"
 	"slices"
 
 	"baton/internal/model/level"
@@ -18,7 +20,7 @@ func (s *State) mustWait(a *account, part *arrival) bool {
 			return true
 		}
 	}
-	return s.awaitsPredecessor(a, &part.Part)
+	return s.awaitsPredecessor(a, part)
 }
 
 // beginsToWait is mustWait for a part that has just come.
@@ -47,15 +49,6 @@ func (a *account) awaitedBeside(others []text.Reckoning) (awaited []text.Reckoni
 	return awaited
 }
 
-// Removing passes on the parts that wait for earlier ones, while their sender still has its number.
-func (s *State) Removing(imsi session.IMSI) {
-	sender := text.Subscriber(imsi)
-	a, found := s.accounts.Get(sender)
-	for found && a.unfinished != nil && len(a.early) > 0 {
-		s.giveUp(sender, a, a.early[0].Part.ID)
-	}
-}
-
 // MayBeStranded notes the cores that may have texts from a UE's session, which has ended.
 func (s *State) MayBeStranded(imsi session.IMSI, asked []text.Reckoning) {
 	a := s.account(text.Subscriber(imsi))
@@ -81,9 +74,11 @@ func (a *account) gapBefore(p *text.Part) (from session.Epoch, gap bool) {
 }
 
 // awaitsPredecessor reports whether some core may still have the part that this one follows. None has if the home is done with that one's session.
-func (s *State) awaitsPredecessor(a *account, p *text.Part) bool {
+func (s *State) awaitsPredecessor(a *account, part *arrival) bool {
+	p := &part.Part
+	followsFormer := p.Earlier == a.deletedIn && part.formerNumber == ""
 	before, follows := text.PredecessorOf(p.ID.Run)
-	if !s.atLevel(level.V5) || !follows || p.ID.Number != 1 || p.Earlier == a.deletedIn || !s.home.HasSession(p.Earlier) {
+	if !s.atLevel(level.V5) || !follows || p.ID.Number != 1 || followsFormer || !s.home.HasSession(p.Earlier) {
 		return false
 	}
 	return !slices.ContainsFunc(a.runs, func(r run) bool { return before.Precedes(r.ID) })
@@ -119,4 +114,44 @@ func (a *account) isOvertaken(id text.ID) bool {
 		before, follows := text.PredecessorOf(later.Run)
 		return follows && later.Number == 0 && before.Covers(id)
 	})
+}
+
+// Whatever the home has waited for, epochs order a sender's runs. A phone hands a core its earlier parts first, so no
+// run has all its epochs above one under which a later run's part has come.
+
+func (r *run) noteEpoch(epoch session.Epoch) {
+	if epoch != 0 { // a sealed part may have none
+		r.firstEpoch, r.lastEpoch = min(cmp.Or(r.firstEpoch, epoch), epoch), max(r.lastEpoch, epoch)
+	}
+}
+
+// forgetEpochs is for runs whose epochs say nothing of the next sender's.
+func (a *account) forgetEpochs() {
+	a.forgotten = 0
+	for i := range a.runs {
+		a.runs[i].firstEpoch, a.runs[i].lastEpoch = 0, 0
+	}
+}
+
+// bitOf stands for a number, and for one in 64 of all others.
+func bitOf(to text.Address) uint64 { return 1 << (crc32.ChecksumIEEE([]byte(to)) % 64) }
+
+func latestOf(parts []arrival) arrival {
+	return slices.MaxFunc(parts, func(a, b arrival) int { return cmp.Compare(a.Proof.Epoch, b.Proof.Epoch) })
+}
+
+func (a *account) noteSent(parts []arrival) {
+	last := latestOf(parts)
+	if i := a.placeOf(last.Part.ID.Run); i >= 0 {
+		a.runs[i].receivers |= bitOf(last.Part.To)
+	}
+}
+
+// isPassed reports whether a later run may have sent a text to the same number, or a forgotten one this very text.
+// A former holder would not be told, so its text is delivered late.
+func (a *account) isPassed(parts []arrival) bool {
+	last := latestOf(parts)
+	epoch, receiver := last.Proof.Epoch, bitOf(last.Part.To)
+	isLater := func(r run) bool { return r.firstEpoch > epoch && r.receivers&receiver != 0 }
+	return epoch != 0 && (epoch < a.forgotten || last.formerNumber == "" && slices.ContainsFunc(a.runs, isLater))
 }

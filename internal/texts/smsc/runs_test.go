@@ -2,8 +2,6 @@ package smsc
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -84,19 +82,46 @@ func TestAfterAGapInItsReferencesAUEsTextWaitsForItsFormerCores(t *testing.T) {
 	h.b.requireMailbox(bob, "a", "b", "c", "d", "z")
 }
 
+// Bug 1273. Its texts b and c lie in a cut-off plane. It registers afresh, and sends d, or else begins its TP-MR again.
 func TestAUEsTextThatALaterRegistrationHasGivenUpIsReported(t *testing.T) {
-	h := newHomes(t)
-	h.hand(1, 1, smsOf("a"))
-	h.planeIsSilent = true
-	h.hand(3, 1, smsOf("c"))
-	h.run(LongestWait + time.Minute)
-	h.hand(1, 2, smsOf("b"))
-	h.run(time.Second)
-	var wrong error
-	if letters := h.b.waitingFor(text.Subscriber(imsi(bob))); slices.IndexFunc(letters, func(t text.Text) bool { return t.Body == "b" }) > 1 {
-		wrong = fmt.Errorf("it is delivered as the last of %d", len(letters))
+	for later, wait := range map[string]time.Duration{"d": LongestWait + time.Minute, "b": 0} {
+		h, toAnother := newHomes(t), smsOf("c")
+		h.epoch, toAnother.To = 1, ann
+		h.hand(1, 1, smsOf("a"))
+		h.planeIsSilent, h.epoch = true, 2
+		h.hand(3, 1, smsOf(later))
+		h.run(wait)
+		h.b.requireMailbox(bob, "a", later)
+		move(ann, h.a, h.b)
+		h.epoch = 1
+		h.hand(1, 2, smsOf("b"))
+		h.hand(1, 3, toAnother)
+		h.b.requireMailbox(bob, "a", later)
+		h.b.requireMailbox(ann, "b overtaken", "c")
 	}
-	known.Bug(t, 1273, wrong)
+}
+
+// Bug 1273. Its next run is missing whole, so the one after knows nothing of the first.
+func TestAPhonesTextOfTwoRestartsBeforeIsReported(t *testing.T) {
+	h := newHomes(t)
+	second, _, _ := h.restart(7, 1, "b")
+	h.epoch = 3
+	h.hand(h.restart(second, 1, "c"))
+	h.run(LongestWait + time.Minute)
+	h.epoch = 1
+	h.hand(7, 1, text.Part{Body: "a"})
+	h.a.requireMailbox(ann, "a overtaken")
+}
+
+// A cut-off core has a and b. The phone hands a to its next core too, and is then switched off.
+func TestACopyFromALaterCoreOvertakesNothing(t *testing.T) {
+	h := newHomes(t)
+	h.epoch = 5
+	h.hand(7, 1, text.Part{Body: "a"})
+	h.epoch = 3
+	h.hand(7, 1, text.Part{Body: "a"})
+	h.hand(h.restart(7, 1, "b"))
+	h.b.requireMailbox(bob, "a", "b")
 }
 
 // Bug 1147. The first home has just sent the letter to an edge.
@@ -154,15 +179,6 @@ func TestARunThatGivesUpItsOwnFirstPartGivesUpThoseBefore(t *testing.T) {
 	h.run(LongestWait + time.Minute)
 	h.hand(7, 1, text.Part{Body: "a"})
 	h.a.requireMailbox(ann, "a overtaken")
-}
-
-// Bug 1275.
-func TestATextThatWaitsAtItsHomeGoesOutBeforeItsSenderIsDeleted(t *testing.T) {
-	h := newHomes(t)
-	h.hand(1, 2, text.Part{Body: "b"})
-	h.a.Removing(imsi(ann))
-	h.a.Removed(imsi(ann), h.session)
-	h.b.requireMailbox(bob, "b")
 }
 
 // Bug 1345. That is how an edge of 0.6.0 leaves a UE that it has rescued.

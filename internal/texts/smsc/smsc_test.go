@@ -52,6 +52,7 @@ type centre struct {
 	session      session.ID // the one that it holds
 	billed       []session.Usage
 	closed, away bool
+	suffix       string // of its subscribers' numbers
 }
 
 func newHomes(t *testing.T) *homes {
@@ -75,7 +76,7 @@ func (h *homes) newCentre(self session.ShardID, subscriber string) *centre {
 }
 
 func (c *centre) Correspondent(i session.IMSI) (text.Correspondent, bool) {
-	return text.Correspondent{Number: text.Address(i.String()), Session: c.session, Realm: 1}, c.has[i]
+	return text.Correspondent{Number: text.Address(i.String() + c.suffix), Session: c.session, Realm: 1}, c.has[i]
 }
 func (c *centre) HolderOf(n session.MSISDN) (text.Party, bool) {
 	return map[bool]text.Party{true: text.Subscriber(session.IMSI(n))}[c.has[session.IMSI(n)]], false

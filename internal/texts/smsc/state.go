@@ -80,10 +80,12 @@ type account struct {
 	travelling int32
 	// outdated says that runs is from a backup, or from before a deletion, so that parts which seem to be missing may have been taken since.
 	outdated bool
-	// deletedIn is the last session of the last subscriber to be deleted with this IMSI.
-	deletedIn session.ID
-	// generation is the highest epoch of the IMSI's earlier holders, or zero. The present holder's epochs are all above it.
-	generation session.Epoch
+	tenure
+	formers []former // oldest first
+	// rekeyedIn is the last session under keys that have been replaced.
+	rekeyedIn session.ID
+	// forgotten is the last epoch of the runs that were dropped while a core could still have copies of their parts.
+	forgotten session.Epoch
 	// lossSeen is State.lostThrough as it was when the sender was last heard from.
 	lossSeen uint64
 	recent   []submission     // a standard UE's last SMS, oldest first
@@ -93,7 +95,7 @@ type account struct {
 }
 
 func (a *account) empty() bool {
-	return len(a.letters) == 0 && a.travelling == 0 && a.deletedIn == 0 && len(a.unheard) == 0 && !a.hasSender()
+	return len(a.letters) == 0 && a.travelling == 0 && a.deletedIn == 0 && a.rekeyedIn == 0 && len(a.formers) == 0 && len(a.unheard) == 0 && !a.hasSender()
 }
 
 // hasSender reports whether a backup needs more of the account than its letters.
@@ -187,7 +189,7 @@ func (s *State) Accept(from session.ShardID, entry wire.Coder) {
 	switch e := entry.(type) {
 	case *text.Handed:
 		if e.Proof.Served == from && !s.home.ForwardText(from, e.Proof.ID, e.Proof.IMSI, e) && s.home.Warrants(&e.Proof) {
-			s.hand(e)
+			s.hand(e, true)
 		}
 	case *text.Stowed:
 		if !s.home.ForwardText(from, e.Sealed.Session, session.IMSI{}, e) {

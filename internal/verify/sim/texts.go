@@ -68,15 +68,16 @@ type billedTo struct {
 // sentText is one text, whose body begins with its place in texting.texts.
 type sentText struct {
 	conversation
-	place    int
-	body     string
-	terms    text.Terms
-	saved    bool
-	number   uint64 // in the receiver's mailbox, if the receiver is told that
-	takers   []*handset
-	outcome  text.Outcome
-	reportAs uint64 // like number
-	told     []*handset
+	place     int
+	body      string
+	terms     text.Terms
+	saved     bool
+	straddles bool   // some of its SMS may be a deleted subscriber's, and the rest the next one's with that SIM
+	number    uint64 // in the receiver's mailbox, if the receiver is told that
+	takers    []*handset
+	outcome   text.Outcome
+	reportAs  uint64 // like number
+	told      []*handset
 }
 
 func (t *sentText) String() string {
@@ -179,7 +180,12 @@ func (h *handset) textObserver() phone.TextObserver {
 // texter is a handset as a phone.TextObserver.
 type texter struct{ *handset }
 
-func (h texter) Saved(_ mono.Time, _ phone.Index, label string) { h.w.textNamed(label).saved = true }
+func (h texter) Saved(_ mono.Time, _ phone.Index, label string) { h.w.noteSaved(label, true) }
+
+func (w *world) noteSaved(label string, saved bool) {
+	t := w.textNamed(label)
+	t.saved, t.straddles = saved, w.texting.deleted[t.sender()] && text.Segments(t.body) > 1
+}
 
 func (h texter) Carried(mono.Time, phone.Index, string) { h.w.mark("a text is carried") }
 
@@ -218,7 +224,7 @@ func (u *nrUE) beginTexting() {
 	}
 	x.lastUE[u.h.sub] = u
 	had := map[text.Letter]uint64{}
-	u.OnSent = func(label string, cause uint8) { w.textNamed(label).saved = cause == 0 }
+	u.OnSent = func(label string, cause uint8) { w.noteSaved(label, cause == 0) }
 	u.OnLetter = func(l *text.Letter) {
 		then, again := had[*l]
 		had[*l] = u.Doubts()
@@ -308,8 +314,9 @@ func (x *texting) isTrue(t *sentText) bool {
 func (x *texting) owed() string {
 	for _, t := range x.texts {
 		reportLost := x.deleted[t.sender()]
+		mayHaveFailed := t.straddles || t.terms.Validity != 0 || t.at == nobodysNumber || x.deleted[t.to]
 		switch {
-		case !t.saved || t.outcome != 0 || reportLost:
+		case !t.saved || t.outcome != 0 || reportLost && (mayHaveFailed || len(t.takers) > 0):
 		case len(t.takers) == 0:
 			return fmt.Sprintf("%v was acknowledged, and is neither delivered nor reported", t)
 		case t.terms.WantsReport:

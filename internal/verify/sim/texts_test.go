@@ -76,6 +76,16 @@ func TestTexts(t *testing.T) {
 		heal()
 		s.delivered(t, 10*second)
 	})
+	stage(t, "and one whose sender is deleted meanwhile", 3, usual(), func(s scene) { // bug 1275
+		a, b := s.correspondents()
+		heal := s.isolate(planeA)
+		t := s.savedText(a, b)
+		a.handset.switchOff()
+		s.change(a, admin.Change{Action: admin.Delete})
+		s.run(time.Minute)
+		heal()
+		s.delivered(t, 20*second)
+	})
 	stage(t, "a plane whose lease has ended carries a text", 3, usual(), func(s scene) {
 		a, b := s.correspondents()
 		heal := s.isolate(planeA)
