@@ -183,6 +183,9 @@ func (e *Edge) hearCrossedSMS(u *ue, pdu []byte) {
 func (e *Edge) submitted(u *ue, m *sms.Message) {
 	s := &u.sms
 	part, cause := sms.ReadSubmit(m.TPDU, time.UnixMilli(e.coreUnixMs()))
+	if !e.topology.AtLevel(level.V5) { // an earlier home would report it
+		part.DropUnaskedLabel()
+	}
 	part.Again = part.Again || part.Digest == s.digest && (s.open || e.repeatsTransaction(s, m))
 	switch {
 	case !s.allowed:

@@ -374,8 +374,9 @@ func TestAUEsTextsPassNoneThatACutOffCoreHolds(t *testing.T) {
 			a.SwitchOn(r.b1.GNB)
 		},
 	} {
-		for _, bodies := range [][]string{{"first", "second"}, {"second"}} {
-			t.Run(fmt.Sprint(name, bodies), func(t *testing.T) {
+		long := strings.Repeat(" long", 40) // bug 1401
+		for _, bodies := range [][]string{{"first", "second"}, {"second"}, {"first" + long, "second" + long}} {
+			t.Run(fmt.Sprintf("%s %.11s", name, bodies), func(t *testing.T) {
 				file := rigFile(1, federation.Access{}, federationtest.Other.Core())
 				if strings.HasSuffix(name, "registers") { // within the lease
 					file.Lease = 30 * second
@@ -384,17 +385,14 @@ func TestAUEsTextsPassNoneThatACutOffCoreHolds(t *testing.T) {
 				a, b := r.texter(r.a1), r.texter(r.b1)
 				r.announce(r.a, r.b, a.Patch, 2*time.Minute, 5*second)
 				r.wait(2 * second)
-				island := []netip.AddrPort{r.Topology.Node(federationtest.Plane).Address, r.Topology.Node(r.a.id).Address}
-				r.Drop = func(from, to netip.AddrPort) bool {
-					return slices.Contains(island, from) != slices.Contains(island, to)
-				}
+				r.cutOffWithCore()
 				if len(bodies) > 1 {
-					a.SendText(b.number, "first", "", text.Terms{})
+					a.SendText(b.number, bodies[0], "", text.Terms{})
 					r.Await(second, "it is acknowledged", func() bool { return len(a.answers) == 1 })
 				}
 				goOn(r, a)
 				r.Await(2*time.Minute, "the other edge serves it", func() bool { return r.b.Status().Sessions == 2 })
-				a.SendText(b.number, "second", "", text.Terms{})
+				a.SendText(b.number, bodies[len(bodies)-1], "", text.Terms{})
 				r.wait(5 * second)
 				r.require(len(a.answers) == len(bodies) && len(b.got) == 2-len(bodies), "%q have come during the cut, and the answers are %v", b.got, a.answers)
 				r.Drop = nil

@@ -14,7 +14,7 @@ import (
 )
 
 // ReadSubmit returns the part that a UE's SMS-SUBMIT holds, or the RP cause for which it is refused.
-// The part's label is the TP-MR, if the UE would know a report by that.
+// The part's label is the TP-MR.
 func ReadSubmit(b []byte, now time.Time) (part text.Part, cause uint8) {
 	t, ok := Unmarshal(b, tpdu.MO)
 	switch {
@@ -30,9 +30,7 @@ func ReadSubmit(b []byte, now time.Time) (part text.Part, cause uint8) {
 	part, cause = ReadUserData(t)
 	part.To, part.WantsReport, part.Again = to, t.FirstOctet.SRR(), t.FirstOctet.RD()
 	part.Digest = cmp.Or(crc32.ChecksumIEEE(b[1:]), 1)
-	if part.WantsReport || part.Index+1 == part.Count {
-		part.Label = string([]byte{t.MR})
-	}
+	part.Label = string([]byte{t.MR})
 	part.Validity = t.VP.Duration
 	if t.VP.Format == tpdu.VpfAbsolute {
 		part.Validity = max(t.VP.Time.Sub(now), time.Minute)

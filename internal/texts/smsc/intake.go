@@ -261,6 +261,9 @@ func (s *State) compose(sender text.Party, arrivals []arrival) *text.Text {
 		if i == 0 || p.Index != arrivals[i-1].Part.Index { // a repeat adds only its label
 			parts = append(parts, *p)
 		}
+		if s.atLevel(level.V5) {
+			p.DropUnaskedLabel()
+		}
 		labels.WriteString(p.Label)
 		if p.WantsReport {
 			t.WantsReport = true

@@ -24,7 +24,7 @@ type submission struct {
 	run    uint64
 	// awaitsOriginal marks an SMS that came with TP-RD, until its original has come by another run.
 	awaitsOriginal bool
-	// reference is its TP-MR. Only a text's last SMS is sure to state it.
+	// reference is its TP-MR. Below level 5, an edge was sure to state it only for a text's last SMS.
 	reference    uint8
 	hasReference bool
 }
@@ -65,8 +65,6 @@ func (a *account) noteSubmission(part *arrival) (resent bool) {
 	}
 	if len(p.Label) == 1 {
 		this.reference, this.hasReference = p.Label[0], true
-	} else if n := len(a.recent); n > 0 {
-		this.reference, this.hasReference = a.recent[n-1].reference+1, a.recent[n-1].hasReference
 	}
 	a.recent = append(a.recent, this)
 	a.forgetSubmissions()

@@ -57,13 +57,13 @@ func (s *State) MayBeStranded(imsi session.IMSI, asked []text.Reckoning) {
 	}
 }
 
-// gapBefore reports whether the TP-MR in a run's first text does not follow that of the UE's last SMS, and returns that one's epoch.
+// gapBefore reports whether the TP-MR of a run's first SMS does not follow that of the UE's last SMS, and returns that one's epoch.
 // A UE counts them up by one (TS 23.040 9.2.3.6), from 0 or 1.
 func (a *account) gapBefore(p *text.Part) (from session.Epoch, gap bool) {
-	if p.Digest == 0 || len(p.Label) != 1 || p.ID.Number > uint32(p.Index)+1 {
+	if p.Digest == 0 || len(p.Label) != 1 || p.ID.Number > 1 {
 		return 0, false
 	}
-	first := p.Label[0] - uint8(p.ID.Number-1)
+	first := p.Label[0]
 	for _, last := range slices.Backward(a.recent) {
 		if last.run != p.ID.Run {
 			return last.epoch, last.hasReference && first-last.reference > 1 // it may be that one's repeat

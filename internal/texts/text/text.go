@@ -115,6 +115,13 @@ type Part struct {
 	Again  bool
 }
 
+// DropUnaskedLabel takes the TP-MR from a UE's SMS that gets no report: one that asks for none, and is not its text's last.
+func (p *Part) DropUnaskedLabel() {
+	if p.Digest != 0 && !p.WantsReport && p.Index+1 < p.Count {
+		p.Label = ""
+	}
+}
+
 // Valid reports whether a part is within the limits.
 func (p *Part) Valid() bool {
 	return p.To.IsNumber() && p.Index < p.Count && p.Count <= MaxSegments && len(p.Body) <= MaxPartBytes &&
