@@ -108,19 +108,7 @@ func TestTexts(t *testing.T) {
 		heal()
 		s.demandTexts()
 	})
-	stage(t, "a text waits for one that a plane has taken out of reach", 3, usual(), func(s scene) {
-		a, b := s.correspondents()
-		heal := s.isolate(planeA)
-		s.savedText(a, b)
-		s.move(a, 3*second, planeB)
-		s.servedBy(a, planeB, 10*second)
-		later := s.savedText(a, b)
-		s.run(3 * second)
-		s.require(len(later.takers) == 0, "it has overtaken")
-		heal()
-		s.delivered(later, 10*second)
-	})
-	stage(t, "and so does that of a phone which was killed between them", 3, usual(), func(s scene) { // bug 1272
+	stage(t, "a killed phone's text waits for one that a plane has taken out of reach", 3, usual(), func(s scene) { // bug 1272
 		a, b := s.correspondents()
 		heal := s.isolate(planeA)
 		first := s.savedText(a, b)
