@@ -48,6 +48,8 @@ type texts struct {
 	sentTo   session.ShardID
 	tries    uint8
 	unserved mono.Time // since when it has had parts and no core, or zero
+	spares   []spare   // oldest first
+	askAt    mono.Time // about those
 
 	assembly    text.Assembly
 	letters     []text.Letter   // that have come, and that its host has yet to keep
@@ -91,6 +93,14 @@ func (b *Beam) UnsavedParts(i Index) int {
 	return 0
 }
 
+// KeptParts returns how many of a phone's only cut-off cores have saved.
+func (b *Beam) KeptParts(i Index) int {
+	if t := b.phones[i].texts; t != nil {
+		return len(t.Parts) - t.Unsaved()
+	}
+	return 0
+}
+
 func (p *phone) addParts(parts []text.Part) error {
 	most := maxParts
 	switch {
@@ -113,6 +123,7 @@ func (p *phone) addParts(parts []text.Part) error {
 
 // stepTexts is called in every state.
 func (p *phone) stepTexts() {
+	p.stepSpares()
 	t := p.texts
 	if t == nil || len(t.Parts) == 0 || p.state == off || p.state == idle {
 		return
@@ -170,6 +181,7 @@ func (p *phone) textSaved(from session.NodeID, m *text.Saved) {
 	if p.texts == nil || m.Refusal != 0 {
 		return
 	}
+	p.settleSpares(from.Shard(), m.CutOff)
 	t := p.texts
 	i := t.Place(m.ID)
 	if i < 0 {
@@ -180,6 +192,9 @@ func (p *phone) textSaved(from session.NodeID, m *text.Saved) {
 		t.Parts[i].At, t.Parts[i].Saved = from.Shard(), true
 	} else {
 		t.Parts = slices.Delete(t.Parts, i, i+1)
+	}
+	if !m.CutOff && !part.Saved {
+		p.keepSpare(&part.Part, from.Shard())
 	}
 	t.SavedIn, t.Generation = p.id, uint64(p.cfg.Topology.Generation)
 	delete(p.byTextRun, m.ID.Run)

@@ -102,7 +102,8 @@ type texter struct {
 	senders    map[string]chan Progress
 	saved      []savedText
 	confirming sync.Mutex // held while a stub is written
-	storing    uint64     // the last letter of that write, or zero
+	stubParts  int        // how many the last stub has
+	storing    uint64     // the last letter of the write to the inbox, or zero
 }
 
 func openTexts(h *handset) (_ *texter, err error) {
@@ -224,9 +225,6 @@ type savedText struct {
 
 // confirm stores the stub, and then says that the texts are saved. They are, even if that fails.
 func (t *texter) confirm(stub text.Memory, texts []savedText) error {
-	if len(texts) == 0 {
-		return nil
-	}
 	err := durable.WriteFile(t.stubPath(), wire.Append(nil, &stub), 0o600)
 	for _, saved := range texts {
 		t.h.Log.Printf("text %s is saved", saved.id)
@@ -261,9 +259,10 @@ func (t *texter) turn(now mono.Time) error {
 		t.storing = letters[len(letters)-1].Number
 		go t.store(slices.Clone(letters))
 	}
-	if len(t.saved) > 0 && t.confirming.TryLock() {
+	kept := t.h.beam.KeptParts(t.h.index)
+	if (len(t.saved) > 0 || kept != t.stubParts) && t.confirming.TryLock() {
 		memory, saved := t.h.beam.TextMemory(t.h.index), t.saved
-		t.saved = nil
+		t.saved, t.stubParts = nil, kept
 		go func() {
 			if err := t.confirm(memory.Stub(), saved); err != nil {
 				t.h.Log.Printf("if the phone is killed, its next texts may overtake these: %v", err)

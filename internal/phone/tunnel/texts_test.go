@@ -5,6 +5,7 @@ import (
 	"io"
 	"log"
 	"os"
+	"slices"
 	"testing"
 
 	"baton/internal/base/wire"
@@ -54,5 +55,16 @@ func TestAKilledPhonesNextTextFollowsTheLastThatWasSaved(t *testing.T) {
 	p, follows := text.PredecessorOf(opened.memory.Last.Run)
 	if !follows || !p.Covers(text.ID{Run: 7, Number: 2}) || !p.Precedes(before.Last) || opened.memory.SavedIn != before.SavedIn {
 		t.Errorf("it goes on with %+v", opened.memory)
+	}
+}
+
+// Bug 1274.
+func TestAKilledPhoneStillHasTheTextsThatACutOffCoreHasSaved(t *testing.T) {
+	h := &handset{Phone: Phone{TextsDir: t.TempDir()}}
+	before := text.Memory{Last: text.ID{Run: 7, Number: 1}}
+	before.Parts = []text.Pending{{Part: text.Part{ID: before.Last, Body: "ahoy"}, At: 3, Saved: true}}
+	killed, next := &texter{h: h}, &texter{h: h}
+	if err := errors.Join(killed.confirm(before.Stub(), nil), next.readMemory()); err != nil || !slices.Equal(next.memory.Parts, before.Parts) {
+		t.Errorf("it goes on with %+v: %v", next.memory.Parts, err)
 	}
 }

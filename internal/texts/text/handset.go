@@ -54,12 +54,14 @@ func (m *Memory) Add(parts []Part, run uint64, most int) error {
 }
 
 // Stub returns what a phone must have stored before it says that a text is saved. Once it has been killed, that puts its next texts behind this one.
+// It has the parts that only cut-off cores have saved.
 func (m *Memory) Stub() Memory {
 	last := m.Last
 	if i := slices.IndexFunc(m.Parts, func(p Pending) bool { return !p.Saved }); i >= 0 { // parts are saved in order
 		last = ID{m.Parts[i].ID.Run, m.Parts[i].ID.Number - 1}
 	}
-	return Memory{Last: last, Highest: m.Highest, SavedIn: m.SavedIn, Generation: m.Generation}
+	saved := slices.DeleteFunc(slices.Clone(m.Parts), func(p Pending) bool { return !p.Saved })
+	return Memory{Last: last, Parts: saved, Highest: m.Highest, SavedIn: m.SavedIn, Generation: m.Generation}
 }
 
 // NameEarlier fills in a part's Anew and Earlier, before it is handed in.

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"testing"
 	"time"
@@ -129,14 +130,31 @@ func TestTexts(t *testing.T) {
 	})
 }
 
+// Bug 1274. The core has yet to notice its cut when it saves the text, and stays away until that is delivered.
 func TestATextOutlivesTheCutOffCoreThatSavedIt(t *testing.T) {
+	for _, stay := range []time.Duration{0, 5 * second} {
+		stage(t, fmt.Sprint("its phone stays for ", stay), 3, usual(), func(s scene) {
+			a, b := s.correspondents()
+			heal := s.isolate(planeA)
+			first := s.savedText(a, b)
+			s.run(stay)
+			s.move(a, 2*second, planeB)
+			s.servedBy(a, planeB, 10*second)
+			s.delivered(first, 2*second)
+			s.delivered(s.text(a, b), second)
+			heal()
+			s.demandTexts()
+		})
+	}
+}
+
+func TestATextOutlivesItsPhoneAndTheCutOffCoreThatSavedIt(t *testing.T) {
 	var wrong error
 	playSeed(t, 0, usual(), func(s scene) {
 		a, b := s.correspondents()
 		s.isolate(planeA)
 		lost := s.savedText(a, b)
-		s.move(a, 3*second, planeB)
-		s.servedBy(a, planeB, 10*second)
+		a.handset.switchOff()
 		s.run(time.Minute)
 		if len(lost.takers) == 0 && lost.outcome == 0 {
 			wrong = errors.New("the text is neither delivered nor reported")
