@@ -677,9 +677,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1270 | [An ending that 0.6.0 left over went on splicing](bug-1270-ending-left-over-by-level-4.md) | Fixed | `TestAnEndingThatLevel4LeftOverSplicesNoTexts` |
 | 1271 | [Unfinished texts filled a home, and shut out their own endings](bug-1271-beginnings-fill-a-home.md) | Fixed | `TestAHomeKeepsRoomForTheEndingsOfTextsThatItHasLetBegin` |
 | 1272 | [A restarted phone overtook its own texts](bug-1272-a-restarted-phone-overtakes-its-texts.md) | Fixed | `TestANewRunWaitsForThePartThatItFollows` |
-| 1273 | [A UE's text that has waited two hours passes its later ones](bug-999-a-ues-texts-pass-earlier-ones.md) | **Open** | `TestAUEsTextThatALaterRegistrationHasGivenUpIsReported` |
-| 1274 | [Texts are lost with a cut-off core that never returns](bug-1274-texts-lost-with-a-core.md) | **Open** | `TestATextOutlivesTheCutOffCoreThatSavedIt` |
-| 1275 | [Saved texts are dropped with their sender](bug-1275-texts-lost-with-their-sender.md) | **Open** | `TestASavedTextOutlivesItsSender` |
+| 1273 | [A text came after its sender's later ones, and was not reported](bug-1273-a-late-text-was-not-reported.md) | Fixed | `TestAUEsTextThatALaterRegistrationHasGivenUpIsReported` |
+| 1274 | [Texts are lost with a cut-off core that never returns](bug-1274-texts-lost-with-a-core.md) | **Open** in part | `TestATextOutlivesItsPhoneAndTheCutOffCoreThatSavedIt` |
+| 1275 | [Saved texts were dropped with their sender](bug-1275-texts-lost-with-their-sender.md) | Fixed | `TestASavedTextOutlivesItsSender` |
 | 1280 | [An edge that had been paused sent its whole backlog](bug-1280-a-paused-edge-sent-its-backlog.md) | Fixed | `TestALoopThatHasBeenPausedDropsWhatHasWaited` |
 | 1281 | [An ended copy of a UE took the live one's place](bug-1281-an-ended-copy-took-a-ues-place.md) | Fixed | `TestARestartKeepsAUEBesideAnEndedCopyOfIt` |
 | 1282 | [What the simulation of troubled gNBs found](bug-1282-what-troubled-gnbs-found.md) | Fixed | `TestAUEThatMissedItsSessionsReleaseIsPagedForAPacket` |
@@ -730,8 +730,12 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1365 | [A node that had just been cut off gave a stale list of drops as whole](bug-1365-drops-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
 | 1366 | [An earlier holder's late emergency call was not marked](bug-1366-a-late-emergency-of-an-earlier-holder.md) | Fixed | `TestAnEarlierHoldersLateEmergencyIsMarked` |
 | 1368 | [`PGREQUIRESSL=1` verified no server](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestRequireSSLVerifiesTheServerIfThereAreRoots` |
+| 1401 | [A UE's long text overtook one that a cut-off core held](bug-1401-a-long-text-overtook-after-a-rescue.md) | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
+| 1420 | [An edge threw away an RP-ACK that crossed Handover Command](bug-1420-an-rp-ack-crosses-a-handover.md) | Fixed | `TestSMS` |
+| 1421 | [A SIM whose keys were replaced still sent texts](bug-1421-a-replaced-sim-still-sent-texts.md) | Fixed | `TestAReplacedSIMSealsNoMoreTexts` |
 | 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
 | 1471 | [Long texts whose segments can be read in two ways are failed](bug-1471-texts-in-dispute-are-failed.md) | **Open** | `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats` |
+| 1472 | [A text with its own reference was held or failed after a break](bug-1472-a-first-segment-repeated-out-of-order.md) | Fixed | `TestATextWithItsOwnReferenceIsDeliveredAsSoonAsItIsWhole` |
 | 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | **Open** | `TestAllDownlinkThatAUEHeardIsBilled` |
 | 1481 | [An edge's death left more than 600 ms unbilled](bug-1481-a-dead-edge-left-over-600-ms-unbilled.md) | Fixed | `TestAnEdgeThatDiesWithItsMachineLeavesAtMost600msUnbilled` |
 | 1482 | [Credit was held after an edge's restart](bug-1482-credit-was-held-after-an-edges-restart.md) | Fixed | `TestNoCreditIsHeldForWhatAUETookBeforeItsEdgeRestarted` |

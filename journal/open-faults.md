@@ -76,7 +76,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 380 | `--without-majority` gives one revision to two files | Open, with a test | `TestTwoFilesOfOneRevisionRaiseAWarning` |
 | 1161, 892 | A standard UE pays for lost downlink | Open, with a test | `TestAUEPaysForNoDownlinkThatItsRadioLoses`, `TestAGNBThatAnswersNothingIsServedAndBilledFor`. What goes unbilled is bug 1480. |
 | 1160 | An edge's death loses calls and sessions | Open, with a test | `TestACallOutlivesItsEdgesMachine` |
-| 1272 to 1275 | Texts overtake others, or are lost with an abandoned core or a deleted sender | Open, with a test | 1272 is fixed. `TestAUEsTextThatALaterRegistrationHasGivenUpIsReported`, `TestATextOutlivesTheCutOffCoreThatSavedIt`, `TestASavedTextOutlivesItsSender` |
+| 1272 to 1275 | Texts overtake others, or are lost with an abandoned core or a deleted sender | Open, with a test | Only a part of 1274 is left: `TestATextOutlivesItsPhoneAndTheCutOffCoreThatSavedIt` |
 | 887, 1062 | A history missed drops, and named no gap after `--remove` | Fixed | `TestAHistoryHasEachDropWithItsTimePlaceAndCause`, `TestAGroundCoreIsRetiredAndThenRemoved` |
 | 1261 | A core's wrong clocks misdate usage until it hears its home | Open, with a test | `TestUsageKeepsItsDateThoughACutOffCoreRestartsWithWrongClocks` |
 | | A home's wrong clocks misdate usage, and what a firewall drops is billed | Open: only read | |
