@@ -48,6 +48,7 @@ type lease struct {
 	echoAt    mono.Time // when the request that brought echo was sent
 	eager     bool      // has asked ahead of the timer since it last ran
 	pending   []peer.LeaseAnswer
+	clock     HomeClock
 }
 
 // NewLeases returns no leases. fed gives how much of a home's feed this replica
@@ -98,6 +99,7 @@ func (ls *Leases) Tick(now mono.Time) {
 	}
 	for _, l := range ls.list {
 		l.eager = false
+		ls.askTime(now, l)
 		if !relies {
 			ls.ask(now, l)
 		}

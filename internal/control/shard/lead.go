@@ -64,7 +64,7 @@ type lead struct {
 	layout      layoutWatch
 	cores       coreWatch
 	releases    releases
-	clocks      map[session.ShardID]homeClock
+	guesses     map[session.ShardID]serving.HomeClock
 	proposed    map[signed.Version]bool // the documents that it has put in the log
 	unreadable  string                  // says which batch was last refused for that
 }
@@ -155,7 +155,6 @@ func (l *lead) tick() {
 		return
 	}
 	l.tendLayout()
-	l.askTimes()
 	l.stowed = 0
 	l.serving.Sweep(s.now, s.agreedUnixMs(), s.cfg.Topology)
 	if s.cfg.Topology.IsHome(s.cfg.Self.Shard()) {

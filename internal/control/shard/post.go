@@ -48,8 +48,8 @@ var messages = wire.NewUnion(
 	&home.AskToAttest{},
 	&peer.Relocated{},
 ).Since(5,
-	&askTime{},
-	&homeTime{},
+	&serving.AskTime{},
+	&serving.HomeTime{},
 	&serving.OpenSurrender{},
 )
 

@@ -79,13 +79,17 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return m.Lane == stream.Feed && fromGround || m.Lane != stream.Feed && s.ground
 	case *stream.Ack, *peer.ReadyRequest, *peer.Ready:
 		return true
-	case *peer.LeaseRequest, *askTime:
+	case *peer.LeaseRequest:
 		return s.ground
+	case *serving.AskTime:
+		return fromOwn || s.ground && m.Home == s.cfg.Self.Shard()
+	case *serving.HomeTime:
+		return fromOwn || fromGround && m.Home == from.Shard()
 	case *peer.Relay:
 		return s.ground && m.Node == from
 	case *peer.Identified, *nodeCall, *nodeReply, *redirected, *home.AskToAttest:
 		return s.ground && fromGround
-	case *peer.LeaseAnswer, *homeTime:
+	case *peer.LeaseAnswer:
 		return fromGround
 	case *peer.Answer:
 		return fromGround || from == s.cfg.Self
@@ -146,6 +150,13 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		s.askedForRoamer(from, m)
 	case *peer.ShareRequest:
 		s.leases.Share(s.now, from, m)
+	case *serving.AskTime:
+		if m.Home == s.cfg.Self.Shard() {
+			return false
+		}
+		s.leases.ShareTime(s.now, from, m)
+	case *serving.HomeTime:
+		s.leases.TakeTime(s.now, m)
 	case *peer.SharedLease:
 		s.leases.TakeShared(s.now, m)
 	case *peer.GoesBy:
@@ -208,12 +219,10 @@ func (s *Shard) takeAsLeader(from session.NodeID, message wire.Coder) {
 		if s.status.Quorum {
 			l.serving.ReadyRequest(s.now, from, m)
 		}
-	case *askTime:
+	case *serving.AskTime:
 		if s.status.Quorum {
-			s.post.ToNode(from, &homeTime{*m, s.agreedUnixMs()})
+			s.post.ToNode(from, &serving.HomeTime{AskTime: *m, UnixMs: s.agreedUnixMs()})
 		}
-	case *homeTime:
-		l.takeTime(from.Shard(), m)
 	case *serving.Here:
 		l.serving.Here(s.now, m)
 	default:

@@ -25,7 +25,7 @@ func (s *Shard) renewer() session.NodeID {
 
 func isOfLeases(m wire.Coder) bool {
 	switch m.(type) {
-	case *peer.LeaseRequest, *peer.LeaseAnswer, *askTime, *homeTime:
+	case *peer.LeaseRequest, *peer.LeaseAnswer, *serving.AskTime, *serving.HomeTime:
 		return true
 	}
 	return false

@@ -5,9 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/control/calendar"
 	"baton/internal/control/serving"
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -19,7 +20,7 @@ func TestUsageIsDatedByItsHomesClockWhateverItsCoresReads(t *testing.T) {
 	a := &absence{world: w, home: w.nodes[0], other: w.nodes[1]}
 	setClock(a.home, 0)
 	setClock(a.other, -40*day)
-	w.run(askTimeEvery)
+	w.run(serving.AskTimeEvery)
 	home := a.home.id.Shard()
 	w.ask(a.home, home, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: numbered(0)}}})
 	a.home.machine.home.Provisioning.Change(&admin.Change{IMSI: numbered(0), Action: admin.AddBundle, Key: "a", Bytes: bundle, ExpiresUnix: w.trueUnixMs()/1000 + 3600}, 0)
@@ -57,12 +58,13 @@ func datedWithNoAnswer(t *testing.T, before, after time.Duration) error {
 	a := &absence{world: w, home: w.nodes[0], other: w.nodes[1]}
 	setClock(a.home, 0)
 	setClock(a.other, before)
-	w.run(askTimeEvery)
+	w.run(serving.AskTimeEvery)
 	w.ask(a.home, a.home.id.Shard(), admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: numbered(0)}}})
 	x := a.attach(0, a.other)
 	w.lost = func(from, to session.NodeID) bool { return from != to }
 	setClock(a.other, after)
-	clear(a.other.lead.clocks) // as in a new term
+	s := a.other.Shard
+	*s.leases = *serving.NewLeases(s.boot, &s.post, s.fed, s.witness, s.cfg.Edge.SetLease) // as after a restart
 	carriedUnixMs := w.trueUnixMs()
 	a.submit(a.other, x, 1)
 	w.run(time.Second)
@@ -86,13 +88,46 @@ func TestALeaderWithNoAnswerKeepsASkewOnlyIfItsClocksHaveRunOn(t *testing.T) {
 	}
 }
 
+// Bug 1261. A shard that restarts whole while it is cut off has no lease, and so no usage.
 func TestUsageKeepsItsDateThoughACutOffCoreRestartsWithWrongClocks(t *testing.T) {
-	succeed(t, datedWithNoAnswer(t, 0, 0))
-	known.Bug(t, 1261, datedWithNoAnswer(t, 0, time.Hour))
+	for _, trouble := range []string{"an election", "each node restarts in turn"} {
+		w := newWorld(t, 1, oneOnGround, federationtest.Core{Kind: federation.Plane, Shards: 1, Replicas: 3})
+		a, plane := &absence{world: w, home: w.nodes[0]}, w.nodes[1].id.Shard()
+		for _, m := range w.nodes {
+			setClock(m, 0)
+		}
+		w.run(11 * time.Second)
+		w.ask(a.home, a.home.id.Shard(), admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: numbered(0)}}})
+		x := a.attach(0, w.nodes[1])
+		cut := func(from, to session.NodeID) bool { return from.Shard() != to.Shard() }
+		w.lost = cut
+		for _, m := range w.nodes[1:] {
+			if trouble != "an election" {
+				m.start(false)
+			}
+			setClock(m, time.Hour)
+			w.run(5 * time.Second)
+		}
+		deposed := w.leader(plane)
+		w.lost = func(from, to session.NodeID) bool { return cut(from, to) || from == deposed.id || to == deposed.id }
+		w.run(5 * time.Second)
+		carriedUnixMs := w.trueUnixMs()
+		a.submit(w.leader(plane), x, 1)
+		w.run(time.Second)
+		w.heal()
+		w.run(5 * time.Second)
+		records := a.home.machine.ledger.Read(0, 10).Records
+		if len(records) != 1 {
+			t.Fatalf("%s: the records are %+v", trouble, records)
+		}
+		if off := time.Duration(records[0].Usage.SavedUnixMs-carriedUnixMs) * time.Millisecond; off.Abs() > time.Second {
+			t.Errorf("%s: a record is dated %v late", trouble, off)
+		}
+	}
 }
 
-// setClock is startClock for a shard of one replica.
+// setClock is startClock for a world of several shards.
 func setClock(m *member, ahead time.Duration) {
 	m.stepClock(ahead)
-	m.calendar = calendar.New(m.w.now, m.cfg.UnixMs(), 1)
+	m.calendar = calendar.New(m.w.now, m.cfg.UnixMs(), m.w.topology.Replicas(m.id.Shard()))
 }
