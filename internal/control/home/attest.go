@@ -9,11 +9,12 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/protocol/stream"
 )
 
 // A count of an adopted session may come by way of its issuer, and so after the answer to this home's own request for a reckoning.
 // So the leader also asks each such forwarder. That asks the same cores and gateway nodes, and attests their answers in its
-// feed, behind the counts. A core is named here by its first node.
+// feed, behind the counts. A core is named here by its first node. spec/attestations.pml is the model.
 
 // AskToAttest asks a home how lately some cores and gateway nodes have reckoned with it, and has it ask them again.
 type AskToAttest struct {
@@ -162,8 +163,45 @@ func (b *Bookkeeper) AskedToAttest(now mono.Time, t *federation.Topology, from s
 			answer.Parties, answer.ages = append(answer.Parties, party), append(answer.ages, now.Sub(at))
 		}
 	}
-	if len(answer.Parties) > 0 && !b.state.ledger.Full() {
-		b.post.Propose(&Attest{from, answer}, false)
+	if len(answer.Parties) > 0 && !b.state.ledger.Full() && len(b.firstHops) < firstHopsPerHome*len(t.Homes) {
+		b.firstHops = append(b.firstHops, firstHop{&Attest{from, answer}, b.endsAtGivers(t, from)})
+	}
+	b.attestPastFirstHops(t)
+}
+
+// firstHop is an attestation that waits until the counts which it covers have reached the givers that they were sent by way of.
+type firstHop struct {
+	attest *Attest
+	ends   map[session.ShardID]stream.Position // of the feeds, when it was made
+}
+
+// firstHopsPerHome bounds those that wait. A question past that is not answered, and is asked again.
+const firstHopsPerHome = 8
+
+// endsAtGivers returns the end of each feed that may have counts on their way to a taker. Before the second round, none has.
+func (b *Bookkeeper) endsAtGivers(t *federation.Topology, taker session.ShardID) map[session.ShardID]stream.Position {
+	s := b.state
+	if s.layout.Finished == 0 || s.layout.Finished == 1 && !s.layout.Open {
+		return nil
+	}
+	ends := map[session.ShardID]stream.Position{}
+	for _, home := range t.Homes {
+		if home != taker && home != s.self {
+			ends[home] = s.Feeds.end(home)
+		}
+	}
+	return ends
+}
+
+func (b *Bookkeeper) attestPastFirstHops(t *federation.Topology) {
+	fs := b.state.Feeds
+	behind := func(giver session.ShardID) bool {
+		h := fs.holderOf[giver]
+		return h != nil && fs.dropped(h) < b.firstHops[0].ends[giver]
+	}
+	for len(b.firstHops) > 0 && !slices.ContainsFunc(t.Homes, behind) {
+		b.post.Propose(b.firstHops[0].attest, false)
+		b.firstHops = b.firstHops[1:]
 	}
 }
 

@@ -1,6 +1,7 @@
 package home
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/protocol/stream"
 )
 
 // questions keeps the latest AskToAttest for each home.
@@ -55,5 +57,36 @@ func TestAnIssuersWordCountsOnlyOnceTheGiversFeedHasFollowedIt(t *testing.T) {
 		if len(post.to) > 0 {
 			t.Errorf("after %d moves, it never stops asking", finished)
 		}
+	}
+}
+
+// Bug 1262. A dead gateway's count has come from its anchor, and waits in the issuer's feed to the giver.
+func TestAnIssuerAttestsOnlyOnceTheGiverHasHadItsFeed(t *testing.T) {
+	for _, loggedTheEnd := range []bool{false, true} {
+		f := newFixture(t)
+		giver, taker, anchor := otherGround, session.CoreID(9).Shard(0), firstPlane
+		homes := &federation.Topology{Homes: []session.ShardID{self, giver, taker}}
+		f.layout.Open, f.layout.Finished = true, 1
+		if loggedTheEnd {
+			f.layout.Open, f.layout.Finished = false, 2
+		}
+		b := NewBookkeeper(f.State, f)
+		f.Feeds.send(giver, &forwarded{from: anchor, lane: stream.Counts}, false)
+		b.inquiries[anchor] = inquiry{reckonedAt: f.now}
+		b.AskedToAttest(f.now, homes, taker, &AskToAttest{Parties: []session.NodeID{anchor.Node(0)}})
+		attests := func() bool {
+			f.now = f.now.Add(time.Second)
+			b.Tick(f.now, homes)
+			return slices.ContainsFunc(f.proposed, func(c wire.Coder) bool {
+				_, attest := c.(*Attest)
+				return attest
+			})
+		}
+		if attests() {
+			t.Errorf("having logged the round's end (%v), it attests ahead of the count", loggedTheEnd)
+		}
+		f.Feeds.streams.To(feedKey(giver)).Trim(f.Feeds.end(giver))
+		f.Feeds.send(giver, &forwarded{from: anchor, lane: stream.Counts}, false)
+		f.require(attests(), "it waits though the giver has that count")
 	}
 }

@@ -24,6 +24,7 @@ type Bookkeeper struct {
 	inquiries  map[session.ShardID]inquiry
 	gateways   map[session.NodeID]gatewayInquiry
 	attesters  map[session.ShardID]*attester
+	firstHops  []firstHop // oldest first
 	secondHops secondHops
 	upgrading  bool // it has proposed an Upgrade
 }
@@ -42,6 +43,7 @@ func (b *Bookkeeper) Tick(now mono.Time, t *federation.Topology) {
 		b.upgrading = true
 		b.post.Propose(&Upgrade{}, true)
 	}
+	b.attestPastFirstHops(t)
 	if now < b.beatAt {
 		return
 	}
