@@ -104,7 +104,7 @@ func (al *allowances) hasBalance(sub *subscriber, in *admin.Subscriber) bool {
 	case whole:
 		return given == parts.Sum()
 	}
-	return given == parts.Lasting
+	return given == max(parts.Lasting, 0) // as an export writes it
 }
 
 // lastingPart returns how much of a request's balance does not expire. It reports false if that would be less than nothing.

@@ -231,6 +231,19 @@ func (s *shop) upgrade(t *testing.T) {
 	s.pass(1)
 }
 
+// Bug 1444. An export writes a debt as 0.
+func TestAnImportedZeroKeepsADebt(t *testing.T) {
+	for terms, want := range map[admin.Terms]int64{admin.ReplaceStanding: -3000, admin.ReplaceStanding | admin.WholeBalance: 0} {
+		s := newShop()
+		s.change(admin.Change{Action: admin.SetBalance})
+		s.deliver(s.attach(0, firstPlane), 3000)
+		s.Provisioning.Provision(&admin.Subscriber{IMSI: payer(0), Prepaid: true, Terms: terms | admin.GivesPayment | admin.GivesBalance}, 0)
+		if s.balance(0) != want {
+			t.Errorf("the terms %b leave %d, not %d", terms, s.balance(0), want)
+		}
+	}
+}
+
 func TestADebtFromLevel4IsPaidOnce(t *testing.T) {
 	s := newShop()
 	s.SetLevel(level.V4)
