@@ -22,3 +22,22 @@
 
 **A test that the new messages upset.** `TestFollowersOfACutOffLeaderLoseTheirWordInTime` saw recent word 1.53 and 1.54 s after a cut, where 1.5 s are allowed. It read each replica's status as of its control loop's last turn, and an idle loop sleeps.
 A real attach wakes the loop first. The test now does too, with the same limit and seeds. Over 150 seeds the word then lasts at most 1.4 s.
+
+## An election or a restart in a cut
+
+Only the leader had the home's time, so its successor went by its own clocks until the cut ended: see [bug 1330](bug-1330-a-skew-outlived-its-clocks.md).
+
+| option | verdict |
+|---|---|
+| Keep the backlog until the first answer, and date it then | It rewrites outboxes, drafts and texts, and cannot mend what came before a second restart. Not built. |
+| **The time travels with the lease** | Chosen |
+
+A replica serves only under a lease, which it has from the home or from a sibling, and never from its disk. So whoever gives it the lease can give it the time, in the same envelope. A shard that restarts whole in a cut has neither, and no usage.
+`FOLLOWERS` and `SIBLINGS` in `spec/skews.pml` came first.
+
+**Cost.** Every replica now sends the two small messages, and not only the leader. Among over 16 homes the followers ask their leader.
+
+**Test.** `TestUsageKeepsItsDateThoughACutOffCoreRestartsWithWrongClocks` now has three replicas, a real election and real restarts. Without the fix both cases printed `a record is dated 59m59.995s late`.
+
+**What is left** is a leader that saves usage with no answer yet. One that is elected as it starts has none for a round trip to a sibling. A whole shard has none if every answer since its start has taken over 1.5 s.
+To refuse the lease until then would stop all service behind such a link, for the sake of dates that are wrong only if most clocks are. `TestALeaderWithNoAnswerYetDatesUsageRightly` is expected to fail.

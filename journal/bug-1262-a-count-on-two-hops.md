@@ -15,6 +15,18 @@ The first hop was covered: the issuer asks the giver to reckon, in the same feed
 
 **A wrong first try.** Those answers are attestations too, and called for another round, for ever. Seed 31 of `TestRehomingSeeds` never came to rest.
 
-**What is left,** by reading. The first hop is not covered for a count that reaches an issuer which has yet to log the round's end, or for a dead gateway's, where only the anchor is asked. No Promela model has attestations.
-
 **Test.** `TestAnIssuersWordCountsOnlyOnceTheGiversFeedHasFollowedIt`.
+
+## The first hop
+
+It was not covered for a count that reached an issuer which had yet to log the round's end, or for a dead gateway's, where only the anchor is asked. `spec/attestations.pml` shows both, as `IN_TURN` and `FIRST_HOP`.
+
+**Fix.** From the second round on, an issuer notes where its feeds to the other homes end when it makes an attestation. It sends that once they have applied them. No message or log changes.
+
+**A try that failed.** The taker had the issuer ask every home to reckon, before its own last question: `paths/taker-flushes-both-hops.patch`. It was right, but that step took 4 to 4.5 s each time, and seed 3 of `TestRehomingSeeds` did not come to rest in time.
+
+**Cost.** An attestation waits for a trim of those feeds, which comes every 500 ms. The taker already waited for every home.
+
+**Runs.** `TestRehomingSeeds` and its form with edges pass. Real processes have never shown the bug.
+
+**Test.** `TestAnIssuerAttestsOnlyOnceTheGiverHasHadItsFeed`. Without the fix both cases printed `it attests ahead of the count`.

@@ -9,7 +9,7 @@ Always dropping the skew would misdate the usage of every election, and of a who
 
 **Cost.** A shard that was idle, and whose clocks are still wrong, dates by those from an election until the home's answer.
 
-**What is left of 1261** is that time, which a cut prolongs: `TestUsageKeepsItsDateThoughACutOffCoreRestartsWithWrongClocks` is expected to fail. A shard that has restarted and hears nobody has no other clock. After a mere election a fix is left to try: each follower could keep the home's time too.
+A cut prolonged that time, until [every replica was given the home's](bug-1261-a-cores-wrong-clocks.md#an-election-or-a-restart-in-a-cut).
 By reading, a skew also survives if clocks that were ahead are set right during a stop of just that length.
 
 **Tests.** `TestALeaderWithNoAnswerKeepsASkewOnlyIfItsClocksHaveRunOn`, and the promise `no_worse` in `spec/skews.pml`.

@@ -4,7 +4,7 @@
 
 **Cause.** An import's figure leaves the allowance out, and a PUT's includes it. A figure that matched in either meaning counted as unchanged.
 
-**Fix.** At level 5 a request is judged in its own meaning. Replacing a debt with 0 now counts as a change too.
+**Fix.** At level 5 a request is judged in its own meaning. A PUT that replaces a debt with 0 now counts as a change too. An import's did, which was [bug 1444](bug-1444-an-export-wiped-debts.md).
 
 A PUT without `replace` is still unchanged in both meanings. It asks for no change, and may repeat the PUT that created the subscriber, whose figure got the allowance on top.
 

@@ -672,8 +672,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1251 | [The steps of a restore missed the bars that partners set](bug-1251-a-partners-bar-after-a-restore.md) | Fixed | None |
 | 1252 | [`apply` retired a running edge while its core was silent](bug-1252-an-edge-retired-in-a-silence.md) | Fixed | `TestNoEdgeThatMayBeRunningIsShutOut` |
 | 1260 | [A UE that registered afresh spent its open uplink again](bug-1260-open-uplink-spent-again.md) | Fixed | `TestAUEThatRegistersAfreshDoesNotSpendItsOpenUplinkAgain` |
-| 1261 | [A core's wrong clocks had usage charged to the wrong credit](bug-1261-a-cores-wrong-clocks.md) | **Open** | `TestUsageKeepsItsDateThoughACutOffCoreRestartsWithWrongClocks`, expected to fail |
-| 1262 | [A count on its second hop could come after its credit was returned](bug-1262-a-count-on-two-hops.md) | **Open** | `TestAnIssuersWordCountsOnlyOnceTheGiversFeedHasFollowedIt` |
+| 1261 | [A core's wrong clocks had usage charged to the wrong credit](bug-1261-a-cores-wrong-clocks.md) | Partly fixed | `TestUsageKeepsItsDateThoughACutOffCoreRestartsWithWrongClocks`; `TestALeaderWithNoAnswerYetDatesUsageRightly` is expected to fail |
+| 1262 | [A count on two hops could come after its credit was returned](bug-1262-a-count-on-two-hops.md) | Fixed | `TestAnIssuersWordCountsOnlyOnceTheGiversFeedHasFollowedIt`, `TestAnIssuerAttestsOnlyOnceTheGiverHasHadItsFeed` |
 | 1270 | [An ending that 0.6.0 left over went on splicing](bug-1270-ending-left-over-by-level-4.md) | Fixed | `TestAnEndingThatLevel4LeftOverSplicesNoTexts` |
 | 1271 | [Unfinished texts filled a home, and shut out their own endings](bug-1271-beginnings-fill-a-home.md) | Fixed | `TestAHomeKeepsRoomForTheEndingsOfTextsThatItHasLetBegin` |
 | 1272 | [A restarted phone overtook its own texts](bug-1272-a-restarted-phone-overtakes-its-texts.md) | Fixed | `TestANewRunWaitsForThePartThatItFollows` |
@@ -733,6 +733,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1401 | [A UE's long text overtook one that a cut-off core held](bug-1401-a-long-text-overtook-after-a-rescue.md) | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | 1420 | [An edge threw away an RP-ACK that crossed Handover Command](bug-1420-an-rp-ack-crosses-a-handover.md) | Fixed | `TestSMS` |
 | 1421 | [A SIM whose keys were replaced still sent texts](bug-1421-a-replaced-sim-still-sent-texts.md) | Fixed | `TestAReplacedSIMSealsNoMoreTexts` |
+| 1444 | [An export that was taken back wiped debts](bug-1444-an-export-wiped-debts.md) | Fixed | `TestAnImportedZeroKeepsADebt` |
 | 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
 | 1471 | [Long texts whose segments can be read in two ways are failed](bug-1471-texts-in-dispute-are-failed.md) | **Open** | `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats` |
 | 1472 | [A text with its own reference was held or failed after a break](bug-1472-a-first-segment-repeated-out-of-order.md) | Fixed | `TestATextWithItsOwnReferenceIsDeliveredAsSoonAsItIsWhole` |

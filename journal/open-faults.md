@@ -42,7 +42,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 217 | A restarted anchor replica has its lease before a sibling's fence | Ruled out | `TestAnAnchorReplicaThatRestartsWaitsForASlowSiblingsFences` |
 | 375 | A shard that was down in a gateway's move leaves packets unbilled | Open: only read | |
 | | An edge tries to rescue a UE that a third has claimed | Open: only read | |
-| 1262 | A count that is stuck on two hops comes after its credit was returned | Open: only read | The second hop is fixed. Two cases of the first are left. |
+| 1262 | A count that is stuck on two hops came after its credit was returned | Fixed | `TestAnIssuerAttestsOnlyOnceTheGiverHasHadItsFeed` |
 | 480 | A count behind 1,024 later branches is refused | Open, with a test | `TestACountIsBilledBehindAnyNumberOfLaterBranches` |
 | 893 | Credit that ran out towards a dead gNB did not come back | Fixed | `TestCreditThatRanOutInPacketsForADeadGNBComesBack` |
 | 800 | An edge sends more Echo Requests than TS 29.281 allows | Open, with a test | `TestAGNBIsSentOneEchoRequestAMinute` |
@@ -78,7 +78,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 1160 | An edge's death loses calls and sessions | Open, with a test | `TestACallOutlivesItsEdgesMachine` |
 | 1272 to 1275 | Texts overtake others, or are lost with an abandoned core or a deleted sender | Open, with a test | Only a part of 1274 is left: `TestATextOutlivesItsPhoneAndTheCutOffCoreThatSavedIt` |
 | 887, 1062 | A history missed drops, and named no gap after `--remove` | Fixed | `TestAHistoryHasEachDropWithItsTimePlaceAndCause`, `TestAGroundCoreIsRetiredAndThenRemoved` |
-| 1261 | A core's wrong clocks misdate usage until it hears its home | Open, with a test | `TestUsageKeepsItsDateThoughACutOffCoreRestartsWithWrongClocks` |
+| 1261 | A core's wrong clocks misdate usage until it hears its home | Open, with a test | Only just after a start: `TestALeaderWithNoAnswerYetDatesUsageRightly` |
 | | A home's wrong clocks misdate usage, and what a firewall drops is billed | Open: only read | |
 | 392 | Messages take 2 s behind a policer, and nothing throttles the radio | Open: only read | |
 | | N2 and N3 authenticate nobody, cores and edges can forge usage, certificates never expire, and the rest that [security.md](../docs/reference/security.md) admits | Open: only read | |

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/control/calendar"
 	"baton/internal/control/serving"
 	"baton/internal/model/federation"
@@ -86,6 +87,11 @@ func TestALeaderWithNoAnswerKeepsASkewOnlyIfItsClocksHaveRunOn(t *testing.T) {
 		succeed(t, datedWithNoAnswer(t, wrong, 0))
 		succeed(t, datedWithNoAnswer(t, wrong, wrong))
 	}
+}
+
+func TestALeaderWithNoAnswerYetDatesUsageRightly(t *testing.T) {
+	succeed(t, datedWithNoAnswer(t, 0, 0))
+	known.Bug(t, 1261, datedWithNoAnswer(t, 0, time.Hour))
 }
 
 // Bug 1261. A shard that restarts whole while it is cut off has no lease, and so no usage.
