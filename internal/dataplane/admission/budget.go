@@ -62,15 +62,19 @@ func (s Supply) byRates(c Load) int {
 	)
 }
 
-// keepToRates takes back the places that have just been given, if their calls have turned out too large for the stated rates.
+// keepToRates takes back the newest places, if calls have turned out too large for the stated rates since they were given.
 // A place is given by the mean call, before a packet of its own has been counted. calls is the shard's.
+// Callers who pause keep that mean moving, so a call that has been measured loses its place only to a clear excess.
 func (b *Book) keepToRates(now mono.Time, s Supply, load Load, calls int) {
 	budget := s.byRates(load)
 	if calls <= budget {
 		return
 	}
-	given := max(now.Add(-visitEvery*5/2), b.capacityAt) // a call is first measured at its second visit
 	b.displace(now, min(b.load.Calls-b.shareOf(budget), calls-budget), func(p *Place) bool {
-		return p.since >= given && budget+s.Replicas < p.budget
+		excess := p.budget - budget
+		if !within(now, p.since, visitEvery*5/2) { // a call is first measured at its second visit
+			excess = min(p.budget, calls) - int(float64(budget)/usable)
+		}
+		return p.since >= b.capacityAt && excess > s.Replicas
 	})
 }

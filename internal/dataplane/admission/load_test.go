@@ -30,3 +30,26 @@ func TestCallsWithLongFramesKeepTheirPlaces(t *testing.T) {
 		s.run(frameEvery)
 	}
 }
+
+// Senders that are short of time, or a source that thins them, make calls seem small for seconds.
+func TestCallsThatGrowLongAfterTheirAdmissionKeepToAStatedRate(t *testing.T) { // bug 928
+	for _, c := range []struct{ bytes, least, most int }{
+		{200, 151 - replicas, 151*10/9 + replicas}, // 151 take 65% of the link
+		{usualPacketBytes + 5, 340, 340},           // a little over that ends none
+	} {
+		s := newShard()
+		s.supply = func(int) Supply { return Supply{Capacity: federation.Capacity{FeederMbit: 20}} }
+		s.run(time.Second)
+		older := s.dial(100, TickEvery)
+		s.run(time.Second)
+		s.dial(240, TickEvery)
+		s.run(4 * time.Second)
+		for _, each := range s.callers {
+			each.bytes = c.bytes
+		}
+		s.run(10 * time.Second)
+		if kept := neverRefused(s.callers); kept < c.least || s.calls() > c.most || neverRefused(older) < len(older) {
+			t.Errorf("at %d bytes it has %d calls, and has kept %d whole, %d of them older", c.bytes, s.calls(), kept, neverRefused(older))
+		}
+	}
+}
