@@ -218,9 +218,10 @@ func (mon *monitor) hear(now mono.Time, from session.NodeID, hearsAt mono.Time) 
 	if s.deaf {
 		a.down |= 1 << from.Replica()
 	}
-	since := max(a.steadySince, a.dueSince())
+	// The siblings of a full replica have long turns too, so they are seldom heard steadily for all of its patience.
+	steady := now.Sub(a.steadySince) >= beaconPatience
 	for replica := range a.replicas {
-		if now.Sub(max(a.replicas[replica].heardAt, since)) >= a.replicas[replica].patience() {
+		if steady && now.Sub(max(a.replicas[replica].heardAt, a.dueSince())) >= a.replicas[replica].patience() {
 			a.down |= 1 << replica
 		}
 	}

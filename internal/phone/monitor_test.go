@@ -132,3 +132,24 @@ func TestAFewSlowAnswersDoNotSlowAnEscapeButASlowerRadioDoes(t *testing.T) {
 		t.Errorf("it still reckons with %v", c.p.roundTrip())
 	}
 }
+
+// Bug 95. The one sibling that is left has a long turn in every 100 ms.
+func TestAFullReplicaIsFoundDeadBesideASiblingWithLongTurns(t *testing.T) {
+	c, shard := newCell(true), federationtest.Plane.Shard()
+	welcomed := *c.monitor.replica(federationtest.Plane)
+	c.monitor.shard(shard).replicas = []replicaView{welcomed, welcomed}
+	dead, sibling := shard.Node(0), shard.Node(1)
+	beacon := func(from session.NodeID, after time.Duration) {
+		c.advance(c.now.Add(after))
+		c.monitor.takeBeacon(c.now, from, &radio.Beacon{Cookie: rightCookie, SentAt: c.now, Busy: 100})
+	}
+	beacon(dead, frameEvery)
+	diedAt := c.now
+	for _, ms := range []time.Duration{20, 20, 20, 40, 20, 20, 20, 40, 20} {
+		beacon(sibling, ms*time.Millisecond)
+		silence := c.now.Sub(diedAt)
+		if down := c.monitor.shard(shard).down.Has(0); down != (silence >= 3*beaconPatience) {
+			t.Errorf("after %v it is down: %v", silence, down)
+		}
+	}
+}

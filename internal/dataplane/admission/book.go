@@ -101,6 +101,9 @@ func (p *Place) Thinned() bool { return p.thinned }
 // deferred reports whether the call's source is still keeping it for want of a place.
 func (p *Place) deferred(now mono.Time) bool { return within(now, p.deferredAt, DeferralLasts) }
 
+// BeganBy takes a sibling's word of when the call began. One that has restarted knows only when the call came to it.
+func (p *Place) BeganBy(at mono.Time) { p.Began = min(cmp.Or(p.Began, at), at) }
+
 // Keep notes that the place is still wanted.
 func (p *Place) Keep(now mono.Time) { p.heardAt = now }
 
@@ -195,7 +198,7 @@ func (b *Book) Admit(now mono.Time, p *Place, why Request, via session.NodeID) V
 			return Refused
 		case why == Reserving && l.defers(now, p, b.capacity.FeederMbit != 0):
 			return b.putOff(now, p, via, flight.LinkQueued)
-		case why == Reserving && b.machine.short:
+		case why == Reserving && (b.machine.short || within(now, b.machine.lateAt, strainLasts)):
 			return b.putOff(now, p, 0, flight.NodesBusy)
 		case b.allowance == 0:
 			return Undecided

@@ -37,6 +37,7 @@ type shard struct {
 	books   [replicas]*Book
 	callers []*caller // by session
 	post    []func()
+	gone    session.NodeID         // by the mesh's verdict
 	supply  func(calls int) Supply // of a replica that carries so many
 	room    func(replica int) int  // of its link, in calls
 	// passes, if it is set, stands for room. It is given the first legs that a replica sends, in whole calls.
@@ -48,7 +49,7 @@ type replica struct {
 	index int
 }
 
-func (replica) Gone(session.NodeID) bool          { return false }
+func (r replica) Gone(id session.NodeID) bool     { return id == r.gone }
 func (replica) Replicas(session.ShardID) int      { return replicas }
 func (replica) Thin(session.ID, bool)             {}
 func (replica) TellAge(session.ID, time.Duration) {}

@@ -28,8 +28,9 @@ const (
 	endTakes  = 400 * time.Millisecond
 	mostEnded = 0.25
 	// The calls that were admitted within surgeTakes before a budget was proved are taken for the cause of the shortage.
+	// So are the earlier ones of the same surge.
 	surgeTakes = 2 * provedAfter
-	agesEvery  = 5 * time.Second // see tellAges
+	agesEvery  = time.Second // see tellAges
 	// datagramsRemembered is about how long a count of datagrams counts for.
 	datagramsRemembered = 300 * time.Millisecond
 )
@@ -90,9 +91,6 @@ func (m *machine) measure(now mono.Time, tick time.Duration, s Supply, calls int
 func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, own, calls int) int {
 	m := &b.machine
 	m.deferred = m.deferred[sort.Search(len(m.deferred), func(i int) bool { return now.Sub(m.deferred[i].at) < DeferralLasts }):]
-	if m.provedAt == 0 {
-		m.surgedAt = now.Add(-surgeTakes)
-	}
 	// The others may have ended their share of the calls already, or have died.
 	reached := calls >= measured || b.overShare(measured)
 	switch {
@@ -100,6 +98,7 @@ func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, own, cal
 		measured = b.keepBudget(now, tick, measured, calls)
 	case m.shortage.count(tick, reached) && b.overwhelmed(measured), m.unfit > 0 && reached:
 		m.provedAt, m.proved, m.shortage = now, float64(measured), shortage{}
+		m.surgedAt = triage.SurgeBegan(now.Add(-surgeTakes), b.beginnings())
 		b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Value: uint64(measured)})
 		b.takeBack(now, measured)
 	}
@@ -110,6 +109,16 @@ func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, own, cal
 	}
 	m.short = m.short || m.level > triage.NewCalls || b.load.Calls*b.survivors() >= own || within(now, m.endedAt, surgeTakes)
 	return measured
+}
+
+// beginnings returns when each call that has a place began.
+func (b *Book) beginnings() (times []mono.Time) {
+	for _, v := range b.visits {
+		if v.place.held {
+			times = append(times, v.place.Began)
+		}
+	}
+	return times
 }
 
 // tellAges tells the siblings how old each call is, during a shortage. One that takes a call over can then end the newest first.
@@ -158,7 +167,9 @@ func (b *Book) putOff(now mono.Time, p *Place, via session.NodeID, why string) V
 // keepBudget follows the measure with a budget that has been proved, and returns that.
 func (b *Book) keepBudget(now mono.Time, tick time.Duration, measured, calls int) int {
 	m := &b.machine
-	if m.level <= triage.NewCalls {
+	shard := b.self.Shard()
+	// The time that was kept for a death is for the calls that it then had. New ones would leave the survivors no slack.
+	if m.level <= triage.NewCalls && m.proved*float64(b.host.Replicas(shard)) < float64(measured)*float64(b.working(shard)) {
 		m.proved *= 1 + budgetRises*tick.Seconds()
 	}
 	m.proved = min(m.proved, float64(measured))
@@ -182,7 +193,11 @@ func (b *Book) endExcess(now mono.Time) {
 	part := func(share float64) int { return int(math.Ceil(share * float64(b.load.Calls))) }
 	unfit, before := part(min(m.unfit, mostEnded)), b.load.Calls
 	if m.lateAt == now && m.level >= triage.NewCalls {
-		b.displace(now, min(part(mostEnded), before-(b.shareOf(int(m.proved))+1)/2), m.cameWithShortage)
+		excess := before - (b.shareOf(int(m.proved))+1)/2
+		if m.queue <= triage.YieldAfter { // or they are all silent already
+			excess = min(excess, part(mostEnded))
+		}
+		b.displace(now, excess, m.cameWithShortage)
 	}
 	b.displace(now, unfit-(before-b.load.Calls), func(p *Place) bool { return m.cameWithShortage(p) || triage.Hopeless(m.queue+TickEvery) })
 	if b.load.Calls < before {
@@ -200,7 +215,9 @@ func (b *Book) Swamped() bool { return b.EndsCalls() && b.machine.queue > triage
 
 // Yields reports whether a call's packets are now to be dropped, so that those of the calls from before the shortage are in time.
 func (b *Book) Yields(p *Place) bool {
-	return b.machine.queue > triage.YieldAfter && b.EndsCalls() && !p.emergency && b.machine.cameWithShortage(p)
+	m := &b.machine
+	behind := m.queue > triage.YieldAfter && m.provedAt != 0 && within(b.tickAt, m.lateAt, endTakes)
+	return behind && !p.emergency && m.cameWithShortage(p)
 }
 
 // shareOf returns an equal share of a budget, rounded up.

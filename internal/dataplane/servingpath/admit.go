@@ -93,7 +93,7 @@ func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet
 		return c == nil || p.admitsSecondLeg(b)
 	case c != nil && c.place.Held():
 		p.book.Carry(p.now(), &c.place, b.directionOf(packet), len(packet.Bytes))
-		return !c.place.Thinned() || p.passesThinned(b, packet)
+		return !p.yields(b) && (!c.place.Thinned() || p.passesThinned(b, packet))
 	case !p.keepsBook() || b.Phase > session.Serving:
 		return true
 	}
@@ -315,7 +315,7 @@ func (p *Path) takePlace(from session.NodeID, f *frame.Frame) {
 	case f.Admission == frame.Refused:
 		b.callState().refusedAt = p.now()
 	case f.Admission == frame.Aged:
-		b.callState().place.Began = p.now().Add(-f.Age.Duration())
+		b.callState().place.BeganBy(p.now().Add(-f.Age.Duration()))
 	case b.call != nil:
 		b.call.refusedAt, b.call.place.Began = 0, p.now()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/dataplane/admission"
 	"baton/internal/dataplane/pathtest"
+	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -103,6 +104,49 @@ func TestOnlyACallThatPausedAtThisShardIsSureOfItsPlace(t *testing.T) {
 		r.pass(3 * time.Second)
 		if !r.fill() || h.speaks() != spokeHere {
 			t.Errorf("a call that has spoken here (%v) is misjudged", spokeHere)
+		}
+	}
+}
+
+// fallBehind has the book prove a budget of ten calls, of which it has more, and then meet a queue.
+func (r *rig) fallBehind(waited time.Duration, callers []*handset) {
+	supply := admission.Supply{Shards: 1, Replicas: 1, PacketsPerS: 1112, Level: triage.SecondLegs}
+	for i := range 100 {
+		if i == 99 {
+			supply.Queue, supply.Waited = waited, waited
+		}
+		for _, h := range callers {
+			h.speaks()
+		}
+		r.wait(2 * admission.TickEvery)
+		r.book.Tick(r.now(), supply)
+	}
+}
+
+// Bug 95. One sibling has restarted, and so takes the settled call for new.
+func TestOnlyTheCallsThatCameWithAShortageYieldToItsQueue(t *testing.T) {
+	for waited, carried := range map[time.Duration]bool{80 * time.Millisecond: true, 120 * time.Millisecond: false} {
+		r := newRigForOneCall(0)
+		var callers []*handset
+		for n := range 11 {
+			h := r.hold(n, session.Serving)
+			h.replicas = session.NewReplicas(0, 1)
+			callers = append(callers, h)
+		}
+		settled, late := callers[0], callers[1]
+		settled.speaks()
+		r.Frame(here.Node(1), &frame.Frame{Kind: frame.Place, Address: settled.Address, Admission: frame.Aged, Age: frame.AgeOf(time.Minute)})
+		for _, h := range callers {
+			r.Frame(here.Node(2), &frame.Frame{Kind: frame.Place, Address: h.Address, Admission: frame.Aged})
+		}
+		r.fallBehind(waited, callers)
+		for h, want := range map[*handset]bool{settled: true, late: carried} {
+			h.heard()
+			h.downlink(anchor, 1, false)
+			_, packets := h.heard()
+			if up, down := h.speaks(), len(packets) > 0; up != want || down != want {
+				t.Errorf("behind a queue of %v, a call (settled: %v) has uplink: %v, and downlink: %v", waited, h == settled, up, down)
+			}
 		}
 	}
 }

@@ -20,8 +20,19 @@ func (p *Path) shedsUnread(b *bearer, r *Record) bool {
 	rank := triage.RankOfCall(b.Address, b.traffic.far, leg)
 	if rank < p.links.Level {
 		p.links.Drop(stats.Shed(rank))
+		return true
 	}
-	return rank < p.links.Level
+	return p.yields(b)
+}
+
+// yields reports whether a packet is dropped so that those of older calls are in time, and counts it. Its call keeps its place.
+func (p *Path) yields(b *bearer) bool {
+	if b.call == nil || !b.call.place.Held() || !p.book.Yields(&b.call.place) {
+		return false
+	}
+	b.call.place.Keep(p.now())
+	p.links.Drop(stats.Late)
+	return true
 }
 
 // shedForAnchor follows a frame that its anchor replica has no room for. If the other leg's has none either, the phone is told.

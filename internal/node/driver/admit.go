@@ -87,7 +87,7 @@ func (l *PacketLoop) tickBook() {
 	})
 	l.rationBeacons()
 	var floor triage.Level
-	if p.book.NeedsSlack(l.now) {
+	if p.book.NeedsSlack(l.now) || p.book.Swamped() {
 		floor = triage.NewCalls
 	}
 	p.byLot = l.pressure.Drowning() || p.byLot && l.governor.Level() > triage.Established

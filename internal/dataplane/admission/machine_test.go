@@ -1,0 +1,67 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"baton/internal/dataplane/triage"
+)
+
+// These are of bug 95. A replica of that supply measures a budget of slowBudget.
+const slowBudget = 900
+
+var slowSupply = Supply{PacketsPerS: 50_000, Level: triage.NewCalls}
+
+func (s *shard) queue(waited time.Duration) {
+	supply := slowSupply
+	supply.Queue, supply.Waited = waited, waited
+	s.supply = func(int) Supply { return supply }
+}
+
+// filledSlowly returns a shard with a proved budget, which a storm has taken 4 s to reach.
+func filledSlowly() (s *shard, settled []*caller) {
+	s = newShard()
+	s.queue(0)
+	settled = s.dial(slowBudget/3, TickEvery)
+	s.run(3 * time.Second)
+	s.dial(slowBudget*3/2, 5*time.Second)
+	s.run(5 * time.Second)
+	return s, settled
+}
+
+func TestTheWholeOfALongSurgeGivesWayToTheSettledCalls(t *testing.T) {
+	for waited, within := range map[time.Duration]time.Duration{80 * time.Millisecond: 2 * time.Second, 120 * time.Millisecond: 2 * TickEvery} {
+		s, settled := filledSlowly()
+		s.queue(waited)
+		s.run(within)
+		if neverRefused(settled) < len(settled) || s.calls() != slowBudget/2 {
+			t.Errorf("behind a queue of %v, %d calls are left, %d of them settled", waited, s.calls(), neverRefused(settled))
+		}
+	}
+}
+
+func TestAQueueThatCostsPacketsDefersReservationsWhateverTheirCount(t *testing.T) {
+	s := newShard()
+	for _, c := range []struct {
+		waited time.Duration
+		want   Verdict
+	}{{triage.Prompt / 2, Admitted}, {triage.Prompt, Deferred}, {0, Admitted}} {
+		s.queue(c.waited)
+		s.run(2 * strainLasts)
+		if got := s.books[0].Admit(s.now, &Place{}, Reserving, anchor.Node(0)); got != c.want {
+			t.Errorf("behind a queue of %v the verdict is %d, and should be %d", c.waited, got, c.want)
+		}
+	}
+}
+
+func TestTheSurvivorsOfADeathGiveTheirSlackToNoNewCall(t *testing.T) {
+	s, _ := filledSlowly()
+	s.gone = plane.Node(2)
+	faster := slowSupply
+	faster.PacketsPerS *= 2
+	s.supply = func(int) Supply { return faster }
+	s.run(6 * time.Second)
+	if budget := s.books[0].budget; budget < 1190 || budget > 1210 {
+		t.Errorf("the budget is %d, where two replicas could just carry 1,800", budget)
+	}
+}
