@@ -34,16 +34,19 @@ const (
 type pressure struct {
 	since      mono.Time
 	packets    time.Duration
-	until      mono.Time // it is pressed until then
-	signalAt   mono.Time // when signalling is next due its least share
-	caughtUpAt mono.Time // when it last had nothing left
+	lastTook   time.Duration // the packets of the last turn
+	until      mono.Time     // it is pressed until then
+	signalAt   mono.Time     // when signalling is next due its least share
+	caughtUpAt mono.Time     // when it last had nothing left
 }
 
 // note takes a turn whose packets lasted from began to ended, and reports whether they have taken too much for shareOver.
 func (p *pressure) note(began, ended mono.Time, workWaits bool) bool {
+	took := ended.Sub(began)
 	if workWaits {
-		p.packets += min(ended.Sub(began), shareOver/4) // one pause of the process is no overload
+		p.packets += min(took, max(shareOver/4, p.lastTook)) // one pause of the process is no overload
 	}
+	p.lastTook = took
 	over := ended.Sub(p.since)
 	if over < shareOver {
 		return false

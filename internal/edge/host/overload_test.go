@@ -19,6 +19,7 @@ func TestOnlyALoopWhosePacketsKeepCrowdingOutOtherWorkIsPressed(t *testing.T) {
 		"packets alone":                  {packets: 9 * ms, rest: ms},
 		"one pause of a second":          {packets: ms / 10, rest: ms, pause: time.Second, workWaits: true},
 		"signalling with little time":    {packets: 9 * ms, rest: ms, workWaits: true, pressed: true},
+		"turns that are all long":        {packets: 120 * ms, rest: 10 * ms, workWaits: true, pressed: true}, // bug 1500
 	} {
 		now, pressed := mono.Time(time.Hour), false
 		p := pressure{since: now}
