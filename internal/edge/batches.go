@@ -19,6 +19,7 @@ import (
 // FromGNBs takes a batch of GTP-U datagrams, which it does not keep. It drops the uplink that has waited longer than patience, and returns how much that was.
 func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Duration) (shed uint64) {
 	e.budget.noteQueue(batch, patience)
+	e.budget.current.uplink += uint64(len(batch))
 	for _, d := range batch {
 		e.wanted.Want(n2.TEID(gtpu.TEIDOf(d.Data)))
 	}
@@ -27,7 +28,7 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 		e.prefetchSender(found[i], 0)
 	}
 	for ; len(batch) > 0 && batch[0].Waited > patience; batch, found = batch[1:], found[1:] {
-		if c := found[0]; e.mayShed(c, batch[0].Data) && (swamps(batch[0].Waited, patience) || !e.isSenior(c.ue)) {
+		if c := found[0]; e.mayShed(c, batch[0].Data) && (e.budget.swamps(batch[0].Waited, patience) || !e.isSenior(c.ue)) {
 			shed++
 			if c.ue == nil || now >= c.ue.voice.heldUntil { // or it would have been dropped in any case
 				e.budget.current.shed++
@@ -74,7 +75,7 @@ func (e *Edge) prefetchSender(c *connection, link int) {
 func (e *Edge) FromCore(now mono.Time, batch []udp.Datagram, patience time.Duration) (shed uint64) {
 	e.budget.noteQueue(batch, patience)
 	for ; len(batch) > 0 && batch[0].Waited > patience; batch = batch[1:] {
-		e.now, e.budget.swamped = now, swamps(batch[0].Waited, patience)
+		e.now, e.budget.swamped = now, e.budget.swamps(batch[0].Waited, patience)
 		shed += e.proxy.ReceiveStale(now, batch[0], e.sparesDownlink)
 	}
 	e.budget.current.shed += shed

@@ -28,9 +28,13 @@ const (
 	// A budget rises by at most risePercent in a measure, and ends once no call has been refused for budgetLasts.
 	risePercent = 3
 	budgetLasts = 10 * time.Second
-	// The calls that began within surgeTakes before a shortage are taken for its cause. The others' packets may wait seniorPatience times as long.
+	// The calls that began within surgeTakes before a shortage, or earlier in the same surge, are taken for its cause.
+	// The others' packets may wait seniorPatience times as long.
 	surgeTakes     = 2 * time.Second
 	seniorPatience = 2
+	// While they send under one part in outnumberedBy of the uplink, to drop theirs would cure nothing. They then wait twice as long again, and none is ended.
+	outnumberedBy = 4
+	framesPerS    = 50
 	// refuseEvery is how often a refused call's gateway is told, while its voice keeps coming.
 	refuseEvery = 80 * time.Millisecond
 	retellAfter = 5 * refuseEvery // if it comes stale
@@ -38,11 +42,12 @@ const (
 
 // budget is how many calls the edge has time for.
 type budget struct {
-	calls     int // or zero for any number
-	refusedAt mono.Time
-	surgedAt  mono.Time     // calls from before then are senior
-	swamped   bool          // the datagram that is being read is too late for them too
-	untold    []refusedCall // whose gateways are told in the next Flush
+	calls       int // or zero for any number
+	refusedAt   mono.Time
+	surgedAt    mono.Time     // calls from before then are senior
+	swamped     bool          // the datagram that is being read is too late for them too
+	outnumbered bool          // the senior calls were, when packets were last dropped
+	untold      []refusedCall // whose gateways are told in the next Flush
 
 	since    mono.Time
 	current  load // since then
@@ -60,10 +65,11 @@ type load struct {
 	over, took           time.Duration
 	swamped              int    // measures in which even the senior calls have lost packets
 	carried, voice, shed uint64 // packets. voice is part of carried.
+	uplink               uint64 // all that came from gNBs, with the packets of refused calls
 }
 
 func (l load) plus(m load) load {
-	return load{l.over + m.over, l.took + m.took, l.swamped + m.swamped, l.carried + m.carried, l.voice + m.voice, l.shed + m.shed}
+	return load{l.over + m.over, l.took + m.took, l.swamped + m.swamped, l.carried + m.carried, l.voice + m.voice, l.shed + m.shed, l.uplink + m.uplink}
 }
 
 // fitting returns how many calls would fit, if so many have made this load.
@@ -76,7 +82,13 @@ func (e *Edge) isSenior(u *ue) bool {
 	return u != nil && u.voice.inCall && u.voice.since < e.budget.surgedAt
 }
 
-func swamps(waited, patience time.Duration) bool { return waited/seniorPatience >= patience }
+// swamps reports whether a wait is too long for the senior calls' packets too.
+func (b *budget) swamps(waited, patience time.Duration) bool {
+	if b.outnumbered {
+		waited /= seniorPatience
+	}
+	return waited/seniorPatience >= patience
+}
 
 // sparesDownlink reports whether a stale packet for a phone is to be read. A few of a refused call's are, or its gateway would never be told.
 func (e *Edge) sparesDownlink(slot int) bool {
@@ -91,7 +103,7 @@ func (e *Edge) sparesDownlink(slot int) bool {
 }
 
 func (b *budget) noteQueue(batch []udp.Datagram, patience time.Duration) {
-	if len(batch) > 0 && swamps(batch[0].Waited, patience) {
+	if len(batch) > 0 && b.swamps(batch[0].Waited, patience) {
 		b.current.swamped = 1
 	}
 }
@@ -106,6 +118,7 @@ func (e *Edge) PacketsTook(now mono.Time, took time.Duration) {
 	}
 	if b.calls == 0 && b.short == 0 {
 		b.surgedAt = now.Add(-surgeTakes)
+		b.outnumbered = false
 	}
 	measure := b.current
 	measure.over = min(now.Sub(b.since), 2*measureOver)
@@ -122,14 +135,19 @@ func (e *Edge) PacketsTook(now mono.Time, took time.Duration) {
 
 func (e *Edge) fallShort(measure load) {
 	b := &e.budget
+	if b.calls == 0 && b.short == 0 {
+		b.surgedAt = triage.SurgeBegan(b.surgedAt, e.callBeginnings())
+	}
 	b.short++
 	b.shortage = b.shortage.plus(measure)
+	calls, seniors := len(e.callers), e.seniorCalls()
+	b.outnumbered = float64(outnumberedBy*seniors*framesPerS)*b.shortage.over.Seconds() < float64(b.shortage.uplink)
 	if b.short < shortFor {
 		return
 	}
-	calls, seniors := len(e.callers), e.seniorCalls()
 	least := max(seniors, calls/2)
 	switch {
+	case b.outnumbered:
 	case b.shortage.swamped < swampedFor: // the senior calls are in time
 	case b.calls == 0:
 		least = calls / 2
@@ -146,6 +164,13 @@ func (e *Edge) fallShort(measure load) {
 			e.refuseCall(u)
 		}
 	}
+}
+
+func (e *Edge) callBeginnings() (times []mono.Time) {
+	for _, u := range e.callers {
+		times = append(times, u.voice.since)
+	}
+	return times
 }
 
 // seniorCalls counts emergency calls too.
@@ -194,7 +219,7 @@ func (e *Edge) refuseCall(u *ue) {
 	e.counters[CallsRefused]++
 	e.setInCall(u, false)
 	e.budget.refusedAt = e.now
-	u.voice.heldUntil = e.now.Add(triage.RedialAfter/2 + e.within(triage.RedialAfter))
+	u.voice.heldUntil = e.now.Add(triage.RedialAfter*3/4 + e.within(triage.RedialAfter/2))
 	if u.voice.peer != 0 { // its downlink may be dropped unread
 		e.stopDownlink(u, u.voice.peer)
 	}

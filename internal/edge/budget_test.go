@@ -88,6 +88,39 @@ var budgetStories = []story{
 			r.requireWhole(p, 60*ms)
 		}
 	}},
+	{"an edge that refused calls keep far behind carries the few that it had, and ends none of them", func(r *rig) { // bug 792
+		r.a.callTakes = 1
+		settled, hangUp := r.callers(3)
+		r.wait(2 * second)
+		_, hangUpSurge := r.callers(12)
+		r.a.callTakes, r.a.behindBy = 40, patience*3/2
+		r.wait(2 * second)
+		r.a.behindBy = 3 * patience
+		r.wait(3 * second)
+		r.a.behindBy = 0
+		hangUp()
+		hangUpSurge()
+		for _, p := range settled {
+			r.requireWhole(p, 60*ms)
+		}
+	}},
+	{"a full edge is sent no downlink of a call that it keeps refusing", func(r *rig) { // bug 792
+		_, hangUp := r.callers(1)
+		late, hangUpLate := r.callers(1)
+		r.a.callTakes = 55
+		r.fallBehind(second)
+		r.wait(second)
+		for range 10 {
+			frames := r.framesInASecond(late)[0]
+			r.require(frames == 0, "the refused call has had %d frames in a second", frames)
+		}
+		r.a.callTakes = 1
+		r.wait(3 * second)
+		frames := r.framesInASecond(late)[0]
+		r.require(frames >= 98, "with time to spare, it carries %d frames of 100", frames)
+		hangUp()
+		hangUpLate()
+	}},
 	{"what has been kept for a UE is not delivered after its bar", func(r *rig) {
 		p := r.served(r.a1)
 		r.ping(p)

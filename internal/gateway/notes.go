@@ -23,9 +23,10 @@ func (g *Gateway) takeNote(p *phone, f *frame.Frame) {
 		g.close(p, f, m)
 	case *frame.Full:
 		if f.Packet.Receiver != 0 { // it is from the phone's edge. A hop that sheds for a moment stamps none.
-			p.standing.Disprove(g.links.Now)
+			g.refusedByEdge(p)
+		} else {
+			g.refused(p)
 		}
-		g.refused(p)
 	case *frame.Interrupted:
 		if f.Packet.Receiver == g.phones.current && *m != p.interrupted { // it comes by both legs
 			p.interrupted = *m

@@ -54,3 +54,10 @@ func (g *Gateway) refused(p *phone) {
 		g.recorder.Tally(flight.Event{At: g.links.Now, Kind: flight.Refusal, Reason: flight.NoRoom})
 	}
 }
+
+// refusedByEdge holds a call's downlink back until after its edge's next try. The edge then refuses it again, or
+// sends a frame that ends the hold. So a full edge is sent nothing of a call whose UE keeps talking.
+func (g *Gateway) refusedByEdge(p *phone) {
+	p.standing.Hold(g.links.Now, triage.RedialAfter*3/2+time.Duration(g.phones.random.Int64N(int64(triage.RedialAfter/2))))
+	g.recorder.Tally(flight.Event{At: g.links.Now, Kind: flight.Refusal, Reason: flight.NoRoom})
+}

@@ -73,9 +73,12 @@ func (c *Call) Refused(now mono.Time, wait time.Duration) (held bool) {
 	if now >= c.provedAt && now.Sub(c.refusedSince) < givenUpAfter {
 		return false
 	}
-	*c = Call{heldUntil: now.Add(wait)}
+	c.Hold(now, wait)
 	return true
 }
+
+// Hold holds the call back for wait from now, even if it is held already. It will then try again as a new one.
+func (c *Call) Hold(now mono.Time, wait time.Duration) { *c = Call{heldUntil: now.Add(wait)} }
 
 // WorthRefusing reports whether a hop that has shed both copies of a packet is to tell its origin. It needs no memory of the call.
 func WorthRefusing(p *frame.Packet) bool { return p.Class == frame.Voice && p.Number%refuseEvery == 1 }
