@@ -60,7 +60,8 @@ func TestAnIdleUELearnsOfItsEndAfterACutOfN2(t *testing.T) {
 		r.wait(100 * second)
 		r.require(p.Registered(), "the cut has let a page through")
 		r.a1.connect()
-		r.Await(second, "the UE is told", func() bool { return p.MMCause != 0 })
+		r.Await(second, "the UE is told", func() bool { return !p.Registered() })
+		r.awaitDismissal(p, 0)
 	}
 }
 

@@ -191,7 +191,7 @@ var ueStories = []story{
 		p := r.served(r.a1)
 		p.Camp(r.a2.GNB)
 		r.change(p, admin.Change{Action: admin.Bar})
-		r.Await(33*second, "it is told", func() bool { return p.MMCause == ie.Cause5GMM_5GSSvcNotAllowed })
+		r.awaitDismissal(p, 33*second)
 	}},
 	{"one that is unbarred before it could be told is not told", func(r *rig) {
 		r.a1.Retains = true
@@ -223,7 +223,14 @@ var ueStories = []story{
 		r.reach(unbarred, second)
 		barred.Camp(r.a1.GNB)
 		r.sendUp(barred, false)
-		r.Await(second, "the other is told", func() bool { return barred.MMCause == ie.Cause5GMM_5GSSvcNotAllowed })
+		r.awaitDismissal(barred, second)
 		r.require(len(barred.up.heard) == 0, "its packet has passed")
 	}},
+}
+
+// awaitDismissal demands that a UE is deregistered in time, and is given 5GMM #7 then or at the registration that it tries a second later.
+func (r *rig) awaitDismissal(p *phone, limit time.Duration) {
+	r.Helper()
+	r.Await(limit, "it is deregistered", func() bool { return !p.Registered() })
+	r.Await(1200*ms, "it is refused", func() bool { return p.MMCause == ie.Cause5GMM_5GSSvcNotAllowed })
 }

@@ -88,7 +88,7 @@ var registrationStories = []story{
 		r.sleep(idle)
 		for _, p := range []*phone{busy, idle} {
 			r.change(p, admin.Change{Action: admin.Bar})
-			r.Await(5*second, "the UE is deregistered", func() bool { return !p.Registered() })
+			r.Await(5*second, "the UE is deregistered", func() bool { return !p.Registered() && p.MMCause != 0 })
 			r.require(p.MMCause == ie.Cause5GMM_5GSSvcNotAllowed, "with cause %d", p.MMCause)
 		}
 		r.change(busy, admin.Change{Action: admin.Unbar})
