@@ -12,6 +12,10 @@
 | The edge asks the home before it dismisses | A new message, and a bar would not end a UE whose edge cannot reach the home. |
 | **A bar must stand for 500 ms** | Chosen. Packets stop at once, and an idle UE is paged at once. |
 
-**What is left.** A feed whose backlog takes over 500 ms between the two entries. And a request that waits in SCTP during a cut of N2 cannot be called back, as in bug 1104.
+That left a feed whose backlog takes over 500 ms between the two entries, and a request that waits in SCTP during a cut of N2, as in bug 1104. No check before sending closes the second.
 
-**Test.** `TestABarThatIsLiftedAtOnceDismissesNobody`.
+So the request is no longer final. It says "re-registration required" and has no cause, and the home refuses that registration if the bar still stands. The 500 ms stay, since they save the session.
+
+**Cost.** One more registration for each barred UE, and for a roamer one more authentication at its partner. A UE learns its cause a registration later, so four tests were changed to accept that. One that hears of a lifted bar gets a new session, as it would have if the bar had come in time.
+
+**Tests.** `TestABarThatIsLiftedAtOnceDismissesNobody`, and `TestAUEThatHearsOfItsBarAfterTheUnbarIsServedAgain`, whose two stories printed "it is left off, with 5GMM #7".

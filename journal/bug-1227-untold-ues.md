@@ -13,3 +13,4 @@
 **Test.** `TestAnIdleUELearnsOfItsEndAfterACutOfN2`.
 
 **Bug 1228** had the same cause. A restarted edge sent a connected UE its Deregistration Request before the gNB had set up, and then forgot it.
+Its test is `TestAConnectedUEIsToldOfAnEndThatCameBeforeItsGNBHadSetUpAgain`. Without the search it prints "not within 5s: the UE has a new session".

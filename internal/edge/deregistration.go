@@ -48,7 +48,7 @@ func (e *Edge) end(u *ue, why ending) {
 	e.tellEnding(u)
 }
 
-// barSettles is how long a bar stands before it deregisters its UE, which cannot be undone. A core that has been cut off tells of
+// barSettles is how long a bar stands before it costs its UE the session. A core that has been cut off tells of
 // each profile that it has missed, also of a bar that has been lifted since.
 const barSettles = 500 * time.Millisecond
 
@@ -88,10 +88,12 @@ func (e *Edge) shutOut(u *ue) {
 }
 
 // noteBar makes a UE's bar the reason for its end, if it is shut out and has no other.
+// The bar may have been lifted by the time that the UE hears of it, and a UE that is given its cause stays off. So the UE is told
+// to register again, and it is the home that refuses it.
 func (e *Edge) noteBar(u *ue) {
 	if u.ending == nil && e.isShutOut(u) && e.now >= u.barStandsAt {
 		e.counters[Deregistrations]++
-		u.ending = &ending{cause: e.denial(u, session.CauseBarred)}
+		u.ending = &ending{registerAgain: true}
 	}
 }
 
