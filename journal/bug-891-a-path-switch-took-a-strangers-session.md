@@ -24,7 +24,15 @@
 | Uplink TEIDs | Random, and taken only from the tunnel's gNB. |
 | 5G-TMSIs | Two UEs may share one, and the MAC tells them apart. Two unauthenticated callers have no MAC, and share one with a chance of 2^-32. |
 
-**What is left.** Between a reboot of the edge's machine and the source gNB's next NG Setup, a stale ID meets a live one by chance: once in 67,000 such handovers, with 1,000 connections. The same holds for IDs given out before the cores passed 63, 127 and so on. An edge's `cache/` may be lost, so a count of its lives there would not close that.
+**After a reboot.** Between a reboot of the edge's machine and the source gNB's next NG Setup, a stale ID met a live one by chance: once in 67,000 such handovers, with 1,000 connections.
+
+| option | verdict |
+|---|---|
+| Refuse path switches until every listed gNB has set up | One gNB that is off would stop all Xn handovers. |
+| Take the serial from the wall clock | It wraps within hours, so a stale ID is as likely to be met. |
+| **Keep the serial in the file of 5G-TMSIs, and go on 2^17 beyond it** | Chosen. `TestAnEdgeThatHasRebootedGivesOutNoIDAgain` printed "of 100 packets their UE got 0, and another UE 100". |
+
+**What is left.** That chance stands if the edge has lost its data directory too: `TestAnEdgeThatHasLostItsDiskTooGivesOutNoIDAgain` is expected to fail. It also stands for a connection that has outlasted 2^26 later ones, or the cores' passing 63, 127 and so on.
 
 **Cost.** None. Rescues and roamers' visits now have 24 random bits in a request's number, in place of 32.
 

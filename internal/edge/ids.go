@@ -10,13 +10,17 @@ import (
 // that this one gave out before its machine restarted. That ID is all that a Path Switch Request says of its UE.
 //
 // Invariant: no two edges give out the same ID. Bit 31 and those below it hold the number of the edge's core, lowest bit first, so an
-// edge's range only narrows as the federation grows. The other bits are a serial, which each process begins at random.
+// edge's range only narrows as the federation grows. The other bits are a serial. It is kept on disk with the names, and each process
+// goes on beyond its predecessor's. Only one that finds none begins at random.
 const (
 	// leastCoreBits lets a small federation grow with no change of any range.
 	leastCoreBits = 6
 	// leastSerialBits is room for far more connections than an edge can have. Some gNBs keep an ID in 32 of its 40 bits,
 	// so a serial uses those above only in a federation of over a thousand cores.
 	leastSerialBits = 22
+	// The serial is written anew after serialsPerWrite. skippedSerials is more than an edge gives out before a write is durable.
+	serialsPerWrite = 1 << 12
+	skippedSerials  = 1 << 17
 )
 
 // newID returns an ID that no connection has.
@@ -24,10 +28,11 @@ func (e *Edge) newID() n2.AMFID {
 	lowBits := 32 - max(bits.Len(uint(len(e.topology.Cores))), leastCoreBits)
 	own := uint64(bits.Reverse32(uint32(e.self.Core())))
 	if e.lastSerial == 0 {
-		e.lastSerial = uint64(e.random())
+		e.lastSerial, e.names.changed = uint64(e.random()), true
 	}
 	for {
 		e.lastSerial++
+		e.names.changed = e.names.changed || e.lastSerial%serialsPerWrite == 0
 		serial := e.lastSerial % (1 << max(lowBits, leastSerialBits))
 		id := n2.AMFID(serial>>lowBits<<32 | own | serial%(1<<lowBits))
 		if e.connections[id] == nil {

@@ -1,11 +1,13 @@
 package edge_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 
 	nas "github.com/free5gc/nas/message"
 
+	"baton/internal/base/known"
 	"baton/internal/edge"
 	"baton/internal/edge/n2"
 	"baton/internal/model/federation"
@@ -57,6 +59,40 @@ func TestNoIDGivesAUEAnothersSession(t *testing.T) {
 			r.requireOwnDownlink(first, r.served(r.a1))
 		}},
 	}, federation.Access{}, nil)
+}
+
+// switchAfterReboot has a gNB that has yet to notice its edge's reboot hand a UE over, and returns what goes wrong. The two
+// processes draw the same random numbers, as by chance they may.
+func (r *rig) switchAfterReboot(diskIsLost bool) error {
+	r.a.SetRand(rand.NewChaCha8([32]byte{}))
+	moves := r.served(r.a1)
+	r.a.kill()
+	if diskIsLost {
+		r.a.names = nil
+	}
+	r.reboot(r.a)
+	r.a.SetRand(rand.NewChaCha8([32]byte{}))
+	r.a2.connect()
+	r.wait(second)
+	stays := r.served(r.a2)
+	r.a1.HandOverXn(moves.UE, r.a2.GNB)
+	r.wait(100 * ms)
+	r.download(stays, second)
+	if len(moves.down.heard) > 0 || len(stays.down.heard) != stays.down.sent {
+		return fmt.Errorf("of %d packets their UE got %d, and another UE %d", stays.down.sent, len(stays.down.heard), len(moves.down.heard))
+	}
+	return nil
+}
+
+// Bug 891.
+func TestAnEdgeThatHasRebootedGivesOutNoIDAgain(t *testing.T) {
+	if wrong := newRig(t, federation.Access{}, nil).switchAfterReboot(false); wrong != nil {
+		t.Error(wrong)
+	}
+}
+
+func TestAnEdgeThatHasLostItsDiskTooGivesOutNoIDAgain(t *testing.T) {
+	known.Bug(t, 891, withAndWithout(t, (*rig).switchAfterReboot))
 }
 
 // requireHarmless opens a connection with a message, under a UE's 5G-TMSI, and demands that the UE keeps its own.

@@ -10,7 +10,7 @@ import (
 // An edge that has lost its memory has no key under which to tell a UE so. But a page needs only the UE's 5G-TMSI, which is no
 // secret, so the host keeps those on disk. The next process searches for each UE that it has not restored: see search.go.
 
-// A UE's entry in the list of names is its 5G-TMSI and its former one, of four bytes each.
+// A UE's entry in the list of names is its 5G-TMSI and its former one, of four bytes each. The list begins with the serial of ids.go, in eight.
 const nameEntryBytes = 8
 
 // nameList has an entry for each resident, in the order of Edge.residents.
@@ -43,6 +43,7 @@ func (e *Edge) NamesChanged() bool { return e.names.changed }
 // AppendNames appends the list of names, for the next process's RecallNames.
 func (e *Edge) AppendNames(b []byte) []byte {
 	e.names.changed = false
+	b = binary.BigEndian.AppendUint64(b, e.lastSerial)
 	b = append(b, e.names.entries...)
 	for _, u := range e.search.all {
 		b = appendNameEntry(b, u.name, u.formerName)
@@ -52,7 +53,13 @@ func (e *Edge) AppendNames(b []byte) []byte {
 
 // RecallNames gives a new edge the last list of an earlier process, before Retain. The search begins when a gNB has set up.
 func (e *Edge) RecallNames(list []byte) {
-	for ; len(list) >= nameEntryBytes; list = list[nameEntryBytes:] {
+	if len(list) < nameEntryBytes {
+		return
+	}
+	if serial := binary.BigEndian.Uint64(list); serial != 0 {
+		e.lastSerial, e.names.changed = serial+skippedSerials, true
+	}
+	for list = list[nameEntryBytes:]; len(list) >= nameEntryBytes; list = list[nameEntryBytes:] {
 		e.addUntold(n2.TMSI(binary.BigEndian.Uint32(list)), n2.TMSI(binary.BigEndian.Uint32(list[4:])))
 	}
 }

@@ -128,9 +128,9 @@ func TestTheSearchForAUEEnds(t *testing.T) {
 	p.LosePower()
 	r.change(p, admin.Change{Action: admin.Delete})
 	r.wait(time.Minute)
-	r.require(len(r.a.AppendNames(nil)) > 0, "it is not searched for")
+	r.require(r.a.NamesListed() > 0, "it is not searched for")
 	r.wait(70 * time.Minute)
-	r.require(len(r.a.AppendNames(nil)) == 0 && r.a.Timers() == 0, "it still is")
+	r.require(r.a.NamesListed() == 0 && r.a.Timers() == 0, "it still is")
 }
 
 // Bug 1285. The refusal takes as long as when a third edge is silent.
