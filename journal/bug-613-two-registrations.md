@@ -19,7 +19,7 @@ So a UE that is switched off and on gets a new address, as a phone with its own 
 | bug | seeds | what happened | now |
 |---|---|---|---|
 | 660 | 1 | A UE with little credit had to register again. Its handover was cancelled, and the source was restarted before the target's rejection came. The new process cancelled again, and the target had forgotten the move. | A target remembers its latest 32,768 rejections, and repeats one. It cannot simply reject a move that it does not know, since it may have committed that. `TestAUEWithLittleCreditKeepsItsSessionThoughItsSourceMissesTheRejection` |
-| 661 | 1 | A UE was refused a PDU session for a minute after a top-up. Its edge had missed the core's word, and a UE with no session sends no packet that would show that. | Each refusal has the edge probe its core. `TestAUEThatIsRefusedASessionLearnsOfATopUpThatItsEdgeMissed` |
+| 661 | 1 | A UE was refused a PDU session for a minute after a top-up. Its edge had missed the core's word, and a UE with no session sends no packet that would show that. | Each refusal had the edge probe its core. That has been deleted: the heartbeat of bug 974 follows every cut that could lose a profile, and the story passes on that alone. `TestAUEThatIsRefusedASessionLearnsOfATopUpThatItsEdgeMissed` |
 | 662 | 4 | Downlink was billed and sent to a tunnel that the gNB had released. Two requests for the session's resources were open, and the edge took the first answer for the second. One seed was read; the others had the same complaint. | Only the answer to the latest counts. `TestSessions` |
 | | 1 | A gateway node was killed while its links lost 90%, and left 190 ms unbilled. | That is a stated limit. |
 

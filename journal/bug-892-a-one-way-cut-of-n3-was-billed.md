@@ -42,7 +42,7 @@ The G-PDU goes only while Echo is unanswered, since a gNB may log each. By their
 | Write off the round before it | A cut ends within the round after it, which would be billed. |
 | Write off only after two in a row | Cuts of up to 60 ms stay billed. |
 | **Write off the rounds on both sides** | Chosen. |
-| But not if the edge's own socket has overflowed meanwhile | Tried, and taken out as bug 1331: a second reading showed 21,120 bytes billed for 17,600, with one overflow in a cut of 400 ms. An edge whose socket drops answers now leaves those rounds unbilled. |
+| But not if the edge's own socket has overflowed meanwhile | Tried, and taken out as bug 1331: a second reading showed 21,120 bytes billed for 17,600, with one overflow in a cut of 400 ms. An edge whose socket drops answers now leaves those rounds unbilled. With missing answers excused again, `TestACutIsNotBilledThoughTheEdgesSocketOverflowsMeanwhile` prints "21120 bytes are billed, for 18480". It uses no real socket, since the edge is no longer told of overflows. |
 
 **Cost.** Each cut leaves up to 40 ms of delivered downlink unbilled. So a link that loses 1% each way has about 4% unbilled, where 1% was overbilled.
 

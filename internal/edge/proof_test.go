@@ -103,3 +103,18 @@ func TestAnEdgeThatDiesWithItsMachineLeavesAtMost600msUnbilled(t *testing.T) {
 	r.wait(15 * second)
 	r.requireExactBills()
 }
+
+// Bug 1331. To the edge, answers that its own socket has dropped are like those of a gNB that is mute.
+func TestACutIsNotBilledThoughTheEdgesSocketOverflowsMeanwhile(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.trickle(p, second)
+	r.a1.dead = true
+	r.trickle(p, 300*ms)
+	r.a1.dead, r.a1.mute = false, true
+	r.trickle(p, 100*ms)
+	r.a1.mute = false
+	r.download(p, second)
+	billed, heard := r.finalBills()[p.IMSI][1], uint64(len(p.down.heard))*88
+	r.require(billed <= heard && billed >= 190*88, "%d bytes are billed, for %d", billed, heard)
+}

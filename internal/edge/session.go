@@ -171,7 +171,6 @@ func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq)
 		e.counters[SessionsRejected]++
 		e.say(u, e.wrapped(m.PDUSessId, &nas.PDUSessEstRej{PDUSessId: m.PDUSessId, PTI: m.PTI, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}))
 		e.proxy.NoteRefusal(e.now, u.phone, e.refusalOf(u, cause))
-		e.proxy.Probe(e.now, u.phone) // with no session the UE sends no packet, which would show that its standing is out of date
 		return
 	}
 	emergency := isEmergencyRequest(outer)

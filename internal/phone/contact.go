@@ -79,9 +79,7 @@ func (e *env) idlePatience() time.Duration {
 	return cmp.Or(e.cfg.KeepAlive, e.monitor.heartbeat.idlePatience, idlePatience)
 }
 
-// Probe has a served phone ask its core for a word, unless it has had one in the last second.
-func (b *Beam) Probe(now mono.Time, i Index) { b.at(now, i).probe() }
-
+// probe has a served phone ask its core for a word, unless it has had one in the last second.
 func (p *phone) probe() {
 	if p.state == served && p.now.Sub(p.heardAt) >= time.Second {
 		p.expectAnswer(0)

@@ -331,13 +331,6 @@ func (p *Proxy) sendUp(u *ue, ip []byte) {
 	}
 }
 
-// Probe has a UE's phone ask its core for its standing. Changed or Ended follows if that is not as the edge has it.
-func (p *Proxy) Probe(now mono.Time, id UE) {
-	if u := p.at(now, id); u != nil && u.phase == resident {
-		p.beam.Probe(now, id.index())
-	}
-}
-
 // NoteRefusal puts a refusal of the edge's own in the history of a UE's subscriber.
 func (p *Proxy) NoteRefusal(now mono.Time, id UE, cause session.Cause) {
 	if u := p.at(now, id); u != nil && u.phase == resident {
