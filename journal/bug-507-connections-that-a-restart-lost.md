@@ -15,4 +15,15 @@ A UE that has a voice flow is now taken to be in its call, and no procedure star
 
 `TestRestarts` has both, and fails for each without its fix.
 
-**What is left.** `TestACallOutlivesARestartOfEitherEdgeInMidHandover` is expected to fail. It restarts either edge at 15 moments of a handover, with 20 ms away, and the gNB sets up again 300 ms later. A source's restart drops no call. A target's, from 16 to 52 ms after Handover Required, silences it for 395 to 415 ms.
+## Calls
+
+A test restarts either edge at 15 moments of a call's handover, with 20 ms away, and the gNB sets up again 300 ms later. A source's restart drops no call. A target's, from 16 to 52 ms after Handover Required, silenced it for 395 to 415 ms.
+
+| option | verdict |
+|---|---|
+| Restore the arrival, as above | It alone covers a kill. It adds a second way to commit, with no Handover Notify, for 40 ms of each handover. Not built. |
+| **A process that is told to end finishes its handovers first, and refuses new ones** | Chosen. It covers every upgrade and restart, and changes no message. |
+
+**Cost.** An edge exits up to a second later, and carries its calls meanwhile. A gNB whose handover is refused must ask again.
+
+**Tests.** `TestACallOutlivesARestartOfEitherEdgeInMidHandover` and `TestAnEdgeThatIsWindingDownBeginsNoHandover`. The first without the fix is `TestACallOutlivesAKillOfEitherEdgeInMidHandover`, which is what is left, and is expected to fail.

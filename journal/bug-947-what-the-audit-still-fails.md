@@ -1,6 +1,6 @@
 # Bugs 947, 948 and 999: what the audit still fails
 
-All are open, and only the audit's schedules show them.
+The audit's schedules showed them. [faults.md](faults.md) has the state of each.
 
 **Found by** models that ran the audit from outside. The last record of 0.6.0, at seed 7, had five violations that were never written down: four prepaid UEs with 2.7 to 8.5 kB that passed no packet, and one UE that waited 16 s to attach. Those match bugs 946 and 1051, which are fixed.
 
@@ -24,4 +24,12 @@ A UE now keeps its session while its credit is held. Four new seeds were run wit
 
 At seed 21, a UE that had to register afresh beside the cut could not use its last 4,268 bytes. That fits the 10 minutes' hold for what its old core had carried, which is what is left of 999. After a rescue, a model that tested from outside saw 88 kB held so. An old edge that lives knows the true figure, and no message carries that to the home.
 
-An edge with no UE takes 29 to 144 ms from its launch until it listens. Nothing has been tried for 947.
+## 947: the heap was prepared first
+
+At seed 33 a call was silent for 324 ms, of which the new process took 208 to its first UE. `strace` showed why. It began by claiming 4 GiB and giving them back, in a thousand system calls. A goroutine then mapped huge pages ahead, at 8 to 24 ms each on a virtual machine. Each holds the lock of the address space, which every new thread, buffer and shared segment waited for in turn.
+
+The heap is now prepared a second after the edge listens. From launch to listening, in 24 starts each: 28 to 144 ms before, and 20 to 30 ms after.
+
+**Cost.** The UEs that a restart restores lie on small pages. That was not measured.
+
+**Test.** `TestAnEdgeListensBeforeItPreparesItsHeap`, which printed "its heap is prepared" under a millisecond "after it listens".

@@ -32,6 +32,10 @@ import (
 
 func init() { commands = append(commands, edgeCommand) }
 
+// prepareHeapAfter is when an edge that has restarted is carrying its calls again. To prepare the heap first can silence them for
+// 200 ms more: it locks the address space, which every new thread, socket buffer and shared segment must wait for.
+const prepareHeapAfter = time.Second
+
 func edgeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "edge [EDGE]",
@@ -58,12 +62,14 @@ func edgeCommand() *cobra.Command {
 			}
 		}
 		cpu.AskForShortSlices()
-		memory.PrepareRoomyHeap(cmd.Context(), memory.LargeHeap)
 		p, err := deploy.OpenStateless(*dir, *data, func(t *federation.Topology) (session.NodeID, error) { return edgeNode(t, args) })
 		if err != nil {
 			return err
 		}
 		e := host.Edge{State: p.State, File: filepath.Join(*dir, federation.FileName), DataDir: p.DataDir, Credentials: p.Credentials, Health: &host.Health{}}
+		e.Listening = func() {
+			time.AfterFunc(prepareHeapAfter, func() { memory.PrepareRoomyHeap(cmd.Context(), memory.LargeHeap) })
+		}
 		node := e.Credentials.Node
 		name := e.Topology.NodeName(node)
 		e.Log = slog.New(slog.NewJSONHandler(spooled(os.Stderr, `{"level":"WARN","msg":"lines of this log were lost","count":%d}`), nil)).With("node", name)

@@ -56,7 +56,7 @@ func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 	case edge == 0:
 		refuse(n2.UnknownTarget)
 		return
-	case u.inHandover() || u.ending != nil:
+	case u.inHandover() || u.ending != nil || e.windingDown:
 		refuse(n2.OtherProcedure)
 		return
 	case !c.downlink.Exists():

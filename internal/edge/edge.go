@@ -53,7 +53,8 @@ type Edge struct {
 	gnbs         []*gnb // in file order
 	associations map[Association]*association
 	connections  map[n2.AMFID]*connection
-	lastSerial   uint64                            // see ids.go
+	lastSerial   uint64 // see ids.go
+	windingDown  bool
 	tunnels      table.Table[n2.TEID, *connection] // those for uplink, and those for forwarded packets
 	wanted       table.Batch[n2.TEID, *connection]
 	receivers    []*ue // by the slot of its phone, each UE whose downlink has been released

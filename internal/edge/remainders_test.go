@@ -2,13 +2,10 @@ package edge_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
-	"time"
 
 	"baton/internal/base/known"
 	"baton/internal/model/federation"
-	"baton/internal/verify/nr"
 )
 
 // withAndWithout demands that a story finds nothing wrong without its trigger, and returns what it finds with it.
@@ -92,35 +89,4 @@ func TestAllDownlinkThatAUEHeardIsBilled(t *testing.T) {
 			}))
 		})
 	}
-}
-
-// The gNB notices the end of its association after 300 ms.
-func TestACallOutlivesARestartOfEitherEdgeInMidHandover(t *testing.T) {
-	var wrong []string
-	for _, role := range []string{"source", "target"} {
-		for after := time.Duration(0); after < 60*ms; after += 4 * ms {
-			r := newRig(t, federation.Access{}, nil)
-			r.a1.Retains, r.b1.Retains = true, true
-			victim := map[string]*cell{"source": r.a1, "target": r.b1}[role]
-			p := r.served(r.a1)
-			r.call(p)
-			r.wait(second)
-			r.require(r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes), "the UE cannot be handed over")
-			r.wait(after)
-			victim.site.kill()
-			r.wait(20 * ms)
-			victim.site.start()
-			r.wait(300 * ms)
-			victim.connect()
-			r.wait(3 * second)
-			if gap := max(r.longestGap(p.up), r.longestGap(p.down)); gap > 300*ms {
-				wrong = append(wrong, fmt.Sprintf("%v for the %s after %v", gap.Round(ms), role, after))
-			}
-		}
-	}
-	var silences error
-	if wrong != nil {
-		silences = fmt.Errorf("the call is silent: %s", strings.Join(wrong, ", "))
-	}
-	known.Bug(t, 507, silences)
 }

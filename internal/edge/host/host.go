@@ -31,6 +31,9 @@ const (
 	// othersPatience is how long before that it goes on carrying calls, while the other UEs' counts are saved.
 	othersPatience = time.Second
 	saveEvery      = 100 * time.Millisecond
+	// handoversPatience is how long an edge that is told to end goes on serving, until its handovers are over.
+	handoversPatience = time.Second
+	windDownEvery     = 10 * time.Millisecond
 	// mostMemoryBytes is room for several footprints. Only what is used is allocated.
 	mostMemoryBytes = 1 << 30
 	// mostPathsBytes is room for 32 times the gNBs that an edge may list.
@@ -51,9 +54,10 @@ type Edge struct {
 	Log          *slog.Logger
 	Flight       *flight.Recorder // may be nil
 	Lab          Lab              // nil outside the lab
+	Listening    func()           // is called, unless it is nil, once the last process's UEs are restored and N2 is open
 }
 
-// Run serves the edge's gNBs until ctx ends. Then it aborts their associations, hands in its last counts, and leaves its UEs to its next process.
+// Run serves the edge's gNBs until ctx ends. Then it finishes its handovers, aborts their associations, hands in its last counts, and leaves its UEs to its next process.
 func (e Edge) Run(ctx context.Context) (err error) {
 	self := e.Credentials.Node
 	settings := e.Topology.EdgeOf(self)
@@ -144,14 +148,21 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	}
 	e.Log.Info("listening", "n2", settings.N2, "sctp", listener.Transport(), "n3", settings.N3, "core", settings.Core)
 
-	serving, fail := context.WithCancelCause(ctx)
+	if e.Listening != nil {
+		e.Listening()
+	}
+
+	serving, fail := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer fail(nil)
 	go func() { fail(l.accept(serving, listener)) }()
 	go l.files.Run(serving, gossip.Logging(func(trouble string) { e.Log.Warn(trouble) }))
 	defer context.AfterFunc(serving, l.core.Wake)()
-	for serving.Err() == nil {
+	defer context.AfterFunc(ctx, l.core.Wake)()
+	for serving.Err() == nil && ctx.Err() == nil {
 		l.turn(mono.Never)
 	}
+	l.windDown()
+	fail(nil)
 	l.stop()
 	if !l.keepsUEs || !errors.Is(context.Cause(ctx), ErrRestart) {
 		l.save()
@@ -174,6 +185,14 @@ func (e Edge) memory(name string, mostBytes int) (*shm.File, error) {
 // leavesNothing reports whether a next process would have no use for the memory of the UEs, which has their keys.
 func (l *loop) leavesNothing() bool {
 	return (l.edge.Status().Registered == 0 || l.topology.EdgeOf(l.self) == nil) && l.edge.Proxy().Saved()
+}
+
+func (l *loop) windDown() {
+	for giveUp := mono.Now().Add(handoversPatience); !l.edge.WindDown() && mono.Now() < giveUp; {
+		for end := mono.Now().Add(windDownEvery); mono.Now() < end; {
+			l.turn(end)
+		}
+	}
 }
 
 // stop does not tell the Edge that its associations have ended, so the next process finds each UE as it was.
