@@ -380,7 +380,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 504 | [Downlink was billed for a gNB that had died](bug-504-downlink-for-a-dead-gnb.md) | Fixed | `TestGNBsThatFail` |
 | 505 | [A peer's fast clock was taken for a queue](bug-505-fast-clock-taken-for-a-queue.md) | Fixed | `TestADelayThatTheRoundTripLacksIsNoQueue` |
 | 506 | [The lab said that a UE had accepted a superseded epoch](bug-506-stale-stamp-in-the-lab.md) | Fixed | None |
-| 507 | [A restart left UEs connected at their gNB, and deaf to pages](bug-507-connections-that-a-restart-lost.md) | **Open** for calls | `TestRestarts` |
+| 507 | [A restart left UEs connected at their gNB, and deaf to pages](bug-507-connections-that-a-restart-lost.md) | **Open** for a kill | `TestACallOutlivesARestartOfEitherEdgeInMidHandover` |
 | 508 | [A UE was sent NAS that it could not open](bug-506-stale-stamp-in-the-lab.md) | Fixed | `TestWholeEdgeSeeds` |
 | 509 | [An idle phone was not told of a bar that came while its core had no lease](bug-509-bar-that-came-before-the-lease.md) | Fixed | `TestAnIdlePhoneIsToldOfABarThatCameWhileItsCoreHadNoLease` |
 | 510 | [Lossy crosslinks dropped standard UEs' calls](bug-506-stale-stamp-in-the-lab.md) | Fixed | `TestStandardCallsMoveBesideALossyCrosslink` |
@@ -556,7 +556,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 940, 944, 945 | [Checks that are missing](bug-940-checks-that-are-missing.md) | **Open**, but for 940 | None |
 | 941 to 943 | [Rules of the audit could not fail](bug-941-audit-rules-that-could-not-fail.md) | Fixed | `TestEveryRuleCanFail` |
 | 946 | [Prepaid UEs ended with 3 to 7 kB that they could not use](bug-946-the-last-kilobytes.md) | Fixed | `TestNothingIsHeldForThePacketThatDidNotFit` |
-| 947, 948, 999 | [What the audit still fails](bug-947-what-the-audit-still-fails.md) | **Open** | The audit's schedules |
+| 947 | [An edge's restart silenced its calls](bug-947-what-the-audit-still-fails.md) | Fixed | `TestAnEdgeListensBeforeItPreparesItsHeap` |
+| 948, 999 | [What the audit still fails](bug-947-what-the-audit-still-fails.md) | **Open** | The audit's schedules |
 | 949 | [Smaller faults of applications' texts](bug-949-smaller-faults-of-applications.md) | Fixed | `TestATextBetweenApplicationsMakesAChargingRecord` |
 | 950 | [A full ledger hid emergency calls](bug-950-a-full-ledger-hid-emergencies.md) | Fixed | `TestAnEmergencyIsListedWhileTheLedgerIsFull` |
 | 951 | [A text from a forgotten run was delivered and billed twice](bug-951-forgotten-run.md) | **Open** | `TestARunIsRememberedWhileACoreMayHaveItsParts` |
@@ -652,7 +653,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1223 | [While any home was down, one `submit_sm` stopped an SMPP inbox](bug-1223-one-submit-stops-an-inbox.md) | Fixed | `TestASlowSubmitHoldsUpNoText` |
 | 1224 | [After a restore onto more homes, barred roamers were served](bug-1224-a-stray-roamer-was-doubled.md) | Fixed | `TestARoamerAtAnotherHomeIsNotDoubledWhileThatIsSilent` |
 | 1225 | [An emergency caller who only listened lost the centre at a handover](bug-1225-a-listener-lost-its-detour-at-a-handover.md) | Fixed | `TestACallerWhoOnlyListensIsFollowedOnItsDetour` |
-| 1226 | [A bar that had been lifted dismissed a UE](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Partly fixed | `TestABarThatIsLiftedAtOnceDismissesNobody` |
+| 1226 | [A bar that had been lifted dismissed a UE](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestAUEThatHearsOfItsBarAfterTheUnbarIsServedAgain` |
 | 1227, 1228 | [An idle UE was never told of an end that came during a cut of N2](bug-1227-untold-ues.md) | Fixed | `TestAnIdleUELearnsOfItsEndAfterACutOfN2` |
 | 1229 | [A keyed text with no age was saved again after a restore](bug-1229-a-repeat-under-a-new-token.md) | **Open** | `TestAKeyWithNoAgeIsNotTakenForNewJustAfterARestore` |
 | 1230 | [A failing idle move held texts back](bug-1230-a-failing-move-held-texts.md) | Fixed | `TestATextPagesAUEWhoseIdleMoveKeepsFailing` |

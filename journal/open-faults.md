@@ -55,7 +55,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 744 | An emergency call was listed twice | Fixed | `TestAnEmergencyWithARecordAtEachOfTwoHomesIsListedOnce` |
 | 1011 | Every segment got an SMPP receipt | Fixed | `TestOnlyTheSegmentsThatAskAreReportedAsDelivered` |
 | 822 | A draining core refuses a call with no other cover | Open, with a test | `TestADrainingCoreTakesAStandardUEThatHasNoOtherCover`. It is fixed for native phones. |
-| 507 | A call drops if its target edge is killed as it arrives | Open, with a test | `TestACallOutlivesARestartOfEitherEdgeInMidHandover` |
+| 507 | A call drops if its target edge is killed as it arrives | Open, with a test | `TestACallOutlivesAKillOfEitherEdgeInMidHandover` |
 | 383 | An election that outlasts a window drops the call | Open: only read | |
 | 511 | Renewing an edge whose core was silent cut it off | Fixed | `TestNoEdgeThatMayBeRunningIsShutOut` |
 | 612 | An unheard gateway drops a new pool's packets, and one that restarts with no home is not ready | Open: only read | The first did not show in three simulated seeds. |
