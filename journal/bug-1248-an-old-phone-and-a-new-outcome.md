@@ -6,4 +6,6 @@
 
 **Cause.** The new outcome goes to a phone that does not know it.
 
-**Not fixed, and nothing was tried.** The reference explains the name. It has no test.
+**Why no fix is possible.** That program's words are fixed, and none of its eleven says that the receiver refused. `outcome_12` is true, and the reference explains it. `receiver_gone` or `malformed` would be a false reason.
+
+**Test.** `TestAPhoneOfTheLastReleaseHasANameForEveryReport`.

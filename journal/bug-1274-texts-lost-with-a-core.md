@@ -9,6 +9,8 @@ Open in part. **Found by** a model that read the limits of 0.6.0 against its pro
 **Fix.** A native phone keeps a spare of each part. After 3 s it repeats the last, and drops them if the core still reaches the home. Otherwise its next core gets them. That needs no new message, and works with cores of 0.6.0. The model is `spec/keeping.pml`.
 `baton phone` also stores the parts that only a cut-off core has, so they outlive a kill.
 
+**Runs.** On real processes a phone sent a text just after its plane was cut off. It then moved to another plane, and the cut lasted. Before the fix nothing arrived. After it the text came once, with one record, three times of three. So it did in the control.
+
 **Cost.** One more write at the core and at the home for each burst of texts.
 
 **What is left, and why no fix is whole.** A cut-off core must acknowledge texts, which is promised. A standard UE forgets an SMS at its RP-ACK, and its edge is cut off with the core. A phone may never be switched on again. Nothing outside then has the text, or knows that there was one, so nothing can deliver or report it.

@@ -14,6 +14,8 @@
 | Ask every home whether the number has a new holder, and drop the text if so | A loss, and a new inquiry. |
 | **Send it from the old number, with the time at which it was saved** | Chosen. A text that waits a week in a mailbox already outlives its number so. |
 
+**Runs.** On real processes a phone sent a text just after its plane was cut off. Its subscriber was deleted, and the cut ended 10 s later. Before the fix nothing arrived. After it the text came once, with one record, three times of three. So it did in the control.
+
 **Cost.** A deleted subscriber's number is stored that much longer. After a move to another realm, such a text can come behind the sender's later ones, as one in transit always could. Level 5.
 
 **Tests.** `TestASavedTextOutlivesItsSender`, which without the fix printed `has [], and not ["ab" "c"]`, `TestADeletedSendersTextHasNothingOfTheNextWithItsIMSI`, `TestADeletedSendersNumberIsKeptOnlyForTextsThatACoreMayHaveSaved`, and a story of `TestTexts`.

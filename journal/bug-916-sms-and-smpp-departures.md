@@ -8,7 +8,9 @@
 
 **Fix.** Spare bits are ignored. An SMS that is not meant to be shown is refused, as are forward mode and acknowledgements in `submit_sm`. Receipts are ASCII.
 
-A flash SMS still arrives as an ordinary one, which is better than not at all. A national TON is still ignored: Baton has no country, and clients send that TON with international numbers.
+**What is left (open).** A flash SMS arrives as an ordinary one, which is better than not at all: `TestAFlashSMSKeepsItsClass`. Its class would need a new kind of part and of delivery on the radio, and a field in the API. That has not been tried.
+
+A national TON is ignored: `TestANationalNumberIsNotTakenForAnInternationalOne`. Kannel's source gives that TON to every number that has no plus sign, international ones and short codes too. So the same bytes mean either, and refusing them or adding a country's code would break each such client of 0.6.0.
 
 **Cost.** None.
 

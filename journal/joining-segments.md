@@ -30,6 +30,8 @@ The server keeps nothing about segments. It numbers its connections, and counts 
 
 The guesses delivered nearly all of those, so that is a cost: [bug 1471](bug-1471-texts-in-dispute-are-failed.md). A client that counts its references up, as TS 23.040 asks and Kannel does, meets it only where one comes round for the same number.
 
+Each of the test's 50 clients then ran 100,000 seeds (`-seeds 100000`). No text was spliced or out of order, and each that was not delivered was reported by an id of its own. In as many seeds, a client that counts its references up, and repeats anything in any order, had every text delivered at its last segment: see [bug 1472](bug-1472-a-first-segment-repeated-out-of-order.md).
+
 On real processes the cases of 870, 1116, 1222, 1231, 1232 and both of 1340 were right three times, and so were their controls. So was that of 1117, with a longer wait: see below. Kannel's test passes.
 
 **Other costs.** After a break, a text that has a segment in common with an earlier one, or that follows a repeat, can wait until its sender has paused for 4 to 6 s. The case of bug 1117 looks after 3 s, and so now finds four texts missing. After 9 s it has them all.

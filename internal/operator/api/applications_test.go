@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -105,30 +104,58 @@ func TestTheHomeDecidesARepeatFromASubscribersNumber(t *testing.T) {
 	}
 }
 
-func newRestoredShop(t *testing.T) *fixture {
+func newRestoredShop(t *testing.T, ago time.Duration) *fixture {
 	f := newShop(t)
 	f.topology.Restore = federation.Restore{Backup: "b", StartsClosed: true}
 	first := home.New(f.topology.Homes[0], f.topology, [32]byte{}, &stream.Set{})
-	first.Provisioning.Open(&admin.Open{}, time.Now().Add(-time.Second).UnixMilli())
+	first.Provisioning.Open(&admin.Open{}, time.Now().Add(-ago).UnixMilli())
 	f.states[f.topology.Homes[0]] = first
 	return f
 }
 
-func TestAKeyWithNoAgeIsNotTakenForNewJustAfterARestore(t *testing.T) {
-	f := newRestoredShop(t)
+func (f *fixture) textShopUnderKey(role access.Role) *httptest.ResponseRecorder {
 	r, w := httptest.NewRequest(http.MethodPost, "/v1/applications/shop/texts", strings.NewReader(`{"texts":[{"to":"1","text":"paid"}]}`)), httptest.NewRecorder()
-	r.Header = http.Header{"Authorization": {"Bearer " + f.tokens[access.Texts]}, model.RepeatHeader: {"key"}}
+	r.Header = http.Header{"Authorization": {"Bearer " + f.tokens[role]}, model.RepeatHeader: {"key"}}
 	f.server.ServeHTTP(w, r)
-	var wrong error
-	if w.Code == http.StatusOK {
-		wrong = errors.New("it is saved, though the backup may have it")
+	return w
+}
+
+// Bug 1229.
+func TestAKeyWithNoAgeIsNotTakenForNewJustAfterARestore(t *testing.T) {
+	for ago, want := range map[time.Duration]int{time.Second: http.StatusServiceUnavailable, admin.KeyLifetime + time.Second: http.StatusOK} {
+		f := newRestoredShop(t, ago)
+		expect(t, f.textShopUnderKey(access.Texts), want, "")
+		expect(t, f.textShop(1), http.StatusOK, "ids")
 	}
-	known.Bug(t, 1229, wrong)
+}
+
+func TestANewKeyWithNoAgeIsTakenJustAfterARestore(t *testing.T) {
+	var wrong error
+	if w := newRestoredShop(t, time.Second).textShopUnderKey(access.Texts); w.Code != http.StatusOK {
+		wrong = fmt.Errorf("it gets %d", w.Code)
+	}
+	known.Bug(t, 1475, wrong)
+}
+
+// Bug 1473. Only the home knows whether the request was saved before the deletion.
+func TestTheHomeDecidesARepeatForADeletedApplication(t *testing.T) {
+	f, refusal := newShop(t), ""
+	expect(t, f.do(access.Admin, http.MethodDelete, "/v1/applications/shop", ""), http.StatusNoContent, "")
+	f.setBefore(func(_ context.Context, _ session.ShardID, request any) error {
+		if texts, sends := request.(admin.SendTexts); sends {
+			refusal = texts.Refusal
+		}
+		return nil
+	})
+	expect(t, f.textShopUnderKey(access.Admin), http.StatusNotFound, "no such application")
+	if refusal == "" {
+		t.Error("the home is not asked whether it has saved the request")
+	}
 }
 
 // Bug 968.
 func TestATextThatWasFirstSentBeforeARestoreIsNotSavedAgain(t *testing.T) {
-	f := newRestoredShop(t)
+	f := newRestoredShop(t, time.Second)
 	for age, want := range map[string]int{"0": http.StatusOK, "60000": http.StatusServiceUnavailable} {
 		r, w := httptest.NewRequest(http.MethodPost, "/v1/applications/shop/texts", strings.NewReader(`{"texts":[{"to":"1","text":"paid"}]}`)), httptest.NewRecorder()
 		r.Header = http.Header{"Authorization": {"Bearer " + f.tokens[access.Texts]}, model.RepeatHeader: {"key"}, model.AgeHeader: {age}}

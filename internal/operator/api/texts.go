@@ -113,11 +113,12 @@ func (s *server) sendTexts(ctx context.Context, in *sendRequest) (*reply[model.T
 			request.Vias[places[i]] = text.Via{Connection: t.Segment.Connection, Breaks: t.Segment.Breaks}
 		}
 	}
+	if err := s.refuseAgelessKeyAfterRestore(ctx); err != nil {
+		return nil, err
+	}
 	unsendable := s.checkSenders(ctx, &request)
 	if unsendable != nil {
-		refusal, _ := errors.AsType[huma.StatusError](unsendable)
-		mayBeSaved := repeatOf(ctx).key != "" && s.node.Topology().AtLevel(level.V5) // before the subscriber had the number
-		if !mayBeSaved || refusal == nil || refusal.GetStatus() != http.StatusConflict && !isUnchecked(unsendable) {
+		if repeatOf(ctx).key == "" || !s.node.Topology().AtLevel(level.V5) || !mayHavePassedBefore(unsendable) {
 			return nil, unsendable
 		}
 		request.Refusal = unsendable.Error()
@@ -139,6 +140,27 @@ func (s *server) sendTexts(ctx context.Context, in *sendRequest) (*reply[model.T
 		answer.IDs = append(answer.IDs, strconv.FormatUint(saved.First+uint64(place), 10))
 	}
 	return &reply[model.TextIDs]{answer}, nil
+}
+
+// refuseAgelessKeyAfterRestore is for a request that may repeat one which the lost federation saved.
+func (s *server) refuseAgelessKeyAfterRestore(ctx context.Context) error {
+	t, r := s.node.Topology(), repeatOf(ctx)
+	if t.Restore.Backup == "" || r.key == "" || !r.firstSent.IsZero() {
+		return nil
+	}
+	asked := time.Now()
+	r.firstSent = asked.Add(-admin.KeyLifetime)
+	got, err := ask(ctx, s, t.Homes[0], admin.Survey{})
+	if r.precedesRestore(asked, &got) {
+		return huma.Error503ServiceUnavailable("this may repeat a request from before the restore, whose answer is lost; if it is new, send " + model.AgeHeader + ": 0")
+	}
+	return err
+}
+
+// mayHavePassedBefore reports whether checkSenders can have allowed an earlier attempt: before a subscriber had the number, or the application was deleted.
+func mayHavePassedBefore(err error) bool {
+	refusal, _ := errors.AsType[huma.StatusError](err)
+	return refusal != nil && (refusal.GetStatus() == http.StatusConflict || refusal.GetStatus() == http.StatusNotFound || isUnchecked(err))
 }
 
 func isUnchecked(err error) bool {

@@ -2,6 +2,7 @@ package smpp
 
 import (
 	"context"
+	"errors"
 	"io"
 	"log"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 )
@@ -217,4 +219,14 @@ func TestANewConnectionIsSentOnlyWhatTheLastDidNotAnswer(t *testing.T) {
 	if !strings.HasSuffix(string(p.body), "second half") || <-h.taken != "2" {
 		t.Errorf("it is sent %q", p.body)
 	}
+}
+
+func TestANationalNumberIsNotTakenForAnInternationalOne(t *testing.T) {
+	const national = 2
+	m := message{destination: address{kind: national, text: "7700900123"}}
+	var wrong error
+	if got, status := textOf(m.bytes(), time.Time{}); status == statusOK && got.To == m.destination.text {
+		wrong = errors.New("it goes to +" + got.To)
+	}
+	known.Bug(t, 916, wrong)
 }

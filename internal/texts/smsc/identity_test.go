@@ -2,6 +2,7 @@ package smsc
 
 import (
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -241,4 +242,33 @@ func TestAHomeOfTwoRealmsFindsASubscriberOnlyInItsOwn(t *testing.T) {
 			t.Errorf("in realm %d it finds %v", realm, found.Parties)
 		}
 	}
+}
+
+// The backup has Bob's letter. The lost federation then delivered it, and reported that.
+func TestARestoreRepeatsNoReport(t *testing.T) {
+	old, restored := newHomes(t), newHomes(t)
+	old.hand(1, 1, text.Part{Body: "a", Terms: text.Terms{WantsReport: true}})
+	old.b.requireMailbox(bob, "a")
+	restored.restoreStage(old.b, admin.InMailboxes)
+	old.b.takeAll(bob)
+	old.a.requireMailbox(ann, "a delivered")
+	restored.b.takeAll(bob) // his phone answers that it has had that number
+	restored.run(time.Second)
+	var wrong error
+	if len(restored.a.waitingFor(text.Subscriber(imsi(ann)))) > 0 {
+		wrong = errors.New("it is reported again")
+	}
+	known.Bug(t, 1474, wrong)
+}
+
+func TestAPhoneOfTheLastReleaseHasANameForEveryReport(t *testing.T) {
+	const lastThatItNames = text.Malformed
+	h := newShop(t)
+	h.hand(1, 1, text.Part{To: shopNumber, Body: "a"})
+	h.write(&admin.SettleLetters{Application: shop, Numbers: []uint64{h.requireInbox("a")[0].Number}, Outcome: text.Rejected})
+	var wrong error
+	if outcome := h.a.waitingFor(text.Subscriber(imsi(ann)))[0].Outcome; outcome > lastThatItNames {
+		wrong = fmt.Errorf("it stores outcome_%d", outcome)
+	}
+	known.Bug(t, 1248, wrong)
 }
