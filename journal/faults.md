@@ -655,7 +655,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1225 | [An emergency caller who only listened lost the centre at a handover](bug-1225-a-listener-lost-its-detour-at-a-handover.md) | Fixed | `TestACallerWhoOnlyListensIsFollowedOnItsDetour` |
 | 1226 | [A bar that had been lifted dismissed a UE](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestAUEThatHearsOfItsBarAfterTheUnbarIsServedAgain` |
 | 1227, 1228 | [An idle UE was never told of an end that came during a cut of N2](bug-1227-untold-ues.md) | Fixed | `TestAnIdleUELearnsOfItsEndAfterACutOfN2` |
-| 1229 | [A keyed text with no age was saved again after a restore](bug-1229-a-repeat-under-a-new-token.md) | **Open** | `TestAKeyWithNoAgeIsNotTakenForNewJustAfterARestore` |
+| 1229 | [A keyed text with no age was saved again after a restore](bug-1229-a-repeat-under-a-new-token.md) | Fixed | `TestAKeyWithNoAgeIsNotTakenForNewJustAfterARestore` |
 | 1230 | [A failing idle move held texts back](bug-1230-a-failing-move-held-texts.md) | Fixed | `TestATextPagesAUEWhoseIdleMoveKeepsFailing` |
 | 1231 | [After the SMPP server's restart, a repeated window spliced every later text](bug-1231-restarted-smpp-server-splices.md) | Fixed | `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat` |
 | 1232 | [A repeated window spliced texts](bug-1232-repeated-window-from-a-template.md) | Fixed | `TestAWindowOfTextsFromOneTemplateIsRepeated` |
@@ -667,7 +667,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1245 | [An election at the home hid the rest of an outage](bug-1245-an-election-hides-an-outage.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
 | 1246 | [A new customer's refusals were ascribed to an earlier holder](bug-1246-an-earlier-holder-that-never-was.md) | Fixed | `TestARefusalOfAnUnknownIMSIShowsNoEarlierHolder` |
 | 1247 | [A network that `token bind` had withdrawn came back](bug-1247-a-withdrawn-network-came-back.md) | Partly fixed | `TestAWithdrawnNetworkStaysWithdrawnWhicheverListWins` |
-| 1248 | [A phone of 0.6.0 reports a rejected text as `outcome_12`](bug-1248-an-old-phone-and-a-new-outcome.md) | **Open** | None |
+| 1248 | [A phone of 0.6.0 reports a rejected text as `outcome_12`](bug-1248-an-old-phone-and-a-new-outcome.md) | **Open** | `TestAPhoneOfTheLastReleaseHasANameForEveryReport` |
 | 1249 | [`status` said that a finalised federation could go back](bug-1249-status-from-before-finalise.md) | Fixed | `TestARestoreFinalisesNoUpgradeAndUndoesNone` |
 | 1250 | [A node that had just been cut off gave a stale history as whole](bug-1250-a-history-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
 | 1251 | [The steps of a restore missed the bars that partners set](bug-1251-a-partners-bar-after-a-restore.md) | Fixed | None |
@@ -738,6 +738,9 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
 | 1471 | [Long texts whose segments can be read in two ways are failed](bug-1471-texts-in-dispute-are-failed.md) | **Open** | `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats` |
 | 1472 | [A text with its own reference was held or failed after a break](bug-1472-a-first-segment-repeated-out-of-order.md) | Fixed | `TestATextWithItsOwnReferenceIsDeliveredAsSoonAsItIsWhole` |
+| 1473 | [A keyed text's repeat got 404 once its application was deleted](bug-1473-a-repeat-for-a-deleted-application.md) | Fixed | `TestTheHomeDecidesARepeatForADeletedApplication` |
+| 1474 | [A restore repeats the reports that were given after the backup](bug-1474-a-restore-repeats-reports.md) | **Open** | `TestARestoreRepeatsNoReport` |
+| 1475 | [New texts with a key and no age are refused just after a restore](bug-1475-keys-with-no-age-wait-after-a-restore.md) | **Open** | `TestANewKeyWithNoAgeIsTakenJustAfterARestore` |
 | 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | **Open** | `TestAllDownlinkThatAUEHeardIsBilled` |
 | 1481 | [An edge's death left more than 600 ms unbilled](bug-1481-a-dead-edge-left-over-600-ms-unbilled.md) | Fixed | `TestAnEdgeThatDiesWithItsMachineLeavesAtMost600msUnbilled` |
 | 1482 | [Credit was held after an edge's restart](bug-1482-credit-was-held-after-an-edges-restart.md) | Fixed | `TestNoCreditIsHeldForWhatAUETookBeforeItsEdgeRestarted` |
