@@ -9,6 +9,25 @@ In 200 seeds gossip had always won that race. With gossip to the third held up f
 **The log and the claims.** The log ignored the fallback's claims. If it resumed between one operator's claim and offer, a second operator was told that a file was written, and that file was superseded.
 The node that carries a commit now takes the claim for it, so whichever operator comes second is refused. `TestTheLogAndAClaimDoNotBothGiveOutARevision` plays both orders. That leaves a commit through a node that the first operator could not reach. If it comes before the claim, a claimed node's log has it, and [refuses](bug-621-two-restarted-replicas-publish-nothing.md).
 
-**What is left (open).** Such a commit between the claim and its offer, which follow each other at once: `TestAClaimKeepsOutACommitThroughAnotherNode`. The log's leader would have to ask a majority of its shard for their claims before it confirms. That is a new message, and has not been tried.
-
 **Test.** `TestNoNodeGoesByALoggedRevisionThatHasBeenSuperseded`.
+
+## A commit through another node
+
+That left such a commit between a claim and its offer.
+
+| option | verdict |
+|---|---|
+| The second command claims at every API that it reaches | It may reach only the node that the first did not. |
+| A claimed replica takes no part in the log | A command that is killed after its claim would stop a home for 30 s. |
+| Delete the fallback | It brings back bug 621. |
+| **The node that carries a commit has most replicas keep its revision, over the mesh** | Chosen, from level 5 on. A claim needs most of them too, so the two meet. |
+
+`spec/superseding.pml` came first. It shows that asking is not enough: a replica whose log lacks the file must also refuse later claims.
+
+**Cost.** One more round trip for each revision.
+
+**Tests.** `TestNoRevisionIsConfirmedThatMostReplicasKeepForAnother`, on real processes, passed 20 times beside other load. `TestAClaimKeepsOutACommitThroughAnotherNode` got 204 where only one replica was asked.
+
+**What is left (open).** A claim ends after 30 s, or with its node's process. So a claimant that stalls for that long before its offer, or whose nodes restart in between, can still supersede a commit of that time: `TestAClaimOutlastsAStalledWriter`.
+No node can tell that claimant from one that was killed. A claim that lasted would let a killed command stop every later revision, and one on the disks would rest on the very disks that the log does not trust.
+Nor can the offer be refused for being late: the file is signed, and must spread from any one node that has taken it.

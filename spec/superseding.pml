@@ -1,6 +1,6 @@
 /* Two operators want one revision of the federation file. The first ground shard's log stood still for one, who claims the revision
  * at its replicas and then publishes past it. The log has resumed for the other, at any moment, and either may reach any replicas.
- * It follows internal/control/shard/claim.go. A claim lasts here; in the code it ends after 30 s, or with its process. */
+ * It follows internal/model/federation/claim.go. A claim lasts here; in the code it ends after 30 s, or with its process. */
 #include "check.h"
 
 bit one_confirmed;

@@ -83,6 +83,9 @@ func (n *Node) Take(ctx context.Context, d signed.Document) error {
 // FileText returns the federation file that the node's loops go by, in YAML.
 func (n *Node) FileText() []byte { return n.files.inForce.Load().Text() }
 
+// Claim returns the writer for whom the node keeps the next revision.
+func (n *Node) Claim() *federation.Claim { return &n.claim }
+
 // LoggedFile returns the latest federation file in the node's log, committed or not.
 func (n *Node) LoggedFile(ctx context.Context) (signed.Document, error) {
 	logged := make(chan signed.Document, 1)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"baton/internal/history/event"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -21,21 +22,25 @@ const maxSlowReads = 8
 // slowRead is an answer that has yet to be read. It touches nothing that the control loop changes.
 type slowRead func() (any, error)
 
-// nodeCall is a call that the replica which gets it answers from its own history.
+// nodeCall is a call that the replica which gets it answers by itself.
 type nodeCall struct{ call }
 
 // nodeReply answers it. Unlike a reply, it does not show who leads.
 type nodeReply struct{ reply }
 
-// CallNode is Call for an event.Query.
+// CallNode is Call for an event.Query or an admin.KeepRevision.
 func (s *Shard) CallNode(to session.NodeID, id uint64, request []byte) {
 	s.post.ToNode(to, &nodeCall{call{id, request}})
 }
 
 func (s *Shard) nodeCalled(from session.NodeID, c *nodeCall) {
 	history, outOfTouch := s.cfg.History, s.now >= s.status.ForwardUntil
+	keep, fromGround := s.cfg.KeepRevision, s.cfg.Topology.Is(from.Core(), federation.Ground)
 	read := func() (any, error) {
 		request, err := admin.Decode(c.request)
+		if r, isKeep := request.(admin.KeepRevision); isKeep && keep != nil && fromGround {
+			return admin.Done{}, keep(r.Revision)
+		}
 		if q, isQuery := request.(event.Query); isQuery && history != nil {
 			page, err := history.Read(&q)
 			page.Lapsed = page.Lapsed || outOfTouch

@@ -1,43 +1,20 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/base/yamlfile"
+	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
+	"baton/internal/protocol/admin"
 	"baton/internal/protocol/signed"
 )
-
-func TestARevisionIsKeptForOneWriter(t *testing.T) {
-	var claim fileClaim
-	start := time.Now()
-	for _, step := range []struct {
-		what              string
-		after             time.Duration
-		inForce, revision uint64
-		by                string
-		granted           bool
-	}{
-		{"the first", 0, 4, 5, "a", true},
-		{"another", 0, 4, 5, "b", false},
-		{"another, with a later revision", 0, 4, 6, "b", false},
-		{"the first, run again", 0, 4, 5, "a", true},
-		{"a revision that is in force", 0, 5, 5, "b", false},
-		{"the next revision", 0, 5, 6, "b", true},
-		{"after that writer has died", claimLasts, 5, 6, "a", true},
-	} {
-		if err := claim.take(start.Add(step.after), step.inForce, step.revision, step.by); (err == nil) != step.granted {
-			t.Errorf("%s: %v", step.what, err)
-		}
-	}
-}
 
 // nextRevision returns the bodies with which to publish or to claim the next revision, if that multiplies the lease.
 func (f *fixture) nextRevision(t *testing.T, factor time.Duration) (signed.Document, map[string]string) {
@@ -68,20 +45,28 @@ func TestTheLogAndAClaimDoNotBothGiveOutARevision(t *testing.T) {
 	}
 }
 
-// A second server, over the same log, stands for a node that the claimant could not reach.
+// Bug 776. The claimant could not reach the node that carries the commit.
 func TestAClaimKeepsOutACommitThroughAnotherNode(t *testing.T) {
-	f := newFixture(t, "ground-1.0.0")
-	_, first := f.nextRevision(t, 2)
-	_, second := f.nextRevision(t, 3)
-	expect(t, f.do(access.Monitor, http.MethodPut, "/v1/node/file/claim", first["claim"]), http.StatusNoContent, "")
-	must(t, f.server.guard.audit.close())
-	var err, wrong error
-	f.server, err = newServer(f.cfg)
-	must(t, err)
-	if f.do(access.Monitor, http.MethodPut, "/v1/node/file/publish", second["publish"]).Code == http.StatusNoContent {
-		wrong = errors.New("a file is confirmed that the claimant's will supersede")
+	for _, c := range []struct {
+		others [2]error // what the other two replicas answer
+		status int
+	}{
+		{[2]error{nil, admin.ErrUnavailable}, http.StatusNoContent},
+		{[2]error{admin.Refusal{Reason: "claimed"}, nil}, http.StatusNoContent},
+		{[2]error{admin.Refusal{Reason: "claimed"}, admin.Refusal{Reason: "claimed"}}, http.StatusConflict},
+		{[2]error{admin.ErrUnavailable, admin.Refusal{Reason: "claimed"}}, http.StatusConflict},
+		{[2]error{admin.ErrUnavailable, admin.ErrUnavailable}, http.StatusServiceUnavailable},
+	} {
+		f := newReplicatedFixture(t, "ground-1.0.0", 3)
+		f.server.callNode = func(ctx context.Context, to session.NodeID, request any) (any, error) {
+			if to.Replica() == 0 {
+				return f.cfg.CallNode(ctx, to, request)
+			}
+			return admin.Done{}, c.others[to.Replica()-1]
+		}
+		_, bodies := f.nextRevision(t, 2)
+		expect(t, f.do(access.Monitor, http.MethodPut, "/v1/node/file/publish", bodies["publish"]), c.status, "")
 	}
-	known.Bug(t, 776, wrong)
 }
 
 // Bug 621.

@@ -56,7 +56,7 @@ func (s *server) fileRoutes(cfg Config) {
 			if err := checkNotLogged(ctx, cfg, t.Revision, in.Body.YAML); err != nil {
 				return nil, err
 			}
-			if err := s.claim.take(time.Now(), s.node.Topology().Revision, t.Revision, in.Body.By); err != nil {
+			if err := cfg.Claim.Take(time.Now(), s.node.Topology().Revision, t.Revision, in.Body.By); err != nil {
 				return nil, huma.Error409Conflict(err.Error())
 			}
 			return nil, nil
@@ -94,11 +94,41 @@ func (s *server) publishRoute(cfg Config) {
 			if _, err := ask(ctx, s, t.GroundShards[0], admin.Publish{Document: in.Body}); err != nil {
 				return nil, err
 			}
-			if err := s.claim.takeCommitted(time.Now(), in.Body.Revision); err != nil {
+			if t.AtLevel(level.V5) {
+				return nil, s.keepRevision(ctx, t, in.Body.Revision)
+			}
+			if err := cfg.Claim.TakeCommitted(time.Now(), in.Body.Revision); err != nil {
 				return nil, huma.Error409Conflict(err.Error())
 			}
 			return nil, nil
 		})
+}
+
+// keepRevision fails unless most replicas of the first ground shard keep a committed revision from claims. A claim needs most of them too.
+func (s *server) keepRevision(ctx context.Context, t *federation.Topology, revision uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, callLimit)
+	defer cancel()
+	first := t.GroundShards[0]
+	replicas := t.Replicas(first)
+	answers := make(chan error, replicas)
+	for replica := range replicas {
+		go func() {
+			_, err := s.callNode(ctx, first.Node(replica), admin.KeepRevision{Revision: revision})
+			answers <- err
+		}()
+	}
+	kept, failure := 0, admin.ErrUnavailable
+	for range replicas {
+		if err := <-answers; err == nil {
+			kept++
+		} else if !errors.Is(err, admin.ErrUnavailable) {
+			failure = err
+		}
+		if 2*kept > replicas {
+			return nil
+		}
+	}
+	return s.shardError(first, failure)
 }
 
 // checkNotLogged keeps a claim from superseding a file that may have been confirmed, though no node that runs has applied it.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"baton/internal/control/home"
 	"baton/internal/history/event"
@@ -129,10 +130,12 @@ type fixture struct {
 	tokens map[access.Role]string
 }
 
-func newFixture(t *testing.T, nodeName string) *fixture {
+func newFixture(t *testing.T, nodeName string) *fixture { return newReplicatedFixture(t, nodeName, 1) }
+
+func newReplicatedFixture(t *testing.T, nodeName string, replicas int) *fixture {
 	t.Helper()
 	layout := deploy.DefaultLayout()
-	layout.Grounds, layout.GroundShards, layout.Planes, layout.Replicas = 3, 2, 1, 1
+	layout.Grounds, layout.GroundShards, layout.Planes, layout.Replicas = 3, 2, 1, replicas
 	file, err := layout.File()
 	must(t, err)
 	dir := t.TempDir()
@@ -151,7 +154,15 @@ func newFixture(t *testing.T, nodeName string) *fixture {
 	}
 	credentials, err := deploy.Credentials(dir, nodeName)
 	must(t, err)
-	f.cfg = Config{Dir: dir, DataDir: t.TempDir(), Node: f.homes, FileText: func() []byte { return nil }, CallNode: func(context.Context, session.NodeID, any) (any, error) { return event.Page{}, nil }, Credentials: credentials, Log: slog.New(slog.DiscardHandler), Warn: func(string, error) {}}
+	f.cfg = Config{Dir: dir, DataDir: t.TempDir(), Node: f.homes, FileText: func() []byte { return nil }, Claim: new(federation.Claim), Credentials: credentials, Log: slog.New(slog.DiscardHandler), Warn: func(string, error) {}}
+	f.cfg.CallNode = func(_ context.Context, _ session.NodeID, request any) (any, error) {
+		if keep, isKeep := request.(admin.KeepRevision); isKeep {
+			if err := f.cfg.Claim.TakeCommitted(time.Now(), keep.Revision); err != nil {
+				return nil, admin.Refusal{Reason: err.Error()}
+			}
+		}
+		return event.Page{}, nil
+	}
 	f.cfg.LoggedFile = func(context.Context) (signed.Document, error) { return f.logged, nil }
 	f.server, err = newServer(f.cfg)
 	must(t, err)

@@ -48,9 +48,11 @@ type Config struct {
 	FileText func() []byte
 	// LoggedFile returns the latest in the node's log, committed or not.
 	LoggedFile func(context.Context) (signed.Document, error)
+	// Claim is the node's.
+	Claim *federation.Claim
 	// Relay is nil for an API that has no peers.
 	Relay TokenRelay
-	// CallNode reads histories.
+	// CallNode reads histories, and has replicas keep a revision.
 	CallNode NodeCaller
 	// Roaming, unless it is nil, adds its counters to a ground node's metrics.
 	Roaming metrics.Counting

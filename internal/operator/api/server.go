@@ -28,7 +28,6 @@ const (
 
 // server holds the routes of one node.
 type server struct {
-	claim    fileClaim
 	node     Node
 	callNode NodeCaller
 	sealer   admin.KeySealer

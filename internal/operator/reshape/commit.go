@@ -59,17 +59,27 @@ func (r *Reshaper) commit(ctx context.Context, old, t *federation.Topology) (*fe
 	case r.Revokes && unnumbered.Digest() == old.WithRevoked(t.Credentials).Digest():
 		r.unnumbered = true
 		return &unnumbered, nil
-	case t.LayoutVersion() == old.LayoutVersion() && r.mostAnswer(ctx, old, old.GroundShards[0]):
+	case t.LayoutVersion() == old.LayoutVersion() && isMostOf(old, old.GroundShards[0], r.answeringGround(ctx)):
 		return r.claimInstead(ctx, t)
 	}
 	return nil, fmt.Errorf("revision %d is not known to be written, since %s does not answer: %w", t.Revision, t.ShardName(t.GroundShards[0]), errNoQuorum)
 }
 
-// mostAnswer reports whether the APIs of a majority of a shard's replicas answer.
-func (r *Reshaper) mostAnswer(ctx context.Context, t *federation.Topology, shard session.ShardID) bool {
-	replicas := slices.DeleteFunc(reachable(t), func(id session.NodeID) bool { return id.Shard() != shard })
-	answers := slices.DeleteFunc(r.survey(ctx, replicas), func(text string) bool { return text == "" })
-	return 2*len(answers) > t.Replicas(shard)
+// answeringGround lists the ground nodes whose APIs answer.
+func (r *Reshaper) answeringGround(ctx context.Context) (answering []session.NodeID) {
+	nodes := reachableGround(r.topology())
+	for i, has := range r.survey(ctx, nodes) {
+		if has != "" {
+			answering = append(answering, nodes[i])
+		}
+	}
+	return answering
+}
+
+// isMostOf reports whether some nodes include a majority of a shard's replicas.
+func isMostOf(t *federation.Topology, shard session.ShardID, nodes []session.NodeID) bool {
+	replicas := slices.DeleteFunc(slices.Clone(nodes), func(id session.NodeID) bool { return id.Shard() != shard })
+	return 2*len(replicas) > t.Replicas(shard)
 }
 
 // claimInstead is commit for a first shard whose majority runs and can log nothing, as two restarted replicas of three cannot.

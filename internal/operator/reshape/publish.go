@@ -200,13 +200,8 @@ func (r *Reshaper) claim(ctx context.Context, t *federation.Topology) error {
 	if err != nil {
 		return err
 	}
-	claim, nodes := model.FileClaim{SignedFile: file, By: host + ":" + r.Machine.Dir}, reachableGround(r.topology())
-	var answering, claimed []session.NodeID
-	for i, has := range r.survey(ctx, nodes) {
-		if has != "" {
-			answering = append(answering, nodes[i])
-		}
-	}
+	claim, answering := model.FileClaim{SignedFile: file, By: host + ":" + r.Machine.Dir}, r.answeringGround(ctx)
+	var claimed []session.NodeID
 	if err := r.checkMajority(t, answering); err != nil { // first, so that a command which cannot go on holds up no other
 		return err
 	}
@@ -224,13 +219,16 @@ func (r *Reshaper) claim(ctx context.Context, t *federation.Topology) error {
 
 // checkMajority fails unless any other command that passes it has one of these ground nodes too. They must be more than half,
 // or half and the first. A node whose API is on another machine's loopback can never be asked, and does not count.
+// Where a log gives out the revisions, they must also be most of its replicas.
 func (r *Reshaper) checkMajority(next *federation.Topology, have []session.NodeID) error {
 	t := r.topology()
 	voters := slices.DeleteFunc(reachableGround(t), func(id session.NodeID) bool {
 		api, _ := federation.ParseEndpoint(t.Node(id).API) // the file has been checked
 		return api.Loopback && !r.Machine.Has(id) && !slices.Contains(have, id)
 	})
-	if r.WithoutMajority || r.Revokes || 2*len(have) > len(voters) || 2*len(have) == len(voters) && (len(have) == 0 || have[0] == voters[0]) {
+	ofGround := 2*len(have) > len(voters) || 2*len(have) == len(voters) && (len(have) == 0 || have[0] == voters[0])
+	ofLog := !t.AtLevel(level.V4) || isMostOf(t, t.GroundShards[0], have)
+	if r.WithoutMajority || r.Revokes || ofGround && ofLog {
 		return nil
 	}
 	return fmt.Errorf("revision %d was not written: only %d of %d ground nodes answer, and another operator could give the others another file. "+
