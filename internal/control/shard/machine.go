@@ -49,17 +49,21 @@ type machine struct {
 // holdings passes the serving state's changes to the edge, and keeps a lease for each session held.
 type holdings struct {
 	Edge
-	leases *serving.Leases
+	s *Shard
 }
 
+func (s *Shard) holdings() holdings { return holdings{s.cfg.Edge, s} }
+
 func (h holdings) Hold(held *serving.Held) {
-	h.leases.Want(held.Lessor())
+	if !h.s.cfg.Topology.Gone(held.Lessor()) { // an entry may be older than the file
+		h.s.leases.Want(held.Lessor())
+	}
 	h.Edge.Hold(held)
 }
 
 func (s *Shard) newMachine() *machine {
 	m := &machine{streams: &stream.Set{}, anchor: anchor.New(s.cfg.Edge)}
-	m.serving = serving.New(s.cfg.Self, m.streams, holdings{s.cfg.Edge, s.leases})
+	m.serving = serving.New(s.cfg.Self, m.streams, s.holdings())
 	if s.ground {
 		m.home = home.New(s.cfg.Self.Shard(), s.cfg.Topology, s.cfg.HomeKey, m.streams)
 		m.home.SetLedger(&m.ledger)
