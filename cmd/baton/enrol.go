@@ -2,11 +2,13 @@ package main
 
 import (
 	"errors"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/operator/api/access"
 	"baton/internal/operator/deploy"
 )
 
@@ -58,6 +60,13 @@ func enrolCommand() *cobra.Command {
 		change.Emptied, err = emptied(cmd, t)
 		if err != nil {
 			return err
+		}
+		ends, renewed, err := deploy.RenewAPIAuthority(*dir)
+		if err != nil {
+			return err
+		}
+		if renewed {
+			cmd.PrintErrf("Renewed %s. Replace every copy of it before %s.\n", access.AuthorityFile, ends.UTC().Format(time.RFC3339))
 		}
 		done, err := deploy.Enrol(*dir, change)
 		for _, id := range done.Written {

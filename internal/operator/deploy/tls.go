@@ -36,6 +36,45 @@ func createAPIAuthority(dir string) error {
 	})
 }
 
+// loadAPIAuthority returns the first certificate in the file that fits the key. The others are the operator's own, or have been renewed.
+func loadAPIAuthority(dir string) (tls.Certificate, error) {
+	certificatePath, keyPath := apiAuthorityFiles(dir)
+	certificates, err := os.ReadFile(certificatePath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	key, err := os.ReadFile(keyPath)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	for block, rest := pem.Decode(certificates); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err := tls.X509KeyPair(pem.EncodeToMemory(block), key); err == nil {
+			return authority, nil
+		}
+	}
+	return tls.Certificate{}, fmt.Errorf("%s has no certificate for %s", certificatePath, keyPath)
+}
+
+// RenewAPIAuthority gives the authority another ten years with the same key, if it ends soon. Every copy of its file must then be replaced.
+func RenewAPIAuthority(dir string) (ends time.Time, renewed bool, err error) {
+	authority, err := loadAPIAuthority(dir)
+	if err != nil || !access.EndsSoon(authority.Leaf) {
+		return ends, false, nil //nolint:nilerr // Enrol reports that, if any node needs the authority
+	}
+	path, _ := apiAuthorityFiles(dir)
+	old, err := os.ReadFile(path)
+	if err != nil {
+		return ends, false, err
+	}
+	template := *authority.Leaf
+	template.SerialNumber, template.NotAfter = nil, time.Now().AddDate(certificateYears, 0, 0)
+	der, err := x509.CreateCertificate(rand.Reader, &template, &template, template.PublicKey, authority.PrivateKey)
+	if err != nil {
+		return ends, false, err
+	}
+	return authority.Leaf.NotAfter, true, durable.WriteFile(path, append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), old...), 0o644)
+}
+
 // certify issues a node's TLS certificate if its API needs one, and it has none or an outdated one.
 func certify(dir, nodeDir, api string, credential federation.Credential) (issued bool, err error) {
 	certificate := filepath.Join(nodeDir, access.CertificateFile)
@@ -46,7 +85,7 @@ func certify(dir, nodeDir, api string, credential federation.Credential) (issued
 	if err != nil || !endpoint.TLS {
 		return false, err
 	}
-	authority, err := tls.LoadX509KeyPair(apiAuthorityFiles(dir))
+	authority, err := loadAPIAuthority(dir)
 	if err != nil || exists(certificate) && !outdated(certificate, authority.Leaf, endpoint.Host, credential) {
 		return false, err
 	}
@@ -64,7 +103,7 @@ func certify(dir, nodeDir, api string, credential federation.Credential) (issued
 }
 
 // outdated reports whether the authority issued a certificate for another host or for earlier
-// credentials, or one that ends soon. The operator's own is never replaced.
+// credentials, or one that ends soon and could end later. The operator's own is never replaced.
 func outdated(path string, authority *x509.Certificate, host string, credential federation.Credential) bool {
 	text, _ := os.ReadFile(path) // what cannot be read is not ours
 	block, _ := pem.Decode(text)
@@ -73,7 +112,7 @@ func outdated(path string, authority *x509.Certificate, host string, credential 
 	}
 	certificate, err := x509.ParseCertificate(block.Bytes)
 	return err == nil && certificate.CheckSignatureFrom(authority) == nil &&
-		(certificate.VerifyHostname(host) != nil || access.Superseded(certificate, credential) || access.EndsSoon(certificate))
+		(certificate.VerifyHostname(host) != nil || access.Superseded(certificate, credential) || access.EndsSoon(certificate) && !access.EndsSoon(authority))
 }
 
 // issue writes a new key and its certificate, which signs itself if there is no authority.
@@ -82,10 +121,13 @@ func issue(certificatePath, keyPath string, authority *tls.Certificate, template
 	if err != nil {
 		return err
 	}
+	template.NotBefore, template.NotAfter = time.Now().AddDate(0, 0, -1), time.Now().AddDate(certificateYears, 0, 0)
 	if authority == nil {
 		authority = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
-	template.NotBefore, template.NotAfter = time.Now().AddDate(0, 0, -1), time.Now().AddDate(certificateYears, 0, 0)
+	if authority.Leaf.NotAfter.Before(template.NotAfter) { // so that the node's warning covers both
+		template.NotAfter = authority.Leaf.NotAfter
+	}
 	der, err := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
 	if err != nil {
 		return err
