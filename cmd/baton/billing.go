@@ -16,6 +16,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
+	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
 	"baton/internal/usage/charging"
 )
@@ -47,14 +48,17 @@ func (f *feed) deliver(ctx context.Context, to delivery) (records uint64, err er
 		return 0, err
 	}
 	defer c.Close()
-	if f.last.IsLaterThan(c.Topology()) {
-		c.SetTopology(f.last)
-	}
+	c.Learn(f.last)
 	if err := c.Follow(ctx); err != nil {
 		return 0, err
 	}
-	c.Consumer, f.last = f.consumer, c.Topology()
-	return to(ctx, c)
+	c.Consumer = f.consumer
+	records, err = to(ctx, c)
+	if inForce, err := c.FileInForce(ctx); err == nil { // the one node that Follow asked may be a revoked one
+		c.Learn(inForce)
+	}
+	f.last = c.Topology()
+	return records, err
 }
 
 // delivery takes what waits at the homes, and returns how many there were.
@@ -65,6 +69,9 @@ func (f *feed) repeat(cmd *cobra.Command, every time.Duration, what string, to d
 	ctx := cmd.Context()
 	for {
 		delivered, failed := f.deliver(ctx, to)
+		if err := deploy.KeepRevocations(f.dir, f.last); err != nil {
+			cmd.PrintErrf("A node has been revoked. Copy the operator's %s here, or the next run will show that node its token: %v\n", federation.FileName, err)
+		}
 		if err := say(cmd, "Delivered %s %s.", count(delivered), what); err != nil || every <= 0 {
 			return errors.Join(failed, err)
 		}

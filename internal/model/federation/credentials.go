@@ -107,6 +107,14 @@ func (f *File) dropCredentials(prefix string) {
 	f.Credentials = slices.DeleteFunc(slices.Clone(f.Credentials), func(of Credential) bool { return strings.HasPrefix(of.Node, prefix) })
 }
 
+// WithRevokedIn is WithRevoked for another file's list, if that file is of the same federation.
+func (t *Topology) WithRevokedIn(other *Topology) *Topology {
+	if other.Fingerprint() != t.Fingerprint() {
+		return t
+	}
+	return t.WithRevoked(other.Credentials)
+}
+
 // WithRevoked returns t with the revocations in a list that it has neither taken nor ended by a later renewal. It is t itself if there are none.
 func (t *Topology) WithRevoked(list []Credential) *Topology {
 	for _, c := range list {

@@ -65,12 +65,21 @@ func Latest(dir string, t *federation.Topology) *federation.Topology {
 // Refresh saves Latest as the directory's federation file. It leaves alone a directory with secrets/, where an operator may be
 // editing that file, and one whose file is bad: the command that reads it next says why.
 func Refresh(dir string) error {
+	return update(dir, func(t *federation.Topology) *federation.Topology { return Latest(dir, t) })
+}
+
+// KeepRevocations adds those of the file in force to the directory's federation file, on the terms of Refresh.
+func KeepRevocations(dir string, inForce *federation.Topology) error {
+	return update(dir, func(t *federation.Topology) *federation.Topology { return t.WithRevokedIn(inForce) })
+}
+
+func update(dir string, next func(*federation.Topology) *federation.Topology) error {
 	if exists(filepath.Join(dir, access.SecretsDir)) {
 		return nil
 	}
 	t, bad := Load(dir)
 	if bad == nil {
-		if latest := Latest(dir, t); latest != t {
+		if latest := next(t); latest != t {
 			return latest.Save(filepath.Join(dir, federation.FileName))
 		}
 	}

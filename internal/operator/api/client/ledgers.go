@@ -22,10 +22,26 @@ func (c *Client) Follow(ctx context.Context) error {
 		return err
 	}
 	t, err := federation.Parse("the file in force", []byte(file.YAML))
-	if err == nil && !c.Topology().IsLaterThan(t) {
-		c.SetTopology(t)
+	if err == nil {
+		c.goBy(t)
 	}
 	return err
+}
+
+// Learn is Follow for a file from earlier or from another node. It ignores one of another federation.
+func (c *Client) Learn(t *federation.Topology) {
+	if t.Fingerprint() == c.Topology().Fingerprint() {
+		c.goBy(t)
+	}
+}
+
+// goBy loses the revocations of neither file.
+func (c *Client) goBy(t *federation.Topology) {
+	later, other := t, c.Topology()
+	if other.IsLaterThan(later) {
+		later, other = other, later
+	}
+	c.SetTopology(later.WithRevokedIn(other))
 }
 
 // ReadLedger returns up to limit records of a home shard's ledger, from a position on or from the consumer's
@@ -46,7 +62,7 @@ func (c *Client) readLedger(ctx context.Context, shard session.ShardID, from uin
 		t.ShardName(shard), from, limit, url.QueryEscape(c.Consumer), url.QueryEscape(t.LedgerName(shard)), again)
 	err := c.do(ctx, request{http.MethodGet, path, shard, nil, &page})
 	if err == nil && page.CheckServed(t) != nil {
-		err = c.followWithin(ctx, t)
+		err = c.followWithin(ctx)
 	}
 	if err != nil {
 		return admin.LedgerPage{}, err
@@ -54,11 +70,11 @@ func (c *Client) readLedger(ctx context.Context, shard session.ShardID, from uin
 	return admin.LedgerPage(page), page.CheckServed(c.Topology())
 }
 
-// followWithin takes up the file in force only if it is of t's federation, since the caller holds positions in that one's ledgers.
-func (c *Client) followWithin(ctx context.Context, t *federation.Topology) error {
+// followWithin takes up the file in force only if it is of the client's federation, since the caller holds positions in that one's ledgers.
+func (c *Client) followWithin(ctx context.Context) error {
 	inForce, err := c.FileInForce(ctx)
-	if err == nil && inForce.Fingerprint() == t.Fingerprint() && !c.Topology().IsLaterThan(inForce) {
-		c.SetTopology(inForce)
+	if err == nil {
+		c.Learn(inForce)
 	}
 	return err
 }
