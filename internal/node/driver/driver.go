@@ -72,7 +72,7 @@ type Config struct {
 	Documents gossip.State
 	// KeepRevision is shard.Config's.
 	KeepRevision func(revision uint64) error
-	History   shard.History
+	History      shard.History
 	// Spawn runs work that may wait for a disk. If it is nil, the control loop does that itself.
 	Spawn func(work func())
 }
