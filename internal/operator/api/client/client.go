@@ -4,6 +4,7 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -76,9 +77,13 @@ func OpenAs(dir, token string) (*Client, error) {
 	if !roots.AppendCertsFromPEM(authority) {
 		return nil, fmt.Errorf("%s holds no certificate", filepath.Join(dir, access.AuthorityFile))
 	}
+	dialer := &net.Dialer{Timeout: 5 * time.Second}
 	c.http = &http.Client{Transport: &http.Transport{
-		DialContext:           (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
-		TLSClientConfig:       &tls.Config{RootCAs: roots, VerifyConnection: c.refuseSuperseded},
+		DialContext: dialer.DialContext,
+		DialTLSContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			verify := func(state tls.ConnectionState) error { return c.refuseImpostor(address, state.PeerCertificates) }
+			return (&tls.Dialer{NetDialer: dialer, Config: &tls.Config{RootCAs: roots, VerifyConnection: verify}}).DialContext(ctx, network, address)
+		},
 		MaxIdleConnsPerHost:   maxInFlight,
 		IdleConnTimeout:       30 * time.Second,
 		ExpectContinueTimeout: attemptLimit,
@@ -86,13 +91,26 @@ func OpenAs(dir, token string) (*Client, error) {
 	return c, nil
 }
 
-// refuseSuperseded shows no token to whoever has a node's former key, and its address.
-func (c *Client) refuseSuperseded(state tls.ConnectionState) error {
-	leaf, t := state.PeerCertificates[0], c.Topology()
-	if id, err := t.NodeNamed(leaf.Subject.CommonName); err == nil && access.Superseded(leaf, t.Credential(id)) {
-		return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: fmt.Errorf("it went with earlier credentials of %s", t.NodeName(id))}
+// refuseImpostor shows no token to whoever has a node's address, and its former key or another node's.
+func (c *Client) refuseImpostor(address string, chain []*x509.Certificate) error {
+	leaf, t := chain[0], c.Topology()
+	if leaf.Issuer.CommonName != access.AuthorityName { // the operator's own need name no node
+		return nil
 	}
-	return nil
+	var endpoint federation.Endpoint
+	id, err := t.NodeNamed(leaf.Subject.CommonName)
+	if err == nil {
+		endpoint, _ = federation.ParseEndpoint(t.Node(id).API) // a node need have none
+	}
+	switch {
+	case endpoint.Address() != address:
+		err = fmt.Errorf("it is that of %s, which is not at this address", leaf.Subject.CommonName)
+	case access.Superseded(leaf, t.Credential(id)):
+		err = fmt.Errorf("it went with earlier credentials of %s", t.NodeName(id))
+	default:
+		return nil
+	}
+	return &tls.CertificateVerificationError{UnverifiedCertificates: chain, Err: err}
 }
 
 // Topology returns the federation that the client goes by.
