@@ -160,7 +160,7 @@ func (f *nodeFlags) options() (o node.Options, err error) {
 	if err := o.Topology.CheckBound(self); err != nil {
 		return o, err
 	}
-	if o.Credentials, err = deploy.Credentials(f.dir, f.name); err != nil {
+	if o.Credentials, err = deploy.OwnCredentials(f.dir, o.Topology, self); err != nil {
 		return o, err
 	}
 	if f.rigFile == "" {

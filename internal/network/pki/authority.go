@@ -96,11 +96,12 @@ func (a *Authority) Reissue(node session.NodeID, serial uint32) (*Credentials, e
 	return c, nil
 }
 
-// Occasion is why a node that has had a storage key gets another.
+// Occasion is why a node gets a storage key.
 type Occasion string
 
 // These are part of the keys, so they must never change.
 const (
+	Joining  Occasion = "joining"   // it is added to a federation
 	Renewal  Occasion = "renewal"   // its serial rises
 	KeysLost Occasion = "keys lost" // its serial stays
 )

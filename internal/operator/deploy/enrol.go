@@ -83,6 +83,7 @@ func ErrNotHere(nodeName string) error {
 }
 
 // heldCredentials returns those of a node's credentials in dir, unless later ones have been issued under t.
+// A change that was refused may have left some under its name that have another id.
 func heldCredentials(dir string, t *federation.Topology, id session.NodeID) (*pki.Credentials, error) {
 	if !Enrolled(dir, t.NodeName(id)) {
 		return nil, nil
@@ -95,7 +96,7 @@ func heldCredentials(dir string, t *federation.Topology, id session.NodeID) (*pk
 	if t.Revoked(id) && serial > 0 {
 		serial-- // a revocation takes a serial, and issues nothing
 	}
-	if held.Serial < serial {
+	if held.Serial < serial || held.Node != id {
 		return nil, nil
 	}
 	return held, nil
@@ -195,14 +196,16 @@ func (c Change) enrol(dir string, authority *pki.Authority, keys HomeKeys, id se
 	return written || certified, err
 }
 
-// setStorageKeys gives a node that has had credentials its next storage key, and those that open its disk if any are held.
+// setStorageKeys gives a node its next storage key, and those that open its disk if any are held.
 // Two directories can each issue credentials of one serial, and neither can tell whose the node runs with. So these keys are derived.
 func (c Change) setStorageKeys(authority *pki.Authority, issued, held *pki.Credentials) (err error) {
-	if c.adds(issued.Node) {
+	if c.From == nil { // only one directory founds a federation
 		return nil
 	}
 	occasion := pki.KeysLost
-	if c.renews(issued.Node) {
+	if c.adds(issued.Node) {
+		occasion = pki.Joining
+	} else if c.renews(issued.Node) {
 		occasion = pki.Renewal
 	}
 	issued.StorageKey, err = authority.StorageKey(issued.Node, issued.Serial, occasion)

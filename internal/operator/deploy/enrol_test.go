@@ -225,3 +225,26 @@ func TestARenewalThatIsCutShortBetweenItsRenamesLosesNoKey(t *testing.T) {
 		t.Error("the next renewal does not open the node's disk, or leaves the old keys behind")
 	}
 }
+
+// Bugs 1451 and 1453. A change is enrolled before its commit, which may be refused.
+func TestARefusedChangeLeavesNoWrongCredentials(t *testing.T) {
+	dir, was := create(t, spread())
+	add := func(from *federation.Topology, name string) (*federation.Topology, *pki.Credentials) {
+		to, err := WithPlane(from, name, nil)
+		must(t, err)
+		_, err = Enrol(dir, Change{From: from, To: to})
+		must(t, err)
+		credentials, err := Credentials(dir, name+".0.0")
+		must(t, err)
+		return to, credentials
+	}
+	_, refused := add(was, "late")
+	must(t, os.RemoveAll(NodeDir(dir, "late.0.0")))
+	if _, anothers := add(was, "late"); anothers.StorageKey != refused.StorageKey {
+		t.Error("two directories gave one node different keys to its disk")
+	}
+	grown, _ := add(was, "early")
+	if to, credentials := add(grown, "late"); to.NodeName(credentials.Node) != "late.0.0" {
+		t.Errorf("it has the credentials of %s", to.NodeName(credentials.Node))
+	}
+}

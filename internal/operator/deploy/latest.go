@@ -34,7 +34,7 @@ func OpenStateless(dir, dataDir string, pick func(*federation.Topology) (session
 	if err != nil {
 		return s, err
 	}
-	s.Credentials, err = Credentials(dir, t.NodeName(id))
+	s.Credentials, err = OwnCredentials(dir, t, id)
 	if err != nil {
 		return s, err
 	}
@@ -44,6 +44,15 @@ func OpenStateless(dir, dataDir string, pick func(*federation.Topology) (session
 		return s, cmp.Or(err, fmt.Errorf("%s has been retired", t.NodeName(id)))
 	}
 	return s, s.Topology.CheckBound(id)
+}
+
+// OwnCredentials is Credentials for a process that is to run with them. It refuses another node's.
+func OwnCredentials(dir string, t *federation.Topology, id session.NodeID) (*pki.Credentials, error) {
+	credentials, err := Credentials(dir, t.NodeName(id))
+	if err == nil && credentials.Node != id {
+		return nil, fmt.Errorf("%s has the credentials of %s; bundle this node's from the directory that added it", NodeDir(dir, t.NodeName(id)), t.NodeName(credentials.Node))
+	}
+	return credentials, err
 }
 
 // Latest returns the latest revision of t that a process of this machine has kept, with the revocations that it has. It may be t itself.
