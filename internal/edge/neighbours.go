@@ -168,7 +168,7 @@ func (e *Edge) fetchAsked(asker session.NodeID, note *fetchNote) bool {
 	case e.isShutOut(u) && !u.isGivenUp(): // the asker has it register afresh, which tells it of its bar
 		e.leaveToAsker(u)
 		return false
-	case e.isExpectedAt(u, asker):
+	case e.isExpectedAt(u, asker) || u.unauthenticated(): // that has no SIM to answer a challenge
 		e.surrender(u, asker, note.conn)
 		return true
 	}

@@ -123,6 +123,9 @@ func (e *Edge) challengeStranger(v *peer.Vector) {
 		e.concludeFetch(f)
 	case f.coming: // its holder has answered after all
 		f.rescue = nil
+	case r.context.unauthenticated(): // the home has vouched for the copy, and there is no SIM to ask
+		r.vector, r.endsAt = v, e.now.Add(coreWait)
+		e.takeOver(f)
 	default:
 		r.vector, r.endsAt = v, e.now.Add(proofWait)
 		e.transport(c, e.plain(authenticationRequest(r.ksi, v.RAND, v.AUTN)))
@@ -180,6 +183,12 @@ func (e *Edge) changeKey(f *fetch) {
 	}
 	e.abandonDeparture(u)
 	r.keyed, r.endsAt = true, e.now.Add(proofWait)
+	if u.unauthenticated() { // null algorithms have no key to change
+		u.security, u.shared = r.after, false
+		e.endFetch(f.conn)
+		e.returned(u, f.conn, f.message.Cell, r.first)
+		return
+	}
 	u.former, u.shared = new(r.after), false
 	u.security = security{kamf: r.kamf, ksi: r.ksi, nea: r.after.nea, nia: r.after.nia}
 	e.transport(f.conn, e.sealedAs(u, nas.SecHdrTypeIntegrityProtectedWithNew5gNasSecCtx, u.securityModeCommand()))

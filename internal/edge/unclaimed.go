@@ -27,7 +27,7 @@ func (e *Edge) reclaim(name n2.TMSI, pdu []byte) {
 	if len(e.unclaimed) == 0 || name == 0 || e.sender(name, pdu) != nil {
 		return
 	}
-	i := slices.IndexFunc(e.unclaimed, func(u *ue) bool { return u.opensWith(pdu) })
+	i := slices.IndexFunc(e.unclaimed, func(u *ue) bool { return !u.unauthenticated() && u.opensWith(pdu) }) // a null MAC names nobody
 	if i < 0 {
 		return
 	}
