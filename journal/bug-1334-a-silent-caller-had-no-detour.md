@@ -18,3 +18,4 @@ Without the fix, four of the test's five cases printed "it does not hear the cen
 
 **Test.** `TestACallerWhoHasFallenSilentIsGivenADetour`.
 A model that tested from outside found the same on real processes, as bug 1360, and saw both its cases right with this fix.
+After the second fix its first case was right three times of three, and so was the control.

@@ -11,3 +11,4 @@
 **Bug 1490,** found by reading beside this. The same use was in the next holder's history as its own, with the earlier holder's cell. It is now left out there, as is all else that befalls such a session. `emergencies` still lists it.
 
 **Test.** `TestAnEarlierHoldersLateEmergencyIsMarked`. Without the fixes it printed `EarlierHolder:false` for both uses, and "the next holder's history has 3 lines".
+The finder's case was then right three times of three, and so was its control.

@@ -212,6 +212,7 @@ func (r *Replica) Flush(now mono.Time) (next mono.Time, err error) {
 		r.updateLease(now)
 		r.sendOutbox(now)
 	}
+	next = min(next, r.runPurge(now))
 	r.runSnapshot()
 	if r.taking != nil {
 		next = now

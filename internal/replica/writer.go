@@ -40,6 +40,8 @@ type writer struct {
 	snapshotBytes int // the size of the latest snapshot
 	tableBytes    int // and of its first chunk. The others are pages that never change.
 	sinceSnapshot int // bytes of entries applied after it
+
+	purge purge
 }
 
 type logWrite struct {
@@ -149,11 +151,12 @@ func (r *Replica) diskNeedsSnapshot() bool {
 	// Pages are only copied, which is far faster than applying a log of their size at the next start.
 	limit := max(r.cfg.LogBytes, 2*w.tableBytes+(w.snapshotBytes-w.tableBytes)/4)
 	limit += limit * r.cfg.Index / (2 * r.cfg.Count) // so that replicas take turns
-	return w.sinceSnapshot > limit && w.snapshotID == 0
+	return (w.sinceSnapshot > limit || w.purge.due && w.sinceSnapshot > 0) && w.snapshotID == 0
 }
 
 func (w *writer) writeSnapshot(s *Snapshot) {
 	w.snapshotted(s.Chunks)
+	w.purge = purge{}
 	w.snapshotID, w.snapshotAt = w.write(Write{Snapshot: s}), s.Position
 }
 

@@ -231,6 +231,7 @@ func (rh *rehoming) sendParcel(taker session.ShardID, p *parcel, rows []Row) {
 // releaseNumbers ends a quota of the parcels that their takers have.
 func (rh *rehoming) releaseNumbers() {
 	g, left := &rh.giving, quota.Part(2)
+	sent := len(g.parcels)
 	g.parcels = slices.DeleteFunc(g.parcels, func(p sentParcel) bool {
 		if !left.Any() || !rh.feeds.hasApplied(p.feedMark) {
 			return false
@@ -243,6 +244,9 @@ func (rh *rehoming) releaseNumbers() {
 		}
 		return true
 	})
+	if len(g.parcels) < sent { // its feed had their keys until now
+		rh.subscribers.erased = true
+	}
 }
 
 // numbersInFlight returns the keys of those that releaseNumbers has yet to release.

@@ -88,7 +88,7 @@ var ofAHome = map[reflect.Type][]struct {
 		{"pages rows deleted byIMSI", paths{moves, empty, saved, kept, asLogged}},
 		{"byNumber", paths{moves, empty, saved, reset, asLogged}},
 		{"maybeDoubled", paths{moves, empty, anew, reset, asLogged}},
-		{"planChanges", local},
+		{"planChanges erased", local},
 	},
 	reflect.TypeFor[*sessions](): {{"Table parked parkings", paths{moves, empty, anew, reset, asLogged}}},
 	reflect.TypeFor[*feeds](): {

@@ -65,6 +65,7 @@ const pageRows = 4096
 //
 // Invariants: a row is never removed or moved, and deleted and maybeDoubled count the rows that have those marks.
 type subscribers struct {
+	erased       bool // not replicated
 	pages        []*[pageRows]subscriber
 	rows         int
 	deleted      int
@@ -177,6 +178,12 @@ func (t *subscribers) setDeleted(sub *subscriber, deleted bool) {
 	if deleted {
 		t.deleted++
 	}
+}
+
+// Erased reports whether some keys have been, since it was last called.
+func (s *State) Erased() (erased bool) {
+	erased, s.subscribers.erased = s.subscribers.erased, false
+	return erased
 }
 
 // index follows the reading of a row from a snapshot.

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -12,9 +13,23 @@ import (
 
 func (s *Store) openPebble(log *slog.Logger, readOnly bool) (*pebble.DB, error) {
 	options := PebbleOptions(s.fs, log, s.fail)
-	options.ReadOnly = readOnly
+	options.ReadOnly, options.Cleaner = readOnly, noRecyclingOf(pebble.DeleteCleaner{}.Clean)
 	return pebble.Open(s.logDir(), options)
 }
+
+// purgeLog has Pebble rewrite the files that still hold the deleted entries up to an index. Those may have erased keys.
+func (s *Store) purgeLog(upTo uint64) error {
+	return s.db.Compact(context.Background(), entryKey(0), entryKey(upTo+1), false)
+}
+
+// noRecycling deletes obsolete files. Pebble keeps no old write-ahead log for a cleaner that archives.
+// It does not export the type T.
+type noRecycling[T any] struct{ pebble.ArchiveCleaner }
+
+func noRecyclingOf[T any](func(vfs.FS, T, string) error) noRecycling[T] { return noRecycling[T]{} }
+
+// Clean implements pebble.Cleaner.
+func (noRecycling[T]) Clean(fs vfs.FS, _ T, path string) error { return fs.Remove(path) }
 
 // PebbleOptions suits a database of sealed values that is seldom read. At its first failure to write it calls fail, and halts.
 func PebbleOptions(fs vfs.FS, log *slog.Logger, fail func(error)) *pebble.Options {

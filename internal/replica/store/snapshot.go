@@ -46,8 +46,11 @@ func (s *chunkSizes) Code(c *wire.Codec) { wire.Ints(c, (*[]uint32)(s)) }
 
 // runSnapshots writes snapshots. A write without one comes from the log's
 // goroutine, and says that those before its base are no longer needed.
-func (s *Store) runSnapshots(key [32]byte) error {
+func (s *Store) runSnapshots(key [32]byte, base uint64) error {
 	seal, err := NewSealer(key)
+	if err == nil && base > 0 { // the last life may have ended before it could
+		err = s.purgeLog(base)
+	}
 	if err != nil {
 		return err
 	}
@@ -55,6 +58,7 @@ func (s *Store) runSnapshots(key [32]byte) error {
 		for _, w := range writes {
 			if w.Snapshot == nil {
 				err = s.removeSnapshots(func(index uint64) bool { return index < w.State.Base.Index })
+				err = errors.Join(err, s.purgeLog(w.State.Base.Index))
 			} else if err = s.saveSnapshot(seal, w.Snapshot); err == nil {
 				s.report(Completion{ID: w.ID})
 			}

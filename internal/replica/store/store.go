@@ -110,7 +110,7 @@ func Open(fs vfs.FS, dir string, key [32]byte, owner string, log *slog.Logger, f
 		return nil, replica.Saved{}, err
 	}
 	s.spawn(func() error { return s.runLog(key, saved.State) })
-	s.spawn(func() error { return s.runSnapshots(key) })
+	s.spawn(func() error { return s.runSnapshots(key, saved.State.Base.Index) })
 	s.spawn(s.runShelf)
 	return s, saved, nil
 }
