@@ -731,10 +731,15 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1365 | [A node that had just been cut off gave a stale list of drops as whole](bug-1365-drops-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
 | 1366 | [An earlier holder's late emergency call was not marked](bug-1366-a-late-emergency-of-an-earlier-holder.md) | Fixed | `TestAnEarlierHoldersLateEmergencyIsMarked` |
 | 1368 | [`PGREQUIRESSL=1` verified no server](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestRequireSSLVerifiesTheServerIfThereAreRoots` |
+| 1400 | [An emergency caller with no SIM lost its address under another edge](bug-1400-a-caller-with-no-sim-was-challenged.md) | Fixed | `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge` |
 | 1401 | [A UE's long text overtook one that a cut-off core held](bug-1401-a-long-text-overtook-after-a-rescue.md) | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | 1420 | [An edge threw away an RP-ACK that crossed Handover Command](bug-1420-an-rp-ack-crosses-a-handover.md) | Fixed | `TestSMS` |
 | 1421 | [A SIM whose keys were replaced still sent texts](bug-1421-a-replaced-sim-still-sent-texts.md) | Fixed | `TestAReplacedSIMSealsNoMoreTexts` |
+| 1422 | [The same as 1400, also in a rescue](bug-1400-a-caller-with-no-sim-was-challenged.md) | Fixed | `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge` |
 | 1444 | [An export that was taken back wiped debts](bug-1444-an-export-wiped-debts.md) | Fixed | `TestAnImportedZeroKeepsADebt` |
+| 1445 | [A deleted or moved subscriber's keys stayed on disk](bug-1445-erased-keys-stayed-on-disk.md) | Fixed | `TestASnapshotSoonFollowsTheErasureOfKeys` |
+| 1446 | [The manual left out much that the radio shows](bug-1446-what-the-security-page-left-out.md) | Fixed | None |
+| 1447 | [The manual left out places that have keys](bug-1446-what-the-security-page-left-out.md) | Fixed | None |
 | 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
 | 1471 | [Long texts whose segments can be read in two ways are failed](bug-1471-texts-in-dispute-are-failed.md) | **Open** | `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats` |
 | 1472 | [A text with its own reference was held or failed after a break](bug-1472-a-first-segment-repeated-out-of-order.md) | Fixed | `TestATextWithItsOwnReferenceIsDeliveredAsSoonAsItIsWhole` |
