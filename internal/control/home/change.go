@@ -110,7 +110,7 @@ func (pv *provisioning) remove(sub *subscriber, unixMs int64) {
 	row, _ := pv.subscribers.rowOf(sub.imsi)
 	pv.subscribers.renumbered(row, sub.msisdn, session.MSISDN{})
 	sub.k, sub.opc, sub.msisdn, sub.anchor = [16]byte{}, [16]byte{}, session.MSISDN{}, 0
-	pv.subscribers.erased = true
+	pv.subscribers.noteErasure()
 	pv.subscribers.setDeleted(sub, true)
 	sub.month, sub.monthSize = 0, 0
 	sub.thisMonth, sub.lastMonth = balance.Grant{}, balance.Grant{}

@@ -245,7 +245,7 @@ func (rh *rehoming) releaseNumbers() {
 		return true
 	})
 	if len(g.parcels) < sent { // its feed had their keys until now
-		rh.subscribers.erased = true
+		rh.subscribers.noteErasure()
 	}
 }
 

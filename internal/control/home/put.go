@@ -69,7 +69,7 @@ func (pv *provisioning) Provision(in *admin.Subscriber, unixMs int64) admin.Resu
 		return result
 	}
 	if sub.keys() != keys {
-		pv.subscribers.erased = true
+		pv.subscribers.noteErasure()
 		pv.mobility.terminate(sub, unixMs)
 		if pv.AtLevel(level.V5) {
 			pv.mailboxes.Rekeyed(sub.imsi, sub.latest)

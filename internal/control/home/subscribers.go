@@ -181,8 +181,12 @@ func (t *subscribers) setDeleted(sub *subscriber, deleted bool) {
 }
 
 // Erased reports whether some keys have been, since it was last called.
-func (s *State) Erased() (erased bool) {
-	erased, s.subscribers.erased = s.subscribers.erased, false
+func (s *State) Erased() bool { return s.subscribers.takeErasure() }
+
+func (t *subscribers) noteErasure() { t.erased = true }
+
+func (t *subscribers) takeErasure() (erased bool) {
+	erased, t.erased = t.erased, false
 	return erased
 }
 
