@@ -450,7 +450,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 773 | [A deleted sender's texts went out under the next with its IMSI](bug-773-deleted-senders-texts.md) | Fixed | `TestNoTextOfADeletedSenderGoesOutUnderTheNextWithItsIMSI` |
 | 774 | [Texts kept a retired home from ever draining](bug-774-texts-keep-a-retired-home-draining.md) | Fixed | `TestOnlyAPlanesDrainWaitsForItsOutbox` |
 | 775 | [A backup restored the earlier of two copies](bug-775-backup-restores-the-earlier-copy.md) | Fixed | `TestABackupRestoresTheLaterCopyThoughBothAreOfFirstPasses` |
-| 776 | [A replica took a superseded revision, and refused the later one for ever](bug-776-superseded-revision-is-taken.md) | **Open** | `TestAClaimKeepsOutACommitThroughAnotherNode` |
+| 776 | [A replica took a superseded revision, and refused the later one for ever](bug-776-superseded-revision-is-taken.md) | **Open** | `TestAClaimOutlastsAStalledWriter` |
 | 777 | [Who had an address was wrong after a rehoming](bug-777-who-had-after-rehoming.md) | Fixed | `TestASessionThatHasChangedHomesIsFoundForAllItsTimeAndNoMore` |
 | 778 | [A history lacked some usage after a rehoming](bug-778-history-lacks-a-homes-usage.md) | Fixed | `TestEachHomesUsageIsInAHistoryOnce` |
 | 779 | [An SMPP receipt overtook the answer that gave its id](bug-779-receipt-overtakes-its-id.md) | Fixed | `TestNoReceiptOvertakesTheAnswerThatGivesItsID` |
@@ -666,7 +666,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1244 | [The same as 1224](bug-1224-a-stray-roamer-was-doubled.md) | Partly fixed | `TestARoamerAtAnotherHomeIsNotDoubledWhileThatIsSilent` |
 | 1245 | [An election at the home hid the rest of an outage](bug-1245-an-election-hides-an-outage.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
 | 1246 | [A new customer's refusals were ascribed to an earlier holder](bug-1246-an-earlier-holder-that-never-was.md) | Fixed | `TestARefusalOfAnUnknownIMSIShowsNoEarlierHolder` |
-| 1247 | [A network that `token bind` had withdrawn came back](bug-1247-a-withdrawn-network-came-back.md) | Partly fixed | `TestAWithdrawnNetworkStaysWithdrawnWhicheverListWins` |
+| 1247 | [A network that `token bind` had withdrawn came back](bug-1247-a-withdrawn-network-came-back.md) | Fixed | `TestAWithdrawnNetworkStaysWithdrawnWhicheverListWins` |
 | 1248 | [A phone of 0.6.0 reports a rejected text as `outcome_12`](bug-1248-an-old-phone-and-a-new-outcome.md) | **Open** | `TestAPhoneOfTheLastReleaseHasANameForEveryReport` |
 | 1249 | [`status` said that a finalised federation could go back](bug-1249-status-from-before-finalise.md) | Fixed | `TestARestoreFinalisesNoUpgradeAndUndoesNone` |
 | 1250 | [A node that had just been cut off gave a stale history as whole](bug-1250-a-history-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
@@ -736,10 +736,17 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1420 | [An edge threw away an RP-ACK that crossed Handover Command](bug-1420-an-rp-ack-crosses-a-handover.md) | Fixed | `TestSMS` |
 | 1421 | [A SIM whose keys were replaced still sent texts](bug-1421-a-replaced-sim-still-sent-texts.md) | Fixed | `TestAReplacedSIMSealsNoMoreTexts` |
 | 1422 | [The same as 1400, also in a rescue](bug-1400-a-caller-with-no-sim-was-challenged.md) | Fixed | `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge` |
+| 1440 | [An authority at the top of `api-ca.pem` stopped every revocation](bug-1440-own-authority-blocks-revocation.md) | Fixed | `TestAnOperatorsAuthorityMayComeFirstInTheFile` |
+| 1441 | [`enrol` hid the end of the API's authority](bug-1441-enrol-hides-the-authoritys-end.md) | Fixed | `TestARenewedCertificateOutlastsItsFirstAuthority` |
+| 1442 | [A billing machine showed new tokens to a revoked node](bug-1442-billing-keeps-no-revocation.md) | Fixed | `TestABillingMachineKeepsTheRevocationsThatItHearsOf` |
+| 1443 | [A restart after `apply --remove` raised a lasting false alarm](bug-1443-a-restart-wants-a-removed-homes-lease.md) | Fixed | `TestAReplayedSessionWantsNoLeaseFromARemovedHome` |
 | 1444 | [An export that was taken back wiped debts](bug-1444-an-export-wiped-debts.md) | Fixed | `TestAnImportedZeroKeepsADebt` |
 | 1445 | [A deleted or moved subscriber's keys stayed on disk](bug-1445-erased-keys-stayed-on-disk.md) | Fixed | `TestASnapshotSoonFollowsTheErasureOfKeys` |
 | 1446 | [The manual left out much that the radio shows](bug-1446-what-the-security-page-left-out.md) | Fixed | None |
 | 1447 | [The manual left out places that have keys](bug-1446-what-the-security-page-left-out.md) | Fixed | None |
+| 1450 | [Another node's certificate was shown the administrator's token](bug-1450-another-nodes-certificate-gets-the-token.md) | Fixed | `TestNoTokenIsShownToAnotherNodesCertificate` |
+| 1451 | [A refused change left credentials that did not fit](bug-1451-a-refused-change-leaves-credentials.md) | Fixed | `TestARefusedChangeLeavesNoWrongCredentials` |
+| 1453 | [A renewal from a refused change's keys locked a node out of its disk](bug-1451-a-refused-change-leaves-credentials.md) | Fixed | `TestARefusedChangeLeavesNoWrongCredentials` |
 | 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
 | 1471 | [Long texts whose segments can be read in two ways are failed](bug-1471-texts-in-dispute-are-failed.md) | **Open** | `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats` |
 | 1472 | [A text with its own reference was held or failed after a break](bug-1472-a-first-segment-repeated-out-of-order.md) | Fixed | `TestATextWithItsOwnReferenceIsDeliveredAsSoonAsItIsWhole` |
@@ -750,3 +757,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1481 | [An edge's death left more than 600 ms unbilled](bug-1481-a-dead-edge-left-over-600-ms-unbilled.md) | Fixed | `TestAnEdgeThatDiesWithItsMachineLeavesAtMost600msUnbilled` |
 | 1482 | [Credit was held after an edge's restart](bug-1482-credit-was-held-after-an-edges-restart.md) | Fixed | `TestNoCreditIsHeldForWhatAUETookBeforeItsEdgeRestarted` |
 | 1490 | [An earlier holder's emergency was in the next one's history](bug-1366-a-late-emergency-of-an-earlier-holder.md) | Fixed | `TestAnEarlierHoldersLateEmergencyIsMarked` |
+| 1510 | [Two quick Enters in the console sent two texts](bug-1510-two-enters-send-two-texts.md) | Fixed | `TestTwoQuickEntersSendOneText` |

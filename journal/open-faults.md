@@ -31,7 +31,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | | A text had no report after a second | Open: seen, not reproduced | |
 | 780 | A deleted sender's text went out under the next holder | Fixed | `TestNoPartOfADeletedSenderGoesOutAfterARehoming` |
 | 621 | A confirmed revision was superseded with no warning | Fixed | `TestNoClaimSupersedesAFileThatALogHas` |
-| 776 | A second operator's committed file is superseded | Open, with a test | Only through a node that the first cannot reach: `TestAClaimKeepsOutACommitThroughAnotherNode` |
+| 776 | A second operator's committed file is superseded | Open, with a test | Only once a claim has lapsed: `TestAClaimOutlastsAStalledWriter` |
 | 1030 | One of two lists of tokens lost its new token | Fixed | `TestTwoOperatorsWhoAreApartLoseNoToken` |
 | 403 | A node that was away took a revoked token | Fixed | `TestNodesPassARevocationOnToOneThatWasAwayOrIsEmpty` |
 | 401 | A host that forges an answered address drains a phone | Open, with a test | `TestAForgerThatKnowsAnAnsweredPortCannotDrainAPhone`. One that pings first, or knows only a service's address, no longer does. |
