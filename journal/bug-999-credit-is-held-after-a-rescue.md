@@ -10,3 +10,18 @@ A standard UE carries no count, so the home has the same inputs in both. Any byt
 **The second part** is the same with an edge in the plane's place. Its core knows what it sent there, and not what the edge passed on. A dead edge and a cut-off one look alike, and the second will have those bytes billed.
 
 **Test.** `TestARescuedUECanUseItsCreditWhileItsOldPlaneIsAway`, which is expected to fail.
+
+## When the old edge lives
+
+The audit failed on this in two runs of four: a UE ended with 22,718 bytes that it could not use, and another with 2,803. Both old edges had been back for most of a minute.
+
+| held | now released by |
+|---|---|
+| Downlink that no report had acknowledged | The old edge's *last word*: one more count in the late report that has its final figures. The home then passes over that epoch's figures. |
+| A rescued UE's uplink to gateways | The round of reckonings, as for a session that has ended. The hold takes a new number when the rescuer wakes, so that no earlier round counts. |
+
+`spec/rescues.pml` has both. An edge has no last word for an epoch whose packets another edge may have taken, or in which it has restarted, or while some are unproven. Those holds, and that for uplink to phones, still take 10 minutes.
+
+**Cost.** One more late report when an edge loses a prepaid UE's session.
+
+**Test.** `TestAUEHasAllItsCreditBackOnceItsOldEdgeIsHeard`. Its three cases printed that 5,192, 7,832 and 9,064 "bytes are held".

@@ -23,3 +23,38 @@ func TestNoCreditIsHeldForWhatAUETookBeforeItsEdgeRestarted(t *testing.T) {
 	r.wait(30 * second)
 	r.require(r.atHome(p).HeldBytes == 0, "%d bytes are held", r.atHome(p).HeldBytes)
 }
+
+// Bug 999. Its call goes on for 2 s in the cut, in vain.
+func TestAUEHasAllItsCreditBackOnceItsOldEdgeIsHeard(t *testing.T) {
+	for name, c := range map[string]struct {
+		announced bool
+		cut       func(*rig)
+	}{
+		"rescued from a plane that is cut off": {true, (*rig).cutOffWithCore},
+		"rescued from an edge that is":         {true, func(r *rig) { r.cutOff(r.a.id) }},
+		"registered afresh":                    {false, func(r *rig) { r.cutOff(r.a.id) }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0], r.a1)
+			if c.announced {
+				r.announce(r.a, r.b, 0, 60*second, 10*second)
+			}
+			hangUp := r.call(p)
+			r.wait(5300 * ms)
+			c.cut(r)
+			r.wait(2 * second)
+			hangUp()
+			p.Camp(r.b1.GNB)
+			r.sendUp(p, false)
+			r.wait(15 * second)
+			r.require(r.atHome(p).HeldBytes > 0, "nothing is held while its old edge is away")
+			r.Drop = nil
+			r.wait(60 * second)
+			now := r.atHome(p)
+			r.require(now.HeldBytes == 0, "%d bytes are held", now.HeldBytes)
+			r.require(now.BalanceBytes == int64(1<<20-p.up.bytes-p.down.bytes), "its balance is %d, after %d bytes", now.BalanceBytes, p.up.bytes+p.down.bytes)
+			r.require((p.Sessions == 1) == c.announced, "it has had %d sessions", p.Sessions)
+		})
+	}
+}

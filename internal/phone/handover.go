@@ -39,6 +39,8 @@ type handover struct {
 	offered bool // the staged phone has a genuine offer
 	// doubtUntil is set at a source that has thawed, while it does not know that the target has given up.
 	doubtUntil mono.Time
+	// sharedEpoch is the latest under which another edge has been sent a last state, and so may have taken forwarded packets.
+	sharedEpoch session.Epoch
 }
 
 func (p *phone) frozen() bool { return p.relayed != nil && p.relayed.frozen }
@@ -79,7 +81,11 @@ func (b *Beam) Freeze(now mono.Time, i Index) {
 }
 
 // LastState returns a frozen phone's state for Commit, once it AwaitsProof no longer.
-func (b *Beam) LastState(now mono.Time, i Index) []byte { return b.snapshot(now, i, true) }
+func (b *Beam) LastState(now mono.Time, i Index) []byte {
+	p := b.phones[i]
+	p.relayed.sharedEpoch = p.epoch
+	return b.snapshot(now, i, true)
+}
 
 // ForwardKept passes on what a phone had kept before it was frozen.
 func (b *Beam) ForwardKept(i Index) {

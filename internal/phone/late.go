@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -26,6 +27,21 @@ type late struct {
 func (p *phone) keepLateKey() {
 	delete(p.byLateSession, p.late.session)
 	p.late = late{session: p.id, key: p.root.ReportKey()}
+}
+
+// addLastWord precedes the loss of a session. Its home holds credit for what its core had sent and no report had acknowledged,
+// and a UE cannot say what became of that. Its edge can, if it alone has had the epoch's packets and its counts are final.
+func (p *phone) addLastWord() {
+	r := p.relayed
+	if r == nil || !p.wallet.profile.Prepaid || p.state == detaching || !p.cfg.Topology.AtLevel(level.V5) {
+		return
+	}
+	alone := p.fence == p.epoch && r.sharedEpoch != p.epoch && !p.streams.midway
+	inOneReport := len(p.usage.counts) < radio.MaxCounts && !p.hasUnproven()
+	if alone && inOneReport {
+		word := session.LastWord(session.Account{Session: p.id, Credit: p.wallet.profile.CreditVersion}, p.epoch)
+		p.usage.raise(p, new(*count), word)
+	}
 }
 
 // stepLate is called in every state.

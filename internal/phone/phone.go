@@ -141,6 +141,7 @@ func (p *phone) forget() {
 	}
 	p.bySession.Delete(p.id)
 	p.keepTextKey()
+	p.addLastWord()
 	p.wallet.endSession(p.id, p.provenSpend(), &p.last)
 	p.state, p.id, p.address, p.epoch, p.fence, p.version = idle, 0, 0, 0, 0, 0
 	p.attaching, p.cipher, p.flows, p.quit = nil, radio.Cipher{}, nil, false

@@ -215,8 +215,8 @@ func (hs *holds) knownAndOpen(h *hold) uint64 {
 	case displaced:
 		return bytes + t.OpenToPhones(h.missed()) + t.Unreported()
 	case rescued:
-		downlink, uplink := t.KeptFigures()
-		return downlink + uplink
+		downlink, _ := t.KeptFigures()
+		return downlink + max(hs.unconfirmed(h), t.KeptToPhones())
 	case detached:
 		return bytes + t.OpenToPhones(h.missed())
 	}

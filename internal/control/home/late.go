@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/usage/billing"
 )
@@ -38,7 +39,10 @@ func (bk *books) LateReport(id session.ID, report uint32, counts []session.Count
 	phone := billing.Source{Ownership: billing.Ownership{Epoch: math.MaxUint32}, Owner: true, UnixMs: bk.date(0)}
 	for _, n := range counts {
 		t := bk.tab(n.Session)
+		epoch, isLastWord := n.IsLastWord()
 		switch {
+		case isLastWord && n.Session == id && bk.AtLevel(level.V5):
+			bk.takeLastWord(own, n, epoch)
 		case n.Kind == session.Receipt && bk.directory.isForeign(n.Session):
 			foreign = append(foreign, n)
 		case n.Kind == session.Receipt && t != nil:

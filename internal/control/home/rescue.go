@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"baton/internal/model/session"
+	"baton/internal/usage/billing"
 )
 
 // A rescued UE goes on from an old checkpoint, and its old edge may have spent any amount since, or be spending still. So the home
@@ -60,6 +61,8 @@ func (hs *holds) awaitWaking(h *hold) {
 		h.silent[i] = hs.feeds.reckon(r.shard, true)
 	}
 	h.wakes, h.beats = 0, holdBeats-1
+	hs.made++ // no earlier round of reckonings covers the old epoch's uplink
+	h.number = hs.made
 }
 
 // abandonRescue withdraws the grants whose secrets a rescuer may have, so that the old edge can have the credit back.
@@ -69,5 +72,16 @@ func (mb *mobility) abandonRescue(l *liveSession) {
 	}
 	if l.grant.Epoch >= l.secrets.rescued { // an edge uses no ticket, so its source cannot have released to it
 		mb.withdraw(l, &l.grant)
+	}
+}
+
+// takeLastWord gives back what a session's holds keep for the downlink of an epoch, whose edge has now reported all of it.
+func (bk *books) takeLastWord(t *billing.Tab, n session.Count, e session.Epoch) {
+	hs := bk.holds
+	t.NoteUnreported(n, billing.Source{Ownership: billing.Ownership{Epoch: e}})
+	for _, h := range hs.ofSession(t.Session) {
+		if h.beats == holdBeats {
+			hs.revise(h, func() { h.guess = hs.stillOpen(h) })
+		}
 	}
 }

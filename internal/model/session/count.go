@@ -54,6 +54,21 @@ const (
 // ToPhones is set in the Receiver of the Unconfirmed count of uplink to other phones.
 const ToPhones = 1 << 6
 
+// lastWord is set in the Receiver of an Unreported count that is an edge's own, above the epoch.
+const lastWord = 1 << 32
+
+// LastWord returns the count by which an edge says that it has reported all the downlink that it took under an epoch.
+// It comes only in late reports, from level 5.
+func LastWord(a Account, e Epoch) Count {
+	return Count{Account: a, Kind: Unreported, Receiver: lastWord | uint64(e), Bytes: 1}
+}
+
+// IsLastWord reports whether a count is from LastWord, and returns its epoch.
+func (n Count) IsLastWord() (Epoch, bool) {
+	e := Epoch(n.Receiver)
+	return e, n == LastWord(n.Account, e)
+}
+
 // OpenUplink is both of a replica's Unconfirmed counts. It is zero if nothing is open.
 type OpenUplink [2]Count
 

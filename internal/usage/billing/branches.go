@@ -40,7 +40,7 @@ func (t *Tab) Lacks(n session.Count) bool {
 	switch {
 	case n.Kind == session.SentToPhones && t.phones != nil:
 		return n.Bytes > t.phones.sentBranches.reading(n.Receiver, t.phones.sent.byPhone)
-	case n.Kind == session.SentToPhones:
+	case n.Kind == session.SentToPhones, n.Kind == session.Unreported:
 		return true
 	case a == nil:
 		return false

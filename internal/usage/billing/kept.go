@@ -60,6 +60,14 @@ func (t *Tab) KeptFigures() (downlink, uplink uint64) {
 	return t.kept.downlink.sum(0, anyMissed), t.kept.uplink.sum(0, anyMissed)
 }
 
+// KeptToPhones returns the part of that uplink which went to phones.
+func (t *Tab) KeptToPhones() uint64 {
+	if t == nil || t.kept == nil {
+		return 0
+	}
+	return t.kept.uplink.sum(session.ToPhones, anyMissed)
+}
+
 func (k *keptFigures) code(c *wire.Codec) {
 	k.downlink.code(c)
 	k.uplink.code(c)

@@ -131,14 +131,20 @@ func (u *unreported) overtaken(f figure, missed Missed) bool {
 	})
 }
 
-// sum adds up the figures that are not overtaken and whose Receiver has those bits, and all that there was no room for.
+// concluded reports whether an epoch's edge has had its session.LastWord, which is kept as a figure of that epoch.
+func (u *unreported) concluded(e session.Epoch) bool {
+	word := session.LastWord(session.Account{}, e)
+	return slices.ContainsFunc(u.figures, func(f figure) bool { return f.replica == word.Receiver })
+}
+
+// sum adds up the figures that are neither overtaken nor concluded, and whose Receiver has those bits, and all that there was no room for.
 func (u *unreported) sum(bits uint64, missed Missed) uint64 {
 	if u == nil {
 		return 0
 	}
 	sum := u.merged
 	for _, f := range u.figures {
-		if _, bytes := session.SplitUnreported(f.value); f.replica&bits == bits && !u.overtaken(f, missed) {
+		if _, bytes := session.SplitUnreported(f.value); f.replica&bits == bits && !u.overtaken(f, missed) && !u.concluded(f.epoch) {
 			sum += bytes
 		}
 	}
