@@ -33,6 +33,7 @@ func (e *Edge) N3(now mono.Time, from netip.AddrPort, datagram []byte) {
 	case m.Type != gtpu.GPDU:
 	case from.Addr() == c.gnb.tunnel.Addr():
 		c.gnb.path.heardUplink = true
+		c.ueHeard()
 		e.uplink(c, m.Payload)
 	default:
 		e.uplinkFromAnother(c, from.Addr(), m.Payload)

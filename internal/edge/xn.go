@@ -19,6 +19,8 @@ type xnSwitch struct {
 	// former is the source's address, from which packets are taken until xnOverlap after the switch.
 	former   netip.Addr
 	switched mono.Time
+	// source names the connection as it was, until the UE has been heard through the target. See releaseAtSource.
+	source lostNote
 }
 
 type earlyPacket struct {
@@ -78,7 +80,7 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 	e.markEnd(c)
 	e.leaveGNB(u)
 	before := c.xn
-	c.xn = &xnSwitch{former: c.gnb.tunnel.Addr(), switched: e.now}
+	c.xn = &xnSwitch{former: c.gnb.tunnel.Addr(), switched: e.now, source: lostNote{n2.GNBID(c.gnb.ID), c.IDs}}
 	delete(c.gnb.connections, c.RAN)
 	c.gnb, u.lastGNB = g, g
 	e.name(c, m.RAN)
@@ -102,4 +104,22 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 	}
 	e.modifyAfresh(c)
 	e.stay(u)
+}
+
+// ueHeard follows a packet or a NAS message that has come through a connection's own gNB.
+func (c *connection) ueHeard() {
+	if c.xn != nil {
+		c.xn.source = lostNote{}
+	}
+}
+
+// releaseAtSource follows the end of a connection. Two gNBs' requests can pass each other, so a UE that was never heard through the
+// last target may have been at the source all along. It would take itself for connected there, and hear no page.
+func (e *Edge) releaseAtSource(c *connection) {
+	if c.xn == nil || c.handedOver {
+		return
+	}
+	if g := e.findGNB(c.xn.source.gnb); g != nil && g != c.gnb {
+		e.releaseLost(g, c.xn.source.ids, true)
+	}
 }

@@ -58,7 +58,7 @@ func (p *phone) takeForwarded(body []byte) {
 	switch {
 	case p.relayed.frozen:
 		p.passOn(body)
-	case p.state == served && p.wallet.profile.Barred && !p.passesBar(body): // it has waited since before the bar
+	case p.state == served && !p.stillAllows(body):
 	case p.state == served:
 		p.takePacket(Stamp{p.node, p.epoch, p.wallet.profile.Version}, false, body)
 	case !p.takeEarly(body):
@@ -66,13 +66,24 @@ func (p *phone) takeForwarded(body []byte) {
 	}
 }
 
-// passesBar reports whether a record holds a note, or a packet that even a barred profile allows.
-func (p *phone) passesBar(body []byte) bool {
+// stillAllows reports whether the present profile allows a record, which may have waited since before a bar or a change of plan.
+func (p *phone) stillAllows(body []byte) bool {
+	profile := &p.wallet.profile
+	if !profile.Barred && profile.Service.Data {
+		return true
+	}
 	var (
 		origin frame.Origin
 		packet frame.Packet
 	)
-	return packet.Parse(origin.Parse(body)) && (packet.Note() || p.exemptionOf(packet.Source) != session.Charged)
+	switch {
+	case !packet.Parse(origin.Parse(body)):
+		return false
+	case packet.Note() || p.exemptionOf(packet.Source) != session.Charged:
+		return true
+	}
+	ofACall := packet.Class == frame.Voice || session.Packet(packet.Unpack(&p.unpacked)).CallSignalling()
+	return ofACall && profile.Service.Voice && !profile.Barred
 }
 
 // takesEarly reports whether a phone that has been committed may deliver forwarded voice before its new core has answered. Its
