@@ -756,5 +756,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | **Open** | `TestAllDownlinkThatAUEHeardIsBilled` |
 | 1481 | [An edge's death left more than 600 ms unbilled](bug-1481-a-dead-edge-left-over-600-ms-unbilled.md) | Fixed | `TestAnEdgeThatDiesWithItsMachineLeavesAtMost600msUnbilled` |
 | 1482 | [Credit was held after an edge's restart](bug-1482-credit-was-held-after-an-edges-restart.md) | Fixed | `TestNoCreditIsHeldForWhatAUETookBeforeItsEdgeRestarted` |
+| 1483 | [A packet that was kept for a page ignored a new plan](bug-1483-a-kept-packet-ignored-a-new-plan.md) | Fixed | `TestAPacketThatWasKeptForAPageObeysTheNewPlan` |
+| 1484 | [An overtaken path switch left a UE unreachable](bug-1484-an-overtaken-path-switch.md) | Fixed | `TestAUEIsReachedAfterAPathSwitchThatALaterOneHasOvertaken` |
 | 1490 | [An earlier holder's emergency was in the next one's history](bug-1366-a-late-emergency-of-an-earlier-holder.md) | Fixed | `TestAnEarlierHoldersLateEmergencyIsMarked` |
 | 1510 | [Two quick Enters in the console sent two texts](bug-1510-two-enters-send-two-texts.md) | Fixed | `TestTwoQuickEntersSendOneText` |
