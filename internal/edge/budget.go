@@ -142,7 +142,8 @@ func (e *Edge) fallShort(measure load) {
 	b.shortage = b.shortage.plus(measure)
 	calls, seniors := len(e.callers), e.seniorCalls()
 	b.outnumbered = float64(outnumberedBy*seniors*framesPerS)*b.shortage.over.Seconds() < float64(b.shortage.uplink)
-	if b.short < shortFor {
+	overshot := b.calls != 0 && b.short >= swampedFor && b.shortage.shed > b.shortage.carried // a budget needs no second proof
+	if b.short < shortFor && !overshot {
 		return
 	}
 	least := max(seniors, calls/2)

@@ -50,6 +50,7 @@ type machine struct {
 	shortage     shortage
 	proved       float64   // the budget, while provedAt is set
 	surgedAt     mono.Time // when the calls that led to that budget began to come
+	fewOlder     bool      // those were most of its calls
 	agesToldAt   mono.Time
 	endedAt      mono.Time // when it last ended calls
 	provedAt     mono.Time // when a proved budget was last reached, or zero once it has ended
@@ -98,7 +99,7 @@ func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, own, cal
 		measured = b.keepBudget(now, tick, measured, calls)
 	case m.shortage.count(tick, reached) && b.overwhelmed(measured), m.unfit > 0 && reached:
 		m.provedAt, m.proved, m.shortage = now, float64(measured), shortage{}
-		m.surgedAt = triage.SurgeBegan(now.Add(-surgeTakes), b.beginnings())
+		b.findSurge(now)
 		b.recorder.Set(flight.Event{At: now, Kind: flight.Budget, Value: uint64(measured)})
 		b.takeBack(now, measured)
 	}
@@ -111,14 +112,17 @@ func (b *Book) tendMachine(now mono.Time, tick time.Duration, measured, own, cal
 	return measured
 }
 
-// beginnings returns when each call that has a place began.
-func (b *Book) beginnings() (times []mono.Time) {
+// findSurge follows the proof of a budget.
+func (b *Book) findSurge(now mono.Time) {
+	var times []mono.Time
 	for _, v := range b.visits {
 		if v.place.held {
 			times = append(times, v.place.Began)
 		}
 	}
-	return times
+	m := &b.machine
+	m.surgedAt = triage.SurgeBegan(now.Add(-surgeTakes), times)
+	m.fewOlder = len(times) > 0 && times[len(times)/2] > m.surgedAt
 }
 
 // tellAges tells the siblings how old each call is, during a shortage. One that takes a call over can then end the newest first.
@@ -167,12 +171,12 @@ func (b *Book) putOff(now mono.Time, p *Place, via session.NodeID, why string) V
 // keepBudget follows the measure with a budget that has been proved, and returns that.
 func (b *Book) keepBudget(now mono.Time, tick time.Duration, measured, calls int) int {
 	m := &b.machine
-	shard := b.self.Shard()
-	// The time that was kept for a death is for the calls that it then had. New ones would leave the survivors no slack.
-	if m.level <= triage.NewCalls && m.proved*float64(b.host.Replicas(shard)) < float64(measured)*float64(b.working(shard)) {
+	if m.level <= triage.NewCalls {
 		m.proved *= 1 + budgetRises*tick.Seconds()
 	}
-	m.proved = min(m.proved, float64(measured))
+	// The time that was kept for a death is for the calls that the shard then had. New ones would leave the survivors no slack.
+	shard := b.self.Shard()
+	m.proved = min(m.proved, float64(measured)*float64(max(b.working(shard), 1))/float64(b.host.Replicas(shard)))
 	if now.Sub(m.endedAt) >= endTakes {
 		b.endExcess(now)
 	}
@@ -199,7 +203,8 @@ func (b *Book) endExcess(now mono.Time) {
 		}
 		b.displace(now, excess, m.cameWithShortage)
 	}
-	b.displace(now, unfit-(before-b.load.Calls), func(p *Place) bool { return m.cameWithShortage(p) || triage.Hopeless(m.queue+TickEvery) })
+	allLate := triage.Hopeless(m.queue+TickEvery) && !b.Waits(m.queue+TickEvery)
+	b.displace(now, unfit-(before-b.load.Calls), func(p *Place) bool { return allLate || m.cameWithShortage(p) })
 	if b.load.Calls < before {
 		m.endedAt = now
 	}
@@ -219,6 +224,15 @@ func (b *Book) Yields(p *Place) bool {
 	behind := m.queue > triage.YieldAfter && m.provedAt != 0 && within(b.tickAt, m.lateAt, endTakes)
 	return behind && !p.emergency && m.cameWithShortage(p)
 }
+
+// Waits reports whether a wait is hopeless only for the calls that came with a shortage.
+// If the older calls are few, to drop their packets would cure little, so those may wait twice as long.
+func (b *Book) Waits(waited time.Duration) bool {
+	return triage.Hopeless(waited) && !triage.Hopeless(waited/2) && b.machine.provedAt != 0 && b.machine.fewOlder
+}
+
+// IsOlder reports whether a call has its place from before the shortage.
+func (b *Book) IsOlder(p *Place) bool { return p.held && !b.machine.cameWithShortage(p) }
 
 // shareOf returns an equal share of a budget, rounded up.
 func (b *Book) shareOf(budget int) int { return (budget-1)/max(b.working(b.self.Shard()), 1) + 1 }

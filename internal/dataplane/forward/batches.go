@@ -62,13 +62,17 @@ func (p *Path) Radio(d *udp.Datagram) {
 		p.beacons.Heard(p.links.Now)
 		if r.Sheddable() {
 			p.links.Turn.Packets++
-			if triage.Hopeless(d.Waited) && !p.Serving.InEmergency(r.Session) {
+		}
+		waited := d.Waited
+		if triage.Hopeless(waited) && r.Sheddable() {
+			waited = p.Serving.UplinkWaited(r.Session, waited)
+			if triage.Hopeless(waited) && !p.Serving.InEmergency(r.Session) {
 				p.links.Drop(stats.Late)
 				continue
 			}
 		}
 		record := p.records.next()
-		record.Record, record.From, record.Waited = r.Record, from, d.Waited
+		record.Record, record.From, record.Waited = r.Record, from, waited
 		if p.records.add() {
 			p.Serving.Records(p.records.take())
 		}
@@ -98,11 +102,18 @@ func (p *Path) Frame(from session.NodeID, b []byte, waited time.Duration) {
 	case !p.Forwarding():
 		p.counts.Add(stats.NoLease)
 		p.Anchor.Dropped(from, &a.Frame)
-	case p.links.Drops(&a.Frame, waited):
+	case p.drops(&a.Frame, waited):
 		p.Anchor.Dropped(from, &a.Frame)
 	default:
 		p.add(to)
 	}
+}
+
+func (p *Path) drops(f *frame.Frame, waited time.Duration) bool {
+	if triage.Hopeless(waited) {
+		waited = p.Serving.DownlinkWaited(f.Packet.Destination, waited)
+	}
+	return p.links.Drops(f, waited)
 }
 
 func (p *Path) add(to *batch[frame.Arrival]) {

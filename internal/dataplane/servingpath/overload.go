@@ -1,6 +1,8 @@
 package servingpath
 
 import (
+	"time"
+
 	"baton/internal/dataplane/stats"
 	"baton/internal/dataplane/triage"
 	"baton/internal/model/session"
@@ -47,4 +49,24 @@ func (p *Path) sayFull(b *bearer, far session.Address) {
 	p.counts.Add(stats.Refusals)
 	note := frame.PackNote(nil, far, b.Address, 0, &frame.Full{})
 	p.sendNote(b, &frame.Origin{}, &note)
+}
+
+// UplinkWaited returns the wait that a session's record is judged by: see admission.Book.Waits.
+func (p *Path) UplinkWaited(id session.ID, waited time.Duration) time.Duration {
+	if p.book != nil && p.book.Waits(waited) && p.hasOlderCall(p.bearers.Get(id)) {
+		return triage.LateAfter
+	}
+	return waited
+}
+
+// DownlinkWaited is UplinkWaited for a packet to an address.
+func (p *Path) DownlinkWaited(to session.Address, waited time.Duration) time.Duration {
+	if p.book != nil && p.book.Waits(waited) && p.hasOlderCall(p.byAddress.Get(to)) {
+		return triage.LateAfter
+	}
+	return waited
+}
+
+func (p *Path) hasOlderCall(b *bearer) bool {
+	return b != nil && b.call != nil && p.book.IsOlder(&b.call.place)
 }

@@ -90,7 +90,8 @@ func (l *PacketLoop) tickBook() {
 	if p.book.NeedsSlack(l.now) || p.book.Swamped() {
 		floor = triage.NewCalls
 	}
-	p.byLot = l.pressure.Drowning() || p.byLot && l.governor.Level() > triage.Established
+	drowning := l.pressure.Drowning() && !p.book.Waits(l.pressure.Queue())
+	p.byLot = drowning || p.byLot && l.governor.Level() > triage.Established
 	// On the ground it also anchors calls that are in no book of its own. Nor are those whose packets it drops unread.
 	l.governor.Bound(floor, l.inOrbit && p.book.EndsCalls() && !p.byLot)
 }
