@@ -212,10 +212,6 @@ func (e *Edge) uplinkMessage(u *ue, pdu []byte) {
 		e.beforeSecurity(u, pdu)
 		return
 	}
-	if u.departure != nil && u.departure.commanded {
-		e.hearCrossedSMS(u, pdu)
-		return // the security context has gone to the target, and the UE will repeat anything else there
-	}
 	// From here on all is protected and ciphered (TS 24.501 4.4.4.3, 4.4.5).
 	if !isCiphered(pdu) && u.security.nea != 0 {
 		e.counters[NASRefused]++
@@ -225,6 +221,10 @@ func (e *Edge) uplinkMessage(u *ue, pdu []byte) {
 	plain, ok := after.open(pdu)
 	if !ok {
 		e.counters[NASRefused]++
+		return
+	}
+	if u.departure != nil && u.departure.commanded {
+		e.crossedCommand(u, plain)
 		return
 	}
 	if u.lentTo != 0 {
@@ -249,6 +249,22 @@ func (e *Edge) uplinkMessage(u *ue, pdu []byte) {
 	if cause != 0 {
 		e.counters[BadMessages]++
 		e.say(u, &nas.Status5GMM{Cause5GMM: mmCause(cause)})
+	}
+}
+
+// crossedCommand takes a message that a UE sent before it heard Handover Command. The security context has gone to the target,
+// so its count is not taken, and nothing is answered. The UE repeats any other kind there.
+func (e *Edge) crossedCommand(u *ue, plain []byte) {
+	m, _ := parseMM(plain)
+	switch m := m.(type) {
+	case *nas.DeregReqUEOrig:
+		if m.DeregType.Switchoff {
+			e.deregistered(u, m)
+		}
+	case *nas.ULNASTransport:
+		if m.PayloadCntrType.Value == ie.PayloadCntrType_SMS {
+			e.hearCrossedSMS(u, m.PayloadCntr.Contents)
+		}
 	}
 }
 

@@ -158,22 +158,9 @@ func (e *Edge) takeSMSAnswer(s *smsContext, m *sms.Message) {
 	}
 }
 
-// hearCrossedSMS takes a NAS message that has crossed Handover Command, if it answers an SMS. The target learns of that from the home.
-func (e *Edge) hearCrossedSMS(u *ue, pdu []byte) {
-	if !isCiphered(pdu) && u.security.nea != 0 {
-		return
-	}
-	trial := u.security // the count is the target's to take
-	plain, ok := trial.open(pdu)
-	if !ok {
-		return
-	}
-	m, _ := parseMM(plain)
-	transport, ok := m.(*nas.ULNASTransport)
-	if !ok || transport.PayloadCntrType.Value != ie.PayloadCntrType_SMS {
-		return
-	}
-	if answer, err := sms.Decode(transport.PayloadCntr.Contents, true); err == nil {
+// hearCrossedSMS takes a container that has crossed Handover Command, if it answers an SMS. The target learns of that from the home.
+func (e *Edge) hearCrossedSMS(u *ue, container []byte) {
+	if answer, err := sms.Decode(container, true); err == nil {
 		e.takeSMSAnswer(&u.sms, answer)
 		e.reportProgress(u)
 	}

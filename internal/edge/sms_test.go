@@ -401,3 +401,59 @@ func TestAUEsTextsPassNoneThatACutOffCoreHolds(t *testing.T) {
 		}
 	}
 }
+
+func newRigWithALongLease(t *testing.T) *rig {
+	file := rigFile(1, federation.Access{}, federationtest.Other.Core())
+	file.Lease = time.Minute
+	return newRigOf(t, file, nil)
+}
+
+// Bug 1423. The home's next repeat would come after the text's validity.
+func TestAnRPACKInACutReachesTheHomeAsTheCutEnds(t *testing.T) {
+	for _, staysOn := range []bool{true, false} {
+		r := newRigWithALongLease(t)
+		a, b := r.texter(r.b1), r.texter(r.a1)
+		b.Intercept = func(m *sms.Message) bool {
+			if m.Kind == sms.Data {
+				r.cutOffWithCore()
+			}
+			return false
+		}
+		a.SendText(b.number, "once", "it is ", text.Terms{WantsReport: true, Validity: 25 * second})
+		r.wait(second)
+		if !staysOn {
+			b.Deregister(true)
+		}
+		r.wait(19 * second)
+		r.Drop = nil
+		r.requireLetters(a, 3*second, "it is delivered")
+	}
+}
+
+// Bug 1424.
+func TestATextIsDeliveredAsItsReceiversCoreReturns(t *testing.T) {
+	r := newRigWithALongLease(t)
+	a, b := r.texter(r.b1), r.texter(r.a1)
+	r.cutOffWithCore()
+	a.SendText(b.number, "code", "", text.Terms{Validity: time.Minute})
+	r.wait(38 * second)
+	r.Drop = nil
+	r.requireLetters(b, 3*second, "code")
+}
+
+// Bug 1426.
+func TestASwitchOffThatCrossesHandoverCommandEndsTheSession(t *testing.T) {
+	r := newRigWithALongLease(t)
+	for _, target := range []*cell{r.b1, r.a2} {
+		for delay := time.Duration(0); delay < 60*ms; delay += ms {
+			p := r.served(r.a1)
+			r.a1.HandOver(p.UE, target.GNB, nr.Completes)
+			r.wait(delay)
+			r.Await(second, "it has a gNB", p.Serving)
+			p.Deregister(true)
+			r.Await(5*second, fmt.Sprint("the session ends, with a delay of ", delay), func() bool {
+				return edgetest.Ask(r.World, home, admin.GetSubscribers{IMSIs: []session.IMSI{p.IMSI}})[0].Session.ID == 0
+			})
+		}
+	}
+}

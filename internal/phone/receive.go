@@ -1,6 +1,8 @@
 package phone
 
 import (
+	"time"
+
 	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
@@ -38,6 +40,13 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 	if hearsAt != 0 {
 		b.monitor.noteLevel(b.now, r.Node, r.Level)
 	}
+}
+
+// ReceiveAfter is Receive for a datagram that has waited that long in its socket.
+func (b *Beam) ReceiveAfter(waited time.Duration, now mono.Time, datagram []byte) {
+	b.waited = waited
+	b.Receive(now, datagram)
+	b.waited = 0
 }
 
 // Shedding has Receive drop packets unread for the length of a call, but for those of emergency calls and of phones that are spared.

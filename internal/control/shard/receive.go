@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/control/anchor"
 	"baton/internal/control/home"
@@ -41,6 +42,13 @@ func (s *Shard) Receive(from session.NodeID, msg []byte) {
 	default:
 		s.malformed++
 	}
+}
+
+// ReceiveSince is Receive for a message that reached the machine at that time.
+func (s *Shard) ReceiveSince(arrivedAt mono.Time, from session.NodeID, msg []byte) {
+	s.waited = s.now.Sub(arrivedAt)
+	s.Receive(from, msg)
+	s.waited = 0
 }
 
 func (s *Shard) receiveSome(from session.NodeID, batch []wire.Coder) {
@@ -214,6 +222,7 @@ func (s *Shard) takeAsLeader(from session.NodeID, message wire.Coder) {
 		s.documents.askers[from.Shard()] = from
 		if s.status.Quorum && s.bearsOut(stream.Home, from.Shard(), m.Witness) {
 			l.home.Renew(s.now, from, m)
+			l.texts.Heard(s.now, from.Shard())
 		}
 	case *peer.ReadyRequest:
 		if s.status.Quorum {

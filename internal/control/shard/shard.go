@@ -122,6 +122,9 @@ type Shard struct {
 	forwardUntil mono.Time // as the packet path has it
 	returnedAt   mono.Time // when the replica last gained a forwarding lease
 
+	waited           time.Duration // see ReceiveSince
+	acknowledgements []*acknowledgements
+
 	pastCounts pastCounts
 	sightings  sightings
 	slowReads  map[uint64]bool // the calls that are being answered aside
@@ -248,6 +251,7 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 		s.leases.RelyOn(s.now, s.renewer())
 		s.leases.Tick(s.now)
 	}
+	s.repeatAcknowledgements()
 	s.saveReadings()
 	if s.lead != nil {
 		next = min(next, s.lead.flush())

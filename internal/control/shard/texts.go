@@ -21,6 +21,9 @@ const (
 	// textsEvery is how long a command about texts waits for company.
 	textsEvery = 25 * time.Millisecond
 
+	// staleDelivery is half of what a home allows for a delivery's way.
+	staleDelivery = time.Second
+
 	// A core refuses texts long before its streams would refuse counts. Parts that it cannot check have less room still.
 	maxTextEntries = serving.MaxOutbox / 2
 	maxTextBytes   = 512 << 20
@@ -42,12 +45,15 @@ func (s *Shard) Text(m wire.Coder) {
 		return
 	}
 	if s.cfg.Topology.IsHome(home) {
-		textPost{s}.ToHome(home, m)
+		s.acknowledge(home, m)
 	}
 }
 
-// deliverText passes a home's piece to its phone.
+// deliverText passes a home's piece to its phone, unless its letters may have expired since it came.
 func (s *Shard) deliverText(m *text.Deliver) {
+	if s.waited >= staleDelivery {
+		return
+	}
 	if m.Taken > 0 {
 		s.cfg.Edge.Tell(m.Session, &text.Partial{Home: m.Piece.Home, Number: m.Piece.First, Taken: m.Taken})
 	}

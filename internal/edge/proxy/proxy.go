@@ -174,7 +174,7 @@ func (p *Proxy) Receive(now mono.Time, d udp.Datagram) {
 			p.mesh.Receive(now, d)
 		}
 	default:
-		p.beam.Receive(now, d.Data)
+		p.beam.ReceiveAfter(d.Waited, now, d.Data)
 	}
 	p.doChores()
 }

@@ -44,7 +44,8 @@ func (l *PacketLoop) pass(from session.NodeID, msg []byte) {
 		l.shed++
 		return
 	}
-	l.messages, l.submitAt = append(l.messages, func(s *shard.Shard) { s.Receive(from, msg) }), l.now
+	arrivedAt := l.now.Add(-l.waited)
+	l.messages, l.submitAt = append(l.messages, func(s *shard.Shard) { s.ReceiveSince(arrivedAt, from, msg) }), l.now
 }
 
 func (l *PacketLoop) submitTasks() {

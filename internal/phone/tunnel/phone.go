@@ -167,7 +167,7 @@ func (h *handset) SendPacket(now mono.Time, ip []byte) {
 
 func (h *handset) Receive(now mono.Time, d udp.Datagram) {
 	h.download.Receive(now, d.Data)
-	h.beam.Receive(now, d.Data)
+	h.beam.ReceiveAfter(d.Waited, now, d.Data)
 }
 
 func (h *handset) SetTopology(t *federation.Topology) {

@@ -15,6 +15,8 @@ const (
 	// An unanswered delivery is repeated after firstRepeat, and then ever more slowly, up to 32 s.
 	firstRepeat = 500 * time.Millisecond
 	repeatSteps = 7
+	// A core that has not asked for its lease for silence may have missed deliveries.
+	silence = 1500 * time.Millisecond
 	// deliveriesAtOnce keeps a turn short, whatever waits: it allows 50,000 a second.
 	deliveriesAtOnce = 512
 	// answerWait is how long a letter that has been sent is kept past its validity, in case its receiver's answer is on the way.
@@ -33,6 +35,7 @@ type round struct {
 type repeat struct {
 	party text.Party
 	at    mono.Time
+	owner session.ShardID // that was last tried
 }
 
 // courier has a round for each mailbox whose subscriber has a session.
@@ -40,6 +43,7 @@ type courier struct {
 	rounds  map[text.Party]*round
 	ready   []text.Party
 	repeats [repeatSteps][]repeat // one queue for each length of wait, so that each is in order of time
+	heardAt map[session.ShardID]mono.Time
 	encoded []byte
 }
 
@@ -73,6 +77,22 @@ func (l *Leader) inherit(p text.Party) {
 	l.prompt(p)
 	if l != nil && l.rounds[p] != nil {
 		l.rounds[p].sentAt = l.now
+	}
+}
+
+// Heard notes a core's request for its lease. If that ends a silence, its phones' letters are delivered at once.
+func (l *Leader) Heard(now mono.Time, core session.ShardID) {
+	isBack := now.Sub(l.heardAt[core]) >= silence
+	l.heardAt[core] = now
+	if !isBack {
+		return
+	}
+	for _, queue := range l.repeats {
+		for _, due := range queue {
+			if due.owner == core {
+				l.prompt(due.party)
+			}
+		}
 	}
 }
 
@@ -130,7 +150,7 @@ func (l *Leader) deliver(p text.Party, r *round) (extra int) {
 	step := min(r.tries, repeatSteps-1)
 	r.tries++ // it may wrap, which costs a few quick tries
 	r.dueAt = l.now.Add(firstRepeat << step)
-	l.repeats[step] = append(l.repeats[step], repeat{p, r.dueAt})
+	l.repeats[step] = append(l.repeats[step], repeat{p, r.dueAt, to.Owner})
 	return extra
 }
 
