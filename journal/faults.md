@@ -736,6 +736,10 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1420 | [An edge threw away an RP-ACK that crossed Handover Command](bug-1420-an-rp-ack-crosses-a-handover.md) | Fixed | `TestSMS` |
 | 1421 | [A SIM whose keys were replaced still sent texts](bug-1421-a-replaced-sim-still-sent-texts.md) | Fixed | `TestAReplacedSIMSealsNoMoreTexts` |
 | 1422 | [The same as 1400, also in a rescue](bug-1400-a-caller-with-no-sim-was-challenged.md) | Fixed | `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge` |
+| 1423 | [An RP-ACK that an edge took during a cut never reached the home](bug-1423-an-rp-ack-in-a-cut.md) | Fixed | `TestAnRPACKInACutReachesTheHomeAsTheCutEnds` |
+| 1424 | [A text expired though its receiver had service again](bug-1424-no-delivery-as-a-cut-ends.md) | Fixed | `TestATextIsDeliveredAsItsReceiversCoreReturns` |
+| 1425 | [An expired text arrived after a pause](bug-1425-an-expired-text-after-a-pause.md) | Fixed | `TestADeliverysLeaseRunsWhileItWaitsInTheSocket` |
+| 1426 | [A switch-off that crossed Handover Command left its session open](bug-1426-a-switch-off-crosses-a-handover.md) | Fixed | `TestASwitchOffThatCrossesHandoverCommandEndsTheSession` |
 | 1440 | [An authority at the top of `api-ca.pem` stopped every revocation](bug-1440-own-authority-blocks-revocation.md) | Fixed | `TestAnOperatorsAuthorityMayComeFirstInTheFile` |
 | 1441 | [`enrol` hid the end of the API's authority](bug-1441-enrol-hides-the-authoritys-end.md) | Fixed | `TestARenewedCertificateOutlastsItsFirstAuthority` |
 | 1442 | [A billing machine showed new tokens to a revoked node](bug-1442-billing-keeps-no-revocation.md) | Fixed | `TestABillingMachineKeepsTheRevocationsThatItHearsOf` |
