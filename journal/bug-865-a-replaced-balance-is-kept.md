@@ -8,6 +8,6 @@
 
 A PUT without `replace` is still unchanged in both meanings. It asks for no change, and may repeat the PUT that created the subscriber, whose figure got the allowance on top.
 
-**Cost.** Repeating such a PUT with `replace` now sets the whole balance, or is refused as `balance_too_low`.
+**Cost.** Repeating such a PUT with `replace` lowered its balance: [bug 1461](bug-1461-a-repeated-put-lowered-a-balance.md).
 
 **Test.** `TestAGivenBalanceHasOneMeaning`.

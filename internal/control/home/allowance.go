@@ -83,12 +83,22 @@ func (al *allowances) setBalance(sub *subscriber, bytes uint64) {
 
 // partsMeant returns the parts that a request's balance is about. One that replaces it follows the month of any new plan.
 func (al *allowances) partsMeant(sub *subscriber, in *admin.Subscriber) balance.Parts {
-	parts, plan := al.bundles.partsOf(sub), al.plans.named(in.Plan)
-	if al.AtLevel(level.V5) && in.Terms.Has(admin.ReplaceStanding) && plan >= 0 && plan != int(sub.plan) {
+	parts := al.bundles.partsOf(sub)
+	if al.AtLevel(level.V5) && in.Terms.Has(admin.ReplaceStanding) && al.changesPlan(sub, in) {
 		parts = parts.Clone()
-		parts.BeginMonth(al.monthSizeOf(plan), al.agreedUnixMs)
+		parts.BeginMonth(al.monthSizeOf(al.plans.named(in.Plan)), al.agreedUnixMs)
 	}
 	return parts
+}
+
+func (al *allowances) changesPlan(sub *subscriber, in *admin.Subscriber) bool {
+	plan := al.plans.named(in.Plan)
+	return plan >= 0 && plan != int(sub.plan)
+}
+
+// noteFirstBalance follows a request for a subscriber that had no balance.
+func (al *allowances) noteFirstBalance(sub *subscriber, in *admin.Subscriber) {
+	sub.firstBalance = al.AtLevel(level.V5) && sub.prepaid && in.Terms.Has(admin.ReplaceStanding) && in.Terms.Has(admin.WholeBalance)
 }
 
 // hasBalance reports whether a request gives the balance that a prepaid subscriber has.
@@ -102,7 +112,8 @@ func (al *allowances) hasBalance(sub *subscriber, in *admin.Subscriber) bool {
 	case !in.Terms.Has(admin.ReplaceStanding): // it may repeat the request that created the subscriber, whose figure was the lasting part
 		return given == max(parts.Lasting, 0) || whole && given == parts.Sum()
 	case whole:
-		return given == parts.Sum()
+		repeat := sub.firstBalance && given == parts.Lasting && !al.changesPlan(sub, in)
+		return given == parts.Sum() || repeat
 	}
 	return given == max(parts.Lasting, 0) // as an export writes it
 }

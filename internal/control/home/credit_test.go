@@ -153,6 +153,49 @@ func TestAGivenBalanceHasOneMeaning(t *testing.T) {
 	}
 }
 
+// Bug 1461. A first balance gets the allowance on top, and one that replaces another includes it.
+func TestARepeatedPUTWithReplaceKeepsTheFirstBalanceThatItGave(t *testing.T) {
+	for _, wasPostpaid := range []bool{false, true} {
+		s := newShop()
+		s.define(admin.DefaultPlan, session.Tariff{AllowanceBytes: 10})
+		in := admin.Subscriber{IMSI: payer(77)}
+		if wasPostpaid {
+			s.Provisioning.Provision(&in, 0)
+		}
+		in.Prepaid, in.Terms = true, admin.ReplaceStanding|admin.WholeBalance|admin.GivesPayment|admin.GivesBalance
+		for i, step := range []struct {
+			given uint64
+			want  int64
+		}{{12, 22}, {12, 22}, {22, 22}, {25, 25}, {15, 15}} {
+			in.BalanceBytes = step.given
+			s.Provisioning.Provision(&in, 0)
+			s.restart(t)
+			if _, sub := s.subscribers.find(in.IMSI); sub.balance() != step.want {
+				t.Errorf("request %d gives %d, and leaves %d, not %d", i, step.given, sub.balance(), step.want)
+			}
+		}
+	}
+}
+
+// A threshold is of the month in force. Bytes that come after a change of plan, and were carried before it, are none of that month's.
+func TestAtAChangeOfPlanOnlyTheNewMonthsBytesMakeItsNotice(t *testing.T) {
+	s := newShop()
+	for _, plan := range []string{"old", "new"} {
+		s.define(plan, session.Tariff{AllowanceBytes: 10_000, NotifyAt: [4]uint8{80}})
+	}
+	s.change(admin.Change{Action: admin.SetPlan, Plan: "old"})
+	s.attach(0, firstPlane)
+	reportEarlier := s.carry(9000)
+	s.pass(1)
+	s.change(admin.Change{Action: admin.SetPlan, Plan: "new"})
+	for notices, report := range []func(){reportEarlier, s.carry(9000)} {
+		report()
+		if left := s.info().Allowances.MonthBytes; len(s.Notices.waiting) != notices || left != uint64(10_000-9000*notices) {
+			t.Errorf("count %d leaves %d bytes, and the notices %+v", notices, left, s.Notices.waiting)
+		}
+	}
+}
+
 // Bug 930.
 func TestAnOverdrawnSubscriberWithOnlyVoiceKeepsItsCalls(t *testing.T) {
 	for _, c := range []struct {

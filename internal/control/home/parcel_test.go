@@ -69,7 +69,7 @@ var ofAHome = map[reflect.Type][]struct {
 		{"msisdn barred prepaid deleted k opc plan anchor fixed", paths{moves, empty, saved, reset, asLogged}},
 		{"month monthSize thisMonth allowance spent", paths{moves, empty, saved, reset, asLogged}},
 		{"sqn epoch version", paths{moves, empty, savedAndRaised, kept, skips}},
-		{"creditVersion chargedFrom lastMonth overdrew ranOut grace own reported earlier denied slowed maybeDoubled", paths{moves, empty, anew, reset, asLogged}},
+		{"creditVersion chargedFrom lastMonth overdrew ranOut firstBalance grace own reported earlier denied slowed maybeDoubled", paths{moves, empty, anew, reset, asLogged}},
 		{"inSession latest arrears gone unlisted", paths{moves, empty, anew, kept, asLogged}},
 		{"planChanges edited writtenOff", paths{stays, empty, anew, reset, asLogged}},
 	},

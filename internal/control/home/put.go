@@ -64,6 +64,7 @@ func (pv *provisioning) Provision(in *admin.Subscriber, unixMs int64) admin.Resu
 		return admin.Result{Outcome: admin.BalanceTooLow, Version: sub.version}
 	}
 	defer pv.allowances.notices.beginSteps(sub)()
+	wasPrepaid := sub.prepaid
 	result := pv.Put(in)
 	if result.Outcome != admin.Updated && result.Outcome != admin.Unchanged {
 		return result
@@ -77,6 +78,9 @@ func (pv *provisioning) Provision(in *admin.Subscriber, unixMs int64) admin.Resu
 	}
 	for i := range changes {
 		result = pv.apply(sub, &changes[i], unixMs)
+	}
+	if !wasPrepaid {
+		pv.allowances.noteFirstBalance(sub, in)
 	}
 	return result
 }
@@ -156,6 +160,7 @@ func (pv *provisioning) Put(in *admin.Subscriber) admin.Result {
 		sub.edited = pv.operation
 		pv.notePut(sub, event.Created)
 		pv.allowances.grantMonth(sub)
+		pv.allowances.noteFirstBalance(sub, in)
 		return admin.Result{Outcome: admin.Created, Version: sub.version}
 	case *sub == before:
 		return admin.Result{Outcome: admin.Unchanged, Version: sub.version}

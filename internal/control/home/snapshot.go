@@ -164,6 +164,7 @@ func (sub *subscriber) code(c *wire.Codec) {
 		wire.Int(c, &sub.chargedFrom)
 		c.Bool(&sub.overdrew)
 		c.Bool(&sub.ranOut)
+		c.Bool(&sub.firstBalance)
 	}
 }
 

@@ -52,6 +52,7 @@ func (bk *books) newCredit(sub *subscriber, credit session.Version, allowance ui
 	sub.creditVersion, sub.allowance = credit, allowance
 	sub.spent, sub.own, sub.reported, sub.earlier, sub.writtenOff = 0, 0, 0, 0, 0
 	sub.denied, sub.slowed, sub.ranOut, sub.grace = 0, false, false, 0
+	sub.firstBalance = false
 }
 
 // noteSpend merges the spend of a session that a serving shard reports.
