@@ -22,7 +22,7 @@ So only the kernel can make the count, within the call. With `write` alone no or
 |---|---|
 | `io_submit` | The trace lacks the result, so a refused write would be billed. The interface and its routes would outlive a kill by 70 ms, of a call's 300. |
 | `sendmmsg`, which stores each length | A TUN queue is no socket. |
-| `sendfile`, which stores an offset | Each packet would first have to be put in a file. Not tried. |
+| `sendfile`, which stores an offset | Tried from a memory file, and with `splice` from a pipe, on Linux 7.3. A TUN queue that takes the same packet by `write` refuses both, with EINVAL. |
 | **`io_uring_enter`, with the ring in the shared memory** | Chosen. The completion has the result, and 64 bits of the caller's. |
 
 **Fix.** A tally gets its slot on the slate before its packet is queued. The goroutine that writes the packet raises the slot itself, straight after the write.
@@ -40,3 +40,5 @@ The slate keeps its format, and the rings have a file of their own, so either re
 None billed a packet too many.
 
 **Tests.** `TestAGatewayThatIsKilledJustAfterAWriteLeavesItsCount` kills at each step of a write. Its earlier form demanded a count for a packet that had only been queued, which would overbill. `TestTheKernelRecordsTheLastWriteThatWasTaken` has the real ring.
+
+Without a ring that leaves `io_submit`, which bills refused writes and costs a call 70 ms at each kill, for one packet a lane. `TestAGatewayWithNoRingThatIsKilledInAWriteLeavesItsCount` is expected to fail. It plays the slate, and no kernel.

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/session"
@@ -95,6 +97,18 @@ func TestAGatewayThatIsKilledJustAfterAWriteLeavesItsCount(t *testing.T) {
 	if s := &w.counts.slate; len(s.free) != int(s.slots()) {
 		t.Errorf("%d slots of %d are free", len(s.free), s.slots())
 	}
+}
+
+// Without io_uring the next process gets no mark, and the kill comes between the write and its count.
+func TestAGatewayWithNoRingThatIsKilledInAWriteLeavesItsCount(t *testing.T) {
+	w := newWriter()
+	w.writeOne()
+	w.queue()
+	var wrong error
+	if left := w.left(); left[len(left)-1].bytes != 2*packetBytes {
+		wrong = fmt.Errorf("%d bytes of %d are billed", left[len(left)-1].bytes, 2*packetBytes)
+	}
+	known.Bug(t, 954, wrong)
 }
 
 // Bug 952.
