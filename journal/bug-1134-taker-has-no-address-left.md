@@ -6,10 +6,14 @@
 
 **Cause.** The fix of [bug 936](bug-936-giver-has-no-address-left.md) counted the free addresses, and supposed that all were at the end.
 
-**Fix.** The giver measures the free runs at both ends of its blocks, and the ceded run straddles the edge of the longer. Each home gets at least its share of that run. Here the taker has 25 free.
+**A first fix** had the ceded run straddle the edge of the longer free end. With both ends of a pool in use, one home still got none.
 
-**What is left.** Free addresses between used ones may still divide unevenly, and one figure serves all of a giver's blocks. With both ends of a pool in use, one home can get none: `TestACessionOfHalfHasSomeOfTheFreeAddressesBetweenUsedOnes`. The giver would have to search for the cut, knowing the share that it is to cede. That has not been tried.
+**Fix.** A home's status lists 64 of its free addresses, evenly spread. `apply` tries 4,096 places for the run, with the very function that cuts the blocks, and takes one that gives the taker its share of those.
+The run may now wrap around the giver's addresses. Otherwise a share of over half would always have the middle. A later taker in the round is placed in what the earlier ones left.
 
-**Cost.** A home's status reads the free ends of its bitmaps.
+**Cost.** A status reads the whole of the home's bitmaps, and has 64 more addresses. A share is right to about one part in 64.
 
-**Test.** `TestACessionStraddlesAnEdgeOfTheAddressesInUse`.
+**Runs.** The finder's script was right three times, and so were its control and the case of bug 936.
+
+**Test.** `TestEachHomeGetsItsShareOfTheFreeAddressesWhereverTheyLie` has seven patterns and two to four homes. It replaces two tests of the first fix's figure, and judges the blocks themselves.
+With that fix it printed, among others, `with the second quarter free, 3.0 of 2 homes has 0, and its share is 125`.

@@ -631,7 +631,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1131 | [A token that only a plane had taken blocked every revocation](bug-1131-a-planes-token-blocks-revocations.md) | Fixed | `TestOnlyTheGroundKeepsATokenThatALaterListHasNeverSeen` |
 | 1132 | [`pull` spread a disk's damaged copy of the tokens](bug-1132-pull-spreads-damaged-tokens.md) | Fixed | `TestACopyWithNoChecksumYieldsToASoundListAndIsReplaced` |
 | 1133 | [Calls with 60 ms frames were ended, though they fitted](bug-1133-long-frames-lose-their-places.md) | Fixed | `TestCallsWithLongFramesKeepTheirPlaces` |
-| 1134 | [After a move, the taker had no address left](bug-1134-taker-has-no-address-left.md) | **Open** | `TestACessionOfHalfHasSomeOfTheFreeAddressesBetweenUsedOnes` |
+| 1134 | [After a move, the taker had no address left](bug-1134-taker-has-no-address-left.md) | Fixed | `TestEachHomeGetsItsShareOfTheFreeAddressesWhereverTheyLie` |
 | 1135 | [The audit log listed a bar that an import did not set](bug-1135-audit-lists-a-bar-not-set.md) | Fixed | `TestTheAuditLogListsOnlyABarThatWasSet` |
 | 1145 | [Slow bytes took a top-up while credit was held](bug-1145-slow-bytes-take-a-top-up.md) | Fixed | `TestSlowBytesTakeNoTopUpWhileCreditIsHeld` |
 | 1146 | [A dishonest plane could take over an emergency call's detour](bug-1146-a-plane-takes-over-a-detour.md) | Partly fixed | `TestNoPlaneTakesOverADetour` |
@@ -751,6 +751,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1450 | [Another node's certificate was shown the administrator's token](bug-1450-another-nodes-certificate-gets-the-token.md) | Fixed | `TestNoTokenIsShownToAnotherNodesCertificate` |
 | 1451 | [A refused change left credentials that did not fit](bug-1451-a-refused-change-leaves-credentials.md) | Fixed | `TestARefusedChangeLeavesNoWrongCredentials` |
 | 1453 | [A renewal from a refused change's keys locked a node out of its disk](bug-1451-a-refused-change-leaves-credentials.md) | Fixed | `TestARefusedChangeLeavesNoWrongCredentials` |
+| 1461 | [A repeated PUT with `replace` lowered a balance by its allowance](bug-1461-a-repeated-put-lowered-a-balance.md) | Fixed | `TestARepeatedPUTWithReplaceKeepsTheFirstBalanceThatItGave` |
 | 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
 | 1471 | [Long texts whose segments can be read in two ways are failed](bug-1471-texts-in-dispute-are-failed.md) | **Open** | `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats` |
 | 1472 | [A text with its own reference was held or failed after a break](bug-1472-a-first-segment-repeated-out-of-order.md) | Fixed | `TestATextWithItsOwnReferenceIsDeliveredAsSoonAsItIsWhole` |

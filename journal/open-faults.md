@@ -84,7 +84,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | | N2 and N3 authenticate nobody, cores and edges can forge usage, certificates never expire, and the rest that [security.md](../docs/reference/security.md) admits | Open: only read | |
 | 426 | A cut-off old owner sends on | Open, with a test | `TestAnOldOwnerThatIsCutOffSendsNothingOnceItsPhoneHasResumedElsewhere` |
 | 1072 | A history lacked the usage that waited for a full ledger | Fixed | `TestAHistoryHasAGapWhileTheLedgerIsFull` |
-| | Repeating a PUT that created a subscriber, with `replace`, lowers its balance by its allowance | Open: seen, not reproduced | Its figure leaves the allowance out at a creation, and includes it afterwards. |
+| 1461 | Repeating a PUT that created a subscriber, with `replace`, lowered its balance | Fixed | `TestARepeatedPUTWithReplaceKeepsTheFirstBalanceThatItGave` |
 | | A phone and a UE failed the audit's roll call in `edges`, seed 1 | Open: seen, not reproduced | On two full processors |
 
 \* By a model that tested from outside, with at most 30 phones. That is far below the load of the first runs.

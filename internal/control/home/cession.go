@@ -157,34 +157,48 @@ func (as *addresses) cede() {
 	as.WakeResting()
 }
 
-// unusedShare returns what federation.Rehoming.Unused is to be. Pools that are full or empty divide fairly wherever they are cut.
-// The ceded run is to straddle that edge of the used part which has more free addresses beyond it, so each home gets its share of those.
-func (as *addresses) unusedShare() uint16 {
-	var before, after, size uint64
+// freeSampled is how many free addresses a home's status lists.
+const freeSampled = 64
+
+// sampleFree returns free addresses with equally many others between them, for federation.File.PlaceCessions.
+func (as *addresses) sampleFree() (sample []netip.Addr) {
+	var free, passed uint64
 	for _, p := range as.logged {
-		if p.held > 0 && p.held < p.Size {
-			head, tail := p.freeEnds()
-			before += uint64(head)
-			after += uint64(tail)
-			size += uint64(p.Size)
+		free += uint64(p.Size - p.held)
+	}
+	size := min(free, freeSampled)
+	next := func() uint64 { return (2*uint64(len(sample)) + 1) * free / max(2*size, 1) }
+	passRun := func(first session.Address, length uint32) {
+		for end := passed + uint64(length); next() < end; {
+			sample = append(sample, (first + session.Address(next()-passed)).Addr())
+		}
+		passed += uint64(length)
+	}
+	for _, p := range as.logged {
+		for from := p.seek(0, false); from < p.Size; {
+			until := p.seek(from, true)
+			passRun(p.First+session.Address(from), until-from)
+			from = p.seek(until, false)
 		}
 	}
-	if before > after {
-		after = size - before
-	}
-	return uint16(after * federation.WholeShare / max(size, 1))
+	return sample
 }
 
-// freeEnds counts the addresses before the first that is held, and after the last. The pool must hold one.
-func (p *pool) freeEnds() (head, tail uint32) {
-	first, last := 0, len(p.taken)-1
-	for p.taken[first] == 0 {
-		first++
+// seek returns the first offset, from one on, that is held or that is not. It returns Size if there is none.
+func (p *pool) seek(from uint32, held bool) uint32 {
+	if p.taken == nil && !held {
+		return from
 	}
-	for p.taken[last] == 0 {
-		last--
+	for ; int(from/64) < len(p.taken); from += 64 - from%64 {
+		word := p.taken[from/64]
+		if !held {
+			word = ^word
+		}
+		if rest := word >> (from % 64); rest != 0 {
+			return min(from+uint32(bits.TrailingZeros64(rest)), p.Size)
+		}
 	}
-	return uint32(first*64 + bits.TrailingZeros64(p.taken[first])), p.Size - uint32(last*64+bits.Len64(p.taken[last]))
+	return p.Size
 }
 
 // takeCeded adds a pool. If it comes after a later version, some of it may have to go on.

@@ -1,47 +1,74 @@
 package home
 
 import (
-	"fmt"
 	"testing"
 
-	"baton/internal/base/known"
 	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 )
 
 // Bug 1134.
-func TestACessionStraddlesAnEdgeOfTheAddressesInUse(t *testing.T) {
-	const size = 256
-	for _, c := range []struct{ usedFrom, usedUntil, edge int }{{0, 192, 192}, {64, 192, 192}, {70, 250, 70}, {100, size, 100}} {
-		p := &pool{}
-		p.Size = size
-		for a := c.usedFrom; a < c.usedUntil; a++ {
-			p.reserve(session.Address(a))
-		}
-		var as addresses
-		as.logged = []*pool{p}
-		if edge := size - int(as.unusedShare())*size/federation.WholeShare; edge != c.edge {
-			t.Errorf("%+v is cut around %d", c, edge)
+func TestEachHomeGetsItsShareOfTheFreeAddressesWhereverTheyLie(t *testing.T) {
+	const size = 1000
+	for name, isFree := range map[string]func(offset int) bool{
+		"all":                func(int) bool { return true },
+		"the end":            func(i int) bool { return i >= 750 },
+		"the start":          func(i int) bool { return i < 400 },
+		"both ends":          func(i int) bool { return i < 250 || i >= 750 },
+		"the second quarter": func(i int) bool { return i >= 250 && i < 500 },
+		"a few in between":   func(i int) bool { return i >= 700 && i < 724 },
+		"scattered":          func(i int) bool { return i > 100 && i < 400 && i%7 == 0 },
+	} {
+		for homes := 2; homes <= 4; homes++ {
+			file := federationtest.File(size, federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 1})
+			var now *federation.Topology
+			publish := func(f federation.File) {
+				f.Revision++
+				next, err := federation.New(f)
+				if err != nil {
+					t.Fatal(err)
+				}
+				now, file = next, next.Clone()
+			}
+			publish(file)
+			p := &pool{Allotment: now.Allotments()[0]}
+			for i := range size {
+				if !isFree(i) {
+					p.reserve(p.First + session.Address(i))
+				}
+			}
+			federationtest.AddCore(&file, federationtest.Core{Kind: federation.Ground, Shards: homes - 1, Replicas: 1}, 8)
+			if err := file.Announce(now); err != nil {
+				t.Fatal(err)
+			}
+			file.Open()
+			file.Cores[0].SubscribersAt = []string{file.Cores[0].Name, file.Cores[len(now.Cores)].Name}
+			publish(file)
+			var giver addresses
+			giver.logged = []*pool{p}
+			for next, more := now.NextMoveStep(); more; next, more = now.NextMoveStep() {
+				next.PlaceCessions(now, func(session.ShardID) (free []session.Address) {
+					for _, a := range giver.sampleFree() {
+						free = append(free, session.AddressOf(a))
+					}
+					return free
+				})
+				publish(next)
+			}
+			free := map[session.ShardID]int{}
+			for _, b := range now.Allotments() {
+				for a := b.First; b.Contains(a) && p.Contains(a); a++ {
+					if isFree(int(a - p.First)) {
+						free[b.Home]++
+					}
+				}
+			}
+			for _, home := range now.GroundShards {
+				if fair := int(p.Size-p.held) / homes; free[home] < fair*3/4 {
+					t.Errorf("with %s free, %v of %d homes has %d, and its share is %d", name, home, homes, free[home], fair)
+				}
+			}
 		}
 	}
-}
-
-// Only the second quarter of the pool is free.
-func TestACessionOfHalfHasSomeOfTheFreeAddressesBetweenUsedOnes(t *testing.T) {
-	const size = 256
-	p := &pool{}
-	p.Size = size
-	for a := range session.Address(size) {
-		if a < size/4 || a >= size/2 {
-			p.reserve(a)
-		}
-	}
-	var as addresses
-	as.logged = []*pool{p}
-	first := size/2 - int(as.unusedShare())*(size/2)/federation.WholeShare
-	var wrong error
-	if first <= size/4 || first >= size/2 {
-		wrong = fmt.Errorf("the ceded half begins at %d, so one home has all the free addresses", first)
-	}
-	known.Bug(t, 1134, wrong)
 }

@@ -183,7 +183,7 @@ const fewUnsettled = 8
 
 // describe says how far this home has come with the pending round.
 func (rh *rehoming) describe() admin.Rehoming {
-	st := admin.Rehoming{Given: rh.giving.given, RestingAddresses: len(rh.addresses.loans.resting), Resting: rh.addresses.loans.listResting(), Unused: rh.addresses.unusedShare()}
+	st := admin.Rehoming{Given: rh.giving.given, RestingAddresses: len(rh.addresses.loans.resting), Resting: rh.addresses.loans.listResting(), FreeSample: rh.addresses.sampleFree()}
 	if rh.IsGiving() {
 		st.Giving, st.Unvisited, st.Unsettled = true, rh.subscribers.rows-int(rh.giving.next), len(rh.giving.later)
 		st.Awaits = rh.awaitedByGiver()

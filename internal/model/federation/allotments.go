@@ -107,7 +107,7 @@ func (t *Topology) cessions(l *Layout) (cessions []cession) {
 	return cessions
 }
 
-// cut takes the share as one run of the giver's addresses in one range. So it splits two blocks at most.
+// cut takes the share as one run of the giver's addresses in one range, taken as a ring. So it splits two blocks at most.
 func (c cession) cut(blocks []Allotment) (kept, ceded []Allotment) {
 	var has uint64
 	for _, b := range blocks {
@@ -116,8 +116,11 @@ func (c cession) cut(blocks []Allotment) (kept, ceded []Allotment) {
 		}
 	}
 	due := uint32((has*c.share + WholeShare/2) / WholeShare)
-	after := uint32(((has-uint64(due))*c.unused + WholeShare/2) / WholeShare)
+	after := uint32((has*c.unused + WholeShare/2) / WholeShare)
 	for i := len(blocks) - 1; due > 0; i-- {
+		if i < 0 {
+			i = len(blocks) - 1
+		}
 		b := blocks[i]
 		if b.Home != c.from {
 			continue

@@ -25,7 +25,7 @@ type Rehoming struct {
 	To    ShardRef       `yaml:"to,flow"`
 	First int            `yaml:"first"`
 	Last  int            `yaml:"last"`
-	// Unused places the addresses that are ceded: so many parts in WholeShare of those that the giver keeps lie after them. It needs level 5.
+	// Unused places the addresses that are ceded: so many parts in WholeShare of the giver's lie after them. It needs level 5.
 	// Each home so gets its share of that last part of the block, and of the rest.
 	Unused uint16 `yaml:"unused,omitempty"`
 }
@@ -93,14 +93,6 @@ func (t *Topology) stepRehoming(l *Layout) bool {
 		l.Rehomings = slices.Concat(l.Rehomings, round)
 	}
 	return true
-}
-
-// PlaceCessions sets Unused in the rehomings that f announces, and that old lacks.
-func (f *File) PlaceCessions(old *Topology, unusedAt func(giver session.ShardID) uint16) {
-	for i := len(old.layout.Rehomings); i < len(f.Layout.Rehomings) && f.AtLevel(level.V5); i++ {
-		r := &f.Layout.Rehomings[i]
-		r.Unused = unusedAt(r.From.ID())
-	}
 }
 
 // belowLevel5 returns the layout for a reader that is of level 4, and allocates no address. It is nil if l is.

@@ -81,8 +81,11 @@ func TestAFourthHomeTakesAQuarterAndNobodyElseMoves(t *testing.T) {
 
 func TestEveryStepKeepsOneAllocatorAndRisingPrefixes(t *testing.T) {
 	random, now := rand.New(rand.NewPCG(1, 2)), withSpareShards(t)
-	for range 40 {
+	for i := range 40 {
 		f := now.Clone()
+		if i >= 20 { // cessions are then placed
+			f.Level = level.V5
+		}
 		for _, realm := range now.Realms {
 			f.Cores[realm-1].SubscribersAt = nil
 			for range 1 + random.IntN(4) {
@@ -91,7 +94,12 @@ func TestEveryStepKeepsOneAllocatorAndRisingPrefixes(t *testing.T) {
 		}
 		now = nextRevision(t, now, f)
 		for next, more := now.NextMoveStep(); more; next, more = now.NextMoveStep() {
-			next.PlaceCessions(now, func(giver session.ShardID) uint16 { return uint16(now.Revision%4) * 20_000 })
+			next.PlaceCessions(now, func(giver session.ShardID) (free []session.Address) {
+				for _, b := range now.Blocks(giver) {
+					free = append(free, b.First, b.First+session.Address(uint32(now.Revision%4)*b.Size/4))
+				}
+				return free
+			})
 			now = nextRevision(t, now, next)
 			checkAllocators(t, now)
 			round, open := now.PendingRehomings()

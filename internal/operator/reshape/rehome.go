@@ -91,11 +91,14 @@ func (r *Reshaper) move(ctx context.Context) error {
 func (r *Reshaper) placeCessions(ctx context.Context, next *federation.File) error {
 	status, err := r.Client.Status(ctx)
 	leaders := status.Leaders()
-	next.PlaceCessions(r.topology(), func(giver session.ShardID) uint16 {
-		if leaders[giver] == nil { // it keeps some addresses at each end
-			return federation.WholeShare / 2
+	next.PlaceCessions(r.topology(), func(giver session.ShardID) (free []session.Address) {
+		if leaders[giver] == nil {
+			return nil
 		}
-		return leaders[giver].Rehoming.Unused
+		for _, a := range leaders[giver].Rehoming.FreeSample {
+			free = append(free, session.AddressOf(a))
+		}
+		return free
 	})
 	return err
 }

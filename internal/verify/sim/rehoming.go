@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -52,7 +53,9 @@ func (w *world) stepWhenHomesMay(then func()) {
 	next, more := w.topology.NextMoveStep()
 	round, open := w.topology.PendingRehomings()
 	step := func() {
-		next.PlaceCessions(w.topology, func(session.ShardID) uint16 { return uint16(w.topology.Revision%3) * (federation.WholeShare / 3) })
+		for i := next.Layout.OpenRehomings; i < len(next.Layout.Rehomings) && len(round) == 0 && next.AtLevel(level.V5); i++ {
+			next.Layout.Rehomings[i].Unused = uint16(w.topology.Revision%3) * (federation.WholeShare / 3)
+		}
 		w.publish(next)
 		w.rehome(then)
 	}
