@@ -36,7 +36,9 @@ The list needs no acknowledgement and no timer. Its digest is a sum of hashes, w
 
 A first try told only the replica that carried the flood. When that died, its sibling passed 27 packets. The list now goes to all of a shard, ahead of the ticket in a handover, and to a replica that has restarted.
 
-**Its cost.** Two signals. Only a phone that has used up its limit sends any: up to 10 bytes for each sender, to each replica, at each move. A replica then searches a map for each of its packets. A liar gets 1 kB a second free from each replica, and 4 kB from each phone that helps it.
+**Bug 1491,** found by reading that fix again. Long after a flood, a phone with 2,000 hosts still sent its list four times in each handover, which on a thin radio would hold up a call. A list of over one page now goes unasked only to leg 0, and only during a flood. Those that replace a replica's own share 32 kbit/s. Without that, `TestALongListOfGuestsDelaysNoHandoverOnceAFloodIsOver` printed "it sends 45281 bytes in a handover".
+
+**Its cost.** Two signals. Only a phone that has used up its limit sends any: up to 10 bytes for each sender. A replica then searches a map for each of its packets. A liar gets 1 kB a second free from each replica, and 4 kB from each phone that helps it.
 A phone that has answered over 8,192 senders sends no list, and neither does one of 0.6.0. A node of 0.6.0 counts a list as malformed.
 
 **Runs.** On real processes, a phone asked a host once, and was then sent 16,000 packets from 250 addresses, with a handover among them. Of a download of 1,000 packets it got 32 from 0.6.0, and now all, three times of three and in the control. Bug 121's case was right.

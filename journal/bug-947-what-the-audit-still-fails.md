@@ -7,7 +7,7 @@ The audit's schedules showed them. [faults.md](faults.md) has the state of each.
 | bug | schedule | how it shows | what is known |
 |---|---|---|---|
 | 947 | `edges` | A call is silent for 300 to 328 ms as its edge restarts in place, and 740 ms on full processors. | In one such run the new process took 270 ms from its launch to its first restored UE. Three other starts took 50 to 107 ms. |
-| 948 | `planes`, `blackouts` | A phone waits 11.1 or 11.6 s to attach beside a dead plane, with a lease of 10 s. | `planes` passed at seed 7411 when it was run again, with 550 phones. `TestARestartedPhoneAttachesWithinALeaseOfItsGranteesDeath` shows a cause that fits: the dead plane holds only a grant, which the phone's earlier life may have woken. The attach waits for its lease, and then for the phone's next try: 12.75 s. The judge excuses only a plane that has lately covered the phone. It is the wait of [bug 909](bug-909-an-emergency-caller-waited-out-a-lease.md), whose file has what was tried. |
+| 948 | `planes`, `blackouts` | A phone waits 11.1 or 11.6 s to attach beside a dead plane, with a lease of 10 s. | `planes` passed at seed 7411 when it was run again, with 550 phones. `TestARestartedPhoneAttachesWithinALeaseOfItsGranteesDeath` shows a cause that fits: the dead plane holds only a grant, which the phone's earlier life may have woken. The attach waits for its lease, and then for the phone's next try: 12.75 s. The judge excuses only a plane that has lately covered the phone. It is the wait of [bug 909](bug-909-an-emergency-caller-waited-out-a-lease.md), whose file has what was tried. A phone that asked again without backing off waited 11.3 s, where it now waits 12.5 s, and would load a home just after a plane's death. No fix meets the test: the plane may have woken its grant and be only cut off, so the home must wait for its lease, and a margin for clocks. |
 | 999 | `edge_cores` | `texts/in_order` broke twice at seed 12. | It fits a rescued UE, whose texts pass those that its cut-off core holds. |
 | 999 | `edge_cores` | Three or four prepaid UEs lost their PDU session with 5GSM #26 at seed 11, and had credit again 15 s after a cut. | It fits the hold for a silent former core. The judge does not excuse that. |
 

@@ -2,6 +2,7 @@ package phone
 
 import (
 	"slices"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
@@ -14,8 +15,18 @@ import (
 // This is the phone's part of meter/screen.go. It needs no timer: a stranger's packet shows that a replica has no list,
 // and a replica that meets a stranger says which it has.
 
-// screens is when each replica was last sent the list, or showed that it has one.
-type screens [federation.MaxReplicas]mono.Time
+const (
+	// A phone that has met a stranger within floodLasts takes it that more are coming.
+	floodLasts = 2 * time.Second
+	// Lists that replace a replica's own share this rate.
+	refreshBitsPerS = 32_000
+)
+
+// screens is what a phone keeps of its replicas' lists.
+type screens struct {
+	at        [federation.MaxReplicas]mono.Time // when each last met a stranger, and was sent the list or showed that it has one
+	refreshes flow.Rate
+}
 
 // answersSockets reports whether the phone answers a service for one port, and sends lists.
 func (p *phone) answersSockets() bool { return p.keepsLevel5State() }
@@ -56,12 +67,7 @@ func (sf *strangerFilter) answered(yield func(flow.Sender) bool) {
 	}
 }
 
-// tellGuests sends a replica the list, unless that has the digest which the replica is taken to go by.
-func (p *phone) tellGuests(to session.NodeID, has uint64) {
-	list, digest := p.guests()
-	if digest == has {
-		return
-	}
+func (p *phone) sendGuests(to session.NodeID, list []uint64, digest uint64) {
 	if len(list) == 0 {
 		p.signal(to, &radio.Guests{Digest: digest})
 	}
@@ -70,31 +76,56 @@ func (p *phone) tellGuests(to session.NodeID, has uint64) {
 	}
 }
 
-// checkScreen takes word of the list that a replica goes by.
-func (p *phone) checkScreen(at session.NodeID, has uint64) {
+// offerGuests sends the list to a replica that has met no stranger yet. A long one would hold up a call, so it goes only to leg 0, in a flood.
+func (p *phone) offerGuests(to session.NodeID) {
+	list, digest := p.guests()
+	if digest == 0 {
+		return
+	}
+	flooded := p.now.Sub(slices.Max(p.screens().at[:])) < floodLasts
+	if len(list) <= radio.MaxGuests || flooded && to == p.node {
+		p.sendGuests(to, list, digest)
+	}
+}
+
+// offerOthersGuests does so for a replica's siblings, since the downlink turns to one if it dies.
+func (p *phone) offerOthersGuests(than session.NodeID) {
+	for replica := range p.shardSize() {
+		if replica != than.Replica() {
+			p.offerGuests(than.Shard().Node(replica))
+		}
+	}
+}
+
+func (p *phone) screens() *screens {
 	f := p.active()
 	if f.screens == nil {
 		f.screens = &screens{}
 	}
-	f.screens[at.Replica()] = p.now
-	p.tellGuests(at, has)
+	return f.screens
+}
+
+// checkScreen takes word of the list that a replica goes by.
+func (p *phone) checkScreen(at session.NodeID, has uint64) {
+	const senderBytes = 9
+	s := p.screens()
+	s.at[at.Replica()] = p.now
+	list, digest := p.guests()
+	if digest != has && s.refreshes.Allows(p.now, flow.Cost(senderBytes*len(list), refreshBitsPerS), time.Second) {
+		p.sendGuests(at, list, digest)
+	}
 }
 
 // metStranger follows a packet that the phone does not count. A replica that had passed it as a greeting would lately have named its list.
 func (p *phone) metStranger(from session.NodeID) {
-	s := p.flows.screens
-	if s == nil || p.now.Sub(s[from.Replica()]) >= 2*meter.ScreeningEvery {
-		p.checkScreen(from, 0)
-		p.tellOthersGuests(from)
+	s := p.screens()
+	if p.now.Sub(s.at[from.Replica()]) < 2*meter.ScreeningEvery {
+		return
 	}
-}
-
-// tellOthersGuests sends the list to a replica's siblings, since the downlink turns to one if it dies.
-func (p *phone) tellOthersGuests(than session.NodeID) {
-	for replica := range p.shardSize() {
-		if replica != than.Replica() {
-			p.tellGuests(than.Shard().Node(replica), 0)
-		}
+	s.at[from.Replica()] = p.now
+	if list, digest := p.guests(); digest != 0 {
+		p.sendGuests(from, list, digest)
+		p.offerOthersGuests(from)
 	}
 }
 

@@ -181,7 +181,7 @@ func (p *phone) takeRecord(r *radio.Reader, body []byte, signal wire.Coder, newE
 	switch signal.(type) {
 	case *radio.Restarted:
 		p.showLife(r.Node, r.Stream)
-		p.tellGuests(r.Node, 0)
+		p.offerGuests(r.Node)
 	case nil:
 		if r.Kind == radio.KindPacket {
 			p.takePacket(from, r.Hears, body)

@@ -228,8 +228,8 @@ func (p *phone) arrive(from Stamp, address session.Address, resumed bool) {
 	if !ticketed { // or they have gone with the ticket
 		p.repeat(p.leftAt.Add(-overtaking))
 	}
-	p.tellGuests(p.node, 0)
-	p.tellOthersGuests(p.node)
+	p.offerGuests(p.node)
+	p.offerOthersGuests(p.node)
 	p.arrivedAt = p.now
 	p.takeKept()
 	p.tellWait()

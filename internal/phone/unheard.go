@@ -123,7 +123,7 @@ func (p *phone) askForService(all bool) {
 	}
 	request := p.activation()
 	for _, node := range asked {
-		p.tellGuests(node, 0) // ahead of the packets that the replica has kept for it
+		p.offerGuests(node) // ahead of the packets that the replica has kept for it
 		p.signal(node, request)
 	}
 	p.reportWindow.askedForService(p.state == moving && p.pass.Ticket == session.Ticket{})

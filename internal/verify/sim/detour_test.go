@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"baton/internal/model/federation/federationtest"
@@ -173,5 +174,24 @@ func TestAFormerOwnerLosesItsDetourToTheHolder(t *testing.T) {
 		s.send(nil, a, emergencyCall)
 		s.run(second)
 		s.require(s.heardBytes(nil, a, since) > 0, "the centre's packet does not reach the holder")
+	})
+}
+
+// Bug 1334. A detour is passed on only to a higher ground shard. But a plane hears any that such a shard does, through the mesh's relays.
+func TestADetourReachesALowerGroundShardThatItsPlaneHasNoLinkTo(t *testing.T) {
+	l := withDestinations(usual())
+	l.cores, l.spareGateway = append(l.cores, l.cores[0]), true
+	higher := session.CoreID(len(l.cores))
+	stage(t, "", 2, l, func(s scene) {
+		a := s.anchoredAt(otherGround, planeA)
+		s.isolate(otherGround)
+		s.sever(slices.Concat(s.nodesOfCore(planeA), s.nodesOfCore(planeB)), s.nodesOfCore(ground))
+		for _, g := range s.gateways {
+			s.afflict(s.gatewayTo(g, s.nodesOfCore(higher)), trouble{cuts: 1})
+		}
+		s.run(5 * second)
+		s.send(a, nil, emergencyCall)
+		s.run(second)
+		s.require(s.reaches(a, emergencyCall), "it does not reach the centre")
 	})
 }

@@ -131,3 +131,32 @@ func TestNoFloodIsHeldAgainstAPhoneThatResumes(t *testing.T) {
 		s.require(passed > 0 && passed < 20, "it is sent %d packets of the flood", passed)
 	})
 }
+
+// uplinkWatch adds up what phones send.
+type uplinkWatch struct {
+	airWatch
+	bytes int
+}
+
+func (w *uplinkWatch) onAir(_ *handset, _ *node, uplink bool, datagram []byte) {
+	if uplink {
+		w.bytes += len(datagram)
+	}
+}
+
+// Bug 1491.
+func TestALongListOfGuestsDelaysNoHandoverOnceAFloodIsOver(t *testing.T) {
+	stage(t, "", 1, usual(), func(s scene) {
+		a, air := s.attached(planeA), &uplinkWatch{}
+		flood := s.floodFromAnywhere(a)
+		s.run(second)
+		s.hush(flood)
+		for n := range session.Address(2000) {
+			s.send(a, nil, flow{bytes: 100, far: 198<<24 | 19<<16 | n})
+			s.run(2 * ms)
+		}
+		s.onlooker = air
+		s.handOver(planeB, a)
+		s.require(air.bytes < 4000, "it sends %d bytes in a handover", air.bytes)
+	})
+}
