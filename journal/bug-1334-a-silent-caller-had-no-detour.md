@@ -14,7 +14,7 @@
 A first try named it only when the phone changed replicas. An idle phone does not learn of a restart, and the note can be lost.
 Without the fix, four of the test's five cases printed "it does not hear the centre", for both seeds.
 
-**What is left.** A packet is passed on only to higher ground shards, so it finds no gateway if its plane hears none but one that has lost them, and only a lower one has them. The model has all ground shards heard alike.
+**Ruled out.** A packet is passed on only to higher ground shards, so it seemed to find no gateway if its plane heard none but one that had lost them. But the mesh relays, so the plane hears any lower shard that this one does: `TestADetourReachesALowerGroundShardThatItsPlaneHasNoLinkTo`.
 
 **Test.** `TestACallerWhoHasFallenSilentIsGivenADetour`.
 A model that tested from outside found the same on real processes, as bug 1360, and saw both its cases right with this fix.

@@ -6,7 +6,7 @@
 
 **Cause.** Before a UE moves unannounced, or is rescued, its SIM must answer a challenge. This one has none.
 
-**Fix.** Such a UE moves and is rescued with no challenge and no new key. That gives a forger nothing new: with null integrity, whoever has its 5G-TMSI can already speak for it at its own edge. The home still vouches that a rescuer's copy is current. A rescued UE is otherwise also looked for by its MAC alone, and a null MAC would match any other such caller, so those are left out.
+**Fix.** Such a UE moves and is rescued with no challenge and no new key. That gives a forger nothing new: with null integrity, whoever has its 5G-TMSI can already speak for it at its own edge. The home still vouches that a rescuer's copy is current. A rescued UE is otherwise also looked for by its MAC alone, and a null MAC would match any other such caller, so those are left out. A Service Request with no security header, which null algorithms allow, is now shown to the other edges too.
 
-**Test.** `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge`. Without the fix each of its three cases printed a line such as "after 2 registrations 100.64.0.1 has become 100.64.0.2".
+**Test.** `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge`. Without the fix each of its four cases printed a line such as "after 2 registrations 100.64.0.1 has become 100.64.0.2".
 The finders' three cases were each right three times of three, and so were their controls.

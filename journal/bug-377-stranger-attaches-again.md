@@ -42,7 +42,7 @@ A first try told only the replica that carried the flood. When that died, its si
 A phone that has answered over 8,192 senders sends no list, and neither does one of 0.6.0. A node of 0.6.0 counts a list as malformed.
 
 **Runs.** On real processes, a phone asked a host once, and was then sent 16,000 packets from 250 addresses, with a handover among them. Of a download of 1,000 packets it got 32 from 0.6.0, and now all, three times of three and in the control. Bug 121's case was right.
-Without the fix the first three tests below printed "it gets 12 packets of a download of 100", "it gets 0 packets" and "it seems to deny 27 packets".
+Without the fix the first three tests below printed "it gets 12 packets of a download of 100", "it gets 0 packets" and "it seems to deny 27 packets". The next three printed "it is sent 4200 packets", "it seems to deny 4884645 bytes" and "4 packets pass from the sender on the missing page".
 
 **Tests.** `TestAStrangersAttachesSlowNoneOfItsVictimsData`, `TestAFloodFromAnyAddressesSlowsAndStopsNoAnsweredStream`, `TestNoFloodIsHeldAgainstAPhoneWhoseReplicaDies`, `TestNoFloodIsHeldAgainstAPhoneThatResumes`, `TestGreetingsAreNotHeldAgainstAPhoneAndGiveALiarLittle` and `TestAListCountsOnlyOnceItIsWhole`.
 Those of the earlier fixes are `TestStrangersCannotDrainAPhoneHoweverManyTheyAre`, `TestAfterAFloodANewCallerIsGreetedFree` and `TestWhatAnAnsweredSenderHadSentLeavesRoomForOthers`. They play hosts as well: see [bug 401](bug-401-data-network-drains-credit.md).

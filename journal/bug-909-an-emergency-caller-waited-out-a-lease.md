@@ -25,7 +25,7 @@
 A second device with the SIM would be served beside the first, which the promises rule out. And a phone would lose its address whenever its last core took 700 ms to answer.
 A bar on such a session, until the old cores have dropped theirs, would have to pass through profile versions, rehoming and a second attach.
 
-**The fix for native phones.** A phone with no address has no route, so it cannot see its user dial. Its user says so, with `baton phone --emergency`. That sets a bit in the attach, which 0.6.0 ignores, and the home then treats it as a UE's emergency registration. The phone confines the session, as an edge does. `TestARestartedPhoneWaitsForNoDeadCoreToCallTheCentre` now dials that way, and demands service in 3 s. With an ordinary attach it printed "the centre has heard nothing in 15 s". On real processes such a phone attached in 1.1 s, three times of three, and reached only the centre. Without the flag it was still waiting after 12 s.
+**The fix for native phones.** A phone with no address has no route, so it cannot see its user dial. Its user says so, with `baton phone --emergency`. That sets a bit in the attach, which 0.6.0 ignores, and the home then treats it as a UE's emergency registration. The phone confines the session, as an edge does. `TestARestartedPhoneWaitsForNoDeadCoreToCallTheCentre` now dials that way, and demands service in 3 s. With a home that ignores the bit it printed "not within 3s". On real processes such a phone attached in 1.1 s, three times of three, and reached only the centre. Without the flag it was still waiting after 12 s.
 A case with the old plane only cut off was tried too. The simulation's `single_owner` then objects, since it compares the epochs of all of a SIM's sessions, and the old plane still serves the old one. That is the cost above, which UEs have too. The checker was left as it is, and the case is not in the test.
 
 **Tests.** `TestAnEmergencyCallerWaitsForNoSilentCore`, with no stand-ins, and `TestAnEmergencyRegistrationKeepsTheAddressOfACoreThatAnswers`. With the rig's lease of a few seconds the first was served in time without the fix, so it sets a minute.

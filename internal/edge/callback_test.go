@@ -21,6 +21,16 @@ func TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge(t *testing.T) {
 			p.Camp(r.b1.GNB)
 			r.sendDown(p, p.Address, false)
 		},
+		"it leaves the security header out": func(r *rig, p *phone) {
+			const headerBytes = 7
+			r.ping(p)
+			request := p.LastNAS()
+			r.sleep(p)
+			p.Camp(r.b1.GNB)
+			p.SendNAS(request[headerBytes:])
+			r.wait(second)
+			r.sendUp(p, false)
+		},
 		"its edge has died": rescue,
 		"it then returns to that edge, which has restarted": func(r *rig, p *phone) {
 			rescue(r, p)

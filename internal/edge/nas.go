@@ -81,7 +81,7 @@ func (e *Edge) initialMessage(g *gnb, m *n2.InitialUEMessage) {
 		e.stranger(c, m)
 	case u != nil:
 		e.returned(u, c, m.Cell, first)
-	case name == 0 || !protected || startsAfresh || len(m.NAS) > maxFirstMessage:
+	case name == 0 || !protected && request != nil || startsAfresh || len(m.NAS) > maxFirstMessage:
 		e.stranger(c, m)
 	default:
 		e.startFetch(c, m, name)
