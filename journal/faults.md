@@ -764,4 +764,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1483 | [A packet that was kept for a page ignored a new plan](bug-1483-a-kept-packet-ignored-a-new-plan.md) | Fixed | `TestAPacketThatWasKeptForAPageObeysTheNewPlan` |
 | 1484 | [An overtaken path switch left a UE unreachable](bug-1484-an-overtaken-path-switch.md) | Fixed | `TestAUEIsReachedAfterAPathSwitchThatALaterOneHasOvertaken` |
 | 1490 | [An earlier holder's emergency was in the next one's history](bug-1366-a-late-emergency-of-an-earlier-holder.md) | Fixed | `TestAnEarlierHoldersLateEmergencyIsMarked` |
+| 1491 | [A long list of guests went four times in each handover](bug-377-stranger-attaches-again.md) | Fixed | `TestALongListOfGuestsDelaysNoHandoverOnceAFloodIsOver` |
 | 1510 | [Two quick Enters in the console sent two texts](bug-1510-two-enters-send-two-texts.md) | Fixed | `TestTwoQuickEntersSendOneText` |

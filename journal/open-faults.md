@@ -48,7 +48,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 800 | An edge sends more Echo Requests than TS 29.281 allows | Open, with a test | `TestAGNBIsSentOneEchoRequestAMinute` |
 | 555 | An edge that restarts late bills a turn that nobody takes | Fixed | `TestNobodyPaysForWhatAKilledEdgeHadYetToSend` |
 | 1295 | A phone with a file from before level 4 pays for emergency traffic | Open, with a test | `TestAPhoneWithAnOldFilePaysForNoEmergencyCall` |
-| 1334 | An emergency packet finds no gateway if its plane hears only a ground shard that has lost them, and only a lower one has them | Open: only read | |
+| 1334 | A detour finds no gateway if only a lower ground shard has one | Ruled out | `TestADetourReachesALowerGroundShardThatItsPlaneHasNoLinkTo` |
 | 911 | Two edges drew one stand-in | Fixed | `TestCallersWhoDialAtOnceTakeNobodysStandIn` |
 | 1002 | A first allowance under fast clocks renewed nobody | Fixed | `TestAPlanThatBeganUnderWrongClocksRenewsOnceForEachMonth` |
 | 742 | A restore onto a slower clock repeated texts | Fixed | `TestARestoreOntoASlowerClockRepeatsNoLetter` |
