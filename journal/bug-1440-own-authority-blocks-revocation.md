@@ -9,3 +9,4 @@
 **Fix.** It takes the one that fits its key. That costs nothing.
 
 **Test.** `TestAnOperatorsAuthorityMayComeFirstInTheFile` printed that error without the fix.
+The finder's case was right three times of three, and so was its control.

@@ -10,3 +10,4 @@
 Other commands that enrol do not renew it, since their operators would not expect to copy that file. An authority with no end would have helped only new federations.
 
 **Test.** `TestARenewedCertificateOutlastsItsFirstAuthority` printed "certificate has expired" without the fix.
+The finder's case was right three times of three, and so was its control.

@@ -14,3 +14,8 @@ Only revocations are saved. The fetched file is unsigned, so a thief's could oth
 A directory that runs no such job hears of nothing, as [bug 920](bug-920-pull-misses-a-revocation.md) says. The steps for a stolen machine now say to copy the file there.
 
 **Test.** `TestABillingMachineKeepsTheRevocationsThatItHearsOf` printed "its directory lacks the revocation" without the fix.
+The finder's case was right three times of three, and so was its control.
+
+## Bug 1546: a renewal hid the revocation
+
+**Found by** a model that tried to break that fix. If the node was renewed before the job next ran, the file in force listed no revocation, only a higher serial. The job now keeps those too, and the same test demands it.

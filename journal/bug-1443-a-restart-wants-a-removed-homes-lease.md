@@ -9,3 +9,4 @@
 **Fix.** No session wants a lease from a shard that has gone. That costs nothing.
 
 **Test.** `TestAReplayedSessionWantsNoLeaseFromARemovedHome`. Its first form passed without the fix, since it removed the only home.
+The finder's case was right three times of three, and so was its control.

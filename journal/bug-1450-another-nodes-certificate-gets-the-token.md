@@ -9,3 +9,4 @@
 **Fix.** A certificate of Baton's authority must name the node that has the address which was called. Keeping retired nodes' revocations would have mended only the first case. It costs nothing.
 
 **Test.** `TestNoTokenIsShownToAnotherNodesCertificate` printed "the certificate of plane-1.0.0 was shown the token: true" without the fix.
+The finder's case was right three times of three, and so was its control.

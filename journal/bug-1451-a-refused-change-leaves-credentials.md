@@ -18,3 +18,4 @@ In bug 1453 another operator added the same core. The first later renewed one of
 **Cost.** The authority's key now opens an added node's disk, as it does a renewed node's.
 
 **Test.** `TestARefusedChangeLeavesNoWrongCredentials` printed "two directories gave one node different keys to its disk" and "it has the credentials of early.0.0" without the fix.
+The finder's case was right three times of three, and so was its control.

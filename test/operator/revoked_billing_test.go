@@ -1,16 +1,25 @@
 package operator
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
-// Bug 1442.
+// Bugs 1442 and 1546.
 func TestABillingMachineKeepsTheRevocationsThatItHearsOf(t *testing.T) {
 	t.Parallel()
 	s := start(t, "--ground", "1", "--planes", "1", "--replicas", "1")
 	billing := s.outpost()
 	s.ok("down", "plane-1")
 	s.ok("credentials", "revoke", "plane-1.0.0", "--no-start")
-	billing.exported(t.TempDir())
+	bills := t.TempDir()
+	billing.exported(bills)
 	if len(billing.topology().Credentials) == 0 {
 		t.Error("its directory lacks the revocation")
+	}
+	s.ok("credentials", "renew", "plane-1.0.0")
+	billing.exported(bills)
+	if got, want := billing.topology().Credentials, s.topology().Credentials; !slices.Equal(got, want) {
+		t.Errorf("after a renewal its directory has %+v, want %+v", got, want)
 	}
 }

@@ -115,6 +115,24 @@ func (t *Topology) WithRevokedIn(other *Topology) *Topology {
 	return t.WithRevoked(other.Credentials)
 }
 
+// WithSerialsIn is WithRevokedIn, and takes the other file's renewals too.
+func (t *Topology) WithSerialsIn(other *Topology) *Topology {
+	for _, c := range other.Credentials {
+		if id, err := t.NodeNamed(c.Node); err == nil && c.Serial > t.credentials[id].Serial && other.Fingerprint() == t.Fingerprint() {
+			t = t.withCredential(c)
+		}
+	}
+	return t.WithRevokedIn(other)
+}
+
+func (t *Topology) withCredential(c Credential) *Topology {
+	next := *t
+	next.SetCredential(c)
+	next.revoked = nil
+	_ = next.indexCredentials() // every name is a node's, and is listed once
+	return &next
+}
+
 // WithRevoked returns t with the revocations in a list that it has neither taken nor ended by a later renewal. It is t itself if there are none.
 func (t *Topology) WithRevoked(list []Credential) *Topology {
 	for _, c := range list {
@@ -126,11 +144,7 @@ func (t *Topology) WithRevoked(list []Credential) *Topology {
 		if err != nil || had.Serial > c.Serial || had.Serial == c.Serial && had.Revoked {
 			continue
 		}
-		next := *t
-		next.SetCredential(c)
-		next.revoked = nil
-		_ = next.indexCredentials() // every name is a node's, and is listed once
-		t = &next
+		t = t.withCredential(c)
 	}
 	return t
 }

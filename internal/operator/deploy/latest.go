@@ -78,8 +78,14 @@ func Refresh(dir string) error {
 }
 
 // KeepRevocations adds those of the file in force to the directory's federation file, on the terms of Refresh.
+// A renewal revokes the earlier credentials too.
 func KeepRevocations(dir string, inForce *federation.Topology) error {
-	return update(dir, func(t *federation.Topology) *federation.Topology { return t.WithRevokedIn(inForce) })
+	return update(dir, func(t *federation.Topology) *federation.Topology {
+		if exists(NodeDir(dir, "")) { // its nodes would take a renewal for an edit, and they bring the whole revision
+			return t.WithRevokedIn(inForce)
+		}
+		return t.WithSerialsIn(inForce)
+	})
 }
 
 func update(dir string, next func(*federation.Topology) *federation.Topology) error {
