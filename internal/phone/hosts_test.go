@@ -2,6 +2,7 @@ package phone
 
 import (
 	"testing"
+	"time"
 
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/session"
@@ -44,7 +45,8 @@ func TestAForgerHitsFewPortsHoweverManyNamesThePhoneHasLookedUp(t *testing.T) {
 	}
 	for n := range 5000 {
 		v.send(pathtest.UDP(pathtest.Address(0), farHost, uint16(first+2*n), 53, 60, false))
-		if answer(first+2*max(n+1-keptQueries, 0)) != takenPaid {
+		v.phone.now = v.phone.now.Add(250 * time.Millisecond)
+		if answer(first+2*max(n-63, 0)) != takenPaid {
 			t.Fatalf("after question %d it refuses a late answer", n)
 		}
 	}
