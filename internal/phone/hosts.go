@@ -2,7 +2,10 @@ package phone
 
 import (
 	"maps"
+	"slices"
+	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
@@ -17,9 +20,16 @@ const (
 	keptHosts = 1024
 	// It keeps apart what so many strangers have cost it. Those that it forgets stay in the sum.
 	keptStrangers = 64
-	// Each question to a name server has a port of its own, so as many as keptHosts would be easy to hit. It keeps fewer of those.
-	keptQueries = 64
+	portInUseFor  = time.Minute
+	// Each question to a name server has a port of its own, which would soon be easy to hit if all were kept.
+	queryLasts = 20 * time.Second
 )
+
+// queries is the questions to name servers since a time.
+type queries struct {
+	since mono.Time
+	asked map[flow.Sender]bool // nil until the phone's first, at this edge
+}
 
 // hosts is what a phone knows of the data network's senders.
 type hosts struct {
@@ -29,56 +39,70 @@ type hosts struct {
 	greetings    flow.Rate
 	shuns        flow.Rate
 	up, down     flow.Datagrams
+	agedAt       mono.Time
+	queries      queries
 }
 
 // remember notes an answered sender.
-func (h *hosts) remember(s flow.Sender) {
+func (h *hosts) remember(now mono.Time, s flow.Sender) {
 	if h.young == nil || len(h.young) >= keptHosts {
-		h.young, h.aging = map[flow.Sender]struct{}{}, h.young
-	}
-	if s.Query() {
-		h.ageQueries()
+		h.age(now)
 	}
 	h.latest, h.young[s] = s, struct{}{}
 }
 
-// ageQueries makes room for another question to a name server.
-func (h *hosts) ageQueries() {
-	queries := make([]flow.Sender, 0, keptQueries)
-	for s := range h.young {
-		if s.Query() {
-			queries = append(queries, s)
+// age forgets the senders that have been silent for longest. If it must do that so soon that their ports may still be
+// in use, it answers their hosts whole, so that a busy phone loses no reply.
+func (h *hosts) age(now mono.Time) {
+	var inUse []flow.Sender
+	for s := range h.aging {
+		_, kept := h.young[s]
+		if whole := flow.HostSender(s.Address()); !kept && s != whole && now.Sub(h.agedAt) < portInUseFor {
+			inUse = append(inUse, whole)
 		}
 	}
-	if len(queries) < keptQueries {
-		return
-	}
-	if h.aging == nil {
-		h.aging = map[flow.Sender]struct{}{}
-	}
-	maps.DeleteFunc(h.aging, func(s flow.Sender, _ struct{}) bool { return s.Query() })
-	for _, s := range queries {
-		delete(h.young, s)
-		h.aging[s] = struct{}{}
+	slices.Sort(inUse)
+	inUse = slices.Compact(inUse)
+	h.young, h.aging, h.agedAt = map[flow.Sender]struct{}{}, h.young, now
+	for _, whole := range inUse[:min(len(inUse), keptHosts/2)] {
+		h.young[whole] = struct{}{}
 	}
 }
 
-// recall reports whether the phone has answered a sender, and if so remembers any but a name server afresh.
-func (h *hosts) recall(s flow.Sender) bool {
+// expireQueries precedes each use of a query's port. It forgets those from which no question has gone for queryLasts.
+func (h *hosts) expireQueries(now mono.Time) {
+	q := &h.queries
+	age := now.Sub(q.since)
+	if q.asked != nil && age < queryLasts {
+		return
+	}
+	stale := func(s flow.Sender, _ struct{}) bool {
+		return s.Query() && q.asked != nil && (!q.asked[s] || age >= 2*queryLasts)
+	}
+	maps.DeleteFunc(h.young, stale)
+	maps.DeleteFunc(h.aging, stale)
+	h.latest, h.queries = 0, queries{now, map[flow.Sender]bool{}}
+}
+
+// recall reports whether the phone has answered a sender, and if so remembers it afresh.
+func (h *hosts) recall(now mono.Time, s flow.Sender) bool {
 	if s == h.latest && s != 0 {
 		return true
 	}
 	_, young := h.young[s]
 	_, aging := h.aging[s]
-	if (young || aging) && !s.Query() {
-		h.remember(s)
+	if young || aging {
+		h.remember(now, s)
 	}
 	return young || aging
 }
 
-// answered is recall for a packet's sender, or for all of its far end.
-func (h *hosts) answered(s flow.Sender, far session.Address) bool {
-	return h.recall(s) || h.recall(flow.HostSender(far))
+// answered is recall for a packet's sender, or for all of its host.
+func (h *hosts) answered(now mono.Time, s flow.Sender) bool {
+	if s.Query() {
+		h.expireQueries(now)
+	}
+	return h.recall(now, s) || h.recall(now, flow.HostSender(s.Address()))
 }
 
 // answersAny reports whether the phone has answered an address for some port.
@@ -112,7 +136,7 @@ func (sf *strangerFilter) mayAnswerHost(host filterHost, ip session.Packet) bool
 		sender = h.up.To(ip)
 	}
 	switch {
-	case h.answered(sender, address):
+	case h.answered(host.clock(), sender):
 	case host.exemptionOf(address) != session.Charged:
 		return true
 	case ip.Automatic():
@@ -121,13 +145,16 @@ func (sf *strangerFilter) mayAnswerHost(host filterHost, ip session.Packet) bool
 		sf.answerHost(host, sender)
 	}
 	h.up.Answered(sender, ip)
+	if sender.Query() && !ip.Automatic() {
+		h.queries.asked[sender] = true
+	}
 	return true
 }
 
 // answerHost forgives only what that sender has cost. Otherwise each question to a name server would make room for its forger.
 func (sf *strangerFilter) answerHost(host filterHost, sender flow.Sender) {
 	h := &sf.hosts
-	h.remember(sender)
+	h.remember(host.clock(), sender)
 	host.filterChanged()
 	for other, s := range h.strangers {
 		if other.Address() == sender.Address() {
@@ -148,7 +175,7 @@ func (sf *strangerFilter) welcomesHost(host filterHost, origin *frame.Origin, pa
 	if host.answersSockets() {
 		sender = h.down.From(ip)
 	}
-	if h.answered(sender, packet.Source) {
+	if h.answered(host.clock(), sender) {
 		h.down.Answered(sender, ip)
 		return takenPaid
 	}

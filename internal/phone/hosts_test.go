@@ -60,6 +60,27 @@ func TestAForgerHitsFewPortsHoweverManyNamesThePhoneHasLookedUp(t *testing.T) {
 	}
 }
 
+// Bug 1541.
+func TestAnyNumberOfOpenRequestsGetTheirReplies(t *testing.T) {
+	for _, service := range []uint16{53, ntpPort} {
+		for _, open := range []uint16{300, 10_000} {
+			v, lost := spentVictim(), 0
+			for n := range open {
+				v.phone.now = v.phone.now.Add(time.Millisecond)
+				v.send(pathtest.UDP(pathtest.Address(0), farHost, 32768+n, service, 60, false))
+			}
+			for n := range open {
+				if v.welcomes(hostAt(farHost), pathtest.UDP(farHost, pathtest.Address(0), service, 32768+n, 500, false)) != takenPaid {
+					lost++
+				}
+			}
+			if lost > 0 {
+				t.Errorf("of %d replies from port %d, %d count as a stranger's", open, service, lost)
+			}
+		}
+	}
+}
+
 func fragmentOf(ip session.Packet, id, offset byte) session.Packet {
 	ip[5], ip[6], ip[7] = id, 0x20, offset // more follow
 	if offset > 0 {
@@ -99,11 +120,26 @@ func TestAnAnswerCoversWhatBelongsToItAndNoMore(t *testing.T) {
 		{"a first fragment for another port", fragmentOf(down(5006), 2, 0), false},
 		{"the rest of the one", fragmentOf(down(0), 1, 100), true},
 		{"the rest of the other", fragmentOf(down(0), 2, 100), false},
-		{"a router's error about its packet", icmp(farHost+1, own, unreachable, up(5005)), true},
+		{"the service's error about its packet", icmp(farHost, own, unreachable, up(5005)), true},
+		{"a stranger's error about it (bug 1540)", icmp(farHost+1, own, unreachable, up(5005)), false},
 		{"an error about none of its packets", icmp(farHost, own, unreachable, up(5006)), false},
 	} {
 		if paid := v.welcomes(hostAt(farHost), c.ip) == takenPaid; paid != c.paid {
 			t.Errorf("%s: paid for is %v", c.name, paid)
 		}
+	}
+}
+
+func TestAForgerKeepsNoQuestionOpenByTheKernelsRefusals(t *testing.T) {
+	const unreachable = 3
+	v, own := spentVictim(), pathtest.Address(0)
+	v.send(pathtest.UDP(own, farHost, 40000, 53, 60, false))
+	forged := pathtest.UDP(farHost, own, 53, 40000, 1250, false)
+	for second := range 90 {
+		if v.welcomes(hostAt(farHost), forged) == takenPaid && second >= 60 {
+			t.Fatalf("it still pays after %d s", second)
+		}
+		v.send(icmp(own, farHost, unreachable, forged))
+		v.phone.now = v.phone.now.Add(time.Second)
 	}
 }

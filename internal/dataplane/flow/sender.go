@@ -58,13 +58,9 @@ func (d *Datagrams) From(ip session.Packet) Sender { return d.senderOf(ip, false
 func (d *Datagrams) To(ip session.Packet) Sender { return d.senderOf(ip, true) }
 
 func (d *Datagrams) senderOf(ip session.Packet, up bool) Sender {
-	quoted := ip.Quoted()
-	if quoted != nil {
+	far, quoted := farEnd(ip, up), ip.Quoted()
+	if quoted != nil && farEnd(quoted, !up) == far { // anybody can quote another's address, and no border filters that
 		ip, up = quoted, !up
-	}
-	far := ip.Source()
-	if up {
-		far = ip.Destination()
 	}
 	switch socket, nameServer := ip.ClientOf(!up); {
 	case ip.LaterFragment():
@@ -75,6 +71,13 @@ func (d *Datagrams) senderOf(ip session.Packet, up bool) Sender {
 		return onePort | Sender(socket)<<32 | Sender(far)
 	}
 	return HostSender(far)
+}
+
+func farEnd(ip session.Packet, up bool) session.Address {
+	if up {
+		return ip.Destination()
+	}
+	return ip.Source()
 }
 
 func (d *Datagrams) continued(far session.Address, ip session.Packet) Sender {
