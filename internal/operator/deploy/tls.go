@@ -8,7 +8,9 @@ import (
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"encoding/pem"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"path/filepath"
@@ -86,7 +88,7 @@ func certify(dir, nodeDir, api string, credential federation.Credential) (issued
 		return false, err
 	}
 	authority, err := loadAPIAuthority(dir)
-	if err != nil || exists(certificate) && !outdated(certificate, authority.Leaf, endpoint.Host, credential) {
+	if err != nil || exists(certificate) && !outdated(nodeDir, authority.Leaf, endpoint.Host, credential) {
 		return false, err
 	}
 	template := &x509.Certificate{
@@ -103,16 +105,19 @@ func certify(dir, nodeDir, api string, credential federation.Credential) (issued
 }
 
 // outdated reports whether the authority issued a certificate for another host or for earlier
-// credentials, or one that ends soon and could end later. The operator's own is never replaced.
-func outdated(path string, authority *x509.Certificate, host string, credential federation.Credential) bool {
+// credentials, or one whose key is lost, or that ends soon and could end later. The operator's own is never replaced.
+func outdated(nodeDir string, authority *x509.Certificate, host string, credential federation.Credential) bool {
+	path := filepath.Join(nodeDir, access.CertificateFile)
 	text, _ := os.ReadFile(path) // what cannot be read is not ours
 	block, _ := pem.Decode(text)
 	if block == nil {
 		return false
 	}
+	_, err := tls.LoadX509KeyPair(path, filepath.Join(nodeDir, access.KeyFile))
+	keyLost := err != nil && !errors.Is(err, fs.ErrPermission)
 	certificate, err := x509.ParseCertificate(block.Bytes)
 	return err == nil && certificate.CheckSignatureFrom(authority) == nil &&
-		(certificate.VerifyHostname(host) != nil || access.Superseded(certificate, credential) || access.EndsSoon(certificate) && !access.EndsSoon(authority))
+		(keyLost || certificate.VerifyHostname(host) != nil || access.Superseded(certificate, credential) || access.EndsSoon(certificate) && !access.EndsSoon(authority))
 }
 
 // issue writes a new key and its certificate, which signs itself if there is no authority.

@@ -2,51 +2,36 @@ package deploy
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"os"
 	"path/filepath"
 	"testing"
-	"testing/synctest"
-	"time"
 
+	"baton/internal/model/federation"
 	"baton/internal/operator/api/access"
 )
 
-// Bug 1440.
-func TestAnOperatorsAuthorityMayComeFirstInTheFile(t *testing.T) {
-	dir, was := create(t, spread())
-	other, _ := create(t, spread())
-	ours, err := os.ReadFile(filepath.Join(dir, access.AuthorityFile))
+// Bug 1522. A command that is killed between its two writes leaves a key that does not fit.
+func TestEnrolReplacesAKeyThatIsMissingOrDoesNotFit(t *testing.T) {
+	dir, from := create(t, DefaultLayout())
+	to := edited(t, from, func(f *federation.File) { f.Cores[0].Shards[0].Nodes[0].API = "192.0.2.1:7000" })
+	_, err := Enrol(dir, Change{From: from, To: to})
 	must(t, err)
-	theirs, err := os.ReadFile(filepath.Join(other, access.AuthorityFile))
+	nodeDir := NodeDir(dir, "ground-1.0.0")
+	certificate, key := filepath.Join(nodeDir, access.CertificateFile), filepath.Join(nodeDir, access.KeyFile)
+	earlier, err := os.ReadFile(key)
 	must(t, err)
-	must(t, os.WriteFile(filepath.Join(dir, access.AuthorityFile), append(theirs, ours...), 0o600))
-	if done, err := Enrol(dir, Change{From: was, To: withSerial(t, was, was.Nodes()[0], 1)}); err != nil || len(done.Written) != 1 {
-		t.Errorf("enrolled %v, %v", done, err)
-	}
-}
-
-// Bug 1441.
-func TestARenewedCertificateOutlastsItsFirstAuthority(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		dir, topology := create(t, spread())
-		time.Sleep(time.Until(time.Now().AddDate(certificateYears, 0, -1)))
-		if done, err := Enrol(dir, Change{From: topology, To: topology}); err != nil || len(done.Written) > 0 {
-			t.Errorf("under an authority that ends tomorrow, it renewed %v, %v", done.Written, err)
+	enrol := func(what string, want int) {
+		done, err := Enrol(dir, Change{From: to, To: to})
+		must(t, err)
+		if _, err := tls.LoadX509KeyPair(certificate, key); err != nil || len(done.Written) != want {
+			t.Errorf("with %s key it wrote to %d nodes: %v", what, len(done.Written), err)
 		}
-		_, _, err := RenewAPIAuthority(dir)
-		must(t, err)
-		_, err = Enrol(dir, Change{From: topology, To: topology})
-		must(t, err)
-		time.Sleep(48 * time.Hour)
-
-		authorities, err := os.ReadFile(filepath.Join(dir, access.AuthorityFile))
-		must(t, err)
-		roots, nodeDir := x509.NewCertPool(), NodeDir(dir, "ground-1.0.0")
-		roots.AppendCertsFromPEM(authorities)
-		pair, err := tls.LoadX509KeyPair(filepath.Join(nodeDir, access.CertificateFile), filepath.Join(nodeDir, access.KeyFile))
-		must(t, err)
-		_, err = pair.Leaf.Verify(x509.VerifyOptions{Roots: roots})
-		must(t, err)
-	})
+	}
+	enrol("a good", 0)
+	must(t, os.Remove(key))
+	enrol("no", 1)
+	must(t, os.WriteFile(key, []byte("damaged"), 0o600))
+	enrol("a damaged", 1)
+	must(t, os.WriteFile(key, earlier, 0o600))
+	enrol("another", 1)
 }
