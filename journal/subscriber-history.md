@@ -42,6 +42,8 @@ A replica that was paused reads a report late, and would date it late, which mak
 | A service of its own | Another process to run, and each handover would send one more message. |
 | **At each replica of the home** | Three copies. But they apply every move anyway, so a storm sends nothing more, and one lost disk loses nothing. |
 
+Three lost disks in turn lost everything, until replicas learnt to [copy what they lack](bug-1452-moving-a-homes-nodes-lost-its-histories.md).
+
 The reader asks every replica of every home. So a subscriber that moves to another home needs nothing moved, and a home with no leader still answers. That is 72 small requests for Tidewater.
 
 Pebble was already a dependency. A key for each event was not built: it would write each move three times through a memtable and its compactions, and show IMSIs in clear. Events are packed by hour and by one of 512 buckets, and each minute's are sealed as one value.

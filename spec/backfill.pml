@@ -1,5 +1,5 @@
 /* The replicas of a home get empty disks one after another, and each copies the histories that it lacks from its peers, an hour at a time.
- * A copy is cut short by any restart, and a peer may be replaced in the middle of it. It follows internal/history/backfill. */
+ * A copy is cut short by any restart, and a peer may be replaced in the middle of it. It follows internal/history/eventstore/backfill.go. */
 #include "check.h"
 
 bit never_lost, honest_spans;

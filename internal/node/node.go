@@ -60,8 +60,9 @@ type Node struct {
 	driver   *driver.Driver
 	socket   *udp.Pump
 	disk     *store.Store
-	history  *eventstore.Store // or nil
-	calls    sync.Map          // of chan []byte, by call identifier
+	history  *eventstore.Store    // or nil
+	backfill *eventstore.Backfill // of history
+	calls    sync.Map             // of chan []byte, by call identifier
 	self     session.NodeID
 	serial   uint32 // of its credentials
 	warnings warnings
@@ -129,6 +130,9 @@ func Start(o Options) (*Node, error) {
 		defer close(n.stopped)
 		n.failure = n.runControl()
 	})
+	if n.backfill != nil {
+		go n.runBackfill() // not one of the loops, since a hung disk holds it until the history is closed
+	}
 	return n, nil
 }
 

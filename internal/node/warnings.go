@@ -40,6 +40,7 @@ func (n *Node) describe(st *admin.NodeStatus) {
 	defer w.mu.Unlock()
 	st.Revision = n.Topology().Revision
 	n.tokens.describe(st)
+	st.CopiesHistories = n.backfills() && n.backfill.Copying(st.ReplicasUp)
 	if n.history != nil {
 		st.Counters["history_events_shed"] = n.history.Shed()
 	}

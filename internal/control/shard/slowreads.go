@@ -12,8 +12,10 @@ import (
 // History is a replica's own store of subscribers' histories.
 type History interface {
 	event.Recorder
-	// Read is called beside the control loop.
+	// These are called beside the control loop.
 	Read(q *event.Query) (event.Page, error)
+	Copy(q *event.Copy) (event.Piece, error)
+	Backfill() event.Backfill
 }
 
 // maxSlowReads bounds those that are under way. More are shed, and their callers repeat them.
@@ -28,7 +30,7 @@ type nodeCall struct{ call }
 // nodeReply answers it. Unlike a reply, it does not show who leads.
 type nodeReply struct{ reply }
 
-// CallNode is Call for an event.Query or an admin.KeepRevision.
+// CallNode is Call for a request of package event, or an admin.KeepRevision.
 func (s *Shard) CallNode(to session.NodeID, id uint64, request []byte) {
 	s.post.ToNode(to, &nodeCall{call{id, request}})
 }
@@ -36,6 +38,7 @@ func (s *Shard) CallNode(to session.NodeID, id uint64, request []byte) {
 func (s *Shard) nodeCalled(from session.NodeID, c *nodeCall) {
 	history, outOfTouch := s.cfg.History, s.now >= s.status.ForwardUntil
 	keep, fromGround := s.cfg.KeepRevision, s.cfg.Topology.Is(from.Core(), federation.Ground)
+	sibling := from.Shard() == s.cfg.Self.Shard()
 	read := func() (any, error) {
 		request, err := admin.Decode(c.request)
 		if r, isKeep := request.(admin.KeepRevision); isKeep && keep != nil && fromGround {
@@ -45,6 +48,12 @@ func (s *Shard) nodeCalled(from session.NodeID, c *nodeCall) {
 			page, err := history.Read(&q)
 			page.Lapsed = page.Lapsed || outOfTouch
 			return page, err
+		}
+		if q, isCopy := request.(event.Copy); isCopy && sibling && history != nil {
+			return history.Copy(&q)
+		}
+		if _, isAsk := request.(event.AskBackfill); isAsk && history != nil {
+			return history.Backfill(), nil
 		}
 		return event.Page{}, err
 	}

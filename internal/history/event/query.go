@@ -1,7 +1,9 @@
 package event
 
 import (
+	"cmp"
 	"encoding/gob"
+	"slices"
 
 	"baton/internal/model/session"
 )
@@ -14,6 +16,19 @@ func (s Span) Has(unixMs int64) bool { return s.From <= unixMs && unixMs < s.Unt
 
 // Widened returns the span with a margin at both ends.
 func (s Span) Widened(ms int64) Span { return Span{s.From - ms, s.Until + ms} }
+
+// Gaps returns the parts of a span that are in none of some others.
+func Gaps(within Span, whole []Span) (gaps []Span) {
+	whole = slices.SortedFunc(slices.Values(whole), func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	from := within.From
+	for _, s := range append(whole, Span{From: within.Until}) {
+		if until := min(s.From, within.Until); from < until {
+			gaps = append(gaps, Span{From: from, Until: until})
+		}
+		from = max(from, s.Until)
+	}
+	return gaps
+}
 
 // Query asks one replica for the events of a span, and for the outages and the shedding in it. It is answered with a Page.
 type Query struct {

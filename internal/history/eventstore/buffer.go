@@ -94,7 +94,9 @@ type buffer struct {
 	resumed          bool     // window has what the last life left of it
 	postponed        []func() // the calls that came before that
 	whole            []event.Span
-	broken           bool // events have been missed since the last span
+	broken           bool  // events have been missed since the last span
+	keptFrom         int64 // this life has deleted the events before it
+	copyUnixMs       int64 // see beginCopy
 	shed             uint64
 	full             chan struct{}
 }
@@ -222,6 +224,16 @@ func (b *buffer) spans() []event.Span {
 	return slices.Clone(b.whole)
 }
 
+// latest returns the shard's time as the store last heard it, or zero.
+func (b *buffer) latest() int64 {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.whole) == 0 {
+		return b.copyUnixMs
+	}
+	return max(b.copyUnixMs, b.whole[len(b.whole)-1].Until)
+}
+
 // lapsed reports whether the store has missed anything since its last span.
 func (b *buffer) lapsed() bool {
 	b.mu.Lock()
@@ -233,6 +245,7 @@ func (b *buffer) lapsed() bool {
 func (b *buffer) forgetBefore(unixMs int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.keptFrom = max(b.keptFrom, unixMs)
 	b.whole = slices.DeleteFunc(b.whole, func(s event.Span) bool { return s.Until < unixMs })
 	if len(b.whole) > 0 {
 		b.whole[0].From = max(b.whole[0].From, unixMs)

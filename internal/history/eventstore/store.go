@@ -4,11 +4,12 @@
 // subscribers, and each flush writes a bucket's as one sealed value, under (hour, bucket, flush). A reader scans one bucket, an
 // hour is deleted with one range, compactions touch only the present hour, and no key shows an IMSI.
 //
-// The store may fail, hang or be deleted, and the node goes on. Its answers say of which times it has everything.
+// The store may fail, hang or be deleted, and the node goes on. Its answers say of which times it has everything, and a Backfill copies the rest from its peers.
 package eventstore
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -61,6 +62,7 @@ type Store struct {
 	db      *pebble.DB   // nil unless it is open
 
 	opened, closing, closed, failed chan struct{}
+	syncs                           chan chan struct{} // each is closed after a flush
 	failOnce                        sync.Once
 }
 
@@ -68,6 +70,7 @@ type Store struct {
 func Open(cfg Config) *Store {
 	s := &Store{cfg: cfg, opened: make(chan struct{}), closing: make(chan struct{}), closed: make(chan struct{}), failed: make(chan struct{})}
 	s.waiting.runs, s.window, s.full = runs{}, &window{}, make(chan struct{}, 1)
+	s.syncs = make(chan chan struct{})
 	go func() {
 		defer close(s.closed)
 		s.fail(s.run())
@@ -125,7 +128,9 @@ func (s *Store) run() (err error) {
 	tick := time.NewTicker(flushEvery)
 	defer tick.Stop()
 	for {
+		flushed := make(chan struct{})
 		select {
+		case flushed = <-s.syncs:
 		case <-s.closing:
 			return s.flush(sealer, true)
 		case <-tick.C:
@@ -134,7 +139,47 @@ func (s *Store) run() (err error) {
 		if err := s.flush(sealer, false); err != nil {
 			return err
 		}
+		close(flushed)
 	}
+}
+
+// sync returns once the disk has all that waited for a flush.
+func (s *Store) sync(ctx context.Context) error {
+	flushed := make(chan struct{})
+	select {
+	case s.syncs <- flushed:
+	case <-s.failed:
+	case <-s.closing:
+	case <-ctx.Done():
+	}
+	return s.await(ctx, flushed)
+}
+
+// await fails if the store stops before a channel is closed.
+func (s *Store) await(ctx context.Context, happened <-chan struct{}) error {
+	select {
+	case <-happened:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-s.failed:
+	case <-s.closing:
+	}
+	return errStopped
+}
+
+// view lends an iterator over the disk.
+func (s *Store) view(read func(*pebble.Iterator) error) error {
+	s.reading.RLock()
+	defer s.reading.RUnlock()
+	if s.db == nil {
+		return errStopped
+	}
+	disk, err := s.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(disk), disk.Close())
 }
 
 func (s *Store) setDB(db *pebble.DB) {
@@ -236,8 +281,8 @@ func saveWindow(commit *pebble.Batch, sealer *store.Sealer, open *window) error 
 
 // trim deletes the hours that are older than event.Kept, and then the oldest for which there is no room. saved is the spans on the disk.
 func (s *Store) trim(saved []event.Span) error {
-	spans := s.spans()
-	if len(spans) == 0 {
+	nowMs := s.latest()
+	if nowMs == 0 {
 		return nil
 	}
 	disk, err := s.cfg.FS.GetDiskUsage(s.cfg.Dir)
@@ -246,7 +291,6 @@ func (s *Store) trim(saved []event.Span) error {
 	}
 	used := s.db.Metrics().DiskSpaceUsage()
 	room := min(s.cfg.MaxBytes, (disk.AvailBytes+used)/2) // the log shares this disk, and must never find it full
-	nowMs := spans[len(spans)-1].Until
 	keepFrom := uint32(max(nowMs-event.Kept.Milliseconds(), 0) / hourMs)
 	if used > room {
 		keepFrom, err = s.firstThatFits(room, keepFrom, uint32(nowMs/hourMs))

@@ -54,16 +54,3 @@ func identity(e event.Event) event.Event {
 	}
 	return event.Event{Kind: e.Kind, IMSI: e.IMSI, Serial: e.Serial, Epoch: e.Epoch, Symptom: e.Symptom, Cause: e.Cause, LengthMs: e.LengthMs}
 }
-
-// Gaps returns the parts of a span that are in none of some others.
-func Gaps(within event.Span, whole []event.Span) (gaps []event.Span) {
-	whole = slices.SortedFunc(slices.Values(whole), func(a, b event.Span) int { return cmp.Compare(a.From, b.From) })
-	from := within.From
-	for _, s := range append(whole, event.Span{From: within.Until}) {
-		if until := min(s.From, within.Until); from < until {
-			gaps = append(gaps, event.Span{From: from, Until: until})
-		}
-		from = max(from, s.Until)
-	}
-	return gaps
-}

@@ -63,7 +63,7 @@ func TestAPartOfASumIsNotAddedToTheWhole(t *testing.T) {
 
 func TestAGapIsWhatNoReplicaHas(t *testing.T) {
 	whole := []event.Span{{From: 40, Until: 60}, {From: 0, Until: 20}, {From: 15, Until: 30}, {From: 45, Until: 50}, {From: 200, Until: 300}}
-	if got, want := Gaps(event.Span{From: 10, Until: 100}, whole), []event.Span{{From: 30, Until: 40}, {From: 60, Until: 100}}; !slices.Equal(got, want) {
+	if got, want := event.Gaps(event.Span{From: 10, Until: 100}, whole), []event.Span{{From: 30, Until: 40}, {From: 60, Until: 100}}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }

@@ -34,7 +34,9 @@ type nothing = struct{}
 
 func (s *server) nodeRoutes() {
 	route(s, public, http.MethodGet, "/healthz", "health", "Succeed while the process runs",
-		func(context.Context, *nothing) (*reply[health], error) { return &reply[health]{health{"ok"}}, nil })
+		func(context.Context, *nothing) (*reply[health], error) {
+			return &reply[health]{health{Status: "ok"}}, nil
+		})
 	route(s, public, http.MethodGet, "/readyz", "readiness", "Succeed once the node has recovered, knows its leader and may forward", s.ready)
 	route(s, monitors, http.MethodGet, "/v1/node", "get-node", "Show this node's own status",
 		func(_ context.Context, in *statusQuery) (*reply[admin.NodeStatus], error) {
@@ -53,19 +55,20 @@ func (s *server) nodeRoutes() {
 }
 
 type health struct {
-	Status string `json:"status"`
+	Status          string `json:"status"`
+	CopiesHistories bool   `json:"copies_histories,omitempty" doc:"It is still copying subscribers' histories from its peers, so their disks are needed"`
 }
 
 func (s *server) ready(context.Context, *nothing) (*reply[health], error) {
 	// Anybody may ask, so all who do at once cost the node one question.
-	_, err, _ := s.readiness.Do("", func() (any, error) {
+	copies, err, _ := s.readiness.Do("", func() (any, error) {
 		status := s.node.Status()
-		return nil, status.Unsound(status.Node.Replica())
+		return status.CopiesHistories, status.Unsound(status.Node.Replica())
 	})
 	if err != nil {
 		return nil, huma.Error503ServiceUnavailable("it " + err.Error())
 	}
-	return &reply[health]{health{"ready"}}, nil
+	return &reply[health]{health{Status: "ready", CopiesHistories: copies.(bool)}}, nil
 }
 
 func (s *server) coreRoutes() {

@@ -14,6 +14,7 @@ import (
 
 	"baton/internal/history/event"
 	"baton/internal/history/timeline"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -60,8 +61,33 @@ type dropsRequest struct {
 func (s *server) historyRoutes() {
 	route(s, locates, http.MethodGet, "/v1/history", "get-history", "Show a subscriber's last week, by its IMSI, its number or an address", s.history)
 	route(s, locates, http.MethodGet, "/v1/drops", "list-drops", "List dropped calls and their subscribers; by default, of the last 15 minutes", s.drops)
+	route(s, monitors, http.MethodGet, "/v1/nodes/{node}/backfill", "get-backfill", "Show whether a node is still copying histories from its peers", s.backfill)
 	s.addressRoutes()
 	s.emergencyRoutes()
+}
+
+type backfillRequest struct {
+	Node string `path:"node"`
+}
+
+// backfill asks over the mesh, since a node need have no API.
+func (s *server) backfill(ctx context.Context, in *backfillRequest) (*reply[event.Backfill], error) {
+	t := s.node.Topology()
+	id, err := t.NodeNamed(in.Node)
+	if err != nil {
+		return nil, huma.Error404NotFound("no node has that name")
+	}
+	if !t.AtLevel(level.V5) || !slices.Contains(t.GroundShards, id.Shard()) {
+		return &reply[event.Backfill]{}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, statusLimit)
+	defer cancel()
+	answer, err := s.callNode(ctx, id, event.AskBackfill{})
+	if err != nil {
+		return nil, huma.Error409Conflict(in.Node + " does not answer")
+	}
+	backfill, _ := answer.(event.Backfill) // a node may keep no histories
+	return &reply[event.Backfill]{backfill}, nil
 }
 
 func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.History], error) {

@@ -115,7 +115,7 @@ func (p replicaPages) coverage(t *federation.Topology, span event.Span, matters 
 		recording := slices.ContainsFunc(p[shard], func(page event.Page) bool {
 			return !page.Lapsed && len(page.Whole) > 0 && page.Whole[len(page.Whole)-1].Until > nowMs-lagMs
 		})
-		for _, gap := range timeline.Gaps(event.Span{Until: span.Until}, whole[shard]) {
+		for _, gap := range event.Gaps(event.Span{Until: span.Until}, whole[shard]) {
 			switch until := timeline.Time(gap.Until); {
 			case !matters(shard) || gap.Until <= span.From || recording && gap.From >= latest[shard]:
 			case gap.From > 0 || len(whole[shard]) == 0:

@@ -29,8 +29,8 @@ func (m *Machine) LeavesMachine(id session.NodeID) bool {
 	return n != nil && n.MovedFrom == nil && n.CheckBound() == nil && !m.Has(id)
 }
 
-// EraseBehind waits until such a node is ready at its new place, which it is only on its leader's word, and erases what it has left here.
-// The node's disk must be closed. The error says what is left, and why.
+// EraseBehind waits until such a node is ready at its new place, which it is only on its leader's word, and has its peers' histories.
+// It then erases what the node has left here. The node's disk must be closed. The error says what is left, and why.
 func (m *Machine) EraseBehind(ctx context.Context, id session.NodeID, dataDir string) error {
 	nodeDir := NodeDir(m.Dir, m.Topology.NodeName(id))
 	err := m.awaitSuccessor(ctx, id)
@@ -58,7 +58,7 @@ func (m *Machine) awaitSuccessor(ctx context.Context, id session.NodeID) error {
 		if back {
 			return nil
 		}
-		return m.Prober.Ready(ctx, id)
+		return m.Prober.Filled(ctx, id)
 	})
 	if back {
 		return errors.New("the federation file has moved it back")

@@ -21,6 +21,7 @@ import (
 // Prober asks single nodes how they are, as the API's client does.
 type Prober interface {
 	Ready(ctx context.Context, node session.NodeID) error
+	Filled(ctx context.Context, node session.NodeID) error
 	NodeStatus(ctx context.Context, node session.NodeID) (admin.NodeStatus, error)
 	PredatesLevels(ctx context.Context, node session.NodeID) bool
 }

@@ -46,6 +46,8 @@ func TestUpStartsANodeWhoseOldProcessExitsMeanwhile(t *testing.T) {
 	must(t, err)
 }
 
+func (*leaving) Filled(context.Context, session.NodeID) error { return nil }
+
 func (*leaving) PredatesLevels(context.Context, session.NodeID) bool { return false }
 
 // allReady is a Prober to which every node is ready.

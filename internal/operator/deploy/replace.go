@@ -108,6 +108,9 @@ func (m *Machine) withdraw(ctx context.Context, id session.NodeID) error {
 	if err := m.peersReady(ctx, id); err != nil {
 		return err
 	}
+	if err := m.Poll(ctx, func() error { return m.peersFilled(ctx, id) }); err != nil {
+		return err
+	}
 	p := m.process(id)
 	if _, err := p.stop(context.WithoutCancel(ctx)); err != nil {
 		return err
@@ -121,4 +124,14 @@ func (m *Machine) withdraw(ctx context.Context, id session.NodeID) error {
 			return errors.Join(err, p.start(m.Executable))
 		}
 	}
+}
+
+// peersFilled fails while a running node's disk may have histories that one of its peers has yet to copy.
+func (m *Machine) peersFilled(ctx context.Context, id session.NodeID) error {
+	for _, peer := range m.peersOf(id) {
+		if err := m.Prober.Filled(ctx, peer); err != nil {
+			return fmt.Errorf("%s may need the disk of %s: %w", m.Topology.NodeName(peer), m.Topology.NodeName(id), err)
+		}
+	}
+	return nil
 }

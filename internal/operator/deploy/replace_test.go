@@ -86,3 +86,21 @@ func TestADiskThatIsAVolumeIsSetAsideWithinIt(t *testing.T) {
 }
 
 func (stalledShard) PredatesLevels(context.Context, session.NodeID) bool { return false }
+
+func (s stalledShard) Filled(ctx context.Context, id session.NodeID) error { return s.Ready(ctx, id) }
+
+// copyingShard is ready, but has yet to copy its histories.
+type copyingShard struct{ stalledShard }
+
+func (copyingShard) Ready(context.Context, session.NodeID) error { return nil }
+
+func (copyingShard) Filled(context.Context, session.NodeID) error { return errors.New("it is copying") }
+
+// Bug 1452.
+func TestNoDiskIsGivenUpWhileHistoriesAreCopied(t *testing.T) {
+	dir, topology := create(t, DefaultLayout())
+	m, id := Machine{Dir: dir, Topology: topology, Prober: copyingShard{}}, topology.Nodes()[0]
+	t.Run("replace", func(t *testing.T) { refuses(t, m.withdraw(t.Context(), id), "it is copying") })
+	m.Topology = edited(t, topology, func(f *federation.File) { f.Cores[0].Shards[0].Nodes[0].API = "192.0.2.1:7000" })
+	t.Run("erase", func(t *testing.T) { refuses(t, m.EraseBehind(t.Context(), id, t.TempDir()), "it is copying") })
+}

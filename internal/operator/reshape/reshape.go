@@ -125,6 +125,9 @@ func (r *Reshaper) nextStep(ctx context.Context, wish *federation.Topology) (nex
 			if err == nil {
 				now, err = spareable(t, wish, status, waiting)
 			}
+			if err == nil {
+				err = r.checkHistories(ctx, wish, status, now)
+			}
 			return err
 		})
 	}

@@ -19,6 +19,8 @@ func (*chronicle) BeginEntry(int64, uint64)                    {}
 func (*chronicle) Billed(session.ShardID, session.Usage)       {}
 func (*chronicle) InTouch(int64)                               {}
 func (*chronicle) Read(*historic.Query) (historic.Page, error) { return historic.Page{}, nil }
+func (*chronicle) Copy(*historic.Copy) (historic.Piece, error) { return historic.Piece{}, nil }
+func (*chronicle) Backfill() historic.Backfill                 { return historic.Backfill{} }
 
 func TestAHistoryHasEachDropWithItsTimePlaceAndCause(t *testing.T) {
 	restart := func(s scene, nodes []*node) {

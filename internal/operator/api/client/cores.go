@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"baton/internal/base/fanout"
+	"baton/internal/history/event"
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -25,6 +26,16 @@ const oneNodeLimit = 2 * time.Second
 // Ready asks one node, once, whether it is ready. The error says why not.
 func (c *Client) Ready(ctx context.Context, node session.NodeID) error {
 	return c.send(ctx, node, request{method: http.MethodGet, path: "/readyz"}, oneNodeLimit)
+}
+
+// Filled is Ready, but fails too while the node is copying subscribers' histories from its peers.
+func (c *Client) Filled(ctx context.Context, node session.NodeID) error {
+	var health event.Backfill
+	err := c.send(ctx, node, request{method: http.MethodGet, path: "/readyz", answer: &health}, oneNodeLimit)
+	if err == nil && health.CopiesHistories {
+		return errors.New("it is still copying subscribers' histories")
+	}
+	return err
 }
 
 // WaitReady waits until a node has recovered, knows its leader and may forward.

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"time"
 
+	"baton/internal/history/event"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -23,6 +24,13 @@ func (c *Client) History(ctx context.Context, query url.Values) (history model.H
 	}
 	err = c.do(ctx, request{http.MethodGet, "/v1/history?" + query.Encode(), 0, nil, &history})
 	return history, err
+}
+
+// CopiesHistories reports whether a node, which need have no API, is still copying histories from its peers.
+func (c *Client) CopiesHistories(ctx context.Context, node session.NodeID) (bool, error) {
+	var backfill event.Backfill
+	err := c.do(ctx, request{http.MethodGet, "/v1/nodes/" + c.Topology().NodeName(node) + "/backfill", 0, nil, &backfill})
+	return backfill.CopiesHistories, err
 }
 
 // SessionWithCell is Session for a token that may read places.
