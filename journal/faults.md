@@ -750,6 +750,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1447 | [The manual left out places that have keys](bug-1446-what-the-security-page-left-out.md) | Fixed | None |
 | 1450 | [Another node's certificate was shown the administrator's token](bug-1450-another-nodes-certificate-gets-the-token.md) | Fixed | `TestNoTokenIsShownToAnotherNodesCertificate` |
 | 1451 | [A refused change left credentials that did not fit](bug-1451-a-refused-change-leaves-credentials.md) | Fixed | `TestARefusedChangeLeavesNoWrongCredentials` |
+| 1452 | [Moving a home's nodes lost its histories](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | Fixed, but for 1520 and 1521 | `TestAHistoryOutlastsEveryDiskOfItsHome` |
 | 1453 | [A renewal from a refused change's keys locked a node out of its disk](bug-1451-a-refused-change-leaves-credentials.md) | Fixed | `TestARefusedChangeLeavesNoWrongCredentials` |
 | 1461 | [A repeated PUT with `replace` lowered a balance by its allowance](bug-1461-a-repeated-put-lowered-a-balance.md) | Fixed | `TestARepeatedPUTWithReplaceKeepsTheFirstBalanceThatItGave` |
 | 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
@@ -766,3 +767,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1490 | [An earlier holder's emergency was in the next one's history](bug-1366-a-late-emergency-of-an-earlier-holder.md) | Fixed | `TestAnEarlierHoldersLateEmergencyIsMarked` |
 | 1491 | [A long list of guests went four times in each handover](bug-377-stranger-attaches-again.md) | Fixed | `TestALongListOfGuestsDelaysNoHandoverOnceAFloodIsOver` |
 | 1510 | [Two quick Enters in the console sent two texts](bug-1510-two-enters-send-two-texts.md) | Fixed | `TestTwoQuickEntersSendOneText` |
+| 1520 | [A window's usage is too low if every disk was emptied within it](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | **Open** | `TestAReplicaThatStartsEmptyWithinAWindowGetsItsWholeUsage` |
+| 1521 | [No history is copied before an upgrade is finalised](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | **Open** | `TestAHistoryOutlastsEveryDiskBeforeAnUpgradeIsFinalised` |
+| 1522 | [`enrol` did not replace a missing `api.key`](bug-1522-enrol-left-a-missing-api-key.md) | Fixed | `TestEnrolReplacesAKeyThatIsMissingOrDoesNotFit` |
