@@ -770,3 +770,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1520 | [A window's usage is too low if every disk was emptied within it](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | **Open** | `TestAReplicaThatStartsEmptyWithinAWindowGetsItsWholeUsage` |
 | 1521 | [No history is copied before an upgrade is finalised](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | **Open** | `TestAHistoryOutlastsEveryDiskBeforeAnUpgradeIsFinalised` |
 | 1522 | [`enrol` did not replace a missing `api.key`](bug-1522-enrol-left-a-missing-api-key.md) | Fixed | `TestEnrolReplacesAKeyThatIsMissingOrDoesNotFit` |
+| 1540 | [A stranger drained a phone with ICMP errors](bug-1540-what-answering-by-port-broke.md) | Fixed | `TestAnAnswerCoversWhatBelongsToItAndNoMore` |
+| 1541 | [Answers to many open DNS questions were dropped](bug-1540-what-answering-by-port-broke.md) | Fixed | `TestAnyNumberOfOpenRequestsGetTheirReplies` |
