@@ -101,6 +101,9 @@ func restoreCommand() *cobra.Command {
 		if stage == backup.Restored {
 			return say(cmd, "This federation was restored before, and is left as it is.")
 		}
+		if err := reshape.OfferPublicFile(cmd.Context(), c, *dir); err != nil {
+			return fmt.Errorf("the restore is unfinished; run it again: %w", err)
+		}
 		subscribers := b.Subscribers
 		if stage == backup.Closed {
 			subscribers, err = load(cmd, b, c)

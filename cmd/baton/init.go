@@ -30,6 +30,7 @@ type initOptions struct {
 	ground                        *groundFiles
 	fromBackup, keysFrom, stopped string
 	poolUnused                    bool
+	backup                        *backup.Backup // that of fromBackup, once plan has opened it
 }
 
 func initCommand() *cobra.Command {
@@ -91,6 +92,9 @@ func initCommand() *cobra.Command {
 			if err := backup.NoteSuccessor(o.keysFrom, t); err != nil {
 				cmd.PrintErrf("%s does not know of this federation, so take the keys for any later restore from %s: %v\n", o.keysFrom, *dir, err)
 			}
+			if !o.backup.ReachesPhones(t) {
+				cmd.PrintErrf("Native phones may not get this federation's file by radio. Give each what `baton bundle --phone%s` writes.\n", in)
+			}
 		}
 		return say(cmd, "Made %s: network %s-%s, %d cores, %d nodes.\nKeep a copy of %s somewhere safe: SIMs and backups are useless without it.\nNext: %s",
 			filepath.Join(*dir, federation.FileName), t.MCC, t.MNC, len(t.Cores), len(t.Nodes()), filepath.Join(*dir, "secrets"), next)
@@ -146,7 +150,12 @@ func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.H
 	if b == nil {
 		return f, keys, nil
 	}
-	return f, keys, o.succeed(cmd, b, keys, &f)
+	if err := o.succeed(cmd, b, keys, &f); err != nil {
+		return f, keys, err
+	}
+	o.backup = b
+	err = keys.InheritPhones(o.keysFrom, &f)
+	return f, keys, err
 }
 
 // fresh returns the federation file that the layout and the sky make.

@@ -14,6 +14,7 @@ import (
 
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
+	"baton/internal/network/pki"
 	"baton/internal/protocol/signed"
 )
 
@@ -34,6 +35,9 @@ func (s *State) Text() []byte { return s.text }
 
 // With checks a document, and returns the state that has it. It may take tens of milliseconds.
 func (s State) With(d signed.Document, verify signed.Verifier) (State, error) {
+	if d.Kind == signed.PublicFile && s.Topology.AuthorityKey != "" { // after a restore, that key is a forerunner's
+		verify = pki.PublicKey(s.Topology.AuthorityKey).VerifyFile
+	}
 	text, err := d.Open(verify)
 	if err != nil || !s.Documents.Lacks(d.Version) {
 		return s, err

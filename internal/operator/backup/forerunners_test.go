@@ -57,7 +57,10 @@ func (l *lineage) restore(b Backup, keysDir, pool string, stoppedAgo time.Durati
 	if err := b.Successor(&f, l.keys.Home, l.now.Add(-stoppedAgo), l.now); err != nil {
 		return "", err
 	}
-	dir = l.create(f)
+	dir, keys := l.t.TempDir(), l.keys
+	must(l.t, keys.InheritPhones(keysDir, &f))
+	_, err = deploy.CreateWithKeys(dir, f, keys)
+	must(l.t, err)
 	return dir, NoteSuccessor(keysDir, l.load(dir))
 }
 

@@ -86,6 +86,7 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 	f.Restore = federation.Restore{Backup: b.ID, LostSeconds: lost, StartsClosed: true}
 	if f.AtLevel(level.V5) {
 		f.Restore.RanSeconds = uint64(max(stopped.Sub(b.Began), 0)/time.Second) + 1
+		f.Revision = b.firstRevision(made)
 	}
 	f.TopUpsKnownFrom = old.TopUpsKnownFrom
 	if b.Format == clearFormat { // it has balances without their top-ups' keys, and does not say when it was finished
@@ -95,6 +96,35 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 	f.Generation = federation.NewGeneration(made)
 	f.MakeRoomFor(old)
 	return nil
+}
+
+// firstRevision is above every revision of a forerunner, since a phone fetches only a higher one than it has.
+// The time covers those of which no file is left: no federation averages a revision a second.
+func (b *Backup) firstRevision(made time.Time) uint64 {
+	revision := uint64(made.Unix())
+	for _, was := range b.forerunners() {
+		revision = max(revision, was.Revision+1)
+	}
+	return revision
+}
+
+// ReachesPhones reports whether the phones of every known forerunner can get a successor's file by radio.
+// They must trust its key, and find a node of each of its shards where they knew one.
+func (b *Backup) ReachesPhones(t *federation.Topology) bool {
+	for _, was := range b.forerunners() {
+		if was.AuthorityKey == "" || was.AuthorityKey != t.AuthorityKey {
+			return false
+		}
+		stays := func(id session.NodeID) bool {
+			return t.Node(id) != nil && t.Node(id).Reached() == was.Node(id).Reached()
+		}
+		for _, id := range was.Nodes() {
+			if t.MayServe(id.Shard()) && !stays(id) && !slices.ContainsFunc(was.Siblings(id), stays) {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 // leavePools fails if f has an address that a phone of the forerunner, or of one before that, may still hold.

@@ -63,7 +63,7 @@ func CreateWithKeys(dir string, f federation.File, keys HomeKeys) (*federation.T
 	if err := errors.Join(authority.Save(authorityDir(dir)), keys.save(dir), createAPIAuthority(dir), createTokens(dir)); err != nil {
 		return nil, err
 	}
-	t.AuthorityKey = AuthorityKey(&t.File, authority)
+	t.AuthorityKey = AuthorityKey(&t.File, cmp.Or(keys.phones, authority))
 	if _, err := Enrol(dir, Change{To: t}); err != nil {
 		return nil, err
 	}

@@ -40,7 +40,7 @@ func TestSecretsAreForTheirOwnersOnly(t *testing.T) {
 		if topology.Is(id.Core(), federation.Ground) {
 			want = keys
 		}
-		if c.Node != id || (HomeKeys{c.HomeKey, c.BackupKey}) != want || storageKeys[c.StorageKey] {
+		if c.Node != id || (HomeKeys{Home: c.HomeKey, Backup: c.BackupKey}) != want || storageKeys[c.StorageKey] {
 			t.Errorf("%s has the wrong identity or keys", topology.NodeName(id))
 		}
 		storageKeys[c.StorageKey] = true

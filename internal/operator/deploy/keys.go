@@ -10,12 +10,18 @@ import (
 	"strings"
 
 	"baton/internal/base/durable"
+	"baton/internal/model/federation"
+	"baton/internal/model/level"
+	"baton/internal/network/pki"
 	"baton/internal/operator/api/access"
 )
 
 // HomeKeys are the secrets that outlive a federation: every SIM holds the
 // public half of Home, and every backup is sealed with Backup.
-type HomeKeys struct{ Home, Backup [32]byte }
+type HomeKeys struct {
+	Home, Backup [32]byte
+	phones       *pki.Authority // nil unless InheritPhones has found one
+}
 
 // NewHomeKeys returns fresh keys.
 func NewHomeKeys() (k HomeKeys) {
@@ -41,7 +47,36 @@ func LoadHomeKeys(dir string) (k HomeKeys, err error) {
 	return k, nil
 }
 
+// InheritPhones adds the PhoneAuthority of a forerunner's directory to the keys of its successor f, if the directory has it.
+// Below level 5 it adds none, since nodes of the previous release pass on only what their own authority has signed.
+func (k *HomeKeys) InheritPhones(dir string, f *federation.File) (err error) {
+	if !f.AtLevel(level.V5) || !exists(phoneAuthorityDir(dir)) && !exists(authorityDir(dir)) {
+		return nil
+	}
+	k.phones, err = PhoneAuthority(dir)
+	if err != nil {
+		return fmt.Errorf("%w; mend it, or set its folder aside and give each phone the new file", err)
+	}
+	return nil
+}
+
+// PhoneAuthority loads the authority that signs the public file. A restored federation keeps its forerunner's, which
+// the phones trust, for that alone: no node takes a certificate or any other document from it.
+func PhoneAuthority(dir string) (*pki.Authority, error) {
+	if exists(phoneAuthorityDir(dir)) {
+		return pki.LoadAuthority(phoneAuthorityDir(dir))
+	}
+	return Authority(dir)
+}
+
+func phoneAuthorityDir(dir string) string {
+	return filepath.Join(dir, access.SecretsDir, "phone-authority")
+}
+
 func (k *HomeKeys) save(dir string) (err error) {
+	if k.phones != nil {
+		err = k.phones.Save(phoneAuthorityDir(dir))
+	}
 	for path, key := range k.files(dir) {
 		err = errors.Join(err, writeSecret(path, []byte(hex.EncodeToString(key[:])+"\n")))
 	}

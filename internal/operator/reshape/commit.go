@@ -36,7 +36,7 @@ func (r *Reshaper) commit(ctx context.Context, old, t *federation.Topology) (*fe
 		return nil, err
 	}
 	r.offerDocuments(ctx, reachable(old), revocations)
-	file, err := r.signDocument(signed.File, t.File)
+	file, err := signDocument(r.signText, signed.File, t.File)
 	if err != nil {
 		return nil, err
 	}
@@ -105,11 +105,11 @@ func (r *Reshaper) offerWithFile(ctx context.Context, t *federation.Topology, no
 	if err != nil {
 		return err
 	}
-	public, err := r.signDocument(signed.PublicFile, t.Public())
+	public, err := signPublic(r.Machine.Dir, t)
 	if err != nil {
 		return err
 	}
-	file, err := r.signDocument(signed.File, t.File)
+	file, err := signDocument(r.signText, signed.File, t.File)
 	if err != nil {
 		return err
 	}
@@ -124,12 +124,12 @@ func (r *Reshaper) offerDocuments(ctx context.Context, nodes []session.NodeID, d
 	}
 }
 
-func (r *Reshaper) signDocument(kind signed.Kind, f federation.File) (signed.Document, error) {
+func signDocument(sign signed.Signer, kind signed.Kind, f federation.File) (signed.Document, error) {
 	text, err := yamlfile.Encode(f)
 	if err != nil {
 		return signed.Document{}, err
 	}
-	return signed.Sign(r.signText, kind, f.Revision, text)
+	return signed.Sign(sign, kind, f.Revision, text)
 }
 
 // signRevoked returns one document, or none if nothing is revoked.

@@ -117,7 +117,7 @@ func (r *Reshaper) inForce(ctx context.Context, wish *federation.Topology) (*fed
 // A file that every node has already keeps its revision.
 func (r *Reshaper) Publish(ctx context.Context, f federation.File) error {
 	old := r.topology()
-	authority, err := deploy.Authority(r.Machine.Dir)
+	authority, err := deploy.PhoneAuthority(r.Machine.Dir)
 	if err != nil {
 		return err
 	}

@@ -6,16 +6,18 @@ import (
 	"fmt"
 	"net"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 	"baton/internal/network/gossip"
 	"baton/internal/protocol/signed"
 	"baton/internal/tun"
 )
 
-// A phone goes by the public part of the federation file. Later revisions reach it by radio. It also follows
-// its machine's file, since only that can tell it of a restored federation, which has another authority.
+// A phone goes by the public part of the federation file. Later revisions reach it by radio, and so does the file of a restored
+// federation. It also follows its machine's file, since only that can tell it of one that has another authority_key.
 
 // heardFile is beside the phone's federation file, and holds the latest that came by radio.
 const heardFile = "federation.heard.yaml"
@@ -29,7 +31,7 @@ func StartingTopology(t *federation.Topology, file string) (*federation.Topology
 		return nil, err
 	}
 	heard, err := federation.Load(heardPath(file))
-	if err == nil && heard.Revision > t.Revision && heard.Succeeds(t) == nil {
+	if err == nil && heard.Revision > t.Revision && mayFollow(heard, t) == nil {
 		t = heard
 	}
 	return t, nil
@@ -111,6 +113,14 @@ func (f *fileFollower) adopt(t *federation.Topology) error {
 // restores reports whether next is a federation that was made from a backup, in place of old. Its SIMs work as they are.
 func restores(next, old *federation.Topology) bool {
 	return next.Generation > old.Generation && next.HomeKey == old.HomeKey && next.MCC == old.MCC && next.MNC == old.MNC
+}
+
+// goesOnUnder reports whether a session with that address can go on when next restores old. A phone may attach to a restored
+// federation before it hears of that. The address shows it, since no forerunner's phone holds one of a successor's pools.
+// The session's state may name any core or node of old.
+func goesOnUnder(address session.Address, next, old *federation.Topology) bool {
+	lacks := func(id session.NodeID) bool { return next.Node(id) == nil }
+	return next.AnchorOf(address) != 0 && len(next.Cores) >= len(old.Cores) && !slices.ContainsFunc(old.Nodes(), lacks)
 }
 
 // mayFollow is Succeeds for a phone, which has no credentials to tie it to one generation.

@@ -57,3 +57,21 @@ func TestAPhoneFollowsNoEditByHand(t *testing.T) {
 		t.Error("the phone does not refuse the edit")
 	}
 }
+
+// Bug 1448.
+func TestAPhoneStartsWithTheFileOfARestoreThatItHasHeardOf(t *testing.T) {
+	file := federationtest.File(64, federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 3})
+	given, err := federation.New(file)
+	if err != nil {
+		t.Fatal(err)
+	}
+	path, heard := filepath.Join(t.TempDir(), federation.FileName), given.Public()
+	heard.Generation++
+	heard.Revision++
+	if err := heard.Save(heardPath(path)); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := StartingTopology(given, path); err != nil || got.Generation != heard.Generation {
+		t.Errorf("it starts with the forerunner's file: %v", err)
+	}
+}

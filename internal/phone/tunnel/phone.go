@@ -171,7 +171,7 @@ func (h *handset) Receive(now mono.Time, d udp.Datagram) {
 }
 
 func (h *handset) SetTopology(t *federation.Topology) {
-	restored := restores(t, h.Topology)
+	restored := restores(t, h.Topology) && !goesOnUnder(h.address, t, h.Topology)
 	if restored && h.stopping {
 		return
 	}
