@@ -33,4 +33,4 @@
 | `TestAPhoneKeepsASessionThatBeganBeforeItHeardOfTheRestore` | the phone gave up a session of the restored federation |
 | `TestASuccessorDoesNotReachThePhonesOfAShardThatHasMovedWhole` | with 3 of 3 nodes moved: true |
 
-**Runs.** The case passed 3 times of 3, and so did its control. It passed its one run with phones of 0.6.0. A draft of the first test failed by its own mistake: it waited for a route to the pool, where the phone has a default route.
+**Runs.** The case passed 6 times of 6, and its control twice. The two tests with real processes passed 20 times each, on one shared processor. It passed its one run with phones of 0.6.0. A draft of the first test failed by its own mistake: it waited for a route to the pool, where the phone has a default route.
