@@ -54,6 +54,7 @@ func (t *table) measure(now mono.Time, r *route, oneWay stamp, lost bool) {
 	if t.queuesAtRelay(now, r) {
 		r.transient = transientQueues{}
 	}
+	r.transient.share(now, &t.direct().transient)
 	// A route that was first measured behind a queue shows no delay, only its loss.
 	tried := shedding || r == t.alternate && g.returning(now)
 	if r.fills() || tried && r.swells() || lost && overfull {

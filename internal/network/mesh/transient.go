@@ -16,6 +16,7 @@ type transientQueues struct {
 	queue  queueOrigin   // of the present one
 	lastAt mono.Time     // when the last drained
 	swing  mono.Lateness // by how much they have raised the round trip
+	ofEnds time.Duration // a shorter queue is put down to the hosts at the route's ends
 }
 
 type queueOrigin uint8
@@ -54,11 +55,20 @@ func (q *transientQueues) follow(now mono.Time, r *route, g *gate) {
 	}
 }
 
+// share takes the direct route's finding. A busy host at either end delays every route,
+// and a detour cannot find that out for itself while the gate keeps frames off it.
+func (q *transientQueues) share(now mono.Time, direct *transientQueues) {
+	q.ofEnds = 0
+	if direct.seen(now) {
+		q.ofEnds = min(direct.swing.Lately(now), longQueue)
+	}
+}
+
 func (q *transientQueues) seen(now mono.Time) bool { return within(now, q.lastAt, transientFor) }
 
 // explain reports whether a route's delay is probably one more transient queue.
 func (q *transientQueues) explain(r *route) bool {
-	return q.seen(r.loss.at) && r.delay.queued() < tooLate
+	return q.seen(r.loss.at) && r.delay.queued() < tooLate || max(r.delay.queued(), 0) < q.ofEnds
 }
 
 // lostLately reports whether a route to the peer has lately lost datagrams, as a thin link does.
