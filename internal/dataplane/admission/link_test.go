@@ -185,3 +185,18 @@ func TestCallsThatHaveSinceFittedDisproveALinksLastRoom(t *testing.T) {
 		t.Errorf("a faint queue has thinned %d calls of 100", thinned)
 	}
 }
+
+// Bug 1501. Another shard's download takes the link and yields by turns.
+func TestALinkThatDeliversAllOfItsCallsWhileItDrainsEndsNone(t *testing.T) {
+	s := settledShard(100)
+	s.passes = func(_ int, sent float64) session.Passage {
+		if sent < 100 {
+			return session.Passage{Queue: session.FullQueue, Drains: true, BytesPerS: 108 * callBytesPerS}
+		}
+		return session.Passage{Queue: session.FullQueue, BytesPerS: 50 * callBytesPerS}
+	}
+	s.run(5 * time.Second)
+	if neverRefused(s.callers) < len(s.callers) {
+		t.Errorf("only %d were kept", neverRefused(s.callers))
+	}
+}

@@ -80,6 +80,15 @@ func (l *link) delivered(room float64) float64 {
 // acquitted reports whether thinning has lately been in vain against a queue like the present one.
 func (l *link) acquitted(now mono.Time) bool { return within(now, l.trial.acquittedAt, firstSpan) }
 
+// outruns reports whether the queue drains faster than thinning explains: the link delivers enough for its calls to be whole.
+func (l *link) outruns() bool {
+	room := l.sample
+	if l.thinned == 0 { // nothing is being tried, so it takes room to spare
+		room *= usable
+	}
+	return l.drains && room != 0 && !l.lacks(room)
+}
+
 // followTrial takes one tick, once the link has been measured.
 func (l *link) followTrial(now mono.Time, tick time.Duration) {
 	if l.queue != session.NoQueue || l.thinned > 0 {
@@ -91,7 +100,7 @@ func (l *link) followTrial(now mono.Time, tick time.Duration) {
 		if l.queue > t.queue || settled && l.room != 0 && l.delivered(l.room) < worseShare*t.delivered {
 			*t = trial{}
 		}
-	case l.drains && l.sample != 0 && !l.lacks(usable*l.sample):
+	case l.outruns():
 		l.outranAt, l.outran = now, l.load.Calls
 		*t, l.measuredAt = trial{}, 0
 	case !within(now, l.troubledAt, fitsAfter):
