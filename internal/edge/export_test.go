@@ -51,3 +51,6 @@ func (e *Edge) EchoRequests() uint64 { return e.gnbs[0].path.Asked }
 func (e *Edge) Standby(now mono.Time, at session.NodeID) {
 	e.proxy.Standby(now, e.residents[0].phone, at)
 }
+
+// MakeRoamer has the edge treat its one UE as a partner's subscriber.
+func (e *Edge) MakeRoamer() { e.residents[0].roamer = true }
