@@ -1,13 +1,17 @@
-# Bug 1316: failures with standard UEs that have not been traced
+# Bug 1316: five failures with standard UEs
 
-**Found by** the models that fixed edges and credit, in their own runs. None has been traced, and nothing has been tried.
+**Found by** the models that fixed edges and credit, in their own runs.
 
-| run | what showed |
-|---|---|
-| `TestEdgeSeeds`, seed 3945, at 2daf6153 | Uplink was underbilled. |
-| The audit's `edges`, seed 33 | 4,075 bytes of credit were unusable. A call was silent for 435 ms, which was not judged. |
-| `edges`, seed 34 | A session was lost with an edge's memory. |
-| `edge_cores`, seed 34 | Three texts came out of order. |
-| `edges`, on two full processors | Two roll calls and `home_agrees` failed. |
+The simulated seed was replayed. The audit's records had not been kept, and its seeds do not replay. So it was run again, and each run that broke a rule was traced.
 
-Seeds 31 to 34 had 550 phones on three crowded processors. Four of their eight runs passed, and one could not judge time.
+| run | what showed | cause |
+|---|---|---|
+| `TestEdgeSeeds`, seed 3945, at 2daf6153 | Uplink was underbilled. | [Bug 823](bug-823-uplink-unbilled-after-anchors-move.md), and no edge's. The gateway's links lost 30% each way. It sent out packets at 3.28, 3.29, 3.39 and 3.49 s, and died with its machine at 3.54. One of the four was billed. |
+| `edges`, seed 33 | 4,075 bytes of credit were unusable. | [Bug 1482](bug-1482-credit-was-held-after-an-edges-restart.md). In `edge_cores` the same rule broke by [bug 999](bug-999-credit-is-held-after-a-rescue.md). |
+| `edges`, seed 34 | An idle UE lost its session. | Bug 1160, seen again at seed 51. A move was announced to one plane, and the cell went to another. Idle UEs' contexts follow the plan, and that plane's edge then lost its memory. The judge excuses only an edge that has covered the cell, and was left so. |
+| `edge_cores`, seed 34 | Three texts came out of order. | Not seen again. It fits bug 1401. |
+| `edges`, on two full processors | Two roll calls and `home_agrees` failed. | Not seen again, and not traced |
+
+Those runs also found bugs [1481](bug-1481-a-dead-edge-left-over-600-ms-unbilled.md), [1483](bug-1483-a-kept-packet-ignored-a-new-plan.md) and [1486](bug-1486-an-old-calls-packets-waited-two-seconds.md), and a cause of [947](bug-947-what-the-audit-still-fails.md).
+
+**The judge was wrong once.** In five runs of nine, `standard_ue/not_stranded` took lone packets that were lost up to 30 s apart for one outage, though a fault allowed the later ones. It now leaves such a loss out.

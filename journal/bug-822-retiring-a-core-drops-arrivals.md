@@ -18,7 +18,15 @@ It had been thought that the phone must say that it has no other cover, in three
 
 **Cost.** The call comes by a surrender and a resumption, at the end of its window. In 16 plays, half of them with a retune, none was silent for 300 ms.
 
-**What is left.** A retiring shard that is already empty takes nobody, and a draining core takes no standard UE and no attach. The audit's cells therefore still turn back from a retiring core.
+**What is left.** A retiring shard that is already empty takes nobody, and a draining core takes no attach. The audit's cells therefore still turn back from a retiring core.
 
 **Tests.** `TestACallDoesNotLeaveADrainingCoreForOneThatIsSetting`, in which the call was silent for 2.1 s before, `TestACoreIsNotDrainedWhilePhonesAreToMoveToIt`, and `TestADrainingCoreTakesACallThatHasNoOtherCover`.
-`TestADrainingCoreTakesNoPhoneThatHasOtherCover` and `TestARetiringCoreTakesNoPhoneOnceItIsEmpty` hold the limits. Each passed 8 seeds of 8. `TestADrainingCoreTakesAStandardUEThatHasNoOtherCover` is expected to fail.
+`TestADrainingCoreTakesNoPhoneThatHasOtherCover` and `TestARetiringCoreTakesNoPhoneOnceItIsEmpty` hold the limits. Each passed 8 seeds of 8. `TestARetiringCoreThatIsEmptyTakesAPhoneThatHasNoOtherCover` is expected to fail.
+
+## Standard UEs
+
+A gNB does not say whether a UE has other cover. So a draining core refuses a UE at first, and takes it if it is asked again at least 200 ms later. That needs no message and no level.
+
+**Cost.** A gNB that has a choice, and only ever tries its best cell, gets its UE in too. The drain then waits for that UE.
+
+**Test.** `TestADrainingCoreTakesAStandardUEThatHasNoOtherCover`, in which the call is never silent for 300 ms. Without the fix its UE is not "served by core 4".

@@ -33,3 +33,5 @@ The heap is now prepared a second after the edge listens. From launch to listeni
 **Cost.** The UEs that a restart restores lie on small pages. That was not measured.
 
 **Test.** `TestAnEdgeListensBeforeItPreparesItsHeap`, which printed "its heap is prepared" under a millisecond "after it listens".
+
+**What is left.** On busy processors a start still took 195 and 530 ms, and calls were silent for 320 and 733 ms: seeds 53 and 41. The cure is for the next process to start before the last one exits, and wait only for its sockets. Every supervisor would have to change for that. Not tried.

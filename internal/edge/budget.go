@@ -32,6 +32,8 @@ const (
 	// The others' packets may wait seniorPatience times as long.
 	surgeTakes     = 2 * time.Second
 	seniorPatience = 2
+	// UselessAfter is too long a wait for the packets of any call.
+	UselessAfter = time.Second
 	// While they send under one part in outnumberedBy of the uplink, to drop theirs would cure nothing. They then wait twice as long again, and none is ended.
 	outnumberedBy = 4
 	framesPerS    = 50
@@ -84,6 +86,9 @@ func (e *Edge) isSenior(u *ue) bool {
 
 // swamps reports whether a wait is too long for the senior calls' packets too.
 func (b *budget) swamps(waited, patience time.Duration) bool {
+	if waited >= UselessAfter {
+		return true
+	}
 	if b.outnumbered {
 		waited /= seniorPatience
 	}

@@ -3,11 +3,13 @@ package edge_test
 import (
 	"testing"
 
+	"baton/internal/base/udp"
 	"baton/internal/edge/edgetest"
 	"baton/internal/edge/n2"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/verify/nr"
 )
 
 // Bug 1483.
@@ -53,4 +55,17 @@ func TestAUEIsReachedAfterAPathSwitchThatALaterOneHasOvertaken(t *testing.T) {
 	r.wait(3 * second)
 	r.reach(p, 5*second)
 	r.requireUnbroken(p)
+}
+
+// Bug 1486.
+func TestAnOldCallsFrameIsDroppedOnceItHasWaitedForASecond(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.a.callTakes = 1
+	p := r.served(r.a1)
+	r.call(p)
+	r.wait(5 * second)
+	from, frame := r.Topology.EdgeOf(r.a.id).GNBs[0].Tunnel(), nr.Uplink(p.Tunnel(), 2, r.packet(p, p.Address, farEnd, 0, true))
+	batch := []udp.Datagram{{From: from, Data: frame, Waited: 1100 * ms}, {From: from, Data: frame, Waited: 900 * ms}}
+	shed := r.a.FromGNBs(r.Now(), batch, second)
+	r.require(shed == 1, "%d of the two are dropped", shed)
 }

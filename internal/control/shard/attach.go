@@ -70,11 +70,12 @@ func (s *Shard) turnsAway(r *peer.Relay) bool {
 	if !s.machine.serving.Refuses() {
 		return false
 	}
-	switch r.Message.(type) {
+	switch m := r.Message.(type) {
 	case *radio.Question, *radio.LateReport: // these ask for no session
 		return false
 	case *radio.Resume: // a native phone that asks has lost its core, while a standard UE's gNB can keep it
-		return s.cfg.Topology.HasEdgeAt(r.Radio) || !s.machine.serving.Shelters(s.now, s.cfg.Topology, &s.census)
+		hasChoice := s.cfg.Topology.HasEdgeAt(r.Radio) && !s.returners.hasReturned(s.now, m.Held.ID)
+		return hasChoice || !s.machine.serving.Shelters(s.now, s.cfg.Topology, &s.census)
 	}
 	return true
 }

@@ -108,16 +108,17 @@ type Shard struct {
 	calendar   *calendar.Calendar
 	tellTimeAt mono.Time
 
-	replica  *replica.Replica
-	status   replica.Status
-	machine  *machine
-	lead     *lead // nil unless this replica leads
-	post     post
-	leases   *serving.Leases
-	readings readings
-	reveals  reveals
-	roaming  RoamingDesk // or nil
-	ahead    readAhead
+	replica   *replica.Replica
+	status    replica.Status
+	machine   *machine
+	lead      *lead // nil unless this replica leads
+	post      post
+	leases    *serving.Leases
+	readings  readings
+	reveals   reveals
+	returners returners
+	roaming   RoamingDesk // or nil
+	ahead     readAhead
 
 	forwardUntil mono.Time // as the packet path has it
 	returnedAt   mono.Time // when the replica last gained a forwarding lease

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/edge"
 )
 
 // Packets come first, and a loop that is short of time gives way in three steps:
@@ -27,7 +28,7 @@ const (
 	staleAfter         = 80 * time.Millisecond
 	// Any loop drops the packets that have waited uselessAfter, as they have behind a pause of its process. They would be billed,
 	// though their senders have given them up, and could pass a bar that came meanwhile.
-	uselessAfter = time.Second
+	uselessAfter = edge.UselessAfter
 )
 
 // pressure measures how much of the loop's time packets take while other work waits.

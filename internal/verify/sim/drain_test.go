@@ -76,17 +76,38 @@ func TestARetiringCoreTakesNoPhoneOnceItIsEmpty(t *testing.T) {
 	})
 }
 
+// Bug 822.
 func TestADrainingCoreTakesAStandardUEThatHasNoOtherCover(t *testing.T) {
-	showViolation(t, 822, "unserved", withAndWithout(t, withEdges(), func(s scene, draining bool) {
-		a := s.registered(planeA)
-		s.converse(a, nil, voiceFlow)
-		s.tellCore(planeB, admin.Drain{On: draining})
-		s.run(second)
-		s.move(a, 2*second, planeB)
-		s.run(3 * second)
-		since := s.now
-		if s.run(5 * second); s.heardBytes(a, nil, since) == 0 {
-			s.fail("unserved", "nothing is heard of it for 5 s after its move")
+	for name, l := range map[string]layout{"proxies": withEdges(), "whole edges": withWholeEdges()} {
+		stage(t, name, 4, l, func(s scene) {
+			a := s.registered(planeA)
+			talk, was := s.converse(a, nil, voiceFlow), a.handset.session
+			s.tellCore(planeB, admin.Drain{On: true})
+			s.run(second)
+			s.move(a, 2*second, planeB)
+			s.run(3 * second)
+			s.servedBy(a, planeB, 0)
+			s.hush(talk)
+			s.edges[1].markCounters()
+			s.require(s.marks["proxy_handovers_failed"] > 0, "its gNB was given no cause to try another core")
+			s.require(a.handset.session == was, "it has a new session")
+			s.requireNoSilence(a, nil, dropLimit)
+		})
+	}
+}
+
+func TestARetiringCoreThatIsEmptyTakesAPhoneThatHasNoOtherCover(t *testing.T) {
+	showViolation(t, 822, "unserved", withAndWithout(t, usual(), func(s scene, retiring bool) {
+		a := s.attached(planeA)
+		wish := s.topology.Clone()
+		wish.Cores[planeB-1].Retire = retiring
+		s.publish(wish)
+		s.tellCore(planeB, admin.Drain{On: true})
+		s.run(5 * second)
+		s.setCover(a, cover{planeB, never})
+		s.run(5 * second)
+		if !a.handset.served {
+			s.fail("unserved", "it is not served 5 s after its move")
 		}
 	}))
 }
