@@ -15,3 +15,17 @@ The simulated seed was replayed. The audit's records had not been kept, and its 
 Those runs also found bugs [1481](bug-1481-a-dead-edge-left-over-600-ms-unbilled.md), [1483](bug-1483-a-kept-packet-ignored-a-new-plan.md) and [1486](bug-1486-an-old-calls-packets-waited-two-seconds.md), and a cause of [947](bug-947-what-the-audit-still-fails.md).
 
 **The judge was wrong once.** In five runs of nine, `standard_ue/not_stranded` took lone packets that were lost up to 30 s apart for one outage, though a fault allowed the later ones. It now leaves such a loss out.
+
+## Five new seeds
+
+They ran at 36eb766c, before the fix of 1486, with 550 phones on three processors. The audit asks for four. Six runs of ten passed.
+
+| seed | `edges` | `edge_cores` |
+|---|---|---|
+| 51 | Two sessions were lost, by 1160. Time was not judged. | Passed |
+| 52 | 1486 | Passed |
+| 53 | Time was not judged: 320 ms, by 947. | Passed |
+| 54 | Likewise, with 318 ms. The old process waited its whole second for handovers, which was not traced. | Passed |
+| 55 | Passed | Passed |
+
+Before the fix of 999, `edge_cores` at seed 42 left a UE 2,872 bytes that it could not use, after a cut. That fits 999, and was not traced further.
