@@ -465,7 +465,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 810 | [A busy shard lost its forwarding leases in an election](bug-810-log-lags-behind-a-busy-loop.md) | Fixed | `TestReplicasThatAreBehindWithTheirPacketsStillPassAFootprintsLog` |
 | 820 | [A reshape starved the calls on a machine that many nodes share](bug-820-reshape-starves-its-machine.md) | **Open** | `TestARevisionIsParsedOnceHoweverItComes`, `TestNewNodesStartInTurnBesideRunningOnes` |
 | 821 | [Under load, a retired ground core could not be removed](bug-821-retired-core-never-empty.md) | Fixed | `TestAShardThatOnlyAnswersReckoningsIsEmpty` |
-| 822 | [Retiring a core dropped the calls that were moving to it](bug-822-retiring-a-core-drops-arrivals.md) | **Open** for standard UEs | `TestADrainingCoreTakesACallThatHasNoOtherCover` |
+| 822 | [Retiring a core dropped the calls that were moving to it](bug-822-retiring-a-core-drops-arrivals.md) | **Open** for an empty retiring core | `TestADrainingCoreTakesACallThatHasNoOtherCover` |
 | 823 | [A gateway that dies behind a lossy link leaves too much unbilled](bug-823-uplink-unbilled-after-anchors-move.md) | **Open** | `TestAGatewayThatIsKilledBehindALossyLinkLeavesLittleUnbilled` |
 | 835 | [Under load, removing a ground core may never end](bug-835-removal-never-ends-under-load.md) | Fixed | `TestARemovalWaitsForNoEntryToTheFirstShard` |
 | 850 | [`baton status` gave no reason for a stopped shard](bug-850-a-stopped-shard-gives-no-reason.md) | Fixed | `TestAFederationWithNoSitesIsRepairedByMachine` |
@@ -556,7 +556,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 940, 944, 945 | [Checks that are missing](bug-940-checks-that-are-missing.md) | **Open**, but for 940 | None |
 | 941 to 943 | [Rules of the audit could not fail](bug-941-audit-rules-that-could-not-fail.md) | Fixed | `TestEveryRuleCanFail` |
 | 946 | [Prepaid UEs ended with 3 to 7 kB that they could not use](bug-946-the-last-kilobytes.md) | Fixed | `TestNothingIsHeldForThePacketThatDidNotFit` |
-| 947 | [An edge's restart silenced its calls](bug-947-what-the-audit-still-fails.md) | Fixed | `TestAnEdgeListensBeforeItPreparesItsHeap` |
+| 947 | [An edge's restart silenced its calls](bug-947-what-the-audit-still-fails.md) | **Open** on busy processors | `TestAnEdgeListensBeforeItPreparesItsHeap` |
 | 948, 999 | [What the audit still fails](bug-947-what-the-audit-still-fails.md) | **Open** | The audit's schedules |
 | 949 | [Smaller faults of applications' texts](bug-949-smaller-faults-of-applications.md) | Fixed | `TestATextBetweenApplicationsMakesAChargingRecord` |
 | 950 | [A full ledger hid emergency calls](bug-950-a-full-ledger-hid-emergencies.md) | Fixed | `TestAnEmergencyIsListedWhileTheLedgerIsFull` |
@@ -701,7 +701,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1313 | [A flood of first messages held up its gNB's handovers](bug-1313-full-queues-hold-handovers.md) | Fixed | `TestAHandoverPassesAFootprintThatIsWaking` |
 | 1314 | [A drop for want of credit left the history when the phone detached](bug-1314-a-detach-hides-a-drop.md) | Fixed | `TestADetachHidesNoDropThatHasAnotherCause` |
 | 1315 | [An edge ended a third of a storm's calls after a short stall](bug-1315-an-edge-ends-a-storms-calls.md) | Fixed | `TestBudget` |
-| 1316 | [Failures with standard UEs that have not been traced](bug-1316-untraced-with-standard-ues.md) | **Open** | None |
+| 1316 | [Five failures with standard UEs](bug-1316-untraced-with-standard-ues.md) | **Open** for one | None |
 | 1317 | [The lab's gNB dropped packets that had come before their release](bug-1317-the-lab-dropped-a-timely-packet.md) | Fixed | `scenarios/standard-storm.yaml` |
 | 1320 | [Second legs stayed on a thin relay until its link overflowed](bug-1320-second-legs-stay-on-a-thin-relay.md) | Fixed | `TestLegOneLeavesARelayWhoseLastQueueSeemedTransient` |
 | 1321 | [Thinning left a queue at the brink, and ended too soon](bug-1321-thinning-left-a-queue-at-the-brink.md) | Fixed | `TestThinnedCallsLeaveALongQueueRoomToDrain` |
@@ -765,6 +765,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1482 | [Credit was held after an edge's restart](bug-1482-credit-was-held-after-an-edges-restart.md) | Fixed | `TestNoCreditIsHeldForWhatAUETookBeforeItsEdgeRestarted` |
 | 1483 | [A packet that was kept for a page ignored a new plan](bug-1483-a-kept-packet-ignored-a-new-plan.md) | Fixed | `TestAPacketThatWasKeptForAPageObeysTheNewPlan` |
 | 1484 | [An overtaken path switch left a UE unreachable](bug-1484-an-overtaken-path-switch.md) | Fixed | `TestAUEIsReachedAfterAPathSwitchThatALaterOneHasOvertaken` |
+| 1485 | [A roamer cannot be rescued](bug-1485-a-roamer-cannot-be-rescued.md) | **Open** | `TestARoamerIsRescued` |
+| 1486 | [A paused edge sent 2 s of an older call's packets](bug-1486-an-old-calls-packets-waited-two-seconds.md) | Fixed | `TestAnOldCallsFrameIsDroppedOnceItHasWaitedForASecond` |
 | 1490 | [An earlier holder's emergency was in the next one's history](bug-1366-a-late-emergency-of-an-earlier-holder.md) | Fixed | `TestAnEarlierHoldersLateEmergencyIsMarked` |
 | 1491 | [A long list of guests went four times in each handover](bug-377-stranger-attaches-again.md) | Fixed | `TestALongListOfGuestsDelaysNoHandoverOnceAFloodIsOver` |
 | 1510 | [Two quick Enters in the console sent two texts](bug-1510-two-enters-send-two-texts.md) | Fixed | `TestTwoQuickEntersSendOneText` |
