@@ -13,7 +13,7 @@
 |---|---|
 | Charge again when the old core's dated counts come | Each rise would have to remember which parts paid for it. Service could stop meanwhile, and in 1206 no such count ever comes. |
 | Date a rise by when the replicas sent it | They cannot tell what the phone took from what its radio lost, so later bytes would be dated early. |
-| The phone says how old a count is, within bounds that the cores set | The only way to a right date. It changes the phones' reports, does nothing for phones of 0.6.0, and lets a liar move each burst's first 10 s into an earlier tariff period. Not built. |
+| The phone says how old a count is, within bounds that the cores set | It changes the phones' reports, does nothing for phones of 0.6.0, and lets a liar move each burst's first 10 s into an earlier tariff period. [Tried later](bug-397-usage-dated-on-arrival.md#an-attempt-that-failed-an-age-from-the-phone): it dates only the last burst. |
 | **Give the subscriber the benefit of the doubt** | Chosen |
 
 **Fix.** A tab keeps the date of its last bill in each direction. Two kinds of rise may be from any time since: what a phone reports of an epoch that it left with no handover, and the downlink that its replicas had sent after its last report.

@@ -17,6 +17,6 @@ But a packet that a phone sends between two cores is first carried as a repeat. 
 **Cost.** A receiver that lies could already have its sender billed for lost packets. It can now add the repeated ones, which are at most 400 ms of traffic for each move.
 
 **What is left.** One of the rounds on real processes was of a phone that only received. That was not reproduced; [bug 362](bug-362-acknowledged-and-then-taken.md) would explain it.
-`TestWhatAPhoneTookJustAsItMovedAndDiedIsNotSpentAgain` now plays it. None of 120 seeds overspent, and it keeps 20. It has never been seen to fail.
+`TestWhatAPhoneTookJustAsItMovedAndDiedIsNotSpentAgain` now plays it. None of 120 seeds overspent, nor of 500 at level 5, and it keeps 20. It has never been seen to fail.
 
 **Tests.** `TestWhatAPhoneSentJustAsItMovedAndDiedIsNotSpentAgain`, under 30 seeds. `TestUplinkToPhonesIsWitnessedByClassWithItsRepeats` had asserted the faulty rule, and now asserts this one.

@@ -42,3 +42,15 @@ The reading is added when a count first rises or is reported under the new epoch
 **What is left** is in the manual's limits: such bytes are dated at the handover, and uplink's last batch may go to the target.
 
 **Test.** `TestBytesAreBookedToAPlaneThatReportsThemLast`, which demands the exact bytes.
+
+## An attempt that failed: an age from the phone
+
+The phone says how long before it left an epoch its counts last rose. The home dates that epoch's reading so, and no earlier than the epoch began: `paths/ages-from-phones.patch`.
+
+| on board a cut-off plane, ending 40 s before the move | its record |
+|---|---|
+| One call, from 0 to 2 s | Dated at 3.1 s. The known test passes. |
+| Two, from 0 and from 42 s | Both are dated at 46.1 s. |
+
+One age dates only the last burst, and the others stay up to a lease late. It would pass the test and leave the bug, and let a liar choose any date in its epoch.
+Right dates need a history. A phone of 0.6.0 has none, and a later one's could not be believed. The cut-off core has it, so the only exact way is to hold back the record until that core is heard, which the first table rejects.

@@ -31,3 +31,11 @@ A core may be cut off for any time, and a UE may fail any number of handovers me
 | A pool of spare rows that all accounts share | It moves the bound and does not remove it. It needs a floor in each account, and a new format of archive. |
 
 `TestACountIsBilledBehindAnyNumberOfLaterBranches` stays expected to fail.
+
+## An attempt that failed: close ended branches first
+
+An edge marks its last count of a branch, and a full account drops a marked row before the earliest. The home's half is `paths/close-ended-branches-first.patch`.
+Behind 2,048 ended branches it billed a late count of 5,000 bytes exactly. It then billed 7 bytes twice, for an earlier reading of a branch that it had closed.
+
+A last count is not the last to arrive. A branch runs on through sound handovers, so a core that is cut off may hold an earlier reading of it. To the home that looks just like the first count of a branch that it never heard of.
+To tell them apart it must remember each closed name, which is the memory that was to be saved. So the attempt turns a bill that is too low into one that is too high, in the same cut.

@@ -36,7 +36,23 @@ No run lost an uplink frame of the call, of 1,200 in each. It is still not in th
 
 The patch is `paths/repeat-acks-under-loss.patch`.
 
-**What is left to try.** The mesh's reports could name the datagrams that are missing. A node would then repeat only the Acks that were lost, and hold only a session whose Ack is *known* to be lost, which a slow path never causes. That changes a message.
+## A second that failed: holding only a session whose Ack is lost
+
+The node notes when each Ack left, and for which replica. One is in doubt if it left between two reports of the mesh that lack a datagram, or if only another replica has confirmed later ones.
+It repeats just those, and holds a session once 100 ms of its packets have no other Ack. It goes by today's reports, which count the missing datagrams and do not name them. Names would put fewer Acks in doubt, and so hold less, and no sooner.
+
+A call and some sparse senders, 1.5 s of loss, and then the kill. Seeds of 8 that left too much unbilled, and packets of the loss's first second that never went out:
+
+| loss | senders | today | with the attempt | packets lost with it; today none |
+|---|---|---|---|---|
+| 10 and 30% | 1 and 40 | 0 | 0 | 0 |
+| 70% | 1 | 4 | 0 | 2 of 480 |
+| 70% | 40 | 3 | 0 | 48 of 3,600 |
+| 90% | 1 | 7 | 3 | 111 of 480 |
+| 90% | 40 | 7 | 5 | 1,240 of 3,600 |
+
+So it too only makes the fault rarer. It drops up to a third of the uplink whether or not the node then dies, to save under a second of the bill if its machine does. The eight seeds that still failed were not traced.
+The patch, with its script, is `paths/hold-sessions-with-lost-acks.patch`.
 
 ## No one fix for all of a gateway's losses
 
@@ -46,6 +62,6 @@ Bugs 218, 591, 823, 952 and 954 all have a count that only the gateway knows. Th
 |---|---|---|
 | The machine | 952, 954 | Fixed, by putting more on the slate. |
 | Only the anchor, over 100 ms away | 218, 591 | [No fix is possible.](bug-218-liars-and-starved-gateways.md#why-the-other-two-have-no-fix) |
-| Only the anchor, behind heavy loss | 823 | A fix may exist. |
+| Only the anchor, behind heavy loss | 823 | Two attempts have failed. |
 
-The mesh's reports already say *how many* datagrams are missing since the last report. That is too coarse for a busy node: with 20 datagrams between reports and 10% loss, seven Acks of eight would be in doubt. This was reckoned, and not built.
+The mesh's reports already say *how many* datagrams are missing since the last report. That is too coarse for a busy node: with 20 datagrams between reports and 10% loss, seven Acks of eight would be in doubt. This was reckoned; the second attempt was not run at such a load.
