@@ -274,6 +274,19 @@ func (s *shop) upgrade(t *testing.T) {
 	s.pass(1)
 }
 
+// Bug 1462.
+func TestAProfileThatSaysHeldFromLevel5HasANewVersion(t *testing.T) {
+	s := newShop()
+	s.SetLevel(level.V4)
+	s.attach(0, firstPlane)
+	s.abandon(secondPlane)
+	before := s.info().Profile
+	s.upgrade(t)
+	if after := s.info().Profile; !after.Held || after.Version <= before.Version {
+		t.Errorf("%+v becomes %+v", before, after)
+	}
+}
+
 // Bug 1444. An export writes a debt as 0.
 func TestAnImportedZeroKeepsADebt(t *testing.T) {
 	for terms, want := range map[admin.Terms]int64{admin.ReplaceStanding: -3000, admin.ReplaceStanding | admin.WholeBalance: 0} {

@@ -18,6 +18,11 @@ func (s *State) ConvertCredit() {
 	for _, h := range s.Holds.list {
 		s.Holds.convert(h)
 	}
+	for _, h := range s.Holds.list {
+		if sub := s.subscribers.at(h.row); h.binds(sub) && h.isPending() { // its profile says Held from now on
+			s.Holds.profiles.newProfile(sub)
+		}
+	}
 	for plan, p := range s.Plans.list {
 		if p.Tariff.SlowsPrepaid { // its subscribers' profiles differ from now on
 			s.Allowances.planChanged(plan, p)
