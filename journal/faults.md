@@ -308,7 +308,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 372 | [`replace` failed on a mount point, and left a linked volume](bug-372-replace-on-a-volume.md) | Fixed | `TestADiskThatIsAVolumeIsSetAsideWithinIt` |
 | 373 | [One call was counted as several](bug-373-one-call-counted-as-several.md) | Fixed | `TestACallCountsOnceThoughItsPhoneIsInvitedForItsData` |
 | 374 | [Calls were invited back to a slow gateway node](bug-374-invited-to-a-slow-gateway.md) | Fixed | `TestCallsAreNotInvitedBackToAGatewayNodeWhileItIsSlow` |
-| 375 | [A moved gateway node's old process displaced the new one](bug-375-moved-gateway-returns.md) | Partly fixed | `TestAReplicaWhoseFileHasAMovedGatewaysOldPlaceForwardsNothing` |
+| 375 | [A moved gateway node's old process displaced the new one](bug-375-moved-gateway-returns.md) | Fixed | `TestAReplicaWhoseFileHasAMovedGatewaysOldPlaceForwardsNothing`, `TestAShardThatWasDownInAGatewaysMoveBillsWhatTheOldProcessSentOut` |
 | 376 | [`up` and `replace` failed on a node with a volume of its own](bug-376-node-on-a-volume-of-its-own.md) | Fixed | `TestReplaceStartsANodeAgainWhoseDiskItCannotSetAside` |
 | 377 | [A stranger drained a phone by attaching again](bug-377-stranger-attaches-again.md) | Partly fixed | `TestAStrangersAttachesSlowNoneOfItsVictimsData` |
 | 378 | [A prepaid phone dropped packets on a radio that only reorders](bug-378-prepaid-phone-drops-late-packets.md) | Fixed | `TestAPrepaidPhoneLosesNothingOnARadioThatOnlyReorders` |
@@ -754,6 +754,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1452 | [Moving a home's nodes lost its histories](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | Fixed, but for 1520 and 1521 | `TestAHistoryOutlastsEveryDiskOfItsHome` |
 | 1453 | [A renewal from a refused change's keys locked a node out of its disk](bug-1451-a-refused-change-leaves-credentials.md) | Fixed | `TestARefusedChangeLeavesNoWrongCredentials` |
 | 1461 | [A repeated PUT with `replace` lowered a balance by its allowance](bug-1461-a-repeated-put-lowered-a-balance.md) | Fixed | `TestARepeatedPUTWithReplaceKeepsTheFirstBalanceThatItGave` |
+| 1462 | [An upgrade changed a profile without a new version](bug-1462-held-without-a-new-version.md) | Fixed | `TestAProfileThatSaysHeldFromLevel5HasANewVersion` |
 | 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
 | 1471 | [Long texts whose segments can be read in two ways are failed](bug-1471-texts-in-dispute-are-failed.md) | **Open** | `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats` |
 | 1472 | [A text with its own reference was held or failed after a break](bug-1472-a-first-segment-repeated-out-of-order.md) | Fixed | `TestATextWithItsOwnReferenceIsDeliveredAsSoonAsItIsWhole` |

@@ -21,7 +21,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 999 | A rescued UE's texts passed those in a cut-off core | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | | A paged UE answered no ping, and was billed | Open: seen, not reproduced | |
 | 1280 | An edge that was paused for 6 s sent its stale uplink | Fixed | `TestALoopThatHasBeenPausedDropsWhatHasWaited` |
-| 388 | A phone that only received spent credit again | Open: seen, not reproduced | None of 120 simulated seeds showed it. |
+| 388 | A phone that only received spent credit again | Open: seen, not reproduced | None of 500 simulated seeds showed it. The fix of 362 would explain that. |
 | 385 | Two phones lost a quarter of their uplink beside a lossy leader | Open: seen, not reproduced | |
 | 721 | A busy host beside a stalling one drops a call | Open: seen, not reproduced | Three seeds of 120 |
 | 1041 | A storm overflows a link with a stated rate | Fixed | `TestLegOneReturnsToARestedAlternateByDegrees`. 1043 is left. |
@@ -40,7 +40,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 1294 | The pump let a barred phone's datagram out up to 2 s late | Fixed | `TestAPumpThatStallsSendsNothingStaleAndStallsItsReader` |
 | 779 | An SMPP client that did not read held up all receipts | Fixed | `TestAClientThatDoesNotReadHoldsUpNoOthersReceipts` |
 | 217 | A restarted anchor replica has its lease before a sibling's fence | Ruled out | `TestAnAnchorReplicaThatRestartsWaitsForASlowSiblingsFences` |
-| 375 | A shard that was down in a gateway's move leaves packets unbilled | Open: only read | |
+| 375 | A shard that was down in a gateway's move leaves more unbilled than a dead gateway may | Ruled out | `TestAShardThatWasDownInAGatewaysMoveBillsWhatTheOldProcessSentOut` |
 | | An edge tries to rescue a UE that a third has claimed | Open: only read | |
 | 1262 | A count that is stuck on two hops came after its credit was returned | Fixed | `TestAnIssuerAttestsOnlyOnceTheGiverHasHadItsFeed` |
 | 480 | A count behind 1,024 later branches is refused | Open, with a test | `TestACountIsBilledBehindAnyNumberOfLaterBranches` |
