@@ -19,3 +19,5 @@ So the request is no longer final. It says "re-registration required" and has no
 **Cost.** One more registration for each barred UE, and for a roamer one more authentication at its partner. A UE learns its cause a registration later, so four tests were changed to accept that. One that hears of a lifted bar gets a new session, as it would have if the bar had come in time.
 
 **Tests.** `TestABarThatIsLiftedAtOnceDismissesNobody`, and `TestAUEThatHearsOfItsBarAfterTheUnbarIsServedAgain`, whose two stories printed "it is left off, with 5GMM #7".
+
+**Runs.** After the last fix, the case that first showed it was right three times with real processes, and so was its control.

@@ -37,3 +37,5 @@
 **Cost.** None. Rescues and roamers' visits now have 24 random bits in a request's number, in place of 32.
 
 **Test.** `TestNoIDGivesAUEAnothersSession`. Its four stories all failed before. One older story took the first ID to be 1, and now asks the gNB.
+
+**Runs.** After the last fix, the case that first showed it was right three times with real processes, and so was its control.

@@ -72,3 +72,5 @@ No message has changed. To the target, a last state that waits is a late one, wh
 **What is left.** A cut that begins within 600 ms before a restart, and ends before the next process starts. That process receives exactly what it would from a gNB that had stalled, and answered while no edge ran. To write both off would leave the last round of every restart unbilled. `TestDownlinkIsNotBilledThoughItsCutEndsWhileTheEdgeIsAway` is expected to fail.
 
 **Test.** `TestDownlinkThatIsLostJustBeforeAMoveOrARestartIsNotBilled`. All twelve cases failed before, with "is billed [176 5368], for 176 up and 2728 down" or the like.
+
+**Runs.** After the last fix, the case that first showed it was right three times with real processes, and so was its control.

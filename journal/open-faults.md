@@ -54,7 +54,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 742 | A restore onto a slower clock repeated texts | Fixed | `TestARestoreOntoASlowerClockRepeatsNoLetter` |
 | 744 | An emergency call was listed twice | Fixed | `TestAnEmergencyWithARecordAtEachOfTwoHomesIsListedOnce` |
 | 1011 | Every segment got an SMPP receipt | Fixed | `TestOnlyTheSegmentsThatAskAreReportedAsDelivered` |
-| 822 | A draining core refuses a call with no other cover | Open, with a test | `TestADrainingCoreTakesAStandardUEThatHasNoOtherCover`. It is fixed for native phones. |
+| 822 | A draining core refuses a call with no other cover | Open, with a test | Only once it is retiring and empty: `TestARetiringCoreThatIsEmptyTakesAPhoneThatHasNoOtherCover` |
 | 507 | A call drops if its target edge is killed as it arrives | Open, with a test | `TestACallOutlivesAKillOfEitherEdgeInMidHandover` |
 | 383 | An election that outlasts a window drops the call | Open: only read | |
 | 511 | Renewing an edge whose core was silent cut it off | Fixed | `TestNoEdgeThatMayBeRunningIsShutOut` |
@@ -62,7 +62,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 501 | Going back after `finalise` gave a pool out again | Fixed | `TestARestoreFinalisesNoUpgradeAndUndoesNone` |
 | 394, 505 | Clock steps that cancel make old datagrams young, and a fast clock costs second legs | Open: only read | |
 | 850 | `status` counted a stopped shard's running nodes as down | Fixed | `TestAFederationWithNoSitesIsRepairedByMachine` |
-| | A roamer cannot be rescued | Open: only read | |
+| 1485 | A roamer cannot be rescued | Open, with a test | `TestARoamerIsRescued` |
 | 218, 591 | A cut-off gateway that dies leaves half a second unbilled | Open, with a test | `TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled` |
 | 218 | A liar overdraws a prepaid sender | Open, with a test | `TestALiarCannotHaveItsSenderBilledPastItsBalance` |
 | 216 | Two cores serve a phone with two radios | Open, with a test | `TestAPhoneWithTwoRadiosIsServedByOneCore` |
