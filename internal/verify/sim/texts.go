@@ -68,16 +68,16 @@ type billedTo struct {
 // sentText is one text, whose body begins with its place in texting.texts.
 type sentText struct {
 	conversation
-	place     int
-	body      string
-	terms     text.Terms
-	saved     bool
-	straddles bool   // some of its SMS may be a deleted subscriber's, and the rest the next one's with that SIM
-	number    uint64 // in the receiver's mailbox, if the receiver is told that
-	takers    []*handset
-	outcome   text.Outcome
-	reportAs  uint64 // like number
-	told      []*handset
+	place    int
+	body     string
+	terms    text.Terms
+	saved    bool
+	late     bool   // a core may have saved some of it after its sender's deletion
+	number   uint64 // in the receiver's mailbox, if the receiver is told that
+	takers   []*handset
+	outcome  text.Outcome
+	reportAs uint64 // like number
+	told     []*handset
 }
 
 func (t *sentText) String() string {
@@ -184,7 +184,7 @@ func (h texter) Saved(_ mono.Time, _ phone.Index, label string) { h.w.noteSaved(
 
 func (w *world) noteSaved(label string, saved bool) {
 	t := w.textNamed(label)
-	t.saved, t.straddles = saved, w.texting.deleted[t.sender()] && text.Segments(t.body) > 1
+	t.saved, t.late = saved, w.texting.deleted[t.sender()]
 }
 
 func (h texter) Carried(mono.Time, phone.Index, string) { h.w.mark("a text is carried") }
@@ -314,7 +314,7 @@ func (x *texting) isTrue(t *sentText) bool {
 func (x *texting) owed() string {
 	for _, t := range x.texts {
 		reportLost := x.deleted[t.sender()]
-		mayHaveFailed := t.straddles || t.terms.Validity != 0 || t.at == nobodysNumber || x.deleted[t.to]
+		mayHaveFailed := t.late || t.terms.Validity != 0 || t.at == nobodysNumber || x.deleted[t.to]
 		switch {
 		case !t.saved || t.outcome != 0 || reportLost && (mayHaveFailed || len(t.takers) > 0):
 		case len(t.takers) == 0:
