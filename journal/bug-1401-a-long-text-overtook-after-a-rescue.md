@@ -8,6 +8,8 @@
 
 **Fix.** An edge states every TP-MR, and the guess is gone. The home leaves those that asked for no report out of a report, as the edge did.
 
+**Runs.** Its case was right three times on real processes, and in the control.
+
 **Cost.** One byte for each such SMS. Level 5.
 
 **Test.** The long texts of `TestAUEsTextsPassNoneThatACutOffCoreHolds`. Without the fix all three printed "not within 30s: the letters arrive".

@@ -8,6 +8,8 @@
 
 **Fix.** The core's replica keeps each acknowledgement for 3 s. If it loses the home meanwhile, it sends it again when that is back. [A prompt delivery](bug-1424-no-delivery-as-a-cut-ends.md) alone would miss a UE that was switched off during the cut.
 
+**Runs.** Both forms of its case were right three times on real processes, and in the control.
+
 **Cost.** Memory for 3 s of acknowledgements, and at most 65,536 for a home. They die with the replica, and then count as lost.
 
 **Test.** `TestAnRPACKInACutReachesTheHomeAsTheCutEnds`. Without the fix it printed "not within 3s: the letters arrive".

@@ -8,6 +8,8 @@
 
 **Fix.** A core's first request for its lease after 1.5 s of silence has its phones' mailboxes delivered at once.
 
+**Runs.** Its case was right three times on real processes, and in the control.
+
 **Cost.** One pass over the waiting repeats at each such return.
 
 **Test.** `TestATextIsDeliveredAsItsReceiversCoreReturns`. Without the fix it printed "not within 3s: the letters arrive".

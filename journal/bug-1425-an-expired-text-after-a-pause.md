@@ -8,6 +8,8 @@
 
 **Fix.** A phone and an edge count the lease from the datagram's arrival at the machine. A core drops a delivery that has waited a second.
 
+**Runs.** All three forms of its case were right three times on real processes, and in the control.
+
 **Cost.** A core that is a second behind delivers no texts until it has caught up.
 
 **Tests.** `TestADeliverysLeaseRunsWhileItWaitsInTheSocket`, which without the fix printed "after 3s it is taken: true", and `TestACorePassesOnNoDeliveryThatHasWaitedOutAPause`, which printed "after 2s it passes on 1". A simulated pause of a plane passed without the fix too, and was not kept.

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,18 +26,25 @@ type spare struct {
 func (p *phone) keepSpare(part *text.Part, at session.ShardID) {
 	if t := p.texts; p.relayed == nil {
 		t.spares = append(t.spares, spare{text.Pending{Part: *part, At: at, Saved: true}, p.id, p.now})
-		t.askAt = p.now.Add(spareWait)
 		p.wake(t.askAt)
 	}
 }
 
 // settleSpares takes a core's word on whether it is cut off.
 func (p *phone) settleSpares(from session.ShardID, isCutOff bool) {
+	if p.relayed != nil {
+		return
+	}
 	if isCutOff {
 		p.useSpares()
 		return
 	}
 	p.texts.spares = slices.DeleteFunc(p.texts.spares, func(s spare) bool { return s.At == from && p.now.Sub(s.savedAt) >= spareWait })
+	for i := range p.texts.Parts { // it is handed again those that it saved while it was cut off, and its answers drop them
+		if part := &p.texts.Parts[i]; part.Saved && part.At == from {
+			part.At = 0
+		}
+	}
 }
 
 // useSpares has them handed to the phone's next core. Another session may be at a home that does not know them for repeats, as after a restore.
@@ -50,20 +58,32 @@ func (p *phone) useSpares() {
 	p.texts.Parts, p.texts.spares = append(parts, p.texts.Parts...), nil
 }
 
-// stepSpares asks the core again, by repeating the last part.
+// stepSpares sees to the parts that some core has saved. It asks the phone's core again about those that it has, by repeating one.
 func (p *phone) stepSpares() {
 	t := p.texts
-	if t == nil || len(t.spares) == 0 || p.state != served || p.away != 0 {
+	if t == nil || len(t.spares)+len(t.Parts) == 0 || p.relayed != nil || p.state != served || p.away != 0 {
 		return
 	}
-	last := &t.spares[len(t.spares)-1]
-	if last.At != p.node.Shard() || last.session != p.id {
+	if n := len(t.spares); n > 0 && (t.spares[n-1].At != p.node.Shard() || t.spares[n-1].session != p.id) {
 		p.useSpares()
+	}
+	hasMoved := t.SavedIn.Home() != p.id.Home() && !p.cfg.Topology.Rehomed(p.sim.IMSI, t.SavedIn.Home(), p.id.Home())
+	if hasMoved || t.Generation != uint64(p.cfg.Topology.Generation) { // this home would not know them for repeats
+		t.Parts = slices.DeleteFunc(t.Parts, func(part text.Pending) bool { return part.Saved })
+	}
+	var part *text.Pending
+	switch {
+	case len(t.spares) > 0:
+		part = &t.spares[len(t.spares)-1].Pending
+	case len(t.Parts) > 0 && t.Next(p.node.Shard(), true) == nil:
+		part = &t.Parts[0]
+	default:
 		return
 	}
 	if p.now >= t.askAt {
-		p.signal(p.node, &last.Part)
-		t.askAt = p.now.Add(max(spareWait, p.now.Sub(last.savedAt)))
+		t.savedAt = cmp.Or(t.savedAt, p.now)
+		p.signal(p.node, &part.Part)
+		t.askAt = p.now.Add(max(spareWait, p.now.Sub(t.savedAt))) // each repeat takes room at a cut-off core
 	}
 	p.wake(t.askAt)
 }

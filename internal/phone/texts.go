@@ -49,7 +49,8 @@ type texts struct {
 	tries    uint8
 	unserved mono.Time // since when it has had parts and no core, or zero
 	spares   []spare   // oldest first
-	askAt    mono.Time // about those
+	savedAt  mono.Time // when its last part was
+	askAt    mono.Time // see stepSpares
 
 	assembly    text.Assembly
 	letters     []text.Letter   // that have come, and that its host has yet to keep
@@ -192,6 +193,9 @@ func (p *phone) textSaved(from session.NodeID, m *text.Saved) {
 		t.Parts[i].At, t.Parts[i].Saved = from.Shard(), true
 	} else {
 		t.Parts = slices.Delete(t.Parts, i, i+1)
+	}
+	if !part.Saved {
+		t.savedAt, t.askAt = p.now, p.now.Add(spareWait)
 	}
 	if !m.CutOff && !part.Saved {
 		p.keepSpare(&part.Part, from.Shard())

@@ -8,6 +8,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
 	"baton/internal/texts/text"
 )
 
@@ -26,6 +27,22 @@ func TestADeliverysLeaseRunsWhileItWaitsInTheSocket(t *testing.T) {
 		taken := len(b.Letters(i)) > 0
 		if stale := b.DropStaleLetters(now.Add(time.Second), i); taken != want.taken || stale != want.staleSoon {
 			t.Errorf("after %v it is taken: %v, and a second later stale: %v", waited, taken, stale)
+		}
+	}
+}
+
+// Bugs 1543 and 1544.
+func TestASavedPartGoesToNoOtherHome(t *testing.T) {
+	const savedIn, elsewhere = session.ID(1), ^session.ID(0)
+	for next, want := range map[session.ID]int{savedIn + 1: 2, elsewhere: 1} {
+		b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, &witness{}, &witness{})
+		i := b.Add(SIM{}, 1)
+		b.Recall(i, text.Memory{SavedIn: savedIn, Generation: uint64(b.cfg.Topology.Generation), Parts: []text.Pending{{At: 1, Saved: true}, {}}})
+		p := b.at(1, i)
+		p.id, p.state = next, served
+		p.stepTexts()
+		if len(p.texts.Parts) != want {
+			t.Errorf("in session %v it has %d parts to hand in", next, len(p.texts.Parts))
 		}
 	}
 }

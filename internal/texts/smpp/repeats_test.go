@@ -433,3 +433,37 @@ func TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats(t *testing.T) {
 	})
 	known.Bug(t, 1471, wrong)
 }
+
+// isSplicedBehindOthers has a client repeat an ending once its application has sent 10,000 other segments.
+func isSplicedBehindOthers(t *testing.T, othersRebind bool) bool {
+	c, server := newCentre(t), &Server{}
+	own, other := connectTo(server), connectTo(server)
+	c.submit(t, own, 0, 2, "A1")
+	c.submit(t, own, 1, 2, "A2")
+	for c.reference = 10_000; c.reference > 0; c.reference-- {
+		if othersRebind {
+			other = connectTo(server)
+		}
+		c.submit(t, other, 0, 2, "x")
+	}
+	own = connectTo(server)
+	c.submit(t, own, 1, 2, "A2")
+	c.submit(t, own, 0, 2, "B1")
+	c.submit(t, own, 1, 2, "B2")
+	return !slices.Equal(c.delivered(), []string{"A1A2", "B1B2"})
+}
+
+// Bug 1542.
+func TestABusyConnectionCrowdsOutNoOthersLastSegments(t *testing.T) {
+	if isSplicedBehindOthers(t, false) {
+		t.Error("the repeat is spliced")
+	}
+}
+
+func TestARepeatIsKnownBehindAnyNumberOfConnections(t *testing.T) {
+	var wrong error
+	if isSplicedBehindOthers(t, true) {
+		wrong = errors.New("the repeat is spliced")
+	}
+	known.Bug(t, 1542, wrong)
+}

@@ -10,8 +10,8 @@ import (
 	"baton/internal/texts/text"
 )
 
-// An account outlives a deleted subscriber, and passes to the next holder of its IMSI. A text that a core had saved for the former
-// holder still goes out, from the number that it had, and is billed to its session. Nobody gets a report of it.
+// An account outlives a deleted subscriber, and passes to the next holder of its IMSI. A text that a core had saved before the
+// deletion still goes out, from the number that it had, and is billed to its session. Nobody gets a report of it.
 
 const (
 	maxFormers = 16
@@ -44,6 +44,7 @@ type former struct {
 	tenure
 	number text.Address
 	last   session.ID
+	unixMs int64 // of its deletion. A cut-off core saves texts after that, when the number may be another's.
 }
 
 func (f *former) code(c *wire.Codec) {
@@ -51,6 +52,7 @@ func (f *former) code(c *wire.Codec) {
 	wire.Int(c, &f.generation)
 	f.number.Code(c)
 	wire.Int(c, &f.last)
+	wire.Int(c, &f.unixMs)
 }
 
 func (s *State) isDoneWith(f former) bool { return !s.home.HasSession(f.last) }
@@ -62,7 +64,7 @@ func (s *State) Removing(imsi session.IMSI, last session.ID) {
 		return
 	}
 	a := s.account(text.Subscriber(imsi))
-	a.formers = append(a.formers[max(len(a.formers)+1-maxFormers, 0):], former{a.tenure, subscriber.Number, last})
+	a.formers = append(a.formers[max(len(a.formers)+1-maxFormers, 0):], former{a.tenure, subscriber.Number, last, s.unixMs})
 	for part := range a.parts {
 		if part.formerNumber == "" {
 			part.formerNumber = subscriber.Number
@@ -72,14 +74,17 @@ func (s *State) Removing(imsi session.IMSI, last session.ID) {
 
 // attribute gives a former holder's part that one's number, or voids it.
 func (s *State) attribute(a *account, part *arrival) {
+	var sender former
 	for _, f := range a.formers {
-		if !f.isFormerHolders(&part.Proof) && s.home.HasSession(part.Proof.ID) {
-			part.formerNumber = f.number
+		if !f.isFormerHolders(&part.Proof) {
+			sender = f
 		}
 	}
-	if part.formerNumber == "" {
+	if sender.number == "" || part.UnixMs > sender.unixMs || !s.home.HasSession(part.Proof.ID) {
 		part.void()
+		return
 	}
+	part.formerNumber = sender.number
 }
 
 // forgetSender drops a deleted subscriber's parts that have no number. Its phone may go on counting, and repeat an SMS, under the next with its IMSI.

@@ -11,7 +11,7 @@ import (
 	"baton/internal/texts/text"
 )
 
-// So many of a UE's and of an application's last segments and long texts are remembered. A repeat of an earlier one passes for new.
+// So many of a UE's and of an application's last segments and long texts are surely remembered. A repeat of one that is not passes for new.
 const (
 	maxHeard        = 48
 	maxOutsideHeard = 4096
@@ -59,7 +59,23 @@ func (a *account) remember(part *arrival, h heard) {
 	case part.from == "":
 		return
 	}
-	a.heard = append(a.heard[max(len(a.heard)+1-most, 0):], h)
+	a.heard = append(a.heard, h)
+	if len(a.heard) >= 2*most {
+		a.heard = latestHeard(a.heard, most)
+	}
+}
+
+// latestHeard returns that many, and up to half as many earlier ones that were among their connection's last: only those can lack an answer.
+func latestHeard(all []heard, most int) (kept []heard) {
+	later := map[uint32]int{}
+	for _, h := range slices.Backward(all) {
+		if len(kept) < most || len(kept) < most+most/2 && later[h.via.Connection] < most/32 {
+			kept = append(kept, h)
+		}
+		later[h.via.Connection]++
+	}
+	slices.Reverse(kept)
+	return kept
 }
 
 func (a *account) lastHeard(digest uint32) (last heard, found bool) {

@@ -100,7 +100,7 @@ func (s *State) unseal(from session.ShardID, m *text.Stowed) {
 }
 
 // hand takes a phone's part, which may be a repeat, and may have overtaken earlier ones by way of another core.
-// A phone can seal a part at any time, so only one that is saved is known to be from before a deletion.
+// A phone can seal a part at any time, so only one that is saved outlives its sender.
 func (s *State) hand(h *text.Handed, isSaved bool) {
 	if !h.Part.Valid() {
 		return

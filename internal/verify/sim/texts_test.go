@@ -163,6 +163,20 @@ func TestATextOutlivesItsPhoneAndTheCutOffCoreThatSavedIt(t *testing.T) {
 	known.Bug(t, 1274, wrong)
 }
 
+// Bug 1543.
+func TestAPhoneDropsItsCopyOnceItsCoreIsBack(t *testing.T) {
+	stage(t, "after a cut of 6 s", 3, usual(), func(s scene) {
+		a, b := s.correspondents()
+		heal := s.isolate(planeA)
+		s.run(3 * second)
+		s.savedText(a, b)
+		s.savedText(a, b)
+		s.run(3 * second)
+		heal()
+		s.within(6*second, "the phone keeps no part", func() bool { return a.handset.beam.KeptParts(0) == 0 })
+	})
+}
+
 // playTexts is a part of TestWork's script.
 func (s scene) playTexts() {
 	a, b := s.correspondents()
