@@ -284,3 +284,12 @@ func TestARecordNamesAnApplicationThatWasDeletedWhileItsTextWaited(t *testing.T)
 		t.Errorf("%+v are billed", h.a.billed)
 	}
 }
+
+// Bug 1547. A1 came after the backup.
+func TestAnEndingWhoseBeginningARestoreHasLostSplicesNoTexts(t *testing.T) {
+	old, restored := newShop(t), newHomes(t)
+	restored.restoreStage(old.a, admin.WithSenders)
+	restored.sendSegments("A2 B1 B2 C1 C2")
+	restored.run(pauseWait)
+	restored.b.requireMailbox(bob, "B1B2", "C1C2")
+}

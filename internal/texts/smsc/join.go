@@ -91,6 +91,9 @@ func (s *State) joinByReadings(sender text.Party, a *account, part *arrival, via
 	g, wasCertain := a.segmentOf(j, part, via), len(j.readings) == 1
 	s.addPart(j, part)
 	j.readings, j.via = j.readings.after(g, a.sentAgain(j)), via
+	if sender.IsApplication() && s.mayHaveLostBeginning(j) {
+		j.readings.add(reading{})
+	}
 	if wasCertain && len(j.readings) == 1 {
 		j.tieToOriginal(g.piece)
 	}
@@ -100,6 +103,12 @@ func (s *State) joinByReadings(sender text.Party, a *account, part *arrival, via
 	if n := len(j.parts); n > 0 { // the pause is timed from this part, which may have left
 		j.parts[n-1].until = part.until
 	}
+}
+
+// mayHaveLostBeginning reports whether a join's parts may all be of a text whose first segment came between a backup and its restore.
+func (s *State) mayHaveLostBeginning(j *join) bool {
+	isJustRestored := len(s.loaded) > 0 && s.clock < LongestWait
+	return isJustRestored && len(j.readings) > 0 && !slices.ContainsFunc(j.parts, func(part arrival) bool { return part.Part.Index == 0 })
 }
 
 // takeTurn settles the number's other joins if this one has a text, so that no two joins hold texts for one number.

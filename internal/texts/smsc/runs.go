@@ -140,9 +140,11 @@ func latestOf(parts []arrival) arrival {
 	return slices.MaxFunc(parts, func(a, b arrival) int { return cmp.Compare(a.Proof.Epoch, b.Proof.Epoch) })
 }
 
+// noteSent leaves out a native phone's first run. That has waited for nothing, so the shortest cut would fail the texts of its SIM's last phone.
 func (a *account) noteSent(parts []arrival) {
 	last := latestOf(parts)
-	if i := a.placeOf(last.Part.ID.Run); i >= 0 {
+	_, follows := text.PredecessorOf(last.Part.ID.Run)
+	if i := a.placeOf(last.Part.ID.Run); i >= 0 && (follows || last.Part.Digest != 0) {
 		a.runs[i].receivers |= bitOf(last.Part.To)
 	}
 }

@@ -223,3 +223,29 @@ func TestNoTextWaitsAnHourForOneInACutOffCore(t *testing.T) {
 		})
 	}
 }
+
+// handFromTwoPhones has Ann's SIM send a, which lies in a cut-off core, and then b from a phone that knows nothing of that.
+func handFromTwoPhones(t *testing.T) []text.Text {
+	h := newHomes(t)
+	h.epoch = 2
+	h.hand(9, 1, text.Part{Body: "b"})
+	h.epoch = 1
+	h.hand(7, 1, text.Part{Body: "a"})
+	h.run(time.Second)
+	return h.b.waitingFor(text.Subscriber(imsi(bob)))
+}
+
+// Bug 1477.
+func TestAnotherPhonesTextFailsNoneOfItsSIMs(t *testing.T) {
+	if letters := handFromTwoPhones(t); len(letters) != 2 {
+		t.Errorf("%d texts are delivered", len(letters))
+	}
+}
+
+func TestASIMsTextsKeepTheirOrderAcrossTwoPhones(t *testing.T) {
+	var wrong error
+	if handFromTwoPhones(t)[0].Body != "a" {
+		wrong = errors.New("the later text comes first")
+	}
+	known.Bug(t, 1477, wrong)
+}
