@@ -8,6 +8,8 @@ Open. **Found by** the model that wrote [the present way of joining](joining-seg
 
 Others that fail so, all under one reference and to one number: a text whose common ending is the first segment after a break; one made only of earlier texts' segments, on a new connection; and those of over 256 segments that follow a doubt with no pause.
 
+A model that tested from outside measured two of those. After one repeated ending, 255 of 300 texts in order with no pause were failed. Kannel, sending 900 texts that end alike across breaks, lost one in each of two runs. Its references come round after 256, so that is probably this bug, but its report was not looked at.
+
 **Why it stays.** Preferring the reading that is in order was tried, and spliced texts. A sender can send a failed text again under another reference, and cannot take a wrong one back.
 
 **Test.** `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats`.

@@ -13,3 +13,5 @@
 **What is left (open).** Many short connections still crowd a segment out: `TestARepeatIsKnownBehindAnyNumberOfConnections`. No bounded memory can close that. A forgotten A2 and then B1 are the bytes of any text that comes out of order. So doubting such a segment, or dropping it at a pause, would fail texts that have a reference of their own.
 
 **Test.** `TestABusyConnectionCrowdsOutNoOthersLastSegments`. Without the fix it printed "the repeat is spliced".
+
+**Runs.** Its case was right three times on real processes, and so was its control.

@@ -11,3 +11,5 @@
 **Cost.** About ten repeats at a core that is cut off for half an hour, for each phone that has sent a text.
 
 **Tests.** `TestAPhoneDropsItsCopyOnceItsCoreIsBack`, which without the fix printed "not within 6s: the phone keeps no part", and `TestASavedPartGoesToNoOtherHome`, which printed "it has 2 parts to hand in".
+
+**Runs.** Its case was right three times on real processes, and so was its control. So was its form with a restore.

@@ -9,3 +9,5 @@
 **Fix.** That of [bug 1543](bug-1543-a-kept-text-goes-to-another-home.md).
 
 **What is left (open).** A phone of 0.6.0 still does it: `TestAnOldPhonesTextIsNotDeliveredByTwoRealms`. So does any phone that keeps a copy into a restored federation whose file it lacks. Such a part does not say that it was saved before, and the old home cannot know whether the phone has a copy. Dropping the plane's, as before, lost the texts of every standard UE and of every phone that stayed off, which was worse.
+
+**Runs.** Its case was right three times on real processes, and so was its control.

@@ -11,3 +11,5 @@
 **Cost (bug 1476, open).** A clock now decides. If the core's is wrong, a text from just before the deletion is dropped, or one from just after it goes out: `TestNoClockDecidesWhetherADeletedSendersTextGoesOut`. No message passes during a cut, so nothing else can order the two. Holding every deleted number back for a lease would make the order harmless, but refuse the requests of programs that give one out again at once.
 
 **Test.** `TestNoTextGoesOutThatWasSavedAfterItsSendersDeletion`. Without the fix it printed "1 from before are delivered, and 1 from after".
+
+**Runs.** Its case was right three times on real processes, and so was its control.

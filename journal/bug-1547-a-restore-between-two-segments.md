@@ -11,3 +11,5 @@
 **Cost.** In that time a text that comes out of order waits 4 to 6 s, and is `incomplete` if its sender pauses before its first segment. A first segment that is lost in any other way stays under [bug 1116](bug-1116-ending-out-of-order.md).
 
 **Test.** `TestAnEndingWhoseBeginningARestoreHasLostSplicesNoTexts`. Without the fix it printed `has ["B1A2" "C1B2"]`.
+
+**Runs.** Its case was right three times on real processes, and so was its control.

@@ -33,7 +33,7 @@ func TestADeliverysLeaseRunsWhileItWaitsInTheSocket(t *testing.T) {
 
 // Bugs 1543 and 1544.
 func TestASavedPartGoesToNoOtherHome(t *testing.T) {
-	const savedIn, elsewhere = session.ID(1), ^session.ID(0)
+	savedIn, elsewhere := session.NewID(session.CoreID(1).Shard(0), 1), session.NewID(session.CoreID(2).Shard(0), 1)
 	for next, want := range map[session.ID]int{savedIn + 1: 2, elsewhere: 1} {
 		b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, &witness{}, &witness{})
 		i := b.Add(SIM{}, 1)
