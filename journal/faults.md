@@ -761,6 +761,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1473 | [A keyed text's repeat got 404 once its application was deleted](bug-1473-a-repeat-for-a-deleted-application.md) | Fixed | `TestTheHomeDecidesARepeatForADeletedApplication` |
 | 1474 | [A restore repeats the reports that were given after the backup](bug-1474-a-restore-repeats-reports.md) | **Open** | `TestARestoreRepeatsNoReport` |
 | 1475 | [New texts with a key and no age are refused just after a restore](bug-1475-keys-with-no-age-wait-after-a-restore.md) | **Open** | `TestANewKeyWithNoAgeIsTakenJustAfterARestore` |
+| 1476 | [A clock decides whether a deleted sender's text goes out](bug-1545-a-text-from-after-a-deletion.md) | **Open** | `TestNoClockDecidesWhetherADeletedSendersTextGoesOut` |
+| 1477 | [A SIM's texts were failed once another phone had sent one](bug-1477-a-sim-in-another-phone.md) | **Open** in part | `TestAnotherPhonesTextFailsNoneOfItsSIMs` |
 | 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | **Open** | `TestAllDownlinkThatAUEHeardIsBilled` |
 | 1481 | [An edge's death left more than 600 ms unbilled](bug-1481-a-dead-edge-left-over-600-ms-unbilled.md) | Fixed | `TestAnEdgeThatDiesWithItsMachineLeavesAtMost600msUnbilled` |
 | 1482 | [Credit was held after an edge's restart](bug-1482-credit-was-held-after-an-edges-restart.md) | Fixed | `TestNoCreditIsHeldForWhatAUETookBeforeItsEdgeRestarted` |
@@ -777,3 +779,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1525 | [Some restores do not reach native phones](bug-1525-some-restores-do-not-reach-phones.md) | **Open** | `TestPhonesHearOfARestoreBelowLevel5` |
 | 1540 | [A stranger drained a phone with ICMP errors](bug-1540-what-answering-by-port-broke.md) | Fixed | `TestAnAnswerCoversWhatBelongsToItAndNoMore` |
 | 1541 | [Answers to many open DNS questions were dropped](bug-1540-what-answering-by-port-broke.md) | Fixed | `TestAnyNumberOfOpenRequestsGetTheirReplies` |
+| 1542 | [At a busy application, a repeated ending spliced later texts](bug-1542-a-repeat-behind-other-texts.md) | **Open** in part | `TestABusyConnectionCrowdsOutNoOthersLastSegments` |
+| 1543 | [A delivered text came again after its sender moved](bug-1543-a-kept-text-goes-to-another-home.md) | Fixed | `TestAPhoneDropsItsCopyOnceItsCoreIsBack` |
+| 1544 | [A moved sender's text was delivered by both its homes](bug-1544-two-homes-deliver-one-text.md) | **Open** in part | `TestASavedPartGoesToNoOtherHome` |
+| 1545 | [A deleted subscriber sent a new text from another's number](bug-1545-a-text-from-after-a-deletion.md) | Fixed | `TestNoTextGoesOutThatWasSavedAfterItsSendersDeletion` |
+| 1547 | [A restore between two segments spliced later texts](bug-1547-a-restore-between-two-segments.md) | Fixed | `TestAnEndingWhoseBeginningARestoreHasLostSplicesNoTexts` |
