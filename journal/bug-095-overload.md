@@ -71,6 +71,52 @@ A smaller copy, of 250 and 2,500 calls beside eight busy loops, left the rest of
 
 Its trace shows two things that were not tried. A turn closes at most one of the gauge's windows, so with turns of 80 ms the level took 0.8 s to rise; a standing queue could defer reservations meanwhile. And these nodes carried less than the 40,000 packets a second below which no capacity is believed.
 
-**Cost.** A call has no refuge at a core that is short of time. A call that its target has refused for 1.5 s no longer gets a place that comes free in the 300 ms after its move. The shipped storms have not been timed against these changes.
+## The trace of the starved shard
+
+A model printed each replica's calls, its calls from before the shortage, its budget, level and queue ten times a second, and set the settled calls' silences beside that.
+The host is shared: one node's capacity went from 220,000 packets a second to 80,000 within a second. So single runs show causes, and no more.
+
+| what the trace showed | change |
+|---|---|
+| 1,196 calls of 1,402 counted as older than the shortage, where 400 were. The storm had run for 2.8 s when the budget was proved, and only its last 1.6 s gave way. After the death those filled the survivors, and none could be ended. | The surge is followed back to its start, by the places' own times (`triage.SurgeBegan`). |
+| The rule that drops the newer calls' packets from 100 ms was in the manual and the book, **but nothing called it.** | The packet path does. |
+| Reservations were given behind a queue of 140 ms, since the count was under the measure. | A queue that stands at 60 ms defers them. |
+| With long turns the level stayed at 30 to 43 for a second, while every second leg was read and dropped as late. | A replica that is short and has that queue sheds them at once. |
+| A quarter of the newer calls was ended in 400 ms, while the queue rose from 98 to 173 ms. | From 100 ms, all beyond half of its share go at once. |
+| With a node dead, redials filled the survivors to 90%, and the next dip drowned them. | A proved budget is then two thirds of the measure. |
+| The restarted replica took every call that came to it for new, and says such ages to its siblings. 33 settled calls were ended as the newest just after. That link is from the code. | Of two ages, the older holds. |
+| Phones took 279 ms to find the leader dead, and 78 calls dropped. A full replica is given 150 ms, and any turn of over 33 ms at its siblings began that count anew. | The siblings need be heard steadily for only 50 ms. |
+| Past 150 ms all packets were dropped, and then calls were shed by lot, though the settled ones were a sixth of the load. | If they were under half, theirs may wait 300 ms, and so does the lot. |
+
+| each adds to the one before | settled calls dropped, of 400 | settled calls clear | arrivals clear |
+|---|---|---|---|
+| Before | 1; 116; 0; 49; 0 | 0; 0; 400; 13; 400 | 0 to 1,399 |
+| Rows 1, 2 and 7 | 63; 0; 37; 0 | 43; 121; 115; 400 | 0 to 72 |
+| Tried: and no rise of the budget while handovers are turned away | 0; 0; 0; 0 | 266; 334; 290; 379 | 45 to 487 |
+| Rows 3 to 6, in its place | 0; 78; 0 | 139; 267; 220 | 1 to 458 |
+| Row 8 | 0; 0; 200 | 333; 400; 0 | 0 to 1,245 |
+| Row 9, and all newer calls ended at 150 ms | 0; 0; 0; 0; 0 | 400 in all | 0 to 324 |
+| **Row 9 without that, as it is now** | 0; 0; 0; 0 | 369; 400; 400; 400 | 0 to 641 |
+
+The tried row was dropped: a budget follows every dip, so under a steady stream of handovers it would only ever fall.
+All 28 runs had the scenario's one seed. In each, the ten emergency calls were clear, no bar took over 2.2 s, and no promise broke.
+
+**What those cost.** A shard with a proved budget ends more of the surge's calls, and sooner. With a node dead it admits a third fewer.
+**Not changed:** when both survivors were silent for 50 ms, about 900 arrivals seem to have left for their source, and came back in one burst.
+
+Each of these tests failed without its change:
+
+| test | what it printed |
+|---|---|
+| `TestTheWholeOfALongSurgeGivesWayToTheSettledCalls` | 912 calls are left |
+| `TestOnlyTheCallsThatCameWithAShortageYieldToItsQueue` | a call (settled: false) has uplink: true |
+| `TestAQueueThatCostsPacketsDefersReservationsWhateverTheirCount` | the verdict is 1, and should be 2 |
+| `TestTheSurvivorsOfADeathGiveTheirSlackToNoNewCall` | the budget is 1800 |
+| `TestAFullReplicaIsFoundDeadBesideASiblingWithLongTurns` | after 220ms it is down: false |
+| `TestAFewCallsFromBeforeASurgeOutwaitItsQueue` | of 3 older calls, 0 are carried after 250ms |
+
+Row 4 has no test. The second test plays row 7, but was not run without that row alone.
+
+**Cost of the earlier changes.** A call has no refuge at a core that is short of time. A call that its target has refused for 1.5 s no longer gets a place that comes free in the 300 ms after its move. The shipped storms have not been timed against these changes.
 
 **Test.** `TestAShardThatIsOfferedFourTimesItsCallsKeepsItsPromises`, `TestNoLevelOutlastsAnOverloadHoweverLittleTimeIsSpare`, `TestAnUnevenHopKeepsMostOfTheCallsThatItCanCarry`. `TestKnownAShardKeepsItsCallsHoweverManyMoreCome` is expected to fail.

@@ -38,7 +38,16 @@ It had begun to fail under its own seed. A trace found bugs [1320](bug-1320-seco
 | The same, on a machine that stalled: 16 to 60 late turns | 100; 196. 28; 51. 99; 204. 100; 132 |
 | With all the fixes, and 0 to 13 late turns | 0; 0. 100; 269. 100; 261. 100; 265. 76; 156 |
 
-So it still fails two seeds of five. The run with no clear call was not traced, as its records were not kept. Its seed was played again for a trace, and gave 100; 260. The scenario has not been played at full size with these fixes.
+So it still fails two seeds of five. The run with no clear call was not traced, as its records were not kept. Its seed was played again for a trace, and gave 100; 260.
+
+At full size it was played on 10 processors beside two other scenarios, which is too few. Each figure is the calls that were clear, of the 2,000 needed, and the 99th percentile of the lab's lateness in ms:
+
+| build | six seeds |
+|---|---|
+| 2e3075e0 | 782, 60; 1,527, 25; 714, 118; 1,711, 20; 1,634, 14; 2,229, 6 |
+| 16b1008c, with [the changes for a starved shard](bug-095-overload.md#the-trace-of-the-starved-shard) | 1,236, 28; 802, 43; 1,888, 43; 605, 7; 1,367, 43; 2,079, 11 |
+
+The run with 605 was calm, and dropped 196 settled calls. It was not traced, so those changes are not ruled out as its cause.
 
 ## The sudden storm
 

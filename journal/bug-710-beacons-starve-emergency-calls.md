@@ -18,6 +18,7 @@ The places lapsed, so the book had no call to end, and the level spared establis
 
 **What is left.** With the last build a call is unclear in 4 seeds of 60. In a seed of an earlier build that was traced, one of the three loses three uplink frames in its first 100 ms, which is over 1% of those that are judged. The last readings of the 117 calls that have dropped together then hold a replica 370 ms behind.
 Letting an emergency's packet wait 400 ms changed nothing. Where the three are lost was not found.
+After [the trace of bug 95](bug-095-overload.md#the-trace-of-the-starved-shard) it was 3 seeds of 60. Nothing more was tried.
 
 **Cost.** Beacons that come seldom make a core seem silent, so its calls leave for a refuge if they have one. It is dropping all their packets by then.
 At first those beacons also said that the replica had room, as its count of packets was low. Phones then repeated their voice at each change of legs, and `TestTroubleMakesPhonesSendNoMore` failed 2 seeds of 12. They now say that it is full, and it passes 40 of 40.

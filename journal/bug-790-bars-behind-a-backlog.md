@@ -73,6 +73,34 @@ Each measure of its budget was printed. Before the changes it had admitted 1,300
 No run lost a session, or broke `single_owner`. The first found [bug 1301](bug-1301-kept-packets-passed-a-bar.md), and 20 packets on a voice flow whose removal had overtaken them: a refused call's downlink now takes the default flow.
 The last billed 149 UEs for a few frames of downlink that did not reach them. The lab's gNBs were reading 672 ms late, and it was not traced.
 
+### A second trace
+
+A model printed each measure again, beside the settled calls' silences.
+
+| cause | change |
+|---|---|
+| With only its own 201 calls left, the edge ended 51 of them. They were a tenth of its uplink, and the rest was refused calls'. | Older calls that send under a quarter of the uplink are not ended, and their packets may wait 320 ms. |
+| 644 calls counted as older, where 200 were, since the surge had lasted over 2 s. | It is followed back to its start, as at [a shard](bug-095-overload.md#the-trace-of-the-starved-shard). |
+| Gateways tried 800 refused calls a second, and each sent until the edge had reached it in its queue. | The edge's note renews a gateway's hold, which outlasts the edge's own. The first frame that the edge admits ends it. |
+| Turns of over 100 ms never counted as pressure. | [Bug 1500](bug-1500-long-turns-are-no-pressure.md) |
+| A budget that had grown too far was halved only every 1.1 s. | While most packets are dropped, three measures are enough. That needs a budget already, unlike the rule of bug 1315. It has no test, and its gain was not measured by itself. |
+
+| each adds to the one before | settled calls dropped, of 200 | emergency calls clear, of 10 | stranded |
+|---|---|---|---|
+| Before | 0; 51 | 10; 10 | 0; 0 |
+| The first row, at half of the uplink | 200; 20; 0 | 0; 0; 10 | 1,335; 1,704; 0 |
+| The third | 0; 0; 200; 199 | 0; 10; 0; 3 | 778; 0; 2,255; 0 |
+| The second, and a quarter | 0; 200 | 10; 0 | 0; 0 |
+| The fourth | 0; 0; 0 | 10; 0; 10 | 0; 0; 0 |
+| The last, beside compilers | 0; 57; 91 | 10; 0; 0 | 1,610; 1,806; 924 |
+
+**The runs do not show a gain.** The edge first fell behind at anything from 450 to 1,200 calls, by the host's speed in that minute, and that decides a run.
+What the traces show is that the edge no longer ends its own calls. Those that drop now have one gap of 300 to 400 ms in their downlink. No emergency call dropped but in the run of bug 1500, and no bar took over 2.4 s.
+
+**Cost.** A refused call whose UE sends nothing gets its downlink back after 3 to 4 s, and not 1 to 3.
+
+**Tests.** `TestBudget`, "an edge that refused calls keep far behind" (it printed "uplink packet 422 of 572 came 0 times") and "a full edge is sent no downlink" ("the refused call has had 1 frames in a second").
+
 ## Still open
 
 - **That is no cure.** A UE cannot be told that its call is refused, so it goes on sending. Merely to read and drop 2,000 such uplinks takes about half of this edge, and the handovers and pages take the rest. Whether the settled calls survive depends on the host's speed in that minute.

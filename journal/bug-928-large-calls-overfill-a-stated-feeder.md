@@ -14,4 +14,17 @@ Taking small calls at their face value raised a simulated budget from 41 to 48, 
 
 **Tests.** `TestLargeCallsThatComeTogetherKeepToAStatedRate`, `TestSettledCallsBeyondAStatedRateTakeNoNewCallsPlace`.
 
-**Open again.** On four processors beside other load, the outside case kept 15, 18 and 20 calls, where 19 pass. On two it kept 22 to 32, and 20 to 32 at 525b064a. Not traced. Places are taken back only for 1.25 s, which is the first suspect.
+**It came back.** On four processors beside other load, the outside case kept 15, 18 and 20 calls, where 19 pass. On two it kept 22 to 32, and 20 to 32 at 525b064a.
+
+**The trace.** A model printed each place's age and rate, with three busy loops on the case's two processors. Three runs kept 20, 32 and 20 calls.
+For seconds the calls' packets came at 15 to 70% of their pace, so the calls were measured as small, and the budget rose to 51. When they recovered it fell to about 20, but every place was older than 1.25 s by then.
+
+**Second fix.** A place of any age is taken back, newest first, if calls have grown since it was given and the shard is a tenth over its budget.
+With no such margin, callers who pause would lose a call at every swing of their mean. So calls that grow can keep 72% of a stated link, and one call more for each replica.
+
+**Its test.** `TestCallsThatGrowLongAfterTheirAdmissionKeepToAStatedRate` printed "at 200 bytes it has 340 calls", where 151 fit.
+
+**The outside case is still wrong beside those busy loops.** With the fix it kept 32, 32, 32 and 15 calls, and could not be set up in two more runs. Its control was right.
+In the two that were not set up, calls came at a tenth to a quarter of their pace for 8 to 15 s. The case counts every call at its full pace, whatever its starved sender has sent. So its 128% may be its own error, but the three wrong runs were not traced.
+
+**What is left.** A call that has changed replicas never loses its place for its size, and in those two traces many did change. `TestCallsThatGrowAfterAChangeOfReplicasKeepToAStatedRate` is expected to fail.

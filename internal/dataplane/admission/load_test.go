@@ -1,9 +1,11 @@
 package admission
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/model/federation"
 )
 
@@ -52,4 +54,24 @@ func TestCallsThatGrowLongAfterTheirAdmissionKeepToAStatedRate(t *testing.T) { /
 			t.Errorf("at %d bytes it has %d calls, and has kept %d whole, %d of them older", c.bytes, s.calls(), kept, neverRefused(older))
 		}
 	}
+}
+
+func TestCallsThatGrowAfterAChangeOfReplicasKeepToAStatedRate(t *testing.T) {
+	const fit = 151
+	s := newShard()
+	s.supply = func(int) Supply { return Supply{Capacity: federation.Capacity{FeederMbit: 20}} }
+	s.run(time.Second)
+	for i, c := range s.dial(2*fit, TickEvery) {
+		s.books[i%replicas].Admit(s.now, &c.place, Settled, anchor.Node(i%replicas))
+	}
+	s.run(2 * time.Second)
+	for _, c := range s.callers {
+		c.bytes = 200
+	}
+	s.run(10 * time.Second)
+	var wrong error
+	if s.calls() > fit+replicas {
+		wrong = fmt.Errorf("it has %d calls, and room for %d", s.calls(), fit)
+	}
+	known.Bug(t, 928, wrong)
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"baton/internal/base/known"
 )
 
 // starve gives links the queue of a host that is short of processor time, whatever it is sent.
@@ -38,32 +40,53 @@ func (s scene) linksOfHost(n *node) []*link {
 func TestCallsOutliveAHostThatKeepsStallingBesideABusyOne(t *testing.T) {
 	for _, sick := range []string{"anchor", "plane"} {
 		for _, busy := range []string{"anchor", "phones and gateway"} {
-			stage(t, "sick "+sick+"/busy "+busy, 2, withRelay(), func(s scene) {
-				phones, talks := s.crowd(9, 0, radioDelay)
-				nodes := map[string][]*node{"anchor": s.nodesOfShard(s.topology.AnchorOf(phones[0].handset.address)), "plane": s.nodesOfCore(planeA)}
-				replica := s.random.IntN(3)
-				links := s.linksOfHost(nodes["anchor"][(replica+1)%3])
-				if busy != "anchor" {
-					links = nil
-					for _, n := range s.nodes {
-						links = slices.Concat(links, n.radioLinks(), n.gatewayLinks())
-					}
-				}
-				s.starve(links, 70*ms, 100*ms)
-				s.run(second)
-				s.starve(s.linksOfHost(nodes[sick][replica]), 350*ms, 300*ms)
-				s.run(2 * second)
-				since := s.now
-				s.run(8 * second)
-				s.hush(talks...)
-				for _, a := range phones {
-					silence := s.longestUplinkSilence(a, since)
-					s.require(silence <= dropLimit, "an uplink is silent for %v", silence)
-				}
-				heard := s.silencesOver(100*ms, since)
-				s.require(heard <= 2*len(phones), "%d calls have %d silences of over 100 ms", len(phones), heard)
-			})
+			stage(t, "sick "+sick+"/busy "+busy, 2, withRelay(), stallsBesideABusyHost(sick, busy))
 		}
+	}
+}
+
+// About one seed in 15 drops a call.
+func TestNoCallDropsAtAStallingPlaneWhileItsPhonesAndGatewayAreBusy(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		w := newWorld(seed, steps())
+		v := w.play(func() {
+			w.build(withRelay())
+			stallsBesideABusyHost("plane", "phones and gateway")(scene{w})
+		})
+		if v != nil {
+			showViolation(t, 721, "test", v)
+			return
+		}
+	}
+	known.BugByChance(t, 721, nil)
+}
+
+func stallsBesideABusyHost(sick, busy string) func(scene) {
+	return func(s scene) {
+		phones, talks := s.crowd(9, 0, radioDelay)
+		nodes := map[string][]*node{"anchor": s.nodesOfShard(s.topology.AnchorOf(phones[0].handset.address)), "plane": s.nodesOfCore(planeA)}
+		replica := s.random.IntN(3)
+		links := s.linksOfHost(nodes["anchor"][(replica+1)%3])
+		if busy != "anchor" {
+			links = nil
+			for _, n := range s.nodes {
+				links = slices.Concat(links, n.radioLinks(), n.gatewayLinks())
+			}
+		}
+		s.starve(links, 70*ms, 100*ms)
+		s.run(second)
+		s.starve(s.linksOfHost(nodes[sick][replica]), 350*ms, 300*ms)
+		s.run(2 * second)
+		since := s.now
+		s.run(8 * second)
+		s.hush(talks...)
+		for _, a := range phones {
+			silence := s.longestUplinkSilence(a, since)
+			s.require(silence <= dropLimit, "an uplink is silent for %v", silence)
+		}
+		heard := s.silencesOver(100*ms, since)
+		s.require(heard <= 2*len(phones), "%d calls have %d silences of over 100 ms", len(phones), heard)
 	}
 }
 
