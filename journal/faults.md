@@ -28,7 +28,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 92 | [A short stall made calls leave a healthy core](bug-092-calls-leave-a-healthy-core.md) | Fixed | `TestBriefSilenceDropsNoCallWhateverTheOtherCore` |
 | 93 | [No phone took an offer that came late](bug-093-late-offers-never-taken.md) | Fixed | `TestAPhoneResumesAtACoreThatAnswersSecondsLate` |
 | 94 | [A gateway's pause of 50 ms reset connections](bug-094-pause-resets-connections.md) | Fixed | `TestAConnectionBehindAddressTranslationOutlivesAPauseOfItsGateway` |
-| 95 | [Overload dropped nearly every call (partly fixed)](bug-095-overload.md) | **Open** | `TestAStormOntoThinLinksHurtsNoSettledCall`, `TestAShardKeepsItsBudgetClearHoweverManyMoreCome`, `TestAShardShortOfProcessorKeepsItsCallsWhenTwiceAsManyCome`, `TestKnownAShardKeepsItsCallsHoweverManyMoreCome` |
+| 95 | [Overload dropped nearly every call (partly fixed)](bug-095-overload.md) | **Open** | `TestAStormOntoThinLinksHurtsNoSettledCall`, `TestAShardKeepsItsBudgetClearHoweverManyMoreCome`, `TestAShardShortOfProcessorKeepsItsCallsWhenTwiceAsManyCome`, `TestKnownAShardKeepsItsCallsHoweverManyMoreCome`, `TestTheWholeOfALongSurgeGivesWayToTheSettledCalls` |
 | 96 | [A queue ended every forwarding lease](bug-096-queue-ends-leases.md) | Fixed | `TestAQueueEndsNoForwardingLease` |
 | 97 | [A slow moment shed the second leg for 19 s](bug-097-second-leg-shed-too-long.md) | Fixed | `TestFeedersThatGetSlowerKeepLegOne` |
 | 98 | [A radio with room for one leg dropped calls](bug-098-thin-radio.md) | Fixed | `TestCallKeepsToOneReplicaWhileItsRadioQueues` |
@@ -438,7 +438,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 710 | [A plane that its beacons overloaded carried no emergency call](bug-710-beacons-starve-emergency-calls.md) | **Open** in 4 runs of 60 | `TestAnEmergencyCallGetsThroughAPlaneThatItsBeaconsOverload`, `TestAnEmergencyCallLosesNoFramesAsAPlanesOtherCallsDrop` |
 | 711 | [A bar during a standard UE's emergency call never deregistered it](bug-711-bar-during-a-standard-emergency.md) | Fixed | `TestABarredUEIsDeregisteredThoughItSaysNothingAfterItsEmergencyCall` |
 | 720 | [The lab sent its bills to a gateway's host](bug-720-bills-sent-to-a-gateways-host.md) | Fixed | `TestHostsWithPhonesPassBillsWhileTheirGatewaysAreElsewhere` |
-| 721 | [A busy host and a stalling one took both legs of a call](peak-with-recorders.md) | Partly fixed | `TestCallsOutliveAHostThatKeepsStallingBesideABusyOne` |
+| 721 | [A busy host and a stalling one took both legs of a call](bug-721-a-busy-hosts-gate-keeps-shutting.md) | Partly fixed | `TestCallsOutliveAHostThatKeepsStallingBesideABusyOne` |
 | 740 | [A backup lost or doubled a moving subscriber's texts](bug-740-backup-misses-a-moving-mailbox.md) | Fixed | `TestABackupHasAMailboxWheneverThatChangesHomes` |
 | 741 | [A text's report was lost if a taker had created its sender](bug-741-report-for-a-sender-that-the-taker-created.md) | Fixed | `TestAReportReachesASenderThatTheTakerHasCreated` |
 | 742 | [A restore sent a native phone its old letters again](bug-742-restore-repeats-letters.md) | Fixed | `TestARestoreRepeatsNoLetterToAPhoneThatHasHadALaterOne` |
@@ -541,7 +541,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 925 | [A drifting delay and a little loss ended half the calls](bug-925-drift-and-loss-end-calls.md) | Fixed | `TestADelayThatDriftsEndsNoCall` |
 | 926 | [A refusal long ago dropped a later call](bug-926-an-old-refusal.md) | Fixed | `TestARefusalLapses` |
 | 927 | [Subscribers with no voice took the places of calls](bug-927-data-takes-the-places-of-calls.md) | Fixed | `TestOnlyWhatThePlanCarriesAsVoiceNeedsAPlace` |
-| 928 | [G.711 calls took 128% of a stated feeder](bug-928-large-calls-overfill-a-stated-feeder.md) | Partly fixed | `TestLargeCallsThatComeTogetherKeepToAStatedRate` |
+| 928 | [G.711 calls took 128% of a stated feeder](bug-928-large-calls-overfill-a-stated-feeder.md) | Partly fixed | `TestLargeCallsThatComeTogetherKeepToAStatedRate`, `TestCallsThatGrowLongAfterTheirAdmissionKeepToAStatedRate` |
 | 929 | [Phones that had spoken at another core passed the budget](bug-929-calls-from-another-core-pass-the-budget.md) | Fixed | `TestOnlyACallThatPausedAtThisShardIsSureOfItsPlace` |
 | 930 | [`--slow-prepaid` stopped the calls of a plan with only voice](bug-930-a-slowed-voice-plan-stops-calls.md) | Fixed | `TestAnOverdrawnSubscriberWithOnlyVoiceKeepsItsCalls` |
 | 931 | [An expired text locked SMPP clients out](bug-931-expired-text-locks-smpp-out.md) | Fixed | `TestAnInboxIsTakenThroughALetterThatHasLeftIt` |
@@ -733,6 +733,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1368 | [`PGREQUIRESSL=1` verified no server](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestRequireSSLVerifiesTheServerIfThereAreRoots` |
 | 1400 | [An emergency caller with no SIM lost its address under another edge](bug-1400-a-caller-with-no-sim-was-challenged.md) | Fixed | `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge` |
 | 1401 | [A UE's long text overtook one that a cut-off core held](bug-1401-a-long-text-overtook-after-a-rescue.md) | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
+| 1402 | [An emergency call ends an older call, while a newer one stays](bug-1402-an-emergency-ends-an-older-call.md) | **Open** | `TestAnEmergencyCallEndsTheNewestCallOfItsWholeShard` |
 | 1420 | [An edge threw away an RP-ACK that crossed Handover Command](bug-1420-an-rp-ack-crosses-a-handover.md) | Fixed | `TestSMS` |
 | 1421 | [A SIM whose keys were replaced still sent texts](bug-1421-a-replaced-sim-still-sent-texts.md) | Fixed | `TestAReplacedSIMSealsNoMoreTexts` |
 | 1422 | [The same as 1400, also in a rescue](bug-1400-a-caller-with-no-sim-was-challenged.md) | Fixed | `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge` |
@@ -772,6 +773,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1486 | [A paused edge sent 2 s of an older call's packets](bug-1486-an-old-calls-packets-waited-two-seconds.md) | Fixed | `TestAnOldCallsFrameIsDroppedOnceItHasWaitedForASecond` |
 | 1490 | [An earlier holder's emergency was in the next one's history](bug-1366-a-late-emergency-of-an-earlier-holder.md) | Fixed | `TestAnEarlierHoldersLateEmergencyIsMarked` |
 | 1491 | [A long list of guests went four times in each handover](bug-377-stranger-attaches-again.md) | Fixed | `TestALongListOfGuestsDelaysNoHandoverOnceAFloodIsOver` |
+| 1500 | [An edge with long turns let its uplink wait for a second](bug-1500-long-turns-are-no-pressure.md) | Fixed | `TestOnlyALoopWhosePacketsKeepCrowdingOutOtherWorkIsPressed` |
+| 1501 | [Another shard's download ended two calls on a link with room](bug-1501-a-trial-outlasts-a-download.md) | Fixed | `TestALinkThatDeliversAllOfItsCallsWhileItDrainsEndsNone` |
 | 1510 | [Two quick Enters in the console sent two texts](bug-1510-two-enters-send-two-texts.md) | Fixed | `TestTwoQuickEntersSendOneText` |
 | 1520 | [A window's usage is too low if every disk was emptied within it](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | **Open** | `TestAReplicaThatStartsEmptyWithinAWindowGetsItsWholeUsage` |
 | 1521 | [No history is copied before an upgrade is finalised](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | **Open** | `TestAHistoryOutlastsEveryDiskBeforeAnUpgradeIsFinalised` |

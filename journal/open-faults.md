@@ -23,7 +23,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 1280 | An edge that was paused for 6 s sent its stale uplink | Fixed | `TestALoopThatHasBeenPausedDropsWhatHasWaited` |
 | 388 | A phone that only received spent credit again | Open: seen, not reproduced | None of 500 simulated seeds showed it. The fix of 362 would explain that. |
 | 385 | Two phones lost a quarter of their uplink beside a lossy leader | Open: seen, not reproduced | |
-| 721 | A busy host beside a stalling one drops a call | Open: seen, not reproduced | Three seeds of 120 |
+| 721 | A busy host beside a stalling one drops a call | Open, with a test | `TestNoCallDropsAtAStallingPlaneWhileItsPhonesAndGatewayAreBusy` |
 | 1041 | A storm overflows a link with a stated rate | Fixed | `TestLegOneReturnsToARestedAlternateByDegrees`. 1043 is left. |
 | | A queue that rises in steps is not reported | Open: seen, not reproduced | Not tried since the reports changed |
 | 510 | Idle moves end late at 30% loss on crosslinks | Open: seen, not reproduced | |
