@@ -29,3 +29,5 @@ They ran at 36eb766c, before the fix of 1486, with 550 phones on three processor
 | 55 | Passed | Passed |
 
 Before the fix of 999, `edge_cores` at seed 42 left a UE 2,872 bytes that it could not use, after a cut. That fits 999, and was not traced further.
+
+With the fix of 1486, at 2d204388, `edges` passed at seeds 52 and 56, with time judged.
