@@ -7,7 +7,8 @@ import (
 
 // arrival is a handover to this edge's gNB. departure.go shows the whole procedure.
 type arrival struct {
-	conn *connection // nil if the UE is idle
+	conn    *connection // nil if the UE is idle
+	crossed []byte      // see crossedNote
 }
 
 // target returns the connection that a UE is being handed over to, or failing that the one it is on. It may return nil.
@@ -133,7 +134,7 @@ func (e *Edge) abandonArrival(u *ue) {
 // arrived takes HandoverNotify (TS 38.413 8.4.3). From here the UE is this connection's.
 func (e *Edge) arrived(u *ue, at n2.Location) {
 	e.relocate(u, at) // before the commit sends the uplink that has waited
-	c := u.arrival.conn
+	c, crossed := u.arrival.conn, u.arrival.crossed
 	u.arrival = nil
 	e.stop(&c.timer)
 	u.security.hopped()
@@ -149,4 +150,15 @@ func (e *Edge) arrived(u *ue, at n2.Location) {
 	e.connect(u, c)
 	e.keepCall(u)
 	e.stay(u)
+	e.takeCrossed(u, crossed)
+}
+
+// takeCrossed takes a crossedNote's request once its UE has arrived, as if it had been sent here.
+func (e *Edge) takeCrossed(u *ue, pdu []byte) {
+	switch {
+	case u.arrival != nil:
+		u.arrival.crossed = append(u.arrival.crossed[:0], pdu...)
+	case len(pdu) > 0 && !u.gone && u.conn != nil && u.departure == nil:
+		e.uplinkMessage(u, pdu)
+	}
 }

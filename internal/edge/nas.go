@@ -7,6 +7,7 @@ import (
 	nas "github.com/free5gc/nas/message"
 
 	"baton/internal/edge/n2"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -224,7 +225,7 @@ func (e *Edge) uplinkMessage(u *ue, pdu []byte) {
 		return
 	}
 	if u.departure != nil && u.departure.commanded {
-		e.crossedCommand(u, plain)
+		e.crossedCommand(u, pdu, plain)
 		return
 	}
 	if u.lentTo != 0 {
@@ -254,7 +255,7 @@ func (e *Edge) uplinkMessage(u *ue, pdu []byte) {
 
 // crossedCommand takes a message that a UE sent before it heard Handover Command. The security context has gone to the target,
 // so its count is not taken, and nothing is answered. The UE repeats any other kind there.
-func (e *Edge) crossedCommand(u *ue, plain []byte) {
+func (e *Edge) crossedCommand(u *ue, pdu, plain []byte) {
 	m, _ := parseMM(plain)
 	switch m := m.(type) {
 	case *nas.DeregReqUEOrig:
@@ -262,8 +263,11 @@ func (e *Edge) crossedCommand(u *ue, plain []byte) {
 			e.deregistered(u, m)
 		}
 	case *nas.ULNASTransport:
-		if m.PayloadCntrType.Value == ie.PayloadCntrType_SMS {
-			e.hearCrossedSMS(u, m.PayloadCntr.Contents)
+		switch inner := m.PayloadCntr.Contents; {
+		case m.PayloadCntrType.Value == ie.PayloadCntrType_SMS:
+			e.hearCrossedSMS(u, inner)
+		case len(inner) >= int(nas.GsmHdrLen) && nas.MsgType(inner[3]) == nas.MsgTypePDUSessEstReq && e.topology.AtLevel(level.V5):
+			e.noteTarget(u.conn, &crossedNote{pdu}) // it may be an emergency caller's
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 // A note is what one edge says to another. The proxy carries it, unread, over the mesh. In a handover within one edge it is
 // passed by a call, so both kinds of handover are one procedure.
-var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{}, &lostNote{})
+var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{}, &lostNote{}, &crossedNote{})
 
 // requestNote asks the target side to prepare a gNB. The context already has the next hop's key.
 type requestNote struct {
@@ -38,6 +38,9 @@ type failureNote struct{ cause n2.Cause }
 
 // statusNote carries the source gNB's PDCP counts.
 type statusNote struct{ container []byte }
+
+// crossedNote carries a request for a session that has crossed Handover Command, still sealed. spec/crossings.pml is the model.
+type crossedNote struct{ pdu []byte }
 
 // forwardedNote carries a GTP-U datagram from the source gNB, for one of the target gNB's forwarding tunnels.
 type forwardedNote struct {
@@ -138,6 +141,7 @@ func (n *readyNote) Code(c *wire.Codec) {
 }
 
 func (n *failureNote) Code(c *wire.Codec) { codeCause(c, &n.cause) }
+func (n *crossedNote) Code(c *wire.Codec) { c.Bytes(&n.pdu) }
 func (n *statusNote) Code(c *wire.Codec)  { c.Bytes(&n.container) }
 
 func (n *forwardedNote) Code(c *wire.Codec) {
@@ -166,6 +170,8 @@ func (e *Edge) noted(u *ue, note wire.Coder) {
 		if c := u.target(); c != nil && c.hasRANID {
 			e.send(c, &n2.DownlinkRANStatusTransfer{IDs: c.IDs, Container: note.container})
 		}
+	case *crossedNote:
+		e.takeCrossed(u, note.pdu)
 	case *forwardedNote:
 		e.deliverForwarded(u.target(), note)
 	}
