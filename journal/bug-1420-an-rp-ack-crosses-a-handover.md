@@ -12,3 +12,5 @@ Holding the command back until the answer would have let a slow UE delay its own
 **Cost.** None. The source says it once, so a datagram that is lost then counts as a lost acknowledgement.
 
 **Test.** A story of `TestSMS`. Without the fix it printed "not within 2s: the letters arrive".
+
+**Runs.** Its case was right three times on real processes, and so was its control.

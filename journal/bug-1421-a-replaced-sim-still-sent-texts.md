@@ -11,3 +11,5 @@
 **Cost.** An account of texts for each subscriber whose keys are replaced. Level 5: no home knows of a replacement from before `finalise`.
 
 **Test.** `TestAReplacedSIMSealsNoMoreTexts`. Without the fix it printed `has ["from the old SIM"]`.
+
+**Runs.** Its case was right three times on real processes, and so was its control.

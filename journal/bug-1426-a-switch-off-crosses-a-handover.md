@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestASwitchOffThatCrossesHandoverCommandEndsTheSession`. Without the fix it printed "not within 5s: the session ends, with a delay of 7ms".
+
+**Runs.** Its case was right three times on real processes, and so was its control.
