@@ -764,6 +764,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1475 | [New texts with a key and no age are refused just after a restore](bug-1475-keys-with-no-age-wait-after-a-restore.md) | **Open** | `TestANewKeyWithNoAgeIsTakenJustAfterARestore` |
 | 1476 | [A clock decides whether a deleted sender's text goes out](bug-1545-a-text-from-after-a-deletion.md) | **Open** | `TestNoClockDecidesWhetherADeletedSendersTextGoesOut` |
 | 1477 | [A SIM's texts were failed once another phone had sent one](bug-1477-a-sim-in-another-phone.md) | **Open** in part | `TestAnotherPhonesTextFailsNoneOfItsSIMs` |
+| 1478 | [A request for an emergency session that crossed Handover Command was dropped](bug-1478-an-emergency-request-crosses-a-handover.md) | Fixed | `TestAnEmergencyRequestThatCrossesHandoverCommandIsAnswered` |
 | 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | **Open** | `TestAllDownlinkThatAUEHeardIsBilled` |
 | 1481 | [An edge's death left more than 600 ms unbilled](bug-1481-a-dead-edge-left-over-600-ms-unbilled.md) | Fixed | `TestAnEdgeThatDiesWithItsMachineLeavesAtMost600msUnbilled` |
 | 1482 | [Credit was held after an edge's restart](bug-1482-credit-was-held-after-an-edges-restart.md) | Fixed | `TestNoCreditIsHeldForWhatAUETookBeforeItsEdgeRestarted` |
