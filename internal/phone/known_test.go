@@ -1,10 +1,18 @@
 package phone
 
 import (
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"baton/internal/base/known"
+	"baton/internal/dataplane/pathtest"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
+	"baton/internal/texts/text"
+	"baton/internal/usage/meter"
 )
 
 // The forger has seen the phone's packet, so it knows the port as well as the address.
@@ -23,4 +31,97 @@ func TestAForgerThatKnowsAnAnsweredPortCannotDrainAPhone(t *testing.T) {
 		t.Fatalf("from its own address, %v", wrong)
 	}
 	known.Bug(t, 401, flood(true))
+}
+
+func TestABurstOfQuestionsOpensNoHostForGood(t *testing.T) {
+	const dnsPort, unusedPort = 53, 7
+	pays := func(gap time.Duration) bool {
+		v := newVictim()
+		for n := range uint16(5000) {
+			v.send(pathtest.UDP(pathtest.Address(0), farHost, 32768+n, dnsPort, 60, false))
+			v.phone.now = v.phone.now.Add(gap)
+		}
+		v.phone.now = v.phone.now.Add(24 * time.Hour)
+		v.flood(hostAt(farHost+9), false) // uses up what strangers may cost
+		return v.welcomes(hostAt(farHost), pathtest.UDP(farHost, pathtest.Address(0), dnsPort, unusedPort, 1250, false)) == takenPaid
+	}
+	if pays(250 * time.Millisecond) {
+		t.Fatal("after four questions a second, it pays at a port that it never used")
+	}
+	var wrong error
+	if pays(20 * time.Millisecond) {
+		wrong = errors.New("a day later it pays at a port that it never used")
+	}
+	known.Bug(t, 1565, wrong)
+}
+
+func TestAPhoneListsAnyNumberOfGuests(t *testing.T) {
+	lists := func(guests int) bool {
+		v := newVictim()
+		for n := range guests {
+			guest := hostAt(farHost + session.Address(1+n))
+			if n%2 == 0 {
+				guest = phoneAt(pathtest.Address(1+n), uint64(n))
+			}
+			v.answer(guest)
+		}
+		v.flood(hostAt(farHost), false)
+		_, digest := v.phone.guests()
+		return digest != 0
+	}
+	if !lists(100) {
+		t.Fatal("it has no list of 100 guests")
+	}
+	var wrong error
+	if !lists(2 * meter.MaxGuests) {
+		wrong = errors.New("it sends no list")
+	}
+	known.Bug(t, 377, wrong)
+}
+
+// senderOf returns a served phone that holds one part of a text.
+func senderOf(part text.Pending) *phone {
+	id := session.NewID(session.CoreID(1).Shard(0), 1)
+	b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, &witness{}, &witness{})
+	i := b.Add(SIM{}, 1)
+	b.Recall(i, text.Memory{SavedIn: id, Generation: uint64(b.cfg.Topology.Generation), Parts: []text.Pending{part}})
+	p := b.at(1, i)
+	p.id, p.state = id, served
+	return p
+}
+
+func TestAMovedSendersSavedTextIsHandedInOrReported(t *testing.T) {
+	isLost := func(home session.CoreID) bool {
+		p := senderOf(text.Pending{At: 1, Saved: true})
+		p.id = session.NewID(home.Shard(0), 2)
+		p.stepTexts()
+		return len(p.texts.Parts)+len(p.texts.letters) == 0
+	}
+	if isLost(1) {
+		t.Fatal("it is dropped in a new session at the same home")
+	}
+	var wrong error
+	if isLost(2) {
+		wrong = errors.New("the phone drops its copy, and makes no report")
+	}
+	known.Bug(t, 1560, wrong)
+}
+
+func TestAnAnswerThatHasWaitedInTheSocketDropsNoSpare(t *testing.T) {
+	keeps := func(waited time.Duration) bool {
+		id, core := text.ID{Run: 7, Number: 1}, session.CoreID(2).Shard(0).Node(0)
+		p := senderOf(text.Pending{Part: text.Part{ID: id, Count: 1}})
+		p.textSaved(core, &text.Saved{ID: id})
+		p.now, p.waited = p.now.Add(waited), waited
+		p.textSaved(core, &text.Saved{ID: id})
+		return len(p.texts.spares)+len(p.texts.Parts) > 0
+	}
+	if !keeps(0) {
+		t.Fatal("a prompt second answer drops the spare")
+	}
+	var wrong error
+	if !keeps(4 * time.Second) {
+		wrong = errors.New("the spare is dropped on word from before a cut could be noticed")
+	}
+	known.Bug(t, 1274, wrong)
 }

@@ -44,3 +44,20 @@ func TestAClaimOutlastsAStalledWriter(t *testing.T) {
 	}
 	known.Bug(t, 776, wrong)
 }
+
+// A writer that goes past the log claims the next revision, and publishes the one after it.
+func TestAClaimCoversTheRevisionThatItsWriterPublishes(t *testing.T) {
+	var claim Claim
+	start := time.Now()
+	if err := claim.Take(start, 4, 5, "a"); err != nil {
+		t.Fatal(err)
+	}
+	if claim.TakeCommitted(start.Add(time.Second), 5) == nil {
+		t.Fatal("the claimed revision is confirmed to another")
+	}
+	var wrong error
+	if claim.TakeCommitted(start.Add(3*time.Second), 6) == nil {
+		wrong = errors.New("revision 6 is confirmed to another")
+	}
+	known.Bug(t, 776, wrong)
+}

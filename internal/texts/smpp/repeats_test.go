@@ -467,3 +467,20 @@ func TestARepeatIsKnownBehindAnyNumberOfConnections(t *testing.T) {
 	}
 	known.Bug(t, 1542, wrong)
 }
+
+func TestTextsInOrderAreNotSplicedBehindAStraySegment(t *testing.T) {
+	for name, script := range map[string]string{
+		"a missing first segment": "xA2 x ~ zB1 zB2 zC1 zC2 ~ zD1 zD2 ~ zE1 zE2",
+		"an earlier splice":       "xA1 xA2 yB1 yA2 yB2 ~ yC1 yC2 ~ yD1 yD2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			var wrong error
+			synctest.Test(t, func(t *testing.T) {
+				if got := play(t, script); strings.Contains(got, "D1C2") {
+					wrong = fmt.Errorf("%s are delivered", got)
+				}
+			})
+			known.Bug(t, 1116, wrong)
+		})
+	}
+}
