@@ -47,3 +47,5 @@ Before it, the random test printed for seed 150 of a shuffled client with restar
 What follows would tell them apart, but may come at any time. No wait is long enough, and the first would be a wait for every long text.
 
 **Tests.** `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat`, `TestSegmentsAreJoinedInRandomOrdersAndWithRepeats`, `TestASegmentThatIsRepeatedBehindASlowAnswerSplicesNothing`, and for what is left `TestNoSenderThatReusesAReferenceIsSpliced`.
+
+**Still open.** [A second reader](fourth-review-of-level-5.md) showed that a splice runs on through later texts that come in order and with pauses, and that a missing first segment begins one. `TestTextsInOrderAreNotSplicedBehindAStraySegment` prints "B1A2 C1B2 D1C2 E1D2 are delivered". No ambiguity excuses those, and the review names a fix to try.

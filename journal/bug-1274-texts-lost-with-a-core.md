@@ -18,3 +18,5 @@ Open in part. **Found by** a model that read the limits of 0.6.0 against its pro
 A phone also loses its spares if it stops, or loses its session, within those 3 s. Handing them in under a later session would deliver texts twice after a restore or a move to another realm, with no cut at all. And it drops them too soon if the core reaches the home, but is more than 3 s behind with its stream.
 
 **Tests.** `TestATextOutlivesTheCutOffCoreThatSavedIt`, which without the fix printed "not within 2s: text 0 … is delivered", and `TestAKilledPhoneStillHasTheTextsThatACutOffCoreHasSaved`, which printed "it goes on with []". For what is left, `TestATextOutlivesItsPhoneAndTheCutOffCoreThatSavedIt`.
+
+**Still open.** [A second reader](fourth-review-of-level-5.md) showed that `settleSpares` ignores how long an answer has waited in the socket, so a paused phone drops its spare: `TestAnAnswerThatHasWaitedInTheSocketDropsNoSpare`. The review names fixes to try for native phones. See also [bug 1560](bug-1560-a-moved-phone-drops-the-only-copy.md).

@@ -10,3 +10,5 @@
 
 **Test.** `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge`. Without the fix each of its four cases printed a line such as "after 2 registrations 100.64.0.1 has become 100.64.0.2".
 The finders' three cases were each right three times of three, and so were their controls.
+
+**Still open.** Whoever hears the 5G-TMSI can speak for the caller, now at any edge. In `TestNobodyElseSpeaksForACallerWithNoSIM` another UE ends its session, at its own edge.

@@ -14,3 +14,5 @@ Holding the command back until the answer would have let a slow UE delay its own
 **Test.** A story of `TestSMS`. Without the fix it printed "not within 2s: the letters arrive".
 
 **Runs.** Its case was right three times on real processes, and so was its control.
+
+**Still open.** If that one datagram is lost, the SMS comes again: `TestAnRPACKInAHandoverOutlastsABriefLoss`.

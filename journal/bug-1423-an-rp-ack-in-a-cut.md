@@ -13,3 +13,5 @@
 **Cost.** Memory for 3 s of acknowledgements, and at most 65,536 for a home. They die with the replica, and then count as lost.
 
 **Test.** `TestAnRPACKInACutReachesTheHomeAsTheCutEnds`. Without the fix it printed "not within 3s: the letters arrive".
+
+**Still open.** If the replica dies, a text that the UE has can be reported as `expired`. `TestAnRPACKInACutOutlivesItsReplica` plays that death as a cut that never ends.

@@ -19,3 +19,5 @@ The finder's case was right three times of three, and so was its control.
 ## Bug 1546: a renewal hid the revocation
 
 **Found by** a model that tried to break that fix. If the node was renewed before the job next ran, the file in force listed no revocation, only a higher serial. The job now keeps those too, and the same test demands it.
+
+**Still open.** An empty `nodes/` defeats that: [bug 1563](bug-1563-an-empty-folder-hides-renewals.md).

@@ -34,3 +34,5 @@
 | `TestASuccessorDoesNotReachThePhonesOfAShardThatHasMovedWhole` | with 3 of 3 nodes moved: true |
 
 **Runs.** The case passed 6 times of 6, and its control twice. The two tests with real processes passed 20 times each, on one shared processor. It passed its one run with phones of 0.6.0. A draft of the first test failed by its own mistake: it waited for a route to the pool, where the phone has a default route.
+
+**Still open.** By reading, a phone of 0.6.0 may attach twice at each start after a restore. No test or run has shown it.

@@ -14,6 +14,8 @@
 
 **Test.** `TestARepeatedPUTWithReplaceKeepsTheFirstBalanceThatItGave`. Without the fix both cases printed `request 1 gives 12, and leaves 12, not 22`.
 
+**Still open.** That cost is a fault. `TestARepeatedPUTWithReplaceKeepsALaterTopUp` prints "the repeat leaves 12 of 27". It does not play the restore.
+
 ## A lead of the same model's that is no fault
 
 Bytes that arrived just after a change of plan made no notice. Bytes that were carried before the change are charged to the month that it ended. A notice of 80% would then be untrue, with the whole new month left.

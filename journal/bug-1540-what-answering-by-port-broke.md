@@ -13,3 +13,5 @@ To forget a question at its reply was weighed too. But a resolver sends two from
 **Tests.** Without the fixes, `TestAnAnswerCoversWhatBelongsToItAndNoMore` printed "paid for is true" for a stranger's error, and `TestAnyNumberOfOpenRequestsGetTheirReplies` "of 300 replies from port 53, 192 count as a stranger's". `TestAForgerHitsFewPortsHoweverManyNamesThePhoneHasLookedUp` now asks its 5,000 questions four a second, and not in one instant, where all must now be open.
 A first try let the kernel's refusals keep a question open, and `TestAForgerKeepsNoQuestionOpenByTheKernelsRefusals` printed "it still pays after 60 s".
 The finder's two cases were each right three times of three, and so were their controls.
+
+**Still open.** The fix of 1541 caused [bug 1565](bug-1565-a-burst-of-questions-opens-a-host.md).

@@ -13,3 +13,5 @@
 **Tests.** `TestAPhoneDropsItsCopyOnceItsCoreIsBack`, which without the fix printed "not within 6s: the phone keeps no part", and `TestASavedPartGoesToNoOtherHome`, which printed "it has 2 parts to hand in".
 
 **Runs.** Its case was right three times on real processes, and so was its control. So was its form with a restore.
+
+**Still open.** The copy that the phone drops may be the only one: [bug 1560](bug-1560-a-moved-phone-drops-the-only-copy.md).

@@ -13,3 +13,5 @@
 **Test.** `TestNoTextGoesOutThatWasSavedAfterItsSendersDeletion`. Without the fix it printed "1 from before are delivered, and 1 from after".
 
 **Runs.** Its case was right three times on real processes, and so was its control.
+
+**Still open.** A change of keys notes no time: [bug 1564](bug-1564-a-replaced-sim-texts-in-a-cut.md).

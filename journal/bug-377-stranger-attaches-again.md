@@ -46,3 +46,5 @@ Without the fix the first three tests below printed "it gets 12 packets of a dow
 
 **Tests.** `TestAStrangersAttachesSlowNoneOfItsVictimsData`, `TestAFloodFromAnyAddressesSlowsAndStopsNoAnsweredStream`, `TestNoFloodIsHeldAgainstAPhoneWhoseReplicaDies`, `TestNoFloodIsHeldAgainstAPhoneThatResumes`, `TestGreetingsAreNotHeldAgainstAPhoneAndGiveALiarLittle` and `TestAListCountsOnlyOnceItIsWhole`.
 Those of the earlier fixes are `TestStrangersCannotDrainAPhoneHoweverManyTheyAre`, `TestAfterAFloodANewCallerIsGreetedFree` and `TestWhatAnAnsweredSenderHadSentLeavesRoomForOthers`. They play hosts as well: see [bug 401](bug-401-data-network-drains-credit.md).
+
+**Still open.** [A second reader](fourth-review-of-level-5.md) noted that a phone with over 8,192 guests sends no list, like one of 0.6.0: `TestAPhoneListsAnyNumberOfGuests`.

@@ -42,3 +42,5 @@ No fix is possible: such packets equal in every bit those of a stream that the p
 Without the fix the tests printed "it has paid for 20000000 bytes, where its plan allows 1000000" and "it pays for packets to 28232 ports of 28232".
 
 **Tests.** `TestAHostCannotDrainAPhoneFromAnAnsweredAddress`, `TestAForgerHitsFewPortsHoweverManyNamesThePhoneHasLookedUp`, `TestAnAnswerCoversWhatBelongsToItAndNoMore`, `TestAPhonePaysForLittleFromOneThatItHasNotAnswered`, `TestForgedAddressesGetLittleFreeAndDisplaceNoAnsweredHost` and `TestAStreamStaysAnsweredHoweverManyOtherHostsThePhoneAsks`.
+
+**Still open.** After a burst of questions a forger needs no port: [bug 1565](bug-1565-a-burst-of-questions-opens-a-host.md). The stream that is asked for over TCP or SIP, and stops, has no test that is expected to fail: its packets are those that the tests above demand be refused.

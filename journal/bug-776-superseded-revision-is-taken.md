@@ -31,3 +31,5 @@ That left such a commit between a claim and its offer.
 **What is left (open).** A claim ends after 30 s, or with its node's process. So a claimant that stalls for that long before its offer, or whose nodes restart in between, can still supersede a commit of that time: `TestAClaimOutlastsAStalledWriter`.
 No node can tell that claimant from one that was killed. A claim that lasted would let a killed command stop every later revision, and one on the disks would rest on the very disks that the log does not trust.
 Nor can the offer be refused for being late: the file is signed, and must spread from any one node that has taken it.
+
+**Still open.** [A second reader](fourth-review-of-level-5.md) showed that a writer claims revision 5 and publishes 6. Another, whose commit of 5 is refused, can pull and be granted 6: `TestAClaimCoversTheRevisionThatItsWriterPublishes`, which plays only the claim. Claiming both has not been tried. Nor has granting nothing for 30 s after a start, which would cover the restart.

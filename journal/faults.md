@@ -731,13 +731,13 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1365 | [A node that had just been cut off gave a stale list of drops as whole](bug-1365-drops-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
 | 1366 | [An earlier holder's late emergency call was not marked](bug-1366-a-late-emergency-of-an-earlier-holder.md) | Fixed | `TestAnEarlierHoldersLateEmergencyIsMarked` |
 | 1368 | [`PGREQUIRESSL=1` verified no server](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestRequireSSLVerifiesTheServerIfThereAreRoots` |
-| 1400 | [An emergency caller with no SIM lost its address under another edge](bug-1400-a-caller-with-no-sim-was-challenged.md) | Fixed | `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge` |
+| 1400 | [An emergency caller with no SIM lost its address under another edge](bug-1400-a-caller-with-no-sim-was-challenged.md) | **Open** in part | `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge` |
 | 1401 | [A UE's long text overtook one that a cut-off core held](bug-1401-a-long-text-overtook-after-a-rescue.md) | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | 1402 | [An emergency call ends an older call, while a newer one stays](bug-1402-an-emergency-ends-an-older-call.md) | **Open** | `TestAnEmergencyCallEndsTheNewestCallOfItsWholeShard` |
-| 1420 | [An edge threw away an RP-ACK that crossed Handover Command](bug-1420-an-rp-ack-crosses-a-handover.md) | Fixed | `TestSMS` |
-| 1421 | [A SIM whose keys were replaced still sent texts](bug-1421-a-replaced-sim-still-sent-texts.md) | Fixed | `TestAReplacedSIMSealsNoMoreTexts` |
+| 1420 | [An edge threw away an RP-ACK that crossed Handover Command](bug-1420-an-rp-ack-crosses-a-handover.md) | **Open** in part | `TestSMS` |
+| 1421 | [A SIM whose keys were replaced still sent texts](bug-1421-a-replaced-sim-still-sent-texts.md) | Fixed, but for 1564 | `TestAReplacedSIMSealsNoMoreTexts` |
 | 1422 | [The same as 1400, also in a rescue](bug-1400-a-caller-with-no-sim-was-challenged.md) | Fixed | `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge` |
-| 1423 | [An RP-ACK that an edge took during a cut never reached the home](bug-1423-an-rp-ack-in-a-cut.md) | Fixed | `TestAnRPACKInACutReachesTheHomeAsTheCutEnds` |
+| 1423 | [An RP-ACK that an edge took during a cut never reached the home](bug-1423-an-rp-ack-in-a-cut.md) | **Open** in part | `TestAnRPACKInACutReachesTheHomeAsTheCutEnds` |
 | 1424 | [A text expired though its receiver had service again](bug-1424-no-delivery-as-a-cut-ends.md) | Fixed | `TestATextIsDeliveredAsItsReceiversCoreReturns` |
 | 1425 | [An expired text arrived after a pause](bug-1425-an-expired-text-after-a-pause.md) | Fixed | `TestADeliverysLeaseRunsWhileItWaitsInTheSocket` |
 | 1426 | [A switch-off that crossed Handover Command left its session open](bug-1426-a-switch-off-crosses-a-handover.md) | Fixed | `TestASwitchOffThatCrossesHandoverCommandEndsTheSession` |
@@ -749,12 +749,12 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1445 | [A deleted or moved subscriber's keys stayed on disk](bug-1445-erased-keys-stayed-on-disk.md) | Fixed | `TestASnapshotSoonFollowsTheErasureOfKeys` |
 | 1446 | [The manual left out much that the radio shows](bug-1446-what-the-security-page-left-out.md) | Fixed | None |
 | 1447 | [The manual left out places that have keys](bug-1446-what-the-security-page-left-out.md) | Fixed | None |
-| 1448 | [After a restore, native phones could not reach each other](bug-1448-phones-did-not-hear-of-a-restore.md) | Fixed, but for 1525 | `TestAPhoneHearsOfARestoreByRadio` |
+| 1448 | [After a restore, native phones could not reach each other](bug-1448-phones-did-not-hear-of-a-restore.md) | **Open** in part | `TestAPhoneHearsOfARestoreByRadio` |
 | 1450 | [Another node's certificate was shown the administrator's token](bug-1450-another-nodes-certificate-gets-the-token.md) | Fixed | `TestNoTokenIsShownToAnotherNodesCertificate` |
 | 1451 | [A refused change left credentials that did not fit](bug-1451-a-refused-change-leaves-credentials.md) | Fixed | `TestARefusedChangeLeavesNoWrongCredentials` |
 | 1452 | [Moving a home's nodes lost its histories](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | Fixed, but for 1520 and 1521 | `TestAHistoryOutlastsEveryDiskOfItsHome` |
 | 1453 | [A renewal from a refused change's keys locked a node out of its disk](bug-1451-a-refused-change-leaves-credentials.md) | Fixed | `TestARefusedChangeLeavesNoWrongCredentials` |
-| 1461 | [A repeated PUT with `replace` lowered a balance by its allowance](bug-1461-a-repeated-put-lowered-a-balance.md) | Fixed | `TestARepeatedPUTWithReplaceKeepsTheFirstBalanceThatItGave` |
+| 1461 | [A repeated PUT with `replace` lowered a balance by its allowance](bug-1461-a-repeated-put-lowered-a-balance.md) | **Open** in part | `TestARepeatedPUTWithReplaceKeepsTheFirstBalanceThatItGave` |
 | 1462 | [An upgrade changed a profile without a new version](bug-1462-held-without-a-new-version.md) | Fixed | `TestAProfileThatSaysHeldFromLevel5HasANewVersion` |
 | 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
 | 1471 | [Long texts whose segments can be read in two ways are failed](bug-1471-texts-in-dispute-are-failed.md) | **Open** | `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats` |
@@ -782,9 +782,14 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1522 | [`enrol` did not replace a missing `api.key`](bug-1522-enrol-left-a-missing-api-key.md) | Fixed | `TestEnrolReplacesAKeyThatIsMissingOrDoesNotFit` |
 | 1525 | [Some restores do not reach native phones](bug-1525-some-restores-do-not-reach-phones.md) | **Open** | `TestPhonesHearOfARestoreBelowLevel5` |
 | 1540 | [A stranger drained a phone with ICMP errors](bug-1540-what-answering-by-port-broke.md) | Fixed | `TestAnAnswerCoversWhatBelongsToItAndNoMore` |
-| 1541 | [Answers to many open DNS questions were dropped](bug-1540-what-answering-by-port-broke.md) | Fixed | `TestAnyNumberOfOpenRequestsGetTheirReplies` |
+| 1541 | [Answers to many open DNS questions were dropped](bug-1540-what-answering-by-port-broke.md) | Fixed, but for 1565 | `TestAnyNumberOfOpenRequestsGetTheirReplies` |
 | 1542 | [At a busy application, a repeated ending spliced later texts](bug-1542-a-repeat-behind-other-texts.md) | **Open** in part | `TestABusyConnectionCrowdsOutNoOthersLastSegments` |
-| 1543 | [A delivered text came again after its sender moved](bug-1543-a-kept-text-goes-to-another-home.md) | Fixed | `TestAPhoneDropsItsCopyOnceItsCoreIsBack` |
+| 1543 | [A delivered text came again after its sender moved](bug-1543-a-kept-text-goes-to-another-home.md) | Fixed, but for 1560 | `TestAPhoneDropsItsCopyOnceItsCoreIsBack` |
 | 1544 | [A moved sender's text was delivered by both its homes](bug-1544-two-homes-deliver-one-text.md) | **Open** in part | `TestASavedPartGoesToNoOtherHome` |
-| 1545 | [A deleted subscriber sent a new text from another's number](bug-1545-a-text-from-after-a-deletion.md) | Fixed | `TestNoTextGoesOutThatWasSavedAfterItsSendersDeletion` |
+| 1545 | [A deleted subscriber sent a new text from another's number](bug-1545-a-text-from-after-a-deletion.md) | Fixed, but for 1476 and 1564 | `TestNoTextGoesOutThatWasSavedAfterItsSendersDeletion` |
+| 1546 | [A renewal hid a revocation from a billing job](bug-1442-billing-keeps-no-revocation.md) | Fixed, but for 1563 | `TestABillingMachineKeepsTheRevocationsThatItHearsOf` |
 | 1547 | [A restore between two segments spliced later texts](bug-1547-a-restore-between-two-segments.md) | Fixed | `TestAnEndingWhoseBeginningARestoreHasLostSplicesNoTexts` |
+| 1560 | [A moved sender's phone drops the only copy of a saved text](bug-1560-a-moved-phone-drops-the-only-copy.md) | **Open** | `TestAMovedSendersSavedTextIsHandedInOrReported` |
+| 1563 | [A billing machine that once had a node misses renewals](bug-1563-an-empty-folder-hides-renewals.md) | **Open** | `TestABillingMachineWhoseNodeHasLeftKeepsRenewals` |
+| 1564 | [A replaced SIM texts at a cut-off core](bug-1564-a-replaced-sim-texts-in-a-cut.md) | **Open** | `TestNoTextGoesOutThatACoreSavedAfterItsSIMWasReplaced` |
+| 1565 | [One burst of DNS questions opens every port to the server's address](bug-1565-a-burst-of-questions-opens-a-host.md) | **Open** | `TestABurstOfQuestionsOpensNoHostForGood` |

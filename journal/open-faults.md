@@ -35,7 +35,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 1030 | One of two lists of tokens lost its new token | Fixed | `TestTwoOperatorsWhoAreApartLoseNoToken` |
 | 403 | A node that was away took a revoked token | Fixed | `TestNodesPassARevocationOnToOneThatWasAwayOrIsEmpty` |
 | 401 | A host that forges an answered address drains a phone | Open, with a test | `TestAForgerThatKnowsAnAnsweredPortCannotDrainAPhone`. One that pings first, or knows only a service's address, no longer does. |
-| 377 | A stranger's attaches have its victim slowed | Fixed | `TestAStrangersAttachesSlowNoneOfItsVictimsData`. A phone of 0.6.0 must be upgraded. |
+| 377 | A stranger's attaches have its victim slowed | Open, with a test | `TestAStrangersAttachesSlowNoneOfItsVictimsData`. A phone of 0.6.0 must be upgraded. One with over 8,192 guests sends no list either: `TestAPhoneListsAnyNumberOfGuests`. |
 | 422 | `billing load` ignored `root.crl` | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
 | 1294 | The pump let a barred phone's datagram out up to 2 s late | Fixed | `TestAPumpThatStallsSendsNothingStaleAndStallsItsReader` |
 | 779 | An SMPP client that did not read held up all receipts | Fixed | `TestAClientThatDoesNotReadHoldsUpNoOthersReceipts` |
@@ -84,7 +84,7 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | | N2 and N3 authenticate nobody, cores and edges can forge usage, certificates never expire, and the rest that [security.md](../docs/reference/security.md) admits | Open: only read | |
 | 426 | A cut-off old owner sends on | Open, with a test | `TestAnOldOwnerThatIsCutOffSendsNothingOnceItsPhoneHasResumedElsewhere` |
 | 1072 | A history lacked the usage that waited for a full ledger | Fixed | `TestAHistoryHasAGapWhileTheLedgerIsFull` |
-| 1461 | Repeating a PUT that created a subscriber, with `replace`, lowered its balance | Fixed | `TestARepeatedPUTWithReplaceKeepsTheFirstBalanceThatItGave` |
+| 1461 | Repeating a PUT that created a subscriber, with `replace`, lowered its balance | Open, with a test | `TestARepeatedPUTWithReplaceKeepsTheFirstBalanceThatItGave`. What is left: `TestARepeatedPUTWithReplaceKeepsALaterTopUp` |
 | | A phone and a UE failed the audit's roll call in `edges`, seed 1 | Open: seen, not reproduced | On two full processors |
 
 \* By a model that tested from outside, with at most 30 phones. That is far below the load of the first runs.
