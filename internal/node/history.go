@@ -29,6 +29,7 @@ func (n *Node) openHistory(o *Options) shard.History {
 		Keys:   append([][32]byte{o.Credentials.StorageKey}, o.Credentials.FormerStorageKeys...),
 		Failed: func(err error) { n.Warn(admin.HistoryStopped, err) },
 	})
+	n.disk.BeforeSnapshot(n.history.Checkpoint)
 	n.backfill = eventstore.NewBackfill(n.history, n.self.Replica(), o.Topology.Replicas(n.self.Shard()),
 		func(ctx context.Context, replica int, q event.Copy) (any, error) {
 			return n.CallNode(ctx, n.self.Shard().Node(replica), q)

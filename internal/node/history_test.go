@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/node"
+	"baton/internal/protocol/admin"
 )
 
 // roomy gives a file system in memory the figures of a disk.
@@ -92,4 +94,33 @@ func emptyEachDisk(t *testing.T, at level.Level) (lost error) {
 		}
 	}
 	return lost
+}
+
+// Bug 1562. The replacement of a subscriber's keys brings a snapshot about.
+func TestAHistoryOutlastsAPowerCutAfterASnapshot(t *testing.T) {
+	c, disk := newCore(t, 1), vfs.NewCrashableMem()
+	o := &c.options[0]
+	o.FS, o.HistoryBytes = roomy{disk}, 1<<30
+	c.start()
+	c.must(put(c.ctx, c.nodes[0], c.imsi(1)))
+	c.must(put(c.ctx, c.nodes[0], c.imsi(2)))
+	_, err := admin.Do(c.ctx, c.nodes[0], home, admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: c.imsi(2), K: [16]byte{3}, OPc: [16]byte{4}, Terms: admin.ReplaceKeys}}})
+	c.must(err)
+	isSnapshot := func(name string) bool { return strings.HasPrefix(name, "snapshot-") && name != "snapshot-0" }
+	for names := []string{}; !slices.ContainsFunc(names, isSnapshot); time.Sleep(10 * time.Millisecond) {
+		names, err = disk.List(o.DataDir)
+		c.must(errors.Join(err, c.ctx.Err()))
+	}
+	c.must(put(c.ctx, c.nodes[0], c.imsi(3))) // its write makes the log's new base durable
+	o.FS = roomy{disk.CrashClone(vfs.CrashCloneCfg{})}
+	c.stop()
+
+	c.start()
+	defer c.stop()
+	c.must(put(c.ctx, c.nodes[0], c.imsi(4)))
+	page, err := c.nodes[0].CallNode(c.ctx, home.Node(0), event.Query{Span: event.Span{Until: time.Now().UnixMilli()}, IMSI: c.imsi(1), Limit: 10})
+	c.must(err)
+	if len(page.(event.Page).Events) == 0 {
+		t.Error("the history has lost the subscriber's creation")
+	}
 }

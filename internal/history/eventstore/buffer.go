@@ -79,13 +79,14 @@ func eachIn(run []byte, hour uint32, only uint64, visit func(*event.Event)) erro
 
 // batch is what one flush writes. It does not change once the flush has taken it.
 type batch struct {
-	runs    runs
-	windows []*window // that have ended
-	open    *window   // only in the last batch of a life
-	bytes   int
+	runs       runs
+	windows    []*window // whose sums it writes
+	open       *window   // only at a checkpoint, and in the last batch of a life
+	endsWindow bool
+	bytes      int
 }
 
-// buffer is the half of a Store that is in memory, and its event.Recorder. Nobody holds its lock for longer than it takes to go over one bucket.
+// buffer is the half of a Store that is in memory, and its event.Recorder. Only a checkpoint holds its lock for longer than it takes to go over one bucket.
 type buffer struct {
 	mu               sync.Mutex
 	waiting, writing batch
@@ -97,6 +98,7 @@ type buffer struct {
 	broken           bool  // events have been missed since the last span
 	keptFrom         int64 // this life has deleted the events before it
 	copyUnixMs       int64 // see beginCopy
+	checkpointDue    bool  // the next flush saves the open window
 	shed             uint64
 	full             chan struct{}
 }
@@ -184,7 +186,11 @@ func (b *buffer) take(closing bool) (batch, []event.Span) {
 	if closing {
 		b.waiting.open = b.window
 		b.endWindow(b.window.number)
+	} else if b.checkpointDue {
+		b.waiting.open = b.window.clone()
+		b.waiting.windows = append(b.waiting.windows, b.waiting.open)
 	}
+	b.checkpointDue = false
 	b.writing, b.waiting = b.waiting, batch{runs: runs{}}
 	if b.window.hasNews() {
 		return b.writing, until(b.whole, int64(b.window.number)*windowMs)

@@ -32,10 +32,12 @@ const (
 	flushEvery = time.Minute
 	// closePatience is how long a node that stops waits for the last flush.
 	closePatience = 2 * time.Second
-	format        = 1
+	// checkpointPatience is how long a snapshot of the log waits for a flush.
+	checkpointPatience = 5 * time.Second
+	format             = 1
 )
 
-// These sort after every slot. windowKey has the open window of usage, from a clean stop until the next flush.
+// These sort after every slot. windowKey has the open window of usage, from a clean stop or a checkpoint until that window ends.
 var (
 	stateKey  = []byte{0xff}
 	windowKey = []byte{0xff, 1}
@@ -95,6 +97,19 @@ func (s *Store) Close() {
 	case <-s.closed:
 	case <-s.failed:
 	case <-time.After(closePatience):
+	}
+}
+
+// Checkpoint returns once the store no longer needs the entries that have been applied, unless its disk has failed or hangs.
+// After a kill, only the log's replay brings back what came since.
+func (s *Store) Checkpoint() {
+	s.mu.Lock()
+	s.checkpointDue = true
+	s.mu.Unlock()
+	ctx, cancel := context.WithTimeout(context.Background(), checkpointPatience)
+	defer cancel()
+	if err := s.sync(ctx); errors.Is(err, context.DeadlineExceeded) {
+		s.cfg.Log.Warn("the histories' disk is too slow, so a kill may now leave a gap in them")
 	}
 }
 
@@ -262,7 +277,7 @@ func (s *Store) flush(sealer *store.Sealer, closing bool) (err error) {
 	if err := commit.Set(stateKey, wire.Append(nil, &state{s.flushes, whole}), nil); err != nil {
 		return err
 	}
-	if err := saveWindow(commit, sealer, taken.open); err != nil {
+	if err := saveWindow(commit, sealer, &taken); err != nil {
 		return err
 	}
 	if err := commit.Commit(pebble.Sync); err != nil {
@@ -272,11 +287,14 @@ func (s *Store) flush(sealer *store.Sealer, closing bool) (err error) {
 	return s.trim(whole)
 }
 
-func saveWindow(commit *pebble.Batch, sealer *store.Sealer, open *window) error {
-	if open == nil {
+func saveWindow(commit *pebble.Batch, sealer *store.Sealer, b *batch) error {
+	switch {
+	case b.open != nil:
+		return commit.Set(windowKey, sealer.Seal(nil, windowKey, wire.Append(nil, b.open)), nil)
+	case b.endsWindow:
 		return commit.Delete(windowKey, nil)
 	}
-	return commit.Set(windowKey, sealer.Seal(nil, windowKey, wire.Append(nil, open)), nil)
+	return nil
 }
 
 // trim deletes the hours that are older than event.Kept, and then the oldest for which there is no room. saved is the spans on the disk.

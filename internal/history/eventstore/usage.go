@@ -7,7 +7,7 @@ import (
 )
 
 // window is the usage of one event.UsageWindow. The log's time decides when it ends, so all replicas make the same sums.
-// A node that stops hands it on to its next life, whose log may begin at a snapshot in the middle of it.
+// A node that stops, or takes a snapshot, hands it on to its next life, whose log may begin at a snapshot in the middle of it.
 //
 // Invariant: unless it is partial, its sums have each of its records before the position end exactly once.
 type window struct {
@@ -22,6 +22,17 @@ type window struct {
 }
 
 func (w *window) hasNews() bool { return w.count > 0 && !w.written }
+
+func (w *window) clone() *window {
+	c := *w
+	for bucket, sums := range &w.sums {
+		c.sums[bucket] = make(map[tenure]*sum, len(sums))
+		for t, s := range sums {
+			c.sums[bucket][t] = new(*s)
+		}
+	}
+	return &c
+}
 
 type tenure struct {
 	imsi  uint64 // its Key
@@ -121,6 +132,7 @@ func (b *buffer) endWindow(next uint32) {
 		b.whole = until(b.whole, int64(b.window.number)*windowMs)
 	}
 	b.window = &window{number: next}
+	b.waiting.endsWindow = true
 }
 
 // Billed implements event.Recorder.

@@ -59,3 +59,31 @@ func TestUsageAcrossARestartIsWholeOrNotClaimed(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1562. Of ten entries with a byte each, a snapshot has three and its checkpoint five. The node is killed after seven.
+func TestUsageOutlastsAKillAfterACheckpoint(t *testing.T) {
+	apply := func(s *Store, from, until int64) {
+		for entry := from; entry < until; entry++ {
+			s.BeginEntry(monday+entry, uint64(entry))
+			s.Billed(0, session.Usage{IMSI: imsiOf(1), UplinkBytes: 1, SavedUnixMs: monday + entry})
+		}
+	}
+	disk := vfs.NewCrashableMem()
+	s := open(t, roomy{disk}, "h", 1<<30)
+	defer s.Close()
+	apply(s, 0, 5)
+	s.Checkpoint()
+	apply(s, 5, 7)
+	flushNow(s)
+
+	after := open(t, roomy{disk.CrashClone(vfs.CrashCloneCfg{})}, "h", 1<<30)
+	defer after.Close()
+	apply(after, 3, 10)
+	bytes := uint64(0)
+	for _, e := range read(t, after, event.Query{Span: event.Span{Until: monday + hourMs}, IMSI: imsiOf(1), Limit: 10}).Events {
+		bytes = max(bytes, e.Usage.UplinkBytes)
+	}
+	if bytes != 10 {
+		t.Errorf("it has %d bytes of 10", bytes)
+	}
+}

@@ -71,6 +71,9 @@ func (s *Store) runSnapshots(key [32]byte, base uint64) error {
 }
 
 func (s *Store) saveSnapshot(seal *Sealer, snapshot *replica.Snapshot) error {
+	if before := s.beforeSnapshot.Load(); before != nil {
+		(*before)()
+	}
 	partial := s.fs.PathJoin(s.dir, partialName)
 	file, err := s.fs.Create(partial, vfs.WriteCategoryUnspecified)
 	if err != nil {

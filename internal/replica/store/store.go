@@ -28,7 +28,7 @@ type Completion struct {
 
 // Store is a replica.Disk. Its queues are bounded by the replica that feeds it.
 type Store struct {
-	announce atomic.Pointer[func()]
+	announce, beforeSnapshot atomic.Pointer[func()]
 
 	fs  vfs.FS
 	dir string
@@ -149,6 +149,9 @@ func (s *Store) Done() <-chan Completion { return s.done }
 
 // Announce has f called whenever Done has one more completion.
 func (s *Store) Announce(f func()) { s.announce.Store(&f) }
+
+// BeforeSnapshot has each snapshot wait for f, which can save whatever else depends on the entries that it replaces.
+func (s *Store) BeforeSnapshot(f func()) { s.beforeSnapshot.Store(&f) }
 
 // Close drops the writes that have not begun, and returns the disk's failure if
 // there was one. After a failure Pebble is halted, and its files stay open
