@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -31,10 +32,18 @@ func StartingTopology(t *federation.Topology, file string) (*federation.Topology
 		return nil, err
 	}
 	heard, err := federation.Load(heardPath(file))
-	if err == nil && heard.Revision > t.Revision && mayFollow(heard, t) == nil {
+	if err == nil && heard.Revision > t.Revision && mayFollow(heard, t) == nil && (!restores(heard, t) || !givenSinceHeard(file)) {
 		t = heard
 	}
 	return t, nil
+}
+
+// givenSinceHeard reports whether the machine's file was written after the one that came by radio. That is how an operator
+// takes a phone back from a restore that was given up. If the restore stands, the phone hears of it again.
+func givenSinceHeard(file string) bool {
+	given, errGiven := os.Stat(file)
+	heard, errHeard := os.Stat(heardPath(file))
+	return errGiven == nil && errHeard == nil && given.ModTime().After(heard.ModTime())
 }
 
 // fileFollower checks each new federation file beside the loop, and then gives it to the loop.

@@ -2,12 +2,15 @@ package tunnel
 
 import (
 	"context"
+	"errors"
 	"log"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 )
@@ -74,4 +77,43 @@ func TestAPhoneStartsWithTheFileOfARestoreThatItHasHeardOf(t *testing.T) {
 	if got, err := StartingTopology(given, path); err != nil || got.Generation != heard.Generation {
 		t.Errorf("it starts with the forerunner's file: %v", err)
 	}
+}
+
+// forerunnerAndSuccessor returns the public parts of a federation and of one that restores it.
+func forerunnerAndSuccessor(t *testing.T) (old, next *federation.Topology) {
+	whole, err := federation.New(federationtest.File(64, federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 3}))
+	if err != nil {
+		t.Fatal(err)
+	}
+	file := whole.Public()
+	file.Generation++
+	file.Revision++
+	old, errOld := federation.New(whole.Public())
+	next, errNext := federation.New(file)
+	if errOld != nil || errNext != nil {
+		t.Fatal(errOld, errNext)
+	}
+	return old, next
+}
+
+// Bug 1561.
+func TestAFreshBundleTakesAPhoneBackFromARestore(t *testing.T) {
+	old, next := forerunnerAndSuccessor(t)
+	path, earlier := filepath.Join(t.TempDir(), federation.FileName), time.Now().Add(-time.Hour)
+	if err := errors.Join(next.Save(heardPath(path)), os.Chtimes(heardPath(path), earlier, earlier), old.Save(path)); err != nil {
+		t.Fatal(err)
+	}
+	for givenAt, want := range map[time.Time]*federation.Topology{earlier.Add(-time.Minute): next, earlier.Add(time.Minute): old} {
+		if err := os.Chtimes(path, givenAt, givenAt); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := StartingTopology(old, path); err != nil || got.Generation != want.Generation {
+			t.Errorf("it does not start with generation %d: %v", want.Generation, err)
+		}
+	}
+}
+
+func TestAPhoneGoesBackFromARestoreWithNoNewBundle(t *testing.T) {
+	old, next := forerunnerAndSuccessor(t)
+	known.Bug(t, 1561, mayFollow(old, next))
 }
