@@ -793,3 +793,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1563 | [A billing machine that once had a node misses renewals](bug-1563-an-empty-folder-hides-renewals.md) | **Open** | `TestABillingMachineWhoseNodeHasLeftKeepsRenewals` |
 | 1564 | [A replaced SIM texts at a cut-off core](bug-1564-a-replaced-sim-texts-in-a-cut.md) | **Open** | `TestNoTextGoesOutThatACoreSavedAfterItsSIMWasReplaced` |
 | 1565 | [One burst of DNS questions opens every port to the server's address](bug-1565-a-burst-of-questions-opens-a-host.md) | **Open** | `TestABurstOfQuestionsOpensNoHostForGood` |
+| 1561 | [A restore that is given up strands native phones](bug-1561-a-restore-that-is-given-up.md) | **Open** in part | `TestAFreshBundleTakesAPhoneBackFromARestore` |
+| 1562 | [A deletion and a power cut erased recent histories](bug-1562-a-snapshot-ahead-of-the-histories.md) | Fixed | `TestAHistoryOutlastsAPowerCutAfterASnapshot` |
