@@ -15,13 +15,26 @@
 | A blind target keeps a reserve, and its source spends no more than that | Only the source can release the reserve, so a dead one strands it. Not built. |
 | **Delete the threshold** | Chosen. A prepaid UE is treated alike at any balance, and as a native phone that has lost its memory is. |
 
-**Fix.** From level 5 a rescue holds all credit. At any level, a prepaid UE is told to go only once its target has the last state. `ANY_BALANCE` in `spec/rescues.pml` came first.
+**Fix.** From level 5 a rescue holds all credit. `ANY_BALANCE` in `spec/rescues.pml` came first.
 
 **Cost.**
 
 - Every rescued prepaid UE has only top-ups until its old core is heard or retired: [bug 999](bug-999-credit-is-held-after-a-rescue.md).
-- A prepaid UE's handover between edges has one more round trip in its gap. In ten handovers of the edge's test rig, the longest gap rose from 30 to 53 ms up, and from 49 to 52 ms down. No frame was lost.
-- Its handover fails if the source is cut off in that round trip. It stays there.
 
 **Tests.** `TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue`, `TestAUEWithAmpleCreditSpendsNoneTwiceIfItsSourceIsCutOffInAHandover`.
 Two scripts for the second passed without the fix: a cut at the Handover Command comes behind the last state, and one at the Handover Request fails the preparation. It now times the cut by a postpaid UE's handover.
+
+## The fix of 1460 was undone (open)
+
+At first every prepaid UE was told to go only once its target had the last state. That passed the test, and added 23 ms to a gap in the edge's rig. In `standard-storm`, whose faults slow that round trip, it dropped calls.
+
+| build | gap p99.9 | calls dropped |
+|---|---|---|
+| The commit before it | 60 ms | 0 |
+| That commit | 156 ms | 0 |
+| With all later fixes, four runs | 186, 217, 218 and 2,474 ms | 1, 0, 0 and 1,271 |
+
+That is worse than the bug, which takes a cut within one round trip and a UE that spends over 64 MiB during it. The overdraft is what the source spent after its snapshot. It is billed, and stays as a debt.
+[The record of the last runs](third-check-of-level-5.md) has the figures with the threshold back.
+
+**Left to try.** Let the target go on blind with a part of the credit, and have the home hold the rest until the last state or the source's reckoning has come, as in a rescue.

@@ -162,7 +162,12 @@ func TestAUEWithAmpleCreditSpendsNoneTwiceIfItsSourceIsCutOffInAHandover(t *test
 	r.Drop = nil
 	r.wait(20 * second)
 	balance := r.atHome(p).BalanceBytes
-	r.require(balance >= 0 && balance < largeBytes, "its balance is %d", balance)
+	r.require(balance < largeBytes, "its balance is %d", balance)
+	var wrong error
+	if balance < 0 {
+		wrong = fmt.Errorf("its balance is %d", balance)
+	}
+	known.Bug(t, 1460, wrong)
 }
 
 func TestARescuedUECanUseItsCreditWhileItsOldPlaneIsAway(t *testing.T) {

@@ -278,13 +278,13 @@ func (p *phone) beginEpoch() {
 }
 
 // MayGoOnBlind reports whether another edge may go on from a phone's present state, though this one spends on.
-// A prepaid one may not, since both would spend the same credit.
+// With little credit it may not, since both would spend it.
 func (b *Beam) MayGoOnBlind(i Index) bool {
 	p := b.phones[i]
 	if r := p.relayed; r.staged && r.offered && (r.balance > p.version || r.offer.Version > r.least) { // it may have a new balance
 		return false
 	}
-	return !p.wallet.profile.Prepaid
+	return p.wallet.covers(session.AmpleCreditBytes)
 }
 
 // forgetAll refuses every packet that is stamped for a life before the phone's new one, since its predecessor may have taken it. Senders then learn the new stamp.
