@@ -21,3 +21,5 @@ The finder's case was right three times of three, and so was its control.
 **Found by** a model that tried to break that fix. If the node was renewed before the job next ran, the file in force listed no revocation, only a higher serial. The job now keeps those too, and the same test demands it.
 
 **Still open.** An empty `nodes/` defeats that: [bug 1563](bug-1563-an-empty-folder-hides-renewals.md).
+
+A directory that has nodes gets whole revisions from those. A second such model found that an empty `nodes/` passed for one (bug 1563), and it no longer does.

@@ -1,15 +1,18 @@
 package operator
 
 import (
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 )
 
-// Bugs 1442 and 1546.
+// Bugs 1442, 1546 and 1563.
 func TestABillingMachineKeepsTheRevocationsThatItHearsOf(t *testing.T) {
 	t.Parallel()
 	s := start(t, "--ground", "1", "--planes", "1", "--replicas", "1")
 	billing := s.outpost()
+	must(t, os.Mkdir(filepath.Join(billing.dir, "nodes"), 0o700))
 	s.ok("down", "plane-1")
 	s.ok("credentials", "revoke", "plane-1.0.0", "--no-start")
 	bills := t.TempDir()

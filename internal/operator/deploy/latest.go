@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -81,7 +82,8 @@ func Refresh(dir string) error {
 // A renewal revokes the earlier credentials too.
 func KeepRevocations(dir string, inForce *federation.Topology) error {
 	return update(dir, func(t *federation.Topology) *federation.Topology {
-		if exists(NodeDir(dir, "")) { // its nodes would take a renewal for an edit, and they bring the whole revision
+		if slices.ContainsFunc(t.Nodes(), func(id session.NodeID) bool { return Enrolled(dir, t.NodeName(id)) }) {
+			// Its nodes would take a renewal for an edit, and they bring the whole revision.
 			return t.WithRevokedIn(inForce)
 		}
 		return t.WithSerialsIn(inForce)
