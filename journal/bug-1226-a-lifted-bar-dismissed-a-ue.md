@@ -21,3 +21,8 @@ So the request is no longer final. It says "re-registration required" and has no
 **Tests.** `TestABarThatIsLiftedAtOnceDismissesNobody`, and `TestAUEThatHearsOfItsBarAfterTheUnbarIsServedAgain`, whose two stories printed "it is left off, with 5GMM #7".
 
 **Runs.** After the last fix, the case that first showed it was right three times with real processes, and so was its control.
+
+## Roamers (open)
+
+That fix failed `TestAPartnersSubscribersRegisterMoveAndAreBilledToIt`: a barred roamer was no longer given its cause. Its registration needs its partner, which that test has stopped.
+So a roamer's Deregistration Request has #13 again, and one that hears it after the unbar still leaves the tracking area: `TestARoamerThatHearsOfItsBarAfterTheUnbarIsServedAgain`.

@@ -39,7 +39,7 @@ func (p *phone) settleSpares(from session.ShardID, isCutOff bool) {
 		p.useSpares()
 		return
 	}
-	p.texts.spares = slices.DeleteFunc(p.texts.spares, func(s spare) bool { return s.At == from && p.now.Sub(s.savedAt) >= spareWait })
+	p.texts.spares = slices.DeleteFunc(p.texts.spares, func(s spare) bool { return s.At == from && p.now.Sub(s.savedAt) >= spareWait+p.waited })
 	for i := range p.texts.Parts { // it is handed again those that it saved while it was cut off, and its answers drop them
 		if part := &p.texts.Parts[i]; part.Saved && part.At == from {
 			part.At = 0
