@@ -19,4 +19,4 @@ A phone also loses its spares if it stops, or loses its session, within those 3 
 
 **Tests.** `TestATextOutlivesTheCutOffCoreThatSavedIt`, which without the fix printed "not within 2s: text 0 … is delivered", and `TestAKilledPhoneStillHasTheTextsThatACutOffCoreHasSaved`, which printed "it goes on with []". For what is left, `TestATextOutlivesItsPhoneAndTheCutOffCoreThatSavedIt`.
 
-**Still open.** [A second reader](fourth-review-of-level-5.md) showed that `settleSpares` ignores how long an answer has waited in the socket, so a paused phone drops its spare: `TestAnAnswerThatHasWaitedInTheSocketDropsNoSpare`. The review names fixes to try for native phones. See also [bug 1560](bug-1560-a-moved-phone-drops-the-only-copy.md).
+[A second reader](fourth-review-of-level-5.md) showed that `settleSpares` ignored how long an answer had waited in the socket, so a paused phone dropped its spare. It now counts that: `TestAnAnswerThatHasWaitedInTheSocketDropsNoSpare`. The review names fixes to try for native phones. See also [bug 1560](bug-1560-a-moved-phone-drops-the-only-copy.md).

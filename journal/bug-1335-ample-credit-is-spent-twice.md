@@ -26,7 +26,7 @@ Two scripts for the second passed without the fix: a cut at the Handover Command
 
 ## The fix of 1460 was undone (open)
 
-At first every prepaid UE was told to go only once its target had the last state. That passed the test, and added 23 ms to a gap in the edge's rig. In `standard-storm`, whose faults slow that round trip, it dropped calls.
+At first every prepaid UE was told to go only once its target had the last state. That passed the test, and added 23 ms to a gap in the edge's rig. In `standard-storm`, whose faults slow that round trip, it took gaps close to the 300 ms that drop a call.
 
 | build | gap p99.9 | calls dropped |
 |---|---|---|
@@ -35,6 +35,6 @@ At first every prepaid UE was told to go only once its target had the last state
 | With all later fixes, four runs | 186, 217, 218 and 2,474 ms | 1, 0, 0 and 1,271 |
 
 That is worse than the bug, which takes a cut within one round trip and a UE that spends over 64 MiB during it. The overdraft is what the source spent after its snapshot. It is billed, and stays as a debt.
-[The record of the last runs](third-check-of-level-5.md) has the figures with the threshold back.
+The 1,271 are probably [bug 1511](bug-1511-the-standard-storm-collapses.md), which also shows with the threshold back.
 
 **Left to try.** Let the target go on blind with a part of the credit, and have the home hold the rest until the last state or the source's reckoning has come, as in a rescue.

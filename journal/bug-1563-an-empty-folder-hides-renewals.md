@@ -6,6 +6,7 @@
 
 **Cause.** The fix of [bug 1546](bug-1442-billing-keeps-no-revocation.md) is partial. `KeepRevocations` takes the folder for a running node, which would bring the revision.
 
-**Open.** No fix has been tried. It could look for a node's credentials in the folder.
+**Fix.** It looks for a node's credentials, and not for the folder.
 
-**Test.** `TestABillingMachineWhoseNodeHasLeftKeepsRenewals` is expected to fail.
+**Test.** `TestABillingMachineWhoseNodeHasLeftKeepsRenewals` printed "with an empty nodes/ it misses the renewal" without the fix.
+The finder's cases of this and of 1546 were right three times of three, and so were their controls.

@@ -653,7 +653,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1223 | [While any home was down, one `submit_sm` stopped an SMPP inbox](bug-1223-one-submit-stops-an-inbox.md) | Fixed | `TestASlowSubmitHoldsUpNoText` |
 | 1224 | [After a restore onto more homes, barred roamers were served](bug-1224-a-stray-roamer-was-doubled.md) | Fixed | `TestARoamerAtAnotherHomeIsNotDoubledWhileThatIsSilent` |
 | 1225 | [An emergency caller who only listened lost the centre at a handover](bug-1225-a-listener-lost-its-detour-at-a-handover.md) | Fixed | `TestACallerWhoOnlyListensIsFollowedOnItsDetour` |
-| 1226 | [A bar that had been lifted dismissed a UE](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestAUEThatHearsOfItsBarAfterTheUnbarIsServedAgain` |
+| 1226 | [A bar that had been lifted dismissed a UE](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Partly fixed | `TestAUEThatHearsOfItsBarAfterTheUnbarIsServedAgain` |
 | 1227, 1228 | [An idle UE was never told of an end that came during a cut of N2](bug-1227-untold-ues.md) | Fixed | `TestAnIdleUELearnsOfItsEndAfterACutOfN2` |
 | 1229 | [A keyed text with no age was saved again after a restore](bug-1229-a-repeat-under-a-new-token.md) | Fixed | `TestAKeyWithNoAgeIsNotTakenForNewJustAfterARestore` |
 | 1230 | [A failing idle move held texts back](bug-1230-a-failing-move-held-texts.md) | Fixed | `TestATextPagesAUEWhoseIdleMoveKeepsFailing` |
@@ -712,7 +712,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1331 | [An overflow at an edge had a cut of N3 billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | Fixed | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
 | 1332, 1333 | [A run passed another that waited](bug-1332-a-second-registration-passes-the-first.md) | Fixed | `TestAUEsTextPassesNoneThatWaitsUnderItsLastRegistration` |
 | 1334 | [A caller who had fallen silent got no detour](bug-1334-a-silent-caller-had-no-detour.md) | Fixed | `TestACallerWhoHasFallenSilentIsGivenADetour` |
-| 1335, 1460 | [A UE with over 64 MiB spent credit twice](bug-1335-ample-credit-is-spent-twice.md) | Fixed | `TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue`, `TestAUEWithAmpleCreditSpendsNoneTwiceIfItsSourceIsCutOffInAHandover` |
+| 1335 | [A UE with over 64 MiB spent credit twice](bug-1335-ample-credit-is-spent-twice.md) | Fixed | `TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue` |
 | 1336 | [The same as 1334](bug-1334-a-silent-caller-had-no-detour.md) | Fixed | `TestACallerWhoHasFallenSilentIsGivenADetour` |
 | 1340 | [An unbind whose answers were lost spliced every later text](bug-1340-an-unbind-whose-answers-are-lost.md) | Fixed | `TestTextsWithOneMiddleAreJoinedAcrossTwoBreaks` |
 | 1341 | [Grace took a later top-up if the next core reported it](bug-1341-grace-after-a-resume.md) | Fixed | `TestGraceAtACutOffCoreTakesNoTopUpThoughTheNextCoreReportsIt` |
@@ -754,6 +754,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1451 | [A refused change left credentials that did not fit](bug-1451-a-refused-change-leaves-credentials.md) | Fixed | `TestARefusedChangeLeavesNoWrongCredentials` |
 | 1452 | [Moving a home's nodes lost its histories](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | Fixed, but for 1520 and 1521 | `TestAHistoryOutlastsEveryDiskOfItsHome` |
 | 1453 | [A renewal from a refused change's keys locked a node out of its disk](bug-1451-a-refused-change-leaves-credentials.md) | Fixed | `TestARefusedChangeLeavesNoWrongCredentials` |
+| 1460 | [A UE with over 64 MiB spends credit twice across a handover](bug-1335-ample-credit-is-spent-twice.md) | **Open** | `TestAUEWithAmpleCreditSpendsNoneTwiceIfItsSourceIsCutOffInAHandover` |
 | 1461 | [A repeated PUT with `replace` lowered a balance by its allowance](bug-1461-a-repeated-put-lowered-a-balance.md) | **Open** in part | `TestARepeatedPUTWithReplaceKeepsTheFirstBalanceThatItGave` |
 | 1462 | [An upgrade changed a profile without a new version](bug-1462-held-without-a-new-version.md) | Fixed | `TestAProfileThatSaysHeldFromLevel5HasANewVersion` |
 | 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
@@ -777,6 +778,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1500 | [An edge with long turns let its uplink wait for a second](bug-1500-long-turns-are-no-pressure.md) | Fixed | `TestOnlyALoopWhosePacketsKeepCrowdingOutOtherWorkIsPressed` |
 | 1501 | [Another shard's download ended two calls on a link with room](bug-1501-a-trial-outlasts-a-download.md) | Fixed | `TestALinkThatDeliversAllOfItsCallsWhileItDrainsEndsNone` |
 | 1510 | [Two quick Enters in the console sent two texts](bug-1510-two-enters-send-two-texts.md) | Fixed | `TestTwoQuickEntersSendOneText` |
+| 1511 | [The scenario `standard-storm` sometimes drops a third to half of its calls](bug-1511-the-standard-storm-collapses.md) | **Open** | `TestKnownTheStandardStormMeetsItsBounds` |
 | 1520 | [A window's usage is too low if every disk was emptied within it](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | **Open** | `TestAReplicaThatStartsEmptyWithinAWindowGetsItsWholeUsage` |
 | 1521 | [No history is copied before an upgrade is finalised](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | **Open** | `TestAHistoryOutlastsEveryDiskBeforeAnUpgradeIsFinalised` |
 | 1522 | [`enrol` did not replace a missing `api.key`](bug-1522-enrol-left-a-missing-api-key.md) | Fixed | `TestEnrolReplacesAKeyThatIsMissingOrDoesNotFit` |
@@ -790,7 +792,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1546 | [A renewal hid a revocation from a billing job](bug-1442-billing-keeps-no-revocation.md) | Fixed, but for 1563 | `TestABillingMachineKeepsTheRevocationsThatItHearsOf` |
 | 1547 | [A restore between two segments spliced later texts](bug-1547-a-restore-between-two-segments.md) | Fixed | `TestAnEndingWhoseBeginningARestoreHasLostSplicesNoTexts` |
 | 1560 | [A moved sender's phone drops the only copy of a saved text](bug-1560-a-moved-phone-drops-the-only-copy.md) | **Open** | `TestAMovedSendersSavedTextIsHandedInOrReported` |
-| 1563 | [A billing machine that once had a node misses renewals](bug-1563-an-empty-folder-hides-renewals.md) | **Open** | `TestABillingMachineWhoseNodeHasLeftKeepsRenewals` |
+| 1563 | [A billing machine that once had a node misses renewals](bug-1563-an-empty-folder-hides-renewals.md) | Fixed | `TestABillingMachineWhoseNodeHasLeftKeepsRenewals` |
 | 1564 | [A replaced SIM texts at a cut-off core](bug-1564-a-replaced-sim-texts-in-a-cut.md) | **Open** | `TestNoTextGoesOutThatACoreSavedAfterItsSIMWasReplaced` |
 | 1565 | [One burst of DNS questions opens every port to the server's address](bug-1565-a-burst-of-questions-opens-a-host.md) | **Open** | `TestABurstOfQuestionsOpensNoHostForGood` |
 | 1561 | [A restore that is given up strands native phones](bug-1561-a-restore-that-is-given-up.md) | **Open** in part | `TestAFreshBundleTakesAPhoneBackFromARestore` |

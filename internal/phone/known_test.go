@@ -119,9 +119,7 @@ func TestAnAnswerThatHasWaitedInTheSocketDropsNoSpare(t *testing.T) {
 	if !keeps(0) {
 		t.Fatal("a prompt second answer drops the spare")
 	}
-	var wrong error
 	if !keeps(4 * time.Second) {
-		wrong = errors.New("the spare is dropped on word from before a cut could be noticed")
+		t.Error("the spare is dropped on word from before a cut could be noticed")
 	}
-	known.Bug(t, 1274, wrong)
 }

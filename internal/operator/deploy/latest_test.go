@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"baton/internal/base/known"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
@@ -31,9 +30,7 @@ func TestABillingMachineWhoseNodeHasLeftKeepsRenewals(t *testing.T) {
 	if !keeps("") {
 		t.Fatal("a directory that never had a node misses the renewal")
 	}
-	var wrong error
 	if !keeps("nodes") {
-		wrong = errors.New("with an empty nodes/ it misses the renewal")
+		t.Error("with an empty nodes/ it misses the renewal")
 	}
-	known.Bug(t, 1563, wrong)
 }
