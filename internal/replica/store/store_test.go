@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -143,11 +144,14 @@ func play(t *testing.T, s *Store, writes []replica.Write, acknowledged *atomic.I
 }
 
 func TestPowerCutAtEveryOperation(t *testing.T) {
+	// Pebble takes up to half a second to search a torn block for a flipped bit, so the crashed disks are opened in parallel.
+	processors := make(chan struct{}, runtime.GOMAXPROCS(0))
 	// The big entries make Pebble flush and compact.
 	for seed, entryBytes := range []int{100, 100, 100, 300 << 10} {
 		var (
 			mu           sync.Mutex
 			crashes      int
+			checks       sync.WaitGroup
 			acknowledged atomic.Int64
 		)
 		writes := script(uint64(seed), 60, entryBytes)
@@ -159,15 +163,21 @@ func TestPowerCutAtEveryOperation(t *testing.T) {
 				return nil
 			}
 			crashes++
-			least := int(acknowledged.Load())
-			s, saved, err := Open(mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}), dir, key, owner, nil)
-			if err != nil || s.Close() != nil || !holdsPrefix(saved, writes, least) {
-				t.Errorf("seed %d, crash %d: after %d acknowledged writes the store has %+v: %v", seed, crashes, least, saved.State, err)
-			}
+			crash, least := crashes, int(acknowledged.Load())
+			crashed := mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random})
+			processors <- struct{}{}
+			checks.Go(func() {
+				defer func() { <-processors }()
+				s, saved, err := Open(crashed, dir, key, owner, nil)
+				if err != nil || s.Close() != nil || !holdsPrefix(saved, writes, least) {
+					t.Errorf("seed %d, crash %d: after %d acknowledged writes the store has %+v: %v", seed, crash, least, saved.State, err)
+				}
+			})
 			return nil
 		})))
 		must(t, play(t, s, writes, &acknowledged))
 		closeStore(t, s)
+		checks.Wait()
 		if crashes < 20 {
 			t.Errorf("only %d crashes", crashes)
 		}
