@@ -25,7 +25,7 @@ A shard's number of replicas cannot change. Going from three to five retires the
 **What is left.**
 
 - **1520.** A replica that starts empty within a five-minute window of usage sums only the rest of it, and copies its peers' sums of the start. A reader takes the greatest. It gets the whole sum once the window has ended, but only if some replica saw all of it. Otherwise that window's line is too low, and the answer names the gap. The charging records are whole. Not tried: the sums could be added if they were copied at a known position in the ledger.
-- **1521.** The requests came with level 5, so nothing is copied before `baton upgrade finalise`. The gaps that remain are filled then. Not tried: a replica of 0.6.0 cannot give its events, though new ones could copy from one another.
+- **1521.** The requests came with level 5, so nothing is copied before `baton upgrade finalise`. The gaps that remain are filled then. [A patch](paths/copy-histories-before-finalise.patch) copies at any level, and waits for peers of 0.6.0. It passes the test, but has not been run beside 0.6.0, so it is not applied.
 
 **Tests.** Each was seen to fail with its part of the fix taken out.
 
