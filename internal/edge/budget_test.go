@@ -53,7 +53,7 @@ var budgetStories = []story{
 	{"an edge that stays short of time keeps its oldest calls whole, and takes the others back when it can", func(r *rig) {
 		phones, hangUp := r.callers(8)
 		r.a.callTakes = 15
-		r.fallBehind(second)
+		r.fallBehind(3200 * ms)
 		late, hangUpLate := r.callers(1)
 		phones = append(phones, late...)
 		frames := r.framesInASecond(phones)
@@ -108,7 +108,7 @@ var budgetStories = []story{
 		_, hangUp := r.callers(1)
 		late, hangUpLate := r.callers(1)
 		r.a.callTakes = 55
-		r.fallBehind(second)
+		r.fallBehind(3200 * ms)
 		r.wait(second)
 		for range 10 {
 			frames := r.framesInASecond(late)[0]
