@@ -21,6 +21,8 @@ const (
 	measureOver = 100 * time.Millisecond
 	// A host that stalls drops packets too, so a shortage counts only after shortFor measures.
 	shortFor = 8
+	// That haste is for the sake of senior calls. If none is senior, or nearly all are, they share the loss for sharedFor measures: a call outlives lost frames.
+	sharedFor = 30
 	// Calls from before it are ended too only if their own packets have been dropped in swampedFor measures.
 	swampedFor = 3
 	// packetsPercent is how much of the loop's time the packets of a full budget take. Sending them and signalling need the rest.
@@ -138,6 +140,17 @@ func (e *Edge) PacketsTook(now mono.Time, took time.Duration) {
 	}
 }
 
+// proofTakes returns how many measures the shortage must last before calls are ended.
+func (b *budget) proofTakes(calls, seniors int) int {
+	switch {
+	case b.calls != 0 && b.shortage.shed > b.shortage.carried: // a budget needs no second proof
+		return swampedFor
+	case b.calls == 0 && (seniors == 0 || seniors > calls*9/10):
+		return sharedFor
+	}
+	return shortFor
+}
+
 func (e *Edge) fallShort(measure load) {
 	b := &e.budget
 	if b.calls == 0 && b.short == 0 {
@@ -147,8 +160,7 @@ func (e *Edge) fallShort(measure load) {
 	b.shortage = b.shortage.plus(measure)
 	calls, seniors := len(e.callers), e.seniorCalls()
 	b.outnumbered = float64(outnumberedBy*seniors*framesPerS)*b.shortage.over.Seconds() < float64(b.shortage.uplink)
-	overshot := b.calls != 0 && b.short >= swampedFor && b.shortage.shed > b.shortage.carried // a budget needs no second proof
-	if b.short < shortFor && !overshot {
+	if b.short < b.proofTakes(calls, seniors) {
 		return
 	}
 	least := max(seniors, calls/2)

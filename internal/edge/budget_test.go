@@ -150,6 +150,17 @@ var budgetStories = []story{
 		hangUp()
 		r.require(r.a.count(edge.CallsRefused) == 0, "%d calls were refused", r.a.count(edge.CallsRefused))
 	}},
+	{"two seconds behind end no call, if the calls are all new or all old", func(r *rig) { // bug 1511
+		r.wait(3 * second)
+		_, hangUp := r.callers(4)
+		r.a.callTakes = 25
+		for _, age := range []string{"new", "old"} {
+			r.fallBehind(2 * second)
+			r.wait(5 * second)
+			r.require(r.a.shed > 0 && r.a.count(edge.CallsRefused) == 0, "it has shed %d, and refused %d %s calls", r.a.shed, r.a.count(edge.CallsRefused), age)
+		}
+		hangUp()
+	}},
 	{"a stall of half a second ends no call", func(r *rig) {
 		_, hangUp := r.callers(4)
 		r.a.callTakes = 25
