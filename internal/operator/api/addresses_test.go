@@ -3,11 +3,13 @@ package api
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"net/netip"
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/history/assignment"
 	"baton/internal/history/event"
@@ -125,4 +127,27 @@ func TestAnEarlierHoldersLateEmergencyIsMarked(t *testing.T) {
 	if len(history.Events) != 2 || history.Events[0].At.UnixMilli() != useAt(50).UnixMs {
 		t.Errorf("the next holder's history has %d lines", len(history.Events))
 	}
+}
+
+// Bug 1640. A restore keeps the assignments, and no history.
+func TestAnEarlierHolderIsMarkedWithNoHistory(t *testing.T) {
+	f, _ := withRegisters(t, []assignment.Record{recordAt(-600, assignment.Assigned, 1, testIMSI)})
+	f.put("ground-1")
+	marked := func(history ...event.Event) bool {
+		f.server.callNode = func(context.Context, session.NodeID, any) (any, error) { return event.Page{Events: history}, nil }
+		var found struct{ Assignments []model.Assignment }
+		must(t, json.Unmarshal(f.do(access.Admin, http.MethodGet, "/v1/addresses/100.64.0.1", "").Body.Bytes(), &found))
+		if len(found.Assignments) != 1 {
+			t.Fatalf("the assignments are %+v", found.Assignments)
+		}
+		return found.Assignments[0].EarlierHolder
+	}
+	if !marked(event.Event{Kind: event.Created, IMSI: session.IMSI([]byte(testIMSI)), UnixMs: someMinute.UnixMilli()}) {
+		t.Fatal("it is not marked, though the history has the creation")
+	}
+	var wrong error
+	if !marked() {
+		wrong = errors.New("a session from before the subscriber's creation passes for its own")
+	}
+	known.Bug(t, 1640, wrong)
 }
