@@ -90,23 +90,6 @@ func senderOf(part text.Pending) *phone {
 	return p
 }
 
-func TestAMovedSendersSavedTextIsHandedInOrReported(t *testing.T) {
-	isLost := func(home session.CoreID) bool {
-		p := senderOf(text.Pending{At: 1, Saved: true})
-		p.id = session.NewID(home.Shard(0), 2)
-		p.stepTexts()
-		return len(p.texts.Parts)+len(p.texts.letters) == 0
-	}
-	if isLost(1) {
-		t.Fatal("it is dropped in a new session at the same home")
-	}
-	var wrong error
-	if isLost(2) {
-		wrong = errors.New("the phone drops its copy, and makes no report")
-	}
-	known.Bug(t, 1560, wrong)
-}
-
 func TestAnAnswerThatHasWaitedInTheSocketDropsNoSpare(t *testing.T) {
 	keeps := func(waited time.Duration) bool {
 		id, core := text.ID{Run: 7, Number: 1}, session.CoreID(2).Shard(0).Node(0)

@@ -69,7 +69,7 @@ func (p *phone) stepSpares() {
 	}
 	hasMoved := t.SavedIn.Home() != p.id.Home() && !p.cfg.Topology.Rehomed(p.sim.IMSI, t.SavedIn.Home(), p.id.Home())
 	if hasMoved || t.Generation != uint64(p.cfg.Topology.Generation) { // this home would not know them for repeats
-		t.Parts = slices.DeleteFunc(t.Parts, func(part text.Pending) bool { return part.Saved })
+		p.giveUpSaved()
 	}
 	var part *text.Pending
 	switch {
@@ -86,4 +86,25 @@ func (p *phone) stepSpares() {
 		t.askAt = p.now.Add(max(spareWait, p.now.Sub(t.savedAt))) // each repeat takes room at a cut-off core
 	}
 	p.wake(t.askAt)
+}
+
+// giveUpSaved drops the saved parts, and reports their texts, since the cores that have them may never return.
+// The home reports a text whose last part is still to be handed in.
+func (p *phone) giveUpSaved() {
+	t := p.texts
+	for i := range t.Parts {
+		if part := &t.Parts[i]; part.Saved && part.Index+1 == part.Count {
+			t.OwnReports = append(t.OwnReports, text.Letter{To: part.To, Label: part.Label, Outcome: text.Unconfirmed})
+		}
+	}
+	t.Parts = slices.DeleteFunc(t.Parts, func(part text.Pending) bool { return part.Saved })
+}
+
+// TakeOwnReports returns, once, the reports that a phone has made itself. They are from no mailbox, and have no Number, From or time.
+// Its host stores them before it stores a later TextMemory.
+func (b *Beam) TakeOwnReports(i Index) (reports []text.Letter) {
+	if t := b.phones[i].texts; t != nil {
+		reports, t.OwnReports = t.OwnReports, nil
+	}
+	return reports
 }

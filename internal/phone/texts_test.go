@@ -2,6 +2,7 @@ package phone
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,6 +44,25 @@ func TestASavedPartGoesToNoOtherHome(t *testing.T) {
 		p.stepTexts()
 		if len(p.texts.Parts) != want {
 			t.Errorf("in session %v it has %d parts to hand in", next, len(p.texts.Parts))
+		}
+	}
+}
+
+// Bug 1560.
+func TestAMovedSendersSavedTextIsHandedInOrReported(t *testing.T) {
+	report := []text.Letter{{To: "7", Label: "a", Outcome: text.Unconfirmed}}
+	for name, c := range map[string]struct {
+		home     session.CoreID
+		restores uint64
+		want     []text.Letter
+	}{"at the same home": {1, 0, nil}, "at another": {2, 0, report}, "after a restore": {1, 1, report}} {
+		p := senderOf(text.Pending{Part: text.Part{To: "7", Label: "a", Count: 1}, At: 1, Saved: true})
+		p.id = session.NewID(c.home.Shard(0), 2)
+		p.texts.Generation -= c.restores
+		p.stepTexts()
+		p.stepTexts()
+		if got := p.texts.OwnReports; !slices.Equal(got, c.want) || len(got)+len(p.texts.Parts) != 1 {
+			t.Errorf("%s it keeps %d parts, and reports %+v", name, len(p.texts.Parts), got)
 		}
 	}
 }

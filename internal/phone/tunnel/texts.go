@@ -259,6 +259,9 @@ func (t *texter) turn(now mono.Time) error {
 		t.storing = letters[len(letters)-1].Number
 		go t.store(slices.Clone(letters))
 	}
+	if err := t.storeOwnReports(now); err != nil {
+		return err
+	}
 	kept := t.h.beam.KeptParts(t.h.index)
 	if (len(t.saved) > 0 || kept != t.stubParts) && t.confirming.TryLock() {
 		memory, saved := t.h.beam.TextMemory(t.h.index), t.saved
@@ -283,8 +286,31 @@ func (t *texter) finishStoring(now mono.Time) error {
 	return err
 }
 
-// store leaves what a text says out of the log.
+// storeOwnReports waits for the disk, so that no stub lacks a text whose report is not stored. Each repeats the inbox's last number, since any higher one is the home's to give.
+func (t *texter) storeOwnReports(now mono.Time) error {
+	reports := t.h.beam.TakeOwnReports(t.h.index)
+	if len(reports) == 0 {
+		return nil
+	}
+	if t.storing != 0 {
+		if err := t.finishStoring(now); err != nil {
+			return err
+		}
+	}
+	last := t.h.beam.TextMemory(t.h.index).Highest
+	for i := range reports {
+		reports[i].Number, reports[i].UnixMs = last, time.Now().UnixMilli()
+	}
+	return t.writeInbox(reports)
+}
+
 func (t *texter) store(letters []text.Letter) {
+	t.stored <- t.writeInbox(letters)
+	t.h.loop.Socket.Wake()
+}
+
+// writeInbox leaves what a text says out of the log.
+func (t *texter) writeInbox(letters []text.Letter) error {
 	var lines bytes.Buffer
 	for _, l := range letters {
 		_ = json.NewEncoder(&lines).Encode(Letter{ // it has nothing that JSON cannot hold
@@ -300,8 +326,7 @@ func (t *texter) store(letters []text.Letter) {
 			t.h.Log.Printf("a text has come from %s", l.From)
 		}
 	}
-	t.stored <- err
-	t.h.loop.Socket.Wake()
+	return err
 }
 
 // close follows the loop's last turn.
@@ -309,6 +334,7 @@ func (t *texter) close() (err error) {
 	if t.storing != 0 {
 		err = t.finishStoring(mono.Now())
 	}
+	err = errors.Join(err, t.storeOwnReports(mono.Now()))
 	memory := t.h.beam.TextMemory(t.h.index)
 	t.confirming.Lock()
 	defer t.confirming.Unlock()

@@ -161,6 +161,8 @@ func receipt(l *model.Letter, id string) message {
 		word, state, delivered = "DELIVRD", 2, 1
 	case text.Expired.String():
 		word, state = "EXPIRED", 3
+	case text.Unconfirmed.String():
+		word, state = "UNKNOWN", 7
 	}
 	data := fmt.Appendf(nil, "id:%s sub:001 dlvrd:%03d submit date:%s done date:%s stat:%s err:%03d text:%s",
 		id, delivered, l.SavedAt.Format(layout), l.Report.At.Format(layout), word, 1-delivered, l.Report.Outcome)

@@ -111,6 +111,7 @@ func decodeSeptets(t *tpdu.TPDU) (body string, cause uint8) {
 var statuses = [...]byte{
 	text.Delivered: 0x00, text.Expired: 0x46, text.UnknownNumber: 0x43, text.MailboxFull: 0x61, text.ReceiverGone: 0x48, text.Congested: 0x60,
 	text.NoNumber: 0x63, text.Barred: 0x63, text.Incomplete: 0x40, text.Overtaken: 0x44, text.Malformed: 0x40, text.Rejected: 0x42,
+	text.Unconfirmed: 0x49,
 }
 
 // OutcomeOf returns the first outcome that has a TP-Status, or zero.

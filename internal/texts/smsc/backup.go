@@ -143,6 +143,7 @@ func (s *State) load(r *admin.LoadTexts) error {
 			if s.atLevel(level.V5) { // both homes' clocks round a wait up, and the text may have been reported as expired meanwhile
 				t.Expires -= 2 * clockStep
 			}
+			t.MayBeDelivered = s.atLevel(level.V5)
 			if kept.Stage == admin.InTransit {
 				t.Number = s.nextSerial()
 				s.queue(&t)
@@ -292,7 +293,7 @@ func (s *State) loadSender(a *account, kept *admin.KeptTexts) {
 	text.CodeLevel(&c, new(level.Level))
 	saved.Code(&c)
 	for part := range saved.parts {
-		part.until = s.after(LongestWait)
+		part.until, part.restored = s.after(LongestWait), s.atLevel(level.V5)
 		clear(part.awaited)
 	}
 	s.countAll(&saved, 1)

@@ -97,7 +97,7 @@ func (a *account) Code(c *wire.Codec) {
 	if c.Since(5) {
 		wire.Int(c, &a.generation)
 		wire.List(c, &a.formers, (*former).code)
-		wire.Int(c, &a.rekeyedIn)
+		wire.List(c, &a.rekeyings, (*rekeying).code)
 		wire.Int(c, &a.forgotten)
 		wire.Int(c, &a.lossSeen)
 		wire.List(c, &a.recent, (*submission).code)
@@ -120,6 +120,7 @@ func codeArrivals(list *[]arrival, c *wire.Codec) {
 			wire.Int(c, &a.serial)
 			wire.Int(c, &a.digest)
 			a.formerNumber.Code(c)
+			c.Bool(&a.restored)
 			wire.List(c, &a.awaited, (*text.Reckoning).Code)
 		}
 	})

@@ -3,6 +3,7 @@ package smsc
 import (
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
@@ -14,7 +15,8 @@ import (
 // deletion still goes out, from the number that it had, and is billed to its session. Nobody gets a report of it.
 
 const (
-	maxFormers = 16
+	maxFormers   = 16
+	maxRekeyings = 16
 	// noGeneration is that of a text whose sender has been deleted.
 	noGeneration = ^session.Epoch(0)
 )
@@ -116,11 +118,34 @@ func (s *State) renameJoin(a *account, j *join) {
 	a.joins.put(j)
 }
 
-// Rekeyed says that a subscriber's keys have been replaced. The old SIM's phone can still seal parts under its last session.
+// rekeying is a replacement of a subscriber's keys. Under its last session, the old SIM can still seal parts, and have a cut-off core save them.
+type rekeying struct {
+	last   session.ID
+	unixMs int64
+}
+
+func (r *rekeying) code(c *wire.Codec) {
+	wire.Int(c, &r.last)
+	wire.Int(c, &r.unixMs)
+}
+
+// Rekeyed says that a subscriber's keys have been replaced. last is its last session.
 func (s *State) Rekeyed(imsi session.IMSI, last session.ID) {
-	if last != 0 {
-		s.account(text.Subscriber(imsi)).rekeyedIn = last
+	if last == 0 {
+		return
 	}
+	if a := s.account(text.Subscriber(imsi)); !a.wasRekeyedIn(last) {
+		a.rekeyings = append(a.rekeyings[max(len(a.rekeyings)+1-maxRekeyings, 0):], rekeying{last, s.unixMs})
+	}
+}
+
+func (a *account) wasRekeyedIn(id session.ID) bool {
+	return slices.ContainsFunc(a.rekeyings, func(r rekeying) bool { return r.last == id })
+}
+
+// isReplacedSIMs reports whether a part was saved after its SIM had been replaced, by its core's clock.
+func (a *account) isReplacedSIMs(part arrival) bool {
+	return slices.ContainsFunc(a.rekeyings, func(r rekeying) bool { return r.last == part.Proof.ID && r.unixMs < part.UnixMs })
 }
 
 // Succeeded follows the creation of a subscriber whose IMSI another has had, at any home. epoch is the highest that was issued so far.

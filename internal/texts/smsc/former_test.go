@@ -84,6 +84,28 @@ func TestAReplacedSIMSealsNoMoreTexts(t *testing.T) {
 	h.b.requireMailbox(bob, "from the new")
 }
 
+// Bug 1564. The keys are replaced three times during one cut.
+func TestNoTextGoesOutThatACoreSavedAfterItsSIMWasReplaced(t *testing.T) {
+	const replacedMs = 1 << 40
+	h := newHomes(t)
+	h.a.BeginEntry(replacedMs)
+	h.a.Rekeyed(imsi(ann), h.session)
+	h.a.BeginEntry(replacedMs + 9000)
+	h.a.Rekeyed(imsi(ann), h.session)
+	h.a.Rekeyed(imsi(ann), h.session+1)
+	h.unixMs = replacedMs - 1
+	h.hand(7, 1, text.Part{Body: "before"})
+	h.unixMs = replacedMs + 5000
+	h.hand(7, 2, text.Part{Body: "after"})
+	h.session, h.unixMs = h.session+2, replacedMs+10_000
+	h.hand(7, 3, text.Part{Body: "new SIM"})
+	h.b.requireMailbox(bob, "before", "new SIM")
+	h.a.requireMailbox(ann, "after barred")
+	if len(h.a.billed) != 2 {
+		t.Errorf("%v are billed", h.a.billed)
+	}
+}
+
 // deliveredAround returns how many texts Bob gets of one that a cut-off core dates so long after Ann's deletion.
 func deliveredAround(t *testing.T, afterMs int64) int {
 	const deletedMs = 1 << 40

@@ -90,14 +90,11 @@ func TestATextOfAForgottenRunIsNotDeliveredAgain(t *testing.T) {
 	}
 }
 
-func TestARunIsRememberedBehindAnyNumberOfOthers(t *testing.T) {
+// Bug 951.
+func TestATextOfAForgottenRunIsNotReportedAsFailed(t *testing.T) {
 	h := newShop(t)
 	h.handAgainBehindManyRuns()
-	var wrong error
-	if h.a.outcomes[text.Overtaken] > 0 {
-		wrong = errors.New("the text is reported as overtaken, though it was delivered")
-	}
-	known.Bug(t, 951, wrong)
+	h.a.requireMailbox(ann, "a unconfirmed")
 }
 
 func (c *centre) takeAll(owner string) {
@@ -242,6 +239,19 @@ func TestAHomeOfTwoRealmsFindsASubscriberOnlyInItsOwn(t *testing.T) {
 			t.Errorf("in realm %d it finds %v", realm, found.Parties)
 		}
 	}
+}
+
+// Bug 1474. The lost federation may have delivered the backup's letter, and had the rest of its long text.
+func TestARestoredTextIsNotReportedAsFailed(t *testing.T) {
+	old, restored, brief := newHomes(t), newHomes(t), text.Terms{Validity: time.Minute}
+	old.hand(1, 1, text.Part{Body: "a", Terms: brief})
+	old.hand(1, 2, text.Part{Body: "b", Count: 2})
+	old.b.requireMailbox(bob, "a")
+	restored.restoreStage(old.a, admin.WithSenders)
+	restored.restoreStage(old.b, admin.InMailboxes)
+	restored.hand(1, 3, text.Part{Body: "c", Terms: brief})
+	restored.run(LongestWait + 10*time.Minute)
+	restored.a.requireMailbox(ann, "a unconfirmed", "c expired", "b unconfirmed")
 }
 
 // The backup has Bob's letter. The lost federation then delivered it, and reported that.

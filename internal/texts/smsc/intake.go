@@ -53,6 +53,8 @@ type arrival struct {
 	formerNumber text.Address
 	// awaited is what an early part waits for, beside earlier parts. The numbers are this home's, so another clears them.
 	awaited []text.Reckoning
+	// restored says that it is from a backup.
+	restored bool
 }
 
 // id names the part among its sender's. An application's has no ID, and its label is a serial number.
@@ -85,7 +87,7 @@ func (s *State) unseal(from session.ShardID, m *text.Stowed) {
 	if sender, held := s.home.Correspondent(imsi); !authentic || !held || sender.Barred {
 		return
 	}
-	if a, found := s.accounts.Get(text.Subscriber(imsi)); found && a.rekeyedIn == m.Sealed.Session {
+	if a, found := s.accounts.Get(text.Subscriber(imsi)); found && a.wasRekeyedIn(m.Sealed.Session) {
 		return
 	}
 	proof := text.Proof{Ref: session.Ref{ID: m.Sealed.Session}, IMSI: imsi, Served: from}
@@ -274,6 +276,7 @@ func (s *State) compose(sender text.Party, arrivals []arrival) *text.Text {
 	if s.atLevel(level.V5) {
 		t.Origin, t.Generation = origin, s.generationOf(sender)
 		t.Application = s.applications.nameOf(sender)
+		t.MayBeDelivered = s.mayBeDelivered(sender, arrivals)
 		if asked.Len() < labels.Len() {
 			t.Asked = asked.String()
 		}
@@ -297,6 +300,10 @@ func (s *State) admit(sender text.Party, parts []arrival) {
 		s.conclude(t, text.Malformed)
 	case sender.IsApplication(): // it has been promised room, and is billed where it arrives
 		s.dispatch(t)
+	case s.account(sender).mayHaveForgotten(parts):
+		s.conclude(t, text.Unconfirmed)
+	case slices.ContainsFunc(parts, s.account(sender).isReplacedSIMs):
+		s.conclude(t, text.Barred)
 	case s.account(sender).isPassed(parts):
 		s.conclude(t, text.Overtaken)
 	case s.full():

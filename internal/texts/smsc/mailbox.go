@@ -70,6 +70,9 @@ func (s *State) conclude(t *text.Text, outcome text.Outcome) {
 	if t.IsReport() {
 		return
 	}
+	if t.MayBeDelivered && outcome != text.Delivered {
+		outcome = text.Unconfirmed
+	}
 	s.outcomes[outcome]++
 	if outcome == text.Delivered && !t.WantsReport {
 		return

@@ -149,11 +149,23 @@ func (a *account) noteSent(parts []arrival) {
 	}
 }
 
-// isPassed reports whether a later run may have sent a text to the same number, or a forgotten one this very text.
+// isPassed reports whether a later run may have sent a text to the same number.
 // A former holder would not be told, so its text is delivered late.
 func (a *account) isPassed(parts []arrival) bool {
 	last := latestOf(parts)
 	epoch, receiver := last.Proof.Epoch, bitOf(last.Part.To)
 	isLater := func(r run) bool { return r.firstEpoch > epoch && r.receivers&receiver != 0 }
-	return epoch != 0 && (epoch < a.forgotten || last.formerNumber == "" && slices.ContainsFunc(a.runs, isLater))
+	return epoch != 0 && last.formerNumber == "" && slices.ContainsFunc(a.runs, isLater)
+}
+
+// mayHaveForgotten reports whether a run that the home has dropped may have sent this very text.
+func (a *account) mayHaveForgotten(parts []arrival) bool {
+	epoch := latestOf(parts).Proof.Epoch
+	return epoch != 0 && epoch < a.forgotten
+}
+
+// mayBeDelivered gives text.Text.MayBeDelivered for a text's parts.
+func (s *State) mayBeDelivered(sender text.Party, parts []arrival) bool {
+	a, found := s.accounts.Get(sender)
+	return found && a.mayHaveForgotten(parts) || slices.ContainsFunc(parts, func(part arrival) bool { return part.restored })
 }

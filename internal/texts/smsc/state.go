@@ -81,9 +81,8 @@ type account struct {
 	// outdated says that runs is from a backup, or from before a deletion, so that parts which seem to be missing may have been taken since.
 	outdated bool
 	tenure
-	formers []former // oldest first
-	// rekeyedIn is the last session under keys that have been replaced.
-	rekeyedIn session.ID
+	formers   []former   // oldest first
+	rekeyings []rekeying // oldest first
 	// forgotten is the last epoch of the runs that were dropped while a core could still have copies of their parts.
 	forgotten session.Epoch
 	// lossSeen is State.lostThrough as it was when the sender was last heard from.
@@ -95,7 +94,7 @@ type account struct {
 }
 
 func (a *account) empty() bool {
-	return len(a.letters) == 0 && a.travelling == 0 && a.deletedIn == 0 && a.rekeyedIn == 0 && len(a.formers) == 0 && len(a.unheard) == 0 && !a.hasSender()
+	return len(a.letters) == 0 && a.travelling == 0 && a.deletedIn == 0 && len(a.rekeyings) == 0 && len(a.formers) == 0 && len(a.unheard) == 0 && !a.hasSender()
 }
 
 // hasSender reports whether a backup needs more of the account than its letters.

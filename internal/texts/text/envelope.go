@@ -137,6 +137,8 @@ type Text struct {
 	Taken uint8
 	// Application is the sender's name, if it is one. It may be deleted before the text is billed.
 	Application string
+	// MayBeDelivered says that another copy may have been, of which no home knows: before a restore, or in a run that is forgotten.
+	MayBeDelivered bool
 }
 
 // Origin names a text among its sender's, in every stage: by the IDs of the first and the last of its parts to be taken in.
@@ -159,6 +161,7 @@ func (t *Text) Code(c *wire.Codec) {
 		c.String(&t.Asked)
 		wire.Int(c, &t.Taken)
 		c.String(&t.Application)
+		c.Bool(&t.MayBeDelivered)
 	}
 }
 

@@ -23,6 +23,9 @@ type Memory struct {
 	// Session is its last, and Key that session's report key.
 	Session session.ID
 	Key     session.Key
+
+	// OwnReports are those that it has made itself, until its host takes them. They are not coded.
+	OwnReports []Letter
 }
 
 // Pending is a part that is not known to be on its way to the home.

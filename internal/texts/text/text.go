@@ -222,18 +222,19 @@ const (
 	ReceiverGone // the subscriber or the application was deleted
 	Congested    // a core or a home had no room
 	NoNumber     // the sender has no MSISDN
-	Barred       // the sender is
+	Barred       // the sender is, or its SIM had been replaced
 	Incomplete   // some of its parts never came
 	Overtaken    // it lay in a cut-off core for so long that later texts were let past it
 	Malformed    // its parts together pass the limit on length
 	Rejected     // its receiver has refused it for good
+	Unconfirmed  // this copy was given up, and another may have been delivered
 
-	LastOutcome = Rejected
+	LastOutcome = Unconfirmed
 )
 
 var outcomeWords = [...]string{
 	"", "delivered", "expired", "unknown_number", "mailbox_full", "receiver_gone", "congested", "sender_has_no_number", "barred", "incomplete", "overtaken", "malformed",
-	"rejected",
+	"rejected", "unconfirmed",
 }
 
 func (o Outcome) String() string {
