@@ -14,4 +14,4 @@
 
 **Runs.** Its case was right three times on real processes, and so was its control.
 
-**Still open.** The old SIM can still text at a cut-off core: [bug 1564](bug-1564-a-replaced-sim-texts-in-a-cut.md).
+The old SIM could still text at a cut-off core: [bug 1564](bug-1564-a-replaced-sim-texts-in-a-cut.md).

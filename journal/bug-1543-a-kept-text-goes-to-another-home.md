@@ -14,4 +14,4 @@
 
 **Runs.** Its case was right three times on real processes, and so was its control. So was its form with a restore.
 
-**Still open.** The copy that the phone drops may be the only one: [bug 1560](bug-1560-a-moved-phone-drops-the-only-copy.md).
+The copy that the phone drops may be the only one, so it reports that: [bug 1560](bug-1560-a-moved-phone-drops-the-only-copy.md).

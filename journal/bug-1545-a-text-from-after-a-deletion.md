@@ -14,4 +14,4 @@
 
 **Runs.** Its case was right three times on real processes, and so was its control.
 
-**Still open.** A change of keys notes no time: [bug 1564](bug-1564-a-replaced-sim-texts-in-a-cut.md).
+A change of keys had the same fault: [bug 1564](bug-1564-a-replaced-sim-texts-in-a-cut.md).

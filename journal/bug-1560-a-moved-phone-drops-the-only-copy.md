@@ -7,6 +7,8 @@ A text that a plane saves after the ground is lost also goes unreported after th
 
 **Cause.** The fix of bugs [1543](bug-1543-a-kept-text-goes-to-another-home.md) and 1544. `stepSpares` deletes the saved parts that a new home would not know for repeats, and tells nobody.
 
-**Open.** No fix has been tried. The phone could put a report of its own in its inbox.
+**Fix.** The phone puts a report of its own in its inbox, with the new outcome `unconfirmed`, before it stores that the text is gone. Handing the text in, as 0.6.0 does, would deliver it twice whenever the plane returns.
 
-**Test.** `TestAMovedSendersSavedTextIsHandedInOrReported` is expected to fail.
+**Cost.** The sender must send it again. The report repeats the inbox's last number, since any higher one is the home's to give.
+
+**Test.** `TestAMovedSendersSavedTextIsHandedInOrReported`. It does not reach the write to the inbox.

@@ -6,6 +6,8 @@
 
 **Cause.** Only a deletion notes its time ([bug 1545](bug-1545-a-text-from-after-a-deletion.md)). `Rekeyed` stops only sealed parts.
 
-**Open.** No fix has been tried. The home could note the time and the former number here too.
+**Fix.** The home notes the session and the time of a subscriber's last 16 replacements. A text of such a session that its core has dated later is reported as `barred`, and not billed. An earlier one goes out from the present number.
 
-**Test.** `TestNoTextGoesOutThatACoreSavedAfterItsSIMWasReplaced` is expected to fail.
+**Cost.** The core's clock decides, as after a deletion (bug 1476). Level 5.
+
+**Test.** `TestNoTextGoesOutThatACoreSavedAfterItsSIMWasReplaced`.

@@ -8,15 +8,16 @@
 
 **Fix.** A run notes the session of its last part, and stays while the home has that session. That lasts until a week after every core has emptied its counts stream. Keeping more runs for everybody would have cost that memory for ever, for each sensor that registers anew to send one text.
 
-**What is left.** The home still forgets a run beyond 1,024 later ones. It then notes that run's last epoch, and reports any text from before that as `overtaken`. So none comes twice or is billed twice: `TestATextOfAForgottenRunIsNotDeliveredAgain`, which without that printed `has ["a" "a"]`. But the report is false if another core's copy was delivered: `TestARunIsRememberedBehindAnyNumberOfOthers`.
+**Past the bound.** The home still forgets a run beyond 1,024 later ones. It then notes that run's last epoch, and reports any text from before that as `unconfirmed`. So none comes twice or is billed twice: `TestATextOfAForgottenRunIsNotDeliveredAgain`, which without that printed `has ["a" "a"]`. The report is true whether or not another core's copy was delivered: `TestATextOfAForgottenRunIsNotReportedAsFailed`.
 
-No home with bounded memory can close that. A cut-off core may hold a part of any of a sender's runs. Whether it must be delivered depends on whether another core has passed the same run on, and runs have random names. So the home needs the set of names, and a sender can add to that for as long as the cut lasts.
+No home with bounded memory can say more. A cut-off core may hold a part of any of a sender's runs. Whether it must be delivered depends on whether another core has passed the same run on, and runs have random names. So the home needs the set of names, and a sender can add to that for as long as the cut lasts.
 
 | past the bound | what goes wrong instead |
 |---|---|
 | Keep every run | One phone can grow its account until no backup's page or parcel holds it. |
 | Drop every unknown run of an epoch that had a forgotten one | A text that no other core had is lost, with no report. |
-| **Report it as `overtaken`** | That is false if it was delivered. Chosen, since the receiver and the bill are then right. |
+| Report it as `overtaken` | That is false if it was delivered. |
+| **Report it as `unconfirmed`** | The sender is left in doubt. Chosen, since the receiver and the bill are then right. |
 | Deliver it | It may come twice, and be billed twice. That was the first choice. |
 | Refuse the sender's new runs | A sensor that registers for each text, every ten minutes, has 1,024 in the week for which sessions are kept. It would be refused with no fault. |
 

@@ -560,7 +560,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 948, 999 | [What the audit still fails](bug-947-what-the-audit-still-fails.md) | **Open** | The audit's schedules |
 | 949 | [Smaller faults of applications' texts](bug-949-smaller-faults-of-applications.md) | Fixed | `TestATextBetweenApplicationsMakesAChargingRecord` |
 | 950 | [A full ledger hid emergency calls](bug-950-a-full-ledger-hid-emergencies.md) | Fixed | `TestAnEmergencyIsListedWhileTheLedgerIsFull` |
-| 951 | [A text from a forgotten run was delivered and billed twice](bug-951-forgotten-run.md) | **Open** | `TestARunIsRememberedWhileACoreMayHaveItsParts` |
+| 951 | [A text from a forgotten run was delivered and billed twice](bug-951-forgotten-run.md) | Fixed | `TestARunIsRememberedWhileACoreMayHaveItsParts` |
 | 952 | [An outage's uplink was dated at its end](bug-952-uplink-dated-at-an-outages-end.md) | Fixed | `TestUplinkKeepsItsDateThoughItsGatewayIsKilledWhileItsHomeIsAway` |
 | 953 | [A text that a cut-off core carried was billed with no address](bug-953-a-carried-text-had-no-address.md) | Fixed | `TestATextThatACutOffCoreCarriedIsBilledWithItsSessionsAddress` |
 | 954 | [A gateway that is killed between a write and its count leaves those packets unbilled](bug-954-killed-between-write-and-count.md) | **Open** | `TestAGatewayThatIsKilledJustAfterAWriteLeavesItsCount` |
@@ -735,7 +735,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1401 | [A UE's long text overtook one that a cut-off core held](bug-1401-a-long-text-overtook-after-a-rescue.md) | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | 1402 | [An emergency call ends an older call, while a newer one stays](bug-1402-an-emergency-ends-an-older-call.md) | **Open** | `TestAnEmergencyCallEndsTheNewestCallOfItsWholeShard` |
 | 1420 | [An edge threw away an RP-ACK that crossed Handover Command](bug-1420-an-rp-ack-crosses-a-handover.md) | **Open** in part | `TestSMS` |
-| 1421 | [A SIM whose keys were replaced still sent texts](bug-1421-a-replaced-sim-still-sent-texts.md) | Fixed, but for 1564 | `TestAReplacedSIMSealsNoMoreTexts` |
+| 1421 | [A SIM whose keys were replaced still sent texts](bug-1421-a-replaced-sim-still-sent-texts.md) | Fixed | `TestAReplacedSIMSealsNoMoreTexts` |
 | 1422 | [The same as 1400, also in a rescue](bug-1400-a-caller-with-no-sim-was-challenged.md) | Fixed | `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge` |
 | 1423 | [An RP-ACK that an edge took during a cut never reached the home](bug-1423-an-rp-ack-in-a-cut.md) | **Open** in part | `TestAnRPACKInACutReachesTheHomeAsTheCutEnds` |
 | 1424 | [A text expired though its receiver had service again](bug-1424-no-delivery-as-a-cut-ends.md) | Fixed | `TestATextIsDeliveredAsItsReceiversCoreReturns` |
@@ -761,7 +761,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1471 | [Long texts whose segments can be read in two ways are failed](bug-1471-texts-in-dispute-are-failed.md) | **Open** | `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats` |
 | 1472 | [A text with its own reference was held or failed after a break](bug-1472-a-first-segment-repeated-out-of-order.md) | Fixed | `TestATextWithItsOwnReferenceIsDeliveredAsSoonAsItIsWhole` |
 | 1473 | [A keyed text's repeat got 404 once its application was deleted](bug-1473-a-repeat-for-a-deleted-application.md) | Fixed | `TestTheHomeDecidesARepeatForADeletedApplication` |
-| 1474 | [A restore repeats the reports that were given after the backup](bug-1474-a-restore-repeats-reports.md) | **Open** | `TestARestoreRepeatsNoReport` |
+| 1474 | [A restore repeats the reports that were given after the backup](bug-1474-a-restore-repeats-reports.md) | **Open** in part | `TestARestoreRepeatsNoReport` |
 | 1475 | [New texts with a key and no age are refused just after a restore](bug-1475-keys-with-no-age-wait-after-a-restore.md) | **Open** | `TestANewKeyWithNoAgeIsTakenJustAfterARestore` |
 | 1476 | [A clock decides whether a deleted sender's text goes out](bug-1545-a-text-from-after-a-deletion.md) | **Open** | `TestNoClockDecidesWhetherADeletedSendersTextGoesOut` |
 | 1477 | [A SIM's texts were failed once another phone had sent one](bug-1477-a-sim-in-another-phone.md) | **Open** in part | `TestAnotherPhonesTextFailsNoneOfItsSIMs` |
@@ -786,14 +786,14 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1540 | [A stranger drained a phone with ICMP errors](bug-1540-what-answering-by-port-broke.md) | Fixed | `TestAnAnswerCoversWhatBelongsToItAndNoMore` |
 | 1541 | [Answers to many open DNS questions were dropped](bug-1540-what-answering-by-port-broke.md) | Fixed, but for 1565 | `TestAnyNumberOfOpenRequestsGetTheirReplies` |
 | 1542 | [At a busy application, a repeated ending spliced later texts](bug-1542-a-repeat-behind-other-texts.md) | **Open** in part | `TestABusyConnectionCrowdsOutNoOthersLastSegments` |
-| 1543 | [A delivered text came again after its sender moved](bug-1543-a-kept-text-goes-to-another-home.md) | Fixed, but for 1560 | `TestAPhoneDropsItsCopyOnceItsCoreIsBack` |
+| 1543 | [A delivered text came again after its sender moved](bug-1543-a-kept-text-goes-to-another-home.md) | Fixed | `TestAPhoneDropsItsCopyOnceItsCoreIsBack` |
 | 1544 | [A moved sender's text was delivered by both its homes](bug-1544-two-homes-deliver-one-text.md) | **Open** in part | `TestASavedPartGoesToNoOtherHome` |
-| 1545 | [A deleted subscriber sent a new text from another's number](bug-1545-a-text-from-after-a-deletion.md) | Fixed, but for 1476 and 1564 | `TestNoTextGoesOutThatWasSavedAfterItsSendersDeletion` |
+| 1545 | [A deleted subscriber sent a new text from another's number](bug-1545-a-text-from-after-a-deletion.md) | Fixed, but for 1476 | `TestNoTextGoesOutThatWasSavedAfterItsSendersDeletion` |
 | 1546 | [A renewal hid a revocation from a billing job](bug-1442-billing-keeps-no-revocation.md) | Fixed, but for 1563 | `TestABillingMachineKeepsTheRevocationsThatItHearsOf` |
 | 1547 | [A restore between two segments spliced later texts](bug-1547-a-restore-between-two-segments.md) | Fixed | `TestAnEndingWhoseBeginningARestoreHasLostSplicesNoTexts` |
-| 1560 | [A moved sender's phone drops the only copy of a saved text](bug-1560-a-moved-phone-drops-the-only-copy.md) | **Open** | `TestAMovedSendersSavedTextIsHandedInOrReported` |
+| 1560 | [A moved sender's phone drops the only copy of a saved text](bug-1560-a-moved-phone-drops-the-only-copy.md) | Fixed | `TestAMovedSendersSavedTextIsHandedInOrReported` |
 | 1563 | [A billing machine that once had a node misses renewals](bug-1563-an-empty-folder-hides-renewals.md) | Fixed | `TestABillingMachineWhoseNodeHasLeftKeepsRenewals` |
-| 1564 | [A replaced SIM texts at a cut-off core](bug-1564-a-replaced-sim-texts-in-a-cut.md) | **Open** | `TestNoTextGoesOutThatACoreSavedAfterItsSIMWasReplaced` |
+| 1564 | [A replaced SIM texts at a cut-off core](bug-1564-a-replaced-sim-texts-in-a-cut.md) | Fixed, but for 1476 | `TestNoTextGoesOutThatACoreSavedAfterItsSIMWasReplaced` |
 | 1565 | [One burst of DNS questions opens every port to the server's address](bug-1565-a-burst-of-questions-opens-a-host.md) | **Open** | `TestABurstOfQuestionsOpensNoHostForGood` |
 | 1561 | [A restore that is given up strands native phones](bug-1561-a-restore-that-is-given-up.md) | **Open** in part | `TestAFreshBundleTakesAPhoneBackFromARestore` |
 | 1562 | [A deletion and a power cut erased recent histories](bug-1562-a-snapshot-ahead-of-the-histories.md) | Fixed | `TestAHistoryOutlastsAPowerCutAfterASnapshot` |
