@@ -32,7 +32,7 @@ var staysBehind = []string{
 	"hosts.up", "hosts.down",
 	// The home delivers letters again.
 	"texts.sendAt", "texts.sentTo", "texts.tries", "texts.unserved", "texts.assembly", "texts.letters", "texts.mailbox", "texts.partial", "texts.deliveredAt",
-	"texts.spares", "texts.askAt", "texts.savedAt",
+	"texts.spares", "texts.askAt", "texts.savedAt", "Memory.OwnReports",
 	// A relayed phone has none of these.
 	"phone.sim", "phone.records", "phone.attaching", "phone.attachBackoff", "phone.abandoned", "phone.relocation", "books.last", "books.formerHomes",
 }
