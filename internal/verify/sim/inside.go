@@ -66,6 +66,21 @@ type tenure struct {
 	// The phone that renounced its epoch for this one, and the one that left for it with a ticket.
 	offeredTo, ticketTo *handset
 	provedToLiar        bool // the proof of its surrender was sent to a phone that had split
+	served              bool
+}
+
+// latestRival returns the highest epoch that has been served and rules t out. That is of any session of the SIM,
+// unless it has dialled for an emergency, which waits for no other session.
+func (s *subscriber) latestRival(t *tenure) (latest session.Epoch) {
+	if !s.dialling {
+		return s.servedEpoch
+	}
+	for epoch, other := range s.tenures {
+		if other.served && other.ID == t.ID {
+			latest = max(latest, epoch)
+		}
+	}
+	return latest
 }
 
 // forked reports whether one half of a phone that has split has renounced for this epoch, and the other has gone on to a later one,
@@ -143,7 +158,7 @@ func (w *world) tenureOf(l *life, h *session.Held) *tenure {
 	s := w.byIMSI[h.IMSI]
 	t := s.tenures[h.Epoch]
 	if t == nil {
-		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), h.Phase, never, h.Address, nil, nil, false}
+		t = &tenure{h.Ref(), s, l.id.Shard(), radio.NewCipher(h.Key), h.Phase, never, h.Address, nil, nil, false, false}
 		s.tenures[h.Epoch], w.tenures[t.Ref] = t, t
 	}
 	if t.ID != h.ID || t.shard != l.id.Shard() {
@@ -225,14 +240,14 @@ func (w *world) checkService(l *life, t *tenure, version session.Version) {
 		w.fail("single_owner", "%v serves %v under epoch %d, which it has given up", l.id, s.sim.IMSI, t.Epoch)
 	case w.now-t.stoppedAt > laggardLimit:
 		w.fail("single_owner", "%v serves %v under epoch %d, which its shard gave up at %v", l.id, s.sim.IMSI, t.Epoch, t.stoppedAt)
-	case t.Epoch < s.servedEpoch && t.stoppedAt == never && t.Epoch >= s.renouncedBelow && !t.forked():
+	case t.Epoch < s.latestRival(t) && t.stoppedAt == never && t.Epoch >= s.renouncedBelow && !t.forked():
 		w.fail("single_owner", "%v serves %v under epoch %d, and another has under %d", l.id, s.sim.IMSI, t.Epoch, s.servedEpoch)
 	case home != l.id.Shard() && w.now-wordAt > w.leaseLimit():
 		w.fail("cut_off", "%v serves %v with no word from %v since %v", l.id, s.sim.IMSI, home, wordAt)
 	case t.stoppedAt != never:
 		w.mark("a laggard serves")
 	}
-	s.servedEpoch = max(s.servedEpoch, t.Epoch)
+	s.servedEpoch, t.served = max(s.servedEpoch, t.Epoch), true
 	w.checkHolder(l, t)
 	for _, r := range s.revisions {
 		if r.deleted && r.version == version && s.profiles[version].Barred {
