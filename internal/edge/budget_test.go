@@ -161,6 +161,18 @@ var budgetStories = []story{
 		}
 		hangUp()
 	}},
+	{"beside older calls, new ones outlast half a second behind, but not a whole one", func(r *rig) {
+		r.a.callTakes = 25
+		_, hangUp := r.callers(2)
+		r.wait(10 * second)
+		_, hangUpNew := r.callers(2)
+		r.fallBehind(500 * ms)
+		r.require(r.a.shed > 0 && r.a.count(edge.CallsRefused) == 0, "it has shed %d, and refused %d calls", r.a.shed, r.a.count(edge.CallsRefused))
+		r.fallBehind(500 * ms)
+		r.require(r.a.count(edge.CallsRefused) > 0, "it has refused no call")
+		hangUp()
+		hangUpNew()
+	}},
 	{"a stall of half a second ends no call", func(r *rig) {
 		_, hangUp := r.callers(4)
 		r.a.callTakes = 25
