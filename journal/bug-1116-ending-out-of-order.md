@@ -49,3 +49,5 @@ What follows would tell them apart, but may come at any time. No wait is long en
 **Tests.** `TestOnlyASegmentWhoseAnswerMayBeLostIsTakenForARepeat`, `TestSegmentsAreJoinedInRandomOrdersAndWithRepeats`, `TestASegmentThatIsRepeatedBehindASlowAnswerSplicesNothing`, and for what is left `TestNoSenderThatReusesAReferenceIsSpliced`.
 
 **Still open.** [A second reader](fourth-review-of-level-5.md) showed that a splice runs on through later texts that come in order and with pauses, and that a missing first segment begins one. `TestTextsInOrderAreNotSplicedBehindAStraySegment` prints "B1A2 C1B2 D1C2 E1D2 are delivered". No ambiguity excuses those, and the review names a fix to try.
+
+**Another failed try.** To end a splice at the next pause [began other splices](bug-1720-a-try-at-1471-spliced-texts.md).

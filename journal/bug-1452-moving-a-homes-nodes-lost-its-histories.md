@@ -41,3 +41,5 @@ A shard's number of replicas cannot change. Going from three to five retires the
 The test of room failed as first written, with two hours in 1 MiB: the store kept neither, and claimed neither. It now has three hours in 2 MiB.
 
 **Runs.** The case kept 7 of 7 events in 3 runs of 3, and its control passed, both before and after the question moved to the mesh. Three `replace`s kept 7 of 7, in one run.
+
+**An unfinished try at 1521.** [A patch](paths/copy-histories-before-finalise.patch) copies at any level, and passes that bug's test. It has not run beside real nodes of 0.6.0, and could stop a move midway, so it is not applied.

@@ -13,3 +13,5 @@ A model that tested from outside measured two of those. After one repeated endin
 **Why it stays.** Preferring the reading that is in order was tried, and spliced texts. A sender can send a failed text again under another reference, and cannot take a wrong one back.
 
 **Test.** `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats`.
+
+**A failed try.** To let readings that keep order win delivered those texts, and [spliced others](bug-1720-a-try-at-1471-spliced-texts.md).

@@ -74,3 +74,5 @@ No message has changed. To the target, a last state that waits is a late one, wh
 **Test.** `TestDownlinkThatIsLostJustBeforeAMoveOrARestartIsNotBilled`. All twelve cases failed before, with "is billed [176 5368], for 176 up and 2728 down" or the like.
 
 **Runs.** After the last fix, the case that first showed it was right three times with real processes, and so was its control.
+
+**A failed try at the rest.** [Writing off the round that a new process inherits](paths/write-off-an-inherited-round.patch) left 11 bills of `TestProceduresThatCrossRestartsAndMoves` 88 to 352 bytes short.

@@ -797,3 +797,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1565 | [One burst of DNS questions opens every port to the server's address](bug-1565-a-burst-of-questions-opens-a-host.md) | **Open** | `TestABurstOfQuestionsOpensNoHostForGood` |
 | 1561 | [A restore that is given up strands native phones](bug-1561-a-restore-that-is-given-up.md) | **Open** in part | `TestAFreshBundleTakesAPhoneBackFromARestore` |
 | 1562 | [A deletion and a power cut erased recent histories](bug-1562-a-snapshot-ahead-of-the-histories.md) | Fixed | `TestAHistoryOutlastsAPowerCutAfterASnapshot` |
+| 1640 | [An earlier holder's mark goes with the histories](bug-1640-an-earlier-holder-is-unmarked.md) | **Open** | `TestAnEarlierHolderIsMarkedWithNoHistory` |
+| 1641 | [After a restore, a text that is out of order fails](bug-1641-a-late-first-segment-after-a-restore.md) | **Open** | `TestATextOutOfOrderOutlastsAPauseJustAfterARestore` |
+| 1690 | [The simulation took an emergency session for a second owner](bug-1690-an-emergency-beside-a-cut-off-owner.md) | Fixed in the checker | `TestAnEmergencyCallerOvertakesASessionThatACutOffCoreStillServes` |
+| 1720, 1721 | [A try at 1471 and 1116 spliced texts](bug-1720-a-try-at-1471-spliced-texts.md) | The try was withdrawn | |

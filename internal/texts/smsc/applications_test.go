@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -292,4 +293,22 @@ func TestAnEndingWhoseBeginningARestoreHasLostSplicesNoTexts(t *testing.T) {
 	restored.sendSegments("A2 B1 B2 C1 C2")
 	restored.run(pauseWait)
 	restored.b.requireMailbox(bob, "B1B2", "C1C2")
+}
+
+// Bug 1641.
+func TestATextOutOfOrderOutlastsAPauseJustAfterARestore(t *testing.T) {
+	old, restored := newShop(t), newHomes(t)
+	restored.restoreStage(old.a, admin.WithSenders)
+	for _, h := range []*homes{old, restored} {
+		h.sendSegments("A2")
+		h.run(pauseWait)
+		h.sendSegments("A1")
+		h.run(pauseWait)
+	}
+	old.b.requireMailbox(bob, "A1A2")
+	var wrong error
+	if got := restored.b.waitingFor(text.Subscriber(imsi(bob))); len(got) != 1 || got[0].Body != "A1A2" {
+		wrong = fmt.Errorf("the mailbox has %+v", got)
+	}
+	known.Bug(t, 1641, wrong)
 }
