@@ -44,3 +44,9 @@ That haste is meant to save older calls, and this edge had none.
 
 **Not fixed: stranded UEs.** Seeds 411 to 416 stranded 2,055 to 7,086, and 2,168 to 12,568 on the busier host. No traced or quiet run stranded any.
 The lab pages every UE 5 s before the end, and pages get the time that calls leave. On 7 processors 8,139 pages and answers waited, and the longest outage was 6.8 s, against 0.6.0's 2.1. That is the likely cause. 0.6.0's scenario is not `paced`, so the two differ in load too.
+
+**With the fix, and no added fault,** seeds 421 to 423 ran on 32 quiet processors, in turn with d8c2c627. Neither build dropped a call or stranded a UE.
+The gaps were 112, 70 and 132 ms, against 82, 50 and 90, and one storm took 10.4 s. So all three missed the bound of 60 ms, and each was worse than its pair. That is not explained, though their host made them wait more in two pairs.
+
+**A second reader** accepted the 3.2 s only as a change of design: the old tests matched the manual. A new case keeps the old bound for calls of mixed ages.
+The starved edge's test passed three runs of three with either build. Its slowest bar took 2.9 s, against 0.8. One old or emergency call brings back the 800 ms, and nobody has overloaded an empty edge for long.

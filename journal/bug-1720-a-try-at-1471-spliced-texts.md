@@ -12,7 +12,7 @@
 **How they showed.** On real processes the try spliced 15 texts of 15, and d8c2c627 none.
 
 - 1720: a sender keeps order, and repeats its window after a break: A1 A2 S B1, then A2 S B1 B2, where S is a short text or a pause. B1A2 is delivered.
-- 1721: A1 A2 B2, a pause, B1 C2, a pause, C1. B1C2 is delivered, and B and C are lost.
+- 1721: A2, a pause, A1 B2, a pause, B1 C2, a pause, C1. B1C2 is delivered, and B and C are lost.
 
 Its author's random senders were spliced too, in 2 runs of 20,000.
 

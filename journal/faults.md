@@ -778,7 +778,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1500 | [An edge with long turns let its uplink wait for a second](bug-1500-long-turns-are-no-pressure.md) | Fixed | `TestOnlyALoopWhosePacketsKeepCrowdingOutOtherWorkIsPressed` |
 | 1501 | [Another shard's download ended two calls on a link with room](bug-1501-a-trial-outlasts-a-download.md) | Fixed | `TestALinkThatDeliversAllOfItsCallsWhileItDrainsEndsNone` |
 | 1510 | [Two quick Enters in the console sent two texts](bug-1510-two-enters-send-two-texts.md) | Fixed | `TestTwoQuickEntersSendOneText` |
-| 1511 | [The scenario `standard-storm` sometimes drops a third to half of its calls](bug-1511-the-standard-storm-collapses.md) | **Open** | `TestKnownTheStandardStormMeetsItsBounds` |
+| 1511 | [The scenario `standard-storm` sometimes drops a third to half of its calls](bug-1511-the-standard-storm-collapses.md) | **Open** in part | `TestKnownTheStandardStormMeetsItsBounds` |
 | 1520 | [A window's usage is too low if every disk was emptied within it](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | **Open** | `TestAReplicaThatStartsEmptyWithinAWindowGetsItsWholeUsage` |
 | 1521 | [No history is copied before an upgrade is finalised](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | **Open** | `TestAHistoryOutlastsEveryDiskBeforeAnUpgradeIsFinalised` |
 | 1522 | [`enrol` did not replace a missing `api.key`](bug-1522-enrol-left-a-missing-api-key.md) | Fixed | `TestEnrolReplacesAKeyThatIsMissingOrDoesNotFit` |
@@ -801,3 +801,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1641 | [After a restore, a text that is out of order fails](bug-1641-a-late-first-segment-after-a-restore.md) | **Open** | `TestATextOutOfOrderOutlastsAPauseJustAfterARestore` |
 | 1690 | [The simulation took an emergency session for a second owner](bug-1690-an-emergency-beside-a-cut-off-owner.md) | Fixed in the checker | `TestAnEmergencyCallerOvertakesASessionThatACutOffCoreStillServes` |
 | 1720, 1721 | [A try at 1471 and 1116 spliced texts](bug-1720-a-try-at-1471-spliced-texts.md) | The try was withdrawn | |
+| 1600 | [New credit does not pay for all that follows an overdraft](bug-1600-new-credit-is-not-drawn.md) | **Open** | `TestCreditThatEndsAnOverdraftPaysForWhatTheNextCoreReportsFirst` |
+| 1601 | [A bundle's expiry leaves a debt](bug-1601-an-expiry-leaves-a-debt.md) | **Open** | `TestABundleThatExpiresDuringTrafficLeavesNoDebt` |

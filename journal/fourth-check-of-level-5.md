@@ -67,6 +67,17 @@ Two more runs of 150 s judged ownership, addresses, calls and the order of reque
 
 **Not judged:** B2 and O17 at receivers, B10 at size, O2, O4, O10, O11, O13, O16, O21 to O26, C5, C7 to C9, C11 to C18, U4, U9, U12, U14 to U16, U18, E2, E4 to E7, E9 to E12, R2 to R5, R7, R9 to R13, A3, A6, A7, A9 to A13, A15 to A23, K2, K5, K7 to K10, K12, TX4, TX8 to TX11, PL8, PL9, PL12, HI2, HI6, I2, I5, P1, P3, P4, P7 to P10, M2 to M13, most of GR, and all of G, S, L, F, NR, EM, RO, AD and UP.
 
+The flags of credit and of U3 are bugs 1600 and 1601.
+
+**After the last fixes** the same programs ran with another seed, on a build that also had the withdrawn change to SMPP. The run of 150 s, with 52 faults, flagged nothing.
+That of 600 s, with 85 faults and 5,031 texts, flagged no text or bill. It flagged credit in 5 rounds of 828, U3 in 6 of 402, PL10 in 6 of 823, and two handovers that a history lacks. One `apply` of a move exited 1. None of these was traced.
+
+## The fixes
+
+- On real processes, 51 texts of 51 that were saved in a cut and lost by a restore got one report of `unconfirmed`, where d8c2c627 gave none. A replaced SIM's texts were stopped. The new tests of 951, 1560 and 1564 were not run without their fixes, and that change has no model.
+- A phone's own report repeats its inbox's last `number`, so a reader that drops repeats by number misses it.
+- A second reader accepted the changes to the tests of texts, of power cuts and of `single_owner`. [Bug 1511](bug-1511-the-standard-storm-collapses.md) has its verdict on the edge's.
+
 ## Not done
 
 - On the final code: 20,000 seeds with and without random timers, other deals of the seeds, the audit's schedules, most outside cases and all their controls.
@@ -80,3 +91,4 @@ Two more runs of 150 s judged ownership, addresses, calls and the order of reque
 - A moved subscriber's `kept_since` is its new shard's start, though earlier events are listed.
 - The copying of histories takes a failed store's refusal for a finished copy. A stopping peer, which the third check suspected, seems unable to refuse.
 - For 1461: keep the first request's figure in the subscriber's row, and in backups.
+- RP-ERROR 50 for a delivered SMS: the edge refuses even a repeat of a saved one once SMS is not allowed, as after an emergency registration.
