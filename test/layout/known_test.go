@@ -14,7 +14,7 @@ var (
 
 func TestTheKnownIssuesNameEveryTestThatIsExpectedToFailAndNoOther(t *testing.T) {
 	listed := map[string]bool{}
-	for _, name := range testName.FindAllString(read(t, "README.md"), -1) {
+	for _, name := range testName.FindAllString(read(t, "docs/known-issues.md"), -1) {
 		listed[name] = true
 	}
 	err := fs.WalkDir(repository, ".", func(path string, _ fs.DirEntry, err error) error {
@@ -25,7 +25,7 @@ func TestTheKnownIssuesNameEveryTestThatIsExpectedToFailAndNoOther(t *testing.T)
 		for _, function := range strings.Split(string(text), "\nfunc ") {
 			if name, _, _ := strings.Cut(function, "("); strings.HasPrefix(name, "Test") && marksABug.MatchString(function) {
 				if !listed[name] {
-					t.Errorf("the README's known issues do not name %s, of %s", name, path)
+					t.Errorf("docs/known-issues.md does not name %s, of %s", name, path)
 				}
 				delete(listed, name)
 			}
@@ -36,6 +36,6 @@ func TestTheKnownIssuesNameEveryTestThatIsExpectedToFailAndNoOther(t *testing.T)
 		t.Fatal(err)
 	}
 	for name := range listed {
-		t.Errorf("the README names %s, which marks no bug", name)
+		t.Errorf("docs/known-issues.md names %s, which marks no bug", name)
 	}
 }

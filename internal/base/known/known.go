@@ -1,4 +1,4 @@
-// Package known marks the tests that show open bugs. Each bug has a row under "Known issues" in the README.
+// Package known marks the tests that show open bugs. Each bug has a row in docs/known-issues.md.
 package known
 
 import "testing"
@@ -8,7 +8,7 @@ import "testing"
 func Bug(t testing.TB, number int, wrong error) {
 	t.Helper()
 	if wrong == nil {
-		t.Fatalf("known bug %d no longer shows: assert the right result, and take the bug out of the README", number)
+		t.Fatalf("known bug %d no longer shows: assert the right result, and take the bug out of docs/known-issues.md", number)
 	}
 	t.Skipf("known bug %d shows: %v", number, wrong)
 }

@@ -14,10 +14,11 @@ const (
 	V3 Level = 3 // that of a federation file which states none
 	V4 Level = 4
 	V5 Level = 5
+	V6 Level = 6
 
 	Oldest   = V3 // every shard's log starts here, and a federation of the last release may not have left it
-	Previous = V4 // the newest that the last release speaks
-	Newest   = V5
+	Previous = V5 // the newest that the last release speaks
+	Newest   = V6
 
 	// OfPhones is the last level that changed what a native phone does. Its file states no higher one,
 	// since a phone refuses a file whose level it does not speak.

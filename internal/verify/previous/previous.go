@@ -10,7 +10,7 @@ import (
 )
 
 // Commit is the last release.
-const Commit = "f761cafe90613a959f351519e07d135f46ccd603"
+const Commit = "53e0348ed88e8b5b961280be29a462fa33afc318"
 
 // Binary builds that release from the repository's history. $BATON_PREVIOUS names a binary to use instead.
 // With neither, as in a shallow clone, the test is skipped.
