@@ -23,7 +23,7 @@ func TestDataOfLevel3OpensWholeBeforeAndAfterItIsFinalised(t *testing.T) {
 	}
 	s.says(1, "still at level 3", "status") // its gateway is down
 	s.says(2, "gateway.0.0 is not heard", "upgrade", "finalise")
-	s.says(0, "is at level 5", "upgrade", "finalise", "--stopped", "gateway.0.0")
+	s.says(0, "is at level 6", "upgrade", "finalise", "--stopped", "gateway.0.0")
 	s.ok("down")
 
 	raised := s.settleIn(exports, bills)

@@ -34,12 +34,13 @@ func TestALevelRisesOnlyWithARevisionAndNeverFalls(t *testing.T) {
 
 func TestTheFilesForPhonesAndForTheLastReleaseStateALevelThatThoseSpeak(t *testing.T) {
 	file := federationtest.Small().Clone()
+	speaks := map[string]level.Level{"phones": level.V4, "the last release": level.V5}
 	for name, given := range map[string]federation.File{"phones": file.Public(), "the last release": file.ForPreviousRelease()} {
 		text, err := yamlfile.Encode(given)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if read, err := federation.Parse(name, text); err != nil || read.Level != level.V4 || file.Level != level.Newest {
+		if read, err := federation.Parse(name, text); err != nil || read.Level != speaks[name] || file.Level != level.Newest {
 			t.Errorf("for %s: %v:\n%s", name, err, text)
 		}
 	}

@@ -18,7 +18,7 @@ func TestRestartNamesAReleaseThatItCannotRunBeside(t *testing.T) {
 	dir, topology := create(t, DefaultLayout())
 	m := &Machine{Dir: dir, Topology: topology, Prober: ancient{}}
 	err := m.Restart(t.Context(), topology.Nodes()[:3], nil)
-	if err == nil || !strings.Contains(err.Error(), "from before levels") || !strings.Contains(err.Error(), "of level 5") {
+	if err == nil || !strings.Contains(err.Error(), "from before levels") || !strings.Contains(err.Error(), "of level 6") {
 		t.Errorf("got %v", err)
 	}
 }

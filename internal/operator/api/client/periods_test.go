@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/operator/api/model"
 )
 
@@ -39,7 +40,9 @@ func TestAPeriodsHoldersAreFoundAtANodeOfLevel4(t *testing.T) {
 	}))
 	defer server.Close()
 	c := clientOf(t, server.Listener.Addr().String())
-	old, err := federation.New(c.Topology().ForPreviousRelease())
+	file := c.Topology().Clone()
+	file.Level = level.V4
+	old, err := federation.New(file)
 	must(t, err)
 	c.SetTopology(old)
 	for start, want := range map[int64]string{-60: "1 <nil>", 0: "both 1 and 2", 60: "3 <nil>", 120: "nobody"} {
