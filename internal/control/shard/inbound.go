@@ -91,6 +91,9 @@ func checkReadable(b *stream.Batch) (needed level.Level, err error) {
 			return 0, unknown(holds.what, entry)
 		}
 		needed = max(needed, levelOf(holds.entries, decoded))
+		if fragment, ok := decoded.(*peer.FormattedFragment); ok { // or the taker's snapshots would lack the newer fields of what it adopts
+			needed = max(needed, level.Level(fragment.Format))
+		}
 	}
 	return needed, nil
 }

@@ -86,6 +86,14 @@ func TestANewKindFromTheGroundRaisesTheLevelAndOneFromAPlaneWaits(t *testing.T) 
 	}
 }
 
+// Bug 1930.
+func TestAParcelRaisesItsTakerToItsLevel(t *testing.T) {
+	fragment := peer.FeedEntries.Append(nil, &peer.FormattedFragment{Format: uint8(level.V6)})
+	if needed, err := checkReadable(batchOf(stream.Feed, fragment)); needed != level.V6 || err != nil {
+		t.Errorf("it needs level %d: %v", needed, err)
+	}
+}
+
 // Each earlier release knows so many kinds. One more at its level would be sent to it.
 func TestEveryNewKindHasItsLevel(t *testing.T) {
 	for name, of := range map[string]struct {
