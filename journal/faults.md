@@ -803,3 +803,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1720, 1721 | [A try at 1471 and 1116 spliced texts](bug-1720-a-try-at-1471-spliced-texts.md) | The try was withdrawn | |
 | 1600 | [New credit does not pay for all that follows an overdraft](bug-1600-new-credit-is-not-drawn.md) | **Open** | `TestCreditThatEndsAnOverdraftPaysForWhatTheNextCoreReportsFirst` |
 | 1601 | [A bundle's expiry leaves a debt](bug-1601-an-expiry-leaves-a-debt.md) | **Open** | `TestABundleThatExpiresDuringTrafficLeavesNoDebt` |
+| 1640 | [An earlier holder's mark goes with the histories](bug-1640-an-earlier-holder-is-unmarked.md) | Fixed | `TestAnEarlierHolderStaysMarkedThroughARemovalAndARestore` |
+| 1930 | [A parcel did not raise its taker to its own level](bug-1640-an-earlier-holder-is-unmarked.md) | Fixed before it was released | `TestAParcelRaisesItsTakerToItsLevel` |

@@ -202,3 +202,52 @@ func (s *site) requireHistoriesApart(oldAddress string) {
 		s.t.Errorf("the new holder's address has %s", own)
 	}
 }
+
+// Bug 1640. Neither a home's heir nor a backup has its histories.
+func TestAnEarlierHolderStaysMarkedThroughARemovalAndARestore(t *testing.T) {
+	t.Parallel()
+	s, centre := start(t, "--ground", "1", "--planes", "0", "--replicas", "1"), farEnd+112
+	s.ok("apply", "--wait", "1m", s.wish(func(f *federation.File) {
+		f.Cores[0].Shards, f.Cores[0].SubscribersAt = append(f.Cores[0].Shards, s.newShard()), []string{"ground-1.1"}
+		f.Destinations.Emergency = []netip.Prefix{netip.PrefixFrom(centre.Addr(), 32)}
+	}))
+	var addresses []string // of the two holders
+	for holder := range 2 {
+		s.desk("ground-1.0.0").gets(200, "created", "PUT", "/v1/subscribers/"+s.imsi(0), fmt.Sprintf(`{%s,"msisdn":%q}`, simKeys, numberOf(holder)))
+		phones := s.street(1)
+		phones.attach("ground-1")
+		phones.each(func(now mono.Time, p phone.Index, h *handset) {
+			phones.beam.SendPacket(now, p, voice(h.Address, centre, uplinkBytes))
+		})
+		s.awaitEmergencies(holder + 1)
+		addresses = append(addresses, phones.handset(0).Address.String())
+		phones.stop()
+		if holder == 0 {
+			s.ok("subscriber", "delete", s.imsi(0))
+		}
+	}
+	requireMarks := func(s *site, when string) {
+		d := s.desk("ground-1.0.0")
+		for holder, address := range addresses {
+			had, history := answer[model.Assignments](d, "/v1/addresses/"+address).Assignments, answer[model.History](d, "/v1/history?address="+address)
+			if earlier := holder == 0; len(had) != 1 || had[0].EarlierHolder != earlier || (history.MSISDN == "") != earlier {
+				t.Errorf("%s, the address of holder %d gives %+v and the number %q", when, holder, had, history.MSISDN)
+			}
+		}
+		if uses := answer[model.Emergencies](d, "/v1/emergencies").Uses; len(uses) != 2 || uses[0].EarlierHolder || !uses[1].EarlierHolder {
+			t.Errorf("%s, the emergencies are %+v", when, uses)
+		}
+	}
+	requireMarks(s, "at first")
+
+	retired := s.wish(func(f *federation.File) { f.Cores[0].Shards[1].Retire, f.Cores[0].SubscribersAt = true, nil })
+	s.ok("apply", "--wait", "1m", retired)
+	s.exported(t.TempDir())
+	s.ok("apply", "--wait", "1m", "--remove", "ground-1.1", retired)
+	requireMarks(s, "after the removal")
+
+	backup := s.backUp()
+	next := s.successor(backup)
+	next.ok("restore", backup)
+	requireMarks(next, "after the restore")
+}

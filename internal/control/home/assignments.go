@@ -46,15 +46,36 @@ func (a *assignments) register(kind assignment.Kind, l *liveSession, at session.
 }
 
 func (a *assignments) registerAt(kind assignment.Kind, l *liveSession, at session.CoreID, unixMs int64) {
-	a.Add(&assignment.Record{
+	a.add(assignment.Record{
 		Kind: kind, Address: l.address, IMSI: a.subscribers.at(l.row).imsi, Session: l.id, UnixMs: unixMs, Core: at, Cell: l.whereabouts.Cell,
-	}, a.minute)
+		Epoch: l.earliestEpoch(),
+	})
+}
+
+func (a *assignments) add(r assignment.Record) {
+	if !a.AtLevel(level.V6) {
+		r.Epoch = 0
+	}
+	a.Add(&r, a.minute)
+}
+
+// earliestEpoch returns the first that the home remembers. The last may be that of a parking, issued after the IMSI was given out again.
+func (l *liveSession) earliestEpoch() session.Epoch {
+	for _, t := range l.recent {
+		if t.Epoch != 0 {
+			return t.Epoch
+		}
+	}
+	return l.epoch
 }
 
 // registerEmergency records a use of the emergency service, which a serving shard has saved.
 func (a *assignments) registerEmergency(from session.ShardID, u *session.Usage) {
-	r := assignment.Record{Kind: assignment.Emergency, Address: u.Address, IMSI: u.IMSI, Session: u.Session, UnixMs: u.SavedUnixMs, Core: from.Core(), Cell: session.Cell(u.Units)}
-	a.Add(&r, a.minute)
+	r := assignment.Record{
+		Kind: assignment.Emergency, Address: u.Address, IMSI: u.IMSI, Session: u.Session, UnixMs: u.SavedUnixMs, Core: from.Core(), Cell: session.Cell(u.Units),
+		Epoch: u.Epoch,
+	}
+	a.add(r)
 	if a.history != nil {
 		a.history.Record(event.Event{Kind: event.Emergency, IMSI: r.IMSI, UnixMs: r.UnixMs, Core: r.Core, Cell: r.Cell})
 	}
@@ -91,5 +112,5 @@ func (a *assignments) Load(r *admin.LoadAssignments) error {
 	if !a.closed {
 		return errRestored
 	}
-	return assignment.Each(r.Records, func(record *assignment.Record) { a.Add(record, a.minute) })
+	return assignment.Each(r.Records, func(record *assignment.Record) { a.add(*record) })
 }

@@ -65,7 +65,7 @@ var ofAHome = map[reflect.Type][]struct {
 	paths
 }{
 	reflect.TypeFor[*subscriber](): {
-		{"imsi realm", paths{moves, empty, saved, kept, asLogged}},
+		{"imsi realm holder", paths{moves, empty, saved, kept, asLogged}},
 		{"msisdn barred prepaid deleted k opc plan anchor fixed", paths{moves, empty, saved, reset, asLogged}},
 		{"month monthSize thisMonth allowance spent", paths{moves, empty, saved, reset, asLogged}},
 		{"sqn epoch version", paths{moves, empty, savedAndRaised, kept, skips}},

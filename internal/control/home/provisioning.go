@@ -92,6 +92,8 @@ func (pv *provisioning) succeed(old, row Row) {
 	if aka.UsedUp(was.sqn) {
 		floors.SQN = 0
 	}
-	pv.subscribers.at(row).raise(&floors)
+	sub := pv.subscribers.at(row)
+	sub.raise(&floors)
+	sub.holder = sub.holder.OrLater(was.holder)
 	pv.ledger.ShareSeen(uint32(old), uint32(row))
 }

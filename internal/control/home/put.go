@@ -157,6 +157,9 @@ func (pv *provisioning) Put(in *admin.Subscriber) admin.Result {
 		if (known || in.Terms.Has(admin.Moved)) && pv.AtLevel(level.V5) {
 			pv.mailboxes.Succeeded(sub.imsi, sub.epoch)
 		}
+		if pv.AtLevel(level.V6) {
+			sub.holder = session.Holder{FirstEpoch: sub.epoch + 1, CreatedUnixMs: pv.unixMs}
+		}
 		sub.edited = pv.operation
 		pv.notePut(sub, event.Created)
 		pv.allowances.grantMonth(sub)

@@ -179,8 +179,8 @@ func (mb *mobility) begin(k *SessionRequest, old *liveSession, unixMs int64) {
 	sub.latest = l.id
 	mb.sessions.add(l)
 	mb.addresses.feedAnchors(address, &peer.Open{ID: l.id, Address: address, TicketKey: l.ticketKey, Barred: sub.barred}, true)
-	mb.assignments.register(assignment.Assigned, l, k.Shard.Core())
 	mb.own(l, k, admin.ByAttach, unixMs)
+	mb.assignments.register(assignment.Assigned, l, k.Shard.Core())
 }
 
 // allocateFor returns a free address that the request's session may have, or zero. The next attempt is offered another.

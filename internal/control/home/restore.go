@@ -50,6 +50,9 @@ func (pv *provisioning) load(in *admin.Saved) admin.Outcome {
 	}
 	sub := pv.subscribers.at(row)
 	sub.raise(&in.Subscriber)
+	if pv.AtLevel(level.V6) {
+		sub.holder = sub.holder.OrLater(in.Holder)
+	}
 	sub.barred = sub.barred || in.Barred
 	pv.topUps.inherit(in.IMSI, in.TopUps)
 	if in.Deleted {

@@ -102,7 +102,7 @@ func (as *addresses) CodeSilent(c *wire.Codec) {
 }
 
 // TableBytes is about what the subscribers and their sessions take in a snapshot.
-func (s *State) TableBytes() int { return s.subscribers.rows*90 + s.sessions.Len()*110 }
+func (s *State) TableBytes() int { return s.subscribers.rows*98 + s.sessions.Len()*110 }
 
 func (fs *feeds) codeHolder(p **holder, c *wire.Codec) {
 	if !wire.Optional(c, p) {
@@ -165,6 +165,9 @@ func (sub *subscriber) code(c *wire.Codec) {
 		c.Bool(&sub.overdrew)
 		c.Bool(&sub.ranOut)
 		c.Bool(&sub.firstBalance)
+	}
+	if c.Since(6) {
+		sub.holder.Code(c)
 	}
 }
 

@@ -54,6 +54,7 @@ type subscriber struct {
 	writtenOff    uint64 // by the old rules
 	denied        int64  // downlink that its phone was sent and says that it did not get, less what is tolerated
 	arrears       billing.Arrears
+	holder        session.Holder
 	latest        session.ID // its last session, which may have ended
 	edited        uint64     // the last operation that edited it: see provisioning
 }

@@ -30,10 +30,10 @@ func (v *View) Emergencies(q admin.FindEmergencies) (found admin.AssignmentPage,
 // UsesFrom keeps the first record of each use that began at a time or later.
 func UsesFrom(records []Record, fromUnixMs int64) []Record {
 	slices.SortStableFunc(records, func(a, b Record) int { return cmp.Compare(a.UnixMs, b.UnixMs) })
-	latest := map[Record]int64{} // by a record without its time
+	latest := map[Record]int64{} // by a record without its time and epoch
 	return slices.DeleteFunc(records, func(r Record) bool {
 		at := r.UnixMs
-		r.UnixMs = 0
+		r.UnixMs, r.Epoch = 0, 0
 		before, seen := latest[r]
 		latest[r] = at
 		return at < fromUnixMs || seen && at-before < SameUseMs

@@ -84,6 +84,17 @@ func (a *Assignment) Latest() *Record {
 	return &a.Began
 }
 
+// From returns when the session began, or zero if that is not known.
+func (a *Assignment) From() (unixMs int64) {
+	if a.Began.Kind != Assigned {
+		return 0
+	}
+	return a.Began.UnixMs
+}
+
+// Epoch returns one under which the session was served, or zero if all its records are from below level 6.
+func (a *Assignment) Epoch() session.Epoch { return cmp.Or(a.Began.Epoch, a.Ended.Epoch) }
+
 // A record bears the time at which its log entry was begun, and an entry gathers commands for a quarter of a second or so.
 // A session may therefore outlast the date of its end by datedEarlyMs, but not the date of its successor's start, which a later entry has.
 const datedEarlyMs = 500

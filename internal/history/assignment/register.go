@@ -47,11 +47,26 @@ type Record struct {
 	UnixMs  int64
 	Core    session.CoreID
 	Cell    session.Cell
+	// Epoch is one under which the session was served, and so tells the holders of its IMSI apart: see session.Holder. It is zero below level 6.
+	Epoch session.Epoch
 }
+
+// hasEpoch is set in the stored Kind of a record that has an Epoch. A page outlives upgrades, so it has no format of its own.
+const hasEpoch = 0x40
 
 // Code implements wire.Coder.
 func (r *Record) Code(c *wire.Codec) {
-	wire.Int(c, &r.Kind)
+	kind := r.Kind
+	if r.Epoch != 0 {
+		kind |= hasEpoch
+	}
+	wire.Int(c, &kind)
+	if c.Reading() {
+		r.Kind, r.Epoch = kind&^hasEpoch, 0
+	}
+	if kind&hasEpoch != 0 {
+		wire.Int(c, &r.Epoch)
+	}
 	wire.Int(c, &r.Address)
 	c.Fixed(r.IMSI[:])
 	wire.Int(c, &r.Session)

@@ -53,12 +53,7 @@ func (s *server) addressRoutes() {
 	route(s, locates, http.MethodGet, "/v1/addresses/{address}", "get-address", "Show who has had an address in the last week",
 		func(ctx context.Context, in *addressRequest) (*reply[model.Assignments], error) {
 			audit(ctx, in)
-			found, err := s.assignments(ctx, in)
-			mentions := make([]mention, len(found.Assignments))
-			for i, a := range found.Assignments {
-				mentions[i] = mention{a.IMSI, a.From, &found.Assignments[i].EarlierHolder}
-			}
-			s.markEarlierHolders(ctx, mentions)
+			found, err := s.markedAssignments(ctx, in)
 			return &reply[model.Assignments]{found}, err
 		})
 	const path = "/v1/compact/homes/{shard}/assignments"
@@ -89,30 +84,44 @@ func askHomes[T any](ctx context.Context, s *server, ask func(context.Context, s
 	return found, silent
 }
 
-// assignments asks every home, since a restore may have left an address's records at any.
-func (s *server) assignments(ctx context.Context, in *addressRequest) (found model.Assignments, err error) {
-	t := s.node.Topology()
+// assignments asks every home, since a restore may have left an address's records at any. It also names those that did not answer.
+func (s *server) assignments(ctx context.Context, in *addressRequest) (found []assignment.Assignment, silent []string, err error) {
 	address, err := netip.ParseAddr(in.Address)
 	if err != nil || !address.Is4() {
-		return found, invalid(fmt.Errorf("%.50q is not an IPv4 address", in.Address))
+		return nil, nil, invalid(fmt.Errorf("%.50q is not an IPv4 address", in.Address))
 	}
 	from, to, err := in.period()
-	if err := cmp.Or(err, needsLevel4(t)); err != nil {
-		return found, err
+	if err := cmp.Or(err, needsLevel4(s.node.Topology())); err != nil {
+		return nil, nil, err
 	}
-	var records []assignment.Record
-	records, found.Unreachable = askHomes(ctx, s, func(ctx context.Context, home session.ShardID) ([]assignment.Record, error) {
+	records, silent := askHomes(ctx, s, func(ctx context.Context, home session.ShardID) ([]assignment.Record, error) {
 		return recordsIn(admin.Do(ctx, s.node, home, admin.FindAssignments{Address: session.AddressOf(address)}))
 	})
 	for _, a := range assignment.Assignments(records) {
 		if in.At.IsZero() || a.Overlaps(from, to, time.Now().UnixMilli()) {
-			found.Assignments = append(found.Assignments, assignmentView(t, &a))
+			found = append(found, a)
 		}
 	}
-	if len(found.Assignments) == 0 {
-		return found, notFoundUnless(found.Unreachable, "no session is known to have had that address then; records are kept for eight days")
+	if len(found) == 0 {
+		return nil, silent, notFoundUnless(silent, "no session is known to have had that address then; records are kept for eight days")
 	}
-	return found, nil
+	return found, silent, nil
+}
+
+// markedAssignments describes them, and marks those of an IMSI's earlier holders.
+func (s *server) markedAssignments(ctx context.Context, in *addressRequest) (list model.Assignments, err error) {
+	found, silent, err := s.assignments(ctx, in)
+	if err != nil {
+		return list, err
+	}
+	list.Assignments = make([]model.Assignment, len(found))
+	mentions := make([]mention, len(found))
+	for i, a := range found {
+		list.Assignments[i] = assignmentView(s.node.Topology(), &a)
+		mentions[i] = mention{assignment.Record{IMSI: a.Latest().IMSI, Epoch: a.Epoch(), UnixMs: a.From()}, &list.Assignments[i].EarlierHolder}
+	}
+	list.Unreachable = s.markEarlierHolders(ctx, mentions, silent)
+	return list, nil
 }
 
 func assignmentView(t *federation.Topology, a *assignment.Assignment) model.Assignment {
@@ -127,16 +136,21 @@ func assignmentView(t *federation.Topology, a *assignment.Assignment) model.Assi
 }
 
 // holderOfAddress refuses to guess between two subscribers who had it within the time given, or while a home that may know of another is silent.
-func (s *server) holderOfAddress(ctx context.Context, in *addressRequest) (imsi session.IMSI, err error) {
-	found, err := s.assignments(ctx, in)
+func (s *server) holderOfAddress(ctx context.Context, in *addressRequest) (imsi session.IMSI, earlierHolder bool, err error) {
+	found, err := s.markedAssignments(ctx, in)
 	if err := cmp.Or(err, unanswered(found.Unreachable)); err != nil {
-		return imsi, err
+		return imsi, false, err
 	}
 	latest := found.Assignments[0]
 	for _, earlier := range found.Assignments {
-		if !in.At.IsZero() && earlier.IMSI != latest.IMSI {
-			return imsi, invalid(fmt.Errorf("both %s and %s had that address then; give a more exact time, or ask by IMSI", earlier.IMSI, latest.IMSI))
+		switch {
+		case in.At.IsZero():
+		case earlier.IMSI != latest.IMSI:
+			return imsi, false, invalid(fmt.Errorf("both %s and %s had that address then; give a more exact time, or ask by IMSI", earlier.IMSI, latest.IMSI))
+		case earlier.EarlierHolder != latest.EarlierHolder:
+			return imsi, false, invalid(fmt.Errorf("two holders of %s had that address then; give a more exact time, or ask by IMSI", latest.IMSI))
 		}
 	}
-	return session.ParseIMSI(latest.IMSI)
+	imsi, err = session.ParseIMSI(latest.IMSI)
+	return imsi, latest.EarlierHolder, err
 }

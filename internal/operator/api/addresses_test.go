@@ -3,16 +3,16 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"errors"
+	"fmt"
 	"net/http"
 	"net/netip"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/history/assignment"
 	"baton/internal/history/event"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
@@ -102,10 +102,23 @@ func TestAnEmergencyWithARecordAtEachOfTwoHomesIsListedOnce(t *testing.T) {
 
 // Bugs 1366 and 1490. The first session's plane is cut off while its IMSI is given out again.
 func TestAnEarlierHoldersLateEmergencyIsMarked(t *testing.T) {
-	f, _ := withRegisters(t, []assignment.Record{
+	for _, l := range []level.Level{level.V5, level.V6} {
+		t.Run(fmt.Sprint("created at level ", l), func(t *testing.T) { testLateEmergency(t, l) })
+	}
+}
+
+func testLateEmergency(t *testing.T, l level.Level) {
+	records := []assignment.Record{
 		recordAt(-600, assignment.Assigned, 1, testIMSI), recordAt(5, assignment.Assigned, 2, testIMSI),
 		recordAt(20, assignment.Emergency, 1, testIMSI), recordAt(50, assignment.Emergency, 2, testIMSI),
-	})
+	}
+	if l >= level.V6 {
+		records[1].Epoch, records[3].Epoch = 1, 1
+	}
+	f, _ := withRegisters(t, records)
+	for _, state := range f.states {
+		state.SetLevel(l)
+	}
 	created := event.Event{Kind: event.Created, IMSI: session.IMSI([]byte(testIMSI)), UnixMs: someMinute.UnixMilli()}
 	useAt := func(second int64) event.Event {
 		return event.Event{Kind: event.Emergency, IMSI: created.IMSI, UnixMs: created.UnixMs + 1000*second}
@@ -129,25 +142,11 @@ func TestAnEarlierHoldersLateEmergencyIsMarked(t *testing.T) {
 	}
 }
 
-// Bug 1640. A restore keeps the assignments, and no history.
+// Bug 1640. The next holder may be at any home, so a silent one leaves the mark in doubt.
 func TestAnEarlierHolderIsMarkedWithNoHistory(t *testing.T) {
 	f, _ := withRegisters(t, []assignment.Record{recordAt(-600, assignment.Assigned, 1, testIMSI)})
 	f.put("ground-1")
-	marked := func(history ...event.Event) bool {
-		f.server.callNode = func(context.Context, session.NodeID, any) (any, error) { return event.Page{Events: history}, nil }
-		var found struct{ Assignments []model.Assignment }
-		must(t, json.Unmarshal(f.do(access.Admin, http.MethodGet, "/v1/addresses/100.64.0.1", "").Body.Bytes(), &found))
-		if len(found.Assignments) != 1 {
-			t.Fatalf("the assignments are %+v", found.Assignments)
-		}
-		return found.Assignments[0].EarlierHolder
-	}
-	if !marked(event.Event{Kind: event.Created, IMSI: session.IMSI([]byte(testIMSI)), UnixMs: someMinute.UnixMilli()}) {
-		t.Fatal("it is not marked, though the history has the creation")
-	}
-	var wrong error
-	if !marked() {
-		wrong = errors.New("a session from before the subscriber's creation passes for its own")
-	}
-	known.Bug(t, 1640, wrong)
+	expect(t, f.do(access.Admin, http.MethodGet, "/v1/addresses/100.64.0.1", ""), http.StatusOK, `"earlier_holder":true`)
+	f.setBefore(func(context.Context, session.ShardID, any) error { return admin.ErrUnavailable })
+	expect(t, f.do(access.Admin, http.MethodGet, "/v1/addresses/100.64.0.1", ""), http.StatusOK, `"unreachable":["ground-1.0"`)
 }

@@ -56,20 +56,21 @@ func (s *server) emergencies(ctx context.Context, in *emergenciesRequest) (*repl
 		earlier, _ := s.findEmergencies(ctx, q) // without them a use may be listed twice, and none is left out
 		records = append(records, earlier...)
 	}
-	list.Uses = s.usesOf(ctx, assignment.Latest(assignment.UsesFrom(records, oldest), len(records)))
+	list.Uses, list.Unreachable = s.usesOf(ctx, assignment.Latest(assignment.UsesFrom(records, oldest), len(records)), silent)
 	return &reply[model.Emergencies]{list}, nil
 }
 
-func (s *server) usesOf(ctx context.Context, records []assignment.Record) []model.EmergencyUse {
-	t, uses := s.node.Topology(), []model.EmergencyUse{}
-	for _, r := range records {
-		uses = append(uses, model.EmergencyUse{
+// usesOf describes records. It adds to the silent homes those that may know of a later holder.
+func (s *server) usesOf(ctx context.Context, records []assignment.Record, silent []string) ([]model.EmergencyUse, []string) {
+	t, uses, mentions := s.node.Topology(), make([]model.EmergencyUse, len(records)), make([]mention, len(records))
+	for i, r := range records {
+		uses[i] = model.EmergencyUse{
 			At: timeline.Time(r.UnixMs), IMSI: r.IMSI.String(), Session: fmt.Sprintf("%016x", uint64(r.Session)),
 			Address: r.Address.String(), Core: coreName(t, r.Core), Cell: uint32(r.Cell),
-		})
+		}
+		mentions[i] = mention{r, &uses[i].EarlierHolder}
 	}
-	s.markEarlierCallers(ctx, uses)
-	return uses
+	return uses, s.markEarlierHolders(ctx, mentions, silent)
 }
 
 func (s *server) findEmergencies(ctx context.Context, q admin.FindEmergencies) (records []assignment.Record, silent []string) {

@@ -97,7 +97,7 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 	if err := cmp.Or(err, needsLevel4(t)); err != nil {
 		return nil, err
 	}
-	imsi, err := s.whose(ctx, in)
+	imsi, earlierHolder, err := s.whose(ctx, in)
 	if err != nil {
 		return nil, err
 	}
@@ -119,7 +119,9 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 	})
 	switch {
 	case err == nil:
-		history.MSISDN = info.MSISDN.String()
+		if !earlierHolder {
+			history.MSISDN = info.MSISDN.String()
+		}
 		for _, shard := range t.HomesSoFar(home, imsi) { // one that has lost its events returns none
 			homes[shard] = true
 		}
@@ -136,17 +138,20 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 		}
 	})
 	events := pages.merged(t)
-	created := timeline.LastCreation(events)
-	if !in.Until.IsZero() {
+	created := max(timeline.LastCreation(events), info.Holder.CreatedUnixMs)
+	if !in.Until.IsZero() && info.Holder.CreatedUnixMs == 0 {
 		since := event.Span{From: span.Until, Until: time.Now().UnixMilli()}.Widened(timeline.MarginMs)
 		later := s.askReplicas(ctx, t, event.Query{Span: since, IMSI: imsi, OnlyCreations: true, Limit: math.MaxInt})
 		created = max(created, timeline.LastCreation(later.merged(t)))
 	}
 	events = s.withoutLateUses(ctx, events, created)
 	lines, earlier := timeline.ByHolder(timeline.Lines(t, events, event.Span{From: floor, Until: span.Until}, servedBy), created)
-	if in.Number == "" {
+	switch {
+	case earlierHolder: // the address was not the present holder's
+		lines = append([]model.Event{}, earlier...)
+	case in.Number == "":
 		lines = append(lines, earlier...)
-	} else if len(earlier) > 0 || len(lines) == 0 || lines[len(lines)-1].At.UnixMilli() >= created { // a number names only its present holder
+	case len(earlier) > 0 || len(lines) == 0 || lines[len(lines)-1].At.UnixMilli() >= created: // a number names only its present holder
 		span.From = min(max(span.From, created), span.Until)
 	}
 	if len(lines) > in.Limit {
@@ -171,24 +176,25 @@ func coreAt(recent []admin.Transfer, unixMs int64) (core session.CoreID) {
 	return core
 }
 
-// whose finds the subscriber that a request names.
-func (s *server) whose(ctx context.Context, in *historyRequest) (imsi session.IMSI, err error) {
+// whose finds the subscriber that a request names. An address may name an earlier holder of the IMSI.
+func (s *server) whose(ctx context.Context, in *historyRequest) (imsi session.IMSI, earlierHolder bool, err error) {
 	given := slices.DeleteFunc([]string{in.IMSI, in.Number, in.Address}, func(value string) bool { return value == "" })
 	switch {
 	case len(given) != 1:
-		return imsi, invalid(errors.New("give one of imsi, number and address"))
+		return imsi, false, invalid(errors.New("give one of imsi, number and address"))
 	case in.Address != "":
 		return s.holderOfAddress(ctx, &addressRequest{in.Address, in.At, in.AtUntil})
 	case !in.At.IsZero() || !in.AtUntil.IsZero():
-		return imsi, invalid(errors.New("at goes only with address; for a part of a history, give since and until"))
+		return imsi, false, invalid(errors.New("at goes only with address; for a part of a history, give since and until"))
 	case in.Number != "":
-		return s.holderOfNumber(ctx, in.Number)
+		imsi, err = s.holderOfNumber(ctx, in.Number)
+		return imsi, false, err
 	}
 	imsi, err = session.ParseIMSI(in.IMSI)
 	if err != nil {
-		return imsi, invalid(err)
+		return imsi, false, invalid(err)
 	}
-	return imsi, nil
+	return imsi, false, nil
 }
 
 func (s *server) holderOfNumber(ctx context.Context, written string) (imsi session.IMSI, err error) {

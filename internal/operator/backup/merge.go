@@ -93,7 +93,7 @@ func (m *merger) take(page []model.Provisioned, age int) (err error) {
 // takeFloors keeps of a copy only what must not fall. Its top-ups' keys go with its balance, or a repeat of one would add nothing.
 func (m *merger) takeFloors(s *model.Provisioned) error {
 	floors := admin.Subscriber{IMSI: s.IMSI, KeepKeys: true, SQN: s.SQN, Epoch: s.Epoch, Version: s.Version, Barred: s.Barred && !m.ordered}
-	return m.emit(&model.Provisioned{Home: m.homes.Get(s.IMSI.Key()), Saved: admin.Saved{Subscriber: floors, Deleted: true}})
+	return m.emit(&model.Provisioned{Home: m.homes.Get(s.IMSI.Key()), Saved: admin.Saved{Subscriber: floors, Holder: s.Holder, Deleted: true}})
 }
 
 // settleClaims takes from a subscriber the number and the address that a later copy of another has.

@@ -202,7 +202,8 @@ type SubscriberInfo struct {
 	FixedAddress  session.Address
 	SQN           uint64
 	Epoch         session.Epoch // the highest issued
-	SealedKeys    []byte        // K, OPc and the first TopUpsAtOnce top-ups, under the homes' backup key; see OpenKeys
+	Holder        session.Holder
+	SealedKeys    []byte // K, OPc and the first TopUpsAtOnce top-ups, under the homes' backup key; see OpenKeys
 	Session       SessionInfo
 	MovedAt       time.Duration // when it came from another home, if it did, by the clock of Surveyed.Since
 	Deleted       bool

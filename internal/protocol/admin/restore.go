@@ -38,7 +38,8 @@ type Saved struct {
 	DebtBytes    uint64 // by which it had overspent
 	FixedAddress session.Address
 	Allowances   Allowances
-	// Deleted leaves only the floors, the top-ups and a bar to count.
+	Holder       session.Holder
+	// Deleted leaves only the floors, the Holder, the top-ups and a bar to count.
 	Deleted bool
 }
 
@@ -69,16 +70,22 @@ func (r *Load) Code(c *wire.Codec) {
 		c.Bool(&s.Deleted)
 	})
 	hasRealms := slices.ContainsFunc(r.Subscribers, func(s Saved) bool { return s.Realm != 0 })
-	if hasRealms || slices.ContainsFunc(r.Subscribers, func(s Saved) bool { return s.Allowances.Any() }) || c.Reading() && c.More() {
+	hasHolders := slices.ContainsFunc(r.Subscribers, func(s Saved) bool { return s.Holder.Known() })
+	if hasRealms || hasHolders || slices.ContainsFunc(r.Subscribers, func(s Saved) bool { return s.Allowances.Any() }) || c.Reading() && c.More() {
 		for i := range r.Subscribers {
 			r.Subscribers[i].Allowances.Code(c)
 		}
 	}
-	if hasRealms || c.Reading() && c.More() {
+	if hasRealms || hasHolders || c.Reading() && c.More() {
 		c.Bool(&hasRealms)
 	}
 	for i := 0; hasRealms && i < len(r.Subscribers); i++ {
 		wire.Int(c, &r.Subscribers[i].Realm)
+	}
+	if hasHolders || c.Reading() && c.More() {
+		for i := range r.Subscribers {
+			r.Subscribers[i].Holder.Code(c)
+		}
 	}
 }
 

@@ -207,14 +207,20 @@ func (p *SubscriberPage) Code(c *wire.Codec) {
 	wire.Int(c, &p.Serial)
 	batch(c, &p.Plans, (*admin.Plan).Code)
 	rehomed := len(p.Departed)+p.Rehomings > 0
-	if rehomed || slices.ContainsFunc(p.Subscribers, func(s Provisioned) bool { return s.Allowances.Any() }) || c.Reading() && c.More() {
+	hasHolders := slices.ContainsFunc(p.Subscribers, func(s Provisioned) bool { return s.Holder.Known() })
+	if rehomed || hasHolders || slices.ContainsFunc(p.Subscribers, func(s Provisioned) bool { return s.Allowances.Any() }) || c.Reading() && c.More() {
 		for i := range p.Subscribers {
 			p.Subscribers[i].Allowances.Code(c)
 		}
 	}
-	if rehomed || c.Reading() && c.More() {
+	if rehomed || hasHolders || c.Reading() && c.More() {
 		wire.List(c, &p.Departed, (*admin.Departed).Code)
 		wire.Int(c, &p.Rehomings)
+	}
+	if hasHolders || c.Reading() && c.More() {
+		for i := range p.Subscribers {
+			p.Subscribers[i].Holder.Code(c)
+		}
 	}
 }
 
