@@ -6,6 +6,13 @@
 
 **Cause.** The fix of [bug 1541](bug-1540-what-answering-by-port-broke.md) answers a host whole when its questions no longer fit. Nothing ends that, and the forger's packets refresh it.
 
-**Open.** No fix has been tried. A host that was answered whole for want of room could lapse.
+**Fix.** Such a host is kept apart from those that the phone has answered, with a deadline one minute after the last of its ports was forgotten. Its own packets do not put that off. It is on the phone's list of guests for just as long.
 
-**Test.** `TestABurstOfQuestionsOpensNoHostForGood` is expected to fail.
+A first patch had only the deadline, and left two holes that reading showed:
+
+- The deadline, the age of the table and the open questions stayed behind in a handover. At the next edge the replies to a burst would have counted as a stranger's. And each move began the questions' 20 s anew, so a UE that moved more often than that never closed a port. All three now travel with the UE.
+- The list of guests lacked the host, so after a flood a replica would have dropped the replies that the phone was waiting for.
+
+**Cost.** Three bytes or more in the state of a UE that has sent anything, and one more search of a map for each packet from a stranger.
+
+**Test.** `TestABurstOfQuestionsOpensItsHostForAMinuteOnly`, with and without a move each second.

@@ -47,4 +47,12 @@ Without the fix the first three tests below printed "it gets 12 packets of a dow
 **Tests.** `TestAStrangersAttachesSlowNoneOfItsVictimsData`, `TestAFloodFromAnyAddressesSlowsAndStopsNoAnsweredStream`, `TestNoFloodIsHeldAgainstAPhoneWhoseReplicaDies`, `TestNoFloodIsHeldAgainstAPhoneThatResumes`, `TestGreetingsAreNotHeldAgainstAPhoneAndGiveALiarLittle` and `TestAListCountsOnlyOnceItIsWhole`.
 Those of the earlier fixes are `TestStrangersCannotDrainAPhoneHoweverManyTheyAre`, `TestAfterAFloodANewCallerIsGreetedFree` and `TestWhatAnAnsweredSenderHadSentLeavesRoomForOthers`. They play hosts as well: see [bug 401](bug-401-data-network-drains-credit.md).
 
-**Still open.** [A second reader](fourth-review-of-level-5.md) noted that a phone with over 8,192 guests sends no list, like one of 0.6.0: `TestAPhoneListsAnyNumberOfGuests`.
+**Fourth fix.** [A second reader](fourth-review-of-level-5.md) noted that a phone with over 8,192 guests sent no list. Its hosts were bounded, and its table of phones was not. That now holds 4,096, and when it is full keeps the 3,072 guests with the latest traffic either way. So every list fits.
+
+| option | verdict |
+|---|---|
+| Cut only the list short | The phone would pay for a guest that its replica drops, and the table would still grow with every stranger. |
+| Forget in order of first answer | It would shut out a guest that has been sending all along. |
+| **Forget strangers, and then the idlest guests** | Chosen. A flood displaces none of the 3,072. |
+
+`TestAPhoneWithAnyNumberOfGuestsListsTheLatest` shows it. The test of a phone that sends no list went with support for 0.6.0: a later phone that sends none is a liar, and is rightly slowed.

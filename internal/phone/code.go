@@ -206,6 +206,7 @@ func (s *source) code(c *stateCoder) {
 func (a *acquaintance) code(c *stateCoder) {
 	wire.Int(c.Codec, &a.session)
 	wire.Int(c.Codec, &a.answered)
+	c.Time(&a.usedAt)
 	a.stranger.code(c)
 }
 
@@ -217,7 +218,7 @@ func (s *stranger) code(c *stateCoder) {
 
 func (h *hosts) code(c *stateCoder) {
 	wire.Int(c.Codec, &h.latest)
-	for _, answered := range [...]*map[flow.Sender]struct{}{&h.young, &h.aging} {
+	for _, answered := range [...]*map[flow.Sender]struct{}{&h.young, &h.aging, &h.queries.asked} {
 		codeMap(c.Codec, answered, cmp.Compare, func(sender *flow.Sender, _ *struct{}) { wire.Int(c.Codec, sender) })
 	}
 	codeMap(c.Codec, &h.strangers, cmp.Compare, func(sender *flow.Sender, s **stranger) {
@@ -227,6 +228,12 @@ func (h *hosts) code(c *stateCoder) {
 		}
 		(*s).code(c)
 	})
+	codeMap(c.Codec, &h.crowded, cmp.Compare, func(address *session.Address, until *mono.Time) {
+		wire.Int(c.Codec, address)
+		c.Time(until)
+	})
+	c.Time(&h.agedAt)
+	c.Time(&h.queries.since)
 	c.Time((*mono.Time)(&h.greetings))
 }
 

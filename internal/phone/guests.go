@@ -36,35 +36,37 @@ func (p *phone) guests() (list []uint64, digest uint64) {
 	if p.flows == nil || !p.flows.filter.spent(p) || !p.answersSockets() {
 		return nil, 0
 	}
-	for sender := range p.flows.filter.answered {
-		list = append(list, uint64(sender))
-		digest += sender.Hash()
-		if len(list) > meter.MaxGuests {
-			return nil, 0
-		}
+	list = p.flows.filter.answered(p.now)
+	for _, sender := range list {
+		digest += flow.Sender(sender).Hash()
 	}
-	slices.Sort(list)
 	return list, digest + 1
 }
 
-// answered visits each sender that the phone has answered, once.
-func (sf *strangerFilter) answered(yield func(flow.Sender) bool) {
-	for sender := range sf.hosts.young {
-		if !yield(sender) {
-			return
+// A replica has room for the longest list, and for those that the phone answers before it sends the next.
+const _ = uint(meter.MaxGuests - 4*keptHosts - maxAcquaintances)
+
+// answered returns each sender that the phone has answered, in order.
+func (sf *strangerFilter) answered(now mono.Time) (list []uint64) {
+	h := &sf.hosts
+	h.expireQueries(now)
+	for _, senders := range [...]map[flow.Sender]struct{}{h.young, h.aging} {
+		for sender := range senders {
+			list = append(list, uint64(sender))
 		}
 	}
-	for sender := range sf.hosts.aging {
-		_, young := sf.hosts.young[sender]
-		if !young && !yield(sender) {
-			return
+	for address := range h.crowded {
+		if h.isCrowded(now, address) {
+			list = append(list, uint64(flow.HostSender(address)))
 		}
 	}
 	for address, a := range sf.phones {
-		if a.answered != 0 && !yield(flow.PhoneSender(address, a.answered)) {
-			return
+		if a.answered != 0 {
+			list = append(list, uint64(flow.PhoneSender(address, a.answered)))
 		}
 	}
+	slices.Sort(list)
+	return slices.Compact(list)
 }
 
 func (p *phone) sendGuests(to session.NodeID, list []uint64, digest uint64) {

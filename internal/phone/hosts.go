@@ -28,7 +28,7 @@ const (
 // queries is the questions to name servers since a time.
 type queries struct {
 	since mono.Time
-	asked map[flow.Sender]bool // nil until the phone's first, at this edge
+	asked map[flow.Sender]struct{}
 }
 
 // hosts is what a phone knows of the data network's senders.
@@ -41,6 +41,8 @@ type hosts struct {
 	up, down     flow.Datagrams
 	agedAt       mono.Time
 	queries      queries
+	// crowded has the hosts whose ports did not fit. Each is answered whole until a time that its own packets do not put off.
+	crowded map[session.Address]mono.Time
 }
 
 // remember notes an answered sender.
@@ -52,36 +54,54 @@ func (h *hosts) remember(now mono.Time, s flow.Sender) {
 }
 
 // age forgets the senders that have been silent for longest. If it must do that so soon that their ports may still be
-// in use, it answers their hosts whole, so that a busy phone loses no reply.
+// in use, it answers their hosts whole for portInUseFor, so that a busy phone loses no reply.
 func (h *hosts) age(now mono.Time) {
-	var inUse []flow.Sender
-	for s := range h.aging {
-		_, kept := h.young[s]
-		if whole := flow.HostSender(s.Address()); !kept && s != whole && now.Sub(h.agedAt) < portInUseFor {
-			inUse = append(inUse, whole)
+	maps.DeleteFunc(h.crowded, func(_ session.Address, until mono.Time) bool { return until <= now })
+	if now.Sub(h.agedAt) < portInUseFor {
+		for _, s := range slices.Sorted(maps.Keys(h.aging)) {
+			if _, kept := h.young[s]; !kept && s != flow.HostSender(s.Address()) {
+				h.crowd(s.Address(), now.Add(portInUseFor))
+			}
 		}
 	}
-	slices.Sort(inUse)
-	inUse = slices.Compact(inUse)
+	maps.DeleteFunc(h.queries.asked, func(s flow.Sender, _ struct{}) bool { _, kept := h.young[s]; return !kept })
 	h.young, h.aging, h.agedAt = map[flow.Sender]struct{}{}, h.young, now
-	for _, whole := range inUse[:min(len(inUse), keptHosts/2)] {
-		h.young[whole] = struct{}{}
+}
+
+func (h *hosts) crowd(address session.Address, until mono.Time) {
+	if h.crowded == nil {
+		h.crowded = map[session.Address]mono.Time{}
 	}
+	if _, has := h.crowded[address]; has || len(h.crowded) < keptHosts {
+		h.crowded[address] = until
+	}
+}
+
+func (h *hosts) isCrowded(now mono.Time, address session.Address) bool {
+	return now < h.crowded[address]
 }
 
 // expireQueries precedes each use of a query's port. It forgets those from which no question has gone for queryLasts.
 func (h *hosts) expireQueries(now mono.Time) {
 	q := &h.queries
 	age := now.Sub(q.since)
-	if q.asked != nil && age < queryLasts {
+	if age < queryLasts {
 		return
 	}
 	stale := func(s flow.Sender, _ struct{}) bool {
-		return s.Query() && q.asked != nil && (!q.asked[s] || age >= 2*queryLasts)
+		_, asked := q.asked[s]
+		return s.Query() && (!asked || age >= 2*queryLasts)
 	}
 	maps.DeleteFunc(h.young, stale)
 	maps.DeleteFunc(h.aging, stale)
-	h.latest, h.queries = 0, queries{now, map[flow.Sender]bool{}}
+	h.latest, h.queries = 0, queries{since: now}
+}
+
+func (q *queries) ask(s flow.Sender) {
+	if q.asked == nil {
+		q.asked = map[flow.Sender]struct{}{}
+	}
+	q.asked[s] = struct{}{}
 }
 
 // recall reports whether the phone has answered a sender, and if so remembers it afresh.
@@ -106,7 +126,7 @@ func (h *hosts) answered(now mono.Time, s flow.Sender) bool {
 }
 
 // answersAny reports whether the phone has answered an address for some port.
-func (h *hosts) answersAny(address session.Address) bool {
+func (h *hosts) answersAny(now mono.Time, address session.Address) bool {
 	for _, answered := range [...]map[flow.Sender]struct{}{h.young, h.aging} {
 		for s := range answered {
 			if s.Address() == address {
@@ -114,7 +134,7 @@ func (h *hosts) answersAny(address session.Address) bool {
 			}
 		}
 	}
-	return false
+	return h.isCrowded(now, address)
 }
 
 func (h *hosts) strangerAt(sender flow.Sender) *stranger {
@@ -146,7 +166,7 @@ func (sf *strangerFilter) mayAnswerHost(host filterHost, ip session.Packet) bool
 	}
 	h.up.Answered(sender, ip)
 	if sender.Query() && !ip.Automatic() {
-		h.queries.asked[sender] = true
+		h.queries.ask(sender)
 	}
 	return true
 }
@@ -175,7 +195,7 @@ func (sf *strangerFilter) welcomesHost(host filterHost, origin *frame.Origin, pa
 	if host.answersSockets() {
 		sender = h.down.From(ip)
 	}
-	if h.answered(host.clock(), sender) {
+	if h.answered(host.clock(), sender) || h.isCrowded(host.clock(), packet.Source) {
 		h.down.Answered(sender, ip)
 		return takenPaid
 	}
@@ -188,7 +208,7 @@ func (sf *strangerFilter) welcomesHost(host filterHost, origin *frame.Origin, pa
 		return takenFree
 	}
 	// A replica shuns a whole address, so a forger must not have it shun one that the phone has answered.
-	if s.shunIsDue(host.clock()) && h.shuns.Allows(host.clock(), flow.AskEvery, keptStrangers*flow.AskEvery) && !h.answersAny(packet.Source) {
+	if s.shunIsDue(host.clock()) && h.shuns.Allows(host.clock(), flow.AskEvery, keptStrangers*flow.AskEvery) && !h.answersAny(host.clock(), packet.Source) {
 		sf.turnAway(host, s, origin, packet)
 	}
 	return turnedAway

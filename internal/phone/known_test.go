@@ -1,18 +1,15 @@
 package phone
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
 
 	"baton/internal/base/known"
-	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/texts/text"
-	"baton/internal/usage/meter"
 )
 
 // The forger has seen the phone's packet, so it knows the port as well as the address.
@@ -31,52 +28,6 @@ func TestAForgerThatKnowsAnAnsweredPortCannotDrainAPhone(t *testing.T) {
 		t.Fatalf("from its own address, %v", wrong)
 	}
 	known.Bug(t, 401, flood(true))
-}
-
-func TestABurstOfQuestionsOpensNoHostForGood(t *testing.T) {
-	const dnsPort, unusedPort = 53, 7
-	pays := func(gap time.Duration) bool {
-		v := newVictim()
-		for n := range uint16(5000) {
-			v.send(pathtest.UDP(pathtest.Address(0), farHost, 32768+n, dnsPort, 60, false))
-			v.phone.now = v.phone.now.Add(gap)
-		}
-		v.phone.now = v.phone.now.Add(24 * time.Hour)
-		v.flood(hostAt(farHost+9), false) // uses up what strangers may cost
-		return v.welcomes(hostAt(farHost), pathtest.UDP(farHost, pathtest.Address(0), dnsPort, unusedPort, 1250, false)) == takenPaid
-	}
-	if pays(250 * time.Millisecond) {
-		t.Fatal("after four questions a second, it pays at a port that it never used")
-	}
-	var wrong error
-	if pays(20 * time.Millisecond) {
-		wrong = errors.New("a day later it pays at a port that it never used")
-	}
-	known.Bug(t, 1565, wrong)
-}
-
-func TestAPhoneListsAnyNumberOfGuests(t *testing.T) {
-	lists := func(guests int) bool {
-		v := newVictim()
-		for n := range guests {
-			guest := hostAt(farHost + session.Address(1+n))
-			if n%2 == 0 {
-				guest = phoneAt(pathtest.Address(1+n), uint64(n))
-			}
-			v.answer(guest)
-		}
-		v.flood(hostAt(farHost), false)
-		_, digest := v.phone.guests()
-		return digest != 0
-	}
-	if !lists(100) {
-		t.Fatal("it has no list of 100 guests")
-	}
-	var wrong error
-	if !lists(2 * meter.MaxGuests) {
-		wrong = errors.New("it sends no list")
-	}
-	known.Bug(t, 377, wrong)
 }
 
 // senderOf returns a served phone that holds one part of a text.

@@ -1,6 +1,9 @@
 package phone
 
 import (
+	"cmp"
+	"slices"
+
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
 	"baton/internal/model/session"
@@ -61,21 +64,50 @@ type acquaintance struct {
 	stranger
 	session  uint64            // zero until it has sent something
 	answered frame.Incarnation // the session that the phone has last sent to, which may be a later one
+	usedAt   mono.Time
 }
 
-// acquaintances has an entry for each phone that packets have passed to or from, and ends with the session.
+// A phone remembers at least the keptAcquaintances that it has answered and last had traffic with, and at most maxAcquaintances.
+const keptAcquaintances, maxAcquaintances = 3072, 4096
+
+// acquaintances has an entry for each phone that packets have lately passed to or from.
 type acquaintances map[session.Address]*acquaintance
 
-func (all *acquaintances) at(address session.Address) *acquaintance {
+// at precedes each packet to or from an address.
+func (all *acquaintances) at(now mono.Time, address session.Address) *acquaintance {
 	a := (*all)[address]
 	if a == nil {
-		a = (&acquaintance{})
+		a = &acquaintance{}
 		if *all == nil {
 			*all = acquaintances{}
 		}
+		if len(*all) >= maxAcquaintances {
+			all.forgetOldest()
+		}
 		(*all)[address] = a
 	}
+	a.usedAt = now
 	return a
+}
+
+// forgetOldest makes room. Strangers go first, and what they have cost stays in the sum. A guest that goes is a stranger until it is answered again.
+func (all *acquaintances) forgetOldest() {
+	var strangers, guests []session.Address
+	for address, a := range *all {
+		if a.answered == 0 {
+			strangers = append(strangers, address)
+		} else {
+			guests = append(guests, address)
+		}
+	}
+	newestFirst := func(a, b session.Address) int {
+		return cmp.Or(cmp.Compare((*all)[b].usedAt, (*all)[a].usedAt), cmp.Compare(a, b))
+	}
+	slices.SortFunc(guests, newestFirst)
+	slices.SortFunc(strangers, newestFirst)
+	for _, address := range append(guests, strangers...)[keptAcquaintances:] {
+		delete(*all, address)
+	}
 }
 
 // charge counts bytes against the plan's limit on strangers, and reports whether they fit.
@@ -117,7 +149,7 @@ func (sf *strangerFilter) mayAnswer(host filterHost, ip session.Packet, to frame
 	if !to.Phone() {
 		return sf.mayAnswerHost(host, ip)
 	}
-	a := sf.phones.at(ip.Destination())
+	a := sf.phones.at(host.clock(), ip.Destination())
 	if ip.Automatic() {
 		return sf.settle(a, a.session) || sf.charge(host, &a.stranger, len(ip))
 	}
@@ -135,7 +167,7 @@ func (sf *strangerFilter) welcomes(host filterHost, origin *frame.Origin, packet
 	if !origin.Phone() {
 		return sf.welcomesHost(host, origin, packet, ip)
 	}
-	a := sf.phones.at(packet.Source)
+	a := sf.phones.at(host.clock(), packet.Source)
 	if a.session != 0 && a.session < origin.ID { // the address has a new session
 		*a = acquaintance{answered: a.answered}
 	}

@@ -20,7 +20,7 @@ const (
 	// Addresses of the data network can be forged, so its greetings share one low rate, after GreetingBytes at once.
 	hostGreetingBitsPerS = 8000
 	greetingBurst        = GreetingBytes * 8 * time.Second / hostGreetingBitsPerS
-	// MaxGuests bounds a list. A phone that has answered more senders goes without one.
+	// MaxGuests bounds a list. A phone forgets its oldest guests before it has so many.
 	MaxGuests = 8192
 	// maxGreeters is how many strangers' greetings are kept apart.
 	maxGreeters = 1024

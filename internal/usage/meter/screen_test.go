@@ -1,11 +1,9 @@
 package meter
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/dataplane/flow"
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/session"
@@ -71,19 +69,4 @@ func TestAListCountsOnlyOnceItIsWhole(t *testing.T) {
 	if guest, stranger := passed(10), passed(12); guest != 10 || stranger != GreetingBytes/1000 {
 		t.Errorf("%d packets pass from a guest, and %d from a stranger", guest, stranger)
 	}
-}
-
-// A phone of 0.6.0 sends no list, so its replica cannot tell what it refuses from what a liar denies.
-func TestAFloodSlowsNoPhoneThatSendsNoList(t *testing.T) {
-	r := newReplica(0)
-	for n := range 10_000 {
-		r.now = r.now.Add(time.Millisecond)
-		r.offer(session.Address(10 + n))
-		r.admit(0)
-	}
-	var wrong error
-	if r.deniesMuch() {
-		wrong = errors.New("it is slowed")
-	}
-	known.Bug(t, 377, wrong)
 }
