@@ -64,7 +64,7 @@ func (e *Edge) prepare(u *ue, request *requestNote) {
 	e.after(&c.timer, prepareWait+moveWait, func() { e.refuseArrival(u, n2.FailureInTarget) }) // the source has died
 	e.send(c, &n2.HandoverRequest{
 		AMF: c.AMF, Admission: e.admission(u), Cause: request.cause, NextHop: u.security.hop,
-		Sessions: []n2.SessionSetup{e.openTunnel(c, u)}, Container: request.container,
+		Sessions: e.openTunnels(c, u, request.moving&u.sessions.existing()), Container: request.container,
 	})
 }
 
@@ -75,13 +75,20 @@ func (e *Edge) targetReady(u *ue, m *n2.HandoverRequestAcknowledge) {
 	if u.arrival == nil {
 		return // the gNB gave it the ID of the source's connection, which is therefore lost
 	}
-	s, ok := e.usable(c.gnb, u, m.Ready)
-	if !ok {
+	found, taken := e.admitted(c.gnb, u, m.Ready, c.tunnels.open())
+	if taken == 0 {
 		e.refuseArrival(u, n2.FailureInTarget)
 		return
 	}
-	e.setDownlink(c, s.Downlink, s.Flows)
-	ready := &readyNote{conn: lostNote{n2.GNBID(c.gnb.ID), c.IDs}, forwarding: e.takeForwarding(c, s.Forwarding), container: m.Container}
+	c.notAdmitted = c.tunnels.open() &^ taken
+	e.closeTunnels(c, c.notAdmitted)
+	ready := &readyNote{conn: lostNote{n2.GNBID(c.gnb.ID), c.IDs}, notAdmitted: c.notAdmitted, container: m.Container}
+	for n := range taken.All() {
+		e.setDownlink(c, n, found[n].Downlink, found[n].Flows)
+		if f := e.takeForwarding(c, found[n].Forwarding); f.Tunnel.Exists() || len(f.DRBs) > 0 {
+			ready.forwarding = append(ready.forwarding, n2.SessionForwarding{ID: found[n].ID, Forwarding: f})
+		}
+	}
 	if u.departure != nil {
 		e.commandInTurn(u, ready)
 		return

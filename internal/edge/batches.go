@@ -53,7 +53,11 @@ func (e *Edge) mayShed(c *connection, datagram []byte) bool {
 	if !ok || m.Type != gtpu.GPDU || !packet.Valid() || e.topology.ExemptionOf(packet.Destination()) == session.Emergency {
 		return false
 	}
-	return c != nil && c.teid == n2.TEID(m.TEID)
+	if c == nil {
+		return false
+	}
+	_, isUplink := c.tunnels.find(n2.TEID(m.TEID))
+	return isUplink
 }
 
 func (e *Edge) prefetchSender(c *connection, link int) {
@@ -110,5 +114,5 @@ func (e *Edge) prefetchUE(u *ue) {
 // A packet needs only the first fields of its UE and its connection.
 const (
 	ueHotBytes         = unsafe.Offsetof(ue{}.voice) + unsafe.Offsetof(voiceWatch{}.timer)
-	connectionHotBytes = unsafe.Offsetof(connection{}.IDs)
+	connectionHotBytes = unsafe.Offsetof(connection{}.tunnels) + 2*unsafe.Sizeof(tunnel{}) // an emergency is rare
 )

@@ -216,7 +216,7 @@ func (e *Edge) keepUp(measure load) {
 }
 
 func (e *Edge) isEmergencyCall(u *ue, far session.Address) bool {
-	return u.session.emergency || e.topology.ExemptionOf(far) == session.Emergency
+	return u.voice.on.Has(session.SOS) || e.topology.ExemptionOf(far) == session.Emergency
 }
 
 // admitsCall reports whether there is a place for a UE's call with an address, which is zero if that is not known yet.

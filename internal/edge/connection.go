@@ -5,32 +5,29 @@ import (
 
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
+	"baton/internal/model/session"
 )
 
-// connection is a UE-associated logical NG-connection (TS 38.413 3.1), with the N3 tunnel of its UE's session.
+// connection is a UE-associated logical NG-connection (TS 38.413 3.1), with the N3 tunnels of its UE's sessions.
 //
 // A connected UE has one, and a second during a handover. A connection that is being released has no UE, so that a gNB
 // that is slow to answer holds up nobody.
 type connection struct {
-	gnb *gnb
-	ue  *ue
-	// teid is where the edge takes the session's uplink, from when the gNB is asked for its resources. Otherwise it is zero.
-	teid      n2.TEID
-	phone     proxy.UE // whose uplink that is. It outlasts ue, for packets that a handover's source sends late.
-	emergency bool     // the tunnel is an emergency session's
-	// downlink is where the gNB takes the session's packets, once it has said so. flows are those it has resources for.
-	downlink n2.Tunnel
-	flows    n2.Flows
+	gnb     *gnb
+	ue      *ue
+	phone   proxy.UE // whose uplink its tunnels take. It outlasts ue, for packets that a handover's source sends late.
+	tunnels tunnels
 
 	n2.IDs
 	hasRANID bool // false at a handover's target, until it acknowledges
 	listedAt rosterSlot
 	secured  bool // the gNB has been given a key
-	// sessionInContext is set if the request that gave it the key also asked for the session.
-	sessionInContext bool
-	establishing     uint8 // the PTI of the UE's request for a new session, until the gNB has set that up
-	setups           int   // PDU Session Resource Setup Requests that the gNB has yet to answer
-	timer            timer
+	// inContext is the sessions that the request which gave it the key also asked for.
+	inContext    session.Networks
+	notAdmitted  session.Networks            // by its gNB, as a handover's target
+	establishing [session.NetworkCount]uint8 // the PTI of the UE's request for a new session, until the gNB has set that up
+	setups       []n2.SessionID              // of the PDU Session Resource Setup Requests that the gNB has yet to answer
+	timer        timer
 	// settling holds the downlink of a UE that has answered a page, until settleBy at the latest.
 	settling bool
 	settleBy timer
@@ -126,9 +123,9 @@ func (e *Edge) closed(c *connection) {
 	e.part(c)
 	e.closeRelay(c)
 	if c.handedOver {
-		e.after(&c.timer, lateUplinkWait, func() { e.closeTunnel(c) })
+		e.after(&c.timer, lateUplinkWait, func() { e.closeTunnels(c, session.AllNetworks) })
 	} else {
-		e.closeTunnel(c)
+		e.closeTunnels(c, session.AllNetworks)
 	}
 }
 

@@ -52,7 +52,7 @@ func (e *Edge) hear(u *ue, event *proxy.Event) {
 		e.unsetPhone(u)
 		e.ended(u, event.Cause)
 	case proxy.Waiting:
-		u.waiting = true
+		u.waiting = e.proxy.Waiting(u.phone)
 		e.packetWaits(u)
 	case proxy.Unproven:
 		e.endRoundNow(u.lastGNB)

@@ -59,8 +59,11 @@ func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 	case u.inHandover() || u.ending != nil || e.windingDown:
 		refuse(n2.OtherProcedure)
 		return
-	case !c.downlink.Exists():
+	case c.tunnels.active() == 0:
 		refuse(n2.UnknownSession)
+		return
+	case c.tunnels.pending() != 0: // the answer will change the context, so the gNB must ask again after it
+		refuse(n2.OtherProcedure)
 		return
 	}
 	e.finish(u) // the move comes first. resume starts again whatever is still due.
@@ -68,7 +71,7 @@ func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 	u.departure = &departure{to: edge, began: e.now, local: edge == e.self, direct: m.DirectForwarding}
 	e.after(&u.timer, prepareWait, func() { e.failDeparture(u, n2.FailureInTarget) })
 	u.security.nextHop()
-	request := &requestNote{context: u.context, gnb: m.Target.ID, cause: m.Cause, container: m.Container}
+	request := &requestNote{context: u.context, moving: c.tunnels.active(), gnb: m.Target.ID, cause: m.Cause, container: m.Container}
 	if u.departure.local {
 		e.prepare(u, request)
 		return
@@ -89,8 +92,11 @@ func (e *Edge) command(u *ue, ready *readyNote) {
 	d.commanded, d.target = true, ready.conn
 	e.after(&u.timer, moveWait, func() { e.neverArrived(u) })
 	e.steer(u)
-	forwarding := e.openRelay(c, u, ready.forwarding)
-	e.send(c, &n2.HandoverCommand{IDs: c.IDs, Session: u.session.id, Forwarding: forwarding, Container: ready.container})
+	command := &n2.HandoverCommand{IDs: c.IDs, Forwarding: e.openRelay(c, u, ready.forwarding), Container: ready.container}
+	for n := range ready.notAdmitted.All() {
+		command.Released = append(command.Released, u.sessions[n].id)
+	}
+	e.send(c, command)
 }
 
 // lend lets a departure's target use the UE. This edge seals nothing more under its key, unless the target gives it back.

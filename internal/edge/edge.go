@@ -273,13 +273,12 @@ func (e *Edge) onServing(u *ue, ids n2.IDs, m n2.Message) {
 		e.relocate(u, m.Location)
 		e.uplinkMessage(u, m.NAS)
 	case *n2.InitialContextSetupResponse:
-		e.activated(u, m.Ready, u.conn.sessionInContext)
+		e.activated(u, m.Ready, u.conn.inContext)
 	case *n2.InitialContextSetupFailure:
-		e.discardWaiting(u) // or it would be paged for them again at once
+		e.discardWaiting(u, session.AllNetworks) // or it would be paged for them again at once
 		e.release(u.conn, n2.ReleasedByCore)
 	case *n2.PDUSessionResourceSetupResponse:
-		u.conn.setups = max(u.conn.setups-1, 0)
-		e.activated(u, m.Ready, true)
+		e.setupAnswered(u, m)
 	case *n2.PDUSessionResourceModifyResponse:
 		e.resourcesModified(u, m.Added)
 	case *n2.PDUSessionResourceNotify:

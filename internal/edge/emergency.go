@@ -77,7 +77,7 @@ func (e *Edge) drawStandIn(d *draw) (imsi session.IMSI) {
 func (e *Edge) registerAfresh(u *ue, m *nas.RegReq) {
 	c := u.conn
 	e.leaveGNB(u)
-	e.dropSession(u)
+	e.dropSessions(u, session.AllNetworks)
 	u.conn, c.ue = nil, nil
 	e.forget(u)
 	e.register(c, n2.Cell(u.cell), m)
@@ -94,7 +94,7 @@ func (e *Edge) offerEmergency(u *ue, m *nas.RegAccept) {
 
 // isShutOut reports whether a bar is to deregister a UE now. It waits for the end of an emergency.
 func (e *Edge) isShutOut(u *ue) bool {
-	return u.barred && !u.emergencyOnly && !u.session.emergency && !e.proxy.InEmergency(e.now, u.phone)
+	return u.barred && !u.emergencyOnly && !u.sessions[session.SOS].exists() && !e.proxy.InEmergency(e.now, u.phone)
 }
 
 // watchBar deregisters a barred UE once its emergency is over. That is only a silence, which no message marks.
@@ -126,8 +126,8 @@ func (e *Edge) denial(u *ue, cause session.Cause) uint8 {
 
 // makeWayForEmergency releases a UE's other session, since it has one address. The UE is told once, so that the new session need not wait.
 func (e *Edge) makeWayForEmergency(u *ue, wanted n2.SessionID) {
-	if u.session.exists() && u.session.id != wanted {
-		e.releaseSession(u, 0, ie.Cause5GSM_InsufRsrc)
+	for n := range u.sessions.where(func(s *pduSession) bool { return s.id != wanted }).All() {
+		e.releaseSession(u, n, 0, ie.Cause5GSM_InsufRsrc)
 		e.finish(u)
 	}
 }

@@ -50,27 +50,30 @@ func (e *Edge) takeForwarding(c *connection, offered n2.Forwarding) (taken n2.Fo
 }
 
 // openRelay returns the forwarding tunnels that the source gNB is to use, given the target's.
-func (e *Edge) openRelay(c *connection, u *ue, f n2.Forwarding) n2.Forwarding {
-	r := &relay{forwards: f.Tunnel.Exists() || len(f.DRBs) > 0}
+func (e *Edge) openRelay(c *connection, u *ue, sessions []n2.SessionForwarding) []n2.SessionForwarding {
+	r := &relay{forwards: len(sessions) > 0}
 	if u.departure.local {
 		r.local = u
 	}
 	c.relay = r
 	if u.departure.direct {
-		return f
+		return sessions
 	}
 	through := func(t n2.Tunnel) n2.Tunnel {
 		here := e.newTEID(c)
 		r.tunnels = append(r.tunnels, relayed{here: here, there: t.TEID})
 		return n2.Tunnel{Addr: e.network.n3, TEID: here}
 	}
-	if f.Tunnel.Exists() {
-		f.Tunnel = through(f.Tunnel)
+	for s := range sessions {
+		f := &sessions[s]
+		if f.Tunnel.Exists() {
+			f.Tunnel = through(f.Tunnel)
+		}
+		for i := range f.DRBs {
+			f.DRBs[i].Tunnel = through(f.DRBs[i].Tunnel)
+		}
 	}
-	for i := range f.DRBs {
-		f.DRBs[i].Tunnel = through(f.DRBs[i].Tunnel)
-	}
-	return f
+	return sessions
 }
 
 func (e *Edge) closeRelay(c *connection) {
@@ -123,9 +126,9 @@ func (e *Edge) drain(c *connection) {
 	e.after(&c.timer, drainWait, func() { e.release(c, n2.SuccessfulHandover) })
 }
 
-// markEnd says that a connection's downlink tunnel has carried its last packet (TS 29.281 7.3.2).
+// markEnd says that a connection's downlink tunnels have carried their last packets (TS 29.281 7.3.2).
 func (e *Edge) markEnd(c *connection) {
-	if c.downlink.Exists() {
-		e.sendN3(c.gnb.tunnel, gtpu.AppendEndMarker(e.datagram[:0], uint32(c.downlink.TEID)))
+	for n := range c.tunnels.active().All() {
+		e.sendN3(c.gnb.tunnel, gtpu.AppendEndMarker(e.datagram[:0], uint32(c.tunnels[n].downlink.TEID)))
 	}
 }

@@ -96,9 +96,9 @@ func (e *Edge) dropConnections(g *gnb) {
 // keepCarriers releases a gNB's connections, but for those that carry a session and need nothing of N2. It is called when the
 // gNB's association ends, and again when the gNB has set up, since only then does that hear of the releases.
 func (e *Edge) keepCarriers(g *gnb) {
-	for _, c := range g.inOrder(func(c *connection) bool { return c.ue == nil || c.ue.inHandover() || !c.downlink.Exists() }) {
+	for _, c := range g.inOrder(func(c *connection) bool { return c.ue == nil || c.ue.inHandover() || c.tunnels.active() == 0 }) {
 		switch u := c.ue; {
-		case u != nil && u.conn == c && c.downlink.Exists() && (u.departure == nil || !u.departure.commanded):
+		case u != nil && u.conn == c && c.tunnels.active() != 0 && (u.departure == nil || !u.departure.commanded):
 			e.failDeparture(u, n2.TransportUnavailable)
 		case c.hasRANID:
 			e.release(c, n2.ReleasedByCore)
@@ -170,6 +170,9 @@ func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
 	e.stop(&g.timer)
 	e.keepCarriers(g)
 	e.releaseUnconfirmed(g, retained)
+	for _, c := range g.inOrder((*connection).awaitsResources) {
+		e.activateAfresh(c)
+	}
 	for _, c := range g.inOrder((*connection).awaitsModification) {
 		e.modifyAfresh(c)
 		e.resume(c.ue)

@@ -29,12 +29,10 @@ type record struct {
 	// sharedBytes is set when it is written. Another edge has a use for only so much of it.
 	sharedBytes int
 
-	// Its connection, if it has one. Unless that carries its session, downlink is none.
-	gnb      n2.GNBID
-	ids      n2.IDs
-	teid     n2.TEID
-	downlink n2.Tunnel
-	flows    n2.Flows
+	// Its connection, if it has one. Unless that carries a session, it has no tunnels.
+	gnb     n2.GNBID
+	ids     n2.IDs
+	tunnels tunnels
 }
 
 // Code implements wire.Coder.
@@ -47,9 +45,9 @@ func (r *record) Code(c *wire.Codec) {
 	wire.Int(c, &r.gnb)
 	wire.Int(c, &r.ids.AMF)
 	wire.Int(c, &r.ids.RAN)
-	wire.Int(c, &r.teid)
-	codeTunnel(c, &r.downlink)
-	wire.Int(c, &r.flows)
+	for n := range r.tunnels {
+		r.tunnels[n].Code(c)
+	}
 }
 
 // outgoing is an N2 message that waits for Flush.
@@ -101,8 +99,8 @@ func (e *Edge) keep(u *ue) {
 	}
 	if c, d := u.conn, u.departure; c != nil {
 		r.gnb, r.ids = n2.GNBID(c.gnb.ID), c.IDs
-		if c.downlink.Exists() && (d == nil || !d.commanded) {
-			r.teid, r.downlink, r.flows = c.teid, c.downlink, c.flows
+		if c.tunnels.active() != 0 && (d == nil || !d.commanded) {
+			r.tunnels = c.tunnels
 		}
 	}
 	e.record = wire.Append(e.record[:0], r)
@@ -150,8 +148,12 @@ func (e *Edge) restore(event *proxy.Event) {
 	u.cameFrom = u.lentTo
 	e.enrol(u)
 	g := e.findGNB(r.gnb)
-	tunnelsStand := r.downlink.Exists() && g != nil && g.tunnel.Addr() == r.downlink.Addr && !e.roster.readdressed
-	if !tunnelsStand || e.connections[r.ids.AMF] != nil || e.tunnels.Get(r.teid) != nil {
+	tunnelsStand := r.tunnels.active() != 0 && g != nil && !e.roster.readdressed
+	for n := range r.tunnels.open().All() {
+		t := &r.tunnels[n]
+		tunnelsStand = tunnelsStand && (!t.downlink.Exists() || g.tunnel.Addr() == t.downlink.Addr) && e.tunnels.Get(t.teid) == nil
+	}
+	if !tunnelsStand || e.connections[r.ids.AMF] != nil {
 		u.idleSince = e.now
 		if r.idleSince != 0 {
 			u.idleSince = min(r.idleSince, e.now)
@@ -162,11 +164,15 @@ func (e *Edge) restore(event *proxy.Event) {
 		e.rest(u, 0)
 		return
 	}
-	c := &connection{IDs: r.ids, gnb: g, secured: true, teid: r.teid, phone: u.phone}
+	c := &connection{IDs: r.ids, gnb: g, secured: true, phone: u.phone}
 	e.connections[c.AMF] = c
-	e.tunnels.Put(c.teid, c)
 	e.name(c, c.RAN)
-	e.setDownlink(c, r.downlink, r.flows)
+	for n := range r.tunnels.open().All() {
+		t := r.tunnels[n]
+		c.tunnels[n] = tunnel{teid: t.teid, address: u.sessions[n].address}
+		e.tunnels.Put(t.teid, c)
+		e.setDownlink(c, n, t.downlink, t.flows)
+	}
 	e.connect(u, c)
 	e.keepCall(u)
 	e.steer(u)

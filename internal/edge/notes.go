@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
+	"baton/internal/model/session"
 )
 
 // A note is what one edge says to another. The proxy carries it, unread, over the mesh. In a handover within one edge it is
@@ -15,6 +16,7 @@ var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusN
 // requestNote asks the target side to prepare a gNB. The context already has the next hop's key.
 type requestNote struct {
 	context   context
+	moving    session.Networks // the sessions that have resources at the source
 	gnb       n2.GNBID
 	cause     n2.Cause
 	container []byte
@@ -22,9 +24,10 @@ type requestNote struct {
 
 // readyNote says that the gNB is prepared.
 type readyNote struct {
-	conn       lostNote // which the source sends back if the target side restarts
-	forwarding n2.Forwarding
-	container  []byte
+	conn        lostNote // which the source sends back if the target side restarts
+	notAdmitted session.Networks
+	forwarding  []n2.SessionForwarding
+	container   []byte
 }
 
 // lostNote names the connection that a target side had prepared.
@@ -118,6 +121,7 @@ func (n *pageNote) Code(c *wire.Codec) {
 
 func (n *requestNote) Code(c *wire.Codec) {
 	n.context.Code(c)
+	wire.Int(c, &n.moving)
 	wire.Int(c, &n.gnb)
 	codeCause(c, &n.cause)
 	c.Bytes(&n.container)
@@ -131,11 +135,15 @@ func (n *lostNote) Code(c *wire.Codec) {
 
 func (n *readyNote) Code(c *wire.Codec) {
 	n.conn.Code(c)
-	codeTunnel(c, &n.forwarding.Tunnel)
-	wire.Int(c, &n.forwarding.Flows)
-	wire.List(c, &n.forwarding.DRBs, func(d *n2.DRBForwarding, c *wire.Codec) {
-		wire.Int(c, &d.DRB)
-		codeTunnel(c, &d.Tunnel)
+	wire.Int(c, &n.notAdmitted)
+	wire.List(c, &n.forwarding, func(f *n2.SessionForwarding, c *wire.Codec) {
+		wire.Int(c, &f.ID)
+		codeTunnel(c, &f.Tunnel)
+		wire.Int(c, &f.Flows)
+		wire.List(c, &f.DRBs, func(d *n2.DRBForwarding, c *wire.Codec) {
+			wire.Int(c, &d.DRB)
+			codeTunnel(c, &d.Tunnel)
+		})
 	})
 	c.Bytes(&n.container)
 }

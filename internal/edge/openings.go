@@ -131,7 +131,7 @@ func (e *Edge) TakeOpenings(now mono.Time, room int) {
 		q.pages[0] = nil
 		q.pages = q.pages[1:]
 		u.awaitsPage = false
-		if !u.gone && u.waiting && u.mayBePaged() {
+		if !u.gone && u.waiting != 0 && u.mayBePaged() {
 			e.page(u)
 		}
 	}

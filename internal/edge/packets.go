@@ -25,30 +25,32 @@ func (e *Edge) N3(now mono.Time, from netip.AddrPort, datagram []byte) {
 		return
 	}
 	c := e.tunnels.Get(n2.TEID(m.TEID))
-	switch {
-	case c == nil || m.Unsupported || (m.Type != gtpu.GPDU && m.Type != gtpu.EndMarker):
+	if c == nil || m.Unsupported || (m.Type != gtpu.GPDU && m.Type != gtpu.EndMarker) {
 		e.signalled(from, m)
-	case n2.TEID(m.TEID) != c.teid:
+		return
+	}
+	switch n, isUplink := c.tunnels.find(n2.TEID(m.TEID)); {
+	case !isUplink:
 		e.relayForwarded(c, from.Addr(), m, datagram)
 	case m.Type != gtpu.GPDU:
 	case from.Addr() == c.gnb.tunnel.Addr():
 		c.gnb.path.heardUplink = true
 		c.ueHeard()
-		e.uplink(c, m.Payload)
+		e.uplink(c, n, m.Payload)
 	default:
-		e.uplinkFromAnother(c, from.Addr(), m.Payload)
+		e.uplinkFromAnother(c, n, from.Addr(), m.Payload)
 	}
 }
 
-func (e *Edge) uplink(c *connection, packet []byte) {
+func (e *Edge) uplink(c *connection, n session.Network, packet []byte) {
 	e.counters[UplinkPackets]++
 	e.counters[UplinkBytes] += uint64(len(packet))
-	if c.emergency && e.leavesEmergency(packet) {
+	if n == session.SOS && e.leavesEmergency(packet) {
 		return
 	}
 	if c.ue != nil && isVoice(packet) {
 		c.ue.voice.peer = session.Packet(packet).Destination()
-		if !e.voiceHeard(c.ue, c.ue.voice.peer) {
+		if !e.voiceHeard(c.ue, n, c.ue.voice.peer) {
 			return
 		}
 	}
@@ -60,18 +62,18 @@ func (e *Edge) uplink(c *connection, packet []byte) {
 }
 
 // downlink sends a packet that the proxy has counted. steer sees to it that there is a tunnel for it.
-func (e *Edge) downlink(now mono.Time, phone proxy.UE, packet []byte) {
+func (e *Edge) downlink(now mono.Time, phone proxy.UE, n session.Network, packet []byte) {
 	e.now = now
 	u := e.receiver(phone)
-	if u == nil || u.conn == nil || !u.conn.downlink.Exists() {
+	if u == nil || u.conn == nil || !u.conn.tunnels[n].downlink.Exists() {
 		e.counters[DownlinkLost]++
 		return
 	}
-	c, flow := u.conn, n2.DataFlow
+	c, t, flow := u.conn, &u.conn.tunnels[n], n2.DataFlow
 	if isVoice(packet) {
-		if far := session.Packet(packet).Source(); !e.voiceHeard(u, far) {
+		if far := session.Packet(packet).Source(); !e.voiceHeard(u, n, far) {
 			e.stopDownlink(u, far) // its voice flow is about to go, and that message may overtake this packet
-		} else if c.flows.Has(n2.VoiceFlow) {
+		} else if t.flows.Has(n2.VoiceFlow) {
 			flow = n2.VoiceFlow
 		}
 	}
@@ -79,7 +81,7 @@ func (e *Edge) downlink(now mono.Time, phone proxy.UE, packet []byte) {
 	e.budget.current.carried++
 	e.counters[DownlinkPackets]++
 	e.counters[DownlinkBytes] += uint64(len(packet))
-	e.sendN3(c.gnb.tunnel, gtpu.AppendDownlink(e.datagram[:0], uint32(c.downlink.TEID), uint8(flow), packet))
+	e.sendN3(c.gnb.tunnel, gtpu.AppendDownlink(e.datagram[:0], uint32(t.downlink.TEID), uint8(flow), packet))
 }
 
 // receiver returns the UE for which steer has released a phone's downlink, or nil.
@@ -106,25 +108,31 @@ func (e *Edge) steerDownlink(u *ue) {
 	if !u.hasPhone {
 		return
 	}
-	e.proxy.Confine(u.phone, u.session.emergency)
+	e.proxy.ShareAddress(u.phone, u.sessions[session.SOS].exists() && u.sessions[session.SOS].address == u.address)
 	betweenGNBs := u.departure != nil && u.departure.commanded
-	if u.conn == nil || !u.conn.downlink.Exists() || u.conn.settling || u.conn.gnb.path.down || betweenGNBs {
+	if u.conn == nil || u.conn.tunnels.active() == 0 || u.conn.settling || u.conn.gnb.path.down || betweenGNBs {
 		e.proxy.Hold(u.phone)
 		return
 	}
-	u.waiting = false
+	u.waiting &^= u.conn.tunnels.active()
 	e.receivers = append(e.receivers, make([]*ue, max(u.phone.Slot()+1-len(e.receivers), 0))...)
 	e.receivers[u.phone.Slot()] = u
 	e.proxy.SetPath(u.phone, &u.conn.gnb.path.Path)
-	e.proxy.Release(e.now, u.phone)
+	e.proxy.Release(e.now, u.phone, u.conn.tunnels.active())
 }
 
-// packetWaits gets a tunnel for the packets that the proxy keeps, unless one is on its way.
+// packetWaits gets tunnels for the packets that the proxy keeps, unless those are on their way.
 func (e *Edge) packetWaits(u *ue) {
+	if u.inHandover() && !u.mayBePaged() {
+		return
+	}
+	wanted := u.sessions.existing()
+	if u.conn == nil && !wanted.Has(session.SOS) {
+		wanted |= session.AllNetworks &^ u.knownToLack
+	}
+	e.discardWaiting(u, u.waiting&^wanted)
 	switch {
-	case u.inHandover() && !u.mayBePaged():
-	case !u.session.exists() && (u.conn != nil || u.knowsNoSession):
-		e.discardWaiting(u)
+	case u.waiting == 0:
 	case u.conn == nil:
 		e.pageInTurn(u)
 	default:
@@ -133,10 +141,10 @@ func (e *Edge) packetWaits(u *ue) {
 	}
 }
 
-func (e *Edge) discardWaiting(u *ue) {
-	u.waiting = false
-	if u.hasPhone {
-		e.proxy.Discard(u.phone)
+func (e *Edge) discardWaiting(u *ue, which session.Networks) {
+	u.waiting &^= which
+	if u.hasPhone && which != 0 {
+		e.proxy.Discard(u.phone, which)
 	}
 }
 
@@ -148,21 +156,6 @@ func (e *Edge) newTEID(c *connection) n2.TEID {
 	}
 	e.tunnels.Put(teid, c)
 	return teid
-}
-
-// openTunnel opens the uplink of a UE's session on a connection, and returns what its gNB is to be asked for.
-func (e *Edge) openTunnel(c *connection, u *ue) n2.SessionSetup {
-	c.teid, c.phone, c.emergency = e.newTEID(c), u.phone, u.session.emergency
-	return n2.SessionSetup{
-		ID: u.session.id, Slice: e.network.slice, BitsPerS: u.session.bitsPerS, Flows: u.session.flows, Emergency: c.emergency,
-		Uplink: n2.Tunnel{Addr: e.network.n3, TEID: c.teid},
-	}
-}
-
-func (e *Edge) closeTunnel(c *connection) {
-	e.tunnels.Delete(c.teid)
-	c.teid, c.sessionInContext = 0, false
-	e.setDownlink(c, n2.Tunnel{}, 0)
 }
 
 func (e *Edge) gnbAt(n3 netip.Addr) *gnb {
@@ -196,31 +189,4 @@ func (e *Edge) signalled(from netip.AddrPort, m gtpu.Message) {
 			e.tunnelLost(g, n2.Tunnel{Addr: from.Addr(), TEID: n2.TEID(teid)})
 		}
 	}
-}
-
-// tunnelLost releases the connection whose gNB has lost its tunnel. The next packet pages the UE, which gets a new one (TS 23.527 5.3.2).
-func (e *Edge) tunnelLost(g *gnb, t n2.Tunnel) {
-	switch c := e.byDownlink[t]; {
-	case c == nil:
-		e.strayRefused(g, t.TEID)
-	case c.ue != nil && c.ue.conn == c && !c.ue.inHandover():
-		e.release(c, n2.TransportUnavailable)
-	}
-}
-
-// setDownlink notes where a connection's gNB takes packets. The zero Tunnel is nowhere.
-func (e *Edge) setDownlink(c *connection, t n2.Tunnel, flows n2.Flows) {
-	if e.byDownlink[c.downlink] == c {
-		delete(e.byDownlink, c.downlink)
-	}
-	c.downlink, c.flows = t, flows
-	if !t.Exists() {
-		return
-	}
-	// A gNB that gives a tunnel to another UE has lost the connection that had it.
-	if lost := e.byDownlink[t]; lost != nil && lost.gnb == c.gnb && lost.ue != nil && lost.ue != c.ue {
-		e.closeTunnel(lost)
-		e.release(lost, n2.TransportUnavailable)
-	}
-	e.byDownlink[t] = c
 }

@@ -198,7 +198,7 @@ func (e *Edge) acceptOnceReady(u *ue) {
 	if u.unauthenticated() {
 		e.counters[StandInsLent]++
 	}
-	e.accept(u, &nas.RegAccept{}, false)
+	e.accept(u, &nas.RegAccept{}, 0)
 	e.followPlan(u)
 }
 
@@ -230,14 +230,11 @@ func (e *Edge) updateRegistration(u *ue, m *nas.RegReq) {
 	accept := &nas.RegAccept{}
 	if initial || emergency {
 		u.emergencyOnly = emergency
-		e.dropSession(u)
+		e.dropSessions(u, session.AllNetworks)
 	}
 	accept.PDUSessStatus = e.compareSessions(u, m.PDUSessStatus)
-	activate := u.session.isListed(m.UplinkDataStatus) || u.waiting
-	if m.UplinkDataStatus != nil {
-		accept.PDUSessReactivationResult = u.session.notReactivated(m.UplinkDataStatus)
-	}
-	e.accept(u, accept, activate)
+	accept.PDUSessReactivationResult = u.sessions.notReactivated(m.UplinkDataStatus)
+	e.accept(u, accept, u.sessions.listed(m.UplinkDataStatus)|u.waiting)
 }
 
 // takeCapabilities notes those that a UE states as it registers again, for its next gNBs. It reports false if they lack an algorithm
@@ -255,7 +252,7 @@ func (x *context) takeCapabilities(m *nas.RegReq) bool {
 }
 
 // accept sends Registration Accept, with a new 5G-GUTI.
-func (e *Edge) accept(u *ue, m *nas.RegAccept, activateSession bool) {
+func (e *Edge) accept(u *ue, m *nas.RegAccept, activate session.Networks) {
 	const access3GPP = 1
 	n := &e.network
 	e.rename(u)
@@ -269,8 +266,8 @@ func (e *Edge) accept(u *ue, m *nas.RegAccept, activateSession bool) {
 	m.AllowedNSSAI = &ie.NSSAI{SNSSAIs: []ie.SNSSAI{n.nasSlice}}
 	m.T3512Value = &ie.GPRSTimer3{Unit: ie.TimerIncIn_1Hour, Value: uint8(periodicUpdate / time.Hour)}
 	send := func() {
-		e.deliver(u, withAreas{m}, activateSession)
-		activateSession = false
+		e.deliver(u, withAreas{m}, activate)
+		activate = 0
 	}
 	e.begin(u, accepting, send, func() { e.resume(u) })
 }

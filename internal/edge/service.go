@@ -93,7 +93,7 @@ func (e *Edge) unreachable(u *ue) {
 	if e.isShutOut(u) {
 		e.searchFor(&u.context)
 	}
-	e.discardWaiting(u)
+	e.discardWaiting(u, session.AllNetworks)
 }
 
 // serviceRequested takes a Service Request that the UE's context has verified (TS 24.501 5.6.1).
@@ -111,10 +111,12 @@ func (e *Edge) serviceRequested(u *ue, m *nas.SvcReq) {
 	}
 	e.counters[ServiceRequests]++
 	accept := &nas.SvcAccept{PDUSessStatus: e.compareSessions(u, m.PDUSessStatus)}
-	if m.UplinkDataStatus != nil {
-		accept.PDUSessReactivationResult = u.session.notReactivated(m.UplinkDataStatus)
+	accept.PDUSessReactivationResult = u.sessions.notReactivated(m.UplinkDataStatus)
+	activate := u.sessions.listed(m.UplinkDataStatus) | u.waiting
+	if wasPaged && activate == 0 { // another edge may have paged it, and still have the packet
+		activate = session.AllNetworks
 	}
-	e.deliver(u, accept, wasPaged || u.session.isListed(m.UplinkDataStatus) || u.waiting)
+	e.deliver(u, accept, activate)
 	if wasPaged {
 		e.rename(u) // a name that has been paged has been heard by all (TS 33.501 6.12.3)
 		e.awaitSettling(u.conn)
@@ -142,14 +144,14 @@ func (e *Edge) settled(c *connection) {
 	}
 }
 
-// deliver sends a message to a connected UE. It has the gNB secure the radio first, if it has not, and perhaps set up the session.
-func (e *Edge) deliver(u *ue, m nas.Message, activateSession bool) {
+// deliver sends a message to a connected UE. It has the gNB secure the radio first, if it has not, and perhaps set up some sessions.
+func (e *Edge) deliver(u *ue, m nas.Message, activate session.Networks) {
 	c := u.conn
-	activateSession = activateSession && u.session.exists() && c.teid == 0
+	activate &= u.withoutResources()
 	if c.secured {
 		e.say(u, m)
-		if activateSession {
-			e.activate(u, nil)
+		for n := range activate.All() {
+			e.activate(u, n, nil)
 		}
 		return
 	}
@@ -157,10 +159,7 @@ func (e *Edge) deliver(u *ue, m nas.Message, activateSession bool) {
 	request := &n2.InitialContextSetupRequest{
 		IDs: c.IDs, Admission: e.admission(u), KgNB: u.security.firstKgNB(), RadioCapability: u.radioCapability, NAS: e.sealed(u, m),
 	}
-	if activateSession {
-		request.Sessions = []n2.SessionSetup{e.openTunnel(c, u)}
-		c.sessionInContext = true
-	}
+	request.Sessions, c.inContext = e.openTunnels(c, u, activate), activate
 	e.send(c, request)
 	e.awaitGNB(c)
 }
@@ -189,24 +188,41 @@ const setUpPoll = time.Second
 // resume starts whatever a connected UE is due, now that it may be free for another procedure.
 func (e *Edge) resume(u *ue) {
 	defer e.tendSMS(u)
-	if u.gone || !u.registered || u.conn == nil || u.procedure != noProcedure || u.inHandover() || !u.maySeal() {
+	if u.gone || !u.registered || u.conn == nil || u.inHandover() || !u.maySeal() {
 		return
 	}
-	switch {
+	if u.procedure == modifying || u.procedure == releasingSession { // another session's packets do not wait for it
+		e.activateWaiting(u)
+	}
+	if u.procedure != noProcedure {
+		return
+	}
+	switch n, cause := e.releaseDue(u); {
 	case u.conn.gnb.association == nil:
 		e.after(&u.timer, setUpPoll, func() { e.resume(u) })
 	case u.ending != nil:
 		e.tellEnding(u)
 	case e.isShutOut(u):
 		e.ended(u, session.CauseBarred)
-	case u.session.exists() && e.whyNotServed(u) != 0:
-		e.releaseSession(u, 0, e.whyNotServed(u))
-	case u.session.exists() && u.conn.secured && u.conn.teid == 0 && u.waiting:
-		e.activate(u, nil)
+	case cause != 0:
+		e.releaseSession(u, n, 0, cause)
+	case e.activateWaiting(u):
 	case u.tmsi != u.formerTMSI:
 		command := &nas.CfgUpdateCmd{CfgUpdateInd: &ie.CfgUpdateInd{ACK: true}, GUTI5G: e.network.guti(u.tmsi)}
 		e.begin(u, renaming, func() { e.say(u, command) }, func() {})
-	case u.conn.downlink.Exists():
+	default:
 		e.modifyIfDue(u)
 	}
+}
+
+// activateWaiting gets resources for a connected UE's sessions that have packets waiting, and reports whether there are any.
+func (e *Edge) activateWaiting(u *ue) bool {
+	wanted := u.waiting & u.withoutResources() &^ u.conn.notAdmitted
+	if !u.conn.secured || u.conn.gnb.association == nil {
+		return false
+	}
+	for n := range wanted.All() {
+		e.activate(u, n, nil)
+	}
+	return wanted != 0
 }

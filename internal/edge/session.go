@@ -12,60 +12,24 @@ import (
 	"github.com/free5gc/nas/ie"
 	nas "github.com/free5gc/nas/message"
 
-	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
 
-// pduSession is a UE's PDU session, as the UE was last told of it. A UE has one at most, since the core gives it one address.
-type pduSession struct {
-	id        n2.SessionID // zero if there is none
-	bitsPerS  uint64
-	flows     n2.Flows
-	emergency bool
-}
+// Session management (TS 24.501 6). pdusession.go has what a session is, and resources.go what it has at a gNB.
 
-const onlyData = n2.Flows(1 << n2.DataFlow)
-
-// Code implements wire.Coder.
-func (s *pduSession) Code(c *wire.Codec) {
-	wire.Int(c, &s.id)
-	wire.Int(c, &s.bitsPerS)
-	wire.Int(c, &s.flows)
-	c.Bool(&s.emergency)
-	if c.Reading() && s.id > maxSessionID {
-		c.Fail()
-	}
-}
-
-const maxSessionID = 15 // TS 24.007 11.2.3.1b
-
-func (s *pduSession) exists() bool { return s.id != 0 }
-
-// isListed reports whether the UE has uplink waiting for the session.
-func (s *pduSession) isListed(waiting *ie.UplinkDataStatus) bool {
-	return s.exists() && waiting != nil && waiting.PSI[s.id]
-}
-
-// notReactivated lists the sessions that the UE asked for and does not get (TS 24.501 9.11.3.42).
-func (s *pduSession) notReactivated(waiting *ie.UplinkDataStatus) *ie.PDUSessReactivationResult {
-	failed := &ie.PDUSessReactivationResult{Psi: waiting.Psi}
-	failed.PSI[s.id] = false
-	return failed
-}
-
-// compareSessions drops the session if the UE says that it has none such, and returns the edge's own list (TS 24.501 5.6.1.4).
+// compareSessions drops the sessions that the UE says it does not have, and returns the edge's own list (TS 24.501 5.6.1.4).
 func (e *Edge) compareSessions(u *ue, theirs *ie.PDUSessStatus) *ie.PDUSessStatus {
 	if theirs == nil {
 		return nil
 	}
-	if !theirs.PSI[u.session.id] {
-		e.dropSession(u)
+	e.dropSessions(u, u.sessions.where(func(s *pduSession) bool { return !theirs.PSI[s.id] }))
+	ours := &ie.PDUSessStatus{Psi: u.sessions.status()}
+	u.knownToLack = 0
+	if ours.PSI == theirs.PSI {
+		u.knownToLack = session.AllNetworks &^ u.sessions.existing()
 	}
-	u.knowsNoSession = !slices.Contains(theirs.PSI[:], true)
-	ours := &ie.PDUSessStatus{}
-	ours.PSI[u.session.id] = u.session.exists()
 	return ours
 }
 
@@ -124,7 +88,7 @@ func (e *Edge) payload(u *ue, m *nas.ULNASTransport) {
 	}
 	id, transaction := b[1], b[2]
 	inner, cause := parse(nas.MsgType(b[3]), b)
-	isOurs := u.session.exists() && u.session.id == n2.SessionID(id)
+	n, isOurs := u.sessions.find(n2.SessionID(id))
 	switch inner := inner.(type) {
 	case *nas.PDUSessEstReq:
 		e.establish(u, m, inner)
@@ -133,21 +97,21 @@ func (e *Edge) payload(u *ue, m *nas.ULNASTransport) {
 			e.say(u, e.wrapped(id, &nas.PDUSessRelRej{PDUSessId: id, PTI: transaction, Cause5GSM: smCause(ie.Cause5GSM_InvalidPDUSessId)}))
 			return
 		}
-		e.releaseSession(u, transaction, ie.Cause5GSM_RegularDeactivation)
+		e.releaseSession(u, n, transaction, ie.Cause5GSM_RegularDeactivation)
 	case *nas.PDUSessRelComplete:
-		u.knowsNoSession = true
-		if u.procedure == releasingSession {
+		if u.procedure == releasingSession && u.about == n2.SessionID(id) {
+			u.knownToLack |= u.releasing
 			e.finish(u)
 			e.resume(u)
 		}
 	case *nas.PDUSessModReq:
 		e.say(u, e.wrapped(id, &nas.PDUSessModRej{PDUSessId: id, PTI: transaction, Cause5GSM: smCause(ie.Cause5GSM_SvcOptNotSupported)}))
 	case *nas.PDUSessModComplete:
-		e.modificationAnswered(u, true)
+		e.modificationAnswered(u, n2.SessionID(id), true)
 	case *nas.PDUSessModCmdRej:
-		e.modificationAnswered(u, false)
+		e.modificationAnswered(u, n2.SessionID(id), false)
 	case *nas.Status5GSM:
-		e.modificationAnswered(u, false)
+		e.modificationAnswered(u, n2.SessionID(id), false)
 	default:
 		e.counters[BadMessages]++
 		e.say(u, e.wrapped(id, &nas.Status5GSM{PDUSessId: id, PTI: transaction, Cause5GSM: smCause(cause)}))
@@ -173,13 +137,19 @@ func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq)
 		e.proxy.NoteRefusal(e.now, u.phone, e.refusalOf(u, cause))
 		return
 	}
-	emergency := isEmergencyRequest(outer)
-	if emergency {
-		e.makeWayForEmergency(u, n2.SessionID(m.PDUSessId))
+	id, network := n2.SessionID(m.PDUSessId), e.networkAskedFor(outer)
+	if network == session.SOS {
+		e.makeWayForEmergency(u, id)
 		e.counters[EmergencySessions]++
 	}
-	e.dropSession(u) // a UE that asks for the same one again has lost it (TS 24.501 6.4.1.7)
-	u.session = pduSession{id: n2.SessionID(m.PDUSessId), bitsPerS: rateOf(u.service), flows: onlyData, emergency: emergency}
+	if u.procedure == releasingSession && u.about == id {
+		e.finish(u)
+	}
+	// A UE that asks for the same one again has lost it (TS 24.501 6.4.1.7).
+	e.dropSessions(u, network.Set()|u.sessions.where(func(s *pduSession) bool { return s.id == id }))
+	s := &u.sessions[network]
+	*s = pduSession{id: id, bitsPerS: rateOf(u.service), flows: onlyData, address: u.address}
+	e.steer(u)
 	e.counters[SessionsEstablished]++
 
 	const sscMode1, lowestPrecedence = 1, 255
@@ -192,16 +162,24 @@ func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq)
 			RuleId: uint8(n2.DataFlow), OpCode: ie.OpCode_CreateNewQosRule, IsDefaultDQR: true,
 			Precedence: lowestPrecedence, QFI: uint8(n2.DataFlow), PktFilterList: []ie.PacketFilter{everything},
 		}}},
-		AuthoQosFlowDescs: &ie.QosFlowDescs{Descs: []ie.QosFlowDesc{{QFI: uint8(n2.DataFlow), OpCode: ie.QFD_Create, EBit: 1, FiveQI: n2.DataFlow.FiveQI()}}},
-		SessAMBR:          nasRate(u.session.bitsPerS),
-		PDUAddr:           &ie.PDUAddr{IPv4: u.address.Addr().AsSlice()},
+		AuthoQosFlowDescs: &ie.QosFlowDescs{Descs: []ie.QosFlowDesc{{QFI: uint8(n2.DataFlow), OpCode: ie.QFD_Create, EBit: 1, FiveQI: s.qos(network).FiveQI(n2.DataFlow)}}},
+		SessAMBR:          nasRate(s.bitsPerS),
+		PDUAddr:           &ie.PDUAddr{IPv4: s.address.Addr().AsSlice()},
 		SNSSAI:            &n.nasSlice,
 	}
 	if m.PDUSessType != nil && m.PDUSessType.Value == ie.PDUSessType_IPv4v6 {
 		accept.Cause5GSM = smCause(ie.Cause5GSM_PDUSessTypeIpv4OnlyAllowed)
 	}
-	u.conn.establishing = m.PTI
-	e.activate(u, e.sealed(u, e.wrapped(m.PDUSessId, configured{accept, &n.access})))
+	u.conn.establishing[network] = m.PTI
+	e.activate(u, network, e.sealed(u, e.wrapped(m.PDUSessId, configured{accept, &n.access})))
+}
+
+// networkAskedFor returns the network of a request for a session.
+func (e *Edge) networkAskedFor(m *nas.ULNASTransport) session.Network {
+	if isEmergencyRequest(m) && e.topology.HasEmergency() {
+		return session.SOS
+	}
+	return session.Internet
 }
 
 // configured is an accept that ends with the protocol configuration options and the DNN. The library can list only one DNS server.
@@ -228,7 +206,8 @@ func (m configured) MarshalBinary() ([]byte, error) {
 // whyNoSession returns the 5GSM cause for which a request is refused, or zero.
 func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq) uint8 {
 	kind := cmp.Or(m.PDUSessType, &ie.PDUSessType{Value: ie.PDUSessType_IPv4}).Value
-	emergency := isEmergencyRequest(outer) && e.topology.HasEmergency()
+	network := e.networkAskedFor(outer)
+	emergency := network == session.SOS
 	switch {
 	case m.PDUSessId == 0 || m.PDUSessId > maxSessionID:
 		return ie.Cause5GSM_InvalidPDUSessId
@@ -248,7 +227,7 @@ func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstR
 		return ie.Cause5GSM_UnknownPDUSessType
 	case e.whyNotServed(u) != 0:
 		return e.whyNotServed(u)
-	case u.session.exists() && u.session.id != n2.SessionID(m.PDUSessId) && !emergency:
+	case u.sessions.where(func(s *pduSession) bool { return s.id != n2.SessionID(m.PDUSessId) }) != 0 && !emergency:
 		return ie.Cause5GSM_InsufRsrc
 	}
 	return 0
@@ -276,107 +255,62 @@ func (n *network) hasDNN(name string) bool {
 	return strings.EqualFold(name, n.access.DNN) || strings.EqualFold(name, fmt.Sprintf("%s.mnc%03s.mcc%s.gprs", n.access.DNN, n.plmn.MNC, n.plmn.MCC))
 }
 
-// activate asks the gNB of a connected UE for its session's resources (TS 38.413 8.2.1), with a NAS message or none.
-func (e *Edge) activate(u *ue, pdu []byte) {
-	c := u.conn
-	c.setups++
-	e.send(c, &n2.PDUSessionResourceSetupRequest{IDs: c.IDs, Session: e.openTunnel(c, u), NAS: pdu})
-	e.awaitGNB(c)
-}
-
-// activated takes a gNB's answer to a request that secured the radio, set up the session, or both.
-func (e *Edge) activated(u *ue, ready []n2.SessionReady, isForSession bool) {
-	c := u.conn
-	switch s, ok := e.usable(c.gnb, u, ready); {
-	case c.setups > 0: // any tunnel in this answer has since been released
-	case c.teid == 0 || c.downlink.Exists():
-		e.stop(&c.timer)
-	case ok:
-		e.stop(&c.timer)
-		c.establishing = 0
-		e.setDownlink(c, s.Downlink, s.Flows)
-		e.steer(u)
-	case isForSession:
-		e.stop(&c.timer)
-		e.notActivated(u)
-	}
-	e.resume(u)
-}
-
-// notActivated follows a gNB's refusal of a session's resources. One that the UE already has stays, for its next connection
-// (TS 23.502 4.2.3.2). A new one is rejected, since the gNB has not passed the accept on (4.3.2.2.1), and released in case it has.
-func (e *Edge) notActivated(u *ue) {
-	const cause = ie.Cause5GSM_InsufRsrc
-	c, id := u.conn, uint8(u.session.id)
-	e.counters[SessionsRejected]++
-	e.proxy.NoteRefusal(e.now, u.phone, session.CauseGNBResources)
-	if c.establishing == 0 {
-		e.discardWaiting(u) // or it would be paged for them again at once
-		e.release(c, n2.ReleasedByCore)
-		return
-	}
-	e.say(u, e.wrapped(id, &nas.PDUSessEstRej{PDUSessId: id, PTI: c.establishing, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}))
-	c.establishing = 0
-	e.closeTunnel(c)
-	e.releaseSession(u, 0, cause)
-}
-
-// usable returns the UE's session among those that a gNB has set up. Its tunnel must end at the gNB's listed address, or a gNB
-// could have the edge send packets to any machine.
-func (e *Edge) usable(g *gnb, u *ue, ready []n2.SessionReady) (n2.SessionReady, bool) {
-	for _, s := range ready {
-		if !u.session.exists() || s.ID != u.session.id {
-			continue
+// releaseDue returns a connected UE's session that the network is to release, and the 5GSM cause. That is zero if there is none.
+func (e *Edge) releaseDue(u *ue) (session.Network, uint8) {
+	for n := range u.sessions.existing().All() {
+		switch {
+		case e.whyNotServed(u) != 0:
+			return n, e.whyNotServed(u)
+		case u.conn.notAdmitted.Has(n) && u.conn.tunnels[n].teid == 0:
+			return n, ie.Cause5GSM_InsufRsrc
 		}
-		if s.Downlink.Addr == g.tunnel.Addr() {
-			return s, true
-		}
-		e.counters[WrongPeers]++
-		e.refusal = &Refusal{GNB: g.ID, Address: g.Address, Why: "its tunnels end at " + s.Downlink.Addr.String() + ": list that as its n3"}
 	}
-	return n2.SessionReady{}, false
-}
-
-// resourcesLost takes a gNB's word that it has given up a flow or a session (TS 38.413 8.2.4). Voice goes on, on the default
-// flow. A session stays, and gets new resources with the UE's next connection.
-func (e *Edge) resourcesLost(u *ue, m *n2.PDUSessionResourceNotify) {
-	u.conn.flows &^= m.LostFlows
-	if m.LostFlows.Has(n2.DataFlow) || slices.Contains(m.LostSessions, u.session.id) {
-		e.release(u.conn, n2.ReleasedByCore)
-	}
-	e.resume(u)
+	return 0, 0
 }
 
 // releaseSession ends a connected UE's session, and tells it (TS 24.501 6.3.3). The UE stays registered, and keeps its address.
-func (e *Edge) releaseSession(u *ue, transaction, cause uint8) {
-	id := uint8(u.session.id)
-	command := e.wrapped(id, &nas.PDUSessRelCmd{PDUSessId: id, PTI: transaction, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)})
+// If it is in another procedure, it is told only once. Should it miss that, it finds out when it next lists its sessions.
+func (e *Edge) releaseSession(u *ue, n session.Network, transaction, cause uint8) {
+	id := u.sessions[n].id
+	command := e.wrapped(uint8(id), &nas.PDUSessRelCmd{PDUSessId: uint8(id), PTI: transaction, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)})
 	send := func() {
-		if c := u.conn; u.session.exists() && c.teid != 0 {
-			e.send(c, &n2.PDUSessionResourceReleaseCommand{IDs: c.IDs, Session: u.session.id, Cause: n2.NormalRelease, NAS: e.sealed(u, command)})
-			e.closeTunnel(c)
+		if u.sessions[n].id == id && u.conn.tunnels[n].teid != 0 {
+			e.releaseResources(u, n, n2.NormalRelease, e.sealed(u, command))
 		} else {
 			e.say(u, command)
 		}
-		e.eraseSession(u)
 	}
-	e.begin(u, releasingSession, send, func() {})
+	if u.procedure == noProcedure || u.procedure == modifying && u.about == id {
+		u.about, u.releasing = id, n.Set()
+		e.begin(u, releasingSession, send, func() { e.resume(u) })
+	} else {
+		send()
+	}
+	e.eraseSessions(u, n.Set())
 }
 
-// dropSession ends a UE's session without a word to the UE. If it is connected, its gNB is told.
-func (e *Edge) dropSession(u *ue) {
-	if u.procedure == modifying || u.procedure == releasingSession {
-		e.finish(u)
+// dropSessions ends some of a UE's sessions without a word to the UE. If it is connected, its gNB is told.
+func (e *Edge) dropSessions(u *ue, which session.Networks) {
+	which &= u.sessions.existing()
+	for n := range which.All() {
+		if u.procedure == modifying && u.about == u.sessions[n].id {
+			e.finish(u)
+		}
+		e.releaseResources(u, n, n2.NormalRelease, nil)
 	}
-	if c := u.conn; c != nil && c.teid != 0 {
-		e.send(c, &n2.PDUSessionResourceReleaseCommand{IDs: c.IDs, Session: u.session.id, Cause: n2.NormalRelease})
-		e.closeTunnel(c)
+	if which != 0 {
+		e.eraseSessions(u, which)
 	}
-	e.eraseSession(u)
 }
 
-func (e *Edge) eraseSession(u *ue) {
-	u.session, u.knowsNoSession = pduSession{}, false
+func (e *Edge) eraseSessions(u *ue, which session.Networks) {
+	for n := range which.All() {
+		u.sessions[n] = pduSession{}
+	}
+	u.knownToLack &^= which
+	if u.conn != nil {
+		u.conn.notAdmitted &^= which
+	}
 	e.steer(u)
-	e.discardWaiting(u)
+	e.discardWaiting(u, which)
 }

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"fmt"
+	"math/bits"
 	"net/netip"
 
 	"baton/internal/edge/n2"
@@ -60,8 +61,8 @@ func (e *Edge) recount(u *ue) {
 	if u.registered && u.conn != nil {
 		part.connected = 1
 	}
-	if u.registered && u.session.exists() {
-		part.sessions = 1
+	if u.registered {
+		part.sessions = bits.OnesCount8(uint8(u.sessions.existing()))
 	}
 	e.census.connected += part.connected - u.counted.connected
 	e.census.sessions += part.sessions - u.counted.sessions

@@ -26,7 +26,7 @@ type context struct {
 	address          session.Address
 	cell             session.Cell // where a gNB last said that it was
 	challenges       uint8        // how many it has had since it registered
-	session          pduSession
+	sessions         pduSessions
 	emergencyOnly    bool // it is registered for emergency services
 	sms              smsContext
 	roamer           bool // only a partner has its keys, so it can answer no challenge of a home
@@ -45,7 +45,7 @@ func (x *context) Code(c *wire.Codec) {
 	wire.Int(c, &x.address)
 	wire.Int(c, &x.cell)
 	wire.Int(c, &x.challenges)
-	x.session.Code(c)
+	x.sessions.Code(c)
 	c.Bool(&x.emergencyOnly)
 	x.sms.Code(c)
 	c.Bool(&x.roamer)
@@ -72,9 +72,9 @@ type ue struct {
 	noCredit    bool
 	barred      bool
 	barStandsAt mono.Time // see barSettles
-	// knowsNoSession says that the UE has shown that it has no PDU session. Until then it may have missed the release, and is paged for packets.
-	knowsNoSession bool
-	waiting        bool // the proxy keeps packets for it
+	// knownToLack is the networks for which the UE has shown that it has no PDU session. Until then it may have missed the release, and is paged for packets.
+	knownToLack session.Networks
+	waiting     session.Networks // of which the proxy keeps packets for it
 
 	registered bool
 	place      int  // in Edge.residents, if it is registered
@@ -84,6 +84,8 @@ type ue struct {
 
 	// A UE is in one procedure at a time, or in one handover.
 	procedure    procedure
+	about        n2.SessionID     // the PDU session that is being modified or released
+	releasing    session.Networks // that one's network
 	timer        timer
 	registration *registration // until it is registered
 	departure    *departure    // this edge is a handover's source
@@ -184,7 +186,6 @@ func (e *Edge) connect(u *ue, c *connection) {
 	}
 	u.conn, u.lastGNB, c.ue = c, c.gnb, u
 	u.hereSince, u.cameFrom, u.moveFailed = e.now, 0, false
-	c.emergency = u.session.emergency
 	e.touch(u)
 	e.stop(&u.unheard)
 	e.stop(&u.paging)
@@ -243,7 +244,7 @@ func (e *Edge) rest(u *ue, wait time.Duration) {
 	e.after(&u.unheard, u.idleSince.Add(patience).Sub(e.now), func() { e.forget(u) })
 	e.planMove(u, wait)
 	e.steer(u)
-	if u.waiting {
+	if u.waiting != 0 {
 		e.packetWaits(u)
 	}
 	if e.isShutOut(u) && wait == 0 {

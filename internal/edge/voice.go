@@ -25,6 +25,8 @@ type voiceWatch struct {
 	spoke     mono.Time  // when it last sent voice
 	awaitedBy *departure // whose command waits for its next frame, or nil
 	inCall    bool
+	on        session.Networks // the sessions that carry the call
+	heardOn   [session.NetworkCount]mono.Time
 	peer      session.Address // that it last sent voice to
 	heldUntil mono.Time       // its call has been refused: see budget.go
 	timer     timer           // runs while inCall
@@ -37,8 +39,8 @@ type voiceWatch struct {
 
 // refusals is what is not asked for again on a connection, until its gNB changes or sets up again, or the UE's call ends.
 type refusals struct {
-	voiceFlow bool       // the gNB has had no room for one, or has given it up
-	change    pduSession // the last that the UE has refused, or that was never answered
+	voiceFlow session.Networks // the gNB has had no room for one, or has given it up
+	change    pduSessions      // the last that the UE has refused, or that was never answered
 }
 
 // expedited is the first six bits of the IPv4 type of service that marks voice (DSCP 46).
@@ -49,29 +51,41 @@ func isVoice(packet []byte) bool {
 }
 
 // voiceHeard is called for each voice packet, also from within the proxy. So it leaves all work to a timer. It reports whether the call has a place.
-func (e *Edge) voiceHeard(u *ue, far session.Address) bool {
-	if !u.voice.inCall {
-		if !e.admitsCall(u, far) {
-			return false
+func (e *Edge) voiceHeard(u *ue, n session.Network, far session.Address) bool {
+	if v := &u.voice; !v.inCall || !v.on.Has(n) {
+		if !v.inCall {
+			v.on = n.Set()
+			if !e.admitsCall(u, far) {
+				v.on = 0
+				return false
+			}
+			e.setInCall(u, true)
+			v.since = e.now
 		}
-		e.setInCall(u, true)
-		u.voice.since = e.now
-		e.after(&u.voice.timer, 0, func() { e.watchVoice(u) })
+		v.on |= n.Set()
+		e.after(&v.timer, 0, func() { e.watchVoice(u) })
 	}
-	u.voice.heard = e.now
+	u.voice.heard, u.voice.heardOn[n] = e.now, e.now
 	e.budget.current.voice++
 	return true
 }
 
 // keepCall takes a UE that has come with a voice flow, from another gNB or an earlier process, to be in its call still.
 func (e *Edge) keepCall(u *ue) {
-	if u.session.flows.Has(n2.VoiceFlow) {
-		e.voiceHeard(u, 0)
+	for _, n := range []session.Network{session.SOS, session.IMS, session.Internet} { // an emergency has a place in any case
+		if u.sessions[n].flows.Has(n2.VoiceFlow) {
+			e.voiceHeard(u, n, 0)
+		}
 	}
 }
 
 func (e *Edge) watchVoice(u *ue) {
 	e.setInCall(u, u.voice.inCall && e.now.Sub(u.voice.heard) < voiceQuiet)
+	for n := range u.voice.on.All() {
+		if !u.voice.inCall || e.now.Sub(u.voice.heardOn[n]) >= voiceQuiet {
+			u.voice.on &^= n.Set()
+		}
+	}
 	if u.voice.inCall {
 		e.after(&u.voice.timer, voiceQuiet, func() { e.watchVoice(u) })
 	} else if u.conn != nil {
@@ -80,39 +94,48 @@ func (e *Edge) watchVoice(u *ue) {
 	e.resume(u)
 }
 
-// modifyIfDue brings a connected UE's session into line with its plan and its call (TS 24.501 6.3.2, TS 23.502 4.3.3.2).
+// modifyIfDue brings a connected UE's sessions into line with its plan and its call, one at a time (TS 24.501 6.3.2, TS 23.502 4.3.3.2).
 func (e *Edge) modifyIfDue(u *ue) {
 	c := u.conn
-	if u.session.flows.Has(n2.VoiceFlow) && !c.flows.Has(n2.VoiceFlow) {
-		c.refusals.voiceFlow = u.voice.inCall
+	for n := range c.tunnels.active().All() {
+		s, inCall := u.sessions[n], u.voice.inCall && u.voice.on.Has(n)
+		if s.flows.Has(n2.VoiceFlow) && !c.tunnels[n].flows.Has(n2.VoiceFlow) && inCall {
+			c.refusals.voiceFlow |= n.Set()
+		}
+		want := s
+		want.bitsPerS, want.flows = rateOf(u.service), onlyData
+		if inCall && (u.service.Voice || n == session.SOS) && !c.refusals.voiceFlow.Has(n) {
+			want.flows = want.flows.With(n2.VoiceFlow)
+		}
+		if want != s && want != c.refusals.change[n] {
+			e.modify(u, n, want)
+			return
+		}
 	}
-	want := pduSession{id: u.session.id, bitsPerS: rateOf(u.service), flows: onlyData, emergency: u.session.emergency}
-	if u.voice.inCall && (u.service.Voice || want.emergency) && !c.refusals.voiceFlow {
-		want.flows = want.flows.With(n2.VoiceFlow)
-	}
-	if want == u.session || want == c.refusals.change {
-		return
-	}
-	add, remove := want.flows&^u.session.flows, u.session.flows&^want.flows
+}
+
+func (e *Edge) modify(u *ue, n session.Network, want pduSession) {
+	c, s := u.conn, &u.sessions[n]
+	add, remove := want.flows&^s.flows, s.flows&^want.flows
 	command := e.wrapped(uint8(want.id), modification(want, add, remove))
-	u.voice.asked, u.voice.modified = want, false
-	remove &= c.flows
-	c.flows &^= remove
-	if want.bitsPerS != u.session.bitsPerS {
-		u.session.bitsPerS = inDoubt(want.bitsPerS)
+	u.about, u.voice.asked, u.voice.modified = want.id, want, false
+	remove &= c.tunnels[n].flows
+	c.tunnels[n].flows &^= remove
+	if want.bitsPerS != s.bitsPerS {
+		s.bitsPerS = inDoubt(want.bitsPerS)
 	}
 	first := true
 	send := func() {
 		switch {
 		case first:
-			e.send(c, &n2.PDUSessionResourceModifyRequest{IDs: c.IDs, Session: want.id, BitsPerS: want.bitsPerS, Add: add, Remove: remove, Emergency: want.emergency, NAS: e.sealed(u, command)})
+			e.send(c, &n2.PDUSessionResourceModifyRequest{IDs: c.IDs, Session: want.id, BitsPerS: want.bitsPerS, Add: add, Remove: remove, QoS: want.qos(n), NAS: e.sealed(u, command)})
 		case u.voice.modified:
 			e.say(u, command)
 		}
 		first = false
 	}
 	e.begin(u, modifying, send, func() {
-		c.refusals.change = want
+		c.refusals.change[n] = want
 		e.resume(u)
 	})
 }
@@ -147,7 +170,7 @@ func modification(want pduSession, add, remove n2.Flows) *nas.PDUSessModCmd {
 			RuleId: voice, OpCode: ie.OpCode_CreateNewQosRule, Precedence: precedence, QFI: voice, PktFilterList: []ie.PacketFilter{filter},
 		}}}
 		m.AuthoQosFlowDescs = &ie.QosFlowDescs{Descs: []ie.QosFlowDesc{{
-			QFI: voice, OpCode: ie.QFD_Create, EBit: 1, FiveQI: n2.VoiceFlow.FiveQI(),
+			QFI: voice, OpCode: ie.QFD_Create, EBit: 1, FiveQI: n2.QoS{}.FiveQI(n2.VoiceFlow),
 			GFBRUplink: least, GFBRDownlink: least, MFBRUplink: most, MFBRDownlink: most,
 		}}}
 	case remove != 0:
@@ -157,29 +180,40 @@ func modification(want pduSession, add, remove n2.Flows) *nas.PDUSessModCmd {
 	return m
 }
 
-// resourcesModified takes the gNB's part of the answer.
-func (e *Edge) resourcesModified(u *ue, added n2.Flows) {
-	u.conn.flows |= added
-	if u.procedure != modifying {
+// resourcesModified takes the gNB's part of the answer. One that lists no session has failed as a whole.
+func (e *Edge) resourcesModified(u *ue, added []n2.SessionFlows) {
+	var got n2.Flows // for the session that is being modified
+	for _, a := range added {
+		if n, ok := u.sessions.find(a.ID); ok && u.conn.tunnels[n].downlink.Exists() {
+			u.conn.tunnels[n].flows |= a.Flows
+		}
+		if a.ID != u.about {
+			return // the answer to a request that a release has overtaken
+		}
+		got = a.Flows
+	}
+	n, ok := u.sessions.find(u.about)
+	if u.procedure != modifying || !ok {
 		return
 	}
 	u.voice.modified = true
-	if u.voice.asked.flows&^u.session.flows&^added != 0 {
-		u.conn.refusals.voiceFlow = true
-		e.modificationAnswered(u, false)
+	if u.voice.asked.flows&^u.sessions[n].flows&^got != 0 {
+		u.conn.refusals.voiceFlow |= n.Set()
+		e.modificationAnswered(u, u.about, false)
 	}
 }
 
 // modificationAnswered takes the UE's part.
-func (e *Edge) modificationAnswered(u *ue, taken bool) {
-	if u.procedure != modifying {
+func (e *Edge) modificationAnswered(u *ue, id n2.SessionID, taken bool) {
+	n, ok := u.sessions.find(id)
+	if u.procedure != modifying || id != u.about || !ok {
 		return
 	}
 	if taken {
-		u.session = u.voice.asked
+		u.sessions[n] = u.voice.asked
 	} else {
-		u.conn.refusals.change = u.voice.asked
-		u.conn.flows &= u.session.flows
+		u.conn.refusals.change[n] = u.voice.asked
+		u.conn.tunnels[n].flows &= u.sessions[n].flows
 	}
 	e.finish(u)
 	e.resume(u)

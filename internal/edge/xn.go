@@ -7,10 +7,11 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/edge/n2"
+	"baton/internal/model/session"
 )
 
 // An Xn handover is the gNBs' own business, until the target asks for the path to be switched (TS 23.502 4.9.1.2). It needs
-// both gNBs at one edge. The connection keeps its AMF ID and its uplink tunnel, and changes gNB. No other edge knows that ID: see ids.go.
+// both gNBs at one edge. The connection keeps its AMF ID and its uplink tunnels, and changes gNB. No other edge knows that ID: see ids.go.
 
 // xnSwitch is the uplink that crosses a path switch. The target sends on the tunnel before the edge has heard of the move, and
 // the source after.
@@ -24,9 +25,10 @@ type xnSwitch struct {
 }
 
 type earlyPacket struct {
-	from   netip.Addr
-	at     mono.Time
-	packet []byte
+	network session.Network
+	from    netip.Addr
+	at      mono.Time
+	packet  []byte
 }
 
 const (
@@ -35,9 +37,9 @@ const (
 )
 
 // uplinkFromAnother takes a packet on a connection's tunnel that is not from its gNB.
-func (e *Edge) uplinkFromAnother(c *connection, from netip.Addr, packet []byte) {
+func (e *Edge) uplinkFromAnother(c *connection, n session.Network, from netip.Addr, packet []byte) {
 	if c.xn != nil && from == c.xn.former && e.now.Sub(c.xn.switched) < xnOverlap {
-		e.uplink(c, packet)
+		e.uplink(c, n, packet)
 		return
 	}
 	if e.gnbAt(from) == nil {
@@ -51,7 +53,7 @@ func (e *Edge) uplinkFromAnother(c *connection, from netip.Addr, packet []byte) 
 		e.counters[WrongPeers]++
 		c.xn.early = slices.Delete(c.xn.early, 0, 1)
 	}
-	c.xn.early = append(c.xn.early, earlyPacket{from, e.now, slices.Clone(packet)})
+	c.xn.early = append(c.xn.early, earlyPacket{n, from, e.now, slices.Clone(packet)})
 }
 
 // switchPath takes PathSwitchRequest (TS 38.413 8.4.4).
@@ -65,13 +67,13 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 		e.tellAbout(g, m.AMF, failure)
 	}
 	c := e.connections[m.AMF]
-	if c == nil || c.ue == nil || c.ue.conn != c || !c.downlink.Exists() {
+	if c == nil || c.ue == nil || c.ue.conn != c || c.tunnels.active() == 0 {
 		refuse(n2.UnknownLocalID)
 		return
 	}
 	u := c.ue
-	s, ok := e.usable(g, u, m.Ready)
-	if !ok {
+	ready, taken := e.admitted(g, u, m.Ready, c.tunnels.open())
+	if taken == 0 {
 		refuse(n2.UnknownSession)
 		return
 	}
@@ -84,12 +86,28 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 	delete(c.gnb.connections, c.RAN)
 	c.gnb, u.lastGNB = g, g
 	e.name(c, m.RAN)
-	e.setDownlink(c, s.Downlink, s.Flows)
+	// The source will answer for nothing more. A new session that has not come along is released, like one that was refused.
+	c.notAdmitted |= c.tunnels.active() &^ taken
+	for n := range (c.tunnels.pending() &^ taken).All() {
+		if c.establishing[n] != 0 {
+			c.notAdmitted |= n.Set()
+		}
+	}
+	e.closeTunnels(c, session.AllNetworks&^taken)
+	c.setups, c.establishing = nil, [session.NetworkCount]uint8{}
+	e.stop(&c.timer)
+	for n := range taken.All() {
+		e.setDownlink(c, n, ready[n].Downlink, ready[n].Flows)
+	}
 	e.relocate(u, m.Location)
 
-	done := &n2.PathSwitchRequestAcknowledge{
-		IDs: c.IDs, Slice: e.network.slice, NextHop: u.security.switched(),
-		Session: s.ID, Uplink: n2.Tunnel{Addr: e.network.n3, TEID: c.teid},
+	done := &n2.PathSwitchRequestAcknowledge{IDs: c.IDs, Slice: e.network.slice, NextHop: u.security.switched()}
+	for _, s := range m.Ready {
+		if n, ok := u.sessions.find(s.ID); ok && taken.Has(n) {
+			done.Switched = append(done.Switched, n2.SessionUplink{ID: s.ID, Uplink: n2.Tunnel{Addr: e.network.n3, TEID: c.tunnels[n].teid}})
+		} else {
+			done.Released = append(done.Released, s.ID)
+		}
 	}
 	if theirs := u.capabilities.forGNB(); theirs != m.Algorithms {
 		done.Algorithms = &theirs
@@ -97,8 +115,8 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 	e.send(c, done)
 	if before != nil {
 		for _, p := range before.early {
-			if p.from == g.tunnel.Addr() && e.now.Sub(p.at) < xnOverlap {
-				e.uplink(c, p.packet)
+			if p.from == g.tunnel.Addr() && e.now.Sub(p.at) < xnOverlap && taken.Has(p.network) {
+				e.uplink(c, p.network, p.packet)
 			}
 		}
 	}

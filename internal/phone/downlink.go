@@ -115,7 +115,8 @@ func (p *phone) takePacket(from Stamp, hears bool, body []byte) {
 // takeIfFirst delivers a packet that the phone may take now, unless it is a copy, unwelcome or beyond its credit.
 func (p *phone) takeIfFirst(from Stamp, origin *frame.Origin, packet *frame.Packet) {
 	s := p.sourceOf(origin, packet)
-	if s == nil || p.declines || p.isConfinedFrom(packet.Source) || s.Judge(origin.Epoch, packet) != flow.First || !s.mayCount(origin.Credit) {
+	_, allowed := p.networkOf(packet.Tagged(), packet.Source)
+	if s == nil || p.declines || !allowed || s.Judge(origin.Epoch, packet) != flow.First || !s.mayCount(origin.Credit) {
 		return
 	}
 	ip := packet.Unpack(&p.unpacked)

@@ -117,10 +117,3 @@ func (p *phone) inEmergency() bool {
 
 // Locate says which cell a phone is in now.
 func (b *Beam) Locate(i Index, cell session.Cell) { b.phones[i].cell = cell }
-
-// Confine says whether a relayed phone takes packets only from the emergency destinations. Others are then lost, and not billed.
-func (b *Beam) Confine(i Index, toEmergency bool) { b.phones[i].relayed.confined = toEmergency }
-
-func (p *phone) isConfinedFrom(source session.Address) bool {
-	return (p.cfg.ForEmergency || p.relayed != nil && p.relayed.confined) && p.cfg.Topology.ExemptionOf(source) != session.Emergency
-}

@@ -17,12 +17,12 @@ const maxKeptBytes = 256 << 10
 
 // kept is the downlink that a relayed phone has put aside.
 type kept struct {
-	holding  bool // its edge has no tunnel for it
-	confined bool // its UE's session is for an emergency
-	told     bool // the edge knows that some are packets
-	taking   bool // some are yet to be taken, though bodies is empty
-	bodies   [][]byte
-	bytes    int
+	holding       session.Networks // for which its edge has no tunnel
+	told          session.Networks // of which the edge knows that there are packets
+	sharesAddress bool             // its UE has an emergency session with its usual address
+	taking        bool             // some are yet to be taken, though bodies is empty
+	bodies        [][]byte
+	bytes         int
 }
 
 func (k *kept) keep(body []byte) {
@@ -36,19 +36,64 @@ func (p *phone) keepsDownlink() bool {
 }
 
 // Hold has a relayed phone keep its downlink.
-func (b *Beam) Hold(i Index) { b.phones[i].relayed.holding = true }
+func (b *Beam) Hold(i Index) { b.phones[i].relayed.holding = session.AllNetworks }
 
-// Release delivers what a relayed phone has kept, and all that follows. One that is between cores does so when it arrives: but see takesEarly.
-func (b *Beam) Release(now mono.Time, i Index) {
+// Release delivers what a relayed phone has kept of some networks, and all that follows, and holds the others'.
+// One that is between cores does so when it arrives: but see takesEarly.
+func (b *Beam) Release(now mono.Time, i Index, which session.Networks) {
 	p := b.at(now, i)
-	p.relayed.holding, p.relayed.told = false, false
+	p.relayed.holding, p.relayed.told = session.AllNetworks&^which, p.relayed.told&^which
 	p.takeKept()
 }
 
-// Discard drops what a relayed phone has kept.
-func (b *Beam) Discard(i Index) {
-	k := &b.phones[i].relayed.kept
-	*k = kept{holding: k.holding, confined: k.confined}
+// Waiting returns the networks of which a relayed phone keeps packets.
+func (b *Beam) Waiting(i Index) session.Networks { return b.phones[i].relayed.told }
+
+// Discard drops the packets that a relayed phone has kept of some networks. For all networks, it drops notes too.
+func (b *Beam) Discard(i Index, which session.Networks) {
+	p := b.phones[i]
+	k, bodies := &p.relayed.kept, p.relayed.bodies
+	k.bodies, k.bytes, k.told = nil, 0, k.told&^which
+	if which == session.AllNetworks {
+		return
+	}
+	for _, body := range bodies {
+		var (
+			origin frame.Origin
+			packet frame.Packet
+		)
+		if !packet.Parse(origin.Parse(body)) {
+			continue
+		}
+		if n, ok := p.networkOf(packet.Tagged(), packet.Source); packet.Note() || ok && !which.Has(n) {
+			k.bodies, k.bytes = append(k.bodies, body), k.bytes+len(body)
+		}
+	}
+}
+
+// ShareAddress says whether a relayed phone's UE has an emergency session with its usual address. That then has the emergency destinations' packets.
+func (b *Beam) ShareAddress(i Index, shares bool) { b.phones[i].relayed.sharesAddress = shares }
+
+// NetworkOf returns the network of a packet that a phone delivers.
+func (b *Beam) NetworkOf(i Index, ip session.Packet) session.Network {
+	n, _ := b.phones[i].networkOf(ip.Tagged(), ip.Source()) // or it would not have taken it
+	return n
+}
+
+// networkOf returns the network of a packet for the phone. It reports false for one that the phone may not take.
+func (p *phone) networkOf(tagged bool, source session.Address) (session.Network, bool) {
+	shares := p.relayed != nil && p.relayed.sharesAddress
+	switch t := p.cfg.Topology; {
+	case tagged:
+		return 0, false
+	case !shares && !p.cfg.ForEmergency:
+		return session.Internet, true
+	case t.ExemptionOf(source) != session.Emergency:
+		return session.Internet, !p.cfg.ForEmergency
+	case shares:
+		return session.SOS, true
+	}
+	return session.Internet, true
 }
 
 // TakeForwarded takes a record's body that came for the phone at its last edge.
@@ -91,7 +136,7 @@ func (p *phone) stillAllows(body []byte) bool {
 func (p *phone) takesEarly() bool {
 	r := p.relayed
 	committed := p.state == moving && !r.blind && !r.frozen && !p.mayHaveLeft()
-	return committed && !r.holding && !p.barred && p.inCall(p.now) && p.now.Sub(p.leftAt) < recentFor && !p.reportWindow.excludes(p.now, p.node)
+	return committed && r.holding != session.AllNetworks && !p.barred && p.inCall(p.now) && p.now.Sub(p.leftAt) < recentFor && !p.reportWindow.excludes(p.now, p.node)
 }
 
 // takeEarly takes a record if it is such voice, and reports whether it has.
@@ -101,6 +146,9 @@ func (p *phone) takeEarly(body []byte) bool {
 		packet frame.Packet
 	)
 	if !p.takesEarly() || !packet.Parse(origin.Parse(body)) || packet.Note() || packet.Class != frame.Voice {
+		return false
+	}
+	if n, _ := p.networkOf(packet.Tagged(), packet.Source); p.relayed.holding.Has(n) {
 		return false
 	}
 	p.takeIfFirst(Stamp{p.node, p.epoch, p.wallet.profile.Version}, &origin, &packet)
@@ -124,16 +172,17 @@ func (p *phone) takeKept() {
 func (p *phone) holdsPacket(origin *frame.Origin, packet *frame.Packet, body []byte) bool {
 	r := p.relayed
 	contested := (p.wallet.profile.Prepaid || origin.Phone()) && p.mayHaveLeft() // two edges could spend its credit, or bill its sender
-	if r == nil || !r.holding && !contested {
+	n, allowed := p.networkOf(packet.Tagged(), packet.Source)
+	if r == nil || !r.holding.Has(n) && !contested {
 		return false
 	}
 	s := p.sourceOf(origin, packet)
-	if s == nil || p.isConfinedFrom(packet.Source) || s.Judge(origin.Epoch, packet) != flow.First {
+	if s == nil || !allowed || s.Judge(origin.Epoch, packet) != flow.First {
 		return true
 	}
 	r.keep(body)
-	if r.holding && !r.told {
-		r.told = true
+	if r.holding.Has(n) && !r.told.Has(n) {
+		r.told |= n.Set()
 		p.relay.Waiting(p.index)
 	}
 	return true

@@ -78,7 +78,7 @@ func (b *Beam) SendPacket(now mono.Time, i Index, packet []byte) { b.at(now, i).
 
 // send numbers a packet, transmits it if the phone can, and watches for the answer.
 func (p *phone) send(ip session.Packet) {
-	if p.address == 0 || !ip.Valid() {
+	if p.address == 0 || !ip.Valid() || ip.Tagged() && p.relayed == nil {
 		return
 	}
 	if p.state == served && p.away == 0 && p.now >= p.deafUntil {

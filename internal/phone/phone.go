@@ -147,7 +147,7 @@ func (p *phone) forget() {
 	p.attaching, p.cipher, p.flows, p.quit = nil, radio.Cipher{}, nil, false
 	p.contact, p.legs, p.transfer = contact{deafUntil: p.deafUntil}, legs{}, transfer{}
 	if p.relayed != nil {
-		*p.relayed = relayed{kept: kept{holding: p.relayed.holding}, checkpointed: p.relayed.checkpointed, unproven: p.relayed.unproven}
+		*p.relayed = relayed{kept: kept{holding: p.relayed.holding, sharesAddress: p.relayed.sharesAddress}, checkpointed: p.relayed.checkpointed, unproven: p.relayed.unproven}
 	}
 	if p.usage.hasUnsaved() {
 		p.wake(p.now)

@@ -93,7 +93,7 @@ func (b *Beam) place(p *phone, core session.CoreID) {
 	} else {
 		p.index, b.phones = Index(len(b.phones)), append(b.phones, p)
 	}
-	p.beacons, p.relayed.holding = []Beacon{{core, mono.Never}}, true
+	p.beacons, p.relayed.holding = []Beacon{{core, mono.Never}}, session.AllNetworks
 	p.tune(core)
 }
 

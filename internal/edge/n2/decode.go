@@ -130,6 +130,9 @@ func (r *reader) message(parsed ngap.Message) Message {
 		for _, s := range maybe(m.PDUSessionResourceSetupListSURes).List {
 			out.Ready = append(out.Ready, r.setUp(s.PDUSessionID, s.PDUSessionResourceSetupResponseTransfer))
 		}
+		for _, s := range maybe(m.PDUSessionResourceFailedToSetupListSURes).List {
+			out.Failed = append(out.Failed, r.session(s.PDUSessionID))
+		}
 		return out
 	case *ngap.PDUSessionResourceModifyResponse:
 		return &PDUSessionResourceModifyResponse{IDs: r.ids(m.AMFUENGAPID, m.RANUENGAPID), Added: r.added(maybe(m.PDUSessionResourceModifyListModRes))}

@@ -101,7 +101,7 @@ func FuzzDecode(f *testing.F) {
 			answer = &DownlinkRANStatusTransfer{IDs: m.IDs, Container: m.Container}
 		case *HandoverRequestAcknowledge:
 			for _, s := range m.Ready {
-				answer = &HandoverCommand{IDs: m.IDs, Session: s.ID, Forwarding: s.Forwarding, Container: m.Container}
+				answer = &HandoverCommand{IDs: m.IDs, Forwarding: []SessionForwarding{{s.ID, s.Forwarding}}, Released: []SessionID{s.ID}, Container: m.Container}
 			}
 		}
 		if answer == nil {

@@ -57,7 +57,7 @@ func (w *writer) contextSetup(m *InitialContextSetupRequest) ngap.Message {
 func (w *writer) setupTransfer(s SessionSetup) *aper.OctetString {
 	flows := new(ie.QosFlowSetupRequestList)
 	for _, q := range s.Flows.list() {
-		flows.List = append(flows.List, ie.QosFlowSetupRequestItem{QosFlowIdentifier: q.ie(), QosFlowLevelQosParameters: q.parameters(s.Emergency)})
+		flows.List = append(flows.List, ie.QosFlowSetupRequestItem{QosFlowIdentifier: q.ie(), QosFlowLevelQosParameters: q.parameters(s.QoS)})
 	}
 	return w.transfer(&ie.PDUSessionResourceSetupRequestTransfer{ProtocolIEs: &ie.ProtocolIEContainerPDUSessionResourceSetupRequestTransferIEs{
 		List: []ie.PDUSessionResourceSetupRequestTransferIEs{
@@ -75,7 +75,7 @@ func drawn(r *rand.Rand, size int) []Message {
 	text := func(n int) []byte { return bytes.Repeat([]byte{byte(r.Uint32()), 0xa5, 1}, n)[:n] }
 	ids, slice := IDs{AMFID(number(40)), RANID(number(32))}, Slice{uint8(number(8)), text(3 * r.IntN(2))}
 	address, _ := netip.AddrFromSlice(text(4 + 12*r.IntN(2)))
-	session := SessionSetup{SessionID(number(8)), slice, Tunnel{address, TEID(number(32))}, number(34), Flows(2 + 4*r.IntN(2)), r.IntN(2) == 0}
+	session := SessionSetup{SessionID(number(8)), slice, Tunnel{address, TEID(number(32))}, number(34), Flows(2 + 4*r.IntN(2)), QoS{r.IntN(2) == 0, r.IntN(2) == 0}}
 	admission := Admission{
 		GUAMI{PLMN(text(3)), uint8(number(8)), uint16(number(10)), uint8(number(6))}, slice,
 		Algorithms{uint16(number(16)), uint16(number(16)), uint16(number(16)), uint16(number(16))},

@@ -145,21 +145,33 @@ func (w *writer) handoverCommand(m *HandoverCommand) ngap.Message {
 		AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), HandoverType: intra5GS(),
 		TargetToSourceTransparentContainer: &ie.TargetToSourceTransparentContainer{Value: m.Container},
 	}
-	if m.Forwarding.Tunnel.Exists() || len(m.Forwarding.DRBs) > 0 {
-		item := ie.PDUSessionResourceHandoverItem{PDUSessionID: m.Session.ie(), HandoverCommandTransfer: w.transfer(m.Forwarding.ie())}
-		out.PDUSessionResourceHandoverList = &ie.PDUSessionResourceHandoverList{List: []ie.PDUSessionResourceHandoverItem{item}}
+	for _, f := range m.Forwarding {
+		list := maybe(out.PDUSessionResourceHandoverList)
+		list.List = append(list.List, ie.PDUSessionResourceHandoverItem{PDUSessionID: f.ID.ie(), HandoverCommandTransfer: w.transfer(f.Forwarding.ie())})
+		out.PDUSessionResourceHandoverList = list
+	}
+	for _, id := range m.Released {
+		list, why := maybe(out.PDUSessionResourceToReleaseListHOCmd), w.transfer(&ie.HandoverPreparationUnsuccessfulTransfer{Cause: FailureInTarget.ie()})
+		list.List = append(list.List, ie.PDUSessionResourceToReleaseItemHOCmd{PDUSessionID: id.ie(), HandoverPreparationUnsuccessfulTransfer: why})
+		out.PDUSessionResourceToReleaseListHOCmd = list
 	}
 	return out
 }
 
 func (w *writer) pathSwitched(m *PathSwitchRequestAcknowledge) ngap.Message {
-	item := ie.PDUSessionResourceSwitchedItem{
-		PDUSessionID:                         m.Session.ie(),
-		PathSwitchRequestAcknowledgeTransfer: w.transfer(&ie.PathSwitchRequestAcknowledgeTransfer{ULNGUUPTNLInformation: m.Uplink.ie()}),
+	switched := new(ie.PDUSessionResourceSwitchedList)
+	for _, s := range m.Switched {
+		transfer := w.transfer(&ie.PathSwitchRequestAcknowledgeTransfer{ULNGUUPTNLInformation: s.Uplink.ie()})
+		switched.List = append(switched.List, ie.PDUSessionResourceSwitchedItem{PDUSessionID: s.ID.ie(), PathSwitchRequestAcknowledgeTransfer: transfer})
 	}
 	out := &ngap.PathSwitchRequestAcknowledge{
 		AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), SecurityContext: m.NextHop.ie(), AllowedNSSAI: m.Slice.allowed(),
-		PDUSessionResourceSwitchedList: &ie.PDUSessionResourceSwitchedList{List: []ie.PDUSessionResourceSwitchedItem{item}},
+		PDUSessionResourceSwitchedList: switched,
+	}
+	for _, id := range m.Released {
+		list, why := maybe(out.PDUSessionResourceReleasedListPSAck), w.transfer(&ie.PathSwitchRequestUnsuccessfulTransfer{Cause: UnknownSession.ie()})
+		list.List = append(list.List, ie.PDUSessionResourceReleasedItemPSAck{PDUSessionID: id.ie(), PathSwitchRequestUnsuccessfulTransfer: why})
+		out.PDUSessionResourceReleasedListPSAck = list
 	}
 	if m.Algorithms != nil {
 		out.UESecurityCapabilities = m.Algorithms.ie()

@@ -63,21 +63,22 @@ type (
 	}
 	// InitialContextSetupFailure says that it is not (9.2.2.3).
 	InitialContextSetupFailure struct{ IDs }
-	// PDUSessionResourceSetupResponse lists the sessions that were set up. The others failed (9.2.1.2).
+	// PDUSessionResourceSetupResponse lists the sessions that were set up, and those that were not (9.2.1.2).
 	PDUSessionResourceSetupResponse struct {
 		IDs
-		Ready []SessionReady
+		Ready  []SessionReady
+		Failed []SessionID
 	}
 	// PDUSessionResourceModifyResponse answers a change of a session's flows or rate (9.2.1.6).
 	PDUSessionResourceModifyResponse struct {
 		IDs
-		Added Flows
+		Added []SessionFlows // of each session that has been modified
 	}
 	// PDUSessionResourceNotify says what the gNB has given up of its own accord (9.2.1.7).
 	PDUSessionResourceNotify struct {
 		IDs
 		LostSessions []SessionID
-		LostFlows    Flows
+		LostFlows    []SessionFlows
 	}
 	// UERadioCapabilityInfoIndication gives what the UE's radio can do, for its later gNBs (9.2.13.1).
 	UERadioCapabilityInfoIndication struct {
@@ -200,7 +201,7 @@ type (
 		BitsPerS    uint64
 		Add, Remove Flows
 		NAS         []byte
-		Emergency   bool // as in a SessionSetup
+		QoS
 	}
 	// PDUSessionResourceReleaseCommand releases a session's resources (9.2.1.3).
 	PDUSessionResourceReleaseCommand struct {
@@ -234,8 +235,8 @@ type (
 	// HandoverCommand tells the source to send the UE over (9.2.3.2).
 	HandoverCommand struct {
 		IDs
-		Session    SessionID
-		Forwarding Forwarding
+		Forwarding []SessionForwarding
+		Released   []SessionID // the target has not admitted them
 		Container  []byte
 	}
 	// HandoverPreparationFailure tells it to keep the UE (9.2.3.3).
@@ -258,8 +259,8 @@ type (
 		NextHop NextHop
 		// Algorithms is set if those in the request were not the UE's (TS 33.501 6.7.3.1).
 		Algorithms *Algorithms
-		Session    SessionID
-		Uplink     Tunnel
+		Switched   []SessionUplink
+		Released   []SessionID // the UE no longer has them
 	}
 	// PathSwitchRequestFailure refuses it (9.2.3.10).
 	PathSwitchRequestFailure struct {

@@ -211,19 +211,20 @@ func (p *per) setupTransfer(s SessionSetup) {
 		flows := s.Flows.list()
 		p.bits(uint64(len(flows)-1), 6)
 		for _, q := range flows {
-			p.flow(q, retentionOf(s.Emergency))
+			p.flow(q, s.QoS)
 		}
 	})
 }
 
-func (p *per) flow(q QFI, arp retention) {
+func (p *per) flow(q QFI, qos QoS) {
+	arp := retentionOf(qos.Emergency)
 	p.sequence(2, false)
 	p.bits(uint64(q), 1+6)
 	p.sequence(4, q == VoiceFlow)
 	p.bits(0, 2) // a standard 5QI
 	p.sequence(4, false)
 	p.bits(0, 1)
-	p.octets(q.FiveQI())
+	p.octets(qos.FiveQI(q))
 	p.sequence(1, false)
 	p.bits(uint64(arp.level-1), 4)
 	p.bits(uint64(arp.preempts), 1+1)

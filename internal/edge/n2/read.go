@@ -178,26 +178,30 @@ func (r *reader) setUp(id *ie.PDUSessionID, b *aper.OctetString) SessionReady {
 	return s
 }
 
-func (r *reader) added(list *ie.PDUSessionResourceModifyListModRes) (flows Flows) {
+func (r *reader) added(list *ie.PDUSessionResourceModifyListModRes) (all []SessionFlows) {
 	for _, s := range list.List {
 		var t ie.PDUSessionResourceModifyResponseTransfer
 		r.transfer(s.PDUSessionResourceModifyResponseTransfer, &t)
+		of := SessionFlows{ID: r.session(s.PDUSessionID)}
 		for _, f := range maybe(t.QosFlowAddOrModifyResponseList).List {
-			flows = flows.With(r.flow(f.QosFlowIdentifier))
+			of.Flows = of.Flows.With(r.flow(f.QosFlowIdentifier))
 		}
+		all = append(all, of)
 	}
-	return flows
+	return all
 }
 
-func (r *reader) lost(list *ie.PDUSessionResourceNotifyList) (flows Flows) {
+func (r *reader) lost(list *ie.PDUSessionResourceNotifyList) (all []SessionFlows) {
 	for _, s := range list.List {
 		var t ie.PDUSessionResourceNotifyTransfer
 		r.transfer(s.PDUSessionResourceNotifyTransfer, &t)
+		of := SessionFlows{ID: r.session(s.PDUSessionID)}
 		for _, f := range maybe(t.QosFlowReleasedList).List {
-			flows = flows.With(r.flow(f.QosFlowIdentifier))
+			of.Flows = of.Flows.With(r.flow(f.QosFlowIdentifier))
 		}
+		all = append(all, of)
 	}
-	return flows
+	return all
 }
 
 func (r *reader) admitted(item ie.PDUSessionResourceAdmittedItem) SessionReady {

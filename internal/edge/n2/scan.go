@@ -71,6 +71,9 @@ func (s *scanner) elements(b []byte, sessionsID int64) (e elements) {
 			into = &e.tmsi
 		case sessionsID:
 			into = &e.sessions
+		case ie.ProtocolIEIDPDUSessionResourceFailedToSetupListSURes:
+			s.unusual = true
+			continue
 		default:
 			s.expect(name[2] == ignore)
 			continue

@@ -100,7 +100,7 @@ type QFI uint8
 
 // The QoS flows of a session.
 const (
-	DataFlow  QFI = 1 // 5QI 9, the default
+	DataFlow  QFI = 1 // the default
 	VoiceFlow QFI = 2 // 5QI 1, with a guaranteed rate
 )
 
@@ -142,12 +142,47 @@ type Admission struct {
 
 // SessionSetup asks a gNB for a PDU session's resources (9.3.4.1).
 type SessionSetup struct {
-	ID        SessionID
-	Slice     Slice
-	Uplink    Tunnel
-	BitsPerS  uint64 // the Session-AMBR, each way
-	Flows     Flows
-	Emergency bool // its flows may pre-empt others
+	ID       SessionID
+	Slice    Slice
+	Uplink   Tunnel
+	BitsPerS uint64 // the Session-AMBR, each way
+	Flows    Flows
+	QoS
+}
+
+// QoS is how a session's flows are treated on the radio.
+type QoS struct {
+	Emergency  bool // they may pre-empt others
+	Signalling bool // the default flow is for SIP
+}
+
+// FiveQI returns a flow's standard class of service (TS 23.501 5.7.4).
+func (qos QoS) FiveQI(q QFI) uint8 {
+	switch {
+	case q == VoiceFlow:
+		return 1
+	case qos.Signalling:
+		return 5
+	}
+	return 9
+}
+
+// SessionFlows is some of a PDU session's flows.
+type SessionFlows struct {
+	ID    SessionID
+	Flows Flows
+}
+
+// SessionUplink is where an edge takes a PDU session's uplink.
+type SessionUplink struct {
+	ID     SessionID
+	Uplink Tunnel
+}
+
+// SessionForwarding is one PDU session's Forwarding.
+type SessionForwarding struct {
+	ID SessionID
+	Forwarding
 }
 
 // SessionReady is a PDU session for which a gNB has resources (9.3.4.2, 9.3.4.8, 9.3.4.11).

@@ -157,14 +157,6 @@ func sessionAMBR(bitsPerS uint64) *ie.PDUSessionAggregateMaximumBitRate {
 	return &ie.PDUSessionAggregateMaximumBitRate{PDUSessionAggregateMaximumBitRateDL: rate(bitsPerS), PDUSessionAggregateMaximumBitRateUL: rate(bitsPerS)}
 }
 
-// FiveQI returns the flow's standard class of service (TS 23.501 5.7.4).
-func (q QFI) FiveQI() uint8 {
-	if q == VoiceFlow {
-		return 1
-	}
-	return 9
-}
-
 // retention is a flow's Allocation and Retention Priority (9.3.1.19).
 type retention struct {
 	level                 int64
@@ -179,10 +171,10 @@ func retentionOf(emergency bool) retention {
 	return retention{9, ie.PreEmptionCapabilityPresentShallNotTriggerPreEmption, ie.PreEmptionVulnerabilityPresentPreEmptable}
 }
 
-func (q QFI) parameters(emergency bool) *ie.QosFlowLevelQosParameters {
-	arp := retentionOf(emergency)
+func (q QFI) parameters(qos QoS) *ie.QosFlowLevelQosParameters {
+	arp := retentionOf(qos.Emergency)
 	p := &ie.QosFlowLevelQosParameters{
-		QosCharacteristics: &ie.QosCharacteristics{Choice: &ie.NonDynamic5QIDescriptor{FiveQI: &ie.FiveQI{Value: int64(q.FiveQI())}}},
+		QosCharacteristics: &ie.QosCharacteristics{Choice: &ie.NonDynamic5QIDescriptor{FiveQI: &ie.FiveQI{Value: int64(qos.FiveQI(q))}}},
 		AllocationAndRetentionPriority: &ie.AllocationAndRetentionPriority{
 			PriorityLevelARP:        &ie.PriorityLevelARP{Value: arp.level},
 			PreEmptionCapability:    &ie.PreEmptionCapability{Value: arp.preempts},
@@ -203,7 +195,7 @@ func (w *writer) modifyTransfer(m *PDUSessionResourceModifyRequest) *aper.OctetS
 	if m.Add != 0 {
 		added := new(ie.QosFlowAddOrModifyRequestList)
 		for _, q := range m.Add.list() {
-			added.List = append(added.List, ie.QosFlowAddOrModifyRequestItem{QosFlowIdentifier: q.ie(), QosFlowLevelQosParameters: q.parameters(m.Emergency)})
+			added.List = append(added.List, ie.QosFlowAddOrModifyRequestItem{QosFlowIdentifier: q.ie(), QosFlowLevelQosParameters: q.parameters(m.QoS)})
 		}
 		list = append(list, ie.PDUSessionResourceModifyRequestTransferIEs{QosFlowAddOrModifyRequestList: added})
 	}

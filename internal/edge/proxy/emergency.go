@@ -17,9 +17,9 @@ func (p *Proxy) InEmergency(now mono.Time, id UE) bool {
 	return p.find(id) != nil && p.beam.InEmergency(now, id.index())
 }
 
-// Confine says whether a UE takes packets only from the emergency destinations.
-func (p *Proxy) Confine(id UE, toEmergency bool) {
+// ShareAddress says whether a UE has an emergency session with its usual address.
+func (p *Proxy) ShareAddress(id UE, shares bool) {
 	if p.find(id) != nil {
-		p.beam.Confine(id.index(), toEmergency)
+		p.beam.ShareAddress(id.index(), shares)
 	}
 }

@@ -150,7 +150,7 @@ func (p observer) Packet(now mono.Time, i phone.Index, from phone.Stamp, carried
 		p.witness.Packet(now, p.ues[i].id, from, carried, ip)
 	}
 	p.delivering = p.ues[i].id
-	p.deliver(now, p.delivering, ip)
+	p.deliver(now, p.delivering, p.beam.NetworkOf(i, ip), ip)
 	p.delivering = 0
 }
 

@@ -41,7 +41,7 @@ func (u UE) index() phone.Index { return phone.Index(uint32(u)) }
 
 // Deliver is given each downlink packet once, and must send it to the UE's gNB: it has been counted for the bill.
 // The packet is valid only during the call, which may not call the Proxy.
-type Deliver func(now mono.Time, u UE, ip []byte)
+type Deliver func(now mono.Time, u UE, n session.Network, ip []byte)
 
 // phase is where a UE is in its time at this edge.
 type phase uint8
@@ -345,17 +345,25 @@ func (p *Proxy) Hold(id UE) {
 	}
 }
 
-// Release delivers what has been kept of a UE's downlink, and all that follows.
-func (p *Proxy) Release(now mono.Time, id UE) {
+// Release delivers what has been kept of some networks' downlink, and all that follows. It holds the others'.
+func (p *Proxy) Release(now mono.Time, id UE, which session.Networks) {
 	if p.at(now, id) != nil {
-		p.beam.Release(now, id.index())
+		p.beam.Release(now, id.index(), which)
 	}
 }
 
-// Discard drops what has been kept. The next packet brings another Waiting event.
-func (p *Proxy) Discard(id UE) {
+// Waiting returns the networks of which packets are kept for a UE.
+func (p *Proxy) Waiting(id UE) session.Networks {
+	if p.at(p.now, id) == nil {
+		return 0
+	}
+	return p.beam.Waiting(id.index())
+}
+
+// Discard drops what has been kept of some networks. The next packet of each brings another Waiting event.
+func (p *Proxy) Discard(id UE, which session.Networks) {
 	if p.at(p.now, id) != nil {
-		p.beam.Discard(id.index())
+		p.beam.Discard(id.index(), which)
 	}
 }
 

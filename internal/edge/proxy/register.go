@@ -140,7 +140,7 @@ func (p *Proxy) letGo(u *ue, cause session.Cause) {
 	}
 	u.phase, u.data = closing, nil
 	p.beam.Hold(u.id.index())
-	p.beam.Discard(u.id.index())
+	p.beam.Discard(u.id.index(), session.AllNetworks)
 	p.cancel(u)
 	p.beam.Detach(p.now, u.id.index())
 	p.close(u)

@@ -116,7 +116,7 @@ func (f *footprint) newSite(id session.NodeID) *site {
 func (s *site) start() {
 	socket, cfg := s.Listen(s.id, func(d udp.Datagram) { s.do(func(now mono.Time) { s.proxy.Receive(now, d) }) })
 	var err error
-	s.proxy, err = proxy.New(cfg, socket, func(now mono.Time, id proxy.UE, ip []byte) {
+	s.proxy, err = proxy.New(cfg, socket, func(now mono.Time, id proxy.UE, _ session.Network, ip []byte) {
 		u := s.ues[id]
 		if u.heardAt != 0 {
 			u.longest = max(u.longest, now.Sub(u.heardAt))
@@ -172,7 +172,7 @@ func (s *site) take(e proxy.Event) {
 		u.address, u.served, s.byAddress[e.Address] = e.Address, true, u
 		s.do(func(now mono.Time) {
 			p.Remember(now, e.UE, numberOf(u))
-			p.Release(now, e.UE)
+			p.Release(now, e.UE, session.AllNetworks)
 		})
 	case proxy.Restored:
 		u = s.named(e.Data)

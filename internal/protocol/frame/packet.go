@@ -39,9 +39,10 @@ const (
 	voiceBit     = 1 << 0
 	udpBit       = 1 << 1
 	plainBit     = 1 << 2 // only with udpBit
-	mayFragment  = 1 << 3 // only with udpBit
+	mayFragment  = 1 << 3 // only with udpBit or taggedBit
+	taggedBit    = 1 << 4 // from level 6. Without udpBit it goes with mayFragment, since alone it is noteForm.
 	unprovedBit  = 1 << 5 // only with voiceBit
-	formBits     = 1<<4 - 1 | unprovedBit | exemptionBits
+	formBits     = 1<<5 - 1 | unprovedBit | exemptionBits
 	noteForm     = 1 << 4
 	addressesEnd = 1 + 4 + 4
 )
@@ -52,6 +53,7 @@ const (
 	beforeSource = 12
 	udpProtocol  = 17
 	dontFragment = 0x4000
+	tagFlag      = 0x8000 // see session.Packet.Tagged
 
 	variableBytes = 4 // type of service, identification and time to live
 	portsAndSum   = 6
@@ -90,7 +92,7 @@ func (p *Packet) Pack(room []byte, to Incarnation, class Class, number Number, i
 	restAt := len(b)
 	if rebuildable(ip) {
 		b[0] |= udpBit
-		if be.Uint16(ip[6:]) == 0 {
+		if be.Uint16(ip[6:])&dontFragment == 0 {
 			b[0] |= mayFragment
 		}
 		variable := [variableBytes]byte{ip[1], ip[4], ip[5], ip[8]}
@@ -104,6 +106,12 @@ func (p *Packet) Pack(room []byte, to Incarnation, class Class, number Number, i
 	} else {
 		b = append(b, ip[:beforeSource]...)
 		b = append(b, ip[ipHeader:]...)
+		if ip.Tagged() {
+			b[0] |= mayFragment
+		}
+	}
+	if ip.Tagged() {
+		b[0] |= taggedBit
 	}
 	p.Receiver, p.Class, p.Number, p.Size, p.Bytes, p.restAt = to, class, number, len(ip), b, restAt
 	p.Source, p.Destination = ip.Source(), ip.Destination()
@@ -111,7 +119,7 @@ func (p *Packet) Pack(room []byte, to Incarnation, class Class, number Number, i
 
 // rebuildable reports whether ip is one whole UDP datagram whose lengths and header checksum follow from the rest.
 func rebuildable(ip session.Packet) bool {
-	return len(ip) >= udpHeaders && ip[0] == 0x45 && ip[9] == udpProtocol && be.Uint16(ip[6:])&^dontFragment == 0 &&
+	return len(ip) >= udpHeaders && ip[0] == 0x45 && ip[9] == udpProtocol && be.Uint16(ip[6:])&^(dontFragment|tagFlag) == 0 &&
 		int(be.Uint16(ip[2:])) == len(ip) && int(be.Uint16(ip[24:])) == len(ip)-ipHeader && be.Uint16(ip[10:]) == headerChecksum(ip)
 }
 
@@ -161,7 +169,14 @@ func (p *Packet) Parse(b []byte) bool {
 	case udpBit:
 		p.Size, marked = udpHeaders+len(rest)-portsAndSum-variableBytes, len(rest) > 0 && rest[0]>>2 == usualVoice[0]>>2
 	default:
-		if len(rest) < beforeSource || rest[0]>>4 != 4 || b[0]&^(voiceBit|unprovedBit|exemptionBits) != 0 {
+		if len(rest) < beforeSource || rest[0]>>4 != 4 {
+			return false
+		}
+		var form byte
+		if session.Packet(rest).Tagged() {
+			form = taggedBit | mayFragment
+		}
+		if b[0]&^(voiceBit|unprovedBit|exemptionBits) != form {
 			return false
 		}
 		p.Size = len(rest) + ipHeader - beforeSource
@@ -169,6 +184,9 @@ func (p *Packet) Parse(b []byte) bool {
 	}
 	return p.Size >= udpHeaders && p.Size <= session.MTU && (p.Class == Data || marked)
 }
+
+// Tagged reports whether the IP packet is: see session.Packet.Tagged. A release that knows no tags refuses such a packet.
+func (p *Packet) Tagged() bool { return p.Bytes[0]&taggedBit != 0 && !p.Note() }
 
 // Unproved reports whether a voice packet is of a call that is not established yet: see package triage.
 func (p *Packet) Unproved() bool { return p.Bytes[0]&unprovedBit != 0 }
@@ -193,6 +211,9 @@ func (p *Packet) Unpack(room *[session.MTU]byte) session.Packet {
 	var fragment uint64
 	if form&mayFragment == 0 {
 		fragment = dontFragment
+	}
+	if form&taggedBit != 0 {
+		fragment |= tagFlag
 	}
 	// The checksum is of the words, since to read back bytes that have just been written stalls the processor.
 	front := 0x45<<56 | uint64(variable[0])<<48 | uint64(p.Size)<<32 | uint64(variable[1])<<24 | uint64(variable[2])<<16 | fragment

@@ -91,7 +91,7 @@ func (e *edgeNode) start() {
 }
 
 func (e *edgeNode) startProxy(cfg mesh.Config) (err error) {
-	e.proxy, err = proxy.New(cfg, e, func(mono.Time, proxy.UE, []byte) {})
+	e.proxy, err = proxy.New(cfg, e, func(mono.Time, proxy.UE, session.Network, []byte) {})
 	if err != nil {
 		return err
 	}

@@ -179,7 +179,7 @@ func (c *ueContext) hold() {
 func (c *ueContext) release() {
 	c.do(func(p *proxy.Proxy, now mono.Time) {
 		c.holds = false
-		p.Release(now, c.ue)
+		p.Release(now, c.ue, session.AllNetworks)
 	})
 }
 
