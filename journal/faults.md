@@ -805,3 +805,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1601 | [A bundle's expiry leaves a debt](bug-1601-an-expiry-leaves-a-debt.md) | **Open** | `TestABundleThatExpiresDuringTrafficLeavesNoDebt` |
 | 1640 | [An earlier holder's mark goes with the histories](bug-1640-an-earlier-holder-is-unmarked.md) | Fixed | `TestAnEarlierHolderStaysMarkedThroughARemovalAndARestore` |
 | 1930 | [A parcel did not raise its taker to its own level](bug-1640-an-earlier-holder-is-unmarked.md) | Fixed before it was released | `TestAParcelRaisesItsTakerToItsLevel` |
+| 1116, 1471, 1542, 1641 | [An application's segments were spliced, or failed](passing-segments-on.md) | Fixed | `TestSegmentsArriveAsTheyWereSent`, `TestSegmentsOutOfOrderPassAtOnceAfterARestore` |
+| 916 | [A flash SMS lost its class, and a national number was taken for an international one](passing-segments-on.md) | Fixed | `TestAFlashSMSKeepsItsClass`, `TestANationalNumberIsNotTakenForAnInternationalOne` |
+| 1810 | SMPP sent receipts that nobody had asked for, and optional parameters to a client of version 3.3 | Fixed | `TestEachSegmentIsBilledAndReportedAsItAsks`, `TestAClientOfVersion33IsSentNoOptionalParameters` |

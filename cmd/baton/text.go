@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
@@ -197,15 +198,19 @@ func textSMPPCommand(dir *string) *cobra.Command {
 	flags := cmd.Flags()
 	listen := flags.String("listen", "127.0.0.1:2775", "the `address` for clients")
 	passwordFile := flags.String("password-file", "", "has the clients' password, of up to 8 characters")
+	countryCode := flags.String("country-code", "", "the `digits` to put before a number whose TON is national; without them, such a number is refused")
 	certificate := flags.String("tls-cert", "", "serve TLS with the certificate in this PEM `file`; without it, texts and the password travel in clear")
 	key := flags.String("tls-key", "", "the `file` with that certificate's key")
 	cobra.CheckErr(cmd.MarkFlagRequired("password-file"))
 	cmd.MarkFlagsRequiredTogether("tls-cert", "tls-key")
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) error {
 		secret, err := os.ReadFile(*passwordFile)
-		server := &smpp.Server{API: c, Application: args[0], Password: strings.TrimSpace(string(secret)), Log: narrator(cmd)}
+		server := &smpp.Server{API: c, Application: args[0], Password: strings.TrimSpace(string(secret)), CountryCode: *countryCode, Log: narrator(cmd)}
 		if err == nil && (server.Password == "" || len(server.Password) > 8) {
 			err = fmt.Errorf("%s must hold 1 to 8 characters, which is all that SMPP can carry", *passwordFile)
+		}
+		if err == nil && cmd.Flags().Changed("country-code") && !regexp.MustCompile(`^[1-9]\d{0,2}$`).MatchString(*countryCode) {
+			err = fmt.Errorf("--country-code is 1 to 3 digits, such as 44, unlike %q", *countryCode)
 		}
 		if err == nil {
 			_, err = c.Inbox(cmd.Context(), args[0], "", 1, 0)

@@ -75,16 +75,28 @@ func background(t *testing.T, cmd *exec.Cmd, port int) {
 	})
 }
 
+// Kannel cuts its long texts up, and a standard UE joins them.
 func TestKannelSendsAndReceivesBySMPP(t *testing.T) {
 	if _, err := exec.LookPath("bearerbox"); err != nil {
 		t.Skip("it needs Debian's kannel")
 	}
 	t.Parallel()
-	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1")
+	s := startWithEdges(newSite(t))
 	s.provision(1)
 	s.ok("application", "put", "shore", "7000", "Tidewater")
-	phones := s.street(1)
-	phones.attach("ground-1")
+	a := s.air()
+	ue, cell := a.ue(0), a.tower(1)
+	var shown []string // it belongs to the air's loop
+	ue.OnLetter = func(l *text.Letter) {
+		shown = append(shown, map[bool]string{true: l.Outcome.String(), false: string(l.From) + ": " + l.Body}[l.IsReport()])
+	}
+	awaitShown := func(want ...string) {
+		t.Helper()
+		a.await(fmt.Sprintf("the UE shows %q", want), func() bool { return slices.Equal(shown, want) })
+		a.loop.Do(func() { shown = nil })
+	}
+	a.loop.Do(func() { ue.SwitchOn(cell.GNB) })
+	a.await("the UE has a session", ue.Serving)
 
 	var mu sync.Mutex
 	var heard []string
@@ -97,14 +109,14 @@ func TestKannelSendsAndReceivesBySMPP(t *testing.T) {
 	defer service.Close()
 	port := freePorts(t)
 	config := write(t, fmt.Sprintf(kannelConfig, port, port+1, port+2, port+3, service.URL))
-	background(t, s.as("shore", "texts").command("text", "smpp", "shore", "--listen", fmt.Sprint("127.0.0.1:", port+2), "--password-file", write(t, "secret\n")), port+2)
+	background(t, s.as("shore", "texts").command("text", "smpp", "shore", "--country-code", "44", "--listen", fmt.Sprint("127.0.0.1:", port+2), "--password-file", write(t, "secret\n")), port+2)
 	background(t, exec.Command("bearerbox", "-v", "1", config), port+1)
 	background(t, exec.Command("smsbox", "-v", "1", config), port+3)
 
 	latin, cyrillic := strings.Repeat("Gale {€} @ é_", 40), strings.Repeat("шторм 🌊", 40)
 	for _, q := range []url.Values{
 		{"from": {"Tidewater"}, "to": {"+" + numberOf(0)}, "text": {latin}},
-		{"from": {"7000"}, "to": {numberOf(0)}, "text": {cyrillic}, "coding": {"2"}},
+		{"from": {"7000"}, "to": {numberOf(0)[2:]}, "text": {cyrillic}, "coding": {"2"}}, // Kannel calls a number with no plus national
 		{"from": {"7000"}, "to": {"999"}, "text": {"astray"}},
 	} {
 		sent := q.Get("from") + ": " + q.Get("text")
@@ -117,12 +129,14 @@ func TestKannelSendsAndReceivesBySMPP(t *testing.T) {
 			t.Fatalf("kannel answers %s", answer)
 		}
 		if q.Get("to") != "999" {
-			phones.awaitLetters(0, sent)
+			awaitShown(sent)
 		}
 	}
-	phones.text(0, "7000", latin, text.Terms{WantsReport: true})
-	phones.text(0, "7000", cyrillic, text.Terms{WantsReport: true})
-	phones.awaitLetters(0, "delivered", "delivered")
+	a.loop.Do(func() {
+		ue.SendText("7000", latin, "", text.Terms{WantsReport: true})
+		ue.SendText("7000", cyrillic, "", text.Terms{WantsReport: true})
+	})
+	awaitShown("delivered", "delivered")
 	// Kannel's report 1 is a delivery, and 2 a failure.
 	want := []string{"+" + numberOf(0) + " 7000 " + latin, "+" + numberOf(0) + " 7000 " + cyrillic, "1  ", "1  ", "2  "}
 	eventually(t, func() error {

@@ -129,6 +129,22 @@ func (c *Codec) Bool(v *bool) {
 	}
 }
 
+// Flags codes up to seven flags in one byte, the first in its lowest bit. That alone is coded as by Bool.
+func (c *Codec) Flags(flags ...*bool) {
+	var bits uint8
+	for i, flag := range flags {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	Int(c, &bits)
+	if c.reading {
+		for i, flag := range flags {
+			*flag = bits&(1<<i) != 0
+		}
+	}
+}
+
 // Fixed codes exactly len(v) bytes in place.
 func (c *Codec) Fixed(v []byte) {
 	switch {

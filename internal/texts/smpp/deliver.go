@@ -38,8 +38,8 @@ type cursor struct {
 type delivery struct {
 	letter   string // its number
 	isReport bool
-	body     []byte // nil makes it only a mark, for the end of the letter
-	sequence uint32 // under which it awaits an answer on this connection, or zero
+	message  *message // nil makes it only a mark, for the end of the letter
+	sequence uint32   // under which it awaits an answer on this connection, or zero
 	done     bool
 	// unsettled is set in a mark until the home knows of its letter's answers, or the letter is given up.
 	unsettled bool
@@ -66,7 +66,7 @@ func (c *session) deliver(ctx context.Context) error {
 		c.awaitSubmits(letters)
 		for i := range letters {
 			for _, m := range messagesOf(&letters[i]) {
-				at.queue = append(at.queue, delivery{letter: letters[i].Number, isReport: letters[i].Report != nil, body: m.bytes()})
+				at.queue = append(at.queue, delivery{letter: letters[i].Number, isReport: letters[i].Report != nil, message: &m})
 			}
 			at.queue = append(at.queue, delivery{letter: letters[i].Number, done: true, unsettled: true})
 		}
@@ -109,7 +109,7 @@ func (at *cursor) passed() (letters []string) {
 	whole := true
 	for i := range at.queue {
 		d := &at.queue[i]
-		if d.body != nil {
+		if d.message != nil {
 			whole = whole && d.done
 			continue
 		}
@@ -139,13 +139,13 @@ func (c *session) drain(ctx context.Context, at *cursor, sequence *uint32) error
 		var fresh []*pdu
 		for i, seen := 0, 0; i < len(at.queue) && seen < window; i++ {
 			d := &at.queue[i]
-			if d.body != nil {
+			if d.message != nil {
 				seen++
 			}
 			if !d.done && d.sequence == 0 {
 				*sequence = *sequence%(answerBit-1) + 1
 				d.sequence = *sequence
-				fresh = append(fresh, &pdu{deliverSM, statusOK, d.sequence, d.body})
+				fresh = append(fresh, &pdu{deliverSM, statusOK, d.sequence, c.encode(*d.message)})
 			}
 		}
 		if err := c.write(fresh...); err != nil {
@@ -155,6 +155,14 @@ func (c *session) drain(ctx context.Context, at *cursor, sequence *uint32) error
 			return err
 		}
 	}
+}
+
+// encode leaves out the optional parameters for a client that has none.
+func (c *session) encode(m message) []byte {
+	if c.version < version34 {
+		m.options = nil
+	}
+	return m.bytes()
 }
 
 // pause precedes the repeat of what the client has refused for now. It takes the answers that come meanwhile.
@@ -204,7 +212,7 @@ func (at *cursor) giveUp(matches func(letter string) bool) {
 
 func (at *cursor) advance() {
 	for ; len(at.queue) > 0 && at.queue[0].done; at.queue = at.queue[1:] {
-		if at.queue[0].body == nil {
+		if at.queue[0].message == nil {
 			at.answered = at.queue[0].letter
 		}
 	}

@@ -40,6 +40,8 @@ const (
 	queueFull         status = 0x14
 	badClass          status = 0x43
 	submitFailed      status = 0x45
+	badSourceTON      status = 0x48
+	badDestinationTON status = 0x50
 	throttled         status = 0x58
 	badSchedule       status = 0x61
 	badExpiry         status = 0x62
@@ -56,6 +58,7 @@ func (s status) isTemporary() bool {
 
 // The optional parameters (5.3.2).
 const (
+	tagSubunit     = 0x0005
 	tagReceiptedID = 0x001e
 	tagGroup       = 0x020c
 	tagCount       = 0x020e
@@ -63,6 +66,18 @@ const (
 	tagVersion     = 0x0210
 	tagPayload     = 0x0424
 	tagState       = 0x0427
+)
+
+// version34 is the first interface_version that has optional parameters (5.2.4).
+const version34 = 0x34
+
+// subunitDisplay is the dest_addr_subunit of a flash SMS (5.3.2.1).
+const subunitDisplay = 1
+
+// The bits of registered_delivery (5.2.17).
+const (
+	receiptAlways    = 0x01
+	receiptOnFailure = 0x02
 )
 
 // The bits of esm_class (5.2.12).

@@ -2,7 +2,6 @@ package smpp
 
 import (
 	"context"
-	"errors"
 	"io"
 	"log"
 	"net"
@@ -15,7 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 )
@@ -38,6 +36,13 @@ func TestSubmits(t *testing.T) {
 			message: message{data: []byte("b"), options: []option{{tagGroup, []byte{1, 0}}, {tagCount, []byte{3}}, {tagNumber, []byte{2}}}},
 			want:    model.Text{Text: "b", Segment: &model.Segment{Group: 256, Number: 2, Count: 3}},
 		},
+		"a long reference": {
+			message: message{class: classHeader, data: []byte("\x06\x08\x04\x01\x07\x02\x01a")},
+			want:    model.Text{Text: "a", Segment: &model.Segment{Group: 0x107, Number: 1, Count: 2, LongReference: true}},
+		},
+		"class 0":                 {message: message{coding: 0x18, data: []byte("\x00a")}, want: model.Text{Text: "a", Flash: true}},
+		"for the display":         {message: message{options: []option{{tagSubunit, []byte{1}}}}, want: model.Text{Flash: true}},
+		"class 1":                 {message: message{coding: 0xf1}},
 		"a relative time":         {message: message{validity: "000001000010000R"}, want: model.Text{ValiditySeconds: 86410}},
 		"an absolute time":        {message: message{validity: "270102050000004+"}, want: model.Text{ValiditySeconds: 3600}},
 		"a past time":             {message: message{validity: "260102050000000+"}, refusal: badExpiry},
@@ -52,8 +57,8 @@ func TestSubmits(t *testing.T) {
 		"a header that is cut":    {message: message{class: classHeader, data: []byte("\x05\x00")}, refusal: badMessageLength},
 		"a source that is a mess": {message: message{source: address{text: "a;b"}}, refusal: badSource},
 	} {
-		c.destination.text, c.want.To = "+44", "+44"
-		got, refusal := textOf(c.bytes(), now)
+		c.destination.text, c.want.To, c.want.NoReport = "+44", "+44", c.registered == 0 // bug 1810
+		got, refusal := textOf(c.bytes(), now, "")
 		if refusal != c.refusal || refusal == statusOK && !reflect.DeepEqual(got, c.want) {
 			t.Errorf("%s: %+v, with status %#x", name, got, refusal)
 		}
@@ -63,7 +68,7 @@ func TestSubmits(t *testing.T) {
 func FuzzSubmit(f *testing.F) {
 	f.Add((&message{destination: address{text: "1"}, class: classHeader, data: []byte("\x05\x00\x03\x07\x02\x01a")}).bytes())
 	f.Fuzz(func(t *testing.T, body []byte) {
-		if got, refusal := textOf(body, time.Time{}); refusal == statusOK && got.To == "" {
+		if got, refusal := textOf(body, time.Time{}, "44"); refusal == statusOK && got.To == "" {
 			t.Errorf("%x is taken as %+v", body, got)
 		}
 	})
@@ -221,12 +226,34 @@ func TestANewConnectionIsSentOnlyWhatTheLastDidNotAnswer(t *testing.T) {
 	}
 }
 
+// Bug 916.
 func TestANationalNumberIsNotTakenForAnInternationalOne(t *testing.T) {
 	const national = 2
-	m := message{destination: address{kind: national, text: "7700900123"}}
-	var wrong error
-	if got, status := textOf(m.bytes(), time.Time{}); status == statusOK && got.To == m.destination.text {
-		wrong = errors.New("it goes to +" + got.To)
+	for _, c := range []struct{ written, countryCode, want string }{
+		{"7700900123", "44", "+447700900123"}, {"7700900123", "", ""}, {"7000", "44", "7000"}, {"7000", "", "7000"},
+		{"+12025550100", "", "+12025550100"}, {"0012025550100", "44", "0012025550100"},
+	} {
+		given, other := address{kind: national, text: c.written}, address{text: "1"}
+		to, toStatus := textOf((&message{source: other, destination: given}).bytes(), time.Time{}, c.countryCode)
+		from, fromStatus := textOf((&message{source: given, destination: other}).bytes(), time.Time{}, c.countryCode)
+		isRefused := toStatus == badDestinationTON && fromStatus == badSourceTON
+		isTaken := toStatus == statusOK && fromStatus == statusOK && to.To == c.want && from.From == c.want
+		if isRefused != (c.want == "") || isRefused == isTaken {
+			t.Errorf("%+v: it goes to %q with status %#x, and from %q with %#x", c, to.To, toStatus, from.From, fromStatus)
+		}
 	}
-	known.Bug(t, 916, wrong)
+}
+
+// Bug 1810.
+func TestAClientOfVersion33IsSentNoOptionalParameters(t *testing.T) {
+	for version, want := range map[byte]int{0x33: 0, 0x34: 2} {
+		report := model.Letter{Number: "2", From: "7000", To: "1", Report: &model.Report{IDs: []string{"1"}}}
+		e := serve(t, &home{letters: []model.Letter{report}})()
+		e.send(pdu{command: bindReceiver, body: append([]byte("shore\x00secret\x00\x00"), version, 0, 0, 0)})
+		bound := e.expect(bindReceiver|answerBit, statusOK).body
+		var m message
+		if !m.read(e.expect(deliverSM, statusOK).body) || len(m.options) != want || (string(bound) == "baton\x00") != (want == 0) {
+			t.Errorf("version %#x is answered %q, and sent %+v", version, bound, m.options)
+		}
+	}
 }

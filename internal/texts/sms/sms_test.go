@@ -2,14 +2,13 @@ package sms
 
 import (
 	"encoding/hex"
-	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/warthog618/sms/encoding/tpdu"
 
-	"baton/internal/base/known"
+	"baton/internal/base/wire"
 	"baton/internal/texts/text"
 )
 
@@ -37,10 +36,10 @@ func TestNationalAlphabetsAreRead(t *testing.T) {
 		septets           string
 		cause             uint8
 	}{
-		"Teşekkürler": {singleShift, 1, "Te\x1bsekk\x7erler", 0},
-		"मदद":         {lockingShift, 6, "B++", 0},
+		"Teşekkürler": {text.SingleShift, 1, "Te\x1bsekk\x7erler", 0},
+		"मदद":         {text.LockingShift, 6, "B++", 0},
 		"B++":         {25, 6, "B++", 0}, // an element of EMS
-		"":            {lockingShift, 99, "B++", CauseNotImplemented},
+		"":            {text.LockingShift, 99, "B++", CauseNotImplemented},
 	} {
 		part, cause := ReadUserData(&tpdu.TPDU{UDH: tpdu.UserDataHeader{{ID: c.element, Data: []byte{c.language}}}, UD: []byte(c.septets)})
 		if part.Body != want || cause != c.cause {
@@ -64,14 +63,27 @@ func TestPaddedAndSilentSubmits(t *testing.T) {
 	}
 }
 
+// Bug 916.
 func TestAFlashSMSKeepsItsClass(t *testing.T) {
-	const flash = 0x10
-	part, _ := ReadUserData(&tpdu.TPDU{DCS: flash, UD: []byte("now")})
-	var wrong error
-	if Deliveries(&text.Letter{Body: part.Body})[0].DCS != flash {
-		wrong = errors.New("it is delivered as an ordinary SMS")
+	for submitted, want := range map[tpdu.DCS]tpdu.DCS{0x00: 0x00, 0x10: 0x10, 0xf0: 0x10, 0x11: 0x00, 0x08: 0x08, 0x18: 0x18} {
+		part, _ := ReadUserData(&tpdu.TPDU{DCS: submitted, UD: []byte("\x04\x36")})
+		var atHome text.Part
+		err := wire.Decode(wire.Append(nil, &part), &atHome)
+		letter := text.Letter{Body: text.Join([]text.Part{atHome}), Header: text.Header{Flash: atHome.Flash}}
+		if got := Deliveries(&letter)[0].DCS; got != want || err != nil {
+			t.Errorf("an SMS with the coding %v is delivered with %v: %v", submitted, got, err)
+		}
 	}
-	known.Bug(t, 916, wrong)
+}
+
+// Bug 916.
+func TestANationalNumberIsRefused(t *testing.T) {
+	for address, want := range map[string]uint8{"0aa17700091032": CauseUnassignedNumber, "0a917700091032": 0, "04a10700": 0} {
+		b, _ := hex.DecodeString("0101" + address + "00000131")
+		if part, cause := ReadSubmit(b, time.Time{}); cause != want {
+			t.Errorf("an SMS to %s goes to %q, with cause %d", address, part.To, cause)
+		}
+	}
 }
 
 // FuzzSubmit demands that whatever an edge takes from a UE is a part that its core will save.

@@ -160,7 +160,7 @@ func (l *Leader) pack(letters []text.Text) []text.Delivery {
 	l.encoded = l.encoded[:0]
 	for i := range letters {
 		longer := wire.Append(l.encoded, &letters[i].Letter)
-		if len(longer) > text.DeliveryBytes {
+		if len(longer) > text.DeliveryBytes || !d.AddHeader(&letters[i].Header) {
 			break
 		}
 		l.encoded, d.Last = longer, letters[i].Number

@@ -223,7 +223,7 @@ func TestAnotherHomesNumberAcknowledgesNoLetterOfANewSubscriber(t *testing.T) {
 
 // Bug 949.
 func TestSegmentsDoNotPassTheLimitOnATextsLength(t *testing.T) {
-	h := newShop(t)
+	h := newOldShop(t)
 	for i := range uint8(text.MaxSegments) {
 		h.send(text.Part{Count: text.MaxSegments, Index: i, Body: strings.Repeat("ж", 150)})
 	}

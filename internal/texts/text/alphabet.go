@@ -16,15 +16,20 @@ func init() {
 	charset.DefaultExtEncoder()
 	for language := range charset.End {
 		charset.NewDecoder(language)
+		charset.NewEncoder(language)
+		charset.NewExtEncoder(language)
 	}
 }
+
+// escape is a character that the library would take for the GSM alphabet's escape.
+const escape = "\x1b"
 
 // Segment returns the SMS that carry a body, each otherwise like template: in the GSM alphabet if that has all its characters, or else in UTF-16.
 func Segment(template tpdu.TPDU, body string, group uint8) []tpdu.TPDU {
 	data, _, alphabet := tpdu.EncodeUserData([]byte(body))
-	if alphabet == tpdu.AlphaUCS2 || strings.Contains(body, "\x1b") { // the library would take that for the alphabet's escape
+	if alphabet == tpdu.AlphaUCS2 || strings.Contains(body, escape) {
 		data = ucs2.Encode([]rune(body))
-		template.SetDCS(byte(tpdu.DcsUCS2Data))
+		template.DCS |= tpdu.DcsUCS2Data
 	}
 	if len(data) == 0 {
 		return []tpdu.TPDU{template}

@@ -139,6 +139,8 @@ type Text struct {
 	Application string
 	// MayBeDelivered says that another copy may have been, of which no home knows: before a restore, or in a run that is forgotten.
 	MayBeDelivered bool
+	// Unreported says that its sender wants no report of a failure either. It needs level 6.
+	Unreported bool
 }
 
 // Origin names a text among its sender's, in every stage: by the IDs of the first and the last of its parts to be taken in.
@@ -162,6 +164,10 @@ func (t *Text) Code(c *wire.Codec) {
 		wire.Int(c, &t.Taken)
 		c.String(&t.Application)
 		c.Bool(&t.MayBeDelivered)
+	}
+	if c.Since(6) {
+		t.Header.Code(c)
+		c.Bool(&t.Unreported)
 	}
 }
 
@@ -201,9 +207,12 @@ type Deliver struct {
 // Code implements wire.Coder.
 func (m *Deliver) Code(c *wire.Codec) {
 	wire.Int(c, &m.Session)
-	m.Piece.Code(c)
+	m.Piece.codeLetters(c)
 	if c.Since(5) {
 		wire.Int(c, &m.Taken)
+	}
+	if c.Since(6) {
+		m.Piece.codeHeaders(c)
 	}
 }
 

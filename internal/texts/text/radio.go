@@ -34,6 +34,8 @@ func (m *Saved) Code(c *wire.Codec) {
 const (
 	pieceBytes = 1100
 	maxPieces  = 8
+	// maxHeaderBytes lets a piece fit a datagram, and holds the headers of 16 segments.
+	maxHeaderBytes = 176
 	// DeliveryBytes is the most that the letters of one delivery may take. The longest letter fits.
 	DeliveryBytes = pieceBytes * maxPieces
 	// DeliveryLease is for how long after a delivery an edge may pass its letters on. A home lets none expire so soon after it has sent it.
@@ -47,10 +49,54 @@ type Delivery struct {
 	Letters      uint16 // how many. With First and Last it names the set, since letters between those can only leave.
 	Index, Count uint8
 	Bytes        string
+	// Headers has the place and the Header of each letter that has one, and is the same in every piece.
+	Headers string
 }
 
-// Code implements wire.Coder.
+// Code puts any Headers last, where a phone of level 5 does not look. That phone shows each segment as a text.
 func (m *Delivery) Code(c *wire.Codec) {
+	m.codeLetters(c)
+	if c.Reading() && c.More() || m.Headers != "" {
+		m.codeHeaders(c)
+	}
+}
+
+func (m *Delivery) codeHeaders(c *wire.Codec) {
+	c.String(&m.Headers)
+	if c.Reading() && len(m.Headers) > maxHeaderBytes {
+		c.Fail()
+	}
+}
+
+// AddHeader is given the header of the next letter, and reports whether there was room for it.
+func (m *Delivery) AddHeader(h *Header) bool {
+	if *h == (Header{}) {
+		return true
+	}
+	c := wire.Writer([]byte(m.Headers))
+	wire.Int(&c, &m.Letters)
+	h.Code(&c)
+	if len(c.Buffer()) > maxHeaderBytes {
+		return false
+	}
+	m.Headers = string(c.Buffer())
+	return true
+}
+
+// giveHeaders is the inverse of AddHeader, and reports whether Headers is well formed.
+func (m *Delivery) giveHeaders(letters []Letter) bool {
+	c := wire.Reader([]byte(m.Headers))
+	for c.More() {
+		var place uint16
+		if wire.Int(&c, &place); int(place) >= len(letters) {
+			return false
+		}
+		letters[place].Header.Code(&c)
+	}
+	return c.Err() == nil
+}
+
+func (m *Delivery) codeLetters(c *wire.Codec) {
 	wire.Int(c, &m.Home)
 	wire.Int(c, &m.First)
 	wire.Int(c, &m.Last)
@@ -100,7 +146,7 @@ func (a *Assembly) Add(m *Delivery) (letters []Letter) {
 		l.Code(&c)
 		letters = append(letters, l)
 	}
-	if c.Err() != nil {
+	if c.Err() != nil || !m.giveHeaders(letters) {
 		return nil
 	}
 	return letters

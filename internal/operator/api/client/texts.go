@@ -39,8 +39,8 @@ func (c *Client) DeleteApplication(ctx context.Context, name string) error {
 // SendTexts saves all the texts or none, and returns their ids.
 func (c *Client) SendTexts(ctx context.Context, application string, texts []model.Text) ([]string, error) {
 	var saved model.TextIDs
-	if !c.Topology().AtLevel(level.V5) {
-		texts = withoutConnections(texts)
+	if !c.Topology().AtLevel(level.V6) {
+		texts = forLevel5(texts)
 	}
 	err := c.ofApplication(ctx, http.MethodPost, application, "/texts", model.Texts{Texts: texts}, &saved)
 	return saved.IDs, err
@@ -56,13 +56,14 @@ func (e *Error) UncheckedSenders() (numbers []string) {
 	return numbers
 }
 
-// withoutConnections leaves out the keys that the earlier release refuses.
-func withoutConnections(texts []model.Text) []model.Text {
+// forLevel5 leaves out the keys that the earlier release refuses.
+func forLevel5(texts []model.Text) []model.Text {
 	texts = slices.Clone(texts)
 	for i, t := range texts {
+		texts[i].Flash, texts[i].NoReport = false, false
 		if t.Segment != nil {
 			texts[i].Segment = new(*t.Segment)
-			texts[i].Segment.Connection, texts[i].Segment.Breaks = 0, 0
+			texts[i].Segment.LongReference = false
 		}
 	}
 	return texts

@@ -9,7 +9,7 @@ import (
 
 // The segments of a long text share only a reference, which their sender may use for one text after another. A segment that is like an
 // earlier one may be a repeat, or may be common to two texts, and neither SMPP nor SMS says which. So the home keeps every reading of
-// the segments that a sender can have meant, and delivers only a text that all of them have. spec/segments.pml is the model.
+// the segments that a sender can have meant, and delivers only a text that all of them have. That is the rule of level 5: see old_join.go.
 
 // maxReadings bounds the work for one segment.
 const maxReadings = 64

@@ -15,7 +15,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/model/level"
 	modelsession "baton/internal/model/session"
 	"baton/internal/operator/api/model"
@@ -24,19 +23,20 @@ import (
 	"baton/internal/texts/text"
 )
 
-// centre is an API with a real SMS centre behind it, whose one application texts itself.
+// centre is an API with a real SMS centre behind it, whose one application texts itself. It is at level 5, where it joins segments.
 type centre struct {
 	API
 	smsc.Home
 	mu    sync.Mutex
 	state *smsc.State
+	level level.Level
 	// textOf has, for each id, what sending was when it was given.
 	textOf    map[uint64]int
 	sending   int
 	reference uint16 // of the next segments
 }
 
-func (*centre) Level() level.Level                                                { return level.Newest }
+func (c *centre) Level() level.Level                                              { return c.level }
 func (*centre) Full() bool                                                        { return false }
 func (*centre) Append(modelsession.ShardID, *modelsession.Usage)                  {}
 func (*centre) HomeOfSender(text.Party, modelsession.CoreID) modelsession.ShardID { return 1 }
@@ -44,7 +44,7 @@ func (*centre) HolderOf(modelsession.MSISDN) (text.Party, bool)                 
 func (*centre) HoldsNumber(admin.Ballot, modelsession.MSISDN) bool                { return true }
 
 func newCentre(t *testing.T) *centre {
-	c := &centre{textOf: map[uint64]int{}}
+	c := &centre{level: level.V5, textOf: map[uint64]int{}}
 	c.state = smsc.New(1, c, c, nil)
 	if _, err := c.state.Write(&admin.GrantApplication{Application: admin.Application{Name: "shore", Numbers: []string{"1"}}}); err != nil {
 		t.Fatal(err)
@@ -57,7 +57,9 @@ func (c *centre) SendTexts(_ context.Context, application string, texts []model.
 	defer c.mu.Unlock()
 	request := admin.SendTexts{Application: application}
 	for _, t := range texts {
-		request.Parts = append(request.Parts, admin.OutsidePart{Part: text.Part{To: "1", Group: t.Segment.Group, Index: t.Segment.Number - 1, Count: t.Segment.Count, Body: t.Text}})
+		part := t.Segment.Part(t.Text)
+		part.To = "1"
+		request.Parts = append(request.Parts, admin.OutsidePart{Part: part, LongReference: t.Segment.LongReference})
 		request.Vias = append(request.Vias, text.Via{Connection: t.Segment.Connection, Breaks: t.Segment.Breaks})
 	}
 	saved, err := c.state.Write(&request)
@@ -405,45 +407,13 @@ func TestASegmentThatIsRepeatedBehindASlowAnswerSplicesNothing(t *testing.T) {
 	})
 }
 
-// Up to the spliced text, each script is also that of a sender which means that text, and has had no fault.
-func TestNoSenderThatReusesAReferenceIsSpliced(t *testing.T) {
-	for script, spliced := range map[string]string{
-		"xA1 x zB2 zB1":           "A1B2", // A is abandoned, and B is out of order
-		"xA1 yA2 x zA1 zB2 ~ zB1": "A1B2", // B is out of order, behind a repeat, and has a pause in it
-		"xA1 xA2 yB1 yA2 yB2":     "B1A2", // A2 is repeated in the middle of B
-	} {
-		t.Run(script, func(t *testing.T) {
-			var wrong error
-			synctest.Test(t, func(t *testing.T) {
-				if got := play(t, script); strings.Contains(got, spliced) {
-					wrong = fmt.Errorf("%s are delivered", got)
-				}
-			})
-			known.Bug(t, 1116, wrong)
-		})
-	}
-}
-
-func TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats(t *testing.T) {
-	var wrong error
-	synctest.Test(t, func(t *testing.T) {
-		if got := play(t, "xA1 xA2 x vA2 vB1 vB2 vC1 v zC1 zC2"); !strings.Contains(got, "B1B2") {
-			wrong = fmt.Errorf("only %s are delivered", got)
-		}
-	})
-	known.Bug(t, 1471, wrong)
-}
-
 // isSplicedBehindOthers has a client repeat an ending once its application has sent 10,000 other segments.
-func isSplicedBehindOthers(t *testing.T, othersRebind bool) bool {
+func isSplicedBehindOthers(t *testing.T) bool {
 	c, server := newCentre(t), &Server{}
 	own, other := connectTo(server), connectTo(server)
 	c.submit(t, own, 0, 2, "A1")
 	c.submit(t, own, 1, 2, "A2")
 	for c.reference = 10_000; c.reference > 0; c.reference-- {
-		if othersRebind {
-			other = connectTo(server)
-		}
 		c.submit(t, other, 0, 2, "x")
 	}
 	own = connectTo(server)
@@ -455,32 +425,7 @@ func isSplicedBehindOthers(t *testing.T, othersRebind bool) bool {
 
 // Bug 1542.
 func TestABusyConnectionCrowdsOutNoOthersLastSegments(t *testing.T) {
-	if isSplicedBehindOthers(t, false) {
+	if isSplicedBehindOthers(t) {
 		t.Error("the repeat is spliced")
-	}
-}
-
-func TestARepeatIsKnownBehindAnyNumberOfConnections(t *testing.T) {
-	var wrong error
-	if isSplicedBehindOthers(t, true) {
-		wrong = errors.New("the repeat is spliced")
-	}
-	known.Bug(t, 1542, wrong)
-}
-
-func TestTextsInOrderAreNotSplicedBehindAStraySegment(t *testing.T) {
-	for name, script := range map[string]string{
-		"a missing first segment": "xA2 x ~ zB1 zB2 zC1 zC2 ~ zD1 zD2 ~ zE1 zE2",
-		"an earlier splice":       "xA1 xA2 yB1 yA2 yB2 ~ yC1 yC2 ~ yD1 yD2",
-	} {
-		t.Run(name, func(t *testing.T) {
-			var wrong error
-			synctest.Test(t, func(t *testing.T) {
-				if got := play(t, script); strings.Contains(got, "D1C2") {
-					wrong = fmt.Errorf("%s are delivered", got)
-				}
-			})
-			known.Bug(t, 1116, wrong)
-		})
 	}
 }

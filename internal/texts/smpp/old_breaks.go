@@ -6,8 +6,8 @@ import (
 	"baton/internal/operator/api/model"
 )
 
-// SMPP cannot mark a repeat, but a client repeats only a submit_sm whose answer it has not had. So the server tells the home, which joins
-// the segments of long texts, where answers may have been lost: at a bind, at a connection's end, and where an answer was slow.
+// SMPP cannot mark a repeat, but a client repeats only a submit_sm whose answer it has not had. So the server tells a home of level 5,
+// which joins the segments of long texts, where answers may have been lost: at a bind, at a connection's end, and where an answer was slow.
 
 // clientPatience is less than any client waits for an answer.
 const clientPatience = time.Second

@@ -1,10 +1,7 @@
 package smsc
 
 import (
-	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 	"slices"
 
 	"baton/internal/base/wire"
@@ -30,24 +27,12 @@ func (h *heard) code(c *wire.Codec) {
 	c.Bool(&h.inTurn)
 }
 
-// digestOf covers a segment's reference, place and body.
-func digestOf(part *arrival) uint32 {
-	p := &part.Part
-	return digest(fmt.Appendln(nil, part.joinKey(), p.Index, p.Wide, p.Body))
-}
-
 func (d *draft) digest() uint32 {
 	var digests []byte
 	for _, p := range d {
 		digests = binary.BigEndian.AppendUint32(digests, p.digest)
 	}
 	return digest(digests)
-}
-
-// digest is never zero.
-func digest(b []byte) uint32 {
-	sum := sha256.Sum256(b)
-	return cmp.Or(binary.BigEndian.Uint32(sum[:]), 1)
 }
 
 // remember is given a part of what has been heard. A native phone's repeats keep their IDs, so it needs no such memory.
