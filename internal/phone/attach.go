@@ -95,6 +95,7 @@ func (p *phone) identify(wait time.Duration) {
 func (p *phone) newRequest(m radio.Attach) {
 	p.abandoned = p.abandoned || p.state == responding
 	p.forget()
+	m.Rates = true
 	if p.relayed == nil { // an application can dial only once its phone has an address, so a barred one asks for that ahead
 		m.Emergency, m.Dialling = p.cfg.Topology.HasEmergency(), p.cfg.ForEmergency
 	}

@@ -33,7 +33,7 @@ func (p *phone) countReceipt(s *source, origin *frame.Origin, bytes int) {
 }
 
 func (p *phone) countDownlink(class frame.Class, bytes int) {
-	account := session.Account{Session: p.id, Credit: p.wallet.profile.CreditVersion}
+	account := session.Account{Session: p.id, Credit: p.wallet.profile.Rating()}
 	p.usage.count(p, &p.flows.received, session.Count{Account: account, Kind: session.Received, Receiver: uint64(p.branch())}, bytes)
 	p.noteUnproven(p.flows.received, bytes)
 	p.wallet.spend(p, uint64(bytes))

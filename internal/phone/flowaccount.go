@@ -33,7 +33,7 @@ const (
 	manyFlowAccounts = 128
 )
 
-// flowAccount is the sender's books of one flow under one credit version.
+// flowAccount is the sender's books of one flow under one rating version.
 type flowAccount struct {
 	flow              *flow.Flow
 	account           session.Account
@@ -55,30 +55,45 @@ func (o *flowAccount) open() uint64 { return o.sent - o.taken - o.lost }
 // unsettled reports whether the phone has more to learn about the flow.
 func (o *flowAccount) unsettled() bool { return o.open() > 0 || o.doubt > 0 }
 
+// isTo reports whether the flow is to a receiver. A gateway has one count for all addresses.
+func (o *flowAccount) isTo(far session.Address, to frame.Incarnation) bool {
+	return o.flow.To == to && (o.flow.Far == far || !to.Phone())
+}
+
 // name returns the receiver's count, with no bytes.
 func (o *flowAccount) name() session.Count {
 	ack := frame.Ack{By: o.flow.To, Credit: o.account.Credit}
 	return ack.Receipt(o.account.Session, o.flow.Far)
 }
 
-func (w *wallet) present(o *flowAccount) bool { return o.account.Credit == w.profile.CreditVersion }
+// present reports whether a flow account is paid from the present balance.
+func (w *wallet) present(o *flowAccount) bool { return o.account.Credit >= w.profile.CreditVersion }
+
+// superseded reports whether a flow account takes no more packets.
+func (w *wallet) superseded(o *flowAccount) bool { return o.account.Credit != w.profile.Rating() }
+
+// dropFinished forgets the flow accounts that take no more packets, and on which no credit depends.
+func (w *wallet) dropFinished() {
+	finished := func(o flowAccount) bool { return !w.present(&o) || w.superseded(&o) && !o.unsettled() }
+	w.flowAccounts = slices.DeleteFunc(w.flowAccounts, finished)
+}
 
 func (w *wallet) findFlowAccount(far session.Address, to frame.Incarnation, credit session.Version) *flowAccount {
 	for i := len(w.flowAccounts) - 1; i >= 0; i-- {
 		o := &w.flowAccounts[i]
-		if o.flow.To == to && o.account.Credit == credit && (o.flow.Far == far || !to.Phone()) {
+		if o.account.Credit == credit && o.isTo(far, to) {
 			return o
 		}
 	}
 	return nil
 }
 
-// flowAccountOf returns the books of a flow under the present credit version.
+// flowAccountOf returns the books of a flow under the present rating version.
 func (w *wallet) flowAccountOf(host walletHost, f *flow.Flow) *flowAccount {
-	o := w.findFlowAccount(f.Far, f.To, w.profile.CreditVersion)
+	o := w.findFlowAccount(f.Far, f.To, w.profile.Rating())
 	if o == nil {
 		w.shelveFlowAccounts()
-		w.flowAccounts = append(w.flowAccounts, flowAccount{account: session.Account{Session: host.sessionID(), Credit: w.profile.CreditVersion}, flow: f})
+		w.flowAccounts = append(w.flowAccounts, flowAccount{account: session.Account{Session: host.sessionID(), Credit: w.profile.Rating()}, flow: f})
 		o = &w.flowAccounts[len(w.flowAccounts)-1]
 		if shelved, found := w.shelf[o.name()]; found {
 			delete(w.shelf, o.name())
@@ -94,12 +109,12 @@ func (w *wallet) flowAccountOf(host walletHost, f *flow.Flow) *flowAccount {
 	return o
 }
 
-// shelveFlowAccounts keeps the list short. It drops none of the present credit version, since its receiver's count goes on from where it was.
+// shelveFlowAccounts keeps the list short. It drops none of the present rating version, since its receiver's count goes on from where it was.
 func (w *wallet) shelveFlowAccounts() {
 	if len(w.flowAccounts) < manyFlowAccounts {
 		return
 	}
-	w.flowAccounts = slices.DeleteFunc(w.flowAccounts, func(o flowAccount) bool { return !w.present(&o) })
+	w.dropFinished()
 	if len(w.flowAccounts) < manyFlowAccounts {
 		return
 	}
@@ -173,7 +188,7 @@ func (w *wallet) takeAck(host walletHost, o *flowAccount, far session.Address, a
 	}
 	w.takenAfterAll(host, o, ack.Taken)
 	o.unanswered, o.goneAt, o.doubt = 0, 0, 0
-	if ack.By.Phone() && w.present(o) { // the home may have no room for the receipt
+	if ack.By.Phone() && !w.superseded(o) { // the home may have no room for the receipt
 		rise := ack.Taken - min(ack.Taken, o.receipt.reading())
 		host.countTakenByPhones(o.account, rise)
 	}

@@ -29,13 +29,13 @@ func (p *phone) replaced(far session.Address, m *frame.Use) {
 }
 
 // receiverGone notes that a flow's receiver will never answer, and reports whether that is news.
-func (w *wallet) receiverGone(now mono.Time, far session.Address, to frame.Incarnation) bool {
-	o := w.findFlowAccount(far, to, w.profile.CreditVersion)
-	if o == nil || o.goneAt != 0 {
-		return false
+func (w *wallet) receiverGone(now mono.Time, far session.Address, to frame.Incarnation) (news bool) {
+	for i := range w.flowAccounts {
+		if o := &w.flowAccounts[i]; o.isTo(far, to) && w.present(o) && o.goneAt == 0 {
+			o.goneAt, news = now, true
+		}
 	}
-	o.goneAt = now
-	return true
+	return news
 }
 
 // ended takes word that a phone which was a receiver has gone. The next packet for its address waits until that has one.

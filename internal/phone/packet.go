@@ -157,7 +157,7 @@ func (p *phone) stamp(ip session.Packet) *sent {
 		keep = overtaking
 	}
 	s := f.recent.next(p.now, keep)
-	s.credit, s.flow = p.wallet.profile.CreditVersion, to
+	s.credit, s.flow = p.wallet.profile.Rating(), to
 	to.Stamp(p.now, &s.packet, class, ip)
 	s.packet.SetExemption(exemption)
 	p.noteSent(class)

@@ -266,7 +266,7 @@ func (p *phone) takeSignal(from Stamp, signal wire.Coder, newEpoch bool) {
 }
 
 func (p *phone) takeStatus(from Stamp, m *radio.Status, newEpoch bool) {
-	credit := p.wallet.profile.CreditVersion
+	rating := p.wallet.profile.Rating()
 	hadFree := p.wallet.profile.Grants(session.Free)
 	p.wallet.takeProfile(p, m)
 	if p.flows != nil && p.wallet.profile.Grants(session.Free) != hadFree { // a packet costs what it did when its user sent it, or is lost
@@ -276,7 +276,7 @@ func (p *phone) takeStatus(from Stamp, m *radio.Status, newEpoch bool) {
 	changed := from.Version != p.version || barred != p.barred || noCredit != p.noCredit
 	p.version, p.barred, p.noCredit = from.Version, barred, noCredit
 	p.heardFrom(from.Node)
-	if p.state == served && p.wallet.profile.Prepaid && p.wallet.profile.CreditVersion != credit { // its core has refused what was on the air meanwhile
+	if p.state == served && p.wallet.profile.Prepaid && p.wallet.profile.Rating() != rating { // its core has refused what was on the air meanwhile
 		p.repeat(p.now.Add(-legsFirst))
 	}
 	if changed {

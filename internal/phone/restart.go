@@ -97,7 +97,7 @@ func (w *wallet) catchUp(now mono.Time, books *bookRecord) {
 func (p *phone) runningCount(n session.Count) **count {
 	f := p.flows
 	switch {
-	case n.Kind == session.Received && n.Credit == p.wallet.profile.CreditVersion && n.Receiver == uint64(p.branch()):
+	case n.Kind == session.Received && n.Credit == p.wallet.profile.Rating() && n.Receiver == uint64(p.branch()):
 		return &f.received
 	case n.Kind == session.SentToPhones && n.Receiver == uint64(p.branch()):
 		return &f.sentToPhones

@@ -34,12 +34,12 @@ func (p *phone) planTakesForVoice(ip session.Packet) bool {
 	return p.cfg.Topology.CarriesVoice(plan, ip.Destination()) && p.flows.pace.IsVoice(p.now, plan, len(ip))
 }
 
-// mayRepeat reports whether a packet is paid for, and not given up. If this copy is the first to arrive, it is billed to the present balance.
+// mayRepeat reports whether a packet is paid for, and not given up. If this copy is the first to arrive, it is billed to the present account.
 func (p *phone) mayRepeat(s *sent) bool {
 	packet := &s.packet
-	if packet.Number <= s.flow.Closed[packet.Class] || s.credit != p.wallet.profile.CreditVersion && !packet.Exempt() && !p.wallet.pay(p, s.flow, packet.Class, packet.Size) {
+	if packet.Number <= s.flow.Closed[packet.Class] || s.credit != p.wallet.profile.Rating() && !packet.Exempt() && !p.wallet.pay(p, s.flow, packet.Class, packet.Size) {
 		return false
 	}
-	s.credit = p.wallet.profile.CreditVersion
+	s.credit = p.wallet.profile.Rating()
 	return true
 }

@@ -161,16 +161,27 @@ func (p *phone) proven(n *count) session.Count {
 
 // spentOn reports whether a count's bytes have come off the phone's present credit.
 func (p *phone) spentOn(n *count) bool {
-	return p.wallet.profile.Prepaid && n != nil && n.Kind == session.Received && n.Account == session.Account{Session: p.id, Credit: p.wallet.credit.Spent.CreditVersion}
+	return p.wallet.profile.Prepaid && n != nil && n.Kind == session.Received && n.Session == p.id && n.Credit >= p.wallet.credit.Spent.CreditVersion
 }
 
 // provenSpend returns the spend that a core may be told, since it never lowers one.
 func (p *phone) provenSpend() session.Spend {
 	spent := p.wallet.credit.Spent
-	if p.flows != nil && p.spentOn(p.flows.received) {
-		spent.Bytes -= p.unprovenOf(p.flows.received)
-	}
+	spent.Bytes -= p.unprovenSpend()
 	return spent
+}
+
+// unprovenSpend returns how much of the spend is unproven, under any rating version.
+func (p *phone) unprovenSpend() (bytes uint64) {
+	if p.relayed == nil {
+		return 0
+	}
+	for _, r := range p.relayed.unproven.rises {
+		if r.open() && p.spentOn(r.count) {
+			bytes += r.bytes
+		}
+	}
+	return bytes
 }
 
 // leaveOpen has a report call the unproven part of its spend open. A report follows each proof,
@@ -181,7 +192,7 @@ func (p *phone) leaveOpen(m *radio.Report) {
 	}
 	p.wallet.balance(p)
 	m.Spent = p.provenSpend()
-	if bytes := p.unprovenOf(p.flows.received); bytes > 0 {
+	if bytes := p.unprovenSpend(); bytes > 0 {
 		m.Open.Credit = p.wallet.profile.CreditVersion
 		m.Open.Bytes += bytes
 	}

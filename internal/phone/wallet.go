@@ -179,10 +179,16 @@ func (w *wallet) tellOfCredit(host walletHost) bool {
 // takeProfile follows a Status.
 func (w *wallet) takeProfile(host walletHost, m *radio.Status) {
 	was := w.profile
+	if m.Profile.RatingVersion > was.Rating() { // the accounts that end now stay until the next, for late answers
+		w.dropFinished()
+	}
 	w.profile = m.Profile
 	profile := &w.profile
+	if profile.Rating() != was.Rating() {
+		w.shelf = nil
+	}
 	if profile.CreditVersion != was.CreditVersion {
-		w.told, w.adopted, w.open, w.shelf = 0, 0, 0, nil
+		w.told, w.adopted, w.open = 0, 0, 0
 	}
 	if profile.CreditVersion != was.CreditVersion || profile.AllowanceBytes != was.AllowanceBytes || !profile.Prepaid {
 		w.shortAt, w.ranOut = 0, false

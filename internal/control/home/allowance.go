@@ -25,6 +25,7 @@ type allowances struct {
 	holds       *holds
 	// newCredit starts the credit version that a subscriber's next profile will have, with that allowance.
 	newCredit func(sub *subscriber, allowance uint64)
+	newRating func(sub *subscriber)
 
 	renewals renewals
 }
@@ -59,7 +60,11 @@ func (al *allowances) topUp(sub *subscriber, bytes uint64) {
 		return
 	}
 	parts := al.openForCredit(sub)
-	parts.TopUp(bytes, al.agreedUnixMs)
+	now := balance.Moment{UnixMs: al.agreedUnixMs}
+	if parts.Grace > 0 && al.holds.hasRoomForBalance(sub) { // it must not pay for bytes that have passed the balance already
+		now = al.beginRating(sub)
+	}
+	parts.TopUp(bytes, now)
 	al.commit(sub, &parts)
 }
 
@@ -86,7 +91,7 @@ func (al *allowances) partsMeant(sub *subscriber, in *admin.Subscriber) balance.
 	parts := al.bundles.partsOf(sub)
 	if al.AtLevel(level.V5) && in.Terms.Has(admin.ReplaceStanding) && al.changesPlan(sub, in) {
 		parts = parts.Clone()
-		parts.BeginMonth(al.monthSizeOf(al.plans.named(in.Plan)), al.agreedUnixMs)
+		parts.BeginMonth(al.monthSizeOf(al.plans.named(in.Plan)), balance.Moment{UnixMs: al.agreedUnixMs})
 	}
 	return parts
 }

@@ -7,6 +7,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
+	"baton/internal/usage/balance"
 )
 
 func (f *fixture) sell(tariff session.Tariff) {
@@ -16,7 +17,7 @@ func (f *fixture) sell(tariff session.Tariff) {
 }
 
 func (f *fixture) use(bytes uint64) {
-	f.Books.charge(0, session.Account{Session: f.sub().latest, Credit: f.sub().creditVersion}, bytes, f.unixMs)
+	f.Books.charge(0, session.Account{Session: f.sub().latest, Credit: f.sub().creditVersion}, bytes, balance.Moment{UnixMs: f.unixMs})
 }
 
 func (f *fixture) beginMonth(month session.Month) {

@@ -144,6 +144,10 @@ func (sub *subscriber) codeSpend(c *wire.Codec) {
 	if c.Since(5) {
 		wire.Int(c, &sub.grace)
 	}
+	if c.Since(6) {
+		wire.Int(c, &sub.rating)
+		c.Bool(&sub.rated)
+	}
 }
 
 // codeDoubts codes what suggests that a subscriber's cores or its phone may be lying.

@@ -141,7 +141,7 @@ func (al *allowances) expireBundle(sub *subscriber) (unused uint64) {
 		return al.level4Expire(sub)
 	}
 	parts := al.open(sub)
-	unused = parts.ExpireBundle(al.agreedUnixMs)
+	unused = parts.ExpireBundle(al.beginRating(sub))
 	al.commit(sub, &parts)
 	return unused
 }
@@ -154,8 +154,8 @@ func (al *allowances) addBundle(sub *subscriber, bytes uint64, expiresUnix int64
 		al.bundles.add(sub.imsi, b)
 		return
 	}
-	b.FromUnixMs = al.agreedUnixMs
 	parts := al.openForCredit(sub)
+	b.From = al.beginRating(sub)
 	parts.AddBundle(b)
 	al.commit(sub, &parts)
 }
@@ -175,6 +175,8 @@ func (al *allowances) vetBundle(sub *subscriber, ch *admin.Change) admin.Outcome
 		return admin.BundlesFull
 	case al.bundles.expiring(sub)+ch.Bytes > admin.MaxBalanceBytes:
 		return admin.BalanceFull
+	case al.AtLevel(level.V6) && !al.holds.hasRoomForBalance(sub):
+		return admin.AccountsFull
 	}
 	return 0
 }

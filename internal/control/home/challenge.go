@@ -32,6 +32,7 @@ type Caller struct {
 	Emergency   bool           // it is given a session even if it is barred
 	StandIn     bool           // and with no proof: see emergency.go
 	Dialling    bool           // see radio.Attach
+	Rates       bool           // likewise
 }
 
 // Attach is a phone's request for a challenge. After a synchronisation failure it has the RAND that the SIM refused, and its AUTS.
@@ -238,6 +239,7 @@ func (l *Leader) Respond(id session.ID, transaction uint64, resStar [16]byte, la
 	l.challenges.answered[c.row] = max(l.challenges.answered[c.row], id)
 	a := &Authenticated{Keys: c.keys, SessionRequest: SessionRequest{
 		Row: c.row, ID: id, Shard: at.Shard, Whereabouts: at.Whereabouts, Attach: true, Root: c.kamf.Fresh(transaction), TicketKey: l.random16(),
+		Rates: c.caller.Rates && l.state.AtLevel(level.V6),
 	}}
 	if c.caller.Edge != 0 { // its keys come from the home, so no recorded challenge can make it use one twice
 		a.Edge, a.Serial, a.Root = c.caller.Edge, c.caller.Serial, c.kamf.Fresh(0)

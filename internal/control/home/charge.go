@@ -9,8 +9,8 @@ import (
 	"baton/internal/usage/balance"
 )
 
-// charge takes billed bytes from the credit that was in force when they were carried.
-func (bk *books) charge(row Row, a session.Account, bytes uint64, carriedUnixMs int64) {
+// charge takes billed bytes of a credit version from the parts that were in force at their moment.
+func (bk *books) charge(row Row, a session.Account, bytes uint64, carried balance.Moment) {
 	if bk.old || !bk.AtLevel(level.V5) {
 		bk.level4Charge(row, a, bytes)
 		return
@@ -25,11 +25,11 @@ func (bk *books) charge(row Row, a session.Account, bytes uint64, carriedUnixMs 
 	}
 	before, wasSlowed := bk.profiles.of(sub), bk.profiles.pastAllowance(sub)
 	parts := bk.allowances.open(sub)
-	carriedUnixMs = min(carriedUnixMs, bk.agreedUnixMs)
+	carried.UnixMs = min(carried.UnixMs, bk.agreedUnixMs)
 	if h != nil || sub.prepaid && a.Credit == sub.creditVersion {
-		bk.chargeBalance(row, a.Session, &parts, min(bytes, math.MaxInt64-sub.spent), carriedUnixMs)
+		bk.chargeBalance(row, a.Session, &parts, min(bytes, math.MaxInt64-sub.spent), carried)
 	} else { // any lasting credit that they were carried under has been replaced
-		parts.Draw(bytes, carriedUnixMs)
+		parts.Draw(bytes, carried)
 		bk.allowances.commit(sub, &parts)
 	}
 	switch {
@@ -41,13 +41,13 @@ func (bk *books) charge(row Row, a session.Account, bytes uint64, carriedUnixMs 
 }
 
 // chargeBalance is charge for bytes of the present credit version. It commits the parts, with the bill of the session between.
-func (bk *books) chargeBalance(row Row, id session.ID, parts *balance.Parts, bytes uint64, carriedUnixMs int64) {
+func (bk *books) chargeBalance(row Row, id session.ID, parts *balance.Parts, bytes uint64, carried balance.Moment) {
 	sub := bk.subscribers.at(row)
 	before := sub.balance()
-	if h := bk.holds.holdOf(row, id); h != nil && h.endedUnixMs != 0 { // so what has covered the hold pays
-		carriedUnixMs = min(carriedUnixMs, h.endedUnixMs)
+	if h := bk.holds.holdOf(row, id); h != nil && h.ended.UnixMs != 0 { // so what has covered the hold pays
+		carried.UnixMs = min(carried.UnixMs, h.ended.UnixMs)
 	}
-	parts.Charge(bytes, carriedUnixMs)
+	parts.Charge(bytes, carried)
 	if sub.overdrew || bk.allowances.plans.mayOverdraw(sub) {
 		parts.Forgive(bytes)
 	} else {

@@ -2,7 +2,6 @@ package home
 
 import (
 	"slices"
-	"time"
 
 	"baton/internal/base/table"
 	"baton/internal/base/wire"
@@ -155,7 +154,7 @@ func (bk *books) tab(id session.ID) *billing.Tab {
 	}
 	t = &billing.Tab{Session: id, Row: uint32(l.row), Address: l.address, Ownership: l.ownership()}
 	bk.tabs.Open(t)
-	t.OpenAccount(bk.subscribers.at(l.row).creditVersion, 0, bk.minute, bk.barriers.safeMinute())
+	t.OpenAccount(bk.subscribers.at(l.row).terms(), 0, bk.minute, bk.barriers.safeMinute())
 	return t
 }
 
@@ -214,25 +213,19 @@ func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
 			if bk.AtLevel(level.V5) {
 				t.NoteRise(n.Kind, carriedUnixMs)
 			}
-			dated := bk.chargeUndated(sub, doubt, credit, bytes, carriedUnixMs, charge)
-			charge(credit, dated, carriedUnixMs+lateness(n.Kind).Milliseconds())
+			if t.Terms(credit).Rated {
+				charge(credit, bytes, carriedUnixMs)
+			} else {
+				bk.chargeByDate(sub, doubt, n.Kind, credit, bytes, carriedUnixMs, charge)
+			}
 			if by.Shard != 0 && !bk.old {
 				bk.noteArrears(sub, bytes, by)
 			}
-			if n.Kind == session.Received && credit == sub.creditVersion && bk.upgraded {
+			if n.Kind == session.Received && credit == sub.terms().Version && bk.upgraded {
 				sub.noteReceived(bytes)
 			}
 		})
 	})
-}
-
-// lateness returns how long after its date a count is charged. A receipt is dated by the start of its receiver's reading,
-// which no change of the sender's credit cuts short. What came before such a change is in the sender's own reading.
-func lateness(kind session.CountKind) time.Duration {
-	if kind == session.Receipt {
-		return session.PhoneCountTakes
-	}
-	return 0
 }
 
 // mergeGateway puts a gateway node's count on a tab.
@@ -245,7 +238,8 @@ func (bk *books) bill(t *billing.Tab, under session.Epoch, add func(billing.Char
 	sub := bk.subscribers.at(Row(t.Row))
 	before := sub.standing()
 	taken := add(func(credit session.Version, bytes uint64, carriedUnixMs int64) {
-		bk.charge(Row(t.Row), session.Account{Session: t.Session, Credit: credit}, bytes, carriedUnixMs)
+		terms := t.Terms(credit)
+		bk.charge(Row(t.Row), session.Account{Session: t.Session, Credit: terms.Balance}, bytes, momentOf(terms, carriedUnixMs))
 	})
 	if !taken {
 		bk.refused++

@@ -27,6 +27,7 @@ const startingBalance = 1_000_000
 
 // till is a home with two prepaid subscribers, in rows 0 and 1, and its ledger.
 type till struct {
+	oldPhones bool // they are of release 0.7.0
 	*State
 	ledger billing.Ledger
 	taken  map[session.Account]uint64 // by the gateway
@@ -63,7 +64,7 @@ func (h *till) attach(row Row, at session.ShardID) holding {
 
 func (h *till) attachRemembering(row Row, at session.ShardID, last session.LastSpend) holding {
 	id, _ := h.Authentication.Issue(&Issue{Row: row})
-	claim := &SessionRequest{Row: row, ID: id, Shard: at, Attach: true, Last: last}
+	claim := &SessionRequest{Row: row, ID: id, Shard: at, Attach: true, Last: last, Rates: !h.oldPhones}
 	h.Mobility.Request(claim, 0)
 	l := h.liveOf(row)
 	if l.id != id {
@@ -103,7 +104,7 @@ func (h *till) resume(row Row, at session.ShardID) holding {
 }
 
 func (x holding) account() session.Account {
-	return session.Account{Session: x.ID, Credit: x.Profile.CreditVersion}
+	return session.Account{Session: x.ID, Credit: x.Profile.Rating()}
 }
 
 func (x holding) received(bytes uint64) session.Count {

@@ -100,6 +100,7 @@ func TestCreditAgreesWithItsModelHoweverLateCountsCome(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := &creditModel{lasting: 1000, slows: rapid.Bool().Draw(t, "slows")}
 		s := newShop()
+		s.oldPhones = rapid.Bool().Draw(t, "old phone")
 		sizes := []int64{0, 700, 2000}
 		for _, size := range sizes {
 			s.define(fmt.Sprint(size), session.Tariff{AllowanceBytes: uint64(size), NotifyBelowBytes: lowMark, SlowsPrepaid: m.slows, SlowedBitsPerS: 64_000})

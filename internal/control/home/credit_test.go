@@ -230,10 +230,10 @@ func TestAPlanThatSlowsDoesNotStopASubscriberWhoseCreditIsHeld(t *testing.T) {
 // Bug 938.
 func TestABundleIsSoldWhileTheLoggedTimeStandsAhead(t *testing.T) {
 	s := newShop()
-	x := s.attach(0, firstPlane)
+	s.attach(0, firstPlane)
 	s.BeginEntry(s.nowUnixMs+1e10, s.nowUnixMs)
 	outcome := s.sellBundle(5000, 3600)
-	s.deliver(x, 2000)
+	s.deliver(s.present(0), 2000)
 	if left := s.info().Allowances; outcome != admin.Updated || left.Bytes() != 3000 {
 		t.Errorf("the sale is answered %v, and it has %+v", outcome, left)
 	}
@@ -348,6 +348,7 @@ func TestAHoldFromLevel4SwallowsNoTopUp(t *testing.T) {
 
 func TestUplinkToABusyPhoneUsesABundleThatWasJustBought(t *testing.T) {
 	s := newShop()
+	s.oldPhones = true
 	x, receiversDraft := s.attach(0, firstPlane), s.nowUnixMs
 	s.pass(5000)
 	s.sellBundle(5000, 3600)

@@ -24,7 +24,7 @@ const (
 func (bk *books) noteSent(t *billing.Tab, n session.Count, by billing.Source) {
 	sub := bk.subscribers.at(Row(t.Row))
 	rise := t.NoteSent(n, by)
-	if n.Credit != sub.creditVersion {
+	if n.Credit != sub.terms().Version {
 		return
 	}
 	most := int64(billing.MaxCount)
@@ -34,7 +34,7 @@ func (bk *books) noteSent(t *billing.Tab, n session.Count, by billing.Source) {
 	sub.denied = min(sub.denied+int64(rise), most)
 }
 
-// noteReceived follows the billing of some downlink under the present credit version.
+// noteReceived follows the billing of some downlink under the present terms.
 func (sub *subscriber) noteReceived(bytes uint64) {
 	sub.denied = max(sub.denied-int64(bytes+bytes/deniedOneIn), -billing.MaxCount)
 }

@@ -7,6 +7,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/usage/balance"
 	"baton/internal/usage/billing"
 )
 
@@ -50,8 +51,8 @@ type hold struct {
 	minute  uint64
 	beats   uint8
 
-	endedUnixMs int64  // by when its session had ended; zero for a hold from below level 5
-	covered     uint64 // of what is still to be billed, the part that a month or a bundle which has ended would pay
+	ended   balance.Moment // by when its session had ended; zero for a hold from below level 5
+	covered uint64         // of what is still to be billed, the part that a month or a bundle which has ended would pay
 
 	carriedInto session.Version // the later credit version that it binds, or zero: see overdraft.go
 	wakes       session.Epoch   // a rescuer's, until the hold has asked its cores to reckon
@@ -113,7 +114,7 @@ type holds struct {
 
 func (hs *holds) beginNow(h *hold) {
 	if hs.AtLevel(level.V5) {
-		h.endedUnixMs = hs.agreedUnixMs
+		h.ended = momentOf(hs.subscribers.at(h.row).terms(), hs.agreedUnixMs)
 	}
 	hs.begin(h)
 }
@@ -300,7 +301,7 @@ func (hs *holds) cover(sub *subscriber) {
 	parts = parts.Clone()
 	for _, h := range own {
 		open, before := h.bytes()-h.billed, parts.Sum()
-		parts.Charge(open, h.endedUnixMs)
+		parts.Charge(open, h.ended)
 		hs.revise(h, func() { h.covered = open - uint64(before-parts.Sum()) })
 	}
 }
@@ -425,7 +426,7 @@ func (h *hold) code(c *wire.Codec) {
 	wire.Int(c, &h.minute)
 	wire.Int(c, &h.beats)
 	if c.Since(5) {
-		wire.Int(c, &h.endedUnixMs)
+		h.ended.Code(c)
 		wire.Int(c, &h.covered)
 		wire.Int(c, &h.carriedInto)
 		wire.Int(c, &h.ceiling)

@@ -108,7 +108,7 @@ func (al *allowances) level4Draw(row Row, bytes uint64) {
 
 func (bs *bundles) level4Draw(imsi session.IMSI, bytes uint64) {
 	parts := (&balance.Parts{Bundles: bs.of[imsi]}).Clone()
-	parts.Draw(bytes, math.MaxInt64)
+	parts.Draw(bytes, balance.Moment{UnixMs: math.MaxInt64})
 	bs.put(imsi, parts.Bundles)
 }
 

@@ -69,8 +69,8 @@ var ofAHome = map[reflect.Type][]struct {
 		{"msisdn barred prepaid deleted k opc plan anchor fixed", paths{moves, empty, saved, reset, asLogged}},
 		{"month monthSize thisMonth allowance spent", paths{moves, empty, saved, reset, asLogged}},
 		{"sqn epoch version", paths{moves, empty, savedAndRaised, kept, skips}},
-		{"creditVersion chargedFrom lastMonth overdrew ranOut firstBalance grace own reported earlier denied slowed maybeDoubled", paths{moves, empty, anew, reset, asLogged}},
-		{"inSession latest arrears gone unlisted", paths{moves, empty, anew, kept, asLogged}},
+		{"creditVersion rating chargedFrom lastMonth overdrew ranOut firstBalance grace own reported earlier denied slowed maybeDoubled", paths{moves, empty, anew, reset, asLogged}},
+		{"inSession rated latest arrears gone unlisted", paths{moves, empty, anew, kept, asLogged}},
 		{"planChanges edited writtenOff", paths{stays, empty, anew, reset, asLogged}},
 	},
 	reflect.TypeFor[*State](): {
@@ -119,7 +119,7 @@ var ofAHome = map[reflect.Type][]struct {
 	},
 	reflect.TypeFor[*allowances](): {
 		{"renewals", paths{copied, ends, anew, kept, asLogged}},
-		{"newCredit", local},
+		{"newCredit newRating", local},
 	},
 	reflect.TypeFor[*topUps]():   {{"order dropped byKey latest counts pasts pastOf", paths{copied, ends, saved, kept, asLogged}}},
 	reflect.TypeFor[*barriers](): {{"raised horizon passedAt", local}},

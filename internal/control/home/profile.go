@@ -29,7 +29,7 @@ const maxFeedEntries = 1 << 22
 func (pr *profiles) of(sub *subscriber) session.Profile {
 	return session.Profile{
 		Version: sub.version, Barred: sub.barred, Service: pr.service(sub),
-		Prepaid: sub.prepaid, AllowanceBytes: pr.plans.toldAllowance(sub), CreditVersion: sub.creditVersion,
+		Prepaid: sub.prepaid, AllowanceBytes: pr.plans.toldAllowance(sub), CreditVersion: sub.creditVersion, RatingVersion: sub.toldRating(),
 		Grace: pr.AtLevel(level.V5) && pr.plans.mayOverdraw(sub) && !pr.plans.overdrawn(sub),
 		Held:  pr.anyPending(sub),
 	}

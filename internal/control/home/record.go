@@ -3,6 +3,7 @@ package home
 import (
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
+	"baton/internal/usage/balance"
 	"baton/internal/usage/billing"
 )
 
@@ -37,7 +38,7 @@ func (bk *books) Charge(from session.ShardID, b *peer.Bill) (Row, bool) {
 	sub, bytes := bk.subscribers.at(row), b.UplinkBytes+b.DownlinkBytes
 	bk.noteArrears(sub, max(bytes, billing.RecordWeight), by)
 	if before := sub.standing(); b.Kind == session.UsageMetered {
-		bk.charge(row, session.Account{Session: b.Session, Credit: b.CreditVersion}, bytes, bk.date(b.SavedUnixMs))
+		bk.charge(row, session.Account{Session: b.Session, Credit: b.CreditVersion}, bytes, balance.Moment{UnixMs: bk.date(b.SavedUnixMs)})
 		bk.profiles.tellOwner(sub, before, b.Epoch)
 	}
 	return row, true

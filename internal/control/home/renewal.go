@@ -166,7 +166,7 @@ func (al *allowances) grantMonth(sub *subscriber) {
 		return
 	}
 	parts := al.openForCredit(sub)
-	parts.BeginMonth(sub.monthSize, al.agreedUnixMs)
+	parts.BeginMonth(sub.monthSize, al.beginRating(sub))
 	sub.thisMonth.Bytes = sub.monthSize // from which a debt may take it past a threshold
 	al.commit(sub, &parts)
 }

@@ -24,6 +24,7 @@ type SessionRequest struct {
 	TicketKey session.TicketKey // attach
 	Last      session.LastSpend // attach
 	Overtakes bool              // attach: see emergency.go
+	Rates     bool              // attach: see rating.go
 	Held      session.Epoch     // resumption
 	Attempt   uint32            // resumption
 	Proof     session.Tag       // resumption
@@ -51,6 +52,9 @@ func (k *SessionRequest) Code(c *wire.Codec) {
 		}
 		if c.Since(5) {
 			c.Bool(&k.Overtakes)
+		}
+		if c.Since(6) {
+			c.Bool(&k.Rates)
 		}
 		return
 	}
@@ -176,6 +180,7 @@ func (mb *mobility) begin(k *SessionRequest, old *liveSession, unixMs int64) {
 	if !mb.old {
 		mb.holds.beginSpend(k.Row, &k.Last)
 	}
+	sub.beginCounting(k.Rates && mb.AtLevel(level.V6))
 	sub.latest = l.id
 	mb.sessions.add(l)
 	mb.addresses.feedAnchors(address, &peer.Open{ID: l.id, Address: address, TicketKey: l.ticketKey, Barred: sub.barred}, true)

@@ -159,7 +159,7 @@ func (sub *subscriber) code(c *wire.Codec) {
 		c.Bool(&sub.unlisted)
 	}
 	if c.Since(5) {
-		wire.Int(c, &sub.thisMonth.FromUnixMs)
+		sub.thisMonth.From.Code(c)
 		sub.lastMonth.Code(c)
 		wire.Int(c, &sub.chargedFrom)
 		c.Bool(&sub.overdrew)

@@ -43,7 +43,7 @@ func (bk *books) newCredit(sub *subscriber, credit session.Version, allowance ui
 		if l.terminated && !bk.old { // its cores are fed no more profiles
 			since = sub.epoch + 1
 		}
-		bk.tab(l.id).OpenAccount(credit, since, bk.minute, bk.barriers.safeMinute())
+		bk.tab(l.id).OpenAccount(billing.Terms{Version: credit, Balance: credit, Rated: sub.rated}, since, bk.minute, bk.barriers.safeMinute())
 		l.unheard = unheard{} // they will never hear of this one
 	}
 	if sub.overdrew {

@@ -96,6 +96,7 @@ func (s *State) makeParts(streams *stream.Set) {
 	s.Allowances = &allowances{
 		env: &s.env, subscribers: s.subscribers, plans: s.Plans, bundles: s.bundles, profiles: s.profiles, notices: s.Notices,
 		holds: s.Holds, newCredit: func(sub *subscriber, allowance uint64) { s.Books.newCredit(sub, sub.version+1, allowance) },
+		newRating: func(sub *subscriber) { s.Books.newRating(sub) },
 	}
 	s.Assignments = &assignments{env: &s.env, subscribers: s.subscribers, sessions: s.sessions}
 	s.Books = &books{

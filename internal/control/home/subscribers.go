@@ -23,6 +23,7 @@ type subscriber struct {
 	prepaid       bool
 	deleted       bool
 	inSession     bool           // latest has not ended
+	rated         bool           // latest counts under rating versions
 	slowed        bool           // see denial.go
 	overdrew      bool           // under its credit version: see overdraft.go
 	ranOut        bool           // likewise, though some of its credit may only have been held
@@ -39,6 +40,7 @@ type subscriber struct {
 	version       session.Version
 	planChanges   session.Version // how many of its plan's changes version includes: see subscribers.at
 	creditVersion session.Version
+	rating        session.Version // see rating.go
 	chargedFrom   session.Version // counts under an earlier credit version are billed, and take no credit
 	grace         uint32          // see balance.Parts
 	fixed         session.Address

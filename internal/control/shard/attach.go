@@ -235,7 +235,7 @@ func (s *Shard) identified(m *peer.Identified) {
 			Caller: home.Caller{
 				Relay: m.Relay, Transaction: attach.Transaction, Edge: attach.Edge, Serial: t.SerialOf(attach.Edge), IMSI: m.IMSI,
 				Emergency: attach.Emergency && t.HasEmergency(), StandIn: attach.Emergency && attach.Edge != 0 && t.Access.IsStandIn(m.IMSI),
-				Dialling: attach.Dialling,
+				Dialling: attach.Dialling, Rates: attach.Rates,
 			},
 			Resync: attach.Resync, RAND: attach.RAND, AUTS: attach.AUTS,
 		})

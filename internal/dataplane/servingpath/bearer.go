@@ -150,7 +150,7 @@ func (p *Path) Hold(h *session.Held) {
 		return
 	}
 	was, oldProfile := b.Phase, b.Profile
-	// A reading has one date, by which its home picks the month and the bundles that pay. So none spans two profiles.
+	// No reading spans two profiles: the meter counts under one rating version, and a count that names none is charged by its date.
 	if h.Profile != oldProfile || h.Phase > session.Serving {
 		p.save(b)
 	}

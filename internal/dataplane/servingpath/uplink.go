@@ -133,7 +133,7 @@ func (p *Path) hear(b *bearer, from session.Endpoint, replicas session.Replicas)
 // uplink takes a phone's packet.
 func (p *Path) uplink(b *bearer, r *Record, body []byte) {
 	var f frame.Frame
-	f.Origin.ID, f.Origin.Epoch, f.Origin.Credit, f.Replicas = uint64(b.ID), b.Epoch, b.Profile.CreditVersion, p.replicasOf(b)
+	f.Origin.ID, f.Origin.Epoch, f.Origin.Credit, f.Replicas = uint64(b.ID), b.Epoch, b.Profile.Rating(), p.replicasOf(b)
 	if !f.Packet.Parse(body) || f.Packet.Source != b.Address {
 		p.counts.Add(stats.Malformed)
 		return

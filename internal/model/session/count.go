@@ -7,7 +7,8 @@ import (
 	"baton/internal/base/wire"
 )
 
-// Account names the traffic of one session under one credit version. Its counts start at zero.
+// Account names the traffic of one session under one Profile.Rating. Its counts start at zero.
+// The figures that only bound a spend, Unreported and Unconfirmed, name the credit version instead.
 type Account struct {
 	Session ID
 	Credit  Version

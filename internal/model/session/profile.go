@@ -66,16 +66,22 @@ type Profile struct {
 	// earlier sessions may have spent. A top-up raises it; setting the balance starts a new CreditVersion.
 	AllowanceBytes uint64
 	CreditVersion  Version
+	// RatingVersion, from level 6, is the version at which a month or a bundle last began or ended, if that is later than
+	// CreditVersion. The allowance and the spend run on through it. It is zero for a phone that has not said that it knows it.
+	RatingVersion Version
 }
+
+// Rating returns the version under which the bytes that the profile allows are counted. It tells their home which credit pays.
+func (p *Profile) Rating() Version { return max(p.CreditVersion, p.RatingVersion) }
 
 // Code implements wire.Coder.
 func (s *Service) Code(c *wire.Codec) { s.codeWith(c, new(Profile)) }
 
-// codeWith also codes a profile's Grace and Held, in bits that a phone of level 4 ignores.
+// codeWith also codes a profile's Grace and Held, in bits that a phone of level 4 ignores, and any RatingVersion.
 func (s *Service) codeWith(c *wire.Codec, p *Profile) {
 	s.codeVoice(c)
 	// Stored streams have no format to go by, so a second bit beside Data says whether UnansweredBytes follows.
-	const data, unanswered, free, listed, grace, held = 1, 2, 4, 8, 16, 32
+	const data, unanswered, free, listed, grace, held, rated = 1, 2, 4, 8, 16, 32, 64
 	var bits uint8
 	if s.Data {
 		bits = data
@@ -95,14 +101,20 @@ func (s *Service) codeWith(c *wire.Codec, p *Profile) {
 	if p.Held {
 		bits |= held
 	}
+	if p.RatingVersion != 0 {
+		bits |= rated
+	}
 	wire.Int(c, &bits)
 	if c.Reading() {
-		p.Grace, p.Held = bits&grace != 0, bits&held != 0
+		p.Grace, p.Held, p.RatingVersion = bits&grace != 0, bits&held != 0, 0
 		s.Data, s.FreeDestinations, s.ListedVoice, s.UnansweredBytes = bits&data != 0, bits&free != 0, bits&listed != 0, 0
 	}
 	wire.Int(c, &s.RateBitsPerS)
 	if bits&unanswered != 0 {
 		wire.Int(c, &s.UnansweredBytes)
+	}
+	if bits&rated != 0 {
+		wire.Int(c, &p.RatingVersion)
 	}
 }
 

@@ -36,6 +36,8 @@ type Attach struct {
 	Emergency bool
 	// Dialling says that a native phone wants nothing else, as an edge does by Emergency alone. A node of level 4 ignores it.
 	Dialling bool
+	// Rates says that the phone counts under a profile's RatingVersion. A node of level 5 ignores it.
+	Rates bool
 	// Partner names the carrier whose IMSI the SUCI conceals, in a relayed attach. It is empty for the federation's own.
 	Partner string
 }
@@ -49,7 +51,7 @@ func (m *Attach) Code(c *wire.Codec) {
 		c.Fail()
 	}
 	// A phone's own attach must be coded as at level 3, where these bits were one flag.
-	const resync, relayed, emergency, roamer, dialling = 1, 2, 4, 8, 16
+	const resync, relayed, emergency, roamer, dialling, rates = 1, 2, 4, 8, 16, 32
 	var bits uint8
 	if m.Resync {
 		bits = resync
@@ -66,8 +68,11 @@ func (m *Attach) Code(c *wire.Codec) {
 	if m.Dialling {
 		bits |= dialling
 	}
+	if m.Rates {
+		bits |= rates
+	}
 	wire.Int(c, &bits)
-	m.Resync, m.Emergency, m.Dialling = bits&resync != 0, bits&emergency != 0, bits&dialling != 0
+	m.Resync, m.Emergency, m.Dialling, m.Rates = bits&resync != 0, bits&emergency != 0, bits&dialling != 0, bits&rates != 0
 	if m.Resync {
 		c.Fixed(m.RAND[:])
 		c.Fixed(m.AUTS[:])

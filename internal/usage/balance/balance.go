@@ -1,8 +1,8 @@
 // Package balance holds the parts of one subscriber's credit: its month's allowance, its bundles, and the credit that does not
 // expire. The balance is their sum.
 //
-// A count reaches the home seconds after its bytes were carried, or days. It is charged to the parts that were in force at its
-// date, so what a month or a bundle has left at its end is kept for such counts. The package is pure: the time is passed in.
+// A count reaches the home seconds after its bytes were carried, or days. It is charged to the parts of the profile that allowed
+// them, so what a month or a bundle has left at its end is kept for such counts. The package is pure: the time is passed in.
 package balance
 
 import (
@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/session"
 )
 
 const (
@@ -18,23 +19,46 @@ const (
 	MaxRemainders = 32
 )
 
+// Moment is a point in the history of a subscriber's credit.
+type Moment struct {
+	UnixMs int64
+	// Version is the rating version that a change began, or that allowed some bytes. It is zero below level 6, and for bytes that have only a date.
+	Version session.Version
+}
+
+// follows reports whether the bytes of a moment came under a change.
+func (m Moment) follows(change Moment) bool {
+	if m.Version == 0 {
+		return change.UnixMs <= m.UnixMs
+	}
+	return change.Version <= m.Version
+}
+
 // Grant is what is left of a month or a bundle, and when that came into force.
 type Grant struct {
-	Bytes      uint64
-	FromUnixMs int64
+	Bytes uint64
+	From  Moment
+}
+
+// Spared is how many bytes earlier months and bundles have paid for, which a bundle could have: see Draw.
+type Spared struct {
+	Bytes uint64
+	Since session.Version // from which all of those parts were in force
 }
 
 // Bundle is a Grant that expires at a time of its own.
 type Bundle struct {
 	Grant
 	ExpiresUnix int64
+	Spared      Spared
 }
 
 // Remainder is a Grant that is kept for late counts. That of a month or a bundle pays only for bytes that were carried before it ended.
 type Remainder struct {
 	Grant
-	UntilUnixMs int64
-	Of          Source
+	Until  Moment
+	Of     Source
+	Spared Spared // of a bundle
 }
 
 // Source says what a Remainder is of.
@@ -57,7 +81,7 @@ type Parts struct {
 	Bundles   []Bundle    // by expiry; none is empty
 	LastMonth Grant       // which ended as Month began
 	Ended     []Remainder // each kind in the order of their ends
-	// Grace is how many more bytes are let off that have passed the credit of their date, where later credit would pay for them.
+	// Grace is how many more bytes are let off that have passed the credit of their moment, where later credit would pay for them.
 	Grace uint64
 }
 
@@ -74,10 +98,10 @@ func (p *Parts) Expiring() uint64 {
 func (p *Parts) Sum() int64 { return p.Lasting + int64(p.Expiring()) }
 
 // TopUp adds credit that does not expire.
-func (p *Parts) TopUp(bytes uint64, nowUnixMs int64) {
+func (p *Parts) TopUp(bytes uint64, now Moment) {
 	p.Lasting += int64(bytes)
 	if p.Grace > 0 {
-		p.keep(Remainder{Grant{bytes, nowUnixMs}, nowUnixMs, OfTopUp}, nowUnixMs)
+		p.keep(Remainder{Grant: Grant{bytes, now}, Until: now, Of: OfTopUp}, now.UnixMs)
 	}
 }
 
@@ -101,23 +125,23 @@ func WithBundle(list []Bundle, b Bundle) []Bundle {
 }
 
 // ExpireBundle ends the first bundle, and returns what it had left.
-func (p *Parts) ExpireBundle(nowUnixMs int64) uint64 {
+func (p *Parts) ExpireBundle(now Moment) uint64 {
 	first := p.Bundles[0]
 	p.Bundles = p.Bundles[1:]
-	p.keep(Remainder{Grant: first.Grant, UntilUnixMs: nowUnixMs}, nowUnixMs)
+	p.keep(Remainder{Grant: first.Grant, Until: now, Spared: first.Spared}, now.UnixMs)
 	return first.Bytes
 }
 
 // BeginMonth replaces what is left of the month with so many bytes.
-func (p *Parts) BeginMonth(bytes uint64, nowUnixMs int64) {
-	p.keep(Remainder{Grant: p.LastMonth, UntilUnixMs: p.Month.FromUnixMs, Of: OfMonth}, nowUnixMs)
+func (p *Parts) BeginMonth(bytes uint64, now Moment) {
+	p.keep(Remainder{Grant: p.LastMonth, Until: p.Month.From, Of: OfMonth}, now.UnixMs)
 	p.LastMonth = p.Month
-	p.Month = Grant{Bytes: bytes, FromUnixMs: nowUnixMs}
+	p.Month = Grant{Bytes: bytes, From: now}
 	p.PayDebt()
 }
 
 func (p *Parts) keep(r Remainder, nowUnixMs int64) {
-	kept := slices.DeleteFunc(append(p.Ended, r), func(r Remainder) bool { return r.Bytes == 0 || nowUnixMs-r.UntilUnixMs > KeptMs })
+	kept := slices.DeleteFunc(append(p.Ended, r), func(r Remainder) bool { return r.Bytes == 0 || nowUnixMs-r.Until.UnixMs > KeptMs })
 	if len(kept) > MaxRemainders {
 		least := max(slices.IndexFunc(kept, func(r Remainder) bool { return r.Of == OfTopUp }), 0)
 		kept = slices.Delete(kept, least, least+1)
@@ -128,34 +152,37 @@ func (p *Parts) keep(r Remainder, nowUnixMs int64) {
 // EndedBetween returns what is left of the months and bundles that ended after one time, and no later than another.
 func (p *Parts) EndedBetween(afterUnixMs, byUnixMs int64) (ended []Remainder) {
 	note := func(r Remainder) {
-		if r.Of != OfTopUp && r.Bytes > 0 && afterUnixMs < r.UntilUnixMs && r.UntilUnixMs <= byUnixMs && r.FromUnixMs < r.UntilUnixMs {
+		if r.Of != OfTopUp && r.Bytes > 0 && afterUnixMs < r.Until.UnixMs && r.Until.UnixMs <= byUnixMs && r.From.UnixMs < r.Until.UnixMs {
 			ended = append(ended, r)
 		}
 	}
 	for _, r := range p.Ended {
 		note(r)
 	}
-	note(Remainder{p.LastMonth, p.Month.FromUnixMs, OfMonth})
+	note(Remainder{Grant: p.LastMonth, Until: p.Month.From, Of: OfMonth})
 	return ended
 }
 
 // Draw takes bytes from the month that was in force when they were carried, and then from the bundles that were, in order of
 // expiry. It returns what those cannot pay.
-func (p *Parts) Draw(bytes uint64, carriedUnixMs int64) (rest uint64) {
+//
+// Later bytes may have come first, and emptied those parts, though a newer bundle would have paid if the counts had come in order.
+// That bundle then pays in exchange, as far as it was spared.
+func (p *Parts) Draw(bytes uint64, carried Moment) (rest uint64) {
 	drawIfBegun := func(g *Grant) {
-		if g.FromUnixMs <= carriedUnixMs {
-			g.pay(&bytes)
+		if carried.follows(g.From) {
+			p.spare(g.pay(&bytes), g.From, carried)
 		}
 	}
 	drawEnded := func(of Source) {
 		for i := range p.Ended {
-			if r := &p.Ended[i]; r.Of == of && carriedUnixMs < r.UntilUnixMs {
+			if r := &p.Ended[i]; r.Of == of && !carried.follows(r.Until) {
 				drawIfBegun(&r.Grant)
 			}
 		}
 	}
 	drawEnded(OfMonth)
-	if carriedUnixMs < p.Month.FromUnixMs {
+	if !carried.follows(p.Month.From) {
 		drawIfBegun(&p.LastMonth)
 	}
 	drawIfBegun(&p.Month)
@@ -163,15 +190,64 @@ func (p *Parts) Draw(bytes uint64, carriedUnixMs int64) (rest uint64) {
 	for i := range p.Bundles {
 		drawIfBegun(&p.Bundles[i].Grant)
 	}
+	p.exchange(&bytes, carried)
 	p.dropEmptyBundles()
 	return bytes
 }
 
+// everyBundle yields the bundles that have ended, and then the others.
+func (p *Parts) everyBundle(yield func(*Grant, *Spared) bool) {
+	for i := range p.Ended {
+		if p.Ended[i].Of == OfBundle && !yield(&p.Ended[i].Grant, &p.Ended[i].Spared) {
+			return
+		}
+	}
+	for i := range p.Bundles {
+		if !yield(&p.Bundles[i].Grant, &p.Bundles[i].Spared) {
+			return
+		}
+	}
+}
+
+// spare notes that a part has paid for some bytes, at each newer bundle that they came under.
+func (p *Parts) spare(bytes uint64, payerFrom, carried Moment) {
+	note := func(from Moment, s *Spared) {
+		if bytes > 0 && payerFrom.Version < from.Version && from.Version <= carried.Version {
+			*s = Spared{s.Bytes + bytes, max(s.Since, payerFrom.Version)}
+		}
+	}
+	for i := range p.Ended {
+		if r := &p.Ended[i]; r.Of == OfBundle && !carried.follows(r.Until) {
+			note(r.From, &r.Spared)
+		}
+	}
+	for i := range p.Bundles {
+		note(p.Bundles[i].From, &p.Bundles[i].Spared)
+	}
+}
+
+// exchange has the bundles that began after some bytes pay for them, as far as they were spared.
+func (p *Parts) exchange(owed *uint64, carried Moment) {
+	for g, spared := range p.everyBundle {
+		if carried.Version == 0 || carried.follows(g.From) || carried.Version < spared.Since {
+			continue
+		}
+		paid := min(*owed, spared.Bytes, g.Bytes)
+		g.Bytes -= paid
+		*owed -= paid
+		for other, also := range p.everyBundle { // the same bytes may have spared several
+			if !carried.follows(other.From) {
+				also.Bytes -= min(paid, also.Bytes)
+			}
+		}
+	}
+}
+
 // Charge is Draw for a prepaid subscriber, whose lasting credit pays the rest.
-func (p *Parts) Charge(bytes uint64, carriedUnixMs int64) {
-	rest := int64(p.Draw(bytes, carriedUnixMs))
-	paid := min(rest, p.lastingAt(carriedUnixMs))
-	p.drawTopUps(uint64(paid), carriedUnixMs)
+func (p *Parts) Charge(bytes uint64, carried Moment) {
+	rest := int64(p.Draw(bytes, carried))
+	paid := min(rest, p.lastingAt(carried))
+	p.drawTopUps(uint64(paid), carried)
 	p.Lasting -= paid
 	unpaid := uint64(rest - paid)
 	if p.Sum() > 0 {
@@ -183,11 +259,11 @@ func (p *Parts) Charge(bytes uint64, carriedUnixMs int64) {
 	p.PayDebt()
 }
 
-// lastingAt returns the lasting credit, less what is left of the top-ups that came after some time.
-func (p *Parts) lastingAt(unixMs int64) int64 {
+// lastingAt returns the lasting credit, less what is left of the top-ups that came after some bytes.
+func (p *Parts) lastingAt(carried Moment) int64 {
 	bytes := p.Lasting
 	for _, r := range p.Ended {
-		if r.Of == OfTopUp && r.FromUnixMs > unixMs {
+		if r.Of == OfTopUp && !carried.follows(r.From) {
 			bytes -= int64(r.Bytes)
 		}
 	}
@@ -195,9 +271,9 @@ func (p *Parts) lastingAt(unixMs int64) int64 {
 }
 
 // drawTopUps puts bytes down to the latest top-ups that they could have used, which leaves the most for earlier counts.
-func (p *Parts) drawTopUps(bytes uint64, carriedUnixMs int64) {
+func (p *Parts) drawTopUps(bytes uint64, carried Moment) {
 	for i, r := range slices.Backward(p.Ended) {
-		if r.Of == OfTopUp && r.FromUnixMs <= carriedUnixMs {
+		if r.Of == OfTopUp && carried.follows(r.From) {
 			p.Ended[i].pay(&bytes)
 		}
 	}
@@ -217,11 +293,11 @@ func (p *Parts) ForgiveByGrace(bytes uint64) {
 	p.Forgive(letOff)
 }
 
-// Covered returns how many of some bytes the credit of their date would pay for.
-func (p *Parts) Covered(bytes uint64, carriedUnixMs int64) uint64 {
+// Covered returns how many of some bytes the credit of their moment would pay for.
+func (p *Parts) Covered(bytes uint64, carried Moment) uint64 {
 	trial := p.Clone()
-	rest := trial.Draw(bytes, carriedUnixMs)
-	return bytes - rest + min(rest, uint64(p.lastingAt(carriedUnixMs)))
+	rest := trial.Draw(bytes, carried)
+	return bytes - rest + min(rest, uint64(p.lastingAt(carried)))
 }
 
 // PayDebt takes any debt from the month and the bundles. Each method does so for itself: call it for parts from elsewhere.
@@ -238,11 +314,12 @@ func (p *Parts) PayDebt() {
 	p.Lasting = -int64(debt)
 }
 
-// pay lowers what is owed by as much as the grant has.
-func (g *Grant) pay(owed *uint64) {
-	paid := min(*owed, g.Bytes)
+// pay lowers what is owed by as much as the grant has, and returns how much that was.
+func (g *Grant) pay(owed *uint64) (paid uint64) {
+	paid = min(*owed, g.Bytes)
 	g.Bytes -= paid
 	*owed -= paid
+	return paid
 }
 
 func (p *Parts) dropEmptyBundles() {
@@ -252,14 +329,14 @@ func (p *Parts) dropEmptyBundles() {
 // SetBack moves every beginning and end that lies in the future to the present. Clocks that were ahead leave such times.
 func (p *Parts) SetBack(nowUnixMs int64) {
 	setBack := func(unixMs *int64) { *unixMs = min(*unixMs, nowUnixMs) }
-	setBack(&p.Month.FromUnixMs)
-	setBack(&p.LastMonth.FromUnixMs)
+	setBack(&p.Month.From.UnixMs)
+	setBack(&p.LastMonth.From.UnixMs)
 	for i := range p.Bundles {
-		setBack(&p.Bundles[i].FromUnixMs)
+		setBack(&p.Bundles[i].From.UnixMs)
 	}
 	for i := range p.Ended {
-		setBack(&p.Ended[i].FromUnixMs)
-		setBack(&p.Ended[i].UntilUnixMs)
+		setBack(&p.Ended[i].From.UnixMs)
+		setBack(&p.Ended[i].Until.UnixMs)
 	}
 }
 
@@ -271,9 +348,17 @@ func (p *Parts) Clone() Parts {
 }
 
 // Code implements wire.Coder.
+func (m *Moment) Code(c *wire.Codec) {
+	wire.Int(c, &m.UnixMs)
+	if c.Since(6) {
+		wire.Int(c, &m.Version)
+	}
+}
+
+// Code implements wire.Coder.
 func (g *Grant) Code(c *wire.Codec) {
 	wire.Int(c, &g.Bytes)
-	wire.Int(c, &g.FromUnixMs)
+	g.From.Code(c)
 }
 
 // Code implements wire.Coder.
@@ -281,13 +366,22 @@ func (b *Bundle) Code(c *wire.Codec) {
 	wire.Int(c, &b.Bytes)
 	wire.Int(c, &b.ExpiresUnix)
 	if c.Since(5) {
-		wire.Int(c, &b.FromUnixMs)
+		b.From.Code(c)
 	}
+	b.Spared.code(c)
 }
 
 // Code implements wire.Coder.
 func (r *Remainder) Code(c *wire.Codec) {
 	r.Grant.Code(c)
-	wire.Int(c, &r.UntilUnixMs)
+	r.Until.Code(c)
 	wire.Int(c, &r.Of)
+	r.Spared.code(c)
+}
+
+func (s *Spared) code(c *wire.Codec) {
+	if c.Since(6) {
+		wire.Int(c, &s.Bytes)
+		wire.Int(c, &s.Since)
+	}
 }

@@ -7,14 +7,13 @@ import (
 
 	"baton/internal/base/chunk"
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
 const (
 	// pageTabs make a page of about 20 kB, which is read whole to find one.
 	pageTabs = 256
-	// pageFormat is the first byte of a page, and the format of its tabs.
-	pageFormat = 4
 	// runLength sessions with consecutive ids share an entry of the index. Most that end in one week began in it too.
 	runLength = 16
 )
@@ -78,13 +77,21 @@ func (a *archive) unlist(id session.ID) {
 	}
 }
 
+// pageFormat returns the first byte of a page that is written at a level, which is the format of its tabs.
+func pageFormat(l level.Logged) uint8 {
+	if l.Has(level.V6) {
+		return uint8(level.V6)
+	}
+	return uint8(level.V4)
+}
+
 // add makes a page of some tabs, and returns it.
-func (a *archive) add(tabs []*Tab, minute uint64) *chunk.Chunk {
-	out := wire.Writer([]byte{pageFormat})
+func (a *archive) add(tabs []*Tab, minute uint64, format uint8) *chunk.Chunk {
+	out := wire.Writer([]byte{format})
 	var scratch []byte
 	for _, t := range tabs {
 		c := wire.Writer(scratch[:0])
-		c.SetFormat(pageFormat)
+		c.SetFormat(format)
 		t.code(&c)
 		scratch = c.Buffer()
 		(&archived{t.Session, t.Row, t.Ownership.Epoch, scratch}).code(&out)

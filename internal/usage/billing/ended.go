@@ -159,7 +159,7 @@ func (s *Tabs) archiveOldest(r Retention, ledger *Ledger) {
 		leaving = append(leaving, t)
 	}
 	if len(leaving) > 0 {
-		ledger.shelve(s.archive.add(leaving, minute))
+		ledger.shelve(s.archive.add(leaving, minute, pageFormat(s.level)))
 	}
 }
 

@@ -80,7 +80,7 @@ func TestWhatTheOldRulesForgotIsNotBilledAgainAndNewLivesAre(t *testing.T) {
 	b := newBooks(0)
 	b.FollowOldRules()
 	b.Open(&Tab{Session: 1})
-	b.Get(1).OpenAccount(1, 0, 0, 0)
+	b.Get(1).OpenAccount(Terms{Version: 1, Balance: 1}, 0, 0, 0)
 	const lives = keptOfEach + 3
 	for life := range frame.Life(lives) {
 		b.tell(gatewayReceipt(5<<16, 100+life, 10), 0)

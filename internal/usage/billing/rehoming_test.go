@@ -17,7 +17,7 @@ func TestAnArchivedTabLeavesForGood(t *testing.T) {
 	for id := session.ID(1); id <= recentTabs+pageTabs; id++ {
 		tab := &Tab{Session: id, Row: uint32(id % recentTabs)}
 		giver.Open(tab)
-		tab.OpenAccount(1, 0, 0, 0)
+		tab.OpenAccount(Terms{Version: 1, Balance: 1}, 0, 0, 0)
 		tab.latest().billed = uint64(id)
 		giver.End(id, 0)
 	}

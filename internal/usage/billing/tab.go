@@ -52,9 +52,19 @@ type Late struct {
 	Report uint32 // the latest that has been taken
 }
 
-// account is a session's counts under one credit version.
+// Terms says which credit pays for the bytes of an account.
+type Terms struct {
+	Version session.Version // that its counts name
+	Balance session.Version // the credit version, which is no later
+	// Rated says that no month or bundle began or ended while bytes were allowed under Version. Otherwise only their dates tell.
+	Rated bool
+}
+
+// account is a session's counts under one session.Profile.Rating.
 type account struct {
 	credit session.Version
+	ahead  session.Version // of Terms.Balance
+	rated  bool
 	since  session.Epoch // an owner of an earlier epoch never served under this credit version
 	minute uint64        // in which it was opened
 	place  int           // one more than the index in Tabs.unrecorded, or zero
@@ -95,6 +105,17 @@ func raise(count *uint64, reading uint64) uint64 {
 	return rise
 }
 
+func (a *account) balance() session.Version { return a.credit - a.ahead }
+
+// Terms returns those of an account that has just been billed.
+func (t *Tab) Terms(version session.Version) Terms {
+	a := t.account(version)
+	if a == nil { // the old rules bill some counts that have none
+		return Terms{Version: version, Balance: version}
+	}
+	return Terms{Version: version, Balance: a.balance(), Rated: a.rated}
+}
+
 func (t *Tab) latest() *account { return &t.accounts[len(t.accounts)-1] }
 
 // MayKnowBalance reports whether the owner of an epoch can have been told of the latest credit version. With a nil Tab it can.
@@ -112,15 +133,24 @@ func (t *Tab) account(credit session.Version) *account {
 	return &t.accounts[i]
 }
 
-// OpenAccount starts the counts of a new credit version, which no owner before that epoch has been told of.
+// OpenAccount starts the counts under new terms. If their balance is new too, no owner before that epoch has been told of it.
 // It closes for good, with all their rows, the accounts that were replaced over KeepMinutes before the horizon.
-func (t *Tab) OpenAccount(credit session.Version, since session.Epoch, minute, horizon uint64) {
+func (t *Tab) OpenAccount(terms Terms, since session.Epoch, minute, horizon uint64) {
 	if t.old != nil {
-		t.oldOpenAccount(credit, since)
+		t.oldOpenAccount(terms.Version, since)
 		return
 	}
-	t.accounts = append(t.accounts[t.overdueAccounts(horizon):], account{credit: credit, since: since, minute: minute})
-	t.dropFigures()
+	last := len(t.accounts) - 1
+	if last >= 0 && terms.Rated && t.accounts[last].balance() == terms.Balance {
+		since = t.accounts[last].since
+	} else {
+		t.dropFigures()
+	}
+	if last >= 0 && terms.Rated && t.accounts[last].credit == terms.Version { // the same log entry opened it
+		t.accounts = t.accounts[:last]
+	}
+	next := account{credit: terms.Version, ahead: terms.Version - terms.Balance, rated: terms.Rated, since: since, minute: minute}
+	t.accounts = append(t.accounts[t.overdueAccounts(horizon):], next)
 }
 
 func (t *Tab) overdueAccounts(horizon uint64) (count int) {
@@ -136,12 +166,16 @@ func (t *Tab) AccountsFull(horizon uint64) bool {
 }
 
 // Billed returns the bytes that have been billed under a credit version.
-func (t *Tab) Billed(credit session.Version) uint64 {
-	a := t.account(credit)
-	if a == nil {
-		return 0
+func (t *Tab) Billed(credit session.Version) (bytes uint64) {
+	for _, a := range slices.Backward(t.accounts) {
+		if a.balance() < credit {
+			break
+		}
+		if a.balance() == credit {
+			bytes += a.billed
+		}
 	}
-	return a.billed
+	return bytes
 }
 
 // Heard returns the greatest reading of a phone's or a gateway's receipt.
@@ -239,6 +273,10 @@ func (a *account) code(c *wire.Codec) {
 	}
 	if c.Since(4) {
 		a.branches.code(c)
+	}
+	if c.Since(6) {
+		wire.Int(c, &a.ahead)
+		c.Bool(&a.rated)
 	}
 }
 

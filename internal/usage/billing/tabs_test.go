@@ -28,8 +28,8 @@ func newBooks(n session.ID) *books {
 	b := &books{charged: map[session.Version]uint64{}}
 	for id := session.ID(1); id <= n; id++ {
 		t := &Tab{Session: id, Row: uint32(id), Ownership: owner.Ownership}
-		t.OpenAccount(1, 0, 0, 0)
-		t.OpenAccount(2, 0, 0, 0)
+		t.OpenAccount(Terms{Version: 1, Balance: 1}, 0, 0, 0)
+		t.OpenAccount(Terms{Version: 2, Balance: 2}, 0, 0, 0)
 		b.Open(t)
 	}
 	return b
@@ -178,7 +178,7 @@ func TestBytesWaitForAFullLedgerAndOutliveTheirTab(t *testing.T) {
 
 func TestCountsThatNobodyCouldHaveMadeAreRefused(t *testing.T) {
 	b := newBooks(1)
-	b.Get(1).OpenAccount(3, owner.Epoch, 0, 0)
+	b.Get(1).OpenAccount(Terms{Version: 3, Balance: 3}, owner.Epoch, 0, 0)
 	for what, n := range map[string]session.Count{
 		"a credit version that the session never had": count(session.Received, 9, 0, 1),
 		"a receipt under one":                         count(session.Receipt, 9, 1, 1),
@@ -264,12 +264,12 @@ func TestABalanceIsBilledForAWeekAfterItIsReplacedHoweverManyFollow(t *testing.T
 	b := newBooks(1)
 	tab, credit := b.Get(1), session.Version(3)
 	for ; !tab.AccountsFull(KeepMinutes); credit++ {
-		tab.OpenAccount(credit, 0, KeepMinutes, KeepMinutes)
+		tab.OpenAccount(Terms{Version: credit, Balance: credit}, 0, KeepMinutes, KeepMinutes)
 	}
 	if !b.merge(count(session.Received, 1, 0, 10), former) || len(tab.accounts) != MaxAccounts || tab.AccountsFull(KeepMinutes+1) {
 		t.Fatalf("charged %v, with %d accounts", b.charged, len(tab.accounts))
 	}
-	tab.OpenAccount(credit, 0, KeepMinutes+1, KeepMinutes+1)
+	tab.OpenAccount(Terms{Version: credit, Balance: credit}, 0, KeepMinutes+1, KeepMinutes+1)
 	b.beat(quietBeats)
 	if b.merge(count(session.Received, 1, 0, 10), owner) || !b.merge(count(session.Received, 2, 0, 10), owner) || len(b.records()) != 1 {
 		t.Errorf("charged %v, with %d records", b.charged, len(b.records()))

@@ -36,6 +36,7 @@ const (
 // unrecorded is bytes of one account that have been billed, and are not in the ledger yet.
 type unrecorded struct {
 	session.Account
+	ahead        session.Version // its account's
 	row          uint32
 	address      session.Address
 	ownership    Ownership
@@ -89,7 +90,7 @@ func (s *Tabs) nextRecord(t *Tab, a *account, by Source) *unrecorded {
 	}
 	if a.place == 0 {
 		s.unrecorded = append(s.unrecorded, unrecorded{
-			Account: session.Account{Session: t.Session, Credit: a.credit}, row: t.Row, address: t.Address, opened: s.beat,
+			Account: session.Account{Session: t.Session, Credit: a.credit}, ahead: a.ahead, row: t.Row, address: t.Address, opened: s.beat,
 		})
 		a.place = len(s.unrecorded)
 	}
@@ -151,7 +152,7 @@ func (s *Tabs) record(i int, to Recorder) {
 	}
 	to.Ledger.Add(u.row, u.ownership.Shard, &session.Usage{
 		IMSI: to.IMSIOf(u.row), Session: u.Session, Epoch: u.ownership.Epoch, Address: u.address, Kind: session.UsageMetered,
-		UplinkBytes: u.up, DownlinkBytes: u.down, CreditVersion: u.Credit, SavedUnixMs: unixMs,
+		UplinkBytes: u.up, DownlinkBytes: u.down, CreditVersion: u.Credit - u.ahead, SavedUnixMs: unixMs,
 	})
 	s.place(&s.unrecorded[last], i+1)
 	s.place(u, 0)
@@ -178,5 +179,8 @@ func (u *unrecorded) code(c *wire.Codec) {
 	if c.Since(4) {
 		wire.Int(c, &u.unixMs)
 		c.Bool(&u.closed)
+	}
+	if c.Since(6) {
+		wire.Int(c, &u.ahead)
 	}
 }

@@ -54,7 +54,7 @@ func (t *Tab) NoteUnreported(n session.Count, by Source) {
 			t.noteFigureToPhones()
 		}
 	}
-	if n.Credit != t.latest().credit {
+	if n.Credit != t.latest().balance() {
 		return
 	}
 	t.kept.note(n, by.Epoch)

@@ -28,7 +28,7 @@ func (m *Meter) noteDenied(id session.ID, acknowledged uint64, r *radio.Report) 
 	if !m.deniesMuch() {
 		denied += acknowledged
 	}
-	own := session.Count{Account: session.Account{Session: id, Credit: m.profile.CreditVersion}, Kind: session.Received}
+	own := session.Count{Account: session.Account{Session: id, Credit: m.profile.Rating()}, Kind: session.Received}
 	for _, n := range r.Counts {
 		if n.Account == own.Account && n.Kind == own.Kind && n.Receiver >= own.Receiver { // only the latest branch still rises
 			own = n

@@ -33,6 +33,7 @@ func (b *byClass) total() uint64 { return b[frame.Voice] + b[frame.Data] }
 type downlink struct {
 	sent, acknowledged byClass
 	earlier            byClass // of sent, those under earlier accounts
+	earlierBalances    uint64  // of those, the ones under earlier credit versions
 	markSent           byClass // as of the record markCounter
 	received           uint64  // by the phone's word, through any replica
 	markCounter        uint32
@@ -76,9 +77,9 @@ func (d *downlink) ask(now mono.Time) bool {
 
 func (d *downlink) unacknowledged() uint64 { return d.sent.total() - d.acknowledged.total() }
 
-// unreported returns the most that the phone may take, under the present account, beyond what its reports count.
+// unreported returns the most that the phone may take, under the present credit version, beyond what its reports count.
 func (d *downlink) unreported() uint64 {
-	return min(d.unacknowledged()+uint64(d.gaps)*uint64(d.largest), d.sent.total()-d.earlier.total())
+	return min(d.unacknowledged()+uint64(d.gaps)*uint64(d.largest), d.sent.total()-d.earlierBalances)
 }
 
 // noteGaps takes a report's gaps. Only the latest report can close one, and only if it acknowledges: the phone has then counted all that it has heard.
@@ -97,6 +98,9 @@ func (d *downlink) limit() uint64 {
 // Trust takes a phone's word of what it has received elsewhere, so that a fast stream keeps its pace at a new replica.
 // It gains a liar nothing that false acknowledgements would not.
 func (m *Meter) Trust(received uint64) { m.downlink.received = received }
+
+// beginBalance follows a new credit version.
+func (d *downlink) beginBalance() { d.earlierBalances = d.sent.total() }
 
 // restart begins a new account.
 func (d *downlink) restart() { d.earlier = d.sent }

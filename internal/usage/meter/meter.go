@@ -75,13 +75,16 @@ func New(h *session.Held) Meter {
 	return m
 }
 
-// Follow takes in the log's profile and spend. Call Reading first if the credit version is new.
+// Follow takes in the log's profile and spend. Call Reading first if its Rating is new.
 func (m *Meter) Follow(h *session.Held) {
 	if h.Profile.CreditVersion != m.profile.CreditVersion {
 		m.drawn = 0
+		m.downlink.beginBalance()
+		m.dropOpenBefore(h.Profile.CreditVersion)
+	}
+	if h.Profile.Rating() != m.profile.Rating() {
 		m.downlink.restart()
 		m.screen.restart()
-		m.dropOpenBefore(h.Profile.CreditVersion)
 	}
 	if !sameCap(&h.Profile.Service, &m.profile.Service) {
 		m.policy.data = nil
@@ -111,7 +114,7 @@ func (m *Meter) Dry() bool { return m.credit.Dry(&m.profile) }
 // One that the phone sends again counts again: its first copy may have reached no replica, and receipts are billed only up to this count.
 func (m *Meter) Uplink(now mono.Time, p *frame.Packet, seen session.Version, toPhone bool) Outcome {
 	switch {
-	case m.profile.Prepaid && seen < m.profile.CreditVersion: // the phone has not paid for it from that balance
+	case m.profile.Prepaid && seen < m.profile.Rating(): // the phone has not paid for it from that account
 		return Unaware
 	case !m.admits(now, up, p):
 		return Refused
@@ -221,7 +224,7 @@ func (m *Meter) Urgent(id session.ID) bool {
 	final := func(n session.Count) bool {
 		switch n.Kind {
 		case session.Received:
-			return n.Account != session.Account{Session: id, Credit: m.profile.CreditVersion}
+			return n.Account != session.Account{Session: id, Credit: m.profile.Rating()}
 		case session.SentToPhones:
 			return n.Session != id
 		}
@@ -243,7 +246,7 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	if m.sentToPhones > 0 {
 		counts = session.MergeCount(counts, session.Count{Account: session.Account{Session: h.ID}, Kind: session.SentToPhones, Receiver: m.branch(h.ID).Receiver, Bytes: m.sentToPhones})
 	}
-	account := session.Account{Session: h.ID, Credit: m.profile.CreditVersion}
+	account := session.Account{Session: h.ID, Credit: m.profile.Rating()}
 	tell := func(kind session.CountKind, share, bytes uint64) {
 		if bytes > 0 {
 			counts = append(counts, session.Count{Account: account, Kind: kind, Receiver: share, Bytes: bytes})
@@ -251,6 +254,7 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	}
 	tell(session.SentDown, session.VoiceShare, m.sentDown(frame.Voice))
 	tell(session.SentDown, session.DataShare(replica), m.sentDown(frame.Data))
+	account.Credit = m.profile.CreditVersion // the rest run on through a new rating version
 	tell(session.CarriedToPhones, session.VoiceShare, m.toPhones[frame.Voice])
 	tell(session.CarriedToPhones, session.DataShare(replica), m.toPhones[frame.Data])
 	if m.profile.Prepaid {

@@ -7,6 +7,7 @@ import (
 	"baton/internal/protocol/admin"
 )
 
+// Bug 1600.
 func TestCreditThatEndsAnOverdraftPaysForWhatTheNextCoreReportsFirst(t *testing.T) {
 	const credit = 1_000_000
 	for name, sale := range map[string]admin.Change{
@@ -14,7 +15,7 @@ func TestCreditThatEndsAnOverdraftPaysForWhatTheNextCoreReportsFirst(t *testing.
 		"a bundle": {Action: admin.AddBundle, Bytes: credit, Key: "paid", ExpiresUnix: startUnixMs/1000 + 3600},
 	} {
 		t.Run(name, func(t *testing.T) {
-			showBug(t, 1600, "not drawn", usual(), func(s scene) {
+			stage(t, "moved", 2, usual(), func(s scene) {
 				a, f := s.attached(planeA), flow{bytes: 900, every: 80 * ms}
 				ask(s.world, s.topology.PlansKeeper(), admin.DefinePlan{Sets: admin.SetsAll, Plan: admin.Plan{
 					Name: admin.DefaultPlan, Service: session.Service{Voice: true, Data: true}, Tariff: session.Tariff{SlowedBitsPerS: 32_000, SlowsPrepaid: true},
@@ -47,8 +48,9 @@ func TestCreditThatEndsAnOverdraftPaysForWhatTheNextCoreReportsFirst(t *testing.
 	}
 }
 
+// Bug 1601.
 func TestABundleThatExpiresDuringTrafficLeavesNoDebt(t *testing.T) {
-	showBug(t, 1601, "in debt", usual(), func(s scene) {
+	stage(t, "uplink", 2, usual(), func(s scene) {
 		const bundle = 1_000_000
 		a := s.attached(planeA)
 		s.prepay(a, 0)

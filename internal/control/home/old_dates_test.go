@@ -16,6 +16,7 @@ func (s *shop) reportNow(counts ...session.Count) {
 // withABundleThatExpires has a phone report 1,000 bytes, be sent some more, and fall silent until its bundle has expired.
 func withABundleThatExpires(unreported uint64) (*shop, holding) {
 	s := newShop()
+	s.oldPhones = true
 	x := s.attach(0, firstPlane)
 	s.sellBundle(1_000_000, 20)
 	s.pass(1000)
@@ -66,6 +67,7 @@ func TestAnExpiredBundlePaysForNothingThatIsKnownToBeLater(t *testing.T) {
 
 func onAPlanThatSlows(balance uint64) (*shop, holding) {
 	s := newShop()
+	s.oldPhones = true
 	s.define("slow", session.Tariff{SlowsPrepaid: true, SlowedBitsPerS: 64_000})
 	s.change(admin.Change{Action: admin.SetPlan, Plan: "slow"})
 	s.change(admin.Change{Action: admin.SetBalance, Bytes: balance})
