@@ -121,7 +121,7 @@ var gatewayLife = frame.GatewayIncarnation(federationtest.Gateway, 1)
 // take has the gateway take some uplink, and returns its count as it would tell the home, and as it would tell the phone.
 func (h *till) take(x holding, bytes uint64) (*peer.Receipts, session.Count) {
 	h.taken[x.account()] += bytes
-	ack := frame.Ack{By: gatewayLife, Credit: x.Profile.CreditVersion, Taken: h.taken[x.account()]}
+	ack := frame.Ack{By: gatewayLife, Credit: x.Profile.Rating(), Taken: h.taken[x.account()]}
 	uplink := peer.Uplink{Serial: x.ID.Serial(), Credit: ack.Credit, Epoch: x.Epoch, Bytes: ack.Taken}
 	return &peer.Receipts{Latest: gatewayLife, Uplinks: []peer.Uplink{uplink}}, ack.Receipt(x.ID, 0)
 }
