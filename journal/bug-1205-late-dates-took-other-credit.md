@@ -23,6 +23,8 @@ A month or a bundle that has ended in that time pays for them, as far as it can.
 
 **What is left.** The records keep the late date: `TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst` is expected to fail. So does the charge, if the first report is a receiver's receipt, or comes from a cut-off core's session that has ended.
 
+From level 6 [rating versions](rating-versions.md) replace all this, but for phones of 0.7.0.
+
 **Runs.** With the fix, each finder's script was right twice, and so was its control.
 
 **Tests.** `TestWhatACutOffCoreCarriedIsPaidByABundleThatHasExpiredSince`, `TestWhatCameBeforeALossOfCoverIsPaidByABundleThatHasExpiredSince`, and as a guard `TestAnExpiredBundlePaysForNothingThatIsKnownToBeLater`.

@@ -808,3 +808,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1116, 1471, 1542, 1641 | [An application's segments were spliced, or failed](passing-segments-on.md) | Fixed | `TestSegmentsArriveAsTheyWereSent`, `TestSegmentsOutOfOrderPassAtOnceAfterARestore` |
 | 916 | [A flash SMS lost its class, and a national number was taken for an international one](passing-segments-on.md) | Fixed | `TestAFlashSMSKeepsItsClass`, `TestANationalNumberIsNotTakenForAnInternationalOne` |
 | 1810 | SMPP sent receipts that nobody had asked for, and optional parameters to a client of version 3.3 | Fixed | `TestEachSegmentIsBilledAndReportedAsItAsks`, `TestAClientOfVersion33IsSentNoOptionalParameters` |
+| 1205 | [A cut-off core's bytes missed their bundle](rating-versions.md) | Fixed | `TestABundlePaysForAllThatACutOffCoreCarriedUnderIt` |
+| 1600 | [New credit did not pay for all that followed an overdraft](rating-versions.md) | Fixed | `TestCreditThatEndsAnOverdraftPaysForWhatTheNextCoreReportsFirst` |
+| 1601 | [A bundle's expiry left a debt](rating-versions.md) | Fixed | `TestABundleThatExpiresDuringTrafficLeavesNoDebt` |
