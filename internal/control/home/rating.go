@@ -37,7 +37,11 @@ func (sub *subscriber) toldRating() session.Version {
 
 // beginCounting precedes a session, whose phone may know rating versions.
 func (sub *subscriber) beginCounting(rated bool) {
-	sub.rated, sub.version = rated, max(sub.version, sub.rating)
+	told := sub.toldRating()
+	sub.rated = rated
+	if sub.toldRating() != told || sub.rating > sub.version {
+		sub.version++
+	}
 }
 
 // momentOf returns that of bytes with a date, which were counted under some terms.

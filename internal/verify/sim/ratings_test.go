@@ -29,6 +29,8 @@ func TestABundlePaysForAllThatACutOffCoreCarriedUnderIt(t *testing.T) {
 		s.run(10 * second)
 		s.hush(call)
 		s.run(3 * second)
+		s.setCover(b, cover{planeB, never}) // so that its receipt is the first that the home hears of that uplink
+		s.run(5 * second)
 		s.setCover(a, cover{planeB, never})
 		s.servedBy(a, planeB, 5*second)
 		s.run(second)
