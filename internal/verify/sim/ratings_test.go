@@ -14,11 +14,11 @@ func (s scene) sellBundle(a *subscriber, bytes uint64, life time.Duration) {
 	s.edit(a, admin.Change{Action: admin.AddBundle, Bytes: bytes, Key: fmt.Sprint(s.now), ExpiresUnix: expires})
 }
 
-// Bug 1205. Nobody who can date those bytes is heard until long after the bundle has expired.
+// Bug 1205. The phone hears of the expiry only at its next core, or when the cut ends.
 func TestABundlePaysForAllThatACutOffCoreCarriedUnderIt(t *testing.T) {
 	l := usual()
 	l.lease = time.Minute
-	stage(t, "moved", 3, l, func(s scene) {
+	script := func(s scene, moves bool) {
 		const lasting = 500_000
 		a, b := s.attached(planeA), s.attached(planeA)
 		s.prepay(a, lasting)
@@ -26,14 +26,17 @@ func TestABundlePaysForAllThatACutOffCoreCarriedUnderIt(t *testing.T) {
 		s.run(second)
 		heal := s.isolate(planeA)
 		call := s.converse(a, b, voiceFlow)
-		s.run(10 * second)
+		s.run(20 * second)
 		s.hush(call)
 		s.run(3 * second)
-		s.setCover(b, cover{planeB, never}) // so that its receipt is the first that the home hears of that uplink
-		s.run(5 * second)
-		s.setCover(a, cover{planeB, never})
-		s.servedBy(a, planeB, 5*second)
-		s.run(second)
+		if moves {
+			s.setCover(a, cover{planeB, never})
+			s.servedBy(a, planeB, 5*second)
+		} else {
+			heal()
+			heal = func() {}
+		}
+		s.run(4 * second)
 		before := a.used()
 		call = s.converse(a, nil, voiceFlow)
 		s.run(2 * second)
@@ -43,7 +46,9 @@ func TestABundlePaysForAllThatACutOffCoreCarriedUnderIt(t *testing.T) {
 		s.requireExactBills()
 		drawn := lasting - s.describe(a).BalanceBytes
 		s.require(before > 0 && drawn > 0 && uint64(drawn) == a.used()-before, "it used %d bytes under the bundle and %d since, and %d are drawn", before, a.used()-before, drawn)
-	})
+	}
+	stage(t, "it moves", 2, l, func(s scene) { script(s, true) })
+	stage(t, "it stays", 2, l, func(s scene) { script(s, false) })
 }
 
 // Bug 1601. Bundles overlap and expire, and some run out, while the phone talks and moves.
