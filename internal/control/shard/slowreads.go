@@ -12,6 +12,9 @@ import (
 // History is a replica's own store of subscribers' histories.
 type History interface {
 	event.Recorder
+	// These carry the open window of usage in a snapshot. The first may return nil.
+	OpenWindow(pause func()) *event.OpenWindow
+	TakeWindow(w *event.OpenWindow)
 	// These are called beside the control loop.
 	Read(q *event.Query) (event.Page, error)
 	Copy(q *event.Copy) (event.Piece, error)

@@ -7,6 +7,8 @@ import (
 
 	"baton/internal/base/chunk"
 	"baton/internal/base/wire"
+	"baton/internal/history/event"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -50,6 +52,13 @@ func (m *machine) code(c *wire.Codec) {
 	}
 }
 
+// codeUsage codes what follows the state: the histories' open window of usage. No rule reads it, and a replica that keeps no histories has none.
+func codeUsage(c *wire.Codec, usage **event.OpenWindow) {
+	if c.Since(6) && wire.Optional(c, usage) {
+		(*usage).Code(c)
+	}
+}
+
 // snapshotStepBytes take about 20 ms to encode. Nothing is applied until the last step, and each
 // waits for a turn of the loop, so smaller steps would hold a busy shard up for longer.
 const snapshotStepBytes = 8 << 20
@@ -70,6 +79,11 @@ func (r replicated) Snapshot(pause func()) []*chunk.Chunk {
 	c.SetFormat(m.snapshotFormat())
 	c.PauseEvery(snapshotStepBytes, pause)
 	m.code(&c)
+	var usage *event.OpenWindow
+	if r.cfg.History != nil && m.level >= level.V6 {
+		usage = r.cfg.History.OpenWindow(pause)
+	}
+	codeUsage(&c, &usage)
 	m.otherBytes = max(len(c.Buffer())-m.tableBytes(), 0)
 	chunks := chunk.List(c.Buffer())
 	if m.home != nil {
@@ -103,6 +117,8 @@ func (r replicated) Restore(chunks []*chunk.Chunk) error {
 	}
 	m.setLevel(written)
 	m.code(&c)
+	var usage *event.OpenWindow
+	codeUsage(&c, &usage)
 	if c.Err() != nil || c.More() {
 		return fmt.Errorf("snapshot: %w; have the federation file's ground cores changed?", wire.ErrMalformed)
 	}
@@ -125,6 +141,9 @@ func (r replicated) Restore(chunks []*chunk.Chunk) error {
 	m.anchor.Replace(old.anchor)
 	if r.cfg.History != nil {
 		r.cfg.History.BeginEntry(m.logged.unixMs, m.ledger.End())
+	}
+	if r.cfg.History != nil && usage != nil {
+		r.cfg.History.TakeWindow(usage)
 	}
 	return nil
 }

@@ -2,14 +2,12 @@ package eventstore
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"baton/internal/base/known"
 	"baton/internal/history/event"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -129,22 +127,25 @@ func TestNoTimeIsClaimedThatThereWasNoRoomFor(t *testing.T) {
 	}
 }
 
+// Bug 1520. The snapshot's window may be ahead of its log, if its replica was replaying that.
 func TestAReplicaThatStartsEmptyWithinAWindowGetsItsWholeUsage(t *testing.T) {
-	r := newTrio(t, 1<<30)
-	bill := func(s *Store, position uint64) {
-		s.BeginEntry(monday+int64(position), position)
-		s.Billed(session.CoreID(7).Shard(0), session.Usage{IMSI: imsiOf(1), Kind: session.UsageMetered, UplinkBytes: 100, SavedUnixMs: monday})
+	const records = 4
+	for snapshotAt := uint64(1); snapshotAt < records; snapshotAt++ {
+		for summed := snapshotAt; summed <= records; summed++ {
+			r := newTrio(t, 1<<30)
+			bill := func(s *Store, from, until uint64) {
+				for position := from; position < until; position++ {
+					s.BeginEntry(monday+int64(position), position)
+					s.Billed(session.CoreID(7).Shard(0), session.Usage{IMSI: imsiOf(1), Kind: session.UsageMetered, UplinkBytes: 100, SavedUnixMs: monday})
+				}
+			}
+			bill(r.stores[1], 0, summed)
+			r.stores[0].BeginEntry(monday+int64(snapshotAt-1), snapshotAt)
+			r.stores[0].TakeWindow(r.stores[1].OpenWindow(func() {}))
+			bill(r.stores[0], snapshotAt, records)
+			if got := everything(t, r.stores[0]).Events; len(got) != 1 || got[0].Usage.UplinkBytes != 100*records {
+				t.Errorf("from a snapshot at %d with %d summed, it has %+v", snapshotAt, summed, got)
+			}
+		}
 	}
-	bill(r.stores[1], 0)
-	finish(t, r.backfill(), monday+1)
-	bill(r.stores[0], 1)
-	var greatest uint64
-	for _, e := range everything(t, r.stores[0]).Events {
-		greatest = max(greatest, e.Usage.UplinkBytes)
-	}
-	var wrong error
-	if greatest != 200 {
-		wrong = fmt.Errorf("its greatest sum has %d of 200 bytes", greatest)
-	}
-	known.Bug(t, 1520, wrong)
 }

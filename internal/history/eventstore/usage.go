@@ -7,7 +7,8 @@ import (
 )
 
 // window is the usage of one event.UsageWindow. The log's time decides when it ends, so all replicas make the same sums.
-// A node that stops, or takes a snapshot, hands it on to its next life, whose log may begin at a snapshot in the middle of it.
+// A log may begin at a snapshot in the middle of it. So a node that stops, or takes a snapshot, hands it on to its next life,
+// and from level 6 the snapshot carries it to any replica that starts from there: see snapshot.go.
 //
 // Invariant: unless it is partial, its sums have each of its records before the position end exactly once.
 type window struct {
@@ -74,25 +75,36 @@ func (w *window) sumOf(imsi session.IMSI, epoch session.Epoch, first sum) *sum {
 	return s
 }
 
+// export returns all of the window but its sums.
+func (w *window) export() event.OpenWindow {
+	return event.OpenWindow{Number: w.number, End: w.end, EntryUnixMs: w.entryUnixMs, Partial: w.partial}
+}
+
+func (w *window) appendUsed(used []event.Event, bucket uint16) []event.Event {
+	for t, s := range w.sums[bucket] {
+		used = append(used, w.used(t, s))
+	}
+	return used
+}
+
+func windowOf(open *event.OpenWindow) *window {
+	w := &window{number: open.Number, end: open.End, entryUnixMs: open.EntryUnixMs, partial: open.Partial}
+	for i := range open.Used {
+		e := &open.Used[i]
+		w.sumOf(e.IMSI, e.Epoch, sum{e.UnixMs, e.Core, e.Usage})
+	}
+	return w
+}
+
 // Code implements wire.Coder.
 func (w *window) Code(c *wire.Codec) {
-	wire.Int(c, &w.number)
-	wire.Int(c, &w.end)
-	wire.Int(c, &w.entryUnixMs)
-	c.Bool(&w.partial)
-	var used []event.Event
-	for _, sums := range &w.sums {
-		for t, s := range sums {
-			used = append(used, w.used(t, s))
-		}
+	open := w.export()
+	for bucket := range uint16(buckets) {
+		open.Used = w.appendUsed(open.Used, bucket)
 	}
-	wire.List(c, &used, (*event.Event).Code)
-	if c.Reading() {
+	if open.Code(c); c.Reading() {
+		*w = *windowOf(&open)
 		w.written = true
-		for i := range used {
-			e := &used[i]
-			w.sumOf(e.IMSI, e.Epoch, sum{e.UnixMs, e.Core, e.Usage})
-		}
 	}
 }
 

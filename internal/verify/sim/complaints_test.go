@@ -20,6 +20,8 @@ func (*chronicle) Billed(session.ShardID, session.Usage)       {}
 func (*chronicle) InTouch(int64)                               {}
 func (*chronicle) Read(*historic.Query) (historic.Page, error) { return historic.Page{}, nil }
 func (*chronicle) Copy(*historic.Copy) (historic.Piece, error) { return historic.Piece{}, nil }
+func (*chronicle) OpenWindow(func()) *historic.OpenWindow      { return nil }
+func (*chronicle) TakeWindow(*historic.OpenWindow)             {}
 func (*chronicle) Backfill() historic.Backfill                 { return historic.Backfill{} }
 
 func TestAHistoryHasEachDropWithItsTimePlaceAndCause(t *testing.T) {
