@@ -10,4 +10,4 @@
 
 **Cost.** With only `secrets/` left, an old backup is restored at its own level. `status` then says to finalise.
 
-**Test.** `TestARestoreFinalisesNoUpgradeAndUndoesNone`, `TestABackupOfLevel3Restores`.
+**Test.** `TestARestoreFinalisesNoUpgradeAndUndoesNone`, `TestEachReleasesBackupRestores`.
