@@ -16,6 +16,12 @@
 
 **Still open.** That cost is a fault. `TestARepeatedPUTWithReplaceKeepsALaterTopUp` prints "the repeat leaves 12 of 27". It does not play the restore.
 
+## A key, and no guess
+
+No figure can tell a repeat from a new request, once the balance has moved. So from level 6 a request that would replace an existing balance needs an `Idempotency-Key`, or gets 428. The API marks the row, and the home refuses it: a check at the API's own look would let two copies both see a postpaid subscriber. Refusing every `replace` with no key would have broken the first request too, and those that only bar.
+
+The flag is left to level 5. So the same figure under a *new* key now replaces the balance, as it asks, where the flag had taken it for a repeat. `TestARepeatedPUTWithReplaceKeepsALaterTopUp` now goes through the API.
+
 ## A lead of the same model's that is no fault
 
 Bytes that arrived just after a change of plan made no notice. Bytes that were carried before the change are charged to the month that it ended. A notice of 80% would then be untrue, with the whole new month left.

@@ -101,11 +101,6 @@ func (al *allowances) changesPlan(sub *subscriber, in *admin.Subscriber) bool {
 	return plan >= 0 && plan != int(sub.plan)
 }
 
-// noteFirstBalance follows a request for a subscriber that had no balance.
-func (al *allowances) noteFirstBalance(sub *subscriber, in *admin.Subscriber) {
-	sub.firstBalance = al.AtLevel(level.V5) && sub.prepaid && in.Terms.Has(admin.ReplaceStanding) && in.Terms.Has(admin.WholeBalance)
-}
-
 // hasBalance reports whether a request gives the balance that a prepaid subscriber has.
 func (al *allowances) hasBalance(sub *subscriber, in *admin.Subscriber) bool {
 	if !al.AtLevel(level.V5) {
@@ -117,8 +112,7 @@ func (al *allowances) hasBalance(sub *subscriber, in *admin.Subscriber) bool {
 	case !in.Terms.Has(admin.ReplaceStanding): // it may repeat the request that created the subscriber, whose figure was the lasting part
 		return given == max(parts.Lasting, 0) || whole && given == parts.Sum()
 	case whole:
-		repeat := sub.firstBalance && given == parts.Lasting && !al.changesPlan(sub, in)
-		return given == parts.Sum() || repeat
+		return given == parts.Sum() || al.level5RepeatsFirstBalance(sub, in, parts.Lasting)
 	}
 	return given == max(parts.Lasting, 0) // as an export writes it
 }

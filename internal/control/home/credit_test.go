@@ -153,7 +153,7 @@ func TestAGivenBalanceHasOneMeaning(t *testing.T) {
 	}
 }
 
-// Bug 1461. A first balance gets the allowance on top, and one that replaces another includes it.
+// Bug 1461. A first balance gets the allowance on top, and one that replaces another includes it. This is the rule of level 5.
 func TestARepeatedPUTWithReplaceKeepsTheFirstBalanceThatItGave(t *testing.T) {
 	for _, wasPostpaid := range []bool{false, true} {
 		s := newShop()
@@ -168,6 +168,7 @@ func TestARepeatedPUTWithReplaceKeepsTheFirstBalanceThatItGave(t *testing.T) {
 			want  int64
 		}{{12, 22}, {12, 22}, {22, 22}, {25, 25}, {15, 15}} {
 			in.BalanceBytes = step.given
+			s.SetLevel(level.V5)
 			s.Provisioning.Provision(&in, 0)
 			s.restart(t)
 			if _, sub := s.subscribers.find(in.IMSI); sub.balance() != step.want {

@@ -60,6 +60,8 @@ func (pv *provisioning) Provision(in *admin.Subscriber, unixMs int64) admin.Resu
 		return admin.Result{Outcome: admin.OtherKeys, Version: sub.version}
 	case len(changes) > 0 && !in.Terms.Has(admin.ReplaceStanding):
 		return admin.Result{Outcome: admin.OtherStanding, Version: sub.version}
+	case in.Terms.Has(admin.Unkeyed) && sub.prepaid && slices.ContainsFunc(changes, func(c admin.Change) bool { return c.Action == admin.SetBalance }):
+		return admin.Result{Outcome: admin.KeyNeeded, Version: sub.version}
 	case !possible:
 		return admin.Result{Outcome: admin.BalanceTooLow, Version: sub.version}
 	}

@@ -27,7 +27,7 @@ type subscriber struct {
 	slowed        bool           // see denial.go
 	overdrew      bool           // under its credit version: see overdraft.go
 	ranOut        bool           // likewise, though some of its credit may only have been held
-	firstBalance  bool           // its credit version began with a first balance, from a request that could have replaced one
+	firstBalance  bool           // only level 5 goes by it: see old_first_balance.go
 	maybeDoubled  bool           // see copies.go
 	gone          bool           // to another home. It counts as deleted.
 	unlisted      bool           // another row stands for its IMSI: see State.list

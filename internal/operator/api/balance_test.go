@@ -31,7 +31,7 @@ func TestABalanceThatIsPutBackCountsItsBundlesOnce(t *testing.T) {
 		{1000, http.StatusOK, "updated", 1000},
 	} {
 		body := fmt.Sprintf(`{"balance_bytes":%d,"bar_and_balance":"replace"}`, step.put)
-		expect(t, f.do(access.Admin, http.MethodPut, oneSubscriber, body), step.status, step.outcome)
+		expect(t, f.putUnderNewKey(body), step.status, step.outcome)
 		expect(t, f.do(access.Reader, http.MethodGet, oneSubscriber, ""), http.StatusOK, fmt.Sprintf(`"balance_bytes":%d,`, step.shown))
 	}
 }

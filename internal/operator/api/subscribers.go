@@ -147,6 +147,7 @@ func failure(o admin.Outcome) error {
 	statuses := map[admin.Outcome]int{
 		admin.NoSubscriber: http.StatusNotFound,
 		admin.OtherVersion: http.StatusPreconditionFailed,
+		admin.KeyNeeded:    http.StatusPreconditionRequired,
 		admin.NoPlan:       http.StatusUnprocessableEntity,
 		admin.Invalid:      http.StatusUnprocessableEntity,
 	}

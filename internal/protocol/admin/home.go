@@ -30,7 +30,7 @@ type Subscriber struct {
 }
 
 // Terms say what a Subscriber asks beyond its values.
-type Terms uint8
+type Terms uint16
 
 // The terms.
 const (
@@ -48,6 +48,8 @@ const (
 	Moved
 	// WholeBalance says that a balance which replaces another is given as it is shown, with the allowance and the bundles. It is from level 4.
 	WholeBalance
+	// Unkeyed says that the request has no Idempotency-Key, and so may be a repeat. It then replaces no balance, and gets KeyNeeded. It is from level 6.
+	Unkeyed
 )
 
 // Has reports whether one of the terms is among t.
@@ -134,6 +136,7 @@ const (
 	BundlesFull   // see MaxBundles
 	Rehomed       // another shard has taken the subscriber, or its slot; ask again
 	BalanceTooLow // a WholeBalance is less than the allowance and the bundles
+	KeyNeeded     // see Unkeyed
 )
 
 // Result is an Outcome, and the profile version after it.

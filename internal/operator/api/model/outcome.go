@@ -30,6 +30,7 @@ var outcomes = map[admin.Outcome]struct{ name, cause string }{
 	admin.TopUpsFull:     {"top_ups_full", "this IMSI has had the most top-ups that a home remembers, 524,288; set its balance instead"},
 	admin.BalanceFull:    {"balance_full", "the balance would pass the most, 2^53 bytes"},
 	admin.BalanceTooLow:  {"balance_too_low", "balance_bytes includes the allowance and the bundles, and is less than those; PUT /v1/subscribers/{imsi}/balance sets the rest alone"},
+	admin.KeyNeeded:      {"key_needed", "this would replace the subscriber's balance, and may be a repeat of an earlier request; if it is new, send it with an Idempotency-Key"},
 	admin.OtherVersion:   {"other_version", "this change has not been made, and the subscriber no longer has the version in if_version"},
 	admin.Expired:        {"expired", "the bundle's time has passed"},
 	admin.BundlesFull:    {"bundles_full", "the subscriber has the most bundles, 16"},
