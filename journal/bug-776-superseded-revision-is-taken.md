@@ -32,4 +32,14 @@ That left such a commit between a claim and its offer.
 No node can tell that claimant from one that was killed. A claim that lasted would let a killed command stop every later revision, and one on the disks would rest on the very disks that the log does not trust.
 Nor can the offer be refused for being late: the file is signed, and must spread from any one node that has taken it.
 
-**Still open.** [A second reader](fourth-review-of-level-5.md) showed that a writer claims revision 5 and publishes 6. Another, whose commit of 5 is refused, can pull and be granted 6: `TestAClaimCoversTheRevisionThatItsWriterPublishes`, which plays only the claim. Claiming both has not been tried. Nor has granting nothing for 30 s after a start, which would cover the restart.
+**A third way.** [A second reader](fourth-review-of-level-5.md) showed that a writer claims revision 5 and publishes 6. Another, whose commit of 5 is refused, can pull and be granted 6: `TestAClaimCoversTheRevisionThatItsWriterPublishes`, which plays only the claim. Claiming both has not been tried. Nor has granting nothing for 30 s after a start, which would cover the restart.
+
+## The claims are deleted
+
+Three bugs in one mechanism: it was a second, weaker consensus beside the log, in memory and with a timer. Claiming two revisions, and granting nothing for 30 s after a start, would each have closed one more way and left the stalled claimant.
+
+So only the log gives out revisions. Gone are the claim, its route, the round trip after each commit, the look into a replica's unapplied entries, and `spec/superseding.pml`. A revision that a command confirms is now in a majority's log, and only an operator's `--without-majority` or `--at-once` goes past it.
+
+**Cost.** [Bug 621](bug-621-two-restarted-replicas-publish-nothing.md) is back, as a refusal that names its remedy: two restarted replicas of three publish nothing until the third returns, or the operator forces it. That is [the limit of bug 380](bug-380-two-files-of-one-revision-across-a-partition.md). A federation at level 3, which has no such log, must finalise before any other change.
+
+**Test.** `TestARevisionThatFoundNoMajorityLeavesNoSecondFile` demands the refusal, and that all three replicas end with one file. With the claims, its second `apply` went ahead.

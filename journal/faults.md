@@ -813,3 +813,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1601 | [A bundle's expiry left a debt](rating-versions.md) | Fixed | `TestABundleThatExpiresDuringTrafficLeavesNoDebt` |
 | 1520 | [A window's usage was too low if every disk was emptied within it](bug-1520-the-open-window-of-usage.md) | Fixed | `TestAWindowOfUsageOutlastsEveryDisk` |
 | 1461 | [A repeated PUT with `replace` undid a later top-up](bug-1461-a-repeated-put-lowered-a-balance.md) | Fixed | `TestARepeatedPUTWithReplaceKeepsALaterTopUp` |
+| 776 | [A claim could supersede a confirmed revision](bug-776-superseded-revision-is-taken.md#the-claims-are-deleted) | Fixed | `TestARevisionThatFoundNoMajorityLeavesNoSecondFile` |

@@ -12,7 +12,6 @@ import (
 
 	"baton/internal/base/durable"
 	"baton/internal/base/yamlfile"
-	"baton/internal/control/shard"
 	"baton/internal/model/federation"
 	"baton/internal/network/gossip"
 	"baton/internal/protocol/admin"
@@ -82,21 +81,6 @@ func (n *Node) Take(ctx context.Context, d signed.Document) error {
 
 // FileText returns the federation file that the node's loops go by, in YAML.
 func (n *Node) FileText() []byte { return n.files.inForce.Load().Text() }
-
-// Claim returns the writer for whom the node keeps the next revision.
-func (n *Node) Claim() *federation.Claim { return &n.claim }
-
-// LoggedFile returns the latest federation file in the node's log, committed or not.
-func (n *Node) LoggedFile(ctx context.Context) (signed.Document, error) {
-	logged := make(chan signed.Document, 1)
-	n.driver.Submit(func(s *shard.Shard) { logged <- s.LoggedFile() })
-	select {
-	case d := <-logged:
-		return d, nil
-	case <-ctx.Done():
-		return signed.Document{}, ctx.Err()
-	}
-}
 
 // FollowFiles adopts each new document until ctx ends. A bad one raises a warning and changes nothing.
 // It returns an error, and the node must stop, when the federation file has no place for this process.

@@ -68,7 +68,6 @@ type Node struct {
 	warnings warnings
 
 	files  *files
-	claim  federation.Claim
 	tokens *TokenRelay
 
 	loops       sync.WaitGroup
@@ -115,8 +114,7 @@ func Start(o Options) (*Node, error) {
 		Now: mono.Now, UnixMs: func() int64 { return o.WallClock().UnixMilli() }, Rand: rand.Reader, Log: o.Log, Flight: o.Flight,
 		Socket: n.socket, Disk: disk, WakePackets: o.Socket.Wake, WakeControl: n.wakeControl, Answered: n.answered,
 		DescribeHost: n.describe, SwapFile: n.swap, Fetched: n.files.Fetched, Documents: recalled,
-		KeepRevision: func(revision uint64) error { return n.claim.TakeCommitted(time.Now(), revision) },
-		History:      n.openHistory(&o), Spawn: func(work func()) { go work() },
+		History: n.openHistory(&o), Spawn: func(work func()) { go work() },
 	}, saved)
 	if err != nil {
 		return nil, errors.Join(err, n.close())

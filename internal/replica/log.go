@@ -151,12 +151,3 @@ func (s raftStorage) FirstIndex() (uint64, error) { return s.log.base.Index + 1,
 // Snapshot implements raft.Storage. It only says where the log begins: a
 // follower that lacks that entry pulls a fresh snapshot by itself.
 func (s raftStorage) Snapshot() (*pb.Snapshot, error) { return s.raftSnapshot(s.log.base), nil }
-
-// Unapplied yields the entries that the log has and the Machine lacks. Some may have been committed without this replica's knowing.
-func (r *Replica) Unapplied(yield func(entry []byte) bool) {
-	for _, e := range r.log.entries {
-		if entry := entryOf(e); entry.Index > r.applied.Index && len(entry.Data) > 0 && !yield(entry.Data) {
-			return
-		}
-	}
-}

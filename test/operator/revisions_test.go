@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -101,10 +102,16 @@ func TestARevisionThatFoundNoMajorityLeavesNoSecondFile(t *testing.T) {
 	s.supervise("ground-1.0.2")
 	s.awaitRevision(s.topology().Nodes()[1:3], 0)
 	wish := s.wish(func(f *federation.File) { f.Lease *= 3 })
-	second.says(1, "has not taken the file", "apply", "--no-start", wish) // bug 621: the log of two restarted replicas waits for the third
-	s.goesBy("ground-1.0.1", "lease: 3m", true)
+	second.says(2, "--without-majority", "apply", "--no-start", wish) // bug 776: the log of two restarted replicas waits for the third, and nothing goes round it
+	s.goesBy("ground-1.0.1", "lease: 3m", false)
 	s.supervise("ground-1.0.0")
-	s.awaitRevision(s.topology().Nodes()[:3], 2)
+	eventually(t, func() error { // the log may first commit the other's file
+		second.ok("pull")
+		if out, why, status := second.run("apply", "--no-start", second.wish(func(f *federation.File) { f.Lease = 3 * time.Minute })); status != 0 {
+			return errors.New(out + why)
+		}
+		return nil
+	})
 	s.allIsWell()
 	for _, name := range []string{"ground-1.0.0", "ground-1.0.1", "ground-1.0.2"} {
 		s.goesBy(name, "lease: 3m", true)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/base/wire"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/gossip"
@@ -103,26 +102,6 @@ func (m *machine) publish(d signed.Document) error {
 	}
 	m.documents = m.documents.With(d)
 	return nil
-}
-
-// LoggedFile returns the latest federation file in this replica's log, committed or not. One that was confirmed is in a majority's.
-func (s *Shard) LoggedFile() signed.Document {
-	logged := s.machine.documents
-	for entry := range s.replica.Unapplied {
-		var format uint8
-		c := wire.Reader(entry)
-		wire.Int(&c, &format)
-		c.SetFormat(format)
-		wire.Int(&c, new(int64)) // its time
-		for command := commands.Read(&c); command != nil; command = commands.Read(&c) {
-			if op, isOperation := command.(*operation); isOperation {
-				if publish, publishes := admin.Changes.Decode(op.request).(*admin.Publish); publishes {
-					logged = logged.With(publish.Document)
-				}
-			}
-		}
-	}
-	return logged.Latest(signed.File)
 }
 
 // tellGateway starts the gossip of a gateway that has been upgraded, and has yet to get the file that says it may poll.

@@ -80,8 +80,6 @@ type Config struct {
 	// Fetched is gossip.Config's, and Documents what the process starts with. If Fetched is nil, the node neither passes on nor logs any.
 	Fetched   func(signed.Document)
 	Documents gossip.State
-	// KeepRevision answers an admin.KeepRevision. It is nil where no API takes claims.
-	KeepRevision func(revision uint64) error
 	// History is nil at a node that keeps none. A plane has no use for it.
 	History History
 	// Aside runs work beside the control loop, and then has the loop call what that returns. If it is nil, the loop does both at once.

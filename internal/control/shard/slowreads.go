@@ -2,7 +2,6 @@ package shard
 
 import (
 	"baton/internal/history/event"
-	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -33,20 +32,16 @@ type nodeCall struct{ call }
 // nodeReply answers it. Unlike a reply, it does not show who leads.
 type nodeReply struct{ reply }
 
-// CallNode is Call for a request of package event, or an admin.KeepRevision.
+// CallNode is Call for a request of package event.
 func (s *Shard) CallNode(to session.NodeID, id uint64, request []byte) {
 	s.post.ToNode(to, &nodeCall{call{id, request}})
 }
 
 func (s *Shard) nodeCalled(from session.NodeID, c *nodeCall) {
 	history, outOfTouch := s.cfg.History, s.now >= s.status.ForwardUntil
-	keep, fromGround := s.cfg.KeepRevision, s.cfg.Topology.Is(from.Core(), federation.Ground)
 	sibling := from.Shard() == s.cfg.Self.Shard()
 	read := func() (any, error) {
 		request, err := admin.Decode(c.request)
-		if r, isKeep := request.(admin.KeepRevision); isKeep && keep != nil && fromGround {
-			return admin.Done{}, keep(r.Revision)
-		}
 		if q, isQuery := request.(event.Query); isQuery && history != nil {
 			page, err := history.Read(&q)
 			page.Lapsed = page.Lapsed || outOfTouch

@@ -70,9 +70,7 @@ type Config struct {
 	SwapFile  func(admin.SwapFile) admin.SignedFile
 	Fetched   func(signed.Document)
 	Documents gossip.State
-	// KeepRevision is shard.Config's.
-	KeepRevision func(revision uint64) error
-	History      shard.History
+	History   shard.History
 	// Spawn runs work that may wait for a disk. If it is nil, the control loop does that itself.
 	Spawn func(work func())
 }
@@ -97,7 +95,7 @@ func New(cfg Config, saved replica.Saved) (*Driver, error) {
 		FirstStart: cfg.FirstStart, AcceptLoss: cfg.AcceptLoss, KnownNew: cfg.KnownNew,
 		ViaHome: cfg.ViaHome, RenewOnce: cfg.RenewOnce, LogBytes: cfg.LogBytes, Rand: cfg.Rand, UnixMs: cfg.UnixMs, Log: cfg.Log,
 		Edge: control.edge, Network: control.edge, Disk: cfg.Disk, Answered: cfg.Answered, SwapFile: cfg.SwapFile,
-		Fetched: cfg.Fetched, Documents: cfg.Documents, KeepRevision: cfg.KeepRevision,
+		Fetched: cfg.Fetched, Documents: cfg.Documents,
 		History: cfg.History, Aside: control.aside(cfg.Spawn),
 		DescribeEdge: func(st *admin.NodeStatus) {
 			packets.describe(st)

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"net/http"
-	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -47,20 +45,6 @@ func (s *server) fileRoutes(cfg Config) {
 			text, err := yamlfile.Encode(s.guard.tokens.inForce.Load())
 			return &reply[model.NodeFile]{model.NodeFile{YAML: string(text)}}, err
 		})
-	route(s, monitors, http.MethodPut, "/v1/node/file/claim", "claim-node-file", "Have this node keep a revision of the federation file for one writer, below level 4",
-		func(ctx context.Context, in *struct{ Body model.FileClaim }) (*nothing, error) {
-			t, err := signedTopology(cfg, in.Body.SignedFile)
-			if err != nil {
-				return nil, err
-			}
-			if err := checkNotLogged(ctx, cfg, t.Revision, in.Body.YAML); err != nil {
-				return nil, err
-			}
-			if err := cfg.Claim.Take(time.Now(), s.node.Topology().Revision, t.Revision, in.Body.By); err != nil {
-				return nil, huma.Error409Conflict(err.Error())
-			}
-			return nil, nil
-		})
 	route(s, monitors, http.MethodPut, "/v1/node/tokens", "put-node-tokens", "Give this node a later revision of the tokens, signed by the authority",
 		func(ctx context.Context, in *struct{ Body model.SignedTokens }) (*nothing, error) {
 			if err := cfg.Credentials.VerifyFile(in.Body.YAML, in.Body.Signature); err != nil {
@@ -91,54 +75,9 @@ func (s *server) publishRoute(cfg Config) {
 			if _, err := gossip.NewState(t).With(in.Body, cfg.Credentials.VerifyFile); err != nil {
 				return nil, huma.Error409Conflict(err.Error())
 			}
-			if _, err := ask(ctx, s, t.GroundShards[0], admin.Publish{Document: in.Body}); err != nil {
-				return nil, err
-			}
-			if t.AtLevel(level.V5) {
-				return nil, s.keepRevision(ctx, t, in.Body.Revision)
-			}
-			if err := cfg.Claim.TakeCommitted(time.Now(), in.Body.Revision); err != nil {
-				return nil, huma.Error409Conflict(err.Error())
-			}
-			return nil, nil
+			_, err := ask(ctx, s, t.GroundShards[0], admin.Publish{Document: in.Body})
+			return nil, err
 		})
-}
-
-// keepRevision fails unless most replicas of the first ground shard keep a committed revision from claims. A claim needs most of them too.
-func (s *server) keepRevision(ctx context.Context, t *federation.Topology, revision uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, callLimit)
-	defer cancel()
-	first := t.GroundShards[0]
-	replicas := t.Replicas(first)
-	answers := make(chan error, replicas)
-	for replica := range replicas {
-		go func() {
-			_, err := s.callNode(ctx, first.Node(replica), admin.KeepRevision{Revision: revision})
-			answers <- err
-		}()
-	}
-	kept, failure := 0, admin.ErrUnavailable
-	for range replicas {
-		if err := <-answers; err == nil {
-			kept++
-		} else if !errors.Is(err, admin.ErrUnavailable) {
-			failure = err
-		}
-		if 2*kept > replicas {
-			return nil
-		}
-	}
-	return s.shardError(first, failure)
-}
-
-// checkNotLogged keeps a claim from superseding a file that may have been confirmed, though no node that runs has applied it.
-func checkNotLogged(ctx context.Context, cfg Config, revision uint64, text string) error {
-	logged, err := cfg.LoggedFile(ctx)
-	if err == nil && logged.Revision >= revision && string(logged.Text()) != text {
-		return huma.Error409Conflict(fmt.Sprintf("a node's log has another file as revision %d, which may have been confirmed; start its shard's other nodes, and run `baton pull`. "+
-			"If they are lost, add --without-majority", logged.Revision))
-	}
-	return err
 }
 
 func take(ctx context.Context, cfg Config, documents ...signed.Document) error {

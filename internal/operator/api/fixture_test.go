@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"baton/internal/control/home"
 	"baton/internal/history/event"
@@ -19,7 +18,6 @@ import (
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/deploy"
 	"baton/internal/protocol/admin"
-	"baton/internal/protocol/signed"
 	"baton/internal/protocol/stream"
 	"baton/internal/texts/smsc"
 	"baton/internal/usage/billing"
@@ -123,19 +121,16 @@ func (h *homes) copies() (n int) {
 }
 
 type fixture struct {
-	logged signed.Document
 	*homes
 	cfg    Config
 	server *server
 	tokens map[access.Role]string
 }
 
-func newFixture(t *testing.T, nodeName string) *fixture { return newReplicatedFixture(t, nodeName, 1) }
-
-func newReplicatedFixture(t *testing.T, nodeName string, replicas int) *fixture {
+func newFixture(t *testing.T, nodeName string) *fixture {
 	t.Helper()
 	layout := deploy.DefaultLayout()
-	layout.Grounds, layout.GroundShards, layout.Planes, layout.Replicas = 3, 2, 1, replicas
+	layout.Grounds, layout.GroundShards, layout.Planes, layout.Replicas = 3, 2, 1, 1
 	file, err := layout.File()
 	must(t, err)
 	dir := t.TempDir()
@@ -154,16 +149,10 @@ func newReplicatedFixture(t *testing.T, nodeName string, replicas int) *fixture 
 	}
 	credentials, err := deploy.Credentials(dir, nodeName)
 	must(t, err)
-	f.cfg = Config{Dir: dir, DataDir: t.TempDir(), Node: f.homes, FileText: func() []byte { return nil }, Claim: new(federation.Claim), Credentials: credentials, Log: slog.New(slog.DiscardHandler), Warn: func(string, error) {}}
-	f.cfg.CallNode = func(_ context.Context, _ session.NodeID, request any) (any, error) {
-		if keep, isKeep := request.(admin.KeepRevision); isKeep {
-			if err := f.cfg.Claim.TakeCommitted(time.Now(), keep.Revision); err != nil {
-				return nil, admin.Refusal{Reason: err.Error()}
-			}
-		}
+	f.cfg = Config{Dir: dir, DataDir: t.TempDir(), Node: f.homes, FileText: func() []byte { return nil }, Credentials: credentials, Log: slog.New(slog.DiscardHandler), Warn: func(string, error) {}}
+	f.cfg.CallNode = func(context.Context, session.NodeID, any) (any, error) {
 		return event.Page{}, nil
 	}
-	f.cfg.LoggedFile = func(context.Context) (signed.Document, error) { return f.logged, nil }
 	f.server, err = newServer(f.cfg)
 	must(t, err)
 	t.Cleanup(func() { must(t, f.server.guard.audit.close()) })

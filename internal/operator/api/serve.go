@@ -46,13 +46,9 @@ type Config struct {
 	Take func(context.Context, signed.Document) error
 	// FileText returns the node's federation file, in YAML.
 	FileText func() []byte
-	// LoggedFile returns the latest in the node's log, committed or not.
-	LoggedFile func(context.Context) (signed.Document, error)
-	// Claim is the node's.
-	Claim *federation.Claim
 	// Relay is nil for an API that has no peers.
 	Relay TokenRelay
-	// CallNode reads histories, and has replicas keep a revision.
+	// CallNode reads histories.
 	CallNode NodeCaller
 	// Roaming, unless it is nil, adds its counters to a ground node's metrics.
 	Roaming metrics.Counting

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"baton/internal/base/yamlfile"
@@ -59,38 +58,8 @@ func (r *Reshaper) commit(ctx context.Context, old, t *federation.Topology) (*fe
 	case r.Revokes && unnumbered.Digest() == old.WithRevoked(t.Credentials).Digest():
 		r.unnumbered = true
 		return &unnumbered, nil
-	case t.LayoutVersion() == old.LayoutVersion() && isMostOf(old, old.GroundShards[0], r.answeringGround(ctx)):
-		return r.claimInstead(ctx, t)
 	}
 	return nil, fmt.Errorf("revision %d is not known to be written, since %s does not answer: %w", t.Revision, t.ShardName(t.GroundShards[0]), errNoQuorum)
-}
-
-// answeringGround lists the ground nodes whose APIs answer.
-func (r *Reshaper) answeringGround(ctx context.Context) (answering []session.NodeID) {
-	nodes := reachableGround(r.topology())
-	for i, has := range r.survey(ctx, nodes) {
-		if has != "" {
-			answering = append(answering, nodes[i])
-		}
-	}
-	return answering
-}
-
-// isMostOf reports whether some nodes include a majority of a shard's replicas.
-func isMostOf(t *federation.Topology, shard session.ShardID, nodes []session.NodeID) bool {
-	replicas := slices.DeleteFunc(slices.Clone(nodes), func(id session.NodeID) bool { return id.Shard() != shard })
-	return 2*len(replicas) > t.Replicas(shard)
-}
-
-// claimInstead is commit for a first shard whose majority runs and can log nothing, as two restarted replicas of three cannot.
-// The claims keep out other commands. A stalled log may yet commit an earlier command's file under t's revision, so t takes the next, and supersedes that.
-func (r *Reshaper) claimInstead(ctx context.Context, t *federation.Topology) (*federation.Topology, error) {
-	if err := r.claim(ctx, t); err != nil {
-		return nil, err
-	}
-	later := *t
-	later.Revision++
-	return &later, nil
 }
 
 // drafted reports whether t is a revision that this directory has committed, and then failed to save.

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -16,8 +14,6 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
-	"baton/internal/operator/api/client"
-	"baton/internal/operator/api/model"
 	"baton/internal/operator/deploy"
 )
 
@@ -152,10 +148,9 @@ func (r *Reshaper) publish(ctx context.Context, t *federation.Topology) (err err
 	if err := r.recordStep(old, t); err != nil {
 		return err
 	}
-	if t.Revision > old.Revision && !old.AtLevel(level.V4) {
-		if err := r.claim(ctx, t); err != nil {
-			return err
-		}
+	if t.Revision > old.Revision && !t.AtLevel(level.V4) && !r.WithoutMajority && !r.Revokes {
+		return fmt.Errorf("revision %d was not written: at level %d no log gives out the revisions. Run `baton upgrade finalise` first, "+
+			"or add --without-majority if no other operator can be changing the federation", t.Revision, old.LevelInForce())
 	}
 	if _, err := deploy.Enrol(r.Machine.Dir, deploy.Change{From: old, To: t, Emptied: r.Emptied}); err != nil {
 		return err
@@ -183,56 +178,6 @@ func (r *Reshaper) publish(ctx context.Context, t *federation.Topology) (err err
 		r.Say("Wrote revision %d. Copy %s to any gateway of the earlier release, which learns of it in no other way.", t.Revision, federation.FileName)
 	}
 	return err
-}
-
-// claim is commit for a federation below level 4. It has the ground nodes that answer keep t's revision for this directory. Every
-// command asks them in the same order and needs a majority, so of two that want one revision, one gets it.
-func (r *Reshaper) claim(ctx context.Context, t *federation.Topology) error {
-	text, err := textOf(t.File)
-	if err != nil {
-		return err
-	}
-	file, err := r.sign(text)
-	if err != nil {
-		return err
-	}
-	host, err := os.Hostname()
-	if err != nil {
-		return err
-	}
-	claim, answering := model.FileClaim{SignedFile: file, By: host + ":" + r.Machine.Dir}, r.answeringGround(ctx)
-	var claimed []session.NodeID
-	if err := r.checkMajority(t, answering); err != nil { // first, so that a command which cannot go on holds up no other
-		return err
-	}
-	for _, id := range answering {
-		err := r.Client.ClaimFile(ctx, id, claim)
-		if refusal, ok := errors.AsType[*client.Error](err); ok && refusal.Status == http.StatusConflict {
-			return fmt.Errorf("revision %d was not written: %w", t.Revision, refusal)
-		}
-		if err == nil {
-			claimed = append(claimed, id)
-		}
-	}
-	return cmp.Or(ctx.Err(), r.checkMajority(t, claimed))
-}
-
-// checkMajority fails unless any other command that passes it has one of these ground nodes too. They must be more than half,
-// or half and the first. A node whose API is on another machine's loopback can never be asked, and does not count.
-// Where a log gives out the revisions, they must also be most of its replicas.
-func (r *Reshaper) checkMajority(next *federation.Topology, have []session.NodeID) error {
-	t := r.topology()
-	voters := slices.DeleteFunc(reachableGround(t), func(id session.NodeID) bool {
-		api, _ := federation.ParseEndpoint(t.Node(id).API) // the file has been checked
-		return api.Loopback && !r.Machine.Has(id) && !slices.Contains(have, id)
-	})
-	ofGround := 2*len(have) > len(voters) || 2*len(have) == len(voters) && (len(have) == 0 || have[0] == voters[0])
-	ofLog := !t.AtLevel(level.V4) || isMostOf(t, t.GroundShards[0], have)
-	if r.WithoutMajority || r.Revokes || ofGround && ofLog {
-		return nil
-	}
-	return fmt.Errorf("revision %d was not written: only %d of %d ground nodes answer, and another operator could give the others another file. "+
-		"If nobody will, add --without-majority", next.Revision, len(have), len(voters))
 }
 
 // offer gives t to those of the nodes that answer. A survey shows which have taken it.

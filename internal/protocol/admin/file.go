@@ -14,7 +14,6 @@ func init() {
 	gob.Register(SwapFile{})
 	gob.Register(SignedFile{})
 	gob.Register(Publish{})
-	gob.Register(KeepRevision{})
 }
 
 // GetFile asks a shard for the federation file that its leader goes by, if that has a later revision.
@@ -51,10 +50,6 @@ type TokensWord struct {
 type Publish struct{ signed.Document }
 
 func (Publish) answer() (a Done) { return a }
-
-// KeepRevision asks one replica of that shard to keep a committed revision from any writer that would go round the log, from level 5 on.
-// It is refused if one has come first.
-type KeepRevision struct{ Revision uint64 }
 
 // PeerFile is a gateway's or an edge's word of the federation file that it goes by, revocations included. Each tells a few ground nodes only.
 type PeerFile struct {

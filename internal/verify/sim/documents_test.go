@@ -55,29 +55,3 @@ func TestNoNodeGoesByALoggedRevisionThatHasBeenSuperseded(t *testing.T) {
 		}
 	})
 }
-
-// Bug 621.
-func TestARestartedMajorityKnowsOfARevisionThatOnlyItsLeaderApplied(t *testing.T) {
-	stage(t, "all three stop at its commit", 6, usual(), func(s scene) {
-		s.run(2 * second)
-		f := s.topology.Clone()
-		f.Revision = 1
-		text, _ := yamlfile.Encode(f)
-		d, _ := signed.Sign(cheapSignature, signed.File, f.Revision, text)
-		leader := s.leaderOf(ground.Shard(0))
-		two := s.nodesWhere(func(n *node) bool { return n != leader && n.id.Shard() == leader.id.Shard() })
-		ask(s.world, ground.Shard(0), admin.Publish{Document: d})
-		leader.kill(diskKept)
-		var revision uint64
-		for _, n := range two {
-			n.kill(diskKept)
-			n.start()
-		}
-		s.run(6 * second)
-		for _, n := range two {
-			n.life.driver.Submit(func(sh *shard.Shard) { revision = max(revision, sh.LoggedFile().Revision) })
-		}
-		s.run(second)
-		s.require(revision == f.Revision, "they know of revision %d", revision)
-	})
-}

@@ -103,11 +103,6 @@ func (c *Client) OfferFile(ctx context.Context, node session.NodeID, file model.
 	return c.send(ctx, node, request{method: http.MethodPut, path: "/v1/node/file", body: file}, oneNodeLimit)
 }
 
-// ClaimFile asks one node, once, to keep a revision of the federation file for this writer.
-func (c *Client) ClaimFile(ctx context.Context, node session.NodeID, claim model.FileClaim) error {
-	return c.send(ctx, node, request{method: http.MethodPut, path: "/v1/node/file/claim", body: claim}, oneNodeLimit)
-}
-
 // OfferTokens gives one node, once, a later revision of the tokens.
 func (c *Client) OfferTokens(ctx context.Context, node session.NodeID, file model.SignedTokens) error {
 	return c.send(ctx, node, request{method: http.MethodPut, path: "/v1/node/tokens", body: file}, oneNodeLimit)
