@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -25,7 +26,7 @@ type header struct {
 	line      int // from 1
 	separator rune
 	titles    []string
-	columns   map[field]int
+	columns   [fields][]int // of each field
 }
 
 func newReader(text string, separator rune) *csv.Reader {
@@ -37,54 +38,97 @@ func newReader(text string, separator rune) *csv.Reader {
 // numberedStation is the first line of a list of ground stations as the simulator Hypatia has them, with no header.
 var numberedStation = regexp.MustCompile(`^0,[^,]*\pL[^,]*(, *-?[0-9.]+){3}$`)
 
-// findHeader returns the first line that names a latitude and a longitude. Titles and notes may come before it.
+// findHeader returns the first line that names a latitude and a longitude, or else a geometry. Titles and notes may come before it.
 func findHeader(lines []string, example string) (header, error) {
 	if numberedStation.MatchString(strings.TrimSpace(lines[0])) {
-		return header{separator: ',', titles: []string{"id", "name", "lat", "lon", "elevation"}, columns: map[field]int{name: 1, lat: 2, lon: 3}}, nil
+		return header{separator: ',', titles: []string{"id", "name", "lat", "lon", "elevation"}, columns: [fields][]int{name: {1}, lat: {2}, lon: {3}}}, nil
 	}
-	for i, line := range lines[:min(len(lines), mostTitleLines)] {
-		for _, separator := range separators {
-			titles, _ := newReader(line, separator).Read() // a line that is not CSV has no titles
-			h := header{line: i + 1, separator: separator, titles: trimmed(titles), columns: map[field]int{}}
-			var twice error
-			for column, title := range h.titles {
-				f, known := fieldTitled(title)
-				other, again := h.columns[f]
-				if known && again {
-					twice = fmt.Errorf("line %d: the columns %.40q and %.40q mean the same; rename one", h.line, h.titles[other], title)
+	for _, isHeader := range []func(header) bool{header.hasDegrees, header.hasGeometry} {
+		for i, line := range lines[:min(len(lines), mostTitleLines)] {
+			for _, separator := range separators {
+				if h := readHeader(line, i+1, separator); isHeader(h) {
+					return h, cmp.Or(h.checkColumns(), h.checkTitles(lines[:i]))
 				}
-				if known {
-					h.columns[f] = column
-				}
-			}
-			if h.has(lat) && h.has(lon) {
-				return h, cmp.Or(twice, h.checkTitles(lines[:i]))
 			}
 		}
 	}
-	return header{}, fmt.Errorf("no line names the columns `lat` and `lon`; the file must be CSV with a header such as %s", example)
+	return header{}, fmt.Errorf("no line names the columns `lat` and `lon`, or `WKT`; the file must be CSV with a header such as %s", example)
 }
 
-// checkTitles fails if a line above the header is a row: it has degrees in the columns of both.
+func readHeader(line string, number int, separator rune) header {
+	titles, _ := newReader(line, separator).Read() // a line that is not CSV has no titles
+	h := header{line: number, separator: separator, titles: trimmed(titles)}
+	for column, title := range h.titles {
+		if f, known := fieldTitled(title); known {
+			h.columns[f] = append(h.columns[f], column)
+		}
+	}
+	return h
+}
+
+func (h header) hasDegrees() bool { return h.columns[lat] != nil && h.columns[lon] != nil }
+
+func (h header) hasGeometry() bool { return h.columns[geometry] != nil }
+
+// checkColumns lets only the position be given twice, as GIS programs do: once as the geometry, and once among the attributes.
+func (h header) checkColumns() error {
+	for _, f := range []field{name, weight, ground} {
+		if columns := h.columns[f]; len(columns) > 1 {
+			return fmt.Errorf("line %d: the columns %.40q and %.40q mean the same; rename one", h.line, h.titles[columns[0]], h.titles[columns[1]])
+		}
+	}
+	return nil
+}
+
+// cell returns a row's cell in the first column that has a field.
+func (h header) cell(cells []string, f field) string {
+	if h.columns[f] == nil {
+		return ""
+	}
+	return cellAt(cells, h.columns[f][0])
+}
+
+// degrees returns the text of a row's latitude and longitude.
+func (h header) degrees(cells []string) (latText, lonText string, err error) {
+	if !h.hasDegrees() {
+		at, err := parseWKT(h.cell(cells, geometry))
+		return fmt.Sprint(at.LatDeg), fmt.Sprint(at.LonDeg), err
+	}
+	return h.cell(cells, lat), h.cell(cells, lon), cmp.Or(h.checkAgree(cells, lat, "NS"), h.checkAgree(cells, lon, "EW"))
+}
+
+// checkAgree fails if two columns of a coordinate differ by more than rounding explains.
+func (h header) checkAgree(cells []string, f field, hemispheres string) error {
+	const roundingDeg = 0.001
+	first := h.cell(cells, f)
+	for _, column := range h.columns[f][1:] {
+		other := cellAt(cells, column)
+		firstDeg, firstErr := parseDegrees("", first, hemispheres)
+		otherDeg, otherErr := parseDegrees("", other, hemispheres)
+		if other != first && (firstErr != nil || otherErr != nil || math.Abs(firstDeg-otherDeg) > roundingDeg) {
+			return fmt.Errorf("the columns %.40q and %.40q mean the same, and have %.40q and %.40q; rename the one that is wrong", h.titles[h.columns[f][0]], h.titles[column], first, other)
+		}
+	}
+	return nil
+}
+
+// checkTitles fails if a line above the header is a row: it has a position where the header has one.
 func (h header) checkTitles(titles []string) error {
 	for i, line := range titles {
 		reader := newReader(line, h.separator)
 		reader.LazyQuotes = true  // it may be the end of a row of several lines
 		cells, _ := reader.Read() // an empty line has none
 		cells = trimmed(cells)
-		hasDegrees := func(f field) bool {
-			return h.columns[f] < len(cells) && decimalDegrees.MatchString(cells[h.columns[f]])
+		isRow := decimalDegrees.MatchString(h.cell(cells, lat)) && decimalDegrees.MatchString(h.cell(cells, lon))
+		if !h.hasDegrees() {
+			_, err := parseWKT(h.cell(cells, geometry))
+			isRow = err == nil
 		}
-		if hasDegrees(lat) && hasDegrees(lon) && !isComment(cells) {
+		if isRow && !isComment(cells) {
 			return fmt.Errorf("line %d: this row is above the header, which is in line %d, as after sorting a whole sheet; move the header to the top", i+1, h.line)
 		}
 	}
 	return nil
-}
-
-func (h header) has(f field) bool {
-	_, has := h.columns[f]
-	return has
 }
 
 func trimmed(cells []string) []string {
@@ -141,17 +185,19 @@ var summary = regexp.MustCompile(`(?i)^((grand |sub-? ?)?total[es]?|total géné
 
 func (h header) place(cells []string) (orbit.Place, error) {
 	var r record
-	for f, column := range h.columns {
-		if column < len(cells) {
-			r[f] = cells[column]
-		}
+	for f := range fields {
+		r[f] = h.cell(cells, f)
 	}
 	for _, cell := range []string{cells[0], r[name]} {
 		if summary.MatchString(cell) {
 			return orbit.Place{}, fmt.Errorf("%.40q looks like a spreadsheet's summary of the other rows; delete the row, or give the place another name", cell)
 		}
 	}
-	at, err := parsePosition(r[lat], r[lon])
+	latText, lonText, err := h.degrees(cells)
+	if err != nil {
+		return orbit.Place{}, err
+	}
+	at, err := parsePosition(latText, lonText)
 	if err != nil {
 		return orbit.Place{}, err
 	}

@@ -20,6 +20,7 @@ const (
 	lon
 	weight
 	ground
+	geometry // as WKT
 	fields
 )
 
@@ -27,6 +28,7 @@ var fieldsByTitle = map[string]field{
 	"name": name, "weight": weight, "phones": weight, "ground": ground,
 	"lat": lat, "latitude": lat, "y": lat,
 	"lon": lon, "longitude": lon, "long": lon, "lng": lon, "x": lon,
+	"wkt": geometry, "wktgeom": geometry, "geometry": geometry, "geom": geometry, "thegeom": geometry, "shape": geometry,
 }
 
 // titleInDegrees matches a coordinate's title that ends in its unit. Any other unit, such as radians, stays unknown.

@@ -112,7 +112,7 @@ func (f feature) position() (orbit.Position, error) {
 			return orbit.Position{}, errNotCoordinates
 		}
 		if err := (orbit.Place{LatDeg: p[1], LonDeg: p[0]}).Check(); err != nil {
-			return orbit.Position{}, fmt.Errorf("%w; GeoJSON gives [longitude, latitude] in degrees", err)
+			return orbit.Position{}, fmt.Errorf("%w; GeoJSON gives [longitude, latitude] in degrees, and so does WKT", err)
 		}
 		positions = append(positions, orbit.Position{LatDeg: *p[1], LonDeg: *p[0]})
 	}

@@ -74,7 +74,7 @@ func TestBadFilesAreRefusedWithThePlaceAndTheCause(t *testing.T) {
 		"lat,lon\n1e999,0":                "the latitude is +Inf",
 		"lat;lon;weight\n1;2;1.200":       `the weight "1.200"`,
 		"lat,lon,weight\n1,2,0":           `the weight "0"`,
-		"lat,y,lon\n1,1,2":                `"lat" and "y" mean the same`,
+		"lat,y,lon\n1,1.1,2":              `"lat" and "y" mean the same`,
 		"name,lat,lon\n#REF!,x,2":         "line 2",
 		"name,lat,lon\n\"open,1,2\nb,3,4": "line 2",
 		"name,lat,lon\nS\xe3o Miguel,1,2": "not UTF-8",

@@ -36,3 +36,36 @@ func TestFilesAsGISToolsSaveThem(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1814.
+func TestACSVWithAGeometryOrTwoPositions(t *testing.T) {
+	for text, want := range map[string]string{
+		"WKT,name,weight\n\"POINT (10 20)\",Quay,\"7\"":                             "Quay|20.00|10.00|7|0",
+		"wkt_geom\tname\nPoint (10.00000000000000001 20)\tQuay":                     "Quay|20.00|10.00|0|0",
+		",name,geometry\n0,Quay,POINT Z (-1e-05 20 3)":                              "Quay|20.00|-0.00|0|0",
+		"name,geom\nQuay,SRID=4326;MULTIPOINT(10 20)":                               "Quay|20.00|10.00|0|0",
+		"name;WKT\nQuay;POLYGON ((9.9 19.9,10.1 19.9,10.1 20.1,9.9 20.1,9.9 19.9))": "Quay|20.00|10.00|0|0",
+		"X,Y,name,lat,lon\n10.000000000000002,19.99996,Quay,20,10":                  "Quay|20.00|10.00|0|0",
+		"Shape\nname,lat,lon,geometry\nQuay,20,10,0101000020E6100000":               "Quay|20.00|10.00|0|0",
+	} {
+		if places, err := ReadPlaces(save(t, text)); err != nil || describe(places) != want {
+			t.Errorf("%q: got %q, %v", text, describe(places), err)
+		}
+	}
+	for text, want := range map[string]string{
+		"X,Y,lat,lon\n10,20,20,10\n20,10,20,10":        `line 3: the columns "Y" and "lat" mean the same, and have "10" and "20"`,
+		"X,Y,lat,lon\n1113194.9,2273030.9,20,10":       "rename the one that is wrong",
+		"name,NAME,WKT\na,b,POINT (1 2)":               `"name" and "NAME" mean the same`,
+		"WKT\nPOINT (1113194.9 2273030.9)":             "in degrees",
+		"WKT\nSRID=3857;POINT (10 20)":                 "save it in WGS 84",
+		"WKT\nPOINT EMPTY":                             "line 2: the geometry",
+		"name,WKT\nQuay,":                              "line 2: the geometry",
+		"WKT\n\"LINESTRING (1 2,3 4)\"":                "it must be a Point or a Polygon",
+		"WKT\nGEOMETRYCOLLECTION (POINT (1 2))":        "it must be a Point or a Polygon",
+		"Cape,POINT (1 2)\nname,WKT\nQuay,POINT (3 4)": "line 1: this row is above the header",
+	} {
+		if _, err := ReadPlaces(save(t, text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", text, err, want)
+		}
+	}
+}

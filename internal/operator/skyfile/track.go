@@ -133,7 +133,11 @@ func parseTrackCSV(text string) (points []trackPoint, err error) {
 		if when == "" || timeOfDay.MatchString(when) {
 			when = strings.TrimSpace(dateOf(cells) + " " + when)
 		}
-		points, err = addPoint(points, cellAt(cells, h.columns[lat]), cellAt(cells, h.columns[lon]), when)
+		latText, lonText, err := h.degrees(cells)
+		if err != nil {
+			return err
+		}
+		points, err = addPoint(points, latText, lonText, when)
 		return err
 	})
 	return points, err
