@@ -814,3 +814,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1520 | [A window's usage was too low if every disk was emptied within it](bug-1520-the-open-window-of-usage.md) | Fixed | `TestAWindowOfUsageOutlastsEveryDisk` |
 | 1461 | [A repeated PUT with `replace` undid a later top-up](bug-1461-a-repeated-put-lowered-a-balance.md) | Fixed | `TestARepeatedPUTWithReplaceKeepsALaterTopUp` |
 | 776 | [A claim could supersede a confirmed revision](bug-776-superseded-revision-is-taken.md#the-claims-are-deleted) | Fixed | `TestARevisionThatFoundNoMajorityLeavesNoSecondFile` |
+| 1805 | With an edge dead, the console said "All well" and showed its subscribers in green. An edge whose core was down looked dead. | Fixed | `TestADeadEdgeIsAProblemAndOneWhoseCoreIsDownIsUnknown` |
+| 1806 | After a reload the console's buttons acted on the subscriber that was searched for, and not the one that was chosen. A used address left an administrator's tab signed in. The tiles did not say that they lack calls between phones. | Fixed | `TestAReloadKeepsTheSubscriberThatWasChosen`, `TestAUsedAddressSignsAnAdministratorsTabOut` |
+| 1814 | A CSV of cells was refused if its geometry was WKT, or its position was in two pairs of columns | Fixed | `TestACSVWithAGeometryOrTwoPositions` |

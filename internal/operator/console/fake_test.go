@@ -185,6 +185,9 @@ func (f *fake) Call(_ context.Context, shard session.ShardID, request any) (any,
 	case admin.GetStatus:
 		return f.status(shard.Core())
 	case admin.GetSubscribers:
+		if len(r.IMSIs) == 0 { // it only asks whether the home answers
+			return []admin.SubscriberInfo{}, nil
+		}
 		return held(r.IMSIs[0].String()), nil
 	case admin.ScanSubscribers:
 		if f.statuses[shard.Core()] == nil {
@@ -211,7 +214,7 @@ func (f *fake) callNode(_ context.Context, node session.NodeID, request any) (an
 	defer f.mu.Unlock()
 	var page event.Page
 	for _, e := range f.events {
-		if q, _ := request.(event.Query); node.Core() == 1 && e.IMSI == q.IMSI {
+		if q, _ := request.(event.Query); node.Core() == 1 && (e.IMSI == q.IMSI || q.IMSI == session.IMSI{} && e.Kind == event.Silence) {
 			page.Events = append(page.Events, e)
 		}
 	}

@@ -2,7 +2,10 @@ package console_test
 
 import (
 	"testing"
+	"time"
 
+	"baton/internal/history/event"
+	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/console/browsertest"
 )
@@ -94,4 +97,44 @@ func TestARefusedSignInSaysWhy(t *testing.T) {
 	b.Shows("#sign-in-error", "revoked")
 	b.Type("#token", scraper+"\r")
 	b.Shows("#sign-in-error", "role cannot use the console")
+}
+
+// Bug 1806.
+func TestAReloadKeepsTheSubscriberThatWasChosen(t *testing.T) {
+	t.Parallel()
+	const sought, dropped = "001010000000007", "001010000000009"
+	f := startFake(t, 2, nil)
+	f.with(func() {
+		f.events = []event.Event{{Kind: event.Silence, Symptom: session.SymptomNoCover, LengthMs: 500, IMSI: session.IMSI([]byte(dropped)), UnixMs: time.Now().UnixMilli() - 10_000}}
+	})
+	b := f.openOn(t, sought)
+	b.Click("#show-drops")
+	b.Click("#timeline button")
+	b.Shows("#facts", dropped)
+	b.Go(f.url)
+	b.Shows("#found", sought)
+	b.Shows("#facts", dropped)
+	b.Click("#bar")
+	b.Shows("#outcome", "Barred")
+	f.with(func() {
+		if f.subscribers[7].Profile.Barred || !f.subscribers[9].Profile.Barred {
+			t.Error("the bar has hit the wrong one")
+		}
+	})
+	b.Type("#search", "001010000000008")
+	b.Shows("#facts", "001010000000008")
+	b.Go(f.url)
+	b.Shows("#facts", "001010000000008")
+}
+
+// Bug 1806. The browser loads the page anew only for the second address.
+func TestAUsedAddressSignsAnAdministratorsTabOut(t *testing.T) {
+	t.Parallel()
+	f := startFake(t, 2, nil)
+	for _, address := range []string{"/#ticket=used", "/?#ticket=used"} {
+		b := f.openOn(t, "001010000000007")
+		b.Go(f.url + address)
+		b.Shows("#sign-in-error", "has been used")
+		b.Until(`sessionStorage.getItem("baton-token")`, "null")
+	}
 }

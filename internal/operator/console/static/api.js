@@ -14,7 +14,8 @@ export function dropToken() {
   holdLocks();
 }
 
-// takeTokenFromAddress accepts #ticket=… or #token=…, and removes it from the address bar. It returns why a ticket failed.
+// takeTokenFromAddress accepts #ticket=… or #token=…, and removes it from the address bar. It returns why a ticket failed,
+// and then signs the tab out: the address may have been meant to leave it with fewer rights.
 // The browser's history keeps an address all the same, which is why a ticket works only once.
 export async function takeTokenFromAddress() {
   const given = new URLSearchParams(location.hash.slice(1));
@@ -28,6 +29,7 @@ export async function takeTokenFromAddress() {
     }
     return "";
   } catch (error) {
+    dropToken();
     return error.status === 404 ? "That address has been used, or is too old. `baton console` prints another." : error.message;
   }
 }

@@ -115,7 +115,7 @@ byId("sign-in").onsubmit = (event) => {
   setToken(byId("token").value.trim());
   start();
 };
-addEventListener("hashchange", () => takeTokenFromAddress().then(() => location.reload()));
+addEventListener("hashchange", () => takeTokenFromAddress().then((reason) => (reason ? signOut(reason) : location.reload())));
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload()); // Back may bring a page from before a sign-out
 takeTokenFromAddress().then(start);
 takeTokenFromOpener(start);

@@ -49,12 +49,12 @@ export class Fleet {
     this.calls = callsOf(status.shards, overview, sum(this.history.filter((sample) => sample.at > at - 60), (sample) => sample.dropped));
     this.sites = status.sites;
     this.gateways = status.gateways ?? [];
-    this.edges = status.edges ?? [];
+    this.edges = (status.edges ?? []).map((edge) => ({ ...edge, state: edgeState(edge, byCore.get(edge.core) ?? []) }));
     const sites = [
       ...status.sites.filter((site) => site.lost).map((site) => ({ level: "bad", text: `${site.name} is lost` })),
       ...(status.risks ?? []).map((risk) => ({ level: "warn", text: risk.text })),
     ];
-    this.troubles = [...callTroubles(this.calls), ...sites, ...worstFirst(this.cores).flatMap((core) => core.troubles)];
+    this.troubles = [...callTroubles(this.calls), ...sites, ...this.edges.flatMap(edgeTroubles), ...worstFirst(this.cores).flatMap((core) => core.troubles)];
   }
 
   #view(core, shards, at) {
@@ -156,6 +156,11 @@ function shardTroubles({ name, leader }) {
   if (leader.draining) troubles.push({ level: "warn", text: `${name} is draining, with ${plural(leader.serving, "session")} left` });
   return troubles;
 }
+
+// An edge reports to its core's first shard. While that has no leader, nothing is known of the edge.
+const edgeState = ({ report }, [first]) => (report ? "up" : first?.leader ? "down" : "unknown");
+
+const edgeTroubles = ({ name, core, state }) => (state === "down" ? [{ level: "bad", text: `${core} does not hear ${name}, so its gNBs have no service` }] : []);
 
 function linkTroubles(name, links, names) {
   const peers = (wanted) => [...new Set(links.filter(wanted).map((link) => names.get(link.core)))].join(", ");

@@ -142,14 +142,14 @@ function drawGateways(nodes) {
 
 function drawEdges(edges) {
   byId("edge-part").hidden = edges.length === 0;
-  byId("edges").replaceChildren(...edges.map(({ name, core, report }) => {
+  byId("edges").replaceChildren(...edges.map(({ name, core, report, state }) => {
     const gnbs = report?.gnbs ?? [];
     const up = gnbs.filter((gnb) => gnb.up).length;
-    const level = !report ? "bad" : up < gnbs.length ? "warn" : "good";
+    const level = { down: "bad", unknown: "muted", up: up < gnbs.length ? "warn" : "good" }[state];
     return html("tr", {},
       cell("", html("span", { class: level }, "● "), name),
       cell("", core),
-      cell("", report ? `${up}/${gnbs.length}` : "silent"),
+      cell("", report ? `${up}/${gnbs.length}` : state === "down" ? "silent" : `no word from ${core}`),
       cell("", report ? count(report.registered) : "–"),
       cell("", report ? count(report.connected) : "–"));
   }));

@@ -10,10 +10,12 @@ const mostFound = 20;
 const shortestIMSI = 6;
 const mostMegabytes = 1e6;
 const searchKey = "baton-search"; // what is in the box outlasts a reload, and goes with the token
+const chosenKey = "baton-chosen"; // and so does the subscriber that was chosen, whom the box may not name
 
 let mayChange = false;
 let conditionalUnbar = true; // false only until an upgrade is finalised
 let silentShards = []; // by name
+let deadEdges = []; // of {name, core}
 let shown = null; // the subscriber whose facts are on the page
 let typing; // the timer of the next search
 let searches = 0; // an answer to any search but the latest is dropped
@@ -49,12 +51,13 @@ export function startSubscribers(role) {
   byId("bar").addEventListener("click", () => setBar("bar", "Barred."));
   byId("unbar").addEventListener("click", () => setBar("unbar", "Unbarred."));
   byId("actions").addEventListener("submit", topUp);
-  search();
+  searchAgain();
 }
 
 export function followOverview(overview, fleet) {
   conditionalUnbar = overview.conditional_unbar;
   silentShards = fleet.silentShards;
+  deadEdges = fleet.edges.filter(({ state }) => state === "down");
   for (const place of document.querySelectorAll("[data-owner]")) showOwner(place);
 }
 
@@ -71,15 +74,23 @@ function forgetSearch() {
   choices++;
   searchFailed = false;
   shown = null;
+  sessionStorage.removeItem(chosenKey);
   byId("subscriber").hidden = true;
   hideHistory();
   byId("found").replaceChildren();
   byId("found-at").textContent = "";
 }
 
+// searchAgain is for a search that the reader has not asked for, which must not change whom the buttons act on.
+function searchAgain() {
+  const chosen = sessionStorage.getItem(chosenKey);
+  search();
+  if (chosen) choose(chosen);
+}
+
 async function search() {
   forgetSearch();
-  const mine = searches;
+  const [mine, choicesBefore] = [searches, choices];
   const prefix = byId("search").value.normalize("NFKC").replace(/[\s().\p{Pd}\p{Cf}]/gu, "").replace(/^(\+|imsi|msisdn)/i, "");
   const note = (text) => (byId("search-note").textContent = text);
   if (/^\d{1,3}(\.\d{1,3}){3}$/.test(byId("search").value.trim())) return searchAddress(mine, note);
@@ -108,7 +119,7 @@ async function search() {
     searchFailed = silent.length > 0;
     if (searchFailed) return note(`${silent.join(", ")} did not answer, so there may be other matches.`);
     note(cursor ? `The first ${found.length}. Type more digits to narrow the search.` : found.length ? "" : "No subscriber matches.");
-    if (found.length === 1) select(found[0]);
+    if (found.length === 1 && choices === choicesBefore) select(found[0]);
     if (found.length === 0 && prefix.length >= shortestIMSI) offerHistory(prefix);
   } catch (error) {
     if (mine !== searches) return;
@@ -141,10 +152,13 @@ function state({ barred, session }) {
   return session.parked ? html("span", { class: "warn" }, "parked") : showOwner(html("span", { "data-owner": session.owner }));
 }
 
-// A session stays on a dead shard until its lease has ended.
+// A session stays on a dead shard until its lease has ended, and behind a dead edge too. A home does not know which edge a phone uses, if any.
 function showOwner(place) {
-  const silent = silentShards.includes(place.dataset.owner);
-  return Object.assign(place, { className: silent ? "bad" : "good", textContent: `on ${place.dataset.owner}${silent ? ", which does not answer" : ""}` });
+  const { owner } = place.dataset;
+  const dead = deadEdges.filter(({ core }) => owner.startsWith(`${core}.`)).map(({ name }) => name);
+  const [className, doubt] = silentShards.includes(owner) ? ["bad", ", which does not answer"]
+    : dead.length ? ["warn", `, unserved if it uses ${dead.join(" or ")}`] : ["good", ""];
+  return Object.assign(place, { className, textContent: `on ${owner}${doubt}` });
 }
 
 const details = (subscriber) => [subscriber.msisdn ? `+${subscriber.msisdn}` : "", subscriber.plan, state(subscriber)];
@@ -161,6 +175,7 @@ const clearOutcome = () => report("muted", mayChange ? "" : "This token can only
 // choose reads the subscriber afresh, since its row is as old as the list.
 async function choose(imsi) {
   const mine = ++choices;
+  sessionStorage.setItem(chosenKey, imsi);
   shown = null;
   byId("megabytes").value = "";
   byId("subscriber").inert = true;
@@ -225,7 +240,7 @@ const report = (level, text) => Object.assign(byId("outcome"), { className: leve
 export async function refreshSubscribers(homesAnswer) {
   for (const topUp of unanswered()) if (!sending.has(topUp.key)) sendTopUp(topUp, topUp.version);
   if (!searchFailed || !homesAnswer) return refreshSubscriber();
-  if (!shown) return search();
+  if (!shown) return searchAgain();
   searchFailed = false;
   byId("search-note").textContent = "Every home answers now. Press Enter in the box for the whole list.";
   return refreshSubscriber();
