@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -103,5 +104,27 @@ func TestATopUpIsNamedByItsSubscriberAndItsKey(t *testing.T) {
 		expect(t, f.do(access.Admin, http.MethodPost, path+"/top-ups", `{"bytes":5,"key":"payment"}`), http.StatusOK, "unchanged")
 		expect(t, f.do(access.Admin, http.MethodPost, path+"/top-ups", `{"bytes":6,"key":"payment"}`), http.StatusConflict, "amount")
 		expect(t, f.do(access.Reader, http.MethodGet, path, ""), http.StatusOK, `"balance_bytes":5,`)
+	}
+}
+
+// The limit of bug 154: a key that is used for many subscribers pays one at each shard, and no more.
+func TestATopUpsKeyPaysOnceAtEachShard(t *testing.T) {
+	f := newFixture(t, "ground-1.0.0")
+	paid := map[session.ShardID]int{}
+	for n := range 24 {
+		home, imsi := session.CoreID(1+n%2), fmt.Sprintf("00101%010d", n)
+		path := "/v1/subscribers/" + imsi
+		expect(t, f.do(access.Admin, http.MethodPut, path, fmt.Sprintf(`{"k":%q,"opc":%[1]q,"home":"ground-%d","balance_bytes":0}`, testKey, home)), http.StatusOK, "created")
+		for range 2 {
+			f.do(access.Admin, http.MethodPost, path+"/top-ups", `{"bytes":5,"key":"payment"}`)
+		}
+		var got model.SubscriberView
+		must(t, json.Unmarshal(f.do(access.Reader, http.MethodGet, path, "").Body.Bytes(), &got))
+		paid[f.topology.HomeShard(home, session.IMSI([]byte(imsi)))] += int(got.BalanceBytes)
+	}
+	for shard, bytes := range paid {
+		if bytes != 5 {
+			t.Errorf("the key has paid %d bytes at %v", bytes, shard)
+		}
 	}
 }
