@@ -818,3 +818,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1806 | After a reload the console's buttons acted on the subscriber that was searched for, and not the one that was chosen. A used address left an administrator's tab signed in. The tiles did not say that they lack calls between phones. | Fixed | `TestAReloadKeepsTheSubscriberThatWasChosen`, `TestAUsedAddressSignsAnAdministratorsTabOut` |
 | 1814 | A CSV of cells was refused if its geometry was WKT, or its position was in two pairs of columns | Fixed | `TestACSVWithAGeometryOrTwoPositions` |
 | 154 | [A top-up's key works again at another shard](bug-154-top-ups-past-one-message.md) | A stated limit | `TestATopUpsKeyPaysOnceAtEachShard` |
+| 159 | [Only one address lists an unanswered top-up](bug-159-console-changes.md) | A stated limit | `TestAnUnansweredTopUpStaysAtItsAddressAndIsNotAddedUnasked` |

@@ -34,6 +34,30 @@ func TestAnUnansweredTopUpIsNotSentOnTopOfItsReplacement(t *testing.T) {
 	b.Shows("#facts", "Balance45 MB")
 }
 
+// The limit of bug 159: the other address cannot list the first top-up, so the clerk enters it anew.
+func TestAnUnansweredTopUpStaysAtItsAddressAndIsNotAddedUnasked(t *testing.T) {
+	t.Parallel()
+	const imsi = "001010000000007"
+	f := startFake(t, 2, nil)
+	f.serve(t, "ground-2.0.0")
+	b := f.openOn(t, imsi)
+	f.with(func() { f.homeDown = true })
+	b.Type("#megabytes", "20\r")
+	b.Shows("#outcome", "did not answer")
+
+	b.Go(f.otherURL + "/#token=" + f.token(t, access.Admin))
+	b.Shows("#health", "All well")
+	f.with(func() { f.homeDown = false })
+	b.Type("#search", imsi)
+	b.Shows("#facts", imsi)
+	b.Type("#megabytes", "20\r")
+	b.Shows("#outcome", "Added 20 MB")
+
+	b.Go(f.url)
+	b.Shows("#strays", "20 MB for "+imsi)
+	f.hasBalance(t, 7, 25e6)
+}
+
 func TestABarHasAKeyAndWaitsForNoTopUp(t *testing.T) {
 	f := startFake(t, 2, nil)
 	b, stall := f.openOn(t, "001010000000007"), make(chan struct{})
