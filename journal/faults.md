@@ -819,3 +819,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1814 | A CSV of cells was refused if its geometry was WKT, or its position was in two pairs of columns | Fixed | `TestACSVWithAGeometryOrTwoPositions` |
 | 154 | [A top-up's key works again at another shard](bug-154-top-ups-past-one-message.md) | A stated limit | `TestATopUpsKeyPaysOnceAtEachShard` |
 | 159 | [Only one address lists an unanswered top-up](bug-159-console-changes.md) | A stated limit | `TestAnUnansweredTopUpStaysAtItsAddressAndIsNotAddedUnasked` |
+| 380 | [A forced revision can be another file's too](bug-380-two-files-of-one-revision-across-a-partition.md) | A stated limit | `TestTwoFilesOfOneRevisionRaiseAWarning` |

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/operator/deploy"
@@ -118,24 +117,17 @@ func TestARevisionThatFoundNoMajorityLeavesNoSecondFile(t *testing.T) {
 	}
 }
 
-// Bug 380, for a revision that was published without a majority.
+// The limit of bug 380: it takes the flag, the nodes warn, and one more apply ends it.
 func TestTwoFilesOfOneRevisionRaiseAWarning(t *testing.T) {
 	t.Parallel()
 	s, second, wish := afterOneNodeTookARevision(t)
+	second.says(2, "--without-majority", "apply", "--no-start", wish)
 	second.says(1, "has not taken the file", "apply", "--no-start", "--without-majority", wish)
 	s.supervise("ground-1.0.0")
 	s.statusShows("has another federation file as revision 1")
-	files, api := map[string]bool{}, s.client()
-	for _, id := range s.topology().Nodes()[:3] {
-		file, err := api.NodeFile(t.Context(), id)
-		must(t, err)
-		files[file] = true
-	}
 	second.ok("apply", "--no-start", wish)
 	s.allIsWell()
-	var wrong error
-	if len(files) > 1 {
-		wrong = fmt.Errorf("until the next apply the nodes went by %d files", len(files))
+	for _, name := range []string{"ground-1.0.0", "ground-1.0.1", "ground-1.0.2"} {
+		s.goesBy(name, "lease: 3m", true)
 	}
-	known.Bug(t, 380, wrong)
 }
