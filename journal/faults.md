@@ -820,3 +820,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 154 | [A top-up's key works again at another shard](bug-154-top-ups-past-one-message.md) | A stated limit | `TestATopUpsKeyPaysOnceAtEachShard` |
 | 159 | [Only one address lists an unanswered top-up](bug-159-console-changes.md) | A stated limit | `TestAnUnansweredTopUpStaysAtItsAddressAndIsNotAddedUnasked` |
 | 380 | [A forced revision can be another file's too](bug-380-two-files-of-one-revision-across-a-partition.md) | A stated limit | `TestTwoFilesOfOneRevisionRaiseAWarning` |
+| 1474 | [A restore repeats reports](bug-1474-a-restore-repeats-reports.md) | A stated limit | `TestARestoreRepeatsAReportOnceAndNeverAsAFailure` |

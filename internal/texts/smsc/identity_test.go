@@ -1,7 +1,6 @@
 package smsc
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -241,6 +240,25 @@ func TestAHomeOfTwoRealmsFindsASubscriberOnlyInItsOwn(t *testing.T) {
 	}
 }
 
+// The limit of bug 1474: a text from a backup is reported once more, under its own label, and never as failed.
+func TestARestoreRepeatsAReportOnceAndNeverAsAFailure(t *testing.T) {
+	for again, phoneAnswers := range map[string]bool{"a delivered": true, "a unconfirmed": false} {
+		old, restored := newHomes(t), newHomes(t)
+		old.hand(1, 1, text.Part{Body: "a", Terms: text.Terms{WantsReport: true, Validity: time.Minute}})
+		old.b.requireMailbox(bob, "a")
+		had := old.b.waitingFor(text.Subscriber(imsi(bob)))[0].Number
+		restored.restoreStage(old.b, admin.InMailboxes)
+		old.b.takeAll(bob)
+		old.a.requireMailbox(ann, "a delivered")
+		if phoneAnswers {
+			restored.b.Apply(&text.Confirm{Took: text.Took{Number: had}, Proof: text.Proof{IMSI: imsi(bob)}})
+		}
+		restored.run(5 * time.Minute)
+		restored.b.requireMailbox(bob)
+		restored.a.requireMailbox(ann, again)
+	}
+}
+
 // Bug 1474. The lost federation may have delivered the backup's letter, and had the rest of its long text.
 func TestARestoredTextIsNotReportedAsFailed(t *testing.T) {
 	old, restored, brief := newHomes(t), newHomes(t), text.Terms{Validity: time.Minute}
@@ -252,23 +270,6 @@ func TestARestoredTextIsNotReportedAsFailed(t *testing.T) {
 	restored.hand(1, 3, text.Part{Body: "c", Terms: brief})
 	restored.run(LongestWait + 10*time.Minute)
 	restored.a.requireMailbox(ann, "a unconfirmed", "c expired", "b unconfirmed")
-}
-
-// The backup has Bob's letter. The lost federation then delivered it, and reported that.
-func TestARestoreRepeatsNoReport(t *testing.T) {
-	old, restored := newHomes(t), newHomes(t)
-	old.hand(1, 1, text.Part{Body: "a", Terms: text.Terms{WantsReport: true}})
-	old.b.requireMailbox(bob, "a")
-	restored.restoreStage(old.b, admin.InMailboxes)
-	old.b.takeAll(bob)
-	old.a.requireMailbox(ann, "a delivered")
-	restored.b.takeAll(bob) // his phone answers that it has had that number
-	restored.run(time.Second)
-	var wrong error
-	if len(restored.a.waitingFor(text.Subscriber(imsi(ann)))) > 0 {
-		wrong = errors.New("it is reported again")
-	}
-	known.Bug(t, 1474, wrong)
 }
 
 func TestAPhoneOfTheLastReleaseHasANameForEveryReport(t *testing.T) {
