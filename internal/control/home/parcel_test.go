@@ -65,9 +65,9 @@ var ofAHome = map[reflect.Type][]struct {
 	paths
 }{
 	reflect.TypeFor[*subscriber](): {
-		{"imsi realm holder", paths{moves, empty, saved, kept, asLogged}},
+		{"imsi realm", paths{moves, empty, saved, kept, asLogged}},
 		{"msisdn barred prepaid deleted k opc plan anchor fixed", paths{moves, empty, saved, reset, asLogged}},
-		{"month monthSize thisMonth allowance spent", paths{moves, empty, saved, reset, asLogged}},
+		{"holder month monthSize thisMonth allowance spent", paths{moves, empty, saved, reset, asLogged}},
 		{"sqn epoch version", paths{moves, empty, savedAndRaised, kept, skips}},
 		{"creditVersion rating chargedFrom lastMonth overdrew ranOut firstBalance grace own reported earlier denied slowed maybeDoubled", paths{moves, empty, anew, reset, asLogged}},
 		{"inSession rated latest arrears gone unlisted", paths{moves, empty, anew, kept, asLogged}},
