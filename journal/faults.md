@@ -821,3 +821,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 159 | [Only one address lists an unanswered top-up](bug-159-console-changes.md) | A stated limit | `TestAnUnansweredTopUpStaysAtItsAddressAndIsNotAddedUnasked` |
 | 380 | [A forced revision can be another file's too](bug-380-two-files-of-one-revision-across-a-partition.md) | A stated limit | `TestTwoFilesOfOneRevisionRaiseAWarning` |
 | 1474 | [A restore repeats reports](bug-1474-a-restore-repeats-reports.md) | A stated limit | `TestARestoreRepeatsAReportOnceAndNeverAsAFailure` |
+| 1800 | [Behind an OpenAirInterface gNB no downlink was billed](evidence-of-loss.md) | Fixed | `TestAGNBThatSwapsItsEchoNumbersIsBilledForAllButACut`, `TestAGNBThatGivesNoUsableAnswerIsServedAndBilledFor` |
+| 1801 | [A handover waited for an Echo Response](evidence-of-loss.md) | Fixed | `TestAHandoverWaitsForNoEcho` |

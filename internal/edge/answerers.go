@@ -33,7 +33,7 @@ func (e *Edge) RetainPaths(m proxy.Memory) {
 	e.answerers = answerers{m}
 	for _, g := range e.gnbs {
 		if entry := e.answerers.entryOf(g); entry != nil {
-			g.path.answers, g.path.Before = true, binary.BigEndian.Uint64(entry[8:])
+			g.path.Answers, g.path.Before = true, binary.BigEndian.Uint64(entry[8:])
 		}
 	}
 }

@@ -47,6 +47,12 @@ func (e *Edge) Timers() int { return len(e.timers) }
 // EchoRequests counts those that the first gNB has been sent.
 func (e *Edge) EchoRequests() uint64 { return e.gnbs[0].path.Asked }
 
+// SkipRounds goes on as if the first gNB had answered so many more requests.
+func (e *Edge) SkipRounds(n uint64) {
+	p := &e.gnbs[0].path
+	p.Asked, p.Settled, p.answeredIn = p.Asked+n, p.Settled+n, p.answeredIn+n
+}
+
 // Standby has another edge keep a copy of the edge's one UE, as a plan would.
 func (e *Edge) Standby(now mono.Time, at session.NodeID) {
 	e.proxy.Standby(now, e.residents[0].phone, at)

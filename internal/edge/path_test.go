@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"fmt"
+	"math/bits"
 	"net/netip"
 	"slices"
 	"testing"
@@ -9,9 +10,11 @@ import (
 
 	"baton/internal/base/known"
 	"baton/internal/base/udp"
+	"baton/internal/edge"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/protocol/admin"
+	"baton/internal/verify/nr"
 )
 
 // Bug 892.
@@ -141,17 +144,39 @@ func TestAGNBWithoutEchoIsServedAndBilledFor(t *testing.T) {
 	r.requireExactBills()
 }
 
-// An edge cannot tell this gNB from one that N3 has never reached.
-func TestAGNBThatAnswersNothingIsServedAndBilledFor(t *testing.T) {
-	r := newRig(t, federation.Access{}, nil)
-	r.a1.mute = true
-	r.replace(r.a1)
-	p := r.servedThroughARestart()
-	var wrong error
-	if billed := r.finalBills()[p.IMSI][1]; billed != p.down.bytes {
-		wrong = fmt.Errorf("%d bytes are billed, of %d", billed, p.down.bytes)
+// Bugs 892 and 1800. An edge cannot tell such a gNB from one that N3 has never reached.
+func TestAGNBThatGivesNoUsableAnswerIsServedAndBilledFor(t *testing.T) {
+	counted := uint16(0)
+	for name, number := range map[string]func(uint16) uint16{
+		"it answers nothing":    nil,
+		"it always says zero":   func(uint16) uint16 { return 0 },
+		"it counts its answers": func(uint16) uint16 { counted++; return counted },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			r.a1.mute, r.a1.number, r.a1.noErrors = number == nil, number, true
+			r.replace(r.a1)
+			r.servedThroughARestart()
+			r.require(r.a.Status().GNBs[0].Mute, "it is not shown as mute")
+			r.requireExactBills()
+		})
 	}
-	known.Bug(t, 892, wrong)
+}
+
+// Bug 1800.
+func TestAGNBThatSwapsItsEchoNumbersIsBilledForAllButACut(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	r.a1.number = bits.ReverseBytes16
+	r.replace(r.a1)
+	p := r.served(r.a1)
+	r.a.SkipRounds(1<<14 - 200) // the numbers wrap during the download
+	r.download(p, 6*second)
+	r.a1.dead = true
+	r.download(p, second)
+	r.wait(12 * second)
+	r.a1.dead = false
+	r.require(r.a.count(edge.WriteOffs) == 1, "%d write-offs", r.a.count(edge.WriteOffs))
+	r.requireExactBills()
 }
 
 // Bug 555.
@@ -199,6 +224,37 @@ func TestAGNBThatOpensItsSocketLateIsBilledForAllAndSentNoEmptyPacket(t *testing
 	}
 	r.requireExactBills()
 	r.require(r.a2.emptyPackets == 0, "a gNB that answers Echo is sent %d empty packets", r.a2.emptyPackets)
+}
+
+// Bug 800.
+func TestAGNBIsAskedOnlyAsOftenAsItsBillsNeed(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	asked := func(meanwhile func()) uint64 {
+		before := r.a.EchoRequests()
+		meanwhile()
+		return r.a.EchoRequests() - before
+	}
+	var all []*phone
+	for range 10 {
+		all = append(all, r.served(r.a1))
+	}
+	r.require(asked(func() { r.wait(10 * second) }) == 0, "it is asked with no downlink")
+	r.require(asked(func() { r.ping(all[0]); r.wait(second) }) == 1, "one packet does not take one request")
+	busy := asked(func() {
+		for i, p := range all {
+			r.After(time.Duration(i)*ms, func() { r.call(p) })
+			r.After(time.Duration(i)*103*ms+2*second, func() { r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes) })
+		}
+		r.wait(3 * second)
+	})
+	r.require(all[0].Handovers == 1 && busy <= 3*50, "it is asked %d times in 3 s", busy)
+
+	r = newRig(t, federation.Access{}, nil)
+	r.a1.mute = true
+	r.replace(r.a1)
+	p := r.served(r.a1)
+	mute := asked(func() { r.download(p, 13*second) })
+	r.require(mute <= 8, "a gNB that never answers is asked %d times in 13 s", mute)
 }
 
 func TestAGNBIsSentOneEchoRequestAMinute(t *testing.T) {

@@ -91,17 +91,20 @@ type queued struct {
 // cell is a gNB and its sockets.
 type cell struct {
 	*nr.GNB
-	site    *site
-	address netip.Addr
-	link    edge.Association    // zero while it has none
-	garble  func([]byte) []byte // if set, it changes what the gNB sends on N2
-	floods  bool                // it has begun connections for no UE, so what it is sent is dropped unread
-	dead    bool                // it hears no N3
-	deaf    bool                // it hears no N2
-	noEcho  bool                // it answers no Echo Request
-	mute    bool                // nor a G-PDU for no tunnel
-	wakesAt mono.Time           // until then its N3 waits unread
-	hearsAt mono.Time           // until then its N2 does
+	site     *site
+	address  netip.Addr
+	link     edge.Association    // zero while it has none
+	garble   func([]byte) []byte // if set, it changes what the gNB sends on N2
+	floods   bool                // it has begun connections for no UE, so what it is sent is dropped unread
+	dead     bool                // it hears no N3
+	deaf     bool                // it hears no N2
+	noEcho   bool                // it answers no Echo Request
+	mute     bool                // nor a G-PDU for no tunnel
+	noErrors bool                // it answers Echo Requests, but no G-PDU for no tunnel
+	number   func(uint16) uint16 // if set, it changes the number in each Echo Response
+	echoesAt mono.Time           // until then its Echo Requests wait
+	wakesAt  mono.Time           // until then its N3 waits unread
+	hearsAt  mono.Time           // until then its N2 does
 
 	emptyPackets int // that it has been sent
 }
@@ -322,7 +325,10 @@ func (r *rig) carry(from, to netip.Addr, datagram []byte) {
 			r.cells[to].emptyPackets++
 		}
 		switch c := r.cells[to]; {
-		case c.dead, c.noEcho && m.Type == gtpu.EchoRequest, c.mute && m.Type != gtpu.EndMarker && len(m.Payload) == 0:
+		case c.dead, c.noEcho && m.Type == gtpu.EchoRequest, c.mute && m.Type != gtpu.EndMarker && len(m.Payload) == 0,
+			c.noErrors && m.Type == gtpu.GPDU && len(m.Payload) == 0:
+		case r.Now() < c.echoesAt && m.Type == gtpu.EchoRequest:
+			r.After(c.echoesAt.Sub(r.Now()), func() { c.GNB.N3(from, datagram) })
 		case r.Now() < c.wakesAt:
 			r.After(c.wakesAt.Sub(r.Now()), func() { c.GNB.N3(from, datagram) })
 		default:
@@ -378,7 +384,11 @@ func (s *site) take(from edge.Association, m n2.Message) {
 }
 
 func (l link) N3(to netip.Addr, datagram []byte) {
-	l.site.r.carry(l.address, to, slices.Clone(datagram))
+	datagram = slices.Clone(datagram)
+	if m, _ := gtpu.Parse(datagram); m.Type == gtpu.EchoResponse && l.number != nil {
+		binary.BigEndian.PutUint16(datagram[8:], l.number(m.Sequence))
+	}
+	l.site.r.carry(l.address, to, datagram)
 }
 
 // provisioned returns UEs that are switched off.

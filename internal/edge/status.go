@@ -46,7 +46,7 @@ func (e *Edge) Status() Status {
 		}
 	}
 	for _, g := range e.gnbs {
-		mute := !g.path.answers && g.path.usedIn > g.path.answeredIn
+		mute := !g.path.Answers && g.path.mute.wait > pathEvery
 		s.GNBs = append(s.GNBs, GNBStatus{ID: g.ID, Name: g.name, Address: g.Address, Up: g.association != nil, UEs: len(g.connections), Calls: calls[g], Mute: mute})
 	}
 	return s

@@ -132,9 +132,8 @@ func (p *phone) appendBooks(w words) words {
 
 func (p *phone) appendRises(w words) words {
 	for _, r := range p.relayed.unproven.rises {
-		if r.open() && !r.inDoubt() && p.cfg.Topology.AtLevel(level.V5) {
-			name := r.count.Count
-			name.Bytes = r.bytes
+		if r.open() && !r.inDoubt() && r.path != p.relayed.unproven.source && p.cfg.Topology.AtLevel(level.V5) {
+			name := r.named()
 			w = w.withCount(riseEntry, &name).with(uint64(r.path.GNB)).with(r.path.Before + r.round)
 		}
 	}

@@ -88,10 +88,10 @@ func (b *Beam) Checkpoint(buf []byte, i Index) []byte {
 }
 
 // ProvenCheckpoint is Checkpoint for another edge.
-func (b *Beam) ProvenCheckpoint(i Index) []byte { return b.phones[i].provenState(b.now, false) }
+func (b *Beam) ProvenCheckpoint(i Index) []byte { return b.phones[i].provenState(b.now) }
 
-func (p *phone) provenState(now mono.Time, last bool) []byte {
-	return p.appendWithout(rise.open, nil, func(buf []byte) []byte { return p.appendState(buf, now, last) })
+func (p *phone) provenState(now mono.Time) []byte {
+	return p.appendWithout(rise.open, nil, func(buf []byte) []byte { return p.appendState(buf, now, false) })
 }
 
 // AskVector returns the request with which an edge that has a phone's state asks for a challenge, or nil if the state is malformed.

@@ -25,9 +25,12 @@ func (p *phone) closeLastEpoch() {
 		}
 	}
 	for _, n := range counts {
-		reading, possible := p.proven(n).AsOf(left)
-		if possible && n.Session == p.id {
-			p.usage.addEarlier(reading)
+		carried, borrowed := p.proven(n), p.borrowedIn(n)
+		for _, r := range borrowed {
+			carried.Bytes += r.bytes
+		}
+		if reading, possible := carried.AsOf(left); possible && n.Session == p.id {
+			p.borrowAgain(borrowed, p.usage.addEarlier(reading))
 		}
 	}
 }

@@ -49,7 +49,10 @@ func (p *phone) staged() bool { return p.relayed != nil && p.relayed.staged }
 
 // Snapshot returns a relayed phone's state for Stage, or nil if it has no session to hand over. The state has keys.
 // One that has been adopted has none until it has taken an epoch, since the home gives its next secret to no other edge.
-func (b *Beam) Snapshot(now mono.Time, i Index) []byte { return b.snapshot(now, i, false) }
+func (b *Beam) Snapshot(now mono.Time, i Index) []byte {
+	p := b.at(now, i)
+	return p.snapshot(func() []byte { return p.provenState(now) })
+}
 
 // InCall reports whether a phone has lately sent voice.
 func (b *Beam) InCall(now mono.Time, i Index) bool { return b.phones[i].inCall(now) }
@@ -57,15 +60,14 @@ func (b *Beam) InCall(now mono.Time, i Index) bool { return b.phones[i].inCall(n
 // HearsVoice reports whether it has lately sent or received voice.
 func (b *Beam) HearsVoice(now mono.Time, i Index) bool { return b.phones[i].voiceFlows(now) }
 
-// snapshot includes the packets that may be repeated only in a last state. A target that lacks that repeats none.
-func (b *Beam) snapshot(now mono.Time, i Index, last bool) []byte {
-	p := b.at(now, i)
+// snapshot has a state taken for another edge.
+func (p *phone) snapshot(take func() []byte) []byte {
 	if p.address == 0 || p.relayed.staged || p.relayed.adopted {
 		return nil
 	}
 	blind := p.relayed.blind
 	p.relayed.blind = blind || p.relayed.doubtUntil != 0 // an earlier target may have taken packets
-	state := p.provenState(now, last)
+	state := take()
 	p.relayed.blind = blind
 	p.attempt, p.wishes = p.attempt+skippedAttempts, p.wishes+skippedWishes
 	return state
@@ -80,11 +82,13 @@ func (b *Beam) Freeze(now mono.Time, i Index) {
 	p.relayed.frozen = true
 }
 
-// LastState returns a frozen phone's state for Commit, once it AwaitsProof no longer.
-func (b *Beam) LastState(now mono.Time, i Index) []byte {
-	p := b.phones[i]
+// LastState returns a frozen phone's state for Commit. A Verdict must follow. With recent it includes the packets that the target may repeat.
+func (b *Beam) LastState(now mono.Time, i Index, recent bool) []byte {
+	p := b.at(now, i)
 	p.relayed.sharedEpoch = p.epoch
-	return b.snapshot(now, i, true)
+	last := lastState{unproven: p.lendUnproven()}
+	last.state = p.snapshot(func() []byte { return p.appendState(nil, now, recent) })
+	return wire.Append(nil, &last)
 }
 
 // ForwardKept passes on what a phone had kept before it was frozen.
@@ -214,10 +218,13 @@ func (p *phone) holdsOffer(from session.NodeID, m *radio.Offer) bool {
 func (b *Beam) Commit(now mono.Time, i Index, last []byte) (whole bool) {
 	p := b.at(now, i)
 	r, askedUnder := p.relayed, p.epoch
-	final, err := readState(last, now)
-	whole = err == nil && final.id == p.id && final.epoch >= p.epoch
+	var given lastState
+	sound := wire.Decode(last, &given) == nil
+	final, err := readState(given.state, now)
+	whole = sound && err == nil && final.id == p.id && final.epoch >= p.epoch
 	if whole {
 		p.takeOver(final)
+		p.borrowUnproven(given.unproven)
 		p.inherit()
 	} else {
 		p.skipPredecessor()

@@ -10,13 +10,15 @@ import (
 
 // A relayed phone counts a packet when its edge sends it on N3, but the gNB may have died by then. So the bytes are unproven until
 // that gNB has answered an Echo Request that followed them. No core and no sender is told of unproven bytes, which lets the phone
-// take them off its counts again. No other edge is told of them either, since it could not learn their fate.
-// The edge's own next process can, so the books list them for it, unless their path is in doubt.
+// take them off its counts again. Snapshots and standby checkpoints leave them out, since their reader may never learn their fate.
+// The books list them for the edge's next process, unless their path is in doubt. A last state lists them for the target: see verdict.go.
 
 // Path is how far one gNB has shown itself alive. The edge changes it, and that gNB's phones read it.
 type Path struct {
 	// GNB is the gNB's ID, by which the books name the path.
 	GNB uint32
+	// Answers says that the gNB has answered a request. Until then its silence is no evidence of loss, and no bytes are unproven.
+	Answers bool
 	// Before counts the rounds that the edge's earlier processes have settled. The other numbers begin at zero in each.
 	Before uint64
 	// Asked counts the Echo Requests. A packet belongs to the round of the next.
@@ -31,6 +33,7 @@ type Path struct {
 type unproven struct {
 	path  *Path // that its packets take now, or nil
 	rises []rise
+	verdicts
 }
 
 // rise is what one round on one path has added to a count.
@@ -42,6 +45,13 @@ type rise struct {
 }
 
 func (r rise) proven() bool { return r.round <= r.path.Settled }
+
+// named returns the rise's bytes under the name of its count.
+func (r rise) named() session.Count {
+	name := r.count.Count
+	name.Bytes = r.bytes
+	return name
+}
 
 func (r rise) open() bool { return !r.proven() }
 
@@ -91,7 +101,7 @@ func (p *phone) noteUnproven(n *count, bytes int) {
 		return
 	}
 	u := &p.relayed.unproven
-	if u.path == nil {
+	if u.path == nil || !u.path.Answers {
 		return
 	}
 	u.rises = slices.DeleteFunc(u.rises, rise.proven)
@@ -120,16 +130,25 @@ func (b *Beam) AwaitsProof(now mono.Time, i Index) bool {
 // inheritUnproven makes the bytes that the last process had not proven part of their path's present round.
 func (p *phone) inheritUnproven(marks []riseMark, reopen Reopen) {
 	for _, m := range marks {
-		at := slices.IndexFunc(p.usage.counts, func(n *count) bool { return n.Same(m.Count) })
-		if at < 0 || p.proven(p.usage.counts[at]).Bytes < m.Bytes {
+		n := p.countWith(m.Count)
+		if n == nil {
 			continue
 		}
 		path := reopen(m.gnb, m.round)
 		if path != nil {
 			u := &p.relayed.unproven
-			u.rises = append(u.rises, rise{p.usage.counts[at], path, path.Asked + 1, m.Bytes})
+			u.rises = append(u.rises, rise{n, path, path.Asked + 1, m.Bytes})
 		}
 	}
+}
+
+// countWith returns the count of that name, if it has so many bytes that are not yet listed as unproven. Otherwise it returns nil.
+func (p *phone) countWith(bytes session.Count) *count {
+	at := slices.IndexFunc(p.usage.counts, func(n *count) bool { return n.Same(bytes) })
+	if at < 0 || p.proven(p.usage.counts[at]).Bytes < bytes.Bytes {
+		return nil
+	}
+	return p.usage.counts[at]
 }
 
 // Reopen returns the path of a gNB, and sees to it that a request follows. It returns nil if an earlier process had settled that round.
@@ -139,6 +158,9 @@ type Reopen func(gnb uint32, round uint64) *Path
 func (p *phone) unprovenOf(n *count) (bytes uint64) {
 	if p.relayed == nil {
 		return 0
+	}
+	if reading, held := p.relayed.unproven.held[n]; held {
+		return n.Bytes - reading
 	}
 	for _, r := range p.relayed.unproven.rises {
 		if r.count == n && !r.proven() {
@@ -214,6 +236,7 @@ func (p *phone) writeOff(lost func(rise) bool) {
 		}
 	}
 	u.rises = slices.DeleteFunc(u.rises, lost)
+	u.noteLost(lost)
 	p.wallet.tellOfCredit(p)
 	p.outdate() // books can only raise a checkpoint's counts
 }

@@ -66,6 +66,7 @@ type usageHost interface {
 	countChanged()
 	proven(n *count) session.Count
 	hasUnproven() bool
+	awaitsVerdict() bool
 	reportPatience() time.Duration
 	creditIsDry() bool
 	creditNeedsReport() bool
@@ -167,8 +168,9 @@ func (u *usageReporter) reportSoon(host usageHost) {
 	}
 }
 
+// overdue reports whether a report is to be saved at once. That waits for a source's verdict, or a handover would need two such reports.
 func (u *usageReporter) overdue(host usageHost) bool {
-	return u.hasUnsaved() && u.savedBy != 0 && host.clock() >= u.savedBy
+	return u.hasUnsaved() && u.savedBy != 0 && host.clock() >= u.savedBy && !host.awaitsVerdict()
 }
 
 // reportOnArrival follows a core's first answer. A source that gave a ticket has saved what it was told. Any other may have had nothing.
@@ -213,9 +215,11 @@ func (u *usageReporter) nextReport(host usageHost) (counts []session.Count) {
 }
 
 // addEarlier adds a reading from session.Count.AsOf. It goes ahead of its count, or the home would already have booked that rise.
-func (u *usageReporter) addEarlier(reading session.Count) {
-	u.counts = append(u.counts, &count{Count: reading, unsaved: true})
+func (u *usageReporter) addEarlier(reading session.Count) *count {
+	n := &count{Count: reading, unsaved: true}
+	u.counts = append(u.counts, n)
 	u.sortCounts()
+	return n
 }
 
 func (u *usageReporter) sortCounts() {
@@ -249,6 +253,8 @@ func (u *usageReporter) sent(host usageHost, overdue bool) {
 	case overdue:
 		u.reportAt = now.Add(overdueEvery)
 		host.expect(overdueEvery) // an idle phone has no other way to learn that its core has lost it
+	case host.awaitsVerdict():
+		u.reportAt = now.Add(host.reportPatience())
 	default:
 		u.savedBy = cmp.Or(u.savedBy, now.Add(overdueAfter))
 		u.reportAt = u.savedBy

@@ -31,14 +31,15 @@ func (p *Proxy) carry(to session.NodeID, leg session.Leg, coded []byte) {
 }
 
 // sendLastState sends a frozen UE's state in some message. If that does not fit a frame, the frames' copy leaves out the packets that the target could repeat.
-func (p *Proxy) sendLastState(u *ue, state []byte, in func(state []byte) message) {
+func (p *Proxy) sendLastState(u *ue, in func(state []byte) message) {
+	state := p.beam.LastState(p.now, u.id.index(), true)
 	p.send(u.target, in(state))
 	if !p.beam.InCall(p.now, u.id.index()) {
 		return
 	}
 	u.again = repeat{message: in(state), at: p.wake(u, repeatAfter), left: repeats}
 	if !p.express(u.target, u.again.message) {
-		u.again.message = in(p.beam.Snapshot(p.now, u.id.index()))
+		u.again.message = in(p.beam.LastState(p.now, u.id.index(), false))
 		p.express(u.target, u.again.message)
 	}
 }

@@ -18,6 +18,7 @@ import (
 //	lastState ------------------->  only if the target cannot do without it
 //	         <---------------------  hasLastState
 //	frozen, uplink, downlink ----->
+//	verdict  --------------------->  if the last state listed unproven bytes
 //	cancel   --------------------->  ignored after the commit
 //	         <---------------------  the uplink that it has kept, and rejected
 //	         <---------------------  committed, repeated until it is answered
@@ -30,7 +31,7 @@ const (
 	maxBacklogBytes = 4 << 20
 )
 
-var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &lastState{}, &hasLastState{})
+var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &lastState{}, &hasLastState{}, &verdict{})
 
 // move names one attempt at a handover.
 type move struct {

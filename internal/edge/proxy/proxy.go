@@ -4,6 +4,7 @@
 //	register.go   a UE's arrival and its end
 //	source.go     a handover, at the edge that the UE leaves
 //	target.go     and at the one that it goes to
+//	verdicts.go   how those two settle the bill for the last packets
 //	messages.go   what those two say
 //	inbox.go      when an edge acts on that
 //	standby.go    the checkpoints that edges keep of each other's UEs
@@ -72,6 +73,7 @@ type ue struct {
 	standsBy   bool           // the standby edge has been sent a checkpoint
 	owedTo     session.NodeID // the standby edge for which its next checkpoint waits, or zero
 	onceProven func()         // see afterProof
+	verdicts   verdicts
 	departure
 	arrival *arrival // nil unless it has come from another edge, and that may have more to say
 }
@@ -104,7 +106,8 @@ type Proxy struct {
 	ring          ring
 	reopen        phone.Reopen
 	proving       []*ue // see afterProof
-	delivering    UE    // see Delivery
+	owingVerdicts []*ue
+	delivering    UE // see Delivery
 	dormants      dormants
 	rejections    rejections
 	state, record []byte // room for a checkpoint, and for a record
@@ -186,6 +189,7 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	p.keepLinks()
 	p.turnInbox()
 	p.takeProofs()
+	p.sendVerdicts()
 	p.runTimers()
 	p.expireDormants()
 	p.sendOwedCheckpoints()

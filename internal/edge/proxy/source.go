@@ -117,11 +117,12 @@ func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) bool {
 	return true
 }
 
-// freeze stops a UE's phone, and sends the target its last state in some message. The target goes on with those counts, so they must be proven.
+// freeze stops a UE's phone, and sends the target its last state in some message.
 func (p *Proxy) freeze(u *ue, in func(state []byte) message) {
 	u.frozen = true
 	p.beam.Freeze(p.now, u.id.index())
-	p.afterProof(u, func() { p.sendLastState(u, p.beam.LastState(p.now, u.id.index()), in) })
+	p.sendLastState(u, in)
+	p.oweVerdict(u)
 	p.beam.ForwardKept(u.id.index())
 }
 
@@ -176,7 +177,6 @@ func (p *Proxy) cancel(u *ue) {
 		p.beginDoubt(u)
 	}
 	u.attempt, u.prepared, u.frozen, u.deadline = attempt{}, false, false, 0
-	u.onceProven = nil
 	p.beam.Thaw(p.now, u.id.index())
 	for _, ip := range u.returned {
 		p.sendUp(u, ip)
@@ -270,7 +270,6 @@ func (p *Proxy) depart(u *ue, to attempt) {
 		p.cancel(u)
 	}
 	p.beam.Freeze(p.now, u.id.index())
-	u.onceProven = nil
 	u.phase, u.attempt, u.frozen, u.leftAt = departed, to, true, p.now
 	p.keepOwn(u)
 	p.endStandby(u)

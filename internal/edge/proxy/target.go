@@ -145,6 +145,8 @@ func (p *Proxy) fromSource(u *ue, received message) {
 			a.last = m.Data
 			p.send(a.source, &hasLastState{a.move})
 		}
+	case *verdict:
+		p.verdictGiven(u, m)
 	case *cancel:
 		if u.phase == incoming {
 			p.end(u, session.CauseNone)
@@ -197,6 +199,7 @@ func (p *Proxy) commit(u *ue) {
 	a := u.arrival
 	u.phase, u.deadline = resident, 0
 	whole := p.beam.Commit(p.now, u.id.index(), a.last)
+	p.awaitVerdict(u)
 	p.figures[handoversIn]++
 	if !whole {
 		p.figures[lastStatesMissed]++

@@ -86,6 +86,7 @@ func (p *Proxy) runTimers() {
 			continue
 		}
 		p.tendArrival(u)
+		p.tendVerdict(u)
 		p.repeatLastState(u)
 		if u.deadline != 0 && u.deadline <= p.now {
 			u.deadline = 0

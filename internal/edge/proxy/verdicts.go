@@ -1,0 +1,86 @@
+package proxy
+
+import (
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/phone"
+)
+
+// A last state may list bytes that the source's gNB has yet to answer for. The source then owes the target a verdict: see phone/verdict.go.
+
+// verdictPatience is how long after its commit a target waits for the verdict. It then bills those bytes, since nothing shows them lost.
+// A living source knows within 700 ms.
+const verdictPatience = 2 * time.Second
+
+// verdict follows a last state that listed unproven bytes.
+type verdict struct {
+	move
+	Lost phone.Verdict
+}
+
+func (m *verdict) Code(c *wire.Codec) {
+	m.move.Code(c)
+	m.Lost.Code(c)
+}
+
+// verdicts is a UE's part in them.
+type verdicts struct {
+	owedFor attempt   // at the source, or zero
+	early   *verdict  // at the target, if it has come before the commit
+	dueBy   mono.Time // at the target, or zero
+}
+
+// oweVerdict follows the taking of a last state.
+func (p *Proxy) oweVerdict(u *ue) {
+	if u.verdicts.owedFor.target == 0 {
+		p.owingVerdicts = append(p.owingVerdicts, u)
+	}
+	u.verdicts.owedFor = u.attempt
+}
+
+// sendVerdicts sends those that have become final. That is when the gNB has answered its next request, or its path has gone down.
+// The target of a cancelled handover is told too, since it may have committed.
+func (p *Proxy) sendVerdicts() {
+	p.owingVerdicts = slices.DeleteFunc(p.owingVerdicts, func(u *ue) bool {
+		if p.find(u.id) == nil {
+			return true
+		}
+		lost, final := p.beam.Verdict(p.now, u.id.index(), u.frozen || u.phase != resident)
+		if !final {
+			return false
+		}
+		if to := u.verdicts.owedFor; len(lost) > 0 {
+			p.send(to.target, &verdict{to.move, lost})
+		}
+		u.verdicts.owedFor = attempt{}
+		return true
+	})
+}
+
+func (p *Proxy) verdictGiven(u *ue, m *verdict) {
+	if u.phase == incoming || u.phase == committing {
+		u.verdicts.early = m
+		return
+	}
+	p.beam.TakeVerdict(p.now, u.id.index(), m.Lost)
+}
+
+// awaitVerdict follows a commit.
+func (p *Proxy) awaitVerdict(u *ue) {
+	if m := u.verdicts.early; m != nil {
+		u.verdicts.early = nil
+		p.verdictGiven(u, m)
+	} else if p.beam.AwaitsVerdict(u.id.index()) {
+		u.verdicts.dueBy = p.wake(u, verdictPatience)
+	}
+}
+
+func (p *Proxy) tendVerdict(u *ue) {
+	if v := &u.verdicts; v.dueBy != 0 && v.dueBy <= p.now {
+		v.dueBy = 0
+		p.beam.TakeVerdict(p.now, u.id.index(), nil)
+	}
+}

@@ -1,0 +1,133 @@
+package phone
+
+import (
+	"slices"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// A handover does not wait for the source's gNB to answer for the last packets. The last state has those bytes in its counts, and
+// lists them as unproven. The target keeps them out of its reports, as it does its own, until the source sends its verdict on them.
+// spec/verdicts.pml is the model.
+
+// Verdict says of each unproven rise in a last state whether it was lost. Those that it leaves out were not.
+type Verdict []bool
+
+// Code implements wire.Coder.
+func (v *Verdict) Code(c *wire.Codec) {
+	wire.List(c, (*[]bool)(v), func(lost *bool, c *wire.Codec) { c.Bool(lost) })
+}
+
+// verdicts is the verdict that a phone owes its target, and the one that it awaits from its source.
+type verdicts struct {
+	lent []rise  // those of its last state
+	lost Verdict // on those, so far
+	// source stands for the source's gNB, or is nil. Each rise that came in the last state has a round of its own on it, from 1.
+	source *Path
+	// held has the proven readings with which the counts of those rises came. They stand until the verdict, or the home would book
+	// the source's last bytes to the target's core.
+	held map[*count]uint64
+}
+
+func (v *verdicts) noteLost(lost func(rise) bool) {
+	for i, r := range v.lent {
+		v.lost[i] = v.lost[i] || lost(r)
+	}
+}
+
+// lastState is what a source gives its target.
+type lastState struct {
+	state    []byte
+	unproven []session.Count
+}
+
+func (l *lastState) Code(c *wire.Codec) {
+	c.Bytes(&l.state)
+	wire.List(c, &l.unproven, (*session.Count).Code)
+}
+
+// lendUnproven begins the verdict on a frozen phone's unproven bytes, and lists them. Those that are in doubt are written off now.
+func (p *phone) lendUnproven() (listed []session.Count) {
+	p.writeOff(rise.inDoubt)
+	u := &p.relayed.unproven
+	u.rises = slices.DeleteFunc(u.rises, rise.proven)
+	u.lent, u.lost = slices.Clone(u.rises), make(Verdict, len(u.rises))
+	for _, r := range u.lent {
+		listed = append(listed, r.named())
+	}
+	return listed
+}
+
+// Verdict returns the verdict on a phone's last state, and reports whether it is final. It is empty if that state needed none.
+// With hurry it first writes off the bytes that are in doubt, which a gNB that had only stalled could still prove.
+func (b *Beam) Verdict(now mono.Time, i Index, hurry bool) (v Verdict, final bool) {
+	p := b.at(now, i)
+	if hurry {
+		p.writeOff(rise.inDoubt)
+	}
+	u := &p.relayed.unproven
+	for at, r := range u.lent {
+		if r.open() && !u.lost[at] {
+			return nil, false
+		}
+	}
+	v, u.lent, u.lost = u.lost, nil, nil
+	return v, true
+}
+
+// borrowUnproven follows the taking of a last state.
+func (p *phone) borrowUnproven(listed []session.Count) {
+	u := &p.relayed.unproven
+	if len(listed) > 0 {
+		u.source, u.held = &Path{Asked: uint64(len(listed))}, map[*count]uint64{}
+	}
+	for i, bytes := range listed {
+		if n := p.countWith(bytes); n != nil {
+			u.held[n] = p.proven(n).Bytes - bytes.Bytes
+			u.rises = append(u.rises, rise{n, u.source, uint64(i + 1), bytes.Bytes})
+		}
+	}
+}
+
+// borrowedIn returns a count's rises that await the source's verdict.
+func (p *phone) borrowedIn(n *count) (borrowed []rise) {
+	if p.relayed == nil {
+		return nil
+	}
+	for _, r := range p.relayed.unproven.rises {
+		if r.count == n && r.path == p.relayed.unproven.source {
+			borrowed = append(borrowed, r)
+		}
+	}
+	return borrowed
+}
+
+// borrowAgain has the verdict on some rises apply also to an earlier reading of their count.
+func (p *phone) borrowAgain(borrowed []rise, earlier *count) {
+	for _, r := range borrowed {
+		r.count = earlier
+		p.relayed.unproven.rises = append(p.relayed.unproven.rises, r)
+	}
+}
+
+// AwaitsVerdict reports whether a phone has come with unproven bytes, and has yet to be given TakeVerdict.
+func (b *Beam) AwaitsVerdict(i Index) bool { return b.phones[i].awaitsVerdict() }
+
+func (p *phone) awaitsVerdict() bool { return p.relayed != nil && p.relayed.unproven.source != nil }
+
+// TakeVerdict settles the unproven bytes that a phone has come with, if there are any.
+func (b *Beam) TakeVerdict(now mono.Time, i Index, v Verdict) {
+	p := b.at(now, i)
+	u := &p.relayed.unproven
+	source := u.source
+	if source == nil {
+		return
+	}
+	p.writeOff(func(r rise) bool { return r.path == source && r.round <= uint64(len(v)) && v[r.round-1] })
+	source.Settled, u.source, u.held = source.Asked, nil, nil
+	if p.state == served {
+		p.usage.reportSoon(p)
+	}
+}

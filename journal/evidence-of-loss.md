@@ -1,0 +1,51 @@
+# Only evidence of loss takes downlink off a bill
+
+**The problem.** Downlink was billed only once the gNB had answered Echo Requests with the right numbers, and a handover's last state waited for that.
+OpenAirInterface's gNB swaps the two octets of the number. The edge took it for a gNB that answers, matched no answer, and wrote every round off.
+
+| its own gNBs and UE, three handovers between two cores | gaps, ms | sent | heard | billed |
+|---|---|---|---|---|
+| 0.7.0 | 947, 968, 995 | 61,000 | 46,900 | 0 |
+| Now | 154, 158, 173 | 61,000 | 61,000 | 61,000 |
+
+## What counts as an answer
+
+| option | verdict |
+|---|---|
+| Count at N3, and ask nothing | It deletes about 600 lines, but a cut of N3 billed 5,368 bytes for 2,728. |
+| Try the number both ways round | From round 256 on, a swapped number can be another awaited round's. |
+| Learn each gNB's byte order from its first answer | One more thing to keep through a restart |
+| Numbers whose two octets are equal | Only 256, which is 5 s of rounds. A gNB can stall for longer. |
+| **14 bits, with the top bit set in one octet and clear in the other** | Chosen. It reads the same both ways. Zero is no such number, and a gNB's own count of its answers is never the latest. |
+
+A gNB now counts as answering only after it has named the latest request. Until then it has no rounds, and is billed for what it is sent, as by any 3GPP core.
+That turns [bug 892's](bug-892-a-one-way-cut-of-n3-was-billed.md) choice round. A gNB that N3 has never reached looks just the same, and is now billed too. It has never carried a packet, and `baton status` names it, so it is noticed. Free downlink was not.
+
+## The last packets of a handover
+
+| option | verdict |
+|---|---|
+| Wait for the answer, as before | A gNB that answers late lengthens the gap, and a prepaid UE's handover fails. |
+| The source keeps them, and the target counts in a new branch | A sender's receipt has no branches, and every handover would add a row at the home. |
+| The target takes them on trust | 5,368 bytes billed for 2,728, in a cut |
+| **The last state lists them, and the source sends a verdict** | Chosen. The target treats the source as one more gNB, so the write-off is the code that there was. It costs one small message for a UE that has had downlink in the last 20 ms, and saves an Echo. |
+
+With no verdict in 2 s the target bills them, since nothing shows them lost.
+
+**A wrong guess.** At first the target reported its own bytes while it waited. Bills were exact, but `TestBytesAreBookedToAPlaneThatReportsThemLast` found 500 and 1,000 bytes booked to the wrong plane: the home books a rise to whoever reports it first.
+Such a count now stands still until the verdict, and so does the reading that closes the source's epoch. That was not enough, since the report that a target has saved at once went before the verdict. It now follows it.
+
+## How often to ask (bug 800)
+
+Ten calls at one gNB for 3 s; and nine cuts of 30 to 590 ms, with 88,000 bytes delivered around them.
+
+| a request follows a packet within | requests | billed | a cut can be billed if shorter than |
+|---|---|---|---|
+| **20 ms** | 147 | 86,328 | 20 ms |
+| 50 ms | 49 | 84,568 | 50 ms |
+| 100 ms | 30 | 79,992 | 100 ms |
+
+Longer rounds make the bill worse in both directions, and none comes near the standard's one a minute. So 20 ms stays. What went is every request that no bill needs:
+one for each handover, ten a second beside the rounds', one after each burst, and all but one a minute to a gNB that never answers.
+
+**Not solved.** A gNB that answers only some requests, by a limit on their rate, looks like a lossy N3. None of the four open gNBs has such a limit.
