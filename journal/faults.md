@@ -823,3 +823,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1474 | [A restore repeats reports](bug-1474-a-restore-repeats-reports.md) | A stated limit | `TestARestoreRepeatsAReportOnceAndNeverAsAFailure` |
 | 1800 | [Behind an OpenAirInterface gNB no downlink was billed](evidence-of-loss.md) | Fixed | `TestAGNBThatSwapsItsEchoNumbersIsBilledForAllButACut`, `TestAGNBThatGivesNoUsableAnswerIsServedAndBilledFor` |
 | 1801 | [A handover waited for an Echo Response](evidence-of-loss.md) | Fixed | `TestAHandoverWaitsForNoEcho` |
+| 1850 | An edge that died within 500 ms of a long stall left downlink from before the stall unbilled. `TestWholeEdgeSeeds` found it, on seed 195. | Fixed, but for 5 ms | `TestAnEdgeThatHasStalledSoonReportsWhatItHadNotProven` |

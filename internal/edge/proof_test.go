@@ -104,6 +104,19 @@ func TestAnEdgeThatDiesWithItsMachineLeavesAtMost600msUnbilled(t *testing.T) {
 	r.requireExactBills()
 }
 
+// Bug 1850. The stall begins before the request that follows the packet.
+func TestAnEdgeThatHasStalledSoonReportsWhatItHadNotProven(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.sendDown(p, p.Address, false)
+	r.Await(second, "the packet arrives", func() bool { return len(p.down.heard) == 1 })
+	r.a.turnAt = r.Now().Add(1500 * ms)
+	r.wait(1510 * ms)
+	r.killWithItsMachine(func() {})
+	r.wait(15 * second)
+	r.requireExactBills()
+}
+
 // Bug 1331. To the edge, answers that its own socket has dropped are like those of a gNB that is mute.
 func TestACutIsNotBilledThoughTheEdgesSocketOverflowsMeanwhile(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)

@@ -21,6 +21,9 @@ const (
 	dataReportAfter   = 80 * time.Millisecond
 	// An edge that dies may leave 600 ms unbilled, and that includes the wait for its gNB's answer and for a late turn.
 	relayedReportAfter = 500 * time.Millisecond
+	// An edge that has stalled past a whole report has old bytes that it is only now asking its gNB about. It reports again when
+	// that has had time to answer.
+	provenAfterStall = 5 * time.Millisecond
 	// A core saves a report within 10 s. One that it has not is repeated, and then every overdueEvery.
 	overdueAfter = 11 * time.Second
 	overdueEvery = 2 * time.Second
@@ -48,13 +51,14 @@ func (n *count) reading() uint64 {
 //   - A count is in counts, and has unsaved set, until a report that has its present value is known to be saved.
 //   - No report's number is used twice: it is the nonce of a late report.
 type usageReporter struct {
-	reportAt   mono.Time // zero if no report is due
-	reportedAt mono.Time
-	unreported unreported
-	reports    uint32    // the number of the last
-	turnedAt   uint32    // the last report before the order of counts was turned
-	savedBy    mono.Time // reports are overdue from then on; zero until one is waiting to be saved
-	counts     []*count  // in the order in which reports take them
+	reportAt     mono.Time // zero if no report is due
+	reportedAt   mono.Time
+	stalledUntil mono.Time // see provenAfterStall
+	unreported   unreported
+	reports      uint32    // the number of the last
+	turnedAt     uint32    // the last report before the order of counts was turned
+	savedBy      mono.Time // reports are overdue from then on; zero until one is waiting to be saved
+	counts       []*count  // in the order in which reports take them
 }
 
 // usageHost is all that a usageReporter needs of its phone.
@@ -246,6 +250,9 @@ func (u *usageReporter) turnCounts(report uint32) {
 // sent follows a report, and sets the time for its repeat.
 func (u *usageReporter) sent(host usageHost, overdue bool) {
 	now := host.clock()
+	if u.reportAt != 0 && now.Sub(u.reportAt) >= host.reportPatience() {
+		u.stalledUntil = now
+	}
 	u.unreported, u.reportAt, u.reportedAt = unreported{}, 0, now
 	switch {
 	case !u.hasUnsaved():
@@ -259,7 +266,11 @@ func (u *usageReporter) sent(host usageHost, overdue bool) {
 		u.savedBy = cmp.Or(u.savedBy, now.Add(overdueAfter))
 		u.reportAt = u.savedBy
 	}
-	if host.hasUnproven() {
+	switch again := u.stalledUntil.Add(provenAfterStall); {
+	case !host.hasUnproven():
+	case now < again:
+		u.reportAt = min(u.reportAt, again)
+	default:
 		u.reportAt = min(u.reportAt, now.Add(host.reportPatience()))
 	}
 	host.wake(u.reportAt)
