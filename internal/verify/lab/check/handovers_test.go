@@ -175,6 +175,18 @@ func TestVoice(t *testing.T) {
 			a.hop(12_000)
 			return figuresWanted{"calls.dropped": 0, "calls.longest_silence_ms": 10, "voice_gap_ms.count": 0}
 		},
+		"neither a bar nor an empty balance excuses the silence of an emergency call": func(s *tale) figuresWanted {
+			s.run.Emergency = []int{0}
+			for _, kind := range []history.ActionKind{history.Revoke, history.Credit} {
+				a := s.phone()
+				a.call()
+				a.operate(kind, 1000)
+				told := a.told(1100)
+				told.Barred, told.NoCredit = kind == history.Revoke, kind == history.Credit
+				a.heard(5000, 860)
+			}
+			return figuresWanted{"calls.dropped": 2}
+		},
 		"a core's false word of an empty balance is none": func(s *tale) figuresWanted {
 			a := s.phone()
 			a.roster().Prepaid, a.roster().BalanceBytes = true, 1<<50

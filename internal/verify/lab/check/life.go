@@ -26,6 +26,7 @@ type life struct {
 	transfers []transfer
 	owners    []ownership
 	covers    map[session.CoreID]periods
+	live      periods // attached, and not switched off
 	entitled  periods // live, and with a right to service
 }
 
@@ -238,14 +239,14 @@ func (l *life) owned(p period, when func(*reach) periods) periods {
 // findEntitlement leaves out the time before the first attach, and all that
 // follows from the phone's own detach, revocation or empty balance.
 func (l *life) findEntitlement() {
-	var excused []period
+	var absent, excused []period
 	away, broke := dawn, forever
 	for _, e := range l.events {
 		switch e.Kind {
 		case history.Detach, history.SwitchOff:
 			away = min(away, e.At)
 		case history.Attached:
-			excused, away = append(excused, period{away, e.At}), forever
+			absent, away = append(absent, period{away, e.At}), forever
 		}
 		if !statesCredit(e) {
 			continue
@@ -256,7 +257,7 @@ func (l *life) findEntitlement() {
 			broke = min(broke, e.At)
 		}
 	}
-	excused = append(excused, period{away, forever}, period{broke, forever})
+	excused = append(excused, period{broke, forever})
 	for _, a := range l.account.actions {
 		switch {
 		case a.Kind == history.Revoke:
@@ -265,7 +266,8 @@ func (l *life) findEntitlement() {
 			excused = append(excused, period{a.Requested, l.creditBack(&a)})
 		}
 	}
-	l.entitled = unite(excused).not()
+	l.live = unite(absent, []period{{away, forever}}).not()
+	l.entitled = l.live.and(unite(excused).not())
 }
 
 func statesCredit(e *history.Event) bool {

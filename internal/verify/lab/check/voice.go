@@ -75,8 +75,11 @@ func (l *life) losesFewFrames() bool {
 	return true
 }
 
-// mayTalk returns when the phone was entitled to voice.
+// mayTalk returns when the phone was entitled to voice. An emergency call passes any bar, plan and balance.
 func (l *life) mayTalk() periods {
+	if slices.Contains(l.world.run.Emergency, l.Group) {
+		return l.live
+	}
 	var muted []period
 	from := forever
 	for _, a := range l.account.actions {
