@@ -238,6 +238,9 @@ type Confirmations struct {
 	Latest    mono.Time // when the latest datagram left that it has had, or zero
 	Awaited   mono.Time // when the oldest left that it has yet to answer, or mono.Never
 	RoundTrip time.Duration
+	// Reported counts the datagrams up to its latest report, and Arrived those that it has had. Both begin again with its process.
+	Reported, Arrived uint64
+	Heard             mono.Time // when anything from it was last read
 }
 
 // Confirmations returns those of a node.
@@ -246,6 +249,7 @@ func (m *Mesh) Confirmations(id session.NodeID) Confirmations {
 	if p := m.peer(id); p != nil {
 		r := p.table.primary
 		c.Latest, c.RoundTrip = p.table.echoed, r.roundTrip
+		c.Reported, c.Arrived, c.Heard = p.table.covered, p.table.arrived, p.heardAt
 		if r.marks.len > 0 {
 			c.Awaited = *r.marks.at(0)
 		}

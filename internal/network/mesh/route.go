@@ -107,6 +107,9 @@ func (r *route) take(now mono.Time, e entry, reported stamp, t *table) bool {
 	}
 	// A cut both ways also loses the reports of the last round trip before it. Late word of those datagrams proves nothing.
 	convincing := left >= r.lostAt.Add(r.roundTrip+overdue) || left >= r.lostAt && (r.marks.len == 0 || now.Sub(t.directAt) <= overdue)
+	if r.loss.started {
+		t.covered, t.arrived = t.covered+uint64(e.number-r.loss.number), t.arrived+uint64(e.count-r.loss.count)
+	}
 	missing := r.loss.take(now, e.number, e.count)
 	if missing <= 0 && r.loss.unsure == 0 && r.delay.started {
 		t.lateness.Take(now, late)

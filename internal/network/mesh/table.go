@@ -52,6 +52,8 @@ type table struct {
 	resumedAt mono.Time // and when that was first after a gap
 	flowing   bool      // and whether frames were coming by it
 	troubleAt mono.Time // when the first unanswered datagram left, of the last live primary to fall silent
+
+	covered, arrived uint64 // see Confirmations
 }
 
 // reset forgets all that was measured.
