@@ -1,6 +1,6 @@
 # Bug 823: a gateway that dies behind a lossy link leaves too much unbilled
 
-**Open, and traced.** `TestAGatewayThatIsKilledBehindALossyLinkLeavesLittleUnbilled` shows it, and depends on no seed's draw of faults.
+**Fixed by [a mirror](mirrored-gateway-counts.md),** for a node that has a sibling. What follows is from before that.
 
 **Found by** the simulation, in one of 11,050 random reshapes: seed 14001 of `TestReanchoringSeeds`, at release 0.6.0. Of 3,000 bytes of uplink none was billed, where 2,000 may go unbilled.
 

@@ -38,6 +38,10 @@ type counts struct {
 	homes     []*homeCounts // in order of first use
 	byShard   map[session.ShardID]*homeCounts
 	number    uint64 // of the last batch. It begins at random, so that an answer to an earlier process matches none.
+
+	mirrors    bool // it has a sibling
+	unmirrored []*tally
+	kept       []*keptMirror // its siblings' counts
 }
 
 // homeCounts is what one home shard has yet to log.
@@ -47,9 +51,10 @@ type homeCounts struct {
 	batchAt mono.Time
 
 	inFlight *peer.Receipts
-	sent     []*tally  // in it
-	values   []step    // of its counts
-	roseAt   mono.Time // of its oldest tally
+	sibling  session.NodeID // whose counts are in it, or zero for this node's
+	sent     []*tally       // in it
+	values   []step         // of its counts
+	roseAt   mono.Time      // of its oldest tally
 	number   uint64
 	repeats  int
 	repeatAt mono.Time
@@ -74,11 +79,12 @@ func (c *counts) raise(now mono.Time, t *tally, bytes uint64) {
 func (c *counts) add(now mono.Time, t *tally) {
 	t.lastAt = now
 	t.slot = c.slate.write(t.slot, t, t.present())
+	c.unmirror(t)
 	if t.waiting {
 		return
 	}
 	h := c.homeOf(t)
-	t.waiting, t.roseAt, h.waiting = true, now, append(h.waiting, t)
+	t.waiting, t.home, t.roseAt, h.waiting = true, h.shard, now, append(h.waiting, t)
 }
 
 func (c *counts) homeOf(t *tally) *homeCounts { return c.home(c.issuers.Of(t.session)) }
@@ -93,8 +99,9 @@ func (c *counts) forget(gone func(session.ShardID) bool) {
 		unlogged := slices.DeleteFunc(slices.Clone(h.sent), func(t *tally) bool { return t.waiting })
 		for _, t := range append(unlogged, h.waiting...) {
 			heir := c.homeOf(t)
-			t.waiting, heir.waiting = true, append(heir.waiting, t)
+			t.waiting, t.home, heir.waiting = true, heir.shard, append(heir.waiting, t)
 			t.slot = c.slate.write(t.slot, t, t.present())
+			c.unmirror(t)
 		}
 		c.endBatch(h)
 		delete(c.byShard, h.shard)
@@ -111,8 +118,11 @@ func (c *counts) home(shard session.ShardID) *homeCounts {
 	return h
 }
 
-// hurry has each home's next batch cut as soon as the last is logged.
+// hurry has each home's next batch cut as soon as the last is logged, with what it keeps for its siblings.
 func (c *counts) hurry() {
+	for _, r := range c.kept {
+		c.handInAll(r)
+	}
 	for _, h := range c.homes {
 		h.batchAt = 0
 	}
@@ -139,13 +149,13 @@ func (c *counts) endBatch(h *homeCounts) {
 	h.inFlight, h.sent, h.values = nil, nil, nil
 }
 
-// reckon answers a home that has logged all that was counted when it first asked. The home repeats its request until then.
+// reckon answers a home that has logged all that was counted when it first asked, here or in a sibling's mirror. The home repeats its request until then.
 func (c *counts) reckon(now mono.Time, from session.NodeID, m *peer.Reckon) {
 	h := c.home(from.Shard())
 	if h.asked != m.Number {
 		h.asked, h.askedAt = m.Number, now
 	}
-	if h.unloggedSince() > h.askedAt {
+	if min(h.unloggedSince(), c.keptSince(h.shard)) > h.askedAt {
 		c.messenger.Send(now, from, mesh.Bulk, peer.GatewayMessage(&peer.Reckoned{Number: m.Number}))
 	}
 }
@@ -171,11 +181,14 @@ func (c *counts) flush(now mono.Time, latest frame.Incarnation) mono.Time {
 	return next
 }
 
-// cut fills a batch with the oldest entries.
+// cut fills a batch with the oldest entries, which are all one node's.
 func (c *counts) cut(now mono.Time, h *homeCounts, batch *peer.Receipts) {
-	tallies := 0
+	tallies, first := 0, h.waiting[0]
+	if h.sibling = 0; first.foreign {
+		h.sibling = first.By.Gateway()
+	}
 	for _, t := range h.waiting {
-		if len(batch.Uplinks)+len(t.pastSteps()) >= peer.MaxUplinks {
+		if len(batch.Uplinks)+len(t.pastSteps()) >= peer.MaxUplinks || t.By.Gateway() != first.By.Gateway() {
 			break
 		}
 		for _, s := range t.pastSteps() {
@@ -201,8 +214,7 @@ func (c *counts) cut(now mono.Time, h *homeCounts, batch *peer.Receipts) {
 
 // enter adds one value of a tally to a batch.
 func (h *homeCounts) enter(batch *peer.Receipts, t *tally, s step) {
-	u := peer.Uplink{Serial: peer.SerialAt(h.shard, t.session), Credit: t.Credit, Epoch: s.epoch, Bytes: s.bytes, Before: batch.Latest.Life() - t.By.Life()}
-	batch.Uplinks = append(batch.Uplinks, u)
+	batch.Uplinks = append(batch.Uplinks, t.uplink(h.shard, batch.Latest, s))
 	h.values = append(h.values, s)
 }
 
@@ -210,7 +222,10 @@ func (h *homeCounts) enter(batch *peer.Receipts, t *tally, s step) {
 func (c *counts) send(now mono.Time, h *homeCounts) {
 	to := c.messenger.Pick(now, h.shard, h.replica+h.repeats)
 	var batch wire.Coder = h.inFlight
-	if c.tellsAges && now.Sub(h.roseAt) >= lateAfter {
+	switch {
+	case h.sibling != 0:
+		batch = &peer.SiblingReceipts{LateReceipts: *h.withAges(now), Of: h.sibling}
+	case c.tellsAges && now.Sub(h.roseAt) >= lateAfter:
 		batch = h.withAges(now)
 	}
 	c.messenger.Send(now, to, mesh.Bulk, peer.GatewayMessage(batch))
@@ -236,13 +251,14 @@ func (c *counts) unloggedSince() mono.Time {
 }
 
 func (h *homeCounts) unloggedSince() mono.Time {
-	switch {
-	case h.inFlight != nil:
-		return h.roseAt
-	case len(h.waiting) > 0:
-		return h.waiting[0].roseAt
+	since := mono.Never
+	if h.inFlight != nil {
+		since = h.roseAt
 	}
-	return mono.Never
+	if len(h.waiting) > 0 {
+		since = min(since, h.waiting[0].roseAt)
+	}
+	return since
 }
 
 // saved reports whether the homes have logged every tally that add was given.

@@ -1,7 +1,7 @@
 // Package gateway is the data network's end of the anchors' links, 5G's N6. It is the origin of every packet from the data
 // network, and the last receiver of every packet to it: it drops copies, fences old epochs, and counts the uplink for the bill.
 // Every node of a route carries a share of the phones. Each takes only the packets that are stamped for it, so they need not agree on anything.
-// It needs no disk (see slate.go), and may be restarted at any time. A Gateway is a pure state machine for one goroutine.
+// It needs no disk (see slate.go and mirror.go), and may be restarted at any time. A Gateway is a pure state machine for one goroutine.
 package gateway
 
 import (
@@ -45,6 +45,7 @@ type Gateway struct {
 	stop     stop
 	stranded bool
 	unheard  unheard
+	mirror   mirror
 	resender resender
 	figures  struct{ stale, held, resent uint64 }
 
@@ -87,6 +88,7 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
 	g.phones = newPhones(cfg.Credentials.Node, random)
 	g.links = leg.Links{Self: cfg.Credentials.Node, Topology: cfg.Topology, Mesh: g.mesh}
 	g.keepPeers()
+	g.findSiblings()
 	g.mesh.SetReady(true)
 	return g, nil
 }
@@ -95,6 +97,7 @@ func newGateway(deliver Deliver) *Gateway {
 	return &Gateway{
 		deliver:  deliver,
 		unheard:  unheard{anchors: map[session.ShardID]*hearing{}, packets: ring{keepFor: StaleAfter}},
+		mirror:   newMirror(),
 		resender: resender{repeated: map[session.NodeID]mono.Time{}, voice: ring{keepFor: resendFor}},
 	}
 }
@@ -108,6 +111,7 @@ func (g *Gateway) SetTopology(t *federation.Topology) {
 	})
 	g.mesh.SetTopology(t)
 	g.keepPeers()
+	g.findSiblings()
 }
 
 // Gossip has the gateway pull the federation's signed documents from now on. See gossip.Config for fetched.
@@ -169,6 +173,7 @@ func (g *Gateway) Receive(now mono.Time, d udp.Datagram) {
 	}
 	g.links.Now, g.waited = now, d.Waited
 	g.mesh.Receive(now, d)
+	g.noteSibling(now)
 	g.takeArrivals(now)
 }
 
@@ -182,6 +187,10 @@ func (g handler) Message(now mono.Time, from session.NodeID, msg []byte) {
 	switch m := peer.ReadGatewayMessage(msg).(type) {
 	case *peer.Talkers:
 		g.toldOfTalkers(now.Add(-g.waited), from, m)
+	case *peer.Mirror:
+		g.takeMirror(now, from, m)
+	case *peer.Mirrored:
+		g.mirrored(now, from, m)
 	default:
 		g.counts.receive(now, from, m)
 	}
@@ -195,5 +204,6 @@ func (g *Gateway) Flush(now mono.Time) (next mono.Time) {
 	g.tellReady()
 	g.noteOutages(now)
 	g.resendVoice(now)
-	return min(g.phones.sweep(now, g.acknowledgeAgain), g.freeHeld(now), g.payDebts(now), g.counts.flush(now, g.phones.current), g.tellTalkers(now), g.reportCalls(now), g.gossip.Flush(now), g.links.Flush(), g.mesh.Flush(now))
+	siblings := min(g.watchSiblings(now), g.flushMirror(now))
+	return min(siblings, g.phones.sweep(now, g.acknowledgeAgain), g.freeHeld(now), g.payDebts(now), g.counts.flush(now, g.phones.current), g.tellTalkers(now), g.reportCalls(now), g.gossip.Flush(now), g.links.Flush(), g.mesh.Flush(now))
 }

@@ -91,10 +91,10 @@ func (s *slate) read(now mono.Time, n slot, node session.NodeID) tally {
 	return t
 }
 
-// write keeps a value of a tally in a slot, or with zero in a free one. It returns the slot, or zero if there is no room.
+// write keeps a value of a tally in a slot, or with zero in a free one. It returns the slot, or zero if there is no room or the count is a sibling's.
 func (s *slate) write(n slot, t *tally, value step) slot {
 	if n == 0 {
-		if len(s.free) == 0 && !s.grow() {
+		if t.foreign || len(s.free) == 0 && !s.grow() {
 			return 0
 		}
 		n, s.free = s.free[len(s.free)-1], s.free[:len(s.free)-1]

@@ -6,6 +6,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
+	"baton/internal/protocol/peer"
 )
 
 // maxTallies is how many credit versions an uplink is counted under, besides its first. To begin another it
@@ -15,14 +16,22 @@ const maxTallies = 64
 // tally is the running count of what an uplink has taken under one credit version.
 type tally struct {
 	frame.Ack
-	session   session.ID
-	epoch     session.Epoch // the highest that it was carried under
-	waiting   bool          // for a batch to its home
-	slot      slot          // zero unless it is waiting, or has packets that are unwritten
-	unwritten uint32        // packets
-	roseAt    mono.Time     // when it began to wait
-	lastAt    mono.Time     // when it last rose
-	steps     *steps        // nil unless it has risen during a long wait
+	session    session.ID
+	epoch      session.Epoch   // the highest that it was carried under
+	waiting    bool            // for a batch to its home
+	unmirrored bool            // it has risen since the last batch to the sibling
+	foreign    bool            // a sibling made it, and this node hands it in
+	home       session.ShardID // that it last waited for
+	slot       slot            // zero unless it is waiting, or has packets that are unwritten
+	unwritten  uint32          // packets
+	roseAt     mono.Time       // when it began to wait
+	lastAt     mono.Time       // when it last rose
+	steps      *steps          // nil unless it has risen during a long wait
+}
+
+// uplink returns a value of the tally as a batch has it, which goes to that home from that incarnation.
+func (t *tally) uplink(home session.ShardID, latest frame.Incarnation, s step) peer.Uplink {
+	return peer.Uplink{Serial: peer.SerialAt(home, t.session), Credit: t.Credit, Epoch: s.epoch, Bytes: s.bytes, Before: latest.Life() - t.By.Life()}
 }
 
 // tallies is an uplink's. Most never have a second.

@@ -24,6 +24,7 @@ type hearing struct {
 	confirmed mono.Time // when the latest datagram left that any replica has had
 	dueAt     mono.Time // for the confirmation of a later one; zero if none is known to have left
 	foundAt   mono.Time // when its last outage ended; mono.Never during one
+	atMirror  passage   // when the sibling last confirmed a batch
 }
 
 type unheard struct {
@@ -106,7 +107,7 @@ func (g *Gateway) releaseHeard(now mono.Time) {
 		for kept, b := range u.packets.all(now) {
 			if kept.by[0].Shard() == h.shard && f.Parse(b) {
 				kept.by[0] = 0
-				g.sendOut(now, g.phones.at(now, f.Packet.Source, nil), &f, true)
+				g.sendOut(now, g.phones.at(now, f.Packet.Source, nil), &f, arrival{at: kept.at, anchor: h.shard, heard: true})
 			}
 		}
 		return true

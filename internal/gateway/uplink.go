@@ -42,6 +42,7 @@ func (g *Gateway) anchors(shard session.ShardID, a session.Address) bool {
 }
 
 func (g *Gateway) takeArrivals(now mono.Time) {
+	g.releaseMirrored(now)
 	g.releaseHeard(now)
 	if len(g.arrivals) > 0 {
 		g.take(now)
@@ -68,13 +69,20 @@ func (g *Gateway) take(now mono.Time) {
 		if f.Packet.Note() {
 			g.takeNote(p, f)
 		} else {
-			g.sendOut(now, p, f, heard)
+			g.sendOut(now, p, f, arrival{at: now.Add(-g.waited), anchor: g.anchor.Shard(), heard: heard})
 		}
 	}
 }
 
-// sendOut delivers the first copy of a packet that is stamped for this node, or holds it unless its anchor hears this node.
-func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, heard bool) {
+// arrival is when and how a packet came.
+type arrival struct {
+	at     mono.Time
+	anchor session.ShardID
+	heard  bool // the anchor hears this node
+}
+
+// sendOut delivers the first copy of a packet that is stamped for this node, or holds it while nobody else would learn of it.
+func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, came arrival) {
 	u := g.phones.uplinkOf(now, p, f)
 	if u == nil || g.stop.closed {
 		g.answer(p, f, f.Refusal())
@@ -90,8 +98,12 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, heard bool) {
 	if t == nil {
 		return
 	}
-	if !heard {
-		g.hold(now.Add(-g.waited), f)
+	if !came.heard {
+		g.hold(came.at, f)
+		return
+	}
+	if !f.Packet.Exempt() && g.awaitsMirror(now, came.at, came.anchor) {
+		g.holdForMirror(now, came.at, came.anchor, f)
 		return
 	}
 	u.Take(now, f.Origin.Epoch, &f.Packet)
@@ -104,5 +116,5 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, heard bool) {
 	} else {
 		ip.Unmark()
 	}
-	g.write(now, ip, &outcome{p: p, tally: t, far: f.Packet.Destination, epoch: f.Origin.Epoch, bytes: uint16(f.Packet.Size), voice: f.Packet.Class == frame.Voice, exempt: f.Packet.Exempt()})
+	g.write(now, ip, &outcome{p: p, tally: t, arrivedAt: came.at, far: f.Packet.Destination, epoch: f.Origin.Epoch, bytes: uint16(f.Packet.Size), voice: f.Packet.Class == frame.Voice, exempt: f.Packet.Exempt()})
 }

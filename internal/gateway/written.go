@@ -10,15 +10,16 @@ import (
 
 // outcome is a packet that has been delivered, or a Close, as far as the count needs it.
 type outcome struct {
-	p      *phone
-	tally  *tally
-	far    session.Address
-	epoch  session.Epoch
-	bytes  uint16 // zero for a Close
-	voice  bool
-	exempt bool        // it adds nothing to the count, and is acknowledged only to show that this node lives
-	leg    session.Leg // of a Close
-	sent   uint64      // the same
+	p         *phone
+	tally     *tally
+	arrivedAt mono.Time // of a packet
+	far       session.Address
+	epoch     session.Epoch
+	bytes     uint16 // zero for a Close
+	voice     bool
+	exempt    bool        // it adds nothing to the count, and is acknowledged only to show that this node lives
+	leg       session.Leg // of a Close
+	sent      uint64      // the same
 }
 
 // CountWhenWritten says that Deliver only queues a packet, and that Written will follow.
@@ -99,6 +100,7 @@ func (g *Gateway) conclude(o *outcome) {
 	t.epoch = max(t.epoch, o.epoch)
 	if !o.exempt {
 		g.counts.raise(g.links.Now, t, uint64(o.bytes))
+		g.mirror.counted(o.arrivedAt)
 	}
 	g.owe(o)
 }

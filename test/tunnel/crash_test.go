@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"baton/internal/operator/deploy"
 )
@@ -142,6 +143,42 @@ func TestTheExportHasAllThatAGatewayTookBeforeItWasCutOffAndKilled(t *testing.T)
 		t.Error(compared())
 	}
 	stop(n.gateway)
+}
+
+// The same, but the node never runs again. Only its sibling has those.
+func TestTheExportHasAllThatAGatewayTookThoughOnlyItsSiblingHeardOfIt(t *testing.T) {
+	n := newNetwork(t)
+	ports := n.addGatewayNodeAt("127.0.0.1", "exchange")
+	n.up()
+	n.internet.run("ip", "address", "add", farEnd+"/32", "dev", "lo")
+	n.internet.run("nft", `table ip test { counter delivered {}; counter second {}; chain in { type filter hook input priority 0;
+		iifname edge1 udp dport 9 counter name second; udp dport 9 counter name delivered drop; }; }`)
+	var gateways [2]*process
+	for i := range gateways {
+		gateways[i], _ = n.edge(i)
+	}
+	n.attach("1s")
+	sender := n.handset.udp(0, false)
+	send := func() {
+		for range 20 {
+			sendNumbered(t, sender, farEnd, 9, 0, 1000)
+			time.Sleep(time.Millisecond)
+		}
+	}
+	eventually(t, func() bool { send(); return n.internet.delivered() > 50_000 }, n.phone.String)
+	bySecond, _ := n.internet.counter("second")
+	own := min(bySecond, 1)
+	n.core.run("nft", fmt.Sprintf("table ip test { chain mute { type filter hook input priority 0; udp sport %d udp dport != %d drop; }; }", ports[own], ports[1-own]))
+	send()
+	time.Sleep(time.Second)
+	gateways[own].signal(syscall.SIGKILL)
+	gateways[own].finish()
+
+	var up, want int64
+	compared := func() string { return fmt.Sprintf("the far end has %d bytes, and %d are billed", want, up) }
+	if eventually(t, func() bool { up, _ = n.export(); want = n.internet.delivered(); return up >= want }, compared); up != want {
+		t.Error(compared())
+	}
 }
 
 func TestACallLosesAndDoublesNoFrameThroughHandoversAndTheDeathOfEachNode(t *testing.T) {

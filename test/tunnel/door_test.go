@@ -96,7 +96,10 @@ func (h *host) get(port uint16, path string) string {
 func (p *process) signal(s syscall.Signal) { proctest.Signal(p.t, p.cmd.Process.Pid, s) }
 
 // addGatewayNode gives the gateway a second node at an address, and returns the ports of both.
-func (n *network) addGatewayNode(address string) (ports [2]uint16) {
+func (n *network) addGatewayNode(address string) [2]uint16 { return n.addGatewayNodeAt(address, "") }
+
+// addGatewayNodeAt also puts both at a site, unless that is empty.
+func (n *network) addGatewayNodeAt(address, site string) (ports [2]uint16) {
 	path := filepath.Join(n.dir, "federation", federation.FileName)
 	t, err := federation.Load(path)
 	if err != nil {
@@ -106,6 +109,9 @@ func (n *network) addGatewayNode(address string) (ports [2]uint16) {
 	nodes := &file.Cores[len(file.Cores)-1].Shards[0].Nodes
 	first := (*nodes)[0].Address.Port()
 	*nodes = append(*nodes, federation.Node{Address: netip.AddrPortFrom(netip.MustParseAddr(address), first+1)})
+	if site != "" {
+		(*nodes)[0].Site, (*nodes)[1].Site = site, site
+	}
 	if t, err = federation.New(file); err == nil {
 		err = t.Save(path)
 	}

@@ -86,9 +86,12 @@ func fromReport(n session.Count) bool {
 func (bk *books) Receipts(m *peer.Receipts) { bk.LateReceipts(&peer.LateReceipts{Receipts: *m}) }
 
 // LateReceipts applies counts that may have ages.
-func (bk *books) LateReceipts(m *peer.LateReceipts) {
+func (bk *books) LateReceipts(m *peer.LateReceipts) { bk.ReceiptsOf(m.Latest.Gateway(), m) }
+
+// ReceiptsOf applies the counts that a gateway node has made, which come from itself or from its sibling.
+func (bk *books) ReceiptsOf(node session.NodeID, m *peer.LateReceipts) {
 	ages := m.AgesS
-	bk.directory.forwardReceipts(m)
+	bk.directory.forwardReceipts(node, m)
 	bk.tabs.Hear(m.Latest, m.Number, bk.minute)
 	for part := range slices.Chunk(m.Uplinks, table.BatchSize) {
 		for _, u := range part {
@@ -104,7 +107,7 @@ func (bk *books) LateReceipts(m *peer.LateReceipts) {
 			if t == nil {
 				continue
 			}
-			to := frame.GatewayIncarnation(m.Latest.Gateway(), m.Latest.Life()-u.Before)
+			to := frame.GatewayIncarnation(node, m.Latest.Life()-u.Before)
 			n := session.Count{Account: session.Account{Credit: u.Credit}, Receiver: uint64(to), Bytes: u.Bytes}
 			bk.mergeGateway(t, n, u.Epoch, unixMs)
 		}

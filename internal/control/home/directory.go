@@ -241,8 +241,11 @@ func (dir *directory) forwardBill(from session.ShardID, b *peer.Bill) bool {
 // forwardedReceipts is those of a gateway's counts that are for one other home.
 type forwardedReceipts struct{ peer.LateReceipts }
 
+// forwardedSiblingReceipts is the same for counts that a sibling has handed in.
+type forwardedSiblingReceipts struct{ peer.SiblingReceipts }
+
 // forwardReceipts sends on a gateway's counts of the sessions that have left.
-func (dir *directory) forwardReceipts(m *peer.LateReceipts) {
+func (dir *directory) forwardReceipts(node session.NodeID, m *peer.LateReceipts) {
 	if len(dir.notes.order) == 0 {
 		return
 	}
@@ -264,6 +267,10 @@ func (dir *directory) forwardReceipts(m *peer.LateReceipts) {
 		batches[to].Uplinks, batches[to].AgesS = append(batches[to].Uplinks, u), append(batches[to].AgesS, ageS)
 	}
 	for _, to := range slices.Sorted(maps.Keys(batches)) {
-		dir.feeds.send(to, batches[to], false)
+		if node == m.Latest.Gateway() {
+			dir.feeds.send(to, batches[to], false)
+		} else {
+			dir.feeds.send(to, &forwardedSiblingReceipts{peer.SiblingReceipts{LateReceipts: batches[to].LateReceipts, Of: node}}, false)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
@@ -86,7 +87,7 @@ func (b *Bookkeeper) GatewayReckoned(from session.NodeID, m *peer.Reckoned) {
 }
 
 // HasLastOf reports whether the home has had all that others held of a receipt some time ago, and asks them if it has not.
-// A gateway node's is at the sender's anchor, or on the slate that its next process has found. A phone's may be at any core.
+// A gateway node's is at the sender's anchor, at its sibling, or on the slate that its next process has found. A phone's may be at any core.
 func (b *Bookkeeper) HasLastOf(now mono.Time, t *federation.Topology, receipt session.Count, ago time.Duration) bool {
 	since, issuer := now.Add(-max(ago, 0)), []session.ShardID{receipt.Session.Home()}
 	if !b.state.Directory.Holds(receipt.Session) {
@@ -103,8 +104,14 @@ func (b *Bookkeeper) HasLastOf(now mono.Time, t *federation.Topology, receipt se
 	handedIn, anchor := true, b.state.Addresses.anchorsOf(l.address)
 	if gateway := frame.Incarnation(receipt.Receiver).Gateway(); slices.Contains(t.GatewaysInService(), gateway) {
 		earlier := since.Add(-session.GatewayCountTakes)
-		forwarded := b.forwardedSince(earlier, issuer, partiesOf(nil, gateway))
-		handedIn = b.gatewayReckonedSince(now, earlier, gateway) && forwarded
+		holders := []session.NodeID{gateway}
+		if b.state.AtLevel(level.V6) {
+			holders = append(holders, t.GatewaySiblings(gateway)...)
+		}
+		handedIn = b.forwardedSince(earlier, issuer, partiesOf(nil, holders...))
+		for _, holder := range holders {
+			handedIn = b.gatewayReckonedSince(now, earlier, holder) && handedIn
+		}
 	}
 	forwarded := b.forwardedSince(since, issuer, partiesOf(anchor))
 	return b.reckonedSince(now, since, anchor) && forwarded && handedIn

@@ -93,7 +93,9 @@ func codeCopy(data *[]byte, c *wire.Codec) {
 var betweenHomes = wire.NewUnion(
 	&parcel{}, &forwarded{}, &forwardedReceipts{}, &cleared{}, &flushed{}, &allGiven{},
 	&cededPool{}, &returnedAddress{}, &bequest{}, &attestation{}, &forwardedText{},
-).Since(5, &forgottenConsumers{})
+).Since(5, &forgottenConsumers{}).Since(6,
+	&forwardedSiblingReceipts{},
+)
 
 // fragmentBytes keeps a feed's entries far below the size of a log entry, however much a subscriber has.
 const fragmentBytes = 32 << 10
@@ -135,6 +137,8 @@ func (rh *rehoming) FedFragment(from session.ShardID, f *peer.FormattedFragment,
 		rh.mailboxes.Accept(m.from, m.Body)
 	case *forwardedReceipts:
 		rh.books.LateReceipts(&m.LateReceipts)
+	case *forwardedSiblingReceipts:
+		rh.books.ReceiptsOf(m.Of, &m.LateReceipts)
 	case *cleared:
 		rh.feeds.holder(m.core).clear(from)
 	case *flushed:

@@ -51,6 +51,8 @@ var commands = wire.NewUnion(
 ).Since(5,
 	&serving.SetSkew{},
 	&serving.OpenSurrender{},
+).Since(6,
+	&siblingReceipts{},
 )
 
 // apply hands a command to the role that owns its state.
@@ -128,6 +130,9 @@ func (s *Shard) applyToHome(command wire.Coder, unixMs int64) bool {
 		s.answerReceipts(&c.Receipts)
 	case *lateReceipts:
 		m.home.Books.LateReceipts(&c.LateReceipts)
+		s.answerReceipts(&c.Receipts)
+	case *siblingReceipts:
+		m.home.Books.ReceiptsOf(c.Of, &c.LateReceipts)
 		s.answerReceipts(&c.Receipts)
 	case *home.Beat:
 		m.home.Books.Beat(&m.ledger, unixMs)

@@ -15,7 +15,7 @@ import (
 // gatewayMaySay reports whether a message is one that a gateway has for a home.
 func gatewayMaySay(message wire.Coder) bool {
 	switch message.(type) {
-	case *peer.Receipts, *peer.LateReceipts, *peer.Calls, *peer.GoesBy, *peer.Reckoned:
+	case *peer.Receipts, *peer.LateReceipts, *peer.SiblingReceipts, *peer.Calls, *peer.GoesBy, *peer.Reckoned:
 		return true
 	}
 	return false
@@ -26,6 +26,9 @@ type receipts struct{ peer.Receipts }
 
 // lateReceipts logs those that have waited.
 type lateReceipts struct{ peer.LateReceipts }
+
+// siblingReceipts logs those that a sibling has handed in.
+type siblingReceipts struct{ peer.SiblingReceipts }
 
 // answerReceipts tells a gateway node that its batch has been applied.
 func (s *Shard) answerReceipts(c *peer.Receipts) {

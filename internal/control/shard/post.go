@@ -51,6 +51,8 @@ var messages = wire.NewUnion(
 	&serving.AskTime{},
 	&serving.HomeTime{},
 	&serving.OpenSurrender{},
+).Since(6,
+	&peer.SiblingReceipts{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.
@@ -100,7 +102,7 @@ func isBulk(m wire.Coder) bool {
 	switch m := m.(type) {
 	case *stream.Batch:
 		return m.Lane == stream.Usage || m.Lane == stream.Counts
-	case *peer.Receipts, *peer.LateReceipts, *nodeReply:
+	case *peer.Receipts, *peer.LateReceipts, *peer.SiblingReceipts, *nodeReply:
 		return true
 	case *call:
 		return len(m.request) > envelopeBytes/8

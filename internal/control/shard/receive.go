@@ -285,6 +285,10 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		if m.Latest.Gateway() == from {
 			l.add(&lateReceipts{*m}, len(m.Uplinks) == peer.MaxUplinks)
 		}
+	case *peer.SiblingReceipts:
+		if m.Latest.Gateway() == from {
+			l.add(&siblingReceipts{*m}, len(m.Uplinks) == peer.MaxUplinks)
+		}
 	case *call:
 		if !l.traced(from, m) {
 			s.called(from, m)

@@ -3,6 +3,7 @@ package federation
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"baton/internal/model/session"
 )
@@ -96,6 +97,18 @@ func indexSites(cores []Core) siteIndex {
 
 // Site returns a node's site: zero for a gateway that has none, or a node that does not exist.
 func (t *Topology) Site(n session.NodeID) SiteID { return t.sites.nodes[n] }
+
+// AreSiblings reports whether two nodes are gateway nodes at one site. Those keep copies of each other's counts.
+func (t *Topology) AreSiblings(a, b session.NodeID) bool {
+	return a != b && t.Is(a.Core(), Gateway) && t.Is(b.Core(), Gateway) && t.Site(a) != 0 && t.Site(a) == t.Site(b)
+}
+
+// GatewaySiblings lists a gateway node's siblings that are in service. It begins after that node, so that each comes first for one.
+func (t *Topology) GatewaySiblings(id session.NodeID) []session.NodeID {
+	all := t.GatewaysInService()
+	next := slices.Index(all, id) + 1
+	return slices.DeleteFunc(slices.Concat(all[next:], all[:next]), func(n session.NodeID) bool { return !t.AreSiblings(id, n) })
+}
 
 // CoreSite returns a core's own site, which is that of its first node.
 func (t *Topology) CoreSite(c session.CoreID) SiteID { return t.Site(t.FirstShard(c).Node(0)) }

@@ -66,6 +66,10 @@ const FormatGateway = 0x42
 var gatewayMessages = wire.NewUnion(&Receipts{}, &Logged{}, &Calls{}, &GoesBy{}, &Reckon{}, &Reckoned{}).Since(4,
 	&Talkers{},
 	&LateReceipts{},
+).Since(6,
+	&Mirror{},
+	&Mirrored{},
+	&SiblingReceipts{},
 )
 
 // GoesBy is a gateway's word of the revision that its federation file has, and of where its machine cannot send to.
@@ -132,6 +136,15 @@ type Uplink struct {
 	Before frame.Life // the latest life less this one, which wraps; zero unless an earlier process has left the count
 }
 
+// Code implements wire.Coder.
+func (u *Uplink) Code(c *wire.Codec) {
+	wire.Int(c, &u.Serial)
+	wire.Int(c, &u.Credit)
+	wire.Int(c, &u.Epoch)
+	wire.Int(c, &u.Bytes)
+	wire.Int(c, &u.Before)
+}
+
 // SerialAt returns how an Uplink names a session to a home: by its serial if its prefix is that home's name, and otherwise by its whole id.
 func SerialAt(home session.ShardID, id session.ID) uint64 {
 	if id.Home() == home {
@@ -152,13 +165,7 @@ func (u *Uplink) Session(home session.ShardID) session.ID {
 func (m *Receipts) Code(c *wire.Codec) {
 	wire.Int(c, &m.Number)
 	m.Latest.Code(c)
-	wire.List(c, &m.Uplinks, func(u *Uplink, c *wire.Codec) {
-		wire.Int(c, &u.Serial)
-		wire.Int(c, &u.Credit)
-		wire.Int(c, &u.Epoch)
-		wire.Int(c, &u.Bytes)
-		wire.Int(c, &u.Before)
-	})
+	wire.List(c, &m.Uplinks, (*Uplink).Code)
 	if len(m.Uplinks) > MaxUplinks {
 		c.Fail()
 	}

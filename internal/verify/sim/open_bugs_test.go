@@ -35,7 +35,7 @@ func showViolation(t *testing.T, number int, promise string, v *Violation) {
 	}
 }
 
-func TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled(t *testing.T) {
+func TestALoneGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled(t *testing.T) {
 	showBug(t, 218, "usage_exactly_once", usual(), func(s scene) {
 		g, a, call := s.gateways[0], s.attached(planeA), &talk{}
 		s.afflict(g.linksOut(), trouble{delay: 200 * ms})
@@ -52,7 +52,7 @@ func TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled(t *testing.T) {
 }
 
 // The call's frames keep the anchor's confirmations advancing, while every Ack of the sparse flow is lost.
-func TestAGatewayThatIsKilledBehindALossyLinkLeavesLittleUnbilled(t *testing.T) {
+func TestALoneGatewayThatIsKilledBehindALossyLinkLeavesLittleUnbilled(t *testing.T) {
 	showBugWithin(t, 823, 20, "usage_exactly_once", usual(), func(s scene) {
 		g, caller, sender, upload := s.gateways[0], s.attached(planeA), s.attached(planeA), &talk{}
 		call := s.converse(caller, nil, voiceFlow)

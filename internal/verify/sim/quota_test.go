@@ -105,7 +105,8 @@ func TestWork(t *testing.T) {
 		s.playLongAbsence(phones)
 		s.playWrongClock()
 	})
-	for _, play := range []func(scene, []*subscriber){scene.playRehoming, scene.playReanchoring} {
+	l.spareGateway, l.gatewaySite = true, true
+	for _, play := range []func(scene, []*subscriber){scene.playRehoming, scene.playReanchoring, scene.playHandIn} {
 		playSeed(t, 1, l, func(s scene) {
 			s.probes += eventsPerCall * tableRows
 			applied := maps.Clone(loops.Applied)

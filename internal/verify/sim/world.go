@@ -37,6 +37,7 @@ type layout struct {
 	mnc          string
 	spareGateway bool                // a second gateway node has the same route
 	thirdGateway bool                // and so has a third
+	gatewaySite  bool                // they are all at one site, and so mirror their counts
 	anyIngress   bool                // the data network gives each packet to any gateway node, and not to the first
 	weight       int                 // how many real phones each stands for, or zero if work takes no time: see host.go
 	capacity     federation.Capacity // of the last core
@@ -163,6 +164,11 @@ func (w *world) build(l layout) {
 	for i, added := range []bool{l.spareGateway, l.thirdGateway} {
 		if shard := &file.Cores[len(l.cores)].Shards[0]; added {
 			shard.Nodes = append(shard.Nodes, federation.Node{Address: netip.AddrPortFrom(shard.Nodes[0].Address.Addr(), uint16(2+i))})
+		}
+	}
+	for i := range file.Cores[len(l.cores)].Shards[0].Nodes {
+		if l.gatewaySite {
+			file.Cores[len(l.cores)].Shards[0].Nodes[i].Site = "gateways"
 		}
 	}
 	for i, core := range l.edges {
