@@ -5,7 +5,6 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
-	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/usage/balance"
 )
@@ -61,8 +60,8 @@ func (n *notices) notifyOfAllowance(sub *subscriber, left uint64) {
 			return
 		}
 		mark := sub.monthSize * uint64(100-percent) / 100
-		if percent == 100 && sub.prepaid && sub.monthSize >= session.MTU {
-			mark = session.MTU - 1 // it stops at the last packet that fits, and may never use the rest
+		if percent == 100 && sub.prepaid && sub.monthSize >= largestPacket {
+			mark = largestPacket - 1 // it stops at the last packet that fits, and may never use the rest
 		}
 		if left <= mark && mark < sub.thisMonth.Bytes {
 			n.notify(sub, percent, left)
@@ -117,3 +116,6 @@ func (n *notices) code(c *wire.Codec) {
 	wire.Int(c, &n.first)
 	wire.List(c, &n.waiting, (*admin.Notice).Code)
 }
+
+// largestPacket is the MTU as the rules of the log know it. It stays as it is if session.MTU changes, or old entries would replay differently.
+const largestPacket = 1300

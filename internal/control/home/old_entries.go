@@ -14,7 +14,7 @@ import (
 
 const (
 	maxIncarnations = 16 // of each gateway node
-	leastWriteOff   = 2 * session.MTU
+	leastWriteOff   = 2 * largestPacket
 	freeWriteOffs   = 16 << 20
 )
 
