@@ -824,3 +824,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1800 | [Behind an OpenAirInterface gNB no downlink was billed](evidence-of-loss.md) | Fixed | `TestAGNBThatSwapsItsEchoNumbersIsBilledForAllButACut`, `TestAGNBThatGivesNoUsableAnswerIsServedAndBilledFor` |
 | 1801 | [A handover waited for an Echo Response](evidence-of-loss.md) | Fixed | `TestAHandoverWaitsForNoEcho` |
 | 1850 | An edge that died within 500 ms of a long stall left downlink from before the stall unbilled. `TestWholeEdgeSeeds` found it, on seed 195. | Fixed, but for 5 ms | `TestAnEdgeThatHasStalledSoonReportsWhatItHadNotProven` |
+| 1841 | [A standard UE's uplink of over 1,300 bytes vanished](several-pdu-sessions.md) | Fixed | `TestALongUplinkPacketArrivesInFragments`, `TestTheSenderOfAPacketThatMayNotBeFragmentedIsTold` |

@@ -16,7 +16,7 @@ import (
 // A call's state has left the cache by its next frame. So packets are taken in batches, and each one's state is fetched
 // while those before it are worked on.
 
-// FromGNBs takes a batch of GTP-U datagrams, which it does not keep. It drops the uplink that has waited longer than patience, and returns how much that was.
+// FromGNBs takes a batch of GTP-U datagrams, which it may change, and does not keep. It drops the uplink that has waited longer than patience, and returns how much that was.
 func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Duration) (shed uint64) {
 	e.budget.noteQueue(batch, patience)
 	e.budget.current.uplink += uint64(len(batch))

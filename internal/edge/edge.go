@@ -13,6 +13,8 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"reflect"
+	"slices"
 
 	"github.com/free5gc/nas/ie"
 
@@ -141,7 +143,13 @@ func (e *Edge) Proxy() *proxy.Proxy { return e.proxy }
 func (e *Edge) SetTopology(now mono.Time, t *federation.Topology) {
 	e.now = now
 	e.proxy.SetTopology(t)
+	before := e.network.access.IMS
 	e.configure(t)
+	if !reflect.DeepEqual(before, e.network.access.IMS) {
+		for _, u := range slices.Clone(e.residents) {
+			e.resume(u)
+		}
+	}
 }
 
 func (e *Edge) configure(t *federation.Topology) {

@@ -14,7 +14,7 @@ import (
 // Emergency services (TS 23.501 5.16.4). The core exempts packets by their address, so an edge has only to keep the UE registered and give it a session.
 //
 //	the UE                     registers                                     and its emergency PDU session
-//	has service                as usual                                      takes the place of its other one
+//	has service                as usual                                      stands beside its others
 //	is barred                  for emergency, by 5G-AKA                      is its only one
 //	cannot prove a subscriber  for emergency, as a stand-in, if it is let    likewise, with null algorithms
 
@@ -122,17 +122,4 @@ func (e *Edge) denial(u *ue, cause session.Cause) uint8 {
 		return ie.Cause5GMM_TrackingAreaNotAllowed
 	}
 	return ie.Cause5GMM_5GSSvcNotAllowed
-}
-
-// makeWayForEmergency releases a UE's other session, since it has one address. The UE is told once, so that the new session need not wait.
-func (e *Edge) makeWayForEmergency(u *ue, wanted n2.SessionID) {
-	for n := range u.sessions.where(func(s *pduSession) bool { return s.id != wanted }).All() {
-		e.releaseSession(u, n, 0, ie.Cause5GSM_InsufRsrc)
-		e.finish(u)
-	}
-}
-
-// leavesEmergency reports whether a packet in an emergency session is for anywhere else. Such a session comes first on the radio.
-func (e *Edge) leavesEmergency(ip session.Packet) bool {
-	return !ip.Valid() || e.topology.ExemptionOf(ip.Destination()) != session.Emergency
 }

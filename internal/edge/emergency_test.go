@@ -77,7 +77,7 @@ func (r *rig) reachesOthers(p *phone) bool {
 	return len(p.up.heard) > before
 }
 
-func TestAnEmergencySessionTakesThePlaceOfTheUsualOne(t *testing.T) {
+func TestAnEmergencySessionStandsBesideTheUsualOne(t *testing.T) {
 	r := newEmergencyRig(t, federation.Access{})
 	p := r.served(r.a1)
 	address := p.Address
@@ -92,6 +92,7 @@ func TestAnEmergencySessionTakesThePlaceOfTheUsualOne(t *testing.T) {
 
 	p.EndEmergency()
 	r.Await(2*second, "it has its usual session", p.Serving)
+	r.require(p.Sessions == 2 && p.SMCause == 0, "its usual session was released: %v", p)
 	r.wait(second)
 	r.dialEmergency(p, r.b1) // while it is connected
 	r.ping(p)
@@ -305,6 +306,11 @@ func TestAnEmergencySessionCarriesNoOtherDownlink(t *testing.T) {
 	r.require(r.reachesOthers(p) && hearsOthers(), "its usual session carries nothing")
 	up, down := p.up.bytes, p.down.bytes
 	r.dialEmergency(p, r.a1)
+	inEmergency := p.Packets
+	r.require(hearsOthers() && p.Packets == inEmergency, "a host's packet does not come by the usual session")
+	down = p.down.bytes
+	p.Release(&p.Data)
+	r.wait(second)
 	r.require(!hearsOthers(), "the emergency session carries a host's packet")
 	r.handOver(p, r.b1)
 	r.require(!hearsOthers(), "it does so at the next edge")

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -133,7 +134,11 @@ func (e *Edge) Unsent(label udp.Label, datagram []byte) bool {
 		return true
 	}
 	m, _ := gtpu.Parse(datagram)
-	e.proxy.Unsent(label, m.Payload)
+	ip := session.Packet(slices.Clone(m.Payload))
+	if ip.Valid() {
+		e.topology.Enter(ip) // it was counted under its sender's allocated address
+	}
+	e.proxy.Unsent(label, ip)
 	return false
 }
 

@@ -16,7 +16,7 @@ import (
 //	N3 ── N3() ── the tunnel's peer? ── proxy.Send
 //	N3 ── downlink() ────────────────── the proxy, once steer has released it
 
-// N3 takes a GTP-U datagram, which it does not keep.
+// N3 takes a GTP-U datagram, which it may change, and does not keep.
 func (e *Edge) N3(now mono.Time, from netip.AddrPort, datagram []byte) {
 	e.now = now
 	m, ok := gtpu.Parse(datagram)
@@ -45,11 +45,20 @@ func (e *Edge) N3(now mono.Time, from netip.AddrPort, datagram []byte) {
 func (e *Edge) uplink(c *connection, n session.Network, packet []byte) {
 	e.counters[UplinkPackets]++
 	e.counters[UplinkBytes] += uint64(len(packet))
-	if n == session.SOS && e.leavesEmergency(packet) {
+	if len(packet) > session.MTU {
+		e.tooBig(c, n, packet)
+	} else {
+		e.carryUplink(c, n, packet)
+	}
+}
+
+func (e *Edge) carryUplink(c *connection, n session.Network, packet session.Packet) {
+	if !packet.Valid() || !e.enters(&c.tunnels[n], n, packet) {
+		e.counters[UplinkRefused]++
 		return
 	}
 	if c.ue != nil && isVoice(packet) {
-		c.ue.voice.peer = session.Packet(packet).Destination()
+		c.ue.voice.peer = packet.Destination()
 		if !e.voiceHeard(c.ue, n, c.ue.voice.peer) {
 			return
 		}
@@ -59,6 +68,19 @@ func (e *Edge) uplink(c *connection, n session.Network, packet []byte) {
 	if c.ue != nil && isVoice(packet) {
 		e.spoke(c.ue)
 	}
+}
+
+// enters gives a UE's packet the form that it has in the federation, and reports whether its session may carry it.
+// An emergency session comes first on the radio, so it carries nothing but what is for the emergency destinations.
+func (e *Edge) enters(t *tunnel, n session.Network, ip session.Packet) bool {
+	if n != session.Internet && ip.Source() != t.address {
+		return false
+	}
+	if n == session.SOS && e.topology.AnchorOf(t.address) != 0 { // it shares the usual address
+		return !ip.Tagged() && e.topology.ExemptionOf(ip.Destination()) == session.Emergency
+	}
+	of, ok := e.topology.Enter(ip)
+	return ok && of == n
 }
 
 // downlink sends a packet that the proxy has counted. steer sees to it that there is a tunnel for it.
@@ -81,7 +103,9 @@ func (e *Edge) downlink(now mono.Time, phone proxy.UE, n session.Network, packet
 	e.budget.current.carried++
 	e.counters[DownlinkPackets]++
 	e.counters[DownlinkBytes] += uint64(len(packet))
-	e.sendN3(c.gnb.tunnel, gtpu.AppendDownlink(e.datagram[:0], uint32(t.downlink.TEID), uint8(flow), packet))
+	datagram := gtpu.AppendDownlink(e.datagram[:0], uint32(t.downlink.TEID), uint8(flow), packet)
+	e.topology.Leave(datagram[len(datagram)-len(packet):], n)
+	e.sendN3(c.gnb.tunnel, datagram)
 }
 
 // receiver returns the UE for which steer has released a phone's downlink, or nil.

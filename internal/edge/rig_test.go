@@ -31,6 +31,8 @@ const (
 	patience = 30 * ms
 	// openingsPerTurn is how many UEs may wake in one of its turns.
 	openingsPerTurn = 16
+	// icmp is the protocol of the only packets that an edge makes up. They name no phone.
+	icmp = 1
 )
 
 var (
@@ -298,7 +300,7 @@ func (o output) N3(to netip.AddrPort, datagram []byte) {
 		return
 	}
 	o.r.capture.gtp(datagram)
-	if m, _ := gtpu.Parse(datagram); m.Type == gtpu.GPDU && len(m.Payload) > 0 && !o.r.onN3[string(m.Payload)] { // a second time, it is being forwarded
+	if m, _ := gtpu.Parse(datagram); m.Type == gtpu.GPDU && len(m.Payload) > 0 && m.Payload[9] != icmp && !o.r.onN3[string(m.Payload)] { // a second time, it is being forwarded
 		o.r.onN3[string(m.Payload)] = true
 		if c := o.r.cells[to.Addr()]; c == nil || !c.dead {
 			o.r.phoneIn(m.Payload).down.bytes += uint64(len(m.Payload))

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -139,7 +140,6 @@ func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq)
 	}
 	id, network := n2.SessionID(m.PDUSessId), e.networkAskedFor(outer)
 	if network == session.SOS {
-		e.makeWayForEmergency(u, id)
 		e.counters[EmergencySessions]++
 	}
 	if u.procedure == releasingSession && u.about == id {
@@ -148,7 +148,8 @@ func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq)
 	// A UE that asks for the same one again has lost it (TS 24.501 6.4.1.7).
 	e.dropSessions(u, network.Set()|u.sessions.where(func(s *pduSession) bool { return s.id == id }))
 	s := &u.sessions[network]
-	*s = pduSession{id: id, bitsPerS: rateOf(u.service), flows: onlyData, address: u.address}
+	*s = pduSession{id: id, bitsPerS: rateOf(u.service), flows: onlyData, address: e.topology.AddressIn(network, u.address)}
+	s.signalling = network != session.Internet && e.topology.HasIMS()
 	e.steer(u)
 	e.counters[SessionsEstablished]++
 
@@ -171,13 +172,16 @@ func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq)
 		accept.Cause5GSM = smCause(ie.Cause5GSM_PDUSessTypeIpv4OnlyAllowed)
 	}
 	u.conn.establishing[network] = m.PTI
-	e.activate(u, network, e.sealed(u, e.wrapped(m.PDUSessId, configured{accept, &n.access})))
+	e.activate(u, network, e.sealed(u, e.wrapped(m.PDUSessId, e.configured(accept, network))))
 }
 
 // networkAskedFor returns the network of a request for a session.
 func (e *Edge) networkAskedFor(m *nas.ULNASTransport) session.Network {
-	if isEmergencyRequest(m) && e.topology.HasEmergency() {
+	switch {
+	case isEmergencyRequest(m) && e.topology.HasEmergency():
 		return session.SOS
+	case e.topology.HasIMS() && m.DNN != nil && e.network.isDNN(m.DNN.Value, federation.IMSName):
+		return session.IMS
 	}
 	return session.Internet
 }
@@ -185,18 +189,41 @@ func (e *Edge) networkAskedFor(m *nas.ULNASTransport) session.Network {
 // configured is an accept that ends with the protocol configuration options and the DNN. The library can list only one DNS server.
 type configured struct {
 	*nas.PDUSessEstAccept
-	access *federation.Access
+	dnn        string
+	mtu        uint16
+	dns, pcscf []netip.Addr
+}
+
+// configured tells a session with an address of its own only of the DNS servers that it can reach.
+func (e *Edge) configured(accept *nas.PDUSessEstAccept, n session.Network) configured {
+	t, access := e.topology, &e.network.access
+	m := configured{PDUSessEstAccept: accept, dnn: access.DNN, mtu: access.MTU, dns: access.DNS}
+	if n == session.Internet || !t.HasIMS() {
+		return m
+	}
+	m.dnn, m.pcscf = federation.IMSName, t.PCSCFsOf(n)
+	if n == session.SOS {
+		m.dnn = federation.SOSName
+	}
+	m.dns = slices.DeleteFunc(slices.Clone(m.dns), func(server netip.Addr) bool {
+		facing, ok := t.NetworkFacing(session.AddressOf(server))
+		return !ok || facing != n
+	})
+	return m
 }
 
 // MarshalBinary implements nas.Message.
 func (m configured) MarshalBinary() ([]byte, error) {
-	const ppp, dnsServer, linkMTU = 0x80, 0x0d, 0x10 // TS 24.008 10.5.6.3
-	options := binary.BigEndian.AppendUint16([]byte{ppp, 0, linkMTU, 2}, m.access.MTU)
-	for _, server := range m.access.DNS {
+	const ppp, pcscf, dnsServer, linkMTU = 0x80, 0x0c, 0x0d, 0x10 // TS 24.008 10.5.6.3
+	options := binary.BigEndian.AppendUint16([]byte{ppp, 0, linkMTU, 2}, m.mtu)
+	for _, proxy := range m.pcscf {
+		options = append(append(options, 0, pcscf, 4), proxy.AsSlice()...)
+	}
+	for _, server := range m.dns {
 		options = append(append(options, 0, dnsServer, 4), server.AsSlice()...)
 	}
 	b, errAccept := m.PDUSessEstAccept.MarshalBinary()
-	dnn, errDNN := (&ie.DNN{Value: m.access.DNN}).MarshalBinary()
+	dnn, errDNN := (&ie.DNN{Value: m.dnn}).MarshalBinary()
 	return slices.Concat(
 		b, []byte{nas.PDUSessEstAcceptIEIExtendedProtCfgOpts, 0, byte(len(options))}, options,
 		[]byte{nas.PDUSessEstAcceptIEIDNN, byte(len(dnn))}, dnn,
@@ -219,7 +246,7 @@ func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstR
 		return ie.Cause5GSM_SvcOptNotSupported
 	case u.emergencyOnly && !emergency:
 		return ie.Cause5GSM_OperatorDeterminedBarring
-	case outer.DNN != nil && !emergency && !e.network.hasDNN(outer.DNN.Value):
+	case outer.DNN != nil && network == session.Internet && !e.network.isDNN(outer.DNN.Value, e.network.access.DNN):
 		return ie.Cause5GSM_MissingOrUnknownDNN
 	case kind == ie.PDUSessType_IPv6:
 		return ie.Cause5GSM_PDUSessTypeIpv4OnlyAllowed
@@ -227,7 +254,7 @@ func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstR
 		return ie.Cause5GSM_UnknownPDUSessType
 	case e.whyNotServed(u) != 0:
 		return e.whyNotServed(u)
-	case u.sessions.where(func(s *pduSession) bool { return s.id != n2.SessionID(m.PDUSessId) }) != 0 && !emergency:
+	case u.sessions[network].exists() && u.sessions[network].id != n2.SessionID(m.PDUSessId) && !emergency:
 		return ie.Cause5GSM_InsufRsrc
 	}
 	return 0
@@ -250,9 +277,9 @@ func (e *Edge) refusalOf(u *ue, cause uint8) session.Cause {
 	return session.CauseSessionRequest
 }
 
-// hasDNN reports whether a name is that of the network's data network, alone or with its operator identifier (TS 23.003 9.1.2, 9A).
-func (n *network) hasDNN(name string) bool {
-	return strings.EqualFold(name, n.access.DNN) || strings.EqualFold(name, fmt.Sprintf("%s.mnc%03s.mcc%s.gprs", n.access.DNN, n.plmn.MNC, n.plmn.MCC))
+// isDNN reports whether a UE has asked for a data network, by its name alone or with the operator identifier (TS 23.003 9.1.2, 9A).
+func (n *network) isDNN(asked, name string) bool {
+	return strings.EqualFold(asked, name) || strings.EqualFold(asked, fmt.Sprintf("%s.mnc%03s.mcc%s.gprs", name, n.plmn.MNC, n.plmn.MCC))
 }
 
 // releaseDue returns a connected UE's session that the network is to release, and the 5GSM cause. That is zero if there is none.
@@ -261,11 +288,19 @@ func (e *Edge) releaseDue(u *ue) (session.Network, uint8) {
 		switch {
 		case e.whyNotServed(u) != 0:
 			return n, e.whyNotServed(u)
+		case e.isOutdated(u, n):
+			return n, ie.Cause5GSM_ReactivationReq
 		case u.conn.notAdmitted.Has(n) && u.conn.tunnels[n].teid == 0:
 			return n, ie.Cause5GSM_InsufRsrc
 		}
 	}
 	return 0, 0
+}
+
+// isOutdated reports whether the federation's file no longer gives a session the address that was derived for it.
+func (e *Edge) isOutdated(u *ue, n session.Network) bool {
+	has := u.sessions[n].address
+	return has != u.address && has != e.topology.AddressIn(n, u.address)
 }
 
 // releaseSession ends a connected UE's session, and tells it (TS 24.501 6.3.3). The UE stays registered, and keeps its address.

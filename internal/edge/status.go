@@ -134,6 +134,9 @@ const (
 	CallsRefused // or ended, for want of time. Each try counts.
 	UplinkPackets
 	UplinkBytes
+	UplinkRefused // not IPv4, or not for its session to carry
+	UplinkFragmented
+	UplinkTooBig // and not to be fragmented
 	DownlinkPackets
 	DownlinkBytes
 	DownlinkLost // billed with no tunnel to send it on; any is a bug
@@ -164,6 +167,7 @@ var counterNames = [counterCount]string{
 	HandoversFailed: "handovers_failed", HandoversCancelled: "handovers_cancelled", PathSwitches: "path_switches",
 	IdleMovesIn: "idle_moves_in", IdleMovesOut: "idle_moves_out", IdleMovesFailed: "idle_moves_failed", Rescues: "rescues", Fetches: "fetches",
 	CallsRefused:  "calls_refused",
+	UplinkRefused: "uplink_refused", UplinkFragmented: "uplink_fragmented", UplinkTooBig: "uplink_too_big",
 	UplinkPackets: "uplink_packets", UplinkBytes: "uplink_bytes", DownlinkPackets: "downlink_packets", DownlinkBytes: "downlink_bytes",
 	DownlinkLost: "downlink_lost", ForwardedPackets: "forwarded_packets",
 	BadDatagrams: "bad_datagrams", WrongPeers: "wrong_peers", UnknownTunnels: "unknown_tunnels", PathsLost: "paths_lost", WriteOffs: "write_offs",

@@ -18,11 +18,15 @@ const (
 )
 
 // SendPacket sends a packet towards a phone, by two legs if it is voice. It drops one that is not IPv4, exceeds session.MTU or is for no pool.
+// It may change the packet.
 func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
-	ip := session.Packet(packet)
-	if !ip.Valid() {
-		return
+	if ip := session.Packet(packet); ip.Valid() && g.enters(ip) {
+		g.sendDown(now, ip)
 	}
+}
+
+// sendDown is SendPacket for a packet that has entered.
+func (g *Gateway) sendDown(now mono.Time, ip session.Packet) {
 	a := ip.Destination()
 	anchor := g.links.Topology.AnchorOf(a)
 	if anchor == 0 {

@@ -35,7 +35,7 @@ func (g *Gateway) takeNote(p *phone, f *frame.Frame) {
 	case *frame.Use:
 		if m.To.SameReceiver(frame.PhoneIncarnation(session.ID(f.Origin.ID), 0)) {
 			for _, ip := range p.downlink.Told(g.links.Now, federation.PhonePeer(p.address), p.address, m) {
-				g.SendPacket(g.links.Now, ip)
+				g.sendDown(g.links.Now, ip)
 			}
 		}
 	}

@@ -108,6 +108,10 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, came arrival)
 	}
 	u.Take(now, f.Origin.Epoch, &f.Packet)
 	ip := f.Packet.Unpack(&g.unpacked)
+	network, allowed := g.networkOf(ip)
+	if !allowed {
+		return
+	}
 	if f.Packet.Class == frame.Voice {
 		p.classifier.Heard(ip)
 		p.call.session = session.ID(f.Origin.ID)
@@ -116,5 +120,6 @@ func (g *Gateway) sendOut(now mono.Time, p *phone, f *frame.Frame, came arrival)
 	} else {
 		ip.Unmark()
 	}
+	g.links.Topology.Leave(ip, network)
 	g.write(now, ip, &outcome{p: p, tally: t, arrivedAt: came.at, far: f.Packet.Destination, epoch: f.Origin.Epoch, bytes: uint16(f.Packet.Size), voice: f.Packet.Class == frame.Voice, exempt: f.Packet.Exempt()})
 }

@@ -85,7 +85,8 @@ func (p *phone) networkOf(tagged bool, source session.Address) (session.Network,
 	shares := p.relayed != nil && p.relayed.sharesAddress
 	switch t := p.cfg.Topology; {
 	case tagged:
-		return 0, false
+		n, ok := t.NetworkFacing(source)
+		return n, ok && p.relayed != nil && (n == session.SOS || !p.cfg.ForEmergency)
 	case !shares && !p.cfg.ForEmergency:
 		return session.Internet, true
 	case t.ExemptionOf(source) != session.Emergency:

@@ -297,6 +297,17 @@ func Pools(t *federation.Topology, but ...session.CoreID) *netipx.IPSetBuilder {
 	return &set
 }
 
+// PoolsAndDerived returns those addresses, and the ones that are derived from them for IMS and emergency sessions.
+func PoolsAndDerived(t *federation.Topology, but ...session.CoreID) *netipx.IPSetBuilder {
+	set := Pools(t, but...)
+	for _, r := range Built(set).Ranges() {
+		for n := range session.NetworkCount {
+			set.AddRange(netipx.IPRangeFrom(t.AddressIn(n, session.AddressOf(r.From())).Addr(), t.AddressIn(n, session.AddressOf(r.To())).Addr()))
+		}
+	}
+	return set
+}
+
 func Prefixes(builder *netipx.IPSetBuilder) []netip.Prefix { return Built(builder).Prefixes() }
 
 func Built(builder *netipx.IPSetBuilder) *netipx.IPSet {

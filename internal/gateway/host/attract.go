@@ -36,9 +36,9 @@ func (h *hearing) none() bool { return len(h.lost) == len(h.topology.RunningGrou
 
 func (h *hearing) routes() []netip.Prefix {
 	if h.alone {
-		return tun.Prefixes(tun.Pools(h.topology))
+		return tun.Prefixes(tun.PoolsAndDerived(h.topology))
 	}
-	return tun.Prefixes(tun.Pools(h.topology, h.lost...))
+	return tun.Prefixes(tun.PoolsAndDerived(h.topology, h.lost...))
 }
 
 func (h *hearing) lostNames() string {

@@ -87,7 +87,8 @@ func (d *door) deliver(now mono.Time, carried session.Epoch, packet []byte) {
 		d.loop.Filling.Refuse()
 		return
 	}
-	d.needRoute(now, ip.Source())
+	phone, _ := d.topology.Load().Allocated(ip.Source())
+	d.needRoute(now, phone)
 	switch d.egress.Admit(now, ip) {
 	case egress.Forward, egress.Deliver:
 		d.loop.Deliver(now, carried, ip)
@@ -122,7 +123,7 @@ func (d *door) SendPacket(now mono.Time, ip []byte) {
 
 // policy returns where phones may send under a federation file.
 func (g Gateway) policy(t *federation.Topology) *egress.Policy {
-	p := &egress.Policy{Topology: t, Routes: t.Core(g.Credentials.Node.Core()).Routes, Reach: slices.Clone(g.Reach)}
+	p := &egress.Policy{Topology: t, Routes: t.Core(g.Credentials.Node.Core()).Routes, Reach: slices.Concat(g.Reach, t.Access.IMS.AllHosts())}
 	name := func(a netip.Addr) { p.Reach = append(p.Reach, netip.PrefixFrom(a, a.BitLen())) }
 	if g.Address.IsValid() {
 		name(g.Address)

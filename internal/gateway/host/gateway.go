@@ -75,7 +75,7 @@ func (g Gateway) Run(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := device.Route(tun.Prefixes(tun.Pools(g.Topology)), g.Topology); err != nil { // so that one which cannot be had stops it now
+	if err := device.Route(tun.Prefixes(tun.PoolsAndDerived(g.Topology)), g.Topology); err != nil { // so that one which cannot be had stops it now
 		return err
 	}
 	if err := device.RefuseRouters(); err != nil {

@@ -53,6 +53,8 @@ type Access struct {
 	NullScheme    bool         `yaml:"null_scheme,omitempty"`    // true lets UEs send their IMSI in clear
 	NullCiphering bool         `yaml:"null_ciphering,omitempty"` // true leaves NAS unencrypted, so that a capture shows it
 
+	IMS IMS `yaml:"ims,omitempty"` // a second PDU session, towards the carrier's IMS
+
 	UnauthenticatedIMSIs string `yaml:"unauthenticated_imsis,omitempty"` // the first 10 to 14 digits of the IMSIs that are lent to emergency callers with no valid SIM
 }
 

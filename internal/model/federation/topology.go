@@ -39,6 +39,7 @@ type Topology struct {
 	edges     edgeIndex
 
 	destinations destinationIndex
+	ims          imsIndex
 
 	credentials map[session.NodeID]Credential
 	revoked     []session.NodeID
@@ -62,6 +63,9 @@ func New(f File) (*Topology, error) {
 	t.divide()
 	t.indexEdges()
 	t.destinations = indexDestinations(&f.Destinations)
+	if err := t.indexIMS(); err != nil {
+		return nil, yamlfile.At(err, "access", "ims")
+	}
 	if err := t.indexCredentials(); err != nil {
 		return nil, err
 	}

@@ -94,8 +94,9 @@ func (s *server) assignments(ctx context.Context, in *addressRequest) (found []a
 	if err := cmp.Or(err, needsLevel4(s.node.Topology())); err != nil {
 		return nil, nil, err
 	}
+	allocated, _ := s.node.Topology().Allocated(session.AddressOf(address))
 	records, silent := askHomes(ctx, s, func(ctx context.Context, home session.ShardID) ([]assignment.Record, error) {
-		return recordsIn(admin.Do(ctx, s.node, home, admin.FindAssignments{Address: session.AddressOf(address)}))
+		return recordsIn(admin.Do(ctx, s.node, home, admin.FindAssignments{Address: allocated}))
 	})
 	for _, a := range assignment.Assignments(records) {
 		if in.At.IsZero() || a.Overlaps(from, to, time.Now().UnixMilli()) {

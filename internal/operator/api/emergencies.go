@@ -68,6 +68,9 @@ func (s *server) usesOf(ctx context.Context, records []assignment.Record, silent
 			At: timeline.Time(r.UnixMs), IMSI: r.IMSI.String(), Session: fmt.Sprintf("%016x", uint64(r.Session)),
 			Address: r.Address.String(), Core: coreName(t, r.Core), Cell: uint32(r.Cell),
 		}
+		if t.HasIMS() {
+			uses[i].SOSAddress = t.AddressIn(session.SOS, r.Address).String()
+		}
 		mentions[i] = mention{r, &uses[i].EarlierHolder}
 	}
 	return uses, s.markEarlierHolders(ctx, mentions, silent)

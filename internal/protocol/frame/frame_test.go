@@ -50,6 +50,7 @@ func TestVoiceIsShorterWhenPacked(t *testing.T) {
 		"plain":                  {func([]byte) {}, 82},
 		"that may be fragmented": {func(ip []byte) { ip[6] = 0 }, 82},
 		"with an identification": {func(ip []byte) { ip[5] = 9 }, 86},
+		"tagged":                 {func(ip []byte) { ip[6] |= 0x80 }, 82},
 		"a first fragment":       {func(ip []byte) { ip[6] = 0x20 }, 96},
 	} {
 		got := roundTrip(t, rtp(c.change), Voice)
@@ -77,6 +78,22 @@ func TestEveryPacketComesBackToTheBit(t *testing.T) {
 		_, _ = random.Read(ip)
 		ip[0] = 0x40 | ip[0]&0xf
 		roundTrip(t, ip, Data)
+	}
+}
+
+// A phone of an earlier release packs any packet whole, also one that has the reserved flag.
+func TestOnlyAPacketsFormCanTagIt(t *testing.T) {
+	for _, tagged := range []bool{false, true} {
+		ip := rtp(func(ip []byte) { ip[9] = 6 })
+		ip.Readdress(ip.Source(), ip.Destination(), tagged)
+		p := Pack(nil, aGateway, Data, 1, ip)
+		if p.Tagged() != tagged {
+			t.Errorf("%x is packed as %x", ip, p.Bytes)
+		}
+		p.Bytes[p.restAt+6] ^= 0x80
+		if p.Parse(p.Bytes) {
+			t.Errorf("%x passes, though its form and its header disagree", p.Bytes)
+		}
 	}
 }
 

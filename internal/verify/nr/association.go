@@ -98,7 +98,7 @@ func (g *GNB) sendOn(stream uint16, m ngap.Message) {
 func (g *GNB) endUnanswered() {
 	for _, r := range g.contexts() {
 		switch {
-		case r.teid == 0:
+		case !r.hasSession():
 			r.drop()
 		case r.releasing, r.switching && g.EndsUnanswered:
 			r.askForRelease(ie.CauseRadioNetworkPresentUserInactivity)

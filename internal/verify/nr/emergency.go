@@ -7,20 +7,14 @@ import (
 	"baton/internal/model/session"
 )
 
-const usualSessionID, emergencySessionID = 1, 2
-
-// sessionID names the one PDU session that the UE uses.
-func (u *UE) sessionID() uint8 {
-	if u.emergency {
-		return emergencySessionID
-	}
-	return usualSessionID
-}
-
-// DialEmergency has the UE get an emergency PDU session at a gNB, and use no other. If it has no service, it first registers for emergency (TS 24.501 5.5.1.2.2).
+// DialEmergency has the UE get an emergency PDU session at a gNB, and use that. It keeps its others. If it has no service, it first registers for emergency (TS 24.501 5.5.1.2.2).
 func (u *UE) DialEmergency(g *GNB) {
-	u.emergency = true
-	u.loseSession()
+	if !u.emergency {
+		u.Data = u.PDUSession
+		u.Data.asking = false
+	}
+	u.emergency, u.id = true, emergencySessionID
+	u.lose()
 	if u.Registered() {
 		u.askForSession()
 	} else {
@@ -28,12 +22,20 @@ func (u *UE) DialEmergency(g *GNB) {
 	}
 }
 
-// EndEmergency has a connected UE give that session up, and ask for its usual one.
+// EndEmergency has a connected UE give that session up, and go back to its usual one.
 func (u *UE) EndEmergency() {
 	u.ReleaseSession()
+	if u.emergency {
+		u.Data.Sessions, u.Data.asked = u.Sessions, u.asked
+		u.PDUSession, u.Data = u.Data, PDUSession{}
+	} else {
+		u.lose()
+	}
 	u.emergency = false
-	u.loseSession()
 	u.askForSession()
+	if u.Address.IsValid() && !u.Serving() {
+		u.wake(ie.SvcType_Data)
+	}
 }
 
 // identity returns the SUCI, or the IMEI of a UE that has no SIM.

@@ -49,6 +49,8 @@ type GNB struct {
 	Full bool
 	// NoSessions has it refuse the resources of every session.
 	NoSessions bool
+	// MostSessions, unless it is zero, is how many of a UE's sessions it has room for, also as a handover's target.
+	MostSessions int
 	// OnDownlink is given each packet that it takes from an edge, but for forwarded ones, and does not keep it. It may be nil.
 	OnDownlink func(u *UE, qfi uint8, packet []byte)
 
@@ -72,10 +74,10 @@ type GNB struct {
 	lastID     int64
 	spare      []*transit
 	rrcs       map[int64]*rrc // by RAN UE NGAP ID
-	tunnels    map[uint32]*rrc
+	tunnels    map[uint32]*bearer
 	listeners  map[uint32][]*UE // by 5G-TMSI
 	byAMFID    map[int64]*rrc
-	byUplink   map[tunnel]*rrc
+	byUplink   map[tunnel]*bearer
 
 	dials       bool         // Connect has been called
 	association *association // nil while it has none
@@ -85,8 +87,8 @@ type GNB struct {
 func (n *Network) NewGNB(id uint32, n3 netip.Addr, link Link) *GNB {
 	return &GNB{
 		ID: id, Name: "nr", network: n, n3: n3, link: link,
-		Heard: map[string]int{}, rrcs: map[int64]*rrc{}, tunnels: map[uint32]*rrc{}, listeners: map[uint32][]*UE{},
-		byAMFID: map[int64]*rrc{}, byUplink: map[tunnel]*rrc{},
+		Heard: map[string]int{}, rrcs: map[int64]*rrc{}, tunnels: map[uint32]*bearer{}, listeners: map[uint32][]*UE{},
+		byAMFID: map[int64]*rrc{}, byUplink: map[tunnel]*bearer{},
 	}
 }
 

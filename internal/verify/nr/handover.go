@@ -12,9 +12,9 @@ import (
 type move struct {
 	target *GNB
 	how    Ending
-	// From when the UE has been told to go, forward takes its downlink, and end takes the end marker.
-	forward func(qfi uint8, packet []byte)
-	end     func()
+	// From when the UE has been told to go, forward takes its downlink, and end takes each end marker.
+	forward func(b *bearer, qfi uint8, packet []byte)
+	end     func(b *bearer)
 }
 
 // Ending is how a handover goes once the source gNB has its HandoverCommand.
@@ -34,7 +34,7 @@ const futureRRC = 0x80
 // HandOver starts an N2 handover of a UE that is served here. It reports false if the UE is not, is moving already, or is being released.
 func (g *GNB) HandOver(u *UE, target *GNB, how Ending) bool {
 	r := u.rrc
-	if !u.Serving() || r.gnb != g || r.move != nil || r.releasing || r.dropped {
+	if !u.servingAny() || r.gnb != g || r.move != nil || r.releasing || r.dropped {
 		return false
 	}
 	r.move = &move{target: target, how: how}
@@ -49,10 +49,14 @@ func (g *GNB) HandOver(u *UE, target *GNB, how Ending) bool {
 		RRCContainer: &ie.RRCContainer{Value: []byte{futureRRC}}, TargetCellID: &ie.NGRANCGI{Choice: target.cell()},
 		UEHistoryInformation: &ie.UEHistoryInformation{List: []ie.LastVisitedCellItem{{LastVisitedCellInformation: &ie.LastVisitedCellInformation{Choice: visited}}}},
 	})
+	sessions := new(ie.PDUSessionResourceListHORqd)
+	for _, b := range r.inUse() {
+		sessions.List = append(sessions.List, ie.PDUSessionResourceItemHORqd{PDUSessionID: b.session, HandoverRequiredTransfer: g.pack(&hint)})
+	}
 	r.send(&ngap.HandoverRequired{
 		AMFUENGAPID: r.amf, RANUENGAPID: r.ran, HandoverType: &ie.HandoverType{}, Cause: radioCause(ie.CauseRadioNetworkPresentHandoverDesirableForRadioReason),
 		TargetID:                           &ie.TargetID{Choice: &ie.TargetRANNodeID{GlobalRANNodeID: target.globalID(), SelectedTAI: target.area()}},
-		PDUSessionResourceListHORqd:        &ie.PDUSessionResourceListHORqd{List: []ie.PDUSessionResourceItemHORqd{{PDUSessionID: r.session, HandoverRequiredTransfer: g.pack(&hint)}}},
+		PDUSessionResourceListHORqd:        sessions,
 		SourceToTargetTransparentContainer: &ie.SourceToTargetTransparentContainer{Value: *container},
 	})
 	return true
@@ -83,28 +87,37 @@ func (g *GNB) admit(m *ngap.HandoverRequest) {
 	r := g.newRRC(nil)
 	r.name(m.AMFUENGAPID)
 	r.opened, r.algorithms, r.nextHop = true, m.UESecurityCapabilities, m.SecurityContext
-	asked := m.PDUSessionResourceSetupListHOReq.List[0]
-	r.openSession(asked.PDUSessionID, asked.HandoverRequestTransfer)
-	answer := ie.HandoverRequestAcknowledgeTransfer{DLNGUUPTNLInformation: g.endOf(r.teid), QosFlowSetupResponseList: new(ie.QosFlowListWithDataForwarding)}
-	if g.Forwards {
-		r.forwardsAt = r.newTEID()
-		answer.DLForwardingUPTNLInformation = g.endOf(r.forwardsAt)
+	admitted := new(ie.PDUSessionResourceAdmittedList)
+	for _, asked := range m.PDUSessionResourceSetupListHOReq.List {
+		if r.hasRoom() {
+			admitted.List = append(admitted.List, r.openSession(asked.PDUSessionID, asked.HandoverRequestTransfer).admitted())
+		}
 	}
-	for _, qfi := range r.flows {
+	command := binary.BigEndian.AppendUint32([]byte{futureRRC}, uint32(r.ran.Value))
+	r.send(&ngap.HandoverRequestAcknowledge{
+		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
+		PDUSessionResourceAdmittedList: admitted,
+		TargetToSourceTransparentContainer: &ie.TargetToSourceTransparentContainer{
+			Value: *g.pack(&ie.TargetNGRANNodeToSourceNGRANNodeTransparentContainer{RRCContainer: &ie.RRCContainer{Value: command}}),
+		},
+	})
+}
+
+func (b *bearer) admitted() ie.PDUSessionResourceAdmittedItem {
+	g := b.rrc.gnb
+	answer := ie.HandoverRequestAcknowledgeTransfer{DLNGUUPTNLInformation: g.endOf(b.teid), QosFlowSetupResponseList: new(ie.QosFlowListWithDataForwarding)}
+	if g.Forwards {
+		b.forwardsAt = b.newTEID()
+		answer.DLForwardingUPTNLInformation = g.endOf(b.forwardsAt)
+	}
+	for _, qfi := range b.flows {
 		flow := ie.QosFlowItemWithDataForwarding{QosFlowIdentifier: flowID(qfi)}
 		if g.Forwards && g.keepsOrderOf(uint8(qfi)) {
 			flow.DataForwardingAccepted = &ie.DataForwardingAccepted{}
 		}
 		answer.QosFlowSetupResponseList.List = append(answer.QosFlowSetupResponseList.List, flow)
 	}
-	command := binary.BigEndian.AppendUint32([]byte{futureRRC}, uint32(r.ran.Value))
-	r.send(&ngap.HandoverRequestAcknowledge{
-		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
-		PDUSessionResourceAdmittedList: &ie.PDUSessionResourceAdmittedList{List: []ie.PDUSessionResourceAdmittedItem{{PDUSessionID: r.session, HandoverRequestAcknowledgeTransfer: g.pack(&answer)}}},
-		TargetToSourceTransparentContainer: &ie.TargetToSourceTransparentContainer{
-			Value: *g.pack(&ie.TargetNGRANNodeToSourceNGRANNodeTransparentContainer{RRCContainer: &ie.RRCContainer{Value: command}}),
-		},
-	})
+	return ie.PDUSessionResourceAdmittedItem{PDUSessionID: b.session, HandoverRequestAcknowledgeTransfer: g.pack(&answer)}
 }
 
 // commanded takes HandoverCommand.
@@ -117,17 +130,23 @@ func (r *rrc) commanded(m *ngap.HandoverCommand) {
 		r.cancel()
 		return
 	}
-	mv.forward = func(uint8, []byte) {}
+	forwarding := map[int64]tunnel{}
 	if list := m.PDUSessionResourceHandoverList; list != nil {
-		var t ie.HandoverCommandTransfer
-		g.unpack(*list.List[0].HandoverCommandTransfer, &t)
-		to := tunnelOf(t.DLForwardingUPTNLInformation)
-		mv.forward = func(qfi uint8, packet []byte) {
-			if mv.target.keepsOrderOf(qfi) {
-				g.link.N3(to.addr, gtp(4, gPDU, to.teid, []byte{0, 0, 0, 0x85, 1, 0, qfi, 0}, packet))
-			}
+		for _, item := range list.List {
+			var t ie.HandoverCommandTransfer
+			g.unpack(*item.HandoverCommandTransfer, &t)
+			forwarding[item.PDUSessionID.Value] = tunnelOf(t.DLForwardingUPTNLInformation)
 		}
-		mv.end = func() { g.link.N3(to.addr, gtp(0, endMarker, to.teid)) }
+	}
+	mv.forward = func(b *bearer, qfi uint8, packet []byte) {
+		if to, ok := forwarding[b.session.Value]; ok && mv.target.keepsOrderOf(qfi) {
+			g.link.N3(to.addr, gtp(4, gPDU, to.teid, []byte{0, 0, 0, 0x85, 1, 0, qfi, 0}, packet))
+		}
+	}
+	mv.end = func(b *bearer) {
+		if to, ok := forwarding[b.session.Value]; ok {
+			g.link.N3(to.addr, gtp(0, endMarker, to.teid))
+		}
 	}
 	count := func() *ie.COUNTValueForPDCPSN18 {
 		return &ie.COUNTValueForPDCPSN18{PDCPSN18: new(int64(1)), HFNPDCPSN18: new(int64(0))}
@@ -175,10 +194,13 @@ func (r *rrc) retune(target *GNB, reach func(*UE) *rrc) {
 				return
 			}
 			u.settle(target)
-			u.rrc, there.ue, there.ueBearer = there, u, true
+			u.rrc, there.ue = there, u
 			u.Handovers++
-			there.up(there.deliver)
-			clock.After(endMarkerWait, there.stopWaiting)
+			for _, b := range there.bearers {
+				b.known = true
+				there.up(b.deliver)
+				clock.After(endMarkerWait, b.stopWaiting)
+			}
 			u.flush()
 			u.report(HandedOver)
 		})
@@ -191,20 +213,36 @@ const xnWait = time.Second
 // HandOverXn hands a UE that is served here to another gNB, which then asks its edge to switch the path. The two speak by calls.
 func (g *GNB) HandOverXn(u *UE, target *GNB) bool {
 	r := u.rrc
-	if !u.Serving() || r.gnb != g || r.move != nil {
+	if !u.servingAny() || r.gnb != g || r.move != nil {
 		return false
 	}
 	there := target.newRRC(nil)
 	there.name(r.amf)
-	there.setUplink(r.uplink)
-	there.opened, there.algorithms, there.flows, there.session = true, r.algorithms, r.flows, r.session
-	there.teid, there.forwardsAt = there.newTEID(), there.newTEID()
-	forwardsAt := there.forwardsAt
+	there.opened, there.algorithms = true, r.algorithms
+	forwarding := map[*bearer]func(qfi uint8, packet []byte){}
+	for _, b := range r.inUse() {
+		if there.hasRoom() {
+			next := there.addBearer(b.session)
+			next.setUplink(b.uplink)
+			forwardsAt := next.newTEID()
+			next.flows, next.priority, next.forwardsAt = b.flows, b.priority, forwardsAt
+			forwarding[b] = func(qfi uint8, packet []byte) { next.downlink(forwardsAt, qfi, packet) }
+		}
+	}
 	r.move = &move{
-		forward: func(qfi uint8, packet []byte) { there.downlink(forwardsAt, qfi, packet) },
-		end: func() {
-			there.stopWaiting()
-			r.drop()
+		forward: func(b *bearer, qfi uint8, packet []byte) {
+			if forward := forwarding[b]; forward != nil {
+				forward(qfi, packet)
+			}
+		},
+		end: func(b *bearer) {
+			if forwarding[b] != nil {
+				there.bearerOf(b.session.Value).stopWaiting()
+				delete(forwarding, b)
+			}
+			if len(forwarding) == 0 {
+				r.drop()
+			}
 		},
 	}
 	r.retune(target, func(u *UE) *rrc {
@@ -232,21 +270,31 @@ func (g *GNB) HandOverXn(u *UE, target *GNB) bool {
 func (r *rrc) askToSwitch() {
 	g := r.gnb
 	r.switching = true
-	transfer := ie.PathSwitchRequestTransfer{DLNGUUPTNLInformation: g.endOf(r.teid), QosFlowAcceptedList: new(ie.QosFlowAcceptedList)}
-	for _, qfi := range r.flows {
-		transfer.QosFlowAcceptedList.List = append(transfer.QosFlowAcceptedList.List, ie.QosFlowAcceptedItem{QosFlowIdentifier: flowID(qfi)})
+	sessions := new(ie.PDUSessionResourceToBeSwitchedDLList)
+	for _, b := range r.bearers {
+		transfer := ie.PathSwitchRequestTransfer{DLNGUUPTNLInformation: g.endOf(b.teid), QosFlowAcceptedList: new(ie.QosFlowAcceptedList)}
+		for _, qfi := range b.flows {
+			transfer.QosFlowAcceptedList.List = append(transfer.QosFlowAcceptedList.List, ie.QosFlowAcceptedItem{QosFlowIdentifier: flowID(qfi)})
+		}
+		sessions.List = append(sessions.List, ie.PDUSessionResourceToBeSwitchedDLItem{PDUSessionID: b.session, PathSwitchRequestTransfer: g.pack(&transfer)})
 	}
-	item := ie.PDUSessionResourceToBeSwitchedDLItem{PDUSessionID: r.session, PathSwitchRequestTransfer: g.pack(&transfer)}
 	r.send(&ngap.PathSwitchRequest{
 		RANUENGAPID: r.ran, SourceAMFUENGAPID: r.amf, UserLocationInformation: r.location(), UESecurityCapabilities: r.algorithms,
-		PDUSessionResourceToBeSwitchedDLList: &ie.PDUSessionResourceToBeSwitchedDLList{List: []ie.PDUSessionResourceToBeSwitchedDLItem{item}},
+		PDUSessionResourceToBeSwitchedDLList: sessions,
 	})
 }
 
 // switched takes PathSwitchRequestAcknowledge.
 func (r *rrc) switched(m *ngap.PathSwitchRequestAcknowledge) {
-	var t ie.PathSwitchRequestAcknowledgeTransfer
-	r.gnb.unpack(*m.PDUSessionResourceSwitchedList.List[0].PathSwitchRequestAcknowledgeTransfer, &t)
-	r.setUplink(tunnelOf(t.ULNGUUPTNLInformation))
+	for _, item := range m.PDUSessionResourceSwitchedList.List {
+		var t ie.PathSwitchRequestAcknowledgeTransfer
+		r.gnb.unpack(*item.PathSwitchRequestAcknowledgeTransfer, &t)
+		r.bearerOf(item.PDUSessionID.Value).setUplink(tunnelOf(t.ULNGUUPTNLInformation))
+	}
+	if released := m.PDUSessionResourceReleasedListPSAck; released != nil {
+		for _, item := range released.List {
+			r.bearerOf(item.PDUSessionID.Value).release()
+		}
+	}
 	r.nextHop, r.pathSwitched, r.switching = m.SecurityContext, true, false
 }

@@ -1,7 +1,6 @@
 package nr
 
 import (
-	"slices"
 	"time"
 
 	"github.com/free5gc/ngap/aper"
@@ -21,19 +20,11 @@ type rrc struct {
 	algorithms *ie.UESecurityCapabilities
 	nextHop    *ie.SecurityContext // one that the edge has given, and no handover has used
 
-	uplink   tunnel
-	teid     uint32 // where it takes downlink, or zero if it has no session
-	flows    []int64
-	session  *ie.PDUSessionID
-	priority int64
-	ueBearer bool // the UE knows of the session's bearer
+	bearers []*bearer
 
-	move         *move  // as a handover's source
-	forwardsAt   uint32 // as its target: where it takes forwarded packets, until their end marker
-	switching    bool   // as an Xn target: its request has had no answer
-	pathSwitched bool   // as an Xn target: the edge has taken its request
-	forwarded    [][]byte
-	fresh        [][]byte // new downlink, which waits for the UE and for that end marker
+	move         *move // as a handover's source
+	switching    bool  // as an Xn target: its request has had no answer
+	pathSwitched bool  // as an Xn target: the edge has taken its request
 }
 
 func (g *GNB) newRRC(u *UE) *rrc {
@@ -68,15 +59,9 @@ func (r *rrc) name(amf *ie.AMFUENGAPID) {
 	r.gnb.byAMFID[amf.Value] = r
 }
 
-func (r *rrc) setUplink(t tunnel) {
-	unlist(r.gnb.byUplink, r.uplink, r)
-	r.uplink = t
-	r.gnb.byUplink[t] = r
-}
-
-// unlist takes a context from an index, unless a later one has its key.
-func unlist[K comparable](index map[K]*rrc, key K, r *rrc) {
-	if index[key] == r {
+// unlist takes a context or a bearer from an index, unless a later one has its key.
+func unlist[K, V comparable](index map[K]V, key K, v V) {
+	if index[key] == v {
 		delete(index, key)
 	}
 }
@@ -117,12 +102,14 @@ func (r *rrc) drop() {
 	g := r.gnb
 	r.dropped = true
 	delete(g.rrcs, r.ran.Value)
-	delete(g.tunnels, r.forwardsAt)
-	unlist(g.byUplink, r.uplink, r)
 	if r.amf != nil {
 		unlist(g.byAMFID, r.amf.Value, r)
 	}
-	g.closeTunnel(r.teid)
+	for _, b := range r.bearers {
+		delete(g.tunnels, b.forwardsAt)
+		unlist(g.byUplink, b.uplink, b)
+		g.closeTunnel(b.teid)
+	}
 	r.down((*UE).released)
 }
 
@@ -161,119 +148,14 @@ func (r *rrc) setUpContext(m *ngap.InitialContextSetupRequest) {
 	r.deliverNAS(m.NASPDU)
 	response := &ngap.InitialContextSetupResponse{AMFUENGAPID: r.amf, RANUENGAPID: r.ran}
 	if list := m.PDUSessionResourceSetupListCxtReq; list != nil && !r.gnb.NoSessions {
-		r.openSession(list.List[0].PDUSessionID, list.List[0].PDUSessionResourceSetupRequestTransfer)
-		item := ie.PDUSessionResourceSetupItemCxtRes{PDUSessionID: r.session, PDUSessionResourceSetupResponseTransfer: r.startBearer()}
-		response.PDUSessionResourceSetupListCxtRes = &ie.PDUSessionResourceSetupListCxtRes{List: []ie.PDUSessionResourceSetupItemCxtRes{item}}
-	}
-	r.send(response)
-}
-
-func (r *rrc) setUpSession(m *ngap.PDUSessionResourceSetupRequest) {
-	asked := m.PDUSessionResourceSetupListSUReq.List[0]
-	if r.algorithms == nil || r.teid != 0 {
-		r.gnb.network.fault("gNB %d: a session is set up with no security, or twice", r.gnb.ID)
-	}
-	if r.gnb.NoSessions {
-		r.send(&ngap.PDUSessionResourceSetupResponse{AMFUENGAPID: r.amf, RANUENGAPID: r.ran})
-		return
-	}
-	r.openSession(asked.PDUSessionID, asked.PDUSessionResourceSetupRequestTransfer)
-	r.deliverNAS(asked.PDUSessionNASPDU)
-	item := ie.PDUSessionResourceSetupItemSURes{PDUSessionID: r.session, PDUSessionResourceSetupResponseTransfer: r.startBearer()}
-	r.send(&ngap.PDUSessionResourceSetupResponse{
-		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
-		PDUSessionResourceSetupListSURes: &ie.PDUSessionResourceSetupListSURes{List: []ie.PDUSessionResourceSetupItemSURes{item}},
-	})
-}
-
-func (r *rrc) newTEID() uint32 {
-	r.gnb.LastTEID++
-	r.gnb.tunnels[r.gnb.LastTEID] = r
-	return r.gnb.LastTEID
-}
-
-func (r *rrc) openSession(id *ie.PDUSessionID, transfer *aper.OctetString) {
-	var t ie.PDUSessionResourceSetupRequestTransfer
-	r.gnb.unpack(*transfer, &t)
-	r.session, r.teid, r.flows = id, r.newTEID(), nil
-	for _, field := range t.ProtocolIEs.List {
-		if field.ULNGUUPTNLInformation != nil {
-			r.setUplink(tunnelOf(field.ULNGUUPTNLInformation))
-		}
-		if field.QosFlowSetupRequestList != nil {
-			for _, flow := range field.QosFlowSetupRequestList.List {
-				r.priority = flow.QosFlowLevelQosParameters.AllocationAndRetentionPriority.PriorityLevelARP.Value
-				r.flows = append(r.flows, flow.QosFlowIdentifier.Value)
+		ready := new(ie.PDUSessionResourceSetupListCxtRes)
+		for _, asked := range list.List {
+			if r.hasRoom() {
+				b := r.openSession(asked.PDUSessionID, asked.PDUSessionResourceSetupRequestTransfer)
+				ready.List = append(ready.List, ie.PDUSessionResourceSetupItemCxtRes{PDUSessionID: b.session, PDUSessionResourceSetupResponseTransfer: b.start()})
 			}
 		}
+		response.PDUSessionResourceSetupListCxtRes = ready
 	}
-}
-
-// startBearer tells the UE of its session's bearer, and returns what the edge is to be told.
-func (r *rrc) startBearer() *aper.OctetString {
-	r.down(func(u *UE) {
-		r.ueBearer, u.Priority = true, r.priority
-		u.flush()
-	})
-	flows := new(ie.AssociatedQosFlowList)
-	for _, qfi := range r.flows {
-		flows.List = append(flows.List, ie.AssociatedQosFlowItem{QosFlowIdentifier: flowID(qfi)})
-	}
-	return r.gnb.pack(&ie.PDUSessionResourceSetupResponseTransfer{
-		DLQosFlowPerTNLInformation: &ie.QosFlowPerTNLInformation{UPTransportLayerInformation: r.gnb.endOf(r.teid), AssociatedQosFlowList: flows},
-	})
-}
-
-func (r *rrc) modifySession(m *ngap.PDUSessionResourceModifyRequest) {
-	asked := m.PDUSessionResourceModifyListModReq.List[0]
-	var t ie.PDUSessionResourceModifyRequestTransfer
-	r.gnb.unpack(*asked.PDUSessionResourceModifyRequestTransfer, &t)
-	var answer ie.PDUSessionResourceModifyResponseTransfer
-	for _, field := range t.ProtocolIEs.List {
-		switch {
-		case field.QosFlowAddOrModifyRequestList != nil && (r.gnb.Full || r.move != nil):
-			why := radioCause(ie.CauseRadioNetworkPresentRadioResourcesNotAvailable)
-			refused := ie.QosFlowWithCauseItem{QosFlowIdentifier: field.QosFlowAddOrModifyRequestList.List[0].QosFlowIdentifier, Cause: why}
-			answer.QosFlowFailedToAddOrModifyList = &ie.QosFlowListWithCause{List: []ie.QosFlowWithCauseItem{refused}}
-		case field.QosFlowAddOrModifyRequestList != nil:
-			flow := field.QosFlowAddOrModifyRequestList.List[0].QosFlowIdentifier
-			r.flows = append(r.flows, flow.Value)
-			answer.QosFlowAddOrModifyResponseList = &ie.QosFlowAddOrModifyResponseList{List: []ie.QosFlowAddOrModifyResponseItem{{QosFlowIdentifier: flow}}}
-		case field.QosFlowToReleaseList != nil:
-			r.flows = slices.DeleteFunc(r.flows, func(qfi int64) bool { return qfi == field.QosFlowToReleaseList.List[0].QosFlowIdentifier.Value })
-		}
-	}
-	if answer.QosFlowFailedToAddOrModifyList == nil {
-		r.deliverNAS(asked.NASPDU)
-	}
-	item := ie.PDUSessionResourceModifyItemModRes{PDUSessionID: r.session, PDUSessionResourceModifyResponseTransfer: r.gnb.pack(&answer)}
-	r.send(&ngap.PDUSessionResourceModifyResponse{
-		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
-		PDUSessionResourceModifyListModRes: &ie.PDUSessionResourceModifyListModRes{List: []ie.PDUSessionResourceModifyItemModRes{item}},
-	})
-}
-
-// DropVoiceFlow has the gNB give up a connected UE's voice flow, as when its cell is congested, and tell the edge.
-func (g *GNB) DropVoiceFlow(u *UE) {
-	r := u.rrc
-	lost := ie.QosFlowWithCauseItem{QosFlowIdentifier: flowID(voiceFlow), Cause: radioCause(ie.CauseRadioNetworkPresentRadioResourcesNotAvailable)}
-	transfer := g.pack(&ie.PDUSessionResourceNotifyTransfer{QosFlowReleasedList: &ie.QosFlowListWithCause{List: []ie.QosFlowWithCauseItem{lost}}})
-	r.send(&ngap.PDUSessionResourceNotify{
-		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
-		PDUSessionResourceNotifyList: &ie.PDUSessionResourceNotifyList{List: []ie.PDUSessionResourceNotifyItem{{PDUSessionID: r.session, PDUSessionResourceNotifyTransfer: transfer}}},
-	})
-}
-
-func (r *rrc) releaseSession(m *ngap.PDUSessionResourceReleaseCommand) {
-	r.gnb.closeTunnel(r.teid)
-	r.teid = 0
-	r.down(func(*UE) { r.ueBearer = false })
-	r.deliverNAS(m.NASPDU)
-	item := ie.PDUSessionResourceReleasedItemRelRes{
-		PDUSessionID: r.session, PDUSessionResourceReleaseResponseTransfer: r.gnb.pack(&ie.PDUSessionResourceReleaseResponseTransfer{}),
-	}
-	r.send(&ngap.PDUSessionResourceReleaseResponse{
-		AMFUENGAPID: r.amf, RANUENGAPID: r.ran,
-		PDUSessionResourceReleasedListRelRes: &ie.PDUSessionResourceReleasedListRelRes{List: []ie.PDUSessionResourceReleasedItemRelRes{item}},
-	})
+	r.send(response)
 }

@@ -4,15 +4,15 @@ import "encoding/binary"
 
 // transit is a packet on the air. Each is used again and again, since a footprint's voice would otherwise make 50 MB of garbage a second.
 type transit struct {
-	rrc    *rrc
+	bearer *bearer
 	uplink bool
 	bytes  []byte // of the uplink, its G-PDU but for the TEID
 	arrive func() // made once
 }
 
 // launch puts a packet on the air, behind a header.
-func (r *rrc) launch(uplink bool, header, packet []byte) {
-	g := r.gnb
+func (b *bearer) launch(uplink bool, header, packet []byte) {
+	g := b.rrc.gnb
 	if len(g.spare) == 0 {
 		t := new(transit)
 		t.arrive = t.land
@@ -20,26 +20,31 @@ func (r *rrc) launch(uplink bool, header, packet []byte) {
 	}
 	t := g.spare[len(g.spare)-1]
 	g.spare = g.spare[:len(g.spare)-1]
-	t.rrc, t.uplink, t.bytes = r, uplink, append(append(t.bytes[:0], header...), packet...)
-	r.gnb.cross(uplink, len(packet), t.arrive)
+	t.bearer, t.uplink, t.bytes = b, uplink, append(append(t.bytes[:0], header...), packet...)
+	g.cross(uplink, len(packet), t.arrive)
 }
 
 func (t *transit) land() {
-	r := t.rrc
+	b, r := t.bearer, t.bearer.rrc
 	switch {
-	case t.uplink && !r.dropped && r.teid != 0:
+	case t.uplink && !r.dropped && b.teid != 0:
 		binary.BigEndian.PutUint16(t.bytes[2:], uint16(len(t.bytes)-8))
-		binary.BigEndian.PutUint32(t.bytes[4:], r.uplink.teid)
-		r.gnb.link.N3(r.uplink.addr, t.bytes)
-	case !t.uplink && r.hasUE() && r.ue.OnPacket != nil:
-		r.ue.OnPacket(t.bytes)
+		binary.BigEndian.PutUint32(t.bytes[4:], b.uplink.teid)
+		r.gnb.link.N3(b.uplink.addr, t.bytes)
+	case !t.uplink && r.hasUE():
+		if s := r.ue.session(uint8(b.session.Value)); s != nil {
+			s.Packets++
+		}
+		if r.ue.OnPacket != nil {
+			r.ue.OnPacket(t.bytes)
+		}
 	}
 	r.gnb.spare = append(r.gnb.spare, t)
 }
 
-func (r *rrc) sendPacket(packet []byte, qfi uint8) {
+func (b *bearer) sendPacket(packet []byte, qfi uint8) {
 	header := [...]byte{0x34, gPDU, 11: 0x85, 1, 0x10, qfi, 0}
-	r.launch(true, header[:], packet)
+	b.launch(true, header[:], packet)
 }
 
-func (r *rrc) transmit(packet []byte) { r.launch(false, nil, packet) }
+func (b *bearer) transmit(packet []byte) { b.launch(false, nil, packet) }

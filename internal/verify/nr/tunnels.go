@@ -45,7 +45,7 @@ func Uplink(teid uint32, qfi uint8, packet []byte) []byte {
 }
 
 // Tunnel returns the TEID on which a connected UE's gNB sends its uplink.
-func (u *UE) Tunnel() uint32 { return u.rrc.uplink.teid }
+func (u *UE) Tunnel() uint32 { return u.bearer().uplink.teid }
 
 // Ciphers returns the NR encryption algorithms that a connected UE's gNB has been told that it has, with NEA1 in the highest bit.
 func (u *UE) Ciphers() byte { return u.rrc.algorithms.NRencryptionAlgorithms.Value.Bytes[0] }
@@ -57,7 +57,7 @@ func (u *UE) AMFID() int64 { return u.rrc.amf.Value }
 func (g *GNB) Echo(to netip.Addr) { g.link.N3(to, gtp(2, echoRequest, 0, []byte{0, 7, 0, 0})) }
 
 // LoseTunnel has the gNB forget a connected UE's downlink tunnel, as when a part of it restarts.
-func (g *GNB) LoseTunnel(u *UE) { delete(g.tunnels, u.rrc.teid) }
+func (g *GNB) LoseTunnel(u *UE) { delete(g.tunnels, u.bearer().teid) }
 
 // N3 takes a GTP-U datagram, which it does not keep.
 func (g *GNB) N3(from netip.Addr, b []byte) {
@@ -66,7 +66,7 @@ func (g *GNB) N3(from netip.Addr, b []byte) {
 		return
 	}
 	teid := binary.BigEndian.Uint32(b[4:])
-	r := g.tunnels[teid]
+	to := g.tunnels[teid]
 	switch b[1] {
 	case echoRequest:
 		g.link.N3(from, gtp(2, echoResponse, 0, b[8:], []byte{14, 0}))
@@ -79,34 +79,35 @@ func (g *GNB) N3(from netip.Addr, b []byte) {
 		}
 	case endMarker:
 		g.Heard["EndMarker"]++
-		if r != nil && !r.dropped {
-			r.ended(teid)
+		if to != nil && !to.rrc.dropped {
+			to.ended(teid)
 		}
 	case gPDU:
 		if len(b) < 16 || !bytes.Equal(b[11:14], []byte{0x85, 1, 0}) || b[15] != 0 {
 			g.network.fault("gNB %d: %x has no downlink PDU session container", g.ID, b)
-		} else if r == nil {
+		} else if to == nil {
 			g.link.N3(from, gtp(2, errorIndication, 0, []byte{0, 0, 0, 0, 16}, b[4:8], []byte{133, 0, byte(g.n3.BitLen() / 8)}, g.n3.AsSlice()))
 		} else {
-			r.downlink(teid, b[14], b[16:])
+			to.downlink(teid, b[14], b[16:])
 		}
 	}
 }
 
 // uplinkLost asks for the release of the UE whose tunnel the edge does not have (TS 23.527 5.3.3).
 func (g *GNB) uplinkLost(lost tunnel) {
-	if r := g.byUplink[lost]; r != nil && r.teid != 0 && r.move == nil {
-		r.askForRelease(ie.CauseRadioNetworkPresentUnspecified)
+	if b := g.byUplink[lost]; b != nil && b.teid != 0 && b.rrc.move == nil {
+		b.rrc.askForRelease(ie.CauseRadioNetworkPresentUnspecified)
 	}
 }
 
-func (r *rrc) downlink(teid uint32, qfi uint8, packet []byte) {
-	if teid == r.forwardsAt {
-		r.forwarded = append(r.forwarded, bytes.Clone(packet))
-		r.deliver()
+func (b *bearer) downlink(teid uint32, qfi uint8, packet []byte) {
+	r := b.rrc
+	if teid == b.forwardsAt {
+		b.forwarded = append(b.forwarded, bytes.Clone(packet))
+		b.deliver()
 		return
 	}
-	if !slices.Contains(r.flows, int64(qfi)) {
+	if !slices.Contains(b.flows, int64(qfi)) {
 		r.gnb.network.fault("gNB %d: a packet on QoS flow %d, which is not set up", r.gnb.ID, qfi)
 	}
 	if r.gnb.OnDownlink != nil {
@@ -115,41 +116,41 @@ func (r *rrc) downlink(teid uint32, qfi uint8, packet []byte) {
 	switch {
 	case r.dropped:
 	case r.move != nil && r.move.forward != nil:
-		r.move.forward(qfi, packet)
-	case r.ue != nil && (r.forwardsAt == 0 || !r.gnb.keepsOrderOf(qfi)):
-		r.transmit(packet)
+		r.move.forward(b, qfi, packet)
+	case r.ue != nil && (b.forwardsAt == 0 || !r.gnb.keepsOrderOf(qfi)):
+		b.transmit(packet)
 	default:
-		r.fresh = append(r.fresh, bytes.Clone(packet))
+		b.fresh = append(b.fresh, bytes.Clone(packet))
 	}
 }
 
 // deliver sends the UE what it may have by now, in order.
-func (r *rrc) deliver() {
-	if r.ue == nil {
+func (b *bearer) deliver() {
+	if b.rrc.ue == nil {
 		return
 	}
-	due := r.forwarded
-	r.forwarded = nil
-	if r.forwardsAt == 0 {
-		due, r.fresh = append(due, r.fresh...), nil
+	due := b.forwarded
+	b.forwarded = nil
+	if b.forwardsAt == 0 {
+		due, b.fresh = append(due, b.fresh...), nil
 	}
 	for _, packet := range due {
-		r.transmit(packet)
+		b.transmit(packet)
 	}
 }
 
 // ended takes an end marker.
-func (r *rrc) ended(teid uint32) {
-	switch {
-	case teid == r.forwardsAt:
-		r.stopWaiting()
+func (b *bearer) ended(teid uint32) {
+	switch r := b.rrc; {
+	case teid == b.forwardsAt:
+		b.stopWaiting()
 	case r.move != nil && r.move.end != nil:
-		r.move.end()
+		r.move.end(b)
 	}
 }
 
-func (r *rrc) stopWaiting() {
-	delete(r.gnb.tunnels, r.forwardsAt)
-	r.forwardsAt = 0
-	r.deliver()
+func (b *bearer) stopWaiting() {
+	delete(b.rrc.gnb.tunnels, b.forwardsAt)
+	b.forwardsAt = 0
+	b.deliver()
 }

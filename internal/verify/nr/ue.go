@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"net/netip"
 	"strconv"
 	"time"
 
@@ -47,20 +46,21 @@ type UE struct {
 	OnEvent func(Event)
 	Texting
 
-	// What the network has last told it.
-	Address          netip.Addr // valid while it has a session
-	DNS              netip.Addr
-	MTU              uint16
-	Areas            []ie.TrackingAreaId5GS
-	BitsPerS         uint64
-	HasVoiceFlow     bool
-	MMCause, SMCause uint8
-	AuthRejected     bool
-	// EmergencyOffered, EmergencyOnly and Unauthenticated are of its registration, and Priority is its bearer's ARP level.
+	// WantsIMS has it ask for an IMS session too.
+	WantsIMS bool
+
+	// PDUSession is the one that it uses: its data session, or its emergency session once it has dialled. Data is the former meanwhile.
+	PDUSession
+	IMS, Data PDUSession
+
+	// What else the network has last told it.
+	Areas        []ie.TrackingAreaId5GS
+	MMCause      uint8
+	AuthRejected bool
+	// EmergencyOffered, EmergencyOnly and Unauthenticated are of its registration.
 	EmergencyOffered, EmergencyOnly, Unauthenticated bool
-	Priority                                         int64
 	// How often each procedure has completed.
-	Registrations, Sessions, Pages, Handovers int
+	Registrations, Pages, Handovers int
 
 	network *Network
 	cell    *GNB
@@ -79,9 +79,6 @@ type UE struct {
 	asCount  uint32      // the uplink NAS COUNT that the next K_gNB is from
 	nh       []byte      // K_gNB, and then the last NH that it has derived
 	ncc      int64
-	asking   bool     // for a PDU session
-	asked    int      // how often it has
-	unsent   [][]byte // uplink that waits for a radio bearer
 	lastSent []byte
 
 	offeredKSI uint8 // the ngKSI of offered
@@ -114,7 +111,7 @@ const (
 
 // NewUE returns a UE that is switched off.
 func (n *Network) NewUE(imsi session.IMSI, keys aka.Keys) *UE {
-	return &UE{network: n, IMSI: imsi, Keys: keys, ksi: noKeySet}
+	return &UE{network: n, IMSI: imsi, Keys: keys, ksi: noKeySet, PDUSession: PDUSession{id: usualSessionID}, IMS: PDUSession{id: imsSessionID}}
 }
 
 // String describes the UE, for a failed test.
@@ -131,12 +128,9 @@ func (u *UE) HasKeys() bool { return u.keys != nil }
 // Connected reports whether it has a radio connection.
 func (u *UE) Connected() bool { return u.rrc != nil }
 
-// Serving reports whether it can send packets at once.
-func (u *UE) Serving() bool { return u.Address.IsValid() && u.rrc != nil && u.rrc.ueBearer }
-
 // Settled reports whether it is registered and connected, and neither awaits an answer nor is being handed over.
 func (u *UE) Settled() bool {
-	return u.state == registered && !u.asking && u.rrc != nil && u.rrc.move == nil
+	return u.state == registered && !u.isAsking() && u.rrc != nil && u.rrc.move == nil
 }
 
 // Cell returns the gNB that it is at.
@@ -188,13 +182,13 @@ func (u *UE) Deregister(switchOff bool) {
 		u.say(&nas.DeregReqUEOrig{DeregType: &ie.DeregType{Switchoff: switchOff, AccessType: 1}, Ngksi: u.keySet(), MobileId5GS: u.guti})
 	}
 	u.on, u.state = false, deregistered
-	u.loseSession()
+	u.loseSessions()
 }
 
 // LosePower switches the UE off with no word to the network. It keeps its 5G-GUTI and its keys.
 func (u *UE) LosePower() {
 	u.on, u.state, u.rrc = false, deregistered, nil
-	u.loseSession()
+	u.loseSessions()
 }
 
 // StealContext gives the UE another's name and NAS keys, as an edge that has served that one knows them, but not its SIM.
@@ -213,35 +207,6 @@ func (u *UE) Update(periodic bool) {
 		u.register(ie.RegType_PeriodicRegUpdating)
 	} else {
 		u.register(ie.RegType_MobilityRegUpdating)
-	}
-}
-
-// Send sends an IP packet. An idle UE keeps it, and asks for service.
-func (u *UE) Send(packet []byte) {
-	switch {
-	case u.Serving():
-		u.rrc.sendPacket(packet, u.flowOf(packet))
-	case u.Address.IsValid():
-		u.unsent = append(u.unsent[max(len(u.unsent)+1-maxUnsent, 0):], bytes.Clone(packet))
-		u.wake(ie.SvcType_Data)
-	}
-}
-
-func (u *UE) flowOf(packet []byte) uint8 {
-	if u.HasVoiceFlow && len(packet) >= 20 && packet[1]>>2 == 46 && packet[9] == 17 {
-		return voiceFlow
-	}
-	return defaultFlow
-}
-
-func (u *UE) flush() {
-	if !u.Serving() {
-		return
-	}
-	unsent := u.unsent
-	u.unsent = nil
-	for _, packet := range unsent {
-		u.Send(packet)
 	}
 }
 
@@ -274,12 +239,6 @@ func (u *UE) suci() *ie.MobileId5GS {
 	id.ProtectionSchemeId, id.HomeNwPubKeyId = ie.ECIESSchemeProfileA, 1
 	id.ECCEphPubKey, id.CipherVal, id.MACTag = output[:32], output[32:len(output)-8], output[len(output)-8:]
 	return id
-}
-
-func (u *UE) sessions() ie.Psi {
-	var list ie.Psi
-	list.PSI[u.sessionID()] = u.Address.IsValid()
-	return list
 }
 
 // retry calls again, after d, unless the UE has made or completed a request since.
@@ -329,7 +288,7 @@ func (u *UE) register(kind uint8) {
 
 // wake has a UE ask for a connection, or for its session's bearer (TS 24.501 5.6.1).
 func (u *UE) wake(kind ie.ConstSvcType) {
-	if u.state != registered || (u.rrc != nil && (u.rrc.dropped || kind != ie.SvcType_Data || u.asking)) {
+	if u.state != registered || (u.rrc != nil && (u.rrc.dropped || kind != ie.SvcType_Data || u.isAsking())) {
 		return
 	}
 	u.state, u.answering = requestingService, kind == ie.SvcType_MobileTermSvc
@@ -338,7 +297,7 @@ func (u *UE) wake(kind ie.ConstSvcType) {
 	whole := open
 	whole.PDUSessStatus = &ie.PDUSessStatus{Psi: u.sessions()}
 	if kind == ie.SvcType_Data {
-		whole.UplinkDataStatus = &ie.UplinkDataStatus{Psi: u.sessions()}
+		whole.UplinkDataStatus = &ie.UplinkDataStatus{Psi: cmp.Or(u.withUplink(), u.list(func(s *PDUSession) bool { return s == &u.PDUSession }))}
 	}
 	again := func() {
 		u.rrc, u.state = nil, registered
@@ -390,10 +349,6 @@ func (u *UE) SendNAS(pdu []byte) {
 // SendProtected protects and sends any message.
 func (u *UE) SendProtected(m nas.Message) { u.say(m) }
 
-func (u *UE) loseSession() {
-	u.Address, u.HasVoiceFlow, u.asking, u.unsent = netip.Addr{}, false, false, nil
-}
-
 // released takes the end of a radio connection.
 func (u *UE) released() {
 	u.rrc = nil
@@ -408,7 +363,7 @@ func (u *UE) released() {
 		kind := u.request.RegType5GS.Value
 		u.retry(reconnectWait, func() { u.register(kind) })
 	}
-	if len(u.unsent) > 0 {
+	if u.hasUnsent() {
 		u.wake(ie.SvcType_Data)
 	}
 }

@@ -1,7 +1,6 @@
 package nr
 
 import (
-	"net/netip"
 	"time"
 
 	"github.com/free5gc/nas/ie"
@@ -141,14 +140,17 @@ func (u *UE) takeContext(pdu []byte) {
 }
 
 func (u *UE) accepted(sessions *ie.PDUSessStatus) {
-	u.state, u.asking = registered, false
+	u.state = registered
 	u.attempt++
-	if sessions != nil && !sessions.PSI[u.sessionID()] {
-		u.loseSession()
+	for _, s := range u.all() {
+		s.asking = false
+		if sessions != nil && !sessions.PSI[s.id] {
+			s.lose()
+		}
 	}
-	if u.Address.IsValid() && len(u.unsent) > 0 {
+	if u.hasUnsent() {
 		u.retry(reconnectWait, func() {
-			if len(u.unsent) > 0 { // they came after it had asked, or it asked only to register
+			if u.hasUnsent() { // they came after it had asked, or it asked only to register
 				u.wake(ie.SvcType_Data)
 			}
 		})
@@ -160,7 +162,7 @@ func (u *UE) accepted(sessions *ie.PDUSessStatus) {
 // refused takes a rejection (TS 24.501 5.5.1.2.5, 5.6.1.5).
 func (u *UE) refused(cause uint8, backOff *ie.GPRSTimer2) {
 	u.MMCause, u.state, u.rrc = cause, deregistered, nil
-	u.loseSession()
+	u.loseSessions()
 	u.rename(nil)
 	u.keys, u.ksi = nil, noKeySet
 	again := func() { u.register(ie.RegType_InitialReg) }
@@ -184,7 +186,7 @@ func (u *UE) refused(cause uint8, backOff *ie.GPRSTimer2) {
 // dismissed takes the network's Deregistration Request (TS 24.501 5.5.2.3.2).
 func (u *UE) dismissed(m *nas.DeregReqUETerm) {
 	u.state, u.on = deregistered, m.DeregType.ReregRequired
-	u.loseSession()
+	u.loseSessions()
 	u.MMCause = 0
 	if m.Cause5GMM != nil {
 		u.MMCause = m.Cause5GMM.Value
@@ -194,109 +196,4 @@ func (u *UE) dismissed(m *nas.DeregReqUETerm) {
 		u.register(ie.RegType_InitialReg)
 	})
 	u.report(Dismissed)
-}
-
-func (u *UE) saySession(m nas.Message, request *ie.ReqType) {
-	outer := &nas.ULNASTransport{
-		PayloadCntrType: &ie.PayloadCntrType{Value: ie.PayloadCntrType_N1SMInfo},
-		PayloadCntr:     &ie.PayloadCntr{Pct: ie.PayloadCntrType_N1SMInfo, Contents: u.network.must(m.MarshalBinary())},
-		PDUSessID:       &ie.PDUSessId2{Value: u.sessionID()}, ReqType: request,
-	}
-	if request != nil && u.DNN != "" {
-		outer.DNN = &ie.DNN{Value: u.DNN}
-	}
-	u.say(outer)
-}
-
-func (u *UE) askForSession() {
-	if u.Address.IsValid() || u.asking || u.state != registered {
-		return
-	}
-	if u.rrc == nil {
-		u.wake(ie.SvcType_Signalling)
-		return
-	}
-	u.asking = true
-	u.asked++
-	asked := u.asked
-	u.network.Clock.After(retryWait, func() {
-		if u.asking && u.asked == asked {
-			u.asking = false
-			u.askForSession()
-		}
-	})
-	kind := ie.ReqType_InitialReq
-	if u.emergency {
-		kind = ie.ReqType_InitialEmergReq
-	}
-	u.saySession(&nas.PDUSessEstReq{
-		PDUSessId: u.sessionID(), PTI: 1, PDUSessType: &ie.PDUSessType{Value: ie.PDUSessType_IPv4},
-		IntegrityProtectionMaxDataRate: &ie.IntegrityProtectionMaxDataRate{Uplink: 0xff, Downlink: 0xff},
-		ExtendedProtCfgOpts:            &ie.ExtendedProtCfgOpts{FromMs: &ie.ExtCfgOptFromMs{DNSV4Req: true, IPv4LinkMTUReq: true}},
-	}, &ie.ReqType{Value: kind})
-}
-
-// AskForSessionAgain has a connected UE repeat its request for a PDU session, as when T3580 has run out.
-func (u *UE) AskForSessionAgain() {
-	u.Address, u.asking = netip.Addr{}, false
-	u.askForSession()
-}
-
-// ReleaseSession has a connected UE give up its PDU session.
-func (u *UE) ReleaseSession() {
-	u.saySession(&nas.PDUSessRelReq{PDUSessId: u.sessionID(), PTI: 2}, nil)
-}
-
-func (u *UE) hearSession(b []byte) {
-	inner, err := nas.ParseGSM(b)
-	if err != nil {
-		u.network.fault("%v: 5GSM message %x: %w", u.IMSI, b, err)
-		return
-	}
-	switch m := inner.(type) {
-	case *nas.PDUSessEstAccept:
-		u.Sessions++
-		u.asking, u.BitsPerS = false, bitsPerS(m.SessAMBR)
-		u.Address, _ = netip.AddrFromSlice(m.PDUAddr.IPv4)
-		if m.ExtendedProtCfgOpts != nil {
-			u.MTU = m.ExtendedProtCfgOpts.FromNw.IPv4LinkMTU
-			u.DNS, _ = netip.AddrFromSlice(m.ExtendedProtCfgOpts.FromNw.DNSIPv4Addr)
-		}
-		u.report(SessionAccepted)
-	case *nas.PDUSessEstRej:
-		u.sessionEnded(m.Cause5GSM, m.BackoffTimerValue)
-	case *nas.PDUSessRelCmd:
-		u.saySession(&nas.PDUSessRelComplete{PDUSessId: m.PDUSessId, PTI: m.PTI}, nil)
-		if m.PDUSessId == u.sessionID() {
-			u.sessionEnded(m.Cause5GSM, m.BackoffTimerValue)
-		}
-	case *nas.PDUSessModCmd:
-		u.BitsPerS = bitsPerS(m.SessAMBR)
-		if m.AuthoQosFlowDescs != nil {
-			flow := m.AuthoQosFlowDescs.Descs[0]
-			u.HasVoiceFlow = flow.OpCode == ie.QFD_Create && flow.FiveQI == 1
-		}
-		u.saySession(&nas.PDUSessModComplete{PDUSessId: u.sessionID(), PTI: m.PTI}, nil)
-	case *nas.Status5GSM:
-		u.SMCause = m.Cause5GSM.Value
-	}
-}
-
-// sessionEnded takes a session's rejection or release. The UE asks again only if it is told when.
-func (u *UE) sessionEnded(cause *ie.Cause5GSM, backOff *ie.GPRSTimer3) {
-	u.SMCause = cause.Value
-	u.loseSession()
-	if backOff != nil && backOff.Unit == ie.TimerIncIn_2Seconds {
-		u.network.Clock.After(2*time.Second*time.Duration(backOff.Value), u.askForSession)
-	}
-	u.report(SessionDenied)
-}
-
-func bitsPerS(rate *ie.SessAMBR) uint64 {
-	step := uint64(rate.UnitDownlink - ie.Rate_1Kbps) // 1, 4, 16, 64 and 256 of each prefix (TS 24.501 9.11.4.14)
-	unit := uint64(1000) << (2 * (step % 5))
-	for range step / 5 {
-		unit *= 1000
-	}
-	return unit * uint64(rate.ValueDownlink)
 }

@@ -16,12 +16,13 @@ type Emergencies struct {
 
 // EmergencyUse says that a phone began to send to an emergency destination, or went on at another core or cell.
 type EmergencyUse struct {
-	At      time.Time `json:"at"`
-	IMSI    string    `json:"imsi"`
-	Session string    `json:"session"`
-	Address string    `json:"address" doc:"The phone's, which is what the emergency centre saw"`
-	Core    string    `json:"core"`
-	Cell    uint32    `json:"cell"`
+	At         time.Time `json:"at"`
+	IMSI       string    `json:"imsi"`
+	Session    string    `json:"session"`
+	Address    string    `json:"address" doc:"The phone's, which is what the emergency centre saw, unless it saw sos_address"`
+	SOSAddress string    `json:"sos_address,omitempty" doc:"That of a standard UE's emergency session, if the federation has an IMS"`
+	Core       string    `json:"core"`
+	Cell       uint32    `json:"cell"`
 
 	EarlierHolder bool `json:"earlier_holder,omitempty" doc:"It is of a deleted subscriber, whose IMSI has been given out again"`
 }
