@@ -304,11 +304,10 @@ func TestAnEmergencySessionCarriesNoOtherDownlink(t *testing.T) {
 		return len(p.down.heard) > before
 	}
 	r.require(r.reachesOthers(p) && hearsOthers(), "its usual session carries nothing")
-	up, down := p.up.bytes, p.down.bytes
 	r.dialEmergency(p, r.a1)
 	inEmergency := p.Packets
 	r.require(hearsOthers() && p.Packets == inEmergency, "a host's packet does not come by the usual session")
-	down = p.down.bytes
+	up, down := p.up.bytes, p.down.bytes
 	p.Release(&p.Data)
 	r.wait(second)
 	r.require(!hearsOthers(), "the emergency session carries a host's packet")

@@ -11,7 +11,11 @@ import (
 	"baton/internal/model/session"
 )
 
-var withIMS = strings.NewReplacer("level: 4", "level: 6", "routes: [0.0.0.0/0]", "routes: [192.0.2.0/24]", "dns: [10.0.0.53]", "ims: {pcscf: [192.0.2.60]}").Replace(withEdge)
+const withGateway = `  - {id: 5, name: gateway-1, kind: gateway, routes: [192.0.2.0/24], shards: [nodes: [address: "10.0.0.5:17000"]]}
+`
+
+var withIMS = strings.NewReplacer("level: 4", "level: 6", "access:", withGateway+"access:",
+	"dns: [10.0.0.53]", "ims: {pcscf: [192.0.2.60]}").Replace(withEdge)
 
 func TestAddressesAreDerivedAtTheSameOffset(t *testing.T) {
 	for setting, want := range map[string]string{
