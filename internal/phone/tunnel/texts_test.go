@@ -6,6 +6,7 @@ import (
 	"log"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"baton/internal/base/wire"
@@ -66,5 +67,22 @@ func TestAKilledPhoneStillHasTheTextsThatACutOffCoreHasSaved(t *testing.T) {
 	killed, next := &texter{h: h}, &texter{h: h}
 	if err := errors.Join(killed.confirm(before.Stub(), nil), next.readMemory()); err != nil || !slices.Equal(next.memory.Parts, before.Parts) {
 		t.Errorf("it goes on with %+v: %v", next.memory.Parts, err)
+	}
+}
+
+func TestASegmentsLineHasItsPlaceAndTheHalfOfACharacter(t *testing.T) {
+	h := &handset{Phone: Phone{TextsDir: t.TempDir()}}
+	h.Log = log.New(io.Discard, "", 0)
+	opened, err := openTexts(h)
+	if err != nil {
+		t.Fatal(err)
+	}
+	segment, _ := text.SegmentOf(&text.Part{Group: 7, Count: 2, Wide: true, Flash: true, Body: "\x00a\xd8\x3c"}, false)
+	if err := errors.Join(opened.writeInbox([]text.Letter{segment}), opened.listener.Close(), opened.inbox.Close(), opened.lock.Unlock()); err != nil {
+		t.Fatal(err)
+	}
+	const want = "\"text\":\"a\ufffd\"," + `"flash":true,"segment":{"group":7,"number":1,"count":2,"utf16":"AGHYPA=="}}`
+	if line, err := os.ReadFile(opened.inbox.Name()); !strings.Contains(string(line), want) {
+		t.Errorf("the inbox has %s: %v", line, err)
 	}
 }
