@@ -28,6 +28,10 @@ None of the losers was built.
 | | Take the digits as international, unless a code is given | That is the bug: 7700900123 went to +7. |
 | | **`--country-code`, and a refusal without it** | Chosen. It breaks a Kannel that sends international numbers with no plus, with a clear status. A UE's national number is refused too. |
 
+## Runs
+
+A real federation of 0.7.0 took the first halves of two texts by SMPP. One was finished after `baton upgrade`, and the other, whose segments fit no SMS, after `finalise`. A phone of 0.7.0 got both whole, and then got new segments as texts of their own. A new phone got those with their places. Kannel's test passed 20 times of 20, beside other load.
+
 ## A wrong guess
 
 The plan was to give subscribers the joiner of level 4 back, since their parts have IDs. But a UE that misses an RP-ACK may send the SMS again under a new TP-MR, which is a new part. That joiner failed the text if the repeat came in the middle, and left a repeated ending waiting for the next text. So a like segment now takes the first's place, and the home remembers the segments of a UE's last text: `TestAUEsRepeatedSegmentSplicesNoTexts`.
