@@ -1,20 +1,16 @@
-/* A phone's texts go through two cores that may be cut off, to its home, to the receiver's home, and to the receiver.
- * It follows internal/texts/smsc, internal/control/shard/texts.go and internal/phone/texts.go.
+/* A phone's texts go from its home to the receiver's home, and to the receiver. submissions.pml has their way to the first.
+ * It follows internal/texts/smsc and internal/phone/texts.go.
  * Logs and streams are taken to work. The radio and the messages between leaders lose, repeat and reorder:
  * once one has been sent, a copy of it may arrive at any time. The receiver may move between two homes, with its mailbox. */
 #include "check.h"
 
-bit delivered_once, in_order, never_lost, billed_once;
+bit delivered_once, in_order, never_lost;
 
-#define R_LOG_FIRST   1 /* breaks never_lost: a core acknowledges a text only once its log has it */
-#define R_REPEATS     2 /* breaks billed_once: the sender's home drops a number that it has had */
-#define R_WAIT        3 /* breaks in_order: it holds a text until those before it have come */
-#define R_REPORT_LATE 4 /* breaks never_lost: it reports a text for which it has given up waiting, when that comes */
-#define R_ONE_BATCH   5 /* breaks in_order: it has one consignment under way for each receiver */
-#define R_RETURN      6 /* breaks never_lost: it keeps a consignment until a home has taken it */
-#define R_PREFIX      7 /* breaks never_lost: a delivery begins at the head of the mailbox */
-#define R_HIGHEST     8 /* breaks delivered_once: the receiver drops what is not above its highest number */
-#define R_RISING      9 /* breaks never_lost: a mailbox's next home numbers above its last */
+#define R_ONE_BATCH   1 /* breaks in_order: it has one consignment under way for each receiver */
+#define R_RETURN      2 /* breaks never_lost: it keeps a consignment until a home has taken it */
+#define R_PREFIX      3 /* breaks never_lost: a delivery begins at the head of the mailbox */
+#define R_HIGHEST     4 /* breaks delivered_once: the receiver drops what is not above its highest number */
+#define R_RISING      5 /* breaks never_lost: a mailbox's next home numbers above its last */
 
 #define N 3
 #ifndef MOVES
@@ -22,9 +18,7 @@ bit delivered_once, in_order, never_lost, billed_once;
 #endif
 #define TOP (2 * N) /* bounds the mailbox's numbers */
 
-byte sending = 1, saved;   /* the sender's text in hand, and the set that cores have acknowledged */
-byte atCore[2];            /* sets of texts. A core passes its own on in any order, as two paths to one home would. */
-byte next = 1, early, skipped, billed, reported;
+byte sending = 1, saved; /* the sender's next text, and the set that its home has committed */
 byte queue[N], queued, sent;
 chan toHome[2] = [N] of { byte };  /* a consignment is one text here */
 chan answers[2] = [N] of { byte, bit };
@@ -34,8 +28,6 @@ byte highest, got, last;
 byte t, c, i, n;
 bit taken;
 
-inline enqueue(x) { promise(billed_once, !(billed & BIT(x))); billed = billed | BIT(x); queue[queued] = x; queued++ }
-inline release() { do :: early & BIT(next) -> early = early & ~BIT(next); enqueue(next); next++ :: else -> break od }
 inline dequeue() { for (i : 0 .. N - 2) { queue[i] = queue[i + 1] }; queued--; queue[queued] = 0 }
 
 init {
@@ -43,24 +35,7 @@ init {
 	:: atomic {
 		select(t : 1 .. N); select(c : 0 .. 1);
 		if
-		:: d_step { t <= sending -> printf("core %d logs text %d\n", c, t); atCore[c] = atCore[c] | BIT(t) }
-		:: d_step {
-			t == sending && (atCore[c] & BIT(t) || !KEPT(R_LOG_FIRST)) ->
-			printf("core %d acknowledges text %d\n", c, t); saved = saved | BIT(t); sending++
-		}
-		:: d_step {
-			atCore[c] & BIT(t) -> printf("text %d reaches the sender's home\n", t); atCore[c] = atCore[c] & ~BIT(t);
-			if
-			:: skipped & BIT(t) -> skipped = skipped & ~BIT(t); when(KEPT(R_REPORT_LATE), reported = reported | BIT(t))
-			:: else ->
-				if
-				:: !KEPT(R_WAIT) -> when(!(billed & BIT(t)), enqueue(t))
-				:: KEPT(R_WAIT) && t < next -> when(!KEPT(R_REPEATS), enqueue(t))
-				:: else -> early = early | BIT(t); release()
-				fi
-			fi; skip
-		}
-		:: d_step { early -> printf("the home gives text %d up\n", next); skipped = skipped | BIT(next); next++; release(); skip }
+		:: t == sending -> printf("the sender's home commits text %d\n", t); saved = saved | BIT(t); sending++; queue[queued] = t; queued++
 		/* What it has heard of the receiver's home may be out of date, so it tries either. */
 		:: queued > sent && (sent == 0 || !KEPT(R_ONE_BATCH)) -> printf("text %d goes to home %d\n", queue[sent], c); toHome[c]!queue[sent]; sent++
 		:: toHome[c]?n ->
@@ -95,7 +70,7 @@ init {
 			boxed--; boxText[boxed] = 0; boxNumber[boxed] = 0
 		}
 		fi;
-		promise(never_lost, atCore[0] || atCore[1] || early || queued || boxed || (saved & ~(got | reported)) == 0);
+		promise(never_lost, queued || boxed || (saved & ~got) == 0);
 		t = 0; c = 0; i = 0; n = 0; taken = 0
 	}
 	od
