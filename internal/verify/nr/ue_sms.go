@@ -138,7 +138,7 @@ func (u *UE) hearSMS(container []byte) {
 		u.takeTPDU(m.TPDU)
 		u.unconfirmed++
 		u.SaySMS(m.Answer(sms.Accepted, 0))
-	case len(u.outbox) > 0 && m.Reference == u.tries && m.Cause != sms.CauseCongestion:
+	case len(u.outbox) > 0 && m.Reference == u.tries && !sms.IsTemporary(m.Cause):
 		end := 0
 		if m.Kind == sms.Rejected {
 			end = slices.IndexFunc(u.outbox, func(s submit) bool { return s.last })
