@@ -825,3 +825,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1801 | [A handover waited for an Echo Response](evidence-of-loss.md) | Fixed | `TestAHandoverWaitsForNoEcho` |
 | 1850 | An edge that died within 500 ms of a long stall left downlink from before the stall unbilled. `TestWholeEdgeSeeds` found it, on seed 195. | Fixed, but for 5 ms | `TestAnEdgeThatHasStalledSoonReportsWhatItHadNotProven` |
 | 1841 | [A standard UE's uplink of over 1,300 bytes vanished](several-pdu-sessions.md) | Fixed | `TestALongUplinkPacketArrivesInFragments`, `TestTheSenderOfAPacketThatMayNotBeFragmentedIsTold` |
+| 1274, 1470, 1476, 1477, 1544 | [A text was acknowledged before its home had it](texts-are-saved-at-the-home.md) | Fixed | `TestASavedTextOutlivesItsPhoneAndItsCore`, `TestNoTextWaitsForACutOffCore`, `TestNoClockDecidesWhetherASendersTextGoesOut`, `TestALateCopyFromAFormerCoreIsNotTaken`, `TestATextThatAnotherHomeMayHaveSentIsReportedAndNotSentAgain` |
+| 1420, 1423 | [A UE's RP-ACK lived only in memory](texts-are-saved-at-the-home.md#a-receivers-acknowledgement) | Fixed | `TestAnRPACKInAHandoverOutlastsABriefLoss`, `TestAnEdgeRepeatsAnRPACKUntilItsCoreHasLoggedIt`, `TestAnAcknowledgementInACutOutlivesEveryReplica` |
+| 1890 | [A clock's jump made a UE's repeated SMS a new one](texts-are-saved-at-the-home.md#what-was-wrong-on-the-way) | Fixed at one edge | `TestAUEsPromptRepeatKeepsItsID` |

@@ -114,8 +114,8 @@ func textSendCommand(dir *string) *cobra.Command {
 		}
 		var last tunnel.Progress
 		err = tunnel.SendText(cmd.Context(), *phoneDir, tunnel.Draft{To: to, Text: args[1], Terms: terms}, func(p tunnel.Progress) {
-			if p.Carried {
-				cmd.PrintErrln("A core that is cut off carries it. Waiting for one that can prove that it is saved.")
+			if p.Waiting && !last.Waiting {
+				cmd.PrintErrln("The network cannot take it now. It waits in the phone's outbox.")
 			}
 			last = p
 		})

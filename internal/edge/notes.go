@@ -11,7 +11,7 @@ import (
 
 // A note is what one edge says to another. The proxy carries it, unread, over the mesh. In a handover within one edge it is
 // passed by a call, so both kinds of handover are one procedure.
-var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{}, &lostNote{}, &crossedNote{})
+var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{}, &lostNote{}, &crossedNote{}, &smsAnswerNote{})
 
 // requestNote asks the target side to prepare a gNB. The context already has the next hop's key.
 type requestNote struct {
@@ -180,6 +180,8 @@ func (e *Edge) noted(u *ue, note wire.Coder) {
 		}
 	case *crossedNote:
 		e.takeCrossed(u, note.pdu)
+	case *smsAnswerNote:
+		e.takeSMSAnswerNote(u, note)
 	case *forwardedNote:
 		e.deliverForwarded(u.target(), note)
 	}

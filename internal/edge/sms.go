@@ -158,17 +158,32 @@ func (e *Edge) takeSMSAnswer(s *smsContext, m *sms.Message) {
 	}
 }
 
-// hearCrossedSMS takes a container that has crossed Handover Command, if it answers an SMS. The target learns of that from the home.
+// hearCrossedSMS takes a container that has crossed Handover Command, if it answers an SMS. The source may not have its core
+// for long enough to see that logged, so it tells the target too.
 func (e *Edge) hearCrossedSMS(u *ue, container []byte) {
-	if answer, err := sms.Decode(container, true); err == nil {
+	if answer, err := sms.Decode(container, true); err == nil && (answer.Kind == sms.Accepted || answer.Kind == sms.Rejected) {
 		e.takeSMSAnswer(&u.sms, answer)
 		e.reportProgress(u)
+		e.noteTarget(u.conn, &smsAnswerNote{container})
 	}
 }
 
-// submitted takes an RP-DATA. Its RP-ACK waits until a core has saved the part.
+// smsAnswerNote carries that container.
+type smsAnswerNote struct{ container []byte }
+
+func (n *smsAnswerNote) Code(c *wire.Codec) { c.Bytes(&n.container) }
+
+func (e *Edge) takeSMSAnswerNote(u *ue, note *smsAnswerNote) {
+	if answer, err := sms.Decode(note.container, true); err == nil {
+		e.takeSMSAnswer(&u.sms, answer)
+		e.tendSMS(u)
+	}
+}
+
+// submitted takes an RP-DATA. Its RP-ACK waits until the home has committed the part.
 func (e *Edge) submitted(u *ue, m *sms.Message) {
 	s := &u.sms
+	e.dropRefusedSMS(u)
 	part, cause := sms.ReadSubmit(m.TPDU, time.UnixMilli(e.coreUnixMs()))
 	if !e.topology.AtLevel(level.V5) { // an earlier home would report it
 		part.DropUnaskedLabel()
@@ -234,12 +249,37 @@ func (e *Edge) isDueSMS(u *ue) bool {
 	return u.conn == nil || u.hearsSMS() && (isAnswered || !e.awaitsAnswer(&u.sms))
 }
 
-// tendSMS sees to what a UE is due. Its RP-ACK waits for no turn, or the UE would send its SMS again.
-func (e *Edge) tendSMS(u *ue) {
-	if s := &u.sms; s.open && u.isFreeForSMS() && u.hearsSMS() && !e.proxy.HasUnsavedSMS(u.phone) {
-		s.open = false
+// answerSubmission tells a UE what has become of its SMS, once that is known.
+func (e *Edge) answerSubmission(u *ue) {
+	s := &u.sms
+	answer := sms.Message{Kind: sms.Accepted, Transaction: s.transaction, ToOpener: true, Reference: s.reference}
+	switch {
+	case !e.proxy.HasUnsavedSMS(u.phone):
 		e.counters[SMSSubmitted]++
-		e.saySMS(u, &sms.Message{Kind: sms.Accepted, Transaction: s.transaction, ToOpener: true, Reference: s.reference})
+	case e.proxy.TakeSMSRefusal(e.now, u.phone):
+		e.counters[SMSRefused]++
+		answer.Kind, answer.Cause = sms.Rejected, sms.CauseTemporaryFailure
+	default:
+		return
+	}
+	s.open = false
+	e.saySMS(u, &answer)
+}
+
+// dropRefusedSMS is for a UE that no longer waits for the answer.
+func (e *Edge) dropRefusedSMS(u *ue) {
+	if e.proxy.TakeSMSRefusal(e.now, u.phone) {
+		u.sms.open = false
+	}
+}
+
+// tendSMS sees to what a UE is due. The answer to its own SMS waits for no turn, or the UE would send its SMS again.
+func (e *Edge) tendSMS(u *ue) {
+	switch {
+	case u.sms.open && u.isFreeForSMS() && u.hearsSMS():
+		e.answerSubmission(u)
+	case u.conn == nil && u.hasPhone: // or its next edge would try again
+		e.dropRefusedSMS(u)
 	}
 	e.reportProgress(u)
 	if e.isDueSMS(u) {

@@ -29,7 +29,7 @@ func NewBeam(cfg Config, out udp.Sender, obs Observer) *Beam {
 	b := &Beam{env: env{
 		cfg: cfg, network: cfg.Topology.ServingNetwork(), observer: obs,
 		random: rand.New(entropy), entropy: entropy, writer: radio.NewWriter(out, 0),
-		byTransaction: map[uint64]*phone{}, byLateSession: map[session.ID]*phone{}, byTextRun: map[uint64]*phone{},
+		byTransaction: map[uint64]*phone{}, byLateSession: map[session.ID]*phone{},
 	}}
 	b.monitor = monitor{link: &b.env, flight: cfg.Flight, secret: entropy.Uint64()}
 	return b

@@ -30,7 +30,6 @@ type env struct {
 	bySession     table.Table[session.ID, *phone]
 	byTransaction map[uint64]*phone     // of an attach
 	byLateSession map[session.ID]*phone // of a late report
-	byTextRun     map[uint64]*phone     // of a sealed text
 
 	monitor   monitor
 	timers    timers

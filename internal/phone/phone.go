@@ -140,7 +140,6 @@ func (p *phone) forget() {
 		delete(p.byTransaction, p.request.Transaction)
 	}
 	p.bySession.Delete(p.id)
-	p.keepTextKey()
 	p.addLastWord()
 	p.wallet.endSession(p.id, p.provenSpend(), &p.last)
 	p.state, p.id, p.address, p.epoch, p.fence, p.version = idle, 0, 0, 0, 0, 0

@@ -83,8 +83,6 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 		}
 	case *radio.CountIs:
 		b.homeAnswered(from, m)
-	case *text.Carried:
-		b.textCarried(from, m)
 	case *radio.LateCounted:
 		b.countedLate(from, m)
 	case *radio.Ping:
@@ -250,9 +248,12 @@ func (p *phone) takeSignal(from Stamp, signal wire.Coder, newEpoch bool) {
 		p.saved(from, m.ID)
 	case *text.Saved:
 		p.heardFrom(from.Node)
-		p.textSaved(from.Node, m)
+		p.textSaved(m)
 	case *text.Partial:
 		p.texting().partial = *m
+		p.acknowledgementLogged(text.Acknowledgement{Partial: *m})
+	case *text.Took:
+		p.acknowledgementLogged(text.Acknowledgement{Partial: text.Partial{Home: m.Home, Number: m.Number}, Whole: true})
 	case *text.Delivery:
 		p.textDelivered(from.Node, m)
 	case *radio.Screening:

@@ -21,7 +21,7 @@ import (
 type silentTexter struct{}
 
 func (silentTexter) Saved(mono.Time, phone.Index, string)   {}
-func (silentTexter) Carried(mono.Time, phone.Index, string) {}
+func (silentTexter) Refused(mono.Time, phone.Index, string) {}
 func (silentTexter) Arrived(mono.Time, phone.Index)         {}
 
 func numberOf(i int) string { return fmt.Sprintf("4477009%05d", i) }

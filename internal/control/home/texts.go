@@ -9,7 +9,6 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
-	"baton/internal/usage/billing"
 )
 
 // This file is the State as an smsc.Home.
@@ -25,6 +24,8 @@ type Mailboxes interface {
 	Rekeyed(imsi session.IMSI, last session.ID)
 	// Succeeded follows the creation of a subscriber whose IMSI another has had. epoch is the highest that was issued so far.
 	Succeeded(imsi session.IMSI, epoch session.Epoch)
+	// AwaitsOldCores reports whether a core may still have parts that it has saved below level 6.
+	AwaitsOldCores() bool
 	// MayBeStranded says that a standard UE's session has ended, and that these cores may have texts from it.
 	MayBeStranded(imsi session.IMSI, asked []text.Reckoning)
 	// AcceptLoss says that the end of the log is gone.
@@ -45,6 +46,7 @@ func (noMailboxes) Removing(session.IMSI, session.ID)            {}
 func (noMailboxes) Removed(session.IMSI, session.ID)             {}
 func (noMailboxes) Succeeded(session.IMSI, session.Epoch)        {}
 func (noMailboxes) MayBeStranded(session.IMSI, []text.Reckoning) {}
+func (noMailboxes) AwaitsOldCores() bool                         { return false }
 func (noMailboxes) AcceptLoss()                                  {}
 func (noMailboxes) Settled(session.IMSI) bool                    { return true }
 func (noMailboxes) Give(session.IMSI) []byte                     { return nil }
@@ -129,48 +131,6 @@ func (s *State) ForwardReport(report *text.Text) bool {
 // HasSession reports whether this home has a session, or its tab.
 func (s *State) HasSession(id session.ID) bool { return s.Directory.Holds(id) }
 
-// ReckonFormerOwners asks the other shards that have had a proof's session, from that epoch on, for all that they have of it.
-func (s *State) ReckonFormerOwners(p *text.Proof, from session.Epoch) []text.Reckoning {
-	l := s.sessions.Get(p.ID)
-	if l == nil {
-		return nil
-	}
-	return s.Feeds.reckonOwners(l, func(o billing.Ownership) bool { return from <= o.Epoch && o.Epoch < p.Epoch && o.Shard != p.Served })
-}
-
-// reckonOwners asks each of a session's recent owners that is wanted, once.
-func (fs *feeds) reckonOwners(l *liveSession, wanted func(billing.Ownership) bool) (asked []text.Reckoning) {
-	owners := []billing.Ownership{l.ownership()}
-	for i, shard := range l.formerShards {
-		owners = append(owners, billing.Ownership{Shard: l.recent[i].To.Shard(int(shard)), Epoch: l.recent[i].Epoch})
-	}
-	for _, o := range owners {
-		isAsked := slices.ContainsFunc(asked, func(r text.Reckoning) bool { return r.Shard == o.Shard })
-		if fs.holderOf[o.Shard] != nil && !isAsked && wanted(o) {
-			asked = append(asked, text.Reckoning{Shard: o.Shard, Number: fs.reckon(o.Shard, true).number})
-		}
-	}
-	return asked
-}
-
-// noteStrandedTexts precedes the end of a session, or its phone's renouncing its owner. A session remembers only its last few owners.
-func (bk *books) noteStrandedTexts(l *liveSession, renounced session.ShardID) {
-	sub := bk.subscribers.at(l.row)
-	if !bk.AtLevel(level.V5) || l.secrets == nil || l.terminated || sub.msisdn == (session.MSISDN{}) {
-		return
-	}
-	asked := bk.feeds.reckonOwners(l, func(o billing.Ownership) bool { return o.Shard == renounced || bk.feeds.holderOf[o.Shard].expired })
-	if len(asked) > 0 {
-		bk.mailboxes.MayBeStranded(sub.imsi, asked)
-	}
-}
-
-// HasReckoned reports whether a core has answered.
-func (s *State) HasReckoned(r text.Reckoning) bool {
-	h := s.Feeds.holderOf[r.Shard]
-	return h == nil || h.hasReckoned(r.Number)
-}
-
 // Warrants reports whether the homes gave a shard the subscriber to serve under that epoch.
 func (s *State) Warrants(p *text.Proof) bool {
 	if p.Warrant != session.NewWarrant(&s.key, p.ID, p.IMSI, p.Epoch, p.Served) {
@@ -181,25 +141,7 @@ func (s *State) Warrants(p *text.Proof) bool {
 	return known && s.Books.mayHaveHad(row, p.ID)
 }
 
-// SealerOf returns the subscriber and the report key of a session, while that is the subscriber's last.
-func (s *State) SealerOf(id session.ID) (imsi session.IMSI, key session.Key, known bool) {
-	late, l := s.Books.LateKey(id), s.sessions.Get(id)
-	var sub *subscriber
-	switch {
-	case late == nil || l != nil && l.terminated:
-		return imsi, key, false
-	case l != nil:
-		sub = s.subscribers.at(l.row)
-	default:
-		sub = s.subscribers.at(Row(s.tabs.Peek(id).Row))
-	}
-	if sub.deleted && s.AtLevel(level.V5) { // another row may stand for its IMSI now
-		return imsi, key, false
-	}
-	return sub.imsi, late.Key, sub.latest == id
-}
-
-// LastServed returns the address of a session that SealerOf knows, and its latest owner and epoch.
+// LastServed returns the address of a session that the home has, and its latest owner and epoch.
 func (s *State) LastServed(id session.ID) (session.Address, session.ShardID, session.Epoch) {
 	if l := s.sessions.Get(id); l != nil {
 		latest := l.ownership()

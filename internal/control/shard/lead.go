@@ -40,7 +40,6 @@ type lead struct {
 	books       *home.Bookkeeper
 	serving     *serving.Leader
 	texts       *smsc.Leader
-	stowed      int // parts that it has taken unchecked in this tick
 
 	level    level.Level // of the entries that it writes
 	entry    []byte      // being filled
@@ -155,7 +154,6 @@ func (l *lead) tick() {
 		return
 	}
 	l.tendLayout()
-	l.stowed = 0
 	l.serving.Sweep(s.now, s.agreedUnixMs(), s.cfg.Topology)
 	if s.cfg.Topology.IsHome(s.cfg.Self.Shard()) {
 		l.home.WantLease(s.cfg.Topology.Lease)

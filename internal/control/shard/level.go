@@ -33,6 +33,9 @@ func (m *machine) raiseLevel(to level.Level) {
 		m.home.ConvertCredit()
 		m.home.Addresses.WakeResting()
 	}
+	if m.home != nil && from < level.V6 && to >= level.V6 {
+		m.texts.AwaitOldCores(m.home.ReckonAtLevel6())
+	}
 	m.serving.ConvertPlan()
 }
 

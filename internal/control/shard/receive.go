@@ -185,11 +185,7 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 	case *serving.Tell:
 		s.cfg.Edge.Tell(m.ID, m.Signal())
 	case *text.Envelope:
-		d, delivers := m.Body.(*text.Deliver)
-		if delivers {
-			s.deliverText(d)
-		}
-		return delivers
+		return s.takeTextAsReplica(m.Body)
 	case *nodeCall:
 		s.nodeCalled(from, m)
 	case *nodeReply:

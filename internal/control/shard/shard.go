@@ -121,8 +121,7 @@ type Shard struct {
 	forwardUntil mono.Time // as the packet path has it
 	returnedAt   mono.Time // when the replica last gained a forwarding lease
 
-	waited           time.Duration // see ReceiveSince
-	acknowledgements []*acknowledgements
+	waited time.Duration // see ReceiveSince
 
 	pastCounts pastCounts
 	sightings  sightings
@@ -250,7 +249,6 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 		s.leases.RelyOn(s.now, s.renewer())
 		s.leases.Tick(s.now)
 	}
-	s.repeatAcknowledgements()
 	s.saveReadings()
 	if s.lead != nil {
 		next = min(next, s.lead.flush())

@@ -7,6 +7,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/control/serving"
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/stream"
@@ -15,7 +16,7 @@ import (
 )
 
 // This file is a serving core's part in texts, and joins a home's smsc to the log and the network.
-// Texts ride the counts stream, so whatever waits for a core's usage, such as its retirement, waits for them too.
+// A core passes a phone's part to the home from memory. It logs a phone's acknowledgement, which then rides the counts stream.
 
 const (
 	// textsEvery is how long a command about texts waits for company.
@@ -24,28 +25,43 @@ const (
 	// staleDelivery is half of what a home allows for a delivery's way.
 	staleDelivery = time.Second
 
-	// A core refuses texts long before its streams would refuse counts. Parts that it cannot check have less room still.
+	// Texts leave room in the counts streams for counts.
 	maxTextEntries = serving.MaxOutbox / 2
 	maxTextBytes   = 512 << 20
-	maxStowedBytes = 128 << 20
-	// stowedPerTick allows 2,000 of those a second.
-	stowedPerTick = 100
 )
 
 // Text takes a phone's part or acknowledgement from this node's packet path.
 func (s *Shard) Text(m wire.Coder) {
-	var home session.ShardID
 	switch m := m.(type) {
-	case *text.Confirm:
-		home = m.Took.Home
-	case *text.Progress:
-		home = m.Partial.Home
-	default:
-		s.Signal(&text.Envelope{Body: m})
-		return
+	case *text.Handed:
+		s.submit(m)
+	case *text.Acknowledgement:
+		s.acknowledge(m)
 	}
-	if s.cfg.Topology.IsHome(home) {
-		s.acknowledge(home, m)
+}
+
+// submit keeps no copy of a part, so one that a cut-off core refuses does not go out when the cut ends.
+func (s *Shard) submit(m *text.Handed) {
+	switch home := s.machine.serving.HomeOf(m.Proof.ID); {
+	case !s.leases.Recent(s.now, home):
+		s.cfg.Edge.Tell(m.Proof.ID, &text.Saved{ID: m.Part.ID, Refusal: text.Congested, CutOff: true})
+	case s.level() < level.V6:
+		s.Signal(&text.Envelope{Body: m})
+	default:
+		m.UnixMs = s.agreedUnixMs()
+		textPost{s}.ToHome(home, &text.Submission{Handed: *m})
+	}
+}
+
+func (s *Shard) acknowledge(m *text.Acknowledgement) {
+	switch home := m.Partial.Home; {
+	case s.level() >= level.V6 && m.Partial.Number != 0:
+		s.Signal(&text.Envelope{Body: m})
+	case !s.cfg.Topology.IsHome(home):
+	case m.Whole:
+		textPost{s}.ToHome(home, &text.Confirm{Took: text.Took{Home: home, Number: m.Partial.Number}, Proof: m.Proof})
+	default:
+		textPost{s}.ToHome(home, &text.Progress{Partial: m.Partial, Proof: m.Proof})
 	}
 }
 
@@ -64,11 +80,11 @@ func (s *Shard) deliverText(m *text.Deliver) {
 func (s *Shard) maySayOfTexts(from session.NodeID, body wire.Coder) bool {
 	fromGround := s.cfg.Topology.Is(from.Core(), federation.Ground)
 	switch body.(type) {
-	case *text.Handed, *text.Stowed:
+	case *text.Handed, *text.Stowed, *text.Acknowledgement:
 		return from.Shard() == s.cfg.Self.Shard()
-	case *text.Deliver:
+	case *text.Deliver, *text.Verdict:
 		return fromGround
-	case *text.Confirm, *text.Progress:
+	case *text.Submission, *text.Confirm, *text.Progress:
 		return s.ground
 	case *text.Ask, *text.Holders:
 		return s.ground && fromGround
@@ -76,16 +92,30 @@ func (s *Shard) maySayOfTexts(from session.NodeID, body wire.Coder) bool {
 	return false
 }
 
+// takeTextAsReplica passes on what a home has for a phone, and reports whether this was such a message.
+func (s *Shard) takeTextAsReplica(body wire.Coder) bool {
+	switch m := body.(type) {
+	case *text.Deliver:
+		s.deliverText(m)
+	case *text.Verdict:
+		s.cfg.Edge.Tell(m.Session, &m.Saved)
+	default:
+		return false
+	}
+	return true
+}
+
 func (l *lead) takeText(from session.NodeID, body wire.Coder) {
 	s, post := l.s, textPost{l.s}
 	switch m := body.(type) {
 	case *text.Handed:
-		post.Propose(m)
-	case *text.Stowed: // a phone whose home is in reach can be served, and then be checked
-		if home := s.machine.serving.HomeOf(m.Sealed.Session); s.cfg.Topology.IsHome(home) && !s.leases.Recent(s.now, home) && l.stowed < stowedPerTick {
-			l.stowed++
+		if s.level() < level.V6 { // or it is from a replica that lags, and its phone repeats it
 			post.Propose(m)
 		}
+	case *text.Acknowledgement:
+		post.Propose(m)
+	case *text.Submission:
+		l.texts.Submit(from, m)
 	case *text.Confirm:
 		l.texts.Confirm(from.Shard(), m)
 	case *text.Progress:
@@ -101,34 +131,26 @@ func (l *lead) takeText(from session.NodeID, body wire.Coder) {
 
 func (s *Shard) applyText(body wire.Coder, unixMs int64) {
 	switch m := body.(type) {
+	case *text.Acknowledgement:
+		kept := s.machine.keepText(s.machine.serving.HomeOf(m.Proof.ID), m, maxTextBytes)
+		if kept && s.lead != nil {
+			s.cfg.Edge.Tell(m.Proof.ID, m.Signal())
+		}
 	case *text.Handed:
-		home := s.machine.serving.HomeOf(m.Proof.ID)
-		m.UnixMs = s.machine.serving.DateFor(home, unixMs)
-		answer := &text.Saved{ID: m.Part.ID, CutOff: !s.leases.Recent(s.now, home)}
-		if !s.machine.keepText(home, m, maxTextBytes) {
-			answer.Refusal = text.Congested
-		}
-		if int(m.Carrier) == s.cfg.Self.Replica() {
-			s.cfg.Edge.Tell(m.Proof.ID, answer)
-		}
+		s.applyHanded(m, unixMs)
 	case *text.Stowed:
-		home := s.machine.serving.HomeOf(m.Sealed.Session)
-		m.UnixMs = s.machine.serving.DateFor(home, unixMs)
-		kept := s.machine.keepText(home, m, maxStowedBytes)
-		if kept && int(m.Carrier) == s.cfg.Self.Replica() {
-			s.cfg.Edge.Answer(m.Radio, &text.Carried{ID: m.Sealed.ID})
-		}
+		s.applyStowed(m, unixMs)
 	default:
 		s.machine.texts.Apply(body)
 	}
 }
 
-// keepText puts a part in the stream for a home, unless the counts streams hold too much already.
-func (m *machine) keepText(home session.ShardID, part wire.Coder, mostBytes int) bool {
+// keepText puts an entry in the stream for a home, unless the counts streams hold too much already.
+func (m *machine) keepText(home session.ShardID, entry wire.Coder, mostBytes int) bool {
 	if m.streams.Kept(stream.Key{Peer: home, Lane: stream.Counts}) >= maxTextEntries || m.streams.Bytes(stream.Counts) >= mostBytes {
 		return false
 	}
-	m.scratch = smsc.Enqueue(m.streams, home, &text.Envelope{Body: part}, m.scratch)
+	m.scratch = smsc.Enqueue(m.streams, home, &text.Envelope{Body: entry}, m.scratch)
 	return true
 }
 
@@ -175,6 +197,10 @@ func (p textPost) ToHome(home session.ShardID, m wire.Coder) {
 
 func (p textPost) ToCore(node session.NodeID, m *text.Deliver) {
 	p.post.put(destination{node: node, anyReplica: true, bulk: true}, &text.Envelope{Body: m, Level: p.machine.level})
+}
+
+func (p textPost) Answer(node session.NodeID, m *text.Verdict) {
+	p.post.ToNode(node, &text.Envelope{Body: m})
 }
 
 func (p textPost) Page(id session.ID) { p.page(id) }

@@ -58,7 +58,7 @@ type Control interface {
 	Leave(r session.Ref, detach bool, spent session.Spend, open session.OpenUplink)
 	// Troubled is a phone's report for its history.
 	Troubled(id session.ID, m *radio.Trouble)
-	// Text is given a text.Handed, a text.Stowed or a text.Confirm.
+	// Text is given a text.Handed or a text.Acknowledgement.
 	Text(m wire.Coder)
 	Submit(b peer.Bill)
 	Save(r session.Reading)

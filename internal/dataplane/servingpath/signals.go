@@ -31,8 +31,7 @@ func (p *Path) clear(from session.Endpoint, m wire.Coder) {
 			p.Answer(from, m)
 		}
 		return
-	case *text.Sealed:
-		p.takeSealed(from, m)
+	case *text.Sealed: // its phone keeps the part until it is served
 		return
 	case *radio.Attach:
 		m.SUCI = slices.Clone(m.SUCI)

@@ -26,9 +26,9 @@ func (p *Path) takeText(b *bearer, signal wire.Coder) {
 	proof := text.Proof{Ref: b.Ref(), IMSI: b.IMSI, Address: b.Address, Served: self.Shard(), Warrant: b.Warrant}
 	switch m := signal.(type) {
 	case *text.Took:
-		p.control.Text(&text.Confirm{Took: *m, Proof: proof})
+		p.control.Text(&text.Acknowledgement{Partial: text.Partial{Home: m.Home, Number: m.Number}, Whole: true, Proof: proof})
 	case *text.Partial:
-		p.control.Text(&text.Progress{Partial: *m, Proof: proof})
+		p.control.Text(&text.Acknowledgement{Partial: *m, Proof: proof})
 	case *text.Part:
 		switch {
 		case !m.Valid():
@@ -38,14 +38,5 @@ func (p *Path) takeText(b *bearer, signal wire.Coder) {
 		default:
 			p.control.Text(&text.Handed{Part: *m, Proof: proof, Carrier: uint8(self.Replica())})
 		}
-	}
-}
-
-// takeSealed takes a part from a phone that this core does not serve.
-func (p *Path) takeSealed(from session.Endpoint, m *text.Sealed) {
-	if len(m.Bytes) > text.MaxSealedBytes {
-		p.counts.Add(stats.Malformed)
-	} else if p.Forwarding() {
-		p.control.Text(&text.Stowed{Sealed: *m, Radio: from, Carrier: uint8(p.links.Self.Replica())})
 	}
 }

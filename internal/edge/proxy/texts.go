@@ -6,7 +6,7 @@ import (
 	"baton/internal/texts/text"
 )
 
-// SendSMS takes a UE's part, and hands it to cores until one has saved it. Texts follows.
+// SendSMS takes a UE's part, and hands it to cores until it is saved or refused. Texts follows.
 func (p *Proxy) SendSMS(now mono.Time, id UE, part text.Part) error {
 	if p.at(now, id) == nil {
 		return text.ErrOutboxFull
@@ -14,9 +14,14 @@ func (p *Proxy) SendSMS(now mono.Time, id UE, part text.Part) error {
 	return p.beam.SendPart(now, id.index(), part)
 }
 
-// HasUnsavedSMS reports whether no core has saved the UE's last part yet.
+// HasUnsavedSMS reports whether the UE's last part is still to be saved.
 func (p *Proxy) HasUnsavedSMS(id UE) bool {
 	return p.find(id) == nil || p.beam.UnsavedParts(id.index()) > 0
+}
+
+// TakeSMSRefusal reports whether that part has been refused, and if so drops it.
+func (p *Proxy) TakeSMSRefusal(now mono.Time, id UE) bool {
+	return p.at(now, id) != nil && p.beam.TakeRefusal(now, id.index())
 }
 
 // NextLetter returns the oldest that waits for the UE, or nil. It is valid until the next call of the Proxy.
@@ -51,10 +56,10 @@ func (p *Proxy) DropStaleLetters(now mono.Time, id UE) bool {
 
 func (p observer) Saved(now mono.Time, i phone.Index, _ string) { p.Arrived(now, i) }
 
-func (observer) Carried(mono.Time, phone.Index, string) {}
+func (p observer) Refused(now mono.Time, i phone.Index, _ string) { p.Arrived(now, i) }
 
 func (p observer) Arrived(_ mono.Time, i phone.Index) {
-	if u := p.ues[i]; u.phase != closing && u.phase != departed {
+	if u := p.ues[i]; u != nil && u.phase != closing && u.phase != departed { // a phone outlives its UE, to hand in its counts
 		p.emit(u, Event{Kind: Texts})
 	}
 }

@@ -21,7 +21,15 @@ var FeedEntries = wire.NewUnion(
 	&Fragment{},
 ).Since(5,
 	&FormattedFragment{},
+).Since(6,
+	&Level6{},
 )
+
+// Level6 does nothing, but a shard must be at that level to log it. So what it does for later entries follows that level's rules.
+type Level6 struct{}
+
+// Code implements wire.Coder.
+func (*Level6) Code(*wire.Codec) {}
 
 // FeedEntry is an entry of a feed. It is about one session.
 type FeedEntry interface {

@@ -21,23 +21,23 @@ const (
 	CauseUnassignedNumber = 1
 	CauseBarred           = 10
 	CauseRejected         = 21
+	CauseTemporaryFailure = 41
 	CauseCongestion       = 42
 	CauseNotSubscribed    = 50
 	CauseNotImplemented   = 69
 	CauseInvalid          = 95
 )
 
-// IsTemporary reports whether the cause of a UE's RP-ERROR leaves hope for the same SMS: no memory, a temporary failure, congestion, or no resources.
+// IsTemporary reports whether the cause of an RP-ERROR leaves hope for the same SMS: no memory, a temporary failure, congestion, or no resources.
 func IsTemporary(cause uint8) bool {
-	return cause == CauseMemoryFull || cause == causeTemporaryFailure || cause == CauseCongestion || cause == causeNoResources
+	return cause == CauseMemoryFull || cause == CauseTemporaryFailure || cause == CauseCongestion || cause == causeNoResources
 }
 
 // Further RP causes, which a UE gives.
 const (
-	CauseMemoryFull       = 22
-	causeTemporaryFailure = 41
-	causeNoResources      = 47
-	CauseProtocolError    = 111
+	CauseMemoryFull    = 22
+	causeNoResources   = 47
+	CauseProtocolError = 111
 )
 
 // Message is what a NAS transport's container holds.

@@ -17,6 +17,7 @@ type Post interface {
 	ToHome(home session.ShardID, m wire.Coder)
 	// ToCore prefers that replica.
 	ToCore(node session.NodeID, m *text.Deliver)
+	Answer(node session.NodeID, m *text.Verdict)
 	// Page asks the phone of a parked session to resume it.
 	Page(id session.ID)
 }

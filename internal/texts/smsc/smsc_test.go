@@ -41,6 +41,8 @@ type homes struct {
 	later    []func()
 
 	planeIsSilent bool
+	// oldCoreIsHeard ends the rules of level 5, which are in force until then.
+	oldCoreIsHeard bool
 }
 
 // centre is a State, and all that it asks of its shard.
@@ -50,7 +52,10 @@ type centre struct {
 	has          map[session.IMSI]bool
 	gave         map[session.IMSI]session.ShardID
 	session      session.ID // the one that it holds
+	ended        session.ID // one of which it has the tab
 	billed       []session.Usage
+	verdicts     []text.Saved
+	barred       bool
 	closed, away bool
 	suffix       string // of its subscribers' numbers
 }
@@ -71,12 +76,13 @@ func newHomes(t *testing.T) *homes {
 func (h *homes) newCentre(self session.ShardID, subscriber string) *centre {
 	c := &centre{h: h, has: map[session.IMSI]bool{imsi(subscriber): true}, gave: map[session.IMSI]session.ShardID{}}
 	c.State = New(self, c, c, &stream.Set{})
+	c.AwaitOldCores([]text.Reckoning{oldCore})
 	NewLeader(c.State, c, 0)
 	return c
 }
 
 func (c *centre) Correspondent(i session.IMSI) (text.Correspondent, bool) {
-	return text.Correspondent{Number: text.Address(i.String() + c.suffix), Session: c.session, Realm: 1}, c.has[i]
+	return text.Correspondent{Number: text.Address(i.String() + c.suffix), Session: c.session, Realm: 1, Barred: c.barred}, c.has[i]
 }
 func (c *centre) HolderOf(n session.MSISDN) (text.Party, bool) {
 	return map[bool]text.Party{true: text.Subscriber(session.IMSI(n))}[c.has[session.IMSI(n)]], false
@@ -94,7 +100,7 @@ func (c *centre) HomeOfSender(text.Party, session.CoreID) session.ShardID { retu
 func (*centre) SealerOf(session.ID) (session.IMSI, session.Key, bool) {
 	return imsi(ann), session.Key{1}, true
 }
-func (c *centre) HasSession(id session.ID) bool               { return id != 0 && id == c.session }
+func (c *centre) HasSession(id session.ID) bool               { return id != 0 && (id == c.session || id == c.ended) }
 func (c *centre) Level() level.Level                          { return c.h.level.Level() }
 func (*centre) HoldsNumber(admin.Ballot, session.MSISDN) bool { return true }
 func (c *centre) Closed() bool                                { return c.closed }
@@ -105,7 +111,14 @@ func (c *centre) Append(_ session.ShardID, u *session.Usage)  { c.billed = appen
 func (*centre) ToCore(session.NodeID, *text.Deliver)          {}
 func (*centre) Page(session.ID)                               {}
 
+func (c *centre) Answer(_ session.NodeID, m *text.Verdict) { c.verdicts = append(c.verdicts, m.Saved) }
+
+var oldCore = text.Reckoning{Shard: session.CoreID(9).Shard(0), Number: 1}
+
 func (c *centre) HasReckoned(r text.Reckoning) bool {
+	if r == oldCore {
+		return c.h.oldCoreIsHeard
+	}
 	return r.Shard != c.h.plane || !c.h.planeIsSilent
 }
 
@@ -165,13 +178,17 @@ func (c *centre) checkSnapshot() {
 	}
 }
 
-// hand gives the first home one of Ann's parts.
+// hand gives the first home one of Ann's parts, as a core of level 5 has saved it.
 func (h *homes) hand(run uint64, number uint32, p text.Part) {
+	h.a.Accept(h.plane, h.handed(run, number, p))
+}
+
+func (h *homes) handed(run uint64, number uint32, p text.Part) *text.Handed {
 	p.ID, p.Count, p.Label = text.ID{Run: run, Number: number}, max(p.Count, 1), p.Body
 	if p.To == "" {
 		p.To = bob
 	}
-	h.a.Accept(h.plane, &text.Handed{Part: p, UnixMs: h.unixMs, Proof: text.Proof{Ref: session.Ref{ID: h.session, Epoch: h.epoch}, IMSI: imsi(ann), Served: h.plane}})
+	return &text.Handed{Part: p, UnixMs: h.unixMs, Proof: text.Proof{Ref: session.Ref{ID: h.session, Epoch: h.epoch}, IMSI: imsi(ann), Served: h.plane}}
 }
 
 func (c *centre) requireMailbox(owner string, want ...string) {
@@ -297,9 +314,11 @@ func TestMailboxesAndRunsMoveWithTheirSubscribers(t *testing.T) {
 	h := newHomes(t)
 	h.b.BeginEntry(1 << 40)
 	h.hand(1, 1, text.Part{Body: "a", Terms: text.Terms{WantsReport: true}})
+	h.oldCoreIsHeard = true
 	if h.a.Settled(imsi(ann)) {
 		t.Error("a sender may move while its text is in transit")
 	}
+	h.oldCoreIsHeard = false
 	h.b.requireMailbox(bob, "a")
 	move(bob, h.b, h.a)
 	h.hand(1, 3, text.Part{Body: "c"})

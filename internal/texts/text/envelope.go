@@ -20,6 +20,8 @@ var bodies = wire.NewUnion(
 	&Deliver{}, &Confirm{}, &Ask{}, &Holders{}, &Route{}, &Expire{}, &Elapsed{},
 ).Since(5,
 	&Progress{},
+).Since(6,
+	&Submission{}, &Verdict{}, &Acknowledgement{},
 )
 
 // Format implements wire.Formatted.
@@ -86,11 +88,11 @@ func (p *Proof) Code(c *wire.Codec) {
 	wire.Int(c, &p.Warrant)
 }
 
-// Handed is a served phone's part, on its way to its core's log and from there to its home.
+// Handed is a served phone's part, as its core has taken it. By itself it is of level 5: it went into the core's log, and from there to the home.
 type Handed struct {
 	Part    Part
 	Proof   Proof
-	UnixMs  int64 // when the core logged it
+	UnixMs  int64 // by the core's clock
 	Carrier uint8 // the replica that is to answer
 }
 
@@ -102,20 +104,19 @@ func (m *Handed) Code(c *wire.Codec) {
 	wire.Int(c, &m.Carrier)
 }
 
-// Stowed is Handed for a phone that no core serves.
-type Stowed struct {
-	Sealed  Sealed
-	Radio   session.Endpoint
-	UnixMs  int64
-	Carrier uint8
+// Submission takes a part from a core's memory to its home's log. Nothing but the phone repeats it.
+type Submission struct{ Handed }
+
+// Verdict is a home's answer to a Submission, for the replica that sent it to pass to the phone.
+type Verdict struct {
+	Session session.ID
+	Saved   Saved
 }
 
 // Code implements wire.Coder.
-func (m *Stowed) Code(c *wire.Codec) {
-	m.Sealed.Code(c)
-	wire.Int(c, &m.Radio)
-	wire.Int(c, &m.UnixMs)
-	wire.Int(c, &m.Carrier)
+func (m *Verdict) Code(c *wire.Codec) {
+	wire.Int(c, &m.Session)
+	m.Saved.Code(c)
 }
 
 // Text is a letter as homes keep it. By itself in a stream it is a report, on its way to Sender.
@@ -216,7 +217,30 @@ func (m *Deliver) Code(c *wire.Codec) {
 	}
 }
 
-// Confirm is a phone's Took, on its way to its home's log.
+// Acknowledgement is a phone's Took or an edge's Partial, on its way to its core's log and from there to its home.
+// A standard UE acknowledges an SMS once, and may be gone when the home asks again.
+type Acknowledgement struct {
+	Partial Partial
+	Whole   bool // it is a Took, of which Partial has the Home and the Number
+	Proof   Proof
+}
+
+// Code implements wire.Coder.
+func (m *Acknowledgement) Code(c *wire.Codec) {
+	m.Partial.Code(c)
+	c.Bool(&m.Whole)
+	m.Proof.Code(c)
+}
+
+// Signal returns what the phone said. Its core says that back once it has logged it.
+func (m *Acknowledgement) Signal() wire.Coder {
+	if m.Whole {
+		return &Took{Home: m.Partial.Home, Number: m.Partial.Number}
+	}
+	return &m.Partial
+}
+
+// Confirm takes a Took straight to its home's leader. From level 6 on, only one that asks for a new delivery goes so.
 type Confirm struct {
 	Took  Took
 	Proof Proof
@@ -228,7 +252,7 @@ func (m *Confirm) Code(c *wire.Codec) {
 	m.Proof.Code(c)
 }
 
-// Progress is an edge's Partial, on its way to the home's log.
+// Progress takes a Partial there, below level 6.
 type Progress struct {
 	Partial Partial
 	Proof   Proof

@@ -1,26 +1,21 @@
 package text
 
 import (
-	"crypto/cipher"
-	"encoding/binary"
 	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/crypto/chacha20poly1305"
 
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 )
 
 // A served phone and its core exchange these as sealed signals: a Part and its Saved, and a Delivery's pieces and their Took.
-// A phone that no core serves sends a Sealed in clear, and is answered Carried.
 
-// Saved answers a Part. Unless it refuses, a quorum of the core has the part on disk.
+// Saved answers a Part. Unless it refuses, the sender's home has committed the part. Below level 6, only the core has.
 type Saved struct {
 	ID      ID
-	Refusal Outcome // for now: the phone repeats the part
-	// CutOff says that the core cannot reach the home. The phone then hands the part to its next core too, so that later texts need not wait for this one.
+	Refusal Outcome // for now: the sender may repeat the part
+	// CutOff says that the core cannot reach the home. Only a core of 0.7.0 saves a part all the same.
 	CutOff bool
 }
 
@@ -180,47 +175,3 @@ func (m *Partial) Code(c *wire.Codec) {
 	wire.Int(c, &m.Taken)
 	c.Bool(&m.Rejected)
 }
-
-// Sealed is a part that only the home can read, under the report key of the phone's last session.
-type Sealed struct {
-	Session session.ID
-	ID      ID
-	Bytes   string
-}
-
-// MaxSealedBytes fits any valid part.
-const MaxSealedBytes = MaxPartBytes + 100
-
-// Code implements wire.Coder.
-func (m *Sealed) Code(c *wire.Codec) {
-	wire.Int(c, &m.Session)
-	m.ID.Code(c)
-	c.String(&m.Bytes)
-}
-
-// cipherFor returns the cipher and the nonce of a part. An ID names one content, so it can be the nonce.
-func cipherFor(key session.Key, id ID) (cipher.AEAD, []byte) {
-	derived := key.SignalKey()
-	aead, _ := chacha20poly1305.New(derived[:]) // it cannot fail with a key of this length
-	return aead, binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, id.Run), id.Number)
-}
-
-// Seal protects a part.
-func Seal(id session.ID, key session.Key, p *Part) *Sealed {
-	aead, nonce := cipherFor(key, p.ID)
-	return &Sealed{id, p.ID, string(aead.Seal(nil, nonce, wire.Append(nil, p), nil))}
-}
-
-// Open returns the part, and whether it was sealed under that key.
-func (m *Sealed) Open(key session.Key) (p Part, ok bool) {
-	aead, nonce := cipherFor(key, m.ID)
-	plain, err := aead.Open(nil, nonce, []byte(m.Bytes), nil)
-	ok = err == nil && wire.Decode(plain, &p) == nil
-	return p, ok
-}
-
-// Carried says that a core has logged a Sealed. It shares no key with the phone, so nothing proves this.
-type Carried struct{ ID ID }
-
-// Code implements wire.Coder.
-func (m *Carried) Code(c *wire.Codec) { m.ID.Code(c) }

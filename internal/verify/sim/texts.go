@@ -38,13 +38,14 @@ func RunTextingUEs(seed uint64, trace io.Writer) Result {
 
 // texting is the record of a world's texts. The application is the nil subscriber, and the nil handset.
 type texting struct {
-	texts     []*sentText
-	latest    map[conversation]int // the last text received
-	deleted   map[*subscriber]bool // ever
-	highest   map[*subscriber]uint64
-	billed    map[billedTo]int    // SMS
-	submitted map[*subscriber]int // likewise, by standard UEs
-	lastUE    map[*subscriber]*nrUE
+	texts       []*sentText
+	latest      map[conversation]int    // the last text received
+	latestOfSIM map[simConversation]int // likewise, from any phone with the SIM
+	deleted     map[*subscriber]bool    // ever
+	highest     map[*subscriber]uint64
+	billed      map[billedTo]int    // SMS
+	submitted   map[*subscriber]int // likewise, by standard UEs
+	lastUE      map[*subscriber]*nrUE
 
 	byLabel       map[string]*sentText // the application's
 	sending       bool                 // it awaits an answer, since only then are its texts in order
@@ -60,6 +61,11 @@ type conversation struct {
 	at   text.Address
 }
 
+type simConversation struct {
+	from *subscriber
+	at   text.Address
+}
+
 type billedTo struct {
 	*subscriber
 	kind session.UsageKind
@@ -72,7 +78,8 @@ type sentText struct {
 	body     string
 	terms    text.Terms
 	saved    bool
-	late     bool   // a core may have saved some of it after its sender's deletion
+	ahead    int    // of the texts from this place on, which were sent after it was saved; or zero
+	late     bool   // its sender's deletion may have come between its parts, or before a core of level 5 saved it
 	number   uint64 // in the receiver's mailbox, if the receiver is told that
 	takers   []*handset
 	outcome  text.Outcome
@@ -93,7 +100,7 @@ func (t *sentText) sender() *subscriber {
 
 func (w *world) withTexts() *world {
 	w.texting = &texting{
-		latest: map[conversation]int{}, deleted: map[*subscriber]bool{}, highest: map[*subscriber]uint64{},
+		latest: map[conversation]int{}, latestOfSIM: map[simConversation]int{}, deleted: map[*subscriber]bool{}, highest: map[*subscriber]uint64{},
 		billed: map[billedTo]int{}, submitted: map[*subscriber]int{}, lastUE: map[*subscriber]*nrUE{}, byLabel: map[string]*sentText{},
 	}
 	return w
@@ -184,10 +191,13 @@ func (h texter) Saved(_ mono.Time, _ phone.Index, label string) { h.w.noteSaved(
 
 func (w *world) noteSaved(label string, saved bool) {
 	t := w.textNamed(label)
-	t.saved, t.late = saved, w.texting.deleted[t.sender()]
+	t.saved, t.late = saved, w.texting.deleted[t.sender()] && (w.firstLevel != 0 || text.Segments(t.body) > 1)
+	if saved && t.ahead == 0 && w.firstLevel == 0 {
+		t.ahead = len(w.texting.texts)
+	}
 }
 
-func (h texter) Carried(mono.Time, phone.Index, string) { h.w.mark("a text is carried") }
+func (h texter) Refused(mono.Time, phone.Index, string) { h.w.mark("a text is refused for now") }
 
 func (h texter) Arrived(mono.Time, phone.Index) {
 	h.w.after(0, func() {
@@ -255,6 +265,7 @@ func (w *world) noteLetter(by *handset, l *text.Letter) {
 	x, t := w.texting, w.textNamed(digits)
 	w.log("%v reaches %v as letter %d", t, by, l.Number)
 	last, some := x.latest[t.conversation]
+	ofSIM := simConversation{t.sender(), t.at}
 	switch {
 	case l.Body != t.body || l.From != w.numberOf(t.sender()) || (by == nil) != (t.to == nil) || by != nil && by.sub != t.to:
 		w.fail(textPromise, "%v reaches %v as %+v", t, by, *l)
@@ -262,7 +273,10 @@ func (w *world) noteLetter(by *handset, l *text.Letter) {
 		w.fail(textPromise, "%v is delivered twice", t)
 	case len(t.takers) == 0 && some && last > t.place:
 		w.fail(textPromise, "%v is delivered after text %d", t, last)
+	case len(t.takers) == 0 && t.ahead != 0 && x.latestOfSIM[ofSIM] >= t.ahead:
+		w.fail(textPromise, "%v is delivered after text %d of its SIM", t, x.latestOfSIM[ofSIM])
 	}
+	x.latestOfSIM[ofSIM] = max(x.latestOfSIM[ofSIM], t.place)
 	t.takers, t.number, x.latest[t.conversation] = append(t.takers, by), l.Number, max(last, t.place)
 	w.mark("a text is delivered")
 }

@@ -1,13 +1,12 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
+	"baton/internal/model/level"
 	"baton/internal/protocol/admin"
 	"baton/internal/texts/text"
 )
@@ -15,7 +14,7 @@ import (
 const usualTextingSeeds = 60
 
 var textBranches = []string{
-	"a text is delivered", "a text is carried",
+	"a text is delivered", "a text is refused for now",
 	"a text is reported: delivered", "a text is reported: expired", "a text is reported: unknown_number",
 }
 
@@ -64,79 +63,85 @@ func TestTexts(t *testing.T) {
 		s.servedBy(b, planeB, 5*second)
 		s.delivered(t, second)
 	})
-	stage(t, "a cut-off plane keeps a text whose phone has gone", 3, usual(), func(s scene) {
+	stage(t, "goes out though its sender is deleted as soon as it is saved", 3, usual(), func(s scene) { // bug 1275
 		a, b := s.correspondents()
-		heal := s.isolate(planeA)
+		b.handset.switchOff()
 		t := s.savedText(a, b)
-		a.handset.switchOff()
-		for _, n := range s.nodesOfCore(planeA) {
-			n.kill(diskPowerCut)
-			n.start()
-		}
-		s.run(5 * second)
-		heal()
-		s.delivered(t, 10*second)
-	})
-	stage(t, "and one whose sender is deleted meanwhile", 3, usual(), func(s scene) { // bug 1275
-		a, b := s.correspondents()
-		heal := s.isolate(planeA)
-		t := s.savedText(a, b)
-		a.handset.switchOff()
 		s.change(a, admin.Change{Action: admin.Delete})
-		s.run(time.Minute)
-		heal()
+		s.switchOn(b).attach()
 		s.delivered(t, 20*second)
 	})
-	stage(t, "a plane whose lease has ended carries a text", 3, usual(), func(s scene) {
-		a, b := s.correspondents()
-		heal := s.isolate(planeA)
-		s.run(35 * second)
-		t := s.text(a, b)
-		s.within(10*second, "the text is carried", func() bool { return s.marks["a text is carried"] > 0 })
-		a.handset.switchOff()
-		heal()
-		s.delivered(t, 20*second)
-	})
-	stage(t, "a text does not wait for the cut-off plane that has the one before", 3, usual(), func(s scene) {
+	for _, cut := range []time.Duration{5 * second, 35 * second} { // within the plane's lease, and past it
+		stage(t, fmt.Sprint("waits in the outbox through a cut of ", cut), 3, usual(), func(s scene) {
+			a, b := s.correspondents()
+			heal := s.isolate(planeA)
+			first, next := s.text(a, b), s.text(a, b)
+			s.run(cut)
+			s.require(!first.saved && s.marks["a text is refused for now"] > 0, "a cut-off plane does not refuse it")
+			heal()
+			s.delivered(next, 20*second)
+			s.delivered(first, 0)
+			s.demandTexts()
+		})
+	}
+	stage(t, "that a cut-off plane has refused does not go out without its phone", 3, usual(), func(s scene) {
 		a, b := s.correspondents()
 		heal := s.isolate(planeA)
 		s.run(2 * second)
-		first := s.savedText(a, b)
-		s.move(a, 2*second, planeB)
-		s.servedBy(a, planeB, 10*second)
-		s.delivered(s.text(a, b), 2*second)
-		s.delivered(first, 0)
+		t := s.text(a, b)
+		s.run(second)
+		a.handset.switchOff()
 		heal()
-		s.demandTexts()
+		s.run(20 * second)
+		s.require(!t.saved && len(t.takers) == 0, "it is saved or delivered")
 	})
-	stage(t, "a killed phone's text waits for one that a plane has taken out of reach", 3, usual(), func(s scene) { // bug 1272
+	stage(t, "of a killed phone goes out ahead of its next, under another plane", 3, usual(), func(s scene) { // bugs 1272 and 1470
 		a, b := s.correspondents()
-		heal := s.isolate(planeA)
-		first := s.savedText(a, b)
+		s.isolate(planeA)
+		first := s.text(a, b)
+		s.run(second)
 		memory := a.handset.beam.TextMemory(0)
-		stub := memory.Stub()
-		stub.BeginRun(2)
+		stored := memory.Checkpoint()
+		stored.BeginRun(2)
 		a.handset.switchOff()
 		s.setCover(a, cover{planeB, never})
-		s.switchOn(a).beam.Recall(0, stub)
+		s.switchOn(a).beam.Recall(0, stored)
 		a.handset.attach()
 		s.servedBy(a, planeB, time.Minute)
-		later := s.savedText(a, b)
-		s.run(3 * second)
-		s.require(len(later.takers) == 0, "it has overtaken")
-		heal()
-		s.delivered(later, 20*second)
+		later := s.text(a, b)
+		s.delivered(later, 2*second)
 		s.require(first.number != 0 && first.number < later.number, "they are out of order")
 	})
 }
 
-// Bug 1274. The core has yet to notice its cut when it saves the text, and stays away until that is delivered.
-func TestATextOutlivesTheCutOffCoreThatSavedIt(t *testing.T) {
+// Bug 1274. The plane is cut off for good at each stage of a text's way, and the phone is switched off.
+func TestASavedTextOutlivesItsPhoneAndItsCore(t *testing.T) {
+	saved := map[bool]bool{}
+	for cutAfter := time.Duration(0); cutAfter <= 200*ms; cutAfter += 20 * ms {
+		playSeed(t, 0, usual(), func(s scene) {
+			a, b := s.correspondents()
+			sent := s.text(a, b)
+			s.run(cutAfter)
+			s.isolate(planeA)
+			s.run(second)
+			a.handset.switchOff()
+			if saved[sent.saved] = true; sent.saved {
+				s.delivered(sent, 2*second)
+			}
+		})
+	}
+	if len(saved) < 2 {
+		t.Errorf("the cuts fall on one side of the acknowledgement: %v", saved)
+	}
+}
+
+// Bug 1274. The plane has yet to notice its cut, and stays away.
+func TestATextGoesOutByThePhonesNextCore(t *testing.T) {
 	for _, stay := range []time.Duration{0, 5 * second} {
 		stage(t, fmt.Sprint("its phone stays for ", stay), 3, usual(), func(s scene) {
 			a, b := s.correspondents()
 			heal := s.isolate(planeA)
-			first := s.savedText(a, b)
+			first := s.text(a, b)
 			s.run(stay)
 			s.move(a, 2*second, planeB)
 			s.servedBy(a, planeB, 10*second)
@@ -148,33 +153,65 @@ func TestATextOutlivesTheCutOffCoreThatSavedIt(t *testing.T) {
 	}
 }
 
-func TestATextOutlivesItsPhoneAndTheCutOffCoreThatSavedIt(t *testing.T) {
-	var wrong error
-	playSeed(t, 0, usual(), func(s scene) {
+// Bug 1423. The receiver is switched off during the cut, so nobody could be asked again.
+func TestAnAcknowledgementInACutOutlivesEveryReplica(t *testing.T) {
+	stage(t, "power cut", 3, usual(), func(s scene) {
 		a, b := s.correspondents()
-		s.isolate(planeA)
-		lost := s.savedText(a, b)
+		sent := s.sendText(conversation{b.handset, a, s.numberOf(a)}, "ahoy", text.Terms{WantsReport: true, Validity: time.Minute})
+		var heal func()
+		s.every(ms, func() bool {
+			if len(sent.takers) > 0 {
+				heal = s.isolate(planeA)
+			}
+			return heal == nil
+		})
+		s.run(2 * second)
+		s.require(heal != nil && sent.outcome == 0, "the cut has missed the acknowledgement")
 		a.handset.switchOff()
-		s.run(time.Minute)
-		if len(lost.takers) == 0 && lost.outcome == 0 {
-			wrong = errors.New("the text is neither delivered nor reported")
+		for _, n := range s.nodesOfCore(planeA) {
+			n.kill(diskPowerCut)
+			n.start()
 		}
+		s.run(5 * second)
+		heal()
+		s.within(10*second, "it is reported as delivered", func() bool { return sent.outcome == text.Delivered })
 	})
-	known.Bug(t, 1274, wrong)
 }
 
-// Bug 1543.
-func TestAPhoneDropsItsCopyOnceItsCoreIsBack(t *testing.T) {
-	stage(t, "after a cut of 6 s", 3, usual(), func(s scene) {
-		a, b := s.correspondents()
-		heal := s.isolate(planeA)
-		s.run(3 * second)
-		s.savedText(a, b)
-		s.savedText(a, b)
-		s.run(3 * second)
-		heal()
-		s.within(6*second, "the phone keeps no part", func() bool { return a.handset.beam.KeptParts(0) == 0 })
-	})
+func TestAnUpgradeLosesNoTextThatACutOffCoreHasSaved(t *testing.T) {
+	for seed := range uint64(3) {
+		w := newWorld(seed, nil)
+		w.firstLevel = level.V5
+		if v := w.play(func() {
+			w.build(usual())
+			s := scene{w}
+			a, b := s.correspondents()
+			heal := s.isolate(planeA)
+			first := s.savedText(a, b)
+			s.finalise()
+			s.run(6 * second)
+			s.move(a, 2*second, planeB)
+			s.servedBy(a, planeB, time.Minute)
+			later := s.savedText(a, b)
+			s.run(3 * second)
+			heal()
+			s.delivered(later, 20*second)
+			s.delivered(first, 0)
+			s.demandTexts()
+		}); v != nil {
+			t.Errorf("seed %d: %v", seed, v)
+		}
+	}
+}
+
+func TestTextingSeedsThroughAnUpgrade(t *testing.T) {
+	run := func(seed uint64, trace io.Writer) Result {
+		c := &chaos{world: newWorld(seed, trace).withTexts()}
+		c.firstLevel = level.V5
+		c.after(c.between(2*second, 12*second), c.finalise)
+		return c.result()
+	}
+	playSeeds(t, run, usualTextingSeeds/2, []string{"finalised", "a text is delivered"}, nil)
 }
 
 // playTexts is a part of TestWork's script.
@@ -189,14 +226,6 @@ func (s scene) playTexts() {
 	unread := s.sendText(conversation{nil, b, s.numberOf(b)}, "ahoy", text.Terms{Validity: second})
 	s.within(15*second, "the text expires", func() bool { return unread.outcome == text.Expired })
 	s.texting.outsideIsDeaf = true
-	heal := s.isolate(planeB)
-	s.run(2 * second)
-	s.setCover(a, cover{planeB, never})
-	s.run(3 * second)
-	carried := s.text(a, a)
-	s.within(10*second, "the text is carried", func() bool { return s.marks["a text is carried"] > 0 })
-	heal()
-	s.delivered(carried, 20*second)
 	a.handset.detach()
 }
 

@@ -140,7 +140,7 @@ func (f *field) restart(i int) {
 		return
 	}
 	memory := f.beam.TextMemory(u.phone)
-	kept := memory.Stub() // as a killed `baton phone` finds in its directory
+	kept := memory.Checkpoint() // as a killed `baton phone` finds in its directory
 	kept.BeginRun(rand.Uint64())
 	f.beam.SwitchOff(u.phone)
 	f.note(i, record.Event{Kind: record.Restart})

@@ -101,8 +101,8 @@ func (t *texter) saved(i int, label string) {
 // Saved implements phone.TextObserver.
 func (t *texter) Saved(_ mono.Time, p phone.Index, label string) { t.saved(t.userOf[p], label) }
 
-// Carried implements phone.TextObserver. It promises nothing.
-func (*texter) Carried(mono.Time, phone.Index, string) {}
+// Refused implements phone.TextObserver. The phone goes on trying.
+func (*texter) Refused(mono.Time, phone.Index, string) {}
 
 // Arrived implements phone.TextObserver.
 func (t *texter) Arrived(_ mono.Time, p phone.Index) { t.unread = append(t.unread, p) }

@@ -135,8 +135,8 @@ func (c *Crowd) Saved(_ mono.Time, _ phone.Index, label string) {
 	c.texts.Saving.Add(c.clock().Sub(t.at))
 }
 
-// Carried implements phone.TextObserver. It is no acknowledgement.
-func (*Crowd) Carried(mono.Time, phone.Index, string) {}
+// Refused implements phone.TextObserver. The phone goes on trying.
+func (*Crowd) Refused(mono.Time, phone.Index, string) {}
 
 // Arrived implements phone.TextObserver.
 func (c *Crowd) Arrived(_ mono.Time, p phone.Index) {
@@ -144,7 +144,7 @@ func (c *Crowd) Arrived(_ mono.Time, p phone.Index) {
 }
 
 func (l *loner) Saved(now mono.Time, _ phone.Index, label string) { l.crowd.Saved(now, l.index, label) }
-func (*loner) Carried(mono.Time, phone.Index, string)             {}
+func (*loner) Refused(mono.Time, phone.Index, string)             {}
 func (l *loner) Arrived(now mono.Time, _ phone.Index)             { l.crowd.Arrived(now, l.index) }
 
 func (c *Crowd) readLetters(now mono.Time) {

@@ -1,11 +1,9 @@
 package smsc
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -152,10 +150,10 @@ func TestAfterARestoreNoTextWaitsForOneThatWasLost(t *testing.T) {
 
 // Bug 1207. The backup is from before Ann's first part, and her phone has yet to get the restored federation's file.
 func TestAPartNamesTheOtherSessionThatSavedTheOneBefore(t *testing.T) {
-	h, part := newHomes(t), text.Part{Body: "b"}
+	h, m := newHomes(t), text.Memory{HandedIn: 1, Parts: []text.Pending{{Part: text.Part{Body: "b"}}}}
 	h.session, h.a.session = 2, 2
-	(&text.Memory{SavedIn: 1, Session: 2}).NameEarlier(&part)
-	h.hand(1, 2, part)
+	m.EnterSession(2)
+	h.hand(1, 2, m.Parts[0].Part)
 	h.b.requireMailbox(bob, "b")
 }
 
@@ -204,26 +202,6 @@ func TestAnotherCopyOfAPartEndsItsWaitForWhatCannotCome(t *testing.T) {
 	h.b.requireMailbox(bob, "b")
 }
 
-// Bug 1470. Ann's text a lies in a cut-off plane, and her phone has been killed since, or her UE has registered afresh.
-func TestNoTextWaitsAnHourForOneInACutOffCore(t *testing.T) {
-	for sender, send := range map[string]func(*homes){
-		"phone": func(h *homes) { h.hand(h.restart(7, 1, "b")) },
-		"UE":    func(h *homes) { h.hand(3, 1, smsOf("b")) },
-	} {
-		t.Run(sender, func(t *testing.T) {
-			h := newHomes(t)
-			h.planeIsSilent = true
-			send(h)
-			h.run(time.Hour)
-			var wrong error
-			if len(h.b.waitingFor(text.Subscriber(imsi(bob)))) == 0 {
-				wrong = errors.New("b still waits after an hour, though its sender, its receiver and their homes are all in reach")
-			}
-			known.Bug(t, 1470, wrong)
-		})
-	}
-}
-
 // handFromTwoPhones has Ann's SIM send a, which lies in a cut-off core, and then b from a phone that knows nothing of that.
 func handFromTwoPhones(t *testing.T) []text.Text {
 	h := newHomes(t)
@@ -240,12 +218,4 @@ func TestAnotherPhonesTextFailsNoneOfItsSIMs(t *testing.T) {
 	if letters := handFromTwoPhones(t); len(letters) != 2 {
 		t.Errorf("%d texts are delivered", len(letters))
 	}
-}
-
-func TestASIMsTextsKeepTheirOrderAcrossTwoPhones(t *testing.T) {
-	var wrong error
-	if handFromTwoPhones(t)[0].Body != "a" {
-		wrong = errors.New("the later text comes first")
-	}
-	known.Bug(t, 1477, wrong)
 }

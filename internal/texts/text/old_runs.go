@@ -5,6 +5,8 @@ import (
 	"baton/internal/model/session"
 )
 
+// Below level 6 a core saves parts, and the home puts them in order. A phone cannot tell the level, so it still gives what that needs.
+//
 // A sender that may have numbered more parts than it remembers begins a new run. That run's name says which part it follows, so that
 // the home keeps the order, and no message needs another field. From the high bit down, it has
 //
@@ -46,6 +48,14 @@ func (m *Memory) BeginRun(random uint64) {
 	m.Last = ID{}
 	if follows {
 		m.Last.Run = (p.run<<numberBits|p.number)<<ownBits | random%(1<<ownBits)&^1
+	}
+}
+
+// nameEarlier fills in a part's Anew and Earlier, before it is handed in under that session.
+func (m *Memory) nameEarlier(p *Part, in session.ID) {
+	_, follows := PredecessorOf(p.ID.Run)
+	if !p.Anew && m.HandedIn != 0 && (m.HandedIn != in || follows && p.ID.Number == 1) {
+		p.Anew, p.Earlier = true, m.HandedIn
 	}
 }
 

@@ -1,11 +1,9 @@
 package smsc
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/model/session"
 	"baton/internal/texts/text"
 )
@@ -123,29 +121,4 @@ func TestNoTextGoesOutThatWasSavedAfterItsSendersDeletion(t *testing.T) {
 	if before, after := deliveredAround(t, -1), deliveredAround(t, 1); before != 1 || after != 0 {
 		t.Errorf("%d from before are delivered, and %d from after", before, after)
 	}
-}
-
-func TestNoClockDecidesWhetherADeletedSendersTextGoesOut(t *testing.T) {
-	const savedMs, aheadMs = -1000, 60_000
-	var wrong error
-	if deliveredAround(t, savedMs+aheadMs) == 0 {
-		wrong = errors.New("it is dropped, since its core's clock has run ahead in the cut")
-	}
-	known.Bug(t, 1476, wrong)
-}
-
-// A phone of 0.6.0 hands its copy to a session at any home.
-func TestAnOldPhonesTextIsNotDeliveredByTwoRealms(t *testing.T) {
-	h := newHomes(t)
-	h.deleteAnn()
-	h.b.has[imsi(ann)] = true
-	part := text.Part{ID: text.ID{Run: 7, Number: 1}, To: bob, Count: 1}
-	h.b.Accept(h.plane, &text.Handed{Part: part, Proof: text.Proof{Ref: session.Ref{ID: 2}, IMSI: imsi(ann), Served: h.plane}})
-	h.hand(7, 1, part)
-	h.run(time.Second)
-	var wrong error
-	if len(h.b.waitingFor(text.Subscriber(imsi(bob)))) > 1 {
-		wrong = errors.New("it is delivered twice")
-	}
-	known.Bug(t, 1544, wrong)
 }
