@@ -24,7 +24,7 @@
 **Tests.** `TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue`, `TestAUEWithAmpleCreditSpendsNoneTwiceIfItsSourceIsCutOffInAHandover`.
 Two scripts for the second passed without the fix: a cut at the Handover Command comes behind the last state, and one at the Handover Request fails the preparation. It now times the cut by a postpaid UE's handover.
 
-## The fix of 1460 was undone (open)
+## The fix of 1460 was undone
 
 At first every prepaid UE was told to go only once its target had the last state. That passed the test, and added 23 ms to a gap in the edge's rig. In `standard-storm`, whose faults slow that round trip, it took gaps close to the 300 ms that drop a call.
 
@@ -37,4 +37,4 @@ At first every prepaid UE was told to go only once its target had the last state
 That is worse than the bug, which takes a cut within one round trip and a UE that spends over 64 MiB during it. The overdraft is what the source spent after its snapshot. It is billed, and stays as a debt.
 The 1,271 are probably [bug 1511](bug-1511-the-standard-storm-collapses.md), which also shows with the threshold back.
 
-**Left to try.** Let the target go on blind with a part of the credit, and have the home hold the rest until the last state or the source's reckoning has come, as in a rescue.
+[A reserved slice](reserved-slices.md) has since fixed it.

@@ -828,3 +828,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1274, 1470, 1476, 1477, 1544 | [A text was acknowledged before its home had it](texts-are-saved-at-the-home.md) | Fixed | `TestASavedTextOutlivesItsPhoneAndItsCore`, `TestNoTextWaitsForACutOffCore`, `TestNoClockDecidesWhetherASendersTextGoesOut`, `TestALateCopyFromAFormerCoreIsNotTaken`, `TestATextThatAnotherHomeMayHaveSentIsReportedAndNotSentAgain` |
 | 1420, 1423 | [A UE's RP-ACK lived only in memory](texts-are-saved-at-the-home.md#a-receivers-acknowledgement) | Fixed | `TestAnRPACKInAHandoverOutlastsABriefLoss`, `TestAnEdgeRepeatsAnRPACKUntilItsCoreHasLoggedIt`, `TestAnAcknowledgementInACutOutlivesEveryReplica` |
 | 1890 | [A clock's jump made a UE's repeated SMS a new one](texts-are-saved-at-the-home.md#what-was-wrong-on-the-way) | Fixed at one edge | `TestAUEsPromptRepeatKeepsItsID` |
+| 1460 | [A UE with over 64 MiB spent credit twice across a handover](reserved-slices.md) | Fixed | `TestAUESpendsNoCreditTwiceIfItsSourceIsCutOffInAHandover` |
+| 1824 | [A call between two UEs with under 64 MiB dropped while the crosslink was out](reserved-slices.md) | Fixed | `TestACallBetweenTwoUEsWithLittleCreditMovesWhileTheCrosslinkIsOut` |

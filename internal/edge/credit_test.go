@@ -11,7 +11,6 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
-	"baton/internal/verify/nr"
 )
 
 func (r *rig) addressesOfA() (edge, core netip.AddrPort) {
@@ -135,39 +134,6 @@ func TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue(t *testing.T) {
 	r.wait(20 * second)
 	home := r.atHome(p)
 	r.require(home.BalanceBytes >= 0 && home.BalanceBytes-int64(home.HeldBytes) < largeBytes, "its balance ends at %d, with %d held", home.BalanceBytes, home.HeldBytes)
-}
-
-// Bug 1460. The cut comes as the source freezes, and loses its last state.
-func TestAUEWithAmpleCreditSpendsNoneTwiceIfItsSourceIsCutOffInAHandover(t *testing.T) {
-	sendUntilCommanded := func(terms admin.Subscriber, mostPackets int) (r *rig, p *phone, packets int) {
-		r = newRig(t, federation.Access{}, nil)
-		p, other := r.switchOn(r.provisioned(1, terms)[0], r.a1), r.served(r.a1)
-		other.Send(r.packet(p, other.Address, p.Address, 0, false))
-		r.sendLarge(p, other, other.Address, 1000)
-		r.require(r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes), "the UE cannot be handed over")
-		for ; packets < mostPackets && r.a1.Heard["HandoverCommand"] == 0; packets++ {
-			r.sendLarge(p, other, other.Address, 1)
-		}
-		return r, p, packets
-	}
-	_, _, untilFrozen := sendUntilCommanded(admin.Subscriber{}, 1000)
-	r, p, _ := sendUntilCommanded(admin.Subscriber{Prepaid: true, BalanceBytes: session.AmpleCreditBytes + 2<<20}, untilFrozen-3)
-	r.cutOffWithCore()
-	r.wait(4 * second)
-	if p.Handovers == 0 { // its source has kept it
-		r.Drop = nil
-		r.wait(10 * second)
-	}
-	r.sendLarge(p, p, farEnd, 60000)
-	r.Drop = nil
-	r.wait(20 * second)
-	balance := r.atHome(p).BalanceBytes
-	r.require(balance < largeBytes, "its balance is %d", balance)
-	var wrong error
-	if balance < 0 {
-		wrong = fmt.Errorf("its balance is %d", balance)
-	}
-	known.Bug(t, 1460, wrong)
 }
 
 func TestARescuedUECanUseItsCreditWhileItsOldPlaneIsAway(t *testing.T) {

@@ -105,7 +105,7 @@ func AskVector(state []byte, edge session.NodeID, number uint64) *peer.AskVector
 
 // MayBeRescued reports whether another edge may adopt a phone's checkpoint. From level 5 the home holds the credit that is in doubt.
 func (b *Beam) MayBeRescued(i Index) bool {
-	return b.cfg.Topology.AtLevel(level.V5) || b.MayGoOnBlind(i)
+	return b.cfg.Topology.AtLevel(level.V5) || b.phones[i].wallet.covers(session.AmpleCreditBytes)
 }
 
 // Adopt creates a phone from another edge's checkpoint, which came at some time. It seeks a new epoch at this edge's core.

@@ -242,6 +242,7 @@ func (w *wallet) step(host walletHost, leftAt mono.Time) {
 			w.tick(host, o)
 		}
 	}
+	w.askForBill(host)
 	w.tellOfCredit(host)
 }
 

@@ -228,6 +228,7 @@ func (b *Beam) Commit(now mono.Time, i Index, last []byte) (whole bool) {
 		p.inherit()
 	} else {
 		p.skipPredecessor()
+		p.wallet.leaveSlice()
 	}
 	offered := r.offered
 	r.staged, r.offered, p.leftAt = false, false, now
@@ -282,16 +283,6 @@ func (p *phone) beginEpoch() {
 		}
 	}
 	p.outdate()
-}
-
-// MayGoOnBlind reports whether another edge may go on from a phone's present state, though this one spends on.
-// With little credit it may not, since both would spend it.
-func (b *Beam) MayGoOnBlind(i Index) bool {
-	p := b.phones[i]
-	if r := p.relayed; r.staged && r.offered && (r.balance > p.version || r.offer.Version > r.least) { // it may have a new balance
-		return false
-	}
-	return p.wallet.covers(session.AmpleCreditBytes)
 }
 
 // forgetAll refuses every packet that is stamped for a life before the phone's new one, since its predecessor may have taken it. Senders then learn the new stamp.

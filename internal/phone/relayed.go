@@ -60,7 +60,6 @@ type keyring struct {
 	next       session.Epoch   // a later one, or zero
 	nextSecret session.RootKey // of that, or of the first epoch during an attach
 	least      session.Version // of the profile in an offer of next
-	balance    session.Version // see peer.Secret
 	request    uint64          // the number of the request that the home has yet to answer, or zero
 	core       session.CoreID  // for which it last made one
 	requests   uint8           // since the phone last changed epoch
@@ -255,7 +254,7 @@ func (b *Beam) TakeSecret(now mono.Time, m *peer.Secret, creditIsSafe bool) {
 	case m.Grant.Epoch <= p.epoch:
 		p.emit(Event{Kind: Refused, Cause: m.Cause})
 	default:
-		r.next, r.nextSecret, r.least, r.balance, r.offered = m.Grant.Epoch, m.Secret, m.Version, m.Balance, false
+		r.next, r.nextSecret, r.least, r.offered = m.Grant.Epoch, m.Secret, m.Version, false
 		r.askAt = b.now.Add(secretRetry << (r.requests - 1)) // its core needs time for the offer
 		p.useSecret()
 	}

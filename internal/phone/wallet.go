@@ -14,13 +14,14 @@ import (
 //
 // Invariants:
 //   - open is the sum of the open bytes of the flow accounts of the present credit version.
-//   - A prepaid packet, sent or received, is allowed only if it fits in the allowance beside the spend and the open bytes.
+//   - A prepaid packet, sent or received, is allowed only if it fits in the allowance beside the spend, the open bytes and any reserved slice.
 //   - Under one credit version the spend never falls below what a report has stated.
 type wallet struct {
 	profile session.Profile
 	credit  meter.Credit
 	open    uint64
 	told    uint64 // the greatest spend that a core has stated under the present credit version
+	slice   slice
 	adopted uint64 // how much of the spend rests on a core's word alone
 	// shortAt is when a packet did not fit, or zero. None does from then on, until credit comes back.
 	shortAt  mono.Time
@@ -53,8 +54,11 @@ type walletHost interface {
 // dry reports whether the credit has run out, with nothing open that could come back.
 func (w *wallet) dry() bool { return w.credit.Dry(&w.profile) }
 
-// left returns the allowance less the spend. Open bytes may yet take some of it.
-func (w *wallet) left() uint64 { return w.credit.Left(&w.profile) }
+// left returns the allowance less the spend and any reserved slice. Open bytes may yet take some of it.
+func (w *wallet) left() uint64 {
+	left := w.credit.Left(&w.profile)
+	return left - min(left, w.slice.reserved)
+}
 
 // covers reports whether so many more bytes would fit. It changes nothing.
 func (w *wallet) covers(bytes uint64) bool { return !w.profile.Prepaid || w.open+bytes <= w.left() }
@@ -68,12 +72,12 @@ func (w *wallet) finalise() { w.final = true }
 // reported notes that a report has stated the wallet's figures.
 func (w *wallet) reported() { w.refunded = false }
 
-// openUplink returns the open bytes, as the phone's next report states them.
+// openUplink returns the open bytes, as the phone's next report states them. A reserved slice is among them.
 func (w *wallet) openUplink() radio.Open {
-	if !w.profile.Prepaid || w.open == 0 {
+	if !w.profile.Prepaid || w.open+w.slice.reserved == 0 {
 		return radio.Open{}
 	}
-	open := radio.Open{Credit: w.profile.CreditVersion, Bytes: w.open}
+	open := radio.Open{Credit: w.profile.CreditVersion, Bytes: w.open + w.slice.reserved}
 	for i := range w.flowAccounts {
 		if o := &w.flowAccounts[i]; w.present(o) && o.flow.To.Phone() {
 			open.ToPhones += o.open()
@@ -110,6 +114,7 @@ func (w *wallet) spend(host walletHost, bytes uint64) {
 // unspend takes back bytes that no report has called spent: see unproven.go.
 func (w *wallet) unspend(bytes uint64) {
 	w.credit.Spent.Bytes -= bytes
+	w.slice.mark.spent -= min(bytes, w.slice.mark.spent)
 	w.shortAt = 0
 }
 
@@ -138,8 +143,9 @@ func (w *wallet) balance(host walletHost) {
 		w.credit.Add(profile, w.told-spent-w.open)
 	}
 	stopped := w.credit.Spent.CreditVersion == profile.CreditVersion && w.credit.Spent.ShortOf >= profile.AllowanceBytes
+	w.markSpend(host)
 	switch {
-	case stopped || w.open > 0 || w.shortAt == 0 && w.left() > 0:
+	case stopped || w.open > 0 || w.slice.reserved > 0 || w.shortAt == 0 && w.left() > 0:
 	case host.hasUnproven():
 		w.tellOfCredit(host)
 	default:
@@ -164,7 +170,7 @@ func (w *wallet) saysNoCredit(host walletHost) bool {
 	if !host.isRelayed() {
 		return w.outOfCredit()
 	}
-	return w.outOfCredit() && !w.profile.Held && (w.dry() || w.shortAt != 0 && w.open == 0)
+	return w.outOfCredit() && !w.profile.Held && (w.dry() || w.shortAt != 0 && w.open+w.slice.reserved == 0)
 }
 
 // tellOfCredit asks for the Status with which the user is told that the credit has run out, or come back. It reports whether one is needed.
@@ -189,6 +195,9 @@ func (w *wallet) takeProfile(host walletHost, m *radio.Status) {
 	}
 	if profile.CreditVersion != was.CreditVersion {
 		w.told, w.adopted, w.open = 0, 0, 0
+	}
+	if profile.CreditVersion != was.CreditVersion || !profile.Prepaid {
+		w.slice = slice{}
 	}
 	if profile.CreditVersion != was.CreditVersion || profile.AllowanceBytes != was.AllowanceBytes || !profile.Prepaid {
 		w.shortAt, w.ranOut = 0, false

@@ -88,14 +88,22 @@ func (b *Bookkeeper) GatewayReckoned(from session.NodeID, m *peer.Reckoned) {
 
 // HasLastOf reports whether the home has had all that others held of a receipt some time ago, and asks them if it has not.
 // A gateway node's is at the sender's anchor, at its sibling, or on the slate that its next process has found. A phone's may be at any core.
+// A session's whole bill may wait for any core or gateway node.
 func (b *Bookkeeper) HasLastOf(now mono.Time, t *federation.Topology, receipt session.Count, ago time.Duration) bool {
 	since, issuer := now.Add(-max(ago, 0)), []session.ShardID{receipt.Session.Home()}
 	if !b.state.Directory.Holds(receipt.Session) {
 		issuer = nil
 	}
-	if receipt.Kind == session.Receipt {
-		forwarded := b.forwardedSince(since, issuer, partiesOf(coresOf(t)))
-		return b.reckonedSince(now, since, coresOf(t)) && forwarded
+	if receipt.Kind == session.Receipt || receipt.Kind == session.Billed {
+		var gateways []session.NodeID
+		if receipt.Kind == session.Billed {
+			gateways = t.GatewaysInService()
+		}
+		handedIn := b.forwardedSince(since, issuer, partiesOf(coresOf(t), gateways...))
+		for _, gateway := range gateways {
+			handedIn = b.gatewayReckonedSince(now, since, gateway) && handedIn
+		}
+		return b.reckonedSince(now, since, coresOf(t)) && handedIn
 	}
 	l := b.state.sessions.Get(receipt.Session)
 	if l == nil {

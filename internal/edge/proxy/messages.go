@@ -81,15 +81,7 @@ func (m *told) Code(c *wire.Codec) {
 }
 
 // prepared has the Data of Accept.
-type prepared struct {
-	told
-	NeedsLastState bool
-}
-
-func (m *prepared) Code(c *wire.Codec) {
-	m.told.Code(c)
-	c.Bool(&m.NeedsLastState)
-}
+type prepared struct{ told }
 
 // lastState has the phone's last state as its Data, ahead of frozen, which then has none. The UE has not been told to go.
 type lastState struct{ told }
@@ -125,7 +117,15 @@ type cancel struct{ move }
 type committed struct{ move }
 
 // gone says that the source has stopped for good.
-type gone struct{ move }
+type gone struct {
+	move
+	Spent session.Spend // the most that the source has, or zero if it no longer knows
+}
+
+func (m *gone) Code(c *wire.Codec) {
+	m.move.Code(c)
+	m.Spent.Code(c)
+}
 
 // uplink is a packet that the UE sent to a source which had frozen. It has no number yet. A target that gives up sends it back.
 type uplink struct {

@@ -78,6 +78,7 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 	p.figures[handoversBegun]++
 	var state []byte
 	if u.phase == resident && target != p.self && p.topology.CoreOfEdge(target) != 0 && !p.beam.IsFleeing(now, id.index()) {
+		p.beam.ReserveSlice(id.index())
 		state = p.beam.Snapshot(now, id.index())
 	}
 	if state == nil {
@@ -92,6 +93,7 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 
 // Freeze follows Prepared, when the UE is sent to the target. From then on its packets are passed to the target, in both directions.
 // It reports false if the handover is off, and Failed then follows. So it is once the phone has outrun its snapshot: that may have ended the target's grant.
+// It is off too if the UE has spent more than its slice of the credit since Prepared.
 func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) bool {
 	u := p.at(now, id)
 	switch {
@@ -99,7 +101,7 @@ func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) bool {
 		return false
 	case slices.Contains(u.lent, u.attempt):
 		return true
-	case u.outrun:
+	case u.outrun, !u.frozen && !p.beam.WithinSlice(id.index()):
 		p.fail(u, session.CauseTargetNotReady, nil)
 		return false
 	}
@@ -140,10 +142,10 @@ func (p *Proxy) IsFrozen(id UE) bool {
 	return u != nil && u.frozen
 }
 
-// accepted takes the target's answer. A target that could not go on from the snapshot must have the last state before the UE is
-// told to go. The UE is silent meanwhile, so the source waits little longer than that answer took.
+// accepted takes the target's answer. If the UE has spent more than its slice of the credit, the target must have the last state before
+// the UE is told to go. The UE is silent meanwhile, so the source waits little longer than that answer took.
 func (p *Proxy) accepted(u *ue, m *prepared) {
-	if !m.NeedsLastState && p.beam.MayGoOnBlind(u.id.index()) {
+	if p.beam.WithinSlice(u.id.index()) {
 		p.ready(u, m.Data)
 		return
 	}
@@ -258,7 +260,11 @@ func (p *Proxy) committedAt(from session.NodeID, u *ue, m *committed) {
 	default:
 		p.checkWithHome(u)
 	}
-	p.send(from, &gone{m.move})
+	answer := gone{move: m.move}
+	if u != nil && u.phase == departed && u.attempt == (attempt{from, m.move}) {
+		answer.Spent = p.beam.SpentOrOpen(u.id.index())
+	}
+	p.send(from, &answer)
 }
 
 // depart stops a UE's phone for good.

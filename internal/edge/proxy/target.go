@@ -106,7 +106,7 @@ func (p *Proxy) Accept(now mono.Time, id UE, data []byte) {
 func (p *Proxy) answerIfReady(u *ue) {
 	if a := u.arrival; a.offered && a.accepted {
 		p.keepOwn(u)
-		p.send(a.source, &prepared{told{a.move, a.data}, !p.beam.MayGoOnBlind(u.id.index())})
+		p.send(a.source, &prepared{told{a.move, a.data}})
 		a.data = nil
 	}
 }
@@ -159,6 +159,7 @@ func (p *Proxy) fromSource(u *ue, received message) {
 		}
 	case *gone:
 		if a.endsAt != 0 && !a.answered {
+			p.beam.SourceSpent(p.now, i, m.Spent)
 			a.answered, a.endsAt = true, p.wake(u, lingerFor)
 			p.keepOwn(u)
 		}

@@ -50,6 +50,8 @@ const (
 	// Unconfirmed is the open bytes in the last report that a replica has had of a prepaid phone, and the uplink
 	// that it has carried since. It is not billed, and is coded like Unreported. What went to gateways and what went ToPhones are two counts.
 	Unconfirmed
+	// Billed is only in a phone's question to its home. It is all that the session has been billed under a credit version.
+	Billed
 )
 
 // ToPhones is set in the Receiver of the Unconfirmed count of uplink to other phones.

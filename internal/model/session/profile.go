@@ -48,7 +48,7 @@ func (s *Service) SlowVoiceTo(bitsPerS uint64) {
 	}
 }
 
-// AmpleCreditBytes is the least with which a prepaid UE is handed over ahead of its last state, or is rescued below level 5.
+// AmpleCreditBytes is the least with which a prepaid UE is rescued below level 5.
 const AmpleCreditBytes = 64 << 20
 
 // Profile is what a core must know to decide whether to carry a packet.

@@ -30,7 +30,7 @@ func TestAnEdgeThatRestartsBillsExactlyUnderABalanceThatCameWithAnArrival(t *tes
 	})
 }
 
-// Bug 551. Its target cannot go on from a snapshot, since both edges would spend the same credit.
+// Bug 551.
 func TestAUEWithLittleCreditKeepsItsSessionWheneverItsSourceIsCutOff(t *testing.T) {
 	stage(t, "call", 12, withEdges(), func(s scene) {
 		a := s.registered(planeA)

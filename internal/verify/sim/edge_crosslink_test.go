@@ -62,3 +62,29 @@ func TestStandardCallsMoveBesideALossyCrosslink(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1824. Each end would be frozen for a round trip by way of the ground, and at a time of its own.
+func TestACallBetweenTwoUEsWithLittleCreditMovesWhileTheCrosslinkIsOut(t *testing.T) {
+	stage(t, "on board", 4, withWholeEdges(), func(s scene) {
+		a, b := s.registered(planeA), s.registered(planeA)
+		for _, sub := range s.subscribers {
+			s.edit(sub, admin.Change{Action: admin.SetBalance, Bytes: 1 << 20})
+		}
+		s.afflict(s.crosslinks(), trouble{cuts: 1})
+		s.run(3 * second)
+		call := s.converse(a, b, voiceFlow)
+		for _, sub := range s.subscribers {
+			s.announce(planeA, planeB, sub.cell, 2*second, 8*second)
+		}
+		s.run(2 * second)
+		began := s.now
+		s.move(a, 7*second, planeB)
+		s.after(s.between(50*ms, 250*ms), func() { s.move(b, 7*second, planeB) })
+		s.within(7*second, "both have moved", func() bool { return a.holder.core == planeB && b.holder.core == planeB })
+		s.run(second)
+		s.hush(call)
+		s.requireExactBills()
+		s.forgetPacketsBefore(began)
+		s.requireNoSilence(a, b, 100*ms)
+	})
+}

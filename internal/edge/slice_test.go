@@ -1,0 +1,97 @@
+package edge_test
+
+import (
+	"fmt"
+	"testing"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/verify/nr"
+)
+
+// sendUntilCommanded has a UE send to another on board, from before its handover is asked for until it is told to go.
+func sendUntilCommanded(t *testing.T, terms admin.Subscriber, mostPackets int) (r *rig, p *phone, packets int) {
+	r = newRig(t, federation.Access{}, nil)
+	p, other := r.switchOn(r.provisioned(1, terms)[0], r.a1), r.served(r.a1)
+	other.Send(r.packet(p, other.Address, p.Address, 0, false))
+	r.sendLarge(p, other, other.Address, 1000)
+	r.require(r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes), "the UE cannot be handed over")
+	for ; packets < mostPackets && r.a1.Heard["HandoverCommand"] == 0; packets++ {
+		r.sendLarge(p, other, other.Address, 1)
+	}
+	return r, p, packets
+}
+
+// cutOffAsItFreezes returns a prepaid UE whose target has gone on from the snapshot.
+func cutOffAsItFreezes(t *testing.T, balance uint64) (*rig, *phone) {
+	_, _, untilFrozen := sendUntilCommanded(t, admin.Subscriber{}, 1000)
+	r, p, _ := sendUntilCommanded(t, admin.Subscriber{Prepaid: true, BalanceBytes: balance}, untilFrozen-3)
+	r.cutOffWithCore()
+	r.wait(4 * second)
+	r.require(p.Handovers == 1, "the UE has not moved")
+	return r, p
+}
+
+// requireSpentExactly has a UE send until it loses its session, with pauses for its home to end a reservation.
+func (r *rig) requireSpentExactly(p *phone, balance uint64) {
+	r.Helper()
+	for range 3 {
+		r.sendLarge(p, p, farEnd, int(balance/largeBytes))
+		r.wait(20 * second)
+	}
+	left := r.atHome(p).BalanceBytes
+	r.require(left >= 0 && left < largeBytes && !p.Address.IsValid(), "its balance is %d, and it is %v", left, p)
+}
+
+// Bug 1460. The cut outlasts the target's word to its source, so only the home can end the reservation.
+func TestAUESpendsNoCreditTwiceIfItsSourceIsCutOffInAHandover(t *testing.T) {
+	for _, balance := range []uint64{3 << 20, session.AmpleCreditBytes + 2<<20} {
+		t.Run(fmt.Sprint(balance), func(t *testing.T) {
+			r, p := cutOffAsItFreezes(t, balance)
+			r.sendLarge(p, p, farEnd, int(balance/largeBytes))
+			r.wait(60 * second)
+			r.require(len(p.up.heard) > 0 && p.Address.IsValid(), "it could send %d packets, and is %v", len(p.up.heard), p)
+			r.Drop = nil
+			r.wait(20 * second)
+			r.requireSpentExactly(p, balance)
+		})
+	}
+}
+
+func TestASliceComesBackAsSoonAsTheSourceIsHeard(t *testing.T) {
+	const balance, packets = 3 << 20, 1500 // nearly all that is left
+	r, p := cutOffAsItFreezes(t, balance)
+	r.Drop = nil
+	r.wait(4 * second)
+	r.sendLarge(p, p, farEnd, packets)
+	r.wait(second)
+	r.require(len(p.up.heard) == packets, "it could send %d packets", len(p.up.heard))
+	r.requireSpentExactly(p, balance)
+}
+
+func TestAUEThatSpendsMoreThanItsSliceGoesOnlyWithItsLastState(t *testing.T) {
+	_, _, untilFrozen := sendUntilCommanded(t, admin.Subscriber{}, 1000)
+	const balance = 1006 * largeBytes
+	r, p, _ := sendUntilCommanded(t, admin.Subscriber{Prepaid: true, BalanceBytes: balance}, untilFrozen-3)
+	r.cutOffWithCore()
+	r.wait(4 * second)
+	r.sendLarge(p, p, farEnd, 10)
+	r.Drop = nil
+	r.wait(30 * second)
+	r.requireSpentExactly(p, 10*largeBytes)
+}
+
+func TestAHandoverFailsIfTheUEPassesItsSliceWhileItWaitsForItsTurn(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p, q := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1000 * largeBytes})[0], r.a1), r.served(r.a1)
+	r.converse(p, q)
+	r.announce(r.a, r.b, 0, 2*second, 20*second)
+	r.wait(2 * second)
+	r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
+	r.wait(200 * ms)
+	r.sendLarge(p, p, farEnd, 600)
+	r.wait(4 * second)
+	r.require(r.a1.Heard["HandoverCommand"] == 0, "it was told to go")
+	r.handOver(p, r.b1)
+}

@@ -1,0 +1,39 @@
+# A handover divides the credit
+
+**The problem.** A target may have to go on from a snapshot, while the source has spent more since. There were two rules, and each had a bug.
+
+| balance | rule | bug |
+|---|---|---|
+| 64 MiB or more | Go on blind. | [1460](bug-1335-ample-credit-is-spent-twice.md): the UE spent 16,072 bytes twice. |
+| Less | Freeze, and tell the UE to go only once the target has the last state. | 1824: frozen UEs take no turns, so the gaps of a call's two ends add up. With the crosslink out it was 400 ms in the lab, and 160 to 277 ms in ten seeds of the simulation. |
+
+Now the snapshot gives the source a slice, and a blind target leaves that unspent. The same simulated call is silent for under 100 ms. `spec/slices.pml` came first.
+
+## How large
+
+| option | verdict |
+|---|---|
+| 64 KiB | Tried in a prototype, where the overdraft went. But a call may wait 3 s for its turn, and a download passes 64 KiB in any preparation. Those would all take the slow way. |
+| Stop the source at its slice | A stall with no fault at all |
+| **Half of what is left, up to 64 MiB** | Chosen. Neither side notices, unless the UE uses half of its credit within one handover. |
+
+The prototype checked the slice only when the target answered. The UE goes on spending until its turn, so the source checks again as it freezes. By then it cannot wait for the target, so the handover fails, and the gNB asks again.
+
+## Who ends the reservation
+
+| option | verdict |
+|---|---|
+| A timer, as in the prototype | A cut may last longer. |
+| A hold at the home, as in a rescue | The home does not know that a target went blind. A hold for every handover would cost a log entry and two profiles each. It would also end too early: the target takes the greater of its own spend and the bill, and the bill trails by its own downlink. |
+| **The target keeps it, and asks** | Chosen |
+
+The source's answer to the commit says what it has spent, so in the usual case the reservation falls to that within a round trip. The home is asked only once the reservation is as large as the credit beside it.
+That is the question with which a phone already asks for a gone receiver's count. The home answers with the session's bill, once every core and gateway node has reckoned.
+An answer may include bytes that the target carried while it waited, so it only lowers the reservation. The answer to a target that has stopped is exact, and ends it.
+
+The reservation is reported as open bytes, so the home holds it if the session ends first.
+
+**Cost.** A UE whose handover went blind hears that its credit is gone about 15 s late. While any core is away, it cannot use the slice of a source that stayed silent.
+
+**What no answer covers.** A source edge that is alive, and cut off from its own core too, has up to a second of downlink that nobody else knows of. If that lasts until the UE has spent all, those bytes are billed later, as a debt.
+A rescue has the same bound, after ten minutes. To wait for that edge would strand the slice of every edge that dies.
