@@ -30,7 +30,18 @@ A core may be cut off for any time, and a UE may fail any number of handovers me
 | Close a branch only behind the horizon of barriers | The horizon stands still while any core is away, so that is no bound. |
 | A pool of spare rows that all accounts share | It moves the bound and does not remove it. It needs a floor in each account, and a new format of archive. |
 
-`TestACountIsBilledBehindAnyNumberOfLaterBranches` stays expected to fail.
+## The session ends instead
+
+Of those three, only ending the session gives no wrong bill. From level 6 the home does that when it is asked for an epoch's secret, and 512 rows of the session's are in use. Each failed handover needs such a secret.
+The other 512 rows are for branches that have begun and have not been heard of. So a count is refused only if an edge invents branches, or if over 512 are unheard of at once.
+
+| option | verdict |
+|---|---|
+| The edge ends the session at some depth | An idle UE's failed moves add to the depth and need no row. A rescue from an old checkpoint goes back in depth, so it bounds no number of rows. |
+| Begin a new [rating version](rating-versions.md), which has rows of its own | It would keep the session. But the branches of uplink to phones run over the whole session, so that would need the end as well. |
+
+The fixed terminal above now registers again after three months, and that handover's call drops.
+`TestASessionEndsBeforeItsHomeRunsOutOfRowsForItsBranches` replaces the first test above, which demanded one session throughout.
 
 ## An attempt that failed: close ended branches first
 

@@ -830,3 +830,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1890 | [A clock's jump made a UE's repeated SMS a new one](texts-are-saved-at-the-home.md#what-was-wrong-on-the-way) | Fixed at one edge | `TestAUEsPromptRepeatKeepsItsID` |
 | 1460 | [A UE with over 64 MiB spent credit twice across a handover](reserved-slices.md) | Fixed | `TestAUESpendsNoCreditTwiceIfItsSourceIsCutOffInAHandover` |
 | 1824 | [A call between two UEs with under 64 MiB dropped while the crosslink was out](reserved-slices.md) | Fixed | `TestACallBetweenTwoUEsWithLittleCreditMovesWhileTheCrosslinkIsOut` |
+| 480 | [A late count was refused behind 1,024 later branches](bug-480-branches-run-out.md) | Fixed | `TestASessionEndsBeforeItsHomeRunsOutOfRowsForItsBranches` |

@@ -129,6 +129,10 @@ func (mb *mobility) GiveSecret(g *GiveSecret) *peer.Secret {
 	if cause != session.CauseNone {
 		return g.refusal(cause)
 	}
+	if mb.AtLevel(level.V6) && mb.books.tabs.Get(l.id).BranchesCrowd() { // each secret may begin another branch
+		mb.ShutOut(&ShutOut{l.ref()}, mb.unixMs)
+		return g.refusal(session.CauseSessionGone)
+	}
 	k := l.secrets
 	if g.Number != k.number || g.Edge != k.edge {
 		e := l.latestAt(g.At.Shard)

@@ -17,7 +17,15 @@ func (s *Tabs) mergeBranch(t *Tab, a *account, n session.Count, by Source, charg
 	return true
 }
 
+// BranchesCrowd reports whether a session must end, so that every branch which may still be reported has a row.
+// Half of the rows are left for those that have begun and have yet to be heard of. A nil Tab has room.
+func (t *Tab) BranchesCrowd() bool {
+	const most = session.MaxBranches / 2
+	return t != nil && (len(t.latest().branches) >= most || t.phones != nil && len(t.phones.sentBranches) >= most)
+}
+
 // branch returns a branch's row, or nil if the branch is closed. Once the rows are full, a new branch closes the earliest.
+// From level 6 a session ends long before that, unless its edge invents branches.
 // The rows then stay full and their earliest only rises, so a branch whose reading has been dropped is never billed again.
 func (rs *rows) branch(name uint64) *row {
 	if r := rs.find(name); r != nil {

@@ -45,6 +45,25 @@ func TestAnAccountKeepsItsLatestBranchesAndBillsNoneTwice(t *testing.T) {
 	}
 }
 
+// Bug 480.
+func TestASessionIsCrowdedWhileAsManyBranchesAgainCanStillBeBilled(t *testing.T) {
+	for _, kind := range []session.CountKind{session.Received, session.SentToPhones} {
+		b, later := newBooks(1), uint64(0)
+		for ; !b.Get(1).BranchesCrowd() && later < session.MaxBranches; later++ {
+			n := branchOf(session.MaxBranches+later, 1)
+			n.Kind = kind
+			b.merge(n, owner)
+		}
+		before := b.charged[2]
+		for branch := range later {
+			b.merge(branchOf(1+branch, 5), owner)
+		}
+		if charged := b.charged[2] - before; later > session.MaxBranches/2 || charged != 5*later {
+			t.Errorf("behind %d later branches, %d bytes are charged for as many earlier ones", later, charged)
+		}
+	}
+}
+
 func TestAtLevel3TheDownlinkIsOneCount(t *testing.T) {
 	b := newBooks(1)
 	b.SetLevel(level.At(level.V3))
