@@ -41,3 +41,10 @@ A replica serves only under a lease, which it has from the home or from a siblin
 
 **What is left** is a leader that saves usage with no answer yet. One that is elected as it starts has none for a round trip to a sibling. A whole shard has none if every answer since its start has taken over 1.5 s.
 To refuse the lease until then would stop all service behind such a link, for the sake of dates that are wrong only if most clocks are. `TestALeaderWithNoAnswerYetDatesUsageRightly` is expected to fail.
+
+## At level 6
+
+[Rating versions](rating-versions.md) take the charge off the date, so wrong clocks now cost only a record's date.
+
+A record's [span](bug-397-usage-dated-on-arrival.md#a-first-and-a-last-time) could cover that too, if a leader with no answer marked its counts as undated. That was not built.
+Every leader that starts would log a mark for each home. Behind a link of over 1.5 s all records would then open at their session's last rise, with right clocks too. And a submitted record or a text has no span.

@@ -54,3 +54,18 @@ The phone says how long before it left an epoch its counts last rose. The home d
 
 One age dates only the last burst, and the others stay up to a lease late. It would pass the test and leave the bug, and let a liar choose any date in its epoch.
 Right dates need a history. A phone of 0.6.0 has none, and a later one's could not be believed. The cut-off core has it, so the only exact way is to hold back the record until that core is heard, which the first table rejects.
+
+## A first and a last time
+
+From level 6 no credit depends on a date: see [rating versions](rating-versions.md). And a record no longer claims one date for bytes that have none. It opens at the earliest time that the home cannot rule out, and its `duration` ends at the latest.
+
+For an epoch that was left with no ticket, the earliest is the latest of three: the epoch's start, the count's last rise, and 12 s before the date of the old core's last counts of any session.
+The third matters because every standard UE leaves with no ticket. Without it, a UE that had been idle for hours, and woke just before a sound handover, would have a record that opens hours early. It still does at a core that reports nothing else.
+
+| where the last time goes | verdict |
+|---|---|
+| A new column | Every table in PostgreSQL would need `alter table`, which the job has no right to, and every CSV would grow a field. |
+| **`duration`** | Chosen, against the first table. It is the standard's field for that. A sum over all rating groups no longer gives call seconds, and the changelog says so. The ledger's format is unchanged, since a record of bytes had no use for its units. |
+
+**What is left.** Replicas tell the home what they have sent since a phone's last report only if it is prepaid. So a postpaid phone's last second of downlink before a loss of cover is dated at its return.
+To tell it for all would add a count to most readings, and readings to every session that only receives.

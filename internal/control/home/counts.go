@@ -35,6 +35,7 @@ func (bk *books) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
 	bk.openBooks()
 	c = bk.directory.forwardCounts(from, c, unixMs)
 	by := billing.Source{Ownership: billing.Ownership{Shard: from, Epoch: c.Epoch}, UnixMs: bk.date(unixMs)}
+	bk.noteCounted(from, unixMs)
 	row, warranted := bk.warrantedFor(from, c)
 	if warranted {
 		l := bk.sessions.owned(from, c.Ref)
@@ -191,7 +192,7 @@ func (bk *books) followOwner(t *billing.Tab, e session.Epoch) {
 // merge puts a count that a phone or its replicas have made on a tab. Some kinds bill nothing, and only bound what the phone may have taken.
 func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
 	doubt := bk.undatedIn(t, n)
-	n, by = bk.readEarlier(n, by)
+	n, by = bk.readEarlier(n, bk.spanOf(t, n, by))
 	switch n.Kind {
 	case session.SentDown:
 		bk.noteSent(t, n, by)

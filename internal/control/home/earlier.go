@@ -45,6 +45,8 @@ func (bk *books) readEarlier(n session.Count, by billing.Source) (session.Count,
 	case i >= 0:
 		by.Carrier = billing.Ownership{Shard: l.recent[i].To.Shard(int(l.formerShards[i])), Epoch: l.recent[i].Epoch}
 		by.UnixMs = min(by.UnixMs, l.recent[i+1].UnixMs)
+		by.UntilUnixMs = min(by.UntilUnixMs, l.recent[i+1].UnixMs)
+		by.SinceUnixMs = min(by.SinceUnixMs, by.UnixMs)
 	}
 	return reading, by
 }

@@ -37,6 +37,8 @@ type holder struct {
 	crossing crossing // see barrier.go
 	// inherited is what the givers of its sessions have yet to say of it, oldest first.
 	inherited []inheritance
+	// countedUnixMs is the latest date of its counts: see span.go.
+	countedUnixMs int64
 	// away is how long the log has seen it expired, until that is past reclaimAfter.
 	away time.Duration
 }

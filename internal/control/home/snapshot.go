@@ -121,6 +121,9 @@ func (fs *feeds) codeHolder(p **holder, c *wire.Codec) {
 		h.crossing.code(c)
 		wire.List(c, &h.inherited, (*inheritance).code)
 	}
+	if c.Since(6) {
+		wire.Int(c, &h.countedUnixMs)
+	}
 	fs.holderOf[h.shard] = h
 }
 

@@ -16,7 +16,7 @@ type UsageKind uint8
 
 // The kinds of usage.
 const (
-	UsageMetered     UsageKind = iota + 1 // bytes that a core carried
+	UsageMetered     UsageKind = iota + 1 // bytes that a core carried; from level 6, Units is the seconds after SavedUnixMs within which it did
 	UsageCall                             // submitted; Units is seconds
 	UsageEvent                            // submitted; Units is a count
 	UsageText                             // a text that the subscriber sent; Units is its SMS

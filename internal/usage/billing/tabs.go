@@ -1,6 +1,7 @@
 package billing
 
 import (
+	"cmp"
 	"unsafe"
 
 	"baton/internal/base/memory"
@@ -44,9 +45,14 @@ type Source struct {
 	Ownership       // zero for a receipt, which anybody may report
 	Owner     bool  // the ownership is the subscriber's present one
 	UnixMs    int64 // when the bytes were carried, as nearly as the source knows
+	// SinceUnixMs and UntilUnixMs, unless they are zero, say how much earlier and later than that they may have been carried.
+	SinceUnixMs, UntilUnixMs int64
 	// Carrier, unless it is zero, is the earlier owner that carried them.
 	Carrier Ownership
 }
+
+// firstUnixMs returns the time at which a record of the source's bytes opens.
+func (by *Source) firstUnixMs() int64 { return cmp.Or(by.SinceUnixMs, by.UnixMs) }
 
 // Charger is told of the bytes that a count has added to the bill under a credit version, and of their date.
 type Charger func(credit session.Version, bytes uint64, carriedUnixMs int64)

@@ -41,6 +41,7 @@ type unrecorded struct {
 	address      session.Address
 	ownership    Ownership
 	unixMs       int64 // the earliest date of its counts; zero below level 4
+	lastUnixMs   int64 // by when all its bytes had been carried; zero below level 6
 	closed       bool  // later bytes go to another, which its account's place names instead
 	up, down     uint64
 	opened, last uint32 // beats
@@ -49,11 +50,12 @@ type unrecorded struct {
 // takes reports whether bytes of that owner and date belong in the record. While the ledger is full, records wait
 // in memory, so an account then makes only one for each day.
 func (u *unrecorded) takes(by Source, ledgerFull bool) bool {
+	first := by.firstUnixMs()
 	if ledgerFull {
-		return by.UnixMs/dayMs == u.unixMs/dayMs
+		return first/dayMs == u.unixMs/dayMs
 	}
-	near := max(by.UnixMs-u.unixMs, u.unixMs-by.UnixMs) <= recordSpanMs
-	return near && by.UnixMs/quarterMs == u.unixMs/quarterMs && by.Epoch == u.ownership.Epoch
+	near := max(first-u.unixMs, u.unixMs-first) <= recordSpanMs
+	return near && first/quarterMs == u.unixMs/quarterMs && by.Epoch == u.ownership.Epoch
 }
 
 func (t *Tab) hasUnrecorded() bool {
@@ -95,8 +97,11 @@ func (s *Tabs) nextRecord(t *Tab, a *account, by Source) *unrecorded {
 		a.place = len(s.unrecorded)
 	}
 	u := &s.unrecorded[a.place-1]
-	if dated && (u.unixMs == 0 || by.UnixMs < u.unixMs) {
-		u.unixMs = by.UnixMs
+	if dated && (u.unixMs == 0 || by.firstUnixMs() < u.unixMs) {
+		u.unixMs = by.firstUnixMs()
+	}
+	if s.level.Has(level.V6) {
+		u.lastUnixMs = max(u.lastUnixMs, by.UnixMs, by.UntilUnixMs)
 	}
 	return u
 }
@@ -153,6 +158,7 @@ func (s *Tabs) record(i int, to Recorder) {
 	to.Ledger.Add(u.row, u.ownership.Shard, &session.Usage{
 		IMSI: to.IMSIOf(u.row), Session: u.Session, Epoch: u.ownership.Epoch, Address: u.address, Kind: session.UsageMetered,
 		UplinkBytes: u.up, DownlinkBytes: u.down, CreditVersion: u.Credit - u.ahead, SavedUnixMs: unixMs,
+		Units: uint32(max(u.lastUnixMs-unixMs+999, 0) / 1000),
 	})
 	s.place(&s.unrecorded[last], i+1)
 	s.place(u, 0)
@@ -182,5 +188,6 @@ func (u *unrecorded) code(c *wire.Codec) {
 	}
 	if c.Since(6) {
 		wire.Int(c, &u.ahead)
+		wire.Int(c, &u.lastUnixMs)
 	}
 }

@@ -48,8 +48,8 @@ type Record struct {
 	NetworkFunctionName        string  `json:"networkFunctionName" parquet:"networkFunctionName,dict" doc:"The shard that served the phone"`
 	ChargingSessionIdentifier  string  `json:"chargingSessionIdentifier" parquet:"chargingSessionIdentifier"`
 	PDUIPv4Address             string  `json:"pDUIPv4Address" parquet:"pDUIPv4Address"`
-	RecordOpeningTime          Instant `format:"date-time" json:"recordOpeningTime" parquet:"recordOpeningTime,timestamp(millisecond)" doc:"When the first of its bytes were carried, or the serving core saved a call or event"`
-	Duration                   int64   `json:"duration" parquet:"duration" doc:"Seconds of a call"`
+	RecordOpeningTime          Instant `format:"date-time" json:"recordOpeningTime" parquet:"recordOpeningTime,timestamp(millisecond)" doc:"When its bytes began to be carried, or the serving core saved a call or event"`
+	Duration                   int64   `json:"duration" parquet:"duration" doc:"Seconds of a call, or within which its bytes were carried"`
 	CauseForRecClosing         int64   `json:"causeForRecClosing" parquet:"causeForRecClosing" doc:"1, partialRecord, for bytes; else 0, normalRelease"`
 	RatingGroup                int64   `json:"ratingGroup" parquet:"ratingGroup" doc:"1 bytes, 2 a call, 3 events, 4 a text sent, 5 a text from an application"`
 	DataTotalVolume            int64   `json:"dataTotalVolume" parquet:"dataTotalVolume"`
@@ -104,7 +104,7 @@ func Records(t *federation.Topology, home session.ShardID, page admin.LedgerPage
 		}
 		switch u.Kind {
 		case session.UsageMetered:
-			r.CauseForRecClosing = partialRecord
+			r.CauseForRecClosing, r.Duration = partialRecord, int64(u.Units)
 		case session.UsageCall:
 			r.Duration = int64(u.Units)
 		case session.UsageEvent, session.UsageText, session.UsageTextIn, session.UsageTextRelayed:

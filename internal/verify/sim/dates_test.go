@@ -141,13 +141,14 @@ func TestUplinkKeepsItsDateThoughItsGatewayIsKilledWhileItsHomeIsAway(t *testing
 	})
 }
 
+// Bug 397.
 func TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst(t *testing.T) {
 	l := usual()
 	l.lease = time.Minute
-	showViolation(t, 397, "misdated", withAndWithout(t, l, func(s scene, moves bool) {
+	script := func(s scene, moves bool) {
 		a, b, records := s.attached(planeA), s.attached(planeA), s.keepRecords()
 		s.loseMessages(planeA, ground)
-		call := s.converse(a, b, voiceFlow)
+		began, call := s.now, s.converse(a, b, voiceFlow)
 		s.run(2 * second)
 		s.hush(call)
 		ended := s.now
@@ -163,11 +164,13 @@ func TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst(t *testing.T) {
 		s.intercept = nil
 		s.requireExactBills()
 		for _, r := range *records {
-			if late := time.Duration(r.Usage.SavedUnixMs-startUnixMs)*ms - ended; late > 12*second && r.Served.Core() == planeA {
-				s.fail("misdated", "a record is dated %v after its last byte", late)
-			}
+			first := time.Duration(r.Usage.SavedUnixMs-startUnixMs) * ms
+			last := first + time.Duration(r.Usage.Units)*second
+			s.require(r.Served.Core() != planeA || first <= ended+second && last >= ended, "%+v is from %v to %v, and the call from %v to %v", r, first, last, began, ended)
 		}
-	}))
+	}
+	stage(t, "it moves", 2, l, func(s scene) { script(s, true) })
+	stage(t, "it stays", 1, l, func(s scene) { script(s, false) })
 }
 
 // Bug 1347.

@@ -1,0 +1,52 @@
+package home
+
+import (
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/usage/billing"
+)
+
+// A count is dated by the core that first saves it. That may be long after its bytes were carried, if the phone was out of cover
+// or its last core is cut off. So a record gives the span in which they were, as narrowly as the home knows it. No credit depends on that.
+
+// noteCounted follows a shard's counts. Its stream is in order, so the home has all that it had saved by their date.
+func (bk *books) noteCounted(from session.ShardID, unixMs int64) {
+	if h := bk.feeds.holderOf[from]; h != nil && bk.AtLevel(level.V6) {
+		h.countedUnixMs = max(h.countedUnixMs, min(unixMs, bk.unixMs))
+	}
+}
+
+// spanOf precedes the merging of a count that a core has dated, and adds to its source when the bytes of its rise may have been carried.
+func (bk *books) spanOf(t *billing.Tab, n session.Count, by billing.Source) billing.Source {
+	if !bk.AtLevel(level.V6) {
+		return by
+	}
+	readingMs := session.PhoneCountTakes.Milliseconds()
+	by.UntilUnixMs = min(by.UnixMs+readingMs, bk.unixMs)
+	if since := bk.unheardSince(t, n); since < by.UnixMs-readingMs {
+		by.SinceUnixMs = since
+	}
+	return by
+}
+
+// unheardSince returns the time from which a count may have bytes that its own core has not dated, or zero.
+func (bk *books) unheardSince(t *billing.Tab, n session.Count) (unixMs int64) {
+	if n.Kind == session.Received && t.Unreported() > 0 { // its replicas had sent more than the phone's last report acknowledged
+		return t.RoseUnixMs(n.Kind)
+	}
+	if !n.Kind.IsEarlier() {
+		return 0
+	}
+	reading, left := n.Earlier()
+	l := bk.sessions.Get(n.Session)
+	i := l.placeOfEpoch(left)
+	if i < 0 || i+1 == len(l.recent) || l.recent[i+1].How == admin.ByHandover { // a source that gives a ticket has saved its counts
+		return 0
+	}
+	unixMs = max(l.recent[i].UnixMs, t.RoseUnixMs(reading.Kind))
+	if h := bk.feeds.holderOf[l.recent[i].To.Shard(int(l.formerShards[i]))]; h != nil {
+		unixMs = max(unixMs, h.countedUnixMs-session.PhoneCountTakes.Milliseconds())
+	}
+	return unixMs
+}

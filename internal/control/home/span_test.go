@@ -1,0 +1,46 @@
+package home
+
+import (
+	"testing"
+
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+)
+
+// lastSpan returns how long ago the latest record begins and ends.
+func (s *shop) lastSpan() (firstAgoMs, lastAgoMs int64) {
+	for range 30 {
+		s.Books.Beat(&s.ledger, s.nowUnixMs)
+	}
+	u := s.ledger.Read(s.ledger.End()-1, 1).Records[0].Usage
+	return s.nowUnixMs - u.SavedUnixMs, s.nowUnixMs - u.SavedUnixMs - 1000*int64(u.Units)
+}
+
+// Bug 397.
+func TestARecordSpansALossOfCover(t *testing.T) {
+	for unreported, wantAgoMs := range map[uint64]int64{0: 0, 500: 60_000} {
+		s := newShop()
+		x := s.attach(0, firstPlane)
+		s.reportNow(x.received(1000), session.Count{Account: x.account(), Kind: session.Unreported, Bytes: session.UnreportedFigure(1, unreported)})
+		s.pass(60_000)
+		s.reportNow(x.received(1500))
+		if first, last := s.lastSpan(); first != wantAgoMs || last != 0 {
+			t.Errorf("with %d bytes unreported, the record is from %d to %d ms ago", unreported, first, last)
+		}
+	}
+}
+
+func TestARecordOfAFormerCoreBeginsNoEarlierThanItsCountsWereLastWhole(t *testing.T) {
+	s := newShop()
+	x := s.attach(0, firstPlane)
+	s.pass(600_000)
+	s.Books.DatedCounts(firstPlane, &peer.DatedCounts{UnixMs: s.nowUnixMs})
+	l := s.liveOf(0)
+	s.Mobility.Request(&SessionRequest{ID: x.ID, Shard: secondPlane, Held: x.Epoch, Attempt: l.attempt + 1, Proof: l.ticketKey.SurrenderProof(l.epoch)}, s.pass(40_000))
+	s.pass(5000)
+	left, _ := x.received(800).AsOf(x.Epoch)
+	s.reportNow(left)
+	if first, last := s.lastSpan(); first != 57_000 || last != 5000 {
+		t.Errorf("the record is from %d to %d ms ago", first, last)
+	}
+}
