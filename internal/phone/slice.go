@@ -53,8 +53,9 @@ func (w *wallet) spentOrOpen() uint64 { return w.spent() + w.open }
 func (w *wallet) stopsAtBalance() bool { return w.profile.Prepaid && !w.profile.Grace }
 
 // ReserveSlice precedes a Snapshot. It gives the source half of the credit that is left.
-func (b *Beam) ReserveSlice(i Index) {
-	w := &b.phones[i].wallet
+func (b *Beam) ReserveSlice(i Index) { b.phones[i].wallet.setCeiling() }
+
+func (w *wallet) setCeiling() {
 	w.slice.ceiling = session.Spend{}
 	if w.stopsAtBalance() {
 		half := (w.left() - min(w.left(), w.open)) / 2
