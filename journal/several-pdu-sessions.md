@@ -35,7 +35,9 @@ Without the setting there is no third range, so an emergency session shares the 
 
 ## Paging and holding
 
-A relayed phone held all its downlink or none. It now holds a set of networks, and says which have packets. So a page for `ims` sets up only that bearer, and a lost tunnel of one session costs the others nothing. That replaced the flag that confined an emergency caller's downlink.
+A relayed phone held all its downlink or none. It now holds a set of networks, and says which have packets. So a released session pages nobody, and a lost tunnel of one session costs the others nothing. That replaced the flag that confined an emergency caller's downlink.
+
+At first a UE that woke got only the bearers that had packets, as the standard allows. The project's own test UE was content. OpenAirInterface's was not (fault 1990): paged for `ims`, it started no user plane for `internet`, and did not when that bearer came 3 s later. Of 122,000 bytes that were billed, 121,000 arrived. So a new connection now gets every session's bearer, with those that are needed first in the list. That costs an idle bearer or two, of no guaranteed rate.
 
 ## Handovers
 

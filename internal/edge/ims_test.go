@@ -218,6 +218,7 @@ func TestEachSessionIsPagedForAndReleasedByItself(t *testing.T) {
 	r.a1.Forwards, r.b1.Forwards = true, true
 	p := r.handset(r.a1)
 	data, ims := p.ways()[0], p.ways()[1]
+	r.a1.MostSessions = 1
 	r.sleep(p)
 	r.down(p, ims, false)
 	r.wait(second)
@@ -227,10 +228,12 @@ func TestEachSessionIsPagedForAndReleasedByItself(t *testing.T) {
 	r.pingAll(p)
 	r.require(p.Pages == 1, "a connected UE is paged")
 
+	r.b1.MostSessions = 1
 	r.sleep(p)
 	r.up(p, data, false)
 	r.wait(second)
-	r.require(p.Serving() && !p.ServingOn(&p.IMS), "its uplink does not wake just its own session")
+	r.require(p.Serving() && !p.ServingOn(&p.IMS), "the gNB's one bearer is not for the session that has uplink")
+	r.b1.MostSessions = 0
 	r.up(p, ims, false)
 	r.wait(second)
 	r.require(len(p.up.heard) == p.up.sent, "%d of %d packets have arrived", len(p.up.heard), p.up.sent)
@@ -247,6 +250,19 @@ func TestEachSessionIsPagedForAndReleasedByItself(t *testing.T) {
 	r.require(p.Pages == 1, "it is paged for a session that it has released")
 	r.requireExactBills()
 	r.requireNoLeak()
+}
+
+// Bug 1990. OpenAirInterface's UE drops the packets of a session whose bearer comes after Service Accept, and those are billed.
+func TestAUEThatWakesGetsEverySessionsBearer(t *testing.T) {
+	for _, wake := range []func(*rig, *phone, way, bool){(*rig).up, (*rig).down} {
+		r := newIMSRig(t)
+		p := r.handset(r.a1)
+		r.sleep(p)
+		asked := r.a1.Heard["PDUSessionResourceSetupRequest"]
+		wake(r, p, p.ways()[1], false)
+		r.wait(second)
+		r.require(p.Serving() && p.ServingOn(&p.IMS) && r.a1.Heard["PDUSessionResourceSetupRequest"] == asked, "its bearers have not come with its connection")
+	}
 }
 
 func TestALostTunnelCostsNoOtherSessionAPacket(t *testing.T) {
@@ -275,9 +291,11 @@ func TestAllSessionsOutliveTheirEdge(t *testing.T) {
 		},
 		"a restart while a session is being set up": func(r *rig, p *phone) {
 			r.a1.Retains = true
+			r.a1.MostSessions = 1
 			r.sleep(p)
 			r.up(p, p.ways()[1], false)
 			r.wait(second)
+			r.a1.MostSessions = 0
 			r.down(p, p.ways()[0], false)
 			asked := r.a1.Heard["PDUSessionResourceSetupRequest"]
 			for r.a1.Heard["PDUSessionResourceSetupRequest"] == asked {

@@ -159,7 +159,11 @@ func (e *Edge) deliver(u *ue, m nas.Message, activate session.Networks) {
 	request := &n2.InitialContextSetupRequest{
 		IDs: c.IDs, Admission: e.admission(u), KgNB: u.security.firstKgNB(), RadioCapability: u.radioCapability, NAS: e.sealed(u, m),
 	}
-	request.Sessions, c.inContext = e.openTunnels(c, u, activate), activate
+	if activate != 0 {
+		// The others come too, behind those that are needed. Some UEs never use a session whose bearer comes later on a connection.
+		c.inContext = u.withoutResources()
+		request.Sessions = append(e.openTunnels(c, u, activate), e.openTunnels(c, u, c.inContext&^activate)...)
+	}
 	e.send(c, request)
 	e.awaitGNB(c)
 }
