@@ -46,6 +46,15 @@ At first a UE that woke got only the bearers that had packets, as the standard a
 - Handover Required is refused while a session's setup is unanswered. That answer may need a NAS message, and the context that has gone to the target is final. The gNB asks again a round trip later. Letting the handover go first would need a way to reject a new session from the target; it was not built.
 - A UE is in one NAS procedure at a time. A release that meets another session's procedure is sent once, with no timer, where it used to end that procedure. A UE that misses it finds out when it next lists its sessions.
 
+## With other people's UEs
+
+Single runs, with real processes and no link delay.
+
+| program | result |
+|---|---|
+| UERANSIM 3.4.0, with `ims` added by `baton apply` to a federation that ran | Both sessions. Pings and 300 kB of TCP passed with the P-CSCF, and nothing between the IMS address and another host. Paged for `ims`; released it, and kept its data. 1,400 bytes passed without DF, and with DF its kernel learned the MTU. |
+| OpenAirInterface's gNBs and UE | Both sessions, through three N2 handovers between cores. Each had 600 of 600 packets, with gaps of 169 to 177 ms. After fault 1990 was fixed it used both after a page, and the downlink's bill was exact. |
+
 ## Packets over 1,300 bytes (fault 1841)
 
 Downlink was never at fault: the gateway's interface has that MTU, and its kernel fragments or tells the sender. The edge has no kernel in the way, and dropped long uplink in silence. It now fragments, or answers with ICMP if DF is set.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -457,5 +458,58 @@ func TestSessionsSurviveRandomProcedures(t *testing.T) {
 			r.pingAll(p)
 			r.requireNoLeak()
 		})
+	}
+}
+
+func TestTwoUEsCallEachOtherByTheirIMSAddresses(t *testing.T) {
+	r := newIMSRig(t)
+	r.a1.Forwards, r.b1.Forwards = true, true
+	p, q := r.handset(r.a1), r.handset(r.a1) // so their core switches the call on board, until one of them moves
+	over := false
+	var frame func()
+	frame = func() {
+		for _, ends := range [][2]*phone{{p, q}, {q, p}} {
+			if from, to := ends[0], ends[1]; !over {
+				from.SendOn(&from.IMS, r.packet(to, from.IMS.Address, to.IMS.Address, to.down.sent, true))
+				to.down.sent++
+				from.up.bytes += 88
+			}
+		}
+		if !over {
+			r.After(20*ms, frame)
+		}
+	}
+	frame()
+	r.wait(second)
+	r.handOver(p, r.b1)
+	r.wait(second)
+	over = true
+	r.wait(second)
+	for _, u := range []*phone{p, q} {
+		r.require(u.IMS.Packets == u.down.sent && u.Packets == 0 && u.IMS.HasVoiceFlow, "of %d frames, %d came by its IMS session, and %d by the other", u.down.sent, u.IMS.Packets, u.Packets)
+	}
+	r.requireExactBills()
+	r.requireNoLeak()
+}
+
+func TestTsharkReadsSeveralSessions(t *testing.T) {
+	c, access := &capture{seen: map[string]bool{}}, withIMS
+	access.NullCiphering = true
+	r := newRigWith(t, access, c, federationtest.Other.Core(), netip.PrefixFrom(centre, 32))
+	r.a1.Forwards, r.b1.Forwards, r.b1.MostSessions = true, true, 2
+	p := r.handset(r.a1)
+	r.dialEmergency(p, r.a1)
+	r.sleep(p)
+	r.pingAll(p)
+	r.a1.HandOverXn(p.UE, r.a2.GNB)
+	r.wait(2 * second)
+	r.handOver(p, r.b1)
+	r.wait(second)
+	shown := dissect(t, c.n2.Bytes(), "-S", "38412,38412,60")
+	for _, want := range []string{
+		"DNN: ims", "DNN: sos", "P-CSCF IPv4 Address", pcscf.String(), centre.String(), "5QI: 5", "fiveQI: 5", "PDUSessionResourceSetupListCxtReq: 3 items",
+		"PDUSessionResourceSwitchedList: 3 items", "PDUSessionResourceHandoverList: 2 items", "PDUSessionResourceToReleaseListHOCmd: 1 item",
+	} {
+		r.require(strings.Contains(shown, want), "tshark saw no %q", want)
 	}
 }

@@ -1,10 +1,12 @@
 package tun
 
 import (
+	"net/netip"
 	"testing"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
 )
 
 func TestAGatewayWithdrawsThePoolsThatALostCoreAnchorsNow(t *testing.T) {
@@ -20,5 +22,22 @@ func TestAGatewayWithdrawsThePoolsThatALostCoreAnchorsNow(t *testing.T) {
 	}
 	if a := f.Cores[0].Pool.First; !Built(Pools(moved, 1)).Contains(a) || Built(Pools(moved, 2)).Contains(a) {
 		t.Errorf("the route to %v goes with the core that it has left", a)
+	}
+}
+
+func TestAGatewayDrawsAndWithdrawsDerivedAddressesWithTheirPools(t *testing.T) {
+	f := federationtest.Small().File.Clone()
+	f.Access.IMS.PCSCF = []netip.Addr{netip.MustParseAddr("198.51.100.60")}
+	f.Access.IMS.Addresses, f.Access.IMS.EmergencyAddresses = new(netip.MustParsePrefix("172.16.0.0/14")), new(netip.MustParsePrefix("172.20.0.0/14"))
+	topology, err := federation.New(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	phone := session.AddressOf(f.Cores[0].Pool.First)
+	for n := range session.NetworkCount {
+		a := topology.AddressIn(n, phone).Addr()
+		if !Built(PoolsAndDerived(topology)).Contains(a) || Built(PoolsAndDerived(topology, topology.AnchorOf(phone).Core())).Contains(a) {
+			t.Errorf("the route to %v does not go with its anchor", a)
+		}
 	}
 }
