@@ -834,3 +834,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 397 | [A cut-off core's bytes were dated at the handover](bug-397-usage-dated-on-arrival.md#a-first-and-a-last-time) | Fixed, but for a postpaid phone's last second before a loss of cover | `TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst` |
 | 1261 | [A core's wrong clocks had usage charged to the wrong credit](bug-1261-a-cores-wrong-clocks.md#at-level-6) | The charge is fixed, and the record's date is not | `TestACountIsChargedByItsVersionWhateverItsDate` |
 | 1990 | [A UE that woke for one PDU session could not use its other](several-pdu-sessions.md) | Fixed | `TestAUEThatWakesGetsEverySessionsBearer` |
+| 1802 | [A waiting call was sent to a core that had failed](bug-1802-a-call-was-sent-to-a-dead-core.md) | Fixed | `TestAWaitingCallIsNotSentToACoreThatHasFailed` |

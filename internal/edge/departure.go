@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"time"
 
 	"baton/internal/base/mono"
@@ -25,6 +26,7 @@ import (
 // departure is a handover from this edge's gNB.
 type departure struct {
 	to        session.NodeID // the target's edge
+	givesUpAt mono.Time      // on a target that is silent, or zero
 	began     mono.Time
 	target    lostNote   // its connection there, once it is commanded
 	ready     *readyNote // once the target is. The UE may then wait for its turn: see turns.go.
@@ -85,7 +87,7 @@ func (e *Edge) command(u *ue, ready *readyNote) {
 	if d == nil || d.commanded || c == nil {
 		return
 	}
-	if !d.local && !e.lend(u) {
+	if !d.local && (e.awaitsTarget(u, ready) || !e.lend(u)) {
 		return
 	}
 	e.proxy.ExpectStragglers(u.phone)
@@ -97,6 +99,23 @@ func (e *Edge) command(u *ue, ready *readyNote) {
 		command.Released = append(command.Released, u.sessions[n].id)
 	}
 	e.send(c, command)
+}
+
+// A target that has fallen silent may only have stalled. A UE that is still served waits stallWait for it, and looks every stallPoll.
+const stallWait, stallPoll = 400 * time.Millisecond, 20 * time.Millisecond
+
+// awaitsTarget puts off the command of a UE whose target is silent, and reports whether it has.
+func (e *Edge) awaitsTarget(u *ue, ready *readyNote) bool {
+	d := u.departure
+	if !e.proxy.TargetIsSilent(u.phone) || e.proxy.IsFrozen(u.phone) {
+		return false
+	}
+	d.givesUpAt = cmp.Or(d.givesUpAt, e.now.Add(stallWait))
+	if e.now >= d.givesUpAt {
+		return false
+	}
+	e.after(&u.timer, stallPoll, func() { e.command(u, ready) })
+	return true
 }
 
 // lend lets a departure's target use the UE. This edge seals nothing more under its key, unless the target gives it back.

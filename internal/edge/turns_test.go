@@ -86,3 +86,40 @@ func TestACallIsHandedToTheGroundWhileTheFeederIsCut(t *testing.T) {
 		})
 	}
 }
+
+// Bug 1802. The gNB asks for one end of a call, whose command then waits 3 s for the other.
+func TestAWaitingCallIsNotSentToACoreThatHasFailed(t *testing.T) {
+	for name, c := range map[string]struct {
+		withItsEdge bool
+		from, to    time.Duration // of the cut, after the gNB has asked
+		handovers   int
+	}{
+		"the core dies":                 {false, 600 * ms, time.Minute, 0},
+		"it is cut off with its edge":   {true, 600 * ms, time.Minute, 0},
+		"just 1.5 s before the command": {false, 1500 * ms, time.Minute, 0},
+		"the core only stalls":          {false, 2 * second, 3100 * ms, 1},
+		"its edge stalls with it":       {true, 2500 * ms, 3100 * ms, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			p, q := r.served(r.a1), r.served(r.a1)
+			hangUp := r.converse(p, q)
+			r.announce(r.a, r.b, 0, 2*second, 40*second)
+			r.wait(3 * second)
+			cut := []netip.AddrPort{r.Topology.Node(federationtest.Other).Address}
+			if c.withItsEdge {
+				cut = append(cut, r.Topology.Node(r.b.id).Address)
+			}
+			r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
+			r.After(c.from, func() {
+				r.Drop = func(from, to netip.AddrPort) bool { return slices.Contains(cut, from) != slices.Contains(cut, to) }
+			})
+			r.After(c.to, func() { r.Drop = nil })
+			r.wait(6 * second)
+			r.require(p.Handovers == c.handovers && p.Serving(), "the UE has been handed over %d times, and is %v", p.Handovers, p)
+			gap := max(r.longestGap(p.down), r.longestGap(q.down))
+			r.require(gap < 300*ms, "the call is silent for %v", gap)
+			hangUp()
+		})
+	}
+}

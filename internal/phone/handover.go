@@ -213,6 +213,9 @@ func (p *phone) holdsOffer(from session.NodeID, m *radio.Offer) bool {
 	return true
 }
 
+// OfferedBy returns the shard whose offer a staged phone holds.
+func (b *Beam) OfferedBy(i Index) session.ShardID { return b.phones[i].relayed.offeredBy.Shard() }
+
 // Commit has a staged phone take its offer, with the source's last state. If that is nil or malformed, it goes on from the snapshot.
 // It reports whether it had the last state.
 func (b *Beam) Commit(now mono.Time, i Index, last []byte) (whole bool) {

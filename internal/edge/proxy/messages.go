@@ -15,6 +15,7 @@ import (
 //	source                           target
 //	prepare  --------------------->
 //	         <---------------------  prepared, or rejected
+//	         <---------------------  coreSilent, if that changes while the UE waits
 //	lastState ------------------->  only if the target cannot do without it
 //	         <---------------------  hasLastState
 //	frozen, uplink, downlink ----->
@@ -31,7 +32,7 @@ const (
 	maxBacklogBytes = 4 << 20
 )
 
-var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &lastState{}, &hasLastState{}, &verdict{})
+var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &lastState{}, &hasLastState{}, &verdict{}, &coreSilent{})
 
 // move names one attempt at a handover.
 type move struct {

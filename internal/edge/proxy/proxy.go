@@ -228,7 +228,7 @@ func (p *Proxy) doChores() {
 	p.chores = p.chores[:0]
 }
 
-// keepLinks keeps a link to every home, so that no registration or handover waits for a handshake with one.
+// keepLinks keeps a link to every home and every shard of the edge's core, so that no registration or handover waits for a handshake with one.
 func (p *Proxy) keepLinks() {
 	if p.now < p.warmAt {
 		return
@@ -237,7 +237,7 @@ func (p *Proxy) keepLinks() {
 	for _, home := range p.topology.Homes {
 		p.mesh.Warm(p.now, home)
 	}
-	p.mesh.Warm(p.now, p.core.Shard(0))
+	p.warmCore(p.now, p.core)
 }
 
 // HearsCore reports whether some node of the first shard of the edge's core answers on the mesh, and is ready.

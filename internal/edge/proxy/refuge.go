@@ -11,7 +11,10 @@ import (
 // Expect sets up the links to an edge that UEs will soon be handed to, and to its core. They are kept for ten minutes.
 func (p *Proxy) Expect(now mono.Time, edge session.NodeID) {
 	p.mesh.Warm(now, edge.Shard())
-	core := p.topology.CoreOfEdge(edge)
+	p.warmCore(now, p.topology.CoreOfEdge(edge))
+}
+
+func (p *Proxy) warmCore(now mono.Time, core session.CoreID) {
 	for shard := range p.topology.Core(core).Shards {
 		p.mesh.Warm(now, core.Shard(shard))
 	}

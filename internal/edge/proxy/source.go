@@ -24,20 +24,21 @@ type attempt struct {
 
 // departure is a UE's handover from this edge.
 type departure struct {
-	attempt        // zero unless one is under way, or has been committed
-	prepared  bool // the target has accepted
-	outrun    bool // the phone has sought or taken another epoch since its snapshot
-	askedAt   mono.Time
-	answer    []byte   // the Data of Accept, while the target has yet to confirm the last state
-	frozen    bool     // the target has been sent the last state, and the phone has not changed since
-	returned  [][]byte // uplink that the target has sent back ahead of its rejection
-	again     repeat
-	cancelled []attempt
-	lent      []attempt // those that were frozen, the present one included, and whose targets may have the UE
-	thawedAt  mono.Time // when the last of those was cancelled
-	trailed   bool      // see ExpectStragglers
-	leftAt    mono.Time
-	comeback  *comeback // that waits for the last of the downlink, or nil
+	attempt                // zero unless one is under way, or has been committed
+	prepared          bool // the target has accepted
+	outrun            bool // the phone has sought or taken another epoch since its snapshot
+	targetsCoreSilent bool // see silence.go
+	askedAt           mono.Time
+	answer            []byte   // the Data of Accept, while the target has yet to confirm the last state
+	frozen            bool     // the target has been sent the last state, and the phone has not changed since
+	returned          [][]byte // uplink that the target has sent back ahead of its rejection
+	again             repeat
+	cancelled         []attempt
+	lent              []attempt // those that were frozen, the present one included, and whose targets may have the UE
+	thawedAt          mono.Time // when the last of those was cancelled
+	trailed           bool      // see ExpectStragglers
+	leftAt            mono.Time
+	comeback          *comeback // that waits for the last of the downlink, or nil
 }
 
 func (d *departure) lentTo() session.NodeID {
@@ -86,14 +87,14 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 		return
 	}
 	u.attempt = attempt{target, move{p.beam.Standing(id.index()).ID, p.random.Uint64() | 1}}
-	u.askedAt, u.outrun, u.trailed = now, false, false
+	u.askedAt, u.outrun, u.trailed, u.targetsCoreSilent = now, false, false, false
 	p.setDeadline(u, preparePatience)
 	p.send(target, &prepare{move: u.move, IMSI: u.imsi, State: state, Data: data})
 }
 
 // Freeze follows Prepared, when the UE is sent to the target. From then on its packets are passed to the target, in both directions.
 // It reports false if the handover is off, and Failed then follows. So it is once the phone has outrun its snapshot: that may have ended the target's grant.
-// It is off too if the UE has spent more than its slice of the credit since Prepared.
+// It is off too if the UE has spent more than its slice of the credit since Prepared, or while the target is silent.
 func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) bool {
 	u := p.at(now, id)
 	switch {
@@ -101,7 +102,7 @@ func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) bool {
 		return false
 	case slices.Contains(u.lent, u.attempt):
 		return true
-	case u.outrun, !u.frozen && !p.beam.WithinSlice(id.index()):
+	case u.outrun, !u.frozen && !p.beam.WithinSlice(id.index()), p.targetIsSilent(u):
 		p.fail(u, session.CauseTargetNotReady, nil)
 		return false
 	}
@@ -201,6 +202,8 @@ func (p *Proxy) fromTarget(u *ue, received message) {
 		if u.phase == resident && !u.prepared && !u.frozen {
 			p.accepted(u, m)
 		}
+	case *coreSilent:
+		u.targetsCoreSilent = m.Silent
 	case *hasLastState:
 		if u.phase == resident && !u.prepared && u.frozen {
 			p.ready(u, u.answer)

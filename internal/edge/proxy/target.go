@@ -24,7 +24,8 @@ type arrival struct {
 	patience time.Duration // for the last state
 	last     []byte        // the source's last state, until the commit
 	uplink   [][]byte      // that waits for the commit
-	answered bool          // the source has stopped for good
+	watch    coreWatch
+	answered bool // the source has stopped for good
 	// After the commit the arrival is looked at again at dueAt, and forgotten at endsAt.
 	dueAt, endsAt mono.Time
 }
@@ -106,6 +107,8 @@ func (p *Proxy) Accept(now mono.Time, id UE, data []byte) {
 func (p *Proxy) answerIfReady(u *ue) {
 	if a := u.arrival; a.offered && a.accepted {
 		p.keepOwn(u)
+		a.watch.at = p.now
+		p.watchCore(u)
 		p.send(a.source, &prepared{told{a.move, a.data}})
 		a.data = nil
 	}
@@ -133,6 +136,7 @@ func (p *Proxy) fromSource(u *ue, received message) {
 	case *told:
 		p.emitUnlessClosing(u, Event{Kind: Told, Edge: a.source, Data: m.Data})
 	case *frozen:
+		a.watch.at = 0
 		p.emitUnlessClosing(u, Event{Kind: Frozen, Edge: a.source, Data: m.Data})
 		if a.last == nil && (u.phase == incoming || u.phase == committing) {
 			a.last = m.State

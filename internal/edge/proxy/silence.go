@@ -1,0 +1,66 @@
+package proxy
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/model/session"
+)
+
+// A UE may wait seconds between its target's answer and its Handover Command, and NGAP cannot call it back afterwards. So the source
+// looks again before it lends the UE. It hears for itself whether the target edge is there, and the target says whether its core is.
+// That word is only advice: the core may have stalled, and the UE may be on its way, so the target gives nothing up.
+
+// coreWatchEvery is how often a target that has answered looks at its core.
+const coreWatchEvery = 100 * time.Millisecond
+
+// coreSilent says that the shard which holds the target's grant has fallen silent, or is heard again.
+type coreSilent struct {
+	move
+	Silent bool
+}
+
+func (m *coreSilent) Code(c *wire.Codec) {
+	m.move.Code(c)
+	c.Bool(&m.Silent)
+}
+
+// coreWatch runs at a target from its answer until the UE has been told to come.
+type coreWatch struct {
+	at     mono.Time // of the next look, or zero
+	silent bool      // as the source has been told
+}
+
+func (p *Proxy) watchCore(u *ue) {
+	a := u.arrival
+	if u.phase != incoming || a.watch.at == 0 || p.now < a.watch.at {
+		return
+	}
+	a.watch.at = p.wake(u, coreWatchEvery)
+	if silent := !p.reaches(p.beam.OfferedBy(u.id.index())); silent != a.watch.silent {
+		a.watch.silent = silent
+		p.send(a.source, &coreSilent{a.move, silent})
+	}
+}
+
+// reaches reports whether some replica of a shard is heard, however late.
+func (p *Proxy) reaches(shard session.ShardID) bool {
+	for replica := range p.topology.Replicas(shard) {
+		if p.mesh.Reachable(shard.Node(replica)) {
+			return true
+		}
+	}
+	return false
+}
+
+// TargetIsSilent reports whether a UE's target, or the core behind it, is not heard. Freeze then refuses.
+func (p *Proxy) TargetIsSilent(id UE) bool {
+	u := p.find(id)
+	return u != nil && u.prepared && p.targetIsSilent(u)
+}
+
+// targetIsSilent takes the target's own silence for this edge's fault, if that hears no home either. The UE is then better off there.
+func (p *Proxy) targetIsSilent(u *ue) bool {
+	return u.targetsCoreSilent || !p.mesh.Reachable(u.target) && p.CanRegister(p.now)
+}
