@@ -10,7 +10,7 @@
 
 The same field picks the UE's window in the plan. So a connected UE that travels now gets the standby edge of the cell that it is in.
 
-**What is left.** A gNB need not report a change of cell within itself. A connected UE that makes one, and calls the centre on its usual session with no NAS message, is recorded in its last reported cell. Location Reporting Control would close that, and is a new procedure. `TestAnEmergencyRecordNamesACellThatTheGNBHasNotReported` is expected to fail.
+**Within a gNB.** A gNB reports a change of cell within itself only if it is asked. Location Reporting Control does that, with one more message for each connection and each handover. The same element may go in Initial Context Setup Request and Handover Request, for 6 bytes, so the edge puts it there. Its criticality is "ignore", and OpenAirInterface and UERANSIM do ignore it. Test: `TestAnEmergencyRecordFollowsAUEWithinItsGNB`.
 
 **Cost.** None that was measured.
 

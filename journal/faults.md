@@ -835,3 +835,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1261 | [A core's wrong clocks had usage charged to the wrong credit](bug-1261-a-cores-wrong-clocks.md#at-level-6) | The charge is fixed, and the record's date is not | `TestACountIsChargedByItsVersionWhateverItsDate` |
 | 1990 | [A UE that woke for one PDU session could not use its other](several-pdu-sessions.md) | Fixed | `TestAUEThatWakesGetsEverySessionsBearer` |
 | 1802 | [A waiting call was sent to a core that had failed](bug-1802-a-call-was-sent-to-a-dead-core.md) | Fixed | `TestAWaitingCallIsNotSentToACoreThatHasFailed` |
+| 908 | [An emergency record named a cell that the caller had left](bug-908-an-emergency-record-named-a-former-cell.md) | Fixed | `TestAnEmergencyRecordFollowsAUEWithinItsGNB` |

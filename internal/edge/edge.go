@@ -280,6 +280,8 @@ func (e *Edge) onServing(u *ue, ids n2.IDs, m n2.Message) {
 		u.conn.ueHeard()
 		e.relocate(u, m.Location)
 		e.uplinkMessage(u, m.NAS)
+	case *n2.LocationReport:
+		e.relocate(u, m.Location)
 	case *n2.InitialContextSetupResponse:
 		e.activated(u, m.Ready, u.conn.inContext)
 	case *n2.InitialContextSetupFailure:
@@ -309,6 +311,8 @@ func (e *Edge) onTarget(u *ue, ids n2.IDs, m n2.Message) {
 			e.targetReady(u, m)
 			return
 		}
+	case *n2.LocationReport: // HandoverNotify will have the cell
+		return
 	case *n2.HandoverNotify:
 		if c.hasRANID {
 			e.arrived(u, m.Location)

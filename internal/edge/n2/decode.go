@@ -161,6 +161,8 @@ func (r *reader) message(parsed ngap.Message) Message {
 		return &HandoverFailure{AMF: AMFID(need(r, m.AMFUENGAPID).Value), Cause: causeOf(m.Cause)}
 	case *ngap.HandoverNotify:
 		return &HandoverNotify{r.ids(m.AMFUENGAPID, m.RANUENGAPID), r.location(m.UserLocationInformation)}
+	case *ngap.LocationReport:
+		return &LocationReport{r.ids(m.AMFUENGAPID, m.RANUENGAPID), r.location(m.UserLocationInformation)}
 	case *ngap.HandoverCancel:
 		return &HandoverCancel{r.ids(m.AMFUENGAPID, m.RANUENGAPID)}
 	case *ngap.UplinkRANStatusTransfer:

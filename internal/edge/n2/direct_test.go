@@ -35,7 +35,7 @@ func (w *writer) reference(m Message) ngap.Message {
 func (w *writer) contextSetup(m *InitialContextSetupRequest) ngap.Message {
 	out := &ngap.InitialContextSetupRequest{
 		AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), GUAMI: m.GUAMI.ie(), AllowedNSSAI: m.Slice.allowed(),
-		UESecurityCapabilities: m.Algorithms.ie(), SecurityKey: key(m.KgNB), NASPDU: nasPDU(m.NAS),
+		UESecurityCapabilities: m.Algorithms.ie(), SecurityKey: key(m.KgNB), NASPDU: nasPDU(m.NAS), LocationReportingRequestType: cellChanges(),
 	}
 	if len(m.RadioCapability) > 0 {
 		out.UERadioCapability = &ie.UERadioCapability{Value: m.RadioCapability}

@@ -135,6 +135,7 @@ func (w *writer) handoverRequest(m *HandoverRequest) ngap.Message {
 	return &ngap.HandoverRequest{
 		AMFUENGAPID: m.AMF.ie(), HandoverType: intra5GS(), Cause: m.Cause.ie(), GUAMI: m.GUAMI.ie(), AllowedNSSAI: m.Slice.allowed(),
 		UEAggregateMaximumBitRate: ueAMBR(), UESecurityCapabilities: m.Algorithms.ie(), SecurityContext: m.NextHop.ie(),
+		LocationReportingRequestType:       cellChanges(),
 		PDUSessionResourceSetupListHOReq:   list,
 		SourceToTargetTransparentContainer: &ie.SourceToTargetTransparentContainer{Value: m.Container},
 	}

@@ -123,6 +123,11 @@ type (
 		IDs
 		Location
 	}
+	// LocationReport says which cell a connected UE is in (9.2.11.3).
+	LocationReport struct {
+		IDs
+		Location
+	}
 	// HandoverCancel says that the source keeps the UE (9.2.3.11).
 	HandoverCancel struct{ IDs }
 	// UplinkRANStatusTransfer gives the source's PDCP counts, for the target (9.2.3.13).

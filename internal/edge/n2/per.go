@@ -162,6 +162,11 @@ func (p *per) contextSetup(in container, m *InitialContextSetupRequest) {
 	p.element(in, ie.ProtocolIEIDSecurityKey, reject, func() { p.octets(m.KgNB[:]...) })
 	p.optional(in, ie.ProtocolIEIDUERadioCapability, ignore, m.RadioCapability)
 	p.optional(in, ie.ProtocolIEIDNASPDU, ignore, m.NAS)
+	p.element(in, ie.ProtocolIEIDLocationReportingRequestType, ignore, func() { // see cellChanges
+		p.sequence(3, false)
+		p.bits(uint64(ie.EventTypePresentChangeOfServeCell), 1+3)
+		p.bits(0, 1) // the one report area, behind its extension bit
+	})
 }
 
 // Below, a width of 1+n is a field of n bits behind its extension bit.

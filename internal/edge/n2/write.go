@@ -138,6 +138,14 @@ func key(k [32]byte) *ie.SecurityKey {
 	return &ie.SecurityKey{Value: aper.BitString{Bytes: k[:], BitLength: 256}}
 }
 
+// cellChanges asks a gNB to report each change of a UE's cell (9.3.1.65). In a message that makes the UE's context, it does the
+// work of Location Reporting Control (8.3.1.2, 8.4.2.2). An Xn handover passes it on.
+func cellChanges() *ie.LocationReportingRequestType {
+	return &ie.LocationReportingRequestType{
+		EventType: &ie.EventType{Value: ie.EventTypePresentChangeOfServeCell}, ReportArea: &ie.ReportArea{Value: ie.ReportAreaPresentCell},
+	}
+}
+
 func intra5GS() *ie.HandoverType { return &ie.HandoverType{Value: ie.HandoverTypePresentIntra5gs} }
 
 func nasPDU(b []byte) *ie.NASPDU {

@@ -86,6 +86,7 @@ func (g *GNB) admit(m *ngap.HandoverRequest) {
 	g.unpack(m.SourceToTargetTransparentContainer.Value, new(ie.SourceNGRANNodeToTargetNGRANNodeTransparentContainer))
 	r := g.newRRC(nil)
 	r.name(m.AMFUENGAPID)
+	r.reporting = m.LocationReportingRequestType
 	r.opened, r.algorithms, r.nextHop = true, m.UESecurityCapabilities, m.SecurityContext
 	admitted := new(ie.PDUSessionResourceAdmittedList)
 	for _, asked := range m.PDUSessionResourceSetupListHOReq.List {
@@ -218,6 +219,7 @@ func (g *GNB) HandOverXn(u *UE, target *GNB) bool {
 	}
 	there := target.newRRC(nil)
 	there.name(r.amf)
+	there.reporting = r.reporting
 	there.opened, there.algorithms = true, r.algorithms
 	forwarding := map[*bearer]func(qfi uint8, packet []byte){}
 	for _, b := range r.inUse() {

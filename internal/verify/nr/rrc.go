@@ -16,7 +16,8 @@ type rrc struct {
 	amf        *ie.AMFUENGAPID
 	opened     bool // the edge has been told of it
 	dropped    bool
-	releasing  bool // the edge has been asked to release it
+	releasing  bool                             // the edge has been asked to release it
+	reporting  *ie.LocationReportingRequestType // that the edge has asked for, or nil
 	algorithms *ie.UESecurityCapabilities
 	nextHop    *ie.SecurityContext // one that the edge has given, and no handover has used
 
@@ -143,7 +144,7 @@ func (r *rrc) deliverNAS(pdu *ie.NASPDU) {
 }
 
 func (r *rrc) setUpContext(m *ngap.InitialContextSetupRequest) {
-	r.algorithms = m.UESecurityCapabilities
+	r.algorithms, r.reporting = m.UESecurityCapabilities, m.LocationReportingRequestType
 	r.down(func(u *UE) { u.secureRadio(m.SecurityKey.Value.Bytes) })
 	r.deliverNAS(m.NASPDU)
 	response := &ngap.InitialContextSetupResponse{AMFUENGAPID: r.amf, RANUENGAPID: r.ran}
