@@ -22,7 +22,7 @@ So the request is no longer final. It says "re-registration required" and has no
 
 **Runs.** After the last fix, the case that first showed it was right three times with real processes, and so was its control.
 
-## Roamers (open)
+## Roamers
 
-That fix failed `TestAPartnersSubscribersRegisterMoveAndAreBilledToIt`: a barred roamer was no longer given its cause. Its registration needs its partner, which that test has stopped.
-So a roamer's Deregistration Request has #13 again, and one that hears it after the unbar still leaves the tracking area: `TestARoamerThatHearsOfItsBarAfterTheUnbarIsServedAgain`.
+A roamer's registration needs its partner, which may be away. So at first its Deregistration Request kept #13, and one that heard it after the unbar left the tracking area.
+It is now told to register again like any other. While its partner is away it is told to try later, which is true and gives it no service, and it gets #13 when the partner is back. A late cause costs less than a wrong one.

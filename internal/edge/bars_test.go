@@ -21,13 +21,19 @@ func TestAUEThatHearsOfItsBarAfterTheUnbarIsServedAgain(t *testing.T) {
 		r.require(p.Serving(), "it is left off, with 5GMM #%d", p.MMCause)
 		r.ping(p)
 	}
+	holdUpN2 := func(r *rig) func() {
+		return func() {
+			r.a1.hearsAt = r.Now().Add(3 * second)
+			r.wait(second)
+		}
+	}
 	play(t, []story{
 		{"the unbar is slow to reach its edge", func(r *rig) { barBriefly(r, r.served(r.a1), r.cutOffWithCore) }},
-		{"the request waits on N2", func(r *rig) {
-			barBriefly(r, r.served(r.a1), func() {
-				r.a1.hearsAt = r.Now().Add(3 * second)
-				r.wait(second)
-			})
+		{"the request waits on N2", func(r *rig) { barBriefly(r, r.served(r.a1), holdUpN2(r)) }},
+		{"so does a roamer's", func(r *rig) {
+			p := r.served(r.a1)
+			r.a.MakeRoamer()
+			barBriefly(r, p, holdUpN2(r))
 		}},
 	}, federation.Access{}, nil)
 }

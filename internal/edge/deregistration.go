@@ -94,9 +94,6 @@ func (e *Edge) noteBar(u *ue) {
 	if u.ending == nil && e.isShutOut(u) && e.now >= u.barStandsAt {
 		e.counters[Deregistrations]++
 		u.ending = &ending{registerAgain: true}
-		if u.roamer { // its registration would need its own network, which may be away
-			u.ending = &ending{cause: e.denial(u, session.CauseBarred)}
-		}
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 
 	"baton/internal/base/known"
 	"baton/internal/model/federation"
-	"baton/internal/protocol/admin"
 )
 
 // withAndWithout demands that a story finds nothing wrong without its trigger, and returns what it finds with it.
@@ -106,25 +105,6 @@ func TestARoamerIsRescued(t *testing.T) {
 		r.wait(20 * second)
 		if p.Sessions != 1 || !p.Serving() {
 			return fmt.Errorf("it has had %d sessions, and is now %v", p.Sessions, p)
-		}
-		return nil
-	}))
-}
-
-func TestARoamerThatHearsOfItsBarAfterTheUnbarIsServedAgain(t *testing.T) {
-	known.Bug(t, 1226, withAndWithout(t, func(r *rig, roams bool) error {
-		p := r.served(r.a1)
-		if roams {
-			r.a.MakeRoamer()
-		}
-		r.change(p, admin.Change{Action: admin.Bar})
-		r.wait(100 * ms)
-		r.a1.hearsAt = r.Now().Add(3 * second)
-		r.wait(second)
-		r.change(p, admin.Change{Action: admin.Unbar})
-		r.wait(13 * second)
-		if !p.Serving() {
-			return fmt.Errorf("it is left off, with 5GMM #%d", p.MMCause)
 		}
 		return nil
 	}))
