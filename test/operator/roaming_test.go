@@ -139,7 +139,7 @@ func TestAPartnersSubscribersRegisterMoveAndAreBilledToIt(t *testing.T) {
 		b.CheckClean()
 	})
 	s.barAsPartner(roamer)
-	a.await("the roamer is told of its bar", func() bool { return ues[1].MMCause == roamingNotAllowed })
+	a.await("the roamer is deregistered, and told to try later", func() bool { return !ues[1].Address.IsValid() && ues[1].MMCause == congestion })
 	partner.up()
 	a.awaitRejection(ues[1], to, roamingNotAllowed)
 
