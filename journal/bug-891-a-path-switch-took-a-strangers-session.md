@@ -32,7 +32,17 @@
 | Take the serial from the wall clock | It wraps within hours, so a stale ID is as likely to be met. |
 | **Keep the serial in the file of 5G-TMSIs, and go on 2^17 beyond it** | Chosen. `TestAnEdgeThatHasRebootedGivesOutNoIDAgain` printed "of 100 packets their UE got 0, and another UE 100". |
 
-**What is left.** That chance stands if the edge has lost its data directory too: `TestAnEdgeThatHasLostItsDiskTooGivesOutNoIDAgain` is expected to fail. It also stands for a connection that has outlasted 2^26 later ones, or the cores' passing 63, 127 and so on.
+**After the loss of the disk too.** The serial then began at random, with the same chance.
+
+| option | verdict |
+|---|---|
+| Derive it from the core's clock or log index | Either wraps, and says nothing of where the last process had got to. |
+| Answer no NG Setup until the core has given a serial | An edge whose core is down could not even tell UEs to try later. |
+| **The core's log reserves blocks of 2^18, one at each start and one when half is used** | Chosen, from level 6. It covers an old disk too. |
+
+A connection that opens before the core has answered has a random ID. Its path switches are refused until every listed gNB has set up, which ends their stale IDs.
+
+**What is left.** A connection that has outlasted 2^26 later serials, of which a start uses up to 2^18; the cores' passing 63, 127 and so on; and an edge that loses its disk together with all of its core's.
 
 **Cost.** None. Rescues and roamers' visits now have 24 random bits in a request's number, in place of 32.
 

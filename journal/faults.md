@@ -837,3 +837,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1802 | [A waiting call was sent to a core that had failed](bug-1802-a-call-was-sent-to-a-dead-core.md) | Fixed | `TestAWaitingCallIsNotSentToACoreThatHasFailed` |
 | 908 | [An emergency record named a cell that the caller had left](bug-908-an-emergency-record-named-a-former-cell.md) | Fixed | `TestAnEmergencyRecordFollowsAUEWithinItsGNB` |
 | 1226 | [A bar that had been lifted dismissed a roamer](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestAUEThatHearsOfItsBarAfterTheUnbarIsServedAgain` |
+| 891 | [An Xn path switch gave a UE another subscriber's session](bug-891-a-path-switch-took-a-strangers-session.md) | Fixed | `TestAnEdgeThatHasRebootedGivesOutNoIDAgain` |

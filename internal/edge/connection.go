@@ -19,9 +19,10 @@ type connection struct {
 	tunnels tunnels
 
 	n2.IDs
-	hasRANID bool // false at a handover's target, until it acknowledges
-	listedAt rosterSlot
-	secured  bool // the gNB has been given a key
+	hasRANID  bool // false at a handover's target, until it acknowledges
+	guessedID bool // see serials.guessed
+	listedAt  rosterSlot
+	secured   bool // the gNB has been given a key
 	// inContext is the sessions that the request which gave it the key also asked for.
 	inContext    session.Networks
 	notAdmitted  session.Networks            // by its gNB, as a handover's target
@@ -50,7 +51,7 @@ const lateUplinkWait = 500 * time.Millisecond
 
 func (e *Edge) newConnection(g *gnb, u *ue) *connection {
 	c := e.addConnection(g, e.newID())
-	c.ue = u
+	c.ue, c.guessedID = u, e.serials.guessed
 	return c
 }
 

@@ -28,6 +28,8 @@ func (e *Edge) hearCore() (heard bool) {
 			e.heard(event.Edge, notes.Decode(event.Data))
 		case event.Kind == proxy.Planned:
 			e.planned(event.Plan)
+		case event.Kind == proxy.Serials:
+			e.serialsGiven(event.Serials)
 		case event.Kind == proxy.Roaming:
 			e.groundAnswered(event.Edge, event.Roaming)
 		case event.Kind == proxy.Vector:

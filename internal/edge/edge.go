@@ -55,6 +55,7 @@ type Edge struct {
 	gnbs         []*gnb // in file order
 	associations map[Association]*association
 	connections  map[n2.AMFID]*connection
+	serials      serials
 	lastSerial   uint64 // see ids.go
 	windingDown  bool
 	tunnels      table.Table[n2.TEID, *connection] // those for uplink, and those for forwarded packets
@@ -180,6 +181,7 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 	admitAt := e.tendEntrance()
 	e.tendDeliveries()
 	e.tellGateways()
+	e.tendSerials()
 	if now >= e.plan.askAt {
 		e.plan.askAt = e.proxy.AskForPlan(now)
 	}

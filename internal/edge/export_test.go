@@ -53,6 +53,9 @@ func (e *Edge) SkipRounds(n uint64) {
 	p.Asked, p.Settled, p.answeredIn = p.Asked+n, p.Settled+n, p.answeredIn+n
 }
 
+// SkipSerials goes on as if the edge had had so many more connections.
+func (e *Edge) SkipSerials(n uint64) { e.lastSerial += n }
+
 // Standby has another edge keep a copy of the edge's one UE, as a plan would.
 func (e *Edge) Standby(now mono.Time, at session.NodeID) {
 	e.proxy.Standby(now, e.residents[0].phone, at)

@@ -2,8 +2,13 @@ package edge
 
 import (
 	"math/bits"
+	"slices"
+	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/edge/n2"
+	"baton/internal/model/level"
+	"baton/internal/protocol/peer"
 )
 
 // All edges are one AMF to their gNBs, so after an Xn handover a gNB may show its edge an AMF UE NGAP ID that another edge gave out, or
@@ -11,7 +16,7 @@ import (
 //
 // Invariant: no two edges give out the same ID. Bit 31 and those below it hold the number of the edge's core, lowest bit first, so an
 // edge's range only narrows as the federation grows. The other bits are a serial. It is kept on disk with the names, and each process
-// goes on beyond its predecessor's. Only one that finds none begins at random.
+// goes on beyond its predecessor's. The disk may be lost or old, so the core's log has the serial too, a block ahead.
 const (
 	// leastCoreBits lets a small federation grow with no change of any range.
 	leastCoreBits = 6
@@ -29,6 +34,7 @@ func (e *Edge) newID() n2.AMFID {
 	own := uint64(bits.Reverse32(uint32(e.self.Core())))
 	if e.lastSerial == 0 {
 		e.lastSerial, e.names.changed = uint64(e.random()), true
+		e.serials.guessed = e.topology.AtLevel(level.V6)
 	}
 	for {
 		e.lastSerial++
@@ -39,6 +45,51 @@ func (e *Edge) newID() n2.AMFID {
 			return id
 		}
 	}
+}
+
+// serials is how far an edge's core has logged its serial.
+type serials struct {
+	until   uint64 // the last of its latest block, or zero until this process has had one
+	request uint64 // the number of the request that is unanswered, or zero
+	askAt   mono.Time
+	// guessed says that the process found no serial on disk, and needed one before its core had answered. It has begun at random.
+	guessed bool
+}
+
+// askSerialsEvery is how often a request is repeated.
+const askSerialsEvery = 500 * time.Millisecond
+
+// tendSerials asks for a block when a process starts, and when half of the last is used.
+func (e *Edge) tendSerials() {
+	s := &e.serials
+	if e.lastSerial+peer.SerialsPerBlock/2 < s.until || e.now < s.askAt || !e.topology.AtLevel(level.V6) {
+		return
+	}
+	if s.request == 0 {
+		s.request = uint64(e.random())<<32 | uint64(e.random()) | 1
+	}
+	s.askAt = e.now.Add(askSerialsEvery)
+	ask := &peer.AskSerials{Number: s.request, Used: e.lastSerial}
+	if s.guessed {
+		ask.Used = 0
+	}
+	e.proxy.AskSerials(e.now, ask)
+}
+
+func (e *Edge) serialsGiven(m *peer.Serials) {
+	s := &e.serials
+	if m.Number != s.request {
+		return
+	}
+	if s.guessed || s.until == 0 && e.lastSerial < m.After { // a later block follows on from the last
+		e.lastSerial, e.names.changed = m.After, true
+	}
+	*s = serials{until: m.After + peer.SerialsPerBlock}
+}
+
+// mayShareID reports whether a gNB may have another UE under a connection's ID, from an earlier process. NG Setup ends those.
+func (e *Edge) mayShareID(c *connection) bool {
+	return c.guessedID && slices.ContainsFunc(e.gnbs, func(g *gnb) bool { return len(g.areas) == 0 })
 }
 
 // amfIDBits is the length of an AMF UE NGAP ID (TS 38.413 9.3.3.1).

@@ -1,16 +1,18 @@
 package edge_test
 
 import (
-	"fmt"
+	"bytes"
+	"encoding/binary"
+	"io"
 	"math/rand/v2"
 	"testing"
 
 	nas "github.com/free5gc/nas/message"
 
-	"baton/internal/base/known"
 	"baton/internal/edge"
 	"baton/internal/edge/n2"
 	"baton/internal/model/federation"
+	"baton/internal/protocol/peer"
 )
 
 // requireOwnDownlink demands that a UE gets all its packets, and another UE none of them.
@@ -61,38 +63,63 @@ func TestNoIDGivesAUEAnothersSession(t *testing.T) {
 	}, federation.Access{}, nil)
 }
 
-// switchAfterReboot has a gNB that has yet to notice its edge's reboot hand a UE over, and returns what goes wrong. The two
-// processes draw the same random numbers, as by chance they may.
-func (r *rig) switchAfterReboot(diskIsLost bool) error {
-	r.a.SetRand(rand.NewChaCha8([32]byte{}))
-	moves := r.served(r.a1)
-	r.a.kill()
-	if diskIsLost {
-		r.a.names = nil
-	}
-	r.reboot(r.a)
-	r.a.SetRand(rand.NewChaCha8([32]byte{}))
-	r.a2.connect()
-	r.wait(second)
-	stays := r.served(r.a2)
-	r.a1.HandOverXn(moves.UE, r.a2.GNB)
-	r.wait(100 * ms)
-	r.download(stays, second)
-	if len(moves.down.heard) > 0 || len(stays.down.heard) != stays.down.sent {
-		return fmt.Errorf("of %d packets their UE got %d, and another UE %d", stays.down.sent, len(stays.down.heard), len(moves.down.heard))
-	}
-	return nil
-}
-
-// Bug 891.
+// Bug 891. A gNB that has yet to notice its edge's reboot hands a UE over. If the new process guesses, it hits that UE's ID.
 func TestAnEdgeThatHasRebootedGivesOutNoIDAgain(t *testing.T) {
-	if wrong := newRig(t, federation.Access{}, nil).switchAfterReboot(false); wrong != nil {
-		t.Error(wrong)
+	for name, c := range map[string]struct{ diskLost, diskOld, coreSlow bool }{
+		"with its disk":                  {},
+		"with none":                      {diskLost: true},
+		"with an old one":                {diskOld: true},
+		"with none, and before its core": {diskLost: true, coreSlow: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			r.served(r.a2)
+			r.restart(0)
+			old := r.a.names
+			r.wait(second)
+			moves, stays := r.served(r.a1), r.newPhone()
+			r.a.kill()
+			switch {
+			case c.diskLost:
+				r.a.names = nil
+			case c.diskOld:
+				r.a.names = old
+			}
+			r.reboot(r.a)
+			r.a.SetRand(io.MultiReader(bytes.NewReader(guessing(moves.AMFID())), rand.NewChaCha8([32]byte{})))
+			r.a2.connect()
+			if c.coreSlow {
+				r.cutOff(r.a.id)
+				r.After(100*ms, func() { r.Drop = nil })
+				r.wait(10 * ms)
+			} else {
+				r.wait(second)
+			}
+			r.switchOn(stays, r.a2)
+			r.require((stays.AMFID() == moves.AMFID()) == c.coreSlow, "the two UEs have the IDs %d and %d", moves.AMFID(), stays.AMFID())
+			r.a1.HandOverXn(moves.UE, r.a2.GNB)
+			r.wait(100 * ms)
+			r.requireOwnDownlink(stays, moves)
+		})
 	}
 }
 
-func TestAnEdgeThatHasLostItsDiskTooGivesOutNoIDAgain(t *testing.T) {
-	known.Bug(t, 891, withAndWithout(t, (*rig).switchAfterReboot))
+// guessing returns random bytes by which an edge guesses the serial before an ID's.
+func guessing(id int64) []byte {
+	return bytes.Repeat(binary.BigEndian.AppendUint32(nil, uint32(id-1)), 3)
+}
+
+func TestAnEdgeAsksForMoreSerialsBeforeItNeedsThem(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	for range 5 {
+		r.a.SkipSerials(peer.SerialsPerBlock / 2)
+		r.wait(second)
+	}
+	last := r.served(r.a1).AMFID()
+	r.killWithItsMachine(func() { r.a.names = nil })
+	const serials = 1 << 26
+	ahead := (r.served(r.a1).AMFID() - last + serials) % serials
+	r.require(ahead > 0 && ahead <= 2*peer.SerialsPerBlock, "the next process goes on %d beyond the last", ahead)
 }
 
 // requireHarmless opens a connection with a message, under a UE's 5G-TMSI, and demands that the UE keeps its own.

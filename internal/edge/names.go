@@ -43,7 +43,11 @@ func (e *Edge) NamesChanged() bool { return e.names.changed }
 // AppendNames appends the list of names, for the next process's RecallNames.
 func (e *Edge) AppendNames(b []byte) []byte {
 	e.names.changed = false
-	b = binary.BigEndian.AppendUint64(b, e.lastSerial)
+	serial := e.lastSerial
+	if e.serials.guessed {
+		serial = 0
+	}
+	b = binary.BigEndian.AppendUint64(b, serial)
 	b = append(b, e.names.entries...)
 	for _, u := range e.search.all {
 		b = appendNameEntry(b, u.name, u.formerName)

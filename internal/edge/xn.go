@@ -67,7 +67,7 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 		e.tellAbout(g, m.AMF, failure)
 	}
 	c := e.connections[m.AMF]
-	if c == nil || c.ue == nil || c.ue.conn != c || c.tunnels.active() == 0 {
+	if c == nil || e.mayShareID(c) || c.ue == nil || c.ue.conn != c || c.tunnels.active() == 0 {
 		refuse(n2.UnknownLocalID)
 		return
 	}

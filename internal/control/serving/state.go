@@ -72,6 +72,7 @@ type State struct {
 	reckonings reckonings
 	homes      homes
 	skews      skews
+	serials    serials
 	meters     []meterSource // of AddBytes, least recently heard first
 
 	tally   tally
@@ -207,6 +208,9 @@ func (s *State) Code(c *wire.Codec) {
 	}
 	if c.Since(5) {
 		s.skews.code(c)
+	}
+	if c.Since(6) {
+		s.serials.code(c)
 	}
 	wire.List(c, &s.meters, func(m *meterSource, c *wire.Codec) {
 		wire.Int(c, &m.boot)

@@ -53,6 +53,7 @@ var commands = wire.NewUnion(
 	&serving.OpenSurrender{},
 ).Since(6,
 	&siblingReceipts{},
+	&serving.ReserveSerials{},
 )
 
 // apply hands a command to the role that owns its state.
@@ -90,6 +91,8 @@ func (s *Shard) apply(command wire.Coder, index uint64, unixMs int64) {
 		m.halt(index, m.operateGob(c, unixMs))
 	case *text.Envelope:
 		s.applyText(c.Body, unixMs)
+	case *serving.ReserveSerials:
+		s.applyReserveSerials(c)
 	case *serving.Readings:
 		m.serving.Apply(c, index, unixMs)
 		s.readingsApplied(c)

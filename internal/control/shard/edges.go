@@ -3,6 +3,7 @@ package shard
 import (
 	"baton/internal/base/wire"
 	"baton/internal/control/home"
+	"baton/internal/control/serving"
 	"baton/internal/model/session"
 	"baton/internal/protocol/aka"
 	"baton/internal/protocol/peer"
@@ -18,6 +19,8 @@ func (s *Shard) edgeMaySay(edge session.NodeID, message wire.Coder) bool {
 		return s.ground
 	case *peer.AskCoverage:
 		return s.cfg.Topology.CoreOfEdge(edge) == s.cfg.Self.Core()
+	case *peer.AskSerials:
+		return s.cfg.Topology.CoreOfEdge(edge).Shard(0) == s.cfg.Self.Shard()
 	}
 	return false
 }
@@ -26,6 +29,12 @@ func (s *Shard) edgeMaySay(edge session.NodeID, message wire.Coder) bool {
 func (s *Shard) askedForPlan(edge session.NodeID) {
 	unixMs := s.agreedUnixMs()
 	s.post.toEdge(edge, &peer.Coverage{UnixMs: unixMs, Moves: s.machine.serving.NearMoves(unixMs)})
+}
+
+func (s *Shard) applyReserveSerials(c *serving.ReserveSerials) {
+	if answer := s.machine.serving.ReserveSerials(c); s.lead != nil {
+		s.post.toEdge(c.Edge, answer)
+	}
 }
 
 // namesForeignEdge reports whether a message is an attach that names anything but an edge of this core.

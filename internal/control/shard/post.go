@@ -53,6 +53,7 @@ var messages = wire.NewUnion(
 	&serving.OpenSurrender{},
 ).Since(6,
 	&peer.SiblingReceipts{},
+	&peer.AskSerials{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

@@ -261,6 +261,8 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		s.identified(m)
 	case *text.Envelope:
 		l.takeText(from, m.Body)
+	case *peer.AskSerials:
+		l.add(&serving.ReserveSerials{AskSerials: *m, Edge: from}, true)
 	case *peer.AskVector:
 		s.askedForVector(from, m)
 	case *peer.AskSecret:

@@ -61,6 +61,9 @@ const (
 	// Roaming gives the answer to AskRoaming, and in Edge the node that sent it. Nor is that.
 	Roaming
 
+	// Serials gives the answer to AskSerials. Nor is that.
+	Serials
+
 	// Texts says that a core has saved the UE's SMS, or that NextLetter has one.
 	Texts
 )
@@ -85,6 +88,7 @@ type Event struct {
 	Plan    *peer.Coverage
 	Vector  *peer.Vector
 	Roaming *peer.Roaming
+	Serials *peer.Serials
 }
 
 // queue holds the events that the edge has yet to take. Each follows from a datagram, a call or a timer, so the edge's turn bounds it.

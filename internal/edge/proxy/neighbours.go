@@ -37,3 +37,10 @@ func (p *Proxy) AskForPlan(now mono.Time) (next mono.Time) {
 	}
 	return now.Add(planEvery)
 }
+
+// AskSerials asks the edge's core for a block of serials, which comes as Serials.
+func (p *Proxy) AskSerials(now mono.Time, m *peer.AskSerials) {
+	if to := p.mesh.Pick(now, p.core.Shard(0), 0); p.mesh.Backlog(to, urgent) == 0 {
+		p.mesh.Send(now, to, urgent, peer.EdgeMessage(m))
+	}
+}

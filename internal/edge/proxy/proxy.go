@@ -405,6 +405,10 @@ func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 		if from.Core() == p.core {
 			p.events.add(Event{Kind: Planned, Plan: m})
 		}
+	case *peer.Serials:
+		if from.Core() == p.core {
+			p.events.add(Event{Kind: Serials, Serials: m})
+		}
 	case *peer.Secret:
 		p.secretGiven(from, m, false)
 	case *peer.RescueSecret:

@@ -46,6 +46,7 @@ var neverPlayed = map[string]string{
 	"admin.LoadTexts":        "likewise",
 	"admin.Load":             "only a closed shard takes it, and that serves nobody",
 	"home.GiveVector":        "it needs an edge with NAS, and the simulation has none; it touches one subscriber",
+	"serving.ReserveSerials": "it needs an edge with NGAP, and the script has none; it touches one row",
 	"home.ShutOut":           "it needs an edge, and the script has none; it touches one session",
 	"home.SkipAhead":         "it does walk the subscribers, as the first entry after an accepted loss",
 	"shard.outOfStep":        "it needs an accepted loss too, and lists one peer",
