@@ -35,6 +35,18 @@ With no verdict in 2 s the target bills them, since nothing shows them lost.
 **A wrong guess.** At first the target reported its own bytes while it waited. Bills were exact, but `TestBytesAreBookedToAPlaneThatReportsThemLast` found 500 and 1,000 bytes booked to the wrong plane: the home books a rise to whoever reports it first.
 Such a count now stands still until the verdict, and so does the reading that closes the source's epoch. That was not enough, since the report that a target has saved at once went before the verdict. It now follows it.
 
+## Packets that the gNB refuses
+
+One run of bug 792 billed 149 UEs for a few frames that never reached them, while the lab's gNBs read N3 672 ms late. A source's connection is released at most 500 ms after its UE has arrived.
+So a gNB that late has dropped the tunnel before it reads the last packets. It refuses each by Error Indication, and then answers the Echo behind them, which proved them.
+That was reasoned from those figures and shown in the edge's rig. The starved run was not repeated.
+
+| option | verdict |
+|---|---|
+| Release a connection only once its packets are proven | It covers only the edge's own releases, and a gNB that forwards nothing would then drop those packets without a word. |
+| Take back one packet for each indication | It needs a record of every packet, and a gNB may limit its indications. |
+| **Write off what is unproven of that UE at that gNB** | Chosen. Up to 20 ms that the gNB took before it dropped the tunnel go unbilled too. |
+
 ## How often to ask (bug 800)
 
 Ten calls at one gNB for 3 s; and nine cuts of 30 to 590 ms, with 88,000 bytes delivered around them.

@@ -838,3 +838,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 908 | [An emergency record named a cell that the caller had left](bug-908-an-emergency-record-named-a-former-cell.md) | Fixed | `TestAnEmergencyRecordFollowsAUEWithinItsGNB` |
 | 1226 | [A bar that had been lifted dismissed a roamer](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestAUEThatHearsOfItsBarAfterTheUnbarIsServedAgain` |
 | 891 | [An Xn path switch gave a UE another subscriber's session](bug-891-a-path-switch-took-a-strangers-session.md) | Fixed | `TestAnEdgeThatHasRebootedGivesOutNoIDAgain` |
+| 792 | [A starved gNB's lost frames were billed](evidence-of-loss.md#packets-that-the-gnb-refuses) | That part is fixed | `TestPacketsThatAGNBRefusesAreNotBilled` |

@@ -10,9 +10,10 @@ import (
 	"baton/internal/edge/proxy"
 )
 
-// Downlink is billed when it is sent on N3, unless there is evidence that it was lost. That evidence is a request which goes unanswered
-// by a gNB that is known to answer. Uplink shows only the other direction. A request is an Echo Request (TS 29.281 7.2.1). While those
-// go unanswered it is also an empty G-PDU for no tunnel, which draws an Error Indication (7.3.1).
+// Downlink is billed when it is sent on N3, unless there is evidence that it was lost. That is the gNB's refusal of a packet
+// (refusals.go), or a request which goes unanswered by a gNB that is known to answer. Uplink shows only the other direction.
+// A request is an Echo Request (TS 29.281 7.2.1). While those go unanswered it is also an empty G-PDU for no tunnel, which draws
+// an Error Indication (7.3.1).
 //
 // A round is the packets between two requests. It is written off unless the gNB answers both. A gNB that had only stalled answers
 // every request, since they waited in its socket beside the packets. While its path is down, the proxy keeps its UEs' downlink.
@@ -44,6 +45,7 @@ type path struct {
 	misses     int
 	usedIn     uint64 // the round of the last packet
 	answeredIn uint64 // the latest round whose request was answered
+	former     []formerTunnel
 	mute       backoff
 	timer      timer
 	prover     timer // runs from a round's first packet until its request
@@ -207,6 +209,7 @@ func (e *Edge) settlePath(g *gnb, round uint64) {
 		e.writeOff(g, round)
 	}
 	p.answeredIn, p.Settled = round, max(p.Settled, round)
+	p.forgetSettledTunnels()
 	e.answerers.noteSettled(g)
 }
 
@@ -218,6 +221,7 @@ func (e *Edge) writeOff(g *gnb, round uint64) {
 		e.proxy.WriteOffAll(e.now, &p.Path, round)
 	}
 	p.Settled = max(p.Settled, round)
+	p.forgetSettledTunnels()
 	e.answerers.noteSettled(g)
 }
 

@@ -112,6 +112,7 @@ type tunnel struct {
 	address session.Address
 	// downlink is where the gNB takes the session's packets, once it has said so. flows are those it has resources for.
 	downlink n2.Tunnel
+	path     *path // to that gNB, which an Xn handover leaves before the tunnel
 	flows    n2.Flows
 }
 

@@ -44,7 +44,10 @@ func (e *Edge) setDownlink(c *connection, n session.Network, to n2.Tunnel, flows
 	if e.byDownlink[t.downlink] == c {
 		delete(e.byDownlink, t.downlink)
 	}
-	t.downlink, t.flows = to, flows
+	if t.downlink.Exists() {
+		t.path.retireTunnel(t.downlink, c.phone)
+	}
+	t.downlink, t.path, t.flows = to, &c.gnb.path, flows
 	if !to.Exists() {
 		return
 	}
@@ -216,6 +219,7 @@ func (e *Edge) releaseResources(u *ue, n session.Network, cause n2.Cause, pdu []
 
 // tunnelLost follows a gNB's loss of a tunnel. The session's next packet gets it a new one (TS 23.527 5.3.2).
 func (e *Edge) tunnelLost(g *gnb, t n2.Tunnel) {
+	e.packetRefused(g, t)
 	switch c := e.byDownlink[t]; {
 	case c == nil:
 		e.strayRefused(g, t.TEID)

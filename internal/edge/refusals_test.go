@@ -1,0 +1,37 @@
+package edge_test
+
+import (
+	"testing"
+
+	"baton/internal/model/federation"
+	"baton/internal/verify/nr"
+)
+
+// Bug 792. The gNB reads N3 300 ms late, and N2 at once.
+func TestPacketsThatAGNBRefusesAreNotBilled(t *testing.T) {
+	for name, meanwhile := range map[string]func(r *rig, p *phone){
+		"the UE is handed over": func(r *rig, p *phone) { r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes) },
+		"within its edge":       func(r *rig, p *phone) { r.a1.HandOver(p.UE, r.a2.GNB, nr.Completes) },
+		"it goes idle":          func(r *rig, p *phone) { r.a1.Release(p.UE) },
+		"its tunnel is lost":    func(r *rig, p *phone) { r.a1.LoseTunnel(p.UE) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, federation.Access{}, nil)
+			r.a1.Forwards = false
+			p, other := r.served(r.a1), r.served(r.a1)
+			r.download(p, second)
+			r.ping(other)
+			r.wait(second)
+			r.a1.wakesAt = r.Now().Add(300 * ms)
+			r.sendDown(other, other.Address, false)
+			r.trickle(p, 100*ms)
+			r.wait(50 * ms)
+			meanwhile(r, p)
+			r.wait(2 * second)
+			r.require(len(p.down.heard) == p.down.sent-10, "%d of %d packets arrive", len(p.down.heard), p.down.sent)
+			r.ping(p)
+			p.down.bytes = uint64(len(p.down.heard)) * 88
+			r.requireExactBills()
+		})
+	}
+}
