@@ -1,4 +1,4 @@
-# Bug 1161: a UE pays for downlink that the radio loses (open, and no fix is possible)
+# Bug 1161: a UE pays for downlink that the radio loses (a limit)
 
 **Found by** a model that compared the promises with the limits.
 
@@ -23,7 +23,7 @@ To write off some seconds before each lost radio link would be a guess, would mi
 
 So `docs/promises.md` and the limits both say that a standard UE's downlink is delivered when it reaches the gNB.
 
-**Test.** `TestAUEPaysForNoDownlinkThatItsRadioLoses`, which is expected to fail.
+**Test.** It is now a stated limit, to which `TestAUEPaysForWhatItsGNBTookAndNoMore` and `TestOnlyACutThatFallsBetweenTwoRequestsIsBilled` hold it. The argument did not reach packets that the gNB refuses, so [those are no longer billed](evidence-of-loss.md#packets-that-the-gnb-refuses).
 
 ## The other places where the two pages differed
 

@@ -1,4 +1,4 @@
-# Bug 1480: downlink that a UE heard goes unbilled (open)
+# Bug 1480: downlink that a UE heard goes unbilled (a limit)
 
 **Found by** a model that compared the promises with the known issues. The limits admitted it, with no row and no test.
 
@@ -19,4 +19,4 @@ With no fault each bill is exact.
 
 **The first** has two parts. The last round is the same case. The rest is proven, and waits up to 500 ms for the next report to the core. A report after every round would shrink it to a round trip and never to nothing, for 25 times the entries in the core's log.
 
-**Test.** `TestAllDownlinkThatAUEHeardIsBilled`, whose four cases are expected to fail.
+**Test.** It is now a stated limit, to which `TestDownlinkThatAUEHeardGoesUnbilledOnlyWithinItsLimits` holds it. The bound for a gNB that is not heard was wrong, as the table shows: a path is looked at every 100 ms, so it is 700 ms.

@@ -48,7 +48,7 @@ The G-PDU goes only while Echo is unanswered, since a gNB may log each. By their
 
 **What is left.**
 
-- A gNB that breaks both clauses gets its downlink free, and `baton status` says so. It sends the edge exactly what one behind a cut does, so one of the two must be misbilled: `TestAGNBThatAnswersNothingIsServedAndBilledFor` is expected to fail.
+- A gNB that breaks both clauses gets its downlink free, and `baton status` says so. It sends the edge exactly what one behind a cut does, so one of the two must be misbilled. [It is now billed](evidence-of-loss.md).
 - A loss that takes no request with it is billed: [bug 1161](bug-1161-loss-behind-a-living-gnb.md).
 
 **Tests.** `TestDownlinkThatACutOfN3LosesIsNotBilled`, whose stories failed before and `TestAGNBWithoutEchoIsServedAndBilledFor`. A story that demanded a bill for a dead gNB without Echo is gone.
@@ -69,7 +69,7 @@ No message has changed. To the target, a last state that waits is a late one, wh
 
 **Cost.** One more Echo Request for a handover, at most one in a turn. A prepaid UE is told to go only once its target has the last state, so its gap grows by a round trip of N3, and in a cut its handover fails until the path is down. Any other call in a cut waits 100 ms at its target. The books of a call grow by 48 bytes.
 
-**What is left.** A cut that begins within 600 ms before a restart, and ends before the next process starts. That process receives exactly what it would from a gNB that had stalled, and answered while no edge ran. To write both off would leave the last round of every restart unbilled. `TestDownlinkIsNotBilledThoughItsCutEndsWhileTheEdgeIsAway` is expected to fail.
+**What is left.** A cut that begins within 600 ms before a restart, and ends before the next process starts. That process receives exactly what it would from a gNB that had stalled, and answered while no edge ran. To write both off would leave the last round of every restart unbilled. It is now a stated limit, to which `TestACutThatEndsWhileTheEdgeIsAwayIsBilledFor700msAtMost` holds it.
 
 **Test.** `TestDownlinkThatIsLostJustBeforeAMoveOrARestartIsNotBilled`. All twelve cases failed before, with "is billed [176 5368], for 176 up and 2728 down" or the like.
 

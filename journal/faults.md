@@ -839,3 +839,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1226 | [A bar that had been lifted dismissed a roamer](bug-1226-a-lifted-bar-dismissed-a-ue.md) | Fixed | `TestAUEThatHearsOfItsBarAfterTheUnbarIsServedAgain` |
 | 891 | [An Xn path switch gave a UE another subscriber's session](bug-891-a-path-switch-took-a-strangers-session.md) | Fixed | `TestAnEdgeThatHasRebootedGivesOutNoIDAgain` |
 | 792 | [A starved gNB's lost frames were billed](evidence-of-loss.md#packets-that-the-gnb-refuses) | That part is fixed | `TestPacketsThatAGNBRefusesAreNotBilled` |
+| 892 | [A cut of N3 that ends while the edge is away is billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | A stated limit | `TestACutThatEndsWhileTheEdgeIsAwayIsBilledFor700msAtMost` |
+| 1161 | [A UE pays for downlink that the radio loses](bug-1161-loss-behind-a-living-gnb.md) | A stated limit | `TestAUEPaysForWhatItsGNBTookAndNoMore` |
+| 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | A stated limit | `TestDownlinkThatAUEHeardGoesUnbilledOnlyWithinItsLimits` |

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"testing"
 
-	"baton/internal/base/known"
 	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
 	"baton/internal/verify/nr"
@@ -74,20 +73,6 @@ func TestDownlinkThatIsLostJustBeforeAMoveOrARestartIsNotBilled(t *testing.T) {
 			})
 		}
 	}
-}
-
-// The next process cannot tell this from a gNB that had stalled, and answered while there was no edge to hear it.
-func TestDownlinkIsNotBilledThoughItsCutEndsWhileTheEdgeIsAway(t *testing.T) {
-	known.Bug(t, 892, withAndWithout(t, func(r *rig, cutEnds bool) error {
-		p, _ := r.servedIntoACut(admin.Subscriber{})
-		r.After(10*ms, func() { r.a1.dead = !cutEnds })
-		r.restart(0)
-		r.wait(15 * second)
-		if billed := r.finalBills()[p.IMSI][1]; billed != p.down.bytes {
-			return fmt.Errorf("%d bytes are billed, and %d arrived", billed, p.down.bytes)
-		}
-		return nil
-	}))
 }
 
 // Bug 1481.

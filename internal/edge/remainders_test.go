@@ -39,58 +39,6 @@ func TestACallOutlivesItsEdgesMachine(t *testing.T) {
 	}))
 }
 
-// The gNB takes each packet and answers Echo. A fade is played by the UE's taking no packet.
-func TestAUEPaysForNoDownlinkThatItsRadioLoses(t *testing.T) {
-	known.Bug(t, 1161, withAndWithout(t, func(r *rig, fades bool) error {
-		p, received := r.served(r.a1), uint64(0)
-		p.OnPacket = func(packet []byte) { received += uint64(len(packet)) }
-		r.download(p, second)
-		if fades {
-			p.OnPacket = nil
-		}
-		r.download(p, second)
-		r.wait(second)
-		r.require(received > 0, "nothing has arrived")
-		if billed := r.finalBills()[p.IMSI][1]; billed != received {
-			return fmt.Errorf("%d bytes are billed, and %d arrived", billed, received)
-		}
-		return nil
-	}))
-}
-
-func TestAllDownlinkThatAUEHeardIsBilled(t *testing.T) {
-	for name, fault := range map[string]func(r *rig, p *phone){
-		"its edge's machine dies": func(r *rig, _ *phone) { r.killWithItsMachine(func() { r.wait(second) }) },
-		"its gNB dies":            func(r *rig, _ *phone) { r.a1.dead = true },
-		"its gNB is not heard": func(r *rig, p *phone) {
-			r.a1.mute = true
-			r.trickle(p, second)
-		},
-		"an Echo Request is lost": func(r *rig, p *phone) {
-			r.a1.mute = true
-			r.trickle(p, 20*ms)
-			r.a1.mute = false
-			r.trickle(p, second)
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			known.Bug(t, 1480, withAndWithout(t, func(r *rig, faulty bool) error {
-				p := r.served(r.a1)
-				r.trickle(p, 1490*ms)
-				if faulty {
-					fault(r, p)
-				}
-				r.wait(15 * second)
-				if billed, heard := r.finalBills()[p.IMSI][1], uint64(len(p.down.heard))*88; billed != heard {
-					r.require(billed < heard, "%d bytes are billed, and only %d arrived", billed, heard)
-					return fmt.Errorf("%d bytes are billed, and %d arrived", billed, heard)
-				}
-				return nil
-			}))
-		})
-	}
-}
-
 func TestARoamerIsRescued(t *testing.T) {
 	known.Bug(t, 1485, withAndWithout(t, func(r *rig, roams bool) error {
 		p := r.served(r.a1)
