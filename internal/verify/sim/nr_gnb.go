@@ -27,6 +27,8 @@ type tower struct {
 	n2Up, n2Down n2Direction
 	n3Up, n3Down int // how many cuts each has
 	rounds       []round
+	reading      *packet // that its gNB is being given, or nil
+	refusals     []refusal
 }
 
 // n2Direction is one way of an association. SCTP repeats what a cut loses, so that comes late and in order, unless the association ends.
@@ -54,6 +56,12 @@ type round struct {
 	by       *loop
 	sequence uint16
 	answered bool
+}
+
+// refusal is the time for which a gNB's Error Indication puts one UE's downlink in doubt: from the last request that it had answered.
+type refusal struct {
+	of          *subscriber
+	from, until time.Duration
 }
 
 func (w *world) towers() (all []*tower) {
@@ -130,16 +138,26 @@ func (t *tower) hearN2(a edge.Association, coded []byte) {
 }
 
 func (w *world) carryOnN3(from, to netip.Addr, datagram []byte) {
+	sender, receiver := w.towerAt(from), w.towerAt(to)
+	m, _ := gtpu.Parse(datagram)
+	var refused *packet
+	if sender != nil && m.Type == gtpu.ErrorIndication {
+		refused = sender.reading
+	}
 	w.after(edgeDelay, func() {
-		sender, receiver := w.towerAt(from), w.towerAt(to)
 		if receiver != nil && !receiver.gnbDead && !receiver.off && receiver.n3Down == 0 {
+			receiver.reading = w.packetIn(m.Payload)
 			receiver.gnb.N3(from, datagram)
+			receiver.reading = nil
 		}
 		for _, e := range w.edges {
 			if s := e.site; s.n3 == to && (sender == nil || sender.n3Up == 0) {
 				s.input(s.loop, func(now mono.Time) {
-					if m, _ := gtpu.Parse(datagram); m.Type == gtpu.EchoResponse {
+					if m.Type == gtpu.EchoResponse {
 						sender.noteAnswer(m.Sequence)
+					}
+					if refused != nil {
+						sender.noteRefusal(refused.to)
 					}
 					s.whole.N3(now, netip.AddrPortFrom(from, federation.GTPPort), datagram)
 				})
@@ -161,6 +179,21 @@ func (t *tower) noteAnswer(sequence uint16) {
 	}
 }
 
+func (t *tower) noteRefusal(of *subscriber) {
+	doubt := refusal{of: of, until: t.at.w.now}
+	for _, r := range t.rounds {
+		if r.answered {
+			doubt.from = r.endedAt
+		}
+	}
+	t.refusals = append(t.refusals, doubt)
+}
+
+// refused reports whether a refusal covers a UE's downlink of some time.
+func (t *tower) refused(of *subscriber, at time.Duration) bool {
+	return slices.ContainsFunc(t.refusals, func(r refusal) bool { return r.of == of && r.from <= at && at <= r.until })
+}
+
 // doubts reports whether a time is beside a request that was never answered.
 func (t *tower) doubts(at time.Duration) bool {
 	for i, r := range t.rounds {
@@ -171,13 +204,11 @@ func (t *tower) doubts(at time.Duration) bool {
 	return false
 }
 
-// unproven returns how many of the bytes an edge may write off. Only a world whose gNBs fail allows any.
+// unproven returns how many of the bytes an edge may write off. Only a world whose gNBs fail allows that for an unanswered request.
 func (w *world) unproven(of *tally) (bytes uint64) {
-	if !w.layout.troubledGNBs {
-		return 0
-	}
 	for _, d := range of.deliveries {
-		if slices.ContainsFunc(w.packets[d.packet].sentTo, func(t *tower) bool { return t.doubts(d.at) }) {
+		p := w.packets[d.packet]
+		if slices.ContainsFunc(p.sentTo, func(t *tower) bool { return w.layout.troubledGNBs && t.doubts(d.at) || t.refused(p.to, d.at) }) {
 			bytes += d.bytes
 		}
 	}
