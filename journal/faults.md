@@ -842,3 +842,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 892 | [A cut of N3 that ends while the edge is away is billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | A stated limit | `TestACutThatEndsWhileTheEdgeIsAwayIsBilledFor700msAtMost` |
 | 1161 | [A UE pays for downlink that the radio loses](bug-1161-loss-behind-a-living-gnb.md) | A stated limit | `TestAUEPaysForWhatItsGNBTookAndNoMore` |
 | 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | A stated limit | `TestDownlinkThatAUEHeardGoesUnbilledOnlyWithinItsLimits` |
+| 1851 | An edge stalled for a second, woke with its replica dead, and died 150 ms later. What it had delivered 300 ms before the stall went unbilled, and `TestGNBSeeds` failed on seed 36. No edge can report while it is stalled. | The limit and the checker now count running time | `TestGNBSeeds` |

@@ -60,6 +60,7 @@ type counter struct {
 	name     string
 	lostAt   time.Duration // when it was switched off or died, or zero
 	unbilled time.Duration // how much of its traffic may be lost with it
+	lastRan  time.Duration // if it died with an edge: when that much of the edge's running time began, which leaves out stalls
 	fences   map[origin]session.Epoch
 }
 
@@ -92,7 +93,9 @@ func (t *tally) excused(b *books) (bytes uint64) {
 		for _, c := range []*counter{d.receiver, d.sender} {
 			if c != nil && c.lostAt != 0 && !lost[c] {
 				lost[c] = true
-				bytes += t.busiest(c.unbilled, func(d delivery) bool { return d.receiver == c || d.sender == c })
+				its := func(d delivery) bool { return d.receiver == c || d.sender == c }
+				last := t.busiest(c.lostAt, func(d delivery) bool { return its(d) && c.lastRan != 0 && d.at >= c.lastRan })
+				bytes += max(t.busiest(c.unbilled, its), last)
 			}
 		}
 	}

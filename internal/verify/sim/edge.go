@@ -134,7 +134,7 @@ func (e *edgeNode) kill() {
 	}
 	e.stop()
 	for _, c := range e.counted {
-		c.lostAt = e.w.now
+		c.lostAt, c.lastRan = e.w.now, e.loop.ranSince(c.unbilled)
 	}
 	for _, c := range e.former {
 		c.lose()

@@ -87,11 +87,7 @@ func (c *chaos) restartEdge() {
 func (c *chaos) stallEdge() {
 	l := c.anyEdge().loop
 	c.mark("an edge stalls")
-	l.stalls++
-	c.later(c.awhile(), func() {
-		l.stalls--
-		l.wake()
-	})
+	c.later(c.awhile(), l.stall())
 }
 
 func (c *chaos) troubleEdge() {

@@ -103,6 +103,7 @@ type loop struct {
 	alarm
 	on      *host
 	stalls  int
+	stalled []period
 	resumed time.Duration // when it last had a stall
 	dead    bool
 
@@ -213,8 +214,25 @@ func (l *loop) flush() {
 // stall stops the loop, and returns what lets it go on.
 func (l *loop) stall() (resume func()) {
 	l.stalls++
+	if l.stalls == 1 {
+		l.stalled = append(l.stalled, period{l.on.world.now, never})
+	}
 	return func() {
 		l.stalls, l.resumed = l.stalls-1, l.on.world.now
+		if l.stalls == 0 {
+			l.stalled[len(l.stalled)-1].to = l.resumed
+		}
 		l.wake()
 	}
+}
+
+// ranSince returns the time since which the loop has run for a span, not counting its stalls.
+func (l *loop) ranSince(span time.Duration) time.Duration {
+	since := l.on.world.now - span
+	for _, p := range slices.Backward(l.stalled) {
+		if to := min(p.to, l.on.world.now); to > since {
+			since -= to - p.from
+		}
+	}
+	return since
 }
