@@ -30,7 +30,7 @@ func TestPacketsThatAGNBRefusesAreNotBilled(t *testing.T) {
 			r.wait(2 * second)
 			r.require(len(p.down.heard) == p.down.sent-10, "%d of %d packets arrive", len(p.down.heard), p.down.sent)
 			r.ping(p)
-			p.down.bytes = uint64(len(p.down.heard)) * 88
+			r.require(p.down.bytes == uint64(len(p.down.heard))*88, "the gNB has not refused them")
 			r.requireExactBills()
 		})
 	}

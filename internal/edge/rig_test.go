@@ -51,7 +51,7 @@ type rig struct {
 	a1, a2, b1 *cell
 	cells      map[netip.Addr]*cell
 	phones     []*phone
-	onN3       map[string]bool // the downlink packets that edges have sent
+	onN3       map[string]mono.Time // the downlink packets that edges have sent, and when
 	lastLink   edge.Association
 	capture    *capture // of what the edges send, or nil
 }
@@ -108,20 +108,22 @@ type cell struct {
 	wakesAt  mono.Time           // until then its N3 waits unread
 	hearsAt  mono.Time           // until then its N2 does
 
-	emptyPackets int // that it has been sent
+	reading      []byte // the packet that it is being given, or nil
+	emptyPackets int    // that it has been sent
 }
 
 // phone is a UE, and what has passed between it and the data network.
 type phone struct {
 	*nr.UE
-	index    uint32 // in rig.phones
-	up, down direction
+	index     uint32 // in rig.phones
+	up, down  direction
+	refusedAt []mono.Time // when the packets were sent that a gNB has refused
 }
 
 type direction struct {
 	sent  int
 	heard []arrival
-	bytes uint64 // that the gateway passed on, or that edges sent to a living gNB
+	bytes uint64 // that the gateway passed on, or that edges sent to a living gNB and it did not refuse
 }
 
 type arrival struct {
@@ -158,7 +160,7 @@ func rigFile(grounds int, access federation.Access, behindB session.CoreID, emer
 }
 
 func newRigOf(t *testing.T, file federation.File, c *capture) *rig {
-	r := &rig{World: edgetest.New(t, file), T: t, file: file, cells: map[netip.Addr]*cell{}, onN3: map[string]bool{}, capture: c}
+	r := &rig{World: edgetest.New(t, file), T: t, file: file, cells: map[netip.Addr]*cell{}, onN3: map[string]mono.Time{}, capture: c}
 	r.OnPacket = r.reachedFarEnd
 	r.network = &nr.Network{
 		MCC: file.MCC, MNC: file.MNC, Access: file.AccessOrDefault(), HomeKey: r.Topology.HomeKey,
@@ -300,8 +302,8 @@ func (o output) N3(to netip.AddrPort, datagram []byte) {
 		return
 	}
 	o.r.capture.gtp(datagram)
-	if m, _ := gtpu.Parse(datagram); m.Type == gtpu.GPDU && len(m.Payload) > 0 && m.Payload[9] != icmp && !o.r.onN3[string(m.Payload)] { // a second time, it is being forwarded
-		o.r.onN3[string(m.Payload)] = true
+	if m, _ := gtpu.Parse(datagram); m.Type == gtpu.GPDU && len(m.Payload) > 0 && m.Payload[9] != icmp && o.r.onN3[string(m.Payload)] == 0 { // a second time, it is being forwarded
+		o.r.onN3[string(m.Payload)] = o.r.Now()
 		if c := o.r.cells[to.Addr()]; c == nil || !c.dead {
 			o.r.phoneIn(m.Payload).down.bytes += uint64(len(m.Payload))
 		}
@@ -332,11 +334,18 @@ func (r *rig) carry(from, to netip.Addr, datagram []byte) {
 		case r.Now() < c.echoesAt && m.Type == gtpu.EchoRequest:
 			r.After(c.echoesAt.Sub(r.Now()), func() { c.GNB.N3(from, datagram) })
 		case r.Now() < c.wakesAt:
-			r.After(c.wakesAt.Sub(r.Now()), func() { c.GNB.N3(from, datagram) })
+			r.After(c.wakesAt.Sub(r.Now()), func() { c.read(from, datagram) })
 		default:
-			c.GNB.N3(from, datagram)
+			c.read(from, datagram)
 		}
 	})
+}
+
+func (c *cell) read(from netip.Addr, datagram []byte) {
+	m, _ := gtpu.Parse(datagram)
+	c.reading = m.Payload
+	c.GNB.N3(from, datagram)
+	c.reading = nil
 }
 
 func (r *rig) listedCell(s *site, i int) *cell {
@@ -387,7 +396,13 @@ func (s *site) take(from edge.Association, m n2.Message) {
 
 func (l link) N3(to netip.Addr, datagram []byte) {
 	datagram = slices.Clone(datagram)
-	if m, _ := gtpu.Parse(datagram); m.Type == gtpu.EchoResponse && l.number != nil {
+	m, _ := gtpu.Parse(datagram)
+	if m.Type == gtpu.ErrorIndication && l.site.r.onN3[string(l.reading)] != 0 {
+		p := l.site.r.phoneIn(l.reading)
+		p.down.bytes -= uint64(len(l.reading))
+		p.refusedAt = append(p.refusedAt, l.site.r.onN3[string(l.reading)])
+	}
+	if m.Type == gtpu.EchoResponse && l.number != nil {
 		binary.BigEndian.PutUint16(datagram[8:], l.number(m.Sequence))
 	}
 	l.site.r.carry(l.address, to, datagram)
@@ -534,8 +549,21 @@ func (r *rig) requireExactBills() {
 	r.Helper()
 	billed := r.finalBills()
 	for _, p := range r.phones {
-		r.require(billed[p.IMSI] == [2]uint64{p.up.bytes, p.down.bytes}, "%v is billed %v, for %d up and %d down", p.IMSI, billed[p.IMSI], p.up.bytes, p.down.bytes)
+		up, down := billed[p.IMSI][0], billed[p.IMSI][1]
+		r.require(up == p.up.bytes && down <= p.down.bytes && down+r.takenBesideRefused(p) >= p.down.bytes,
+			"%v is billed %v, for %d up and %d down", p.IMSI, billed[p.IMSI], p.up.bytes, p.down.bytes)
 	}
+}
+
+// takenBesideRefused returns how much a gNB took of a UE's downlink within 20 ms of a packet that it refused. That may go unbilled.
+func (r *rig) takenBesideRefused(p *phone) (bytes uint64) {
+	for packet, at := range r.onN3 {
+		near := slices.ContainsFunc(p.refusedAt, func(refused mono.Time) bool { return refused.Sub(at).Abs() <= 20*ms })
+		if near && r.phoneIn([]byte(packet)) == p {
+			bytes += uint64(len(packet))
+		}
+	}
+	return bytes - min(bytes, uint64(len(p.refusedAt))*88)
 }
 
 // finalBills deregisters every UE, and returns the uplink and the downlink that the ledger then has for each.
