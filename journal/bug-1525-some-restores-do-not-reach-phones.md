@@ -1,4 +1,4 @@
-# Bug 1525: some restores do not reach native phones (open)
+# Bug 1525: some restores do not reach native phones
 
 **Found by** the model that fixed [bug 1448](bug-1448-phones-did-not-hear-of-a-restore.md), of which it is the rest.
 
@@ -12,4 +12,6 @@
 
 A phone of 0.6.0 does follow a restore at level 5, but fetches the file again at each start. If it has attached by then, it attaches again.
 
-**Test.** `TestPhonesHearOfARestoreBelowLevel5` is expected to fail.
+**Level 4 is fixed.** Its phones have the key, and only nodes of 0.6.0 stood in the way. The rest is [a limit](second-reading-of-the-limits.md).
+
+**Test.** `TestPhonesHearOfARestoreIfTheyHaveAKeyToCheckItBy`.

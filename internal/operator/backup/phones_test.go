@@ -1,11 +1,9 @@
 package backup
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
@@ -65,17 +63,19 @@ func TestASuccessorDoesNotReachThePhonesOfAShardThatHasMovedWhole(t *testing.T) 
 	}
 }
 
-func TestPhonesHearOfARestoreBelowLevel5(t *testing.T) {
-	l := &lineage{t: t, keys: deploy.NewHomeKeys(), now: time.Now()}
-	f := l.file("100.64.0.0/16")
-	f.Level = level.V4
-	first := l.create(f)
-	b := l.backUp(first)
-	second, err := l.restore(b, first, "10.64.0.0/16", 0)
-	must(t, err)
-	var wrong error
-	if !b.ReachesPhones(l.load(second)) {
-		wrong = errors.New("the successor signs with a key that the phones do not have")
+// Bug 1525. Before level 4 a phone's file had no key, so `baton init` must say that phones need the new one.
+func TestPhonesHearOfARestoreIfTheyHaveAKeyToCheckItBy(t *testing.T) {
+	for stated, reached := range map[level.Level]bool{0: false, level.V4: true} {
+		l := &lineage{t: t, keys: deploy.NewHomeKeys(), now: time.Now()}
+		f := l.file("100.64.0.0/16")
+		f.Level, f.Restore.Backup = stated, "an earlier one" // a new federation that states none gets the newest
+		first := l.create(f)
+		b := l.backUp(first)
+		second, err := l.restore(b, first, "10.64.0.0/16", 0)
+		must(t, err)
+		next := l.load(second)
+		if got := b.ReachesPhones(next) && next.Revision > b.Topology.Revision; got != reached {
+			t.Errorf("with level %d in the file, phones can follow: %t", stated, got)
+		}
 	}
-	known.Bug(t, 1525, wrong)
 }

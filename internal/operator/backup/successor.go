@@ -86,6 +86,8 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 	f.Restore = federation.Restore{Backup: b.ID, LostSeconds: lost, StartsClosed: true}
 	if f.AtLevel(level.V5) {
 		f.Restore.RanSeconds = uint64(max(stopped.Sub(b.Began), 0)/time.Second) + 1
+	}
+	if f.AtLevel(level.V4) {
 		f.Revision = b.firstRevision(made)
 	}
 	f.TopUpsKnownFrom = old.TopUpsKnownFrom

@@ -48,9 +48,9 @@ func LoadHomeKeys(dir string) (k HomeKeys, err error) {
 }
 
 // InheritPhones adds the PhoneAuthority of a forerunner's directory to the keys of its successor f, if the directory has it.
-// Below level 5 it adds none, since nodes of the previous release pass on only what their own authority has signed.
+// Below level 4 it adds none, since phones then have no key to check a file by.
 func (k *HomeKeys) InheritPhones(dir string, f *federation.File) (err error) {
-	if !f.AtLevel(level.V5) || !exists(phoneAuthorityDir(dir)) && !exists(authorityDir(dir)) {
+	if !f.AtLevel(level.V4) || !exists(phoneAuthorityDir(dir)) && !exists(authorityDir(dir)) {
 		return nil
 	}
 	k.phones, err = PhoneAuthority(dir)

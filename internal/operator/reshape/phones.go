@@ -18,7 +18,7 @@ import (
 // OfferPublicFile gives the nodes the phones' part of the file in force, which no node can sign.
 // It is how phones learn of a restored federation, whose first revision nobody has published.
 func OfferPublicFile(ctx context.Context, c *client.Client, dir string) error {
-	if !c.Topology().AtLevel(level.V5) {
+	if !c.Topology().AtLevel(level.V4) {
 		return nil
 	}
 	t, err := c.FileInForce(ctx)
