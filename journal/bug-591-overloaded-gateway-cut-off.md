@@ -1,6 +1,6 @@
 # Bug 591: an overloaded gateway that is cut off and then dies leaves too much unbilled
 
-**Traced, and not fixed.** It is the limit that [bug 218](bug-218-liars-and-starved-gateways.md#why-the-other-two-have-no-fix) proves: keeping to 100 ms here would drop calls, or bill bytes that were never delivered.
+**A limit.** [A mirror with a fixed window](mirrored-gateway-counts.md#what-failed) was tried, and dropped half the calls. It is the limit that [bug 218](bug-218-liars-and-starved-gateways.md#why-the-other-two-have-no-fix) proves: keeping to 100 ms here would drop calls, or bill bytes that were never delivered.
 
 **How it showed.** In one play of `TestLoadedSeeds`, when a few more bytes in the homes' snapshots had dealt the seeds anew. One phone's bill lacked 1,560 bytes of uplink, where the checker excuses 1,260.
 

@@ -843,3 +843,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1161 | [A UE pays for downlink that the radio loses](bug-1161-loss-behind-a-living-gnb.md) | A stated limit | `TestAUEPaysForWhatItsGNBTookAndNoMore` |
 | 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | A stated limit | `TestDownlinkThatAUEHeardGoesUnbilledOnlyWithinItsLimits` |
 | 1851 | An edge stalled for a second, woke with its replica dead, and died 150 ms later. What it had delivered 300 ms before the stall went unbilled, and `TestGNBSeeds` failed on seed 36. No edge can report while it is stalled. | The limit and the checker now count running time | `TestGNBSeeds` |
+| 1565, 377 | [A crowded host never lapsed](bug-1565-a-burst-of-questions-opens-a-host.md), and [a long guest list was not sent](bug-377-stranger-attaches-again.md) | Fixed | `TestABurstOfQuestionsOpensItsHostForAMinuteOnly`, `TestAPhoneWithAnyNumberOfGuestsListsTheLatest` |
+| 1950 | [A UE that changed edges more often than every 20 s never closed its DNS ports](bug-1565-a-burst-of-questions-opens-a-host.md) | Fixed | `TestABurstOfQuestionsOpensItsHostForAMinuteOnly` |
+| 218, 823 | [A gateway behind a slow or lossy link left too much unbilled](mirrored-gateway-counts.md) | Fixed where it has a sibling | `TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled`, `TestAGatewayThatIsKilledBehindALossyLinkLeavesLittleUnbilled` |
+| 1525 | [Phones did not hear of a restore at level 4](bug-1525-some-restores-do-not-reach-phones.md) | Fixed | `TestPhonesHearOfARestoreIfTheyHaveAKeyToCheckItBy` |
+| 215, 216, 217, 304, 401, 426, 591, 954, 1146, 1400, and the rest of 218, 823 and 1525 | [No core can fix these](second-reading-of-the-limits.md) | Limits | That page names each |

@@ -1,12 +1,10 @@
 package gateway
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/model/session"
@@ -99,16 +97,20 @@ func TestAGatewayThatIsKilledJustAfterAWriteLeavesItsCount(t *testing.T) {
 	}
 }
 
-// Without io_uring the next process gets no mark, and the kill comes between the write and its count.
-func TestAGatewayWithNoRingThatIsKilledInAWriteLeavesItsCount(t *testing.T) {
+// The limit of bug 954. Without io_uring the next process gets no mark. A lane has made three writes of a turn, and is killed in the fourth.
+func TestAGatewayWithNoRingLeavesOnlyTheWriteThatItIsKilledInUnbilled(t *testing.T) {
+	const queued, written = 10, 3
 	w := newWriter()
-	w.writeOne()
-	w.queue()
-	var wrong error
-	if left := w.left(); left[len(left)-1].bytes != 2*packetBytes {
-		wrong = fmt.Errorf("%d bytes of %d are billed", left[len(left)-1].bytes, 2*packetBytes)
+	var counts []WriteCount
+	for range queued {
+		counts = append(counts, w.queue())
 	}
-	known.Bug(t, 954, wrong)
+	for _, count := range counts[:written] {
+		count.Add(packetBytes)
+	}
+	if left := w.left(); len(left) != 1 || left[0].bytes != written*packetBytes {
+		t.Errorf("it leaves %+v for %d packets of %d bytes", left, written, packetBytes)
+	}
 }
 
 // Bug 952.

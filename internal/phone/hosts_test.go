@@ -143,3 +143,24 @@ func TestAForgerKeepsNoQuestionOpenByTheKernelsRefusals(t *testing.T) {
 		v.phone.now = v.phone.now.Add(time.Second)
 	}
 }
+
+// The limit of bug 401. The forger has seen one of the phone's packets, and its own then equal the host's.
+func TestAForgerThatKnowsAnAnsweredPortGainsOnlyThatPortOfThatHost(t *testing.T) {
+	v, host := newVictim(), hostAt(farHost)
+	v.answer(host)
+	if paid, _ := v.flood(host, true); paid <= v.most {
+		t.Fatalf("an answered stream stops at %d bytes", paid)
+	}
+	var elsewhere uint64
+	for n := range uint16(100) {
+		otherPort := host
+		otherPort.port += 1 + n
+		for _, forged := range []sender{otherPort, hostAt(farHost + 1 + session.Address(n))} {
+			paid, _ := v.flood(forged, true)
+			elsewhere += paid
+		}
+	}
+	if elsewhere > v.most {
+		t.Errorf("other ports and addresses cost it %d bytes, and its plan allows %d", elsewhere, v.most)
+	}
+}

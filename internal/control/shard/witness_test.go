@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton/internal/base/chunk"
-	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -159,31 +158,41 @@ func TestAHomeWhoseDisksAreAllOldIssuesNoSessionAgain(t *testing.T) {
 	}
 }
 
-func TestAHomeWhoseDisksAreAllOldIssuesNoAddressAgain(t *testing.T) {
+// The limit of bug 304. Only what the lost time gave out can be given out again.
+func TestAHomeWhoseDisksAreAllOldIssuesNoAddressThatTheyRecord(t *testing.T) {
+	const each = 3 // subscribers get addresses before the copy, in the lost time, and after it
 	w := newDatedWorld(t)
 	home := w.nodes[0].id.Shard()
-	both := manySubscribers(0, 2)
-	w.ask(w.leader(home), home, both)
-	w.run(time.Second)
+	all := manySubscribers(0, 3*each)
+	w.ask(w.leader(home), home, all)
+	addressOf := func(imsi session.IMSI) session.Address {
+		return w.ask(w.leader(home), home, admin.GetSubscribers{IMSIs: []session.IMSI{imsi}}).([]admin.SubscriberInfo)[0].FixedAddress
+	}
+	fix := func(group int) {
+		for _, sub := range all.Subscribers[group*each:][:each] {
+			w.ask(w.leader(home), home, admin.ChangeSubscribers{Changes: []admin.Change{{IMSI: sub.IMSI, Action: admin.FixAddress}}})
+		}
+		w.run(time.Second)
+	}
+	fix(0)
 	var copies []*memdisk.Disk
 	for _, m := range w.nodes {
 		copies = append(copies, m.disk.Clone())
 	}
-	fix := func(n int) session.Address {
-		imsi := both.Subscribers[n].IMSI
-		w.ask(w.leader(home), home, admin.ChangeSubscribers{Changes: []admin.Change{{IMSI: imsi, Action: admin.FixAddress}}})
-		return w.ask(w.leader(home), home, admin.GetSubscribers{IMSIs: []session.IMSI{imsi}}).([]admin.SubscriberInfo)[0].FixedAddress
-	}
-	lost := fix(0)
+	fix(1)
 	for i, m := range w.nodes {
 		m.disk = *copies[i]
 		m.start(false)
 		m.startClock(0)
 	}
 	w.run(5 * time.Second)
-	var wrong error
-	if lost != 0 && fix(1) == lost {
-		wrong = fmt.Errorf("%v is given to a second subscriber", lost)
+	fix(2)
+	given := map[session.Address]bool{}
+	for i, sub := range all.Subscribers {
+		address, lost := addressOf(sub.IMSI), i/each == 1
+		if lost != (address == 0) || !lost && given[address] {
+			t.Errorf("subscriber %d has %v, and the earlier ones %v", i, address, given)
+		}
+		given[address] = true
 	}
-	known.Bug(t, 304, wrong)
 }

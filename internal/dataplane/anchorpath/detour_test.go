@@ -1,12 +1,11 @@
 package anchorpath
 
 import (
-	"errors"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/pathtest"
 	"baton/internal/dataplane/stats"
@@ -169,13 +168,24 @@ func TestAFormerOwnersDetourHasTheOtherCoresAskedForItsAddress(t *testing.T) {
 	}
 }
 
-func TestAFormerOwnerGetsNoPacketToTheCentreBeforeTheHolderHasAnswered(t *testing.T) {
+// The limit of bug 1146. Until the holder answers, the former owner's packets are those of a phone that has never left.
+func TestAFormerOwnerReachesOnlyTheCentreAndOnlyUntilTheHolderHasAnswered(t *testing.T) {
 	r := newDetourRig()
 	former := session.Ref{ID: r.caller.ID, Epoch: 1}
-	r.claim(roguePlane, former, ticketOf(former, roguePlane))
-	var wrong error
-	if r.up(roguePlane, former, 0, pathtest.FarEnd) != 0 {
-		wrong = errors.New("its first packet is carried")
+	reaches := func(far session.Address) bool {
+		r.claim(roguePlane, former, ticketOf(former, roguePlane))
+		return r.up(roguePlane, former, 0, far) != 0
 	}
-	known.Bug(t, 1146, wrong)
+	if !reaches(pathtest.FarEnd) || reaches(pathtest.FarEnd+1) {
+		t.Fatal("it does not reach the centre, or reaches another address")
+	}
+	r.links.Now = r.links.Now.Add(time.Second)
+	r.announceDetours()
+	if !slices.ContainsFunc(r.mesh.Take(), func(sent pathtest.Sent) bool { return sent.To.Shard() == callersPlane && sent.Packet.Ask() != nil }) {
+		t.Fatal("the holder's core is not asked within a second")
+	}
+	r.claim(callersPlane, r.caller, ticketOf(r.caller, callersPlane))
+	if reaches(pathtest.FarEnd) || r.down(detourGateway, 0) != callersPlane {
+		t.Error("it still has the centre once the holder has answered")
+	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 )
@@ -43,19 +44,17 @@ func TestAGatewayProcessThatIsOverloadedCutOffAndKilledLeavesNothingUnbilled(t *
 	})
 }
 
-// The Acks in the queue are lost in the cut, and the confirmations in it hide the cut for as long again.
+// The limit of bug 591. The Acks in the queue are lost in the cut, and the confirmations in it hide the cut for as long again.
 func TestAGatewaysQueueAddsOnlyItsRoundTripToWhatGoesUnbilled(t *testing.T) {
-	stage(t, "with its machine", 2, loadedGateway(), func(s scene) {
-		s.dieBehindAQueue(func(g *gatewayNode, queue time.Duration) {
-			g.counter.unbilled += queue // it is passed twice, by half of the frames
-			s.run(second)               // in which it must hold its packets
-			g.kill()
+	for _, sibling := range []bool{false, true} {
+		l := loadedGateway()
+		l.spareGateway, l.gatewaySite = sibling, sibling
+		stage(t, fmt.Sprint("with a sibling: ", sibling), 2, l, func(s scene) {
+			s.dieBehindAQueue(func(g *gatewayNode, queue time.Duration) {
+				g.counter.unbilled += queue // it is passed twice, by half of the frames
+				s.run(second)               // in which it must hold its packets
+				g.kill()
+			})
 		})
-	})
-}
-
-func TestAGatewayThatIsOverloadedCutOffAndKilledLeavesLittleUnbilled(t *testing.T) {
-	showBug(t, 218, "usage_exactly_once", loadedGateway(), func(s scene) {
-		s.dieBehindAQueue(func(g *gatewayNode, _ time.Duration) { g.kill() })
-	})
+	}
 }

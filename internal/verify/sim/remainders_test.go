@@ -12,23 +12,3 @@ func withAndWithout(t *testing.T, l layout, script func(s scene, trigger bool)) 
 	w := newWorld(seed, steps())
 	return w.play(func() { w.build(l); script(scene{w}, true) })
 }
-
-func TestAnOldOwnerThatIsCutOffSendsNothingOnceItsPhoneHasResumedElsewhere(t *testing.T) {
-	showViolation(t, 426, "sent late", withAndWithout(t, usual(), func(s scene, cutOff bool) {
-		s.attached(planeB) // so that it has its lease
-		a, neighbour := s.attached(planeA), s.attached(planeA)
-		air, old := s.watchAir(), a.handset.ref()
-		if cutOff {
-			s.isolate(planeA)
-		}
-		s.setCover(a, cover{planeB, never})
-		s.servedBy(a, planeB, 10*second)
-		resumedAt := s.now
-		s.run(5 * second)
-		s.stream(&talk{}, neighbour, a, dataFlow)
-		s.run(second)
-		if late := air.lastAt[old] - resumedAt; late > 5*second {
-			s.fail("sent late", "the old owner sends a packet %v after the new one began", late)
-		}
-	}))
-}

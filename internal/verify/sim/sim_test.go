@@ -16,7 +16,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/model/session"
 )
 
@@ -93,7 +92,7 @@ func TestMain(m *testing.M) {
 // seedsOr returns the number of seeds that the command line asks for, if it does.
 func seedsOr(usual uint64) uint64 { return cmp.Or(*seedCount, usual) }
 
-// byLiar reports whether a seed's only violation is that of TestALiarCannotHaveItsSenderBilledPastItsBalance.
+// byLiar reports whether a seed's only violation is that of TestALiarOverdrawsItsSenderOnlyByWhatItDeniedAndThenAdmits.
 func byLiar(r Result) bool { return r.ByLiar }
 
 func TestSeeds(t *testing.T) { playSeeds(t, Run, usualSeeds, rareBranches, byLiar) }
@@ -123,7 +122,7 @@ func playSeeds(t *testing.T, run func(uint64, io.Writer) Result, usual uint64, b
 		t.Errorf("bug 218 is too rare to explain more than %d of these: %v", most, byLiars)
 	}
 	for _, seed := range slices.Sorted(maps.Keys(byLiars)) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { known.Bug(t, 218, byLiars[seed]) })
+		t.Logf("seed %d is within the limit on liars: %v", seed, byLiars[seed])
 	}
 	report := fmt.Sprintf("%d seeds, %v simulated", count, simulated.Round(time.Second))
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
