@@ -848,3 +848,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 218, 823 | [A gateway behind a slow or lossy link left too much unbilled](mirrored-gateway-counts.md) | Fixed where it has a sibling | `TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled`, `TestAGatewayThatIsKilledBehindALossyLinkLeavesLittleUnbilled` |
 | 1525 | [Phones did not hear of a restore at level 4](bug-1525-some-restores-do-not-reach-phones.md) | Fixed | `TestPhonesHearOfARestoreIfTheyHaveAKeyToCheckItBy` |
 | 215, 216, 217, 304, 401, 426, 591, 954, 1146, 1400, and the rest of 218, 823 and 1525 | [No core can fix these](second-reading-of-the-limits.md) | Limits | That page names each |
+| 1951 | [An anchor's restart silenced the calls of a gateway whose sibling could not hear it](mirrored-gateway-counts.md#what-failed) | Fixed | `TestNoTroubleOfASiblingCostsACallAFrame` |

@@ -35,6 +35,8 @@ A node that is cut off behind far anchors stops sooner, so its calls' wait for t
 
 **A wrong guess: that a running sibling's repeated confirmations would show that it runs.** With the node's links out cut, the sibling's mesh gets no acknowledgement, and stops sending messages. The node took it for dead after 200 ms, and 8 seeds of 20 were still short. The mesh's probes go on, so any datagram now counts.
 
+**Bug 1951,** found by reading it again. The mesh's counts of datagrams began anew when a peer restarted. An anchor then seemed to have lost most of them, and a node whose sibling could not hear it held its calls for a second. They now only rise.
+
 **A fixed window of 100 ms, for bug 591.** There the queue is in the node's own network card, so the sibling is as far as the anchors. Twelve calls, and a card with twice its work:
 
 | | short, after a cut and a death | with 3 s of overload and no death: frames lost of 30,500 | calls dropped of 240 |

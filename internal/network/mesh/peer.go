@@ -238,7 +238,7 @@ type Confirmations struct {
 	Latest    mono.Time // when the latest datagram left that it has had, or zero
 	Awaited   mono.Time // when the oldest left that it has yet to answer, or mono.Never
 	RoundTrip time.Duration
-	// Reported counts the datagrams up to its latest report, and Arrived those that it has had. Both begin again with its process.
+	// Reported counts the datagrams up to its latest report, and Arrived those that it has had. Both only rise.
 	Reported, Arrived uint64
 	Heard             mono.Time // when anything from it was last read
 }

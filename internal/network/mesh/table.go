@@ -58,7 +58,7 @@ type table struct {
 
 // reset forgets all that was measured.
 func (t *table) reset(now mono.Time) {
-	*t = table{troubleAt: now, leastSilence: t.leastSilence, sibling: t.sibling}
+	*t = table{troubleAt: now, leastSilence: t.leastSilence, sibling: t.sibling, covered: t.covered, arrived: t.arrived}
 	for i := range t.routes {
 		t.routes[i].slot = byte(i)
 	}

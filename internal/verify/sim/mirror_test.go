@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/session"
 )
 
 func withSiblings() layout {
@@ -143,6 +144,15 @@ func TestNoTroubleOfASiblingCostsACallAFrame(t *testing.T) {
 		"it stops": func(s scene, sibling *gatewayNode) { sibling.stop(sibling.start); s.run(2 * second) },
 		"it hears nothing": func(s scene, sibling *gatewayNode) {
 			s.afflict([]*link{&s.links[s.gateways[0].place][sibling.place]}, trouble{cuts: 1})
+		},
+		"it hears nothing, and an anchor restarts": func(s scene, sibling *gatewayNode) {
+			s.afflict([]*link{&s.links[s.gateways[0].place][sibling.place]}, trouble{cuts: 1})
+			s.run(second)
+			for _, core := range []session.CoreID{ground, otherGround} {
+				n := s.nodesOfCore(core)[0]
+				n.kill(diskPowerCut)
+				n.start()
+			}
 		},
 		"the link loses half": func(s scene, _ *gatewayNode) { s.afflict(s.gatewayTo(nil, nil), trouble{lossPct: 50}) },
 	}
