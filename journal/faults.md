@@ -849,3 +849,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1525 | [Phones did not hear of a restore at level 4](bug-1525-some-restores-do-not-reach-phones.md) | Fixed | `TestPhonesHearOfARestoreIfTheyHaveAKeyToCheckItBy` |
 | 215, 216, 217, 304, 401, 426, 591, 954, 1146, 1400, and the rest of 218, 823 and 1525 | [No core can fix these](second-reading-of-the-limits.md) | Limits | That page names each |
 | 1951 | [An anchor's restart silenced the calls of a gateway whose sibling could not hear it](mirrored-gateway-counts.md#what-failed) | Fixed | `TestNoTroubleOfASiblingCostsACallAFrame` |
+| 1970 | [Votes, leases and bars waited in the socket, and for whole turns of packets](priority-queue.md) | Fixed; the rest of 89 is processor time | `TestAShardWhoseSocketsOverflowKeepsItsLeaderAndAppliesBars`, `TestAnEdgeWhoseSocketOverflowsLearnsOfABar` |
+| 1971 | [A peer that was only behind was sent no messages](priority-queue.md) | Fixed | `TestMessagesPassTheFramesThatWaitForAPeer` |

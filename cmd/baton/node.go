@@ -164,12 +164,17 @@ func (f *nodeFlags) options() (o node.Options, err error) {
 		return o, err
 	}
 	if f.rigFile == "" {
-		o.Socket, err = udp.Listen(o.Topology.Node(self).Bound())
-		return o, err
+		socket, err := udp.Listen(o.Topology.Node(self).Bound())
+		if err != nil {
+			return o, err
+		}
+		o.Socket = socket
+		return o, socket.OpenPriorityQueue()
 	}
 	r, err := rig.Open(f.rigFile, o.Topology, self)
-	if err == nil {
-		o.Socket, o.FS, o.WallClock, o.ViaHome = r.Socket, r.FS, r.WallClock, r.ViaHome
+	if err != nil {
+		return o, err
 	}
-	return o, err
+	o.Socket, o.FS, o.WallClock, o.ViaHome = r.Socket, r.FS, r.WallClock, r.ViaHome
+	return o, r.Socket.OpenPriorityQueue()
 }

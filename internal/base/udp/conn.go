@@ -26,6 +26,9 @@ type Conn struct {
 	out     *transmitter
 	courier *Courier // or nil
 
+	priorityFD int // or -1: see OpenPriorityQueue
+	priority   receiver
+
 	watched, polled []unix.PollFd
 
 	waits     bool // it has waited, and counts among the waiters
@@ -54,25 +57,28 @@ func Listen(addr netip.AddrPort) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on UDP %v: %w", addr, err)
 	}
-	c := &Conn{fd: fd, out: new(transmitter)}
-	if err := c.bind(addr); err != nil {
+	c := &Conn{fd: fd, priorityFD: -1, out: new(transmitter)}
+	if err := c.open(addr); err != nil {
 		return nil, fmt.Errorf("listen on UDP %v: %w", addr, errors.Join(err, unix.Close(fd)))
 	}
 	return c, nil
 }
 
-func (c *Conn) bind(addr netip.AddrPort) error {
-	err := errors.Join(
-		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes),
-		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes),
-		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1),
-		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1),
-		unix.SetsockoptInt(c.fd, unix.SOL_UDP, unix.UDP_GRO, 1),
+func bind(fd int, addr netip.AddrPort) error {
+	return errors.Join(
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RXQ_OVFL, 1),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS_NEW, 1),
+		unix.SetsockoptInt(fd, unix.SOL_UDP, unix.UDP_GRO, 1),
 		// A router before a still narrower path then fragments, where it would drop and perhaps not say so.
-		unix.SetsockoptInt(c.fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DONT),
-		unix.Bind(c.fd, &unix.SockaddrInet4{Addr: addr.Addr().As4(), Port: int(addr.Port())}),
+		unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_DONT),
+		unix.Bind(fd, &unix.SockaddrInet4{Addr: addr.Addr().As4(), Port: int(addr.Port())}),
 	)
-	if err != nil {
+}
+
+func (c *Conn) open(addr netip.AddrPort) error {
+	if err := bind(c.fd, addr); err != nil {
 		return err
 	}
 	bound, err := unix.Getsockname(c.fd)
@@ -95,13 +101,16 @@ func (c *Conn) Close() error {
 		return nil
 	}
 	err := errors.Join(unix.Close(c.fd), unix.Close(c.bell))
+	if c.priorityFD >= 0 {
+		err = errors.Join(err, unix.Close(c.priorityFD))
+	}
 	if c.parking != nil {
 		err, c.parking = errors.Join(err, c.parking.close()), nil
 	}
 	if c.waits {
 		waiters.Add(-1)
 	}
-	c.closed, c.fd, c.bell = true, -1, -1
+	c.closed, c.fd, c.priorityFD, c.bell = true, -1, -1, -1
 	return err
 }
 
@@ -111,8 +120,9 @@ func (c *Conn) Counters(into map[string]uint64) {
 		into["udp_datagrams_sent"] += t.sent
 		into["udp_datagrams_refused"] += t.refused
 	}
-	into["udp_datagrams_received"] += c.in.received
+	into["udp_datagrams_received"] += c.in.received + c.priority.received
 	into["udp_receive_overflows"] += uint64(c.in.overflows)
+	into["udp_priority_overflows"] += uint64(c.priority.overflows)
 }
 
 // swapPort converts a port between host and network byte order.

@@ -208,7 +208,7 @@ func TestAQuietSocketParksAndMissesNothing(t *testing.T) {
 	}
 	c.usualWait = 0
 	c.ppoll(nil, time.Microsecond)
-	if c.parking.watched != [2]int32{-1, -1} {
+	if c.parking.watched != [3]int32{-1, -1, -1} {
 		t.Error("Go's poller would still hear of each arrival at a busy socket")
 	}
 }

@@ -1,6 +1,6 @@
 package udp
 
-// MarkMask is the bits of a datagram's second byte that hold its Mark, whatever its protocol. The rest are the protocol's own.
+// MarkMask is the bits of a datagram's second byte that hold its Mark, whatever its protocol. The next is Priority, and the rest are the protocol's own.
 const MarkMask = 3 << 6
 
 // Mark is the class of service that a datagram asks of routers.

@@ -18,8 +18,8 @@ type parking struct {
 	raw     syscall.RawConn
 	epoll   int
 	timer   int      // a timerfd, since Go's timers may be a millisecond late
-	watched [2]int32 // the descriptors in epoll besides the timer, or -1
-	fds     [3]unix.PollFd
+	watched [3]int32 // the descriptors in epoll besides the timer, or -1
+	fds     [4]unix.PollFd
 	ready   func(uintptr) bool
 }
 
@@ -33,7 +33,7 @@ func newParking() (*parking, error) {
 		return nil, errors.Join(err, unix.Close(epoll))
 	}
 	err = errors.Join(unix.SetNonblock(epoll, true), unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, timer, &unix.EpollEvent{Events: unix.EPOLLIN}))
-	p := &parking{file: os.NewFile(uintptr(epoll), "epoll"), epoll: epoll, timer: timer, watched: [2]int32{-1, -1}}
+	p := &parking{file: os.NewFile(uintptr(epoll), "epoll"), epoll: epoll, timer: timer, watched: [3]int32{-1, -1, -1}}
 	p.ready = func(uintptr) bool { return rawPoll(p.fds[:], 0) > 0 }
 	var rawErr error
 	p.raw, rawErr = p.file.SyscallConn()
@@ -47,7 +47,7 @@ func newParking() (*parking, error) {
 
 func (p *parking) close() error { return errors.Join(p.file.Close(), unix.Close(p.timer)) }
 
-// watch has epoll watch those descriptors, of which there are at most two, and no others.
+// watch has epoll watch those descriptors, of which there are at most three, and no others.
 func (p *parking) watch(fds []unix.PollFd) error {
 	for i, had := range p.watched {
 		p.fds[i] = unix.PollFd{Fd: -1}

@@ -28,6 +28,7 @@ const (
 // TimedSocket is a Socket that can be pumped.
 type TimedSocket interface {
 	Socket
+	PriorityQueue
 	// ReadAt returns the time up to which the last Read counted Datagram.Waited.
 	ReadAt() mono.Time
 	Counters(into map[string]uint64)
@@ -44,10 +45,8 @@ type Pump struct {
 	lasts   time.Duration // parcelLasts, but in tests
 	worker  *pumpWorker   // nil while it is stopped
 
-	unread, unsent parcels
-	sending        *parcel   // what has been queued since the last Flush
-	read           []*parcel // that the batch lies in
-	batch          []Datagram
+	unread, priority, unsent parcels
+	sending                  *parcel // what has been queued since the last Flush
 }
 
 // pumpWorker is one life of the second goroutine.
@@ -85,6 +84,45 @@ type parcels struct {
 
 	mu    sync.Mutex
 	spare []*parcel // the last is taken first, since it is the likeliest to be in a cache
+
+	batch []Datagram // that collect last returned
+	read  []*parcel  // that it lies in
+}
+
+// post copies a batch that was read at that time into one parcel or more.
+func (q *parcels) post(at mono.Time, batch []Datagram) {
+	p := q.blank()
+	for _, d := range batch {
+		if !p.fits(d.Data) {
+			p.at = at
+			q.full <- p
+			p = q.blank()
+		}
+		p.add(d)
+	}
+	p.at = at
+	q.full <- p
+}
+
+// collect gives up the last batch, and returns the next, of about so many datagrams at most.
+func (q *parcels) collect(most int) []Datagram {
+	for _, p := range q.read {
+		q.giveBack(p)
+	}
+	q.read, q.batch = q.read[:0], q.batch[:0]
+	waiting := min(len(q.full), most) // before the clock is read, so that no wait is negative
+	if waiting == 0 {
+		return nil
+	}
+	for now := mono.Now(); waiting > 0 && len(q.batch) < most; waiting-- {
+		p := <-q.full
+		q.read = append(q.read, p)
+		for _, d := range p.datagrams {
+			d.Waited += now.Sub(p.at)
+			q.batch = append(q.batch, d)
+		}
+	}
+	return q.batch
 }
 
 func (q *parcels) blank() *parcel {
@@ -110,8 +148,9 @@ func (q *parcels) giveBack(p *parcel) {
 func NewPump(socket TimedSocket, prepare func()) *Pump {
 	return &Pump{
 		socket: socket, prepare: prepare, lasts: parcelLasts,
-		unread: parcels{full: make(chan *parcel, 2*maxUnreadParcels), bytesEach: messageBytes}, // with room for any last batch
-		unsent: parcels{full: make(chan *parcel, maxUnsentParcels), bytesEach: sendBytes},
+		unread:   parcels{full: make(chan *parcel, 2*maxUnreadParcels), bytesEach: messageBytes}, // with room for any last batch
+		priority: parcels{full: make(chan *parcel, 2*maxUnreadParcels), bytesEach: messageBytes},
+		unsent:   parcels{full: make(chan *parcel, maxUnsentParcels), bytesEach: sendBytes},
 	}
 }
 
@@ -130,7 +169,7 @@ func (p *Pump) Stop() {
 	if w := p.worker; w != nil {
 		w.stopping.Store(true)
 		<-w.stopped
-		p.worker, p.sending, p.unread.spare, p.unsent.spare = nil, nil, nil, nil
+		p.worker, p.sending, p.unread.spare, p.unsent.spare, p.priority.spare = nil, nil, nil, nil, nil
 	}
 }
 
@@ -152,6 +191,7 @@ func (p *Pump) run(w *pumpWorker) {
 			w.count(p.socket)
 		}
 		p.readParcel(now.Add(pumpEvery))
+		p.readPriorityParcel()
 		w.looked.Ring()
 	}
 	p.sendParcels()
@@ -181,19 +221,27 @@ func (p *Pump) readParcel(at mono.Time) {
 		time.Sleep(pumpEvery)
 		return
 	}
-	read := p.unread.blank()
-	post := func() {
-		read.at = p.socket.ReadAt()
-		p.unread.full <- read
+	batch := p.socket.Read(at, at)
+	p.unread.post(p.socket.ReadAt(), batch)
+}
+
+func (p *Pump) readPriorityParcel() {
+	if len(p.priority.full) >= maxUnreadParcels {
+		return
 	}
-	for _, d := range p.socket.Read(at, at) {
-		if !read.fits(d.Data) {
-			post()
-			read = p.unread.blank()
-		}
-		read.add(d)
+	before := mono.Now() // so that a pause makes them seem older, and never younger
+	if batch := p.socket.ReadPriority(); len(batch) > 0 {
+		p.priority.post(before, batch)
 	}
-	post()
+}
+
+// ReadPriority implements PriorityQueue.
+func (p *Pump) ReadPriority() []Datagram {
+	if p.worker == nil && len(p.priority.full) == 0 {
+		p.priority.collect(0)
+		return p.socket.ReadPriority()
+	}
+	return p.priority.collect(pumpedBatch)
 }
 
 // Send implements Socket.
@@ -232,12 +280,12 @@ func (p *Pump) Discard() {
 
 // Read implements Socket. While the goroutine runs it returns soon after notBefore, and so needs no Wake.
 func (p *Pump) Read(notBefore, until mono.Time) []Datagram {
-	backlog := len(p.batch) >= pumpedBatch
-	for _, read := range p.read {
-		p.unread.giveBack(read)
-	}
-	p.read, p.batch = p.read[:0], p.batch[:0]
+	backlog := len(p.unread.batch) >= pumpedBatch
 	if p.worker == nil && len(p.unread.full) == 0 {
+		p.unread.collect(0)
+		if len(p.priority.full) > 0 { // the goroutine has left them, and nothing else would end the wait
+			until = notBefore
+		}
 		return p.socket.Read(notBefore, until)
 	}
 	for left := notBefore.Sub(mono.Now()); left > 0 && !backlog; left = notBefore.Sub(mono.Now()) {
@@ -247,16 +295,7 @@ func (p *Pump) Read(notBefore, until mono.Time) []Datagram {
 	for len(p.unread.full) == 0 {
 		p.worker.looked.Wait(holdFor)
 	}
-	waiting := len(p.unread.full) // before the clock is read, so that no wait is negative
-	for now := mono.Now(); waiting > 0 && len(p.batch) < pumpedBatch; waiting-- {
-		read := <-p.unread.full
-		p.read = append(p.read, read)
-		for _, d := range read.datagrams {
-			d.Waited += now.Sub(read.at)
-			p.batch = append(p.batch, d)
-		}
-	}
-	return p.batch
+	return p.unread.collect(pumpedBatch)
 }
 
 // Counters adds the inner socket's counters.

@@ -64,18 +64,17 @@ func (r *receiver) init() {
 
 // Read implements Socket.
 func (c *Conn) Read(notBefore, until mono.Time) []Datagram {
-	if !c.in.backlog {
+	if !c.in.backlog && !c.priority.backlog {
 		if c.in.sparse && until > notBefore && c.fd >= 0 {
 			// Sleeping to notBefore first would probably cost a wake-up for nothing.
-			c.poll(c.fd, until)
+			c.poll(true, until)
 			c.in.sparse = mono.Now() >= notBefore
 		}
 		c.sleep(notBefore)
 	}
 	for {
 		woken := c.woken.Swap(false)
-		c.receive()
-		if len(c.in.batch) > 0 || woken || c.fd < 0 || !c.poll(c.fd, until) {
+		if len(c.in.receive(c.fd)) > 0 || woken || c.priority.backlog || c.fd < 0 || !c.poll(true, until) {
 			return c.in.batch
 		}
 		c.in.sparse = true
@@ -88,16 +87,15 @@ func (c *Conn) Backlog() bool { return c.in.backlog }
 // ReadAt returns the time up to which the last Read counted Datagram.Waited.
 func (c *Conn) ReadAt() mono.Time { return c.in.readAt }
 
-func (c *Conn) receive() {
-	r := &c.in
+func (r *receiver) receive(fd int) []Datagram {
 	if r.data == nil { // a socket that is never read costs no memory
 		r.init()
 	}
 	r.batch, r.backlog = r.batch[:0], false
-	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(c.fd),
+	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(fd),
 		uintptr(unsafe.Pointer(&r.messages[0])), receiveMessages, 0, 0, 0)
 	if errno != 0 {
-		return
+		return r.batch
 	}
 	r.backlog = n == receiveMessages
 	lastRead := r.readAt
@@ -119,6 +117,7 @@ func (c *Conn) receive() {
 		r.emptyBy = lastRead
 	}
 	r.received += uint64(len(r.batch))
+	return r.batch
 }
 
 // parse reads what the kernel says about a message: the size of its datagrams and when it came.

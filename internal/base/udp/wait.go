@@ -34,7 +34,7 @@ func (c *Conn) Watch(fd int) {
 // Doze waits as Read does, except that arrivals do not end the wait.
 func (c *Conn) Doze(notBefore, until mono.Time) {
 	if until > notBefore {
-		for !c.woken.Load() && c.poll(-1, until) {
+		for !c.woken.Load() && c.poll(false, until) {
 		}
 	}
 	c.sleep(notBefore)
@@ -47,13 +47,16 @@ func (c *Conn) sleep(until mono.Time) {
 	}
 }
 
-// poll waits for a Wake or for fd to be readable. It returns false, at once, if until has passed.
-func (c *Conn) poll(fd int, until mono.Time) bool {
+// poll waits for a Wake, and if asked to, for an arrival. It returns false, at once, if until has passed.
+func (c *Conn) poll(arrivals bool, until mono.Time) bool {
 	left := until.Sub(mono.Now())
 	if left <= 0 {
 		return false
 	}
-	fds := append(c.polled[:0], unix.PollFd{Fd: int32(c.bell), Events: unix.POLLIN}, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
+	fds := append(c.polled[:0], unix.PollFd{Fd: int32(c.bell), Events: unix.POLLIN}, unix.PollFd{Fd: -1}, unix.PollFd{Fd: -1})
+	if arrivals {
+		fds[1], fds[2] = unix.PollFd{Fd: int32(c.fd), Events: unix.POLLIN}, unix.PollFd{Fd: int32(c.priorityFD), Events: unix.POLLIN}
+	}
 	fds = append(fds, c.watched...)
 	c.polled = fds
 	c.polling.Store(true)

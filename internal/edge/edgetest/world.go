@@ -163,6 +163,9 @@ func (Socket) Flush() {}
 // Discard has nothing to do either.
 func (Socket) Discard() {}
 
+// ReadPriority returns nothing, since no datagram waits here.
+func (Socket) ReadPriority() []udp.Datagram { return nil }
+
 // disk is a replica.Disk whose writes are durable at once.
 type disk struct {
 	memdisk.Disk

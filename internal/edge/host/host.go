@@ -74,6 +74,9 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := l.core.OpenPriorityQueue(); err != nil {
+		return err
+	}
 	n3, err := udp.Listen(lab.Bound(settings.N3))
 	if err != nil {
 		return fmt.Errorf("N3: %w", err)

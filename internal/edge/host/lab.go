@@ -21,6 +21,8 @@ type Lab interface {
 // Socket is the node's own socket: a udp.Conn, or one that the lab has shaped.
 type Socket interface {
 	udp.Socket
+	udp.PriorityQueue
+	OpenPriorityQueue() error
 	ReadAt() mono.Time
 	Counters(into map[string]uint64)
 }

@@ -107,7 +107,7 @@ func (l *loop) turn(limit mono.Time) {
 	}
 	late, shed := l.figures.late, l.figures.shed
 	l.waited = 0
-	now = l.readCore(now, fromCore)
+	now = l.readCore(fromCore)
 	now = l.readN3(now)
 	l.edge.PacketsTook(now, now.Sub(l.turnedAt))
 	if l.pressure.note(l.turnedAt, now, l.unfinished || l.figures.late > late) || l.figures.shed > shed {
@@ -163,8 +163,15 @@ func (l *loop) signal(now mono.Time, packetsLate bool) {
 	}
 }
 
-// readCore takes a batch from the node's own socket, and what waits behind it. It returns the time after that, as does readN3.
-func (l *loop) readCore(now mono.Time, batch []udp.Datagram) mono.Time {
+// readCore takes the priority queue of the node's own socket, then a batch of the ordinary one and what waits behind it.
+// It returns the time after that, as does readN3.
+func (l *loop) readCore(batch []udp.Datagram) mono.Time {
+	priority := l.core.ReadPriority()
+	now := mono.Now()
+	l.edge.Proxy().ReceivePriority(now, priority)
+	if len(batch) == 0 {
+		l.edge.Proxy().ReadUpTo(now, nil)
+	}
 	for visit := beginVisit(now); len(batch) > 0; now = mono.Now() {
 		for i := range batch {
 			batch[i].Waited += now.Sub(l.core.ReadAt()) // the process may have been paused since
@@ -172,6 +179,7 @@ func (l *loop) readCore(now mono.Time, batch []udp.Datagram) mono.Time {
 		patience := l.pressure.patience(now)
 		l.waited = max(l.waited, batch[0].Waited)
 		l.figures.shed += l.edge.FromCore(now, batch, patience)
+		l.edge.Proxy().ReadUpTo(now, batch)
 		if len(batch) >= fullBatch && visit.goesOn(mono.Now(), batch[len(batch)-1].Waited > patience) {
 			batch = l.core.Read(0, 0)
 		} else {

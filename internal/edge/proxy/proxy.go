@@ -168,13 +168,15 @@ func (p *Proxy) Gossip(s gossip.State, fetched func(signed.Document)) *gossip.Pe
 func (p *Proxy) Mesh() *mesh.Mesh { return p.mesh }
 
 // Receive takes a datagram of the mesh or the radio. It changes d.Data, and does not keep it.
-func (p *Proxy) Receive(now mono.Time, d udp.Datagram) {
+func (p *Proxy) Receive(now mono.Time, d udp.Datagram) { p.receive(now, d, p.mesh.Receive) }
+
+func (p *Proxy) receive(now mono.Time, d udp.Datagram, toMesh func(mono.Time, udp.Datagram)) {
 	p.now = now
 	switch {
 	case len(d.Data) == 0:
 	case d.Data[0]&udp.ProtocolMask == udp.ProtocolMesh:
 		if !p.Restoring() {
-			p.mesh.Receive(now, d)
+			toMesh(now, d)
 		}
 	default:
 		p.beam.ReceiveAfter(d.Waited, now, d.Data)

@@ -159,7 +159,7 @@ func mayCostVoice(counter string) bool {
 	switch counter {
 	case "dropped_copies", "dropped_by_policy", "dropped_data_for_room", "dropped_malformed", "dropped_unauthentic", "dropped_unknown_session":
 		return false
-	case "udp_receive_overflows", "udp_datagrams_refused", "packets_held_unheard":
+	case "udp_receive_overflows", "datagrams_swamped", "udp_datagrams_refused", "packets_held_unheard":
 		return true
 	}
 	return strings.HasPrefix(counter, "dropped_") || strings.HasPrefix(counter, "mesh_frames_")

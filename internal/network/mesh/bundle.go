@@ -18,16 +18,17 @@ const (
 )
 
 // The bundles of one peer, in the order that they are sent. Routers may treat each class of traffic differently, so
-// no datagram mixes two. Only reports and acks ride on any.
+// no datagram mixes two. Only reports and acks ride on voice.
 const (
-	forUrgent = iota // and for probes, and reports that have nothing to ride on
+	forUrgent = iota // and for probes, and the reports and acks that have nothing to ride on
 	forVoice
 	forSecond // the frames that take the alternate
-	forBulk   // and data
+	forBulk
+	forData
 	bundleKinds
 )
 
-var bundleMarks = [bundleKinds]udp.Mark{udp.MarkSignalling, udp.MarkVoice, udp.MarkVoice, udp.MarkNone}
+var bundleMarks = [bundleKinds]udp.Mark{udp.MarkSignalling, udp.MarkVoice, udp.MarkVoice, udp.MarkNone, udp.MarkNone}
 
 // bundle is a datagram that is being filled.
 type bundle struct {
@@ -108,7 +109,7 @@ func (m *Mesh) Carry(now mono.Time, to session.NodeID, c session.Carriage, size 
 	if c.Copy {
 		p.table.copiedAt = now
 	}
-	kind := forBulk
+	kind := forData
 	if c.Voice {
 		kind = forVoice
 	}
@@ -158,6 +159,8 @@ func (m *Mesh) emit(now mono.Time, p *peer, b *bundle) {
 	case p.current != nil && b == p.bundles[forSecond]:
 		m.transmit(now, p, cmp.Or(p.table.second(now), p.table.first()), b)
 	case p.current != nil && m.transmitKept(now, p, b):
+	case p.current != nil && b.frames == 0:
+		m.transmit(now, p, cmp.Or(p.table.messageRoute(now), p.table.first()), b)
 	case p.current != nil:
 		m.transmit(now, p, p.table.first(), b)
 	case b.frames > 0:
@@ -193,7 +196,7 @@ func (m *Mesh) transmit(now mono.Time, p *peer, r *route, b *bundle) {
 		mark = udp.MarkControl
 	}
 	mark = m.useMark(now, p, r, mark, flags)
-	sealed := m.seal(now, p, mark, flags, p.table.sent(now, r, flags), b.plain[:plainHeader+b.size])
+	sealed := m.seal(now, p, m.classFor(b, mark), flags, p.table.sent(now, r, flags), b.plain[:plainHeader+b.size])
 	if traced {
 		m.courier.sendTraced(p.id, r.via, sealed)
 	} else {
@@ -224,7 +227,7 @@ func (m *Mesh) transmitTwice(now mono.Time, p *peer, b *bundle) {
 	if b.full {
 		b.pad(now)
 	}
-	sealed := m.seal(now, p, m.markFor(now, p, p.table.primary, b.mark), flagStray, 0, b.plain[:plainHeader+b.size])
+	sealed := m.seal(now, p, class(m.markFor(now, p, p.table.primary, b.mark)), flagStray, 0, b.plain[:plainHeader+b.size])
 	m.courier.send(p.id, p.table.primary.via, sealed)
 	m.courier.send(p.id, p.table.alternate.via, sealed)
 	p.table.keepReserves(now, nil)
@@ -309,9 +312,9 @@ func (m *Mesh) dropHeld(p *peer, upTo mono.Time) {
 }
 
 // unbundle acts on an authentic datagram that has not been seen before. The path is known only if it was traced.
-func (m *Mesh) unbundle(now mono.Time, p *peer, mark udp.Mark, plain []byte, via path) {
+func (m *Mesh) unbundle(now mono.Time, p *peer, c class, plain []byte, via path) {
 	flags, s := plain[0], stamp(binary.BigEndian.Uint32(plain[1:]))
-	if !m.hear(now, p, mark, flags, s, binary.BigEndian.Uint16(plain[5:])) {
+	if !m.hear(now, p, c, flags, s, binary.BigEndian.Uint16(plain[5:])) {
 		m.count[replayed]++
 		return
 	}

@@ -82,7 +82,7 @@ func (c *courier) send(to session.NodeID, via path, sealed []byte) {
 	case 0:
 		c.post(to, sealed)
 	case 1:
-		b := binary.BigEndian.AppendUint32(append(c.wrapping[:0], version, sealed[1]&udp.MarkMask|kindHop), uint32(to))
+		b := binary.BigEndian.AppendUint32(append(c.wrapping[:0], version, byte(classOf(sealed))|kindHop), uint32(to))
 		c.post(via[0], append(append(b, c.keyTo(via[0]).pass(via[0], to, sealed)...), sealed...))
 	default:
 		c.sendTraced(to, via, sealed)
@@ -95,12 +95,18 @@ func (c *courier) sendTraced(to session.NodeID, via path, inner []byte) {
 	if len(via) > 0 {
 		first = via[0]
 	}
+	priority := inner[1] & udp.Priority
+	post := func(part []byte) {
+		wrapped := c.wrap(&e, part)
+		wrapped[1] |= priority
+		c.postEnvelope(first, wrapped)
+	}
 	if envelopeFixed+4*len(via)+len(inner) > udp.MaxPayload {
 		e.detail = partFirst
-		c.postEnvelope(first, c.wrap(&e, inner[:len(inner)/2]))
+		post(inner[:len(inner)/2])
 		e.detail, inner = partSecond, inner[len(inner)/2:]
 	}
-	c.postEnvelope(first, c.wrap(&e, inner))
+	post(inner)
 }
 
 // relayHop passes on what a hop envelope holds.
@@ -110,7 +116,7 @@ func (c *courier) relayHop(now mono.Time, data []byte) {
 		return
 	}
 	target, sealed := session.NodeID(binary.BigEndian.Uint32(data[2:])), data[hopHeader:]
-	markedAlike := (data[1]^sealed[1])&udp.MarkMask == 0
+	markedAlike := classOf(data) == classOf(sealed)
 	origin := session.NodeID(binary.BigEndian.Uint32(sealed[2:]))
 	fits := func(k *envelopeKey) bool {
 		return subtle.ConstantTimeCompare(data[6:hopHeader], k.pass(c.self, target, sealed)) == 1

@@ -10,7 +10,7 @@ import (
 	"baton/internal/model/session"
 )
 
-// Every datagram starts with version, and a byte with its mark (see package udp) and its kind. Integers are big-endian.
+// Every datagram starts with version, and a byte with its mark, its priority (see package udp) and its kind. Integers are big-endian.
 //
 // Between two peers:
 //
@@ -44,7 +44,7 @@ const (
 	kindCard
 )
 
-func kindOf(datagram []byte) byte { return datagram[1] &^ udp.MarkMask }
+func kindOf(datagram []byte) byte { return datagram[1] &^ classMask }
 
 const (
 	macSize       = 8

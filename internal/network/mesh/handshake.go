@@ -302,7 +302,7 @@ func (m *Mesh) establish(now mono.Time, p *peer, k *keys, via path) bool {
 		m.count[peerRestarts]++
 		p.former = append(p.former[max(len(p.former)+1-formerLives, 0):], p.current.life)
 		m.dropMessages(p, mono.Never)
-		p.streams, p.latest, p.latestBy, p.arrivals, p.seeker = nil, sighting{}, [marks]sighting{}, arrivals{}, seeker{}
+		p.streams, p.latest, p.latestBy, p.arrivals, p.seeker = nil, sighting{}, [classes]sighting{}, arrivals{}, seeker{}
 		p.up, p.answering, p.detoured = false, false, false
 		p.table.reset(now)
 	}

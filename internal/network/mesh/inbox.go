@@ -113,7 +113,7 @@ func (m *Mesh) sendAck(now mono.Time, p *peer, lane Lane) mono.Time {
 		return mono.Never
 	}
 	kind := forUrgent
-	if !p.gathers(forUrgent) && p.gathers(forVoice) {
+	if !p.gathers(forUrgent) && p.gathers(forVoice) && !p.table.behind(now) { // among frames it has no priority
 		kind = forVoice
 	}
 	if now < in.ackAt && !p.gathers(kind) {

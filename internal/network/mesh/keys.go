@@ -7,16 +7,15 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/replay"
-	"baton/internal/base/udp"
 	"baton/internal/model/session"
 )
 
 const (
 	maxKeys = 4 // of each kind, per peer: both sides may start a handshake at once, while old keys are in use
 	// renewAfter datagrams, a new handshake starts. It keeps AES-GCM within the limits of RFC 9001 appendix B.1.
-	renewAfter    = 1 << 27
-	noncesPerMark = 1 << 32 / marks
-	windowWords   = 64 // a datagram may be overtaken by 64 times this many, less a word
+	renewAfter     = 1 << 27
+	noncesPerClass = 1 << 32 / classes
+	windowWords    = 64 // a datagram may be overtaken by 64 times this many, less a word
 )
 
 // keysID names the outcome of one handshake. Its initiator draws it at random.
@@ -30,8 +29,8 @@ type keys struct {
 	send, open cipher.AEAD
 	sent       uint32
 	nonce      [12]byte
-	sentBy     [marks]uint32
-	seen       [marks]window
+	sentBy     [classes]uint32
+	seen       [classes]window
 
 	madeAt     mono.Time
 	welcome    []byte // until the peer has used these keys: the answer to its hello
@@ -84,7 +83,7 @@ func (r *keyring) trim() {
 	}
 }
 
-// window remembers which recent nonces of one mark have been accepted.
+// window remembers which recent nonces of one class have been accepted.
 type window struct {
 	high uint64
 	bits [windowWords]uint64
@@ -92,7 +91,7 @@ type window struct {
 
 // admit reports whether a nonce is new, and remembers it.
 func (k *keys) admit(nonce uint32) bool {
-	w, n := &k.seen[nonce/noncesPerMark], uint64(nonce%noncesPerMark)
+	w, n := &k.seen[nonce/noncesPerClass], uint64(nonce%noncesPerClass)
 	ring := replay.Ring(w.bits[:])
 	if ring.Has(w.high, n) {
 		return false
@@ -102,15 +101,15 @@ func (k *keys) admit(nonce uint32) bool {
 	return true
 }
 
-// nextNonce counts each mark's datagrams apart, since routers let one mark overtake another by any amount.
-func (k *keys) nextNonce(mark udp.Mark) uint32 {
-	i := markIndex(mark)
+// nextNonce counts each class's datagrams apart, since one may overtake another by any amount.
+func (k *keys) nextNonce(c class) uint32 {
+	i := c.index()
 	k.sent, k.sentBy[i] = k.sent+1, k.sentBy[i]+1
-	return uint32(i)*noncesPerMark + k.sentBy[i]
+	return uint32(i)*noncesPerClass + k.sentBy[i]
 }
 
 // seal fills in the head of plain and encrypts it. The result is valid until the next call.
-func (m *Mesh) seal(now mono.Time, p *peer, mark udp.Mark, flags byte, number uint16, plain []byte) []byte {
+func (m *Mesh) seal(now mono.Time, p *peer, c class, flags byte, number uint16, plain []byte) []byte {
 	if m.claimsReady(now) && !m.strandedFrom(now, p) {
 		flags |= flagReady
 	}
@@ -121,11 +120,11 @@ func (m *Mesh) seal(now mono.Time, p *peer, mark udp.Mark, flags byte, number ui
 	binary.BigEndian.PutUint32(plain[1:], uint32(stampOf(now)))
 	binary.BigEndian.PutUint16(plain[5:], number)
 	k := p.current
-	header := appendLinkHeader(m.sealing[:0], byte(mark)+kindSealed, m.self, k.id)
-	if k.sent >= noncesPerMark-1 { // no renewal has succeeded, and no nonce is left: the peer will reject this
+	header := appendLinkHeader(m.sealing[:0], byte(c)+kindSealed, m.self, k.id)
+	if k.sent >= noncesPerClass-1 { // no renewal has succeeded, and no nonce is left: the peer will reject this
 		return append(header, 0, 0, 0, 0)
 	}
-	binary.BigEndian.PutUint32(k.nonce[8:], k.nextNonce(mark))
+	binary.BigEndian.PutUint32(k.nonce[8:], k.nextNonce(c))
 	header = append(header, k.nonce[8:]...)
 	return k.send.Seal(header, k.nonce[:], plain, header)
 }
@@ -153,7 +152,7 @@ func (m *Mesh) open(now mono.Time, from session.NodeID, id keysID, data []byte, 
 		if k.welcome != nil && !m.establish(now, p, k, k.welcomedBy) {
 			return false
 		}
-		m.unbundle(now, p, udp.MarkOf(data), plain, via)
+		m.unbundle(now, p, classOf(data), plain, via)
 	}
 	return true
 }

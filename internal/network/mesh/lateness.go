@@ -27,8 +27,8 @@ func (m *Mesh) overloaded(now mono.Time) bool {
 
 // unread returns how far this process is behind with its socket, if by much. Any peer's answer may be waiting there.
 func (m *Mesh) unread(now mono.Time) time.Duration {
-	if waited := m.readAt.Sub(m.arrivedAt); waited > stallSlack && now.Sub(m.readAt) < markEvery {
-		return waited
+	if m.waited > stallSlack && now.Sub(m.readAt) < markEvery {
+		return m.waited
 	}
 	return 0
 }

@@ -13,7 +13,7 @@ import (
 const (
 	// unprobedFor is how long a peer that only the other side wants counts as up without a word.
 	unprobedFor = 1500 * time.Millisecond
-	// staleAfter is how long after a later datagram of its mark one may still be accepted, and overtakenFor after one of any mark.
+	// staleAfter is how long after a later datagram of its class one may still be accepted, and overtakenFor after one of any class.
 	staleAfter, overtakenFor = time.Second, 10 * time.Second
 	// busyFor is how long after its last frame a peer may have calls that wait for it.
 	busyFor = time.Second
@@ -30,12 +30,13 @@ type liveness struct {
 	ready    bool
 	lagging  bool     // see Mesh.lags
 	latest   sighting // of all the peer's datagrams
-	latestBy [marks]sighting
+	latestBy [classes]sighting
 	heardAt  mono.Time
 	// doubtedUntil is when a peer that was given up counts as down, unless it has answered.
 	doubtedUntil mono.Time
 
-	arrivals arrivals
+	arrivals  arrivals
+	overtakes bool // it is in Mesh.overtakers
 	// When a report must leave by the primary, and by the alternate. The second is for a peer that sends frames or
 	// doubts: if the way back is cut, it must not take its own detours for silent.
 	answerAt, alsoAt mono.Time
@@ -65,8 +66,8 @@ func (g *sighting) take(now mono.Time, s stamp, limit time.Duration) (latest, to
 
 // hear notes the head of an authentic datagram. It returns false for one so late that
 // somebody must have held it back.
-func (m *Mesh) hear(now mono.Time, p *peer, mark udp.Mark, flags byte, s stamp, number uint16) bool {
-	_, stale := p.latestBy[markIndex(mark)].take(now, s, staleAfter)
+func (m *Mesh) hear(now mono.Time, p *peer, c class, flags byte, s stamp, number uint16) bool {
+	_, stale := p.latestBy[c.index()].take(now, s, staleAfter)
 	latest, overtaken := p.latest.take(now, s, overtakenFor)
 	if stale || overtaken {
 		return false
@@ -90,14 +91,19 @@ func (m *Mesh) hear(now mono.Time, p *peer, mark udp.Mark, flags byte, s stamp, 
 			m.ping(p)
 		}
 	}
-	route := int(flags >> routeShift)
-	p.arrivals[route].markAt[markIndex(mark)] = now
-	if flags&flagStray != 0 {
-		return true
+	p.arrivals[flags>>routeShift].markAt[markIndex(c.mark())] = now
+	if flags&flagStray == 0 {
+		m.noteInOrder(now, p, head{flags, s, number, m.arrivedAt})
 	}
-	p.arrivals.note(now, m.arrivedAt, route, s, number)
+	return true
+}
+
+// noteArrival puts a datagram in the next report, and has that sent if it is asked for.
+func (m *Mesh) noteArrival(now mono.Time, p *peer, h head) {
+	route, flags := int(h.flags>>routeShift), h.flags
+	p.arrivals.note(now, h.arrivedAt, route, h.stamp, h.number)
 	if flags&flagAnswer == 0 {
-		return true
+		return
 	}
 	due := now.Add(answerDelay)
 	if flags&flagPing != 0 {
@@ -108,7 +114,6 @@ func (m *Mesh) hear(now mono.Time, p *peer, mark udp.Mark, flags byte, s stamp, 
 		p.alsoAt = min(p.alsoAt, due)
 	}
 	m.wake(p, min(p.answerAt, p.alsoAt))
-	return true
 }
 
 func (m *Mesh) ping(p *peer) {
@@ -292,7 +297,7 @@ func (m *Mesh) stray(now mono.Time, p *peer, flags byte) []byte {
 		plain = binary.BigEndian.AppendUint32(appendChunkHeader(plain, chunkReached, reachedHeader+len(r.via)), uint32(r.stamp))
 		plain = append(binary.BigEndian.AppendUint16(plain, uint16(held/heldUnit)), r.via...)
 	}
-	return m.seal(now, p, m.markFor(now, p, p.table.direct(), udp.MarkControl), flagStray|flags, 0, plain)
+	return m.seal(now, p, class(m.markFor(now, p, p.table.direct(), udp.MarkControl)), flagStray|flags, 0, plain)
 }
 
 // answerScout tells a peer which way its scout came, both back that way and by this node's own.

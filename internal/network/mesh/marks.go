@@ -80,7 +80,7 @@ func (m *Mesh) tryMark(now mono.Time, p *peer, r *route, mark udp.Mark) {
 	g := &r.passages[markIndex(mark)]
 	if r.echoed > max(g.triedAt, g.unheardSince) && now.Sub(g.triedAt) >= probeTick<<min(g.trials/failedTrials, 4) {
 		g.triedAt, g.trials = now, g.trials+1
-		m.courier.send(p.id, r.via, m.seal(now, p, mark, flagStray|r.slot<<routeShift, 0, m.spare[:plainHeader]))
+		m.courier.send(p.id, r.via, m.seal(now, p, class(mark), flagStray|r.slot<<routeShift, 0, m.spare[:plainHeader]))
 	}
 }
 

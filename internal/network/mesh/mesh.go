@@ -6,6 +6,7 @@
 // touches nothing but its Sender, its Handler and Config.Rand. It is layered:
 //
 //	outbox.go inbox.go pace.go     messages: segments, acknowledgements, pacing
+//	priority.go                    how they pass the frames that wait for a busy node
 //	bundle.go liveness.go          one peer's datagrams, and whether it hears them
 //	report.go route.go meter.go    what the traffic shows of each route
 //	lateness.go                    how long to wait for a peer
@@ -123,8 +124,11 @@ type Mesh struct {
 	visitors    []visitor
 	count       tally
 
-	arrivedAt      mono.Time // when the datagram in hand reached the machine
-	readAt         mono.Time // and when it was read
+	arrivedAt      mono.Time     // when the datagram in hand reached the machine
+	overtaking     bool          // it has been read ahead of the ordinary queue
+	overtakers     []*peer       // whose datagrams have been, and are not reported yet
+	readAt         mono.Time     // when the ordinary queue was last read
+	waited         time.Duration // by that datagram
 	sealing, spare [udp.MaxPayload]byte
 }
 
@@ -219,8 +223,13 @@ func Relays(datagram []byte) bool {
 
 // Receive takes a datagram of udp.ProtocolMesh. It changes d.Data, and does not keep it.
 func (m *Mesh) Receive(now mono.Time, d udp.Datagram) {
+	m.readAt, m.waited = now, d.Waited
+	m.receive(now, d)
+}
+
+func (m *Mesh) receive(now mono.Time, d udp.Datagram) {
 	m.noticeStall(now)
-	m.arrivedAt, m.readAt = now.Add(-d.Waited), now
+	m.arrivedAt = now.Add(-d.Waited)
 	switch {
 	case len(d.Data) < 2 || len(d.Data) > udp.MaxPayload:
 		m.count[malformed]++
@@ -344,6 +353,9 @@ func (m *Mesh) Flush(now mono.Time) (next mono.Time) {
 		next = min(next, m.unsureUntil)
 	}
 	m.promised = max(min(next, m.due), now)
+	if len(m.overtakers) > 0 {
+		return now
+	}
 	return m.promised
 }
 

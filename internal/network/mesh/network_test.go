@@ -103,6 +103,8 @@ type node struct {
 	hostStalledUntil, cardFreeAt mono.Time
 	behind                       time.Duration // with its socket
 	inbox                        []arrival
+	hasPriority                  bool // that queue is never behind
+	priority                     []arrival
 	turnAt                       mono.Time
 	took                         time.Duration // by this turn, to send
 	lastTurn                     mono.Time
@@ -364,7 +366,10 @@ func (d *node) arrive(data []byte) {
 
 func (d *node) enqueue(data []byte) {
 	a := arrival{d.net.now, slices.Clone(data)}
-	if d.behind > 0 {
+	if d.hasPriority && udp.HasPriority(data) {
+		d.priority = append(d.priority, a)
+		d.wakeAt(d.net.now)
+	} else if d.behind > 0 {
 		d.net.after(d.behind, func() { d.read(a) })
 	} else {
 		d.read(a)
@@ -400,11 +405,15 @@ func (d *node) wakeAt(at mono.Time) {
 		if d.took = 0; n.slowTurn > 0 && n.rand.IntN(20) == 0 {
 			d.took = n.slowTurn
 		}
-		inbox := d.inbox
-		d.inbox = nil
+		inbox, priority := d.inbox, d.priority
+		d.inbox, d.priority = nil, nil
+		for _, a := range priority {
+			d.ReceivePriority(n.now, udp.Datagram{Data: a.data, Waited: n.now.Sub(a.at)})
+		}
 		for _, a := range inbox {
 			d.Receive(n.now, udp.Datagram{Data: a.data, Waited: n.now.Sub(a.at)})
 		}
+		d.ReadUpTo(n.now, n.now.Add(-d.behind))
 		d.wakeAt(d.Flush(n.now))
 	})
 }

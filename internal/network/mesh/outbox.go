@@ -185,13 +185,16 @@ func (m *Mesh) dropMessages(p *peer, upTo mono.Time) {
 // sendMessages adds acks and segments to the peer's bundles, and returns when there will be more.
 func (m *Mesh) sendMessages(now mono.Time, p *peer) mono.Time {
 	s, next := p.streams, mono.Never
-	if p.up {
+	if p.table.messageRoute(now) != nil {
 		s.rush(s.out[Urgent].bytes)
 		s.urgentFloor = p.table.throttle.urgentWindow()
 		s.window = min(s.window, p.table.throttle.bulkWindow(now, s.floor))
 		s.refill(now, p.table.primary.roundTrip)
 		for lane := range lanes {
 			next = min(next, m.sendSegments(now, p, lane))
+		}
+		if !p.up {
+			next = min(next, p.table.behindAt.Add(behindFor))
 		}
 	} else if now.Sub(p.table.troubleAt) < keepFor {
 		next = p.table.troubleAt.Add(keepFor)

@@ -58,6 +58,7 @@ type arrivals [maxRoutes]struct {
 	number, count     uint16
 	arrivedAt, readAt mono.Time
 	markAt            [marks]mono.Time // when each was last read
+	overtakers        queue[head]      // that are not noted yet: see priority.go
 }
 
 // note takes a datagram that reached the machine at arrivedAt. How long it then waited is not the route's doing.

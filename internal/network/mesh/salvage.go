@@ -42,7 +42,7 @@ func (m *Mesh) transmitKept(now mono.Time, p *peer, b *bundle) bool {
 	if b == p.bundles[forVoice] && b.full {
 		s.busyAt = now
 	}
-	if b != p.bundles[forBulk] || b.frames == 0 || b.segments || !within(now, s.busyAt, measuredFor) {
+	if b != p.bundles[forData] || b.frames == 0 || !within(now, s.busyAt, measuredFor) {
 		return false
 	}
 	s.forget(now, t.primary.echoed)
@@ -57,7 +57,7 @@ func (m *Mesh) transmitKept(now mono.Time, p *peer, b *bundle) bool {
 	if last := len(s.spare) - 1; last >= 0 {
 		room, s.spare = s.spare[last], s.spare[:last]
 	}
-	sealed := append(room, m.seal(now, p, b.mark, flagStray, 0, b.plain[:plainHeader+b.size])...)
+	sealed := append(room, m.seal(now, p, class(b.mark), flagStray, 0, b.plain[:plainHeader+b.size])...)
 	s.unreported.push(keptDatagram{now, sealed})
 	m.courier.send(p.id, t.primary.via, sealed)
 	m.count[framesSent] += uint64(b.frames)

@@ -272,7 +272,7 @@ func FuzzBundle(f *testing.F) {
 		if k == nil {
 			return nil
 		}
-		header := binary.BigEndian.AppendUint32(appendLinkHeader(nil, kindSealed, a.id, k.id), k.nextNonce(udp.MarkNone))
+		header := binary.BigEndian.AppendUint32(appendLinkHeader(nil, kindSealed, a.id, k.id), k.nextNonce(class(udp.MarkNone)))
 		return k.send.Seal(header, append(make([]byte, 8), header[linkHeader:]...), plain, header)
 	})
 }

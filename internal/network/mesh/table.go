@@ -42,6 +42,10 @@ type table struct {
 	copiedAt  mono.Time // when it last carried a copy for a handover
 	peerSheds bool      // the peer has a level
 
+	// behindBy is the route of the last report that had waited long for the peer, which came at behindAt.
+	behindBy *route
+	behindAt mono.Time
+
 	// borrowed stands in for a primary that has not been echoed since borrowedAt. See borrow.
 	borrowed   *route
 	borrowedAt mono.Time
@@ -240,6 +244,9 @@ func (t *table) take(now mono.Time, e entry, reported stamp) bool {
 	}
 	if news && t.throttle != nil {
 		t.throttle.take(now, r, e)
+	}
+	if news && e.held > overdue && (r == t.direct() || t.behindBy != t.direct() || !within(now, t.behindAt, behindFor/2)) {
+		t.behindBy, t.behindAt = r, now
 	}
 	if news {
 		t.echoed, t.reported = max(t.echoed, r.echoed), max(t.reported, r.echoed)

@@ -28,9 +28,10 @@ import (
 	"baton/internal/replica"
 )
 
-// Socket is the sending half of a udp.Socket. If it has a method Counters, a status includes them.
+// Socket is the sending half of a udp.Socket, and its priority queue. If it has a method Counters, a status includes them.
 type Socket interface {
 	udp.Sender
+	udp.PriorityQueue
 	Flush()
 	Discard()
 }

@@ -13,7 +13,7 @@ const publishEvery = 250 * time.Millisecond
 // publish makes the loop's figures known to other goroutines.
 func (l *PacketLoop) publish() {
 	l.publishAt = l.now.Add(publishEvery)
-	st := &admin.NodeStatus{Counters: map[string]uint64{"tasks_shed": l.shed, "late_turns": l.lateTurns}, Doubtful: l.mesh.Doubts(l.now)}
+	st := &admin.NodeStatus{Counters: map[string]uint64{"tasks_shed": l.shed, "late_turns": l.lateTurns, "datagrams_swamped": l.swamped}, Doubtful: l.mesh.Doubts(l.now)}
 	l.counters(st.Counters)
 	for _, link := range l.mesh.Links(l.now) {
 		st.Links = append(st.Links, admin.Link{Core: link.Core, Up: link.Up, Via: link.Via, Heard: link.Heard})

@@ -23,8 +23,11 @@ const (
 	// These keep frames from waiting long behind a storm's messages and changes.
 	lettersPerTurn = 1024
 	ordersPerTurn  = 1024
-	// datagramsPerFlush is a few milliseconds of work. A backlog is sent on in such parts, so that its first frames do not wait for its last.
-	datagramsPerFlush = 192
+	// A backlog is taken in parts, so that its first frames do not wait for its last, and messages wait for no more than one part.
+	// A part is a few milliseconds of work. A loop that is behind may be short of processor time, so it also ends one after longestPart.
+	datagramsPerPart = 192
+	datagramsPerLook = 4 // at the clock
+	longestPart      = 20 * time.Millisecond
 	// A turn is counted as late if a datagram waited this much longer than bundling needs.
 	lateTurn = 20 * time.Millisecond
 )
@@ -58,15 +61,16 @@ type PacketLoop struct {
 
 	unanswered map[session.NodeID]bool // the siblings that have yet to tell of their fences
 
-	now      mono.Time
-	retired  bool
-	waited   time.Duration // of the datagram that the mesh is reading
-	pace     pace
-	anchors  anchors
-	places   places
-	pressure triage.Gauge
-	governor triage.Governor
-	logged   triage.Level
+	now       mono.Time
+	retired   bool
+	waited    time.Duration // of the datagram that the mesh is reading
+	swampedAt mono.Time     // since when it has been far behind, or mono.Never
+	pace      pace
+	anchors   anchors
+	places    places
+	pressure  triage.Gauge
+	governor  triage.Governor
+	logged    triage.Level
 
 	signals, messages []task // for the control loop
 	submitAt          mono.Time
@@ -75,9 +79,9 @@ type PacketLoop struct {
 	radios   flight.Senders
 	drops    flight.Sampler
 
-	shed, lateTurns uint64
-	figures         atomic.Pointer[admin.NodeStatus] // as last published; any goroutine may read it
-	publishAt       mono.Time
+	shed, lateTurns, swamped uint64
+	figures                  atomic.Pointer[admin.NodeStatus] // as last published; any goroutine may read it
+	publishAt                mono.Time
 }
 
 func newPacketLoop(cfg *Config, control *ControlLoop) (l *PacketLoop, err error) {
@@ -85,7 +89,7 @@ func newPacketLoop(cfg *Config, control *ControlLoop) (l *PacketLoop, err error)
 	l = &PacketLoop{
 		self: self, replicas: t.Replicas(self.Shard()), inOrbit: t.Is(self.Core(), federation.Plane),
 		clock: cfg.Now, socket: cfg.Socket, wake: cfg.WakePackets, tap: cfg.Tap, log: cfg.Log, recorder: cfg.Flight, control: control,
-		pace: pace{least: t.Turn(), turn: t.Turn()}, submitAt: mono.Never, unanswered: siblingsToAsk(cfg),
+		pace: pace{least: t.Turn(), turn: t.Turn()}, submitAt: mono.Never, swampedAt: mono.Never, unanswered: siblingsToAsk(cfg),
 	}
 	l.mesh, err = mesh.New(mesh.Config{Topology: t, Credentials: cfg.Credentials, Rand: cfg.Rand, Asymmetric: cfg.Asymmetric, Flight: cfg.Flight}, cfg.Socket, l)
 	if err != nil {
@@ -105,25 +109,32 @@ func newPacketLoop(cfg *Config, control *ControlLoop) (l *PacketLoop, err error)
 	return l, nil
 }
 
-// Turn takes orders and what has arrived, and sends what follows. The next turn is due
+// Turn takes orders, messages and what has arrived in the ordinary queue, and sends what follows. The next turn is due
 // at next, or when there is more to take; but not before notBefore, so that traffic gathers into bundles.
 func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) {
-	// These are taken before the clock is read, so that none is handled at a time before it arose.
-	l.orders.refill()
-	l.letters.refill()
-	began := l.clock()
-	l.advance(began)
-	l.obey()
-	l.sendLetters()
+	l.serveControl()
+	began := l.now
 	l.tickBook()
-	left := datagrams
-	for ; len(left) > datagramsPerFlush; left = left[datagramsPerFlush:] {
-		l.receive(left[:datagramsPerFlush], l.now.Sub(began))
-		l.flush()
-		l.advance(l.clock())
+	readUpTo := began // if the queue was empty
+	if len(datagrams) > 0 {
+		readUpTo = began.Add(-datagrams[0].Waited)
 	}
-	l.receive(left, l.now.Sub(began))
-	next = l.flush()
+	for left := l.dropSwamped(datagrams); ; l.serveControl() {
+		behind := len(left) > 0 && left[0].Waited+l.now.Sub(began) > triage.Prompt
+		if behind { // messages then neither wait for the part, nor are discarded with it
+			l.flush()
+			l.advance()
+		}
+		taken := l.receivePart(left, l.now.Sub(began), behind)
+		if taken > 0 {
+			readUpTo, left = began.Add(-left[taken-1].Waited), left[taken:]
+		}
+		l.mesh.ReadUpTo(l.now, readUpTo)
+		next = l.flush()
+		if len(left) == 0 {
+			break
+		}
+	}
 	l.measure(datagrams, l.clock().Sub(began))
 	l.drops.Sample(l.recorder, l.now, l.counters)
 	if l.now >= l.publishAt {
@@ -135,9 +146,29 @@ func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) 
 	return began.Add(l.pace.turn), min(next, l.submitAt, l.publishAt)
 }
 
-func (l *PacketLoop) advance(now mono.Time) {
-	l.now = now
-	l.path.Advance(now, l.governor.Level())
+// serveControl does all that the promises wait for: the control loop's orders and letters, and the messages for it. It precedes each part of the packets.
+func (l *PacketLoop) serveControl() {
+	// These are taken before the clock is read, so that none is handled at a time before it arose.
+	l.orders.refill()
+	l.letters.refill()
+	priority := l.socket.ReadPriority()
+	l.advance()
+	l.obey()
+	l.sendLetters()
+	if len(priority) == 0 {
+		return
+	}
+	l.receive(priority, 0, (*mesh.Mesh).ReceivePriority)
+	l.path.Drain()
+	l.places.received += len(priority)
+	if len(l.messages) > 0 {
+		l.submitMessages()
+	}
+}
+
+func (l *PacketLoop) advance() {
+	l.now = l.clock()
+	l.path.Advance(l.now, l.governor.Level())
 }
 
 // flush runs the timers, sends what has gathered, and returns when to call it again.
@@ -193,8 +224,23 @@ func (l *PacketLoop) sendLetters() {
 	}
 }
 
-// receive opens the datagrams in place, and forwards their packets. They were read that long ago.
-func (l *PacketLoop) receive(datagrams []udp.Datagram, ago time.Duration) {
+// receivePart forwards the packets of the first few datagrams, and returns how many those were.
+func (l *PacketLoop) receivePart(datagrams []udp.Datagram, ago time.Duration, timed bool) (taken int) {
+	most, step := min(len(datagrams), datagramsPerPart), datagramsPerPart
+	if timed {
+		step = datagramsPerLook
+	}
+	for taken < most && (taken == 0 || l.clock().Sub(l.now) < longestPart) {
+		end := min(taken+step, most)
+		l.receive(datagrams[taken:end], ago, (*mesh.Mesh).Receive)
+		taken = end
+	}
+	l.path.Drain()
+	return taken
+}
+
+// receive opens the datagrams in place. They were read that long ago.
+func (l *PacketLoop) receive(datagrams []udp.Datagram, ago time.Duration, toMesh func(*mesh.Mesh, mono.Time, udp.Datagram)) {
 	for i := range datagrams {
 		if i+1 < len(datagrams) {
 			memory.PrefetchBytes(datagrams[i+1].Data)
@@ -206,10 +252,9 @@ func (l *PacketLoop) receive(datagrams []udp.Datagram, ago time.Duration) {
 			l.path.Radio(&d)
 		} else {
 			l.waited = d.Waited
-			l.mesh.Receive(l.now, d)
+			toMesh(l.mesh, l.now, d)
 		}
 	}
-	l.path.Drain()
 }
 
 // Frame implements mesh.Handler.

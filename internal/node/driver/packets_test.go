@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"log/slog"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,11 +23,13 @@ type slowSocket struct {
 	now                   mono.Time
 	stop                  time.Duration
 	queued, sent, flushes int
+	reads                 int // of the priority queue
 }
 
-func (s *slowSocket) Send(netip.AddrPort, []byte) { s.queued, s.now = s.queued+1, s.now.Add(s.stop) }
-func (s *slowSocket) Flush()                      { s.sent, s.queued, s.flushes = s.sent+s.queued, 0, s.flushes+1 }
-func (s *slowSocket) Discard()                    { s.queued = 0 }
+func (s *slowSocket) Send(netip.AddrPort, []byte)  { s.queued, s.now = s.queued+1, s.now.Add(s.stop) }
+func (s *slowSocket) Flush()                       { s.sent, s.queued, s.flushes = s.sent+s.queued, 0, s.flushes+1 }
+func (s *slowSocket) ReadPriority() []udp.Datagram { s.reads++; return nil }
+func (s *slowSocket) Discard()                     { s.queued = 0 }
 
 func newDriver(t *testing.T, socket *slowSocket) *Driver {
 	t.Helper()
@@ -71,10 +74,43 @@ func TestATurnThatWasStoppedHalfwaySendsNothing(t *testing.T) {
 }
 
 func TestABacklogIsSentOnInParts(t *testing.T) {
-	socket, backlog := &slowSocket{now: mono.Time(time.Hour)}, make([]udp.Datagram, 2*datagramsPerFlush+1)
+	socket, backlog := &slowSocket{now: mono.Time(time.Hour)}, make([]udp.Datagram, 2*datagramsPerPart+1)
 	d := newDriver(t, socket)
 	d.Packets.Turn(backlog)
 	if read := d.Packets.figures.Load().Counters["mesh_rejected_malformed"]; socket.flushes != 3 || int(read) != len(backlog) {
 		t.Errorf("%d of %d datagrams were read, in %d parts", read, len(backlog), socket.flushes)
+	}
+}
+
+func TestAStarvedLoopServesControlBetweenShortParts(t *testing.T) {
+	socket := &slowSocket{now: mono.Time(time.Hour)}
+	d := newDriver(t, socket)
+	d.Packets.clock = func() mono.Time {
+		socket.now = socket.now.Add(longestPart)
+		return socket.now
+	}
+	d.Packets.Turn(slices.Repeat([]udp.Datagram{{Waited: triage.LateAfter}}, datagramsPerPart))
+	if least := datagramsPerPart / datagramsPerLook; socket.reads < least {
+		t.Errorf("it looked at the priority queue %d times, and not %d", socket.reads, least)
+	}
+}
+
+func TestOnlyAQueueThatStandsIsDroppedUnread(t *testing.T) {
+	socket := &slowSocket{now: mono.Time(time.Hour)}
+	d := newDriver(t, socket)
+	late := udp.Datagram{Waited: 2 * swampedAfter}
+	for i, step := range []struct {
+		batch   []udp.Datagram
+		dropped uint64
+	}{
+		{[]udp.Datagram{late, late}, 0}, // after a pause
+		{nil, 0},
+		{[]udp.Datagram{late, late}, 0},
+		{[]udp.Datagram{late, late, {Waited: swampedAfter}}, 2},
+	} {
+		socket.now = socket.now.Add(swampedAfter)
+		if d.Packets.Turn(step.batch); d.Packets.swamped != step.dropped {
+			t.Errorf("after turn %d it has dropped %d datagrams", i, d.Packets.swamped)
+		}
 	}
 }

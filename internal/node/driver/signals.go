@@ -50,10 +50,15 @@ func (l *PacketLoop) pass(from session.NodeID, msg []byte) {
 
 func (l *PacketLoop) submitTasks() {
 	l.control.signals.put(l.signals...)
-	l.control.submit(l.messages...)
 	clear(l.signals)
+	l.signals, l.submitAt = l.signals[:0], mono.Never
+	l.submitMessages()
+}
+
+func (l *PacketLoop) submitMessages() {
+	l.control.submit(l.messages...)
 	clear(l.messages)
-	l.signals, l.messages, l.submitAt = l.signals[:0], l.messages[:0], mono.Never
+	l.messages = l.messages[:0]
 }
 
 func (l signals) after(wait time.Duration, t task) { l.offer(t, l.now.Add(wait)) }

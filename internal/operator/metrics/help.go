@@ -20,6 +20,7 @@ var counterHelp = map[string]string{
 	"calls_displaced":          "Admitted calls that the shard ended to make room.",
 	"dropped_no_place":         "Packets of calls that were refused or displaced.",
 	"late_turns":               "Rounds of the packet loop that began over 20 ms late. The node is short of processor time.",
+	"datagrams_swamped":        "Datagrams dropped unread, since the node stayed over 500 ms behind. It is far short of processor time.",
 	"dropped_late":             "Packets dropped because they had waited too long.",
 
 	"interface_read_bytes":    "Bytes that a gateway read from its TUN interface.",

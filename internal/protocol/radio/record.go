@@ -3,7 +3,7 @@
 //
 // A datagram bundles the records of many phones:
 //
-//	datagram: format(1) mark(1) level(1) node(4) stream(8) record... zeros
+//	datagram: format(1) priority(1) level(1) node(4) stream(8) record... zeros
 //	clear:    length(2) kind(1) message
 //	sealed:   length(2) kind(1) replicas(1) session(8) epoch(4) version(4) counter(4) body tag(16)
 //	body:     a signal; or uplink, a packet; or downlink, its origin and a packet (package frame)

@@ -28,6 +28,7 @@ type Writer struct {
 	last    int
 	scratch scratch
 	message []byte
+	class   byte // the second byte of the datagram for the next record
 }
 
 type bundle struct {
@@ -54,6 +55,13 @@ func (w *Writer) Clear(p Path, m wire.Coder) {
 func (w *Writer) Signal(p Path, c Cipher, h Header, m wire.Coder) {
 	w.message = signals.Append(w.message[:0], m)
 	w.seal(p, c.aead(KindSignal, &w.scratch), byte(KindSignal), &h, w.message)
+}
+
+// PrioritySignal is Signal for one that an edge is to read ahead of its calls' packets. Records still leave in the order that they were queued.
+func (w *Writer) PrioritySignal(p Path, c Cipher, h Header, m wire.Coder) {
+	w.class = udp.Priority
+	w.Signal(p, c, h, m)
+	w.class = byte(udp.MarkNone)
 }
 
 // Packet queues a sealed packet. h.Kind is KindPacket or KindRepeat. origin is nil in the uplink.
@@ -94,6 +102,10 @@ func (w *Writer) seal(p Path, c cipher.AEAD, kind byte, h *Header, body []byte) 
 
 func (w *Writer) reserve(p Path, kind byte, size int) (datagram, record []byte) {
 	b := w.bundle(p)
+	if b.buf[1] != w.class {
+		w.send(b)
+		b.buf[1] = w.class
+	}
 	if room := udp.MaxPayload - len(b.buf); size > room {
 		if room <= udp.MaxPadding {
 			b.buf = append(b.buf, make([]byte, room)...)
@@ -122,7 +134,7 @@ func (w *Writer) bundle(p Path) *bundle {
 		}
 		b := &w.bundles[i]
 		b.to = p.To
-		b.buf[0], b.buf[1], b.buf[levelAt] = format, byte(udp.MarkNone), w.Level
+		b.buf[0], b.buf[1], b.buf[levelAt] = format, w.class, w.Level
 		binary.BigEndian.PutUint32(b.buf[nodeAt:], uint32(p.Node))
 		binary.BigEndian.PutUint64(b.buf[streamAt:], w.stream)
 	}

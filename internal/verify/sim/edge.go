@@ -79,6 +79,7 @@ func (c *ueContext) do(act func(p *proxy.Proxy, now mono.Time)) {
 
 func (e *edgeNode) start() {
 	e.loop, e.contexts, e.all = e.host.newLoop(e.clock, e.turn), map[proxy.UE]*ueContext{}, nil
+	e.hasPriority = true
 	cfg := mesh.Config{Topology: e.w.topology, Credentials: renewedCredentials(e.id, e.serial), Rand: e.w.entropy, Asymmetric: cheapKeys{}}
 	start := e.startProxy
 	if e.site != nil {
@@ -196,9 +197,11 @@ func (e *edgeNode) turn(datagrams []udp.Datagram) (notBefore, next mono.Time) {
 	for _, do := range waiting {
 		do()
 	}
+	e.proxy.ReceivePriority(now, e.ReadPriority())
 	for _, d := range datagrams {
 		e.proxy.Receive(now, d)
 	}
+	e.proxy.ReadUpTo(now, datagrams)
 	next = e.finishTurn(now)
 	e.proxy.KeepBooks()
 	return now, next

@@ -107,12 +107,15 @@ type loop struct {
 	resumed time.Duration // when it last had a stall
 	dead    bool
 
-	arrivals   []arrival
-	departures []departure
-	turning    bool
-	worked     time.Duration // in this turn
-	reading    time.Duration // which the clock shows from the turn's second look at it
-	busyUntil  time.Duration
+	arrivals    []arrival
+	priority    []arrival // those that have udp.Priority, if it has that queue
+	hasPriority bool
+	lent        []udp.Datagram // by ReadPriority
+	departures  []departure
+	turning     bool
+	worked      time.Duration // in this turn
+	reading     time.Duration // which the clock shows from the turn's second look at it
+	busyUntil   time.Duration
 }
 
 // newLoop returns a loop that gives turn what has arrived. It returns what driver.PacketLoop.Turn does.
@@ -128,11 +131,15 @@ func (l *loop) put(from netip.AddrPort, data []byte) {
 	if w.layout.weight > 0 {
 		room = loadedBuffer
 	}
-	if len(l.arrivals) == room {
+	queue := &l.arrivals
+	if l.hasPriority && udp.HasPriority(data) {
+		queue = &l.priority
+	}
+	if len(*queue) == room {
 		w.mark("a socket overflows")
 		return
 	}
-	l.arrivals = append(l.arrivals, arrival{udp.Datagram{From: from, Data: slices.Clone(data)}, w.now})
+	*queue = append(*queue, arrival{udp.Datagram{From: from, Data: slices.Clone(data)}, w.now})
 	l.wake()
 }
 
@@ -150,7 +157,7 @@ func (l *loop) turn(turn func([]udp.Datagram) (notBefore, next mono.Time)) {
 	l.flush()
 	l.turning, l.busyUntil = false, w.now+l.worked
 	h.processor.busy += l.worked
-	if len(l.arrivals) > 0 {
+	if len(l.arrivals)+len(l.priority) > 0 {
 		notBefore, next = l.clock.read(), l.clock.read()
 	}
 	l.sleep(notBefore, next)
@@ -171,6 +178,24 @@ func (l *loop) read() []udp.Datagram {
 	l.reading += h.time(&h.processor, turnCost, 0, 0)
 	w.datagrams, l.arrivals = datagrams, slices.Delete(l.arrivals, 0, len(datagrams))
 	return datagrams
+}
+
+// ReadPriority implements udp.PriorityQueue.
+func (l *loop) ReadPriority() []udp.Datagram {
+	h := l.on
+	for _, d := range l.lent { // a socket uses its buffers again
+		clear(d.Data)
+	}
+	l.lent = l.lent[:0]
+	var reading time.Duration
+	for len(l.lent) < len(l.priority) && reading < mostRead {
+		a := l.priority[len(l.lent)]
+		a.Waited = h.world.now + l.worked - a.at
+		l.lent = append(l.lent, a.Datagram)
+		reading += h.time(&h.processor, datagramCost, readCost, weighed(a.Data))
+	}
+	l.reading, l.priority = l.reading+reading, slices.Delete(l.priority, 0, len(l.lent))
+	return l.lent
 }
 
 // now reads the clock, which within a turn is ahead of the world by the work done.

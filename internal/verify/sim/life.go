@@ -49,6 +49,7 @@ func (n *node) start() {
 		}
 		return notBefore, next
 	})
+	l.loop.hasPriority = true
 	l.controlAlarm = alarm{clock: n.clock, ring: l.turnControl}
 	n.life, n.lives = l, n.lives+1
 	w.log("%v starts", n.id)
@@ -138,6 +139,9 @@ func (l *life) Send(to netip.AddrPort, data []byte) {
 		l.loop.send(weighed(data), func() { l.w.sendOnMesh(l.place, to, data) })
 	}
 }
+
+// ReadPriority implements driver.Socket.
+func (l *life) ReadPriority() []udp.Datagram { return l.loop.ReadPriority() }
 
 // Flush implements driver.Socket.
 func (l *life) Flush() { l.loop.flush() }

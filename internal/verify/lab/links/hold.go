@@ -18,6 +18,7 @@ type page struct {
 	count, used int // of entries and of bytes
 	// users counts the datagrams that have not been read, and the link while it still writes here.
 	users   int
+	of      *hold
 	entries [pageEntries]entry
 	bytes   [pageBytes]byte
 }
@@ -76,6 +77,7 @@ func (h *hold) turnPage(at **page) {
 		*at = new(page)
 	}
 	(*at).count, (*at).used, (*at).users = 0, 0, 1
+	(*at).of = h
 	h.heldBytes += pageBytes
 }
 

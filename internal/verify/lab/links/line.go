@@ -35,6 +35,7 @@ type line struct {
 	lastPeer *peer
 
 	hold
+	priority *hold // for the datagrams that have udp.Priority, or nil if they are not set apart
 
 	cut, lost, overflowed uint64
 	bytes                 [kinds]uint64 // sent, or received from a crowd, which counts none itself
@@ -49,11 +50,12 @@ type peer struct {
 // link is one direction of the way from one process to this one. It keeps its datagrams in order.
 type link struct {
 	condition
-	sharers int    // sockets among which a cap is shared out
-	queue   *queue // if it is capped
-	lastDue mono.Time
-	waiting []parcel // while it is stalled
-	page    *page    // that its next datagram is copied to, or nil
+	sharers      int    // sockets among which a cap is shared out
+	queue        *queue // if it is capped
+	lastDue      mono.Time
+	waiting      []parcel // while it is stalled
+	page         *page    // that its next datagram is copied to, or nil
+	priorityPage *page
 }
 
 // queueKey names the queue in front of a cap, which the nodes of one core share, as do all phones.
@@ -192,7 +194,7 @@ func (l *line) release(now mono.Time, k *link) {
 	for _, p := range k.waiting {
 		p.due = max(p.due, now)
 		k.lastDue = max(k.lastDue, p.due)
-		l.add(p)
+		p.page.of.add(p)
 	}
 	k.waiting = nil
 }
@@ -209,6 +211,14 @@ func (l *line) countSent(to netip.AddrPort, data []byte) {
 	l.bytes[l.peerAt(to).linkFor(data).kind] += uint64(len(data))
 }
 
+// nextPriority returns when the earliest datagram of the priority queue is due.
+func (l *line) nextPriority() mono.Time {
+	if l.priority == nil {
+		return mono.Never
+	}
+	return l.priority.next()
+}
+
 // admit copies a datagram that was sent at that time onto its link.
 func (l *line) admit(sent mono.Time, d udp.Datagram) {
 	from := l.peerAt(d.From)
@@ -216,11 +226,15 @@ func (l *line) admit(sent mono.Time, d udp.Datagram) {
 	if from.crowd {
 		l.bytes[k.kind] += uint64(len(d.Data))
 	}
+	to, page := &l.hold, &k.page
+	if l.priority != nil && udp.HasPriority(d.Data) {
+		to, page = l.priority, &k.priorityPage
+	}
 	switch {
 	case k.cut:
 		l.cut++
 		return
-	case l.heldBytes > maxHeldBytes || len(d.Data) > udp.MaxPayload:
+	case to.heldBytes > maxHeldBytes || len(d.Data) > udp.MaxPayload:
 		l.overflowed++
 		return
 	}
@@ -237,11 +251,11 @@ func (l *line) admit(sent mono.Time, d udp.Datagram) {
 	if k.reorder > 0 && l.rand.Float64() < k.reorder {
 		due = due.Add(history.StraggleBy)
 	}
-	p := l.wrap(&k.page, d.From, d.Data)
+	p := to.wrap(page, d.From, d.Data)
 	p.due = due
 	if k.stalled {
 		k.waiting = append(k.waiting, p)
 	} else {
-		l.add(p)
+		to.add(p)
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
@@ -25,6 +26,9 @@ import (
 
 // maxDrains bounds the system calls with which one turn empties the real socket.
 const maxDrains = 16
+
+// drainEvery is how often ReadPriority empties it within a turn.
+const drainEvery = time.Millisecond
 
 // Config says whose socket is shaped.
 type Config struct {
@@ -39,17 +43,18 @@ type Config struct {
 // Socket is a udp.Socket at the far end of the lab's links. Any goroutine may
 // call Wake, SetRules, SetTopology, Record and Replay.
 type Socket struct {
-	conn     *udp.Conn
-	cfg      Config
-	topology *federation.Topology
-	rules    Rules
-	line     *line
-	tape     tape
-	backlog  bool
-	readAt   mono.Time
-	arriving bool // the last look at the real socket found something
-	closed   bool
-	woken    atomic.Bool
+	conn       *udp.Conn
+	cfg        Config
+	topology   *federation.Topology
+	rules      Rules
+	line       *line
+	tape       tape
+	backlog    bool
+	readAt     mono.Time
+	priorityAt mono.Time // when that queue was last read
+	arriving   bool      // the last look at the real socket found something
+	closed     bool
+	woken      atomic.Bool
 
 	ordered atomic.Bool
 	mutex   sync.Mutex
@@ -155,7 +160,7 @@ func (s *Socket) Counters(into map[string]uint64) {
 
 // Read implements udp.Socket.
 func (s *Socket) Read(notBefore, until mono.Time) []udp.Datagram {
-	if s.backlog {
+	if s.backlog || s.line.nextPriority() <= s.priorityAt {
 		notBefore = 0
 	}
 	for now := mono.Now(); ; {
@@ -173,15 +178,33 @@ func (s *Socket) Read(notBefore, until mono.Time) []udp.Datagram {
 		s.backlog = s.line.next() <= now || s.conn.Backlog()
 		// With a link of no delay, every arrival ends the wait. The caller's next
 		// notBefore then keeps that from happening once per datagram.
-		if woken := s.woken.Swap(false); woken || len(batch) > 0 || now >= until || s.line.shortest == 0 || s.closed {
+		if woken := s.woken.Swap(false); woken || len(batch) > 0 || s.line.nextPriority() <= now || now >= until || s.line.shortest == 0 || s.closed {
 			return batch
 		}
 	}
 }
 
+// OpenPriorityQueue is that of a udp.Conn, and precedes the first Read. The datagrams are set apart where the kernel would do that: at the far end of their links.
+func (s *Socket) OpenPriorityQueue() error {
+	s.line.priority = new(hold)
+	return nil
+}
+
+// ReadPriority implements udp.PriorityQueue.
+func (s *Socket) ReadPriority() []udp.Datagram {
+	if s.line.priority == nil {
+		return nil
+	}
+	s.priorityAt = mono.Now()
+	if s.priorityAt.Sub(s.readAt) >= drainEvery {
+		s.drain(0, 0)
+	}
+	return s.line.priority.take(s.priorityAt)
+}
+
 // wait sleeps until something may be due, and moves arrivals onto their links.
 func (s *Socket) wait(now, notBefore, until mono.Time) {
-	until = min(until, s.line.next(), s.tape.next())
+	until = min(until, s.line.next(), s.line.nextPriority(), s.tape.next())
 	if s.woken.Load() {
 		until = 0
 	}
@@ -190,6 +213,11 @@ func (s *Socket) wait(now, notBefore, until mono.Time) {
 		s.conn.Doze(notBefore, min(until, now.Add(s.line.shortest)))
 		until = 0
 	}
+	s.drain(notBefore, until)
+}
+
+// drain moves arrivals onto their links. It waits for the first as Read does.
+func (s *Socket) drain(notBefore, until mono.Time) {
 	for range maxDrains {
 		batch := s.conn.Read(notBefore, until)
 		for _, d := range batch {

@@ -1,0 +1,63 @@
+# Messages pass the packets
+
+**Problem.** On overloaded machines a bar took up to 12 s ([89](bug-089-storm-on-one-machine.md), [792](bug-790-bars-behind-a-backlog.md)).
+
+## Where a bar's time went
+
+The shipped tests did not show it on four processors of this machine. The slowest bar took 0.95 s in `starved-shard.yaml`, 0.82 s in `starved-edge.yaml`, and 1.3 s in `overload-ends.yaml` with a rush of 12,000.
+So the shard was given 14 busy loops for rivals, in place of 4. Each node then has a seventeenth of a processor, and carries none of its 4,600 calls. Each printed its queues once a second.
+
+| a message waited | for |
+|---|---|
+| In the socket | 200 to 1,200 ms |
+| For the end of the turn that read it, and its answer for the end of the next | 150 to 320 ms each. There were 5 to 9 turns a second. |
+| For the control loop | 50 to 140 ms. Its thread mostly sleeps, so the kernel soon runs it. |
+| For a peer that counted as lost | The home gave up a peer about twice a second, and dropped 39 messages. |
+
+A round trip in the shard therefore passed the election timeout. It had no leader for 7 s, and 30 bars of 100 were late. The turns cost about as much as the socket, so a second socket alone would not have been enough.
+
+## Options
+
+| option | why, or why not |
+|---|---|
+| A second port | Every federation file and firewall would change. |
+| A second mesh, on a loop of its own | Not built. It doubles handshakes, probes and searches. Its routes would lose the measurements that calls give, and the throttle would not know its messages. A bar would still wait for the packet loop, which applies it. |
+| One mesh under a lock, on two threads | Not built. A starved packet loop would lose its processor while it held the lock. |
+| Steer by the existing marks | Raft's entries are unmarked, as data is. A network that drops marks would lose the promise too. |
+| A bit of its own, a second socket at the same port, and a packet loop that serves control between short parts | Chosen |
+
+`SO_REUSEPORT` would let a second process of one node bind too, and take a share of its datagrams. So the first socket binds without it, and gets it afterwards.
+
+The lab sets the datagrams apart at the far end of its links, and not in the kernel, since a link's cap and order need them in one stream. `TestAFullSocketNeitherDelaysNorDropsWhatHasPriority` and every test of real nodes use the kernel's.
+
+## What went wrong on the way
+
+| first try | what happened | now |
+|---|---|---|
+| Only segments and acks had priority | The shard kept its leader, and so kept taking work. Its ordinary queue grew to 7 s, where reports prove nothing, and it lost its siblings again. | Probes have priority too, and an arrival is reported after 1 s at most. |
+| Nothing bounded the ordinary queue | It reached 18 s, nearly all of it phones' repeated signals, and 3,280 handovers broke their promise. A kernel would have overflowed after about a second, but the lab's links hold 256 MB. | A queue that has stood over 500 ms for 500 ms is dropped unread. It then stays under 1.5 s. |
+| Acks never rode on voice | Bulk kept a longer queue on a link: 48 to 90 ms in eight deals, against 41 to 70. | They ride unless the peer is behind. |
+| A bar's signal had a writer of its own, flushed last | It left after a `Surrendered` that had been made later, and the simulation failed `single_owner` in one seed of eight. | One writer, which ends a datagram when the priority changes. |
+| A look at the clock every 16 datagrams | Parts still took up to 130 ms. **Guessed wrong:** with a look every 4 they did too, since that is how long the kernel leaves the thread waiting. | Every 4, and only while behind. Messages then leave before the part, so that they are not discarded with it. That change's gain was not measured by itself. |
+
+## Results
+
+Four processors of a machine whose others were full. `starved-shard.yaml` with 14 rivals, where the leader is killed at 7 s. One election is due to that.
+
+| in turn | slowest bar | bars late, of 100 | elections | sessions lost |
+|---|---|---|---|---|
+| Before | 6.3, 7.3, 9.2 s | 20, 10, 30 | 2, 2, 2 | 0 |
+| All but the last row above | 3.1, **7.0**, 3.4 s | 0, 20, 0 | 2, 3, 1 | 0 |
+
+Two earlier runs of the old build took 9.5 and 35 s.
+
+## What is left
+
+- A shard with a seventeenth of a processor a node can still lose its leader. The control loop then stalls for up to 490 ms, and a bar waits behind up to 900 kB of log, made by phones that resume.
+- Tickets and phones' signals stay with the packets, so a handover there can still take over 5 s. A shard that has no leader is excused by the checker, so keeping the leader shows more of those.
+- At an edge with a fifteenth of a processor, a bar now arrives at once. But an idle UE must be paged to be told, and its answer waited up to 2.3 s behind the handovers on its gNB's association. The slowest bar took 2.7 and 6.0 s before, and 3.4 and 6.0 s after. The 6 s were not traced. The second of those runs also broke `atomic_handover` 6 times, and sent 101 packets on a flow that had ended.
+- A restarted anchor replica's question for fences can now overtake a ticket that waits in its sibling's queue. That is as if the ticket had been lost on its way there.
+
+**Cost.** One more system call in each turn, and 2 kB more for each peer's replay windows. Bulk's segments no longer share datagrams with data.
+
+**Tests.** `TestAShardWhoseSocketsOverflowKeepsItsLeaderAndAppliesBars`, `TestAnEdgeWhoseSocketOverflowsLearnsOfABar`, and `priority_test.go` in `mesh` and `udp`.
