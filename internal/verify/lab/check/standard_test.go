@@ -134,3 +134,20 @@ func TestWhatElseIsAskedOfAStandardUE(t *testing.T) {
 		"as its edge stops":                unbilled(history.StopEdge),
 	})
 }
+
+// Bug 1812.
+func TestOnlyAUEsLastSecondOfCreditMayBeSilent(t *testing.T) {
+	runsOut := func(a *actor, balance uint64, silentFromMs float64, dropped float64) figuresWanted {
+		a.roster().Prepaid, a.roster().BalanceBytes = true, balance
+		a.call()
+		a.heard(silentFromMs, 600)
+		a.do(history.Told, 10_000).NoCredit = true
+		return figuresWanted{"calls.dropped": dropped}
+	}
+	tales(t, map[string]func(*tale) figuresWanted{
+		"its last second":     func(s *tale) figuresWanted { return runsOut(s.ue(), 1000, 9300, 0) },
+		"the one before":      func(s *tale) figuresWanted { return runsOut(s.ue(), 1000, 8300, 1) },
+		"before a false word": func(s *tale) figuresWanted { return runsOut(s.ue(), 1<<50, 9300, 1) },
+		"a native phone":      func(s *tale) figuresWanted { return runsOut(s.phone(), 1000, 9300, 1) },
+	})
+}

@@ -89,7 +89,26 @@ func (l *life) mayTalk() periods {
 			muted, from = append(muted, period{from, a.Answered.Add(revocationLimit)}), forever
 		}
 	}
-	return l.entitled.and(unite(muted, []period{{from, forever}}).not())
+	return l.entitled.and(unite(muted, []period{{from, forever}}, l.lastCredit()).not())
+}
+
+// lastCreditSettles is the longest from when a UE's last credit is on its way to the word that it is gone.
+const lastCreditSettles = time.Second
+
+// lastCredit returns those times. A native phone is told as soon as a packet does not fit. A standard UE loses its PDU session
+// at that word, so its edge first waits to hear whether any of its last uplink was lost.
+func (l *life) lastCredit() (settling []period) {
+	had := true
+	for _, e := range l.events {
+		if !statesCredit(e) {
+			continue
+		}
+		if had && e.NoCredit && l.standard() && l.couldHaveSpent(e.Version) {
+			settling = append(settling, period{e.At.Add(-lastCreditSettles), e.At})
+		}
+		had = !e.NoCredit
+	}
+	return settling
 }
 
 // silences appends the recorded times between frames, as far as they fall in live.
