@@ -852,3 +852,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1970 | [Votes, leases and bars waited in the socket, and for whole turns of packets](priority-queue.md) | Fixed; the rest of 89 is processor time | `TestAShardWhoseSocketsOverflowKeepsItsLeaderAndAppliesBars`, `TestAnEdgeWhoseSocketOverflowsLearnsOfABar` |
 | 1971 | [A peer that was only behind was sent no messages](priority-queue.md) | Fixed | `TestMessagesPassTheFramesThatWaitForAPeer` |
 | 1812 | [The lab counted the end of a UE's credit as a dropped call](bug-1812-silent-as-credit-ends.md) | The checker was wrong | `TestOnlyAUEsLastSecondOfCreditMayBeSilent` |
+| 1811 | [Two holds lasted longer than the manual said](bug-1811-holds-outlast-the-manual.md) | One was the manual's. The other was not reproduced. | |
