@@ -4,7 +4,7 @@
 
 | what it saw | tries, in the simulation | result |
 |---|---|---|
-| A hold stood 29 s after two UEs that had exchanged data deregistered. The manual's nearest row said 15 s. | 54 runs: on one plane and on two, after a handover, in a cut, and after an edge's death | Reproduced in 19, with 900 to 4,500 bytes |
+| A hold stood 29 s after two UEs that had exchanged data deregistered. The manual's nearest row said 15 s. | 48 runs: on one plane and on two, after a handover, in a cut, and after an edge's death | Reproduced in 19, with 900 to 4,500 bytes |
 | 1,800 bytes were still held after 13 minutes, where the manual said 10. | Three of those, four UEs whose edge died just after a handover, and four phones switched off then, each for up to 13 minutes | Not reproduced. Every hold that stood at 40 s was gone after 11 minutes 10 s. |
 
 **The first** is the last packets that one UE sent to the other after that had gone. A living sender is told that its receiver has gone, asks the home, and has them back in 15 s.
