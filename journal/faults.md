@@ -853,3 +853,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1971 | [A peer that was only behind was sent no messages](priority-queue.md) | Fixed | `TestMessagesPassTheFramesThatWaitForAPeer` |
 | 1812 | [The lab counted the end of a UE's credit as a dropped call](bug-1812-silent-as-credit-ends.md) | The checker was wrong | `TestOnlyAUEsLastSecondOfCreditMayBeSilent` |
 | 1811 | [Two holds lasted longer than the manual said](bug-1811-holds-outlast-the-manual.md) | One was the manual's. The other was not reproduced. | |
+| 1910 | [An expiry ended the session of a UE that had a little other credit](rating-versions.md#bug-1910-an-expiry-ended-a-ues-session) | Fixed | `TestAUEKeepsItsSessionThroughAnExpiryThatLeavesLittleCredit` |
+| 1911 | [Traffic pauses at an expiry that leaves little credit](rating-versions.md#bug-1910-an-expiry-ended-a-ues-session) | **Open** | `TestTrafficGoesOnThroughAnExpiryThatLeavesLittleCredit` |

@@ -30,6 +30,16 @@ The old version's downlink then finds nothing, and takes lasting credit, while t
 
 If counts are overtaken across two sales, and the bundle between is emptied too, the two may differ by the overtaken bytes in which part pays.
 
+## Bug 1910: an expiry ended a UE's session
+
+A test of the new rules found it, and 0.7.0 has the same arithmetic. An expiry takes all that the bundle had left from the allowance, while the phone's spend has up to 10 s of bytes that the bundle has yet to pay for.
+With 150 kB of other credit and a download of 50 kB/s the phone was then past its allowance, and the UE lost its PDU session a moment before the allowance rose again.
+
+The phone now reports at once, and a UE is not told for 2 s that its credit is gone. That timer decides no bill: the UE is stopped meanwhile if its figures say so.
+
+**What is left** is that pause, of 400 to 460 ms in the simulation: bug 1911. It takes a phone whose other credit would last for under 10 s.
+To end it, the allowance could keep what the ended part has left, beside a second limit on the bytes of the new version. The phone, its replicas and the holds would each need that limit. It was not built.
+
 ## Phones of 0.7.0
 
 Such a phone keeps its flows' books under the credit version, and would take every acknowledgement under another number for a loss. It also cannot read a longer profile.

@@ -254,6 +254,7 @@ func (w *wallet) code(c *stateCoder) {
 	wire.Int(c.Codec, &w.told)
 	wire.Int(c.Codec, &w.adopted)
 	c.Time(&w.shortAt)
+	c.Time(&w.risesBy)
 	c.Bool(&w.ranOut)
 	c.Bool(&w.refunded)
 	w.slice.code(c.Codec)

@@ -243,6 +243,9 @@ func (w *wallet) step(host walletHost, leftAt mono.Time) {
 		}
 	}
 	w.askForBill(host)
+	if now < w.risesBy {
+		w.closeBy(host, w.risesBy)
+	}
 	w.tellOfCredit(host)
 }
 

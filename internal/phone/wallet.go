@@ -24,7 +24,9 @@ type wallet struct {
 	slice   slice
 	adopted uint64 // how much of the spend rests on a core's word alone
 	// shortAt is when a packet did not fit, or zero. None does from then on, until credit comes back.
-	shortAt  mono.Time
+	shortAt mono.Time
+	// risesBy is until when the allowance is likely to rise again, after a month or a bundle has ended.
+	risesBy  mono.Time
 	ranOut   bool // a packet has not fitted under this allowance
 	refunded bool // a refund has left nothing open, and no report has said so yet
 	final    bool // the phone is about to be switched off, and handles no more packets
@@ -170,7 +172,8 @@ func (w *wallet) saysNoCredit(host walletHost) bool {
 	if !host.isRelayed() {
 		return w.outOfCredit()
 	}
-	return w.outOfCredit() && !w.profile.Held && (w.dry() || w.shortAt != 0 && w.open+w.slice.reserved == 0)
+	mayRise := w.profile.Held || host.clock() < w.risesBy
+	return w.outOfCredit() && !mayRise && (w.dry() || w.shortAt != 0 && w.open+w.slice.reserved == 0)
 }
 
 // tellOfCredit asks for the Status with which the user is told that the credit has run out, or come back. It reports whether one is needed.
@@ -202,10 +205,24 @@ func (w *wallet) takeProfile(host walletHost, m *radio.Status) {
 	if profile.CreditVersion != was.CreditVersion || profile.AllowanceBytes != was.AllowanceBytes || !profile.Prepaid {
 		w.shortAt, w.ranOut = 0, false
 	}
+	if profile.Prepaid && profile.RatingVersion > was.Rating() && profile.CreditVersion == was.CreditVersion && profile.AllowanceBytes < was.AllowanceBytes {
+		w.awaitRise(host)
+	}
 	stated := m.Spent
 	w.told, stated.Bytes = max(w.told, stated.Under(profile.CreditVersion)), 0 // balance takes it, less what is open
 	w.credit.Merge(profile, stated)
 	w.balance(host)
+}
+
+// lateChargeTakes is ample for a count to reach the home, and for the new allowance to come back.
+const lateChargeTakes = 2 * time.Second
+
+// awaitRise follows the end of a month or a bundle. The allowance has lost all that the part had left, while the spend still has
+// the bytes that it has yet to pay for. The allowance rises by those when the home has their counts.
+func (w *wallet) awaitRise(host walletHost) {
+	w.risesBy = host.clock().Add(lateChargeTakes)
+	w.closeBy(host, w.risesBy)
+	host.reportBy(host.clock())
 }
 
 // endSession empties the wallet at the end of a session, or of an attempt at one. It leaves the figures in last, for the next attach to state.

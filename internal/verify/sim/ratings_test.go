@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
@@ -87,5 +88,66 @@ func TestACallGoesOnThroughTheSaleAndTheExpiryOfABundle(t *testing.T) {
 		s.hush(call)
 		s.requireNoSilence(a, nil, 100*ms)
 		s.requireExactBills()
+	})
+}
+
+// The lasting credit pays for nothing, since a bundle is always in force. Each is sold or expires near a handover between edges.
+func TestAUEsBundlesPayForAllItsTrafficAcrossHandovers(t *testing.T) {
+	stage(t, "drawn", 2, withWholeEdges(), func(s scene) {
+		const lasting = 300_000
+		a, b := s.registered(planeA), s.registered(planeA)
+		s.prepay(a, lasting)
+		s.sellBundle(a, 1_000_000, 5*second)
+		s.run(second)
+		calls := []*talk{s.converse(a, b, voiceFlow), s.converse(a, nil, flow{bytes: 900, every: 50 * ms})}
+		for _, to := range []session.CoreID{planeB, planeA, planeB, planeA} {
+			s.after(s.between(0, 100*ms), func() { s.move(a, 2*second, to) })
+			s.run(s.between(0, 300*ms))
+			s.sellBundle(a, 1_000_000, 6*second)
+			s.run(3 * second)
+		}
+		s.hush(calls...)
+		s.run(5 * second)
+		s.requireExactBills()
+		s.require(a.holder.core == planeA && a.used() > 200_000, "it has used %d bytes", a.used())
+		s.require(s.describe(a).BalanceBytes == lasting, "its balance is %d", s.describe(a).BalanceBytes)
+	})
+}
+
+// downloadThroughAnExpiry has a UE's bundle end while it has yet to be charged for more bytes than the other credit has.
+func (s scene) downloadThroughAnExpiry(lasting uint64) *subscriber {
+	const bundle = 5_000_000
+	a, download := s.registered(planeA), &talk{}
+	s.prepay(a, 1)
+	s.sellBundle(a, bundle, 8*second)
+	s.prepay(a, lasting)
+	a.prepaid.paid += bundle
+	s.run(second)
+	s.askForDownload(a)
+	s.stream(download, nil, a, flow{bytes: 1000, every: 20 * ms})
+	s.run(5 * second)
+	was := s.describe(a).Profile.Version
+	s.within(4*second, "the expiry", func() bool { return s.describe(a).Profile.RatingVersion > was })
+	a.mayLoseSession = lasting == 0
+	s.run(second)
+	s.hush(download)
+	s.run(3 * second)
+	return a
+}
+
+// Bug 1910.
+func TestAUEKeepsItsSessionThroughAnExpiryThatLeavesLittleCredit(t *testing.T) {
+	for name, lasting := range map[string]uint64{"little": 150_000, "none": 0} {
+		stage(t, name, 2, withWholeEdges(), func(s scene) {
+			u := s.downloadThroughAnExpiry(lasting).handset.radio.(*nrUE)
+			s.require(u.Address.IsValid() == (lasting > 0) && u.Sessions == 1, "the UE is %v", u)
+			s.requireExactBills()
+		})
+	}
+}
+
+func TestTrafficGoesOnThroughAnExpiryThatLeavesLittleCredit(t *testing.T) {
+	showBug(t, 1911, "test", withWholeEdges(), func(s scene) {
+		s.requireNoSilence(nil, s.downloadThroughAnExpiry(150_000), dropLimit)
 	})
 }
