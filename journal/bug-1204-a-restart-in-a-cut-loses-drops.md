@@ -16,6 +16,6 @@
 
 **Cost.** At a cut-off core, a phone repeats up to 8 reports, in the end every 16 s.
 
-**Left.** The drop's cause is given as `core_down`, since the home does not hear that core. A report is still lost if both its phone and its replica restart in one cut. `TestAFadeAtACutOffCoreIsBlamedOnTheRadio` and `TestADropAtACutOffCoreOutlivesTheRestartsOfBothItsWitnesses` are expected to fail. No fix of either has been tried.
+**Left then.** The drop's cause was given as `core_down`, since the home did not hear that core. A report was still lost if both its phone and its replica restarted in one cut. From level 6 the core [logs its drops](histories-say-what-was-witnessed.md), which fixes both.
 
-**Test.** `TestADropAtACutOffCoreOutlivesItsNodesRestarts`.
+**Test.** `TestAFadeAtACutOffCoreIsBlamedOnTheRadioWhoeverRestarts`.

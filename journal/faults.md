@@ -855,3 +855,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1811 | [Two holds lasted longer than the manual said](bug-1811-holds-outlast-the-manual.md) | One was the manual's. The other was not reproduced. | |
 | 1910 | [An expiry ended the session of a UE that had a little other credit](rating-versions.md#bug-1910-an-expiry-ended-a-ues-session) | Fixed | `TestAUEKeepsItsSessionThroughAnExpiryThatLeavesLittleCredit` |
 | 1911 | [Traffic pauses at an expiry that leaves little credit](rating-versions.md#bug-1910-an-expiry-ended-a-ues-session) | **Open** | `TestTrafficGoesOnThroughAnExpiryThatLeavesLittleCredit` |
+| 1204 | [A cut-off core was blamed for a fade, and could lose the drop](histories-say-what-was-witnessed.md) | Fixed | `TestAFadeAtACutOffCoreIsBlamedOnTheRadioWhoeverRestarts` |
+| 1803 | [Moves were missing from histories](histories-say-what-was-witnessed.md) | Fixed | `TestEveryMoveIsInItsHistory` |
+| 1804 | [A dead edge's drops were blamed on the radio](histories-say-what-was-witnessed.md) | Fixed; data that is lost elsewhere has no line | `TestHistoriesBlameALostEdgeForJustWhatItCost` |
+| 1931 | [A core's short stall was blamed on the radio](histories-say-what-was-witnessed.md) | Fixed | `TestACoreThatStallsDoesNotBlameTheRadio` |

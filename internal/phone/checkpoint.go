@@ -117,6 +117,7 @@ func (b *Beam) Adopt(now mono.Time, state []byte, cameAt mono.Time, core session
 	}
 	p.inherit()
 	p.skipPredecessor()
+	p.noteMade(session.SymptomUnexplained)
 	p.relayed.adopted = true
 	p.attempt += skippedAttempts
 	p.state = searching

@@ -64,6 +64,7 @@ type phone struct {
 	sim           SIM
 	attachBackoff attachBackoff
 	troubles      *troubles
+	stay          stay
 	texts         *texts
 
 	relocation *relocation

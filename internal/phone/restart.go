@@ -42,6 +42,7 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID, wait ti
 	if !flaw.On(flaw.EdgeNonces) {
 		p.counter += min(skippedCounters, math.MaxUint32-p.counter)
 	}
+	p.noteMade(session.SymptomEdgeRestarted)
 	p.streams.midway = true
 	p.usage.skipNumbers(skippedReports)
 	p.attempt, p.heardAt = p.attempt+skippedAttempts, now

@@ -46,6 +46,10 @@ type talk struct {
 
 	offeredFrom mono.Time // since when its user has given it voice without a pause
 	lost        bool      // it has reported the present silence as the loss of its receiver
+
+	// A phone that is made from a checkpoint has witnessed nothing before madeAt. madeBy stands for the cause of a silence that it finds.
+	madeAt mono.Time
+	madeBy session.Symptom
 }
 
 // troubles is nil until a phone has had any. It outlives the session.
@@ -77,6 +81,13 @@ func (p *phone) troubled() *troubles {
 }
 
 func (p *phone) inSilence() bool { return p.troubles != nil && p.troubles.open.Symptom != 0 }
+
+// noteMade follows the making of a phone from a checkpoint.
+func (p *phone) noteMade(by session.Symptom) {
+	if p.flows != nil {
+		p.flows.talk.madeAt, p.flows.talk.madeBy = p.now, by
+	}
+}
 
 // offeredVoice precedes the sending of each voice packet.
 func (p *phone) offeredVoice() {
@@ -247,8 +258,17 @@ var refusalOf = map[session.Symptom]session.Cause{session.SymptomBarred: session
 
 func (p *phone) noteSilence(s *silence, until mono.Time) {
 	s.Length = until.Sub(s.from)
+	var t talk
+	if p.flows != nil { // the silence may have outlived its session
+		t = p.flows.talk
+	}
 	switch {
 	case s.Length <= dropsAfter:
+	case t.madeAt != 0 && s.from < t.madeAt.Add(suspectAfter) && refusalOf[s.Symptom] == session.CauseNone:
+		found := s.trouble // however short, it explains what another has witnessed
+		found.from = max(s.from, t.madeAt)
+		found.Symptom, found.Length = t.madeBy, until.Sub(found.from)
+		p.noteTrouble(found)
 	case !s.underWay && refusalOf[s.Symptom] != session.CauseNone:
 		p.noteRefusal(refusalOf[s.Symptom])
 	default:
@@ -258,6 +278,7 @@ func (p *phone) noteSilence(s *silence, until mono.Time) {
 
 // noteEvent follows whatever the phone's user is told.
 func (p *phone) noteEvent(e *Event) {
+	p.noteStay(e)
 	switch {
 	case e.Kind == Refused:
 		p.noteRefusal(e.Cause)
@@ -285,7 +306,8 @@ func (p *phone) noteRefusal(cause session.Cause) {
 
 // noteTrouble keeps the latest for the next core that serves the phone.
 func (p *phone) noteTrouble(news trouble) {
-	if !p.cfg.Topology.AtLevel(level.V4) {
+	isNew := news.Epoch != 0 || news.Symptom > session.SymptomGatewayLost
+	if !p.cfg.Topology.AtLevel(level.V4) || isNew && p.relayed != nil && !p.cfg.Topology.AtLevel(level.V6) { // a native phone's file does not say
 		return
 	}
 	due := p.troubled().queue.add(p.now, news)
@@ -332,7 +354,7 @@ type troubleHost interface {
 
 // add numbers a trouble, and returns when it is to be reported.
 func (q *troubleQueue) add(now mono.Time, news trouble) mono.Time {
-	q.numbers++
+	q.numbers = max(q.numbers+1, 1) // a core's own reports have none
 	news.Number = q.numbers
 	q.unreported, q.tries = append(q.unreported[max(len(q.unreported)+1-maxTroubles, 0):], news), 0
 	q.reportAt = max(q.reportAt, now.Add(suspectAfter)) // the call's own signals go first
@@ -352,7 +374,11 @@ func (q *troubleQueue) step(host troubleHost) {
 		for i := range q.unreported {
 			m := &q.unreported[i]
 			m.Ago = now.Sub(m.from)
-			host.signalLegs(false, &m.Trouble)
+			if m.Epoch != 0 {
+				host.signalLegs(false, &radio.Stay{Trouble: m.Trouble})
+			} else {
+				host.signalLegs(false, &m.Trouble)
+			}
 		}
 		q.reportAt = now.Add(troubleRetry << (q.tries / 2))
 		q.tries = min(q.tries+1, troubleTries)

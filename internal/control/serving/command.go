@@ -113,6 +113,8 @@ func (s *State) Apply(command wire.Coder, index uint64, unixMs int64) {
 		s.skews.set(c)
 	case *Submit:
 		s.submit(c, unixMs)
+	case *Witness:
+		s.witness(c)
 	case *Drafts:
 		s.keepDrafts(c, unixMs)
 	case *Reckon:

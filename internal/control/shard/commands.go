@@ -54,6 +54,7 @@ var commands = wire.NewUnion(
 ).Since(6,
 	&siblingReceipts{},
 	&serving.ReserveSerials{},
+	&serving.Witness{},
 )
 
 // apply hands a command to the role that owns its state.

@@ -46,7 +46,7 @@ func (s *Shard) accept(in *inbound, index uint64, unixMs int64) {
 	case stream.Report:
 		acceptSome(inbox, &in.batch, s.ahead.entries[:], m.decoder(key.Lane, index), func(reports []wire.Coder) { m.report(in.from, reports, unixMs) })
 	case stream.Counts:
-		acceptSome(inbox, &in.batch, s.ahead.entries[:], m.decoder(key.Lane, index), func(entries []wire.Coder) { m.count(in.from, entries) })
+		acceptSome(inbox, &in.batch, s.ahead.entries[:], m.decoder(key.Lane, index), func(entries []wire.Coder) { s.count(in.from, entries, unixMs) })
 	case stream.Usage:
 		if !m.ledger.Full() {
 			acceptSome(inbox, &in.batch, s.ahead.bills[:], decodeBill, func(bills []peer.Bill) { m.bill(in.from, bills) })
@@ -136,7 +136,8 @@ func (m *machine) report(from session.ShardID, reports []wire.Coder, unixMs int6
 	}
 }
 
-func (m *machine) count(from session.ShardID, entries []wire.Coder) {
+func (s *Shard) count(from session.ShardID, entries []wire.Coder, unixMs int64) {
+	m := s.machine
 	m.home.Books.PrefetchCounts(entries)
 	for _, entry := range entries {
 		switch e := entry.(type) {
@@ -150,6 +151,8 @@ func (m *machine) count(from session.ShardID, entries []wire.Coder) {
 			if e.Kind == session.UsageEmergency { // no other record may pass a full ledger
 				m.bill(from, []peer.Bill{e.Bill})
 			}
+		case *peer.Witnessed:
+			s.takeWitnessed(e, unixMs)
 		case *peer.BarrierReached:
 			m.home.Barriers.Reached(from, e)
 		case *peer.Reckoned:

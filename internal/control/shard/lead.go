@@ -62,6 +62,7 @@ type lead struct {
 	followers   followers
 	layout      layoutWatch
 	cores       coreWatch
+	edges       edgeWatch
 	releases    releases
 	guesses     map[session.ShardID]serving.HomeClock
 	proposed    map[signed.Version]bool // the documents that it has put in the log
@@ -77,6 +78,7 @@ func (s *Shard) newLead() *lead {
 		passed:      map[stream.Key]*stream.Position{},
 		awaited:     awaited{},
 		releases:    releases{},
+		edges:       s.newEdgeWatch(),
 		proposed:    map[signed.Version]bool{},
 		operating:   map[uint64]bool{},
 		longReplies: longReplies{},
@@ -154,6 +156,7 @@ func (l *lead) tick() {
 		return
 	}
 	l.tendLayout()
+	l.watchEdges()
 	l.serving.Sweep(s.now, s.agreedUnixMs(), s.cfg.Topology)
 	if s.cfg.Topology.IsHome(s.cfg.Self.Shard()) {
 		l.home.WantLease(s.cfg.Topology.Lease)

@@ -54,6 +54,9 @@ var messages = wire.NewUnion(
 ).Since(6,
 	&peer.SiblingReceipts{},
 	&peer.AskSerials{},
+	&serving.Witness{},
+	&peer.EdgeAlive{},
+	&peer.EdgeSilent{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

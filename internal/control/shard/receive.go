@@ -107,6 +107,8 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return s.maySayOfTexts(from, m.Body)
 	case *clockReading:
 		return fromOwn && from != s.cfg.Self
+	case *serving.Witness, *peer.EdgeSilent:
+		return fromOwn
 	case *askWarnings, *ownWarnings, *peer.ShareRequest, *peer.SharedLease, *peer.AskRenewals, *peer.Renewals:
 		return fromOwn
 	case *reply, *tracer:
@@ -182,6 +184,8 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		s.hearTime(from.Replica(), m)
 	case *askWarnings:
 		s.tellWarnings(from)
+	case *peer.EdgeSilent:
+		s.cfg.Edge.Tell(0, m)
 	case *serving.Tell:
 		s.cfg.Edge.Tell(m.ID, m.Signal())
 	case *text.Envelope:
@@ -209,6 +213,8 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 func (s *Shard) takeAsLeader(from session.NodeID, message wire.Coder) {
 	l := s.lead
 	switch m := message.(type) {
+	case *peer.EdgeAlive:
+		l.heardEdge(from, m)
 	case *ownWarnings:
 		l.followers.take(s.now, from, m)
 	case *stream.Ack:
@@ -273,7 +279,7 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		l.serving.Prepare(s.now, s.cfg.Topology, m)
 	case *serving.Surrender, *serving.OpenSurrender, *serving.Renounced:
 		l.add(m, true)
-	case *serving.Activate, *serving.Submit, *serving.Readings, *serving.Drafts, *anchor.Shown, *peer.Relocated:
+	case *serving.Activate, *serving.Submit, *serving.Readings, *serving.Drafts, *anchor.Shown, *peer.Relocated, *serving.Witness:
 		l.add(m, false)
 	case *peer.Receipts:
 		if m.Latest.Gateway() == from {

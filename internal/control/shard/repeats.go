@@ -22,6 +22,10 @@ func requestIn(command wire.Coder) any {
 		return batchOfReadings{c.Boot, c.Number}
 	case *serving.Submit:
 		return *c
+	case *serving.Witness:
+		again := *c
+		again.UnixMs = 0
+		return again
 	case *serving.Surrender:
 		return *c
 	case *serving.OpenSurrender:

@@ -125,6 +125,7 @@ type Shard struct {
 
 	pastCounts pastCounts
 	sightings  sightings
+	uptime     uptime
 	slowReads  map[uint64]bool // the calls that are being answered aside
 
 	malformed, shed uint64

@@ -12,10 +12,9 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
-	"baton/internal/protocol/radio"
 )
 
-// The events of a history that no log has travel as sightings, to every replica of the subscriber's home. None of this is replicated.
+// What a gateway or a home's leader has witnessed travels as sightings, to every replica of the subscriber's home. None of this is replicated.
 
 const (
 	// Sightings gather for sightingsEvery. While a home is out of reach, maxSighted wait for it, and more are shed.
@@ -33,12 +32,15 @@ const (
 	leaderFoundWithin = 3 * time.Second
 )
 
+var witnessable = []event.Kind{event.Silence, event.Refused, event.Stayed, event.EdgeOutage}
+
 type sightings struct {
 	waiting map[session.ShardID][]sighted // by home
 	sendAt  mono.Time
-	unnoted map[report]bool // that have waited for their home, and that their phones therefore repeat
+	unnoted map[report]bool // see oldTroubled
 
 	recorded map[uint64]uint8         // in this minute, by IMSI.Key
+	logged   map[session.ID]uint8     // likewise, by a serving shard
 	refused  map[uint64]session.Cause // likewise, by the leader
 	crowded  bool                     // recorded is full
 	resetAt  mono.Time
@@ -46,36 +48,9 @@ type sightings struct {
 	touched  mono.Time // the end of the forwarding lease, when the history was last told of it
 }
 
-// report is a phone's, with no age.
-type report struct {
-	session session.ID
-	trouble radio.Trouble
-}
-
 type sighted struct {
 	event.Sighting
 	at mono.Time
-}
-
-// Troubled takes a phone's report from this node's packet path.
-func (s *Shard) Troubled(id session.ID, m *radio.Trouble) {
-	ss, home, this := &s.sightings, s.machine.serving.HomeOf(id), report{id, *m}
-	this.trouble.Ago = 0
-	if ss.unnoted[this] {
-		return
-	}
-	if !s.leases.Recent(s.now, home) && len(ss.unnoted) < maxSighted {
-		if ss.unnoted == nil {
-			ss.unnoted = map[report]bool{}
-		}
-		ss.unnoted[this] = true
-	}
-	e := event.Event{Kind: event.Refused, Core: m.Core, Cell: m.Cell, Cause: m.Cause}
-	if m.Symptom.OfPhone() {
-		e = event.Event{Kind: event.Silence, Core: m.Core, Other: m.Target, Cell: m.Cell, Symptom: m.Symptom, LengthMs: event.Milliseconds(m.Length), Lasting: m.Lasting}
-	}
-	e.Serial = uint32(s.now.Add(-m.Ago)) | 1
-	s.sight(home, event.Sighting{Session: id, Ago: m.Ago, Event: e})
 }
 
 func (s *Shard) sight(home session.ShardID, seen event.Sighting) {
@@ -148,6 +123,7 @@ func (s *Shard) sightRefusal(imsi session.IMSI, at session.CoreID, cell session.
 // tendHistory sends the sightings that are due, and returns when to call it again.
 func (s *Shard) tendHistory() mono.Time {
 	ss := &s.sightings
+	s.runningSince()
 	if until := s.status.ForwardUntil; s.cfg.History != nil && until > ss.touched {
 		ss.touched = until
 		s.cfg.History.InTouch(s.agreedUnixMs())
@@ -157,7 +133,7 @@ func (s *Shard) tendHistory() mono.Time {
 		s.recordShed(session.IMSI{}, s.agreedUnixMs()-time.Second.Milliseconds(), s.agreedUnixMs()+fullLedgerGap.Milliseconds()) // they overlap
 	}
 	if s.now >= ss.resetAt {
-		ss.recorded, ss.refused, ss.crowded, ss.resetAt = nil, nil, false, s.now.Add(time.Minute)
+		ss.recorded, ss.logged, ss.refused, ss.crowded, ss.resetAt = nil, nil, nil, false, s.now.Add(time.Minute)
 		if len(ss.waiting) == 0 {
 			ss.unnoted = nil
 		}
@@ -193,7 +169,7 @@ func (s *Shard) sendSightings(home session.ShardID) {
 	}
 }
 
-// takeSightings records them at a replica of their home. Another shard speaks only of silences and refusals, in sessions that it can name.
+// takeSightings records them at a replica of their home. Another shard speaks only of what a core or a gateway can witness, in sessions that it can name.
 func (s *Shard) takeSightings(from session.NodeID, encoded []byte) {
 	var m event.Sightings
 	if t := s.cfg.Topology; wire.Decode(encoded, &m) != nil || !s.ground || t.Node(from) == nil || t.Is(from.Core(), federation.Edge) {
@@ -203,10 +179,7 @@ func (s *Shard) takeSightings(from session.NodeID, encoded []byte) {
 	if s.cfg.History == nil {
 		return
 	}
-	ss, unixMs := &s.sightings, s.agreedUnixMs()
-	if ss.recorded == nil {
-		ss.recorded = map[uint64]uint8{}
-	}
+	unixMs := s.agreedUnixMs()
 	for i := range m.List {
 		seen, e := &m.List[i], &m.List[i].Event
 		if e.Kind == event.Shed {
@@ -221,16 +194,23 @@ func (s *Shard) takeSightings(from session.NodeID, encoded []byte) {
 			s.sight(home, *seen)
 		}
 		e.UnixMs = unixMs - int64(event.Milliseconds(seen.Ago))
-		if e.Kind != event.Silence && e.Kind != event.Refused || !s.machine.home.Books.Identify(seen.Session, e) {
+		if !slices.Contains(witnessable, e.Kind) || !s.machine.home.Books.Identify(seen.Session, e) {
 			continue
 		}
 		s.recordSighted(e)
 	}
 }
 
+func (ss *sightings) counting() *sightings {
+	if ss.recorded == nil {
+		ss.recorded = map[uint64]uint8{}
+	}
+	return ss
+}
+
 // recordSighted records an event if the minute has room for it. For the first that is left out, it records a gap up to the minute's end.
 func (s *Shard) recordSighted(e *event.Event) {
-	ss, key := &s.sightings, e.IMSI.Key()
+	ss, key := s.sightings.counting(), e.IMSI.Key()
 	resetUnixMs := s.agreedUnixMs() + max(ss.resetAt.Sub(s.now), 0).Milliseconds()
 	switch count := ss.recorded[key]; {
 	case ss.crowded || count > sightingsEach:
@@ -248,7 +228,7 @@ func (s *Shard) recordSighted(e *event.Event) {
 
 // takeShed takes a witness's word that it has shed sightings. It counts as a sighting of nobody.
 func (s *Shard) takeShed(fromUnixMs int64, lengthMs uint32) {
-	if ss := &s.sightings; ss.recorded[0] < sightingsEach {
+	if ss := s.sightings.counting(); ss.recorded[0] < sightingsEach {
 		ss.recorded[0]++
 		s.recordShed(session.IMSI{}, fromUnixMs, min(fromUnixMs+int64(lengthMs), s.agreedUnixMs()))
 	}

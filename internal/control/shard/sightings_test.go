@@ -10,6 +10,8 @@ import (
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+	"baton/internal/protocol/stream"
 )
 
 type recorded struct {
@@ -49,5 +51,21 @@ func TestASubscriberWithTooManySightingsGetsAGap(t *testing.T) {
 	beyond := history.events[sightingsEach:]
 	if len(beyond) != 1 || beyond[0] != (event.Event{Kind: event.Shed, IMSI: silence.IMSI, UnixMs: silence.UnixMs, LengthMs: 20_001}) {
 		t.Errorf("it has %+v", beyond)
+	}
+}
+
+func TestOneSessionsReportsCannotFillTheLog(t *testing.T) {
+	a := newAbsence(t)
+	counts := stream.Key{Peer: a.home.id.Shard(), Lane: stream.Counts}
+	logged := func(id session.ID, reports int) int {
+		before := a.away.machine.streams.To(counts).Len()
+		for number := range reports {
+			a.away.Troubled(id, &radio.Trouble{Number: uint8(number), Cause: session.CauseBarred})
+		}
+		a.run(time.Second)
+		return a.away.machine.streams.To(counts).Len() - before
+	}
+	if flood, other := logged(a.left.ID, 200), logged(a.left.ID+1, 1); flood <= sightingsEach || flood > 2*sightingsEach || other != 1 {
+		t.Errorf("%d of 200 reports are logged, and then %d of another session's one", flood, other)
 	}
 }

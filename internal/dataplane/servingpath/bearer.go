@@ -41,7 +41,7 @@ type bearer struct {
 	replicas session.Replicas // that the phone uses
 	doubted  bool             // see doubt.go
 	dropped  bool             // the log has forgotten it: see Drop
-	unlogged bool             // the log lacks the ticket, or has another address for the phone
+	unlogged unlogged
 	// renounced says that the phone woke it by itself, and spareDoubted that its spare is to be doubted.
 	renounced, spareDoubted bool
 	// mayHaveCall says that the session has had a place at this shard, or may have had one from another replica.
@@ -53,6 +53,15 @@ type bearer struct {
 	// Held is the log's own, so write only to what change returns. In a changed one, Phase, Ticket and Radio may be ahead of the log.
 	*session.Held
 }
+
+// unlogged is what a replica has from a phone that the log lacks.
+type unlogged uint8
+
+const (
+	allLogged unlogged = iota
+	unloggedAddress
+	unloggedTicket // and perhaps the address
+)
 
 // forgotten stands in a bearer that only a timer still refers to.
 var forgotten = &session.Held{Phase: session.Surrendered}
@@ -177,9 +186,14 @@ func (p *Path) Hold(h *session.Held) {
 // keepWhatIsAhead amends the log's view with what this replica has from the phone itself.
 func (p *Path) keepWhatIsAhead(b *bearer, h *session.Held) *session.Held {
 	woken := h.Phase == session.Staged && b.Phase == session.Serving
-	moved := h.Radio != b.Radio && b.heardAt != 0 && (b.unlogged || p.within(lately, b.heardAt))
-	b.unlogged = woken || moved
-	if !b.unlogged {
+	moved := h.Radio != b.Radio && b.heardAt != 0 && (b.unlogged != allLogged || p.within(lately, b.heardAt))
+	switch {
+	case woken:
+		b.unlogged = unloggedTicket
+	case moved:
+		b.unlogged = unloggedAddress
+	default:
+		b.unlogged = allLogged
 		return h
 	}
 	amended := h.Clone()
@@ -248,6 +262,9 @@ func (p *Path) forget(b *bearer) {
 		return
 	}
 	p.save(b)
+	if b.unlogged == unloggedTicket { // the home has withdrawn the grant, and would never hear that it was used
+		p.control.Troubled(b.ID, &radio.Trouble{Epoch: b.Epoch, Core: p.links.Self.Core(), Ago: p.now().Sub(b.wokeAt)})
+	}
 	p.bearers.Delete(b.ID)
 	if p.byAddress.Get(b.Address) == b {
 		p.byAddress.Delete(b.Address)
@@ -279,7 +296,7 @@ func (p *Path) notify(t timer) {
 
 // log asks for the ticket and the phone's address to be logged, if they are not and it is time.
 func (p *Path) log(b *bearer) {
-	if !b.unlogged || b.Phase != session.Serving || p.now() < b.logAt {
+	if b.unlogged == allLogged || b.Phase != session.Serving || p.now() < b.logAt {
 		return
 	}
 	b.logAt = p.now().Add(logEvery)

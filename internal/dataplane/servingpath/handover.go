@@ -207,7 +207,7 @@ func (p *Path) activate(b *bearer, m *radio.Activate) {
 
 func (p *Path) takeTicket(b *bearer, ticket session.Ticket) {
 	h := b.change()
-	h.Phase, h.Ticket, b.unlogged = session.Serving, ticket, true
+	h.Phase, h.Ticket, b.unlogged = session.Serving, ticket, unloggedTicket
 	b.logAt = 0
 	p.wake(b)
 	p.log(b)

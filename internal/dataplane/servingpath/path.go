@@ -17,6 +17,7 @@
 //	emergency.go each use of the emergency service is recorded
 //	detour.go    an emergency call goes round an anchor that is away
 //	overload.go  what is shed when this replica, or an anchor, has no room
+//	lostedge.go  the sessions of an edge that has fallen silent are reported
 //	bearer.go    one session, following the replicated state
 //
 // Every replica that holds a session may carry it, with no word to the others. That is safe because
@@ -56,7 +57,7 @@ type Control interface {
 	Relocated(r session.Ref, cell session.Cell)
 	// Leave asks for a surrender.
 	Leave(r session.Ref, detach bool, spent session.Spend, open session.OpenUplink)
-	// Troubled is a phone's report for its history.
+	// Troubled is a report for a session's history.
 	Troubled(id session.ID, m *radio.Trouble)
 	// Text is given a text.Handed or a text.Acknowledgement.
 	Text(m wire.Coder)
@@ -88,6 +89,8 @@ type Path struct {
 	callers queue // see detour.go
 	uses    useRecords
 	lap     claimLap
+
+	lostEdges lostEdges
 
 	// These are the keys of the batch in hand.
 	byID          table.Batch[session.ID, *bearer]
@@ -143,7 +146,7 @@ func (p *Path) lease(home session.ShardID) *mono.Time {
 func (p *Path) Flush() mono.Time {
 	next := min(p.notices.run(p, p.notify), p.readings.run(p, p.readingDue), p.partners.run(p, p.tellPartner))
 	next = min(next, p.drops.run(p, func(t timer) { p.forget(t.b) }), p.repeatRecords(), p.callers.run(p, p.renewDetour), p.claimAtNewAnchors())
-	return next
+	return min(next, p.reportUnserved())
 }
 
 // timerBatch bounds the timers that one Flush runs, so that frames never wait long behind them.

@@ -101,6 +101,17 @@ func (p *Path) takeSignal(b *bearer, signal wire.Coder) {
 	}
 }
 
+// troubled passes on a phone's report. From level 6 the log acknowledges it.
+func (p *Path) troubled(b *bearer, m *radio.Trouble) {
+	if !m.Symptom.OfPhone() {
+		m.Symptom = session.SymptomNone
+	}
+	p.control.Troubled(b.ID, m)
+	if !p.links.Topology.AtLevel(level.V6) && p.within(homeNearFor, p.renewedAt[b.Lessor()]) { // or the report waits only in this process, so the phone keeps it too
+		p.signal(b, &radio.Noted{Number: m.Number})
+	}
+}
+
 func (p *Path) takeRequest(b *bearer, signal wire.Coder) {
 	switch m := signal.(type) {
 	case *radio.Heard:
@@ -122,10 +133,9 @@ func (p *Path) takeRequest(b *bearer, signal wire.Coder) {
 			p.control.Relocated(b.Ref(), m.Cell)
 		}
 	case *radio.Trouble:
-		p.control.Troubled(b.ID, m)
-		if p.within(homeNearFor, p.renewedAt[b.Lessor()]) { // or the report waits only in this process, so the phone keeps it too
-			p.signal(b, &radio.Noted{Number: m.Number})
-		}
+		p.troubled(b, m)
+	case *radio.Stay:
+		p.troubled(b, &m.Trouble)
 	case *radio.Submit:
 		if m.ID == 0 || m.Kind != session.UsageCall && m.Kind != session.UsageEvent {
 			p.counts.Add(stats.Malformed)
@@ -154,6 +164,10 @@ func (p *Path) Tell(id session.ID, m wire.Coder) {
 		p.uses.saved(record)
 		return
 	}
+	if silence, own := m.(*peer.EdgeSilent); own {
+		p.edgeSilent(silence)
+		return
+	}
 	b := p.bearers.Get(id)
 	if b == nil || !p.serves(b) {
 		return
@@ -174,7 +188,7 @@ func (p *Path) signalTo(to session.Endpoint, b *bearer, m wire.Coder) {
 		status.Address, status.Profile = b.Address, b.Profile
 		status.Spent = b.spent()
 	}
-	if ok && status.Want == radio.WantNothing && b.renounced && b.unlogged && p.links.Topology.AtLevel(level.V4) {
+	if ok && status.Want == radio.WantNothing && b.renounced && b.unlogged != allLogged && p.links.Topology.AtLevel(level.V4) {
 		status.Want = radio.WantActivate
 	}
 	send := p.writer.Signal

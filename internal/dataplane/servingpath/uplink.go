@@ -115,7 +115,7 @@ func (p *Path) sealed(b *bearer, r *Record) {
 func (p *Path) hear(b *bearer, from session.Endpoint, replicas session.Replicas) {
 	b.heardAt = p.now()
 	if from != b.Radio {
-		b.change().Radio, b.unlogged = from, true
+		b.change().Radio, b.unlogged = from, max(b.unlogged, unloggedAddress)
 	}
 	p.log(b)
 	if replicas == b.replicas || !replicas.Within(p.links.Topology.Replicas(p.links.Self.Shard())) {

@@ -98,6 +98,7 @@ type Proxy struct {
 	timers        timers
 	leaders       map[session.ShardID]int // the replica of each home that last answered
 	warmAt        mono.Time
+	uptime        uptime
 	unrestored    []*left
 	unsent        map[uint32][]unsent // by the serial number of one of those
 	restoredAt    mono.Time
@@ -203,7 +204,7 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	if len(p.chores) > 0 {
 		next = now
 	}
-	next = min(next, p.gossip.Flush(now))
+	next = min(next, p.sayAlive(), p.gossip.Flush(now))
 	if !p.meshApart {
 		next = min(next, p.mesh.Flush(now))
 	}

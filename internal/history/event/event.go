@@ -1,11 +1,11 @@
-// Package event is the vocabulary of subscribers' histories. A history is diagnostic: it is in no log and no backup,
-// and nothing is decided by it. It takes this way:
+// Package event is the vocabulary of subscribers' histories. A history is diagnostic: it is in no backup, and nothing is decided by it.
+// It says only what somebody has witnessed, and takes this way:
 //
-//	a home's log ──────────────────────────────┐
-//	a phone ── radio.Trouble ── its core ──────┼─▶ each replica of the home ── eventstore ── timeline ── the API
-//	a gateway ─────────────────────────────────┘
+//	a phone ── radio.Trouble ──┐
+//	an edge's silence ─────────┴─▶ its core's log ──▶ its home's log ──┬─▶ each replica's eventstore ── timeline ── the API
+//	a gateway, or the home's leader ── Sightings ──────────────────────┘
 //
-// Every replica applies the log, so each records those events by itself. The others are sent to all, once, as Sightings.
+// Every replica applies the log, so each records those events by itself. Sightings are sent to all, once.
 // A reader merges what the replicas have. The package holds values and pure functions only.
 package event
 
@@ -43,6 +43,11 @@ const (
 	Slowed                    // it has no allowance or bundle left, and its plan slows it
 	Emergency                 // it began to use the emergency service at Core, or went on there
 	Shed                      // events of the next LengthMs were left out: the IMSI's, or anybody's if it has none. It came with level 5.
+
+	// These came with level 6.
+
+	Stayed     // Core served the session under Epoch, by a word that came after it had gone on. A Moved of that Epoch says more.
+	EdgeOutage // Core did not hear the session's edge for LengthMs
 )
 
 // LongestShedMs bounds a Shed event, so that a reader finds it within the margin of any span that it touches.
@@ -132,7 +137,11 @@ func (e *Event) CodeBody(c *wire.Codec) {
 	case Ended:
 		c.Bool(&e.Detached)
 		wire.Int(c, &e.Address)
-	case Silence, Outage:
+	case Stayed:
+		e.codePlace(c)
+		wire.Int(c, &e.Epoch)
+		wire.Int(c, &e.Serial)
+	case Silence, Outage, EdgeOutage:
 		e.codePlace(c)
 		wire.Int(c, &e.Other)
 		wire.Int(c, &e.Symptom)

@@ -26,6 +26,8 @@ const (
 	Access      Cause = "access"
 	Loss        Cause = "loss"
 	Unheard     Cause = "unheard"
+	EdgeDown    Cause = "edge_down"
+	Unknown     Cause = "unknown"
 	Muted       Cause = "muted" // which is no drop
 )
 
@@ -83,7 +85,7 @@ func (v evidence) drops() (drops []Drop) {
 		}
 		drops[len(drops)-1].join(e)
 	}
-	drops = slices.DeleteFunc(drops, v.followsDetach)
+	drops = slices.DeleteFunc(drops, func(d Drop) bool { return v.followsDetach(d) || d.isOnlyACause() })
 	for i := range drops {
 		drops[i].Cause, drops[i].Culprit = v.cause(&drops[i].Event)
 	}
@@ -104,6 +106,12 @@ func symptomOf(silence *event.Event) session.Symptom {
 		return symptomGatewaySilent
 	}
 	return symptomFarEndSilent
+}
+
+// isOnlyACause reports whether a phone that was made from a checkpoint has missed frames, and nobody has seen a silence long enough to be a drop.
+func (d *Drop) isOnlyACause() bool {
+	ofCheckpoint := d.Symptom == session.SymptomEdgeRestarted || d.Symptom == session.SymptomUnexplained
+	return ofCheckpoint && d.LengthMs < event.Milliseconds(session.DropsAfter)
 }
 
 // followsDetach reports whether all that was seen is a far end that talked on to a phone which had left.
@@ -139,9 +147,15 @@ func (d *Drop) join(e event.Event) {
 
 // weight says how much a symptom tells.
 func weight(s session.Symptom) int {
-	vague := []session.Symptom{symptomFarEndSilent, session.SymptomUnheard, session.SymptomMuted, symptomGatewaySilent, session.SymptomUplinkLost, session.SymptomDownlinkLost}
+	vague := []session.Symptom{
+		symptomFarEndSilent, session.SymptomUnheard, session.SymptomMuted, symptomGatewaySilent, session.SymptomUplinkLost, session.SymptomDownlinkLost,
+		session.SymptomUnexplained,
+	}
 	if i := slices.Index(vague, s); i >= 0 {
 		return i
+	}
+	if s == session.SymptomEdgeDown || s == session.SymptomEdgeRestarted { // whatever else a stalled edge has seen follows from that
+		return len(vague) + 1
 	}
 	return len(vague)
 }
@@ -150,7 +164,8 @@ func weight(s session.Symptom) int {
 var plainCauses = map[session.Symptom]Cause{
 	session.SymptomNoCover: NoCover, session.SymptomNoAnchor: CutOff, session.SymptomNoCredit: NoCredit, session.SymptomBarred: Barred,
 	session.SymptomNoRoom: Overload, session.SymptomSurrendered: Surrendered, session.SymptomMuted: Muted,
-	session.SymptomUESilent: Access, session.SymptomGatewayLost: Gateway,
+	session.SymptomUESilent: Access, session.SymptomGatewayLost: Gateway, session.SymptomFaded: Radio,
+	session.SymptomEdgeDown: EdgeDown, session.SymptomEdgeRestarted: EdgeDown,
 }
 
 func (v evidence) cause(silence *event.Event) (Cause, session.CoreID) {
@@ -168,6 +183,8 @@ func (v evidence) cause(silence *event.Event) (Cause, session.CoreID) {
 		return Handover, core
 	case symptom == session.SymptomCoreSilent:
 		return Radio, core
+	case symptom == session.SymptomUnexplained:
+		return Unknown, core
 	case symptom == symptomGatewaySilent:
 		return Gateway, core
 	case symptom == symptomFarEndSilent:

@@ -56,13 +56,31 @@ func outageLines(t *federation.Topology, events []event.Event, within event.Span
 		if o.Core != servedBy || from >= min(until, within.Until) {
 			continue
 		}
-		l := model.Event{At: Time(from), Kind: "outage", Core: nameOf(t, o.Core), Cause: string(CoreDown), LengthMs: uint32(until - from), Lasting: lasting}
-		length := (time.Duration(l.LengthMs) * time.Millisecond).Round(100 * time.Millisecond)
-		l.Text = fmt.Sprintf("%s was down or cut off from the ground, for %s", cmp.Or(l.Core, "Its core"), length)
-		if lasting {
-			l.Text += " or more"
-		}
+		l := outageLine(t, &o, from, until, lasting)
+		l.Cause, l.Text = string(CoreDown), cmp.Or(l.Core, "Its core")+" was down or cut off from the ground"+l.Text
 		lines = append(lines, l)
 	}
 	return lines
+}
+
+// edgeOutageLines describes the times within a span for which a subscriber's core did not hear its edge.
+func edgeOutageLines(t *federation.Topology, events []event.Event, within event.Span) (lines []model.Event) {
+	for _, o := range Joined(events, event.EdgeOutage) {
+		if from := max(o.UnixMs, within.From); from < min(o.EndUnixMs(), within.Until) {
+			l := outageLine(t, &o, from, o.EndUnixMs(), o.Lasting)
+			l.Cause, l.Text = string(EdgeDown), "Its edge was down or cut off from "+cmp.Or(l.Core, "its core")+l.Text
+			lines = append(lines, l)
+		}
+	}
+	return lines
+}
+
+// outageLine has only the end of its Text.
+func outageLine(t *federation.Topology, o *event.Event, fromUnixMs, untilUnixMs int64, lasting bool) model.Event {
+	l := model.Event{At: Time(fromUnixMs), Kind: "outage", Core: nameOf(t, o.Core), LengthMs: uint32(untilUnixMs - fromUnixMs), Lasting: lasting}
+	l.Text = fmt.Sprint(", for ", (time.Duration(l.LengthMs) * time.Millisecond).Round(100*time.Millisecond))
+	if lasting {
+		l.Text += " or more"
+	}
+	return l
 }

@@ -23,7 +23,8 @@ const sameRefusalMs = 2000
 // Lines returns one subscriber's history within a span, latest first, from events that Merge has returned.
 // servedBy is its core at the span's end, if that is known.
 func Lines(t *federation.Topology, events []event.Event, within event.Span, servedBy session.CoreID) []model.Event {
-	lines := outageLines(t, events, within, servedBy)
+	lines := append(outageLines(t, events, within, servedBy), edgeOutageLines(t, events, within)...)
+	events = withoutKnownStays(events)
 	var refused, emergency event.Event
 	for i := range events {
 		e := &events[i]
@@ -35,7 +36,7 @@ func Lines(t *federation.Topology, events []event.Event, within event.Span, serv
 			repeat = e.Core == emergency.Core && e.Cell == emergency.Cell && e.UnixMs-emergency.UnixMs < assignment.SameUseMs
 			emergency = *e
 		}
-		if e.Kind != event.Silence && e.Kind != event.Outage && e.Kind != event.Shed && !repeat && within.Has(e.UnixMs) {
+		if e.Kind != event.Silence && e.Kind != event.Outage && e.Kind != event.EdgeOutage && e.Kind != event.Shed && !repeat && within.Has(e.UnixMs) {
 			lines = append(lines, line(t, e))
 		}
 	}
@@ -47,6 +48,24 @@ func Lines(t *federation.Topology, events []event.Event, within event.Span, serv
 	slices.SortStableFunc(lines, func(a, b model.Event) int { return a.At.Compare(b.At) })
 	slices.Reverse(lines)
 	return lines
+}
+
+// withoutKnownStays leaves one event of each epoch: the home's own, or else the earliest word of it.
+func withoutKnownStays(events []event.Event) []event.Event {
+	known := map[session.Epoch]bool{}
+	for i := range events {
+		if events[i].Kind == event.Moved && events[i].Core != 0 {
+			known[events[i].Epoch] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(events), func(e event.Event) bool {
+		if e.Kind != event.Stayed {
+			return false
+		}
+		repeat := known[e.Epoch]
+		known[e.Epoch] = true
+		return repeat
+	})
 }
 
 // Time converts a date for the API.
@@ -85,6 +104,8 @@ var causeTexts = map[Cause]string{
 	Access:      "no voice came from the gNB: the UE lost its radio, or was muted",
 	Loss:        "frames were lost on the way, though CORE ran",
 	Unheard:     "the phone sent nothing while the far end talked, and has not said why",
+	EdgeDown:    "its edge was down, or cut off from CORE",
+	Unknown:     "the cause is not known",
 	Muted:       "one end had no voice to send",
 }
 
@@ -114,6 +135,8 @@ func line(t *federation.Topology, e *event.Event) model.Event {
 	case event.Moved:
 		l.From, l.Cause = nameOf(t, e.Other), model.HowName(e.How)
 		l.Kind, l.Text = moveWords(e.How, &l)
+	case event.Stayed:
+		l.Kind, l.Cause, l.Text = "move", "late_report", "Served here at or before this time, as its home heard only later"
 	case event.Ended:
 		l.Kind, l.Cause, l.Text = "end", "ended", "Session replaced or expired, and gave up "+l.Address
 		if e.Detached {

@@ -34,10 +34,23 @@ const (
 	SymptomUplinkLost  // the frames' numbers have a gap
 	SymptomUnheard     // no frame came while the far end talked
 	SymptomGatewayLost // the call had to change gateway node
+
+	// These came with level 6. Phones see the first two, and serving cores all but the first.
+
+	SymptomEdgeRestarted // the phone has been restored in its edge's next process. It does not know when the silence began.
+	SymptomUnexplained   // the phone did not hear its core, or has been rescued by another edge, and nobody saw why
+	SymptomFaded         // the phone did not hear its core, which ran throughout
+	SymptomEdgeDown      // the core did not hear the phone's edge
+	SymptomUnserved      // likewise, in a call or not
 )
 
 // OfPhone reports whether phones report that symptom.
-func (s Symptom) OfPhone() bool { return s > SymptomNone && s < SymptomUplinkLost }
+func (s Symptom) OfPhone() bool {
+	return s > SymptomNone && s < SymptomUplinkLost || s == SymptomEdgeRestarted || s == SymptomUnexplained
+}
+
+// OfLostEdge reports whether a core reports that symptom by itself.
+func (s Symptom) OfLostEdge() bool { return s == SymptomEdgeDown || s == SymptomUnserved }
 
 // LostAfter is how long one end of a call talks on unanswered before that counts as a drop, since the silence may never end.
 // It is longer than one takes to hang up.

@@ -15,6 +15,8 @@ var CountEntries = wire.NewUnion(&Counts{}, &Reckoned{}).Since(4,
 	&text.Envelope{},
 ).Since(5,
 	&EmergencyUse{},
+).Since(6,
+	&Witnessed{},
 )
 
 // EmergencyUse is the record of a use of the emergency service. It takes no room in the ledger, so it avoids the usage stream, which a full ledger stops.

@@ -26,6 +26,8 @@ var signals = wire.NewUnion(
 	&text.Partial{},
 	&Guests{},
 	&Screening{},
+).Since(6,
+	&Stay{},
 )
 
 // Pass is what a phone carries from the source to the target.

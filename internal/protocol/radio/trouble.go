@@ -7,7 +7,7 @@ import (
 	"baton/internal/model/session"
 )
 
-// Trouble is a phone's word, for its subscriber's history, of a silence in its call or of a refusal. Nothing is decided by it.
+// Trouble is a phone's word, for its subscriber's history, of a silence in its call, a refusal or a Stay. Nothing is decided by it.
 // The phone sends it from level 4 on, to whichever core serves it next, until it is Noted.
 type Trouble struct {
 	Number      uint8
@@ -18,6 +18,7 @@ type Trouble struct {
 	// Core is where it happened, and Target the core that the phone then made for.
 	Core, Target session.CoreID
 	Cell         session.Cell
+	Epoch        session.Epoch // only a Stay has one
 }
 
 // Code implements wire.Coder.
@@ -33,7 +34,16 @@ func (m *Trouble) Code(c *wire.Codec) {
 	wire.Int(c, &m.Cell)
 }
 
-// Noted acknowledges a Trouble. Only one replica's memory has it.
+// Stay is a Trouble with its Epoch. One that has an Epoch says that Core served the phone under that for Length, and may not have logged it.
+type Stay struct{ Trouble }
+
+// Code implements wire.Coder.
+func (m *Stay) Code(c *wire.Codec) {
+	m.Trouble.Code(c)
+	wire.Int(c, &m.Epoch)
+}
+
+// Noted acknowledges a Trouble. From level 6 its core's log has it.
 type Noted struct{ Number uint8 }
 
 // Code implements wire.Coder.

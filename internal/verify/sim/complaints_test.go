@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -177,30 +178,69 @@ func TestAnOutageOutlastsAnElectionAtTheHome(t *testing.T) {
 	}
 }
 
+// dropsOfAFade returns what a phone's history makes of a fade in its call, at a core that is cut off. between precedes the end of the cut.
+func (s scene) dropsOfAFade(between func(a *subscriber)) []timeline.Drop {
+	a, b := s.attached(planeA), s.attached(planeA)
+	call := s.converse(a, b, voiceFlow)
+	heal := s.isolate(planeA)
+	s.run(3 * second)
+	s.after(800*ms, s.fade(a))
+	s.run(4 * second)
+	s.hush(call)
+	between(a)
+	heal()
+	s.run(20 * second)
+	return s.dropsOf(a)
+}
+
+func withHistory() layout {
+	l := usual()
+	l.history, l.lease = &chronicle{}, time.Minute
+	return l
+}
+
+func (s scene) eventsOf(a *subscriber) []historic.Event {
+	return slices.DeleteFunc(timeline.Merge(s.layout.history.(*chronicle).events), func(e historic.Event) bool { return e.IMSI != a.sim.IMSI && e.IMSI.Key() != 0 })
+}
+
+func (s scene) dropsOf(a *subscriber) []timeline.Drop { return timeline.Drops(s.eventsOf(a)) }
+
 // Bug 1204.
-func TestADropAtACutOffCoreOutlivesItsNodesRestarts(t *testing.T) {
-	for _, restarts := range []bool{false, true} {
-		l, history := usual(), &chronicle{}
-		l.history, l.lease = history, time.Minute
-		playSeed(t, 1, l, func(s scene) {
-			a, b, plane := s.attached(planeA), s.attached(planeA), s.nodesOfCore(planeA)
-			call := s.converse(a, b, voiceFlow)
-			heal := s.sever(plane, slices.DeleteFunc(slices.Clone(s.nodes), func(n *node) bool { return slices.Contains(plane, n) }))
-			s.run(3 * second)
-			s.after(800*ms, s.fade(a))
-			s.run(4 * second)
-			s.hush(call)
-			for _, n := range plane {
-				if restarts {
-					n.kill(diskKept)
-					n.start()
-				}
-				s.run(2 * second)
-			}
-			heal()
-			s.run(20 * second)
-			drops := slices.DeleteFunc(timeline.Drops(timeline.Merge(history.events)), func(d timeline.Drop) bool { return d.IMSI != a.sim.IMSI })
-			s.require(len(drops) == 1, "with restarts %v, it has %+v", restarts, drops)
+func TestAFadeAtACutOffCoreIsBlamedOnTheRadioWhoeverRestarts(t *testing.T) {
+	for _, restarts := range []string{"nobody", "the nodes", "the phone and the nodes"} {
+		t.Run(restarts, func(t *testing.T) {
+			playSeed(t, 1, withHistory(), func(s scene) {
+				drops := s.dropsOfAFade(func(a *subscriber) {
+					if strings.Contains(restarts, "phone") {
+						s.restartPhone(a)
+					}
+					for _, n := range s.nodesOfCore(planeA) {
+						if strings.Contains(restarts, "nodes") {
+							n.kill(diskKept)
+							n.start()
+						}
+						s.run(2 * second)
+					}
+				})
+				s.require(len(drops) == 1 && drops[0].Cause == timeline.Radio, "it has %+v", drops)
+			})
 		})
 	}
+}
+
+// Bug 1931. The stall is too short for the home to miss the core.
+func TestACoreThatStallsDoesNotBlameTheRadio(t *testing.T) {
+	playSeed(t, 1, withHistory(), func(s scene) {
+		a := s.attached(planeA)
+		call := s.converse(a, nil, voiceFlow)
+		s.run(2 * second)
+		for _, n := range s.nodesOfCore(planeA) {
+			s.after(500*ms, n.life.stall(1, 1))
+		}
+		s.run(4 * second)
+		s.hush(call)
+		s.run(3 * second)
+		drops := s.dropsOf(a)
+		s.require(len(drops) == 1 && drops[0].Cause == timeline.Unknown, "it has %+v", drops)
+	})
 }

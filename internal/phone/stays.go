@@ -1,0 +1,44 @@
+package phone
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/model/session"
+	"baton/internal/protocol/radio"
+)
+
+// A replica serves a grant before it is logged: see unlogged.go. If it dies and the phone goes on to another core, no log ever has that move.
+// So a phone reports, for its history, each short stay that ended with no release. Only that surely comes from the log.
+
+// loggedWithin is several forwarding leases. No replica serves for that long unless its shard's log works.
+const loggedWithin = 10 * time.Second
+
+// stay is the phone's last epoch, while that may be in no log. It outlives the session.
+type stay struct {
+	epoch       session.Epoch
+	core        session.CoreID
+	from, until mono.Time
+}
+
+func (p *phone) noteStay(e *Event) {
+	s := &p.stay
+	switch {
+	case s.epoch == 0:
+	case e.Kind == Left && e.Stamp.Epoch == s.epoch && e.NextEpoch != 0:
+		*s = stay{}
+	case e.Kind == Left || e.Kind == Ended:
+		s.until = min(s.until, p.now)
+	case e.Kind == Arrived && e.Stamp.Epoch == s.epoch:
+		s.until = mono.Never
+		return
+	case e.Kind == Arrived || e.Kind == Attached:
+		if length := min(s.until, p.now).Sub(s.from); length < loggedWithin {
+			p.noteTrouble(trouble{radio.Trouble{Epoch: s.epoch, Core: s.core, Cell: p.cell, Length: length}, s.from})
+		}
+		*s = stay{}
+	}
+	if e.Kind == Arrived {
+		*s = stay{e.Stamp.Epoch, e.Stamp.Node.Core(), p.now, mono.Never}
+	}
+}

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	historic "baton/internal/history/event"
+	"baton/internal/history/timeline"
+	"baton/internal/operator/api/model"
+)
+
+// Bug 1804.
+func TestHistoriesBlameALostEdgeForJustWhatItCost(t *testing.T) {
+	restart := func(s scene, e *edgeNode, length time.Duration) {
+		e.killProcess()
+		s.after(length, e.start)
+	}
+	stall := func(s scene, e *edgeNode, length time.Duration) {
+		e.loop.stalls++
+		s.after(length, func() {
+			e.loop.stalls--
+			e.loop.wake()
+		})
+	}
+	cut := func(s scene, e *edgeNode, length time.Duration) {
+		s.after(length, s.afflict(append(e.meshLinks(), &e.up, &e.down), trouble{cuts: 1}))
+	}
+	hideFromLeader := func(s scene, e *edgeNode, _ time.Duration) { // its calls go on
+		s.after(2*second, s.afflict(e.meshLinks(), trouble{cuts: 1}))
+	}
+	const watched = 8 * second
+	for name, c := range map[string]struct {
+		fault  func(scene, *edgeNode, time.Duration)
+		length time.Duration
+	}{
+		"a restart at once": {restart, 50 * ms}, "a slow restart": {restart, 600 * ms}, "a death": {restart, 4 * second}, "a death for good": {restart, watched + second},
+		"a short stall": {stall, 150 * ms}, "a long stall": {stall, 2 * second}, "a cut": {cut, 2 * second}, "a cut of the mesh alone": {hideFromLeader, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			l := withWholeEdges()
+			l.edges, l.history = l.edges[:3], &chronicle{}
+			playSeed(t, 1, l, func(s scene) {
+				callers := []*subscriber{s.registered(planeA), s.registered(planeA), s.registered(planeA)}
+				browser, others := s.registered(planeA), []*subscriber{s.attached(planeA), s.registered(planeB)}
+				talks := []*talk{
+					s.converse(callers[0], nil, voiceFlow), s.converse(callers[1], callers[2], voiceFlow), s.converse(browser, nil, dataFlow),
+					s.converse(others[0], nil, voiceFlow), s.converse(others[1], nil, voiceFlow),
+				}
+				s.run(3 * second)
+				began := time.UnixMilli(startUnixMs + s.now.Milliseconds())
+				c.fault(s, s.edges[1], c.length)
+				s.run(watched)
+
+				require := func(a *subscriber, kind string, wanted bool) {
+					lines := timeline.Lines(s.topology, s.eventsOf(a), historic.Span{Until: math.MaxInt64}, 0)
+					lines = slices.DeleteFunc(lines, func(l model.Event) bool { return l.Kind != kind })
+					if !wanted {
+						s.require(len(lines) == 0, "%v has %+v", a.handset, lines)
+						return
+					}
+					s.require(len(lines) == 1 && lines[0].Cause == string(timeline.EdgeDown) && lines[0].At.Sub(began).Abs() < 150*ms, "from %v, %v has %+v", began.UTC(), a.handset, lines)
+					over := time.Duration(lines[0].LengthMs)*ms - c.length
+					s.require(kind == "drop" || lines[0].Lasting == (c.length > watched) && (lines[0].Lasting || over > -100*ms && over < second), "%v has %+v", a.handset, lines)
+				}
+				for _, a := range slices.Concat(callers, others, []*subscriber{browser}) {
+					require(a, "drop", slices.Contains(callers, a) && c.length > 300*ms)
+					require(a, "outage", !slices.Contains(others, a) && c.length > second)
+				}
+				for _, t := range talks {
+					t.over = true
+				}
+			})
+		})
+	}
+}
