@@ -859,3 +859,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1803 | [Moves were missing from histories](histories-say-what-was-witnessed.md) | Fixed | `TestEveryMoveIsInItsHistory` |
 | 1804 | [A dead edge's drops were blamed on the radio](histories-say-what-was-witnessed.md) | Fixed; data that is lost elsewhere has no line | `TestHistoriesBlameALostEdgeForJustWhatItCost` |
 | 1931 | [A core's short stall was blamed on the radio](histories-say-what-was-witnessed.md) | Fixed | `TestACoreThatStallsDoesNotBlameTheRadio` |
+| 1825 | [A gNB that used its second address was aborted](sctp-as-a-value.md) | Fixed in the edge's own SCTP | `TestAPeerMayUseItsSecondAddressAndNoOther` |

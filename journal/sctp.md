@@ -1,5 +1,7 @@
 # SCTP for N2
 
+Its own SCTP no longer rests on pion: see [SCTP as a value](sctp-as-a-value.md).
+
 ## The problem
 
 Every gNB speaks NGAP over SCTP. Many kernels have none: containers that may not load the module, hardened hosts, and the machine that CI runs on.

@@ -3,50 +3,40 @@ package sctp
 import (
 	"context"
 	"crypto/rand"
-	"errors"
-	"maps"
+	"fmt"
 	mathrand "math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/edge/sctp/assoc"
 )
 
-const (
-	maxAssociations = 1024
-	backlog         = 64
-)
-
-// endpoint is one SCTP port in user space. It listens, or else it has the one association that it dialled.
-// One goroutine reads the link, checks each packet, and hands it to its association.
+// endpoint runs an assoc.Endpoint on a link. It listens, or else it has the one association that it dialled.
+// One goroutine reads the link. Another sends, so that what is written meanwhile shares packets.
 type endpoint struct {
 	link      link
 	transport string
 	port      uint16
-	secret    [32]byte // of cookies
-	patience  time.Duration
 	admit     func(netip.Addr) bool // nil unless it listens
 	accepted  chan *association
-	answers   chan *arrival // to the handshake of an endpoint that dials
+	due       chan struct{}
 	done      chan struct{}
 	failure   error // of the link; set before done is closed
 
 	mu           sync.Mutex
-	associations map[netip.AddrPort]*association // by the peer's IP address and SCTP port
-	memory       []byte                          // see leftovers.go
+	state        *assoc.Endpoint
+	associations []*association
+	memory       []byte // see leftovers.go
 }
 
-// arrival is a packet whose checksum and port are right.
-type arrival struct {
-	header
-	chunks     []chunk
-	peer, from netip.AddrPort // with the SCTP port, and with the link's
-}
-
+// openEndpoint takes a port of zero for any.
 func openEndpoint(at Address, overUDP bool, patience time.Duration) (*endpoint, error) {
-	e := &endpoint{port: at.Port(), patience: patience, done: make(chan struct{}), associations: map[netip.AddrPort]*association{}}
-	_, _ = rand.Read(e.secret[:]) // it never fails
+	const firstDynamicPort = 49152
+	e := &endpoint{port: at.Port(), due: make(chan struct{}, 1), done: make(chan struct{})}
 	var err error
 	if overUDP {
 		e.transport = "SCTP in UDP"
@@ -55,7 +45,19 @@ func openEndpoint(at Address, overUDP bool, patience time.Duration) (*endpoint, 
 		e.transport = "SCTP in user space"
 		e.link, err = openIP(at.Addr())
 	}
-	return e, err
+	switch {
+	case err != nil:
+		return nil, err
+	case e.port != 0:
+	case overUDP: // no other association from this address can have the same
+		e.port = e.link.(udpLink).LocalAddr().(*net.UDPAddr).AddrPort().Port()
+	default:
+		e.port = firstDynamicPort + mathrand.N[uint16](1<<14)
+	}
+	var secret [32]byte
+	_, _ = rand.Read(secret[:]) // it never fails
+	e.state = assoc.NewEndpoint(mono.Now(), e.port, secret, patience)
+	return e, nil
 }
 
 func listenUser(at Address, admit func(netip.Addr) bool, memory []byte, patience time.Duration) (Listener, error) {
@@ -65,26 +67,38 @@ func listenUser(at Address, admit func(netip.Addr) bool, memory []byte, patience
 	}
 	e.admit, e.accepted, e.memory = admit, make(chan *association, backlog), memory
 	e.abortLeftovers()
-	go e.run()
+	e.start()
 	return e, nil
 }
 
 func dialUser(ctx context.Context, from netip.Addr, to Address) (Association, error) {
-	const firstDynamicPort = 49152
-	e, err := openEndpoint(Address{AddrPort: netip.AddrPortFrom(from, firstDynamicPort+mathrand.N[uint16](1<<14))}, to.UDPPort != 0, silentFor)
+	e, err := openEndpoint(Address{AddrPort: netip.AddrPortFrom(from, 0)}, to.UDPPort != 0, silentFor)
 	if err != nil {
 		return nil, err
 	}
-	if udp, ok := e.link.(udpLink); ok { // no other association from this address can have the same
-		e.port = udp.LocalAddr().(*net.UDPAddr).AddrPort().Port()
+	a := e.add(e.state.Dial(mono.Now(), to.AddrPort, to.UDPPort))
+	e.start()
+	keep := context.AfterFunc(ctx, a.Abort)
+	e.mu.Lock()
+	for a.state.IsDialling() {
+		a.changed.Wait()
 	}
-	e.answers = make(chan *arrival, 1)
-	go e.run()
-	a, err := e.connect(ctx, to)
+	err = a.state.Err()
+	e.mu.Unlock()
+	if !keep() {
+		err = fmt.Errorf("%v does not answer SCTP: %w", to.Addr(), ctx.Err())
+	}
 	if err != nil {
-		return nil, errors.Join(err, e.Close())
+		a.Abort()
+		return nil, err
 	}
 	return a, nil
+}
+
+func (e *endpoint) add(state *assoc.Association) *association {
+	a := &association{endpoint: e, state: state, changed: sync.Cond{L: &e.mu}, slot: e.remember(state)}
+	e.associations = append(e.associations, a)
+	return a
 }
 
 func (e *endpoint) Transport() string { return e.transport }
@@ -99,97 +113,87 @@ func (e *endpoint) Accept() (Association, error) {
 }
 
 func (e *endpoint) Close() error {
-	for _, a := range e.all() {
-		a.Abort()
-	}
+	e.abortAll()
 	err := e.link.Close()
 	<-e.done
 	return err
 }
 
-func (e *endpoint) all() []*association {
+func (e *endpoint) abortAll() {
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	return slices.Collect(maps.Values(e.associations))
-}
-
-func (e *endpoint) find(peer netip.AddrPort) *association {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.associations[peer]
-}
-
-func (e *endpoint) admits(peer netip.Addr) bool {
-	e.mu.Lock()
-	full := len(e.associations) >= maxAssociations
-	e.mu.Unlock()
-	return !full && e.admit(peer)
-}
-
-func (e *endpoint) forget(a *association) {
-	e.mu.Lock()
-	delete(e.associations, a.peer)
-	clear(a.slot)
-	e.mu.Unlock()
-	if e.admit == nil {
-		_ = e.link.Close() // it has no other use
+	for _, a := range e.associations {
+		a.state.Abort()
 	}
+	e.flush()
 }
 
-func (e *endpoint) run() {
+func (e *endpoint) start() {
+	go e.receive()
+	go e.send()
+}
+
+func (e *endpoint) receive() {
 	buffer := make([]byte, 1<<16)
 	for {
-		n, from, err := e.link.receive(buffer)
+		n, way, err := e.link.receive(buffer)
 		if err != nil {
 			e.failure = err
-			break
-		}
-		if n >= headerBytes && be.Uint16(buffer[2:]) == e.port {
-			e.take(slices.Clone(buffer[:n]), from)
-		}
-	}
-	for _, a := range e.all() {
-		a.end(e.failure)
-	}
-	close(e.done)
-}
-
-func (e *endpoint) take(packet []byte, from netip.AddrPort) {
-	h, chunks, ok := parse(packet)
-	if !ok {
-		return
-	}
-	in := &arrival{h, chunks, netip.AddrPortFrom(from.Addr(), h.source), from}
-	a, listens := e.find(in.peer), e.admit != nil
-	switch {
-	case listens && chunks[0].kind == chunkInit:
-		e.answerInit(in)
-	case listens && chunks[0].kind == chunkCookieEcho:
-		if a := e.takeCookie(in, a); a != nil {
-			a.take(in)
-		}
-	case a != nil:
-		a.take(in)
-	case listens:
-		e.answerStray(in)
-	default:
-		select {
-		case e.answers <- in:
-		default:
-		}
-	}
-}
-
-// answerStray answers a packet of no association (RFC 9260 clause 8.4). It is how a gNB learns that the edge has restarted.
-func (e *endpoint) answerStray(in *arrival) {
-	answer := chunk{kind: chunkAbort, flags: flagReflected}
-	for _, c := range in.chunks {
-		switch c.kind {
-		case chunkAbort, chunkShutdownComplete, chunkCookieAck, chunkError:
+			e.abortAll()
+			close(e.done)
 			return
-		case chunkShutdownAck:
-			answer.kind = chunkShutdownComplete
+		}
+		e.take(way, buffer[:n])
+	}
+}
+
+func (e *endpoint) take(way netip.AddrPort, packet []byte) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if made := e.state.Receive(mono.Now(), way, packet, e.admit); made != nil {
+		select {
+		case e.accepted <- e.add(made):
+		default:
+			made.Abort()
 		}
 	}
-	e.link.send(in.from, in.reply(in.tag).packet(answer))
+	e.flushSoon()
+}
+
+func (e *endpoint) flushSoon() {
+	select {
+	case e.due <- struct{}{}:
+	default:
+	}
+}
+
+func (e *endpoint) send() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-e.done:
+			return
+		case <-e.due:
+		case <-timer.C:
+		}
+		e.mu.Lock()
+		next := e.flush()
+		e.mu.Unlock()
+		timer.Reset(next.Sub(mono.Now()))
+	}
+}
+
+// flush sends what is due, and wakes those that wait for an association. It returns when more will be due.
+func (e *endpoint) flush() mono.Time {
+	next := e.state.Flush(mono.Now(), e.link.send)
+	e.associations = slices.DeleteFunc(e.associations, func(a *association) bool {
+		a.changed.Broadcast()
+		ended := a.state.Err() != nil
+		if ended {
+			clear(a.slot)
+		}
+		return ended
+	})
+	return next
 }

@@ -16,6 +16,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"baton/internal/edge/sctp/assoc"
 )
 
 // Options and control messages of Linux's one-to-one SCTP sockets (RFC 6458), from <linux/sctp.h>.
@@ -71,15 +73,15 @@ func openKernel(at netip.AddrPort) (*os.File, error) {
 		return unix.SetsockoptString(fd, unix.IPPROTO_SCTP, option, string(encoded))
 	}
 	ms := func(d time.Duration) uint32 { return uint32(d.Milliseconds()) }
-	repeats := uint16(silentFor / mostRTO)
+	repeats := uint16(silentFor / assoc.MostRTO)
 	err = cmp.Or(
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, window),
-		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, window),
-		set(optionRTO, rtoInfo{Initial: ms(mostRTO), Max: ms(mostRTO), Min: ms(leastRTO)}),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, assoc.Window),
+		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, assoc.Window),
+		set(optionRTO, rtoInfo{Initial: ms(assoc.MostRTO), Max: ms(assoc.MostRTO), Min: ms(assoc.LeastRTO)}),
 		set(optionAssociation, associationInfo{MaxRepeats: repeats}),
 		// The kernel adds an RTO to the interval, so this asks about every heartbeatEvery once the peer is silent.
-		set(optionPeerAddress, peerAddressInfo{HeartbeatMs: ms(leastRTO), MaxRepeats: repeats, Flags: heartbeatEnable}),
+		set(optionPeerAddress, peerAddressInfo{HeartbeatMs: ms(assoc.LeastRTO), MaxRepeats: repeats, Flags: heartbeatEnable}),
 		set(optionInit, initMessage{OutStreams: MaxStreams, InStreams: MaxStreams}),
 		set(optionDelayedSack, sackInfo{Frequency: 1}),
 		set(optionNoDelay, int32(1)),
@@ -144,7 +146,7 @@ func (l *kernelListener) Accept() (Association, error) {
 		if errors.Is(err, net.ErrClosed) {
 			return nil, err
 		} else if err != nil { // a peer has left, or descriptors are short for now
-			time.Sleep(leastRTO)
+			time.Sleep(assoc.LeastRTO)
 			continue
 		}
 		peer := from.(*unix.SockaddrInet4)
@@ -236,7 +238,7 @@ func (a *kernelAssociation) Read() (m Message, err error) {
 		if err != nil || h.Type != controlReceiveInfo || len(info) < 12 {
 			return m, errors.New("the kernel did not say on which stream a message came")
 		}
-		return Message{binary.NativeEndian.Uint16(info), be.Uint32(info[8:]), slices.Clone(a.buffer[:filled])}, nil
+		return Message{Stream: binary.NativeEndian.Uint16(info), PPID: be.Uint32(info[8:]), Data: slices.Clone(a.buffer[:filled])}, nil
 	}
 	return m, ErrTooLong
 }

@@ -6,10 +6,12 @@ import (
 	"net"
 	"net/netip"
 	"os"
+
+	"baton/internal/edge/sctp/assoc"
 )
 
 // socketBuffer holds a few associations' windows.
-const socketBuffer = 4 * window
+const socketBuffer = 4 * assoc.Window
 
 // link carries whole SCTP packets. A way is the peer's IP address, and its UDP port if the link has ports.
 type link interface {

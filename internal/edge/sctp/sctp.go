@@ -1,6 +1,5 @@
-// Package sctp carries N2. It uses the kernel's SCTP where there is one. Elsewhere it speaks SCTP (RFC 9260) itself, in IP
-// or in UDP (RFC 6951): the handshake, the verification tags and liveness are this package's, and pion/sctp moves the data.
-// Every association has one address at each end.
+// Package sctp carries N2. It uses the kernel's SCTP where there is one, with one address at each end. Elsewhere it runs
+// package assoc on a socket, in IP or in UDP (RFC 6951).
 package sctp
 
 import (
@@ -10,14 +9,14 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"baton/internal/edge/sctp/assoc"
 )
 
 // Limits of an association.
 const (
-	// MaxStreams is offered in each direction. NGAP needs two.
-	MaxStreams = 16
-	// MaxMessage is the longest message, either way. A longer one ends the association.
-	MaxMessage = 1 << 16
+	MaxStreams = assoc.MaxStreams
+	MaxMessage = assoc.MaxMessage
 )
 
 // A peer that is silent is asked every heartbeatEvery, and given up after silentFor. That is long beside any stall of a host,
@@ -25,24 +24,20 @@ const (
 const (
 	heartbeatEvery = time.Second
 	silentFor      = 10 * time.Second
-	// leastRTO is above the 200 ms for which a peer may hold an acknowledgement.
-	leastRTO = 300 * time.Millisecond
-	mostRTO  = time.Second
 )
+
+// backlog is how many associations may wait for Accept.
+const backlog = 64
 
 // Why an association has ended. One that the peer shut down in order ends with io.EOF, and one aborted here with net.ErrClosed.
 var (
-	ErrAborted = errors.New("the peer aborted the association")
-	ErrSilent  = errors.New("the peer has stopped answering")
-	ErrTooLong = errors.New("a message is too long")
+	ErrAborted = assoc.ErrAborted
+	ErrSilent  = assoc.ErrSilent
+	ErrTooLong = assoc.ErrTooLong
 )
 
 // Message is one SCTP user message.
-type Message struct {
-	Stream uint16
-	PPID   uint32
-	Data   []byte
-}
+type Message = assoc.Message
 
 // Association is an established association. One goroutine may read while another writes.
 type Association interface {

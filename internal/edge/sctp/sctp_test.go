@@ -9,8 +9,12 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"testing"
 	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/edge/sctp/assoc"
 )
 
 const (
@@ -93,7 +97,7 @@ func checkEcho(t *testing.T, a Association, count int) {
 		if i%101 == 100 {
 			size = MaxMessage
 		}
-		return Message{uint16(i) % a.Streams(), testPPID, bytes.Repeat(fmt.Append(nil, i), size)[:size]}
+		return Message{Stream: uint16(i) % a.Streams(), PPID: testPPID, Data: bytes.Repeat(fmt.Append(nil, i), size)[:size]}
 	}
 	go func() {
 		for i := 0; i < count && a.Write(message(i)) == nil; i++ {
@@ -171,8 +175,8 @@ func TestLostPacketsAreRepeated(t *testing.T) {
 func TestAnAddressThatIsNotListedIsRefused(t *testing.T) {
 	at := overUDP()
 	l := listen(t, at, func(a netip.Addr) bool { return a != loopback }, silentFor)
-	if _, err := Dial(t.Context(), loopback, at); !errors.Is(err, ErrAborted) || len(l.all()) != 0 {
-		t.Errorf("got %v, and %d associations", err, len(l.all()))
+	if _, err := Dial(t.Context(), loopback, at); !errors.Is(err, ErrAborted) || len(l.accepted) != 0 {
+		t.Errorf("got %v, and %d associations", err, len(l.accepted))
 	}
 }
 
@@ -187,6 +191,35 @@ func TestAPeerLearnsOfARestartFromItsNextHeartbeat(t *testing.T) {
 	}
 }
 
+func TestARestartAbortsWhatAKilledProcessLeftThoughThePeerIsIdle(t *testing.T) {
+	at := overUDP()
+	l := listen(t, at, anybody, time.Hour)
+	gnb, err := openEndpoint(Address{AddrPort: netip.AddrPortFrom(loopback, 0)}, true, time.Hour) // so it sends no heartbeat
+	if err != nil {
+		t.Fatal(err)
+	}
+	idle := bounded(t, gnb.add(gnb.state.Dial(mono.Now(), at.AddrPort, at.UDPPort)))
+	gnb.start()
+	if err := idle.Write(Message{Data: []byte("once it is up")}); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := accept(t, l).Read(); err != nil {
+		t.Fatal(err)
+	}
+	l.mu.Lock()
+	left := slices.Clone(l.memory)
+	l.mu.Unlock()
+	_ = l.link.Close() // as a kill does, with no ABORT
+	next, err := Listen(at, anybody, left)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = next.Close() }()
+	if _, err := idle.Read(); !errors.Is(err, ErrAborted) {
+		t.Error(err)
+	}
+}
+
 func TestAnIdlePeerIsKeptAndASilentOneGivenUp(t *testing.T) {
 	at := overUDP()
 	l := listen(t, at, anybody, time.Second)
@@ -194,7 +227,8 @@ func TestAnIdlePeerIsKeptAndASilentOneGivenUp(t *testing.T) {
 	idle := accept(t, l)
 	go func() { _, _ = echo(idle) }()
 	for range 2 { // so the idle one has outlived the limit twice
-		newPeer(t, at).connect()
+		dead := dial(t, loopback, at)
+		_ = dead.(*association).endpoint.link.Close() // as a kill does, with no ABORT
 		if _, err := accept(t, l).Read(); !errors.Is(err, ErrSilent) {
 			t.Fatal(err)
 		}
@@ -212,7 +246,7 @@ func TestWriteWaitsForAPeerThatDoesNotRead(t *testing.T) {
 	for edge.Write(Message{Data: make([]byte, MaxMessage)}) == nil {
 		written += MaxMessage
 	}
-	if _, err := edge.Read(); written > 3*window || !errors.Is(err, net.ErrClosed) {
+	if _, err := edge.Read(); written > 3*assoc.Window || !errors.Is(err, net.ErrClosed) {
 		t.Errorf("%d bytes were taken, and then: %v", written, err)
 	}
 }

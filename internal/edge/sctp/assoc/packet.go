@@ -1,8 +1,9 @@
-package sctp
+package assoc
 
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"iter"
 )
 
 // The layout of a packet is that of RFC 9260 clause 3.
@@ -10,6 +11,8 @@ const (
 	headerBytes      = 12
 	chunkHeaderBytes = 4
 	initBytes        = 16 // the fixed part of an INIT's or INIT ACK's value
+	dataBytes        = 12 // of a DATA's
+	sackBytes        = 12 // of a SACK's
 )
 
 // Types of chunk.
@@ -34,12 +37,15 @@ const (
 // Flags of a chunk.
 const (
 	flagReflected = 1 // ABORT, SHUTDOWN COMPLETE: the packet has the sender's own tag
-	flagSackNow   = 8 // DATA: the I bit
+	flagLast      = 1 // DATA: it ends a message
+	flagFirst     = 2 // DATA: it begins one
 )
 
 const (
 	parameterHeartbeat = 1
+	parameterIPv4      = 5
 	parameterCookie    = 7
+	causeInvalidStream = 1
 	causeStaleCookie   = 3
 )
 
@@ -90,14 +96,36 @@ func cut(run []byte) (value, rest []byte, ok bool) {
 	return run[chunkHeaderBytes:length], run[min(padded(length), len(run)):], true
 }
 
-func padded(length int) int { return (length + 3) &^ 3 }
+// parameters yields the values of one kind in a run of parameters or of error causes.
+func parameters(run []byte, kind uint16) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for {
+			value, rest, ok := cut(run)
+			if !ok || be.Uint16(run) == kind && !yield(value) {
+				return
+			}
+			run = rest
+		}
+	}
+}
 
-func (c chunk) size() int { return padded(chunkHeaderBytes + len(c.value)) }
+// findParameter returns the first of a kind, or nil.
+func findParameter(run []byte, kind uint16) []byte {
+	for value := range parameters(run, kind) {
+		return value
+	}
+	return nil
+}
+
+func padded(length int) int { return (length + 3) &^ 3 }
 
 func (c chunk) append(p []byte) []byte {
 	p = be.AppendUint16(append(p, c.kind, c.flags), uint16(chunkHeaderBytes+len(c.value)))
-	return append(append(p, c.value...), make([]byte, -len(c.value)&3)...)
+	return pad(append(p, c.value...), len(c.value))
 }
+
+// pad follows a value of that length.
+func pad(p []byte, length int) []byte { return append(p, make([]byte, -length&3)...) }
 
 // parameter encodes a parameter or an error cause whose value needs no padding.
 func parameter(kind uint16, value []byte) []byte {
@@ -134,7 +162,7 @@ type offer struct {
 	firstTSN              uint32
 }
 
-// parseOffer ignores the parameters. They name further addresses and extensions, and this package takes up none.
+// parseOffer reads the fixed part. This package takes up none of the extensions that parameters may offer.
 func parseOffer(value []byte) (o offer, ok bool) {
 	if len(value) < initBytes {
 		return o, false
