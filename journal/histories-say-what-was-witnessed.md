@@ -54,8 +54,11 @@ With the fix, the same run had 11 drops, all `edge_down` and all accepted. The t
 | The home records a core's late word, and a phone reports a short stay that ended with no release or surrender | 18 | 4,989 | 300 |
 | A replica reports a grant that it woke and the log never did | 8 | 22,370 | 1,500 |
 | A phone no longer trusts a surrender | 1 | 22,606 | 1,500 |
+| As it stands | 0 | 5,759 | 300 |
 
-The wrong guess was that a surrender comes from the log. A replica also sends one when the home withdraws a grant that it has woken. In the last case the node lost its power 3 ms after it answered, and the phone was not served again. Nobody was left to say so.
+The three middle rows lack some seeds. The test passed over a seed that broke anything, and the new code panicked in a phone whose silence had outlived its session. `TestWork` showed that. The test now fails such a seed.
+
+The wrong guess was that a surrender comes from the log. A replica also sends one when the home withdraws a grant that it has woken. In the one case of 22,606 the node lost its power 3 ms after it answered, and the phone was not served again. Nobody was left to say so, and the test allows just that.
 
 A late word is an event of its own kind. As a move it would have been dated after the session's next, and the outage lines would have followed the wrong core. A reader leaves it out where the home has a move of that epoch.
 

@@ -13,6 +13,8 @@
 
 No one of them is enough, so the last three are joined when the history is read, and nothing is decided when it is written. A phone's "my core was silent" is `core_down` if a home had an outage of that core at the time, and otherwise `radio`.
 
+From level 6 the core [is a witness too](histories-say-what-was-witnessed.md).
+
 `baton lab run --complaints` holds the result against what the lab's phones and far ends heard.
 
 | run | drops found | missed | false |
