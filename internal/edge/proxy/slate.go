@@ -21,7 +21,7 @@ const (
 	// A block has 2^class bytes.
 	leastClass, mostClass = 7, 24
 	// slateFormat changes with the coding of any record. Those of another format are dropped, and their UEs register again.
-	slateFormat = 2
+	slateFormat = 3
 )
 
 // Memory outlives a process. An edge's has its UEs' keys, so nobody else may read it.
