@@ -1,6 +1,6 @@
 # Every fault from 71 on
 
-An entry has the finder, the cause, the fix and all its tests. *Open* means that the README's known issues have what is left, which is often a part. The test is one of those that assert.
+An entry has the finder, the cause, the fix and all its tests. *Open* means that [the known issues](../docs/known-issues.md) have what is left, which is often a part. The test is one of those that assert.
 
 | fault | entry | state | test |
 |---|---|---|---|
@@ -87,12 +87,12 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 151 | [A withdrawn create took a confirmed top-up with it](bug-151-withdrawn-create.md) | Fixed | `TestTheLoserOfARaceIsNeverSeen` |
 | 152 | [One number had two holders](bug-152-one-number-two-holders.md) | Fixed | `TestOfTwoRacersOneGetsTheNumber` |
 | 153 | [A moved subscriber's numbers began again](bug-153-numbers-begin-again.md) | Fixed | `TestASubscribersNumbersGoOnAtItsNextHome` |
-| 154 | [Top-ups counted twice after a move](bug-154-top-ups-past-one-message.md) | **Open** | `TestMoreTopUpsThanAMessageCarriesMoveWithTheirSubscriber` |
+| 154 | [Top-ups counted twice after a move](bug-154-top-ups-past-one-message.md) | See its later row | |
 | 155 | [A repeat ran the rows that had been refused](bug-155-repeat-of-a-refusal.md) | Fixed | `TestARepeatIsRefusedAsAtFirstThoughTheCauseIsMended` |
 | 156 | [A late unbar undid a later bar](bug-156-late-unbar.md) | Fixed | `TestChangesWithoutAKeyDoNotCrowdOutOneThatHasOne` |
 | 157 | [Two `apply` commands gave one revision to two files](bug-157-two-applies-one-revision.md); [Two desks set one plan, and one change was lost](bug-157-two-desks-one-plan.md) | Fixed | `TestARevisionIsKeptForOneWriter`, `TestTwoDesksEachKeepTheirFieldOfAPlan` |
 | 158 | [A mistyped filter withdrew every move](bug-158-skipped-filter.md) | Fixed | `TestAFilterThatIsNotUnderstoodWithdrawsNothing` |
-| 159 | [The console lifted a later bar, and paid twice](bug-159-console-changes.md) | **Open** | `TestAnUnansweredTopUpIsNotSentOnTopOfItsReplacement` |
+| 159 | [The console lifted a later bar, and paid twice](bug-159-console-changes.md) | See its later row | |
 | 160 | [A restarted phone got its whole balance again](bug-160-late-count-after-a-surrender.md) | Fixed | `TestAPhoneThatRestartsAsItsOldPlaneIsCutOffDoesNotSpendAgain` |
 | 161 | [Credit spent on board a cut-off plane was spent again](bug-161-spent-on-board.md) | Fixed | `TestACoreThatIsBackForAMomentFreesNoCredit` |
 | 162 | [Uplink to a silent receiver was spent again](bug-162-silent-receiver.md) | Fixed | `TestUplinkThatAGatewayWhichIsCutOffHasTakenIsNotSpentAgain` |
@@ -148,10 +148,10 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 212 | [The manual contradicted itself, and its example was refused](bug-212-the-manual.md) | Fixed, but for X3 to X5 | `TestInitTakesTheManualsExample` |
 | 213 | [A suspended machine served past its lease](bug-213-suspend-stops-the-clock.md) | Fixed | `TestASuspendCountsAndASettingOfTheClockDoesNot` |
 | 214 | [With most disks empty, a shard went on from the best log left](bug-214-most-disks-empty.md) | Fixed | `TestMostlyEmptyDisksWaitUntilTheLossIsAccepted` |
-| 215 | [A database that failed over lost records that the home had dropped](bug-215-database-fails-over.md) | **Open** | `TestAnyNumberOfExportedRecordsCanBeReadAgain`, expected to fail |
-| 216 | [Two cores can still serve one phone (open)](bug-216-two-cores-serving.md) | **Open** | `TestASIMInASecondDeviceWaitsUntilACutOffCoreHasStoppedServingTheFirst` |
-| 217 | [Three fences that lapse (one fixed, one narrowed)](bug-217-fences-that-lapse.md) | **Open** | `TestAnEarlierSessionStaysFencedWhileTheLaterOneIsQuiet` |
-| 218 | [A liar's sender, and a starved gateway](bug-218-liars-and-starved-gateways.md) | **Open** | `TestAGatewayThatIsKilledBehindASlowLinkLeavesLittleUnbilled`, `TestALiarCannotHaveItsSenderOverspend`, expected to fail |
+| 215 | [A database that failed over lost records that the home had dropped](bug-215-database-fails-over.md) | See its later row | |
+| 216 | [Two cores can still serve one phone (open)](bug-216-two-cores-serving.md) | See its later row | |
+| 217 | [Three fences that lapse (one fixed, one narrowed)](bug-217-fences-that-lapse.md) | See its later row | |
+| 218 | [A liar's sender, and a starved gateway](bug-218-liars-and-starved-gateways.md) | See its later row | |
 | 219 | [A billing backlog outgrows the sizing](bug-219-backlog-in-memory.md) | Fixed | `TestABacklogOfPagesTakesNoMoreMemoryAsItGrowsOrAfterARestart` |
 | 220 | [A snapshot of millions of subscribers cost an election](bug-220-snapshot-costs-an-election.md) | Fixed | `TestALongSnapshotCostsNoElection` |
 | 221 | [Calls drop on long detours and thin links](bug-221-calls-on-detours-and-thin-links.md) | **Open** | `TestAnAnchorNodesDeathDropsNoCallWhileThinLinksShedSecondLegs` |
@@ -237,7 +237,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 301 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | Fixed | `TestASnapshotOfManySubscribersIsTakenInSteps` |
 | 302 | [A node that was moved by hand and started at once was never accepted](bug-302-a-quick-move-by-hand-refused.md) | Fixed | `TestANodeThatIsMovedAtOnceMayStartAtOnce` |
 | 303 | [A gateway that could forward was not ready](bug-300-a-forwarding-gateway-not-ready.md) | The same as 300 | `TestAGatewayThatCannotForwardIsNotReady` |
-| 304 | [After `--accept-loss`, a subscriber was billed for another's bytes](bug-304-a-loss-that-only-a-gateway-saw.md) | **Open** for old disks | `TestAHomeWhoseDisksAreAllOldIssuesNoAddressAgain` |
+| 304 | [After `--accept-loss`, a subscriber was billed for another's bytes](bug-304-a-loss-that-only-a-gateway-saw.md) | See its later row | |
 | 305 | [Uplink that was open under an old balance was held against a new one](bug-298-old-open-uplink-under-a-new-balance.md) | The same as 298 | `TestWhatWasOpenUnderAnOldBalanceIsNotHeldAgainstANewOne` |
 | 306 | [A forgotten consumer was refused at a home that its new store had missed](bug-306-forgotten-consumer-at-a-missed-home.md) | Fixed | `TestANewStoreUndoesAForgettingAtTheHomeThatItHadMissed` |
 | 307 | [A snapshot took too many turns of a busy loop](bug-301-a-snapshot-in-too-many-steps.md) | The same as 301 | `TestASnapshotOfManySubscribersIsTakenInSteps` |
@@ -313,7 +313,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 377 | [A stranger drained a phone by attaching again](bug-377-stranger-attaches-again.md) | Partly fixed | `TestAStrangersAttachesSlowNoneOfItsVictimsData` |
 | 378 | [A prepaid phone dropped packets on a radio that only reorders](bug-378-prepaid-phone-drops-late-packets.md) | Fixed | `TestAPrepaidPhoneLosesNothingOnARadioThatOnlyReorders` |
 | 379 | [With several gateway nodes, most silent calls are not counted](bug-379-silence-unseen-with-several-gateway-nodes.md) | Fixed | `TestASilentCallCountsWhicheverNodeItsDownlinkEntersBy` |
-| 380 | [Across a partition, two operators give one revision to two files](bug-380-two-files-of-one-revision-across-a-partition.md) | **Open** | `TestTwoFilesOfOneRevisionRaiseAWarning` |
+| 380 | [Across a partition, two operators give one revision to two files](bug-380-two-files-of-one-revision-across-a-partition.md) | See its later row | |
 | 381 | [A gateway's trials of translated addresses gave wrong bills](bug-381-trials-give-wrong-bills.md) | Fixed | `TestAGatewayBillsWhatArrivesBesideATranslationWithNoState` |
 | 382 | [A second `--refill --since-take-over` skipped the store's own records](bug-382-second-refill-skips-its-own.md) | Fixed | `TestASecondRefillSkipsNoneOfTheStoresOwnRecords` |
 | 383 | [A call surrendered while its target held an election, and dropped](bug-383-surrender-during-an-election.md) | Fixed | `TestACallSurvivesAnElectionAtItsTargetLateInAShortWindow` |
@@ -334,7 +334,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 398 | [A slow plan never carried a fragmented datagram](bug-398-slow-plan-drops-fragments.md) | Fixed | `TestASlowPlanPassesOrDropsWholeDatagramsAtItsRate` |
 | 399 | [A console's delayed Unbar lifted a later Bar](bug-399-late-unbar-from-the-console.md) | Fixed | `TestADelayedUnbarLiftsNoLaterBar` |
 | 400 | [A second tab dismissed a top-up that the first was sending](bug-400-second-tab-dismisses-a-top-up.md) | Fixed | `TestATopUpThatOneTabIsSendingIsNoStrayInAnother` |
-| 401 | [Anybody on the data network could spend a phone's credit](bug-401-data-network-drains-credit.md) | **Open** | `TestAPhonePaysForLittleFromOneThatItHasNotAnswered` |
+| 401 | [Anybody on the data network could spend a phone's credit](bug-401-data-network-drains-credit.md) | See its later row | |
 | 402 | [Phones reached the gateway's machine, and private networks](bug-402-phones-reach-private-networks.md) | Fixed | `TestAPacketIsAdmittedOnlyIfItMayAndWillGetOut` |
 | 403 | [A revoked token works again on a node with an emptied disk](bug-403-empty-disk-revives-a-token.md) | Fixed | `TestNodesPassARevocationOnToOneThatWasAwayOrIsEmpty` |
 | 404 | [One `amf` token gets keys in the name of any serving network](bug-404-amf-token-names-any-network.md) | Fixed | `TestAnAMFTokenGetsKeysOnlyInTheNamesOfItsOwnNetworks` |
@@ -359,7 +359,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 423 | [Nausf's answers to a wrong method or coding; the least kernel; Parquet's encodings](bug-425-console-and-report.md) | Fixed | `TestAWrongMethodOrCodingIsAnsweredWithTheRightOne` |
 | 424 | [The lab's page hid an outage, and what each fault did](bug-425-console-and-report.md) | Fixed | `TestEachFaultShowsWhatItDidAlsoOnANarrowScreen` |
 | 425 | [Six small faults of the console](bug-425-console-and-report.md) | Fixed | `TestProblemsComeFirstAndOnlyTheyAreRed` |
-| 426 | [An old owner sent on for 5 to 8 s](bug-426-old-owner-that-cannot-be-told.md) | **Open** | `TestAnOldOwnerMaySendOnOnlyWhileItCannotBeToldAndNobodyTakesItsPackets` |
+| 426 | [An old owner sent on for 5 to 8 s](bug-426-old-owner-that-cannot-be-told.md) | See its later row | |
 | 430 | [A leader that is told to stop costs its shard an election](bug-430-stopping-leader-costs-an-election.md) | Fixed | `TestRestartsDropNoCallInShortMovesThatNobodyForesaw` |
 | 435 | [A replica that had halted could still give a snapshot](bug-435-snapshot-of-a-halted-replica.md) | Fixed | `TestAReplicaThatHasHaltedGivesNoSnapshot` |
 | 440 | [Many large requests at once starve a node's control loop](bug-440-decoding-starves-the-log.md) | Fixed | `TestALargeBodyWaitsItsTurnToBeDecodedAndASmallOneDoesNot` |
@@ -368,7 +368,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 475 | [Pauses in three cores at once can drop a call (partly fixed)](bug-475-pauses-in-three-cores.md) | **Open** | `TestAPlanesReplicaKeepsItsAnchorReplicaWhenTheLegsChangePlaces` |
 | 476 | [A call left a sound core when its own radio stalled](lucky-seeds.md) | Fixed | `TestCallStaysThroughAStallOfItsOwnRadio` |
 | 477 | [A sound route gave way to a guess through a dead relay](lucky-seeds.md) | Fixed | `TestNoFrameIsLostWithASiteWhileTheSendingGatewayLives` |
-| 480 | [A long session's downlink was underbilled once its branches ran out](bug-480-branches-run-out.md) | **Open** | `TestAUEIsBilledExactlyAfterMoreFailedHandoversThanAHomeKeepsBranches` |
+| 480 | [A long session's downlink was underbilled once its branches ran out](bug-480-branches-run-out.md) | See its later row | |
 | 481 | [A restarted edge answered a rescued UE from its old copy](bug-481-restarted-edge-uses-a-rescued-copy.md) | Fixed | `TestAnEdgeThatRestartsUsesNoCopyOfAUEThatWasRescuedMeanwhile` |
 | 482 | [A late commit of an idle move took a UE from its call](bug-482-late-commit-of-an-idle-move.md) | Fixed | `TestALateCommitOfAnIdleMoveTakesNoUEFromItsCall` |
 | 483 | [An edge that was cut off answered a rescued UE from its old copy](bug-481-restarted-edge-uses-a-rescued-copy.md) | Fixed | `TestAnEdgeThatWasCutOffUsesNoCopyOfAUEThatWasRescuedMeanwhile` |
@@ -408,7 +408,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 580 | [A large federation file is not passed on, and nobody is told](bug-580-large-file-is-not-passed-on.md) | Fixed | `TestAMachineNeedsNothingAfterItsBundle` |
 | 581 | [A cut-off core's beacon outgrows a datagram](bug-581-beacon-outgrows-a-datagram.md) | Fixed | `TestABeaconFitsADatagramHoweverManyShardsAreLost` |
 | 590 | [Nobody had an address in its session's last moments](bug-590-address-released-early.md) | Fixed | `TestASessionHadItsAddressWhileTheEntryThatEndsItWasFilling` |
-| 591 | [An overloaded gateway that is cut off and then dies leaves too much unbilled](bug-591-overloaded-gateway-cut-off.md) | **Open** | `TestAGatewayThatIsOverloadedCutOffAndKilledLeavesLittleUnbilled` |
+| 591 | [An overloaded gateway that is cut off and then dies leaves too much unbilled](bug-591-overloaded-gateway-cut-off.md) | See its later row | |
 | 600 | [The lab judged standard UEs as native phones](bug-600-standard-ues-judged-as-native.md) | Fixed | `TestTheHistoryNamesTheGroupsOfStandardUEs` |
 | 610 | [The wrong subscriber was named for an address](bug-610-holder-of-an-unknown-time.md) | Fixed | `TestASessionWhoseStartHasExpiredDidNotHaveAnothersAddress` |
 | 611 | [A rollback lost the signed federation file](bug-611-signed-file-lost-in-a-rollback.md) | Fixed | `TestThePreviousReleaseCanPassOnARevisionThatWasKeptBeforeFinalising` |
@@ -450,7 +450,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 773 | [A deleted sender's texts went out under the next with its IMSI](bug-773-deleted-senders-texts.md) | Fixed | `TestNoTextOfADeletedSenderGoesOutUnderTheNextWithItsIMSI` |
 | 774 | [Texts kept a retired home from ever draining](bug-774-texts-keep-a-retired-home-draining.md) | Fixed | `TestOnlyAPlanesDrainWaitsForItsOutbox` |
 | 775 | [A backup restored the earlier of two copies](bug-775-backup-restores-the-earlier-copy.md) | Fixed | `TestABackupRestoresTheLaterCopyThoughBothAreOfFirstPasses` |
-| 776 | [A replica took a superseded revision, and refused the later one for ever](bug-776-superseded-revision-is-taken.md) | **Open** | `TestAClaimOutlastsAStalledWriter` |
+| 776 | [A replica took a superseded revision, and refused the later one for ever](bug-776-superseded-revision-is-taken.md) | See its later row | |
 | 777 | [Who had an address was wrong after a rehoming](bug-777-who-had-after-rehoming.md) | Fixed | `TestASessionThatHasChangedHomesIsFoundForAllItsTimeAndNoMore` |
 | 778 | [A history lacked some usage after a rehoming](bug-778-history-lacks-a-homes-usage.md) | Fixed | `TestEachHomesUsageIsInAHistoryOnce` |
 | 779 | [An SMPP receipt overtook the answer that gave its id](bug-779-receipt-overtakes-its-id.md) | Fixed | `TestNoReceiptOvertakesTheAnswerThatGivesItsID` |
@@ -466,7 +466,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 820 | [A reshape starved the calls on a machine that many nodes share](bug-820-reshape-starves-its-machine.md) | **Open** | `TestARevisionIsParsedOnceHoweverItComes`, `TestNewNodesStartInTurnBesideRunningOnes` |
 | 821 | [Under load, a retired ground core could not be removed](bug-821-retired-core-never-empty.md) | Fixed | `TestAShardThatOnlyAnswersReckoningsIsEmpty` |
 | 822 | [Retiring a core dropped the calls that were moving to it](bug-822-retiring-a-core-drops-arrivals.md) | **Open** for an empty retiring core | `TestADrainingCoreTakesACallThatHasNoOtherCover` |
-| 823 | [A gateway that dies behind a lossy link leaves too much unbilled](bug-823-uplink-unbilled-after-anchors-move.md) | **Open** | `TestAGatewayThatIsKilledBehindALossyLinkLeavesLittleUnbilled` |
+| 823 | [A gateway that dies behind a lossy link leaves too much unbilled](bug-823-uplink-unbilled-after-anchors-move.md) | See its later row | |
 | 835 | [Under load, removing a ground core may never end](bug-835-removal-never-ends-under-load.md) | Fixed | `TestARemovalWaitsForNoEntryToTheFirstShard` |
 | 850 | [`baton status` gave no reason for a stopped shard](bug-850-a-stopped-shard-gives-no-reason.md) | Fixed | `TestAFederationWithNoSitesIsRepairedByMachine` |
 | 851 | [A partner's export dropped everybody else's records](bug-851-partner-consumer-drops-records.md) | Fixed | `TestAPartnersDatabasePassesOverEverybodyElsesRecords` |
@@ -504,7 +504,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 889 | [The console misled a support desk in six ways](bug-889-console-misleads-a-support-desk.md) | Fixed | `TestADeletedSubscribersHistoryIsFoundByIMSI`, `TestASubscriberOnADeadPlaneIsNotShownAsServed`, `TestCreditIsWrittenExactly`, `TestTheHistoryFollowsAChangeAndSaysItsAge`, `TestAWholeNumberIsFoundThoughItBeginsManyOthers`, `TestEachDropIsToldOnceWithItsCause` |
 | 890 | [`partner_failing` kept its first reason](bug-890-partner-warning-keeps-its-first-reason.md) | Fixed | `TestTheWarningHasAPartnersLatestFailure` |
 | 891 | [An Xn path switch gave a UE another subscriber's session](bug-891-a-path-switch-took-a-strangers-session.md) | Partly fixed | `TestNoIDGivesAUEAnothersSession` |
-| 892 | [Downlink that a cut of N3 lost was billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | **Open** | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
+| 892 | [Downlink that a cut of N3 lost was billed](bug-892-a-one-way-cut-of-n3-was-billed.md) | See its later row | |
 | 893 | [Credit that was written off for a dead gNB could not be used](bug-893-written-off-credit.md) | Fixed | `TestCreditThatRanOutInPacketsForADeadGNBComesBack` |
 | 894 | [Downlink that an edge discarded was held against the UE](bug-894-discarded-downlink-was-held-against-the-ue.md) | Fixed | `TestDownlinkThatAnEdgeDiscardsIsNotHeldAgainstItsUE` |
 | 895 | [A network with a three-digit MNC refused every standard gNB](bug-895-an-mnc-of-three-digits.md) | Fixed | `TestTsharkReadsAnMNCOfThreeDigitsInEveryMessage` |
@@ -528,8 +528,8 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 913 | [A UE's RP-ERROR was ignored](bug-913-rp-error-ignored.md) | Fixed | `TestSMS` |
 | 914 | [A silent home sent UEs away for 15 to 30 minutes](bug-914-a-silent-home-sent-ues-away-for-long.md) | Fixed | `TestPeersThatDifferFromTheUsual` |
 | 915 | [An unknown NGAP extension loses its message](bug-915-an-unknown-extension-loses-a-message.md) | **Open** | `TestAnUnknownExtensionThatMayBeIgnoredIsPassedOver` |
-| 916 | [Smaller departures in SMS and SMPP](bug-916-sms-and-smpp-departures.md) | **Open** | `TestPaddedAndSilentSubmits` |
-| 916 | [Smaller departures from NGAP and NAS](bug-916-smaller-departures-in-ngap-and-nas.md) | **Open** | `TestPeersThatDifferFromTheUsual`, `TestAnEdgeAndItsUEsComeToAgree` |
+| 916 | [Smaller departures in SMS and SMPP](bug-916-sms-and-smpp-departures.md) | See its later row | |
+| 916 | [Smaller departures from NGAP and NAS](bug-916-smaller-departures-in-ngap-and-nas.md) | See its later row | |
 | 917 | [An application could have a subscriber's number](bug-917-application-with-a-subscribers-number.md) | Fixed | `TestAnApplicationAndASubscriberDoNotGetOneNumber` |
 | 918 | [A pattern let an application send as a subscriber](bug-918-pattern-sends-as-a-subscriber.md) | Fixed | `TestAPatternDoesNotCoverASubscribersNumber` |
 | 919 | [The next holder of a name got what was the last one's](bug-919-names-given-out-again.md) | Fixed | `TestNoReportGoesToTheNextHolderOfAnIMSI` |
@@ -563,7 +563,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 951 | [A text from a forgotten run was delivered and billed twice](bug-951-forgotten-run.md) | Fixed | `TestARunIsRememberedWhileACoreMayHaveItsParts` |
 | 952 | [An outage's uplink was dated at its end](bug-952-uplink-dated-at-an-outages-end.md) | Fixed | `TestUplinkKeepsItsDateThoughItsGatewayIsKilledWhileItsHomeIsAway` |
 | 953 | [A text that a cut-off core carried was billed with no address](bug-953-a-carried-text-had-no-address.md) | Fixed | `TestATextThatACutOffCoreCarriedIsBilledWithItsSessionsAddress` |
-| 954 | [A gateway that is killed between a write and its count leaves those packets unbilled](bug-954-killed-between-write-and-count.md) | **Open** | `TestAGatewayThatIsKilledJustAfterAWriteLeavesItsCount` |
+| 954 | [A gateway that is killed between a write and its count leaves those packets unbilled](bug-954-killed-between-write-and-count.md) | See its later row | |
 | 965 | [A long text to 1,100 subscribers reached none](bug-965-many-long-texts-at-once.md) | Fixed | `TestAnApplicationMayBeginManyLongTextsAtOnce` |
 | 966 | [A phone on an old directory had its texts swallowed](bug-966-old-directory-swallows-texts.md) | Fixed | `TestAnOldDirectoryReusesNoID` |
 | 967 | [A deleted subscriber's late bytes came off the next holder's allowance](bug-967-the-last-holders-bytes.md) | Fixed | `TestLateBytesOfADeletedSubscriberCostTheNextHolderNothing` |
@@ -621,7 +621,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1103 | [A barred UE that dialled was dismissed](bug-1103-a-barred-ue-that-dialled-was-dismissed.md) | Fixed | `TestAUEThatHasNotHeardOfItsBarCanDial` |
 | 1104 | [An unbarred UE was dismissed as barred](bug-1104-an-unbarred-ue-was-dismissed.md) | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
 | 1115 | [A restore dropped segments from level 4](bug-1115-restore-drops-old-segments.md) | Fixed | `TestARestoreKeepsSegmentsFromLevel4` |
-| 1116 | [A text out of order that ended like the last was spliced](bug-1116-ending-out-of-order.md) | **Open** in part | `TestNoSenderThatReusesAReferenceIsSpliced` |
+| 1116 | [A text out of order that ended like the last was spliced](bug-1116-ending-out-of-order.md) | See its later row | |
 | 1117 | [A repeated last segment still spliced texts](bug-1117-repeated-ending-makes-a-copy.md) | Fixed | `TestARepeatedSegmentSplicesNoTexts` |
 | 1118 | [A PUT of a plan and a balance left another balance than it gave](bug-1118-a-put-of-plan-and-balance.md) | Fixed | `TestAPutOfAPlanAndABalanceIsOneChange` |
 | 1119 | [A PUT of a plan and a balance sent a false `balance.low`](bug-1119-a-false-notice-of-a-low-balance.md) | Fixed | `TestAPutOfAPlanAndABalanceIsOneChange` |
@@ -637,7 +637,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1146 | [A dishonest plane could take over an emergency call's detour](bug-1146-a-plane-takes-over-a-detour.md) | Partly fixed | `TestNoPlaneTakesOverADetour` |
 | 1147 | [A rehoming forgot a delivery's lease](bug-1147-rehoming-forgets-a-lease.md) | Fixed | `TestAMailboxsNextHomeLetsNoLetterExpireWhileAnEdgeMaySendIt` |
 | 1160 | [A dead edge's machine drops calls](open-faults.md) | **Open** | `TestACallOutlivesItsEdgesMachine` |
-| 1161 | [A UE pays for downlink that the radio loses](bug-1161-loss-behind-a-living-gnb.md) | **Open** | `TestAUEPaysForNoDownlinkThatItsRadioLoses` |
+| 1161 | [A UE pays for downlink that the radio loses](bug-1161-loss-behind-a-living-gnb.md) | See its later row | |
 | 1200 | [A history named no gap of a former home](bug-1200-a-former-homes-gap.md) | Fixed | `TestAHistoryNamesTheGapOfAFormerHome` |
 | 1201 | [Bundles of one size that expired together made one line](bug-1201-equal-expiries.md) | Fixed | `TestBundlesThatOneEntryExpiresAreEachInTheHistory` |
 | 1202 | [A removed allowance outlived its successor](bug-1202-a-removed-allowance-outlived-its-successor.md) | Fixed | `TestAnAllowanceThatFollowsARemovalAtOnceReachesEverySubscriber` |
@@ -679,7 +679,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1271 | [Unfinished texts filled a home, and shut out their own endings](bug-1271-beginnings-fill-a-home.md) | Fixed | `TestAHomeKeepsRoomForTheEndingsOfTextsThatItHasLetBegin` |
 | 1272 | [A restarted phone overtook its own texts](bug-1272-a-restarted-phone-overtakes-its-texts.md) | Fixed | `TestANewRunWaitsForThePartThatItFollows` |
 | 1273 | [A text came after its sender's later ones, and was not reported](bug-1273-a-late-text-was-not-reported.md) | Fixed | `TestAUEsTextThatALaterRegistrationHasGivenUpIsReported` |
-| 1274 | [Texts are lost with a cut-off core that never returns](bug-1274-texts-lost-with-a-core.md) | **Open** in part | `TestATextOutlivesItsPhoneAndTheCutOffCoreThatSavedIt` |
+| 1274 | [Texts are lost with a cut-off core that never returns](bug-1274-texts-lost-with-a-core.md) | See its later row | |
 | 1275 | [Saved texts were dropped with their sender](bug-1275-texts-lost-with-their-sender.md) | Fixed | `TestASavedTextOutlivesItsSender` |
 | 1280 | [An edge that had been paused sent its whole backlog](bug-1280-a-paused-edge-sent-its-backlog.md) | Fixed | `TestALoopThatHasBeenPausedDropsWhatHasWaited` |
 | 1281 | [An ended copy of a UE took the live one's place](bug-1281-an-ended-copy-took-a-ues-place.md) | Fixed | `TestARestartKeepsAUEBesideAnEndedCopyOfIt` |
@@ -723,7 +723,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1346 | [A rescued UE that registered afresh overtook its text](bug-1346-a-rescued-ue-registers-and-overtakes.md) | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | 1347 | [An anchor dated a whole outage's uplink at its gateway's death](bug-1347-an-anchor-misdated-an-outage.md) | Fixed | `TestUplinkKeepsItsDatesThoughItsAnchorReportsAKilledGatewaysCountFirst` |
 | 1348 | [A record of rating group 6 named no payer](bug-1348-a-record-names-no-payer.md) | Fixed | `TestARecordNamesAnApplicationThatWasDeletedWhileItsTextWaited` |
-| 1360 | [The same as 1334](bug-1334-a-silent-caller-had-no-detour.md) | **Open** | `TestACallerWhoHasMovedInSilenceIsGivenADetour` |
+| 1360 | [The same as 1334](bug-1334-a-silent-caller-had-no-detour.md) | See 1334 | |
 | 1361 | [Two operators' withdrawals had one hash](bug-1247-a-withdrawn-network-came-back.md) | Fixed | `TestOneOperatorsWithdrawalIsNotTakenForAnothers` |
 | 1362 | [An outage that ended just after an election was never closed](bug-1362-an-outage-that-ends-at-an-election.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
 | 1363 | [`billing load` took a revoked certificate under `prefer`](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
@@ -731,13 +731,13 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1365 | [A node that had just been cut off gave a stale list of drops as whole](bug-1365-drops-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
 | 1366 | [An earlier holder's late emergency call was not marked](bug-1366-a-late-emergency-of-an-earlier-holder.md) | Fixed | `TestAnEarlierHoldersLateEmergencyIsMarked` |
 | 1368 | [`PGREQUIRESSL=1` verified no server](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestRequireSSLVerifiesTheServerIfThereAreRoots` |
-| 1400 | [An emergency caller with no SIM lost its address under another edge](bug-1400-a-caller-with-no-sim-was-challenged.md) | **Open** in part | `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge` |
+| 1400 | [An emergency caller with no SIM lost its address under another edge](bug-1400-a-caller-with-no-sim-was-challenged.md) | See its later row | |
 | 1401 | [A UE's long text overtook one that a cut-off core held](bug-1401-a-long-text-overtook-after-a-rescue.md) | Fixed | `TestAUEsTextsPassNoneThatACutOffCoreHolds` |
 | 1402 | [An emergency call ends an older call, while a newer one stays](bug-1402-an-emergency-ends-an-older-call.md) | **Open** | `TestAnEmergencyCallEndsTheNewestCallOfItsWholeShard` |
-| 1420 | [An edge threw away an RP-ACK that crossed Handover Command](bug-1420-an-rp-ack-crosses-a-handover.md) | **Open** in part | `TestSMS` |
+| 1420 | [An edge threw away an RP-ACK that crossed Handover Command](bug-1420-an-rp-ack-crosses-a-handover.md) | See its later row | |
 | 1421 | [A SIM whose keys were replaced still sent texts](bug-1421-a-replaced-sim-still-sent-texts.md) | Fixed | `TestAReplacedSIMSealsNoMoreTexts` |
 | 1422 | [The same as 1400, also in a rescue](bug-1400-a-caller-with-no-sim-was-challenged.md) | Fixed | `TestACallerWithNoSIMKeepsItsAddressUnderAnotherEdge` |
-| 1423 | [An RP-ACK that an edge took during a cut never reached the home](bug-1423-an-rp-ack-in-a-cut.md) | **Open** in part | `TestAnRPACKInACutReachesTheHomeAsTheCutEnds` |
+| 1423 | [An RP-ACK that an edge took during a cut never reached the home](bug-1423-an-rp-ack-in-a-cut.md) | See its later row | |
 | 1424 | [A text expired though its receiver had service again](bug-1424-no-delivery-as-a-cut-ends.md) | Fixed | `TestATextIsDeliveredAsItsReceiversCoreReturns` |
 | 1425 | [An expired text arrived after a pause](bug-1425-an-expired-text-after-a-pause.md) | Fixed | `TestADeliverysLeaseRunsWhileItWaitsInTheSocket` |
 | 1426 | [A switch-off that crossed Handover Command left its session open](bug-1426-a-switch-off-crosses-a-handover.md) | Fixed | `TestASwitchOffThatCrossesHandoverCommandEndsTheSession` |
@@ -754,19 +754,19 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1451 | [A refused change left credentials that did not fit](bug-1451-a-refused-change-leaves-credentials.md) | Fixed | `TestARefusedChangeLeavesNoWrongCredentials` |
 | 1452 | [Moving a home's nodes lost its histories](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | Fixed, but for 1520 and 1521 | `TestAHistoryOutlastsEveryDiskOfItsHome` |
 | 1453 | [A renewal from a refused change's keys locked a node out of its disk](bug-1451-a-refused-change-leaves-credentials.md) | Fixed | `TestARefusedChangeLeavesNoWrongCredentials` |
-| 1460 | [A UE with over 64 MiB spends credit twice across a handover](bug-1335-ample-credit-is-spent-twice.md) | **Open** | `TestAUEWithAmpleCreditSpendsNoneTwiceIfItsSourceIsCutOffInAHandover` |
-| 1461 | [A repeated PUT with `replace` lowered a balance by its allowance](bug-1461-a-repeated-put-lowered-a-balance.md) | **Open** in part | `TestARepeatedPUTWithReplaceKeepsTheFirstBalanceThatItGave` |
+| 1460 | [A UE with over 64 MiB spends credit twice across a handover](bug-1335-ample-credit-is-spent-twice.md) | See its later row | |
+| 1461 | [A repeated PUT with `replace` lowered a balance by its allowance](bug-1461-a-repeated-put-lowered-a-balance.md) | See its later row | |
 | 1462 | [An upgrade changed a profile without a new version](bug-1462-held-without-a-new-version.md) | Fixed | `TestAProfileThatSaysHeldFromLevel5HasANewVersion` |
-| 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | **Open** | `TestNoTextWaitsAnHourForOneInACutOffCore` |
-| 1471 | [Long texts whose segments can be read in two ways are failed](bug-1471-texts-in-dispute-are-failed.md) | **Open** | `TestTextsUnderOneReferenceAreDeliveredBetweenTwoRepeats` |
+| 1470 | [Later texts wait up to two hours behind one in a cut-off core](bug-1470-texts-wait-behind-a-cut-off-core.md) | See its later row | |
+| 1471 | [Long texts whose segments can be read in two ways are failed](bug-1471-texts-in-dispute-are-failed.md) | See its later row | |
 | 1472 | [A text with its own reference was held or failed after a break](bug-1472-a-first-segment-repeated-out-of-order.md) | Fixed | `TestATextWithItsOwnReferenceIsDeliveredAsSoonAsItIsWhole` |
 | 1473 | [A keyed text's repeat got 404 once its application was deleted](bug-1473-a-repeat-for-a-deleted-application.md) | Fixed | `TestTheHomeDecidesARepeatForADeletedApplication` |
-| 1474 | [A restore repeats the reports that were given after the backup](bug-1474-a-restore-repeats-reports.md) | **Open** in part | `TestARestoreRepeatsNoReport` |
+| 1474 | [A restore repeats the reports that were given after the backup](bug-1474-a-restore-repeats-reports.md) | See its later row | |
 | 1475 | [New texts with a key and no age are refused just after a restore](bug-1475-keys-with-no-age-wait-after-a-restore.md) | **Open** | `TestANewKeyWithNoAgeIsTakenJustAfterARestore` |
-| 1476 | [A clock decides whether a deleted sender's text goes out](bug-1545-a-text-from-after-a-deletion.md) | **Open** | `TestNoClockDecidesWhetherADeletedSendersTextGoesOut` |
-| 1477 | [A SIM's texts were failed once another phone had sent one](bug-1477-a-sim-in-another-phone.md) | **Open** in part | `TestAnotherPhonesTextFailsNoneOfItsSIMs` |
+| 1476 | [A clock decides whether a deleted sender's text goes out](bug-1545-a-text-from-after-a-deletion.md) | See its later row | |
+| 1477 | [A SIM's texts were failed once another phone had sent one](bug-1477-a-sim-in-another-phone.md) | See its later row | |
 | 1478 | [A request for an emergency session that crossed Handover Command was dropped](bug-1478-an-emergency-request-crosses-a-handover.md) | Fixed | `TestAnEmergencyRequestThatCrossesHandoverCommandIsAnswered` |
-| 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | **Open** | `TestAllDownlinkThatAUEHeardIsBilled` |
+| 1480 | [Downlink that a UE heard goes unbilled](bug-1480-delivered-downlink-goes-unbilled.md) | See its later row | |
 | 1481 | [An edge's death left more than 600 ms unbilled](bug-1481-a-dead-edge-left-over-600-ms-unbilled.md) | Fixed | `TestAnEdgeThatDiesWithItsMachineLeavesAtMost600msUnbilled` |
 | 1482 | [Credit was held after an edge's restart](bug-1482-credit-was-held-after-an-edges-restart.md) | Fixed | `TestNoCreditIsHeldForWhatAUETookBeforeItsEdgeRestarted` |
 | 1483 | [A packet that was kept for a page ignored a new plan](bug-1483-a-kept-packet-ignored-a-new-plan.md) | Fixed | `TestAPacketThatWasKeptForAPageObeysTheNewPlan` |
@@ -779,30 +779,30 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1501 | [Another shard's download ended two calls on a link with room](bug-1501-a-trial-outlasts-a-download.md) | Fixed | `TestALinkThatDeliversAllOfItsCallsWhileItDrainsEndsNone` |
 | 1510 | [Two quick Enters in the console sent two texts](bug-1510-two-enters-send-two-texts.md) | Fixed | `TestTwoQuickEntersSendOneText` |
 | 1511 | [The scenario `standard-storm` sometimes drops a third to half of its calls](bug-1511-the-standard-storm-collapses.md) | **Open** in part | `TestKnownTheStandardStormMeetsItsBounds` |
-| 1520 | [A window's usage is too low if every disk was emptied within it](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | **Open** | `TestAReplicaThatStartsEmptyWithinAWindowGetsItsWholeUsage` |
+| 1520 | [A window's usage is too low if every disk was emptied within it](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | See its later row | |
 | 1521 | [No history is copied before an upgrade is finalised](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | **Open** | `TestAHistoryOutlastsEveryDiskBeforeAnUpgradeIsFinalised` |
 | 1522 | [`enrol` did not replace a missing `api.key`](bug-1522-enrol-left-a-missing-api-key.md) | Fixed | `TestEnrolReplacesAKeyThatIsMissingOrDoesNotFit` |
-| 1525 | [Some restores do not reach native phones](bug-1525-some-restores-do-not-reach-phones.md) | **Open** | `TestPhonesHearOfARestoreBelowLevel5` |
+| 1525 | [Some restores do not reach native phones](bug-1525-some-restores-do-not-reach-phones.md) | See its later row | |
 | 1540 | [A stranger drained a phone with ICMP errors](bug-1540-what-answering-by-port-broke.md) | Fixed | `TestAnAnswerCoversWhatBelongsToItAndNoMore` |
 | 1541 | [Answers to many open DNS questions were dropped](bug-1540-what-answering-by-port-broke.md) | Fixed, but for 1565 | `TestAnyNumberOfOpenRequestsGetTheirReplies` |
-| 1542 | [At a busy application, a repeated ending spliced later texts](bug-1542-a-repeat-behind-other-texts.md) | **Open** in part | `TestABusyConnectionCrowdsOutNoOthersLastSegments` |
+| 1542 | [At a busy application, a repeated ending spliced later texts](bug-1542-a-repeat-behind-other-texts.md) | See its later row | |
 | 1543 | [A delivered text came again after its sender moved](bug-1543-a-kept-text-goes-to-another-home.md) | Fixed | `TestAPhoneDropsItsCopyOnceItsCoreIsBack` |
-| 1544 | [A moved sender's text was delivered by both its homes](bug-1544-two-homes-deliver-one-text.md) | **Open** in part | `TestASavedPartGoesToNoOtherHome` |
+| 1544 | [A moved sender's text was delivered by both its homes](bug-1544-two-homes-deliver-one-text.md) | See its later row | |
 | 1545 | [A deleted subscriber sent a new text from another's number](bug-1545-a-text-from-after-a-deletion.md) | Fixed, but for 1476 | `TestNoTextGoesOutThatWasSavedAfterItsSendersDeletion` |
 | 1546 | [A renewal hid a revocation from a billing job](bug-1442-billing-keeps-no-revocation.md) | Fixed, but for 1563 | `TestABillingMachineKeepsTheRevocationsThatItHearsOf` |
 | 1547 | [A restore between two segments spliced later texts](bug-1547-a-restore-between-two-segments.md) | Fixed | `TestAnEndingWhoseBeginningARestoreHasLostSplicesNoTexts` |
 | 1560 | [A moved sender's phone drops the only copy of a saved text](bug-1560-a-moved-phone-drops-the-only-copy.md) | Fixed | `TestAMovedSendersSavedTextIsHandedInOrReported` |
 | 1563 | [A billing machine that once had a node misses renewals](bug-1563-an-empty-folder-hides-renewals.md) | Fixed | `TestABillingMachineWhoseNodeHasLeftKeepsRenewals` |
 | 1564 | [A replaced SIM texts at a cut-off core](bug-1564-a-replaced-sim-texts-in-a-cut.md) | Fixed, but for 1476 | `TestNoTextGoesOutThatACoreSavedAfterItsSIMWasReplaced` |
-| 1565 | [One burst of DNS questions opens every port to the server's address](bug-1565-a-burst-of-questions-opens-a-host.md) | **Open** | `TestABurstOfQuestionsOpensNoHostForGood` |
+| 1565 | [One burst of DNS questions opens every port to the server's address](bug-1565-a-burst-of-questions-opens-a-host.md) | See its later row | |
 | 1561 | [A restore that is given up strands native phones](bug-1561-a-restore-that-is-given-up.md) | **Open** in part | `TestAFreshBundleTakesAPhoneBackFromARestore` |
 | 1562 | [A deletion and a power cut erased recent histories](bug-1562-a-snapshot-ahead-of-the-histories.md) | Fixed | `TestAHistoryOutlastsAPowerCutAfterASnapshot` |
-| 1640 | [An earlier holder's mark goes with the histories](bug-1640-an-earlier-holder-is-unmarked.md) | **Open** | `TestAnEarlierHolderIsMarkedWithNoHistory` |
-| 1641 | [After a restore, a text that is out of order fails](bug-1641-a-late-first-segment-after-a-restore.md) | **Open** | `TestATextOutOfOrderOutlastsAPauseJustAfterARestore` |
+| 1640 | [An earlier holder's mark goes with the histories](bug-1640-an-earlier-holder-is-unmarked.md) | See its later row | |
+| 1641 | [After a restore, a text that is out of order fails](bug-1641-a-late-first-segment-after-a-restore.md) | See its later row | |
 | 1690 | [The simulation took an emergency session for a second owner](bug-1690-an-emergency-beside-a-cut-off-owner.md) | Fixed in the checker | `TestAnEmergencyCallerOvertakesASessionThatACutOffCoreStillServes` |
 | 1720, 1721 | [A try at 1471 and 1116 spliced texts](bug-1720-a-try-at-1471-spliced-texts.md) | The try was withdrawn | |
-| 1600 | [New credit does not pay for all that follows an overdraft](bug-1600-new-credit-is-not-drawn.md) | **Open** | `TestCreditThatEndsAnOverdraftPaysForWhatTheNextCoreReportsFirst` |
-| 1601 | [A bundle's expiry leaves a debt](bug-1601-an-expiry-leaves-a-debt.md) | **Open** | `TestABundleThatExpiresDuringTrafficLeavesNoDebt` |
+| 1600 | [New credit does not pay for all that follows an overdraft](bug-1600-new-credit-is-not-drawn.md) | See its later row | |
+| 1601 | [A bundle's expiry leaves a debt](bug-1601-an-expiry-leaves-a-debt.md) | See its later row | |
 | 1640 | [An earlier holder's mark goes with the histories](bug-1640-an-earlier-holder-is-unmarked.md) | Fixed | `TestAnEarlierHolderStaysMarkedThroughARemovalAndARestore` |
 | 1930 | [A parcel did not raise its taker to its own level](bug-1640-an-earlier-holder-is-unmarked.md) | Fixed before it was released | `TestAParcelRaisesItsTakerToItsLevel` |
 | 1116, 1471, 1542, 1641 | [An application's segments were spliced, or failed](passing-segments-on.md) | Fixed | `TestSegmentsArriveAsTheyWereSent`, `TestSegmentsOutOfOrderPassAtOnceAfterARestore` |
@@ -860,3 +860,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1804 | [A dead edge's drops were blamed on the radio](histories-say-what-was-witnessed.md) | Fixed; data that is lost elsewhere has no line | `TestHistoriesBlameALostEdgeForJustWhatItCost` |
 | 1931 | [A core's short stall was blamed on the radio](histories-say-what-was-witnessed.md) | Fixed | `TestACoreThatStallsDoesNotBlameTheRadio` |
 | 1825 | [A gNB that used its second address was aborted](sctp-as-a-value.md) | Fixed in the edge's own SCTP | `TestAPeerMayUseItsSecondAddressAndNoOther` |
+| 1807 | The lab did not count a dropped emergency call whose caller had no credit, and let the standard storm lose 17,000 frames | Fixed in the checker | The tale "neither a bar nor an empty balance excuses the silence of an emergency call" |
+| 1808 | The README's 22 ms was said to include a retune, and three design pages were out of date | Fixed in the manual | |
