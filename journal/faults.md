@@ -862,3 +862,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1825 | [A gNB that used its second address was aborted](sctp-as-a-value.md) | Fixed in the edge's own SCTP | `TestAPeerMayUseItsSecondAddressAndNoOther` |
 | 1807 | The lab did not count a dropped emergency call whose caller had no credit, and let the standard storm lose 17,000 frames | Fixed in the checker | The tale "neither a bar nor an empty balance excuses the silence of an emergency call" |
 | 1808 | The README's 22 ms was said to include a retune, and three design pages were out of date | Fixed in the manual | |
+| 2010 | A subscriber that was created again under an IMSI got a rating version ahead of its profile, so its first attach raised the version that the API had answered with. The audit's `changes_last` showed it. | Fixed | `TestTheNextHolderOfAnIMSIAttachesUnderTheVersionThatItWasCreatedWith` |

@@ -149,6 +149,7 @@ func (pv *provisioning) Put(in *admin.Subscriber) admin.Result {
 		pv.subscribers.setMaybeDoubled(sub, false)
 		sub.version++
 		pv.books.newCredit(sub, sub.version, in.BalanceBytes)
+		sub.rating = 0
 		if pv.AtLevel(level.V5) { // the counts of the IMSI's last holder may still come
 			sub.chargedFrom = sub.creditVersion
 		}

@@ -59,11 +59,16 @@ func (al *allowances) beginRating(sub *subscriber) balance.Moment {
 	if !al.AtLevel(level.V6) {
 		return now
 	}
-	if sub.latest != 0 { // or nothing has been counted yet
+	if sub.hasAttached() { // or nothing has been counted yet
 		al.newRating(sub)
 	}
 	now.Version = sub.ratingVersion()
 	return now
+}
+
+// hasAttached reports whether the IMSI's present holder has had a session.
+func (sub *subscriber) hasAttached() bool {
+	return sub.latest != 0 && sub.epoch >= sub.holder.FirstEpoch
 }
 
 // newRating starts a rating version. The session's counts under the last one may still be on their way.

@@ -68,6 +68,17 @@ func TestASessionBeginsWithAProfileThatIsNoOlderThanItsRatingVersion(t *testing.
 	}
 }
 
+// Bug 2010.
+func TestTheNextHolderOfAnIMSIAttachesUnderTheVersionThatItWasCreatedWith(t *testing.T) {
+	s := newShop()
+	s.attach(0, firstPlane)
+	s.change(admin.Change{Action: admin.Delete})
+	created := s.Provisioning.Put(&admin.Subscriber{IMSI: payer(0)})
+	if p := s.attach(0, firstPlane).Profile; p.Barred || p.Version != created.Version || p.RatingVersion != 0 {
+		t.Errorf("it was created with version %d, and its profile is %+v", created.Version, p)
+	}
+}
+
 // The phone spends what it is allowed, while one bundle expires and another is sold.
 func TestTheOrderOfCountsChangesNoBalance(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
