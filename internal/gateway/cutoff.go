@@ -10,6 +10,7 @@ import (
 
 // A node that is cut off can tell no anchor so, and the data network would go on sending it the downlink.
 // So it says which ground cores it has lost, and whoever runs it withdraws the routes to their pools.
+// One that may have missed a revision does not know which shard anchors an address, so it has lost them all until it has caught up.
 
 // A cut is known in about 110 ms, which leaves the routers the rest of a call's 300.
 const (
@@ -40,7 +41,7 @@ func (g *Gateway) CutOffFrom(now mono.Time) (lost []session.CoreID, next mono.Ti
 	for _, core := range g.links.Topology.RunningGrounds {
 		at := min(c.lostAt[core], now.Add(cutOffAfter))
 		least, most := g.overdue(now, core)
-		if least < answersWithin {
+		if least < answersWithin && !g.isBehind() {
 			at = mono.Never
 		}
 		doubt = doubt || most >= doubtAfter

@@ -128,9 +128,10 @@ func (g *Gateway) SetStranded(stranded bool) {
 
 // tellReady keeps the anchors from a node that would drop packets, as one with an old file does those of a new pool.
 func (g *Gateway) tellReady() {
-	behind := g.gossip != nil && !g.gossip.CaughtUp()
-	g.mesh.SetReady(!behind && !g.stranded && g.stop.unreadyAt == 0 && !g.stop.closed)
+	g.mesh.SetReady(!g.isBehind() && !g.stranded && g.stop.unreadyAt == 0 && !g.stop.closed)
 }
+
+func (g *Gateway) isBehind() bool { return g.gossip != nil && !g.gossip.CaughtUp() }
 
 // noteAbsence has a node that has been paused or cut off catch up again, since pools open without it.
 func (g *Gateway) noteAbsence(now mono.Time) {
@@ -141,10 +142,15 @@ func (g *Gateway) noteAbsence(now mono.Time) {
 	if since > gossip.AwayAfter {
 		g.gossip.FallBehind()
 	}
-	heard := func(shard session.ShardID) bool { return g.mesh.Usable(now, g.mesh.Pick(now, shard, 0)) }
-	if slices.ContainsFunc(g.links.Topology.GroundShards, heard) {
+	if g.HearsGround(now) {
 		g.groundHeardAt = now
 	}
+}
+
+// HearsGround reports whether any ground node is usable.
+func (g *Gateway) HearsGround(now mono.Time) bool {
+	heard := func(shard session.ShardID) bool { return g.mesh.Usable(now, g.mesh.Pick(now, shard, 0)) }
+	return slices.ContainsFunc(g.links.Topology.GroundShards, heard)
 }
 
 // Counters adds the gateway's counts to others of the same names.

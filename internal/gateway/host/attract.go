@@ -11,6 +11,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/network/gossip"
 	"baton/internal/tun"
 )
 
@@ -30,6 +31,15 @@ type hearing struct {
 	topology *federation.Topology
 	lost     []session.CoreID
 	alone    bool
+	behind   bool // it hears the ground, and has yet to get the file in force
+}
+
+// whyNone returns why it has lost them all.
+func (h *hearing) whyNone() error {
+	if h.behind {
+		return gossip.ErrNotCaughtUp
+	}
+	return errNoGround
 }
 
 func (h *hearing) none() bool { return len(h.lost) == len(h.topology.RunningGrounds) }
@@ -54,10 +64,11 @@ func (d *door) listen(now mono.Time) mono.Time {
 	lost, next := d.CutOffFrom(now)
 	lost = slices.DeleteFunc(lost, func(core session.CoreID) bool { return now < d.neededUntil[core] })
 	t, was := d.topology.Load(), d.health.hearing.Load()
-	if was != nil && was.topology == t && slices.Equal(was.lost, lost) {
+	behind := !d.peer.CaughtUp() && d.HearsGround(now)
+	if was != nil && was.topology == t && slices.Equal(was.lost, lost) && was.behind == behind {
 		return next
 	}
-	d.hear(&hearing{t, slices.Clone(lost), !d.HasPeers()})
+	d.hear(&hearing{t, slices.Clone(lost), !d.HasPeers(), behind})
 	return next
 }
 
@@ -83,7 +94,7 @@ func (d *door) needRoute(now mono.Time, phone session.Address) {
 	core := h.topology.AnchorOf(phone).Core()
 	if i := slices.Index(h.lost, core); i >= 0 {
 		d.neededUntil[core] = now.Add(neededFor)
-		d.hear(&hearing{h.topology, slices.Delete(slices.Clone(h.lost), i, i+1), h.alone})
+		d.hear(&hearing{h.topology, slices.Delete(slices.Clone(h.lost), i, i+1), h.alone, h.behind})
 	}
 }
 
@@ -121,7 +132,7 @@ func (d *door) attract(story *log.Logger, up func()) {
 		switch lost := h.lostNames(); {
 		case lost == told:
 		case h.none():
-			story.Printf("it carries nothing, since %v", errNoGround)
+			story.Printf("it carries nothing, since %v", h.whyNone())
 		case lost != "":
 			story.Printf("it carries nothing for %s, where no node answers it", lost)
 		default:

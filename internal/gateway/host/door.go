@@ -27,7 +27,6 @@ const (
 // Health is what a running gateway says of itself. Any goroutine may read it.
 type Health struct {
 	way      atomic.Pointer[egress.Status]
-	caughtUp atomic.Bool
 	hearing  atomic.Pointer[hearing]
 	counters atomic.Pointer[map[string]uint64]
 }
@@ -37,11 +36,11 @@ func (h *Health) Ready() error {
 	if s := h.way.Load(); s != nil && s.Cause != nil {
 		return s.Cause
 	}
-	if heard := h.hearing.Load(); heard == nil || heard.none() {
+	switch heard := h.hearing.Load(); {
+	case heard == nil:
 		return errNoGround
-	}
-	if !h.caughtUp.Load() {
-		return gossip.ErrNotCaughtUp
+	case heard.behind || heard.none():
+		return heard.whyNone()
 	}
 	return nil
 }
@@ -164,7 +163,6 @@ func (d *door) followFiles() {
 		d.SetTopology(s.Topology)
 		d.peer.SetState(*s)
 	}
-	d.health.caughtUp.Store(d.peer.CaughtUp())
 }
 
 func (d *door) Flush(now mono.Time) mono.Time {

@@ -14,18 +14,19 @@ import (
 
 // gatewayNode is a machine that runs a gateway, with the far end behind it.
 type gatewayNode struct {
-	w        *world
-	id       session.NodeID
-	place    int
-	clock    clock
-	host     host
-	*loop                     // of its latest life
-	counter  *counter         // of its latest life
-	gateway  *gateway.Gateway // nil while it is down
-	slate    slate
-	onSlate  []*counter // of the lives whose process was killed, since the machine was last lost
-	stopping bool
-	spare    time.Duration // of its last turn
+	w         *world
+	id        session.NodeID
+	place     int
+	clock     clock
+	host      host
+	*loop                      // of its latest life
+	counter   *counter         // of its latest life
+	gateway   *gateway.Gateway // nil while it is down
+	slate     slate
+	onSlate   []*counter // of the lives whose process was killed, since the machine was last lost
+	stopping  bool
+	spare     time.Duration    // of its last turn
+	withdrawn []session.CoreID // the ground cores to whose pools it has no route, in a layout that is routed
 }
 
 func (g *gatewayNode) start() {
@@ -40,7 +41,22 @@ func (g *gatewayNode) start() {
 	g.gateway.KeepCountsIn(g.clock.read(), &g.slate)
 	g.gateway.SetPacketWeight(g.w.layout.weight)
 	g.startGossip()
+	g.announceRoutes(g.clock.read())
 	g.alarm.wake()
+}
+
+// announceRoutes returns when to call it again.
+func (g *gatewayNode) announceRoutes(now mono.Time) (next mono.Time) {
+	if !g.w.layout.routed {
+		return mono.Never
+	}
+	g.withdrawn, next = g.gateway.CutOffFrom(now)
+	return next
+}
+
+// attracts reports whether the data network may send it a packet.
+func (g *gatewayNode) attracts(ip session.Packet) bool {
+	return g.gateway != nil && (len(g.withdrawn) == 0 || !slices.Contains(g.withdrawn, g.w.recall(g.id).Topology.AnchorOf(ip.Destination()).Core()))
 }
 
 // slate implements gateway.Memory.
@@ -141,7 +157,7 @@ func (g *gatewayNode) turn(datagrams []udp.Datagram) (notBefore, next mono.Time)
 			g.gateway.SendPacket(now, d.Data)
 		}
 	}
-	next = g.gateway.Flush(now)
+	next = min(g.gateway.Flush(now), g.announceRoutes(now))
 	g.spare = gather - g.now().Sub(now)
 	return now.Add(gather), next
 }

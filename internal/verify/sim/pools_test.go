@@ -76,25 +76,35 @@ func TestAGatewayThatWasNotHeardIsGivenNoneOfANewPoolsPackets(t *testing.T) {
 	missANewPool(t, (*gatewayNode).linksOut)
 }
 
+// gossipFromNowOn restarts the nodes. A gateway node gossips from its next start.
+func (s scene) gossipFromNowOn() {
+	s.published = &published{kept: map[session.NodeID]gossip.State{}}
+	s.restart(s.nodes...)
+}
+
+// reshapeWithout applies a change that a gateway node has to pull for itself.
+func (s scene) reshapeWithout(g *gatewayNode, edit func(*federation.File)) {
+	s.withheld = map[session.NodeID]bool{g.id: true}
+	s.reshape(edit)
+	text, _ := yamlfile.Encode(s.topology.File)
+	file, _ := signed.Sign(cheapSignature, signed.File, s.topology.Revision, text)
+	for _, n := range s.nodes {
+		n.life.takeDocument(file)
+	}
+}
+
 func missANewPool(t *testing.T, cut func(*gatewayNode) []*link) {
 	l := withTwoAddresses()
 	l.spareGateway = true
 	stage(t, "until it has pulled the file", 3, l, func(s scene) {
-		s.published = &published{kept: map[session.NodeID]gossip.State{}}
-		s.restart(s.nodes...)
+		s.gossipFromNowOn()
 		g := s.gateways[1]
 		s.restartGateway(g, true)
 		s.run(5 * second)
 		s.attached(planeA)
 		s.attached(planeA)
 		heal := s.afflict(cut(g), trouble{cuts: 1})
-		s.withheld = map[session.NodeID]bool{g.id: true}
-		s.reshape(func(f *federation.File) { federationtest.AddPool(f, ground, 32) })
-		text, _ := yamlfile.Encode(s.topology.File)
-		file, _ := signed.Sign(cheapSignature, signed.File, s.topology.Revision, text)
-		for _, n := range s.nodes {
-			n.life.takeDocument(file)
-		}
+		s.reshapeWithout(g, func(f *federation.File) { federationtest.AddPool(f, ground, 32) })
 		var phones []*subscriber
 		for range 8 {
 			phones = append(phones, s.attached(planeA))

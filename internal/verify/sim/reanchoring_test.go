@@ -8,6 +8,7 @@ import (
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/signed"
 )
 
 const usualReanchoringSeeds = 40
@@ -98,6 +99,28 @@ func TestCallsOutliveTheMoveOfTheirAnchor(t *testing.T) {
 		s.requireAnchored(otherGround.Shard(1), len(phones))
 		s.require(servedAt(phones, ground.Shard(1)) == 1 && s.topology.Gone(planeA.Shard(0)), "an old shard still serves")
 		s.handOver(planeB, phones...)
+		requireNoDrop()
+	})
+}
+
+// Bug 2011. Each of its polls goes to another home, and one that is not answered costs it 250 ms.
+func TestAGatewayThatMissedAMoveOfAnchorsDrawsNoDownlinkUntilItHasCaughtUp(t *testing.T) {
+	l := withSpareGateway()
+	l.routed = true
+	stage(t, "its first polls are lost", 1, l, func(s scene) {
+		s.gossipFromNowOn()
+		g := s.gateways[0]
+		s.restartGateway(g, true)
+		g.kill()
+		s.reshapeWithout(g, anchorAtNewCore)
+		_, requireNoDrop := s.callers()
+		s.run(second)
+		s.intercept = func(from, _ session.NodeID, msg []byte) bool { return from == g.id && signed.IsMessage(msg) }
+		g.start()
+		s.run(400 * ms)
+		s.intercept = nil
+		s.within(second, "it draws the downlink", func() bool { return len(g.withdrawn) == 0 })
+		s.run(second)
 		requireNoDrop()
 	})
 }

@@ -160,7 +160,7 @@ func (w *world) sendFromOutside(ip session.Packet) {
 		first = w.random.IntN(len(w.gateways))
 	}
 	for i := range w.gateways {
-		if g := w.gateways[(first+i)%len(w.gateways)]; g.gateway != nil {
+		if g := w.gateways[(first+i)%len(w.gateways)]; g.attracts(ip) {
 			g.sendPacket(ip)
 			return
 		}

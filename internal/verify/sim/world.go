@@ -39,6 +39,7 @@ type layout struct {
 	thirdGateway bool                // and so has a third
 	gatewaySite  bool                // they are all at one site, and so mirror their counts
 	anyIngress   bool                // the data network gives each packet to any gateway node, and not to the first
+	routed       bool                // the data network sends nothing to a gateway node that has withdrawn its route
 	weight       int                 // how many real phones each stands for, or zero if work takes no time: see host.go
 	capacity     federation.Capacity // of the last core
 	destinations bool                // its file lists those of exempt.go
