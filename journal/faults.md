@@ -863,3 +863,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1807 | The lab did not count a dropped emergency call whose caller had no credit, and let the standard storm lose 17,000 frames | Fixed in the checker | The tale "neither a bar nor an empty balance excuses the silence of an emergency call" |
 | 1808 | The README's 22 ms was said to include a retune, and three design pages were out of date | Fixed in the manual | |
 | 2010 | A subscriber that was created again under an IMSI got a rating version ahead of its profile, so its first attach raised the version that the API had answered with. The audit's `changes_last` showed it. | Fixed | `TestTheNextHolderOfAnIMSIAttachesUnderTheVersionThatItWasCreatedWith` |
+| 2011 | [A gateway node with an old file drew the downlink, and sent it to the old anchor](bug-1813-the-audit-routed-by-its-first-file.md#a-wrong-guess-that-was-a-bug-too-2011) | Fixed | `TestAGatewayThatMissedAMoveOfAnchorsDrawsNoDownlinkUntilItHasCaughtUp` |
+| 1813 | [Calls were silent at a core's removal](bug-1813-the-audit-routed-by-its-first-file.md) | The audit's data network was wrong | `TestARouteIsWithdrawnWithTheCoreThatAnchorsItNow` |

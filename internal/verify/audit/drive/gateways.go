@@ -67,6 +67,11 @@ func (g *gatewayNode) suffers(action string) bool { return g.fault != nil && g.f
 
 func (g *gatewayNode) runs() bool { return g.Gateway != nil && !g.suffers(record.Pause) }
 
+// hasRouteTo goes by the anchors in the node's own file, as `baton gateway` does.
+func (g *gatewayNode) hasRouteTo(a session.Address) bool {
+	return !slices.Contains(g.withdrawn, g.state.Topology.AnchorOf(a).Core())
+}
+
 // clock returns what the node's own clock reads.
 func (g *gatewayNode) clock(now mono.Time) mono.Time {
 	if g.suffers(record.Slew) {
@@ -197,10 +202,9 @@ func (f *field) flushGateways() {
 
 // route is the data network. It shares the addresses among the gateway nodes that run, and have not withdrawn their route to them.
 func (f *field) route(packet session.Packet) {
-	anchor := f.topology.AnchorOf(packet.Destination()).Core()
 	for i := range f.gateways {
 		g := f.gateways[(int(packet.Destination())/7+i)%len(f.gateways)]
-		if (g.fault == nil || g.suffers(record.Slew)) && !slices.Contains(g.withdrawn, anchor) {
+		if (g.fault == nil || g.suffers(record.Slew)) && g.hasRouteTo(packet.Destination()) {
 			g.SendPacket(g.clock(f.now), packet)
 			return
 		}
