@@ -24,9 +24,11 @@ const (
 	lettersPerTurn = 1024
 	ordersPerTurn  = 1024
 	// A backlog is taken in parts, so that its first frames do not wait for its last, and messages wait for no more than one part.
-	// A part is a few milliseconds of work. A loop that is behind may be short of processor time, so it also ends one after longestPart.
+	// A part is a few milliseconds of work. A loop that is far behind also ends one after longestPart.
+	// Short parts cost it time, so that begins only at a wait for which every packet is dropped.
 	datagramsPerPart = 192
 	datagramsPerLook = 4 // at the clock
+	farBehind        = 2 * triage.LateAfter
 	longestPart      = 20 * time.Millisecond
 	// A turn is counted as late if a datagram waited this much longer than bundling needs.
 	lateTurn = 20 * time.Millisecond
@@ -120,7 +122,7 @@ func (l *PacketLoop) Turn(datagrams []udp.Datagram) (notBefore, next mono.Time) 
 		readUpTo = began.Add(-datagrams[0].Waited)
 	}
 	for left := l.dropSwamped(datagrams); ; l.serveControl() {
-		behind := len(left) > 0 && left[0].Waited+l.now.Sub(began) > triage.Prompt
+		behind := len(left) > 0 && left[0].Waited+l.now.Sub(began) > farBehind
 		if behind { // messages then neither wait for the part, nor are discarded with it
 			l.flush()
 			l.advance()

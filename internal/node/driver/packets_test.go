@@ -89,7 +89,7 @@ func TestAStarvedLoopServesControlBetweenShortParts(t *testing.T) {
 		socket.now = socket.now.Add(longestPart)
 		return socket.now
 	}
-	d.Packets.Turn(slices.Repeat([]udp.Datagram{{Waited: triage.LateAfter}}, datagramsPerPart))
+	d.Packets.Turn(slices.Repeat([]udp.Datagram{{Waited: 2 * farBehind}}, datagramsPerPart))
 	if least := datagramsPerPart / datagramsPerLook; socket.reads < least {
 		t.Errorf("it looked at the priority queue %d times, and not %d", socket.reads, least)
 	}
