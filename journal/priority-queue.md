@@ -38,7 +38,8 @@ The lab sets the datagrams apart at the far end of its links, and not in the ker
 | Nothing bounded the ordinary queue | It reached 18 s, nearly all of it phones' repeated signals, and 3,280 handovers broke their promise. A kernel would have overflowed after about a second, but the lab's links hold 256 MB. | A queue that has stood over 500 ms for 500 ms is dropped unread. It then stays under 1.5 s. |
 | Acks never rode on voice | Bulk kept a longer queue on a link: 48 to 90 ms in eight deals, against 41 to 70. | They ride unless the peer is behind. |
 | A bar's signal had a writer of its own, flushed last | It left after a `Surrendered` that had been made later, and the simulation failed `single_owner` in one seed of eight. | One writer, which ends a datagram when the priority changes. |
-| A look at the clock every 16 datagrams | Parts still took up to 130 ms. **Guessed wrong:** with a look every 4 they did too, since that is how long the kernel leaves the thread waiting. | Every 4, and only while behind. Messages then leave before the part, so that they are not discarded with it. That change's gain was not measured by itself. |
+| A look at the clock every 16 datagrams | Parts still took up to 130 ms. **Guessed wrong:** with a look every 4 they did too, since that is how long the kernel leaves the thread waiting. | Every 4, and only while far behind. Messages then leave before the part, so that they are not discarded with it. That change's gain was not measured by itself. |
+| A loop counted as behind from 60 ms | With 4 rivals, settled calls dropped in two runs of three, and in none of the old build's. The extra flushes are the likely cause. | From 300 ms |
 
 ## Results
 
@@ -47,9 +48,28 @@ Four processors of a machine whose others were full. `starved-shard.yaml` with 1
 | in turn | slowest bar | bars late, of 100 | elections | sessions lost |
 |---|---|---|---|---|
 | Before | 6.3, 7.3, 9.2 s | 20, 10, 30 | 2, 2, 2 | 0 |
-| All but the last row above | 3.1, **7.0**, 3.4 s | 0, 20, 0 | 2, 3, 1 | 0 |
+| All but the last two rows above | 3.1, **7.0**, 3.4 s | 0, 20, 0 | 2, 3, 1 | 0 |
+| Later, and not in turn: behind from 60 ms | 2.8, 2.0 s | 0, 0 | 1, 1 | 0 |
+| The same, from 300 ms | 4.3 s | 0 | 1 | 0 |
 
-Two earlier runs of the old build took 9.5 and 35 s.
+Two earlier runs of the old build took 9.5 and 35 s. Two later runs of new builds broke `atomic_handover`, 34 and 4 times, and none of the old did.
+
+At four times their calls, both builds keep their bars, leaders and sessions. The plane's leader is killed in each run, which is its one election.
+
+| | slowest bar | settled calls dropped | calls clear |
+|---|---|---|---|
+| A shard with 4 rivals, before | 1.2, 1.2, 1.5 s | 0, 0, 0 of 400 | 409, 446, 447 |
+| In turn with that: behind from 60 ms | 1.1, 1.0, 1.1 s | **327**, 2, 0 | 14, 47, 410 |
+| Afterwards: from 300 ms | 1.0, 1.3, 1.2 s | 0, **11**, 0 | 277, 278, 456 |
+| An edge with 5 rivals, before | 1.7, 1.7, 1.6 s | 99, 100, 0 of 200 | 109, 109, 202 |
+| In turn with that: after | 1.6, 1.5, 1.5 s | 200, 99, 66 | 3, 111, 144 |
+
+So calls at that load are no better, and may be somewhat worse. Three runs on this machine cannot tell. One more run of the third row shared its processors with another lab and that one's 14 rivals, by mistake, and its slowest bar took 11.5 s.
+
+| `one-storm.yaml` with 6,000 phones, in turn | p99 of the voice gap | calls dropped | the nodes' processor time |
+|---|---|---|---|
+| Before | 13.8, 11.3, 9.3 ms | 0 | 15.3, 15.3, 15.9 s |
+| After | 9.0, 12.3, 10.0 ms | 0 | 17.4, 15.6, 16.2 s |
 
 ## What is left
 
