@@ -865,3 +865,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2010 | A subscriber that was created again under an IMSI got a rating version ahead of its profile, so its first attach raised the version that the API had answered with. The audit's `changes_last` showed it. | Fixed | `TestTheNextHolderOfAnIMSIAttachesUnderTheVersionThatItWasCreatedWith` |
 | 2011 | [A gateway node with an old file drew the downlink, and sent it to the old anchor](bug-1813-the-audit-routed-by-its-first-file.md#a-wrong-guess-that-was-a-bug-too-2011) | Fixed | `TestAGatewayThatMissedAMoveOfAnchorsDrawsNoDownlinkUntilItHasCaughtUp` |
 | 1813 | [Calls were silent at a core's removal](bug-1813-the-audit-routed-by-its-first-file.md) | The audit's data network was wrong | `TestARouteIsWithdrawnWithTheCoreThatAnchorsItNow` |
+| 2090 | A character that two segments share reached an application's inbox, its SMPP client and a backup as two U+FFFD. gob passes over unexported fields, and the test had left it out. | Fixed | `TestSegmentsArriveAsTheyWereSent` |

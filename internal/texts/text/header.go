@@ -33,8 +33,9 @@ type Header struct {
 	// LongReference says that its sender left room for a reference of 16 bits. Otherwise its SMS has the low byte of Group.
 	LongReference bool
 	Wide          bool // it came in UTF-16
-	// head and tail are the halves of surrogate pairs with which it begins and ends, or zero. The body has U+FFFD for each.
-	head, tail uint16
+	// Head and Tail are the halves of surrogate pairs with which it begins and ends, or zero. The body has U+FFFD for each.
+	// Like every field here, they are exported because inboxes and backups travel as gob.
+	Head, Tail uint16
 }
 
 // IsSegment tells a segment from a whole text.
@@ -49,8 +50,8 @@ func (h *Header) Code(c *wire.Codec) {
 		wire.Int(c, &h.Index)
 	}
 	if h.Wide {
-		wire.Int(c, &h.head)
-		wire.Int(c, &h.tail)
+		wire.Int(c, &h.Head)
+		wire.Int(c, &h.Tail)
 	}
 }
 
@@ -64,10 +65,10 @@ func SegmentOf(p *Part, longReference bool) (l Letter, fits bool) {
 	if units := []byte(p.Body); p.Wide && len(units) > 0 {
 		const surrogateBits, high, low = 0xfc00, 0xd800, 0xdc00
 		if first := binary.BigEndian.Uint16(units); first&surrogateBits == low {
-			l.head = first
+			l.Head = first
 		}
 		if last := binary.BigEndian.Uint16(units[len(units)-2:]); last&surrogateBits == high {
-			l.tail = last
+			l.Tail = last
 		}
 	}
 	_, fits = l.segmentSMS(tpdu.TPDU{})
@@ -77,11 +78,11 @@ func SegmentOf(p *Part, longReference bool) (l Letter, fits bool) {
 // UTF16 returns a letter's body, high byte first, with the halves of characters that it shares with its neighbours.
 func (l *Letter) UTF16() []byte {
 	units := ucs2.Encode([]rune(l.Body))
-	if len(units) > 0 && utf16.IsSurrogate(rune(l.head)) {
-		binary.BigEndian.PutUint16(units, l.head)
+	if len(units) > 0 && utf16.IsSurrogate(rune(l.Head)) {
+		binary.BigEndian.PutUint16(units, l.Head)
 	}
-	if len(units) > 0 && utf16.IsSurrogate(rune(l.tail)) {
-		binary.BigEndian.PutUint16(units[len(units)-2:], l.tail)
+	if len(units) > 0 && utf16.IsSurrogate(rune(l.Tail)) {
+		binary.BigEndian.PutUint16(units[len(units)-2:], l.Tail)
 	}
 	return units
 }
