@@ -866,3 +866,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2011 | [A gateway node with an old file drew the downlink, and sent it to the old anchor](bug-1813-the-audit-routed-by-its-first-file.md#a-wrong-guess-that-was-a-bug-too-2011) | Fixed | `TestAGatewayThatMissedAMoveOfAnchorsDrawsNoDownlinkUntilItHasCaughtUp` |
 | 1813 | [Calls were silent at a core's removal](bug-1813-the-audit-routed-by-its-first-file.md) | The audit's data network was wrong | `TestARouteIsWithdrawnWithTheCoreThatAnchorsItNow` |
 | 2090 | A character that two segments share reached an application's inbox, its SMPP client and a backup as two U+FFFD. gob passes over unexported fields, and the test had left it out. | Fixed | `TestSegmentsArriveAsTheyWereSent` |
+| 2092 | The changelog offered `--country-code` to a Kannel that sends international numbers with no `+`. Its texts then went to +4444…, and by default it asks for no receipt. | Fixed in the changelog; a real Kannel was run with the new step | |
+| 2093 | With `--country-code 44`, a text to 07700900123 was taken, and went to +4407700900123 | Fixed: it is refused | `TestANationalNumberIsNotTakenForAnInternationalOne` |

@@ -226,12 +226,12 @@ func TestANewConnectionIsSentOnlyWhatTheLastDidNotAnswer(t *testing.T) {
 	}
 }
 
-// Bug 916.
+// Bugs 916 and 2093.
 func TestANationalNumberIsNotTakenForAnInternationalOne(t *testing.T) {
 	const national = 2
 	for _, c := range []struct{ written, countryCode, want string }{
 		{"7700900123", "44", "+447700900123"}, {"7700900123", "", ""}, {"7000", "44", "7000"}, {"7000", "", "7000"},
-		{"+12025550100", "", "+12025550100"}, {"0012025550100", "44", "0012025550100"},
+		{"+12025550100", "", "+12025550100"}, {"0012025550100", "44", "0012025550100"}, {"07700900123", "44", ""},
 	} {
 		given, other := address{kind: national, text: c.written}, address{text: "1"}
 		to, toStatus := textOf((&message{source: other, destination: given}).bytes(), time.Time{}, c.countryCode)
