@@ -868,3 +868,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2090 | A character that two segments share reached an application's inbox, its SMPP client and a backup as two U+FFFD. gob passes over unexported fields, and the test had left it out. | Fixed | `TestSegmentsArriveAsTheyWereSent` |
 | 2092 | The changelog offered `--country-code` to a Kannel that sends international numbers with no `+`. Its texts then went to +4444…, and by default it asks for no receipt. | Fixed in the changelog; a real Kannel was run with the new step | |
 | 2093 | With `--country-code 44`, a text to 07700900123 was taken, and went to +4407700900123 | Fixed: it is refused | `TestANationalNumberIsNotTakenForAnInternationalOne` |
+| 2091 | No step of the upgrade restarted `baton text smpp`. After `finalise`, one of 0.7.0 delivers each segment as a whole text, and loses a character that two share. | Fixed in the steps, and in what `finalise` prints | `TestFinaliseNamesUnboundTokensThoughANodeIsStopped` |
+| 2094 | Replacing an edge of 0.7.0 leaves its UEs' last downlink unbilled: 10 and 11 frames of a call in two runs, and 5 and 6 kB of data over three replacements. A prepaid UE had 55 kB held. | Stated in the guide; an edge reads no checkpoint of another release | |

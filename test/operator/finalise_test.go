@@ -55,7 +55,7 @@ func TestARestoreFinalisesNoUpgradeAndUndoesNone(t *testing.T) {
 	}
 }
 
-// Bug 921.
+// Bugs 921 and 2091.
 func TestFinaliseNamesUnboundTokensThoughANodeIsStopped(t *testing.T) {
 	t.Parallel()
 	s := startUnfinalised(t, "--ground", "1", "--planes", "1", "--replicas", "1")
@@ -64,7 +64,7 @@ func TestFinaliseNamesUnboundTokensThoughANodeIsStopped(t *testing.T) {
 		return err
 	}))
 	s.ok("down", "plane-1")
-	for _, text := range []string{`baton token bind "acme"`, "The federation is at level"} {
+	for _, text := range []string{`baton token bind "acme"`, "The federation is at level", "SMPP server"} {
 		s.says(1, text, "upgrade", "finalise", "--no-start", "--stopped", "gateway.0.0,plane-1.0.0")
 	}
 }
