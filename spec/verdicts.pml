@@ -1,7 +1,8 @@
 /* The bill for the packets that a source's gNB has yet to answer for when its UE is handed over. It follows internal/phone/verdict.go
  * and internal/edge/proxy/verdicts.go. Every packet is one unit, and has a round of its own. The home keeps a count's greatest reading.
  *
- * The verdict may come before or after the commit. The source may die, and the target's patience then runs out. */
+ * The verdict may come before or after the commit. The source may die. The target's patience is a timer, so it may also
+ * run out beside a living source whose verdict is late. What is lost is then billed (bug 2051), and only_delivered allows just that. */
 #include "check.h"
 
 bit only_delivered, all_billed;
@@ -20,11 +21,11 @@ byte sent, count, open, lost;
 bit frozen, dead, judged, verdictOnWay;
 
 /* The last state, and the verdict */
-byte lastCount, listed, verdict;
+byte lastCount, listed, verdict, lostAtFreeze;
 
 /* The target */
 byte theirCount, theirOpen, theirSent;
-bit committed, early, settled, gaveUp;
+bit committed, early, forgotten, settled, gaveUp;
 
 inline settle(by) { theirCount = theirCount - (KEPT(R_WHOLE) -> by : 0); theirOpen = 0; settled = 1 }
 
@@ -37,20 +38,20 @@ active proctype handover() {
 		:: !dead && (open > 0 || frozen && !judged) -> printf("the source learns that %d are lost\n", lost);
 			count = count - lost; verdict = lost; open = 0; lost = 0; judged = frozen; verdictOnWay = frozen
 		:: !dead -> bill = max(bill, count - open); printf("the source reports\n")
-		:: !frozen -> frozen = 1; printf("the source sends its last state\n");
+		:: !frozen -> frozen = 1; lostAtFreeze = lost; printf("the source sends its last state\n");
 			lastCount = (KEPT(R_WHOLE) -> count : count - open); listed = (KEPT(R_WHOLE) && KEPT(R_LISTED) -> open : 0)
 		:: frozen && !dead -> dead = 1; printf("the source dies\n")
 		:: verdictOnWay -> verdictOnWay = 0; printf("the verdict arrives\n");
-			if :: committed -> settle(verdict) :: else -> early = KEPT(R_EARLY) fi
+			if :: committed && !settled -> settle(verdict) :: committed && settled :: !committed -> early = KEPT(R_EARLY); forgotten = !early fi
 		:: frozen && !committed -> committed = 1; theirCount = lastCount; theirOpen = listed; printf("the target commits\n");
 			if :: early -> settle(verdict) :: else fi
-		:: committed && !settled && !verdictOnWay && (dead || judged) && KEPT(R_PATIENCE) ->
-			gaveUp = !judged; settle(0); printf("the target's patience runs out\n")
+		:: committed && !settled && KEPT(R_PATIENCE) ->
+			gaveUp = !forgotten; settle(0); printf("the target's patience runs out\n")
 		:: committed && theirSent == 0 -> theirSent++; theirCount++; delivered++; printf("the target delivers a packet\n")
 		:: committed -> bill = max(bill, theirCount - theirOpen); printf("the target reports\n");
 			promise(all_billed, bill >= delivered || !settled && (KEPT(R_PATIENCE) || !dead || verdictOnWay))
 		fi;
-		promise(only_delivered, bill <= delivered + (gaveUp -> lost : 0))
+		promise(only_delivered, bill <= delivered + (gaveUp -> lostAtFreeze : 0))
 	}
 	od
 }

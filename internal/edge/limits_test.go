@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
+	"baton/internal/verify/nr"
 )
 
 // Nothing acknowledges a packet on N3, so some bills cannot be exact. These tests hold each to the bound in docs/reference/limits.md.
@@ -50,6 +51,32 @@ func TestACutThatEndsWhileTheEdgeIsAwayIsBilledFor700msAtMost(t *testing.T) {
 	}
 	t.Run("before its path is down", func(t *testing.T) { misbilled(t, 0, packetsIn(590*ms), cutAndRestart(590*ms)) })
 	t.Run("after", func(t *testing.T) { misbilled(t, -packetsIn(20*ms), 0, cutAndRestart(710*ms)) })
+}
+
+// Bug 892. No verdict reaches the process that has the UE.
+func TestACutJustBeforeAHandoverIsBilledFor700msAtMostIfAnEdgeEnds(t *testing.T) {
+	for name, end := range map[string]func(r *rig){
+		"the source dies": func(r *rig) { r.a.kill() },
+		"the target restarts": func(r *rig) {
+			r.b1.Retains = true
+			r.wait(20 * ms)
+			r.b.kill()
+			r.b.start()
+			r.b1.connect()
+		},
+	} {
+		cutAndMove := func(lasts time.Duration) func(r *rig, p *phone) {
+			return func(r *rig, p *phone) {
+				r.a1.dead = true
+				r.trickle(p, lasts)
+				r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
+				r.Await(300*ms, "the UE arrives", func() bool { return p.Handovers == 1 })
+				end(r)
+			}
+		}
+		t.Run(name, func(t *testing.T) { misbilled(t, -packetsIn(20*ms), packetsIn(400*ms), cutAndMove(400*ms)) })
+		t.Run(name+" after its path is down", func(t *testing.T) { misbilled(t, -packetsIn(20*ms), 0, cutAndMove(710*ms)) })
+	}
 }
 
 // Bug 1161. A fade is played by the UE's taking no packet.

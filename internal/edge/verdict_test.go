@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"baton/internal/base/known"
 	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
 	"baton/internal/verify/nr"
@@ -62,4 +63,37 @@ func TestATargetBillsTheLastPacketsIfItsSourceDies(t *testing.T) {
 		r.ping(p)
 		r.requireExactBills()
 	})
+}
+
+// handedOverInACut returns a UE that has just arrived at b1, and whose source has yet to learn what N3 has lost.
+func (r *rig) handedOverInACut(terms admin.Subscriber) *phone {
+	p, _ := r.servedIntoACut(terms)
+	r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
+	r.Await(300*ms, "the UE arrives", func() bool { return p.Handovers == 1 })
+	return p
+}
+
+// Bug 2050.
+func TestAVerdictCountsThoughItsUEHasDeregistered(t *testing.T) {
+	bothTerms(t, func(r *rig, terms admin.Subscriber) {
+		r.handedOverInACut(terms).Deregister(true)
+		r.wait(15 * second)
+		r.requireExactBills()
+	})
+}
+
+func TestAVerdictCountsHoweverLateItComes(t *testing.T) {
+	known.Bug(t, 2051, withAndWithout(t, func(r *rig, isLate bool) error {
+		p := r.handedOverInACut(admin.Subscriber{})
+		if isLate {
+			r.cutOff(r.a.id)
+		}
+		r.wait(3 * second)
+		r.Drop = nil
+		r.wait(15 * second)
+		if billed := r.finalBills()[p.IMSI][1]; billed != p.down.bytes {
+			return fmt.Errorf("%d bytes are billed, and %d arrived", billed, p.down.bytes)
+		}
+		return nil
+	}))
 }

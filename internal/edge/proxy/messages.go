@@ -186,6 +186,9 @@ func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
 	case *committed:
 		p.committedAt(from, u, m)
 		return
+	case *verdict:
+		p.verdictGiven(from, u, m)
+		return
 	case *cancel:
 		p.repeatRejection(from, m.move)
 		u.cancelComeback(from, m.move)

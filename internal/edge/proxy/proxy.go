@@ -118,6 +118,8 @@ type Proxy struct {
 	neighbours    []*neighbour
 	inbox         inbox
 	meshApart     bool
+
+	awaitingVerdicts map[attempt]*ue
 }
 
 // Witness is shown all that the UEs' phones see, for a checker. It may not call the Proxy.
@@ -128,7 +130,7 @@ type Witness interface {
 
 // New returns a Proxy with no UEs, for the edge that has the credentials.
 func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Proxy, error) {
-	p := &Proxy{deliver: deliver, leaders: map[session.ShardID]int{}, unsent: map[uint32][]unsent{}}
+	p := &Proxy{deliver: deliver, leaders: map[session.ShardID]int{}, unsent: map[uint32][]unsent{}, awaitingVerdicts: map[attempt]*ue{}}
 	p.dormants.bySession = map[session.ID]*list.Element{}
 	var err error
 	p.mesh, err = mesh.New(cfg, out, handler{p})
@@ -282,6 +284,7 @@ func (p *Proxy) addAs(serial uint32, i phone.Index, ph phase) *ue {
 }
 
 func (p *Proxy) remove(u *ue) {
+	delete(p.awaitingVerdicts, u.verdicts.dueFrom)
 	p.wipe(&u.blocks)
 	p.ring.forget(u.id.Slot())
 	p.beam.Remove(u.id.index())

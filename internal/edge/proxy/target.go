@@ -149,8 +149,6 @@ func (p *Proxy) fromSource(u *ue, received message) {
 			a.last = m.Data
 			p.send(a.source, &hasLastState{a.move})
 		}
-	case *verdict:
-		p.verdictGiven(u, m)
 	case *cancel:
 		if u.phase == incoming {
 			p.end(u, session.CauseNone)

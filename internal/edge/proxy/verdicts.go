@@ -6,6 +6,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/model/session"
 	"baton/internal/phone"
 )
 
@@ -30,6 +31,7 @@ func (m *verdict) Code(c *wire.Codec) {
 type verdicts struct {
 	owedFor attempt   // at the source, or zero
 	early   *verdict  // at the target, if it has come before the commit
+	dueFrom attempt   // at the target: the source and the move, while it is in Proxy.awaitingVerdicts
 	dueBy   mono.Time // at the target, or zero
 }
 
@@ -60,27 +62,33 @@ func (p *Proxy) sendVerdicts() {
 	})
 }
 
-func (p *Proxy) verdictGiven(u *ue, m *verdict) {
-	if u.phase == incoming || u.phase == committing {
+// verdictGiven finds a UE that has committed by its move, since its session may have ended, or left and come back. u may be nil.
+func (p *Proxy) verdictGiven(from session.NodeID, u *ue, m *verdict) {
+	if waiting := p.awaitingVerdicts[attempt{from, m.move}]; waiting != nil {
+		p.takeVerdict(waiting, m.Lost)
+	} else if u != nil && (u.phase == incoming || u.phase == committing) && u.arrival.source == from && u.arrival.move == m.move {
 		u.verdicts.early = m
-		return
 	}
-	p.beam.TakeVerdict(p.now, u.id.index(), m.Lost)
+}
+
+func (p *Proxy) takeVerdict(u *ue, lost phone.Verdict) {
+	delete(p.awaitingVerdicts, u.verdicts.dueFrom)
+	u.verdicts.early, u.verdicts.dueFrom, u.verdicts.dueBy = nil, attempt{}, 0
+	p.beam.TakeVerdict(p.now, u.id.index(), lost)
 }
 
 // awaitVerdict follows a commit.
 func (p *Proxy) awaitVerdict(u *ue) {
-	if m := u.verdicts.early; m != nil {
-		u.verdicts.early = nil
-		p.verdictGiven(u, m)
+	if v := &u.verdicts; v.early != nil {
+		p.takeVerdict(u, v.early.Lost)
 	} else if p.beam.AwaitsVerdict(u.id.index()) {
-		u.verdicts.dueBy = p.wake(u, verdictPatience)
+		v.dueFrom, v.dueBy = attempt{u.arrival.source, u.arrival.move}, p.wake(u, verdictPatience)
+		p.awaitingVerdicts[v.dueFrom] = u
 	}
 }
 
 func (p *Proxy) tendVerdict(u *ue) {
 	if v := &u.verdicts; v.dueBy != 0 && v.dueBy <= p.now {
-		v.dueBy = 0
-		p.beam.TakeVerdict(p.now, u.id.index(), nil)
+		p.takeVerdict(u, nil)
 	}
 }
