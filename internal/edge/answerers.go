@@ -10,6 +10,7 @@ import (
 
 // answerers is the gNBs that have answered a request on N3. It outlasts the process, since the next could not tell such a gNB,
 // while N3 is cut, from one that never answers. A gNB that sets up under another name may be of another make.
+// The list of names.go has those gNBs too, and outlasts the machine's restart.
 //
 //	the gNB's ID(4), the checksum of the RAN node name under which it answered(4), the rounds that have been settled(8)
 //

@@ -38,8 +38,10 @@ func (e *Edge) Holds() string {
 	return fmt.Sprint("connections, tunnels, downlinks, phones, TMSIs, timers, dormants, their names, fetches, registering, registered and connected UEs, sessions and applicants: ", counts)
 }
 
-// NamesListed counts the entries of AppendNames.
-func (e *Edge) NamesListed() int { return len(e.AppendNames(nil))/nameEntryBytes - 1 }
+// NamesListed counts the UEs' entries of AppendNames.
+func (e *Edge) NamesListed() int {
+	return len(e.AppendNames(nil))/nameEntryBytes - 2 - len(e.names.answerers)
+}
 
 // Timers counts all that run.
 func (e *Edge) Timers() int { return len(e.timers) }

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"baton/internal/edge/n2"
@@ -11,12 +12,17 @@ import (
 // secret, so the host keeps those on disk. The next process searches for each UE that it has not restored: see search.go.
 
 // A UE's entry in the list of names is its 5G-TMSI and its former one, of four bytes each. The list begins with the serial of ids.go, in eight.
-const nameEntryBytes = 8
+// It ends with answerersFollow, and the first eight bytes of the entry of each gNB that has ever answered on N3: see answerers.go.
+const (
+	nameEntryBytes  = 8
+	answerersFollow = math.MaxUint64
+)
 
 // nameList has an entry for each resident, in the order of Edge.residents.
 type nameList struct {
-	entries []byte
-	changed bool // since AppendNames
+	entries   []byte
+	answerers []uint64
+	changed   bool // since AppendNames
 }
 
 func appendNameEntry(b []byte, name, former n2.TMSI) []byte {
@@ -37,6 +43,16 @@ func (e *Edge) listNames(place int) {
 	l.changed = l.changed || before != [nameEntryBytes]byte(entry)
 }
 
+// listAnswerer notes that a gNB answers under its present name.
+func (l *nameList) listAnswerer(g *gnb) {
+	if !l.hasAnswerer(g) {
+		others := slices.DeleteFunc(l.answerers, func(entry uint64) bool { return uint32(entry>>32) == g.ID })
+		l.answerers, l.changed = append(others, entryFor(g)), true
+	}
+}
+
+func (l *nameList) hasAnswerer(g *gnb) bool { return slices.Contains(l.answerers, entryFor(g)) }
+
 // NamesChanged reports whether AppendNames has something new.
 func (e *Edge) NamesChanged() bool { return e.names.changed }
 
@@ -52,6 +68,10 @@ func (e *Edge) AppendNames(b []byte) []byte {
 	for _, u := range e.search.all {
 		b = appendNameEntry(b, u.name, u.formerName)
 	}
+	b = binary.BigEndian.AppendUint64(b, answerersFollow)
+	for _, entry := range e.names.answerers {
+		b = binary.BigEndian.AppendUint64(b, entry)
+	}
 	return b
 }
 
@@ -63,7 +83,15 @@ func (e *Edge) RecallNames(list []byte) {
 	if serial := binary.BigEndian.Uint64(list); serial != 0 {
 		e.lastSerial, e.names.changed = serial+skippedSerials, true
 	}
+	ofGNBs := false
 	for list = list[nameEntryBytes:]; len(list) >= nameEntryBytes; list = list[nameEntryBytes:] {
-		e.addUntold(n2.TMSI(binary.BigEndian.Uint32(list)), n2.TMSI(binary.BigEndian.Uint32(list[4:])))
+		switch entry := binary.BigEndian.Uint64(list); {
+		case entry == answerersFollow:
+			ofGNBs = true
+		case ofGNBs:
+			e.names.answerers = append(e.names.answerers, entry)
+		default:
+			e.addUntold(n2.TMSI(entry>>32), n2.TMSI(entry))
+		}
 	}
 }

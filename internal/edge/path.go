@@ -196,6 +196,7 @@ func (e *Edge) takeAnswer(g *gnb, round uint64) {
 	if !p.Answers {
 		e.answerers.forget(g)
 		e.answerers.note(g)
+		e.names.listAnswerer(g)
 	}
 	p.Answers, p.answered = true, true
 	e.settlePath(g, round)
@@ -239,10 +240,15 @@ func (e *Edge) probePath(g *gnb) {
 		p.echoes = false
 		e.writeOff(g, p.Asked+1)
 		e.answerers.forget(g)
+		if e.names.hasAnswerer(g) { // it answered before the machine restarted
+			e.answerers.note(g)
+		}
 	}
 	p.Answers, p.mute = e.answerers.has(g), backoff{}
 	e.echo(g)
-	if !p.Answers {
+	if p.Answers {
+		e.names.listAnswerer(g)
+	} else {
 		e.trustPath(g)
 	}
 }

@@ -91,9 +91,19 @@ func TestDownlinkThatACutOfN3LosesIsNotBilled(t *testing.T) {
 			r.wait(second)
 			r.requireExactBills()
 		}},
-		{"but all is billed if N3 has never reached the gNB", func(r *rig) {
+		{"the edge's machine restarts twice in the cut", func(r *rig) { // bug 2052
 			r.a1.dead = true
 			r.killWithItsMachine(func() {})
+			r.killWithItsMachine(func() {})
+			p := r.served(r.a1)
+			r.download(p, 3*second)
+			r.wait(15 * second)
+			r.require(p.down.bytes == 0, "N3 is not cut")
+			r.requireExactBills()
+		}},
+		{"but all is billed if N3 has never reached the gNB", func(r *rig) {
+			r.a1.dead = true
+			r.killWithItsMachine(func() { r.a.names = nil })
 			p := r.served(r.a1)
 			r.require(r.download(p, 3*second) == 300 && r.a.Status().GNBs[0].Mute, "it is not served, or not shown as mute")
 			r.wait(second)
