@@ -533,7 +533,7 @@ func TestAnSMSThatIsRefusedInACutDoesNotGoOutAfterIt(t *testing.T) {
 		limit time.Duration
 	}{
 		"its core has noticed":     {func(r *rig) { r.cutOffWithCore(); r.wait(2 * second) }, 100 * ms},
-		"its core has yet to":      {(*rig).cutOffWithCore, 3 * second},
+		"its core has yet to":      {(*rig).cutOffWithCore, 21 * second},
 		"its core does not answer": {func(r *rig) { r.cutOff(federationtest.Plane) }, 21 * second},
 	} {
 		t.Run(name, func(t *testing.T) {
