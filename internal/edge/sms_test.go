@@ -554,7 +554,7 @@ func TestAnSMSThatIsRefusedInACutDoesNotGoOutAfterIt(t *testing.T) {
 
 // The home has the SMS, and the cut takes its answer.
 func TestAnSMSWhoseAnswerACutTakesIsDeliveredOnce(t *testing.T) {
-	for delay := time.Duration(0); delay < 60*ms; delay += 4 * ms {
+	for delay := time.Duration(0); delay < 30*ms; delay += ms {
 		r := newRigWithALongLease(t)
 		a, b := r.texter(r.a1), r.texter(r.b1)
 		a.SendText(b.number, "once", "", text.Terms{})
@@ -565,5 +565,20 @@ func TestAnSMSWhoseAnswerACutTakesIsDeliveredOnce(t *testing.T) {
 		r.Await(10*second, "it is acknowledged", func() bool { return slices.Equal(a.answers, []uint8{0}) })
 		r.requireLetters(b, second, "once")
 		r.requireBilledSMS(1)
+	}
+}
+
+// Bug 2053. The UE never repeats its SMS, so the edge's one answer is what its user sees.
+func TestNoSMSIsRefusedWhoseAnswerAShortCutHasTaken(t *testing.T) {
+	for delay := time.Duration(0); delay < 30*ms; delay += ms {
+		r := newRigWithALongLease(t)
+		a, b := r.texter(r.a1), r.texter(r.b1)
+		causes := r.submitOnce(a, b)
+		r.wait(delay)
+		r.cutOffWithCore()
+		r.wait(8 * second)
+		r.Drop = nil
+		r.wait(15 * second)
+		r.require(len(*causes) == 1 && ((*causes)[0] == 0) == (len(b.got) == 1), "cut after %v, %q is delivered, and the answers are %v", delay, b.got, *causes)
 	}
 }

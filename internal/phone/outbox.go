@@ -169,6 +169,7 @@ func (p *phone) textSaved(m *text.Saved) {
 		return
 	}
 	switch part := t.Parts[0]; {
+	case m.Refusal != 0 && m.CutOff && p.relayed != nil && t.wasInDoubt: // an earlier copy may be saved, and the cut may end while its UE waits
 	case m.Refusal != 0:
 		t.Parts[0].InDoubt = t.wasInDoubt
 		p.textRefused()
