@@ -555,10 +555,10 @@ func (r *rig) requireExactBills() {
 	}
 }
 
-// takenBesideRefused returns how much a gNB took of a UE's downlink within 20 ms of a packet that it refused. That may go unbilled.
+// takenBesideRefused returns how much a gNB took of a UE's downlink in the 20 ms before a packet that it refused. That may go unbilled.
 func (r *rig) takenBesideRefused(p *phone) (bytes uint64) {
 	for packet, at := range r.onN3 {
-		near := slices.ContainsFunc(p.refusedAt, func(refused mono.Time) bool { return refused.Sub(at).Abs() <= 20*ms })
+		near := slices.ContainsFunc(p.refusedAt, func(refused mono.Time) bool { return at <= refused && refused.Sub(at) <= 20*ms })
 		if near && r.phoneIn([]byte(packet)) == p {
 			bytes += uint64(len(packet))
 		}

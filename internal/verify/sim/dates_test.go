@@ -151,11 +151,12 @@ func TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst(t *testing.T) {
 		began, call := s.now, s.converse(a, b, voiceFlow)
 		s.run(2 * second)
 		s.hush(call)
-		ended := s.now
+		ended, latest := s.now, s.now+12*second
 		s.run(20 * second)
 		if moves {
 			s.setCover(a, cover{planeB, never})
 			s.servedBy(a, planeB, 5*second)
+			latest = s.now + second
 			call = s.converse(a, nil, voiceFlow)
 			s.run(second)
 			s.hush(call)
@@ -163,10 +164,12 @@ func TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst(t *testing.T) {
 		s.run(12 * second)
 		s.intercept = nil
 		s.requireExactBills()
-		for _, r := range *records {
+		atFirstCore := slices.DeleteFunc(*records, func(r admin.Charge) bool { return r.Served.Core() != planeA })
+		s.require(len(atFirstCore) == 2, "the two phones have %+v", atFirstCore)
+		for _, r := range atFirstCore {
 			first := time.Duration(r.Usage.SavedUnixMs-startUnixMs) * ms
 			last := first + time.Duration(r.Usage.Units)*second
-			s.require(r.Served.Core() != planeA || first <= ended+second && last >= ended, "%+v is from %v to %v, and the call from %v to %v", r, first, last, began, ended)
+			s.require(first >= 0 && first <= began+second && last >= ended && last <= latest, "%+v is from %v to %v, and the call from %v to %v", r, first, last, began, ended)
 		}
 	}
 	stage(t, "it moves", 2, l, func(s scene) { script(s, true) })

@@ -19,7 +19,7 @@ func (s scene) sellBundle(a *subscriber, bytes uint64, life time.Duration) {
 func TestABundlePaysForAllThatACutOffCoreCarriedUnderIt(t *testing.T) {
 	l := usual()
 	l.lease = time.Minute
-	script := func(s scene, moves bool) {
+	script := func(s scene, moves, receiverFirst bool) {
 		const lasting = 500_000
 		a, b := s.attached(planeA), s.attached(planeA)
 		s.prepay(a, lasting)
@@ -30,6 +30,10 @@ func TestABundlePaysForAllThatACutOffCoreCarriedUnderIt(t *testing.T) {
 		s.run(20 * second)
 		s.hush(call)
 		s.run(3 * second)
+		if receiverFirst { // so that its receipt is the first that the home hears of that uplink
+			s.setCover(b, cover{planeB, never})
+			s.run(5 * second)
+		}
 		if moves {
 			s.setCover(a, cover{planeB, never})
 			s.servedBy(a, planeB, 5*second)
@@ -48,8 +52,9 @@ func TestABundlePaysForAllThatACutOffCoreCarriedUnderIt(t *testing.T) {
 		drawn := lasting - s.describe(a).BalanceBytes
 		s.require(before > 0 && drawn > 0 && uint64(drawn) == a.used()-before, "it used %d bytes under the bundle and %d since, and %d are drawn", before, a.used()-before, drawn)
 	}
-	stage(t, "it moves", 2, l, func(s scene) { script(s, true) })
-	stage(t, "it stays", 2, l, func(s scene) { script(s, false) })
+	stage(t, "it moves", 2, l, func(s scene) { script(s, true, false) })
+	stage(t, "it follows its receiver", 1, l, func(s scene) { script(s, true, true) })
+	stage(t, "it stays", 2, l, func(s scene) { script(s, false, false) })
 }
 
 // Bug 1601. Bundles overlap and expire, and some run out, while the phone talks and moves.
