@@ -96,7 +96,7 @@ active proctype world() {
 
 	/* The target. */
 	:: d_step { IDLE(T) && live[T].phase == NONE && !live[T].failed && (said & PREPARE) -> turn(T, ACCEPTED, PREPARED) }
-	:: d_step { IDLE(T) && live[T].phase == ACCEPTED && (said & CANCEL) && radio == S -> live[T].failed = 1; turn(T, NONE, 0) }
+	:: d_step { IDLE(T) && live[T].phase == ACCEPTED && (said & CANCEL) -> live[T].failed = 1; turn(T, NONE, 0) }
 	:: d_step { IDLE(T) && live[T].phase == ACCEPTED && radio == T -> committedBy = takeovers + 1; turn(T, COMMITTED, COMMIT | WAKE) }
 
 	/* The UE leaves when it has the command. */
