@@ -870,3 +870,10 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2093 | With `--country-code 44`, a text to 07700900123 was taken, and went to +4407700900123 | Fixed: it is refused | `TestANationalNumberIsNotTakenForAnInternationalOne` |
 | 2091 | No step of the upgrade restarted `baton text smpp`. After `finalise`, one of 0.7.0 delivers each segment as a whole text, and loses a character that two share. | Fixed in the steps, and in what `finalise` prints | `TestFinaliseNamesUnboundTokensThoughANodeIsStopped` |
 | 2094 | Replacing an edge of 0.7.0 leaves its UEs' last downlink unbilled: 10 and 11 frames of a call in two runs, and 5 and 6 kB of data over three replacements. A prepaid UE had 55 kB held. | Stated in the guide; an edge reads no checkpoint of another release | |
+| 2050 | [A verdict was dropped if its UE had deregistered, so a cut of N3 was billed](second-reading-of-level-6.md) | Fixed before it was released | `TestAVerdictCountsThoughItsUEHasDeregistered` |
+| 2051 | [A verdict that is 2 s late is ignored](second-reading-of-level-6.md) | **Open** | `TestAVerdictCountsHoweverLateItComes` |
+| 2052 | [After its machine's restart, an edge billed a whole cut of N3](second-reading-of-level-6.md) | Fixed before it was released | `TestDownlinkThatACutOfN3LosesIsNotBilled` |
+| 2053 | [A short cut had a delivered SMS refused](second-reading-of-level-6.md) | Fixed before it was released | `TestNoSMSIsRefusedWhoseAnswerAShortCutHasTaken` |
+| 2054 | [A count that is overtaken across two sales leaves a debt](second-reading-of-level-6.md) | **Open** | `TestCountsThatAreOvertakenAcrossTwoSalesLeaveNoDebt` |
+| 2055 | [A source edge that is cut off from its core too lets a UE overdraw](reserved-slices.md#who-ends-the-reservation) | **Open**, by the code | |
+| 2056 | [A whole long text can get the reference of its sender's own segments](passing-segments-on.md) | **Open**, by the code | |

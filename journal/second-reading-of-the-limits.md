@@ -17,7 +17,7 @@ Where an argument holds, `docs/reference/limits.md` states the bound, and a pass
 | 1525 | A phone cannot trust a key that it never had. | **Fails at level 4,** where the phone has the key. That is fixed, and a real phone followed such a restore in one run. It holds at level 3, and without the old authority. A shard that has moved whole needs another argument: the phone has no address to ask. | `TestPhonesHearOfARestoreIfTheyHaveAKeyToCheckItBy`, `TestASuccessorDoesNotReachThePhonesOfAShardThatHasMovedWhole` |
 | 218, the liar | A denied packet looks like a lost one. | Holds. The sender is billed only for what was delivered. | `TestALiarHasItsSenderOverspendOnlyWhatItDenies`, `TestALiarOverdrawsItsSenderOnlyByWhatItDeniedAndThenAdmits` |
 | 218 and 823, a lone gateway | Its word takes over 100 ms to be confirmed. | Holds for a slow link. For a lossy one it is no proof, but two attempts failed, and one lost a third of the uplink. [A sibling](mirrored-gateway-counts.md) cures both. | `TestALoneGatewaysSlowLinkAddsOnlyItsRoundTripToWhatGoesUnbilled`, `TestALoneGatewaysLossyLinkAddsOnlyItsOwnTimeToWhatGoesUnbilled` |
-| 591 | The same, behind the node's own queue. | Holds with a sibling too, which is behind that queue. This verdict is by the mirror's author, so it has had no second reader. | `TestAGatewaysQueueAddsOnlyItsRoundTripToWhatGoesUnbilled` |
+| 591 | The same, behind the node's own queue. | Holds with a sibling too, which is behind that queue. This verdict is by the mirror's author, and [another reader](second-reading-of-level-6.md) agrees. | `TestAGatewaysQueueAddsOnlyItsRoundTripToWhatGoesUnbilled` |
 
 **What the tests do not show.** That of 954 plays the slate, and no kernel. That of 217 stalls the links, and not a process inside its write.
 
