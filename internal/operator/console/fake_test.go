@@ -4,13 +4,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net/http"
-	"net/http/httptest"
 	"net/netip"
 	"os"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -65,15 +64,18 @@ func federationFile(planes int, sky *orbit.Config) federation.File {
 	return f
 }
 
+var portsTaken atomic.Int32
+
+// ownAPIAddress is of this process alone. Its port is below those that the kernel hands out, so no other socket gets it meanwhile.
+func ownAPIAddress() string {
+	return fmt.Sprintf("127.133.%d.%d:%d", byte(os.Getpid()>>8), byte(os.Getpid()), 11000+portsTaken.Add(1))
+}
+
 func startFake(t *testing.T, planes int, sky *orbit.Config) *fake {
-	spare := httptest.NewServer(http.NotFoundHandler())
-	f := &fake{dir: t.TempDir(), url: spare.URL, statuses: map[session.CoreID]*admin.NodeStatus{}, topUps: map[string]bool{}}
+	first, other := ownAPIAddress(), ownAPIAddress()
+	f := &fake{dir: t.TempDir(), url: "http://" + first, otherURL: "http://" + other, statuses: map[session.CoreID]*admin.NodeStatus{}, topUps: map[string]bool{}}
 	file := federationFile(planes, sky)
-	file.Cores[0].Shards[0].Nodes[0].API = spare.Listener.Addr().String()
-	other := httptest.NewServer(http.NotFoundHandler())
-	spare.Close()
-	other.Close()
-	f.otherURL, file.Cores[1].Shards[0].Nodes[0].API = other.URL, other.Listener.Addr().String()
+	file.Cores[0].Shards[0].Nodes[0].API, file.Cores[1].Shards[0].Nodes[0].API = first, other
 	var err error
 	if f.topology, err = deploy.Create(f.dir, file); err != nil {
 		t.Fatal(err)
