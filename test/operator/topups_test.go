@@ -23,6 +23,7 @@ func TestATopUpThatAnOldBackupCannotJudgeIsRefused(t *testing.T) {
 		s.ok(topUp("--key", "new", "--paid-at", known.Format(time.RFC3339))...)
 	}
 	s.ok(topUp()...)
+	s.ok("upgrade", "finalise", "--stopped", "gateway.0.0") // at level 3 no log gives out revisions
 	s.ok("apply", s.wish(func(f *federation.File) { f.TopUpsKnownFrom = time.Time{} }))
 	s.ok(topUp("--key", "later")...)
 	if got := s.subscriber(imsi).BalanceBytes; got != 1030 {
