@@ -877,3 +877,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2054 | [A count that is overtaken across two sales leaves a debt](second-reading-of-level-6.md) | **Open** | `TestCountsThatAreOvertakenAcrossTwoSalesLeaveNoDebt` |
 | 2055 | [A source edge that is cut off from its core too lets a UE overdraw](reserved-slices.md#who-ends-the-reservation) | **Open**, by the code | |
 | 2056 | [A whole long text can get the reference of its sender's own segments](passing-segments-on.md) | **Open**, by the code | |
+| 2130 | A test of the console failed because another socket took the port that it had picked | Fixed in the test | |
