@@ -144,6 +144,10 @@ func (a *Association) end(cause error) { a.phase, a.cause, a.out = ended, cause,
 func (a *Association) receive(now mono.Time, in *arrival) {
 	first, want := in.chunks[0], a.own.tag
 	if (first.kind == chunkAbort || first.kind == chunkShutdownComplete) && first.flags&flagReflected != 0 {
+		// Any machine reflects the tag of a packet that it does not know, and another than the peer may have an address that is only listed.
+		if a.pathTo(in.way.Addr()) != a.primary {
+			return
+		}
 		want, in.chunks = a.theirs.tag, in.chunks[:1]
 	}
 	if in.tag != want || want == 0 {

@@ -284,6 +284,26 @@ func TestATimeoutTriesThePeersOtherAddress(t *testing.T) {
 	}
 }
 
+// Bug 2071. A gNB may list a private address, such as a container bridge's, at which the edge finds another machine.
+func TestAStrangerAtAListedAddressEndsNoAssociation(t *testing.T) {
+	p := connected(t)
+	p.write("lost")
+	p.expect(chunkData)
+	p.now = p.now.Add(LeastRTO)
+	p.expect(chunkHeartbeat, chunkData)
+	stray := chunk{kind: chunkAbort, flags: flagReflected}
+	p.way = secondWay
+	p.send(p.own.tag, stray)
+	p.way = gnbWay
+	p.send(p.theirs.tag, p.data(0, "still here"))
+	mustRead(t, p.accepted, "still here")
+
+	p.send(p.own.tag, stray)
+	if !errors.Is(p.accepted.Err(), ErrAborted) {
+		t.Errorf("the peer's own ABORT has left %v", p.accepted.Err())
+	}
+}
+
 func TestALostMessageIsRepeatedSoonAfterALaterOneHasArrived(t *testing.T) {
 	p := connected(t)
 	for _, text := range []string{"lost", "arrived"} {
