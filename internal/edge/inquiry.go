@@ -89,8 +89,17 @@ func (e *Edge) vectorGiven(u *ue, v *peer.Vector) {
 // relayChallenge puts a holder's challenge to a stranger. It is plain, which a UE takes on a new connection (TS 24.501 4.4.4.2).
 func (e *Edge) relayChallenge(holder session.NodeID, f *fetch, note *challengeNote) {
 	f.challenger = holder
-	e.transport(f.conn, e.plain(authenticationRequest(note.ksi, note.rand, note.autn)))
+	e.putChallenge(f, note.ksi, note.rand, note.autn)
 }
+
+func (e *Edge) putChallenge(f *fetch, ksi uint8, rand, autn [16]byte) {
+	f.challenges++
+	e.transport(f.conn, e.plain(authenticationRequest(ksi, rand, autn)))
+}
+
+// isAmbiguous reports whether a wrong answer may be the right one to another challenge, and so shows nothing. An answer does not
+// name its challenge. A UE is put several if N2 is slow, if two edges have copies of it, or if its holder dies and a rescue begins.
+func (f *fetch) isAmbiguous() bool { return f.challenges > 1 }
 
 func authenticationRequest(ksi uint8, rand, autn [16]byte) *nas.AuthReq {
 	return &nas.AuthReq{
@@ -107,7 +116,7 @@ func (e *Edge) strangerSpoke(c *connection, pdu []byte) {
 		e.rescueAnswered(f, pdu)
 	case f.challenger != 0 && len(pdu) <= maxFirstMessage:
 		f.answer = slices.Clone(pdu)
-		e.proxy.Say(e.now, f.challenger, notes.Append(nil, &answerNote{fetchNote{conn: c.AMF, name: f.name, pdu: pdu}}))
+		e.proxy.Say(e.now, f.challenger, notes.Append(nil, &answerNote{fetchNote{conn: c.AMF, name: f.name, pdu: pdu}, f.isAmbiguous()}))
 	}
 }
 
@@ -124,7 +133,7 @@ func (e *Edge) inquiryAnswered(asker session.NodeID, note *answerNote) {
 		return
 	}
 	switch answered, resStar := answerIn(*u.verifier(note.pdu), note.pdu, q.vector); {
-	case !answered:
+	case !answered, resStar == nil && note.ambiguous:
 	case resStar == nil:
 		e.counters[AuthenticationsFailed]++
 		q.failed = true

@@ -80,7 +80,10 @@ type challengeNote struct {
 }
 
 // answerNote carries the stranger's answer back.
-type answerNote struct{ fetchNote }
+type answerNote struct {
+	fetchNote
+	ambiguous bool // see fetch.isAmbiguous
+}
 
 // pageNote asks for a UE to be paged, under each name that it may have.
 type pageNote struct {
@@ -111,6 +114,11 @@ func (n *challengeNote) Code(c *wire.Codec) {
 	wire.Int(c, &n.ksi)
 	c.Fixed(n.rand[:])
 	c.Fixed(n.autn[:])
+}
+
+func (n *answerNote) Code(c *wire.Codec) {
+	n.fetchNote.Code(c)
+	c.Bool(&n.ambiguous)
 }
 
 func (n *pageNote) Code(c *wire.Codec) {

@@ -128,7 +128,7 @@ func (e *Edge) challengeStranger(v *peer.Vector) {
 		e.takeOver(f)
 	default:
 		r.vector, r.endsAt = v, e.now.Add(proofWait)
-		e.transport(c, e.plain(authenticationRequest(r.ksi, v.RAND, v.AUTN)))
+		e.putChallenge(f, r.ksi, v.RAND, v.AUTN)
 	}
 }
 
@@ -141,7 +141,7 @@ func (e *Edge) rescueAnswered(f *fetch, pdu []byte) {
 	}
 	answered, resStar := answerIn(r.after, pdu, r.vector)
 	switch {
-	case !answered:
+	case !answered, resStar == nil && f.isAmbiguous():
 		e.counters[NASRefused]++
 	case resStar == nil:
 		e.counters[AuthenticationsFailed]++
