@@ -49,6 +49,8 @@ type GNB struct {
 	Full bool
 	// NoSessions has it refuse the resources of every session.
 	NoSessions bool
+	// RefusesRepeats has it refuse a session that it has already (TS 38.413 8.2.1.4), as it must if it has missed a release. Otherwise that is a fault.
+	RefusesRepeats bool
 	// MostSessions, unless it is zero, is how many of a UE's sessions it has room for, also as a handover's target.
 	MostSessions int
 	// OnDownlink is given each packet that it takes from an edge, but for forwarded ones, and does not keep it. It may be nil.
