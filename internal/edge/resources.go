@@ -33,7 +33,7 @@ func (e *Edge) closeTunnels(c *connection, which session.Networks) {
 	for n := range (which & c.tunnels.open()).All() {
 		e.tunnels.Delete(c.tunnels[n].teid)
 		e.setDownlink(c, n, n2.Tunnel{}, 0)
-		c.tunnels[n], c.establishing[n] = tunnel{}, 0
+		c.tunnels[n], c.establishing[n] = tunnel{}, nil
 	}
 	c.inContext &^= which
 }
@@ -90,7 +90,26 @@ func (e *Edge) setupAnswered(u *ue, m *n2.PDUSessionResourceSetupResponse) {
 			answered |= n.Set()
 		}
 	}
+	for n := range (answered & c.tunnels.pending() &^ c.askedAgain).All() {
+		if slices.Contains(m.Held, u.sessions[n].id) {
+			answered &^= n.Set()
+			e.activateAgain(u, n)
+		}
+	}
 	e.activated(u, m.Ready, answered)
+}
+
+// activateAgain follows a gNB's answer that it has a session's resources already (TS 38.413 8.2.1.4). Their release was lost with an
+// association or with this edge's last process, and the gNB has retained its UEs. If it says so twice, that is a refusal.
+func (e *Edge) activateAgain(u *ue, n session.Network) {
+	request := u.conn.establishing[n]
+	u.conn.askedAgain |= n.Set()
+	e.releaseResources(u, n, n2.NormalRelease, nil)
+	if request != nil {
+		e.acceptSession(u, n, request)
+	} else {
+		e.activate(u, n, nil)
+	}
 }
 
 // activated takes a gNB's answer to a request that secured the radio, set up sessions, or both. Those that are not ready have failed.
@@ -103,7 +122,7 @@ func (e *Edge) activated(u *ue, ready []n2.SessionReady, answered session.Networ
 	usable, _ := e.usable(c.gnb, u, ready)
 	for n := range answered.All() {
 		if s := usable[n]; s != nil {
-			c.establishing[n] = 0
+			c.establishing[n], c.askedAgain = nil, c.askedAgain&^n.Set()
 			e.setDownlink(c, n, s.Downlink, s.Flows)
 		}
 	}
@@ -123,12 +142,12 @@ func (e *Edge) activated(u *ue, ready []n2.SessionReady, answered session.Networ
 func (e *Edge) notActivated(u *ue, n session.Network) {
 	const cause = ie.Cause5GSM_InsufRsrc
 	c, id := u.conn, uint8(u.sessions[n].id)
-	transaction := c.establishing[n]
+	request := c.establishing[n]
 	e.counters[SessionsRejected]++
 	e.proxy.NoteRefusal(e.now, u.phone, session.CauseGNBResources)
 	e.closeTunnels(c, n.Set())
-	if transaction != 0 {
-		e.say(u, e.wrapped(id, &nas.PDUSessEstRej{PDUSessId: id, PTI: transaction, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}))
+	if request != nil {
+		e.say(u, e.wrapped(id, &nas.PDUSessEstRej{PDUSessId: id, PTI: request.PTI, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}))
 		e.releaseSession(u, n, 0, cause)
 		return
 	}

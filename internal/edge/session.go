@@ -152,9 +152,13 @@ func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq)
 	s.signalling = network != session.Internet && e.topology.HasIMS()
 	e.steer(u)
 	e.counters[SessionsEstablished]++
+	e.acceptSession(u, network, m)
+}
 
+// acceptSession asks the gNB for a new session's resources, and has it pass the accept on.
+func (e *Edge) acceptSession(u *ue, network session.Network, m *nas.PDUSessEstReq) {
 	const sscMode1, lowestPrecedence = 1, 255
-	n := &e.network
+	n, s := &e.network, &u.sessions[network]
 	everything := ie.PacketFilter{Dir: ie.PFD_BiDir, Id: 1, Contents: ie.PacketFilterContents{MatchAll: true, RemoteAddr: "any", LocalAddr: "any"}}
 	accept := &nas.PDUSessEstAccept{
 		PDUSessId: m.PDUSessId, PTI: m.PTI,
@@ -171,7 +175,7 @@ func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq)
 	if m.PDUSessType != nil && m.PDUSessType.Value == ie.PDUSessType_IPv4v6 {
 		accept.Cause5GSM = smCause(ie.Cause5GSM_PDUSessTypeIpv4OnlyAllowed)
 	}
-	u.conn.establishing[network] = m.PTI
+	u.conn.establishing[network] = m
 	e.activate(u, network, e.sealed(u, e.wrapped(m.PDUSessId, e.configured(accept, network))))
 }
 

@@ -89,12 +89,13 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 	// The source will answer for nothing more. A new session that has not come along is released, like one that was refused.
 	c.notAdmitted |= c.tunnels.active() &^ taken
 	for n := range (c.tunnels.pending() &^ taken).All() {
-		if c.establishing[n] != 0 {
+		if c.establishing[n] != nil {
 			c.notAdmitted |= n.Set()
 		}
 	}
 	e.closeTunnels(c, session.AllNetworks&^taken)
-	c.setups, c.establishing = nil, [session.NetworkCount]uint8{}
+	c.setups = nil
+	clear(c.establishing[:])
 	e.stop(&c.timer)
 	for n := range taken.All() {
 		e.setDownlink(c, n, ready[n].Downlink, ready[n].Flows)

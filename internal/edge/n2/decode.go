@@ -132,6 +132,9 @@ func (r *reader) message(parsed ngap.Message) Message {
 		}
 		for _, s := range maybe(m.PDUSessionResourceFailedToSetupListSURes).List {
 			out.Failed = append(out.Failed, r.session(s.PDUSessionID))
+			if isHeld(s.PDUSessionResourceSetupUnsuccessfulTransfer) {
+				out.Held = append(out.Held, r.session(s.PDUSessionID))
+			}
 		}
 		return out
 	case *ngap.PDUSessionResourceModifyResponse:

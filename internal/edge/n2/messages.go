@@ -68,6 +68,7 @@ type (
 		IDs
 		Ready  []SessionReady
 		Failed []SessionID
+		Held   []SessionID // those that have failed because the gNB has them already
 	}
 	// PDUSessionResourceModifyResponse answers a change of a session's flows or rate (9.2.1.6).
 	PDUSessionResourceModifyResponse struct {
