@@ -19,6 +19,8 @@ const (
 	registerAfter = 500 * ms
 	// A source gNB cancels a handover that has taken relocationTimer.
 	relocationTimer = 2 * second
+	// A source edge gives up an idle move that has not been committed after idleMoveWait, as edge.sendIdle does.
+	idleMoveWait = 10 * second
 )
 
 // standardRadio is what a handset has in place of a Beam: a played, or an nrUE.
@@ -344,6 +346,11 @@ func (c *ueContext) command(event *proxy.Event) {
 		}
 	})
 	if c.idle {
+		w.after(idleMoveWait, func() {
+			if c.target == target {
+				c.cancel()
+			}
+		})
 		return
 	}
 	h.ue.inAir = true
