@@ -39,7 +39,7 @@ const (
 	CreditOut                 // the balance no longer holds a packet
 	Outage                    // a home did not hear Core for LengthMs. It has no IMSI. Other is Core if it began before the leader's election; with no length, it only ends such a one.
 	Renewed                   // its month began, with an allowance of Bytes
-	Expired                   // a bundle did, with Bytes unused
+	Expired                   // a bundle did, with Bytes that no bill had drawn yet
 	Slowed                    // it has no allowance or bundle left, and its plan slows it
 	Emergency                 // it began to use the emergency service at Core, or went on there
 	Shed                      // events of the next LengthMs were left out: the IMSI's, or anybody's if it has none. It came with level 5.

@@ -158,7 +158,7 @@ func line(t *federation.Topology, e *event.Event) model.Event {
 	case event.Renewed:
 		l.Kind, l.Cause, l.Text = "credit", "renewal", "Allowance renewed to "+credit(e.Bytes)
 	case event.Expired:
-		l.Kind, l.Cause, l.Text = "credit", "expiry", "A bundle expired, with "+credit(e.Bytes)+" unused"
+		l.Kind, l.Cause, l.Text = "credit", "expiry", "A bundle expired, with at most "+credit(e.Bytes)+" unused: it still pays for earlier bytes that are billed late"
 	case event.Slowed:
 		l.Kind, l.Cause, l.Text = "credit", "slowed", "Slowed, with no allowance or bundle left"
 		if e.Bytes != 0 {
