@@ -884,3 +884,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2073 | A gNB that answered 10 Echo Requests a second, or one, had 2 of about 760 packets billed. To bill in spite of skipped requests would also bill a lossy N3, so the requests must follow the gNB's pace, which changes rounds and verdicts. | Open | `TestAGNBThatLimitsItsEchoResponsesIsServedAndBilledFor` |
 | 2131 | `TestEdgeSeeds` seed 86 found 1,200 bytes unbilled. A core had lost a frozen source's last report, and the simulation's stand-in for an edge never gave up that idle move, as a real edge does after 10 s. The counts follow the thaw. | The stand-in was wrong | `TestEdgeSeeds` |
 | 2132 | A history called a bundle's used bytes unused, since its line is written before the last of them are billed | The line now says "at most". The exact figure is **open** | |
+| 2074 | A path switch was lost with a killed edge, whose successor took the UE for connected at the source. One packet drew an Error Indication, and was lost. | Open | Seed 237 of `TestUEsAreReachableAfterAnyLoss`, the only one of 600 |
