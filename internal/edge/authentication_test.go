@@ -9,6 +9,7 @@ import (
 	nas "github.com/free5gc/nas/message"
 
 	"baton/internal/model/federation"
+	"baton/internal/protocol/admin"
 )
 
 // awaitAnswer returns as a UE answers the edge's next message.
@@ -68,4 +69,23 @@ func TestOnlyAWrongKeyGetsAuthenticationReject(t *testing.T) {
 		}
 	}
 	play(t, stories, federation.Access{}, nil)
+}
+
+// Bug 2012. The mesh drops what waits for an edge that has been out of reach for 2 s, and that may be the home's message with K_AMF.
+func TestARegistrationEndsSoonAfterACutAtAnyOfItsSteps(t *testing.T) {
+	for cutAt := time.Duration(0); cutAt < 60*ms; cutAt += 5 * ms {
+		r := newRig(t, federation.Access{}, nil)
+		p := r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0]
+		p.SwitchOn(r.a1.GNB)
+		r.wait(cutAt)
+		r.cutOff(r.a.id)
+		r.wait(2500 * ms)
+		r.Drop = nil
+		r.wait(4 * second)
+		r.require(p.Serving() && p.MMCause == 0, "after a cut at %v, it is %v", cutAt, p)
+		r.ping(p)
+		r.wait(20 * second)
+		r.require(r.atHome(p).HeldBytes == 0, "after a cut at %v, %d bytes are held", cutAt, r.atHome(p).HeldBytes)
+		r.requireExactBills()
+	}
 }

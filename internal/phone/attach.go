@@ -108,7 +108,7 @@ func (p *phone) askToAttach() {
 		return // Cover wakes it
 	}
 	// The home may grant the session at the core that has gone, or may have granted it under keys that somebody else chose.
-	if p.state == responding && (!p.covered(p.node.Core()) || p.tries >= 2*attachTries) {
+	if p.state == responding && (!p.covered(p.node.Core()) || p.tries >= 2*attachTries || p.hasLostKeys()) {
 		p.newRequest(p.attachAgain())
 		p.tries = 0
 	}

@@ -131,7 +131,7 @@ func (p *phone) sealed(r *radio.Reader) bool {
 		case p.frozen():
 			return false
 		case secret == nil:
-			p.relayed.missed = true
+			p.missSecret()
 			return false
 		}
 		cipher = radio.Cipher{Key: secret.EpochKey(r.Epoch)}

@@ -176,6 +176,21 @@ func (b *Beam) Authenticated(now mono.Time, m *peer.Authenticated) (Index, bool)
 	return p.index, true
 }
 
+// missSecret follows a record that the phone cannot open. In an attach it shows that the core has the session. The core then answers
+// each repeat by itself, so the home would never send the keys again. They have a little longer to come, and then the attach begins anew.
+func (p *phone) missSecret() {
+	if p.state == responding && !p.relayed.missed {
+		p.retryAt = p.now.Add(attachRetry)
+		p.wake(p.retryAt)
+	}
+	p.relayed.missed = true
+}
+
+// hasLostKeys reports whether a core serves the session of an attach whose keys have not come.
+func (p *phone) hasLostKeys() bool {
+	return p.relayed != nil && p.relayed.missed && p.relayed.nextSecret == session.RootKey{}
+}
+
 // secretOf returns the root of an epoch's radio key, renunciation and requests. It is nil if the phone's edge has not been given that.
 func (p *phone) secretOf(e session.Epoch) *session.RootKey {
 	r := p.relayed
