@@ -31,3 +31,12 @@ They ran at 36eb766c, before the fix of 1486, with 550 phones on three processor
 Before the fix of 999, `edge_cores` at seed 42 left a UE 2,872 bytes that it could not use, after a cut. That fits 999, and was not traced further.
 
 With the fix of 1486, at 2d204388, `edges` passed at seeds 52 and 56, with time judged.
+
+## More tries on two processors
+
+The row may go after 40 tries that do not show it. These are too few.
+
+| seed | phones | processors full for | result |
+|---|---|---|---|
+| 101 | 1,100 | 100 s | Six UEs failed the roll call, and three lost their sessions beside a starved edge. No native phone failed, and every home agreed. It led to [bug 2012](bug-2012-an-edge-never-got-its-keys.md), which fits a UE that fails the roll call while its home has a session. |
+| 102 | 550 | 46 s | Passed, before that fix |

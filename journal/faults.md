@@ -885,3 +885,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2131 | `TestEdgeSeeds` seed 86 found 1,200 bytes unbilled. A core had lost a frozen source's last report, and the simulation's stand-in for an edge never gave up that idle move, as a real edge does after 10 s. The counts follow the thaw. | The stand-in was wrong | `TestEdgeSeeds` |
 | 2132 | A history called a bundle's used bytes unused, since its line is written before the last of them are billed | The line now says "at most". The exact figure is **open** | |
 | 2074 | A path switch was lost with a killed edge, whose successor took the UE for connected at the source. One packet drew an Error Indication, and was lost. | Open | Seed 237 of `TestUEsAreReachableAfterAnyLoss`, the only one of 600 |
+| 2012 | [A registration hung for 10 s if the home's message with its keys was lost](bug-2012-an-edge-never-got-its-keys.md) | Fixed | `TestARegistrationEndsSoonAfterACutAtAnyOfItsSteps` |
+| 1831 | [An idle UE's context lay at a cut-off plane](bug-1831-an-idle-ue-behind-a-cut-off-plane.md) | **Open**, traced | `TestAnIdleUEIsReachedAfterItHasLeftAPlaneThatIsCutOff` |
