@@ -104,6 +104,9 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 			p.toldEnded(m)
 		default:
 			p.emit(Event{Kind: Refused, Cause: m.Cause})
+			if p.state == searching && m.Cause == session.CauseDraining && from.Shard() == p.node.Shard() {
+				p.turnToSuccessor()
+			}
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package phone
 
 import (
+	"slices"
+
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
@@ -34,13 +36,26 @@ func (p *phone) askForOtherShard() {
 	}
 }
 
+// turnToSuccessor follows a refusal by a shard that is to be retired. It has closed, so those that replace it are open, though the
+// phone's file may only have announced them.
+func (p *phone) turnToSuccessor() {
+	t, core := p.cfg.Topology, p.node.Core()
+	if p.relayed != nil || !t.Leaving(p.node.Shard()) {
+		return
+	}
+	if staying := slices.DeleteFunc(t.Core(core).ShardIDs(), t.Leaving); len(staying) > 0 {
+		p.tuneTo(core, staying[p.id.Shard(len(staying))])
+		p.beginVisit(0, p.visits)
+	}
+}
+
 // turnToOtherShard takes a searching phone from a shard that has been retired, and reports whether it has. Its file may not
 // say so, and it gets no later one until it is served. So after a long visit it tries the core's first shard, which is seldom retired.
 func (p *phone) turnToOtherShard() bool {
 	core, here := p.node.Core(), p.node.Shard()
 	next := p.shardToAsk(core, p.id)
 	switch {
-	case !p.cfg.Topology.TakesSessions(here):
+	case !p.cfg.Topology.TakesSessions(here) && p.cfg.Topology.Leaving(here):
 	case p.renewals < answerableAttempts || p.relayed != nil || !p.cfg.Topology.AtLevel(level.V4):
 		return false
 	case here == next && p.cfg.Topology.HasLastingShard(core):

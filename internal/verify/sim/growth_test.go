@@ -88,6 +88,26 @@ func TestCallsOutliveTheResizingOfTheirPlane(t *testing.T) {
 	})
 }
 
+// Bug 2013.
+func TestACallResumesAtAShardThatItsPhoneKnowsOnlyAsAnnounced(t *testing.T) {
+	stage(t, "by a move with no overlap", 2, usual(), func(s scene) {
+		a := s.attached(planeA)
+		wish := s.topology.Clone()
+		replaceShards(&wish, planeB, 3)
+		s.apply(wish)
+		s.toPhones = 1000 * time.Hour
+		s.within(20*second, "the shard closes", func() bool { return s.topology.Closed(planeB.Shard(0)) })
+		call := s.converse(a, nil, voiceFlow)
+		s.run(second)
+		s.setCover(a, cover{planeB, never})
+		s.run(2 * second)
+		s.hush(call)
+		s.requireNoSilence(a, nil, dropLimit)
+		s.finishReshaping()
+		s.settle()
+	})
+}
+
 // Bug 1310.
 func TestACallIsHandedOverThoughItsPhoneHasNotHeardOfAShardsRemoval(t *testing.T) {
 	two := usual()
