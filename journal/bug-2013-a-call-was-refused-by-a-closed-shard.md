@@ -9,4 +9,4 @@ A handover is sent to the right shard by its source. But these phones had to res
 
 **What is left.** A phone that attaches with such a file still asks the closed shard. [Changes](../docs/reference/changes.md) says that it needs a recent file.
 
-**Test.** `TestACallResumesAtAShardThatItsPhoneKnowsOnlyAsAnnounced`.
+**Test.** `TestACallResumesAtAShardThatItsPhoneKnowsOnlyAsAnnounced`, in which the call was silent to its end. With both fixes, `shrinkage` passed its one run at that seed.

@@ -888,3 +888,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2012 | [A registration hung for 10 s if the home's message with its keys was lost](bug-2012-an-edge-never-got-its-keys.md) | Fixed | `TestARegistrationEndsSoonAfterACutAtAnyOfItsSteps` |
 | 1831 | [An idle UE's context lay at a cut-off plane](bug-1831-an-idle-ue-behind-a-cut-off-plane.md) | **Open**, traced | `TestAnIdleUEIsReachedAfterItHasLeftAPlaneThatIsCutOff` |
 | 2013 | [A call that resumed was refused by a shard that had just been replaced](bug-2013-a-call-was-refused-by-a-closed-shard.md) | Fixed | `TestACallResumesAtAShardThatItsPhoneKnowsOnlyAsAnnounced` |
+| 2015 | [A barred UE's address was given out before starved edges had told it](bug-1316-untraced-with-standard-ues.md#more-tries-on-two-processors) | **Open**, seen once | None |
