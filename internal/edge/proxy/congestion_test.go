@@ -5,6 +5,10 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/edge/edgetest"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
 )
 
 func TestAHandoverDoesNotWaitBehindCheckpoints(t *testing.T) {
@@ -69,5 +73,27 @@ func TestAnEdgeThatIsAskedTooMuchTakesAFewInEachTurnAndSaysSo(t *testing.T) {
 	}
 	if !heldBack || f.b.notes != said || f.a.proxy.Congested(f.Now(), f.b.id) {
 		t.Errorf("it has heard %d of %d. The sender must hold back meanwhile (%v), and no longer.", f.b.notes, said, heldBack)
+	}
+}
+
+// Bug 2095. Each is sent once a second, so one that gave way to the other, or to the edge's heartbeat, would do so every time.
+func TestAReportAndARequestForThePlanDoNotKeepEachOtherOut(t *testing.T) {
+	const seconds = 5
+	for _, reportsFirst := range []bool{false, true} {
+		f := newFootprint(t, 1)
+		first := func(now mono.Time) { f.a.proxy.AskForPlan(now) }
+		second := func(now mono.Time) { f.a.proxy.Report(now, new(peer.EdgeReport).Message()) }
+		if reportsFirst {
+			first, second = second, first
+		}
+		for range seconds {
+			f.a.do(first)
+			f.a.do(second)
+			f.Run(time.Second)
+		}
+		status := edgetest.Ask(f.World, federationtest.Plane.Shard(), admin.GetStatus{})
+		if isHeard := status.Edge(f.a.id) != nil; !isHeard || f.a.plans != seconds {
+			t.Errorf("with the report first (%v), the core hears it (%v), and the edge has %d plans of %d", reportsFirst, isHeard, f.a.plans, seconds)
+		}
 	}
 }

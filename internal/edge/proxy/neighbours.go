@@ -32,9 +32,7 @@ func (p *Proxy) Say(now mono.Time, edge session.NodeID, data []byte) {
 
 // AskForPlan has a node of the edge's core send the moves that are near, which come as Planned. It returns when to ask again.
 func (p *Proxy) AskForPlan(now mono.Time) (next mono.Time) {
-	if to := p.mesh.Pick(now, p.core.Shard(0), 0); p.mesh.Backlog(to, mesh.Bulk) == 0 {
-		p.mesh.Send(now, to, mesh.Bulk, peer.EdgeMessage(&peer.AskCoverage{}))
-	}
+	p.mesh.Send(now, p.mesh.Pick(now, p.core.Shard(0), 0), mesh.Bulk, peer.EdgeMessage(&peer.AskCoverage{}))
 	return now.Add(planEvery)
 }
 

@@ -260,13 +260,12 @@ func (p *Proxy) HearsHome(now mono.Time, home session.ShardID) bool {
 	return p.mesh.Usable(now, p.mesh.Pick(now, home, p.leaders[home]))
 }
 
-// Report sends a message to each node of that shard, unless the last is still waiting for it.
+// Report sends a message to each node of that shard. It gives way to no other, since that may come round as often, and so always be
+// in its way. The mesh drops what waits for a lost node.
 func (p *Proxy) Report(now mono.Time, msg []byte) {
 	shard := p.core.Shard(0)
 	for replica := range p.topology.Replicas(shard) {
-		if p.mesh.Backlog(shard.Node(replica), mesh.Bulk) == 0 {
-			p.mesh.Send(now, shard.Node(replica), mesh.Bulk, msg)
-		}
+		p.mesh.Send(now, shard.Node(replica), mesh.Bulk, msg)
 	}
 }
 

@@ -53,6 +53,7 @@ type ue struct {
 // site is an edge, and the time that its proxy has taken.
 type site struct {
 	notes int // that it has heard from the other edge
+	plans int // that its core has sent it
 	// turnsEvery, if it is set, is how long its calls make each turn.
 	turnsEvery time.Duration
 	turnAt     mono.Time
@@ -189,6 +190,8 @@ func (s *site) take(e proxy.Event) {
 		})
 	case proxy.Heard:
 		s.notes++
+	case proxy.Planned:
+		s.plans++
 	case proxy.Dormant:
 		s.named(e.IMSI[:]).dormant = e.Data
 	case proxy.Failed:
