@@ -14,7 +14,7 @@ import (
 )
 
 // A call's state has left the cache by its next frame. So packets are taken in batches, and each one's state is fetched
-// while those before it are worked on.
+// while those before it are worked on. That goes for stale packets that are spared too: a loop that took longer over those would never catch up.
 
 // FromGNBs takes a batch of GTP-U datagrams, which it may change, and does not keep. It drops the uplink that has waited longer than patience, and returns how much that was.
 func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Duration) (shed uint64) {
@@ -24,36 +24,38 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 		e.wanted.Want(n2.TEID(gtpu.TEIDOf(d.Data)))
 	}
 	found := e.wanted.Find(&e.tunnels)
-	for i := 0; i < len(batch) && batch[i].Waited > patience; i++ {
-		e.prefetchSender(found[i], 0)
+	drops := func(i int) bool {
+		c, waited := found[i], batch[i].Waited
+		return waited > patience && c != nil && (e.budget.swamps(waited, patience) || !e.isSenior(c.ue))
 	}
-	for ; len(batch) > 0 && batch[0].Waited > patience; batch, found = batch[1:], found[1:] {
-		if c := found[0]; e.mayShed(c, batch[0].Data) && (e.budget.swamps(batch[0].Waited, patience) || !e.isSenior(c.ue)) {
+	prefetch := func(i, link int) {
+		if link < linksToJudge || !drops(i) {
+			e.prefetchSender(found[i], link)
+		}
+	}
+	for i, d := range batch {
+		memory.Ahead(i, len(batch), 1+proxy.SenderLinks, 2, prefetch)
+		if c := found[i]; drops(i) && e.mayShed(c, d.Data) {
 			shed++
 			if c.ue == nil || now >= c.ue.voice.heldUntil { // or it would have been dropped in any case
 				e.budget.current.shed++
 			}
-		} else {
-			e.N3(now, batch[0].From, batch[0].Data)
+			continue
 		}
-	}
-	prefetch := func(i, link int) { e.prefetchSender(found[i], link) }
-	for i, d := range batch {
-		memory.Ahead(i, len(batch), 1+proxy.SenderLinks, 2, prefetch)
 		e.N3(now, d.From, d.Data)
 		e.proxy.KeepBooks() // while they are in the cache
 	}
 	return shed
 }
 
+// linksToJudge of a sender's state, its connection and its UE, say whether a stale packet is dropped.
+const linksToJudge = 2
+
 // mayShed is false for signalling, for emergency calls, and for forwarded packets, which have been billed.
 func (e *Edge) mayShed(c *connection, datagram []byte) bool {
 	m, ok := gtpu.Parse(datagram)
 	packet := session.Packet(m.Payload)
 	if !ok || m.Type != gtpu.GPDU || !packet.Valid() || e.topology.ExemptionOf(packet.Destination()) == session.Emergency {
-		return false
-	}
-	if c == nil {
 		return false
 	}
 	_, isUplink := c.tunnels.find(n2.TEID(m.TEID))
@@ -78,16 +80,25 @@ func (e *Edge) prefetchSender(c *connection, link int) {
 // FromCore takes a batch of datagrams of the radio and the mesh. It changes them, and does not keep them. It sheds as FromGNBs does.
 func (e *Edge) FromCore(now mono.Time, batch []udp.Datagram, patience time.Duration) (shed uint64) {
 	e.budget.noteQueue(batch, patience)
-	for ; len(batch) > 0 && batch[0].Waited > patience; batch = batch[1:] {
-		e.now, e.budget.swamped = now, e.budget.swamps(batch[0].Waited, patience)
-		shed += e.proxy.ReceiveStale(now, batch[0], e.sparesDownlink)
+	for ; len(batch) > 0 && e.budget.swamps(batch[0].Waited, patience); batch = batch[1:] { // next to none of their packets is read
+		shed += e.fromCore(now, batch[0], patience)
 	}
-	e.budget.current.shed += shed
 	e.proxy.ExpectDatagrams(batch, e.prefetchReceiver)
 	for _, d := range batch {
-		e.proxy.Receive(now, d)
-		e.proxy.KeepBooks() // while they are in the cache
+		shed += e.fromCore(now, d, patience)
 	}
+	e.budget.current.shed += shed
+	return shed
+}
+
+func (e *Edge) fromCore(now mono.Time, d udp.Datagram, patience time.Duration) (shed uint64) {
+	if d.Waited > patience {
+		e.now, e.budget.swamped = now, e.budget.swamps(d.Waited, patience)
+		shed = e.proxy.ReceiveStale(now, d, e.sparesDownlink)
+	} else {
+		e.proxy.Receive(now, d)
+	}
+	e.proxy.KeepBooks() // while they are in the cache
 	return shed
 }
 

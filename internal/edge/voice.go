@@ -29,9 +29,9 @@ type voiceWatch struct {
 	heardOn   [session.NetworkCount]mono.Time
 	peer      session.Address // that it last sent voice to
 	heldUntil mono.Time       // its call has been refused: see budget.go
-	timer     timer           // runs while inCall
 	since     mono.Time       // when its call began here
 	toldAt    mono.Time       // when its gateway was last told of a refusal
+	timer     timer           // runs while inCall
 	// asked is the change that is being made, and modified whether the gNB has answered for its part.
 	asked    pduSession
 	modified bool

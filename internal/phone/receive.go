@@ -25,9 +25,9 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 		if r.Kind == radio.KindClear {
 			b.settle()
 			b.clear(r.Node, r.Clear())
-		} else if b.shed != nil && r.Kind == radio.KindPacket && b.mayShed(r.Session) {
+		} else if p := b.receiver(r.Session); b.shed != nil && r.Kind == radio.KindPacket && b.mayShed(p) {
 			*b.shed++
-		} else if p := b.receiver(r.Session); p != nil && p.sealed(r) {
+		} else if p != nil && p.sealed(r) {
 			heard = true
 			if r.Hears {
 				hearsAt = now
@@ -58,8 +58,7 @@ func (b *Beam) Shedding(spared func(slot int) bool, call func()) (packets uint64
 	return packets
 }
 
-func (b *Beam) mayShed(id session.ID) bool {
-	p := b.bySession.Get(id)
+func (b *Beam) mayShed(p *phone) bool {
 	return p == nil || p.flows == nil || !p.inEmergency() && !b.spared(int(p.index))
 }
 
