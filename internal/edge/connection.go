@@ -18,6 +18,7 @@ type connection struct {
 	gnb     *gnb
 	ue      *ue
 	phone   proxy.UE // whose uplink its tunnels take. It outlasts ue, for packets that a handover's source sends late.
+	xn      *xnSwitch
 	tunnels tunnels
 
 	n2.IDs
@@ -38,10 +39,9 @@ type connection struct {
 
 	refusals refusals
 
-	fetch      *fetch // until another edge has said whose it is
-	queued     bool   // its first message has joined the entrance, and it has not been released
-	handedOver bool   // its UE has reached a handover's target
-	xn         *xnSwitch
+	fetch      *fetch      // until another edge has said whose it is
+	queued     bool        // its first message has joined the entrance, and it has not been released
+	handedOver bool        // its UE has reached a handover's target
 	relay      *relay      // at a handover's source, if forwarded packets go through the edge
 	forwards   []n2.Tunnel // at its target, where those go
 }

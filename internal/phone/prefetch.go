@@ -164,5 +164,8 @@ func (p *phone) prefetchBooks(link int) {
 		memory.PrefetchAll(unsafe.SliceData(p.usage.counts))
 	case 2:
 		memory.PrefetchEach(p.usage.counts, unsafe.Sizeof(count{}))
+		if p.relayed != nil {
+			memory.PrefetchSlice(p.relayed.unproven.rises)
+		}
 	}
 }

@@ -26,6 +26,13 @@ func PrefetchAll[T any](p *T) { Prefetch(p, unsafe.Sizeof(*p)) }
 // PrefetchBytes asks for the whole of b.
 func PrefetchBytes(b []byte) { prefetch(unsafe.Pointer(unsafe.SliceData(b)), uintptr(len(b))) }
 
+// PrefetchSlice asks for the elements of s.
+func PrefetchSlice[T any](s []T) {
+	if len(s) > 0 {
+		prefetch(unsafe.Pointer(&s[0]), uintptr(len(s))*unsafe.Sizeof(s[0]))
+	}
+}
+
 // PrefetchEach asks for the first size bytes, at least one, that each pointer points to. Any may be nil.
 func PrefetchEach[T any](pointers []*T, size uintptr) {
 	prefetchEach(unsafe.Pointer(unsafe.SliceData(pointers)), len(pointers), size)
