@@ -2,6 +2,7 @@ package phone
 
 import (
 	"encoding/binary"
+	"math"
 
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -16,11 +17,13 @@ import (
 //	flow account  a count that names it, and has what was sent; taken, lost, doubt
 //	source        kind | epoch, origin, receiver, the highest number of each class
 //	rise          a count that names it, and has its unproven bytes; gNB, round. From level 5.
+//	next rise     kind | rounds since the rise before it | bytes, if its count and gNB are that one's. A late edge has many.
 const (
 	countEntry = iota + 1
 	flowAccountEntry
 	sourceEntry
 	riseEntry
+	nextRiseEntry
 )
 
 // bookRecord is a phone's books, as they are read.
@@ -131,11 +134,18 @@ func (p *phone) appendBooks(w words) words {
 }
 
 func (p *phone) appendRises(w words) words {
+	var last rise
 	for _, r := range p.relayed.unproven.rises {
-		if r.open() && !r.inDoubt() && r.path != p.relayed.unproven.source && p.cfg.Topology.AtLevel(level.V5) {
+		if r.proven() || r.inDoubt() || r.path == p.relayed.unproven.source || !p.cfg.Topology.AtLevel(level.V5) {
+			continue
+		}
+		if rounds := r.round - last.round; r.count == last.count && r.path == last.path && rounds <= math.MaxUint16 && r.bytes <= math.MaxUint32 {
+			w = w.with(nextRiseEntry | rounds<<16 | r.bytes<<32)
+		} else {
 			name := r.named()
 			w = w.withCount(riseEntry, &name).with(uint64(r.path.GNB)).with(r.path.Before + r.round)
 		}
+		last = r
 	}
 	return w
 }
@@ -178,6 +188,13 @@ func readBooks(w words) (k bookRecord, sound bool) {
 			n := count(first)
 			n.Bytes = next()
 			k.rises = append(k.rises, riseMark{n, uint32(next()), next()})
+		case nextRiseEntry:
+			if len(k.rises) == 0 {
+				return k, false
+			}
+			m := k.rises[len(k.rises)-1]
+			m.round, m.Bytes = m.round+uint64(uint16(first>>16)), first>>32
+			k.rises = append(k.rises, m)
 		case sourceEntry:
 			m := sourceMark{epoch: session.Epoch(first >> 32), origin: next(), receiver: frame.Incarnation(next())}
 			for class := range m.highest {
