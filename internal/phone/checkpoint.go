@@ -90,8 +90,11 @@ func (b *Beam) Checkpoint(buf []byte, i Index) []byte {
 // ProvenCheckpoint is Checkpoint for another edge.
 func (b *Beam) ProvenCheckpoint(i Index) []byte { return b.phones[i].provenState(b.now) }
 
+// usualStateBytes is room for the state of a phone in a call, which would otherwise be copied seven times as it grew.
+const usualStateBytes = 768
+
 func (p *phone) provenState(now mono.Time) []byte {
-	return p.appendWithout(rise.open, nil, func(buf []byte) []byte { return p.appendState(buf, now, false) })
+	return p.appendWithout(rise.open, make([]byte, 0, usualStateBytes), func(buf []byte) []byte { return p.appendState(buf, now, false) })
 }
 
 // AskVector returns the request with which an edge that has a phone's state asks for a challenge, or nil if the state is malformed.

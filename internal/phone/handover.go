@@ -87,7 +87,7 @@ func (b *Beam) LastState(now mono.Time, i Index, recent bool) []byte {
 	p := b.at(now, i)
 	p.relayed.sharedEpoch = p.epoch
 	last := lastState{unproven: p.lendUnproven()}
-	last.state = p.snapshot(func() []byte { return p.appendState(nil, now, recent) })
+	last.state = p.snapshot(func() []byte { return p.appendState(make([]byte, 0, usualStateBytes), now, recent) })
 	return wire.Append(nil, &last)
 }
 

@@ -11,8 +11,8 @@ import (
 const (
 	// timerBatches bounds the timers that one Flush runs, so that voice never waits long behind them.
 	timerBatches = 8
-	// Every idle phone has a timer minutes off. Those have a heap of their own, so that the busy one is small.
-	farOff = time.Minute
+	// Every idle phone has timers seconds or minutes off. Those have a heap of their own, so that the calls' stays in the cache.
+	farOff = 2 * time.Second
 )
 
 // alarms are the entries that a phone is known to have in timers, or mono.Never.

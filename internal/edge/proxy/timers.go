@@ -57,10 +57,10 @@ func (t timers) Less(i, j int) bool { return t[i].at < t[j].at }
 func (t timers) Swap(i, j int)      { t[i], t[j] = t[j], t[i] }
 func (t *timers) Push(x any)        { *t = append(*t, x.(timer)) }
 
+// Pop returns nothing, and wake does not call Push: each would allocate.
 func (t *timers) Pop() any {
-	last := (*t)[len(*t)-1]
 	*t = (*t)[:len(*t)-1]
-	return last
+	return nil
 }
 
 func (t timers) next() mono.Time {
@@ -73,7 +73,8 @@ func (t timers) next() mono.Time {
 // wake has a UE looked at after a while, and returns when that is.
 func (p *Proxy) wake(u *ue, after time.Duration) mono.Time {
 	at := p.now.Add(after)
-	heap.Push(&p.timers, timer{at, u.id})
+	p.timers = append(p.timers, timer{at, u.id})
+	heap.Fix(&p.timers, len(p.timers)-1)
 	return at
 }
 
@@ -81,7 +82,8 @@ func (p *Proxy) setDeadline(u *ue, after time.Duration) { u.deadline = p.wake(u,
 
 func (p *Proxy) runTimers() {
 	for left := timersPerFlush; left > 0 && p.timers.next() <= p.now; left-- {
-		u := p.find(heap.Pop(&p.timers).(timer).ue)
+		u := p.find(p.timers[0].ue)
+		heap.Pop(&p.timers)
 		if u == nil {
 			continue
 		}
