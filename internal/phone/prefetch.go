@@ -23,6 +23,7 @@ const (
 	// How many links the chains of a phone's state have: see memory.Ahead.
 	SenderLinks   = 5
 	receiverLinks = 4
+	timerLinks    = 4
 	receiverLead  = 2
 )
 
@@ -80,10 +81,17 @@ func (p *phone) prefetchFlows(size uintptr) {
 }
 
 func (t *timers) prefetch(due, link int) {
-	if p := t.due[due].phone; link == 0 {
-		memory.Prefetch(p, unsafe.Offsetof(phone{}.root))
-	} else {
+	switch p := t.due[due].phone; link {
+	case 0:
+		memory.PrefetchAll(p)
+	case 1:
 		p.prefetchFlows(unsafe.Sizeof(flows{}))
+		p.prefetchBooks(1)
+	case 2: // most timers are for a report, which has the counts and the sources
+		p.prefetchBooks(2)
+		p.prefetchSourceList()
+	default:
+		p.prefetchSources()
 	}
 }
 

@@ -69,7 +69,7 @@ func (t *timers) run(now mono.Time) mono.Time {
 			break
 		}
 		for i, entry := range t.due {
-			memory.Ahead(i, len(t.due), 2, 2, t.prefetch)
+			memory.Ahead(i, len(t.due), timerLinks, 2, t.prefetch)
 			a := &entry.phone.alarms
 			if entry.at == a.last {
 				a.last = mono.Never
