@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"baton/internal/base/mono"
+	"baton/internal/base/udp"
 	"baton/internal/base/wire"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
 )
 
@@ -60,4 +62,37 @@ func FuzzReceive(f *testing.F) {
 			t.Fatalf("it has accepted %d things, and tries again at %d", w.accepted, next)
 		}
 	})
+}
+
+// Bug 2030: stale packets were read from a cold cache, so an edge that had fallen behind stayed behind.
+func TestStalePacketsAreFetchedAheadThoughSomeAreShed(t *testing.T) {
+	const phones = 30
+	var w, core witness
+	b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, &w, &w)
+	writer, path := radio.NewWriter(&core, 1), radio.Path{To: 1, Node: federationtest.Plane}
+	var stale []udp.Datagram
+	for id := session.ID(1); id <= phones; id++ {
+		p := b.phones[b.Add(SIM{}, 1)]
+		p.id, p.flows = id, &flows{}
+		b.bySession.Put(id, p)
+		writer.Packet(path, radio.NewCipher(session.Key{}), radio.Header{Kind: radio.KindPacket, Session: id, Epoch: 1, Counter: 1}, nil, &frame.Packet{})
+		writer.Flush()
+		stale = append(stale, udp.Datagram{Data: core.datagram})
+	}
+	fetched, judged := map[int]bool{}, 0
+	b.Expect(stale, func(i Index, _ int) { fetched[int(i)] = true })
+	shed := b.Shedding(func(slot int) bool {
+		judged++
+		if !fetched[slot] || slot+1 < phones && !fetched[slot+1] {
+			t.Errorf("the packet for phone %d is judged before it and the next have been fetched", slot)
+		}
+		return slot%10 == 0
+	}, func() {
+		for _, d := range stale {
+			b.Receive(1, d.Data)
+		}
+	})
+	if judged != phones || shed != phones-phones/10 {
+		t.Errorf("it has judged %d packets, and shed %d", judged, shed)
+	}
 }
