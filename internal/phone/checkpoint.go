@@ -22,6 +22,8 @@ type checkpointed struct {
 	counterAt  uint32
 	reportsAt  uint32
 	booksDirty bool // see changedBooks
+	// sourcesDirty says that a flow of the downlink has begun, of which nothing has been taken yet.
+	sourcesDirty bool
 	// filterDirty says that its strangerFilter has changed. filterRate limits the checkpoints for that.
 	filterDirty bool
 	filterRate  flow.Rate
@@ -53,6 +55,14 @@ func (p *phone) noteSent(class frame.Class) {
 // noteSealed follows the numbering of a record.
 func (p *phone) noteSealed() {
 	if r := p.relayed; r != nil && (p.counter-r.counterAt >= skippedCounters/2 || p.usage.reports-r.reportsAt >= skippedReports/2) {
+		p.outdate()
+	}
+}
+
+// keepSources precedes the taking of a packet, since books can only raise the flows that a checkpoint has. It follows the
+// filter's judgement, so that a stranger's first packet costs one checkpoint.
+func (p *phone) keepSources() {
+	if p.relayed != nil && p.relayed.sourcesDirty {
 		p.outdate()
 	}
 }

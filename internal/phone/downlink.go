@@ -53,6 +53,7 @@ func (p *phone) answerClose(origin *frame.Origin, note *frame.Packet, m *frame.C
 	if s == nil {
 		return
 	}
+	p.keepSources()
 	s.Close(origin.Epoch, m)
 	answer := frame.Answer{Ack: frame.Ack{By: s.Receiver, Credit: m.Credit}, Closed: m.Sent}
 	for _, receipt := range s.receipts {
@@ -127,6 +128,7 @@ func (p *phone) takeIfFirst(from Stamp, origin *frame.Origin, packet *frame.Pack
 	if terms == turnedAway || terms == takenPaid && !p.wallet.affords(p, packet.Size) || p.wallet.final {
 		return
 	}
+	p.keepSources()
 	if packet.Class == frame.Voice {
 		p.takingVoice(s, packet.Number)
 	}

@@ -50,6 +50,7 @@ func (ss *sources) all(yield func(*source) bool) {
 func (p *phone) incarnation() frame.Incarnation { return frame.PhoneIncarnation(p.id, p.epoch) }
 
 // sourceOf returns the flow that a packet belongs to, which it begins if it may. It returns nil if the phone must not take the packet.
+// Call keepSources before the flow is changed.
 func (p *phone) sourceOf(origin *frame.Origin, packet *frame.Packet) *source {
 	var own *source
 	f := p.active()
@@ -83,7 +84,9 @@ func (p *phone) sourceOf(origin *frame.Origin, packet *frame.Packet) *source {
 		f.uplink.Doubt(packet.Source, frame.PhoneIncarnation(session.ID(origin.ID), origin.Epoch))
 	}
 	f.sources.begin(p.now, own, p.incarnation())
-	p.outdate()
+	if p.relayed != nil {
+		p.relayed.sourcesDirty = true
+	}
 	return own
 }
 
