@@ -34,16 +34,17 @@ With the fix of 1486, at 2d204388, `edges` passed at seeds 52 and 56, with time 
 
 ## More tries on two processors
 
-The row may go after 40 tries that do not show it. These are too few. From seed 103 on they have the fix of 2012.
+The row may go after 40 tries that do not show it. These 11 are too few, and the first showed a part of it. From seed 103 on they have the fix of 2012.
 
 | seed | phones | processors full for | result |
 |---|---|---|---|
 | 101 | 1,100 | 100 s | Six UEs failed the roll call, and three lost their sessions beside a starved edge. No native phone failed, and every home agreed. It led to [bug 2012](bug-2012-an-edge-never-got-its-keys.md), which fits a UE that fails the roll call while its home has a session. |
 | 102 | 550 | 46 s | Passed, before that fix |
-| 103 | 550 | 91 s | Time was not judged, and the other rules held. The disk was full for part of it. |
+| 103 | 550 | 91 s | Time was not judged, and the other rules held. One call was silent for 1.6 s before any fault, which was not traced. The disk was full for part of the run. |
 | 104 | 550 | 83 s | The roll call and the homes held. One UE was underbilled. |
 | 105 | 1,100 | 103 s | The roll call and the homes held. Twelve UEs and a phone were underbilled, and an address was given out too soon. |
-| 106 | 550 | 70 s | Time was not judged, and the other rules held. |
+| 106, 108, 110 | 550 | 18 to 70 s | Time was not judged, and the other rules held. Calls were silent for up to 465 ms at the restart in place, by 947. |
+| 107, 109, 111 | 550 | 33 to 71 s | Passed |
 
 **The bills.** Three were read. Each lacked packets that left 640 to 690 ms before their edge lost its memory, while that edge stalled for 200 to 300 ms at a time.
 The promise is the last 600 ms that an edge ran, but the audit's judge still counts wall time. It was left so.
