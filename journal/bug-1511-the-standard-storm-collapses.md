@@ -50,3 +50,5 @@ The gaps were 112, 70 and 132 ms, against 82, 50 and 90, and one storm took 10.4
 
 **A second reader** accepted the 3.2 s only as a change of design: the old tests matched the manual. A new case keeps the old bound for calls of mixed ages.
 The starved edge's test passed three runs of three with either build. Its slowest bar took 2.9 s, against 0.8. One old or emergency call brings back the 800 ms, and nobody has overloaded an empty edge for long.
+
+**Later.** [What kept the edge behind](bug-1809-stranded-ues.md) was found and mended.

@@ -890,3 +890,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2013 | [A call that resumed was refused by a shard that had just been replaced](bug-2013-a-call-was-refused-by-a-closed-shard.md) | Fixed | `TestACallResumesAtAShardThatItsPhoneKnowsOnlyAsAnnounced` |
 | 2015 | [A barred UE's address was given out before starved edges had told it](bug-1316-untraced-with-standard-ues.md#more-tries-on-two-processors) | **Open**, seen once | None |
 | 2095 | After about one start in five, in 0.7.0 too, `baton status` called a healthy edge silent, once for 10 s. Its report and its request for the coverage plan are each sent once a second, and each was left out while any bulk message was unacknowledged. On real processes that was the request. In the test, where the edge's heartbeat is in step too, the edge got no plan either. The first guess, to leave one out only while another is unsent, would still starve the request whenever both fall in one turn. | Fixed: both are always sent | `TestAReportAndARequestForThePlanDoNotKeepEachOtherOut` |
+| 1809 | [`standard-storm` stranded UEs more often than 0.6.0's did](bug-1809-stranded-ues.md) | None in ten quiet runs. A slower machine still strands them: see 671. | `TestKnownTheStandardStormMeetsItsBounds` |
+| 2030 | [An edge read the stale packets that it spared from a cold cache, so a stall became a collapse](bug-1809-stranded-ues.md) | Fixed. It was a cause of 1511. | `TestStalePacketsAreFetchedAheadThoughSomeAreShed`, for the downlink |
+| 2031 | [A call's books grew with its edge's lateness, until they left their ring](bug-1809-stranded-ues.md) | Fixed | `TestFurtherUnprovenRoundsTakeAWordEachAndAreReadBack` |
