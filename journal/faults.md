@@ -482,7 +482,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 867 | [A roamer undid a change of its plan by switching off and on](bug-867-a-roamer-undid-its-change-of-plan.md) | Fixed | `TestARoamerKeepsThePlanThatItWasGiven` |
 | 868 | [`--refill` succeeded without a removed ledger's records](bug-868-refill-and-a-removed-ledger.md) | Fixed | `TestAHomeIsRetiredAndThenRemoved` |
 | 869 | [A change of plan or balance made no notice of a low balance](bug-869-no-notice-of-a-low-balance.md) | Fixed | `TestCreditAgreesWithItsModelHoweverLateCountsCome` |
-| 870 | [A repeated segment spliced long texts together](bug-870-repeated-segment.md) | Fixed | `TestARepeatedSegmentSplicesNoTexts` |
+| 870 | [A repeated segment spliced long texts together](bug-870-repeated-segment.md) | Fixed | `TestSegmentsArriveAsTheyWereSent`, `TestARepeatedSegmentSplicesNoTexts` |
 | 871 | [A rejected text was reported as delivered](bug-871-rejected-text-reported-delivered.md) | Fixed | `TestATextThatIsRefusedForGoodIsReportedAndHoldsUpNoOther` |
 | 872 | [An SMS in a national alphabet was garbled](bug-872-national-alphabets.md) | Fixed | `TestNationalAlphabetsAreRead` |
 | 873 | [A new SMS was taken for a repeat](bug-873-new-sms-taken-for-a-repeat.md) | Fixed | `TestANewSMSLikeAnEarlierOneIsDelivered` |
@@ -622,7 +622,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1104 | [An unbarred UE was dismissed as barred](bug-1104-an-unbarred-ue-was-dismissed.md) | Fixed | `TestAnEdgeAndItsUEsComeToAgree` |
 | 1115 | [A restore dropped segments from level 4](bug-1115-restore-drops-old-segments.md) | Fixed | `TestARestoreKeepsSegmentsFromLevel4` |
 | 1116 | [A text out of order that ended like the last was spliced](bug-1116-ending-out-of-order.md) | See its later row | |
-| 1117 | [A repeated last segment still spliced texts](bug-1117-repeated-ending-makes-a-copy.md) | Fixed | `TestARepeatedSegmentSplicesNoTexts` |
+| 1117 | [A repeated last segment still spliced texts](bug-1117-repeated-ending-makes-a-copy.md) | Fixed | `TestSegmentsArriveAsTheyWereSent`, `TestARepeatedSegmentSplicesNoTexts` |
 | 1118 | [A PUT of a plan and a balance left another balance than it gave](bug-1118-a-put-of-plan-and-balance.md) | Fixed | `TestAPutOfAPlanAndABalanceIsOneChange` |
 | 1119 | [A PUT of a plan and a balance sent a false `balance.low`](bug-1119-a-false-notice-of-a-low-balance.md) | Fixed | `TestAPutOfAPlanAndABalanceIsOneChange` |
 | 1120 | [Before `finalise`, a rejected text stopped an SMPP inbox](bug-1120-rejection-before-finalise.md) | Fixed | `TestARejectionThatCannotBeSavedHoldsUpNoText` |
