@@ -893,3 +893,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1809 | [`standard-storm` stranded UEs more often than 0.6.0's did](bug-1809-stranded-ues.md) | None in ten quiet runs. A slower machine still strands them: see 671. | `TestKnownTheStandardStormMeetsItsBounds` |
 | 2030 | [An edge read the stale packets that it spared from a cold cache, so a stall became a collapse](bug-1809-stranded-ues.md) | Fixed. It was a cause of 1511. | `TestStalePacketsAreFetchedAheadThoughSomeAreShed`, for the downlink |
 | 2031 | [A call's books grew with its edge's lateness, until they left their ring](bug-1809-stranded-ues.md) | Fixed | `TestFurtherUnprovenRoundsTakeAWordEachAndAreReadBack` |
+| 2133 | [Reordered Echo Responses leave downlink unbilled](first-check-of-level-6.md#seen-at-the-edge-and-not-traced) | **Open** | |

@@ -59,3 +59,26 @@ Cases 79 and 80 would pass if they could no longer read the radio's headers. The
 - The other 214 cases on f670db3a, and any case on a later commit.
 
 The cases of 1820, 1822, 1823, 1828, 1830 and 1840 are of faults that have not been fixed. Each ran once on 7ba02f0f, and was wrong.
+
+## A record against a model
+
+A model that wrote none of the code recorded three runs of ten minutes, on real processes: 26 to 28 subscribers, about 30 faults each, bundles that expire, slowing, texts, histories and a restore. Its checker shares no code with Baton, and each of its 34 rules failed on a spoiled record.
+
+| promise | cases |
+|---|---|
+| Billed equals delivered; each record once | 320; 19,781 |
+| Sales and their repeats | 2,206 |
+| Exact balances; bundles; no debt | 24; 29; 9,799 |
+| Texts once and in order, or reported | 10,356 |
+| Histories' sales, attaches and moves; `who-had` | About 4,100; 1,361 |
+
+It confirmed one fault, 2132, and found no credit or text lost or doubled. No run was undisturbed: one lost an edge to the rig's own mistake, one met a full disk, and one was starved for 148 s. The checker was corrected after two of them, and nobody has checked that.
+The starved run had two things that were not traced: `baton text smpp` twice left a `submit_sm` unanswered, and 27 kB lay in a record that opened 11 s late. Renewals, webhooks, bars and clock steps were not judged. All three runs were before the last fixes.
+
+## The upgrade
+
+A federation of 0.7.0 went forward, partly back, forward and through `finalise` three times, with kills and cuts. Native calls, bills and balances were whole, and backups from five stages restored. One UE got one SMS twice, which was not traced. Replacing an edge silenced its UEs for 1 to 8 s.
+
+## Seen at the edge, and not traced
+
+Echo Responses that were reordered by up to 50 ms left 19% of the downlink unbilled.

@@ -71,6 +71,20 @@ So calls at that load are no better, and may be somewhat worse. Three runs on th
 | Before | 13.8, 11.3, 9.3 ms | 0 | 15.3, 15.3, 15.9 s |
 | After | 9.0, 12.3, 10.0 ms | 0 | 17.4, 15.6, 16.2 s |
 
+### A second comparison
+
+After the other changes of level 6, `starved-shard.yaml` ran in turn with 0.7.0, on five processors of a busy machine. Two trials then ran side by side, with no run of 0.7.0 beside them.
+
+| | settled calls dropped, of 400 | emergency calls clear, of 10 | slowest bar, s |
+|---|---|---|---|
+| 0.7.0 | 0, 0, 0 | 10, 10, 10 | 1.2, 0.9, 1.0 |
+| Level 6 | 172, 1, 0 | 9, 9, 10 | 1.3, 1.3, 1.1 |
+| With no short parts, and no dropping of a swamped queue | 0, 0, 101, 400 | 10, 10, 10, 4 | 1.1, 1.5, 1.3, 1.2 |
+| With no priority in the mesh, and no such dropping | 0, 0, 0, 14 | 10, 8, 10, 8 | 1.3, 1.4, 1.5, 1.2 |
+
+So level 6 is probably worse at this load, and neither trial found why. The cause may lie outside this change, such as in the reports that a core now logs.
+`starved-edge.yaml` kept its settled calls in three runs of each build. One emergency call lost frames in two of level 6's, and 0.7.0 sent packets on an ended flow in one.
+
 ## What is left
 
 - A shard with a seventeenth of a processor a node can still lose its leader. The control loop then stalls for up to 490 ms, and a bar waits behind up to 900 kB of log, made by phones that resume.
