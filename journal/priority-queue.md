@@ -83,6 +83,7 @@ After the other changes of level 6, `starved-shard.yaml` ran in turn with 0.7.0,
 | With no priority in the mesh, and no such dropping | 0, 0, 0, 14 | 10, 8, 10, 8 | 1.3, 1.4, 1.5, 1.2 |
 
 So level 6 is probably worse at this load, and neither trial found why. The cause may lie outside this change, such as in the reports that a core now logs.
+On a quiet machine, six runs of each in turn, level 6 dropped no settled call and 0.7.0 dropped 13 in one run. But one or two emergency calls lost frames in three of level 6's, and in none of 0.7.0's. Bars took up to 1.4 s, against 1.2.
 `starved-edge.yaml` kept its settled calls in three runs of each build. One emergency call lost frames in two of level 6's, and 0.7.0 sent packets on an ended flow in one.
 
 ## What is left
