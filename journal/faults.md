@@ -827,7 +827,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1841 | [A standard UE's uplink of over 1,300 bytes vanished](several-pdu-sessions.md) | Fixed | `TestALongUplinkPacketArrivesInFragments`, `TestTheSenderOfAPacketThatMayNotBeFragmentedIsTold` |
 | 1274, 1470, 1476, 1477, 1544 | [A text was acknowledged before its home had it](texts-are-saved-at-the-home.md) | Fixed | `TestASavedTextOutlivesItsPhoneAndItsCore`, `TestNoTextWaitsForACutOffCore`, `TestNoClockDecidesWhetherASendersTextGoesOut`, `TestALateCopyFromAFormerCoreIsNotTaken`, `TestATextThatAnotherHomeMayHaveSentIsReportedAndNotSentAgain` |
 | 1420, 1423 | [A UE's RP-ACK lived only in memory](texts-are-saved-at-the-home.md#a-receivers-acknowledgement) | Fixed | `TestAnRPACKInAHandoverOutlastsABriefLoss`, `TestAnEdgeRepeatsAnRPACKUntilItsCoreHasLoggedIt`, `TestAnAcknowledgementInACutOutlivesEveryReplica` |
-| 1890 | [A clock's jump made a UE's repeated SMS a new one](texts-are-saved-at-the-home.md#what-was-wrong-on-the-way) | Fixed at one edge | `TestAUEsPromptRepeatKeepsItsID` |
+| 1890 | [A clock's jump made a UE's repeated SMS a new one](texts-are-saved-at-the-home.md#what-was-wrong-on-the-way) | See its later row | |
 | 1460 | [A UE with over 64 MiB spent credit twice across a handover](reserved-slices.md) | Fixed | `TestAUESpendsNoCreditTwiceIfItsSourceIsCutOffInAHandover` |
 | 1824 | [A call between two UEs with under 64 MiB dropped while the crosslink was out](reserved-slices.md) | Fixed | `TestACallBetweenTwoUEsWithLittleCreditMovesWhileTheCrosslinkIsOut` |
 | 480 | [A late count was refused behind 1,024 later branches](bug-480-branches-run-out.md) | Fixed | `TestASessionEndsBeforeItsHomeRunsOutOfRowsForItsBranches` |
@@ -894,3 +894,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2030 | [An edge read the stale packets that it spared from a cold cache, so a stall became a collapse](bug-1809-stranded-ues.md) | Fixed. It was a cause of 1511. | `TestStalePacketsAreFetchedAheadThoughSomeAreShed`, for the downlink |
 | 2031 | [A call's books grew with its edge's lateness, until they left their ring](bug-1809-stranded-ues.md) | Fixed | `TestFurtherUnprovenRoundsTakeAWordEachAndAreReadBack` |
 | 2133 | [Reordered Echo Responses leave downlink unbilled](first-check-of-level-6.md#seen-at-the-edge-and-not-traced) | **Open** | |
+| 1890 | [A clock's jump made an SMS that was repeated at another edge a new one](texts-are-saved-at-the-home.md#what-was-wrong-on-the-way) | Fixed | `TestAPromptRepeatIsDroppedWhateverTheClocksSay` |

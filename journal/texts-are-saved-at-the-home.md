@@ -60,7 +60,7 @@ report at some time. The old test of 1423 played a replica's death as such a cut
 | found by | fault | fix |
 |---|---|---|
 | `TestTextingUESeeds`, 2 seeds of 30 | The edge's 20 s ran out for a phone whose UE had left, and the proxy crashed. | It tells nobody. |
-| Seed 182 of 300 (bug 1890) | The clock jumped by over two hours between an SMS and its repeat, so the home took the repeat for new. Refusals make repeats common. | An edge gives a prompt repeat the ID of its original. After a move between the two, the digest and the clock still decide. |
+| Seed 182 of 300 (bug 1890) | The clock jumped by over two hours between an SMS and its repeat, so the home took the repeat for new. Refusals make repeats common. | First the edge gave a prompt repeat the ID of its original, which a move or a new registration between the two undid. Now the home also knows a repeat by the minutes that its log counts. Those alone would not do: they stand still while a home is down, and a device that sends the same alarm under the same TP-MR hours later would lose it. |
 | 4 seeds of 600 | The checker was made to demand every text that is acknowledged after its sender's deletion. These were long texts, half from each holder of the IMSI, which must not be joined. | It still excuses those, and no longer a short one. |
 | Reading | Two new tests could not fail: their bodies served as labels, were too long for that, and so were refused anyway. | Shorter bodies. |
 

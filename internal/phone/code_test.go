@@ -31,7 +31,7 @@ var staysBehind = []string{
 	// A fragment that follows its datagram's first across a move counts as a stranger's.
 	"hosts.up", "hosts.down",
 	// The home delivers letters again.
-	"texts.outbox", "texts.lastSMS", "texts.unlogged", "texts.assembly", "texts.letters", "texts.mailbox", "texts.partial", "texts.deliveredAt",
+	"texts.outbox", "texts.unlogged", "texts.assembly", "texts.letters", "texts.mailbox", "texts.partial", "texts.deliveredAt",
 
 	// A relayed phone has none of these.
 	"phone.sim", "phone.records", "phone.attaching", "phone.attachBackoff", "phone.abandoned", "phone.relocation", "books.last", "books.formerHomes",

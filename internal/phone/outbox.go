@@ -24,7 +24,6 @@ const (
 	// relayedPatience is how long an edge tries to have an SMS saved. It is well within the UE's own wait, TR1M (TS 24.011 10),
 	// so no SMS goes out after its UE has given up.
 	relayedPatience = 20 * time.Second
-	promptRepeat    = 5 * time.Minute
 )
 
 // The reasons, beside those of package text, for which a phone refuses a text.
@@ -58,27 +57,9 @@ func (b *Beam) SendText(now mono.Time, i Index, to text.Address, body, label str
 	return p.addParts(parts)
 }
 
-// lastSMS is the last that a relayed phone has numbered at this edge.
-type lastSMS struct {
-	id     text.ID
-	digest uint32
-	at     mono.Time
-}
-
-// SendPart is SendText for one SMS of a standard UE's. A prompt repeat of the last keeps its ID, so the home knows it by no wall clock.
+// SendPart is SendText for one SMS of a standard UE's.
 func (b *Beam) SendPart(now mono.Time, i Index, part text.Part) error {
-	p := b.at(now, i)
-	t := p.texting()
-	last := t.Last
-	if had := t.lastSMS; part.Again && part.Digest == had.digest && had.id == last && now.Sub(had.at) < promptRepeat {
-		t.Last.Number--
-	}
-	if err := p.addParts([]text.Part{part}); err != nil {
-		t.Last = last
-		return err
-	}
-	t.lastSMS = lastSMS{t.Last, part.Digest, now}
-	return nil
+	return b.at(now, i).addParts([]text.Part{part})
 }
 
 // UnsavedParts returns how many are in a phone's outbox.

@@ -1,12 +1,9 @@
 package phone
 
 import (
-	"errors"
 	"math/rand/v2"
 	"testing"
-	"time"
 
-	"baton/internal/base/mono"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/texts/text"
@@ -29,27 +26,6 @@ func TestOnlyACoreInReachOfTheHomeEmptiesAnOutbox(t *testing.T) {
 		p := senderOf(text.Pending{Part: text.Part{Count: 1}})
 		if p.textSaved(&answer); len(p.texts.Parts) != left {
 			t.Errorf("after %+v it has %d parts", answer, len(p.texts.Parts))
-		}
-	}
-}
-
-// Bug 1890. The home knows a repeat under another ID only within two hours, by a wall clock.
-func TestAUEsPromptRepeatKeepsItsID(t *testing.T) {
-	for name, c := range map[string]struct {
-		next  text.Part
-		after time.Duration
-		want  uint32
-	}{
-		"a repeat": {text.Part{Digest: 5, Again: true}, time.Minute, 1}, "a late one": {text.Part{Digest: 5, Again: true}, time.Hour, 2},
-		"the same with no TP-RD": {text.Part{Digest: 5}, time.Second, 2}, "another's repeat": {text.Part{Digest: 6, Again: true}, time.Second, 2},
-	} {
-		b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{})}, &witness{}, &witness{})
-		i, start := b.Add(SIM{}, 1), mono.Time(time.Hour)
-		c.next.To, c.next.Count = "7", 1
-		first := b.SendPart(start, i, text.Part{To: "7", Count: 1, Digest: 5})
-		b.phones[i].dropFirstPart()
-		if err := errors.Join(first, b.SendPart(start.Add(c.after), i, c.next)); err != nil || b.TextMemory(i).Parts[0].ID.Number != c.want {
-			t.Errorf("%s is %+v: %v", name, b.TextMemory(i).Parts, err)
 		}
 	}
 }

@@ -25,7 +25,6 @@ type TextObserver interface {
 type texts struct {
 	text.Memory
 	outbox
-	lastSMS  lastSMS
 	unlogged unlogged
 
 	assembly    text.Assembly

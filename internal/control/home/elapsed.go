@@ -36,6 +36,9 @@ func (s *State) Elapsed() {
 	}
 }
 
+// Minutes returns how many the log has counted.
+func (s *State) Minutes() uint64 { return s.minute }
+
 // isLongAway reports whether a core has lost its sessions. Its first step may have begun before its lease ended.
 func (h *holder) isLongAway() bool { return h.away > reclaimAfter }
 

@@ -42,6 +42,7 @@ func (*centre) Append(modelsession.ShardID, *modelsession.Usage)                
 func (*centre) HomeOfSender(text.Party, modelsession.CoreID) modelsession.ShardID { return 1 }
 func (*centre) HolderOf(modelsession.MSISDN) (text.Party, bool)                   { return 0, false }
 func (*centre) HoldsNumber(admin.Ballot, modelsession.MSISDN) bool                { return true }
+func (*centre) Minutes() uint64                                                   { return 0 }
 
 func newCentre(t *testing.T) *centre {
 	c := &centre{level: level.V5, textOf: map[uint64]int{}}

@@ -22,6 +22,7 @@ func TestANewSMSLikeAnEarlierOneIsDelivered(t *testing.T) {
 	h.hand(2, 1, alarm)
 	h.b.requireMailbox(bob, "a", "a")
 	h.unixMs += (LongestWait + time.Second).Milliseconds()
+	h.a.minutes += 12 // as an idle home counts them
 	h.hand(2, 2, again)
 	h.b.requireMailbox(bob, "a", "a", "a")
 }

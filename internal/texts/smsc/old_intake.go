@@ -155,7 +155,7 @@ func (s *State) takeInTurn(sender text.Party, a *account, r *run, part *arrival)
 	r.Number = max(r.Number, part.Part.ID.Number+1)
 	var resent bool
 	if s.atLevel(level.V5) {
-		resent = a.noteSubmission(part)
+		resent = s.noteSubmission(a, part)
 	} else {
 		resent = a.wasResentAtLevel4(r, &part.Part)
 	}

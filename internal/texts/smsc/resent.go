@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/texts/text"
 )
@@ -14,6 +15,9 @@ import (
 
 // maxSubmissions is far below the 256 SMS after which a TP-MR comes round.
 const maxSubmissions = 16
+
+// A repeat is prompt if the home's log has counted no more than promptMinutes since its original. No wall clock has a say in that.
+const promptMinutes = 5
 
 // submission is an SMS that a home has taken from a standard UE.
 type submission struct {
@@ -27,6 +31,8 @@ type submission struct {
 	// reference is its TP-MR. Below level 5, an edge was sure to state it only for a text's last SMS.
 	reference    uint8
 	hasReference bool
+	// promptUntil is the first of the home's minutes in which a repeat is no longer prompt, or zero.
+	promptUntil uint64
 }
 
 func (m *submission) code(c *wire.Codec) {
@@ -37,25 +43,31 @@ func (m *submission) code(c *wire.Codec) {
 	c.Bool(&m.awaitsOriginal)
 	wire.Int(c, &m.reference)
 	c.Bool(&m.hasReference)
+	if c.Since(6) {
+		wire.Int(c, &m.promptUntil)
+	}
 }
 
 func (m *submission) follows(other *submission) bool {
 	return cmp.Or(cmp.Compare(m.epoch, other.epoch), cmp.Compare(m.unixMs, other.unixMs)) > 0
 }
 
-// noteSubmission reports whether a part is the second to come of an SMS and its repeat, which were saved within LongestWait of each other.
+// noteSubmission reports whether a part is the second to come of an SMS and its repeat, which came promptly or within LongestWait of each other.
 // The original comes second if it lay in a cut-off core while the UE registered anew. One without TP-RD that was sent later is a new SMS.
-func (a *account) noteSubmission(part *arrival) (resent bool) {
-	p := &part.Part
+func (s *State) noteSubmission(a *account, part *arrival) (resent bool) {
+	p, minute := &part.Part, s.home.Minutes()
 	if p.Digest == 0 {
 		return false
 	}
 	this := submission{digest: p.Digest, epoch: part.Proof.Epoch, unixMs: part.UnixMs, run: p.ID.Run, awaitsOriginal: p.Again}
+	if s.atLevel(level.V6) {
+		this.promptUntil = minute + promptMinutes + 1
+	}
 	a.takeOverDigests(this.unixMs)
 	for i := range a.recent {
 		had := &a.recent[i]
 		switch apartMs := max(this.unixMs-had.unixMs, had.unixMs-this.unixMs); {
-		case had.digest != this.digest || apartMs > LongestWait.Milliseconds():
+		case had.digest != this.digest || apartMs > LongestWait.Milliseconds() && minute >= had.promptUntil:
 		case p.Again:
 			return true
 		case had.awaitsOriginal && had.run != this.run && !this.follows(had):
@@ -69,6 +81,17 @@ func (a *account) noteSubmission(part *arrival) (resent bool) {
 	a.recent = append(a.recent, this)
 	a.forgetSubmissions()
 	return false
+}
+
+// recountSubmissions turns the minutes of one home into those of another.
+func (a *account) recountSubmissions(from, to uint64) {
+	for i := range a.recent {
+		if until := &a.recent[i].promptUntil; *until > from {
+			*until += to - from
+		} else {
+			*until = 0
+		}
+	}
 }
 
 // forgetSubmissions keeps the last maxSubmissions, and the last of each run that is remembered: the end of a run may have cost that one its RP-ACK.

@@ -55,6 +55,7 @@ type centre struct {
 	ended        session.ID // one of which it has the tab
 	billed       []session.Usage
 	verdicts     []text.Saved
+	minutes      uint64
 	barred       bool
 	closed, away bool
 	suffix       string // of its subscribers' numbers
@@ -102,6 +103,7 @@ func (*centre) SealerOf(session.ID) (session.IMSI, session.Key, bool) {
 }
 func (c *centre) HasSession(id session.ID) bool               { return id != 0 && (id == c.session || id == c.ended) }
 func (c *centre) Level() level.Level                          { return c.h.level.Level() }
+func (c *centre) Minutes() uint64                             { return c.minutes }
 func (*centre) HoldsNumber(admin.Ballot, session.MSISDN) bool { return true }
 func (c *centre) Closed() bool                                { return c.closed }
 func (*centre) Warrants(*text.Proof) bool                     { return true }
@@ -236,6 +238,26 @@ func TestAUEsRepeatIsDroppedWhicheverCopyComesFirst(t *testing.T) {
 		h.b.requireMailbox(bob, "a")
 		h.hand(3, 1, original) // after a restart it says the same again, under the same TP-MR
 		h.b.requireMailbox(bob, "a", "a")
+	}
+}
+
+// Bug 1890.
+func TestAPromptRepeatIsDroppedWhateverTheClocksSay(t *testing.T) {
+	for minutes, want := range map[uint64][]string{0: {"a"}, promptMinutes: {"a"}, promptMinutes + 1: {"a", "a"}} {
+		for _, moves := range []bool{false, true} {
+			h := newHomes(t)
+			h.a.minutes = 100
+			h.hand(1, 1, text.Part{Body: "a", Digest: 5})
+			h.b.requireMailbox(bob, "a")
+			if moves { // to a home that has counted fewer
+				given := h.a.Give(imsi(ann))
+				h.a.minutes = 7
+				h.a.Take(imsi(ann), given)
+			}
+			h.a.minutes, h.unixMs = h.a.minutes+minutes, h.unixMs+(24*time.Hour).Milliseconds()
+			h.hand(2, 1, text.Part{Body: "a", Digest: 5, Again: true})
+			h.b.requireMailbox(bob, want...)
+		}
 	}
 }
 
