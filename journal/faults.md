@@ -876,7 +876,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2053 | [A short cut had a delivered SMS refused](second-reading-of-level-6.md) | Fixed before it was released | `TestNoSMSIsRefusedWhoseAnswerAShortCutHasTaken` |
 | 2054 | [A count that is overtaken across two sales leaves a debt](second-reading-of-level-6.md) | **Open** | `TestCountsThatAreOvertakenAcrossTwoSalesLeaveNoDebt` |
 | 2055 | [A source edge that is cut off from its core too lets a UE overdraw](reserved-slices.md#who-ends-the-reservation) | **Open**, by the code | |
-| 2056 | [A whole long text can get the reference of its sender's own segments](passing-segments-on.md) | **Open**, by the code | |
+| 2056 | [A whole long text can get the reference of its sender's own segments](passing-segments-on.md) | Fixed | `TestAWholeTextHasNoReferenceOfSegmentsThatItPassesBetween` |
 | 2130 | A test of the console failed because another socket took the port that it had picked | Fixed in the test | |
 | 2070 | A UE's answer to one challenge of a fetch was judged against the next, and it lost its session. Seed 50 of `TestGNBSeeds` had two edges with copies of it; a slow N2 does the same. | Fixed | `TestALateAnswerToAChallengeCostsNoUEItsSession` |
 | 2071 | Another machine, at an address that a gNB only listed, ended the gNB's association by its answer to a HEARTBEAT. Linux's SCTP in a guest showed it after a cut of 0.5 s. | Fixed in the edge's own SCTP | `TestAStrangerAtAListedAddressEndsNoAssociation` |

@@ -4,7 +4,7 @@
 
 **The rule.** It need not. From level 6 each segment is a letter of its own, with its header, and reaches the UE as the SMS that it was. A sender gets what it would get from any SMS centre. `TestSegmentsArriveAsTheyWereSent` shuffles four texts with up to 11 repeats, and compares the bytes that a UE and an SMPP client get with those that were sent. Kannel's texts are joined by a standard UE in `TestKannelSendsAndReceivesBySMPP`.
 
-**What it costs.** An inbox, and `baton phone`, get the segments. A repeated segment is delivered and billed again, as a repeated whole text always was. A handset splices two texts that overlap under one reference, as it would on any network. That includes 1 in 251 of the whole long texts that a sender puts between its own segments to one number, since the home picks their reference.
+**What it costs.** An inbox, and `baton phone`, get the segments. A repeated segment is delivered and billed again, as a repeated whole text always was. A handset splices two texts that overlap under one reference, as it would on any network. The home picks a whole text's reference, and at first gave 1 in 251 that of segments which it passed between (2056). A mailbox now remembers its last 128 half-sent texts, and avoids theirs. References of 16 bits for whole texts would need no memory, but cost a character in each SMS, which changes bills, and can still meet a sender's own.
 
 ## The smaller choices
 

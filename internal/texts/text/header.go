@@ -1,6 +1,7 @@
 package text
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"strings"
@@ -27,8 +28,10 @@ const (
 type Header struct {
 	Flash bool // message class 0 (TS 23.038 4)
 
+	// Group is a segment's reference. A whole text has one if its home had to choose it, and otherwise goes by its number.
+	Group uint16
+
 	// The rest is zero unless the letter is one segment of an application's long text.
-	Group        uint16
 	Index, Count uint8 // Index is from 0
 	// LongReference says that its sender left room for a reference of 16 bits. Otherwise its SMS has the low byte of Group.
 	LongReference bool
@@ -45,8 +48,8 @@ func (h *Header) IsSegment() bool { return h.Count != 0 }
 func (h *Header) Code(c *wire.Codec) {
 	c.Flags(&h.Flash, &h.LongReference, &h.Wide)
 	wire.Int(c, &h.Count)
+	wire.Int(c, &h.Group)
 	if h.IsSegment() {
-		wire.Int(c, &h.Group)
 		wire.Int(c, &h.Index)
 	}
 	if h.Wide {
@@ -95,7 +98,7 @@ func (l *Letter) SMS(template tpdu.TPDU) []tpdu.TPDU {
 		template.DCS |= class0
 	}
 	if !l.IsSegment() {
-		return Segment(template, l.Body, uint8(l.Number%groups))
+		return Segment(template, l.Body, uint8(cmp.Or(uint64(l.Group), l.Number%groups)))
 	}
 	one, _ := l.segmentSMS(template) // its home took it only because it fits
 	return []tpdu.TPDU{one}
