@@ -20,6 +20,6 @@ That was so in two runs of two, each way. A restart keeps the mark.
 
 **Cost.** 16 bytes of memory for each row, about 8 in a snapshot, and 1 to 3 for each record. Each answer asks every home once more, and names one that is silent.
 
-**Left.** Records from below level 6 have no epoch, and rows from then no holder. So for an IMSI that was last given out before `finalise`, `api/old_holders.go` still goes by the histories, until its earlier holder's records expire.
+**Left.** Records from below level 6 have no epoch, and rows from then no holder. So for an IMSI that was last given out before `finalise`, `api/old_holders.go` still goes by the histories, until its earlier holder's records expire. Where those do not reach back to a record, the answer says that its holder is not known, and a history by its address is refused. A migration at `finalise` was not built: it would copy the histories' creations into rows, and still not help a backup of 0.7.0.
 
 **Tests.** `TestAnEarlierHolderStaysMarkedThroughARemovalAndARestore`, on real processes, and `TestAnEarlierHolderIsMarkedWithNoHistory`.

@@ -895,3 +895,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2031 | [A call's books grew with its edge's lateness, until they left their ring](bug-1809-stranded-ues.md) | Fixed | `TestFurtherUnprovenRoundsTakeAWordEachAndAreReadBack` |
 | 2133 | [Reordered Echo Responses leave downlink unbilled](first-check-of-level-6.md#seen-at-the-edge-and-not-traced) | **Open** | |
 | 1890 | [A clock's jump made an SMS that was repeated at another edge a new one](texts-are-saved-at-the-home.md#what-was-wrong-on-the-way) | Fixed | `TestAPromptRepeatIsDroppedWhateverTheClocksSay` |
+| 1640 | [A record of 0.7.0 passed for the present holder's once the histories were gone](bug-1640-an-earlier-holder-is-unmarked.md) | Fixed | `TestAnOldRecordsHolderIsUnknownIfTheHistoriesBeginAfterIt` |

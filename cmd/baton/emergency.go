@@ -40,7 +40,7 @@ func emergenciesCommand(dir *string) *cobra.Command {
 		var t table
 		t.row("TIME", "IMSI", "ADDRESS", "CORE", "CELL")
 		for _, u := range slices.Backward(all.Uses) {
-			t.row(local(u.At), holderText(u.IMSI, u.EarlierHolder), strings.TrimSpace(u.Address+" "+u.SOSAddress), u.Core, fmt.Sprint(u.Cell))
+			t.row(local(u.At), holderText(u.IMSI, u.Holder), strings.TrimSpace(u.Address+" "+u.SOSAddress), u.Core, fmt.Sprint(u.Cell))
 		}
 		defer sayCoverage(cmd, &model.Coverage{Unreachable: all.Unreachable})
 		return t.print(cmd)

@@ -220,9 +220,12 @@ func dropsCommand(dir *string) *cobra.Command {
 	return cmd
 }
 
-func holderText(imsi string, earlier bool) string {
-	if earlier {
+func holderText(imsi string, h model.Holder) string {
+	switch {
+	case h.EarlierHolder:
 		return imsi + " (earlier holder)"
+	case h.HolderUnknown:
+		return imsi + " (perhaps an earlier holder)"
 	}
 	return imsi
 }
@@ -246,7 +249,7 @@ func whoHadCommand(dir *string) *cobra.Command {
 			if a.BackedUp {
 				until += " or later"
 			}
-			t.row(cmp.Or(local(a.From), "earlier"), until, holderText(a.IMSI, a.EarlierHolder), a.Session, a.Core, cellText(a.Cell))
+			t.row(cmp.Or(local(a.From), "earlier"), until, holderText(a.IMSI, a.Holder), a.Session, a.Core, cellText(a.Cell))
 		}
 		defer sayCoverage(cmd, &model.Coverage{Unreachable: found.Unreachable})
 		return t.print(cmd)

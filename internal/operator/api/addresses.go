@@ -119,7 +119,7 @@ func (s *server) markedAssignments(ctx context.Context, in *addressRequest) (lis
 	mentions := make([]mention, len(found))
 	for i, a := range found {
 		list.Assignments[i] = assignmentView(s.node.Topology(), &a)
-		mentions[i] = mention{assignment.Record{IMSI: a.Latest().IMSI, Epoch: a.Epoch(), UnixMs: a.From()}, &list.Assignments[i].EarlierHolder}
+		mentions[i] = mention{assignment.Record{IMSI: a.Latest().IMSI, Session: a.Latest().Session, Epoch: a.Epoch(), UnixMs: a.From()}, &list.Assignments[i].Holder}
 	}
 	list.Unreachable = s.markEarlierHolders(ctx, mentions, silent)
 	return list, nil
@@ -151,6 +151,9 @@ func (s *server) holderOfAddress(ctx context.Context, in *addressRequest) (imsi 
 		case earlier.EarlierHolder != latest.EarlierHolder:
 			return imsi, false, invalid(fmt.Errorf("two holders of %s had that address then; give a more exact time, or ask by IMSI", latest.IMSI))
 		}
+	}
+	if latest.HolderUnknown {
+		return imsi, false, invalid(fmt.Errorf("%s had that address then, but may have been given out again since; ask by IMSI", latest.IMSI))
 	}
 	imsi, err = session.ParseIMSI(latest.IMSI)
 	return imsi, latest.EarlierHolder, err

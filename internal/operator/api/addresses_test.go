@@ -150,3 +150,23 @@ func TestAnEarlierHolderIsMarkedWithNoHistory(t *testing.T) {
 	f.setBefore(func(context.Context, session.ShardID, any) error { return admin.ErrUnavailable })
 	expect(t, f.do(access.Admin, http.MethodGet, "/v1/addresses/100.64.0.1", ""), http.StatusOK, `"unreachable":["ground-1.0"`)
 }
+
+// Bug 1640. Below level 6 only the histories said that an IMSI was given out again, and a restore has none.
+func TestAnOldRecordsHolderIsUnknownIfTheHistoriesBeginAfterIt(t *testing.T) {
+	for second, unknown := range map[int64]bool{-700: false, -500: true} {
+		f, _ := withRegisters(t, []assignment.Record{recordAt(-600, assignment.Assigned, 1, testIMSI)})
+		for _, state := range f.states {
+			state.SetLevel(level.V5)
+		}
+		f.put("ground-1")
+		f.server.callNode = func(context.Context, session.NodeID, any) (any, error) {
+			return event.Page{Whole: []event.Span{{From: someMinute.UnixMilli() + 1000*second, Until: time.Now().UnixMilli()}}}, nil
+		}
+		var list model.Assignments
+		must(t, json.Unmarshal(f.do(access.Admin, http.MethodGet, "/v1/addresses/100.64.0.1", "").Body.Bytes(), &list))
+		history := f.do(access.Admin, http.MethodGet, "/v1/history?address=100.64.0.1", "")
+		if len(list.Assignments) != 1 || list.Assignments[0].Holder != (model.Holder{HolderUnknown: unknown}) || (history.Code != http.StatusOK) != unknown {
+			t.Errorf("with histories from second %d, it is %+v, and its history gets %d", second, list.Assignments, history.Code)
+		}
+	}
+}

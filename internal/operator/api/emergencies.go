@@ -71,7 +71,7 @@ func (s *server) usesOf(ctx context.Context, records []assignment.Record, silent
 		if t.HasIMS() {
 			uses[i].SOSAddress = t.AddressIn(session.SOS, r.Address).String()
 		}
-		mentions[i] = mention{r, &uses[i].EarlierHolder}
+		mentions[i] = mention{r, &uses[i].Holder}
 	}
 	return uses, s.markEarlierHolders(ctx, mentions, silent)
 }

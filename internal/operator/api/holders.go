@@ -15,7 +15,7 @@ import (
 // mention is a line of an answer that names an IMSI, and the record that it comes from.
 type mention struct {
 	assignment.Record
-	earlierHolder *bool
+	holder *model.Holder
 }
 
 // markEarlierHolders marks the lines whose IMSI has since been given out again. It asks every home, since the next holder
@@ -38,14 +38,15 @@ func (s *server) markEarlierHolders(ctx context.Context, mentions []mention, sil
 		}
 		return rows, nil
 	})
-	last := map[session.IMSI]session.Holder{}
+	last, present := map[session.IMSI]session.Holder{}, map[session.ID]bool{}
 	for i := range rows {
+		present[rows[i].Session.ID] = rows[i].Session.ID != 0 && !rows[i].Session.OfLastHolder
 		last[rows[i].IMSI] = last[rows[i].IMSI].OrLater(rows[i].Holder)
 	}
 	for _, m := range mentions {
-		*m.earlierHolder = m.Epoch < last[m.IMSI].FirstEpoch
+		m.holder.EarlierHolder = m.Epoch < last[m.IMSI].FirstEpoch
 	}
-	s.oldMarkEarlierHolders(ctx, slices.DeleteFunc(mentions, func(m mention) bool { return last[m.IMSI].Known() }))
+	s.oldMarkEarlierHolders(ctx, slices.DeleteFunc(mentions, func(m mention) bool { return last[m.IMSI].Known() || present[m.Session] }))
 	return silent
 }
 

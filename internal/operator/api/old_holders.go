@@ -21,11 +21,12 @@ const addressesAtOnce = 8
 // A cut-off core serves a deleted subscriber until its lease ends, so an emergency soon after a creation goes by when its session began.
 func (s *server) oldMarkEarlierHolders(ctx context.Context, mentions []mention) {
 	servedFor := s.deletedServedFor()
-	created := s.lastCreations(ctx, mentions, servedFor)
+	created, wholeSince := s.lastCreations(ctx, mentions, servedFor)
 	doubtful := map[session.Address][]mention{}
 	for _, m := range mentions {
 		sinceCreation := m.UnixMs - created[m.IMSI]
-		*m.earlierHolder = sinceCreation < 0
+		m.holder.EarlierHolder = sinceCreation < 0
+		m.holder.HolderUnknown = sinceCreation >= 0 && m.Epoch == 0 && m.UnixMs < wholeSince
 		if m.Kind == assignment.Emergency && 0 <= sinceCreation && sinceCreation < servedFor.Milliseconds() {
 			doubtful[m.Address] = append(doubtful[m.Address], m)
 		}
@@ -38,7 +39,7 @@ func (s *server) oldMarkEarlierHolders(ctx context.Context, mentions []mention) 
 		group.Go(func() error {
 			found, _, err := s.assignments(ctx, &addressRequest{Address: address.String()})
 			for _, use := range uses {
-				*use.earlierHolder = slices.ContainsFunc(found, func(a assignment.Assignment) bool {
+				use.holder.EarlierHolder = slices.ContainsFunc(found, func(a assignment.Assignment) bool {
 					return a.Latest().Session == use.Session && a.From() < created[use.IMSI]
 				})
 			}
@@ -49,9 +50,10 @@ func (s *server) oldMarkEarlierHolders(ctx context.Context, mentions []mention) 
 }
 
 // lastCreations returns when each IMSI was last given out, if that was no earlier than some time before it is mentioned.
-func (s *server) lastCreations(ctx context.Context, mentions []mention, before time.Duration) (unixMs map[session.IMSI]int64) {
+// The histories may lack a creation from before wholeSince.
+func (s *server) lastCreations(ctx context.Context, mentions []mention, before time.Duration) (created map[session.IMSI]int64, wholeSince int64) {
 	if len(mentions) == 0 {
-		return nil
+		return nil, 0
 	}
 	t, now := s.node.Topology(), time.Now().UnixMilli()
 	q := event.Query{Span: event.Span{From: now, Until: now}, OnlyCreations: true, Limit: math.MaxInt}
@@ -60,11 +62,17 @@ func (s *server) lastCreations(ctx context.Context, mentions []mention, before t
 		q.CreationsOf, q.From = append(q.CreationsOf, m.IMSI), max(min(q.From, m.UnixMs-before.Milliseconds()), now-event.Kept.Milliseconds())
 	}
 	q.Span = q.Widened(timeline.MarginMs)
-	created := map[session.IMSI]int64{}
-	for _, e := range s.askReplicas(ctx, t, q).merged(t) {
+	pages := s.askReplicas(ctx, t, q)
+	coverage := pages.coverage(t, event.Span{From: q.From, Until: now}, func(session.ShardID) bool { return true })
+	wholeSince = max(q.From, coverage.KeptSince.UnixMilli())
+	for _, gap := range coverage.Gaps {
+		wholeSince = max(wholeSince, gap.Until.UnixMilli())
+	}
+	created = map[session.IMSI]int64{}
+	for _, e := range pages.merged(t) {
 		if e.Kind == event.Created {
 			created[e.IMSI] = max(created[e.IMSI], e.UnixMs)
 		}
 	}
-	return created
+	return created, wholeSince
 }

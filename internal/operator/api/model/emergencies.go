@@ -24,7 +24,7 @@ type EmergencyUse struct {
 	Core       string    `json:"core"`
 	Cell       uint32    `json:"cell"`
 
-	EarlierHolder bool `json:"earlier_holder,omitempty" doc:"It is of a deleted subscriber, whose IMSI has been given out again"`
+	Holder
 }
 
 // Destinations is the lists of the federation file.

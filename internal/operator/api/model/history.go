@@ -100,7 +100,13 @@ type Assignment struct {
 	Core     string    `json:"core,omitempty" doc:"Where it attached"`
 	Cell     *uint32   `json:"cell,omitempty"`
 
+	Holder
+}
+
+// Holder says which of an IMSI's holders a record is of. It is zero for the last.
+type Holder struct {
 	EarlierHolder bool `json:"earlier_holder,omitempty" doc:"It is of a deleted subscriber, whose IMSI has been given out again"`
+	HolderUnknown bool `json:"holder_unknown,omitempty" doc:"It may be. The record is from before level 6, and the histories that would tell are gone"`
 }
 
 var howNames = map[admin.How]string{admin.ByAttach: "attach", admin.ByHandover: "handover", admin.ByResume: "resume", admin.ByParking: "parking", admin.ByRenunciation: "renunciation"}

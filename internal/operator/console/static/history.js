@@ -87,7 +87,8 @@ function showDrops() {
   byId("history").scrollIntoView({ block: "nearest" });
 }
 
-const asEvent = (use) => ({ ...use, kind: "emergency", text: `${use.earlier_holder ? "Earlier holder of this IMSI: " : ""}From ${use.address}` });
+const holderOf = (use) => (use.earlier_holder ? "Earlier holder of this IMSI: " : use.holder_unknown ? "Perhaps an earlier holder of this IMSI: " : "");
+const asEvent = (use) => ({ ...use, kind: "emergency", text: `${holderOf(use)}From ${use.address}` });
 
 function showEmergencies() {
   const since = new Date(Date.now() - 24 * 3600 * 1000).toISOString();
