@@ -896,3 +896,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2133 | [Reordered Echo Responses leave downlink unbilled](first-check-of-level-6.md#seen-at-the-edge-and-not-traced) | **Open** | |
 | 1890 | [A clock's jump made an SMS that was repeated at another edge a new one](texts-are-saved-at-the-home.md#what-was-wrong-on-the-way) | Fixed | `TestAPromptRepeatIsDroppedWhateverTheClocksSay` |
 | 1640 | [A record of 0.7.0 passed for the present holder's once the histories were gone](bug-1640-an-earlier-holder-is-unmarked.md) | Fixed | `TestAnOldRecordsHolderIsUnknownIfTheHistoriesBeginAfterIt` |
+| 1804 | [An edge that died with its shard's leader was dated from the election](histories-say-what-was-witnessed.md) | Fixed; lost data has no line, which the limits say | `TestHistoriesBlameALostEdgeForJustWhatItCost` |

@@ -42,6 +42,8 @@ The early dates came from the edge's next process. Its phones are made from chec
 
 An edge tells each shard of its core every 50 ms for how long it has run, by one replica after another. The leader tells its replicas when the edge has been silent for 1 s, and again when it returns. It also does when the edge admits a stop of over 400 ms. Each replica then reports that edge's sessions, 3,200 a second. A replica that has heard one of the edge's phones meanwhile ignores the leader, which may only be behind.
 
+A new leader goes on from when it last heard the edge as a follower. It first counted from its election, which misdated an edge that had died with the last leader.
+
 One event for the edge, as for a core, would be cheaper. But a plane may have several edges, and a history does not know which has its subscriber: a home that wakes a grant has not heard the phone's new address.
 
 With the fix, the same run had 11 drops, all `edge_down` and all accepted. The two of the call between UEs were among them.
@@ -65,5 +67,4 @@ A late word is an event of its own kind. As a move it would have been dated afte
 ## Left
 
 - Data that is lost to a fade, a gateway or an anchor has no line. A phone watches those only in a call, and a home's not hearing an anchor does not show that anybody's packets were lost.
-- An edge that dies with its shard's leader is dated from the election, and its calls are known only to their gateways.
 - A native phone cannot tell its core's level. One that has left a node of 0.7.0 after a short stay repeats a report that such a node counts as malformed, every 16 s, until a newer one takes it.

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"baton/internal/base/mono"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -17,16 +19,16 @@ const edgeStopCounts = session.DropsAfter + 2*peer.EdgeAliveEvery
 type edgeWatch map[session.NodeID]heardEdge
 
 type heardEdge struct {
-	at   mono.Time // or when this term began
+	at   mono.Time // or when this term began, if this replica never has
 	down bool      // the packet paths have been told so
 }
 
-// newEdgeWatch counts an edge that a new leader does not hear as silent since its election. Below level 6 all are silent.
+// newEdgeWatch goes on from what this replica heard as a follower, since an edge may have died with the last leader. Below level 6 all are silent.
 func (s *Shard) newEdgeWatch() edgeWatch {
 	edges := edgeWatch{}
 	for _, edge := range s.cfg.Topology.EdgesOf(s.cfg.Self.Core()) {
 		if s.machine.level >= level.V6 {
-			edges[edge] = heardEdge{at: s.now}
+			edges[edge] = heardEdge{at: cmp.Or(s.edgesHeardAt[edge], s.now)}
 		}
 	}
 	return edges

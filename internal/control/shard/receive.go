@@ -132,6 +132,8 @@ func (s *Shard) take(from session.NodeID, message wire.Coder, mayPassOn bool) {
 	switch message.(type) {
 	case *stream.Batch, *stream.Ack, *peer.LeaseAnswer, *peer.ReadyRequest, *peer.Ready, *reply:
 		s.post.leaders[from.Shard()] = from.Replica()
+	case *peer.EdgeAlive:
+		s.edgesHeardAt[from] = s.now.Add(-s.waited)
 	}
 	switch leader := s.status.Leader; {
 	case s.takeAsReplica(from, message):

@@ -123,10 +123,11 @@ type Shard struct {
 
 	waited time.Duration // see ReceiveSince
 
-	pastCounts pastCounts
-	sightings  sightings
-	uptime     uptime
-	slowReads  map[uint64]bool // the calls that are being answered aside
+	pastCounts   pastCounts
+	sightings    sightings
+	uptime       uptime
+	edgesHeardAt map[session.NodeID]mono.Time // by this replica, whether or not it led
+	slowReads    map[uint64]bool              // the calls that are being answered aside
 
 	malformed, shed uint64
 	unlisted        uint64 // messages to or from a node that the federation file lacks
@@ -138,7 +139,7 @@ type Shard struct {
 
 // New starts a replica from what its disk held.
 func New(now mono.Time, cfg Config, saved replica.Saved) (*Shard, error) {
-	s := &Shard{slowReads: map[uint64]bool{}, calls: callReports{}, gatewayFiles: gatewayFiles{}, cfg: cfg, now: now, random: session.NewRandom(cfg.Rand), ground: cfg.Topology.Is(cfg.Self.Core(), federation.Ground)}
+	s := &Shard{slowReads: map[uint64]bool{}, calls: callReports{}, gatewayFiles: gatewayFiles{}, edgesHeardAt: map[session.NodeID]mono.Time{}, cfg: cfg, now: now, random: session.NewRandom(cfg.Rand), ground: cfg.Topology.Is(cfg.Self.Core(), federation.Ground)}
 	if !s.ground {
 		s.cfg.History = nil
 	}

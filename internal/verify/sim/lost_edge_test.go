@@ -17,6 +17,10 @@ func TestHistoriesBlameALostEdgeForJustWhatItCost(t *testing.T) {
 		e.killProcess()
 		s.after(length, e.start)
 	}
+	withLeader := func(s scene, e *edgeNode, length time.Duration) {
+		s.leaderOf(planeA.Shard(0)).kill(diskPowerCut)
+		restart(s, e, length)
+	}
 	stall := func(s scene, e *edgeNode, length time.Duration) {
 		e.loop.stalls++
 		s.after(length, func() {
@@ -36,7 +40,8 @@ func TestHistoriesBlameALostEdgeForJustWhatItCost(t *testing.T) {
 		length time.Duration
 	}{
 		"a restart at once": {restart, 50 * ms}, "a slow restart": {restart, 600 * ms}, "a death": {restart, 4 * second}, "a death for good": {restart, watched + second},
-		"a short stall": {stall, 150 * ms}, "a long stall": {stall, 2 * second}, "a cut": {cut, 2 * second}, "a cut of the mesh alone": {hideFromLeader, 0},
+		"a death with the leader": {withLeader, 4 * second},
+		"a short stall":           {stall, 150 * ms}, "a long stall": {stall, 2 * second}, "a cut": {cut, 2 * second}, "a cut of the mesh alone": {hideFromLeader, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
