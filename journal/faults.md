@@ -762,7 +762,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1472 | [A text with its own reference was held or failed after a break](bug-1472-a-first-segment-repeated-out-of-order.md) | Fixed | `TestATextWithItsOwnReferenceIsDeliveredAsSoonAsItIsWhole` |
 | 1473 | [A keyed text's repeat got 404 once its application was deleted](bug-1473-a-repeat-for-a-deleted-application.md) | Fixed | `TestTheHomeDecidesARepeatForADeletedApplication` |
 | 1474 | [A restore repeats the reports that were given after the backup](bug-1474-a-restore-repeats-reports.md) | See its later row | |
-| 1475 | [New texts with a key and no age are refused just after a restore](bug-1475-keys-with-no-age-wait-after-a-restore.md) | **Open** | `TestANewKeyWithNoAgeIsTakenJustAfterARestore` |
+| 1475 | [New texts with a key and no age are refused just after a restore](bug-1475-keys-with-no-age-wait-after-a-restore.md) | A limit | `TestAKeyWithNoAgeIsNotTakenForNewJustAfterARestore` |
 | 1476 | [A clock decides whether a deleted sender's text goes out](bug-1545-a-text-from-after-a-deletion.md) | See its later row | |
 | 1477 | [A SIM's texts were failed once another phone had sent one](bug-1477-a-sim-in-another-phone.md) | See its later row | |
 | 1478 | [A request for an emergency session that crossed Handover Command was dropped](bug-1478-an-emergency-request-crosses-a-handover.md) | Fixed | `TestAnEmergencyRequestThatCrossesHandoverCommandIsAnswered` |

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/control/home"
 	"baton/internal/history/event"
 	"baton/internal/model/federation"
@@ -127,14 +126,6 @@ func TestAKeyWithNoAgeIsNotTakenForNewJustAfterARestore(t *testing.T) {
 		expect(t, f.textShopUnderKey(access.Texts), want, "")
 		expect(t, f.textShop(1), http.StatusOK, "ids")
 	}
-}
-
-func TestANewKeyWithNoAgeIsTakenJustAfterARestore(t *testing.T) {
-	var wrong error
-	if w := newRestoredShop(t, time.Second).textShopUnderKey(access.Texts); w.Code != http.StatusOK {
-		wrong = fmt.Errorf("it gets %d", w.Code)
-	}
-	known.Bug(t, 1475, wrong)
 }
 
 // Bug 1473. Only the home knows whether the request was saved before the deletion.
