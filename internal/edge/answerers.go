@@ -5,7 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 
-	"baton/internal/edge/proxy"
+	"baton/internal/edge/records"
 )
 
 // answerers is the gNBs that have answered a request on N3. It outlasts the process, since the next could not tell such a gNB,
@@ -15,11 +15,11 @@ import (
 //	the gNB's ID(4), the checksum of the RAN node name under which it answered(4), the rounds that have been settled(8)
 //
 // Zeros are no entry.
-type answerers struct{ proxy.Memory }
+type answerers struct{ records.Memory }
 
 const answererBytes = 16
 
-// processMemory is a proxy.Memory that ends with the process.
+// processMemory is a records.Memory that ends with the process.
 type processMemory []byte
 
 func (m *processMemory) Bytes() []byte { return *m }
@@ -30,7 +30,7 @@ func (m *processMemory) Grow() bool {
 }
 
 // RetainPaths gives a new edge the memory in which it keeps what it knows of its gNBs, before Retain.
-func (e *Edge) RetainPaths(m proxy.Memory) {
+func (e *Edge) RetainPaths(m records.Memory) {
 	e.answerers = answerers{m}
 	for _, g := range e.gnbs {
 		if entry := e.answerers.entryOf(g); entry != nil {

@@ -11,6 +11,7 @@ import (
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
+	"baton/internal/edge/records"
 	"baton/internal/model/session"
 )
 
@@ -23,8 +24,8 @@ import (
 type record struct {
 	context context
 	service session.Service // for an edge that rescues it, until that hears from its core
-	// idleSince is on the clock of the edge's machine, and so only for its next process.
-	idleSince mono.Time
+	// idleSince is only for its successor.
+	idleSince records.Time
 	// leavesByUnixMs is when the window closes by which it must leave, or zero.
 	leavesByUnixMs int64
 	// sharedBytes is set when it is written. Another edge has a use for only so much of it.
@@ -96,7 +97,7 @@ func (e *Edge) keep(u *ue) {
 	r := &e.keeping
 	*r = record{context: u.context, service: u.service, leavesByUnixMs: u.window.closesUnixMs}
 	if u.conn == nil {
-		r.idleSince = u.idleSince
+		r.idleSince = e.proxy.Records().Clock().Keep(u.idleSince)
 	}
 	if c, d := u.conn, u.departure; c != nil {
 		r.gnb, r.ids = n2.GNBID(c.gnb.ID), c.IDs
@@ -116,29 +117,28 @@ func (e *Edge) keep(u *ue) {
 	u.kept = append(u.kept[:0], e.record...)
 }
 
-// Retain gives a new edge the memory in which it keeps its UEs, before any other call. It takes over those that an earlier process
+// Retain gives a new edge its records, before any other call. It takes over those that an earlier process
 // has left there, and returns how many. Calls go first, and their tunnels carry packets at once. The host must give it no
 // association while its proxy is Restoring.
-func (e *Edge) Retain(now mono.Time, m proxy.Memory) (left int) {
+func (e *Edge) Retain(now mono.Time, s *records.Store) (left int) {
 	e.now = now
 	e.proxy.OnReopen(e.reopenPath)
-	left = e.proxy.KeepUEsIn(now, m)
+	left = e.proxy.KeepUEsIn(now, s)
 	e.hearCore()
 	e.releaseInherited()
 	return left
 }
 
-// Unsent takes a datagram that the last process had queued for N3, before Retain. It reports whether that is still to be sent.
-func (e *Edge) Unsent(label udp.Label, datagram []byte) bool {
-	if label == (udp.Label{}) {
-		return true
+// Unsent takes a datagram that the last process had queued for N3, before Retain and any commit. It reports whether that is still to be sent.
+func (e *Edge) Unsent(s *records.Store, label udp.Label, datagram []byte) bool {
+	if committed := label[1] < s.Turn(); !committed || label[0] == 0 {
+		return committed
 	}
 	m, _ := gtpu.Parse(datagram)
-	ip := session.Packet(slices.Clone(m.Payload))
-	if ip.Valid() {
+	if ip := session.Packet(slices.Clone(m.Payload)); ip.Valid() {
 		e.topology.Enter(ip) // it was counted under its sender's allocated address
+		proxy.NoteUnsent(s, label, ip.Source(), len(ip))
 	}
-	e.proxy.Unsent(label, ip)
 	return false
 }
 
@@ -161,7 +161,7 @@ func (e *Edge) restore(event *proxy.Event) {
 	if !tunnelsStand || e.connections[r.ids.AMF] != nil {
 		u.idleSince = e.now
 		if r.idleSince != 0 {
-			u.idleSince = min(r.idleSince, e.now)
+			u.idleSince = min(e.proxy.Records().Clock().Recall(r.idleSince), e.now)
 		}
 		if g != nil {
 			e.releaseLost(g, r.ids, true)

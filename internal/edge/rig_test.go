@@ -14,6 +14,7 @@ import (
 	"baton/internal/edge/edgetest"
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
+	"baton/internal/edge/records"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
@@ -198,7 +199,7 @@ func (r *rig) newSite(id session.NodeID) *site {
 		if s.yields {
 			s.Proxy().Yield(!s.Proxy().Yields())
 		}
-		defer s.Proxy().KeepBooks()
+		defer s.Proxy().EndTurn()
 		if s.callTakes != 0 {
 			s.PacketsTook(r.Now(), r.Now().Sub(s.turnedAt)*time.Duration(s.Status().GNBs[0].Calls*s.callTakes)/100)
 		}
@@ -228,8 +229,9 @@ func (s *site) start() int {
 	s.links = map[edge.Association]*cell{}
 	s.wake()
 	s.dying = false
+	store := records.Open(&s.memory)
 	for _, q := range s.outbox {
-		if s.Unsent(q.label, q.datagram) {
+		if s.Unsent(store, q.label, q.datagram) {
 			output{s}.N3(q.to, q.datagram)
 		}
 	}
@@ -237,7 +239,7 @@ func (s *site) start() int {
 	s.RecallNames(s.names)
 	s.RetainPaths(&s.paths)
 	s.RetainConnections(&s.roster)
-	return s.Retain(r.Now(), &s.memory)
+	return s.Retain(r.Now(), store)
 }
 
 func (s *site) batchOf(d udp.Datagram) []udp.Datagram {
@@ -250,7 +252,7 @@ func (s *site) batchOf(d udp.Datagram) []udp.Datagram {
 
 // kill ends the process, at the end of a turn.
 func (s *site) kill() {
-	s.Proxy().KeepBooks()
+	s.Proxy().EndTurn()
 	s.names = s.AppendNames(nil)
 	s.Edge = nil
 }
@@ -263,7 +265,7 @@ func (s *site) do(input func()) {
 	}
 }
 
-// memory implements proxy.Memory.
+// memory implements records.Memory.
 type memory []byte
 
 func (m *memory) Bytes() []byte { return *m }

@@ -7,7 +7,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/edge/n2"
-	"baton/internal/edge/proxy"
+	"baton/internal/edge/records"
 )
 
 // roster lists an edge's connections, in memory that outlasts the process. An edge that lets a gNB retain its UEs vouches for all
@@ -20,7 +20,7 @@ import (
 //
 // The last word of an entry is written last. It is zero if the entry is free.
 type roster struct {
-	memory proxy.Memory // or nil
+	memory records.Memory // or nil
 	free   []rosterSlot
 	end    rosterSlot
 	// inherited is the entries of earlier processes, until their UEs have all been restored.
@@ -39,7 +39,7 @@ const (
 )
 
 // RetainConnections gives a new edge the memory for its roster, before Retain.
-func (e *Edge) RetainConnections(m proxy.Memory) {
+func (e *Edge) RetainConnections(m records.Memory) {
 	if len(m.Bytes()) == 0 && !m.Grow() {
 		return
 	}

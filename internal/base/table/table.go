@@ -141,3 +141,16 @@ func (t *Table[K, V]) Values() iter.Seq[V] {
 		}
 	}
 }
+
+// Keys lists the keys, in the order of Values.
+func (t *Table[K, V]) Keys() iter.Seq[K] {
+	return func(yield func(K) bool) {
+		for _, slots := range t.parts {
+			for i := range slots {
+				if slots[i].key != 0 && !yield(slots[i].key) {
+					return
+				}
+			}
+		}
+	}
+}

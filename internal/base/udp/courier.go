@@ -26,7 +26,7 @@ type Courier struct {
 func NewCourier(o *Outbox, c *Conn) *Courier {
 	k := &Courier{outbox: o, conn: c, bell: make(chan struct{}, 1)}
 	k.first = Outbox{Conn: &Conn{fd: o.fd, out: o.out}, head: o.head}
-	k.second.fd, k.second.out = c.fd, &transmitter{markOf: c.out.markOf, beforeFull: c.out.beforeFull}
+	k.second.fd, k.second.out = c.fd, &transmitter{markOf: c.out.markOf}
 	o.courier, c.courier = k, k
 	go func() {
 		for range k.bell {
@@ -44,7 +44,7 @@ func (k *Courier) Take() {
 	}
 	k.sending.Lock()
 	defer k.sending.Unlock()
-	k.loaded, k.upTo, k.first.bytes = true, k.outbox.head.end, k.outbox.bytes
+	k.loaded, k.upTo, k.first.bytes, k.first.head = true, k.outbox.head.end, k.outbox.bytes, k.outbox.head
 	k.first.in.readAt, k.second.in.readAt = k.outbox.in.readAt, k.conn.in.readAt
 	k.second.out, k.conn.out = k.conn.out, k.second.out
 }

@@ -79,6 +79,17 @@ func (o *Outbox) makeRoom(bytes int) bool {
 	return true
 }
 
+// spill moves it to the heap, where it leaves nothing to the next process.
+func (o *Outbox) spill(bytes int) {
+	o.courier.Finish()
+	heap, done, end := make([]byte, headBytes+2*bytes), o.head.done, o.head.end
+	copy(heap[headBytes:], o.bytes[headBytes:])
+	o.Discard()
+	o.memory, o.bytes, o.head = nil, heap, (*outboxHead)(unsafe.Pointer(&heap[0]))
+	o.head.done, o.head.end = done, end
+	o.out.init(&o.head.receipts)
+}
+
 func (o *Outbox) entryAt(at uint32) (entry []byte, next uint32) {
 	entry = o.bytes[headBytes+int(at):]
 	entry = entry[:entryHeader+int(native.Uint16(entry))]
@@ -88,14 +99,13 @@ func (o *Outbox) entryAt(at uint32) (entry []byte, next uint32) {
 // Send implements Socket, with the zero Label.
 func (o *Outbox) Send(to netip.AddrPort, data []byte) { o.SendLabelled(to, data, Label{}) }
 
-// SendLabelled queues a datagram. It refuses what a Conn does. If the memory is full, it first flushes as a full Conn does.
+// SendLabelled queues a datagram. It refuses what a Conn does. It sends nothing.
 func (o *Outbox) SendLabelled(to netip.AddrPort, data []byte, label Label) {
 	if !o.takes(to, data) {
 		return
 	}
-	if !o.makeRoom(int(o.head.end) + entryHeader + len(data)) {
-		o.out.warnOfFlush()
-		o.Flush()
+	if need := int(o.head.end) + entryHeader + len(data); !o.makeRoom(need) {
+		o.spill(need)
 	}
 	entry := o.bytes[headBytes+int(o.head.end):]
 	native.PutUint16(entry, uint16(len(data)))

@@ -36,7 +36,6 @@ type transmitter struct {
 
 	markOf        func(datagram []byte) Mark // in place of MarkOf, unless it is nil
 	sent, refused uint64
-	beforeFull    func() // see BeforeFullFlush
 }
 
 // receipts are the messages of a batch, in which the kernel notes the length of each that it has sent.
@@ -95,19 +94,9 @@ func (c *Conn) Send(to netip.AddrPort, data []byte) {
 		t.init(new(receipts))
 	}
 	if t.isFull(len(data)) {
-		t.warnOfFlush()
 		c.Flush()
 	}
 	t.queue(to, data)
-}
-
-// BeforeFullFlush has Send call f whenever it must flush for want of room.
-func (c *Conn) BeforeFullFlush(f func()) { c.out.beforeFull = f }
-
-func (t *transmitter) warnOfFlush() {
-	if t.beforeFull != nil {
-		t.beforeFull()
-	}
 }
 
 func (c *Conn) takes(to netip.AddrPort, data []byte) bool {

@@ -18,6 +18,7 @@ import (
 	"baton/internal/base/shm"
 	"baton/internal/base/udp"
 	"baton/internal/edge"
+	"baton/internal/edge/records"
 	"baton/internal/edge/sctp"
 	"baton/internal/network/flight"
 	"baton/internal/network/gossip"
@@ -90,13 +91,14 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	if short := core.CheckBuffer(); short != nil {
 		e.Log.Warn(short.Error())
 	}
-	l.edge, err = edge.New(mesh.Config{Topology: e.Topology, Credentials: e.Credentials, Rand: rand.Reader, Flight: e.Flight}, l.core, l)
+	l.edge, err = edge.New(mesh.Config{Topology: e.Topology, Credentials: e.Credentials, Rand: rand.Reader, Flight: e.Flight}, &l.toCore, l)
 	if err != nil {
 		return err
 	}
 	l.files = gossip.NewFollower(gossip.Host{File: e.File, DataDir: e.DataDir, Verify: e.Credentials.VerifyFile, Adopted: l.adopt}, e.State)
 	l.peer, l.state = l.edge.Proxy().Gossip(e.State, l.files.Fetched), l.files.State()
-	var ues, unsent udp.Memory
+	var unsent udp.Memory
+	var ues records.Memory = new(records.Heap)
 	if memory, unusable := e.memory("ues", mostMemoryBytes); unusable != nil {
 		e.Log.Warn("if it is restarted, its UEs lose their sessions", "why", unusable)
 	} else {
@@ -107,9 +109,8 @@ func (e Edge) Run(ctx context.Context) (err error) {
 		defer func() { err = errors.Join(err, memory.Close(true)) }()
 		unsent = memory
 	}
-	l.n3 = udp.NewOutbox(n3, unsent, l.edge.Unsent)
-	n3.BeforeFullFlush(l.edge.Proxy().KeepBooks)
-	core.BeforeFullFlush(l.edge.Proxy().KeepBooks)
+	l.records = records.Open(ues)
+	l.n3 = udp.NewOutbox(n3, unsent, func(label udp.Label, datagram []byte) bool { return l.edge.Unsent(l.records, label, datagram) })
 	l.courier = udp.NewCourier(l.n3, core)
 	defer l.courier.Close()
 	lab.Watch(l.edge.Proxy(), l.n3)
@@ -128,10 +129,8 @@ func (e Edge) Run(ctx context.Context) (err error) {
 		l.names = store
 		l.edge.RecallNames(last)
 	}
-	if ues != nil {
-		if left := l.edge.Retain(mono.Now(), ues); left > 0 {
-			e.Log.Info("it goes on with the UEs of its last process", "ues", left)
-		}
+	if left := l.edge.Retain(mono.Now(), l.records); left > 0 {
+		e.Log.Info("it goes on with the UEs of its last process", "ues", left)
 	}
 	for ctx.Err() == nil && l.edge.Proxy().Restoring() {
 		l.turn(0)

@@ -12,6 +12,7 @@ import (
 	"baton/internal/edge"
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
+	"baton/internal/edge/records"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/flight"
@@ -48,6 +49,8 @@ type loop struct {
 	health  *Health
 	edge    *edge.Edge
 	core    Socket
+	toCore  udp.Held
+	records *records.Store
 	n3      *udp.Outbox
 	courier *udp.Courier
 	stalls  flight.Loop
@@ -118,18 +121,19 @@ func (l *loop) turn(limit mono.Time) {
 		l.report(now)
 	}
 	l.signal(now, l.figures.late > late)
-	l.edge.Proxy().KeepBooks()
 	l.send()
 	l.keepNames(now)
 }
 
-// send ends a turn. A loop that has no time to sleep before its next leaves the system calls to its courier.
+// send commits a turn, before which nothing of it has left. A loop that has no time to sleep before its next leaves the system calls to its courier.
 func (l *loop) send() {
 	busy := mono.Now().Sub(l.turnedAt) >= gather
-	if !busy {
-		l.n3.Flush()
-	}
 	l.dueAt = min(l.dueAt, l.edge.Proxy().FlushMesh(mono.Now()))
+	l.edge.Proxy().EndTurn()
+	if !busy || l.toCore.FillsABatch() {
+		l.n3.Flush() // no core may hear of a packet's count before the packet has left
+	}
+	l.toCore.SendTo(l.core)
 	if busy {
 		l.courier.Take()
 	}

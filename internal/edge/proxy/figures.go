@@ -19,7 +19,6 @@ const (
 	countsAbandoned
 	restored
 	rescued
-	recordsUnkept
 	malformed
 	busySaid
 	figureCount
@@ -41,7 +40,6 @@ var figureNames = [figureCount]string{
 	countsAbandoned:      "edge_counts_abandoned",
 	restored:             "proxy_ues_restored",
 	rescued:              "proxy_ues_rescued",
-	recordsUnkept:        "proxy_records_unkept",
 	malformed:            "edge_messages_malformed",
 	busySaid:             "edge_busy_notices",
 }

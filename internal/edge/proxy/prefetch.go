@@ -50,6 +50,3 @@ func (p *Proxy) ExpectDatagrams(datagrams []udp.Datagram, also func(slot, link i
 		also(int(i), link)
 	})
 }
-
-// prefetch fetches as much of one of the ring's blocks as a call's books fill.
-func (s *slate) prefetch(b block) { cache.PrefetchBytes(s.bytes[b-1:][:1<<ringClass/2]) }

@@ -9,8 +9,8 @@
 //	inbox.go      when an edge acts on that
 //	standby.go    the checkpoints that edges keep of each other's UEs
 //	rescue.go     going on from a copy that may be old
-//	restart.go    what the edge's next process goes on from, which slate.go keeps
-//	books.go      how a packet and its count stay together through a kill, and ring.go where the counts are kept
+//	restart.go    what the edge's next process goes on from
+//	books.go      how a packet and its count stay together through a kill
 //
 // A Proxy is a pure state machine for one goroutine. It owns the mesh and the radio, which share the edge's one socket.
 package proxy
@@ -23,6 +23,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
+	"baton/internal/edge/records"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/network/gossip"
@@ -39,6 +40,9 @@ type UE uint64
 const indexBits = 32
 
 func (u UE) index() phone.Index { return phone.Index(uint32(u)) }
+
+// serial returns the id of the UE's records.
+func (u UE) serial() uint64 { return uint64(u >> indexBits) }
 
 // Deliver is given each downlink packet once, and must send it to the UE's gNB: it has been counted for the bill.
 // The packet is valid only during the call, which may not call the Proxy.
@@ -61,15 +65,13 @@ type ue struct {
 	id         UE
 	phase      phase
 	imsi       session.IMSI
-	attached   bool          // the edge has been told so
-	refusal    session.Cause // the latest
-	deadline   mono.Time     // of its phase or its departure, or zero
-	closeBy    mono.Time     // if it is closing
-	checkAt    mono.Time     // see checkWithHome
-	standby    attempt       // zero unless another edge is sent its checkpoints
-	data       []byte        // see Remember
-	blocks     [parts]block
-	unkept     bool           // the slate has had no room for it
+	attached   bool           // the edge has been told so
+	refusal    session.Cause  // the latest
+	deadline   mono.Time      // of its phase or its departure, or zero
+	closeBy    mono.Time      // if it is closing
+	checkAt    mono.Time      // see checkWithHome
+	standby    attempt        // zero unless another edge is sent its checkpoints
+	data       []byte         // see Remember
 	standsBy   bool           // the standby edge has been sent a checkpoint
 	owedTo     session.NodeID // the standby edge for which its next checkpoint waits, or zero
 	onceProven func()         // see afterProof
@@ -100,11 +102,9 @@ type Proxy struct {
 	warmAt        mono.Time
 	uptime        uptime
 	unrestored    []*left
-	unsent        map[uint32][]unsent // by the serial number of one of those
 	restoredAt    mono.Time
 	resumeAt      mono.Time // when the next of those is to ask its core
-	slate         slate
-	ring          ring
+	records       *records.Store
 	reopen        phone.Reopen
 	proving       []*ue // see afterProof
 	owingVerdicts []*ue
@@ -130,7 +130,7 @@ type Witness interface {
 
 // New returns a Proxy with no UEs, for the edge that has the credentials.
 func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Proxy, error) {
-	p := &Proxy{deliver: deliver, leaders: map[session.ShardID]int{}, unsent: map[uint32][]unsent{}, awaitingVerdicts: map[attempt]*ue{}}
+	p := &Proxy{deliver: deliver, leaders: map[session.ShardID]int{}, records: records.Open(new(records.Heap)), awaitingVerdicts: map[attempt]*ue{}}
 	p.dormants.bySession = map[session.ID]*list.Element{}
 	var err error
 	p.mesh, err = mesh.New(cfg, out, handler{p})
@@ -284,8 +284,7 @@ func (p *Proxy) addAs(serial uint32, i phone.Index, ph phase) *ue {
 
 func (p *Proxy) remove(u *ue) {
 	delete(p.awaitingVerdicts, u.verdicts.dueFrom)
-	p.wipe(&u.blocks)
-	p.ring.forget(u.id.Slot())
+	p.wipe(u.id.serial())
 	p.beam.Remove(u.id.index())
 	p.ues[u.id.index()] = nil
 }

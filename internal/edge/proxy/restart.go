@@ -2,18 +2,17 @@ package proxy
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/base/table"
 	"baton/internal/base/wire"
+	"baton/internal/edge/records"
 	"baton/internal/model/session"
 	"baton/internal/phone"
 )
 
-// An edge keeps three records of each UE on a slate, so that its next process can go on with the UE's session and its bill.
+// An edge keeps three records of each UE, so that its next process can go on with the UE's session and its bill.
 // That process needs no word from any home.
 
 // restoreEvery paces the UEs that are not in calls, so that their core has time for those that are. One that sends a packet goes at once.
@@ -22,22 +21,9 @@ const restoreEvery = time.Second / 25_000
 // The first UEs to be restored are more than an edge has calls. The rest take a small part of each turn from those.
 const restoredFirst, restoredPerTurn = 3072, 128
 
-// part is one of a UE's records.
-type part uint8
-
-const (
-	statePart part = iota // its phone's checkpoint
-	ownPart               // an ownRecord
-	booksPart             // its phone's books
-	parts
-)
-
-// partBits is the low end of a record's key. The rest is the serial number of its UE.
-const partBits = 2
-
-// stateRecord is a checkpoint, and when it was taken. Processes of one machine have one clock.
+// stateRecord is a checkpoint, and when it was taken.
 type stateRecord struct {
-	takenAt mono.Time
+	takenAt records.Time
 	state   []byte
 }
 
@@ -77,11 +63,11 @@ func (p *Proxy) Remember(now mono.Time, id UE, data []byte) {
 	}
 }
 
-// recentCheckpoint returns the one on the slate, unless that is older than a slow link could have made a new one. To take
+// recentCheckpoint returns the one in the records, unless that is older than a slow link could have made a new one. To take
 // one costs as much as the rest of a NAS procedure.
 func (p *Proxy) recentCheckpoint(u *ue) []byte {
 	var r stateRecord
-	if wire.Decode(p.slate.read(u.blocks[statePart]), &r) == nil && p.now.Sub(r.takenAt) < preparePatience {
+	if wire.Decode(p.records.Get(records.Checkpoint, u.id.serial()), &r) == nil && p.now.Sub(p.records.Clock().Recall(r.takenAt)) < preparePatience {
 		return r.state
 	}
 	return p.checkpoint(u)
@@ -95,31 +81,13 @@ func (p *Proxy) RememberHere(now mono.Time, id UE, data []byte) {
 	}
 }
 
-func (p *Proxy) keep(u *ue, which part, record []byte) {
-	if !u.unkept && !p.slate.write(&u.blocks[which], u.key(which), record) {
-		p.unkeep(u)
-	}
-}
-
-func (u *ue) key(which part) uint64 { return uint64(u.id>>indexBits)<<partBits | uint64(which) }
-
-// unkeep follows a record for which the slate had no room. The UE's others are of no use alone.
-func (p *Proxy) unkeep(u *ue) {
-	p.figures[recordsUnkept]++
-	p.wipe(&u.blocks)
-	u.unkept = true
-}
-
 func (p *Proxy) keepOwn(u *ue) {
-	if p.slate.memory == nil {
-		return
-	}
 	r := ownRecord{imsi: u.imsi, over: u.phase == departed || u.phase == closing, lent: u.lent, data: u.data}
 	if a := u.arrival; a != nil && !a.answered {
 		r.source = attempt{a.source, a.move}
 	}
 	p.record = wire.Append(p.record[:0], &r)
-	p.keep(u, ownPart, p.record)
+	p.records.Put(records.ProxyUE, u.id.serial(), p.record)
 }
 
 // checkpoint returns a UE's, which is valid until the next.
@@ -129,39 +97,43 @@ func (p *Proxy) checkpoint(u *ue) []byte {
 }
 
 func (p *Proxy) keepState(u *ue, state []byte) {
-	if p.slate.memory == nil {
-		return
-	}
-	p.record = wire.Append(p.record[:0], &stateRecord{p.now, state})
-	p.keep(u, statePart, p.record)
+	p.record = wire.Append(p.record[:0], &stateRecord{p.records.Clock().Keep(p.now), state})
+	p.records.Put(records.Checkpoint, u.id.serial(), p.record)
 }
 
 // left is the records of one UE of an earlier process.
 type left struct {
-	serial      uint32
-	blocks      [parts]block
-	version     uint64 // of the latest
-	countedUpTo uint64 // the version of its state or its books, whichever is later
-	own         ownRecord
+	serial uint32
+	age    uint32 // of the latest, in turns
+	own    ownRecord
 }
 
-// KeepUEsIn gives a new Proxy its slate, before any UE, and returns how many UEs an earlier process has left there to be served.
+// KeepUEsIn gives a new Proxy its records, before any UE, and returns how many UEs an earlier process has left there to be served.
 // A Restored event follows for each: at once for some, and for the rest in later calls of Flush. The most lately active go first.
-func (p *Proxy) KeepUEsIn(now mono.Time, m Memory) (served int) {
-	p.now = now
-	p.unrestored = p.readSlate(m)
+func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store) (served int) {
+	p.now, p.records = now, s
+	p.unrestored = p.readRecords()
 	for _, l := range p.unrestored {
 		if l.isOver() { // these go before all others, since a UE that has come back has the same session as one of them
-			l.version = math.MaxUint64
+			l.age = 0
 		} else {
 			served++
 		}
 	}
 	slices.SortFunc(p.unrestored, func(a, b *left) int {
-		return cmp.Or(cmp.Compare(b.version, a.version), cmp.Compare(a.serial, b.serial))
+		return cmp.Or(cmp.Compare(a.age, b.age), cmp.Compare(a.serial, b.serial))
 	})
 	p.restoreSome(restoredFirst)
 	return served
+}
+
+// Records returns those of KeepUEsIn. Until then it has some that nobody commits.
+func (p *Proxy) Records() *records.Store { return p.records }
+
+// EndTurn commits the records, once all else has put its own.
+func (p *Proxy) EndTurn() {
+	p.KeepBooks()
+	p.records.Commit()
 }
 
 // Restoring reports whether some UEs have yet to be restored. Until then the Proxy is deaf on the mesh, so that it denies none of them.
@@ -185,36 +157,19 @@ func (p *Proxy) restoreSome(most int) {
 
 func (l *left) isOver() bool { return l.own.over || len(l.own.data) == 0 }
 
-// readSlate returns what an earlier process has left. The data of each is still in the slate.
-func (p *Proxy) readSlate(m Memory) (all []*left) {
-	var bySerial table.Table[uint32, *left]
-	for _, r := range p.slate.open(m) {
-		serial, which := uint32(r.key>>partBits), part(r.key&(1<<partBits-1))
-		if which >= parts {
-			p.slate.erase(&r.block)
-			continue
-		}
-		l := bySerial.Get(serial)
-		if l == nil {
-			l = &left{serial: serial}
-			bySerial.Put(serial, l)
-			all = append(all, l)
-		}
-		l.blocks[which], l.version, p.serial = r.block, max(l.version, r.version), max(p.serial, serial)
-		if which != ownPart {
-			l.countedUpTo = max(l.countedUpTo, r.version)
-		}
-		if which == ownPart && wire.Decode(p.slate.read(r.block), &l.own) != nil {
+// readRecords returns what an earlier process has left.
+func (p *Proxy) readRecords() (all []*left) {
+	serials := slices.Concat(p.records.IDs(records.Checkpoint), p.records.IDs(records.ProxyUE), p.records.IDs(records.Counters))
+	slices.Sort(serials)
+	for _, serial := range slices.Compact(serials) {
+		l := &left{serial: uint32(serial)}
+		l.age = min(p.records.Age(records.Checkpoint, serial), p.records.Age(records.ProxyUE, serial), p.records.Age(records.Counters, serial))
+		if wire.Decode(slices.Clone(p.records.Get(records.ProxyUE, serial)), &l.own) != nil {
 			l.own = ownRecord{}
 		}
+		all, p.serial = append(all, l), l.serial
 	}
-	return slices.DeleteFunc(all, func(l *left) bool {
-		gone := l.blocks[statePart] == 0 && l.blocks[ownPart] == 0 // the ring keeps books for a while after their UE
-		if gone {
-			p.wipe(&l.blocks)
-		}
-		return gone
-	})
+	return all
 }
 
 // restore takes a UE over, with its records, and reports whether it is to be served.
@@ -225,22 +180,22 @@ func (p *Proxy) restore(l *left, wait time.Duration) bool {
 	}
 	var r stateRecord
 	var i phone.Index
-	err := wire.Decode(p.slate.read(l.blocks[statePart]), &r)
+	err := wire.Decode(p.records.Get(records.Checkpoint, uint64(l.serial)), &r)
 	if err == nil {
 		if earlier := p.withSession(phone.SessionOf(r.state).ID); earlier != nil && earlier.phase == closing {
 			p.retire(earlier) // the session has come back since that copy ended, so it owes no goodbye
 		}
-		remains := phone.Remains{State: r.state, TakenAt: min(r.takenAt, p.now), Books: p.slate.read(l.blocks[booksPart]), Frozen: len(l.own.lent) > 0, Reopen: p.reopen}
+		remains := phone.Remains{State: r.state, TakenAt: min(p.records.Clock().Recall(r.takenAt), p.now), Books: p.records.Get(records.Counters, uint64(l.serial)), Frozen: len(l.own.lent) > 0, Reopen: p.reopen}
 		i, err = p.beam.Restore(p.now, remains, p.core, wait)
 	}
 	if err != nil {
-		p.wipe(&l.blocks)
+		p.wipe(uint64(l.serial))
 		return false
 	}
 	u := p.addAs(l.serial, i, resident)
-	u.blocks, u.imsi, u.data = l.blocks, l.own.imsi, slices.Clone(l.own.data)
+	u.imsi, u.data = l.own.imsi, slices.Clone(l.own.data)
 	u.lent, u.cancelled = l.own.lent, slices.Clone(l.own.lent)
-	p.takeBackUnsent(l, i)
+	p.takeBackUnsent(u)
 	p.beam.Outdate(i) // it has skipped numbers, and so must the next process
 	if l.own.over && len(u.data) == 0 && len(u.lent) == 0 {
 		p.letGo(u, session.CauseNone)
@@ -265,8 +220,9 @@ func (p *Proxy) restore(l *left, wait time.Duration) bool {
 	return true
 }
 
-func (p *Proxy) wipe(blocks *[parts]block) {
-	for which := range blocks {
-		p.slate.erase(&blocks[which])
+// wipe deletes a UE's records.
+func (p *Proxy) wipe(serial uint64) {
+	for _, k := range [...]records.Kind{records.Checkpoint, records.ProxyUE, records.Counters, records.Unsent} {
+		p.records.Delete(k, serial)
 	}
 }

@@ -17,6 +17,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/edge/edgetest"
 	"baton/internal/edge/proxy"
+	"baton/internal/edge/records"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
@@ -128,7 +129,7 @@ func (s *site) start() {
 		s.t.Fatal(err)
 	}
 	s.ues = map[proxy.UE]*ue{}
-	s.do(func(now mono.Time) { s.proxy.KeepUEsIn(now, &s.memory) })
+	s.do(func(now mono.Time) { s.proxy.KeepUEsIn(now, records.Open(&s.memory)) })
 }
 
 func (s *site) do(act func(now mono.Time)) {
@@ -148,7 +149,7 @@ func (s *site) turn() (next mono.Time) {
 	}
 	began := time.Now()
 	next = s.proxy.Flush(s.Now())
-	s.proxy.KeepBooks()
+	s.proxy.EndTurn()
 	s.busy += time.Since(began)
 	return next
 }
@@ -282,7 +283,7 @@ func TestAFootprintRegistersMovesAndOutlivesARestart(t *testing.T) {
 		f.b.turn()
 		f.awaitServedAt(f.b, 2*time.Second)
 	})
-	t.Logf("the slate has %d kB", len(f.b.memory)>>10)
+	t.Logf("the records have %d kB", len(f.b.memory)>>10)
 	f.Run(time.Second)
 	over = true
 	f.Run(time.Second)

@@ -11,6 +11,7 @@ import (
 	"baton/internal/base/udp"
 	"baton/internal/edge"
 	"baton/internal/edge/proxy"
+	"baton/internal/edge/records"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/phone"
@@ -71,7 +72,7 @@ func (c *ueContext) do(act func(p *proxy.Proxy, now mono.Time)) {
 	default:
 		act(e.proxy, e.clock.read())
 		if !e.turning {
-			e.proxy.KeepBooks()
+			e.proxy.EndTurn()
 		}
 		e.alarm.wake()
 	}
@@ -98,7 +99,7 @@ func (e *edgeNode) startProxy(cfg mesh.Config) (err error) {
 	}
 	e.proxy.SetWitness(e)
 	e.dormant = map[session.ID]*handset{}
-	e.proxy.KeepUEsIn(e.clock.read(), &e.slate)
+	e.proxy.KeepUEsIn(e.clock.read(), records.Open(&e.slate))
 	e.takeEvents()
 	for _, c := range e.former {
 		if e.contexts[c.ue] != c {
@@ -203,7 +204,7 @@ func (e *edgeNode) turn(datagrams []udp.Datagram) (notBefore, next mono.Time) {
 	}
 	e.proxy.ReadUpTo(now, datagrams)
 	next = e.finishTurn(now)
-	e.proxy.KeepBooks()
+	e.proxy.EndTurn()
 	return now, next
 }
 

@@ -11,6 +11,7 @@ import (
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
+	"baton/internal/edge/records"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/phone"
@@ -86,7 +87,7 @@ func (s *site) startWhole(cfg mesh.Config) (err error) {
 	s.whole.RetainPaths(&s.paths)
 	s.whole.RetainConnections(&s.roster)
 	s.whole.RecallNames(s.names)
-	s.whole.Retain(s.clock.read(), &s.slate)
+	s.whole.Retain(s.clock.read(), records.Open(&s.slate))
 	for _, t := range s.towers {
 		t.redial()
 	}

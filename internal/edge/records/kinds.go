@@ -1,0 +1,27 @@
+package records
+
+// format changes with the coding of any record, and with the layout of the memory. A memory of another format is wiped, and its UEs register again.
+const format = 4
+
+// Kind says what a record is, and so who writes it and what its id means.
+type Kind uint8
+
+// The numbers are stored. Each part of the edge has a run of its own.
+const (
+	// The proxy's, by the serial number of a UE.
+	Checkpoint Kind = 1 + iota // of its phone
+	ProxyUE                    // what the proxy and the edge know of it
+	Counters                   // its usage counters, which change with each packet
+	Unsent                     // its packets that an earlier process counted, and may not have sent
+)
+
+// The front's are from 16.
+
+// Those of gNBs and their connections are from 32.
+
+// Those of handovers are from 48.
+
+// Those of NAS procedures and N3 paths are from 64.
+
+// kinds is one more than the highest Kind that there can be.
+const kinds = 128

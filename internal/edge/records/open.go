@@ -1,0 +1,87 @@
+package records
+
+import "math"
+
+// formatWord is unlike the first word of any earlier layout.
+const formatWord = 0xba70<<48 | format<<8
+
+// Open takes over a Memory, with the last turn that an earlier process has committed there. It wipes one that it cannot read.
+func Open(m Memory) *Store {
+	s := new(Store)
+	s.open(m)
+	return s
+}
+
+// open may itself be cut off at any instruction.
+func (s *Store) open(m Memory) {
+	s.memory, s.bytes = m, m.Bytes()
+	if len(s.bytes) < int(firstBlockAt) || s.word(formatAt) != formatWord || !s.replay(s.walk()) {
+		s.Clear()
+	}
+}
+
+// Clear removes every record at once, for a member that is to become a mirror. The turns are counted anew.
+func (s *Store) Clear() {
+	s.wipe()
+	*s = Store{blocks: blocks{memory: s.memory, bytes: s.bytes, top: firstBlockAt, spilled: s.spilled, beforePublish: s.beforePublish}}
+	s.reach(firstBlockAt)
+	s.beginSegment(segmentClass)
+	s.setWord(firstAt, uint64(s.log.segments[0].block))
+	s.setWord(endAt(0), uint64(s.log.end))
+	s.publish(formatAt, formatWord)
+}
+
+// walk indexes the blocks that hold records, and returns the segments.
+func (s *Store) walk() (segments []offset) {
+	for s.top = firstBlockAt; int(s.top)+blockHeader <= len(s.bytes); s.top += s.sizeOf(s.top) {
+		block := s.top
+		if class := s.classOf(block); class < leastClass || class > mostClass || int(block)+1<<class > len(s.bytes) {
+			break
+		}
+		entry := block + blockHeader
+		switch h := s.headAt(entry); {
+		case s.useOf(block) == asSegment:
+			segments = append(segments, block)
+		case s.useOf(block) == asRecord && s.sound(entry, block+s.sizeOf(block)) && s.index[h.kind].Get(s.word(entry+idAt)+1).entry == 0:
+			s.index[h.kind].Put(s.word(entry+idAt)+1, place{entry, h.written})
+		default:
+			s.dying = append(s.dying, block)
+		}
+	}
+	return segments
+}
+
+func (s *Store) sound(entry, limit offset) bool {
+	h := s.headAt(entry)
+	return h.kind != 0 && entry+h.entryBytes() <= limit && s.word(entry+idAt) != math.MaxUint64
+}
+
+// replay indexes the log up to its committed end, and frees all else. It reports false if the log is damaged.
+func (s *Store) replay(segments []offset) bool {
+	unchained := map[uint64]bool{}
+	for _, block := range segments {
+		unchained[uint64(block)] = true
+	}
+	l, end := &s.log, s.word(endAt(s.word(turnAt)))
+	for next := s.word(firstAt); len(l.segments) == 0 || uint64(l.end) != end; next = s.word(offset(next) + nextAt) {
+		if !unchained[next] {
+			return false
+		}
+		delete(unchained, next)
+		for s.chain(offset(next)); uint64(l.end) != end && l.end < l.limit && s.word(l.end) != 0; l.end += s.headAt(l.end).entryBytes() {
+			if !s.sound(l.end, l.limit) {
+				return false
+			}
+			h := s.headAt(l.end)
+			s.enter(change{s.word(l.end + idAt), l.end, h.kind, h.deletes}, h.written)
+		}
+	}
+	clear(s.bytes[l.end:l.limit])
+	for _, block := range segments {
+		if unchained[uint64(block)] {
+			s.dying = append(s.dying, block)
+		}
+	}
+	s.bury()
+	return true
+}
