@@ -897,3 +897,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1890 | [A clock's jump made an SMS that was repeated at another edge a new one](texts-are-saved-at-the-home.md#what-was-wrong-on-the-way) | Fixed | `TestAPromptRepeatIsDroppedWhateverTheClocksSay` |
 | 1640 | [A record of 0.7.0 passed for the present holder's once the histories were gone](bug-1640-an-earlier-holder-is-unmarked.md) | Fixed | `TestAnOldRecordsHolderIsUnknownIfTheHistoriesBeginAfterIt` |
 | 1804 | [An edge that died with its shard's leader was dated from the election](histories-say-what-was-witnessed.md) | Fixed; lost data has no line, which the limits say | `TestHistoriesBlameALostEdgeForJustWhatItCost` |
+| 1835 | Path Switch Request Acknowledge gave a gNB the real algorithms of a caller with no SIM, which shares no key with it. | Fixed: it gives those that the admission gave | `TestAnXnHandoverLeavesSecurityOffForACallerWithNoSIM` |

@@ -29,3 +29,16 @@ func TestWhoeverSpeaksForACallerWithNoSIMEndsOnlyThatSession(t *testing.T) {
 	r.Await(5*second, "the other caller is called back", func() bool { return len(bystander.down.heard) > heard })
 	dial(overheard)
 }
+
+// Bug 1835.
+func TestAnXnHandoverLeavesSecurityOffForACallerWithNoSIM(t *testing.T) {
+	r := newEmergencyRig(t, withStandIns)
+	p := r.newPhone()
+	p.IMSI = session.IMSI{}
+	p.DialEmergency(r.a1.GNB)
+	r.Await(2*second, "it is served", p.Serving)
+	r.require(r.a1.HandOverXn(p.UE, r.a2.GNB), "the UE cannot be handed over")
+	r.Await(second, "its path is switched", func() bool { return r.a2.Heard["PathSwitchRequestAcknowledge"] == 1 })
+	r.require(p.Ciphers() == 0, "its new gNB has been told to cipher: %08b", p.Ciphers())
+	r.ping(p)
+}

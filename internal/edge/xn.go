@@ -110,7 +110,7 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 			done.Released = append(done.Released, s.ID)
 		}
 	}
-	if theirs := u.capabilities.forGNB(); theirs != m.Algorithms {
+	if theirs := e.admission(u).Algorithms; theirs != m.Algorithms {
 		done.Algorithms = &theirs
 	}
 	e.send(c, done)

@@ -298,5 +298,8 @@ func (r *rrc) switched(m *ngap.PathSwitchRequestAcknowledge) {
 			r.bearerOf(item.PDUSessionID.Value).release()
 		}
 	}
+	if m.UESecurityCapabilities != nil {
+		r.algorithms = m.UESecurityCapabilities
+	}
 	r.nextHop, r.pathSwitched, r.switching = m.SecurityContext, true, false
 }
