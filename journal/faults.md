@@ -898,3 +898,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1640 | [A record of 0.7.0 passed for the present holder's once the histories were gone](bug-1640-an-earlier-holder-is-unmarked.md) | Fixed | `TestAnOldRecordsHolderIsUnknownIfTheHistoriesBeginAfterIt` |
 | 1804 | [An edge that died with its shard's leader was dated from the election](histories-say-what-was-witnessed.md) | Fixed; lost data has no line, which the limits say | `TestHistoriesBlameALostEdgeForJustWhatItCost` |
 | 1835 | Path Switch Request Acknowledge gave a gNB the real algorithms of a caller with no SIM, which shares no key with it. | Fixed: it gives those that the admission gave | `TestAnXnHandoverLeavesSecurityOffForACallerWithNoSIM` |
+| 1485 | [A roamer could not be rescued](bug-1485-a-roamer-cannot-be-rescued.md) | Fixed | `TestARoamerIsRescued` |

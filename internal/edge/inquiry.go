@@ -146,6 +146,17 @@ func (e *Edge) inquiryAnswered(asker session.NodeID, note *answerNote) {
 // answerIn reports whether a message answers a challenge, and returns its RES* if that is right. A request that has crossed
 // the challenge is no answer. Nor is a refusal of its ngKSI, since the next challenge has another.
 func answerIn(trial security, pdu []byte, v *peer.Vector) (answered bool, resStar *[16]byte) {
+	answered, resStar = responseIn(trial, pdu)
+	if resStar != nil {
+		if hashed := aka.HRESStar(v.RAND, *resStar); subtle.ConstantTimeCompare(hashed[:], v.HXRESStar[:]) != 1 {
+			return true, nil
+		}
+	}
+	return answered, resStar
+}
+
+// responseIn is answerIn for any RES*, right or wrong.
+func responseIn(trial security, pdu []byte) (answered bool, resStar *[16]byte) {
 	plain, _ := trial.open(pdu)
 	m, _ := parseMM(plain)
 	switch m := m.(type) {
@@ -155,11 +166,7 @@ func answerIn(trial security, pdu []byte, v *peer.Vector) (answered bool, resSta
 		if m.AuthRspParam == nil || len(m.AuthRspParam.Res) != len(resStar) {
 			return true, nil
 		}
-		resStar = (*[16]byte)(m.AuthRspParam.Res)
-		if hashed := aka.HRESStar(v.RAND, *resStar); subtle.ConstantTimeCompare(hashed[:], v.HXRESStar[:]) != 1 {
-			return true, nil
-		}
-		return true, resStar
+		return true, (*[16]byte)(m.AuthRspParam.Res)
 	}
 	return false, nil
 }

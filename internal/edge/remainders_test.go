@@ -41,25 +41,6 @@ func TestACallOutlivesItsEdgesMachine(t *testing.T) {
 	}))
 }
 
-func TestARoamerIsRescued(t *testing.T) {
-	known.Bug(t, 1485, withAndWithout(t, func(r *rig, roams bool) error {
-		p := r.served(r.a1)
-		if roams {
-			r.a.MakeRoamer()
-		}
-		r.announce(r.a, r.b, 0, 60*second, 10*second)
-		r.wait(5 * second)
-		r.a.kill()
-		p.Camp(r.b1.GNB)
-		r.sendUp(p, false)
-		r.wait(20 * second)
-		if p.Sessions != 1 || !p.Serving() {
-			return fmt.Errorf("it has had %d sessions, and is now %v", p.Sessions, p)
-		}
-		return nil
-	}))
-}
-
 // Only the cut-off edge has the UE's 5G-TMSI, unless the move has been announced.
 func TestAnIdleUEIsReachedAfterItHasLeftAPlaneThatIsCutOff(t *testing.T) {
 	known.Bug(t, 1831, withAndWithout(t, func(r *rig, unannounced bool) error {

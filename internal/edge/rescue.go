@@ -38,6 +38,7 @@ type rescue struct {
 
 	vector *peer.Vector // once the UE has been challenged
 	endsAt mono.Time    // likewise
+	visit  *visit       // of a roamer: see roamerrescue.go
 	ue     *ue          // once it has answered rightly
 	kamf   [32]byte     // likewise
 	keyed  bool         // it has been sent Security Mode Command
@@ -91,7 +92,7 @@ func (e *Edge) copyFor(f *fetch) (session.ID, *context, session.Service) {
 // startRescue asks the home for a challenge, if some copy verifies a stranger. It reports whether one does.
 func (e *Edge) startRescue(f *fetch) bool {
 	id, x, service := e.copyFor(f)
-	if x == nil || x.roamer || f.refused {
+	if x == nil || f.refused {
 		return false
 	}
 	if f.rescue == nil {
@@ -126,6 +127,9 @@ func (e *Edge) challengeStranger(v *peer.Vector) {
 	case r.context.unauthenticated(): // the home has vouched for the copy, and there is no SIM to ask
 		r.vector, r.endsAt = v, e.now.Add(coreWait)
 		e.takeOver(f)
+	case r.context.roamer:
+		r.vector = v
+		e.askPartnerForChallenge(f)
 	default:
 		r.vector, r.endsAt = v, e.now.Add(proofWait)
 		e.putChallenge(f, r.ksi, v.RAND, v.AUTN)
@@ -137,6 +141,10 @@ func (e *Edge) rescueAnswered(f *fetch, pdu []byte) {
 	r := f.rescue
 	if r.ue != nil {
 		e.keyTaken(f, pdu)
+		return
+	}
+	if r.context.roamer {
+		e.roamerAnswered(f, pdu)
 		return
 	}
 	answered, resStar := answerIn(r.after, pdu, r.vector)

@@ -87,6 +87,10 @@ func (e *Edge) askGround(u *ue, m peer.AskRoaming) {
 
 func (e *Edge) groundAnswered(from session.NodeID, m *peer.Roaming) {
 	c := e.requester(m.Number)
+	if c != nil && c.fetch != nil {
+		e.partnerAnswered(c.fetch, from, m)
+		return
+	}
 	if c == nil || c.ue == nil || c.ue.registration == nil {
 		return
 	}

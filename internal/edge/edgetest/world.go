@@ -46,6 +46,7 @@ type World struct {
 	issued      map[session.NodeID]*pki.Credentials
 	sockets     map[netip.AddrPort]func(udp.Datagram)
 	door        *driver.Driver // a ground node, for the operator's requests
+	nodes       []*driver.Driver
 	wakeGateway func()
 	answers     map[uint64][]byte
 }
@@ -204,8 +205,16 @@ func (w *World) startNode(id session.NodeID) {
 		Answered: func(id uint64, answer []byte) { w.answers[id] = answer },
 	}, store.Saved())
 	w.check(err)
+	w.nodes = append(w.nodes, node)
 	if w.door == nil && w.Topology.Is(id.Core(), federation.Ground) {
 		w.door = node
+	}
+}
+
+// ServeRoamers gives every node a desk for the steps of roamers' registrations.
+func (w *World) ServeRoamers(desk shard.RoamingDesk) {
+	for _, node := range w.nodes {
+		node.Submit(func(s *shard.Shard) { s.ServeRoamers(desk) })
 	}
 }
 

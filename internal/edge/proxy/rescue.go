@@ -38,6 +38,17 @@ func (p *Proxy) PrefersDormant(id session.ID) bool {
 	return d != nil
 }
 
+// SubscriberOf returns the subscriber of the copy that Rescue would go on from. It is empty if there is none.
+func (p *Proxy) SubscriberOf(id session.ID) (imsi session.IMSI) {
+	switch d, u := p.latestCopy(id); {
+	case d != nil:
+		return d.IMSI
+	case u != nil:
+		return u.imsi
+	}
+	return imsi
+}
+
 // AskVector asks a session's home for a challenge to its SIM. Vector follows, with that number, unless a message is lost.
 // If the home refuses it because the session has moved on or ended, a UE that this edge has of it ends too.
 func (p *Proxy) AskVector(now mono.Time, id session.ID, number uint64) {

@@ -1,0 +1,73 @@
+package edge
+
+import (
+	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
+)
+
+// Only its partner has a roamer's keys. So in a roamer's rescue the home's vector only shows that the copy is current. A ground node
+// then has the partner challenge the SIM, by the steps of a registration, and the partner gives the new K_AMF.
+
+// askPartnerForChallenge follows the home's answer.
+func (e *Edge) askPartnerForChallenge(f *fetch) {
+	r := f.rescue
+	imsi := e.proxy.SubscriberOf(r.session).String()
+	partner, node := e.topology.PartnerOf(imsi), e.proxy.AnyGroundNode(e.now)
+	switch {
+	case partner == nil || partner.AUSF == "": // the agreement has ended
+		e.notFetched(f)
+	case node != 0: // or else the rescue has failed when this round ends
+		r.visit = &visit{partner: partner.Name, node: node, number: e.newRequestNumber(f.conn)}
+		e.askPartner(r, peer.AskRoaming{Step: peer.PartnerChallenge, SUCI: "imsi-" + imsi})
+	}
+}
+
+func (e *Edge) askPartner(r *rescue, m peer.AskRoaming) {
+	m.Partner, m.Number = r.visit.partner, r.visit.number
+	r.visit.awaits, r.endsAt = m.Step, e.now.Add(groundWait)
+	e.proxy.AskRoaming(e.now, r.visit.node, &m)
+}
+
+// roamerAnswered takes a message of a roamer that is being rescued. Only the partner can judge its RES*.
+func (e *Edge) roamerAnswered(f *fetch, pdu []byte) {
+	r := f.rescue
+	switch answered, resStar := responseIn(r.after, pdu); {
+	case !answered || r.visit == nil || r.visit.awaits != 0:
+		e.counters[NASRefused]++
+	case resStar == nil:
+		e.roamerFailed(f)
+	default:
+		e.askPartner(r, peer.AskRoaming{Step: peer.PartnerConfirm, RESStar: *resStar})
+	}
+}
+
+// partnerAnswered takes a ground node's answer, if it is for a rescue.
+func (e *Edge) partnerAnswered(f *fetch, from session.NodeID, m *peer.Roaming) {
+	r := f.rescue
+	if !r.isUnderWay(e.now) || r.visit == nil || r.visit.node != from || r.visit.number != m.Number || r.visit.awaits != m.Step {
+		return
+	}
+	r.visit.awaits = 0
+	switch {
+	case m.Cause == session.CauseHomeBusy: // it could not register either, so it keeps its session and tries again
+		r.endsAt = e.now
+	case m.Cause == session.CauseNone && m.Step == peer.PartnerChallenge:
+		r.endsAt = e.now.Add(proofWait)
+		e.putChallenge(f, r.ksi, m.RAND, m.AUTN)
+	case m.Cause == session.CauseNone && m.IMSI == e.proxy.SubscriberOf(r.session):
+		r.kamf, r.endsAt = m.KAMF, e.now.Add(coreWait)
+		e.takeOver(f)
+	default:
+		e.roamerFailed(f)
+	}
+}
+
+// roamerFailed has the UE register afresh, unless it may have answered another challenge.
+func (e *Edge) roamerFailed(f *fetch) {
+	if f.isAmbiguous() {
+		f.rescue.endsAt = e.now
+		return
+	}
+	e.counters[AuthenticationsFailed]++
+	e.notFetched(f)
+}
