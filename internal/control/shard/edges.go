@@ -67,7 +67,7 @@ func (s *Shard) askedForSecret(edge session.NodeID, m *peer.AskSecret) {
 	t := s.cfg.Topology
 	at := home.Place{
 		Shard:       t.ServingShard(m.Core, m.Held.ID),
-		Whereabouts: session.Whereabouts{Cell: m.Cell, Radio: session.EndpointOf(t.Node(edge).Address)},
+		Whereabouts: session.Whereabouts{Cell: m.Cell, Radio: session.EndpointOf(t.MeshAddress(edge))},
 	}
 	if s.status.Quorum && at.Shard != 0 && t.MayHold(s.cfg.Self.Shard(), m.Held.ID) {
 		s.lead.home.AskSecret(&home.GiveSecret{AskSecret: *m, Edge: edge, Serial: t.SerialOf(edge), At: at})

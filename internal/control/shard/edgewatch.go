@@ -59,7 +59,7 @@ func (l *lead) watchEdges() {
 
 func (l *lead) tellOfEdge(edge session.NodeID, silentFrom mono.Time, m peer.EdgeSilent) {
 	s, shard := l.s, l.s.cfg.Self.Shard()
-	m.Radio, m.Ago = session.EndpointOf(s.cfg.Topology.Node(edge).Address), s.now.Sub(silentFrom)
+	m.Radio, m.Ago = session.EndpointOf(s.cfg.Topology.MeshAddress(edge)), s.now.Sub(silentFrom)
 	for replica := range s.cfg.Topology.Replicas(shard) {
 		s.post.ToNode(shard.Node(replica), &m)
 	}

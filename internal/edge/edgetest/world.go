@@ -145,7 +145,7 @@ func (w *World) Listen(id session.NodeID, receive func(udp.Datagram)) (Socket, m
 		issued.HomeKey, w.issued[id] = federationtest.HomeKey, issued
 	}
 	credentials := w.issued[id]
-	address := w.Topology.Node(id).Address
+	address := w.Topology.MeshAddress(id)
 	w.sockets[address] = receive
 	return Socket{w, address}, mesh.Config{Topology: w.Topology, Credentials: credentials, Rand: w.Rand}
 }

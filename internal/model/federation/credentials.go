@@ -30,18 +30,27 @@ func (t *Topology) indexCredentials() error {
 		if t.credentials[id].Node != "" {
 			return yamlfile.At(fmt.Errorf("%s is listed twice", c.Node), "credentials", i)
 		}
-		t.credentials[id] = c
+		if edge := t.Identity(id); edge != id {
+			return yamlfile.At(fmt.Errorf("%s has the credentials of %s", c.Node, t.NodeName(edge)), "credentials", i)
+		}
+		holders := []session.NodeID{id}
+		if t.Core(id.Core()).hasTwoMembers() {
+			holders = append(holders, id.Shard().Node(1))
+		}
+		for _, holder := range holders {
+			t.credentials[holder] = c
+		}
 		if c.Revoked {
-			t.revoked = append(t.revoked, id)
+			t.revoked = append(t.revoked, holders...)
 		}
 	}
 	return nil
 }
 
-// Credential returns a node's entry.
+// Credential returns a node's entry. The members of a pair have one, since each holds all the keys of the other.
 func (t *Topology) Credential(id session.NodeID) Credential {
 	c := t.credentials[id]
-	c.Node = t.NodeName(id)
+	c.Node = t.NodeName(t.Identity(id))
 	return c
 }
 
@@ -62,7 +71,7 @@ func (t *Topology) RevokedAt(edge session.NodeID) uint32 {
 
 // Renewed returns a node's entry after a renewal.
 func (t *Topology) Renewed(id session.NodeID, serial uint32) Credential {
-	c := Credential{Node: t.NodeName(id), Serial: serial, API: true}
+	c := Credential{Node: t.NodeName(t.Identity(id)), Serial: serial, API: true}
 	if t.Is(id.Core(), Edge) { // so no file below level 4 has the key
 		c.LastRevoked = t.RevokedAt(id)
 	}

@@ -14,7 +14,7 @@ import (
 	"baton/internal/model/session"
 )
 
-// An edge is a core of kind Edge with one node, so it is named, enrolled, revoked and reached on the mesh as any node is.
+// An edge is a core of kind Edge with one node, or two (see pairs.go), so it is named, enrolled, revoked and reached on the mesh as any node is.
 // To its gNBs it is an AMF, an SMF and a UPF. To the core that it stands in front of, it is their UEs' phones.
 
 // The standard ports of NGAP (TS 38.412 clause 7) and GTP-U (TS 29.281 clause 4.4.2).
@@ -63,6 +63,8 @@ type EdgeConfig struct {
 	Core string         `yaml:"core"` // the plane or ground core that serves the edge's UEs
 	N2   netip.AddrPort `yaml:"n2"`   // the SCTP address and port at which gNBs reach it, usually port 38412
 	N3   netip.AddrPort `yaml:"n3"`   // the UDP address and port of its GTP-U tunnels, usually port 2152
+	// Address is a pointer, since the library takes any AddrPort for empty.
+	Address *netip.AddrPort `yaml:"address,omitempty"` // with two nodes: the UDP address and port at which cores reach the active one (default: n3's address, and the first node's port)
 	// SCTPOverUDP is a UDP port at N2's address. With one, the edge takes SCTP in UDP (RFC 6951), and not in IP. That needs
 	// no privilege. It is off because few gNBs can send it. Turn it on for those that do. See journal/sctp.md.
 	SCTPOverUDP uint16 `yaml:"sctp_over_udp,omitempty"` // a UDP port at which it takes SCTP in UDP (RFC 6951) instead, which needs no privilege
@@ -140,7 +142,7 @@ func (t *Topology) indexEdges() {
 		id := c.ID.Shard(0).Node(0)
 		t.edges.all = append(t.edges.all, id)
 		t.edges.cores[id] = t.CoreNamed(c.Edge.Core).ID
-		t.edges.radios[c.Shards[0].Nodes[0].Address] = true
+		t.edges.radios[t.MeshAddress(id)] = true
 		for _, g := range c.Edge.GNBs {
 			t.edges.gnbs[g.ID] = id
 		}
@@ -177,7 +179,8 @@ func (t *Topology) HasEdgeAt(radio session.Endpoint) bool { return t.edges.radio
 // CheckEdgeStays fails if an edge that runs under old needs a new process for t. It takes every other change as it runs.
 func (t *Topology) CheckEdgeStays(old *Topology, n session.NodeID) error {
 	was, is := old.EdgeOf(n), t.EdgeOf(n)
-	if is != nil && (was == nil || was.Core != is.Core || was.N2 != is.N2 || was.N3 != is.N3 || was.SCTPOverUDP != is.SCTPOverUDP) {
+	if is != nil && (was == nil || was.Core != is.Core || was.N2 != is.N2 || was.N3 != is.N3 || was.SCTPOverUDP != is.SCTPOverUDP || t.Replicas(n.Shard()) != old.Replicas(n.Shard()) ||
+		t.Replicas(n.Shard()) == MaxMembers && t.MeshAddress(n) != old.MeshAddress(n)) {
 		return fmt.Errorf("%s must be restarted for its new core or addresses", t.NodeName(n))
 	}
 	return nil
@@ -245,10 +248,10 @@ func (f *File) validateEdge(c *Core, listedBy map[uint32]string) error {
 		return yamlfile.At(errors.New("only a core of kind edge has `edge`"), "edge")
 	case c.Kind != Edge:
 		return nil
-	case len(c.Shards) != 1 || len(c.Shards[0].Nodes) != 1:
-		return yamlfile.At(errors.New("an edge has one shard of one node"), "shards")
-	case c.Shards[0].Nodes[0].API != "":
-		return yamlfile.At(errors.New("an edge has no api; its core speaks for it"), "shards", 0, "nodes", 0, "api")
+	case len(c.Shards) != 1 || len(c.Shards[0].Nodes) > MaxMembers:
+		return yamlfile.At(errors.New("an edge has one shard of one or two nodes"), "shards")
+	case slices.ContainsFunc(c.Shards[0].Nodes, func(n Node) bool { return n.API != "" }):
+		return yamlfile.At(errors.New("an edge has no api; its core speaks for it"), "shards", 0, "nodes")
 	case !c.isEdgeInService():
 		return nil
 	case c.Edge == nil:
@@ -279,5 +282,5 @@ func (f *File) validateEdge(c *Core, listedBy map[uint32]string) error {
 		}
 		listedBy[g.ID] = c.Name
 	}
-	return nil
+	return f.validatePair(c)
 }

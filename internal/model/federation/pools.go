@@ -25,7 +25,7 @@ func (n *Node) Addresses() []netip.Addr {
 // It is no part of loading a file, since a pool cannot shrink once its federation has run.
 func (t *Topology) CheckOutsidePools(nodes []session.NodeID) error {
 	for _, id := range nodes {
-		for _, address := range t.Node(id).Addresses() {
+		for _, address := range append(t.Node(id).Addresses(), t.MeshAddress(id).Addr()) {
 			if c := t.Core(t.AnchorOf(session.AddressOf(address)).Core()); c != nil {
 				return fmt.Errorf("the pool of %s holds %v, which is an address of %s; phones need addresses that no machine has", c.Name, address, t.NodeName(id))
 			}

@@ -166,7 +166,7 @@ func (c *cards) genuine(now mono.Time, id session.NodeID, fits func(*envelopeKey
 // cookie is good for as long as a node has the same address and credentials. It is valid until the next call.
 func (c *cards) cookie(id session.NodeID) []byte {
 	b := binary.BigEndian.AppendUint64(nil, uint64(id)<<32|uint64(c.topology.Credential(id).Serial))
-	return c.cookies.mac(c.topology.Node(id).Address.AppendTo(b))
+	return c.cookies.mac(c.topology.MeshAddress(id).AppendTo(b))
 }
 
 // learn makes the keys from a node's certificate, and reports whether that is good.

@@ -66,10 +66,9 @@ func (e *envelope) before(node session.NodeID) session.NodeID {
 
 // post sends a datagram straight to a node. A revoked node gets none, so it has nothing to relay.
 func (c *courier) post(to session.NodeID, data []byte) {
-	node := c.topology.Node(to)
-	if node != nil && to != c.self && !c.topology.Revoked(to) && len(data) <= udp.MaxPayload {
+	if c.topology.Node(to) != nil && to != c.self && !c.topology.Revoked(to) && len(data) <= udp.MaxPayload {
 		c.count[datagramsSent]++
-		c.out.Send(node.Address, data)
+		c.out.Send(c.topology.MeshAddress(to), data)
 	}
 }
 

@@ -96,7 +96,7 @@ func heldCredentials(dir string, t *federation.Topology, id session.NodeID) (*pk
 	if t.Revoked(id) && serial > 0 {
 		serial-- // a revocation takes a serial, and issues nothing
 	}
-	if held.Serial < serial || held.Node != id {
+	if held.Serial < serial || held.Node != t.Identity(id) {
 		return nil, nil
 	}
 	return held, nil
@@ -151,6 +151,9 @@ func Enrol(dir string, c Change) (done Enrolment, err error) {
 var errElsewhere = errors.New("the node's credentials are elsewhere")
 
 func (c Change) enrol(dir string, authority *pki.Authority, keys HomeKeys, id session.NodeID) (written bool, err error) {
+	if edge := c.To.Identity(id); edge != id {
+		return shareCredentials(dir, c.To, edge, id)
+	}
 	name, credential, inForce := c.To.NodeName(id), c.To.Credential(id), c.To
 	if c.renews(id) {
 		inForce = c.From
@@ -194,6 +197,19 @@ func (c Change) enrol(dir string, authority *pki.Authority, keys HomeKeys, id se
 	}
 	certified, err := certify(dir, NodeDir(dir, name), c.To.Node(id).API, credential)
 	return written || certified, err
+}
+
+// shareCredentials gives an edge's second member those of its first, which has been enrolled. So a takeover is no more to a core than a restart.
+func shareCredentials(dir string, t *federation.Topology, edge, member session.NodeID) (written bool, err error) {
+	shared, err := Credentials(dir, t.NodeName(edge))
+	if err != nil {
+		return false, err
+	}
+	held, err := heldCredentials(dir, t, member)
+	if err != nil || held != nil && held.Certificate.Equal(shared.Certificate) {
+		return false, err
+	}
+	return true, saveCredentials(NodeDir(dir, t.NodeName(member)), shared, false)
 }
 
 // setStorageKeys gives a node its next storage key, and those that open its disk if any are held.

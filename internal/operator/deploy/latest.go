@@ -50,7 +50,7 @@ func OpenStateless(dir, dataDir string, pick func(*federation.Topology) (session
 // OwnCredentials is Credentials for a process that is to run with them. It refuses another node's.
 func OwnCredentials(dir string, t *federation.Topology, id session.NodeID) (*pki.Credentials, error) {
 	credentials, err := Credentials(dir, t.NodeName(id))
-	if err == nil && credentials.Node != id {
+	if err == nil && credentials.Node != t.Identity(id) {
 		return nil, fmt.Errorf("%s has the credentials of %s; bundle this node's from the directory that added it", NodeDir(dir, t.NodeName(id)), t.NodeName(credentials.Node))
 	}
 	return credentials, err

@@ -94,7 +94,7 @@ func (r *run) saveFlights() error {
 		radios[flight.PackAddress(r.phones.RadioAddress(r.topology, c.Gateway.Shard(0).Node(0)))] = history.PhonesOf(c.Gateway)
 	}
 	for _, e := range r.Plan.Edges {
-		radios[flight.PackAddress(r.topology.Node(e.Node()).Address)] = e.Node()
+		radios[flight.PackAddress(r.topology.MeshAddress(e.Node()))] = e.Node()
 	}
 	r.flights.mu.Lock()
 	defer r.flights.mu.Unlock()

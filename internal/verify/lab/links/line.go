@@ -159,7 +159,7 @@ func (l *line) configure(now mono.Time, t *federation.Topology, rules *Rules) {
 	set(&l.stranger.radio, 0, history.OfPhones)
 	l.stranger.crowd, l.shortest = true, l.stranger.radio.delay
 	for _, n := range nodes {
-		key := addressKey(t.Node(n).Address)
+		key := addressKey(t.MeshAddress(n))
 		if l.peers[key] == nil {
 			l.peers[key] = &peer{crowd: t.Stateless(n)}
 		}

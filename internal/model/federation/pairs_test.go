@@ -1,0 +1,62 @@
+package federation_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"baton/internal/model/federation"
+)
+
+var withPair = strings.NewReplacer("level: 4", "level: 6", `address: "10.0.0.4:17000"`, `{address: "10.0.0.5:17000"}, {address: "10.0.0.6:17001"}`).Replace(withEdge)
+
+func TestAPairIsOneEdgeAtAnAddressOfItsOwn(t *testing.T) {
+	for text, want := range map[string]string{
+		withPair: "10.0.0.4:17000",
+		strings.Replace(withPair, "      n2:", "      address: 10.0.0.9:5\n      n2:", 1): "10.0.0.9:5",
+	} {
+		read, err := federation.Parse("f.yaml", []byte(text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		path := filepath.Join(t.TempDir(), federation.FileName)
+		if err := read.Save(path); err != nil {
+			t.Fatal(err)
+		}
+		f, err := federation.Load(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		edge := f.EdgeOfGNB(7)
+		second := f.Partner(edge)
+		if got := fmt.Sprint(f.MeshAddress(edge)); got != want || len(f.Edges()) != 1 || f.NodeName(second) != "edge-1.0.1" || f.Identity(second) != edge || f.Partner(second) != edge {
+			t.Errorf("it is at %s, with the members %v", got, f.Members(edge))
+		}
+		revoked := f.WithRevoked([]federation.Credential{{Node: f.Credential(second).Node, Serial: 1, Revoked: true}})
+		if !revoked.Revoked(edge) || !revoked.Revoked(second) {
+			t.Error("its members are not revoked together")
+		}
+	}
+}
+
+func TestAPairThatCouldNotWorkIsRefused(t *testing.T) {
+	for _, c := range []struct{ was, is, want string }{
+		{"level: 6", "level: 5", "needs level 6"},
+		{"10.0.0.6:17001", "127.0.0.1:17001", "share no network"},
+		{"n2: 10.0.0.4", "n2: 10.0.0.5", "n2 must move between two machines"},
+		{"n3: 10.0.0.4", "n3: 10.0.0.6", "n3 must move between two machines"},
+		{"n3: 10.0.0.4", "n3: 10.0.0.5", "10.0.0.5:17000, which is in use"},
+		{"      n2:", "      address: 10.0.0.6:9\n      n2:", "address must move"},
+		{"      n2:", "      address: 10.0.0.9:0\n      n2:", "address must be"},
+		{`:17001"`, `:17001", listen: 192.168.0.1`, "no NAT"},
+		{`:17001"`, `:17001", api: "10.0.0.6:1"`, "has no api"},
+		{`:17001"}`, `:17001"}, {address: "10.0.0.7:1"}`, "one or two nodes"},
+		{"access:", "credentials: [{node: edge-1.0.1, serial: 1}]\naccess:", "has the credentials of edge-1.0.0"},
+	} {
+		_, err := federation.Parse("f.yaml", []byte(strings.Replace(withPair, c.was, c.is, 1)))
+		if err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("with %q: got %v, want %q", c.is, err, c.want)
+		}
+	}
+}
