@@ -899,3 +899,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1804 | [An edge that died with its shard's leader was dated from the election](histories-say-what-was-witnessed.md) | Fixed; lost data has no line, which the limits say | `TestHistoriesBlameALostEdgeForJustWhatItCost` |
 | 1835 | Path Switch Request Acknowledge gave a gNB the real algorithms of a caller with no SIM, which shares no key with it. | Fixed: it gives those that the admission gave | `TestAnXnHandoverLeavesSecurityOffForACallerWithNoSIM` |
 | 1485 | [A roamer could not be rescued](bug-1485-a-roamer-cannot-be-rescued.md) | Fixed | `TestARoamerIsRescued` |
+| 2051 | [A verdict that was 2 s late was ignored](handovers-as-records.md#a-late-verdict) | Fixed | `TestAVerdictCountsHoweverLateItComes`, `TestAVerdictOutlivesARestartOfEitherEdge` |

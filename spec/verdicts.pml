@@ -2,15 +2,15 @@
  * and internal/edge/proxy/verdicts.go. Every packet is one unit, and has a round of its own. The home keeps a count's greatest reading.
  *
  * The verdict may come before or after the commit. The source may die. The target's patience is a timer, so it may also
- * run out beside a living source whose verdict is late. What is lost is then billed (bug 2051), and only_delivered allows just that. */
+ * run out beside a living source whose verdict is late. The target may then write the listed packets off, as it does when its UE leaves. */
 #include "check.h"
 
 bit only_delivered, all_billed;
 
 #define R_LISTED 1 /* breaks only_delivered: the target reports nothing that the last state lists as unproven, until the verdict */
 #define R_WHOLE 2 /* breaks all_billed: the last state's count includes the unproven packets */
-#define R_EARLY 3 /* breaks only_delivered: a verdict that comes before the commit is kept for it */
-#define R_PATIENCE 4 /* breaks all_billed: a target that gets no verdict bills the listed packets */
+#define R_EARLY 3 /* breaks all_billed: a verdict that comes before the commit is kept for it */
+#define R_PATIENCE 4 /* breaks only_delivered: a target that has no verdict never bills the listed packets (bug 2051) */
 
 #define PACKETS 3
 
@@ -21,11 +21,11 @@ byte sent, count, open, lost;
 bit frozen, dead, judged, verdictOnWay;
 
 /* The last state, and the verdict */
-byte lastCount, listed, verdict, lostAtFreeze;
+byte lastCount, listed, verdict;
 
 /* The target */
-byte theirCount, theirOpen, theirSent;
-bit committed, early, forgotten, settled, gaveUp;
+byte theirCount, theirOpen, theirSent, unbilled;
+bit committed, early, forgotten, settled;
 
 inline settle(by) { theirCount = theirCount - (KEPT(R_WHOLE) -> by : 0); theirOpen = 0; settled = 1 }
 
@@ -38,20 +38,20 @@ active proctype handover() {
 		:: !dead && (open > 0 || frozen && !judged) -> printf("the source learns that %d are lost\n", lost);
 			count = count - lost; verdict = lost; open = 0; lost = 0; judged = frozen; verdictOnWay = frozen
 		:: !dead -> bill = max(bill, count - open); printf("the source reports\n")
-		:: !frozen -> frozen = 1; lostAtFreeze = lost; printf("the source sends its last state\n");
+		:: !frozen -> frozen = 1; printf("the source sends its last state\n");
 			lastCount = (KEPT(R_WHOLE) -> count : count - open); listed = (KEPT(R_WHOLE) && KEPT(R_LISTED) -> open : 0)
 		:: frozen && !dead -> dead = 1; printf("the source dies\n")
 		:: verdictOnWay -> verdictOnWay = 0; printf("the verdict arrives\n");
 			if :: committed && !settled -> settle(verdict) :: committed && settled :: !committed -> early = KEPT(R_EARLY); forgotten = !early fi
 		:: frozen && !committed -> committed = 1; theirCount = lastCount; theirOpen = listed; printf("the target commits\n");
 			if :: early -> settle(verdict) :: else fi
-		:: committed && !settled && KEPT(R_PATIENCE) ->
-			gaveUp = !forgotten; settle(0); printf("the target's patience runs out\n")
+		:: committed && !settled ->
+			unbilled = listed; if :: KEPT(R_PATIENCE) -> settle(listed) :: else -> settle(0) fi; printf("the target gives up\n")
 		:: committed && theirSent == 0 -> theirSent++; theirCount++; delivered++; printf("the target delivers a packet\n")
 		:: committed -> bill = max(bill, theirCount - theirOpen); printf("the target reports\n");
-			promise(all_billed, bill >= delivered || !settled && (KEPT(R_PATIENCE) || !dead || verdictOnWay))
+			promise(all_billed, bill + unbilled >= delivered || !settled && !forgotten)
 		fi;
-		promise(only_delivered, bill <= delivered + (gaveUp -> lostAtFreeze : 0))
+		promise(only_delivered, bill <= delivered)
 	}
 	od
 }

@@ -3,8 +3,8 @@ package edge_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
 	"baton/internal/verify/nr"
@@ -51,13 +51,23 @@ func TestAVerdictFollowsAUEFromEdgeToEdge(t *testing.T) {
 	})
 }
 
+// handedOverBeforeAnAnswer returns a UE that has just arrived at b1, and whose last packets at a1 are unproven. All have arrived.
+func (r *rig) handedOverBeforeAnAnswer(terms admin.Subscriber) *phone {
+	p := r.switchOn(r.provisioned(1, terms)[0], r.a1)
+	r.a1.echoesAt = r.Now().Add(400 * ms)
+	return r.handOverInADownload(p)
+}
+
+func (r *rig) handOverInADownload(p *phone) *phone {
+	r.trickle(p, 100*ms)
+	r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
+	r.Await(300*ms, "the UE arrives", func() bool { return p.Handovers == 1 })
+	return p
+}
+
 func TestATargetBillsTheLastPacketsIfItsSourceDies(t *testing.T) {
 	bothTerms(t, func(r *rig, terms admin.Subscriber) {
-		p := r.switchOn(r.provisioned(1, terms)[0], r.a1)
-		r.a1.echoesAt = r.Now().Add(400 * ms)
-		r.trickle(p, 100*ms)
-		r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
-		r.Await(300*ms, "the UE arrives", func() bool { return p.Handovers == 1 })
+		p := r.handedOverBeforeAnAnswer(terms)
 		r.a.kill()
 		r.wait(5 * second)
 		r.ping(p)
@@ -82,18 +92,45 @@ func TestAVerdictCountsThoughItsUEHasDeregistered(t *testing.T) {
 	})
 }
 
+// Bug 2051. Of the listed packets some have arrived, and are billed.
 func TestAVerdictCountsHoweverLateItComes(t *testing.T) {
-	known.Bug(t, 2051, withAndWithout(t, func(r *rig, isLate bool) error {
-		p := r.handedOverInACut(admin.Subscriber{})
-		if isLate {
+	for _, cutFor := range []time.Duration{3 * second, time.Minute} {
+		bothTerms(t, func(r *rig, terms admin.Subscriber) {
+			whole := r.switchOn(r.provisioned(1, terms)[0], r.a2)
+			lossy, _ := r.servedIntoACut(terms)
+			r.a2.echoesAt = r.Now().Add(400 * ms)
+			r.trickle(whole, 50*ms)
+			r.a1.HandOver(lossy.UE, r.b1.GNB, nr.Completes)
+			r.a2.HandOver(whole.UE, r.b1.GNB, nr.Completes)
+			r.Await(300*ms, "the UEs arrive", func() bool { return lossy.Handovers+whole.Handovers == 2 })
 			r.cutOff(r.a.id)
-		}
-		r.wait(3 * second)
-		r.Drop = nil
+			r.wait(cutFor)
+			r.ping(whole)
+			r.Drop = nil
+			r.wait(15 * second)
+			r.requireExactBills()
+		})
+	}
+}
+
+// Either edge restarts while the source's gNB has yet to answer, or is about to be given up.
+func TestAVerdictOutlivesARestartOfEitherEdge(t *testing.T) {
+	restart := func(r *rig, c *cell, p *phone) {
+		r.wait(20 * ms)
+		c.site.kill()
+		r.a1.mute = false
+		c.site.start()
+		c.connect()
 		r.wait(15 * second)
-		if billed := r.finalBills()[p.IMSI][1]; billed != p.down.bytes {
-			return fmt.Errorf("%d bytes are billed, and %d arrived", billed, p.down.bytes)
-		}
-		return nil
-	}))
+		r.ping(p)
+		r.requireExactBills()
+	}
+	bothTerms(t, func(r *rig, terms admin.Subscriber) { restart(r, r.a1, r.handedOverInACut(terms)) })
+	bothTerms(t, func(r *rig, terms admin.Subscriber) { restart(r, r.b1, r.handedOverInACut(terms)) })
+	bothTerms(t, func(r *rig, terms admin.Subscriber) { restart(r, r.b1, r.handedOverBeforeAnAnswer(terms)) })
+	bothTerms(t, func(r *rig, terms admin.Subscriber) {
+		p := r.switchOn(r.provisioned(1, terms)[0], r.a1)
+		r.a1.mute = true // its answers are lost with the process
+		restart(r, r.a1, r.handOverInADownload(p))
+	})
 }

@@ -18,12 +18,16 @@ import (
 //	source        kind | epoch, origin, receiver, the highest number of each class
 //	rise          a count that names it, and has its unproven bytes; gNB, round. From level 5.
 //	next rise     kind | rounds since the rise before it | bytes, if its count and gNB are that one's. A late edge has many.
+//	borrowed rise a count that names it, and has its unproven bytes; its place in the source's verdict
+//	lent rise     kind | whether it is lost | whether it is borrowed | gNB, round or zero if it is proven
 const (
 	countEntry = iota + 1
 	flowAccountEntry
 	sourceEntry
 	riseEntry
 	nextRiseEntry
+	borrowedEntry
+	lentEntry
 )
 
 // bookRecord is a phone's books, as they are read.
@@ -33,6 +37,8 @@ type bookRecord struct {
 	sources      []sourceMark
 	flowAccounts []flowAccountMark // if it is prepaid
 	rises        []riseMark
+	borrowed     []riseMark // with no gNB
+	lent         []lentMark
 }
 
 // riseMark is a rise that was not proven. Its round counts from the edge's first process.
@@ -113,7 +119,7 @@ func (p *phone) appendBooks(w words) words {
 		w = w.withCount(countEntry, &n.Count)
 	}
 	w = p.wallet.appendFlowAccounts(w)
-	w = p.appendRises(w)
+	w = p.appendVerdicts(p.appendRises(w))
 	if p.flows == nil {
 		return w
 	}
@@ -188,6 +194,12 @@ func readBooks(w words) (k bookRecord, sound bool) {
 			n := count(first)
 			n.Bytes = next()
 			k.rises = append(k.rises, riseMark{n, uint32(next()), next()})
+		case borrowedEntry:
+			n := count(first)
+			n.Bytes = next()
+			k.borrowed = append(k.borrowed, riseMark{Count: n, round: next()})
+		case lentEntry:
+			k.lent = append(k.lent, lentMark{first&lentIsLost != 0, first&lentIsBorrowed != 0, uint32(first >> 32), next()})
 		case nextRiseEntry:
 			if len(k.rises) == 0 {
 				return k, false

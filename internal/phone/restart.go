@@ -49,8 +49,10 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID, wait ti
 	p.keepLateKey()
 	p.skipUplink()
 	if books, sound := readBooks(from.Books); sound && !flaw.On(flaw.EdgeBooks) {
+		p.inheritBorrowed(books.borrowed)
 		p.catchUp(&books)
 		p.inheritUnproven(books.rises, from.Reopen)
+		p.inheritLent(books.lent, from.Reopen)
 	}
 	if from.Frozen {
 		p.relayed.branch = p.relayed.branch.Next(b.random.Uint32())

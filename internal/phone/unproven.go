@@ -272,6 +272,7 @@ func (b *Beam) TakeBack(i Index, packet Undelivered) {
 // takeBack takes bytes off a count and off its latest rises, so that no write-off takes them off again.
 func (p *phone) takeBack(n *count, bytes uint64) {
 	p.uncount(n, bytes)
+	p.relayed.unproven.noteLost(rise.open) // a last state may have listed them
 	rises := p.relayed.unproven.rises
 	for i := range slices.Backward(rises) {
 		if r := &rises[i]; r.count == n {

@@ -12,7 +12,7 @@ import (
 // lists them as unproven. The target keeps them out of its reports, as it does its own, until the source sends its verdict on them.
 // spec/verdicts.pml is the model.
 
-// Verdict says of each unproven rise in a last state whether it was lost. Those that it leaves out were not.
+// Verdict says of each unproven rise in a last state whether it was lost. So were those that it leaves out.
 type Verdict []bool
 
 // Code implements wire.Coder.
@@ -56,6 +56,7 @@ func (p *phone) lendUnproven() (listed []session.Count) {
 	u.lent, u.lost = slices.Clone(u.rises), make(Verdict, len(u.rises))
 	for _, r := range u.lent {
 		listed = append(listed, r.named())
+		p.noteBooks()
 	}
 	return listed
 }
@@ -73,8 +74,19 @@ func (b *Beam) Verdict(now mono.Time, i Index, hurry bool) (v Verdict, final boo
 			return nil, false
 		}
 	}
+	return b.VerdictSoFar(i), true
+}
+
+// VerdictSoFar ends the verdict on a phone's last state at once. It calls the bytes that are still unproven lost.
+func (b *Beam) VerdictSoFar(i Index) (v Verdict) {
+	p := b.phones[i]
+	u := &p.relayed.unproven
+	if len(u.lent) > 0 {
+		u.noteLost(rise.open)
+		p.noteBooks()
+	}
 	v, u.lent, u.lost = u.lost, nil, nil
-	return v, true
+	return v
 }
 
 // borrowUnproven follows the taking of a last state.
@@ -112,10 +124,24 @@ func (p *phone) borrowAgain(borrowed []rise, earlier *count) {
 	}
 }
 
-// AwaitsVerdict reports whether a phone has come with unproven bytes, and has yet to be given TakeVerdict.
+// AwaitsVerdict reports whether a phone has come with unproven bytes, and has yet to be given TakeVerdict or DoubtVerdict.
 func (b *Beam) AwaitsVerdict(i Index) bool { return b.phones[i].awaitsVerdict() }
 
-func (p *phone) awaitsVerdict() bool { return p.relayed != nil && p.relayed.unproven.source != nil }
+func (p *phone) awaitsVerdict() bool {
+	return p.relayed != nil && p.relayed.unproven.source != nil && !p.relayed.unproven.source.InDoubt
+}
+
+// DoubtVerdict follows a verdict that is overdue. The listed bytes are then like those of a gNB that is down: they are billed if they
+// are proven after all, unless the UE has gone on elsewhere or this process has ended by then. The phone's other bytes wait no longer.
+func (b *Beam) DoubtVerdict(now mono.Time, i Index) {
+	p := b.at(now, i)
+	u := &p.relayed.unproven
+	u.source.InDoubt, u.held = true, nil
+	p.outdate()
+	if p.state == served {
+		p.usage.reportSoon(p)
+	}
+}
 
 // TakeVerdict settles the unproven bytes that a phone has come with, if there are any.
 func (b *Beam) TakeVerdict(now mono.Time, i Index, v Verdict) {
@@ -125,9 +151,73 @@ func (b *Beam) TakeVerdict(now mono.Time, i Index, v Verdict) {
 	if source == nil {
 		return
 	}
-	p.writeOff(func(r rise) bool { return r.path == source && r.round <= uint64(len(v)) && v[r.round-1] })
+	p.writeOff(func(r rise) bool { return r.path == source && (r.round > uint64(len(v)) || v[r.round-1]) })
 	source.Settled, u.source, u.held = source.Asked, nil, nil
+	p.noteBooks()
 	if p.state == served {
 		p.usage.reportSoon(p)
+	}
+}
+
+// The books list both kinds of rise, so that an edge's successor gives the verdicts that are owed, and awaits the others.
+
+// lentMark is a rise of a last state. Its round counts from the edge's first process, unless it is borrowed.
+type lentMark struct {
+	lost, borrowed bool
+	gnb            uint32
+	round          uint64 // zero if it is proven
+}
+
+const lentIsLost, lentIsBorrowed = 1 << 8, 1 << 9
+
+func (p *phone) appendVerdicts(w words) words {
+	u := &p.relayed.unproven
+	for i := 0; p.awaitsVerdict() && i < len(u.rises); i++ {
+		if r := u.rises[i]; r.path == u.source {
+			name := r.named()
+			w = w.withCount(borrowedEntry, &name).with(r.round)
+		}
+	}
+	for i, r := range u.lent {
+		switch {
+		case u.lost[i] || r.inDoubt():
+			w = w.with(lentEntry | lentIsLost).with(0)
+		case r.proven():
+			w = w.with(lentEntry).with(0)
+		case r.path == u.source:
+			w = w.with(lentEntry | lentIsBorrowed).with(r.round)
+		default:
+			w = w.with(lentEntry | uint64(r.path.GNB)<<32).with(r.path.Before + r.round)
+		}
+	}
+	return w
+}
+
+// inheritBorrowed precedes the raising of a restored phone's counts, since the earlier readings must be taken from the checkpoint's.
+func (p *phone) inheritBorrowed(marks []riseMark) {
+	if len(marks) == 0 {
+		return
+	}
+	u := &p.relayed.unproven
+	u.source = &Path{}
+	for _, m := range marks {
+		u.source.Asked = max(u.source.Asked, m.round)
+		if n := p.countWith(m.Count); n != nil {
+			u.rises = append(u.rises, rise{n, u.source, m.round, m.Bytes})
+		}
+	}
+	p.closeLastEpoch()
+}
+
+func (p *phone) inheritLent(marks []lentMark, reopen Reopen) {
+	u := &p.relayed.unproven
+	for _, m := range marks {
+		r := rise{path: &Path{}} // proven
+		if m.borrowed && u.source != nil {
+			r.path, r.round = u.source, m.round
+		} else if path := reopen(m.gnb, m.round); path != nil && !m.borrowed {
+			r.path, r.round = path, path.Asked+1
+		}
+		u.lent, u.lost = append(u.lent, r), append(u.lost, m.lost)
 	}
 }

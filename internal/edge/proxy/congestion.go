@@ -25,6 +25,7 @@ type neighbour struct {
 	owed          []UE      // whose checkpoints wait for room, oldest first
 	busyUntil     mono.Time // by its own word
 	toldBusyUntil mono.Time // it need not be told again until then that this edge is
+	channel
 }
 
 func (p *Proxy) neighbour(edge session.NodeID) *neighbour {

@@ -87,7 +87,11 @@ func (p *Proxy) readInbox() {
 			continue
 		}
 		first := p.takeLetter(&in.letters)
-		p.fromEdge(first.from, first.message)
+		if len(first.message) > 0 && first.message[0] == formatNumbered {
+			p.takeNumbered(first.from, first.message[1:])
+		} else {
+			p.fromEdge(first.from, first.message)
+		}
 	}
 }
 

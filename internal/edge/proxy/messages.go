@@ -9,8 +9,7 @@ import (
 	"baton/internal/network/mesh"
 )
 
-// The edges of a handover speak on one lane of the mesh, which keeps their messages in order and repeats them.
-// It loses them only if an edge restarts, or is out of reach for long.
+// The edges of a handover speak on one lane of the mesh. Packets and standby checkpoints are sent once, and channel.go loses none of the rest.
 //
 //	source                           target
 //	prepare  --------------------->
@@ -22,7 +21,7 @@ import (
 //	verdict  --------------------->  if the last state listed unproven bytes
 //	cancel   --------------------->  ignored after the commit
 //	         <---------------------  the uplink that it has kept, and rejected
-//	         <---------------------  committed, repeated until it is answered
+//	         <---------------------  committed
 //	gone     --------------------->
 
 const (
@@ -150,7 +149,8 @@ func (m *downlink) Code(c *wire.Codec) {
 	c.Bytes(&m.Body)
 }
 
-func (p *Proxy) send(to session.NodeID, m message) {
+// sendOnce sends a message that a restart or a long cut may lose.
+func (p *Proxy) sendOnce(to session.NodeID, m message) {
 	p.message = messages.Append(append(p.message[:0], formatHandover), m)
 	p.mesh.Send(p.now, to, urgent, append([]byte(nil), p.message...))
 }
@@ -162,7 +162,7 @@ func (p *Proxy) forward(u *ue, m message) {
 		return
 	}
 	p.figures[packetsForwarded]++
-	p.send(u.target, m)
+	p.sendOnce(u.target, m)
 }
 
 // fromEdge takes a message only from the other edge of the move that it names.
@@ -190,7 +190,6 @@ func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
 		p.verdictGiven(from, u, m)
 		return
 	case *cancel:
-		p.repeatRejection(from, m.move)
 		u.cancelComeback(from, m.move)
 	}
 	switch {
@@ -209,6 +208,8 @@ func (p *Proxy) Tell(now mono.Time, id UE, data []byte) {
 	u := p.at(now, id)
 	switch {
 	case u == nil:
+	case u.target != 0 && p.neighbour(u.target).bytes >= maxUnansweredBytes:
+		p.figures[forwardsDropped]++
 	case u.target != 0:
 		p.send(u.target, &told{u.move, data})
 	case u.arrival != nil:

@@ -6,6 +6,7 @@
 //	target.go     and at the one that it goes to
 //	verdicts.go   how those two settle the bill for the last packets
 //	messages.go   what those two say
+//	channel.go    how none of that is lost
 //	inbox.go      when an edge acts on that
 //	standby.go    the checkpoints that edges keep of each other's UEs
 //	rescue.go     going on from a copy that may be old
@@ -110,7 +111,7 @@ type Proxy struct {
 	owingVerdicts []*ue
 	delivering    UE // see Delivery
 	dormants      dormants
-	rejections    rejections
+	lastNumbered  uint64 // see channel.go
 	state, record []byte // room for a checkpoint, and for a record
 	message       []byte // and for a message, which is then allocated once
 	figures       figures
@@ -206,7 +207,7 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	if len(p.chores) > 0 {
 		next = now
 	}
-	next = min(next, p.sayAlive(), p.gossip.Flush(now))
+	next = min(next, p.sayAlive(), p.tendChannels(), p.gossip.Flush(now))
 	if !p.meshApart {
 		next = min(next, p.mesh.Flush(now))
 	}

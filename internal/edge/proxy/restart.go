@@ -112,6 +112,8 @@ type left struct {
 // A Restored event follows for each: at once for some, and for the rest in later calls of Flush. The most lately active go first.
 func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store) (served int) {
 	p.now, p.records = now, s
+	p.restoreChannels()
+	p.resumeChannels()
 	p.unrestored = p.readRecords()
 	for _, l := range p.unrestored {
 		if l.isOver() { // these go before all others, since a UE that has come back has the same session as one of them
@@ -176,7 +178,7 @@ func (p *Proxy) readRecords() (all []*left) {
 func (p *Proxy) restore(l *left, wait time.Duration) bool {
 	from := l.own.source
 	if from.target != 0 && !l.own.over && len(l.own.data) == 0 { // it was only staged
-		p.sendRejection(from.target, &rejected{told{move: from.move}, session.CauseTargetNotReady})
+		p.send(from.target, &rejected{told{move: from.move}, session.CauseTargetNotReady})
 	}
 	var r stateRecord
 	var i phone.Index
@@ -196,6 +198,7 @@ func (p *Proxy) restore(l *left, wait time.Duration) bool {
 	u.imsi, u.data = l.own.imsi, slices.Clone(l.own.data)
 	u.lent, u.cancelled = l.own.lent, slices.Clone(l.own.lent)
 	p.takeBackUnsent(u)
+	p.restoreVerdicts(u)
 	p.beam.Outdate(i) // it has skipped numbers, and so must the next process
 	if l.own.over && len(u.data) == 0 && len(u.lent) == 0 {
 		p.letGo(u, session.CauseNone)
@@ -222,7 +225,7 @@ func (p *Proxy) restore(l *left, wait time.Duration) bool {
 
 // wipe deletes a UE's records.
 func (p *Proxy) wipe(serial uint64) {
-	for _, k := range [...]records.Kind{records.Checkpoint, records.ProxyUE, records.Counters, records.Unsent} {
+	for _, k := range [...]records.Kind{records.Checkpoint, records.ProxyUE, records.Counters, records.Unsent, records.Verdicts} {
 		p.records.Delete(k, serial)
 	}
 }

@@ -78,7 +78,8 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 	p.cancel(u)
 	p.figures[handoversBegun]++
 	var state []byte
-	if u.phase == resident && target != p.self && p.topology.CoreOfEdge(target) != 0 && !p.beam.IsFleeing(now, id.index()) {
+	willHear := target != p.self && p.topology.CoreOfEdge(target) != 0 && p.takesRequests(target)
+	if u.phase == resident && willHear && !p.beam.IsFleeing(now, id.index()) {
 		p.beam.ReserveSlice(id.index())
 		state = p.beam.Snapshot(now, id.index())
 	}
@@ -124,8 +125,8 @@ func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) bool {
 func (p *Proxy) freeze(u *ue, in func(state []byte) message) {
 	u.frozen = true
 	p.beam.Freeze(p.now, u.id.index())
-	p.sendLastState(u, in)
 	p.oweVerdict(u)
+	p.sendLastState(u, in)
 	p.beam.ForwardKept(u.id.index())
 }
 
@@ -254,7 +255,7 @@ func (p *Proxy) returned(u *ue, stillLent []attempt) {
 	}
 }
 
-// committedAt takes a target's word that it has a UE, which may be nil. It always answers, so that the target stops repeating.
+// committedAt takes a target's word that it has a UE, which may be nil. It always answers, so that the target stops waiting.
 func (p *Proxy) committedAt(from session.NodeID, u *ue, m *committed) {
 	switch this := (attempt{from, m.move}); {
 	case u == nil || u.phase != resident:

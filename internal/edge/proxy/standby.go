@@ -75,7 +75,7 @@ func (p *Proxy) sendStandby(u *ue, state []byte) {
 		state = p.beam.ProvenCheckpoint(u.id.index())
 	}
 	u.standsBy, u.owedTo = true, 0
-	p.send(u.standby.target, &standby{prepare{u.standby.move, u.imsi, state, u.data}})
+	p.sendOnce(u.standby.target, &standby{prepare{u.standby.move, u.imsi, state, u.data}})
 }
 
 func (p *Proxy) endStandby(u *ue) {
@@ -86,7 +86,7 @@ func (p *Proxy) endStandby(u *ue) {
 // withdraw has the standby edge drop the UE's checkpoint, if it has been sent one.
 func (p *Proxy) withdraw(u *ue) {
 	if u.standsBy {
-		p.send(u.standby.target, &standby{prepare{move: u.standby.move}})
+		p.sendOnce(u.standby.target, &standby{prepare{move: u.standby.move}})
 	}
 	u.standsBy = false
 }

@@ -25,9 +25,8 @@ type arrival struct {
 	last     []byte        // the source's last state, until the commit
 	uplink   [][]byte      // that waits for the commit
 	watch    coreWatch
-	answered bool // the source has stopped for good
-	// After the commit the arrival is looked at again at dueAt, and forgotten at endsAt.
-	dueAt, endsAt mono.Time
+	answered bool      // the source has stopped for good
+	endsAt   mono.Time // after the commit, when it is forgotten
 }
 
 // comeback is a request to take back a UE that has only just left. A Beam has one phone for a session, and the old one has yet to
@@ -123,9 +122,9 @@ func (p *Proxy) Reject(now mono.Time, id UE, data []byte) {
 
 func (p *Proxy) reject(u *ue, cause session.Cause, data []byte) {
 	for _, ip := range u.arrival.uplink {
-		p.send(u.arrival.source, &uplink{u.arrival.move, ip})
+		p.sendOnce(u.arrival.source, &uplink{u.arrival.move, ip})
 	}
-	p.sendRejection(u.arrival.source, &rejected{told{u.arrival.move, data}, cause})
+	p.send(u.arrival.source, &rejected{told{u.arrival.move, data}, cause})
 	p.remove(u)
 }
 
@@ -215,19 +214,13 @@ func (p *Proxy) commit(u *ue) {
 }
 
 func (p *Proxy) tellSource(u *ue) {
-	u.arrival.dueAt, u.arrival.endsAt = p.now, p.now.Add(committedFor)
-	p.tendArrival(u)
+	u.arrival.endsAt = p.wake(u, unansweredFor)
+	p.send(u.arrival.source, &committed{u.arrival.move})
 }
 
-// tendArrival tells the source of the commit until it answers, and then forgets it.
+// tendArrival forgets one that is over.
 func (p *Proxy) tendArrival(u *ue) {
-	a := u.arrival
-	switch {
-	case a == nil || a.endsAt == 0:
-	case p.now >= a.endsAt:
+	if a := u.arrival; a != nil && a.endsAt != 0 && p.now >= a.endsAt {
 		u.arrival = nil
-	case !a.answered && p.now >= a.dueAt:
-		p.send(a.source, &committed{a.move})
-		a.dueAt = p.wake(u, committedEvery+p.now.Sub(a.endsAt.Add(-committedFor))/2)
 	}
 }

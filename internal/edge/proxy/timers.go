@@ -23,9 +23,6 @@ const (
 	lastStatePatience = 100 * time.Millisecond
 	// quietLastStatePatience is that for a UE in no call. Its last state queues behind other messages, and without it the UE's next packet is lost.
 	quietLastStatePatience = 800 * time.Millisecond
-	// committedEvery is how often a target tells a source that does not answer, and committedFor for how long.
-	committedEvery = time.Second
-	committedFor   = session.AddressLifetime
 	// doubtFor is how long a source that has thawed seeks no new epoch, unless it learns sooner that the UE is still there.
 	// It outlasts stagedPatience. Uplink shows that the UE is, once it is too late to have been sent before the UE left.
 	doubtFor     = 2 * stagedPatience

@@ -4,16 +4,16 @@ import (
 	"slices"
 	"time"
 
-	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/edge/records"
 	"baton/internal/model/session"
 	"baton/internal/phone"
 )
 
 // A last state may list bytes that the source's gNB has yet to answer for. The source then owes the target a verdict: see phone/verdict.go.
 
-// verdictPatience is how long after its commit a target waits for the verdict. It then bills those bytes, since nothing shows them lost.
-// A living source knows within 700 ms.
+// A living source knows within 700 ms. After verdictPatience its target reports all other bytes without waiting, and after
+// unansweredFor it writes the listed ones off. No timer bills them.
 const verdictPatience = 2 * time.Second
 
 // verdict follows a last state that listed unproven bytes.
@@ -29,18 +29,54 @@ func (m *verdict) Code(c *wire.Codec) {
 
 // verdicts is a UE's part in them.
 type verdicts struct {
-	owedFor attempt   // at the source, or zero
-	early   *verdict  // at the target, if it has come before the commit
-	dueFrom attempt   // at the target: the source and the move, while it is in Proxy.awaitingVerdicts
-	dueBy   mono.Time // at the target, or zero
+	owedFor attempt       // at the source, or zero
+	early   phone.Verdict // at the target, if it has come before the commit
+	dueFrom attempt       // at the target: the source and the move, while it is in Proxy.awaitingVerdicts
+	since   records.Time  // when it began to wait
+	unkept  bool          // its record lacks owedFor. Most are final within their turn, and never have one.
 }
 
-// oweVerdict follows the taking of a last state.
+func (v *verdicts) Code(c *wire.Codec) {
+	v.owedFor.code(c)
+	v.early.Code(c)
+	v.dueFrom.code(c)
+	wire.Int(c, &v.since)
+}
+
+func (p *Proxy) keepVerdicts(u *ue) {
+	v := &u.verdicts
+	v.unkept = false
+	if v.owedFor.target == 0 && v.dueFrom.target == 0 && len(v.early) == 0 {
+		p.records.Delete(records.Verdicts, u.id.serial())
+		return
+	}
+	p.record = wire.Append(p.record[:0], v)
+	p.records.Put(records.Verdicts, u.id.serial(), p.record)
+}
+
+// restoreVerdicts follows the restoring of a UE's phone.
+func (p *Proxy) restoreVerdicts(u *ue) {
+	v, record := &u.verdicts, p.records.Get(records.Verdicts, u.id.serial())
+	if record == nil || wire.Decode(record, v) != nil {
+		return
+	}
+	if v.owedFor.target != 0 {
+		p.owingVerdicts = append(p.owingVerdicts, u)
+	}
+	if v.dueFrom.target != 0 {
+		p.awaitingVerdicts[v.dueFrom] = u
+		p.wake(u, verdictPatience)
+	}
+}
+
+// oweVerdict precedes the taking of a last state. If an earlier target still waits, it is told that the open bytes were lost.
 func (p *Proxy) oweVerdict(u *ue) {
 	if u.verdicts.owedFor.target == 0 {
 		p.owingVerdicts = append(p.owingVerdicts, u)
+	} else {
+		p.giveVerdict(u, p.beam.VerdictSoFar(u.id.index()))
 	}
-	u.verdicts.owedFor = u.attempt
+	u.verdicts.owedFor, u.verdicts.unkept = u.attempt, true
 }
 
 // sendVerdicts sends those that have become final. That is when the gNB has answered its next request, or its path has gone down.
@@ -51,15 +87,21 @@ func (p *Proxy) sendVerdicts() {
 			return true
 		}
 		lost, final := p.beam.Verdict(p.now, u.id.index(), u.frozen || u.phase != resident)
-		if !final {
-			return false
+		if final {
+			p.giveVerdict(u, lost)
 		}
-		if to := u.verdicts.owedFor; len(lost) > 0 {
-			p.send(to.target, &verdict{to.move, lost})
+		if final || u.verdicts.unkept {
+			p.keepVerdicts(u)
 		}
-		u.verdicts.owedFor = attempt{}
-		return true
+		return final
 	})
+}
+
+func (p *Proxy) giveVerdict(u *ue, lost phone.Verdict) {
+	if to := u.verdicts.owedFor; len(lost) > 0 {
+		p.send(to.target, &verdict{to.move, lost})
+	}
+	u.verdicts.owedFor = attempt{}
 }
 
 // verdictGiven finds a UE that has committed by its move, since its session may have ended, or left and come back. u may be nil.
@@ -67,28 +109,37 @@ func (p *Proxy) verdictGiven(from session.NodeID, u *ue, m *verdict) {
 	if waiting := p.awaitingVerdicts[attempt{from, m.move}]; waiting != nil {
 		p.takeVerdict(waiting, m.Lost)
 	} else if u != nil && (u.phase == incoming || u.phase == committing) && u.arrival.source == from && u.arrival.move == m.move {
-		u.verdicts.early = m
+		u.verdicts.early = m.Lost
+		p.keepVerdicts(u)
 	}
 }
 
 func (p *Proxy) takeVerdict(u *ue, lost phone.Verdict) {
 	delete(p.awaitingVerdicts, u.verdicts.dueFrom)
-	u.verdicts.early, u.verdicts.dueFrom, u.verdicts.dueBy = nil, attempt{}, 0
+	u.verdicts.early, u.verdicts.dueFrom, u.verdicts.since = nil, attempt{}, 0
+	p.keepVerdicts(u)
 	p.beam.TakeVerdict(p.now, u.id.index(), lost)
 }
 
 // awaitVerdict follows a commit.
 func (p *Proxy) awaitVerdict(u *ue) {
 	if v := &u.verdicts; v.early != nil {
-		p.takeVerdict(u, v.early.Lost)
+		p.takeVerdict(u, v.early)
 	} else if p.beam.AwaitsVerdict(u.id.index()) {
-		v.dueFrom, v.dueBy = attempt{u.arrival.source, u.arrival.move}, p.wake(u, verdictPatience)
+		v.dueFrom, v.since = attempt{u.arrival.source, u.arrival.move}, p.records.Clock().Keep(p.now)
 		p.awaitingVerdicts[v.dueFrom] = u
+		p.wake(u, verdictPatience)
+		p.keepVerdicts(u)
 	}
 }
 
 func (p *Proxy) tendVerdict(u *ue) {
-	if v := &u.verdicts; v.dueBy != 0 && v.dueBy <= p.now {
+	switch waited := p.now.Sub(p.records.Clock().Recall(u.verdicts.since)); {
+	case u.verdicts.since == 0 || waited < verdictPatience:
+	case waited >= unansweredFor:
 		p.takeVerdict(u, nil)
+	case p.beam.AwaitsVerdict(u.id.index()):
+		p.beam.DoubtVerdict(p.now, u.id.index())
+		p.wake(u, unansweredFor-waited)
 	}
 }

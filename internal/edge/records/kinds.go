@@ -20,6 +20,11 @@ const (
 // Those of gNBs and their connections are from 32.
 
 // Those of handovers are from 48.
+const (
+	EdgeChannel Kind = 48 + iota // how far the messages to and from another edge have got, by that edge
+	EdgeMessage                  // one that it has yet to acknowledge, in the order of sending
+	Verdicts                     // the one that a UE is owed and the one that it owes, by its serial number
+)
 
 // Those of NAS procedures and N3 paths are from 64.
 
