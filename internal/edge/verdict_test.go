@@ -65,12 +65,14 @@ func (r *rig) handOverInADownload(p *phone) *phone {
 	return p
 }
 
-func TestATargetBillsTheLastPacketsIfItsSourceDies(t *testing.T) {
+// Nobody knows what became of the ten listed packets. All others are billed.
+func TestOnlyTheLastPacketsGoUnbilledIfASourceDiesForGood(t *testing.T) {
 	bothTerms(t, func(r *rig, terms admin.Subscriber) {
 		p := r.handedOverBeforeAnAnswer(terms)
 		r.a.kill()
 		r.wait(5 * second)
 		r.ping(p)
+		p.down.bytes -= 10 * 88
 		r.requireExactBills()
 	})
 }
