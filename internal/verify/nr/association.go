@@ -61,6 +61,12 @@ func (g *GNB) serve(ctx context.Context, a *association, post func(func())) {
 	post(func() {
 		g.association, g.Ready = nil, false
 		close(a.queue)
+		if !g.Retains {
+			g.dropAll()
+		}
+		if g.OnAssociationLost != nil {
+			g.OnAssociationLost()
+		}
 	})
 }
 

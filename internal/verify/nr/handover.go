@@ -15,6 +15,9 @@ type move struct {
 	// From when the UE has been told to go, forward takes its downlink, and end takes each end marker.
 	forward func(b *bearer, qfi uint8, packet []byte)
 	end     func(b *bearer)
+	// A conditional UE leaves some time after its command. ended has the bearers whose end markers come meanwhile.
+	conditional bool
+	ended       []*bearer
 }
 
 // Ending is how a handover goes once the source gNB has its HandoverCommand.
@@ -123,14 +126,25 @@ func (b *bearer) admitted() ie.PDUSessionResourceAdmittedItem {
 
 // commanded takes HandoverCommand.
 func (r *rrc) commanded(m *ngap.HandoverCommand) {
-	g, mv := r.gnb, r.move
-	if mv == nil {
-		return // it crossed a cancel
-	}
-	if mv.how == Cancels {
+	switch mv := r.move; {
+	case mv == nil: // it crossed a cancel
+	case mv.how == Cancels:
 		r.cancel()
-		return
+	case r.ue.Lingers == nil:
+		r.execute(m)
+	default:
+		mv.conditional = true
+		r.gnb.network.Clock.After(r.ue.Lingers(), func() {
+			if r.move == mv && !r.dropped {
+				r.execute(m)
+			}
+		})
 	}
+}
+
+// execute sends the UE to the target, and forwards its downlink from then on.
+func (r *rrc) execute(m *ngap.HandoverCommand) {
+	g, mv := r.gnb, r.move
 	forwarding := map[int64]tunnel{}
 	if list := m.PDUSessionResourceHandoverList; list != nil {
 		for _, item := range list.List {
@@ -148,6 +162,9 @@ func (r *rrc) commanded(m *ngap.HandoverCommand) {
 		if to, ok := forwarding[b.session.Value]; ok {
 			g.link.N3(to.addr, gtp(0, endMarker, to.teid))
 		}
+	}
+	for _, b := range mv.ended {
+		mv.end(b)
 	}
 	count := func() *ie.COUNTValueForPDCPSN18 {
 		return &ie.COUNTValueForPDCPSN18{PDCPSN18: new(int64(1)), HFNPDCPSN18: new(int64(0))}

@@ -110,12 +110,15 @@ func (b *bearer) downlink(teid uint32, qfi uint8, packet []byte) {
 	if !slices.Contains(b.flows, int64(qfi)) {
 		r.gnb.network.fault("gNB %d: a packet on QoS flow %d, which is not set up", r.gnb.ID, qfi)
 	}
-	if r.gnb.OnDownlink != nil {
+	left := r.move != nil && r.move.forward != nil
+	if left && r.move.conditional && r.gnb.OnStray != nil {
+		r.gnb.OnStray(packet)
+	} else if r.gnb.OnDownlink != nil {
 		r.gnb.OnDownlink(r.ue, qfi, packet)
 	}
 	switch {
 	case r.dropped:
-	case r.move != nil && r.move.forward != nil:
+	case left:
 		r.move.forward(b, qfi, packet)
 	case r.ue != nil && (b.forwardsAt == 0 || !r.gnb.keepsOrderOf(qfi)):
 		b.transmit(packet)
@@ -146,6 +149,8 @@ func (b *bearer) ended(teid uint32) {
 		b.stopWaiting()
 	case r.move != nil && r.move.end != nil:
 		r.move.end(b)
+	case r.move != nil && r.move.conditional:
+		r.move.ended = append(r.move.ended, b)
 	}
 }
 

@@ -40,6 +40,8 @@ type UE struct {
 	DistrustsPlainBackOff bool
 	// IgnoresNAS has it answer nothing, as one that only replays what it has overheard.
 	IgnoresNAS bool
+	// Lingers, unless it is nil, makes its N2 handovers conditional (TS 38.300 9.2.3.4). It says how long after a Handover Command the UE leaves.
+	Lingers func() time.Duration
 	// OnPacket is given each IP packet that it receives, and does not keep it. It may be nil.
 	OnPacket func(packet []byte)
 	// OnEvent is told what happens to it. It may be nil, and must not call the UE's procedures.

@@ -181,7 +181,7 @@ func openCrowds(dir string, w *world, s *Summary) ([]*history.Crowd, accounts, e
 		for g := range c.Totals.VoiceDelay {
 			s.Groups[g].Delay.Merge(&c.Totals.VoiceDelay[g])
 		}
-		s.NR.add(NR{Faults: c.Totals.EdgeFaults, FirstFault: c.Totals.FirstEdgeFault})
+		s.NR.add(NR{AssociationsLost: c.Totals.AssociationsLost, Faults: c.Totals.EdgeFaults, FirstFault: c.Totals.FirstEdgeFault})
 		s.Lag.Merge(&c.Totals.Lag)
 		s.Unread.Merge(&c.Totals.Unread)
 	}

@@ -48,7 +48,7 @@ func (r *Report) printService(out *printout) {
 	out.row("%s: %d phones for %g s, seed %d, %s", r.Scenario, r.Phones, r.RunForS, r.Seed, r.Transfer)
 	out.row("  handovers\t%d of %d completed, %d resumed, %d stranded", r.Handovers.Completed, r.Handovers.Due, r.Handovers.Resumed, r.Handovers.Stranded)
 	if r.Cost.EdgeProcesses > 0 {
-		out.row("  standard UEs\t%d N2 handovers, %d pages answered", r.NR.Handovers, r.NR.Pages)
+		out.row("  standard UEs\t%d N2 handovers, %d pages answered, %d associations lost", r.NR.Handovers, r.NR.Pages, r.NR.AssociationsLost)
 	}
 	out.spread("voice gap", "ms", r.VoiceGapMs)
 	out.spread("longest silence", "ms", r.Calls.SilenceMs)

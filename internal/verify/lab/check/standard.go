@@ -11,13 +11,15 @@ import (
 type NR struct {
 	Handovers uint64 `json:"handovers"` // N2 handovers whose UE reached the target
 	Pages     uint64 `json:"pages"`     // that were answered, and the answer accepted
+	// AssociationsLost counts the SCTP associations that ended during run_for.
+	AssociationsLost uint64 `json:"associations_lost"`
 	// Faults counts what edges did against the standard, such as a wrong key or a NAS COUNT used twice. Any fails the run.
 	Faults     uint64 `json:"faults"`
 	FirstFault string `json:"first_fault,omitempty"`
 }
 
 func (n *NR) add(o NR) {
-	*n = NR{n.Handovers + o.Handovers, n.Pages + o.Pages, n.Faults + o.Faults, max(n.FirstFault, o.FirstFault)}
+	*n = NR{n.Handovers + o.Handovers, n.Pages + o.Pages, n.AssociationsLost + o.AssociationsLost, n.Faults + o.Faults, max(n.FirstFault, o.FirstFault)}
 }
 
 // standard reports whether the phone is a standard UE.

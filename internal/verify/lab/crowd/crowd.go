@@ -135,7 +135,7 @@ func New(cfg Config) (*Crowd, error) {
 		return nil, err
 	}
 	if cfg.RAN != nil {
-		c.standard = &standard{RAN: cfg.RAN(c)}
+		c.standard = &standard{RAN: cfg.RAN(c), strays: map[note]stray{}}
 		c.beam = c.standard
 	}
 	if cfg.Route != nil {

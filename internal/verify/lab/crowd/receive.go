@@ -178,7 +178,14 @@ func (c *Crowd) creditSender(now mono.Time, carried carriage, pkt *packet, first
 		c.log.Add(history.Event{Kind: history.Carried, At: now, Phone: pkt.from, ToPhone: toPhone, Epoch: carried.epoch, Units: carried.gateway})
 	}
 	if first {
-		c.carry(now, history.Up, pkt.from, &h.up, phone.Stamp{Epoch: pkt.epoch, Version: pkt.version}, pkt)
+		c.deliverUplink(now, pkt)
+	}
+}
+
+// deliverUplink counts the first copy of a packet for the phone that sent it, if one did.
+func (c *Crowd) deliverUplink(now mono.Time, pkt *packet) {
+	if pkt.from != history.Nobody {
+		c.carry(now, history.Up, pkt.from, &c.handsets[pkt.from].up, phone.Stamp{Epoch: pkt.epoch, Version: pkt.version}, pkt)
 	}
 }
 

@@ -27,9 +27,10 @@ type standard struct {
 	*ran.RAN
 	takenFrames []takenFrames // by stream
 	takenData   []uint64      // a bit for each number
-	proofs      []proof       // by phone
-	unproven    int           // how many of those are probed
-	probes      []int32       // the phones that wait for their first
+	strays      map[note]stray
+	proofs      []proof // by phone
+	unproven    int     // how many of those are probed
+	probes      []int32 // the phones that wait for their first
 	probeAt     mono.Time
 	repeats     []repeat
 	dialled     int32 // the phones before this one have begun their calls
@@ -68,8 +69,7 @@ func (*standard) Expect([]udp.Datagram, func(phone.Index, int)) {}
 // Taken implements ran.Observer. A standard UE's downlink is delivered when a gNB first takes it.
 func (c *Crowd) Taken(now mono.Time, ip []byte, stamp func(phone.Index) (phone.Stamp, session.Epoch)) {
 	var pkt packet
-	// What is wrong with any other is recorded when a UE gets it.
-	if !pkt.read(ip) || pkt.crowd != uint32(c.index) || uint32(pkt.to) >= uint32(len(c.handsets)) || !c.couldHaveSent(&pkt) {
+	if !c.readDownlink(&pkt, ip) {
 		return
 	}
 	from, carried := stamp(phone.Index(pkt.to))
@@ -77,6 +77,47 @@ func (c *Crowd) Taken(now mono.Time, ip []byte, stamp func(phone.Index) (phone.S
 	c.creditSender(now, carriage{carried, 0}, &pkt, first)
 	if first {
 		c.carry(now, history.Down, pkt.to, &c.handsets[pkt.to].down, from, &pkt)
+	}
+}
+
+// readDownlink reports whether a packet is for one of the crowd's UEs. What is wrong with any other is recorded when a UE gets it.
+func (c *Crowd) readDownlink(pkt *packet, ip []byte) bool {
+	return pkt.read(ip) && pkt.crowd == uint32(c.index) && uint32(pkt.to) < uint32(len(c.handsets)) && c.couldHaveSent(pkt)
+}
+
+// stray is when a gNB took a packet whose UE had left in a conditional handover, and under which stamp.
+type stray struct {
+	at   mono.Time
+	from phone.Stamp
+}
+
+// Stray implements ran.Observer. Such a packet is delivered only if its UE hears it.
+func (c *Crowd) Stray(now mono.Time, ip []byte, stamp func(phone.Index) (phone.Stamp, session.Epoch)) {
+	var pkt packet
+	if c.readDownlink(&pkt, ip) {
+		from, carried := stamp(phone.Index(pkt.to))
+		c.creditSender(now, carriage{carried, 0}, &pkt, false)
+		c.standard.strays[pkt.note] = stray{now, from}
+	}
+}
+
+// hearStray delivers a packet that has reached its UE, if it is a stray.
+func (c *Crowd) hearStray(now mono.Time, pkt *packet) {
+	taken, isStray := c.standard.strays[pkt.note]
+	if !isStray {
+		return
+	}
+	delete(c.standard.strays, pkt.note)
+	if c.standard.isFirst(pkt) {
+		c.deliverUplink(now, pkt)
+		c.carry(taken.at, history.Down, pkt.to, &c.handsets[pkt.to].down, taken.from, pkt)
+	}
+}
+
+// AssociationLost implements ran.Observer.
+func (c *Crowd) AssociationLost(now mono.Time) {
+	if c.start <= now && now < c.end {
+		c.totals.AssociationsLost++
 	}
 }
 
@@ -104,6 +145,7 @@ func (s *standard) isFirst(pkt *packet) bool {
 // reachUE takes a sound packet that has crossed the air. from is the stamp of the last that its gNB took.
 func (c *Crowd) reachUE(now mono.Time, from phone.Stamp, pkt *packet) {
 	c.countCopy(now, pkt)
+	c.hearStray(now, pkt)
 	if s := c.standard; s.proofs[pkt.to] != proven && from.Epoch >= c.handsets[pkt.to].epoch {
 		s.await(pkt.to, proven)
 		c.log.Add(history.Event{Kind: history.Served, At: now, Phone: pkt.to, Core: from.Node.Core(), Epoch: from.Epoch, Address: pkt.destination})

@@ -46,6 +46,8 @@ type Totals struct {
 	DataDuplicated uint64    `json:"data_duplicated"`
 	DataDelay      Histogram `json:"data_delay"`
 
+	AssociationsLost uint64 `json:"associations_lost,omitempty"` // by its gNBs, from Run.Start to Run.End
+
 	// What edges did against the standard.
 	EdgeFaults     uint64 `json:"edge_faults,omitempty"`
 	FirstEdgeFault string `json:"first_edge_fault,omitempty"`

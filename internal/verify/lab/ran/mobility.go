@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/session"
 	"baton/internal/phone"
 	"baton/internal/verify/nr"
 )
@@ -16,6 +17,8 @@ const (
 	handOverWithin, reselectWithin = 0.3, 0.9
 	// handOverEvery is how soon a gNB may try again after a handover has failed.
 	handOverEvery = 500 * time.Millisecond
+	// leavesBefore is how long before its cover ends a UE in a conditional handover has reached the target, at the latest. A crowd may run that late.
+	leavesBefore = 50 * time.Millisecond
 	// inactiveAfter is when a gNB releases a UE that has no traffic. Real ones wait about 10 s, which would keep the UEs of a short run connected.
 	inactiveAfter = 2 * time.Second
 	// radioLostAfter is how long a UE bears with a cell that it cannot use (T310).
@@ -35,12 +38,29 @@ func (r *RAN) Cover(now mono.Time, p phone.Index, beacons []phone.Beacon) {
 	case beacons[own].Until >= beacons[0].Until:
 		u.handOverAt, u.reselectAt = mono.Never, mono.Never
 	default:
-		var dice rand.PCG
-		dice.Seed(r.Plan.Seed, uint64(r.Crowd)<<48|uint64(u.cell.core)<<32|uint64(p))
-		turn := float64(beacons[own].Until.Sub(now)) * float64(dice.Uint64()) / (1 << 64)
+		turn := float64(beacons[own].Until.Sub(now)) * r.draw(u, u.cell.core)
 		u.handOverAt = min(u.handOverAt, now.Add(time.Duration(turn*handOverWithin)))
 		u.reselectAt = min(u.reselectAt, now.Add(time.Duration(turn*reselectWithin)))
 	}
+}
+
+// draw returns a number from 0 to 1, which the seed fixes for each UE and core.
+func (r *RAN) draw(u *ue, core session.CoreID) float64 {
+	var dice rand.PCG
+	dice.Seed(r.Plan.Seed, uint64(r.Crowd)<<48|uint64(core)<<32|uint64(u.index))
+	return float64(dice.Uint64()) / (1 << 64)
+}
+
+// linger returns how long a UE stays after the command of a conditional handover: from half of the mean to one and a half.
+func (r *RAN) linger(u *ue, mean time.Duration) time.Duration {
+	stay := time.Duration(float64(mean) * (0.5 + r.draw(u, 0)))
+	for _, b := range u.beacons {
+		if b.Core == u.cell.core {
+			links := r.Plan.Links
+			stay = min(stay, b.Until.Sub(r.now)-links.Radio-links.Jitter-links.Retune-leavesBefore)
+		}
+	}
+	return max(stay, 0)
 }
 
 func (c *cell) isLost() bool { return c.cutSince <= c.ran.now.Add(-radioLostAfter) }

@@ -39,6 +39,10 @@ type Observer interface {
 	phone.Observer
 	// Taken is given each packet that a gNB takes from an edge, but for forwarded ones. stamp returns what it came under, given whose it is.
 	Taken(now mono.Time, ip []byte, stamp func(phone.Index) (from phone.Stamp, carried session.Epoch))
+	// Stray takes the place of that once the UE has left the gNB in a conditional handover.
+	Stray(now mono.Time, ip []byte, stamp func(phone.Index) (from phone.Stamp, carried session.Epoch))
+	// AssociationLost says that a gNB's has ended.
+	AssociationLost(now mono.Time)
 	// HandedOver says that a UE has reached a core's gNB in an N2 handover, and Paged that one has answered a page there and been accepted.
 	HandedOver(now mono.Time, p phone.Index, at session.CoreID)
 	Paged(now mono.Time, p phone.Index, at session.CoreID)
@@ -134,6 +138,8 @@ func (r *RAN) addCell(ctx context.Context, edge scenario.Edge, place int) {
 	g.Forwards, g.VoiceAtOnce, g.Retains, g.Air = true, true, true, c
 	g.LastTEID = uint32(place) * (1 << 32 / federation.MaxGNBs)
 	g.OnDownlink = func(_ *nr.UE, _ uint8, ip []byte) { r.observer.Taken(r.now, ip, stamp) }
+	g.OnStray = func(ip []byte) { r.observer.Stray(r.now, ip, stamp) }
+	g.OnAssociationLost = func() { r.observer.AssociationLost(r.now) }
 	c.gnb, r.cells, r.byEdge[c.edge] = g, append(r.cells, c), c
 	go g.Connect(ctx, rig.Bound(listed.Tunnel()).Addr(), sctp.Address{AddrPort: settings.N2, UDPPort: settings.SCTPOverUDP}, func(f func()) {
 		select {
@@ -169,7 +175,13 @@ func (c *cell) Cross(uplink bool, packetBytes int, arrive func()) {
 func (*cell) N2(uint16, []byte) {}
 
 // N3 implements nr.Link. These gNBs forward through their edges, so all goes there.
-func (c *cell) N3(_ netip.Addr, datagram []byte) { c.ran.N3.Send(c.edge, datagram) }
+func (c *cell) N3(_ netip.Addr, datagram []byte) {
+	r := c.ran
+	r.N3.Send(c.edge, datagram)
+	if r.Plan.Crowds[r.Crowd].Unbatched {
+		r.N3.Flush()
+	}
+}
 
 // Add makes a UE that is switched off.
 func (r *RAN) Add(sim phone.SIM, patch session.Cell) phone.Index {
@@ -177,6 +189,9 @@ func (r *RAN) Add(sim phone.SIM, patch session.Cell) phone.Index {
 	u.Patch, u.Home = patch, sim.Home
 	u.OnEvent = func(e nr.Event) { r.saw(u, e) }
 	u.OnPacket = func(ip []byte) { r.received(u, ip) }
+	if mean := r.groupOf(sim.IMSI).Conditional; mean > 0 {
+		u.Lingers = func() time.Duration { return r.linger(u, mean) }
+	}
 	if r.Plan.TextsPerS > 0 {
 		u.OnLetter = func(l *text.Letter) {
 			u.activeAt = r.now
@@ -190,6 +205,11 @@ func (r *RAN) Add(sim phone.SIM, patch session.Cell) phone.Index {
 	}
 	r.ues, r.byIMSI[sim.IMSI] = append(r.ues, u), u
 	return u.index
+}
+
+func (r *RAN) groupOf(imsi session.IMSI) *scenario.Group {
+	number, _ := r.Plan.PhoneWith(imsi) // every SIM is of the plan
+	return r.Plan.GroupOf(number)
 }
 
 // Attach has a UE register. One that is on is restarted.

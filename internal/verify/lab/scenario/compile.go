@@ -81,8 +81,9 @@ func (c *compiler) fillCrowds() error {
 	for i := range c.Footprints {
 		f := &c.Footprints[i]
 		f.crowds = min(max(ceilDiv(f.frames(), c.Sizing.CrowdFrames), ceilDiv(f.Count, c.Sizing.CrowdPhones)), ceilDiv(f.Count, 2))
-		last, access := len(c.Crowds)-1, c.Groups[f.Group].Access
-		if last >= 0 && c.Crowds[last].Access == access && frames+f.frames() <= c.Sizing.CrowdFrames && c.Crowds[last].Phones+f.Count <= c.Sizing.CrowdPhones {
+		last, g := len(c.Crowds)-1, &c.Groups[f.Group]
+		alike := last >= 0 && c.Crowds[last].Access == g.Access && c.Crowds[last].Unbatched == g.Unbatched
+		if alike && frames+f.frames() <= c.Sizing.CrowdFrames && c.Crowds[last].Phones+f.Count <= c.Sizing.CrowdPhones {
 			f.firstCrowd, frames = last, frames+f.frames()
 		} else {
 			f.firstCrowd, frames = last+1, f.frames()/f.crowds
@@ -95,7 +96,7 @@ func (c *compiler) fillCrowds() error {
 		for k := range f.crowds {
 			crowd := &c.Crowds[f.firstCrowd+k]
 			crowd.Phones += 2*rounds + min(max(rest-2*k, 0), 2)
-			crowd.footprints, crowd.Access = append(crowd.footprints, i), access
+			crowd.footprints, crowd.Access, crowd.Unbatched = append(crowd.footprints, i), g.Access, g.Unbatched
 		}
 	}
 	first := session.AddressOf(netip.AddrFrom4([4]byte{198, 18, 0, 0}))

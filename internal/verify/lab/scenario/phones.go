@@ -121,6 +121,9 @@ func (p *Plan) footprintOf(phone int) *Footprint {
 	return &p.Footprints[sort.Search(len(p.Footprints), func(i int) bool { return p.Footprints[i].First > phone })-1]
 }
 
+// GroupOf returns a phone's group.
+func (p *Plan) GroupOf(phone int) *Group { return &p.Groups[p.footprintOf(phone).Group] }
+
 // CrowdOf returns the index of the crowd that holds a phone.
 func (p *Plan) CrowdOf(phone int) int {
 	f := p.footprintOf(phone)

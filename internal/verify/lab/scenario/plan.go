@@ -104,10 +104,11 @@ func (s *Storm) Moves(start time.Time) []session.Move {
 
 // Crowd is one process of phones. It is also the gateway that their far ends are behind.
 type Crowd struct {
-	Gateway session.CoreID
-	FarEnds netip.Prefix // routed to Gateway
-	Phones  int
-	Access  Access // of all its phones
+	Gateway   session.CoreID
+	FarEnds   netip.Prefix // routed to Gateway
+	Phones    int
+	Access    Access // of all its phones
+	Unbatched bool   // likewise
 
 	footprints []int
 }

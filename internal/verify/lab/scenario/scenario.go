@@ -140,7 +140,11 @@ type Group struct {
 	Emergency                                bool  // its phones have no credit, and their far end is an emergency centre
 	Attached                                 bool
 	Access                                   Access
-	line                                     int
+	// Of standard UEs:
+	Unbatched   bool          // their gNBs send each N3 packet by a system call of its own
+	Conditional time.Duration // about how long each stays after a Handover Command; zero: it leaves at once
+
+	line int
 }
 
 // Sizing is how much load the lab gives one process. Larger figures mean fewer processes, fuller datagrams and less
