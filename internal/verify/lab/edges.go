@@ -27,9 +27,8 @@ const (
 // describeEdges returns the plan's edges, as yet without addresses.
 func describeEdges(p *scenario.Plan) (cores []federation.Core) {
 	for _, e := range p.Edges {
-		behind := p.Federation.CoreName(e.Core)
 		cores = append(cores, federation.Core{
-			ID: e.ID, Name: "edge-" + behind, Kind: federation.Edge, Edge: &federation.EdgeConfig{Core: behind},
+			ID: e.ID, Name: e.Name, Kind: federation.Edge, Edge: &federation.EdgeConfig{Core: p.Federation.CoreName(e.Core)},
 			Shards: []federation.Shard{{Nodes: make([]federation.Node, 1)}},
 		})
 	}

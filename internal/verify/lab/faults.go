@@ -160,7 +160,10 @@ func (r *run) describeFault(step *scenario.Step) (f history.Fault, nodes *scenar
 		}
 		f.Text = r.nodeNames(f.Nodes)
 	case scenario.EndEdge:
-		f.A, f.Nodes = a.Cores, r.Plan.EdgesOf(a.Cores)
+		f.A = a.Cores
+		for _, e := range r.Plan.EdgesOf(a.Cores) {
+			f.Nodes = append(f.Nodes, e.Node())
+		}
 		f.Text = r.nodeNames(f.Nodes)
 	case scenario.Replay:
 		f = history.Fault{A: a.Cores, Text: r.sideName(scenario.Side{Cores: a.Cores})}

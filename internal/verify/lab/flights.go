@@ -33,8 +33,10 @@ func (r *run) listFlights() error {
 	for _, id := range slices.Sorted(maps.Keys(r.nodes)) {
 		f.all = append(f.all, history.Flight{Node: id, Name: r.topology.NodeName(id), Part: history.NodePart})
 	}
-	for _, id := range slices.Sorted(maps.Keys(r.edges)) {
-		f.all = append(f.all, history.Flight{Node: id, Name: r.topology.NodeName(id), Part: history.EdgePart, Core: r.topology.CoreOfEdge(id)})
+	for _, e := range r.Plan.Edges {
+		if id := e.Node(); r.edges[id] != nil {
+			f.all = append(f.all, history.Flight{Node: id, Name: r.topology.NodeName(id), Part: history.EdgePart, Core: e.Core, Crowds: e.Crowds})
+		}
 	}
 	for i, c := range r.Plan.Crowds {
 		if r.hostOfCrowd[i] == r.HostIndex {

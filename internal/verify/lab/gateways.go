@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"baton/internal/verify/lab/links"
+	"baton/internal/verify/lab/scenario"
 )
 
 func runsGateways(h Host) bool { return h.Gateways }
@@ -13,10 +14,18 @@ func runsGateways(h Host) bool { return h.Gateways }
 // gatewaysApart reports whether the gateway nodes are processes on hosts of their own. Otherwise each crowd runs those of its route.
 func (r *run) gatewaysApart() bool { return slices.ContainsFunc(r.Hosts, runsGateways) }
 
-// placeCrowd returns a crowd's host. The crowds go round theirs in turn.
+// placeCrowd returns a crowd's host: that of its pod, if it is in one.
 func (r *run) placeCrowd(index int) int {
+	if pod := r.Plan.Crowds[index].Pod; pod != scenario.NoPod {
+		return r.phonesHost(pod)
+	}
+	return r.phonesHost(index)
+}
+
+// phonesHost returns the host of the pod or the crowd with that number. They go round the hosts of phones in turn.
+func (r *run) phonesHost(number int) int {
 	hosts := indexesOf(r.Hosts, runsPhones)
-	return hosts[index%len(hosts)]
+	return hosts[number%len(hosts)]
 }
 
 // placePhones returns the addresses of the crowds that are not where the federation file has their gateways.

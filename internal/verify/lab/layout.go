@@ -55,31 +55,38 @@ type rotation struct {
 	turn  int
 }
 
-// place returns the host of every node. The gateways, the nodes of each site that has hosts of its own, and the
-// other nodes each go round their hosts in turn, so a shard's replicas are apart if there are hosts enough.
-// A lap that ends on a whole shard is followed by one that starts a host
+// place returns the host of every node. A gateway's nodes are with their crowd, unless gateways have hosts of their own, and an edge is with
+// its pod, if it has one. The nodes of each site that has hosts of its own, and the others, each go round their hosts in turn, so a
+// shard's replicas are apart if there are hosts enough. A lap that ends on a whole shard is followed by one that starts a host
 // further on, or some hosts would get all the first replicas, which lead.
 func (r *run) place(t *federation.Topology) map[session.NodeID]int {
-	crowds, others := &rotation{hosts: indexesOf(r.Hosts, runsPhones)}, &rotation{hosts: indexesOf(r.Hosts, runsNodes)}
-	gateways := crowds
-	if r.gatewaysApart() {
-		gateways = &rotation{hosts: indexesOf(r.Hosts, runsGateways)}
-	}
+	gateways, others := &rotation{hosts: indexesOf(r.Hosts, runsGateways)}, &rotation{hosts: indexesOf(r.Hosts, runsNodes)}
 	sites := map[string]*rotation{}
 	for _, h := range r.Hosts {
 		if h.Site != "" {
 			sites[h.Site] = &rotation{hosts: indexesOf(r.Hosts, func(other Host) bool { return other.Site == h.Site })}
 		}
 	}
+	withPhones := map[session.CoreID]int{}
+	for i, c := range r.Plan.Crowds {
+		if len(gateways.hosts) == 0 {
+			withPhones[c.Gateway] = r.placeCrowd(i)
+		}
+	}
+	for _, e := range r.Plan.Edges {
+		if e.Pod != scenario.NoPod {
+			withPhones[e.ID] = r.phonesHost(e.Pod)
+		}
+	}
 	placed := map[session.NodeID]int{}
 	for _, id := range t.Nodes() {
+		if host, fixed := withPhones[id.Core()]; fixed {
+			placed[id] = host
+			continue
+		}
 		among := cmp.Or(sites[t.Node(id).Site], others)
 		if t.Is(id.Core(), federation.Gateway) {
 			among = gateways
-		}
-		if among == crowds && id.Replica() > 0 { // one process plays all the nodes of a route
-			placed[id] = placed[id.Shard().Node(0)]
-			continue
 		}
 		n, turn := len(among.hosts), among.turn
 		if among == others && n%t.Replicas(id.Shard()) == 0 {

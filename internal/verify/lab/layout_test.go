@@ -27,8 +27,8 @@ func TestReplicasAreOnDifferentHostsAndCrowdsOnTheirOwn(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r := &run{Options: Options{Hosts: hosts}}
-	topology := &federation.Topology{File: describe(planOf(t, "tidewater.yaml"))}
+	r := &run{Options: Options{Hosts: hosts, Plan: planOf(t, "tidewater.yaml")}}
+	topology := &federation.Topology{File: describe(r.Plan)}
 	taken := map[session.NodeID]bool{}
 	for id, host := range r.place(topology) {
 		if topology.Is(id.Core(), federation.Gateway) != hosts[host].Phones || taken[id.Shard().Node(host)] {
@@ -39,9 +39,10 @@ func TestReplicasAreOnDifferentHostsAndCrowdsOnTheirOwn(t *testing.T) {
 }
 
 func TestLeadersAreSpreadOverTheHosts(t *testing.T) {
-	topology := &federation.Topology{File: describe(planOf(t, "tidewater.yaml"))}
+	plan := planOf(t, "tidewater.yaml")
+	topology := &federation.Topology{File: describe(plan)}
 	for n := 3; n <= 24; n++ {
-		r := &run{Options: Options{Hosts: slices.Repeat([]Host{{Nodes: true, Phones: true}}, n)}}
+		r := &run{Options: Options{Hosts: slices.Repeat([]Host{{Nodes: true, Phones: true}}, n), Plan: plan}}
 		leaders, taken := make([]int, n), map[[2]int]bool{}
 		for id, host := range r.place(topology) {
 			if place := [2]int{int(id.Shard()), host}; taken[place] {
@@ -61,8 +62,8 @@ func TestASitesHostsRunItsNodesAndNoOthers(t *testing.T) {
 	if err != nil || checkSites(hosts, 6) != nil || checkSites(hosts, 1) == nil {
 		t.Fatalf("%v, %v, %v", err, checkSites(hosts, 6), checkSites(hosts, 1))
 	}
-	r := &run{Options: Options{Hosts: hosts}}
-	topology := &federation.Topology{File: describe(planOf(t, "tidewater-peak.yaml"))}
+	r := &run{Options: Options{Hosts: hosts, Plan: planOf(t, "tidewater-peak.yaml")}}
+	topology := &federation.Topology{File: describe(r.Plan)}
 	counts := make([]int, len(hosts))
 	for id, host := range r.place(topology) {
 		counts[host]++
@@ -72,6 +73,39 @@ func TestASitesHostsRunItsNodesAndNoOthers(t *testing.T) {
 	}
 	if want := []int{80, 6, 168, 6, 12}; !slices.Equal(counts, want) {
 		t.Errorf("the hosts have %v processes, want %v", counts, want)
+	}
+}
+
+func TestEachPodOfThePeakHasAMachineThatItsN3NeverLeaves(t *testing.T) {
+	const pods, nodes = 60, 192
+	hosts := slices.Concat(slices.Repeat([]Host{{Phones: true}}, pods), slices.Repeat([]Host{{Nodes: true}}, nodes))
+	r := &run{Options: Options{Hosts: hosts, Plan: planOf(t, "standard-peak.yaml")}}
+	topology := &federation.Topology{File: describe(r.Plan)}
+	placed, edges, phones := r.place(topology), make([]int, len(hosts)), make([]int, len(hosts))
+	for _, e := range r.Plan.Edges {
+		edges[placed[e.Node()]]++
+		for _, crowd := range e.Crowds {
+			if r.placeCrowd(crowd) != placed[e.Node()] {
+				t.Fatalf("crowd %d is on host %d, and %s on host %d", crowd, r.placeCrowd(crowd), e.Name, placed[e.Node()])
+			}
+		}
+	}
+	for i, c := range r.Plan.Crowds {
+		phones[r.placeCrowd(i)] += c.Phones
+	}
+	for host := range pods {
+		if edges[host] != 2 || phones[host] < 16_666 || phones[host] > 16_668 {
+			t.Errorf("host %d has %d edges and %d UEs", host, edges[host], phones[host])
+		}
+	}
+	taken := map[int]bool{}
+	for id, host := range placed {
+		if !topology.Stateless(id) {
+			taken[host] = true
+		}
+	}
+	if len(taken) != nodes {
+		t.Errorf("the nodes are on %d hosts, want %d", len(taken), nodes)
 	}
 }
 

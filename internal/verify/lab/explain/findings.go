@@ -44,7 +44,7 @@ type evidence struct {
 	cores    map[session.CoreID]history.Core
 	phones   map[int]session.NodeID   // by crowd
 	gateways map[int][]session.NodeID // by crowd
-	edges    map[session.CoreID]session.NodeID
+	edges    map[session.CoreID][]*history.Flight
 	// findings has each under its recorder and its Peer, for each second that it touches.
 	findings map[moment][]*finding
 }
@@ -59,7 +59,7 @@ func secondOf(t mono.Time) int64 { return int64(max(t, 0)) / int64(time.Second) 
 func newEvidence(flights []history.Flight, cores []history.Core) *evidence {
 	ev := &evidence{
 		flights: map[session.NodeID]*history.Flight{}, cores: map[session.CoreID]history.Core{}, findings: map[moment][]*finding{},
-		phones: map[int]session.NodeID{}, gateways: map[int][]session.NodeID{}, edges: map[session.CoreID]session.NodeID{},
+		phones: map[int]session.NodeID{}, gateways: map[int][]session.NodeID{}, edges: map[session.CoreID][]*history.Flight{},
 	}
 	for _, c := range cores {
 		ev.cores[c.ID] = c
@@ -73,7 +73,7 @@ func newEvidence(flights []history.Flight, cores []history.Core) *evidence {
 		case history.GatewayPart:
 			ev.gateways[f.Crowd] = append(ev.gateways[f.Crowd], f.Node)
 		case history.EdgePart:
-			ev.edges[f.Core] = f.Node
+			ev.edges[f.Core] = append(ev.edges[f.Core], f)
 		case history.NodePart:
 		}
 	}

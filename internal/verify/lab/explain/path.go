@@ -71,7 +71,11 @@ func (ev *evidence) hopsOf(phone *Phone, crowd int, onBoard bool) [][]stop {
 	}
 	hops := [][]stop{{{node: ev.phones[crowd], hop: phonesHop, legs: allLegs}}}
 	for _, shard := range phone.Serving {
-		edges = append(edges, stop{node: ev.edges[shard.Core()], hop: edgeHop, legs: allLegs})
+		for _, edge := range ev.edges[shard.Core()] {
+			if len(edge.Crowds) == 0 || slices.Contains(edge.Crowds, crowd) { // an earlier release's record lists none
+				edges = append(edges, stop{node: edge.Node, hop: edgeHop, legs: allLegs})
+			}
+		}
 		serving = append(serving, ev.replicas(shard, phone.Address, servingHop)...)
 	}
 	if phone.Standard {

@@ -27,11 +27,12 @@ func PhonesOf(gateway session.CoreID) session.NodeID { return gateway.Shard(1).N
 
 // Flight is what one flight recorder has held over a run.
 type Flight struct {
-	Node  session.NodeID `json:"node"`
-	Name  string         `json:"name"`
-	Part  Part           `json:"part"`
-	Crowd int            `json:"crowd"`          // of phones or a gateway
-	Core  session.CoreID `json:"core,omitempty"` // that an edge belongs to
+	Node   session.NodeID `json:"node"`
+	Name   string         `json:"name"`
+	Part   Part           `json:"part"`
+	Crowd  int            `json:"crowd"`            // of phones or a gateway
+	Core   session.CoreID `json:"core,omitempty"`   // that an edge belongs to
+	Crowds []int          `json:"crowds,omitempty"` // that have a gNB at an edge
 	// InCrowd says that a gateway runs in its crowd's process.
 	InCrowd bool `json:"in_crowd,omitempty"`
 	flight.Recording

@@ -41,10 +41,12 @@ func Compile(s *Scenario) (*Plan, error) {
 	c.imsis = newPermutation(s.Subscribers, hash(s.Seed, drawIMSI))
 	for g, group := range s.Groups {
 		for _, core := range group.At {
-			f := newFootprint(s, g, core, c.Phones)
-			c.cells = append(c.cells, []*Cell{{Range: f.Range, footprint: len(c.Footprints), site: noSite, Timeline: []Coverage{{Covers: []Cover{lasting(core)}}}}})
-			c.Footprints = append(c.Footprints, f)
-			c.Phones += f.Count
+			for part, count := range s.partsOf(&group) {
+				f := newFootprint(s, g, core, part, Range{c.Phones, count})
+				c.cells = append(c.cells, []*Cell{{Range: f.Range, footprint: len(c.Footprints), site: noSite, Timeline: []Coverage{{Covers: []Cover{lasting(core)}}}}})
+				c.Footprints = append(c.Footprints, f)
+				c.Phones += f.Count
+			}
 		}
 	}
 	if err := c.fillCrowds(); err != nil {
@@ -75,7 +77,7 @@ func Compile(s *Scenario) (*Plan, error) {
 	return c.Plan, cmp.Or(c.listEdges(), c.checkWipes())
 }
 
-// fillCrowds splits large footprints evenly, and packs small ones together.
+// fillCrowds splits large footprints evenly, and packs small ones together unless they are of pods.
 func (c *compiler) fillCrowds() error {
 	var frames int
 	for i := range c.Footprints {
@@ -83,7 +85,8 @@ func (c *compiler) fillCrowds() error {
 		f.crowds = min(max(ceilDiv(f.frames(), c.Sizing.CrowdFrames), ceilDiv(f.Count, c.Sizing.CrowdPhones)), ceilDiv(f.Count, 2))
 		last, g := len(c.Crowds)-1, &c.Groups[f.Group]
 		alike := last >= 0 && c.Crowds[last].Access == g.Access && c.Crowds[last].Unbatched == g.Unbatched
-		if alike && frames+f.frames() <= c.Sizing.CrowdFrames && c.Crowds[last].Phones+f.Count <= c.Sizing.CrowdPhones {
+		inPod := c.Pods > 0 && g.Access == NR
+		if alike && !inPod && frames+f.frames() <= c.Sizing.CrowdFrames && c.Crowds[last].Phones+f.Count <= c.Sizing.CrowdPhones {
 			f.firstCrowd, frames = last, frames+f.frames()
 		} else {
 			f.firstCrowd, frames = last+1, f.frames()/f.crowds

@@ -173,7 +173,12 @@ func (f Federation) targets(m Move, from session.CoreID) []Weight {
 			ring = coreRange(1, f.Cores())
 		}
 		ring = slices.DeleteFunc(ring, func(c session.CoreID) bool { return f.IsGround(c) != f.IsGround(from) })
-		targets = []Weight{{ring[(slices.Index(ring, from)+1)%len(ring)], 1}}
+		own := slices.Index(ring, from)
+		other := (own + 1) % len(ring)
+		if m.Swaps {
+			other = min(max(own, 0)^1, len(ring)-1) // the last of an odd number has none
+		}
+		targets = []Weight{{ring[other], 1}}
 	}
 	return slices.DeleteFunc(targets, func(w Weight) bool { return w.Core == from })
 }
@@ -242,15 +247,16 @@ func (s *Step) reachCells(cells [][]*Cell) {
 func (c *compiler) numberCells() {
 	for _, cell := range slices.Concat(c.cells...) {
 		cell.expire(Forever)
-		cell.ID = session.Cell(len(c.Cells) + 1)
+		cell.ID = c.cellID(len(c.Cells), c.Footprints[cell.footprint].part)
 		c.Cells = append(c.Cells, *cell)
 	}
 	for _, storm := range c.Storms {
 		for i := range storm.Legs {
 			leg := &storm.Legs[i]
 			for _, r := range leg.ranges {
-				for id := c.CellOf(r.First).ID; id <= c.CellOf(r.First+r.Count-1).ID; id++ {
-					leg.Cells = append(leg.Cells, id)
+				for phone := r.First; r.Contains(phone); {
+					cell := c.CellOf(phone)
+					leg.Cells, phone = append(leg.Cells, cell.ID), cell.First+cell.Count
 				}
 			}
 			slices.Sort(leg.Cells)

@@ -1,7 +1,9 @@
 package scenario
 
 import (
+	"maps"
 	"slices"
+	"strconv"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -16,10 +18,12 @@ const (
 	NR     Access = "nr"     // standard UEs, through gNBs and edges
 )
 
-// Edge is the edge of a core that covers standard UEs at some time. Edges' ids follow the crowds'.
+// Edge is an edge of a core that covers standard UEs at some time. Edges' ids follow the crowds'.
 type Edge struct {
 	ID, Core session.CoreID
+	Name     string
 	Crowds   []int // that have a gNB there, in order
+	Pod      int   // or NoPod
 }
 
 // Node returns the edge's one node.
@@ -46,18 +50,17 @@ func (r *reader) endEdge(n *node, clean bool) Action {
 }
 
 // EdgesOf returns the edges of those of the cores that have one.
-func (p *Plan) EdgesOf(cores []session.CoreID) (nodes []session.NodeID) {
-	for _, e := range p.Edges {
-		if slices.Contains(cores, e.Core) {
-			nodes = append(nodes, e.Node())
-		}
-	}
-	return nodes
+func (p *Plan) EdgesOf(cores []session.CoreID) []Edge {
+	return slices.DeleteFunc(slices.Clone(p.Edges), func(e Edge) bool { return !slices.Contains(cores, e.Core) })
 }
 
 // listEdges runs once the cells' timelines are complete.
 func (c *compiler) listEdges() error {
-	crowds := make([][]int, c.Federation.Cores()+1)
+	type place struct {
+		core session.CoreID
+		part int
+	}
+	crowds, covers := map[place][]int{}, map[session.CoreID]bool{}
 	seen := map[[2]int]bool{}
 	for _, cell := range c.Cells {
 		f := &c.Footprints[cell.footprint]
@@ -66,24 +69,29 @@ func (c *compiler) listEdges() error {
 		}
 		for _, coverage := range cell.Timeline {
 			for _, cover := range coverage.Covers {
-				pair := [2]int{cell.footprint, int(cover.Core)}
+				pair, at := [2]int{cell.footprint, int(cover.Core)}, place{cover.Core, f.part}
 				for i := 0; i < f.crowds && !seen[pair]; i++ {
-					crowds[cover.Core] = append(crowds[cover.Core], f.firstCrowd+i)
+					crowds[at] = append(crowds[at], f.firstCrowd+i)
 				}
-				seen[pair] = true
+				seen[pair], covers[cover.Core] = true, true
 			}
 		}
 	}
-	for core, list := range crowds {
-		e := Edge{session.CoreID(c.Federation.Cores() + len(c.Crowds) + len(c.Edges) + 1), session.CoreID(core), slices.Compact(list)}
-		if len(e.Crowds) > federation.MaxGNBs {
-			return c.errorAt(c.Groups[0].line, "%d crowds would each have a gNB at %s, and an edge takes %d; raise sizing.crowd_phones or sizing.crowd_frames",
-				len(e.Crowds), c.Federation.CoreName(e.Core), federation.MaxGNBs)
-		}
-		if len(e.Crowds) > 0 {
+	for _, core := range slices.Sorted(maps.Keys(covers)) {
+		for part := range c.parts() {
+			id := session.CoreID(c.Federation.Cores() + len(c.Crowds) + len(c.Edges) + 1)
+			e := Edge{ID: id, Core: core, Name: "edge-" + c.Federation.CoreName(core), Crowds: slices.Compact(crowds[place{core, part}])}
+			if c.Pods > 0 {
+				e.Name += "-" + strconv.Itoa(part+1)
+			}
+			if len(e.Crowds) > federation.MaxGNBs {
+				return c.errorAt(c.Groups[0].line, "%d crowds would each have a gNB at %s, and an edge takes %d; raise sizing.crowd_phones or sizing.crowd_frames",
+					len(e.Crowds), c.Federation.CoreName(e.Core), federation.MaxGNBs)
+			}
 			c.Edges = append(c.Edges, e)
 		}
 	}
+	c.formPods()
 	for _, step := range c.Steps {
 		if end, ok := step.Action.(EndEdge); ok && len(c.EdgesOf(end.Cores)) == 0 {
 			return c.errorAt(step.line, "%s: none of these cores has an edge, since none covers a group with `access: nr`", end.Name())

@@ -40,7 +40,8 @@ type Selection struct {
 type Move struct {
 	Selection
 	From   []session.CoreID
-	To     []Weight // nil: the next core of the same kind
+	To     []Weight // nil: the next core of the same kind, or with Swaps its partner
+	Swaps  bool     // the first and the second core of a kind are partners, and so on
 	Window time.Duration
 	Notice time.Duration // Forever: from before the clock starts
 

@@ -66,7 +66,7 @@ func (r *reader) scenario(root *node) {
 	r.read(root, fields{
 		"seed": into(&r.Seed, r.seed), "federation": r.federation, "links": r.links, "sizing": r.sizing,
 		"subscribers": into(&r.Subscribers, r.between(1, maxSubscribers)), "run_for": into(&r.RunFor, r.atLeast(ms)),
-		"texts_per_s": into(&r.TextsPerS, r.between(0, 1_000_000)), "paced": into(&r.Paced, r.flag),
+		"texts_per_s": into(&r.TextsPerS, r.between(0, 1_000_000)), "paced": into(&r.Paced, r.flag), "pods": into(&r.Pods, r.between(1, maxPods)),
 		"expect": r.expect, "orbit": later, "random": later, "phones": later, "events": later,
 	}, "federation", "phones", "run_for")
 	if r.err != nil {
@@ -76,6 +76,7 @@ func (r *reader) scenario(root *node) {
 		r.orbit(n)
 	}
 	r.groups(root)
+	r.checkPods(root)
 	if n := root.child("random"); n != nil {
 		r.random(n)
 	}

@@ -137,7 +137,8 @@ func (r *reader) move(n *node) Action {
 	m.Selection = r.selection(n, fields{
 		"from": into(&m.From, r.cores), "window": into(&m.Window, r.duration), "notice": into(&m.Notice, r.duration),
 		"to": func(n *node) {
-			if n.text != "next" {
+			m.Swaps = n.text == "partner"
+			if n.text != "next" && !m.Swaps {
 				m.To = r.weights(n)
 			}
 		},

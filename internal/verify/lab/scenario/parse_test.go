@@ -24,6 +24,7 @@ func TestBadScenariosGetTheirLineAndCause(t *testing.T) {
 		"links: {radio: -1ms}":                   `test.yaml:5: radio: -1ms is less than 0s`,
 		"links: [1]":                             `test.yaml:5: links must be a map`,
 		"links: {radio: 1ms":                     `test.yaml:5: `,
+		"pods: 2":                                "test.yaml:5: pods: no group has `access: nr`",
 		"subscribers: 9":                         `test.yaml:5: subscribers: 9 are fewer than the 10 phones`,
 		"expect:\n  a.b: {mx: 1}":                `test.yaml:6: unknown key "mx"`,
 		"expect:\n  a.b: {}":                     `test.yaml:6: a.b needs a`,
@@ -67,6 +68,7 @@ func TestBadOverridesAreBlamedOnTheCommandLine(t *testing.T) {
 		"federation.transfer=x":   `--set: transfer: "x" is not one of`,
 		"phones.golf.count=1":     `--set: phones.golf.count: phones has no entry "golf"`,
 		"phones.0.anchor=plane-1": `--set: anchor: plane-1 is not a ground core`,
+		"phones.0.conditional=3s": "needs `access: nr`",
 		"seed":                    `--set: "seed" is not key=value`,
 	} {
 		if _, err := Parse("test.yaml", []byte(small), setting); err == nil || !strings.Contains(err.Error(), want) {

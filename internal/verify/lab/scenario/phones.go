@@ -59,12 +59,13 @@ type Phone struct {
 	Seed        uint64  // for its own random choices
 }
 
-// Footprint is the phones of one group that start on one core.
+// Footprint is the phones of one group that start on one core, or one pod's part of them.
 type Footprint struct {
 	Range
 	Group int
 	Core  session.CoreID
 
+	part                                int
 	local, calls, silent, data, prepaid int
 	roles, homes, talkers, payers       permutation
 	homeCounts                          []int
@@ -72,17 +73,23 @@ type Footprint struct {
 	firstCrowd, crowds                  int
 }
 
-func newFootprint(s *Scenario, group int, core session.CoreID, first int) Footprint {
-	g := &s.Groups[group]
-	order := func(draw uint64) permutation { return newPermutation(g.Count, hash(s.Seed, draw, uint64(first))) }
-	f := Footprint{
-		Range: Range{first, g.Count}, Group: group, Core: core,
-		local: g.LocalCalls.Of(g.Count) &^ 1, data: g.Data.Of(g.Count), prepaid: g.Prepaid.Of(g.Count),
-		roles: order(drawRole), homes: order(drawHome), talkers: order(drawData), payers: order(drawPrepaid),
-		homeCounts: apportion(g.Count, g.Homes),
+func newFootprint(s *Scenario, group int, core session.CoreID, part int, phones Range) Footprint {
+	g, count := &s.Groups[group], phones.Count
+	order := func(draw uint64) permutation { return newPermutation(count, hash(s.Seed, draw, uint64(phones.First))) }
+	// A share is exact over all the parts together.
+	before := 0
+	for _, size := range s.partsOf(g)[:part] {
+		before += size
 	}
-	f.calls = min(g.Calls.Of(g.Count), g.Count-f.local)
-	f.silent = min(g.Silent.Of(g.Count), g.Count-f.local-f.calls)
+	own := func(share Share) int { return share.Of(before+count) - share.Of(before) }
+	f := Footprint{
+		Range: phones, Group: group, Core: core, part: part,
+		local: min(g.LocalCalls.Of(before+count)&^1-g.LocalCalls.Of(before)&^1, count&^1), data: own(g.Data), prepaid: own(g.Prepaid),
+		roles: order(drawRole), homes: order(drawHome), talkers: order(drawData), payers: order(drawPrepaid),
+		homeCounts: apportion(count, g.Homes),
+	}
+	f.calls = min(own(g.Calls), count-f.local)
+	f.silent = min(own(g.Silent), count-f.local-f.calls)
 	f.harmonic = harmonic(f.data)
 	return f
 }

@@ -17,7 +17,8 @@ type Plan struct {
 	Footprints []Footprint
 	Crowds     []Crowd
 	Edges      []Edge
-	Cells      []Cell // Cells[i].ID is i+1
+	PodCount   int
+	Cells      []Cell // by ID
 	Steps      []Step // by At; triggered steps come last
 	Storms     []Storm
 
@@ -64,7 +65,7 @@ func (c *Cell) CoversAt(t time.Duration) []Cover {
 }
 
 // Cell returns the cell with that id.
-func (p *Plan) Cell(id session.Cell) *Cell { return &p.Cells[id-1] }
+func (p *Plan) Cell(id session.Cell) *Cell { return &p.Cells[int(id)/p.parts()-1] }
 
 // CellOf returns a phone's cell.
 func (p *Plan) CellOf(phone int) *Cell {
@@ -109,6 +110,7 @@ type Crowd struct {
 	Phones    int
 	Access    Access // of all its phones
 	Unbatched bool   // likewise
+	Pod       int    // or NoPod
 
 	footprints []int
 }

@@ -26,6 +26,7 @@ type Scenario struct {
 	TextsPerS   int // that all the phones together send each other
 	// Paced spreads out what would come at once: standard UEs' dialling, the handovers of those with no call, and the starts of new nodes.
 	Paced    bool
+	Pods     int // see pods.go; zero for none
 	Links    Links
 	Groups   []Group
 	RunFor   time.Duration
