@@ -59,12 +59,9 @@ func labEchoCommand() *cobra.Command {
 	return cmd
 }
 
-// echoPeers picks hosts that are evenly spaced round the list.
 func echoPeers(hosts []lab.Host, self, port, links int) (peers []echo.Peer, err error) {
-	others := len(hosts) - 1
-	links = min(links, others)
-	for i := range links {
-		name := hosts[(self+1+i*others/links)%len(hosts)].Name
+	for _, host := range lab.EchoPeers(len(hosts), self, links) {
+		name := hosts[host].Name
 		address, err := net.ResolveUDPAddr("udp4", net.JoinHostPort(name, strconv.Itoa(port)))
 		if err != nil {
 			return nil, fmt.Errorf("host %s: %w", name, err)

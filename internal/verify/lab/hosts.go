@@ -90,7 +90,7 @@ func (r *run) shared() bool { return len(r.Hosts) > 1 }
 
 // key is what the hosts of one run have in common.
 func (r *run) key() string {
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %v %q", r.Plan.Text, r.Hosts, r.Secret)))
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %v %v %q", r.Plan.Text, r.Hosts, r.Trial, r.Secret)))
 }
 
 // openBoard serves the board or joins it, and returns what closes it.

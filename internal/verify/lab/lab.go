@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync"
@@ -43,6 +44,8 @@ type Options struct {
 	// Complaints has the run fail unless the subscribers' histories have just the drops that the lab heard. It needs all crowds on one host.
 	Complaints bool
 	Stay       time.Duration // for which the federation runs on before it is judged
+	// Trial is how long each machine is loaded first. Unless it is zero, each is then monitored for stalls while the clock runs.
+	Trial time.Duration
 
 	Hosts     []Host // empty for one machine
 	HostIndex int
@@ -69,6 +72,10 @@ type run struct {
 	leftovers  []string     // paths that an earlier run may have left
 	rejoined   bool         // this host was in the run before it lost power or was replaced
 	watched    map[int]bool // the storms that a `when` waits for
+
+	addresses  []netip.Addr     // of the hosts
+	processors []int            // that this host may use
+	machine    *history.Machine // nil without a trial
 
 	topology    *federation.Topology
 	api         *client.Client
@@ -149,11 +156,14 @@ func (r *run) phases(ctx context.Context) (*check.Report, error) {
 			return nil, err
 		}
 	}
-	wallStart, err := r.startClock(ctx)
-	if err != nil {
-		return nil, err
-	}
-	from, to, err := r.play(ctx, wallStart)
+	var from, to tally
+	err := r.monitored(func() error {
+		wallStart, err := r.startClock(ctx)
+		if err == nil {
+			from, to, err = r.play(ctx, wallStart)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -191,18 +201,25 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	r.addresses, err = decide(ctx, r, "addresses", func() ([]netip.Addr, error) { return r.addresses, nil })
+	if err != nil {
+		return err
+	}
 	r.api, err = client.Open(r.federationDir())
 	if err != nil {
 		return err
 	}
 	// A request outlasts any fault: its context ends it.
 	r.api.Patience = r.Plan.RunFor + readyPatience
-	allowed, err := allowedProcessors()
+	r.processors, err = allowedProcessors()
 	if err != nil {
 		return err
 	}
-	r.takeShare(allowed)
+	r.takeShare()
 	if err := errors.Join(r.prepareFiles(), r.listFlights()); err != nil {
+		return err
+	}
+	if err := r.tryMachines(ctx); err != nil {
 		return err
 	}
 	go r.keepGathering(ctx)
@@ -212,9 +229,9 @@ func (r *run) setUp(ctx context.Context) (err error) {
 	if err := meet.Post(ctx, r.board, noteOf("started", r.HostIndex), true); err != nil {
 		return err
 	}
-	if needed := r.Plan.Processors(len(r.nodes) + len(r.edges) + len(r.crowds)); !r.shared() && needed > len(allowed) {
+	if needed := r.Plan.Processors(len(r.nodes) + len(r.edges) + len(r.crowds)); !r.shared() && needed > len(r.processors) {
 		r.say("THIS MACHINE IS TOO SMALL: the scenario needs about %d processors, and has %d, so calls may drop. "+
-			"Play fewer phones with --set phones.%s.count=N, or share the run with --hosts", needed, len(allowed), r.Plan.Groups[0].Name)
+			"Play fewer phones with --set phones.%s.count=N, or share the run with --hosts", needed, len(r.processors), r.Plan.Groups[0].Name)
 	}
 	r.say("starting %d nodes, %d edges, %d gateways and %d crowds for %d cores", len(r.nodes), len(r.edges), len(r.gateways), len(r.crowds), r.Plan.Federation.Cores())
 	start := func(n *node) error { return n.start(!r.rejoined) }
@@ -228,7 +245,7 @@ func (r *run) setUp(ctx context.Context) (err error) {
 }
 
 // takeShare works out which processes are this host's, and shares out its processors among them.
-func (r *run) takeShare(processors []int) {
+func (r *run) takeShare() {
 	placed := r.place(r.topology)
 	r.gateways = map[session.NodeID]*node{}
 	var own []session.NodeID
@@ -250,7 +267,7 @@ func (r *run) takeShare(processors []int) {
 			r.gateways[id] = n
 		}
 	}
-	r.shares = shareOut(r.topology, own, processors)
+	r.shares = shareOut(r.topology, own, r.processors)
 	for i := range r.Plan.Crowds {
 		host := r.placeCrowd(i)
 		r.hostOfCrowd = append(r.hostOfCrowd, host)

@@ -133,7 +133,7 @@ func (r *run) createFederation(ctx context.Context) (*federation.Topology, error
 			port++ // for links.Phones.RadioAddress
 		}
 	}
-	r.phones = r.placePhones(addresses)
+	r.addresses, r.phones = addresses, r.placePhones(addresses)
 	addressEdges(r.Plan, t, r.phones)
 	first := describe(r.Plan)
 	first.Bundle = t.Bundle

@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"baton/internal/base/proctest"
+	"baton/internal/verify/lab/check"
+	"baton/internal/verify/lab/machine"
 
 	"github.com/prometheus/procfs"
 )
@@ -178,6 +180,27 @@ func TestStandardUEsOnSeveralHostsKeepEveryPromise(t *testing.T) {
 	checkAgain(t, all[0])
 }
 
+func TestPodsKeepEveryPromiseAndAMonitorSeesItsStall(t *testing.T) {
+	t.Parallel()
+	hosts, port := manyHosts("phones", "phones", "nodes")
+	var all []*labRun
+	for i := range 3 {
+		all = append(all, start(t, "pods.yaml", "--trial", "200ms", "--hosts", hosts, "--port", port, "--host-index", strconv.Itoa(i)))
+	}
+	all[2].await("move 120 phones")
+	monitor := all[2].childrenOfRunner("monitor")[0]
+	proctest.Signal(t, monitor, syscall.SIGSTOP)
+	time.Sleep(400 * time.Millisecond)
+	proctest.Signal(t, monitor, syscall.SIGCONT)
+	seen := func(s check.MachineStall) bool {
+		return strings.HasSuffix(s.Host, ".3") && s.Of == machine.Processor && s.UntilS-s.FromS > 0.35
+	}
+	if m := all[0].report(0).Machines; m.Monitored != 3 || !slices.ContainsFunc(m.Stalls, seen) {
+		t.Errorf("the monitors saw %+v", m)
+	}
+	checkAgain(t, all[0])
+}
+
 func TestEachHostStartsTheNextRunAsSoonAsItsLastHasEnded(t *testing.T) {
 	t.Parallel()
 	hosts, port := manyHosts("phones", "phones", "nodes", "nodes")
@@ -233,7 +256,20 @@ func (r *labRun) await(text string) {
 }
 
 // children returns the live nodes and crowds of the run whose command lines have all the words.
-func (r *labRun) children(words ...string) (pids []int) {
+func (r *labRun) children(words ...string) []int {
+	return r.processesWith(append(words, filepath.Join(r.out, "work", "rig.json")))
+}
+
+// childrenOfRunner is children for any process that the runner has started.
+func (r *labRun) childrenOfRunner(words ...string) []int {
+	return slices.DeleteFunc(r.processesWith(words), func(pid int) bool {
+		p, _ := procfs.NewProc(pid)
+		stat, err := p.Stat()
+		return err != nil || stat.PPID != r.cmd.Process.Pid
+	})
+}
+
+func (r *labRun) processesWith(words []string) (pids []int) {
 	all, err := procfs.AllProcs()
 	if err != nil {
 		r.t.Fatal(err)
@@ -241,7 +277,7 @@ func (r *labRun) children(words ...string) (pids []int) {
 	for _, p := range all {
 		args, _ := p.CmdLine() // empty for one that has just ended
 		lacks := func(word string) bool { return !slices.Contains(args, word) }
-		if !lacks(filepath.Join(r.out, "work", "rig.json")) && !slices.ContainsFunc(words, lacks) {
+		if !slices.ContainsFunc(words, lacks) {
 			pids = append(pids, p.PID)
 		}
 	}

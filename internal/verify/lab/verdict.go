@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -43,6 +44,9 @@ func (r *run) describeRun(settled, finish mono.Time, cost history.Cost) history.
 		Start: start, End: start.Add(p.RunFor), Settled: settled, Finish: finish,
 		Lease: p.Federation.Lease, Radio: p.Links.Radio + p.Links.Jitter + p.Links.Retune, Loss: p.Links.Loss.Fraction(),
 		Groups: r.groupNames(), Faults: slices.Clone(r.faults), Reshapes: r.reshapes, Failures: r.failures, Cost: cost, Expect: map[string]history.Bound{},
+	}
+	if r.machine != nil {
+		r.machine.Nodes, run.Machine = slices.Sorted(maps.Keys(r.nodes)), r.machine
 	}
 	if p.Federation.Spreads() {
 		run.Radio += p.Links.Terrestrial // to a ground core's replicas at other sites

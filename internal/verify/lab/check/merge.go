@@ -38,7 +38,7 @@ func Merge(hosts []*Summary) (*Report, error) {
 		cost.add(host.Run.Cost)
 	}
 	r := all.report()
-	r.Cost = cost
+	r.Cost, r.Machines = cost, judgeMachines(hosts)
 	r.Silences = explain.Explain(all.Silences, all.SilenceCount, all.Flights, run.Cores, run.End-run.Start)
 	for _, host := range hosts {
 		r.Failures = append(r.Failures, host.Run.Failures...)
@@ -47,13 +47,13 @@ func Merge(hosts []*Summary) (*Report, error) {
 	if err := r.expect(run.Expect, all); err != nil {
 		return nil, err
 	}
-	r.Passed = len(r.Failures) == 0
+	r.decide()
 	return r, nil
 }
 
 // Absent stands in for the summary of a host with no crowds that did not see the end of a run.
 func Absent(run history.Run, failures []string) *Summary {
-	run.Crowds, run.Cost, run.Failures = nil, history.Cost{}, failures
+	run.Crowds, run.Machine, run.Cost, run.Failures = nil, nil, history.Cost{}, failures
 	return newSummary(&run)
 }
 

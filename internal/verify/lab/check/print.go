@@ -2,8 +2,10 @@ package check
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -16,6 +18,7 @@ func (r *Report) Print(w io.Writer) error {
 	r.printService(&out)
 	r.printCost(&out)
 	r.printSilences(&out)
+	r.printMachines(&out)
 	r.printVerdict(&out)
 
 	var text bytes.Buffer
@@ -102,6 +105,17 @@ func (r *Report) printSilences(out *printout) {
 	}
 }
 
+func (r *Report) printMachines(out *printout) {
+	if m := r.Machines; m.Monitored > 0 {
+		out.row("machines: %d monitored, %d stalls, which account for %d of the %d silences that dropped a call", m.Monitored, len(m.Stalls), m.Void, m.Drops)
+		longest := slices.SortedFunc(slices.Values(m.Stalls), func(a, b MachineStall) int { return cmp.Compare(b.UntilS-b.FromS, a.UntilS-a.FromS) })
+		for _, s := range longest[:min(len(longest), shownEpisodes)] {
+			out.row("  %.2f s\t%s of %s, %.0f ms\t%.0f%% busy, %.0f packets a second",
+				s.FromS, s.Of, s.Host, 1000*(s.UntilS-s.FromS), 100*s.Before.Busy, max(s.Before.Received, s.Before.Sent))
+		}
+	}
+}
+
 func (r *Report) printVerdict(out *printout) {
 	out.row("promises")
 	for _, p := range r.Promises.All() {
@@ -127,6 +141,8 @@ func (r *Report) printVerdict(out *printout) {
 	}
 	if r.Passed {
 		out.row("%s", r.verdict())
+	} else if r.Verdict == Void {
+		out.row("%s", r.voidLine())
 	}
 }
 

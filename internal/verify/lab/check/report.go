@@ -22,6 +22,7 @@ type Report struct {
 	// Passed says that something was judged, and that every promise and every bound held.
 	Passed   bool     `json:"passed"`
 	Failures []string `json:"failures"` // why not, for people
+	Verdict  Verdict  `json:"verdict"`
 
 	Promises Promises `json:"promises"`
 	Figures
@@ -42,6 +43,7 @@ type Report struct {
 	TextDeliveryMs Distribution       `json:"text_delivery_ms"`
 	GeneratorLagMs Distribution       `json:"generator_lag_ms"`
 	Lab            Lab                `json:"lab"`
+	Machines       Machines           `json:"machines"`
 	Anchors        Anchors            `json:"anchors"`
 	Cost           Cost               `json:"cost"`
 

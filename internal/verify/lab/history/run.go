@@ -15,6 +15,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
+	"baton/internal/verify/lab/machine"
 )
 
 // Format is the version of the history that this build writes and reads.
@@ -65,9 +66,18 @@ type Run struct {
 	Faults    []Fault          `json:"faults"`
 	Reshapes  []Reshape        `json:"reshapes,omitempty"` // in order; Lease is the lease before the first
 	Cost      Cost             `json:"cost"`
-	Expect    map[string]Bound `json:"expect"` // by the report field's path
+	Machine   *Machine         `json:"machine,omitempty"` // if it has had a trial
+	Expect    map[string]Bound `json:"expect"`            // by the report field's path
 	// Failures is what the runner itself saw go wrong, such as a node that exited unasked. Each fails the run.
 	Failures []string `json:"failures"`
+}
+
+// Machine is what a host's trial showed, and what its monitor saw while the clock ran.
+type Machine struct {
+	Name  string           `json:"name"`
+	Nodes []session.NodeID `json:"nodes"` // of planes and ground cores
+	Trial machine.Trial    `json:"trial"`
+	machine.Record
 }
 
 // Reshape is one change of the running federation.

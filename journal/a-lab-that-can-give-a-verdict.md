@@ -1,0 +1,40 @@
+# A lab that can give a verdict
+
+**The problem.** The last run of the peak on separate machines dropped 6,354 calls, and nobody could say whose fault that was. Hosts that played phones had stalled for up to 3.5 s.
+The report's "explained" came from Baton's own recorders, so it was no evidence. And the lab's one layout with standard UEs could not pass: a gNB and its edge were on different machines,
+2,500 calls are 125,000 datagrams a second on N3, and that network passed about 55,000.
+
+The rule below was fixed before any run on separate machines.
+
+## Pods
+
+| option | why not, or why |
+|---|---|
+| Bundle N3 between the lab's machines | No real gNB does, and it would hide the edge's cost for each packet. |
+| One machine for a plane's UEs and its edge | After the move, N3 goes to the next plane's machine. |
+| One machine for a crowd, with an edge of its own at its source and at its target | It allows `to: next`, but gives a plane six edges and needs 120 machines. |
+| **A third of two partner planes' UEs, and an edge at each** | Chosen: 60 machines, three edges for a plane, and planes that swap footprints. |
+
+The lab finds the pods from the moves: cores that share a crowd are one set. So `to: next` still works, but makes one set of all the planes.
+
+**A wrong guess.** The first plan was to deal a footprint's UEs to pods as they are dealt to crowds, by turns. But a coverage plan names only the next core, and an edge sends an idle UE
+to the one of that core's edges that is its cell's number modulo their count. Two idle UEs in three would have gone to the wrong pod, and been fetched from there when they woke.
+So each pod has cells of its own, numbered to fit. A carrier with several edges at one core must number its cells likewise, which the federation file should let it say instead.
+
+Shares are rounded over a whole footprint. Rounded in each of three parts, a plane had 2,499 calls, and the peak would have missed its own bound of 100,000.
+
+## The monitor
+
+It is a process of its own, with every thread at a real-time priority above the packet loops'. One thread in the runner would not do: Go moves a goroutine that has run for 10 ms
+through an ordinary thread, so a full machine would make the timer late, and the product's own load would pass for a stall. There is a timer on each processor, since a hypervisor can stop one alone.
+
+A link that stalls may be its peer's fault, so a host's network has stalled only when none of four peers answers.
+
+## The rule
+
+The plan said that a drop is void if the silence ended within 300 ms of the stall. That also voids a call that had been silent for a second before the stall began.
+The rule that was built is stricter: at most 300 ms of the silence lie outside stalls. "The hosts of both legs" became a majority of a shard, which is the same for three replicas.
+
+A run with no drop is never void, even if a stall of 120 ms spoils its p99.9. That may cost a run, but a rule that forgave quantiles would need to subtract.
+
+A trial refuses a host only for a stall of over 300 ms. Real hosts stall for 100 to 300 ms again and again, and a run of 252 would never start. These thresholds are reasoned, and were not measured on separate machines.
