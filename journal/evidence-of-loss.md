@@ -60,4 +60,4 @@ Ten calls at one gNB for 3 s; and nine cuts of 30 to 590 ms, with 88,000 bytes d
 Longer rounds make the bill worse in both directions, and none comes near the standard's one a minute. So 20 ms stays. What went is every request that no bill needs:
 one for each handover, ten a second beside the rounds', one after each burst, and all but one a minute to a gNB that never answers.
 
-**Not solved.** A gNB that answers only some requests, by a limit on their rate, looks like a lossy N3. None of the four open gNBs has such a limit.
+A gNB that limits or reorders its answers came next: see [A limit is not a cut](a-limit-is-not-a-cut.md).

@@ -900,3 +900,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1835 | Path Switch Request Acknowledge gave a gNB the real algorithms of a caller with no SIM, which shares no key with it. | Fixed: it gives those that the admission gave | `TestAnXnHandoverLeavesSecurityOffForACallerWithNoSIM` |
 | 1485 | [A roamer could not be rescued](bug-1485-a-roamer-cannot-be-rescued.md) | Fixed | `TestARoamerIsRescued` |
 | 2051 | [A verdict that was 2 s late was ignored](handovers-as-records.md#a-late-verdict) | Fixed | `TestAVerdictCountsHoweverLateItComes`, `TestAVerdictOutlivesARestartOfEitherEdge` |
+| 2073 | [A gNB that limited its Echo Responses was hardly billed](a-limit-is-not-a-cut.md) | Fixed | `TestAGNBThatLimitsItsEchoResponsesIsServedAndBilledFor` |
+| 2133 | [Reordered Echo Responses left downlink unbilled](a-limit-is-not-a-cut.md#reordering) | Fixed | `TestAGNBThatReordersItsEchoResponsesIsBilledForAllButACut` |
+| 800 | [More Echo Requests than the standard allows](a-limit-is-not-a-cut.md#for-a-second-reader) | A limit; a gNB that objects is asked once a minute | `TestAGNBThatEnforcesTheStandardsRateIsAskedAtThatRate` |

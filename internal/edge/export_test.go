@@ -46,13 +46,13 @@ func (e *Edge) NamesListed() int {
 // Timers counts all that run.
 func (e *Edge) Timers() int { return len(e.timers) }
 
-// EchoRequests counts those that the first gNB has been sent.
+// EchoRequests counts the rounds of the first gNB.
 func (e *Edge) EchoRequests() uint64 { return e.gnbs[0].path.Asked }
 
 // SkipRounds goes on as if the first gNB had answered so many more requests.
 func (e *Edge) SkipRounds(n uint64) {
 	p := &e.gnbs[0].path
-	p.Asked, p.Settled, p.answeredIn = p.Asked+n, p.Settled+n, p.answeredIn+n
+	p.Asked, p.Settled, p.answeredIn, p.latest = p.Asked+n, p.Settled+n, p.answeredIn+n, p.latest+n
 }
 
 // SkipSerials goes on as if the edge had had so many more connections.

@@ -46,9 +46,13 @@ func (e *Edge) listNames(place int) {
 // listAnswerer notes that a gNB answers under its present name.
 func (l *nameList) listAnswerer(g *gnb) {
 	if !l.hasAnswerer(g) {
-		others := slices.DeleteFunc(l.answerers, func(entry uint64) bool { return uint32(entry>>32) == g.ID })
-		l.answerers, l.changed = append(others, entryFor(g)), true
+		l.unlistAnswerer(g)
+		l.answerers = append(l.answerers, entryFor(g))
 	}
+}
+
+func (l *nameList) unlistAnswerer(g *gnb) {
+	l.answerers, l.changed = slices.DeleteFunc(l.answerers, func(entry uint64) bool { return uint32(entry>>32) == g.ID }), true
 }
 
 func (l *nameList) hasAnswerer(g *gnb) bool { return slices.Contains(l.answerers, entryFor(g)) }

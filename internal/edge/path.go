@@ -1,7 +1,9 @@
 package edge
 
 import (
+	"cmp"
 	"math/bits"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -18,11 +20,16 @@ import (
 // A round is the packets between two requests. It is written off unless the gNB answers both. A gNB that had only stalled answers
 // every request, since they waited in its socket beside the packets. While its path is down, the proxy keeps its UEs' downlink.
 //
-// A gNB that has never answered has no rounds. It is sent downlink while it has an association or sends uplink, and all of that is billed.
+// Invariant: a request counts as unanswered only when nothing but loss explains it. Its answer has had time to come out of order,
+// and the gNB has shown that it does not skip so many: see echolimit.go.
+//
+// A gNB that has never answered, or answers too few, has no rounds. It is sent downlink while it has an association or sends uplink, and all of that is billed.
 const (
 	// proveAfter is how soon a request follows a packet. A cut that is shorter can fall between two requests, and is then billed.
 	proveAfter = 20 * time.Millisecond
-	// A gNB that has never answered is asked ever more seldom, and in the end every askMuteEvery, as 7.2.1 allows.
+	// reorderWait is how long after a later one an answer may come.
+	reorderWait = 200 * time.Millisecond
+	// A gNB that has no rounds is asked ever more seldom, and in the end every askMuteEvery, as 7.2.1 allows.
 	askMuteEvery = time.Minute
 	// A path is looked at every pathEvery while it carries downlink, or is down.
 	pathEvery = 100 * time.Millisecond
@@ -43,15 +50,25 @@ type path struct {
 	echoes     bool // it has answered an Echo Request
 	down       bool
 	misses     int
-	usedIn     uint64 // the round of the last packet
-	answeredIn uint64 // the latest round whose request was answered
+	usedIn     uint64        // the round of the last packet
+	answeredIn uint64        // the latest round whose request was answered, with none before it still awaited
+	latest     uint64        // the latest whose request was answered at all
+	early      []earlyAnswer // those beyond answeredIn, by round
 	former     []formerTunnel
 	mute       backoff
+	limit      echoLimit
 	timer      timer
 	prover     timer // runs from a round's first packet until its request
+	reordering timer // runs while the first early answer waits for those before it
 }
 
-// backoff paces the requests to a gNB that has never answered.
+// earlyAnswer has come before the answer to an earlier request.
+type earlyAnswer struct {
+	round uint64
+	at    mono.Time
+}
+
+// backoff paces the requests to a gNB that has no rounds, or the trials of one that has.
 type backoff struct {
 	next mono.Time
 	wait time.Duration
@@ -102,12 +119,16 @@ func (e *Edge) usePath(g *gnb) {
 		}
 		return
 	}
-	if !p.owes() && p.answeredIn < p.Asked { // a gNB may open its socket only for its first tunnel
+	if !p.owes() && p.latest < p.Asked { // a gNB may open its socket only for its first tunnel
 		e.echo(g)
 	}
 	p.usedIn = p.Asked + 1
-	if !p.prover.runs() {
-		e.after(&p.prover, proveAfter, func() { e.echo(g) })
+	e.askSoon(g)
+}
+
+func (e *Edge) askSoon(g *gnb) {
+	if !g.path.prover.runs() {
+		e.after(&g.path.prover, proveAfter, func() { e.echo(g) })
 	}
 }
 
@@ -137,14 +158,14 @@ func (e *Edge) watchPath(g *gnb) {
 func (e *Edge) lookAtPath(g *gnb) {
 	p := &g.path
 	lives := p.answered || p.heardUplink && !p.Answers
-	missed := !lives && (p.Answers && p.answeredIn < p.Asked || !p.Answers && g.association == nil)
+	missed := !lives && (p.Answers && p.latest < p.Asked || !p.Answers && g.association == nil)
 	if lives {
 		p.misses = 0
 	}
 	if missed {
 		p.misses++
 	}
-	if (missed || p.owes()) && !p.prover.runs() {
+	if (missed || p.latest < p.usedIn && p.owes()) && !p.prover.runs() {
 		e.echo(g)
 	}
 	if p.misses > missesOfTheDead {
@@ -156,60 +177,124 @@ func (e *Edge) lookAtPath(g *gnb) {
 		p.used, p.misses = false, 0
 	}
 	staysDown := p.down && p.misses > 0
-	e.setPath(g, staysDown || p.misses > missesAllowed || p.misses > missesWithoutN2 && g.association == nil)
+	e.setPath(g, staysDown || p.misses > missesAllowed+p.limit.patience() || p.misses > missesWithoutN2 && g.association == nil)
 }
 
 // echo ends a round with a request.
 func (e *Edge) echo(g *gnb) {
-	p := &g.path
+	p, l := &g.path, &g.path.limit
+	if l.isOnTrial() && p.Asked >= l.trial.endsIn {
+		e.endTrial(g)
+	}
 	p.Asked++
-	e.sendN3(g.tunnel, gtpu.AppendEchoRequest(e.datagram[:0], sequenceOf(p.Asked)))
-	stray := n2.Tunnel{Addr: g.tunnel.Addr(), TEID: strayTEIDs<<16 | n2.TEID(sequenceOf(p.Asked))}
-	ignoresEcho := p.Asked > 1 && !p.echoes && (p.used || p.owes()) || p.down && p.misses > 2*missesAllowed
-	if ignoresEcho && e.byDownlink[stray] == nil {
+	e.sendEcho(g, sequenceOf(p.Asked))
+	if p.Asked > 1 && !p.echoes && (p.used || p.owes() || l.isOnTrial()) || p.down && p.misses > 2*missesAllowed {
+		e.sendStray(g, sequenceOf(p.Asked))
+	}
+	// What a limit excuses is counted in requests, so those keep their pace until one is answered.
+	if l.isOnTrial() || l.excused > 0 && p.latest < p.usedIn && !p.down {
+		e.askSoon(g)
+	}
+}
+
+func (e *Edge) sendEcho(g *gnb, sequence uint16) {
+	e.sendN3(g.tunnel, gtpu.AppendEchoRequest(e.datagram[:0], sequence))
+}
+
+func (e *Edge) sendStray(g *gnb, sequence uint16) {
+	stray := n2.Tunnel{Addr: g.tunnel.Addr(), TEID: strayTEIDs<<16 | n2.TEID(sequence)}
+	if e.byDownlink[stray] == nil {
 		e.sendN3(g.tunnel, gtpu.AppendDownlink(e.datagram[:0], uint32(stray.TEID), uint8(n2.DataFlow), nil))
 	}
 }
 
 // echoed takes an Echo Response.
-func (e *Edge) echoed(g *gnb, sequence uint16) {
-	if round, awaited := g.path.roundOf(sequence); awaited {
-		g.path.echoes = true
-		e.takeAnswer(g, round)
-	}
-}
+func (e *Edge) echoed(g *gnb, sequence uint16) { e.answered(g, sequence, true) }
 
 // strayRefused takes an Error Indication for a tunnel that no UE has, which may be the answer to a request.
 func (e *Edge) strayRefused(g *gnb, teid n2.TEID) {
-	if round, awaited := g.path.roundOf(uint16(teid)); awaited && teid>>16 == strayTEIDs {
-		g.path.echoes = false // or that answer would have come first
-		e.takeAnswer(g, round)
+	if teid>>16 == strayTEIDs {
+		e.answered(g, uint16(teid), false)
+	}
+}
+
+func (e *Edge) answered(g *gnb, sequence uint16, byEcho bool) {
+	if place, inBurst := burstPlace(sequence); inBurst {
+		e.burstAnswered(g, place)
+	} else if round, awaited := g.path.roundOf(sequence); awaited {
+		e.takeAnswer(g, round, byEcho)
 	}
 }
 
 // takeAnswer takes the answer that ends a round. A first answer must be to the latest request, or it may have its number by chance.
-func (e *Edge) takeAnswer(g *gnb, round uint64) {
+func (e *Edge) takeAnswer(g *gnb, round uint64, byEcho bool) {
 	p := &g.path
-	if !p.Answers && round != p.Asked {
+	at, repeated := slices.BinarySearchFunc(p.early, round, func(a earlyAnswer, round uint64) int { return cmp.Compare(a.round, round) })
+	if repeated {
+		return
+	}
+	p.echoes = byEcho // an Echo Response would have come first
+	if !p.Answers && (round != p.Asked || e.now < p.limit.tooSlowUntil) {
 		return
 	}
 	if !p.Answers {
-		e.answerers.forget(g)
-		e.answerers.note(g)
-		e.names.listAnswerer(g)
+		e.beginRounds(g)
 	}
-	p.Answers, p.answered = true, true
-	e.settlePath(g, round)
+	p.answered, p.early = true, slices.Insert(p.early, at, earlyAnswer{round, e.now})
+	if round > p.latest {
+		e.watchLimit(g, round-p.latest-1)
+		p.latest = round
+	}
+	e.settlePath(g)
 	e.trustPath(g)
 }
 
-// settlePath follows the answer that ends a round. If a request before it was lost, so may have been the packets on either side of that.
-func (e *Edge) settlePath(g *gnb, round uint64) {
+// beginRounds follows a gNB's first answer.
+func (e *Edge) beginRounds(g *gnb) {
 	p := &g.path
-	if round-1 > p.answeredIn {
-		e.writeOff(g, round)
+	e.answerers.forget(g)
+	e.answerers.note(g)
+	e.names.listAnswerer(g)
+	p.Answers, p.answeredIn, p.latest, p.limit = true, p.Asked-1, p.Asked-1, echoLimit{suspect: true}
+}
+
+// endRounds bills all that a gNB has been sent, and will be, since its silence has turned out to mean nothing.
+func (e *Edge) endRounds(g *gnb) {
+	p := &g.path
+	e.awaitNoAnswer(p)
+	p.Answers, p.Settled, p.mute = false, max(p.Settled, p.usedIn), backoff{e.now.Add(askMuteEvery), askMuteEvery}
+	p.forgetSettledTunnels()
+	e.answerers.forget(g)
+	e.names.unlistAnswerer(g)
+	e.trustPath(g)
+}
+
+func (e *Edge) awaitNoAnswer(p *path) {
+	p.answeredIn, p.latest, p.early = p.Asked, p.Asked, nil
+	e.stop(&p.reordering)
+}
+
+// settlePath takes the answers that have come, in the order of their requests. If a request was lost, so may have been the packets on either side of it.
+func (e *Edge) settlePath(g *gnb) {
+	p := &g.path
+	e.stop(&p.reordering)
+	taken := 0
+	for _, a := range p.early {
+		skipped, waitLeft := a.round-1-p.answeredIn, a.at.Add(reorderWait).Sub(e.now)
+		if skipped > 0 && waitLeft > 0 {
+			e.after(&p.reordering, waitLeft, func() { e.settlePath(g) })
+			break
+		}
+		if skipped > p.limit.excused && p.limit.isUndecided() {
+			break
+		}
+		if skipped > p.limit.excused {
+			e.writeOff(g, a.round)
+		}
+		p.answeredIn, p.Settled = a.round, max(p.Settled, a.round)
+		taken++
 	}
-	p.answeredIn, p.Settled = round, max(p.Settled, round)
+	p.early = slices.Delete(p.early, 0, taken)
 	p.forgetSettledTunnels()
 	e.answerers.noteSettled(g)
 }
@@ -237,14 +322,15 @@ func (e *Edge) leaveGNB(u *ue) {
 func (e *Edge) probePath(g *gnb) {
 	p := &g.path
 	if !e.answerers.has(g) { // another gNB may have been in its place
-		p.echoes = false
+		p.echoes, p.limit = false, echoLimit{}
 		e.writeOff(g, p.Asked+1)
+		e.awaitNoAnswer(p)
 		e.answerers.forget(g)
 		if e.names.hasAnswerer(g) { // it answered before the machine restarted
 			e.answerers.note(g)
 		}
 	}
-	p.Answers, p.mute = e.answerers.has(g), backoff{}
+	p.Answers, p.mute, p.limit.triedAt = e.answerers.has(g), backoff{}, 0
 	e.echo(g)
 	if p.Answers {
 		e.names.listAnswerer(g)

@@ -1,14 +1,12 @@
 package edge_test
 
 import (
-	"fmt"
 	"math/bits"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/base/udp"
 	"baton/internal/edge"
 	"baton/internal/model/federation"
@@ -266,38 +264,4 @@ func TestAGNBIsAskedOnlyAsOftenAsItsBillsNeed(t *testing.T) {
 	p := r.served(r.a1)
 	mute := asked(func() { r.download(p, 13*second) })
 	r.require(mute <= 8, "a gNB that never answers is asked %d times in 13 s", mute)
-}
-
-func TestAGNBIsSentOneEchoRequestAMinute(t *testing.T) {
-	r := newRig(t, federation.Access{}, nil)
-	r.download(r.served(r.a1), 3*second)
-	var wrong error
-	if r.a.EchoRequests() > 1 {
-		wrong = fmt.Errorf("it is sent %d in 5 s", r.a.EchoRequests())
-	}
-	known.Bug(t, 800, wrong)
-}
-
-// Bug 2073. The gNB, or a firewall before it, passes requests for only a tenth of each second.
-func TestAGNBThatLimitsItsEchoResponsesIsServedAndBilledFor(t *testing.T) {
-	r := newRig(t, federation.Access{}, nil)
-	p := r.served(r.a1)
-	for range 5 {
-		r.a1.mute = false
-		r.trickle(p, 100*ms)
-		r.a1.mute = true
-		r.trickle(p, 900*ms)
-	}
-	r.a1.mute = false
-	r.wait(second)
-	r.require(len(p.down.heard) == p.down.sent, "%d of %d packets have arrived", len(p.down.heard), p.down.sent)
-	var gap time.Duration
-	for i, a := range p.down.heard[1:] {
-		gap = max(gap, a.at.Sub(p.down.heard[i].at))
-	}
-	var wrong error
-	if billed := r.finalBills()[p.IMSI][1]; billed != p.down.bytes || gap > 100*ms {
-		wrong = fmt.Errorf("%d of %d bytes are billed, and the UE has waited %v", billed, p.down.bytes, gap)
-	}
-	known.Bug(t, 2073, wrong)
 }

@@ -96,18 +96,19 @@ type cell struct {
 	*nr.GNB
 	site     *site
 	address  netip.Addr
-	link     edge.Association    // zero while it has none
-	garble   func([]byte) []byte // if set, it changes what the gNB sends on N2
-	floods   bool                // it has begun connections for no UE, so what it is sent is dropped unread
-	dead     bool                // it hears no N3
-	deaf     bool                // it hears no N2
-	noEcho   bool                // it answers no Echo Request
-	mute     bool                // nor a G-PDU for no tunnel
-	noErrors bool                // it answers Echo Requests, but no G-PDU for no tunnel
-	number   func(uint16) uint16 // if set, it changes the number in each Echo Response
-	echoesAt mono.Time           // until then its Echo Requests wait
-	wakesAt  mono.Time           // until then its N3 waits unread
-	hearsAt  mono.Time           // until then its N2 does
+	link     edge.Association                          // zero while it has none
+	garble   func([]byte) []byte                       // if set, it changes what the gNB sends on N2
+	floods   bool                                      // it has begun connections for no UE, so what it is sent is dropped unread
+	dead     bool                                      // it hears no N3
+	deaf     bool                                      // it hears no N2
+	noEcho   bool                                      // it answers no Echo Request
+	mute     bool                                      // nor a G-PDU for no tunnel
+	noErrors bool                                      // it answers Echo Requests, but no G-PDU for no tunnel
+	number   func(uint16) uint16                       // if set, it changes the number in each Echo Response
+	filter   func() (delay time.Duration, passes bool) // if set, it is asked about each request
+	echoesAt mono.Time                                 // until then its Echo Requests wait
+	wakesAt  mono.Time                                 // until then its N3 waits unread
+	hearsAt  mono.Time                                 // until then its N2 does
 
 	reading      []byte // the packet that it is being given, or nil
 	emptyPackets int    // that it has been sent
@@ -333,6 +334,10 @@ func (r *rig) carry(from, to netip.Addr, datagram []byte) {
 		switch c := r.cells[to]; {
 		case c.dead, c.noEcho && m.Type == gtpu.EchoRequest, c.mute && m.Type != gtpu.EndMarker && len(m.Payload) == 0,
 			c.noErrors && m.Type == gtpu.GPDU && len(m.Payload) == 0:
+		case c.filter != nil && (m.Type == gtpu.EchoRequest || m.Type == gtpu.GPDU && len(m.Payload) == 0):
+			if delay, passes := c.filter(); passes {
+				r.After(delay, func() { c.GNB.N3(from, datagram) })
+			}
 		case r.Now() < c.echoesAt && m.Type == gtpu.EchoRequest:
 			r.After(c.echoesAt.Sub(r.Now()), func() { c.GNB.N3(from, datagram) })
 		case r.Now() < c.wakesAt:

@@ -26,7 +26,7 @@ type GNBStatus struct {
 	Up      bool // it has completed NG Setup, and its association lasts
 	UEs     int  // its connections
 	Calls   int  // of those, the ones that have lately carried voice
-	Mute    bool // it has been sent downlink, and has never answered on N3
+	Mute    bool // it has been sent downlink, and answers nothing on N3, or too little
 }
 
 // Refusal is the last thing that the edge refused a gNB because their settings differ. It lasts until that address next sets up.

@@ -100,7 +100,7 @@ func (l *loop) refusal(now mono.Time, status *edge.Status) string {
 	}
 	for _, g := range status.GNBs {
 		if g.Up && g.Mute {
-			return fmt.Sprintf("gNB %d has never answered on N3, so downlink is billed even if N3 loses it; check that GTP-U reaches it, and that it answers Echo", g.ID)
+			return fmt.Sprintf("gNB %d answers nothing on N3, or under one Echo Request a second, so downlink is billed even if N3 loses it; check that GTP-U reaches it, and that it answers Echo", g.ID)
 		}
 	}
 	return ""

@@ -1,0 +1,151 @@
+package edge
+
+import (
+	"time"
+
+	"baton/internal/base/mono"
+)
+
+// An edge asks far more often than TS 29.281 7.2.1 allows, so a gNB or its firewall may skip requests. A skipped request looks like
+// a lost one. But a limit depends on how much the edge asks, and a cut does not. So the edge tests for a limit, just when an answer
+// has shown that N3 is whole: at the gNB's first answer, and after requests have gone unanswered.
+//
+// A trial begins with a burst. A gNB that answers the end of it has no limit that matters. One that answers only the start has run
+// out, and the edge goes on asking at its full pace to see how many requests in a row that gNB skips. From then on only a longer
+// gap is evidence of loss. A gNB that skips too many is treated as one that never answers.
+const (
+	// burstLength is more than a second's requests. Any of the last burstEnd stands for them all, since N3 may lose some.
+	burstLength = 64
+	burstEnd    = 8
+	// A burst that draws no answer at all may have been lost. It is sent again at the next answers, up to mostBursts in all.
+	mostBursts = 8
+	// A trial lasts trialRounds, which is 3 s. Of those a gNB may skip mostSkipped in a row, and still have rounds.
+	trialRounds = 150
+	mostSkipped = 60
+	// A limit is tried again after retryLimited, since it may have been a full queue, or after retryTooSlow if it left no rounds.
+	retryLimited = time.Minute
+	retryTooSlow = time.Hour
+)
+
+// echoLimit is what an edge knows of the limit on one gNB's answers.
+type echoLimit struct {
+	excused      uint64 // how many requests in a row it may skip
+	tooSlowUntil mono.Time
+
+	triedAt mono.Time // zero until its first trial since it set up, or the process started
+	trials  backoff
+	trial   trial
+	// repeats says that the last trial may have met a cut. The next answer starts another.
+	repeats bool
+	// suspect says that the gNB has never passed a trial, or that this one is the repeat. Its outcome then stands, whatever it is.
+	suspect bool
+}
+
+// trial is one that is under way. The zero trial is none.
+type trial struct {
+	endsIn   uint64 // its last round
+	bursts   int
+	answered uint64 // a bit for each request of the burst
+	skipped  uint64 // the most requests in a row since
+}
+
+func (l *echoLimit) isOnTrial() bool { return l.trial.endsIn != 0 }
+
+func (l *echoLimit) isUndecided() bool { return l.isOnTrial() || l.repeats }
+
+// patience returns for how many more looks the gNB may be silent, before its path is down.
+func (l *echoLimit) patience() int {
+	rounds := l.excused
+	if l.isUndecided() {
+		rounds = trialRounds
+	}
+	return int(time.Duration(rounds) * proveAfter / pathEvery)
+}
+
+// A burst's requests are numbered from 1, in both octets. No round has such a number, and it reads the same in either byte order.
+func burstSequence(place int) uint16 { return uint16(place+1) * 0x0101 }
+
+func burstPlace(sequence uint16) (place int, inBurst bool) {
+	place = int(sequence&0xff) - 1
+	return place, place >= 0 && place < burstLength && sequence == burstSequence(place)
+}
+
+// watchLimit takes an answer that follows some skipped requests, or none. It may start a trial.
+func (e *Edge) watchLimit(g *gnb, skipped uint64) {
+	p, l := &g.path, &g.path.limit
+	switch {
+	case l.isOnTrial():
+		l.trial.skipped = max(l.trial.skipped, skipped)
+		if skipped > 0 && l.trial.answered == 0 && l.trial.bursts < mostBursts {
+			e.sendBurst(g)
+		}
+	case l.wantsTrial(e.now, skipped):
+		l.triedAt, l.repeats, l.trial = e.now, false, trial{endsIn: p.Asked + trialRounds}
+		e.sendBurst(g)
+		e.askSoon(g)
+	}
+}
+
+func (l *echoLimit) wantsTrial(now mono.Time, skipped uint64) bool {
+	switch {
+	case l.triedAt == 0, l.repeats:
+		return true
+	case skipped > l.excused:
+		return l.trials.due(now)
+	}
+	return skipped > 0 && now.Sub(l.triedAt) >= retryLimited
+}
+
+func (e *Edge) sendBurst(g *gnb) {
+	g.path.limit.trial.bursts++
+	for place := range burstLength {
+		if g.path.echoes {
+			e.sendEcho(g, burstSequence(place))
+		} else {
+			e.sendStray(g, burstSequence(place))
+		}
+	}
+}
+
+// burstAnswered takes the answer to one request of a burst. It counts also after the trial, since the gNB may have stalled.
+func (e *Edge) burstAnswered(g *gnb, place int) {
+	p, l := &g.path, &g.path.limit
+	l.trial.answered |= 1 << place
+	if place < burstLength-burstEnd {
+		return
+	}
+	if l.isOnTrial() && !p.owes() {
+		e.stop(&p.prover)
+	}
+	l.tooSlowUntil = 0
+	l.decide(0)
+	e.settlePath(g)
+}
+
+// endTrial follows the last round of a trial whose burst has not been answered to its end.
+func (e *Edge) endTrial(g *gnb) {
+	p, l := &g.path, &g.path.limit
+	skipped := max(l.trial.skipped, p.Asked-p.latest)
+	switch burst := l.trial.answered; {
+	case burst&(burst+1) != 0: // a limit would have passed its start, and then nothing. This N3 loses datagrams.
+		l.decide(0)
+	case skipped > mostSkipped && !l.suspect:
+		l.trial, l.repeats, l.suspect = trial{}, true, true
+	case skipped > mostSkipped:
+		l.decide(0)
+		l.tooSlowUntil = e.now.Add(retryTooSlow)
+		e.endRounds(g)
+	case skipped == 0:
+		l.decide(0)
+	default:
+		l.decide(skipped + skipped/4 + 2) // for jitter, and for the few requests that go out of turn
+	}
+	e.settlePath(g)
+}
+
+func (l *echoLimit) decide(excused uint64) {
+	if (excused == 0) != (l.excused == 0) { // a deep bucket passes a burst when it is full, and soon runs out again
+		l.trials = backoff{}
+	}
+	l.excused, l.trial, l.repeats, l.suspect = excused, trial{}, false, false
+}
