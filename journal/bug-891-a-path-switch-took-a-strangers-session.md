@@ -42,7 +42,19 @@
 
 A connection that opens before the core has answered has a random ID. Its path switches are refused until every listed gNB has set up, which ends their stale IDs.
 
-**What is left.** A connection that has outlasted 2^26 later serials, of which a start uses up to 2^18; the cores' passing 63, 127 and so on; and an edge that loses its disk together with all of its core's.
+**A connection that outlasts the serials.** At 1,000 connections a second, the 2^26 serials come round in 19 hours. A living process passes over the IDs that it has, but one that has just rebooted cannot.
+
+| option | verdict |
+|---|---|
+| Give the connection a new ID, by UE Context Modification | It asks of a gNB what few have been seen to do. |
+| Log the oldest living serial too | It changes the core's log, and then only refuses handovers. |
+| **Release a connection at half the serials, or seven eighths in a call** | Chosen. The edge looks once in 2^18 serials. The UE's next packet opens another connection. |
+
+**After the loss of the core's disks too.** The core then begins at random. The edge sees that, and refuses path switches while a listed gNB has not set up, for up to 15 minutes. A new federation looks the same, so it has that wait too.
+
+**What no core can do,** for a second reader. With every disk gone, nothing names the old IDs, and a Path Switch Request names neither its source nor a secret. To refuse until every gNB has set up would let one that is off stop all Xn handovers for good, in every new federation.
+So a gNB that keeps a UE connected for over 15 minutes with no N2, and then hands it over by Xn, meets another's ID with a chance of one in 67,000 for each 1,000 connections.
+The same chance is left for a connection that was opened before the federation passed 63 or 127 cores, and is handed by Xn to the one new edge whose range it lies in.
 
 **Cost.** None. Rescues and roamers' visits now have 24 random bits in a request's number, in place of 32.
 

@@ -903,3 +903,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2073 | [A gNB that limited its Echo Responses was hardly billed](a-limit-is-not-a-cut.md) | Fixed | `TestAGNBThatLimitsItsEchoResponsesIsServedAndBilledFor` |
 | 2133 | [Reordered Echo Responses left downlink unbilled](a-limit-is-not-a-cut.md#reordering) | Fixed | `TestAGNBThatReordersItsEchoResponsesIsBilledForAllButACut` |
 | 800 | [More Echo Requests than the standard allows](a-limit-is-not-a-cut.md#for-a-second-reader) | A limit; a gNB that objects is asked once a minute | `TestAGNBThatEnforcesTheStandardsRateIsAskedAtThatRate` |
+| 891 | [An ID could outlast the serials, or every disk](bug-891-a-path-switch-took-a-strangers-session.md) | Fixed; the rest is a limit | `TestNoConnectionOutlastsTheSerials`, `TestAnEdgeThatKnowsOfNoSerialSwitchesNoPathWhileAGNBMayHoldAnother` |

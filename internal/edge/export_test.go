@@ -3,6 +3,7 @@ package edge
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
@@ -57,6 +58,9 @@ func (e *Edge) SkipRounds(n uint64) {
 
 // SkipSerials goes on as if the edge had had so many more connections.
 func (e *Edge) SkipSerials(n uint64) { e.lastSerial += n }
+
+// AgeSerials goes on as if the core had given the first serial so much earlier.
+func (e *Edge) AgeSerials(d time.Duration) { e.serials.doubtedUntil = e.serials.doubtedUntil.Add(-d) }
 
 // Standby has another edge keep a copy of the edge's one UE, as a plan would.
 func (e *Edge) Standby(now mono.Time, at session.NodeID) {

@@ -28,9 +28,13 @@ const (
 	skippedSerials  = 1 << 17
 )
 
+func (e *Edge) lowSerialBits() int {
+	return 32 - max(bits.Len(uint(len(e.topology.Cores))), leastCoreBits)
+}
+
 // newID returns an ID that no connection has.
 func (e *Edge) newID() n2.AMFID {
-	lowBits := 32 - max(bits.Len(uint(len(e.topology.Cores))), leastCoreBits)
+	lowBits := e.lowSerialBits()
 	own := uint64(bits.Reverse32(uint32(e.self.Core())))
 	if e.lastSerial == 0 {
 		e.lastSerial, e.names.changed = uint64(e.random()), true
@@ -54,7 +58,15 @@ type serials struct {
 	askAt   mono.Time
 	// guessed says that the process found no serial on disk, and needed one before its core had answered. It has begun at random.
 	guessed bool
+	// doubtedUntil is set if the core knew of no serial either, and has begun at random.
+	doubtedUntil mono.Time
+
+	sweptAt   uint64 // the serial at which no connection was old
+	nextSweep mono.Time
 }
+
+// staleFor is how long a gNB may keep its UEs' connections without N2. SCTP's usual timers give an association up sooner.
+const staleFor = 15 * time.Minute
 
 // askSerialsEvery is how often a request is repeated.
 const askSerialsEvery = 500 * time.Millisecond
@@ -62,6 +74,9 @@ const askSerialsEvery = 500 * time.Millisecond
 // tendSerials asks for a block when a process starts, and when half of the last is used.
 func (e *Edge) tendSerials() {
 	s := &e.serials
+	if e.lastSerial-s.sweptAt >= peer.SerialsPerBlock && e.now >= s.nextSweep {
+		e.releaseOldIDs()
+	}
 	if e.lastSerial+peer.SerialsPerBlock/2 < s.until || e.now < s.askAt || !e.topology.AtLevel(level.V6) {
 		return
 	}
@@ -84,12 +99,44 @@ func (e *Edge) serialsGiven(m *peer.Serials) {
 	if s.guessed || s.until == 0 && e.lastSerial < m.After { // a later block follows on from the last
 		e.lastSerial, e.names.changed = m.After, true
 	}
-	*s = serials{until: m.After + peer.SerialsPerBlock}
+	if m.IsRandom() {
+		s.doubtedUntil = e.now.Add(staleFor)
+	}
+	s.until, s.request, s.askAt, s.guessed = m.After+peer.SerialsPerBlock, 0, 0, false
+}
+
+// At most sweepLength old connections are released every sweepIDsEvery, so that their UEs come back a few at a time.
+const (
+	sweepLength   = 32
+	sweepIDsEvery = 100 * time.Millisecond
+)
+
+// releaseOldIDs ends the connections that have outlasted half of the serials, or seven eighths if they carry a call. The serial would
+// come round to them, and a process that has lost its memory could not pass them over. Their UEs' next packets open new ones.
+func (e *Edge) releaseOldIDs() {
+	lowBits := e.lowSerialBits()
+	all := uint64(1) << max(lowBits, leastSerialBits)
+	isOld := func(c *connection) bool {
+		serial := uint64(c.AMF)>>32<<lowBits | uint64(c.AMF)%(1<<lowBits)
+		age := (e.lastSerial - serial) % all
+		return age >= all/2 && c.ue != nil && !c.ue.inHandover() && (!c.ue.voice.inCall || age >= all/8*7)
+	}
+	var old []*connection
+	for _, g := range e.gnbs {
+		old = append(old, g.inOrder(isOld)...)
+	}
+	for _, c := range old[:min(len(old), sweepLength)] {
+		e.release(c, n2.ReleasedByCore)
+	}
+	if len(old) <= sweepLength {
+		e.serials.sweptAt = e.lastSerial
+	}
+	e.serials.nextSweep = e.now.Add(sweepIDsEvery)
 }
 
 // mayShareID reports whether a gNB may have another UE under a connection's ID, from an earlier process. NG Setup ends those.
 func (e *Edge) mayShareID(c *connection) bool {
-	return c.guessedID && slices.ContainsFunc(e.gnbs, func(g *gnb) bool { return len(g.areas) == 0 })
+	return (c.guessedID || e.now < e.serials.doubtedUntil) && slices.ContainsFunc(e.gnbs, func(g *gnb) bool { return len(g.areas) == 0 })
 }
 
 // amfIDBits is the length of an AMF UE NGAP ID (TS 38.413 9.3.3.1).

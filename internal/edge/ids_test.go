@@ -5,13 +5,16 @@ import (
 	"encoding/binary"
 	"io"
 	"math/rand/v2"
+	"net/netip"
 	"testing"
+	"time"
 
 	nas "github.com/free5gc/nas/message"
 
 	"baton/internal/edge"
 	"baton/internal/edge/n2"
 	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/protocol/peer"
 )
 
@@ -102,6 +105,49 @@ func TestAnEdgeThatHasRebootedGivesOutNoIDAgain(t *testing.T) {
 			r.requireOwnDownlink(stays, moves)
 		})
 	}
+}
+
+// Bug 891. The serial comes round to a connection's ID just as the edge reboots.
+func TestNoConnectionOutlastsTheSerials(t *testing.T) {
+	for _, inCall := range []bool{false, true} {
+		r := newRig(t, federation.Access{}, nil)
+		moves := r.served(r.a1)
+		first, hangUp := moves.AMFID(), func() {}
+		if inCall {
+			hangUp = r.call(moves)
+		}
+		const serials = 1 << 26
+		for sixteenths := 1; sixteenths < 16; sixteenths++ {
+			r.a.SkipSerials(serials / 16)
+			r.wait(200 * ms)
+			r.ping(moves)
+			due := sixteenths >= 8 && !inCall || sixteenths >= 14
+			r.require((moves.AMFID() != first) == due, "after %d sixteenths of the serials its ID is %d, and was %d", sixteenths, moves.AMFID(), first)
+		}
+		hangUp()
+		r.requireUnbroken(moves)
+	}
+}
+
+// Bug 891. A new federation is in the same position: neither its edge nor that one's core has a serial.
+func TestAnEdgeThatKnowsOfNoSerialSwitchesNoPathWhileAGNBMayHoldAnother(t *testing.T) {
+	file := rigFile(1, federation.Access{}, federationtest.Other.Core())
+	listed := &file.Cores[len(file.Cores)-2].Edge.GNBs
+	*listed = append(*listed, federation.GNB{ID: 9, Address: netip.MustParseAddr("192.0.2.99")})
+	r := newRigOf(t, file, nil)
+	p := r.served(r.a1)
+	switches := func() uint64 {
+		r.ping(p)
+		to := map[bool]*cell{true: r.a2, false: r.a1}[p.Cell() == r.a1.GNB]
+		p.Cell().HandOverXn(p.UE, to.GNB)
+		r.wait(second)
+		r.ping(p)
+		return r.a.count(edge.PathSwitches)
+	}
+	r.require(switches() == 0, "a path is switched before every gNB has set up")
+	r.a.AgeSerials(15 * time.Minute)
+	r.require(switches() == 1, "a gNB that stays off stops Xn handovers for good")
+	r.requireUnbroken(p)
 }
 
 // guessing returns random bytes by which an edge guesses the serial before an ID's.

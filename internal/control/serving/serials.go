@@ -35,7 +35,7 @@ func (s *State) ReserveSerials(c *ReserveSerials) *peer.Serials {
 	if known && last.Number == c.Number {
 		return &last
 	}
-	next := peer.Serials{Number: c.Number, After: cmp.Or(c.Used, c.Number>>32+1)}
+	next := peer.Serials{Number: c.Number, After: cmp.Or(c.Used, peer.RandomSerial(c.Number))}
 	if known {
 		next.After = max(c.Used, last.After+peer.SerialsPerBlock)
 	}

@@ -25,6 +25,12 @@ type Serials struct {
 	After  uint64 // the serial before the block's first. It is never zero.
 }
 
+// RandomSerial returns where the serials begin, for a request's number, if neither the edge nor its core knows of any.
+func RandomSerial(number uint64) uint64 { return number>>32 + 1 }
+
+// IsRandom reports whether the block begins there.
+func (m *Serials) IsRandom() bool { return m.After == RandomSerial(m.Number) }
+
 // Code implements wire.Coder.
 func (m *Serials) Code(c *wire.Codec) {
 	wire.Int(c, &m.Number)
