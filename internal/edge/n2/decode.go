@@ -168,10 +168,6 @@ func (r *reader) message(parsed ngap.Message) Message {
 		return &LocationReport{r.ids(m.AMFUENGAPID, m.RANUENGAPID), r.location(m.UserLocationInformation)}
 	case *ngap.HandoverCancel:
 		return &HandoverCancel{r.ids(m.AMFUENGAPID, m.RANUENGAPID)}
-	case *ngap.UplinkRANStatusTransfer:
-		container, err := ie.MarshalBinary(need(r, m.RANStatusTransferTransparentContainer))
-		r.require(err == nil)
-		return &UplinkRANStatusTransfer{IDs: r.ids(m.AMFUENGAPID, m.RANUENGAPID), Container: container}
 	case *ngap.PathSwitchRequest:
 		out := &PathSwitchRequest{IDs: r.ids(m.SourceAMFUENGAPID, m.RANUENGAPID), Algorithms: algorithmsOf(maybe(m.UESecurityCapabilities))}
 		out.Location = r.location(m.UserLocationInformation)

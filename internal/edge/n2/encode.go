@@ -95,10 +95,6 @@ func (w *writer) message(m Message) ngap.Message {
 		return &ngap.HandoverPreparationFailure{AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), Cause: m.Cause.ie(), CriticalityDiagnostics: m.diagnostics}
 	case *HandoverCancelAcknowledge:
 		return &ngap.HandoverCancelAcknowledge{AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie()}
-	case *DownlinkRANStatusTransfer:
-		container := new(ie.RANStatusTransferTransparentContainer)
-		w.check(guarded(func() error { return ie.UnmarshalBinary(m.Container, container) }))
-		return &ngap.DownlinkRANStatusTransfer{AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), RANStatusTransferTransparentContainer: container}
 	case *PathSwitchRequestAcknowledge:
 		return w.pathSwitched(m)
 	case *PathSwitchRequestFailure:

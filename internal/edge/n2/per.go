@@ -121,6 +121,10 @@ func encodeDirectly(m Message) []byte {
 	case *DownlinkNASTransport:
 		p.b = make([]byte, 0, 48+len(m.NAS))
 		p.request(ngap.ProcedureCodeDownlinkNASTransport, ignore, m.IDs, func(in container) { p.optional(in, ie.ProtocolIEIDNASPDU, reject, m.NAS) })
+	case *DownlinkRANStatusTransfer: // its container goes on as it came
+		p.request(ngap.ProcedureCodeDownlinkRANStatusTransfer, ignore, m.IDs, func(in container) {
+			p.element(in, ie.ProtocolIEIDRANStatusTransferTransparentContainer, reject, func() { p.octets(m.Container...) })
+		})
 	case *InitialContextSetupRequest:
 		p.b = make([]byte, 0, 256+len(m.NAS)+len(m.RadioCapability))
 		p.request(ngap.ProcedureCodeInitialContextSetup, reject, m.IDs, func(in container) { p.contextSetup(in, m) })

@@ -28,12 +28,19 @@ func (s *scanner) take(b *[]byte, n int) []byte {
 	return taken
 }
 
-// sized cuts an OCTET STRING or an open type that is neither empty nor in fragments.
+// sized cuts an OCTET STRING or an open type that is not empty. It reads what per.sized writes.
 func (s *scanner) sized(b *[]byte) []byte {
+	var fragments []byte
 	n := int(s.take(b, 1)[0])
-	s.expect(n < 0xc0)
+	for ; n >= 0xc0 && !s.unusual; n = int(s.take(b, 1)[0]) {
+		s.expect(n > 0xc0 && n <= 0xc4)
+		fragments = append(fragments, s.take(b, n&7*fragmentUnit)...)
+	}
 	if n >= 0x80 {
 		n = n&0x3f<<8 | int(s.take(b, 1)[0])
+	}
+	if fragments != nil {
+		return append(fragments, s.take(b, n)...)
 	}
 	s.expect(n > 0)
 	return s.take(b, n)
@@ -50,7 +57,7 @@ func (s *scanner) whole(b []byte, lengthBits uint) (v uint64) {
 }
 
 // elements is the values of those that an edge uses.
-type elements struct{ amf, ran, nas, location, tmsi, sessions []byte }
+type elements struct{ amf, ran, nas, location, tmsi, sessions, status []byte }
 
 func (s *scanner) elements(b []byte, sessionsID int64) (e elements) {
 	head := s.take(&b, 3)
@@ -69,6 +76,8 @@ func (s *scanner) elements(b []byte, sessionsID int64) (e elements) {
 			into = &e.location
 		case ie.ProtocolIEIDFiveGSTMSI:
 			into = &e.tmsi
+		case ie.ProtocolIEIDRANStatusTransferTransparentContainer:
+			into = &e.status
 		case sessionsID:
 			into = &e.sessions
 		case ie.ProtocolIEIDPDUSessionResourceFailedToSetupListSURes:
@@ -99,6 +108,10 @@ func decodeDirectly(b []byte) Message {
 	case initiating | ngap.ProcedureCodeUplinkNASTransport:
 		e := s.elements(body, noSessions)
 		m = &UplinkNASTransport{IDs: s.ids(&e), NAS: s.sized(&e.nas), Location: Location{s.cell(e.location), true}}
+	case initiating | ngap.ProcedureCodeUplinkRANStatusTransfer: // only here, since the library would shift a bitmap of over 16,384 bits
+		e := s.elements(body, noSessions)
+		s.expect(e.status != nil)
+		m = &UplinkRANStatusTransfer{IDs: s.ids(&e), Container: slices.Clone(e.status)}
 	case successful | ngap.ProcedureCodeInitialContextSetup:
 		e := s.elements(body, ie.ProtocolIEIDPDUSessionResourceSetupListCxtRes)
 		m = &InitialContextSetupResponse{IDs: s.ids(&e), Ready: s.ready(e.sessions)}
