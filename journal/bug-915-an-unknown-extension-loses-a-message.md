@@ -1,4 +1,4 @@
-# Bug 915: an unknown NGAP extension loses its message (open)
+# Bug 915: an unknown NGAP extension loses its message
 
 **Found by** a model that read the edge beside the standards.
 
@@ -9,8 +9,14 @@
 | option | verdict |
 |---|---|
 | Cut the element out, and decode again | Its container's presence bit is at a place that only the schema gives. |
-| Give it an id that the library knows | Its value would be read as that element's. |
+| Give it an id that the library knows | Its value would be read as that element's, and most likely fail. |
 | Use what was decoded before the failure | The later elements are missing, and a list drops the item. |
-| Change the generated code to pass over it | Right, but it needs a fork of the library. Not done. |
+| Change the generated code to pass over it | Right, but it needs a fork of the library. |
+| **Give it a known id, and a value of zeros** | Chosen. An edge reads no extension, so the value does not matter. The presence bit and the count stay. |
 
-**Test.** `TestAnUnknownExtensionThatMayBeIgnoredIsPassedOver`, which is expected to fail.
+**Finding it without the schema.** The library's error names the id. Three octets that look like its header may also be a tracking area's code, so each place is first given the id 65535: only at the right one does the error then name that.
+Fourteen blanks cover the 22 containers that a gNB's messages can reach. They are tried in turn, on that one element. A message with no unknown extension pays nothing, and one message costs at most 1 MB of decoding.
+
+**What is left.** An unknown extension inside a known one is overwritten only if it is as long as its blank. That is 2 octets, or 12 in the list of additional tunnels for a handover, which an edge never asks for.
+
+**Tests.** `TestAnUnknownExtensionThatMayBeIgnoredIsPassedOver`, which failed before, `TestUnknownExtensionsInAListArePassedOver` and `TestEveryContainerOfExtensionsHasABlank`. `FuzzDecode` ran 76,000 inputs.

@@ -905,3 +905,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 800 | [More Echo Requests than the standard allows](a-limit-is-not-a-cut.md#for-a-second-reader) | A limit; a gNB that objects is asked once a minute | `TestAGNBThatEnforcesTheStandardsRateIsAskedAtThatRate` |
 | 891 | [An ID could outlast the serials, or every disk](bug-891-a-path-switch-took-a-strangers-session.md) | Fixed; the rest is a limit | `TestNoConnectionOutlastsTheSerials`, `TestAnEdgeThatKnowsOfNoSerialSwitchesNoPathWhileAGNBMayHoldAnother` |
 | 1837 | The edge decoded and coded RAN Status Transfer again, and the library changed a bitmap of 50,001 bits. | Fixed: its bytes are relayed | `TestARANStatusIsRelayedAsItCame` |
+| 915 | [An unknown NGAP extension lost its message](bug-915-an-unknown-extension-loses-a-message.md) | Fixed | `TestAnUnknownExtensionThatMayBeIgnoredIsPassedOver` |

@@ -18,6 +18,9 @@ func Decode(b []byte) Message {
 
 func decodeByLibrary(b []byte) Message {
 	parsed, err := parse(b)
+	if _, failed := unknownExtension(err); failed {
+		parsed, err = parse(mendMessage(b))
+	}
 	if err != nil {
 		return &Malformed{Reply: refusal(parsed, err)}
 	}

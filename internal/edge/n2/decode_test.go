@@ -84,6 +84,7 @@ func FuzzDecode(f *testing.F) {
 	for _, b := range captured(f) {
 		f.Add(b)
 	}
+	f.Add(fromHex(f, "000b402a 000003 000a00020001 005500020001 00794017 4800f110000009000000f110000001 0000 090740 01ff 00")) // an unknown extension
 	f.Fuzz(func(t *testing.T, b []byte) {
 		var answer Message
 		switch m := Decode(b).(type) {

@@ -158,7 +158,12 @@ func (r *reader) session(id *ie.PDUSessionID) SessionID { return SessionID(need(
 
 // transfer decodes a container that TS 38.413 means for the SMF.
 func (r *reader) transfer(b *aper.OctetString, into element) {
-	r.require(guarded(func() error { return ie.UnmarshalBinary(*need(r, b), into) }) == nil)
+	decode := func(b []byte) error { return ie.UnmarshalBinary(b, into) }
+	err := guarded(func() error { return decode(*need(r, b)) })
+	if _, failed := unknownExtension(err); failed {
+		err = guarded(func() error { return decode((&mender{decode: decode}).mend(*b)) })
+	}
+	r.require(err == nil)
 }
 
 // element is any of the library's information elements.
