@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -41,7 +42,8 @@ func edgeCommand() *cobra.Command {
 		Use:   "edge [EDGE]",
 		Short: "Serve standard 5G base stations and their phones",
 		Long: "Edge runs one edge, by default the federation's first, until it is interrupted. To the gNBs that the federation file\n" +
-			"lists for it, it is an AMF, an SMF and a UPF. `baton up` starts this machine's edges too. On a kernel with no SCTP it needs CAP_NET_RAW.",
+			"lists for it, it is an AMF, an SMF and a UPF. `baton up` starts this machine's edges too. It needs CAP_NET_RAW, unless its SCTP is in UDP.\n" +
+			"SIGINT stops it for good, and shuts its associations down. After SIGTERM or a kill they wait 10 s for its next process.",
 		Example: "  baton edge\n  baton edge edge-2",
 		Args:    cobra.MaximumNArgs(1),
 	}
@@ -57,6 +59,7 @@ func edgeCommand() *cobra.Command {
 	data := cacheFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
 		if *pidFile != 0 {
+			syscall.CloseOnExec(*pidFile) // or the keeper of its sockets would hold the lock
 			if err := deploy.WritePid(*pidFile, os.Getpid()); err != nil {
 				return err
 			}
@@ -88,20 +91,21 @@ func edgeCommand() *cobra.Command {
 		go func() { _ = server.Serve(listener) }() // it ends only when it is closed
 		defer func() { err = errors.Join(err, server.Close()) }()
 		e.Flight = openFlight(*dir, name, func(text string) { e.Log.Warn(text) })
-		return e.Run(untilRestart(cmd.Context()))
+		return e.Run(untilSignal(cmd.Context()))
 	}
 	return cmd
 }
 
-// untilRestart returns a context that also ends, with host.ErrRestart, at the signal for that.
-func untilRestart(parent context.Context) context.Context {
-	ctx, end := context.WithCancelCause(parent)
+// untilSignal returns a context that ends at a signal to stop or restart. Its cause says whether another process follows.
+func untilSignal(parent context.Context) context.Context {
+	ctx, end := context.WithCancelCause(context.WithoutCancel(parent))
 	signals := make(chan os.Signal, 1)
-	signal.Notify(signals, deploy.EdgeRestartSignal)
-	go func() {
-		<-signals
-		end(host.ErrRestart)
-	}()
+	signal.Notify(signals, deploy.EdgeRestartSignal, deploy.EdgeStopSignal, syscall.SIGTERM)
+	causes := map[os.Signal]error{deploy.EdgeRestartSignal: host.ErrRestart, deploy.EdgeStopSignal: host.ErrForGood}
+	if parent.Err() != nil { // before this could tell by which signal
+		end(nil)
+	}
+	go func() { end(causes[<-signals]) }()
 	return ctx
 }
 

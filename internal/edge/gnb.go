@@ -49,6 +49,9 @@ func (e *Edge) AssociationUp(now mono.Time, a Association, peer netip.Addr, outS
 	return true
 }
 
+// Associations lists those that are up. After Retain, the host must end each that it does not have.
+func (e *Edge) Associations() []Association { return slices.Sorted(maps.Keys(e.associations)) }
+
 // AssociationDown says that an association has ended. Its UEs keep their sessions, and become idle unless the gNB retains them.
 func (e *Edge) AssociationDown(now mono.Time, a Association) {
 	e.now = now

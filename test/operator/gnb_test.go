@@ -206,7 +206,7 @@ func TestStandardPhonesChangeCoreInACallAndAreBilledExactly(t *testing.T) {
 	}
 	c.awaitExactBills()
 	a.await("the gNBs hear that their edges have stopped", func() bool {
-		return errors.Is(towers[0].ended, sctp.ErrAborted) && errors.Is(towers[1].ended, sctp.ErrAborted)
+		return errors.Is(towers[0].ended, io.EOF) && errors.Is(towers[1].ended, io.EOF)
 	})
 }
 
@@ -217,7 +217,7 @@ func TestAnEdgeThatIsStoppedOrKilledKeepsItsSessions(t *testing.T) {
 	g := a.tower(1)
 	c := a.calls(4, g)
 	reconnect := func(retains bool) {
-		a.await("the gNB learns of the restart", func() bool { return errors.Is(g.ended, sctp.ErrAborted) })
+		a.await("the gNB learns of the restart", func() bool { return errors.Is(g.ended, io.EOF) })
 		a.loop.Do(func() { g.Retains = retains })
 		a.connect(g)
 		c.talk()

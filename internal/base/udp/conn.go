@@ -22,6 +22,7 @@ const bufferBytes = 16 << 20
 type Conn struct {
 	fd      int
 	local   netip.AddrPort
+	floats  bool // see ListenFloating
 	in      receiver
 	out     *transmitter
 	courier *Courier // or nil
@@ -30,6 +31,7 @@ type Conn struct {
 	priority   receiver
 
 	watched, polled []unix.PollFd
+	stirred         bool // see Stirred
 
 	waits     bool // it has waited, and counts among the waiters
 	usualWait time.Duration
@@ -49,7 +51,9 @@ type message struct {
 }
 
 // Listen opens a socket on addr. Port zero picks a free port.
-func Listen(addr netip.AddrPort) (*Conn, error) {
+func Listen(addr netip.AddrPort) (*Conn, error) { return newConn(addr, false) }
+
+func newConn(addr netip.AddrPort, floats bool) (*Conn, error) {
 	if !addr.Addr().Is4() {
 		return nil, fmt.Errorf("listen on UDP %v: not an IPv4 address", addr)
 	}
@@ -57,14 +61,19 @@ func Listen(addr netip.AddrPort) (*Conn, error) {
 	if err != nil {
 		return nil, fmt.Errorf("listen on UDP %v: %w", addr, err)
 	}
-	c := &Conn{fd: fd, priorityFD: -1, out: new(transmitter)}
+	c := &Conn{fd: fd, floats: floats, priorityFD: -1, out: new(transmitter)}
 	if err := c.open(addr); err != nil {
 		return nil, fmt.Errorf("listen on UDP %v: %w", addr, errors.Join(err, unix.Close(fd)))
 	}
 	return c, nil
 }
 
-func bind(fd int, addr netip.AddrPort) error {
+func (c *Conn) bind(fd int, addr netip.AddrPort) error {
+	if c.floats {
+		if err := unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_TRANSPARENT, 1); err != nil {
+			return err
+		}
+	}
 	return errors.Join(
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, bufferBytes),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_SNDBUF, bufferBytes),
@@ -78,14 +87,20 @@ func bind(fd int, addr netip.AddrPort) error {
 }
 
 func (c *Conn) open(addr netip.AddrPort) error {
-	if err := bind(c.fd, addr); err != nil {
+	if err := c.bind(c.fd, addr); err != nil {
 		return err
 	}
+	return c.prepare()
+}
+
+// prepare follows the binding of the socket.
+func (c *Conn) prepare() error {
 	bound, err := unix.Getsockname(c.fd)
 	if err != nil {
 		return err
 	}
-	c.local = netip.AddrPortFrom(addr.Addr(), uint16(bound.(*unix.SockaddrInet4).Port))
+	at := bound.(*unix.SockaddrInet4)
+	c.local = netip.AddrPortFrom(netip.AddrFrom4(at.Addr), uint16(at.Port))
 	c.bell, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	return err
 }

@@ -41,7 +41,7 @@ func (c *Conn) OpenPriorityQueue() error {
 	err = errors.Join(
 		unix.SetsockoptInt(c.fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
 		unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1),
-		bind(fd, c.local),
+		c.bind(fd, c.local),
 		unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(steering)), Filter: &steering[0]}),
 	)
 	if err != nil {

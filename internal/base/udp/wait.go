@@ -31,6 +31,12 @@ func (c *Conn) Watch(fd int) {
 	c.watched = append(c.watched, unix.PollFd{Fd: int32(fd), Events: unix.POLLIN})
 }
 
+// Stirred reports whether a watched file has ended a wait since the last call.
+func (c *Conn) Stirred() (was bool) {
+	was, c.stirred = c.stirred, false
+	return was
+}
+
 // Doze waits as Read does, except that arrivals do not end the wait.
 func (c *Conn) Doze(notBefore, until mono.Time) {
 	if until > notBefore {
@@ -66,6 +72,7 @@ func (c *Conn) poll(arrivals bool, until mono.Time) bool {
 	c.polling.Store(false)
 	if slices.ContainsFunc(fds[2:], func(watched unix.PollFd) bool { return watched.Revents != 0 }) {
 		c.woken.Store(true)
+		c.stirred = slices.ContainsFunc(fds[3:], func(watched unix.PollFd) bool { return watched.Revents != 0 })
 	}
 	if fds[0].Revents != 0 {
 		var count [8]byte

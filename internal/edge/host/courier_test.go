@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
+	"baton/internal/edge/front"
 )
 
 func TestAWriterSendsNothingBeforeThePacketsOfItsTurn(t *testing.T) {
@@ -23,10 +24,10 @@ func TestAWriterSendsNothingBeforeThePacketsOfItsTurn(t *testing.T) {
 	defer l.courier.Close()
 	n3.Send(gnb.LocalAddr(), []byte{1})
 	l.courier.Take() // and its goroutine gets no processor
-	a := &association{queue: make(chan []outgoing, 1)}
-	a.queue <- nil
-	close(a.queue)
-	l.write(a)
+	l.n2Batches = make(chan front.Batch, 1)
+	l.n2Batches <- front.Batch{}
+	close(l.n2Batches)
+	l.writeN2(nil)
 	if len(gnb.Read(0, mono.Now().Add(5*time.Second))) != 1 {
 		t.Error("the packet is still with the courier")
 	}

@@ -24,8 +24,8 @@ const (
 
 // figures are the host's own counts.
 type figures struct {
-	strangers, uncoded, overflows atomic.Uint64
-	late, shed                    uint64 // packets; only the loop uses these
+	strangers  uint64
+	late, shed uint64 // packets
 }
 
 // Health is what the loop last said of itself. Any goroutine may read it.
@@ -95,7 +95,7 @@ func (l *loop) refusal(now mono.Time, status *edge.Status) string {
 	if ofSetup := status.Refusal; ofSetup != nil {
 		return fmt.Sprintf("it refused gNB %d at %v: %s", ofSetup.GNB, ofSetup.Address, ofSetup.Why)
 	}
-	if s := l.stranger.Load(); s != nil && now.Sub(s.at) < strangerShownFor && !l.lists(l.topology, s.address) {
+	if s := l.stranger; s != nil && now.Sub(s.at) < strangerShownFor && !l.lists(l.topology, s.address) {
 		return fmt.Sprintf("it refused SCTP from %v, which is not among its gnbs", s.address)
 	}
 	for _, g := range status.GNBs {
@@ -108,11 +108,11 @@ func (l *loop) refusal(now mono.Time, status *edge.Status) string {
 
 func (l *loop) counters(ofEdge edge.Counters) map[string]uint64 {
 	counters := map[string]uint64{
-		"edge_addresses_refused": l.figures.strangers.Load(),
+		"edge_addresses_refused": l.figures.strangers,
 		"edge_packets_late":      l.figures.late,
 		"edge_packets_shed":      l.figures.shed,
-		"edge_ngap_faults":       l.figures.uncoded.Load(),
-		"edge_gnbs_not_reading":  l.figures.overflows.Load(),
+		"edge_ngap_faults":       l.front.Uncoded,
+		"edge_gnbs_not_reading":  l.front.NotReading,
 	}
 	for c, count := range ofEdge {
 		counters["edge_"+edge.Counter(c).String()] = count

@@ -1,8 +1,8 @@
 // Package host is the program of an edge. It runs the pure edge.Edge between its sockets.
 //
-//	N2: SCTP ── a reader and a writer for each association, which code NGAP ──┐
-//	N3: UDP ──────────────────────────────────────────────────────────────────┼── one loop, and a courier for its sends
-//	the node's own UDP socket: the radio and the mesh ────────────────────────┘
+//	N2: SCTP, by the front ────────────────────────────┐
+//	N3: UDP ───────────────────────────────────────────┼── one loop, with a courier and a writer for its sends
+//	the node's own UDP socket: the radio and the mesh ─┘
 package host
 
 import (
@@ -18,6 +18,7 @@ import (
 	"baton/internal/base/shm"
 	"baton/internal/base/udp"
 	"baton/internal/edge"
+	"baton/internal/edge/addresses"
 	"baton/internal/edge/records"
 	"baton/internal/edge/sctp"
 	"baton/internal/network/flight"
@@ -45,6 +46,10 @@ const (
 // that, since the calls would be silent while they were saved.
 var ErrRestart = errors.New("the edge is being restarted")
 
+// ErrForGood is the cause with which to end it if no process follows, so that the gNBs' associations are shut down at once.
+// With any other cause they wait addresses.KeptFor for one.
+var ErrForGood = errors.New("the edge is being stopped for good")
+
 // Edge is one edge's process.
 type Edge struct {
 	gossip.State        // that it starts with
@@ -58,7 +63,7 @@ type Edge struct {
 	Listening    func()           // is called, unless it is nil, once the last process's UEs are restored and N2 is open
 }
 
-// Run serves the edge's gNBs until ctx ends. Then it finishes its handovers, aborts their associations, hands in its last counts, and leaves its UEs to its next process.
+// Run serves the edge's gNBs until ctx ends. Then it finishes its handovers, hands in its last counts, and leaves its associations and UEs to its next process.
 func (e Edge) Run(ctx context.Context) (err error) {
 	self := e.Credentials.Node
 	settings := e.Topology.EdgeOf(self)
@@ -66,28 +71,26 @@ func (e Edge) Run(ctx context.Context) (err error) {
 		return fmt.Errorf("%s is no edge, or is retired", e.Topology.NodeName(self))
 	}
 	l, lab := newLoop(e), cmp.Or[Lab](e.Lab, noLab{})
-	core, err := udp.Listen(lab.Bound(e.Topology.Node(self).Bound()))
+	l.addresses, err = addresses.Open(addresses.Config{
+		Core: lab.Bound(e.Topology.Node(self).Bound()), N3: lab.Bound(settings.N3), N2: sctp.Address{AddrPort: lab.Bound(settings.N2), UDPPort: settings.SCTPOverUDP},
+		Owner: fmt.Sprintf("%x %v", e.Credentials.Authority.RawSubjectPublicKeyInfo, self.Core()), OneQueue: e.Lab != nil,
+	})
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, core.Close()) }()
-	l.core, err = lab.Shape(core)
-	if err != nil {
+	parting := addresses.Parting{Awaited: true} // by a process that fails to start
+	defer func() { err = errors.Join(err, l.addresses.Close(parting)) }()
+	core, n3 := l.addresses.Core, l.addresses.N3
+	if l.core, err = lab.Shape(core); err != nil {
 		return err
 	}
-	if err := l.core.OpenPriorityQueue(); err != nil {
+	if err := l.addresses.Take(l.core.Wake); err != nil {
 		return err
 	}
-	n3, err := udp.Listen(lab.Bound(settings.N3))
-	if err != nil {
-		return fmt.Errorf("N3: %w", err)
-	}
-	defer func() { err = errors.Join(err, n3.Close()) }()
 	n3.MarkBy(l.markOf)
 	if e.Lab != nil {
 		n3.IgnoreMarks() // datagrams of different marks pass each other, and the lab's notes must precede the packets that they are about
 	}
-	core.WatchSocket(n3)
 	if short := core.CheckBuffer(); short != nil {
 		e.Log.Warn(short.Error())
 	}
@@ -102,7 +105,7 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	if memory, unusable := e.memory("ues", mostMemoryBytes); unusable != nil {
 		e.Log.Warn("if it is restarted, its UEs lose their sessions", "why", unusable)
 	} else {
-		defer func() { err = errors.Join(err, memory.Close(l.stopping && l.leavesNothing())) }()
+		defer func() { err = errors.Join(err, memory.Close(l.stopping && l.leavesNothing() && !parting.Awaited)) }()
 		ues, l.keepsUEs = memory, true
 	}
 	if memory, unusable := e.memory("outbox1", mostMemoryBytes); unusable == nil {
@@ -132,47 +135,31 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	if left := l.edge.Retain(mono.Now(), l.records); left > 0 {
 		e.Log.Info("it goes on with the UEs of its last process", "ues", left)
 	}
+	l.openN2(settings.N2.Port())
 	for ctx.Err() == nil && l.edge.Proxy().Restoring() {
 		l.turn(0)
 	}
-	var tags []byte // without them, a gNB is slower to learn that the edge was killed
-	if memory, unusable := e.memory("sctp1", 2*sctp.MemoryBytes); unusable == nil {
-		defer func() { err = errors.Join(err, memory.Close(l.stopping)) }()
-		for len(memory.Bytes()) < sctp.MemoryBytes && memory.Grow() {
-		}
-		if len(memory.Bytes()) >= sctp.MemoryBytes {
-			tags = memory.Bytes()[:sctp.MemoryBytes]
-		}
-	}
-	listener, err := sctp.Listen(sctp.Address{AddrPort: lab.Bound(settings.N2), UDPPort: settings.SCTPOverUDP}, l.admits, tags)
-	if err != nil {
-		return fmt.Errorf("N2: %w", err)
-	}
-	e.Log.Info("listening", "n2", settings.N2, "sctp", listener.Transport(), "n3", settings.N3, "core", settings.Core)
-
+	l.serving = ctx.Err() == nil
+	e.Log.Info("listening", "n2", settings.N2, "n3", settings.N3, "core", settings.Core)
 	if e.Listening != nil {
 		e.Listening()
 	}
 
-	serving, fail := context.WithCancelCause(context.WithoutCancel(ctx))
-	defer fail(nil)
-	go func() { fail(l.accept(serving, listener)) }()
-	go l.files.Run(serving, gossip.Logging(func(trouble string) { e.Log.Warn(trouble) }))
-	defer context.AfterFunc(serving, l.core.Wake)()
+	following, stopFollowing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopFollowing()
+	go l.files.Run(following, gossip.Logging(func(trouble string) { e.Log.Warn(trouble) }))
 	defer context.AfterFunc(ctx, l.core.Wake)()
-	for serving.Err() == nil && ctx.Err() == nil {
+	for ctx.Err() == nil {
 		l.turn(mono.Never)
 	}
 	l.windDown()
-	fail(nil)
-	l.stop()
+	stopFollowing()
+	l.stopping = true
 	if !l.keepsUEs || !errors.Is(context.Cause(ctx), ErrRestart) {
 		l.save()
 	}
-	if ctx.Err() == nil {
-		err = fmt.Errorf("N2: %w", context.Cause(serving))
-	}
-	return errors.Join(err, listener.Close())
+	parting = l.closeN2(l.keepsUEs && !errors.Is(context.Cause(ctx), ErrForGood) && l.topology.EdgeOf(self) != nil)
+	return nil
 }
 
 // memory opens a file in which the edge keeps something for its next process.
@@ -194,14 +181,6 @@ func (l *loop) windDown() {
 		for end := mono.Now().Add(windDownEvery); mono.Now() < end; {
 			l.turn(end)
 		}
-	}
-}
-
-// stop does not tell the Edge that its associations have ended, so the next process finds each UE as it was.
-func (l *loop) stop() {
-	l.stopping = true
-	for id := range l.associations {
-		l.Abort(id)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 type Lab interface {
 	// Bound returns what to bind, to be reached at an address.
 	Bound(netip.AddrPort) netip.AddrPort
-	// Shape puts the lab's links below the node's own socket.
+	// Shape puts the lab's links below the node's own socket, with a priority queue of their own.
 	Shape(*udp.Conn) (Socket, error)
 	// Watch is given the proxy before its first UE, and the N3 socket, on which it may send from the loop's goroutine.
 	Watch(*proxy.Proxy, udp.Socket)
@@ -22,7 +22,6 @@ type Lab interface {
 type Socket interface {
 	udp.Socket
 	udp.PriorityQueue
-	OpenPriorityQueue() error
 	ReadAt() mono.Time
 	Counters(into map[string]uint64)
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"log/slog"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,6 +11,8 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/edge"
+	"baton/internal/edge/addresses"
+	"baton/internal/edge/front"
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/records"
@@ -32,17 +35,11 @@ const (
 	// eventsPerTurn bounds how long N2 keeps the loop from packets. A message that opens a connection counts as openingCost of them.
 	eventsPerTurn = 64
 	openingCost   = 4
-	// queuedPerTurn of those can be sorted in a tenth of that time.
-	queuedPerTurn = 512
 	// The edge is behind if behindAt are left over. It takes about as long over them as a packet may wait.
 	behindAt = 512
-	// The most that the readers may have decoded. Beyond it they wait, and SCTP's window holds the gNBs back.
-	waitingOpenings = 1 << 13
-	waitingEvents   = 1 << 14
-	waitingUrgent   = 256
 )
 
-// loop owns the Edge, and is its edge.Output. Other goroutines use only the three queues, files, latest, stranger and core.Wake.
+// loop owns the Edge, and is its edge.Output. Other goroutines use only n2Batches, files, latest and core.Wake.
 type loop struct {
 	self    session.NodeID
 	log     *slog.Logger
@@ -56,33 +53,34 @@ type loop struct {
 	stalls  flight.Loop
 	names   *nameStore // or nil
 
-	urgent, events, openings chan event // see queueFor
-	latest                   atomic.Pointer[federation.Topology]
-	stranger                 atomic.Pointer[stranger]
+	addresses *addresses.Set
+	front     *front.Front
+	n2Batches chan front.Batch
+	n2Writer  sync.WaitGroup
+	n2Backlog bool
+	stranger  *stranger // or nil
 
-	files *gossip.Follower
-	peer  *gossip.Peer
-	state *gossip.State // that the peer has
+	latest atomic.Pointer[federation.Topology]
+	files  *gossip.Follower
+	peer   *gossip.Peer
+	state  *gossip.State // that the peer has
 
-	topology     *federation.Topology // that the Edge has
-	associations map[edge.Association]*association
-	spokenTo     []*association // in this turn
-	turnedAt     mono.Time
-	dueAt        mono.Time
-	reportAt     mono.Time
-	waited       time.Duration // the longest that a datagram of this turn had
-	unfinished   bool          // the last turn has left signalling
-	keepsUEs     bool          // in shared memory
-	stopping     bool
-	pressure     pressure
-	figures      figures
+	topology   *federation.Topology // that the Edge has
+	turnedAt   mono.Time
+	dueAt      mono.Time
+	reportAt   mono.Time
+	waited     time.Duration // the longest that a datagram of this turn had
+	unfinished bool          // the last turn has left signalling
+	keepsUEs   bool          // in shared memory
+	serving    bool          // it reads N2
+	stopping   bool
+	pressure   pressure
+	figures    figures
 }
 
 func newLoop(e Edge) *loop {
 	l := &loop{
 		self: e.Credentials.Node, log: e.Log, health: e.Health, topology: e.Topology, stalls: flight.Loop{Recorder: e.Flight},
-		events: make(chan event, waitingEvents), urgent: make(chan event, waitingUrgent), openings: make(chan event, waitingOpenings),
-		associations: map[edge.Association]*association{},
 	}
 	l.latest.Store(e.Topology)
 	return l
@@ -94,7 +92,7 @@ func (l *loop) turn(limit mono.Time) {
 	if l.unfinished || l.n3.Backlog() {
 		notBefore = 0
 	}
-	if l.n3.Backlog() || l.queued() > 0 {
+	if l.n3.Backlog() || l.n2Backlog || l.front.Queued() > 0 && l.takesN2() {
 		until = notBefore
 	}
 	fromCore := l.stalls.Read(l.core, notBefore, until)
@@ -129,6 +127,7 @@ func (l *loop) turn(limit mono.Time) {
 func (l *loop) send() {
 	busy := mono.Now().Sub(l.turnedAt) >= gather
 	l.dueAt = min(l.dueAt, l.edge.Proxy().FlushMesh(mono.Now()))
+	toGNBs := l.endN2(mono.Now())
 	l.edge.Proxy().EndTurn()
 	if !busy || l.toCore.FillsABatch() {
 		l.n3.Flush() // no core may hear of a packet's count before the packet has left
@@ -138,16 +137,20 @@ func (l *loop) send() {
 		l.courier.Take()
 	}
 	l.core.Flush()
-	cpu.Stay() // a full loop never waits. The courier and the writers are woken after this, or they would run in its place.
+	cpu.Stay() // a full loop never waits. The courier and the writer are woken after this, or they would run in its place.
 	if busy {
 		l.courier.Wake()
 	}
-	l.flushN2()
+	l.sendN2(toGNBs)
+	l.addresses.Answer()
 }
 
 // signal does a bounded piece of signalling, or only what cannot wait.
 func (l *loop) signal(now mono.Time, packetsLate bool) {
-	if packetsLate || l.queued()+l.edge.Waking() >= behindAt {
+	if l.serving {
+		l.readN2(now)
+	}
+	if packetsLate || l.front.Queued()+l.edge.Waking() >= behindAt {
 		l.edge.Behind(now)
 	}
 	yields, room := l.pressure.yields(l.turnedAt, now), eventsPerTurn
@@ -155,17 +158,21 @@ func (l *loop) signal(now mono.Time, packetsLate bool) {
 		room = 0
 	}
 	l.edge.Proxy().Yield(yields)
-	room = l.readN2(room, func(e event) { l.take(now, e) })
-	if l.waited >= wakingWaitsAfter {
-		room /= leastShare
+	if l.takesN2() {
+		if room = l.front.Deliver(now, room); l.waited >= wakingWaitsAfter {
+			room /= leastShare
+		}
+		l.edge.TakeOpenings(now, room/openingCost)
 	}
-	l.readOpenings(now, room)
 	l.dueAt = min(l.edge.Flush(now), l.reportAt)
-	l.unfinished = l.dueAt <= now+1 || l.queued() >= eventsPerTurn/openingCost || l.edge.Waking() > 0 && !l.stopping
+	l.unfinished = l.dueAt <= now+1 || l.takesN2() && (l.front.Queued() >= eventsPerTurn/openingCost || l.edge.Waking() > 0)
 	if !yields {
 		l.pressure.signalled(now, mono.Now(), l.unfinished)
 	}
 }
+
+// takesN2 reports whether the Edge is to have gNBs' messages. Those that come while it stops are left to its successor.
+func (l *loop) takesN2() bool { return l.serving && !l.stopping }
 
 // readCore takes the priority queue of the node's own socket, then a batch of the ordinary one and what waits behind it.
 // It returns the time after that, as does readN3.

@@ -15,7 +15,15 @@ const (
 	Unsent                     // its packets that an earlier process counted, and may not have sent
 )
 
-// The front's are from 16.
+// The front's are from 16. See sctp/assoc/keep.go.
+const (
+	SCTPEndpoint    Kind = 16 + iota // its secret, and the last association's number
+	SCTPAssociation                  // by its number
+	// The rest are by an association's number and a TSN.
+	SCTPWritten // a chunk that the peer has yet to acknowledge
+	SCTPEarly   // a chunk that has come before an earlier one
+	SCTPUnread  // a message that has been acknowledged, and not yet acted on
+)
 
 // Those of gNBs and their connections are from 32.
 

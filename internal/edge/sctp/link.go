@@ -1,66 +1,104 @@
 package sctp
 
 import (
+	"encoding/binary"
 	"errors"
-	"fmt"
-	"net"
 	"net/netip"
 	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"baton/internal/edge/sctp/assoc"
 )
 
-// socketBuffer holds a few associations' windows.
-const socketBuffer = 4 * assoc.Window
+var be = binary.BigEndian
 
-// link carries whole SCTP packets. A way is the peer's IP address, and its UDP port if the link has ports.
-type link interface {
-	receive(into []byte) (n int, way netip.AddrPort, err error)
-	// send does not fail: a packet that cannot be sent is lost, and is repeated as any other.
-	send(way netip.AddrPort, packet []byte)
-	Close() error
+// Link carries whole SCTP packets to and from one endpoint. A way is the peer's IP address, with its UDP port if there is one.
+// One goroutine may read while others send.
+type Link struct {
+	sockets []int  // the one that is read comes first, and the one that sends last
+	source  []byte // the control message that gives a packet in IP its address, or nil in UDP
+	buffer  []byte
 }
 
-type udpLink struct{ *net.UDPConn }
+// Take is given a packet, which it must not keep.
+type Take func(way netip.AddrPort, packet []byte)
 
-func openUDP(at netip.AddrPort) (udpLink, error) {
-	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(at))
+// Adopt makes a Link of the Sockets of another at the same address, and closes them in the end.
+func Adopt(at Address, sockets []int) *Link {
+	l := &Link{sockets: sockets, buffer: make([]byte, 1<<16)}
+	if at.UDPPort == 0 {
+		l.source = unix.PktInfo4(&unix.Inet4Pktinfo{Spec_dst: at.Addr().As4()})
+	}
+	return l
+}
+
+// Sockets returns its descriptors. While any process has them all, packets wait there, and the kernel answers none.
+// The first is readable when a packet waits.
+func (l *Link) Sockets() []int { return l.sockets }
+
+// Read takes the packets that wait, up to a number, and reports whether it may have left some. It does not wait.
+func (l *Link) Read(most int, take Take) (more bool) {
+	for range most {
+		var from unix.RawSockaddrInet4 // a packet socket's longer name is cut short, and not used
+		size := uint32(unsafe.Sizeof(from))
+		n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(l.sockets[0]), uintptr(unsafe.Pointer(&l.buffer[0])), uintptr(len(l.buffer)),
+			0, uintptr(unsafe.Pointer(&from)), uintptr(unsafe.Pointer(&size)))
+		switch {
+		case errno == unix.EAGAIN:
+			return false
+		case errno != 0: // such as that the interface has gone down, which is said once
+		case l.source == nil:
+			take(netip.AddrPortFrom(netip.AddrFrom4(from.Addr), be.Uint16((*[2]byte)(unsafe.Pointer(&from.Port))[:])), l.buffer[:n])
+		default:
+			takeIP(l.buffer[:n], take)
+		}
+	}
+	return true
+}
+
+// takeIP takes the SCTP out of an IPv4 packet, which Ethernet may have padded.
+func takeIP(p []byte, take Take) {
+	const leastHeader = 20
+	if len(p) < leastHeader {
+		return
+	}
+	header, length := int(p[0]&0xf)*4, int(be.Uint16(p[2:]))
+	if header >= leastHeader && header <= length && length <= len(p) {
+		assoc.FillChecksum(p[header:length])
+		take(netip.AddrPortFrom(netip.AddrFrom4([4]byte(p[12:])), 0), p[header:length])
+	}
+}
+
+// Listen has a goroutine call read whenever packets have come, until stop returns. read must Read all that wait.
+func (l *Link) Listen(read func()) (stop func(), err error) {
+	copied, err := unix.FcntlInt(uintptr(l.sockets[0]), unix.F_DUPFD_CLOEXEC, 0) // Go's poller wakes a thread for each arrival while it knows a descriptor
 	if err != nil {
-		return udpLink{}, err
+		return nil, err
 	}
-	_ = conn.SetReadBuffer(socketBuffer) // with less, a burst is repeated
-	return udpLink{conn}, nil
+	file, done := os.NewFile(uintptr(copied), "sctp"), make(chan struct{})
+	raw, _ := file.SyscallConn() // it fails only for a nil file
+	go func() {
+		defer close(done)
+		_ = raw.Read(func(uintptr) bool { read(); return false }) // until the file is closed
+	}()
+	return func() {
+		_ = file.Close() // it fails only the second time
+		<-done
+	}, nil
 }
 
-func (l udpLink) receive(into []byte) (int, netip.AddrPort, error) {
-	return l.ReadFromUDPAddrPort(into)
+// Send does not fail: a packet that cannot be sent is lost, and is repeated as any other.
+func (l *Link) Send(way netip.AddrPort, packet []byte) {
+	_ = unix.Sendmsg(l.sockets[len(l.sockets)-1], packet, l.source, socketAddress(way), 0)
 }
 
-func (l udpLink) send(way netip.AddrPort, packet []byte) { _, _ = l.WriteToUDPAddrPort(packet, way) }
-
-// ipLink hears every SCTP packet for its address, whatever the port.
-type ipLink struct{ *net.IPConn }
-
-func openIP(at netip.Addr) (ipLink, error) {
-	conn, err := net.ListenIP("ip4:132", &net.IPAddr{IP: at.AsSlice()})
-	if errors.Is(err, os.ErrPermission) {
-		return ipLink{}, fmt.Errorf("this kernel has no SCTP, and to do without needs CAP_NET_RAW; run `modprobe sctp`, or set sctp_over_udp: %w", err)
-	} else if err != nil {
-		return ipLink{}, err
+// Close closes this process's descriptors.
+func (l *Link) Close() (err error) {
+	for _, socket := range l.sockets {
+		err = errors.Join(err, unix.Close(socket))
 	}
-	_ = conn.SetReadBuffer(socketBuffer) // with less, a burst is repeated
-	return ipLink{conn}, nil
-}
-
-func (l ipLink) receive(into []byte) (int, netip.AddrPort, error) {
-	n, from, err := l.ReadFromIP(into)
-	if err != nil {
-		return 0, netip.AddrPort{}, err
-	}
-	addr, _ := netip.AddrFromSlice(from.IP)
-	return n, netip.AddrPortFrom(addr.Unmap(), 0), nil
-}
-
-func (l ipLink) send(way netip.AddrPort, packet []byte) {
-	_, _ = l.WriteToIP(packet, &net.IPAddr{IP: way.Addr().AsSlice()})
+	l.sockets = []int{-1}
+	return err
 }

@@ -3,10 +3,11 @@ package sctp
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math/rand/v2"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -14,7 +15,6 @@ import (
 	"runtime"
 	"strings"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -68,6 +68,7 @@ func ownNetwork(t *testing.T) {
 	run(t, "", "ip link set lo up")
 }
 
+// TestWithLibusrsctp has loss, reordering and takeovers.
 func TestWithLibusrsctp(t *testing.T) {
 	need(t, "gcc")
 	if _, err := os.Stat("/usr/include/usrsctp.h"); err != nil {
@@ -78,12 +79,15 @@ func TestWithLibusrsctp(t *testing.T) {
 	run(t, dir, `gcc -o "$D/peer" testdata/usrsctp.c -lusrsctp`)
 	ownNetwork(t) // as root, libusrsctp would abort the SCTP in IP of every other test
 	at := Address{netip.AddrPortFrom(loopback, testPort), 9899}
-	l := listen(t, at, anybody, silentFor)
-	wait := start(t, filepath.Join(dir, "peer"), at.Addr().String(), fmt.Sprint(at.Port()), "9900", fmt.Sprint(at.UDPPort), "500")
-	a := accept(t, l)
-	checkEcho(t, a, 500)
-	if _, err := a.Read(); !errors.Is(err, io.EOF) {
-		t.Fatalf("a shutdown ended with %v", err)
+	s := serve(t, at)
+	s.dice = rand.New(rand.NewPCG(1, 0))
+	wait := start(t, filepath.Join(dir, "peer"), at.Addr().String(), fmt.Sprint(at.Port()), "9900", fmt.Sprint(at.UDPPort), "200")
+	s.accept()
+	s.checkEcho(200)
+	s.dice = nil
+	s.awaitEnd(io.EOF)
+	if s.takeovers == 0 {
+		t.Error("there was no takeover")
 	}
 	if _, err := wait(); err != nil {
 		t.Error(err)
@@ -94,7 +98,7 @@ func TestWithLibusrsctp(t *testing.T) {
 var guestModules = strings.Fields(`virtio_ring virtio virtio_pci_modern_dev virtio_pci_legacy_dev virtio_pci failover net_failover virtio_net
 	crc32c_generic libcrc32c udp_tunnel ip6_udp_tunnel sctp`)
 
-// TestWithLinux tries this package's use of the kernel, in a guest, against its own SCTP in IP.
+// TestWithLinux has a gNB with two addresses on Linux's SCTP, with loss, reordering and takeovers. It also runs a Link beside that kernel.
 // It boots Debian's cloud kernel, from where that is installed or from a package unpacked in $BATON_KERNEL_ROOT.
 func TestWithLinux(t *testing.T) {
 	need(t, "qemu-system-x86_64", "busybox")
@@ -109,30 +113,29 @@ func TestWithLinux(t *testing.T) {
 
 	ownNetwork(t)
 	run(t, dir, "ip tuntap add tap0 mode tap; ip address add 198.51.100.1/24 dev tap0; ip link set tap0 up")
-	host, guest := netip.MustParseAddrPort("198.51.100.1:38412"), netip.MustParseAddrPort("198.51.100.2:38412")
-	l, err := Listen(Address{AddrPort: host}, anybody, nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = l.Close() }()
+	s := serve(t, Address{AddrPort: netip.MustParseAddrPort("198.51.100.1:38412")})
 	wait := start(t, "qemu-system-x86_64", "-m", "256", "-nographic", "-no-reboot", "-kernel", kernels[0], "-initrd", filepath.Join(dir, "initrd"),
 		"-append", "console=ttyS0 quiet panic=-1", "-netdev", "tap,id=n,ifname=tap0,script=no,downscript=no", "-device", "virtio-net-pci,netdev=n,romfile=")
 
-	accepted := accept(t, l)
-	checkEcho(t, accepted, 300)
-	time.Sleep(3 * heartbeatEvery) // each end must take the other's heartbeats
-	checkEcho(t, accepted, 4)
-	accepted.Abort()
-	made := dial(t, host.Addr(), Address{AddrPort: guest})
-	checkEcho(t, made, 300)
-	if err := made.Write(Message{Data: []byte("abort")}); err != nil {
+	s.accept()
+	s.dice = rand.New(rand.NewPCG(1, 0))
+	s.checkEcho(200)
+	s.dice, s.dead = nil, s.a.Way().Addr() // bug 1825
+	if err := s.a.Write(Message{Data: []byte("move")}); err != nil {
 		t.Fatal(err)
 	}
-	if _, err := made.Read(); !errors.Is(err, ErrAborted) {
-		t.Fatalf("the kernel's abort came as %v", err)
-	}
-	if out, err := wait(); err != nil || !strings.Contains(out, "the kernel's SCTP ended with: <nil>") {
-		t.Errorf("the guest did not end well: %v", err)
+	s.until("the gNB answers from its second address", func() (ok bool) {
+		_, ok = s.a.Read()
+		return ok
+	})
+	s.checkEcho(20)
+	s.a.Shutdown()
+	s.awaitEnd(net.ErrClosed)
+	out, err := wait()
+	for _, want := range []string{"echoes beside the kernel: 3", "without its sockets: connection reset", "the host's association ended with: EOF"} {
+		if err != nil || !strings.Contains(out, want) || s.takeovers == 0 {
+			t.Errorf("after %d takeovers the guest did not say %q: %v", s.takeovers, want, err)
+		}
 	}
 }
 
@@ -155,7 +158,12 @@ func packGuest(t *testing.T, dir, modules string) {
 			script += "/busybox insmod /" + filepath.Base(path) + "\n"
 		}
 	}
-	script += "/busybox ip address add 198.51.100.2/24 dev eth0\n/busybox ip link set eth0 up\n/guest\n/busybox reboot -f\n"
+	// The timers are far shorter than usual, so that losses take the test less time.
+	script += `/busybox mkdir /proc /dev; /busybox mknod /dev/null c 1 3; /busybox mount -t proc proc /proc; cd /proc/sys/net/sctp; echo 200 >rto_min; echo 400 >rto_initial; echo 1000 >rto_max; echo 200 >hb_interval
+/busybox ip address add 198.51.100.2/24 dev eth0; /busybox ip address add 198.51.100.3/24 dev eth0; /busybox ip link set eth0 up; /busybox ip link set lo up
+/guest
+/busybox reboot -f
+`
 	if err := os.WriteFile(filepath.Join(dir, "init"), []byte(script), 0o755); err != nil {
 		t.Fatal(err)
 	}

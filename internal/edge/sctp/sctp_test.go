@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -13,19 +15,20 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"baton/internal/base/mono"
+	"baton/internal/edge/records"
 	"baton/internal/edge/sctp/assoc"
 )
 
 const (
 	testPort = 38412
 	testPPID = 60
-	patience = 30 * time.Second // for anything that must happen
+	patience = 90 * time.Second // for anything that must happen
 )
 
 var loopback = netip.MustParseAddr("127.0.0.1")
-
-func anybody(netip.Addr) bool { return true }
 
 // ownAddress is one on loopback that no other test has.
 func ownAddress() netip.Addr {
@@ -34,219 +37,226 @@ func ownAddress() netip.Addr {
 
 func overUDP() Address { return Address{netip.AddrPortFrom(ownAddress(), testPort), 9899} }
 
-func listen(t testing.TB, at Address, admit func(netip.Addr) bool, silence time.Duration) *endpoint {
+// server is an edge's end of one association, on the test's goroutine.
+type server struct {
+	*testing.T
+	link     *Link
+	store    *records.Store
+	endpoint *assoc.Endpoint
+	a        *assoc.Association
+	admit    func(netip.Addr) bool
+
+	// If it has dice, one packet in troubleOneIn is lost each way, as many are late, and it is taken over about as often.
+	dice      *rand.Rand
+	late      [2]func()
+	takeovers int
+	dead      netip.Addr // nothing passes to or from it
+}
+
+const troubleOneIn = 40
+
+func serve(t *testing.T, at Address) *server {
 	t.Helper()
-	l, err := listenUser(at, admit, make([]byte, MemoryBytes), silence)
-	if err != nil {
+	link, err := Open(at)
+	if errors.Is(err, os.ErrPermission) {
+		t.Skip(err)
+	} else if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = l.Close() })
-	return l.(*endpoint)
+	t.Cleanup(func() { _ = link.Close() })
+	s := &server{T: t, link: link, store: records.Open(new(records.Heap)), admit: func(netip.Addr) bool { return true }}
+	s.endpoint = assoc.NewEndpoint(mono.Now(), at.Port(), [32]byte{1}, patience)
+	s.endpoint.Keep(s.store)
+	return s
 }
 
-func accept(t testing.TB, l Listener) Association {
-	t.Helper()
-	giveUp := time.AfterFunc(patience, func() { _ = l.Close() })
-	defer giveUp.Stop()
-	a, err := l.Accept()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return bounded(t, a)
-}
-
-// bounded has an association end with the test, or once the test has waited too long.
-func bounded(t testing.TB, a Association) Association {
-	giveUp := time.AfterFunc(3*patience, a.Abort)
-	t.Cleanup(func() {
-		giveUp.Stop()
-		a.Abort()
-	})
-	return a
-}
-
-func dial(t testing.TB, from netip.Addr, to Address) Association {
-	t.Helper()
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
-	defer cancel()
-	a, err := Dial(ctx, from, to)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return bounded(t, a)
-}
-
-// echo returns how many messages it sent back, and why the association ended.
-func echo(a Association) (n int, err error) {
-	for ; ; n++ {
-		m, err := a.Read()
-		if err != nil {
-			return n, err
+func (s *server) pass(direction int, deliver Take) func(netip.AddrPort, []byte) {
+	return func(way netip.AddrPort, packet []byte) {
+		switch packet = slices.Clone(packet); {
+		case way.Addr() == s.dead || s.unlucky():
+		case s.unlucky():
+			s.late[direction] = func() { deliver(way, packet) }
+		default:
+			deliver(way, packet)
+			if late := s.late[direction]; late != nil {
+				s.late[direction] = nil
+				late()
+			}
 		}
-		if err := a.Write(m); err != nil {
-			return n, err
+	}
+}
+
+func (s *server) unlucky() bool { return s.dice != nil && s.dice.IntN(troubleOneIn) == 0 }
+
+// until takes turns until done says so.
+func (s *server) until(what string, done func() bool) {
+	s.Helper()
+	for giveUp := mono.Now().Add(patience); !done(); {
+		s.endpoint.Flush(mono.Now(), s.pass(0, s.link.Send))
+		s.store.Commit()
+		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(s.link.Sockets()[0]), Events: unix.POLLIN}}, 5)
+		if ready > 0 && s.a != nil && s.a.Err() == nil && s.unlucky() {
+			s.endpoint = assoc.Resume(mono.Now(), s.store)
+			s.a = s.endpoint.Associations()[0]
+			s.takeovers++
 		}
+		s.link.Read(math.MaxInt, s.pass(1, func(way netip.AddrPort, packet []byte) {
+			if made := s.endpoint.Receive(mono.Now(), way, packet, s.admit); made != nil {
+				s.a = made
+			}
+		}))
+		if mono.Now() > giveUp {
+			s.Fatalf("it has waited in vain until %s", what)
+		}
+	}
+	s.endpoint.Flush(mono.Now(), s.link.Send)
+}
+
+func (s *server) accept() {
+	s.Helper()
+	s.until("a peer comes", func() bool { return s.a != nil })
+}
+
+func (s *server) awaitEnd(want error) {
+	s.Helper()
+	if s.until("the association ends", func() bool { return s.a.Err() != nil }); !errors.Is(s.a.Err(), want) {
+		s.Fatalf("the association ended with %v", s.a.Err())
 	}
 }
 
 // checkEcho sends messages of many sizes on every stream, and wants each back on its own stream, in order.
-func checkEcho(t *testing.T, a Association, count int) {
-	t.Helper()
+func (s *server) checkEcho(count int) {
+	s.Helper()
 	message := func(i int) Message {
 		size := []int{1, 90, 1300, 5000}[i%4]
 		if i%101 == 100 {
-			size = MaxMessage
+			size = assoc.MaxMessage
 		}
-		return Message{Stream: uint16(i) % a.Streams(), PPID: testPPID, Data: bytes.Repeat(fmt.Append(nil, i), size)[:size]}
+		return Message{Stream: uint16(i) % s.a.Streams(), PPID: testPPID, Data: bytes.Repeat(fmt.Append(nil, i), size)[:size]}
 	}
+	seen, written, read := make([]int, s.a.Streams()), 0, 0
+	s.until("all messages have come back", func() bool {
+		for written < count && s.a.Write(message(written)) == nil {
+			written++
+		}
+		for got, ok := s.a.Read(); ok; got, ok = s.a.Read() {
+			want := message(seen[got.Stream]*len(seen) + int(got.Stream))
+			if got.PPID != want.PPID || !bytes.Equal(got.Data, want.Data) {
+				s.Fatalf("message %d of stream %d has PPID %d and is %.20q, not %.20q", seen[got.Stream], got.Stream, got.PPID, got.Data, want.Data)
+			}
+			seen[got.Stream]++
+			read++
+		}
+		if read < count && s.a.Err() != nil {
+			s.Fatalf("after %d messages: %v", read, s.a.Err())
+		}
+		return read == count
+	})
+}
+
+// dialAndUse dials on a goroutine, and gives the error that ends use, or the dialling.
+func dialAndUse(t *testing.T, to Address, use func(Association) error) <-chan error {
+	ended := make(chan error, 1)
 	go func() {
-		for i := 0; i < count && a.Write(message(i)) == nil; i++ {
+		a, err := Dial(t.Context(), loopback, to)
+		if err == nil {
+			defer a.Abort()
+			context.AfterFunc(t.Context(), a.Abort)
+			err = use(a)
 		}
+		ended <- err
 	}()
-	seen := make([]int, a.Streams())
-	for range count {
-		got, err := a.Read()
+	return ended
+}
+
+func echo(a Association) error {
+	for {
+		m, err := a.Read()
 		if err != nil {
-			t.Fatal(err)
+			return err
 		}
-		want := message(seen[got.Stream]*len(seen) + int(got.Stream))
-		if got.PPID != want.PPID || !bytes.Equal(got.Data, want.Data) {
-			t.Fatalf("message %d of stream %d has PPID %d and is %.20q, not %.20q", seen[got.Stream], got.Stream, got.PPID, got.Data, want.Data)
+		if err := a.Write(m); err != nil {
+			return err
 		}
-		seen[got.Stream]++
 	}
 }
 
-func TestMessagesKeepTheirStreamsAndOrder(t *testing.T) {
+func (s *server) awaitPeer(ended <-chan error, want error) {
+	s.Helper()
+	s.until("the peer has ended", func() bool { return len(ended) > 0 })
+	if err := <-ended; !errors.Is(err, want) {
+		s.Errorf("the peer ended with %v", err)
+	}
+}
+
+func TestMessagesKeepTheirStreamsAndOrderUntilAShutdown(t *testing.T) {
 	for name, at := range map[string]Address{"udp": overUDP(), "ip": {AddrPort: overUDP().AddrPort}} {
 		t.Run(name, func(t *testing.T) {
-			l, err := Listen(at, anybody, nil)
-			if errors.Is(err, os.ErrPermission) {
-				t.Skip(err)
-			} else if err != nil {
-				t.Fatal(err)
-			}
-			defer func() { _ = l.Close() }()
-			gnb := dial(t, loopback, at)
-			edge, ended := accept(t, l), make(chan error)
-			go func() {
-				_, err := echo(edge)
-				ended <- err
-			}()
-			checkEcho(t, gnb, 3000)
-			gnb.Abort()
-			if err := <-ended; !errors.Is(err, ErrAborted) || edge.Peer().Addr() != loopback {
-				t.Errorf("the association with %v ended with %v", edge.Peer(), err)
-			}
+			s := serve(t, at)
+			ended := dialAndUse(t, at, echo)
+			s.accept()
+			s.checkEcho(3000)
+			s.a.Shutdown()
+			s.awaitEnd(net.ErrClosed)
+			s.awaitPeer(ended, io.EOF)
 		})
 	}
 }
 
 func TestLostPacketsAreRepeated(t *testing.T) {
+	t.Parallel()
 	at := overUDP()
-	l := listen(t, at, anybody, silentFor)
-	relay, err := openUDP(netip.AddrPortFrom(at.Addr(), 9900))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = relay.Close() }()
-	go func() {
-		edge, gnb, buffer := netip.AddrPortFrom(at.Addr(), at.UDPPort), netip.AddrPort{}, make([]byte, 2000)
-		for i := 0; ; i++ {
-			n, from, err := relay.receive(buffer)
-			if err != nil {
-				return
-			}
-			to := gnb
-			if from != edge {
-				gnb, to = from, edge
-			}
-			if i != 1 && i != 5 && i%23 != 22 { // the first INIT ACK, the first COOKIE ACK, and then some of all
-				relay.send(to, buffer[:n])
-			}
-		}
-	}()
-	gnb := dial(t, loopback, Address{at.AddrPort, 9900})
-	edge := accept(t, l)
-	go func() { _, _ = echo(edge) }()
-	checkEcho(t, gnb, 100)
+	s := serve(t, at)
+	s.dice = rand.New(rand.NewPCG(1, 0))
+	dialAndUse(t, at, echo)
+	s.accept()
+	s.checkEcho(100)
 }
 
 func TestAnAddressThatIsNotListedIsRefused(t *testing.T) {
 	at := overUDP()
-	l := listen(t, at, func(a netip.Addr) bool { return a != loopback }, silentFor)
-	if _, err := Dial(t.Context(), loopback, at); !errors.Is(err, ErrAborted) || len(l.accepted) != 0 {
-		t.Errorf("got %v, and %d associations", err, len(l.accepted))
+	s := serve(t, at)
+	s.admit = func(a netip.Addr) bool { return a != loopback }
+	if s.awaitPeer(dialAndUse(t, at, echo), ErrAborted); s.a != nil {
+		t.Error("it has an association")
 	}
 }
 
-func TestAPeerLearnsOfARestartFromItsNextHeartbeat(t *testing.T) {
+func TestAPeerLearnsOfALostAssociationFromItsNextHeartbeat(t *testing.T) {
+	t.Parallel()
 	at := overUDP()
-	l := listen(t, at, anybody, silentFor)
-	gnb := dial(t, loopback, at)
-	_ = l.link.Close() // as a kill does, with no ABORT
-	listen(t, at, anybody, silentFor)
-	if _, err := gnb.Read(); !errors.Is(err, ErrAborted) {
-		t.Error(err)
-	}
-}
-
-func TestARestartAbortsWhatAKilledProcessLeftThoughThePeerIsIdle(t *testing.T) {
-	at := overUDP()
-	l := listen(t, at, anybody, time.Hour)
-	gnb, err := openEndpoint(Address{AddrPort: netip.AddrPortFrom(loopback, 0)}, true, time.Hour) // so it sends no heartbeat
-	if err != nil {
-		t.Fatal(err)
-	}
-	idle := bounded(t, gnb.add(gnb.state.Dial(mono.Now(), at.AddrPort, at.UDPPort)))
-	gnb.start()
-	if err := idle.Write(Message{Data: []byte("once it is up")}); err != nil {
-		t.Fatal(err)
-	}
-	if _, err := accept(t, l).Read(); err != nil {
-		t.Fatal(err)
-	}
-	l.mu.Lock()
-	left := slices.Clone(l.memory)
-	l.mu.Unlock()
-	_ = l.link.Close() // as a kill does, with no ABORT
-	next, err := Listen(at, anybody, left)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer func() { _ = next.Close() }()
-	if _, err := idle.Read(); !errors.Is(err, ErrAborted) {
-		t.Error(err)
-	}
-}
-
-func TestAnIdlePeerIsKeptAndASilentOneGivenUp(t *testing.T) {
-	at := overUDP()
-	l := listen(t, at, anybody, time.Second)
-	gnb := dial(t, loopback, at)
-	idle := accept(t, l)
-	go func() { _, _ = echo(idle) }()
-	for range 2 { // so the idle one has outlived the limit twice
-		dead := dial(t, loopback, at)
-		_ = dead.(*association).endpoint.link.Close() // as a kill does, with no ABORT
-		if _, err := accept(t, l).Read(); !errors.Is(err, ErrSilent) {
-			t.Fatal(err)
-		}
-	}
-	checkEcho(t, gnb, 4)
+	s := serve(t, at)
+	ended := dialAndUse(t, at, echo)
+	s.accept()
+	s.checkEcho(1)
+	s.endpoint = assoc.NewEndpoint(mono.Now(), at.Port(), [32]byte{2}, patience)
+	s.awaitPeer(ended, ErrAborted)
 }
 
 func TestWriteWaitsForAPeerThatDoesNotRead(t *testing.T) {
-	at := overUDP()
-	l := listen(t, at, anybody, silentFor)
-	dial(t, loopback, at)
-	edge := accept(t, l)
-	time.AfterFunc(500*time.Millisecond, edge.Abort)
-	written := 0
-	for edge.Write(Message{Data: make([]byte, MaxMessage)}) == nil {
-		written += MaxMessage
+	t.Parallel()
+	at, written := overUDP(), 0
+	s := serve(t, at)
+	s.awaitPeer(dialAndUse(t, at, func(a Association) (err error) {
+		time.AfterFunc(500*time.Millisecond, a.Abort)
+		for ; err == nil; written += assoc.MaxMessage {
+			err = a.Write(Message{Data: make([]byte, assoc.MaxMessage)})
+		}
+		return err
+	}), net.ErrClosed)
+	if s.awaitEnd(ErrAborted); written > 3*assoc.Window {
+		t.Errorf("%d bytes were taken", written)
 	}
-	if _, err := edge.Read(); written > 3*assoc.Window || !errors.Is(err, net.ErrClosed) {
-		t.Errorf("%d bytes were taken, and then: %v", written, err)
-	}
+}
+
+// FuzzIP gives the link any frame, as its packet socket may.
+func FuzzIP(f *testing.F) {
+	f.Add(append([]byte{0x45, 0, 0, 36}, make([]byte, 42)...))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		takeIP(frame, func(_ netip.AddrPort, packet []byte) {
+			if len(packet)+20 > int(be.Uint16(frame[2:])) {
+				t.Errorf("it takes %d bytes, with the padding", len(packet))
+			}
+		})
+	})
 }

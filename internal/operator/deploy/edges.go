@@ -87,6 +87,16 @@ func (m *Machine) edgeReady(ctx context.Context, id session.NodeID) (err error) 
 // EdgeRestartSignal has an edge exit at once, and leave its last counts to the process that follows.
 const EdgeRestartSignal = syscall.SIGUSR1
 
+// EdgeStopSignal tells an edge that no process follows, so that it shuts its gNBs' associations down.
+const EdgeStopSignal = syscall.SIGINT
+
+func (m *Machine) stop(ctx context.Context, id session.NodeID) (was bool, err error) {
+	if m.isEdge(id) {
+		return m.process(id).stopBy(ctx, EdgeStopSignal, pollEvery)
+	}
+	return m.process(id).stop(ctx)
+}
+
 // restartEdge has no shard to spare it, and its calls are silent meanwhile.
 func (m *Machine) restartEdge(ctx context.Context, id session.NodeID) error {
 	if _, err := m.process(id).stopBy(context.WithoutCancel(ctx), EdgeRestartSignal, time.Millisecond); err != nil {

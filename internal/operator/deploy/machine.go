@@ -227,7 +227,7 @@ func (m *Machine) Down(ctx context.Context, nodes []session.NodeID) (int, error)
 	var group errgroup.Group
 	for _, id := range nodes {
 		group.Go(func() error {
-			was, err := m.process(id).stop(ctx)
+			was, err := m.stop(ctx, id)
 			if was {
 				stopped.Add(1)
 			}

@@ -17,8 +17,10 @@ const (
 	MaxStreams = 16
 	// MaxMessage is the longest message, either way. A longer one ends the association.
 	MaxMessage = 1 << 16
-	// Window is how much may wait for Read, and how much Write lets wait for the peer.
+	// Window is how much may wait for Read.
 	Window = 1 << 20
+	// MaxUnacknowledged is how much Write lets wait for the peer: a few messages for every UE of a footprint.
+	MaxUnacknowledged = 16 * Window
 
 	// mtu is the longest packet that is sent. It leaves room for UDP and IPsec in a path of 1,400 bytes.
 	mtu = 1280
@@ -26,7 +28,7 @@ const (
 	chunkCost = 32
 )
 
-// Why an association has ended. One that the peer shut down in order ends with io.EOF, and one aborted here with net.ErrClosed.
+// Why an association has ended. One that the peer shut down in order ends with io.EOF, and one ended here with net.ErrClosed.
 var (
 	ErrAborted  = errors.New("the peer aborted the association")
 	ErrSilent   = errors.New("the peer has stopped answering")
@@ -36,7 +38,7 @@ var (
 
 // Why a message was not taken by an association that goes on.
 var (
-	ErrFull     = errors.New("a window of messages waits for the peer")
+	ErrFull     = errors.New("the peer does not read what it is sent")
 	ErrNotReady = errors.New("the association is being set up or shut down")
 )
 
@@ -47,13 +49,25 @@ type Message struct {
 	Data   []byte
 }
 
-// phase is a state of clause 4. This end never begins a shutdown.
+// Received is a message that has come. Its record stays until Done.
+type Received struct {
+	Message
+	tsn        uint32 // of its last fragment
+	kept, done bool
+}
+
+// Number names an association. An Endpoint never uses one twice, and nor do its successors.
+type Number uint32
+
+// phase is a state of clause 4.
 type phase uint8
 
 const (
 	cookieWait phase = iota
 	cookieEchoed
 	established
+	shutdownPending
+	shutdownSent
 	shutdownReceived
 	shutdownAckSent
 	ended
@@ -62,12 +76,13 @@ const (
 // Association is part of its Endpoint.
 type Association struct {
 	endpoint    *Endpoint
+	number      Number
 	peer        netip.AddrPort // the address and SCTP port with which it was made
 	own, theirs offer
 	since       time.Duration // when it was established, by the Endpoint's age
 	phase       phase
 	cookie      []byte    // the peer's, while it is being echoed
-	repeatAt    mono.Time // of the INIT, COOKIE ECHO or SHUTDOWN ACK
+	repeatAt    mono.Time // of the INIT, COOKIE ECHO, SHUTDOWN or SHUTDOWN ACK
 
 	// See paths.go.
 	paths   []netip.AddrPort // a way for each of the peer's addresses
@@ -82,7 +97,21 @@ type Association struct {
 
 	cause     error
 	owesAbort bool
+
+	touched          bool
+	dueAt            mono.Time
+	keptFrom, keptTo uint32 // the written chunks after the one TSN, up to the other, have records
 }
+
+// touch has the next Flush see to it.
+func (a *Association) touch() {
+	if !a.touched {
+		a.touched, a.endpoint.touched = true, append(a.endpoint.touched, a)
+	}
+}
+
+// Number returns its name.
+func (a *Association) Number() Number { return a.number }
 
 // Peer returns the address and port with which the association was made.
 func (a *Association) Peer() netip.AddrPort { return a.peer }
@@ -90,20 +119,48 @@ func (a *Association) Peer() netip.AddrPort { return a.peer }
 // Way returns where its packets go.
 func (a *Association) Way() netip.AddrPort { return a.paths[a.primary] }
 
-// PeerTag returns the verification tag of those packets.
-func (a *Association) PeerTag() uint32 { return a.theirs.tag }
-
 // Streams returns how many streams may be written to.
 func (a *Association) Streams() uint16 { return min(a.own.outStreams, a.theirs.inStreams) }
 
 // IsDialling reports whether its handshake is under way.
 func (a *Association) IsDialling() bool { return a.phase < established }
 
+// IsOpen reports whether it is established, and neither end has begun to shut it down.
+func (a *Association) IsOpen() bool { return a.phase == established }
+
+// Unacknowledged returns how much of what was written waits for the peer.
+func (a *Association) Unacknowledged() int { return a.out.queued }
+
 // Err returns why it has ended, or nil. Read still gives the messages that came before that.
 func (a *Association) Err() error { return a.cause }
 
 // Read returns the next message, if one has come. Its Data is the caller's.
-func (a *Association) Read() (Message, bool) { return a.in.read() }
+func (a *Association) Read() (Message, bool) {
+	m := a.Borrow()
+	if m == nil {
+		return Message{}, false
+	}
+	a.Done(m)
+	return m.Message, true
+}
+
+// Next returns the message that Borrow would, and leaves it where it is.
+func (a *Association) Next() *Received {
+	if len(a.in.inbox) == 0 {
+		return nil
+	}
+	return a.in.inbox[0]
+}
+
+// Borrow is Read for a user that acts on messages later, in any order. It returns nil if none has come.
+// A successor reads the message again, unless Done has been called for it.
+func (a *Association) Borrow() *Received {
+	m := a.in.read()
+	if a.in.sackDue {
+		a.touch()
+	}
+	return m
+}
 
 // OwesSack reports whether the next Flush has a SACK to send, as it may after Read has opened the window.
 func (a *Association) OwesSack() bool { return a.in.sackDue }
@@ -121,11 +178,24 @@ func (a *Association) Write(m Message) error {
 		return ErrTooLong
 	case len(m.Data) == 0:
 		return errors.New("SCTP cannot carry an empty message")
-	case a.out.queued >= Window:
+	case a.out.queued >= MaxUnacknowledged:
 		return ErrFull
 	}
 	a.out.write(m)
+	a.touch()
 	return nil
+}
+
+// Shutdown ends the association in order, once the peer has all that was written (clause 9.2). Real gNBs outlive that, and some
+// crash at an ABORT. A peer that does not finish within the Endpoint's patience is aborted.
+func (a *Association) Shutdown() {
+	switch {
+	case a.IsDialling():
+		a.Abort()
+	case a.phase == established:
+		a.phase, a.silent, a.in.discards = shutdownPending, 0, true
+		a.touch()
+	}
 }
 
 // Abort ends the association. The next Flush tells the peer.
@@ -138,7 +208,12 @@ func (a *Association) abort(cause error) {
 	}
 }
 
-func (a *Association) end(cause error) { a.phase, a.cause, a.out = ended, cause, sender{} }
+func (a *Association) end(cause error) {
+	a.phase, a.cause, a.out = ended, cause, sender{}
+	a.touch()
+}
+
+func (a *Association) isLeaving() bool { return a.phase == shutdownPending || a.phase == shutdownSent }
 
 // receive checks a packet's tag (clause 8.5), and acts on its chunks.
 func (a *Association) receive(now mono.Time, in *arrival) {
@@ -154,6 +229,7 @@ func (a *Association) receive(now mono.Time, in *arrival) {
 		return
 	}
 	path := a.heardBy(in.way)
+	a.touch()
 	for _, c := range in.chunks {
 		if !a.take(now, in, path, c) || a.phase == ended {
 			return
@@ -187,11 +263,16 @@ func (a *Association) take(now mono.Time, in *arrival, path int, c chunk) bool {
 			a.out.takeShutdown(now, be.Uint32(c.value))
 			a.phase, a.repeatAt = max(a.phase, shutdownReceived), 0
 		}
+	case chunkShutdownAck:
+		if a.phase == shutdownSent || a.phase == shutdownAckSent {
+			a.endpoint.answer(in, a.theirs.tag, chunk{kind: chunkShutdownComplete})
+			a.end(net.ErrClosed)
+		}
 	case chunkShutdownComplete:
 		if a.phase == shutdownAckSent {
 			a.end(io.EOF)
 		}
-	case chunkInit, chunkInitAck, chunkCookieEcho, chunkCookieAck, chunkError, chunkShutdownAck:
+	case chunkInit, chunkInitAck, chunkCookieEcho, chunkCookieAck, chunkError:
 	default:
 		return c.kind&skipIfUnknown != 0
 	}
@@ -238,7 +319,12 @@ func (a *Association) flush(now mono.Time, send Send) mono.Time {
 	a.sendProbes(send)
 	a.sendData(now, send)
 	next := min(a.watchAt, a.out.dueAt())
-	if a.phase >= shutdownReceived && len(a.out.chunks) == 0 {
+	switch {
+	case a.phase == established || len(a.out.chunks) > 0:
+	case a.isLeaving():
+		a.phase = shutdownSent
+		next = min(next, a.repeat(now, send, chunk{kind: chunkShutdown, value: be.AppendUint32(nil, a.in.cumulative)}))
+	default:
 		a.phase = shutdownAckSent
 		next = min(next, a.repeat(now, send, chunk{kind: chunkShutdownAck}))
 	}

@@ -3,13 +3,16 @@ package assoc
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
+	"net"
 	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/edge/records"
 )
 
 const (
@@ -43,7 +46,31 @@ type sent struct {
 }
 
 func newPeer(t testing.TB) *peer {
-	return &peer{TB: t, edge: NewEndpoint(start, edgePort, [32]byte{1}, patience), now: start, way: gnbWay}
+	p := &peer{TB: t, edge: NewEndpoint(start, edgePort, [32]byte{1}, patience), now: start, way: gnbWay}
+	p.edge.Keep(records.Open(new(records.Heap)))
+	return p
+}
+
+// takeOver goes on from the records of the last flush.
+func (p *peer) takeOver() {
+	p.Helper()
+	if p.edge = Resume(p.now, p.edge.store); p.edge == nil {
+		p.Fatal("its records are damaged")
+	}
+	p.accepted = nil
+	for _, a := range p.edge.Associations() {
+		p.accepted = a
+	}
+}
+
+// kept lists the records of a Store.
+func kept(store *records.Store) (all []string) {
+	for kind := records.SCTPEndpoint; kind <= records.SCTPUnread; kind++ {
+		for id, record := range store.All(kind) {
+			all = append(all, fmt.Sprintf("%d %x %x", kind, id, record))
+		}
+	}
+	return all
 }
 
 func (p *peer) send(tag uint32, chunks ...chunk) {
@@ -156,11 +183,11 @@ func TestNothingIsKeptBeforeAGoodCookie(t *testing.T) {
 
 func TestAFloodOfINITsKeepsNoState(t *testing.T) {
 	p := connected(t)
-	before := p.edge.Append(nil, start)
+	before := kept(p.edge.store)
 	for i := range uint32(10_000) {
 		p.sendPacket(header{uint16(i) + 1, edgePort, 0}.packet(offer{i + 1, Window, 2, 2, i}.init()))
 	}
-	if answers := len(p.flush()); answers != maxAnswers || !bytes.Equal(p.edge.Append(nil, start), before) {
+	if answers := len(p.flush()); answers != maxAnswers || !slices.Equal(kept(p.edge.store), before) || len(p.edge.Associations()) != 1 {
 		t.Errorf("it sent %d answers, or its state has changed", answers)
 	}
 }
@@ -368,6 +395,81 @@ func TestAShutdownWaitsForWhatWasWritten(t *testing.T) {
 	}
 }
 
+func TestOurShutdownWaitsForWhatWasWrittenAndOutlivesATakeover(t *testing.T) {
+	p := connected(t)
+	p.write("last")
+	p.accepted.Shutdown()
+	p.expect(chunkData)
+	p.takeOver()
+	p.send(p.theirs.tag, p.data(0, "too late"))
+	p.expect(chunkSack, chunkData)
+	p.sack(1, Window)
+	if got := p.expect(chunkShutdown); be.Uint32(got[0].value) != p.own.firstTSN {
+		t.Errorf("its SHUTDOWN acknowledges %x", got[0].value)
+	}
+	mustRead(t, p.accepted)
+	p.send(p.theirs.tag, chunk{kind: chunkShutdownAck})
+	if p.expect(chunkShutdownComplete); !errors.Is(p.accepted.Err(), net.ErrClosed) || len(kept(p.edge.store)) != 1 {
+		t.Error(p.accepted.Err(), kept(p.edge.store))
+	}
+}
+
+func TestAPeerThatNeverFinishesOurShutdownIsAborted(t *testing.T) {
+	p := connected(t)
+	for p.accepted.Shutdown(); p.accepted.Err() == nil && p.now.Sub(start) < 2*patience; p.flush() {
+		p.now = p.now.Add(patience / silentTurns)
+		p.sack(0, Window)
+	}
+	if !errors.Is(p.accepted.Err(), ErrSilent) {
+		t.Error(p.accepted.Err())
+	}
+}
+
+func TestAnOutlineIsEnoughToShutDown(t *testing.T) {
+	p := connected(t)
+	p.write("lost")
+	p.expect(chunkData)
+	p.edge = ShutdownOutline(p.now, p.edge.Outline())
+	p.send(p.theirs.tag, p.data(0, "what the gNB has said since"))
+	p.expect(chunkSack, chunkShutdown)
+	p.send(p.theirs.tag, chunk{kind: chunkShutdownAck})
+	if p.expect(chunkShutdownComplete); len(p.edge.Associations()) != 0 {
+		t.Error("the association goes on")
+	}
+}
+
+func TestASuccessorHasTheMessagesThatWereNotActedOnAndNoOthers(t *testing.T) {
+	p := connected(t)
+	p.send(p.theirs.tag, p.data(0, "at once"), p.data(1, "borrowed"), p.data(2, "out of turn"), p.data(3, "unread"), p.data(5, "early"))
+	p.accepted.Read()
+	p.accepted.Borrow()
+	later := p.accepted.Borrow()
+	p.flush()
+	if n := p.edge.store.Len(records.SCTPUnread); n != 3 {
+		t.Errorf("%d messages have records", n)
+	}
+	p.accepted.Done(later)
+	p.takeOver()
+	p.send(p.theirs.tag, p.data(4, "missing"))
+	mustRead(t, p.accepted, "borrowed", "unread", "missing", "early")
+	if p.flush(); len(kept(p.edge.store)) != 2 {
+		t.Errorf("it still has the records %q", kept(p.edge.store))
+	}
+}
+
+func TestAnAssociationsNumberIsNeverUsedAgain(t *testing.T) {
+	p := connected(t)
+	first := p.accepted.Number()
+	p.write("unacknowledged")
+	p.flush()
+	p.send(p.theirs.tag, chunk{kind: chunkAbort})
+	p.flush()
+	p.takeOver()
+	if p.connect(); p.accepted.Number() <= first || len(kept(p.edge.store)) != 2 {
+		t.Errorf("it has number %d after %d, and the records %q", p.accepted.Number(), first, kept(p.edge.store))
+	}
+}
+
 func TestAStallIsNotTakenForThePeersSilence(t *testing.T) {
 	p := connected(t)
 	p.now = p.now.Add(time.Hour)
@@ -400,25 +502,35 @@ func FuzzChunks(f *testing.F) {
 			p.now = p.now.Add(LeastRTO / 2)
 		}
 		p.flush()
-		var err error
-		if p.edge, err = Resume(p.edge.Append(nil, p.now), p.now); err != nil {
-			t.Fatal(err)
-		}
+		p.takeOver()
 		p.flush()
 		p.connect()
 	})
 }
 
-// FuzzResume demands an error, or an Endpoint that works.
+// FuzzResume replaces one record, and demands a refusal or an Endpoint that works.
 func FuzzResume(f *testing.F) {
 	p := connected(f)
 	p.write("unacknowledged")
 	p.send(p.theirs.tag, p.data(0, "unread"), p.data(2, "early"))
 	p.flush()
-	f.Add(p.edge.Append(nil, p.now))
-	f.Fuzz(func(t *testing.T, coded []byte) {
-		e, err := Resume(coded, start)
-		if err != nil {
+	for kind := records.SCTPEndpoint; kind <= records.SCTPUnread; kind++ {
+		for _, record := range p.edge.store.All(kind) {
+			f.Add(uint8(kind), slices.Clone(record))
+		}
+	}
+	f.Fuzz(func(t *testing.T, damaged uint8, other []byte) {
+		store := records.Open(new(records.Heap))
+		for kind := records.SCTPEndpoint; kind <= records.SCTPUnread; kind++ {
+			for id, record := range p.edge.store.All(kind) {
+				if kind == records.Kind(damaged) {
+					record = other
+				}
+				store.Put(kind, id, record)
+			}
+		}
+		e := Resume(start, store)
+		if e == nil {
 			return
 		}
 		e.Flush(start, func(netip.AddrPort, []byte) {})

@@ -123,8 +123,10 @@ func (e *Endpoint) takeCookie(now mono.Time, in *arrival, old *Association, admi
 }
 
 func (e *Endpoint) add(peer, way netip.AddrPort, own offer) *Association {
-	a := &Association{endpoint: e, peer: peer, own: own, paths: []netip.AddrPort{way}}
-	e.associations = append(e.associations, a)
+	e.lastNumber++
+	e.keep()
+	a := &Association{endpoint: e, number: e.lastNumber, peer: peer, own: own, paths: []netip.AddrPort{way}}
+	e.insert(a)
 	return a
 }
 
@@ -162,6 +164,7 @@ func (a *Association) establish(now mono.Time) {
 	a.phase, a.cookie, a.repeatAt, a.since = established, nil, 0, now.Sub(a.endpoint.born)
 	a.out = sender{acked: a.own.firstTSN - 1, peerWindow: int(a.theirs.window)}
 	a.out.congestion.reset()
+	a.keptFrom, a.keptTo = a.out.acked, a.out.acked
 	a.in = receiver{cumulative: a.theirs.firstTSN - 1, advertised: Window}
 	a.watchAt = now.Add(a.endpoint.heartbeatEvery)
 }

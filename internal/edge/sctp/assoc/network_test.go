@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/edge/records"
 )
 
 var seeds = flag.Int("seeds", 100, "how many networks to play")
@@ -58,9 +59,8 @@ type host struct {
 	readsFrom mono.Time
 	arrivals  []flying
 
-	kept         []byte // its state, as of its last turn that was mirrored
-	keptProgress progress
-	keptAt       mono.Time
+	memory       records.Heap
+	keptProgress progress // as of its last commit
 }
 
 type progress struct{ written, read int }
@@ -103,8 +103,9 @@ func (n *network) turn(h, other *host) mono.Time {
 	dies := busy && n.chance(n.takeovers)
 	if dies && n.chance(0.5) { // before its mirror has the turn
 		out = nil
-	} else if n.takeovers > 0 && (busy || len(out) > 0 || h.kept == nil) {
-		h.kept, h.keptProgress, h.keptAt = h.endpoint.Append(h.kept[:0], now), h.progress, n.now
+	} else {
+		h.endpoint.store.Commit()
+		h.keptProgress = h.progress
 	}
 	if dies {
 		out, next = out[:n.dice.IntN(len(out)+1)], now
@@ -120,10 +121,11 @@ func (n *network) turn(h, other *host) mono.Time {
 }
 
 func (n *network) takeOver(h *host) {
-	h.skew, h.progress = time.Duration(n.dice.Int64N(int64(time.Hour))), h.keptProgress
-	var err error
-	if h.endpoint, err = Resume(h.kept, h.keptAt.Add(h.skew)); err != nil {
-		n.Fatal(err)
+	store, skew := records.Open(&h.memory), time.Duration(n.dice.Int64N(int64(time.Hour)))
+	store.SetClock(records.Clock(-skew))
+	h.skew, h.progress = skew, h.keptProgress
+	if h.endpoint = Resume(n.now.Add(skew), store); h.endpoint == nil {
+		n.Fatal("the records are damaged")
 	}
 }
 
@@ -166,6 +168,10 @@ func (n *network) play(pause time.Duration) time.Duration {
 	n.now = start
 	edge := &host{way: edgeWay, admit: anybody, endpoint: NewEndpoint(start, edgePort, [32]byte{1}, patience), readsFrom: start.Add(pause)}
 	gnb := &host{way: gnbWay, endpoint: NewEndpoint(start, gnbPort, [32]byte{2, byte(n.dice.Uint32())}, patience)}
+	for _, h := range []*host{edge, gnb} {
+		h.endpoint.Keep(records.Open(&h.memory))
+		h.endpoint.store.Commit()
+	}
 	gnb.endpoint.Dial(start, netip.AddrPortFrom(edgeWay.Addr(), edgePort), 0)
 	for edge.read < n.messages || gnb.read < n.messages {
 		next := min(n.turn(gnb, edge), n.turn(edge, gnb))
@@ -204,10 +210,14 @@ func TestAReaderThatPausesLosesNothingAndIsServedAtOnce(t *testing.T) {
 	}
 }
 
-// BenchmarkMessage is the work of both ends for a message of a handover's size, in turns of 16.
+// BenchmarkMessage is the work of both ends for a message of a handover's size, in turns of 16. Both keep records.
 func BenchmarkMessage(b *testing.B) {
 	edge, gnb := NewEndpoint(start, edgePort, [32]byte{1}, patience), NewEndpoint(start, gnbPort, [32]byte{2}, patience)
+	edge.Keep(records.Open(new(records.Heap)))
+	gnb.Keep(records.Open(new(records.Heap)))
 	exchange := func() {
+		defer edge.store.Commit()
+		defer gnb.store.Commit()
 		gnb.Flush(start, func(_ netip.AddrPort, packet []byte) { edge.Receive(start, gnbWay, packet, anybody) })
 		edge.Flush(start, func(_ netip.AddrPort, packet []byte) { gnb.Receive(start, edgeWay, packet, nil) })
 	}

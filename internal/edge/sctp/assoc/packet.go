@@ -149,6 +149,13 @@ func (h header) stamp(p []byte) {
 	binary.LittleEndian.PutUint32(p[8:], checksum(p))
 }
 
+// FillChecksum gives a packet its checksum if that is zero. Linux leaves it so for the network card, and loopback and veth never add it.
+func FillChecksum(p []byte) {
+	if len(p) >= headerBytes && be.Uint32(p[8:]) == 0 {
+		binary.LittleEndian.PutUint32(p[8:], checksum(p))
+	}
+}
+
 func checksum(p []byte) uint32 {
 	sum := crc32.Update(0, castagnoli, p[:8])
 	sum = crc32.Update(sum, castagnoli, []byte{0, 0, 0, 0})

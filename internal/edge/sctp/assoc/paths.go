@@ -49,9 +49,9 @@ func (a *Association) watch(now mono.Time) {
 	}
 	a.watchAt = now.Add(a.endpoint.heartbeatEvery)
 	switch {
-	case a.heard:
+	case a.heard && !a.isLeaving():
 		a.heard, a.silent = false, 0
-	case a.silent == silentTurns-1:
+	case a.silent >= silentTurns-1:
 		a.abort(ErrSilent)
 	default:
 		a.silent++

@@ -14,6 +14,7 @@ import (
 	pion "github.com/pion/sctp"
 
 	"baton/internal/base/mono"
+	"baton/internal/edge/records"
 )
 
 // pipe is pion's connection. What the test does not take at once is lost.
@@ -81,13 +82,12 @@ func TestPionSeesNoTakeoverUnderLossAndReordering(t *testing.T) {
 		}
 	}
 	e, giveUp := NewEndpoint(mono.Now(), pionsPort, [32]byte{1}, time.Minute), time.After(2*time.Minute)
+	e.Keep(records.Open(new(records.Heap)))
 	for written, read := 0, 0; read < messages; {
 		next := e.Flush(mono.Now(), send)
+		e.store.Commit()
 		if dice.IntN(40) == 0 {
-			var err error
-			if e, err = Resume(e.Append(nil, mono.Now()), mono.Now()); err != nil {
-				t.Fatal(err)
-			}
+			e = Resume(mono.Now(), e.store)
 			continue
 		}
 		select {

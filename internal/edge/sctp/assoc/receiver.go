@@ -42,14 +42,24 @@ func (f *fragment) append(p []byte) []byte {
 // cost is what data takes of a window.
 func cost(data []byte) int { return chunkCost + len(data) }
 
+type early struct {
+	fragment
+	kept bool
+}
+
 // receiver is an association's inward half (clause 6.2). It never drops what it has acknowledged.
 type receiver struct {
-	cumulative uint32     // every TSN up to this has come
-	early      []fragment // later ones, in order
-	partial    Message    // the beginning of one, if it has Data
-	inbox      []Message
+	cumulative uint32  // every TSN up to this has come
+	early      []early // later ones, in order
+	partial    Message // the beginning of one, if it has Data
+	inbox      []*Received
 	held       int // the cost of early and inbox
 
+	// Since the last Flush:
+	completed []*Received
+	joined    []uint32 // the early fragments that had records
+
+	discards   bool // its user has shut the association down, so what comes is only acknowledged
 	sackDue    bool
 	advertised int
 	duplicates []uint32
@@ -61,7 +71,7 @@ func (r *receiver) room() int { return max(Window-r.held, 0) }
 func (r *receiver) take(f fragment) error {
 	r.sackDue = true
 	ahead := int32(f.tsn - r.cumulative)
-	at, known := slices.BinarySearchFunc(r.early, ahead, func(e fragment, ahead int32) int { return cmp.Compare(int32(e.tsn-r.cumulative), ahead) })
+	at, known := slices.BinarySearchFunc(r.early, ahead, func(e early, ahead int32) int { return cmp.Compare(int32(e.tsn-r.cumulative), ahead) })
 	switch {
 	case ahead <= 0 || known:
 		if len(r.duplicates) < maxDuplicates {
@@ -75,12 +85,15 @@ func (r *receiver) take(f fragment) error {
 	}
 	f.data = slices.Clone(f.data)
 	if ahead > 1 {
-		r.early, r.held = slices.Insert(r.early, at, f), r.held+cost(f.data)
+		r.early, r.held = slices.Insert(r.early, at, early{fragment: f}), r.held+cost(f.data)
 		return nil
 	}
 	err := r.join(f)
 	for err == nil && len(r.early) > 0 && r.early[0].tsn == r.cumulative+1 {
-		f, r.early[0], r.early = r.early[0], fragment{}, r.early[1:]
+		if r.early[0].kept {
+			r.joined = append(r.joined, r.early[0].tsn)
+		}
+		f, r.early[0], r.early = r.early[0].fragment, early{}, r.early[1:]
 		r.held -= cost(f.data)
 		err = r.join(f)
 	}
@@ -91,7 +104,7 @@ func (r *receiver) take(f fragment) error {
 func (r *receiver) join(f fragment) error {
 	r.cumulative = f.tsn
 	switch first, begun := f.flags&flagFirst != 0, len(r.partial.Data) > 0; {
-	case len(f.data) == 0:
+	case len(f.data) == 0 || r.discards:
 		return nil
 	case first == begun || begun && f.stream != r.partial.Stream:
 		return ErrProtocol
@@ -103,22 +116,23 @@ func (r *receiver) join(f fragment) error {
 		r.partial.Data = append(r.partial.Data, f.data...)
 	}
 	if f.flags&flagLast != 0 {
-		r.inbox, r.held = append(r.inbox, r.partial), r.held+cost(r.partial.Data)
+		m := &Received{Message: r.partial, tsn: f.tsn}
+		r.inbox, r.completed, r.held = append(r.inbox, m), append(r.completed, m), r.held+cost(m.Data)
 		r.partial = Message{}
 	}
 	return nil
 }
 
-func (r *receiver) read() (m Message, ok bool) {
+func (r *receiver) read() (m *Received) {
 	if len(r.inbox) == 0 {
-		return m, false
+		return nil
 	}
-	m, r.inbox[0], r.inbox = r.inbox[0], Message{}, r.inbox[1:]
+	m, r.inbox[0], r.inbox = r.inbox[0], nil, r.inbox[1:]
 	r.held -= cost(m.Data)
 	if r.room() >= r.advertised+Window/4 { // the peer may be waiting for room
 		r.sackDue = true
 	}
-	return m, true
+	return m
 }
 
 func (r *receiver) appendSack(p []byte) []byte {

@@ -17,6 +17,8 @@ static void must(int ok, const char *what) {
 int main(int argc, char **argv) {
 	must(argc == 6, "usage: ADDRESS PORT LOCAL_UDP REMOTE_UDP COUNT");
 	usrsctp_init(atoi(argv[3]), NULL, NULL);
+	usrsctp_sysctl_set_sctp_rto_min_default(200); /* so that losses take the test less time */
+	usrsctp_sysctl_set_sctp_rto_initial_default(400);
 	usrsctp_sysctl_set_sctp_no_csum_on_loopback(0);
 	struct socket *s = usrsctp_socket(AF_INET, SOCK_STREAM, IPPROTO_SCTP, NULL, NULL, 0, NULL);
 	must(s != NULL, "socket");

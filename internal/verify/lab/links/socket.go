@@ -178,7 +178,7 @@ func (s *Socket) Read(notBefore, until mono.Time) []udp.Datagram {
 		s.backlog = s.line.next() <= now || s.conn.Backlog()
 		// With a link of no delay, every arrival ends the wait. The caller's next
 		// notBefore then keeps that from happening once per datagram.
-		if woken := s.woken.Swap(false); woken || len(batch) > 0 || s.line.nextPriority() <= now || now >= until || s.line.shortest == 0 || s.closed {
+		if woken := s.woken.Swap(false); woken || s.conn.Stirred() || len(batch) > 0 || s.line.nextPriority() <= now || now >= until || s.line.shortest == 0 || s.closed {
 			return batch
 		}
 	}

@@ -88,7 +88,7 @@ func (w *Witness) Shape(conn *udp.Conn) (host.Socket, error) {
 		return nil, err
 	}
 	w.phones = surroundings.Phones
-	return witnessSocket{surroundings.Socket, w}, nil
+	return witnessSocket{surroundings.Socket, w}, surroundings.Socket.OpenPriorityQueue()
 }
 
 // witnessSocket gives a Witness the end of each of the edge's turns.
