@@ -13,6 +13,7 @@ require (
 	github.com/danielgtaylor/huma/v2 v2.40.0
 	github.com/dustin/go-humanize v1.1.0
 	github.com/felixge/httpsnoop v1.1.0
+	github.com/fiorix/go-diameter/v4 v4.6.0
 	github.com/flynn/noise v1.1.0
 	github.com/free5gc/nas v1.3.1
 	github.com/free5gc/ngap v1.2.0
@@ -47,6 +48,8 @@ require (
 	gopkg.in/natefinch/lumberjack.v2 v2.2.1
 	pgregory.net/rapid v1.3.0
 )
+
+require github.com/ishidawataru/sctp v0.0.0-20251114114122-19ddcbc6aae2 // indirect
 
 require (
 	github.com/DataDog/zstd v1.5.7 // indirect

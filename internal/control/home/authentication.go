@@ -109,18 +109,27 @@ func vet(sub *subscriber, emergency, resync bool, rand [16]byte, auts [14]byte) 
 
 // NewVector uses up an SQN for a third party's AMF. rand comes from the log entry.
 func (au *authentication) NewVector(q *admin.NewVector, rand [16]byte) admin.Vector {
+	sub, sqn, cause := au.useSQN(q)
+	if cause != session.CauseNone {
+		return admin.Vector{Cause: cause}
+	}
+	v := aka.NewVector(sub.keys(), sqn, rand, q.ServingNetwork)
+	return admin.Vector{RAND: v.RAND, AUTN: v.AUTN, XRESStar: v.XRESStar, KAUSF: v.KAUSF}
+}
+
+// useSQN returns the SQN for a vector that somebody else will send, or zero and the reason.
+func (au *authentication) useSQN(q *admin.NewVector) (*subscriber, uint64, session.Cause) {
 	row, sub := au.subscribers.find(q.IMSI)
 	floor, cause := vet(sub, false, q.Resync, q.RAND, q.AUTS)
 	if cause != session.CauseNone {
-		return admin.Vector{Cause: cause}
+		return nil, 0, cause
 	}
 	au.Resync(&Resync{row, q.RefusedSQN, floor})
 	sqn := sub.nextSQN(floor)
 	if sqn == 0 {
-		return admin.Vector{Cause: session.CauseAuthentication}
+		return nil, 0, session.CauseAuthentication
 	}
-	v := aka.NewVector(sub.keys(), sqn, rand, q.ServingNetwork)
-	return admin.Vector{RAND: v.RAND, AUTN: v.AUTN, XRESStar: v.XRESStar, KAUSF: v.KAUSF}
+	return sub, sqn, session.CauseNone
 }
 
 // Confirm judges the response to a vector. The subscriber may have been barred, deleted or given new keys since that was made.

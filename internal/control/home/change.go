@@ -89,7 +89,9 @@ func (pv *provisioning) setBarred(sub *subscriber, barred bool) admin.Outcome {
 		return admin.Unchanged
 	}
 	sub.barred = barred
-	if !barred {
+	if barred {
+		pv.subscribers.terminateIMS(sub)
+	} else {
 		pv.books.forgiveDenial(sub)
 		pv.mailboxes.Reachable(sub.imsi)
 	}

@@ -20,26 +20,28 @@ type Leader struct {
 	term    uint64
 	since   mono.Time
 
-	leases     map[session.ShardID]*leaseClock
-	lengths    leaseLengths
-	anchors    map[session.ShardID]*anchorClock
-	challenges challenges
-	elapsedAt  mono.Time
-	reclaimRow Row
-	shutOutRow Row
-	giver      giver
+	leases       map[session.ShardID]*leaseClock
+	lengths      leaseLengths
+	anchors      map[session.ShardID]*anchorClock
+	challenges   challenges
+	elapsedAt    mono.Time
+	reclaimRow   Row
+	shutOutRow   Row
+	giver        giver
+	terminations map[uint64]mono.Time // when each was taken, by terminationKey
 }
 
 // NewLeader begins a term. random must be unpredictable.
 func NewLeader(now mono.Time, term uint64, s *State, post peer.Post, phones Phones, random *rand.ChaCha8) *Leader {
 	return &Leader{
 		state: s, post: post, phones: phones, random: random, network: s.founding.ServingNetwork(), term: term, since: now,
-		leases:     map[session.ShardID]*leaseClock{},
-		lengths:    newLeaseLengths(now, s),
-		anchors:    map[session.ShardID]*anchorClock{},
-		challenges: newChallenges(),
-		giver:      giver{acked: map[session.ShardID]stream.Position{}},
-		elapsedAt:  now,
+		leases:       map[session.ShardID]*leaseClock{},
+		lengths:      newLeaseLengths(now, s),
+		anchors:      map[session.ShardID]*anchorClock{},
+		challenges:   newChallenges(),
+		giver:        giver{acked: map[session.ShardID]stream.Position{}},
+		elapsedAt:    now,
+		terminations: map[uint64]mono.Time{},
 	}
 }
 

@@ -138,6 +138,7 @@ func (rh *rehoming) pack(row Row, p *parcel) *belongings {
 	}
 	rh.subscribers.setMaybeDoubled(sub, false)
 	rh.subscribers.setDeleted(sub, true)
+	rh.subscribers.setIMS(row, session.IMSRegistration{})
 	*sub = subscriber{
 		imsi: sub.imsi, msisdn: sub.msisdn, realm: sub.realm, deleted: true, gone: true, unlisted: sub.unlisted,
 		sqn: sub.sqn, epoch: sub.epoch, version: sub.version,
@@ -175,6 +176,7 @@ func (rh *rehoming) unpack(b *belongings, plan int) Row {
 	rh.subscribers.setMaybeDoubled(sub, b.sub.maybeDoubled)
 	rh.subscribers.setDeleted(sub, b.sub.deleted)
 	rh.subscribers.renumbered(row, session.MSISDN{}, sub.msisdn)
+	rh.subscribers.setIMS(row, sub.ims)
 	rh.books.listSlowed(row)
 	rh.topUps.inherit(sub.imsi, b.topUps)
 	rh.addresses.noteLastUser(returnedAddress{sub.fixed, b.fixedAfter})

@@ -65,7 +65,7 @@ var ofAHome = map[reflect.Type][]struct {
 	paths
 }{
 	reflect.TypeFor[*subscriber](): {
-		{"imsi realm", paths{moves, empty, saved, kept, asLogged}},
+		{"imsi realm ims", paths{moves, empty, saved, kept, asLogged}},
 		{"msisdn barred prepaid deleted k opc plan anchor fixed", paths{moves, empty, saved, reset, asLogged}},
 		{"holder month monthSize thisMonth allowance spent", paths{moves, empty, saved, reset, asLogged}},
 		{"sqn epoch version", paths{moves, empty, savedAndRaised, kept, skips}},
@@ -85,7 +85,7 @@ var ofAHome = map[reflect.Type][]struct {
 		{"self founding prefix closed old booksOpen upgraded minute unixMs agreedUnixMs loggedUnixMs history", local},
 	},
 	reflect.TypeFor[*subscribers](): {
-		{"pages rows deleted byIMSI", paths{moves, empty, saved, kept, asLogged}},
+		{"pages rows deleted byIMSI terminating", paths{moves, empty, saved, kept, asLogged}},
 		{"byNumber", paths{moves, empty, saved, reset, asLogged}},
 		{"maybeDoubled", paths{moves, empty, anew, reset, asLogged}},
 		{"planChanges erased", local},
@@ -143,6 +143,7 @@ var ofAHome = map[reflect.Type][]struct {
 	},
 	reflect.TypeFor[*claims]():         {{"order size of round floor", local}},
 	reflect.TypeFor[*authentication](): {{"serial", paths{stays, ends, savedAndRaised, kept, skips}}},
+	reflect.TypeFor[*hss]():            {{"", local}},
 	reflect.TypeFor[*mobility]():       {{"settlements", local}},
 	reflect.TypeFor[*provisioning]():   {{"loaded restoredUnixMs operation firstOperation clock", local}},
 	reflect.TypeFor[*reanchoring]():    {{"walking next asked", local}},

@@ -73,6 +73,7 @@ func (pv *provisioning) Provision(in *admin.Subscriber, unixMs int64) admin.Resu
 	}
 	if sub.keys() != keys {
 		pv.subscribers.noteErasure()
+		pv.subscribers.terminateIMS(sub)
 		pv.mobility.terminate(sub, unixMs)
 		if pv.AtLevel(level.V5) {
 			pv.mailboxes.Rekeyed(sub.imsi, sub.latest)
@@ -142,6 +143,9 @@ func (pv *provisioning) Put(in *admin.Subscriber) admin.Result {
 		sub.sqn = in.SQN % aka.MaxSQN // the last SIM's range is used up, and would leave this one too few challenges
 	}
 	pv.subscribers.renumbered(row, before.msisdn, sub.msisdn)
+	if sub.msisdn.Key() != before.msisdn.Key() {
+		pv.subscribers.terminateIMS(sub)
+	}
 	switch {
 	case fresh:
 		pv.subscribers.setDeleted(sub, false)

@@ -113,7 +113,7 @@ func (pv *provisioning) info(sub *subscriber) admin.SubscriberInfo {
 		Realm: sub.realm, IMSI: sub.imsi, MSISDN: sub.msisdn, Plan: pv.plans.list[sub.plan].Name, Anchor: sub.anchor,
 		Profile: pv.profiles.of(sub), BalanceBytes: sub.balance(), HeldBytes: sub.held(),
 		Allowances: pv.bundles.allowances(sub), PastAllowance: pv.profiles.pastAllowance(sub),
-		FixedAddress: sub.fixed, SQN: sub.sqn, Epoch: sub.epoch, Holder: sub.holder,
+		FixedAddress: sub.fixed, SQN: sub.sqn, Epoch: sub.epoch, Holder: sub.holder, IMS: sub.ims,
 		MovedAt: pv.topUps.peek(sub.imsi).movedAt, Deleted: sub.deleted, MaybeDoubled: pv.mayBeDoubled(sub),
 	}
 	if sub.deleted {

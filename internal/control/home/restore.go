@@ -54,6 +54,9 @@ func (pv *provisioning) load(in *admin.Saved) admin.Outcome {
 		sub.holder = sub.holder.OrLater(in.Holder)
 	}
 	sub.barred = sub.barred || in.Barred
+	if pv.AtLevel(level.V6) {
+		pv.subscribers.loadIMS(row, in)
+	}
 	pv.topUps.inherit(in.IMSI, in.TopUps)
 	if in.Deleted {
 		return admin.Unchanged

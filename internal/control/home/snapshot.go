@@ -171,6 +171,7 @@ func (sub *subscriber) code(c *wire.Codec) {
 	}
 	if c.Since(6) {
 		sub.holder.Code(c)
+		sub.ims.Code(c)
 	}
 }
 

@@ -45,6 +45,7 @@ type State struct {
 	Consumers      *consumers      // the ledger's readers
 	Ballots        *claims         // IMSIs and numbers that requests have reserved
 	Authentication *authentication // SQNs and session serials
+	HSS            *hss            // registrations with the IMS
 	Mobility       *mobility       // owners, grants and epochs
 	Provisioning   *provisioning   // the operator's requests
 	reanchoring    *reanchoring    // ranges that change anchors
@@ -107,6 +108,7 @@ func (s *State) makeParts(streams *stream.Set) {
 	s.Consumers = &consumers{env: &s.env}
 	s.Ballots = &claims{}
 	s.Authentication = &authentication{env: &s.env, subscribers: s.subscribers, sessions: s.sessions}
+	s.HSS = &hss{env: &s.env, subscribers: s.subscribers, directory: s.Directory, auth: s.Authentication}
 	s.Mobility = &mobility{
 		env: &s.env, subscribers: s.subscribers, sessions: s.sessions, feeds: s.Feeds, addresses: s.Addresses, profiles: s.profiles,
 		holds: s.Holds, assignments: s.Assignments, books: s.Books,

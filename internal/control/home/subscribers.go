@@ -4,6 +4,8 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/tidwall/btree"
+
 	"baton/internal/base/memory"
 	"baton/internal/base/table"
 	"baton/internal/model/session"
@@ -57,8 +59,9 @@ type subscriber struct {
 	denied        int64  // downlink that its phone was sent and says that it did not get, less what is tolerated
 	arrears       billing.Arrears
 	holder        session.Holder
-	latest        session.ID // its last session, which may have ended
-	edited        uint64     // the last operation that edited it: see provisioning
+	ims           session.IMSRegistration // see hss.go
+	latest        session.ID              // its last session, which may have ended
+	edited        uint64                  // the last operation that edited it: see provisioning
 }
 
 const pageRows = 4096
@@ -76,6 +79,7 @@ type subscribers struct {
 	maybeDoubled int
 	byIMSI       table.Table[uint64, Row]           // one more than the row, by IMSI.Key
 	byNumber     table.Table[uint64, numberHolders] // by MSISDN.Key
+	terminating  btree.Set[uint64]                  // by terminationKey
 	// planChanges counts the changes of each plan since this table was made. A plan past its end has had none.
 	planChanges []session.Version
 }
@@ -201,6 +205,7 @@ func (t *subscribers) index(row Row) {
 		t.name(row, sub.imsi)
 	}
 	t.renumbered(row, session.MSISDN{}, sub.msisdn)
+	t.setIMS(row, sub.ims)
 	if sub.maybeDoubled {
 		t.maybeDoubled++
 	}

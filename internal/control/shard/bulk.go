@@ -61,6 +61,8 @@ func weightOf(op *operation, change wire.Coder) int {
 	switch change.(type) {
 	case *admin.Withdraw, *admin.WithdrawPart:
 		return max(len(op.request), bulkBytes)
+	case *admin.ChangeIMS: // it is short, phones wait for it, and it adds to no feed
+		return 0
 	}
 	return len(op.request)
 }

@@ -166,6 +166,10 @@ func (s *Shard) propose(op *operation, once *admin.Once, change wire.Coder) {
 		s.lead.home.VetVector(s.now, vector)
 		op.request = admin.Changes.Append(nil, vector)
 	}
+	if ims, isIMS := change.(*admin.ChangeIMS); isIMS {
+		s.lead.home.VetIMS(s.now, ims)
+		op.request = admin.Changes.Append(nil, ims)
+	}
 	if isTexts {
 		op.request = admin.Changes.AppendAs(uint8(s.lead.level), nil, texts)
 	}
@@ -220,6 +224,10 @@ func (s *Shard) read(request any) any {
 		return m.survey(&r, s.clock(), s.agreedUnixMs())
 	case admin.Confirm:
 		return m.home.Authentication.Confirm(&r)
+	case admin.FindIMS:
+		return m.home.HSS.Find(&r)
+	case admin.TakeTerminations:
+		return s.lead.home.TakeTerminations(s.now, &r)
 	case admin.ListPlans:
 		return m.home.Plans.List()
 	case admin.GetSubscribers:
@@ -291,6 +299,9 @@ func (s *Shard) operate(op *operation, unixMs int64) error {
 		if isVector && s.lead != nil {
 			s.lead.home.VectorMade(s.now, vector.IMSI, answer.(*admin.Vector))
 		}
+		if ims, isIMS := change.(*admin.ChangeIMS); isIMS && s.lead != nil {
+			s.lead.home.IMSChanged(s.now, ims, answer.(*admin.IMSResults))
+		}
 	}
 	m.gobAnswers = gobAnswers{} // no gobOperation follows an operation
 	if s.lead != nil {
@@ -331,6 +342,8 @@ func (m *machine) write(change wire.Coder, random [16]byte, unixMs int64) wire.C
 	case *admin.NewVector:
 		vector := m.home.Authentication.NewVector(r, random)
 		return &vector
+	case *admin.ChangeIMS:
+		return m.home.HSS.Change(r, random)
 	case *admin.PutPlan:
 		err = m.home.Plans.Put(r.Plan)
 	case *admin.CommitLedger:

@@ -26,6 +26,8 @@ const smallReadBytes = 8 << 10
 // isBulkRead reports whether a read may take milliseconds.
 func isBulkRead(c *call, request any) bool {
 	switch request.(type) {
+	case admin.FindIMS:
+		return false
 	case admin.ScanSubscribers, admin.ReadLedger, admin.ListMoves, admin.ListPlans, admin.GetTopUps, admin.SaveTexts:
 		return true
 	}

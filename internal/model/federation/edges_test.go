@@ -40,7 +40,7 @@ func TestAnEdgeIsFoundByItsCoreAndItsGNBs(t *testing.T) {
 	gnbs := f.EdgeOf(edge).GNBs
 	got := fmt.Sprintln(f.NodeName(edge), f.CoreOfEdge(edge), len(f.EdgesOf(2)), len(f.EdgesOf(3)), f.EdgeOfGNB(9) == 0,
 		gnbs[0].Tunnel(), gnbs[1].Tunnel(), f.AccessOrDefault(), f.ServingShard(edge.Core(), 1) == 0)
-	if got != "edge-1.0.0 2 1 0 true 10.0.1.1:2152 10.0.2.2:9 {1 1 00000a internet [10.0.0.53] 1300 false false {[] [] <nil> <nil>} } true\n" {
+	if got != "edge-1.0.0 2 1 0 true 10.0.1.1:2152 10.0.2.2:9 {1 1 00000a internet [10.0.0.53] 1300 false false {[] [] <nil> <nil> {[] []}} } true\n" {
 		t.Error(got)
 	}
 	retired, err := federation.Parse("f.yaml", []byte(strings.Replace(withEdge, `[address: "10.0.0.4:17000"]`, `[{address: "10.0.0.4:17000", retire: true}]`, 1)))

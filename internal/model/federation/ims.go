@@ -42,6 +42,7 @@ type IMS struct {
 	Hosts              []netip.Prefix `yaml:"hosts,omitempty"`               // further prefixes that IMS sessions reach, such as media relays
 	Addresses          *netip.Prefix  `yaml:"addresses,omitempty"`           // the addresses of IMS sessions; one prefix of this length must hold every pool (default 10.64.0.0/10)
 	EmergencyAddresses *netip.Prefix  `yaml:"emergency_addresses,omitempty"` // those of emergency sessions, in the same way (default 10.128.0.0/10)
+	Diameter           Diameter       `yaml:"diameter,omitempty"`            // Cx and Rx
 }
 
 // HasIMS reports whether UEs may have IMS sessions.
@@ -141,7 +142,7 @@ func (t *Topology) Leave(ip session.Packet, n session.Network) {
 func (t *Topology) indexIMS() error {
 	s := &t.Access.IMS
 	switch {
-	case !t.HasIMS() && len(s.Hosts) == 0 && s.Addresses == nil && s.EmergencyAddresses == nil:
+	case !t.HasIMS() && len(s.Hosts) == 0 && s.Addresses == nil && s.EmergencyAddresses == nil && s.Diameter.empty():
 		return nil
 	case !t.AtLevel(level.V6):
 		return fmt.Errorf("ims needs level %d: run `baton upgrade finalise` first", level.V6)
@@ -176,6 +177,9 @@ func (t *Topology) indexIMS() error {
 	}
 	if err := t.derive(session.SOS, sos, inPools); err != nil {
 		return yamlfile.At(fmt.Errorf("emergency_addresses %v: %w", sos, err), "emergency_addresses")
+	}
+	if err := t.checkDiameter(); err != nil {
+		return yamlfile.At(err, "diameter")
 	}
 	return nil
 }

@@ -103,7 +103,7 @@ func (s *server) scan(ctx context.Context, path ShardPath, scan admin.ScanSubscr
 func provisioned(info *admin.SubscriberInfo, home session.CoreID) model.Provisioned {
 	return model.Provisioned{Home: home, SealedKeys: info.SealedKeys, JustDeleted: info.JustDeleted, Saved: admin.Saved{
 		FixedAddress: info.FixedAddress, DebtBytes: uint64(-min(info.BalanceBytes, 0)), Deleted: info.Deleted, Allowances: info.Allowances,
-		Holder: info.Holder,
+		Holder: info.Holder, IMS: info.IMS,
 		Subscriber: admin.Subscriber{
 			IMSI: info.IMSI, MSISDN: info.MSISDN, KeepKeys: len(info.SealedKeys) == 0, Plan: info.Plan, Anchor: info.Anchor,
 			Prepaid: info.Profile.Prepaid, BalanceBytes: uint64(max(info.BalanceBytes, 0)), Barred: info.Profile.Barred,

@@ -2,7 +2,7 @@
 // request, turns it into requests of package admin, and has the node carry
 // those to the right shards.
 //
-// A ground node serves all of it. A plane's node serves only its own health,
+// A ground node serves all of it, and beside it the doors of packages sbi and ims. A plane's node serves only its own health,
 // readiness, metrics and status.
 package api
 
@@ -19,7 +19,6 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/network/flight"
 	"baton/internal/network/pki"
-	"baton/internal/operator/deploy"
 	"baton/internal/operator/metrics"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/signed"
@@ -98,7 +97,7 @@ func Serve(ctx context.Context, cfg Config) error {
 	server.Protocols.SetHTTP2(true)
 	server.Protocols.SetUnencryptedHTTP2(!endpoint.TLS)
 	serve := server.Serve
-	certificate := &certificate{nodeDir: deploy.NodeDir(cfg.Dir, t.NodeName(cfg.Credentials.Node))}
+	certificate := s.certificate
 	if endpoint.TLS {
 		if err := certificate.load(); err != nil {
 			return fmt.Errorf("the API at %s needs TLS; `baton enrol` issues a certificate: %w", address, err)
@@ -116,6 +115,9 @@ func Serve(ctx context.Context, cfg Config) error {
 	pulsing, stopPulse := context.WithCancel(ctx)
 	defer stopPulse()
 	go s.pulse.run(pulsing)
+	if s.ims != nil {
+		go s.ims.Run(pulsing)
+	}
 	go s.guard.audit.watch(pulsing, func(failure error) { cfg.Warn(admin.AuditFailing, failure) })
 	reload := time.NewTicker(time.Second)
 	defer reload.Stop()

@@ -15,6 +15,8 @@ import (
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 	"baton/internal/operator/console"
+	"baton/internal/operator/deploy"
+	"baton/internal/operator/ims"
 	"baton/internal/operator/metrics"
 	"baton/internal/operator/sbi"
 	"baton/internal/protocol/admin"
@@ -28,12 +30,14 @@ const (
 
 // server holds the routes of one node.
 type server struct {
-	node     Node
-	callNode NodeCaller
-	sealer   admin.KeySealer
-	guard    *guard
-	api      huma.API
-	pulse    pulse
+	node        Node
+	callNode    NodeCaller
+	sealer      admin.KeySealer
+	guard       *guard
+	api         huma.API
+	pulse       pulse
+	ims         *ims.Server // nil at a plane
+	certificate *certificate
 
 	imports   importGate
 	decoders  decoders
@@ -53,6 +57,7 @@ func newServer(cfg Config) (*server, error) {
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
 	s := &server{node: newOnceOnly(newRationed(cfg.Node)), sealer: admin.NewKeySealer(cfg.Credentials.BackupKey), callNode: cfg.CallNode, guard: g, api: humago.New(g.mux, config), imports: newImportGate(), decoders: newDecoders()}
 
+	s.certificate = &certificate{nodeDir: deploy.NodeDir(cfg.Dir, cfg.Node.Topology().NodeName(cfg.Credentials.Node))}
 	s.nodeRoutes()
 	s.fileRoutes(cfg)
 	s.targetsRoute()
@@ -75,7 +80,8 @@ func newServer(cfg Config) (*server, error) {
 		doors := sbi.New(s.node, cfg.Credentials.HomeKey, func(r *http.Request, name string) bool {
 			return g.mayServeAs(r, name, s.node.Topology().ServingNetwork())
 		})
-		counting = append(counting, doors)
+		s.ims = ims.NewServer(ims.Config{Self: cfg.Credentials.Node, Node: newOnceOnly(cfg.Node), Certificate: s.certificate.get, Log: cfg.Log, Warn: cfg.Warn})
+		counting = append(counting, doors, s.ims)
 		if cfg.Roaming != nil {
 			counting = append(counting, cfg.Roaming)
 		}

@@ -29,7 +29,7 @@ func TestTheReferenceIsCurrent(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(helps)) {
 		page.Row(refdoc.Code(name), helps[name])
 	}
-	page.Block("There are further counters for diagnosis, whose names begin with `packets_`, `dropped_`, `edge_`, `mesh_`, `udp_`, `replica_`, `api_` or `sbi_`. " +
+	page.Block("There are further counters for diagnosis, whose names begin with `packets_`, `dropped_`, `edge_`, `mesh_`, `udp_`, `replica_`, `api_`, `diameter_` or `sbi_`. " +
 		"One with `shed`, `refused` or `overflows` in its name counts what a full queue turned away.")
 	page.Block("## Alerts")
 	page.Block("The rules are in `alerts.yaml`, and are evaluated every 5 s.")

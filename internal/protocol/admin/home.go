@@ -206,6 +206,7 @@ type SubscriberInfo struct {
 	SQN           uint64
 	Epoch         session.Epoch // the highest issued
 	Holder        session.Holder
+	IMS           session.IMSRegistration
 	SealedKeys    []byte // K, OPc and the first TopUpsAtOnce top-ups, under the homes' backup key; see OpenKeys
 	Session       SessionInfo
 	MovedAt       time.Duration // when it came from another home, if it did, by the clock of Surveyed.Since

@@ -39,7 +39,8 @@ type Saved struct {
 	FixedAddress session.Address
 	Allowances   Allowances
 	Holder       session.Holder
-	// Deleted leaves only the floors, the Holder, the top-ups and a bar to count.
+	IMS          session.IMSRegistration
+	// Deleted leaves only the floors, the Holder, the IMS, the top-ups and a bar to count.
 	Deleted bool
 }
 
@@ -70,7 +71,8 @@ func (r *Load) Code(c *wire.Codec) {
 		c.Bool(&s.Deleted)
 	})
 	hasRealms := slices.ContainsFunc(r.Subscribers, func(s Saved) bool { return s.Realm != 0 })
-	hasHolders := slices.ContainsFunc(r.Subscribers, func(s Saved) bool { return s.Holder.Known() })
+	hasIMS := slices.ContainsFunc(r.Subscribers, func(s Saved) bool { return s.IMS.Assigned() })
+	hasHolders := hasIMS || slices.ContainsFunc(r.Subscribers, func(s Saved) bool { return s.Holder.Known() })
 	if hasRealms || hasHolders || slices.ContainsFunc(r.Subscribers, func(s Saved) bool { return s.Allowances.Any() }) || c.Reading() && c.More() {
 		for i := range r.Subscribers {
 			r.Subscribers[i].Allowances.Code(c)
@@ -85,6 +87,11 @@ func (r *Load) Code(c *wire.Codec) {
 	if hasHolders || c.Reading() && c.More() {
 		for i := range r.Subscribers {
 			r.Subscribers[i].Holder.Code(c)
+		}
+	}
+	if hasIMS || c.Reading() && c.More() {
+		for i := range r.Subscribers {
+			r.Subscribers[i].IMS.Code(c)
 		}
 	}
 }

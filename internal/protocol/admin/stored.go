@@ -24,10 +24,14 @@ var (
 	).Since(5,
 		&GrantApplication{},
 		&SettleLetters{},
+	).Since(6,
+		&ChangeIMS{},
 	)
 	Answers = wire.NewUnion(&Results{}, &Vector{}, &Done{}, &Refusal{}, &PartDone{}, &PlanDefined{}).Since(4,
 		&Withdrawn{},
 		&TextsSaved{},
+	).Since(6,
+		&IMSResults{},
 	)
 )
 
@@ -82,6 +86,8 @@ func AsChange(request any) wire.Coder {
 		return &r
 	case LoadTexts:
 		return &r
+	case ChangeIMS:
+		return &r
 	case Claim:
 		return &r
 	}
@@ -107,6 +113,8 @@ func AsAnswer(stored wire.Coder) any {
 	case *Withdrawn:
 		return *a
 	case *TextsSaved:
+		return *a
+	case *IMSResults:
 		return *a
 	case *PlanDefined:
 		return *a

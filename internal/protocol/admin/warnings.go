@@ -46,6 +46,8 @@ const (
 	StateLost = "state_lost"
 	// StreamUnreadable: Another shard has sent something that this release does not know. Upgrade this shard.
 	StreamUnreadable = "stream_unreadable"
+	// DiameterDown: The node cannot listen where `access.ims.diameter` says. Give it an address of its machine, and a free port.
+	DiameterDown = "diameter_down"
 	// TimeStands: Most of the shard's clocks were ahead, and have been set back. Its usage is dated with the time in the text for up to an hour.
 	TimeStands = "time_stands"
 )

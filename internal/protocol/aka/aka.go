@@ -58,16 +58,19 @@ func NewVector(k Keys, sqn uint64, rand [16]byte, servingNetwork string) Vector 
 func newVector(k Keys, sqn uint64, amf [2]byte, rand [16]byte, servingNetwork string) Vector {
 	m := newMilenage(k, rand)
 	res, ak := m.resAndAK()
+	v := Vector{RAND: rand, AUTN: m.autn(sqn, ak, amf)}
+	v.XRESStar, v.KAUSF = homeKeys(m.ckAndIK(), servingNetwork, rand, res, [6]byte(v.AUTN[:6]))
+	return v
+}
+
+func (m *milenage) autn(sqn uint64, ak [6]byte, amf [2]byte) (autn [16]byte) {
 	plain := sqnBytes(sqn)
 	hidden := xorSQN(plain, ak)
 	mac, _ := m.macs(plain, amf)
-
-	v := Vector{RAND: rand}
-	copy(v.AUTN[:], hidden[:])
-	copy(v.AUTN[6:], amf[:])
-	copy(v.AUTN[8:], mac[:])
-	v.XRESStar, v.KAUSF = homeKeys(m.ckAndIK(), servingNetwork, rand, res, hidden)
-	return v
+	copy(autn[:], hidden[:])
+	copy(autn[6:], amf[:])
+	copy(autn[8:], mac[:])
+	return autn
 }
 
 // Outcome is what a SIM makes of a challenge. The zero value accepts nothing.
@@ -93,19 +96,27 @@ type Response struct {
 func Respond(k Keys, highestSQN uint64, rand, autn [16]byte, servingNetwork string) Response {
 	m := newMilenage(k, rand)
 	res, ak := m.resAndAK()
-	hidden, amf := [6]byte(autn[:6]), [2]byte(autn[6:8])
-	plain := xorSQN(hidden, ak)
+	r := m.verify(highestSQN, autn, ak, false)
+	if r.Outcome == Accepted {
+		r.RESStar, r.KAUSF = homeKeys(m.ckAndIK(), servingNetwork, rand, res, [6]byte(autn[:6]))
+	}
+	return r
+}
+
+// verify judges a challenge. Only the IMS's may have the separation bit clear.
+func (m *milenage) verify(highestSQN uint64, autn [16]byte, ak [6]byte, forIMS bool) Response {
+	amf := [2]byte(autn[6:8])
+	plain := xorSQN([6]byte(autn[:6]), ak)
 	mac, _ := m.macs(plain, amf)
 
 	r := Response{SQN: highestSQN}
 	switch sqn := sqnNumber(plain); {
-	case subtle.ConstantTimeCompare(mac[:], autn[8:]) != 1 || amf[0]&separationBit == 0:
+	case subtle.ConstantTimeCompare(mac[:], autn[8:]) != 1 || amf[0]&separationBit == 0 && !forIMS:
 		r.Outcome = MACFailure
 	case sqn <= highestSQN || sqn-highestSQN > MaxStep:
 		r.Outcome, r.AUTS = SyncFailure, m.auts(sqnBytes(highestSQN))
 	default:
 		r.Outcome, r.SQN = Accepted, sqn
-		r.RESStar, r.KAUSF = homeKeys(m.ckAndIK(), servingNetwork, rand, res, hidden)
 	}
 	return r
 }

@@ -214,6 +214,7 @@ func (s scene) playEveryChange() {
 	ask(w, home, admin.Claim{Ballot: admin.Ballot{Round: 2}, Of: []admin.Claimed{admin.ClaimedIMSI(unusedIMSI(1))}})
 	ask(w, home, admin.Part{Ballot: admin.Ballot{Round: 2}, Places: []int{0}, Put: admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: unusedIMSI(1)}}}})
 	ask(w, home, admin.NewVector{IMSI: unusedIMSI(1), ServingNetwork: s.topology.ServingNetwork()})
+	ask(w, home, admin.ChangeIMS{Changes: []admin.IMSChange{{Action: admin.IMSChallenge, SCSCF: 1, Vector: admin.NewVector{IMSI: unusedIMSI(1)}}}})
 	ask(w, home, admin.ChangeSubscribers{Changes: []admin.Change{{IMSI: unusedIMSI(1), Action: admin.Delete}}})
 	ask(w, home, admin.RememberTopUps{IMSI: a.sim.IMSI, TopUps: []admin.PastTopUp{{Bytes: 1}}})
 	ask(w, home, admin.Open{})

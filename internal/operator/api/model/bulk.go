@@ -207,7 +207,8 @@ func (p *SubscriberPage) Code(c *wire.Codec) {
 	wire.Int(c, &p.Serial)
 	batch(c, &p.Plans, (*admin.Plan).Code)
 	rehomed := len(p.Departed)+p.Rehomings > 0
-	hasHolders := slices.ContainsFunc(p.Subscribers, func(s Provisioned) bool { return s.Holder.Known() })
+	hasIMS := slices.ContainsFunc(p.Subscribers, func(s Provisioned) bool { return s.IMS.Assigned() })
+	hasHolders := hasIMS || slices.ContainsFunc(p.Subscribers, func(s Provisioned) bool { return s.Holder.Known() })
 	if rehomed || hasHolders || slices.ContainsFunc(p.Subscribers, func(s Provisioned) bool { return s.Allowances.Any() }) || c.Reading() && c.More() {
 		for i := range p.Subscribers {
 			p.Subscribers[i].Allowances.Code(c)
@@ -220,6 +221,11 @@ func (p *SubscriberPage) Code(c *wire.Codec) {
 	if hasHolders || c.Reading() && c.More() {
 		for i := range p.Subscribers {
 			p.Subscribers[i].Holder.Code(c)
+		}
+	}
+	if hasIMS || c.Reading() && c.More() {
+		for i := range p.Subscribers {
+			p.Subscribers[i].IMS.Code(c)
 		}
 	}
 }
