@@ -667,7 +667,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1245 | [An election at the home hid the rest of an outage](bug-1245-an-election-hides-an-outage.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
 | 1246 | [A new customer's refusals were ascribed to an earlier holder](bug-1246-an-earlier-holder-that-never-was.md) | Fixed | `TestARefusalOfAnUnknownIMSIShowsNoEarlierHolder` |
 | 1247 | [A network that `token bind` had withdrawn came back](bug-1247-a-withdrawn-network-came-back.md) | Fixed | `TestAWithdrawnNetworkStaysWithdrawnWhicheverListWins` |
-| 1248 | [A phone of 0.6.0 reports a rejected text as `outcome_12`](bug-1248-an-old-phone-and-a-new-outcome.md) | **Open** | `TestAPhoneOfTheLastReleaseHasANameForEveryReport` |
+| 1248 | [A phone of 0.6.0 reports a rejected text as `outcome_12`](bug-1248-an-old-phone-and-a-new-outcome.md) | [Gone with old programs](deleting-the-code-for-old-programs.md) | |
 | 1249 | [`status` said that a finalised federation could go back](bug-1249-status-from-before-finalise.md) | Fixed | `TestARestoreFinalisesNoUpgradeAndUndoesNone` |
 | 1250 | [A node that had just been cut off gave a stale history as whole](bug-1250-a-history-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
 | 1251 | [The steps of a restore missed the bars that partners set](bug-1251-a-partners-bar-after-a-restore.md) | Fixed | None |
@@ -692,7 +692,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1292 | [`who-had` and `emergencies` marked no earlier holder](bug-1291-what-the-next-holder-still-got.md) | Fixed | `TestTheNextHoldersOfANameGetNothingOfTheLast` |
 | 1293 | [The next application of a name got the last one's answers](bug-1291-what-the-next-holder-still-got.md) | Fixed | `TestTheNextHoldersOfANameGetNothingOfTheLast` |
 | 1294 | [The pump sent stale datagrams](bug-1294-the-pump-sent-stale-datagrams.md) | Fixed | `TestAPumpThatStallsSendsNothingStaleAndStallsItsReader` |
-| 1295 | [A phone whose file is from before level 4 pays for emergency calls](bug-1295-a-phone-with-no-authority-key.md) | **Open** | `TestAPhoneWithAnOldFilePaysForNoEmergencyCall` |
+| 1295 | [A phone whose file is from before level 4 pays for emergency calls](bug-1295-a-phone-with-no-authority-key.md) | [Gone with old programs](deleting-the-code-for-old-programs.md) | |
 | 1300 | [A call that changed replicas left its place free for a moment](bug-1300-a-moving-call-left-its-place.md) | Fixed | `TestAFullShardKeepsItsCallsThroughANodesDeathAndReturn` |
 | 1301 | [Packets that an edge had kept were delivered after a bar](bug-1301-kept-packets-passed-a-bar.md) | Fixed | `TestBudget` |
 | 1310 | [A phone that has not heard of a shard's removal is not handed over](bug-1310-a-removed-shard-unheard.md) | Fixed | `TestACallIsHandedOverThoughItsPhoneHasNotHeardOfAShardsRemoval` |
@@ -727,7 +727,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1361 | [Two operators' withdrawals had one hash](bug-1247-a-withdrawn-network-came-back.md) | Fixed | `TestOneOperatorsWithdrawalIsNotTakenForAnothers` |
 | 1362 | [An outage that ended just after an election was never closed](bug-1362-an-outage-that-ends-at-an-election.md) | Fixed | `TestAnOutageOutlastsAnElectionAtTheHome` |
 | 1363 | [`billing load` took a revoked certificate under `prefer`](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestTheDefaultListOfRevokedCertificatesIsObeyed` |
-| 1364 | [An emergency attempt was not recorded if its phone knew no gateway](bug-1364-an-attempt-with-no-gateway.md) | Partly fixed | `TestAnAttemptIsRecordedThoughItsPhoneKnowsNoGateway` |
+| 1364 | [An emergency attempt was not recorded if its phone knew no gateway](bug-1364-an-attempt-with-no-gateway.md) | [Gone with old programs](deleting-the-code-for-old-programs.md) | |
 | 1365 | [A node that had just been cut off gave a stale list of drops as whole](bug-1365-drops-just-after-a-cut.md) | Fixed | `TestAHistoryIsNotWholeWhileItsHomeDoesNotAnswer` |
 | 1366 | [An earlier holder's late emergency call was not marked](bug-1366-a-late-emergency-of-an-earlier-holder.md) | Fixed | `TestAnEarlierHoldersLateEmergencyIsMarked` |
 | 1368 | [`PGREQUIRESSL=1` verified no server](bug-1241-root-crl-unlike-libpq.md) | Fixed | `TestRequireSSLVerifiesTheServerIfThereAreRoots` |
@@ -749,7 +749,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1445 | [A deleted or moved subscriber's keys stayed on disk](bug-1445-erased-keys-stayed-on-disk.md) | Fixed | `TestASnapshotSoonFollowsTheErasureOfKeys` |
 | 1446 | [The manual left out much that the radio shows](bug-1446-what-the-security-page-left-out.md) | Fixed | None |
 | 1447 | [The manual left out places that have keys](bug-1446-what-the-security-page-left-out.md) | Fixed | None |
-| 1448 | [After a restore, native phones could not reach each other](bug-1448-phones-did-not-hear-of-a-restore.md) | **Open** in part | `TestAPhoneHearsOfARestoreByRadio` |
+| 1448 | [After a restore, native phones could not reach each other](bug-1448-phones-did-not-hear-of-a-restore.md) | [Gone with old programs](deleting-the-code-for-old-programs.md) | |
 | 1450 | [Another node's certificate was shown the administrator's token](bug-1450-another-nodes-certificate-gets-the-token.md) | Fixed | `TestNoTokenIsShownToAnotherNodesCertificate` |
 | 1451 | [A refused change left credentials that did not fit](bug-1451-a-refused-change-leaves-credentials.md) | Fixed | `TestARefusedChangeLeavesNoWrongCredentials` |
 | 1452 | [Moving a home's nodes lost its histories](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | Fixed, but for 1520 and 1521 | `TestAHistoryOutlastsEveryDiskOfItsHome` |
@@ -780,7 +780,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1510 | [Two quick Enters in the console sent two texts](bug-1510-two-enters-send-two-texts.md) | Fixed | `TestTwoQuickEntersSendOneText` |
 | 1511 | [The scenario `standard-storm` sometimes drops a third to half of its calls](bug-1511-the-standard-storm-collapses.md) | **Open** in part | `TestKnownTheStandardStormMeetsItsBounds` |
 | 1520 | [A window's usage is too low if every disk was emptied within it](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | See its later row | |
-| 1521 | [No history is copied before an upgrade is finalised](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | **Open** | `TestAHistoryOutlastsEveryDiskBeforeAnUpgradeIsFinalised` |
+| 1521 | [No history is copied before an upgrade is finalised](bug-1452-moving-a-homes-nodes-lost-its-histories.md) | [Gone with old programs](deleting-the-code-for-old-programs.md) | |
 | 1522 | [`enrol` did not replace a missing `api.key`](bug-1522-enrol-left-a-missing-api-key.md) | Fixed | `TestEnrolReplacesAKeyThatIsMissingOrDoesNotFit` |
 | 1525 | [Some restores do not reach native phones](bug-1525-some-restores-do-not-reach-phones.md) | See its later row | |
 | 1540 | [A stranger drained a phone with ICMP errors](bug-1540-what-answering-by-port-broke.md) | Fixed | `TestAnAnswerCoversWhatBelongsToItAndNoMore` |

@@ -47,7 +47,6 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 893 | Credit that ran out towards a dead gNB did not come back | Fixed | `TestCreditThatRanOutInPacketsForADeadGNBComesBack` |
 | 800 | An edge sends more Echo Requests than TS 29.281 allows | Open, with a test | `TestAGNBIsSentOneEchoRequestAMinute` |
 | 555 | An edge that restarts late bills a turn that nobody takes | Fixed | `TestNobodyPaysForWhatAKilledEdgeHadYetToSend` |
-| 1295 | A phone with a file from before level 4 pays for emergency traffic | Open, with a test | `TestAPhoneWithAnOldFilePaysForNoEmergencyCall` |
 | 1334 | A detour finds no gateway if only a lower ground shard has one | Ruled out | `TestADetourReachesALowerGroundShardThatItsPlaneHasNoLinkTo` |
 | 911 | Two edges drew one stand-in | Fixed | `TestCallersWhoDialAtOnceTakeNobodysStandIn` |
 | 1002 | A first allowance under fast clocks renewed nobody | Fixed | `TestAPlanThatBeganUnderWrongClocksRenewsOnceForEachMonth` |

@@ -98,28 +98,12 @@ func consume(cmd *cobra.Command, dir *string, open func(ctx context.Context, whe
 	cmd.Flags().BoolVar(&as.Refill, "refill", false, "once, after this directory or database has lost records: fetch them again")
 	cmd.Flags().StringVar(&as.Since, "since", "", "only if --refill asks: the `time` at which billing moved here, copied from its list")
 	cmd.Flags().BoolVar(&as.Force, "force", false, "only if --take-over or --refill refuses: go on, although the records that it named may be missed or doubled")
-	// These are earlier names for parts of --force and --since.
-	cmd.Flags().BoolVar(&as.Abandon, "abandon", false, "")
-	cmd.Flags().BoolVar(&as.SinceTakeOver, "since-take-over", false, "")
-	cmd.Flags().Uint64Var(&as.Tenure, "tenure", 0, "")
-	for _, earlier := range []string{"abandon", "since-take-over", "tenure"} {
-		cmd.Flag(earlier).Hidden = true
-		cmd.MarkFlagsMutuallyExclusive(earlier, "force")
-		cmd.MarkFlagsMutuallyExclusive(earlier, "since")
-	}
-	cmd.MarkFlagsMutuallyExclusive("abandon", "since-take-over")
 	cmd.RunE = withClient(dir, func(cmd *cobra.Command, c *client.Client, args []string) (err error) {
 		switch {
 		case as.Force && !as.TakeOver && !as.Refill:
 			return errors.New("--force goes with --take-over or --refill")
 		case as.Since != "" && !as.Refill:
 			return errors.New("--since goes with --refill")
-		case as.Abandon && !as.TakeOver && !as.Refill:
-			return errors.New("--abandon goes with --take-over or --refill")
-		case as.SinceTakeOver && !as.Refill:
-			return errors.New("--since-take-over goes with --refill")
-		case as.Tenure != 0 && !as.SinceTakeOver:
-			return errors.New("--tenure goes with --since-take-over")
 		}
 		if err := refuseEmpty(cmd, "consumer", "since", "partner"); err != nil {
 			return err

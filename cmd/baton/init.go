@@ -154,7 +154,7 @@ func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.H
 		return f, keys, err
 	}
 	o.backup = b
-	err = keys.InheritPhones(o.keysFrom, &f)
+	err = keys.InheritPhones(o.keysFrom)
 	return f, keys, err
 }
 

@@ -77,7 +77,6 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	}
 	var started atomic.Pointer[node.Node]
 	memory.PrepareHeap(ctx, heap, func() bool { return started.Load() != nil && started.Load().Pressed() })
-	_, noMemory := os.Stat(federation.RememberedPath(f.data))
 	o.Flight = openFlight(f.dir, o.Topology.NodeName(o.Credentials.Node), func(text string) { o.Log.Warn(text) })
 	n, err := node.Start(o)
 	if err != nil {
@@ -102,9 +101,6 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	go api.CompareHomes(ctx, n, o.Log)
 	if o.Topology.Is(o.Credentials.Node.Core(), federation.Ground) {
 		go roamers.Run(ctx)
-	}
-	if noMemory != nil && !f.firstStart {
-		g.Go(func() error { return n.InheritFile(ctx) })
 	}
 	if f.rigFile == "" { // the lab announces its own moves
 		go coverage.Follow(ctx, n, o.Log)

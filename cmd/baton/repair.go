@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
@@ -78,7 +77,6 @@ func (r *repair) run(cmd *cobra.Command, reshaper *reshape.Reshaper) error {
 		reshaper.Emptied = append(reshaper.Emptied, leaving...)
 	}
 	reshaper.LeaveRetiring = true
-	reshaper.WithoutMajority = reshaper.WithoutMajority || !wish.AtLevel(level.V4) // there a majority is of all ground nodes
 	plan, err := reshaper.Plan(ctx, wish)
 	if err != nil {
 		return err

@@ -11,7 +11,6 @@ import (
 	"baton/internal/base/yamlfile"
 	"baton/internal/control/shard"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/orbit"
 	"baton/internal/model/sgp4"
 	"baton/internal/operator/skyfile"
@@ -68,7 +67,7 @@ const mostSkyBytes = shard.MaxRequestBytes - 200<<10
 // pass on, and to bring in elements that no longer say where the satellites are.
 func (g *groundFiles) toFly(name string, present *orbit.Config) (*orbit.Config, error) {
 	sky, err := g.under(name, present)
-	if err != nil || sky.Level() == level.V3 {
+	if err != nil || !sky.HasLists() {
 		return sky, err
 	}
 	text, err := yamlfile.Encode(federation.File{Orbit: sky})

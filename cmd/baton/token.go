@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/model/level"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/deploy"
@@ -29,22 +27,14 @@ func tokenCreateCommand(dir *string) *cobra.Command {
 		if _, err := deploy.Authority(*dir); err != nil { // elsewhere it would make a list that no node can be offered
 			return err
 		}
-		binds := r.Client.Topology().AtLevel(level.V4) && access.Role(*role).AsksForKeys() || len(*networks) > 0
-		if binds && !r.Client.Topology().AtLevel(level.V4) {
-			return errBindTooEarly
-		}
-		if slices.Contains([]access.Role{access.Places, access.Texts}, access.Role(*role)) && !r.Client.Topology().AtLevel(level.V4) {
-			return errors.New("the earlier release cannot read that role; run `baton upgrade finalise` first")
-		}
+		binds := access.Role(*role).AsksForKeys() || len(*networks) > 0
 		if access.Role(*role) == access.Partner && len(*networks) == 0 {
 			return errors.New("a partner's token needs its network: give --network MCC-MNC")
 		}
 		var secret string
 		err := access.EditTokens(*dir, func(t *access.Tokens) (err error) {
 			secret, err = t.Add(name, access.Role(*role))
-			if r.Later.AtLevel(level.V5) {
-				t.NoteIssued(secret)
-			}
+			t.NoteIssued(secret)
 			if err == nil && binds {
 				err = t.Bind(name, *networks)
 			}
@@ -65,8 +55,6 @@ func tokenCreateCommand(dir *string) *cobra.Command {
 	return cmd
 }
 
-var errBindTooEarly = errors.New("the earlier release cannot read a token's networks; run `baton upgrade finalise` first")
-
 func networksFlag(cmd *cobra.Command) *[]string {
 	return cmd.Flags().StringSlice("network", nil, "for amf and local-amf: the other serving networks in whose names it may have keys, as `MCC-MNC`; for partner: its own")
 }
@@ -75,9 +63,6 @@ func tokenBindCommand(dir *string) *cobra.Command {
 	cmd := &cobra.Command{Use: "bind NAME --network MCC-MNC", Short: "Replace the networks of an amf, local-amf or partner token", Args: cobra.ExactArgs(1)}
 	networks := networksFlag(cmd)
 	cmd.RunE = withTokens(dir, func(cmd *cobra.Command, r *reshape.Reshaper, name string) error {
-		if !r.Client.Topology().AtLevel(level.V4) {
-			return errBindTooEarly
-		}
 		if _, err := deploy.Authority(*dir); err != nil {
 			return err
 		}

@@ -103,7 +103,7 @@ func diagnose(t *federation.Topology, status model.Status, machines findings) (t
 		}
 	}
 	for _, f := range slices.Concat(shards, machines) {
-		if f.Code == admin.ShortBuffer || f.Code == admin.FileBehind || f.Code == admin.TokensBehind {
+		if f.Code == admin.ShortBuffer {
 			notes = append(notes, f.String())
 		} else {
 			troubles = append(troubles, f.String())

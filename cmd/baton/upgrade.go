@@ -9,11 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/operator/api/access"
-	"baton/internal/operator/deploy"
 	"baton/internal/operator/reshape"
 	"baton/internal/operator/upgrade"
 )
@@ -59,7 +57,7 @@ func upgradeCommand() *cobra.Command {
 		}
 		return say(cmd, "Restarted %d processes with %s. `baton status` shows who has which release.", restarted, m.Executable)
 	}
-	cmd.AddCommand(finaliseCommand(dir), phoneFileCommand(dir))
+	cmd.AddCommand(finaliseCommand(dir))
 	return cmd
 }
 
@@ -115,19 +113,4 @@ func nameUnboundTokens(cmd *cobra.Command, dir string) error {
 		}
 	}
 	return nil
-}
-
-func phoneFileCommand(dir *string) *cobra.Command {
-	return &cobra.Command{
-		Use: "phone-file", Short: "Print the federation file as phones of the earlier release can read it", Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			t, err := deploy.Load(*dir)
-			if err != nil {
-				return err
-			}
-			text, err := yamlfile.Encode(t.ForPreviousRelease())
-			_, unwritten := cmd.OutOrStdout().Write(text)
-			return errors.Join(err, unwritten)
-		},
-	}
 }

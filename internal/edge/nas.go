@@ -7,7 +7,6 @@ import (
 	nas "github.com/free5gc/nas/message"
 
 	"baton/internal/edge/n2"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -266,7 +265,7 @@ func (e *Edge) crossedCommand(u *ue, pdu, plain []byte) {
 		switch inner := m.PayloadCntr.Contents; {
 		case m.PayloadCntrType.Value == ie.PayloadCntrType_SMS:
 			e.hearCrossedSMS(u, inner)
-		case len(inner) >= int(nas.GsmHdrLen) && nas.MsgType(inner[3]) == nas.MsgTypePDUSessEstReq && e.topology.AtLevel(level.V5):
+		case len(inner) >= int(nas.GsmHdrLen) && nas.MsgType(inner[3]) == nas.MsgTypePDUSessEstReq:
 			e.noteTarget(u.conn, &crossedNote{pdu}) // it may be an emergency caller's
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	nas "github.com/free5gc/nas/message"
 
 	"baton/internal/base/wire"
-	"baton/internal/model/level"
 	"baton/internal/phone"
 	"baton/internal/texts/sms"
 	"baton/internal/texts/text"
@@ -26,7 +25,6 @@ const (
 // smsContext is the part of a UE's context that is about SMS. Its times are by the core's wall clock, so that they hold at the next edge.
 type smsContext struct {
 	allowed bool // it asked for SMS over NAS when it last registered
-	dated   bool // the times are coded too, which needs level 5
 
 	// Its last SMS-SUBMIT, which is open until it has been answered. digest is zero once the UE has confirmed that answer.
 	open                   bool
@@ -41,24 +39,9 @@ type smsContext struct {
 	rejected     bool  // it has refused that one for good. This is not coded, so the next edge may ask once more.
 }
 
-// The forms in which an smsContext is coded.
-const (
-	withoutSMS uint8 = iota
-	withSMS
-	withDatedSMS
-)
-
 // Code implements wire.Coder.
 func (s *smsContext) Code(c *wire.Codec) {
-	form := withoutSMS
-	switch {
-	case s.allowed && s.dated:
-		form = withDatedSMS
-	case s.allowed:
-		form = withSMS
-	}
-	wire.Int(c, &form)
-	s.allowed, s.dated = form != withoutSMS, form == withDatedSMS
+	c.Bool(&s.allowed)
 	if !s.allowed {
 		return
 	}
@@ -69,19 +52,11 @@ func (s *smsContext) Code(c *wire.Codec) {
 	wire.Int(c, &s.letter)
 	wire.Int(c, &s.taken)
 	wire.Int(c, &s.total)
-	if s.dated {
-		wire.Int(c, &s.submittedUnixMs)
-		wire.Int(c, &s.sentUnixMs)
-	}
+	wire.Int(c, &s.submittedUnixMs)
+	wire.Int(c, &s.sentUnixMs)
 }
 
 func (e *Edge) coreUnixMs() int64 { return e.plan.toldUnixMs + e.now.Sub(e.plan.toldAt).Milliseconds() }
-
-// date returns the present as a time for an smsContext.
-func (e *Edge) date(s *smsContext) int64 {
-	s.dated = e.topology.AtLevel(level.V5)
-	return e.coreUnixMs()
-}
 
 // isWithin allows for a clock that is behind the one that gave the time.
 func (e *Edge) isWithin(d time.Duration, unixMs int64) bool {
@@ -154,7 +129,7 @@ func (e *Edge) takeSMSAnswer(s *smsContext, m *sms.Message) {
 		s.total++
 		s.sentUnixMs = 0
 	case m.Kind == sms.Rejected && !sms.IsTemporary(m.Cause):
-		s.rejected = e.topology.AtLevel(level.V5) // an earlier home cannot be told
+		s.rejected = true
 	}
 }
 
@@ -185,9 +160,6 @@ func (e *Edge) submitted(u *ue, m *sms.Message) {
 	s := &u.sms
 	e.dropRefusedSMS(u)
 	part, cause := sms.ReadSubmit(m.TPDU, time.UnixMilli(e.coreUnixMs()))
-	if !e.topology.AtLevel(level.V5) { // an earlier home would report it
-		part.DropUnaskedLabel()
-	}
 	part.Again = part.Again || part.Digest == s.digest && (s.open || e.repeatsTransaction(s, m))
 	switch {
 	case !s.allowed:
@@ -204,7 +176,7 @@ func (e *Edge) submitted(u *ue, m *sms.Message) {
 		return
 	}
 	s.open, s.transaction, s.reference, s.digest = true, m.Transaction, m.Reference, part.Digest
-	s.submittedUnixMs = e.date(s)
+	s.submittedUnixMs = e.coreUnixMs()
 }
 
 // repeatsTransaction reports whether an RP-DATA may be the last one again, as a UE's CP layer sends it: unchanged, with no TP-RD.
@@ -335,6 +307,6 @@ func (e *Edge) deliverSMS(u *ue) {
 	if err != nil {
 		e.counters[CodingFaults]++
 	}
-	s.sentUnixMs = e.date(s)
+	s.sentUnixMs = e.coreUnixMs()
 	e.saySMS(u, &sms.Message{Kind: sms.Data, Transaction: s.total % 7, Reference: s.total, TPDU: coded})
 }

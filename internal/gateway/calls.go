@@ -200,7 +200,7 @@ func (g *Gateway) reportCalls(now mono.Time) mono.Time {
 // SetLacks says where the node's machine cannot send to, in up to peer.MaxStretches.
 func (g *Gateway) SetLacks(lacks []peer.Stretch) { g.calls.lacks, g.calls.hasMachine = lacks, true }
 
-// reportRevision tells each ground core's first shard (below level 4, every ground shard) each second which file the gateway goes by and where it cannot send to, if it has
+// reportRevision tells each ground core's first shard each second which file the gateway goes by and where it cannot send to, if it has
 // either to tell. `baton apply` waits for that before it moves a second node of a shard, or gives the gateway a route.
 func (g *Gateway) reportRevision(now mono.Time) mono.Time {
 	t := g.links.Topology
@@ -213,7 +213,7 @@ func (g *Gateway) reportRevision(now mono.Time) mono.Time {
 	g.calls.revisionAt = now.Add(time.Second)
 	message := peer.GatewayMessage(&peer.GoesBy{Revision: t.Revision, Lacks: g.calls.lacks, Release: level.This()})
 	for _, shard := range t.GroundShards {
-		if shard != t.FirstShard(shard.Core()) && t.AtLevel(level.V4) {
+		if shard != t.FirstShard(shard.Core()) {
 			continue
 		}
 		for replica := range t.Replicas(shard) {

@@ -31,7 +31,6 @@ type messenger interface {
 // A home that is out of reach costs one entry and some steps for each of its sessions, and loses nothing.
 type counts struct {
 	messenger messenger
-	tellsAges bool // the federation is at a level that has peer.LateReceipts
 	issuers   federation.Issuers
 	slate     slate
 	steps     int           // of all the waiting tallies
@@ -225,7 +224,7 @@ func (c *counts) send(now mono.Time, h *homeCounts) {
 	switch {
 	case h.sibling != 0:
 		batch = &peer.SiblingReceipts{LateReceipts: *h.withAges(now), Of: h.sibling}
-	case c.tellsAges && now.Sub(h.roseAt) >= lateAfter:
+	case now.Sub(h.roseAt) >= lateAfter:
 		batch = h.withAges(now)
 	}
 	c.messenger.Send(now, to, mesh.Bulk, peer.GatewayMessage(batch))

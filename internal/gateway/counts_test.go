@@ -57,7 +57,13 @@ func (r *countsRig) pass(d time.Duration) {
 
 // arrive has the home take a batch, and returns the acknowledgement.
 func (r *countsRig) arrive(l countsLetter) countsLetter {
-	batch := peer.ReadGatewayMessage(l.msg).(*peer.Receipts)
+	var batch *peer.Receipts
+	switch m := peer.ReadGatewayMessage(l.msg).(type) {
+	case *peer.Receipts:
+		batch = m
+	case *peer.LateReceipts:
+		batch = &m.Receipts
+	}
 	for _, u := range batch.Uplinks {
 		a := session.Account{Session: u.Session(l.node.Shard()), Credit: u.Credit}
 		r.billed[a] = max(r.billed[a], u.Bytes)
@@ -210,7 +216,6 @@ func TestBytesThatWaitForTheirHomeKeepTheirDates(t *testing.T) {
 		"a day's":          {24 * time.Hour, time.Second, 21 * time.Second},
 	} {
 		r, account := newCountsRig(), session.Account{Session: session.NewID(countsHomes[0], 1)}
-		r.tellsAges = true
 		var carried []mono.Time
 		for range c.outage / c.every {
 			r.take(account, 1)

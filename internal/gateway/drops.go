@@ -6,7 +6,6 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/history/event"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 )
@@ -36,7 +35,7 @@ func (cs *calls) dropped(d drop) {
 func (g *Gateway) reportDrops(now mono.Time) {
 	t, drops := g.links.Topology, g.calls.drops
 	g.calls.drops = nil
-	if len(drops) == 0 || !t.AtLevel(level.V4) {
+	if len(drops) == 0 {
 		return
 	}
 	byHome := map[session.ShardID][]event.Sighting{}
@@ -47,7 +46,7 @@ func (g *Gateway) reportDrops(now mono.Time) {
 		})
 	}
 	for _, home := range t.Homes {
-		if len(drops) == maxDrops && t.AtLevel(level.V5) {
+		if len(drops) == maxDrops {
 			byHome[home] = append(byHome[home], event.Sighting{Ago: overAfter, Event: event.Event{Kind: event.Shed, LengthMs: event.Milliseconds(overAfter)}})
 		}
 		for some := range slices.Chunk(byHome[home], event.MaxSightings) {

@@ -16,7 +16,6 @@ import (
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/triage"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/flight"
 	"baton/internal/network/gossip"
@@ -84,7 +83,7 @@ func New(cfg mesh.Config, out udp.Sender, deliver Deliver) (*Gateway, error) {
 	}
 	random := rand.New(session.NewRandom(cfg.Rand))
 	g.counts = newCounts(random.Uint64(), g.mesh)
-	g.counts.tellsAges, g.counts.issuers = cfg.Topology.AtLevel(level.V4), cfg.Topology.Issuers()
+	g.counts.issuers = cfg.Topology.Issuers()
 	g.phones = newPhones(cfg.Credentials.Node, random)
 	g.links = leg.Links{Self: cfg.Credentials.Node, Topology: cfg.Topology, Mesh: g.mesh}
 	g.keepPeers()
@@ -105,7 +104,7 @@ func newGateway(deliver Deliver) *Gateway {
 // SetTopology takes a federation whose nodes have changed.
 func (g *Gateway) SetTopology(t *federation.Topology) {
 	g.links.Topology = t
-	g.counts.tellsAges, g.counts.issuers = t.AtLevel(level.V4), t.Issuers()
+	g.counts.issuers = t.Issuers()
 	g.counts.forget(func(shard session.ShardID) bool {
 		return t.Gone(shard) || !t.IsHome(shard) && t.IsHome(t.Issuers().OfPrefix(shard))
 	})

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/peer"
@@ -41,7 +40,7 @@ func (g *Gateway) passesVoice(now mono.Time, p *phone, far session.Address) {
 	}
 	p.toldAt = now
 	to := g.hearer(p.address, far)
-	if to == 0 || !g.links.Topology.AtLevel(level.V4) {
+	if to == 0 {
 		return
 	}
 	ts := &g.talkers

@@ -8,7 +8,6 @@ import (
 	"baton/internal/history/event"
 	"baton/internal/history/eventstore"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/protocol/admin"
 )
 
@@ -47,7 +46,7 @@ func (h servedHistory) Backfill() event.Backfill {
 	return event.Backfill{CopiesHistories: h.node.Status().CopiesHistories}
 }
 
-func (n *Node) backfills() bool { return n.backfill != nil && n.Topology().AtLevel(level.V5) }
+func (n *Node) backfills() bool { return n.backfill != nil }
 
 // runBackfill copies the histories that the node lacks from its peers, until it stops.
 func (n *Node) runBackfill() {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"baton/internal/base/known"
 	"baton/internal/base/udp"
 	"baton/internal/history/event"
 	"baton/internal/history/eventstore"
@@ -51,7 +50,9 @@ func TestAHistoryOutlastsEveryDiskOfItsHome(t *testing.T) {
 }
 
 func TestAHistoryOutlastsEveryDiskBeforeAnUpgradeIsFinalised(t *testing.T) {
-	known.Bug(t, 1521, emptyEachDisk(t, level.V4))
+	if err := emptyEachDisk(t, level.Previous); err != nil {
+		t.Error(err)
+	}
 }
 
 // emptyEachDisk returns what a home then lacks of an event that is in no log, as after a snapshot.

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -142,7 +141,7 @@ func (p *phone) appendBooks(w words) words {
 func (p *phone) appendRises(w words) words {
 	var last rise
 	for _, r := range p.relayed.unproven.rises {
-		if r.proven() || r.inDoubt() || r.path == p.relayed.unproven.source || !p.cfg.Topology.AtLevel(level.V5) {
+		if r.proven() || r.inDoubt() || r.path == p.relayed.unproven.source {
 			continue
 		}
 		if rounds := r.round - last.round; r.count == last.count && r.path == last.path && rounds <= math.MaxUint16 && r.bytes <= math.MaxUint32 {

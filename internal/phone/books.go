@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -58,15 +57,8 @@ func (p *phone) acknowledges() bool {
 func (p *phone) acknowledge(node session.NodeID, m *radio.Report) {
 	heard := p.streams.present(node)
 	m.Acknowledged = heard.High()
-	if p.wallet.profile.Prepaid && p.cfg.Topology.AtLevel(level.V4) {
+	if p.wallet.profile.Prepaid {
 		m.Gaps = uint16(heard.Gaps())
-	}
-}
-
-// reportOvertaken follows a packet that came late. Below level 4 a report names no gaps, so no hold covers that packet until the next.
-func (p *phone) reportOvertaken() {
-	if p.state == served && p.wallet.profile.Prepaid && !p.cfg.Topology.AtLevel(level.V4) {
-		p.usage.reportBy(p, max(p.now, p.usage.reportedAt.Add(dataReportAfter)))
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/flow"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/peer"
@@ -114,11 +113,6 @@ func AskVector(state []byte, edge session.NodeID, number uint64) *peer.AskVector
 		return nil
 	}
 	return &peer.AskVector{Held: session.Ref{ID: p.id, Epoch: p.epoch}, Number: number, Tag: p.relayed.secret.SecretTag(edge, number)}
-}
-
-// MayBeRescued reports whether another edge may adopt a phone's checkpoint. From level 5 the home holds the credit that is in doubt.
-func (b *Beam) MayBeRescued(i Index) bool {
-	return b.cfg.Topology.AtLevel(level.V5) || b.phones[i].wallet.covers(session.AmpleCreditBytes)
 }
 
 // Adopt creates a phone from another edge's checkpoint, which came at some time. It seeks a new epoch at this edge's core.

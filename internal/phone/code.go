@@ -8,7 +8,6 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/flow"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -69,9 +68,6 @@ func (p *phone) code(c *stateCoder) {
 	p.books.code(c)
 	p.codeCentre(c)
 }
-
-// keepsLevel5State reports whether no edge of level 4 can be handed the phone's state.
-func (p *phone) keepsLevel5State() bool { return p.relayed == nil || p.cfg.Topology.AtLevel(level.V5) }
 
 func (c *stateCoder) count(p **count) {
 	c.counts.Code(c.Codec, p, func(n *count) {

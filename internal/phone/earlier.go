@@ -2,8 +2,6 @@ package phone
 
 import (
 	"slices"
-
-	"baton/internal/model/level"
 )
 
 // closeLastEpoch precedes each rise or report of a count. The first time under a new epoch, it adds the readings that say how much
@@ -15,7 +13,7 @@ func (p *phone) closeLastEpoch() {
 	}
 	left := f.countedUnder
 	f.countedUnder = p.epoch
-	if left == 0 || !p.cfg.Topology.AtLevel(level.V4) {
+	if left == 0 {
 		return
 	}
 	counts := slices.Clone(p.usage.counts)

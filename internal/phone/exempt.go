@@ -43,11 +43,9 @@ func (p *phone) codeCentre(c *stateCoder) {
 
 // noteCentre precedes each packet for an emergency destination.
 func (p *phone) noteCentre(centre session.Address) {
-	if p.keepsLevel5State() {
-		x := p.flows.exemptState()
-		x.centre, x.namedAt, x.namedUnder = centre, p.now, p.epoch
-		p.wake(p.now.Add(nameCentreEvery))
-	}
+	x := p.flows.exemptState()
+	x.centre, x.namedAt, x.namedUnder = centre, p.now, p.epoch
+	p.wake(p.now.Add(nameCentreEvery))
 }
 
 // stepCentre has the phone's replicas, which may know of no call, keep the way open for the centre to call back.

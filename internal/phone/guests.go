@@ -28,12 +28,9 @@ type screens struct {
 	refreshes flow.Rate
 }
 
-// answersSockets reports whether the phone answers a service for one port, and sends lists.
-func (p *phone) answersSockets() bool { return p.keepsLevel5State() }
-
 // guests returns the senders that the phone has answered, in order, and their digest. That is zero if it wants nobody kept out.
 func (p *phone) guests() (list []uint64, digest uint64) {
-	if p.flows == nil || !p.flows.filter.spent(p) || !p.answersSockets() {
+	if p.flows == nil || !p.flows.filter.spent(p) {
 		return nil, 0
 	}
 	list = p.flows.filter.answered(p.now)
@@ -133,7 +130,7 @@ func (p *phone) metStranger(from session.NodeID) {
 
 // liftScreens follows an answer that has made room for strangers again.
 func (p *phone) liftScreens() {
-	if p.state == served && p.answersSockets() {
+	if p.state == served {
 		p.signalLegs(true, &radio.Guests{})
 	}
 }

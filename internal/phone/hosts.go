@@ -151,10 +151,7 @@ func (h *hosts) strangerAt(sender flow.Sender) *stranger {
 
 func (sf *strangerFilter) mayAnswerHost(host filterHost, ip session.Packet) bool {
 	h, address := &sf.hosts, ip.Destination()
-	sender := flow.HostSender(address)
-	if host.answersSockets() {
-		sender = h.up.To(ip)
-	}
+	sender := h.up.To(ip)
 	switch {
 	case h.answered(host.clock(), sender):
 	case host.exemptionOf(address) != session.Charged:
@@ -191,10 +188,8 @@ func (sf *strangerFilter) welcomesHost(host filterHost, origin *frame.Origin, pa
 	if host.exemptionOf(packet.Source) != session.Charged {
 		return takenExempt
 	}
-	h, sender := &sf.hosts, flow.HostSender(packet.Source)
-	if host.answersSockets() {
-		sender = h.down.From(ip)
-	}
+	h := &sf.hosts
+	sender := h.down.From(ip)
 	if h.answered(host.clock(), sender) || h.isCrowded(host.clock(), packet.Source) {
 		h.down.Answered(sender, ip)
 		return takenPaid

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -33,7 +32,7 @@ func (p *phone) keepLateKey() {
 // and a UE cannot say what became of that. Its edge can, if it alone has had the epoch's packets and its counts are final.
 func (p *phone) addLastWord() {
 	r := p.relayed
-	if r == nil || !p.wallet.profile.Prepaid || p.state == detaching || !p.cfg.Topology.AtLevel(level.V5) {
+	if r == nil || !p.wallet.profile.Prepaid || p.state == detaching {
 		return
 	}
 	alone := p.fence == p.epoch && r.sharedEpoch != p.epoch && !p.streams.midway

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/texts/text"
 )
@@ -26,11 +25,8 @@ const (
 	relayedPatience = 20 * time.Second
 )
 
-// The reasons, beside those of package text, for which a phone refuses a text.
-var (
-	ErrBarred  = errors.New("the subscriber is barred")
-	ErrNoTexts = errors.New("texts need a finalised upgrade, and the phone's federation file is from before that; if it is done, give the phone `baton bundle --phone`")
-)
+// ErrBarred is a reason, beside those of package text, for which a phone refuses a text.
+var ErrBarred = errors.New("the subscriber is barred")
 
 // outbox is the attempts to hand in the first of text.Memory.Parts. They begin anew at a UE's next edge.
 type outbox struct {
@@ -84,8 +80,6 @@ func (b *Beam) TakeRefusal(now mono.Time, i Index) bool {
 func (p *phone) addParts(parts []text.Part) error {
 	most := maxParts
 	switch {
-	case !p.cfg.Topology.AtLevel(level.V4):
-		return ErrNoTexts
 	case p.barred:
 		return ErrBarred
 	case !parts[len(parts)-1].Valid():

@@ -185,9 +185,6 @@ func (p *phone) takeRecord(r *radio.Reader, body []byte, signal wire.Coder, newE
 	case nil:
 		if r.Kind == radio.KindPacket {
 			p.takePacket(from, r.Hears, body)
-			if r.Counter < guard.records.High() {
-				p.reportOvertaken()
-			}
 		}
 	default:
 		p.takeSignal(from, signal, newEpoch)

@@ -28,7 +28,7 @@ type Relay interface {
 	Offered(p Index)
 	// Waiting says that a phone whose downlink is held has a packet.
 	Waiting(p Index)
-	// Outdated says that a phone needs a new checkpoint, before anything more is sent. It may call Checkpoint and MayBeRescued.
+	// Outdated says that a phone needs a new checkpoint, before anything more is sent. It may call Checkpoint.
 	Outdated(p Index)
 	// Forward is given each downlink record's body that comes for a frozen phone. It is valid only during the call.
 	Forward(p Index, body []byte)

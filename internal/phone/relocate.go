@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -33,7 +32,7 @@ func (b *Beam) Relocate(now mono.Time, i Index, cell session.Cell) {
 // stepRelocation is a step of a phone that is served.
 func (p *phone) stepRelocation() {
 	r := p.relocation
-	if r == nil || !p.cfg.Topology.AtLevel(level.V4) {
+	if r == nil {
 		return
 	}
 	if r.under != p.epoch {

@@ -3,7 +3,6 @@ package phone
 import (
 	"slices"
 
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -56,7 +55,7 @@ func (p *phone) turnToOtherShard() bool {
 	next := p.shardToAsk(core, p.id)
 	switch {
 	case !p.cfg.Topology.TakesSessions(here) && p.cfg.Topology.Leaving(here):
-	case p.renewals < answerableAttempts || p.relayed != nil || !p.cfg.Topology.AtLevel(level.V4):
+	case p.renewals < answerableAttempts || p.relayed != nil:
 		return false
 	case here == next && p.cfg.Topology.HasLastingShard(core):
 		next = core.Shard(0)

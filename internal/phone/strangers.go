@@ -30,7 +30,6 @@ type filterHost interface {
 	noteSender
 	clock() mono.Time
 	mostUnanswered() uint64
-	answersSockets() bool
 	filterChanged()
 	exemptionOf(far session.Address) session.Exemption
 }

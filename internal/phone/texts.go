@@ -156,10 +156,9 @@ func (b *Beam) TakenOf(i Index, number uint64) uint8 {
 
 // KeepPart tells the home how far a standard UE has got with one of Letters. It fills in m.Home.
 func (b *Beam) KeepPart(now mono.Time, i Index, m text.Partial) {
-	if p := b.at(now, i); p.cfg.Topology.AtLevel(level.V5) {
-		m.Home = p.texting().mailbox
-		p.acknowledgeLetter(text.Acknowledgement{Partial: m})
-	}
+	p := b.at(now, i)
+	m.Home = p.texting().mailbox
+	p.acknowledgeLetter(text.Acknowledgement{Partial: m})
 }
 
 // DropStaleLetters reports whether Letters came more than text.DeliveryLease ago, so that they may have expired. If so, it drops them and asks for those that still wait.

@@ -307,7 +307,7 @@ func (p *phone) noteRefusal(cause session.Cause) {
 // noteTrouble keeps the latest for the next core that serves the phone.
 func (p *phone) noteTrouble(news trouble) {
 	isNew := news.Epoch != 0 || news.Symptom > session.SymptomGatewayLost
-	if !p.cfg.Topology.AtLevel(level.V4) || isNew && p.relayed != nil && !p.cfg.Topology.AtLevel(level.V6) { // a native phone's file does not say
+	if isNew && p.relayed != nil && !p.cfg.Topology.AtLevel(level.V6) { // a native phone's file does not say
 		return
 	}
 	due := p.troubled().queue.add(p.now, news)

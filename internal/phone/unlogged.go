@@ -3,7 +3,6 @@ package phone
 import (
 	"time"
 
-	"baton/internal/model/level"
 	"baton/internal/protocol/radio"
 )
 
@@ -16,7 +15,7 @@ const confirmAfter = time.Second
 
 // awaitLogging has a served phone ask again later.
 func (p *phone) awaitLogging() {
-	if p.confirmAt == 0 && p.cfg.Topology.AtLevel(level.V4) {
+	if p.confirmAt == 0 {
 		p.confirmAt = p.now.Add(confirmAfter)
 		p.wake(p.confirmAt)
 	}

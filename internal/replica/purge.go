@@ -6,10 +6,11 @@ import (
 	"baton/internal/base/mono"
 )
 
-// Eraser is a Machine that has secrets. One that it has erased stays on the disk until the next snapshot, so the replica soon takes one.
-type Eraser interface {
-	// Erased reports whether it has erased any since the last call.
-	Erased() bool
+// Purger is a Machine that can have something on the disk which must not stay, such as a secret that it has erased.
+// That goes only with the next snapshot, so the replica soon takes one.
+type Purger interface {
+	// WantsPurge reports whether there has been any such thing since the last call.
+	WantsPurge() bool
 }
 
 // A larger snapshot waits longer, so that any number of erasures take a small part of a replica's time.
@@ -26,8 +27,8 @@ type purge struct {
 
 func (r *Replica) runPurge(now mono.Time) (next mono.Time) {
 	p := &r.writer.purge
-	eraser, hasSecrets := r.machine.(Eraser)
-	if hasSecrets && eraser.Erased() && p.at == 0 {
+	purger, purges := r.machine.(Purger)
+	if purges && purger.WantsPurge() && p.at == 0 {
 		wait := purgeWait + time.Duration(r.writer.snapshotBytes)*purgeWaitPerByte
 		p.at = now.Add(wait + wait*time.Duration(r.cfg.Index)/time.Duration(2*r.cfg.Count)) // so that replicas take turns
 	}

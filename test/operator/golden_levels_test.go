@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -34,7 +35,12 @@ func opensWhole(t *testing.T, golden string, was level.Level) {
 	for _, fault := range differences(t, golden, stored) {
 		t.Error(fault)
 	}
-	s.says(1, fmt.Sprint("still at level ", was), "status") // its gateway is down
+	s.says(1, fmt.Sprint("still at level ", level.Previous), "status") // its gateway is down
+	if was < level.Previous {                                          // bug 420: its nodes could be of an older release
+		other := filepath.Join(t.TempDir(), "baton")
+		must(t, exec.Command("cp", binary, other).Run())
+		s.says(2, "the federation is below level 5", "upgrade", "--to", other)
+	}
 	s.says(2, "gateway.0.0 is not heard", "upgrade", "finalise")
 	s.says(0, fmt.Sprint("is at level ", level.Newest), "upgrade", "finalise", "--stopped", "gateway.0.0")
 	s.ok("down")
@@ -55,7 +61,7 @@ func TestEachReleasesBackupRestores(t *testing.T) {
 
 func restoresWhole(t *testing.T, golden string, was level.Level) {
 	s, _ := restored(t, golden)
-	if got := s.topology().LevelInForce(); got != was { // bug 881
+	if got := max(s.topology().Level, level.V3); got != was { // bug 881
 		t.Errorf("the restore has raised the level to %d", got)
 	}
 	var records []charging.Record

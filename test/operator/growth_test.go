@@ -137,9 +137,7 @@ func TestAGiverKeepsItsShareOfTheFreeAddresses(t *testing.T) {
 	if left := s.leaders().Shards[0].Leader.AddressesFree; left < free/2 || left > free/2+1 {
 		t.Errorf("the giver keeps %d of %d free addresses", left, free)
 	}
-	for _, text := range []string{s.ok("upgrade", "phone-file"), s.ok("bundle", "--phone", "--out", "-")} {
-		if strings.Contains(text, "unused:") {
-			t.Error("a file for the last release has a key that it refuses")
-		}
+	if strings.Contains(s.ok("bundle", "--phone", "--out", "-"), "unused:") {
+		t.Error("the phones' file has a key that is above its level")
 	}
 }

@@ -87,7 +87,6 @@ func TestAGroundCoreIsRetiredAndThenRemoved(t *testing.T) {
 	s.says(0, "Gap: ground-2.0 may lack events", "subscriber", "history", s.imsi(0)) // bug 1062
 	s.allIsWell()
 	s.says(2, "no core that serves phones", "drain", "ground-2")
-	s.ok("upgrade", "phone-file")
 	phones.submit(1)
 	s.awaitSubmitted(bills, 2*subscribers)
 	phones.stop()

@@ -233,7 +233,7 @@ func TestTheLastReleaseGoesForwardBackForwardAndIsFinalisedUnderCalls(t *testing
 	r.wantBalance(callers[1], 101_000_000)
 
 	r.core.run("mkdir", "old-phones")
-	r.write("old-phones/federation.yaml", r.operate("upgrade", "phone-file"))
+	r.write("old-phones/federation.yaml", r.operate("bundle", "--phone", "--out", "-"))
 	late := r.startCaller(r.old, imsi, "--dir", "old-phones")
 	late.call.says("bytes from", 10)
 
@@ -244,9 +244,8 @@ func TestTheLastReleaseGoesForwardBackForwardAndIsFinalisedUnderCalls(t *testing
 func (r *rollout) goBackBy(backup string) {
 	r.core.run("mkdir", "keys")
 	r.core.run("cp", "-a", "federation/secrets", "keys")
-	r.write("keys/federation.yaml", r.operate("upgrade", "phone-file"))
 	spare := r.internet // a machine on which none of its nodes runs
-	spare.run(r.old, "init", "--dir", "back", "--from-backup", backup, "--keys-from", "keys", "--stopped-at", "now", "--pool", "10.64.0.0/10")
+	spare.run(r.old, "init", "--dir", "back", "--from-backup", backup, "--keys-from", "keys", "--stopped-at", "now", "--pool", "10.64.0.0/10", "--pool-never-used")
 	r.t.Cleanup(func() { spare.run(r.old, "down", "--dir", "back") })
 	spare.run(r.old, "up", "--dir", "back")
 	if said := spare.run(r.old, "restore", "--dir", "back", backup); !strings.Contains(said, "Restored 2 subscribers") {

@@ -6,11 +6,9 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/gossip"
 	"baton/internal/protocol/admin"
-	"baton/internal/protocol/peer"
 	"baton/internal/protocol/signed"
 )
 
@@ -82,7 +80,7 @@ func (s *Shard) spreadDocuments() {
 
 func (l *lead) logDocuments(held signed.Set) {
 	for _, d := range held {
-		if l.s.machine.documents.Lacks(d.Version) && !l.proposed[d.Version] && l.s.level() >= level.V4 {
+		if l.s.machine.documents.Lacks(d.Version) && !l.proposed[d.Version] {
 			l.proposed[d.Version] = true
 			l.add(&keepDocument{d}, true)
 		}
@@ -102,13 +100,6 @@ func (m *machine) publish(d signed.Document) error {
 	}
 	m.documents = m.documents.With(d)
 	return nil
-}
-
-// tellGateway starts the gossip of a gateway that has been upgraded, and has yet to get the file that says it may poll.
-func (s *Shard) tellGateway(gateway session.NodeID, m *peer.GoesBy) {
-	if s.documents.peer != nil && s.lead != nil && m.Revision < s.cfg.Topology.Revision && m.Release.Level >= level.V4 {
-		s.documents.peer.Tell(gateway)
-	}
 }
 
 func (s *Shard) describeGossip(st *admin.NodeStatus) {

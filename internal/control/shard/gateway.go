@@ -51,7 +51,7 @@ const gatewayFileAge = 3 * time.Second
 func (files gatewayFiles) describe(now mono.Time, st *admin.NodeStatus) {
 	for _, gateway := range slices.Sorted(maps.Keys(files)) {
 		if f := files[gateway]; now.Sub(f.at) <= gatewayFileAge {
-			st.GatewayFiles = append(st.GatewayFiles, admin.GatewayFile{Gateway: gateway, Revision: f.Revision, Lacks: f.Lacks, Release: f.Release.Stated()})
+			st.GatewayFiles = append(st.GatewayFiles, admin.GatewayFile{Gateway: gateway, Revision: f.Revision, Lacks: f.Lacks, Release: f.Release})
 		}
 	}
 }

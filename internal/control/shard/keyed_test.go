@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/control/calendar"
 	"baton/internal/protocol/admin"
 )
 
@@ -65,18 +64,6 @@ func TestAShardDoubtsJustTheRequestsThatAreOlderThanItsMemory(t *testing.T) {
 	}
 	if w.ask(door, firstHome, w.keyed("new", 30*time.Second, changeOf(imsi, admin.Unbar))); w.subscriber(imsi).Profile.Barred {
 		t.Error("a request that waited for the restart is never made")
-	}
-}
-
-func TestAChangeDoesNotBeginAfterItsDeadline(t *testing.T) {
-	w := newWorld(t, 1, oneOnGround)
-	door := w.nodes[0]
-	w.ask(door, firstHome, provision)
-	door.cfg.UnixMs = func() int64 { return 6000 }
-	door.calendar = calendar.New(w.now, 6000, 1)
-	got := w.ask(door, firstHome, admin.Once{DeadlineUnixMs: 5000, Request: changeOf(imsi, admin.Bar)})
-	if got != (admin.InDoubt{Late: true}) || w.subscriber(imsi).Profile.Barred {
-		t.Errorf("it was answered %v", got)
 	}
 }
 

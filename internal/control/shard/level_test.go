@@ -18,7 +18,7 @@ import (
 // newOldWorld is a world whose upgrade has not been finalised.
 func newOldWorld(t *testing.T, cores ...federationtest.Core) *world {
 	file := federationtest.File(1<<10, cores...)
-	file.Level = 0
+	file.Level = level.Previous
 	return newWorldOf(t, 1, file)
 }
 
@@ -44,12 +44,12 @@ func (w *world) wantLevel(want level.Level, nodes ...*member) {
 
 func TestOnlyTheLogRaisesAReplicasLevelAndNothingLowersIt(t *testing.T) {
 	w := newOldWorld(t, threeOnGround)
-	w.wantLevel(level.V3, w.nodes...)
+	w.wantLevel(level.Previous, w.nodes...)
 	leader := w.leader(firstHome)
 	follower := w.nodes[(leader.id.Replica()+1)%3]
 	w.finalise(follower)
 	w.run(time.Second)
-	w.wantLevel(level.V3, w.nodes...)
+	w.wantLevel(level.Previous, w.nodes...)
 
 	w.finalise(leader)
 	w.run(time.Second)
@@ -65,6 +65,20 @@ func TestOnlyTheLogRaisesAReplicasLevelAndNothingLowersIt(t *testing.T) {
 	}
 }
 
+func TestFinalisingLeavesNoEntryOfTheEarlierLevelOnADisk(t *testing.T) {
+	w := newOldWorld(t, threeOnGround)
+	w.ask(w.nodes[0], firstHome, provision)
+	for snapshots := range uint64(2) {
+		w.run(15 * time.Second)
+		for _, m := range w.nodes {
+			if got := m.Status().Counters["replica_snapshots_taken"]; got != snapshots {
+				t.Errorf("%v has taken %d snapshots, and not %d", m.id, got, snapshots)
+			}
+		}
+		w.finalise(w.nodes...)
+	}
+}
+
 func TestANewFederationLogsTheNewestLevel(t *testing.T) {
 	w := newWorld(t, 1, oneOnGround, oneInOrbit)
 	w.wantLevel(level.Newest, w.nodes...)
@@ -76,11 +90,11 @@ func TestANewKindFromTheGroundRaisesTheLevelAndOneFromAPlaneWaits(t *testing.T) 
 	w.lost = func(_, _ session.NodeID) bool { return true }
 	counts, feed := stream.Key{Peer: plane.id.Shard(), Lane: stream.Counts}, stream.Key{Peer: firstHome, Lane: stream.Feed}
 
-	home.Receive(plane.id, envelopeOf(batchOf(stream.Counts, peer.CountEntries.Append(nil, &peer.BarrierReached{}))))
-	plane.Receive(home.id, envelopeOf(batchOf(stream.Feed, peer.FeedEntries.Append(nil, &peer.Barrier{}))))
+	home.Receive(plane.id, envelopeOf(batchOf(stream.Counts, peer.CountEntries.Append(nil, &peer.Witnessed{}))))
+	plane.Receive(home.id, envelopeOf(batchOf(stream.Feed, peer.FeedEntries.Append(nil, &peer.Level6{}))))
 	w.run(time.Second)
-	w.wantLevel(level.V3, home)
-	w.wantLevel(level.V4, plane)
+	w.wantLevel(level.Previous, home)
+	w.wantLevel(level.V6, plane)
 	if home.machine.streams.Next(counts) != 0 || plane.machine.streams.Next(feed) != 1 {
 		t.Error("the home has taken the plane's batch, or the plane has not taken the home's")
 	}

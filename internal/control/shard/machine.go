@@ -39,11 +39,13 @@ type machine struct {
 	level      level.Level
 	gobAnswers gobAnswers
 
-	failure     error
-	unwarranted uint64
-	repeated    uint64 // submitted records that the ledger had
-	otherBytes  int    // what the last snapshot held beyond tableBytes
-	scratch     []byte
+	failure error
+	// begun is false until it has applied an entry or read a snapshot. raised says that its level has risen after that.
+	begun, raised bool
+	unwarranted   uint64
+	repeated      uint64 // submitted records that the ledger had
+	otherBytes    int    // what the last snapshot held beyond tableBytes
+	scratch       []byte
 }
 
 // holdings passes the serving state's changes to the edge, and keeps a lease for each session held.
@@ -93,6 +95,7 @@ func (r replicated) Apply(index uint64, entry []byte) {
 		m.failure = err
 		return
 	}
+	m.begun, m.raised = true, m.raised || m.begun && written > m.level
 	m.raiseLevel(written)
 	unixMs := m.readTime(&c)
 	if m.home != nil {

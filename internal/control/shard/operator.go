@@ -97,7 +97,7 @@ func (s *Shard) called(from session.NodeID, c *call) {
 		return
 	}
 	if swap, ok := request.(admin.SwapFile); ok && from.Shard() == s.cfg.Self.Shard() {
-		s.lead.releases[from] = statedRelease{swap.Release.Stated(), s.now}
+		s.lead.releases[from] = statedRelease{swap.Release, s.now}
 	}
 	once, wrapped := request.(admin.Once)
 	if !wrapped {
@@ -128,7 +128,7 @@ func needsOpenHome(request any) bool {
 	switch request.(type) {
 	case admin.Load, admin.LoadAssignments, admin.LoadNotices, admin.LoadTexts, admin.FindParties,
 		admin.Open, admin.GetHome, admin.CountOperations, admin.ReadLedger, admin.CommitLedger,
-		admin.GetStatus, admin.GetFile, admin.SwapFile, admin.Publish, admin.ListMoves, admin.Inspect, admin.Announce, admin.Withdraw, admin.WithdrawPart, admin.Drain:
+		admin.GetStatus, admin.SwapFile, admin.Publish, admin.ListMoves, admin.Inspect, admin.Announce, admin.Withdraw, admin.WithdrawPart, admin.Drain:
 		return false
 	}
 	return true
@@ -200,8 +200,6 @@ func (s *Shard) read(request any) any {
 	switch r := request.(type) {
 	case admin.GetStatus:
 		return s.lead.status(r.Brief)
-	case admin.GetFile:
-		return s.laterFile(r)
 	case admin.SwapFile:
 		return s.swapFile(r)
 	case admin.ListMoves:

@@ -173,7 +173,6 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		s.leases.TakeShared(s.now, m)
 	case *peer.GoesBy:
 		s.gatewayFiles[from] = gatewayFile{s.now, *m}
-		s.tellGateway(from, m)
 	case *peer.Calls:
 		s.calls.take(s.now, from, m)
 	case *peer.Reckoned: // it is for the leader that asked

@@ -5,14 +5,13 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/control/serving"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 )
 
 // renewsOnce reports whether only the leader asks the homes for leases, and keeps no spare links for that: see serving/renewals.go.
 func (s *Shard) renewsOnce() bool {
-	return (s.cfg.RenewOnce || len(s.cfg.Topology.Homes) > serving.ManyHomes) && s.level() >= level.V4
+	return (s.cfg.RenewOnce || len(s.cfg.Topology.Homes) > serving.ManyHomes)
 }
 
 // renewer returns the sibling that asks for this replica, or zero.

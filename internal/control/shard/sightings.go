@@ -10,7 +10,6 @@ import (
 	"baton/internal/control/home"
 	"baton/internal/history/event"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -55,9 +54,6 @@ type sighted struct {
 
 func (s *Shard) sight(home session.ShardID, seen event.Sighting) {
 	ss := &s.sightings
-	if s.level() < level.V4 {
-		return
-	}
 	if len(ss.waiting[home]) >= maxSighted {
 		s.shedSighting(home, seen.Ago)
 		return
@@ -70,9 +66,6 @@ func (s *Shard) sight(home session.ShardID, seen event.Sighting) {
 
 // shedSighting has a full queue end with word of the time whose sightings it has had no room for.
 func (s *Shard) shedSighting(home session.ShardID, ago time.Duration) {
-	if s.level() < level.V5 {
-		return
-	}
 	waiting := s.sightings.waiting[home]
 	if last := waiting[len(waiting)-1]; last.Event.Kind == event.Shed {
 		ago, waiting = max(ago, last.Ago+s.now.Sub(last.at)), waiting[:len(waiting)-1]
@@ -83,7 +76,7 @@ func (s *Shard) shedSighting(home session.ShardID, ago time.Duration) {
 
 // recordShed records that events of a span have been left out: those of one subscriber, or of anybody if there is no IMSI.
 func (s *Shard) recordShed(imsi session.IMSI, fromUnixMs, toUnixMs int64) {
-	for at := fromUnixMs; at <= toUnixMs && s.level() >= level.V5; at += event.LongestShedMs {
+	for at := fromUnixMs; at <= toUnixMs; at += event.LongestShedMs {
 		s.cfg.History.Record(event.Event{Kind: event.Shed, IMSI: imsi, UnixMs: at, LengthMs: uint32(min(toUnixMs+1-at, event.LongestShedMs))})
 	}
 }
@@ -260,7 +253,7 @@ func (l *lead) heardCore(core session.CoreID) {
 	}
 	if l.cores[core].notedAt != 0 {
 		l.noteOutage(core, false)
-	} else if l.cores[core].unheard && l.s.level() >= level.V5 { // which ends any outage that the last leader left open
+	} else if l.cores[core].unheard { // which ends any outage that the last leader left open
 		l.s.sightHere(event.Event{Kind: event.Outage, Core: core, Other: core}, 0)
 	}
 	l.cores[core] = heardCore{at: l.s.now}

@@ -116,6 +116,7 @@ func (r replicated) Restore(chunks []*chunk.Chunk) error {
 		return err
 	}
 	m.setLevel(written)
+	m.begun = true
 	m.code(&c)
 	var usage *event.OpenWindow
 	codeUsage(&c, &usage)

@@ -42,7 +42,7 @@ func (s *Shard) keepTime() {
 	s.calendar.Observe(s.now, s.cfg.UnixMs())
 	lacking := !s.calendar.HasMajority()
 	due := s.now >= s.tellTimeAt || lacking && s.status.Leader >= 0
-	if !due || s.level() < level.V4 {
+	if !due {
 		return
 	}
 	s.tellTimeAt = s.now.Add(tellTimeEvery)
@@ -51,7 +51,6 @@ func (s *Shard) keepTime() {
 	}
 }
 
-// hearTime answers a sibling that asks even if this replica has yet to learn of level.V4, since their leader may be waiting to log it.
 func (s *Shard) hearTime(replica int, m *clockReading) {
 	s.calendar.Hear(s.now, replica, m.unixMs)
 	if m.asks {
@@ -108,17 +107,10 @@ func (s *Shard) warnOfClocks(st *admin.NodeStatus) {
 
 // count answers admin.CountOperations.
 func (l *lead) count() admin.OperationCount {
-	count := admin.OperationCount{Count: l.s.machine.answers.count(), UnixMs: l.s.agreedUnixMs()}
-	if l.s.level() >= level.V4 { // every replica will honour it
-		count.Clock = admin.LeaderTime{Term: l.term, At: l.s.now}
-	}
-	return count
+	return admin.OperationCount{Count: l.s.machine.answers.count(), UnixMs: l.s.agreedUnixMs(), Clock: admin.LeaderTime{Term: l.term, At: l.s.now}}
 }
 
 // isLate reports whether a request's deadline, in this leader's term, has passed.
 func (l *lead) isLate(once *admin.Once) bool {
-	if once.Deadline.Term != 0 {
-		return l.s.now > once.Deadline.At
-	}
-	return once.DeadlineUnixMs != 0 && l.s.agreedUnixMs() > once.DeadlineUnixMs
+	return once.Deadline.Term != 0 && l.s.now > once.Deadline.At
 }

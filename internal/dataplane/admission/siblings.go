@@ -35,24 +35,12 @@ type Way struct {
 	Queued bool
 	// Relieved says that the sender has thinned or limited its calls to that anchor, and so may have no queue left.
 	Relieved bool
-	// Spare is how many calls would fit in what else comes out of the way's queue: data and second legs. From level 5.
+	// Spare is how many calls would fit in what else comes out of the way's queue: data and second legs.
 	Spare int
 }
 
 // Code implements wire.Coder.
 func (r *Report) Code(c *wire.Codec) {
-	(*Level4Report)(r).Code(c)
-	r.Load.Code(c)
-	for i := range r.Ways {
-		wire.Int(c, &r.Ways[i].Spare)
-	}
-}
-
-// Level4Report is a Report as it is sent below level 5.
-type Level4Report Report
-
-// Code implements wire.Coder.
-func (r *Level4Report) Code(c *wire.Codec) {
 	c.Bool(&r.Pressing)
 	wire.Int(c, &r.Budget)
 	wire.List(c, &r.Ways, func(w *Way, c *wire.Codec) {
@@ -61,6 +49,10 @@ func (r *Level4Report) Code(c *wire.Codec) {
 		c.Bool(&w.Queued)
 		c.Bool(&w.Relieved)
 	})
+	r.Load.Code(c)
+	for i := range r.Ways {
+		wire.Int(c, &r.Ways[i].Spare)
+	}
 }
 
 func callsIn(reports []*Report) (calls int) {

@@ -9,7 +9,6 @@ import (
 	"baton/internal/dataplane/leg"
 	"baton/internal/dataplane/stats"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -131,7 +130,7 @@ func (p *Path) followDetour(from session.ShardID, f *frame.Frame, relayed bool) 
 // passOn hands an emergency packet to a ground shard above after, if this replica reaches no gateway for it, and reports whether it has.
 func (p *Path) passOn(after session.ShardID, f *frame.Frame) bool {
 	t, a, centre := p.links.Topology, f.Packet.Source, f.Packet.Destination
-	if !p.links.MayDetour(&f.Packet, centre) || !t.AtLevel(level.V5) || p.links.GatewayBesides(0, a, centre) != 0 {
+	if !p.links.MayDetour(&f.Packet, centre) || p.links.GatewayBesides(0, a, centre) != 0 {
 		return false
 	}
 	p.warm(centre)

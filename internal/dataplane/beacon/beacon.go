@@ -14,7 +14,6 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -45,7 +44,6 @@ type Config struct {
 type listener struct {
 	at            session.Endpoint
 	cookie        radio.Cookie
-	level         level.Level
 	optional      bool
 	dismissed     bool // its next beacon is its last
 	until, sentAt mono.Time
@@ -64,10 +62,10 @@ type Sender struct {
 	// optional is how many listeners are optional. It exceeds mostOptional only until the next beacon is due.
 	optional, mostOptional int
 
-	heardAt        mono.Time
-	describedAt    mono.Time
-	beacon         radio.Beacon // as described
-	forOld, forNew radio.Beacon // as sent to phones of level 3, and later ones
+	heardAt     mono.Time
+	describedAt mono.Time
+	beacon      radio.Beacon // as described
+	bounded     radio.Beacon // as it is sent
 
 	revision uint64
 	file     []byte // the public part of the federation file, of that revision
@@ -120,7 +118,7 @@ func (s *Sender) Listen(now mono.Time, from session.Endpoint, m *radio.Listen) {
 		s.perHost[host]++
 	}
 	if proved && l != nil {
-		l.cookie, l.level, l.until = cookie, m.Level, now.Add(radio.ListenLasts)
+		l.cookie, l.until = cookie, now.Add(radio.ListenLasts)
 		s.setOptional(l, m.Optional)
 		return
 	}
@@ -201,7 +199,7 @@ func (s *Sender) describe(now mono.Time) {
 			s.beacon.Busy = 100
 		}
 		t := s.cfg.Topology()
-		s.forOld, s.forNew = s.beacon.Bounded(level.V3, t.Homes, t.GroundShards), s.beacon.Bounded(level.V4, t.Homes, t.GroundShards)
+		s.bounded = s.beacon.Bounded(t.Homes, t.GroundShards)
 	}
 }
 
@@ -212,10 +210,7 @@ func (s *Sender) send(now mono.Time, l *listener) {
 		return
 	}
 	s.describe(now)
-	m := &s.forNew
-	if l.level < level.V4 {
-		m = &s.forOld
-	}
+	m := &s.bounded
 	m.Cookie, m.SentAt, m.Quiet = l.cookie, now, min(now.Sub(s.heardAt), radio.ListenLasts)
 	m.Last = l.dismissed
 	s.cfg.Writer.Clear(radio.Path{To: l.at, Node: s.cfg.Self}, m)

@@ -6,9 +6,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/base/udp"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/radio"
 )
@@ -148,27 +146,25 @@ func TestABeaconFitsADatagramHoweverManyShardsAreLost(t *testing.T) {
 		"all but one core": {func(i int) bool { return i/100 != 7 }, true},
 		"every second":     {func(i int) bool { return i%2 == 0 }, false},
 	} {
-		for phone, mostBytes := range map[level.Level]int{0: udp.MaxPayload, level.V4: 512} {
-			r := newRig()
-			for i := range 2000 {
-				shard := session.CoreID(federation.MaxCores - 20 + i/100).Shard(i % 100)
-				r.homes = append(r.homes, shard)
-				if c.isLost(i) {
-					r.lost = append(r.lost, shard)
-				}
+		r := newRig()
+		for i := range 2000 {
+			shard := session.CoreID(federation.MaxCores - 20 + i/100).Shard(i % 100)
+			r.homes = append(r.homes, shard)
+			if c.isLost(i) {
+				r.lost = append(r.lost, shard)
 			}
-			r.cfg.Describe = func(m *radio.Beacon) { m.LostHomes, m.LostAnchors = r.lost, r.lost }
-			r.subscribe(socket)
-			r.Listen(r.now, socket, &radio.Listen{Cookie: r.cookie, Level: phone})
-			r.run(time.Millisecond, 0)
-			if r.beacons != 1 || r.bytes > mostBytes {
-				t.Fatalf("with %s lost, a phone of level %d gets %d beacons in %d bytes", what, phone, r.beacons, r.bytes)
-			}
-			for i, shard := range r.homes {
-				said := r.last.HasLostHome(shard)
-				if said != r.last.HasLostAnchor(shard) || said != c.isLost(i) && (c.exact || !said) {
-					t.Fatalf("with %s lost, it says %v of shard %d", what, said, i)
-				}
+		}
+		r.cfg.Describe = func(m *radio.Beacon) { m.LostHomes, m.LostAnchors = r.lost, r.lost }
+		r.subscribe(socket)
+		r.Listen(r.now, socket, &radio.Listen{Cookie: r.cookie})
+		r.run(time.Millisecond, 0)
+		if r.beacons != 1 || r.bytes > 512 {
+			t.Fatalf("with %s lost, a phone gets %d beacons in %d bytes", what, r.beacons, r.bytes)
+		}
+		for i, shard := range r.homes {
+			said := r.last.HasLostHome(shard)
+			if said != r.last.HasLostAnchor(shard) || said != c.isLost(i) && (c.exact || !said) {
+				t.Fatalf("with %s lost, it says %v of shard %d", what, said, i)
 			}
 		}
 	}

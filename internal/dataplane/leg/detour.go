@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -31,7 +30,7 @@ func (l *Links) AnchorFor(anchor session.ShardID, p *frame.Packet, far session.A
 
 // DetourOf returns the ground shard that takes an anchor's emergency packets in its place, or zero if none does.
 func (l *Links) DetourOf(anchor session.ShardID) session.ShardID {
-	if !l.Topology.HasEmergency() || l.Hears(anchor) || !l.Topology.AtLevel(level.V5) {
+	if !l.Topology.HasEmergency() || l.Hears(anchor) {
 		return 0
 	}
 	return l.GroundAfter(0, anchor)

@@ -6,7 +6,6 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/dataplane/admission"
 	"baton/internal/dataplane/stats"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -63,10 +62,10 @@ func (b *bearer) directionOf(packet *frame.Packet) admission.Direction {
 	return admission.Down
 }
 
-// SetBook gives the Path the book that it admits calls by. With none, or below level 4, it carries every call.
+// SetBook gives the Path the book that it admits calls by. With none, it carries every call.
 func (p *Path) SetBook(book *admission.Book) { p.book = book }
 
-func (p *Path) keepsBook() bool { return p.book != nil && p.links.Topology.AtLevel(level.V4) }
+func (p *Path) keepsBook() bool { return p.book != nil }
 
 // isCall reports whether the session's profile has a packet of the voice class carried as voice. The meter drops the others, or holds them to its rules for data.
 func (p *Path) isCall(b *bearer, packet *frame.Packet) bool {
@@ -212,7 +211,7 @@ func (p *Path) began(b *bearer) mono.Time {
 		return p.now()
 	case c.place.Began != 0:
 		return c.place.Began
-	case p.book.EndsCalls() && p.links.Topology.AtLevel(level.V5):
+	case p.book.EndsCalls():
 		return p.now()
 	}
 	return b.wokeAt
@@ -220,7 +219,7 @@ func (p *Path) began(b *bearer) mono.Time {
 
 // TellAge tells the siblings how long a session's call has had its place.
 func (p *Path) TellAge(id session.ID, age time.Duration) {
-	if b := p.bearers.Get(id); b != nil && p.links.Topology.AtLevel(level.V5) {
+	if b := p.bearers.Get(id); b != nil {
 		p.links.SendToAll(p.links.Self.Shard(), &frame.Frame{Kind: frame.Place, Address: b.Address, Admission: frame.Aged, Age: frame.AgeOf(age)})
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -150,7 +149,7 @@ func (p *Path) save(b *bearer) {
 
 // openUplink returns what a surrender is to tell the home.
 func (p *Path) openUplink(b *bearer) session.OpenUplink {
-	if b.traffic == nil || !p.links.Topology.AtLevel(level.V5) {
+	if b.traffic == nil {
 		return session.OpenUplink{}
 	}
 	return b.traffic.meter.OpenUplink(b.ID, p.links.Self.Replica())

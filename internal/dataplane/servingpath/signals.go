@@ -188,7 +188,7 @@ func (p *Path) signalTo(to session.Endpoint, b *bearer, m wire.Coder) {
 		status.Address, status.Profile = b.Address, b.Profile
 		status.Spent = b.spent()
 	}
-	if ok && status.Want == radio.WantNothing && b.renounced && b.unlogged != allLogged && p.links.Topology.AtLevel(level.V4) {
+	if ok && status.Want == radio.WantNothing && b.renounced && b.unlogged != allLogged {
 		status.Want = radio.WantActivate
 	}
 	send := p.writer.Signal

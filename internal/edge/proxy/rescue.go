@@ -118,9 +118,6 @@ func (p *Proxy) Rescue(now mono.Time, id session.ID) UE {
 		return 0
 	case own.lentTo() == 0:
 		return own.id
-	case !p.beam.MayBeRescued(own.id.index()):
-		p.dropCopy(own, session.CauseMovedOn)
-		return 0
 	default:
 		last := own.lent[len(own.lent)-1]
 		d = &dormant{&standby{prepare{last.move, own.imsi, p.beam.Checkpoint(nil, own.id.index()), nil}}, last.target, now}

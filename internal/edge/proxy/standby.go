@@ -60,8 +60,6 @@ func (p *Proxy) refreshStandby(u *ue) {
 func (p *Proxy) standbyTakes(u *ue) bool {
 	switch {
 	case u.standby.target == 0 || u.phase != resident:
-	case !p.beam.MayBeRescued(u.id.index()):
-		p.withdraw(u)
 	case !p.hasRoomForCheckpoint(u.standby.target):
 		p.oweCheckpoint(u)
 	default:

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-
-	"baton/internal/model/level"
 )
 
 // MaxCapacity bounds each figure of a Capacity.
@@ -43,8 +41,6 @@ func (f *File) validateCapacity(c *Core) error {
 		return nil
 	case !c.Kind.Serves() && c.Kind != Retired:
 		return errors.New("only a plane or a ground core has a capacity")
-	case !f.AtLevel(level.V4):
-		return fmt.Errorf("a capacity needs level %d: run `baton upgrade finalise` first", level.V4)
 	case min(has.Calls, has.FeederMbit, has.RadioMbit, has.Datagrams) < 0, max(has.Calls, has.FeederMbit, has.RadioMbit, has.Datagrams) > MaxCapacity:
 		return fmt.Errorf("each figure of a capacity must be from 1 to %d", MaxCapacity)
 	}

@@ -9,7 +9,7 @@ import (
 	"baton/internal/model/level"
 )
 
-func TestACapacityIsCheckedAndKeptFromOldPhones(t *testing.T) {
+func TestACapacityIsCheckedAndKeptFromPhones(t *testing.T) {
 	const plane, gateway = 1, 2
 	for _, c := range []struct {
 		core     int
@@ -18,7 +18,6 @@ func TestACapacityIsCheckedAndKeptFromOldPhones(t *testing.T) {
 		refusal  string
 	}{
 		{plane, level.V4, federation.Capacity{Calls: 2500, FeederMbit: 110}, ""},
-		{plane, 0, federation.Capacity{Calls: 2500}, "needs level 4"},
 		{plane, level.V4, federation.Capacity{RadioMbit: -1}, "must be from 1"},
 		{gateway, level.V4, federation.Capacity{Calls: 1}, "only a plane or a ground core"},
 	} {

@@ -8,7 +8,6 @@ import (
 	"go4.org/netipx"
 
 	"baton/internal/base/yamlfile"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -57,8 +56,6 @@ func (f *File) validateDestinations() error {
 
 func (f *File) validateDestination(prefix netip.Prefix, e session.Exemption) error {
 	switch {
-	case !f.AtLevel(level.V4):
-		return fmt.Errorf("destinations need level %d: run `baton upgrade finalise` first", level.V4)
 	case !prefix.Addr().Is4():
 		return fmt.Errorf("the destination %v is not IPv4", prefix)
 	case prefix != prefix.Masked():

@@ -5,12 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"reflect"
 	"regexp"
 	"slices"
 
 	"baton/internal/base/yamlfile"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -225,9 +223,6 @@ func isMachine(a netip.Addr) bool {
 func (f *File) validateEdges() error {
 	if err := f.AccessOrDefault().validate(); err != nil {
 		return yamlfile.At(err, "access")
-	}
-	if !f.AtLevel(level.V4) && (slices.ContainsFunc(f.Cores, func(c Core) bool { return c.Kind == Edge }) || !reflect.ValueOf(f.Access).IsZero()) {
-		return fmt.Errorf("edges and `access` need level %d: run `baton upgrade finalise` first", level.V4)
 	}
 	if err := f.validateStandIns(); err != nil {
 		return yamlfile.At(err, "access", "unauthenticated_imsis")

@@ -52,7 +52,6 @@ func TestAnEdgeIsFoundByItsCoreAndItsGNBs(t *testing.T) {
 func TestAnEdgeThatCouldNotWorkIsRefused(t *testing.T) {
 	for _, c := range []struct{ was, is, want string }{
 		{"core: plane-1", "core: edge-1", `"edge-1" is no plane or ground core`},
-		{"level: 4\n", "", "need level 4"},
 		{"kind: edge", "kind: gateway", "only a core of kind edge"},
 		{"name: plane-1,", "name: plane-1, retire: true,", "plane-1 is to be retired"},
 		{"n2: 10.0.0.4", "n2: 0.0.0.0", "n2 must be"},

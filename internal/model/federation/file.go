@@ -41,7 +41,7 @@ type File struct {
 	MCC             string        `yaml:"mcc"`                          // the mobile country code
 	MNC             string        `yaml:"mnc"`                          // the mobile network code, of 2 or 3 digits
 	HomePublicKey   string        `yaml:"home_public_key"`              // the X25519 key with which SIMs conceal their IMSI (SUCI profile A), in hex; written by `baton init`
-	AuthorityKey    string        `yaml:"authority_key,omitempty"`      // the public key by which phones check later revisions; written by Baton from level 4 on
+	AuthorityKey    string        `yaml:"authority_key,omitempty"`      // the public key by which phones check later revisions; written by Baton
 	Lease           time.Duration `yaml:"lease"`                        // how long a core keeps serving after it is cut off from the ground, such as 60s
 	Bundle          time.Duration `yaml:"bundle,omitempty"`             // how long packets wait to share a datagram, up to 5ms; longer saves processor time (default 1ms)
 	Unmarked        bool          `yaml:"unmarked,omitempty"`           // true has nodes and gateways send every datagram with DSCP 0

@@ -11,7 +11,6 @@ import (
 
 	"go4.org/netipx"
 
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -217,7 +216,7 @@ func (f *File) RemoveClosed(shards []session.ShardID) {
 // NoteRemovedHomes follows RemoveClosed. It dates the removal of each home of old that f lacks.
 func (f *File) NoteRemovedHomes(old *Topology, unixMs int64) {
 	for _, home := range old.Homes {
-		if f.AtLevel(level.V5) && !slices.Contains(f.Cores[home.Core()-1].ShardIDs(), home) {
+		if !slices.Contains(f.Cores[home.Core()-1].ShardIDs(), home) {
 			f.Layout.RemovedHomes = append(slices.Clip(f.Layout.RemovedHomes), RemovedHome{old.ShardName(home), unixMs})
 		}
 	}

@@ -147,11 +147,6 @@ func TestWhatGrowthRefuses(t *testing.T) {
 			t.Errorf("got %v, want %q", err, refusal)
 		}
 	}
-	unfinalised := sample()
-	unfinalised.Level = 0
-	if _, err := announced(topologyOf(t, unfinalised), func(f *federation.File) { federationtest.AddShard(f, 3, 3) }); err == nil || !strings.Contains(err.Error(), "finalise") {
-		t.Errorf("at level 3: %v", err)
-	}
 }
 
 func TestARefoundedFederationKeepsItsHomes(t *testing.T) {

@@ -3,12 +3,10 @@ package federation
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"net/netip"
 	"slices"
 
 	"baton/internal/base/yamlfile"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -130,17 +128,8 @@ func (l *Layout) serving(c *Core) Serving {
 
 var errLayoutEdited = errors.New("the layout is not as `baton apply` wrote it")
 
-var errNeedsLevel = fmt.Errorf("more pools, and changes of homes, of shards or of ground cores, need level %d: run `baton upgrade finalise` first", level.V4)
-
 // validateLayout runs after each core has passed Core.validate. The layout may lack what an operator has just added to the cores.
 func (f *File) validateLayout() error {
-	usesLayout := func(c Core) bool {
-		return len(c.MorePools)+len(c.SubscribersAt)+len(c.AddressesAt) > 0 || c.Retire && c.Kind == Ground ||
-			slices.ContainsFunc(c.Shards, func(s Shard) bool { return s.Retire })
-	}
-	if !f.AtLevel(level.V4) && (f.Layout != nil || slices.ContainsFunc(f.Cores, usesLayout)) {
-		return errNeedsLevel
-	}
 	if f.Layout == nil {
 		return cmp.Or(f.validateWantedHomes(), f.validateWantedAnchors())
 	}
@@ -158,9 +147,6 @@ func (l *Layout) validate(t *Topology) error {
 		return t.Is(core, Ground) && shard >= 0 && shard < len(t.Core(core).Shards)
 	}
 	mayAnchor := func(s ShardRef) bool { return s == ShardRef{} || t.Is(s.Core, Ground) && has(s.Core, s.Shard) }
-	if (l.InheritedLoans || len(l.RemovedHomes) > 0) && !t.AtLevel(level.V5) {
-		return errLayoutEdited
-	}
 	if l.Version == 0 || l.Reanchoring > Parting || len(l.Realms) == 0 || l.OpenRanges < 0 || l.OpenRanges > len(l.Ranges) {
 		return errLayoutEdited
 	}

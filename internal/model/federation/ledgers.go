@@ -3,7 +3,6 @@ package federation
 import (
 	"slices"
 
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -18,7 +17,7 @@ func (t *Topology) RemovedLedgers() []RemovedLedger { return t.layout.RemovedLed
 
 // EndLedger precedes RemoveClosed, in the same Clone.
 func (f *File) EndLedger(home session.ShardID, end uint64) {
-	if end == 0 || !f.AtLevel(level.V5) {
+	if end == 0 {
 		return
 	}
 	l := *f.Layout

@@ -7,8 +7,8 @@ import (
 	"baton/internal/model/level"
 )
 
-// LevelInForce returns the level that the file states, or else the one from before files stated any.
-func (f *File) LevelInForce() level.Level { return max(f.Level, level.V3) }
+// LevelInForce returns the level that the file states. No older release than the last runs beside this one, so a file from before that is at its level.
+func (f *File) LevelInForce() level.Level { return max(f.Level, level.Previous) }
 
 // AtLevel reports whether every node and gateway understands what came with a level, so that it may be sent.
 // Phones are not counted. A state machine must go by the level in its log instead.
@@ -17,7 +17,7 @@ func (f *File) AtLevel(l level.Level) bool { return f.LevelInForce() >= l }
 func (f *File) validateLevel() error {
 	switch {
 	case f.Level > level.Newest:
-		return fmt.Errorf("level %d needs a later release; this build speaks levels %d to %d", f.Level, level.Oldest, level.Newest)
+		return fmt.Errorf("level %d needs a later release; this build speaks levels %d and %d", f.Level, level.Previous, level.Newest)
 	case f.Level != 0 && f.Level <= level.V3:
 		return fmt.Errorf("level %d is not written: a file with no level is at level %d", f.Level, level.V3)
 	}
@@ -28,7 +28,7 @@ func (f *File) validateLevel() error {
 func (t *Topology) keepsLevel(old *Topology) error {
 	switch {
 	case t.Level < old.Level:
-		return fmt.Errorf("the level cannot fall from %d to %d", old.LevelInForce(), t.LevelInForce())
+		return fmt.Errorf("the level cannot fall from %d to %d", max(old.Level, level.V3), max(t.Level, level.V3))
 	case t.Level > old.Level && t.Revision == old.Revision:
 		return errors.New("the level cannot rise by hand: run `baton upgrade finalise`")
 	}
@@ -39,7 +39,5 @@ func (t *Topology) keepsLevel(old *Topology) error {
 func (f *File) ForPreviousRelease() File {
 	old := f.Clone()
 	old.Level, old.Access, old.Partners = min(old.Level, level.Previous), Access{}, nil
-	old.Restore.RanSeconds = 0
-	old.Layout = f.Layout.belowLevel5()
 	return old
 }

@@ -9,7 +9,6 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/level"
-	"baton/internal/model/orbit"
 )
 
 func TestALevelRisesOnlyWithARevisionAndNeverFalls(t *testing.T) {
@@ -43,14 +42,6 @@ func TestTheFilesForPhonesAndForTheLastReleaseStateALevelThatThoseSpeak(t *testi
 		if read, err := federation.Parse(name, text); err != nil || read.Level != speaks[name] || file.Level != level.Newest {
 			t.Errorf("for %s: %v:\n%s", name, err, text)
 		}
-	}
-}
-
-func TestPackedCellsNeedLevel4(t *testing.T) {
-	file := federationtest.Small().Clone()
-	file.Level, file.Orbit = 0, &orbit.Config{PackedCells: "eJw"}
-	if _, err := file.Sky(); !strings.Contains(fmt.Sprint(err), "need level 4") {
-		t.Errorf("at level 3: %v", err)
 	}
 }
 

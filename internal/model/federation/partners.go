@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"baton/internal/base/yamlfile"
-	"baton/internal/model/level"
 )
 
 // MaxPartners bounds File.Partners.
@@ -75,8 +74,6 @@ func (f *File) validatePartner(p *Partner, earlier []Partner) error {
 		return strings.HasPrefix(p.Prefix(), other.Prefix()) || strings.HasPrefix(other.Prefix(), p.Prefix())
 	}
 	switch {
-	case !f.AtLevel(level.V4):
-		return fmt.Errorf("partners need level %d: run `baton upgrade finalise` first", level.V4)
 	case len(earlier) == MaxPartners:
 		return fmt.Errorf("there can be %d partners at most", MaxPartners)
 	case !namePattern.MatchString(p.Name) || len(p.Name) > maxPartnerName:

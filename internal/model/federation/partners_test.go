@@ -24,7 +24,6 @@ func TestAPartnerHasIMSIsOfItsOwnAndSendsNoKeysInClear(t *testing.T) {
 	type file = federation.File
 	type partner = federation.Partner
 	for want, spoil := range map[string]func(*file, *partner){
-		"need level 4":       func(f *file, _ *partner) { f.Level = 0 },
 		"two partners":       func(_ *file, p *partner) { p.Name = "acme" },
 		"small letters":      func(_ *file, p *partner) { p.Name = "../secrets/admin" },
 		"keep leading zeros": func(_ *file, p *partner) { p.MNC = "7" },

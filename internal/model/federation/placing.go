@@ -3,7 +3,6 @@ package federation
 import (
 	"slices"
 
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -13,7 +12,7 @@ import (
 // PlaceCessions sets Unused in the rehomings that f announces, and that old lacks. freeAt returns an even sample of a giver's free addresses.
 func (f *File) PlaceCessions(old *Topology, freeAt func(giver session.ShardID) []session.Address) {
 	first := len(old.layout.Rehomings)
-	if !f.AtLevel(level.V5) || len(f.Layout.Rehomings) <= first {
+	if len(f.Layout.Rehomings) <= first {
 		return
 	}
 	done := *f.Layout

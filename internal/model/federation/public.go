@@ -2,6 +2,7 @@ package federation
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"baton/internal/model/level"
@@ -17,7 +18,7 @@ func (f *File) Public() File {
 	public := f.Clone()
 	public.Access, public.Restore, public.FormerPools, public.TopUpsKnownFrom, public.Credentials = Access{}, Restore{}, nil, time.Time{}, nil
 	public.Level, public.Partners = min(f.Level, level.OfPhones), nil
-	public.Layout = f.Layout.belowLevel5()
+	public.Layout = f.Layout.forPhones()
 	var hidden uint16 // gateway nodes, each of which needs an address of its own
 	for i, c := range public.Cores {
 		if c.Kind == Edge {
@@ -34,4 +35,18 @@ func (f *File) Public() File {
 		}
 	}
 	return public
+}
+
+// forPhones returns the layout as a file of level.OfPhones may have it, which allocates no address. It is nil if l is.
+func (l *Layout) forPhones() *Layout {
+	if l == nil {
+		return nil
+	}
+	public := *l
+	public.Rehomings, public.InheritedLoans = slices.Clone(l.Rehomings), false
+	public.RemovedHomes, public.RemovedLedgers = nil, nil
+	for i := range public.Rehomings {
+		public.Rehomings[i].Unused = 0
+	}
+	return &public
 }

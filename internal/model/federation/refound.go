@@ -3,7 +3,6 @@ package federation
 import (
 	"slices"
 
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -93,7 +92,7 @@ func (f *File) MakeRoomFor(old *Topology) {
 	}
 	l := f.LayoutInForce()
 	keepsAddresses := slices.ContainsFunc(l.Ranges, func(r Range) bool { return slices.ContainsFunc(oldPools, Pool{r.First, r.Size}.Overlaps) })
-	if keepsAddresses && len(l.homes()) > 1 && f.AtLevel(level.V5) {
+	if keepsAddresses && len(l.homes()) > 1 {
 		l.InheritedLoans = true
 		f.setNextLayout(l)
 	}

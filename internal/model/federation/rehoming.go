@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"baton/internal/base/yamlfile"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -93,20 +92,6 @@ func (t *Topology) stepRehoming(l *Layout) bool {
 		l.Rehomings = slices.Concat(l.Rehomings, round)
 	}
 	return true
-}
-
-// belowLevel5 returns the layout for a reader that is of level 4, and allocates no address. It is nil if l is.
-func (l *Layout) belowLevel5() *Layout {
-	if l == nil {
-		return nil
-	}
-	old := *l
-	old.Rehomings, old.InheritedLoans = slices.Clone(l.Rehomings), false
-	old.RemovedHomes, old.RemovedLedgers = nil, nil
-	for i := range old.Rehomings {
-		old.Rehomings[i].Unused = 0
-	}
-	return &old
 }
 
 // planRound leaves for a later round whatever would have a shard both give and take, since a taker's ids must be above its givers'.
@@ -261,7 +246,7 @@ func (l *Layout) validateRehomings(t *Topology) error {
 	exists := func(s ShardRef) bool { return t.Core(s.Core) != nil && s.Shard >= 0 && s.Shard < MaxShards }
 	for i, r := range l.Rehomings {
 		realm := slices.IndexFunc(l.Realms, func(realm Realm) bool { return realm.Core == r.Realm })
-		if realm < 0 || r.First < 0 || r.Last >= l.Realms[realm].slotCount() || !exists(r.From) || !exists(r.To) || r.From == r.To || r.Unused != 0 && !t.AtLevel(level.V5) {
+		if realm < 0 || r.First < 0 || r.Last >= l.Realms[realm].slotCount() || !exists(r.From) || !exists(r.To) || r.From == r.To {
 			return yamlfile.At(errLayoutEdited, "rehomings", i)
 		}
 	}

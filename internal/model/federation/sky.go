@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"baton/internal/base/yamlfile"
-	"baton/internal/model/level"
 	"baton/internal/model/orbit"
 	"baton/internal/model/session"
 )
@@ -17,9 +16,6 @@ import (
 func (f *File) Sky() (*orbit.Sky, error) {
 	if f.Orbit == nil {
 		return nil, nil
-	}
-	if needed := f.Orbit.Level(); !f.AtLevel(needed) {
-		return nil, fmt.Errorf("real satellites, and more than 20,000 cells, need level %d: run `baton upgrade finalise` first", needed)
 	}
 	grounds := slices.DeleteFunc(slices.Clone(f.Cores), func(c Core) bool { return c.Kind != Ground })
 	return orbit.New(*f.FlownOrbit(), len(f.Flying()), len(grounds))
@@ -59,7 +55,7 @@ func (f *File) seating() []session.CoreID {
 		return all
 	case f.namesOrbitalPlanes() && len(staying) <= f.Orbit.Planes():
 		return f.seat(staying)
-	case f.Orbit.Planes() == 0, f.Orbit.Planes() == len(staying) && f.AtLevel(level.V4):
+	case f.Orbit.Planes() == 0, f.Orbit.Planes() == len(staying):
 		return staying
 	}
 	return all
@@ -90,8 +86,6 @@ func (f *File) validateOrbitalPlanes() error {
 		var err error
 		switch {
 		case c.OrbitalPlane == 0:
-		case !f.AtLevel(level.V4):
-			err = fmt.Errorf("a sky with a vacant orbital plane needs level %d: run `baton upgrade finalise` first", level.V4)
 		case c.Kind != Plane || f.Orbit == nil || f.Orbit.Planes() == 0:
 			err = fmt.Errorf("%s cannot name an orbital plane: only a plane can, in a sky with shells or real satellites", c.Name)
 		case c.Retire:

@@ -16,7 +16,7 @@ const (
 	V5 Level = 5
 	V6 Level = 6
 
-	Oldest   = V3 // every shard's log starts here, and a federation of the last release may not have left it
+	Oldest   = V3 // every shard's log starts here, and its first leader raises it
 	Previous = V5 // the newest that the last release speaks
 	Newest   = V6
 

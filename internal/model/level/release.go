@@ -18,12 +18,6 @@ var This = sync.OnceValue(func() Release {
 	return Release{build.Main.Version, Newest}
 })
 
-// Stated returns the release of a process that has described itself with r. Builds of level 3 state none.
-func (r Release) Stated() Release {
-	r.Level = max(r.Level, V3)
-	return r
-}
-
 // String is for operators.
 func (r Release) String() string {
 	switch {

@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 	"unicode"
-
-	"baton/internal/model/level"
 )
 
 // Limits of a sky.
@@ -53,14 +51,6 @@ type Config struct {
 	PackedCells string `yaml:"packed_cells,omitempty"`
 	// Vacant lists the planes of the shells or the fleet, from 0, in which no core flies. The sky numbers the others without gaps.
 	Vacant []int `yaml:"-"`
-}
-
-// Level returns the first level at which every program can read the sky.
-func (c Config) Level() level.Level {
-	if len(c.Fleet) > 0 || c.PackedCells != "" {
-		return level.V4
-	}
-	return level.V3
 }
 
 // Shell is the Walker pattern i:T/P/F, where T is Planes times Satellites.
@@ -197,3 +187,6 @@ func within[T int | float64](name string, value, least, most T) error {
 	}
 	return fmt.Errorf("%s is %v; it must be from %v to %v", name, value, least, most)
 }
+
+// HasLists reports whether the sky lists real satellites or many cells, and so can be large.
+func (c Config) HasLists() bool { return len(c.Fleet) > 0 || c.PackedCells != "" }

@@ -15,14 +15,13 @@ import (
 
 	"baton/internal/base/durable"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/protocol/signed"
 )
 
 // storedFile holds a process's documents, in its data directory.
 const storedFile = "federation.signed"
 
-// stored is the content of storedFile. The previous release knows only the last three fields, so below level 4 those hold the federation file too.
+// stored is the content of storedFile. Only files from before level 4 have the last three fields, which hold the federation file.
 type stored struct {
 	Documents signed.Set `json:"documents"`
 
@@ -142,14 +141,6 @@ func (f *Follower) take(ctx context.Context, d signed.Document) error {
 	return nil
 }
 
-// TakeFile adopts a federation file that has no signature. The caller vouches for its source.
-func (f *Follower) TakeFile(ctx context.Context, t *federation.Topology) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	t, _ = t.Resolve(ctx, net.DefaultResolver, f.State().Topology) // Run reports names that fail
-	return f.takeFile(t)
-}
-
 func (f *Follower) takeFile(t *federation.Topology) error {
 	next, err := f.State().WithFile(t)
 	if err == nil {
@@ -176,10 +167,6 @@ func (f *Follower) save() error {
 		return nil
 	}
 	s := stored{Documents: documents}
-	if !f.State().Topology.AtLevel(level.V4) {
-		file := documents.Latest(signed.File)
-		s.Revision, s.YAML, s.Signature = file.Revision, file.Text(), file.Signature
-	}
 	text, err := json.Marshal(s)
 	if err == nil {
 		err = durable.MkdirAll(f.host.DataDir, 0o755)

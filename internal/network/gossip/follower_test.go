@@ -3,7 +3,6 @@ package gossip_test
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -12,30 +11,8 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/network/gossip"
-	"baton/internal/protocol/admin"
 	"baton/internal/protocol/signed"
 )
-
-// Bug 611. The previous release reads an admin.SignedFile there.
-func TestThePreviousReleaseCanPassOnARevisionThatWasKeptBeforeFinalising(t *testing.T) {
-	o, dir := newOffice(t), t.TempDir()
-	o.first.Level, o.first.AuthorityKey = 0, ""
-	verify := o.authority.PublicKey().VerifyFile
-	f := gossip.NewFollower(gossip.Host{DataDir: dir, Verify: verify, Adopted: func() {}}, gossip.NewState(o.first))
-	must(t, f.Take(t.Context(), o.file(signed.File, 1)))
-	tokens, err := signed.Sign(o.authority.SignFile, signed.Tokens, 1, []byte("revision: 1"))
-	must(t, err)
-	must(t, f.Take(t.Context(), tokens))
-
-	text, err := os.ReadFile(filepath.Join(dir, "federation.signed"))
-	must(t, err)
-	var kept admin.SignedFile
-	must(t, json.Unmarshal(text, &kept))
-	must(t, verify(string(kept.YAML), kept.Signature))
-	if s := gossip.Recall(o.first, dir, verify); kept.Revision != 1 || s.Topology.Revision != 1 || len(s.Documents) != 2 {
-		t.Errorf("that release finds revision %d, and this one %d among %d documents", kept.Revision, s.Topology.Revision, len(s.Documents))
-	}
-}
 
 func TestAnEditIsTakenOnlyAsALaterRevision(t *testing.T) {
 	ground, plane := federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 3}, federationtest.Core{Kind: federation.Plane, Shards: 1, Replicas: 3}

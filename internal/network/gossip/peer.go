@@ -8,7 +8,6 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/signed"
 )
@@ -112,8 +111,8 @@ func sourcesOf(t *federation.Topology, self session.ShardID) []session.ShardID {
 // ErrNotCaughtUp is why a process is not ready until Peer.CaughtUp holds.
 var ErrNotCaughtUp = errors.New("it has yet to get the federation file in force from a ground node")
 
-// CaughtUp reports whether the process has, since it started or last came back, had all that a source had. Below level 4 no source says.
-func (p *Peer) CaughtUp() bool { return p.caughtUp || !p.state.Topology.AtLevel(level.V4) }
+// CaughtUp reports whether the process has, since it started or last came back, had all that a source had.
+func (p *Peer) CaughtUp() bool { return p.caughtUp }
 
 // FallBehind ends CaughtUp, for a process that may have missed a revision.
 func (p *Peer) FallBehind() {
@@ -126,9 +125,6 @@ func (p *Peer) FallBehind() {
 // A process that roams polls another source each time. Any other keeps to one while it answers, and so opens few links.
 func (p *Peer) Flush(now mono.Time, roams bool) mono.Time {
 	t := p.state.Topology
-	if !t.AtLevel(level.V4) {
-		return mono.Never
-	}
 	if now < p.pollAt {
 		return p.pollAt
 	}
@@ -151,9 +147,6 @@ func (p *Peer) Flush(now mono.Time, roams bool) mono.Time {
 	}
 	return p.pollAt
 }
-
-// Tell shows a process what this one has. It is for a gateway that does not poll, since its file is from before level 4.
-func (p *Peer) Tell(to session.NodeID) { p.cfg.ToNode(to, p.index(false)) }
 
 func (p *Peer) index(poll bool) []byte {
 	m := &signed.Index{Poll: poll, Revision: p.state.Topology.Revision, Digest: p.state.digest}
@@ -190,7 +183,7 @@ func (p *Peer) lacks(v signed.Version) bool {
 
 func (p *Peer) compare(now mono.Time, from session.NodeID, theirs *signed.Index) {
 	if theirs.Poll {
-		p.Tell(from)
+		p.cfg.ToNode(from, p.index(false))
 	}
 	fetches := p.told
 	if !theirs.Poll && from.Shard() == p.polled {
@@ -231,7 +224,7 @@ func (p *Peer) Heard() (heard []Heard) {
 // Only the first ground shard logs a file that no process has taken yet.
 func (p *Peer) MayBeSuperseded(now mono.Time, v signed.Version) bool {
 	t := p.state.Topology
-	if v.Kind != signed.File || v.Revision <= t.Revision || !t.AtLevel(level.V4) || p.cfg.Self.Shard() != t.GroundShards[0] {
+	if v.Kind != signed.File || v.Revision <= t.Revision || p.cfg.Self.Shard() != t.GroundShards[0] {
 		return false
 	}
 	mayHaveLater := 0

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/level"
 )
 
 // Traffic is its own probe. Every sealed datagram names the route that it takes, and has
@@ -96,7 +95,7 @@ func (m *Mesh) troubles(now mono.Time) (flags byte) {
 	if within(now, m.spilledAt, reportFor) {
 		flags |= spilledBit
 	}
-	if within(now, m.floodedAt, floodNews) && m.chart.topology.AtLevel(level.V4) {
+	if within(now, m.floodedAt, floodNews) {
 		flags |= floodedBit
 	}
 	return flags

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -33,14 +32,11 @@ const roomSize = 3
 
 func (m *Mesh) roomFor(now mono.Time, p *peer) room {
 	r := room{level: max(m.level, p.table.callsShedBelow(now))}
-	if m.chart.topology.AtLevel(level.V4) {
-		passage := p.table.passes(now)
-		if within(now, p.table.copiedAt, outdated) { // faint queues are common, and matter only to a peer that calls are moving to
-			passage = cmp.Or(passage, p.table.faint(now))
-		}
-		passage.Drains = passage.Drains && m.chart.topology.AtLevel(level.V5)
-		r.passes = packPassage(passage)
+	passage := p.table.passes(now)
+	if within(now, p.table.copiedAt, outdated) { // faint queues are common, and matter only to a peer that calls are moving to
+		passage = cmp.Or(passage, p.table.faint(now))
 	}
+	r.passes = packPassage(passage)
 	return r
 }
 

@@ -7,7 +7,6 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/admission"
 	"baton/internal/dataplane/triage"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/radio"
@@ -15,9 +14,8 @@ import (
 
 // These messages pass between packet loops, as fences do.
 const (
-	formatLevel4Places = 0x4a // an admission.Level4Report, from a sibling
-	formatMove         = 0x4b // an admission.Move, from its source
-	formatPlaces       = 0x4c // an admission.Report, from a sibling
+	formatMove   = 0x4b // an admission.Move, from its source
+	formatPlaces = 0x4c // an admission.Report, from a sibling
 )
 
 // datagramsEvery is the span over which a node's datagrams are counted.
@@ -52,18 +50,7 @@ func (l bookHost) Passes(id session.NodeID) (up, down session.Passage) {
 }
 
 func (l bookHost) Tell(sibling session.NodeID, r *admission.Report) {
-	format := byte(formatLevel4Places)
-	if l.path.Topology().AtLevel(level.V5) {
-		format = formatPlaces
-	}
-	l.mesh.Send(l.now, sibling, mesh.Urgent, wire.Append([]byte{format}, reportAs(format, r)))
-}
-
-func reportAs(format byte, r *admission.Report) wire.Coder {
-	if format == formatLevel4Places {
-		return (*admission.Level4Report)(r)
-	}
-	return r
+	l.mesh.Send(l.now, sibling, mesh.Urgent, wire.Append([]byte{formatPlaces}, r))
 }
 
 // tickBook gives the book its Tick if that is due. It needs no timer: a call's frames bring turns, and with none nothing asks for a place.
@@ -114,9 +101,9 @@ func (l *PacketLoop) rationBeacons() {
 func (l *PacketLoop) takePlaces(from session.NodeID, msg []byte) bool {
 	switch {
 	case len(msg) == 0:
-	case (msg[0] == formatPlaces || msg[0] == formatLevel4Places) && from.Shard() == l.self.Shard():
+	case msg[0] == formatPlaces && from.Shard() == l.self.Shard():
 		var r admission.Report
-		if wire.Decode(msg[1:], reportAs(msg[0], &r)) == nil {
+		if wire.Decode(msg[1:], &r) == nil {
 			l.places.book.Take(l.now, from, &r)
 			return true
 		}

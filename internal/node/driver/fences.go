@@ -4,7 +4,6 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/anchorpath"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/mesh"
 )
@@ -28,7 +27,7 @@ func (m *fences) Code(c *wire.Codec) { wire.List(c, &m.routes, (*anchorpath.Fenc
 // siblingsToAsk returns those that a replica which starts is to ask.
 func siblingsToAsk(cfg *Config) map[session.NodeID]bool {
 	self, t := cfg.Credentials.Node, cfg.Topology
-	if cfg.FirstStart || !t.Is(self.Core(), federation.Ground) || !t.AtLevel(level.V4) {
+	if cfg.FirstStart || !t.Is(self.Core(), federation.Ground) {
 		return nil
 	}
 	siblings := map[session.NodeID]bool{}

@@ -6,7 +6,6 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/dataplane/admission"
-	"baton/internal/model/level"
 	"baton/internal/network/mesh"
 	"baton/internal/protocol/admin"
 )
@@ -15,7 +14,7 @@ import (
 // Only a leader follows the coverage plan.
 func (l *PacketLoop) forecast(st *admin.NodeStatus) {
 	word, p, t := l.control.word.Load(), &l.places, l.path.Topology()
-	if word == nil || !word.leads || !t.AtLevel(level.V4) {
+	if word == nil || !word.leads {
 		return
 	}
 	due := l.now >= p.forecastAt

@@ -91,7 +91,7 @@ func (s *server) assignments(ctx context.Context, in *addressRequest) (found []a
 		return nil, nil, invalid(fmt.Errorf("%.50q is not an IPv4 address", in.Address))
 	}
 	from, to, err := in.period()
-	if err := cmp.Or(err, needsLevel4(s.node.Topology())); err != nil {
+	if err != nil {
 		return nil, nil, err
 	}
 	allocated, _ := s.node.Topology().Allocated(session.AddressOf(address))

@@ -13,7 +13,6 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -134,10 +133,7 @@ func (s *server) grant(ctx context.Context, a admin.Application, wanted []text.A
 		if err != nil {
 			return err
 		}
-		var request admin.Request[admin.Done] = admin.GrantApplication{Application: a, Round: try, Ballot: ballot}
-		if !s.node.Topology().AtLevel(level.V5) {
-			request = admin.PutApplication{Application: a}
-		}
+		request := admin.GrantApplication{Application: a, Round: try, Ballot: ballot}
 		if done, err := askOfTexts(ctx, s, request); err != nil || done.OK {
 			return err
 		}

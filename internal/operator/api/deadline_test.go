@@ -38,15 +38,6 @@ func TestAPauseIsForgottenOnceItsBacklogIsRead(t *testing.T) {
 	}
 }
 
-func TestAChangeBearsItsDeadlineByItsShardsClock(t *testing.T) {
-	shard := &forgetful{}
-	ctx := context.WithValue(t.Context(), deadlineKey{}, time.Now().Add(time.Hour))
-	_, err := newOnceOnly(shard).Call(ctx, 1, admin.Drain{})
-	if left := time.Duration(shard.got.DeadlineUnixMs-1000) * time.Millisecond; left > time.Hour || left < 59*time.Minute {
-		t.Errorf("%+v ended in %v", shard.got, err)
-	}
-}
-
 // electing is a shard that elects a new leader after its first count.
 type electing struct {
 	Node

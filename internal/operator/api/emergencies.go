@@ -34,9 +34,8 @@ func (s *server) emergencyRoutes() {
 // emergencies asks every home, since a record stays where it was made or restored.
 func (s *server) emergencies(ctx context.Context, in *emergenciesRequest) (*reply[model.Emergencies], error) {
 	audit(ctx, in)
-	t := s.node.Topology()
 	span, err := in.span(24 * time.Hour)
-	if err := cmp.Or(err, needsLevel4(t)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	q := admin.FindEmergencies{FromUnixMs: span.From, UntilUnixMs: span.Until, Limit: in.Limit}

@@ -10,7 +10,6 @@ import (
 
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/network/gossip"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
@@ -69,8 +68,8 @@ func (s *server) publishRoute(cfg Config) {
 	route(s, monitors, http.MethodPut, "/v1/node/file/publish", "publish-file", "Commit the next revision of the federation file, signed by the authority",
 		func(ctx context.Context, in *struct{ Body signed.Document }) (*nothing, error) {
 			t := s.node.Topology()
-			if in.Body.Kind != signed.File || !t.AtLevel(level.V4) {
-				return nil, invalid(errors.New("only a federation file can be published, and only at level 4"))
+			if in.Body.Kind != signed.File {
+				return nil, invalid(errors.New("only a federation file can be published"))
 			}
 			if _, err := gossip.NewState(t).With(in.Body, cfg.Credentials.VerifyFile); err != nil {
 				return nil, huma.Error409Conflict(err.Error())

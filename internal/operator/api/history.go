@@ -14,7 +14,6 @@ import (
 
 	"baton/internal/history/event"
 	"baton/internal/history/timeline"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -77,7 +76,7 @@ func (s *server) backfill(ctx context.Context, in *backfillRequest) (*reply[even
 	if err != nil {
 		return nil, huma.Error404NotFound("no node has that name")
 	}
-	if !t.AtLevel(level.V5) || !slices.Contains(t.GroundShards, id.Shard()) {
+	if !slices.Contains(t.GroundShards, id.Shard()) {
 		return &reply[event.Backfill]{}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusLimit)
@@ -94,7 +93,7 @@ func (s *server) history(ctx context.Context, in *historyRequest) (*reply[model.
 	audit(ctx, in)
 	t := s.node.Topology()
 	span, err := in.span(event.Kept)
-	if err := cmp.Or(err, needsLevel4(t)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	imsi, earlierHolder, err := s.whose(ctx, in)
@@ -252,7 +251,7 @@ func (s *server) drops(ctx context.Context, in *dropsRequest) (*reply[model.Drop
 	audit(ctx, in)
 	t := s.node.Topology()
 	span, err := in.span(15 * time.Minute)
-	if err := cmp.Or(err, needsLevel4(t)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if span.Until-span.From > (longestDrops + time.Minute).Milliseconds() {

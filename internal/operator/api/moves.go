@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -59,9 +58,6 @@ func (s *server) withdraw(ctx context.Context, in *someMoves) (*nothing, error) 
 		return nil, err
 	}
 	audit(ctx, map[string]any{"to": in.To, "opens": in.Opens, "cells": in.Cells})
-	if !s.node.Topology().AtLevel(level.V4) {
-		return nil, s.tell(ctx, core.ShardIDs(), admin.Withdraw{Filter: filter})
-	}
 	var group errgroup.Group
 	for _, shard := range core.ShardIDs() {
 		group.Go(func() error { return s.withdrawAt(ctx, shard, filter) })
@@ -84,9 +80,6 @@ const announceCells = 16384
 
 // announceAll tells a core its moves, a log entry at a time.
 func (s *server) announceAll(ctx context.Context, core string, moves []session.Move) error {
-	if !s.node.Topology().AtLevel(level.V4) { // its shards would list a move that is split as two
-		return s.tellCore(ctx, core, admin.Announce{Moves: moves})
-	}
 	var part []session.Move
 	room := announceCells
 	for _, m := range moves {

@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"baton/internal/base/wire"
-	"baton/internal/model/level"
-	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -54,10 +52,7 @@ func (s *server) noticeRoutes() {
 	route(s, rule{role: access.Billing, audited: true}, http.MethodPut, "/v1/notices/{shard}/cursor", "commit-notices", "Drop the notices that have been sent",
 		func(ctx context.Context, in *noticeCursorRequest) (*nothing, error) {
 			audit(ctx, in.Body)
-			shard, err := s.noticesOf(in.ShardPath, in.Body.Ledger)
-			if len(in.Body.Again) > 0 && !s.node.Topology().AtLevel(level.V5) {
-				return nil, errTariffTooEarly
-			}
+			shard, err := in.ledger(s.node.Topology(), in.Body.Ledger)
 			if err == nil {
 				_, err = ask(ctx, s, shard, admin.CommitNotices{Position: in.Body.Position, Again: in.Body.Again})
 			}
@@ -65,15 +60,8 @@ func (s *server) noticeRoutes() {
 		})
 }
 
-func (s *server) noticesOf(path ShardPath, ledger string) (session.ShardID, error) {
-	if !s.node.Topology().AtLevel(level.V4) {
-		return 0, errTariffTooEarly
-	}
-	return path.ledger(s.node.Topology(), ledger)
-}
-
 func (s *server) notices(ctx context.Context, in *ShardPath) (*reply[model.Notices], error) {
-	shard, err := s.noticesOf(*in, "")
+	shard, err := in.ledger(s.node.Topology(), "")
 	if err != nil {
 		return nil, err
 	}

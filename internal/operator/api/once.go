@@ -84,10 +84,6 @@ func (o *onceOnly) callLeader(ctx context.Context, shard session.ShardID, reques
 // The leader read its clock before the count arrived.
 func (c operationCount) setDeadline(once *admin.Once, deadline time.Time) {
 	left := deadline.Sub(c.at)
-	if c.Clock.Term == 0 {
-		once.DeadlineUnixMs = c.UnixMs + left.Milliseconds()
-		return
-	}
 	once.Deadline = admin.LeaderTime{Term: c.Clock.Term, At: c.Clock.At.Add(left - left/slewDivisor)}
 }
 

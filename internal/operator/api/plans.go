@@ -13,8 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
-	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
 )
@@ -35,11 +33,7 @@ func (s *server) planRoutes() {
 			if err := model.CheckThresholds(in.Body.NotifyAt); err != nil {
 				return nil, invalid(err)
 			}
-			definition := admin.DefinePlan{Plan: in.Body.Plan(in.Name)}
-			service := &definition.Plan.Service
-			if definition.Plan.Tariff != (session.Tariff{}) || service.FreeDestinations || service.NarrowsVoice() || s.node.Topology().AtLevel(level.V4) {
-				definition.Sets = admin.SetsAll
-			}
+			definition := admin.DefinePlan{Plan: in.Body.Plan(in.Name), Sets: admin.SetsAll}
 			_, err := s.definePlan(ctx, definition)
 			return nil, err
 		})
@@ -65,9 +59,6 @@ func (s *server) deletePlan(ctx context.Context, in *planPath) (*nothing, error)
 		definition := model.ServiceEdit{}.Definition(in.Name)
 		definition.Sets, definition.Plan.Tariff.ClosedAt = sets, closedAt
 		return s.definePlan(ctx, definition)
-	}
-	if !s.node.Topology().AtLevel(level.V4) {
-		return nil, errTariffTooEarly
 	}
 	if err := s.checkUnused(ctx, in.Name); err != nil {
 		return nil, err
@@ -97,17 +88,12 @@ func (s *server) checkUnused(ctx context.Context, plan string) error {
 	return unanswered(silent)
 }
 
-var errTariffTooEarly = huma.Error409Conflict("that needs `baton upgrade finalise`")
-
 // definePlan has the first home shard make the change, and waits until its feeds have taken that to the others.
 func (s *server) definePlan(ctx context.Context, definition admin.DefinePlan) (admin.Plan, error) {
 	if err := cmp.Or(model.CheckPlanName(definition.Plan.Name), model.CheckZone(definition.Plan.Tariff.Zone), model.CheckVoiceRate(definition.Plan.Service.VoiceKbitPerS)); err != nil {
 		return admin.Plan{}, invalid(err)
 	}
 	t := s.node.Topology()
-	if definition.Sets != 0 && !t.AtLevel(level.V4) {
-		return admin.Plan{}, errTariffTooEarly
-	}
 	if err := s.refuseRepeatFromBeforeRestore(ctx, t.PlansKeeper()); err != nil {
 		return admin.Plan{}, err
 	}

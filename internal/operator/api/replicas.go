@@ -5,12 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/danielgtaylor/huma/v2"
-
 	"baton/internal/history/event"
 	"baton/internal/history/timeline"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 )
@@ -29,13 +26,6 @@ type NodeCaller func(ctx context.Context, to session.NodeID, request any) (any, 
 
 // replicaPages has the answers of each home shard's replicas.
 type replicaPages map[session.ShardID][]event.Page
-
-func needsLevel4(t *federation.Topology) error {
-	if t.AtLevel(level.V4) {
-		return nil
-	}
-	return huma.Error409Conflict("histories can be read once `baton upgrade finalise` has run")
-}
 
 func (s *server) askReplicas(ctx context.Context, t *federation.Topology, q event.Query) replicaPages {
 	ctx, cancel := context.WithTimeout(ctx, searchLimit)

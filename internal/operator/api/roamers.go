@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -102,7 +101,7 @@ func (r *Roamers) takeCensus(ctx context.Context) {
 	if !r.next.covers(t) || r.next.rehomings != rehomings {
 		r.next = &census{wanted: admin.Strays{Realms: t.Realms, Prefixes: prefixesOf(t)}, strays: map[session.IMSI]bool{}, rehomings: rehomings}
 	}
-	if len(t.Partners) == 0 || len(t.Realms) == 1 || !t.AtLevel(level.V5) {
+	if len(t.Partners) == 0 || len(t.Realms) == 1 {
 		return
 	}
 	c := r.next

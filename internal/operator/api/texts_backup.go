@@ -11,7 +11,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -41,9 +40,6 @@ func (s *server) loadTexts(ctx context.Context, in *loadTextsRequest) (*nothing,
 		return nil, invalid(err)
 	}
 	t := s.node.Topology()
-	if !t.AtLevel(level.V4) {
-		return nil, errTextsTooEarly
-	}
 	if page.Serial == 0 { // its home has never had a text
 		return nil, nil
 	}

@@ -11,7 +11,6 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/history/assignment"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 )
@@ -26,9 +25,6 @@ const (
 // assignments copies a home's register, and ends it with a record for each session that still has its address.
 func (w *writer) assignments(ctx context.Context, home session.ShardID) error {
 	t := w.client.Topology()
-	if !t.AtLevel(level.V4) {
-		return nil
-	}
 	return w.file(t.ShardName(home)+assignmentsExt, func(out io.Writer) error {
 		pages, live := gob.NewEncoder(out), map[session.ID]assignment.Record{}
 		err := w.client.ScanAssignments(ctx, home, func(page []byte) error {

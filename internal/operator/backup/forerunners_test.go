@@ -58,7 +58,7 @@ func (l *lineage) restore(b Backup, keysDir, pool string, stoppedAgo time.Durati
 		return "", err
 	}
 	dir, keys := l.t.TempDir(), l.keys
-	must(l.t, keys.InheritPhones(keysDir, &f))
+	must(l.t, keys.InheritPhones(keysDir))
 	_, err = deploy.CreateWithKeys(dir, f, keys)
 	must(l.t, err)
 	return dir, NoteSuccessor(keysDir, l.load(dir))

@@ -5,7 +5,6 @@ import (
 	"encoding/gob"
 	"io"
 
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -16,9 +15,6 @@ const noticesExt = ".notices"
 // notices must follow the subscribers, so that a threshold which their balances have crossed is either sent or here.
 func (w *writer) notices(ctx context.Context, home session.ShardID) error {
 	t := w.client.Topology()
-	if !t.AtLevel(level.V4) {
-		return nil
-	}
 	return w.file(t.ShardName(home)+noticesExt, func(out io.Writer) error {
 		pages := gob.NewEncoder(out)
 		return w.client.ScanNotices(ctx, home, func(page []admin.Notice) error { return pages.Encode(page) })

@@ -71,6 +71,9 @@ func TestPhonesHearOfARestoreIfTheyHaveAKeyToCheckItBy(t *testing.T) {
 		f.Level, f.Restore.Backup = stated, "an earlier one" // a new federation that states none gets the newest
 		first := l.create(f)
 		b := l.backUp(first)
+		if stated == 0 {
+			b.Topology.AuthorityKey = ""
+		}
 		second, err := l.restore(b, first, "10.64.0.0/16", 0)
 		must(t, err)
 		next := l.load(second)

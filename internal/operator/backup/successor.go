@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
@@ -84,12 +83,8 @@ func (b *Backup) Successor(f *federation.File, homeKey [32]byte, stopped, now ti
 		return fmt.Errorf("the backup is too old: its margins would cover %d s, and the most is %d s", lost, model.MaxLostSeconds)
 	}
 	f.Restore = federation.Restore{Backup: b.ID, LostSeconds: lost, StartsClosed: true}
-	if f.AtLevel(level.V5) {
-		f.Restore.RanSeconds = uint64(max(stopped.Sub(b.Began), 0)/time.Second) + 1
-	}
-	if f.AtLevel(level.V4) {
-		f.Revision = b.firstRevision(made)
-	}
+	f.Restore.RanSeconds = uint64(max(stopped.Sub(b.Began), 0)/time.Second) + 1
+	f.Revision = b.firstRevision(made)
 	f.TopUpsKnownFrom = old.TopUpsKnownFrom
 	if b.Format == clearFormat { // it has balances without their top-ups' keys, and does not say when it was finished
 		finished := slices.MinFunc([]time.Time{stopped, b.Began.Add(clockSlack)}, time.Time.Compare)

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/protocol/admin"
@@ -22,9 +21,6 @@ const textsFile = "texts"
 
 func (w *writer) texts(ctx context.Context) error {
 	t := w.client.Topology()
-	if !t.AtLevel(level.V4) {
-		return nil
-	}
 	return w.file(textsFile, func(out io.Writer) error {
 		pages := gob.NewEncoder(out)
 		return scanTexts(ctx, w.client, t, func(page []byte) error { return pages.Encode(page) })

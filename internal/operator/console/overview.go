@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/coverage"
 	"baton/internal/protocol/admin"
@@ -27,10 +26,8 @@ type overview struct {
 	LeaseNs      time.Duration   `json:"lease_ns"`
 	CallsFreshNs time.Duration   `json:"calls_fresh_ns"`
 	GapBoundsNs  []time.Duration `json:"gap_bounds_ns"`
-	// ConditionalUnbar says that the API takes an unbar with if_version.
-	ConditionalUnbar bool   `json:"conditional_unbar"`
-	Cores            []core `json:"cores"`
-	Sky              *sky   `json:"sky,omitempty"`
+	Cores        []core          `json:"cores"`
+	Sky          *sky            `json:"sky,omitempty"`
 }
 
 type other struct {
@@ -54,7 +51,6 @@ func Overview(node Node) http.Handler {
 
 func overviewOf(t *federation.Topology, self session.NodeID) overview {
 	view := overview{Network: t.MCC + "-" + t.MNC, Node: t.NodeName(self), LeaseNs: t.Lease, CallsFreshNs: admin.CallsFreshFor, GapBoundsNs: admin.GapBounds}
-	view.ConditionalUnbar = t.AtLevel(level.V4)
 	for _, c := range t.Cores {
 		if c.Kind == federation.Retired || c.Kind == federation.Edge {
 			continue

@@ -63,7 +63,7 @@ func CreateWithKeys(dir string, f federation.File, keys HomeKeys) (*federation.T
 	if err := errors.Join(authority.Save(authorityDir(dir)), keys.save(dir), createAPIAuthority(dir), createTokens(dir)); err != nil {
 		return nil, err
 	}
-	t.AuthorityKey = AuthorityKey(&t.File, cmp.Or(keys.phones, authority))
+	t.AuthorityKey = string(cmp.Or(keys.phones, authority).PublicKey())
 	if _, err := Enrol(dir, Change{To: t}); err != nil {
 		return nil, err
 	}
@@ -138,12 +138,4 @@ func authorityDir(dir string) string { return filepath.Join(dir, access.SecretsD
 func exists(path string) bool {
 	_, err := os.Lstat(path)
 	return !errors.Is(err, fs.ErrNotExist)
-}
-
-// AuthorityKey returns what a file is to have as its authority_key, which the previous release cannot read.
-func AuthorityKey(f *federation.File, authority *pki.Authority) string {
-	if !f.AtLevel(level.V4) {
-		return ""
-	}
-	return string(authority.PublicKey())
 }

@@ -10,8 +10,6 @@ import (
 	"strings"
 
 	"baton/internal/base/durable"
-	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/network/pki"
 	"baton/internal/operator/api/access"
 )
@@ -47,10 +45,9 @@ func LoadHomeKeys(dir string) (k HomeKeys, err error) {
 	return k, nil
 }
 
-// InheritPhones adds the PhoneAuthority of a forerunner's directory to the keys of its successor f, if the directory has it.
-// Below level 4 it adds none, since phones then have no key to check a file by.
-func (k *HomeKeys) InheritPhones(dir string, f *federation.File) (err error) {
-	if !f.AtLevel(level.V4) || !exists(phoneAuthorityDir(dir)) && !exists(authorityDir(dir)) {
+// InheritPhones adds the PhoneAuthority of a forerunner's directory to the keys of its successor, if the directory has it.
+func (k *HomeKeys) InheritPhones(dir string) (err error) {
+	if !exists(phoneAuthorityDir(dir)) && !exists(authorityDir(dir)) {
 		return nil
 	}
 	k.phones, err = PhoneAuthority(dir)

@@ -23,7 +23,6 @@ type Prober interface {
 	Ready(ctx context.Context, node session.NodeID) error
 	Filled(ctx context.Context, node session.NodeID) error
 	NodeStatus(ctx context.Context, node session.NodeID) (admin.NodeStatus, error)
-	PredatesLevels(ctx context.Context, node session.NodeID) bool
 }
 
 // Machine starts and stops those of a federation's nodes that are on this machine.

@@ -48,8 +48,6 @@ func TestUpStartsANodeWhoseOldProcessExitsMeanwhile(t *testing.T) {
 
 func (*leaving) Filled(context.Context, session.NodeID) error { return nil }
 
-func (*leaving) PredatesLevels(context.Context, session.NodeID) bool { return false }
-
 // allReady is a Prober to which every node is ready.
 type allReady struct{ leaving }
 

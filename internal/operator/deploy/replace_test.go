@@ -85,8 +85,6 @@ func TestADiskThatIsAVolumeIsSetAsideWithinIt(t *testing.T) {
 	}
 }
 
-func (stalledShard) PredatesLevels(context.Context, session.NodeID) bool { return false }
-
 func (s stalledShard) Filled(ctx context.Context, id session.NodeID) error { return s.Ready(ctx, id) }
 
 // copyingShard is ready, but has yet to copy its histories.

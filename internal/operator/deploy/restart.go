@@ -24,7 +24,7 @@ func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted
 	if err := m.revive(ctx); err != nil {
 		return err
 	}
-	if err := m.CheckReleases(ctx, nodes); err != nil {
+	if err := m.CheckReleases(nodes); err != nil {
 		return err
 	}
 	var followers, leaders, edges []session.NodeID
@@ -65,22 +65,6 @@ func (m *Machine) revive(ctx context.Context) error {
 	stopped := slices.DeleteFunc(slices.Clone(m.Revived), func(id session.NodeID) bool { return m.Runs(id) || m.checkPorts(id) != nil })
 	_, err := m.Up(ctx, stopped, false)
 	return err
-}
-
-// CheckReleases fails if one of the nodes runs a release beside which no other can run.
-func (m *Machine) CheckReleases(ctx context.Context, nodes []session.NodeID) error {
-	for _, id := range nodes {
-		if m.Topology.Stateless(id) || !m.Prober.PredatesLevels(ctx, id) {
-			continue
-		}
-		theirs := "an earlier release"
-		if running, err := m.Find(id); err == nil && running != nil {
-			theirs = "the release " + running.Version
-		}
-		return fmt.Errorf("%s runs %s, from before levels, and this is %v. They cannot run side by side: see \"Upgrading with everything stopped\" in docs/guides/upgrade.md",
-			m.Topology.NodeName(id), theirs, level.This())
-	}
-	return nil
 }
 
 // statusOf gives a node whose certificate is refused the time to notice a new one.
@@ -152,4 +136,19 @@ func (m *Machine) serving(ctx context.Context, id session.NodeID, had map[sessio
 		}
 	}
 	return err
+}
+
+// CheckReleases fails if one of the nodes runs another binary, in a federation that the last release has yet to finalise.
+// This release would raise its level, and older ones could not follow.
+func (m *Machine) CheckReleases(nodes []session.NodeID) error {
+	if m.Topology.Level >= level.Previous {
+		return nil
+	}
+	for _, id := range nodes {
+		if running, err := m.Find(id); err == nil && running != nil && !running.Runs(m.Executable) {
+			return fmt.Errorf("%s runs the release %s, and the federation is below level %d. Finalise an upgrade to the last release first, "+
+				"or see \"Upgrading with everything stopped\" in docs/guides/upgrade.md", m.Topology.NodeName(id), running.Version, level.Previous)
+		}
+	}
+	return nil
 }

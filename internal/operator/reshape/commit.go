@@ -17,7 +17,7 @@ import (
 	"baton/internal/protocol/signed"
 )
 
-// From level 4 on, the log of the first ground shard gives out the revisions. A revocation does not wait for that:
+// The log of the first ground shard gives out the revisions. A revocation does not wait for that:
 // it goes out first, as a document that has no revision, and holds whatever file comes later.
 
 // commitPatience outlasts an election in that shard.
@@ -83,7 +83,7 @@ func (r *Reshaper) offerWithFile(ctx context.Context, t *federation.Topology, no
 		return err
 	}
 	r.offerDocuments(ctx, nodes, append(revocations, file, public))
-	return nil
+	return ctx.Err()
 }
 
 // offerDocuments gives documents to those of the nodes that answer, which pass them on to the rest.

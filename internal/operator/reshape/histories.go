@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 )
@@ -16,7 +15,7 @@ func (r *Reshaper) checkHistories(ctx context.Context, wish *federation.Topology
 	t, leaders := r.topology(), status.Leaders()
 	for _, id := range restarting {
 		leader, leavesDisk := leaders[id.Shard()], moves(t, wish, id) || slices.Contains(r.Emptied, id)
-		isSource := t.AtLevel(level.V5) && t.Is(id.Core(), federation.Ground) && !t.Revoked(id) && leader != nil && leader.Hears(id)
+		isSource := t.Is(id.Core(), federation.Ground) && !t.Revoked(id) && leader != nil && leader.Hears(id)
 		if !leavesDisk || !isSource {
 			continue
 		}

@@ -8,7 +8,6 @@ import (
 
 	"baton/internal/base/fanout"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/deploy"
@@ -18,9 +17,6 @@ import (
 // OfferPublicFile gives the nodes the phones' part of the file in force, which no node can sign.
 // It is how phones learn of a restored federation, whose first revision nobody has published.
 func OfferPublicFile(ctx context.Context, c *client.Client, dir string) error {
-	if !c.Topology().AtLevel(level.V4) {
-		return nil
-	}
 	t, err := c.FileInForce(ctx)
 	if err != nil {
 		return err

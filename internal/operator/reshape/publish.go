@@ -1,7 +1,6 @@
 package reshape
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,6 @@ import (
 
 	"baton/internal/base/yamlfile"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/deploy"
 )
@@ -117,7 +115,7 @@ func (r *Reshaper) Publish(ctx context.Context, f federation.File) error {
 	if err != nil {
 		return err
 	}
-	f.Revision, f.AuthorityKey = old.Revision, deploy.AuthorityKey(&f, authority)
+	f.Revision, f.AuthorityKey = old.Revision, string(authority.PublicKey())
 	text, err := textOf(f)
 	if err != nil {
 		return err
@@ -148,10 +146,6 @@ func (r *Reshaper) publish(ctx context.Context, t *federation.Topology) (err err
 	if err := r.recordStep(old, t); err != nil {
 		return err
 	}
-	if t.Revision > old.Revision && !t.AtLevel(level.V4) && !r.WithoutMajority && !r.Revokes {
-		return fmt.Errorf("revision %d was not written: at level %d no log gives out the revisions. Run `baton upgrade finalise` first, "+
-			"or add --without-majority if no other operator can be changing the federation", t.Revision, old.LevelInForce())
-	}
 	if _, err := deploy.Enrol(r.Machine.Dir, deploy.Change{From: old, To: t, Emptied: r.Emptied}); err != nil {
 		return err
 	}
@@ -160,7 +154,7 @@ func (r *Reshaper) publish(ctx context.Context, t *federation.Topology) (err err
 			return err
 		}
 	}
-	if t.Revision > old.Revision && old.AtLevel(level.V4) {
+	if t.Revision > old.Revision {
 		t, err = r.commit(ctx, old, t)
 		if err != nil {
 			return err
@@ -172,40 +166,16 @@ func (r *Reshaper) publish(ctx context.Context, t *federation.Topology) (err err
 	if err := t.Save(filepath.Join(r.Machine.Dir, federation.FileName)); err != nil {
 		return err
 	}
-	err = r.offer(ctx, t, reachable(old)) // where they are now, so that those which t moves or retires stop
+	err = r.offerWithFile(ctx, t, reachable(old)) // where they are now, so that those which t moves or retires stop
 	r.goBy(t)
-	if t.Revision > old.Revision && !t.AtLevel(level.V4) {
-		r.Say("Wrote revision %d. Copy %s to any gateway of the earlier release, which learns of it in no other way.", t.Revision, federation.FileName)
-	}
 	return err
-}
-
-// offer gives t to those of the nodes that answer. A survey shows which have taken it.
-func (r *Reshaper) offer(ctx context.Context, t *federation.Topology, nodes []session.NodeID) error {
-	if t.AtLevel(level.V4) {
-		return cmp.Or(r.offerWithFile(ctx, t, nodes), ctx.Err())
-	}
-	text, err := textOf(t.File)
-	if err != nil {
-		return err
-	}
-	file, err := r.sign(text)
-	if err != nil {
-		return err
-	}
-	var offering sync.WaitGroup
-	for _, id := range nodes {
-		offering.Go(func() { _ = r.Client.OfferFile(ctx, id, file) })
-	}
-	offering.Wait()
-	return ctx.Err()
 }
 
 // lagging offers the file in force to every node, and returns those that do not go by it afterwards.
 func (r *Reshaper) lagging(ctx context.Context) (behind []session.NodeID, err error) {
 	t := r.topology()
 	nodes := reachable(t)
-	if err := r.offer(ctx, t, nodes); err != nil {
+	if err := r.offerWithFile(ctx, t, nodes); err != nil {
 		return nil, err
 	}
 	text, err := textOf(t.File)

@@ -14,7 +14,6 @@ import (
 
 	"baton/internal/base/fanout"
 	"baton/internal/base/yamlfile"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/gossip"
 	"baton/internal/operator/api/access"
@@ -102,11 +101,9 @@ func (r *Reshaper) offerTokens(ctx context.Context, tokens *access.Tokens, nodes
 		return nil, err
 	}
 	offer := model.SignedTokens{SignedFile: file}
-	if r.topology().AtLevel(level.V4) {
-		offer.Revocations, err = r.signRevoked(signed.Revoked{Tokens: tokens.Revoked})
-		if err != nil {
-			return nil, err
-		}
+	offer.Revocations, err = r.signRevoked(signed.Revoked{Tokens: tokens.Revoked})
+	if err != nil {
+		return nil, err
 	}
 	var accepted atomic.Bool
 	var unauthorised sync.Map

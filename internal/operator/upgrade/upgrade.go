@@ -91,7 +91,7 @@ func (u *Upgrader) check(ctx context.Context, waiting []session.NodeID) error {
 	if err != nil {
 		return err
 	}
-	if err := u.Machine.CheckReleases(ctx, waiting); err != nil {
+	if err := u.Machine.CheckReleases(waiting); err != nil {
 		return err
 	}
 	inForce, err := u.Client.FileInForce(ctx)
@@ -133,7 +133,7 @@ func levelOf(ctx context.Context, executable string) (level.Level, error) {
 	}
 	stated := statedLevel.FindSubmatch(out)
 	if stated == nil {
-		return level.V3, nil
+		return 0, fmt.Errorf("%s states no level, so it is too old to run beside this release", executable)
 	}
 	n, err := strconv.ParseUint(string(stated[1]), 10, 8)
 	return level.Level(n), err

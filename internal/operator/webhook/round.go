@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/model"
 )
@@ -92,9 +91,6 @@ func (r *round) sendPage(ctx context.Context) (more bool, _ error) {
 		if !r.isDone(&notices[i], err) {
 			cursor.Again = append(cursor.Again, first+uint64(i))
 		}
-	}
-	if len(cursor.Again) > 0 && !r.src.Topology().AtLevel(level.V5) { // a home can then only drop the oldest
-		cursor.Position, cursor.Again = cursor.Again[0], nil
 	}
 	if cursor.Position == first {
 		return false, nil

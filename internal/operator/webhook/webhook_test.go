@@ -138,7 +138,3 @@ func TestRefusedNoticesAreDroppedOnceTheyAreReported(t *testing.T) {
 	}
 	s.delivers(t, 598, 1)
 }
-
-func TestBelowLevel5NoNoticeIsDroppedUnsent(t *testing.T) {
-	newSite(t, level.V4, failsBelow(1, http.StatusNotFound)).delivers(t, admin.NoticesAtOnce-1, 600)
-}

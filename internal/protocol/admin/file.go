@@ -9,37 +9,23 @@ import (
 )
 
 func init() {
-	gob.Register(GetFile{})
-	gob.Register(File{})
 	gob.Register(SwapFile{})
 	gob.Register(SignedFile{})
 	gob.Register(Publish{})
 }
 
-// GetFile asks a shard for the federation file that its leader goes by, if that has a later revision.
-type GetFile struct{ After uint64 }
-
-// File answers GetFile. It is empty if the leader has no later revision.
-type File struct{ YAML []byte }
-
-func (GetFile) answer() (a File) { return a }
-
-// SignedFile is a revision of the federation file, with the authority's signature. Only the number is sent to a node that needs no more.
+// SignedFile is what a node and a leader tell each other every second. Gob knows it by this name.
 type SignedFile struct {
-	Revision  uint64 `json:"revision"`
-	YAML      []byte `json:"yaml"`
-	Signature []byte `json:"signature"`
-	// Release is that of the node which sends a SwapFile.
-	Release level.Release `json:"-"`
-	Tokens  TokensWord    `json:"-"`
+	Release level.Release
+	Tokens  TokensWord
 }
 
-// SwapFile tells a shard's leader of the latest signed file that a node has. The answer is the leader's.
+// SwapFile is a node's. The answer is the leader's.
 type SwapFile SignedFile
 
 func (SwapFile) answer() (a SignedFile) { return a }
 
-// TokensWord is what a node says of the API's tokens whenever it swaps files. Nodes of level 3 say nothing, and pass over it.
+// TokensWord is what a node says of the API's tokens.
 type TokensWord struct {
 	InForce uint64 // the revision that it goes by
 	Doubts  bool   // its disk was empty, so it may go by a list from before a revocation

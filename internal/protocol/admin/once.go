@@ -34,9 +34,7 @@ type Once struct {
 	After uint64
 	// Deadline is when the request may no longer begin. A leader of another term never begins it. Zero is never.
 	Deadline LeaderTime
-	// DeadlineUnixMs stands in for Deadline below level.V4, by OperationCount.UnixMs. Zero is never.
-	DeadlineUnixMs int64
-	Request        any
+	Request  any
 }
 
 // LeaderTime is a reading of the monotonic clock of the leader of one term. No other replica can compare it with its own.
@@ -51,8 +49,8 @@ type CountOperations struct{}
 // OperationCount answers CountOperations, and gives the leader's time.
 type OperationCount struct {
 	Count  uint64
-	UnixMs int64      // the shard's agreed time
-	Clock  LeaderTime // zero below level.V4
+	UnixMs int64 // the shard's agreed time
+	Clock  LeaderTime
 }
 
 // InDoubt answers a change that the shard may have made before, and has not made now.

@@ -74,10 +74,6 @@ const (
 const (
 	// FileRejected: The node cannot use its `federation.yaml`, and keeps the last good one. Undo the edit, or give the file to `baton apply`.
 	FileRejected = "file_rejected"
-	// FileBehind: The `federation.yaml` on the node's machine is out of date. Only the previous release raises this. Copy the latest there.
-	FileBehind = "file_behind"
-	// FileNotPassed: Below level 4, the federation file is too large for the node to pass on. Copy it by hand, or finalise the upgrade.
-	FileNotPassed = "file_not_passed"
 	// FileNotSaved: The node could not keep a copy of the federation file. Check its disk.
 	FileNotSaved = "file_not_saved"
 	// FileDiffers: Another node has a different federation file under the same revision. Run `baton apply` with the file that you want.
@@ -88,8 +84,6 @@ const (
 	TokensUnheard = "tokens_unheard"
 	// TokensDoubted: The node started with an empty disk, and cannot confirm its tokens. Run `baton apply`.
 	TokensDoubted = "tokens_doubted"
-	// TokensBehind: The `tokens.yaml` on the node's machine is out of date. Only the previous release raises this. Copy the latest there.
-	TokensBehind = "tokens_behind"
 	// AuditFailing: The node cannot write its audit log, so its API refuses changes. Make room on its disk, or mend that.
 	AuditFailing = "audit_failing"
 	// CertificateEnds: The API's TLS certificate expires within 30 days. Run `baton enrol`, and give the machine a new bundle.
@@ -112,7 +106,7 @@ const (
 
 // OfMachine reports whether the warning is one of those.
 func (w Warning) OfMachine() bool {
-	return slices.Contains([]string{FileRejected, FileBehind, FileNotPassed, FileNotSaved, FileDiffers, TokensRejected, TokensBehind, TokensUnheard, TokensDoubted, AuditFailing, CertificateEnds, NameUnresolved, ShortBuffer, Overloaded, MarkDropped, HistoryStopped, ClockOff, PartnerFailing}, w.Code)
+	return slices.Contains([]string{FileRejected, FileNotSaved, FileDiffers, TokensRejected, TokensUnheard, TokensDoubted, AuditFailing, CertificateEnds, NameUnresolved, ShortBuffer, Overloaded, MarkDropped, HistoryStopped, ClockOff, PartnerFailing}, w.Code)
 }
 
 // FollowerWarning is one of those, as a follower has told its leader.

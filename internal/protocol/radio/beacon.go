@@ -77,8 +77,8 @@ func (m *Beacon) Code(c *wire.Codec) {
 type Listen struct {
 	Token  uint64 // of the sender's choice
 	Cookie Cookie
-	Level  level.Level // that the sender speaks. One of level 3 has zero here, as padding.
-	// Optional says that the socket has neither an established call at this shard, nor an emergency. Before level 5 it is padding too.
+	Level  level.Level // that the sender speaks.
+	// Optional says that the socket has neither an established call at this shard, nor an emergency.
 	Optional bool
 }
 

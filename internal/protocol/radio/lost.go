@@ -4,17 +4,14 @@ import (
 	"slices"
 
 	"baton/internal/base/wire"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
 // A core that is cut off has lost every ground shard, and there may be thousands. So a beacon lists only the first few.
-// It gives the rest as runs of ids, in bytes after its end, where phones of level 3 do not look.
+// It gives the rest as runs of ids.
 
 const (
 	maxListed = 16
-	// maxListedForOldPhones is as many homes, and as many anchors, as always fit in a datagram.
-	maxListedForOldPhones = 100
 	// maxRuns bounds the runs of each list. Past it the last run takes in shards that are not lost, which costs a phone a refuge at worst.
 	maxRuns = 12
 )
@@ -40,23 +37,20 @@ func among(shard session.ShardID, listed []session.ShardID, runs []Run) bool {
 	return slices.Contains(listed, shard) || slices.ContainsFunc(runs, func(r Run) bool { return r.First <= shard && shard <= r.Last })
 }
 
-// Bounded returns a beacon that lists every lost shard, in a form that fits a datagram and suits a phone of some level.
+// Bounded returns a beacon that lists every lost shard, in a form that fits a datagram.
 // homes and anchors are all that there are. They rise, as the beacon's lists do.
-func (m *Beacon) Bounded(phone level.Level, homes, anchors []session.ShardID) Beacon {
-	bounded, listed := *m, maxListed
-	if phone < level.V4 {
-		listed = maxListedForOldPhones
-	}
-	bounded.LostHomes, bounded.MoreHomes = split(m.LostHomes, listed, homes)
-	bounded.LostAnchors, bounded.MoreAnchors = split(m.LostAnchors, listed, anchors)
+func (m *Beacon) Bounded(homes, anchors []session.ShardID) Beacon {
+	bounded := *m
+	bounded.LostHomes, bounded.MoreHomes = split(m.LostHomes, homes)
+	bounded.LostAnchors, bounded.MoreAnchors = split(m.LostAnchors, anchors)
 	return bounded
 }
 
-func split(lost []session.ShardID, listed int, all []session.ShardID) (first []session.ShardID, runs []Run) {
-	if len(lost) <= listed {
+func split(lost []session.ShardID, all []session.ShardID) (first []session.ShardID, runs []Run) {
+	if len(lost) <= maxListed {
 		return lost, nil
 	}
-	for _, shard := range lost[listed:] {
+	for _, shard := range lost[maxListed:] {
 		place, _ := slices.BinarySearch(all, shard)
 		if last := len(runs) - 1; last >= 0 && (len(runs) == maxRuns || place > 0 && all[place-1] == runs[last].Last) {
 			runs[last].Last = shard
@@ -64,5 +58,5 @@ func split(lost []session.ShardID, listed int, all []session.ShardID) (first []s
 			runs = append(runs, Run{shard, shard})
 		}
 	}
-	return lost[:listed], runs
+	return lost[:maxListed], runs
 }

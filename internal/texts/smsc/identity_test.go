@@ -1,12 +1,10 @@
 package smsc
 
 import (
-	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -271,16 +269,4 @@ func TestARestoredTextIsNotReportedAsFailed(t *testing.T) {
 	restored.hand(1, 3, text.Part{Body: "c", Terms: brief})
 	restored.run(LongestWait + 10*time.Minute)
 	restored.a.requireMailbox(ann, "a unconfirmed", "c expired", "b unconfirmed")
-}
-
-func TestAPhoneOfTheLastReleaseHasANameForEveryReport(t *testing.T) {
-	const lastThatItNames = text.Malformed
-	h := newShop(t)
-	h.hand(1, 1, text.Part{To: shopNumber, Body: "a"})
-	h.write(&admin.SettleLetters{Application: shop, Numbers: []uint64{h.requireInbox("a")[0].Number}, Outcome: text.Rejected})
-	var wrong error
-	if outcome := h.a.waitingFor(text.Subscriber(imsi(ann)))[0].Outcome; outcome > lastThatItNames {
-		wrong = fmt.Errorf("it stores outcome_%d", outcome)
-	}
-	known.Bug(t, 1248, wrong)
 }

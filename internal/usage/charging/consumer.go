@@ -43,16 +43,12 @@ type Consumer struct {
 	// Force has a TakeOver go on from the cursor, whatever lies before that. It has a Refill take all that is kept, or all of that since Since.
 	Force bool
 
-	// Abandon is a part of Force. It has a store take the records that an earlier one was in the midst of, which that may have too.
-	// With Refill it takes those of the stores before it.
-	Abandon bool
-	// SinceTakeOver and Tenure are an earlier way to give Since.
-	SinceTakeOver bool
-	Tenure        uint64
-
 	// Note is told of what is no error, but may be a surprise.
 	Note func(string)
 }
+
+// abandons reports whether a store is to take the records that an earlier one was in the midst of, or with Refill all of its records.
+func (c *Consumer) abandons() bool { return c.Force && c.Since == "" }
 
 func (c *Consumer) name() string { return cmp.Or(c.Name, admin.DefaultConsumer) }
 
@@ -114,9 +110,7 @@ func (c *Consumer) run(ctx context.Context, src Source, s store, called string, 
 	if err != nil {
 		return 0, err
 	}
-	if c.Force {
-		c.TakeOver, c.Abandon = true, c.Since == ""
-	}
+	c.TakeOver = c.TakeOver || c.Force
 	surveyed := r.survey(ctx)
 	if err := r.learnTenure(ctx, s, surveyed); err != nil {
 		return 0, err

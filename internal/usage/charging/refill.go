@@ -88,12 +88,6 @@ func (r *round) movedHere(all []rollback) (uint64, error) {
 	}
 	slices.Sort(tenures)
 	tenures = slices.Compact(tenures)
-	if r.Tenure != 0 {
-		if !slices.Contains(tenures, r.Tenure) {
-			return 0, fmt.Errorf("%s has lost no take-over of tenure %d; leave --tenure out to list them", r.store, r.Tenure)
-		}
-		return r.Tenure, nil
-	}
 	var options []option
 	for _, tenure := range tenures {
 		options = append(options, option{tenure, time.UnixMicro(int64(tenure)).UTC().Format(sinceLayout), before(all, tenure)})
@@ -109,12 +103,12 @@ func (r *round) movedHere(all []rollback) (uint64, error) {
 		options = options[1:]
 	}
 	taken := nameRecords(all, func(l rollback) uint64 { return l.cursor })
-	if len(options) == 1 && options[0].leftOut == "" && !r.fresh && taken != "" && !r.SinceTakeOver {
+	if len(options) == 1 && options[0].leftOut == "" && !r.fresh && taken != "" {
 		return 0, fmt.Errorf("%s lacks %s, which went to the place that took over at %[3]s. Say which that was:"+
 			"\n  --refill --since %[3]s   takes them, if it was this place, before a rollback"+
 			"\n  --take-over --force   moves billing back here without them, if it was another; to leave billing there, stop this job", r.store, taken, options[0].since)
 	}
-	if r.Since == "" && len(options) == 1 && (options[0].leftOut == "" || r.SinceTakeOver) {
+	if r.Since == "" && len(options) == 1 && (options[0].leftOut == "") {
 		return tenures[len(tenures)-1], nil
 	}
 	var lines strings.Builder

@@ -18,6 +18,15 @@ func (v view) refusesRefill(text, dir string, as Consumer) {
 	}
 }
 
+// anyTime names the take-over, if there was only one.
+const anyTime = "2"
+
+func tookOverAt(t *testing.T, store string) string {
+	tenure, err := readPosition(filepath.Join(store, "."+string(itself)))
+	must(t, err)
+	return time.UnixMicro(int64(tenure)).UTC().Format(sinceLayout)
+}
+
 func copyOf(t *testing.T, dir string) string {
 	copied := filepath.Join(t.TempDir(), "copy")
 	must(t, os.CopyFS(copied, os.DirFS(dir)))
@@ -41,15 +50,14 @@ func TestARefillTakesNoRecordOfTheStoreBeforeItUnasked(t *testing.T) {
 	emptied := t.TempDir()
 	all.refusesRefill("the records 0 to 1", emptied, Consumer{})
 	all.refusesRefill("the records 0 to 1", emptied, Consumer{TakeOver: true})
-	view{all.homes, "default", all.one, 0}.refusesRefill("needs every home", emptied, Consumer{SinceTakeOver: true})
-	all.delivers(4, emptied, Consumer{Refill: true, Abandon: true})
-	all.delivers(4, t.TempDir(), Consumer{Refill: true, Force: true})
+	view{all.homes, "default", all.one, 0}.refusesRefill("needs every home", emptied, Consumer{Since: anyTime})
+	all.delivers(4, emptied, Consumer{Refill: true, Force: true})
 }
 
 func TestARefillSinceATakeOverMayBeKilledAtAnyStep(t *testing.T) {
 	for step := 2; step < 40; step++ {
 		all, _ := moved(t)
-		emptied, since := t.TempDir(), Consumer{Refill: true, SinceTakeOver: true}
+		emptied, since := t.TempDir(), Consumer{Refill: true, Since: anyTime}
 		_, _ = view{all.homes, "default", 0, step}.export(emptied, since) // it is killed
 		_, err := all.export(emptied, since)
 		must(t, err)
@@ -67,16 +75,16 @@ func TestAStoreThatCameBackIsNotRefilledWithWhatItMissed(t *testing.T) {
 	all.bill(all.one, 2)
 	all.delivers(2, first, Consumer{TakeOver: true})
 
-	all.refusesRefill("its own records 1 to 1", earlier, Consumer{SinceTakeOver: true})
+	all.refusesRefill("its own records 1 to 1", earlier, Consumer{Since: tookOverAt(t, first)})
 	all.refusesRefill("the records 2 to 3", copied, Consumer{})
-	all.delivers(2, copied, Consumer{Refill: true, SinceTakeOver: true})
+	all.delivers(2, copied, Consumer{Refill: true, Since: tookOverAt(t, first)})
 	hasPositions(t, copied, 4, 5)
 }
 
 // Bug 382. The first refill has drawn a tenure of its own. Only the second home still has the take-over that moved the consumer.
 func TestASecondRefillSkipsNoneOfTheStoresOwnRecords(t *testing.T) {
 	h := newHomes(t)
-	all, since := view{h, "default", 0, 0}, Consumer{Refill: true, SinceTakeOver: true}
+	all, since := view{h, "default", 0, 0}, Consumer{Refill: true, Since: anyTime}
 	h.bill(h.one, 2)
 	all.delivers(2, t.TempDir(), Consumer{})
 	h.bill(h.two, 3)
@@ -84,17 +92,12 @@ func TestASecondRefillSkipsNoneOfTheStoresOwnRecords(t *testing.T) {
 	all.delivers(3, next, Consumer{TakeOver: true})
 	all.delivers(3, t.TempDir(), since)
 
-	tenure, err := readPosition(filepath.Join(next, "."+string(itself)))
-	must(t, err)
 	emptied := t.TempDir()
-	movedAt := time.UnixMicro(int64(tenure)).UTC().Format(sinceLayout)
+	movedAt := tookOverAt(t, next)
 	all.refusesRefill("--refill --since "+movedAt+"   leaves out the records 0 to 1", emptied, since)
 	all.refusesRefill("Say when", emptied, Consumer{Since: "1999"})
 	all.refusesRefill("Say when", emptied, Consumer{Since: movedAt[:2]}) // which fits the refill too
-	since.Tenure = tenure + 1
-	all.refusesRefill("no take-over", emptied, since)
-	since.Tenure = tenure
-	all.delivers(3, emptied, since)
+	all.delivers(3, emptied, Consumer{Refill: true, Since: movedAt})
 	all.delivers(3, t.TempDir(), Consumer{Refill: true, Since: movedAt})
 }
 

@@ -53,7 +53,7 @@ func (r *round) learnTenure(ctx context.Context, s store, surveyed map[session.S
 	for _, at := range surveyed {
 		r.latest, follows = max(r.latest, r.cursor(at).Latest().Tenure), follows || at.Forgotten && r.fresh && !r.listed[r.name()]
 	}
-	if r.Refill && !r.Abandon && r.latest > firstTenure && (r.fresh || r.latest > r.tenure) {
+	if r.Refill && !r.abandons() && r.latest > firstTenure && (r.fresh || r.latest > r.tenure) {
 		if err := r.planRefill(ctx, s, surveyed); err != nil {
 			return err
 		}
@@ -98,7 +98,7 @@ func (r *round) enter(ctx context.Context, home session.ShardID, position uint64
 // checkRound fails while an earlier store may have records that the cursor has not passed.
 func (r *round) checkRound(at admin.LedgerPage) error {
 	u := r.cursor(at)
-	if !u.InRound() || u.Round.Tenure >= r.tenure || r.Abandon || r.Refill {
+	if !u.InRound() || u.Round.Tenure >= r.tenure || r.abandons() || r.Refill {
 		return nil
 	}
 	return fmt.Errorf("the database that this consumer is leaving was storing the records %d to %d, and may have them; let its `billing load` finish, or run that once more, "+

@@ -66,16 +66,3 @@ func TestAnAttemptIsRecordedThoughItsPhoneNamesNoCell(t *testing.T) {
 		s.require(len(s.emergencyUses(a)) == 1, "the attempt is not recorded")
 	})
 }
-
-func TestAPhoneWithAnOldFilePaysForNoEmergencyCall(t *testing.T) {
-	showViolation(t, 1295, "unserved", withAndWithout(t, withDestinations(usual()), func(s scene, old bool) {
-		a := s.attached(planeA)
-		s.prepay(a, 0)
-		if old {
-			s.forgetDestinations(a)
-		}
-		if s.run(second); !s.reaches(a, emergencyCall) {
-			s.fail("unserved", "with no credit it does not reach the centre")
-		}
-	}))
-}

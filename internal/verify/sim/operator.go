@@ -5,7 +5,6 @@ import (
 
 	"baton/internal/control/shard"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -113,9 +112,7 @@ func (w *world) provision(s *subscriber) {
 	s.busy, s.barredAt = true, never
 	put := admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: s.sim.IMSI, K: s.sim.K, OPc: s.sim.OPc}}}
 	copy(put.Subscribers[0].MSISDN[:], w.numberOf(s))
-	if w.topology.AtLevel(level.V4) {
-		put.Subscribers[0].Realm = s.realm
-	}
+	put.Subscribers[0].Realm = s.realm
 	w.callHome(s, put, func(r []admin.Result) {
 		w.log("%v is provisioned: %+v", s.sim.IMSI, r[0])
 		s.busy, s.deleted = false, false

@@ -3,7 +3,6 @@ package sim
 import (
 	"testing"
 
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -47,15 +46,6 @@ func TestAPacketThatAReportHasAcknowledgedIsNotSpentTwice(t *testing.T) {
 		})
 	}
 	stage(t, "it is overtaken on the radio", 3, usual(), overtaken)
-	t.Run("likewise at level 3", func(t *testing.T) {
-		for seed := range uint64(3) {
-			w := newWorld(seed, steps())
-			w.firstLevel = level.V3
-			if v := w.play(func() { w.build(usual()); overtaken(scene{w}) }); v != nil {
-				t.Errorf("seed %d: %v", seed, v)
-			}
-		}
-	})
 	stage(t, "it waits until the phone is heard", 3, usual(), func(s scene) {
 		s.dieAfter(2, func(s scene, a *subscriber) {
 			heal := s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})

@@ -7,7 +7,6 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -53,7 +52,7 @@ func (w *world) stepWhenHomesMay(then func()) {
 	next, more := w.topology.NextMoveStep()
 	round, open := w.topology.PendingRehomings()
 	step := func() {
-		for i := next.Layout.OpenRehomings; i < len(next.Layout.Rehomings) && len(round) == 0 && next.AtLevel(level.V5); i++ {
+		for i := next.Layout.OpenRehomings; i < len(next.Layout.Rehomings) && len(round) == 0; i++ {
 			next.Layout.Rehomings[i].Unused = uint16(w.topology.Revision%3) * (federation.WholeShare / 3)
 		}
 		w.publish(next)

@@ -7,10 +7,10 @@ import (
 	"baton/internal/model/level"
 )
 
-// RunUpgrade is Run in a federation that starts at an earlier level, and is finalised amid the faults, or later, or never.
-func RunUpgrade(from level.Level, seed uint64, trace io.Writer) Result {
+// RunUpgrade is Run in a federation that starts at the last release's level, and is finalised amid the faults, or later, or never.
+func RunUpgrade(seed uint64, trace io.Writer) Result {
 	c := &chaos{world: newWorld(seed, trace)}
-	c.firstLevel = from
+	c.firstLevel = level.Previous
 	c.after(c.between(2*second, oneOf(c.world, 6*second, 12*second, 60*second)), c.finalise)
 	return c.result()
 }

@@ -156,9 +156,6 @@ func (w *world) build(l layout) {
 		file.Destinations = destinations
 	}
 	file.Level = cmp.Or(w.firstLevel, file.Level)
-	if file.Level == level.V3 { // which a file does not state
-		file.Level = 0
-	}
 	if l.sites > 0 {
 		file.Spread(l.sites)
 	}

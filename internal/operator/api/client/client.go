@@ -32,7 +32,7 @@ type Client struct {
 	Patience time.Duration
 	// FailIfDown ends a request early if no ground node has been listening for a second.
 	FailIfDown bool
-	// Brief has Status and NodeStatus ask only for what is amiss, from level 4 on: see admin.NodeStatus.Abridge.
+	// Brief has Status and NodeStatus ask only for what is amiss: see admin.NodeStatus.Abridge.
 	Brief bool
 	// Consumer names the ledgers' consumer that it is. With none it reads all that they keep, and commits as the default one.
 	Consumer string

@@ -12,7 +12,6 @@ import (
 	"baton/internal/base/fanout"
 	"baton/internal/history/event"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
@@ -85,7 +84,7 @@ func (c *Client) NodeStatus(ctx context.Context, node session.NodeID) (status ad
 }
 
 func (c *Client) statusQuery() string {
-	if c.Brief && c.Topology().AtLevel(level.V4) {
+	if c.Brief {
 		return "?brief=true"
 	}
 	return ""

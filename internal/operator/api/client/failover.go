@@ -17,7 +17,6 @@ import (
 
 	"baton/internal/base/wire"
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/access"
 	"baton/internal/operator/api/model"
@@ -130,7 +129,7 @@ func (c *Client) doPart(ctx context.Context, r request, whole *headway) error {
 // outlasts reports whether, so long after an attempt, a node can say for good whether that was carried out.
 func (c *Client) outlasts(r request, since time.Duration) bool {
 	body, _ := json.Marshal(r.body) // it has been sent
-	return c.Topology().AtLevel(level.V5) && since > model.ChangeLimit(int64(len(body)))
+	return since > model.ChangeLimit(int64(len(body)))
 }
 
 // candidates lists the ground nodes: the shard's own first, then its core's, and last those that failed lately, or whose core did.

@@ -16,12 +16,6 @@ import (
 
 // History returns one page of a subscriber's history.
 func (c *Client) History(ctx context.Context, query url.Values) (history model.History, err error) {
-	if c.lacksPeriods(query) && query.Has("address") {
-		query, err = c.byHolder(ctx, query)
-		if err != nil {
-			return history, err
-		}
-	}
 	err = c.do(ctx, request{http.MethodGet, "/v1/history?" + query.Encode(), 0, nil, &history})
 	return history, err
 }
@@ -58,9 +52,6 @@ func (c *Client) Drops(ctx context.Context, span url.Values) (model.Drops, error
 
 // Assignments returns who has had an address.
 func (c *Client) Assignments(ctx context.Context, address string, query url.Values) (found model.Assignments, err error) {
-	if c.lacksPeriods(query) {
-		return c.assignmentsDuring(ctx, address, query)
-	}
 	err = c.do(ctx, request{http.MethodGet, "/v1/addresses/" + url.PathEscape(address) + "?" + query.Encode(), 0, nil, &found})
 	return found, err
 }

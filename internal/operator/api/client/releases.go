@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"net/http"
 	"slices"
 
 	"baton/internal/base/fanout"
@@ -21,12 +20,4 @@ func (c *Client) Releases(ctx context.Context) (model.Releases, error) {
 	// One that does not answer has no say.
 	own, _ := fanout.Try(nodes, func(node session.NodeID) (admin.NodeStatus, error) { return c.NodeStatus(ctx, node) })
 	return model.ReleasesOf(status, slices.DeleteFunc(own, func(s admin.NodeStatus) bool { return s.Node == 0 })), nil
-}
-
-// PredatesLevels reports whether a node answers, and runs a release that this one cannot run beside. It needs no token.
-// Those releases are known by a header that they lack.
-func (c *Client) PredatesLevels(ctx context.Context, node session.NodeID) bool {
-	var header http.Header
-	err := c.send(ctx, node, request{method: http.MethodGet, path: "/healthz", answer: &header}, oneNodeLimit)
-	return err == nil && header.Get(model.FileHeader) == ""
 }

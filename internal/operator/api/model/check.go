@@ -11,7 +11,6 @@ import (
 	"unicode/utf8"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/aka"
@@ -146,8 +145,6 @@ func (c *Change) Check(t *federation.Topology) error {
 		return fmt.Errorf("the home of %v must be a ground core", c.IMSI)
 	case c.Bytes > MaxBytes:
 		return fmt.Errorf("%d bytes are more than the most, 2^53", c.Bytes)
-	case c.Action == admin.AddBundle && !t.AtLevel(level.V4):
-		return errors.New("bundles can be added only after `baton upgrade finalise`")
 	case c.Action == admin.AddBundle && (c.Bytes == 0 || c.Key == "" || c.ExpiresUnix <= 0 || time.Unix(c.ExpiresUnix, 0).UTC().Year() > 9999):
 		return errors.New("a bundle needs bytes, a key and expires")
 	case c.Action != admin.AddBundle && c.ExpiresUnix != 0:

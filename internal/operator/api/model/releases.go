@@ -23,7 +23,7 @@ func ReleasesOf(status Status, own []admin.NodeStatus) Releases {
 		found.noteStateless(leader)
 	}
 	for _, node := range own {
-		found.note(node.Node, node.Release.Stated())
+		found.note(node.Node, node.Release)
 		found.noteStateless(&node)
 	}
 	return found

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -67,8 +66,7 @@ func (j NamedSIM) Parse(t *federation.Topology) (s Subscriber, err error) {
 	if !s.Prepaid && s.BalanceBytes > 0 {
 		return s, errors.New("a subscriber that is not prepaid has no balance_bytes")
 	}
-	given := when(j.Barred != nil, admin.GivesBar) | when(j.Prepaid != nil, admin.GivesPayment) | when(j.BalanceBytes != nil, admin.GivesPayment|admin.GivesBalance)
-	given |= when(j.BalanceBytes != nil && t.AtLevel(level.V4), admin.WholeBalance)
+	given := when(j.Barred != nil, admin.GivesBar) | when(j.Prepaid != nil, admin.GivesPayment) | when(j.BalanceBytes != nil, admin.GivesPayment|admin.GivesBalance|admin.WholeBalance)
 	s.Terms = j.BarAndBalance.Terms(given) | when(j.ReplaceKeys, admin.ReplaceKeys) | when(j.MSISDN != nil && *j.MSISDN == "", admin.NoNumber)
 	var errs [5]error
 	s.IMSI, errs[0] = session.ParseIMSI(j.IMSI)
@@ -129,8 +127,6 @@ func (j Edit) Parse(t *federation.Topology) (c Change, err error) {
 	case c.IfVersion == 0 || c.Action == admin.TopUp:
 	case c.Action != admin.Unbar:
 		return c, errors.New("only top_up and unbar take if_version")
-	case !t.AtLevel(level.V4):
-		return c, errors.New("unbar takes if_version only after `baton upgrade finalise`")
 	}
 	if !j.PaidAt.IsZero() {
 		c.PaidAt = j.PaidAt.Unix()

@@ -13,7 +13,6 @@ const searchKey = "baton-search"; // what is in the box outlasts a reload, and g
 const chosenKey = "baton-chosen"; // and so does the subscriber that was chosen, whom the box may not name
 
 let mayChange = false;
-let conditionalUnbar = true; // false only until an upgrade is finalised
 let silentShards = []; // by name
 let deadEdges = []; // of {name, core}
 let shown = null; // the subscriber whose facts are on the page
@@ -55,7 +54,6 @@ export function startSubscribers(role) {
 }
 
 export function followOverview(overview, fleet) {
-  conditionalUnbar = overview.conditional_unbar;
   silentShards = fleet.silentShards;
   deadEdges = fleet.edges.filter(({ state }) => state === "down");
   for (const place of document.querySelectorAll("[data-owner]")) showOwner(place);
@@ -299,7 +297,7 @@ async function setBar(action, done) {
   const before = shown;
   begin();
   barring = true;
-  const { version, error } = await change(before.imsi, action === "unbar" && conditionalUnbar ? `unbar?if_version=${before.version}` : action);
+  const { version, error } = await change(before.imsi, action === "unbar" ? `unbar?if_version=${before.version}` : action);
   barring = false;
   if (!error) return tell(before.imsi, "good", done, { version });
   if (error.status === 412) return tell(before.imsi, "warn", barStands);

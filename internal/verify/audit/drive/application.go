@@ -9,8 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/api/model"
 	"baton/internal/texts/text"
@@ -30,10 +28,8 @@ type application struct {
 	serials map[string]uint64 // of its texts, by the ids that they were given
 }
 
-func carriesTexts(t *federation.Topology) bool { return t.AtLevel(level.V4) }
-
 func (r *run) newApplication(ctx context.Context) (a *application, err error) {
-	if r.TextEvery == 0 || !carriesTexts(r.topology) {
+	if r.TextEvery == 0 {
 		return a, nil
 	}
 	if err := r.api.PutApplication(ctx, applicationName, []string{string(numberOf(record.Application))}); err != nil {

@@ -73,9 +73,6 @@ func (t *texter) act(i int) {
 	}
 	receivers := [...]int{(i + 1) % t.Phones, (i + 1) % t.Phones, (i + t.Phones/2 + 3) % t.Phones, (i + t.Phones/2 + 3) % t.Phones, record.Application}
 	u, to := &t.users[i], receivers[t.random.IntN(len(receivers))]
-	if to == record.Application && !carriesTexts(t.topology) { // none could be made as the record began
-		return
-	}
 	for range burst {
 		body, sent := t.compose(i, to)
 		label, terms := strconv.FormatUint(sent.Position, 10), text.Terms{WantsReport: sent.Report}
@@ -130,7 +127,7 @@ func (t *texter) read(i int, l *text.Letter, doubts uint64) {
 }
 
 func (r *run) noteMailbox(ctx context.Context, i int) error {
-	if r.TextEvery == 0 || !carriesTexts(r.api.Topology()) {
+	if r.TextEvery == 0 {
 		return nil
 	}
 	box, err := r.api.Mailbox(ctx, r.sims[i].IMSI)
