@@ -55,7 +55,7 @@ type Config struct {
 	OneQueue bool
 }
 
-// Set is one member's hold on the addresses. Use its sockets only between Take and Leave. It is for one goroutine, but for SendN2.
+// Set is one member's hold on the addresses. Use its sockets only between Take and Leave. It is for one goroutine, but for SendN2 and Answer.
 type Set struct {
 	Core, N3 *udp.Conn // Core has its priority queue open, and its Read is woken by the other two
 

@@ -28,6 +28,7 @@ const (
 
 // link is a member's part in addresses that float.
 type link struct {
+	kernel   *netlink.Handle
 	floating []floating
 	n2Device int
 	flooded  net.HardwareAddr // N2's, if the mirror can overhear it
@@ -42,11 +43,16 @@ type floating struct {
 }
 
 func openLink(c Config) (*link, error) {
-	l := new(link)
+	kernel, err := netlink.NewHandle(unix.NETLINK_ROUTE)
+	if err != nil {
+		return nil, fmt.Errorf("netlink: %w", err)
+	}
+	l := &link{kernel: kernel}
 	if err := l.place(c); err != nil {
+		kernel.Close()
 		return nil, err
 	}
-	err := l.addRoutes()
+	err = l.addRoutes()
 	for _, f := range l.floating {
 		if err == nil && f.onLink {
 			err = l.speakFor(f, f.address == c.N2.Addr() && l.flooded != nil)
@@ -67,7 +73,7 @@ func (l *link) place(c Config) error {
 		if slices.ContainsFunc(l.floating, func(f floating) bool { return f.address == address }) {
 			continue
 		}
-		device, err := deviceOf(address)
+		device, err := l.deviceOf(address)
 		if err != nil {
 			return err
 		}
@@ -94,8 +100,8 @@ func (l *link) place(c Config) error {
 }
 
 // deviceOf returns the Ethernet interface whose subnet has an address, or nil.
-func deviceOf(address netip.Addr) (found *net.Interface, err error) {
-	own, err := netlink.AddrList(nil, netlink.FAMILY_V4)
+func (l *link) deviceOf(address netip.Addr) (found *net.Interface, err error) {
+	own, err := l.kernel.AddrList(nil, netlink.FAMILY_V4)
 	if err != nil && !errors.Is(err, netlink.ErrDumpInterrupted) {
 		return nil, err
 	}
@@ -150,10 +156,10 @@ func except(harmless unix.Errno, err error) error {
 
 func (l *link) addRoutes() error {
 	for _, f := range l.floating {
-		err := errors.Join(netlink.RouteReplace(f.route()), except(unix.ENOENT, netlink.RuleDel(f.ownRule())))
+		err := errors.Join(l.kernel.RouteReplace(f.route()), except(unix.ENOENT, l.kernel.RuleDel(f.ownRule())))
 		for _, r := range f.rules() {
 			if err == nil {
-				err = except(unix.EEXIST, netlink.RuleAdd(r))
+				err = except(unix.EEXIST, l.kernel.RuleAdd(r))
 			}
 		}
 		if err != nil {
@@ -187,7 +193,7 @@ func (l *link) take(wake func()) {
 	}
 	l.local.Go(func() {
 		for _, f := range l.floating {
-			_ = netlink.RuleAdd(f.ownRule()) // the like has worked at the start
+			_ = l.kernel.RuleAdd(f.ownRule()) // the like has worked at the start
 		}
 	})
 }
@@ -204,7 +210,7 @@ func (l *link) leave() (err error) {
 	}
 	l.local.Wait()
 	for _, f := range l.floating {
-		err = errors.Join(err, except(unix.ENOENT, netlink.RuleDel(f.ownRule())))
+		err = errors.Join(err, except(unix.ENOENT, l.kernel.RuleDel(f.ownRule())))
 	}
 	return err
 }
@@ -215,5 +221,6 @@ func (l *link) close() error {
 	for _, s := range l.speakers {
 		err = errors.Join(err, s.close())
 	}
+	l.kernel.Close()
 	return err
 }

@@ -120,7 +120,7 @@ func TestWithLinux(t *testing.T) {
 	s.accept()
 	s.dice = rand.New(rand.NewPCG(1, 0))
 	s.checkEcho(200)
-	s.dice, s.dead = nil, s.a.Way().Addr() // bug 1825
+	s.dice = nil
 	if err := s.a.Write(Message{Data: []byte("move")}); err != nil {
 		t.Fatal(err)
 	}
@@ -128,6 +128,7 @@ func TestWithLinux(t *testing.T) {
 		_, ok = s.a.Read()
 		return ok
 	})
+	s.dead = netip.MustParseAddr("198.51.100.2") // bug 1825
 	s.checkEcho(20)
 	s.a.Shutdown()
 	s.awaitEnd(net.ErrClosed)
@@ -159,7 +160,7 @@ func packGuest(t *testing.T, dir, modules string) {
 		}
 	}
 	// The timers are far shorter than usual, so that losses take the test less time.
-	script += `/busybox mkdir /proc /dev; /busybox mknod /dev/null c 1 3; /busybox mount -t proc proc /proc; cd /proc/sys/net/sctp; echo 200 >rto_min; echo 400 >rto_initial; echo 1000 >rto_max; echo 200 >hb_interval
+	script += `/busybox mkdir /proc; /busybox mknod /dev/null c 1 3; /busybox mount -t proc proc /proc; cd /proc/sys/net/sctp; echo 200 >rto_min; echo 400 >rto_initial; echo 1000 >rto_max; echo 200 >hb_interval
 /busybox ip address add 198.51.100.2/24 dev eth0; /busybox ip address add 198.51.100.3/24 dev eth0; /busybox ip link set eth0 up; /busybox ip link set lo up
 /guest
 /busybox reboot -f
