@@ -145,6 +145,28 @@ func TestABarredUEKeepsItsAddressWhileAnotherEdgeAsksAfterIt(t *testing.T) {
 	r.sendUp(p, false)
 	r.wait(2 * second)
 	r.require(p.Address.IsValid() && r.atHome(p).Session.ID != 0, "its address is free before it has been told")
-	r.awaitNoSession(p)
-	r.require(!p.Address.IsValid(), "it has not been told")
+	r.Await(5*second, "it is told", func() bool { return !p.Address.IsValid() })
+	r.wait(second)
+	r.change(p, admin.Change{Action: admin.Unbar})
+	r.wait(second)
+	r.ping(r.switchOn(p, r.b1))
+	r.Await(15*second, "its next registration ends the old session", func() bool { return r.a.Status().Registered == 0 })
+}
+
+// Bug 2015.
+func TestABarredUEKeepsItsAddressIfAnotherEdgesRefusalNeverReachesIt(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.sleep(p)
+	p.Camp(r.b1.GNB)
+	r.b1.deaf = true
+	r.change(p, admin.Change{Action: admin.Bar})
+	r.wait(200 * ms)
+	r.sendUp(p, false)
+	for range 90 {
+		r.wait(second)
+		r.require(p.Address.IsValid() && r.atHome(p).Session.ID != 0, "its address is free before it has been told")
+	}
+	r.b1.deaf = false
+	r.Await(20*second, "it is told", func() bool { return !p.Address.IsValid() })
 }

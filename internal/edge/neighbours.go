@@ -176,7 +176,7 @@ func (e *Edge) fetchAsked(asker session.NodeID, note *fetchNote) bool {
 	return u.isGivenUp() || e.inquire(u, asker, note)
 }
 
-// leaveToAsker keeps a barred UE's session, and so its address, until the edge that it is under has had time to refuse it.
+// leaveToAsker lets the edge that a barred UE is under refuse it. No UE confirms a refusal, so its session, and with that its address, lasts until implicit deregistration.
 func (e *Edge) leaveToAsker(u *ue) {
 	e.abandonDeparture(u)
 	if u.conn != nil {
@@ -184,7 +184,6 @@ func (e *Edge) leaveToAsker(u *ue) {
 	}
 	e.unplanMove(u)
 	e.searchFor(&u.context)
-	e.after(&u.unheard, (silentRounds+1)*fetchWait, func() { e.forget(u) })
 }
 
 // surrender moves a UE to the edge under which it has spoken, on a connection of that edge's.
