@@ -337,6 +337,19 @@ func TestOnlyAWantOfTimeInTheRollCallExcusesIt(t *testing.T) {
 	}
 }
 
+// Bug 1316.
+func TestAPhoneThatFoundNoAddressDuringTheRollCallMayMissIt(t *testing.T) {
+	for refusedAt, broken := range map[time.Duration]bool{59 * s: true, 61 * s: false} {
+		st := sound()
+		delete(st, "full down")
+		st["no address"] = &record.Event{Kind: record.Refused, At: refusedAt, Cause: session.CausePoolExhausted}
+		st["late"] = &record.Event{Kind: record.Attached, At: 64 * s}
+		if slices.Contains(st.judge(t, "").Broken(), AllAnswer) != broken {
+			t.Errorf("refused at %v", refusedAt)
+		}
+	}
+}
+
 func TestAnUnansweredRequestTakesEffectOnceOrNever(t *testing.T) {
 	for shown, broken := range map[[2]int64]bool{{10, 10}: false, {10, 15}: false, {15, 15}: false, {15, 10}: true, {15, 20}: true, {20, 20}: true} {
 		st := sound()

@@ -74,7 +74,7 @@ func (c *court) revocations(l *life) {
 // lastWord checks that the home kept what it acknowledged, and that the phone ends with the service that it should have.
 func (c *court) lastWord(l *life) {
 	profile, view, place := &record.Event{}, &record.Event{}, &record.Event{}
-	var wanted, up, down, noAddress bool
+	var wanted, up, down, noAddress, missedRollCall bool
 	for _, e := range l.events {
 		switch e.Kind {
 		case record.Failed:
@@ -92,6 +92,7 @@ func (c *court) lastWord(l *life) {
 			place = &record.Event{Phone: e.Phone, At: e.At, Address: place.Address, Node: e.Core.Shard(0).Node(0)}
 		case record.Refused:
 			noAddress = e.Cause == session.CausePoolExhausted
+			missedRollCall = missedRollCall || noAddress && e.At > c.rollCall // its next try may come after the last packet
 		case record.Uplink, record.Downlink:
 			full := e.At > c.rollCall && !e.Voice && e.Bytes >= session.MTU
 			up, down = up || full && e.Kind == record.Uplink, down || full && e.Kind == record.Downlink
@@ -112,7 +113,7 @@ func (c *court) lastWord(l *life) {
 		c.hold(CreditLasts, up && down || view.Balance-c.mostHeld(l, view.At) < 2*session.MTU, place, "it has %d bytes left, and a full-size packet passed: up %v, down %v", view.Balance, up, down)
 		return
 	}
-	c.hold(AllAnswer, up && down, place, "a full-size packet passed at the roll call: up %v, down %v", up, down)
+	c.hold(AllAnswer, up && down || missedRollCall, place, "a full-size packet passed at the roll call: up %v, down %v", up, down)
 	c.hold(HomeAgrees, view.Address == place.Address && (l.Standard || view.Epoch == place.Epoch) && view.Core == place.Node.Core(), place,
 		"it has %v under epoch %d at core %d; the home says %v, %d, %d", place.Address, place.Epoch, place.Node.Core(), view.Address, view.Epoch, view.Core)
 }
