@@ -51,3 +51,41 @@ The promise is the last 600 ms that an edge ran, but the audit's judge still cou
 
 **The address** is bug 2015. A UE had been waiting on starved edges for 10 s when it was barred. Its address went to another UE 14 s later, and it learnt of its end 5 s after that. It passed no packet meanwhile.
 By the code, `leaveToAsker` keeps such a session for 4 s, and not until the asking edge has told the UE. That cause was not reproduced.
+
+## Thirty more tries, and the trace
+
+They ran at c3add71e with seeds 112 to 141, four at a time, each on two processors of a machine that was also compiling. So they were harsher than the first eleven: the processors were full for 36 to 103 s of each 104.
+Every third seed had 1,100 phones, and the rest 550. This time every record was kept.
+
+| phones | runs | passed | time was not judged, and the rest held | broke a rule |
+|---|---|---|---|---|
+| 550 | 20 | 4 | 11 | 5 |
+| 1,100 | 10 | 0 | 0 | 10 |
+
+Seeds 114 and 135 had the very shape of the untraced run: both roll calls, and `home_agrees` for a UE. It is three things.
+
+| what | cause |
+|---|---|
+| The phone | The judge's fault. Both phones that were read, at seed 114, had been refused for an empty pool during the roll call, and attached as its last packets went or after. The judge allowed that only for UEs. It now allows it for a phone too. |
+| The UEs | Edges that were starved until the load ended. At seed 123, one UE that was read had asked to register at 77 s and was accepted at 109. Up to 187 of 295 missed the roll call. The audit judged that in one run only, which had had one second to spare. |
+| The home | Of four UEs, two had lost their sessions beside starved edges. The other two passed every packet through one plane's edge while their homes named another plane. That fits a refuge, which the judge does not know of, and was not proved. |
+
+**Bug 2015** showed 10 times in five runs, all with 1,100 phones. The five cases that were read were UEs that had been barred while they went from edge to edge unanswered.
+Their holder ended the session 4 s after another edge's last question, and that edge refused the UE later, or into a connection that it had left.
+
+| option | why not, or why |
+|---|---|
+| The asker says when it has sent its refusal. | The UE may have left that connection, and no UE confirms a refusal. |
+| End the session when the search for the UE does, 48 s after its last word. | One of these UEs went unanswered for 70 s. |
+| The home ends it when it refuses the UE's next registration. | Exact, but it changes a replicated rule to free a few addresses sooner. |
+| **No timer.** | Chosen. The session lasts until the next registration or implicit deregistration, as that of a barred UE which is switched off does. |
+
+**What else they showed,** none of it traced to its root:
+
+| fault | runs | what showed |
+|---|---|---|
+| 2260 | 13 | Up to 26 UEs were underbilled by a few packets each. The earlier cases were stalled edges that then lost their memory. |
+| 2261 | 6 | Up to 38 UEs lost their sessions with 5GMM #9, in two runs before any edge had lost its memory. |
+| 2262 | 3 | A prepaid UE could not use 7 to 35 kB of its balance. At seed 141 it was refused three new sessions in 45 s. |
+| 2263 | 1 | A home had one address that was neither free nor a session's. UEs were still registering. |
+| 2264 | 1 | Two frames arrived changed, and so were billed and not counted as delivered. They were in a burst of 94 that a starved edge let go. That fits voice beyond its allowance, which loses its mark; the audit's checksum covers the mark. |

@@ -906,3 +906,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 891 | [An ID could outlast the serials, or every disk](bug-891-a-path-switch-took-a-strangers-session.md) | Fixed; the rest is a limit | `TestNoConnectionOutlastsTheSerials`, `TestAnEdgeThatKnowsOfNoSerialSwitchesNoPathWhileAGNBMayHoldAnother` |
 | 1837 | The edge decoded and coded RAN Status Transfer again, and the library changed a bitmap of 50,001 bits. | Fixed: its bytes are relayed | `TestARANStatusIsRelayedAsItCame` |
 | 915 | [An unknown NGAP extension lost its message](bug-915-an-unknown-extension-loses-a-message.md) | Fixed | `TestAnUnknownExtensionThatMayBeIgnoredIsPassedOver` |
+| 1316 | [A phone and UEs failed the roll call](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Traced: the judge's fault, which is fixed, and starved edges | `TestAPhoneThatFoundNoAddressDuringTheRollCallMayMissIt` |
+| 2015 | [A barred UE's address was given out before it was told](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Fixed | `TestABarredUEKeepsItsAddressIfAnotherEdgesRefusalNeverReachesIt` |
+| 2260 to 2262 | [Starved edges lost sessions, bills and credit](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | **Open**, not traced | None |
+| 2263, 2264 | [An address for nobody, and two changed frames](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Seen once each; both fit the audit's own limits | None |
