@@ -30,7 +30,9 @@ import (
 const (
 	// savePatience is how long an edge that is stopping waits for its last counts to be saved.
 	savePatience = 5 * time.Second
-	// othersPatience is how long before that it goes on carrying calls, while the other UEs' counts are saved.
+	// leaversPatience is how long it first goes on as usual, until the UEs that have just left have handed in theirs.
+	leaversPatience = 3 * time.Second
+	// othersPatience is how long it then goes on carrying calls, while the other UEs' counts are saved.
 	othersPatience = time.Second
 	saveEvery      = 100 * time.Millisecond
 	// handoversPatience is how long an edge that is told to end goes on serving, until its handovers are over.
@@ -154,10 +156,10 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	}
 	l.windDown()
 	stopFollowing()
-	l.stopping = true
 	if !l.keepsUEs || !errors.Is(context.Cause(ctx), ErrRestart) {
 		l.save()
 	}
+	l.stopping = true
 	parting = l.closeN2(l.keepsUEs && !errors.Is(context.Cause(ctx), ErrForGood) && l.topology.EdgeOf(self) != nil)
 	return nil
 }
@@ -187,20 +189,26 @@ func (l *loop) windDown() {
 // save hands in the last counts. Calls go on until all other UEs' are saved, and so are silent for only one round trip to the core's log.
 func (l *loop) save() {
 	proxy := l.edge.Proxy()
+	for giveUp := mono.Now().Add(leaversPatience); mono.Now() < giveUp && !proxy.SavedOf(true); {
+		for end := mono.Now().Add(saveEvery); mono.Now() < end; {
+			l.turn(end)
+		}
+	}
+	l.stopping = true
 	for giveUp := mono.Now().Add(othersPatience); mono.Now() < giveUp && !proxy.Stop(mono.Now(), false); {
 		l.turnUntilSaved()
 	}
 	for giveUp := mono.Now().Add(savePatience); mono.Now() < giveUp && !proxy.Stop(mono.Now(), true); {
 		l.turnUntilSaved()
 	}
-	if !proxy.Saved() {
+	if !proxy.SavedOf(false) {
 		l.log.Warn("its last counts were not saved, so some bytes may not be billed")
 	}
 }
 
 // turnUntilSaved takes turns for saveEvery at most.
 func (l *loop) turnUntilSaved() {
-	for end := mono.Now().Add(saveEvery); mono.Now() < end && !l.edge.Proxy().Saved(); {
+	for end := mono.Now().Add(saveEvery); mono.Now() < end && !l.edge.Proxy().SavedOf(false); {
 		l.turn(end)
 	}
 }

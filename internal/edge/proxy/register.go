@@ -174,8 +174,18 @@ func (p *Proxy) tendClosing(u *ue) {
 
 // Saved reports whether a core is known to have saved every UE's counts of bytes.
 func (p *Proxy) Saved() bool {
-	return !p.Restoring() && !slices.ContainsFunc(p.ues, func(u *ue) bool { return u != nil && u.holdsBooks() && p.beam.Unsaved(u.id.index()) })
+	return p.SavedOf(false) && p.SavedOf(true)
 }
+
+// SavedOf is Saved for the UEs that have been handed to another edge, or else for all others. The former hand in their counts
+// only once they have stopped lingering, which no call should wait for: their targets have the same counts.
+func (p *Proxy) SavedOf(leavers bool) bool {
+	return !p.Restoring() && !slices.ContainsFunc(p.ues, func(u *ue) bool {
+		return u != nil && u.holdsBooks() && u.hasLeft() == leavers && p.beam.Unsaved(u.id.index())
+	})
+}
+
+func (u *ue) hasLeft() bool { return u.phase == departed || u.phase == closing && u.leftAt != 0 }
 
 // holdsBooks reports whether it is this edge that has to report the UE's counts.
 func (u *ue) holdsBooks() bool {
@@ -183,13 +193,14 @@ func (u *ue) holdsBooks() bool {
 }
 
 // Stop precedes the end of the process. It closes the books of the UEs that are not in calls, and with calls of those too. Such a UE sends and
-// takes no more packets, and its counts are saved at once. Stop reports whether they all are. Keep turning, and call it again, until then.
+// takes no more packets, and its counts are saved at once. Stop reports whether they all are, but for those that have left.
+// Keep turning, and call it again, until then.
 func (p *Proxy) Stop(now mono.Time, calls bool) (saved bool) {
 	p.now, saved = now, !p.Restoring()
 	for _, u := range p.ues {
 		if u != nil && u.holdsBooks() && (calls || !p.beam.InCall(now, u.id.index())) {
 			p.closeBooks(u)
-			saved = saved && !p.beam.Unsaved(u.id.index())
+			saved = saved && (u.hasLeft() || !p.beam.Unsaved(u.id.index()))
 		}
 	}
 	return saved

@@ -290,7 +290,7 @@ func (p *Proxy) depart(u *ue, to attempt) {
 
 // retire follows a UE's departure. Its phone stays to hand in the counts that no core has saved. The target may lack them, or die with them.
 func (p *Proxy) retire(u *ue) {
-	u.departure = departure{}
+	u.departure = departure{leftAt: u.leftAt}
 	p.beam.Retire(p.now, u.id.index())
 	p.close(u)
 }

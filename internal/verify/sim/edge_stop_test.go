@@ -31,3 +31,23 @@ func TestAnEdgeThatStopsHasItsCallsCountsSavedInOneRound(t *testing.T) {
 		s.requireExactBills()
 	})
 }
+
+// Bug 1823.
+func TestAnEdgeThatStopsSilencesNoCallForAUEThatHasJustLeft(t *testing.T) {
+	stage(t, "in a download", 3, withWholeEdges(), func(s scene) {
+		caller, leaver := s.registered(planeA), s.registered(planeA)
+		s.converse(caller, nil, voiceFlow)
+		s.converse(leaver, nil, dataFlow)
+		s.run(s.between(second, 3*second))
+		e := caller.holder
+		s.move(leaver, 2*second, planeB)
+		s.servedBy(leaver, planeB, 2*second)
+		s.run(50 * ms)
+		s.require(!e.proxy.SavedOf(true), "the UE has left no counts behind")
+
+		e.proxy.Stop(e.now(), true)
+		s.within(150*ms, "the call's counts are saved", func() bool { return e.proxy.SavedOf(false) })
+		s.require(e.proxy.Stop(e.now(), true), "it waits for the UE that has left")
+		s.within(3*second, "that has handed in its counts", e.proxy.Saved)
+	})
+}
