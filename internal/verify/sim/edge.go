@@ -41,7 +41,7 @@ type edgeNode struct {
 	former   []*ueContext     // of its last life, while its gNBs retain them
 	counted  []*counter       // of every context since the machine was last lost
 	up, down link             // its radio, to and from its core
-	refuges  []session.CoreID // the cores that its UEs have been due at, whose radios it may use too
+	refuges  []session.CoreID // the cores that its UEs have been due at or from, whose radios it may use too
 }
 
 // ueContext is one UE at one edge.

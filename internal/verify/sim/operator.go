@@ -174,6 +174,9 @@ func (w *world) announce(from, to session.CoreID, cell session.Cell, lead, windo
 		if e.core == from {
 			e.refuges = append(e.refuges, to)
 		}
+		if e.core == to {
+			e.refuges = append(e.refuges, from)
+		}
 	}
 	w.tellCore(from, admin.Announce{Moves: []session.Move{
 		{Cells: []session.Cell{cell}, To: to, OpensUnixMs: opens, ClosesUnixMs: opens + window.Milliseconds()},
