@@ -13,4 +13,4 @@ One end of a call waits up to 3 s for the other before its Handover Command. The
 The check is where a UE is lent, so it covers idle moves and fetches too. A connected UE that is still served first waits 400 ms, since the silence may be a stall.
 A source that hears no home either takes the silence for its own, and sends the UE.
 
-**What is left.** A quiet link is probed every 500 ms, so a failure in about the last 700 ms before the command is not known. That is bug 1822.
+**What is left.** A quiet link is probed every 500 ms, so a failure in about the last 700 ms before the command is not known. That was [bug 1822](bug-1822-a-way-back.md).

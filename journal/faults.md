@@ -910,3 +910,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2015 | [A barred UE's address was given out before it was told](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Fixed | `TestABarredUEKeepsItsAddressIfAnotherEdgesRefusalNeverReachesIt` |
 | 2260 to 2262 | [Starved edges lost sessions, bills and credit](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | **Open**, not traced | None |
 | 2263, 2264 | [An address for nobody, and two changed frames](bug-1316-untraced-with-standard-ues.md#thirty-more-tries-and-the-trace) | Seen once each; both fit the audit's own limits | None |
+| 1822 | [A call died with the core that it had just been handed to](bug-1822-a-way-back.md) | Fixed for a death. **Open** for a cut. | `TestAStandardCallOutlivesTheCoreThatItIsHandedTo` |

@@ -46,7 +46,7 @@ chan toTarget = [7] of { mtype, byte, Phone };
 chan toSource = [5] of { mtype, byte };
 
 /* The case. */
-bit dishonest, killed;
+bit dishonest, killed, fled;
 byte moves, packets;
 
 byte radio = S;
@@ -250,13 +250,16 @@ active proctype world() {
 	:: d_step { target == STAGED && radio == AIR && commanded == targetMove -> commit() }
 	:: d_step { target == COMMITTED && at[T].epoch != sealing && issued < 6 -> askSecret(T, T); when(next[T] != 0, wake(T); sealing = at[T].epoch) }
 
+	/* The target's own core fails it, perhaps before the home has heard of the commit. It takes refuge at the source's (bug 1822). */
+	:: d_step { target == COMMITTED && at[T].epoch == sealing && !fled && !killed && issued < 6 -> fled = 1; askSecret(T, S); when(next[T] != 0, wake(T); sealing = at[T].epoch) }
+
 	/* The home hears that a grant has been woken. */
 	:: d_step { reported[S] != 0 -> takeReport(S) }
 	:: d_step { reported[T] != 0 -> takeReport(T) }
 
 	/* An edge restarts, and the messages between the two are lost. A UE that was at the target goes back, which is more than a real one can do. */
 	:: atomic {
-		!killed -> killed = 1;
+		!killed && !fled -> killed = 1;
 		do
 		:: toTarget ? _, _, got
 		:: toSource ? _, _

@@ -23,6 +23,7 @@ func (u *ue) target() *connection {
 func (e *Edge) incoming(event *proxy.Event) {
 	switch note := notes.Decode(event.Data).(type) {
 	case *requestNote:
+		e.proxy.KeepWayBack(e.now, event.UE, e.now.Add(note.coveredFor))
 		e.prepare(e.adopt(event, note.context), note)
 	case *idleNote:
 		e.incomingIdle(event, note)

@@ -78,6 +78,9 @@ func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 		e.prepare(u, request)
 		return
 	}
+	if e.topology.CoreOfEdge(u.window.to) == e.topology.CoreOfEdge(edge) {
+		request.coveredFor = max(e.plan.at(u.window.closesUnixMs).Sub(e.now), 0)
+	}
 	e.proxy.Prepare(e.now, u.phone, edge, notes.Append(nil, request))
 }
 

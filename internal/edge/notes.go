@@ -20,6 +20,8 @@ type requestNote struct {
 	gnb       n2.GNBID
 	cause     n2.Cause
 	container []byte
+	// coveredFor is what is left of the window in which the UE moves, or zero. So long the source's core is its refuge.
+	coveredFor time.Duration
 }
 
 // readyNote says that the gNB is prepared.
@@ -133,6 +135,7 @@ func (n *requestNote) Code(c *wire.Codec) {
 	wire.Int(c, &n.gnb)
 	codeCause(c, &n.cause)
 	c.Bytes(&n.container)
+	wire.Int(c, &n.coveredFor)
 }
 
 func (n *lostNote) Code(c *wire.Codec) {

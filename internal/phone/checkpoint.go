@@ -123,6 +123,7 @@ func (b *Beam) Adopt(now mono.Time, state []byte, cameAt mono.Time, core session
 		return 0, err
 	}
 	p.inherit()
+	p.tune(core)
 	p.skipPredecessor()
 	p.noteMade(session.SymptomUnexplained)
 	p.relayed.adopted = true

@@ -24,7 +24,7 @@ var staysBehind = []string{
 	"transfer.leftAt", "transfer.preparedAt", "transfer.fledFrom", "transfer.offerTakes", "transfer.arrivedAt", "transfer.confirmAt", "transfer.askedToLeave",
 	"transfer.renounced", "transfer.doubts", "transfer.farewell", "transfer.surrendered", "sent.refused", "recent.oldest",
 	// Or to one edge.
-	"usageReporter.stalledUntil", "relayed.challenge", "relayed.handover", "relayed.kept", "relayed.unproven", "relayed.adopted", "relayed.checkpointed", "keyring.next", "keyring.least", "keyring.nextSecret", "keyring.core", "keyring.request", "keyring.requests", "keyring.askAt",
+	"usageReporter.stalledUntil", "relayed.challenge", "relayed.handover", "relayed.reselection", "relayed.kept", "relayed.unproven", "relayed.adopted", "relayed.checkpointed", "keyring.next", "keyring.least", "keyring.nextSecret", "keyring.core", "keyring.request", "keyring.requests", "keyring.askAt",
 	"keyring.offer", "keyring.offeredBy", "keyring.missed", "wallet.final", "slice.blindAt", "slice.last", "slice.mark", "books.declines", "phone.quit", "phone.withdrawBy",
 	// These rates and measures begin anew, as the next core's do.
 	"flows.classifier", "flows.pace", "exempt.rates", "exempt.locatedUnder", "exempt.namedAt", "exempt.namedUnder", "flows.unacknowledged", "flows.marks", "flows.talk", "phone.troubles", "phone.stay", "Outbound.asks", "hosts.shuns",

@@ -51,6 +51,7 @@ func (p *phone) staged() bool { return p.relayed != nil && p.relayed.staged }
 // One that has been adopted has none until it has taken an epoch, since the home gives its next secret to no other edge.
 func (b *Beam) Snapshot(now mono.Time, i Index) []byte {
 	p := b.at(now, i)
+	p.holdReselection()
 	return p.snapshot(func() []byte { return p.provenState(now) })
 }
 
@@ -150,6 +151,7 @@ func (b *Beam) Stage(now mono.Time, state []byte, core session.CoreID) (Index, e
 		return 0, err
 	}
 	p.inherit()
+	p.tune(core)
 	p.relayed.staged = true
 	p.attempt++
 	p.enter(searching)

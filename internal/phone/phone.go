@@ -111,7 +111,7 @@ func (p *phone) stepServed() {
 	p.stepTrial()
 	for _, step := range [...]func(*phone){
 		(*phone).stepTicket, (*phone).stepContact, (*phone).stepLogging, (*phone).stepTransfer, (*phone).stepRecords,
-		(*phone).stepWallet, (*phone).stepUsage, (*phone).stepTroubles, (*phone).stepRelocation,
+		(*phone).stepWallet, (*phone).stepUsage, (*phone).stepTroubles, (*phone).stepRelocation, (*phone).stepReselection,
 	} {
 		if p.state != served || p.away != 0 {
 			return

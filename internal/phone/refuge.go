@@ -5,7 +5,8 @@ import (
 	"baton/internal/model/session"
 )
 
-// A standard UE stays with its gNB when that gNB's core dies. So its edge gives its phone a second core, the one that the UE is due at.
+// A standard UE stays with its gNB when that gNB's core dies. So its edge gives its phone a second core: the one that the UE is due at,
+// or has just left.
 // The phone leaves a silent core for that as any other does, by leave.go, and the edge then carries the UE's packets to and from it.
 // It is never moved there by a ticket.
 
@@ -33,7 +34,15 @@ func (p *phone) mayTurnTo(core session.CoreID) bool {
 }
 
 // IsFleeing reports whether a call has lately set out for a refuge. A handover would add its gap to that silence.
+// It is also true while a phone that reselects awaits its secret, since the home could take that request after the target's.
 func (b *Beam) IsFleeing(now mono.Time, i Index) bool {
 	p := b.phones[i]
-	return p.node.Core() != p.beacons[0].Core && p.inCall(now) && now.Sub(p.leftAt) < dropsAfter
+	return p.node.Core() != p.beacons[0].Core && p.inCall(now) && now.Sub(p.leftAt) < dropsAfter || p.reselects() && p.relayed.request != 0
+}
+
+// Listen keeps the beacons of a staged call's cores coming, so that it knows at its commit whether it must go back.
+func (b *Beam) Listen(now mono.Time, i Index) {
+	if p := b.at(now, i); p.hasOtherCover() && p.inCall(p.leftAt) {
+		p.listen()
+	}
 }

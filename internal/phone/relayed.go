@@ -36,11 +36,12 @@ type Relay interface {
 
 // relayed is what only a relayed phone has.
 type relayed struct {
-	challenge *radio.Challenge // that the UE has yet to answer
-	branch    session.Branch   // of the downlink's count
-	blind     bool             // it does not know which packets its predecessor took, and has yet to take a new epoch
-	adopted   bool             // it is blind, and its predecessor may have served it since any profile of which it knows
-	unproven  unproven
+	challenge   *radio.Challenge // that the UE has yet to answer
+	branch      session.Branch   // of the downlink's count
+	blind       bool             // it does not know which packets its predecessor took, and has yet to take a new epoch
+	adopted     bool             // it is blind, and its predecessor may have served it since any profile of which it knows
+	unproven    unproven
+	reselection reselection
 	checkpointed
 	keyring
 	handover
@@ -211,8 +212,8 @@ func (k *keyring) turn() { *k = keyring{secret: k.nextSecret} }
 // askSecret asks the home for the secret of a later epoch at the core that the phone is tuned to, unless it has just done so.
 func (p *phone) askSecret() {
 	k := &p.relayed.keyring
-	if k.core != p.node.Core() {
-		k.core, k.request, k.askAt = p.node.Core(), 0, 0
+	if k.core != p.askedCore() {
+		k.core, k.request, k.askAt = p.askedCore(), 0, 0
 	}
 	if p.now < k.askAt || p.mayHaveLeft() {
 		return
@@ -261,7 +262,7 @@ func (b *Beam) TakeSecret(now mono.Time, m *peer.Secret, creditIsSafe bool) {
 	r := p.relayed
 	r.request = 0
 	switch {
-	case p.state != searching || r.frozen:
+	case p.state != searching && !p.reselects() || r.frozen:
 	case m.Cause == session.CauseMovedOn:
 		p.end(m.Cause)
 	case m.Cause == session.CauseSessionGone, r.adopted && !creditIsSafe && (m.Balance > p.version || !p.wallet.covers(session.AmpleCreditBytes)):
@@ -285,4 +286,5 @@ func (p *phone) useSecret() {
 		p.retryAt = p.now
 		p.step()
 	}
+	p.stepReselection()
 }

@@ -184,18 +184,21 @@ func (p *phone) askToResume() {
 }
 
 func (p *phone) sendResume(inCall bool) {
-	if p.mayHaveLeft() {
-		return
+	if !p.mayHaveLeft() {
+		p.clearToLegs(inCall, p.resumeRequest(inCall))
 	}
-	m := radio.Resume{
+}
+
+func (p *phone) resumeRequest(inCall bool) *radio.Resume {
+	m := &radio.Resume{
 		Held: session.Ref{ID: p.id, Epoch: p.epoch}, Attempt: p.attempt, Cell: p.cell,
 		Tag: p.requestTag(p.attempt), Proof: p.surrendered,
 		Spent: p.pass.Spent, Voucher: p.pass.Voucher, Leaving: p.askedToLeave == p.epoch, Doubt: p.doubt(),
 	}
 	if inCall || p.voiceFlows(p.leftAt) {
-		p.wish(&m)
+		p.wish(m)
 	}
-	p.clearToLegs(inCall, &m)
+	return m
 }
 
 // wish lets a core that holds the phone's grant check its request, and so send for the call's voice at once.
@@ -206,21 +209,21 @@ func (p *phone) wish(m *radio.Resume) {
 		e := p.epoch + 1 + session.Epoch(i)
 		if secret := p.secretOf(e); secret != nil {
 			key := secret.EpochKey(e)
-			m.Wishes[i] = key.Wish(m.Number, p.node.Core())
+			m.Wishes[i] = key.Wish(m.Number, p.askedCore())
 		}
 	}
 }
 
 // requestTag names the phone's epoch, an attempt and the core that it is asking.
 func (p *phone) requestTag(attempt uint32) session.Tag {
-	return p.secretOf(p.epoch).ResumeTag(p.epoch, attempt, p.node.Core())
+	return p.secretOf(p.epoch).ResumeTag(p.epoch, attempt, p.askedCore())
 }
 
-// answers reports whether an offer answers a request of this visit.
-func (p *phone) answers(m *radio.Offer) bool {
+// answers reports whether a shard's offer answers a request of this visit.
+func (p *phone) answers(shard session.ShardID, m *radio.Offer) bool {
 	key := p.secretOf(m.Grant.Epoch).EpochKey(m.Grant.Epoch)
 	for ago := range uint32(p.renewals) + 1 {
-		if session.Same(m.Tag, key.OfferTag(p.requestTag(p.attempt-ago), p.node.Shard(), m.Version)) {
+		if session.Same(m.Tag, key.OfferTag(p.requestTag(p.attempt-ago), shard, m.Version)) {
 			return true
 		}
 	}
@@ -245,10 +248,17 @@ func (p *phone) forgetLateVoice() {
 
 // offered renounces every epoch below a grant, if the offer answers this visit. The phone then moves as with a ticket.
 func (p *phone) offered(from session.NodeID, m *radio.Offer) {
-	if !p.heeds(from) || p.state != searching || from.Shard() != p.node.Shard() || m.Grant.Epoch <= p.epoch || m.Version < p.version {
+	if p.reselects() {
+		p.offeredElsewhere(from, m)
 		return
 	}
-	if p.awaitsSecret(from, m) || !p.answers(m) || p.holdsOffer(from, m) {
+	if !p.heeds(from) || p.state != searching || m.Grant.Epoch <= p.epoch || m.Version < p.version {
+		return
+	}
+	if p.relayed == nil && from.Shard() != p.node.Shard() { // the home chooses a relayed phone's shard, by its own file
+		return
+	}
+	if p.awaitsSecret(from, m) || !p.answers(from.Shard(), m) || p.holdsOffer(from, m) {
 		return
 	}
 	there := p.monitor.shard(from.Shard())

@@ -12,7 +12,8 @@ import (
 
 // shardToAsk returns the shard of a core that a phone turns to when it has no ticket.
 func (p *phone) shardToAsk(core session.CoreID, id session.ID) session.ShardID {
-	if p.epoch != 0 && p.servedBy.Core() == core && p.cfg.Topology.LayoutVersion() > 0 && p.cfg.Topology.TakesSessions(p.servedBy) {
+	mayStay := p.epoch != 0 && p.servedBy.Core() == core && (p.relayed == nil || p.fence == p.epoch)
+	if mayStay && p.cfg.Topology.LayoutVersion() > 0 && p.cfg.Topology.TakesSessions(p.servedBy) {
 		return p.servedBy
 	}
 	return p.cfg.Topology.ServingShard(core, id)
@@ -29,8 +30,12 @@ func (p *phone) shardToName(core session.CoreID) session.ShardChoice {
 
 // askForOtherShard answers a shard that is being retired. The radio stays on its core, so it needs no trial.
 func (p *phone) askForOtherShard() {
+	if p.relayed != nil {
+		p.reselect(p.node.Core())
+		return
+	}
 	leaving := p.requestedAt != 0 && p.now.Sub(p.requestedAt) < 2*heardRetry // for another core
-	if p.state == served && p.ticket == nil && p.relayed == nil && !leaving {
+	if p.state == served && p.ticket == nil && !leaving {
 		p.signalLegs(p.inCall(p.now), &radio.Heard{Target: p.node.Core(), Shard: p.shardToName(p.node.Core())})
 	}
 }

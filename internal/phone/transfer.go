@@ -58,6 +58,9 @@ func (p *phone) leave(e Event) {
 	}
 	p.askAt, p.giveUpAt, p.asks, p.unwelcome, p.preparedAt = 0, 0, 0, false, 0
 	p.ticket, p.trial = nil, trial{}
+	if p.relayed != nil {
+		p.relayed.reselection.until = 0
+	}
 	p.expectNothing()
 }
 

@@ -77,6 +77,7 @@ type ue struct {
 	owedTo     session.NodeID // the standby edge for which its next checkpoint waits, or zero
 	onceProven func()         // see afterProof
 	verdicts   verdicts
+	refuge     refuge
 	departure
 	arrival *arrival // nil unless it has come from another edge, and that may have more to say
 }

@@ -1,12 +1,65 @@
 package proxy
 
 import (
+	"cmp"
+	"time"
+
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
 
-// When an edge's own core fails, its UEs' phones turn to the core that they are due at: see phone/refuge.go.
+// When an edge's own core fails, its UEs' phones turn to the core that they are due at, or else to the one that they have just left:
+// see phone/refuge.go.
+
+// A UE that is served elsewhere, and is not due there, tries to go back to its edge's core after returnAfter, and then ever less often.
+const returnAfter, returnAtLeastEvery = 2 * time.Second, 30 * time.Second
+
+// refuge is the core that a UE has left, and the UE's way back to its edge's own.
+type refuge struct {
+	core     session.CoreID // or zero
+	until    mono.Time
+	returnAt mono.Time // zero while the edge's core serves it
+	tries    uint8
+}
+
+// KeepWayBack follows Incoming. Until a time, the UE may be served through its source's core if this edge's fails.
+func (p *Proxy) KeepWayBack(now mono.Time, id UE, until mono.Time) {
+	if u := p.at(now, id); u != nil && u.arrival != nil && until > now {
+		u.refuge.core, u.refuge.until = p.topology.CoreOfEdge(u.arrival.source), p.wake(u, until.Sub(now))
+		p.warmCore(now, u.refuge.core)
+		p.setRefuge(u)
+	}
+}
+
+func (p *Proxy) setRefuge(u *ue) {
+	p.beam.SetRefuge(u.id.index(), cmp.Or(p.topology.CoreOfEdge(u.standby.target), u.refuge.core))
+}
+
+// noteServingCore follows a core's first answer.
+func (p *Proxy) noteServingCore(u *ue) {
+	u.refuge.returnAt, u.refuge.tries = 0, 0
+	if p.beam.ServingCore(u.id.index()) != p.core {
+		u.refuge.returnAt = p.wake(u, returnAfter)
+	}
+}
+
+func (p *Proxy) tendRefuge(u *ue) {
+	r, i := &u.refuge, u.id.index()
+	if r.core != 0 && p.now >= r.until {
+		r.core = 0
+		p.setRefuge(u)
+	}
+	if r.returnAt == 0 || p.now < r.returnAt || u.phase != resident {
+		return
+	}
+	isDueThere := p.beam.ServingCore(i) == p.topology.CoreOfEdge(u.standby.target)
+	if !isDueThere && p.reaches(p.topology.ServingShard(p.core, p.beam.Standing(i).ID)) {
+		r.tries = min(r.tries+1, 8)
+		p.beam.Reselect(p.now, i, p.core)
+	}
+	r.returnAt = p.wake(u, min(returnAfter<<r.tries, returnAtLeastEvery))
+}
 
 // Expect sets up the links to an edge that UEs will soon be handed to, and to its core. They are kept for ten minutes.
 func (p *Proxy) Expect(now mono.Time, edge session.NodeID) {

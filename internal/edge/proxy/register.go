@@ -98,6 +98,7 @@ func (p *Proxy) served(u *ue) {
 		kind = Attached
 	}
 	u.attached = true
+	p.noteServingCore(u)
 	p.emitStanding(u, Event{Kind: kind})
 }
 

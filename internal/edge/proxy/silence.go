@@ -38,6 +38,7 @@ func (p *Proxy) watchCore(u *ue) {
 		return
 	}
 	a.watch.at = p.wake(u, coreWatchEvery)
+	p.beam.Listen(p.now, u.id.index())
 	if silent := !p.reaches(p.beam.OfferedBy(u.id.index())); silent != a.watch.silent {
 		a.watch.silent = silent
 		p.send(a.source, &coreSilent{a.move, silent})

@@ -40,13 +40,13 @@ func (p *Proxy) Standby(now mono.Time, id UE, edge session.NodeID) {
 	if u == nil || u.phase != resident || edge == p.self {
 		return
 	}
-	p.beam.SetRefuge(id.index(), p.topology.CoreOfEdge(edge))
 	if u.standby.target != edge {
 		p.endStandby(u)
 	}
 	if u.standby.target == 0 && p.topology.CoreOfEdge(edge) != 0 {
 		u.standby = attempt{edge, move{p.beam.Standing(id.index()).ID, p.random.Uint64() | 1}}
 	}
+	p.setRefuge(u)
 	p.refreshStandby(u)
 }
 

@@ -87,6 +87,7 @@ func (p *Proxy) runTimers() {
 		p.tendArrival(u)
 		p.tendVerdict(u)
 		p.watchCore(u)
+		p.tendRefuge(u)
 		p.repeatLastState(u)
 		if u.deadline != 0 && u.deadline <= p.now {
 			u.deadline = 0

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"baton/internal/model/federation"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/network/gossip"
 	"baton/internal/protocol/admin"
@@ -36,12 +37,9 @@ func (r *Reshaper) checkLayout(p *Plan) error {
 	}
 	for _, edge := range p.wish.Edges() {
 		c, was := p.wish.Core(p.wish.CoreOfEdge(edge)), p.from.Core(p.wish.CoreOfEdge(edge))
-		sameFate := func(a, b federation.Shard) bool { return a.Retire == b.Retire }
-		closes := func(s session.ShardID) bool {
-			return p.wish.Leaving(s) && p.from.TakesSessions(s) && c.Kind == federation.Ground
-		}
-		if was != nil && c.Kind == federation.Plane && !slices.EqualFunc(c.Shards, was.Shards, sameFate) || slices.ContainsFunc(c.ShardIDs(), closes) {
-			return fmt.Errorf("%s cannot be resized while %s stands in front of it, since standard UEs do not move between a core's shards", c.Name, p.wish.Core(edge.Core()).Name)
+		closes := func(s session.ShardID) bool { return p.wish.Leaving(s) && p.from.TakesSessions(s) }
+		if was != nil && !p.from.AtLevel(level.V6) && (c.Kind == federation.Plane && len(c.Shards) != len(was.Shards) || slices.ContainsFunc(c.ShardIDs(), closes)) {
+			return fmt.Errorf("%s has an edge, so run `baton upgrade finalise` before you resize it", c.Name)
 		}
 	}
 	outside := slices.DeleteFunc(p.wish.Nodes(), func(id session.NodeID) bool {

@@ -5,6 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
 
@@ -16,12 +19,14 @@ func (s scene) inWindow() *subscriber {
 	return a
 }
 
-func (s scene) killPlaneA() (restart func()) {
-	for _, n := range s.nodesOfCore(planeA) {
+func (s scene) killPlaneA() (restart func()) { return s.killPlane(planeA) }
+
+func (s scene) killPlane(core session.CoreID) (restart func()) {
+	for _, n := range s.nodesOfCore(core) {
 		n.kill(diskPowerCut)
 	}
 	return func() {
-		for _, n := range s.nodesOfCore(planeA) {
+		for _, n := range s.nodesOfCore(core) {
 			n.start()
 		}
 	}
@@ -78,5 +83,69 @@ func TestACallBetweenStandardUEsOutlivesTheirPlane(t *testing.T) {
 		s.requireExactBills()
 		s.forgetPacketsBefore(began)
 		s.requireNoSilence(a, b, dropLimit)
+	})
+}
+
+// Bug 1822. The core dies as the UE is told to go, or a while after it has arrived. Its edge lives.
+// A core that is only cut off from the anchor drops any call, which must then come back.
+func TestAStandardCallOutlivesTheCoreThatItIsHandedTo(t *testing.T) {
+	for name, latest := range map[string]time.Duration{"in the handover": 60 * ms, "after it": 3 * second} {
+		stage(t, name, 6, withWholeEdges(), func(s scene) {
+			a := s.inWindow()
+			if s.chance(0.5) {
+				s.edit(a, admin.Change{Action: admin.SetBalance, Bytes: 1 << 20})
+			}
+			call, source := s.converse(a, nil, voiceFlow), a.holder
+			s.run(second)
+			s.move(a, 20*second, planeB)
+			s.stepUntil(15*second, "the UE is told to go", func() bool { return source.lent() != 0 })
+			s.run(s.between(0, latest))
+			strike, limit := s.killPlane, dropLimit
+			if s.chance(0.3) {
+				strike, limit = s.isolate, 2*second
+			}
+			restart := strike(planeB)
+			s.run(3 * second)
+			s.require(a.holder.core == planeB, "the UE is not at its target's edge")
+			restart()
+			s.within(40*second, "its edge's core serves it again", func() bool { return a.handset.stamp.Node.Shard().Core() == planeB })
+			s.run(second)
+			s.hush(call)
+			s.requireNoSilence(a, nil, limit)
+			s.requireExactBills()
+		})
+	}
+}
+
+func TestStandardCallsOutliveTheResizingOfTheirPlane(t *testing.T) {
+	stage(t, "it grows and shrinks under them", 2, withWholeEdges(), func(s scene) {
+		var ues []*subscriber
+		for range 8 {
+			ues = append(ues, s.registered(planeA))
+		}
+		s.edit(ues[0], admin.Change{Action: admin.SetBalance, Bytes: 1 << 24})
+		talks := []*talk{s.converse(ues[4], ues[5], voiceFlow)}
+		for _, a := range ues[:4] {
+			talks = append(talks, s.converse(a, nil, voiceFlow))
+		}
+		atNewShard := func(a *subscriber) bool { return a.handset.stamp.Node.Shard() == planeB.Shard(1) }
+		s.reshape(func(f *federation.File) { federationtest.AddShard(f, planeB, 3) })
+		s.run(3 * second)
+		for _, a := range ues {
+			s.handOverUE(a, planeB)
+		}
+		s.require(slices.ContainsFunc(ues[:6], atNewShard), "the new shard has no call")
+		ues[7].handset.radio.goIdle()
+		s.reshape(func(f *federation.File) { f.Cores[planeB-1].Shards[1].Retire = true })
+		s.run(second)
+		s.hush(talks...)
+		for _, a := range ues {
+			s.require(a.handset.stamp.Node.Shard() == planeB.Shard(0) && a.handset.radio.(*nrUE).Sessions == 1, "a UE is at %v, or has lost its session", a.handset.stamp.Node.Shard())
+		}
+		s.requireNoSilence(ues[4], ues[5], 150*ms)
+		for _, a := range ues[:4] {
+			s.requireNoSilence(a, nil, 150*ms)
+		}
+		s.requireExactBills()
 	})
 }
