@@ -36,7 +36,7 @@ func (e *Edge) challenged(u *ue, rand, autn [16]byte) {
 		}
 		r.rekeying = true
 		e.authenticate(u, rand, autn)
-	case r.keyed && r.standIns == 0:
+	case r.keyed && r.standIns == 0 && !r.secured:
 		e.forget(u) // it registers again
 	case r.standIns > 0:
 		e.proxy.Answer(e.now, u.phone, [16]byte{})

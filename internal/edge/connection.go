@@ -24,7 +24,6 @@ type connection struct {
 	n2.IDs
 	hasRANID  bool // false at a handover's target, until it acknowledges
 	guessedID bool // see serials.guessed
-	listedAt  rosterSlot
 	secured   bool // the gNB has been given a key
 	// inContext is the sessions that the request which gave it the key also asked for.
 	inContext    session.Networks
@@ -40,10 +39,15 @@ type connection struct {
 	refusals refusals
 
 	fetch      *fetch      // until another edge has said whose it is
-	queued     bool        // its first message has joined the entrance, and it has not been released
+	applicant  *applicant  // while its first message is in the entrance
+	released   bool        // its gNB has been told to end it
 	handedOver bool        // its UE has reached a handover's target
 	relay      *relay      // at a handover's source, if forwarded packets go through the edge
 	forwards   []n2.Tunnel // at its target, where those go
+
+	touched bool // its record may have changed
+	closed  bool
+	kept    []byte // that record
 }
 
 // releaseWait is how long a gNB has to confirm a release. Its ID for the connection is then free.
@@ -61,7 +65,7 @@ func (e *Edge) newConnection(g *gnb, u *ue) *connection {
 func (e *Edge) addConnection(g *gnb, id n2.AMFID) *connection {
 	c := &connection{IDs: n2.IDs{AMF: id}, gnb: g}
 	e.connections[id], g.unnamed[id] = c, c
-	e.roster.list(c)
+	e.touchConn(c)
 	return c
 }
 
@@ -73,14 +77,17 @@ func (e *Edge) name(c *connection, id n2.RANID) {
 	c.RAN, c.hasRANID = id, true
 	c.gnb.connections[id] = c
 	delete(c.gnb.unnamed, c.AMF)
-	e.roster.list(c)
+	e.touchConn(c)
 }
 
-func (e *Edge) send(c *connection, m n2.Message) { e.tellAbout(c.gnb, c.AMF, m) }
+func (e *Edge) send(c *connection, m n2.Message) {
+	e.touchConn(c)
+	e.tellAbout(c.gnb, c.AMF, m)
+}
 
 // find returns the connection of g that a message names. If there is none, it tells the gNB (TS 38.413 10.6).
 func (e *Edge) find(g *gnb, ids n2.IDs, m n2.Message) *connection {
-	c := e.connections[ids.AMF]
+	c := e.connection(ids.AMF)
 	cause := n2.InconsistentRemoteID
 	switch {
 	case c == nil || c.gnb != g:
@@ -105,11 +112,31 @@ func (e *Edge) unexpected(c *connection, ids n2.IDs) {
 func (e *Edge) release(c *connection, cause n2.Cause) {
 	e.endFetch(c)
 	e.send(c, &n2.UEContextReleaseCommand{IDs: c.IDs, OnlyAMF: !c.hasRANID, Cause: cause})
+	c.released = true
+	e.awaitRelease(c)
+	e.part(c)
+}
+
+func (e *Edge) awaitRelease(c *connection) {
 	e.stop(&c.timer)
 	if c.gnb.association != nil { // or else keepCarriers will ask again
 		e.after(&c.timer, releaseWait, func() { e.giveUp(c) })
 	}
-	e.part(c)
+}
+
+// releaseLost has a gNB release a connection that the edge no longer has.
+func (e *Edge) releaseLost(g *gnb, ids n2.IDs, hasRANID bool) {
+	if ids.AMF == 0 || e.connection(ids.AMF) != nil || hasRANID && g.connections[ids.RAN] != nil {
+		return
+	}
+	c := e.addConnection(g, ids.AMF)
+	if hasRANID {
+		e.name(c, ids.RAN)
+	}
+	e.release(c, n2.ReleasedByCore)
+	if g.association == nil {
+		e.awaitSetUp(g)
+	}
 }
 
 // closed forgets a connection that its gNB no longer has.
@@ -117,7 +144,7 @@ func (e *Edge) closed(c *connection) {
 	e.endFetch(c)
 	e.stop(&c.timer)
 	e.stop(&c.settleBy)
-	e.roster.strike(&c.listedAt)
+	e.unkeepConn(c)
 	delete(e.connections, c.AMF)
 	delete(c.gnb.unnamed, c.AMF)
 	if c.gnb.connections[c.RAN] == c {
@@ -135,7 +162,7 @@ func (e *Edge) closed(c *connection) {
 
 // part takes a connection from its UE.
 func (e *Edge) part(c *connection) {
-	c.queued = false
+	c.applicant = nil
 	u := c.ue
 	if u == nil {
 		return

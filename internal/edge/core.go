@@ -18,8 +18,6 @@ func (e *Edge) hearCore() (heard bool) {
 		switch u := e.byPhone[event.UE]; {
 		case event.Kind == proxy.Incoming:
 			e.incoming(&event)
-		case event.Kind == proxy.Restored:
-			e.restore(&event)
 		case event.Kind == proxy.Dormant:
 			e.keepDormant(&event)
 		case event.Kind == proxy.DormantDropped:
@@ -86,6 +84,7 @@ func (e *Edge) hear(u *ue, event *proxy.Event) {
 func (e *Edge) setPhone(u *ue, phone proxy.UE) {
 	u.phone, u.hasPhone = phone, true
 	e.byPhone[phone] = u
+	e.touch(u)
 }
 
 // unsetPhone notes that the proxy no longer has the UE.
@@ -97,6 +96,7 @@ func (e *Edge) unsetPhone(u *ue) {
 		e.receivers[u.phone.Slot()] = nil
 	}
 	u.hasPhone = false
+	e.touch(u)
 }
 
 // dropPhone ends a UE's session at the core, if it has one.

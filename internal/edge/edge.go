@@ -57,6 +57,7 @@ type Edge struct {
 	connections  map[n2.AMFID]*connection
 	serials      serials
 	lastSerial   uint64 // see ids.go
+	flushed      bool
 	windingDown  bool
 	tunnels      table.Table[n2.TEID, *connection] // those for uplink, and those for forwarded packets
 	wanted       table.Batch[n2.TEID, *connection]
@@ -70,7 +71,6 @@ type Edge struct {
 	dormantNames map[n2.TMSI][]*dormant
 	fetches      map[n2.TMSI][]*fetch
 	answerers    answerers
-	roster       roster
 	names        nameList
 	search       search
 	openings     openings
@@ -83,10 +83,9 @@ type Edge struct {
 	timers       timers
 	datagram     []byte // the one that is being sent on N3
 
-	outbox  []outgoing
-	touched []*ue
-	keeping record // the one that is being kept,
-	record  []byte // and its coding
+	outbox    []outgoing
+	keeper    keeper
+	inherited inheritance
 
 	registering, fetching int
 	visits                map[string]int // how many of each partner's subscribers are registering
@@ -113,7 +112,6 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 	}
 	e := &Edge{
 		self: cfg.Credentials.Node, rand: cfg.Rand, out: out,
-		answerers:    answerers{&processMemory{}},
 		associations: map[Association]*association{},
 		connections:  map[n2.AMFID]*connection{},
 		byDownlink:   map[n2.Tunnel]*connection{},
@@ -132,7 +130,7 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 	if err != nil {
 		return nil, err
 	}
-	e.proxy = p
+	e.proxy, e.answerers = p, answerers{p.Records()}
 	e.configure(cfg.Topology)
 	return e, nil
 }
@@ -171,12 +169,13 @@ func (e *Edge) configure(t *federation.Topology) {
 	e.listGNBs(settings.GNBs)
 }
 
-// Flush does what is due, and returns when it must next be called. Call it also after each batch of input.
+// Flush does what is due, and returns when it must next be called. It must follow each batch of input, and precede the commit.
 func (e *Edge) Flush(now mono.Time) mono.Time {
-	e.now = now
+	e.now, e.flushed = now, true
 	e.hearCore()
 	if !e.proxy.Yields() {
 		e.runTimers()
+		e.restoreSome()
 	}
 	admitAt := e.tendEntrance()
 	e.tendDeliveries()
@@ -186,11 +185,10 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 		e.plan.askAt = e.proxy.AskForPlan(now)
 	}
 	for {
-		e.releaseInherited()
 		e.keepAndSend()
 		next := e.proxy.Flush(now)
-		if !e.hearCore() {
-			return min(next, e.nextTimer(), e.plan.askAt, admitAt, e.deliveries.dueAt(now))
+		if !e.hearCore() && !e.hasChanges() {
+			return min(next, e.inherited.dueAt(now), e.nextTimer(), e.plan.askAt, admitAt, e.deliveries.dueAt(now))
 		}
 	}
 }
@@ -248,6 +246,7 @@ func (e *Edge) fromGNB(g *gnb, m n2.Message) {
 func (e *Edge) onConnection(c *connection, ids n2.IDs, m n2.Message) {
 	e.prefetchUE(c.ue)
 	e.touch(c.ue)
+	e.touchConn(c)
 	switch m := m.(type) {
 	case *n2.UEContextReleaseComplete:
 		e.closed(c)

@@ -42,15 +42,17 @@ func (x *context) unauthenticated() bool { return x.security.nia == 0 }
 // lendStandIn follows anything that would end a registration. It reports whether that goes on without authentication (TS 33.501 10.2.2).
 func (e *Edge) lendStandIn(u *ue) bool {
 	r, access := u.registration, &e.network.access
-	if r == nil || r.keyed || !u.emergencyOnly || access.StandIns() == 0 || r.standIns == standInTries {
+	if r == nil || r.keyed && (!r.secured || !u.unauthenticated()) || !u.emergencyOnly || access.StandIns() == 0 || r.standIns == standInTries {
 		return false
 	}
 	r.standIns++
-	u.security, u.roamer = security{}, false
+	if !r.keyed {
+		u.security, u.roamer = security{}, false
+	}
 	e.endVisit(r)
 	e.dropPhone(u)
 	e.awaitCoreFor(u, standInWait)
-	e.setPhone(u, e.proxy.Register(e.now, proxy.Identity{IMSI: e.drawStandIn(&r.draw), Emergency: true}, u.cell))
+	e.attach(u, proxy.Identity{IMSI: e.drawStandIn(&r.draw), Emergency: true})
 	return true
 }
 

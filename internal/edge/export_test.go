@@ -1,11 +1,13 @@
 package edge
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/edge/records"
 	"baton/internal/model/session"
 )
 
@@ -32,11 +34,11 @@ func (e *Edge) Holds() string {
 	if e.search.pacer.runs() {
 		timers--
 	}
-	counts := [...]int{len(e.connections), e.tunnels.Len(), len(e.byDownlink), len(e.byPhone), len(e.byTMSI), timers, len(e.dormants), len(e.dormantNames), len(e.fetches), e.registering, len(e.residents), e.census.connected, e.census.sessions, len(e.entrance.queue)}
+	counts := [...]int{len(e.connections), e.tunnels.Len(), len(e.byDownlink), len(e.byPhone), len(e.byTMSI), timers, len(e.dormants), len(e.dormantNames), len(e.fetches), e.registering, len(e.residents), e.census.connected, e.census.sessions, len(e.entrance.queue), e.records().Len(records.Dismissed)}
 	if counts == [len(counts)]int{} {
 		return ""
 	}
-	return fmt.Sprint("connections, tunnels, downlinks, phones, TMSIs, timers, dormants, their names, fetches, registering, registered and connected UEs, sessions and applicants: ", counts)
+	return fmt.Sprint("connections, tunnels, downlinks, phones, TMSIs, timers, dormants, their names, fetches, registering, registered and connected UEs, sessions, applicants and dismissed UEs: ", counts)
 }
 
 // NamesListed counts the UEs' entries of AppendNames.
@@ -69,3 +71,30 @@ func (e *Edge) Standby(now mono.Time, at session.NodeID) {
 
 // MakeRoamer has the edge treat its one UE as a partner's subscriber.
 func (e *Edge) MakeRoamer() { e.residents[0].roamer = true }
+
+// StaleRecord names a record that a small edge has not brought up to date, if there is one.
+func (e *Edge) StaleRecord() string {
+	const small = 24
+	if len(e.connections)+len(e.byPhone) > small {
+		return ""
+	}
+	for _, u := range e.byPhone {
+		if r := new(record); u.isKeptByProxy() {
+			if e.describe(r, u); !bytes.Equal(e.code(r), u.kept) {
+				return fmt.Sprintf("a UE's is %x, and should be %x", u.kept[r.sharedBytes/2:], e.code(r)[r.sharedBytes/2:])
+			}
+		}
+	}
+	for id, c := range e.connections {
+		if r, kept := e.describeConn(c), e.records().Get(records.Connection, uint64(id)); !bytes.Equal(e.code(r), kept) {
+			return fmt.Sprintf("a connection's is %x, and should be %x", kept, e.code(r))
+		}
+	}
+	has := [...]int{len(e.connections), e.openings.waiting, len(e.search.all), len(e.associations)}
+	for i, k := range [...]records.Kind{records.Connection, records.Opening, records.Untold, records.Association} {
+		if kept := e.records().Len(k); kept != has[i] && !e.inherited.remains {
+			return fmt.Sprintf("%d of kind %d, for %d", kept, k, has[i])
+		}
+	}
+	return ""
+}

@@ -36,7 +36,7 @@ func (r *rig) requireCall(p *phone, limit time.Duration) {
 
 // reboot starts an edge with an empty memory.
 func (r *rig) reboot(s *site) {
-	s.memory, s.paths, s.roster = nil, nil, nil
+	s.memory = nil
 	s.start()
 }
 

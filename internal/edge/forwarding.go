@@ -118,6 +118,7 @@ func (e *Edge) deliverForwarded(c *connection, note *forwardedNote) {
 // HandoverCommand, since a gNB may drop whatever follows one, and until now the handover could be cancelled.
 func (e *Edge) drain(c *connection) {
 	c.handedOver = true
+	e.touchConn(c)
 	e.markEnd(c)
 	if c.relay == nil || !c.relay.forwards {
 		e.release(c, n2.SuccessfulHandover)

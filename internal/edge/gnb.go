@@ -10,6 +10,7 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/edge/n2"
+	"baton/internal/edge/records"
 	"baton/internal/model/federation"
 )
 
@@ -46,6 +47,7 @@ func (e *Edge) AssociationUp(now mono.Time, a Association, peer netip.Addr, outS
 		return false
 	}
 	e.associations[a] = &association{id: a, peer: peer, streams: outStreams}
+	e.keepAssociation(e.associations[a])
 	return true
 }
 
@@ -62,9 +64,12 @@ func (e *Edge) AssociationDown(now mono.Time, a Association) {
 
 func (e *Edge) dropAssociation(a *association) {
 	delete(e.associations, a.id)
+	e.records().Delete(records.Association, uint64(a.id))
 	if g := a.gnb; g != nil {
 		g.association = nil
-		e.doubtPath(g)
+		if e.flushed { // or it has ended with the last process, which says nothing of the gNB
+			e.doubtPath(g)
+		}
 		e.keepCarriers(g)
 		e.awaitSetUp(g)
 	}
@@ -91,23 +96,9 @@ func (g *gnb) inOrder(wanted func(*connection) bool) (list []*connection) {
 // dropConnections forgets all of a gNB's connections.
 func (e *Edge) dropConnections(g *gnb) {
 	e.stop(&g.timer)
+	e.disinherit(n2.GNBID(g.ID))
 	for _, c := range g.inOrder(func(*connection) bool { return true }) {
 		e.closed(c)
-	}
-}
-
-// keepCarriers releases a gNB's connections, but for those that carry a session and need nothing of N2. It is called when the
-// gNB's association ends, and again when the gNB has set up, since only then does that hear of the releases.
-func (e *Edge) keepCarriers(g *gnb) {
-	for _, c := range g.inOrder(func(c *connection) bool { return c.ue == nil || c.ue.inHandover() || c.tunnels.active() == 0 }) {
-		switch u := c.ue; {
-		case u != nil && u.conn == c && c.tunnels.active() != 0 && (u.departure == nil || !u.departure.commanded):
-			e.failDeparture(u, n2.TransportUnavailable)
-		case c.hasRANID:
-			e.release(c, n2.ReleasedByCore)
-		default:
-			e.giveUp(c)
-		}
 	}
 }
 
@@ -130,7 +121,7 @@ func (e *Edge) listGNBs(listed []federation.GNB) {
 			e.abort(g.association)
 		}
 		e.dropConnections(g)
-		e.releaseUnconfirmed(g, false)
+		e.records().Delete(records.GNB, uint64(g.ID))
 	}
 }
 
@@ -163,8 +154,13 @@ func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
 	if e.refusal != nil && e.refusal.Address == a.peer {
 		e.refusal = nil
 	}
+	if m.Retains {
+		e.restoreAll()
+	}
 	a.gnb, g.association, g.name = g, a, m.Name
 	g.areas = m.Areas
+	e.keepAssociation(a)
+	e.keepGNB(g)
 	retained := m.Retains && len(g.connections) > 0 // by both ends. Otherwise the gNB drops its UEs, and their IDs.
 	e.tell(g, &n2.NGSetupResponse{Name: e.network.name, GUAMI: e.network.guami, Slice: e.network.slice, Retains: retained})
 	if !retained {
@@ -242,6 +238,7 @@ func (e *Edge) updateConfiguration(g *gnb, m *n2.RANConfigurationUpdate) {
 	if len(m.Areas) > 0 {
 		g.areas = m.Areas
 	}
+	e.keepGNB(g)
 	e.tell(g, &n2.RANConfigurationUpdateAcknowledge{})
 }
 
@@ -273,10 +270,11 @@ func (e *Edge) errorIndicated(g *gnb, m *n2.ErrorIndication) {
 func (e *Edge) named(g *gnb, ids n2.PartialIDs) *connection {
 	switch {
 	case ids.AMF != nil:
-		if c := e.connections[*ids.AMF]; c != nil && c.gnb == g {
+		if c := e.connection(*ids.AMF); c != nil && c.gnb == g {
 			return c
 		}
 	case ids.RAN != nil:
+		e.restoreByRANID(g, *ids.RAN)
 		return g.connections[*ids.RAN]
 	}
 	return nil

@@ -15,8 +15,8 @@ import (
 // that this one gave out before its machine restarted. That ID is all that a Path Switch Request says of its UE.
 //
 // Invariant: no two edges give out the same ID. Bit 31 and those below it hold the number of the edge's core, lowest bit first, so an
-// edge's range only narrows as the federation grows. The other bits are a serial. It is kept on disk with the names, and each process
-// goes on beyond its predecessor's. The disk may be lost or old, so the core's log has the serial too, a block ahead.
+// edge's range only narrows as the federation grows. The other bits are a serial. It is kept in the records, and on disk with the names.
+// A process that has only the disk goes on well beyond it. The disk may be lost or old, so the core's log has the serial too, a block ahead.
 const (
 	// leastCoreBits lets a small federation grow with no change of any range.
 	leastCoreBits = 6
@@ -45,7 +45,7 @@ func (e *Edge) newID() n2.AMFID {
 		e.names.changed = e.names.changed || e.lastSerial%serialsPerWrite == 0
 		serial := e.lastSerial % (1 << max(lowBits, leastSerialBits))
 		id := n2.AMFID(serial>>lowBits<<32 | own | serial%(1<<lowBits))
-		if e.connections[id] == nil {
+		if e.connection(id) == nil {
 			return id
 		}
 	}
@@ -149,5 +149,5 @@ func (e *Edge) newRequestNumber(c *connection) uint64 {
 
 // requester returns the connection for which a request was made, or nil.
 func (e *Edge) requester(number uint64) *connection {
-	return e.connections[n2.AMFID(number%(1<<amfIDBits))]
+	return e.connection(n2.AMFID(number % (1 << amfIDBits)))
 }

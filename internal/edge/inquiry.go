@@ -116,13 +116,17 @@ func (e *Edge) strangerSpoke(c *connection, pdu []byte) {
 		e.rescueAnswered(f, pdu)
 	case f.challenger != 0 && len(pdu) <= maxFirstMessage:
 		f.answer = slices.Clone(pdu)
-		e.proxy.Say(e.now, f.challenger, notes.Append(nil, &answerNote{fetchNote{conn: c.AMF, name: f.name, pdu: pdu}, f.isAmbiguous()}))
+		e.passAnswerOn(f)
 	}
+}
+
+func (e *Edge) passAnswerOn(f *fetch) {
+	e.proxy.Say(e.now, f.challenger, notes.Append(nil, &answerNote{fetchNote{conn: f.conn.AMF, name: f.name, pdu: f.answer}, f.isAmbiguous()}))
 }
 
 // inquiryAnswered takes the UE's answer, as the asker heard it.
 func (e *Edge) inquiryAnswered(asker session.NodeID, note *answerNote) {
-	named := e.byTMSI[note.name]
+	named := e.withName(note.name)
 	i := slices.IndexFunc(named, func(u *ue) bool { return u.ending == nil && u.verifier(note.pdu) != nil })
 	if i < 0 {
 		return

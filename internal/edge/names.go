@@ -9,7 +9,7 @@ import (
 )
 
 // An edge that has lost its memory has no key under which to tell a UE so. But a page needs only the UE's 5G-TMSI, which is no
-// secret, so the host keeps those on disk. The next process searches for each UE that it has not restored: see search.go.
+// secret, so the host keeps those on disk. The next process then searches for each: see search.go.
 
 // A UE's entry in the list of names is its 5G-TMSI and its former one, of four bytes each. The list begins with the serial of ids.go, in eight.
 // It ends with answerersFollow, and the first eight bytes of the entry of each gNB that has ever answered on N3: see answerers.go.
@@ -22,7 +22,8 @@ const (
 type nameList struct {
 	entries   []byte
 	answerers []uint64
-	changed   bool // since AppendNames
+	changed   bool   // since AppendNames
+	recalled  []byte // the list of RecallNames, until every UE has been restored
 }
 
 func appendNameEntry(b []byte, name, former n2.TMSI) []byte {
@@ -58,10 +59,13 @@ func (l *nameList) unlistAnswerer(g *gnb) {
 func (l *nameList) hasAnswerer(g *gnb) bool { return slices.Contains(l.answerers, entryFor(g)) }
 
 // NamesChanged reports whether AppendNames has something new.
-func (e *Edge) NamesChanged() bool { return e.names.changed }
+func (e *Edge) NamesChanged() bool { return e.names.changed && !e.inherited.remains }
 
 // AppendNames appends the list of names, for the next process's RecallNames.
 func (e *Edge) AppendNames(b []byte) []byte {
+	if e.inherited.remains {
+		return append(b, e.names.recalled...)
+	}
 	e.names.changed = false
 	serial := e.lastSerial
 	if e.serials.guessed {
@@ -79,12 +83,16 @@ func (e *Edge) AppendNames(b []byte) []byte {
 	return b
 }
 
-// RecallNames gives a new edge the last list of an earlier process, before Retain. The search begins when a gNB has set up.
-func (e *Edge) RecallNames(list []byte) {
+// RecallNames gives a new edge the last list of an earlier process, before Retain.
+func (e *Edge) RecallNames(list []byte) { e.names.recalled = list }
+
+// readNames takes that list. If the edge has lost its records, the search for each UE in it begins when a gNB has set up.
+func (e *Edge) readNames(lostRecords bool) {
+	list := e.names.recalled
 	if len(list) < nameEntryBytes {
 		return
 	}
-	if serial := binary.BigEndian.Uint64(list); serial != 0 {
+	if serial := binary.BigEndian.Uint64(list); serial != 0 && lostRecords {
 		e.lastSerial, e.names.changed = serial+skippedSerials, true
 	}
 	ofGNBs := false
@@ -94,7 +102,7 @@ func (e *Edge) RecallNames(list []byte) {
 			ofGNBs = true
 		case ofGNBs:
 			e.names.answerers = append(e.names.answerers, entry)
-		default:
+		case lostRecords:
 			e.addUntold(n2.TMSI(entry>>32), n2.TMSI(entry))
 		}
 	}

@@ -140,7 +140,7 @@ func nameIn(claimed nas.Message, given *n2.TMSI) n2.TMSI {
 
 // recognise returns the registered UE of that name that protected a connection's first message, and the message, if this edge may answer it.
 func (e *Edge) recognise(name n2.TMSI, pdu []byte) (*ue, nas.Message) {
-	for _, u := range e.byTMSI[name] {
+	for _, u := range e.withName(name) {
 		e.prefetchUE(u)
 		if !u.registered || u.security.usedUp() || u.isGivenUp() || !u.maySeal() {
 			continue

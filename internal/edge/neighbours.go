@@ -55,14 +55,18 @@ func (e *Edge) startFetch(c *connection, m *n2.InitialUEMessage, name n2.TMSI) {
 		return
 	}
 	e.counters[Fetches]++
-	e.fetching++
-	c.fetch = &fetch{conn: c, message: m, name: name}
-	e.fetches[name] = append(e.fetches[name], c.fetch)
+	e.addFetch(&fetch{conn: c, message: m, name: name})
 	e.reclaim(name, m.NAS)
 	if u := e.sender(name, m.NAS); u != nil && u.departure != nil && !u.departure.idle {
 		e.neverArrived(u) // so that its target gives it back
 	}
 	e.askAround(c.fetch)
+}
+
+func (e *Edge) addFetch(f *fetch) {
+	e.fetching++
+	f.conn.fetch = f
+	e.fetches[f.name] = append(e.fetches[f.name], f)
 }
 
 func (e *Edge) askAround(f *fetch) {
@@ -128,13 +132,13 @@ func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 	case *fetchNote:
 		e.proxy.Say(e.now, from, notes.Append(nil, &holderNote{conn: note.conn, round: note.round, holds: e.fetchAsked(from, note)}))
 	case *challengeNote:
-		if c := e.connections[note.conn]; c != nil && c.fetch != nil && !c.fetch.rescue.isUnderWay(e.now) {
+		if c := e.connection(note.conn); c != nil && c.fetch != nil && !c.fetch.rescue.isUnderWay(e.now) {
 			e.relayChallenge(from, c.fetch, note)
 		}
 	case *answerNote:
 		e.inquiryAnswered(from, note)
 	case *holderNote:
-		if c := e.connections[note.conn]; c != nil && c.fetch != nil && !c.fetch.rescue.isUnderWay(e.now) {
+		if c := e.connection(note.conn); c != nil && c.fetch != nil && !c.fetch.rescue.isUnderWay(e.now) {
 			e.fetchAnswered(c.fetch, from, note)
 		}
 	case *lostNote:
@@ -150,7 +154,7 @@ func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 
 // sender returns the UE whose context verifies a connection's first message, or nil. The message's count is left for whichever edge acts on it.
 func (e *Edge) sender(name n2.TMSI, pdu []byte) *ue {
-	for _, u := range e.byTMSI[name] {
+	for _, u := range e.withName(name) {
 		if u.ending == nil && u.opensWith(pdu) {
 			return u
 		}
@@ -272,6 +276,7 @@ func (e *Edge) endFetch(c *connection) {
 		return
 	}
 	c.fetch = nil
+	e.touchConn(c)
 	e.fetching--
 	e.stop(&c.timer)
 	remove(e.fetches, f.name, f)

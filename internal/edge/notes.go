@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"net/netip"
 	"time"
 
 	"baton/internal/base/wire"
@@ -174,9 +173,7 @@ func codeCause(c *wire.Codec, cause *n2.Cause) {
 }
 
 func codeTunnel(c *wire.Codec, t *n2.Tunnel) {
-	address := t.Addr.AsSlice()
-	c.Bytes(&address)
-	t.Addr, _ = netip.AddrFromSlice(address) // none gives the zero Tunnel
+	codeAddress(c, &t.Addr)
 	wire.Int(c, &t.TEID)
 }
 

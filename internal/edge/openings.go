@@ -38,6 +38,8 @@ type openings struct {
 	pages                        []*ue
 
 	waiting int
+	unkept  []*opening // those that have come in this turn
+	lastID  uint64
 	byName  map[n2.TMSI]*opening // the latest of each name that waits
 	sought  map[n2.TMSI]struct{} // the names whose next message is to join endings
 }
@@ -48,6 +50,7 @@ type opening struct {
 	message *n2.InitialUEMessage // nil once it has been taken
 	name    n2.TMSI              // that it claims, or zero
 	since   mono.Time
+	id      uint64 // of its record, or zero
 }
 
 // Waking returns how many first messages and pages wait for TakeOpenings.
@@ -55,13 +58,20 @@ func (e *Edge) Waking() int { return e.openings.waiting + len(e.openings.pages) 
 
 // QueueOpening is N2 for a message that may wait for TakeOpenings.
 func (e *Edge) QueueOpening(now mono.Time, from Association, m *n2.InitialUEMessage) {
-	plain := unverified(m.NAS)
-	q, o := &e.openings, &opening{from, m, claimedName(plain), now}
+	if o := (&opening{from: from, message: m, since: now}); e.enqueue(o) {
+		e.openings.unkept = append(e.openings.unkept, o)
+	}
+}
+
+// enqueue reports whether there was room.
+func (e *Edge) enqueue(o *opening) bool {
+	q, plain := &e.openings, unverified(o.message.NAS)
+	o.name = claimedName(plain)
 	emergency := asksForEmergency(plain)
 	_, sought := q.sought[o.name]
 	if q.waiting >= 2*maxOpenings || q.waiting >= maxOpenings && !emergency && !sought {
 		e.counters[OpeningsDropped]++
-		return
+		return false
 	}
 	q.waiting++
 	if emergency {
@@ -69,13 +79,13 @@ func (e *Edge) QueueOpening(now mono.Time, from Association, m *n2.InitialUEMess
 	} else {
 		q.others = append(q.others, o)
 	}
-	if o.name == 0 {
-		return
+	if o.name != 0 {
+		q.byName[o.name] = o
 	}
-	q.byName[o.name] = o
-	if sought {
+	if o.name != 0 && sought {
 		q.seek(o.name)
 	}
+	return true
 }
 
 // claimedName returns the 5G-TMSI of a plain first message, or zero, without the cost of parsing it. Each kind has its
@@ -149,6 +159,7 @@ func (e *Edge) takeFrom(queue *[]*opening, room int) int {
 			continue
 		}
 		o.message = nil
+		e.unkeepOpening(o)
 		q.waiting--
 		room--
 		if q.byName[o.name] == o {

@@ -39,8 +39,8 @@ const (
 // entrance is the queue of new registrations.
 type entrance struct {
 	pace
-	queue    []applicant // oldest first
-	bookedTo mono.Time   // when the last that was rejected is to come back
+	queue    []*applicant // oldest first
+	bookedTo mono.Time    // when the last that was rejected is to come back
 	// overloaded is set from Overload Start until the queue is no longer than relief. That was last so at relievedAt.
 	overloaded bool
 	relief     int
@@ -67,14 +67,16 @@ func (e *Edge) apply(c *connection, m *n2.InitialUEMessage) {
 		e.turnAway(c)
 	default:
 		e.counters[RegistrationsQueued]++
-		c.queued = true
-		q.queue = append(q.queue, applicant{c, m, e.now})
+		c.applicant = &applicant{c, m, e.now}
+		q.queue = append(q.queue, c.applicant)
+		e.touchConn(c)
 	}
 }
 
 func (e *Edge) mayAdmit() bool { return e.entrance.allows(e.now) && e.registering < maxRegistering }
 
 func (e *Edge) admit(c *connection, m *n2.InitialUEMessage) {
+	c.applicant = nil
 	e.entrance.take(e.now, admitEvery)
 	e.answerStranger(c, m)
 }
@@ -98,7 +100,7 @@ func (e *Edge) tendEntrance() mono.Time {
 		switch first := q.queue[0]; {
 		case dismissed == dismissedPerFlush:
 			return e.now
-		case !first.conn.queued:
+		case first.conn.applicant == nil:
 			dismissed++
 		case e.now.Sub(first.since) >= queueWait:
 			dismissed++
@@ -108,7 +110,7 @@ func (e *Edge) tendEntrance() mono.Time {
 		default:
 			return e.now.Add(paceBurst / 2)
 		}
-		q.queue[0] = applicant{}
+		q.queue[0] = nil
 	}
 	return mono.Never
 }
@@ -126,7 +128,7 @@ func (e *Edge) tellOfLoad() {
 		e.counters[Overloads]++
 		q.overloaded, q.relief = true, min(len(q.queue)/2, mostRelief)
 		notice = &n2.OverloadStart{}
-	case q.overloaded && len(q.queue) <= q.relief:
+	case q.overloaded && len(q.queue)+len(e.inherited.unowned) <= q.relief:
 		q.overloaded, q.relievedAt = false, e.now
 		notice = &n2.OverloadStop{}
 	default:

@@ -24,7 +24,7 @@ func (e *Edge) N3(now mono.Time, from netip.AddrPort, datagram []byte) {
 		e.counters[BadDatagrams]++
 		return
 	}
-	c := e.tunnels.Get(n2.TEID(m.TEID))
+	c := e.withTunnel(n2.TEID(m.TEID))
 	if c == nil || m.Unsupported || (m.Type != gtpu.GPDU && m.Type != gtpu.EndMarker) {
 		e.signalled(from, m)
 		return
@@ -175,7 +175,7 @@ func (e *Edge) discardWaiting(u *ue, which session.Networks) {
 // newTEID draws the name of a tunnel that ends here. It is random, since it and the gNB's address are all that guard the tunnel.
 func (e *Edge) newTEID(c *connection) n2.TEID {
 	var teid n2.TEID
-	for teid == 0 || e.tunnels.Get(teid) != nil {
+	for teid == 0 || e.withTunnel(teid) != nil {
 		teid = n2.TEID(e.random())
 	}
 	e.tunnels.Put(teid, c)
@@ -205,7 +205,7 @@ func (e *Edge) signalled(from netip.AddrPort, m gtpu.Message) {
 		e.sendN3(from, gtpu.AppendEchoResponse(e.datagram[:0], m.Sequence))
 	case m.Type == gtpu.EchoResponse:
 		e.echoed(g, m.Sequence)
-	case m.Type == gtpu.GPDU && m.TEID != 0 && !e.proxy.Restoring():
+	case m.Type == gtpu.GPDU && m.TEID != 0:
 		e.counters[UnknownTunnels]++
 		e.sendN3(g.tunnel, gtpu.AppendErrorIndication(e.datagram[:0], m.TEID, e.network.n3))
 	case m.Type == gtpu.ErrorIndication:

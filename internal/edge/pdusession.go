@@ -123,6 +123,7 @@ type tunnels [session.NetworkCount]tunnel
 func (t *tunnel) Code(c *wire.Codec) {
 	wire.Int(c, &t.teid)
 	if t.teid != 0 {
+		wire.Int(c, &t.address)
 		codeTunnel(c, &t.downlink)
 		wire.Int(c, &t.flows)
 	}

@@ -66,6 +66,7 @@ func (e *Edge) planned(told *peer.Coverage) {
 	if slices.EqualFunc(told.Moves, p.moves, func(a, b session.Move) bool { return session.CompareMoves(a, b) == 0 }) {
 		return
 	}
+	e.keepPlan(told)
 	p.moves, p.windows = told.Moves, map[session.Cell][]window{}
 	for _, m := range told.Moves {
 		edges := e.topology.EdgesOf(m.To)

@@ -10,6 +10,7 @@ import (
 	nas "github.com/free5gc/nas/message"
 
 	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
 	"baton/internal/model/session"
 )
 
@@ -32,7 +33,8 @@ type registration struct {
 	rekeying  bool // it has been challenged again since
 	standIns  int  // how many have been drawn for it
 	draw      draw
-	visit     *visit // nil unless it is a roamer's
+	identity  proxy.Identity // under which its core was last asked
+	visit     *visit         // nil unless it is a roamer's
 }
 
 // coreWait is how long the core has for each step. It is within the UE's own 15 s for the whole (T3510).
@@ -68,9 +70,13 @@ func (e *Edge) register(c *connection, cell n2.Cell, m *nas.RegReq) {
 	case identity == ie.IdType_5GS_SUCI:
 		e.identified(u, m.MobileId5GS)
 	default:
-		ask := func() { e.say(u, &nas.IdReq{IdType: &ie.IdType5GS{IdType: ie.IdType_5GS_SUCI}}) }
-		e.begin(u, identifying, ask, func() { e.forget(u) })
+		e.identify(u)
 	}
+}
+
+func (e *Edge) identify(u *ue) {
+	ask := func() { e.say(u, &nas.IdReq{IdType: &ie.IdType5GS{IdType: ie.IdType_5GS_SUCI}}) }
+	e.begin(u, identifying, ask, func() { e.forget(u) })
 }
 
 // beforeSecurity takes a message from a UE that does not yet use this edge's security context. Only those that
@@ -127,14 +133,21 @@ func (e *Edge) identified(u *ue, identity *ie.MobileId5GS) {
 	default:
 		name.Emergency = u.emergencyOnly
 		e.awaitCore(u)
-		e.setPhone(u, e.proxy.Register(e.now, name, u.cell))
+		e.attach(u, name)
 	}
+}
+
+// attach begins the core's part of a registration.
+func (e *Edge) attach(u *ue, who proxy.Identity) {
+	u.registration.identity = who
+	e.setPhone(u, e.proxy.Register(e.now, who, u.cell))
 }
 
 func (e *Edge) awaitCore(u *ue) { e.awaitCoreFor(u, coreWait) }
 
 func (e *Edge) awaitCoreFor(u *ue, wait time.Duration) {
 	u.procedure = awaitingCore
+	e.touch(u)
 	e.after(&u.timer, wait, func() { e.reject(u, tryLater) })
 }
 
@@ -148,6 +161,10 @@ func (e *Edge) keyed(u *ue, kamf [32]byte) {
 		kamf = u.registration.visit.kamf
 	}
 	u.security.setKey(kamf)
+	e.secure(u)
+}
+
+func (e *Edge) secure(u *ue) {
 	command := u.securityModeCommand()
 	command.Additional5GSecInfo = &ie.Additional5GSecInfo{RINMR: true}
 	ask := func() {
@@ -180,6 +197,10 @@ func (e *Edge) securityModeAnswered(u *ue, m nas.Message) {
 		}
 	}
 	u.registration.secured = true
+	if !u.hasPhone {
+		e.attachAgain(u)
+		return
+	}
 	e.awaitCore(u)
 	e.acceptOnceReady(u)
 }

@@ -84,6 +84,7 @@ func (e *Edge) copyFor(f *fetch) (session.ID, *context, session.Service) {
 		}
 	}
 	if u := e.sender(f.name, f.message.NAS); u != nil {
+		e.touch(u) // its count of challenges may rise
 		return u.sessionID, &u.context, u.service
 	}
 	return 0, nil, session.Service{}
@@ -163,6 +164,7 @@ func (e *Edge) rescueAnswered(f *fetch, pdu []byte) {
 // takeOver makes a UE whose SIM has answered this edge's.
 func (e *Edge) takeOver(f *fetch) {
 	r := f.rescue
+	e.touchConn(f.conn)
 	phone := e.proxy.Rescue(e.now, r.session)
 	if phone == 0 {
 		e.release(f.conn, n2.NASUnspecified) // its next try fetches it, or has it register again

@@ -36,6 +36,7 @@ func (e *Edge) closeTunnels(c *connection, which session.Networks) {
 		c.tunnels[n], c.establishing[n] = tunnel{}, nil
 	}
 	c.inContext &^= which
+	e.touchConn(c)
 }
 
 // setDownlink notes where a connection's gNB takes a session's packets. The zero Tunnel is nowhere.

@@ -158,7 +158,7 @@ var restartStories = []story{
 		for _, p := range []*phone{first, caller} {
 			r.a.Edge.N3(r.Now(), r.Topology.EdgeOf(r.a.id).GNBs[0].Tunnel(), nr.Uplink(p.Tunnel(), 1, nil))
 		}
-		r.require(r.a.count(edge.UplinkPackets) == 1 && r.a.count(edge.UnknownTunnels) == 0, "the edge counts %v", r.a.Status().Counters)
+		r.require(r.a.count(edge.UplinkPackets) == 2 && r.a.count(edge.UnknownTunnels) == 0, "the edge counts %v", r.a.Status().Counters)
 		r.wait(500 * ms)
 		r.a1.connect()
 		r.wait(second)

@@ -53,6 +53,7 @@ type rig struct {
 	cells      map[netip.Addr]*cell
 	phones     []*phone
 	onN3       map[string]mono.Time // the downlink packets that edges have sent, and when
+	sealed     map[seal]bool
 	lastLink   edge.Association
 	capture    *capture // of what the edges send, or nil
 }
@@ -65,8 +66,6 @@ type site struct {
 	n3       netip.Addr
 	wake     func()
 	memory   memory
-	paths    memory
-	roster   memory
 	names    []byte // on its disk
 	behind   bool   // its host always has more input
 	yields   bool   // in every other turn
@@ -83,6 +82,11 @@ type site struct {
 	// While dying is set, what it sends on N3 stays in its outbox, for its next process.
 	dying  bool
 	outbox []queued
+	// unread is the N2 messages that have come while it was dead. Its successor reads them, as SCTP sees to.
+	unread []func()
+	// afterTurn, if it is set, is called after each turn.
+	afterTurn func()
+	lossy     bool // what it sends on the radio and the mesh is lost
 }
 
 type queued struct {
@@ -162,7 +166,7 @@ func rigFile(grounds int, access federation.Access, behindB session.CoreID, emer
 }
 
 func newRigOf(t *testing.T, file federation.File, c *capture) *rig {
-	r := &rig{World: edgetest.New(t, file), T: t, file: file, cells: map[netip.Addr]*cell{}, onN3: map[string]mono.Time{}, capture: c}
+	r := &rig{World: edgetest.New(t, file), T: t, file: file, cells: map[netip.Addr]*cell{}, onN3: map[string]mono.Time{}, sealed: map[seal]bool{}, capture: c}
 	r.OnPacket = r.reachedFarEnd
 	r.network = &nr.Network{
 		MCC: file.MCC, MNC: file.MNC, Access: file.AccessOrDefault(), HomeKey: r.Topology.HomeKey,
@@ -194,25 +198,9 @@ func (r *rig) newSite(id session.NodeID) *site {
 			return s.turnAt
 		}
 		s.turnAt = r.Now().Add(s.turnsEvery)
-		if s.behind {
-			s.Behind(r.Now())
-		}
-		if s.yields {
-			s.Proxy().Yield(!s.Proxy().Yields())
-		}
-		defer s.Proxy().EndTurn()
-		if s.callTakes != 0 {
-			s.PacketsTook(r.Now(), r.Now().Sub(s.turnedAt)*time.Duration(s.Status().GNBs[0].Calls*s.callTakes)/100)
-		}
-		s.turnedAt = r.Now()
-		room := openingsPerTurn
-		if s.full {
-			room = 0
-		}
-		s.TakeOpenings(r.Now(), room)
-		next := s.Flush(r.Now())
-		if s.Waking() > 0 {
-			return min(next, r.Now().Add(ms))
+		next := s.turn()
+		if s.afterTurn != nil {
+			s.afterTurn()
 		}
 		return next
 	})
@@ -220,16 +208,57 @@ func (r *rig) newSite(id session.NodeID) *site {
 	return s
 }
 
-// start starts the edge's process, and returns how many UEs it takes over from the last.
+func (s *site) turn() mono.Time {
+	r := s.r
+	if s.behind {
+		s.Behind(r.Now())
+	}
+	if s.yields {
+		s.Proxy().Yield(!s.Proxy().Yields())
+	}
+	if s.callTakes != 0 {
+		s.PacketsTook(r.Now(), r.Now().Sub(s.turnedAt)*time.Duration(s.Status().GNBs[0].Calls*s.callTakes)/100)
+	}
+	s.turnedAt = r.Now()
+	room := openingsPerTurn
+	if s.full {
+		room = 0
+	}
+	s.TakeOpenings(r.Now(), room)
+	next := s.endTurn()
+	if s.Waking() > 0 {
+		return min(next, r.Now().Add(ms))
+	}
+	return next
+}
+
+// endTurn demands that the records then have all that a successor needs.
+func (s *site) endTurn() mono.Time {
+	next := s.Flush(s.r.Now())
+	s.Proxy().EndTurn()
+	if stale := s.StaleRecord(); stale != "" {
+		s.r.Fatalf("edge %v has ended a turn with a stale record: %s", s.id, stale)
+	}
+	return next
+}
+
+// start starts the edge's process with no association, and returns how many UEs it takes over from the last.
 func (s *site) start() int {
+	s.unread = nil
+	s.links = map[edge.Association]*cell{}
+	return s.resume()
+}
+
+// resume starts a successor under the associations that the last process had, so that the gNBs notice nothing.
+func (s *site) resume() int {
 	r := s.r
 	socket, cfg := r.Listen(s.id, func(d udp.Datagram) { s.do(func() { s.shed += s.FromCore(r.Now(), s.batchOf(d), patience) }) })
 	var err error
-	s.Edge, err = edge.New(cfg, socket, output{s})
+	s.Edge, err = edge.New(cfg, sender{s, socket}, output{s})
 	r.require(err == nil, "%v", err)
-	s.links = map[edge.Association]*cell{}
+	s.OnSeal = r.noteSeal
 	s.wake()
-	s.dying = false
+	s.dying, s.lossy = false, false
 	store := records.Open(&s.memory)
 	for _, q := range s.outbox {
 		if s.Unsent(store, q.label, q.datagram) {
@@ -238,9 +267,48 @@ func (s *site) start() int {
 	}
 	s.outbox = nil
 	s.RecallNames(s.names)
-	s.RetainPaths(&s.paths)
-	s.RetainConnections(&s.roster)
-	return s.Retain(r.Now(), store)
+	left := s.Retain(r.Now(), store)
+	for _, a := range s.Associations() {
+		if s.links[a] == nil {
+			s.AssociationDown(r.Now(), a)
+		}
+	}
+	for _, read := range s.unread {
+		read()
+	}
+	s.unread = nil
+	return left
+}
+
+// takeOver kills the edge, and goes on with a successor after a while.
+func (s *site) takeOver(after time.Duration) {
+	s.kill()
+	s.r.wait(after)
+	s.resume()
+}
+
+// sender is a site's socket towards the cores and the other edges.
+type sender struct {
+	site *site
+	edgetest.Socket
+}
+
+func (s sender) Send(to netip.AddrPort, data []byte) {
+	if !s.site.lossy {
+		s.Socket.Send(to, data)
+	}
+}
+
+// noteSeal demands that no edge uses a NAS COUNT twice under one key.
+func (r *rig) noteSeal(key [32]byte, count uint32) {
+	this := seal{key, count}
+	r.require(!r.sealed[this], "NAS COUNT %d is used twice", count)
+	r.sealed[this] = true
+}
+
+type seal struct {
+	key   [32]byte
+	count uint32
 }
 
 func (s *site) batchOf(d udp.Datagram) []udp.Datagram {
@@ -253,7 +321,8 @@ func (s *site) batchOf(d udp.Datagram) []udp.Datagram {
 
 // kill ends the process, at the end of a turn.
 func (s *site) kill() {
-	s.Proxy().EndTurn()
+	s.endTurn()
+	s.r.require(s.count(edge.CodingFaults)+s.count(edge.DownlinkLost) == 0, "edge %v counts faults of its own: %v", s.id, s.Status().Counters)
 	s.names = s.AppendNames(nil)
 	s.Edge = nil
 }
@@ -390,7 +459,13 @@ func (l link) N2(_ uint16, b []byte) {
 	if l.garble != nil {
 		b = l.garble(b)
 	}
-	s.r.After(hop, func() { s.do(func() { s.take(a, n2.Decode(b)) }) })
+	read := func() { s.take(a, n2.Decode(b)) }
+	s.r.After(hop, func() {
+		if s.Edge == nil {
+			s.unread = append(s.unread, read)
+		}
+		s.do(read)
+	})
 }
 
 func (s *site) take(from edge.Association, m n2.Message) {

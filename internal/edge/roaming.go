@@ -19,6 +19,7 @@ import (
 // the home's challenge in its SIM's place. Package roaming is that node's side.
 type visit struct {
 	partner string
+	suci    string
 	node    session.NodeID
 	number  uint64           // of its requests
 	awaits  peer.RoamingStep // or zero
@@ -50,7 +51,7 @@ func (e *Edge) beginVisit(u *ue, p *federation.Partner, id *ie.MobileId5GS, outp
 	default:
 		e.visits[p.Name]++
 		u.roamer = true
-		u.registration.visit = &visit{partner: p.Name, node: node, number: e.newRequestNumber(u.conn)}
+		u.registration.visit = &visit{partner: p.Name, suci: suci, node: node, number: e.newRequestNumber(u.conn)}
 		e.askGround(u, peer.AskRoaming{Step: peer.PartnerChallenge, SUCI: suci})
 	}
 }
@@ -110,7 +111,7 @@ func (e *Edge) groundAnswered(from session.NodeID, m *peer.Roaming) {
 		e.proxy.Answer(e.now, u.phone, m.RESStar)
 	case m.Step == peer.PartnerConfirm:
 		v.kamf = m.KAMF
-		e.setPhone(u, e.proxy.Register(e.now, proxy.Identity{IMSI: m.IMSI, Emergency: u.emergencyOnly}, u.cell))
+		e.attach(u, proxy.Identity{IMSI: m.IMSI, Emergency: u.emergencyOnly})
 	default:
 		e.authenticate(u, m.RAND, m.AUTN)
 	}

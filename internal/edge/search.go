@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"baton/internal/edge/n2"
+	"baton/internal/edge/records"
 	"baton/internal/model/session"
 )
 
@@ -54,6 +55,7 @@ func (e *Edge) addUntold(name, former n2.TMSI) *untold {
 		s.byName[former] = u
 	}
 	e.names.changed = true
+	e.keepUntold(u)
 	return u
 }
 
@@ -80,6 +82,7 @@ func (e *Edge) endSearch(name n2.TMSI) {
 	}
 	e.stop(&u.timer)
 	u.isDue = false
+	e.records().Delete(records.Untold, uint64(u.name))
 	delete(s.byName, u.name)
 	delete(s.byName, u.formerName)
 	last := len(s.all) - 1
@@ -110,6 +113,7 @@ func (e *Edge) awaitNextPage(u *untold) {
 		e.endSearch(u.name)
 		return
 	}
+	e.keepUntold(u)
 	e.after(&u.timer, u.wait, func() { e.makeDue(u) })
 	u.wait *= 2
 }

@@ -25,6 +25,7 @@ func (e *Edge) page(u *ue) {
 		return
 	}
 	e.counters[Pages]++
+	e.touch(u)
 	tries := 0
 	var try func()
 	try = func() {
@@ -86,6 +87,7 @@ func (e *Edge) pageAt(g *gnb, names *pageNote) {
 
 func (e *Edge) unreachable(u *ue) {
 	e.counters[PagesUnanswered]++
+	e.touch(u)
 	if u.ending != nil {
 		e.forget(u)
 		return
@@ -138,6 +140,7 @@ func (e *Edge) settled(c *connection) {
 		return
 	}
 	c.settling = false
+	e.touchConn(c)
 	e.stop(&c.settleBy)
 	if c.ue != nil {
 		e.steer(c.ue)

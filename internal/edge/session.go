@@ -307,11 +307,19 @@ func (e *Edge) isOutdated(u *ue, n session.Network) bool {
 	return has != u.address && has != e.topology.AddressIn(n, u.address)
 }
 
+// sessionRelease is what a UE is told of a session's release: the transaction of its request, or zero, and a 5GSM cause.
+type sessionRelease struct{ transaction, cause uint8 }
+
+func (e *Edge) releaseCommand(id n2.SessionID, why sessionRelease) nas.Message {
+	return e.wrapped(uint8(id), &nas.PDUSessRelCmd{PDUSessId: uint8(id), PTI: why.transaction, Cause5GSM: smCause(why.cause), BackoffTimerValue: retryAfter(why.cause)})
+}
+
 // releaseSession ends a connected UE's session, and tells it (TS 24.501 6.3.3). The UE stays registered, and keeps its address.
 // If it is in another procedure, it is told only once. Should it miss that, it finds out when it next lists its sessions.
 func (e *Edge) releaseSession(u *ue, n session.Network, transaction, cause uint8) {
 	id := u.sessions[n].id
-	command := e.wrapped(uint8(id), &nas.PDUSessRelCmd{PDUSessId: uint8(id), PTI: transaction, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)})
+	why := sessionRelease{transaction, cause}
+	command := e.releaseCommand(id, why)
 	send := func() {
 		if u.sessions[n].id == id && u.conn.tunnels[n].teid != 0 {
 			e.releaseResources(u, n, n2.NormalRelease, e.sealed(u, command))
@@ -320,7 +328,7 @@ func (e *Edge) releaseSession(u *ue, n session.Network, transaction, cause uint8
 		}
 	}
 	if u.procedure == noProcedure || u.procedure == modifying && u.about == id {
-		u.about, u.releasing = id, n.Set()
+		u.about, u.releasing, u.releaseAs = id, n.Set(), why
 		e.begin(u, releasingSession, send, func() { e.resume(u) })
 	} else {
 		send()

@@ -151,6 +151,7 @@ func (n *smsAnswerNote) Code(c *wire.Codec) { c.Bytes(&n.container) }
 func (e *Edge) takeSMSAnswerNote(u *ue, note *smsAnswerNote) {
 	if answer, err := sms.Decode(note.container, true); err == nil {
 		e.takeSMSAnswer(&u.sms, answer)
+		e.touch(u)
 		e.tendSMS(u)
 	}
 }
@@ -242,6 +243,7 @@ func (e *Edge) answerSubmission(u *ue) {
 func (e *Edge) dropRefusedSMS(u *ue) {
 	if e.proxy.TakeSMSRefusal(e.now, u.phone) {
 		u.sms.open = false
+		e.touch(u)
 	}
 }
 

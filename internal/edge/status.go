@@ -38,7 +38,7 @@ type Refusal struct {
 
 // Status returns the edge's status. Its counts of connections and sessions are those of the last Flush.
 func (e *Edge) Status() Status {
-	s := Status{Registered: len(e.residents), Connected: e.census.connected, Sessions: e.census.sessions, Refusal: e.refusal, Counters: e.counters}
+	s := Status{Registered: len(e.residents) + e.proxy.Unrestored(), Connected: e.census.connected, Sessions: e.census.sessions, Refusal: e.refusal, Counters: e.counters}
 	calls := map[*gnb]int{}
 	for _, u := range e.callers {
 		if u.conn != nil {

@@ -79,13 +79,14 @@ type ue struct {
 	registered bool
 	place      int  // in Edge.residents, if it is registered
 	gone       bool // the edge has forgotten it
-	renamed    bool // by this process
+	renamed    bool // by this edge
 	lastGNB    *gnb // where it is paged first
 
 	// A UE is in one procedure at a time, or in one handover.
 	procedure    procedure
 	about        n2.SessionID     // the PDU session that is being modified or released
 	releasing    session.Networks // that one's network
+	releaseAs    sessionRelease
 	timer        timer
 	registration *registration // until it is registered
 	departure    *departure    // this edge is a handover's source
@@ -96,10 +97,11 @@ type ue struct {
 	barWatch        timer // runs while a bar waits for the end of an emergency
 	radioCapability []byte
 
-	counted census // its part of the edge's
-	touched bool   // its record may have changed
-	kept    []byte // the last that the proxy was given
-	window  window // by which it has to leave
+	counted census  // its part of the edge's
+	touched bool    // its record may have changed
+	kept    []byte  // the last that the proxy was given
+	keptAs  n2.TMSI // the id of its record of kind Dismissed, or zero
+	window  window  // by which it has to leave
 
 	awaitsPage     bool // it is in Edge.openings
 	awaitsDelivery bool // it is in Edge.deliveries
@@ -144,6 +146,7 @@ const (
 // begin starts a procedure: it calls send now, and again while there is no answer, and at last giveUp.
 func (e *Edge) begin(u *ue, p procedure, send, giveUp func()) {
 	u.procedure = p
+	e.touch(u)
 	tries := 0
 	var try func()
 	try = func() {
@@ -163,6 +166,7 @@ func (e *Edge) begin(u *ue, p procedure, send, giveUp func()) {
 // finish ends a UE's procedure, if it has one.
 func (e *Edge) finish(u *ue) {
 	u.procedure = noProcedure
+	e.touch(u)
 	e.stop(&u.timer)
 }
 
@@ -314,7 +318,7 @@ func (e *Edge) rename(u *ue) {
 	if u.formerTMSI != u.tmsi {
 		return
 	}
-	for u.tmsi == 0 || u.tmsi == ^n2.TMSI(0) || e.byTMSI[u.tmsi] != nil {
+	for u.tmsi == 0 || u.tmsi == ^n2.TMSI(0) || e.withName(u.tmsi) != nil {
 		u.tmsi = n2.TMSI(e.random())
 	}
 	e.byTMSI[u.tmsi], u.renamed = []*ue{u}, true

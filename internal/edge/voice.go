@@ -90,6 +90,7 @@ func (e *Edge) watchVoice(u *ue) {
 		e.after(&u.voice.timer, voiceQuiet, func() { e.watchVoice(u) })
 	} else if u.conn != nil {
 		u.conn.refusals = refusals{}
+		e.touch(u)
 	}
 	e.resume(u)
 }
@@ -152,6 +153,7 @@ func (c *connection) awaitsModification() bool {
 // modifyAfresh forgets what was asked of a connection's last gNB, or on its last association. resume asks again.
 func (e *Edge) modifyAfresh(c *connection) {
 	c.refusals = refusals{}
+	e.touchConn(c)
 	if c.ue.procedure == modifying {
 		e.finish(c.ue)
 	}

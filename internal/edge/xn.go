@@ -66,7 +66,7 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 		e.counters[HandoversFailed]++
 		e.tellAbout(g, m.AMF, failure)
 	}
-	c := e.connections[m.AMF]
+	c := e.connection(m.AMF)
 	if c == nil || e.mayShareID(c) || c.ue == nil || c.ue.conn != c || c.tunnels.active() == 0 {
 		refuse(n2.UnknownLocalID)
 		return

@@ -49,6 +49,9 @@ func (b *Beam) Release(now mono.Time, i Index, which session.Networks) {
 // Waiting returns the networks of which a relayed phone keeps packets.
 func (b *Beam) Waiting(i Index) session.Networks { return b.phones[i].relayed.told }
 
+// Kept returns the bodies of the records that a relayed phone keeps, for TakeForwarded. It changes nothing, so a Relay may call it.
+func (b *Beam) Kept(i Index) [][]byte { return b.phones[i].relayed.bodies }
+
 // Discard drops the packets that a relayed phone has kept of some networks. For all networks, it drops notes too.
 func (b *Beam) Discard(i Index, which session.Networks) {
 	p := b.phones[i]

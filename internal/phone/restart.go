@@ -3,7 +3,6 @@ package phone
 import (
 	"math"
 	"slices"
-	"time"
 
 	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
@@ -27,8 +26,8 @@ type Remains struct {
 	Reopen  Reopen
 }
 
-// Restore creates a phone from its remains. It asks its core to go on serving it after a wait, or at once if it was in a call.
-func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID, wait time.Duration) (Index, error) {
+// Restore creates a phone from its remains. It asks its core to go on serving it.
+func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID) (Index, error) {
 	b.advance(now)
 	p, err := b.takeIn(from.State, from.TakenAt, core)
 	if err != nil {
@@ -57,10 +56,7 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID, wait ti
 	if from.Frozen {
 		p.relayed.branch = p.relayed.branch.Next(b.random.Uint32())
 	}
-	p.state, p.retryAt = searching, now.Add(wait)
-	if voiceAt := p.flows.voiceAt; voiceAt != 0 && now.Sub(voiceAt) < time.Duration(skippedPackets[frame.Voice])*frameEvery {
-		p.retryAt = now
-	}
+	p.state, p.retryAt = searching, now
 	p.wake(p.retryAt)
 	return p.index, nil
 }
@@ -126,12 +122,4 @@ func (p *phone) summed(n *count) bool {
 		found = found || o.receipt == n
 	}
 	return found
-}
-
-// Hurry ends the wait of a phone that has been restored.
-func (b *Beam) Hurry(now mono.Time, i Index) {
-	if p := b.at(now, i); p.state == searching && p.askedAt == 0 && p.retryAt > now {
-		p.retryAt = now
-		p.wake(now)
-	}
 }

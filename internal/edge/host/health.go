@@ -80,8 +80,6 @@ func (l *loop) unready(now mono.Time) error {
 		return errors.New("it is stopping")
 	case l.topology.EdgeOf(l.self) == nil || l.topology.Revoked(l.self):
 		return errors.New("it is retired or revoked")
-	case l.edge.Proxy().Restoring():
-		return errors.New("it is restoring its UEs")
 	case !l.edge.Proxy().HearsCore(now):
 		return fmt.Errorf("%s does not answer it", l.topology.EdgeOf(l.self).Core)
 	case !l.peer.CaughtUp():

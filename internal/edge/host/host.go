@@ -40,8 +40,6 @@ const (
 	windDownEvery     = 10 * time.Millisecond
 	// mostMemoryBytes is room for several footprints. Only what is used is allocated.
 	mostMemoryBytes = 1 << 30
-	// mostPathsBytes is room for 32 times the gNBs that an edge may list.
-	mostPathsBytes = 64 << 10
 )
 
 // ErrRestart is the cause with which to end the context of Run if another process follows at once. The last counts are left to
@@ -62,7 +60,7 @@ type Edge struct {
 	Log          *slog.Logger
 	Flight       *flight.Recorder // may be nil
 	Lab          Lab              // nil outside the lab
-	Listening    func()           // is called, unless it is nil, once the last process's UEs are restored and N2 is open
+	Listening    func()           // is called, unless it is nil, once N2 is open
 }
 
 // Run serves the edge's gNBs until ctx ends. Then it finishes its handovers, hands in its last counts, and leaves its associations and UEs to its next process.
@@ -119,14 +117,6 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	l.courier = udp.NewCourier(l.n3, core)
 	defer l.courier.Close()
 	lab.Watch(l.edge.Proxy(), l.n3)
-	if memory, unusable := e.memory("paths1", mostPathsBytes); unusable == nil {
-		defer func() { err = errors.Join(err, memory.Close(l.stopping && l.leavesNothing())) }()
-		l.edge.RetainPaths(memory)
-	}
-	if memory, unusable := e.memory("roster1", mostMemoryBytes); unusable == nil {
-		defer func() { err = errors.Join(err, memory.Close(l.stopping && l.leavesNothing())) }()
-		l.edge.RetainConnections(memory)
-	}
 	if store, last, unusable := openNameStore(e.DataDir, e.Log); unusable != nil {
 		warnOfNames(e.Log, unusable)
 	} else {
@@ -138,9 +128,6 @@ func (e Edge) Run(ctx context.Context) (err error) {
 		e.Log.Info("it goes on with the UEs of its last process", "ues", left)
 	}
 	l.openN2(settings.N2.Port())
-	for ctx.Err() == nil && l.edge.Proxy().Restoring() {
-		l.turn(0)
-	}
 	l.serving = ctx.Err() == nil
 	e.Log.Info("listening", "n2", settings.N2, "n3", settings.N3, "core", settings.Core)
 	if e.Listening != nil {

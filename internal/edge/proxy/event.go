@@ -38,7 +38,8 @@ const (
 	// Left says that Edge has the UE now. It may follow a Cancel that came too late. Only Told may follow it.
 	Left
 
-	// Restored gives a UE of the edge's last process: its IMSI, its standing and the Data of Remember. Attached or Ended follows.
+	// Restored is only given to an Heir. It has a UE of an earlier process: its IMSI, its standing and the Data of Remember.
+	// Attached or Ended follows. If it has only the Data, the session could not be restored.
 	Restored
 	// Dormant has no UE. It says that Rescue could take Edge's Session, and gives the IMSI and the latest Data of Remember.
 	Dormant
@@ -117,10 +118,12 @@ func (p *Proxy) emit(u *ue, e Event) {
 
 func (q *queue) add(e Event) { q.events = append(q.events, e) }
 
-func (p *Proxy) emitStanding(u *ue, e Event) {
+func (p *Proxy) emitStanding(u *ue, e Event) { p.emit(u, p.withStanding(u, e)) }
+
+func (p *Proxy) withStanding(u *ue, e Event) Event {
 	s := p.beam.Standing(u.id.index())
 	e.IMSI, e.Session, e.Address, e.Service, e.Barred, e.NoCredit = u.imsi, s.ID, s.Address, s.Service, s.Barred, s.NoCredit
-	p.emit(u, e)
+	return e
 }
 
 // observer is the Proxy as a phone.Observer and a phone.Relay.
@@ -153,6 +156,7 @@ func (p observer) Packet(now mono.Time, i phone.Index, from phone.Stamp, carried
 	if p.witness != nil {
 		p.witness.Packet(now, p.ues[i].id, from, carried, ip)
 	}
+	p.dropHeld(p.ues[i])
 	p.delivering = p.ues[i].id
 	p.deliver(now, p.delivering, p.beam.NetworkOf(i, ip), ip)
 	p.delivering = 0
@@ -186,6 +190,7 @@ func (p observer) Offered(i phone.Index) {
 
 func (p observer) Waiting(i phone.Index) {
 	if u := p.ues[i]; u.phase != closing {
+		p.keepHeld(u)
 		p.emit(u, Event{Kind: Waiting})
 	}
 }
@@ -200,5 +205,6 @@ func (p observer) Outdated(i phone.Index) {
 }
 
 func (p observer) Forward(i phone.Index, body []byte) {
+	p.dropHeld(p.ues[i])
 	p.forwardDownlink(p.ues[i], body)
 }

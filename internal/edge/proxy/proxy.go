@@ -10,7 +10,7 @@
 //	inbox.go      when an edge acts on that
 //	standby.go    the checkpoints that edges keep of each other's UEs
 //	rescue.go     going on from a copy that may be old
-//	restart.go    what the edge's next process goes on from
+//	restart.go    what the edge's successor goes on from, and restore.go how
 //	books.go      how a packet and its count stay together through a kill
 //
 // A Proxy is a pure state machine for one goroutine. It owns the mesh and the radio, which share the edge's one socket.
@@ -65,6 +65,7 @@ const (
 type ue struct {
 	id         UE
 	phase      phase
+	held       bool // it has a heldRecord
 	imsi       session.IMSI
 	attached   bool           // the edge has been told so
 	refusal    session.Cause  // the latest
@@ -103,9 +104,7 @@ type Proxy struct {
 	leaders       map[session.ShardID]int // the replica of each home that last answered
 	warmAt        mono.Time
 	uptime        uptime
-	unrestored    []*left
-	restoredAt    mono.Time
-	resumeAt      mono.Time // when the next of those is to ask its core
+	remains       remains
 	records       *records.Store
 	reopen        phone.Reopen
 	proving       []*ue // see afterProof
@@ -180,10 +179,9 @@ func (p *Proxy) receive(now mono.Time, d udp.Datagram, toMesh func(mono.Time, ud
 	switch {
 	case len(d.Data) == 0:
 	case d.Data[0]&udp.ProtocolMask == udp.ProtocolMesh:
-		if !p.Restoring() {
-			toMesh(now, d)
-		}
+		toMesh(now, d)
 	default:
+		p.restoreReceivers(d.Data)
 		p.beam.ReceiveAfter(d.Waited, now, d.Data)
 	}
 	p.doChores()
@@ -192,7 +190,7 @@ func (p *Proxy) receive(now mono.Time, d udp.Datagram, toMesh func(mono.Time, ud
 // Flush runs the timers, sends what has gathered, and returns when to call it again. Events may follow from it.
 func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	p.now = now
-	p.restoreSome(restoredPerTurn)
+	restoreAt := p.restoreSome()
 	p.keepLinks()
 	p.turnInbox()
 	p.takeProofs()
@@ -202,9 +200,6 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	p.sendOwedCheckpoints()
 	p.doChores()
 	next = p.beam.Flush(now)
-	if p.Restoring() {
-		return now
-	}
 	if len(p.chores) > 0 {
 		next = now
 	}
@@ -212,16 +207,13 @@ func (p *Proxy) Flush(now mono.Time) (next mono.Time) {
 	if !p.meshApart {
 		next = min(next, p.mesh.Flush(now))
 	}
-	return min(next, p.timers.next(), p.warmAt, p.checkpointsDueAt(), p.inboxDueAt())
+	return min(next, restoreAt, p.timers.next(), p.warmAt, p.checkpointsDueAt(), p.inboxDueAt())
 }
 
 // FlushMesh does the mesh's part of Flush, which from then on leaves that out. A host calls it just before it flushes the socket, with
 // a new reading of the clock. The mesh times its links by that, and would otherwise take the length of a busy turn for a queue on them.
 func (p *Proxy) FlushMesh(now mono.Time) (next mono.Time) {
 	p.meshApart = true
-	if p.Restoring() {
-		return now
-	}
 	return p.mesh.Flush(now)
 }
 
@@ -309,7 +301,9 @@ func (p *Proxy) at(now mono.Time, id UE) *ue {
 	return u
 }
 
+// withSession returns the UE that has a session, or nil. It restores one that an earlier process has left.
 func (p *Proxy) withSession(id session.ID) *ue {
+	p.restoreSession(id)
 	i, found := p.beam.Find(id)
 	if !found || int(i) >= len(p.ues) {
 		return nil
@@ -332,9 +326,6 @@ func (p *Proxy) sendUp(u *ue, ip []byte) {
 	case u.frozen:
 		p.forward(u, &uplink{move: u.move, Packet: ip})
 	case u.phase == resident:
-		if !u.attached {
-			p.beam.Hurry(p.now, u.id.index())
-		}
 		p.beam.SendPacket(p.now, u.id.index(), ip)
 	case u.phase == incoming || u.phase == committing:
 		p.keepUplink(u, ip)
@@ -372,7 +363,8 @@ func (p *Proxy) Waiting(id UE) session.Networks {
 
 // Discard drops what has been kept of some networks. The next packet of each brings another Waiting event.
 func (p *Proxy) Discard(id UE, which session.Networks) {
-	if p.at(p.now, id) != nil {
+	if u := p.at(p.now, id); u != nil {
+		p.dropHeld(u)
 		p.beam.Discard(id.index(), which)
 	}
 }

@@ -197,7 +197,8 @@ func (u *ue) holdsBooks() bool {
 // takes no more packets, and its counts are saved at once. Stop reports whether they all are, but for those that have left.
 // Keep turning, and call it again, until then.
 func (p *Proxy) Stop(now mono.Time, calls bool) (saved bool) {
-	p.now, saved = now, !p.Restoring()
+	p.RestoreAll(now)
+	saved = true
 	for _, u := range p.ues {
 		if u != nil && u.holdsBooks() && (calls || !p.beam.InCall(now, u.id.index())) {
 			p.closeBooks(u)

@@ -129,7 +129,7 @@ func (s *site) start() {
 		s.t.Fatal(err)
 	}
 	s.ues = map[proxy.UE]*ue{}
-	s.do(func(now mono.Time) { s.proxy.KeepUEsIn(now, records.Open(&s.memory)) })
+	s.do(func(now mono.Time) { s.proxy.KeepUEsIn(now, records.Open(&s.memory), s) })
 }
 
 func (s *site) do(act func(now mono.Time)) {
@@ -161,6 +161,13 @@ func (f *footprint) named(data []byte) *ue {
 	return f.all[i]
 }
 
+func (*site) Expect(proxy.Serial, []byte) bool { return false }
+
+func (s *site) Inherit(_ mono.Time, e *proxy.Event) {
+	u := s.named(e.Data)
+	s.ues[e.UE], u.id, u.served = u, e.UE, false
+}
+
 func (s *site) take(e proxy.Event) {
 	p, u := s.proxy, s.ues[e.UE]
 	switch e.Kind {
@@ -176,9 +183,6 @@ func (s *site) take(e proxy.Event) {
 			p.Remember(now, e.UE, numberOf(u))
 			p.Release(now, e.UE, session.AllNetworks)
 		})
-	case proxy.Restored:
-		u = s.named(e.Data)
-		s.ues[e.UE], u.id, u.served = u, e.UE, false
 	case proxy.Incoming:
 		u = s.named(e.Data)
 		s.ues[e.UE], u.next = u, e.UE

@@ -25,7 +25,19 @@ const (
 	SCTPUnread  // a message that has been acknowledged, and not yet acted on
 )
 
-// Those of gNBs and their connections are from 32.
+// Those of gNBs and their connections.
+const (
+	Self        Kind = 32 + iota // what the edge knows of itself. Its id is zero.
+	Plan                         // the moves that are near. Likewise.
+	Association                  // by its number
+	GNB                          // by its ID: what it said when it set up
+	Answerer                     // likewise: that it answers on N3, and how far
+	Connection                   // by its AMF UE NGAP ID
+	Opening                      // a first message that waits, by its number
+	Untold                       // a UE that is searched for, by its 5G-TMSI
+	Dismissed                    // an idle UE that has yet to hear of its session's end, likewise
+	Held                         // the packet for which a UE is paged, by the proxy's serial number of that UE
+)
 
 // Those of handovers are from 48.
 const (

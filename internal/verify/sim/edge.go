@@ -35,8 +35,6 @@ type edgeNode struct {
 	all      []*ueContext // of its latest life, in the order in which they began
 	waiting  []func()     // what its gNBs have said while it was paused
 	slate    slate
-	paths    slate
-	roster   slate
 	dormant  map[session.ID]*handset
 	former   []*ueContext     // of its last life, while its gNBs retain them
 	counted  []*counter       // of every context since the machine was last lost
@@ -99,7 +97,8 @@ func (e *edgeNode) startProxy(cfg mesh.Config) (err error) {
 	}
 	e.proxy.SetWitness(e)
 	e.dormant = map[session.ID]*handset{}
-	e.proxy.KeepUEsIn(e.clock.read(), records.Open(&e.slate))
+	e.proxy.KeepUEsIn(e.clock.read(), records.Open(&e.slate), e)
+	e.proxy.RestoreAll(e.clock.read())
 	e.takeEvents()
 	for _, c := range e.former {
 		if e.contexts[c.ue] != c {
@@ -141,7 +140,7 @@ func (e *edgeNode) kill() {
 	for _, c := range e.former {
 		c.lose()
 	}
-	e.slate, e.paths, e.roster, e.former, e.counted = nil, nil, nil, nil, nil
+	e.slate, e.former, e.counted = nil, nil, nil
 }
 
 // killProcess leaves the machine running, and its gNBs retain their UEs. That excuses no unbilled byte, and no lost session.

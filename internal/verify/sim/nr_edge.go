@@ -84,10 +84,11 @@ func (s *site) startWhole(cfg mesh.Config) (err error) {
 	}
 	s.proxy, s.copies, s.whole.OnSeal = s.whole.Proxy(), map[proxy.UE]*ueCopy{}, s.checkCount
 	s.proxy.SetWitness(s)
-	s.whole.RetainPaths(&s.paths)
-	s.whole.RetainConnections(&s.roster)
 	s.whole.RecallNames(s.names)
 	s.whole.Retain(s.clock.read(), records.Open(&s.slate))
+	for _, a := range s.whole.Associations() {
+		s.whole.AssociationDown(s.clock.read(), a)
+	}
 	for _, t := range s.towers {
 		t.redial()
 	}

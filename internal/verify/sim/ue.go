@@ -226,8 +226,6 @@ func (e *edgeNode) take(event *proxy.Event) {
 	switch event.Kind {
 	case proxy.Challenged:
 		c.answer(event)
-	case proxy.Restored:
-		e.restore(event)
 	case proxy.Dormant:
 		e.dormant[event.Session] = w.contextIn(event.Data).h
 	case proxy.DormantDropped:

@@ -9,7 +9,14 @@ import (
 // This file plays a UE whose edge has restarted or died.
 
 // restore gives a context that the gNB has retained to the edge's new process. A handover that was under way is cancelled.
-func (e *edgeNode) restore(event *proxy.Event) {
+// Expect implements proxy.Heir.
+func (*edgeNode) Expect(proxy.Serial, []byte) bool { return true }
+
+// Inherit implements proxy.Heir.
+func (e *edgeNode) Inherit(_ mono.Time, event *proxy.Event) {
+	if event.UE == 0 {
+		return
+	}
 	c := e.w.contextIn(event.Data)
 	c.ue, c.gone, c.holds, c.asking, c.target, c.standby = event.UE, false, true, false, nil, nil
 	e.contexts[c.ue], e.all = c, append(e.all, c)

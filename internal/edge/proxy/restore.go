@@ -1,0 +1,296 @@
+package proxy
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/table"
+	"baton/internal/base/wire"
+	"baton/internal/edge/records"
+	"baton/internal/model/session"
+	"baton/internal/phone"
+	"baton/internal/protocol/radio"
+)
+
+// A footprint takes half a second of the loop to restore, and a call cannot wait so long. So a successor begins with only an index,
+// and is deaf to nothing. It restores a UE when a packet, a message or the edge names it, and the others in the background.
+const (
+	// urgentPerTurn of those that the edge wants soon take about 2 ms.
+	urgentPerTurn = 128
+	// restoreEvery paces the rest, which then take a tenth of the loop, and little of their core's time.
+	restoreEvery = time.Second / 8000
+	restoreBurst = 2 * time.Millisecond
+)
+
+// Serial names a UE in the records. It is the same in every process, and a UE is not.
+type Serial uint32
+
+// Serial returns a UE's. That of no UE is zero.
+func (u UE) Serial() Serial { return Serial(u.serial()) }
+
+// Heir is the edge, as it takes over the UEs of an earlier process.
+type Heir interface {
+	// Expect is shown the Data of Remember of each, and reports whether that UE is to be restored soon. It may not call the Proxy.
+	Expect(s Serial, data []byte) (urgent bool)
+	// Inherit is given each Restored event, before any other about that UE. It may call the Proxy.
+	Inherit(now mono.Time, e *Event)
+}
+
+// left is a UE that an earlier process has left.
+type left struct {
+	serial   Serial
+	served   bool // it is not over
+	restored bool
+	session  session.ID
+	earlier  *left // a copy of the same session, from before that came back to this edge
+	id       UE    // once it is restored, unless that has failed
+}
+
+// remains is the index of those.
+type remains struct {
+	heir           Heir
+	all            []left                         // by rising serial
+	bySession      table.Table[session.ID, *left] // the latest copy of each that is not restored
+	urgent, others []*left
+	served         int // how many of those are still to be restored
+	turnedAt       mono.Time
+	nextAt         mono.Time // of the others
+	reader         radio.Reader
+}
+
+// KeepUEsIn gives a new Proxy its records, before any UE, and returns how many UEs an earlier process has left there to be served.
+func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served int) {
+	p.now, p.records = now, s
+	p.restoreChannels()
+	p.resumeChannels()
+	r, serials := &p.remains, p.serialsInRecords()
+	r.heir, r.all = heir, make([]left, len(serials))
+	for i, serial := range serials {
+		l, own := &r.all[i], p.ownOf(serial)
+		*l = left{serial: Serial(serial), served: !own.isOver(), session: own.source.move.Session}
+		if state, ok := p.stateOf(serial); ok {
+			l.session = phone.SessionOf(state.state).ID
+		}
+		if l.session != 0 {
+			latest := r.bySession.At(l.session)
+			l.earlier, *latest = *latest, l
+		}
+		if l.served {
+			r.served++
+		}
+		if !l.served || heir.Expect(l.serial, own.data) || len(own.lent) > 0 || own.source.target != 0 {
+			r.urgent = append(r.urgent, l)
+		} else {
+			r.others = append(r.others, l)
+		}
+		p.serial = uint32(serial)
+	}
+	return r.served
+}
+
+// serialsInRecords returns them in rising order.
+func (p *Proxy) serialsInRecords() []uint64 {
+	all := p.records.IDs(records.ProxyUE)
+	for _, k := range [...]records.Kind{records.Checkpoint, records.Counters} {
+		known := all
+		for _, serial := range p.records.IDs(k) {
+			for len(known) > 0 && known[0] < serial {
+				known = known[1:]
+			}
+			if len(known) == 0 || known[0] != serial {
+				all = append(all, serial)
+			}
+		}
+		slices.Sort(all)
+	}
+	return all
+}
+
+// ownOf returns a UE's record, or an empty one. Its data is valid until the next commit.
+func (p *Proxy) ownOf(serial uint64) (r ownRecord) {
+	c := wire.Reader(p.records.Get(records.ProxyUE, serial))
+	if r.Code(&c); c.Err() != nil {
+		return ownRecord{}
+	}
+	return r
+}
+
+func (p *Proxy) stateOf(serial uint64) (r stateRecord, ok bool) {
+	c := wire.Reader(p.records.Get(records.Checkpoint, serial))
+	r.Code(&c)
+	return r, c.Err() == nil
+}
+
+func (r *ownRecord) isOver() bool { return r.over || r.staged || len(r.data) == 0 }
+
+// Restoring reports whether some UEs may have yet to be restored.
+func (p *Proxy) Restoring() bool { return len(p.remains.urgent)+len(p.remains.others) > 0 }
+
+// Unrestored returns how many UEs that are to be served have yet to be restored.
+func (p *Proxy) Unrestored() int { return p.remains.served }
+
+// Restore returns what a UE of an earlier process is called in this one, or zero. It restores that UE, unless it has.
+func (p *Proxy) Restore(now mono.Time, s Serial) UE {
+	p.now = now
+	i, found := slices.BinarySearchFunc(p.remains.all, s, func(l left, s Serial) int { return cmp.Compare(l.serial, s) })
+	if !found {
+		return 0
+	}
+	p.restoreWithCopies(&p.remains.all[i])
+	return p.remains.all[i].id
+}
+
+// RestoreAll leaves no UE for later.
+func (p *Proxy) RestoreAll(now mono.Time) {
+	p.now = now
+	r := &p.remains
+	for p.restoreNext(&r.urgent) || p.restoreNext(&r.others) {
+	}
+}
+
+// restoreSome does a turn's part of the background, and returns when the next is due.
+func (p *Proxy) restoreSome() mono.Time {
+	r := &p.remains
+	if !p.Restoring() {
+		return mono.Never
+	}
+	if r.turnedAt != p.now {
+		r.turnedAt, r.nextAt = p.now, max(r.nextAt, p.now.Add(-restoreBurst))
+		for left := urgentPerTurn; left > 0 && p.restoreNext(&r.urgent); left-- {
+		}
+		for len(r.urgent) == 0 && !p.Yields() && r.nextAt <= p.now && p.restoreNext(&r.others) {
+			r.nextAt = r.nextAt.Add(restoreEvery)
+		}
+	}
+	if len(r.urgent) > 0 {
+		return p.now + 1
+	}
+	return p.now.Add(restoreBurst / 2)
+}
+
+// restoreNext reports false if all of a queue had been restored.
+func (p *Proxy) restoreNext(queue *[]*left) bool {
+	for len(*queue) > 0 {
+		l := (*queue)[0]
+		*queue = (*queue)[1:]
+		if !l.restored {
+			p.restoreWithCopies(l)
+			return true
+		}
+	}
+	*queue = nil
+	return false
+}
+
+// restoreReceivers precedes the reading of a radio datagram.
+func (p *Proxy) restoreReceivers(datagram []byte) {
+	if r := &p.remains.reader; p.Restoring() && r.Reset(datagram) {
+		for r.Next() {
+			p.restoreSession(r.Session)
+		}
+	}
+}
+
+func (p *Proxy) restoreSession(id session.ID) {
+	if id == 0 {
+		return
+	}
+	if l := p.remains.bySession.Get(id); l != nil {
+		p.remains.bySession.Delete(id)
+		p.restoreOldestFirst(l)
+	}
+}
+
+// restoreWithCopies restores all copies of a session together, since an earlier one would otherwise end it.
+func (p *Proxy) restoreWithCopies(l *left) {
+	p.restoreSession(l.session)
+	p.restoreOldestFirst(l)
+}
+
+func (p *Proxy) restoreOldestFirst(l *left) {
+	if l == nil || l.restored {
+		return
+	}
+	l.restored = true
+	if l.served {
+		p.remains.served--
+	}
+	p.restoreOldestFirst(l.earlier)
+	p.restore(l)
+}
+
+// restore takes a UE over, with its records.
+func (p *Proxy) restore(l *left) {
+	serial := uint64(l.serial)
+	own := p.ownOf(serial)
+	own.data = slices.Clone(own.data)
+	from := own.source
+	if own.staged && from.target != 0 {
+		p.send(from.target, &rejected{told{move: from.move}, session.CauseTargetNotReady})
+	}
+	u := p.restorePhone(l, &own)
+	switch {
+	case u == nil:
+		p.wipe(serial)
+		if l.served {
+			p.remains.heir.Inherit(p.now, &Event{Kind: Restored, Data: own.data})
+		}
+		return
+	case len(u.data) == 0 && len(u.lent) == 0 && (own.over || from.target == 0): // it was let go, or was still registering
+		p.letGo(u, session.CauseNone)
+		return
+	case own.isOver():
+		p.retire(u)
+		return
+	}
+	p.figures[restored]++
+	for _, lent := range u.lent {
+		if lent.move.Number != 0 {
+			p.send(lent.target, &cancel{lent.move})
+		}
+		p.beginDoubt(u)
+	}
+	if from.target != 0 {
+		u.arrival = &arrival{source: from.target, move: from.move}
+		p.tellSource(u)
+	}
+	p.restoreHeld(u)
+	p.remains.heir.Inherit(p.now, new(p.withStanding(u, Event{Kind: Restored, UE: u.id, Data: slices.Clone(u.data)})))
+}
+
+// restorePhone returns nil if the UE has no checkpoint that can be used.
+func (p *Proxy) restorePhone(l *left, own *ownRecord) *ue {
+	r, ok := p.stateOf(uint64(l.serial))
+	if !ok {
+		return nil
+	}
+	if earlier := p.withSession(l.session); earlier != nil && earlier.phase == closing {
+		p.retire(earlier) // the session has come back since that copy ended, so it owes no goodbye
+	}
+	i, err := p.beam.Restore(p.now, phone.Remains{
+		State: r.state, TakenAt: min(p.records.Clock().Recall(r.takenAt), p.now), Books: p.records.Get(records.Counters, uint64(l.serial)),
+		Frozen: len(own.lent) > 0, Reopen: p.reopen,
+	}, p.core)
+	if err != nil {
+		return nil
+	}
+	u := p.addAs(uint32(l.serial), i, resident)
+	l.id, u.imsi, u.data = u.id, own.imsi, own.data
+	u.lent, u.cancelled = own.lent, slices.Clone(own.lent)
+	p.takeBackUnsent(u)
+	p.restoreVerdicts(u)
+	p.beam.Outdate(i) // it has skipped numbers, and so must the next process
+	return u
+}
+
+func (p *Proxy) restoreHeld(u *ue) {
+	var held heldRecord
+	if record := p.records.Get(records.Held, u.id.serial()); record != nil && wire.Decode(slices.Clone(record), &held) == nil {
+		u.held = true
+		for _, body := range held {
+			p.beam.TakeForwarded(p.now, u.id.index(), body)
+		}
+	}
+}
