@@ -160,10 +160,6 @@ func BenchmarkEdgeFootprint(b *testing.B) {
 	e.measure("restart", callLimit, after(deploy.EdgeRestartSignal))
 	e.measure("kill", callLimit, after(syscall.SIGKILL))
 	e.measure("stop", callLimit, after(syscall.SIGTERM))
-	for _, m := range e.masts {
-		m.do(func() { m.Retains = false })
-	}
-	e.measure("unretained", 5*time.Second, after(syscall.SIGKILL))
 	if lost := count(e.masts, func(u *nr.UE) bool { return !hasSession(u) || u.Registrations+u.Sessions != 2 }); lost > 0 {
 		b.Errorf("%d UEs lost their session", lost)
 	}

@@ -138,7 +138,6 @@ func (s *site) footprint() *footprint {
 			Fault: func(err error) { s.t.Error(err) }, Radio: 4 * time.Millisecond,
 		}
 		m.GNB = m.network.NewGNB(listed.ID, listed.Address, mastLink{m})
-		m.Retains = true
 		running.Go(func() { m.run(ctx, func(d udp.Datagram) { m.GNB.N3(d.From.Addr(), d.Data) }, func() {}) })
 		running.Go(func() {
 			m.Connect(ctx, listed.Address, sctp.Address{AddrPort: settings.N2, UDPPort: settings.SCTPOverUDP}, m.do)

@@ -216,16 +216,9 @@ func TestAnEdgeThatIsStoppedOrKilledKeepsItsSessions(t *testing.T) {
 	a := s.air()
 	g := a.tower(1)
 	c := a.calls(4, g)
-	reconnect := func(retains bool) {
-		a.await("the gNB learns of the restart", func() bool { return errors.Is(g.ended, io.EOF) })
-		a.loop.Do(func() { g.Retains = retains })
-		a.connect(g)
-		c.talk()
-	}
 	c.talk()
 	s.ok("restart", "edge-1")
-	c.talk() // N3 does not wait for N2
-	reconnect(true)
+	c.talk()
 
 	// A kill may leave one turn's packets unbilled, so it comes in a pause.
 	c.awaitExactBills()
@@ -236,9 +229,21 @@ func TestAnEdgeThatIsStoppedOrKilledKeepsItsSessions(t *testing.T) {
 		}
 		return nil
 	})
-	reconnect(false)
+	c.talk()
+	s.requireUnseen(a, g)
 	c.checkSessionsKept()
 	c.awaitExactBills()
+}
+
+// requireUnseen demands that the first edge's gNB still has its association, and that no UE has had to connect again.
+func (s *site) requireUnseen(a *air, g *tower) {
+	s.t.Helper()
+	s.shows(`edge-1.0.0 +plane-1 +up +1/1 +4 +4 +4\n`)
+	var ended error
+	a.loop.Do(func() { ended = g.ended })
+	if ended != nil || !strings.Contains(s.edgeMetrics(0), "\nbaton_edge_service_requests_total 0\n") {
+		s.t.Errorf("a UE has had to connect again, or the association has ended: %v", ended)
+	}
 }
 
 func TestAnEdgeIsAddedRestartedAndRevoked(t *testing.T) {

@@ -75,8 +75,7 @@ type GNB struct {
 	Address netip.Addr `yaml:"address"`            // the address that its SCTP comes from
 	N3      netip.Addr `yaml:"n3,omitempty"`       // the address at which its tunnels end (default: the same)
 	GTPPort uint16     `yaml:"gtp_port,omitempty"` // the port at which its tunnels end (default 2152)
-	// Retains is the operator's word that it keeps its UEs through the edge's restart. NGAP has a gNB say so only afterwards.
-	Retains bool `yaml:"retains,omitempty"` // true if it keeps its UEs while its edge restarts, so that `baton upgrade` need not wait for its calls
+	Retains bool       `yaml:"retains,omitempty"`  // has no effect; a file of 0.7.0 may have it
 }
 
 // SameStation reports whether two entries have one ID and the same addresses.

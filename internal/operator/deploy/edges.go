@@ -99,7 +99,11 @@ func (m *Machine) stop(ctx context.Context, id session.NodeID) (was bool, err er
 
 // restartEdge has no shard to spare it, and its calls are silent meanwhile.
 func (m *Machine) restartEdge(ctx context.Context, id session.NodeID) error {
-	if _, err := m.process(id).stopBy(context.WithoutCancel(ctx), EdgeRestartSignal, time.Millisecond); err != nil {
+	signal, err := m.signalForEdge(ctx, id)
+	if err != nil {
+		return err
+	}
+	if _, err := m.process(id).stopBy(context.WithoutCancel(ctx), signal, time.Millisecond); err != nil {
 		return err
 	}
 	if err := m.start(id); err != nil {

@@ -14,7 +14,9 @@ func (m *Machine) Recycle(ctx context.Context, id session.NodeID, old *Running) 
 	name := m.Topology.NodeName(id)
 	signal := syscall.SIGTERM
 	if m.isEdge(id) {
-		signal = EdgeRestartSignal
+		if signal, err = m.signalForEdge(ctx, id); err != nil {
+			return nil, err
+		}
 	}
 	if err := syscall.Kill(old.PID, signal); err != nil {
 		return nil, fmt.Errorf("stopping %s: %w", name, err)

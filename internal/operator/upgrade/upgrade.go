@@ -8,14 +8,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os/exec"
-	"regexp"
 	"slices"
-	"strconv"
 	"time"
 
 	"baton/internal/model/federation"
-	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/operator/api/client"
 	"baton/internal/operator/deploy"
@@ -87,7 +83,7 @@ func (u *Upgrader) waiting(local []session.NodeID) (waiting []session.NodeID, er
 // check refuses an upgrade that would leave a process unable to start, or that would drop calls.
 func (u *Upgrader) check(ctx context.Context, waiting []session.NodeID) error {
 	t := u.Machine.Topology
-	speaks, err := levelOf(ctx, u.Machine.Executable)
+	speaks, err := deploy.LevelOf(ctx, u.Machine.Executable)
 	if err != nil {
 		return err
 	}
@@ -118,23 +114,4 @@ func indispensable(t *federation.Topology, id session.NodeID) string {
 		return "its shard has fewer than three nodes"
 	}
 	return ""
-}
-
-var statedLevel = regexp.MustCompile(` level (\d+)\n$`)
-
-// levelOf asks a binary for the newest level that it speaks.
-func levelOf(ctx context.Context, executable string) (level.Level, error) {
-	if _, err := deploy.VersionOf(executable); err != nil {
-		return 0, err
-	}
-	out, err := exec.CommandContext(ctx, executable, "version").Output()
-	if err != nil {
-		return 0, fmt.Errorf("%s does not run here: %w", executable, err)
-	}
-	stated := statedLevel.FindSubmatch(out)
-	if stated == nil {
-		return 0, fmt.Errorf("%s states no level, so it is too old to run beside this release", executable)
-	}
-	n, err := strconv.ParseUint(string(stated[1]), 10, 8)
-	return level.Level(n), err
 }
