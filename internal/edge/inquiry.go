@@ -24,6 +24,9 @@ import (
 //	UE -> Authentication Response -> answerNote ->  checks RES*, and moves the UE
 //
 // Until then the UE is not disturbed where it is. It keeps its keys, since no Security Mode Command follows.
+//
+// The answer may be plain (TS 24.501 4.4.4.3). A UE that sends it so, as OpenAirInterface's does, may have dropped its old K_AMF. So
+// nothing more is sealed under that, and the edge that gets the UE gives it new keys, as in a rescue.
 
 // inquiry is the challenge of a UE under another edge. A UE has one at most for each edge, so none can crowd out another's.
 type inquiry struct {
@@ -127,22 +130,29 @@ func (e *Edge) passAnswerOn(f *fetch) {
 // inquiryAnswered takes the UE's answer, as the asker heard it.
 func (e *Edge) inquiryAnswered(asker session.NodeID, note *answerNote) {
 	named := e.withName(note.name)
-	i := slices.IndexFunc(named, func(u *ue) bool { return u.ending == nil && u.verifier(note.pdu) != nil })
+	i := slices.IndexFunc(named, func(u *ue) bool {
+		q := u.inquiryBy(asker)
+		return u.ending == nil && q != nil && q.conn == note.conn && q.vector != nil && !q.failed
+	})
 	if i < 0 {
 		return
 	}
-	u := named[i]
-	q := u.inquiryBy(asker)
-	if q == nil || q.conn != note.conn || q.vector == nil || q.failed {
+	u, isPlain := named[i], !isProtected(note.pdu)
+	q, keys := u.inquiryBy(asker), u.verifier(note.pdu)
+	if isPlain {
+		keys = &u.security
+	}
+	if keys == nil {
 		return
 	}
-	switch answered, resStar := answerIn(*u.verifier(note.pdu), note.pdu, q.vector); {
+	switch answered, resStar := answerIn(*keys, note.pdu, q.vector); {
 	case !answered, resStar == nil && note.ambiguous:
 	case resStar == nil:
 		e.counters[AuthenticationsFailed]++
 		q.failed = true
 	default:
-		u.inquiries = nil
+		u.inquiries, u.shared = nil, u.shared || isPlain
+		e.touch(u)
 		e.surrender(u, asker, note.conn)
 	}
 }

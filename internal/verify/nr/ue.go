@@ -34,6 +34,8 @@ type UE struct {
 	DNN string
 	// KeepsPartialContext has it refuse the ngKSI of the last challenge that it answered, as well as that of its keys (TS 24.501 5.4.1.3.6).
 	KeepsPartialContext bool
+	// DropsKeysAtAChallenge has it answer a challenge in plain, and derive its gNBs' keys from the new K_AMF at once, as OpenAirInterface's UE does.
+	DropsKeysAtAChallenge bool
 	// SIMTakes is how long its SIM needs for each challenge. Further ones wait their turn.
 	SIMTakes time.Duration
 	// DistrustsPlainBackOff has it ignore the length of a T3346 that is not protected, as TS 24.501 5.5.1.2.5 demands.

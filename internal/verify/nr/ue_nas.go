@@ -108,7 +108,13 @@ func (u *UE) authenticate(m *nas.AuthReq) {
 		kseaf := derive(r.KAUSF[:], 0x6c, []byte(name))
 		u.offered = derive(kseaf, 0x6d, []byte(u.IMSI.String()), m.ABBA.Abba)
 		u.offeredKSI = m.Ngksi.Ksi
-		u.say(&nas.AuthRsp{AuthRspParam: &ie.AuthRspParam{Res: r.RESStar[:]}})
+		answer := &nas.AuthRsp{AuthRspParam: &ie.AuthRspParam{Res: r.RESStar[:]}}
+		if u.DropsKeysAtAChallenge {
+			u.kamf = u.offered
+			u.SendNAS(u.network.must(answer.MarshalBinary()))
+			return
+		}
+		u.say(answer)
 	case aka.SyncFailure:
 		u.say(&nas.AuthFailure{Cause5GMM: &ie.Cause5GMM{Value: ie.Cause5GMM_SynchFailure}, AuthFailureParam: &ie.AuthFailureParam{Value: r.AUTS[:]}})
 	default:
