@@ -15,6 +15,10 @@ import (
 // A session has its 5QI 1 flow only while it carries voice, since a gNB sets radio aside for each such flow. Baton has no
 // IMS to say when a call starts, so the first voice packet does. Until the flow is there, or if the gNB has no room for it,
 // voice goes on the default flow.
+//
+// Only an IMS session's gNB is asked to release that flow. Beside a default flow of 5QI 9, OpenAirInterface's gives it a radio bearer
+// of its own, and crashes when that is left empty. So there only the UE is told that the flow has gone. The gNB keeps it for the next
+// call, until the connection ends or an N2 handover leaves it behind.
 
 // voiceQuiet is how long a session must be without voice, at least, for its flow to be removed.
 const voiceQuiet = 10 * time.Second
@@ -120,7 +124,11 @@ func (e *Edge) modify(u *ue, n session.Network, want pduSession) {
 	add, remove := want.flows&^s.flows, s.flows&^want.flows
 	command := e.wrapped(uint8(want.id), modification(want, add, remove))
 	u.about, u.voice.asked, u.voice.modified = want.id, want, false
+	add &^= c.tunnels[n].flows
 	remove &= c.tunnels[n].flows
+	if !s.signalling {
+		remove = 0
+	}
 	c.tunnels[n].flows &^= remove
 	if want.bitsPerS != s.bitsPerS {
 		s.bitsPerS = inDoubt(want.bitsPerS)
@@ -184,7 +192,6 @@ func modification(want pduSession, add, remove n2.Flows) *nas.PDUSessModCmd {
 
 // resourcesModified takes the gNB's part of the answer. One that lists no session has failed as a whole.
 func (e *Edge) resourcesModified(u *ue, added []n2.SessionFlows) {
-	var got n2.Flows // for the session that is being modified
 	for _, a := range added {
 		if n, ok := u.sessions.find(a.ID); ok && u.conn.tunnels[n].downlink.Exists() {
 			u.conn.tunnels[n].flows |= a.Flows
@@ -192,14 +199,13 @@ func (e *Edge) resourcesModified(u *ue, added []n2.SessionFlows) {
 		if a.ID != u.about {
 			return // the answer to a request that a release has overtaken
 		}
-		got = a.Flows
 	}
 	n, ok := u.sessions.find(u.about)
 	if u.procedure != modifying || !ok {
 		return
 	}
 	u.voice.modified = true
-	if u.voice.asked.flows&^u.sessions[n].flows&^got != 0 {
+	if u.voice.asked.flows&^u.sessions[n].flows&^u.conn.tunnels[n].flows != 0 {
 		u.conn.refusals.voiceFlow |= n.Set()
 		e.modificationAnswered(u, u.about, false)
 	}

@@ -50,6 +50,9 @@ func (u *UE) Tunnel() uint32 { return u.bearer().uplink.teid }
 // Ciphers returns the NR encryption algorithms that a connected UE's gNB has been told that it has, with NEA1 in the highest bit.
 func (u *UE) Ciphers() byte { return u.rrc.algorithms.NRencryptionAlgorithms.Value.Bytes[0] }
 
+// FlowsAtGNB returns the QoS flows that a connected UE's gNB has for one of its sessions.
+func (u *UE) FlowsAtGNB(s *PDUSession) []int64 { return u.rrc.bearerOf(int64(s.id)).flows }
+
 // AMFID returns the edge's ID for a connected UE's connection.
 func (u *UE) AMFID() int64 { return u.rrc.amf.Value }
 
