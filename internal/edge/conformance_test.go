@@ -92,6 +92,18 @@ var conformanceStories = []story{
 		r.a1.NoSessions = false
 		r.Await(11*second, "it has a session", p.Serving)
 	}},
+	{"a UE that withdraws its radio capability", func(r *rig) { // bug 1836
+		p := r.served(r.a1)
+		p.StateRadioCapability([]byte{0, 0})
+		for _, changed := range []bool{false, true} {
+			r.sleep(p)
+			p.RadioChanged = changed
+			p.Update(false)
+			r.wait(100 * ms)
+			r.ping(p)
+			r.require(p.RadioCapabilityCame() != changed, "it has withdrawn it: %v; and its gNB is given it: %v", changed, p.RadioCapabilityCame())
+		}
+	}},
 	{"a UE that states other algorithms as it registers again", func(r *rig) {
 		p := r.served(r.a1)
 		r.sleep(p)

@@ -248,6 +248,9 @@ func (e *Edge) updateRegistration(u *ue, m *nas.RegReq) {
 	}
 	e.counters[RegistrationUpdates]++
 	u.sms.registers(m)
+	if initial || m.UpdateType5GS != nil && m.UpdateType5GS.NG_RAN_RCU { // its next gNB asks the UE again (TS 23.501 5.4.4.1)
+		u.radioCapability = nil
+	}
 	accept := &nas.RegAccept{}
 	if initial || emergency {
 		u.emergencyOnly = emergency

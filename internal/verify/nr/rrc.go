@@ -19,7 +19,8 @@ type rrc struct {
 	releasing  bool                             // the edge has been asked to release it
 	reporting  *ie.LocationReportingRequestType // that the edge has asked for, or nil
 	algorithms *ie.UESecurityCapabilities
-	nextHop    *ie.SecurityContext // one that the edge has given, and no handover has used
+	radio      *ie.UERadioCapability // as the edge has given it, or nil
+	nextHop    *ie.SecurityContext   // one that the edge has given, and no handover has used
 
 	bearers []*bearer
 
@@ -144,7 +145,7 @@ func (r *rrc) deliverNAS(pdu *ie.NASPDU) {
 }
 
 func (r *rrc) setUpContext(m *ngap.InitialContextSetupRequest) {
-	r.algorithms, r.reporting = m.UESecurityCapabilities, m.LocationReportingRequestType
+	r.algorithms, r.reporting, r.radio = m.UESecurityCapabilities, m.LocationReportingRequestType, m.UERadioCapability
 	r.down(func(u *UE) { u.secureRadio(m.SecurityKey.Value.Bytes) })
 	r.deliverNAS(m.NASPDU)
 	response := &ngap.InitialContextSetupResponse{AMFUENGAPID: r.amf, RANUENGAPID: r.ran}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/free5gc/ngap/ie"
+	ngap "github.com/free5gc/ngap/message"
 )
 
 // The GTP-U messages of TS 29.281 6.1.
@@ -52,6 +53,14 @@ func (u *UE) Ciphers() byte { return u.rrc.algorithms.NRencryptionAlgorithms.Val
 
 // FlowsAtGNB returns the QoS flows that a connected UE's gNB has for one of its sessions.
 func (u *UE) FlowsAtGNB(s *PDUSession) []int64 { return u.rrc.bearerOf(int64(s.id)).flows }
+
+// StateRadioCapability has a connected UE's gNB tell the edge of one.
+func (u *UE) StateRadioCapability(b []byte) {
+	u.rrc.send(&ngap.UERadioCapabilityInfoIndication{AMFUENGAPID: u.rrc.amf, RANUENGAPID: u.rrc.ran, UERadioCapability: &ie.UERadioCapability{Value: b}})
+}
+
+// RadioCapabilityCame reports whether the edge has given a connected UE's gNB one.
+func (u *UE) RadioCapabilityCame() bool { return u.rrc.radio != nil }
 
 // AMFID returns the edge's ID for a connected UE's connection.
 func (u *UE) AMFID() int64 { return u.rrc.amf.Value }

@@ -40,6 +40,8 @@ type UE struct {
 	SIMTakes time.Duration
 	// DistrustsPlainBackOff has it ignore the length of a T3346 that is not protected, as TS 24.501 5.5.1.2.5 demands.
 	DistrustsPlainBackOff bool
+	// RadioChanged has it withdraw its radio capability as it registers.
+	RadioChanged bool
 	// IgnoresNAS has it answer nothing, as one that only replays what it has overheard.
 	IgnoresNAS bool
 	// Lingers, unless it is nil, makes its N2 handovers conditional (TS 38.300 9.2.3.4). It says how long after a Handover Command the UE leaves.
@@ -274,8 +276,8 @@ func (u *UE) register(kind uint8) {
 	if !initial {
 		whole.PDUSessStatus = &ie.PDUSessStatus{Psi: u.sessions()}
 	}
-	if u.OnLetter != nil {
-		whole.UpdateType5GS = &ie.UpdateType5GS{SMSRequested: true}
+	if u.OnLetter != nil || u.RadioChanged {
+		whole.UpdateType5GS = &ie.UpdateType5GS{SMSRequested: u.OnLetter != nil, NG_RAN_RCU: u.RadioChanged}
 	}
 	u.request = &whole
 	u.retry(retryWait, func() {
