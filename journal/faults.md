@@ -914,3 +914,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1834 | A holder took only a protected answer to its challenge, so a UE like OpenAirInterface's was stranded. That UE has also dropped its old K_AMF. To pass the vector to the asker would save one challenge, but would be more state for both edges to keep through a restart. | Fixed: the context is marked as shared, so its next edge changes the keys by a rescue | `TestAUEThatAnswersAChallengeInPlainWakesUnderAnyEdge` |
 | 1821 | [The end of a call crashed OpenAirInterface's gNB](bug-1821-the-end-of-a-call-crashed-a-gnb.md) | Fixed | `TestOnlyAnIMSSessionsVoiceFlowIsReleasedAtItsGNB` |
 | 1836 | The edge did not read NG-RAN-RCU, and went on giving gNBs a radio capability that the UE had withdrawn. | Fixed | `TestPeersThatDifferFromTheUsual` |
+| 1828 | A registration update with no follow-on request kept its connection, which the UE left after 10 s without a word. | Fixed: it is released at Registration Complete | `TestPeersThatDifferFromTheUsual` |

@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/free5gc/nas/ie"
 	ngapie "github.com/free5gc/ngap/ie"
@@ -91,6 +92,26 @@ var conformanceStories = []story{
 		r.Await(second, "the UE is told", func() bool { return p.SMCause == ie.Cause5GSM_InsufRsrc })
 		r.a1.NoSessions = false
 		r.Await(11*second, "it has a session", p.Serving)
+	}},
+	{"a UE that only updates its registration is released", func(r *rig) { // bug 1828
+		p := r.served(r.a1)
+		r.sleep(p)
+		p.Update(true)
+		r.wait(100 * ms)
+		r.require(p.Registrations == 2 && !p.Connected() && r.a1.Connections() == 0, "it is not: %v", p)
+		p.FollowsOn = true
+		p.Update(true)
+		r.wait(100 * ms)
+		r.require(p.Registrations == 3 && p.Connected(), "so is one with a follow-on request: %v", p)
+		p.FollowsOn = false
+		for after := time.Duration(0); after < 40*ms; after += 2 * ms { // a packet comes at each step
+			r.sleep(p)
+			p.Update(true)
+			r.wait(after)
+			r.reach(p, second)
+			r.wait(100 * ms)
+		}
+		r.requireExactBills()
 	}},
 	{"a UE that withdraws its radio capability", func(r *rig) { // bug 1836
 		p := r.served(r.a1)

@@ -25,6 +25,8 @@ type connection struct {
 	hasRANID  bool // false at a handover's target, until it acknowledges
 	guessedID bool // see serials.guessed
 	secured   bool // the gNB has been given a key
+	// onlyUpdates says that the UE has opened it for a registration with no follow-on request, and has said nothing since.
+	onlyUpdates bool
 	// inContext is the sessions that the request which gave it the key also asked for.
 	inContext    session.Networks
 	notAdmitted  session.Networks                         // by its gNB, as a handover's target

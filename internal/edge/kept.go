@@ -157,7 +157,7 @@ func (r *connectionRecord) Code(c *wire.Codec) {
 	conn := r.conn
 	r.connectionHead.Code(c)
 	wire.Int(c, &r.phone)
-	c.Flags(&r.awaitsGNB, &conn.guessedID, &conn.secured, &conn.settling, &conn.released)
+	c.Flags(&r.awaitsGNB, &conn.guessedID, &conn.secured, &conn.settling, &conn.released, &conn.onlyUpdates)
 	wire.Int(c, &conn.inContext)
 	wire.Int(c, &conn.notAdmitted)
 	wire.Int(c, &conn.askedAgain)

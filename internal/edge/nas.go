@@ -167,6 +167,8 @@ func (e *Edge) returned(u *ue, c *connection, cell n2.Cell, first nas.Message) {
 	e.noteBar(u)
 	switch m := first.(type) {
 	case *nas.RegReq:
+		kind := m.RegType5GS.Value
+		c.onlyUpdates = !m.RegType5GS.FOR_Pending && (kind == ie.RegType_PeriodicRegUpdating || kind == ie.RegType_MobilityRegUpdating)
 		e.updateRegistration(u, m)
 	case *nas.SvcReq:
 		e.serviceRequested(u, m)
@@ -306,11 +308,20 @@ func (e *Edge) secureMessage(u *ue, m nas.Message) (cause uint8) {
 		e.rechallengeAnswered(u, m)
 		return 0
 	}
+	c := u.conn
+	onlyUpdates := c.onlyUpdates
+	if onlyUpdates {
+		c.onlyUpdates = false
+		e.touchConn(c)
+	}
 	switch m := m.(type) {
 	case *nas.RegReq:
 		e.updateRegistration(u, m)
 	case *nas.RegComplete:
 		e.nameTaken(u, accepting)
+		if onlyUpdates && u.conn == c && e.needsNoConnection(u) {
+			e.release(c, n2.NormalRelease)
+		}
 	case *nas.CfgUpdateComplete:
 		e.nameTaken(u, renaming)
 	case *nas.SvcReq:

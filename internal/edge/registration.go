@@ -331,6 +331,13 @@ func (e *Edge) nameTaken(u *ue, p procedure) {
 	e.resume(u)
 }
 
+// needsNoConnection reports whether the network has nothing for a UE that has only updated its registration. That UE waits to be
+// released, and after 10 s leaves without a word (T3540, TS 24.501 5.3.1.3).
+func (e *Edge) needsNoConnection(u *ue) bool {
+	hasSMS := u.sms.open || u.sms.allowed && u.hasPhone && e.proxy.NextLetter(u.phone) != nil
+	return u.procedure == noProcedure && u.conn.tunnels.open() == 0 && u.waiting == 0 && !hasSMS && !u.inHandover()
+}
+
 // refusal is why a registration is rejected.
 type refusal struct {
 	cause   uint8

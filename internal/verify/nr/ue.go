@@ -40,6 +40,8 @@ type UE struct {
 	SIMTakes time.Duration
 	// DistrustsPlainBackOff has it ignore the length of a T3346 that is not protected, as TS 24.501 5.5.1.2.5 demands.
 	DistrustsPlainBackOff bool
+	// FollowsOn has it ask to stay connected after a periodic registration too, though it has nothing to send.
+	FollowsOn bool
 	// RadioChanged has it withdraw its radio capability as it registers.
 	RadioChanged bool
 	// IgnoresNAS has it answer nothing, as one that only replays what it has overheard.
@@ -267,7 +269,8 @@ func (u *UE) register(kind uint8) {
 	if u.turnedAway(func() { u.register(kind) }) {
 		return
 	}
-	open := nas.RegReq{RegType5GS: &ie.RegType5GS{Value: kind, FOR_Pending: initial}, Ngksi: u.keySet(), MobileId5GS: u.guti, UESecCapability: u.capabilities()}
+	followsOn := kind != ie.RegType_PeriodicRegUpdating || u.FollowsOn || !u.Address.IsValid() || u.hasUnsent()
+	open := nas.RegReq{RegType5GS: &ie.RegType5GS{Value: kind, FOR_Pending: followsOn}, Ngksi: u.keySet(), MobileId5GS: u.guti, UESecCapability: u.capabilities()}
 	if u.guti == nil {
 		open.MobileId5GS = u.identity()
 	}
