@@ -145,6 +145,8 @@ func TestAnEdgeThatKnowsOfNoSerialSwitchesNoPathWhileAGNBMayHoldAnother(t *testi
 		return r.a.count(edge.PathSwitches)
 	}
 	r.require(switches() == 0, "a path is switched before every gNB has set up")
+	r.a.takeOver(10 * ms)
+	r.require(switches() == 0, "the next process switches it")
 	r.a.AgeSerials(15 * time.Minute)
 	r.require(switches() == 1, "a gNB that stays off stops Xn handovers for good")
 	r.requireUnbroken(p)

@@ -316,6 +316,7 @@ type selfRecord struct {
 	n3                       netip.Addr // to which its gNBs send
 	lastSerial, serialsUntil uint64
 	guessed, overloaded      bool
+	doubtedUntil             records.Time
 	relief                   int
 	relievedAt, bookedTo     records.Time
 	toldUnixMs               int64
@@ -328,6 +329,7 @@ func (r *selfRecord) Code(c *wire.Codec) {
 	wire.Int(c, &r.lastSerial)
 	wire.Int(c, &r.serialsUntil)
 	c.Flags(&r.guessed, &r.overloaded)
+	wire.Int(c, &r.doubtedUntil)
 	wire.Int(c, &r.relief)
 	wire.Int(c, &r.relievedAt)
 	wire.Int(c, &r.bookedTo)
@@ -338,7 +340,7 @@ func (r *selfRecord) Code(c *wire.Codec) {
 func (e *Edge) selfRecord() selfRecord {
 	clock, q := e.records().Clock(), &e.entrance
 	return selfRecord{
-		n3: e.network.n3, lastSerial: e.lastSerial, serialsUntil: e.serials.until, guessed: e.serials.guessed,
+		n3: e.network.n3, lastSerial: e.lastSerial, serialsUntil: e.serials.until, guessed: e.serials.guessed, doubtedUntil: clock.Keep(e.serials.doubtedUntil),
 		overloaded: q.overloaded, relief: q.relief, relievedAt: clock.Keep(q.relievedAt), bookedTo: clock.Keep(q.bookedTo),
 		toldUnixMs: e.plan.toldUnixMs, toldAt: clock.Keep(e.plan.toldAt),
 	}
@@ -347,7 +349,7 @@ func (e *Edge) selfRecord() selfRecord {
 // recallSelf is the inverse of selfRecord.
 func (e *Edge) recallSelf(r *selfRecord) {
 	clock, q := e.records().Clock(), &e.entrance
-	e.lastSerial, e.serials = r.lastSerial, serials{until: r.serialsUntil, guessed: r.guessed}
+	e.lastSerial, e.serials = r.lastSerial, serials{until: r.serialsUntil, guessed: r.guessed, doubtedUntil: clock.Recall(r.doubtedUntil)}
 	q.overloaded, q.relief, q.relievedAt, q.bookedTo = r.overloaded, r.relief, clock.Recall(r.relievedAt), clock.Recall(r.bookedTo)
 	e.plan.toldUnixMs, e.plan.toldAt = r.toldUnixMs, clock.Recall(r.toldAt)
 }
