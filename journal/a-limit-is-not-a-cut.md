@@ -34,6 +34,8 @@ The trial is counted in requests and not in time, so a stall of the edge cannot 
 
 An answer that skips others now waits 200 ms for them. To learn each gNB's depth of reordering would write off the first rounds that show it. The cost is that a cut is written off, and the bytes behind it reported, 200 ms later.
 
+The first answer on a path that is down does not wait. When it did, the path was no longer in doubt for those 200 ms, and its packets not yet written off. A prepaid UE that registered again just then had its credit held for 15 s: `TestCreditThatRanOutInPacketsForADeadGNBComesBack` failed on seed 1, which was landed and broke the main branch for ten minutes.
+
 ## For a second reader
 
 **800 is a limit.** A cut that falls between two requests changes nothing that the edge receives (`TestOnlyACutThatFallsBetweenTwoRequestsIsBilled`). So at the standard's rate any cut of under a minute can be billed, and no core can keep both that rate and the promise.

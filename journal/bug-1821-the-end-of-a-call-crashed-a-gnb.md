@@ -16,4 +16,4 @@ A flow shares the default bearer unless that carries a 5QI such as 9. So only th
 
 **Cost.** After a call outside an IMS session, a gNB may keep 64 kbit/s set aside until the UE goes idle or makes an N2 handover. Under a low satellite that is minutes at most.
 
-**Runs, with its own gNBs and UE.** Before, the gNB died at the second modification. Now a UE made a call, ended it, made and ended another, was handed over with the spare flow, called again and was handed back. All five modifications were answered, 300 of 300 frames arrived, and so did five pings after each step.
+**Runs, with its own gNBs and UE.** Before, the gNB died at the second modification. Now a UE made a call, ended it, made and ended another, was handed over with the spare flow, called again and was handed back. All five modifications were answered, 300 of 300 frames arrived, and so did five pings after each step. On an IMS session it made and ended two calls, and the flow was released from the shared bearer both times.

@@ -64,8 +64,8 @@ type path struct {
 
 // earlyAnswer has come before the answer to an earlier request.
 type earlyAnswer struct {
-	round uint64
-	at    mono.Time
+	round      uint64
+	waitsUntil mono.Time
 }
 
 // backoff paces the requests to a gNB that has no rounds, or the trials of one that has.
@@ -240,7 +240,11 @@ func (e *Edge) takeAnswer(g *gnb, round uint64, byEcho bool) {
 	if !p.Answers {
 		e.beginRounds(g)
 	}
-	p.answered, p.early = true, slices.Insert(p.early, at, earlyAnswer{round, e.now})
+	answer := earlyAnswer{round, e.now.Add(reorderWait)}
+	if p.down { // those before it have had their time, and the packets that were lost may be holding a UE's last credit
+		answer.waitsUntil = e.now
+	}
+	p.answered, p.early = true, slices.Insert(p.early, at, answer)
 	if round > p.latest {
 		e.watchLimit(g, round-p.latest-1)
 		p.latest = round
@@ -280,7 +284,7 @@ func (e *Edge) settlePath(g *gnb) {
 	e.stop(&p.reordering)
 	taken := 0
 	for _, a := range p.early {
-		skipped, waitLeft := a.round-1-p.answeredIn, a.at.Add(reorderWait).Sub(e.now)
+		skipped, waitLeft := a.round-1-p.answeredIn, a.waitsUntil.Sub(e.now)
 		if skipped > 0 && waitLeft > 0 {
 			e.after(&p.reordering, waitLeft, func() { e.settlePath(g) })
 			break
