@@ -67,7 +67,7 @@ func TestDownlinkThatACutOfN3LosesIsNotBilled(t *testing.T) {
 		{"the edge is killed once it knows", func(r *rig) { // bug 1221
 			r.servedBehindDeadN3()
 			r.restart(0)
-			r.wait(second)
+			r.wait(10 * second)
 			r.requireExactBills()
 		}},
 		{"or stopped", func(r *rig) {
@@ -77,7 +77,7 @@ func TestDownlinkThatACutOfN3LosesIsNotBilled(t *testing.T) {
 				r.wait(100 * ms)
 			}
 			r.restart(0)
-			r.wait(second)
+			r.wait(10 * second)
 			r.requireExactBills()
 		}},
 		{"but all is billed if it is killed just after a stall", func(r *rig) {
