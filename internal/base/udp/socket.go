@@ -22,6 +22,9 @@ const (
 	ProtocolMask  = 0xf0
 	ProtocolRadio = 0x10
 	ProtocolMesh  = 0x20
+	// These two are for the members of an edge.
+	ProtocolWitness = 0x30
+	ProtocolPair    = 0x40
 )
 
 // Datagram is one received datagram.

@@ -16,6 +16,7 @@ import (
 	"baton/internal/model/session"
 	"baton/internal/network/flight"
 	"baton/internal/network/mesh"
+	"baton/internal/network/witness"
 	"baton/internal/protocol/admin"
 )
 
@@ -57,6 +58,7 @@ type PacketLoop struct {
 	control  *ControlLoop
 	mesh     *mesh.Mesh
 	path     *forward.Path
+	witness  *witness.Witness
 
 	orders  backlog[*orders]
 	letters backlog[letter]
@@ -105,7 +107,7 @@ func newPacketLoop(cfg *Config, control *ControlLoop) (l *PacketLoop, err error)
 	path := forward.Config{Self: self, Topology: t, Incarnation: random.Uint64() | 1, Radio: cfg.Socket, Mesh: links, Control: signals{l}, Describe: l.writeBeacon}
 	path.HomeKey = cfg.Credentials.HomeKey
 	_, _ = random.Read(path.CookieKey[:]) // ChaCha8 never fails
-	l.path = forward.New(path)
+	l.path, l.witness = forward.New(path), witness.New(cfg.Credentials, path.Incarnation, cfg.Socket)
 	l.places.book = admission.NewBook(self, bookHost{l}, cfg.Flight)
 	l.path.Serving.SetBook(l.places.book)
 	return l, nil
@@ -252,6 +254,8 @@ func (l *PacketLoop) receive(datagrams []udp.Datagram, ago time.Duration, toMesh
 		if len(d.Data) > 0 && d.Data[0]&udp.ProtocolMask == udp.ProtocolRadio {
 			l.radios.Arrive(l.recorder, l.now, &d)
 			l.path.Radio(&d)
+		} else if witness.Is(d.Data) {
+			l.witness.Receive(l.now, l.path.Topology(), d.Data)
 		} else {
 			l.waited = d.Waited
 			toMesh(l.mesh, l.now, d)
