@@ -81,6 +81,9 @@ func unitOf(t *federation.Topology, id session.NodeID) string {
 	case federation.Gateway:
 		return "baton-gateway@" + t.NodeName(id)
 	case federation.Edge:
+		if t.Replicas(id.Shard()) > 1 {
+			return "baton-edge@" + t.NodeName(id)
+		}
 		return "baton-edge@" + core.Name
 	default:
 		return "baton@" + t.NodeName(id)

@@ -43,13 +43,14 @@ func edgeCommand() *cobra.Command {
 		Short: "Serve standard 5G base stations and their phones",
 		Long: "Edge runs one edge, by default the federation's first, until it is interrupted. To the gNBs that the federation file\n" +
 			"lists for it, it is an AMF, an SMF and a UPF. `baton up` starts this machine's edges too. It needs CAP_NET_RAW, unless its SCTP is in UDP.\n" +
+			"Of an edge with two nodes it runs the one on this machine, or the one that is named. An active one first yields to its mirror.\n" +
 			"SIGINT stops it for good, and shuts its associations down. After SIGTERM or a kill they wait 10 s for its next process.",
 		Example: "  baton edge\n  baton edge edge-2",
 		Args:    cobra.MaximumNArgs(1),
 	}
 	dir := dirFlag(cmd)
 	cmd.AddCommand(edgeSettingsCommand(dir))
-	listen := cmd.Flags().String("listen", "", "serve /healthz, /readyz and /metrics at this HOST:PORT (default 127.0.0.1, and the number of the node's UDP port)")
+	listen := cmd.Flags().String("listen", "", "serve /healthz, /readyz, /role and /metrics at this HOST:PORT (default 127.0.0.1, and the number of the node's UDP port)")
 	pidFile := cmd.Flags().Int("pid-file-fd", 0, "an inherited file to write the process id to")
 	rigFile := cmd.Flags().String("lab", "", "the lab's rig file")
 	historyDir := cmd.Flags().String("history", "", "the lab run's history directory")
@@ -69,11 +70,11 @@ func edgeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		e := host.Edge{State: p.State, File: filepath.Join(*dir, federation.FileName), DataDir: p.DataDir, Credentials: p.Credentials, Health: &host.Health{}}
+		e := host.Edge{State: p.State, Member: p.Node, File: filepath.Join(*dir, federation.FileName), DataDir: p.DataDir, Credentials: p.Credentials, Health: &host.Health{}}
 		e.Listening = func() {
 			time.AfterFunc(prepareHeapAfter, func() { memory.PrepareRoomyHeap(cmd.Context(), memory.LargeHeap) })
 		}
-		node := e.Credentials.Node
+		node := e.Member
 		name := e.Topology.NodeName(node)
 		e.Log = slog.New(slog.NewJSONHandler(spooled(os.Stderr, `{"level":"WARN","msg":"lines of this log were lost","count":%d}`), nil)).With("node", name)
 		if *rigFile != "" {
@@ -81,7 +82,7 @@ func edgeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			e.Lab = &ran.Witness{Plan: plan, Topology: e.Topology, Edge: node, RigFile: *rigFile}
+			e.Lab = &ran.Witness{Plan: plan, Topology: e.Topology, Edge: e.Credentials.Node, RigFile: *rigFile}
 		}
 		listener, err := net.Listen("tcp", cmp.Or(*listen, deploy.ProbeAddress(e.Topology.Node(node))))
 		if err != nil {
@@ -113,9 +114,12 @@ func edgeNode(t *federation.Topology, names []string) (session.NodeID, error) {
 	if len(t.Edges()) == 0 {
 		return 0, errors.New("the federation file has no core of kind edge, or all are retired; docs/guides/gnb.md says how to add one")
 	}
-	named, err := deploy.Named(t, slices.Clone(t.Edges()), names)
+	named, err := deploy.Named(t, t.AllMembers(), names)
 	if err != nil {
 		return 0, fmt.Errorf("the federation has no edge %.70q, or it is retired", names[0])
+	}
+	if here := (deploy.Machine{Topology: t}); len(named) > 1 && named[1] == t.Partner(named[0]) && !here.Has(named[0]) {
+		named = named[1:]
 	}
 	if t.Revoked(named[0]) {
 		return 0, fmt.Errorf("%[1]s is revoked; `baton credentials renew %[1]s` lets it in again", t.NodeName(named[0]))
@@ -139,7 +143,35 @@ func printEdges(cmd *cobra.Command, edges []model.EdgeStatus) error {
 	if err := say(cmd, ""); err != nil {
 		return err
 	}
+	if err := t.print(cmd); err != nil {
+		return err
+	}
+	return printMembers(cmd, edges)
+}
+
+func printMembers(cmd *cobra.Command, edges []model.EdgeStatus) error {
+	if !slices.ContainsFunc(edges, func(e model.EdgeStatus) bool { return len(e.Members) > 0 }) {
+		return nil
+	}
+	var t table
+	t.row("MEMBER", "ROLE")
+	for _, e := range edges {
+		for _, member := range e.Members {
+			t.row(member.Name, member.Role)
+		}
+	}
+	if err := say(cmd, ""); err != nil {
+		return err
+	}
 	return t.print(cmd)
+}
+
+// startedAs returns the name that covers all of an edge's nodes.
+func startedAs(t *federation.Topology, edge session.NodeID) string {
+	if t.Partner(edge) != 0 {
+		return t.Core(edge.Core()).Name
+	}
+	return t.NodeName(edge)
 }
 
 // diagnoseEdges takes a gNB that is not connected for no trouble of the federation's: it may be switched off, or yet to be set up.
@@ -155,8 +187,13 @@ func diagnoseEdges(t *federation.Topology, status model.Status) (troubles, notes
 			continue
 		}
 		if e.Report == nil {
-			troubles = append(troubles, fmt.Sprintf("%s does not hear %s, so its gNBs have no service; `baton up %[2]s` starts it", e.Core, e.Name))
+			troubles = append(troubles, fmt.Sprintf("%s does not hear %s, so its gNBs have no service; `baton up %s` starts it", e.Core, e.Name, startedAs(t, id)))
 			continue
+		}
+		if len(e.Members) > 0 && !e.Report.HasMirror() {
+			troubles = append(troubles, fmt.Sprintf("%s has no mirror, so its calls would end with its machine: %s", t.Core(id.Core()).Name, cmp.Or(e.Report.Unmirrored, "the first copy is under way")))
+		} else if len(e.Members) == 0 && !t.Node(id).Address.Addr().IsLoopback() {
+			notes = append(notes, fmt.Sprintf("%s has no mirror, so its calls would end with its machine; docs/guides/gnb.md says how to add one", e.Name))
 		}
 		if e.Report.Revision < t.Revision {
 			troubles = append(troubles, fmt.Sprintf("%s goes by an earlier federation file; if that lasts, see its log", e.Name))

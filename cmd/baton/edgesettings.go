@@ -21,7 +21,7 @@ func edgeSettingsCommand(dir *string) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		settings, access := topology.EdgeOf(node), topology.AccessOrDefault()
+		settings, access := topology.EdgeOf(topology.Identity(node)), topology.AccessOrDefault()
 		var t table
 		t.row("AMF", settings.N2)
 		if settings.SCTPOverUDP != 0 {

@@ -25,7 +25,7 @@ func init() { commands = append(commands, initCommand, addPlaneCommand) }
 type initOptions struct {
 	layout                        deploy.Layout
 	pool                          string
-	hosts, gnbs, edges            []string
+	hosts, gnbs, edges, n3s       []string
 	from, sky                     string
 	ground                        *groundFiles
 	fromBackup, keysFrom, stopped string
@@ -61,6 +61,8 @@ func initCommand() *cobra.Command {
 	flags.StringSliceVar(&o.hosts, "host", []string{l.Hosts[0].String()}, "IPv4 addresses that the nodes are dealt out to; with several, the APIs listen there too, under TLS")
 	flags.StringSliceVar(&o.gnbs, "gnb", nil, "IPv4 addresses of standard 5G base stations, with gNB IDs from 1; each gets an edge, in front of the planes in turn")
 	flags.StringSliceVar(&o.edges, "edge", nil, "the address at which each of those reaches its edge (default 127.0.1.1, 127.0.1.2 and so on)")
+	flags.StringSliceVar(&o.n3s, "n3", nil, "the address of each edge's N3, if it differs from that. It must, with --mirror and several hosts.")
+	flags.BoolVar(&o.layout.Mirrors, "mirror", false, "give each edge a second node, which takes over its calls; with several hosts, its addresses must be free ones of their link")
 	flags.BoolVar(&l.Access.NullScheme, "null-scheme", false, "let standard phones send their IMSI in clear, as test UEs do by default")
 	flags.StringVar(&o.pool, "pool", l.Pool.String(), "the phones' addresses, shared out among the ground cores")
 	flags.StringVar(&o.from, "from", "", "take the cores, nodes and pools from this federation file")
@@ -69,7 +71,7 @@ func initCommand() *cobra.Command {
 	flags.StringVar(&o.stopped, "stopped-at", "", "with --from-backup: when the last old node stopped for good, as 2027-01-05T10:00:00Z or now")
 	flags.BoolVar(&o.poolUnused, "pool-never-used", false, "with --keys-from a directory that has only secrets/: no earlier restore has had these addresses")
 	cmd.MarkFlagsRequiredTogether("from-backup", "keys-from", "stopped-at")
-	for _, shape := range []string{"mcc", "mnc", "ground", "planes", "shards", "replicas", "lease", "port", "no-orbit", "sky", "satellites", "named", "cells", "stations", "host", "gnb", "edge", "null-scheme"} {
+	for _, shape := range []string{"mcc", "mnc", "ground", "planes", "shards", "replicas", "lease", "port", "no-orbit", "sky", "satellites", "named", "cells", "stations", "host", "gnb", "edge", "n3", "mirror", "null-scheme"} {
 		cmd.MarkFlagsMutuallyExclusive(shape, "from")
 		cmd.MarkFlagsMutuallyExclusive(shape, "from-backup")
 	}
@@ -113,6 +115,10 @@ func (o *initOptions) plan(cmd *cobra.Command) (f federation.File, keys deploy.H
 		return f, keys, err
 	}
 	o.layout.GNBs, err = parseAddresses("gnb", o.gnbs)
+	if err != nil {
+		return f, keys, err
+	}
+	o.layout.N3s, err = parseAddresses("n3", o.n3s)
 	if err != nil {
 		return f, keys, err
 	}

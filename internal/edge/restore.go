@@ -6,13 +6,10 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/base/table"
-	"baton/internal/base/udp"
 	"baton/internal/base/wire"
-	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
 	"baton/internal/edge/records"
-	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 )
 
@@ -64,19 +61,6 @@ func (e *Edge) Retain(now mono.Time, s *records.Store) (left int) {
 		e.restoreAll()
 	}
 	return left
-}
-
-// Unsent takes a datagram that the last process had queued for N3, before Retain and any commit. It reports whether that is still to be sent.
-func (e *Edge) Unsent(s *records.Store, label udp.Label, datagram []byte) bool {
-	if committed := label[1] < s.Turn(); !committed || label[0] == 0 {
-		return committed
-	}
-	m, _ := gtpu.Parse(datagram)
-	if ip := session.Packet(slices.Clone(m.Payload)); ip.Valid() {
-		e.topology.Enter(ip) // it was counted under its sender's allocated address
-		proxy.NoteUnsent(s, label, ip.Source(), len(ip))
-	}
-	return false
 }
 
 func (e *Edge) indexConnections() {

@@ -11,6 +11,7 @@ import (
 	"baton/internal/edge/edgetest"
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
+	"baton/internal/edge/proxy"
 	"baton/internal/edge/records"
 	"baton/internal/model/session"
 )
@@ -125,7 +126,7 @@ func (s *site) resume() int {
 	s.dying, s.lossy = false, false
 	store := records.Open(&s.memory)
 	for _, q := range s.outbox {
-		if s.Unsent(store, q.label, q.datagram) {
+		if proxy.Unsent(store, store.Turn(), q.label) {
 			output{s}.N3(q.to, q.datagram)
 		}
 	}

@@ -33,6 +33,8 @@ type standardCalls struct {
 	talking   bool
 	frames    int              // sent each way, for each UE
 	heard     []map[uint32]int // by UE, the copies of each downlink frame
+	// unbilledFrames is how many of its downlink frames each UE may get free: one for each takeover by a mirror.
+	unbilledFrames int
 }
 
 func (a *air) calls(n int, at *tower) *standardCalls {
@@ -130,7 +132,7 @@ func (c *standardCalls) awaitExactBills() {
 						err = fmt.Errorf("%s got frame %d twice", who, frame)
 					}
 				}
-				if up[who] != passed || down[who] != received {
+				if up[who] != passed || down[who] > received || down[who] < received-int64(c.unbilledFrames)*downlinkBytes {
 					err = fmt.Errorf("%s is billed %d up and %d down, and %d and %d arrived; of %d frames it lacks %v", who, up[who], down[who], passed, received, c.frames, c.missed(i))
 				}
 			}

@@ -26,11 +26,11 @@ import (
 func startWithEdges(s *site) *site { return startWithEdgesOf(s, 1, 1) }
 
 // startWithEdgesOf gives each shard that many replicas, and the first edge that many gNBs.
-func startWithEdgesOf(s *site, replicas, gnbs int) *site {
+func startWithEdgesOf(s *site, replicas, gnbs int, flags ...string) *site {
 	port := freePorts(s.t)
 	own := func(last int) string { return fmt.Sprintf("127.%d.%d.%d", port>>8, port&255, last) } // GTP-U's port is fixed
-	s.ok("init", "--port", strconv.Itoa(port), "--ground", "1", "--planes", "2", "--replicas", strconv.Itoa(replicas), "--no-orbit",
-		"--edge", own(1)+","+own(2), "--gnb", own(11)+","+own(12))
+	s.ok(append([]string{"init", "--port", strconv.Itoa(port), "--ground", "1", "--planes", "2", "--replicas", strconv.Itoa(replicas), "--no-orbit",
+		"--edge", own(1) + "," + own(2), "--gnb", own(11) + "," + own(12)}, flags...)...)
 	t := s.topology()
 	for _, id := range t.Edges() {
 		t.EdgeOf(id).SCTPOverUDP = 9899
@@ -40,18 +40,30 @@ func startWithEdgesOf(s *site, replicas, gnbs int) *site {
 		first.GNBs = append(first.GNBs, federation.GNB{ID: uint32(id), Address: netip.MustParseAddr(own(id))})
 	}
 	must(s.t, t.Save(filepath.Join(s.dir, federation.FileName)))
-	s.t.Cleanup(func() { // of edges that were stopped with UEs
-		credentials, err := deploy.Credentials(s.dir, "gateway.0.0")
-		must(s.t, err)
-		pattern, err := shm.Path(filepath.Join(s.dir, federation.FileName), credentials.Authority.RawSubjectPublicKeyInfo, "*")
-		must(s.t, err)
-		left, _ := filepath.Glob(pattern)
-		for _, path := range left {
-			must(s.t, os.Remove(path))
-		}
-	})
+	s.t.Cleanup(func() { s.removeMemory("*") }) // of edges that were stopped with UEs
 	s.up()
 	return s
+}
+
+// forgetMemory takes away the shared memory of an edge's node, as the death of its machine would.
+func (s *site) forgetMemory(node string) {
+	id, err := s.topology().NodeNamed(node)
+	must(s.t, err)
+	if s.removeMemory(fmt.Sprintf("%v.*", id)) == 0 {
+		s.t.Fatalf("%s has no shared memory", node)
+	}
+}
+
+func (s *site) removeMemory(names string) (files int) {
+	credentials, err := deploy.Credentials(s.dir, "gateway.0.0")
+	must(s.t, err)
+	pattern, err := shm.Path(filepath.Join(s.dir, federation.FileName), credentials.Authority.RawSubjectPublicKeyInfo, names)
+	must(s.t, err)
+	left, _ := filepath.Glob(pattern)
+	for _, path := range left {
+		must(s.t, os.Remove(path))
+	}
+	return len(left)
 }
 
 // air is standard gNBs and UEs on real sockets. They may be touched only through loop.

@@ -26,6 +26,7 @@ type Conn struct {
 	in      receiver
 	out     *transmitter
 	courier *Courier // or nil
+	held    held     // for that
 
 	priorityFD int // or -1: see OpenPriorityQueue
 	priority   receiver
@@ -131,10 +132,9 @@ func (c *Conn) Close() error {
 
 // Counters adds the socket's counters. Call it from the goroutine that drives the socket.
 func (c *Conn) Counters(into map[string]uint64) {
-	for _, t := range c.courier.counted(c) {
-		into["udp_datagrams_sent"] += t.sent
-		into["udp_datagrams_refused"] += t.refused
-	}
+	defer c.courier.exclude()()
+	into["udp_datagrams_sent"] += c.out.sent
+	into["udp_datagrams_refused"] += c.out.refused
 	into["udp_datagrams_received"] += c.in.received + c.priority.received
 	into["udp_receive_overflows"] += uint64(c.in.overflows)
 	into["udp_priority_overflows"] += uint64(c.priority.overflows)

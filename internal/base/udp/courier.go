@@ -1,32 +1,49 @@
 package udp
 
-import "sync"
+import (
+	"math"
+	"slices"
+	"sync"
 
-// outboxRestartsAt is how far an Outbox that is never empty advances through its memory. It is then flushed in place.
-const outboxRestartsAt = 2 << 20
+	"baton/internal/base/mono"
+)
 
-// Courier makes the system calls of a loop's turn on another goroutine, while the loop takes its next turn. It sends an Outbox's
-// datagrams and then a Conn's, in the order that their Flush would, and the Outbox's promise through a kill still holds.
+// An Outbox that is never empty goes back to the start of its memory when it has got to outboxRestartsAt, and its courier is idle.
+// At outboxWaitsAt it waits for that.
+const outboxRestartsAt, outboxWaitsAt = 1 << 20, 8 << 20
+
+// Courier keeps what a loop's turns send until each may leave, and makes the system calls on another goroutine. It sends a turn's
+// datagrams of an Outbox, and then those of a Conn. The Outbox's promise through a kill still holds.
 //
-// It has one turn's datagrams at most. If it has not begun when the loop needs them gone, the loop sends them itself,
-// so the loop never waits for a processor to be free. Only the loop may call its methods, but for Finish.
+// While they have a Courier, both sockets only queue: their Flush does nothing. Only the loop may call Take and Close.
 type Courier struct {
 	outbox *Outbox
 	conn   *Conn
 	bell   chan struct{}
 
-	sending sync.Mutex // guards the rest
-	loaded  bool
-	first   Outbox // a view of outbox, with the same memory and batch
-	upTo    uint32 // the end of its entries that are to be sent
-	second  Conn   // has conn's socket, and trades batches with it
+	queueing     sync.Mutex // guards these two. It is taken after sending.
+	queue, spare []*load
+
+	sending sync.Mutex // guards the rest, and the sockets' batches
+	first   Outbox     // a view of outbox, with the same memory and batch
+	second  Conn       // and one of conn
+}
+
+// load is one turn's.
+type load struct {
+	turn   uint64
+	bytes  []byte // the outbox's,
+	upTo   uint32 // and the end of its entries
+	held   held
+	readAt mono.Time
+	then   func()
 }
 
 // NewCourier starts a Courier. Close it before the sockets.
 func NewCourier(o *Outbox, c *Conn) *Courier {
 	k := &Courier{outbox: o, conn: c, bell: make(chan struct{}, 1)}
 	k.first = Outbox{Conn: &Conn{fd: o.fd, out: o.out}, head: o.head}
-	k.second.fd, k.second.out = c.fd, &transmitter{markOf: c.out.markOf}
+	k.second.fd, k.second.out = c.fd, c.out
 	o.courier, c.courier = k, k
 	go func() {
 		for range k.bell {
@@ -36,20 +53,80 @@ func NewCourier(o *Outbox, c *Conn) *Courier {
 	return k
 }
 
-// Take takes what the sockets have queued, in place of their Flush. Wake must follow.
-func (k *Courier) Take() {
-	k.Finish()
-	if k.outbox.head.done >= outboxRestartsAt {
-		k.outbox.Flush()
+// Take ends a turn, and takes what the sockets have queued. It calls then, which may be nil, once that has been sent.
+func (k *Courier) Take(turn uint64, then func()) {
+	k.rewind()
+	k.queueing.Lock()
+	defer k.queueing.Unlock()
+	var l *load
+	if n := len(k.spare); n > 0 {
+		l, k.spare = k.spare[n-1], k.spare[:n-1]
+	} else {
+		l = new(load)
 	}
-	k.sending.Lock()
-	defer k.sending.Unlock()
-	k.loaded, k.upTo, k.first.bytes, k.first.head = true, k.outbox.head.end, k.outbox.bytes, k.outbox.head
-	k.first.in.readAt, k.second.in.readAt = k.outbox.in.readAt, k.conn.in.readAt
-	k.second.out, k.conn.out = k.conn.out, k.second.out
+	l.turn, l.bytes, l.upTo, l.readAt, l.then = turn, k.outbox.bytes, k.outbox.head.end, k.outbox.in.readAt, then
+	l.held, k.conn.held = k.conn.held, l.held
+	k.queue = append(k.queue, l)
 }
 
-// Wake has it send what it has taken.
+// rewind moves the outbox's unsent entries to its start.
+func (k *Courier) rewind() {
+	switch end := k.outbox.head.end; {
+	case end >= outboxWaitsAt:
+		k.sending.Lock()
+	case end < outboxRestartsAt || !k.sending.TryLock():
+		return
+	}
+	defer k.sending.Unlock()
+	k.moved(k.outbox.rewind())
+}
+
+// moved follows a move of the outbox's entries, so far back or to other memory. The caller holds sending.
+func (k *Courier) moved(by uint32) {
+	k.queueing.Lock()
+	defer k.queueing.Unlock()
+	k.first.head = k.outbox.head
+	for _, l := range k.queue {
+		l.bytes, l.upTo = k.outbox.bytes, l.upTo-by
+	}
+}
+
+// SendNext sends the oldest turn's datagrams, unless that is later than a turn, and reports whether it has.
+// It calls between, unless that is nil, when the Outbox's have gone.
+func (k *Courier) SendNext(upTo uint64, between func(turn uint64)) bool {
+	k.sending.Lock()
+	defer k.sending.Unlock()
+	l := k.next(upTo)
+	if l == nil {
+		return false
+	}
+	k.first.bytes, k.first.in.readAt, k.second.in.readAt = l.bytes, l.readAt, l.readAt
+	k.first.sendUpTo(l.upTo)
+	if between != nil {
+		between(l.turn)
+	}
+	l.held.sendTo(&k.second)
+	if l.then != nil {
+		l.then()
+	}
+	k.queueing.Lock()
+	defer k.queueing.Unlock()
+	l.then, k.spare = nil, append(k.spare, l)
+	return true
+}
+
+func (k *Courier) next(upTo uint64) *load {
+	k.queueing.Lock()
+	defer k.queueing.Unlock()
+	if len(k.queue) == 0 || k.queue[0].turn > upTo {
+		return nil
+	}
+	l := k.queue[0]
+	k.queue = slices.Delete(k.queue, 0, 1)
+	return l
+}
+
+// Wake has its own goroutine call Finish.
 func (k *Courier) Wake() {
 	select {
 	case k.bell <- struct{}{}:
@@ -57,31 +134,29 @@ func (k *Courier) Wake() {
 	}
 }
 
-// Finish returns once what was taken has been sent. k may be nil.
+// Finish returns once every turn that it has taken has been sent.
 func (k *Courier) Finish() {
-	if k == nil {
-		return
+	for k.SendNext(math.MaxUint64, nil) {
 	}
+}
+
+// Close ends its goroutine, and gives the sockets back. What it has not sent stays in the Outbox's memory. It reports whether there was any.
+func (k *Courier) Close() (unsent bool) {
+	close(k.bell)
 	k.sending.Lock()
 	defer k.sending.Unlock()
-	if k.loaded {
-		k.first.sendUpTo(k.upTo)
-		k.second.Flush()
-		k.loaded = false
-	}
+	k.queueing.Lock()
+	defer k.queueing.Unlock()
+	unsent, k.queue = len(k.queue) > 0, nil
+	k.outbox.courier, k.conn.courier, k.conn.held = nil, nil, held{}
+	return unsent
 }
 
-// Close sends what it has taken, and ends its goroutine.
-func (k *Courier) Close() {
-	k.Finish()
-	close(k.bell)
-}
-
-// counted returns the batches that have a socket's counts. k may be nil.
-func (k *Courier) counted(c *Conn) []*transmitter {
-	k.Finish()
-	if k != nil && c == k.conn {
-		return []*transmitter{c.out, k.second.out}
+// exclude keeps it from sending, until the function that it returns is called. k may be nil.
+func (k *Courier) exclude() (done func()) {
+	if k == nil {
+		return func() {}
 	}
-	return []*transmitter{c.out}
+	k.sending.Lock()
+	return k.sending.Unlock
 }

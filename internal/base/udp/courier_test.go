@@ -2,6 +2,7 @@ package udp
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 func TestACourierSendsEachTurnOnceAndInOrderWhoeverGetsThereFirst(t *testing.T) {
 	const turns, each, size = 1500, 4, 500 // more than outboxRestartsAt
 	receiver, second := loopback(t), loopback(t)
-	first := NewOutbox(loopback(t), &roomy{make([]byte, 2*outboxRestartsAt)}, nil)
+	first := NewOutbox(loopback(t), &roomy{make([]byte, 2*outboxRestartsAt)}, nil, func() {})
 	courier := NewCourier(first, second)
 	defer courier.Close()
 	var sent, heard uint64
@@ -22,7 +23,7 @@ func TestACourierSendsEachTurnOnceAndInOrderWhoeverGetsThereFirst(t *testing.T) 
 				sent++
 			}
 		}
-		courier.Take()
+		courier.Take(uint64(turn), nil)
 		if turn%3 != 0 { // or else its goroutine gets no processor
 			courier.Wake()
 		}
@@ -41,8 +42,39 @@ func TestACourierSendsEachTurnOnceAndInOrderWhoeverGetsThereFirst(t *testing.T) 
 	counts := map[string]uint64{}
 	first.Counters(counts)
 	second.Counters(counts)
-	if heard != sent || counts["udp_datagrams_sent"] != sent || first.head.end > outboxRestartsAt {
+	if heard != sent || counts["udp_datagrams_sent"] != sent || first.head.end > 2*outboxRestartsAt {
 		t.Errorf("of %d datagrams %d came, the sockets count %v, and the outbox has got to %d", sent, heard, counts, first.head.end)
+	}
+}
+
+// The second size fills the memory, which then moves to the heap.
+func TestACourierKeepsTurnsBackForAsLongAsItIsTold(t *testing.T) {
+	for _, bytes := range []int{4 * outboxRestartsAt, outboxRestartsAt / 2} {
+		const turns, behind, size = 3000, 40, 1000
+		receiver, second := loopback(t), loopback(t)
+		first := NewOutbox(loopback(t), &roomy{make([]byte, bytes)}, nil, func() {})
+		courier := NewCourier(first, second)
+		for turn := range uint64(turns) {
+			for _, socket := range []Socket{first, second} {
+				socket.Send(receiver.local, binary.BigEndian.AppendUint64(make([]byte, 0, size), turn)[:size])
+				socket.Flush()
+			}
+			courier.Take(turn+behind, nil)
+			for courier.SendNext(turn, nil) {
+			}
+			var heard []uint64
+			for until := mono.Now().Add(10 * time.Second); turn >= behind && len(heard) < 2 && mono.Now() < until; {
+				for _, d := range receiver.Read(0, until) {
+					heard = append(heard, binary.BigEndian.Uint64(d.Data))
+				}
+			}
+			if turn >= behind && !slices.Equal(heard, []uint64{turn - behind, turn - behind}) || len(receiver.Read(0, 0)) > 0 {
+				t.Fatalf("in turn %d came those of %v", turn, heard)
+			}
+		}
+		if first.head.end > outboxRestartsAt+2*size || !courier.Close() {
+			t.Errorf("the outbox has got to %d, or has nothing left", first.head.end)
+		}
 	}
 }
 

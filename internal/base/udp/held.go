@@ -1,11 +1,15 @@
 package udp
 
-import "net/netip"
+import (
+	"net/netip"
+	"time"
+)
 
-// Held is a Sender that keeps any number of datagrams, for a loop that may send none before its turn ends. The zero Held is empty.
-type Held struct {
+// held is any number of datagrams, which wait for a Courier.
+type held struct {
 	data  []byte
 	parts []heldPart
+	since time.Time
 }
 
 type heldPart struct {
@@ -13,21 +17,21 @@ type heldPart struct {
 	end int
 }
 
-// Send implements Sender.
-func (h *Held) Send(to netip.AddrPort, data []byte) {
+func (h *held) add(to netip.AddrPort, data []byte) {
+	if len(h.parts) == 0 {
+		h.since = time.Now()
+	}
 	h.data = append(h.data, data...)
 	h.parts = append(h.parts, heldPart{to, len(h.data)})
 }
 
-// FillsABatch reports whether a Conn might flush by itself if it were given them all.
-func (h *Held) FillsABatch() bool { return len(h.parts) > sendMessages || len(h.data) > sendBytes }
-
-// SendTo passes them on in order, and forgets them.
-func (h *Held) SendTo(s Sender) {
+// sendTo sends them in order, and forgets them.
+func (h *held) sendTo(c *Conn) {
 	start := 0
 	for _, p := range h.parts {
-		s.Send(p.to, h.data[start:p.end])
-		start = p.end
+		c.Send(p.to, h.data[start:p.end])
+		start, c.out.queuedAt = p.end, h.since
 	}
+	c.Flush()
 	h.data, h.parts = h.data[:0], h.parts[:0]
 }

@@ -3,6 +3,7 @@ package udp
 import (
 	"encoding/binary"
 	"net/netip"
+	"sync/atomic"
 	"unsafe"
 
 	"baton/internal/base/memory"
@@ -45,23 +46,30 @@ const (
 
 var native = binary.NativeEndian
 
-// NewOutbox takes over a Conn that has sent nothing. It first sends what an earlier process has left, if owed says so. That is asked once of each.
-// With a nil Memory, or a full one, it leaves nothing to the next.
-func NewOutbox(c *Conn, m Memory, owed func(label Label, datagram []byte) bool) *Outbox {
+// NewOutbox takes over a Conn that has nothing queued. It first sends what an earlier process has left, if owed says so. That is asked
+// once of each, and then asked is called, before the Memory forgets any. With a nil Memory, or a full one, it leaves nothing to the next.
+func NewOutbox(c *Conn, m Memory, owed func(label Label, datagram []byte) bool, asked func()) *Outbox {
 	o := &Outbox{Conn: c, memory: m}
 	if !o.makeRoom(sendBytes) {
 		o.memory, o.bytes = nil, make([]byte, headBytes+sendBytes)
 	}
 	o.head = (*outboxHead)(unsafe.Pointer(&o.bytes[0]))
+	var entries, dropped [][]byte
 	for at := o.head.done; at < o.head.end; {
 		entry, next := o.entryAt(at)
 		run := int(native.Uint16(entry[runAt:]))
 		settled := native.Uint16(entry[portAt:]) == 0 || run != 0 && o.head.receipts.sent(run-1, entry[ordinalAt])
 		if settled || !owed(Label{native.Uint64(entry[labelAt:]), native.Uint64(entry[labelAt+8:])}, entry[entryHeader:]) {
-			native.PutUint16(entry[portAt:], 0)
+			dropped = append(dropped, entry)
 		}
+		entries, at = append(entries, entry), next
+	}
+	asked()
+	for _, entry := range dropped {
+		native.PutUint16(entry[portAt:], 0)
+	}
+	for _, entry := range entries {
 		native.PutUint16(entry[runAt:], 0)
-		at = next
 	}
 	clear(o.bytes[:unsafe.Sizeof(receipts{})]) // as bytes, since the collector must not see another process's pointers
 	c.out.init(&o.head.receipts)
@@ -79,15 +87,42 @@ func (o *Outbox) makeRoom(bytes int) bool {
 	return true
 }
 
+// EmptyOutbox forgets what an earlier process has left in a Memory, which may be nil.
+func EmptyOutbox(m Memory) {
+	if m != nil && len(m.Bytes()) >= headBytes {
+		(*outboxHead)(unsafe.Pointer(&m.Bytes()[0])).set(0, 0)
+	}
+}
+
+// set changes both ends with one store.
+func (h *outboxHead) set(done, end uint32) {
+	ends := [2]uint32{done, end}
+	atomic.StoreUint64((*uint64)(unsafe.Pointer(&h.done)), *(*uint64)(unsafe.Pointer(&ends)))
+}
+
 // spill moves it to the heap, where it leaves nothing to the next process.
 func (o *Outbox) spill(bytes int) {
-	o.courier.Finish()
+	defer o.courier.exclude()()
 	heap, done, end := make([]byte, headBytes+2*bytes), o.head.done, o.head.end
 	copy(heap[headBytes:], o.bytes[headBytes:])
-	o.Discard()
+	o.head.set(0, 0)
 	o.memory, o.bytes, o.head = nil, heap, (*outboxHead)(unsafe.Pointer(&heap[0]))
-	o.head.done, o.head.end = done, end
+	o.head.set(done, end)
 	o.out.init(&o.head.receipts)
+	if o.courier != nil {
+		o.courier.moved(0)
+	}
+}
+
+// rewind copies the unsent entries to the start, if that overwrites none of them, and returns how far they have moved.
+func (o *Outbox) rewind() (by uint32) {
+	done, end := o.head.done, o.head.end
+	if end-done > done {
+		return 0
+	}
+	copy(o.bytes[headBytes:], o.bytes[headBytes+int(done):headBytes+int(end)])
+	o.head.set(0, end-done)
+	return done
 }
 
 func (o *Outbox) entryAt(at uint32) (entry []byte, next uint32) {
@@ -122,9 +157,10 @@ func (o *Outbox) SendLabelled(to netip.AddrPort, data []byte, label Label) {
 
 // Flush implements Socket.
 func (o *Outbox) Flush() {
-	o.courier.Finish()
-	o.sendUpTo(o.head.end)
-	o.Discard()
+	if o.courier == nil {
+		o.sendUpTo(o.head.end)
+		o.Discard()
+	}
 }
 
 func (o *Outbox) sendUpTo(end uint32) {
@@ -145,9 +181,9 @@ func (o *Outbox) sendUpTo(end uint32) {
 	o.head.done = end
 }
 
-// Discard implements Socket.
+// Discard implements Socket. With a Courier it does nothing.
 func (o *Outbox) Discard() {
-	o.courier.Finish()
-	o.head.end = 0
-	o.head.done = 0
+	if o.courier == nil {
+		o.head.set(0, 0)
+	}
 }

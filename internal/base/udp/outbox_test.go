@@ -22,9 +22,10 @@ func sendNumbers(t *testing.T, dir string, to netip.AddrPort, turns int) {
 		t.Fatal(err)
 	}
 	number := native.Uint64(books.Bytes())
-	o := NewOutbox(conn, memory, func(l Label, _ []byte) bool { return l[0] <= number })
+	o := NewOutbox(conn, memory, func(l Label, _ []byte) bool { return l[0] <= number }, func() {})
 	courier := NewCourier(o, loopback(t))
 	defer courier.Close()
+	defer courier.Finish()
 	for range turns {
 		for i := range 300 {
 			number++
@@ -32,11 +33,10 @@ func sendNumbers(t *testing.T, dir string, to netip.AddrPort, turns int) {
 			o.SendLabelled(to, binary.BigEndian.AppendUint64(make([]byte, 0, size), number)[:size], Label{number})
 		}
 		native.PutUint64(books.Bytes(), number)
+		courier.Take(number, nil)
 		if rand.N(2) == 0 {
-			o.Flush()
-			continue
+			courier.Finish()
 		}
-		courier.Take()
 		courier.Wake()
 	}
 }

@@ -90,6 +90,10 @@ func (c *Conn) Send(to netip.AddrPort, data []byte) {
 	if !c.takes(to, data) {
 		return
 	}
+	if c.courier != nil {
+		c.held.add(to, data)
+		return
+	}
 	if t.data == nil {
 		t.init(new(receipts))
 	}
@@ -101,7 +105,7 @@ func (c *Conn) Send(to netip.AddrPort, data []byte) {
 
 func (c *Conn) takes(to netip.AddrPort, data []byte) bool {
 	if len(data) == 0 || len(data) > MaxPayload || !to.Addr().Is4() {
-		c.courier.Finish()
+		defer c.courier.exclude()()
 		c.out.refused++
 		return false
 	}
@@ -155,10 +159,10 @@ func (t *transmitter) runFor(to unix.RawSockaddrInet4, mark Mark, size int) int 
 
 // Flush implements Socket. What the kernel will not take is dropped and counted.
 func (c *Conn) Flush() {
-	t := c.out
-	if t.count > 0 {
-		c.courier.Finish()
+	if c.courier != nil {
+		return
 	}
+	t := c.out
 	c.testPaths()
 	for next := 0; next < t.count && !t.stale(); {
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(c.fd),
@@ -179,7 +183,13 @@ func (c *Conn) Flush() {
 func (t *transmitter) stale() bool { return time.Since(t.queuedAt) > heldAtMost }
 
 // Discard implements Socket.
-func (c *Conn) Discard() { c.out.count, c.out.data = 0, c.out.data[:0] }
+func (c *Conn) Discard() {
+	if c.courier != nil {
+		c.held = held{}
+		return
+	}
+	c.out.count, c.out.data = 0, c.out.data[:0]
+}
 
 // sendSingly sends the first datagrams of a run one by one. The kernel will
 // not segment for a path with a smaller MTU, but it will fragment.

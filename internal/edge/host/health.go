@@ -9,6 +9,8 @@ import (
 
 	"baton/internal/base/mono"
 	"baton/internal/edge"
+	"baton/internal/edge/pair"
+	"baton/internal/model/federation"
 	"baton/internal/model/level"
 	"baton/internal/network/gossip"
 	"baton/internal/protocol/peer"
@@ -28,8 +30,37 @@ type figures struct {
 	late, shed uint64 // packets
 }
 
-// Health is what the loop last said of itself. Any goroutine may read it.
-type Health struct{ last atomic.Pointer[reading] }
+// Health is what the loop and the gate last said of themselves. Any goroutine may read it.
+type Health struct {
+	last     atomic.Pointer[reading]  // nil while it does not serve
+	standing atomic.Pointer[standing] // nil unless it is in a pair
+}
+
+// standing is how a member of a pair is.
+type standing struct {
+	member   int
+	role     pair.Role
+	partner  pair.Partner
+	trouble  string
+	counters map[string]uint64
+}
+
+// differs reports whether an operator would see a difference.
+func (s *standing) differs(other *standing) bool {
+	return s != other && (other == nil || s.role != other.role || s.partner != other.partner || s.trouble != other.trouble)
+}
+
+func (s *standing) describe(r *peer.EdgeReport) {
+	if s == nil {
+		return
+	}
+	r.Members, r.Unmirrored = make([]peer.MemberReport, federation.MaxMembers), s.trouble
+	r.Members[s.member] = peer.MemberReport{Role: s.role.String(), Release: level.This()}
+	r.Members[1-s.member] = peer.MemberReport{Role: peer.RoleSilent}
+	if s.partner.Heard {
+		r.Members[1-s.member] = peer.MemberReport{Role: s.partner.Role.String(), Release: level.Release{Level: s.partner.Level}}
+	}
+}
 
 type reading struct {
 	report   peer.EdgeReport
@@ -44,18 +75,46 @@ func (h *Health) read() *reading {
 	return &reading{unready: errors.New("it is starting")}
 }
 
-// Ready returns why the edge cannot serve a UE, or nil. It need have no gNB.
-func (h *Health) Ready() error { return h.read().unready }
+// Ready returns why the edge cannot serve a UE, or nil. It need have no gNB. A mirror is ready once it could take over.
+func (h *Health) Ready() error {
+	switch s := h.standing.Load(); {
+	case s == nil || s.role.Serves():
+		return h.read().unready
+	case s.role == pair.Mirror:
+		return nil
+	case s.trouble != "":
+		return fmt.Errorf("it is %v: %s", s.role, s.trouble)
+	default:
+		return fmt.Errorf("it is %v", s.role)
+	}
+}
+
+// Role returns what the process is to its edge. An edge of one node is alone.
+func (h *Health) Role() string {
+	if s := h.standing.Load(); s != nil {
+		return s.role.String()
+	}
+	return pair.Alone.String()
+}
 
 // Report returns the edge's gNBs and UEs.
-func (h *Health) Report() peer.EdgeReport { return h.read().report }
+func (h *Health) Report() peer.EdgeReport {
+	r := h.read().report
+	h.standing.Load().describe(&r)
+	return r
+}
 
 // Counters gives its counts, by names that are fit for metrics.
-func (h *Health) Counters(into map[string]uint64) { maps.Copy(into, h.read().counters) }
+func (h *Health) Counters(into map[string]uint64) {
+	maps.Copy(into, h.read().counters)
+	if s := h.standing.Load(); s != nil {
+		maps.Copy(into, s.counters)
+	}
+}
 
 // report tells the core and the Health how the edge is, and the log what has changed.
 func (l *loop) report(now mono.Time) {
-	status, before := l.edge.Status(), l.health.read()
+	status, before := l.edge.Status(), l.Health.read()
 	r := &reading{unready: l.unready(now), counters: l.counters(status.Counters), report: peer.EdgeReport{
 		Revision: l.topology.Revision, Release: level.This(), Refusal: l.refusal(now, &status),
 		Registered: status.Registered, Connected: status.Connected, Sessions: status.Sessions,
@@ -64,9 +123,11 @@ func (l *loop) report(now mono.Time) {
 		r.report.GNBs = append(r.report.GNBs, peer.GNBReport{ID: g.ID, Up: g.Up, UEs: g.UEs, Calls: g.Calls})
 	}
 	if r.report.Refusal != "" && r.report.Refusal != before.report.Refusal {
-		l.log.Warn(r.report.Refusal)
+		l.Log.Warn(r.report.Refusal)
 	}
-	l.health.last.Store(r)
+	l.shown = l.Health.standing.Load()
+	l.shown.describe(&r.report)
+	l.Health.last.Store(r)
 	l.edge.Proxy().Report(now, r.report.Message())
 	l.reportAt = now.Add(reportEvery)
 	if r.unready != nil {
@@ -90,6 +151,9 @@ func (l *loop) unready(now mono.Time) error {
 
 // refusal returns what the operator has to mend between the edge and a gNB, if anything.
 func (l *loop) refusal(now mono.Time, status *edge.Status) string {
+	if l.records.Spilled() {
+		return "/dev/shm is full, so its UEs would lose their sessions if it were restarted; make room there, and restart it"
+	}
 	if ofSetup := status.Refusal; ofSetup != nil {
 		return fmt.Sprintf("it refused gNB %d at %v: %s", ofSetup.GNB, ofSetup.Address, ofSetup.Why)
 	}

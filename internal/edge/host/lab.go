@@ -6,6 +6,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/edge/proxy"
+	"baton/internal/edge/records"
 )
 
 // Lab is the lab's surroundings of an edge.
@@ -14,8 +15,10 @@ type Lab interface {
 	Bound(netip.AddrPort) netip.AddrPort
 	// Shape puts the lab's links below the node's own socket, with a priority queue of their own.
 	Shape(*udp.Conn) (Socket, error)
-	// Watch is given the proxy before its first UE, and the N3 socket, on which it may send from the loop's goroutine.
-	Watch(*proxy.Proxy, udp.Socket)
+	// Watch is given the proxy and the records each time that the process begins to serve, and N3, on which it may send within a turn.
+	Watch(*proxy.Proxy, *records.Store, udp.Sender)
+	// Cut reports whether a member of a pair is to hear nobody, and be heard by nobody. Any goroutine may call it.
+	Cut() bool
 }
 
 // Socket is the node's own socket: a udp.Conn, or one that the lab has shaped.
@@ -29,6 +32,7 @@ type Socket interface {
 // noLab leaves an edge as it is.
 type noLab struct{}
 
-func (noLab) Bound(a netip.AddrPort) netip.AddrPort { return a }
-func (noLab) Shape(conn *udp.Conn) (Socket, error)  { return conn, nil }
-func (noLab) Watch(*proxy.Proxy, udp.Socket)        {}
+func (noLab) Bound(a netip.AddrPort) netip.AddrPort          { return a }
+func (noLab) Shape(conn *udp.Conn) (Socket, error)           { return conn, nil }
+func (noLab) Watch(*proxy.Proxy, *records.Store, udp.Sender) {}
+func (noLab) Cut() bool                                      { return false }

@@ -1,23 +1,20 @@
 package host
 
 import (
-	"log/slog"
 	"net/netip"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"baton/internal/base/cpu"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/edge"
-	"baton/internal/edge/addresses"
 	"baton/internal/edge/front"
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
+	"baton/internal/edge/pair"
+	"baton/internal/edge/proxy"
 	"baton/internal/edge/records"
 	"baton/internal/model/federation"
-	"baton/internal/model/session"
 	"baton/internal/network/flight"
 	"baton/internal/network/gossip"
 )
@@ -37,33 +34,30 @@ const (
 	openingCost   = 4
 	// The edge is behind if behindAt are left over. It takes about as long over them as a packet may wait.
 	behindAt = 512
+	// gatePatience is how long a loop that may have been replaced waits to hear, before it sees whether it is to stop.
+	gatePatience = 100 * time.Millisecond
 )
 
-// loop owns the Edge, and is its edge.Output. Other goroutines use only n2Batches, files, latest and core.Wake.
+// loop owns the Edge for one term, and is its edge.Output.
 type loop struct {
-	self    session.NodeID
-	log     *slog.Logger
-	health  *Health
+	*process
 	edge    *edge.Edge
-	core    Socket
-	toCore  udp.Held
 	records *records.Store
 	n3      *udp.Outbox
 	courier *udp.Courier
 	stalls  flight.Loop
-	names   *nameStore // or nil
 
-	addresses *addresses.Set
+	gate  *gate // nil unless it is in a pair
+	feed  pair.Feed
+	frame *posted   // of this turn
+	shown *standing // in its last report
+
 	front     *front.Front
-	n2Batches chan front.Batch
-	n2Writer  sync.WaitGroup
 	n2Backlog bool
 	stranger  *stranger // or nil
 
-	latest atomic.Pointer[federation.Topology]
-	files  *gossip.Follower
-	peer   *gossip.Peer
-	state  *gossip.State // that the peer has
+	peer  *gossip.Peer
+	state *gossip.State // that the peer has
 
 	topology   *federation.Topology // that the Edge has
 	turnedAt   mono.Time
@@ -71,19 +65,9 @@ type loop struct {
 	reportAt   mono.Time
 	waited     time.Duration // the longest that a datagram of this turn had
 	unfinished bool          // the last turn has left signalling
-	keepsUEs   bool          // in shared memory
-	serving    bool          // it reads N2
 	stopping   bool
 	pressure   pressure
 	figures    figures
-}
-
-func newLoop(e Edge) *loop {
-	l := &loop{
-		self: e.Credentials.Node, log: e.Log, health: e.Health, topology: e.Topology, stalls: flight.Loop{Recorder: e.Flight},
-	}
-	l.latest.Store(e.Topology)
-	return l
 }
 
 // turn waits for input, until limit at most, acts on it, and sends what follows.
@@ -95,7 +79,13 @@ func (l *loop) turn(limit mono.Time) {
 	if l.n3.Backlog() || l.n2Backlog || l.front.Queued() > 0 && l.takesN2() {
 		until = notBefore
 	}
+	if l.gate != nil && !l.gate.isOpen(gatePatience) {
+		return
+	}
 	fromCore := l.stalls.Read(l.core, notBefore, until)
+	if l.gate != nil && !l.gate.isOpen(gatePatience) {
+		return
+	}
 	now := mono.Now()
 	l.turnedAt = now
 	if t := l.latest.Load(); t != l.topology {
@@ -105,6 +95,7 @@ func (l *loop) turn(limit mono.Time) {
 	if s := l.files.State(); s != l.state {
 		l.state = s
 		l.peer.SetState(*s)
+		l.keepDocuments()
 	}
 	late, shed := l.figures.late, l.figures.shed
 	l.waited = 0
@@ -115,7 +106,7 @@ func (l *loop) turn(limit mono.Time) {
 		l.pressure.prolong(now)
 		l.edge.Proxy().Pressed(now)
 	}
-	if now >= l.reportAt {
+	if now >= l.reportAt || l.gate != nil && l.gate.standing.Load().differs(l.shown) {
 		l.report(now)
 	}
 	l.signal(now, l.figures.late > late)
@@ -123,33 +114,44 @@ func (l *loop) turn(limit mono.Time) {
 	l.keepNames(now)
 }
 
-// send commits a turn, before which nothing of it has left. A loop that has no time to sleep before its next leaves the system calls to its courier.
+// send commits a turn, before which nothing of it has left. A loop that has no time to sleep before its next leaves the system calls
+// to its courier, and one that has a mirror leaves them to its gate.
 func (l *loop) send() {
 	busy := mono.Now().Sub(l.turnedAt) >= gather
 	l.dueAt = min(l.dueAt, l.edge.Proxy().FlushMesh(mono.Now()))
+	l.core.Flush() // the lab's may have more to say
 	toGNBs := l.endN2(mono.Now())
-	l.edge.Proxy().EndTurn()
-	if !busy || l.toCore.FillsABatch() {
-		l.n3.Flush() // no core may hear of a packet's count before the packet has left
+	l.edge.Proxy().KeepBooks()
+	if l.gate != nil {
+		l.feed.Fill(&l.frame.Frame, l.records, l.gate.demand())
+	} else {
+		l.courier.Finish() // so the loop never waits for a processor to be free, and no turn waits for two
 	}
-	l.toCore.SendTo(l.core)
-	if busy {
-		l.courier.Take()
-	}
-	l.core.Flush()
-	cpu.Stay() // a full loop never waits. The courier and the writer are woken after this, or they would run in its place.
-	if busy {
+	turn := l.records.Turn()
+	l.records.Commit()
+	l.courier.Take(turn, func() {
+		l.addresses.Answer()
+		toGNBs.Send(l.addresses.SendN2)
+	})
+	cpu.Stay() // a full loop never waits. Others are woken after this, or they would run in its place.
+	switch {
+	case l.gate != nil:
+		l.frame.courier = l.courier
+		l.gate.post(l.frame)
+		l.frame = l.gate.frame()
+		if l.feed.Owes(l.gate.demand()) {
+			l.dueAt = 0
+		}
+	case busy:
 		l.courier.Wake()
+	default:
+		l.courier.Finish()
 	}
-	l.sendN2(toGNBs)
-	l.addresses.Answer()
 }
 
 // signal does a bounded piece of signalling, or only what cannot wait.
 func (l *loop) signal(now mono.Time, packetsLate bool) {
-	if l.serving {
-		l.readN2(now)
-	}
+	l.readN2(now)
 	if packetsLate || l.front.Queued()+l.edge.Waking() >= behindAt {
 		l.edge.Behind(now)
 	}
@@ -172,7 +174,7 @@ func (l *loop) signal(now mono.Time, packetsLate bool) {
 }
 
 // takesN2 reports whether the Edge is to have gNBs' messages. Those that come while it stops are left to its successor.
-func (l *loop) takesN2() bool { return l.serving && !l.stopping }
+func (l *loop) takesN2() bool { return !l.stopping }
 
 // readCore takes the priority queue of the node's own socket, then a batch of the ordinary one and what waits behind it.
 // It returns the time after that, as does readN3.
@@ -216,12 +218,21 @@ func (l *loop) readN3(now mono.Time) mono.Time {
 
 // N3 implements edge.Output.
 func (l *loop) N3(to netip.AddrPort, datagram []byte) {
-	l.n3.SendLabelled(to, datagram, l.edge.Proxy().Delivery())
+	label := l.edge.Proxy().Delivery()
+	l.n3.SendLabelled(to, datagram, label)
+	if l.gate != nil {
+		l.frame.Deliveries = proxy.AppendDelivery(l.frame.Deliveries, label)
+	}
 }
 
+// n3Sender is the loop's N3, for the lab.
+type n3Sender struct{ *loop }
+
+func (s n3Sender) Send(to netip.AddrPort, datagram []byte) { s.N3(to, datagram) }
+
 // markOf asks routers to expedite the voice flow (TS 23.501 5.8.2.7). It goes by the flow, since the data network can mark any packet.
-func (l *loop) markOf(datagram []byte) udp.Mark {
-	if m, _ := gtpu.Parse(datagram); n2.QFI(m.QFI) == n2.VoiceFlow && !l.latest.Load().Unmarked {
+func (p *process) markOf(datagram []byte) udp.Mark {
+	if m, _ := gtpu.Parse(datagram); n2.QFI(m.QFI) == n2.VoiceFlow && !p.latest.Load().Unmarked {
 		return udp.MarkVoice
 	}
 	return udp.MarkNone

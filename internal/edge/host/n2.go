@@ -13,12 +13,8 @@ import (
 	"baton/internal/model/federation"
 )
 
-const (
-	// n2PacketsPerTurn take about a quarter of a millisecond to read.
-	n2PacketsPerTurn = 256
-	// waitingBatches may wait for the writer. A further one is lost, and SCTP repeats it.
-	waitingBatches = 1024
-)
+// n2PacketsPerTurn take about a quarter of a millisecond to read.
+const n2PacketsPerTurn = 256
 
 // stranger is an address that was last refused an association.
 type stranger struct {
@@ -42,17 +38,13 @@ func (l *loop) admits(address netip.Addr) bool {
 
 // openN2 goes on with the associations of the last process. It follows the Edge's Retain. Call closeN2 before the sockets are closed.
 func (l *loop) openN2(port uint16) {
-	c := front.Config{Edge: l.edge, Store: l.records, Port: port, Admit: l.admits, Log: l.log}
+	c := front.Config{Edge: l.edge, Store: l.records, Port: port, Admit: l.admits, Log: l.Log}
 	_, _ = rand.Read(c.Secret[:]) // it never fails
 	l.front, l.dueAt = front.New(mono.Now(), c), 0
-	l.n2Batches = make(chan front.Batch, waitingBatches)
-	l.n2Writer.Go(func() { l.writeN2(l.addresses.SendN2) })
 }
 
 // closeN2 follows the last turn. Unless a successor is awaited, the associations are to be shut down, and no later process has them.
 func (l *loop) closeN2(awaited bool) addresses.Parting {
-	close(l.n2Batches)
-	l.n2Writer.Wait()
 	p := addresses.Parting{Outline: l.front.Outline(), Awaited: awaited && l.front.Associations() > 0}
 	if !awaited {
 		l.front.Forget()
@@ -70,23 +62,6 @@ func (l *loop) endN2(now mono.Time) front.Batch {
 	batch, dueAt := l.front.Flush(now)
 	l.dueAt = min(l.dueAt, dueAt)
 	return batch
-}
-
-// sendN2 follows the commit, once that turn's N3 has gone to the socket or the courier. It leaves the system calls to the writer.
-func (l *loop) sendN2(batch front.Batch) {
-	if !batch.Empty() {
-		select {
-		case l.n2Batches <- batch:
-		default:
-		}
-	}
-}
-
-func (l *loop) writeN2(send func(netip.AddrPort, []byte)) {
-	for batch := range l.n2Batches {
-		l.courier.Finish() // or a release could overtake the billed packets of its turn
-		batch.Send(send)
-	}
 }
 
 // N2 implements edge.Output.

@@ -1,8 +1,10 @@
 package proxy
 
 import (
+	"encoding/binary"
 	"slices"
 
+	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/base/wire"
 	"baton/internal/edge/records"
@@ -19,16 +21,38 @@ import (
 // A successor does not send what was still queued, since the gNB may have dropped the tunnel by then. If such a packet's turn
 // was committed, the successor takes its count back.
 
-// A label is the serial number of a UE, and the turn. unpaidLabel is set above the former if the UE does not pay for the packet.
-const unpaidLabel = 1 << 32
+// A label has what it takes to undo a count. That of a datagram which is no UE's delivery has only its turn.
+//
+//	bytes(24) unpaid(8) the UE's serial number(32) | the sender's address(32) the turn(32)
+const (
+	unpaidLabel           = 1 << 32
+	bytesShift, fromShift = 40, 32
+	// deliveryBytes is a label without its turn.
+	deliveryBytes = 12
+)
 
-// Delivery returns the label of the packet that Deliver is being given. At any other time that names no UE.
-func (p *Proxy) Delivery() udp.Label {
-	label := udp.Label{p.delivering.serial(), p.records.Turn()}
-	if p.delivering != 0 && !p.beam.DeliveryIsPaid() {
-		label[0] |= unpaidLabel
+// deliverCounted gives Deliver a packet that a phone has counted.
+func (p *Proxy) deliverCounted(now mono.Time, i phone.Index, ip session.Packet) {
+	u := p.ues[i].id
+	p.delivering = udp.Label{uint64(len(ip))<<bytesShift | u.serial(), uint64(ip.Source()) << fromShift}
+	if !p.beam.DeliveryIsPaid() {
+		p.delivering[0] |= unpaidLabel
 	}
-	return label
+	p.deliver(now, u, p.beam.NetworkOf(i, ip), ip)
+	p.delivering = udp.Label{}
+}
+
+// Delivery returns the label of the packet that Deliver is being given, or of any other datagram for N3.
+func (p *Proxy) Delivery() udp.Label {
+	return udp.Label{p.delivering[0], p.delivering[1] | uint64(uint32(p.records.Turn()))}
+}
+
+// AppendDelivery adds to a turn's list for the mirror, if a label is a delivery's.
+func AppendDelivery(list []byte, label udp.Label) []byte {
+	if label[0] == 0 {
+		return list
+	}
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(list, label[0]), uint32(label[1]>>fromShift))
 }
 
 // KeepBooks keeps the counts of all that has been given to Deliver. EndTurn does so too, but by then they have left the cache.
@@ -54,11 +78,32 @@ func unsentOf(s *records.Store, serial uint64) (u unsent) {
 	return u
 }
 
-// NoteUnsent records a packet of a committed turn that may not have been sent. Its count is taken back when its UE is restored.
-func NoteUnsent(s *records.Store, label udp.Label, from session.Address, bytes int) {
+// Unsent takes a datagram that the last process had queued for N3, and reports whether that is still to be sent. That process
+// did not commit the turn, nor any later one.
+func Unsent(s *records.Store, turn uint64, label udp.Label) bool {
+	committed := int32(uint32(turn)-uint32(label[1])) > 0
+	if committed && label[0] != 0 {
+		noteUnsent(s, label)
+	}
+	return committed && label[0] == 0
+}
+
+// NoteUnsentTurns is for a mirror that takes over. It was not told that the packets of the last turns have gone.
+func NoteUnsentTurns(s *records.Store) {
+	for turn, list := range s.All(records.Deliveries) {
+		for ; len(list) >= deliveryBytes; list = list[deliveryBytes:] {
+			noteUnsent(s, udp.Label{binary.LittleEndian.Uint64(list), uint64(binary.LittleEndian.Uint32(list[8:])) << fromShift})
+		}
+		s.Delete(records.Deliveries, turn)
+	}
+}
+
+// noteUnsent has a packet's count taken back when its UE is restored.
+func noteUnsent(s *records.Store, label udp.Label) {
 	serial := uint64(uint32(label[0]))
 	if s.Get(records.Checkpoint, serial) != nil {
-		u := append(unsentOf(s, serial), phone.Undelivered{From: from, Bytes: uint64(bytes), Paid: label[0]&unpaidLabel == 0})
+		packet := phone.Undelivered{From: session.Address(label[1] >> fromShift), Bytes: label[0] >> bytesShift, Paid: label[0]&unpaidLabel == 0}
+		u := append(unsentOf(s, serial), packet)
 		s.Put(records.Unsent, serial, wire.Append(nil, &u))
 	}
 }

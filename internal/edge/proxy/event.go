@@ -157,9 +157,7 @@ func (p observer) Packet(now mono.Time, i phone.Index, from phone.Stamp, carried
 		p.witness.Packet(now, p.ues[i].id, from, carried, ip)
 	}
 	p.dropHeld(p.ues[i])
-	p.delivering = p.ues[i].id
-	p.deliver(now, p.delivering, p.beam.NetworkOf(i, ip), ip)
-	p.delivering = 0
+	p.deliverCounted(now, i, ip)
 }
 
 func (p observer) Challenge(i phone.Index, rand, autn [16]byte) {

@@ -109,7 +109,7 @@ type Proxy struct {
 	reopen        phone.Reopen
 	proving       []*ue // see afterProof
 	owingVerdicts []*ue
-	delivering    UE // see Delivery
+	delivering    udp.Label // see Delivery
 	dormants      dormants
 	lastNumbered  uint64 // see channel.go
 	state, record []byte // room for a checkpoint, and for a record

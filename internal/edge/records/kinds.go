@@ -1,7 +1,7 @@
 package records
 
-// format changes with the coding of any record, and with the layout of the memory. A memory of another format is wiped, and its UEs register again.
-const format = 4
+// Format changes with the coding of any record, and with the layout of the memory. A memory of another format is wiped, and its UEs register again.
+const Format = 4
 
 // Kind says what a record is, and so who writes it and what its id means.
 type Kind uint8
@@ -13,6 +13,13 @@ const (
 	ProxyUE                    // what the proxy and the edge know of it
 	Counters                   // its usage counters, which change with each packet
 	Unsent                     // its packets that an earlier process counted, and may not have sent
+)
+
+// A pair's are from 8.
+const (
+	Origin     Kind = 8 + iota // there is one, to show that the records have not been wiped
+	Deliveries                 // at a mirror: a turn's packets that may not have been sent, by that turn
+	Documents                  // there is one, with the signed files that the edge goes by
 )
 
 // The front's are from 16. See sctp/assoc/keep.go.

@@ -40,8 +40,9 @@ func (h head) word() uint64 {
 
 func (h head) entryBytes() offset { return offset(h.length+2*entryHeader-1) &^ (entryHeader - 1) }
 
-func (s *Store) headAt(entry offset) head {
-	w := s.word(entry)
+func (s *Store) headAt(entry offset) head { return headOf(s.word(entry)) }
+
+func headOf(w uint64) head {
 	return head{Kind(w % kinds), w&deletesBit != 0, int(uint32(w) >> lengthShift), uint32(w >> writtenShift)}
 }
 

@@ -3,7 +3,7 @@ package records
 import "math"
 
 // formatWord is unlike the first word of any earlier layout.
-const formatWord = 0xba70<<48 | format<<8
+const formatWord = 0xba70<<48 | Format<<8
 
 // Open takes over a Memory, with the last turn that an earlier process has committed there. It wipes one that it cannot read.
 func Open(m Memory) *Store {

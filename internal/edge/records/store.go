@@ -8,6 +8,7 @@
 //	store.go   the index, and a turn
 //	log.go     where each change is written first
 //	blocks.go  where a record goes if it outlasts the log
+//	changes.go  what a mirror is sent
 //	open.go    what the next process makes of both
 //
 // A Store is pure, and for one goroutine.

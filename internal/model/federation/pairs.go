@@ -55,6 +55,14 @@ func (t *Topology) Members(edge session.NodeID) []session.NodeID {
 	}
 }
 
+// AllMembers returns those of every edge, in file order.
+func (t *Topology) AllMembers() (all []session.NodeID) {
+	for _, edge := range t.Edges() {
+		all = append(all, t.Members(edge)...)
+	}
+	return all
+}
+
 // IsMember reports whether a node is in service as an edge, or as its second member.
 func (t *Topology) IsMember(n session.NodeID) bool {
 	return slices.Contains(t.Members(t.Identity(n)), n)
@@ -120,6 +128,9 @@ func (c *Core) validateSharing() error {
 		if a := moving.Addr(); a == one || a == other || a.IsLoopback() {
 			return yamlfile.At(fmt.Errorf("%s must move between two machines, and %v belongs to one; give it a free address of their network", moving.key, a), "edge", moving.key)
 		}
+	}
+	if n2 := c.Edge.N2.Addr(); n2 == c.Edge.N3.Addr() || n2 == c.sharedAddress().Addr() {
+		return yamlfile.At(errors.New("on two machines n2 needs an IP address of its own, so that the mirror can overhear it"), "edge", "n2")
 	}
 	return nil
 }

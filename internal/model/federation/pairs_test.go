@@ -9,7 +9,7 @@ import (
 	"baton/internal/model/federation"
 )
 
-var withPair = strings.NewReplacer("level: 4", "level: 6", `address: "10.0.0.4:17000"`, `{address: "10.0.0.5:17000"}, {address: "10.0.0.6:17001"}`).Replace(withEdge)
+var withPair = strings.NewReplacer("level: 4", "level: 6", "n2: 10.0.0.4", "n2: 10.0.0.3", `address: "10.0.0.4:17000"`, `{address: "10.0.0.5:17000"}, {address: "10.0.0.6:17001"}`).Replace(withEdge)
 
 func TestAPairIsOneEdgeAtAnAddressOfItsOwn(t *testing.T) {
 	for text, want := range map[string]string{
@@ -44,7 +44,8 @@ func TestAPairThatCouldNotWorkIsRefused(t *testing.T) {
 	for _, c := range []struct{ was, is, want string }{
 		{"level: 6", "level: 5", "needs level 6"},
 		{"10.0.0.6:17001", "127.0.0.1:17001", "share no network"},
-		{"n2: 10.0.0.4", "n2: 10.0.0.5", "n2 must move between two machines"},
+		{"n2: 10.0.0.3", "n2: 10.0.0.4", "n2 needs an IP address of its own"},
+		{"n2: 10.0.0.3", "n2: 10.0.0.5", "n2 must move between two machines"},
 		{"n3: 10.0.0.4", "n3: 10.0.0.6", "n3 must move between two machines"},
 		{"n3: 10.0.0.4", "n3: 10.0.0.5", "10.0.0.5:17000, which is in use"},
 		{"      n2:", "      address: 10.0.0.6:9\n      n2:", "address must move"},

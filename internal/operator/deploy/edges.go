@@ -7,16 +7,29 @@ import (
 	"io"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/protocol/peer"
 )
 
 // addEdges gives each gNB an edge of its own, in front of the planes in turn, or else of the ground cores. gNBs and edges count from 1.
-func (p *placer) addEdges(f *federation.File, gnbs, own []netip.Addr) error {
+func (p *placer) addEdges(f *federation.File, l *Layout) error {
+	gnbs, own := l.GNBs, l.Edges
+	if len(l.N3s) > 0 && len(l.N3s) != len(gnbs) {
+		return fmt.Errorf("there are %d gNBs and %d addresses for N3; give one for each", len(gnbs), len(l.N3s))
+	}
+	members := 1
+	if l.Mirrors {
+		members = federation.MaxMembers
+	}
+	if l.Mirrors && len(gnbs) == 0 {
+		return errors.New("only an edge has a mirror; give its gNB with --gnb")
+	}
 	if len(own) > 0 && len(own) != len(gnbs) {
 		return fmt.Errorf("there are %d gNBs and %d addresses for their edges; give one for each", len(gnbs), len(own))
 	}
@@ -32,7 +45,7 @@ func (p *placer) addEdges(f *federation.File, gnbs, own []netip.Addr) error {
 		if gnb.IsLoopback() != address.IsLoopback() {
 			return fmt.Errorf("a gNB at %v could not reach an edge at %v; give the edge's own address with --edge", gnb, address)
 		}
-		if err := p.add(f, fmt.Sprintf("edge-%d", i+1), federation.Edge, 1, 1); err != nil {
+		if err := p.add(f, fmt.Sprintf("edge-%d", i+1), federation.Edge, 1, members); err != nil {
 			return err
 		}
 		edge := &f.Cores[len(f.Cores)-1]
@@ -41,7 +54,14 @@ func (p *placer) addEdges(f *federation.File, gnbs, own []netip.Addr) error {
 			N2:   netip.AddrPortFrom(address, federation.NGAPPort), N3: netip.AddrPortFrom(address, federation.GTPPort),
 			GNBs: []federation.GNB{{ID: uint32(i + 1), Address: gnb}},
 		}
-		if node := &edge.Shards[0].Nodes[0]; len(own) > 0 && !node.Address.Addr().IsLoopback() { // it must be on the machine that has N2
+		if len(l.N3s) > 0 {
+			edge.Edge.N3 = netip.AddrPortFrom(l.N3s[i], federation.GTPPort)
+		}
+		switch node := &edge.Shards[0].Nodes[0]; {
+		case l.Mirrors && len(p.hosts) == 1: // its cores reach it as they do each other
+			shared := netip.AddrPortFrom(p.hosts[0], uint16(p.port))
+			edge.Edge.Address, p.port = &shared, p.port+1
+		case !l.Mirrors && len(own) > 0 && !node.Address.Addr().IsLoopback(): // it must be on the machine that has N2
 			node.Address = netip.AddrPortFrom(address, node.Address.Port())
 		}
 	}
@@ -65,23 +85,55 @@ func ProbeAddress(n *federation.Node) string { return fmt.Sprint("127.0.0.1:", n
 
 func (m *Machine) isEdge(id session.NodeID) bool { return m.Topology.Is(id.Core(), federation.Edge) }
 
-func (m *Machine) edgeReady(ctx context.Context, id session.NodeID) (err error) {
+// askEdge returns what one of this machine's edges answers at a path. It fails unless that is a success.
+func (m *Machine) askEdge(ctx context.Context, id session.NodeID, path string) (_ string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+ProbeAddress(m.Topology.Node(id))+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+ProbeAddress(m.Topology.Node(id))+path, nil)
 	if err != nil {
-		return err
+		return "", err
 	}
 	answer, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return err
+		return "", err
 	}
 	defer func() { err = errors.Join(err, answer.Body.Close()) }()
-	if answer.StatusCode == http.StatusOK {
-		return nil
+	text, _ := io.ReadAll(io.LimitReader(answer.Body, 200)) // some of it is enough
+	if answer.StatusCode != http.StatusOK {
+		return "", errors.New(strings.TrimSpace(string(text)))
 	}
-	why, _ := io.ReadAll(io.LimitReader(answer.Body, 200)) // some of it is enough
-	return errors.New(strings.TrimSpace(string(why)))
+	return strings.TrimSpace(string(text)), nil
+}
+
+// roleOf returns what a member is to its pair, or nothing if it does not say.
+func (m *Machine) roleOf(ctx context.Context, id session.NodeID) string {
+	role, _ := m.askEdge(ctx, id, "/role")
+	return role
+}
+
+// MirrorsFirst puts the members that serve a pair after all others, so that each pair changes hands once.
+func (m *Machine) MirrorsFirst(ctx context.Context, nodes []session.NodeID) []session.NodeID {
+	var first, last []session.NodeID
+	for _, id := range nodes {
+		if m.Topology.Partner(id) != 0 && slices.Contains([]string{peer.RoleActive, peer.RoleAlone}, m.roleOf(ctx, id)) {
+			last = append(last, id)
+		} else {
+			first = append(first, id)
+		}
+	}
+	return append(first, last...)
+}
+
+// mirrorPatience is how long a mirror that has just started takes to copy a full edge.
+const mirrorPatience = 5 * time.Second
+
+// awaitMirror precedes the restart of a member. One that still has no mirror is restarted in place, as an edge of one node is.
+func (m *Machine) awaitMirror(ctx context.Context, id session.NodeID) {
+	for giveUp := time.Now().Add(mirrorPatience); m.Topology.Partner(id) != 0 && m.roleOf(ctx, id) == peer.RoleAlone; {
+		if time.Now().After(giveUp) || pause(ctx, pollEvery) != nil {
+			return
+		}
+	}
 }
 
 // EdgeRestartSignal has an edge exit at once, and leave its last counts to the process that follows.
@@ -97,8 +149,9 @@ func (m *Machine) stop(ctx context.Context, id session.NodeID) (was bool, err er
 	return m.process(id).stop(ctx)
 }
 
-// restartEdge has no shard to spare it, and its calls are silent meanwhile.
+// restartEdge has an active member yield to its mirror. An edge with none is silent meanwhile.
 func (m *Machine) restartEdge(ctx context.Context, id session.NodeID) error {
+	m.awaitMirror(ctx, id)
 	signal, err := m.signalForEdge(ctx, id)
 	if err != nil {
 		return err

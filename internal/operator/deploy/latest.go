@@ -19,6 +19,7 @@ import (
 // Stateless is what a gateway or an edge starts with.
 type Stateless struct {
 	gossip.State
+	Node        session.NodeID
 	Credentials *pki.Credentials
 	DataDir     string
 }
@@ -39,7 +40,7 @@ func OpenStateless(dir, dataDir string, pick func(*federation.Topology) (session
 	if err != nil {
 		return s, err
 	}
-	s.DataDir = cmp.Or(dataDir, cacheDir(dir, t.NodeName(id)))
+	s.Node, s.DataDir = id, cmp.Or(dataDir, cacheDir(dir, t.NodeName(id)))
 	s.State = gossip.Recall(t, s.DataDir, s.Credentials.VerifyFile)
 	if still, err := pick(s.Topology); err != nil || still != id {
 		return s, cmp.Or(err, fmt.Errorf("%s has been retired", t.NodeName(id)))

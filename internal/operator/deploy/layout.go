@@ -28,6 +28,8 @@ type Layout struct {
 	WithoutOrbit bool
 	GNBs         []netip.Addr // each gets an edge
 	Edges        []netip.Addr // where those have N2 and N3 (default: loopback)
+	N3s          []netip.Addr // where they have N3, if that differs
+	Mirrors      bool         // each has two nodes
 	Access       federation.Access
 }
 
@@ -60,7 +62,7 @@ func (l Layout) File() (federation.File, error) {
 	if err := p.addGateways(&f); err != nil {
 		return f, err
 	}
-	if err := p.addEdges(&f, l.GNBs, l.Edges); err != nil {
+	if err := p.addEdges(&f, &l); err != nil {
 		return f, err
 	}
 	if !l.WithoutOrbit && l.Planes >= 2 {

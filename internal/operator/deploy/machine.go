@@ -43,7 +43,7 @@ func (m *Machine) process(id session.NodeID) process { return process{m.Dir, m.T
 // or all that are not revoked if there are no names. Edges in service are nodes in this sense, and gateways are not.
 func (m *Machine) Select(names []string) ([]session.NodeID, error) {
 	local := slices.DeleteFunc(m.Topology.Nodes(), func(id session.NodeID) bool {
-		return !m.Runs(id) && (!m.Has(id) || m.Topology.Stateless(id) && m.Topology.EdgeOf(id) == nil)
+		return !m.Runs(id) && (!m.Has(id) || m.Topology.Stateless(id) && !m.Topology.IsMember(id))
 	})
 	if len(local) == 0 {
 		return nil, errors.New("no node of the federation has an address of this machine")
@@ -187,7 +187,8 @@ func (m *Machine) startable(nodes []session.NodeID) (stopped []session.NodeID, e
 
 func (m *Machine) ready(ctx context.Context, id session.NodeID) error {
 	if m.isEdge(id) {
-		return m.edgeReady(ctx, id)
+		_, err := m.askEdge(ctx, id, "/readyz")
+		return err
 	}
 	if m.Topology.Node(id).API == "" {
 		return nil

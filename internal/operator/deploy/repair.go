@@ -165,6 +165,7 @@ func lastPort(t *federation.Topology) (port int) {
 	for _, id := range t.Nodes() {
 		n := t.Node(id)
 		note(n.Address, n.API)
+		note(t.MeshAddress(id), "")
 		if n.MovedFrom != nil {
 			note(n.MovedFrom.Address, n.MovedFrom.API)
 		}

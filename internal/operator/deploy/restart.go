@@ -46,7 +46,7 @@ func (m *Machine) Restart(ctx context.Context, nodes []session.NodeID, restarted
 	// Going across the shards first lets one settle while the next is worked on.
 	slices.SortStableFunc(followers, func(a, b session.NodeID) int { return a.Replica() - b.Replica() })
 	settled := map[session.ShardID]time.Time{}
-	for _, id := range slices.Concat(followers, leaders, edges) {
+	for _, id := range slices.Concat(followers, leaders, m.MirrorsFirst(ctx, edges)) {
 		if err := pause(ctx, time.Until(settled[id.Shard()])); err != nil {
 			return err
 		}

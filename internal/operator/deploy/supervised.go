@@ -14,6 +14,7 @@ func (m *Machine) Recycle(ctx context.Context, id session.NodeID, old *Running) 
 	name := m.Topology.NodeName(id)
 	signal := syscall.SIGTERM
 	if m.isEdge(id) {
+		m.awaitMirror(ctx, id)
 		if signal, err = m.signalForEdge(ctx, id); err != nil {
 			return nil, err
 		}

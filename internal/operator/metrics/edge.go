@@ -16,11 +16,14 @@ import (
 type Edge interface {
 	Gateway
 	Report() peer.EdgeReport
+	Role() string
 }
 
-// EdgeHandler serves an edge's /healthz, /readyz and /metrics.
+// EdgeHandler serves an edge's /healthz, /readyz, /role and /metrics.
 func EdgeHandler(t *federation.Topology, node session.NodeID, e Edge) http.Handler {
-	return probedHandler(e.Ready, edgeCollector{t, node, e})
+	mux := probedHandler(e.Ready, edgeCollector{t, node, e})
+	mux.HandleFunc("GET /role", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, e.Role()) })
+	return mux
 }
 
 type edgeCollector struct {
@@ -34,6 +37,7 @@ func (edgeCollector) Describe(chan<- *prometheus.Desc) {}
 func (c edgeCollector) Collect(out chan<- prometheus.Metric) {
 	s, report, counters := newScrape(out, c.topology, c.node), c.edge.Report(), map[string]uint64{}
 	s.gauge("edge_ready", "1 if the edge is in service, and its core answers it.", count(c.edge.Ready() == nil))
+	s.gaugeBy("edge_role", "1 for what this process is to its edge: active, alone, mirror, copying or waiting.", "role", c.edge.Role(), 1)
 	s.gauge("edge_ues_registered", "UEs that are registered at the edge.", report.Registered)
 	s.gauge("edge_ues_connected", "Registered UEs that are not idle.", report.Connected)
 	s.gauge("edge_pdu_sessions", "PDU sessions at the edge.", report.Sessions)
@@ -52,5 +56,13 @@ func (s scrape) edges(status admin.NodeStatus) {
 	}
 	for _, id := range s.topology.EdgesOf(status.Node.Core()) {
 		s.gaugeBy("edge_up", "1 if this node hears the edge.", "edge", s.topology.NodeName(id), float64(count(status.Edge(id) != nil)))
+		members, report := s.topology.Members(id), status.Edge(id)
+		if len(members) < federation.MaxMembers {
+			continue
+		}
+		s.gaugeBy("edge_mirrored", "1 if an edge of two nodes has a mirror that could take over.", "edge", s.topology.NodeName(id), float64(count(report != nil && report.HasMirror())))
+		for i, member := range members {
+			s.gaugeBy("edge_member_up", "1 if a member of such an edge serves, or is heard by the one that does.", "member", s.topology.NodeName(member), float64(count(report != nil && report.Runs(i))))
+		}
 	}
 }

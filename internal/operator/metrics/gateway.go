@@ -23,7 +23,7 @@ func GatewayHandler(t *federation.Topology, node session.NodeID, g Gateway) http
 }
 
 // probedHandler serves a process that has no API.
-func probedHandler(ready func() error, c prometheus.Collector) http.Handler {
+func probedHandler(ready func() error, c prometheus.Collector) *http.ServeMux {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {

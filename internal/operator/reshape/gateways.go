@@ -57,10 +57,12 @@ func (r *Reshaper) askAboutEdges(ctx context.Context, t *federation.Topology, h 
 	leaders := status.Leaders()
 	for _, id := range t.Edges() {
 		leader := leaders[t.CoreOfEdge(id).Shard(0)]
-		if leader == nil {
-			h.joined[id], h.unknown[id] = true, true
-		} else if report := leader.Edge(id); report != nil {
-			h.up[id], h.joined[id], h.revision[id] = true, true, report.Revision
+		for i, member := range t.Members(id) {
+			if leader == nil {
+				h.joined[member], h.unknown[member] = true, true
+			} else if report := leader.Edge(id); report != nil && report.Runs(i) {
+				h.up[member], h.joined[member], h.revision[member] = true, true, report.Revision
+			}
 		}
 	}
 }
@@ -90,8 +92,8 @@ func (r *Reshaper) checkGatewayChanges(ctx context.Context, from, wish *federati
 // displaced lists the gateway nodes and edges that need a new process to get from one file to the other, and the edges that are retired.
 // A gateway node that is retired is still heard, and others take its calls. Neither holds for an edge.
 func displaced(from, wish *federation.Topology) []session.NodeID {
-	return slices.DeleteFunc(slices.Concat(from.GatewaysInService(), from.Edges()), func(id session.NodeID) bool {
-		retired := from.EdgeOf(id) != nil && wish.EdgeOf(id) == nil
+	return slices.DeleteFunc(slices.Concat(from.GatewaysInService(), from.AllMembers()), func(id session.NodeID) bool {
+		retired := from.IsMember(id) && !wish.IsMember(id)
 		return !retired && !needsRestart(from, wish, id)
 	})
 }
@@ -103,7 +105,7 @@ func (h hearsay) allows(from, wish *federation.Topology, gone []string) error {
 		if runs(id) {
 			return fmt.Errorf("%s is running, and would be shut out before its counts are saved; stop it first, or revoke it if it was stolen", from.NodeName(id))
 		}
-		givenUp := h.unknown[id] && wish.EdgeOf(id) == nil && slices.Contains(gone, from.Core(from.CoreOfEdge(id)).Name)
+		givenUp := h.unknown[id] && !wish.IsMember(id) && slices.Contains(gone, from.EdgeOf(from.Identity(id)).Core)
 		if h.unknown[id] && !from.Revoked(id) && !givenUp {
 			return fmt.Errorf("%s may be running, since its core does not answer, and would be shut out; bring that core back, or stop the edge and revoke it first", from.NodeName(id))
 		}

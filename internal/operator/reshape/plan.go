@@ -193,7 +193,9 @@ func restarts(from, to *federation.Topology) []session.NodeID {
 }
 
 func needsRestart(from, to *federation.Topology, id session.NodeID) bool {
-	return from.Node(id) != nil && !to.Revoked(id) && (moves(from, to, id) || from.Credential(id) != to.Credential(id))
+	edge := from.Identity(id)
+	readdressed := from.IsMember(id) && to.IsMember(id) && from.MeshAddress(edge) != to.MeshAddress(edge) && to.Replicas(edge.Shard()) == federation.MaxMembers
+	return from.Node(id) != nil && !to.Revoked(id) && (moves(from, to, id) || readdressed || from.Credential(id) != to.Credential(id))
 }
 
 // placedAnew lists the nodes that are new or have moved.
@@ -259,6 +261,10 @@ func (p *Plan) describe() {
 			line("Add the %s %s.", c.Kind, c.Name)
 		case from.EdgeOf(c.ID.Shard(0).Node(0)) != nil && c.Shards[0].Nodes[0].Retire:
 			line("Retire the edge %s.", c.Name)
+		case len(from.Members(c.ID.Shard(0).Node(0))) == 1 && len(wish.Members(c.ID.Shard(0).Node(0))) > 1:
+			line("Give %[1]s a second node. `baton up %[1]s` starts each on its machine.", c.Name)
+		case len(from.Members(c.ID.Shard(0).Node(0))) > len(wish.Members(c.ID.Shard(0).Node(0))):
+			line("Retire the second node of %s, which then has no mirror.", c.Name)
 		case was != nil && !slices.Equal(was.Routes, c.Routes):
 			line("Change the routes of %s from %v to %v.", c.Name, was.Routes, c.Routes)
 		case was != nil && !reflect.DeepEqual(from.EdgeOf(c.ID.Shard(0).Node(0)), wish.EdgeOf(c.ID.Shard(0).Node(0))):

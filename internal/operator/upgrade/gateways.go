@@ -33,12 +33,12 @@ func (u *Upgrader) restartStateless(ctx context.Context, id session.NodeID) erro
 			return err
 		}
 	}
-	if m.Topology.EdgeOf(id) != nil && !u.MayDropCalls {
+	if m.Topology.IsMember(id) && !u.MayDropCalls {
 		if err := m.Poll(ctx, func() error { return u.edgeKeepsCalls(ctx, id) }); err != nil {
 			return err
 		}
 	}
-	if m.Topology.EdgeOf(id) != nil && m.Runs(id) { // `baton up` has started it, and no supervisor
+	if m.Topology.IsMember(id) && m.Runs(id) { // `baton up` has started it, and no supervisor
 		return m.Restart(ctx, []session.NodeID{id}, func(string, time.Duration) {})
 	}
 	old, err := m.Find(id)
@@ -46,7 +46,7 @@ func (u *Upgrader) restartStateless(ctx context.Context, id session.NodeID) erro
 		return err
 	}
 	u.Say("Stopping %s, for its supervisor to start it again. If you ran it by hand, start it with %s.", m.Topology.NodeName(id), m.Executable)
-	if _, err := m.Recycle(ctx, id, old); err != nil || !isGateway && m.Topology.EdgeOf(id) == nil {
+	if _, err := m.Recycle(ctx, id, old); err != nil || !isGateway && !m.Topology.IsMember(id) {
 		return err
 	}
 	return m.Poll(ctx, func() error { return gatewayReady(ctx, m, id) })

@@ -53,7 +53,7 @@ func (u *Upgrader) Run(ctx context.Context, names []string) (restarted int, err 
 	if err := u.Machine.Restart(ctx, slices.DeleteFunc(slices.Clone(waiting), t.Stateless), back); err != nil {
 		return restarted, err
 	}
-	for _, id := range waiting {
+	for _, id := range u.Machine.MirrorsFirst(ctx, waiting) {
 		if !t.Stateless(id) {
 			continue
 		}

@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"slices"
+
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
 )
@@ -10,13 +12,39 @@ const FormatEdgeReport = 0x4e
 
 // EdgeReport is an edge's word of itself. An edge has no API, so it tells the nodes of its core's first shard, once a second.
 type EdgeReport struct {
-	Revision   uint64        `json:"revision" doc:"Of the federation file that it goes by"`
-	Release    level.Release `json:"release"`
-	GNBs       []GNBReport   `json:"gnbs"`
-	Registered int           `json:"registered" doc:"UEs"`
-	Connected  int           `json:"connected" doc:"Those of them that are not idle"`
-	Sessions   int           `json:"sessions" doc:"PDU sessions"`
-	Refusal    string        `json:"refusal,omitempty" doc:"Why it has lately refused a gNB"`
+	Revision   uint64         `json:"revision" doc:"Of the federation file that it goes by"`
+	Release    level.Release  `json:"release"`
+	GNBs       []GNBReport    `json:"gnbs"`
+	Registered int            `json:"registered" doc:"UEs"`
+	Connected  int            `json:"connected" doc:"Those of them that are not idle"`
+	Sessions   int            `json:"sessions" doc:"PDU sessions"`
+	Refusal    string         `json:"refusal,omitempty" doc:"Why it has lately refused a gNB"`
+	Members    []MemberReport `json:"members,omitempty" doc:"Of a pair, in the order of their nodes"`
+	Unmirrored string         `json:"unmirrored,omitempty" doc:"What keeps a pair from having a mirror, if the member that serves knows"`
+}
+
+// MemberReport is one member of a pair, as the one that serves knows it.
+type MemberReport struct {
+	Role    string        `json:"role" doc:"active or alone (it serves, with a mirror or without), mirror, copying, waiting, or silent"`
+	Release level.Release `json:"release"`
+}
+
+// The roles that others act on. Package pair has the rest.
+const (
+	RoleActive = "active"
+	RoleAlone  = "alone"
+	RoleMirror = "mirror"
+	RoleSilent = "silent"
+)
+
+// HasMirror reports whether a mirror could take over now.
+func (r *EdgeReport) HasMirror() bool {
+	return slices.ContainsFunc(r.Members, func(m MemberReport) bool { return m.Role == RoleActive })
+}
+
+// Runs reports whether one of the edge's nodes does, by its place.
+func (r *EdgeReport) Runs(member int) bool {
+	return len(r.Members) == 0 && member == 0 || member < len(r.Members) && r.Members[member].Role != RoleSilent
 }
 
 // GNBReport is one of an edge's listed gNBs.
@@ -42,6 +70,14 @@ func (r *EdgeReport) Code(c *wire.Codec) {
 	wire.Int(c, &r.Connected)
 	wire.Int(c, &r.Sessions)
 	c.String(&r.Refusal)
+	if c.Reading() && c.More() || len(r.Members) > 0 { // there are no pairs below level 6
+		wire.List(c, &r.Members, func(m *MemberReport, c *wire.Codec) {
+			c.String(&m.Role)
+			c.String(&m.Release.Version)
+			wire.Int(c, &m.Release.Level)
+		})
+		c.String(&r.Unmirrored)
+	}
 }
 
 // Message encodes the report for the mesh.

@@ -34,7 +34,12 @@ func (found Releases) noteStateless(by *admin.NodeStatus) {
 		found.note(file.Gateway, file.Release)
 	}
 	for _, edge := range by.Edges {
-		found.note(edge.Edge, edge.Release)
+		if len(edge.Members) == 0 {
+			found.note(edge.Edge, edge.Release)
+		}
+		for i, member := range edge.Members[:min(len(edge.Members), federation.MaxMembers)] {
+			found.note(edge.Edge.Shard().Node(i), member.Release)
+		}
 	}
 }
 

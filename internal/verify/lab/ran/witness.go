@@ -9,6 +9,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/edge/host"
 	"baton/internal/edge/proxy"
+	"baton/internal/edge/records"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/phone"
@@ -57,7 +58,7 @@ type Witness struct {
 
 	phones   links.Phones
 	proxy    *proxy.Proxy
-	n3       udp.Socket
+	n3       udp.Sender
 	serials  []uint64  // by crowd
 	stamps   []stamped // by the UE's slot
 	nameless []unsent
@@ -101,15 +102,18 @@ func (s witnessSocket) Flush() {
 	s.Socket.Flush()
 	if w := s.witness; len(w.nameless) > 0 {
 		w.nameless = slices.DeleteFunc(w.nameless, w.settle)
-		w.n3.Flush()
 	}
 }
 
 // Watch implements host.Lab.
-func (w *Witness) Watch(p *proxy.Proxy, n3 udp.Socket) {
+func (w *Witness) Watch(p *proxy.Proxy, _ *records.Store, n3 udp.Sender) {
+	w.stamps, w.nameless = nil, nil
 	w.proxy, w.n3, w.serials = p, n3, make([]uint64, len(w.Plan.Crowds))
 	p.SetWitness(w)
 }
+
+// Cut implements host.Lab.
+func (*Witness) Cut() bool { return false }
 
 // Event implements proxy.Witness.
 func (w *Witness) Event(_ mono.Time, u proxy.UE, e phone.Event) {

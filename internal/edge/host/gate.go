@@ -1,0 +1,288 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/base/wire"
+	"baton/internal/edge/addresses"
+	"baton/internal/edge/pair"
+	"baton/internal/edge/records"
+	"baton/internal/protocol/signed"
+)
+
+const (
+	// postedTurns may wait for the gate's goroutine. The loop then waits too.
+	postedTurns = 256
+	// showEvery is how often the gate says how it is, and a mirror looks for a new federation file.
+	showEvery = 100 * time.Millisecond
+	// A member that is told to end waits leavePatience at most for a takeover, its own or the other's.
+	leavePatience = time.Second
+	// lookEvery is how often a loop that must wait for the gate looks again.
+	lookEvery = 200 * time.Microsecond
+)
+
+// gate runs one life of a pair.Member on a goroutine of its own. While that serves, it seals each turn for the mirror, and then sends
+// the turn's output. So the loop waits for neither, and makes none of their system calls.
+type gate struct {
+	*process
+	conn   *udp.Conn
+	member *pair.Member
+	store  *records.Store
+
+	// From the loop.
+	posted          chan *posted
+	frames          sync.Pool
+	yields, leaving atomic.Bool
+	stop            atomic.Bool
+
+	// For the loop.
+	serves, over chan struct{} // each is closed once that is so
+	tookOver     bool          // may be read after the former
+	standing     atomic.Pointer[standing]
+	freshUntil   atomic.Int64
+	stream       atomic.Uint64
+	room         atomic.Bool
+	unsent       atomic.Int64 // turns
+
+	courier   *udp.Courier
+	documents []byte
+	showAt    mono.Time
+	leaveBy   mono.Time
+	past      map[string]uint64 // the counts of earlier lives
+}
+
+// posted is a committed turn, whose output the courier has.
+type posted struct {
+	pair.Frame
+	courier *udp.Courier
+}
+
+// runPaired is each of a member's lives. One that has lost becomes the mirror, with no need of a supervisor.
+func (p *process) runPaired(ctx context.Context) (err error) {
+	conn, err := udp.Listen(p.lab.Bound(p.Topology.Node(p.Member).Address))
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, conn.Close()) }()
+	for past := map[string]uint64{}; ctx.Err() == nil && err == nil; {
+		g := &gate{
+			process: p, conn: conn, store: records.Open(p.recordMemory), past: past,
+			posted: make(chan *posted, postedTurns), serves: make(chan struct{}), over: make(chan struct{}),
+		}
+		g.member, err = pair.New(mono.Now(), pair.Config{
+			Self: p.Member, Topology: p.latest.Load(), Credentials: p.Credentials, Rand: rand.Reader, Records: g.store, Seat: p.seatMemory, Out: g,
+		})
+		if err != nil {
+			return err
+		}
+		err = g.live(ctx)
+		g.member.Counters(past)
+	}
+	return err
+}
+
+func (g *gate) live(ctx context.Context) (err error) {
+	if !g.member.Served() {
+		udp.EmptyOutbox(g.outboxMemory)
+		g.listening()
+	}
+	go g.run()
+	defer context.AfterFunc(ctx, func() { g.tell(&g.leaving) })()
+	select {
+	case <-g.serves:
+		err = g.serve(ctx, g.store, g)
+		g.tell(&g.stop)
+		<-g.over
+	case <-g.over:
+		g.leavesRecords = g.member.Leave()
+		g.parting = addresses.Parting{Awaited: g.leavesRecords}
+	}
+	if why := g.member.Over(); why != "" {
+		g.Log.Info("it stands by", "why", why)
+	}
+	return err
+}
+
+func (g *gate) tell(flag *atomic.Bool) {
+	flag.Store(true)
+	g.conn.Wake()
+}
+
+// Send implements udp.Sender.
+func (g *gate) Send(to netip.AddrPort, data []byte) {
+	if !g.lab.Cut() {
+		g.conn.Send(to, data)
+	}
+}
+
+func (g *gate) run() {
+	defer g.core.Wake()
+	defer close(g.over)
+	m := g.member
+	for due, yielded := mono.Time(0), false; !g.stop.Load(); {
+		batch := g.conn.Read(0, due)
+		now := mono.Now()
+		m.SetTopology(g.latest.Load())
+		for i := 0; i < len(batch) && !g.lab.Cut(); i++ {
+			m.Receive(now, batch[i])
+		}
+		yields := g.yields.Load() // before the turns are taken, so that it has the last
+		for range len(g.posted) {
+			turn := <-g.posted
+			m.Post(now, &turn.Frame)
+			g.courier = turn.courier
+			g.frames.Put(turn)
+		}
+		if yields && !yielded {
+			m.Yield()
+			yielded = true
+		}
+		leaves := g.leaves(now)
+		due = g.flush()
+		g.show(now)
+		if leaves || m.Over() != "" {
+			return
+		}
+		if g.courier != nil && !g.lab.Cut() && g.courier.SendNext(m.MayLeave(mono.Now()), g.left) {
+			g.unsent.Add(-1)
+			due = 0
+		}
+	}
+}
+
+// leaves reports whether a member that does not serve, and has been told to end, may do so.
+func (g *gate) leaves(now mono.Time) bool {
+	if !g.leaving.Load() || g.member.Role().Serves() {
+		return false
+	}
+	if g.leaveBy == 0 {
+		g.leaveBy = now.Add(leavePatience)
+	}
+	return !g.member.Leave() || now >= g.leaveBy
+}
+
+func (g *gate) flush() (due mono.Time) {
+	due = g.member.Flush(mono.Now())
+	g.conn.Flush()
+	return due
+}
+
+func (g *gate) left(turn uint64) {
+	g.member.Left(turn)
+	g.flush()
+}
+
+// show tells the loop and the Health what they need to know.
+func (g *gate) show(now mono.Time) {
+	m := g.member
+	demand := m.Demand()
+	g.freshUntil.Store(int64(m.FreshUntil()))
+	g.room.Store(demand.Room)
+	if g.stream.Swap(demand.Stream) != demand.Stream {
+		g.core.Wake()
+	}
+	last := g.standing.Load()
+	if last != nil && last.role == m.Role() && now < g.showAt {
+		return
+	}
+	g.showAt = now.Add(showEvery)
+	s := &standing{member: g.Member.Replica(), role: m.Role(), partner: m.Partner(), trouble: m.Trouble(), counters: maps.Clone(g.past)}
+	m.Counters(s.counters)
+	g.Health.standing.Store(s)
+	g.standing.Store(s)
+	if served := last != nil && last.role.Serves(); !s.role.Serves() && !served {
+		g.takeDocuments()
+	} else if !served {
+		g.tookOver = last != nil && last.role == pair.Mirror
+		close(g.serves)
+	}
+	if last == nil || last.role != s.role {
+		g.Log.Info("its role is", "role", s.role.String())
+		g.core.Wake()
+	}
+}
+
+// takeDocuments has a mirror go by the federation file that the active member has, since it has no mesh on which to ask.
+func (g *gate) takeDocuments() {
+	var documents signed.Set
+	if record := g.store.Get(records.Documents, 0); !bytes.Equal(record, g.documents) {
+		if g.documents = slices.Clone(record); wire.Decode(g.documents, &documents) == nil {
+			for _, d := range documents {
+				g.files.Fetched(d)
+			}
+		}
+	}
+}
+
+// The rest is for the loop's goroutine.
+
+func (l *loop) keepDocuments() {
+	if l.gate != nil {
+		l.records.Put(records.Documents, 0, wire.Append(nil, &l.state.Documents))
+	}
+}
+
+func (g *gate) isOver() bool {
+	select {
+	case <-g.over:
+		return true
+	default:
+		return false
+	}
+}
+
+func (g *gate) demand() pair.Demand { return pair.Demand{Stream: g.stream.Load(), Room: g.room.Load()} }
+
+func (g *gate) frame() *posted {
+	if turn, ok := g.frames.Get().(*posted); ok {
+		turn.Deliveries = turn.Deliveries[:0]
+		return turn
+	}
+	return new(posted)
+}
+
+func (g *gate) post(turn *posted) {
+	g.unsent.Add(1)
+	select {
+	case g.posted <- turn:
+		g.conn.Wake()
+	case <-g.over:
+	}
+}
+
+// isOpen reports whether the loop may take input. If it may have been replaced, that input is its successor's. It waits a moment first.
+func (g *gate) isOpen(patience time.Duration) bool {
+	return g.await(patience, func() bool { return mono.Now() < mono.Time(g.freshUntil.Load()) && !g.lab.Cut() })
+}
+
+func (g *gate) await(patience time.Duration, done func() bool) bool {
+	for giveUp := mono.Time(0); !done(); time.Sleep(lookEvery) {
+		if giveUp == 0 {
+			giveUp = mono.Now().Add(patience)
+		}
+		if g.isOver() || mono.Now() >= giveUp {
+			return false
+		}
+	}
+	return true
+}
+
+// yield follows the loop's last ordinary turn. It returns when the mirror has taken over, or will not.
+func (g *gate) yield() {
+	g.tell(&g.yields)
+	g.await(leavePatience, func() bool { return g.standing.Load().role == pair.Alone })
+}
+
+// drain waits for the last turns to leave.
+func (g *gate) drain() { g.await(leavePatience, func() bool { return g.unsent.Load() == 0 }) }

@@ -1,0 +1,119 @@
+package host
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/edge"
+	"baton/internal/edge/addresses"
+	"baton/internal/edge/proxy"
+	"baton/internal/edge/records"
+	"baton/internal/network/flight"
+	"baton/internal/network/mesh"
+)
+
+const (
+	// savePatience is how long an edge that is stopping waits for its last counts to be saved.
+	savePatience = 5 * time.Second
+	// leaversPatience is how long it first goes on as usual, until the UEs that have just left have handed in theirs.
+	leaversPatience = 3 * time.Second
+	// othersPatience is how long it then goes on carrying calls, while the other UEs' counts are saved.
+	othersPatience = time.Second
+	saveEvery      = 100 * time.Millisecond
+	// handoversPatience is how long an edge that is told to end goes on serving, until its handovers are over.
+	handoversPatience = time.Second
+	windDownEvery     = 10 * time.Millisecond
+)
+
+// serve runs the edge from some records until ctx ends, or until the other member has taken over. g is nil if it has no other.
+func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err error) {
+	began := mono.Now()
+	l := &loop{process: p, gate: g, records: store, topology: p.latest.Load(), frame: new(posted), stalls: flight.Loop{Recorder: p.Flight}}
+	l.edge, err = edge.New(mesh.Config{Topology: l.topology, Credentials: p.Credentials, Rand: rand.Reader, Flight: p.Flight}, p.core, l)
+	if err != nil {
+		return err
+	}
+	if err := p.addresses.Take(p.core.Wake); err != nil {
+		return err
+	}
+	l.state = p.files.State()
+	l.peer = l.edge.Proxy().Gossip(*l.state, p.files.Fetched)
+	turn := store.Turn()
+	proxy.NoteUnsentTurns(store)
+	l.n3 = udp.NewOutbox(p.addresses.N3, p.outboxMemory, func(label udp.Label, _ []byte) bool { return proxy.Unsent(store, turn, label) }, store.Commit)
+	l.courier = udp.NewCourier(l.n3, p.addresses.Core)
+	p.lab.Watch(l.edge.Proxy(), store, n3Sender{l})
+	tookOver := g != nil && g.tookOver
+	if !tookOver { // a mirror's own list is of some earlier time
+		l.edge.RecallNames(p.lastNames)
+	}
+	p.lastNames = nil
+	settings := l.topology.EdgeOf(p.self)
+	left := l.edge.Retain(mono.Now(), store)
+	l.keepDocuments()
+	l.openN2(settings.N2.Port())
+	l.turn(0)
+	p.Log.Info("listening", "n2", settings.N2, "n3", settings.N3, "core", settings.Core, "ues", left, "took_over", tookOver, "took", mono.Now().Sub(began).String())
+	p.listening()
+
+	for ctx.Err() == nil && !l.deposed() {
+		l.turn(mono.Never)
+	}
+	if g != nil {
+		g.yield()
+	}
+	l.windDown()
+	if !p.keepsUEs || !errors.Is(context.Cause(ctx), ErrRestart) {
+		l.save()
+	}
+	return l.end(context.Cause(ctx))
+}
+
+// end follows the last turn, and says what the process leaves.
+func (l *loop) end(cause error) error {
+	if l.gate == nil {
+		l.courier.Finish()
+	} else {
+		l.gate.drain()
+	}
+	l.leavesSent = l.courier.Close()
+	l.Health.last.Store(nil)
+	if l.deposed() {
+		l.parting, l.leavesRecords = addresses.Parting{}, false
+		return l.addresses.Leave()
+	}
+	retired := l.topology.EdgeOf(l.self) == nil
+	l.parting = l.closeN2(l.keepsUEs && !errors.Is(cause, ErrForGood) && !retired)
+	l.leavesRecords = l.edge.Status().Registered > 0 && !retired || !l.edge.Proxy().Saved() || l.parting.Awaited
+	return nil
+}
+
+// deposed reports whether the other member has taken over.
+func (l *loop) deposed() bool { return l.gate != nil && l.gate.isOver() }
+
+// turnUntil takes turns for so long, or until done.
+func (l *loop) turnUntil(patience, every time.Duration, done func() bool) {
+	for giveUp := mono.Now().Add(patience); !l.deposed() && !done() && mono.Now() < giveUp; {
+		for end := mono.Now().Add(every); mono.Now() < end && !l.deposed() && (!l.stopping || !l.edge.Proxy().SavedOf(false)); {
+			l.turn(end)
+		}
+	}
+}
+
+func (l *loop) windDown() { l.turnUntil(handoversPatience, windDownEvery, l.edge.WindDown) }
+
+// save hands in the last counts. Calls go on until all other UEs' are saved, and so are silent for only one round trip to the core's log.
+func (l *loop) save() {
+	proxy := l.edge.Proxy()
+	l.turnUntil(leaversPatience, saveEvery, func() bool { return proxy.SavedOf(true) })
+	l.stopping = true
+	l.turnUntil(othersPatience, saveEvery, func() bool { return proxy.Stop(mono.Now(), false) })
+	l.turnUntil(savePatience, saveEvery, func() bool { return proxy.Stop(mono.Now(), true) })
+	if !proxy.SavedOf(false) && !l.deposed() {
+		l.Log.Warn("its last counts were not saved, so some bytes may not be billed")
+	}
+}

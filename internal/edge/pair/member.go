@@ -1,0 +1,360 @@
+// Package pair makes two processes one edge that outlives either. One member is active, and the other mirrors its records.
+// spec/takeover.pml is the model.
+//
+// The active member sends nothing of a turn until the mirror has that turn's records. So whatever a paused or deposed member may
+// still send, its successor knows of it. A member goes on without the other only if a majority of the pairing's witnesses give it
+// that pairing, or if the mirror has released it. No clock decides who goes on.
+//
+//	member.go   the roles, and what changes them
+//	seat.go     what a member's next process knows of that
+//	link.go     the sealed datagrams between the members
+//	feed.go     the loop's part: a turn's changes, and the first copy
+//	active.go   the stream that carries those, and the gate
+//	changes.go  how the stream codes a record
+//	mirror.go   the stream's other end
+//	panel.go    asking the witnesses
+//
+// A Member is a pure state machine for one goroutine, which need not be the loop's.
+package pair
+
+import (
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"baton/internal/base/flaw"
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/edge/records"
+	"baton/internal/model/federation"
+	"baton/internal/model/level"
+	"baton/internal/model/session"
+	"baton/internal/network/pki"
+	"baton/internal/network/witness"
+)
+
+const (
+	beatEvery = 10 * time.Millisecond
+	// MirrorPatience is how long a mirror hears nothing before it claims the pairing.
+	MirrorPatience = 50 * time.Millisecond
+	// activePatience is how long the active member waits for its mirror. It is shorter, since calls hear the wait, and since going on
+	// alone costs nothing if the mirror was only late.
+	activePatience = 30 * time.Millisecond
+	// An answer of the mirror's is fresh for freshFor after what it answers was sent. So the active member stops before any successor starts.
+	freshFor = MirrorPatience * 9 / 10
+	// giveUpAfter is how long a member hears its witnesses, and gets no verdict, before it gives up its records.
+	giveUpAfter = 10 * time.Second
+)
+
+// Role is what a member is to its edge.
+type Role uint8
+
+// The roles.
+const (
+	Empty    Role = iota // it has no records that it may use
+	Copying              // it is being sent the other's, and could not yet take over
+	Mirror               // it could
+	Resuming             // its last process was active, and may have been replaced since
+	Alone                // it serves, and no mirror could take over
+	Active               // it serves, and one could
+)
+
+// String returns the word that operators see.
+func (r Role) String() string {
+	return [...]string{"waiting", "copying", "mirror", "waiting", "alone", "active"}[min(r, Active)]
+}
+
+// Serves reports whether a member in that role runs the edge's loop.
+func (r Role) Serves() bool { return r == Alone || r == Active }
+
+// Config says who a Member is.
+type Config struct {
+	Self        session.NodeID
+	Topology    *federation.Topology
+	Credentials *pki.Credentials // the edge's
+	Rand        io.Reader
+	// Records is the Member's own until it serves. From then on it is the loop's.
+	Records *records.Store
+	Seat    records.Memory
+	Out     udp.Sender // the member's own socket
+}
+
+// Member is one process of a pair. One that is Over must be replaced, once its loop has stopped.
+type Member struct {
+	self     session.NodeID
+	topology *federation.Topology
+	random   *rand.Rand
+	store    *records.Store
+	now      mono.Time
+
+	seat     seat
+	resuming bool
+	over     string        // why, if it is
+	silent   time.Duration // for how long it has run without hearing what it needs of the other
+	claims   bool
+	stuck    time.Duration // for how long the witnesses have answered that claim with no verdict
+
+	link   link
+	panel  panel
+	active active
+	mirror mirror
+	counts counts
+}
+
+type counts struct{ takeovers, claims, pairings, copies, streamBytes, repeats, forged uint64 }
+
+// New returns a member that goes on from its seat, if its records are still there.
+func New(now mono.Time, cfg Config) (*Member, error) {
+	if !cfg.Topology.IsMember(cfg.Self) {
+		return nil, fmt.Errorf("%s is no edge, or is retired", cfg.Topology.NodeName(cfg.Self))
+	}
+	m := &Member{self: cfg.Self, topology: cfg.Topology, random: rand.New(session.NewRandom(cfg.Rand)), store: cfg.Records, now: now}
+	m.seat.open(cfg.Seat, cfg.Records)
+	m.resuming = m.seat.serves && m.seat.terms.id != 0 && !flaw.On(flaw.PairResume)
+	if m.seat.serves && !m.resuming {
+		m.seat.terms = terms{}
+	}
+	m.link = newLink(cfg, m.random.Uint64()|1)
+	m.panel = panel{keys: witness.Keys{Self: cfg.Self, Credentials: cfg.Credentials}, out: cfg.Out}
+	m.active.postedAt = now
+	return m, nil
+}
+
+// SetTopology takes a new revision of the federation file.
+func (m *Member) SetTopology(t *federation.Topology) { m.topology = t }
+
+// Role returns what it is. It is Active only once its mirror has said that it could take over.
+func (m *Member) Role() Role {
+	if r := m.role(); r != Active || m.link.partner.pairing == m.seat.terms.id {
+		return r
+	}
+	return Alone
+}
+
+func (m *Member) role() Role {
+	switch paired := m.seat.terms.id != 0; {
+	case m.resuming:
+		return Resuming
+	case m.seat.serves && paired:
+		return Active
+	case m.seat.serves:
+		return Alone
+	case paired:
+		return Mirror
+	case m.mirror.stream != 0 && m.link.hears(m.now):
+		return Copying
+	}
+	return Empty
+}
+
+// Partner is what one member knows of the other.
+type Partner struct {
+	Heard bool
+	Role  Role
+	Level level.Level // the newest that its release speaks
+}
+
+// Partner returns that.
+func (m *Member) Partner() Partner {
+	return Partner{m.link.hears(m.now), m.link.partner.role, m.link.partner.level}
+}
+
+// Over returns why this Member may do no more, or nothing. Its loop must stop, and send nothing that is left.
+func (m *Member) Over() string { return m.over }
+
+// Trouble returns what the operator has to mend, if anything, for the edge to have a mirror.
+func (m *Member) Trouble() string {
+	partner := m.topology.NodeName(m.self.Shard().Node(1 - m.self.Replica()))
+	switch heard := m.link.hears(m.now); {
+	case m.Role() == Active || m.Role() == Mirror:
+		return ""
+	case !heard && m.link.forgedLately(m.now):
+		return partner + " has other credentials; renew the edge's, and give them to both members"
+	case heard && m.link.partner.format != records.Format:
+		return partner + " runs a release with other records"
+	case !m.panel.hearsMajority(m.now, m.witnesses()):
+		return "it does not hear a majority of the first shard of its core"
+	case !heard:
+		return "it does not hear " + partner
+	}
+	return ""
+}
+
+// Counters adds its counts, by names that are fit for metrics.
+func (m *Member) Counters(into map[string]uint64) {
+	c := &m.counts
+	into["edge_takeovers"] += c.takeovers
+	into["edge_claims"] += c.claims
+	into["edge_pairings"] += c.pairings
+	into["edge_copies"] += c.copies
+	into["edge_mirror_bytes"] += c.streamBytes
+	into["edge_mirror_repeats"] += c.repeats
+	into["edge_mirror_forged"] += c.forged
+}
+
+// Receive takes a datagram of the member's own socket. It changes d.Data, and does not keep it.
+func (m *Member) Receive(now mono.Time, d udp.Datagram) {
+	m.advance(now)
+	switch {
+	case m.over != "":
+	case witness.Is(d.Data):
+		m.hearWitness(d.Data)
+	default:
+		m.hearPartner(d)
+	}
+}
+
+// advance counts little of a time in which this process has not run: the other may have been stopped with it.
+func (m *Member) advance(now mono.Time) {
+	ran := min(now.Sub(m.now), beatEvery+beatEvery/2)
+	m.now, m.silent = now, m.silent+ran
+	if m.claims && m.panel.hearsMajority(now, m.witnesses()) {
+		m.stuck += ran
+	}
+}
+
+func (m *Member) hearPartner(d udp.Datagram) {
+	data, arrival := m.link.open(m.now, m.topology, d.Data)
+	switch arrival {
+	case forged:
+		m.counts.forged++
+		return
+	case stale:
+		return
+	case reborn:
+		m.active.stream, m.mirror = nil, mirror{}
+	case fresh:
+	}
+	switch p := &m.link.partner; {
+	case !m.seat.serves:
+		m.hearAsMirror(p, data, m.now.Add(-d.Waited))
+	case p.role == Alone && m.outranks(p.tenure):
+		m.stepDown("the other member has taken over")
+	case m.seat.terms.id != 0 && p.released == m.seat.terms.id:
+		m.goOnAlone()
+	default:
+		m.hearAsActive(p)
+	}
+}
+
+// outranks reports whether this member must give way to one that serves alone under that tenure.
+func (m *Member) outranks(other witness.Tenure) bool {
+	return other > m.seat.tenure || other == m.seat.tenure && m.self.Replica() == 1
+}
+
+// Flush does what is due, sends what has gathered, and returns when to call it again. Call it also after any other input.
+func (m *Member) Flush(now mono.Time) (next mono.Time) {
+	m.advance(now)
+	if m.over != "" {
+		return mono.Never
+	}
+	next = mono.Never
+	switch m.role() {
+	case Resuming:
+		m.claim()
+	case Active:
+		next = m.watchMirror()
+	case Alone:
+		m.seekMirror()
+	case Mirror:
+		next = m.watchActive()
+	case Empty, Copying:
+	}
+	if m.claims && m.stuck >= giveUpAfter {
+		m.lose("the witnesses have forgotten its pairing, so the other member may have gone on")
+		return now
+	}
+	return min(next, m.askWitnesses(), m.speak())
+}
+
+// speak sends what the stream has room for, or else a beat if one is due.
+func (m *Member) speak() (next mono.Time) {
+	s := status{
+		format: records.Format, level: level.Newest, role: m.role(), tenure: m.seat.tenure, pairing: m.seat.terms.id, released: m.seat.released,
+		claims: m.claims, hears: m.panel.heard(m.now),
+	}
+	if !m.seat.serves {
+		s.stream, s.position, s.missing = m.mirror.stream, m.mirror.received, m.mirror.missing
+		return m.link.beat(m.now, m.topology, &s, beatEvery)
+	}
+	s.left, s.yields = m.active.left, m.yields()
+	s.wantsOut = s.pairing != 0 && (m.claims || m.active.wantsOut)
+	return m.sendStream(&s)
+}
+
+// await claims the pairing once the other member has been silent for so long, and returns when that will be.
+func (m *Member) await(patience time.Duration) mono.Time {
+	if m.silent >= patience {
+		m.claim()
+	}
+	if m.claims {
+		return mono.Never
+	}
+	return m.now.Add(patience - m.silent)
+}
+
+// claim is never taken back, since some witness may have granted it.
+func (m *Member) claim() {
+	if !m.claims {
+		m.claims, m.stuck = true, 0
+		m.counts.claims++
+		m.panel.beginClaim(m.now)
+		m.link.hurry()
+	}
+}
+
+// win follows a majority of verdicts.
+func (m *Member) win() {
+	if !m.seat.serves {
+		m.counts.takeovers++
+		m.seat.tenure++
+	}
+	m.goOnAlone()
+}
+
+func (m *Member) lose(why string) {
+	if m.seat.serves {
+		m.stepDown(why)
+	} else {
+		m.leavePairing()
+	}
+}
+
+// begin starts an edge that knows no UE. It shares no key and no count with any that the other member may still have.
+func (m *Member) begin(highest witness.Tenure) {
+	m.store.Clear()
+	noteOrigin(m.store)
+	m.seat.tenure, m.seat.released = max(highest, m.seat.tenure, m.link.partner.tenure)+1, 0
+	m.goOnAlone()
+}
+
+func (m *Member) goOnAlone() {
+	m.seat.serves, m.resuming, m.mirror = true, false, mirror{}
+	m.active.wantsOut, m.active.postedAt = false, m.now
+	if m.claims {
+		m.active.pairAt = m.now.Add(pairAgainAfter)
+	}
+	m.leavePairing()
+}
+
+func (m *Member) leavePairing() {
+	m.seat.terms, m.claims = terms{}, false
+	m.seat.save()
+	m.link.hurry()
+	m.panel.askAt = m.now
+}
+
+func (m *Member) stepDown(why string) {
+	m.seat.serves, m.resuming, m.over = false, false, why
+	m.leavePairing()
+}
+
+// Leave is for a member that does not serve, and is about to exit. If the other is there, that need not wait for it.
+// It reports whether its records are still of any use. Flush must follow.
+func (m *Member) Leave() (keepsRecords bool) {
+	if m.role() == Mirror && !m.claims && m.silent < activePatience {
+		m.release()
+	}
+	return m.seat.serves || m.seat.terms.id != 0
+}

@@ -1,0 +1,143 @@
+package pair
+
+import (
+	"encoding/binary"
+	"time"
+
+	"baton/internal/base/flaw"
+	"baton/internal/base/mono"
+	"baton/internal/base/wire"
+	"baton/internal/edge/records"
+)
+
+// clockSpan is how long a reading of the other's clock is used. Two oscillators part by under a tenth of a millisecond in it.
+const clockSpan = time.Second
+
+// mirror is the state of a member that is sent a stream.
+type mirror struct {
+	stream   uint64
+	received uint64
+	missing  bool
+	pending  []byte // the part of an item that has come
+	decoder  decoder
+	doubts   []uint64 // the turns that have a record of their deliveries
+
+	begun bool
+	clock records.Clock // the active member's
+	// lead is how far that member's clock is ahead of this one, by the quickest datagram since leadFrom.
+	lead     mono.Time
+	leadFrom mono.Time
+}
+
+func (m *Member) hearAsMirror(p *status, data []byte, arrivedAt mono.Time) {
+	if id := m.seat.terms.id; id != 0 {
+		switch {
+		case p.role == Alone:
+			m.leavePairing()
+		case p.pairing == id && p.wantsOut:
+			m.release()
+		case p.pairing == id && p.yields, p.role < Resuming:
+			m.claim()
+		case p.pairing == id:
+			m.silent = 0
+		}
+	}
+	r := &m.mirror
+	if !p.role.Serves() || p.stream == 0 || p.format != records.Format {
+		return
+	}
+	if p.stream != r.stream {
+		*r = mirror{stream: p.stream}
+	}
+	m.link.hurry()
+	if lead := p.at - arrivedAt; r.leadFrom == 0 || lead > r.lead || m.now.Sub(r.leadFrom) > clockSpan {
+		r.lead, r.leadFrom = lead, m.now
+	}
+	if r.missing = p.position > r.received; !r.missing && p.position+uint64(len(data)) > r.received {
+		data = data[r.received-p.position:]
+		r.pending, r.received = append(r.pending, data...), r.received+uint64(len(data))
+	}
+	m.applyItems(p)
+	if r.begun && m.over == "" {
+		m.store.SetClock(r.clock + records.Clock(r.lead))
+		m.settleDoubts(p.left)
+	}
+}
+
+func (m *Member) applyItems(p *status) {
+	r := &m.mirror
+	rest := r.pending
+	for len(rest) >= itemHeader {
+		end := itemHeader + int(binary.BigEndian.Uint32(rest[1:]))
+		if end > len(rest) {
+			break
+		}
+		if !m.apply(p, rest[0], rest[itemHeader:end]) {
+			m.over = "the other member has sent what it cannot read"
+			return
+		}
+		rest = rest[end:]
+	}
+	if len(rest) < len(r.pending) {
+		r.pending = r.pending[:copy(r.pending, rest)]
+	}
+}
+
+// apply reports whether an item is well formed. If not, it may leave a turn uncommitted.
+func (m *Member) apply(p *status, kind byte, item []byte) bool {
+	r, c := &m.mirror, wire.Reader(item)
+	switch {
+	case kind == beginItem:
+		m.leavePairing()
+		m.store.Clear()
+		clock, n := binary.Varint(item)
+		r.begun, r.clock = true, records.Clock(clock)
+		return n > 0
+	case kind == turnItem && r.begun:
+		var turn uint64
+		var deliveries []byte
+		wire.Int(&c, &turn)
+		c.Bytes(&deliveries)
+		if r.decoder.apply(m.store, &c); c.Err() != nil || turn+1 == 0 {
+			return false
+		}
+		if len(deliveries) > 0 && !flaw.On(flaw.PairDoubt) {
+			m.store.Put(records.Deliveries, turn, deliveries)
+			r.doubts = append(r.doubts, turn)
+		}
+		m.store.Commit()
+		return true
+	case kind == pairingItem && r.begun:
+		var t terms
+		if wire.Decode(item, &t) != nil {
+			return false
+		}
+		if t.id == p.pairing { // or else it is over already
+			m.store.SetClock(r.clock + records.Clock(r.lead))
+			m.seat.terms, m.seat.tenure, m.claims, m.silent = t, p.tenure, false, 0
+			m.seat.save()
+		}
+		return true
+	}
+	return false
+}
+
+// settleDoubts follows word that the packets of some turns have gone.
+func (m *Member) settleDoubts(left uint64) {
+	r := &m.mirror
+	if len(r.doubts) == 0 || r.doubts[0] > left {
+		return
+	}
+	for ; len(r.doubts) > 0 && r.doubts[0] <= left; r.doubts = r.doubts[1:] {
+		m.store.Delete(records.Deliveries, r.doubts[0])
+	}
+	m.store.Commit()
+}
+
+func (m *Member) watchActive() (next mono.Time) { return m.await(MirrorPatience) }
+
+// release gives up a pairing for good, so that the active member needs no witness to leave it.
+func (m *Member) release() {
+	m.seat.released = m.seat.terms.id
+	m.leavePairing()
+}

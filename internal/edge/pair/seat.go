@@ -1,0 +1,84 @@
+package pair
+
+import (
+	"baton/internal/base/wire"
+	"baton/internal/edge/records"
+	"baton/internal/model/session"
+	"baton/internal/network/witness"
+)
+
+// terms are a pairing's. The zero terms are none.
+type terms struct {
+	id        witness.PairingID
+	witnesses []vote // an odd number
+}
+
+// vote is one of a pairing's witnesses.
+type vote struct {
+	node session.NodeID
+	mark witness.Mark
+}
+
+func (t *terms) Code(c *wire.Codec) {
+	wire.Int(c, &t.id)
+	wire.List(c, &t.witnesses, func(v *vote, c *wire.Codec) {
+		wire.Int(c, &v.node)
+		v.mark.Code(c)
+	})
+}
+
+// seat says what a member's records are good for. It is saved before anybody hears of a change.
+// It has a memory of its own, since it changes in the middle of the loop's turns.
+type seat struct {
+	memory *records.Store
+
+	serves   bool
+	terms    terms
+	released witness.PairingID // the last pairing that it has given up as a mirror
+	tenure   witness.Tenure    // its own, or that of the member that it mirrors
+}
+
+func (s *seat) Code(c *wire.Codec) {
+	c.Bool(&s.serves)
+	s.terms.Code(c)
+	wire.Int(c, &s.released)
+	wire.Int(c, &s.tenure)
+}
+
+// open takes the last process's seat, unless the records that it speaks of have been wiped.
+func (s *seat) open(m records.Memory, store *records.Store) {
+	kept := records.Open(m)
+	if wire.Decode(kept.Get(records.Origin, 0), s) != nil || store.Get(records.Origin, 0) == nil {
+		*s = seat{}
+	}
+	s.memory = kept
+	s.save()
+}
+
+func (s *seat) save() {
+	s.memory.Put(records.Origin, 0, wire.Append(nil, s))
+	s.memory.Commit()
+}
+
+func noteOrigin(store *records.Store) {
+	store.Put(records.Origin, 0, nil)
+	store.Commit()
+}
+
+// Single readies the records of an edge that has one member. It wipes any that were in a pairing: the other member may have gone on from them.
+// It reports whether it has kept them.
+func Single(seatMemory records.Memory, store *records.Store) (kept bool) {
+	var s seat
+	s.open(seatMemory, store)
+	if s.serves && s.terms.id == 0 {
+		return true
+	}
+	store.Clear()
+	noteOrigin(store)
+	s.serves, s.terms = true, terms{}
+	s.save()
+	return false
+}
+
+// Served reports whether the last process with this seat served, and so whether what it has left queued belongs to these records.
+func (m *Member) Served() bool { return m.seat.serves }

@@ -1,0 +1,154 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/netip"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"baton/internal/model/federation"
+	"baton/internal/operator/deploy"
+)
+
+var members = [2]string{"edge-1.0.0", "edge-1.0.1"}
+
+// roleOf asks a member itself. It returns nothing if that does not run.
+func (s *site) roleOf(member string) string {
+	t := s.topology()
+	id, err := t.NodeNamed(member)
+	must(s.t, err)
+	answer, err := http.Get("http://" + deploy.ProbeAddress(t.Node(id)) + "/role")
+	if err != nil {
+		return ""
+	}
+	role, err := io.ReadAll(answer.Body)
+	must(s.t, errors.Join(err, answer.Body.Close()))
+	return strings.TrimSpace(string(role))
+}
+
+// paired waits until the first edge has a mirror, and returns its members.
+func (s *site) paired() (active, mirror string) {
+	s.t.Helper()
+	eventually(s.t, func() error {
+		for i := range members {
+			if active, mirror = members[i], members[1-i]; s.roleOf(active) == "active" && s.roleOf(mirror) == "mirror" {
+				return nil
+			}
+		}
+		return fmt.Errorf("its members are %q and %q", s.roleOf(members[0]), s.roleOf(members[1]))
+	})
+	return active, mirror
+}
+
+// upAgain starts members that have been killed.
+func (s *site) upAgain(killed ...string) {
+	s.t.Helper()
+	eventually(s.t, func() error {
+		for _, member := range killed {
+			if s.roleOf(member) != "" {
+				return errors.New(member + " has yet to die")
+			}
+		}
+		return nil
+	})
+	s.ok(append([]string{"up"}, killed...)...)
+}
+
+// takeovers counts those of both members' processes so far.
+func (s *site) takeovers() (n int) {
+	for _, member := range members {
+		n += strings.Count(read(s.t, filepath.Join(s.dir, "run", member+".log")), `"took_over":true`)
+	}
+	return n
+}
+
+func TestAPairKeepsItsCallsWhateverBefallsAMember(t *testing.T) {
+	t.Parallel()
+	s := startWithEdgesOf(newSite(t), 3, 1, "--mirror")
+	a := s.air()
+	g := a.tower(1)
+	c := a.calls(4, g)
+	c.talk()
+	s.shows(`edge-1.0.\d +active\n(?s:.*)edge-1.0.\d +mirror\n|edge-1.0.0 +mirror\nedge-1.0.1 +active\n`)
+
+	active, mirror := s.paired()
+	s.signal(active, syscall.SIGKILL)
+	s.forgetMemory(active)
+	c.talk()
+	s.shows(`edge-1 has no mirror.*does not hear ` + active)
+	s.upAgain(active)
+
+	for _, paused := range []string{mirror, active} {
+		s.paired()
+		s.signal(paused, syscall.SIGSTOP)
+		s.shows(paused + ` +silent`)
+		c.talk()
+		s.signal(paused, syscall.SIGCONT)
+	}
+
+	s.paired()
+	s.ok("restart", "edge-1", "plane-1") // every witness forgets the pairing
+	c.talk()
+
+	s.paired()
+	s.signal(active, syscall.SIGKILL)
+	s.signal(mirror, syscall.SIGKILL)
+	s.upAgain(active, mirror)
+	c.talk()
+
+	var ended error
+	if a.loop.Do(func() { ended = g.ended }); ended != nil {
+		t.Errorf("the association has ended: %v", ended)
+	}
+	c.checkSessionsKept()
+	s.paired()
+	s.ok("down", "edge-1") // in mid-call, so the last member must hand in the counts of both
+	if c.unbilledFrames = s.takeovers(); c.unbilledFrames < 2 {
+		t.Errorf("there were %d takeovers", c.unbilledFrames)
+	}
+	c.awaitExactBills()
+	a.await("the gNB hears that its edge has stopped", func() bool { return errors.Is(g.ended, io.EOF) })
+}
+
+func TestAnEdgeIsGivenAMirrorAndLosesIt(t *testing.T) {
+	t.Parallel()
+	s := startWithEdges(newSite(t))
+	edge := s.topology().Edges()[0].Core() - 1
+	withMirror := s.wish(func(f *federation.File) {
+		last := f.Cores[len(f.Cores)-1].Shards[0].Nodes[0].Address
+		nodes := &f.Cores[edge].Shards[0].Nodes
+		*nodes = append(*nodes, federation.Node{Address: netip.AddrPortFrom(last.Addr(), last.Port()+1)})
+	})
+	a := s.air()
+	g := a.tower(1)
+	c := a.calls(2, g)
+	c.talk()
+	s.says(2, "edge-1.0.0 is running", "apply", withMirror)
+	s.ok("down", "edge-1")
+	c.awaitExactBills()
+	s.says(0, "Give edge-1 a second node", "apply", withMirror)
+	s.ok("up", "edge-1")
+	a.connect(g)
+	c.talk()
+
+	s.paired()
+	s.ok("down", members[0])
+	c.talk()
+	s.ok("up", members[0])
+	retired := s.wish(func(f *federation.File) { f.Cores[edge].Shards[0].Nodes[1].Retire = true })
+	s.says(2, "edge-1.0.1 is running", "apply", retired)
+	s.paired()
+	s.ok("down", members[1])
+	s.says(0, "Retire the second node of edge-1", "apply", retired)
+	c.talk()
+	s.ok("restart", "edge-1")
+	c.talk()
+	c.checkSessionsKept()
+	s.ok("credentials", "revoke", members[1])
+	s.shows(`edge-1.0.0 +plane-1 +silent`)
+}
