@@ -915,3 +915,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1821 | [The end of a call crashed OpenAirInterface's gNB](bug-1821-the-end-of-a-call-crashed-a-gnb.md) | Fixed | `TestOnlyAnIMSSessionsVoiceFlowIsReleasedAtItsGNB` |
 | 1836 | The edge did not read NG-RAN-RCU, and went on giving gNBs a radio capability that the UE had withdrawn. | Fixed | `TestPeersThatDifferFromTheUsual` |
 | 1828 | A registration update with no follow-on request kept its connection, which the UE left after 10 s without a word. | Fixed: it is released at Registration Complete | `TestPeersThatDifferFromTheUsual` |
+| 2054 | [A count that was overtaken across two sales left a debt](rating-versions.md#bug-2054-a-late-count-displaces-later-ones) | Fixed | `TestTheOrderOfCountsChangesNoPart` |

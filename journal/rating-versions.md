@@ -21,14 +21,31 @@ All but the last were only reasoned, or modelled.
 ## What the model added
 
 The first design charged each count to the parts of its version, in the order of arrival. That is not enough. A bundle is nearly used up, and another is sold. The new version's uplink comes first, and empties the old bundle.
-The old version's downlink then finds nothing, and takes lasting credit, while the new bundle is whole. `EXCHANGE` in the model is that case.
+The old version's downlink then finds nothing, and takes lasting credit, while the new bundle is whole. `DISPLACE` in the model is that case.
 
 | option | verdict |
 |---|---|
 | Keep each version's bytes, and work the balance out again in order | Exact for any number of parts, but a list in every row that has a month |
 | **A bundle notes how much earlier parts have paid in its place, and pays as much for earlier counts** | Chosen. 16 bytes for a bundle. It is exact for one sale and one expiry in any order, which the model and `TestTheOrderOfCountsChangesNoBalance` search. |
 
-If counts are overtaken across two sales, and the bundle between is emptied too, the two may differ by the overtaken bytes in which part pays.
+That was exact for two bundles only. With three, counts that were overtaken across two sales left a debt: bug 2054.
+
+## Bug 2054: a late count displaces later ones
+
+The note was a summary of who had paid for whom, and every summary loses some order. The rule that ends the kind is to have none: **the parts must stand as if every count had come at once.**
+
+| option | verdict |
+|---|---|
+| A note for each pair of bundles | A longer summary. A month, which pays first and can end, would be the next case. |
+| Keep each version's bytes and each part's first size, and work all out again | It must also replay top-ups, debts, grace and balances that are set, and needs a checkpoint to replay from. |
+| **A part lists what it has paid for each version. A late count takes the place of the latest of those bytes, which are drawn again under their own version.** | Chosen |
+
+That is the replay, done only where it differs. An empty part need not be kept: if it has paid for a later version and began by the count's, it was in force for the count too.
+The feared list in every row does not arise. A part's first version needs no entry, and neither does a subscriber with no bundle. `Spared`, `spare` and `exchange` are gone.
+
+`ratings.pml` now has three bundles, in 76,818 states. `TestTheOrderOfCountsChangesNoPart` compares every part with a copy that is charged at once, with months too, and held for 100,000 histories.
+
+**Bounds.** The latest 128 payments are kept for 14 days, which covers the 32 remainders. Two bundles with the same expiry are one bundle, from the first sale, so the second can pay for late bytes in place of lasting credit. That leaves no debt.
 
 ## Bug 1910: an expiry ended a UE's session
 

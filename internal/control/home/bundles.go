@@ -20,6 +20,7 @@ type bundles struct {
 	of       map[session.IMSI][]balance.Bundle // by expiry
 	byExpiry *btree.BTreeG[expiry]
 	ended    map[uint64][]balance.Remainder // by IMSI.Key
+	paid     map[uint64][]balance.Payment   // likewise
 }
 
 type expiry struct {
@@ -35,7 +36,7 @@ func (e expiry) before(other expiry) bool {
 func (bs *bundles) partsOf(sub *subscriber) balance.Parts {
 	parts := balance.Parts{Month: sub.thisMonth, LastMonth: sub.lastMonth, Grace: uint64(sub.grace)}
 	if !sub.deleted {
-		parts.Bundles, parts.Ended = bs.of[sub.imsi], bs.ended[sub.imsi.Key()]
+		parts.Bundles, parts.Ended, parts.Paid = bs.of[sub.imsi], bs.ended[sub.imsi.Key()], bs.paid[sub.imsi.Key()]
 	}
 	if sub.prepaid {
 		parts.Lasting = sub.balance() - int64(parts.Expiring())
@@ -49,7 +50,7 @@ func (bs *bundles) store(sub *subscriber, parts *balance.Parts) {
 	sub.grace = uint32(parts.Grace)
 	if !sub.deleted {
 		bs.put(sub.imsi, parts.Bundles)
-		bs.putEnded(sub.imsi, parts.Ended)
+		bs.putPast(sub.imsi, parts.Ended, parts.Paid)
 	}
 	if sub.prepaid {
 		sub.allowance = sub.spent + uint64(parts.Sum())
@@ -97,21 +98,28 @@ func (bs *bundles) put(imsi session.IMSI, list []balance.Bundle) {
 	}
 }
 
-func (bs *bundles) putEnded(imsi session.IMSI, list []balance.Remainder) {
+// putPast replaces what is kept for a subscriber's late counts.
+func (bs *bundles) putPast(imsi session.IMSI, ended []balance.Remainder, paid []balance.Payment) {
+	putList(&bs.ended, imsi.Key(), ended)
+	putList(&bs.paid, imsi.Key(), paid)
+}
+
+// putList keeps no empty list.
+func putList[T any](lists *map[uint64][]T, key uint64, list []T) {
 	if len(list) == 0 {
-		delete(bs.ended, imsi.Key())
+		delete(*lists, key)
 		return
 	}
-	if bs.ended == nil {
-		bs.ended = map[uint64][]balance.Remainder{}
+	if *lists == nil {
+		*lists = map[uint64][]T{}
 	}
-	bs.ended[imsi.Key()] = list
+	(*lists)[key] = list
 }
 
 // remove drops all that is kept for an IMSI.
 func (bs *bundles) remove(imsi session.IMSI) {
 	bs.put(imsi, nil)
-	bs.putEnded(imsi, nil)
+	bs.putPast(imsi, nil, nil)
 }
 
 func (bs *bundles) overdue(unixMs int64) bool {
@@ -202,6 +210,13 @@ func (bs *bundles) code(c *wire.Codec) {
 	if c.Since(5) {
 		wire.Map(c, &bs.ended, codeRemainders)
 	}
+	if c.Since(6) {
+		wire.Map(c, &bs.paid, codePayments)
+	}
+}
+
+func codePayments(list *[]balance.Payment, c *wire.Codec) {
+	wire.List(c, list, (*balance.Payment).Code)
 }
 
 func codeRemainders(list *[]balance.Remainder, c *wire.Codec) {

@@ -25,7 +25,9 @@ func (bk *books) charge(row Row, a session.Account, bytes uint64, carried balanc
 	}
 	before, wasSlowed := bk.profiles.of(sub), bk.profiles.pastAllowance(sub)
 	parts := bk.allowances.open(sub)
-	carried.UnixMs = min(carried.UnixMs, bk.agreedUnixMs)
+	if carried.Version != 0 || carried.UnixMs > bk.agreedUnixMs { // beside a version, the time only says how long a payment is kept
+		carried.UnixMs = bk.agreedUnixMs
+	}
 	if h != nil || sub.prepaid && a.Credit == sub.creditVersion {
 		bk.chargeBalance(row, a.Session, &parts, min(bytes, math.MaxInt64-sub.spent), carried)
 	} else { // any lasting credit that they were carried under has been replaced

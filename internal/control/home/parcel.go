@@ -36,6 +36,7 @@ type belongings struct {
 	topUps     []admin.PastTopUp
 	bundles    []balance.Bundle
 	ended      []balance.Remainder
+	paid       []balance.Payment
 	mailbox    []byte
 	fixedAfter session.ID // see loans.lastUsers
 	ofLevel4   bool       // its giver followed the rules of that level
@@ -71,6 +72,9 @@ func (b *belongings) code(c *wire.Codec) {
 	c.Bytes(&b.mailbox)
 	if c.Since(5) {
 		codeRemainders(&b.ended, c)
+		if c.Since(6) {
+			codePayments(&b.paid, c)
+		}
 		wire.Int(c, &b.fixedAfter)
 	} else {
 		b.ofLevel4 = true
@@ -125,7 +129,7 @@ func (rh *rehoming) pack(row Row, p *parcel) *belongings {
 	b.statement = rh.tabs.Withdraw(uint32(row), b.liveID(), rh.books.recorder(rh.ledger, rh.unixMs))
 	if listed, _ := rh.subscribers.rowOf(sub.imsi); listed == row { // what is kept by IMSI is not a deleted row's of another realm
 		b.bundles, b.mailbox = slices.Clone(rh.bundles.of[sub.imsi]), rh.mailboxes.Give(sub.imsi)
-		b.ended = rh.bundles.ended[sub.imsi.Key()]
+		b.ended, b.paid = rh.bundles.ended[sub.imsi.Key()], rh.bundles.paid[sub.imsi.Key()]
 		rh.bundles.remove(sub.imsi)
 	}
 	for _, id := range b.statement.Sessions() {
@@ -184,7 +188,7 @@ func (rh *rehoming) unpack(b *belongings, plan int) Row {
 		rh.bundles.add(sub.imsi, bundle)
 	}
 	if len(b.ended) > 0 {
-		rh.bundles.putEnded(sub.imsi, b.ended)
+		rh.bundles.putPast(sub.imsi, b.ended, b.paid)
 	}
 	converts := b.ofLevel4 && rh.AtLevel(level.V5)
 	if converts {

@@ -110,7 +110,7 @@ var ofAHome = map[reflect.Type][]struct {
 	},
 	reflect.TypeFor[*bundles](): {
 		{"of byExpiry", paths{moves, empty, saved, reset, asLogged}},
-		{"ended", paths{moves, empty, anew, reset, asLogged}},
+		{"ended paid", paths{moves, empty, anew, reset, asLogged}},
 	},
 	reflect.TypeFor[*profiles](): {{"refresh", paths{moves, empty, anew, kept, asLogged}}, {"anyPending", local}},
 	reflect.TypeFor[*notices](): {

@@ -40,25 +40,18 @@ type Grant struct {
 	From  Moment
 }
 
-// Spared is how many bytes earlier months and bundles have paid for, which a bundle could have: see Draw.
-type Spared struct {
-	Bytes uint64
-	Since session.Version // from which all of those parts were in force
-}
-
 // Bundle is a Grant that expires at a time of its own.
 type Bundle struct {
 	Grant
 	ExpiresUnix int64
-	Spared      Spared
 }
 
 // Remainder is a Grant that is kept for late counts. That of a month or a bundle pays only for bytes that were carried before it ended.
 type Remainder struct {
 	Grant
-	Until  Moment
-	Of     Source
-	Spared Spared // of a bundle
+	Until       Moment
+	Of          Source
+	ExpiresUnix int64 // of a bundle, from level 6
 }
 
 // Source says what a Remainder is of.
@@ -81,6 +74,7 @@ type Parts struct {
 	Bundles   []Bundle    // by expiry; none is empty
 	LastMonth Grant       // which ended as Month began
 	Ended     []Remainder // each kind in the order of their ends
+	Paid      []Payment   // by payer, and then the latest version first
 	// Grace is how many more bytes are let off that have passed the credit of their moment, where later credit would pay for them.
 	Grace uint64
 }
@@ -128,7 +122,11 @@ func WithBundle(list []Bundle, b Bundle) []Bundle {
 func (p *Parts) ExpireBundle(now Moment) uint64 {
 	first := p.Bundles[0]
 	p.Bundles = p.Bundles[1:]
-	p.keep(Remainder{Grant: first.Grant, Until: now, Spared: first.Spared}, now.UnixMs)
+	r := Remainder{Grant: first.Grant, Until: now}
+	if now.Version != 0 {
+		r.ExpiresUnix = first.ExpiresUnix
+	}
+	p.keep(r, now.UnixMs)
 	return first.Bytes
 }
 
@@ -163,100 +161,25 @@ func (p *Parts) EndedBetween(afterUnixMs, byUnixMs int64) (ended []Remainder) {
 	return ended
 }
 
-// Draw takes bytes from the month that was in force when they were carried, and then from the bundles that were, in order of
-// expiry. It returns what those cannot pay.
-//
-// Later bytes may have come first, and emptied those parts, though a newer bundle would have paid if the counts had come in order.
-// That bundle then pays in exchange, as far as it was spared.
-func (p *Parts) Draw(bytes uint64, carried Moment) (rest uint64) {
-	drawIfBegun := func(g *Grant) {
-		if carried.follows(g.From) {
-			p.spare(g.pay(&bytes), g.From, carried)
-		}
-	}
-	drawEnded := func(of Source) {
-		for i := range p.Ended {
-			if r := &p.Ended[i]; r.Of == of && !carried.follows(r.Until) {
-				drawIfBegun(&r.Grant)
-			}
-		}
-	}
-	drawEnded(OfMonth)
-	if !carried.follows(p.Month.From) {
-		drawIfBegun(&p.LastMonth)
-	}
-	drawIfBegun(&p.Month)
-	drawEnded(OfBundle)
-	for i := range p.Bundles {
-		drawIfBegun(&p.Bundles[i].Grant)
-	}
-	p.exchange(&bytes, carried)
-	p.dropEmptyBundles()
-	return bytes
-}
-
-// everyBundle yields the bundles that have ended, and then the others.
-func (p *Parts) everyBundle(yield func(*Grant, *Spared) bool) {
-	for i := range p.Ended {
-		if p.Ended[i].Of == OfBundle && !yield(&p.Ended[i].Grant, &p.Ended[i].Spared) {
-			return
-		}
-	}
-	for i := range p.Bundles {
-		if !yield(&p.Bundles[i].Grant, &p.Bundles[i].Spared) {
-			return
-		}
-	}
-}
-
-// spare notes that a part has paid for some bytes, at each newer bundle that they came under.
-func (p *Parts) spare(bytes uint64, payerFrom, carried Moment) {
-	note := func(from Moment, s *Spared) {
-		if bytes > 0 && payerFrom.Version < from.Version && from.Version <= carried.Version {
-			*s = Spared{s.Bytes + bytes, max(s.Since, payerFrom.Version)}
-		}
-	}
-	for i := range p.Ended {
-		if r := &p.Ended[i]; r.Of == OfBundle && !carried.follows(r.Until) {
-			note(r.From, &r.Spared)
-		}
-	}
-	for i := range p.Bundles {
-		note(p.Bundles[i].From, &p.Bundles[i].Spared)
-	}
-}
-
-// exchange has the bundles that began after some bytes pay for them, as far as they were spared.
-func (p *Parts) exchange(owed *uint64, carried Moment) {
-	for g, spared := range p.everyBundle {
-		if carried.Version == 0 || carried.follows(g.From) || carried.Version < spared.Since {
-			continue
-		}
-		paid := min(*owed, spared.Bytes, g.Bytes)
-		g.Bytes -= paid
-		*owed -= paid
-		for other, also := range p.everyBundle { // the same bytes may have spared several
-			if !carried.follows(other.From) {
-				also.Bytes -= min(paid, also.Bytes)
-			}
-		}
-	}
-}
-
 // Charge is Draw for a prepaid subscriber, whose lasting credit pays the rest.
 func (p *Parts) Charge(bytes uint64, carried Moment) {
-	rest := int64(p.Draw(bytes, carried))
-	paid := min(rest, p.lastingAt(carried))
+	for _, rest := range p.draw([]usage{{bytes, carried}}) {
+		p.chargeLasting(int64(rest.bytes), rest.carried)
+	}
+	p.PayDebt()
+}
+
+func (p *Parts) chargeLasting(bytes int64, carried Moment) {
+	paid := min(bytes, p.lastingAt(carried))
 	p.drawTopUps(uint64(paid), carried)
 	p.Lasting -= paid
-	unpaid := uint64(rest - paid)
+	unpaid := uint64(bytes - paid)
 	if p.Sum() > 0 {
 		letOff := min(unpaid, p.Grace)
 		p.Grace -= letOff
 		unpaid -= letOff
 	}
 	p.Lasting -= int64(unpaid)
-	p.PayDebt()
 }
 
 // lastingAt returns the lasting credit, less what is left of the top-ups that came after some bytes.
@@ -343,7 +266,7 @@ func (p *Parts) SetBack(nowUnixMs int64) {
 // Clone returns a copy that shares no memory.
 func (p *Parts) Clone() Parts {
 	clone := *p
-	clone.Bundles, clone.Ended = slices.Clone(p.Bundles), slices.Clone(p.Ended)
+	clone.Bundles, clone.Ended, clone.Paid = slices.Clone(p.Bundles), slices.Clone(p.Ended), slices.Clone(p.Paid)
 	return clone
 }
 
@@ -368,7 +291,6 @@ func (b *Bundle) Code(c *wire.Codec) {
 	if c.Since(5) {
 		b.From.Code(c)
 	}
-	b.Spared.code(c)
 }
 
 // Code implements wire.Coder.
@@ -376,12 +298,7 @@ func (r *Remainder) Code(c *wire.Codec) {
 	r.Grant.Code(c)
 	r.Until.Code(c)
 	wire.Int(c, &r.Of)
-	r.Spared.code(c)
-}
-
-func (s *Spared) code(c *wire.Codec) {
 	if c.Since(6) {
-		wire.Int(c, &s.Bytes)
-		wire.Int(c, &s.Since)
+		wire.Int(c, &r.ExpiresUnix)
 	}
 }
