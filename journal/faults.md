@@ -916,3 +916,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1836 | The edge did not read NG-RAN-RCU, and went on giving gNBs a radio capability that the UE had withdrawn. | Fixed | `TestPeersThatDifferFromTheUsual` |
 | 1828 | A registration update with no follow-on request kept its connection, which the UE left after 10 s without a word. | Fixed: it is released at Registration Complete | `TestPeersThatDifferFromTheUsual` |
 | 2054 | [A count that was overtaken across two sales left a debt](rating-versions.md#bug-2054-a-late-count-displaces-later-ones) | Fixed | `TestTheOrderOfCountsChangesNoPart` |
+| 2132 | A history gave only an upper bound for what an expired bundle had left | Fixed: each late bill records the expiry again, and a reader takes the least | `TestAnExpirysLineHasWhatLateBillsHaveLeft` |

@@ -24,7 +24,7 @@ func (bk *books) charge(row Row, a session.Account, bytes uint64, carried balanc
 		return
 	}
 	before, wasSlowed := bk.profiles.of(sub), bk.profiles.pastAllowance(sub)
-	parts := bk.allowances.open(sub)
+	parts, ended := bk.allowances.open(sub), bk.allowances.bundles.partsOf(sub).Ended
 	if carried.Version != 0 || carried.UnixMs > bk.agreedUnixMs { // beside a version, the time only says how long a payment is kept
 		carried.UnixMs = bk.agreedUnixMs
 	}
@@ -34,6 +34,7 @@ func (bk *books) charge(row Row, a session.Account, bytes uint64, carried balanc
 		parts.Draw(bytes, carried)
 		bk.allowances.commit(sub, &parts)
 	}
+	bk.noteLateBill(sub, ended, parts.Ended)
 	switch {
 	case sub.version == before.Version:
 		bk.profiles.reprofile(row, before)

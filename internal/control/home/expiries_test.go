@@ -16,7 +16,7 @@ type expiries struct {
 }
 
 func (x *expiries) Record(e event.Event) {
-	if e.Kind == event.Expired {
+	if e.Kind == event.Expired || e.Kind == event.Lapsed {
 		x.events = append(x.events, e)
 	}
 }
@@ -38,4 +38,23 @@ func TestBundlesThatOneEntryExpiresAreEachInTheHistory(t *testing.T) {
 		dates = append(dates, e.UnixMs)
 	}
 	f.require(slices.Equal(dates, []int64{100_000, 101_000}), "the history has expiries at %v", dates)
+}
+
+// Bug 2132. One replica has missed the late bills.
+func TestAnExpirysLineHasWhatLateBillsHaveLeft(t *testing.T) {
+	s, recorded := newShop(), &expiries{}
+	s.attach(0, firstPlane)
+	s.sellBundle(10_000, 20)
+	during := s.present(0)
+	s.history = recorded
+	s.pass(30_000)
+	s.Chore(&Chore{})
+	missed := slices.Clone(recorded.events)
+	for _, billed := range []uint64{3000, 8000, 12_000} {
+		s.reportNow(during.received(billed))
+		lines := timeline.Merge(slices.Concat(missed, recorded.events))
+		if len(lines) != 1 || lines[0].UnixMs != missed[0].UnixMs || lines[0].Bytes != 10_000-min(billed, 10_000) {
+			t.Fatalf("after a bill of %d, the history has %+v", billed, lines)
+		}
+	}
 }

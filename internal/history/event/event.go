@@ -48,6 +48,7 @@ const (
 
 	Stayed     // Core served the session under Epoch, by a word that came after it had gone on. A Moved of that Epoch says more.
 	EdgeOutage // Core did not hear the session's edge for LengthMs
+	Lapsed     // as Expired, and recorded again under the same time whenever a late bill lowers Bytes
 )
 
 // LongestShedMs bounds a Shed event, so that a reader finds it within the margin of any span that it touches.
@@ -167,7 +168,7 @@ func (e *Event) CodeBody(c *wire.Codec) {
 		wire.Int(c, &e.Usage.CallSeconds)
 		wire.Int(c, &e.Usage.Events)
 		wire.Int(c, &e.Usage.SMS)
-	case Renewed, Expired, Slowed:
+	case Renewed, Expired, Slowed, Lapsed:
 		wire.Int(c, &e.Bytes)
 	case Shed:
 		wire.Int(c, &e.LengthMs)

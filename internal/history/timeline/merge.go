@@ -39,8 +39,9 @@ func Merge(homes ...[]event.Event) []event.Event {
 }
 
 // reconcile improves an event by a copy. A replica that got a sighting late has dated it late, and one that restarted within a window has summed only a part.
+// What a bundle had left only falls.
 func reconcile(m, e *event.Event) {
-	m.UnixMs = min(m.UnixMs, e.UnixMs)
+	m.UnixMs, m.Bytes = min(m.UnixMs, e.UnixMs), min(m.Bytes, e.Bytes)
 	m.Usage = event.Usage{
 		UplinkBytes: max(m.Usage.UplinkBytes, e.Usage.UplinkBytes), DownlinkBytes: max(m.Usage.DownlinkBytes, e.Usage.DownlinkBytes),
 		CallSeconds: max(m.Usage.CallSeconds, e.Usage.CallSeconds), Events: max(m.Usage.Events, e.Usage.Events), SMS: max(m.Usage.SMS, e.Usage.SMS),
@@ -49,6 +50,9 @@ func reconcile(m, e *event.Event) {
 
 // identity returns what all replicas' copies of an event have in common.
 func identity(e event.Event) event.Event {
+	if e.Kind == event.Lapsed {
+		e.Bytes = 0
+	}
 	if e.Serial == 0 {
 		return e
 	}

@@ -159,6 +159,8 @@ func line(t *federation.Topology, e *event.Event) model.Event {
 		l.Kind, l.Cause, l.Text = "credit", "renewal", "Allowance renewed to "+credit(e.Bytes)
 	case event.Expired:
 		l.Kind, l.Cause, l.Text = "credit", "expiry", "A bundle expired, with at most "+credit(e.Bytes)+" unused: it still pays for earlier bytes that are billed late"
+	case event.Lapsed:
+		l.Kind, l.Cause, l.Text = "credit", "expiry", "A bundle expired, with "+credit(e.Bytes)+" unused, by the bills that have come so far"
 	case event.Slowed:
 		l.Kind, l.Cause, l.Text = "credit", "slowed", "Slowed, with no allowance or bundle left"
 		if e.Bytes != 0 {
