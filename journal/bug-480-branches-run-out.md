@@ -43,6 +43,17 @@ The other 512 rows are for branches that have begun and have not been heard of. 
 The fixed terminal above now registers again after three months, and that handover's call drops.
 `TestASessionEndsBeforeItsHomeRunsOutOfRowsForItsBranches` replaces the first test above, which demanded one session throughout.
 
+## Only recent branches count
+
+A second reader held that to end a session for want of rows is a bug. The proof above needs a row only for each branch *that can still be reported*, and the home already has a rule for that: no count is taken a week behind the horizon of barriers.
+The second table rejects the horizon as the only bound. Beside the session's end it is what was missing. The horizon frees rows, and the end is left for when it cannot.
+
+The rows are as they were: the latest 1,024. The session ends only if 512 of them are recent. So a row that is dropped has 512 later ones behind it that are all over a week old.
+The home keeps three numbers for that, and looks at them only when it gives a secret, so no count pays for it. A minute in each row would have been exact, at half as much memory again.
+
+The fixed terminal fails 40 handovers in two weeks, and now keeps its session for ever. What is left is the limit that the proof gives: 512 within two weeks, or while a core is away.
+`TestASessionOutlastsAnyNumberOfBranchesUnlessACoreIsAway` holds both sides.
+
 ## An attempt that failed: close ended branches first
 
 An edge marks its last count of a branch, and a full account drops a marked row before the earliest. The home's half is `paths/close-ended-branches-first.patch`.

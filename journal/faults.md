@@ -917,3 +917,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1828 | A registration update with no follow-on request kept its connection, which the UE left after 10 s without a word. | Fixed: it is released at Registration Complete | `TestPeersThatDifferFromTheUsual` |
 | 2054 | [A count that was overtaken across two sales left a debt](rating-versions.md#bug-2054-a-late-count-displaces-later-ones) | Fixed | `TestTheOrderOfCountsChangesNoPart` |
 | 2132 | A history gave only an upper bound for what an expired bundle had left | Fixed: each late bill records the expiry again, and a reader takes the least | `TestAnExpirysLineHasWhatLateBillsHaveLeft` |
+| 480 | [A session ended after 512 failed handovers, however old](bug-480-branches-run-out.md#only-recent-branches-count) | Fixed; 512 recent ones are a limit | `TestASessionOutlastsAnyNumberOfBranchesUnlessACoreIsAway` |

@@ -109,6 +109,13 @@ func (bk *books) crowdsTabs(row Row) bool {
 	return bk.tabs.Crowds(uint32(row), bk.endedTabsKept(), bk.ledger)
 }
 
+// branchesCrowd reports whether a session has so many recent branches that it must end.
+func (bk *books) branchesCrowd(id session.ID) bool {
+	t := bk.tabs.Get(id)
+	t.AgeBranches(bk.minute, bk.barriers.safeMinute())
+	return t.BranchesCrowd()
+}
+
 func (bk *books) needsBeat() bool {
 	return bk.tabs.Unrecorded() > 0 || bk.tabs.Untidy(bk.retention()) ||
 		slices.ContainsFunc(bk.holds.list, bk.holds.running)

@@ -129,7 +129,7 @@ func (mb *mobility) GiveSecret(g *GiveSecret) *peer.Secret {
 	if cause != session.CauseNone {
 		return g.refusal(cause)
 	}
-	if mb.AtLevel(level.V6) && mb.books.tabs.Get(l.id).BranchesCrowd() { // each secret may begin another branch
+	if mb.AtLevel(level.V6) && mb.books.branchesCrowd(l.id) { // each secret may begin another branch
 		mb.ShutOut(&ShutOut{l.ref()}, mb.unixMs)
 		return g.refusal(session.CauseSessionGone)
 	}

@@ -28,7 +28,7 @@ func (r *RootKey) SecretTag(edge NodeID, number uint64) Tag {
 // be sure of being the only one begins a new branch. Its high half says how many came before it, and its low half is random.
 type Branch uint64
 
-// MaxBranches is how many a home keeps for an account. From level 6 it ends a session that has used half of them.
+// MaxBranches is how many a home keeps for an account. From level 6 it ends a session if half of them may still be reported.
 const MaxBranches = 1024
 
 // Next returns a branch that follows b, and is greater.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"baton/internal/base/wire"
 	"baton/internal/model/session"
 )
 
@@ -17,15 +18,66 @@ func (s *Tabs) mergeBranch(t *Tab, a *account, n session.Count, by Source, charg
 	return true
 }
 
+// branchAges tells a session's recent branches from those that no count can come for any more.
+type branchAges struct {
+	closedBelow uint64 // the earlier branches had been left over KeepMinutes before the horizon
+	latest      uint64 // of those that the home had heard of in minute
+	minute      uint64
+}
+
+func (g *branchAges) code(c *wire.Codec) {
+	wire.Int(c, &g.closedBelow)
+	wire.Int(c, &g.latest)
+	wire.Int(c, &g.minute)
+}
+
+// allBranches returns the rows of the downlink and of the uplink to phones. A nil Tab has none.
+func (t *Tab) allBranches() (lists [2]rows) {
+	if t != nil {
+		lists[0] = t.latest().branches
+	}
+	if t != nil && t.phones != nil {
+		lists[1] = t.phones.sentBranches
+	}
+	return lists
+}
+
+// AgeBranches precedes BranchesCrowd. It takes between one and two times KeepMinutes to find that a branch is closed.
+func (t *Tab) AgeBranches(minute, horizon uint64) {
+	var latest uint64
+	for _, list := range t.allBranches() {
+		for _, r := range list {
+			latest = max(latest, r.receiver)
+		}
+	}
+	switch {
+	case latest == 0:
+	case t.branchAges == nil:
+		t.branchAges = &branchAges{latest: latest, minute: minute}
+	case Closed(t.branchAges.minute, horizon):
+		*t.branchAges = branchAges{t.branchAges.latest, latest, minute}
+	}
+}
+
 // BranchesCrowd reports whether a session must end, so that every branch which may still be reported has a row.
 // Half of the rows are left for those that have begun and have yet to be heard of. A nil Tab has room.
 func (t *Tab) BranchesCrowd() bool {
-	const most = session.MaxBranches / 2
-	return t != nil && (len(t.latest().branches) >= most || t.phones != nil && len(t.phones.sentBranches) >= most)
+	for _, list := range t.allBranches() {
+		open := 0
+		for _, r := range list {
+			if t.branchAges == nil || r.receiver >= t.branchAges.closedBelow {
+				open++
+			}
+		}
+		if open >= session.MaxBranches/2 {
+			return true
+		}
+	}
+	return false
 }
 
 // branch returns a branch's row, or nil if the branch is closed. Once the rows are full, a new branch closes the earliest.
-// From level 6 a session ends long before that, unless its edge invents branches.
+// From level 6 no count can come for that one any more, unless an edge invents branches: see BranchesCrowd.
 // The rows then stay full and their earliest only rises, so a branch whose reading has been dropped is never billed again.
 func (rs *rows) branch(name uint64) *row {
 	if r := rs.find(name); r != nil {

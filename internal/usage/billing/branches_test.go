@@ -64,6 +64,37 @@ func TestASessionIsCrowdedWhileAsManyBranchesAgainCanStillBeBilled(t *testing.T)
 	}
 }
 
+// Bug 480. A handover fails every 45 minutes for four months. Each branch's last count comes a week late.
+func TestASessionOutlastsAnyNumberOfBranchesUnlessACoreIsAway(t *testing.T) {
+	const every, lateBy, branches = 45, KeepMinutes / 45, 4 * session.MaxBranches
+	for _, away := range []bool{false, true} {
+		b, branch := newBooks(1), uint64(1)
+		for ; branch <= branches; branch++ {
+			minute, horizon := branch*every, branch*every
+			if away {
+				horizon = 0
+			}
+			if b.Get(1).AgeBranches(minute, horizon); b.Get(1).BranchesCrowd() {
+				break
+			}
+			b.merge(branchOf(branch, 1), owner)
+			if branch > lateBy {
+				b.merge(branchOf(branch-lateBy, 2), owner)
+			}
+			if branch%100 == 0 {
+				b.restart(t)
+			}
+		}
+		lasted, want := branch-1, uint64(branches)
+		if away {
+			want = session.MaxBranches / 2
+		}
+		if lasted != want || b.charged[2] != 2*lasted-lateBy {
+			t.Errorf("with a core away: %v, it lasts for %d branches, and %d bytes are charged", away, lasted, b.charged[2])
+		}
+	}
+}
+
 func TestAtLevel3TheDownlinkIsOneCount(t *testing.T) {
 	b := newBooks(1)
 	b.SetLevel(level.At(level.V3))

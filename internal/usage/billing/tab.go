@@ -44,6 +44,7 @@ type Tab struct {
 	unconfirmed *unreported  // likewise
 	old         *oldTab      // nil unless the old rules apply
 	kept        *keptFigures // nil unless it has been rescued with little credit
+	branchAges  *branchAges  // nil until it has had a second branch
 }
 
 // Late is what a home needs to take the reports of a phone that no core serves.
@@ -252,6 +253,9 @@ func (t *Tab) code(c *wire.Codec) {
 	if c.Since(5) {
 		wire.Int(c, &t.roseUnixMs[0])
 		wire.Int(c, &t.roseUnixMs[1])
+	}
+	if c.Since(6) && wire.Optional(c, &t.branchAges) {
+		t.branchAges.code(c)
 	}
 }
 
