@@ -67,5 +67,17 @@ The third matters because every standard UE leaves with no ticket. Without it, a
 | A new column | Every table in PostgreSQL would need `alter table`, which the job has no right to, and every CSV would grow a field. |
 | **`duration`** | Chosen, against the first table. It is the standard's field for that. A sum over all rating groups no longer gives call seconds, and the changelog says so. The ledger's format is unchanged, since a record of bytes had no use for its units. |
 
-**What is left.** Replicas tell the home what they have sent since a phone's last report only if it is prepaid. So a postpaid phone's last second of downlink before a loss of cover is dated at its return.
-To tell it for all would add a count to most readings, and readings to every session that only receives.
+## A postpaid phone's last second
+
+Replicas told the home what they had sent since a phone's last report only if it was prepaid. So a postpaid phone's last second of downlink before a loss of cover was dated at its return.
+
+| option | verdict |
+|---|---|
+| Give the figure for every phone | A count more in most readings, and a list of figures in every tab |
+| The replica dates the late report, since it knows when it sent those packets | The phone may return to another replica, or to one that has restarted. |
+| **Give a postpaid phone's figure only once its report is overdue** | Chosen. A sound session sends nothing more. The home forgets the figure at the next rise, so none of zero is needed either. |
+
+That alone would have made some dates worse. A fade takes packets, so there is often a figure, and the whole next rise then opened at the count's last, which may be hours back. Prepaid records did that already.
+So the home splits the rise. Only as many bytes as the figure get the span, and it opens no more than 12 s before the figure came.
+
+`TestAPhonesLastDownlinkBeforeAFadeKeepsItsDate` is the story, and `TestOnlyWhatAPostpaidPhoneHadNotReportedSpansALossOfCover` has the split.

@@ -918,3 +918,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2054 | [A count that was overtaken across two sales left a debt](rating-versions.md#bug-2054-a-late-count-displaces-later-ones) | Fixed | `TestTheOrderOfCountsChangesNoPart` |
 | 2132 | A history gave only an upper bound for what an expired bundle had left | Fixed: each late bill records the expiry again, and a reader takes the least | `TestAnExpirysLineHasWhatLateBillsHaveLeft` |
 | 480 | [A session ended after 512 failed handovers, however old](bug-480-branches-run-out.md#only-recent-branches-count) | Fixed; 512 recent ones are a limit | `TestASessionOutlastsAnyNumberOfBranchesUnlessACoreIsAway` |
+| 397 | [A postpaid phone's last second before a loss of cover was dated at its return](bug-397-usage-dated-on-arrival.md#a-postpaid-phones-last-second) | Fixed | `TestAPhonesLastDownlinkBeforeAFadeKeepsItsDate` |

@@ -191,6 +191,17 @@ func (bk *books) followOwner(t *billing.Tab, e session.Epoch) {
 
 // merge puts a count that a phone or its replicas have made on a tab. Some kinds bill nothing, and only bound what the phone may have taken.
 func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
+	if part, earlier, some := bk.beforeSilence(t, n, by); some {
+		if t.Terms(n.Credit).Rated {
+			bk.mergeDated(t, part, earlier)
+		} else { // its date chooses its credit, so it is charged whole: see old_dates.go
+			by = earlier
+		}
+	}
+	bk.mergeDated(t, n, by)
+}
+
+func (bk *books) mergeDated(t *billing.Tab, n session.Count, by billing.Source) {
 	doubt := bk.undatedIn(t, n)
 	n, by = bk.readEarlier(n, bk.spanOf(t, n, by))
 	switch n.Kind {
@@ -198,7 +209,7 @@ func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
 		bk.noteSent(t, n, by)
 		return
 	case session.Unreported, session.Unconfirmed:
-		t.NoteUnreported(n, by)
+		bk.noteFigure(t, n, by)
 		return
 	case session.Remembered:
 		bk.oldSpendCount(Row(t.Row), n, by)
@@ -221,6 +232,9 @@ func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
 				charge(credit, bytes, carriedUnixMs)
 			} else {
 				bk.chargeByDate(sub, doubt, n.Kind, credit, bytes, carriedUnixMs, charge)
+			}
+			if n.Kind == session.Received && !sub.prepaid && bk.AtLevel(level.V6) {
+				t.ForgetUnreported()
 			}
 			if by.Shard != 0 && !bk.old {
 				bk.noteArrears(sub, bytes, by)

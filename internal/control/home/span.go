@@ -24,17 +24,35 @@ func (bk *books) spanOf(t *billing.Tab, n session.Count, by billing.Source) bill
 	}
 	readingMs := session.PhoneCountTakes.Milliseconds()
 	by.UntilUnixMs = min(by.UnixMs+readingMs, bk.unixMs)
-	if since := bk.unheardSince(t, n); since < by.UnixMs-readingMs {
+	if since := bk.unheardSince(t, n); since != 0 && since < by.UnixMs-readingMs {
 		by.SinceUnixMs = since
 	}
 	return by
 }
 
+// noteFigure merges what a replica says that a phone has not reported.
+func (bk *books) noteFigure(t *billing.Tab, n session.Count, by billing.Source) {
+	first := n.Kind == session.Unreported && bk.AtLevel(level.V6) && t.Unreported() == 0
+	t.NoteUnreported(n, by)
+	if first && t.Unreported() > 0 {
+		t.DateUnreported(by.UnixMs)
+	}
+}
+
+// beforeSilence returns the part of a count that the phone may have taken before it fell silent, if that was longer ago than a reading
+// takes. Its replicas have said how much that is at most, and when. The rest keeps its own date.
+func (bk *books) beforeSilence(t *billing.Tab, n session.Count, by billing.Source) (session.Count, billing.Source, bool) {
+	if n.Kind != session.Received || !bk.AtLevel(level.V6) {
+		return n, by, false
+	}
+	part, figureUnixMs, some := t.UnreportedPart(n)
+	readingMs := session.PhoneCountTakes.Milliseconds()
+	by.SinceUnixMs = max(t.RoseUnixMs(n.Kind), figureUnixMs-readingMs)
+	return part, by, some && by.SinceUnixMs > 0 && max(t.RoseUnixMs(n.Kind), figureUnixMs) < by.UnixMs-readingMs
+}
+
 // unheardSince returns the time from which a count may have bytes that its own core has not dated, or zero.
 func (bk *books) unheardSince(t *billing.Tab, n session.Count) (unixMs int64) {
-	if n.Kind == session.Received && t.Unreported() > 0 { // its replicas had sent more than the phone's last report acknowledged
-		return t.RoseUnixMs(n.Kind)
-	}
 	if !n.Kind.IsEarlier() {
 		return 0
 	}

@@ -1,9 +1,11 @@
 package home
 
 import (
+	"maps"
 	"testing"
 
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
 )
 
@@ -27,6 +29,27 @@ func TestARecordSpansALossOfCover(t *testing.T) {
 		if first, last := s.lastSpan(); first != wantAgoMs || last != 0 {
 			t.Errorf("with %d bytes unreported, the record is from %d to %d ms ago", unreported, first, last)
 		}
+	}
+}
+
+func TestOnlyWhatAPostpaidPhoneHadNotReportedSpansALossOfCover(t *testing.T) {
+	s := newShop()
+	s.change(admin.Change{Action: admin.SetPostpaid})
+	x := s.attach(0, firstPlane)
+	s.reportNow(x.received(1000))
+	s.pass(3_600_000)
+	s.reportNow(session.Count{Account: x.account(), Kind: session.Unreported, Bytes: session.UnreportedFigure(1, 500)})
+	s.restart(t)
+	for _, bytes := range []uint64{9000, 9100} {
+		s.pass(60_000)
+		s.reportNow(x.received(bytes))
+	}
+	agoMs := map[uint64]int64{}
+	for _, r := range s.records() {
+		agoMs[r.Usage.DownlinkBytes] = s.nowUnixMs - r.Usage.SavedUnixMs
+	}
+	if want := map[uint64]int64{1000: 3_720_000, 500: 132_000, 7500: 60_000, 100: 0}; !maps.Equal(agoMs, want) {
+		t.Errorf("by their bytes, the records opened %v ms ago", agoMs)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -143,7 +144,11 @@ func (p *Path) lacksSibling() bool {
 func (p *Path) save(b *bearer) {
 	if b.traffic != nil && b.traffic.meter.Unsaved() {
 		b.traffic.savedAt, b.traffic.unsavedAt = p.now(), 0
-		p.control.Save(b.traffic.meter.Reading(b.Held, p.links.Self.Replica()))
+		r := b.traffic.meter.Reading(b.Held, p.links.Self.Replica())
+		if p.links.Topology.AtLevel(level.V6) {
+			b.traffic.meter.AddUnreported(p.now(), &r, p.links.Self.Replica())
+		}
+		p.control.Save(r)
 	}
 }
 

@@ -104,12 +104,18 @@ func (t *Tab) Lacks(n session.Count) bool {
 		return true
 	case a == nil:
 		return false
-	case n.Kind == session.Received && n.Receiver == 0:
-		return n.Bytes > a.downlink.bytes()
 	case n.Kind == session.Received:
-		return n.Bytes > a.branches.reading(n.Receiver, 0)
+		return n.Bytes > a.received(n.Receiver)
 	}
 	return n.Kind == session.Receipt && n.Bytes > t.Heard(n)
+}
+
+// received returns the reading of a branch of the downlink.
+func (a *account) received(branch uint64) uint64 {
+	if branch == 0 {
+		return a.downlink.bytes()
+	}
+	return a.branches.reading(branch, 0)
 }
 
 // reading returns a branch's count. While there are no rows, only the first has one.

@@ -31,6 +31,8 @@ type unreported struct {
 	since   session.Epoch // the phone has reported under it, and so all that it took before
 	figures []figure
 	merged  uint64 // bytes of the figures that there was no room for
+	// roseUnixMs, from level 6, dates the figure with which their sum last rose from zero.
+	roseUnixMs int64
 }
 
 type figure struct {
@@ -114,6 +116,23 @@ func (t *Tab) Unreported() uint64 {
 	return t.unreported.sum(0, FewMissed)
 }
 
+// DateUnreported follows the figure with which Unreported has risen from zero.
+func (t *Tab) DateUnreported(unixMs int64) { t.unreported.roseUnixMs = unixMs }
+
+// UnreportedPart returns the reading up to which a count of the downlink may have bytes from before the phone fell silent, and the date
+// of the first figure of those. It reports false if there are none.
+func (t *Tab) UnreportedPart(n session.Count) (part session.Count, figureUnixMs int64, some bool) {
+	a, bytes := t.account(n.Credit), t.Unreported()
+	if a == nil || bytes == 0 {
+		return n, 0, false
+	}
+	n.Bytes = min(n.Bytes, a.received(n.Receiver)+bytes)
+	return n, t.unreported.roseUnixMs, true
+}
+
+// ForgetUnreported follows a postpaid phone's report. Its replicas give no figure of zero.
+func (t *Tab) ForgetUnreported() { t.unreported = nil }
+
 // Unconfirmed returns the most uplink that receivers may have taken beyond the spend that the phone last reported. A nil Tab has none.
 func (t *Tab) Unconfirmed(missed Missed) uint64 {
 	if t == nil {
@@ -159,4 +178,7 @@ func (u *unreported) code(c *wire.Codec) {
 		wire.Int(c, &f.value)
 	})
 	wire.Int(c, &u.merged)
+	if c.Since(6) {
+		wire.Int(c, &u.roseUnixMs)
+	}
 }

@@ -151,7 +151,7 @@ func (m *Meter) Downlink(now mono.Time, p *frame.Packet) Outcome {
 		m.repeater.send(now, int(p.Size))
 	}
 	m.downlink.send(now, p)
-	m.unsaved = m.unsaved || m.profile.Prepaid // see home's holds
+	m.unsaved = true // the phone may never report it: see session.Unreported
 	return Carried
 }
 
@@ -266,6 +266,19 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	}
 	m.unsaved, m.mibAtReading = false, m.carriedMiB()
 	return session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Address: h.Address, Warrant: h.Warrant, Spent: m.Spent(), Counts: counts, Report: m.report}
+}
+
+// AddUnreported completes a Reading. That has the figure of a prepaid phone's unreported downlink, for a hold. A postpaid phone's
+// only dates bytes that are reported late, so it is given once a report is overdue. Until then another Reading stays due.
+func (m *Meter) AddUnreported(now mono.Time, r *session.Reading, replica int) {
+	switch since := m.downlink.unreportedAt; {
+	case m.profile.Prepaid || since == 0:
+	case now.Sub(since) < reportDue:
+		m.unsaved = true
+	default:
+		account, figure := session.Account{Session: r.ID, Credit: m.profile.CreditVersion}, session.UnreportedFigure(m.report, m.unreported())
+		r.Counts = append(r.Counts, session.Count{Account: account, Kind: session.Unreported, Receiver: uint64(replica), Bytes: figure})
+	}
 }
 
 // OpenUplink returns the session.Unconfirmed counts that the next Reading would have, if the phone is prepaid and has any bytes open.

@@ -176,6 +176,37 @@ func TestBytesKeepTheirDateThoughTheNextCoreReportsThemFirst(t *testing.T) {
 	stage(t, "it stays", 1, l, func(s scene) { script(s, false) })
 }
 
+// Bug 397. The phone takes the last packets, and loses its cover before it reports them.
+func TestAPhonesLastDownlinkBeforeAFadeKeepsItsDate(t *testing.T) {
+	script := func(s scene, prepaid bool) {
+		a, records, download := s.attached(planeA), s.keepRecords(), &talk{}
+		if prepaid {
+			s.prepay(a, 1_000_000)
+		}
+		s.askForDownload(a)
+		s.run(time.Minute)
+		began := s.now
+		s.stream(download, nil, a, flow{bytes: 1000, every: 20 * ms})
+		s.run(s.between(100*ms, 200*ms))
+		endUplink := s.afflict([]*link{&a.handset.up}, trouble{cuts: 1})
+		s.run(300 * ms)
+		s.hush(download)
+		end, faded := s.fade(a), s.now
+		s.run(time.Minute)
+		endUplink()
+		end()
+		s.servedBy(a, planeA, 20*second)
+		s.run(15 * second)
+		s.requireExactBills()
+		for _, r := range *records {
+			opens := time.Duration(r.Usage.SavedUnixMs-startUnixMs) * ms
+			s.require(r.Usage.DownlinkBytes < 1000 || opens >= began-12*second && opens <= faded+3*second, "%+v opens at %v, and the fade began at %v", r, opens, faded)
+		}
+	}
+	stage(t, "postpaid", 2, usual(), func(s scene) { script(s, false) })
+	stage(t, "prepaid", 1, usual(), func(s scene) { script(s, true) })
+}
+
 // Bug 1347.
 func TestUplinkKeepsItsDatesThoughItsAnchorReportsAKilledGatewaysCountFirst(t *testing.T) {
 	l := usual()
