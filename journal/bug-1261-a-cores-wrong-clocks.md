@@ -46,5 +46,15 @@ To refuse the lease until then would stop all service behind such a link, for th
 
 [Rating versions](rating-versions.md) take the charge off the date, so wrong clocks now cost only a record's date.
 
-A record's [span](bug-397-usage-dated-on-arrival.md#a-first-and-a-last-time) could cover that too, if a leader with no answer marked its counts as undated. That was not built.
-Every leader that starts would log a mark for each home. Behind a link of over 1.5 s all records would then open at their session's last rise, with right clocks too. And a submitted record or a text has no span.
+The date is now right too. The invariant was meant to be that a replica with a lease has the time, and it had three holes.
+
+| hole | fix |
+|---|---|
+| An answer that took over 1.5 s was thrown away. | It still proves that the home's time lies between its figure and that plus the round trip. The replica takes the nearest such time to what it had. So right clocks stay right, and wrong ones err by a round trip. |
+| The lease's answer could come without the time's. | A lease counts only with the time. The reason against that is gone, since any answer will do. |
+| A leader that had just started logged its followers' usage. | For its first 2 s it drops usage whose home's time it lacks. The follower has that time, and repeats the usage. |
+
+Marking counts as undated was the other way. Every leader that starts would log a mark for each home, and a submitted record has no span.
+The wait has an end because an emergency call needs no lease, so nobody may have the time. Its record is then dated by the core's own clocks.
+
+The old test had a lone replica submit a record with no lease, which no packet path does. `TestALeaderWithNoAnswerYetDatesUsageRightly` now has a follower do it, and `TestALeaseBehindASlowLinkComesWithTheHomesTime` has the first two rows.

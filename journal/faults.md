@@ -919,3 +919,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2132 | A history gave only an upper bound for what an expired bundle had left | Fixed: each late bill records the expiry again, and a reader takes the least | `TestAnExpirysLineHasWhatLateBillsHaveLeft` |
 | 480 | [A session ended after 512 failed handovers, however old](bug-480-branches-run-out.md#only-recent-branches-count) | Fixed; 512 recent ones are a limit | `TestASessionOutlastsAnyNumberOfBranchesUnlessACoreIsAway` |
 | 397 | [A postpaid phone's last second before a loss of cover was dated at its return](bug-397-usage-dated-on-arrival.md#a-postpaid-phones-last-second) | Fixed | `TestAPhonesLastDownlinkBeforeAFadeKeepsItsDate` |
+| 1261 | [A leader with no answer from its home misdated usage](bug-1261-a-cores-wrong-clocks.md#at-level-6) | Fixed | `TestALeaderWithNoAnswerYetDatesUsageRightly` |

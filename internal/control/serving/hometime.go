@@ -11,12 +11,12 @@ import (
 // Every replica keeps each home's time against its own monotonic clock, for the day that it leads: see skew.go.
 //
 // The time travels with the lease. Until a replica has it, the question goes beside each request for a lease, to the home or to a
-// sibling. So a shard that can serve knows the time, whichever replica is elected or restarts while the home is out of reach.
+// sibling. From level 6 a lease counts only once the answer has come too. So every replica that can serve knows the time.
 
 const (
 	// AskTimeEvery is how often a replica that has a home's time asks again.
 	AskTimeEvery = 10 * time.Second
-	// An answer that takes longer than timePatience says too little.
+	// An answer that takes longer than timePatience only bounds the time.
 	timePatience = 1500 * time.Millisecond
 )
 
@@ -92,10 +92,25 @@ func (ls *Leases) ShareTime(now mono.Time, sibling session.NodeID, m *AskTime) {
 	}
 }
 
-// TakeTime takes an answer.
-func (ls *Leases) TakeTime(now mono.Time, m *HomeTime) {
+// RequireTime has no lease count without its home's time, but that from the replica's own shard.
+func (ls *Leases) RequireTime(own session.ShardID) { ls.own = own }
+
+func (ls *Leases) awaitsTime(l *lease) bool {
+	return ls.own != 0 && l.home != ls.own && l.clock.ReadAt == 0
+}
+
+// TakeTime takes an answer. One that was slow corrects the last reading, or else the shard's own time, only as far as it proves that wrong.
+func (ls *Leases) TakeTime(now mono.Time, m *HomeTime, ownUnixMs int64) {
 	l, took := ls.byHome[m.Home], now.Sub(m.AskedAt)
-	if l != nil && m.Boot == ls.boot && took >= 0 && took <= timePatience {
-		l.clock = HomeClock{m.AskedAt.Add(took / 2), m.UnixMs}
+	if l == nil || m.Boot != ls.boot || took < 0 {
+		return
 	}
+	if l.clock.ReadAt != 0 {
+		ownUnixMs = l.clock.At(now)
+	}
+	l.clock = HomeClock{m.AskedAt.Add(took / 2), m.UnixMs}
+	if took > timePatience {
+		l.clock = HomeClock{now, min(max(ownUnixMs, m.UnixMs), m.UnixMs+took.Milliseconds())}
+	}
+	ls.Fed(m.Home)
 }

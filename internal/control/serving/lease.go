@@ -30,6 +30,7 @@ type Leases struct {
 
 	siblings []session.NodeID
 	renewals renewals
+	own      session.ShardID // zero until RequireTime
 
 	byHome map[session.ShardID]*lease
 	list   []*lease
@@ -137,7 +138,7 @@ func (ls *Leases) take(now mono.Time, home session.ShardID, a *peer.LeaseAnswer)
 // was away drops what it lost before it serves again.
 func (ls *Leases) Fed(home session.ShardID) {
 	l := ls.byHome[home]
-	for l != nil && len(l.pending) > 0 && l.pending[0].FeedEnd <= ls.fed(home) {
+	for l != nil && !ls.awaitsTime(l) && len(l.pending) > 0 && l.pending[0].FeedEnd <= ls.fed(home) {
 		renewal := l.pending[0]
 		l.held, l.askedAt, l.end, l.pending = true, renewal.AskedAt, renewal.AskedAt.Add(renewal.Length), l.pending[1:]
 		l.feedEnd = renewal.FeedEnd

@@ -34,7 +34,7 @@ func (ls *Leases) Share(now mono.Time, sibling session.NodeID, r *peer.ShareRequ
 // TakeShared takes a sibling's answer. If this replica lacks some of the feed behind it, the next request tries again.
 func (ls *Leases) TakeShared(now mono.Time, s *peer.SharedLease) {
 	l := ls.byHome[s.Home]
-	if l == nil || l.inForce(now) || s.Boot != ls.boot || s.AskedAt > now || s.FeedEnd > ls.fed(s.Home) {
+	if l == nil || l.inForce(now) || ls.awaitsTime(l) || s.Boot != ls.boot || s.AskedAt > now || s.FeedEnd > ls.fed(s.Home) {
 		return
 	}
 	l.end, l.feedEnd = s.AskedAt.Add(s.Left), s.FeedEnd

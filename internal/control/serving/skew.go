@@ -5,8 +5,7 @@ import (
 	"baton/internal/model/session"
 )
 
-// A home charges usage to the month and the bundles of its date, and begins those by its own clock.
-// So a shard whose clock differs from a home's dates that home's usage by the home's. spec/skews.pml is the model.
+// A shard whose clock differs from a home's dates that home's usage by the home's. spec/skews.pml is the model.
 
 // SetSkew records how far a home's agreed time is ahead of this shard's. With Agrees, the shard's own dates serve again.
 type SetSkew struct {

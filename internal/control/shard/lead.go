@@ -35,6 +35,7 @@ const (
 type lead struct {
 	s           *Shard
 	term        uint64
+	beganAt     mono.Time
 	home        *home.Leader
 	ageDraftsAt mono.Time
 	books       *home.Bookkeeper
@@ -71,7 +72,7 @@ type lead struct {
 
 func (s *Shard) newLead() *lead {
 	l := &lead{
-		s: s, term: s.status.Term, level: s.machine.level, dueAt: mono.Never, operatedAt: s.now,
+		s: s, term: s.status.Term, beganAt: s.now, level: s.machine.level, dueAt: mono.Never, operatedAt: s.now,
 		serving:     serving.NewLeader(s.machine.serving, s.leases, &s.post, s.cfg.ViaHome, s.random.Uint64()),
 		senders:     map[stream.Key]*stream.Sender{},
 		receivers:   map[stream.Key]*stream.Receiver{},

@@ -168,7 +168,7 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		}
 		s.leases.ShareTime(s.now, from, m)
 	case *serving.HomeTime:
-		s.leases.TakeTime(s.now, m)
+		s.leases.TakeTime(s.now, m, s.agreedUnixMs())
 	case *peer.SharedLease:
 		s.leases.TakeShared(s.now, m)
 	case *peer.GoesBy:
@@ -280,7 +280,11 @@ func (s *Shard) takeWork(from session.NodeID, message wire.Coder) {
 		l.serving.Prepare(s.now, s.cfg.Topology, m)
 	case *serving.Surrender, *serving.OpenSurrender, *serving.Renounced:
 		l.add(m, true)
-	case *serving.Activate, *serving.Submit, *serving.Readings, *serving.Drafts, *anchor.Shown, *peer.Relocated, *serving.Witness:
+	case *serving.Submit, *serving.Readings, *serving.Drafts:
+		if l.mayDate(m) {
+			l.add(m, false)
+		}
+	case *serving.Activate, *anchor.Shown, *peer.Relocated, *serving.Witness:
 		l.add(m, false)
 	case *peer.Receipts:
 		if m.Latest.Gateway() == from {

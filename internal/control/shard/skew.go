@@ -1,7 +1,12 @@
 package shard
 
 import (
+	"slices"
+	"time"
+
+	"baton/internal/base/wire"
 	"baton/internal/control/serving"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -13,7 +18,32 @@ const (
 	skewToleranceMs = 2000
 	// A shard's clocks have not stepped since its last entry if they are at most runOnMs past that. One that carries traffic logs every second, but for an election.
 	runOnMs = 10_000
+	// awaitTimeFor is ample for a sibling's answer. Usage that needs no lease, as an emergency call's, may come from one that has none.
+	awaitTimeFor = 2 * time.Second
 )
+
+// mayDate is false for usage whose home's time a new leader has yet to learn. The replica that has carried it has a lease, and so
+// the time. It is asked for that at once, and repeats the usage.
+func (l *lead) mayDate(command wire.Coder) bool {
+	s := l.s
+	if s.now.Sub(l.beganAt) >= awaitTimeFor || l.level < level.V6 {
+		return true
+	}
+	lacksTime := func(r session.Reading) bool {
+		home := s.machine.serving.HomeOf(r.ID)
+		_, known := s.leases.Clock(home)
+		return !known && home != s.cfg.Self.Shard()
+	}
+	switch c := command.(type) {
+	case *serving.Submit:
+		return !lacksTime(session.Reading{Ref: session.Ref{ID: c.Bill.Session}})
+	case *serving.Readings:
+		return !slices.ContainsFunc(c.Readings, lacksTime)
+	case *serving.Drafts:
+		return !slices.ContainsFunc(c.Readings, lacksTime)
+	}
+	return true
+}
 
 // guessClock stands in for the reading of a leader that has just started. An earlier leader's skew holds only for the clocks that it was measured on.
 func (l *lead) guessClock(home session.ShardID, aheadMs int64) serving.HomeClock {

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/control/calendar"
 	"baton/internal/control/serving"
 	"baton/internal/model/federation"
@@ -89,9 +88,35 @@ func TestALeaderWithNoAnswerKeepsASkewOnlyIfItsClocksHaveRunOn(t *testing.T) {
 	}
 }
 
+// Bug 1261. The plane is cut off, and its clocks have stepped. Its leader has just started, and a follower that has run on carries the usage.
 func TestALeaderWithNoAnswerYetDatesUsageRightly(t *testing.T) {
-	succeed(t, datedWithNoAnswer(t, 0, 0))
-	known.Bug(t, 1261, datedWithNoAnswer(t, 0, time.Hour))
+	w := newWorld(t, 1, oneOnGround, federationtest.Core{Kind: federation.Plane, Shards: 1, Replicas: 3})
+	a, plane := &absence{world: w, home: w.nodes[0]}, w.nodes[1].id.Shard()
+	for _, m := range w.nodes {
+		setClock(m, 0)
+	}
+	w.run(11 * time.Second)
+	w.ask(a.home, a.home.id.Shard(), admin.PutSubscribers{Subscribers: []admin.Subscriber{{IMSI: numbered(0)}}})
+	x := a.attach(0, w.nodes[1])
+	w.lost = func(from, to session.NodeID) bool { return from.Shard() != to.Shard() }
+	for _, m := range w.nodes[1:] {
+		setClock(m, time.Hour)
+	}
+	leader := w.leader(plane)
+	s := leader.Shard
+	*s.leases, s.lead.beganAt = *serving.NewLeases(s.boot, &s.post, s.fed, s.witness, s.cfg.Edge.SetLease), s.now
+	s.SetTopology(w.topology)
+	carriedUnixMs, follower := w.trueUnixMs(), w.node(w.topology.Siblings(leader.id)[0])
+	for range 2 { // it repeats the record, as its phone would
+		a.submit(follower, x, 1)
+		w.run(500 * time.Millisecond)
+	}
+	w.heal()
+	w.run(5 * time.Second)
+	records := a.home.machine.ledger.Read(0, 10).Records
+	if len(records) != 1 || (time.Duration(records[0].Usage.SavedUnixMs-carriedUnixMs)*time.Millisecond).Abs() > time.Second {
+		t.Errorf("it was carried at %d, and the records are %+v", carriedUnixMs, records)
+	}
 }
 
 // Bug 1261. A shard that restarts whole while it is cut off has no lease, and so no usage.
