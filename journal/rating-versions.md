@@ -54,8 +54,24 @@ With 150 kB of other credit and a download of 50 kB/s the phone was then past it
 
 The phone now reports at once, and a UE is not told for 2 s that its credit is gone. That timer decides no bill: the UE is stopped meanwhile if its figures say so.
 
-**What is left** is that pause, of 400 to 460 ms in the simulation: bug 1911. It takes a phone whose other credit would last for under 10 s.
-To end it, the allowance could keep what the ended part has left, beside a second limit on the bytes of the new version. The phone, its replicas and the holds would each need that limit. It was not built.
+## Bug 1911: the pause at an expiry
+
+That left a pause of 400 to 460 ms, for a phone whose other credit would last for under 10 s. The home cannot know how much the ended part has yet to pay for. The phone can, so either the phone works it out, or the home errs.
+
+| option | verdict |
+|---|---|
+| Ask for the counts a second before the expiry | It turns 10 s into 1 s, and leaves the bug. |
+| The phone goes on under its old allowance for 2 s, and the ended part pays what would be a debt | It needs no figures. But a bundle then outlives its expiry, and pays for overdrafts that have nothing to do with it. |
+| A limit on the new version's bytes: the credit that ranks behind the ended part | Unsafe. Bytes from before the bundle's sale may be unbilled too, and they come off that credit. |
+| The same in terms of the whole spend | Unsafe in the same way |
+| **The profile says which bytes of the last version the ended parts will pay for, and the phone adds those that it has carried** | Chosen |
+
+The home works that out from the parts each time, so it keeps nothing. As a late count is billed the allowance rises and the profile's remainder falls by as much, so the phone's sum does not move, and no timer is needed.
+The phone counts only bytes that are surely of that version, so every error is a pause and never a debt. `TestTheOrderOfCountsChangesNoPart` checks the home's figures against a trial charge.
+
+A replica cannot know the phone's share, so it allows the whole remainder. The home leaves that out once the other credit is billed, which stops a liar as before.
+
+The report at once and the 2 s stay, for a phone that has missed a whole version in a cut, or whose bytes an edge carried that it never heard from. Such a phone can still pause. The manual says so.
 
 ## Phones of 0.7.0
 

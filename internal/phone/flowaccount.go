@@ -202,6 +202,9 @@ func (w *wallet) noteTaken(host walletHost, o *flowAccount, taken uint64) {
 	o.taken += rise
 	if rise > 0 && w.present(o) {
 		w.open -= rise
+		if o.account.Credit == w.rated.last {
+			w.rated.lastBytes += rise
+		}
 		w.spend(host, rise)
 	}
 }

@@ -100,6 +100,9 @@ func (w *wallet) takenAfterAll(host walletHost, o *flowAccount, taken uint64) {
 	if rise > 0 && w.present(o) {
 		known := min(rise, w.adopted)
 		w.adopted -= known
+		if w.superseded(o) {
+			w.rated.from += rise - known
+		}
 		w.spend(host, rise-known)
 	}
 }

@@ -22,6 +22,7 @@ type wallet struct {
 	open    uint64
 	told    uint64 // the greatest spend that a core has stated under the present credit version
 	slice   slice
+	rated   rated
 	adopted uint64 // how much of the spend rests on a core's word alone
 	// shortAt is when a packet did not fit, or zero. None does from then on, until credit comes back.
 	shortAt mono.Time
@@ -36,6 +37,13 @@ type wallet struct {
 	shelf        map[session.Count]flowAccount // the idle flow accounts, by the name of the receipt; nil until there are many
 }
 
+// rated divides the spend between the present rating version and the last, for the profile's Remainder. Bytes whose version is in doubt count for neither.
+type rated struct {
+	from      uint64 // the spend beyond this is the present version's
+	last      session.Version
+	lastBytes uint64 // that have been taken under it
+}
+
 // walletHost is all that a wallet needs of its phone.
 type walletHost interface {
 	waker
@@ -44,6 +52,7 @@ type walletHost interface {
 	toldNoCredit() bool
 	isRelayed() bool
 	hasUnproven() bool
+	unprovenSpend() uint64
 	refreshStatus()
 	expect(within time.Duration)
 	outdate()
@@ -58,8 +67,8 @@ func (w *wallet) dry() bool { return w.credit.Dry(&w.profile) }
 
 // left returns the allowance less the spend and any reserved slice. Open bytes may yet take some of it.
 func (w *wallet) left() uint64 {
-	left := w.credit.Left(&w.profile)
-	return left - min(left, w.slice.reserved)
+	allowance := w.profile.AllowanceBytes + w.profile.Remainder.Pays(w.rated.last, w.rated.lastBytes)
+	return allowance - min(allowance, w.spent()+w.slice.reserved)
 }
 
 // covers reports whether so many more bytes would fit. It changes nothing.
@@ -141,8 +150,10 @@ func (w *wallet) balance(host walletHost) {
 		return
 	}
 	if spent := w.credit.Spent.Under(profile.CreditVersion); w.told > spent+w.open {
-		w.adopted += w.told - spent - w.open
-		w.credit.Add(profile, w.told-spent-w.open)
+		unknown := w.told - spent - w.open
+		w.adopted, w.rated.from = w.adopted+unknown, w.rated.from+unknown
+		w.credit.Add(profile, unknown)
+		host.outdate()
 	}
 	stopped := w.credit.Spent.CreditVersion == profile.CreditVersion && w.credit.Spent.ShortOf >= profile.AllowanceBytes
 	w.markSpend(host)
@@ -190,6 +201,8 @@ func (w *wallet) takeProfile(host walletHost, m *radio.Status) {
 	was := w.profile
 	if m.Profile.RatingVersion > was.Rating() { // the accounts that end now stay until the next, for late answers
 		w.dropFinished()
+		proven := w.spent() - min(w.spent(), host.unprovenSpend())
+		w.rated = rated{from: w.spentOrOpen(), last: was.Rating(), lastBytes: proven - min(proven, w.rated.from)}
 	}
 	w.profile = m.Profile
 	profile := &w.profile
@@ -197,7 +210,7 @@ func (w *wallet) takeProfile(host walletHost, m *radio.Status) {
 		w.shelf = nil
 	}
 	if profile.CreditVersion != was.CreditVersion {
-		w.told, w.adopted, w.open = 0, 0, 0
+		w.told, w.adopted, w.open, w.rated = 0, 0, 0, rated{}
 	}
 	if profile.CreditVersion != was.CreditVersion || !profile.Prepaid {
 		w.slice = slice{}
@@ -217,8 +230,8 @@ func (w *wallet) takeProfile(host walletHost, m *radio.Status) {
 // lateChargeTakes is ample for a count to reach the home, and for the new allowance to come back.
 const lateChargeTakes = 2 * time.Second
 
-// awaitRise follows the end of a month or a bundle. The allowance has lost all that the part had left, while the spend still has
-// the bytes that it has yet to pay for. The allowance rises by those when the home has their counts.
+// awaitRise follows the end of a month or a bundle. The allowance rises when the home has the counts that the part has yet to pay for.
+// The profile's Remainder anticipates that, but not for a phone that has missed a version, nor for bytes that another edge has carried.
 func (w *wallet) awaitRise(host walletHost) {
 	w.risesBy = host.clock().Add(lateChargeTakes)
 	w.closeBy(host, w.risesBy)

@@ -18,6 +18,7 @@ type profiles struct {
 	plans       *plans
 	bundles     *bundles
 	anyPending  func(*subscriber) bool // of its holds
+	remainder   func(*subscriber) session.Remainder
 
 	refresh refresh
 }
@@ -31,7 +32,7 @@ func (pr *profiles) of(sub *subscriber) session.Profile {
 		Version: sub.version, Barred: sub.barred, Service: pr.service(sub),
 		Prepaid: sub.prepaid, AllowanceBytes: pr.plans.toldAllowance(sub), CreditVersion: sub.creditVersion, RatingVersion: sub.toldRating(),
 		Grace: pr.AtLevel(level.V5) && pr.plans.mayOverdraw(sub) && !pr.plans.overdrawn(sub),
-		Held:  pr.anyPending(sub),
+		Held:  pr.anyPending(sub), Remainder: pr.remainder(sub),
 	}
 }
 

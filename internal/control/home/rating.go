@@ -1,6 +1,8 @@
 package home
 
 import (
+	"math"
+
 	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/usage/balance"
@@ -33,6 +35,27 @@ func (sub *subscriber) toldRating() session.Version {
 		return sub.rating
 	}
 	return 0
+}
+
+// remainder returns that of a subscriber's profile. It leaves out what earlier sessions may need. There is none once the other
+// credit is used up, so that the bill stops a phone that lies.
+func (hs *holds) remainder(sub *subscriber) session.Remainder {
+	if !sub.prepaid || sub.toldRating() == 0 || !sub.inSession || sub.own >= sub.allowed() {
+		return session.Remainder{}
+	}
+	version, billed := hs.tabs.Get(sub.latest).LastRating()
+	if version == 0 {
+		return session.Remainder{}
+	}
+	parts := hs.bundles.partsOf(sub)
+	after, bytes := parts.EndedFor(version)
+	for _, h := range hs.of(sub) {
+		bytes -= min(bytes, h.covered)
+	}
+	if bytes == 0 {
+		return session.Remainder{}
+	}
+	return session.Remainder{Rating: version, Bytes: uint32(min(bytes, math.MaxUint32)), From: billed + after}
 }
 
 // beginCounting precedes a session, whose phone may know rating versions.

@@ -21,6 +21,9 @@ func (mb *mobility) holdRescued(l *liveSession) {
 	hs := mb.holds
 	sub := hs.subscribers.at(l.row)
 	left := sub.allowed() - min(sub.spend().Bytes, sub.allowed())
+	if hs.remainder(sub).Bytes > 0 { // which may pay for the spend that is not billed yet
+		left = sub.allowed() - sub.own
+	}
 	if !sub.prepaid || hs.profiles.plans.mayOverdraw(sub) {
 		return
 	}

@@ -69,7 +69,28 @@ type Profile struct {
 	// RatingVersion, from level 6, is the version at which a month or a bundle last began or ended, if that is later than
 	// CreditVersion. The allowance and the spend run on through it. It is zero for a phone that has not said that it knows it.
 	RatingVersion Version
+	Remainder     Remainder // zero unless RatingVersion is set
 }
+
+// Remainder is what a month or a bundle that has just ended will still pay for. The allowance has lost all of that, while the spend
+// has bytes that are yet to be charged to it. Only the phone knows how many, so it adds them to its allowance until the home does.
+type Remainder struct {
+	Rating Version // the one before the profile's
+	// Of the bytes that the session has carried under that version, it pays for so many Bytes after the first From.
+	Bytes uint32
+	From  uint64
+}
+
+// Pays returns by how much the allowance will rise, if so many bytes were carried under a version.
+func (r *Remainder) Pays(rating Version, carried uint64) uint64 {
+	if rating != r.Rating {
+		return 0
+	}
+	return min(carried-min(carried, r.From), uint64(r.Bytes))
+}
+
+// MostAllowed returns the allowance with all that it may rise by. That is what a core can hold a phone to.
+func (p *Profile) MostAllowed() uint64 { return p.AllowanceBytes + uint64(p.Remainder.Bytes) }
 
 // Rating returns the version under which the bytes that the profile allows are counted. It tells their home which credit pays.
 func (p *Profile) Rating() Version { return max(p.CreditVersion, p.RatingVersion) }
@@ -77,11 +98,11 @@ func (p *Profile) Rating() Version { return max(p.CreditVersion, p.RatingVersion
 // Code implements wire.Coder.
 func (s *Service) Code(c *wire.Codec) { s.codeWith(c, new(Profile)) }
 
-// codeWith also codes a profile's Grace and Held, in bits that a phone of level 4 ignores, and any RatingVersion.
+// codeWith also codes a profile's Grace and Held, in bits that a phone of level 4 ignores, and any RatingVersion and Remainder.
 func (s *Service) codeWith(c *wire.Codec, p *Profile) {
 	s.codeVoice(c)
 	// Stored streams have no format to go by, so a second bit beside Data says whether UnansweredBytes follows.
-	const data, unanswered, free, listed, grace, held, rated = 1, 2, 4, 8, 16, 32, 64
+	const data, unanswered, free, listed, grace, held, rated, remains = 1, 2, 4, 8, 16, 32, 64, 128
 	var bits uint8
 	if s.Data {
 		bits = data
@@ -104,9 +125,12 @@ func (s *Service) codeWith(c *wire.Codec, p *Profile) {
 	if p.RatingVersion != 0 {
 		bits |= rated
 	}
+	if p.Remainder != (Remainder{}) {
+		bits |= remains
+	}
 	wire.Int(c, &bits)
 	if c.Reading() {
-		p.Grace, p.Held, p.RatingVersion = bits&grace != 0, bits&held != 0, 0
+		p.Grace, p.Held, p.RatingVersion, p.Remainder = bits&grace != 0, bits&held != 0, 0, Remainder{}
 		s.Data, s.FreeDestinations, s.ListedVoice, s.UnansweredBytes = bits&data != 0, bits&free != 0, bits&listed != 0, 0
 	}
 	wire.Int(c, &s.RateBitsPerS)
@@ -115,6 +139,11 @@ func (s *Service) codeWith(c *wire.Codec, p *Profile) {
 	}
 	if bits&rated != 0 {
 		wire.Int(c, &p.RatingVersion)
+	}
+	if bits&remains != 0 {
+		wire.Int(c, &p.Remainder.Rating)
+		wire.Int(c, &p.Remainder.Bytes)
+		wire.Int(c, &p.Remainder.From)
 	}
 }
 

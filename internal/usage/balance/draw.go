@@ -120,6 +120,25 @@ func (p *Parts) eachInForce(carried Moment, visit func(Payer, *Grant)) {
 	}
 }
 
+// EndedFor says how further bytes of a version would be paid for. After the first so many at most, the months and bundles that have ended pay for the next.
+func (p *Parts) EndedFor(version session.Version) (after, bytes uint64) {
+	var last Payer // of those
+	p.eachInForce(Moment{Version: version}, func(payer Payer, g *Grant) {
+		switch {
+		case g == &p.Month:
+			after += g.Bytes
+		case len(p.Bundles) == 0 || payer.ExpiresUnix < p.Bundles[0].ExpiresUnix:
+			bytes, last = bytes+g.Bytes, payer
+		}
+	})
+	for _, m := range p.Paid {
+		if m.displacedBy(Moment{Version: version}) && m.By.compare(last) <= 0 {
+			after += m.Bytes
+		}
+	}
+	return after, bytes
+}
+
 // orderMatters is false for the many subscribers who have only months and lasting credit. They need no payments.
 func (p *Parts) orderMatters() bool {
 	return len(p.Bundles) > 0 || len(p.Paid) > 0 || slices.ContainsFunc(p.Ended, func(r Remainder) bool { return r.Of != OfMonth })

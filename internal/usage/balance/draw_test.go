@@ -83,6 +83,12 @@ func TestTheOrderOfCountsChangesNoPart(t *testing.T) {
 			}
 		}
 		for _, u := range rapid.Permutation(waiting).Draw(t, "order") {
+			after, ended := late.EndedFor(u.carried.Version)
+			trial := late.Clone()
+			trial.Charge(u.bytes, u.carried)
+			if promised := min(u.bytes-min(u.bytes, after), ended); trial.Sum() < late.Sum()-int64(u.bytes-promised) {
+				t.Fatalf("ended parts were to pay %d of %+v, and %s has become %s", promised, u, late.left(), trial.left())
+			}
 			late.Charge(u.bytes, u.carried)
 		}
 		if late.left() != prompt.left() {

@@ -179,6 +179,18 @@ func (t *Tab) Billed(credit session.Version) (bytes uint64) {
 	return bytes
 }
 
+// LastRating returns the rating version before the latest, and its bill. It is zero unless both are rated and of one balance. A nil Tab has none.
+func (t *Tab) LastRating() (version session.Version, billed uint64) {
+	if t == nil || len(t.accounts) < 2 {
+		return 0, 0
+	}
+	a := &t.accounts[len(t.accounts)-2]
+	if !a.rated || a.balance() != t.latest().balance() {
+		return 0, 0
+	}
+	return a.credit, a.billed
+}
+
 // Heard returns the greatest reading of a phone's or a gateway's receipt.
 func (t *Tab) Heard(n session.Count) uint64 {
 	var r *row

@@ -11,7 +11,7 @@ import (
 // So a gateway's death loses none, even if the phone lies or hears nothing.
 type acks struct {
 	latest  frame.Ack
-	earlier []frame.Ack
+	earlier *[]frame.Ack // nil until a second gateway or version has counted, which keeps a Meter small
 }
 
 func (a *acks) note(ack *frame.Ack) {
@@ -21,14 +21,18 @@ func (a *acks) note(ack *frame.Ack) {
 	}
 	last := a.latest
 	a.latest = *ack
-	i := slices.IndexFunc(a.earlier, func(e frame.Ack) bool { return e.By == ack.By && e.Credit == ack.Credit })
-	if i >= 0 {
-		a.latest.Taken = max(ack.Taken, a.earlier[i].Taken)
-		a.earlier = slices.Delete(a.earlier, i, i+1)
+	if last.By == 0 {
+		return
 	}
-	if last.By != 0 {
-		a.earlier = append(a.earlier, last)
+	if a.earlier == nil {
+		a.earlier = new([]frame.Ack)
 	}
+	earlier := *a.earlier
+	if i := slices.IndexFunc(earlier, func(e frame.Ack) bool { return e.By == ack.By && e.Credit == ack.Credit }); i >= 0 {
+		a.latest.Taken = max(ack.Taken, earlier[i].Taken)
+		earlier = slices.Delete(earlier, i, i+1)
+	}
+	*a.earlier = append(earlier, last)
 }
 
 // moveTo merges the counts into a reading's.
@@ -36,8 +40,10 @@ func (a *acks) moveTo(counts []session.Count, id session.ID) []session.Count {
 	if a.latest.By == 0 {
 		return counts
 	}
-	for _, ack := range a.earlier {
-		counts = session.MergeCount(counts, ack.Receipt(id, 0))
+	if a.earlier != nil {
+		for _, ack := range *a.earlier {
+			counts = session.MergeCount(counts, ack.Receipt(id, 0))
+		}
 	}
 	counts = session.MergeCount(counts, a.latest.Receipt(id, 0))
 	*a = acks{}

@@ -13,19 +13,14 @@ func (c *Credit) Merge(p *session.Profile, other session.Spend) {
 	}
 }
 
-// Left returns how much of the allowance has not been spent.
-func (c *Credit) Left(p *session.Profile) uint64 {
-	return p.AllowanceBytes - min(p.AllowanceBytes, c.Spent.Under(p.CreditVersion))
-}
-
 // Dry reports whether nothing more may be carried until the allowance changes.
 func (c *Credit) Dry(p *session.Profile) bool {
-	return p.Prepaid && (c.Left(p) == 0 || c.Spent.CreditVersion == p.CreditVersion && c.Spent.ShortOf >= p.AllowanceBytes)
+	return p.Prepaid && (c.Spent.Under(p.CreditVersion) >= p.MostAllowed() || c.Spent.CreditVersion == p.CreditVersion && c.Spent.ShortOf >= p.AllowanceBytes)
 }
 
 // InGrace reports whether the balance is gone, and the session goes on at full speed only until its home knows that.
 func (c *Credit) InGrace(p *session.Profile) bool {
-	return p.Grace && c.Left(p) <= session.GraceBytes
+	return p.Grace && c.Spent.Under(p.CreditVersion)+session.GraceBytes >= p.AllowanceBytes
 }
 
 // Add spends some bytes.

@@ -161,7 +161,7 @@ func (m *Meter) admits(now mono.Time, dir direction, p *frame.Packet) bool {
 	if m.Dry() || !m.policy.admits(now, &m.profile, dir, p) {
 		return false
 	}
-	overdrawn := m.profile.Prepaid && m.drawn > m.profile.AllowanceBytes+overdraft/2
+	overdrawn := m.profile.Prepaid && m.drawn > m.profile.MostAllowed()+overdraft/2
 	slowed := overdrawn || dir == down && m.deniesMuch()
 	if slowed && p.Class == frame.Data && !m.policy.slowed.Allows(now, flow.Cost(p.Size, slowedBitsPerS), dataBurst) {
 		return false

@@ -151,8 +151,30 @@ func TestAUEKeepsItsSessionThroughAnExpiryThatLeavesLittleCredit(t *testing.T) {
 	}
 }
 
+// Bug 1911.
 func TestTrafficGoesOnThroughAnExpiryThatLeavesLittleCredit(t *testing.T) {
-	showBug(t, 1911, "test", withWholeEdges(), func(s scene) {
-		s.requireNoSilence(nil, s.downloadThroughAnExpiry(150_000), dropLimit)
+	stage(t, "a download", 2, withWholeEdges(), func(s scene) {
+		s.requireNoSilence(nil, s.downloadThroughAnExpiry(150_000), 100*ms)
+	})
+	stage(t, "a call, to the end of its credit", 2, usual(), func(s scene) {
+		const lasting = 40_000
+		a := s.attached(planeA)
+		s.prepay(a, lasting)
+		s.sellBundle(a, 1_000_000, 8*second)
+		s.run(second)
+		was, call := s.describe(a).Profile.Version, s.converse(a, nil, voiceFlow)
+		s.within(9*second, "the expiry", func() bool { return s.describe(a).Profile.RatingVersion > was })
+		s.run(second)
+		s.requireNoSilence(a, nil, 100*ms)
+		s.run(5 * second)
+		s.hush(call)
+		s.askForDownload(a) // a call leaves crumbs
+		download := &talk{}
+		s.stream(download, nil, a, flow{bytes: 200, every: 50 * ms})
+		s.run(3 * second)
+		s.hush(download)
+		s.requireExactBills()
+		left := s.describe(a).BalanceBytes
+		s.require(left >= 0 && left < session.MTU, "its balance is %d", left)
 	})
 }
