@@ -33,7 +33,23 @@ An answer may include bytes that the target carried while it waited, so it only 
 
 The reservation is reported as open bytes, so the home holds it if the session ends first.
 
-**Cost.** A UE whose handover went blind hears that its credit is gone about 15 s late. While any core is away, it cannot use the slice of a source that stayed silent.
+**Cost.** A UE whose handover went blind hears that its credit is gone about 15 s late.
 
-**What no answer covers.** A source edge that is alive, and cut off from its own core too, has up to a second of downlink that nobody else knows of. If that lasts until the UE has spent all, those bytes are billed later, as a debt.
-A rescue has the same bound, after ten minutes. To wait for that edge would strand the slice of every edge that dies.
+## Bug 2055: the wrong witness
+
+The home's bill was the only answer, and it failed both ways. It lacks up to a second of downlink that only a cut-off source edge knows of, so the UE could overdraw. And it needs every core and gateway, so any one that was away kept the whole slice.
+The source's *core* has what is needed: the last spend that was reported, and what it has carried since.
+
+| option | verdict |
+|---|---|
+| Delete the question, and let the target hand its reservation to the home as a rescue's hold | It would remove a mechanism. But a rescuer is stopped while the hold falls, so it can take the home's spend. A target is not, and the greater of two spends is not their sum. |
+| Wait only for the cores that have owned the session | Uplink is billed by its receivers, so the bill is no bound without them. |
+| A source drops its counts once it finds that it was cut off | No debt, but usage is lost that could be billed. |
+| **Ask first for the most that the source's epoch can have spent, which needs one core** | Chosen |
+
+The home keeps a prepaid UE's figures for its last four epochs. Two seconds after a blind commit the target asks, and the reservation falls to what was in flight. The bill then settles only that.
+The home gives no bill while the source has unreported downlink, until the source is heard or ten minutes have passed. `FIGURE` and `WAIT` in the model are those rules.
+
+A source that comes back may have dropped the session, or lost its memory, and then answers with no figure. That ends the wait too, since it is handing in any counts that it has.
+
+**The limit** is a rescue's, and [its argument](bug-999-credit-is-held-after-a-rescue.md#what-no-core-can-do) is the same: a dead edge and a cut-off one look alike.

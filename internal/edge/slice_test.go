@@ -2,7 +2,9 @@ package edge_test
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
+	"time"
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -68,6 +70,79 @@ func TestASliceComesBackAsSoonAsTheSourceIsHeard(t *testing.T) {
 	r.wait(second)
 	r.require(len(p.up.heard) == packets, "it could send %d packets", len(p.up.heard))
 	r.requireSpentExactly(p, balance)
+}
+
+// sendDownFast has the far end send a UE small packets, at one a millisecond.
+func (r *rig) sendDownFast(p *phone, packets int) {
+	for i := 0; i < packets && p.Address.IsValid(); i++ {
+		r.sendDown(p, p.Address, false)
+		r.wait(ms)
+	}
+}
+
+// cutOffInADownload returns a prepaid UE whose source edge has been cut off, from its own core too, with downlink that it has not reported.
+func cutOffInADownload(t *testing.T, balance uint64) (*rig, *phone) {
+	untilCommanded := func(terms admin.Subscriber, most int) (r *rig, p *phone, packets int) {
+		r = newRig(t, federation.Access{}, nil)
+		p = r.switchOn(r.provisioned(1, terms)[0], r.a1)
+		r.ping(p)
+		r.sendDownFast(p, 1000)
+		r.require(r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes), "the UE cannot be handed over")
+		for ; packets < most && r.a1.Heard["HandoverCommand"] == 0; packets++ {
+			r.sendDownFast(p, 1)
+		}
+		return r, p, packets
+	}
+	_, _, untilFrozen := untilCommanded(admin.Subscriber{}, 1000)
+	r, p, _ := untilCommanded(admin.Subscriber{Prepaid: true, BalanceBytes: balance}, untilFrozen-3)
+	r.cutOff(r.a.id)
+	r.wait(4 * second)
+	r.require(p.Handovers == 1, "the UE has not moved")
+	return r, p
+}
+
+// spendForAMinute has a UE send all that it may, and returns how much its home has left.
+func (r *rig) spendForAMinute(p *phone, balance uint64) int64 {
+	for range 3 {
+		r.sendLarge(p, p, farEnd, int(balance/largeBytes))
+		r.wait(20 * second)
+	}
+	return r.atHome(p).BalanceBytes
+}
+
+// Bug 2055. What the source may have is held back, and no more: a second of downlink.
+func TestAUESpendsNoCreditTwiceIfItsSourceIsCutOffFromItsOwnCoreToo(t *testing.T) {
+	const balance, aSecond = 1 << 20, 1000 * 88
+	for name, then := range map[string]func(r *rig, p *phone){
+		"it returns": func(r *rig, p *phone) {
+			before := r.atHome(p).BalanceBytes
+			r.Drop = nil
+			r.wait(20 * second)
+			r.require(r.atHome(p).BalanceBytes < before, "the source had no counts")
+		},
+		"it returns with no memory": func(r *rig, _ *phone) { r.killWithItsMachine(func() { r.Drop = nil }) },
+		"it never returns":          func(r *rig, _ *phone) { r.wait(9 * time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, p := cutOffInADownload(t, balance)
+			left := r.spendForAMinute(p, balance)
+			r.require(left > largeBytes && left < aSecond, "its balance is %d", left)
+			then(r, p)
+			r.spendForAMinute(p, aSecond)
+			r.requireSpentExactly(p, aSecond)
+		})
+	}
+}
+
+// Bug 2055. The source's core is heard for a few seconds, and has gone again when the UE needs the credit.
+func TestASilentSourcesSliceComesBackThoughACoreIsAway(t *testing.T) {
+	const balance, aSecond = 1 << 20, 1000 * 88
+	r, p := cutOffInADownload(t, balance)
+	edge, core := r.addressesOfA()
+	r.wait(4 * second)
+	r.Drop = func(from, to netip.AddrPort) bool { return from == edge || to == edge || from == core || to == core }
+	left := r.spendForAMinute(p, balance)
+	r.require(left > 0 && left < aSecond, "its balance is %d", left)
 }
 
 func TestAUEThatSpendsMoreThanItsSliceGoesOnlyWithItsLastState(t *testing.T) {

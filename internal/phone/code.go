@@ -256,7 +256,7 @@ func (w *wallet) code(c *stateCoder) {
 	c.Time(&w.risesBy)
 	c.Bool(&w.ranOut)
 	c.Bool(&w.refunded)
-	w.slice.code(c.Codec)
+	w.slice.code(c)
 	wire.List(c.Codec, &w.flowAccounts, func(o *flowAccount, _ *wire.Codec) { o.code(c) })
 	codeMap(c.Codec, &w.shelf, compareNames, func(name *session.Count, o *flowAccount) {
 		name.Code(c.Codec)

@@ -245,6 +245,7 @@ func (w *wallet) step(host walletHost, leftAt mono.Time) {
 			w.tick(host, o)
 		}
 	}
+	w.askOfSources(host)
 	w.askForBill(host)
 	if now < w.risesBy {
 		w.closeBy(host, w.risesBy)

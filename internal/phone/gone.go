@@ -75,6 +75,7 @@ func (b *Beam) homeAnswered(from session.NodeID, m *radio.CountIs) {
 		return
 	}
 	p.wallet.takeHomesCount(p, p.root.ReportKey(), m)
+	p.wallet.takeSpentBeyond(p, p.root.ReportKey(), m)
 	p.wallet.takeBill(p, p.root.ReportKey(), m)
 }
 

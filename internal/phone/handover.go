@@ -6,6 +6,7 @@ import (
 	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 	"baton/internal/protocol/radio"
@@ -233,7 +234,7 @@ func (b *Beam) Commit(now mono.Time, i Index, last []byte) (whole bool) {
 		p.inherit()
 	} else {
 		p.skipPredecessor()
-		p.wallet.leaveSlice()
+		p.wallet.leaveSlice(p, askedUnder, b.cfg.Topology.AtLevel(level.V6))
 	}
 	offered := r.offered
 	r.staged, r.offered, p.leftAt = false, false, now

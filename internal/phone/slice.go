@@ -13,24 +13,40 @@ import (
 // divides the credit. The source tells the UE to go only if it has spent no more than its slice, and a target that has no last state
 // leaves that slice unspent. No round trip is added to the handover. spec/slices.pml is the model.
 //
-// The reservation falls to what the source really spent, as soon as the source says so. What is left of it is ended by the home,
-// whose bill has those bytes once every core and gateway has flushed its usage. No timer ends it.
+// The reservation falls to what the source really spent, as soon as the source says so, or to the most that it can have, once its core
+// has told the home. What is left of it is ended by the home, whose bill has those bytes once every core and gateway has flushed its
+// usage. A silent source may still have downlink that only it knows of, so the home then waits for it, as it does after a rescue.
 
 const (
 	// maxSliceBytes is more than a UE can move while its handover is prepared.
 	maxSliceBytes = 64 << 20
 	// askBillEvery repeats the question. The home answers only a repeat that finds the flush done.
 	askBillEvery = 2 * time.Second
+	// silentFor is how long the home is asked to wait for a source's own counts.
+	silentFor = 10 * time.Minute
 )
 
 // slice is a wallet's part in that.
 type slice struct {
-	ceiling  session.Spend // at a source: the most that may be spent or open when the UE is told to go
-	reserved uint64        // at a target: the most that earlier edges may have spent beyond its own figure
+	ceiling  session.Spend  // at a source: the most that may be spent or open when the UE is told to go
+	reserved uint64         // at a target: the most that earlier edges may have spent beyond its own figure
+	silent   []silentSource // oldest first
 
 	// The rest is not handed on.
-	blindAt, last uint64 // what was spent or open at the latest commit with no last state, and the slice that it reserved
-	mark          spendMark
+	blindAt uint64        // what was spent or open at this edge's commit, if that had no last state
+	source  session.Epoch // that it followed
+	mark    spendMark
+}
+
+// silentSource is an earlier edge that has not said what it spent.
+type silentSource struct {
+	epoch    session.Epoch
+	spent    uint64 // in its snapshot
+	reserved uint64 // its part of that
+	since    mono.Time
+	inReach  bool
+	askedAt  mono.Time // of the home, or at first the commit; zero once that has answered
+	question uint32
 }
 
 // spendMark is where a wallet stood when it began to ask the home for its bill.
@@ -40,9 +56,18 @@ type spendMark struct {
 	question    uint32
 }
 
-func (s *slice) code(c *wire.Codec) {
-	s.ceiling.Code(c)
-	wire.Int(c, &s.reserved)
+func (s *slice) code(c *stateCoder) {
+	s.ceiling.Code(c.Codec)
+	wire.Int(c.Codec, &s.reserved)
+	wire.List(c.Codec, &s.silent, func(q *silentSource, _ *wire.Codec) {
+		wire.Int(c.Codec, &q.epoch)
+		wire.Int(c.Codec, &q.spent)
+		wire.Int(c.Codec, &q.reserved)
+		c.Time(&q.since)
+		c.Bool(&q.inReach)
+		c.Time(&q.askedAt)
+		wire.Int(c.Codec, &q.question)
+	})
 }
 
 func (w *wallet) spent() uint64 { return w.credit.Spent.Under(w.profile.CreditVersion) }
@@ -75,22 +100,84 @@ func (b *Beam) SpentOrOpen(i Index) session.Spend {
 	return session.Spend{CreditVersion: w.profile.CreditVersion, Bytes: w.spentOrOpen()}
 }
 
-// leaveSlice follows a commit with no last state.
-func (w *wallet) leaveSlice() {
-	s := &w.slice
+// leaveSlice follows a commit with no last state, from a source that had that epoch. Below level 6 no home can speak for it.
+func (w *wallet) leaveSlice(host walletHost, source session.Epoch, mayAsk bool) {
+	s, now := &w.slice, host.clock()
 	ceiling := s.ceiling.Under(w.profile.CreditVersion)
-	s.blindAt = w.spentOrOpen()
-	s.last = ceiling - min(ceiling, s.blindAt)
-	s.reserved += s.last
+	if ceiling <= w.spentOrOpen() {
+		return
+	}
+	s.blindAt, s.source = w.spentOrOpen(), source
+	s.reserved += ceiling - s.blindAt
+	q := silentSource{epoch: source, spent: w.spent(), reserved: ceiling - s.blindAt, since: now}
+	if mayAsk {
+		q.askedAt = now
+		w.closeBy(host, now.Add(askBillEvery))
+	}
+	s.silent = append(s.silent, q)
 }
 
-// SourceSpent takes the word of a source that has stopped for good.
+// SourceSpent takes the word of a source that has stopped for good. One that has dropped the session has no figure, but hands in its counts.
 func (b *Beam) SourceSpent(now mono.Time, i Index, most session.Spend) {
 	p := b.at(now, i)
 	s := &p.wallet.slice
-	if s.last > 0 && most.CreditVersion == p.wallet.profile.CreditVersion {
-		p.wallet.reserve(p, s.reserved-s.last+most.Bytes-min(most.Bytes, s.blindAt))
+	switch last := len(s.silent) - 1; {
+	case last < 0 || s.silent[last].epoch != s.source:
+	case most.CreditVersion == p.wallet.profile.CreditVersion:
+		others := s.reserved - min(s.reserved, s.silent[last].reserved)
+		s.silent = s.silent[:last]
+		p.wallet.reserve(p, others+most.Bytes-min(most.Bytes, s.blindAt))
+	default:
+		s.silent[last].inReach = true
+		p.wallet.reserve(p, s.reserved) // the next question comes behind those counts
 	}
+}
+
+// askOfSources is part of the tick. It asks ever less often while a source's core is away, unless the credit is needed.
+func (w *wallet) askOfSources(host walletHost) {
+	now := host.clock()
+	for i := range w.slice.silent {
+		q := &w.slice.silent[i]
+		if q.askedAt == 0 {
+			continue
+		}
+		every := askBillEvery
+		if w.slice.mark.at == 0 {
+			every = max(every, q.askedAt.Sub(q.since)/4)
+		}
+		if now >= q.askedAt.Add(every) {
+			most := session.Count{Account: w.account(host), Kind: session.SpentBeyond, Receiver: uint64(q.epoch), Bytes: q.spent}
+			q.question, q.askedAt = host.askHomeFor(most, now.Sub(q.since)), now
+		}
+		w.closeBy(host, q.askedAt.Add(every))
+	}
+}
+
+func (w *wallet) account(host walletHost) session.Account {
+	return session.Account{Session: host.sessionID(), Credit: w.profile.CreditVersion}
+}
+
+// takeSpentBeyond takes the home's answer about a source.
+func (w *wallet) takeSpentBeyond(host walletHost, key session.Key, m *radio.CountIs) {
+	s := &w.slice
+	for i := range s.silent {
+		if q := &s.silent[i]; q.askedAt != 0 && q.question == m.Number && session.Same(m.Tag, key.CountIs(m.Number, m.Bytes)) {
+			freed := min(q.reserved-min(q.reserved, m.Bytes), s.reserved)
+			q.askedAt, q.reserved = 0, q.reserved-freed
+			w.reserve(host, s.reserved-freed)
+			return
+		}
+	}
+}
+
+// awaited returns the epoch of the earliest source whose counts may still come, or zero.
+func (s *slice) awaited(now mono.Time) session.Epoch {
+	for _, q := range s.silent {
+		if !q.inReach && now.Sub(q.since) < silentFor {
+			return q.epoch
+		}
+	}
+	return 0
 }
 
 // reserve replaces the reservation.
@@ -98,7 +185,10 @@ func (w *wallet) reserve(host walletHost, bytes uint64) {
 	if bytes < w.slice.reserved {
 		w.shortAt = 0
 	}
-	w.slice = slice{ceiling: w.slice.ceiling, reserved: bytes}
+	w.slice.reserved, w.slice.mark = bytes, spendMark{}
+	if bytes == 0 {
+		w.slice.silent = nil
+	}
 	w.refunded = true
 	host.reportBy(host.clock().Add(reportAfter)) // its home holds the reservation if the session ends
 	host.outdate()
@@ -111,7 +201,7 @@ func (w *wallet) markSpend(host walletHost) {
 	s := &w.slice
 	if s.reserved > 0 && s.mark.at == 0 && (w.left() <= s.reserved || w.shortAt != 0) {
 		s.mark = spendMark{at: host.clock(), spent: w.spent()}
-		w.closeBy(host, host.clock().Add(session.PhoneCountTakes))
+		w.closeBy(host, host.clock().Add(askBillEvery))
 	}
 }
 
@@ -123,7 +213,7 @@ func (w *wallet) askForBill(host walletHost) {
 	}
 	final := mark.at.Add(session.PhoneCountTakes)
 	if now >= max(final, mark.askedAt.Add(askBillEvery)) {
-		bill := session.Count{Account: session.Account{Session: host.sessionID(), Credit: w.profile.CreditVersion}, Kind: session.Billed}
+		bill := session.Count{Account: w.account(host), Kind: session.Billed, Receiver: uint64(w.slice.awaited(now))}
 		mark.question, mark.askedAt = host.askHomeFor(bill, now.Sub(final)), now
 	}
 	w.closeBy(host, max(final, mark.askedAt.Add(askBillEvery)))
@@ -135,6 +225,7 @@ func (w *wallet) takeBill(host walletHost, key session.Key, m *radio.CountIs) {
 	if mark.askedAt == 0 || mark.question != m.Number || !session.Same(m.Tag, key.CountIs(m.Number, m.Bytes)) {
 		return
 	}
+	w.slice.silent = nil // the answer covers them all
 	if w.spentOrOpen() == mark.spent {
 		w.told = max(w.told, m.Bytes)
 		w.reserve(host, 0)

@@ -65,6 +65,7 @@ func (bk *books) countsOf(from session.ShardID, c *peer.Counts, unixMs int64) {
 	}
 	if warranted {
 		bk.judgeDenial(row)
+		bk.noteEpoch(row, c)
 		bk.holds.holdOpenBytes(row, c.ID)
 	}
 	if by.Owner {

@@ -94,6 +94,12 @@ func (b *Bookkeeper) HasLastOf(now mono.Time, t *federation.Topology, receipt se
 	if !b.state.Directory.Holds(receipt.Session) {
 		issuer = nil
 	}
+	if receipt.Kind == session.SpentBeyond {
+		return b.hasAllOfEpoch(now, t, receipt, ago, issuer)
+	}
+	if receipt.Kind == session.Billed && b.state.Books.awaitsSource(receipt) {
+		return false
+	}
 	if receipt.Kind == session.Receipt || receipt.Kind == session.Billed {
 		var gateways []session.NodeID
 		if receipt.Kind == session.Billed {

@@ -67,14 +67,17 @@ func (bk *books) MayLack(counts []session.Count) bool {
 	})
 }
 
-// Heard returns the greatest reading of a receipt, or a session's bill, if it is for the subscriber who has the session that asks.
+// Heard returns the greatest reading of a receipt, or what a question asks of a session's spend, if it is for the subscriber who has the session that asks.
 func (bk *books) Heard(asker session.ID, n session.Count) uint64 {
 	l, t := bk.sessions.Get(asker), bk.tabs.Peek(n.Session)
 	if l == nil || t == nil || Row(t.Row) != l.row {
 		return 0
 	}
-	if n.Kind == session.Billed {
+	switch n.Kind {
+	case session.Billed:
 		return t.Billed(n.Credit)
+	case session.SpentBeyond:
+		return t.SpentBeyond(session.Epoch(n.Receiver), n.Bytes)
 	}
 	return t.Heard(n)
 }

@@ -51,7 +51,10 @@ const (
 	// that it has carried since. It is not billed, and is coded like Unreported. What went to gateways and what went ToPhones are two counts.
 	Unconfirmed
 	// Billed is only in a phone's question to its home. It is all that the session has been billed under a credit version.
+	// Unless its Receiver is zero, the home does not answer while any downlink is unreported from that epoch on.
 	Billed
+	// SpentBeyond, from level 6, is likewise only in a question. It is the most that was spent beyond Bytes, under the epoch that is its Receiver.
+	SpentBeyond
 )
 
 // ToPhones is set in the Receiver of the Unconfirmed count of uplink to other phones.

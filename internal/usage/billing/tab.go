@@ -45,6 +45,7 @@ type Tab struct {
 	old         *oldTab      // nil unless the old rules apply
 	kept        *keptFigures // nil unless it has been rescued with little credit
 	branchAges  *branchAges  // nil until it has had a second branch
+	epochs      []epochSpend // the latest of a prepaid UE, in order
 }
 
 // Late is what a home needs to take the reports of a phone that no core serves.
@@ -268,6 +269,9 @@ func (t *Tab) code(c *wire.Codec) {
 	}
 	if c.Since(6) && wire.Optional(c, &t.branchAges) {
 		t.branchAges.code(c)
+	}
+	if c.Since(6) {
+		wire.List(c, &t.epochs, (*epochSpend).code)
 	}
 }
 

@@ -99,7 +99,7 @@ func (t *Tab) noteFigureToPhones() {
 
 // dropFigures follows a new balance. Their bytes can be billed only to an earlier one.
 func (t *Tab) dropFigures() {
-	t.kept = nil
+	t.kept, t.epochs = nil, nil
 	t.noteFigureToPhones()
 	for _, u := range [...]*unreported{t.unreported, t.unconfirmed} {
 		if u != nil {
