@@ -1,15 +1,21 @@
-# Bug 999: credit is held after a rescue (open)
+# Bug 999: credit is held after a rescue
 
 **Found by** the audit's schedule `edge_cores`: [its runs](bug-947-what-the-audit-still-fails.md). The fix of [bug 1335](bug-1335-ample-credit-is-spent-twice.md) widened it to every balance.
 
 **How it shows.** A prepaid UE is rescued, or registers afresh. While its old core is away it can use only top-ups. After that, what the core had carried and the edge had not reported stays held for 10 minutes. No credit is lost.
 
-**Why the first part has no fix.** Take two runs with a plane that is cut off. In one the UE spends its whole balance on board, which `cut_off` promises that it may. In the other it spends nothing. It then turns up elsewhere.
+## What no core can do
+
+**The first part.** Take two runs with a plane that is cut off. In one the UE spends its whole balance on board, which `cut_off` promises that it may. In the other it spends nothing. It then turns up elsewhere.
 A standard UE carries no count, so the home has the same inputs in both. Any byte that it allows in the second is an overdraft in the first. To split the balance beforehand only moves the wait to the UE that stays.
 
 **The second part** is the same with an edge in the plane's place. Its core knows what it sent there, and not what the edge passed on. A dead edge and a cut-off one look alike, and the second will have those bytes billed.
 
-**Test.** `TestARescuedUECanUseItsCreditWhileItsOldPlaneIsAway`, which is expected to fail.
+So a home has three choices for those bytes: hold them for ever, which takes credit whenever an edge dies; free them at once, which overdraws at every cut; or free them after a time, which overdraws only after a longer cut. It takes ten minutes.
+Not to charge a count that comes later would hide the debt, and the UE would still have had more than it paid for.
+
+Both are now in the limits. `TestARescuedUEHasOnlyTopUpsUntilItsOldPlaneIsHeard` and `TestWhatADeadEdgeHadNotReportedIsHeldForTenMinutes` hold their bounds.
+The second argument does not reach an edge that comes back with no memory. That could say so, but no longer knows which sessions it had, so the hold runs its ten minutes.
 
 ## When the old edge lives
 
@@ -20,8 +26,19 @@ The audit failed on this in two runs of four: a UE ended with 22,718 bytes that 
 | Downlink that no report had acknowledged | The old edge's *last word*: one more count in the late report that has its final figures. The home then passes over that epoch's figures. |
 | A rescued UE's uplink to gateways | The round of reckonings, as for a session that has ended. The hold takes a new number when the rescuer wakes, so that no earlier round counts. |
 
-`spec/rescues.pml` has both. An edge has no last word for an epoch whose packets another edge may have taken, or in which it has restarted, or while some are unproven. Those holds, and that for uplink to phones, still take 10 minutes.
+`spec/rescues.pml` has both. An edge has no last word for an epoch whose packets another edge may have taken, or while some are unproven. Those holds still take 10 minutes.
 
 **Cost.** One more late report when an edge loses a prepaid UE's session.
 
 **Test.** `TestAUEHasAllItsCreditBackOnceItsOldEdgeIsHeard`. Its three cases printed that 5,192, 7,832 and 9,064 "bytes are held".
+
+## At level 6
+
+Two more holds end early.
+
+| held | now released by |
+|---|---|
+| Downlink of an edge that has restarted | Its last word. Its records have every packet that left it, and now also say whether another edge may have taken some. |
+| Uplink that another phone has taken, though the old edge never heard so | The receipts. No more is held than has been sent to phones and not billed, as for a session that has ended. |
+
+The first is a fourth case of the test above, and the second is `TestARescuedUEHasNothingHeldForWhatAnotherHasTaken`.

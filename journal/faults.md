@@ -922,3 +922,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1261 | [A leader with no answer from its home misdated usage](bug-1261-a-cores-wrong-clocks.md#at-level-6) | Fixed | `TestALeaderWithNoAnswerYetDatesUsageRightly` |
 | 1911 | [Traffic paused at an expiry that left little credit](rating-versions.md#bug-1911-the-pause-at-an-expiry) | Fixed, but after a rescue or two changes in one cut | `TestTrafficGoesOnThroughAnExpiryThatLeavesLittleCredit` |
 | 2055 | [A source edge that was cut off from its core too let a UE overdraw, and any absent core kept its slice](reserved-slices.md#bug-2055-the-wrong-witness) | Fixed; a cut of over 10 minutes is a limit | `TestAUESpendsNoCreditTwiceIfItsSourceIsCutOffFromItsOwnCoreToo` |
+| 999 | [Credit was held after a rescue](bug-999-credit-is-held-after-a-rescue.md#at-level-6) | Fixed for an edge that restarts, and for uplink that arrived. Two parts are limits. Uplink to a phone that never arrived is **open** | `TestARescuedUEHasNothingHeldForWhatAnotherHasTaken` |

@@ -2,12 +2,10 @@ package edge_test
 
 import (
 	"encoding/binary"
-	"fmt"
 	"net/netip"
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
@@ -136,9 +134,11 @@ func TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue(t *testing.T) {
 	r.require(home.BalanceBytes >= 0 && home.BalanceBytes-int64(home.HeldBytes) < largeBytes, "its balance ends at %d, with %d held", home.BalanceBytes, home.HeldBytes)
 }
 
-func TestARescuedUECanUseItsCreditWhileItsOldPlaneIsAway(t *testing.T) {
+// A limit. The UE may have spent everything on board, as in TestAUEWithAmpleCreditSpendsNoneTwiceAcrossItsRescue.
+func TestARescuedUEHasOnlyTopUpsUntilItsOldPlaneIsHeard(t *testing.T) {
+	const balance, topUp = 1 << 30, 50_000
 	r := newRig(t, federation.Access{}, nil)
-	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 30})[0], r.a1)
+	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: balance})[0], r.a1)
 	r.announce(r.a, r.b, 0, time.Minute, 10*second)
 	r.wait(5 * second)
 	r.cutOffWithCore()
@@ -146,9 +146,60 @@ func TestARescuedUECanUseItsCreditWhileItsOldPlaneIsAway(t *testing.T) {
 	r.sendUp(p, false)
 	r.wait(30 * second)
 	r.require(p.Serving() && p.Registrations == 1, "it has not been rescued: %v", p)
-	var wrong error
-	if held := r.atHome(p).HeldBytes; held > 0 {
-		wrong = fmt.Errorf("it has spent nothing, and %d bytes are held", held)
+	r.change(p, admin.Change{Action: admin.TopUp, Bytes: topUp, Key: "a"})
+	r.wait(second)
+	r.ping(p)
+	r.require(r.atHome(p).HeldBytes <= balance, "%d bytes are held", r.atHome(p).HeldBytes)
+	r.Drop = nil
+	r.Await(5*second, "its credit is back", func() bool { return r.atHome(p).HeldBytes == 0 })
+}
+
+// rescuedInACall has a prepaid UE talk to another, also for 4 s after a fault, and be rescued. Any cut ends 10 s later.
+func (r *rig) rescuedInACall(other *phone, fault func()) *phone {
+	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0], r.a1)
+	talk := func(frames int) {
+		for range frames {
+			p.Send(r.packet(other, p.Address, other.Address, p.up.sent, true))
+			p.up.sent++
+			r.wait(20 * ms)
+		}
 	}
-	known.Bug(t, 999, wrong)
+	r.announce(r.a, r.b, 0, time.Minute, 10*second)
+	talk(200)
+	fault()
+	talk(200)
+	p.Camp(r.b1.GNB)
+	r.sendUp(p, false)
+	r.wait(10 * second)
+	r.Drop = nil
+	r.wait(time.Minute)
+	r.require(p.Sessions == 1, "it has had %d sessions", p.Sessions)
+	return p
+}
+
+// Bug 999. The other UE has taken all that the old core carried, and the old edge has died before it heard that.
+func TestARescuedUEHasNothingHeldForWhatAnotherHasTaken(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.rescuedInACall(r.served(r.b1), r.a.kill)
+	r.require(r.atHome(p).HeldBytes == 0, "%d bytes are held", r.atHome(p).HeldBytes)
+}
+
+// A limit. An edge that is only cut off would have that downlink billed.
+func TestWhatADeadEdgeHadNotReportedIsHeldForTenMinutes(t *testing.T) {
+	const aSecond = 50 * 88
+	r := newRig(t, federation.Access{}, nil)
+	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0], r.a1)
+	r.announce(r.a, r.b, 0, time.Minute, 10*second)
+	hangUp := r.call(p)
+	r.wait(5300 * ms)
+	r.a.kill()
+	r.wait(2 * second)
+	hangUp()
+	p.Camp(r.b1.GNB)
+	r.sendUp(p, false)
+	r.wait(time.Minute)
+	held := r.atHome(p).HeldBytes
+	r.require(held > 0 && held <= 3*aSecond/2 && p.Sessions == 1, "%d bytes are held, and it has had %d sessions", held, p.Sessions)
+	r.wait(10 * time.Minute)
+	r.require(r.atHome(p).HeldBytes == 0, "%d bytes are still held", r.atHome(p).HeldBytes)
 }

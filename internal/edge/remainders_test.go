@@ -3,11 +3,9 @@ package edge_test
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"baton/internal/base/known"
 	"baton/internal/model/federation"
-	"baton/internal/protocol/admin"
 )
 
 // withAndWithout demands that a story finds nothing wrong without its trigger, and returns what it finds with it.
@@ -65,29 +63,13 @@ func TestAnIdleUEIsReachedAfterItHasLeftAPlaneThatIsCutOff(t *testing.T) {
 }
 
 func TestARescuedUEHasBackWhatItSentToAnotherInVain(t *testing.T) {
-	known.Bug(t, 999, withAndWithout(t, func(r *rig, toUE bool) error {
-		p, to := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0], r.a1), farEnd
-		if toUE {
-			to = r.served(r.b1).Address
+	known.Bug(t, 999, withAndWithout(t, func(r *rig, inVain bool) error {
+		at := r.a1
+		if inVain {
+			at = r.b1
 		}
-		talk := func(frames int) {
-			for range frames {
-				p.Send(r.packet(p, p.Address, to, p.up.sent, true))
-				p.up.sent++
-				r.wait(20 * ms)
-			}
-		}
-		r.announce(r.a, r.b, 0, time.Minute, 10*second)
-		talk(200)
-		r.cutOffWithCore()
-		talk(200)
-		p.Camp(r.b1.GNB)
-		r.sendUp(p, false)
-		r.wait(10 * second)
-		r.Drop = nil
-		r.wait(time.Minute)
-		if held := r.atHome(p).HeldBytes; held > 0 || p.Sessions != 1 {
-			return fmt.Errorf("%d bytes are held, and it has had %d sessions", held, p.Sessions)
+		if held := r.atHome(r.rescuedInACall(r.served(at), r.cutOffWithCore)).HeldBytes; held > 0 {
+			return fmt.Errorf("%d bytes are held", held)
 		}
 		return nil
 	}))

@@ -32,7 +32,11 @@ func TestAUEHasAllItsCreditBackOnceItsOldEdgeIsHeard(t *testing.T) {
 	}{
 		"rescued from a plane that is cut off": {true, (*rig).cutOffWithCore},
 		"rescued from an edge that is":         {true, func(r *rig) { r.cutOff(r.a.id) }},
-		"registered afresh":                    {false, func(r *rig) { r.cutOff(r.a.id) }},
+		"rescued from an edge that restarts": {true, func(r *rig) {
+			r.a.kill()
+			r.After(10*second, func() { r.cutOff(r.a.id); r.a.start() })
+		}},
+		"registered afresh": {false, func(r *rig) { r.cutOff(r.a.id) }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, federation.Access{}, nil)

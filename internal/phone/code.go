@@ -55,6 +55,7 @@ func (p *phone) code(c *stateCoder) {
 	c.Fixed(p.relayed.secret[:])
 	wire.Int(c.Codec, &p.relayed.branch)
 	c.Bool(&p.relayed.blind)
+	wire.Int(c.Codec, &p.relayed.sharedEpoch)
 	wire.Int(c.Codec, &p.gateway)
 	wire.Int(c.Codec, &p.servedBy)
 	wire.Int(c.Codec, &p.attempt)

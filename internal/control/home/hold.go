@@ -217,7 +217,11 @@ func (hs *holds) knownAndOpen(h *hold) uint64 {
 		return bytes + t.OpenToPhones(h.missed()) + t.Unreported()
 	case rescued:
 		downlink, _ := t.KeptFigures()
-		return downlink + max(hs.unconfirmed(h), t.KeptToPhones())
+		toPhones := t.KeptToPhones()
+		if hs.AtLevel(level.V6) { // no receipt is billed beyond what was sent
+			toPhones = min(toPhones, t.Unreceipted())
+		}
+		return downlink + max(hs.unconfirmed(h), toPhones)
 	case detached:
 		return bytes + t.OpenToPhones(h.missed())
 	}
