@@ -77,7 +77,9 @@ Replicas told the home what they had sent since a phone's last report only if it
 | The replica dates the late report, since it knows when it sent those packets | The phone may return to another replica, or to one that has restarted. |
 | **Give a postpaid phone's figure only once its report is overdue** | Chosen. A sound session sends nothing more. The home forgets the figure at the next rise, so none of zero is needed either. |
 
-That alone would have made some dates worse. A fade takes packets, so there is often a figure, and the whole next rise then opened at the count's last, which may be hours back. Prepaid records did that already.
+The first version made a reading due at every packet. That moved sound sessions' readings, and one seed in 60 of `TestCallsOutliveAHostThatKeepsStallingBesideABusyOne` then had too many silences. Now a replica only looks, once a second.
+
+The figure alone would have made some dates worse. A fade takes packets, so there is often a figure, and the whole next rise then opened at the count's last, which may be hours back. Prepaid records did that already.
 So the home splits the rise. Only as many bytes as the figure get the span, and it opens no more than 12 s before the figure came.
 
 `TestAPhonesLastDownlinkBeforeAFadeKeepsItsDate` is the story, and `TestOnlyWhatAPostpaidPhoneHadNotReportedSpansALossOfCover` has the split.

@@ -96,7 +96,7 @@ func (p *Path) saveLater(b *bearer) {
 	if t.meter.Unsaved() && t.unsavedAt == 0 {
 		t.unsavedAt = p.now()
 	}
-	if t.unsavedAt != 0 && !t.queued {
+	if !t.queued && (t.unsavedAt != 0 || t.meter.MayOweFigure() && p.links.Topology.AtLevel(level.V6)) {
 		t.queued = true
 		p.readings = append(p.readings, timer{b: b, at: p.now().Add(lookEvery) / saveTick * saveTick})
 	}
@@ -109,6 +109,9 @@ func (p *Path) readingDue(due timer) {
 	}
 	t.queued = false
 	p.renewKey(b)
+	if p.links.Topology.AtLevel(level.V6) {
+		t.meter.LookForReport(p.now())
+	}
 	if t.unsavedAt != 0 && p.now().Sub(t.unsavedAt) > p.patience(b)-lookEvery {
 		p.save(b)
 	}
@@ -144,11 +147,7 @@ func (p *Path) lacksSibling() bool {
 func (p *Path) save(b *bearer) {
 	if b.traffic != nil && b.traffic.meter.Unsaved() {
 		b.traffic.savedAt, b.traffic.unsavedAt = p.now(), 0
-		r := b.traffic.meter.Reading(b.Held, p.links.Self.Replica())
-		if p.links.Topology.AtLevel(level.V6) {
-			b.traffic.meter.AddUnreported(p.now(), &r, p.links.Self.Replica())
-		}
-		p.control.Save(r)
+		p.control.Save(b.traffic.meter.Reading(b.Held, p.links.Self.Replica()))
 	}
 }
 

@@ -45,7 +45,7 @@ const (
 	// TakenByPhones is the sum of the account's Receipts, as far as its own phone has been shown them.
 	TakenByPhones
 	// Unreported is the downlink that a replica has sent since the last record that the phone has acknowledged to it.
-	// It is not billed. Its Receiver is the replica, and its Bytes are an UnreportedFigure. See meter.AddUnreported for a postpaid phone.
+	// It is not billed. Its Receiver is the replica, and its Bytes are an UnreportedFigure. See meter.LookForReport for a postpaid phone.
 	Unreported
 	// Unconfirmed is the open bytes in the last report that a replica has had of a prepaid phone, and the uplink
 	// that it has carried since. It is not billed, and is coded like Unreported. What went to gateways and what went ToPhones are two counts.

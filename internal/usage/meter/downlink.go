@@ -40,6 +40,7 @@ type downlink struct {
 	gaps               uint16    // acknowledged records that the phone may yet take
 	largest            uint16    // of the packets sent
 	asks               uint8     // since the report fell due
+	overdue            bool      // see LookForReport
 	unreportedAt       mono.Time // when the first packet since the last report was sent, or zero
 	askedAt            mono.Time
 }
@@ -113,7 +114,7 @@ func (d *downlink) sentUnderAccount(class frame.Class) uint64 {
 // acknowledge takes the phone's word that it has heard up to a record. latest is the last record sent.
 // Only one earlier record's bytes are remembered, so an acknowledgement may take the next to count in full.
 func (d *downlink) acknowledge(heard, latest uint32) {
-	d.unreportedAt, d.asks = 0, 0
+	d.unreportedAt, d.asks, d.overdue = 0, 0, false
 	if heard >= latest {
 		d.markSent = d.sent
 	} else if heard < d.markCounter {

@@ -151,7 +151,7 @@ func (m *Meter) Downlink(now mono.Time, p *frame.Packet) Outcome {
 		m.repeater.send(now, int(p.Size))
 	}
 	m.downlink.send(now, p)
-	m.unsaved = true // the phone may never report it: see session.Unreported
+	m.unsaved = m.unsaved || m.profile.Prepaid // see home's holds
 	return Carried
 }
 
@@ -257,8 +257,10 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	account.Credit = m.profile.CreditVersion // the rest run on through a new rating version
 	tell(session.CarriedToPhones, session.VoiceShare, m.toPhones[frame.Voice])
 	tell(session.CarriedToPhones, session.DataShare(replica), m.toPhones[frame.Data])
-	if m.profile.Prepaid {
+	if m.profile.Prepaid || m.downlink.overdue {
 		tell(session.Unreported, uint64(replica), session.UnreportedFigure(m.report, m.unreported()))
+	}
+	if m.profile.Prepaid {
 		tell(session.Unconfirmed, uint64(replica), session.UnreportedFigure(m.report, uint64(m.unconfirmed)))
 	}
 	if m.sentToPhones > 0 { // also if it is postpaid: it may be given a balance, which has paid for none of those
@@ -268,16 +270,18 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 	return session.Reading{Ref: h.Ref(), IMSI: h.IMSI, Address: h.Address, Warrant: h.Warrant, Spent: m.Spent(), Counts: counts, Report: m.report}
 }
 
-// AddUnreported completes a Reading. That has the figure of a prepaid phone's unreported downlink, for a hold. A postpaid phone's
-// only dates bytes that are reported late, so it is given once a report is overdue. Until then another Reading stays due.
-func (m *Meter) AddUnreported(now mono.Time, r *session.Reading, replica int) {
-	switch since := m.downlink.unreportedAt; {
-	case m.profile.Prepaid || since == 0:
-	case now.Sub(since) < reportDue:
-		m.unsaved = true
-	default:
-		account, figure := session.Account{Session: r.ID, Credit: m.profile.CreditVersion}, session.UnreportedFigure(m.report, m.unreported())
-		r.Counts = append(r.Counts, session.Count{Account: account, Kind: session.Unreported, Receiver: uint64(replica), Bytes: figure})
+// A prepaid phone's every Reading has the figure of its unreported downlink, for a hold. A postpaid phone's only dates bytes that are
+// reported late. So it is given once a report is overdue, and a sound session makes no more readings for it.
+
+// MayOweFigure reports whether LookForReport has anything to do.
+func (m *Meter) MayOweFigure() bool {
+	return m.downlink.unreportedAt != 0 && !m.downlink.overdue && !m.profile.Prepaid
+}
+
+// LookForReport has the next Reading give a postpaid phone's figure, if its report is overdue.
+func (m *Meter) LookForReport(now mono.Time) {
+	if m.MayOweFigure() && now.Sub(m.downlink.unreportedAt) >= reportDue {
+		m.downlink.overdue, m.unsaved = true, true
 	}
 }
 
