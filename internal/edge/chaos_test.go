@@ -110,13 +110,7 @@ func crossing(upsets bool) func(*rig, *rand.Rand) {
 		}
 		r.require(moved > 5, "only %d handovers completed", moved)
 		for _, p := range r.phones {
-			for _, d := range []direction{p.up, p.down} {
-				seen := map[int]bool{}
-				for _, a := range d.heard {
-					r.require(!seen[a.number], "packet %d came twice", a.number)
-					seen[a.number] = true
-				}
-			}
+			r.requireNothingTwice(p)
 			p.Camp(p.Cell())
 			r.sendUp(p, false)
 			r.wait(20 * second)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -97,4 +98,18 @@ func (e *Edge) StaleRecord() string {
 		}
 	}
 	return ""
+}
+
+// Unfinished lists the procedures that are under way.
+func (e *Edge) Unfinished() (list []string) {
+	for _, c := range e.connections {
+		switch u := c.ue; {
+		case u == nil:
+			list = append(list, "a connection with no UE")
+		case u.procedure != noProcedure || c.timer.runs() || u.tmsi != u.formerTMSI || u.sms.open:
+			list = append(list, fmt.Sprint("procedure ", u.procedure, c.timer.runs(), u.tmsi != u.formerTMSI, u.sms.open))
+		}
+	}
+	slices.Sort(list)
+	return list
 }

@@ -36,6 +36,7 @@ type inquiry struct {
 	number uint64
 	at     mono.Time
 	vector *peer.Vector // once the home has answered
+	ksi    uint8        // of that challenge
 	failed bool
 }
 
@@ -65,7 +66,10 @@ func (e *Edge) inquire(u *ue, asker session.NodeID, note *fetchNote) bool {
 		u.inquiries = append(u.inquiries, q)
 	case q.conn == conn && q.failed:
 		return false
-	case e.now.Sub(q.at) < inquiryEvery || (q.conn == conn && q.vector != nil && e.now.Sub(q.at) < proofWait):
+	case q.conn == conn && q.vector != nil && e.now.Sub(q.at) < proofWait:
+		e.passChallengeOn(q) // the asker may have restarted, and lost it
+		return true
+	case e.now.Sub(q.at) < inquiryEvery:
 		return true
 	}
 	*q = inquiry{asker: asker, conn: conn, inUse: u.verifier(note.pdu).ksi, number: uint64(e.random())<<32 | uint64(e.random()), at: e.now}
@@ -82,17 +86,22 @@ func (e *Edge) vectorGiven(u *ue, v *peer.Vector) {
 		if q.number != v.Number || q.vector != nil {
 			continue
 		}
-		q.vector = v
-		ksi := u.nextKeySet(q.inUse)
+		q.vector, q.ksi = v, u.nextKeySet(q.inUse)
 		e.touch(u)
-		e.proxy.Say(e.now, q.asker, notes.Append(nil, &challengeNote{conn: q.conn, ksi: ksi, rand: v.RAND, autn: v.AUTN}))
+		e.passChallengeOn(q)
 	}
+}
+
+func (e *Edge) passChallengeOn(q *inquiry) {
+	e.proxy.Say(e.now, q.asker, notes.Append(nil, &challengeNote{conn: q.conn, ksi: q.ksi, rand: q.vector.RAND, autn: q.vector.AUTN}))
 }
 
 // relayChallenge puts a holder's challenge to a stranger. It is plain, which a UE takes on a new connection (TS 24.501 4.4.4.2).
 func (e *Edge) relayChallenge(holder session.NodeID, f *fetch, note *challengeNote) {
-	f.challenger = holder
-	e.putChallenge(f, note.ksi, note.rand, note.autn)
+	if note.rand != f.relayed {
+		f.challenger, f.relayed = holder, note.rand
+		e.putChallenge(f, note.ksi, note.rand, note.autn)
+	}
 }
 
 func (e *Edge) putChallenge(f *fetch, ksi uint8, rand, autn [16]byte) {

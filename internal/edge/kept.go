@@ -232,6 +232,7 @@ func (f *fetch) code(c *wire.Codec) {
 	codeFirstMessage(c, &f.message)
 	wire.Int(c, &f.name)
 	wire.Int(c, &f.challenger)
+	c.Fixed(f.relayed[:])
 	wire.Int(c, &f.challenges)
 	c.Bytes(&f.answer)
 	r := f.rescue

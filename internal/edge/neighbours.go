@@ -30,6 +30,7 @@ type fetch struct {
 	rescue     *rescue          // once none has, and a copy here has verified it
 	refused    bool             // the home has said that this copy is old
 	challenger session.NodeID   // the edge that has challenged it
+	relayed    [16]byte         // the RAND of that challenge
 	challenges int              // how many it has been put, by any edge
 	answer     []byte           // the last message that has been passed on to that edge
 }

@@ -40,17 +40,18 @@ var (
 // rig is a ground core, a gateway and two planes, each with an edge. Edge a has the gNBs a1 and a2, and edge b has b1.
 type rig struct {
 	*edgetest.World
-	*testing.T
-	network    *nr.Network
-	file       federation.File
-	a, b       *site
-	a1, a2, b1 *cell
-	cells      map[netip.Addr]*cell
-	phones     []*phone
-	onN3       map[string]mono.Time // the downlink packets that edges have sent, and when
-	sealed     map[seal]bool
-	lastLink   edge.Association
-	capture    *capture // of what the edges send, or nil
+	testing.TB
+	network     *nr.Network
+	file        federation.File
+	a, b        *site
+	a1, a2, b1  *cell
+	cells       map[netip.Addr]*cell
+	phones      []*phone
+	onN3        map[string]mono.Time // the downlink packets that edges have sent, and when
+	sealed      map[seal]bool
+	unprovenFor time.Duration // at most, a packet waits for its gNB's answer
+	lastLink    edge.Association
+	capture     *capture // of what the edges send, or nil
 }
 
 // phone is a UE, and what has passed between it and the data network.
@@ -89,8 +90,8 @@ func rigFile(grounds int, access federation.Access, behindB session.CoreID, emer
 	return file
 }
 
-func newRigOf(t *testing.T, file federation.File, c *capture) *rig {
-	r := &rig{World: edgetest.New(t, file), T: t, file: file, cells: map[netip.Addr]*cell{}, onN3: map[string]mono.Time{}, sealed: map[seal]bool{}, capture: c}
+func newRigOf(t testing.TB, file federation.File, c *capture) *rig {
+	r := &rig{World: edgetest.New(t, file), TB: t, unprovenFor: 20 * ms, file: file, cells: map[netip.Addr]*cell{}, onN3: map[string]mono.Time{}, sealed: map[seal]bool{}, capture: c}
 	r.OnPacket = r.reachedFarEnd
 	r.network = &nr.Network{
 		MCC: file.MCC, MNC: file.MNC, Access: file.AccessOrDefault(), HomeKey: r.Topology.HomeKey,

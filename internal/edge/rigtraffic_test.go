@@ -125,10 +125,10 @@ func (r *rig) requireExactBills() {
 	}
 }
 
-// takenBesideRefused returns how much a gNB took of a UE's downlink in the 20 ms before a packet that it refused. That may go unbilled.
+// takenBesideRefused returns how much a gNB took of a UE's downlink just before a packet that it refused. That was unproven, and may go unbilled.
 func (r *rig) takenBesideRefused(p *phone) (bytes uint64) {
 	for packet, at := range r.onN3 {
-		near := slices.ContainsFunc(p.refusedAt, func(refused mono.Time) bool { return at <= refused && refused.Sub(at) <= 20*ms })
+		near := slices.ContainsFunc(p.refusedAt, func(refused mono.Time) bool { return at <= refused && refused.Sub(at) <= r.unprovenFor })
 		if near && r.phoneIn([]byte(packet)) == p {
 			bytes += uint64(len(packet))
 		}

@@ -44,8 +44,8 @@ func (d *partner) answer(_ session.NodeID, m *peer.AskRoaming) *peer.Roaming {
 	return answer
 }
 
-// roamerOfDeadEdge returns a roamer whose move was announced, and whose edge has died.
-func roamerOfDeadEdge(t *testing.T) (*rig, *phone, *partner) {
+// newRoamerRig returns a rig, and a roamer that is switched off.
+func newRoamerRig(t *testing.T) (*rig, *phone, *partner) {
 	file := rigFile(1, federation.Access{}, federationtest.Other.Core())
 	file.Partners = []federation.Partner{{Name: "acme", MCC: "999", MNC: "70", Plan: "default", AUSF: "https://ausf.example"}}
 	r := newRigOf(t, file, nil)
@@ -57,6 +57,12 @@ func roamerOfDeadEdge(t *testing.T) (*rig, *phone, *partner) {
 	p := &phone{UE: r.network.NewUE(imsi, d.sim)}
 	p.Issuer, p.OnPacket = &nr.Network{MCC: "999", MNC: "70", HomeKey: r.Topology.HomeKey}, func(packet []byte) { p.down.hear(r.Now(), packet) }
 	r.phones = append(r.phones, p)
+	return r, p, d
+}
+
+// roamerOfDeadEdge returns a roamer whose move was announced, and whose edge has died.
+func roamerOfDeadEdge(t *testing.T) (*rig, *phone, *partner) {
+	r, p, d := newRoamerRig(t)
 	r.switchOn(p, r.a1)
 	r.announce(r.a, r.b, 0, 60*second, 10*second)
 	r.wait(5 * second)

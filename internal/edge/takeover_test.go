@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/edge"
 	"baton/internal/model/federation"
+	"baton/internal/protocol/admin"
 )
 
 func TestASuccessorGoesOnUnseen(t *testing.T) { play(t, takeoverStories, federation.Access{}, nil) }
@@ -28,6 +29,63 @@ var takeoverStories = []story{
 		r.requireUnbroken(p)
 		r.requireUnbroken(idle)
 		r.requireExactBills()
+	}},
+	{"first messages that wait are answered by the successor", func(r *rig) {
+		crowd := r.sleepers(40, 7)
+		r.a.full = true
+		for _, p := range crowd {
+			r.sendUp(p, false)
+		}
+		r.wait(50 * ms)
+		r.a.takeOver(50 * ms)
+		r.wait(5 * ms)
+		r.require(r.a.Waking() == len(crowd), "%d wait", r.a.Waking())
+		r.a.takeOver(0)
+		r.a.full = false
+		r.wait(200 * ms)
+		for _, p := range crowd {
+			r.require(len(p.up.heard) == 1, "not served: %v", p)
+		}
+	}},
+	{"so are registrations that wait, and the gNBs hear of the overload's end once", func(r *rig) {
+		p := r.newPhone()
+		r.flood(2000)
+		p.SwitchOn(r.a1.GNB)
+		r.wait(10 * ms)
+		r.flood(40_000)
+		r.wait(10 * ms)
+		r.require(r.a1.Heard["OverloadStart"] == 1 && !p.Registered(), "the gNB has heard %v", r.a1.Heard)
+		r.a.takeOver(50 * ms)
+		r.Await(second, "the UE has a session", p.Serving)
+		r.require(r.a1.Heard["OverloadStop"] == 0, "the overload is over with 30,000 waiting")
+		r.wait(15 * second)
+		r.require(r.a1.Heard["OverloadStart"] == 1 && r.a1.Heard["OverloadStop"] == 1, "the gNB has heard %v", r.a1.Heard)
+	}},
+	{"a message that a UE has missed is repeated by the successor", func(r *rig) {
+		keyed, released := r.newPhone(), r.served(r.a2)
+		released.ReleaseSession()
+		r.a2.deaf = true
+		keyed.SwitchOn(r.a1.GNB)
+		r.Await(second, "it is challenged", func() bool { return r.a1.Heard["DownlinkNASTransport"] == 1 })
+		r.a1.deaf = true
+		r.wait(100 * ms)
+		r.a1.deaf, r.a2.deaf = false, false
+		r.a.takeOver(0)
+		r.Await(6500*ms, "both have been told", func() bool { return keyed.Serving() && !released.Address.IsValid() })
+	}},
+	{"a gNB that resets its UEs before they are restored has them idle", func(r *rig) {
+		crowd := r.provisioned(100, admin.Subscriber{})
+		for _, p := range crowd {
+			p.SwitchOn(r.a1.GNB)
+		}
+		r.wait(second)
+		r.a.kill()
+		r.a1.Reset()
+		r.wait(10 * ms)
+		r.a.resume()
+		r.wait(100 * ms)
+		r.require(r.a.Status().Registered == 100 && r.a.Status().Connected == 0, "the edge has %+v", r.a.Status())
+		r.reach(crowd[99], second)
 	}},
 }
 

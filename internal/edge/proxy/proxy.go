@@ -102,6 +102,7 @@ type Proxy struct {
 	chores        []func() // that a phone's event has called for, since that may not call the Beam
 	timers        timers
 	leaders       map[session.ShardID]int // the replica of each home that last answered
+	startedAt     mono.Time
 	warmAt        mono.Time
 	uptime        uptime
 	remains       remains

@@ -21,6 +21,7 @@ func (p *Proxy) latestCopy(id session.ID) (*dormant, *ue) {
 	if u != nil && u.phase != resident {
 		u = nil
 	}
+	p.restoreDormant(id)
 	held := p.dormants.bySession[id]
 	if held == nil {
 		return nil, u

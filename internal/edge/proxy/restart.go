@@ -121,6 +121,22 @@ func (p *Proxy) dropHeld(u *ue) {
 	}
 }
 
+type dormantRecord struct {
+	*dormant
+	clock records.Clock
+}
+
+func (r *dormantRecord) Code(c *wire.Codec) {
+	r.standby.Code(c)
+	wire.Int(c, &r.from)
+	r.clock.Code(c, &r.at)
+}
+
+func (p *Proxy) keepDormant(d *dormant) {
+	p.record = wire.Append(p.record[:0], &dormantRecord{d, p.records.Clock()})
+	p.records.Put(records.Dormant, uint64(d.Session), p.record)
+}
+
 // wipe deletes a UE's records.
 func (p *Proxy) wipe(serial uint64) {
 	for _, k := range [...]records.Kind{records.Checkpoint, records.ProxyUE, records.Counters, records.Unsent, records.Verdicts, records.Held} {

@@ -22,6 +22,8 @@ const (
 	// restoreEvery paces the rest, which then take a tenth of the loop, and little of their core's time.
 	restoreEvery = time.Second / 8000
 	restoreBurst = 2 * time.Millisecond
+	// dormantsPerTurn bring a footprint's back well within the seconds for which a stranger is sought at other edges.
+	dormantsPerTurn = 64
 )
 
 // Serial names a UE in the records. It is the same in every process, and a UE is not.
@@ -54,7 +56,8 @@ type remains struct {
 	all            []left                         // by rising serial
 	bySession      table.Table[session.ID, *left] // the latest copy of each that is not restored
 	urgent, others []*left
-	served         int // how many of those are still to be restored
+	served         int      // how many of those are still to be restored
+	dormants       []uint64 // sessions
 	turnedAt       mono.Time
 	nextAt         mono.Time // of the others
 	reader         radio.Reader
@@ -62,11 +65,11 @@ type remains struct {
 
 // KeepUEsIn gives a new Proxy its records, before any UE, and returns how many UEs an earlier process has left there to be served.
 func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served int) {
-	p.now, p.records = now, s
+	p.now, p.startedAt, p.records = now, now, s
 	p.restoreChannels()
 	p.resumeChannels()
 	r, serials := &p.remains, p.serialsInRecords()
-	r.heir, r.all = heir, make([]left, len(serials))
+	r.heir, r.all, r.dormants = heir, make([]left, len(serials)), s.IDs(records.Dormant)
 	for i, serial := range serials {
 		l, own := &r.all[i], p.ownOf(serial)
 		*l = left{serial: Serial(serial), served: !own.isOver(), session: own.source.move.Session}
@@ -126,7 +129,9 @@ func (p *Proxy) stateOf(serial uint64) (r stateRecord, ok bool) {
 func (r *ownRecord) isOver() bool { return r.over || r.staged || len(r.data) == 0 }
 
 // Restoring reports whether some UEs may have yet to be restored.
-func (p *Proxy) Restoring() bool { return len(p.remains.urgent)+len(p.remains.others) > 0 }
+func (p *Proxy) Restoring() bool {
+	return len(p.remains.urgent)+len(p.remains.others)+len(p.remains.dormants) > 0
+}
 
 // Unrestored returns how many UEs that are to be served have yet to be restored.
 func (p *Proxy) Unrestored() int { return p.remains.served }
@@ -148,6 +153,7 @@ func (p *Proxy) RestoreAll(now mono.Time) {
 	r := &p.remains
 	for p.restoreNext(&r.urgent) || p.restoreNext(&r.others) {
 	}
+	p.restoreDormants(len(r.dormants))
 }
 
 // restoreSome does a turn's part of the background, and returns when the next is due.
@@ -162,6 +168,9 @@ func (p *Proxy) restoreSome() mono.Time {
 		}
 		for len(r.urgent) == 0 && !p.Yields() && r.nextAt <= p.now && p.restoreNext(&r.others) {
 			r.nextAt = r.nextAt.Add(restoreEvery)
+		}
+		if len(r.urgent) == 0 && !p.Yields() {
+			p.restoreDormants(dormantsPerTurn)
 		}
 	}
 	if len(r.urgent) > 0 {
@@ -292,5 +301,21 @@ func (p *Proxy) restoreHeld(u *ue) {
 		for _, body := range held {
 			p.beam.TakeForwarded(p.now, u.id.index(), body)
 		}
+	}
+}
+
+func (p *Proxy) restoreDormants(most int) {
+	for r := &p.remains; most > 0 && len(r.dormants) > 0; most, r.dormants = most-1, r.dormants[1:] {
+		p.restoreDormant(session.ID(r.dormants[0]))
+	}
+}
+
+func (p *Proxy) restoreDormant(id session.ID) {
+	if len(p.remains.dormants) == 0 || p.dormants.bySession[id] != nil {
+		return
+	}
+	r := dormantRecord{&dormant{standby: new(standby)}, p.records.Clock()}
+	if wire.Decode(slices.Clone(p.records.Get(records.Dormant, uint64(id))), &r) == nil {
+		p.addDormant(r.dormant)
 	}
 }

@@ -1,10 +1,15 @@
 package proxy
 
 import (
+	"time"
+
 	"baton/internal/base/mono"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 )
+
+// greetingTakes is how long a process that has just started takes a home to be there, though it has yet to hear it.
+const greetingTakes = time.Second
 
 // AnyGroundNode draws one that the edge hears, or returns zero.
 func (p *Proxy) AnyGroundNode(now mono.Time) session.NodeID {
@@ -12,7 +17,7 @@ func (p *Proxy) AnyGroundNode(now mono.Time) session.NodeID {
 	first := p.random.IntN(len(homes))
 	for i := range homes {
 		home := homes[(first+i)%len(homes)]
-		if node := p.mesh.Pick(now, home, p.random.IntN(p.topology.Replicas(home))); p.mesh.Usable(now, node) {
+		if node := p.mesh.Pick(now, home, p.random.IntN(p.topology.Replicas(home))); p.mesh.Usable(now, node) || now.Sub(p.startedAt) < greetingTakes {
 			return node
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/edge/records"
 	"baton/internal/model/session"
 	"baton/internal/phone"
 )
@@ -91,6 +92,7 @@ func (p *Proxy) withdraw(u *ue) {
 
 // standbyAsked keeps a checkpoint, or drops the one that its sender has withdrawn.
 func (p *Proxy) standbyAsked(from session.NodeID, m *standby) {
+	p.restoreDormant(m.Session)
 	held := p.dormants.bySession[m.Session]
 	if held != nil {
 		d := held.Value.(*dormant)
@@ -108,13 +110,20 @@ func (p *Proxy) standbyAsked(from session.NodeID, m *standby) {
 	if len(m.State) == 0 {
 		return
 	}
-	p.dormants.bySession[m.Session] = p.dormants.byAge.PushBack(&dormant{m, from, p.now})
-	p.events.add(Event{Kind: Dormant, Session: m.Session, IMSI: m.IMSI, Edge: from, Data: m.Data})
+	d := &dormant{m, from, p.now}
+	p.addDormant(d)
+	p.keepDormant(d)
+}
+
+func (p *Proxy) addDormant(d *dormant) {
+	p.dormants.bySession[d.Session] = p.dormants.byAge.PushBack(d)
+	p.events.add(Event{Kind: Dormant, Session: d.Session, IMSI: d.IMSI, Edge: d.from, Data: d.Data})
 }
 
 func (p *Proxy) dropDormant(held *list.Element) *dormant {
 	d := p.dormants.byAge.Remove(held).(*dormant)
 	delete(p.dormants.bySession, d.Session)
+	p.records.Delete(records.Dormant, uint64(d.Session))
 	p.events.add(Event{Kind: DormantDropped, Session: d.Session})
 	return d
 }

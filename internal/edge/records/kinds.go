@@ -44,6 +44,7 @@ const (
 	Untold                       // a UE that is searched for, by its 5G-TMSI
 	Dismissed                    // an idle UE that has yet to hear of its session's end, likewise
 	Held                         // the packet for which a UE is paged, by the proxy's serial number of that UE
+	Dormant                      // the checkpoint of a UE that another edge has, by its session
 )
 
 // Those of handovers are from 48.
