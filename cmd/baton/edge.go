@@ -82,7 +82,7 @@ func edgeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			e.Lab = &ran.Witness{Plan: plan, Topology: e.Topology, Edge: e.Credentials.Node, RigFile: *rigFile}
+			e.Lab = &ran.Witness{Plan: plan, Topology: e.Topology, Member: node, RigFile: *rigFile}
 		}
 		listener, err := net.Listen("tcp", cmp.Or(*listen, deploy.ProbeAddress(e.Topology.Node(node))))
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/edge/addresses"
 	"baton/internal/operator/deploy"
+	"baton/internal/verify/lab/rig"
 )
 
 func init() { commands = append(commands, keeperCommand) }
@@ -19,7 +20,7 @@ func keeperCommand() *cobra.Command {
 		Args:   cobra.MaximumNArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			// A supervisor that signals all of a service's processes waits for them all.
-			ctx, stop := signal.NotifyContext(cmd.Context(), deploy.EdgeRestartSignal)
+			ctx, stop := signal.NotifyContext(rig.WhileRunLasts(cmd.Context()), deploy.EdgeRestartSignal)
 			defer stop()
 			return addresses.Keep(ctx, args)
 		},

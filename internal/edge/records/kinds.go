@@ -56,5 +56,8 @@ const (
 
 // Those of NAS procedures and N3 paths are from 64.
 
+// LabNote is what an edge in the lab has lately told its crowds, in the order of telling.
+const LabNote Kind = 96
+
 // kinds is one more than the highest Kind that there can be.
 const kinds = 128

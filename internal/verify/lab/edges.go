@@ -4,32 +4,24 @@ import (
 	"errors"
 	"maps"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"slices"
-	"syscall"
 	"time"
 
-	"baton/internal/base/shm"
 	"baton/internal/model/federation"
-	"baton/internal/operator/deploy"
 	"baton/internal/verify/lab/links"
+	"baton/internal/verify/lab/rig"
 	"baton/internal/verify/lab/scenario"
 )
 
-const (
-	// edgePorts is how many an edge takes after its node's: N2's, which is in UDP and so needs no privilege, and N3's.
-	edgePorts = 2
-	// stopPatience is how long an edge may take to stop. It outlasts the edge's own wait for its last counts to be saved.
-	stopPatience = 10 * time.Second
-)
+// edgePorts is how many an edge takes after its first member's: N2's, which is in UDP and so needs no privilege, N3's, and that at which cores reach it.
+const edgePorts = 3
 
-// describeEdges returns the plan's edges, as yet without addresses.
+// describeEdges returns the plan's edges, each a pair, as yet without addresses.
 func describeEdges(p *scenario.Plan) (cores []federation.Core) {
 	for _, e := range p.Edges {
 		cores = append(cores, federation.Core{
 			ID: e.ID, Name: e.Name, Kind: federation.Edge, Edge: &federation.EdgeConfig{Core: p.Federation.CoreName(e.Core)},
-			Shards: []federation.Shard{{Nodes: make([]federation.Node, 1)}},
+			Shards: []federation.Shard{{Nodes: make([]federation.Node, federation.MaxMembers)}},
 		})
 	}
 	return cores
@@ -42,6 +34,7 @@ func addressEdges(p *scenario.Plan, t *federation.Topology, phones links.Phones)
 		own, settings := t.Node(e.Node()).Address, t.Core(e.ID).Edge
 		settings.N2, settings.SCTPOverUDP = netip.AddrPortFrom(own.Addr(), federation.NGAPPort), own.Port()+1
 		settings.N3 = netip.AddrPortFrom(own.Addr(), own.Port()+2)
+		settings.Address = new(netip.AddrPortFrom(own.Addr(), own.Port()+3))
 		for _, crowd := range e.Crowds {
 			lastGNB++
 			at := phones.RadioAddress(t, p.Crowds[crowd].Gateway.Shard(0).Node(0))
@@ -50,53 +43,30 @@ func addressEdges(p *scenario.Plan, t *federation.Topology, phones links.Phones)
 	}
 }
 
-// eachEdge does something to all of this host's edges at once.
+// eachEdge does something to the members of all this host's edges at once.
 func (r *run) eachEdge(do func(*node) error) error {
 	return inParallel(slices.Collect(maps.Values(r.edges)), do)
 }
 
 func (n *node) isEdge() bool { return n.run.edges[n.id] != nil }
 
-// stop takes an edge down until revive, as an operator would: with `baton down`, or with `baton restart` if it is to be back at once.
-func (n *node) stop(restart bool) error {
-	n.mu.Lock()
-	defer n.mu.Unlock()
-	n.kills++
-	p := n.process
-	if p == nil {
+// keeperPatience is how long the process that holds an edge's sockets may take to end.
+const keeperPatience = 3 * time.Second
+
+// dismantleEdges ends this host's edges for good, and waits until their ports are free for another run.
+func (r *run) dismantleEdges() error {
+	if r.lifeline == nil {
 		return nil
 	}
-	n.cost.note(p.usage())
-	if restart {
-		p.signal(syscall.SIGUSR1)
-	} else {
-		p.signal(syscall.SIGTERM)
-	}
-	select {
-	case <-p.exited:
-	case <-time.After(stopPatience):
-	}
-	n.bury()
-	if p.err != nil {
-		n.run.fail(errors.New(n.name + " did not stop cleanly: " + p.err.Error()))
-	}
-	return nil
-}
-
-// dismantle kills an edge for good, and removes what it has left in shared memory for its next process.
-func (n *node) dismantle() error {
-	dir := n.run.federationDir()
-	if err := n.kill(scenario.Keep); err != nil {
-		return err
-	}
-	credentials, err := deploy.Credentials(dir, n.name)
-	if err != nil {
-		return err
-	}
-	pattern, err := shm.Path(filepath.Join(dir, federation.FileName), credentials.Authority.RawSubjectPublicKeyInfo, n.id.String()+".*")
-	left, _ := filepath.Glob(pattern) // the pattern is well formed
-	for _, path := range left {
-		err = errors.Join(err, os.Remove(path))
+	err := errors.Join(r.eachEdge((*node).dismantle), r.lifeline.Close())
+	r.lifeline = nil
+	giveUp := time.Now().Add(keeperPatience)
+	for id := range r.edges {
+		settings := r.topology.EdgeOf(r.topology.Identity(id))
+		n2 := rig.Bound(netip.AddrPortFrom(settings.N2.Addr(), settings.SCTPOverUDP))
+		for probe(n2.String()) != nil && time.Now().Before(giveUp) {
+			time.Sleep(askEvery)
+		}
 	}
 	return err
 }

@@ -34,6 +34,9 @@ func (p *player) fault(step *scenario.Step, at time.Duration) error {
 		p.markStopped(step.Action, f.Nodes, +1)
 		p.mu.Unlock()
 	}
+	if a, ok := step.Action.(scenario.EdgeFault); ok {
+		f.Nodes = p.chooseMembers(step, a)
+	}
 	if stall, ok := step.Action.(scenario.Stall); ok {
 		f.Peers = p.drawPeers(step, stall.Links, f.Nodes)
 	}
@@ -159,12 +162,8 @@ func (r *run) describeFault(step *scenario.Step) (f history.Fault, nodes *scenar
 			f.Nodes = append(f.Nodes, c.Gateway.Shard(0).Node(a.Replica))
 		}
 		f.Text = r.nodeNames(f.Nodes)
-	case scenario.EndEdge:
-		f.A = a.Cores
-		for _, e := range r.Plan.EdgesOf(a.Cores) {
-			f.Nodes = append(f.Nodes, e.Node())
-		}
-		f.Text = r.nodeNames(f.Nodes)
+	case scenario.EdgeFault:
+		f = r.describeEdgeFault(step, a)
 	case scenario.Replay:
 		f = history.Fault{A: a.Cores, Text: r.sideName(scenario.Side{Cores: a.Cores})}
 	case scenario.Kill:
@@ -223,11 +222,8 @@ func (p *player) effects(step *scenario.Step) (strike, heal func(*node) error) {
 			n.readCounters(p.whole, 20*time.Millisecond)
 			return n.kill(a.Disk)
 		}, (*node).revive
-	case scenario.EndEdge:
-		if a.Clean {
-			return func(n *node) error { return n.stop(step.For == 0) }, (*node).revive
-		}
-		return func(n *node) error { return n.kill(scenario.Keep) }, (*node).revive
+	case scenario.EdgeFault:
+		return p.effectsOnMember(step, a.Kind)
 	case scenario.Lose:
 		// A machine without power refuses no connection. So the process is frozen now, and only killed when the power is back.
 		return func(n *node) error {
@@ -240,7 +236,7 @@ func (p *player) effects(step *scenario.Step) (strike, heal func(*node) error) {
 				return cmp.Or(err, n.revive())
 			}
 	case scenario.Pause:
-		return func(n *node) error { n.pause(+1); return nil }, func(n *node) error { n.pause(-1); return nil }
+		return freeze, thaw
 	case scenario.FullDisk, scenario.FailDisk:
 		// A node may stop for such a disk. As an operator would, the lab mends the disk and restarts the node.
 		return func(n *node) error { n.count(&n.brokenDisks, +1); return nil }, func(n *node) error {
@@ -251,6 +247,10 @@ func (p *player) effects(step *scenario.Step) (strike, heal func(*node) error) {
 	}
 	return nil, nil
 }
+
+func freeze(n *node) error { n.pause(+1); return nil }
+
+func thaw(n *node) error { n.pause(-1); return nil }
 
 func (r *run) onOwn(ids []session.NodeID, do func(*node) error) error {
 	return inParallel(ids, func(id session.NodeID) error {

@@ -30,6 +30,7 @@ func TestTheCheckerNamesThePromiseThatEachFlawBreaks(t *testing.T) {
 
 		"late_owner with nr":   {flaw.Fencing, "stale_rejected"},
 		"lease_expiry with nr": {flaw.LeaseExpiry, "cut_off"},
+		"takeover with nr":     {flaw.EdgeBooks, "usage_exactly_once"},
 		"revocation with nr":   {flaw.Revocation, "revocation"},
 	} {
 		t.Run(name, func(t *testing.T) {

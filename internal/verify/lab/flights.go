@@ -34,8 +34,10 @@ func (r *run) listFlights() error {
 		f.all = append(f.all, history.Flight{Node: id, Name: r.topology.NodeName(id), Part: history.NodePart})
 	}
 	for _, e := range r.Plan.Edges {
-		if id := e.Node(); r.edges[id] != nil {
-			f.all = append(f.all, history.Flight{Node: id, Name: r.topology.NodeName(id), Part: history.EdgePart, Core: e.Core, Crowds: e.Crowds})
+		for _, id := range e.Members() {
+			if r.edges[id] != nil {
+				f.all = append(f.all, history.Flight{Node: id, Name: r.topology.NodeName(id), Part: history.EdgePart, Core: e.Core, Crowds: e.Crowds})
+			}
 		}
 	}
 	for i, c := range r.Plan.Crowds {

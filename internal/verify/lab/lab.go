@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -76,6 +77,9 @@ type run struct {
 	addresses  []netip.Addr     // of the hosts
 	processors []int            // that this host may use
 	machine    *history.Machine // nil without a trial
+
+	lifeline        *os.File // see rig.HoldLifeline; nil once it is let go
+	lifelineSetting string
 
 	topology    *federation.Topology
 	api         *client.Client
@@ -233,7 +237,8 @@ func (r *run) setUp(ctx context.Context) (err error) {
 		r.say("THIS MACHINE IS TOO SMALL: the scenario needs about %d processors, and has %d, so calls may drop. "+
 			"Play fewer phones with --set phones.%s.count=N, or share the run with --hosts", needed, len(r.processors), r.Plan.Groups[0].Name)
 	}
-	r.say("starting %d nodes, %d edges, %d gateways and %d crowds for %d cores", len(r.nodes), len(r.edges), len(r.gateways), len(r.crowds), r.Plan.Federation.Cores())
+	r.say("starting %d nodes, %d edges of two members, %d gateways and %d crowds for %d cores",
+		len(r.nodes), len(r.edges)/federation.MaxMembers, len(r.gateways), len(r.crowds), r.Plan.Federation.Cores())
 	start := func(n *node) error { return n.start(!r.rejoined) }
 	if err := errors.Join(inParallel(r.crowds, r.startCrowd), r.eachNode(start), r.eachEdge(start), r.eachGateway(start)); err != nil {
 		return err
@@ -292,6 +297,7 @@ func (r *run) warmUp(ctx context.Context) error {
 	steps := []func() error{
 		func() error { return r.awaitNodes(ctx) },
 		func() error { return r.barrier(ctx, "ready") },
+		func() error { return r.eachEdge(func(n *node) error { return n.awaitMirror(ctx) }) },
 		r.showConsole,
 		func() error {
 			r.say("provisioning %d subscribers", r.Plan.Subscribers)
@@ -410,7 +416,7 @@ func (r *run) windDown(ctx context.Context) (settled, finish mono.Time, err erro
 // stopAll kills whatever still runs.
 func (r *run) stopAll() error {
 	kill := func(n *node) error { return n.kill(scenario.Keep) }
-	err := errors.Join(r.eachNode(kill), r.eachGateway(kill), r.eachEdge((*node).dismantle))
+	err := errors.Join(r.eachNode(kill), r.eachGateway(kill), r.dismantleEdges())
 	for _, c := range r.crowds {
 		if c.process != nil {
 			c.kill()

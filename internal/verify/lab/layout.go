@@ -84,6 +84,10 @@ func (r *run) place(t *federation.Topology) map[session.NodeID]int {
 			placed[id] = host
 			continue
 		}
+		if edge := t.Identity(id); edge != id { // with no privilege, a pair can move its addresses only within a machine
+			placed[id] = placed[edge]
+			continue
+		}
 		among := cmp.Or(sites[t.Node(id).Site], others)
 		if t.Is(id.Core(), federation.Gateway) {
 			among = gateways
@@ -125,6 +129,7 @@ func (r *run) createFederation(ctx context.Context) (*federation.Topology, error
 		node.Address = netip.AddrPortFrom(addresses[placed[id]], uint16(port))
 		port++
 		switch {
+		case t.Identity(id) != id:
 		case t.Is(id.Core(), federation.Edge):
 			port += edgePorts
 		case !t.Is(id.Core(), federation.Gateway):

@@ -36,8 +36,8 @@ type node struct {
 	// A node that a reshape adds is unlisted until then, and unborn until its first start. One that is retired is unlisted again.
 	unlisted, unborn bool
 	// Faults can overlap, so these count them.
-	kills, pauses, brokenDisks int
-	cost                       nodeCost
+	kills, pauses, cuts, brokenDisks int
+	cost                             nodeCost
 }
 
 func (n *node) dataDir() string { return filepath.Join(n.run.dataDir(), n.name) }
@@ -66,7 +66,7 @@ func (n *node) start(firstStart bool) error {
 	}
 	args := []string{"node", "--name", n.name, "--data", n.dataDir()}
 	if n.isEdge() {
-		args = []string{"edge", n.name, "--history", history.Dir(n.run.Out), "--listen", rig.Bound(n.run.topology.Node(n.id).Address).String()}
+		args = []string{"edge", n.name, "--data", n.dataDir(), "--history", history.Dir(n.run.Out), "--listen", rig.Bound(n.run.topology.Node(n.id).Address).String()}
 	} else if n.run.gateways[n.id] != nil {
 		args = []string{"crowd-gateway", n.name}
 	} else if firstStart || n.unborn {
@@ -104,7 +104,8 @@ func (n *node) watch(p *process) {
 		n.run.fail(p.obituary())
 		f := history.Fault{Kind: history.Kill, Text: n.name + " ended by itself", From: mono.Now(), Until: mono.Never, Nodes: []session.NodeID{n.id}}
 		if n.isEdge() {
-			f.Kind, f.A = history.KillEdge, []session.CoreID{n.run.topology.CoreOfEdge(n.id)}
+			t := n.run.topology
+			f.Kind, f.A, f.Member = history.KillEdge, []session.CoreID{t.CoreOfEdge(t.Identity(n.id))}, history.Active
 		}
 		n.run.record(f)
 	}

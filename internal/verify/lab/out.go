@@ -113,6 +113,14 @@ func (r *run) prepareFiles() (err error) {
 	if err := errors.Join(err, os.MkdirAll(filepath.Join(r.Out, logsDir), 0o755), r.rig.Save(r.rigFile())); err != nil {
 		return err
 	}
+	lifeline, err := filepath.Abs(filepath.Join(r.Out, workDir, "lifeline"))
+	if err != nil {
+		return err
+	}
+	r.lifeline, r.lifelineSetting, err = rig.HoldLifeline(lifeline)
+	if err != nil {
+		return err
+	}
 	r.recorder, err = history.NewRecorder(history.Dir(r.Out))
 	if err != nil {
 		return err

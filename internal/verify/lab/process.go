@@ -35,7 +35,7 @@ func (r *run) command(args ...string) *exec.Cmd {
 	if args[0] != "crowd" { // with more than the machine has processors, a garbage collection takes the packet loop's
 		threads = min(threads, max(runtime.NumCPU(), 2))
 	}
-	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, os.Environ()...)
+	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(threads)}, append(os.Environ(), r.lifelineSetting)...)
 	return cmd
 }
 

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"baton/internal/base/proctest"
+	"baton/internal/edge/addresses"
 	"baton/internal/verify/lab/check"
 	"baton/internal/verify/lab/machine"
 
@@ -180,6 +181,25 @@ func TestStandardUEsOnSeveralHostsKeepEveryPromise(t *testing.T) {
 	checkAgain(t, all[0])
 }
 
+func TestNoGNBNoticesATakeover(t *testing.T) {
+	t.Parallel()
+	r := start(t, "takeovers.yaml")
+	r.report(0)
+	if left := r.keepers(); len(left) > 0 {
+		t.Errorf("processes %v are left", left)
+	}
+	checkAgain(t, r)
+}
+
+func TestAGNBLosesItsAssociationWithBothMembers(t *testing.T) {
+	t.Parallel()
+	r := start(t, "takeovers.yaml", "--set", "run_for=4s", "--set", "phones.few.count=10", "--set", "expect={nr.associations_lost: {max: 0}}",
+		"--set", "events=[{at: 100ms, for: 100ms, lose_edge: {core: plane-1, member: all}}]")
+	if lost := r.report(1).NR.AssociationsLost; lost != 1 {
+		t.Errorf("%d associations were lost", lost)
+	}
+}
+
 func TestPodsKeepEveryPromiseAndAMonitorSeesItsStall(t *testing.T) {
 	t.Parallel()
 	hosts, port := manyHosts("phones", "phones", "nodes")
@@ -258,6 +278,22 @@ func (r *labRun) await(text string) {
 // children returns the live nodes and crowds of the run whose command lines have all the words.
 func (r *labRun) children(words ...string) []int {
 	return r.processesWith(append(words, filepath.Join(r.out, "work", "rig.json")))
+}
+
+// keepers returns the processes that hold the sockets of the run's edges, once they have had a second to end.
+func (r *labRun) keepers() (pids []int) {
+	for range 100 {
+		pids = slices.DeleteFunc(r.processesWith([]string{addresses.KeeperCommand}), func(pid int) bool {
+			p, _ := procfs.NewProc(pid)
+			environment, _ := p.Environ() // empty for one that has just ended
+			return !strings.Contains(strings.Join(environment, " "), r.out)
+		})
+		if len(pids) == 0 {
+			break
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	return pids
 }
 
 // childrenOfRunner is children for any process that the runner has started.

@@ -87,7 +87,7 @@ func (r *Report) printCost(out *printout) {
 	out.row("  cost\t%d nodes, %.1f CPU s, %d MiB, %d home log writes, %.1f frames a datagram",
 		r.Cost.NodeProcesses, r.Cost.NodeCPUSeconds, r.Cost.NodePeakRSSBytes>>20, r.Cost.HomeLogWrites, r.Cost.FramesPerDatagram)
 	if r.Cost.EdgeProcesses > 0 {
-		out.row("  edges\t%d, %.1f CPU s, %d MiB", r.Cost.EdgeProcesses, r.Cost.EdgeCPUSeconds, r.Cost.EdgePeakRSSBytes>>20)
+		out.row("  edges\t%d members, %.1f CPU s, %d MiB", r.Cost.EdgeProcesses, r.Cost.EdgeCPUSeconds, r.Cost.EdgePeakRSSBytes>>20)
 	}
 	links := r.Cost.LinkBytes
 	out.row("  links\t%d MB radio, %d feeder, %d crosslink, %d terrestrial; the crowds took %.1f CPU s, %.1f of them as gateways",

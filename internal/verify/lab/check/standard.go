@@ -68,11 +68,12 @@ func (l *life) shown(t *transfer, move *history.Event) bool {
 	})
 }
 
-// edgeOutages returns when a core's edge was down, or recovering.
+// edgeOutages returns when both members of a core's edge were struck at once, or recovering from that.
 func (w *world) edgeOutages(core session.CoreID) periods {
 	var down []period
 	for i := range w.faults {
-		if f := &w.faults[i]; (f.Kind == history.KillEdge || f.Kind == history.StopEdge) && slices.Contains(f.A, core) {
+		f := &w.faults[i]
+		if member, struck := f.MemberStruck(core); struck && member == history.BothMembers {
 			down = append(down, period{f.From, f.Until})
 		}
 	}

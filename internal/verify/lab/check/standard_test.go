@@ -13,8 +13,8 @@ func (s *tale) ue() *actor {
 	return s.phone()
 }
 
-func (s *tale) endEdge(kind history.FaultKind, from, until float64, c session.CoreID) {
-	s.run.Faults = append(s.run.Faults, history.Fault{Kind: kind, From: at(from), Until: at(until), A: []session.CoreID{c}})
+func (s *tale) strikeEdge(kind history.FaultKind, member history.Member, from, until float64, c session.CoreID) {
+	s.run.Faults = append(s.run.Faults, history.Fault{Kind: kind, Member: member, From: at(from), Until: at(until), A: []session.CoreID{c}})
 }
 
 func TestAStandardUEsMoveIsCompleteOnlyOnceItHasSeenItWork(t *testing.T) {
@@ -79,10 +79,17 @@ func TestWhatElseIsAskedOfAStandardUE(t *testing.T) {
 		a.do(history.HangUp, 2000)
 		return a
 	}
+	lateBar := func(member history.Member, want figuresWanted) func(*tale) figuresWanted {
+		return func(s *tale) figuresWanted {
+			barred(s).do(history.Ended, 9000)
+			s.strikeEdge(history.LoseEdge, member, 1150, 8000, plane1)
+			return want
+		}
+	}
 	unbilled := func(kind history.FaultKind) func(*tale) figuresWanted {
 		return func(s *tale) figuresWanted {
 			s.ue().talk(false, 1000, 999)
-			s.endEdge(kind, 5000, 6000, plane1)
+			s.strikeEdge(kind, history.BothMembers, 5000, 6000, plane1)
 			return figuresWanted{"promises.usage_exactly_once.violations": 1}
 		}
 	}
@@ -116,18 +123,16 @@ func TestWhatElseIsAskedOfAStandardUE(t *testing.T) {
 			a.do(history.Ended, 33_000)
 			return figuresWanted{"promises.revocation.violations": 1}
 		},
-		"a bar while its edge is down": func(s *tale) figuresWanted {
-			barred(s).do(history.Ended, 9000)
-			s.endEdge(history.StopEdge, 1150, 8000, plane1)
-			return figuresWanted{"revocation_ms.count": 0}
-		},
+		"a bar while its edge is down":    lateBar(history.BothMembers, figuresWanted{"revocation_ms.count": 0}),
+		"while only its active member is": lateBar(history.Active, figuresWanted{"promises.revocation.violations": 1}),
+		"or its mirror":                   lateBar(history.Mirror, figuresWanted{"promises.revocation.violations": 1}),
 		"a byte beyond a balance as its edge dies": func(s *tale) figuresWanted {
 			a := s.ue()
 			a.talk(false, 0, 1001)
 			a.operate(history.Credit, 5000).Bytes = 1000
 			a.told(5100)
 			a.packets(history.Down, 5100, 6000, 1001)
-			s.endEdge(history.KillEdge, 5500, 5600, plane1)
+			s.strikeEdge(history.KillEdge, history.Active, 5500, 5600, plane1)
 			return figuresWanted{"promises.revocation.violations": 1, "prepaid.overspent_bytes": 1}
 		},
 		"a byte unbilled as its edge dies": unbilled(history.KillEdge),

@@ -23,7 +23,7 @@ const (
 )
 
 // ofCrowds lists the faults that may name a crowd or an edge, which is no core of the run.
-var ofCrowds = []history.FaultKind{history.Stall, history.KillGateway, history.StopGateway, history.KillEdge, history.StopEdge}
+var ofCrowds = append([]history.FaultKind{history.Stall, history.KillGateway, history.StopGateway}, history.EdgeFaults...)
 
 // world is what the lab did to the federation. All times in this package are
 // on the scenario's clock, so they are negative while the first phones attach.

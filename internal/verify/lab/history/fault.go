@@ -30,7 +30,28 @@ const (
 	StopGateway FaultKind = "stop_gateway"
 	KillEdge    FaultKind = "kill_edge"
 	StopEdge    FaultKind = "stop_edge"
+	LoseEdge    FaultKind = "lose_edge"
+	PauseEdge   FaultKind = "pause_edge"
+	CutEdge     FaultKind = "cut_edge"
 )
+
+// EdgeFaults lists the kinds that strike the members of edges.
+var EdgeFaults = []FaultKind{KillEdge, StopEdge, LoseEdge, PauseEdge, CutEdge}
+
+// Member says which of an edge's two members a fault strikes.
+type Member string
+
+// The choices.
+const (
+	Active      Member = "active"
+	Mirror      Member = "mirror"
+	BothMembers Member = "all"
+)
+
+// MemberStruck returns which member of a core's edges the fault strikes, if any. An earlier release's edges had only one.
+func (f *Fault) MemberStruck(core session.CoreID) (member Member, struck bool) {
+	return cmp.Or(f.Member, BothMembers), slices.Contains(EdgeFaults, f.Kind) && slices.Contains(f.A, core)
+}
 
 // Fault is one thing that the lab did to the federation, as it really happened.
 //
@@ -42,7 +63,8 @@ type Fault struct {
 	From  mono.Time `json:"from_ns"`
 	Until mono.Time `json:"until_ns"` // when it was healed, at Run.End if not before
 
-	A      []session.CoreID `json:"a,omitempty"` // also the cores of a replay, and those whose edges are ended
+	A      []session.CoreID `json:"a,omitempty"`      // also the cores of a replay, and those whose edges are struck
+	Member Member           `json:"member,omitempty"` // of those edges
 	SitesA []int            `json:"a_sites,omitempty"`
 	Nodes  []session.NodeID `json:"nodes,omitempty"` // also the nodes of every other kind
 

@@ -124,8 +124,8 @@ func (l *line) party(t *federation.Topology, n session.NodeID, crowdRole history
 	if n == 0 || t.Is(n.Core(), federation.Gateway) {
 		return history.Party{Role: crowdRole, Node: n}
 	}
-	if core := t.CoreOfEdge(n); core != 0 {
-		return history.Party{Node: n, Site: l.siteOf(core.Shard(0).Node(0)), EdgeOf: core}
+	if core := t.CoreOfEdge(t.Identity(n)); core != 0 {
+		return history.Party{Node: t.Identity(n), Site: l.siteOf(core.Shard(0).Node(0)), EdgeOf: core}
 	}
 	return history.Party{Node: n, Site: l.siteOf(n)}
 }
@@ -149,7 +149,7 @@ func (l *line) configure(now mono.Time, t *federation.Topology, rules *Rules) {
 		for _, n := range nodes {
 			other := l.party(t, n, crowdRole)
 			alike := other.Core() == to.Core() && other.EdgeOf == to.EdgeOf || to.Role != history.OfCore && other.Role == to.Role
-			if alike && rules.between(from, other).rateBitsPerS != 0 {
+			if alike && t.Identity(n) == n && rules.between(from, other).rateBitsPerS != 0 {
 				k.sharers++
 			}
 		}
@@ -169,6 +169,7 @@ func (l *line) configure(now mono.Time, t *federation.Topology, rules *Rules) {
 				l.peers[radio] = p
 			}
 		}
+		l.peers[addressKey(t.Node(n).Address)] = p // a member asks its witnesses from there
 		set(&p.mesh, n, history.OfGateway)
 		set(&p.radio, n, history.OfPhones)
 		l.shortest = min(l.shortest, p.mesh.delay, p.radio.delay)

@@ -131,10 +131,13 @@ func (r *RAN) noted(c *cell, coded []byte) {
 		r.observer.Fault(fmt.Errorf("gNB %d: %x is neither GTP-U nor a note", c.gnb.ID, coded))
 		return
 	}
-	if n.serial > c.nextNote {
-		r.observer.Fault(fmt.Errorf("gNB %d: N3 has lost %d of its edge's notes, so the record has gaps", c.gnb.ID, n.serial-c.nextNote))
+	news, lost := c.notes.take(&n)
+	if lost > 0 {
+		r.observer.Fault(fmt.Errorf("gNB %d: N3 has lost %d of its edge's notes, so the record has gaps", c.gnb.ID, lost))
 	}
-	c.nextNote = n.serial + 1
+	if !news {
+		return
+	}
 	switch n.Kind {
 	case 0:
 		c.packets[u.index] = packetStamp{n.Stamp, n.NextEpoch}

@@ -92,8 +92,8 @@ type cell struct {
 	core             session.CoreID
 	edge             netip.AddrPort
 	uplink, downlink *links.Air
-	cutSince         mono.Time     // mono.Never while its radio works
-	nextNote         uint64        // the serial that is due
+	cutSince         mono.Time // mono.Never while its radio works
+	notes            noteStream
 	packets          []packetStamp // by UE
 }
 
@@ -133,9 +133,10 @@ func (r *RAN) addCell(ctx context.Context, edge scenario.Edge, place int) {
 	settings := r.Topology.EdgeOf(edge.Node())
 	listed := settings.GNBs[place]
 	c := &cell{ran: r, core: edge.Core, edge: settings.N3, cutSince: mono.Never, packets: make([]packetStamp, r.Plan.Crowds[r.Crowd].Phones)}
+	c.notes.next = map[mono.Time]uint64{}
 	c.uplink, c.downlink = links.NewAir(r.Topology, edge.Node(), r.Plan.Crowds[r.Crowd].Gateway.Shard(0).Node(0), r.Plan.Seed)
 	g, stamp := r.network.NewGNB(listed.ID, listed.Address, c), c.stamp
-	g.Forwards, g.VoiceAtOnce, g.Retains, g.Air = true, true, true, c
+	g.Forwards, g.VoiceAtOnce, g.Air = true, true, c
 	g.LastTEID = uint32(place) * (1 << 32 / federation.MaxGNBs)
 	g.OnDownlink = func(_ *nr.UE, _ uint8, ip []byte) { r.observer.Taken(r.now, ip, stamp) }
 	g.OnStray = func(ip []byte) { r.observer.Stray(r.now, ip, stamp) }

@@ -3,6 +3,7 @@ package ran
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
@@ -13,6 +14,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/phone"
+	"baton/internal/verify/lab/history"
 	"baton/internal/verify/lab/links"
 	"baton/internal/verify/lab/rig"
 	"baton/internal/verify/lab/scenario"
@@ -20,19 +22,26 @@ import (
 
 // No 3GPP message names an epoch or a profile version, and an idle UE's move has no message at all. So an edge in the lab sends
 // each crowd notes of what its core says about that crowd's UEs. They go on N3, and so keep their place among the packets.
+//
+// A takeover loses what the last turns had yet to send, and keeps what they did. So the notes of events are records too, which the
+// successor sends again. A member that wakes may send them a third time. Each has its first sender's life and serial, and counts once.
 
 // noteMark is a note's first byte. That of GTP-U is never zero.
 const noteMark = 0
 
 // note is a phone.Event. With no Kind, it gives the Stamp of the UE's next packets, and in NextEpoch what they were carried under.
 type note struct {
-	serial uint64 // counts those from one process to one crowd
-	imsi   session.IMSI
+	// A life is when a member began to serve. The sender's is later than the note's own if it repeats that.
+	life, sender mono.Time
+	serial       uint64 // counts those of that life to one crowd
+	imsi         session.IMSI
 	phone.Event
 }
 
 // Code implements wire.Coder.
 func (n *note) Code(c *wire.Codec) {
+	wire.Int(c, &n.life)
+	wire.Int(c, &n.sender)
 	wire.Int(c, &n.serial)
 	c.Fixed(n.imsi[:])
 	wire.Int(c, &n.Kind)
@@ -53,17 +62,29 @@ func (n *note) Code(c *wire.Codec) {
 type Witness struct {
 	Plan     *scenario.Plan
 	Topology *federation.Topology
-	Edge     session.NodeID
+	Member   session.NodeID
 	RigFile  string
 
-	phones   links.Phones
+	rig      *rig.Rig
 	proxy    *proxy.Proxy
 	n3       udp.Sender
-	serials  []uint64  // by crowd
+	store    *records.Store
+	life     mono.Time
+	serials  []uint64   // by crowd
+	kept     []keptNote // oldest first
+	lastKept uint64
 	stamps   []stamped // by the UE's slot
 	nameless []unsent
 	datagram []byte
 }
+
+// keptNote is the record of a note. It stays for keptFor and for keptTurns, by when its turn has surely been sent.
+type keptNote struct {
+	id, turn uint64
+	at       mono.Time
+}
+
+const keptFor, keptTurns = 150 * time.Millisecond, 100
 
 // stamped is what the last note said of a UE's packets.
 type stamped struct {
@@ -84,11 +105,11 @@ func (*Witness) Bound(address netip.AddrPort) netip.AddrPort { return rig.Bound(
 
 // Shape implements host.Lab.
 func (w *Witness) Shape(conn *udp.Conn) (host.Socket, error) {
-	surroundings, err := rig.Surround(w.RigFile, w.Topology, w.Edge, conn)
+	surroundings, err := rig.Surround(w.RigFile, w.Topology, w.Member, conn)
 	if err != nil {
 		return nil, err
 	}
-	w.phones = surroundings.Phones
+	w.rig = surroundings
 	return witnessSocket{surroundings.Socket, w}, surroundings.Socket.OpenPriorityQueue()
 }
 
@@ -106,14 +127,23 @@ func (s witnessSocket) Flush() {
 }
 
 // Watch implements host.Lab.
-func (w *Witness) Watch(p *proxy.Proxy, _ *records.Store, n3 udp.Sender) {
-	w.stamps, w.nameless = nil, nil
-	w.proxy, w.n3, w.serials = p, n3, make([]uint64, len(w.Plan.Crowds))
+func (w *Witness) Watch(p *proxy.Proxy, store *records.Store, n3 udp.Sender) {
+	w.proxy, w.store, w.n3, w.life, w.serials = p, store, n3, mono.Now(), make([]uint64, len(w.Plan.Crowds))
+	w.stamps, w.nameless, w.kept = nil, nil, nil
+	for id, coded := range store.All(records.LabNote) {
+		var n note
+		if wire.Decode(coded, &n) == nil {
+			number, _ := w.Plan.PhoneWith(n.imsi) // it has been sent before
+			n.sender = w.life
+			w.send(w.Plan.CrowdOf(number), &n)
+		}
+		w.kept, w.lastKept = append(w.kept, keptNote{id, store.Turn(), w.life}), id
+	}
 	p.SetWitness(w)
 }
 
 // Cut implements host.Lab.
-func (*Witness) Cut() bool { return false }
+func (w *Witness) Cut() bool { return w.rig.Struck(history.CutEdge) }
 
 // Event implements proxy.Witness.
 func (w *Witness) Event(_ mono.Time, u proxy.UE, e phone.Event) {
@@ -141,8 +171,41 @@ func (w *Witness) settle(e unsent) bool {
 		return !present
 	}
 	crowd := w.Plan.CrowdOf(number)
-	w.datagram = wire.Append(append(w.datagram[:0], noteMark), &note{w.serials[crowd], imsi, e.Event})
+	w.send(crowd, &note{w.life, w.life, w.serials[crowd], imsi, e.Event})
 	w.serials[crowd]++
-	w.n3.Send(w.phones.RadioAddress(w.Topology, w.Plan.Crowds[crowd].Gateway.Shard(0).Node(0)), w.datagram)
+	if e.Kind != 0 { // a successor notes each UE's stamp afresh
+		w.keep(w.datagram[1:])
+	}
 	return true
+}
+
+func (w *Witness) send(crowd int, n *note) {
+	w.datagram = wire.Append(append(w.datagram[:0], noteMark), n)
+	w.n3.Send(w.rig.Phones.RadioAddress(w.Topology, w.Plan.Crowds[crowd].Gateway.Shard(0).Node(0)), w.datagram)
+}
+
+func (w *Witness) keep(coded []byte) {
+	store, now := w.store, mono.Now()
+	for ; len(w.kept) > 0 && now.Sub(w.kept[0].at) > keptFor && store.Turn() > w.kept[0].turn+keptTurns; w.kept = w.kept[1:] {
+		store.Delete(records.LabNote, w.kept[0].id)
+	}
+	w.lastKept++
+	store.Put(records.LabNote, w.lastKept, coded)
+	w.kept = append(w.kept, keptNote{w.lastKept, store.Turn(), now})
+}
+
+// noteStream is the notes that a gNB has had from its edge.
+type noteStream struct {
+	latest mono.Time            // of the lives
+	next   map[mono.Time]uint64 // by life: the serial that is due
+}
+
+// take reports whether a note is news, and how many have been lost before it.
+func (s *noteStream) take(n *note) (news bool, lost uint64) {
+	due := s.next[n.life]
+	s.latest, s.next[n.life] = max(s.latest, n.sender), max(due, n.serial+1)
+	if n.life < s.latest { // its stamps have been overtaken, and the successor does not repeat them
+		return n.serial >= due && n.Kind != 0, 0
+	}
+	return n.serial >= due, n.serial - min(due, n.serial)
 }

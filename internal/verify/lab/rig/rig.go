@@ -165,7 +165,7 @@ func Surround(rigFile string, t *federation.Topology, self session.NodeID, conn 
 			return nil, err
 		}
 	}
-	r.Socket = links.Shape(conn, links.Config{Topology: t, Self: self, SiteOf: setup.Federation.SiteOf, Phones: setup.Phones, Seed: setup.Seed, Rules: setup.rules()})
+	r.Socket = links.Shape(conn, links.Config{Topology: t, Self: t.Identity(self), SiteOf: setup.Federation.SiteOf, Phones: setup.Phones, Seed: setup.Seed, Rules: setup.rules()})
 	if err := r.apply(setup); err != nil {
 		return nil, err
 	}

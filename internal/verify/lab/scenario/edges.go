@@ -7,6 +7,7 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
+	"baton/internal/verify/lab/history"
 )
 
 // Access is how a group's phones reach their cores.
@@ -26,26 +27,31 @@ type Edge struct {
 	Pod      int   // or NoPod
 }
 
-// Node returns the edge's one node.
+// Node returns the node as which the edge speaks, which is also its first member.
 func (e Edge) Node() session.NodeID { return e.ID.Shard(0).Node(0) }
 
-// EndEdge kills the edges of some cores, or stops them cleanly.
-type EndEdge struct {
-	Cores []session.CoreID
-	Clean bool
+// Members returns the edge's two nodes.
+func (e Edge) Members() []session.NodeID { return []session.NodeID{e.Node(), e.ID.Shard(0).Node(1)} }
+
+// EdgeFault strikes one member or both of the edges of some cores.
+type EdgeFault struct {
+	Kind   history.FaultKind // one of history.EdgeFaults
+	Cores  []session.CoreID
+	Member history.Member
 }
 
 // Name implements Action.
-func (e EndEdge) Name() string {
-	if e.Clean {
-		return "stop_edge"
-	}
-	return "kill_edge"
+func (e EdgeFault) Name() string { return string(e.Kind) }
+
+// Restarts reports whether the step is a `baton restart` of whole edges.
+func (s *Step) Restarts() bool {
+	e, ofEdge := s.Action.(EdgeFault)
+	return ofEdge && e.Kind == history.StopEdge && s.For == 0
 }
 
-func (r *reader) endEdge(n *node, clean bool) Action {
-	e := EndEdge{Clean: clean}
-	r.read(n, fields{"core": into(&e.Cores, r.cores)}, "core")
+func (r *reader) edgeFault(n *node, kind history.FaultKind) Action {
+	e := EdgeFault{Kind: kind, Member: history.Active}
+	r.read(n, fields{"core": into(&e.Cores, r.cores), "member": into(&e.Member, oneOf(r, history.Active, history.Mirror, history.BothMembers))}, "core")
 	return e
 }
 
@@ -93,8 +99,8 @@ func (c *compiler) listEdges() error {
 	}
 	c.formPods()
 	for _, step := range c.Steps {
-		if end, ok := step.Action.(EndEdge); ok && len(c.EdgesOf(end.Cores)) == 0 {
-			return c.errorAt(step.line, "%s: none of these cores has an edge, since none covers a group with `access: nr`", end.Name())
+		if fault, ok := step.Action.(EdgeFault); ok && len(c.EdgesOf(fault.Cores)) == 0 {
+			return c.errorAt(step.line, "%s: none of these cores has an edge, since none covers a group with `access: nr`", fault.Name())
 		}
 	}
 	return nil

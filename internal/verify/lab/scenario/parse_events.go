@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"baton/internal/model/session"
+	"baton/internal/verify/lab/history"
 )
 
 // defaultWindow is the window of a move that gives none: that of a setting satellite.
 const defaultWindow = 10 * time.Second
 
 func (r *reader) actions() map[string]func(*node) Action {
-	return map[string]func(*node) Action{
+	actions := map[string]func(*node) Action{
 		"move": r.move, "cut": r.cut, "degrade": r.degrade, "kill": r.kill, "skew": r.skew, "slow_disk": r.slowDisk,
 		"pause":        func(n *node) Action { return Pause{r.pick(n, fields{})} },
 		"full_disk":    func(n *node) Action { return FullDisk{r.pick(n, fields{})} },
@@ -21,12 +22,14 @@ func (r *reader) actions() map[string]func(*node) Action {
 		"revoke":       func(n *node) Action { return Revoke{r.selection(n, fields{})} },
 		"kill_gateway": func(n *node) Action { return r.endGateway(n, false) },
 		"stop_gateway": func(n *node) Action { return r.endGateway(n, true) },
-		"kill_edge":    func(n *node) Action { return r.endEdge(n, false) },
-		"stop_edge":    func(n *node) Action { return r.endEdge(n, true) },
 		"attach":       func(n *node) Action { return r.attach(n) },
 		"detach":       func(n *node) Action { return Detach(r.attach(n)) },
 		"replay":       r.replay, "credit": r.credit, "stall": r.stall, "lose": r.lose, "reshape": r.reshape, "replan": r.replan,
 	}
+	for _, kind := range history.EdgeFaults {
+		actions[string(kind)] = func(n *node) Action { return r.edgeFault(n, kind) }
+	}
+	return actions
 }
 
 func (r *reader) event(n *node) {

@@ -43,6 +43,8 @@ func TestBadScenariosGetTheirLineAndCause(t *testing.T) {
 		"events:\n- {at: 1s, credit: {bytes: 0}}":                                  `test.yaml:6: credit: none of these phones is prepaid`,
 		"events:\n- {when: {moved: 5%}, pause: {core: plane-1}}":                   `needs a move earlier in the list`,
 		"events:\n- {pause: {core: plane-1}}":                                      "test.yaml:6: an event needs either `at` or `when`",
+		"events:\n- {at: 1s, lose_edge: {core: plane-1}}":                          `test.yaml:6: lose_edge: none of these cores has an edge`,
+		"events:\n- {at: 1s, cut_edge: {core: plane-1, member: any}}":              `test.yaml:6: member: "any" is not one of`,
 		"events:\n- {at: 1s, pause: {core: moon}}":                                 `test.yaml:6: core: "moon" is not a core`,
 		"events:\n- {at: 1s, kill: {core: plane-1, node: boss}}":                   `test.yaml:6: node: "boss" is not one of`,
 		"events:\n- {at: 1s, degrade: {a: planes, b: ground, rate: 20Mbps}}":       `test.yaml:6: rate: "20Mbps" is not a rate`,

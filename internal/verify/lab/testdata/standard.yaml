@@ -16,9 +16,10 @@ events:
   - {at: 8s, detach: {share: 3%}}
   - {at: 9s, attach: {share: 3%}}
   - {at: 10s, for: 0s, stop_edge: {core: ground-1}}
-  - {at: 11s, for: 0s, kill_edge: {core: plane-2}}
+  - {at: 11s, for: 0s, kill_edge: {core: plane-2, member: all}}
 expect:
   nr.handovers: {min: 18}
+  nr.associations_lost: {max: 0}
   nr.pages: {min: 130}
   handovers.completed: {min: 190}
   handovers.stranded: {max: 0}
