@@ -11,9 +11,10 @@ import (
 
 // How much of a phone's own traffic may go wrong, each time that something happens on its own path.
 const (
-	unbilledPerLoss    = time.Second            // a majority of a shard dies, or the phone is switched off
-	unbilledPerGateway = 100 * time.Millisecond // a gateway node dies; uplink only
-	overspentPerDeath  = 100 * time.Millisecond // a node dies
+	unbilledPerLoss     = time.Second            // a majority of a shard dies, or the phone is switched off
+	unbilledPerGateway  = 100 * time.Millisecond // a gateway node dies; uplink only
+	unbilledPerTakeover = 5 * time.Millisecond   // its edge's active member fails; downlink only
+	overspentPerDeath   = 100 * time.Millisecond // a node dies
 )
 
 // route is the shards that carried a phone's packets for some time.
@@ -160,11 +161,40 @@ func (l *life) losses() (count int) {
 	return count
 }
 
+// struckWithin is how long after its recorded time a fault may take hold.
+const struckWithin = 50 * time.Millisecond
+
+// takeovers counts the times that a standard UE's edge lost its active member. One that is stopped hands over, and loses nothing.
+func (l *life) takeovers() (count uint64) {
+	for i := range l.world.faults {
+		f := &l.world.faults[i]
+		strikes := func(r route) bool {
+			member, struck := f.MemberStruck(r.serving.Core())
+			return struck && member != history.Mirror && r.From <= f.From.Add(struckWithin) && f.From <= r.Until
+		}
+		if l.standard() && f.Kind != history.StopEdge && slices.ContainsFunc(l.routes(), strikes) {
+			count++
+		}
+	}
+	return count
+}
+
 // traffic returns the bytes that were sent in one direction in a time of that length, at the phone's own mean rate.
 // Traffic comes in whole packets, so any time above zero holds the largest one too.
-func (l *life) traffic(uplink bool, d time.Duration) (bytes uint64) {
+func (l *life) traffic(uplink bool, d time.Duration) uint64 {
+	mean, largest := l.meanTraffic(uplink, d)
+	return mean + largest
+}
+
+// wholePackets is that mean, rounded up to a number of the largest packets.
+func (l *life) wholePackets(uplink bool, d time.Duration) uint64 {
+	mean, largest := l.meanTraffic(uplink, d)
+	return max((mean+largest-1)/max(largest, 1), 1) * largest
+}
+
+func (l *life) meanTraffic(uplink bool, d time.Duration) (mean, largest uint64) {
 	if d == 0 {
-		return 0
+		return 0, 0
 	}
 	var present []period
 	for _, r := range l.routes() {
@@ -175,11 +205,11 @@ func (l *life) traffic(uplink bool, d time.Duration) (bytes uint64) {
 		if e.Uplink != uplink {
 			continue
 		}
-		largest := uint64(history.VoiceBytes)
+		largest = history.VoiceBytes
 		if e.DataBytes > 0 {
 			largest = session.MTU
 		}
-		bytes += uint64(float64(e.VoiceBytes+e.DataBytes)*d.Seconds()/sending.Seconds()) + largest
+		mean += uint64(float64(e.VoiceBytes+e.DataBytes) * d.Seconds() / sending.Seconds())
 	}
-	return bytes
+	return mean, largest
 }

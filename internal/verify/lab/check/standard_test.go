@@ -86,13 +86,6 @@ func TestWhatElseIsAskedOfAStandardUE(t *testing.T) {
 			return want
 		}
 	}
-	unbilled := func(kind history.FaultKind) func(*tale) figuresWanted {
-		return func(s *tale) figuresWanted {
-			s.ue().talk(false, 1000, 999)
-			s.strikeEdge(kind, history.BothMembers, 5000, 6000, plane1)
-			return figuresWanted{"promises.usage_exactly_once.violations": 1}
-		}
-	}
 	tales(t, map[string]func(*tale) figuresWanted{
 		"a bar that only its edge hears of": func(s *tale) figuresWanted {
 			barred(s)
@@ -135,9 +128,44 @@ func TestWhatElseIsAskedOfAStandardUE(t *testing.T) {
 			s.strikeEdge(history.KillEdge, history.Active, 5500, 5600, plane1)
 			return figuresWanted{"promises.revocation.violations": 1, "prepaid.overspent_bytes": 1}
 		},
-		"a byte unbilled as its edge dies": unbilled(history.KillEdge),
-		"as its edge stops":                unbilled(history.StopEdge),
 	})
+}
+
+func TestATakeoverMayLeaveOneDownlinkFrameUnbilled(t *testing.T) {
+	const frame = history.VoiceBytes
+	type fault struct {
+		kind   history.FaultKind
+		member history.Member
+		core   session.CoreID
+	}
+	lost := fault{history.LoseEdge, history.Active, plane1}
+	for name, c := range map[string]struct {
+		faults           []fault
+		uplink, native   bool
+		billed, violated uint64 // of 1,000 bytes
+	}{
+		"one frame":           {faults: []fault{lost}, billed: 1000 - frame},
+		"a byte more":         {faults: []fault{lost}, billed: 999 - frame, violated: 1},
+		"two takeovers":       {faults: []fault{lost, {history.KillEdge, history.BothMembers, plane1}}, billed: 1000 - 2*frame},
+		"a byte too many":     {faults: []fault{lost}, billed: 1001, violated: 1},
+		"uplink":              {faults: []fault{lost}, uplink: true, billed: 999, violated: 1},
+		"a native phone":      {faults: []fault{lost}, native: true, billed: 999, violated: 1},
+		"the mirror's fault":  {faults: []fault{{history.LoseEdge, history.Mirror, plane1}}, billed: 999, violated: 1},
+		"a member that stops": {faults: []fault{{history.StopEdge, history.Active, plane1}}, billed: 999, violated: 1},
+		"another core's edge": {faults: []fault{{history.LoseEdge, history.Active, plane2}}, billed: 999, violated: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTale(t)
+			s.ue().talk(c.uplink, 1000, c.billed)
+			if c.native {
+				s.run.Standard = nil
+			}
+			for _, f := range c.faults {
+				s.strikeEdge(f.kind, f.member, 5000, 6000, f.core)
+			}
+			s.check(figuresWanted{"promises.usage_exactly_once.violations": float64(c.violated)})
+		})
+	}
 }
 
 // Bug 1812.

@@ -98,6 +98,9 @@ func (l *life) judgeBytes(uplink bool, sent, delivered, metered uint64) {
 			lost += time.Duration(l.world.gatewayDeaths(period{dawn, forever})) * unbilledPerGateway
 		}
 		allowed = l.traffic(uplink, lost)
+		if !uplink {
+			allowed += l.takeovers() * l.wholePackets(false, unbilledPerTakeover)
+		}
 	}
 	if u.UnmeteredBytes+u.UndeliveredBytes > allowed {
 		l.fail(promise, l.world.finish, "it was billed for %d %s bytes, but %d were delivered; its faults allow a difference of %d", metered, direction, delivered, allowed)
