@@ -71,7 +71,8 @@ func (f *field) openRAN(ctx context.Context) error {
 		socket.IgnoreMarks()
 		link := &tower{socket: socket}
 		link.gnb = r.network.NewGNB(listed.ID, listed.Address, link)
-		link.gnb.Forwards, link.gnb.Retains = true, true
+		link.gnb.Forwards = true
+		link.gnb.OnAssociationLost = func() { f.note(0, record.Event{Kind: record.AssociationLost, Core: core}) }
 		link.gnb.VoiceAtOnce = len(r.cores)%2 == 0 // real gNBs differ in that
 		r.cores, r.towers[core] = append(r.cores, core), link
 		go link.gnb.Connect(ctx, listed.Address, sctp.Address{AddrPort: settings.N2, UDPPort: settings.SCTPOverUDP}, func(do func()) {

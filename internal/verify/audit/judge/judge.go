@@ -65,6 +65,7 @@ const (
 	TextsBilled       Rule = "texts/billed_once"
 	ReportsTrue       Rule = "texts/reports"
 	EdgesConform      Rule = "standard_ue/conforms"
+	AssociationLasts  Rule = "standard_ue/association_lasts"
 	ApplyEnds         Rule = "reshape/apply_ends"
 	ReshapeKeepsCalls Rule = "reshape/no_call_dropped"
 	OneHomeEach       Rule = "reshape/one_home_each"
@@ -80,7 +81,7 @@ var Rules = slices.Concat([]Rule{
 	CutOffCarries, CutOffStops, VersionsRise, BitesInTime, ProfileObeyed, ChangesLast, BarStands, AsWritten, RepeatsOnce, PlansAgree,
 	RestoresWhole, RestoresOnce, PhonesReturn, NothingReissued, BalanceAddsUp, CreditBinds, CreditLasts, ArrivesOnce,
 	CallsSurvive, AttachesEnd, AllAnswer, TextsArrive, TextsOnce, TextsInOrder, TextsIntact, TextsBilled, ReportsTrue,
-	ApplyEnds, ReshapeKeepsCalls, OneHomeEach, RetiredIsEmpty, UpgradeEnds, UpgradeKeepsCalls, EdgesConform,
+	ApplyEnds, ReshapeKeepsCalls, OneHomeEach, RetiredIsEmpty, UpgradeEnds, UpgradeKeepsCalls, EdgesConform, AssociationLasts,
 }, forUEs(sharedWithUEs))
 
 // No want of processor time excuses a rule but these.
@@ -189,7 +190,7 @@ func subject(e *record.Event) string {
 	switch {
 	case e.Account != 0:
 		return fmt.Sprint("account ", e.Account)
-	case slices.Contains([]record.Kind{record.Plan, record.Restore, record.Census, record.Retired, record.Irregular, command}, e.Kind):
+	case slices.Contains([]record.Kind{record.Plan, record.Restore, record.Census, record.Retired, record.Irregular, record.AssociationLost, command}, e.Kind):
 		return "the " + string(e.Kind)
 	case e.Phone == record.Application:
 		return "the application"
@@ -277,6 +278,8 @@ func Judge(h record.Header, events []*record.Event, faults []Fault) (*Verdict, e
 			c.hold(RetiredIsEmpty, e.Units == 0, e, "%s still has %d subscribers and sessions", e.Text, e.Units)
 		case e.Kind == record.Irregular:
 			c.hold(EdgesConform, false, e, "%s", e.Text)
+		case e.Kind == record.AssociationLost:
+			c.associationLost(e)
 		case e.Home != 0 && !c.ledger(books, e):
 		case e.Kind == record.Bill && e.Text != "":
 			post = append(post, e)

@@ -59,6 +59,7 @@ func (c *court) ueSessions(l *life) {
 			asked = true
 		case record.Attached:
 			attached, asked, born, served = true, false, e.At, e.At
+			c.hold(AssociationLasts, true, e, "")
 			c.hold(EdgesConform, true, e, "")
 		case record.Uplink, record.Downlink:
 			served = e.At
@@ -76,6 +77,14 @@ func (c *court) ueSessions(l *life) {
 			c.hold(SameSession, held[e.Address], e, "a bill gives it the address %v, which it never had", e.Address)
 		}
 	}
+}
+
+// associationLost allows that only when both members of the edge have lost their memory.
+func (c *court) associationLost(e *record.Event) {
+	forgotten := func(f Fault) bool {
+		return f.Kind == EdgeLost && f.Core == e.Core && f.mended().meets(span{e.At, e.At})
+	}
+	c.hold(AssociationLasts, slices.ContainsFunc(c.faults, forgotten), e, "the gNB at core %d lost its association", e.Core)
 }
 
 func moveFigure(e *record.Event) string {

@@ -20,8 +20,13 @@ func soundUEs() story {
 
 func (st story) endSession() { st["ended"] = &record.Event{Kind: record.Ended, At: 65 * s} }
 
+func (st story) endAssociation() {
+	st["ended"] = &record.Event{Kind: record.AssociationLost, At: 5 * s, Core: 3}
+}
+
 var ueSpoilers = []spoiler{
 	{EdgesConform, "a wrong key", func(st story) { st["x"] = &record.Event{Kind: record.Irregular, At: 5 * s} }},
+	{AssociationLasts, "it ended", story.endAssociation},
 	{OneCorePerEpoch, "two bills", func(st story) { e := st.again("bytes", 72400*ms); e.Position, e.Node = 6, first }},
 	{HomeAgrees, "another owner than its gNB's", func(st story) { st["view"].Core = 2 }},
 	{HomeAgrees, "another address", func(st story) { st["view"].Address++ }},
@@ -74,6 +79,8 @@ func TestWhatAnEdgesFaultAllows(t *testing.T) {
 		"one packet, and one in a fault":  {soundUEs(), lose(10*s, 40*s), "edge_down b 1039 1041\n", NotStranded.ForUEs(), false},
 		"not two before the fault":        {soundUEs(), lose(10*s, 15100*ms, 40*s), "edge_down b 1039 1041\n", NotStranded.ForUEs(), true},
 		"nor one on each side of it":      {soundUEs(), lose(10*s, 40*s, 50*s), "edge_down b 1039 1041\n", NotStranded.ForUEs(), true},
+		"an association, with its memory": {soundUEs(), story.endAssociation, "edge_lost b 1003 1004\n", AssociationLasts, false},
+		"no association, for a kill":      {soundUEs(), story.endAssociation, "edge_down b 1003 1004\n", AssociationLasts, true},
 		"a UE's silence":                  {soundUEs(), silence, "edge_down b 1002 1003\n", CallsSurvive.ForUEs(), false},
 		"not a phone's":                   {sound(), silence, "edge_down b 1002 1003\n", CallsSurvive, true},
 		"not at another edge":             {soundUEs(), silence, "edge_down far 1002 1003\n", CallsSurvive.ForUEs(), true},

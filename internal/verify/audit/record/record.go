@@ -71,6 +71,8 @@ const (
 	Untaken Kind = "untaken"
 	// Irregular is something that an edge did against the standard: Text.
 	Irregular Kind = "irregular"
+	// AssociationLost is the end of the SCTP association of the gNB at a Core's edge.
+	AssociationLost Kind = "association_lost"
 )
 
 // Application stands for the program that trades texts through the API, in place of a phone's number.
