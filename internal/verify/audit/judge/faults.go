@@ -30,7 +30,9 @@ const (
 	Stall FaultKind = "stall"
 	// Hurt: any other fault of a minority of a core's nodes.
 	Hurt FaultKind = "hurt"
-	// EdgeDown: a core's edge is dead or paused. That excuses only standard UEs.
+	// Takeover: the active member of a core's edge is dead, paused or cut off. That excuses no silence.
+	Takeover FaultKind = "takeover"
+	// EdgeDown: both members are dead or paused. That excuses only standard UEs.
 	EdgeDown FaultKind = "edge_down"
 	// EdgeLost: the same, and its shared memory is gone too.
 	EdgeLost FaultKind = "edge_lost"
@@ -46,7 +48,7 @@ const (
 	UpgradeFailed FaultKind = "upgrade_failed"
 )
 
-var faultKinds = []FaultKind{Cut, Gone, Down, Crash, Blackout, Stall, Hurt, EdgeDown, EdgeLost, Reshape, Upgrade, ReshapeFailed, UpgradeFailed}
+var faultKinds = []FaultKind{Cut, Gone, Down, Crash, Blackout, Stall, Hurt, Takeover, EdgeDown, EdgeLost, Reshape, Upgrade, ReshapeFailed, UpgradeFailed}
 
 const (
 	// noteError is how far a fault's noted times may be from the true ones.

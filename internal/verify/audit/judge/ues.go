@@ -13,6 +13,8 @@ import (
 const (
 	// unbilledByEdge is how much of a UE's downlink an edge takes with it when it loses its memory.
 	unbilledByEdge = 600 * time.Millisecond
+	// unbilledByTakeover is how much its successor takes off the bill, since it cannot know whether that has left.
+	unbilledByTakeover = 5 * time.Millisecond
 	// edgeAwaited is how long a UE that turns up at another edge waits for a dead one, before it is told to register afresh.
 	edgeAwaited = 3 * time.Second
 	// copiedWithin is how long after its announcement the target edge of a move has a copy of each UE.
@@ -185,7 +187,7 @@ func (l *life) silentAround(f Fault) span {
 	return silent
 }
 
-// lostWithEdge returns the bytes of a run that an edge had just sent to a UE when it lost its memory.
+// lostWithEdge returns the bytes of a run that an edge had just sent to a UE when it lost its memory or its active member.
 func (c *court) lostWithEdge(run *record.Event) (bytes int64) {
 	receiver := c.lives[run.Phone]
 	if run.Kind == record.Uplink || run.Text == string(record.Uplink) {
@@ -195,11 +197,25 @@ func (c *court) lostWithEdge(run *record.Event) (bytes int64) {
 		receiver = c.lives[run.Partner]
 	}
 	for _, f := range c.faults {
-		if f.Kind == EdgeLost && receiver.Standard && c.carries(f, receiver) {
+		switch {
+		case !receiver.Standard || !c.carries(f, receiver):
+		case f.Kind == EdgeLost:
 			bytes += within(run, span{f.from - unbilledByEdge, f.from + noteError})
+		case (f.Kind == Takeover || f.Kind == EdgeDown) && (span{run.Since, run.At}).meets(span{f.from - noteError, f.from + noteError}):
+			bytes += wholePackets(run, unbilledByTakeover)
 		}
 	}
 	return bytes
+}
+
+// wholePackets returns the most bytes that a run has in a short time, rounded up to a packet.
+func wholePackets(run *record.Event, d time.Duration) int64 {
+	largest := int64(session.MTU)
+	if run.Voice {
+		largest = run.Bytes / int64(max(run.Units, 1))
+	}
+	packets := 1 + int64(run.Units)*int64(d)/int64(run.At-run.Since+frameEvery)
+	return min(packets*largest, run.Bytes)
 }
 
 // ueReachable checks that a steady UE's data, idle or not, was never lost for longer than outageLimit on end.

@@ -60,6 +60,9 @@ var ueSpoilers = []spoiler{
 func TestWhatAnEdgesFaultAllows(t *testing.T) {
 	silence := func(st story) { st["down 2"].Since = 4 * s }
 	underbill := func(bytes int64) func(story) { return func(st story) { st["bytes"].Down -= bytes } }
+	underbillFrames := func(bytes int64) func(story) { // of 2 bytes each
+		return func(st story) { st["down 1"].Units, st["bytes"].Down = 50, st["bytes"].Down-bytes }
+	}
 	lose := func(times ...time.Duration) func(story) {
 		return func(st story) {
 			for _, at := range times {
@@ -89,7 +92,10 @@ func TestWhatAnEdgesFaultAllows(t *testing.T) {
 		"no session that has gone on":     {soundUEs(), story.endSession, "edge_lost b 1050 1051\n", SessionSurvives.ForUEs(), true},
 		"its last bytes, with its memory": {soundUEs(), underbill(50), "edge_lost a 1002 1003\n", NotUnderbilled.ForUEs(), false},
 		"no earlier bytes":                {soundUEs(), underbill(70), "edge_lost a 1002 1003\n", NotUnderbilled.ForUEs(), true},
-		"no byte, for a kill":             {soundUEs(), underbill(1), "edge_down a 1002 1003\n", NotUnderbilled.ForUEs(), true},
+		"a frame, for a takeover":         {soundUEs(), underbillFrames(2), "takeover a 1001.5 1003\n", NotUnderbilled.ForUEs(), false},
+		"no more":                         {soundUEs(), underbillFrames(3), "takeover a 1001.5 1003\n", NotUnderbilled.ForUEs(), true},
+		"no byte, for a mirror's fault":   {soundUEs(), underbill(1), "hurt a 1002 1003\n", NotUnderbilled.ForUEs(), true},
+		"no silence, for a takeover":      {soundUEs(), silence, "takeover b 1002 1003\n", CallsSurvive.ForUEs(), true},
 	} {
 		if c.spoil(c.st); slices.Contains(c.st.judge(t, c.faults).Broken(), c.rule) != c.broken {
 			t.Errorf("%s: broken should be %v", name, c.broken)
