@@ -38,3 +38,19 @@ The rule that was built is stricter: at most 300 ms of the silence lie outside s
 A run with no drop is never void, even if a stall of 120 ms spoils its p99.9. That may cost a run, but a rule that forgave quantiles would need to subtract.
 
 A trial refuses a host only for a stall of over 300 ms. Real hosts stall for 100 to 300 ms again and again, and a run of 252 would never start. These thresholds are reasoned, and were not measured on separate machines.
+
+## Tried on one machine
+
+`standard-pilot` ran with fewer UEs across network namespaces on a bridge, on eight processors that other work shared. Edges then had one member. A stall was 700 ms of SIGSTOP to all of one namespace's processes, in mid-storm.
+
+| UEs | hosts | stalled | busy before | calls dropped | verdict |
+|---|---|---|---|---|---|
+| 1,800 | 3 pods, 6 of nodes | None | | 0 of 180; the gap's p99.9 was 40 ms | Pass |
+| 1,800 | Likewise | One host of nodes | 82% | 0 | Pass |
+| 1,800 | Likewise | One pod | 88% | 60 | Fail, since the host was too busy to be excused |
+| 600 | 3 pods, 3 of nodes | One pod | 63% | 20 | Void |
+| 1,800 | 3 pods, 6 of nodes, beside four audits | None | | 180 | Fail. The monitors saw no stall, though the recorders "explained" 19,142 of 19,365 silences. |
+
+The last row is the case that the monitor is for: a full machine is not a stalled one.
+
+`conditional: 3s` was played with 2,000 UEs. All 210 calls dropped, with gaps of up to 4.6 s, which is bug 1826. One bar of 20 took 5.4 s, which fits an edge that tells no UE of its bar during a handover (2265).

@@ -923,3 +923,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1911 | [Traffic paused at an expiry that left little credit](rating-versions.md#bug-1911-the-pause-at-an-expiry) | Fixed, but after a rescue or two changes in one cut | `TestTrafficGoesOnThroughAnExpiryThatLeavesLittleCredit` |
 | 2055 | [A source edge that was cut off from its core too let a UE overdraw, and any absent core kept its slice](reserved-slices.md#bug-2055-the-wrong-witness) | Fixed; a cut of over 10 minutes is a limit | `TestAUESpendsNoCreditTwiceIfItsSourceIsCutOffFromItsOwnCoreToo` |
 | 999 | [Credit was held after a rescue](bug-999-credit-is-held-after-a-rescue.md#at-level-6) | Fixed for an edge that restarts, and for uplink that arrived. Two parts are limits. Uplink to a phone that never arrived is **open** | `TestARescuedUEHasNothingHeldForWhatAnotherHasTaken` |
+| 2265 | [A bar took 5.4 s beside conditional handovers](a-lab-that-can-give-a-verdict.md#tried-on-one-machine) | **Open** | None |
