@@ -17,6 +17,31 @@ A request whose handover is over is repeated as an empty message. It could other
 
 Packets that a frozen source passes on are not numbered. They are uncounted, so their loss is only a loss. Those that a gNB forwards have been billed, and are.
 
+## What a successor does
+
+| side | option | verdict |
+|---|---|---|
+| A source that has not commanded | Carry on | Its slice of the credit, its turn in a call and the target's answer would all need records. An older slice, from an older checkpoint, could be larger than the one that the target has left room for. |
+| | **Fail it** | Chosen. The gNB asks again, and the UE is served meanwhile. |
+| A target | Fail those that it has not heard are commanded | The command is not ordered with the last state. The model shows a UE that finds nobody. |
+| | Fetch the grant again | A prototype did, over a feeder of 50 ms, and calls were silent for 362 ms. |
+| | **Keep the snapshot, the secret, the offer and the last state** | Chosen. That is one more record of about 1 kB for each move. |
+
+The proxy now writes a UE's own record once, when the turn ends. A handover had written it up to four times in one turn.
+
+**The test** kills the source, the target or both after every turn of five kinds of handover and of an idle move, at once or for 120 ms with the last turn's output lost. Once the UE has been commanded, it also cuts the edges off from the home. No call is silent for over the outage and 100 ms.
+
+It found that the first message which an edge ever sends another was repeated only after a second. The receiver had no record of that sender, and could not ask. The probe now comes after 200 ms.
+The simulation found a repeated last state that reached a UE which had left again. By reasoning, a successor also repeats an end marker, whose loss costs the target gNB's whole wait.
+
+A target's refusal of a UE that had been commanded used to be ignored for 10 s, unless it came from a restart. Any such refusal now ends the handover, and the note that named the lost connection went.
+
+## Forwarded packets
+
+A packet is billed when the source's gNB has it, and that gNB may then forward it through the edges. If the source edge is dead just then, the packet is lost. Those are among the last that the edge sent, so its successor writes off that UE's unproven packets.
+That leaves one case (bug 2230). The packet is in the channel, the outage holds it for longer than the target gNB waits for an end marker, and that gNB refuses it. Its proof has been reported by then, and a count never falls.
+Sending such packets on the ordinary tunnel would save those of a session, out of order, and not those of a radio bearer. It was not built: a source that never freezes will count these packets at the target.
+
 ## A late verdict
 
 A target waited 2 s for its source's verdict on the last packets, and then billed them (bug 2051). So a timer billed packets.

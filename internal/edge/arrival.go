@@ -62,11 +62,15 @@ func (e *Edge) prepare(u *ue, request *requestNote) {
 	c := e.newConnection(g, u)
 	c.secured = true
 	u.arrival = &arrival{conn: c}
-	e.after(&c.timer, prepareWait+moveWait, func() { e.refuseArrival(u, n2.FailureInTarget) }) // the source has died
+	e.awaitArrival(u)
 	e.send(c, &n2.HandoverRequest{
 		AMF: c.AMF, Admission: e.admission(u), Cause: request.cause, NextHop: u.security.hop,
 		Sessions: e.openTunnels(c, u, request.moving&u.sessions.existing()), Container: request.container,
 	})
+}
+
+func (e *Edge) awaitArrival(u *ue) {
+	e.after(&u.arrival.conn.timer, prepareWait+moveWait, func() { e.refuseArrival(u, n2.FailureInTarget) }) // the source has died
 }
 
 // targetReady takes HandoverRequestAcknowledge.
@@ -83,7 +87,7 @@ func (e *Edge) targetReady(u *ue, m *n2.HandoverRequestAcknowledge) {
 	}
 	c.notAdmitted = c.tunnels.open() &^ taken
 	e.closeTunnels(c, c.notAdmitted)
-	ready := &readyNote{conn: lostNote{n2.GNBID(c.gnb.ID), c.IDs}, notAdmitted: c.notAdmitted, container: m.Container}
+	ready := &readyNote{notAdmitted: c.notAdmitted, container: m.Container}
 	for n := range taken.All() {
 		e.setDownlink(c, n, found[n].Downlink, found[n].Flows)
 		if f := e.takeForwarding(c, found[n].Forwarding); f.Tunnel.Exists() || len(f.DRBs) > 0 {
@@ -118,7 +122,7 @@ func (e *Edge) targetLost(u *ue) {
 func (e *Edge) refuseArrival(u *ue, cause n2.Cause) {
 	if u.departure != nil {
 		e.abandonArrival(u)
-		e.failDeparture(u, cause)
+		e.targetGaveUp(u, cause)
 		return
 	}
 	e.proxy.Reject(e.now, u.phone, notes.Append(nil, &failureNote{cause}))
@@ -133,6 +137,7 @@ func (e *Edge) abandonArrival(u *ue) {
 	}
 	c := u.arrival.conn
 	u.arrival = nil
+	e.touch(u)
 	if c != nil {
 		c.ue = nil
 		e.release(c, n2.HandoverCancelled)
@@ -166,6 +171,7 @@ func (e *Edge) takeCrossed(u *ue, pdu []byte) {
 	switch {
 	case u.arrival != nil:
 		u.arrival.crossed = append(u.arrival.crossed[:0], pdu...)
+		e.touch(u)
 	case len(pdu) > 0 && !u.gone && u.conn != nil && u.departure == nil:
 		e.uplinkMessage(u, pdu)
 	}

@@ -28,7 +28,6 @@ type departure struct {
 	to        session.NodeID // the target's edge
 	givesUpAt mono.Time      // on a target that is silent, or zero
 	began     mono.Time
-	target    lostNote   // its connection there, once it is commanded
 	ready     *readyNote // once the target is. The UE may then wait for its turn: see turns.go.
 	askedBy   n2.AMFID   // the target's connection that has last fetched the UE, or zero
 	idle      bool       // there is no gNB in it: see idlemove.go
@@ -94,7 +93,7 @@ func (e *Edge) command(u *ue, ready *readyNote) {
 		return
 	}
 	e.proxy.ExpectStragglers(u.phone)
-	d.commanded, d.target = true, ready.conn
+	d.commanded = true
 	e.after(&u.timer, moveWait, func() { e.neverArrived(u) })
 	e.steer(u)
 	command := &n2.HandoverCommand{IDs: c.IDs, Forwarding: e.openRelay(c, u, ready.forwarding), Container: ready.container}
@@ -138,8 +137,10 @@ func (e *Edge) transferStatus(c *connection, container []byte) {
 func (e *Edge) noteTarget(c *connection, note wire.Coder) {
 	switch r := c.relay; {
 	case r == nil:
-	case r.local != nil:
-		e.noted(r.local, note)
+	case r.isLocal:
+		if u := e.byPhone[c.phone]; u != nil {
+			e.noted(u, note)
+		}
 	default:
 		e.proxy.Tell(e.now, c.phone, notes.Append(nil, note))
 	}
@@ -187,22 +188,24 @@ func (e *Edge) targetFailed(u *ue, event *proxy.Event) {
 		e.idleMoveFailed(u) // also once frozen: the target has not committed
 		return
 	}
-	if d := u.departure; d != nil && d.commanded && event.Cause == session.CauseTargetNotReady {
-		// The target has restarted. Its gNB probably has the UE by now, and must let it go for it to be paged there.
-		e.proxy.Say(e.now, d.to, notes.Append(nil, &d.target))
-		u.cameFrom, u.hereSince = d.to, e.now
-		e.neverArrived(u)
-		return
-	}
 	cause := n2.FailureInTarget
 	if failure, ok := notes.Decode(event.Data).(*failureNote); ok {
 		cause = failure.cause
 	}
-	e.failDeparture(u, cause)
+	e.targetGaveUp(u, cause)
 }
 
-// failDeparture ends a handover that the UE has not yet been told of, and tells its gNB. After that only the gNB's cancel or
-// moveWait ends one, since NGAP has no way to call a UE back.
+// targetGaveUp ends a handover whose target will not have the UE, though that may be on its way there.
+func (e *Edge) targetGaveUp(u *ue, cause n2.Cause) {
+	if u.departure != nil && u.departure.commanded {
+		e.neverArrived(u)
+	} else {
+		e.failDeparture(u, cause)
+	}
+}
+
+// failDeparture ends a handover that the UE has not yet been told of, and tells its gNB. After that only the gNB's cancel, the target's
+// refusal or moveWait ends one, since NGAP has no way to call a UE back.
 func (e *Edge) failDeparture(u *ue, cause n2.Cause) {
 	if u.departure == nil || u.departure.commanded {
 		return
@@ -217,9 +220,15 @@ func (e *Edge) failDeparture(u *ue, cause n2.Cause) {
 	e.after(&u.timer, 0, func() { e.resume(u) }) // after whatever ended the handover has had its turn
 }
 
-// neverArrived takes back a UE that was told to go, and that neither gNB has reported. It is idle here, with its session.
+// neverArrived takes back a UE that was told to go, and that neither gNB has reported. It is idle here, with its session,
+// and is paged at both.
 func (e *Edge) neverArrived(u *ue) {
 	e.counters[HandoversFailed]++
+	if u.departure.local {
+		u.lastGNB = nil
+	} else {
+		u.cameFrom, u.hereSince = u.departure.to, e.now
+	}
 	e.abandonDeparture(u)
 	if u.conn != nil {
 		e.release(u.conn, n2.FailureInTarget)

@@ -278,7 +278,7 @@ func (e *Edge) onConnection(c *connection, ids n2.IDs, m n2.Message) {
 func (e *Edge) onServing(u *ue, ids n2.IDs, m n2.Message) {
 	switch m := m.(type) {
 	case *n2.UplinkNASTransport:
-		u.conn.ueHeard()
+		e.ueHeard(u.conn)
 		e.relocate(u, m.Location)
 		e.uplinkMessage(u, m.NAS)
 	case *n2.LocationReport:

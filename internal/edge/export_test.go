@@ -18,7 +18,9 @@ func (e *Edge) SetRand(r io.Reader) { e.rand = r }
 // MoveIdle starts to move the edge's one UE, as a plan would.
 func (e *Edge) MoveIdle(now mono.Time, to session.NodeID) {
 	e.now = now
-	e.moveIdle(e.residents[0], to)
+	if len(e.residents) > 0 && !e.residents[0].inHandover() {
+		e.moveIdle(e.residents[0], to)
+	}
 }
 
 // SetBudget limits the edge's calls, as a shortage would.

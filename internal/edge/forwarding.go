@@ -15,7 +15,7 @@ import (
 
 // relay is the way from a source connection to the target side, from HandoverCommand until that connection is closed.
 type relay struct {
-	local    *ue // if the target is this edge's; otherwise the proxy knows the way
+	isLocal  bool // the target is this edge's; otherwise the proxy knows the way
 	forwards bool
 	tunnels  []relayed
 }
@@ -51,10 +51,7 @@ func (e *Edge) takeForwarding(c *connection, offered n2.Forwarding) (taken n2.Fo
 
 // openRelay returns the forwarding tunnels that the source gNB is to use, given the target's.
 func (e *Edge) openRelay(c *connection, u *ue, sessions []n2.SessionForwarding) []n2.SessionForwarding {
-	r := &relay{forwards: len(sessions) > 0}
-	if u.departure.local {
-		r.local = u
-	}
+	r := &relay{isLocal: u.departure.local, forwards: len(sessions) > 0}
 	c.relay = r
 	if u.departure.direct {
 		return sessions
@@ -84,6 +81,7 @@ func (e *Edge) closeRelay(c *connection) {
 		e.tunnels.Delete(t.here)
 	}
 	c.relay = nil
+	e.touchConn(c)
 }
 
 // relayForwarded takes a packet or an end marker on one of a source connection's forwarding tunnels.
@@ -99,6 +97,7 @@ func (e *Edge) relayForwarded(c *connection, from netip.Addr, m gtpu.Message, da
 		return
 	}
 	t.ended = true
+	e.touchConn(c)
 	if c.ue == nil && !slices.ContainsFunc(tunnels, func(t relayed) bool { return !t.ended }) {
 		e.release(c, n2.SuccessfulHandover)
 	}
@@ -124,6 +123,10 @@ func (e *Edge) drain(c *connection) {
 		e.release(c, n2.SuccessfulHandover)
 		return
 	}
+	e.awaitDrain(c)
+}
+
+func (e *Edge) awaitDrain(c *connection) {
 	e.after(&c.timer, drainWait, func() { e.release(c, n2.SuccessfulHandover) })
 }
 

@@ -107,6 +107,7 @@ type connectionHead struct {
 	owner    proxy.Serial // its UE, if the proxy keeps that
 	serves   bool         // that UE is on it
 	tunnels  tunnels
+	relay    *relay
 }
 
 func (h *connectionHead) Code(c *wire.Codec) {
@@ -116,6 +117,9 @@ func (h *connectionHead) Code(c *wire.Codec) {
 	wire.Int(c, &h.owner)
 	for n := range h.tunnels {
 		h.tunnels[n].Code(c)
+	}
+	if wire.Optional(c, &h.relay) {
+		h.relay.code(c)
 	}
 }
 
@@ -137,7 +141,7 @@ type connectionRecord struct {
 func (e *Edge) describeConn(c *connection) *connectionRecord {
 	r, u := &e.keeper.connection, c.ue
 	*r = connectionRecord{
-		connectionHead: connectionHead{gnb: n2.GNBID(c.gnb.ID), ran: c.RAN, hasRANID: c.hasRANID, tunnels: c.tunnels},
+		connectionHead: connectionHead{gnb: n2.GNBID(c.gnb.ID), ran: c.RAN, hasRANID: c.hasRANID, tunnels: c.tunnels, relay: c.relay},
 		conn:           c, clock: e.records().Clock(), phone: c.phone.Serial(), awaitsGNB: u != nil && c.timer.runs(),
 	}
 	switch {
@@ -169,6 +173,7 @@ func (r *connectionRecord) Code(c *wire.Codec) {
 	wire.Ints(c, &conn.setups)
 	wire.Int(c, &conn.refusals.voiceFlow)
 	conn.refusals.change.Code(c)
+	codeHandoverOf(c, conn, r.clock)
 	if wire.Optional(c, &conn.applicant) {
 		codeFirstMessage(c, &conn.applicant.message)
 		r.clock.Code(c, &conn.applicant.since)

@@ -142,10 +142,6 @@ func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 		if c := e.connection(note.conn); c != nil && c.fetch != nil && !c.fetch.rescue.isUnderWay(e.now) {
 			e.fetchAnswered(c.fetch, from, note)
 		}
-	case *lostNote:
-		if g := e.findGNB(note.gnb); g != nil && (g.association != nil || len(g.connections) > 0) { // or else its NG Setup drops them all
-			e.releaseLost(g, note.ids, true)
-		}
 	case *pageNote:
 		for _, g := range e.gnbs {
 			e.pageAt(g, note)

@@ -10,7 +10,7 @@ import (
 
 // A note is what one edge says to another. The proxy carries it, unread, over the mesh. In a handover within one edge it is
 // passed by a call, so both kinds of handover are one procedure.
-var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{}, &lostNote{}, &crossedNote{}, &smsAnswerNote{})
+var notes = wire.NewUnion(&requestNote{}, &readyNote{}, &failureNote{}, &statusNote{}, &forwardedNote{}, &idleNote{}, &fetchNote{}, &holderNote{}, &pageNote{}, &challengeNote{}, &answerNote{}, &crossedNote{}, &smsAnswerNote{})
 
 // requestNote asks the target side to prepare a gNB. The context already has the next hop's key.
 type requestNote struct {
@@ -25,16 +25,9 @@ type requestNote struct {
 
 // readyNote says that the gNB is prepared.
 type readyNote struct {
-	conn        lostNote // which the source sends back if the target side restarts
 	notAdmitted session.Networks
 	forwarding  []n2.SessionForwarding
 	container   []byte
-}
-
-// lostNote names the connection that a target side had prepared.
-type lostNote struct {
-	gnb n2.GNBID
-	ids n2.IDs
 }
 
 // failureNote says that the gNB will not be prepared.
@@ -137,14 +130,7 @@ func (n *requestNote) Code(c *wire.Codec) {
 	wire.Int(c, &n.coveredFor)
 }
 
-func (n *lostNote) Code(c *wire.Codec) {
-	wire.Int(c, &n.gnb)
-	wire.Int(c, &n.ids.AMF)
-	wire.Int(c, &n.ids.RAN)
-}
-
 func (n *readyNote) Code(c *wire.Codec) {
-	n.conn.Code(c)
 	wire.Int(c, &n.notAdmitted)
 	wire.List(c, &n.forwarding, func(f *n2.SessionForwarding, c *wire.Codec) {
 		wire.Int(c, &f.ID)

@@ -35,7 +35,7 @@ func (e *Edge) N3(now mono.Time, from netip.AddrPort, datagram []byte) {
 	case m.Type != gtpu.GPDU:
 	case from.Addr() == c.gnb.tunnel.Addr():
 		c.gnb.path.heardUplink = true
-		c.ueHeard()
+		e.ueHeard(c)
 		e.uplink(c, n, m.Payload)
 	default:
 		e.uplinkFromAnother(c, n, from.Addr(), m.Payload)

@@ -70,6 +70,9 @@ func (e *Edge) indexConnections() {
 		for n := range head.tunnels.open().All() {
 			in.tunnels.Put(head.tunnels[n].teid, n2.AMFID(id))
 		}
+		for i := 0; head.relay != nil && i < len(head.relay.tunnels); i++ {
+			in.tunnels.Put(head.relay.tunnels[i].here, n2.AMFID(id))
+		}
 		if head.serves {
 			in.owned = append(in.owned, n2.AMFID(id))
 		} else {
@@ -181,7 +184,11 @@ func (e heir) Inherit(now mono.Time, event *proxy.Event) {
 	default:
 		u := e.adopt(event, r.context)
 		u.kept, u.lentTo = event.Data, e.proxy.LentTo(u.phone)
-		e.resumeUE(u, r, e.restoreConn(r.conn))
+		if r.handover.isIncoming() {
+			e.resumeIncoming(u, r)
+		} else {
+			e.resumeUE(u, r, e.restoreConn(r.conn))
+		}
 	}
 }
 
@@ -197,7 +204,7 @@ func (e *Edge) restoreConn(id n2.AMFID) *connectionRecord {
 		e.records().Delete(records.Connection, uint64(id))
 		return nil
 	}
-	c.gnb, c.IDs, c.hasRANID, c.tunnels = g, n2.IDs{AMF: id, RAN: r.ran}, r.hasRANID, r.tunnels
+	c.gnb, c.IDs, c.hasRANID, c.tunnels, c.relay = g, n2.IDs{AMF: id, RAN: r.ran}, r.hasRANID, r.tunnels, r.relay
 	c.kept = slices.Clone(e.records().Get(records.Connection, uint64(id)))
 	e.connections[id] = c
 	if c.hasRANID {
@@ -215,6 +222,7 @@ func (e *Edge) restoreConn(id n2.AMFID) *connectionRecord {
 	}
 	e.touchConn(c)
 	c.phone = e.proxy.Restore(e.now, r.phone)
+	e.resumeForwarding(c)
 	return r
 }
 

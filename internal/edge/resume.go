@@ -15,6 +15,7 @@ import (
 func (e *Edge) resumeUE(u *ue, r *record, conn *connectionRecord) {
 	e.enrol(u)
 	e.recall(u, r)
+	e.recallHandover(u, &r.handover)
 	switch {
 	case conn != nil:
 		e.resumeConn(u, conn)
@@ -22,7 +23,7 @@ func (e *Edge) resumeUE(u *ue, r *record, conn *connectionRecord) {
 		e.resumeCall(u)
 		e.steer(u)
 		e.awaitAnswer(u)
-	case r.conn != 0:
+	case r.conn != 0 || u.departure != nil && !u.isMovingIdle():
 		e.disconnected(u)
 	default:
 		e.rest(u, 0)
@@ -114,6 +115,8 @@ func (e *Edge) resumeUnowned(r *connectionRecord) {
 		e.resumeFetch(r)
 	case c.released:
 		e.awaitRelease(c)
+	case c.handedOver:
+		e.awaitDrain(c)
 	default:
 		e.release(c, n2.ReleasedByCore)
 	}

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/model/federation"
 	"baton/internal/verify/nr"
 )
@@ -45,10 +44,6 @@ func TestACallOutlivesARestartOfEitherEdgeInMidHandover(t *testing.T) {
 	if wrong := restartInMidHandover(t, windDown); wrong != nil {
 		t.Error(wrong)
 	}
-}
-
-func TestACallOutlivesAKillOfEitherEdgeInMidHandover(t *testing.T) {
-	known.Bug(t, 507, restartInMidHandover(t, func(*rig, *site) {}))
 }
 
 func TestAnEdgeThatIsWindingDownBeginsNoHandover(t *testing.T) {

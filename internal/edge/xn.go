@@ -21,7 +21,13 @@ type xnSwitch struct {
 	former   netip.Addr
 	switched mono.Time
 	// source names the connection as it was, until the UE has been heard through the target. See releaseAtSource.
-	source lostNote
+	source connectionName
+	left   [session.NetworkCount]n2.TEID // its downlink tunnels there
+}
+
+type connectionName struct {
+	gnb n2.GNBID
+	n2.IDs
 }
 
 type earlyPacket struct {
@@ -82,7 +88,10 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 	e.markEnd(c)
 	e.leaveGNB(u)
 	before := c.xn
-	c.xn = &xnSwitch{former: c.gnb.tunnel.Addr(), switched: e.now, source: lostNote{n2.GNBID(c.gnb.ID), c.IDs}}
+	c.xn = &xnSwitch{former: c.gnb.tunnel.Addr(), switched: e.now, source: connectionName{n2.GNBID(c.gnb.ID), c.IDs}}
+	for n := range c.tunnels {
+		c.xn.left[n] = c.tunnels[n].downlink.TEID
+	}
 	delete(c.gnb.connections, c.RAN)
 	c.gnb, u.lastGNB = g, g
 	e.name(c, m.RAN)
@@ -126,9 +135,10 @@ func (e *Edge) switchPath(g *gnb, m *n2.PathSwitchRequest) {
 }
 
 // ueHeard follows a packet or a NAS message that has come through a connection's own gNB.
-func (c *connection) ueHeard() {
-	if c.xn != nil {
-		c.xn.source = lostNote{}
+func (e *Edge) ueHeard(c *connection) {
+	if c.xn != nil && c.xn.source.AMF != 0 {
+		c.xn.source = connectionName{}
+		e.touchConn(c)
 	}
 }
 
@@ -139,6 +149,6 @@ func (e *Edge) releaseAtSource(c *connection) {
 		return
 	}
 	if g := e.findGNB(c.xn.source.gnb); g != nil && g != c.gnb {
-		e.releaseLost(g, c.xn.source.ids, true)
+		e.releaseLost(g, c.xn.source.IDs, true)
 	}
 }

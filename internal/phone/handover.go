@@ -146,6 +146,31 @@ func SessionOf(state []byte) (r session.Ref) {
 
 // Stage creates a phone from another edge's snapshot. It seeks a grant at this edge's core, and disturbs nobody.
 func (b *Beam) Stage(now mono.Time, state []byte, core session.CoreID) (Index, error) {
+	return b.Restage(now, state, core, nil)
+}
+
+// StagedGrant is what a staged phone has fetched from its home and its core. It has a key.
+type StagedGrant struct {
+	secret session.RootKey
+	offer  radio.Offer
+	by     session.NodeID
+}
+
+// Code implements wire.Coder.
+func (g *StagedGrant) Code(c *wire.Codec) {
+	c.Fixed(g.secret[:])
+	g.offer.Code(c)
+	wire.Int(c, &g.by)
+}
+
+// StagedGrant returns that of a phone which has been offered one.
+func (b *Beam) StagedGrant(i Index) StagedGrant {
+	r := b.phones[i].relayed
+	return StagedGrant{r.nextSecret, *r.offer, r.offeredBy}
+}
+
+// Restage is Stage for an edge's successor, which asks for nothing if its predecessor had the grant.
+func (b *Beam) Restage(now mono.Time, state []byte, core session.CoreID, g *StagedGrant) (Index, error) {
 	b.advance(now)
 	p, err := b.takeIn(state, now, core)
 	if err != nil {
@@ -153,7 +178,11 @@ func (b *Beam) Stage(now mono.Time, state []byte, core session.CoreID) (Index, e
 	}
 	p.inherit()
 	p.tune(core)
-	p.relayed.staged = true
+	r := p.relayed
+	r.staged = true
+	if g != nil {
+		r.next, r.nextSecret, r.offer, r.offeredBy, r.offered = g.offer.Grant.Epoch, g.secret, new(g.offer), g.by, true
+	}
 	p.attempt++
 	p.enter(searching)
 	return p.index, nil

@@ -21,7 +21,9 @@ const (
 	// An acknowledgement waits ackAfter for a message to ride on.
 	ackAfter = 50 * time.Millisecond
 	// After probeAfter with no acknowledgement the newest message is sent again. That costs little if its receiver is only behind.
-	probeAfter = time.Second
+	probeAfter = 200 * time.Millisecond
+	// A receiver asks only once in askAgainEvery, since all the messages that were on their way show the same gap.
+	askAgainEvery = 500 * time.Millisecond
 	// unansweredFor is how long a message is kept. No session outlasts that at an edge which is cut off.
 	unansweredFor = session.AddressLifetime
 	// With maxUnansweredBytes kept for an edge, no handover to it begins, and nothing that a gNB forwards is passed on.
@@ -151,7 +153,7 @@ func (p *Proxy) takeNumbered(from session.NodeID, msg []byte) {
 		if codec.More() {
 			p.fromEdge(from, codec.Buffer())
 		}
-	case n.askedAt == 0 || p.now.Sub(n.askedAt) >= probeAfter/2: // all that were on their way show the same gap
+	case n.askedAt == 0 || p.now.Sub(n.askedAt) >= askAgainEvery:
 		p.askAgain(n)
 	}
 }

@@ -39,7 +39,7 @@ const (
 	Left
 
 	// Restored is only given to an Heir. It has a UE of an earlier process: its IMSI, its standing and the Data of Remember.
-	// Attached or Ended follows. If it has only the Data, the session could not be restored.
+	// Attached or Ended follows, unless it is still incoming, from Edge. If it has only the Data, the session could not be restored.
 	Restored
 	// Dormant has no UE. It says that Rescue could take Edge's Session, and gives the IMSI and the latest Data of Remember.
 	Dormant

@@ -190,7 +190,7 @@ func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
 		p.verdictGiven(from, u, m)
 		return
 	case *cancel:
-		u.cancelComeback(from, m.move)
+		p.cancelComeback(u, from, m.move)
 	}
 	switch {
 	case u == nil:

@@ -11,6 +11,7 @@
 //	standby.go    the checkpoints that edges keep of each other's UEs
 //	rescue.go     going on from a copy that may be old
 //	restart.go    what the edge's successor goes on from, and restore.go how
+//	resumemoves.go  how it goes on with handovers
 //	books.go      how a packet and its count stay together through a kill
 //
 // A Proxy is a pure state machine for one goroutine. It owns the mesh and the radio, which share the edge's one socket.
@@ -66,6 +67,7 @@ type ue struct {
 	id         UE
 	phase      phase
 	held       bool // it has a heldRecord
+	touched    bool // its ownRecord is out of date
 	imsi       session.IMSI
 	attached   bool           // the edge has been told so
 	refusal    session.Cause  // the latest
@@ -106,6 +108,7 @@ type Proxy struct {
 	warmAt        mono.Time
 	uptime        uptime
 	remains       remains
+	touched       []*ue
 	records       *records.Store
 	reopen        phone.Reopen
 	proving       []*ue // see afterProof

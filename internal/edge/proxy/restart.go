@@ -23,20 +23,17 @@ func (r *stateRecord) Code(c *wire.Codec) {
 
 // ownRecord is what the proxy and the edge know of a UE.
 type ownRecord struct {
-	imsi   session.IMSI
-	staged bool      // it has yet to come from another edge
-	over   bool      // the edge has let it go. If it has no data then, its session is to end too.
-	lent   []attempt // see departure
-	source attempt   // the edge that it comes from, and that move, until that edge has let it go
-	data   []byte
+	imsi  session.IMSI
+	phase phase // if it is closing and has no data, its session is to end too
+	data  []byte
+	moveRecord
 }
 
 func (r *ownRecord) Code(c *wire.Codec) {
 	c.Fixed(r.imsi[:])
-	c.Flags(&r.over, &r.staged)
-	wire.List(c, &r.lent, (*attempt).code)
-	r.source.code(c)
+	wire.Int(c, &r.phase)
 	c.Bytes(&r.data)
+	r.moveRecord.code(c)
 }
 
 func (a *attempt) code(c *wire.Codec) {
@@ -71,13 +68,24 @@ func (p *Proxy) RememberHere(now mono.Time, id UE, data []byte) {
 	}
 }
 
+// keepOwn has a UE's ownRecord written when the turn ends. A handover changes it several times in one.
 func (p *Proxy) keepOwn(u *ue) {
-	r := ownRecord{imsi: u.imsi, staged: u.phase == incoming, over: u.phase == departed || u.phase == closing, lent: u.lent, data: u.data}
-	if a := u.arrival; a != nil && !a.answered {
-		r.source = attempt{a.source, a.move}
+	if !u.touched {
+		u.touched, p.touched = true, append(p.touched, u)
 	}
-	p.record = wire.Append(p.record[:0], &r)
-	p.records.Put(records.ProxyUE, u.id.serial(), p.record)
+}
+
+func (p *Proxy) keepTouched() {
+	for _, u := range p.touched {
+		if u.touched = false; p.find(u.id) != nil {
+			r, c := ownRecord{u.imsi, u.phase, u.data, p.describeMove(u)}, wire.Writer(p.record[:0])
+			r.Code(&c)
+			p.record = c.Buffer()
+			p.records.Put(records.ProxyUE, u.id.serial(), p.record)
+		}
+	}
+	clear(p.touched)
+	p.touched = p.touched[:0]
 }
 
 // checkpoint returns a UE's, which is valid until the next.
@@ -96,6 +104,7 @@ func (p *Proxy) Records() *records.Store { return p.records }
 
 // EndTurn commits the records, once all else has put its own.
 func (p *Proxy) EndTurn() {
+	p.keepTouched()
 	p.KeepBooks()
 	p.records.Commit()
 }

@@ -72,7 +72,7 @@ func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served in
 	r.heir, r.all, r.dormants = heir, make([]left, len(serials)), s.IDs(records.Dormant)
 	for i, serial := range serials {
 		l, own := &r.all[i], p.ownOf(serial)
-		*l = left{serial: Serial(serial), served: !own.isOver(), session: own.source.move.Session}
+		*l = left{serial: Serial(serial), served: !own.isOver()}
 		if state, ok := p.stateOf(serial); ok {
 			l.session = phone.SessionOf(state.state).ID
 		}
@@ -83,7 +83,7 @@ func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served in
 		if l.served {
 			r.served++
 		}
-		if !l.served || heir.Expect(l.serial, own.data) || len(own.lent) > 0 || own.source.target != 0 {
+		if !l.served || heir.Expect(l.serial, own.data) || own.isUnderWay() {
 			r.urgent = append(r.urgent, l)
 		} else {
 			r.others = append(r.others, l)
@@ -126,7 +126,9 @@ func (p *Proxy) stateOf(serial uint64) (r stateRecord, ok bool) {
 	return r, c.Err() == nil
 }
 
-func (r *ownRecord) isOver() bool { return r.over || r.staged || len(r.data) == 0 }
+func (r *ownRecord) isOver() bool {
+	return r.phase == incoming || r.phase == departed || r.phase == closing || len(r.data) == 0
+}
 
 // Restoring reports whether some UEs may have yet to be restored.
 func (p *Proxy) Restoring() bool {
@@ -233,40 +235,52 @@ func (p *Proxy) restoreOldestFirst(l *left) {
 // restore takes a UE over, with its records.
 func (p *Proxy) restore(l *left) {
 	serial := uint64(l.serial)
-	own := p.ownOf(serial)
-	own.data = slices.Clone(own.data)
-	from := own.source
-	if own.staged && from.target != 0 {
-		p.send(from.target, &rejected{told{move: from.move}, session.CauseTargetNotReady})
+	var own ownRecord
+	if wire.Decode(slices.Clone(p.records.Get(records.ProxyUE, serial)), &own) != nil {
+		own = ownRecord{}
 	}
-	u := p.restorePhone(l, &own)
+	staged, restore := own.phase == incoming || own.phase == committing, p.restorePhone
+	if staged {
+		restore = p.restage
+	}
+	u := restore(l, &own)
 	switch {
 	case u == nil:
 		p.wipe(serial)
+		if staged {
+			p.send(own.arrival.source, &rejected{told{move: own.arrival.move}, session.CauseTargetNotReady})
+		}
 		if l.served {
 			p.remains.heir.Inherit(p.now, &Event{Kind: Restored, Data: own.data})
 		}
 		return
-	case len(u.data) == 0 && len(u.lent) == 0 && (own.over || from.target == 0): // it was let go, or was still registering
+	case len(u.data) == 0 && len(own.lent) == 0 && (own.phase == closing || own.arrival == nil): // it was let go, or was still registering
 		p.letGo(u, session.CauseNone)
 		return
-	case own.isOver():
+	case own.phase == closing || len(u.data) == 0:
 		p.retire(u)
 		return
 	}
-	p.figures[restored]++
-	for _, lent := range u.lent {
-		if lent.move.Number != 0 {
-			p.send(lent.target, &cancel{lent.move})
-		}
-		p.beginDoubt(u)
+	event := Event{Kind: Restored, UE: u.id, Data: slices.Clone(u.data)}
+	if own.phase == incoming {
+		event.Edge = own.arrival.source
 	}
-	if from.target != 0 {
-		u.arrival = &arrival{source: from.target, move: from.move}
-		p.tellSource(u)
+	if own.phase == departed {
+		u.phase = departed
 	}
+	p.resumeMove(u, &own.moveRecord)
 	p.restoreHeld(u)
-	p.remains.heir.Inherit(p.now, new(p.withStanding(u, Event{Kind: Restored, UE: u.id, Data: slices.Clone(u.data)})))
+	if u.phase != departed {
+		p.figures[restored]++
+		p.remains.heir.Inherit(p.now, new(p.withStanding(u, event)))
+	}
+}
+
+// clearWayFor precedes the restoring of a session that may have come back since an earlier copy ended. That then owes no goodbye.
+func (p *Proxy) clearWayFor(id session.ID) {
+	if earlier := p.withSession(id); earlier != nil && earlier.phase == closing {
+		p.retire(earlier)
+	}
 }
 
 // restorePhone returns nil if the UE has no checkpoint that can be used.
@@ -275,19 +289,16 @@ func (p *Proxy) restorePhone(l *left, own *ownRecord) *ue {
 	if !ok {
 		return nil
 	}
-	if earlier := p.withSession(l.session); earlier != nil && earlier.phase == closing {
-		p.retire(earlier) // the session has come back since that copy ended, so it owes no goodbye
-	}
+	p.clearWayFor(l.session)
 	i, err := p.beam.Restore(p.now, phone.Remains{
 		State: r.state, TakenAt: min(p.records.Clock().Recall(r.takenAt), p.now), Books: p.records.Get(records.Counters, uint64(l.serial)),
-		Frozen: len(own.lent) > 0, Reopen: p.reopen,
+		Frozen: len(own.lent) > 0 || own.frozen, Reopen: p.reopen,
 	}, p.core)
 	if err != nil {
 		return nil
 	}
 	u := p.addAs(uint32(l.serial), i, resident)
 	l.id, u.imsi, u.data = u.id, own.imsi, own.data
-	u.lent, u.cancelled = own.lent, slices.Clone(own.lent)
 	p.takeBackUnsent(u)
 	p.restoreVerdicts(u)
 	p.beam.Outdate(i) // it has skipped numbers, and so must the next process

@@ -41,6 +41,7 @@ func (p *Proxy) watchCore(u *ue) {
 	p.beam.Listen(p.now, u.id.index())
 	if silent := !p.reaches(p.beam.OfferedBy(u.id.index())); silent != a.watch.silent {
 		a.watch.silent = silent
+		p.keepOwn(u)
 		p.send(a.source, &coreSilent{a.move, silent})
 	}
 }

@@ -89,6 +89,7 @@ func (p *Proxy) Prepare(now mono.Time, id UE, target session.NodeID, data []byte
 	}
 	u.attempt = attempt{target, move{p.beam.Standing(id.index()).ID, p.random.Uint64() | 1}}
 	u.askedAt, u.outrun, u.trailed, u.targetsCoreSilent = now, false, false, false
+	p.keepOwn(u)
 	p.setDeadline(u, preparePatience)
 	p.send(target, &prepare{move: u.move, IMSI: u.imsi, State: state, Data: data})
 }
@@ -124,6 +125,7 @@ func (p *Proxy) Freeze(now mono.Time, id UE, data []byte) bool {
 // freeze stops a UE's phone, and sends the target its last state in some message.
 func (p *Proxy) freeze(u *ue, in func(state []byte) message) {
 	u.frozen = true
+	p.keepOwn(u)
 	p.beam.Freeze(p.now, u.id.index())
 	p.oweVerdict(u)
 	p.sendLastState(u, in)
@@ -135,6 +137,7 @@ func (p *Proxy) freeze(u *ue, in func(state []byte) message) {
 func (p *Proxy) ExpectStragglers(id UE) {
 	if u := p.find(id); u != nil {
 		u.trailed = true
+		p.keepOwn(u)
 	}
 }
 
@@ -181,6 +184,7 @@ func (p *Proxy) cancel(u *ue) {
 		p.beginDoubt(u)
 	}
 	u.attempt, u.prepared, u.frozen, u.deadline = attempt{}, false, false, 0
+	p.keepOwn(u)
 	p.beam.Thaw(p.now, u.id.index())
 	for _, ip := range u.returned {
 		p.sendUp(u, ip)

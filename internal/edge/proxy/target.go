@@ -16,17 +16,18 @@ const maxKeptUplink = 256
 
 // arrival is a UE's handover to this edge.
 type arrival struct {
-	source   session.NodeID
-	move     move
-	offered  bool // the core holds a grant
-	accepted bool // the edge has answered, with data
-	data     []byte
-	patience time.Duration // for the last state
-	last     []byte        // the source's last state, until the commit
-	uplink   [][]byte      // that waits for the commit
-	watch    coreWatch
-	answered bool      // the source has stopped for good
-	endsAt   mono.Time // after the commit, when it is forgotten
+	source    session.NodeID
+	move      move
+	offered   bool // the core holds a grant
+	accepted  bool // the edge has answered, with data
+	data      []byte
+	patience  time.Duration // for the last state
+	last      []byte        // the source's last state, until the commit
+	uplink    [][]byte      // that waits for the commit
+	watch     coreWatch
+	commanded bool      // the UE has been told to come
+	answered  bool      // the source has stopped for good
+	endsAt    mono.Time // after the commit, when it is forgotten
 }
 
 // comeback is a request to take back a UE that has only just left. A Beam has one phone for a session, and the old one has yet to
@@ -46,9 +47,10 @@ func (p *Proxy) endLinger(u *ue) {
 }
 
 // cancelComeback takes the cancel of any move. u may be nil.
-func (u *ue) cancelComeback(from session.NodeID, m move) {
+func (p *Proxy) cancelComeback(u *ue, from session.NodeID, m move) {
 	if u != nil && u.comeback != nil && u.comeback.from == from && u.comeback.move == m {
 		u.comeback = nil
+		p.keepOwn(u)
 	}
 }
 
@@ -56,6 +58,7 @@ func (u *ue) cancelComeback(from session.NodeID, m move) {
 func (p *Proxy) prepareAsked(from session.NodeID, held *ue, m *prepare) {
 	if held != nil && held.phase == departed && held.trailed && p.now.Sub(held.leftAt) < stragglersFor {
 		held.comeback = &comeback{from, m}
+		p.keepOwn(held)
 		p.setDeadline(held, stragglersFor-p.now.Sub(held.leftAt))
 		return
 	}
@@ -72,6 +75,8 @@ func (p *Proxy) prepareAsked(from session.NodeID, held *ue, m *prepare) {
 	if p.beam.HearsVoice(p.now, i) {
 		u.arrival.patience = lastStatePatience
 	}
+	p.keepState(u, m.State)
+	p.keepOwn(u)
 	p.setDeadline(u, stagedPatience)
 	p.emitStanding(u, Event{Kind: Incoming, Edge: from, Data: m.Data})
 }
@@ -104,8 +109,8 @@ func (p *Proxy) Accept(now mono.Time, id UE, data []byte) {
 }
 
 func (p *Proxy) answerIfReady(u *ue) {
+	p.keepOwn(u)
 	if a := u.arrival; a.offered && a.accepted {
-		p.keepOwn(u)
 		a.watch.at = p.now
 		p.watchCore(u)
 		p.send(a.source, &prepared{told{a.move, a.data}})
@@ -135,8 +140,11 @@ func (p *Proxy) fromSource(u *ue, received message) {
 	case *told:
 		p.emitUnlessClosing(u, Event{Kind: Told, Edge: a.source, Data: m.Data})
 	case *frozen:
-		a.watch.at = 0
-		p.emitUnlessClosing(u, Event{Kind: Frozen, Edge: a.source, Data: m.Data})
+		a.watch.at, a.commanded = 0, true
+		p.keepOwn(u)
+		if u.phase != departed {
+			p.emitUnlessClosing(u, Event{Kind: Frozen, Edge: a.source, Data: m.Data})
+		}
 		if a.last == nil && (u.phase == incoming || u.phase == committing) {
 			a.last = m.State
 		}
@@ -146,6 +154,7 @@ func (p *Proxy) fromSource(u *ue, received message) {
 	case *lastState:
 		if u.phase == incoming {
 			a.last = m.Data
+			p.keepOwn(u)
 			p.send(a.source, &hasLastState{a.move})
 		}
 	case *cancel:
@@ -192,6 +201,7 @@ func (p *Proxy) Commit(now mono.Time, id UE) bool {
 		p.commit(u)
 	default:
 		u.phase = committing
+		p.keepOwn(u)
 		p.setDeadline(u, u.arrival.patience)
 	}
 	return true
@@ -214,6 +224,7 @@ func (p *Proxy) commit(u *ue) {
 }
 
 func (p *Proxy) tellSource(u *ue) {
+	p.keepOwn(u)
 	u.arrival.endsAt = p.wake(u, unansweredFor)
 	p.send(u.arrival.source, &committed{u.arrival.move})
 }

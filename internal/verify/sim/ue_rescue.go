@@ -13,10 +13,15 @@ import (
 func (*edgeNode) Expect(proxy.Serial, []byte) bool { return true }
 
 // Inherit implements proxy.Heir.
-func (e *edgeNode) Inherit(_ mono.Time, event *proxy.Event) {
+func (e *edgeNode) Inherit(now mono.Time, event *proxy.Event) {
 	if event.UE == 0 {
 		return
 	}
+	if event.Edge != 0 { // this edge keeps no record of a handover
+		e.proxy.Reject(now, event.UE, nil)
+		return
+	}
+	e.proxy.Cancel(now, event.UE)
 	c := e.w.contextIn(event.Data)
 	c.ue, c.gone, c.holds, c.asking, c.target, c.standby = event.UE, false, true, false, nil, nil
 	e.contexts[c.ue], e.all = c, append(e.all, c)

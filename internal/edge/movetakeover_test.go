@@ -1,0 +1,222 @@
+package edge_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"baton/internal/edge"
+	"baton/internal/model/federation"
+	"baton/internal/protocol/admin"
+	"baton/internal/verify/nr"
+)
+
+// moveKind is one kind of handover from a1.
+type moveKind struct {
+	name             string
+	to               func(*rig) *cell
+	xn               bool
+	forwards, direct bool // and N3 to the source is so slow that it has packets to forward
+	balance          uint64
+}
+
+var moveKinds = []moveKind{
+	{name: "between edges", to: otherEdge, balance: 1 << 30},
+	{name: "forwarding through both", to: otherEdge, forwards: true, balance: 1 << 20},
+	{name: "forwarding directly", to: otherEdge, forwards: true, direct: true},
+	{name: "within an edge", to: sameEdge, forwards: true, balance: 1 << 20},
+	{name: "over Xn", to: sameEdge, xn: true, balance: 1 << 20},
+}
+
+// outage is how long edges are dead. With lossy their last turn is committed, but leaves the process only on N2.
+type outage struct {
+	source, target bool
+	lasts          time.Duration
+	lossy          bool
+}
+
+func outages(betweenEdges bool) []outage {
+	all := []outage{{true, false, 0, false}, {true, false, 120 * ms, true}}
+	if betweenEdges {
+		all = append(all, outage{false, true, 0, false}, outage{false, true, 120 * ms, true}, outage{true, true, 60 * ms, true})
+	}
+	return all
+}
+
+// strike kills the edges of an outage once they have taken so many turns. It calls killed just before, and returns how to disarm it.
+func (r *rig) strike(o outage, fatalTurn int, killed func()) (disarm func()) {
+	var victims []*site
+	if o.source {
+		victims = append(victims, r.a)
+	}
+	if o.target {
+		victims = append(victims, r.b)
+	}
+	set := func(lossy bool, afterTurn func()) {
+		for _, s := range victims {
+			s.dying, s.lossy, s.afterTurn = lossy, lossy, afterTurn
+		}
+	}
+	turns := 0
+	var count func()
+	count = func() {
+		if turns++; turns <= fatalTurn {
+			set(o.lossy && turns == fatalTurn, count)
+			return
+		}
+		killed()
+		for _, s := range victims {
+			s.kill()
+			s.afterTurn = nil
+			r.After(o.lasts, func() { s.resume() })
+		}
+	}
+	count()
+	return func() {
+		if turns <= fatalTurn {
+			for _, s := range victims {
+				for _, q := range s.outbox {
+					s.dying = false
+					output{s}.N3(q.to, q.datagram)
+				}
+				s.outbox = nil
+			}
+			set(false, nil)
+		}
+	}
+}
+
+// Bugs 507 and 2074. The kill comes at every turn of each kind of handover. The UE has a download beside its call.
+func TestACallOutlivesAKillOfEitherEdgeInMidHandover(t *testing.T) {
+	for _, kind := range moveKinds {
+		for _, o := range outages(!slices.Contains([]string{"within an edge", "over Xn"}, kind.name)) {
+			t.Run(fmt.Sprintf("%s, %+v", kind.name, o), func(t *testing.T) {
+				t.Parallel()
+				r := newRig(t, federation.Access{}, nil)
+				for _, c := range []*cell{r.a1, kind.to(r)} {
+					c.Forwards, c.Direct = kind.forwards, kind.direct
+				}
+				turn := 1
+				for r.moveThroughAnOutage(kind, o, turn) {
+					turn++
+				}
+				r.require(turn > 5, "it takes only %d turns", turn)
+				r.requireBilledOnlyIfHeard(o, kind.balance)
+				r.requireNoLeak()
+			})
+		}
+	}
+}
+
+// moveThroughAnOutage hands a new UE over, and reports whether that took so many turns.
+func (r *rig) moveThroughAnOutage(kind moveKind, o outage, fatalTurn int) (struck bool) {
+	p, to := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: kind.balance != 0, BalanceBytes: kind.balance})[0], r.a1), kind.to(r)
+	hangUp, downloads := r.call(p), true
+	var download func()
+	download = func() {
+		if downloads {
+			r.sendDown(p, p.Address, false)
+			r.After(10*ms, download)
+		}
+	}
+	r.After(3*ms, download)
+	r.wait(100 * ms)
+
+	limit := o.lasts + 100*ms
+	if kind.forwards {
+		r.a1.wakesAt, limit = r.Now().Add(40*ms), limit+40*ms
+	}
+	commands := r.a1.Heard["HandoverCommand"]
+	disarm := r.strike(o, fatalTurn, func() {
+		if struck = true; r.a1.Heard["HandoverCommand"] > commands { // the rest needs nothing of the home
+			edges, ground := []netip.AddrPort{r.Topology.MeshAddress(r.a.id), r.Topology.MeshAddress(r.b.id)}, r.Topology.MeshAddress(home.Node(0))
+			r.Drop = func(from, to netip.AddrPort) bool { return from == ground && slices.Contains(edges, to) }
+		}
+	})
+	r.Await(second, fmt.Sprint("the source lets the UE go, with a takeover after turn ", fatalTurn), func() bool {
+		switch {
+		case p.Cell() != r.a1.GNB:
+		case kind.xn:
+			r.a1.HandOverXn(p.UE, to.GNB)
+		default:
+			r.a1.HandOver(p.UE, to.GNB, nr.Completes) // again, if it has failed
+		}
+		return p.Handovers == 1 && (r.a1.Connections() == 0 || kind.direct && r.b.Edge != nil && r.b.Status().Sessions == 1)
+	})
+	disarm()
+	r.wait(o.lasts + 120*ms)
+
+	up, down := r.longestGap(p.up), r.longestGap(p.down)
+	r.require(max(up, down) <= limit, "after turn %d the call is silent for %v up and %v down", fatalTurn, up, down)
+	r.require(p.Serving() && p.Cell() == to.GNB && p.HasVoiceFlow, "after turn %d the UE is %v", fatalTurn, p)
+	r.require(r.a.count(edge.BadMessages)+r.b.count(edge.BadMessages) == 0, "after turn %d a message is refused", fatalTurn)
+	hangUp()
+	downloads, r.Drop = false, nil
+	r.wait(40 * ms)
+	r.requireUnbroken(p)
+	for _, d := range []direction{p.up, p.down} {
+		slices.SortFunc(d.heard, func(a, b arrival) int { return a.number - b.number })
+		r.require(len(slices.CompactFunc(slices.Clone(d.heard), func(a, b arrival) bool { return a.number == b.number })) == len(d.heard), "after turn %d a packet came twice", fatalTurn)
+	}
+	r.sleep(p) // NAS has come along too
+	r.ping(p)
+	p.Deregister(false)
+	r.Await(second, "the gNBs have let it go", func() bool { return r.a1.Connections()+to.Connections() == 0 })
+	return struck
+}
+
+// requireBilledOnlyIfHeard demands exact bills, but for the unproven packets of a source whose last turn or whose relay may have lost some.
+func (r *rig) requireBilledOnlyIfHeard(o outage, balance uint64) {
+	billed := r.finalBills()
+	for i, p := range r.phones {
+		up, down, heard, spared := billed[p.IMSI][0], billed[p.IMSI][1], uint64(len(p.down.heard))*88, uint64(0)
+		if o.source && (o.lossy || r.a1.Forwards && !r.a1.Direct) {
+			spared = 10 * 88 // 40 ms of slow N3, and a round
+		}
+		most := heard
+		if r.a1.Forwards && !r.a1.Direct && o.lasts > 100*ms { // bug 2230: the target's gNB refuses what is forwarded so late
+			most += uint64(len(p.refusedAt)) * 88
+		}
+		r.require(up == p.up.bytes && down <= most && down+spared >= heard, "after turn %d the UE is billed %v, for %d up and %d down", i+1, billed[p.IMSI], p.up.bytes, heard)
+		left := r.atHome(p).BalanceBytes
+		r.require(balance == 0 || left == int64(balance-up-down), "after turn %d the UE has %d bytes left, and is billed %v", i+1, left, billed[p.IMSI])
+	}
+}
+
+// A packet for the UE then finds it under the target's gNB.
+func TestAnIdleMoveOutlivesATakeoverAtEveryTurn(t *testing.T) {
+	for _, o := range outages(true) {
+		t.Run(fmt.Sprintf("%+v", o), func(t *testing.T) {
+			t.Parallel()
+			r := newRig(t, federation.Access{}, nil)
+			for turn, struck := 1, true; struck; turn++ {
+				p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0], r.a1)
+				r.ping(p)
+				r.sleep(p)
+				r.wait(30 * ms)
+				p.Camp(r.b1.GNB)
+				struck = false
+				disarm := r.strike(o, turn, func() { struck = true })
+				r.Await(o.lasts+300*ms, fmt.Sprint("it has moved, with a takeover after turn ", turn), func() bool {
+					if r.a.Edge == nil || r.b.Edge == nil {
+						return false
+					}
+					r.a.do(func() { r.a.MoveIdle(r.Now(), r.b.id) }) // as the plan would
+					return r.a.Status().Registered == 0 && r.b.Status().Registered == 1
+				})
+				disarm()
+				r.require(struck || turn > 5, "it takes only %d turns", turn)
+				r.wait(o.lasts + 50*ms)
+				r.reach(p, 200*ms)
+				r.require(r.b.count(edge.Fetches)+r.b.count(edge.Rescues) == 0, "after turn %d it has to be fetched", turn)
+				r.requireUnbroken(p)
+				p.Deregister(false)
+				r.wait(50 * ms)
+			}
+			r.requireExactBills()
+			r.requireNoLeak()
+		})
+	}
+}
