@@ -95,7 +95,7 @@ func runNode(ctx context.Context, f *nodeFlags) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { return n.Wait(ctx) })
 	g.Go(func() error {
-		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Flight: o.Flight, Warn: n.Warn, Take: n.Take, FileText: n.FileText, Relay: n.Tokens(), CallNode: n.CallNode, Roaming: desk})
+		return api.Serve(ctx, api.Config{Dir: f.dir, DataDir: f.data, Node: n, Credentials: o.Credentials, Log: o.Log, Flight: o.Flight, Warn: n.Warn, Take: n.Take, FileText: n.FileText, Relay: n.Tokens(), CallNode: n.CallNode, Grantor: n, Roaming: desk})
 	})
 	g.Go(func() error { return n.FollowFiles(ctx) })
 	go api.CompareHomes(ctx, n, o.Log)

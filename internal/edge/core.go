@@ -56,6 +56,8 @@ func (e *Edge) hear(u *ue, event *proxy.Event) {
 		e.packetWaits(u)
 	case proxy.Unproven:
 		e.endRoundNow(u.lastGNB)
+	case proxy.VoiceOrdered:
+		e.voiceOrdered(u, event.Edge, event.Voice)
 	case proxy.Texts:
 		e.tendSMS(u)
 	case proxy.Prepared:

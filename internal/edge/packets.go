@@ -57,6 +57,7 @@ func (e *Edge) carryUplink(c *connection, n session.Network, packet session.Pack
 		e.counters[UplinkRefused]++
 		return
 	}
+	e.markUplink(c.ue, n, packet)
 	if c.ue != nil && isVoice(packet) {
 		c.ue.voice.peer = packet.Destination()
 		if !e.voiceHeard(c.ue, n, c.ue.voice.peer) {
@@ -92,7 +93,7 @@ func (e *Edge) downlink(now mono.Time, phone proxy.UE, n session.Network, packet
 		return
 	}
 	c, t, flow := u.conn, &u.conn.tunnels[n], n2.DataFlow
-	if isVoice(packet) {
+	if e.isVoiceFor(u, n, packet) {
 		if far := session.Packet(packet).Source(); !e.voiceHeard(u, n, far) {
 			e.stopDownlink(u, far) // its voice flow is about to go, and that message may overtake this packet
 		} else if t.flows.Has(n2.VoiceFlow) {

@@ -15,6 +15,7 @@ import (
 type pduSession struct {
 	bitsPerS   uint64
 	flows      n2.Flows
+	filters    uint32 // of its voice flow: see filtersOf
 	address    session.Address
 	id         n2.SessionID // zero if there is none
 	signalling bool         // its default flow is for SIP
@@ -37,6 +38,7 @@ func (s *pduSession) Code(c *wire.Codec) {
 	if s.exists() {
 		wire.Int(c, &s.bitsPerS)
 		wire.Int(c, &s.flows)
+		wire.Int(c, &s.filters)
 		wire.Int(c, &s.address)
 		c.Bool(&s.signalling)
 	}

@@ -27,6 +27,7 @@ type context struct {
 	cell             session.Cell // where a gNB last said that it was
 	challenges       uint8        // how many it has had since it registered
 	sessions         pduSessions
+	grants           session.VoiceGrants
 	emergencyOnly    bool // it is registered for emergency services
 	sms              smsContext
 	roamer           bool // only a partner has its keys, so it can answer no challenge of a home
@@ -46,6 +47,7 @@ func (x *context) Code(c *wire.Codec) {
 	wire.Int(c, &x.cell)
 	wire.Int(c, &x.challenges)
 	x.sessions.Code(c)
+	x.grants.Code(c)
 	c.Bool(&x.emergencyOnly)
 	x.sms.Code(c)
 	c.Bool(&x.roamer)
@@ -63,6 +65,8 @@ type ue struct {
 	conn  *connection // nil while it is idle
 	voice voiceWatch
 	turn  turn
+
+	granted grantWatch
 
 	context
 	hasPhone    bool
@@ -275,6 +279,7 @@ func (e *Edge) forgetBecause(u *ue, cause n2.Cause) {
 	e.stop(&u.barWatch)
 	e.unplanMove(u)
 	e.stop(&u.voice.timer)
+	e.stop(&u.granted.timer)
 	e.setInCall(u, false)
 	if u.conn != nil {
 		e.release(u.conn, cause)

@@ -12,8 +12,8 @@ import (
 	"baton/internal/model/session"
 )
 
-// A session has its 5QI 1 flow only while it carries voice, since a gNB sets radio aside for each such flow. Baton has no
-// IMS to say when a call starts, so the first voice packet does. Until the flow is there, or if the gNB has no room for it,
+// A session has its 5QI 1 flow only while it carries voice, since a gNB sets radio aside for each such flow. Unless an
+// IMS says when a call starts (see grants.go), the first voice packet does. Until the flow is there, or if the gNB has no room for it,
 // voice goes on the default flow.
 //
 // Only an IMS session's gNB is asked to release that flow. Beside a default flow of 5QI 9, OpenAirInterface's gives it a radio bearer
@@ -76,6 +76,7 @@ func (e *Edge) voiceHeard(u *ue, n session.Network, far session.Address) bool {
 
 // keepCall takes a UE that has come with a voice flow, from another gNB or an earlier process, to be in its call still.
 func (e *Edge) keepCall(u *ue) {
+	e.keepGranted(u)
 	for _, n := range []session.Network{session.SOS, session.IMS, session.Internet} { // an emergency has a place in any case
 		if u.sessions[n].flows.Has(n2.VoiceFlow) {
 			e.voiceHeard(u, n, 0)
@@ -108,21 +109,22 @@ func (e *Edge) modifyIfDue(u *ue) {
 			c.refusals.voiceFlow |= n.Set()
 		}
 		want := s
-		want.bitsPerS, want.flows = rateOf(u.service), onlyData
+		want.bitsPerS, want.flows, want.filters = rateOf(u.service), onlyData, 0
 		if inCall && (u.service.Voice || n == session.SOS) && !c.refusals.voiceFlow.Has(n) {
-			want.flows = want.flows.With(n2.VoiceFlow)
+			want.flows, want.filters = want.flows.With(n2.VoiceFlow), u.filtersOf(n)
 		}
 		if want != s && want != c.refusals.change[n] {
 			e.modify(u, n, want)
 			return
 		}
 	}
+	e.answerIfSettled(u)
 }
 
 func (e *Edge) modify(u *ue, n session.Network, want pduSession) {
 	c, s := u.conn, &u.sessions[n]
 	add, remove := want.flows&^s.flows, s.flows&^want.flows
-	command := e.wrapped(uint8(want.id), modification(want, add, remove))
+	command := e.wrapped(uint8(want.id), e.withFilters(u, n, want, modification(want, add, remove)))
 	u.about, u.voice.asked, u.voice.modified = want.id, want, false
 	add &^= c.tunnels[n].flows
 	remove &= c.tunnels[n].flows
@@ -167,18 +169,22 @@ func (e *Edge) modifyAfresh(c *connection) {
 	}
 }
 
-func modification(want pduSession, add, remove n2.Flows) *nas.PDUSessModCmd {
+// voiceRule has the UE send marked UDP on the voice flow.
+func voiceRule() ie.QosRule {
 	const voice, precedence = uint8(n2.VoiceFlow), 1
+	filter := ie.PacketFilter{Dir: ie.PFD_BiDir, Id: voice, Contents: ie.PacketFilterContents{
+		RemoteAddr: "any", LocalAddr: "any", HavePIorNH: true, PIorNH: protocolUDP, TosTrafficClass: fmt.Sprintf("%02xfc", expedited),
+	}}
+	return ie.QosRule{RuleId: voice, OpCode: ie.OpCode_CreateNewQosRule, Precedence: precedence, QFI: voice, PktFilterList: []ie.PacketFilter{filter}}
+}
+
+func modification(want pduSession, add, remove n2.Flows) *nas.PDUSessModCmd {
+	const voice = uint8(n2.VoiceFlow)
 	m := &nas.PDUSessModCmd{PDUSessId: uint8(want.id), SessAMBR: nasRate(want.bitsPerS)}
 	switch {
 	case add != 0:
-		filter := ie.PacketFilter{Dir: ie.PFD_BiDir, Id: voice, Contents: ie.PacketFilterContents{
-			RemoteAddr: "any", LocalAddr: "any", HavePIorNH: true, PIorNH: protocolUDP, TosTrafficClass: fmt.Sprintf("%02xfc", expedited),
-		}}
 		least, most := fmt.Sprint(n2.VoiceBitsPerS/1000, " Kbps"), fmt.Sprint(n2.MaxVoiceBitsPerS/1000, " Kbps")
-		m.AuthoQosRules = &ie.QosRules{Rules: []ie.QosRule{{
-			RuleId: voice, OpCode: ie.OpCode_CreateNewQosRule, Precedence: precedence, QFI: voice, PktFilterList: []ie.PacketFilter{filter},
-		}}}
+		m.AuthoQosRules = &ie.QosRules{Rules: []ie.QosRule{voiceRule()}}
 		m.AuthoQosFlowDescs = &ie.QosFlowDescs{Descs: []ie.QosFlowDesc{{
 			QFI: voice, OpCode: ie.QFD_Create, EBit: 1, FiveQI: n2.QoS{}.FiveQI(n2.VoiceFlow),
 			GFBRUplink: least, GFBRDownlink: least, MFBRUplink: most, MFBRDownlink: most,

@@ -21,6 +21,7 @@ const (
 // It may change the packet.
 func (g *Gateway) SendPacket(now mono.Time, packet []byte) {
 	if ip := session.Packet(packet); ip.Valid() && g.enters(ip) {
+		g.markGranted(now, ip)
 		g.sendDown(now, ip)
 	}
 }

@@ -45,6 +45,7 @@ type Gateway struct {
 	stranded bool
 	unheard  unheard
 	mirror   mirror
+	media    media
 	resender resender
 	figures  struct{ stale, held, resent uint64 }
 
@@ -192,6 +193,8 @@ func (g handler) Message(now mono.Time, from session.NodeID, msg []byte) {
 	switch m := peer.ReadGatewayMessage(msg).(type) {
 	case *peer.Talkers:
 		g.toldOfTalkers(now.Add(-g.waited), from, m)
+	case *peer.VoiceMedia:
+		g.toldOfMedia(now, from, m)
 	case *peer.Mirror:
 		g.takeMirror(now, from, m)
 	case *peer.Mirrored:

@@ -32,22 +32,23 @@ const (
 	registers, deregisters, failsAuthentication = 1, 5, 9
 )
 
-// withIMS has every node of the first shard take Diameter, from a P-CSCF, an I-CSCF and two S-CSCFs.
 func (s *site) withIMS() *site {
-	t, local := s.topology(), netip.MustParseAddr("127.0.0.1")
+	s.ok("apply", "--wait", "1m", s.wish(addIMS))
+	return s
+}
+
+// addIMS has every node of the first shard take Diameter, from a P-CSCF, an I-CSCF and two S-CSCFs.
+func addIMS(f *federation.File) {
+	local := netip.MustParseAddr("127.0.0.1")
 	d := federation.Diameter{Peers: []federation.DiameterPeer{
 		{Host: "p", Role: federation.PCSCF, Address: local}, {Host: "i", Role: federation.ICSCF, Address: local},
 		{Host: "s1", Role: federation.SCSCF, Address: local, URI: "sip:s1"}, {Host: "s2", Role: federation.SCSCF, Address: local, URI: "sip:s2"},
 	}}
-	for replica := range t.Replicas(t.Homes[0]) {
-		node := t.Homes[0].Node(replica)
-		at := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.38"), t.Node(node).Address.Port())
-		d.Listen = append(d.Listen, federation.DiameterListener{Node: t.NodeName(node), At: at})
+	for replica, node := range f.Cores[0].Shards[0].Nodes {
+		at := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.38"), node.Address.Port())
+		d.Listen = append(d.Listen, federation.DiameterListener{Node: fmt.Sprint("ground-1.0.", replica), At: at})
 	}
-	s.ok("apply", "--wait", "1m", s.wish(func(f *federation.File) {
-		f.Access.IMS = federation.IMS{PCSCF: []netip.Addr{farEnd.Addr()}, Diameter: d}
-	}))
-	return s
+	f.Access.IMS = federation.IMS{PCSCF: []netip.Addr{farEnd.Addr()}, Diameter: d}
 }
 
 // cscf is a peer of one node.

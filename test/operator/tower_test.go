@@ -27,6 +27,12 @@ func startWithEdges(s *site) *site { return startWithEdgesOf(s, 1, 1) }
 
 // startWithEdgesOf gives each shard that many replicas, and the first edge that many gNBs.
 func startWithEdgesOf(s *site, replicas, gnbs int, flags ...string) *site {
+	s.initWithEdges(replicas, gnbs, flags...)
+	s.up()
+	return s
+}
+
+func (s *site) initWithEdges(replicas, gnbs int, flags ...string) {
 	port := freePorts(s.t)
 	own := func(last int) string { return fmt.Sprintf("127.%d.%d.%d", port>>8, port&255, last) } // GTP-U's port is fixed
 	s.ok(append([]string{"init", "--port", strconv.Itoa(port), "--ground", "1", "--planes", "2", "--replicas", strconv.Itoa(replicas), "--no-orbit",
@@ -41,8 +47,6 @@ func startWithEdgesOf(s *site, replicas, gnbs int, flags ...string) *site {
 	}
 	must(s.t, t.Save(filepath.Join(s.dir, federation.FileName)))
 	s.t.Cleanup(func() { s.removeMemory("*") }) // of edges that were stopped with UEs
-	s.up()
-	return s
 }
 
 // forgetMemory takes away the shared memory of an edge's node, as the death of its machine would.

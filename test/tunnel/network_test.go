@@ -53,7 +53,7 @@ type network struct {
 func newNetwork(t testing.TB, programs ...string) *network {
 	for _, program := range append(programs, "ip", "ss", "nft", "ping") {
 		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("%s is not installed; Debian's packages are iproute2, nftables, iputils-ping, iperf3 and sip-tester", program)
+			t.Skipf("%s is not installed; Debian's packages are iproute2, nftables, iputils-ping, iperf3, sip-tester and those of deploy/kamailio/run", program)
 		}
 	}
 	if _, err := os.Stat("/dev/net/tun"); err != nil {

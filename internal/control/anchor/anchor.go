@@ -26,10 +26,11 @@ type Watcher interface {
 
 // State is an anchor shard's replicated state.
 type State struct {
-	routes  table.Table[session.ID, Route]
-	watcher Watcher
-	level   level.Logged
-	batch   table.Batch[session.ID, Route]
+	routes    table.Table[session.ID, Route]
+	byAddress table.Table[session.Address, session.ID] // the last session to have been opened with each
+	watcher   Watcher
+	level     level.Logged
+	batch     table.Batch[session.ID, Route]
 }
 
 // New returns an anchor with no sessions.
@@ -37,6 +38,9 @@ func New(w Watcher) *State { return &State{watcher: w} }
 
 // Len returns how many sessions are anchored here.
 func (s *State) Len() int { return s.routes.Len() }
+
+// SessionAt returns the session that has an address, or zero.
+func (s *State) SessionAt(a session.Address) session.ID { return s.byAddress.Get(a) }
 
 // Prefetch brings into the cache what Feed will need for these entries. It changes nothing.
 func (s *State) Prefetch(entries []wire.Coder) {
@@ -54,6 +58,7 @@ func (s *State) Feed(entry peer.FeedEntry) {
 	case *peer.Open:
 		if s.routes.Get(e.ID).ID == 0 { // an anchor that joins may be told twice, and its fence must not fall
 			s.set(Route{ID: e.ID, Address: e.Address, Barred: e.Barred, TicketKey: e.TicketKey})
+			s.byAddress.Put(e.Address, e.ID)
 		}
 	case *peer.Route:
 		s.move(e)
@@ -63,7 +68,11 @@ func (s *State) Feed(entry peer.FeedEntry) {
 			s.set(r)
 		}
 	case *peer.Close:
-		s.watcher.Closed(e.ID, s.routes.Get(e.ID).Address)
+		a := s.routes.Get(e.ID).Address
+		s.watcher.Closed(e.ID, a)
+		if s.byAddress.Get(a) == e.ID {
+			s.byAddress.Delete(a)
+		}
 		s.routes.Delete(e.ID)
 	}
 }
@@ -123,6 +132,9 @@ func (s *State) Code(c *wire.Codec) {
 		c.Fixed(r.TicketKey[:])
 		if c.Reading() {
 			s.routes.Put(r.ID, *r)
+			if r.Epoch != session.EveryEpoch {
+				s.byAddress.Put(r.Address, r.ID)
+			}
 		}
 	})
 }

@@ -17,7 +17,7 @@ func (s *Shard) edgeMaySay(edge session.NodeID, message wire.Coder) bool {
 	switch message.(type) {
 	case *peer.AskSecret, *peer.AskVector, *peer.AskRoaming:
 		return s.ground
-	case *peer.AskCoverage, *peer.EdgeAlive:
+	case *peer.AskCoverage, *peer.EdgeAlive, *peer.VoiceAnswer:
 		return s.cfg.Topology.CoreOfEdge(edge) == s.cfg.Self.Core()
 	case *peer.AskSerials:
 		return s.cfg.Topology.CoreOfEdge(edge).Shard(0) == s.cfg.Self.Shard()

@@ -224,6 +224,8 @@ func (s *Shard) read(request any) any {
 		return m.home.Authentication.Confirm(&r)
 	case admin.FindIMS:
 		return m.home.HSS.Find(&r)
+	case admin.FindCallers:
+		return m.findCallers(&r)
 	case admin.TakeTerminations:
 		return s.lead.home.TakeTerminations(s.now, &r)
 	case admin.ListPlans:

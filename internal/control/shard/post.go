@@ -57,6 +57,8 @@ var messages = wire.NewUnion(
 	&serving.Witness{},
 	&peer.EdgeAlive{},
 	&peer.EdgeSilent{},
+	&peer.VoiceOrder{},
+	&peer.VoiceAnswer{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

@@ -111,7 +111,9 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return fromOwn
 	case *askWarnings, *ownWarnings, *peer.ShareRequest, *peer.SharedLease, *peer.AskRenewals, *peer.Renewals:
 		return fromOwn
-	case *reply, *tracer:
+	case *peer.VoiceOrder:
+		return fromGround && m.Asker == from
+	case *reply, *tracer, *peer.VoiceAnswer:
 		return true // it must quote an identifier that only the shard called was told
 	case *serving.Heard, *serving.Here, *serving.Tell, *serving.Activate, *serving.Surrender, *serving.Submit, *serving.Readings, *serving.Drafts,
 		*serving.OpenSurrender, *serving.Prepare, *serving.Renounced, *anchor.Shown, *peer.Relocated:
@@ -158,6 +160,10 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 		s.takeRenewals(m)
 	case *peer.AskCoverage:
 		s.askedForPlan(from)
+	case *peer.VoiceOrder:
+		s.passVoiceOrder(m)
+	case *peer.VoiceAnswer:
+		s.passVoiceAnswer(from, m)
 	case *peer.AskRoaming:
 		s.askedForRoamer(from, m)
 	case *peer.ShareRequest:

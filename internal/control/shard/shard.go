@@ -75,6 +75,8 @@ type Config struct {
 	Answered func(id uint64, answer []byte)
 	// DescribeEdge adds the figures of the packet path and the mesh to a status.
 	DescribeEdge func(*admin.NodeStatus)
+	// Full reports whether the shard has no room for another call.
+	Full func() bool
 	// SwapFile, unless it is nil, answers for the process, which keeps the signed federation file.
 	SwapFile func(admin.SwapFile) admin.SignedFile
 	// Fetched is gossip.Config's, and Documents what the process starts with. If Fetched is nil, the node neither passes on nor logs any.

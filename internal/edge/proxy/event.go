@@ -67,6 +67,9 @@ const (
 
 	// Texts says that a core has saved the UE's SMS, or that NextLetter has one.
 	Texts
+
+	// VoiceOrdered gives an order of the IMS in Voice, and in Edge the node that brought it.
+	VoiceOrdered
 )
 
 // Event is one thing that has happened to a UE.
@@ -90,6 +93,7 @@ type Event struct {
 	Vector  *peer.Vector
 	Roaming *peer.Roaming
 	Serials *peer.Serials
+	Voice   *peer.VoiceOrder
 }
 
 // queue holds the events that the edge has yet to take. Each follows from a datagram, a call or a timer, so the edge's turn bounds it.

@@ -411,6 +411,8 @@ func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 		if from.Core() == p.core {
 			p.events.add(Event{Kind: Serials, Serials: m})
 		}
+	case *peer.VoiceOrder:
+		p.voiceOrdered(from, m)
 	case *peer.Secret:
 		p.secretGiven(from, m, false)
 	case *peer.RescueSecret:

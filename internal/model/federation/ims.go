@@ -66,7 +66,11 @@ type derivation struct {
 type imsIndex struct {
 	derivations [session.NetworkCount]derivation
 	hosts       addressSet
+	rx          bool
 }
+
+// HasRx reports whether a P-CSCF says which packets of IMS sessions are voice.
+func (t *Topology) HasRx() bool { return t.ims.rx }
 
 // AddressIn returns the address that a session has in a network. Without an IMS it has only one.
 func (t *Topology) AddressIn(n session.Network, allocated session.Address) session.Address {
@@ -167,7 +171,7 @@ func (t *Topology) indexIMS() error {
 			return err
 		}
 	}
-	t.ims.hosts = newAddressSet(s.AllHosts())
+	t.ims.hosts, t.ims.rx = newAddressSet(s.AllHosts()), s.Diameter.Has(PCSCF)
 	ims, sos := *cmp.Or(s.Addresses, &defaultIMSAddresses), *cmp.Or(s.EmergencyAddresses, &defaultSOSAddresses)
 	if ims.Overlaps(sos) {
 		return fmt.Errorf("the addresses %v and the emergency_addresses %v overlap", ims, sos)

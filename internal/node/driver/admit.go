@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"sync/atomic"
 	"time"
 
 	"baton/internal/base/mono"
@@ -24,6 +25,7 @@ const datagramsEvery = 100 * time.Millisecond
 // places is the packet loop's part in admitting calls.
 type places struct {
 	book               *admission.Book
+	full               atomic.Bool // the book is; for the control loop
 	tickAt, forecastAt mono.Time
 	rationUntil        mono.Time // see rationBeacons
 	byLot              bool      // the loop has been drowning, and its level has shed established calls since
@@ -72,6 +74,7 @@ func (l *PacketLoop) tickBook() {
 		PacketsPerS: l.pressure.Capacity(), Level: l.governor.Level(), Unfit: l.governor.Unfit(),
 		Queue: l.pressure.Queue(), Waited: l.pressure.Waited(), DatagramsPerS: p.datagramsPerS,
 	})
+	p.full.Store(p.book.Full())
 	l.rationBeacons()
 	var floor triage.Level
 	if p.book.NeedsSlack(l.now) || p.book.Swamped() {

@@ -19,6 +19,7 @@ import (
 	"baton/internal/model/federation"
 	"baton/internal/network/flight"
 	"baton/internal/network/pki"
+	"baton/internal/operator/ims"
 	"baton/internal/operator/metrics"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/signed"
@@ -49,6 +50,8 @@ type Config struct {
 	Relay TokenRelay
 	// CallNode reads histories.
 	CallNode NodeCaller
+	// Grantor carries the voice grants of Rx.
+	Grantor ims.Grantor
 	// Roaming, unless it is nil, adds its counters to a ground node's metrics.
 	Roaming metrics.Counting
 

@@ -80,7 +80,7 @@ func newServer(cfg Config) (*server, error) {
 		doors := sbi.New(s.node, cfg.Credentials.HomeKey, func(r *http.Request, name string) bool {
 			return g.mayServeAs(r, name, s.node.Topology().ServingNetwork())
 		})
-		s.ims = ims.NewServer(ims.Config{Self: cfg.Credentials.Node, Node: newOnceOnly(cfg.Node), Certificate: s.certificate.get, Log: cfg.Log, Warn: cfg.Warn})
+		s.ims = ims.NewServer(ims.Config{Self: cfg.Credentials.Node, Node: newOnceOnly(cfg.Node), Grantor: cfg.Grantor, Certificate: s.certificate.get, Log: cfg.Log, Warn: cfg.Warn})
 		counting = append(counting, doors, s.ims)
 		if cfg.Roaming != nil {
 			counting = append(counting, cfg.Roaming)

@@ -72,6 +72,7 @@ var gatewayMessages = wire.NewUnion(&Receipts{}, &Logged{}, &Calls{}, &GoesBy{},
 	&Mirror{},
 	&Mirrored{},
 	&SiblingReceipts{},
+	&VoiceMedia{},
 )
 
 // GoesBy is a gateway's word of the revision that its federation file has, and of where its machine cannot send to.

@@ -3,7 +3,10 @@ package nr
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"net/netip"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/free5gc/nas/ie"
@@ -21,8 +24,10 @@ type PDUSession struct {
 	BitsPerS     uint64
 	FiveQI       uint8 // of its default flow
 	HasVoiceFlow bool
-	Priority     int64 // its bearer's ARP level
-	SMCause      uint8
+	// VoiceTo has the far ends whose RTP and RTCP it sends on that flow. With none it sends what is marked.
+	VoiceTo  []netip.AddrPort
+	Priority int64 // its bearer's ARP level
+	SMCause  uint8
 	// Sessions counts how often it has been established, and Packets those that have come on its bearer.
 	Sessions, Packets int
 
@@ -37,10 +42,28 @@ func (s *PDUSession) lose() {
 }
 
 func (s *PDUSession) flowOf(packet []byte) uint8 {
-	if s.HasVoiceFlow && len(packet) >= 20 && packet[1]>>2 == 46 && packet[9] == 17 {
+	if !s.HasVoiceFlow || len(packet) < 24 || packet[9] != 17 {
+		return defaultFlow
+	}
+	filtered := func(far netip.AddrPort) bool {
+		return far.Addr().As4() == [4]byte(packet[16:]) && binary.BigEndian.Uint16(packet[22:])-far.Port() <= 1
+	}
+	if len(s.VoiceTo) == 0 && packet[1]>>2 == 46 || slices.ContainsFunc(s.VoiceTo, filtered) {
 		return voiceFlow
 	}
 	return defaultFlow
+}
+
+// takeRule takes a change of the voice flow's QoS rule.
+func (s *PDUSession) takeRule(rule *ie.QosRule) {
+	s.VoiceTo = nil
+	for _, filter := range rule.PktFilterList {
+		address, _, _ := strings.Cut(filter.Contents.RemoteAddr, "/")
+		port, _, _ := strings.Cut(filter.Contents.RemotePortRange, "-")
+		if far, err := netip.ParseAddrPort(address + ":" + port); err == nil {
+			s.VoiceTo = append(s.VoiceTo, far)
+		}
+	}
 }
 
 func (u *UE) all() [3]*PDUSession { return [...]*PDUSession{&u.PDUSession, &u.IMS, &u.Data} }
@@ -218,6 +241,9 @@ func (u *UE) hearSession(b []byte) {
 		}
 	case *nas.PDUSessModCmd:
 		s.BitsPerS = bitsPerS(m.SessAMBR)
+		if m.AuthoQosRules != nil {
+			s.takeRule(&m.AuthoQosRules.Rules[0])
+		}
 		if m.AuthoQosFlowDescs != nil {
 			flow := m.AuthoQosFlowDescs.Descs[0]
 			s.HasVoiceFlow = flow.OpCode == ie.QFD_Create && flow.FiveQI == 1

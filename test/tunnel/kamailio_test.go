@@ -1,0 +1,225 @@
+package tunnel
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"baton/internal/model/federation"
+	"baton/internal/model/session"
+	"baton/internal/operator/deploy"
+	"baton/internal/protocol/aka"
+	"baton/internal/verify/nr"
+)
+
+// SIPp reads keys as text, and these are letters.
+const (
+	imsK, imsOP  = "6162636465666768696a6b6c6d6e6f70", "4142434445464748494a4b4c4d4e4f50"
+	calleeIMSI   = "001010000000002"
+	calleeNumber = "447700900002"
+)
+
+// imsNetwork is a federation with two edges, and deploy/kamailio at its gateway's address.
+type imsNetwork struct {
+	*air
+	keys    aka.Keys
+	scripts string
+}
+
+func newIMSNetwork(t *testing.T) (_ *imsNetwork, capture *process) {
+	n := newNetwork(t, "kamailio", "sipp", "sqlite3", "tshark")
+	dir := filepath.Join(n.dir, "federation")
+	must(t, os.RemoveAll(dir))
+	n.operate("init", "--ground", "1", "--planes", "2", "--no-orbit", "--edge", "127.0.1.1,127.0.1.2", "--gnb", "127.0.1.11,127.0.1.12")
+	topology, err := deploy.Load(dir)
+	must(t, err)
+	for _, id := range topology.Edges() {
+		topology.EdgeOf(id).SCTPOverUDP = 9899
+	}
+	local, realm, nodes := netip.MustParseAddr("127.0.0.1"), topology.IMSDomain(), []string{"127.0.0.2:3868", "127.0.0.3:3868"}
+	topology.Access.IMS = federation.IMS{PCSCF: []netip.Addr{netip.MustParseAddr(farEnd)}, Diameter: federation.Diameter{
+		Listen: []federation.DiameterListener{{Node: "ground-1.0.0", At: netip.MustParseAddrPort(nodes[0])}, {Node: "ground-1.0.1", At: netip.MustParseAddrPort(nodes[1])}},
+		Peers: []federation.DiameterPeer{
+			{Host: "pcscf." + realm, Role: federation.PCSCF, Address: local}, {Host: "icscf." + realm, Role: federation.ICSCF, Address: local},
+			{Host: "scscf." + realm, Role: federation.SCSCF, Address: local, URI: "sip:" + farEnd + ":6060"},
+		},
+	}}
+	must(t, topology.Save(filepath.Join(dir, federation.FileName)))
+	n.write("sims.csv", fmt.Sprintf("imsi,k,op,msisdn\n%s,%[2]s,%[3]s,447700900001\n%[4]s,%[2]s,%[3]s,%[5]s\n", imsi, imsK, imsOP, calleeIMSI, calleeNumber))
+	capture = n.core.start("dumpcap", "-q", "-i", "lo", "-f", "tcp port 3868", "-w", "diameter.pcapng")
+	n.up()
+	n.gateway = n.core.start(n.baton, "gateway", "--address", farEnd)
+	n.gateway.says("is up", 1)
+	capture.says("File:", 1)
+
+	ims := &imsNetwork{air: n.air(topology)}
+	ims.scripts, err = filepath.Abs("../../deploy/kamailio")
+	must(t, err)
+	k, _ := hex.DecodeString(imsK)
+	op, _ := hex.DecodeString(imsOP)
+	ims.keys = aka.Keys{K: [16]byte(k), OPc: aka.DeriveOPc([16]byte(k), [16]byte(op))}
+	kamailio := n.core.start(append([]string{ims.scripts + "/run", farEnd}, nodes...)...)
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(kamailio)
+		}
+		_ = kamailio.cmd.Process.Signal(os.Interrupt)
+		kamailio.finish()
+	})
+	eventually(t, func() bool {
+		connected := 0
+		for _, node := range []string{"ground-1.0.0", "ground-1.0.1"} {
+			log, _ := os.ReadFile(filepath.Join(dir, "run", node+".log"))
+			connected += bytes.Count(log, []byte("a Diameter peer has connected"))
+		}
+		return connected >= 6
+	}, kamailio.String)
+	return ims, capture
+}
+
+func (n *imsNetwork) phoneOf(digits string, on *host, at *nr.GNB) *handset {
+	id, err := session.ParseIMSI(digits)
+	must(n.t, err)
+	return n.air.handset(on, n.radio.NewUE(id, n.keys), at)
+}
+
+func (n *imsNetwork) sip(h *handset, args ...string) *process {
+	return h.start(append([]string{n.scripts + "/sipp/phone", farEnd, h.address, h.ue.IMSI.String()}, args...)...)
+}
+
+// register takes another challenge only after one that SIPp cannot answer: it ends RES at its first zero byte.
+func (n *imsNetwork) register(h *handset) {
+	for {
+		p := n.sip(h, "register", imsK, imsOP)
+		p.finish()
+		found := regexp.MustCompile(`challenged with nonce="([^"]+)"`).FindStringSubmatch(p.output())
+		if found == nil {
+			n.t.Fatalf("there was no challenge: %v", p)
+		}
+		nonce, err := base64.StdEncoding.DecodeString(found[1])
+		must(n.t, err)
+		_, q := aka.RespondToIMS(n.keys, 0, [16]byte(nonce), [16]byte(nonce[16:]))
+		if answerable := !slices.Contains(q.XRES[:], 0); q == (aka.Quintet{}) || answerable && p.err != nil {
+			n.t.Fatalf("RES is %x: %v", q.XRES, p)
+		}
+		if p.err == nil {
+			return
+		}
+	}
+}
+
+// rtp is what a handset has heard of a call.
+type rtp struct {
+	frames  map[uint16]int
+	last    time.Time
+	silence time.Duration
+}
+
+func isRTP(packet []byte) bool { return len(packet) == 200 && packet[28] == 0x80 }
+
+func (r *rtp) hear(packet []byte) {
+	if !isRTP(packet) {
+		return
+	}
+	if len(r.frames) > 0 {
+		r.silence = max(r.silence, time.Since(r.last))
+	}
+	r.frames[uint16(packet[30])<<8|uint16(packet[31])]++
+	r.last = time.Now()
+}
+
+func TestTwoStandardUEsCallByNumberThroughKamailioAndAHandover(t *testing.T) {
+	const talkSeconds = 4
+	n, capture := newIMSNetwork(t)
+	gnbs := []*nr.GNB{n.gnb(0), n.gnb(1)}
+	caller, callee := n.phoneOf(imsi, n.network.handset, gnbs[0]), n.phoneOf(calleeIMSI, n.internet, gnbs[0])
+	n.register(caller)
+	n.register(callee)
+
+	heard, offFlow := []*rtp{{frames: map[uint16]int{}}, {frames: map[uint16]int{}}}, 0
+	n.loop.Do(func() {
+		caller.heard, callee.heard = heard[0].hear, heard[1].hear
+		for _, g := range gnbs {
+			g.OnDownlink = func(_ *nr.UE, qfi uint8, packet []byte) {
+				if isRTP(packet) && (qfi != 2 || !session.Packet(packet).Voice()) { // SIPp marks nothing
+					offFlow++
+				}
+			}
+		}
+	})
+	answering := n.sip(callee, "answer")
+	callee.listens("udp", "5060")
+	dialling := n.sip(caller, "dial", calleeNumber, fmt.Sprint(talkSeconds))
+	for i, h := range []*handset{caller, callee} {
+		n.await("they have talked", func() bool { return len(heard[0].frames) > (i+1)*framesPerS || !dialling.running() })
+		n.loop.Do(func() {
+			if !h.ue.IMS.HasVoiceFlow || len(h.ue.IMS.VoiceTo) != 1 || !gnbs[0].HandOver(h.ue, gnbs[1], nr.Completes) {
+				t.Errorf("%v cannot be handed over in its call: %+v", h.ue, h.ue.IMS)
+			}
+		})
+	}
+	dialling.wait()
+	answering.wait()
+	hungUp := time.Now()
+	n.await("the flows are released", func() bool { return !caller.ue.IMS.HasVoiceFlow && !callee.ue.IMS.HasVoiceFlow })
+	if took := time.Since(hungUp); took > 5*time.Second { // a flow that is only idle stays for 10
+		t.Errorf("the flows outlasted the call by %v", took)
+	}
+	n.loop.Do(func() {
+		for i, r := range heard {
+			t.Logf("end %d heard %d frames, with a longest silence of %v", i, len(r.frames), r.silence)
+			if len(r.frames) < talkSeconds*framesPerS*95/100 || r.silence > 300*time.Millisecond {
+				t.Errorf("end %d lost its call", i)
+			}
+		}
+		if offFlow > 0 || caller.ue.Handovers != 1 || callee.ue.Handovers != 1 {
+			t.Errorf("%d frames were not carried as voice; the UEs are %v and %v", offFlow, caller.ue, callee.ue)
+		}
+	})
+
+	n.operate("subscriber", "bar", calleeIMSI)
+	n.requireDiameter(capture)
+	n.loop.Do(func() { caller.ue.Deregister(false) })
+	var up, down int64
+	eventually(t, func() (exact bool) {
+		up, down = n.bill()
+		n.loop.Do(func() { exact = up == caller.up && down == caller.down })
+		return exact
+	}, func() string {
+		return fmt.Sprintf("the caller sent %d bytes and got %d, and is billed %d and %d", caller.up, caller.down, up, down)
+	})
+}
+
+// requireDiameter waits for the answer to RTR, and then demands that tshark finds success in every answer, and no fault.
+func (n *imsNetwork) requireDiameter(capture *process) {
+	tshark := func(filter string, fields ...string) string {
+		args := []string{"sh", "-c", `HOME=$PWD tshark "$@" 2>/dev/null || true`, "-", "-n", "-r", "diameter.pcapng", "-Y", filter, "-T", "fields"}
+		for _, field := range fields {
+			args = append(args, "-e", field)
+		}
+		return n.core.run(args...)
+	}
+	var answers string
+	eventually(n.t, func() bool {
+		answers = tshark("diameter.flags.request == 0", "diameter.cmd.code", "diameter.Result-Code", "diameter.Experimental-Result-Code")
+		return strings.Contains(answers, "304\t")
+	}, func() string { return "the bar has drawn no RTA:\n" + answers })
+	capture.interrupt()
+	for _, command := range []string{"257", "300", "301", "302", "303", "304", "265", "275"} {
+		if !regexp.MustCompile(`(?m)^`+command+`[,\t]`).MatchString(answers) || regexp.MustCompile(`\b[345]\d{3}\b`).MatchString(answers) {
+			n.t.Fatalf("command %s is not answered, or one has failed:\n%s", command, answers)
+		}
+	}
+	if faults := tshark("diameter && tcp.srcport == 3868 && (_ws.malformed || _ws.expert.severity >= warning)", "diameter.cmd.code", "_ws.expert.message"); faults != "" {
+		n.t.Errorf("tshark finds:\n%s", faults)
+	}
+}
