@@ -927,3 +927,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 507 | [A call dropped if an edge was killed in mid-handover](handovers-as-records.md) | Fixed | `TestACallOutlivesAKillOfEitherEdgeInMidHandover` |
 | 2074 | A path switch was lost with a killed edge. The association now outlives the process, so the successor reads the request. | Fixed | The same, over Xn |
 | 2230 | [Forwarded packets that a takeover delays are lost, and billed](handovers-as-records.md#forwarded-packets) | **Open** | |
+| 1840 | "IMS voice over PS" was not offered, so a phone that is set for voice left the cell. | Fixed, now that [a call works](hss-and-rx.md) | `TestIMSVoiceIsOfferedToThoseWhosePlanHasVoice` |

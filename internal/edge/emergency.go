@@ -85,12 +85,17 @@ func (e *Edge) registerAfresh(u *ue, m *nas.RegReq) {
 	e.register(c, n2.Cell(u.cell), m)
 }
 
-// offerEmergency completes a Registration Accept (TS 24.501 9.11.3.5, 9.11.3.6).
-func (e *Edge) offerEmergency(u *ue, m *nas.RegAccept) {
+// offerServices completes a Registration Accept (TS 24.501 9.11.3.5, 9.11.3.6).
+func (e *Edge) offerServices(u *ue, m *nas.RegAccept) {
 	const inNR = 1
 	m.RegResult5GS.EmergRegistered = u.emergencyOnly
+	// A roamer's IMS is its own network's, which it cannot reach from here.
+	offers := ie.NwFeatureSupport5GS{Length: 1, IMSVoPS3GPP: e.topology.HasIMS() && u.service.Voice && !u.roamer && !u.emergencyOnly}
 	if e.topology.HasEmergency() {
-		m.NwFeatureSupport5GS = &ie.NwFeatureSupport5GS{Length: 1, EMC: inNR}
+		offers.EMC = inNR
+	}
+	if offers.IMSVoPS3GPP || offers.EMC != 0 {
+		m.NwFeatureSupport5GS = &offers
 	}
 }
 

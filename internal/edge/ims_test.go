@@ -12,9 +12,11 @@ import (
 
 	"baton/internal/base/checksum"
 	"baton/internal/edge"
+	"baton/internal/edge/edgetest"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 	"baton/internal/verify/nr"
 )
 
@@ -154,7 +156,20 @@ func TestWithNoSettingThereIsNoIMSSession(t *testing.T) {
 	p.WantsIMS = true
 	r.switchOn(p, r.a1)
 	r.require(p.IMS.SMCause == ie.Cause5GSM_MissingOrUnknownDNN && !p.IMS.Address.IsValid(), "its IMS session is %+v", p.IMS)
+	r.require(!p.VoiceOffered, "it is offered IMS voice")
 	r.ping(p)
+}
+
+func TestIMSVoiceIsOfferedToThoseWhosePlanHasVoice(t *testing.T) {
+	r := newIMSRig(t)
+	p := r.handset(r.a1)
+	r.require(p.VoiceOffered && p.EmergencyOffered, "it is %v", p)
+	edgetest.Ask(r.World, r.Topology.Homes[0], admin.PutPlan{Plan: admin.Plan{Name: "data", Service: session.Service{Data: true}}})
+	r.change(p, admin.Change{Action: admin.SetPlan, Plan: "data"})
+	r.wait(second)
+	p.Update(false)
+	r.wait(second)
+	r.require(!p.VoiceOffered && p.EmergencyOffered, "with no voice in its plan it is %v", p)
 }
 
 func TestAllSessionsMoveInOneHandover(t *testing.T) {

@@ -281,7 +281,7 @@ func (e *Edge) accept(u *ue, m *nas.RegAccept, activate session.Networks) {
 	n := &e.network
 	e.rename(u)
 	m.RegResult5GS = &ie.RegResult5GS{Value: access3GPP, SMSAllowed: u.sms.allowed}
-	e.offerEmergency(u, m)
+	e.offerServices(u, m)
 	m.GUTI5G = n.guti(u.tmsi)
 	m.TAIList = new(ie.TrackingAreaIdList5GS)
 	for _, tai := range n.trackingAreas(u.conn.gnb) {

@@ -65,8 +65,8 @@ type UE struct {
 	Areas        []ie.TrackingAreaId5GS
 	MMCause      uint8
 	AuthRejected bool
-	// EmergencyOffered, EmergencyOnly and Unauthenticated are of its registration.
-	EmergencyOffered, EmergencyOnly, Unauthenticated bool
+	// These are of its registration.
+	VoiceOffered, EmergencyOffered, EmergencyOnly, Unauthenticated bool
 	// How often each procedure has completed.
 	Registrations, Pages, Handovers int
 

@@ -43,6 +43,7 @@ func (u *UE) hear(pdu []byte) {
 		u.refused(m.Cause5GMM.Value, m.T3346Value)
 	case *nas.RegAccept:
 		u.Registrations++
+		u.VoiceOffered = m.NwFeatureSupport5GS != nil && m.NwFeatureSupport5GS.IMSVoPS3GPP
 		u.EmergencyOffered, u.EmergencyOnly = m.NwFeatureSupport5GS != nil && m.NwFeatureSupport5GS.EMC != 0, m.RegResult5GS.EmergRegistered
 		u.Areas = m.TAIList.TAI
 		u.rename(m.GUTI5G)
