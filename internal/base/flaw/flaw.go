@@ -22,8 +22,4 @@ const (
 	EdgeCopies   Flaw = "edge_copies"   // an edge seals NAS for a UE that it has lent or rescued
 	EdgeBlind    Flaw = "edge_blind"    // a target with no last state takes packets that its source may have taken
 	EdgeBranches Flaw = "edge_branches" // and adds to its source's count
-
-	PairGate   Flaw = "pair_gate"   // an active member does not wait for its mirror
-	PairDoubt  Flaw = "pair_doubt"  // a mirror bills the packets that may not have gone
-	PairResume Flaw = "pair_resume" // a restarted member forgets its pairing
 )

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/edge/records"
@@ -30,6 +29,8 @@ const (
 	probeEvery = 2 * time.Millisecond
 	// pairAgainAfter bounds how often calls wait for a mirror that keeps stalling.
 	pairAgainAfter = 200 * time.Millisecond
+	// yieldPatience is how long a member that yields waits for the witnesses to let its mirror take over.
+	yieldPatience = 100 * time.Millisecond
 	// A loop turns every second. One that has not for hungAfter is given up for its mirror.
 	hungAfter = 3 * time.Second
 )
@@ -45,9 +46,10 @@ type active struct {
 	left       uint64
 	freshUntil mono.Time
 
-	pairAt   mono.Time
-	wantsOut bool // for other witnesses
-	yielding bool
+	pairAt    mono.Time
+	wantsOut  bool // for other witnesses
+	yielding  bool
+	yieldedAt mono.Time // when it first told its mirror so, in this pairing
 }
 
 // gated is a turn that may leave once the mirror has the stream up to its end.
@@ -112,7 +114,7 @@ func (m *Member) Post(now mono.Time, f *Frame) {
 func (m *Member) MayLeave(now mono.Time) (turn uint64) {
 	a := &m.active
 	switch r := m.role(); {
-	case r == Alone, r == Active && flaw.On(flaw.PairGate):
+	case r == Alone:
 		return a.posted
 	case r != Active || now >= a.freshUntil || a.stream == nil:
 		return 0
@@ -191,7 +193,12 @@ func (m *Member) watchMirror() (next mono.Time) {
 	if a.stream == nil {
 		m.claim()
 	}
-	if !a.wantsOut && !m.yields() && (p.claims && p.pairing == m.seat.terms.id || m.panel.hasBetter(m.now, m.seat.terms, m.chooseWitnesses)) {
+	if a.yieldedAt == 0 && m.yields() {
+		a.yieldedAt = m.now
+	}
+	// A mirror that claims and does not win has no use for this pairing, and its claim may have spoilt it for this member too.
+	awaitsMirror := a.yieldedAt != 0 && m.now.Sub(a.yieldedAt) < yieldPatience
+	if !a.wantsOut && !awaitsMirror && (p.claims && p.pairing == m.seat.terms.id || m.panel.hasBetter(m.now, m.seat.terms, m.chooseWitnesses)) {
 		a.wantsOut = true
 		m.link.hurry()
 	}
@@ -223,6 +230,7 @@ func (m *Member) enter(t terms) {
 	m.seat.terms = t
 	m.seat.save()
 	m.counts.pairings++
+	m.active.yieldedAt = 0
 	m.active.stream.add(pairingItem, func(b []byte) []byte { return wire.Append(b, &t) })
 }
 

@@ -23,7 +23,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/edge/records"
@@ -111,10 +110,7 @@ func New(now mono.Time, cfg Config) (*Member, error) {
 	}
 	m := &Member{self: cfg.Self, topology: cfg.Topology, random: rand.New(session.NewRandom(cfg.Rand)), store: cfg.Records, now: now}
 	m.seat.open(cfg.Seat, cfg.Records)
-	m.resuming = m.seat.serves && m.seat.terms.id != 0 && !flaw.On(flaw.PairResume)
-	if m.seat.serves && !m.resuming {
-		m.seat.terms = terms{}
-	}
+	m.resuming = m.seat.serves && m.seat.terms.id != 0
 	m.link = newLink(cfg, m.random.Uint64()|1)
 	m.panel = panel{keys: witness.Keys{Self: cfg.Self, Credentials: cfg.Credentials}, out: cfg.Out}
 	m.active.postedAt = now
@@ -317,7 +313,7 @@ func (m *Member) lose(why string) {
 	if m.seat.serves {
 		m.stepDown(why)
 	} else {
-		m.leavePairing()
+		m.release()
 	}
 }
 
@@ -330,11 +326,11 @@ func (m *Member) begin(highest witness.Tenure) {
 }
 
 func (m *Member) goOnAlone() {
-	m.seat.serves, m.resuming, m.mirror = true, false, mirror{}
-	m.active.wantsOut, m.active.postedAt = false, m.now
-	if m.claims {
+	if m.role() == Active && m.claims {
 		m.active.pairAt = m.now.Add(pairAgainAfter)
 	}
+	m.seat.serves, m.resuming, m.mirror = true, false, mirror{}
+	m.active.wantsOut, m.active.postedAt = false, m.now
 	m.leavePairing()
 }
 

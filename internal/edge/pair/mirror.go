@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"time"
 
-	"baton/internal/base/flaw"
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/edge/records"
@@ -101,7 +100,7 @@ func (m *Member) apply(p *status, kind byte, item []byte) bool {
 		if r.decoder.apply(m.store, &c); c.Err() != nil || turn+1 == 0 {
 			return false
 		}
-		if len(deliveries) > 0 && !flaw.On(flaw.PairDoubt) {
+		if len(deliveries) > 0 {
 			m.store.Put(records.Deliveries, turn, deliveries)
 			r.doubts = append(r.doubts, turn)
 		}

@@ -55,6 +55,15 @@ func AddEdge(f *federation.File, behind session.CoreID, gnb uint32) session.Node
 	return id.Shard(0).Node(0)
 }
 
+// AddMirror gives an edge two members on machines of their own, at 10.core.2.1 and 10.core.2.2. The edge keeps its address.
+func AddMirror(f *federation.File, edge session.NodeID) {
+	c := &f.Cores[edge.Core()-1]
+	at := func(last byte, port uint16) netip.AddrPort {
+		return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, byte(c.ID), 2, last}), port)
+	}
+	c.Shards[0].Nodes, c.Edge.N2 = []federation.Node{{Address: at(1, 1)}, {Address: at(2, 1)}}, at(0, federation.NGAPPort)
+}
+
 // The nodes of Small.
 const (
 	Ground  session.NodeID = 1 << 16

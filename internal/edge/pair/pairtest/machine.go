@@ -1,0 +1,269 @@
+package pairtest
+
+import (
+	"fmt"
+	"time"
+
+	"baton/internal/base/mono"
+	"baton/internal/base/udp"
+	"baton/internal/edge/pair"
+	"baton/internal/edge/records"
+	"baton/internal/model/session"
+)
+
+// Output is what a turn sends.
+type Output struct {
+	Turn       uint64
+	Deliveries []byte // see pair.Frame
+	// N3 sends its packets, and then Rest all else. Either may be nil.
+	N3, Rest func()
+	// Note is the caller's own.
+	Note any
+}
+
+// Machine is a member's. It does what the edge's host does.
+type Machine struct {
+	Store *records.Store // of its present process
+
+	pair         *Pair
+	id           session.NodeID
+	ahead        time.Duration
+	memory, seat records.Heap
+	outbox       []Output // whose packets have not left
+	cuts, pauses int
+	due          mono.Time // by the World's clock
+
+	*process // or nil
+}
+
+// process is one life of a member.
+type process struct {
+	member          *pair.Member
+	feed            pair.Feed
+	inbox           []arrival
+	posted          []pair.Frame
+	rest            *Output // of the turn that is on its way out
+	noted           bool    // the member knows that its packets have left
+	role            pair.Role
+	serves, running bool
+	yields, yielded bool
+}
+
+type arrival struct {
+	udp.Datagram
+	at mono.Time
+}
+
+func (m *Machine) String() string { return fmt.Sprint("member ", m.id.Replica()) }
+
+// Now reads its clock.
+func (m *Machine) Now() mono.Time { return m.pair.world.Now().Add(m.ahead) }
+
+// Role returns its member's, or pair.Empty if it has none.
+func (m *Machine) Role() pair.Role {
+	if m.process == nil {
+		return pair.Empty
+	}
+	return m.member.Role()
+}
+
+// Counters adds its member's.
+func (m *Machine) Counters(into map[string]uint64) { m.member.Counters(into) }
+
+func (m *Machine) isWell() bool { return m.process != nil && m.cuts+m.pauses == 0 && !m.yields }
+
+// Start starts a process, unless one runs.
+func (m *Machine) Start() {
+	if m.process != nil {
+		return
+	}
+	t := shared()
+	m.Store = records.Open(&m.memory)
+	member, err := pair.New(m.Now(), pair.Config{
+		Self: m.id, Topology: t.Topology, Credentials: t.credentials[t.edge], Rand: m.pair.entropy, Records: m.Store, Seat: &m.seat, Out: socket{m.pair, m.id},
+	})
+	check(err)
+	if !member.Served() {
+		m.outbox = nil
+	}
+	m.process = &process{member: member}
+	m.wake(0)
+}
+
+// Kill ends the process, and starts another after a while.
+func (m *Machine) Kill(startAfter time.Duration) {
+	m.pair.log("%v is killed, for %v", m, startAfter)
+	if m.process != nil {
+		m.setRunning(false)
+	}
+	m.process = nil
+	m.pair.world.After(startAfter, m.Start)
+}
+
+// Die is Kill with the machine's memory.
+func (m *Machine) Die(startAfter time.Duration) {
+	m.Kill(startAfter)
+	m.pair.log("%v loses its memory", m)
+	m.memory, m.seat, m.outbox = nil, nil, nil
+}
+
+// Pause stops it for a while. What comes for its own socket meanwhile waits.
+func (m *Machine) Pause(d time.Duration) {
+	m.pair.log("%v is paused for %v", m, d)
+	m.pair.during(&m.pauses, d)
+	m.review()
+	m.pair.world.After(d, func() { m.wake(0) })
+}
+
+// Cut has it hear nobody for a while, and nobody hear it.
+func (m *Machine) Cut(d time.Duration) {
+	m.pair.log("%v is cut off for %v", m, d)
+	m.pair.during(&m.cuts, d)
+	m.review()
+	m.pair.world.After(d, func() { m.wake(0) })
+}
+
+// Yield stops its loop, and restarts the process once it has no mirror to wait for, as `baton restart` does.
+func (m *Machine) Yield() {
+	if m.process != nil && m.serves {
+		m.pair.log("%v yields", m)
+		m.yields = true
+		m.review()
+		m.wake(0)
+	}
+}
+
+// Commit ends a turn of the loop, in place of the Store's own Commit.
+func (m *Machine) Commit(o Output) {
+	if !m.running {
+		m.pair.fail("%v takes a turn that it may not", m)
+	}
+	frame := pair.Frame{Deliveries: o.Deliveries}
+	m.feed.Fill(&frame, m.Store, m.member.Demand())
+	o.Turn = m.Store.Turn()
+	m.Store.Commit()
+	m.outbox, m.posted = append(m.outbox, o), append(m.posted, frame)
+	m.wake(0)
+}
+
+func (m *Machine) receive(d udp.Datagram) {
+	if m.process != nil {
+		m.inbox = append(m.inbox, arrival{d, m.Now()})
+		m.wake(0)
+	}
+}
+
+// wake has step called after so long, or sooner. Each step takes a moment, so that faults can come between them.
+func (m *Machine) wake(after time.Duration) {
+	const moment = 10 * time.Microsecond
+	w := m.pair.world
+	if at := w.Now().Add(max(after, moment)); at < m.due {
+		m.due = at
+		w.After(at.Sub(w.Now()), func() {
+			if m.due == at {
+				m.due = mono.Never
+				m.step()
+			}
+		})
+	}
+}
+
+// survives lets the test cause a fault, and reports whether the process may go on with its step.
+func (m *Machine) survives() bool {
+	p := m.process
+	if m.pair.OnStep != nil {
+		m.pair.OnStep(m)
+	}
+	return m.process == p && m.pauses == 0
+}
+
+func (m *Machine) step() {
+	if m.process == nil || m.pauses > 0 || len(m.posted) > 0 && !m.survives() {
+		return
+	}
+	for _, a := range m.inbox {
+		a.Waited = m.Now().Sub(a.at)
+		m.member.Receive(m.Now(), a.Datagram)
+	}
+	for i := range m.posted {
+		m.member.Post(m.Now(), &m.posted[i])
+	}
+	m.inbox, m.posted = nil, nil
+	if m.yields && !m.yielded {
+		m.member.Yield()
+		m.yielded = true
+	}
+	next := m.member.Flush(m.Now())
+	if role := m.Role(); role != m.role {
+		m.pair.log("%v is %v", m, role)
+		m.role = role
+	}
+	if why := m.member.Over(); why != "" || m.yields && m.role == pair.Alone && len(m.outbox) == 0 && m.rest == nil {
+		m.pair.log("%v stops: %s", m, why)
+		m.Kill(time.Millisecond)
+		return
+	}
+	m.wake(min(next.Sub(m.Now()), time.Second))
+	if m.role.Serves() && !m.serves {
+		if !m.survives() {
+			return
+		}
+		unsent := m.outbox
+		m.serves, m.outbox = true, nil
+		m.pair.loop.Begin(m, unsent)
+	}
+	if m.review(); m.running && m.feed.Owes(m.member.Demand()) {
+		m.pair.loop.Wake(m)
+	}
+	if m.serves {
+		m.send()
+	}
+}
+
+// send takes the oldest turn a step further on its way out.
+func (m *Machine) send() {
+	switch {
+	case m.cuts > 0:
+	case m.rest == nil:
+		if len(m.outbox) > 0 && m.survives() && m.cuts == 0 && m.outbox[0].Turn <= m.member.MayLeave(m.Now()) {
+			o := m.outbox[0]
+			m.rest, m.noted, m.outbox = &o, false, m.outbox[1:]
+			call(o.N3)
+			m.wake(0)
+			m.survives()
+		}
+	case !m.noted:
+		m.member.Left(m.rest.Turn)
+		m.noted = true
+		m.wake(0)
+	case m.survives() && m.cuts == 0:
+		call(m.rest.Rest)
+		m.rest = nil
+		m.wake(0)
+	}
+}
+
+func call(f func()) {
+	if f != nil {
+		f()
+	}
+}
+
+// review stops the loop or lets it run.
+func (m *Machine) review() {
+	if m.process == nil {
+		return
+	}
+	until := m.member.FreshUntil()
+	m.setRunning(m.serves && m.isWell() && m.Now() < until)
+	if m.running && until != mono.Never {
+		m.wake(until.Sub(m.Now()))
+	}
+}
+
+func (m *Machine) setRunning(runs bool) {
+	if runs != m.running {
+		m.running = runs
+		m.pair.loop.Runs(m, runs)
+	}
+}
