@@ -17,28 +17,6 @@ func withAndWithout(t *testing.T, story func(r *rig, trigger bool) error) error 
 	return story(newRig(t, federation.Access{}, nil), true)
 }
 
-func TestACallOutlivesItsEdgesMachine(t *testing.T) {
-	known.Bug(t, 1160, withAndWithout(t, func(r *rig, machineDies bool) error {
-		r.a1.Retains = true
-		p := r.served(r.a1)
-		r.call(p)
-		r.wait(second)
-		if machineDies {
-			r.killWithItsMachine(func() {
-				p.Camp(r.b1.GNB)
-				r.wait(3 * second)
-			})
-		} else {
-			r.restart(0)
-		}
-		r.wait(5 * second)
-		if lost := p.down.sent - len(p.down.heard); lost > 15 || p.Sessions != 1 {
-			return fmt.Errorf("%d frames of downlink are lost, and the UE has had %d sessions", lost, p.Sessions)
-		}
-		return nil
-	}))
-}
-
 // Only the cut-off edge has the UE's 5G-TMSI, unless the move has been announced.
 func TestAnIdleUEIsReachedAfterItHasLeftAPlaneThatIsCutOff(t *testing.T) {
 	known.Bug(t, 1831, withAndWithout(t, func(r *rig, unannounced bool) error {

@@ -114,6 +114,10 @@ func (l link) N2(_ uint16, b []byte) {
 	}
 	read := func() { s.take(a, n2.Decode(b)) }
 	s.r.After(hop, func() {
+		if s.pair != nil {
+			s.pair.hearN2(read)
+			return
+		}
 		if s.Edge == nil {
 			s.unread = append(s.unread, read)
 		}

@@ -44,7 +44,8 @@ type site struct {
 	unread []func()
 	// afterTurn, if it is set, is called after each turn.
 	afterTurn func()
-	lossy     bool // what it sends on the radio and the mesh is lost
+	pair      *paired // nil unless it has two members
+	lossy     bool    // what it sends on the radio and the mesh is lost
 }
 
 type queued struct {
@@ -100,7 +101,11 @@ func (s *site) turn() mono.Time {
 // endTurn demands that the records then have all that a successor needs.
 func (s *site) endTurn() mono.Time {
 	next := s.Flush(s.r.Now())
-	s.Proxy().EndTurn()
+	if s.pair != nil {
+		s.pair.endTurn()
+	} else {
+		s.Proxy().EndTurn()
+	}
 	if stale := s.StaleRecord(); stale != "" {
 		s.r.Fatalf("edge %v has ended a turn with a stale record: %s", s.id, stale)
 	}
@@ -197,6 +202,8 @@ func (s *site) do(input func()) {
 	if s.Edge != nil {
 		input()
 		s.wake()
+	} else if s.pair != nil && s.pair.latest != nil && s.pair.latest.machine.Hears() {
+		s.pair.latest.waiting = append(s.pair.latest.waiting, input)
 	}
 }
 

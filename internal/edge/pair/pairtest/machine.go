@@ -70,6 +70,9 @@ func (m *Machine) Role() pair.Role {
 // Counters adds its member's.
 func (m *Machine) Counters(into map[string]uint64) { m.member.Counters(into) }
 
+// Hears reports whether datagrams reach a process there.
+func (m *Machine) Hears() bool { return m.process != nil && m.cuts == 0 }
+
 func (m *Machine) isWell() bool { return m.process != nil && m.cuts+m.pauses == 0 && !m.yields }
 
 // Start starts a process, unless one runs.

@@ -1,0 +1,110 @@
+package edge_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"baton/internal/edge/pair/pairtest"
+	"baton/internal/texts/text"
+	"baton/internal/verify/nr"
+)
+
+// strike causes a fault at one of the pair's next steps.
+func (p *paired) strike(fault pairtest.Fault, afterSteps int) {
+	p.OnStep = func(*pairtest.Machine) {
+		if afterSteps--; afterSteps < 0 {
+			p.OnStep = nil
+			active, mirror := p.Paired()
+			p.site.r.require(active != nil, "edge %v has no mirror", p.site.id)
+			p.site.r.Logf("%v: at edge %v %s", p.site.r.Now(), p.site.id, fault.Name)
+			fault.Cause(p.Pair, active, mirror)
+		}
+	}
+}
+
+// Bug 1160.
+func TestACallOutlivesItsEdgesMachine(t *testing.T) {
+	r := newPairedRig(t, 0)
+	p, idle := r.served(r.a1), r.sleepers(1, 7)[0]
+	hangUp := r.call(p)
+	r.wait(second)
+	active, _ := r.a.pair.Paired()
+	active.Die(time.Hour)
+	r.wait(5 * second)
+	hangUp()
+	r.wait(100 * ms)
+	r.require(p.down.sent-len(p.down.heard) <= 4, "%d of %d frames of downlink have come", len(p.down.heard), p.down.sent)
+	r.requireCall(p, 100*ms)
+	r.reach(idle, second)
+	r.requireUnbroken(p)
+	r.requireUnbroken(idle)
+	r.requireFairBills()
+}
+
+// Each fault strikes the source, and then the target, at some step of a call's handover. The seeds spread it over all the steps.
+func TestAHandoverOutlivesEachFaultOfEitherPair(t *testing.T) {
+	for seed := range max(*chaosSeeds, uint64(len(pairtest.Faults))) {
+		fault := pairtest.Faults[seed%uint64(len(pairtest.Faults))]
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, random := newPairedRig(t, seed), rand.New(rand.NewPCG(seed, 0))
+			r.a1.Forwards, r.b1.Forwards = random.IntN(2) == 0, random.IntN(2) == 0
+			p := r.served(r.a1)
+			hangUp := r.call(p)
+			for n, to := range []*cell{r.b1, r.a1} {
+				r.wait(pairtest.Settled + time.Duration(random.IntN(20))*ms)
+				r.After(time.Duration(random.IntN(70_000))*time.Microsecond, func() { r.a.pair.strike(fault, random.IntN(5)) })
+				r.Await(2*second, "the UE reaches the target", func() bool {
+					if p.Cell() != to.GNB && p.Handovers == n {
+						p.Cell().HandOver(p.UE, to.GNB, nr.Completes) // it does nothing while one is under way
+					}
+					return p.Handovers > n
+				})
+			}
+			r.wait(pairtest.Settled)
+			hangUp()
+			r.requireCall(p, 250*ms)
+			r.requireNothingTwice(p)
+			r.requireUnbroken(p)
+			r.requireFairBills()
+		})
+	}
+}
+
+// This is TestProceduresThatCrossTakeovers with real pairs, whose turns may be lost whole, or leave late. `-seeds 20000` plays it at length.
+func TestProceduresThatCrossTheFaultsOfPairs(t *testing.T) {
+	for seed := range *chaosSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, random := newPairedRig(t, seed), rand.New(rand.NewPCG(seed, 0))
+			r.unprovenFor = 500 * ms
+			cells := []*cell{r.a1, r.a2, r.b1}
+			crowd := []*texter{r.texter(r.a1), r.texter(r.a1), r.texter(r.b1)}
+			addresses := []netip.Addr{crowd[0].Address, crowd[1].Address, crowd[2].Address}
+			for step := range 600 {
+				switch p := crowd[random.IntN(len(crowd))]; {
+				case step%125 == 20: // each pair has settled since its last
+					[]*site{r.a, r.b}[step/125%2].pair.strike(pairtest.Faults[random.IntN(len(pairtest.Faults))], random.IntN(20))
+				case random.IntN(40) == 0:
+					p.SendText(crowd[random.IntN(len(crowd))].number, fmt.Sprint(step), "", text.Terms{})
+				default:
+					r.act(random, p.phone, cells)
+				}
+				r.wait(time.Duration(random.IntN(9000)) * time.Microsecond)
+			}
+			r.wait(16 * second) // the UEs and gNBs have lost each other at will, and only their timers mend that
+			for i, p := range crowd {
+				r.requireNothingTwice(p.phone)
+				r.require(p.Address == addresses[i] && p.MMCause == 0, "it has lost its session: %v", p)
+				r.sendUp(p.phone, false)
+				r.Await(12*second, "it is served", p.Serving)
+				r.wait(100 * ms)
+				r.reach(p.phone, second)
+			}
+			r.requireFairBills()
+		})
+	}
+}
