@@ -137,7 +137,7 @@ func (p *paired) readN2() {
 // endTurn takes the place of the proxy's.
 func (p *paired) endTurn() {
 	t, written := p.latest, len(p.toGNBs)
-	t.edge.Proxy().KeepBooks()
+	t.edge.Proxy().KeepChanges()
 	counts, _ := binary.Append(nil, binary.LittleEndian, [2]uint32{uint32(t.read), uint32(written)}) // it has a fixed size
 	if store := t.machine.Store; !slices.Equal(store.Get(records.SCTPEndpoint, 0), counts) {
 		store.Put(records.SCTPEndpoint, 0, counts)

@@ -121,7 +121,7 @@ func (l *loop) send() {
 	l.dueAt = min(l.dueAt, l.edge.Proxy().FlushMesh(mono.Now()))
 	l.core.Flush() // the lab's may have more to say
 	toGNBs := l.endN2(mono.Now())
-	l.edge.Proxy().KeepBooks()
+	l.edge.Proxy().KeepChanges()
 	if l.gate != nil {
 		l.feed.Fill(&l.frame.Frame, l.records, l.gate.demand())
 	} else {

@@ -102,11 +102,16 @@ func (p *Proxy) keepState(u *ue, state []byte) {
 // Records returns those of KeepUEsIn. Until then it has some that nobody commits.
 func (p *Proxy) Records() *records.Store { return p.records }
 
-// EndTurn commits the records, once all else has put its own.
+// EndTurn is KeepChanges and the commit, for a caller that has no mirror to tell between the two.
 func (p *Proxy) EndTurn() {
+	p.KeepChanges()
+	p.records.Commit()
+}
+
+// KeepChanges puts all of the proxy's records that a turn has changed. It must precede each commit.
+func (p *Proxy) KeepChanges() {
 	p.keepTouched()
 	p.KeepBooks()
-	p.records.Commit()
 }
 
 // heldRecord is the downlink for which a UE is being paged. Later packets are not recorded, and are lost like those on their way.
