@@ -167,12 +167,12 @@ func (r *rig) moveThroughAnOutage(kind moveKind, o outage, fatalTurn int) (struc
 	return struck
 }
 
-// requireBilledOnlyIfHeard demands exact bills, but for the unproven packets of a source whose last turn or whose relay may have lost some.
+// requireBilledOnlyIfHeard demands exact bills, but for the unproven packets of a source whose relay may have lost some.
 func (r *rig) requireBilledOnlyIfHeard(o outage, balance uint64) {
 	billed := r.finalBills()
 	for i, p := range r.phones {
 		up, down, heard, spared := billed[p.IMSI][0], billed[p.IMSI][1], uint64(len(p.down.heard))*88, uint64(0)
-		if o.source && (o.lossy || r.a1.Forwards && !r.a1.Direct) {
+		if o.source && r.a1.Forwards && !r.a1.Direct {
 			spared = 10 * 88 // 40 ms of slow N3, and a round
 		}
 		most := heard

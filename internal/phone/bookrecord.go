@@ -18,7 +18,7 @@ import (
 //	rise          a count that names it, and has its unproven bytes; gNB, round. From level 5.
 //	next rise     kind | rounds since the rise before it | bytes, if its count and gNB are that one's. A late edge has many.
 //	borrowed rise a count that names it, and has its unproven bytes; its place in the source's verdict
-//	lent rise     kind | whether it is lost | whether it is borrowed | gNB, round or zero if it is proven
+//	lent rise     a count that names it, and has its bytes; those that are lost, gNB, round. Its kind says if it was borrowed.
 const (
 	countEntry = iota + 1
 	flowAccountEntry
@@ -27,6 +27,7 @@ const (
 	nextRiseEntry
 	borrowedEntry
 	lentEntry
+	lentOnEntry
 )
 
 // bookRecord is a phone's books, as they are read.
@@ -197,8 +198,10 @@ func readBooks(w words) (k bookRecord, sound bool) {
 			n := count(first)
 			n.Bytes = next()
 			k.borrowed = append(k.borrowed, riseMark{Count: n, round: next()})
-		case lentEntry:
-			k.lent = append(k.lent, lentMark{first&lentIsLost != 0, first&lentIsBorrowed != 0, uint32(first >> 32), next()})
+		case lentEntry, lentOnEntry:
+			n := count(first)
+			n.Bytes = next()
+			k.lent = append(k.lent, lentMark{n, next(), byte(first) == lentOnEntry, uint32(next()), next()})
 		case nextRiseEntry:
 			if len(k.rises) == 0 {
 				return k, false

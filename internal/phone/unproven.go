@@ -226,17 +226,27 @@ func (b *Beam) WriteOff(now mono.Time, i Index, path *Path, round uint64) {
 }
 
 func (p *phone) writeOff(lost func(rise) bool) {
+	p.relayed.unproven.noteLost(lost)
+	p.writeOffParts(func(r rise) uint64 {
+		if lost(r) {
+			return r.bytes
+		}
+		return 0
+	})
+}
+
+// writeOffParts takes so many bytes off each rise.
+func (p *phone) writeOffParts(lostOf func(rise) uint64) {
 	u := &p.relayed.unproven
-	if !slices.ContainsFunc(u.rises, lost) {
+	if !slices.ContainsFunc(u.rises, func(r rise) bool { return lostOf(r) > 0 }) {
 		return
 	}
-	for _, r := range u.rises {
-		if lost(r) {
-			p.uncount(r.count, r.bytes)
-		}
+	for i, r := range u.rises {
+		lost := lostOf(r)
+		p.uncount(r.count, lost)
+		u.rises[i].bytes -= lost
 	}
-	u.rises = slices.DeleteFunc(u.rises, lost)
-	u.noteLost(lost)
+	u.rises = slices.DeleteFunc(u.rises, func(r rise) bool { return r.bytes == 0 })
 	p.wallet.tellOfCredit(p)
 	p.outdate() // books can only raise a checkpoint's counts
 }
@@ -272,7 +282,7 @@ func (b *Beam) TakeBack(i Index, packet Undelivered) {
 // takeBack takes bytes off a count and off its latest rises, so that no write-off takes them off again.
 func (p *phone) takeBack(n *count, bytes uint64) {
 	p.uncount(n, bytes)
-	p.relayed.unproven.noteLost(rise.open) // a last state may have listed them
+	p.relayed.unproven.noteUnsent(n, bytes) // a last state may have listed them
 	rises := p.relayed.unproven.rises
 	for i := range slices.Backward(rises) {
 		if r := &rises[i]; r.count == n {

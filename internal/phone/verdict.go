@@ -12,13 +12,11 @@ import (
 // lists them as unproven. The target keeps them out of its reports, as it does its own, until the source sends its verdict on them.
 // spec/verdicts.pml is the model.
 
-// Verdict says of each unproven rise in a last state whether it was lost. So were those that it leaves out.
-type Verdict []bool
+// Verdict says of each unproven rise in a last state how many of its bytes were lost. Those that it leaves out were lost whole.
+type Verdict []uint64
 
 // Code implements wire.Coder.
-func (v *Verdict) Code(c *wire.Codec) {
-	wire.List(c, (*[]bool)(v), func(lost *bool, c *wire.Codec) { c.Bool(lost) })
-}
+func (v *Verdict) Code(c *wire.Codec) { wire.Ints(c, (*[]uint64)(v)) }
 
 // verdicts is the verdict that a phone owes its target, and the one that it awaits from its source.
 type verdicts struct {
@@ -33,7 +31,20 @@ type verdicts struct {
 
 func (v *verdicts) noteLost(lost func(rise) bool) {
 	for i, r := range v.lent {
-		v.lost[i] = v.lost[i] || lost(r)
+		if lost(r) {
+			v.lost[i] = r.bytes
+		}
+	}
+}
+
+// noteUnsent follows the taking back of a count's latest bytes.
+func (v *verdicts) noteUnsent(n *count, bytes uint64) {
+	for i, r := range slices.Backward(v.lent) {
+		if r.count == n && r.open() && r.path != v.source {
+			part := min(r.bytes-v.lost[i], bytes)
+			v.lost[i] += part
+			bytes -= part
+		}
 	}
 }
 
@@ -70,7 +81,7 @@ func (b *Beam) Verdict(now mono.Time, i Index, hurry bool) (v Verdict, final boo
 	}
 	u := &p.relayed.unproven
 	for at, r := range u.lent {
-		if r.open() && !u.lost[at] {
+		if r.open() && u.lost[at] < r.bytes {
 			return nil, false
 		}
 	}
@@ -151,7 +162,19 @@ func (b *Beam) TakeVerdict(now mono.Time, i Index, v Verdict) {
 	if source == nil {
 		return
 	}
-	p.writeOff(func(r rise) bool { return r.path == source && (r.round > uint64(len(v)) || v[r.round-1]) })
+	lostOf := func(r rise) uint64 {
+		switch {
+		case r.path != source:
+			return 0
+		case r.round > uint64(len(v)):
+			return r.bytes
+		}
+		return min(v[r.round-1], r.bytes)
+	}
+	for i, r := range u.lent { // the phone may have gone on to a third edge
+		u.lost[i] = max(u.lost[i], lostOf(r))
+	}
+	p.writeOffParts(lostOf)
 	source.Settled, u.source, u.held = source.Asked, nil, nil
 	p.noteBooks()
 	if p.state == served {
@@ -163,12 +186,12 @@ func (b *Beam) TakeVerdict(now mono.Time, i Index, v Verdict) {
 
 // lentMark is a rise of a last state. Its round counts from the edge's first process, unless it is borrowed.
 type lentMark struct {
-	lost, borrowed bool
-	gnb            uint32
-	round          uint64 // zero if it is proven
+	session.Count
+	lost     uint64
+	borrowed bool
+	gnb      uint32
+	round    uint64 // zero if it is proven
 }
-
-const lentIsLost, lentIsBorrowed = 1 << 8, 1 << 9
 
 func (p *phone) appendVerdicts(w words) words {
 	u := &p.relayed.unproven
@@ -179,16 +202,18 @@ func (p *phone) appendVerdicts(w words) words {
 		}
 	}
 	for i, r := range u.lent {
-		switch {
-		case u.lost[i] || r.inDoubt():
-			w = w.with(lentEntry | lentIsLost).with(0)
-		case r.proven():
-			w = w.with(lentEntry).with(0)
-		case r.path == u.source:
-			w = w.with(lentEntry | lentIsBorrowed).with(r.round)
-		default:
-			w = w.with(lentEntry | uint64(r.path.GNB)<<32).with(r.path.Before + r.round)
+		m := lentMark{lost: u.lost[i], borrowed: r.path == u.source, gnb: r.path.GNB, round: r.path.Before + r.round}
+		if r.proven() {
+			m.round = 0
 		}
+		if r.inDoubt() {
+			m.lost = r.bytes
+		}
+		kind, name := uint64(lentEntry), r.named()
+		if m.borrowed {
+			kind = lentOnEntry
+		}
+		w = w.withCount(kind, &name).with(m.lost).with(uint64(m.gnb)).with(m.round)
 	}
 	return w
 }
@@ -212,7 +237,10 @@ func (p *phone) inheritBorrowed(marks []riseMark) {
 func (p *phone) inheritLent(marks []lentMark, reopen Reopen) {
 	u := &p.relayed.unproven
 	for _, m := range marks {
-		r := rise{path: &Path{}} // proven
+		r := rise{count: &count{Count: m.Count}, path: &Path{}, bytes: m.Bytes} // proven
+		if at := slices.IndexFunc(p.usage.counts, func(n *count) bool { return n.Same(m.Count) }); at >= 0 {
+			r.count = p.usage.counts[at]
+		}
 		if m.borrowed && u.source != nil {
 			r.path, r.round = u.source, m.round
 		} else if path := reopen(m.gnb, m.round); path != nil && !m.borrowed {
