@@ -45,12 +45,17 @@ func (e *Edge) hear(u *ue, event *proxy.Event) {
 	case proxy.Challenged:
 		e.challenged(u, event.RAND, event.AUTN)
 	case proxy.Authenticated:
+		e.noteSubscriber(u, event.IMSI)
 		e.keyed(u, event.KAMF)
 	case proxy.Attached, proxy.Changed:
 		e.profileChanged(u, event)
 	case proxy.Ended:
 		e.unsetPhone(u)
+		mayHaveSuccessor := u.registered && event.Cause == session.CauseSessionGone
 		e.ended(u, event.Cause)
+		if mayHaveSuccessor {
+			e.lookForSuccessor(u, event.IMSI)
+		}
 	case proxy.Waiting:
 		u.waiting = e.proxy.Waiting(u.phone)
 		e.packetWaits(u)

@@ -23,6 +23,7 @@ func (e *Edge) deregistered(u *ue, m *nas.DeregReqUEOrig) {
 type ending struct {
 	cause         uint8 // a 5GMM cause, or zero
 	registerAgain bool
+	superseded    bool // its subscriber has registered afresh
 }
 
 // end deregisters a UE from the network's side (TS 24.501 5.5.2.3). Its packets stop at once; an idle UE is paged to be told.
@@ -41,11 +42,14 @@ func (e *Edge) end(u *ue, why ending) {
 	e.dropPhone(u)
 	e.unplanMove(u)
 	e.finish(u)
-	if u.conn == nil {
+	switch {
+	case u.conn != nil:
+		e.tellEnding(u)
+	case why.registerAgain:
+		e.after(&u.paging, successorWait, func() { e.page(u) })
+	default:
 		e.page(u)
-		return
 	}
-	e.tellEnding(u)
 }
 
 // barSettles is how long a bar stands before it costs its UE the session. A core that has been cut off tells of

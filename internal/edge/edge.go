@@ -65,8 +65,9 @@ type Edge struct {
 	byDownlink   map[n2.Tunnel]*connection
 	byPhone      map[proxy.UE]*ue
 	byTMSI       map[n2.TMSI][]*ue
-	residents    []*ue // those that are registered
-	unclaimed    []*ue // see unclaimed.go
+	bySubscriber map[session.IMSI]*ue // see successors.go
+	residents    []*ue                // those that are registered
+	unclaimed    []*ue                // see unclaimed.go
 	dormants     map[session.ID]*dormant
 	dormantNames map[n2.TMSI][]*dormant
 	fetches      map[n2.TMSI][]*fetch
@@ -122,6 +123,7 @@ func New(cfg mesh.Config, core udp.Sender, out Output) (*Edge, error) {
 		callers:      map[session.Address]*ue{},
 		visits:       map[string]int{},
 		byTMSI:       map[n2.TMSI][]*ue{},
+		bySubscriber: map[session.IMSI]*ue{},
 		search:       search{byName: map[n2.TMSI]*untold{}},
 		openings:     openings{byName: map[n2.TMSI]*opening{}, sought: map[n2.TMSI]struct{}{}},
 		plan:         plan{lines: map[session.NodeID]*line{}, cameAt: map[session.NodeID]mono.Time{}},

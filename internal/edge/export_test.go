@@ -37,7 +37,7 @@ func (e *Edge) Holds() string {
 	if e.search.pacer.runs() {
 		timers--
 	}
-	counts := [...]int{len(e.connections), e.tunnels.Len(), len(e.byDownlink), len(e.byPhone), len(e.byTMSI), timers, len(e.dormants), len(e.dormantNames), len(e.fetches), e.registering, len(e.residents), e.census.connected, e.census.sessions, len(e.entrance.queue), e.records().Len(records.Dismissed)}
+	counts := [...]int{len(e.connections), e.tunnels.Len(), len(e.byDownlink), len(e.byPhone) + len(e.bySubscriber), len(e.byTMSI), timers, len(e.dormants), len(e.dormantNames), len(e.fetches), e.registering, len(e.residents), e.census.connected, e.census.sessions, len(e.entrance.queue), e.records().Len(records.Dismissed)}
 	if counts == [len(counts)]int{} {
 		return ""
 	}

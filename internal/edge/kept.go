@@ -56,7 +56,7 @@ func (r *record) Code(c *wire.Codec) {
 	c.Flags(&r.renamed, &r.paged, &r.modified)
 	if wire.Optional(c, &r.ending) {
 		wire.Int(c, &r.ending.cause)
-		c.Bool(&r.ending.registerAgain)
+		c.Flags(&r.ending.registerAgain, &r.ending.superseded)
 	}
 	r.handover.Code(c)
 	wire.Int(c, &r.procedure)

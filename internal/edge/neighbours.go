@@ -142,6 +142,8 @@ func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 		if c := e.connection(note.conn); c != nil && c.fetch != nil && !c.fetch.rescue.isUnderWay(e.now) {
 			e.fetchAnswered(c.fetch, from, note)
 		}
+	case *successorNote:
+		e.successorNoted(from, note)
 	case *pageNote:
 		for _, g := range e.gnbs {
 			e.pageAt(g, note)

@@ -71,7 +71,8 @@ type ue struct {
 	context
 	hasPhone    bool
 	sessionID   session.ID
-	attached    bool // its core has served it, since it came to this process
+	imsi        session.IMSI // if it has registered with this process
+	attached    bool         // its core has served it, since it came to this process
 	service     session.Service
 	noCredit    bool
 	barred      bool
@@ -268,7 +269,8 @@ func (e *Edge) forgetBecause(u *ue, cause n2.Cause) {
 		return
 	}
 	u.gone = true
-	if u.registered && u.ending != nil {
+	e.forgetSubscriber(u)
+	if u.registered && u.ending != nil && !u.ending.superseded {
 		e.searchFor(&u.context)
 	}
 	e.abandonDeparture(u)

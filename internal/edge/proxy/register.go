@@ -126,7 +126,7 @@ func (p *Proxy) end(u *ue, cause session.Cause) {
 	if u.phase == registering {
 		p.figures[registrationsRefused]++
 	}
-	p.emit(u, Event{Kind: Ended, Cause: cause})
+	p.emit(u, Event{Kind: Ended, Cause: cause, IMSI: u.imsi})
 	p.letGo(u, cause)
 }
 
