@@ -3,8 +3,6 @@ package edge
 import (
 	"time"
 
-	nas "github.com/free5gc/nas/message"
-
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
 	"baton/internal/model/session"
@@ -29,10 +27,10 @@ type connection struct {
 	onlyUpdates bool
 	// inContext is the sessions that the request which gave it the key also asked for.
 	inContext    session.Networks
-	notAdmitted  session.Networks                         // by its gNB, as a handover's target
-	askedAgain   session.Networks                         // see activateAgain
-	establishing [session.NetworkCount]*nas.PDUSessEstReq // the UE's request for a new session, until the gNB has set that up
-	setups       []n2.SessionID                           // of the PDU Session Resource Setup Requests that the gNB has yet to answer
+	notAdmitted  session.Networks                      // by its gNB, as a handover's target
+	askedAgain   session.Networks                      // see activateAgain
+	establishing [session.NetworkCount]*sessionRequest // the UE's request for a new session, until the gNB has set that up
+	setups       []n2.SessionID                        // of the PDU Session Resource Setup Requests that the gNB has yet to answer
 	timer        timer
 	// settling holds the downlink of a UE that has answered a page, until settleBy at the latest.
 	settling bool

@@ -4,8 +4,6 @@ import (
 	"net/netip"
 	"slices"
 
-	nas "github.com/free5gc/nas/message"
-
 	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
 	"baton/internal/edge/proxy"
@@ -167,7 +165,7 @@ func (r *connectionRecord) Code(c *wire.Codec) {
 	wire.Int(c, &conn.askedAgain)
 	for n := range conn.establishing {
 		if wire.Optional(c, &conn.establishing[n]) {
-			codeSessionRequest(c, conn.establishing[n])
+			conn.establishing[n].Code(c)
 		}
 	}
 	wire.Ints(c, &conn.setups)
@@ -188,12 +186,6 @@ func (r *connectionRecord) Code(c *wire.Codec) {
 	if wire.Optional(c, &r.registration) {
 		r.registration.code(c)
 	}
-}
-
-// codeSessionRequest codes what a rejection needs of a request that has been accepted.
-func codeSessionRequest(c *wire.Codec, m *nas.PDUSessEstReq) {
-	wire.Int(c, &m.PDUSessId)
-	wire.Int(c, &m.PTI)
 }
 
 func codeFirstMessage(c *wire.Codec, message **n2.InitialUEMessage) {

@@ -22,7 +22,7 @@ type layout struct {
 var layouts = map[nas.MsgType]layout{
 	nas.MsgTypeRegReq:            {4, true, []byte{nas.RegReqIEIUESecCapability, nas.RegReqIEIUplinkDataStatus, nas.RegReqIEIPDUSessStatus, nas.RegReqIEIUpdateType5GS, nas.RegReqIEINASMsgCntr}},
 	nas.MsgTypeSvcReq:            {4, true, []byte{nas.SvcReqIEIUplinkDataStatus, nas.SvcReqIEIPDUSessStatus, nas.SvcReqIEINASMsgCntr}},
-	nas.MsgTypeULNASTransport:    {4, true, []byte{nas.ULNASTransportIEIReqType, nas.ULNASTransportIEIDNN}},
+	nas.MsgTypeULNASTransport:    {4, true, []byte{nas.ULNASTransportIEIReqType, nas.ULNASTransportIEISNSSAI, nas.ULNASTransportIEIDNN}},
 	nas.MsgTypeAuthRsp:           {3, false, []byte{nas.AuthRspIEIAuthRspParam}},
 	nas.MsgTypeAuthFailure:       {4, false, []byte{nas.AuthFailureIEIAuthFailureParam}},
 	nas.MsgTypeDeregReqUEOrig:    {fixed: 4, listed: true},
@@ -34,7 +34,7 @@ var layouts = map[nas.MsgType]layout{
 	nas.MsgTypeSecModeRej:        {fixed: 4},
 	nas.MsgTypeStatus5GMM:        {fixed: 4},
 
-	nas.MsgTypePDUSessEstReq:      {6, false, []byte{nas.PDUSessEstReqIEIPDUSessType}},
+	nas.MsgTypePDUSessEstReq:      {6, false, []byte{nas.PDUSessEstReqIEIPDUSessType, nas.PDUSessEstReqIEISSCMode, nas.PDUSessEstReqIEIAlwaysonPDUSessReq}},
 	nas.MsgTypePDUSessModReq:      {fixed: 4},
 	nas.MsgTypePDUSessModComplete: {fixed: 4},
 	nas.MsgTypePDUSessModCmdRej:   {fixed: 5},

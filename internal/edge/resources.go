@@ -148,7 +148,7 @@ func (e *Edge) notActivated(u *ue, n session.Network) {
 	e.proxy.NoteRefusal(e.now, u.phone, session.CauseGNBResources)
 	e.closeTunnels(c, n.Set())
 	if request != nil {
-		e.say(u, e.wrapped(id, &nas.PDUSessEstRej{PDUSessId: id, PTI: request.PTI, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}))
+		e.say(u, e.wrapped(id, &nas.PDUSessEstRej{PDUSessId: id, PTI: request.transaction, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}))
 		e.releaseSession(u, n, 0, cause)
 		return
 	}

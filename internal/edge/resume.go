@@ -80,7 +80,7 @@ func (e *Edge) awaitAnswer(u *ue) {
 	if p == noProcedure {
 		return
 	}
-	e.after(&u.timer, nasWait, func() {
+	e.after(&u.timer, p.wait(), func() {
 		e.finish(u)
 		switch p {
 		case identifying:

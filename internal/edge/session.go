@@ -3,6 +3,7 @@ package edge
 import (
 	"cmp"
 	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"math"
@@ -13,6 +14,7 @@ import (
 	"github.com/free5gc/nas/ie"
 	nas "github.com/free5gc/nas/message"
 
+	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
 	"baton/internal/model/federation"
 	"baton/internal/model/session"
@@ -132,13 +134,24 @@ func (e *Edge) wrapped(id uint8, m nas.Message) *nas.DLNASTransport {
 
 // establish is PDU session establishment (TS 24.501 6.4.1, TS 23.502 4.3.2.2).
 func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq) {
+	id, network := n2.SessionID(m.PDUSessId), e.networkAskedFor(outer)
+	if pending := u.conn.establishing[network]; pending != nil && pending.id == m.PDUSessId && pending.transaction == m.PTI {
+		return // a repeat, which has crossed the accept
+	}
+	if outer.SNSSAI != nil && network != session.SOS && !e.network.isSlice(outer.SNSSAI) {
+		e.returnRequest(u, outer, m.PDUSessId)
+		return
+	}
 	if cause := e.whyNoSession(u, outer, m); cause != 0 {
 		e.counters[SessionsRejected]++
-		e.say(u, e.wrapped(m.PDUSessId, &nas.PDUSessEstRej{PDUSessId: m.PDUSessId, PTI: m.PTI, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}))
+		reject := &nas.PDUSessEstRej{PDUSessId: m.PDUSessId, PTI: m.PTI, Cause5GSM: smCause(cause), BackoffTimerValue: retryAfter(cause)}
+		if cause == ie.Cause5GSM_NotSupportedSSCMode {
+			reject.AllowedSSCMode = &ie.AllowedSSCMode{SSC1: 1}
+		}
+		e.say(u, e.wrapped(m.PDUSessId, reject))
 		e.proxy.NoteRefusal(e.now, u.phone, e.refusalOf(u, cause))
 		return
 	}
-	id, network := n2.SessionID(m.PDUSessId), e.networkAskedFor(outer)
 	if network == session.SOS {
 		e.counters[EmergencySessions]++
 	}
@@ -152,17 +165,52 @@ func (e *Edge) establish(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstReq)
 	s.signalling = network != session.Internet && e.topology.HasIMS()
 	e.steer(u)
 	e.counters[SessionsEstablished]++
-	e.acceptSession(u, network, m)
+	e.acceptSession(u, network, &sessionRequest{
+		id: m.PDUSessId, transaction: m.PTI, ipcp: slices.Clone(ipcpIn(outer.PayloadCntr.Contents)),
+		dualStack: m.PDUSessType != nil && m.PDUSessType.Value == ie.PDUSessType_IPv4v6,
+		alwaysOn:  m.AlwaysonPDUSessReq != nil && m.AlwaysonPDUSessReq.APSR,
+	})
+}
+
+// sessionRequest is what the answer needs of a UE's request for a PDU session.
+type sessionRequest struct {
+	id, transaction     uint8
+	dualStack, alwaysOn bool
+	ipcp                []byte
+}
+
+// Code implements wire.Coder.
+func (r *sessionRequest) Code(c *wire.Codec) {
+	wire.Int(c, &r.id)
+	wire.Int(c, &r.transaction)
+	c.Flags(&r.dualStack, &r.alwaysOn)
+	c.Bytes(&r.ipcp)
+}
+
+// isSlice reports whether a UE has asked for the network's slice.
+func (n *network) isSlice(asked *ie.SNSSAI) bool {
+	sd, err := hex.DecodeString(asked.SD)
+	return err == nil && n.hasSlice(n2.Slice{SST: asked.SST, SD: sd})
+}
+
+// returnRequest sends a request for a slice that the UE is not allowed back to it (TS 24.501 5.4.5.2.5).
+func (e *Edge) returnRequest(u *ue, outer *nas.ULNASTransport, id uint8) {
+	e.counters[SessionsRejected]++
+	e.say(u, &nas.DLNASTransport{
+		PayloadCntrType: outer.PayloadCntrType, PayloadCntr: &ie.PayloadCntr{Pct: ie.PayloadCntrType_N1SMInfo, Contents: outer.PayloadCntr.Contents},
+		PDUSessID: &ie.PDUSessId2{Value: id}, Cause5GMM: mmCause(ie.Cause5GMM_PayloadWasNotForwarded),
+	})
+	e.proxy.NoteRefusal(e.now, u.phone, session.CauseSessionRequest)
 }
 
 // acceptSession asks the gNB for a new session's resources, and has it pass the accept on.
-func (e *Edge) acceptSession(u *ue, network session.Network, m *nas.PDUSessEstReq) {
-	const sscMode1, lowestPrecedence = 1, 255
+func (e *Edge) acceptSession(u *ue, network session.Network, m *sessionRequest) {
+	const lowestPrecedence = 255
 	n, s := &e.network, &u.sessions[network]
 	everything := ie.PacketFilter{Dir: ie.PFD_BiDir, Id: 1, Contents: ie.PacketFilterContents{MatchAll: true, RemoteAddr: "any", LocalAddr: "any"}}
 	accept := &nas.PDUSessEstAccept{
-		PDUSessId: m.PDUSessId, PTI: m.PTI,
-		SelectedPDUSessType: &ie.PDUSessType{Value: ie.PDUSessType_IPv4}, SelectedSSCMode: &ie.SSCMode{Mode: sscMode1},
+		PDUSessId: m.id, PTI: m.transaction,
+		SelectedPDUSessType: &ie.PDUSessType{Value: ie.PDUSessType_IPv4}, SelectedSSCMode: &ie.SSCMode{Mode: ie.SSCMODE1},
 		AuthoQosRules: &ie.QosRules{Rules: []ie.QosRule{{
 			RuleId: uint8(n2.DataFlow), OpCode: ie.OpCode_CreateNewQosRule, IsDefaultDQR: true,
 			Precedence: lowestPrecedence, QFI: uint8(n2.DataFlow), PktFilterList: []ie.PacketFilter{everything},
@@ -172,11 +220,14 @@ func (e *Edge) acceptSession(u *ue, network session.Network, m *nas.PDUSessEstRe
 		PDUAddr:           &ie.PDUAddr{IPv4: s.address.Addr().AsSlice()},
 		SNSSAI:            &n.nasSlice,
 	}
-	if m.PDUSessType != nil && m.PDUSessType.Value == ie.PDUSessType_IPv4v6 {
+	if m.dualStack {
 		accept.Cause5GSM = smCause(ie.Cause5GSM_PDUSessTypeIpv4OnlyAllowed)
 	}
+	if m.alwaysOn { // it is told that it is not (TS 24.501 6.4.1.3)
+		accept.AlwaysonPDUSessInd = &ie.AlwaysonPDUSessInd{}
+	}
 	u.conn.establishing[network] = m
-	e.activate(u, network, e.sealed(u, e.wrapped(m.PDUSessId, e.configured(accept, network))))
+	e.activate(u, network, e.sealed(u, e.wrapped(m.id, e.configured(accept, network, m.ipcp))))
 }
 
 // networkAskedFor returns the network of a request for a session.
@@ -196,12 +247,13 @@ type configured struct {
 	dnn        string
 	mtu        uint16
 	dns, pcscf []netip.Addr
+	ipcp       []byte // the UE's request, if any
 }
 
 // configured tells a session with an address of its own only of the DNS servers that it can reach.
-func (e *Edge) configured(accept *nas.PDUSessEstAccept, n session.Network) configured {
+func (e *Edge) configured(accept *nas.PDUSessEstAccept, n session.Network, ipcp []byte) configured {
 	t, access := e.topology, &e.network.access
-	m := configured{PDUSessEstAccept: accept, dnn: access.DNN, mtu: access.MTU, dns: access.DNS}
+	m := configured{PDUSessEstAccept: accept, dnn: access.DNN, mtu: access.MTU, dns: access.DNS, ipcp: ipcp}
 	if n == session.Internet || !t.HasIMS() {
 		return m
 	}
@@ -226,10 +278,12 @@ func (m configured) MarshalBinary() ([]byte, error) {
 	for _, server := range m.dns {
 		options = append(append(options, 0, dnsServer, 4), server.AsSlice()...)
 	}
+	address, _ := netip.AddrFromSlice(m.PDUAddr.IPv4)
+	options = appendIPCPAnswers(options, m.ipcp, address, m.dns)
 	b, errAccept := m.PDUSessEstAccept.MarshalBinary()
 	dnn, errDNN := (&ie.DNN{Value: m.dnn}).MarshalBinary()
 	return slices.Concat(
-		b, []byte{nas.PDUSessEstAcceptIEIExtendedProtCfgOpts, 0, byte(len(options))}, options,
+		b, []byte{nas.PDUSessEstAcceptIEIExtendedProtCfgOpts, byte(len(options) >> 8), byte(len(options))}, options,
 		[]byte{nas.PDUSessEstAcceptIEIDNN, byte(len(dnn))}, dnn,
 	), errors.Join(errAccept, errDNN)
 }
@@ -256,6 +310,8 @@ func (e *Edge) whyNoSession(u *ue, outer *nas.ULNASTransport, m *nas.PDUSessEstR
 		return ie.Cause5GSM_PDUSessTypeIpv4OnlyAllowed
 	case kind != ie.PDUSessType_IPv4 && kind != ie.PDUSessType_IPv4v6:
 		return ie.Cause5GSM_UnknownPDUSessType
+	case m.SSCMode != nil && !emergency && m.SSCMode.Mode%3 != ie.SSCMODE1: // 4 to 6 stand for 1 to 3 (TS 24.501 9.11.4.16)
+		return ie.Cause5GSM_NotSupportedSSCMode
 	case e.whyNotServed(u) != 0:
 		return e.whyNotServed(u)
 	case u.sessions[network].exists() && u.sessions[network].id != n2.SessionID(m.PDUSessId) && !emergency:

@@ -63,8 +63,10 @@ var sessionStories = []story{
 	}},
 	{"a session that is asked for twice at once gets its packets on the second tunnel", func(r *rig) {
 		p := r.served(r.a1)
-		for range 2 {
-			p.SendProtected(sessionRequest(r))
+		for transaction := range byte(2) {
+			request := sessionRequest(r)
+			request.PayloadCntr.Contents[2] += transaction
+			p.SendProtected(request)
 		}
 		r.wait(second)
 		r.ping(p)

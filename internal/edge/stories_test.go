@@ -104,7 +104,7 @@ func dissect(t *testing.T, messages []byte, headers ...string) string {
 func TestTsharkFindsNothingMalformed(t *testing.T) {
 	c := &capture{seen: map[string]bool{}}
 	t.Run("stories", func(t *testing.T) {
-		play(t, slices.Concat(gnbStories, registrationStories, sessionStories, idleStories, handoverStories, failureStories, overloadStories, smsStories, ueStories, conformanceStories), federation.Access{NullCiphering: true, SD: "00a1b2"}, c)
+		play(t, slices.Concat(gnbStories, registrationStories, sessionStories, idleStories, handoverStories, failureStories, overloadStories, smsStories, ueStories, conformanceStories, requestStories), federation.Access{NullCiphering: true, SD: "00a1b2"}, c)
 	})
 	shown := dissect(t, c.n2.Bytes(), "-S", "38412,38412,60") + dissect(t, c.n3.Bytes(), "-u", "2152,2152")
 	for _, want := range []string{
@@ -118,6 +118,7 @@ func TestTsharkFindsNothingMalformed(t *testing.T) {
 		"SMS over NAS: Allowed", "CP-ACK", "RP-DATA (Network to MS)", "RP-ACK (Network to MS)", "RP-ERROR (Network to MS)", "SMS-DELIVER", "SMS-STATUS REPORT",
 		"Gale warning {€}", "шторм", "Concatenated short messages", "Short message received by the SME", "Not obtainable",
 		"Echo request", "Echo response", "Error indication", "End Marker", "QoS Flow Identifier (QFI): 2", "5QI: 1", "IPv4 link MTU size: ", dns.Prev().String(), dns.String(), "DNN: internet",
+		"Configuration Nak", "Secondary DNS Address: " + dns.String(), "Configuration Reject", "Always-on PDU session: not allowed", "Not supported SSC mode", "Payload was not forwarded",
 	} {
 		if !strings.Contains(strings.ToLower(shown), strings.ToLower(want)) {
 			t.Errorf("tshark saw no %q", want)

@@ -141,12 +141,16 @@ const (
 	deregistering
 )
 
-// The network's NAS timers, T3522 to T3592, are all 6 s or more, and each message is sent five times (TS 24.501 10.2, 10.3).
-// That holds for satellites in low orbit too.
-const (
-	nasWait  = 6 * time.Second
-	nasTries = 5
-)
+// Each NAS message is sent five times (TS 24.501 10.2, 10.3). Its timer is the standard's, which holds for satellites in low orbit too.
+const nasTries = 5
+
+// wait returns a procedure's timer: T3591 or T3592 for a session, and otherwise one of T3522 to T3570.
+func (p procedure) wait() time.Duration {
+	if p == modifying || p == releasingSession {
+		return 16 * time.Second
+	}
+	return 6 * time.Second
+}
 
 // begin starts a procedure: it calls send now, and again while there is no answer, and at last giveUp.
 func (e *Edge) begin(u *ue, p procedure, send, giveUp func()) {
@@ -162,7 +166,7 @@ func (e *Edge) begin(u *ue, p procedure, send, giveUp func()) {
 			return
 		}
 		tries++
-		e.after(&u.timer, nasWait, try)
+		e.after(&u.timer, p.wait(), try)
 		send()
 	}
 	try()

@@ -50,6 +50,8 @@ type UE struct {
 	Lingers func() time.Duration
 	// OnPacket is given each IP packet that it receives, and does not keep it. It may be nil.
 	OnPacket func(packet []byte)
+	// OnSessionMessage is given each 5GSM message that it hears, and its coding. It may be nil.
+	OnSessionMessage func(m nas.Message, coded []byte)
 	// OnEvent is told what happens to it. It may be nil, and must not call the UE's procedures.
 	OnEvent func(Event)
 	Texting

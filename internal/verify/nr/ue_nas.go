@@ -63,6 +63,9 @@ func (u *UE) hear(pdu []byte) {
 	case *nas.Status5GMM:
 		u.MMCause = m.Cause5GMM.Value
 	case *nas.DLNASTransport:
+		if m.Cause5GMM != nil { // its own message has come back
+			u.MMCause = m.Cause5GMM.Value
+		}
 		if m.PayloadCntrType.Value == ie.PayloadCntrType_SMS {
 			u.hearSMS(m.PayloadCntr.Contents)
 		} else {

@@ -217,6 +217,9 @@ func (u *UE) hearSession(b []byte) {
 	}
 	id := b[1]
 	s := u.session(id)
+	if u.OnSessionMessage != nil {
+		u.OnSessionMessage(inner, b)
+	}
 	if s == nil {
 		s = &PDUSession{} // one that it has given up, or that a test has made up
 		defer func() { u.SMCause = cmp.Or(s.SMCause, u.SMCause) }()
