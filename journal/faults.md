@@ -931,3 +931,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1827 | A UE whose session ended because its subscriber had registered afresh was paged under its old name for an hour, through every edge. The home has dropped the old session by the time that an edge asks, and so cannot say why it ended. A note to all edges at each registration would cost every registration. | Fixed: the old edge asks the others once, by IMSI. A name that is only on disk still gets two pages after its UE has answered, since nothing links it to the new registration. | `TestAUEThatHasRegisteredAfreshIsNotPagedUnderItsOldName` |
 | 1829 | A request for DNS servers by IPCP got no answer by IPCP. Open5GS answers with Configure-Ack; RFC 1877 gives the addresses in Configure-Nak, and so does the edge. | Fixed | `TestWhatASessionRequestMayAskFor` |
 | 1832 | A repeated session request drew Setup, Release and Setup. An always-on request got no indication, another SSC mode or slice was silently replaced, and T3591 and T3592 were 6 s. | Fixed | `TestWhatASessionRequestMayAskFor` |
+| 1833 | [Nothing showed how full an edge was](how-full-an-edge-is.md) | Fixed | `TestHowFullALoopIs`, `TestAnOverloadedEdgeIsAProblem` |

@@ -132,12 +132,16 @@ func printEdges(cmd *cobra.Command, edges []model.EdgeStatus) error {
 		return nil
 	}
 	var t table
-	t.row("EDGE", "CORE", "STATE", "GNBS", "UES", "CONNECTED", "SESSIONS")
+	t.row("EDGE", "CORE", "STATE", "GNBS", "UES", "CONNECTED", "SESSIONS", "BUSY")
 	for _, e := range edges {
 		if r := e.Report; r != nil {
-			t.row(e.Name, e.Core, "up", fmt.Sprintf("%d/%d", r.GNBsUp(), len(r.GNBs)), count(r.Registered), count(r.Connected), count(r.Sessions))
+			state := "up"
+			if r.Load.Overloaded {
+				state = "overloaded"
+			}
+			t.row(e.Name, e.Core, state, fmt.Sprintf("%d/%d", r.GNBsUp(), len(r.GNBs)), count(r.Registered), count(r.Connected), count(r.Sessions), fmt.Sprintf("%d%%", r.Load.BusyPercent))
 		} else {
-			t.row(e.Name, e.Core, "silent", "", "", "", "")
+			t.row(e.Name, e.Core, "silent", "", "", "", "", "")
 		}
 	}
 	if err := say(cmd, ""); err != nil {
@@ -194,6 +198,9 @@ func diagnoseEdges(t *federation.Topology, status model.Status) (troubles, notes
 			troubles = append(troubles, fmt.Sprintf("%s has no mirror, so its calls would end with its machine: %s", t.Core(id.Core()).Name, cmp.Or(e.Report.Unmirrored, "the first copy is under way")))
 		} else if len(e.Members) == 0 && !t.Node(id).Address.Addr().IsLoopback() {
 			notes = append(notes, fmt.Sprintf("%s has no mirror, so its calls would end with its machine; docs/guides/gnb.md says how to add one", e.Name))
+		}
+		if e.Report.Load.Overloaded {
+			troubles = append(troubles, fmt.Sprintf("%s is overloaded, so its calls lose frames; give it a processor of its own, or give %s another edge", e.Name, e.Core))
 		}
 		if e.Report.Revision < t.Revision {
 			troubles = append(troubles, fmt.Sprintf("%s goes by an earlier federation file; if that lasts, see its log", e.Name))

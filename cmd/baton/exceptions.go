@@ -30,7 +30,9 @@ func keepExceptions(t *federation.Topology, status model.Status, troubles, notes
 		notes = append(notes, fmt.Sprintf("--all also lists the %d gateway nodes that are up", all-len(status.Gateways)))
 	}
 	if all := len(status.Edges); all > mostLines {
-		status.Edges = slices.DeleteFunc(slices.Clone(status.Edges), func(e model.EdgeStatus) bool { return e.Report != nil && (len(e.Members) == 0 || e.Report.HasMirror()) })
+		status.Edges = slices.DeleteFunc(slices.Clone(status.Edges), func(e model.EdgeStatus) bool {
+			return e.Report != nil && !e.Report.Load.Overloaded && (len(e.Members) == 0 || e.Report.HasMirror())
+		})
 		notes = append(notes, fmt.Sprintf("--all also lists the %d edges that are up", all-len(status.Edges)))
 	}
 	if all := len(troubles); all > mostLines {

@@ -10,6 +10,7 @@ import (
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/operator/api/model"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
 )
 
 // Bug 332.
@@ -48,6 +49,26 @@ func TestAnEdgeIsCalledDownOnlyByACoreThatAnswers(t *testing.T) {
 		})
 		if len(troubles)+len(notes) != 1 || (len(troubles) == 1) != (leader != nil) {
 			t.Errorf("with the leader %v, the troubles are %q and the notes %q", leader, troubles, notes)
+		}
+	}
+}
+
+// Bug 1833.
+func TestAnOverloadedEdgeIsATrouble(t *testing.T) {
+	f := federationtest.File(64, federationtest.Core{Kind: federation.Ground, Shards: 1, Replicas: 3})
+	core := f.Cores[0]
+	edge := federationtest.AddEdge(&f, core.ID, 1)
+	topology, err := federation.New(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, load := range []peer.EdgeLoad{{BusyPercent: 85}, {BusyPercent: 40, Overloaded: true}} {
+		troubles, _ := diagnoseEdges(topology, model.Status{
+			Shards: []model.ShardStatus{{Leader: &admin.NodeStatus{Node: core.ID.Shard(0).Node(0)}}},
+			Edges:  []model.EdgeStatus{{Name: topology.NodeName(edge), Core: core.Name, Report: &peer.EdgeReport{Revision: topology.Revision, Load: load}}},
+		})
+		if (len(troubles) == 1) != load.Overloaded {
+			t.Errorf("with %+v the troubles are %q", load, troubles)
 		}
 	}
 }

@@ -118,6 +118,7 @@ func (l *loop) report(now mono.Time) {
 	r := &reading{unready: l.unready(now), counters: l.counters(status.Counters), report: peer.EdgeReport{
 		Revision: l.topology.Revision, Release: level.This(), Refusal: l.refusal(now, &status),
 		Registered: status.Registered, Connected: status.Connected, Sessions: status.Sessions,
+		Load: l.fullness.load(now, l.figures.shed+status.Counters[edge.CallsRefused]),
 	}}
 	for _, g := range status.GNBs {
 		r.report.GNBs = append(r.report.GNBs, peer.GNBReport{ID: g.ID, Up: g.Up, UEs: g.UEs, Calls: g.Calls})
@@ -128,7 +129,7 @@ func (l *loop) report(now mono.Time) {
 	l.shown = l.Health.standing.Load()
 	l.shown.describe(&r.report)
 	l.Health.last.Store(r)
-	l.edge.Proxy().Report(now, r.report.Message())
+	l.edge.Proxy().Report(now, r.report.Message(l.topology.LevelInForce()))
 	l.reportAt = now.Add(reportEvery)
 	if r.unready != nil {
 		l.reportAt = now.Add(unreadyReportEvery)

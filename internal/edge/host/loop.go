@@ -67,6 +67,7 @@ type loop struct {
 	unfinished bool          // the last turn has left signalling
 	stopping   bool
 	pressure   pressure
+	fullness   fullness
 	figures    figures
 }
 
@@ -82,6 +83,7 @@ func (l *loop) turn(limit mono.Time) {
 	if l.gate != nil && !l.gate.isOpen(gatePatience) {
 		return
 	}
+	waitsFrom := mono.Now()
 	fromCore := l.stalls.Read(l.core, notBefore, until)
 	if l.gate != nil && !l.gate.isOpen(gatePatience) {
 		return
@@ -101,6 +103,7 @@ func (l *loop) turn(limit mono.Time) {
 	l.waited = 0
 	now = l.readCore(fromCore)
 	now = l.readN3(now)
+	l.fullness.waited(waitsFrom, l.turnedAt, max(notBefore, until), l.waited)
 	l.edge.PacketsTook(now, now.Sub(l.turnedAt))
 	if l.pressure.note(l.turnedAt, now, l.unfinished || l.figures.late > late) || l.figures.shed > shed {
 		l.pressure.prolong(now)

@@ -7,6 +7,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/edge/edgetest"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/level"
 	"baton/internal/protocol/admin"
 	"baton/internal/protocol/peer"
 )
@@ -82,7 +83,7 @@ func TestAReportAndARequestForThePlanDoNotKeepEachOtherOut(t *testing.T) {
 	for _, reportsFirst := range []bool{false, true} {
 		f := newFootprint(t, 1)
 		first := func(now mono.Time) { f.a.proxy.AskForPlan(now) }
-		second := func(now mono.Time) { f.a.proxy.Report(now, new(peer.EdgeReport).Message()) }
+		second := func(now mono.Time) { f.a.proxy.Report(now, new(peer.EdgeReport).Message(level.V6)) }
 		if reportsFirst {
 			first, second = second, first
 		}

@@ -6,16 +6,24 @@ import (
 
 	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
+	"baton/internal/protocol/peer"
 )
 
 // addEdge puts edge-1.0.0 in front of plane-2, which hears it.
-func (f *fake) addEdge(t *testing.T) {
+func (f *fake) addEdge(t *testing.T, members uint16) {
 	at := func(port uint16) netip.AddrPort { return netip.AddrPortFrom(netip.MustParseAddr("127.0.0.1"), port) }
 	file, id := f.Topology().Clone(), plane(3)
+	var nodes []federation.Node
+	for i := range members {
+		nodes = append(nodes, federation.Node{Address: at(21010 + 10*i)})
+	}
 	file.Cores = append(file.Cores, federation.Core{
-		ID: id, Name: "edge-1", Kind: federation.Edge, Shards: []federation.Shard{{Nodes: []federation.Node{{Address: at(21000)}}}},
+		ID: id, Name: "edge-1", Kind: federation.Edge, Shards: []federation.Shard{{Nodes: nodes}},
 		Edge: &federation.EdgeConfig{Core: "plane-2", N2: at(21001), N3: at(21002)},
 	})
+	if members > 1 {
+		file.Cores[len(file.Cores)-1].Edge.Address = new(at(21000))
+	}
 	topology, err := federation.New(file)
 	if err != nil {
 		t.Fatal(err)
@@ -29,7 +37,7 @@ func (f *fake) addEdge(t *testing.T) {
 func TestADeadEdgeIsAProblemAndOneWhoseCoreIsDownIsUnknown(t *testing.T) {
 	t.Parallel()
 	f := startFake(t, 2, nil)
-	f.addEdge(t)
+	f.addEdge(t, 1)
 	b := f.openOn(t, "001010000000007")
 	b.Shows("#edges .good", "●")
 	b.Shows("#health", "All well")
@@ -44,5 +52,50 @@ func TestADeadEdgeIsAProblemAndOneWhoseCoreIsDownIsUnknown(t *testing.T) {
 	b.Shows("#edges", "no word from plane-2")
 	b.Has("#edges .bad", 0)
 	b.Has("#troubles li", 1)
+	b.CheckClean()
+}
+
+// Bug 1833.
+func TestAnOverloadedEdgeIsAProblem(t *testing.T) {
+	t.Parallel()
+	f := startFake(t, 2, nil)
+	f.addEdge(t, 1)
+	f.with(func() { f.statuses[plane(2)].Edges[0].Load = peer.EdgeLoad{BusyPercent: 85} })
+	b := f.openOn(t, "001010000000007")
+	b.Shows("#edges", "85%")
+	b.Shows("#edges .members", "no mirror")
+	b.Shows("#health", "All well")
+
+	f.with(func() { f.statuses[plane(2)].Edges[0].Load = peer.EdgeLoad{BusyPercent: 99, Overloaded: true} })
+	b.Shows("#troubles .bad", "edge-1.0.0 is overloaded")
+	b.Shows("#edges td.bad", "99%")
+	b.Has("#edges .good", 0)
+	b.CheckClean()
+}
+
+func TestAPairShowsItsMembersAndWhyItHasNoMirror(t *testing.T) {
+	t.Parallel()
+	f := startFake(t, 2, nil)
+	f.addEdge(t, 2)
+	tell := func(first, second, why string) {
+		f.with(func() {
+			report := &f.statuses[plane(2)].Edges[0]
+			report.Members, report.Unmirrored = []peer.MemberReport{{Role: first}, {Role: second}}, why
+		})
+	}
+	tell(peer.RoleMirror, peer.RoleActive, "")
+	b := f.openOn(t, "001010000000007")
+	b.Shows("#edges .members", "edge-1.0.0 mirror")
+	b.Shows("#edges .members", "edge-1.0.1 active")
+	b.Shows("#health", "All well")
+
+	tell(peer.RoleSilent, peer.RoleAlone, "<b>its partner</b> is silent")
+	b.Shows("#troubles .warn", "has no mirror, so its calls would end with its machine: <b>its partner</b> is silent")
+	b.Shows("#edges .members .bad", "edge-1.0.0 silent")
+	b.Has("#edges .good", 0)
+
+	f.with(func() { f.statuses[plane(2)] = nil })
+	b.Shows("#edges", "no word from plane-2")
+	b.Has("#edges .bad", 0)
 	b.CheckClean()
 }

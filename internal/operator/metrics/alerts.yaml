@@ -75,6 +75,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No node of its core hears {{ $labels.edge }}, so its gNBs have no service. Start it, or retire it in the federation file."
+      - alert: BatonEdgeOverloaded
+        expr: max by (edge) (baton_edge_overloaded) == 1
+        for: 15s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.edge }} is overloaded, so its calls lose frames. Give it a processor of its own, or give its core another edge."
+      - alert: BatonEdgeFull
+        expr: max by (edge) (baton_edge_busy_ratio) > 0.7
+        for: 5m # longer than any storm
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.edge }} has been over 70% busy for five minutes, so it has no room for a handover storm. Give its core another edge."
+      - alert: BatonEdgeUnmirrored
+        expr: max by (edge) (baton_edge_mirrored) == 0 and max by (edge) (baton_edge_up) == 1
+        for: 1m # longer than a member's restart
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.edge }} has no mirror, so its calls would end with its machine. `baton status` says why."
       - alert: BatonLongDetour
         expr: max by (core, peer) (baton_link_detoured unless baton_link_detour_foreseen == 1) == 1
         for: 2h # longer than an orbit, since a federation file without one cannot say when a plane sees no station

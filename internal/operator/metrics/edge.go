@@ -57,6 +57,10 @@ func (s scrape) edges(status admin.NodeStatus) {
 	for _, id := range s.topology.EdgesOf(status.Node.Core()) {
 		s.gaugeBy("edge_up", "1 if this node hears the edge.", "edge", s.topology.NodeName(id), float64(count(status.Edge(id) != nil)))
 		members, report := s.topology.Members(id), status.Edge(id)
+		if report != nil {
+			s.gaugeBy("edge_busy_ratio", "The share of the last 10 s in which the edge had work, whether or not it had a processor.", "edge", s.topology.NodeName(id), float64(report.Load.BusyPercent)/100)
+			s.gaugeBy("edge_overloaded", "1 if the edge has been full for 10 s, or has been starved, dropping packets or refusing calls.", "edge", s.topology.NodeName(id), float64(count(report.Load.Overloaded)))
+		}
 		if len(members) < federation.MaxMembers {
 			continue
 		}

@@ -18,9 +18,16 @@ type EdgeReport struct {
 	Registered int            `json:"registered" doc:"UEs"`
 	Connected  int            `json:"connected" doc:"Those of them that are not idle"`
 	Sessions   int            `json:"sessions" doc:"PDU sessions"`
+	Load       EdgeLoad       `json:"load" doc:"Zero until an upgrade to level 6 is finalised"`
 	Refusal    string         `json:"refusal,omitempty" doc:"Why it has lately refused a gNB"`
 	Members    []MemberReport `json:"members,omitempty" doc:"Of a pair, in the order of their nodes"`
 	Unmirrored string         `json:"unmirrored,omitempty" doc:"What keeps a pair from having a mirror, if the member that serves knows"`
+}
+
+// EdgeLoad is how full an edge has been for the last 10 s.
+type EdgeLoad struct {
+	BusyPercent int  `json:"busy_percent" doc:"Of the last 10 s, in which it had work, whether or not it had a processor"`
+	Overloaded  bool `json:"overloaded" doc:"It has been full throughout, or has been starved, dropping packets or refusing calls"`
 }
 
 // MemberReport is one member of a pair, as the one that serves knows it.
@@ -70,18 +77,26 @@ func (r *EdgeReport) Code(c *wire.Codec) {
 	wire.Int(c, &r.Connected)
 	wire.Int(c, &r.Sessions)
 	c.String(&r.Refusal)
-	if c.Reading() && c.More() || len(r.Members) > 0 { // there are no pairs below level 6
+	if c.Reading() && c.More() || len(r.Members) > 0 || r.Load != (EdgeLoad{}) { // level 6 has added these
 		wire.List(c, &r.Members, func(m *MemberReport, c *wire.Codec) {
 			c.String(&m.Role)
 			c.String(&m.Release.Version)
 			wire.Int(c, &m.Release.Level)
 		})
 		c.String(&r.Unmirrored)
+		wire.Int(c, &r.Load.BusyPercent)
+		c.Bool(&r.Load.Overloaded)
 	}
 }
 
-// Message encodes the report for the mesh.
-func (r *EdgeReport) Message() []byte { return wire.Append([]byte{FormatEdgeReport}, r) }
+// Message encodes the report for the mesh, as the nodes of a level read it.
+func (r *EdgeReport) Message(inForce level.Level) []byte {
+	told := *r
+	if inForce < level.V6 {
+		told.Load = EdgeLoad{}
+	}
+	return wire.Append([]byte{FormatEdgeReport}, &told)
+}
 
 // GNBsUp counts the gNBs that are up.
 func (r *EdgeReport) GNBsUp() (up int) {

@@ -50,11 +50,12 @@ export class Fleet {
     this.sites = status.sites;
     this.gateways = status.gateways ?? [];
     this.edges = (status.edges ?? []).map((edge) => ({ ...edge, state: edgeState(edge, byCore.get(edge.core) ?? []) }));
+    for (const edge of this.edges) edge.troubles = edgeTroubles(edge);
     const sites = [
       ...status.sites.filter((site) => site.lost).map((site) => ({ level: "bad", text: `${site.name} is lost` })),
       ...(status.risks ?? []).map((risk) => ({ level: "warn", text: risk.text })),
     ];
-    this.troubles = [...callTroubles(this.calls), ...sites, ...this.edges.flatMap(edgeTroubles), ...worstFirst(this.cores).flatMap((core) => core.troubles)];
+    this.troubles = [...callTroubles(this.calls), ...sites, ...this.edges.flatMap((edge) => edge.troubles), ...worstFirst(this.cores).flatMap((core) => core.troubles)];
   }
 
   #view(core, shards, at) {
@@ -160,7 +161,14 @@ function shardTroubles({ name, leader }) {
 // An edge reports to its core's first shard. While that has no leader, nothing is known of the edge.
 const edgeState = ({ report }, [first]) => (report ? "up" : first?.leader ? "down" : "unknown");
 
-const edgeTroubles = ({ name, core, state }) => (state === "down" ? [{ level: "bad", text: `${core} does not hear ${name}, so its gNBs have no service` }] : []);
+function edgeTroubles({ name, core, state, report, members }) {
+  if (state === "down") return [{ level: "bad", text: `${core} does not hear ${name}, so its gNBs have no service` }];
+  const unmirrored = report && members?.every(({ role }) => role !== "active");
+  return [
+    report?.load.overloaded && { level: "bad", text: `${name} is overloaded, so its calls lose frames` },
+    unmirrored && { level: "warn", text: `${name} has no mirror, so its calls would end with its machine: ${report.unmirrored ?? "the first copy is under way"}` },
+  ].filter(Boolean);
+}
 
 function linkTroubles(name, links, names) {
   const peers = (wanted) => [...new Set(links.filter(wanted).map((link) => names.get(link.core)))].join(", ");

@@ -142,17 +142,24 @@ function drawGateways(nodes) {
 
 function drawEdges(edges) {
   byId("edge-part").hidden = edges.length === 0;
-  byId("edges").replaceChildren(...edges.map(({ name, core, report, state }) => {
+  byId("edges").replaceChildren(...edges.map(({ name, core, report, state, members, troubles }) => {
     const gnbs = report?.gnbs ?? [];
     const up = gnbs.filter((gnb) => gnb.up).length;
-    const level = { down: "bad", unknown: "muted", up: up < gnbs.length ? "warn" : "good" }[state];
+    const level = state === "unknown" ? "muted" : worstLevel([...troubles, { level: up < gnbs.length ? "warn" : "good" }]);
     return html("tr", {},
       cell("", html("span", { class: level }, "● "), name),
       cell("", core),
       cell("", report ? `${up}/${gnbs.length}` : state === "down" ? "silent" : `no word from ${core}`),
       cell("", report ? count(report.registered) : "–"),
-      cell("", report ? count(report.connected) : "–"));
+      cell("", report ? count(report.connected) : "–"),
+      cell(report?.load.overloaded ? "bad" : "", report ? `${report.load.busy_percent}%` : "–"),
+      cell("members", ...(members?.map((member) => drawMember(member, state)) ?? ["no mirror"])));
   }));
+}
+
+function drawMember({ name, role }, edgeState) {
+  if (edgeState === "unknown") return html("div", { class: "muted" }, name);
+  return html("div", { class: { active: "", mirror: "", silent: "bad" }[role] ?? "warn" }, `${name} ${role}`);
 }
 
 function drawCores(overview, cores) {

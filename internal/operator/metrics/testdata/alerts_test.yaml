@@ -102,6 +102,38 @@ tests:
         eval_time: 3m
         exp_samples: [{labels: '{shard="b.0"}', value: 1}]
 
+  - name: edges that are starved, full, or in a storm
+    interval: 10s
+    input_series:
+      - {series: 'baton_edge_overloaded{node="p.0.0", edge="starved.0.0"}', values: 0x23 1x12}
+      - {series: 'baton_edge_overloaded{node="p.0.0", edge="stalled.0.0"}', values: 0x35 1}
+      - {series: 'baton_edge_busy_ratio{node="p.0.0", edge="full.0.0"}', values: 0.8x36}
+      - {series: 'baton_edge_busy_ratio{node="p.0.0", edge="storm.0.0"}', values: 0.4x30 0.9x5}
+    promql_expr_test:
+      - expr: count by (alertname, edge) (ALERTS{alertstate="firing", edge!=""})
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="BatonEdgeOverloaded", edge="starved.0.0"}', value: 1}
+          - {labels: '{alertname="BatonEdgeFull", edge="full.0.0"}', value: 1}
+
+  - name: pairs that have lost their mirror, that restart it, and that are down
+    interval: 10s
+    input_series:
+      - {series: 'baton_edge_up{node="p.0.0", edge="alone.0.0"}', values: 1x12}
+      - {series: 'baton_edge_mirrored{node="p.0.0", edge="alone.0.0"}', values: 0x12}
+      - {series: 'baton_edge_up{node="p.0.0", edge="restarts.0.0"}', values: 1x12}
+      - {series: 'baton_edge_mirrored{node="p.0.0", edge="restarts.0.0"}', values: 1x9 0x2}
+      - {series: 'baton_edge_up{node="p.0.1", edge="restarts.0.0"}', values: 0x12}
+      - {series: 'baton_edge_mirrored{node="p.0.1", edge="restarts.0.0"}', values: 0x12}
+      - {series: 'baton_edge_up{node="p.0.0", edge="down.0.0"}', values: 0x12}
+      - {series: 'baton_edge_mirrored{node="p.0.0", edge="down.0.0"}', values: 0x12}
+    promql_expr_test:
+      - expr: count by (alertname, edge) (ALERTS{alertstate="firing", edge!=""})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="BatonEdgeUnmirrored", edge="alone.0.0"}', value: 1}
+          - {labels: '{alertname="BatonEdgeDown", edge="down.0.0"}', value: 1}
+
   - name: one node does not hear an edge, and no node hears another
     interval: 1m
     input_series:
