@@ -71,7 +71,8 @@ var takeoverStories = []story{
 		r.wait(100 * ms)
 		r.a1.deaf, r.a2.deaf = false, false
 		r.a.takeOver(0)
-		r.Await(6500*ms, "both have been told", func() bool { return keyed.Serving() && !released.Address.IsValid() })
+		r.Await(6500*ms, "the one has its keys", keyed.Serving)
+		r.Await(10*second, "the other has been told, after T3592", func() bool { return !released.Address.IsValid() })
 	}},
 	{"a gNB that resets its UEs before they are restored has them idle", func(r *rig) {
 		crowd := r.provisioned(100, admin.Subscriber{})
