@@ -30,7 +30,7 @@ const (
 )
 
 // serve runs the edge from some records until ctx ends, or until the other member has taken over. g is nil if it has no other.
-func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err error) {
+func (p *process) serve(ctx context.Context, store *records.Store, index *edge.Index, g *gate) (err error) {
 	began := mono.Now()
 	l := &loop{process: p, gate: g, records: store, topology: p.latest.Load(), frame: new(posted), stalls: flight.Loop{Recorder: p.Flight}}
 	l.edge, err = edge.New(mesh.Config{Topology: l.topology, Credentials: p.Credentials, Rand: rand.Reader, Flight: p.Flight}, p.core, l)
@@ -53,7 +53,7 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	}
 	p.lastNames = nil
 	settings := l.topology.EdgeOf(p.self)
-	left := l.edge.Retain(mono.Now(), store)
+	left := l.edge.TakeOver(mono.Now(), store, index)
 	l.keepDocuments()
 	l.openN2(settings.N2.Port())
 	l.turn(0)

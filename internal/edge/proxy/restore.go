@@ -34,8 +34,8 @@ func (u UE) Serial() Serial { return Serial(u.serial()) }
 
 // Heir is the edge, as it takes over the UEs of an earlier process.
 type Heir interface {
-	// Expect is shown the Data of Remember of each, and reports whether that UE is to be restored soon. It may not call the Proxy.
-	Expect(s Serial, data []byte) (urgent bool)
+	// Expect is shown each that is to be served. It may not call the Proxy.
+	Expect(s Serial, o Outline)
 	// Inherit is given each Restored event, before any other about that UE. It may call the Proxy.
 	Inherit(now mono.Time, e *Event)
 }
@@ -63,27 +63,25 @@ type remains struct {
 	reader         radio.Reader
 }
 
-// KeepUEsIn gives a new Proxy its records, before any UE, and returns how many UEs an earlier process has left there to be served.
-func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served int) {
+// KeepUEsIn gives a new Proxy its records and their Index, before any UE, and returns how many UEs an earlier process has left there to be served.
+func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, index *Index, heir Heir) (served int) {
 	p.now, p.startedAt, p.records = now, now, s
 	p.restoreChannels()
 	p.resumeChannels()
-	r, serials := &p.remains, p.serialsInRecords()
+	r, serials := &p.remains, slices.Sorted(index.ues.Keys())
 	r.heir, r.all, r.dormants = heir, make([]left, len(serials)), s.IDs(records.Dormant)
 	for i, serial := range serials {
-		l, own := &r.all[i], p.ownOf(serial)
-		*l = left{serial: Serial(serial), served: !own.isOver()}
-		if state, ok := p.stateOf(serial); ok {
-			l.session = phone.SessionOf(state.state).ID
-		}
+		l, u := &r.all[i], index.ues.Get(serial)
+		*l = left{serial: serial, served: u.served, session: u.session}
 		if l.session != 0 {
 			latest := r.bySession.At(l.session)
 			l.earlier, *latest = *latest, l
 		}
 		if l.served {
 			r.served++
+			heir.Expect(serial, u.Outline)
 		}
-		if !l.served || heir.Expect(l.serial, own.data) || own.isUnderWay() {
+		if !l.served || u.Urgent {
 			r.urgent = append(r.urgent, l)
 		} else {
 			r.others = append(r.others, l)
@@ -91,33 +89,6 @@ func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served in
 		p.serial = uint32(serial)
 	}
 	return r.served
-}
-
-// serialsInRecords returns them in rising order.
-func (p *Proxy) serialsInRecords() []uint64 {
-	all := p.records.IDs(records.ProxyUE)
-	for _, k := range [...]records.Kind{records.Checkpoint, records.Counters} {
-		known := all
-		for _, serial := range p.records.IDs(k) {
-			for len(known) > 0 && known[0] < serial {
-				known = known[1:]
-			}
-			if len(known) == 0 || known[0] != serial {
-				all = append(all, serial)
-			}
-		}
-		slices.Sort(all)
-	}
-	return all
-}
-
-// ownOf returns a UE's record, or an empty one. Its data is valid until the next commit.
-func (p *Proxy) ownOf(serial uint64) (r ownRecord) {
-	c := wire.Reader(p.records.Get(records.ProxyUE, serial))
-	if r.Code(&c); c.Err() != nil {
-		return ownRecord{}
-	}
-	return r
 }
 
 func (p *Proxy) stateOf(serial uint64) (r stateRecord, ok bool) {

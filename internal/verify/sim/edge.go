@@ -97,7 +97,8 @@ func (e *edgeNode) startProxy(cfg mesh.Config) (err error) {
 	}
 	e.proxy.SetWitness(e)
 	e.dormant = map[session.ID]*handset{}
-	e.proxy.KeepUEsIn(e.clock.read(), records.Open(&e.slate), e)
+	store := records.Open(&e.slate)
+	e.proxy.KeepUEsIn(e.clock.read(), store, proxy.IndexOf(store, func([]byte) proxy.Outline { return proxy.Outline{Urgent: true} }), e)
 	e.proxy.RestoreAll(e.clock.read())
 	e.takeEvents()
 	for _, c := range e.former {
