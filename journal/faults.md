@@ -932,3 +932,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1829 | A request for DNS servers by IPCP got no answer by IPCP. Open5GS answers with Configure-Ack; RFC 1877 gives the addresses in Configure-Nak, and so does the edge. | Fixed | `TestWhatASessionRequestMayAskFor` |
 | 1832 | A repeated session request drew Setup, Release and Setup. An always-on request got no indication, another SSC mode or slice was silently replaced, and T3591 and T3592 were 6 s. | Fixed | `TestWhatASessionRequestMayAskFor` |
 | 1833 | [Nothing showed how full an edge was](how-full-an-edge-is.md) | Fixed | `TestHowFullALoopIs`, `TestAnOverloadedEdgeIsAProblem` |
+| 2231 | [A target's successor gave up on a last state that was being sent again](handovers-as-records.md#what-a-successor-does), and a call was silent for 262 ms | Fixed | `TestATargetsSuccessorWaitsForTheLastStateToBeSentAgain` |

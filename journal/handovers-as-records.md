@@ -36,6 +36,10 @@ The simulation found a repeated last state that reached a UE which had left agai
 
 A target's refusal of a UE that had been commanded used to be ignored for 10 s, unless it came from a restart. Any such refusal now ends the handover, and the note that named the lost connection went.
 
+The lab found what the rig's short links hid (bug 2231). A successor waited the usual 100 ms for a last state that had to be asked for and sent again, and went on without it. The downlink then waited a round trip to the gateway, and a call was silent for 262 ms. A successor now waits until it is 180 ms old.
+
+Writing the record at the turn's end broke real edges for four minutes: the rig called `EndTurn`, and the host did not. No test that was run before that landing had a real process in it.
+
 ## Forwarded packets
 
 A packet is billed when the source's gNB has it, and that gNB may then forward it through the edges. If the source edge is dead just then, the packet is lost. Those are among the last that the edge sent, so its successor writes off that UE's unproven packets.

@@ -9,6 +9,7 @@ import (
 
 	"baton/internal/edge"
 	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/protocol/admin"
 	"baton/internal/verify/nr"
 )
@@ -219,4 +220,28 @@ func TestAnIdleMoveOutlivesATakeoverAtEveryTurn(t *testing.T) {
 			r.requireNoLeak()
 		})
 	}
+}
+
+// Bug 2231. The link between the edges takes long to come back.
+func TestATargetsSuccessorWaitsForTheLastStateToBeSentAgain(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.call(p)
+	r.wait(100 * ms)
+	r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
+	r.Await(second, "the target is ready", func() bool { return r.b1.Heard["HandoverRequest"] == 1 })
+	r.wait(10 * ms)
+	target := r.Topology.MeshAddress(r.b.id)
+	r.Drop = func(from, to netip.AddrPort) bool { return to == target }
+	r.Await(second, "the UE is told to go", func() bool { return r.a1.Heard["HandoverCommand"] == 1 })
+	r.b.takeOver(60 * ms)
+	r.Drop = func(from, to netip.AddrPort) bool {
+		return to == target && from != r.Topology.MeshAddress(federationtest.Other)
+	}
+	r.wait(110 * ms)
+	r.Drop = nil
+	r.wait(second)
+	counters := map[string]uint64{}
+	r.b.Proxy().Counters(counters)
+	r.require(counters["proxy_handovers_in"] == 1 && counters["edge_last_states_missed"] == 0, "the successor counts %v", counters)
 }

@@ -141,7 +141,7 @@ func (p *Proxy) resumeArrival(u *ue, a *arrival) {
 			a.watch.at = p.wake(u, coreWatchEvery)
 		}
 	case committing:
-		p.setDeadline(u, a.patience)
+		p.awaitLastState(u)
 	default:
 		p.wake(u, a.endsAt.Sub(p.now))
 	}

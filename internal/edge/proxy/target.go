@@ -202,9 +202,15 @@ func (p *Proxy) Commit(now mono.Time, id UE) bool {
 	default:
 		u.phase = committing
 		p.keepOwn(u)
-		p.setDeadline(u, u.arrival.patience)
+		p.awaitLastState(u)
 	}
 	return true
+}
+
+// awaitLastState waits longer in a successor, to which the source must first send it again. To go on without it would silence the
+// downlink for a round trip to the gateway.
+func (p *Proxy) awaitLastState(u *ue) {
+	p.setDeadline(u, max(u.arrival.patience, p.startedAt.Add(resendTakes).Sub(p.now)))
 }
 
 func (p *Proxy) commit(u *ue) {
