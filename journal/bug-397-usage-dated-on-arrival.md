@@ -83,3 +83,13 @@ The figure alone would have made some dates worse. A fade takes packets, so ther
 So the home splits the rise. Only as many bytes as the figure get the span, and it opens no more than 12 s before the figure came.
 
 `TestAPhonesLastDownlinkBeforeAFadeKeepsItsDate` is the story, and `TestOnlyWhatAPostpaidPhoneHadNotReportedSpansALossOfCover` has the split.
+
+## Bug 2290: the same, for the phone that sent those packets
+
+Uplink to a phone is billed by its receiver's count. So the last second before the *receiver's* fade was dated at its return, prepaid or not: a minute late in `TestUplinkToAPhoneThatFadesKeepsItsDate`.
+
+| option | verdict |
+|---|---|
+| Go by the sender's figure of what is open to phones | Tried, and the test failed as before. A postpaid phone reports nothing as open. |
+| Go by what was sent and has no receipt | That never falls to zero after a loss, so ordinary calls would get records that open hours early. |
+| **The receiver's replica tells the senders' homes, when it finds the report overdue** | Chosen. It travels as a receipt does, and only for a phone that has fallen silent. |

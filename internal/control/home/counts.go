@@ -192,6 +192,11 @@ func (bk *books) followOwner(t *billing.Tab, e session.Epoch) {
 
 // merge puts a count that a phone or its replicas have made on a tab. Some kinds bill nothing, and only bound what the phone may have taken.
 func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
+	if n.IsOverdue() && bk.AtLevel(level.V6) {
+		t.NoteOverdue(n, by.UnixMs)
+		return
+	}
+	rises := n.Kind == session.Receipt && n.Bytes > t.Heard(n)
 	if part, earlier, some := bk.beforeSilence(t, n, by); some {
 		if t.Terms(n.Credit).Rated {
 			bk.mergeDated(t, part, earlier)
@@ -200,6 +205,9 @@ func (bk *books) merge(t *billing.Tab, n session.Count, by billing.Source) {
 		}
 	}
 	bk.mergeDated(t, n, by)
+	if rises {
+		t.NoteReceipt(n, by.UnixMs)
+	}
 }
 
 func (bk *books) mergeDated(t *billing.Tab, n session.Count, by billing.Source) {

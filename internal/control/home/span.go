@@ -39,16 +39,20 @@ func (bk *books) noteFigure(t *billing.Tab, n session.Count, by billing.Source) 
 	}
 }
 
-// beforeSilence returns the part of a count that the phone may have taken before it fell silent, if that was longer ago than a reading
+// beforeSilence returns the part of a count that a phone may have taken before it fell silent, if that was longer ago than a reading
 // takes. Its replicas have said how much that is at most, and when. The rest keeps its own date.
 func (bk *books) beforeSilence(t *billing.Tab, n session.Count, by billing.Source) (session.Count, billing.Source, bool) {
-	if n.Kind != session.Received || !bk.AtLevel(level.V6) {
+	if !bk.AtLevel(level.V6) {
 		return n, by, false
 	}
-	part, figureUnixMs, some := t.UnreportedPart(n)
+	part, saidUnixMs := t.UnreportedPart(n)
+	var roseUnixMs int64
+	if n.Kind == session.Received { // the uplink's date may be another receiver's
+		roseUnixMs = t.RoseUnixMs(n.Kind)
+	}
 	readingMs := session.PhoneCountTakes.Milliseconds()
-	by.SinceUnixMs = max(t.RoseUnixMs(n.Kind), figureUnixMs-readingMs)
-	return part, by, some && by.SinceUnixMs > 0 && max(t.RoseUnixMs(n.Kind), figureUnixMs) < by.UnixMs-readingMs
+	by.SinceUnixMs = max(roseUnixMs, saidUnixMs-readingMs)
+	return part, by, saidUnixMs != 0 && max(roseUnixMs, saidUnixMs) < by.UnixMs-readingMs
 }
 
 // unheardSince returns the time from which a count may have bytes that its own core has not dated, or zero.

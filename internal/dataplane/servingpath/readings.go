@@ -147,8 +147,22 @@ func (p *Path) lacksSibling() bool {
 func (p *Path) save(b *bearer) {
 	if b.traffic != nil && b.traffic.meter.Unsaved() {
 		b.traffic.savedAt, b.traffic.unsavedAt = p.now(), 0
-		p.control.Save(b.traffic.meter.Reading(b.Held, p.links.Self.Replica()))
+		r := b.traffic.meter.Reading(b.Held, p.links.Self.Replica())
+		r.Counts = b.appendOverdue(r.Counts)
+		p.control.Save(r)
 	}
+}
+
+// appendOverdue tells the homes of the phones whose packets a silent one may have taken, so that a late receipt is dated rightly.
+func (b *bearer) appendOverdue(counts []session.Count) []session.Count {
+	bytes, since := b.traffic.meter.Overdue()
+	for i := 0; bytes > 0 && i < len(b.traffic.inbound); i++ {
+		in := &b.traffic.inbound[i]
+		if origin, ack := (frame.Origin{ID: in.Origin}), (frame.Ack{By: in.Receiver}); origin.Phone() && in.TakenAt >= since {
+			counts = append(counts, ack.Receipt(session.ID(in.Origin), b.Address).Overdue(bytes))
+		}
+	}
+	return counts
 }
 
 // openUplink returns what a surrender is to tell the home.

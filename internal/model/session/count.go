@@ -75,6 +75,15 @@ func (n Count) IsLastWord() (Epoch, bool) {
 	return e, n == LastWord(n.Account, e)
 }
 
+// Overdue returns the count by which a replica tells a sender's home that its phone may have taken so many more bytes of a receipt, and
+// has not reported. It is from level 6. It travels as a Receipt, under a version that no account has.
+func (n Count) Overdue(bytes uint64) Count {
+	return Count{Account: Account{Session: n.Session}, Kind: Receipt, Receiver: n.Receiver, Bytes: bytes}
+}
+
+// IsOverdue reports whether a count is from Overdue.
+func (n Count) IsOverdue() bool { return n.Kind == Receipt && n.Credit == 0 }
+
 // OpenUplink is both of a replica's Unconfirmed counts. It is zero if nothing is open.
 type OpenUplink [2]Count
 

@@ -1,6 +1,8 @@
 package billing
 
 import (
+	"slices"
+
 	"baton/internal/base/wire"
 	"baton/internal/model/level"
 	"baton/internal/model/session"
@@ -28,6 +30,47 @@ type toPhones struct {
 	billed       uint64
 	// sentAtFigure is what it had sent when a replica last gave a figure of how much of that is unconfirmed.
 	sentAtFigure uint64
+	overdue      []overdue // the oldest first
+}
+
+// overdue is the word of a receiver's replica: see session.Count.Overdue.
+type overdue struct {
+	receiver, bytes uint64
+	unixMs          int64
+}
+
+// keptOverdue is how many silent receivers a tab remembers. Another's late receipt has the date of its report.
+const keptOverdue = 8
+
+func (o *overdue) code(c *wire.Codec) {
+	wire.Int(c, &o.receiver)
+	wire.Int(c, &o.bytes)
+	wire.Int(c, &o.unixMs)
+}
+
+// overdueFrom returns the place of a receiver in that list, or -1. A nil toPhones has none.
+func (p *toPhones) overdueFrom(receiver uint64) int {
+	if p == nil {
+		return -1
+	}
+	return slices.IndexFunc(p.overdue, func(o overdue) bool { return o.receiver == receiver })
+}
+
+// NoteOverdue takes such a word, of that date.
+func (t *Tab) NoteOverdue(n session.Count, unixMs int64) {
+	p := t.toPhones()
+	if i := p.overdueFrom(n.Receiver); i >= 0 {
+		raise(&p.overdue[i].bytes, min(n.Bytes, MaxCount))
+		return
+	}
+	p.overdue = append(p.overdue[max(len(p.overdue)+1-keptOverdue, 0):], overdue{n.Receiver, min(n.Bytes, MaxCount), unixMs})
+}
+
+// NoteReceipt follows the rise of a receipt, of that date. A receiver that has reported since is no longer overdue.
+func (t *Tab) NoteReceipt(n session.Count, unixMs int64) {
+	if i := t.phones.overdueFrom(n.Receiver); i >= 0 && t.phones.overdue[i].unixMs < unixMs {
+		t.phones.overdue = slices.Delete(t.phones.overdue, i, i+1)
+	}
 }
 
 // taken is what other phones have taken of one account.

@@ -324,5 +324,8 @@ func (t *Tab) codePhones(c *wire.Codec) {
 		if c.Since(4) {
 			t.phones.sentBranches.code(c)
 		}
+		if c.Since(6) {
+			wire.List(c, &t.phones.overdue, (*overdue).code)
+		}
 	}
 }

@@ -119,15 +119,18 @@ func (t *Tab) Unreported() uint64 {
 // DateUnreported follows the figure with which Unreported has risen from zero.
 func (t *Tab) DateUnreported(unixMs int64) { t.unreported.roseUnixMs = unixMs }
 
-// UnreportedPart returns the reading up to which a count of the downlink may have bytes from before the phone fell silent, and the date
-// of the first figure of those. It reports false if there are none.
-func (t *Tab) UnreportedPart(n session.Count) (part session.Count, figureUnixMs int64, some bool) {
-	a, bytes := t.account(n.Credit), t.Unreported()
-	if a == nil || bytes == 0 {
-		return n, 0, false
+// UnreportedPart returns the reading up to which a count may have bytes from before its receiver fell silent, and the date of the first
+// word of those. That is zero if there are none.
+func (t *Tab) UnreportedPart(n session.Count) (part session.Count, unixMs int64) {
+	switch a := t.account(n.Credit); {
+	case a == nil:
+	case n.Kind == session.Received && t.Unreported() > 0:
+		n.Bytes, unixMs = min(n.Bytes, a.received(n.Receiver)+t.Unreported()), t.unreported.roseUnixMs
+	case n.Kind == session.Receipt && t.phones.overdueFrom(n.Receiver) >= 0:
+		o := t.phones.overdue[t.phones.overdueFrom(n.Receiver)]
+		n.Bytes, unixMs = min(n.Bytes, t.Heard(n)+o.bytes), o.unixMs
 	}
-	n.Bytes = min(n.Bytes, a.received(n.Receiver)+bytes)
-	return n, t.unreported.roseUnixMs, true
+	return n, unixMs
 }
 
 // ForgetUnreported follows a postpaid phone's report. Its replicas give no figure of zero.

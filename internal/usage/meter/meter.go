@@ -275,14 +275,22 @@ func (m *Meter) Reading(h *session.Held, replica int) session.Reading {
 
 // MayOweFigure reports whether LookForReport has anything to do.
 func (m *Meter) MayOweFigure() bool {
-	return m.downlink.unreportedAt != 0 && !m.downlink.overdue && !m.profile.Prepaid
+	return m.downlink.unreportedAt != 0 && !m.downlink.overdue
 }
 
-// LookForReport has the next Reading give a postpaid phone's figure, if its report is overdue.
+// LookForReport has the next Reading give the figure, if the phone's report is overdue.
 func (m *Meter) LookForReport(now mono.Time) {
 	if m.MayOweFigure() && now.Sub(m.downlink.unreportedAt) >= reportDue {
 		m.downlink.overdue, m.unsaved = true, true
 	}
+}
+
+// Overdue returns the figure, and when the first of those packets was sent, if LookForReport has found the report overdue.
+func (m *Meter) Overdue() (bytes uint64, since mono.Time) {
+	if !m.downlink.overdue {
+		return 0, 0
+	}
+	return m.unreported(), m.downlink.unreportedAt
 }
 
 // OpenUplink returns the session.Unconfirmed counts that the next Reading would have, if the phone is prepaid and has any bytes open.

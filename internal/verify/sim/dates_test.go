@@ -207,6 +207,37 @@ func TestAPhonesLastDownlinkBeforeAFadeKeepsItsDate(t *testing.T) {
 	stage(t, "prepaid", 1, usual(), func(s scene) { script(s, true) })
 }
 
+// Bug 2290. The same befalls the receiver of another phone's packets, whose count is that one's bill.
+func TestUplinkToAPhoneThatFadesKeepsItsDate(t *testing.T) {
+	script := func(s scene, goesOn time.Duration) {
+		a, b, records := s.attached(planeA), s.attached(planeB), s.keepRecords()
+		call := s.converse(a, b, voiceFlow)
+		s.run(second)
+		s.hush(call)
+		s.run(time.Minute)
+		began, upload := s.now, &talk{}
+		s.stream(upload, a, b, flow{bytes: 1000, every: 20 * ms})
+		s.run(s.between(100*ms, 200*ms))
+		endUplink := s.afflict([]*link{&b.handset.up}, trouble{cuts: 1})
+		s.run(300 * ms)
+		end, faded := s.fade(b), s.now
+		s.run(goesOn)
+		s.hush(upload)
+		s.run(time.Minute)
+		endUplink()
+		end()
+		s.servedBy(b, planeB, 20*second)
+		s.run(15 * second)
+		s.requireExactBills()
+		for _, r := range *records {
+			opens := time.Duration(r.Usage.SavedUnixMs-startUnixMs) * ms
+			s.require(opens < began-50*second || opens >= began-12*second && opens <= faded+3*second, "%+v opens at %v, and the fade began at %v", r, opens, faded)
+		}
+	}
+	stage(t, "the sender stops", 1, usual(), func(s scene) { script(s, 0) })
+	stage(t, "it goes on", 1, usual(), func(s scene) { script(s, 20*second) })
+}
+
 // Bug 1347.
 func TestUplinkKeepsItsDatesThoughItsAnchorReportsAKilledGatewaysCountFirst(t *testing.T) {
 	l := usual()

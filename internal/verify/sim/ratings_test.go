@@ -157,7 +157,7 @@ func TestTrafficGoesOnThroughAnExpiryThatLeavesLittleCredit(t *testing.T) {
 		s.requireNoSilence(nil, s.downloadThroughAnExpiry(150_000), 100*ms)
 	})
 	stage(t, "a call, to the end of its credit", 2, usual(), func(s scene) {
-		const lasting = 40_000
+		const lasting = 20_000
 		a := s.attached(planeA)
 		s.prepay(a, lasting)
 		s.sellBundle(a, 1_000_000, 8*second)
