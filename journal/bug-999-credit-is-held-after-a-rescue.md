@@ -42,3 +42,20 @@ Two more holds end early.
 | Uplink that another phone has taken, though the old edge never heard so | The receipts. No more is held than has been sent to phones and not billed, as for a session that has ended. |
 
 The first is a fourth case of the test above, and the second is `TestARescuedUEHasNothingHeldForWhatAnotherHasTaken`.
+
+## An attempt that failed: let replicas name the silent receivers
+
+What is left is uplink to a phone that never arrived. To the home that looks like uplink which a phone has taken, just before it lost its cover. Only the receiver can tell them apart, and the sender that would ask it has gone.
+
+But a replica now tells a sender's home when its phone's report is overdue, [for the record's date](bug-397-usage-dated-on-arrival.md#bug-2290-the-same-for-the-phone-that-sent-those-packets).
+So once every core has reckoned, the home could hold only what such receivers may have: `paths/trust-replicas-to-name-silent-receivers.patch`.
+
+| story | today | with the patch |
+|---|---|---|
+| 4 s of a call into a cut, and a rescue | 17,600 bytes held for 10 minutes | None held after a minute |
+| The receiver fades, and the sender is killed | No overdraft | No overdraft |
+| The receiver's replica is killed too | No overdraft | 300,000 bytes bought 317,880, in four seeds of four |
+
+A replica keeps that knowledge only in memory for a second or two, so the absence of its word proves nothing. The attempt trades a delay for a wrong answer. `TestWhatASilentReceiverHasTakenIsNotSpentAgain` has the last two rows, and stays.
+
+A sound fix needs the receiver's own word. The rescuer could close the flows of its checkpoint, but that lacks any that began in the cut, and nobody could tell the home that the list is whole but an old edge that lives. That was only reasoned.

@@ -179,3 +179,34 @@ func TestWhatAPhoneTookJustAsItMovedAndDiedIsNotSpentAgain(t *testing.T) {
 		s.require(a.used() > balance/2 && a.used() <= balance, "%d bytes bought %d", balance, a.used())
 	})
 }
+
+// The receiver takes some packets and fades before it reports them. Their sender is killed, and spends all that it is allowed.
+func TestWhatASilentReceiverHasTakenIsNotSpentAgain(t *testing.T) {
+	script := func(s scene, replicaDies bool) {
+		const balance = 300_000
+		a, b, upload := s.attached(planeA), s.attached(planeB), &talk{}
+		s.prepay(a, balance)
+		call := s.converse(a, b, voiceFlow)
+		s.run(second)
+		s.hush(call)
+		s.run(15 * second)
+		endUplink := s.afflict([]*link{&b.handset.up}, trouble{cuts: 1})
+		s.stream(upload, a, b, flow{bytes: 1200, every: 25 * ms})
+		s.run(400 * ms)
+		upload.over = true
+		s.run(100 * ms)
+		end := s.fade(b)
+		if replicaDies {
+			s.interrupt(s.nodesWhere(func(n *node) bool { return n.id == b.handset.stamp.Node })[0], "killed", 2*second)
+		}
+		s.restartPhone(a)
+		s.run(time.Minute)
+		s.stream(&talk{}, a, nil, flow{bytes: 500, every: 5 * ms})
+		s.run(6 * second)
+		endUplink()
+		end()
+		s.require(a.used() <= balance, "%d bytes bought %d", balance, a.used())
+	}
+	stage(t, "its replica lives", 2, usual(), func(s scene) { script(s, false) })
+	stage(t, "its replica dies", 2, usual(), func(s scene) { script(s, true) })
+}
