@@ -934,3 +934,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1833 | [Nothing showed how full an edge was](how-full-an-edge-is.md) | Fixed | `TestHowFullALoopIs`, `TestAnOverloadedEdgeIsAProblem` |
 | 2231 | [A target's successor gave up on a last state that was being sent again](handovers-as-records.md#what-a-successor-does), and a call was silent for 262 ms | Fixed | `TestATargetsSuccessorWaitsForTheLastStateToBeSentAgain` |
 | 2290 | [Uplink to a phone that lost its cover was dated at that one's return](bug-397-usage-dated-on-arrival.md#bug-2290-the-same-for-the-phone-that-sent-those-packets) | Fixed | `TestUplinkToAPhoneThatFadesKeepsItsDate` |
+| 2266 | The lab blamed silences on a mirror, whose packet loop does not run. | Fixed | `TestAMemberThatStandsByExplainsNoSilence` |

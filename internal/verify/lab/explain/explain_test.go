@@ -92,3 +92,19 @@ func TestLongTurnsInARowAreNotCalledOneStall(t *testing.T) {
 		t.Errorf("it says %s", said)
 	}
 }
+
+// Bug 2266.
+func TestAMemberThatStandsByExplainsNoSilence(t *testing.T) {
+	edge := session.CoreID(5).Shard(0)
+	s := Silence{From: ms(5000), Until: ms(5150), Speaker: &Phone{Standard: true, Anchor: anchor, Serving: []session.ShardID{plane}}}
+	for lastRanAt, want := range map[int]Verdict{1000: Unexplained, 5000: Explained} {
+		var flights []history.Flight
+		for member, aliveAt := range []int{lastRanAt, 10_000} {
+			recording := flight.Recording{AliveAt: ms(aliveAt), Events: []flight.Event{{Kind: flight.Start}}}
+			flights = append(flights, history.Flight{Node: edge.Node(member), Part: history.EdgePart, Core: plane.Core(), Recording: recording})
+		}
+		if e := Explain([]Silence{s}, 1, flights, nil, ms(10_000)).Episodes[0]; e.Verdict != want {
+			t.Errorf("one member last ran at %d ms: %+v", lastRanAt, e)
+		}
+	}
+}

@@ -84,7 +84,9 @@ func gatherEvidence(flights []history.Flight, cores []history.Core, end mono.Tim
 	ev := newEvidence(flights, cores)
 	var all []*finding
 	for i := range flights {
-		all = append(all, spansOf(&flights[i], end)...)
+		f := &flights[i]
+		paired := f.Part == history.EdgePart && ev.flights[f.Node.Shard().Node(1)] != nil
+		all = append(all, spansOf(f, paired, end)...)
 	}
 	for _, f := range all {
 		for second := secondOf(f.from); second <= secondOf(min(f.until, end)); second++ {
@@ -122,8 +124,11 @@ func (ev *evidence) about(node session.NodeID, from, until mono.Time) (found []*
 	return found
 }
 
+// takenOverWithin is for how much of its absence a member of a pair can be blamed. Then the other serves, or the nodes record a gap.
+const takenOverWithin = 100 * time.Millisecond
+
 // spansOf gives each state the time until it changed, and joins the stalls and drops that follow one another.
-func spansOf(recorded *history.Flight, end mono.Time) (spans []*finding) {
+func spansOf(recorded *history.Flight, paired bool, end mono.Time) (spans []*finding) {
 	type subject struct {
 		kind    flight.Kind
 		peer    session.NodeID
@@ -142,6 +147,9 @@ func spansOf(recorded *history.Flight, end mono.Time) (spans []*finding) {
 		}
 		if e.Kind == flight.Stall {
 			f.Count = 1
+		}
+		if paired && (e.Kind == flight.Down || e.Kind == flight.Stall) {
+			f.until = min(f.until, e.At.Add(takenOverWithin))
 		}
 		last := latest[s]
 		switch e.Kind {
