@@ -1,9 +1,35 @@
 # The schedules' verbs for edges, reshapes and upgrades. loopback.sh reads this file.
 # shellcheck shell=bash disable=SC2034,SC2154
 
-start_edges() { local n; for n; do nice -n 10 baton edge "edge-$n" 2>>"edge-$n.log" & pid[edge-$n]=$!; done; }
-# stop_edge SIGNAL NUMBER returns when the edge has exited.
-stop_edge() { signal "$1" "edge-$2"; wait "${pid[edge-$2]}" 2>/dev/null || true; }
+# Each edge is a pair. members NUMBERS prints those edges' members, and member ROLE NUMBER the one that has that role, once one has.
+members() { local n; for n; do each "edge-$n.0"; done; }
+member() {
+	local m
+	for _ in {1..50}; do
+		for m in $(members "$2"); do
+			if [[ $(curl -s -m 1 --noproxy '*' "http://127.0.0.1:${port[$m]}/role") == "$1" ]]; then echo "$m"; return; fi
+		done
+		sleep 0.1
+	done
+	echo "edge-$2 has no $1 member" >&2
+	return 1
+}
+start_members() { local m; for m in $1; do nice -n 10 baton edge "$m" 2>>"$m.log" & pid[$m]=$!; done; }
+# stop_members SIGNAL MEMBERS returns when they have exited.
+stop_members() { local m; signal "$1" "$2"; for m in $2; do wait "${pid[$m]}" 2>/dev/null || true; done; }
+pause_members() { signal STOP "$1"; sleep "$2"; signal CONT "$1"; }
+# lose_member MEMBER SECONDS silences it for that long. It comes back with no shared memory and no disk. The edges' ids are 8 to 10.
+lose_member() {
+	signal STOP "$1"; sleep "$2"; stop_members KILL "$1"
+	rm -r /dev/shm/baton-*-"$((7 + ${1:5:1}))${1:6}".* "federation/cache/$1"
+	start_members "$1"
+}
+# restart_edge NUMBER does what `baton restart` does.
+restart_edge() {
+	local m mirror active
+	mirror=$(member mirror "$1") active=$(member active "$1")
+	for m in "$mirror" "$active"; do stop_members USR1 "$m"; start_members "$m"; member mirror "$1" >/dev/null; done
+}
 
 # operate ARGUMENTS starts one of the operator's commands, and finish awaits its status.
 operate() { echo "$EPOCHREALTIME baton $*" >>commands.log; nice -n 10 baton "$@" >>commands.log 2>&1 & pid[command]=$!; }

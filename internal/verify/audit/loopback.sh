@@ -52,7 +52,8 @@ nft 'table ip audit { chain in { type filter hook input priority 0; }; chain out
 # Every process has a UDP port of its own, by which the packet filter knows it.
 nodes=({ground,plane}-{1,2,3}.0.{0,1,2})
 export BATON_DIR=federation
-declare -A pid port=([gateway.0.0]=17018 [gateway.0.1]=17019 [edge-1]=17020 [edge-2]=17021 [edge-3]=17022 [phones]=17118)
+declare -A pid port=([gateway.0.0]=17018 [gateway.0.1]=17019 [phones]=17118)
+for i in 0 1 2; do port+=([edge-$((i + 1)).0.0]=$((17020 + 3 * i)) [edge-$((i + 1)).0.1]=$((17021 + 3 * i)) [edge-$((i + 1)):mesh]=$((17022 + 3 * i))); done
 for i in "${!nodes[@]}"; do port[${nodes[i]}]=$((17000 + i)); done
 
 # each NAMES prints the processes whose names begin with one of the words.
@@ -159,13 +160,14 @@ succeed() {
 # There are a few more phones than addresses.
 founder=$bin/baton
 [[ $schedule != upgrade && $schedule != elders ]] || founder=$bin/previous/baton
-[[ $schedule != edge* ]] || gnbs=(--gnb 127.0.2.1,127.0.2.2,127.0.2.3)
+[[ $schedule != edge* ]] || gnbs=(--gnb 127.0.2.1,127.0.2.2,127.0.2.3 --mirror)
 "$founder" init "${gnbs[@]}" --ground 3 --no-orbit --lease 10s --pool "100.64.0.0/$((PHONES > 2200 ? 20 : PHONES > 1100 ? 21 : PHONES > 550 ? 22 : 23))" >/dev/null
 # On few processors the nodes' turns cost more than their packets.
 ((PHONES > 1100)) || echo 'bundle: 5ms' >>federation/federation.yaml
 if [[ $founder == "$bin/baton" ]]; then start "${nodes[*]}" --first-start; else keep_running "$founder"; fi
-[[ $schedule != edge* ]] || start_edges 1 2 3
+[[ $schedule != edge* ]] || start_members "$(members 1 2 3)"
 for core in $(cores ground plane); do leader "$core" >/dev/null; done
+[[ $schedule != edge* ]] || for edge in 1 2 3; do member mirror $edge >/dev/null; done
 : >faults >moves
 read -ra more <<<"${options[$schedule]:-}"
 length=${longest[$schedule]:-$length} audit=audit

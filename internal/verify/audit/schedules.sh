@@ -3,7 +3,7 @@
 schedules=(upgrade growth shrinkage elders backups edges edge_cores texts clocks restarts backlog homes blinks hiccups windows strands gateways uneven sites stalls planes blackouts cuts leaders crashes loners links radios fades desks overload calm)
 length=100
 # These take as long as their commands do, up to so many seconds.
-declare -A longest=([growth]=300 [shrinkage]=300 [upgrade]=400 [elders]=150)
+declare -A longest=([growth]=300 [shrinkage]=300 [upgrade]=400 [elders]=150 [edges]=150 [edge_cores]=130)
 declare -A options=(
 	[texts]='--text-every 6s'
 	[growth]='--successor successor --text-every 20s --gateway kill:0:31s:3s'
@@ -289,24 +289,37 @@ texts() {
 	aim plane-3 ''; crash plane-3 blackout; sleep 3; revive plane-3 gone
 }
 
-# Standard UEs move among the planes. Their edges are restarted, killed, stopped and paused, and one loses its memory.
+# Standard UEs move among the planes. One member of an edge is restarted, lost, killed, paused, cut off or stopped. Then both are.
 edges() {
-	aim plane-1 plane; stop_edge USR1 1; start_edges 1; note hurt plane-1; pause 6
-	aim plane-2 plane 0.2; stop_edge KILL 2; sleep 1; start_edges 2; note edge_down plane-2; pause 6
-	aim plane plane-3 0.2; stop_edge KILL 3; start_edges 3; note edge_down plane-3; pause 6
-	aim plane-1 plane; stop_edge TERM 1; sleep 0.5; start_edges 1; note edge_down plane-1; pause 6
-	aim plane-2 plane 0.2; signal STOP edge-2; sleep 2; signal CONT edge-2; note edge_down plane-2; pause 6
-	stop_edge KILL 3; rm /dev/shm/baton-*-10.0.0*; sleep 2; start_edges 3; note edge_lost plane-3
+	local m
+	aim plane-1 plane; restart_edge 1; note hurt plane-1; pause 2
+	m=$(member active 2); aim plane-2 plane 0.2; lose_member "$m" 2; note takeover plane-2; pause 2
+	m=$(member active 3); aim plane plane-3 0.2; stop_members KILL "$m"; start_members "$m"; note takeover plane-3; pause 2
+	m=$(member active 1); aim plane plane-1 0.2; pause_members "$m" 2; note takeover plane-1; pause 2
+	m=$(member active 2); aim plane plane-2 0.2; sever "$m" 'plane edge'; heal 2 takeover plane-2; pause 2
+	m=$(member mirror 3); aim plane-3 plane 0.2; lose_member "$m" 2; note hurt plane-3; pause 2
+	m=$(member active 1); aim plane-1 plane 0.2; stop_members TERM "$m"; sleep 0.5; start_members "$m"; note hurt plane-1; pause 2
+
+	m=$(members 2); aim plane-2 plane 0.2; stop_members KILL "$m"; sleep 1; start_members "$m"; note edge_down plane-2; pause 6
+	m=$(members 3); aim plane plane-3 0.2; stop_members KILL "$m"; start_members "$m"; note edge_down plane-3; pause 6
+	m=$(members 1); aim plane-1 plane; stop_members TERM "$m"; sleep 0.5; start_members "$m"; note edge_down plane-1; pause 6
+	m=$(members 2); aim plane-2 plane 0.2; pause_members "$m" 2; note edge_down plane-2; pause 6
+	m=$(members 3); stop_members KILL "$m"; rm /dev/shm/baton-*-10.0.[01].*; sleep 2; start_members "$m"; note edge_lost plane-3
 }
 
 # The cores behind the edges fail. Leaders die and pause, a plane dies whole, and one is cut off with its edge for longer than its lease.
+# Then an edge's active member fails beside a dead witness, and while its plane is cut off.
 edge_cores() {
-	local n
+	local n m
 	n=$(leader plane-1); aim plane-1 plane; crash "$n"; sleep 2; wipe "$n"; revive "$n"; pause 2
 	n=$(leader ground-1); aim plane plane; crash "$n"; sleep 2; revive "$n"; pause 2
 	n=$(leader plane-2); aim plane plane-2; freeze "$n" 4; pause 2
 	aim plane-3 plane; sever 'plane-3 edge-3' "$(but 'ground plane edge' 'plane-3 edge-3')"; heal 14 cut plane-3; pause 8
-	aim plane-1 plane 0.2; crash plane-1 blackout; sleep 3; revive plane-1 gone
+	aim plane-1 plane 0.2; crash plane-1 blackout; sleep 3; revive plane-1 gone; pause 8
+
+	n=$(leader plane-2) m=$(member active 2); crash "$n"; aim plane plane-2 0.2; lose_member "$m" 2; note takeover plane-2; wipe "$n"; revive "$n"; pause 4
+	m=$(member active 3); pause 0; sever 'plane-3 edge-3' "$(but 'ground plane edge' 'plane-3 edge-3')"; sleep 1
+	(pause 0; pause_members "$m" 1; note takeover plane-3); heal 0.5 cut plane-3
 }
 
 # A ground core is added. It takes subscribers and addresses from others, and a plane gets five replicas. The seed chooses which.
