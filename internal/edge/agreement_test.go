@@ -106,7 +106,6 @@ var coreStories = []story{
 		r.awaitRate(p, 50e6)
 	}},
 	{"a stream that a UE has asked for outlasts a restart", func(r *rig) {
-		r.a1.Retains = true
 		p := r.served(r.a1)
 		r.download(p, 30*ms)
 		r.ping(p)

@@ -55,10 +55,6 @@ func (e *Edge) prepare(u *ue, request *requestNote) {
 		e.refuseArrival(u, n2.UnknownTarget)
 		return
 	}
-	if e.windingDown {
-		e.refuseArrival(u, n2.FailureInTarget)
-		return
-	}
 	c := e.newConnection(g, u)
 	c.secured = true
 	u.arrival = &arrival{conn: c}

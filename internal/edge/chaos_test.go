@@ -78,10 +78,13 @@ func (r *rig) upset(random *rand.Rand, cells []*cell) {
 	switch random.IntN(200) {
 	case 0:
 		sites[i].kill()
+		if random.IntN(2) == 0 {
+			sites[i].resume()
+			return
+		}
 		sites[i].start()
 		for _, c := range cells {
 			if c.site == sites[i] {
-				c.Retains = random.IntN(2) == 0
 				c.connect()
 			}
 		}

@@ -28,7 +28,6 @@ type connection struct {
 	// inContext is the sessions that the request which gave it the key also asked for.
 	inContext    session.Networks
 	notAdmitted  session.Networks                      // by its gNB, as a handover's target
-	askedAgain   session.Networks                      // see activateAgain
 	establishing [session.NetworkCount]*sessionRequest // the UE's request for a new session, until the gNB has set that up
 	setups       []n2.SessionID                        // of the PDU Session Resource Setup Requests that the gNB has yet to answer
 	timer        timer
@@ -118,15 +117,12 @@ func (e *Edge) release(c *connection, cause n2.Cause) {
 }
 
 func (e *Edge) awaitRelease(c *connection) {
-	e.stop(&c.timer)
-	if c.gnb.association != nil { // or else keepCarriers will ask again
-		e.after(&c.timer, releaseWait, func() { e.giveUp(c) })
-	}
+	e.after(&c.timer, releaseWait, func() { e.closed(c) })
 }
 
 // releaseLost has a gNB release a connection that the edge no longer has.
 func (e *Edge) releaseLost(g *gnb, ids n2.IDs, hasRANID bool) {
-	if ids.AMF == 0 || e.connection(ids.AMF) != nil || hasRANID && g.connections[ids.RAN] != nil {
+	if ids.AMF == 0 || g.association == nil || e.connection(ids.AMF) != nil || hasRANID && g.connections[ids.RAN] != nil {
 		return
 	}
 	c := e.addConnection(g, ids.AMF)
@@ -134,9 +130,6 @@ func (e *Edge) releaseLost(g *gnb, ids n2.IDs, hasRANID bool) {
 		e.name(c, ids.RAN)
 	}
 	e.release(c, n2.ReleasedByCore)
-	if g.association == nil {
-		e.awaitSetUp(g)
-	}
 }
 
 // closed forgets a connection that its gNB no longer has.

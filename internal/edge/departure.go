@@ -57,7 +57,7 @@ func (e *Edge) depart(u *ue, m *n2.HandoverRequired) {
 	case edge == 0:
 		refuse(n2.UnknownTarget)
 		return
-	case u.inHandover() || u.ending != nil || e.windingDown:
+	case u.inHandover() || u.ending != nil:
 		refuse(n2.OtherProcedure)
 		return
 	case c.tunnels.active() == 0:

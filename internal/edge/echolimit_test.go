@@ -62,7 +62,7 @@ var (
 
 // servedBehind returns a UE of a new gNB, whose requests pass a filter.
 func (r *rig) servedBehind(f filter) *phone {
-	r.a1.Retains, r.a1.filter = true, f
+	r.a1.filter = f
 	r.replace(r.a1)
 	return r.served(r.a1)
 }

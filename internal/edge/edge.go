@@ -56,9 +56,7 @@ type Edge struct {
 	associations map[Association]*association
 	connections  map[n2.AMFID]*connection
 	serials      serials
-	lastSerial   uint64 // see ids.go
-	flushed      bool
-	windingDown  bool
+	lastSerial   uint64                            // see ids.go
 	tunnels      table.Table[n2.TEID, *connection] // those for uplink, and those for forwarded packets
 	wanted       table.Batch[n2.TEID, *connection]
 	receivers    []*ue // by the slot of its phone, each UE whose downlink has been released
@@ -173,7 +171,7 @@ func (e *Edge) configure(t *federation.Topology) {
 
 // Flush does what is due, and returns when it must next be called. It must follow each batch of input, and precede the commit.
 func (e *Edge) Flush(now mono.Time) mono.Time {
-	e.now, e.flushed = now, true
+	e.now = now
 	e.hearCore()
 	if !e.proxy.Yields() {
 		e.runTimers()

@@ -235,7 +235,6 @@ func TestAnEmergencyRecordNamesTheCellThatTheGNBLastReported(t *testing.T) {
 		"in Path Switch Request":              func(r *rig, p *phone) { r.a1.HandOverXn(p.UE, r.a2.GNB) },
 		"with a NAS message":                  func(r *rig, p *phone) { r.dialEmergency(p, r.a1) },
 		"before the edge restarted": func(r *rig, p *phone) {
-			r.a2.Retains = true
 			r.handOver(p, r.a2)
 			r.restart(0)
 		},

@@ -8,14 +8,12 @@ import (
 	"baton/internal/verify/nr"
 )
 
-// restart kills edge a and starts it again 20 ms later. Its gNBs notice after a while.
-func (r *rig) restart(noticed time.Duration) (restored int) {
+// restart has edge a taken over 20 ms after its death, and then waits.
+func (r *rig) restart(then time.Duration) (restored int) {
 	r.a.kill()
 	r.wait(20 * ms)
-	restored = r.a.start()
-	r.wait(noticed)
-	r.a1.connect()
-	r.a2.connect()
+	restored = r.a.resume()
+	r.wait(then)
 	return restored
 }
 
@@ -51,8 +49,7 @@ func (r *rig) killWithItsMachine(meanwhile func()) {
 }
 
 var failureStories = []story{
-	{"a restart drops no call at a gNB that retains its UEs", func(r *rig) {
-		r.a1.Retains = true
+	{"a restart drops no call", func(r *rig) {
 		p, idle := r.served(r.a1), r.sleepers(1, 7)[0]
 		hangUp := r.call(p)
 		for range 3 {
@@ -70,11 +67,15 @@ var failureStories = []story{
 		r.requireUnbroken(idle)
 		r.requireExactBills()
 	}},
-	{"at one that does not, the call is back as soon as that has set up", func(r *rig) {
+	{"if the associations are lost with it, the call is back as soon as its gNB has set up", func(r *rig) {
 		p := r.served(r.a1)
 		hangUp := r.call(p)
 		r.wait(second)
-		r.restart(second)
+		r.a.kill()
+		r.wait(20 * ms)
+		r.a.start()
+		r.a1.connect()
+		r.a2.connect()
 		r.wait(second)
 		r.requireCall(p, 150*ms)
 		hangUp()
@@ -100,7 +101,6 @@ var failureStories = []story{
 		r.requireUnbroken(p)
 	}},
 	{"a restart of either edge at every moment of a handover", func(r *rig) {
-		r.a1.Retains, r.b1.Retains = true, true
 		p := r.served(r.a1)
 		for wait := range 40 {
 			to := map[*nr.GNB]*cell{r.a1.GNB: r.b1, r.b1.GNB: r.a1}[p.Cell()]
@@ -150,22 +150,15 @@ var failureStories = []story{
 		r.a2.connect()
 		r.requireExactBills()
 	}},
-	{"a lost association is not heard at a gNB that retains its UEs", func(r *rig) {
+	{"a gNB that offers to retain its UEs is told to drop them, and they keep their sessions", func(r *rig) {
 		r.a1.Retains = true
 		p := r.served(r.a1)
-		hangUp := r.call(p)
-		r.wait(second)
-		r.a.AssociationDown(r.Now(), r.a1.link)
-		r.wait(5 * second)
+		r.a.do(func() { r.a.AssociationDown(r.Now(), r.a1.link) })
 		r.a1.connect()
-		r.wait(10 * second)
-		hangUp()
-		r.requireWhole(p, 30*ms)
-		r.a.AssociationDown(r.Now(), r.a1.link)
-		r.Await(11*second, "the UE is idle, if the gNB does not come back", func() bool { return r.a.Status().Connected == 0 })
-		r.a1.Retains = false
-		r.a1.connect()
-		r.wait(100 * ms)
+		r.wait(10 * ms)
+		r.require(r.a1.Connections() == 0, "it has kept them")
+		r.reach(p, second)
+		r.requireUnbroken(p)
 	}},
 	{"the UEs of a dead edge are served at the next, on their addresses", func(r *rig) {
 		crowd := r.sleepers(20, 7)
@@ -206,9 +199,7 @@ var failureStories = []story{
 		r.require(r.b1.Heard["DownlinkNASTransport"] == 1 && other.Connected(), "the sender is not challenged")
 		other.SendNAS(p.LastNAS())
 		r.wait(3 * second)
-		r.a.start()
-		r.a1.Retains = true
-		r.a1.connect()
+		r.a.resume()
 		r.wait(5 * second)
 		r.require(r.b.count(edge.Rescues) == 0 && p.Serving(), "the UE was taken from its edge")
 		r.ping(p)

@@ -25,7 +25,7 @@ type association struct {
 	gnb     *gnb   // from NG Setup on
 }
 
-// gnb is a base station that the federation's file lists for this edge.
+// gnb is a base station that the federation's file lists for this edge. It has connections only while it has an association.
 type gnb struct {
 	federation.GNB
 	tunnel      netip.AddrPort
@@ -35,8 +35,6 @@ type gnb struct {
 	association *association // nil until NG Setup, and after that association ends
 	connections map[n2.RANID]*connection
 	unnamed     map[n2.AMFID]*connection // those to which it has yet to give an ID
-	unconfirmed []unconfirmed            // oldest first
-	timer       timer                    // runs while it has connections and no association
 }
 
 // AssociationUp takes a new association, and reports false if no listed gNB has its address. The host then aborts it.
@@ -54,7 +52,7 @@ func (e *Edge) AssociationUp(now mono.Time, a Association, peer netip.Addr, outS
 // Associations lists those that are up. After Retain, the host must end each that it does not have.
 func (e *Edge) Associations() []Association { return slices.Sorted(maps.Keys(e.associations)) }
 
-// AssociationDown says that an association has ended. Its UEs keep their sessions, and become idle unless the gNB retains them.
+// AssociationDown says that an association has ended. Its UEs keep their sessions, and become idle.
 func (e *Edge) AssociationDown(now mono.Time, a Association) {
 	e.now = now
 	if ended := e.associations[a]; ended != nil {
@@ -67,11 +65,8 @@ func (e *Edge) dropAssociation(a *association) {
 	e.records().Delete(records.Association, uint64(a.id))
 	if g := a.gnb; g != nil {
 		g.association = nil
-		if e.flushed { // or it has ended with the last process, which says nothing of the gNB
-			e.doubtPath(g)
-		}
-		e.keepCarriers(g)
-		e.awaitSetUp(g)
+		e.doubtPath(g)
+		e.dropConnections(g)
 	}
 }
 
@@ -95,7 +90,6 @@ func (g *gnb) inOrder(wanted func(*connection) bool) (list []*connection) {
 
 // dropConnections forgets all of a gNB's connections.
 func (e *Edge) dropConnections(g *gnb) {
-	e.stop(&g.timer)
 	e.disinherit(n2.GNBID(g.ID))
 	for _, c := range g.inOrder(func(*connection) bool { return true }) {
 		e.closed(c)
@@ -120,7 +114,6 @@ func (e *Edge) listGNBs(listed []federation.GNB) {
 		if g.association != nil {
 			e.abort(g.association)
 		}
-		e.dropConnections(g)
 		e.records().Delete(records.GNB, uint64(g.ID))
 	}
 }
@@ -134,7 +127,7 @@ func (e *Edge) findGNB(id n2.GNBID) *gnb {
 	return nil
 }
 
-// setUp is NG Setup (TS 38.413 8.7.1). It erases what the gNB had, as a reset does, unless the gNB has retained its UEs.
+// setUp is NG Setup (TS 38.413 8.7.1). It erases what the gNB had, as a reset does. The edge agrees to no retention of UEs.
 // A gNB that networks share may have another's PLMN in its global ID, so only what it broadcasts counts (8.7.1.4).
 func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
 	g := e.findGNB(m.GNB)
@@ -154,28 +147,12 @@ func (e *Edge) setUp(a *association, m *n2.NGSetupRequest) {
 	if e.refusal != nil && e.refusal.Address == a.peer {
 		e.refusal = nil
 	}
-	if m.Retains {
-		e.restoreAll()
-	}
 	a.gnb, g.association, g.name = g, a, m.Name
 	g.areas = m.Areas
 	e.keepAssociation(a)
 	e.keepGNB(g)
-	retained := m.Retains && len(g.connections) > 0 // by both ends. Otherwise the gNB drops its UEs, and their IDs.
-	e.tell(g, &n2.NGSetupResponse{Name: e.network.name, GUAMI: e.network.guami, Slice: e.network.slice, Retains: retained})
-	if !retained {
-		e.dropConnections(g)
-	}
-	e.stop(&g.timer)
-	e.keepCarriers(g)
-	e.releaseUnconfirmed(g, retained)
-	for _, c := range g.inOrder((*connection).awaitsResources) {
-		e.activateAfresh(c)
-	}
-	for _, c := range g.inOrder((*connection).awaitsModification) {
-		e.modifyAfresh(c)
-		e.resume(c.ue)
-	}
+	e.tell(g, &n2.NGSetupResponse{Name: e.network.name, GUAMI: e.network.guami, Slice: e.network.slice})
+	e.dropConnections(g)
 	e.probePath(g)
 	e.searchAnew()
 	if e.entrance.overloaded {

@@ -50,12 +50,6 @@ func TestNoIDGivesAUEAnothersSession(t *testing.T) {
 			r.requireOwnDownlink(stays, moves)
 			r.a1.connect()
 		}},
-		{"a gNB retains no UE that its edge has lost", func(r *rig) {
-			r.a1.Retains = true
-			r.served(r.a1)
-			r.killWithItsMachine(func() { r.a.names = nil }) // or it would page the UE, which would connect anew
-			r.require(r.a1.Connections() == 0, "the gNB was told that the edge has its UEs")
-		}},
 		{"a gNB gives a tunnel that it has lost to another UE", func(r *rig) {
 			before := r.a1.LastTEID
 			first := r.served(r.a1)

@@ -296,37 +296,13 @@ func TestALostTunnelCostsNoOtherSessionAPacket(t *testing.T) {
 	r.requireNoLeak()
 }
 
-// Bug 2072. The gNB retains its UEs, and so the resources of a session whose release was lost with its association.
-func TestASessionWhoseReleaseAGNBHasMissedCanBeSetUpAgain(t *testing.T) {
-	r := newIMSRig(t)
-	r.a1.Retains, r.a1.RefusesRepeats = true, true
-	p := r.handset(r.a1)
-	p.DialEmergency(r.a1.GNB)
-	r.wait(second)
-	r.a1.deaf = true
-	p.EndEmergency()
-	r.wait(100 * ms)
-	r.a1.deaf = false
-	r.a1.connect()
-	r.wait(100 * ms)
-
-	p.DialEmergency(r.a1.GNB)
-	r.Await(second, "the UE has an emergency session again", p.Serving)
-	r.pingAll(p)
-	r.requireNoLeak()
-}
-
 func TestAllSessionsOutliveTheirEdge(t *testing.T) {
 	for name, happen := range map[string]func(*rig, *phone){
 		"a restart": func(r *rig, p *phone) {
-			r.a1.Retains = true
-			r.a.kill()
-			r.a.start()
-			r.pingAll(p) // before its gNB has set up again
-			r.a1.connect()
+			r.a.takeOver(0)
+			r.pingAll(p)
 		},
 		"a restart while a session is being set up": func(r *rig, p *phone) {
-			r.a1.Retains = true
 			r.a1.MostSessions = 1
 			r.sleep(p)
 			r.up(p, p.ways()[1], false)
@@ -337,10 +313,7 @@ func TestAllSessionsOutliveTheirEdge(t *testing.T) {
 			for r.a1.Heard["PDUSessionResourceSetupRequest"] == asked {
 				r.wait(hop / 4)
 			}
-			r.a.kill()
-			r.wait(10 * ms)
-			r.a.start()
-			r.a1.connect()
+			r.a.takeOver(10 * ms)
 		},
 		"an idle move": func(r *rig, p *phone) {
 			r.sleep(p)

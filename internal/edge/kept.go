@@ -162,7 +162,6 @@ func (r *connectionRecord) Code(c *wire.Codec) {
 	c.Flags(&r.awaitsGNB, &conn.guessedID, &conn.secured, &conn.settling, &conn.released, &conn.onlyUpdates)
 	wire.Int(c, &conn.inContext)
 	wire.Int(c, &conn.notAdmitted)
-	wire.Int(c, &conn.askedAgain)
 	for n := range conn.establishing {
 		if wire.Optional(c, &conn.establishing[n]) {
 			conn.establishing[n].Code(c)

@@ -25,7 +25,6 @@ func misbilled(t *testing.T, least, most int, fault func(r *rig, p *phone)) {
 	for after := second; after < 1500*ms; after += 70 * ms {
 		t.Run(fmt.Sprint(after), func(t *testing.T) {
 			r := newRig(t, federation.Access{}, nil)
-			r.a1.Retains = true
 			p := r.served(r.a1)
 			r.trickle(p, after)
 			fault(r, p)
@@ -45,8 +44,7 @@ func TestACutThatEndsWhileTheEdgeIsAwayIsBilledFor700msAtMost(t *testing.T) {
 			r.a.kill()
 			r.wait(10 * ms)
 			r.a1.dead = false
-			r.a.start()
-			r.a1.connect()
+			r.a.resume()
 		}
 	}
 	t.Run("before its path is down", func(t *testing.T) { misbilled(t, 0, packetsIn(590*ms), cutAndRestart(590*ms)) })
@@ -58,11 +56,8 @@ func TestACutJustBeforeAHandoverIsBilledFor700msAtMostIfAnEdgeEnds(t *testing.T)
 	for name, end := range map[string]func(r *rig){
 		"the source dies": func(r *rig) { r.a.kill() },
 		"the target restarts": func(r *rig) {
-			r.b1.Retains = true
 			r.wait(20 * ms)
-			r.b.kill()
-			r.b.start()
-			r.b1.connect()
+			r.b.takeOver(0)
 		},
 	} {
 		cutAndMove := func(lasts time.Duration) func(r *rig, p *phone) {

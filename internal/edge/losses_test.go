@@ -18,7 +18,6 @@ func TestUEsAreReachableAfterAnyLoss(t *testing.T) {
 	underChaos(t, func(r *rig, random *rand.Rand) {
 		cells := []*cell{r.a1, r.a2, r.b1}
 		for _, c := range cells {
-			c.Retains, c.EndsUnanswered = true, true
 			r.served(c)
 		}
 		rates := []uint64{1e6, 5e6, 50e6}
@@ -86,7 +85,10 @@ func (r *rig) lose(random *rand.Rand, cells []*cell) {
 		c.link = 0
 		r.After(lasts, c.connect)
 	}
-	switch random.IntN(4) {
+	switch random.IntN(5) {
+	case 4:
+		c.site.kill()
+		c.site.resume()
 	case 0:
 		c.site.kill()
 		c.site.start()

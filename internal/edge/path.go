@@ -23,7 +23,7 @@ import (
 // Invariant: a request counts as unanswered only when nothing but loss explains it. Its answer has had time to come out of order,
 // and the gNB has shown that it does not skip so many: see echolimit.go.
 //
-// A gNB that has never answered, or answers too few, has no rounds. It is sent downlink while it has an association or sends uplink, and all of that is billed.
+// A gNB that has never answered, or answers too few, has no rounds. All that it is sent is billed.
 const (
 	// proveAfter is how soon a request follows a packet. A cut that is shorter can fall between two requests, and is then billed.
 	proveAfter = 20 * time.Millisecond
@@ -33,9 +33,8 @@ const (
 	askMuteEvery = time.Minute
 	// A path is looked at every pathEvery while it carries downlink, or is down.
 	pathEvery = 100 * time.Millisecond
-	// It is down after missesAllowed looks with no answer, or after missesWithoutN2 if the gNB has no association either.
-	missesAllowed   = 5
-	missesWithoutN2 = 2
+	// It is down after missesAllowed looks with no answer.
+	missesAllowed = 5
 	// After missesOfTheDead, which no association outlasts, its answers are no longer waited for.
 	missesOfTheDead = 100
 	// strayTEIDs is the upper half of the empty G-PDU's TEID. The lower is the request's number.
@@ -158,7 +157,7 @@ func (e *Edge) watchPath(g *gnb) {
 func (e *Edge) lookAtPath(g *gnb) {
 	p := &g.path
 	lives := p.answered || p.heardUplink && !p.Answers
-	missed := !lives && (p.Answers && p.latest < p.Asked || !p.Answers && g.association == nil)
+	missed := !lives && p.Answers && p.latest < p.Asked
 	if lives {
 		p.misses = 0
 	}
@@ -177,7 +176,7 @@ func (e *Edge) lookAtPath(g *gnb) {
 		p.used, p.misses = false, 0
 	}
 	staysDown := p.down && p.misses > 0
-	e.setPath(g, staysDown || p.misses > missesAllowed+p.limit.patience() || p.misses > missesWithoutN2 && g.association == nil)
+	e.setPath(g, staysDown || p.misses > missesAllowed+p.limit.patience())
 }
 
 // echo ends a round with a request.
@@ -188,7 +187,7 @@ func (e *Edge) echo(g *gnb) {
 	}
 	p.Asked++
 	e.sendEcho(g, sequenceOf(p.Asked))
-	if p.Asked > 1 && !p.echoes && (p.used || p.owes() || l.isOnTrial()) || p.down && p.misses > 2*missesAllowed {
+	if (p.Asked > 1 || p.Answers) && !p.echoes && (p.used || p.owes() || l.isOnTrial()) || p.down && p.misses > 2*missesAllowed {
 		e.sendStray(g, sequenceOf(p.Asked))
 	}
 	// What a limit excuses is counted in requests, so those keep their pace until one is answered.

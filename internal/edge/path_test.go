@@ -38,7 +38,6 @@ func TestDownlinkThatACutOfN3LosesIsNotBilled(t *testing.T) {
 			r.requireExactBills()
 		}},
 		{"the gNB sets up again", func(r *rig) {
-			r.a1.Retains = true
 			p := r.servedBehindDeadN3()
 			r.a1.connect()
 			r.download(p, 3*second)

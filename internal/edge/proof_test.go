@@ -11,7 +11,6 @@ import (
 
 // servedIntoACut returns a UE of a1, whose N3 has just lost 200 ms of packets from the network and from another UE. Its path is not down yet.
 func (r *rig) servedIntoACut(terms admin.Subscriber) (p, sender *phone) {
-	r.a1.Retains = true
 	p, sender = r.switchOn(r.provisioned(1, terms)[0], r.a1), r.served(r.b1)
 	p.Send(r.packet(sender, p.Address, sender.Address, 0, false))
 	r.ping(p)

@@ -17,14 +17,6 @@ import (
 // After any loss or restart, a UE can be reached and has its plan's rate, or knows that it is not registered.
 func TestAnEdgeAndItsUEsComeToAgree(t *testing.T) { play(t, ueStories, federation.Access{}, nil) }
 
-// retaining has edge a's gNBs retain their UEs, and gives each one that stays connected, so that the edge agrees to that.
-func (r *rig) retaining() {
-	for _, c := range []*cell{r.a1, r.a2} {
-		c.Retains = true
-		r.served(c)
-	}
-}
-
 // reach demands that a packet gets to a UE that sends nothing.
 func (r *rig) reach(p *phone, within time.Duration) {
 	r.Helper()
@@ -46,7 +38,6 @@ func (r *rig) outOfCover(p *phone) { p.Camp(r.newCell(r.a, 9, r.a1.address, r.ne
 
 var ueStories = []story{
 	{"a restart at any step of a handover between the edge's own gNBs", func(r *rig) {
-		r.retaining()
 		p := r.served(r.a1)
 		for i := range time.Duration(40) {
 			to := map[*nr.GNB]*cell{r.a1.GNB: r.a2, r.a2.GNB: r.a1}[p.Cell()]
@@ -57,13 +48,12 @@ var ueStories = []story{
 			p.Cell().Cancel(p.UE) // its gNB's own timer would
 			r.reach(p, second)
 			r.wait(second)
-			r.require(r.a1.Connections()+r.a2.Connections() == 3, "after %d ms, a gNB keeps a context that the edge has lost", i)
+			r.require(r.a1.Connections()+r.a2.Connections() == 1, "after %d ms, a gNB keeps a context that the edge has lost", i)
 		}
 		r.requireUnbroken(p)
 		r.wait(5 * second) // for releases of contexts that the gNBs no longer had
 	}},
 	{"a release is lost with an association that takes 10 s to end", func(r *rig) {
-		r.retaining()
 		p := r.served(r.a1)
 		r.a1.deaf = true
 		r.a1.Release(p.UE)
@@ -74,7 +64,6 @@ var ueStories = []story{
 		r.reach(p, second)
 	}},
 	{"or with a restart", func(r *rig) {
-		r.retaining()
 		p := r.served(r.a1)
 		r.a1.deaf = true
 		r.a1.Release(p.UE)
@@ -82,12 +71,11 @@ var ueStories = []story{
 		r.a1.deaf = false
 		r.a.kill()
 		r.a.start()
-		r.restart(100 * ms)
+		r.a1.connect()
 		r.wait(100 * ms)
 		r.reach(p, second)
 	}},
 	{"the edge has given up a gNB's connections, and the gNB has not", func(r *rig) {
-		r.a1.Retains = true
 		p := r.served(r.a1)
 		r.a.do(func() { r.a.AssociationDown(r.Now(), r.a1.link) })
 		r.wait(11 * second)
@@ -96,7 +84,6 @@ var ueStories = []story{
 		r.reach(p, second)
 	}},
 	{"the edge restarts at another N3 address", func(r *rig) {
-		r.retaining()
 		p := r.served(r.a1)
 		r.cells[r.a.n3] = &cell{dead: true}
 		r.a.n3 = dns.Next()
@@ -116,13 +103,14 @@ var ueStories = []story{
 		r.wait(second)
 	}},
 	{"or is lost with an association", func(r *rig) {
-		r.a1.Retains = true
 		p := r.served(r.a1)
 		r.a1.deaf = true
 		r.setRate(p, "fast", 50e6)
 		r.wait(second)
 		r.a1.deaf = false
 		r.a1.connect()
+		r.wait(10 * ms)
+		r.ping(p)
 		r.awaitRate(p, 50e6)
 	}},
 	{"or is never answered on one connection", func(r *rig) {
@@ -194,7 +182,6 @@ var ueStories = []story{
 		r.awaitDismissal(p, 33*second)
 	}},
 	{"one that is unbarred before it could be told is not told", func(r *rig) {
-		r.a1.Retains = true
 		p := r.served(r.a1)
 		r.a1.deaf = true
 		r.change(p, admin.Change{Action: admin.Bar})

@@ -91,26 +91,7 @@ func (e *Edge) setupAnswered(u *ue, m *n2.PDUSessionResourceSetupResponse) {
 			answered |= n.Set()
 		}
 	}
-	for n := range (answered & c.tunnels.pending() &^ c.askedAgain).All() {
-		if slices.Contains(m.Held, u.sessions[n].id) {
-			answered &^= n.Set()
-			e.activateAgain(u, n)
-		}
-	}
 	e.activated(u, m.Ready, answered)
-}
-
-// activateAgain follows a gNB's answer that it has a session's resources already (TS 38.413 8.2.1.4). Their release was lost with an
-// association or with this edge's last process, and the gNB has retained its UEs. If it says so twice, that is a refusal.
-func (e *Edge) activateAgain(u *ue, n session.Network) {
-	request := u.conn.establishing[n]
-	u.conn.askedAgain |= n.Set()
-	e.releaseResources(u, n, n2.NormalRelease, nil)
-	if request != nil {
-		e.acceptSession(u, n, request)
-	} else {
-		e.activate(u, n, nil)
-	}
 }
 
 // activated takes a gNB's answer to a request that secured the radio, set up sessions, or both. Those that are not ready have failed.
@@ -123,7 +104,7 @@ func (e *Edge) activated(u *ue, ready []n2.SessionReady, answered session.Networ
 	usable, _ := e.usable(c.gnb, u, ready)
 	for n := range answered.All() {
 		if s := usable[n]; s != nil {
-			c.establishing[n], c.askedAgain = nil, c.askedAgain&^n.Set()
+			c.establishing[n] = nil
 			e.setDownlink(c, n, s.Downlink, s.Flows)
 		}
 	}
@@ -247,17 +228,4 @@ func (e *Edge) tunnelLost(g *gnb, t n2.Tunnel) {
 		lost := session.Network(slices.IndexFunc(c.tunnels[:], func(own tunnel) bool { return own.downlink == t })).Set()
 		e.deactivate(c.ue, lost, lost, n2.TransportUnavailable)
 	}
-}
-
-func (c *connection) awaitsResources() bool { return c.ue != nil && c.tunnels.pending() != 0 }
-
-// activateAfresh follows the loss of a gNB's answers with its last association. It may have set the sessions up, so it is told to release them.
-// A UE that has missed the accept of a new one asks again.
-func (e *Edge) activateAfresh(c *connection) {
-	for n := range c.tunnels.pending().All() {
-		e.releaseResources(c.ue, n, n2.TransportUnavailable, nil)
-	}
-	c.setups = nil
-	e.stop(&c.timer)
-	e.stay(c.ue)
 }

@@ -129,20 +129,10 @@ var pathStories = []story{
 		p.down.bytes = proven // the edge cannot tell it from a gNB that N3 no longer reaches
 		r.requireExactBills()
 	}},
-	{"a gNB that has lost only its association keeps its downlink", func(r *rig) {
-		r.a1.Retains = true
-		p := r.served(r.a1)
-		r.a.do(func() { r.a.AssociationDown(r.Now(), r.a1.link) })
-		r.download(p, 3*second)
-		r.a1.connect()
-		r.sendUp(p, false)
-		r.requireWhole(p, 30*ms)
-	}},
 }
 
 var restartStories = []story{
 	{"a call goes on before the other UEs have been restored, and none of those is denied", func(r *rig) {
-		r.a1.Retains = true
 		crowd := r.provisioned(3500, admin.Subscriber{})
 		for _, p := range crowd {
 			p.SwitchOn(r.a1.GNB)
@@ -152,23 +142,20 @@ var restartStories = []story{
 		hangUp := r.call(caller)
 		r.wait(second)
 		r.a.kill()
-		r.require(r.a.start() == 3500, "not all are to be restored")
+		r.require(r.a.resume() == 3500, "not all are to be restored")
 		r.a.Flush(r.Now())
 		r.require(r.a.Proxy().Restoring(), "they are restored in one turn")
 		for _, p := range []*phone{first, caller} {
 			r.a.Edge.N3(r.Now(), r.Topology.EdgeOf(r.a.id).GNBs[0].Tunnel(), nr.Uplink(p.Tunnel(), 1, nil))
 		}
 		r.require(r.a.count(edge.UplinkPackets) == 2 && r.a.count(edge.UnknownTunnels) == 0, "the edge counts %v", r.a.Status().Counters)
-		r.wait(500 * ms)
-		r.a1.connect()
-		r.wait(second)
+		r.wait(1500 * ms)
 		r.requireCall(caller, 150*ms)
 		hangUp()
 		r.require(r.a.Status().Connected == 3500, "%d UEs are connected", r.a.Status().Connected)
 		r.ping(first)
 	}},
 	{"a call keeps its voice flow, though its core answers before its next frame", func(r *rig) {
-		r.a1.Retains = true
 		p := r.served(r.a1)
 		hangUp := r.call(p)
 		r.wait(second)
@@ -183,18 +170,14 @@ var restartStories = []story{
 		r.require(slices.Equal(slices.Compact(flows), []uint8{2}), "its voice is not all on flow 2")
 	}},
 	{"a UE whose handover a restart has cut short is reached again within a second", func(r *rig) {
-		r.a1.Retains, r.b1.Retains = true, true
 		p := r.served(r.a1)
 		for i := range 80 {
 			cells := map[*nr.GNB][]*cell{r.a1.GNB: {r.a1, r.b1}, r.b1.GNB: {r.b1, r.a1}}[p.Cell()]
 			r.require(p.Cell().HandOver(p.UE, cells[1].GNB, nr.Completes), "the UE cannot be handed over")
 			r.wait(time.Duration(i/2) * 3 * ms / 2)
 			victim := cells[i%2]
-			victim.site.kill()
-			victim.site.start()
-			r.wait(100 * ms)
-			victim.connect()
-			r.wait(100 * ms)
+			victim.site.takeOver(0)
+			r.wait(200 * ms)
 			p.Cell().Cancel(p.UE) // its gNB's own timer would
 			r.sendDown(p, p.Address, false)
 			r.Await(second, fmt.Sprint("packet ", i, " arrives"), func() bool { return len(p.down.heard) == i+1 })

@@ -182,7 +182,7 @@ func (e *Edge) restoreConn(id n2.AMFID) *connectionRecord {
 		return nil
 	}
 	g := e.findGNB(r.gnb)
-	if g == nil || r.hasRANID && g.connections[r.ran] != nil { // a gNB that has used its ID again has lost this one
+	if g == nil || g.association == nil || r.hasRANID && g.connections[r.ran] != nil { // a gNB that has used its ID again has lost this one
 		e.records().Delete(records.Connection, uint64(id))
 		return nil
 	}

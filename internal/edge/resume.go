@@ -62,10 +62,6 @@ func (e *Edge) checkConn(c *connection) {
 		e.closeTunnels(c, session.AllNetworks)
 		e.release(c, n2.TransportUnavailable)
 	}
-	if c.gnb.association == nil {
-		e.keepCarrier(c)
-		e.awaitSetUp(c.gnb)
-	}
 }
 
 // resumeCall counts a call among those that the edge had before any shortage, which a takeover may well look like.

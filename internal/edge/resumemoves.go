@@ -79,7 +79,7 @@ func (e *Edge) resumeHandover(u *ue, r *handoverRecord) {
 		}
 	case d.commanded && d.idle:
 		e.after(&u.timer, moveWait, func() { e.idleMoveFailed(u) })
-	case d.commanded && (u.conn == nil || u.conn.gnb.association == nil):
+	case d.commanded && u.conn == nil:
 		e.after(&u.timer, lostCommandWait, func() { e.neverArrived(u) })
 	case d.commanded:
 		e.after(&u.timer, moveWait, func() { e.neverArrived(u) })

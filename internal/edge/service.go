@@ -189,9 +189,6 @@ func (e *Edge) admission(u *ue) n2.Admission {
 	return a
 }
 
-// setUpPoll is how often a UE whose gNB has no association looks whether its procedures can go on.
-const setUpPoll = time.Second
-
 // resume starts whatever a connected UE is due, now that it may be free for another procedure.
 func (e *Edge) resume(u *ue) {
 	defer e.tendSMS(u)
@@ -205,8 +202,6 @@ func (e *Edge) resume(u *ue) {
 		return
 	}
 	switch n, cause := e.releaseDue(u); {
-	case u.conn.gnb.association == nil:
-		e.after(&u.timer, setUpPoll, func() { e.resume(u) })
 	case u.ending != nil:
 		e.tellEnding(u)
 	case e.isShutOut(u):
@@ -225,7 +220,7 @@ func (e *Edge) resume(u *ue) {
 // activateWaiting gets resources for a connected UE's sessions that have packets waiting, and reports whether there are any.
 func (e *Edge) activateWaiting(u *ue) bool {
 	wanted := u.waiting & u.withoutResources() &^ u.conn.notAdmitted
-	if !u.conn.secured || u.conn.gnb.association == nil {
+	if !u.conn.secured {
 		return false
 	}
 	for n := range wanted.All() {

@@ -201,7 +201,7 @@ func (u *ue) isFreeForSMS() bool {
 }
 
 func (u *ue) hearsSMS() bool {
-	return u.conn != nil && u.conn.secured && u.conn.gnb.association != nil && u.maySeal()
+	return u.conn != nil && u.conn.secured && u.maySeal()
 }
 
 // awaitsAnswer reports whether the UE may yet answer an SMS that it was sent.

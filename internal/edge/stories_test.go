@@ -111,7 +111,7 @@ func TestTsharkFindsNothingMalformed(t *testing.T) {
 		"NGSetupResponse", "NGSetupFailure", "RANConfigurationUpdateAcknowledge", "RANConfigurationUpdateFailure", "NGResetAcknowledge", "ErrorIndication",
 		"InitialContextSetupRequest", "PDUSessionResourceSetupRequest", "PDUSessionResourceModifyRequest", "PDUSessionResourceReleaseCommand",
 		"UEContextReleaseCommand", "Paging", "HandoverRequest", "HandoverCommandTransfer", "HandoverPreparationFailure", "HandoverCancelAcknowledge",
-		"DownlinkRANStatusTransfer", "ues-retained", "OverloadStart", "OverloadStop", "PathSwitchRequestAcknowledge", "PathSwitchRequestFailure",
+		"DownlinkRANStatusTransfer", "OverloadStart", "OverloadStop", "PathSwitchRequestAcknowledge", "PathSwitchRequestFailure",
 		"Identity request", "Authentication request", "Authentication reject", "Security mode command", "Registration accept", "Registration reject",
 		"Service accept", "Service reject", "Configuration update command", "Deregistration accept (UE originating)", "Deregistration request (UE terminated)",
 		"5GMM status", "PDU session establishment accept", "PDU session establishment reject", "PDU session modification command", "PDU session release command",

@@ -10,7 +10,6 @@ import (
 // Bug 1482.
 func TestNoCreditIsHeldForWhatAUETookBeforeItsEdgeRestarted(t *testing.T) {
 	r := newRig(t, federation.Access{}, nil)
-	r.a1.Retains = true
 	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0], r.a1)
 	r.ping(p)
 	r.download(p, second)

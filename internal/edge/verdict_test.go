@@ -121,8 +121,7 @@ func TestAVerdictOutlivesARestartOfEitherEdge(t *testing.T) {
 		r.wait(20 * ms)
 		c.site.kill()
 		r.a1.mute = false
-		c.site.start()
-		c.connect()
+		c.site.resume()
 		r.wait(15 * second)
 		r.ping(p)
 		r.requireExactBills()

@@ -41,7 +41,7 @@ type voiceWatch struct {
 	modified bool
 }
 
-// refusals is what is not asked for again on a connection, until its gNB changes or sets up again, or the UE's call ends.
+// refusals is what is not asked for again on a connection, until its gNB changes or the UE's call ends.
 type refusals struct {
 	voiceFlow session.Networks // the gNB has had no room for one, or has given it up
 	change    pduSessions      // the last that the UE has refused, or that was never answered
@@ -155,12 +155,7 @@ func (e *Edge) modify(u *ue, n session.Network, want pduSession) {
 // for a gNB, and equal to neither that nor the one before. So whichever edge has the UE next tells it its plan's rate again.
 func inDoubt(bitsPerS uint64) uint64 { return bitsPerS - 1 }
 
-// awaitsModification reports whether a connection's UE lacks a change of its session that its gNB may have missed.
-func (c *connection) awaitsModification() bool {
-	return c.ue != nil && (c.ue.procedure == modifying || c.refusals != refusals{})
-}
-
-// modifyAfresh forgets what was asked of a connection's last gNB, or on its last association. resume asks again.
+// modifyAfresh forgets what was asked of a connection's last gNB. resume asks again.
 func (e *Edge) modifyAfresh(c *connection) {
 	c.refusals = refusals{}
 	e.touchConn(c)

@@ -24,9 +24,6 @@ const (
 	// othersPatience is how long it then goes on carrying calls, while the other UEs' counts are saved.
 	othersPatience = time.Second
 	saveEvery      = 100 * time.Millisecond
-	// handoversPatience is how long an edge that is told to end goes on serving, until its handovers are over.
-	handoversPatience = time.Second
-	windDownEvery     = 10 * time.Millisecond
 )
 
 // serve runs the edge from some records until ctx ends, or until the other member has taken over. g is nil if it has no other.
@@ -66,7 +63,6 @@ func (p *process) serve(ctx context.Context, store *records.Store, index *edge.I
 	if g != nil {
 		g.yield()
 	}
-	l.windDown()
 	if !p.keepsUEs || !errors.Is(context.Cause(ctx), ErrRestart) {
 		l.save()
 	}
@@ -96,23 +92,21 @@ func (l *loop) end(cause error) error {
 func (l *loop) deposed() bool { return l.gate != nil && l.gate.isOver() }
 
 // turnUntil takes turns for so long, or until done.
-func (l *loop) turnUntil(patience, every time.Duration, done func() bool) {
+func (l *loop) turnUntil(patience time.Duration, done func() bool) {
 	for giveUp := mono.Now().Add(patience); !l.deposed() && !done() && mono.Now() < giveUp; {
-		for end := mono.Now().Add(every); mono.Now() < end && !l.deposed() && (!l.stopping || !l.edge.Proxy().SavedOf(false)); {
+		for end := mono.Now().Add(saveEvery); mono.Now() < end && !l.deposed() && (!l.stopping || !l.edge.Proxy().SavedOf(false)); {
 			l.turn(end)
 		}
 	}
 }
 
-func (l *loop) windDown() { l.turnUntil(handoversPatience, windDownEvery, l.edge.WindDown) }
-
 // save hands in the last counts. Calls go on until all other UEs' are saved, and so are silent for only one round trip to the core's log.
 func (l *loop) save() {
 	proxy := l.edge.Proxy()
-	l.turnUntil(leaversPatience, saveEvery, func() bool { return proxy.SavedOf(true) })
+	l.turnUntil(leaversPatience, func() bool { return proxy.SavedOf(true) })
 	l.stopping = true
-	l.turnUntil(othersPatience, saveEvery, func() bool { return proxy.Stop(mono.Now(), false) })
-	l.turnUntil(savePatience, saveEvery, func() bool { return proxy.Stop(mono.Now(), true) })
+	l.turnUntil(othersPatience, func() bool { return proxy.Stop(mono.Now(), false) })
+	l.turnUntil(savePatience, func() bool { return proxy.Stop(mono.Now(), true) })
 	if !proxy.SavedOf(false) && !l.deposed() {
 		l.Log.Warn("its last counts were not saved, so some bytes may not be billed")
 	}

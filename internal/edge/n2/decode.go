@@ -107,7 +107,7 @@ func (r *reader) message(parsed ngap.Message) Message {
 		gnb := need(r, r.gnb(m.GlobalRANNodeID))
 		return &NGSetupRequest{
 			PLMN: gnb.PLMN, GNB: gnb.ID, Name: string(maybe(m.RANNodeName).Value),
-			Areas: r.areas(need(r, m.SupportedTAList)), Retains: m.UERetentionInformation != nil,
+			Areas: r.areas(need(r, m.SupportedTAList)),
 		}
 	case *ngap.RANConfigurationUpdate:
 		return &RANConfigurationUpdate{Name: string(maybe(m.RANNodeName).Value), Areas: r.areas(maybe(m.SupportedTAList))}
@@ -135,9 +135,6 @@ func (r *reader) message(parsed ngap.Message) Message {
 		}
 		for _, s := range maybe(m.PDUSessionResourceFailedToSetupListSURes).List {
 			out.Failed = append(out.Failed, r.session(s.PDUSessionID))
-			if isHeld(s.PDUSessionResourceSetupUnsuccessfulTransfer) {
-				out.Held = append(out.Held, r.session(s.PDUSessionID))
-			}
 		}
 		return out
 	case *ngap.PDUSessionResourceModifyResponse:

@@ -30,16 +30,11 @@ func (w *writer) message(m Message) ngap.Message {
 	switch m := m.(type) {
 	case *NGSetupResponse:
 		slices := &ie.SliceSupportList{List: []ie.SliceSupportItem{{SNSSAI: m.Slice.ie()}}}
-		var retained *ie.UERetentionInformation
-		if m.Retains {
-			retained = &ie.UERetentionInformation{Value: ie.UERetentionInformationPresentUesRetained}
-		}
 		return &ngap.NGSetupResponse{
-			UERetentionInformation: retained,
-			AMFName:                &ie.AMFName{Value: aper.PrintableString(m.Name)},
-			ServedGUAMIList:        &ie.ServedGUAMIList{List: []ie.ServedGUAMIItem{{GUAMI: m.GUAMI.ie()}}},
-			RelativeAMFCapacity:    &ie.RelativeAMFCapacity{Value: 255},
-			PLMNSupportList:        &ie.PLMNSupportList{List: []ie.PLMNSupportItem{{PLMNIdentity: m.GUAMI.PLMN.ie(), SliceSupportList: slices}}},
+			AMFName:             &ie.AMFName{Value: aper.PrintableString(m.Name)},
+			ServedGUAMIList:     &ie.ServedGUAMIList{List: []ie.ServedGUAMIItem{{GUAMI: m.GUAMI.ie()}}},
+			RelativeAMFCapacity: &ie.RelativeAMFCapacity{Value: 255},
+			PLMNSupportList:     &ie.PLMNSupportList{List: []ie.PLMNSupportItem{{PLMNIdentity: m.GUAMI.PLMN.ie(), SliceSupportList: slices}}},
 		}
 	case *NGSetupFailure:
 		return &ngap.NGSetupFailure{Cause: m.Cause.ie(), TimeToWait: &ie.TimeToWait{Value: ie.TimeToWaitPresentV5s}, CriticalityDiagnostics: m.diagnostics}

@@ -16,11 +16,10 @@ type (
 
 	// NGSetupRequest introduces a gNB (9.2.6.1).
 	NGSetupRequest struct {
-		PLMN    PLMN
-		GNB     GNBID
-		Name    string
-		Areas   []Area
-		Retains bool // it still has the UEs of its last association
+		PLMN  PLMN
+		GNB   GNBID
+		Name  string
+		Areas []Area
 	}
 	// Area is a tracking area that a gNB serves, with its slices.
 	Area struct {
@@ -68,7 +67,6 @@ type (
 		IDs
 		Ready  []SessionReady
 		Failed []SessionID
-		Held   []SessionID // those that have failed because the gNB has them already
 	}
 	// PDUSessionResourceModifyResponse answers a change of a session's flows or rate (9.2.1.6).
 	PDUSessionResourceModifyResponse struct {
@@ -156,10 +154,9 @@ type ErrorIndication struct {
 type (
 	// NGSetupResponse admits a gNB (9.2.6.2).
 	NGSetupResponse struct {
-		Name    string
-		GUAMI   GUAMI
-		Slice   Slice
-		Retains bool // so has the edge
+		Name  string
+		GUAMI GUAMI
+		Slice Slice
 	}
 	// NGSetupFailure refuses it (9.2.6.3).
 	NGSetupFailure struct {

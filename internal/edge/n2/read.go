@@ -172,13 +172,6 @@ type element interface {
 	Write(*aper.PerBitData) error
 }
 
-// isHeld reports whether a gNB has refused a session because it has that already. A refusal stands though its cause cannot be read.
-func isHeld(b *aper.OctetString) bool {
-	var t ie.PDUSessionResourceSetupUnsuccessfulTransfer
-	new(reader).transfer(b, &t)
-	return causeOf(t.Cause) == Cause{RadioNetwork, uint8(ie.CauseRadioNetworkPresentMultiplePDUSessionIDInstances)}
-}
-
 func (r *reader) setUp(id *ie.PDUSessionID, b *aper.OctetString) SessionReady {
 	var t ie.PDUSessionResourceSetupResponseTransfer
 	r.transfer(b, &t)

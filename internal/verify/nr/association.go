@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/free5gc/ngap/ie"
 	ngap "github.com/free5gc/ngap/message"
 
 	"baton/internal/edge/sctp"
@@ -97,19 +96,5 @@ func (g *GNB) sendOn(stream uint16, m ngap.Message) {
 	default:
 		g.association = nil
 		go a.Abort()
-	}
-}
-
-// endUnanswered follows an NG Setup. It ends the procedures whose messages may have been lost with the last association, so that their UEs try again.
-func (g *GNB) endUnanswered() {
-	for _, r := range g.contexts() {
-		switch {
-		case !r.hasSession():
-			r.drop()
-		case r.releasing, r.switching && g.EndsUnanswered:
-			r.askForRelease(ie.CauseRadioNetworkPresentUserInactivity)
-		case r.move != nil && r.move.forward == nil:
-			r.move = nil
-		}
 	}
 }

@@ -116,16 +116,12 @@ func (b *bearer) release() {
 func (r *rrc) setUpSession(m *ngap.PDUSessionResourceSetupRequest) {
 	asked := m.PDUSessionResourceSetupListSUReq.List[0]
 	former := r.bearerOf(asked.PDUSessionID.Value)
-	repeated := former != nil && former.teid != 0
-	if r.algorithms == nil || repeated && !r.gnb.RefusesRepeats {
+	if r.algorithms == nil || former != nil && former.teid != 0 {
 		r.gnb.network.fault("gNB %d: a session is set up with no security, or twice", r.gnb.ID)
 	}
 	response := &ngap.PDUSessionResourceSetupResponse{AMFUENGAPID: r.amf, RANUENGAPID: r.ran}
-	if repeated || r.gnb.NoSessions || !r.hasRoom() {
+	if r.gnb.NoSessions || !r.hasRoom() {
 		cause := ie.CauseRadioNetworkPresentRadioResourcesNotAvailable
-		if repeated {
-			cause = ie.CauseRadioNetworkPresentMultiplePDUSessionIDInstances
-		}
 		why := r.gnb.pack(&ie.PDUSessionResourceSetupUnsuccessfulTransfer{Cause: radioCause(cause)})
 		item := ie.PDUSessionResourceFailedToSetupItemSURes{PDUSessionID: asked.PDUSessionID, PDUSessionResourceSetupUnsuccessfulTransfer: why}
 		response.PDUSessionResourceFailedToSetupListSURes = &ie.PDUSessionResourceFailedToSetupListSURes{List: []ie.PDUSessionResourceFailedToSetupItemSURes{item}}

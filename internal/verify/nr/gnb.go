@@ -43,14 +43,10 @@ type GNB struct {
 	LastTEID uint32
 	// Retains has it keep its UEs when it sets up again (TS 38.413 8.7.1.1).
 	Retains bool
-	// EndsUnanswered has it give up, when it has set up again, what it had asked on its last association. One that dials always does.
-	EndsUnanswered bool
 	// Full has it refuse handovers and voice flows.
 	Full bool
 	// NoSessions has it refuse the resources of every session.
 	NoSessions bool
-	// RefusesRepeats has it refuse a session that it has already (TS 38.413 8.2.1.4), as it must if it has missed a release. Otherwise that is a fault.
-	RefusesRepeats bool
 	// MostSessions, unless it is zero, is how many of a UE's sessions it has room for, also as a handover's target.
 	MostSessions int
 	// OnDownlink is given each packet that it takes from an edge, but for forwarded ones, and does not keep it. It may be nil.
@@ -192,9 +188,6 @@ func (g *GNB) take(b []byte, parsed ngap.Message, malformed error) {
 		g.Ready, g.overloaded = true, false
 		if g.retained && m.UERetentionInformation == nil {
 			g.dropAll()
-		}
-		if g.dials || g.EndsUnanswered {
-			g.endUnanswered()
 		}
 	case *ngap.NGSetupFailure:
 		g.Refusal = m.Cause

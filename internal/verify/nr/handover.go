@@ -288,7 +288,6 @@ func (g *GNB) HandOverXn(u *UE, target *GNB) bool {
 
 func (r *rrc) askToSwitch() {
 	g := r.gnb
-	r.switching = true
 	sessions := new(ie.PDUSessionResourceToBeSwitchedDLList)
 	for _, b := range r.bearers {
 		transfer := ie.PathSwitchRequestTransfer{DLNGUUPTNLInformation: g.endOf(b.teid), QosFlowAcceptedList: new(ie.QosFlowAcceptedList)}
@@ -318,5 +317,5 @@ func (r *rrc) switched(m *ngap.PathSwitchRequestAcknowledge) {
 	if m.UESecurityCapabilities != nil {
 		r.algorithms = m.UESecurityCapabilities
 	}
-	r.nextHop, r.pathSwitched, r.switching = m.SecurityContext, true, false
+	r.nextHop, r.pathSwitched = m.SecurityContext, true
 }

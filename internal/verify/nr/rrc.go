@@ -25,7 +25,6 @@ type rrc struct {
 	bearers []*bearer
 
 	move         *move // as a handover's source
-	switching    bool  // as an Xn target: its request has had no answer
 	pathSwitched bool  // as an Xn target: the edge has taken its request
 }
 

@@ -36,7 +36,7 @@ type edgeNode struct {
 	waiting  []func()     // what its gNBs have said while it was paused
 	slate    slate
 	dormant  map[session.ID]*handset
-	former   []*ueContext     // of its last life, while its gNBs retain them
+	former   []*ueContext     // of its last life, which its gNBs still have
 	counted  []*counter       // of every context since the machine was last lost
 	up, down link             // its radio, to and from its core
 	refuges  []session.CoreID // the cores that its UEs have been due at or from, whose radios it may use too
@@ -144,7 +144,7 @@ func (e *edgeNode) kill() {
 	e.slate, e.former, e.counted = nil, nil, nil
 }
 
-// killProcess leaves the machine running, and its gNBs retain their UEs. That excuses no unbilled byte, and no lost session.
+// killProcess leaves the machine running, and its gNBs keep their UEs. That excuses no unbilled byte, and no lost session.
 func (e *edgeNode) killProcess() {
 	e.w.log("the process of edge %v is killed", e.id)
 	e.w.mark("an edge's process is killed")

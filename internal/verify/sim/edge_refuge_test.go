@@ -43,7 +43,6 @@ func TestAStandardCallOutlivesItsPlane(t *testing.T) {
 		"and moves at once": func(s scene, _ *subscriber) { s.run(s.between(0, 150*ms)) },
 		"and its edge's restart": func(s scene, a *subscriber) {
 			s.run(second)
-			a.holder.gnb.Retains = true
 			a.holder.killProcess()
 			a.holder.start()
 			s.run(2 * second)

@@ -71,7 +71,7 @@ func (c *chaos) endAssociation(t *tower) {
 	c.log("gNB %d gives its association up", t.listed.ID)
 	t.association, t.gnb.Ready, t.n2Up.waiting, t.n2Down.waiting = 0, false, nil, nil
 	if c.chance(0.5) {
-		s.input(t.associated, func(now mono.Time) {
+		s.input(s.loop, func(now mono.Time) {
 			t.rounds = append(t.rounds, round{endedAt: c.now}) // the edge now takes the gNB for dead
 			s.whole.AssociationDown(now, ended)
 		})

@@ -29,6 +29,12 @@ type site struct {
 	n3     netip.Addr
 	names  []byte // on its disk
 	copies map[proxy.UE]*ueCopy
+	unread []n2Message // SCTP keeps those for whichever life comes to read them
+}
+
+type n2Message struct {
+	from edge.Association
+	n2.Message
 }
 
 // ueCopy is what the checker knows of one UE at one edge.
@@ -73,7 +79,7 @@ func (w *world) buildSites() {
 	}
 }
 
-// startWhole starts the edge's process. Its gNBs notice after a while.
+// startWhole starts the edge's process. Its gNBs notice only if it has lost its records, and then after a while.
 func (s *site) startWhole(cfg mesh.Config) (err error) {
 	if s.whole != nil {
 		s.names = s.whole.AppendNames(nil)
@@ -86,13 +92,28 @@ func (s *site) startWhole(cfg mesh.Config) (err error) {
 	s.proxy.SetWitness(s)
 	s.whole.RecallNames(s.names)
 	s.whole.Retain(s.clock.read(), records.Open(&s.slate))
-	for _, a := range s.whole.Associations() {
-		s.whole.AssociationDown(s.clock.read(), a)
-	}
+	kept := s.whole.Associations()
 	for _, t := range s.towers {
-		t.redial()
+		if i := slices.Index(kept, t.association); i >= 0 {
+			kept = slices.Delete(kept, i, i+1)
+		} else {
+			t.rounds = append(t.rounds, round{endedAt: s.w.now}) // the edge takes the gNB for dead
+			t.redial()
+		}
 	}
+	for _, ended := range kept {
+		s.whole.AssociationDown(s.clock.read(), ended)
+	}
+	s.input(s.loop, s.readN2)
 	return nil
+}
+
+func (s *site) readN2(now mono.Time) {
+	for _, m := range s.unread {
+		s.w.log("edge %v hears %T %v", s.id, m.Message, connectionOf(m.Message))
+		s.whole.N2(now, m.from, m.Message)
+	}
+	s.unread = nil
 }
 
 // input has one life of the edge take something in its next turn.

@@ -19,8 +19,7 @@ type tower struct {
 	listed      federation.GNB
 	gnb         *nr.GNB // of its latest life
 	off         bool
-	association edge.Association // the one that the gNB has, or zero. It ends with the edge's life.
-	associated  *loop            // that life
+	association edge.Association // the one that the gNB has, or zero. It ends with the edge's machine.
 	dials       int
 	gnbDead     bool // it takes nothing on N3, and nothing that it is sent may be billed
 
@@ -101,7 +100,7 @@ func (s *site) anyGNB() *nr.GNB {
 func (t *tower) boot() {
 	w, last, link := t.at.w, t.gnb, &gnbLink{tower: t}
 	t.gnb, t.off = w.radios.NewGNB(t.listed.ID, t.listed.Address, link), false
-	link.life, t.gnb.EndsUnanswered = t.gnb, w.layout.troubledGNBs
+	link.life = t.gnb
 	if last != nil {
 		t.gnb.Succeed(last)
 		t.gnb.Forwards, t.gnb.Direct, t.gnb.Retains = last.Forwards, last.Direct, last.Retains
@@ -121,7 +120,7 @@ func (t *tower) redial() {
 				t.redial()
 			default:
 				w.radios.associations++
-				t.association, t.associated = w.radios.associations, life
+				t.association = w.radios.associations
 				s.whole.AssociationUp(now, t.association, t.listed.Address, 2)
 				t.gnb.SetUp()
 			}
@@ -224,17 +223,14 @@ type gnbLink struct {
 func (l *gnbLink) isDead() bool { return l.off || l.life != l.gnb }
 
 func (l *gnbLink) N2(stream uint16, coded []byte) {
-	s, life, a := l.at, l.associated, l.association
+	s, a := l.at, l.association
 	if l.isDead() || s.w.layout.troubledGNBs && stream != 0 && !l.gnb.Ready { // it says nothing of a UE until it is set up
 		return
 	}
 	s.w.after(edgeDelay, func() {
 		l.n2Up.carry(func() {
-			s.input(life, func(now mono.Time) {
-				m := n2.Decode(coded)
-				s.w.log("edge %v hears %T %v", s.id, m, connectionOf(m))
-				s.whole.N2(now, a, m)
-			})
+			s.unread = append(s.unread, n2Message{a, n2.Decode(coded)})
+			s.input(s.loop, s.readN2)
 		})
 	})
 }
