@@ -4,6 +4,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -51,9 +52,10 @@ func TestMain(m *testing.M) {
 
 // site is a federation's directory, and the commands that are run on it.
 type site struct {
-	t   testing.TB
-	dir string
-	env []string
+	t       testing.TB
+	dir     string
+	env     []string
+	program string // that runs the commands, if that is not binary
 }
 
 func newSite(t testing.TB) *site { return &site{t: t, dir: filepath.Join(t.TempDir(), "federation")} }
@@ -104,7 +106,7 @@ func freePorts(t testing.TB) int {
 }
 
 func (s *site) command(args ...string) *exec.Cmd {
-	cmd := exec.Command(binary, args...)
+	cmd := exec.Command(cmp.Or(s.program, binary), args...)
 	cmd.Env = append(append(os.Environ(), "BATON_DIR="+s.dir, "BATON_TOKEN="), s.env...)
 	return cmd
 }
