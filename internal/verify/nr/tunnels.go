@@ -2,6 +2,7 @@ package nr
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"net/netip"
 	"slices"
@@ -63,7 +64,7 @@ func (u *UE) StateRadioCapability(b []byte) {
 func (u *UE) RadioCapabilityCame() bool { return u.rrc.radio != nil }
 
 // AMFID returns the edge's ID for a connected UE's connection.
-func (u *UE) AMFID() int64 { return u.rrc.amf.Value }
+func (u *UE) AMFID() int64 { return cmp.Or(u.rrc.amf, &ie.AMFUENGAPID{}).Value }
 
 // Echo sends an Echo Request.
 func (g *GNB) Echo(to netip.Addr) { g.link.N3(to, gtp(2, echoRequest, 0, []byte{0, 7, 0, 0})) }
