@@ -935,3 +935,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2231 | [A target's successor gave up on a last state that was being sent again](handovers-as-records.md#what-a-successor-does), and a call was silent for 262 ms | Fixed | `TestATargetsSuccessorWaitsForTheLastStateToBeSentAgain` |
 | 2290 | [Uplink to a phone that lost its cover was dated at that one's return](bug-397-usage-dated-on-arrival.md#bug-2290-the-same-for-the-phone-that-sent-those-packets) | Fixed | `TestUplinkToAPhoneThatFadesKeepsItsDate` |
 | 2266 | The lab blamed silences on a mirror, whose packet loop does not run. | Fixed | `TestAMemberThatStandsByExplainsNoSilence` |
+| 2094 | `baton upgrade` ended an edge of 0.7.0 with SIGUSR1, which leaves its last counts to a successor that cannot read them. | Fixed: it is stopped for good if either binary is below level 6. What was on its way for a prepaid UE, 1.5 to 3.6 kB of a call, is held as for any phone that loses power. | `TestReplacingAnEdgeOfTheLastReleaseLosesNoUsage` |

@@ -1,16 +1,18 @@
 package operator
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/operator/api/model"
 	"baton/internal/phone"
 	"baton/internal/verify/nr"
 	"baton/internal/verify/previous"
@@ -64,7 +66,10 @@ func TestReplacingAnEdgeOfTheLastReleaseLosesNoUsage(t *testing.T) {
 	for i, to := range []string{binary, old} {
 		c.talk()
 		eventually(t, func() error {
-			if out, _, _ := s.run("status", "--json"); !strings.Contains(out, `"calls": 4`) {
+			var status model.Status
+			out, _, _ := s.run("status", "--json")
+			must(t, json.Unmarshal([]byte(out), &status))
+			if report := status.Edges[0].Report; report == nil || report.GNBs[0].Calls != 4 || report.Release.Level != level.V5+level.Level(i) {
 				return errors.New("the core has yet to hear of the calls")
 			}
 			return nil

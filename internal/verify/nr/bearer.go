@@ -38,10 +38,6 @@ func (r *rrc) inUse() []*bearer {
 	return slices.DeleteFunc(slices.Clone(r.bearers), func(b *bearer) bool { return b.teid == 0 && !b.known })
 }
 
-func (r *rrc) hasSession() bool {
-	return slices.ContainsFunc(r.bearers, func(b *bearer) bool { return b.teid != 0 })
-}
-
 func (r *rrc) hasRoom() bool { return r.gnb.MostSessions == 0 || len(r.inUse()) < r.gnb.MostSessions }
 
 func (r *rrc) addBearer(id *ie.PDUSessionID) *bearer {
