@@ -46,6 +46,8 @@ The order goes by way of any replica of the owner, and not straight to the edge.
 
 Cores know voice by its mark. Teaching replicas and anchors about grants would have touched the whole packet path, so the edge marks the uplink and unmarks the rest. For the downlink from a media relay, a gateway could have learnt from the marked uplink, with no message and no loss at a restart. But the two directions may use different gateway nodes. So gateways are told, and forget at a restart.
 
+AAR is answered only once the gNB has the flow, so that a full cell refuses the call as it is dialled. The first call between two real UERANSIM phones then failed: its gNB knows no PDU Session Resource Modify, and answers nothing. Only a refusal refuses now, and after 800 ms of silence the call goes ahead on the default flow, with both legs.
+
 A grant holds no place at the core while it rings: places are kept by packets, and a reservation would need a frame every half second for each ringing phone. That is a gap, and the reference says so.
 
 ## SIPp's failures

@@ -9,6 +9,7 @@ import (
 	"github.com/free5gc/nas/ie"
 	nas "github.com/free5gc/nas/message"
 
+	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/edge/n2"
 	"baton/internal/model/session"
@@ -19,8 +20,12 @@ import (
 // so they move with it. A UE is in a call for as long as it has a live one. The edge marks the packets that fall under it, which is how cores
 // know voice, and takes the mark off the others of that session. spec/voicegrants.pml is the model.
 
-// checkGrantsEvery is under voiceQuiet, since each check keeps the call going though it may only be ringing.
-const checkGrantsEvery = 5 * time.Second
+const (
+	// checkGrantsEvery is under voiceQuiet, since each check keeps the call going though it may only be ringing.
+	checkGrantsEvery = 5 * time.Second
+	// Only a gNB's refusal refuses a call. After flowPatience with no answer the call goes ahead, on the default flow. UERANSIM never answers.
+	flowPatience = 800 * time.Millisecond
+)
 
 // grantWatch is what need not last of a UE's grants.
 type grantWatch struct {
@@ -28,8 +33,9 @@ type grantWatch struct {
 	running bool
 	carried uint8 // a bit for each grant that has carried a packet since the last check
 	// order is answered once the gNB and the UE have its flow. If that is forgotten, it is repeated.
-	order *peer.VoiceOrder
-	via   session.NodeID
+	order   *peer.VoiceOrder
+	via     session.NodeID
+	takenAt mono.Time // when the last new one was
 }
 
 // voiceOrdered takes an order. Neither edge of a handover does, since the context has been copied: the order is repeated until one has the UE.
@@ -47,6 +53,7 @@ func (e *Edge) voiceOrdered(u *ue, via session.NodeID, m *peer.VoiceOrder) {
 			}
 			return
 		}
+		u.granted.takenAt = e.now
 		e.setGrants(u, u.grants.With(g))
 	}
 	e.answerIfSettled(u)
@@ -90,7 +97,7 @@ func (e *Edge) answerIfSettled(u *ue) {
 		held.Media = session.Media{}
 		e.setGrants(u, u.grants.With(held))
 		return
-	case u.sessions[n].filters != u.filtersOf(n) && !u.conn.refusals.voiceFlow.Has(n):
+	case u.sessions[n].filters != u.filtersOf(n) && !u.conn.refusals.voiceFlow.Has(n) && e.now.Sub(u.granted.takenAt) < flowPatience:
 		return
 	}
 	e.answerOrder(u, peer.VoiceDone)

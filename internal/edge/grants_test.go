@@ -232,3 +232,17 @@ func TestACallThatCannotBeCarriedIsRefusedAsItIsDialled(t *testing.T) {
 	r.order(next, r.word(7, rtpPort), peer.VoiceNotAllowed)
 	r.requireNoLeak()
 }
+
+func TestACallGoesAheadAtAGNBThatNeverAnswersForItsFlow(t *testing.T) {
+	r := newGrantRig(t, nil)
+	p := r.handset(r.a1)
+	r.a1.deaf = true
+	began := r.Now()
+	r.order(p, r.word(1, rtpPort), peer.VoiceDone)
+	r.require(r.Now().Sub(began) < second, "the answer took %v", r.Now().Sub(began))
+	r.wait(100 * ms)
+	r.up(p, way{&p.IMS, pcscf}, false)
+	r.down(p, way{&p.IMS, pcscf}, false)
+	r.wait(100 * ms)
+	r.require(r.markedUp == 1 && r.markedDown == 1 && r.onFlow == 0, "%d frames went up as voice, %d came down so, and %d on the flow", r.markedUp, r.markedDown, r.onFlow)
+}

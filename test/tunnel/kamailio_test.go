@@ -99,7 +99,7 @@ func (n *imsNetwork) sip(h *handset, args ...string) *process {
 // register takes another challenge only after one that SIPp cannot answer: it ends RES at its first zero byte.
 func (n *imsNetwork) register(h *handset) {
 	for {
-		p := n.sip(h, "register", imsK, imsOP)
+		p := n.sip(h, "register", imsK, imsOP, "-trace_logs", "-log_file", "/dev/stderr")
 		p.finish()
 		found := regexp.MustCompile(`challenged with nonce="([^"]+)"`).FindStringSubmatch(p.output())
 		if found == nil {
@@ -186,6 +186,13 @@ func TestTwoStandardUEsCallByNumberThroughKamailioAndAHandover(t *testing.T) {
 		}
 	})
 
+	n.loop.Do(func() { gnbs[1].Full = true })
+	n.sip(callee, "answer")
+	callee.listens("udp", "5060")
+	if refused := n.sip(caller, "dial", calleeNumber, "1"); refused.finish() || !strings.Contains(refused.output(), "488 No voice flow") {
+		t.Errorf("with no room in its cell, %v", refused)
+	}
+
 	n.operate("subscriber", "bar", calleeIMSI)
 	n.requireDiameter(capture)
 	n.loop.Do(func() { caller.ue.Deregister(false) })
@@ -199,7 +206,7 @@ func TestTwoStandardUEsCallByNumberThroughKamailioAndAHandover(t *testing.T) {
 	})
 }
 
-// requireDiameter waits for the answer to RTR, and then demands that tshark finds success in every answer, and no fault.
+// requireDiameter waits for the answer to RTR, and then demands that tshark finds no fault, and no failure but for want of room.
 func (n *imsNetwork) requireDiameter(capture *process) {
 	tshark := func(filter string, fields ...string) string {
 		args := []string{"sh", "-c", `HOME=$PWD tshark "$@" 2>/dev/null || true`, "-", "-n", "-r", "diameter.pcapng", "-Y", filter, "-T", "fields"}
@@ -208,6 +215,7 @@ func (n *imsNetwork) requireDiameter(capture *process) {
 		}
 		return n.core.run(args...)
 	}
+	const noRoom = "4261"
 	var answers string
 	eventually(n.t, func() bool {
 		answers = tshark("diameter.flags.request == 0", "diameter.cmd.code", "diameter.Result-Code", "diameter.Experimental-Result-Code")
@@ -215,7 +223,7 @@ func (n *imsNetwork) requireDiameter(capture *process) {
 	}, func() string { return "the bar has drawn no RTA:\n" + answers })
 	capture.interrupt()
 	for _, command := range []string{"257", "300", "301", "302", "303", "304", "265", "275"} {
-		if !regexp.MustCompile(`(?m)^`+command+`[,\t]`).MatchString(answers) || regexp.MustCompile(`\b[345]\d{3}\b`).MatchString(answers) {
+		if !regexp.MustCompile(`(?m)^`+command+`[,\t]`).MatchString(answers) || regexp.MustCompile(`\b[345]\d{3}\b`).MatchString(strings.ReplaceAll(answers, noRoom, "")) {
 			n.t.Fatalf("command %s is not answered, or one has failed:\n%s", command, answers)
 		}
 	}
