@@ -6,6 +6,7 @@
 //	tape.go    the last N2 packets, which a successor reads again
 //	link.go    addresses that belong to no machine, and the routes that bring their packets in
 //	arp.go     how those move between machines
+//	yield.go   what still comes to a member that has given them up
 package addresses
 
 import (
@@ -188,13 +189,15 @@ func (s *Set) Answer() {
 	}
 }
 
-// Leave stands by again. The caller must stop reading the sockets.
+// Leave stands by again. The caller must have stopped reading the sockets. On a link it returns once the successor has the addresses, or after 250 ms.
 func (s *Set) Leave() error {
 	s.stopOverhearing()
 	if s.link == nil {
 		return nil
 	}
-	return errors.Join(s.link.leave(), s.overhear())
+	err := errors.Join(s.link.leave(), s.overhear())
+	s.link.passOn(s.Core, s.N3)
+	return err
 }
 
 // ReadN2 takes the SCTP packets that wait, up to a number, and reports whether it may have left some. After Take it first takes

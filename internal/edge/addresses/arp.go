@@ -64,13 +64,14 @@ type speaker struct {
 	file   *os.File // the same, for the goroutine that reads it
 	due    atomic.Bool
 
-	mu         sync.Mutex
-	own        []station
-	wake       func() // nil while it stands by
-	replies    []arp
-	timer      *time.Timer
-	pause      time.Duration
-	defendedAt time.Time
+	mu          sync.Mutex
+	own         []station
+	wake        func() // nil while it stands by
+	replies     []arp
+	timer       *time.Timer
+	pause       time.Duration
+	defendedAt  time.Time
+	contestedAt time.Time // when another machine first claimed an address, since this one last announced it
 }
 
 func openSpeaker(device int) (*speaker, error) {
@@ -118,6 +119,9 @@ func (s *speaker) hear(a arp) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, own := range s.own {
+		if a.sender.address == own.address && a.sender != own && s.contestedAt.IsZero() {
+			s.contestedAt = time.Now()
+		}
 		switch {
 		case s.wake == nil || a.sender == own:
 		case a.sender.address == own.address:
@@ -157,6 +161,7 @@ func (s *speaker) answer() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.due.Store(false)
+	s.contestedAt = time.Time{}
 	// One that is lost is asked for again, or announced again.
 	for _, a := range s.replies {
 		_ = unix.Sendto(s.socket, a.bytes(), 0, s.frameTo(a.target.mac))
@@ -165,6 +170,13 @@ func (s *speaker) answer() {
 	for _, own := range s.own {
 		_ = unix.Sendto(s.socket, arp{request, own, station{address: own.address}}.bytes(), 0, s.frameTo(everybody))
 	}
+}
+
+// lostFor reports whether another machine has had the addresses for so long.
+func (s *speaker) lostFor(d time.Duration) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.contestedAt.IsZero() && time.Since(s.contestedAt) >= d
 }
 
 func (s *speaker) leave() {

@@ -28,12 +28,13 @@ const (
 
 // link is a member's part in addresses that float.
 type link struct {
-	kernel   *netlink.Handle
-	floating []floating
-	n2Device int
-	flooded  net.HardwareAddr // N2's, if the mirror can overhear it
-	speakers []*speaker       // one for each interface
-	local    sync.WaitGroup   // the rules for this machine's own packets are being added
+	kernel    *netlink.Handle
+	forwarder int // a raw socket: see yield.go
+	floating  []floating
+	n2Device  int
+	flooded   net.HardwareAddr // N2's, if the mirror can overhear it
+	speakers  []*speaker       // one for each interface
+	local     sync.WaitGroup   // the rules for this machine's own packets are being added
 }
 
 type floating struct {
@@ -47,12 +48,14 @@ func openLink(c Config) (*link, error) {
 	if err != nil {
 		return nil, fmt.Errorf("netlink: %w", err)
 	}
-	l := &link{kernel: kernel}
+	l := &link{kernel: kernel, forwarder: -1}
 	if err := l.place(c); err != nil {
 		kernel.Close()
 		return nil, err
 	}
-	err = l.addRoutes()
+	if err = l.addRoutes(); err == nil {
+		l.forwarder, err = unix.Socket(unix.AF_INET, unix.SOCK_RAW|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, unix.IPPROTO_RAW)
+	}
 	for _, f := range l.floating {
 		if err == nil && f.onLink {
 			err = l.speakFor(f, f.address == c.N2.Addr() && l.flooded != nil)
@@ -222,5 +225,5 @@ func (l *link) close() error {
 		err = errors.Join(err, s.close())
 	}
 	l.kernel.Close()
-	return err
+	return errors.Join(err, except(unix.EBADF, unix.Close(l.forwarder)))
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -170,6 +171,39 @@ func TestTheAddressesMoveOnALinkAndAreDefended(t *testing.T) {
 	long := strings.Repeat("in fragments ", 90)
 	say(t, gnb, long)
 	b.expect(long)
+}
+
+func TestAMemberThatYieldsPassesOnWhatStillComes(t *testing.T) {
+	l, c, store := newLAN(t), onLink("192.0.2.101"), records.Open(new(records.Heap))
+	a, b := l.open("a", c), l.open("b", c)
+	a.takeOver(store)
+	l.exchange("gnb", a, c)
+	gnb, err := in(l, "gnb", func() (*udp.Conn, error) { return udp.Listen(netip.AddrPortFrom(gnbAddress, 9)) })
+	a.must(err)
+	defer func() { a.must(gnb.Close()) }()
+	b.takeOver(store)
+	gnb.Send(c.N3, []byte("uplink"))
+	gnb.Send(c.Core, []byte{0, 0})
+	gnb.Send(c.Core, []byte{0, udp.Priority})
+	gnb.Flush()
+	b.Answer()
+	a.must(a.Leave())
+	var got []string
+	b.until("it has all three", func() bool {
+		for _, batch := range [][]udp.Datagram{b.N3.Read(0, 0), b.Core.ReadPriority()} {
+			for _, d := range batch {
+				if d.From == gnb.LocalAddr() {
+					got = append(got, string(d.Data))
+				}
+			}
+		}
+		counters := map[string]uint64{}
+		b.Core.Counters(counters)
+		return len(got) == 2 && counters["udp_datagrams_received"] == 2
+	})
+	if !slices.Contains(got, "uplink") {
+		t.Errorf("it has %q", got)
+	}
 }
 
 func TestN2BehindARouteMovesWithTheNextHop(t *testing.T) {
