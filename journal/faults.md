@@ -936,3 +936,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2290 | [Uplink to a phone that lost its cover was dated at that one's return](bug-397-usage-dated-on-arrival.md#bug-2290-the-same-for-the-phone-that-sent-those-packets) | Fixed | `TestUplinkToAPhoneThatFadesKeepsItsDate` |
 | 2266 | The lab blamed silences on a mirror, whose packet loop does not run. | Fixed | `TestAMemberThatStandsByExplainsNoSilence` |
 | 2094 | `baton upgrade` ended an edge of 0.7.0 with SIGUSR1, which leaves its last counts to a successor that cannot read them. | Fixed: it is stopped for good if either binary is below level 6. What was on its way for a prepaid UE, 1.5 to 3.6 kB of a call, is held as for any phone that loses power. | `TestReplacingAnEdgeOfTheLastReleaseLosesNoUsage` |
+| 1820 | [A restart of an edge aborted its associations](n2-between-processes.md) | Fixed | `TestN2IsHeldBetweenTwoProcessesAndShutDownAfterTheLast`, `TestAnEdgeThatIsStoppedOrKilledKeepsItsSessions` |
+| 1823 | A stop just after a UE had left silenced the other calls for 1.6 s. That UE reports only after it has lingered, and the edge waited for that with its calls' books closed. | Fixed: it waits first, while it serves | `TestAnEdgeThatStopsSilencesNoCallForAUEThatHasJustLeft` |
+| 2170 | [The edge's own SCTP would have dropped every packet of a Linux gNB on loopback or veth](n2-between-processes.md#traps), which leave the checksum at zero | Fixed | `TestWithLinux` |

@@ -6,7 +6,7 @@ Neither the kernel nor pion can hand one to another process. [The first design](
 **Choice.** `edge/sctp/assoc` is RFC 9260 with no socket, clock or goroutine. Only `Flush` makes packets, so a copy that is coded between a `Flush` and its sending has all that a peer can have been told. That is the gate of [the takeover's model](edge-takeover-model.md).
 It has replaced pion under the edge's own SCTP, and so runs in every lab and test. pion stays as a peer in one test.
 
-Still to do: the edge drives it from goroutines and keeps none of it, so a restart still aborts. The kernel's SCTP is still used where there is one.
+The edge has since come to keep it in records, and the kernel's SCTP is gone: see [N2 between processes](n2-between-processes.md).
 
 ## Decisions
 
