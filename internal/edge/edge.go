@@ -30,7 +30,7 @@ import (
 
 // Output is where an Edge's messages to its gNBs go. No method may call the Edge.
 type Output interface {
-	// N2 sends a message on a stream of an association. The Edge does not touch it again, so it may be coded later.
+	// N2 sends a message on a stream of an association. The Edge does not touch it again.
 	N2(a Association, stream uint16, m n2.Message)
 	// N3 sends a GTP-U datagram, which is valid only during the call.
 	N3(to netip.AddrPort, datagram []byte)

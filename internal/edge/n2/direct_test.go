@@ -5,69 +5,13 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/free5gc/ngap/aper"
 	"github.com/free5gc/ngap/ie"
 	ngap "github.com/free5gc/ngap/message"
 )
-
-// reference builds, for the library, a message that per.go writes.
-func (w *writer) reference(m Message) ngap.Message {
-	switch m := m.(type) {
-	case *DownlinkNASTransport:
-		return &ngap.DownlinkNASTransport{AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), NASPDU: nasPDU(m.NAS)}
-	case *InitialContextSetupRequest:
-		return w.contextSetup(m)
-	case *PDUSessionResourceSetupRequest:
-		item := ie.PDUSessionResourceSetupItemSUReq{
-			PDUSessionID: m.Session.ID.ie(), SNSSAI: m.Session.Slice.ie(), PDUSessionNASPDU: nasPDU(m.NAS),
-			PDUSessionResourceSetupRequestTransfer: w.setupTransfer(m.Session),
-		}
-		return &ngap.PDUSessionResourceSetupRequest{
-			AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), UEAggregateMaximumBitRate: ueAMBR(),
-			PDUSessionResourceSetupListSUReq: &ie.PDUSessionResourceSetupListSUReq{List: []ie.PDUSessionResourceSetupItemSUReq{item}},
-		}
-	}
-	return nil
-}
-
-func (w *writer) contextSetup(m *InitialContextSetupRequest) ngap.Message {
-	out := &ngap.InitialContextSetupRequest{
-		AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), GUAMI: m.GUAMI.ie(), AllowedNSSAI: m.Slice.allowed(),
-		UESecurityCapabilities: m.Algorithms.ie(), SecurityKey: key(m.KgNB), NASPDU: nasPDU(m.NAS), LocationReportingRequestType: cellChanges(),
-	}
-	if len(m.RadioCapability) > 0 {
-		out.UERadioCapability = &ie.UERadioCapability{Value: m.RadioCapability}
-	}
-	if len(m.Sessions) == 0 {
-		return out
-	}
-	out.UEAggregateMaximumBitRate = ueAMBR()
-	list := new(ie.PDUSessionResourceSetupListCxtReq)
-	for _, s := range m.Sessions {
-		list.List = append(list.List, ie.PDUSessionResourceSetupItemCxtReq{
-			PDUSessionID: s.ID.ie(), SNSSAI: s.Slice.ie(), PDUSessionResourceSetupRequestTransfer: w.setupTransfer(s),
-		})
-	}
-	out.PDUSessionResourceSetupListCxtReq = list
-	return out
-}
-
-func (w *writer) setupTransfer(s SessionSetup) *aper.OctetString {
-	flows := new(ie.QosFlowSetupRequestList)
-	for _, q := range s.Flows.list() {
-		flows.List = append(flows.List, ie.QosFlowSetupRequestItem{QosFlowIdentifier: q.ie(), QosFlowLevelQosParameters: q.parameters(s.QoS)})
-	}
-	return w.transfer(&ie.PDUSessionResourceSetupRequestTransfer{ProtocolIEs: &ie.ProtocolIEContainerPDUSessionResourceSetupRequestTransferIEs{
-		List: []ie.PDUSessionResourceSetupRequestTransferIEs{
-			{PDUSessionAggregateMaximumBitRate: sessionAMBR(s.BitsPerS)},
-			{ULNGUUPTNLInformation: s.Uplink.ie()},
-			{PDUSessionType: &ie.PDUSessionType{Value: ie.PDUSessionTypePresentIpv4}},
-			{QosFlowSetupRequestList: flows},
-		},
-	}})
-}
 
 // drawn returns one of each such message, with numbers of every width, and a NAS message and a capability of that size.
 func drawn(r *rand.Rand, size int) []Message {
@@ -80,7 +24,17 @@ func drawn(r *rand.Rand, size int) []Message {
 		GUAMI{PLMN(text(3)), uint8(number(8)), uint16(number(10)), uint8(number(6))}, slice,
 		Algorithms{uint16(number(16)), uint16(number(16)), uint16(number(16)), uint16(number(16))},
 	}
+	cause := Cause{CauseGroup(r.IntN(5)), 0}
+	cause.Value = uint8(r.IntN(int(rootCauses[cause.Group].count) + 1))
+	flows := func() Flows { return Flows(2 * r.IntN(4)) }
+	tunnel := func() Tunnel { return [...]Tunnel{{}, session.Uplink}[r.IntN(2)] }
+	forwarding := SessionForwarding{session.ID, Forwarding{tunnel(), flows(), []DRBForwarding{{uint8(1 + r.IntN(32)), tunnel()}, {1, tunnel()}}[:r.IntN(3)]}}
 	return []Message{
+		&PDUSessionResourceModifyRequest{ids, session.ID, session.BitsPerS, flows(), flows(), text(size * r.IntN(2)), session.QoS},
+		&UEContextReleaseCommand{ids, r.IntN(2) == 0, cause},
+		&Paging{admission.GUAMI, TMSI(number(32)), slices.Repeat([]TAI{{PLMN(text(3)), uint32(number(24))}}, 1+r.IntN(mostPagedAreas))},
+		&HandoverRequest{ids.AMF, admission, cause, NextHop{[32]byte(text(32)), uint8(number(3))}, []SessionSetup{session, session}[r.IntN(2):], text(size)},
+		&HandoverCommand{ids, []SessionForwarding{forwarding, forwarding}[:r.IntN(3)], []SessionID{session.ID, 1}[:r.IntN(3)], text(size)},
 		&DownlinkNASTransport{ids, text(size)},
 		&InitialContextSetupRequest{ids, admission, [32]byte(text(32)), []SessionSetup{session, session}[:r.IntN(3)], text(size * r.IntN(2)), text(size % 300)},
 		&PDUSessionResourceSetupRequest{ids, session, text(size * r.IntN(2))},
@@ -126,18 +80,77 @@ func TestARANStatusIsRelayedAsItCame(t *testing.T) {
 	}
 }
 
+// withEveryOption returns the messages of which no capture has all that scanmoves.go reads.
+func withEveryOption(t testing.TB) (inputs [][]byte) {
+	var w writer
+	amf, ran, id, end := AMFID(1<<33).ie(), RANID(70_000).ie(), SessionID(5).ie(), Tunnel{netip.MustParseAddr("192.0.2.1"), 7}.ie()
+	area, direct := TAI{PLMN{1, 2, 3}, 4}.ie(), new(ie.DirectForwardingPathAvailability)
+	admitted := ie.PDUSessionResourceAdmittedItem{PDUSessionID: id, HandoverRequestAcknowledgeTransfer: w.transfer(&ie.HandoverRequestAcknowledgeTransfer{
+		DLNGUUPTNLInformation: end, DLForwardingUPTNLInformation: end,
+		SecurityResult: &ie.SecurityResult{IntegrityProtectionResult: &ie.IntegrityProtectionResult{Value: 1}, ConfidentialityProtectionResult: new(ie.ConfidentialityProtectionResult)},
+		QosFlowSetupResponseList: &ie.QosFlowListWithDataForwarding{List: []ie.QosFlowItemWithDataForwarding{
+			{QosFlowIdentifier: DataFlow.ie(), DataForwardingAccepted: new(ie.DataForwardingAccepted)}, {QosFlowIdentifier: VoiceFlow.ie()},
+		}},
+		DataForwardingResponseDRBList: &ie.DataForwardingResponseDRBList{List: []ie.DataForwardingResponseDRBItem{
+			{DRBID: &ie.DRBID{Value: 1}, ULForwardingUPTNLInformation: end}, {DRBID: &ie.DRBID{Value: 32}, DLForwardingUPTNLInformation: end},
+		}},
+	})}
+	modified := func(added ...ie.QosFlowAddOrModifyResponseItem) ie.PDUSessionResourceModifyItemModRes {
+		var transfer ie.PDUSessionResourceModifyResponseTransfer
+		if len(added) > 0 {
+			transfer.QosFlowAddOrModifyResponseList = &ie.QosFlowAddOrModifyResponseList{List: added}
+		}
+		return ie.PDUSessionResourceModifyItemModRes{PDUSessionID: id, PDUSessionResourceModifyResponseTransfer: w.transfer(&transfer)}
+	}
+	required := func(ofMessage, ofSession *ie.DirectForwardingPathAvailability, idBits uint64) ngap.Message {
+		target := &ie.GlobalGNBID{PLMNIdentity: area.PLMNIdentity, GNBID: &ie.GNBID{Choice: &ie.GNBIDForGNBID{Value: bits(0x12345, idBits)}}}
+		session := ie.PDUSessionResourceItemHORqd{PDUSessionID: id, HandoverRequiredTransfer: w.transfer(&ie.HandoverRequiredTransfer{DirectForwardingPathAvailability: ofSession})}
+		return &ngap.HandoverRequired{
+			AMFUENGAPID: amf, RANUENGAPID: ran, HandoverType: intra5GS(), Cause: OperatorIntervention.ie(), DirectForwardingPathAvailability: ofMessage,
+			TargetID:                           &ie.TargetID{Choice: &ie.TargetRANNodeID{GlobalRANNodeID: &ie.GlobalRANNodeID{Choice: target}, SelectedTAI: area}},
+			PDUSessionResourceListHORqd:        &ie.PDUSessionResourceListHORqd{List: []ie.PDUSessionResourceItemHORqd{session, session}},
+			SourceToTargetTransparentContainer: &ie.SourceToTargetTransparentContainer{Value: []byte{1, 2}},
+		}
+	}
+	cell := &ie.NRCGI{PLMNIdentity: area.PLMNIdentity, NRCellIdentity: &ie.NRCellIdentity{Value: aper.BitString{Bytes: []byte{1, 2, 3, 4, 0x50}, BitLength: 36}}}
+	for _, m := range []ngap.Message{
+		required(direct, nil, 22), required(nil, direct, 32),
+		&ngap.HandoverRequestAcknowledge{
+			AMFUENGAPID: amf, RANUENGAPID: ran, PDUSessionResourceAdmittedList: &ie.PDUSessionResourceAdmittedList{List: []ie.PDUSessionResourceAdmittedItem{admitted, admitted}},
+			TargetToSourceTransparentContainer: &ie.TargetToSourceTransparentContainer{Value: []byte{1, 2}},
+		},
+		&ngap.PDUSessionResourceModifyResponse{AMFUENGAPID: amf, RANUENGAPID: ran, PDUSessionResourceModifyListModRes: &ie.PDUSessionResourceModifyListModRes{
+			List: []ie.PDUSessionResourceModifyItemModRes{modified(), modified(ie.QosFlowAddOrModifyResponseItem{QosFlowIdentifier: VoiceFlow.ie()})},
+		}},
+		&ngap.LocationReport{
+			AMFUENGAPID: amf, RANUENGAPID: ran, LocationReportingRequestType: cellChanges(),
+			UserLocationInformation: &ie.UserLocationInformation{Choice: &ie.UserLocationInformationNR{NRCGI: cell, TAI: area}},
+		},
+	} {
+		b, err := m.MarshalBinary()
+		if w.check(err); w.err != nil {
+			t.Fatalf("%T: %v", m, w.err)
+		}
+		inputs = append(inputs, b)
+	}
+	return inputs
+}
+
 // scanned returns input that scan.go reads.
 func scanned(t testing.TB) (inputs [][]byte) {
 	messages := captured(t)
-	for _, name := range []string{"InitialUEMessage", "UplinkNASTransport", "InitialContextSetupResponse", "PDUSessionResourceSetupResponse", "UEContextReleaseComplete"} {
+	for _, name := range []string{
+		"InitialUEMessage", "UplinkNASTransport", "InitialContextSetupResponse", "PDUSessionResourceSetupResponse", "UEContextReleaseComplete",
+		"UEContextReleaseRequest", "HandoverRequired", "HandoverRequestAcknowledge", "HandoverNotify",
+	} {
 		inputs = append(inputs, messages[name])
 	}
-	return append(inputs,
+	return append(append(inputs, withEveryOption(t)...),
 		fromHex(t, "000f4034 000005 005500020001 00260004037e004c 0079000f4000f110123456789000f110000001 005a400118 001a0007001040deadbeef"),
 		fromHex(t, "200e0026 000003 000a40020001 005540020001 004840130000010f0003e0c633640a0000000104010080"))
 }
 
-func TestARegistrationsMessagesAreReadDirectly(t *testing.T) {
+func TestTheCommonMessagesAreReadDirectly(t *testing.T) {
 	for _, b := range scanned(t) {
 		if got, want := decodeDirectly(b), decodeByLibrary(b); !reflect.DeepEqual(got, want) {
 			t.Errorf("%x is read as %+v, and not %+v", b, got, want)

@@ -52,12 +52,6 @@ func (w *writer) message(m Message) ngap.Message {
 		amf, ran := m.PartialIDs.ie()
 		return &ngap.ErrorIndication{AMFUENGAPID: amf, RANUENGAPID: ran, Cause: m.Cause.ie(), CriticalityDiagnostics: m.diagnostics}
 
-	case *PDUSessionResourceModifyRequest:
-		item := ie.PDUSessionResourceModifyItemModReq{PDUSessionID: m.Session.ie(), NASPDU: nasPDU(m.NAS), PDUSessionResourceModifyRequestTransfer: w.modifyTransfer(m)}
-		return &ngap.PDUSessionResourceModifyRequest{
-			AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(),
-			PDUSessionResourceModifyListModReq: &ie.PDUSessionResourceModifyListModReq{List: []ie.PDUSessionResourceModifyItemModReq{item}},
-		}
 	case *PDUSessionResourceReleaseCommand:
 		item := ie.PDUSessionResourceToReleaseItemRelCmd{
 			PDUSessionID:                             m.Session.ie(),
@@ -67,25 +61,7 @@ func (w *writer) message(m Message) ngap.Message {
 			AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), NASPDU: nasPDU(m.NAS),
 			PDUSessionResourceToReleaseListRelCmd: &ie.PDUSessionResourceToReleaseListRelCmd{List: []ie.PDUSessionResourceToReleaseItemRelCmd{item}},
 		}
-	case *UEContextReleaseCommand:
-		ids := &ie.UENGAPIDs{Choice: &ie.UENGAPIDPair{AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie()}}
-		if m.OnlyAMF {
-			ids.Choice = m.AMF.ie()
-		}
-		return &ngap.UEContextReleaseCommand{UENGAPIDs: ids, Cause: m.Cause.ie()}
-	case *Paging:
-		amf := m.GUAMI.ie()
-		name := &ie.FiveGSTMSI{AMFSetID: amf.AMFSetID, AMFPointer: amf.AMFPointer, FiveGTMSI: &ie.FiveGTMSI{Value: bits(uint32(m.TMSI), 32).Bytes}}
-		areas := new(ie.TAIListForPaging)
-		for _, tai := range m.TAIs {
-			areas.List = append(areas.List, ie.TAIListForPagingItem{TAI: tai.ie()})
-		}
-		return &ngap.Paging{UEPagingIdentity: &ie.UEPagingIdentity{Choice: name}, TAIListForPaging: areas}
 
-	case *HandoverRequest:
-		return w.handoverRequest(m)
-	case *HandoverCommand:
-		return w.handoverCommand(m)
 	case *HandoverPreparationFailure:
 		return &ngap.HandoverPreparationFailure{AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), Cause: m.Cause.ie(), CriticalityDiagnostics: m.diagnostics}
 	case *HandoverCancelAcknowledge:
@@ -114,40 +90,6 @@ func resetAcknowledge(m *NGResetAcknowledge) ngap.Message {
 		list.List = append(list.List, ie.UEAssociatedLogicalNGConnectionItem{AMFUENGAPID: amf, RANUENGAPID: ran})
 	}
 	return &ngap.NGResetAcknowledge{UEAssociatedLogicalNGConnectionList: list}
-}
-
-func (w *writer) handoverRequest(m *HandoverRequest) ngap.Message {
-	list := new(ie.PDUSessionResourceSetupListHOReq)
-	for _, s := range m.Sessions {
-		var transfer per
-		transfer.setupTransfer(s)
-		list.List = append(list.List, ie.PDUSessionResourceSetupItemHOReq{PDUSessionID: s.ID.ie(), SNSSAI: s.Slice.ie(), HandoverRequestTransfer: new(aper.OctetString(transfer.b))})
-	}
-	return &ngap.HandoverRequest{
-		AMFUENGAPID: m.AMF.ie(), HandoverType: intra5GS(), Cause: m.Cause.ie(), GUAMI: m.GUAMI.ie(), AllowedNSSAI: m.Slice.allowed(),
-		UEAggregateMaximumBitRate: ueAMBR(), UESecurityCapabilities: m.Algorithms.ie(), SecurityContext: m.NextHop.ie(),
-		LocationReportingRequestType:       cellChanges(),
-		PDUSessionResourceSetupListHOReq:   list,
-		SourceToTargetTransparentContainer: &ie.SourceToTargetTransparentContainer{Value: m.Container},
-	}
-}
-
-func (w *writer) handoverCommand(m *HandoverCommand) ngap.Message {
-	out := &ngap.HandoverCommand{
-		AMFUENGAPID: m.AMF.ie(), RANUENGAPID: m.RAN.ie(), HandoverType: intra5GS(),
-		TargetToSourceTransparentContainer: &ie.TargetToSourceTransparentContainer{Value: m.Container},
-	}
-	for _, f := range m.Forwarding {
-		list := maybe(out.PDUSessionResourceHandoverList)
-		list.List = append(list.List, ie.PDUSessionResourceHandoverItem{PDUSessionID: f.ID.ie(), HandoverCommandTransfer: w.transfer(f.Forwarding.ie())})
-		out.PDUSessionResourceHandoverList = list
-	}
-	for _, id := range m.Released {
-		list, why := maybe(out.PDUSessionResourceToReleaseListHOCmd), w.transfer(&ie.HandoverPreparationUnsuccessfulTransfer{Cause: FailureInTarget.ie()})
-		list.List = append(list.List, ie.PDUSessionResourceToReleaseItemHOCmd{PDUSessionID: id.ie(), HandoverPreparationUnsuccessfulTransfer: why})
-		out.PDUSessionResourceToReleaseListHOCmd = list
-	}
-	return out
 }
 
 func (w *writer) pathSwitched(m *PathSwitchRequestAcknowledge) ngap.Message {

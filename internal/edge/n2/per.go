@@ -8,7 +8,7 @@ import (
 	ngap "github.com/free5gc/ngap/message"
 )
 
-// The three messages that an edge sends in every registration are written here, straight into aligned PER (ITU-T X.691), at a
+// The messages that an edge sends by the thousand are written here and in permoves.go, straight into aligned PER (ITU-T X.691), at a
 // tenth of the library's cost. A test holds each to the library's bytes.
 
 // per is an encoding that is being written.
@@ -96,13 +96,23 @@ func (p *per) element(in container, id int64, criticality byte, write func()) {
 	p.enclosed(write)
 }
 
+// The first octet of a message.
+const initiating, successful = 0, 0x20
+
+func (p *per) message(kind byte, procedure int64, criticality byte, elements func(container)) {
+	p.octets(kind, byte(procedure), criticality)
+	p.enclosed(func() { elements(p.container()) })
+}
+
+func (p *per) ids(in container, ids IDs) {
+	p.element(in, ie.ProtocolIEIDAMFUENGAPID, reject, func() { p.whole(uint64(ids.AMF), 3) })
+	p.element(in, ie.ProtocolIEIDRANUENGAPID, reject, func() { p.whole(uint64(ids.RAN), 2) })
+}
+
 // request writes an initiating message about a connection. rest writes the elements that follow the two IDs.
 func (p *per) request(procedure int64, criticality byte, ids IDs, rest func(container)) {
-	p.octets(0, byte(procedure), criticality)
-	p.enclosed(func() {
-		in := p.container()
-		p.element(in, ie.ProtocolIEIDAMFUENGAPID, reject, func() { p.whole(uint64(ids.AMF), 3) })
-		p.element(in, ie.ProtocolIEIDRANUENGAPID, reject, func() { p.whole(uint64(ids.RAN), 2) })
+	p.message(initiating, procedure, criticality, func(in container) {
+		p.ids(in, ids)
 		rest(in)
 	})
 }
@@ -114,7 +124,7 @@ func (p *per) optional(in container, id int64, criticality byte, b []byte) {
 	}
 }
 
-// encodeDirectly returns nil for a message that is left to the library.
+// encodeDirectly returns nil for a message that is left to the library, or that NGAP cannot carry.
 func encodeDirectly(m Message) []byte {
 	var p per
 	switch m := m.(type) {
@@ -132,48 +142,109 @@ func encodeDirectly(m Message) []byte {
 		p.b = make([]byte, 0, 160+len(m.NAS))
 		p.request(ngap.ProcedureCodePDUSessionResourceSetup, reject, m.IDs, func(in container) {
 			p.element(in, ie.ProtocolIEIDPDUSessionResourceSetupListSUReq, reject, func() { p.sessions(m.NAS, m.Session) })
-			p.element(in, ie.ProtocolIEIDUEAggregateMaximumBitRate, ignore, func() { p.rates(1, MaxBitsPerS, MaxBitsPerS) })
+			p.ueRate(in, ignore)
 		})
+	case *PDUSessionResourceModifyRequest:
+		p.b = make([]byte, 0, 112+len(m.NAS))
+		p.modifyRequest(m)
+	case *UEContextReleaseCommand:
+		p.b = make([]byte, 0, 32)
+		p.releaseCommand(m)
+	case *Paging:
+		if len(m.TAIs) > 0 && len(m.TAIs) <= mostPagedAreas {
+			p.b = make([]byte, 0, 48)
+			p.paging(m)
+		}
+	case *HandoverRequest:
+		if len(m.Sessions) > 0 {
+			p.b = make([]byte, 0, 320+len(m.Container))
+			p.handoverRequest(m)
+		}
+	case *HandoverCommand:
+		p.b = make([]byte, 0, 96+len(m.Container))
+		p.handoverCommand(m)
 	}
 	return p.b
 }
 
 func (p *per) contextSetup(in container, m *InitialContextSetupRequest) {
 	if len(m.Sessions) > 0 {
-		p.element(in, ie.ProtocolIEIDUEAggregateMaximumBitRate, reject, func() { p.rates(1, MaxBitsPerS, MaxBitsPerS) })
+		p.ueRate(in, reject)
 	}
-	p.element(in, ie.ProtocolIEIDGUAMI, reject, func() {
-		p.sequence(1, false)
-		p.octets(m.GUAMI.PLMN[:]...)
-		p.bits(uint64(m.GUAMI.Region), 8)
-		p.bits(uint64(m.GUAMI.Set), 10)
-		p.bits(uint64(m.GUAMI.Pointer), 6)
-	})
+	p.guami(in, m.GUAMI)
 	if len(m.Sessions) > 0 {
 		p.element(in, ie.ProtocolIEIDPDUSessionResourceSetupListCxtReq, reject, func() { p.sessions(nil, m.Sessions...) })
 	}
-	p.element(in, ie.ProtocolIEIDAllowedNSSAI, reject, func() {
-		p.bits(0, 3) // one item
-		p.sequence(1, false)
-		p.slice(m.Slice)
-	})
-	p.element(in, ie.ProtocolIEIDUESecurityCapabilities, reject, func() {
-		p.sequence(1, false)
-		for _, algorithms := range [...]uint16{m.Algorithms.NEA, m.Algorithms.NIA, m.Algorithms.EEA, m.Algorithms.EIA} {
-			p.bits(uint64(algorithms), 1+16)
-		}
-	})
+	p.allowedSlice(in, m.Slice)
+	p.algorithms(in, m.Algorithms)
 	p.element(in, ie.ProtocolIEIDSecurityKey, reject, func() { p.octets(m.KgNB[:]...) })
 	p.optional(in, ie.ProtocolIEIDUERadioCapability, ignore, m.RadioCapability)
 	p.optional(in, ie.ProtocolIEIDNASPDU, ignore, m.NAS)
-	p.element(in, ie.ProtocolIEIDLocationReportingRequestType, ignore, func() { // see cellChanges
+	p.cellChanges(in)
+}
+
+// Below, a width of 1+n is a field of n bits behind its extension bit.
+
+func (p *per) ueRate(in container, criticality byte) {
+	p.element(in, ie.ProtocolIEIDUEAggregateMaximumBitRate, criticality, func() { p.rates(1, MaxBitsPerS, MaxBitsPerS) })
+}
+
+func (p *per) guami(in container, g GUAMI) {
+	p.element(in, ie.ProtocolIEIDGUAMI, reject, func() {
+		p.sequence(1, false)
+		p.octets(g.PLMN[:]...)
+		p.bits(uint64(g.Region), 8)
+		p.bits(uint64(g.Set), 10)
+		p.bits(uint64(g.Pointer), 6)
+	})
+}
+
+func (p *per) allowedSlice(in container, s Slice) {
+	p.element(in, ie.ProtocolIEIDAllowedNSSAI, reject, func() {
+		p.bits(0, 3) // one item
+		p.sequence(1, false)
+		p.slice(s)
+	})
+}
+
+func (p *per) algorithms(in container, a Algorithms) {
+	p.element(in, ie.ProtocolIEIDUESecurityCapabilities, reject, func() {
+		p.sequence(1, false)
+		for _, algorithms := range [...]uint16{a.NEA, a.NIA, a.EEA, a.EIA} {
+			p.bits(uint64(algorithms), 1+16)
+		}
+	})
+}
+
+// cellChanges asks a gNB to report each change of a UE's cell (9.3.1.65). In a message that makes the UE's context, it does the
+// work of Location Reporting Control (8.3.1.2, 8.4.2.2). An Xn handover passes it on.
+func (p *per) cellChanges(in container) {
+	p.element(in, ie.ProtocolIEIDLocationReportingRequestType, ignore, func() {
 		p.sequence(3, false)
 		p.bits(uint64(ie.EventTypePresentChangeOfServeCell), 1+3)
 		p.bits(0, 1) // the one report area, behind its extension bit
 	})
 }
 
-// Below, a width of 1+n is a field of n bits behind its extension bit.
+func (p *per) tunnel(t Tunnel) {
+	p.bits(0, 1) // a GTP tunnel
+	p.sequence(1, false)
+	p.bits(uint64(t.Addr.BitLen()-1), 1+8)
+	p.octets(t.Addr.AsSlice()...)
+	p.bits(uint64(t.TEID), 32)
+}
+
+// flows writes a list whose items begin with a QFI, unless it is empty.
+func (p *per) flows(list []QFI, optional uint, hasFirst bool, rest func(QFI)) {
+	if len(list) > 0 {
+		p.bits(uint64(len(list)-1), 6)
+	}
+	for _, q := range list {
+		p.sequence(optional, hasFirst)
+		p.bits(uint64(q), 1+6)
+		rest(q)
+	}
+}
 
 // rates writes a SEQUENCE of bit rates (9.3.1.4).
 func (p *per) rates(optional uint, bitsPerS ...uint64) {
@@ -191,6 +262,7 @@ func (p *per) slice(s Slice) {
 	}
 }
 
+// sessions also serves for Handover Request, whose items have one optional field less, but the same first octet.
 func (p *per) sessions(nas []byte, sessions ...SessionSetup) {
 	p.octets(byte(len(sessions) - 1))
 	for _, s := range sessions {
@@ -208,27 +280,14 @@ func (p *per) sessions(nas []byte, sessions ...SessionSetup) {
 func (p *per) setupTransfer(s SessionSetup) {
 	in := p.container()
 	p.element(in, ie.ProtocolIEIDPDUSessionAggregateMaximumBitRate, reject, func() { p.rates(1, s.BitsPerS, s.BitsPerS) })
-	p.element(in, ie.ProtocolIEIDULNGUUPTNLInformation, reject, func() {
-		p.bits(0, 1) // a GTP tunnel
-		p.sequence(1, false)
-		p.bits(uint64(s.Uplink.Addr.BitLen()-1), 1+8)
-		p.octets(s.Uplink.Addr.AsSlice()...)
-		p.bits(uint64(s.Uplink.TEID), 32)
-	})
+	p.element(in, ie.ProtocolIEIDULNGUUPTNLInformation, reject, func() { p.tunnel(s.Uplink) })
 	p.element(in, ie.ProtocolIEIDPDUSessionType, reject, func() { p.bits(uint64(ie.PDUSessionTypePresentIpv4), 1+3) })
-	p.element(in, ie.ProtocolIEIDQosFlowSetupRequestList, reject, func() {
-		flows := s.Flows.list()
-		p.bits(uint64(len(flows)-1), 6)
-		for _, q := range flows {
-			p.flow(q, s.QoS)
-		}
-	})
+	p.element(in, ie.ProtocolIEIDQosFlowSetupRequestList, reject, func() { p.flows(s.Flows.list(), 2, false, func(q QFI) { p.parameters(q, s.QoS) }) })
 }
 
-func (p *per) flow(q QFI, qos QoS) {
+// parameters writes a flow's QoS (9.3.1.12).
+func (p *per) parameters(q QFI, qos QoS) {
 	arp := retentionOf(qos.Emergency)
-	p.sequence(2, false)
-	p.bits(uint64(q), 1+6)
 	p.sequence(4, q == VoiceFlow)
 	p.bits(0, 2) // a standard 5QI
 	p.sequence(4, false)

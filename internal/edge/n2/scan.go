@@ -9,7 +9,7 @@ import (
 	ngap "github.com/free5gc/ngap/message"
 )
 
-// The messages that a gNB sends in every registration are read here, where they lie, at a twentieth of the library's cost. Only
+// The messages that a gNB sends by the thousand are read here, where they lie, at a twentieth of the library's cost. Only
 // the elements that an edge uses are looked into. Whatever is unusual or wrong is left to the library, which also says how to refuse it.
 
 // scanner reads aligned PER. The first thing that it does not expect sticks.
@@ -57,7 +57,7 @@ func (s *scanner) whole(b []byte, lengthBits uint) (v uint64) {
 }
 
 // elements is the values of those that an edge uses.
-type elements struct{ amf, ran, nas, location, tmsi, sessions, status []byte }
+type elements struct{ amf, ran, nas, location, tmsi, sessions, status, cause, kind, target, direct, container []byte }
 
 func (s *scanner) elements(b []byte, sessionsID int64) (e elements) {
 	head := s.take(&b, 3)
@@ -78,6 +78,16 @@ func (s *scanner) elements(b []byte, sessionsID int64) (e elements) {
 			into = &e.tmsi
 		case ie.ProtocolIEIDRANStatusTransferTransparentContainer:
 			into = &e.status
+		case ie.ProtocolIEIDCause:
+			into = &e.cause
+		case ie.ProtocolIEIDHandoverType:
+			into = &e.kind
+		case ie.ProtocolIEIDTargetID:
+			into = &e.target
+		case ie.ProtocolIEIDDirectForwardingPathAvailability:
+			into = &e.direct
+		case ie.ProtocolIEIDSourceToTargetTransparentContainer, ie.ProtocolIEIDTargetToSourceTransparentContainer:
+			into = &e.container
 		case sessionsID:
 			into = &e.sessions
 		case ie.ProtocolIEIDPDUSessionResourceFailedToSetupListSURes:
@@ -96,31 +106,49 @@ func (s *scanner) elements(b []byte, sessionsID int64) (e elements) {
 
 // decodeDirectly returns nil for input that is left to the library.
 func decodeDirectly(b []byte) Message {
-	const initiating, successful, noSessions = 0, 0x20 << 8, -1
+	const noSessions = -1
 	var s scanner
 	var m Message
 	head, body := s.take(&b, 3), s.sized(&b)
 	switch int64(binary.BigEndian.Uint16(head)) {
-	case initiating | ngap.ProcedureCodeInitialUEMessage:
+	case initiating<<8 | ngap.ProcedureCodeInitialUEMessage:
 		e := s.elements(body, noSessions)
 		// It may wait in a queue, and must not keep the rest of b.
 		m = &InitialUEMessage{RAN: RANID(s.whole(e.ran, 2)), NAS: slices.Clone(s.sized(&e.nas)), TMSI: s.tmsi(e.tmsi), Cell: s.cell(e.location)}
-	case initiating | ngap.ProcedureCodeUplinkNASTransport:
+	case initiating<<8 | ngap.ProcedureCodeUplinkNASTransport:
 		e := s.elements(body, noSessions)
 		m = &UplinkNASTransport{IDs: s.ids(&e), NAS: s.sized(&e.nas), Location: Location{s.cell(e.location), true}}
-	case initiating | ngap.ProcedureCodeUplinkRANStatusTransfer: // only here, since the library would shift a bitmap of over 16,384 bits
+	case initiating<<8 | ngap.ProcedureCodeUplinkRANStatusTransfer: // only here, since the library would shift a bitmap of over 16,384 bits
 		e := s.elements(body, noSessions)
 		s.expect(e.status != nil)
 		m = &UplinkRANStatusTransfer{IDs: s.ids(&e), Container: slices.Clone(e.status)}
-	case successful | ngap.ProcedureCodeInitialContextSetup:
+	case successful<<8 | ngap.ProcedureCodeInitialContextSetup:
 		e := s.elements(body, ie.ProtocolIEIDPDUSessionResourceSetupListCxtRes)
 		m = &InitialContextSetupResponse{IDs: s.ids(&e), Ready: s.ready(e.sessions)}
-	case successful | ngap.ProcedureCodePDUSessionResourceSetup:
+	case successful<<8 | ngap.ProcedureCodePDUSessionResourceSetup:
 		e := s.elements(body, ie.ProtocolIEIDPDUSessionResourceSetupListSURes)
 		m = &PDUSessionResourceSetupResponse{IDs: s.ids(&e), Ready: s.ready(e.sessions)}
-	case successful | ngap.ProcedureCodeUEContextRelease:
+	case successful<<8 | ngap.ProcedureCodeUEContextRelease:
 		e := s.elements(body, noSessions)
 		m = &UEContextReleaseComplete{s.ids(&e)}
+	case initiating<<8 | ngap.ProcedureCodeUEContextReleaseRequest:
+		e := s.elements(body, ie.ProtocolIEIDPDUSessionResourceListCxtRelReq)
+		m = &UEContextReleaseRequest{IDs: s.ids(&e), Cause: s.cause(e.cause)}
+	case successful<<8 | ngap.ProcedureCodePDUSessionResourceModify:
+		e := s.elements(body, ie.ProtocolIEIDPDUSessionResourceModifyListModRes)
+		m = &PDUSessionResourceModifyResponse{IDs: s.ids(&e), Added: s.added(e.sessions)}
+	case initiating<<8 | ngap.ProcedureCodeHandoverPreparation:
+		e := s.elements(body, ie.ProtocolIEIDPDUSessionResourceListHORqd)
+		m = s.handoverRequired(&e)
+	case successful<<8 | ngap.ProcedureCodeHandoverResourceAllocation:
+		e := s.elements(body, ie.ProtocolIEIDPDUSessionResourceAdmittedList)
+		m = &HandoverRequestAcknowledge{IDs: s.ids(&e), Ready: s.admitted(e.sessions), Container: s.sized(&e.container)}
+	case initiating<<8 | ngap.ProcedureCodeHandoverNotification:
+		e := s.elements(body, noSessions)
+		m = &HandoverNotify{s.ids(&e), s.plainLocation(e.location)}
+	case initiating<<8 | ngap.ProcedureCodeLocationReport:
+		e := s.elements(body, noSessions)
+		m = &LocationReport{s.ids(&e), s.plainLocation(e.location)}
 	}
 	if s.unusual || len(b) > 0 {
 		return nil

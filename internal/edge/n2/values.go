@@ -1,7 +1,7 @@
 // Package n2 is what gNBs and an edge say to each other on N2, as plain Go values, and its coding as NGAP (TS 38.413).
 //
-// ASN.1 costs tens of microseconds a message, so Decode and Encode run beside the edge's loop, on the goroutines of each
-// association. They share no state. What Decode returns is whole: every field that a procedure needs was present.
+// The library costs 5 to 20 µs a message, and the edge's loop does the coding, so the common messages are coded by hand.
+// What Decode returns is whole: every field that a procedure needs was present.
 package n2
 
 import (

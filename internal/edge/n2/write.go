@@ -30,7 +30,6 @@ func bits(v uint32, n uint64) aper.BitString {
 func (id AMFID) ie() *ie.AMFUENGAPID      { return &ie.AMFUENGAPID{Value: int64(id)} }
 func (id RANID) ie() *ie.RANUENGAPID      { return &ie.RANUENGAPID{Value: int64(id)} }
 func (id SessionID) ie() *ie.PDUSessionID { return &ie.PDUSessionID{Value: int64(id)} }
-func (q QFI) ie() *ie.QosFlowIdentifier   { return &ie.QosFlowIdentifier{Value: int64(q)} }
 func (p PLMN) ie() *ie.PLMNIdentity       { return &ie.PLMNIdentity{Value: p[:]} }
 
 func (p PartialIDs) ie() (amf *ie.AMFUENGAPID, ran *ie.RANUENGAPID) {
@@ -41,10 +40,6 @@ func (p PartialIDs) ie() (amf *ie.AMFUENGAPID, ran *ie.RANUENGAPID) {
 		ran = p.RAN.ie()
 	}
 	return amf, ran
-}
-
-func (t TAI) ie() *ie.TAI {
-	return &ie.TAI{PLMNIdentity: t.PLMN.ie(), TAC: &ie.TAC{Value: bits(t.TAC, 24).Bytes}}
 }
 
 func (s Slice) ie() *ie.SNSSAI {
@@ -107,24 +102,6 @@ func (t Tunnel) ie() *ie.UPTransportLayerInformation {
 	}}
 }
 
-func (f Forwarding) ie() *ie.HandoverCommandTransfer {
-	out := &ie.HandoverCommandTransfer{DLForwardingUPTNLInformation: f.Tunnel.ie()}
-	if flows := f.Flows.list(); len(flows) > 0 {
-		out.QosFlowToBeForwardedList = new(ie.QosFlowToBeForwardedList)
-		for _, q := range flows {
-			out.QosFlowToBeForwardedList.List = append(out.QosFlowToBeForwardedList.List, ie.QosFlowToBeForwardedItem{QosFlowIdentifier: q.ie()})
-		}
-	}
-	if len(f.DRBs) > 0 {
-		out.DataForwardingResponseDRBList = new(ie.DataForwardingResponseDRBList)
-		for _, d := range f.DRBs {
-			item := ie.DataForwardingResponseDRBItem{DRBID: &ie.DRBID{Value: int64(d.DRB)}, DLForwardingUPTNLInformation: d.Tunnel.ie()}
-			out.DataForwardingResponseDRBList.List = append(out.DataForwardingResponseDRBList.List, item)
-		}
-	}
-	return out
-}
-
 func (f Flows) list() (flows []QFI) {
 	for _, q := range []QFI{DataFlow, VoiceFlow} {
 		if f.Has(q) {
@@ -138,31 +115,11 @@ func key(k [32]byte) *ie.SecurityKey {
 	return &ie.SecurityKey{Value: aper.BitString{Bytes: k[:], BitLength: 256}}
 }
 
-// cellChanges asks a gNB to report each change of a UE's cell (9.3.1.65). In a message that makes the UE's context, it does the
-// work of Location Reporting Control (8.3.1.2, 8.4.2.2). An Xn handover passes it on.
-func cellChanges() *ie.LocationReportingRequestType {
-	return &ie.LocationReportingRequestType{
-		EventType: &ie.EventType{Value: ie.EventTypePresentChangeOfServeCell}, ReportArea: &ie.ReportArea{Value: ie.ReportAreaPresentCell},
-	}
-}
-
-func intra5GS() *ie.HandoverType { return &ie.HandoverType{Value: ie.HandoverTypePresentIntra5gs} }
-
 func nasPDU(b []byte) *ie.NASPDU {
 	if len(b) == 0 {
 		return nil
 	}
 	return &ie.NASPDU{Value: b}
-}
-
-func rate(bitsPerS uint64) *ie.BitRate { return &ie.BitRate{Value: int64(bitsPerS)} }
-
-func ueAMBR() *ie.UEAggregateMaximumBitRate {
-	return &ie.UEAggregateMaximumBitRate{UEAggregateMaximumBitRateDL: rate(MaxBitsPerS), UEAggregateMaximumBitRateUL: rate(MaxBitsPerS)}
-}
-
-func sessionAMBR(bitsPerS uint64) *ie.PDUSessionAggregateMaximumBitRate {
-	return &ie.PDUSessionAggregateMaximumBitRate{PDUSessionAggregateMaximumBitRateDL: rate(bitsPerS), PDUSessionAggregateMaximumBitRateUL: rate(bitsPerS)}
 }
 
 // retention is a flow's Allocation and Retention Priority (9.3.1.19).
@@ -177,42 +134,4 @@ func retentionOf(emergency bool) retention {
 		return retention{1, ie.PreEmptionCapabilityPresentMayTriggerPreEmption, ie.PreEmptionVulnerabilityPresentNotPreEmptable}
 	}
 	return retention{9, ie.PreEmptionCapabilityPresentShallNotTriggerPreEmption, ie.PreEmptionVulnerabilityPresentPreEmptable}
-}
-
-func (q QFI) parameters(qos QoS) *ie.QosFlowLevelQosParameters {
-	arp := retentionOf(qos.Emergency)
-	p := &ie.QosFlowLevelQosParameters{
-		QosCharacteristics: &ie.QosCharacteristics{Choice: &ie.NonDynamic5QIDescriptor{FiveQI: &ie.FiveQI{Value: int64(qos.FiveQI(q))}}},
-		AllocationAndRetentionPriority: &ie.AllocationAndRetentionPriority{
-			PriorityLevelARP:        &ie.PriorityLevelARP{Value: arp.level},
-			PreEmptionCapability:    &ie.PreEmptionCapability{Value: arp.preempts},
-			PreEmptionVulnerability: &ie.PreEmptionVulnerability{Value: arp.preemptable},
-		},
-	}
-	if q == VoiceFlow {
-		p.GBRQosInformation = &ie.GBRQosInformation{
-			MaximumFlowBitRateDL: rate(MaxVoiceBitsPerS), MaximumFlowBitRateUL: rate(MaxVoiceBitsPerS),
-			GuaranteedFlowBitRateDL: rate(VoiceBitsPerS), GuaranteedFlowBitRateUL: rate(VoiceBitsPerS),
-		}
-	}
-	return p
-}
-
-func (w *writer) modifyTransfer(m *PDUSessionResourceModifyRequest) *aper.OctetString {
-	list := []ie.PDUSessionResourceModifyRequestTransferIEs{{PDUSessionAggregateMaximumBitRate: sessionAMBR(m.BitsPerS)}}
-	if m.Add != 0 {
-		added := new(ie.QosFlowAddOrModifyRequestList)
-		for _, q := range m.Add.list() {
-			added.List = append(added.List, ie.QosFlowAddOrModifyRequestItem{QosFlowIdentifier: q.ie(), QosFlowLevelQosParameters: q.parameters(m.QoS)})
-		}
-		list = append(list, ie.PDUSessionResourceModifyRequestTransferIEs{QosFlowAddOrModifyRequestList: added})
-	}
-	if m.Remove != 0 {
-		removed := new(ie.QosFlowListWithCause)
-		for _, q := range m.Remove.list() {
-			removed.List = append(removed.List, ie.QosFlowWithCauseItem{QosFlowIdentifier: q.ie(), Cause: NormalRelease.ie()})
-		}
-		list = append(list, ie.PDUSessionResourceModifyRequestTransferIEs{QosFlowToReleaseList: removed})
-	}
-	return w.transfer(&ie.PDUSessionResourceModifyRequestTransfer{ProtocolIEs: &ie.ProtocolIEContainerPDUSessionResourceModifyRequestTransferIEs{List: list}})
 }
