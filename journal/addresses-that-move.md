@@ -12,6 +12,8 @@
 
 The rules are added at the start, and not at the takeover: another program can hold the kernel's routing lock for longer than a call can be silent. Only the rule for nodes on the member's own machine comes later, in the background.
 
+The rules claim to be the kernel's, since systemd-networkd deletes all others when it reloads. That was not provoked.
+
 **The gate does not fence ARP.** A stale SACK or packet is one that the successor knows of, but a stale ARP reply does harm by itself, and it is unicast, so the successor cannot hear it.
 So every reply is followed by a broadcast announcement, which the successor contradicts at once. It also announces every 2 s.
 

@@ -54,6 +54,7 @@ But it covered only a registration's messages. A handover's, a release's and a p
 
 - Linux leaves SCTP's checksum to the network card, and loopback and veth never add it. A gNB on the edge's own machine therefore arrives with a checksum of zero, which the link now fills in (2170). Tests across a virtio card had hidden that.
 - By the kernel's source, a raw socket that is full no longer counts as a taker, so a kernel with no SCTP would answer with ICMP. The socket that sends therefore drops everything, and is never full. This was not provoked.
+- A taped COOKIE ECHO would bring back an association that had just ended, and its NG Setup would end the gNB's next one. So handshakes are not read again.
 - The keeper would have inherited the edge's pid file, and so its lock.
 
 ## What was run

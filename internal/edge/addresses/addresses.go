@@ -13,13 +13,15 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"net/netip"
-
-	"golang.org/x/sys/unix"
+	"slices"
+	"strings"
 
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/edge/sctp"
+	"baton/internal/edge/sctp/assoc"
 )
 
 // Sharing says how an edge's members share its addresses.
@@ -36,13 +38,12 @@ const (
 
 // SharingOf returns how a pair shares an address: OneMachine if it is this machine's own, and otherwise OneLink.
 func SharingOf(address netip.Addr) (Sharing, error) {
-	probe, err := udp.Listen(netip.AddrPortFrom(address, 0))
-	if errors.Is(err, unix.EADDRNOTAVAIL) {
-		return OneLink, nil
-	} else if err != nil {
-		return 0, err
+	own, err := net.InterfaceAddrs() // to bind it would not tell, since a machine may let programs bind any
+	isOwn := func(a net.Addr) bool { return strings.HasPrefix(a.String(), address.String()+"/") }
+	if address.IsLoopback() || address.IsUnspecified() || slices.ContainsFunc(own, isOwn) {
+		return OneMachine, nil
 	}
-	return OneMachine, probe.Close()
+	return OneLink, err
 }
 
 // Config says what to open.
@@ -130,7 +131,10 @@ func (s *Set) openUDP(c Config) (err error) {
 }
 
 func (s *Set) openN2(c Config) (err error) {
-	name := fmt.Sprint(c.Owner, c.N2.AddrPort, c.N2.UDPPort, c.Sharing == OneLink)
+	name := fmt.Sprint(c.Owner, c.N2.AddrPort, c.N2.UDPPort)
+	if s.link != nil {
+		name = fmt.Sprintln(name, s.link.n2Device, s.link.flooded)
+	}
 	s.n2Hold, err = takeHold(name, []string{c.N2.AddrPort.String(), fmt.Sprint(c.N2.UDPPort)}, func() (_ []int, err error) {
 		var opened *sctp.Link
 		if s.link != nil {
@@ -158,7 +162,7 @@ func (s *Set) openN2(c Config) (err error) {
 // overhear tapes what the gNBs send to the active member, where this one hears that too.
 func (s *Set) overhear() (err error) {
 	if s.overhears {
-		s.stopN2, err = s.n2.Listen(func() {
+		s.stopN2, err = sctp.Listen(s.n2.Sockets()[0], func() {
 			s.n2.Read(math.MaxInt, func(way netip.AddrPort, packet []byte) { s.tape.add(mono.Now(), way, packet) })
 		})
 	}
@@ -205,7 +209,11 @@ func (s *Set) Leave() error {
 func (s *Set) ReadN2(now mono.Time, most int, take sctp.Take) (more bool) {
 	if s.replay {
 		s.replay = false
-		s.tape.replay(now, take)
+		s.tape.replay(now, func(way netip.AddrPort, packet []byte) {
+			if !assoc.Opens(packet) { // it could bring back one that has since ended, and no call waits for it
+				take(way, packet)
+			}
+		})
 	}
 	return s.n2.Read(most, func(way netip.AddrPort, packet []byte) {
 		s.tape.add(now, way, packet)

@@ -219,6 +219,24 @@ func TestWhatComesBetweenTwoProcessesWaitsAndWhatWasJustReadIsReadAgain(t *testi
 	}
 }
 
+func TestASuccessorBringsBackNoAssociationThatHasJustEnded(t *testing.T) {
+	c, store := onLoopback(Alone, 9899), records.Open(new(records.Heap))
+	first := open(t, c)
+	first.takeOver(store)
+	began := mono.Now()
+	first.acceptOnLoopback(c).Abort()
+	first.until("it has ended", func() bool { return len(first.endpoint.Associations()) == 0 })
+	first.close(Parting{Awaited: true})
+
+	second := open(t, c)
+	second.takeOver(store)
+	second.ReadN2(began, 64, func(way netip.AddrPort, packet []byte) {
+		if second.endpoint.Receive(mono.Now(), way, packet, func(netip.Addr) bool { return true }) != nil {
+			t.Error("it is back")
+		}
+	})
+}
+
 func TestAKeeperThatAwaitsNobodyShutsN2Down(t *testing.T) {
 	c := onLoopback(Alone, 9899)
 	m := open(t, c)

@@ -2,8 +2,8 @@ package addresses
 
 import (
 	"bytes"
+	"errors"
 	"net/netip"
-	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,7 +61,7 @@ func parseARP(b []byte) (a arp, ok bool) {
 type speaker struct {
 	device int
 	socket int
-	file   *os.File // the same, for the goroutine that reads it
+	stop   func() // its reading
 	due    atomic.Bool
 
 	mu          sync.Mutex
@@ -79,14 +79,14 @@ func openSpeaker(device int) (*speaker, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &speaker{device: device, socket: socket, file: os.NewFile(uintptr(socket), "arp")}
+	s := &speaker{device: device, socket: socket}
 	s.timer = time.AfterFunc(time.Hour, s.announce)
-	if err := unix.Bind(socket, s.frameTo(everybody)); err != nil {
-		_ = s.close() // the first error says more
-		return nil, err
+	if err = unix.Bind(socket, s.frameTo(everybody)); err == nil {
+		s.stop, err = sctp.Listen(socket, s.read)
 	}
-	raw, _ := s.file.SyscallConn()       // it fails only for a nil file
-	go func() { _ = raw.Read(s.read) }() // until the file is closed
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(socket))
+	}
 	return s, nil
 }
 
@@ -102,12 +102,12 @@ func (s *speaker) add(own station) {
 	s.own = append(s.own, own)
 }
 
-func (s *speaker) read(uintptr) (done bool) {
+func (s *speaker) read() {
 	var frame [64]byte
 	for {
 		n, err := unix.Read(s.socket, frame[:])
 		if err == unix.EAGAIN {
-			return false
+			return
 		}
 		if a, ok := parseARP(frame[:max(n, 0)]); ok {
 			s.hear(a)
@@ -189,5 +189,6 @@ func (s *speaker) leave() {
 
 func (s *speaker) close() error {
 	s.leave()
-	return s.file.Close()
+	s.stop()
+	return unix.Close(s.socket)
 }

@@ -130,6 +130,7 @@ func (f floating) host() *net.IPNet {
 func (f floating) rule(from string, protocol int) *netlink.Rule {
 	r := netlink.NewRule()
 	r.Family, r.Priority, r.Dst, r.IifName, r.IPProto = netlink.FAMILY_V4, rulePriority, f.host(), from, protocol
+	r.Protocol = unix.RTPROT_KERNEL // systemd-networkd deletes all other rules and routes that it has not made
 	if protocol == unix.IPPROTO_SCTP {
 		r.Type = unix.RTN_BLACKHOLE
 	} else {
@@ -146,7 +147,7 @@ func (f floating) ownRule() *netlink.Rule { return f.rule("lo", unix.IPPROTO_UDP
 
 func (f floating) route() *netlink.Route {
 	const loopback = 1
-	return &netlink.Route{Table: routeTable, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST, LinkIndex: loopback, Dst: f.host()}
+	return &netlink.Route{Table: routeTable, Protocol: unix.RTPROT_KERNEL, Type: unix.RTN_LOCAL, Scope: netlink.SCOPE_HOST, LinkIndex: loopback, Dst: f.host()}
 }
 
 // except lets a change pass that an earlier process has made already.

@@ -206,6 +206,16 @@ func TestAMemberThatYieldsPassesOnWhatStillComes(t *testing.T) {
 	}
 }
 
+func TestAMemberOutlivesItsInterfacesGoingDown(t *testing.T) {
+	l, c := newLAN(t), onLink("192.0.2.101")
+	a := l.open("a", c)
+	a.takeOver(records.Open(new(records.Heap)))
+	l.sh("ip -n ${P}a link set eth0 down; sleep 0.1; ip -n ${P}a link set eth0 up")
+	l.exchange("gnb", a, c)
+	say(t, l.dial(a, c), "still there")
+	a.expect("still there")
+}
+
 func TestN2BehindARouteMovesWithTheNextHop(t *testing.T) {
 	l, c, store := newLAN(t), onLink("198.51.100.1"), records.Open(new(records.Heap))
 	l.sh("ip -n ${P}gnb route add 198.51.100.1 via 192.0.2.100; for n in a b; do ip -n $P$n route add default via 192.0.2.3; done")
@@ -230,6 +240,7 @@ func TestAddressesThatCannotMoveAreRefusedWithTheCause(t *testing.T) {
 			t.Errorf("%s: %v", address, err)
 		}
 	}
+	l.sh("ip netns exec ${P}a sh -c 'echo 1 >/proc/sys/net/ipv4/ip_nonlocal_bind'")
 	if sharing, err := in(l, "a", func() (Sharing, error) { return SharingOf(netip.MustParseAddr("192.0.2.100")) }); sharing != OneLink {
 		t.Error(sharing, err)
 	}

@@ -12,7 +12,7 @@ import (
 	"baton/internal/edge/sctp"
 )
 
-// tape has the N2 packets that were last read on this machine, in memory that the keeper holds. SCTP takes any packet twice
+// tape has the N2 packets that were last read on this machine, in memory that the keeper holds. An association takes any packet twice
 // without harm, so a successor reads them all again. It has two sides, and the older is wiped when the newer is full.
 //
 //	side:  bytes used(4) unused(4) entries

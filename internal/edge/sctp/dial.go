@@ -52,7 +52,7 @@ func Dial(ctx context.Context, from netip.Addr, to Address) (Association, error)
 	_, _ = rand.Read(secret[:]) // it never fails
 	d := &dialled{link: link, due: make(chan struct{}, 1), endpoint: assoc.NewEndpoint(mono.Now(), port, secret, assoc.Patience)}
 	d.changed.L, d.state = &d.mu, d.endpoint.Dial(mono.Now(), to.AddrPort, to.UDPPort)
-	if d.stopListening, err = link.Listen(func() { link.Read(math.MaxInt, d.take) }); err != nil {
+	if d.stopListening, err = Listen(link.sockets[0], func() { link.Read(math.MaxInt, d.take) }); err != nil {
 		return nil, errors.Join(err, link.Close())
 	}
 	go d.send()

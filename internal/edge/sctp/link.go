@@ -46,7 +46,7 @@ func (l *Link) Read(most int, take Take) (more bool) {
 		n, _, errno := unix.RawSyscall6(unix.SYS_RECVFROM, uintptr(l.sockets[0]), uintptr(unsafe.Pointer(&l.buffer[0])), uintptr(len(l.buffer)),
 			0, uintptr(unsafe.Pointer(&from)), uintptr(unsafe.Pointer(&size)))
 		switch {
-		case errno == unix.EAGAIN:
+		case errno == unix.EAGAIN || errno == unix.EBADF:
 			return false
 		case errno != 0: // such as that the interface has gone down, which is said once
 		case l.source == nil:
@@ -71,13 +71,13 @@ func takeIP(p []byte, take Take) {
 	}
 }
 
-// Listen has a goroutine call read whenever packets have come, until stop returns. read must Read all that wait.
-func (l *Link) Listen(read func()) (stop func(), err error) {
-	copied, err := unix.FcntlInt(uintptr(l.sockets[0]), unix.F_DUPFD_CLOEXEC, 0) // Go's poller wakes a thread for each arrival while it knows a descriptor
+// Listen has a goroutine call read whenever something has come to a socket, until stop returns. read must take all that waits.
+func Listen(socket int, read func()) (stop func(), err error) {
+	copied, err := unix.FcntlInt(uintptr(socket), unix.F_DUPFD_CLOEXEC, 0) // Go's poller wakes a thread for each arrival while it knows a descriptor
 	if err != nil {
 		return nil, err
 	}
-	file, done := os.NewFile(uintptr(copied), "sctp"), make(chan struct{})
+	file, done := os.NewFile(uintptr(copied), "socket"), make(chan struct{})
 	raw, _ := file.SyscallConn() // it fails only for a nil file
 	go func() {
 		defer close(done)

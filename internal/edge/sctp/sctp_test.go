@@ -46,14 +46,15 @@ type server struct {
 	a        *assoc.Association
 	admit    func(netip.Addr) bool
 
-	// If it has dice, one packet in troubleOneIn is lost each way, as many are late, and it is taken over about as often.
+	// If it has dice, one packet in troubleOneIn is lost each way, and as many are late. It is then taken over every few turns too.
 	dice      *rand.Rand
 	late      [2]func()
 	takeovers int
+	turns     int        // with arrivals
 	dead      netip.Addr // nothing passes to or from it
 }
 
-const troubleOneIn = 40
+const troubleOneIn, takeoverEvery = 40, 10
 
 func serve(t *testing.T, at Address) *server {
 	t.Helper()
@@ -95,7 +96,7 @@ func (s *server) until(what string, done func() bool) {
 		s.endpoint.Flush(mono.Now(), s.pass(0, s.link.Send))
 		s.store.Commit()
 		ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(s.link.Sockets()[0]), Events: unix.POLLIN}}, 5)
-		if ready > 0 && s.a != nil && s.a.Err() == nil && s.unlucky() {
+		if s.turns += max(ready, 0); ready > 0 && s.dice != nil && s.a != nil && s.a.Err() == nil && s.turns%takeoverEvery == 0 {
 			s.endpoint = assoc.Resume(mono.Now(), s.store)
 			s.a = s.endpoint.Associations()[0]
 			s.takeovers++

@@ -149,6 +149,11 @@ func (h header) stamp(p []byte) {
 	binary.LittleEndian.PutUint32(p[8:], checksum(p))
 }
 
+// Opens reports whether a packet asks for an association.
+func Opens(p []byte) bool {
+	return len(p) > headerBytes && (p[headerBytes] == chunkInit || p[headerBytes] == chunkCookieEcho)
+}
+
 // FillChecksum gives a packet its checksum if that is zero. Linux leaves it so for the network card, and loopback and veth never add it.
 func FillChecksum(p []byte) {
 	if len(p) >= headerBytes && be.Uint32(p[8:]) == 0 {
