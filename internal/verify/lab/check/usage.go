@@ -100,6 +100,8 @@ func (l *life) judgeBytes(uplink bool, sent, delivered, metered uint64) {
 		allowed = l.traffic(uplink, lost)
 		if !uplink {
 			allowed += l.takeovers() * l.wholePackets(false, unbilledPerTakeover)
+		} else if l.partner != nil { // its voice is its partner's downlink, and only the receiver counts it
+			allowed += l.partner.takeovers() * history.VoiceBytes
 		}
 	}
 	if u.UnmeteredBytes+u.UndeliveredBytes > allowed {
