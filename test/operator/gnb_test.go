@@ -182,7 +182,7 @@ func TestStandardPhonesChangeCoreInACallAndAreBilledExactly(t *testing.T) {
 	a.loop.Do(func() { towers[0].Forwards, towers[1].Forwards = true, true })
 	c := a.calls(ues, towers[0])
 	c.talk()
-	s.shows(`edge-1.0.0 +plane-1 +up +1/1 +8 +8 +8\n`)
+	s.shows(`edge-1.0.0 +plane-1 +up +1/1 +8 +8 +8 +\d+%\n`)
 	a.await("the voice flow is marked on N3, and not all else", func() bool { return towers[0].marks[46] > 0 && towers[0].marks[0] > 0 })
 
 	for n := 1; n <= handovers; n++ {
@@ -195,7 +195,7 @@ func TestStandardPhonesChangeCoreInACallAndAreBilledExactly(t *testing.T) {
 		})
 		c.talk()
 	}
-	s.shows(`plane-1.0 +1/1 +0 +0 .*\nplane-2.0 +1/1 +0 +8 (?s:.*)edge-1.0.0 +plane-1 +up +1/1 +0 +0 +0\nedge-2.0.0 +plane-2 +up +1/1 +8 +8 +8\n`)
+	s.shows(`plane-1.0 +1/1 +0 +0 .*\nplane-2.0 +1/1 +0 +8 (?s:.*)edge-1.0.0 +plane-1 +up +1/1 +0 +0 +0 +\d+%\nedge-2.0.0 +plane-2 +up +1/1 +8 +8 +8 +\d+%\n`)
 	for _, line := range []string{"baton_edge_handovers_in_total 24", "baton_edge_ues_registered 8", "baton_edge_gnb_up 1", "baton_edge_ready 1"} {
 		if !strings.Contains(s.edgeMetrics(1), "\n"+line+"\n") {
 			t.Errorf("the metrics lack %s", line)
@@ -240,7 +240,7 @@ func TestAnEdgeThatIsStoppedOrKilledKeepsItsSessions(t *testing.T) {
 // requireUnseen demands that the first edge's gNB still has its association, and that no UE has had to connect again.
 func (s *site) requireUnseen(a *air, g *tower) {
 	s.t.Helper()
-	s.shows(`edge-1.0.0 +plane-1 +up +1/1 +4 +4 +4\n`)
+	s.shows(`edge-1.0.0 +plane-1 +up +1/1 +4 +4 +4 +\d+%\n`)
 	var ended error
 	a.loop.Do(func() { ended = g.ended })
 	if ended != nil || !strings.Contains(s.edgeMetrics(0), "\nbaton_edge_service_requests_total 0\n") {

@@ -39,7 +39,7 @@ func TestAnEdgeIsUpgradedUnderCalls(t *testing.T) {
 	g := a.tower(1)
 	c := a.calls(4, g)
 	c.talk()
-	s.shows(`edge-1.0.0 +plane-1 +up +1/1 +4 +4 +4\n`)
+	s.shows(`edge-1.0.0 +plane-1 +up +1/1 +4 +4 +4 +\d+%\n`)
 	s.says(0, "Restarted 1 ", "upgrade", "--to", other, "--wait", "20s", "edge-1")
 	c.talk()
 	s.requireUnseen(a, g)
