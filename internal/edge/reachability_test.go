@@ -173,7 +173,10 @@ var ueStories = []story{
 		r.wait(second)
 		r.require(r.atHome(p).Session.ID != 0, "its session has ended, and it has not been told")
 		r.Await(2*second, "it is told", func() bool { return p.MMCause == ie.Cause5GMM_5GSSvcNotAllowed })
-		r.awaitNoSession(p)
+		r.change(p, admin.Change{Action: admin.Unbar})
+		r.wait(second)
+		r.ping(r.switchOn(p, r.b1))
+		r.Await(15*second, "its next registration ends the old session", func() bool { return r.a.Status().Registered == 0 })
 	}},
 	{"one that has lost its radio unnoticed is paged to be told", func(r *rig) {
 		p := r.served(r.a1)
