@@ -54,6 +54,16 @@ A grant holds no place at the core while it rings: places are kept by packets, a
 
 The spike saw 5 of 150 registrations fail, and a key with 0x5b. Both are SIPp 3.6.1's, as its source shows. `createAuthHeaderMD5` is given RES with its length, and then uses `strlen`. So any RES with a zero byte is answered wrongly: 1 − (255/256)^8 is 3.1%. A key is decoded from hex and then parsed as a message template, in which `[` begins a keyword. An HSS that skipped such vectors would bend the product to a test tool. The test works out RES from the challenge, and takes another only if it has a zero byte.
 
+## Bills
+
+A plan with voice and no data knew signalling by its port, which a handset's SIP inside ESP does not have. It now carries anything on the IMS session at the same 32 kbit/s, and bills it.
+
+The rest of that step is not built, and each part has a trap:
+
+- **A rating group for IMS bytes** needs a second count at every stage from the phone to the ledger.
+- **Signalling with no credit** could be a fourth exemption, since the frame has a spare value. But exemptions go by the far address alone, at the phone, the replica and the gateway. This one must also go by the session and the class, or the internet session and relayed RTP would be free. Until then a free destination does it, with those two holes.
+- **A call's seconds** could be submitted by the edge at the release. But Rx does not say when a call is answered, so ringing would be billed, and a rescue from an old checkpoint could submit a call twice.
+
 ## Figures
 
 A grant takes 14 ms, and 17 at most in 100, on loopback with a radio of 1 ms (`BenchmarkVoiceGrant`).

@@ -246,3 +246,42 @@ func TestACallGoesAheadAtAGNBThatNeverAnswersForItsFlow(t *testing.T) {
 	r.wait(100 * ms)
 	r.require(r.markedUp == 1 && r.markedDown == 1 && r.onFlow == 0, "%d frames went up as voice, %d came down so, and %d on the flow", r.markedUp, r.markedDown, r.onFlow)
 }
+
+// signals sends a packet each way on a session, at ports that are not SIP's, and returns how many arrive.
+func (r *grantRig) signals(p *phone, w way) int {
+	before := len(p.up.heard) + len(p.down.heard)
+	r.up(p, w, false)
+	r.wait(second)
+	r.down(p, w, false)
+	r.wait(second)
+	return len(p.up.heard) + len(p.down.heard) - before
+}
+
+func TestAPlanWithNoDataCarriesTheIMSsSignallingAndLittleElse(t *testing.T) {
+	r := newGrantRig(t, nil)
+	p := r.handset(r.a1)
+	edgetest.Ask(r.World, r.Topology.Homes[0], admin.PutPlan{Plan: admin.Plan{Name: "calls", Service: session.Service{Voice: true}}})
+	r.change(p, admin.Change{Action: admin.SetPlan, Plan: "calls"})
+	r.wait(second)
+	r.require(r.signals(p, way{&p.IMS, pcscf}) == 2 && r.signals(p, way{&p.PDUSession, pcscf}) == 0, "it is %v", p)
+	before := len(p.up.heard)
+	for range 1000 {
+		r.up(p, way{&p.IMS, pcscf}, false)
+		r.wait(2 * ms)
+	}
+	const mostPackets = 3 * 32_000 / 8 / 88
+	r.require(len(p.up.heard)-before < mostPackets, "%d packets have passed in 2 s", len(p.up.heard)-before)
+	r.order(p, r.word(1, rtpPort), peer.VoiceDone)
+	r.speak(p, second, false, true)
+}
+
+func TestWithNoCreditAFreePCSCFIsReachedAndACallIsRefused(t *testing.T) {
+	r := newGrantRig(t, nil, func(f *federation.File) { f.Destinations.Free = []netip.Prefix{netip.PrefixFrom(pcscf, 32)} })
+	p := r.handset(r.a1)
+	edgetest.Ask(r.World, r.Topology.Homes[0], admin.PutPlan{Plan: admin.Plan{Name: "free", Service: session.Service{Voice: true, Data: true, FreeDestinations: true}}})
+	r.change(p, admin.Change{Action: admin.SetPlan, Plan: "free"})
+	r.change(p, admin.Change{Action: admin.SetBalance})
+	r.wait(2 * second)
+	r.require(r.signals(p, way{&p.IMS, pcscf}) == 2 && r.signals(p, way{&p.PDUSession, farEnd}) == 0, "it is %v", p)
+	r.order(p, r.word(1, rtpPort), peer.VoiceNotAllowed)
+}

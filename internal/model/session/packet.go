@@ -77,7 +77,11 @@ func (p Packet) Quoted() Packet {
 }
 
 // CallSignalling reports whether p is what it takes to set up a call: SIP, with or without TLS, or DNS.
+// On an IMS session it is any packet: there SIP has ports of its own choosing, inside ESP (TS 33.203 7.1).
 func (p Packet) CallSignalling() bool {
+	if p.Tagged() {
+		return true
+	}
 	if p.LaterFragment() || p[9] != udpProtocol && p[9] != tcpProtocol {
 		return false
 	}
