@@ -52,7 +52,7 @@ A grant holds no place at the core while it rings: places are kept by packets, a
 
 ## SIPp's failures
 
-The spike saw 5 of 150 registrations fail, and a key with 0x5b. Both are SIPp 3.6.1's, as its source shows. `createAuthHeaderMD5` is given RES with its length, and then uses `strlen`. So any RES with a zero byte is answered wrongly: 1 − (255/256)^8 is 3.1%. A key is decoded from hex and then parsed as a message template, in which `[` begins a keyword. An HSS that skipped such vectors would bend the product to a test tool. The test works out RES from the challenge, and takes another only if it has a zero byte.
+The spike saw 5 of 150 registrations fail, and a key with 0x5b. Both are SIPp 3.6.1's, as its source shows. `createAuthHeaderMD5` is given RES with its length, and then uses `strlen`. So any RES with a zero byte is answered wrongly: 1 − (255/256)^8 is 3.1%. A key that is given as `0x…` is decoded and then parsed as a message template, in which `[` begins a keyword. Keys of plain letters seemed to mend that, until the first of 20 runs failed: the decoded key has no terminator, so whatever follows it on the stack is parsed too. Given as `\x..` escapes, any key works. An HSS that skipped such vectors would bend the product to a test tool. The test works out RES from the challenge, and takes another only if it has a zero byte.
 
 ## Bills
 

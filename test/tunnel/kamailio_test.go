@@ -11,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,9 +22,9 @@ import (
 	"baton/internal/verify/nr"
 )
 
-// SIPp reads keys as text, and these are letters.
+// The keys have the bytes that SIPp could take for a keyword, an escape, or the end of a line or a string.
 const (
-	imsK, imsOP  = "6162636465666768696a6b6c6d6e6f70", "4142434445464748494a4b4c4d4e4f50"
+	imsK, imsOP  = "465b5c78b1000a9faa5f0d2ee2385dbc", "cdc2005b123e20f62b6d0a6ac72cb318"
 	calleeIMSI   = "001010000000002"
 	calleeNumber = "447700900002"
 )
@@ -72,7 +73,7 @@ func newIMSNetwork(t *testing.T) (_ *imsNetwork, capture *process) {
 		if t.Failed() {
 			t.Log(kamailio)
 		}
-		_ = kamailio.cmd.Process.Signal(os.Interrupt)
+		_ = kamailio.cmd.Process.Signal(syscall.SIGTERM)
 		kamailio.finish()
 	})
 	eventually(t, func() bool {

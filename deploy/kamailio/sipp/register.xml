@@ -29,7 +29,7 @@ CSeq: 2 REGISTER
 Max-Forwards: 70
 Contact: <sip:[imsi]@[local_ip]:[local_port]>;expires=3600
 Supported: path
-[authentication username=@IMPI@ aka_K=0x@K@ aka_OP=0x@OP@ aka_AMF=0x0000]
+[authentication username=@IMPI@ aka_K=@K@ aka_OP=@OP@ aka_AMF=\x00\x00]
 Content-Length: 0
 
 ]]></send>
