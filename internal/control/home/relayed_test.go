@@ -5,6 +5,7 @@ import (
 
 	"baton/internal/model/level"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
 	"baton/internal/protocol/aka"
 	"baton/internal/protocol/peer"
 )
@@ -161,6 +162,24 @@ func TestOnceAUEIsRescuedItsOldEdgeGetsNoOtherSecret(t *testing.T) {
 }
 
 // Bug 558. The offer for the first secret came just after the rescuer had asked for another.
+// Bug 2291. The rescuer's checkpoint has credit, so only its core can stop it.
+func TestARescuerTakesNoOfferFromBeforeItsUEsCreditRanOut(t *testing.T) {
+	const balance = 8000
+	f := newFixture(t)
+	f.Provisioning.Change(&admin.Change{IMSI: imsi, Action: admin.SetBalance, Bytes: balance}, 0)
+	l, held := f.register()
+	f.Rehoming.Report(source, &peer.Ask{Ref: l.ref(), Target: target}, 0)
+	x := f.Mobility.context(l, l.epoch, source)
+	spent := session.Spend{CreditVersion: x.Profile.CreditVersion, Bytes: balance}
+	f.Books.Counts(source, &peer.Counts{Ref: x.Ref(), IMSI: imsi, Warrant: x.Warrant, Spent: spent})
+	rescue := f.request(held, targetEdge, target)
+	rescue.Rescue = true
+	least, updates := f.Mobility.GiveSecret(rescue).Version, fed[*peer.Update](f, target)
+	f.require(least > x.Profile.Version, "it may take the offer of version %d", least)
+	f.require(len(updates) == 1 && updates[0].Profile.Version == least && updates[0].Spent == spent, "its core is fed %+v", updates)
+	f.require(f.Mobility.GiveSecret(rescue).Version == least, "a repeat has it wait for a later offer")
+}
+
 func TestARescuerThatWakesTheFirstOfTwoSecretsCanHandItsUEOn(t *testing.T) {
 	f := newFixture(t)
 	_, held := f.register()

@@ -3,6 +3,7 @@ package home
 import (
 	"slices"
 
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/usage/billing"
 )
@@ -43,10 +44,14 @@ func (mb *mobility) holdRescued(l *liveSession) {
 	}
 	mb.books.openBooks()
 	mb.books.tab(l.id).KeepFiguresBelow(l.secrets.rescued)
+	before, repeated := sub.version, h.wakes != 0
 	hs.revise(h, func() {
 		h.guess += left
 		h.wakes, h.minute, h.beats = l.secrets.rescued, hs.minute, 0
 	})
+	if sub.version == before && !repeated && hs.AtLevel(level.V6) { // nothing was left to hold, but a grant may be from before that spend
+		hs.profiles.newProfile(sub)
+	}
 }
 
 // awaitWaking is a beat of a rescue's hold whose cores have yet to be asked. A reckoning covers only the epochs that have ended.
