@@ -13,8 +13,21 @@ import (
 
 // The records of an edge. They leave out timers, which a successor starts afresh, and whatever it can ask for again.
 
+// recordHead is the start of a UE's record. A successor reads that of each, to know what names it and when to restore it.
+type recordHead struct {
+	urgent           bool // it comes first, since it is nothing to another edge
+	name, formerName n2.TMSI
+}
+
+func (h *recordHead) Code(c *wire.Codec) {
+	c.Bool(&h.urgent)
+	wire.Int(c, &h.name)
+	wire.Int(c, &h.formerName)
+}
+
 // record is a UE as it is kept.
 type record struct {
+	recordHead
 	context context
 	service session.Service // for an edge that rescues it, until that hears from its core
 	// leavesByUnixMs is when the window closes by which it must leave, or zero.
@@ -41,6 +54,7 @@ type record struct {
 
 // Code implements wire.Coder.
 func (r *record) Code(c *wire.Codec) {
+	r.recordHead.Code(c)
 	r.context.Code(c)
 	r.service.Code(c)
 	wire.Int(c, &r.leavesByUnixMs)
@@ -87,6 +101,7 @@ func (e *Edge) describe(r *record, u *ue) {
 	if u.lastGNB != nil {
 		r.lastGNB = n2.GNBID(u.lastGNB.ID)
 	}
+	r.recordHead = recordHead{r.isUrgent(), u.tmsi, u.formerTMSI}
 }
 
 // recall is the inverse of describe, but for the connection and the handover.

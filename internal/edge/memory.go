@@ -122,7 +122,7 @@ func (e *Edge) keep(u *ue) {
 		switch coded := e.code(r); {
 		case bytes.Equal(coded, u.kept):
 			return
-		case bytes.HasPrefix(u.kept, coded[:r.sharedBytes]):
+		case u.kept != nil && bytes.HasPrefix(u.kept[1:], coded[1:r.sharedBytes]): // see recordHead
 			e.proxy.RememberHere(e.now, u.phone, coded)
 		default:
 			e.proxy.Remember(e.now, u.phone, coded)

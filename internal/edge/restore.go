@@ -37,14 +37,10 @@ type inheritance struct {
 // Retain gives a new edge its records, before any input, and returns how many UEs an earlier process has left there.
 // The edge then has that process's Associations.
 func (e *Edge) Retain(now mono.Time, s *records.Store) (left int) {
-	return e.TakeOver(now, s, IndexOf(s))
-}
-
-// TakeOver is Retain for records that have an Index already.
-func (e *Edge) TakeOver(now mono.Time, s *records.Store, x *Index) (left int) {
 	e.now, e.answerers = now, answerers{s}
 	e.proxy.OnReopen(e.reopenPath)
-	left = e.proxy.KeepUEsIn(now, s, x.ues, heir{e})
+	e.inherited.names.Reserve(s.Len(records.ProxyUE))
+	left = e.proxy.KeepUEsIn(now, s, heir{e})
 	in, self := &e.inherited, &e.keeper.self
 	in.remains = e.read(records.Self, 0, self)
 	in.readdressed = in.remains && self.n3 != e.network.n3
@@ -52,7 +48,7 @@ func (e *Edge) TakeOver(now mono.Time, s *records.Store, x *Index) (left int) {
 	if in.remains {
 		e.recallSelf(self)
 	}
-	e.indexConnections(x)
+	e.indexConnections()
 	if in.openings = s.IDs(records.Opening); len(in.openings) > 0 {
 		e.openings.lastID = in.openings[len(in.openings)-1]
 	}
@@ -66,6 +62,28 @@ func (e *Edge) TakeOver(now mono.Time, s *records.Store, x *Index) (left int) {
 		e.restoreAll()
 	}
 	return left
+}
+
+func (e *Edge) indexConnections() {
+	in := &e.inherited
+	in.tunnels.Reserve(e.records().Len(records.Connection))
+	for id, record := range e.records().Skim(records.Connection) {
+		var head connectionHead
+		c := wire.Reader(record)
+		head.Code(&c)
+		for n := range head.tunnels.open().All() {
+			in.tunnels.Put(head.tunnels[n].teid, n2.AMFID(id))
+		}
+		for i := 0; head.relay != nil && i < len(head.relay.tunnels); i++ {
+			in.tunnels.Put(head.relay.tunnels[i].here, n2.AMFID(id))
+		}
+		if head.serves {
+			in.owned = append(in.owned, n2.AMFID(id))
+		} else {
+			in.unowned = append(in.unowned, n2.AMFID(id))
+		}
+	}
+	slices.Sort(in.unowned) // so that the entrance keeps its order
 }
 
 // headOf reports false unless a connection is still to be restored.
@@ -134,18 +152,21 @@ func (e *Edge) restoreSearch() {
 // heir is the Edge as a proxy.Heir.
 type heir struct{ *Edge }
 
-func (e heir) Expect(serial proxy.Serial, o proxy.Outline) {
-	in := &e.inherited
-	for _, name := range o.Names {
+func (e heir) Expect(serial proxy.Serial, data []byte) (urgent bool) {
+	var head recordHead
+	in, c := &e.inherited, wire.Reader(data)
+	head.Code(&c)
+	for _, name := range [...]n2.TMSI{head.name, head.formerName} {
 		if name == 0 {
 			continue
 		}
-		if has := in.names.At(n2.TMSI(name)); *has == 0 || *has == serial {
+		if has := in.names.At(name); *has == 0 || *has == serial {
 			*has = serial
 		} else {
 			in.namesake = append(in.namesake, serial)
 		}
 	}
+	return head.urgent
 }
 
 // isUrgent reports whether a UE is in a call, or waits for something that no message of its own will start again.

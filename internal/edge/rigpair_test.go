@@ -12,7 +12,6 @@ import (
 	"baton/internal/edge/edgetest"
 	"baton/internal/edge/gtpu"
 	"baton/internal/edge/n2"
-	"baton/internal/edge/pair"
 	"baton/internal/edge/pair/pairtest"
 	"baton/internal/edge/proxy"
 	"baton/internal/edge/records"
@@ -63,9 +62,6 @@ func newPairedRig(t *testing.T, seed uint64) *rig {
 	return r
 }
 
-// Index implements pairtest.Loop.
-func (p *paired) Index(s *records.Store) pair.Index { return edge.IndexOf(s) }
-
 // Begin implements pairtest.Loop.
 func (p *paired) Begin(m *pairtest.Machine, unsent []pairtest.Output) {
 	s, r := p.site, p.site.r
@@ -92,7 +88,7 @@ func (p *paired) Begin(m *pairtest.Machine, unsent []pairtest.Output) {
 			}
 		}
 	}
-	t.edge.TakeOver(r.Now(), m.Store, m.Index.(*edge.Index))
+	t.edge.Retain(r.Now(), m.Store)
 	for i := range t.n3 {
 		t.n3[i].label = t.edge.Proxy().Delivery()
 	}

@@ -25,8 +25,8 @@ func (nowhere) N3(netip.AddrPort, []byte)               {}
 func (nowhere) Abort(edge.Association)                  {}
 func (nowhere) Send(netip.AddrPort, []byte)             {}
 
-// BenchmarkTakeover times a successor of an edge that has 25,000 UEs, half of them connected, and 2,750 calls. It opens the records and indexes
-// them, as a mirror has beforehand. It then begins, takes a frame of each call, and then restores the rest. The figures are the loop's own time.
+// BenchmarkTakeover times a successor of an edge that has 25,000 UEs, half of them connected, and 2,750 calls. It opens the records, indexes
+// them, takes a frame of each call, and then restores the rest. The figures are the loop's own time.
 func BenchmarkTakeover(b *testing.B) {
 	const ues, calls, perBatch = 25_000, 2750, 1000
 	r := newRigOf(b, rigFile(1, federation.Access{}, federationtest.Other.Core()), nil)
@@ -72,10 +72,8 @@ func BenchmarkTakeover(b *testing.B) {
 		}
 		store := records.Open(&memory)
 		lap("open")
-		index := edge.IndexOf(store)
+		e.Retain(at, store)
 		lap("index")
-		e.TakeOver(at, store, index)
-		lap("begin")
 		for batch := range slices.Chunk(frames, 256) {
 			for _, frame := range batch {
 				e.N3(at, tunnel, slices.Clone(frame))

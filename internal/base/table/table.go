@@ -79,7 +79,7 @@ func (t *Table[K, V]) Put(k K, v V) {
 func (t *Table[K, V]) At(k K) *V {
 	part, fraction := place(k)
 	if 4*int(t.used[part]+1) > 3*len(t.parts[part]) {
-		t.grow(part)
+		t.resize(part, len(t.parts[part])*3/2)
 	}
 	s := &t.parts[part][find(t.parts[part], fraction, k)]
 	if s.key == 0 {
@@ -89,8 +89,17 @@ func (t *Table[K, V]) At(k K) *V {
 	return &s.value
 }
 
-func (t *Table[K, V]) grow(part int) {
-	slots := make([]slot[K, V], max(len(t.parts[part])*3/2, leastSlots))
+// Reserve makes room for about so many keys at once.
+func (t *Table[K, V]) Reserve(keys int) {
+	for part := range t.parts {
+		if size := 2 * keys >> partBits; size > len(t.parts[part]) {
+			t.resize(part, size)
+		}
+	}
+}
+
+func (t *Table[K, V]) resize(part, size int) {
+	slots := make([]slot[K, V], max(size, leastSlots))
 	for _, s := range t.parts[part] {
 		if s.key != 0 {
 			_, fraction := place(s.key)

@@ -15,7 +15,6 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/base/wire"
-	"baton/internal/edge"
 	"baton/internal/edge/addresses"
 	"baton/internal/edge/pair"
 	"baton/internal/edge/records"
@@ -40,7 +39,6 @@ type gate struct {
 	conn   *udp.Conn
 	member *pair.Member
 	store  *records.Store
-	index  *edge.Index
 
 	// From the loop.
 	posted          chan *posted
@@ -82,10 +80,8 @@ func (p *process) runPaired(ctx context.Context) (err error) {
 			process: p, conn: conn, store: records.Open(p.recordMemory), past: past,
 			posted: make(chan *posted, postedTurns), serves: make(chan struct{}), over: make(chan struct{}),
 		}
-		g.index = edge.IndexOf(g.store)
 		g.member, err = pair.New(mono.Now(), pair.Config{
-			Self: p.Member, Topology: p.latest.Load(), Credentials: p.Credentials, Rand: rand.Reader,
-			Records: g.store, Index: g.index, Seat: p.seatMemory, Out: g,
+			Self: p.Member, Topology: p.latest.Load(), Credentials: p.Credentials, Rand: rand.Reader, Records: g.store, Seat: p.seatMemory, Out: g,
 		})
 		if err != nil {
 			return err
@@ -105,7 +101,7 @@ func (g *gate) live(ctx context.Context) (err error) {
 	defer context.AfterFunc(ctx, func() { g.tell(&g.leaving) })()
 	select {
 	case <-g.serves:
-		err = g.serve(ctx, g.store, g.index, g)
+		err = g.serve(ctx, g.store, g)
 		g.tell(&g.stop)
 		<-g.over
 	case <-g.over:

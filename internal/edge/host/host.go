@@ -22,7 +22,6 @@ import (
 
 	"baton/internal/base/shm"
 	"baton/internal/base/udp"
-	"baton/internal/edge"
 	"baton/internal/edge/addresses"
 	"baton/internal/edge/pair"
 	"baton/internal/edge/records"
@@ -121,7 +120,7 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	if !pair.Single(p.seatMemory, store) {
 		udp.EmptyOutbox(p.outboxMemory)
 	}
-	return p.serve(ctx, store, edge.IndexOf(store), nil)
+	return p.serve(ctx, store, nil)
 }
 
 func (p *process) openAddresses() (err error) {

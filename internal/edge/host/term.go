@@ -27,7 +27,7 @@ const (
 )
 
 // serve runs the edge from some records until ctx ends, or until the other member has taken over. g is nil if it has no other.
-func (p *process) serve(ctx context.Context, store *records.Store, index *edge.Index, g *gate) (err error) {
+func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err error) {
 	began := mono.Now()
 	l := &loop{process: p, gate: g, records: store, topology: p.latest.Load(), frame: new(posted), stalls: flight.Loop{Recorder: p.Flight}}
 	l.edge, err = edge.New(mesh.Config{Topology: l.topology, Credentials: p.Credentials, Rand: rand.Reader, Flight: p.Flight}, p.core, l)
@@ -50,7 +50,7 @@ func (p *process) serve(ctx context.Context, store *records.Store, index *edge.I
 	}
 	p.lastNames = nil
 	settings := l.topology.EdgeOf(p.self)
-	left := l.edge.TakeOver(mono.Now(), store, index)
+	left := l.edge.Retain(mono.Now(), store)
 	l.keepDocuments()
 	l.openN2(settings.N2.Port())
 	l.turn(0)

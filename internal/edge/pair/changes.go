@@ -109,7 +109,7 @@ func appendDifferences(b, last, record []byte) []byte {
 type decoder struct{ record, bits []byte }
 
 // apply puts what an encoder has written in a store, and fails c if that is malformed.
-func (d *decoder) apply(s *records.Store, index Index, c *wire.Codec) {
+func (d *decoder) apply(s *records.Store, c *wire.Codec) {
 	for c.More() {
 		var change records.Change
 		var form uint8
@@ -133,7 +133,6 @@ func (d *decoder) apply(s *records.Store, index Index, c *wire.Codec) {
 		default:
 			s.Put(change.Kind, change.ID, change.Record)
 		}
-		index.Note(change.Kind, change.ID, change.Record)
 	}
 }
 
@@ -144,7 +143,7 @@ func (d *decoder) addDifferences(c *wire.Codec, last []byte) []byte {
 		return nil
 	}
 	words := wordsIn(int(length))
-	d.record, d.bits = slices.Grow(d.record[:0], wordBytes), append(d.bits[:0], make([]byte, (words+7)/8)...)
+	d.record, d.bits = d.record[:0], append(d.bits[:0], make([]byte, (words+7)/8)...)
 	c.Fixed(d.bits)
 	for i := range words {
 		var coded uint64

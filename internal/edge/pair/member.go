@@ -75,16 +75,8 @@ type Config struct {
 	Rand        io.Reader
 	// Records is the Member's own until it serves. From then on it is the loop's.
 	Records *records.Store
-	Index   Index // of those
 	Seat    records.Memory
 	Out     udp.Sender // the member's own socket
-}
-
-// Index is kept in step with a mirror's records, so that a takeover need not read them.
-type Index interface {
-	// Note is given a record that has changed, or nil for one that has been deleted.
-	Note(k records.Kind, id uint64, record []byte)
-	Clear()
 }
 
 // Member is one process of a pair. One that is Over must be replaced, once its loop has stopped.
@@ -93,7 +85,6 @@ type Member struct {
 	topology *federation.Topology
 	random   *rand.Rand
 	store    *records.Store
-	index    Index
 	now      mono.Time
 
 	seat     seat
@@ -117,7 +108,7 @@ func New(now mono.Time, cfg Config) (*Member, error) {
 	if !cfg.Topology.IsMember(cfg.Self) {
 		return nil, fmt.Errorf("%s is no edge, or is retired", cfg.Topology.NodeName(cfg.Self))
 	}
-	m := &Member{self: cfg.Self, topology: cfg.Topology, random: rand.New(session.NewRandom(cfg.Rand)), store: cfg.Records, index: cfg.Index, now: now}
+	m := &Member{self: cfg.Self, topology: cfg.Topology, random: rand.New(session.NewRandom(cfg.Rand)), store: cfg.Records, now: now}
 	m.seat.open(cfg.Seat, cfg.Records)
 	m.resuming = m.seat.serves && m.seat.terms.id != 0
 	m.link = newLink(cfg, m.random.Uint64()|1)
@@ -328,15 +319,10 @@ func (m *Member) lose(why string) {
 
 // begin starts an edge that knows no UE. It shares no key and no count with any that the other member may still have.
 func (m *Member) begin(highest witness.Tenure) {
-	m.wipe()
+	m.store.Clear()
 	noteOrigin(m.store)
 	m.seat.tenure, m.seat.released = max(highest, m.seat.tenure, m.link.partner.tenure)+1, 0
 	m.goOnAlone()
-}
-
-func (m *Member) wipe() {
-	m.store.Clear()
-	m.index.Clear()
 }
 
 func (m *Member) goOnAlone() {

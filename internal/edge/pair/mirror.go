@@ -88,7 +88,7 @@ func (m *Member) apply(p *status, kind byte, item []byte) bool {
 	switch {
 	case kind == beginItem:
 		m.leavePairing()
-		m.wipe()
+		m.store.Clear()
 		clock, n := binary.Varint(item)
 		r.begun, r.clock = true, records.Clock(clock)
 		return n > 0
@@ -97,7 +97,7 @@ func (m *Member) apply(p *status, kind byte, item []byte) bool {
 		var deliveries []byte
 		wire.Int(&c, &turn)
 		c.Bytes(&deliveries)
-		if r.decoder.apply(m.store, m.index, &c); c.Err() != nil || turn+1 == 0 {
+		if r.decoder.apply(m.store, &c); c.Err() != nil || turn+1 == 0 {
 			return false
 		}
 		if len(deliveries) > 0 {

@@ -126,25 +126,6 @@ func digestOf(id uint64, record []byte) uint64 {
 	return h.Sum64()
 }
 
-// index is the digest of each UE.
-type index map[uint64]uint64
-
-func (x index) Clear() { clear(x) }
-
-func (x index) Note(k records.Kind, id uint64, record []byte) {
-	if k == ues {
-		x[id] = digestOf(id, record)
-	}
-}
-
-func (y *toy) Index(s *records.Store) pair.Index {
-	x := index{}
-	for id, record := range s.All(ues) {
-		x.Note(ues, id, record)
-	}
-	return x
-}
-
 func (y *toy) Wake(*pairtest.Machine) {}
 
 func (y *toy) Runs(m *pairtest.Machine, runs bool) {
@@ -166,15 +147,12 @@ func (y *toy) Begin(m *pairtest.Machine, unsent []pairtest.Output) {
 		m.Store.Commit()
 		return
 	}
-	var digest, indexed uint64
-	for _, d := range m.Index.(index) {
-		indexed ^= d
-	}
+	var digest uint64
 	for id, record := range m.Store.All(ues) {
 		digest ^= digestOf(id, record)
 	}
 	line, age := y.lineages[l.Lineage], m.Now().Sub(m.Store.Clock().Recall(l.At))
-	if digest != l.Digest || indexed != digest || l.Turns < line.last || l.Turns == line.last && line.last > 0 && line.sent[l.Turns] != digest {
+	if digest != l.Digest || l.Turns < line.last || l.Turns == line.last && line.last > 0 && line.sent[l.Turns] != digest {
 		y.Fatalf("%v goes on from turn %d, which is torn, or is not the last to have left: that was %d", m, l.Turns, line.last)
 	}
 	if wrong := y.now.Sub(l.World) - age; wrong < 0 || wrong > time.Duration(line.successors+1)*(ms+y.LateBy) {

@@ -66,8 +66,9 @@ const (
 type ue struct {
 	id         UE
 	phase      phase
-	held       bool // it has a heldRecord
-	touched    bool // its ownRecord is out of date
+	held       bool       // it has a heldRecord
+	touched    bool       // its ownRecord is out of date
+	session    session.ID // of its latest checkpoint
 	imsi       session.IMSI
 	attached   bool           // the edge has been told so
 	refusal    session.Cause  // the latest

@@ -5,6 +5,7 @@ import (
 	"baton/internal/base/wire"
 	"baton/internal/edge/records"
 	"baton/internal/model/session"
+	"baton/internal/phone"
 )
 
 // An edge keeps three records of each UE, so that its successor can go on with the UE's session and its bill. That needs no word
@@ -21,18 +22,31 @@ func (r *stateRecord) Code(c *wire.Codec) {
 	c.Bytes(&r.state)
 }
 
+// ownHead is the start of an ownRecord, which is all that a successor reads of it at first.
+type ownHead struct {
+	session        session.ID // of its checkpoint, or zero
+	served, urgent bool
+	data           []byte
+}
+
+func (h *ownHead) Code(c *wire.Codec) {
+	wire.Int(c, &h.session)
+	c.Flags(&h.served, &h.urgent)
+	c.Bytes(&h.data)
+}
+
 // ownRecord is what the proxy and the edge know of a UE.
 type ownRecord struct {
+	ownHead
 	imsi  session.IMSI
 	phase phase // if it is closing and has no data, its session is to end too
-	data  []byte
 	moveRecord
 }
 
 func (r *ownRecord) Code(c *wire.Codec) {
+	r.ownHead.Code(c)
 	c.Fixed(r.imsi[:])
 	wire.Int(c, &r.phase)
-	c.Bytes(&r.data)
 	r.moveRecord.code(c)
 }
 
@@ -78,7 +92,9 @@ func (p *Proxy) keepOwn(u *ue) {
 func (p *Proxy) keepTouched() {
 	for _, u := range p.touched {
 		if u.touched = false; p.find(u.id) != nil {
-			r, c := ownRecord{u.imsi, u.phase, u.data, p.describeMove(u)}, wire.Writer(p.record[:0])
+			r, c := ownRecord{ownHead{session: u.session, data: u.data}, u.imsi, u.phase, p.describeMove(u)}, wire.Writer(p.record[:0])
+			r.served = (u.phase == registering || u.phase == resident || u.phase == committing) && len(u.data) > 0
+			r.urgent = !r.served || r.isUnderWay()
 			r.Code(&c)
 			p.record = c.Buffer()
 			p.records.Put(records.ProxyUE, u.id.serial(), p.record)
@@ -95,6 +111,10 @@ func (p *Proxy) checkpoint(u *ue) []byte {
 }
 
 func (p *Proxy) keepState(u *ue, state []byte) {
+	if id := phone.SessionOf(state).ID; id != u.session { // so every UE that has any record has an ownRecord
+		u.session = id
+		p.keepOwn(u)
+	}
 	p.record = wire.Append(p.record[:0], &stateRecord{p.records.Clock().Keep(p.now), state})
 	p.records.Put(records.Checkpoint, u.id.serial(), p.record)
 }

@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -34,8 +33,8 @@ func (u UE) Serial() Serial { return Serial(u.serial()) }
 
 // Heir is the edge, as it takes over the UEs of an earlier process.
 type Heir interface {
-	// Expect is shown each that is to be served. It may not call the Proxy.
-	Expect(s Serial, o Outline)
+	// Expect is shown the Data of Remember of each, and reports whether that UE is to be restored soon. It may not call the Proxy.
+	Expect(s Serial, data []byte) (urgent bool)
 	// Inherit is given each Restored event, before any other about that UE. It may call the Proxy.
 	Inherit(now mono.Time, e *Event)
 }
@@ -53,7 +52,7 @@ type left struct {
 // remains is the index of those.
 type remains struct {
 	heir           Heir
-	all            []left                         // by rising serial
+	bySerial       table.Table[Serial, *left]
 	bySession      table.Table[session.ID, *left] // the latest copy of each that is not restored
 	urgent, others []*left
 	served         int      // how many of those are still to be restored
@@ -63,42 +62,56 @@ type remains struct {
 	reader         radio.Reader
 }
 
-// KeepUEsIn gives a new Proxy its records and their Index, before any UE, and returns how many UEs an earlier process has left there to be served.
-func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, index *Index, heir Heir) (served int) {
+// KeepUEsIn gives a new Proxy its records, before any UE, and returns how many UEs an earlier process has left there to be served.
+func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served int) {
 	p.now, p.startedAt, p.records = now, now, s
 	p.restoreChannels()
 	p.resumeChannels()
-	r, serials := &p.remains, slices.Sorted(index.ues.Keys())
-	r.heir, r.all, r.dormants = heir, make([]left, len(serials)), s.IDs(records.Dormant)
-	for i, serial := range serials {
-		l, u := &r.all[i], index.ues.Get(serial)
-		*l = left{serial: serial, served: u.served, session: u.session}
-		if l.session != 0 {
-			latest := r.bySession.At(l.session)
-			l.earlier, *latest = *latest, l
-		}
-		if l.served {
-			r.served++
-			heir.Expect(serial, u.Outline)
-		}
-		if !l.served || u.Urgent {
+	r, all := &p.remains, make([]left, 0, s.Len(records.ProxyUE))
+	r.heir, r.dormants, r.others = heir, s.IDs(records.Dormant), make([]*left, 0, cap(all))
+	r.bySerial.Reserve(cap(all))
+	r.bySession.Reserve(cap(all))
+	var wanted []*left
+	for serial, record := range s.Skim(records.ProxyUE) {
+		var head ownHead
+		c := wire.Reader(record)
+		head.Code(&c)
+		all = append(all, left{serial: Serial(serial), served: head.served, session: head.session})
+		l := &all[len(all)-1]
+		r.index(l)
+		switch isWanted := l.served && heir.Expect(l.serial, head.data); {
+		case head.urgent:
 			r.urgent = append(r.urgent, l)
-		} else {
+		case isWanted:
+			wanted = append(wanted, l)
+		default:
 			r.others = append(r.others, l)
 		}
-		p.serial = uint32(serial)
+		p.serial = max(p.serial, uint32(serial))
 	}
+	r.urgent = append(r.urgent, wanted...)
 	return r.served
+}
+
+func (r *remains) index(l *left) {
+	r.bySerial.Put(l.serial, l)
+	if l.served {
+		r.served++
+	}
+	if l.session == 0 {
+		return
+	}
+	next := r.bySession.At(l.session)
+	for *next != nil && (*next).serial > l.serial {
+		next = &(*next).earlier
+	}
+	l.earlier, *next = *next, l
 }
 
 func (p *Proxy) stateOf(serial uint64) (r stateRecord, ok bool) {
 	c := wire.Reader(p.records.Get(records.Checkpoint, serial))
 	r.Code(&c)
 	return r, c.Err() == nil
-}
-
-func (r *ownRecord) isOver() bool {
-	return r.phase == incoming || r.phase == departed || r.phase == closing || len(r.data) == 0
 }
 
 // Restoring reports whether some UEs may have yet to be restored.
@@ -112,12 +125,14 @@ func (p *Proxy) Unrestored() int { return p.remains.served }
 // Restore returns what a UE of an earlier process is called in this one, or zero. It restores that UE, unless it has.
 func (p *Proxy) Restore(now mono.Time, s Serial) UE {
 	p.now = now
-	i, found := slices.BinarySearchFunc(p.remains.all, s, func(l left, s Serial) int { return cmp.Compare(l.serial, s) })
-	if !found {
+	l := p.remains.bySerial.Get(s)
+	if l == nil {
 		return 0
 	}
-	p.restoreWithCopies(&p.remains.all[i])
-	return p.remains.all[i].id
+	if !l.restored {
+		p.restoreWithCopies(l)
+	}
+	return l.id
 }
 
 // RestoreAll leaves no UE for later.
@@ -269,7 +284,7 @@ func (p *Proxy) restorePhone(l *left, own *ownRecord) *ue {
 		return nil
 	}
 	u := p.addAs(uint32(l.serial), i, resident)
-	l.id, u.imsi, u.data = u.id, own.imsi, own.data
+	l.id, u.session, u.imsi, u.data = u.id, l.session, own.imsi, own.data
 	p.takeBackUnsent(u)
 	p.restoreVerdicts(u)
 	p.beam.Outdate(i) // it has skipped numbers, and so must the next process

@@ -92,7 +92,7 @@ func (p *Proxy) restage(l *left, own *ownRecord) *ue {
 		return nil
 	}
 	u := p.addAs(uint32(l.serial), i, own.phase)
-	l.id, u.imsi, u.data = u.id, own.imsi, own.data
+	l.id, u.session, u.imsi, u.data = u.id, l.session, own.imsi, own.data
 	p.restoreVerdicts(u)
 	return u
 }

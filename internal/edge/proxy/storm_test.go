@@ -129,10 +129,7 @@ func (s *site) start() {
 		s.t.Fatal(err)
 	}
 	s.ues = map[proxy.UE]*ue{}
-	s.do(func(now mono.Time) {
-		store := records.Open(&s.memory)
-		s.proxy.KeepUEsIn(now, store, proxy.IndexOf(store, func([]byte) (o proxy.Outline) { return o }), s)
-	})
+	s.do(func(now mono.Time) { s.proxy.KeepUEsIn(now, records.Open(&s.memory), s) })
 }
 
 func (s *site) do(act func(now mono.Time)) {
@@ -164,7 +161,7 @@ func (f *footprint) named(data []byte) *ue {
 	return f.all[i]
 }
 
-func (*site) Expect(proxy.Serial, proxy.Outline) {}
+func (*site) Expect(proxy.Serial, []byte) bool { return false }
 
 func (s *site) Inherit(_ mono.Time, e *proxy.Event) {
 	u := s.named(e.Data)

@@ -20,6 +20,7 @@ import (
 	"math"
 	"slices"
 
+	"baton/internal/base/memory"
 	"baton/internal/base/table"
 )
 
@@ -104,6 +105,26 @@ func (s *Store) All(k Kind) iter.Seq2[uint64, []byte] {
 	return func(yield func(uint64, []byte) bool) {
 		for _, id := range s.IDs(k) {
 			if record := s.Get(k, id); record != nil && !yield(id, record) {
+				return
+			}
+		}
+	}
+}
+
+// Skim is All for a reader that needs only the start of each record, and no order. None of the kind may change meanwhile.
+func (s *Store) Skim(k Kind) iter.Seq2[uint64, []byte] {
+	const ahead, startBytes = 16, 64
+	return func(yield func(uint64, []byte) bool) {
+		entries := make([]offset, 0, s.Len(k))
+		for p := range s.index[k].Values() {
+			entries = append(entries, p.entry)
+		}
+		for i, entry := range entries {
+			if i+ahead < len(entries) {
+				start := s.bytes[entries[i+ahead]:]
+				memory.PrefetchBytes(start[:min(len(start), startBytes)])
+			}
+			if !yield(s.word(entry+idAt), s.recordAt(entry)) {
 				return
 			}
 		}

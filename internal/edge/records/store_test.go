@@ -2,6 +2,7 @@ package records
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -201,5 +202,20 @@ func BenchmarkPutCounters(b *testing.B) {
 		if i%275 == 0 {
 			s.Commit()
 		}
+	}
+}
+
+func TestSkimListsWhatAllDoes(t *testing.T) {
+	s := Open(new(Heap))
+	for id := range uint64(3000) {
+		s.Put(Counters, id%1000, []byte(fmt.Sprint(id)))
+		s.Put(Checkpoint, id, nil)
+		if id%7 == 0 {
+			s.Delete(Counters, id%500)
+			s.Commit()
+		}
+	}
+	if skimmed := maps.Collect(s.Skim(Counters)); len(skimmed) < 800 || !maps.EqualFunc(skimmed, maps.Collect(s.All(Counters)), bytes.Equal) {
+		t.Errorf("it lists %d of %d, or others", len(skimmed), s.Len(Counters))
 	}
 }

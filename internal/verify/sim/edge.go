@@ -97,8 +97,7 @@ func (e *edgeNode) startProxy(cfg mesh.Config) (err error) {
 	}
 	e.proxy.SetWitness(e)
 	e.dormant = map[session.ID]*handset{}
-	store := records.Open(&e.slate)
-	e.proxy.KeepUEsIn(e.clock.read(), store, proxy.IndexOf(store, func([]byte) proxy.Outline { return proxy.Outline{Urgent: true} }), e)
+	e.proxy.KeepUEsIn(e.clock.read(), records.Open(&e.slate), e)
 	e.proxy.RestoreAll(e.clock.read())
 	e.takeEvents()
 	for _, c := range e.former {

@@ -10,7 +10,7 @@ import (
 
 // restore gives a context that the gNB has retained to the edge's new process. A handover that was under way is cancelled.
 // Expect implements proxy.Heir.
-func (*edgeNode) Expect(proxy.Serial, proxy.Outline) {}
+func (*edgeNode) Expect(proxy.Serial, []byte) bool { return true }
 
 // Inherit implements proxy.Heir.
 func (e *edgeNode) Inherit(now mono.Time, event *proxy.Event) {

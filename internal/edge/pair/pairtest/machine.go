@@ -23,9 +23,7 @@ type Output struct {
 
 // Machine is a member's. It does what the edge's host does.
 type Machine struct {
-	// These are its present process's.
-	Store *records.Store
-	Index pair.Index
+	Store *records.Store // of its present process
 
 	pair         *Pair
 	id           session.NodeID
@@ -84,10 +82,8 @@ func (m *Machine) Start() {
 	}
 	t := shared()
 	m.Store = records.Open(&m.memory)
-	m.Index = m.pair.loop.Index(m.Store)
 	member, err := pair.New(m.Now(), pair.Config{
-		Self: m.id, Topology: t.Topology, Credentials: t.credentials[t.edge], Rand: m.pair.entropy,
-		Records: m.Store, Index: m.Index, Seat: &m.seat, Out: socket{m.pair, m.id},
+		Self: m.id, Topology: t.Topology, Credentials: t.credentials[t.edge], Rand: m.pair.entropy, Records: m.Store, Seat: &m.seat, Out: socket{m.pair, m.id},
 	})
 	check(err)
 	if !member.Served() {

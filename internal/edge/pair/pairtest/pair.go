@@ -13,7 +13,6 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/edge/pair"
-	"baton/internal/edge/records"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
@@ -35,8 +34,6 @@ type World interface {
 
 // Loop is the edge, which runs on whichever Machine serves.
 type Loop interface {
-	// Index returns one of the records with which a process starts.
-	Index(s *records.Store) pair.Index
 	// Begin starts it from a Machine's Store. unsent is what an earlier process of that Machine had committed, and left queued.
 	Begin(m *Machine, unsent []Output)
 	// Runs says whether it may take turns from now on. It may not while it is paused, or may have been replaced.
