@@ -184,7 +184,7 @@ func (p *process) openMemories() (closeAll func() error) {
 	if p.keepsUEs = len(files) == 3; p.keepsUEs {
 		p.recordMemory, p.seatMemory, p.outboxMemory = files[0], files[1], files[2]
 	} else if len(files) > 0 {
-		records.Open(files[0]).Clear() // or a later process would go on from what this one has outdated
+		records.New(files[0]) // or a later process would go on from what this one has outdated
 	}
 	return func() (err error) {
 		for i, file := range files {

@@ -2,8 +2,8 @@ package pair
 
 import "baton/internal/edge/records"
 
-// copyPerTurn bounds what the first copy adds to a turn: about a tenth of a millisecond.
-const copyPerTurn = 64 << 10
+// copyPerTurn bounds what the first copy adds to a turn: about a third of a millisecond.
+const copyPerTurn = 256 << 10
 
 // Demand is what a Member wants of the loop. It may be out of date when the loop sees it.
 type Demand struct {

@@ -140,7 +140,7 @@ func (y *toy) Begin(m *pairtest.Machine, unsent []pairtest.Output) {
 	y.loops[m] = l
 	if _, err := binary.Decode(m.Store.Get(head, 0), binary.LittleEndian, &l.state); err != nil {
 		l.Lineage, y.lineages = uint64(len(y.lineages)), append(y.lineages, &lineage{sent: map[uint64]uint64{}})
-		for range 400 { // so that a copy takes some turns
+		for range 4000 { // so that a copy takes some turns
 			y.change(l)
 		}
 		y.keep(l)
@@ -184,7 +184,7 @@ func (y *toy) takeBack(l *loop, line *lineage, unsent []pairtest.Output) {
 }
 
 func (y *toy) change(l *loop) {
-	id := uint64(y.random.IntN(1 + y.random.IntN(400)))
+	id := uint64(y.random.IntN(1 + y.random.IntN(1000)))
 	record := slices.Clone(l.Store.Get(ues, id))
 	l.Digest ^= digestOf(id, record)
 	switch {

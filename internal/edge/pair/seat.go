@@ -45,6 +45,15 @@ func (s *seat) Code(c *wire.Codec) {
 	wire.Int(c, &s.tenure)
 }
 
+// Open opens a member's records, and wipes them unless its seat says that they may be of use.
+func Open(seatMemory, recordMemory records.Memory) *records.Store {
+	var s seat
+	if wire.Decode(records.Open(seatMemory).Get(records.Origin, 0), &s) != nil || !s.serves && s.terms.id == 0 {
+		return records.New(recordMemory)
+	}
+	return records.Open(recordMemory)
+}
+
 // open takes the last process's seat, unless the records that it speaks of have been wiped.
 func (s *seat) open(m records.Memory, store *records.Store) {
 	kept := records.Open(m)

@@ -12,6 +12,13 @@ func Open(m Memory) *Store {
 	return s
 }
 
+// New wipes a Memory, and keeps records there.
+func New(m Memory) *Store {
+	s := &Store{blocks: blocks{memory: m, bytes: m.Bytes()}}
+	s.Clear()
+	return s
+}
+
 // open may itself be cut off at any instruction.
 func (s *Store) open(m Memory) {
 	s.memory, s.bytes = m, m.Bytes()

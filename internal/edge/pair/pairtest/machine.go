@@ -81,7 +81,7 @@ func (m *Machine) Start() {
 		return
 	}
 	t := shared()
-	m.Store = records.Open(&m.memory)
+	m.Store = pair.Open(&m.seat, &m.memory)
 	member, err := pair.New(m.Now(), pair.Config{
 		Self: m.id, Topology: t.Topology, Credentials: t.credentials[t.edge], Rand: m.pair.entropy, Records: m.Store, Seat: &m.seat, Out: socket{m.pair, m.id},
 	})
