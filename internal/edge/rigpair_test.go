@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/edge"
 	"baton/internal/edge/edgetest"
@@ -31,8 +32,18 @@ type paired struct {
 	sent             int // of the latter
 
 	lastSent pairtest.Output
+	relays   []relay
 	unbilled map[*phone]uint64 // the most that successors may take off its bill, though it was sent
 }
+
+// relay is a handover whose forwarded packets pass through the edge. A successor may have lost those, and so bills none that is unproven.
+type relay struct {
+	of *phone
+	at mono.Time
+}
+
+// A packet is proven within provenIn, and a relay ends within relayFor.
+const provenIn, relayFor = 25 * ms, 600 * ms
 
 // term is one Edge, and its Output.
 type term struct {
@@ -94,12 +105,21 @@ func (p *paired) Begin(m *pairtest.Machine, unsent []pairtest.Output) {
 	}
 }
 
-// allowUnbilled allows for the packets of the one turn that has left, if its mirror was not told so.
+// allowUnbilled allows for the packets of the one turn that has left, if its mirror was not told so, and for each relay.
 func (p *paired) allowUnbilled(s *records.Store) {
+	r := p.site.r
+	for _, relay := range p.relays {
+		for packet, at := range r.onN3 {
+			if r.Now().Sub(relay.at) < relayFor && relay.at.Sub(at).Abs() < provenIn && r.phoneIn([]byte(packet)) == relay.of {
+				p.unbilled[relay.of] += uint64(len(packet))
+			}
+		}
+	}
+	p.relays = nil
 	if last := p.lastSent; s.Get(records.Deliveries, last.Turn) != nil && slices.Equal(s.Get(records.Deliveries, last.Turn), last.Deliveries) {
 		for _, q := range last.Note.([]queued) {
 			if m, _ := gtpu.Parse(q.datagram); q.label[0] != 0 {
-				p.unbilled[p.site.r.phoneIn(m.Payload)] += uint64(len(m.Payload))
+				p.unbilled[r.phoneIn(m.Payload)] += uint64(len(m.Payload))
 			}
 		}
 	}
@@ -167,6 +187,13 @@ func (p *paired) endTurn() {
 }
 
 func (t *term) N2(a edge.Association, stream uint16, m n2.Message) {
+	if command, ok := m.(*n2.HandoverCommand); ok && len(command.Forwarding) > 0 {
+		for _, p := range t.site.r.phones {
+			if p.Connected() && p.Cell() == t.site.links[a].GNB && !p.Cell().Direct && p.AMFID() == int64(command.AMF) {
+				t.relays = append(t.relays, relay{p, t.site.r.Now()})
+			}
+		}
+	}
 	t.toGNBs = append(t.toGNBs, func() { output{t.site}.N2(a, stream, m) })
 }
 
