@@ -940,3 +940,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1823 | A stop just after a UE had left silenced the other calls for 1.6 s. That UE reports only after it has lingered, and the edge waited for that with its calls' books closed. | Fixed: it waits first, while it serves | `TestAnEdgeThatStopsSilencesNoCallForAUEThatHasJustLeft` |
 | 2170 | [The edge's own SCTP would have dropped every packet of a Linux gNB on loopback or veth](n2-between-processes.md#traps), which leave the checksum at zero | Fixed | `TestWithLinux` |
 | 2291 | A UE with no credit left was rescued from a checkpoint that had some. The home had nothing to hold, so it fed no profile, and a grant from before that spend carried a packet: seed 70115 of `TestRehomingSeedsWithEdges` | Fixed: each rescue begins a profile | `TestARescuerTakesNoOfferFromBeforeItsUEsCreditRanOut` |
+| 1160 | [A dead edge's machine dropped its calls](edge-pair.md) | Fixed, for an edge with a mirror | `TestACallOutlivesItsEdgesMachine`, `TestAPairKeepsItsCallsWhateverBefallsAMember` |
+| 2140 | [A yield hung if the witnesses had just restarted](edge-pair.md#what-the-simulation-found) | Fixed | `TestAYieldThatNoWitnessCanGrantIsARestartInPlace` |
+| 2141 | The host committed a turn without the UEs' own records | Fixed | `TestAPairKeepsItsCallsWhateverBefallsAMember` |
