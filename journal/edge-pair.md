@@ -63,10 +63,10 @@ With 25,000 UEs and 2,750 calls, by `BenchmarkTakeover`:
 |---|---|---|
 | Noticing, and the claim | | 50 and a round trip |
 | Opening the records | 22 ms | None |
-| The index | 81 ms | 19 ms |
+| The index | 15 ms | 15 ms |
 | Restoring the calls | 90 ms | 90 ms |
 
-The mirror now outlines each UE and connection as its record changes. In the lab, with 1,500 calls on four processors for everything, calls were silent for 163 to 236 ms. **The aim of 100 ms is missed.** Restoring a call is 30 to 55 µs and 20 kB of allocation, spread over everything, with no part above a fifth.
+The index first took 81 ms. A mirror that outlined each UE as its record changed got that to 17, and [lost](paths/mirror-keeps-the-index.patch) to records that begin with what names them, which serve a restart in place too. In the lab, with 1,500 calls on four processors for everything, calls were silent for 163 to 236 ms. **The aim of 100 ms is missed.** Restoring a call is 30 to 55 µs and 20 kB of allocation, spread over everything, with no part above a fifth.
 
 Not built: restoring during the 50 ms, in a turn that can be undone, gains 35 ms at most. Keeping each call's phone live at the mirror would gain the rest, and is a second edge.
 

@@ -18,11 +18,6 @@ import (
 	"baton/internal/network/pki"
 )
 
-type noIndex struct{}
-
-func (noIndex) Note(records.Kind, uint64, []byte) {}
-func (noIndex) Clear()                            {}
-
 // A call's counters are 27 words, of which five rise with each frame.
 func TestCountersTakeATenthOfTheirSizeHoweverManyUEsThereAre(t *testing.T) {
 	const calls, frames, size = 1000, 40, 216
@@ -47,7 +42,7 @@ func TestCountersTakeATenthOfTheirSizeHoweverManyUEsThereAre(t *testing.T) {
 		}
 		c := wire.Reader(e.append(coded, active.AppendTurn(nil), true))
 		active.Commit()
-		d.apply(mirror, noIndex{}, &c)
+		d.apply(mirror, &c)
 		if mirror.Commit(); c.Err() != nil || !bytes.Equal(mirror.Get(records.Counters, calls-1), record) {
 			t.Fatalf("frame %d does not arrive: %v", frame, c.Err())
 		}
@@ -61,7 +56,7 @@ func FuzzAnyChangesAreAppliedOrRefused(f *testing.F) {
 	f.Fuzz(func(t *testing.T, coded []byte) {
 		s, c := records.Open(new(records.Heap)), wire.Reader(coded)
 		s.Put(records.Counters, 1, []byte("a record"))
-		if new(decoder).apply(s, noIndex{}, &c); c.More() {
+		if new(decoder).apply(s, &c); c.More() {
 			t.Error("some are neither")
 		}
 	})
