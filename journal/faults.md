@@ -943,3 +943,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1160 | [A dead edge's machine dropped its calls](edge-pair.md) | Fixed, for an edge with a mirror | `TestACallOutlivesItsEdgesMachine`, `TestAPairKeepsItsCallsWhateverBefallsAMember` |
 | 2140 | [A yield hung if the witnesses had just restarted](edge-pair.md#what-the-simulation-found) | Fixed | `TestAYieldThatNoWitnessCanGrantIsARestartInPlace` |
 | 2141 | The host committed a turn without the UEs' own records | Fixed | `TestAPairKeepsItsCallsWhateverBefallsAMember` |
+| 2232 | [Last states that were sent again queued behind a storm's other messages](handovers-as-records.md#what-a-successor-does), and calls dropped when both edges restarted | Fixed | `TestALastStateThatIsSentAgainOvertakesTheBacklog` |

@@ -36,7 +36,8 @@ The simulation found a repeated last state that reached a UE which had left agai
 
 A target's refusal of a UE that had been commanded used to be ignored for 10 s, unless it came from a restart. Any such refusal now ends the handover, and the note that named the lost connection went.
 
-The lab found what the rig's short links hid (bug 2231). A successor waited the usual 100 ms for a last state that had to be asked for and sent again, and went on without it. The downlink then waited a round trip to the gateway, and a call was silent for 262 ms. A successor now waits until it is 180 ms old.
+The lab found what the rig's short links hid (bug 2231). A successor waited the usual 100 ms for a last state that had to be asked for and sent again, and went on without it. The downlink then waited a round trip to the gateway, and a call was silent for 262 ms. A successor now waits until it is 300 ms old. A first try with 180 ms still gave up 40 ms too soon on a busy machine.
+When both edges restarted in a storm, the last states also came behind 100 kB of repeated messages, most of them taken already (bug 2232). They now go ahead in frames, as they do the first time.
 
 Writing the record at the turn's end broke real edges for four minutes: the rig called `EndTurn`, and the host did not. No test that was run before that landing had a real process in it.
 

@@ -245,3 +245,33 @@ func TestATargetsSuccessorWaitsForTheLastStateToBeSentAgain(t *testing.T) {
 	r.b.Proxy().Counters(counters)
 	r.require(counters["proxy_handovers_in"] == 1 && counters["edge_last_states_missed"] == 0, "the successor counts %v", counters)
 }
+
+// Bug 2232.
+func TestALastStateThatIsSentAgainOvertakesTheBacklog(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.call(p)
+	var others []*nr.UE
+	for range 150 {
+		others = append(others, r.served(r.a1).UE)
+	}
+	r.a1.HandOver(p.UE, r.b1.GNB, nr.Completes)
+	r.Await(second, "the target is asked", func() bool { return r.b1.Heard["HandoverRequest"] == 1 })
+	source, target := r.Topology.MeshAddress(r.a.id), r.Topology.MeshAddress(r.b.id)
+	r.Drop = func(from, to netip.AddrPort) bool { return to == target && from == source }
+	for _, u := range others {
+		r.a1.HandOver(u, r.b1.GNB, nr.Completes)
+	}
+	r.Await(second, "the UE is told to go", func() bool { return r.a1.Heard["HandoverCommand"] == 1 })
+	r.b.kill()
+	r.wait(120 * ms)
+	r.Drop = nil
+	r.b.resume()
+	counters := map[string]uint64{}
+	r.Await(second, "the UE has come", func() bool {
+		r.b.Proxy().Counters(counters)
+		return counters["proxy_handovers_in"] > 0
+	})
+	asked := r.b1.Heard["HandoverRequest"]
+	r.require(counters["edge_last_states_missed"] == 0 && asked < len(others)/4, "it has come after %d requests, and the successor counts %v", asked, counters)
+}

@@ -140,6 +140,7 @@ func (p *Proxy) takeNumbered(from session.NodeID, msg []byte) {
 		p.dropOldest(n, int(answered))
 	}
 	if h.again {
+		p.expressLastStates(n)
 		p.repeatFrom(n, 0)
 	}
 	switch {

@@ -66,6 +66,18 @@ func (p *Proxy) repeatLastState(u *ue) {
 	}
 }
 
+// expressLastStates precedes the repeating of all that an edge has not acknowledged. In a storm that takes several round trips.
+func (p *Proxy) expressLastStates(n *neighbour) {
+	for _, kept := range n.unanswered {
+		if m, isLast := messages.Decode(kept.body[1:]).(*frozen); isLast {
+			u := p.withSession(m.Session)
+			if u != nil && u.phase == resident && u.frozen && u.move == m.move && p.beam.InCall(p.now, u.id.index()) {
+				p.express(n.edge, m)
+			}
+		}
+	}
+}
+
 // forwardDownlink passes on the body of a record that has come for a frozen UE.
 func (p *Proxy) forwardDownlink(u *ue, body []byte) {
 	var origin frame.Origin

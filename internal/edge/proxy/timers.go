@@ -21,8 +21,9 @@ const (
 	stagedPatience = 30 * time.Second
 	// lastStatePatience is how long a UE that has come waits for the source's last state. With the move itself that is less than a call survives.
 	lastStatePatience = 100 * time.Millisecond
-	// resendTakes is from a successor's start until it has what was sent to its predecessor: a handshake and a request, over a long crosslink.
-	resendTakes = 180 * time.Millisecond
+	// resendTakes is how long a successor may need to get what was sent to its predecessor. It restores its UEs, shakes hands and asks.
+	// By then a call has dropped, so to give up sooner saves none.
+	resendTakes = 300 * time.Millisecond
 	// quietLastStatePatience is that for a UE in no call. Its last state queues behind other messages, and without it the UE's next packet is lost.
 	quietLastStatePatience = 800 * time.Millisecond
 	// doubtFor is how long a source that has thawed seeks no new epoch, unless it learns sooner that the UE is still there.
