@@ -1,5 +1,7 @@
 # Restarting an edge within a call's 300 ms
 
+This is how 0.7.0 did it. [An edge now resumes](resuming-an-edge.md) under the same associations.
+
 A restart had been shown with four UEs. With 25,000 and 2,500 calls, a kill silenced the calls for 776 ms, and `baton restart` for 1,264. The shipped unit also waited a second.
 
 | change, on top of the one before | longest silence after a kill, ms |

@@ -427,7 +427,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 661 | [A UE was refused a session long after a top-up](bug-613-two-registrations.md) | Fixed | `TestAUEThatIsRefusedASessionLearnsOfATopUpThatItsEdgeMissed` |
 | 662 | [Downlink was billed and sent to a released tunnel](bug-613-two-registrations.md) | Fixed | `TestSessions` |
 | 663 | [Two edges billed one sender's packets](bug-613-two-registrations.md) | Fixed | `TestASourceThatHasThawedCountsNoPhonesPacketThatItsTargetMayTake` |
-| 664 | [An upgrade left an edge stopped](edge-restart.md) | Fixed | `TestAnEdgeIsUpgradedUnderCallsOnlyIfTheirGNBRetainsThem` |
+| 664 | [An upgrade left an edge stopped](edge-restart.md) | Fixed | `TestAnEdgeIsUpgradedUnderCalls` |
 | 665 | [A paused target and a third edge billed one sender's packet twice](bug-665-second-sweep-of-whole-edges.md) | Fixed | `TestASenderPaysOnceThoughAPausedTargetCommitsAfterAThirdEdge` |
 | 666 | [A UE got its dead target's packets again at a third edge](bug-665-second-sweep-of-whole-edges.md) | Fixed | `TestAUEWhoseTargetDiedGetsNoPacketAgainAtAThirdEdge` |
 | 667 | [A source that took an epoch after its snapshot lost the session](bug-665-second-sweep-of-whole-edges.md) | Fixed | `TestAHandoverIsOffIfItsSourceTakesAnEpochAfterItsSnapshot` |
@@ -880,7 +880,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2130 | A test of the console failed because another socket took the port that it had picked | Fixed in the test | |
 | 2070 | A UE's answer to one challenge of a fetch was judged against the next, and it lost its session. Seed 50 of `TestGNBSeeds` had two edges with copies of it; a slow N2 does the same. | Fixed | `TestALateAnswerToAChallengeCostsNoUEItsSession` |
 | 2071 | Another machine, at an address that a gNB only listed, ended the gNB's association by its answer to a HEARTBEAT. Linux's SCTP in a guest showed it after a cut of 0.5 s. | Fixed in the edge's own SCTP | `TestAStrangerAtAListedAddressEndsNoAssociation` |
-| 2072 | A gNB that had missed a session's release refused its ID until the UE went idle | Fixed | `TestASessionWhoseReleaseAGNBHasMissedCanBeSetUpAgain` |
+| 2072 | A gNB that had missed a session's release refused its ID until the UE went idle | Gone with [UE retention](resuming-an-edge.md#what-went) | None |
 | 2073 | A gNB that answered 10 Echo Requests a second, or one, had 2 of about 760 packets billed. To bill in spite of skipped requests would also bill a lossy N3, so the requests must follow the gNB's pace, which changes rounds and verdicts. | Open | `TestAGNBThatLimitsItsEchoResponsesIsServedAndBilledFor` |
 | 2131 | `TestEdgeSeeds` seed 86 found 1,200 bytes unbilled. A core had lost a frozen source's last report, and the simulation's stand-in for an edge never gave up that idle move, as a real edge does after 10 s. The counts follow the thaw. | The stand-in was wrong | `TestEdgeSeeds` |
 | 2132 | A history called a bundle's used bytes unused, since its line is written before the last of them are billed | The line now says "at most". The exact figure is **open** | |
@@ -944,3 +944,6 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2140 | [A yield hung if the witnesses had just restarted](edge-pair.md#what-the-simulation-found) | Fixed | `TestAYieldThatNoWitnessCanGrantIsARestartInPlace` |
 | 2141 | The host committed a turn without the UEs' own records | Fixed | `TestAPairKeepsItsCallsWhateverBefallsAMember` |
 | 2232 | [Last states that were sent again queued behind a storm's other messages](handovers-as-records.md#what-a-successor-does), and calls dropped when both edges restarted | Fixed | `TestALastStateThatIsSentAgainOvertakesTheBacklog` |
+| 2200 | A UE waited 3 s if the edge that was fetching it was taken over just as the holder's challenge came | Fixed: the holder repeats it | `TestASuccessorGoesOnFromEveryTurn` |
+| 2201 | A successor refused a roamer because it had not heard a home yet | Fixed | The same |
+| 2202 | A standby edge's copies were not records, so a takeover ended a rescue | Fixed | The same |
