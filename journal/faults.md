@@ -926,7 +926,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2265 | [A bar took 5.4 s beside conditional handovers](a-lab-that-can-give-a-verdict.md#tried-on-one-machine) | **Open** | None |
 | 507 | [A call dropped if an edge was killed in mid-handover](handovers-as-records.md) | Fixed | `TestACallOutlivesAKillOfEitherEdgeInMidHandover` |
 | 2074 | A path switch was lost with a killed edge. The association now outlives the process, so the successor reads the request. | Fixed | The same, over Xn |
-| 2230 | [Forwarded packets that a takeover delays are lost, and billed](handovers-as-records.md#forwarded-packets) | **Open** | |
+| 2230 | [Forwarded packets that a takeover delays are lost, and billed](handovers-as-records.md#forwarded-packets) | A [limit](../docs/reference/limits.md#billing) | `TestACallOutlivesAKillOfEitherEdgeInMidHandover` |
 | 1840 | "IMS voice over PS" was not offered, so a phone that is set for voice left the cell. | Fixed, now that [a call works](hss-and-rx.md) | `TestIMSVoiceIsOfferedToThoseWhosePlanHasVoice` |
 | 1827 | A UE whose session ended because its subscriber had registered afresh was paged under its old name for an hour, through every edge. The home has dropped the old session by the time that an edge asks, and so cannot say why it ended. A note to all edges at each registration would cost every registration. | Fixed: the old edge asks the others once, by IMSI. A name that is only on disk still gets two pages after its UE has answered, since nothing links it to the new registration. | `TestAUEThatHasRegisteredAfreshIsNotPagedUnderItsOldName` |
 | 1829 | A request for DNS servers by IPCP got no answer by IPCP. Open5GS answers with Configure-Ack; RFC 1877 gives the addresses in Configure-Nak, and so does the edge. | Fixed | `TestWhatASessionRequestMayAskFor` |

@@ -45,7 +45,10 @@ Writing the record at the turn's end broke real edges for four minutes: the rig 
 
 A packet is billed when the source's gNB has it, and that gNB may then forward it through the edges. If the source edge is dead just then, the packet is lost. Those are among the last that the edge sent, so its successor writes off that UE's unproven packets.
 That leaves one case (bug 2230). The packet is in the channel, the outage holds it for longer than the target gNB waits for an end marker, and that gNB refuses it. Its proof has been reported by then, and a count never falls.
-Sending such packets on the ordinary tunnel would save those of a session, out of order, and not those of a radio bearer. It was not built: a source that never freezes will count these packets at the target.
+Sending such packets on the ordinary tunnel would save those of a session, out of order, and not those of a radio bearer. It was not built. The edge cannot know how long a gNB waits, so it would also reorder packets for a gNB that was still waiting.
+To take them off the bill needs their names, and neither an Error Indication nor a dead machine's socket gives those. So it is a limit, of the same kind as the radio's loss. The source sends nothing after its command, which bounds it by what that gNB then held. The test demands that bound.
+
+A member that yields loses no packet, but delays them as long as a death does. So its successor writes off the same packets. The lab showed the price: one frame of a call, which that gNB had not forwarded.
 
 ## A late verdict
 

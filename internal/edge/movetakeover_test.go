@@ -173,12 +173,13 @@ func (r *rig) requireBilledOnlyIfHeard(o outage, balance uint64) {
 	billed := r.finalBills()
 	for i, p := range r.phones {
 		up, down, heard, spared := billed[p.IMSI][0], billed[p.IMSI][1], uint64(len(p.down.heard))*88, uint64(0)
+		const held = 10 // packets that the source's gNB has at the command: 40 ms of slow N3, and a round
 		if o.source && r.a1.Forwards && !r.a1.Direct {
-			spared = 10 * 88 // 40 ms of slow N3, and a round
+			spared = held * 88
 		}
 		most := heard
-		if r.a1.Forwards && !r.a1.Direct && o.lasts > 100*ms { // bug 2230: the target's gNB refuses what is forwarded so late
-			most += uint64(len(p.refusedAt)) * 88
+		if r.a1.Forwards && !r.a1.Direct && o.lasts > 100*ms { // a limit: the target's gNB refuses what is forwarded so late
+			most += uint64(min(len(p.refusedAt), held)) * 88
 		}
 		r.require(up == p.up.bytes && down <= most && down+spared >= heard, "after turn %d the UE is billed %v, for %d up and %d down", i+1, billed[p.IMSI], p.up.bytes, heard)
 		left := r.atHome(p).BalanceBytes
