@@ -30,10 +30,16 @@ import (
 
 var binary string
 
+// builtBinary is the variable in which a test that runs itself again passes that on.
+const builtBinary = "BATON_TEST_BINARY"
+
 func TestMain(m *testing.M) {
 	// A test is up to 15 processes. Go's default, one test for each processor, starves them into faults that no test asked for.
 	if err := flag.Set("test.parallel", strconv.Itoa(max(runtime.GOMAXPROCS(0)/4, 2))); err != nil {
 		panic(err)
+	}
+	if binary = os.Getenv(builtBinary); binary != "" {
+		os.Exit(m.Run())
 	}
 	dir, err := os.MkdirTemp("", "baton-operator")
 	if err != nil {
