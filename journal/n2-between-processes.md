@@ -50,6 +50,8 @@ But it covered only a registration's messages. A handover's, a release's and a p
 | Keep messages uncoded in the records | Every message would need a second coding. Not built. |
 | **Code those eleven by hand too** | Chosen: 0.9 and 2.1 µs on average, on the same machine. Tests hold them to the library, bit by bit. A turn of eight releases and their answers fell from 81 to 32 µs, with the gNB's SCTP. |
 
+In `standard-storm` with 5,000 UEs on four processors, N2 is now 3.9% of the loops' profile: 2.2 to read packets, 0.7 to make packets and records, and 1.0 for NGAP. All of that was on other goroutines before. No sample was in the library. It was not measured with 25,000.
+
 ## Traps
 
 - Linux leaves SCTP's checksum to the network card, and loopback and veth never add it. A gNB on the edge's own machine therefore arrives with a checksum of zero, which the link now fills in (2170). Tests across a virtio card had hidden that.
