@@ -947,3 +947,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2200 | A UE waited 3 s if the edge that was fetching it was taken over just as the holder's challenge came | Fixed: the holder repeats it | `TestASuccessorGoesOnFromEveryTurn` |
 | 2201 | A successor refused a roamer because it had not heard a home yet | Fixed | The same |
 | 2202 | A standby edge's copies were not records, so a takeover ended a rescue | Fixed | The same |
+| 2292 | A new shard's third replica had yet to get its first entry when another lost its disk. It was taken for a second empty disk, and the shard waited for `--accept-loss`: seed 42 of `TestMirroredSeeds` | Fixed: a disk is empty if it has no term, and not if it has no entry. To exempt only a replica that has not restarted was not enough | `TestOneLostDiskStallsNoShardBesideAReplicaThatHasYetToGetAnEntry` |

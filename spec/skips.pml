@@ -32,7 +32,7 @@ byte now, wipes, unused, i, j, best;
 bit beyond;          /* a majority of the disks have been lost at once */
 
 #define NEWER(a, b) (log[a].losses > log[b].losses || log[a].losses == log[b].losses && log[a].length > log[b].length)
-#define EMPTY(k)    (log[k].length == 0 || refilling[k] && KEPT(R_REFILLING))
+#define EMPTY(k)    (!ran[k] || refilling[k] && KEPT(R_REFILLING))
 #define HAS_RUN     (log[best].length > 0 || (refilling[0] || refilling[1] || refilling[2]) && KEPT(R_HAS_RUN))
 #define LOSES       (EMPTY(i) && EMPTY(0) + EMPTY(1) + EMPTY(2) >= 2 && HAS_RUN)
 #define VOTES       (i != j && !suspect[i] && !suspect[j] && !NEWER(j, i))
@@ -75,7 +75,7 @@ init {
 			suspect[i] && source[i] == NOTHING && (ran[0] || ran[1] || ran[2]) -> printf("%d decides for the log of %d\n", i, best);
 			when(KEPT(R_ADOPT) || LOSES, term[i] = max(term[0], max(term[1], term[2])));
 			when(LOSES && KEPT(R_WAIT), printf("the operator accepts the loss\n"); promise(no_needless_wait, beyond); term[i]++);
-			when(log[i].length == 0 && log[best].length > 0, refilling[i] = 1);
+			when(!ran[i] && log[best].length > 0, refilling[i] = 1);
 			ran[i] = 1; source[i] = best
 		}
 		:: d_step { source[i] != NOTHING && log[i].length == 0 && log[source[i]].length > 1 -> printf("%d copies the first entry\n", i); log[i].length = 1 }

@@ -87,6 +87,31 @@ func TestMostlyEmptyDisksWaitUntilTheLossIsAccepted(t *testing.T) {
 	}
 }
 
+// Bug 2292. The third replica has its disk from the founding, and no entry has reached it yet.
+func TestOneLostDiskStallsNoShardBesideAReplicaThatHasYetToGetAnEntry(t *testing.T) {
+	w := checked(t, 3)
+	w.intercept = func(m message) bool { return m.to == 2 && m.bulk }
+	for _, n := range w.nodes {
+		n.start(true)
+	}
+	w.within(t, 10*time.Second, "elect", func() bool { return w.leader() != nil && !w.nodes[2].status().Suspect })
+	leader := w.leader()
+	for range 3 {
+		leader.propose(8)
+	}
+	w.run(time.Second)
+	if last := w.nodes[2].disk.Saved().State.Last; last != 0 || len(w.history) != 3 {
+		t.Fatalf("it has %d entries\n%s", last, w)
+	}
+	w.nodes[2].kill()
+	w.nodes[2].start(false)
+	w.run(time.Second)
+	wiped := w.wipe(1-leader.index, false)
+	w.within(t, 5*time.Second, "recover", func() bool { return !wiped.status().Suspect })
+	w.intercept = nil
+	w.within(t, 10*time.Second, "go on", w.healthy)
+}
+
 // A disk is replaced, and more are lost before its copy is whole. One replica, if any is left, lacks the last entries.
 func TestADiskThatIsHalfRefilledCountsAsEmpty(t *testing.T) {
 	for name, c := range map[string]struct {

@@ -181,7 +181,7 @@ func (r *Replica) decide(now mono.Time) bool {
 	strangers := v.answering(func(_ int, a *answer) bool { return a.term == 0 || a.founding })
 	usable := v.answering(func(from int, a *answer) bool { return !a.owing && !r.owes(now, from, a.newcomer) })
 	counted := usable & v.answering(func(_ int, a *answer) bool { return a.again || !r.newcomer() })
-	loses := v.vouchers == 0 && r.mostlyEmpty(target)
+	loses, wasEmpty := v.vouchers == 0 && r.mostlyEmpty(target), r.state.Term == 0
 	switch {
 	case r.founder && (strangers.count() == r.cfg.Count-1 || r.cfg.KnownNew && strangers.count()+1 >= r.quorum()):
 		// There was no previous life, so there is nothing to make good. Any peer that is silent might remember one.
@@ -203,7 +203,7 @@ func (r *Replica) decide(now mono.Time) bool {
 		return false
 	}
 	r.state.Incarnations[r.cfg.Index] = r.cfg.Incarnation
-	r.state.Refilling = r.state.Refilling || r.log.last().Index == 0 && target.Index > 1
+	r.state.Refilling = r.state.Refilling || wasEmpty && target.Index > 1
 	r.persist(now, nil)
 	v.decided, v.source, v.target, v.due = true, source, target, true
 	v.progress(now)
@@ -214,11 +214,12 @@ func (r *Replica) decide(now mono.Time) bool {
 
 // mostlyEmpty reports whether this disk is one of a quorum that are empty or still being refilled, in a shard that has run. The best log
 // that is left may then lack committed entries. Entry 1 is a leader's own, and may be there before a quorum has anything. spec/skips.pml is the model.
+// A disk that has a term is not empty, though no entry may have reached it yet.
 func (r *Replica) mostlyEmpty(best Position) bool {
 	refilling := r.recovery.answering(func(_ int, a *answer) bool { return a.refilling })
-	empty := refilling | r.recovery.answering(func(_ int, a *answer) bool { return a.last.Index == 0 })
+	empty := refilling | r.recovery.answering(func(_ int, a *answer) bool { return a.term == 0 })
 	hasRun := best.Index > 1 || r.state.Refilling || refilling != 0
-	return (r.state.Refilling || r.log.last().Index == 0) && empty.count()+1 >= r.quorum() && hasRun
+	return (r.state.Refilling || r.state.Term == 0) && empty.count()+1 >= r.quorum() && hasRun
 }
 
 // suffice reports whether those peers are all, or have a leader and a quorum of recovered replicas in its term.
