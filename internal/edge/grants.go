@@ -97,7 +97,8 @@ func (e *Edge) answerIfSettled(u *ue) {
 		held.Media = session.Media{}
 		e.setGrants(u, u.grants.With(held))
 		return
-	case u.sessions[n].filters != u.filtersOf(n) && !u.conn.refusals.voiceFlow.Has(n) && e.now.Sub(u.granted.takenAt) < flowPatience:
+	case u.conn.refusals.voiceFlow.Has(n), e.now.Sub(u.granted.takenAt) >= flowPatience:
+	case u.procedure == modifying, u.sessions[n].filters != u.filtersOf(n):
 		return
 	}
 	e.answerOrder(u, peer.VoiceDone)

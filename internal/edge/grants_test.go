@@ -285,3 +285,12 @@ func TestWithNoCreditAFreePCSCFIsReachedAndACallIsRefused(t *testing.T) {
 	r.require(r.signals(p, way{&p.IMS, pcscf}) == 2 && r.signals(p, way{&p.PDUSession, farEnd}) == 0, "it is %v", p)
 	r.order(p, r.word(1, rtpPort), peer.VoiceNotAllowed)
 }
+
+func TestAGrantIsNotAnsweredByAFlowThatIsBeingRemoved(t *testing.T) {
+	r := newGrantRig(t, nil)
+	p := r.handset(r.a1)
+	r.order(p, r.word(1, rtpPort), peer.VoiceDone)
+	r.a1.Full, r.a1.hearsAt = true, r.Now().Add(400*ms)
+	r.order(p, r.word(1, 0), peer.VoiceDone)
+	r.order(p, r.word(2, rtpPort), peer.VoiceNoRoom)
+}
