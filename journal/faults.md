@@ -949,3 +949,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2202 | A standby edge's copies were not records, so a takeover ended a rescue | Fixed | The same |
 | 2292 | A new shard's third replica had yet to get its first entry when another lost its disk. It was taken for a second empty disk, and the shard waited for `--accept-loss`: seed 42 of `TestMirroredSeeds` | Fixed: a disk is empty if it has no term, and not if it has no entry. To exempt only a replica that has not restarted was not enough | `TestOneLostDiskStallsNoShardBesideAReplicaThatHasYetToGetAnEntry` |
 | 2350 | AAR was answered by the flow of the last call, while that was being removed, so a full gNB could not refuse the new one. 4 runs of 20 showed it. | Fixed | `TestAGrantIsNotAnsweredByAFlowThatIsBeingRemoved` |
+| 2267 | [Credit was held after a UE restarted under another edge](bug-2267-credit-was-held-after-a-restart-under-another-edge.md) | Fixed | `TestNoCreditStaysHeldForAUEThatRestartsInACallUnderAnotherEdge` |

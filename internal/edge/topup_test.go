@@ -2,6 +2,7 @@ package edge_test
 
 import (
 	"testing"
+	"time"
 
 	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
@@ -20,6 +21,21 @@ func TestNoCreditIsHeldForWhatAUETookBeforeItsEdgeRestarted(t *testing.T) {
 	p.LosePower()
 	r.switchOn(p, r.b1)
 	r.wait(30 * second)
+	r.require(r.atHome(p).HeldBytes == 0, "%d bytes are held", r.atHome(p).HeldBytes)
+}
+
+// Bug 2267. The old edge hears that its core has surrendered the session, before it hears that the session has ended.
+func TestNoCreditStaysHeldForAUEThatRestartsInACallUnderAnotherEdge(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.switchOn(r.provisioned(1, admin.Subscriber{Prepaid: true, BalanceBytes: 1 << 20})[0], r.a1)
+	hangUp := r.call(p)
+	r.wait(1100 * ms)
+	r.a1.Release(p.UE) // so that its core sends downlink which its edge never counts
+	p.LosePower()
+	r.wait(100 * ms)
+	r.switchOn(p, r.b1)
+	hangUp()
+	r.wait(time.Minute)
 	r.require(r.atHome(p).HeldBytes == 0, "%d bytes are held", r.atHome(p).HeldBytes)
 }
 

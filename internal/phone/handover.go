@@ -40,7 +40,7 @@ type handover struct {
 	offered bool // the staged phone has a genuine offer
 	// doubtUntil is set at a source that has thawed, while it does not know that the target has given up.
 	doubtUntil mono.Time
-	// sharedEpoch is the latest under which another edge has been sent a last state, and so may have taken forwarded packets.
+	// sharedEpoch is the latest under which another edge may have taken packets: the one that this phone came from, or one that has been sent its last state.
 	sharedEpoch session.Epoch
 }
 
@@ -207,6 +207,7 @@ func (b *Beam) takeIn(state []byte, takenAt mono.Time, core session.CoreID) (*ph
 func (p *phone) inherit() {
 	p.cipher = radio.Cipher{Key: p.relayed.secret.EpochKey(p.epoch)}
 	p.fence, p.pass, p.heardAt = p.epoch+1, radio.Pass{}, p.now
+	p.relayed.sharedEpoch = p.epoch
 	p.usage.skipNumbers(skippedReports + p.random.Uint32N(skippedReports)) // the source may have two successors
 	p.keepLateKey()
 }

@@ -35,7 +35,7 @@ func (p *phone) addLastWord() {
 	if r == nil || !p.wallet.profile.Prepaid || p.state == detaching {
 		return
 	}
-	alone := p.fence == p.epoch && r.sharedEpoch != p.epoch
+	alone := r.sharedEpoch != p.epoch
 	inOneReport := len(p.usage.counts) < radio.MaxCounts && !p.hasUnproven()
 	if alone && inOneReport {
 		word := session.LastWord(session.Account{Session: p.id, Credit: p.wallet.profile.CreditVersion}, p.epoch)
