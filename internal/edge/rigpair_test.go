@@ -187,14 +187,18 @@ func (p *paired) endTurn() {
 }
 
 func (t *term) N2(a edge.Association, stream uint16, m n2.Message) {
-	if command, ok := m.(*n2.HandoverCommand); ok && len(command.Forwarding) > 0 {
+	if command, ok := m.(*n2.HandoverCommand); ok && slices.ContainsFunc(command.Forwarding, t.relaysFor) {
 		for _, p := range t.site.r.phones {
-			if p.Connected() && p.Cell() == t.site.links[a].GNB && !p.Cell().Direct && p.AMFID() == int64(command.AMF) {
+			if p.Connected() && p.Cell() == t.site.links[a].GNB && p.AMFID() == int64(command.AMF) {
 				t.relays = append(t.relays, relay{p, t.site.r.Now()})
 			}
 		}
 	}
 	t.toGNBs = append(t.toGNBs, func() { output{t.site}.N2(a, stream, m) })
+}
+
+func (t *term) relaysFor(f n2.SessionForwarding) bool {
+	return f.Tunnel.Addr == t.site.n3 || slices.ContainsFunc(f.DRBs, func(d n2.DRBForwarding) bool { return d.Tunnel.Addr == t.site.n3 })
 }
 
 func (t *term) Abort(a edge.Association) {

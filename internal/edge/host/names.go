@@ -25,10 +25,9 @@ const (
 
 // nameStore writes that file on goroutines of its own, so that no disk holds the loop up.
 type nameStore struct {
-	lists   chan []byte // the loop sends only while it is empty
-	buffers [2][]byte   // used in turn. An empty channel means that the list before the last has been written.
-	writeAt mono.Time
-	done    chan struct{}
+	lists, spare chan []byte // one buffer goes to and fro
+	writeAt      mono.Time
+	done         chan struct{}
 }
 
 // openNameStore also returns the last process's list.
@@ -44,7 +43,8 @@ func openNameStore(dir string, log *slog.Logger) (*nameStore, []byte, error) {
 	if err != nil {
 		return nil, nil, errors.Join(err, file.Close())
 	}
-	s := &nameStore{lists: make(chan []byte, 1), done: make(chan struct{})}
+	s := &nameStore{lists: make(chan []byte, 1), spare: make(chan []byte, 1), done: make(chan struct{})}
+	s.spare <- nil
 	var once sync.Once
 	go s.write(file, func(err error) {
 		if err != nil {
@@ -73,6 +73,7 @@ func (s *nameStore) write(file *os.File, check func(error)) {
 	for list := range s.lists {
 		_, err := file.WriteAt(list, 0)
 		check(errors.Join(err, file.Truncate(int64(len(list)))))
+		s.spare <- list
 		if len(unsynced) == 0 {
 			unsynced <- struct{}{}
 		}
@@ -92,11 +93,10 @@ func (s *nameStore) close() {
 func (l *loop) keepNames(now mono.Time) {
 	switch s := l.names; {
 	case s == nil || !l.edge.NamesChanged():
-	case now < s.writeAt || len(s.lists) > 0:
+	case now < s.writeAt || len(s.spare) == 0:
 		l.dueAt = min(l.dueAt, now.Add(namesEvery))
 	default:
-		s.buffers = [2][]byte{s.buffers[1], l.edge.AppendNames(s.buffers[0][:0])}
-		s.lists <- s.buffers[1]
+		s.lists <- l.edge.AppendNames((<-s.spare)[:0])
 		s.writeAt = now.Add(namesEvery)
 	}
 }

@@ -12,7 +12,7 @@ func TestTheNextProcessReadsTheLastListOfNames(t *testing.T) {
 		if err != nil || string(last) != want {
 			t.Fatalf("it reads %q for %q: %v", last, want, err)
 		}
-		s.lists <- []byte(list)
+		s.lists <- append(<-s.spare, list...)
 		s.close()
 		<-s.done
 		want = list
