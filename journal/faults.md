@@ -950,3 +950,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2292 | A new shard's third replica had yet to get its first entry when another lost its disk. It was taken for a second empty disk, and the shard waited for `--accept-loss`: seed 42 of `TestMirroredSeeds` | Fixed: a disk is empty if it has no term, and not if it has no entry. To exempt only a replica that has not restarted was not enough | `TestOneLostDiskStallsNoShardBesideAReplicaThatHasYetToGetAnEntry` |
 | 2350 | AAR was answered by the flow of the last call, while that was being removed, so a full gNB could not refuse the new one. 4 runs of 20 showed it. | Fixed | `TestAGrantIsNotAnsweredByAFlowThatIsBeingRemoved` |
 | 2267 | [Credit was held after a UE restarted under another edge](bug-2267-credit-was-held-after-a-restart-under-another-edge.md) | Fixed | `TestNoCreditStaysHeldForAUEThatRestartsInACallUnderAnotherEdge` |
+| 2233 | A UE spoke under an edge that the plan had not named, and the plan moved its context to a third while it was being challenged. The fetch waited a second for its next round. | Fixed: the holder tells those who have asked that the UE has left | `TestAFetchFollowsAUEThatThePlanMovesMeanwhile` |
+| 2268 | A UE that lost its radio just as a wrong move was announced was served after 1.4 s, where the audit allows 1 s. Two epochs went unused, which suggests a failed move, and not 2233. | **Not traced.** 370 simulated runs with about that timing took 314 ms at most. | Seed 202 of the audit's `edge_cores`, once, on a busy machine |

@@ -156,6 +156,7 @@ func (e *Edge) left(u *ue) {
 	if u.departure == nil {
 		e.searchIfRenamed(u)
 	}
+	e.tellAskers(u)
 	e.unsetPhone(u)
 	u.departure = nil
 	e.leaveSource(u)

@@ -59,6 +59,11 @@ func (u *ue) inquiryBy(asker session.NodeID) *inquiry {
 func (e *Edge) inquire(u *ue, asker session.NodeID, note *fetchNote) bool {
 	q, conn := u.inquiryBy(asker), note.conn
 	switch {
+	case u.isGivenUp(): // its next holder will challenge it
+		if q == nil {
+			u.inquiries = append(u.inquiries, &inquiry{asker: asker, conn: conn})
+		}
+		return true
 	case u.roamer: // it proves itself by registering afresh
 		return false
 	case q == nil:
@@ -159,6 +164,7 @@ func (e *Edge) inquiryAnswered(asker session.NodeID, note *answerNote) {
 	case resStar == nil:
 		e.counters[AuthenticationsFailed]++
 		q.failed = true
+	case u.isGivenUp() && u.departure.to != asker: // too late: see tellAskers
 	default:
 		u.inquiries, u.shared = nil, u.shared || isPlain
 		e.touch(u)

@@ -176,7 +176,14 @@ func (e *Edge) fetchAsked(asker session.NodeID, note *fetchNote) bool {
 		e.surrender(u, asker, note.conn)
 		return true
 	}
-	return u.isGivenUp() || e.inquire(u, asker, note)
+	return e.inquire(u, asker, note)
+}
+
+// tellAskers follows a UE's leaving, so that no edge which it is under waits a round for it.
+func (e *Edge) tellAskers(u *ue) {
+	for _, q := range u.inquiries {
+		e.proxy.Say(e.now, q.asker, notes.Append(nil, &holderNote{conn: q.conn, left: true}))
+	}
 }
 
 // leaveToAsker lets the edge that a barred UE is under refuse it. No UE confirms a refusal, so its session, and with that its address, lasts until implicit deregistration.
@@ -210,6 +217,12 @@ func (e *Edge) surrender(u *ue, to session.NodeID, conn n2.AMFID) {
 }
 
 func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, note *holderNote) {
+	if note.left {
+		if f.coming && f.holder == from && f.rounds < fetchRounds {
+			e.askAround(f)
+		}
+		return
+	}
 	if !note.holds && note.round <= f.deniedIn { // a second denial must answer a question that followed the first
 		return
 	}

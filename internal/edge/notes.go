@@ -64,6 +64,7 @@ type holderNote struct {
 	conn  n2.AMFID
 	round int
 	holds bool
+	left  bool // it answers no question: the UE has gone to a third edge since the last answer
 }
 
 // challengeNote has the edge that asked put a challenge to the stranger.
@@ -100,7 +101,7 @@ func (n *fetchNote) Code(c *wire.Codec) {
 func (n *holderNote) Code(c *wire.Codec) {
 	wire.Int(c, &n.conn)
 	wire.Int(c, &n.round)
-	c.Bool(&n.holds)
+	c.Flags(&n.holds, &n.left)
 }
 
 func (n *challengeNote) Code(c *wire.Codec) {

@@ -183,3 +183,19 @@ func TestARegistrationOutlivesTheLeaderThatGaveItsKeys(t *testing.T) {
 		s.require(u.MMCause == 0, "it was rejected first: %v", u.UE)
 	})
 }
+
+// Bug 2233. The plan is wrong, and moves the UE's context while the UE is being challenged under a third edge.
+func TestAFetchFollowsAUEThatThePlanMovesMeanwhile(t *testing.T) {
+	stage(t, "at once", 12, withWholeEdges(), func(s scene) {
+		a := s.registered(planeA)
+		u := a.handset.radio.(*nrUE)
+		a.holder.gnb.Release(u.UE)
+		s.run(second)
+		s.announce(planeA, ground, a.cell, 0, 400*ms)
+		s.run(s.between(0, 400*ms))
+		s.setCover(a, cover{planeB, never})
+		s.run(10 * ms)
+		u.Update(false)
+		s.within(second, "the UE is served", func() bool { return a.holder.core == planeB && u.Settled() })
+	})
+}
