@@ -952,3 +952,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2267 | [Credit was held after a UE restarted under another edge](bug-2267-credit-was-held-after-a-restart-under-another-edge.md) | Fixed | `TestNoCreditStaysHeldForAUEThatRestartsInACallUnderAnotherEdge` |
 | 2233 | A UE spoke under an edge that the plan had not named, and the plan moved its context to a third while it was being challenged. The fetch waited a second for its next round. | Fixed: the holder tells those who have asked that the UE has left | `TestAFetchFollowsAUEThatThePlanMovesMeanwhile` |
 | 2268 | A UE that lost its radio just as a wrong move was announced was served after 1.4 s, where the audit allows 1 s. Two epochs went unused, which suggests a failed move, and not 2233. | **Not traced.** 370 simulated runs with about that timing took 314 ms at most. | Seed 202 of the audit's `edge_cores`, once, on a busy machine |
+| 2203 | The simulation's checker took a shard to keep its quorum for a second after its last commit, and so allowed less than is promised: seed 222 of `TestWholeEdgeSeeds` | Fixed | That seed |

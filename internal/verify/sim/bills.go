@@ -321,11 +321,15 @@ func (c *commits) unsaved(now time.Duration) (pauses []period) {
 // unsaved returns when a node may have forwarded, with no quorum, traffic that its shard has not logged since.
 func (n *node) unsaved() (periods []period) {
 	const forwardsAlone, forwardsInAPair = 3 * second, 23 * second
+	const lateCommit = 200 * ms // a pause that short may be no loss of quorum
 	c, most := n.commits(), forwardsAlone
 	if len(n.status().VotedOut) > 0 {
 		most = forwardsInAPair
 	}
 	for _, p := range slices.Backward(c.unsaved(n.w.now)) { // the limit is on their sum
+		if p.to-p.from >= lateCommit { // the quorum may have gone just after the last commit, whose readings were already old
+			p.from -= unbilledPerLoss
+		}
 		span := min(p.to-p.from, most)
 		if span > 0 {
 			periods = append(periods, period{p.from, p.from + span})
