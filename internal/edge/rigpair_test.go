@@ -33,6 +33,7 @@ type paired struct {
 
 	lastSent pairtest.Output
 	relays   []relay
+	owners   map[int64]*phone  // of each connection that there has been, since a UE may have left one before its handover
 	unbilled map[*phone]uint64 // the most that successors may take off its bill, though it was sent
 }
 
@@ -62,7 +63,7 @@ func newPairedRig(t *testing.T, seed uint64) *rig {
 	r := newRig(t, federation.Access{}, nil)
 	for i, s := range []*site{r.a, r.b} {
 		s.kill()
-		s.pair = &paired{site: s, unbilled: map[*phone]uint64{}}
+		s.pair = &paired{site: s, unbilled: map[*phone]uint64{}, owners: map[int64]*phone{}}
 		s.pair.Pair = pairtest.New(r.World, 2*seed+uint64(i), [2]time.Duration{}, s.pair, r.Fatalf)
 	}
 	r.wait(100 * ms)
@@ -143,6 +144,11 @@ func (p *paired) Runs(m *pairtest.Machine, runs bool) {
 func (p *paired) Wake(*pairtest.Machine) { p.site.wake() }
 
 func (p *paired) hearN2(read func()) {
+	for _, ue := range p.site.r.phones {
+		if ue.Connected() {
+			p.owners[ue.AMFID()] = ue
+		}
+	}
 	p.fromGNBs = append(p.fromGNBs, read)
 	p.readN2()
 }
@@ -188,11 +194,7 @@ func (p *paired) endTurn() {
 
 func (t *term) N2(a edge.Association, stream uint16, m n2.Message) {
 	if command, ok := m.(*n2.HandoverCommand); ok && slices.ContainsFunc(command.Forwarding, t.relaysFor) {
-		for _, p := range t.site.r.phones {
-			if p.Connected() && p.Cell() == t.site.links[a].GNB && p.AMFID() == int64(command.AMF) {
-				t.relays = append(t.relays, relay{p, t.site.r.Now()})
-			}
-		}
+		t.relays = append(t.relays, relay{t.owners[int64(command.AMF)], t.site.r.Now()})
 	}
 	t.toGNBs = append(t.toGNBs, func() { output{t.site}.N2(a, stream, m) })
 }
