@@ -80,7 +80,10 @@ func rigFile(grounds int, access federation.Access, behindB session.CoreID, emer
 	for range grounds - 1 {
 		cores = append(cores, one(federation.Ground))
 	}
-	file := federationtest.File(1<<15, cores...)
+	return withEdges(federationtest.File(1<<15, cores...), access, behindB, emergency...)
+}
+
+func withEdges(file federation.File, access federation.Access, behindB session.CoreID, emergency ...netip.Prefix) federation.File {
 	a := federationtest.AddEdge(&file, federationtest.Plane.Core(), 1)
 	federationtest.AddEdge(&file, behindB, 3)
 	listed := &file.Cores[a.Core()-1].Edge.GNBs
