@@ -45,12 +45,18 @@ func (b *Beam) Add(sim SIM, cell session.Cell) Index {
 // at returns a phone, and sets the time for what is done to it.
 func (b *Beam) at(now mono.Time, i Index) *phone {
 	b.advance(now)
-	return b.phones[i]
+	return b.phone(i)
 }
+
+// phone returns a phone with no interval. All but a call's frames reach their phone by this, by withSession or by step.
+func (b *Beam) phone(i Index) *phone { return b.phones[i].endInterval() }
+
+// withSession does so for the phone that has a session, which may be nil.
+func (b *Beam) withSession(id session.ID) *phone { return b.bySession.Get(id).endInterval() }
 
 // SwitchOff silences a phone for good, without a word to the network.
 func (b *Beam) SwitchOff(i Index) {
-	p := b.phones[i]
+	p := b.phone(i)
 	p.forget()
 	p.state = off
 }
@@ -68,5 +74,8 @@ func (b *Beam) Flush(now mono.Time) (next mono.Time) {
 
 // SetTopology takes a federation that has grown, or whose nodes have moved. A plane that it retires falls silent.
 func (b *Beam) SetTopology(t *federation.Topology) {
+	for _, p := range b.phones {
+		p.endInterval()
+	}
 	b.cfg.Topology = t.KeepingPlanesOf(b.cfg.Topology)
 }

@@ -8,7 +8,7 @@ import (
 	"baton/internal/protocol/frame"
 )
 
-// An edge writes a relayed phone's books for every packet that it delivers. So they are coded in whole words, straight from the
+// An edge writes a relayed phone's books for every datagram of data that it delivers. So they are coded in whole words, straight from the
 // phone: package wire took a fifth of an edge's loop for them. The spend comes first, and then entries, each with its kind in its first byte.
 //
 //	spend         credit version, bytes, short of
@@ -19,6 +19,7 @@ import (
 //	next rise     kind | rounds since the rise before it | bytes, if its count and gNB are that one's. A late edge has many.
 //	borrowed rise a count that names it, and has its unproven bytes; its place in the source's verdict
 //	lent rise     a count that names it, and has its bytes; those that are lost, gNB, round. Its kind says if it was borrowed.
+//	interval      a count that names its flow account, and has its first round; gNB. Its source follows, and the counts that its steps raise.
 const (
 	countEntry = iota + 1
 	flowAccountEntry
@@ -28,6 +29,10 @@ const (
 	borrowedEntry
 	lentEntry
 	lentOnEntry
+	intervalEntry
+	upEntry
+	downEntry
+	ackedEntry
 )
 
 // bookRecord is a phone's books, as they are read.
@@ -39,6 +44,7 @@ type bookRecord struct {
 	rises        []riseMark
 	borrowed     []riseMark // with no gNB
 	lent         []lentMark
+	interval     intervalMark
 }
 
 // riseMark is a rise that was not proven. Its round counts from the edge's first process.
@@ -76,12 +82,13 @@ func (c *changedBooks) add(p *phone) {
 	}
 }
 
-func (c *changedBooks) take(keep func(i Index, books []byte)) {
+func (c *changedBooks) take(keep KeepBooks) {
 	for _, p := range c.phones {
-		p.relayed.booksDirty = false
+		p.endInterval().relayed.booksDirty = false
 		if keep != nil && p.state != off {
+			p.beginInterval()
 			c.buffer = p.appendWithout(rise.inDoubt, c.buffer[:0], func(buf []byte) []byte { return p.appendBooks(buf) })
-			keep(p.index, c.buffer)
+			keep(p.index, c.buffer, p.inInterval)
 		}
 	}
 	clear(c.phones)
@@ -91,9 +98,12 @@ func (c *changedBooks) take(keep func(i Index, books []byte)) {
 // noteBooks follows a change to what a phone's books record.
 func (p *phone) noteBooks() { p.changed.add(p) }
 
-// TakeBooks gives keep the books of each relayed phone whose books have changed since it was last called. They are valid only during
-// the call. With a nil keep it only forgets those changes.
-func (b *Beam) TakeBooks(keep func(i Index, books []byte)) { b.changed.take(keep) }
+// KeepBooks is given a phone's books, which are valid only during the call. If they begin an interval, Relay.Tallied follows them.
+type KeepBooks func(i Index, books []byte, inInterval bool)
+
+// TakeBooks gives keep the books of each relayed phone whose books have changed since it was last called. With a nil keep it only
+// forgets those changes.
+func (b *Beam) TakeBooks(keep KeepBooks) { b.changed.take(keep) }
 
 // words is books that are being written, or what is left to read of them.
 type words []byte
@@ -128,13 +138,21 @@ func (p *phone) appendBooks(w words) words {
 		if s.TakenAt < p.relayed.at {
 			continue
 		}
-		w = w.with(sourceEntry | uint64(s.Epoch)<<32).with(s.Origin).with(uint64(s.Receiver))
-		for _, highest := range s.Highest() {
-			w = w.with(uint64(highest))
-		}
+		w = w.withSource(s)
 		for _, receipt := range s.receipts {
 			w = w.withSaved(receipt)
 		}
+	}
+	if p.inInterval {
+		w = p.appendInterval(w)
+	}
+	return w
+}
+
+func (w words) withSource(s *source) words {
+	w = w.with(sourceEntry | uint64(s.Epoch)<<32).with(s.Origin).with(uint64(s.Receiver))
+	for _, highest := range s.Highest() {
+		w = w.with(uint64(highest))
 	}
 	return w
 }
@@ -181,27 +199,32 @@ func readBooks(w words) (k bookRecord, sound bool) {
 		account := session.Account{Session: session.ID(next()), Credit: session.Version(first >> 32)}
 		return session.Count{Account: account, Kind: session.CountKind(first >> 8), Receiver: next()}
 	}
+	reading := func(first uint64) session.Count {
+		n := count(first)
+		n.Bytes = next()
+		return n
+	}
 	k.spent = session.Spend{CreditVersion: session.Version(next()), Bytes: next(), ShortOf: next()}
 	for sound && len(w) > 0 {
 		switch first := next(); byte(first) {
 		case countEntry:
-			n := count(first)
-			n.Bytes = next()
-			k.counts = append(k.counts, n)
+			k.counts = append(k.counts, reading(first))
+		case intervalEntry:
+			k.interval.account, k.interval.round, k.interval.gnb = count(first), next(), uint32(next())
+		case upEntry:
+			k.interval.up = append(k.interval.up, reading(first))
+		case downEntry:
+			k.interval.down = append(k.interval.down, reading(first))
+		case ackedEntry:
+			k.interval.acked = append(k.interval.acked, reading(first))
 		case flowAccountEntry:
 			k.flowAccounts = append(k.flowAccounts, flowAccountMark{count(first), next(), next(), next(), next()})
 		case riseEntry:
-			n := count(first)
-			n.Bytes = next()
-			k.rises = append(k.rises, riseMark{n, uint32(next()), next()})
+			k.rises = append(k.rises, riseMark{reading(first), uint32(next()), next()})
 		case borrowedEntry:
-			n := count(first)
-			n.Bytes = next()
-			k.borrowed = append(k.borrowed, riseMark{Count: n, round: next()})
+			k.borrowed = append(k.borrowed, riseMark{Count: reading(first), round: next()})
 		case lentEntry, lentOnEntry:
-			n := count(first)
-			n.Bytes = next()
-			k.lent = append(k.lent, lentMark{n, next(), byte(first) == lentOnEntry, uint32(next()), next()})
+			k.lent = append(k.lent, lentMark{reading(first), next(), byte(first) == lentOnEntry, uint32(next()), next()})
 		case nextRiseEntry:
 			if len(k.rises) == 0 {
 				return k, false

@@ -12,10 +12,10 @@ import (
 
 // books is the parts of a phone that a report draws on. A relayed phone's next edge takes them over together.
 type books struct {
-	wallet       wallet
-	declines     bool // the phone's user can be given no packet
 	takesData    bool // the phone has taken data, so records may come fast
+	declines     bool // the phone's user can be given no packet
 	reportWindow reportWindow
+	wallet       wallet
 	late         late
 	usage        usageReporter
 
@@ -24,19 +24,23 @@ type books struct {
 }
 
 // countReceipt counts what another phone has sent, for that one's bill.
-func (p *phone) countReceipt(s *source, origin *frame.Origin, bytes int) {
+func (p *phone) countReceipt(s *source, origin *frame.Origin, bytes int, proofs []rise) {
 	ack := frame.Ack{By: s.Receiver, Credit: origin.Credit}
 	receipt := s.receiptUnder(origin.Credit)
 	p.usage.count(p, receipt, ack.Receipt(session.ID(origin.ID), p.address), bytes)
-	p.noteUnproven(*receipt, bytes)
+	p.noteUnproven(*receipt, proofs)
 }
 
-func (p *phone) countDownlink(class frame.Class, bytes int) {
-	account := session.Account{Session: p.id, Credit: p.wallet.profile.Rating()}
-	p.usage.count(p, &p.flows.received, session.Count{Account: account, Kind: session.Received, Receiver: uint64(p.branch())}, bytes)
-	p.noteUnproven(p.flows.received, bytes)
+// downlinkCount names the count of what the phone pays to receive now.
+func (p *phone) downlinkCount() session.Count {
+	return session.Count{Account: session.Account{Session: p.id, Credit: p.wallet.profile.Rating()}, Kind: session.Received, Receiver: uint64(p.branch())}
+}
+
+func (p *phone) countDownlink(class frame.Class, packets, bytes int, proofs []rise) {
+	p.usage.count(p, &p.flows.received, p.downlinkCount(), bytes)
+	p.noteUnproven(p.flows.received, proofs)
 	p.wallet.spend(p, uint64(bytes))
-	p.usage.noteDownlink(class, bytes)
+	p.usage.noteDownlink(class, packets, bytes)
 }
 
 // reportPatience returns how long a count that has changed may go unreported.
@@ -112,5 +116,5 @@ func (b *Beam) CloseBooks(now mono.Time, i Index) {
 
 // Unsaved reports whether a phone holds counts of bytes that no core is known to have saved.
 func (b *Beam) Unsaved(i Index) bool {
-	return b.phones[i].usage.hasUnsaved() || len(b.phones[i].formerHomes) > 0
+	return b.phone(i).usage.hasUnsaved() || len(b.phone(i).formerHomes) > 0
 }

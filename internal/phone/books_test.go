@@ -94,8 +94,8 @@ func TestAPhoneRepeatsEachCountUntilItIsSaved(t *testing.T) {
 				for _, i := range rapid.SliceOfN(rapid.IntRange(0, len(senders)-1), 1, 50).Draw(t, "senders") {
 					origin := frame.Origin{ID: uint64(session.NewID(federationtest.Ground.Shard(), uint64(i+2))), Epoch: 1, Credit: 1}
 					senders[i].Receiver = r.phone.incarnation()
-					r.phone.countReceipt(&senders[i], &origin, 1000)
-					r.phone.countDownlink(frame.Data, 1000)
+					r.phone.countReceipt(&senders[i], &origin, 1000, nil)
+					r.phone.countDownlink(frame.Data, 1, 1000, nil)
 					took[session.Count{Account: session.Account{Session: 1, Credit: r.phone.wallet.profile.CreditVersion}, Kind: session.Received}] += 1000
 					took[session.Count{Account: origin.Account(), Kind: session.Receipt}] += 1000
 				}
@@ -128,7 +128,7 @@ func TestAPhoneRepeatsEachCountUntilItIsSaved(t *testing.T) {
 
 func TestClosedBooksAreFinalAndAskToBeSavedAtOnce(t *testing.T) {
 	r := newReporter()
-	r.phone.countDownlink(frame.Data, 1000)
+	r.phone.countDownlink(frame.Data, 1, 1000, nil)
 	r.phone.streams.of(r.phone.node, 1).records.Fresh(9)
 	r.beam.CloseBooks(r.now, r.phone.index)
 	r.wait(time.Millisecond)

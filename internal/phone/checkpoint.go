@@ -38,22 +38,27 @@ func (p *phone) outdate() {
 }
 
 // Outdate asks for the first checkpoint of a phone that has been adopted or restored.
-func (b *Beam) Outdate(i Index) { b.phones[i].outdate() }
+func (b *Beam) Outdate(i Index) { b.phone(i).outdate() }
 
-// noteSent follows the numbering of a packet.
-func (p *phone) noteSent(class frame.Class) {
+// framesUntilCheckpoint returns how much voice can be sent with none becoming due.
+func (p *phone) framesUntilCheckpoint() uint8 {
+	return uint8(skippedPackets[frame.Voice]/2 - 1 - p.relayed.sent[frame.Voice])
+}
+
+// noteSent follows the numbering of packets.
+func (p *phone) noteSent(class frame.Class, packets int) {
 	if p.relayed == nil {
 		return
 	}
-	p.relayed.sent[class]++
+	p.relayed.sent[class] += frame.Number(packets)
 	if p.relayed.sent[class] >= skippedPackets[class]/2 {
 		p.outdate()
 	}
 }
 
-// noteSealed follows the numbering of a record.
+// noteSealed follows the numbering of a record. An interval has too few to matter.
 func (p *phone) noteSealed() {
-	if r := p.relayed; r != nil && (p.counter-r.counterAt >= skippedCounters/2 || p.usage.reports-r.reportsAt >= skippedReports/2) {
+	if r := p.relayed; !p.inInterval && r != nil && (p.counter-r.counterAt >= skippedCounters/2 || p.usage.reports-r.reportsAt >= skippedReports/2) {
 		p.outdate()
 	}
 }
@@ -92,12 +97,12 @@ func (p *phone) stepCheckpoint() {
 
 // Checkpoint appends a phone's checkpoint to buf. It has keys. It changes nothing, so a Relay may call it.
 func (b *Beam) Checkpoint(buf []byte, i Index) []byte {
-	p := b.phones[i]
+	p := b.phone(i)
 	return p.appendWithout(rise.inDoubt, buf, func(buf []byte) []byte { return p.appendState(buf, b.now, false) })
 }
 
 // ProvenCheckpoint is Checkpoint for another edge.
-func (b *Beam) ProvenCheckpoint(i Index) []byte { return b.phones[i].provenState(b.now) }
+func (b *Beam) ProvenCheckpoint(i Index) []byte { return b.phone(i).provenState(b.now) }
 
 // usualStateBytes is room for the state of a phone in a call, which would otherwise be copied seven times as it grew.
 const usualStateBytes = 768

@@ -39,7 +39,7 @@ func (b *Beam) Detach(now mono.Time, i Index) {
 }
 
 // Idle reports whether a phone has no session, and is not trying to get one or to end one.
-func (b *Beam) Idle(i Index) bool { return b.phones[i].state == idle }
+func (b *Beam) Idle(i Index) bool { return b.phone(i).state == idle }
 
 // mayHaveSession reports whether a core may hold a session for the phone, or be about to.
 func (p *phone) mayHaveSession() bool {
@@ -47,7 +47,7 @@ func (p *phone) mayHaveSession() bool {
 }
 
 // OwesGoodbye reports whether a relayed phone that has been detached has a session whose end nobody has confirmed.
-func (b *Beam) OwesGoodbye(i Index) bool { return b.phones[i].owesGoodbye() }
+func (b *Beam) OwesGoodbye(i Index) bool { return b.phone(i).owesGoodbye() }
 
 func (p *phone) owesGoodbye() bool { return p.relayed != nil && p.id != 0 && p.attaching == nil }
 

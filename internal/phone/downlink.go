@@ -38,6 +38,14 @@ func (s *source) receiptUnder(credit session.Version) **count {
 	return &s.receipts[len(s.receipts)-1]
 }
 
+// latestReceipt returns the last that it has begun, if that is under a credit version. Otherwise it returns nil.
+func (s *source) latestReceipt(credit session.Version) *count {
+	if n := len(s.receipts); n > 0 && s.receipts[n-1].Credit == credit {
+		return s.receipts[n-1]
+	}
+	return nil
+}
+
 // mayCount reports whether a packet that was paid from a credit version can still be counted. A count never begins twice.
 func (s *source) mayCount(credit session.Version) bool {
 	return s.closed == 0 || credit > s.closed || slices.ContainsFunc(s.receipts, func(n *count) bool { return n.Credit == credit })
@@ -104,12 +112,16 @@ func (p *phone) takePacket(from Stamp, hears bool, body []byte) {
 	if p.state != served {
 		return
 	}
-	p.heardAt = p.now
-	if hears {
-		p.heardFrom(from.Node)
-	}
+	p.heardPacket(from.Node, hears)
 	if !p.holdsPacket(&origin, &packet, body) {
 		p.takeIfFirst(from, &origin, &packet)
+	}
+}
+
+func (p *phone) heardPacket(from session.NodeID, hears bool) {
+	p.heardAt = p.now
+	if hears {
+		p.heardFrom(from)
 	}
 }
 
@@ -129,11 +141,19 @@ func (p *phone) takeIfFirst(from Stamp, origin *frame.Origin, packet *frame.Pack
 		return
 	}
 	p.keepSources()
+	p.noteBooks()
+	if packet.Class == frame.Voice && terms == takenPaid {
+		p.flows.interval.noteVoice(s, origin, packet)
+	}
+	p.takeFirst(from, s, origin, packet, ip, terms)
+}
+
+// takeFirst is the way down of every packet that has been let in, by itself or by its interval.
+func (p *phone) takeFirst(from Stamp, s *source, origin *frame.Origin, packet *frame.Packet, ip session.Packet, terms welcome) {
 	if packet.Class == frame.Voice {
 		p.takingVoice(s, packet.Number)
 	}
 	s.Take(p.now, origin.Epoch, packet)
-	p.noteBooks()
 	if terms != takenExempt {
 		p.reportWindow.take(p.now, from.Node)
 	}
@@ -147,11 +167,12 @@ func (p *phone) takeIfFirst(from Stamp, origin *frame.Origin, packet *frame.Pack
 }
 
 // SetTaking says whether the phone's user can be given packets. While it cannot, they are lost, and not billed.
-func (b *Beam) SetTaking(i Index, taking bool) { b.phones[i].declines = !taking }
+func (b *Beam) SetTaking(i Index, taking bool) { b.phone(i).declines = !taking }
 
 func (p *phone) tookVoice() {
 	p.flows.voiceTakenAt = p.now
 	switch {
+	case p.inInterval:
 	case p.ticket != nil:
 		p.awaitLull()
 	case !p.inCall(p.now): // or the frames that it sends see to this

@@ -114,4 +114,4 @@ func (p *phone) inEmergency() bool {
 }
 
 // Locate says which cell a phone is in now.
-func (b *Beam) Locate(i Index, cell session.Cell) { b.phones[i].cell = cell }
+func (b *Beam) Locate(i Index, cell session.Cell) { b.phone(i).cell = cell }

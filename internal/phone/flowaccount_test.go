@@ -76,7 +76,7 @@ func TestABalanceBuysItsBytesAndNoMoreWhateverIsLostOrLate(t *testing.T) {
 			"send": func(*rapid.T) { f.send(small * rapid.IntRange(1, 13).Draw(t, "size")) },
 			"downlink": func(*rapid.T) {
 				if f.phone.wallet.affords(f.phone, small) {
-					f.phone.countDownlink(frame.Data, small)
+					f.phone.countDownlink(frame.Data, 1, small, nil)
 					received += small
 				}
 			},

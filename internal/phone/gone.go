@@ -70,7 +70,7 @@ func (w *wallet) askHome(host walletHost, o *flowAccount) {
 
 // homeAnswered takes the home's count in place of the receiver's.
 func (b *Beam) homeAnswered(from session.NodeID, m *radio.CountIs) {
-	p := b.bySession.Get(m.Session)
+	p := b.withSession(m.Session)
 	if !p.heeds(from) {
 		return
 	}

@@ -95,7 +95,7 @@ func (b *Beam) LastState(now mono.Time, i Index, recent bool) []byte {
 
 // ForwardKept passes on what a phone had kept before it was frozen.
 func (b *Beam) ForwardKept(i Index) {
-	p := b.phones[i]
+	p := b.phone(i)
 	for len(p.reportWindow.waiting) > 0 {
 		p.relayed.keep(p.reportWindow.pop().body)
 	}
@@ -165,7 +165,7 @@ func (g *StagedGrant) Code(c *wire.Codec) {
 
 // StagedGrant returns that of a phone which has been offered one.
 func (b *Beam) StagedGrant(i Index) StagedGrant {
-	r := b.phones[i].relayed
+	r := b.phone(i).relayed
 	return StagedGrant{r.nextSecret, *r.offer, r.offeredBy}
 }
 
@@ -247,7 +247,7 @@ func (p *phone) holdsOffer(from session.NodeID, m *radio.Offer) bool {
 }
 
 // OfferedBy returns the shard whose offer a staged phone holds.
-func (b *Beam) OfferedBy(i Index) session.ShardID { return b.phones[i].relayed.offeredBy.Shard() }
+func (b *Beam) OfferedBy(i Index) session.ShardID { return b.phone(i).relayed.offeredBy.Shard() }
 
 // Commit has a staged phone take its offer, with the source's last state. If that is nil or malformed, it goes on from the snapshot.
 // It reports whether it had the last state.

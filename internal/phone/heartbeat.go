@@ -121,7 +121,7 @@ func (h *heartbeat) sweep(phones []*phone) {
 		h.unswept--
 		p := phones[h.unswept]
 		if r := h.replicas[p.node]; r != nil && r.due == h.sweeps && p.state == served && !p.frozen() {
-			p.askForStatus(p.node)
+			p.endInterval().askForStatus(p.node)
 			p.expectAnswer(signalPatience)
 			h.probed = append(h.probed, probed{p, p.now})
 		}

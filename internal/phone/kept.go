@@ -36,7 +36,7 @@ func (p *phone) keepsDownlink() bool {
 }
 
 // Hold has a relayed phone keep its downlink.
-func (b *Beam) Hold(i Index) { b.phones[i].relayed.holding = session.AllNetworks }
+func (b *Beam) Hold(i Index) { b.phone(i).relayed.holding = session.AllNetworks }
 
 // Release delivers what a relayed phone has kept of some networks, and all that follows, and holds the others'.
 // One that is between cores does so when it arrives: but see takesEarly.
@@ -47,14 +47,14 @@ func (b *Beam) Release(now mono.Time, i Index, which session.Networks) {
 }
 
 // Waiting returns the networks of which a relayed phone keeps packets.
-func (b *Beam) Waiting(i Index) session.Networks { return b.phones[i].relayed.told }
+func (b *Beam) Waiting(i Index) session.Networks { return b.phone(i).relayed.told }
 
 // Kept returns the bodies of the records that a relayed phone keeps, for TakeForwarded. It changes nothing, so a Relay may call it.
-func (b *Beam) Kept(i Index) [][]byte { return b.phones[i].relayed.bodies }
+func (b *Beam) Kept(i Index) [][]byte { return b.phone(i).relayed.bodies }
 
 // Discard drops the packets that a relayed phone has kept of some networks. For all networks, it drops notes too.
 func (b *Beam) Discard(i Index, which session.Networks) {
-	p := b.phones[i]
+	p := b.phone(i)
 	k, bodies := &p.relayed.kept, p.relayed.bodies
 	k.bodies, k.bytes, k.told = nil, 0, k.told&^which
 	if which == session.AllNetworks {
@@ -75,12 +75,16 @@ func (b *Beam) Discard(i Index, which session.Networks) {
 }
 
 // ShareAddress says whether a relayed phone's UE has an emergency session with its usual address. That then has the emergency destinations' packets.
-func (b *Beam) ShareAddress(i Index, shares bool) { b.phones[i].relayed.sharesAddress = shares }
+func (b *Beam) ShareAddress(i Index, shares bool) { b.phone(i).relayed.sharesAddress = shares }
 
-// NetworkOf returns the network of a packet that a phone delivers.
-func (b *Beam) NetworkOf(i Index, ip session.Packet) session.Network {
-	n, _ := b.phones[i].networkOf(ip.Tagged(), ip.Source()) // or it would not have taken it
-	return n
+// Delivery returns the network of the packet that the Observer is being given, and whether its relayed phone pays for it.
+func (b *Beam) Delivery(i Index, ip session.Packet) (n session.Network, paid bool) {
+	p := b.phones[i]
+	if p.inInterval {
+		return p.flows.interval.network, true
+	}
+	n, _ = p.networkOf(ip.Tagged(), ip.Source()) // or it would not have taken it
+	return n, b.unwritten.packets[0].paid
 }
 
 // networkOf returns the network of a packet for the phone. It reports false for one that the phone may not take.

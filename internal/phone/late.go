@@ -85,7 +85,7 @@ func (p *phone) sendLate(l *late, number uint32, counts []session.Count) {
 
 // countedLate takes the home's answer.
 func (b *Beam) countedLate(from session.NodeID, m *radio.LateCounted) {
-	p := b.byLateSession[m.Session]
+	p := b.byLateSession[m.Session].endInterval()
 	if !p.heeds(from) {
 		return
 	}

@@ -27,7 +27,7 @@ func (p *phone) watchCore() {
 		return
 	}
 	own := p.monitor.shard(p.node.Shard())
-	if since := p.silentSince(own); p.now.Sub(since) > leastPatience-frameEvery {
+	if since := p.silentSince(own); p.missesCore(since) {
 		p.answerSilentCore(since)
 	}
 	if p.state == served && (p.deaf(own) || p.stranded(own) || p.misled(own)) {
@@ -36,6 +36,9 @@ func (p *phone) watchCore() {
 		}
 	}
 }
+
+// missesCore reports whether a silence could exhaust a call's patience before its next frame.
+func (p *phone) missesCore(since mono.Time) bool { return p.now.Sub(since) > leastPatience-frameEvery }
 
 func (p *phone) answerSilentCore(since mono.Time) {
 	silence, to := p.now.Sub(since), p.refuge()

@@ -90,11 +90,9 @@ func (p *phone) chooseLegs(shard session.ShardID, address session.Address) {
 func (p *phone) tendLegs() bool {
 	a := p.monitor.shard(p.node.Shard())
 	up := p.usable(a)
-	wanted, call := p.address.ReplicasAmong(len(a.replicas), up), p.voiceFlows(p.now)
+	call := p.voiceFlows(p.now)
 	narrow := call && p.keepsToOneReplica(a)
-	if narrow {
-		wanted = session.NewReplicas(wanted.Of(0), wanted.Of(0))
-	}
+	wanted := p.wantedLegs(a, up, narrow)
 	first, second := p.replicas.Of(0), p.replicas.Of(1)
 	if !up.Has(first) || !up.Has(second) {
 		p.lameAt = p.now
@@ -124,6 +122,14 @@ func (p *phone) tendLegs() bool {
 		p.turnAt = p.now.Add(stallPasses + time.Duration(p.random.Float64()*a.fullness()*float64(turnsTake)))
 	}
 	return false
+}
+
+func (p *phone) wantedLegs(a *shardView, up session.ReplicaSet, narrow bool) session.Replicas {
+	wanted := p.address.ReplicasAmong(len(a.replicas), up)
+	if narrow {
+		return session.NewReplicas(wanted.Of(0), wanted.Of(0))
+	}
+	return wanted
 }
 
 // keepsToOneReplica reports whether a call is to spare a thin radio, or its Beam's processor. Its one replica carries both legs from there on.

@@ -60,7 +60,7 @@ func (b *Beam) SendPart(now mono.Time, i Index, part text.Part) error {
 
 // UnsavedParts returns how many are in a phone's outbox.
 func (b *Beam) UnsavedParts(i Index) int {
-	if t := b.phones[i].texts; t != nil {
+	if t := b.phone(i).texts; t != nil {
 		return len(t.Parts)
 	}
 	return 0
@@ -68,7 +68,7 @@ func (b *Beam) UnsavedParts(i Index) int {
 
 // TakeRefusal reports whether a relayed phone's part has been refused, and if so drops it. Its UE must then get no RP-ACK.
 func (b *Beam) TakeRefusal(now mono.Time, i Index) bool {
-	if t := b.phones[i].texts; t == nil || !t.refused || b.phones[i].frozen() {
+	if t := b.phone(i).texts; t == nil || !t.refused || b.phone(i).frozen() {
 		return false
 	}
 	p := b.at(now, i)

@@ -66,6 +66,7 @@ func (p *phone) takeFull(source session.Address) {
 
 // callRefused follows word that some hop has no room for the phone's call.
 func (p *phone) callRefused() {
+	p.endInterval()
 	if p.flows != nil && p.flows.standing.Refused(p.now, p.vary(triage.RedialAfter)) {
 		p.recordRefusal()
 		p.refusalUntold = true

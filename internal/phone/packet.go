@@ -28,31 +28,34 @@ const (
 
 // flows is a phone's end of its session's flows.
 type flows struct {
-	// A packet that is received needs these three,
-	sources  sources
-	filter   strangerFilter
-	received *count
-	// any packet these,
-	countedUnder session.Epoch // when a count last rose: see phone.closeLastEpoch
-	voiceAt      mono.Time     // when it last sent voice
-	voiceTakenAt mono.Time     // and last took a first copy of voice
-	talk         talk
-	classifier   flow.Classifier
-	// and one that is sent the rest.
-	standing       triage.Call
-	pace           meter.Pace
-	uplink         flow.Outbound
-	recent         recent
-	listenAt       mono.Time // when its call next sees to its beacons
-	strandedAt     mono.Time // see phone.stranded
-	sentToPhones   *count
-	takenByPhones  *count
+	// A frame that is received in an interval needs only these,
+	interval       interval
+	voiceAt        mono.Time // when it last sent voice
+	voiceTakenAt   mono.Time // and last took a first copy of voice
 	unacknowledged unacknowledged
-	marks          voiceMarks
-	spoke          radio.Muted // the conversation of its last voice
-	saidMutedAt    mono.Time
-	exempt         *exempt  // nil until it is needed
-	screens        *screens // the same
+	talk           talk
+	classifier     flow.Classifier
+	// and one that is sent these too.
+	standing triage.Call
+	recent   recent
+	listenAt mono.Time // when its call next sees to its beacons
+	marks    voiceMarks
+	spoke    radio.Muted // the conversation of its last voice
+
+	// Any other packet that is received needs these,
+	sources      sources
+	filter       strangerFilter
+	received     *count
+	countedUnder session.Epoch // when a count last rose: see phone.closeLastEpoch
+	// and one that is sent the rest.
+	pace          meter.Pace
+	uplink        flow.Outbound
+	strandedAt    mono.Time // see phone.stranded
+	sentToPhones  *count
+	takenByPhones *count
+	saidMutedAt   mono.Time
+	exempt        *exempt  // nil until it is needed
+	screens       *screens // the same
 }
 
 func (p *phone) active() *flows {
@@ -74,14 +77,26 @@ func (p *phone) voiceFlows(at mono.Time) bool {
 
 // SendPacket sends an IPv4 packet of at most session.MTU bytes. Between cores
 // the phone keeps the last few; without a session it drops them.
-func (b *Beam) SendPacket(now mono.Time, i Index, packet []byte) { b.at(now, i).send(packet) }
+func (b *Beam) SendPacket(now mono.Time, i Index, packet []byte) {
+	b.advance(now)
+	b.phones[i].send(packet)
+}
 
 // send numbers a packet, transmits it if the phone can, and watches for the answer.
 func (p *phone) send(ip session.Packet) {
 	if p.address == 0 || !ip.Valid() || ip.Tagged() && p.relayed == nil {
 		return
 	}
-	if p.state == served && p.away == 0 && p.now >= p.deafUntil {
+	if p.inInterval && p.tallyUplink(ip) {
+		iv := &p.flows.interval
+		p.offeredVoice()
+		s := p.number(iv.flow, iv.rating, frame.Voice, session.Charged, ip, true)
+		p.listen()
+		p.transmit(radio.KindPacket, s)
+		p.expect(signalPatience)
+		return
+	}
+	if p.endInterval(); p.state == served && p.away == 0 && p.now >= p.deafUntil {
 		p.tendLegs()
 	}
 	if ip.Voice() {
@@ -131,7 +146,7 @@ func (p *phone) askForNewEpoch() {
 
 // stamp pays for a packet, numbers it and keeps it. It returns nil for one that is not allowed, or has to wait for a receiver.
 func (p *phone) stamp(ip session.Packet) *sent {
-	class, keep := frame.Data, recentFor
+	class := frame.Data
 	if ip.Voice() {
 		class = frame.Voice
 	}
@@ -153,14 +168,21 @@ func (p *phone) stamp(ip session.Packet) *sent {
 		to.Far = ip.Destination() // a flow to a gateway is for many addresses, and its Closes may not get through to the first
 		return nil
 	}
-	if class == frame.Voice && p.state == served && p.away == 0 && p.now.Sub(p.heardAt) < steadyGap && p.now.Sub(p.lameAt) > overtaking {
+	s := p.number(to, p.wallet.profile.Rating(), class, exemption, ip, p.state == served && p.away == 0 && p.now.Sub(p.lameAt) > overtaking)
+	p.noteSent(class, 1)
+	return s
+}
+
+// number is the way up of every packet that has been let in, by itself or by its interval. It numbers the packet, and keeps it.
+func (p *phone) number(to *flow.Flow, paidBy session.Version, class frame.Class, e session.Exemption, ip session.Packet, hasLegs bool) *sent {
+	f, keep := p.flows, recentFor
+	if class == frame.Voice && hasLegs && p.now.Sub(p.heardAt) < steadyGap {
 		keep = overtaking
 	}
 	s := f.recent.next(p.now, keep)
-	s.credit, s.flow = p.wallet.profile.Rating(), to
+	s.credit, s.flow = paidBy, to
 	to.Stamp(p.now, &s.packet, class, ip)
-	s.packet.SetExemption(exemption)
-	p.noteSent(class)
+	s.packet.SetExemption(e)
 	if s.packet.Class == frame.Voice {
 		if f.standing.Redials(p.now) && p.now.Sub(p.heardAt) > dropsAfter { // a core that drops its packets unread does not refuse it either
 			f.standing.Disprove(p.now)

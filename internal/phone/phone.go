@@ -30,26 +30,27 @@ const (
 type phone struct {
 	streams replayGuards
 	*env
-	state    state
-	replicas session.Replicas // of its two legs
-	barred   bool             // as it was last told
-	noCredit bool
-	index    Index
-	node     session.NodeID // of leg 0; its core is the one that the radio is tuned to
-	id       session.ID
-	epoch    session.Epoch // the highest that it knows of
-	fence    session.Epoch // the lowest that it accepts
-	version  session.Version
-	address  session.Address
-	counter  uint32 // of the last record sealed
-	cipher   radio.Cipher
-	flows    *flows // nil until the session's first packet
-	beacons  []Beacon
-	relayed  *relayed // nil for a phone with its own SIM
+	inInterval bool // see interval.go
+	state      state
+	replicas   session.Replicas // of its two legs
+	barred     bool             // as it was last told
+	noCredit   bool
+	index      Index
+	node       session.NodeID // of leg 0; its core is the one that the radio is tuned to
+	id         session.ID
+	epoch      session.Epoch // the highest that it knows of
+	fence      session.Epoch // the lowest that it accepts
+	version    session.Version
+	address    session.Address
+	counter    uint32 // of the last record sealed
+	cipher     radio.Cipher
+	flows      *flows   // nil until the session's first packet
+	relayed    *relayed // nil for a phone with its own SIM
 
 	contact
-	legs
 	books
+	legs
+	beacons []Beacon
 	transfer
 	records recordQueue
 	*attaching
@@ -75,7 +76,7 @@ type phone struct {
 
 // step does whatever is due for a phone, and sets its timer.
 func (p *phone) step() {
-	switch {
+	switch p.endInterval(); {
 	case p.now < p.deafUntil:
 		p.wake(p.deafUntil)
 		return

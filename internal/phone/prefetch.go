@@ -10,20 +10,28 @@ import (
 )
 
 const (
-	// A packet needs the fields of a phone up to hotBytes, but for the replay guards if it is sent, and then the first few of its transfer.
+	// A frame in an interval needs a phone from guardsAt to heardEnd and its flows up to tookEnd. If it is sent, it needs the phone from
+	// sentAt to sentEnd, and the flows up to spokeEnd.
+	guardsAt = unsafe.Offsetof(phone{}.streams) + unsafe.Offsetof(replayGuards{}.inUse)
+	sentAt   = unsafe.Offsetof(phone{}.env)
+	sentEnd  = unsafe.Offsetof(phone{}.contact) + unsafe.Offsetof(contact{}.checkedAt)
+	heardEnd = unsafe.Offsetof(phone{}.books) + unsafe.Offsetof(books{}.reportWindow) + unsafe.Offsetof(reportWindow{}.waiting)
+	tookEnd  = unsafe.Offsetof(flows{}.classifier) + 24
+	spokeEnd = unsafe.Offsetof(flows{}.sources)
+	// Any other packet needs the phone up to hotBytes too, and then from its legs to the first few fields of its transfer.
 	hotBytes         = usageAt + unsafe.Offsetof(usageReporter{}.savedBy)
 	usageAt          = unsafe.Offsetof(phone{}.books) + unsafe.Offsetof(books{}.usage)
+	legsAt           = unsafe.Offsetof(phone{}.legs)
 	transferAt       = unsafe.Offsetof(phone{}.transfer)
 	transferHotBytes = unsafe.Offsetof(transfer{}.trial) + unsafe.Offsetof(trial{}.provedAt)
 	arrivedAt        = transferAt + unsafe.Offsetof(transfer{}.arrivedAt)
-	// A packet that is received needs the flows up to heardBytes, and for its acknowledgement those from ackedAt to ackedEnd.
-	heardBytes = unsafe.Offsetof(flows{}.standing)
-	ackedAt    = unsafe.Offsetof(flows{}.sentToPhones)
-	ackedEnd   = unsafe.Offsetof(flows{}.marks)
+	// If it is received, it needs the flows up to heardBytes.
+	heardBytes = unsafe.Offsetof(flows{}.pace)
 	// How many links the chains of a phone's state have: see memory.Ahead.
-	SenderLinks   = 5
-	receiverLinks = 4
+	SenderLinks   = 6
+	receiverLinks = 5
 	timerLinks    = 4
+	alsoLinks     = 3
 	receiverLead  = 2
 )
 
@@ -33,7 +41,35 @@ func (b *Beam) PrefetchSender(i Index, link int) {
 		memory.PrefetchAll(&b.phones[i])
 		return
 	}
-	p := b.phones[i]
+	switch p := b.phones[i]; {
+	case link == 1:
+		memory.PrefetchPart(p, sentAt, sentEnd)
+	case !p.inInterval:
+		b.prefetchAnySender(p, link-1)
+	case link == 2:
+		radio.PrefetchCipher(p.cipher.Packets)
+		memory.PrefetchPart(p.flows, 0, spokeEnd)
+	case link == 3:
+		memory.PrefetchAll(p.flows.interval.flow)
+		p.flows.recent.prefetchNext()
+	case link == 4:
+		p.flows.recent.prefetchRoom()
+	}
+}
+
+func (r *recent) prefetchNext() {
+	if len(r.ring) > 0 {
+		memory.PrefetchAll(&r.ring[r.oldest])
+	}
+}
+
+func (r *recent) prefetchRoom() {
+	if len(r.ring) > 0 {
+		memory.PrefetchBytes(r.ring[r.oldest].packet.Bytes)
+	}
+}
+
+func (b *Beam) prefetchAnySender(p *phone, link int) {
 	if b.relay != nil && link > 1 && p.wallet.profile.Prepaid { // its uplink changes its books
 		p.prefetchBooks(link - 2)
 		switch link {
@@ -45,16 +81,16 @@ func (b *Beam) PrefetchSender(i Index, link int) {
 	}
 	switch {
 	case link == 1:
-		p.prefetchFrom(unsafe.Offsetof(p.state))
+		p.prefetchRest()
 	case link == 2:
 		p.prefetchFlows(unsafe.Sizeof(flows{}))
-	case p.flows == nil || len(p.flows.recent.ring) == 0:
+	case p.flows == nil:
 	case link == 3:
 		p.flows.uplink.PrefetchWay()
-		memory.PrefetchAll(&p.flows.recent.ring[p.flows.recent.oldest])
+		p.flows.recent.prefetchNext()
 	default:
 		p.flows.uplink.PrefetchFlow()
-		memory.PrefetchBytes(p.flows.recent.ring[p.flows.recent.oldest].packet.Bytes)
+		p.flows.recent.prefetchRoom()
 	}
 }
 
@@ -68,9 +104,9 @@ func (p *phone) prefetchWhole() {
 // Prefetch starts to bring a phone into the cache.
 func (b *Beam) Prefetch(i Index) { memory.PrefetchAll(b.phones[i]) }
 
-func (p *phone) prefetchFrom(offset uintptr) {
-	memory.PrefetchPart(p, offset, hotBytes)
-	memory.PrefetchPart(p, transferAt, transferAt+transferHotBytes)
+func (p *phone) prefetchRest() {
+	memory.PrefetchPart(p, sentEnd, hotBytes)
+	memory.PrefetchPart(p, legsAt, transferAt+transferHotBytes)
 }
 
 func (p *phone) prefetchFlows(size uintptr) {
@@ -119,22 +155,41 @@ func (b *Beam) receiver(id session.ID) *phone {
 }
 
 func (b *Beam) prefetchReceiver(p *phone, link int) {
+	switch {
+	case link == 0:
+		memory.PrefetchPart(p, guardsAt, heardEnd)
+		return
+	case !p.inInterval:
+		b.prefetchAnyReceiver(p, link-1)
+	case link == 1:
+		radio.PrefetchCipher(p.cipher.Packets)
+		memory.PrefetchPart(p.flows, 0, tookEnd)
+		p.prefetchGuards()
+	case link == 2:
+		memory.Prefetch(p.flows.interval.source, unsafe.Offsetof(source{}.address))
+	}
+	if link <= alsoLinks {
+		b.alsoFetch(p.index, link-1)
+	}
+}
+
+func (p *phone) prefetchGuards() {
+	for i := 0; p.takesData && i < len(p.streams.inUse); i++ {
+		p.streams.inUse[i].records.Prefetch()
+	}
+}
+
+func (b *Beam) prefetchAnyReceiver(p *phone, link int) {
 	if b.relay != nil {
 		p.prefetchBooks(link)
 	}
 	switch link {
 	case 0:
-		p.prefetchFrom(0)
+		p.prefetchRest()
 		memory.PrefetchPart(p, arrivedAt, arrivedAt+1)
-		return
 	case 1:
 		p.prefetchFlows(heardBytes)
-		if p.flows != nil {
-			memory.PrefetchPart(p.flows, ackedAt, ackedEnd)
-		}
-		for i := 0; p.takesData && i < len(p.streams.inUse); i++ {
-			p.streams.inUse[i].records.Prefetch()
-		}
+		p.prefetchGuards()
 	case 2:
 		p.prefetchSourceList()
 		if len(p.wallet.flowAccounts) > 0 { // for the acknowledgements that ride on voice
@@ -144,7 +199,6 @@ func (b *Beam) prefetchReceiver(p *phone, link int) {
 	case 3:
 		p.prefetchSources()
 	}
-	b.alsoFetch(p.index, link-1)
 }
 
 func (p *phone) prefetchSourceList() {

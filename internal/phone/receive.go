@@ -85,15 +85,15 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 	case *radio.LateCounted:
 		b.countedLate(from, m)
 	case *radio.Ping:
-		b.bySession.Get(m.Session).pinged(from.Core(), m)
+		b.withSession(m.Session).pinged(from.Core(), m)
 	case *radio.Page:
-		b.bySession.Get(m.Session).paged(from, m)
+		b.withSession(m.Session).paged(from, m)
 	case *radio.Offer:
-		b.bySession.Get(m.Grant.ID).offered(from, m)
+		b.withSession(m.Grant.ID).offered(from, m)
 	case *radio.Refusal:
 		p := b.byTransaction[m.Transaction]
 		if p == nil {
-			p = b.bySession.Get(m.Session)
+			p = b.withSession(m.Session)
 		}
 		switch {
 		case !p.heeds(from) || p.state == detaching:
@@ -113,7 +113,14 @@ func (b *Beam) clear(from session.NodeID, message wire.Coder) {
 // sealed fences and opens a record, and reports whether it is authentic and fresh.
 func (p *phone) sealed(r *radio.Reader) bool {
 	from := Stamp{r.Node, r.Epoch, r.Version}
-	if p.staged() || r.Kind == radio.KindPacket && p.relayed != nil && p.wallet.final { // an Ack in a packet would change counts that are being saved for the last time
+	if p.inInterval && r.Kind == radio.KindPacket && r.Epoch == p.epoch && r.Version == p.version && r.Node.Core() == p.node.Core() {
+		body, ok := r.OpenWith(p.cipher.Packets)
+		if ok = ok && p.isFresh(r); ok && !p.takeInInterval(from, r.Hears, body) {
+			p.endInterval().takeRecord(r, body, nil, false)
+		}
+		return ok
+	}
+	if p.endInterval(); p.staged() || r.Kind == radio.KindPacket && p.relayed != nil && p.wallet.final { // an Ack in a packet would change counts that are being saved for the last time
 		return false
 	}
 	if r.Kind != radio.KindPacket {
@@ -153,20 +160,28 @@ func (p *phone) sealed(r *radio.Reader) bool {
 		p.setEpoch(r.Epoch, cipher)
 		p.pass = radio.Pass{}
 	}
+	if !p.isFresh(r) {
+		return false
+	}
+	p.takeRecord(r, body, signal, later)
+	return true
+}
+
+// isFresh notes the counter of an authentic record, and reports whether that is new.
+func (p *phone) isFresh(r *radio.Reader) bool {
 	guard := p.streams.of(r.Node, r.Stream)
 	if !guard.records.Fresh(r.Counter) {
-		p.emit(Event{Kind: Stale, Stamp: from})
+		p.endInterval().emit(Event{Kind: Stale, Stamp: Stamp{r.Node, r.Epoch, r.Version}})
 		return false
 	}
 	if p.takesData {
 		guard.records.Widen()
 	}
-	p.takeRecord(r, body, signal, later, guard)
 	return true
 }
 
 // takeRecord acts on a record that is authentic and fresh. signal is nil for a packet.
-func (p *phone) takeRecord(r *radio.Reader, body []byte, signal wire.Coder, newEpoch bool, guard *replayGuard) {
+func (p *phone) takeRecord(r *radio.Reader, body []byte, signal wire.Coder, newEpoch bool) {
 	from := Stamp{r.Node, r.Epoch, r.Version}
 	if r.Version < p.version && !flaw.On(flaw.ProfileFeed) {
 		return // from a replica that lags

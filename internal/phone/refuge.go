@@ -13,7 +13,7 @@ import (
 // SetRefuge gives a relayed phone a core to turn to if its own fails, in place of any other. Zero is none.
 // It keeps its edge's own core, which is its first beacon, and any that it is using.
 func (b *Beam) SetRefuge(i Index, refuge session.CoreID) {
-	p := b.phones[i]
+	p := b.phone(i)
 	p.beacons = p.beacons[:1]
 	p.addCover(refuge)
 	p.addCover(p.node.Core())
@@ -36,7 +36,7 @@ func (p *phone) mayTurnTo(core session.CoreID) bool {
 // IsFleeing reports whether a call has lately set out for a refuge. A handover would add its gap to that silence.
 // It is also true while a phone that reselects awaits its secret, since the home could take that request after the target's.
 func (b *Beam) IsFleeing(now mono.Time, i Index) bool {
-	p := b.phones[i]
+	p := b.phone(i)
 	return p.node.Core() != p.beacons[0].Core && p.inCall(now) && now.Sub(p.leftAt) < dropsAfter || p.reselects() && p.relayed.request != 0
 }
 

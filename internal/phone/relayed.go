@@ -30,6 +30,8 @@ type Relay interface {
 	Waiting(p Index)
 	// Outdated says that a phone needs a new checkpoint, before anything more is sent. It may call Checkpoint.
 	Outdated(p Index)
+	// Tallied is given each step of a phone's interval, which a successor needs with the books before it.
+	Tallied(p Index, s Step)
 	// Forward is given each downlink record's body that comes for a frozen phone. It is valid only during the call.
 	Forward(p Index, body []byte)
 }
@@ -99,7 +101,7 @@ func (b *Beam) place(p *phone, core session.CoreID) {
 
 // Remove switches a relayed phone off, and frees its index.
 func (b *Beam) Remove(i Index) {
-	p := b.phones[i]
+	p := b.phone(i)
 	b.SwitchOff(i)
 	if b.byLateSession[p.late.session] == p {
 		delete(b.byLateSession, p.late.session)
@@ -119,7 +121,7 @@ type Standing struct {
 
 // Standing returns a phone's.
 func (b *Beam) Standing(i Index) Standing {
-	p := b.phones[i]
+	p := b.phone(i)
 	return Standing{session.Ref{ID: p.id, Epoch: p.epoch}, p.version, p.address, p.wallet.profile.Service, p.barred, p.noCredit}
 }
 
@@ -166,7 +168,7 @@ func (b *Beam) Resync(now mono.Time, i Index, auts [14]byte) {
 // Authenticated takes the keys of an attach, and returns its phone. It reports false for a repeat, or if there is no such attach.
 func (b *Beam) Authenticated(now mono.Time, m *peer.Authenticated) (Index, bool) {
 	b.advance(now)
-	p := b.bySession.Get(m.Session)
+	p := b.withSession(m.Session)
 	if p == nil || p.relayed == nil || p.state != responding || p.relayed.nextSecret != (session.RootKey{}) {
 		return 0, false
 	}
@@ -255,7 +257,7 @@ func (p *phone) awaitsSecret(from session.NodeID, m *radio.Offer) bool {
 // TakeSecret takes the home's answer to a request. creditIsSafe says that it came as a peer.RescueSecret.
 func (b *Beam) TakeSecret(now mono.Time, m *peer.Secret, creditIsSafe bool) {
 	b.advance(now)
-	p := b.bySession.Get(m.Grant.ID)
+	p := b.withSession(m.Grant.ID)
 	if p == nil || p.relayed == nil || m.Number == 0 || m.Number != p.relayed.request {
 		return
 	}

@@ -20,9 +20,9 @@ type replayGuard struct {
 // replayGuards has a guard for each stream heard in this epoch. A recording of a
 // replica's earlier incarnation, or another replica, must not make the phone forget one.
 type replayGuards struct {
-	inUse     [3]replayGuard // by replica; more than three share
 	displaced []replayGuard
-	midway    bool // the epoch began under the edge's last process
+	midway    bool           // the epoch began under the edge's last process
+	inUse     [3]replayGuard // by replica; more than three share
 }
 
 // of returns the guard of an authentic stream.

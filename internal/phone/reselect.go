@@ -38,7 +38,7 @@ func (p *phone) askedCore() session.CoreID {
 }
 
 // ServingCore returns the core that last served a phone.
-func (b *Beam) ServingCore(i Index) session.CoreID { return b.phones[i].servedBy.Core() }
+func (b *Beam) ServingCore(i Index) session.CoreID { return b.phone(i).servedBy.Core() }
 
 // Reselect has a relayed phone move to the shard that a core would give its session, if it is free to.
 func (b *Beam) Reselect(now mono.Time, i Index, core session.CoreID) { b.at(now, i).reselect(core) }

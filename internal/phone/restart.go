@@ -22,6 +22,7 @@ type Remains struct {
 	State   []byte
 	TakenAt mono.Time
 	Books   []byte // or nil
+	Steps   []Step // that have followed those
 	Frozen  bool   // another edge may have gone on from its last state
 	Reopen  Reopen
 }
@@ -48,6 +49,7 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID) (Index,
 	p.keepLateKey()
 	p.skipUplink()
 	if books, sound := readBooks(from.Books); sound && !flaw.On(flaw.EdgeBooks) {
+		books.replay(from.Steps)
 		p.inheritBorrowed(books.borrowed)
 		p.catchUp(&books)
 		p.inheritUnproven(books.rises, from.Reopen)

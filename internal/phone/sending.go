@@ -11,21 +11,32 @@ func (p *phone) maySend(to *flow.Flow, class frame.Class, ip session.Packet, e s
 	if e != session.Charged {
 		return p.maySendExempt(to, class, len(ip), e)
 	}
-	bytes, pace := len(ip), p.flows.pace
+	pace := p.flows.pace
 	if !p.flows.pace.Allows(p.now, &p.wallet.profile.Service, class, ip) {
 		return false
 	}
-	if !p.wallet.pay(p, to, class, bytes) {
+	if !p.payFor(to, class, len(ip)) {
 		p.flows.pace = pace // what is not sent uses none of the plan's rate
+		return false
+	}
+	return true
+}
+
+func (p *phone) payFor(to *flow.Flow, class frame.Class, bytes int) bool {
+	if !p.wallet.pay(p, to, class, bytes) {
 		return false
 	}
 	if p.wallet.profile.Prepaid {
 		p.noteBooks()
 	}
 	if to.To.Phone() {
-		p.usage.count(p, &p.flows.sentToPhones, session.Count{Account: session.Account{Session: p.id}, Kind: session.SentToPhones, Receiver: uint64(p.branch())}, bytes)
+		p.usage.count(p, &p.flows.sentToPhones, p.sentToPhonesCount(), bytes)
 	}
 	return true
+}
+
+func (p *phone) sentToPhonesCount() session.Count {
+	return session.Count{Account: session.Account{Session: p.id}, Kind: session.SentToPhones, Receiver: uint64(p.branch())}
 }
 
 // planTakesForVoice judges a marked packet, under a plan that has its own say in what voice is.

@@ -78,7 +78,7 @@ func (w *wallet) spentOrOpen() uint64 { return w.spent() + w.open }
 func (w *wallet) stopsAtBalance() bool { return w.profile.Prepaid && !w.profile.Grace }
 
 // ReserveSlice precedes a Snapshot. It gives the source half of the credit that is left.
-func (b *Beam) ReserveSlice(i Index) { b.phones[i].wallet.setCeiling() }
+func (b *Beam) ReserveSlice(i Index) { b.phone(i).wallet.setCeiling() }
 
 func (w *wallet) setCeiling() {
 	w.slice.ceiling = session.Spend{}
@@ -90,13 +90,13 @@ func (w *wallet) setCeiling() {
 
 // WithinSlice reports whether a target may still go on from the snapshot. Under a balance that has been set since, the slice is empty.
 func (b *Beam) WithinSlice(i Index) bool {
-	w := &b.phones[i].wallet
+	w := &b.phone(i).wallet
 	return !w.stopsAtBalance() || w.spentOrOpen() <= w.slice.ceiling.Under(w.profile.CreditVersion)
 }
 
 // SpentOrOpen returns the most that a source's phone has spent, for SourceSpent.
 func (b *Beam) SpentOrOpen(i Index) session.Spend {
-	w := &b.phones[i].wallet
+	w := &b.phone(i).wallet
 	return session.Spend{CreditVersion: w.profile.CreditVersion, Bytes: w.spentOrOpen()}
 }
 

@@ -52,24 +52,12 @@ func (p *phone) incarnation() frame.Incarnation { return frame.PhoneIncarnation(
 // sourceOf returns the flow that a packet belongs to, which it begins if it may. It returns nil if the phone must not take the packet.
 // Call keepSources before the flow is changed.
 func (p *phone) sourceOf(origin *frame.Origin, packet *frame.Packet) *source {
-	var own *source
 	f := p.active()
-	known := senders{flows: f.sources.fromGateways}
-	if origin.Phone() {
-		known = f.sources.byAddress[packet.Source]
-	}
-	for _, s := range known.flows {
-		switch {
-		case s.Origin == origin.ID && s.Receiver == packet.Receiver:
-			own = s
-		case origin.Phone() && s.Fences(origin):
-			return nil
-		}
-	}
+	own, fenced := f.sources.find(origin, packet.Source, packet.Receiver)
 	switch {
-	case own != nil:
+	case own != nil || fenced:
 		return own
-	case origin.Phone() && origin.ID <= known.forgotten:
+	case origin.Phone() && origin.ID <= f.sources.byAddress[packet.Source].forgotten:
 		return nil
 	case !f.sources.lives.Begins(packet.Receiver, p.incarnation()):
 		p.sendNote(packet.Source, 0, false, &frame.Use{Ask: frame.Ask{Instead: packet.Receiver}, To: p.incarnation()})
@@ -88,6 +76,23 @@ func (p *phone) sourceOf(origin *frame.Origin, packet *frame.Packet) *source {
 		p.relayed.sourcesDirty = true
 	}
 	return own
+}
+
+// find returns an origin's flow to a receiver. That is nil if it has not begun, or another from the same address fences it.
+func (ss *sources) find(origin *frame.Origin, from session.Address, receiver frame.Incarnation) (own *source, fenced bool) {
+	known := ss.fromGateways
+	if origin.Phone() {
+		known = ss.byAddress[from].flows
+	}
+	for _, s := range known {
+		switch {
+		case s.Origin == origin.ID && s.Receiver == receiver:
+			own = s
+		case origin.Phone() && s.Fences(origin):
+			return nil, true
+		}
+	}
+	return own, false
 }
 
 // begin adds a flow, and forgets those that it may.

@@ -182,6 +182,15 @@ func (sf *strangerFilter) welcomes(host filterHost, origin *frame.Origin, packet
 	return turnedAway
 }
 
+// isTalkingTo reports whether plain voice with a far end would change nothing in the filter, and be paid for. It counts as a use of that one.
+func (sf *strangerFilter) isTalkingTo(now mono.Time, far session.Address, to frame.Incarnation, from *frame.Origin) bool {
+	if !to.Phone() {
+		return !from.Phone() && sf.hosts.answered(now, flow.HostSender(far))
+	}
+	a := sf.phones.at(now, far)
+	return from.Phone() && a.answered == to && a.session == from.ID && a.shunnedAt == 0 && sf.settle(a, from.ID)
+}
+
 // turnAway asks the replicas that carry a packet to send no more from its sender.
 func (sf *strangerFilter) turnAway(host filterHost, s *stranger, origin *frame.Origin, packet *frame.Packet) {
 	now := host.clock()

@@ -72,7 +72,7 @@ func (p *phone) textDelivered(from session.NodeID, m *text.Delivery) {
 
 // Letters returns the texts and reports that have come, oldest first. They are valid until the next call of the Beam, and stay until Keep.
 func (b *Beam) Letters(i Index) []text.Letter {
-	if t := b.phones[i].texts; t != nil {
+	if t := b.phone(i).texts; t != nil {
 		return t.letters
 	}
 	return nil
@@ -148,7 +148,7 @@ func (p *phone) signalInTurn(try uint8, m wire.Coder) bool {
 
 // TakenOf returns how many of a letter's SMS its home knows the UE to have acknowledged.
 func (b *Beam) TakenOf(i Index, number uint64) uint8 {
-	if t := b.phones[i].texts; t != nil && t.partial.Number == number {
+	if t := b.phone(i).texts; t != nil && t.partial.Number == number {
 		return t.partial.Taken
 	}
 	return 0
@@ -175,7 +175,7 @@ func (b *Beam) DropStaleLetters(now mono.Time, i Index) bool {
 
 // TextMemory returns what a phone that is about to be switched off should store.
 func (b *Beam) TextMemory(i Index) text.Memory {
-	m := b.phones[i].texting().Memory
+	m := b.phone(i).texting().Memory
 	m.Parts = slices.Clone(m.Parts)
 	return m
 }
@@ -183,5 +183,5 @@ func (b *Beam) TextMemory(i Index) text.Memory {
 // Recall gives a new phone its memory. No two phones may be given the same, or the home would take the second's texts for repeats.
 func (b *Beam) Recall(i Index, m text.Memory) {
 	m.Parts = slices.Clone(m.Parts)
-	b.phones[i].texting().Memory = m
+	b.phone(i).texting().Memory = m
 }

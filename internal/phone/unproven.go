@@ -63,9 +63,10 @@ func (b *Beam) DoubtPath(now mono.Time, path *Path, inDoubt bool) {
 		return
 	}
 	path.InDoubt = inDoubt
+	b.advance(now)
 	for _, p := range b.phones {
-		if p.relayed != nil && slices.ContainsFunc(p.relayed.unproven.rises, func(r rise) bool { return r.path == path }) {
-			b.at(now, p.index).outdate()
+		if p.endInterval(); p.relayed != nil && slices.ContainsFunc(p.relayed.unproven.rises, func(r rise) bool { return r.path == path }) {
+			p.outdate()
 		}
 	}
 }
@@ -93,30 +94,32 @@ func (p *phone) appendWithout(omitted func(rise) bool, buf []byte, appendTo func
 }
 
 // SetPath says to which gNB a relayed phone's downlink goes from now on.
-func (b *Beam) SetPath(i Index, path *Path) { b.phones[i].relayed.unproven.path = path }
+func (b *Beam) SetPath(i Index, path *Path) { b.phone(i).relayed.unproven.path = path }
 
-// noteUnproven follows the counting of a packet.
-func (p *phone) noteUnproven(n *count, bytes int) {
-	if p.relayed == nil {
-		return
+// presentRound appends the rise of a packet that has just been delivered, for any count, unless that needs no proof.
+func (p *phone) presentRound(room []rise, bytes int) []rise {
+	if p.relayed == nil || p.relayed.unproven.path == nil || !p.relayed.unproven.path.Answers {
+		return room
 	}
-	u := &p.relayed.unproven
-	if u.path == nil || !u.path.Answers {
-		return
-	}
-	u.rises = slices.DeleteFunc(u.rises, rise.proven)
-	next := rise{n, u.path, u.path.Asked + 1, uint64(bytes)}
-	for i := range u.rises {
-		if r := &u.rises[i]; r.count == n && r.path == next.path && r.round == next.round {
-			r.bytes += next.bytes
-			return
+	path := p.relayed.unproven.path
+	return append(room, rise{path: path, round: path.Asked + 1, bytes: uint64(bytes)})
+}
+
+// noteUnproven follows the counting of packets.
+func (p *phone) noteUnproven(n *count, proofs []rise) {
+	for _, next := range proofs {
+		u := &p.relayed.unproven
+		u.rises, next.count = slices.DeleteFunc(u.rises, rise.proven), n
+		if at := slices.IndexFunc(u.rises, func(r rise) bool { return r.count == n && r.path == next.path && r.round == next.round }); at >= 0 {
+			u.rises[at].bytes += next.bytes
+		} else {
+			u.rises = append(u.rises, next)
 		}
 	}
-	u.rises = append(u.rises, next)
 }
 
 // HasUnproven reports whether a relayed phone has counted bytes that its gNB has yet to answer for.
-func (b *Beam) HasUnproven(i Index) bool { return b.phones[i].hasUnproven() }
+func (b *Beam) HasUnproven(i Index) bool { return b.phone(i).hasUnproven() }
 
 // AwaitsProof is HasUnproven for a phone whose counts are about to be final. It first writes off the bytes that are in doubt.
 func (b *Beam) AwaitsProof(now mono.Time, i Index) bool {
@@ -251,9 +254,6 @@ func (p *phone) writeOffParts(lostOf func(rise) uint64) {
 	p.outdate() // books can only raise a checkpoint's counts
 }
 
-// DeliveryIsPaid reports whether a relayed phone pays for the packet that the Observer is being given.
-func (b *Beam) DeliveryIsPaid() bool { return b.unwritten.packets[0].paid }
-
 // Undelivered is a packet that a relayed phone has counted, and its edge never sent.
 type Undelivered struct {
 	From  session.Address
@@ -264,7 +264,7 @@ type Undelivered struct {
 // TakeBack takes such a packet off the counts and the spend of a phone that has just been restored. It was among the last that
 // the phone took, so it is in the latest counts, and nobody has been told of it.
 func (b *Beam) TakeBack(i Index, packet Undelivered) {
-	p := b.phones[i]
+	p := b.phone(i)
 	if n := p.flows.received; packet.Paid && n.reading() >= packet.Bytes {
 		p.takeBack(n, packet.Bytes)
 	}

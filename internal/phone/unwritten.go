@@ -38,8 +38,12 @@ func (u *unwritten) continues(p *phone, origin *frame.Origin, packet *frame.Pack
 	return same && p.wallet.covers(u.bytes+uint64(packet.Size))
 }
 
-// deliver gives a packet to the Observer, and counts it once that has written it. Voice does not wait.
+// deliver gives a packet to the Observer, and counts it once that has written it. Voice does not wait, unless it is tallied.
 func (p *phone) deliver(from Stamp, s *source, origin *frame.Origin, packet *frame.Packet, ip []byte, paid bool) {
+	if p.inInterval {
+		p.observer.Packet(p.now, p.index, from, origin.Epoch, ip)
+		return
+	}
 	u := &p.unwritten
 	u.add(p, s, origin, packet, paid)
 	if p.cfg.Write == nil && p.relayed == nil {
@@ -72,11 +76,12 @@ func (u *unwritten) count(taken []bool) {
 	packets, paid := u.packets, false
 	u.packets, u.bytes = u.packets[:0], 0
 	for i, d := range packets {
+		proofs := u.phone.presentRound(make([]rise, 0, 1), d.bytes)
 		if taken[i] && u.origin.Phone() {
-			u.phone.countReceipt(u.source, &u.origin, d.bytes)
+			u.phone.countReceipt(u.source, &u.origin, d.bytes, proofs)
 		}
 		if taken[i] && d.paid {
-			u.phone.countDownlink(u.class, d.bytes)
+			u.phone.countDownlink(u.class, 1, d.bytes, proofs)
 			paid = true
 		}
 	}

@@ -140,10 +140,25 @@ func (u *usageReporter) raise(host usageHost, c **count, reading session.Count) 
 	u.reportBy(host, host.clock().Add(host.reportPatience()))
 }
 
-// noteDownlink notes a packet that the next report will count.
-func (u *usageReporter) noteDownlink(class frame.Class, bytes int) {
+// noteDownlink notes packets that the next report will count.
+func (u *usageReporter) noteDownlink(class frame.Class, packets, bytes int) {
 	u.unreported.bytes += uint32(bytes)
-	u.unreported.packets[class]++
+	u.unreported.packets[class] += uint16(packets)
+}
+
+// quiet is how much voice can be taken with no report becoming due for it.
+type quiet struct {
+	frames uint8
+	until  mono.Time
+}
+
+// quietFor is the reverse of downlinkIsDue, for frames of so many bytes in all.
+func (u *usageReporter) quietFor(bytes uint32) quiet {
+	taken := &u.unreported
+	if taken.bytes+bytes >= reportAfterBytes || taken.packets[frame.Data] >= 2 || taken.packets[frame.Voice] >= reportAfterFrames {
+		return quiet{}
+	}
+	return quiet{uint8(reportAfterFrames - 1 - taken.packets[frame.Voice]), u.reportedAt.Add(2 * reportAfter)}
 }
 
 // downlinkIsDue reports whether the phone has taken enough since its last report to send another.

@@ -90,7 +90,7 @@ func (b *Beam) Verdict(now mono.Time, i Index, hurry bool) (v Verdict, final boo
 
 // VerdictSoFar ends the verdict on a phone's last state at once. It calls the bytes that are still unproven lost.
 func (b *Beam) VerdictSoFar(i Index) (v Verdict) {
-	p := b.phones[i]
+	p := b.phone(i)
 	u := &p.relayed.unproven
 	if len(u.lent) > 0 {
 		u.noteLost(rise.open)
@@ -136,7 +136,7 @@ func (p *phone) borrowAgain(borrowed []rise, earlier *count) {
 }
 
 // AwaitsVerdict reports whether a phone has come with unproven bytes, and has yet to be given TakeVerdict or DoubtVerdict.
-func (b *Beam) AwaitsVerdict(i Index) bool { return b.phones[i].awaitsVerdict() }
+func (b *Beam) AwaitsVerdict(i Index) bool { return b.phone(i).awaitsVerdict() }
 
 func (p *phone) awaitsVerdict() bool {
 	return p.relayed != nil && p.relayed.unproven.source != nil && !p.relayed.unproven.source.InDoubt

@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"math"
 	"time"
 
 	"baton/internal/base/mono"
@@ -73,6 +74,19 @@ func (w *wallet) left() uint64 {
 
 // covers reports whether so many more bytes would fit. It changes nothing.
 func (w *wallet) covers(bytes uint64) bool { return !w.profile.Prepaid || w.open+bytes <= w.left() }
+
+// carefreeBytes returns how much may be sent, and as much received, before the end of the credit comes into sight.
+func (w *wallet) carefreeBytes() uint64 {
+	switch {
+	case w.refusesAll():
+		return 0
+	case !w.profile.Prepaid:
+		return math.MaxUint64
+	case w.dry() || w.slice.reserved > 0 || w.told > w.spentOrOpen() || w.credit.Spent.CreditVersion != w.profile.CreditVersion:
+		return 0
+	}
+	return (w.left() - min(w.left(), 2*w.open+crumbs)) / 3 // see hurried
+}
 
 // refusesAll reports whether the wallet is final, or has just refused a packet.
 func (w *wallet) refusesAll() bool { return w.final || w.shortAt != 0 }
@@ -168,9 +182,11 @@ func (w *wallet) balance(host walletHost) {
 	}
 }
 
-// outOfCredit reports whether the credit has ended, but for the crumbs that may come back at the very end.
+// crumbs is the credit that may come back at the very end.
+const crumbs = 4 * session.MTU
+
+// outOfCredit reports whether the credit has ended, but for crumbs.
 func (w *wallet) outOfCredit() bool {
-	const crumbs = 4 * session.MTU
 	if w.profile.Grace { // its home is about to slow it
 		return false
 	}

@@ -15,7 +15,7 @@ import (
 // A downlink packet is billed only if it is sent on N3, even if the process is killed at any instruction:
 //
 //  1. Deliver queues it, with the label of Delivery.
-//  2. KeepBooks puts its count in the records, and the turn is committed.
+//  2. KeepChanges puts its count in the records, or its step in the journal, and the turn is committed.
 //  3. Only then is it sent, or does any core hear of the count.
 //
 // A successor does not send what was still queued, since the gNB may have dropped the tunnel by then. If such a packet's turn
@@ -35,10 +35,11 @@ const (
 func (p *Proxy) deliverCounted(now mono.Time, i phone.Index, ip session.Packet) {
 	u := p.ues[i].id
 	p.delivering = udp.Label{uint64(len(ip))<<bytesShift | u.serial(), uint64(ip.Source()) << fromShift}
-	if !p.beam.DeliveryIsPaid() {
+	network, paid := p.beam.Delivery(i, ip)
+	if !paid {
 		p.delivering[0] |= unpaidLabel
 	}
-	p.deliver(now, u, p.beam.NetworkOf(i, ip), ip)
+	p.deliver(now, u, network, ip)
 	p.delivering = udp.Label{}
 }
 
@@ -56,9 +57,7 @@ func AppendDelivery(list []byte, label udp.Label) []byte {
 }
 
 // KeepBooks keeps the counts of all that has been given to Deliver. EndTurn does so too, but by then they have left the cache.
-func (p *Proxy) KeepBooks() {
-	p.beam.TakeBooks(func(i phone.Index, books []byte) { p.records.Put(records.Counters, p.ues[i].id.serial(), books) })
-}
+func (p *Proxy) KeepBooks() { p.beam.TakeBooks(p.keepBooks) }
 
 // unsent is a UE's downlink packets that an earlier process had counted, and still had queued for N3.
 type unsent []phone.Undelivered

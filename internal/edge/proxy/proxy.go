@@ -13,6 +13,7 @@
 //	restart.go    what the edge's successor goes on from, and restore.go how
 //	resumemoves.go  how it goes on with handovers
 //	books.go      how a packet and its count stay together through a kill
+//	journal.go    what is kept of each frame of a call
 //
 // A Proxy is a pure state machine for one goroutine. It owns the mesh and the radio, which share the edge's one socket.
 package proxy
@@ -64,24 +65,25 @@ const (
 
 // ue is what the proxy keeps beside a UE's phone.
 type ue struct {
-	id         UE
-	phase      phase
-	held       bool       // it has a heldRecord
-	touched    bool       // its ownRecord is out of date
-	session    session.ID // of its latest checkpoint
-	imsi       session.IMSI
-	attached   bool           // the edge has been told so
-	refusal    session.Cause  // the latest
-	deadline   mono.Time      // of its phase or its departure, or zero
-	closeBy    mono.Time      // if it is closing
-	checkAt    mono.Time      // see checkWithHome
-	standby    attempt        // zero unless another edge is sent its checkpoints
-	data       []byte         // see Remember
-	standsBy   bool           // the standby edge has been sent a checkpoint
-	owedTo     session.NodeID // the standby edge for which its next checkpoint waits, or zero
-	onceProven func()         // see afterProof
-	verdicts   verdicts
-	refuge     refuge
+	id          UE
+	phase       phase
+	held        bool       // it has a heldRecord
+	touched     bool       // its ownRecord is out of date
+	session     session.ID // of its latest checkpoint
+	imsi        session.IMSI
+	attached    bool           // the edge has been told so
+	refusal     session.Cause  // the latest
+	deadline    mono.Time      // of its phase or its departure, or zero
+	closeBy     mono.Time      // if it is closing
+	checkAt     mono.Time      // see checkWithHome
+	standby     attempt        // zero unless another edge is sent its checkpoints
+	data        []byte         // see Remember
+	standsBy    bool           // the standby edge has been sent a checkpoint
+	owedTo      session.NodeID // the standby edge for which its next checkpoint waits, or zero
+	onceProven  func()         // see afterProof
+	journalFrom uint64         // see reader
+	verdicts    verdicts
+	refuge      refuge
 	departure
 	arrival *arrival // nil unless it has come from another edge, and that may have more to say
 }
@@ -109,6 +111,7 @@ type Proxy struct {
 	warmAt        mono.Time
 	uptime        uptime
 	remains       remains
+	journal       journal
 	touched       []*ue
 	records       *records.Store
 	reopen        phone.Reopen
@@ -284,6 +287,7 @@ func (p *Proxy) addAs(serial uint32, i phone.Index, ph phase) *ue {
 func (p *Proxy) remove(u *ue) {
 	delete(p.awaitingVerdicts, u.verdicts.dueFrom)
 	p.wipe(u.id.serial())
+	u.journalFrom = noReader
 	p.beam.Remove(u.id.index())
 	p.ues[u.id.index()] = nil
 }

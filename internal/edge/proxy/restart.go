@@ -132,6 +132,7 @@ func (p *Proxy) EndTurn() {
 func (p *Proxy) KeepChanges() {
 	p.keepTouched()
 	p.KeepBooks()
+	p.keepJournal()
 }
 
 // heldRecord is the downlink for which a UE is being paged. Later packets are not recorded, and are lost like those on their way.

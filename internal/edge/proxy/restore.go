@@ -65,6 +65,7 @@ type remains struct {
 // KeepUEsIn gives a new Proxy its records, before any UE, and returns how many UEs an earlier process has left there to be served.
 func (p *Proxy) KeepUEsIn(now mono.Time, s *records.Store, heir Heir) (served int) {
 	p.now, p.startedAt, p.records = now, now, s
+	p.journal.resume(s)
 	p.restoreChannels()
 	p.resumeChannels()
 	r, all := &p.remains, make([]left, 0, s.Len(records.ProxyUE))
@@ -276,8 +277,9 @@ func (p *Proxy) restorePhone(l *left, own *ownRecord) *ue {
 		return nil
 	}
 	p.clearWayFor(l.session)
+	books, steps := p.booksOf(l.serial)
 	i, err := p.beam.Restore(p.now, phone.Remains{
-		State: r.state, TakenAt: min(p.records.Clock().Recall(r.takenAt), p.now), Books: p.records.Get(records.Counters, uint64(l.serial)),
+		State: r.state, TakenAt: min(p.records.Clock().Recall(r.takenAt), p.now), Books: books, Steps: steps,
 		Frozen: len(own.lent) > 0 || own.frozen, Reopen: p.reopen,
 	}, p.core)
 	if err != nil {

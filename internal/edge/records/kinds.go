@@ -11,8 +11,9 @@ const (
 	// The proxy's, by the serial number of a UE.
 	Checkpoint Kind = 1 + iota // of its phone
 	ProxyUE                    // what the proxy and the edge know of it
-	Counters                   // its usage counters, which change with each packet
+	Counters                   // its usage counters, which change with each packet of data
 	Unsent                     // its packets that an earlier process counted, and may not have sent
+	Journal                    // a turn's changes to calls' counters, by the number of the first
 )
 
 // A pair's are from 8.

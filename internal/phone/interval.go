@@ -1,0 +1,309 @@
+package phone
+
+import (
+	"math"
+
+	"baton/internal/base/mono"
+	"baton/internal/dataplane/flow"
+	"baton/internal/model/session"
+	"baton/internal/protocol/frame"
+)
+
+// Nearly every frame of a call is like the one before it. So a phone decides once for an interval, of half a second at most, that its call
+// may go on: the plan, the credit, the far end, the flows and the legs. A frame that fits the interval is numbered, sealed and
+// delivered as any other, but is only tallied. The wallet and the counts are given the sums when the interval ends.
+//
+// Anything else that happens to the phone ends its interval first: a timer, a signal, a call of the Beam, a packet that does not fit.
+// So no other code ever sees a frame that is tallied and not counted, and no decision outlives what it rests on.
+// Intervals begin when an edge stores a phone's books, and it then stores only each frame's step: see tally.go.
+
+const (
+	// An interval takes at most mostRoom bytes each way. With credit for less than leastRoom it is not worth beginning.
+	mostRoom, leastRoom = 12 << 10, 512
+	// openRounds is how many Echo Requests a gNB may be behind.
+	openRounds = 6
+)
+
+// interval is a call's flat record.
+type interval struct {
+	// The last frame of the downlink that was counted by itself says which call this is.
+	source *source
+	origin uint64
+	epoch  session.Epoch   // under which a phone's frames are carried,
+	credit session.Version // and paid
+	far    session.Address
+	tagged bool
+	wanted bool // frames have come since the last interval began
+
+	network session.Network
+	down    session.ReplicaSet // as when its legs were chosen
+	narrow  bool               // see keepsToOneReplica
+	watches bool               // it has another core to flee to
+	keepsUp bool               // the books show its uplink
+	rating  session.Version
+	endsAt  mono.Time
+	flow    *flow.Flow
+	gateway frame.Incarnation // whose Acks are of that flow, or zero
+	path    *Path
+
+	// A step counts from these.
+	firstNumber            frame.Number
+	firstAcked, firstRound uint64
+
+	room                 uint16
+	framesUp, framesDown uint8 // the most
+	tally                tally
+	unproven             roundBytes
+}
+
+// noteVoice follows a frame of the downlink that was paid for by itself.
+func (iv *interval) noteVoice(s *source, origin *frame.Origin, packet *frame.Packet) {
+	*iv = interval{source: s, origin: origin.ID, epoch: origin.Epoch, credit: origin.Credit, far: packet.Source, tagged: packet.Tagged(), wanted: true}
+}
+
+func (iv *interval) originOf() *frame.Origin {
+	return &frame.Origin{ID: iv.origin, Epoch: iv.epoch, Credit: iv.credit}
+}
+
+// beginInterval begins one if the phone is in a call both ways, and nothing about that needs watching frame by frame.
+func (p *phone) beginInterval() {
+	f := p.flows
+	if f == nil || !f.interval.wanted {
+		return
+	}
+	iv := &f.interval
+	iv.wanted = false
+	if !p.isUndisturbed() || !p.hasSettledLegs() || !p.hasSettledDownlink() || !p.hasSettledUplink() {
+		return
+	}
+	room, reports := min(p.wallet.carefreeBytes(), mostRoom), p.usage.quietFor(mostRoom)
+	iv.endsAt = min(p.now.Add(p.reportPatience()), reports.until)
+	if room < leastRoom || p.now >= iv.endsAt {
+		return
+	}
+	iv.room, iv.framesDown, iv.framesUp = uint16(room), reports.frames, p.framesUntilCheckpoint()
+	iv.tally, iv.unproven = tally{}, roundBytes{}
+	p.reportBy(p.now.Add(p.reportPatience()))
+	p.wallet.closeBy(p, p.now.Add(closeEvery))
+	p.inInterval = true
+}
+
+// isUndisturbed reports whether a call is under way, and neither it nor its phone is in any procedure.
+func (p *phone) isUndisturbed() bool {
+	f, profile := p.flows, &p.wallet.profile
+	stays := p.state == served && p.away == 0 && p.ticket == nil && p.leaveBy == 0 && p.withdrawBy == 0 && !p.frozen() && !p.mayHaveLeft()
+	inContact := p.now >= p.deafUntil && p.probes == probedNone && p.now.Sub(p.arrivedAt) >= dropsAfter && len(p.reportWindow.waiting) == 0
+	allowed := !profile.Barred && profile.Service.Voice && !profile.Service.NarrowsVoice() && p.version == profile.Version && !p.cfg.ForEmergency
+	talks := p.now.Sub(f.voiceAt) <= dropsAfter && p.now.Sub(max(f.voiceAt, f.voiceTakenAt)) <= pausedAfter && !f.standing.InDoubt(p.now) && !p.inSilence()
+	sealed := p.cipher.Packets != nil && p.counter <= math.MaxUint32-lastCounters
+	return stays && inContact && allowed && talks && sealed && f.countedUnder == p.epoch && p.exemptionOf(f.interval.far) == session.Charged
+}
+
+// hasSettledLegs reports whether tendLegs and watchCore have nothing to do while the beacons say what they do now.
+func (p *phone) hasSettledLegs() bool {
+	a, iv := p.monitor.shard(p.node.Shard()), &p.flows.interval
+	iv.down, iv.narrow, iv.watches = a.down, p.keepsToOneReplica(a), p.hasOtherCover()
+	up := a.up(p.now)
+	untroubled := p.shunned == 0 && p.turnAt == 0 && p.flows.strandedAt == 0 && p.now.Sub(max(p.lameAt, p.sentOnAt)) >= recentFor
+	return untroubled && a.listened(p.now) && up != 0 && p.replicas == p.wantedLegs(a, up, iv.narrow)
+}
+
+// hasSettledDownlink reports whether the far end's frames may be taken, and would add to counts that have begun.
+func (p *phone) hasSettledDownlink() bool {
+	f, r, iv := p.flows, p.relayed, &p.flows.interval
+	origin, s := iv.originOf(), iv.source
+	own, fenced := f.sources.find(origin, iv.far, s.Receiver)
+	network, allowed := p.networkOf(iv.tagged, iv.far)
+	iv.network, iv.firstNumber, iv.path = network, s.Highest()[frame.Voice], r.unproven.path
+	if iv.path == nil || iv.path.InDoubt || r.holding.Has(network) || r.sourcesDirty {
+		return false
+	}
+	iv.firstRound = iv.path.Asked
+	counted := f.received != nil && f.received.Same(p.downlinkCount()) && (!origin.Phone() || s.latestReceipt(iv.credit) != nil)
+	return own == s && !fenced && s.Epoch == iv.epoch && allowed && !p.declines && counted
+}
+
+// hasSettledUplink does the same for the frames that answer those.
+func (p *phone) hasSettledUplink() bool {
+	f, iv := p.flows, &p.flows.interval
+	if f.spoke.Far != iv.far {
+		return false
+	}
+	iv.flow = f.uplink.FlowTo(p.now, p.cfg.Topology.PeerOf(iv.far), true)
+	if iv.flow == nil || !f.filter.isTalkingTo(p.now, iv.far, iv.flow.To, iv.originOf()) {
+		return false
+	}
+	o := p.wallet.findFlowAccount(iv.flow.Far, iv.flow.To, p.wallet.profile.Rating())
+	if o == nil || o.flow != iv.flow || o.doubt > 0 || o.unanswered >= patience {
+		return false
+	}
+	iv.rating, iv.firstAcked, iv.keepsUp = o.account.Credit, o.receipt.reading(), p.wallet.profile.Prepaid || iv.flow.To.Phone()
+	if iv.flow.To.Phone() {
+		iv.gateway = 0
+		return f.sentToPhones != nil && f.sentToPhones.Same(p.sentToPhonesCount())
+	}
+	iv.gateway = iv.flow.To
+	return o.receipt != nil
+}
+
+// endInterval counts what a phone has tallied, if it is in an interval. p may be nil.
+func (p *phone) endInterval() *phone {
+	if p != nil && p.inInterval {
+		p.inInterval = false
+		p.countTally()
+	}
+	return p
+}
+
+func (p *phone) countTally() {
+	iv := &p.flows.interval
+	t := iv.tally
+	iv.wanted = t.framesUp > 0 || t.framesDown > 0
+	p.noteBooks()
+	if t.framesUp > 0 {
+		p.payFor(iv.flow, frame.Voice, int(t.bytesUp)) // it fits the interval's room
+		p.noteSent(frame.Voice, int(t.framesUp))
+	}
+	if t.hasAck {
+		o := p.wallet.findFlowAccount(0, iv.gateway, iv.rating)
+		p.wallet.takeAck(p, o, 0, frame.Ack{By: iv.gateway, Credit: iv.rating, Taken: iv.firstAcked + uint64(t.acked)}, 0)
+	}
+	if t.framesDown == 0 {
+		return
+	}
+	proofs := iv.unproven.rises(make([]rise, 0, openRounds), iv.path, iv.firstRound)
+	if origin := iv.originOf(); origin.Phone() {
+		p.countReceipt(iv.source, origin, int(t.bytesDown), proofs)
+	}
+	p.countDownlink(frame.Voice, int(t.framesDown), int(t.bytesDown), proofs)
+}
+
+// isPlainVoice reports whether a marked packet is whole, and with no service: the strangerFilter then goes by its address alone.
+func isPlainVoice(ip session.Packet, down bool) bool {
+	socket, _ := ip.ClientOf(down)
+	return socket == 0 && !ip.FirstFragment() && !ip.LaterFragment()
+}
+
+// tallyUplink takes a packet that is about to be sent into the interval, and reports whether it fits.
+func (p *phone) tallyUplink(ip session.Packet) bool {
+	f := p.flows
+	iv, t := &f.interval, &f.interval.tally
+	if p.now >= iv.endsAt || t.framesUp >= iv.framesUp || int(t.bytesUp)+len(ip) > int(iv.room) {
+		return false
+	}
+	if !ip.Voice() || ip.Destination() != iv.far || !isPlainVoice(ip, false) || !p.isStillUndisturbed() {
+		return false
+	}
+	classifier := f.classifier
+	if classifier.Class(p.now, ip) != frame.Voice {
+		return false
+	}
+	f.classifier = classifier
+	s := stepUp(len(ip))
+	t.add(s)
+	if iv.keepsUp {
+		p.relay.Tallied(p.index, s)
+	}
+	return true
+}
+
+// isStillUndisturbed looks at what can change with no word to the phone: the time, and what its Beam has heard of its core.
+func (p *phone) isStillUndisturbed() bool {
+	f, a := p.flows, p.monitor.shard(p.node.Shard())
+	iv, unheard := &f.interval, p.now.Sub(f.voiceTakenAt)
+	legsStay := a.down == iv.down && a.listened(p.now) && p.keepsToOneReplica(a) == iv.narrow
+	coreAnswers := (p.probeAt == 0 || p.now < p.probeAt) && (!iv.watches || !p.missesCore(p.silentSince(a)))
+	hears := unheard < suspectAfter || unheard < lastingAfter && p.symptom() == session.SymptomNone
+	return legsStay && coreAnswers && hears && p.now.Sub(f.voiceAt) <= dropsAfter
+}
+
+// takeInInterval takes a fresh record's packet, and reports whether that fits the interval. If not, it has changed nothing.
+func (p *phone) takeInInterval(from Stamp, hears bool, body []byte) bool {
+	var (
+		origin frame.Origin
+		packet frame.Packet
+	)
+	if !packet.Parse(origin.Parse(body)) || !p.fitsInterval(&origin, &packet) || p.reportWindow.excludes(p.now, from.Node) {
+		return false
+	}
+	iv := &p.flows.interval
+	var ip session.Packet // of a first copy
+	if iv.source.Judge(origin.Epoch, &packet) == flow.First {
+		if ip = packet.Unpack(&p.unpacked); !iv.hasRoomFor(&packet) || !isPlainVoice(ip, true) {
+			return false
+		}
+	}
+	p.reportWindow.noteHearing(p.now, hears, false, nil)
+	var s Step
+	if ack := origin.Ack; ack.By != 0 {
+		p.heardGateway(ack.By, iv.far)
+		iv.tally.hasAck = true
+		if acked := ack.Taken - min(ack.Taken, iv.firstAcked); acked > uint64(iv.tally.acked) {
+			s = stepAcked(acked)
+		}
+	}
+	p.heardPacket(from.Node, hears)
+	if ip != nil {
+		p.takeFirst(from, iv.source, &origin, &packet, ip, takenPaid)
+		round := iv.unproven.add(iv.path, iv.firstRound, len(ip))
+		s |= stepDown(len(ip), packet.Number-min(packet.Number, iv.firstNumber), round)
+	}
+	if s != 0 {
+		iv.tally.add(s)
+		p.relay.Tallied(p.index, s)
+	}
+	return true
+}
+
+// fitsInterval reports whether a packet is of the interval's call, and any Ack with it too.
+func (p *phone) fitsInterval(origin *frame.Origin, packet *frame.Packet) bool {
+	f, iv, ack := p.flows, &p.flows.interval, &origin.Ack
+	sameFlow := origin.ID == iv.origin && origin.Epoch == iv.epoch && origin.Credit == iv.credit && packet.Receiver == iv.source.Receiver
+	sameCall := packet.Class == frame.Voice && packet.Source == iv.far && packet.Tagged() == iv.tagged
+	sameAccount := ack.By == iv.gateway && ack.Credit == iv.rating && ack.Taken <= iv.firstAcked+mostAcked && packet.Receiver.SameReceiver(p.incarnation())
+	goesOn := p.now < iv.endsAt && p.now.Sub(f.voiceTakenAt) <= dropsAfter && p.inCall(p.now)
+	return sameFlow && sameCall && (ack.By == 0 || sameAccount) && goesOn
+}
+
+func (iv *interval) hasRoomFor(packet *frame.Packet) bool {
+	t := &iv.tally
+	fits := t.framesDown < iv.framesDown && int(t.bytesDown)+packet.Size <= int(iv.room)
+	return fits && packet.Number <= iv.firstNumber+mostAhead && iv.unproven.makeRoom(iv.path, iv.firstRound)
+}
+
+// roundBytes is an interval's unproven downlink, by round and in order.
+type roundBytes struct {
+	rounds [openRounds]struct{ round, bytes uint16 }
+	n      uint8
+}
+
+// makeRoom forgets the rounds that are proven, and reports whether there is a place for the next packet's. A request may precede that packet.
+func (u *roundBytes) makeRoom(path *Path, first uint64) bool {
+	for u.n > 0 && first+uint64(u.rounds[0].round) <= path.Settled {
+		copy(u.rounds[:], u.rounds[1:])
+		u.n--
+	}
+	return u.n < openRounds && path.Asked+2 <= first+mostAhead
+}
+
+// add follows the delivery of a packet, and returns its round, or zero if its gNB has none.
+func (u *roundBytes) add(path *Path, first uint64, bytes int) uint16 {
+	if !path.Answers {
+		return 0
+	}
+	round := uint16(path.Asked + 1 - first)
+	if u.n == 0 || u.rounds[u.n-1].round != round {
+		u.rounds[u.n].round, u.rounds[u.n].bytes = round, 0
+		u.n++
+	}
+	u.rounds[u.n-1].bytes += uint16(bytes)
+	return round
+}
+
+// rises lists them, for any count.
+func (u *roundBytes) rises(room []rise, path *Path, first uint64) []rise {
+	for _, r := range u.rounds[:u.n] {
+		room = append(room, rise{path: path, round: first + uint64(r.round), bytes: uint64(r.bytes)})
+	}
+	return room
+}
