@@ -75,6 +75,9 @@ func TestAPairKeepsItsCallsWhateverBefallsAMember(t *testing.T) {
 	c := a.calls(4, g)
 	c.talk()
 	s.shows(`edge-1.0.\d +active\n(?s:.*)edge-1.0.\d +mirror\n|edge-1.0.0 +mirror\nedge-1.0.1 +active\n`)
+	if status := s.ok("status"); strings.Contains(status, "RELEASE") {
+		t.Errorf("all run one release:\n%s", status)
+	}
 
 	active, mirror := s.paired()
 	s.signal(active, syscall.SIGKILL)
@@ -113,6 +116,24 @@ func TestAPairKeepsItsCallsWhateverBefallsAMember(t *testing.T) {
 	}
 	c.awaitExactBills()
 	a.await("the gNB hears that its edge has stopped", func() bool { return errors.Is(g.ended, io.EOF) })
+}
+
+// Fault 2401.
+func TestAPairIsRestartedInFrontOfAnotherCore(t *testing.T) {
+	t.Parallel()
+	s := startWithEdgesOf(newSite(t), 1, 1, "--mirror")
+	active, _ := s.paired()
+	edge := s.topology().Edges()[0].Core() - 1
+	s.ok("apply", s.wish(func(f *federation.File) { f.Cores[edge].Edge.Core = "plane-2" }))
+	eventually(t, func() error {
+		if role := s.roleOf(active); role != "alone" {
+			return fmt.Errorf("it is %s, though its witnesses have gone", role)
+		}
+		return nil
+	})
+	s.ok("restart", "edge-1")
+	s.paired()
+	s.shows(`edge-1.0.0 +plane-2 +up`)
 }
 
 func TestAnEdgeIsGivenAMirrorAndLosesIt(t *testing.T) {

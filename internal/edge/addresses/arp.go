@@ -66,7 +66,8 @@ type speaker struct {
 
 	mu          sync.Mutex
 	own         []station
-	wake        func() // nil while it stands by
+	mac         [macBytes]byte // the interface's
+	wake        func()         // nil while it stands by
 	replies     []arp
 	timer       *time.Timer
 	pause       time.Duration
@@ -74,12 +75,12 @@ type speaker struct {
 	contestedAt time.Time // when another machine first claimed an address, since this one last announced it
 }
 
-func openSpeaker(device int) (*speaker, error) {
+func openSpeaker(device int, mac [macBytes]byte) (*speaker, error) {
 	socket, err := unix.Socket(unix.AF_PACKET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, err
 	}
-	s := &speaker{device: device, socket: socket}
+	s := &speaker{device: device, socket: socket, mac: mac}
 	s.timer = time.AfterFunc(time.Hour, s.announce)
 	if err = unix.Bind(socket, s.frameTo(everybody)); err == nil {
 		s.stop, err = sctp.Listen(socket, s.read)
@@ -139,10 +140,25 @@ func (s *speaker) announce() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.wake != nil {
+		s.followMAC()
 		s.timer.Reset(s.pause)
 		s.pause, s.defendedAt = min(2*s.pause, mostPause), time.Now()
 		s.due.Store(true)
 		s.wake()
+	}
+}
+
+// followMAC takes the interface's present MAC address, which a bond or a bridge changes with its ports.
+func (s *speaker) followMAC() {
+	name, _ := unix.Getsockname(s.socket) // with none it keeps the last
+	if at, is := name.(*unix.SockaddrLinklayer); is && at.Halen == macBytes {
+		was := s.mac
+		s.mac = [macBytes]byte(at.Addr[:])
+		for i := range s.own {
+			if s.own[i].mac == was {
+				s.own[i].mac = s.mac
+			}
+		}
 	}
 }
 

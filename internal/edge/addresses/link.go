@@ -176,7 +176,7 @@ func (l *link) addRoutes() error {
 func (l *link) speakFor(f floating, flooded bool) error {
 	i := slices.IndexFunc(l.speakers, func(s *speaker) bool { return s.device == f.device.Index })
 	if i < 0 {
-		s, err := openSpeaker(f.device.Index)
+		s, err := openSpeaker(f.device.Index, [macBytes]byte(f.device.HardwareAddr))
 		if err != nil {
 			return fmt.Errorf("ARP on %s: %w", f.device.Name, err)
 		}

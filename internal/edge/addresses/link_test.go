@@ -216,6 +216,17 @@ func TestAMemberOutlivesItsInterfacesGoingDown(t *testing.T) {
 	a.expect("still there")
 }
 
+// Fault 2402.
+func TestAMemberFollowsItsInterfacesMACAddress(t *testing.T) {
+	l, c := newLAN(t), onLink("192.0.2.101")
+	a := l.open("a", c)
+	l.sh("ip -n ${P}a link set eth0 address 02:00:00:00:00:11")
+	a.takeOver(records.Open(new(records.Heap)))
+	l.exchange("gnb", a, c)
+	l.sh("ip -n ${P}a link set eth0 address 02:00:00:00:00:21")
+	l.exchange("gnb", a, c)
+}
+
 func TestN2BehindARouteMovesWithTheNextHop(t *testing.T) {
 	l, c, store := newLAN(t), onLink("198.51.100.1"), records.Open(new(records.Heap))
 	l.sh("ip -n ${P}gnb route add 198.51.100.1 via 192.0.2.100; for n in a b; do ip -n $P$n route add default via 192.0.2.3; done")

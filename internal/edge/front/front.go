@@ -84,6 +84,9 @@ func New(now mono.Time, c Config) *Front {
 // Associations returns how many the Edge has.
 func (f *Front) Associations() int { return len(f.known) }
 
+// IgnoreStrays says whether to leave the packets of unknown associations unanswered.
+func (f *Front) IgnoreStrays(ignore bool) { f.endpoint.IgnoresStrays = ignore }
+
 // Receive takes an SCTP packet, which it does not keep.
 func (f *Front) Receive(now mono.Time, way netip.AddrPort, packet []byte) {
 	state := f.endpoint.Receive(now, way, packet, f.Admit)

@@ -308,3 +308,19 @@ func BenchmarkTurn(b *testing.B) {
 		bench.edge.given = bench.edge.given[:0]
 	}
 }
+
+// Fault 2406.
+func TestAnUnknownAssociationIsAbortedUnlessItMayBeTheOtherMembers(t *testing.T) {
+	b := newBench(t)
+	b.memory = nil
+	b.start()
+	for _, ignore := range []bool{true, false} {
+		b.IgnoreStrays(ignore)
+		for range 2000 { // until after a heartbeat
+			b.turn(0)
+		}
+		if b.link.IsOpen() != ignore {
+			t.Errorf("it ignores strays: %v, and the association is open: %v", ignore, b.link.IsOpen())
+		}
+	}
+}

@@ -51,6 +51,7 @@ type gate struct {
 	tookOver     bool          // may be read after the former
 	standing     atomic.Pointer[standing]
 	freshUntil   atomic.Int64
+	sureUntil    atomic.Int64
 	stream       atomic.Uint64
 	room         atomic.Bool
 	unsent       atomic.Int64 // turns
@@ -81,7 +82,8 @@ func (p *process) runPaired(ctx context.Context) (err error) {
 			posted: make(chan *posted, postedTurns), serves: make(chan struct{}), over: make(chan struct{}),
 		}
 		g.member, err = pair.New(mono.Now(), pair.Config{
-			Self: p.Member, Topology: p.latest.Load(), Credentials: p.Credentials, Rand: rand.Reader, Records: g.store, Seat: p.seatMemory, Out: g,
+			Self: p.Member, Topology: p.latest.Load(), Credentials: p.Credentials, Rand: rand.Reader, Date: time.Now(),
+			Records: g.store, Seat: p.seatMemory, Out: g,
 		})
 		if err != nil {
 			return err
@@ -188,6 +190,7 @@ func (g *gate) show(now mono.Time) {
 	m := g.member
 	demand := m.Demand()
 	g.freshUntil.Store(int64(m.FreshUntil()))
+	g.sureUntil.Store(int64(m.SureUntil()))
 	g.room.Store(demand.Room)
 	if g.stream.Swap(demand.Stream) != demand.Stream {
 		g.core.Wake()
@@ -240,6 +243,11 @@ func (g *gate) isOver() bool {
 	default:
 		return false
 	}
+}
+
+// doubts reports whether the other member may be serving too, from a new beginning.
+func (l *loop) doubts() bool {
+	return l.gate != nil && l.turnedAt >= mono.Time(l.gate.sureUntil.Load())
 }
 
 func (g *gate) demand() pair.Demand { return pair.Demand{Stream: g.stream.Load(), Room: g.room.Load()} }

@@ -58,7 +58,7 @@ func (s *standing) describe(r *peer.EdgeReport) {
 	r.Members[s.member] = peer.MemberReport{Role: s.role.String(), Release: level.This()}
 	r.Members[1-s.member] = peer.MemberReport{Role: peer.RoleSilent}
 	if s.partner.Heard {
-		r.Members[1-s.member] = peer.MemberReport{Role: s.partner.Role.String(), Release: level.Release{Level: s.partner.Level}}
+		r.Members[1-s.member] = peer.MemberReport{Role: s.partner.Role.String(), Release: s.partner.Release}
 	}
 }
 

@@ -221,6 +221,11 @@ func (l *loop) readN3(now mono.Time) mono.Time {
 
 // N3 implements edge.Output.
 func (l *loop) N3(to netip.AddrPort, datagram []byte) {
+	if l.doubts() {
+		if m, _ := gtpu.Parse(datagram); m.Type == gtpu.ErrorIndication {
+			return
+		}
+	}
 	label := l.edge.Proxy().Delivery()
 	l.n3.SendLabelled(to, datagram, label)
 	if l.gate != nil {

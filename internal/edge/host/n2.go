@@ -54,6 +54,7 @@ func (l *loop) closeN2(awaited bool) addresses.Parting {
 }
 
 func (l *loop) readN2(now mono.Time) {
+	l.front.IgnoreStrays(l.doubts())
 	l.n2Backlog = l.addresses.ReadN2(now, n2PacketsPerTurn, func(way netip.AddrPort, packet []byte) { l.front.Receive(now, way, packet) })
 }
 

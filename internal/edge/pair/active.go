@@ -140,6 +140,22 @@ func (m *Member) FreshUntil() mono.Time {
 	}
 }
 
+// SureUntil returns until when a member that serves knows that the other has not begun afresh. After that, an association or a tunnel
+// that it does not know may be the other's.
+func (m *Member) SureUntil() mono.Time {
+	if m.role() == Active || m.topology.Partner(m.self) == 0 {
+		return mono.Never
+	}
+	answered := m.link.partner.echo
+	for _, a := range m.panel.answers {
+		answered = max(answered, a.At)
+	}
+	if answered == 0 {
+		return 0
+	}
+	return answered.Add(witness.Quiet / 2)
+}
+
 // Left says that a turn's packets have been sent on N3. Flush should follow at once, or a successor would take them off the bill.
 func (m *Member) Left(turn uint64) {
 	a := &m.active

@@ -33,8 +33,8 @@ type status struct {
 	to       uint64    // the receiver's life
 	at, echo mono.Time // on the sender's clock, and the latest that it has had of the receiver's
 
-	format   uint8 // of the records
-	level    level.Level
+	format   uint8         // of the records
+	release  level.Release // its Version only from a member that stands by, since the one that serves reports for both
 	role     Role
 	tenure   witness.Tenure
 	pairing  witness.PairingID
@@ -57,7 +57,8 @@ func (s *status) Code(c *wire.Codec) {
 	wire.Int(c, &s.at)
 	wire.Int(c, &s.echo)
 	wire.Int(c, &s.format)
-	wire.Int(c, &s.level)
+	wire.Int(c, &s.release.Level)
+	c.String(&s.release.Version)
 	wire.Int(c, &s.role)
 	wire.Int(c, &s.tenure)
 	wire.Int(c, &s.pairing)
@@ -117,7 +118,7 @@ func (l *link) hurry() { l.sentAt = 0 }
 // beat sends a status if none has gone for so long, and returns when the next is due.
 func (l *link) beat(now mono.Time, t *federation.Topology, s *status, every time.Duration) mono.Time {
 	if l.caller != 0 {
-		l.seal(t, &status{to: l.caller, at: now, echo: l.callerAt, format: s.format, level: s.level, role: s.role, tenure: s.tenure, pairing: s.pairing}, nil)
+		l.seal(t, &status{to: l.caller, at: now, echo: l.callerAt, format: s.format, release: s.release, role: s.role, tenure: s.tenure, pairing: s.pairing}, nil)
 		l.caller = 0
 	}
 	if l.sentAt == 0 || now >= l.sentAt.Add(every) {

@@ -73,6 +73,7 @@ type Config struct {
 	Topology    *federation.Topology
 	Credentials *pki.Credentials // the edge's
 	Rand        io.Reader
+	Date        time.Time // by its machine's clock
 	// Records is the Member's own until it serves. From then on it is the loop's.
 	Records *records.Store
 	Seat    records.Memory
@@ -86,6 +87,7 @@ type Member struct {
 	random   *rand.Rand
 	store    *records.Store
 	now      mono.Time
+	zero     time.Time // the date at which now was zero
 
 	seat     seat
 	resuming bool
@@ -109,6 +111,7 @@ func New(now mono.Time, cfg Config) (*Member, error) {
 		return nil, fmt.Errorf("%s is no edge, or is retired", cfg.Topology.NodeName(cfg.Self))
 	}
 	m := &Member{self: cfg.Self, topology: cfg.Topology, random: rand.New(session.NewRandom(cfg.Rand)), store: cfg.Records, now: now}
+	m.zero = cfg.Date.Add(-now.Sub(0))
 	m.seat.open(cfg.Seat, cfg.Records)
 	m.resuming = m.seat.serves && m.seat.terms.id != 0
 	m.link = newLink(cfg, m.random.Uint64()|1)
@@ -146,14 +149,14 @@ func (m *Member) role() Role {
 
 // Partner is what one member knows of the other.
 type Partner struct {
-	Heard bool
-	Role  Role
-	Level level.Level // the newest that its release speaks
+	Heard   bool
+	Role    Role
+	Release level.Release
 }
 
 // Partner returns that.
 func (m *Member) Partner() Partner {
-	return Partner{m.link.hears(m.now), m.link.partner.role, m.link.partner.level}
+	return Partner{m.link.hears(m.now), m.link.partner.role, m.link.partner.release}
 }
 
 // Over returns why this Member may do no more, or nothing. Its loop must stop, and send nothing that is left.
@@ -171,6 +174,8 @@ func (m *Member) Trouble() string {
 		return partner + " runs a release with other records"
 	case !m.panel.hearsMajority(m.now, m.witnesses()):
 		return "it does not hear a majority of the first shard of its core"
+	case heard && m.link.partner.hears == 0:
+		return partner + " does not hear the first shard of its core; restart it, if its core has changed"
 	case !heard:
 		return "it does not hear " + partner
 	}
@@ -267,11 +272,11 @@ func (m *Member) Flush(now mono.Time) (next mono.Time) {
 // speak sends what the stream has room for, or else a beat if one is due.
 func (m *Member) speak() (next mono.Time) {
 	s := status{
-		format: records.Format, level: level.Newest, role: m.role(), tenure: m.seat.tenure, pairing: m.seat.terms.id, released: m.seat.released,
+		format: records.Format, release: level.Release{Level: level.Newest}, role: m.role(), tenure: m.seat.tenure, pairing: m.seat.terms.id, released: m.seat.released,
 		claims: m.claims, hears: m.panel.heard(m.now),
 	}
 	if !m.seat.serves {
-		s.stream, s.position, s.missing = m.mirror.stream, m.mirror.received, m.mirror.missing
+		s.release, s.stream, s.position, s.missing = level.This(), m.mirror.stream, m.mirror.received, m.mirror.missing
 		return m.link.beat(m.now, m.topology, &s, beatEvery)
 	}
 	s.left, s.yields = m.active.left, m.yields()
@@ -318,10 +323,12 @@ func (m *Member) lose(why string) {
 }
 
 // begin starts an edge that knows no UE. It shares no key and no count with any that the other member may still have.
+// It must outrank that, and the witnesses may have restarted since they heard of it, so its tenure is at least the date.
 func (m *Member) begin(highest witness.Tenure) {
 	m.store.Clear()
 	noteOrigin(m.store)
-	m.seat.tenure, m.seat.released = max(highest, m.seat.tenure, m.link.partner.tenure)+1, 0
+	date := witness.Tenure(max(m.zero.Add(m.now.Sub(0)).UnixMilli(), 0))
+	m.seat.tenure, m.seat.released = max(highest, m.seat.tenure, m.link.partner.tenure, date)+1, 0
 	m.goOnAlone()
 }
 

@@ -331,6 +331,35 @@ func TestAnEmptyMemberBeginsOnlyOnceTheOtherIsSurelyAway(t *testing.T) {
 	}
 }
 
+// Faults 2400 and 2406.
+func TestAMemberThatReturnsWithOldRecordsRefusesNothingAndGivesWay(t *testing.T) {
+	const away = 5 * time.Second
+	for name, leave := range map[string]func(*pairtest.Machine, time.Duration){"stopped": (*pairtest.Machine).Kill, "paused": (*pairtest.Machine).Pause, "cut off": (*pairtest.Machine).Cut} {
+		t.Run(name, func(t *testing.T) {
+			y := settledToy(t, 6)
+			first, _ := y.awaitPair(ms)
+			first.Yield()
+			y.run(100 * ms)
+			old, other := y.awaitPair(ms)
+			other.Die(4 * time.Second)
+			if y.run(3 * time.Second); !old.IsSure() {
+				t.Error("alone with its witnesses, it is in doubt")
+			}
+			leave(old, away)
+			for i := range pairtest.Witnesses {
+				y.RestartWitness(i)
+			}
+			if y.run(away); len(y.lineages) != 2 || old.Role() != pair.Alone || old.IsSure() || !other.IsSure() {
+				t.Fatalf("after %d beginnings it is %v, and sure: %v", len(y.lineages), old.Role(), old.IsSure())
+			}
+			y.run(100 * ms)
+			if active, _ := y.awaitPair(ms); active != other || y.loops[active].Lineage != 1 {
+				t.Error("the old records have replaced those in use")
+			}
+		})
+	}
+}
+
 // Faults overlap, on a link that loses, repeats and delays. Records may be given up then, but never fork, and the pair always comes back.
 func TestNoFaultsForkAnEdge(t *testing.T) {
 	for seed := range *seeds {

@@ -112,16 +112,25 @@ func (m *Machine) roleOf(ctx context.Context, id session.NodeID) string {
 }
 
 // MirrorsFirst puts the members that serve a pair after all others, so that each pair changes hands once.
+// One that cannot pair with a member that is there goes first: after a change of core, only its own restart lets it.
 func (m *Machine) MirrorsFirst(ctx context.Context, nodes []session.NodeID) []session.NodeID {
-	var first, last []session.NodeID
+	var unpaired, others, serving []session.NodeID
 	for _, id := range nodes {
-		if m.Topology.Partner(id) != 0 && slices.Contains([]string{peer.RoleActive, peer.RoleAlone}, m.roleOf(ctx, id)) {
-			last = append(last, id)
-		} else {
-			first = append(first, id)
+		partner := m.Topology.Partner(id)
+		copies := func() bool { return slices.Contains(nodes, partner) && m.roleOf(ctx, partner) == peer.RoleCopying }
+		if partner != 0 && copies() {
+			m.awaitMirror(ctx, id)
+		}
+		switch {
+		case partner == 0 || !slices.Contains([]string{peer.RoleActive, peer.RoleAlone}, m.roleOf(ctx, id)):
+			others = append(others, id)
+		case copies():
+			unpaired = append(unpaired, id)
+		default:
+			serving = append(serving, id)
 		}
 	}
-	return append(first, last...)
+	return slices.Concat(unpaired, others, serving)
 }
 
 // mirrorPatience is how long a mirror that has just started takes to copy a full edge.

@@ -38,10 +38,11 @@ type MemberReport struct {
 
 // The roles that others act on. Package pair has the rest.
 const (
-	RoleActive = "active"
-	RoleAlone  = "alone"
-	RoleMirror = "mirror"
-	RoleSilent = "silent"
+	RoleActive  = "active"
+	RoleAlone   = "alone"
+	RoleMirror  = "mirror"
+	RoleCopying = "copying"
+	RoleSilent  = "silent"
 )
 
 // HasMirror reports whether a mirror could take over now.

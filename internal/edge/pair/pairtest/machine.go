@@ -67,6 +67,9 @@ func (m *Machine) Role() pair.Role {
 	return m.member.Role()
 }
 
+// IsSure reports whether its member may refuse what it does not know.
+func (m *Machine) IsSure() bool { return m.Now() < m.member.SureUntil() }
+
 // Counters adds its member's.
 func (m *Machine) Counters(into map[string]uint64) { m.member.Counters(into) }
 
@@ -83,7 +86,8 @@ func (m *Machine) Start() {
 	t := shared()
 	m.Store = pair.Open(&m.seat, &m.memory)
 	member, err := pair.New(m.Now(), pair.Config{
-		Self: m.id, Topology: t.Topology, Credentials: t.credentials[t.edge], Rand: m.pair.entropy, Records: m.Store, Seat: &m.seat, Out: socket{m.pair, m.id},
+		Self: m.id, Topology: t.Topology, Credentials: t.credentials[t.edge], Rand: m.pair.entropy, Date: time.Unix(0, int64(m.pair.world.Now())),
+		Records: m.Store, Seat: &m.seat, Out: socket{m.pair, m.id},
 	})
 	check(err)
 	if !member.Served() {

@@ -31,6 +31,9 @@ const (
 //
 // A way is where a packet comes from or goes: the peer's IP address, with its UDP port if SCTP travels in UDP (RFC 6951).
 type Endpoint struct {
+	// IgnoresStrays is for while another Endpoint may have the same address: an ABORT would end an association of that one.
+	IgnoresStrays bool
+
 	port           uint16
 	secret         [32]byte      // from which tags and cookies are made
 	born           mono.Time     // cookies are dated from it, so that they mean the same on another machine's clock
@@ -108,7 +111,7 @@ func (e *Endpoint) Receive(now mono.Time, way netip.AddrPort, packet []byte, adm
 		}
 	case a != nil:
 		a.receive(now, in)
-	case admit != nil:
+	case admit != nil && !e.IgnoresStrays:
 		e.answerStray(in)
 	}
 	return nil
