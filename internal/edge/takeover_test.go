@@ -30,6 +30,33 @@ var takeoverStories = []story{
 		r.requireUnbroken(idle)
 		r.requireExactBills()
 	}},
+	{"a call between two of its UEs waits for no answer from the core", func(r *rig) {
+		from, to := r.served(r.a1), r.served(r.a1)
+		speak := func() {
+			from.Send(r.packet(to, from.Address, to.Address, to.down.sent, true))
+			to.down.sent++
+		}
+		for range 50 {
+			speak()
+			r.wait(20 * ms)
+		}
+		r.wait(100 * ms)
+		began := r.Now()
+		speak()
+		r.wait(100 * ms)
+		usual := to.down.heard[50].at.Sub(began)
+
+		r.a.kill()
+		began = r.Now()
+		speak()
+		r.wait(r.network.Radio + hop - hop/10) // the frame is all but at the edge
+		r.a.resume()
+		r.wait(100 * ms)
+		r.require(len(to.down.heard) == 52, "the frame is lost")
+		took := to.down.heard[51].at.Sub(began)
+		r.require(took <= usual+hop/2, "a frame took %v, and as a rule %v", took, usual)
+		r.requireNothingTwice(to)
+	}},
 	{"first messages that wait are answered by the successor", func(r *rig) {
 		crowd := r.sleepers(40, 7)
 		r.a.full = true

@@ -116,6 +116,9 @@ func (p *phone) send(ip session.Packet) {
 		p.transmit(radio.KindPacket, s)
 		p.leaveTarget()
 	case p.state == searching && s.packet.Class == frame.Voice:
+		if p.speaksUnanswered() {
+			p.transmit(radio.KindPacket, s)
+		}
 		p.moveOn()
 	case p.state != served:
 	case p.counter > math.MaxUint32-lastCounters: // a new epoch brings a new key

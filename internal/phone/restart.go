@@ -59,9 +59,15 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID) (Index,
 		p.relayed.sharedEpoch = p.epoch
 		p.relayed.branch = p.relayed.branch.Next(b.random.Uint32())
 	}
-	p.state, p.retryAt = searching, now
+	p.state, p.retryAt, p.inherited = searching, now, !from.Frozen
 	p.wake(p.retryAt)
 	return p.index, nil
+}
+
+// speaksUnanswered reports whether a searching phone sends its voice all the same. A restored one's core most likely still serves it. If
+// it calls another UE of its edge, no downlink tells it so, and the answer would wait behind all the successor's backlog.
+func (p *phone) speaksUnanswered() bool {
+	return p.inherited && p.node.Shard() == p.servedBy && p.mayReturn() && p.counter <= math.MaxUint32-lastCounters
 }
 
 // catchUp takes books that are later than the phone's state.

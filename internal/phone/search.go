@@ -30,6 +30,7 @@ type visit struct {
 	attemptAt mono.Time
 	visits    uint8 // before this one
 	renewals  uint8 // how many attempts this visit has had before the present one
+	inherited bool  // the edge's last process was at this core
 }
 
 // search starts with the core that lasts longest, or a relayed phone's with its edge's.

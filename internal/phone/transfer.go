@@ -213,7 +213,7 @@ func (p *phone) arrive(from Stamp, address session.Address, resumed bool) {
 	if p.renounced {
 		p.awaitLogging()
 	}
-	p.renounced, p.doubts, p.fledFrom, p.reopenAt = false, false, 0, 0
+	p.renounced, p.doubts, p.inherited, p.fledFrom, p.reopenAt = false, false, false, 0, 0
 	p.expectNothing()
 	p.settleLegs(from.Node, ticketed)
 	if e.Kind == Attached {
