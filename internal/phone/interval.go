@@ -83,8 +83,8 @@ func (p *phone) beginInterval() {
 	}
 	iv.room, iv.framesDown, iv.framesUp = uint16(room), reports.frames, p.framesUntilCheckpoint()
 	iv.tally, iv.unproven = tally{}, roundBytes{}
-	p.reportBy(p.now.Add(p.reportPatience()))
 	p.wallet.closeBy(p, p.now.Add(closeEvery))
+	p.reportBy(min(p.now.Add(p.reportPatience()), p.wallet.closeAt)) // so the tick ends no interval of its own
 	p.inInterval = true
 }
 
