@@ -1,6 +1,7 @@
 package phone
 
 import (
+	"cmp"
 	"math"
 
 	"baton/internal/base/mono"
@@ -39,6 +40,7 @@ type interval struct {
 	down    session.ReplicaSet // as when its legs were chosen
 	narrow  bool               // see keepsToOneReplica
 	watches bool               // it has another core to flee to
+	isNew   bool               // at this one
 	keepsUp bool               // the books show its uplink
 	rating  session.Version
 	endsAt  mono.Time
@@ -77,7 +79,7 @@ func (p *phone) beginInterval() {
 		return
 	}
 	room, reports := min(p.wallet.carefreeBytes(), mostRoom), p.usage.quietFor(mostRoom)
-	iv.endsAt = min(p.now.Add(p.reportPatience()), reports.until)
+	iv.endsAt = min(p.now.Add(p.reportPatience()), reports.until, cmp.Or(p.turnAt, mono.Never))
 	if room < leastRoom || p.now >= iv.endsAt {
 		return
 	}
@@ -92,7 +94,7 @@ func (p *phone) beginInterval() {
 func (p *phone) isUndisturbed() bool {
 	f, profile := p.flows, &p.wallet.profile
 	stays := p.state == served && p.away == 0 && p.ticket == nil && p.leaveBy == 0 && p.withdrawBy == 0 && !p.frozen() && !p.mayHaveLeft()
-	inContact := p.now >= p.deafUntil && p.probes == probedNone && p.now.Sub(p.arrivedAt) >= dropsAfter && len(p.reportWindow.waiting) == 0
+	inContact := p.now >= p.deafUntil && p.probes == probedNone && !(p.reportWindow.unwoken && p.isArriving()) && len(p.reportWindow.waiting) == 0
 	allowed := !profile.Barred && profile.Service.Voice && !profile.Service.NarrowsVoice() && p.version == profile.Version && !p.cfg.ForEmergency
 	talks := p.now.Sub(f.voiceAt) <= dropsAfter && p.now.Sub(max(f.voiceAt, f.voiceTakenAt)) <= pausedAfter && !f.standing.InDoubt(p.now) && !p.inSilence()
 	sealed := p.cipher.Packets != nil && p.counter <= math.MaxUint32-lastCounters
@@ -103,9 +105,12 @@ func (p *phone) isUndisturbed() bool {
 func (p *phone) hasSettledLegs() bool {
 	a, iv := p.monitor.shard(p.node.Shard()), &p.flows.interval
 	iv.down, iv.narrow, iv.watches = a.down, p.keepsToOneReplica(a), p.hasOtherCover()
+	iv.isNew = p.now.Sub(p.arrivedAt) < dropsAfter
 	up := a.up(p.now)
-	untroubled := p.shunned == 0 && p.turnAt == 0 && p.flows.strandedAt == 0 && p.now.Sub(max(p.lameAt, p.sentOnAt)) >= recentFor
-	return untroubled && a.listened(p.now) && up != 0 && p.replicas == p.wantedLegs(a, up, iv.narrow)
+	untroubled := p.shunned == 0 && p.flows.strandedAt == 0 && p.now.Sub(max(p.lameAt, p.sentOnAt)) >= recentFor
+	first, second := p.replicas.Of(0), p.replicas.Of(1)
+	wanted, awaitsTurn := p.replicas == p.wantedLegs(a, up, iv.narrow), p.turnAt != 0 && !iv.narrow && first != second
+	return untroubled && a.listened(p.now) && up.Has(first) && up.Has(second) && (wanted && p.turnAt == 0 || !wanted && awaitsTurn)
 }
 
 // hasSettledDownlink reports whether the far end's frames may be taken, and would add to counts that have begun.
@@ -212,7 +217,7 @@ func (p *phone) isStillUndisturbed() bool {
 	f, a := p.flows, p.monitor.shard(p.node.Shard())
 	iv, unheard := &f.interval, p.now.Sub(f.voiceTakenAt)
 	legsStay := a.down == iv.down && a.listened(p.now) && p.keepsToOneReplica(a) == iv.narrow
-	coreAnswers := (p.probeAt == 0 || p.now < p.probeAt) && (!iv.watches || !p.missesCore(p.silentSince(a)))
+	coreAnswers := (p.probeAt == 0 || p.now < p.probeAt) && !(iv.watches && (p.missesCore(p.silentSince(a)) || iv.isNew && p.misled(a)))
 	hears := unheard < suspectAfter || unheard < lastingAfter && p.symptom() == session.SymptomNone
 	return legsStay && coreAnswers && hears && p.now.Sub(f.voiceAt) <= dropsAfter
 }

@@ -135,8 +135,11 @@ func (p *phone) askForService(all bool) {
 // noteHearing precedes each record that is authentic and fresh.
 func (p *phone) noteHearing(hears bool, signal wire.Coder) {
 	status, _ := signal.(*radio.Status)
-	arriving := p.state != served || p.now.Sub(p.arrivedAt) < arrivalHeardFor
-	p.reportWindow.noteHearing(p.now, hears, arriving, status)
+	p.reportWindow.noteHearing(p.now, hears, p.isArriving(), status)
+}
+
+func (p *phone) isArriving() bool {
+	return p.state != served || p.now.Sub(p.arrivedAt) < arrivalHeardFor
 }
 
 // takeWaiting follows a record whose replica hears the phone. It must not precede that: a packet can make the phone leave its epoch.
