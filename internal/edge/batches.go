@@ -42,7 +42,7 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 			}
 			continue
 		}
-		e.N3(now, d.From, d.Data)
+		e.takeN3(now, d.From, d.Data, found[i])
 		e.proxy.KeepBooks() // while they are in the cache
 	}
 	return shed

@@ -18,18 +18,27 @@ import (
 
 // N3 takes a GTP-U datagram, which it may change, and does not keep.
 func (e *Edge) N3(now mono.Time, from netip.AddrPort, datagram []byte) {
+	e.takeN3(now, from, datagram, nil)
+}
+
+// takeN3 is given the connection that had the datagram's tunnel a moment ago, or nil.
+func (e *Edge) takeN3(now mono.Time, from netip.AddrPort, datagram []byte, c *connection) {
 	e.now = now
 	m, ok := gtpu.Parse(datagram)
 	if !ok {
 		e.counters[BadDatagrams]++
 		return
 	}
-	c := e.withTunnel(n2.TEID(m.TEID))
+	n, isUplink := c.findTunnel(n2.TEID(m.TEID))
+	if !isUplink {
+		c = e.withTunnel(n2.TEID(m.TEID))
+		n, isUplink = c.findTunnel(n2.TEID(m.TEID))
+	}
 	if c == nil || m.Unsupported || (m.Type != gtpu.GPDU && m.Type != gtpu.EndMarker) {
 		e.signalled(from, m)
 		return
 	}
-	switch n, isUplink := c.tunnels.find(n2.TEID(m.TEID)); {
+	switch {
 	case !isUplink:
 		e.relayForwarded(c, from.Addr(), m, datagram)
 	case m.Type != gtpu.GPDU:
@@ -40,6 +49,14 @@ func (e *Edge) N3(now mono.Time, from netip.AddrPort, datagram []byte) {
 	default:
 		e.uplinkFromAnother(c, n, from.Addr(), m.Payload)
 	}
+}
+
+// findTunnel returns the network of an uplink tunnel. c may be nil.
+func (c *connection) findTunnel(teid n2.TEID) (_ session.Network, found bool) {
+	if c == nil {
+		return 0, false
+	}
+	return c.tunnels.find(teid)
 }
 
 func (e *Edge) uplink(c *connection, n session.Network, packet []byte) {

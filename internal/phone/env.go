@@ -31,11 +31,12 @@ type env struct {
 	byTransaction map[uint64]*phone     // of an attach
 	byLateSession map[session.ID]*phone // of a late report
 
-	monitor   monitor
-	timers    timers
-	unwritten unwritten
-	changed   changedBooks
-	pressedAt mono.Time // see Beam.Pressed
+	monitor    monitor
+	timers     timers
+	unwritten  unwritten
+	delivering *phone // the last that has given the Observer a packet
+	changed    changedBooks
+	pressedAt  mono.Time // see Beam.Pressed
 
 	// Scratch space.
 	unpacked [session.MTU]byte

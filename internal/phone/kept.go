@@ -78,8 +78,8 @@ func (b *Beam) Discard(i Index, which session.Networks) {
 func (b *Beam) ShareAddress(i Index, shares bool) { b.phone(i).relayed.sharesAddress = shares }
 
 // Delivery returns the network of the packet that the Observer is being given, and whether its relayed phone pays for it.
-func (b *Beam) Delivery(i Index, ip session.Packet) (n session.Network, paid bool) {
-	p := b.phones[i]
+func (b *Beam) Delivery(ip session.Packet) (n session.Network, paid bool) {
+	p := b.delivering
 	if p.inInterval {
 		return p.flows.interval.network, true
 	}

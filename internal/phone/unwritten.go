@@ -40,7 +40,7 @@ func (u *unwritten) continues(p *phone, origin *frame.Origin, packet *frame.Pack
 
 // deliver gives a packet to the Observer, and counts it once that has written it. Voice does not wait, unless it is tallied.
 func (p *phone) deliver(from Stamp, s *source, origin *frame.Origin, packet *frame.Packet, ip []byte, paid bool) {
-	if p.inInterval {
+	if p.delivering = p; p.inInterval {
 		p.observer.Packet(p.now, p.index, from, origin.Epoch, ip)
 		return
 	}

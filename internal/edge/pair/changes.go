@@ -37,7 +37,11 @@ func (e *encoder) append(b []byte, changes records.Changes, lively bool) []byte 
 	for c := range changes.All() {
 		k := key{c.Kind, c.ID}
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(c.Kind)), c.ID)
-		last := e.recall(k)
+		var last *[]byte
+		recurs := c.Kind != records.Journal && c.Kind != records.Checkpoint // a page is new, and a checkpoint's words shift
+		if recurs {
+			last = e.recall(k)
+		}
 		start := len(b)
 		switch {
 		case c.Deletes:
@@ -51,6 +55,7 @@ func (e *encoder) append(b []byte, changes records.Changes, lively bool) []byte 
 			b = append(binary.AppendUvarint(append(b[:start], whole), uint64(len(c.Record))), c.Record...)
 		}
 		switch {
+		case !recurs:
 		case c.Deletes || len(c.Record) > recentBytes:
 			delete(e.recent, k)
 		case last != nil:

@@ -35,7 +35,7 @@ const (
 func (p *Proxy) deliverCounted(now mono.Time, i phone.Index, ip session.Packet) {
 	u := p.ues[i].id
 	p.delivering = udp.Label{uint64(len(ip))<<bytesShift | u.serial(), uint64(ip.Source()) << fromShift}
-	network, paid := p.beam.Delivery(i, ip)
+	network, paid := p.beam.Delivery(ip)
 	if !paid {
 		p.delivering[0] |= unpaidLabel
 	}

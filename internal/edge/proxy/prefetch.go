@@ -10,6 +10,8 @@ import (
 
 // Nothing here changes a UE. It only brings what packets will need into the cache, link by link: see memory.Ahead.
 
+const ueHotBytes = unsafe.Offsetof(ue{}.departure) + unsafe.Offsetof(departure{}.attempt)
+
 // SenderLinks is how many links PrefetchSender has.
 const SenderLinks = phone.SenderLinks
 
@@ -25,7 +27,7 @@ func (p *Proxy) PrefetchSender(id UE, link int) {
 	case p.ues[i] == nil:
 		return
 	case link == 1:
-		cache.PrefetchAll(p.ues[i])
+		cache.Prefetch(p.ues[i], ueHotBytes)
 	}
 	p.beam.PrefetchSender(id.index(), link)
 }
@@ -45,7 +47,7 @@ func (p *Proxy) ExpectDatagrams(datagrams []udp.Datagram, also func(slot, link i
 		case 0:
 			cache.PrefetchAll(&p.ues[i])
 		case 1:
-			cache.Prefetch(p.ues[i], unsafe.Offsetof(ue{}.phase))
+			cache.Prefetch(p.ues[i], ueHotBytes)
 		}
 		also(int(i), link)
 	})

@@ -63,11 +63,12 @@ const (
 	closing    // the edge has let it go, and its phone is handing in its counts
 )
 
-// ue is what the proxy keeps beside a UE's phone.
+// ue is what the proxy keeps beside a UE's phone. A packet needs its fields up to the first two of its departure.
 type ue struct {
-	id          UE
-	phase       phase
-	held        bool       // it has a heldRecord
+	id    UE
+	phase phase
+	held  bool // it has a heldRecord
+	departure
 	touched     bool       // its ownRecord is out of date
 	session     session.ID // of its latest checkpoint
 	imsi        session.IMSI
@@ -84,8 +85,7 @@ type ue struct {
 	journalFrom uint64         // see reader
 	verdicts    verdicts
 	refuge      refuge
-	departure
-	arrival *arrival // nil unless it has come from another edge, and that may have more to say
+	arrival     *arrival // nil unless it has come from another edge, and that may have more to say
 }
 
 // Proxy is made by New.

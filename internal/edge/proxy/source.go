@@ -24,17 +24,17 @@ type attempt struct {
 
 // departure is a UE's handover from this edge.
 type departure struct {
-	attempt                // zero unless one is under way, or has been committed
-	prepared          bool // the target has accepted
-	outrun            bool // the phone has sought or taken another epoch since its snapshot
-	targetsCoreSilent bool // see silence.go
+	frozen            bool      // the target has been sent the last state, and the phone has not changed since
+	lent              []attempt // those that were frozen, the present one included, and whose targets may have the UE
+	attempt                     // zero unless one is under way, or has been committed
+	prepared          bool      // the target has accepted
+	outrun            bool      // the phone has sought or taken another epoch since its snapshot
+	targetsCoreSilent bool      // see silence.go
 	askedAt           mono.Time
 	answer            []byte   // the Data of Accept, while the target has yet to confirm the last state
-	frozen            bool     // the target has been sent the last state, and the phone has not changed since
 	returned          [][]byte // uplink that the target has sent back ahead of its rejection
 	again             repeat
 	cancelled         []attempt
-	lent              []attempt // those that were frozen, the present one included, and whose targets may have the UE
 	thawedAt          mono.Time // when the last of those was cancelled
 	trailed           bool      // see ExpectStragglers
 	leftAt            mono.Time

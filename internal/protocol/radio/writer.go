@@ -121,9 +121,17 @@ func (w *Writer) reserve(p Path, kind byte, size int) (datagram, record []byte) 
 	return b.buf, record
 }
 
+// fewBundles are searched sooner than hashed. A call's frames go to two by turns.
+const fewBundles = 8
+
 func (w *Writer) bundle(p Path) *bundle {
 	if w.last < len(w.index) && w.bundles[w.last].to == p.To {
 		return &w.bundles[w.last]
+	}
+	for i := 0; len(w.index) <= fewBundles && i < len(w.index); i++ {
+		if w.bundles[i].to == p.To {
+			return &w.bundles[i]
+		}
 	}
 	i, open := w.index[p.To]
 	if !open {
