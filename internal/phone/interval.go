@@ -94,7 +94,7 @@ func (p *phone) beginInterval() {
 func (p *phone) isUndisturbed() bool {
 	f, profile := p.flows, &p.wallet.profile
 	stays := p.state == served && p.away == 0 && p.ticket == nil && p.leaveBy == 0 && p.withdrawBy == 0 && !p.frozen() && !p.mayHaveLeft()
-	inContact := p.now >= p.deafUntil && p.probes == probedNone && !(p.reportWindow.unwoken && p.isArriving()) && len(p.reportWindow.waiting) == 0
+	inContact := p.now >= p.deafUntil && p.probes == probedNone && (!p.reportWindow.unwoken || !p.isArriving()) && len(p.reportWindow.waiting) == 0
 	allowed := !profile.Barred && profile.Service.Voice && !profile.Service.NarrowsVoice() && p.version == profile.Version && !p.cfg.ForEmergency
 	talks := p.now.Sub(f.voiceAt) <= dropsAfter && p.now.Sub(max(f.voiceAt, f.voiceTakenAt)) <= pausedAfter && !f.standing.InDoubt(p.now) && !p.inSilence()
 	sealed := p.cipher.Packets != nil && p.counter <= math.MaxUint32-lastCounters
@@ -217,7 +217,8 @@ func (p *phone) isStillUndisturbed() bool {
 	f, a := p.flows, p.monitor.shard(p.node.Shard())
 	iv, unheard := &f.interval, p.now.Sub(f.voiceTakenAt)
 	legsStay := a.down == iv.down && a.listened(p.now) && p.keepsToOneReplica(a) == iv.narrow
-	coreAnswers := (p.probeAt == 0 || p.now < p.probeAt) && !(iv.watches && (p.missesCore(p.silentSince(a)) || iv.isNew && p.misled(a)))
+	mayFlee := iv.watches && (p.missesCore(p.silentSince(a)) || iv.isNew && p.misled(a))
+	coreAnswers := (p.probeAt == 0 || p.now < p.probeAt) && !mayFlee
 	hears := unheard < suspectAfter || unheard < lastingAfter && p.symptom() == session.SymptomNone
 	return legsStay && coreAnswers && hears && p.now.Sub(f.voiceAt) <= dropsAfter
 }
