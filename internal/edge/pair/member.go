@@ -276,6 +276,7 @@ func (m *Member) speak() (next mono.Time) {
 		claims: m.claims, hears: m.panel.heard(m.now),
 	}
 	if !m.seat.serves {
+		s.claims = m.claims || m.mirror.spurns && s.pairing != 0
 		s.release, s.stream, s.position, s.missing = level.This(), m.mirror.stream, m.mirror.received, m.mirror.missing
 		return m.link.beat(m.now, m.topology, &s, beatEvery)
 	}

@@ -7,6 +7,7 @@ import (
 	"baton/internal/base/mono"
 	"baton/internal/base/wire"
 	"baton/internal/edge/records"
+	"baton/internal/network/witness"
 )
 
 // clockSpan is how long a reading of the other's clock is used. Two oscillators part by under a tenth of a millisecond in it.
@@ -17,6 +18,7 @@ type mirror struct {
 	stream   uint64
 	received uint64
 	missing  bool
+	spurns   bool   // it takes the active member for silent, and so gives it no fresh answer
 	pending  []byte // the part of an item that has come
 	decoder  decoder
 	doubts   []uint64 // the turns that have a record of their deliveries
@@ -30,7 +32,8 @@ type mirror struct {
 
 func (m *Member) hearAsMirror(p *status, data []byte, arrivedAt mono.Time) {
 	if id := m.seat.terms.id; id != 0 {
-		switch {
+		switch m.mirror.spurns = p.role == Active && p.pairing == id && m.isStranded(p); {
+		case m.mirror.spurns:
 		case p.role == Alone:
 			m.leavePairing()
 		case p.pairing == id && p.wantsOut:
@@ -61,6 +64,13 @@ func (m *Member) hearAsMirror(p *status, data []byte, arrivedAt mono.Time) {
 		m.store.SetClock(r.clock + records.Clock(r.lead))
 		m.settleDoubts(p.left)
 	}
+}
+
+// isStranded reports whether the active member does not hear this one, or has lost a core that this one has.
+func (m *Member) isStranded(p *status) bool {
+	lately := func(a *witness.Answer) bool { return m.now.Sub(a.At) < askEvery+askEvery/2 }
+	unheard := m.now.Sub(p.echo)
+	return unheard > MirrorPatience || p.claims && unheard > 2*beatEvery || p.hears == 0 && m.panel.most(m.now, m.witnesses(), lately)
 }
 
 func (m *Member) applyItems(p *status) {

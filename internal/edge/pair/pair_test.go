@@ -331,6 +331,27 @@ func TestAnEmptyMemberBeginsOnlyOnceTheOtherIsSurelyAway(t *testing.T) {
 	}
 }
 
+// Fault 2405.
+func TestTheMirrorTakesOverFromAMemberThatIsDeafOrHasLostItsCore(t *testing.T) {
+	for name, strand := range map[string]func(*pairtest.Machine, time.Duration){"deaf": (*pairtest.Machine).Deafen, "no core": (*pairtest.Machine).CutFromWitnesses} {
+		t.Run(name, func(t *testing.T) {
+			y := settledToy(t, 7)
+			for _, strandsMirror := range []bool{false, true} {
+				stranded, other := y.awaitPair(ms)
+				if strandsMirror {
+					stranded, other = other, stranded
+				}
+				strand(stranded, 2*time.Second)
+				if y.run(time.Second); other.Role() != pair.Alone {
+					t.Fatalf("the stranded member is %v, and the other %v", stranded.Role(), other.Role())
+				}
+				y.run(2 * time.Second)
+			}
+			y.requireUnharmed(2*pair.MirrorPatience + 10*ms)
+		})
+	}
+}
+
 // Faults 2400 and 2406.
 func TestAMemberThatReturnsWithOldRecordsRefusesNothingAndGivesWay(t *testing.T) {
 	const away = 5 * time.Second
@@ -391,7 +412,7 @@ func (y *toy) while() time.Duration {
 }
 
 func (y *toy) upset(m *pairtest.Machine) {
-	switch i := y.random.IntN(pairtest.Witnesses); y.random.IntN(12) {
+	switch i := y.random.IntN(pairtest.Witnesses); y.random.IntN(14) {
 	case 0:
 		m.Die(y.while())
 	case 1, 2:
@@ -406,6 +427,10 @@ func (y *toy) upset(m *pairtest.Machine) {
 		y.Split(y.while())
 	case 9:
 		y.CutWitness(i, y.while())
+	case 10:
+		m.Deafen(y.while())
+	case 11:
+		m.CutFromWitnesses(y.while())
 	default:
 		y.RestartWitness(i)
 	}

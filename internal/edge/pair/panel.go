@@ -101,11 +101,16 @@ func (m *Member) askWitnesses() (next mono.Time) {
 func (m *Member) ask(node session.NodeID) {
 	q := witness.Question{Life: m.link.own.id, At: m.now, Tenure: m.seat.tenure, Alone: m.role() == Alone, Begins: m.begins()}
 	for _, v := range m.seat.terms.witnesses {
-		if m.claims && v.node == node {
+		if m.claims && v.node == node && !m.mayBeDeafTo(node) {
 			q.Claim, q.Mark = m.seat.terms.id, v.mark
 		}
 	}
 	m.panel.keys.Send(m.panel.out, m.topology, node, &q)
+}
+
+// mayBeDeafTo holds back the claim of a member that serves, until a witness has answered it. A deaf one would win and never know.
+func (m *Member) mayBeDeafTo(node session.NodeID) bool {
+	return m.seat.serves && m.panel.answers[node.Replica()].At < m.panel.claimedAt
 }
 
 func (m *Member) hearWitness(datagram []byte) {
@@ -117,6 +122,9 @@ func (m *Member) hearWitness(datagram []byte) {
 	}
 	if !read || a.Life != m.link.own.id {
 		return
+	}
+	if m.claims && m.mayBeDeafTo(from) && a.At >= p.claimedAt {
+		p.askAt = m.now
 	}
 	if a.At >= p.answers[from.Replica()].At {
 		p.answers[from.Replica()] = a

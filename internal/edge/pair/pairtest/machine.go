@@ -25,13 +25,14 @@ type Output struct {
 type Machine struct {
 	Store *records.Store // of its present process
 
-	pair         *Pair
-	id           session.NodeID
-	ahead        time.Duration
-	memory, seat records.Heap
-	outbox       []Output // whose packets have not left
-	cuts, pauses int
-	due          mono.Time // by the World's clock
+	pair           *Pair
+	id             session.NodeID
+	ahead          time.Duration
+	memory, seat   records.Heap
+	outbox         []Output // whose packets have not left
+	cuts, pauses   int
+	deaf, coreless int
+	due            mono.Time // by the World's clock
 
 	*process // or nil
 }
@@ -128,6 +129,18 @@ func (m *Machine) Cut(d time.Duration) {
 	m.pair.during(&m.cuts, d)
 	m.review()
 	m.pair.world.After(d, func() { m.wake(0) })
+}
+
+// Deafen has it hear no member and no witness for a while, though they hear it.
+func (m *Machine) Deafen(d time.Duration) {
+	m.pair.log("%v is deaf for %v", m, d)
+	m.pair.during(&m.deaf, d)
+}
+
+// CutFromWitnesses does that for a while, and leaves it the other member.
+func (m *Machine) CutFromWitnesses(d time.Duration) {
+	m.pair.log("%v has no witness for %v", m, d)
+	m.pair.during(&m.coreless, d)
 }
 
 // Yield stops its loop, and restarts the process once it has no mirror to wait for, as `baton restart` does.

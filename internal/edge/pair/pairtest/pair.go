@@ -179,7 +179,7 @@ func (s socket) Send(address netip.AddrPort, data []byte) {
 		}
 		s.world.After(wait, func() {
 			switch {
-			case s.isCut(to):
+			case s.isCut(to), s.loses(to):
 			case to.Core() == t.edge.Core():
 				s.Machines[to.Replica()].receive(d)
 			default:
@@ -187,6 +187,15 @@ func (s socket) Send(address netip.AddrPort, data []byte) {
 			}
 		})
 	}
+}
+
+// loses reports whether a fault of one member's keeps a datagram from its end.
+func (s socket) loses(to session.NodeID) bool {
+	if to.Core() != shared().edge.Core() {
+		return s.Machines[s.from.Replica()].coreless > 0
+	}
+	m := s.Machines[to.Replica()]
+	return m.deaf > 0 || m.coreless > 0 && s.from.Core() != to.Core()
 }
 
 func (p *Pair) chance() bool { return p.Loss > 0 && p.random.Float64() < p.Loss }
