@@ -960,3 +960,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2404 | The guide did not say that to retire a pair's first node retires the edge, nor how to move a member | Fixed in the guide | None |
 | 2406 | A member that came back from a cut with old records overheard the live association, and aborted it, in the millisecond before it gave way | Fixed: it refuses nothing until it has been answered | `TestAnUnknownAssociationIsAbortedUnlessItMayBeTheOtherMembers` |
 | 2405 | An active member that was heard and heard nothing, or that had lost only its core, kept the edge from a sound mirror for as long as that lasted. The deaf one won its claim and never knew. | Fixed: the mirror takes it for silent, and an active member's claim costs one more round trip to the witnesses | `TestTheMirrorTakesOverFromAMemberThatIsDeafOrHasLostItsCore` |
+| 2407 | For 10 s after an edge was killed, the edge of a restored federation could not start at its N2: the keeper of the old sockets had it | Fixed: a keeper that only waits lets go when it is asked | `TestAnotherEdgeGetsN2FromAKeeperThatOnlyWaits` |

@@ -251,6 +251,31 @@ func TestAKeeperThatAwaitsNobodyShutsN2Down(t *testing.T) {
 	}
 }
 
+// Fault 2407.
+func TestAnotherEdgeGetsN2FromAKeeperThatOnlyWaits(t *testing.T) {
+	c := onLoopback(Alone, 9899)
+	first := open(t, c)
+	first.takeOver(records.Open(new(records.Heap)))
+	gnb := first.acceptOnLoopback(c)
+	c.Owner, c.Core, c.N3 = "another edge", netip.AddrPortFrom(c.Core.Addr(), 17101), netip.AddrPortFrom(c.N3.Addr(), 2153)
+	if _, err := Open(c); !errors.Is(err, unix.EADDRINUSE) {
+		t.Fatalf("beside an edge that runs, it gets %v", err)
+	}
+	first.close(Parting{Outline: first.endpoint.Outline(), Awaited: true})
+	for began := time.Now(); ; time.Sleep(10 * time.Millisecond) { // the keeper may have yet to hear of that
+		next, err := Open(c)
+		if err == nil {
+			first.must(next.Close(Parting{}))
+			break
+		} else if time.Since(began) > KeptFor/2 {
+			t.Fatal(err)
+		}
+	}
+	if _, err := gnb.Read(); !errors.Is(err, io.EOF) {
+		t.Errorf("the gNB's association ended with %v", err)
+	}
+}
+
 func TestAKeeperThatIsKilledIsReplaced(t *testing.T) {
 	c := onLoopback(OneMachine, 9899)
 	m := open(t, c)

@@ -39,14 +39,18 @@ type hold struct {
 func takeHold(name string, arguments []string, open func() ([]int, error)) (*hold, error) {
 	h := &hold{arguments: arguments}
 	door := fmt.Sprintf("@baton-keeper-%.12x", sha256.Sum256([]byte(name)))
-	for giveUp := time.Now().Add(holdPatience); ; time.Sleep(retryEvery) {
+	for giveUp, rung := time.Now().Add(holdPatience), false; ; time.Sleep(retryEvery) {
 		err := h.openDoor(door)
 		if err == nil {
 			if h.sockets, err = open(); err == nil {
 				err = h.startKeeper()
 			}
 			if err != nil {
-				return nil, errors.Join(err, unix.Close(h.door))
+				err = errors.Join(err, unix.Close(h.door))
+				if rung = errors.Is(err, unix.EADDRINUSE) && (rung || ringBell(arguments)); rung && time.Now().Before(giveUp) {
+					continue
+				}
+				return nil, err
 			}
 		} else if errors.Is(err, unix.EADDRINUSE) {
 			err = h.ask(door, giveUp)

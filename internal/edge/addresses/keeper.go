@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"strings"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -53,7 +54,7 @@ func Keep(ctx context.Context, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	last := serve(ctx, listener.(*net.UnixListener), first, door, sockets, len(arguments) > 0)
+	last := serve(ctx, listener.(*net.UnixListener), first, door, sockets, arguments)
 	if len(last.Outline) > 0 {
 		err = shutDown(arguments, sockets[1:], last.Outline)
 	}
@@ -65,7 +66,7 @@ func Keep(ctx context.Context, arguments []string) error {
 }
 
 // serve hands out the sockets until no process holds them, and none is awaited. It returns the last one's departure.
-func serve(ctx context.Context, listener *net.UnixListener, first *net.UnixConn, door int, sockets []int, awaitsAfterKill bool) (last departure) {
+func serve(ctx context.Context, listener *net.UnixListener, first *net.UnixConn, door int, sockets []int, arguments []string) (last departure) {
 	arrivals, departures := make(chan *net.UnixConn), make(chan departure)
 	go func() {
 		for holder, err := listener.AcceptUnix(); !errors.Is(err, net.ErrClosed); holder, err = listener.AcceptUnix() {
@@ -79,7 +80,7 @@ func serve(ctx context.Context, listener *net.UnixListener, first *net.UnixConn,
 		}
 	}()
 	watch := func(holder *net.UnixConn) {
-		word, p := make([]byte, mostPartingBytes), Parting{Awaited: awaitsAfterKill}
+		word, p := make([]byte, mostPartingBytes), Parting{Awaited: len(arguments) > 0}
 		if n, _ := holder.Read(word); n > 0 {
 			p = Parting{Outline: word[1:n], Awaited: word[0] != 0}
 		}
@@ -87,12 +88,14 @@ func serve(ctx context.Context, listener *net.UnixListener, first *net.UnixConn,
 	}
 	go watch(first)
 	var abandoned <-chan struct{}
+	var closeBell func()
 	for holders := 1; ; {
 		select {
 		case holder := <-arrivals:
 			_ = sendSockets(holder, door, sockets) // if it has gone, watch says so
 			if holders++; holders == 1 {
 				_ = last.holder.Close() // it has left
+				closeBell()
 			}
 			abandoned = nil
 			go watch(holder)
@@ -104,12 +107,39 @@ func serve(ctx context.Context, listener *net.UnixListener, first *net.UnixConn,
 			} else {
 				awaited, cancel := context.WithCancel(ctx)
 				time.AfterFunc(KeptFor, cancel)
-				abandoned = awaited.Done()
+				abandoned, closeBell = awaited.Done(), openBell(arguments, cancel)
 			}
 		case <-abandoned:
 			return last
 		}
 	}
+}
+
+// A keeper that only waits has a bell. Another edge that is given the same N2, as in a restored federation, rings that to have it let go.
+func bellOf(arguments []string) *net.UnixAddr {
+	return &net.UnixAddr{Name: "@baton-keeper " + strings.Join(arguments, " ")}
+}
+
+func openBell(arguments []string, letGo func()) (closeBell func()) {
+	bell, err := net.ListenUnix("unixpacket", bellOf(arguments))
+	if err != nil {
+		return func() {} // the other edge must then wait
+	}
+	go func() {
+		for caller, err := bell.AcceptUnix(); err == nil; caller, err = bell.AcceptUnix() {
+			if checkSameUser(caller) == nil {
+				letGo()
+			}
+			_ = caller.Close() // it expects nothing
+		}
+	}()
+	return func() { _ = bell.Close() } // it has nothing to flush
+}
+
+// ringBell reports whether a keeper was waiting.
+func ringBell(arguments []string) bool {
+	bell, err := net.DialUnix("unixpacket", nil, bellOf(arguments))
+	return err == nil && bell.Close() == nil
 }
 
 // shutDown ends the associations of an edge that has stopped for good.
