@@ -37,6 +37,8 @@ They had eight processors of a machine that others kept at a load of 40 to 140, 
 | Seed 61 | 6,000 | 22 of 630 calls dropped, all as they moved to an edge that was being taken over. Handovers were not yet records. |
 | Seed 63 | 6,000 | Passed. The longest silence was 224 ms, and 176 bytes were unbilled. |
 | Seed 64 | 12,000 | 1,245 of 1,260 calls dropped, with the processors full. No promise was broken, and no association lost. |
+| Seed 65 | 8,000 | Passed. The longest silence was 209 ms. |
+| Seed 66 | 12,000 | With calls in intervals, 54 of 1,260 dropped. The longest silences were between two UEs (bug 2204). No promise was broken. |
 
 With 25,000 UEs at rest, a successor's first turn came after 180 to 220 ms, and 956 of 1,000 calls dropped. That led to [its cheap index](resuming-an-edge.md).
 
@@ -46,3 +48,4 @@ With 25,000 UEs at rest, a successor's first turn came after 180 to 220 ms, and 
 | 202 | Passed | Bug 2268, before any fault |
 | 203 | Time was not judged. UEs waited 15 s after `edge_lost`, as at 204. | Time was not judged. One attach took 15 s. |
 | 204 | UEs waited 15 s after `edge_lost`: the test gNB lost a first message that came before its NG Setup Response. | Passed |
+| 205 | One UE waited 17 s after `edge_lost`, as at 204. | Bug 2269 |
