@@ -962,3 +962,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2406 | A member that came back from a cut with old records overheard the live association, and aborted it, in the millisecond before it gave way | Fixed: it refuses nothing until it has been answered | `TestAnUnknownAssociationIsAbortedUnlessItMayBeTheOtherMembers` |
 | 2405 | An active member that was heard and heard nothing, or that had lost only its core, kept the edge from a sound mirror for as long as that lasted. The deaf one won its claim and never knew. | Fixed: the mirror takes it for silent, and an active member's claim costs one more round trip to the witnesses | `TestTheMirrorTakesOverFromAMemberThatIsDeafOrHasLostItsCore` |
 | 2407 | For 10 s after an edge was killed, the edge of a restored federation could not start at its N2: the keeper of the old sockets had it | Fixed: a keeper that only waits lets go when it is asked | `TestAnotherEdgeGetsN2FromAKeeperThatOnlyWaits` |
+| 2380 | A call's interval that began before its gNB's first packet named no gNB, so a successor billed that interval's unproven frames. Found by reading, within the hour. | Fixed: a path has its gNB's ID from the start | `TestASuccessorBillsNoFrameThatWentToAGNBWhichHadHadNone` |

@@ -102,6 +102,7 @@ func (e *Edge) listGNBs(listed []federation.GNB) {
 	e.gnbs = nil
 	for _, entry := range listed {
 		g := &gnb{GNB: entry, tunnel: entry.Tunnel(), connections: map[n2.RANID]*connection{}, unnamed: map[n2.AMFID]*connection{}}
+		g.path.GNB = entry.ID
 		if i := slices.IndexFunc(former, func(old *gnb) bool { return old.SameStation(entry) }); i >= 0 {
 			g = former[i]
 		}

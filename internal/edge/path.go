@@ -111,7 +111,7 @@ func (e *Edge) usePath(g *gnb) {
 	if !p.used && !p.timer.runs() {
 		e.watchPath(g)
 	}
-	p.used, p.GNB = true, g.ID
+	p.used = true
 	if !p.Answers {
 		if p.mute.due(e.now) {
 			e.echo(g)

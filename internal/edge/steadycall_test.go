@@ -37,3 +37,20 @@ func TestSuccessorsBillSteadyCallsExactlyFromTheJournal(t *testing.T) {
 	r.require(pages() == 0, "the journal keeps %d pages after the calls", pages())
 	r.requireExactBills()
 }
+
+// Bug 2380: an interval that began before a gNB's first packet named no gNB, so a successor billed its unproven frames.
+func TestASuccessorBillsNoFrameThatWentToAGNBWhichHadHadNone(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	hangUp := r.call(p)
+	r.wait(1100 * ms)
+	r.a2.dead = true
+	r.require(r.a1.HandOverXn(p.UE, r.a2.GNB), "the UE cannot be handed over")
+	r.wait(100 * ms)
+	r.a.takeOver(0)
+	hangUp()
+	r.wait(second)
+	r.a2.dead = false
+	r.wait(2 * second)
+	r.requireExactBills()
+}
