@@ -43,7 +43,7 @@ func BenchmarkTakeover(b *testing.B) {
 	for _, p := range callers {
 		r.call(p)
 	}
-	r.wait(300 * ms)
+	r.wait(1400 * ms) // until they are steady, and the journal is near its longest
 	status := r.a.Status()
 	r.require(status.Registered == ues && status.GNBs[0].Calls == calls, "the edge has %+v", status)
 	r.a.kill()

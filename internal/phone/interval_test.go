@@ -105,7 +105,12 @@ func (c *caller) left(t *testing.T) figures {
 	if !sound {
 		t.Fatal("its books are malformed")
 	}
-	k.replay(c.steps)
+	k.replay(c.steps, func(_ uint32, round uint64) *Path {
+		if round <= c.path.Before+c.path.Settled {
+			return nil
+		}
+		return &c.path
+	})
 	f := figures{Spent: k.spent, Counts: map[session.Count]uint64{}, Unproven: map[session.Count]uint64{}, Accounts: k.flowAccounts}
 	for _, n := range k.counts {
 		bytes := n.Bytes

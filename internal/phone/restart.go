@@ -49,7 +49,7 @@ func (b *Beam) Restore(now mono.Time, from Remains, core session.CoreID) (Index,
 	p.keepLateKey()
 	p.skipUplink()
 	if books, sound := readBooks(from.Books); sound && !flaw.On(flaw.EdgeBooks) {
-		books.replay(from.Steps)
+		books.replay(from.Steps, from.Reopen)
 		p.inheritBorrowed(books.borrowed)
 		p.catchUp(&books)
 		p.inheritUnproven(books.rises, from.Reopen)

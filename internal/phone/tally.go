@@ -70,7 +70,7 @@ func (p *phone) appendInterval(w words) words {
 }
 
 // replay makes books what they would have been after some steps of their interval.
-func (k *bookRecord) replay(steps []Step) {
+func (k *bookRecord) replay(steps []Step, reopen Reopen) {
 	m := &k.interval
 	if len(m.down) == 0 || len(k.sources) == 0 {
 		return
@@ -78,6 +78,8 @@ func (k *bookRecord) replay(steps []Step) {
 	var t tally
 	for _, s := range steps {
 		t.add(s)
+	}
+	for _, s := range m.unsettled(steps, reopen) {
 		for i := 0; i < len(m.down) && s.part(roundShift) != 0; i++ {
 			name := m.down[i]
 			name.Bytes = uint64(s.part(downShift))
@@ -101,6 +103,16 @@ func (k *bookRecord) replay(steps []Step) {
 		rise := min(taken-min(taken, o.taken), o.sent-o.taken-o.lost)
 		o.taken, k.spent.Bytes = o.taken+rise, k.spent.Bytes+rise
 	}
+}
+
+// unsettled returns the steps that follow the last one whose round was settled. Nearly all were.
+func (m *intervalMark) unsettled(steps []Step, reopen Reopen) []Step {
+	for i, s := range slices.Backward(steps) {
+		if round := s.part(roundShift); round != 0 && reopen(m.gnb, m.round+uint64(round)) == nil {
+			return steps[i+1:]
+		}
+	}
+	return steps
 }
 
 func (k *bookRecord) raise(counts []session.Count, by uint16) {

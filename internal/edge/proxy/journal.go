@@ -92,6 +92,7 @@ type leftSteps struct {
 	first  uint64                      // the number of steps[0]
 	steps  []leftStep                  // in order
 	latest table.Table[Serial, uint32] // one more than its place in steps
+	room   []phone.Step
 }
 
 type leftStep struct {
@@ -118,7 +119,7 @@ func (j *journal) resume(s *records.Store) {
 	j.left = l
 }
 
-// booksOf returns the books that an earlier process has left of a UE, and the steps that follow them.
+// booksOf returns the books that an earlier process has left of a UE, and the steps that follow them, which are valid until the next call.
 func (p *Proxy) booksOf(serial Serial) (books []byte, steps []phone.Step) {
 	record, l := p.records.Get(records.Counters, uint64(serial)), p.journal.left
 	if len(record) < positionBytes {
@@ -126,10 +127,12 @@ func (p *Proxy) booksOf(serial Serial) (books []byte, steps []phone.Step) {
 	}
 	if l != nil {
 		from := binary.LittleEndian.Uint64(record)
+		steps = l.room[:0]
 		for at := l.latest.Get(serial); at > 0 && l.first+uint64(at) > from; at = l.steps[at-1].earlier {
 			steps = append(steps, l.steps[at-1].step)
 		}
 		slices.Reverse(steps)
+		l.room = steps
 	}
 	return record[positionBytes:], steps
 }
