@@ -62,7 +62,7 @@ Node µs for a call-second	serving	relay	anchor	turns	floor	Baton	ratio
 		took := r.Cost.NodeCPUSeconds * 1e6 / (float64(r.Frames.Sent) / framesPerS)
 		lines += row(dirs[i], floor) + fmt.Sprintf("\t%.0f\t%.1f\n", took, took/floor.Total())
 	}
-	lines += fmt.Sprintf("\nAn edge's µs for a call-second, with 2,500 calls: %.0f\n", c.EdgeFloor(2500, time.Millisecond))
+	lines += fmt.Sprintf("\nAn edge's µs for a call-second, with 2,500 calls: %.0f, and %.0f more with a mirror\n", c.EdgeFloor(2500, time.Millisecond), c.MirrorFloor(2500, time.Millisecond))
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	if _, err := io.WriteString(table, lines); err != nil {
 		return err

@@ -62,3 +62,12 @@ func (c Costs) EdgeFloor(calls int, turn time.Duration) float64 {
 	turns := (c.Turn + runsPerEdgeTurn*c.Run) / turn.Seconds() / float64(calls)
 	return (n3 + radio + turns) / 1e3
 }
+
+// MirrorFloor is what a mirror adds to that, at both members. Each turn has three datagrams between them: its changes, their
+// acknowledgement, and word that its packets have left. Each wakes its receiver. A frame of the downlink changes one word.
+func (c Costs) MirrorFloor(calls int, turn time.Duration) float64 {
+	const framesPerS, wordsEach, datagramsPerTurn = 50, 150, 3
+	stream := framesPerS * (2*c.Seal + c.Datagram) / wordsEach
+	turns := datagramsPerTurn * (c.Turn + c.Run) / turn.Seconds() / float64(calls)
+	return (stream + turns) / 1e3
+}

@@ -17,6 +17,13 @@ func TestTheFloorAddsUpEachHop(t *testing.T) {
 	}
 }
 
+func TestAMirrorsFloorIsItsStreamAndThreeDatagramsATurn(t *testing.T) {
+	costs := Costs{Turn: 6000, Run: 4000, Datagram: 300, Seal: 450}
+	if got := costs.MirrorFloor(1000, time.Millisecond); math.Abs(got-30.4) > 0.01 {
+		t.Errorf("it costs %v µs, want 30.4", got)
+	}
+}
+
 func TestEveryCostIsMeasured(t *testing.T) {
 	c, err := Measure(20*time.Millisecond, time.Millisecond)
 	if err != nil || min(c.Turn, c.Run, c.Datagram, c.Seal, c.Record, c.Line) <= 0 {
