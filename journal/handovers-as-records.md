@@ -50,6 +50,8 @@ To take them off the bill needs their names, and neither an Error Indication nor
 
 A member that yields loses no packet, but delays them as long as a death does. So its successor writes off the same packets. The lab showed the price: one frame of a call, which that gNB had not forwarded.
 
+That write-off was [taken out again](second-reading-of-the-pair.md#two-changes-that-were-undone). The limit now covers the lost packets too.
+
 ## A late verdict
 
 A target waited 2 s for its source's verdict on the last packets, and then billed them (bug 2051). So a timer billed packets.

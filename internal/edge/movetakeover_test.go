@@ -96,15 +96,17 @@ func TestACallOutlivesAKillOfEitherEdgeInMidHandover(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, %+v", kind.name, o), func(t *testing.T) {
 				t.Parallel()
 				r := newRig(t, federation.Access{}, nil)
+				taken := map[*phone]uint64{}
 				for _, c := range []*cell{r.a1, kind.to(r)} {
 					c.Forwards, c.Direct = kind.forwards, kind.direct
+					c.OnDownlink = func(_ *nr.UE, _ uint8, packet []byte) { taken[r.phoneIn(packet)] += uint64(len(packet)) }
 				}
 				turn := 1
 				for r.moveThroughAnOutage(kind, o, turn) {
 					turn++
 				}
 				r.require(turn > 5, "it takes only %d turns", turn)
-				r.requireBilledOnlyIfHeard(o, kind.balance)
+				r.requireBilledAsTaken(taken, o, kind.balance)
 				r.requireNoLeak()
 			})
 		}
@@ -168,20 +170,17 @@ func (r *rig) moveThroughAnOutage(kind moveKind, o outage, fatalTurn int) (struc
 	return struck
 }
 
-// requireBilledOnlyIfHeard demands exact bills, but for the unproven packets of a source whose relay may have lost some.
-func (r *rig) requireBilledOnlyIfHeard(o outage, balance uint64) {
+// requireBilledAsTaken demands that each bill is exactly what gNBs took. The UE has heard all of that, unless an outage met its forwarding.
+func (r *rig) requireBilledAsTaken(taken map[*phone]uint64, o outage, balance uint64) {
+	const held = 10 * 88 // by the source's gNB at the command: 40 ms of slow N3, and a round
 	billed := r.finalBills()
 	for i, p := range r.phones {
-		up, down, heard, spared := billed[p.IMSI][0], billed[p.IMSI][1], uint64(len(p.down.heard))*88, uint64(0)
-		const held = 10 // packets that the source's gNB has at the command: 40 ms of slow N3, and a round
-		if o.source && r.a1.Forwards && !r.a1.Direct {
-			spared = held * 88
+		up, down, most := billed[p.IMSI][0], billed[p.IMSI][1], uint64(len(p.down.heard))*88
+		if r.a1.Forwards && !r.a1.Direct && o.lasts > 0 {
+			most += held
 		}
-		most := heard
-		if r.a1.Forwards && !r.a1.Direct && o.lasts > 100*ms { // a limit: the target's gNB refuses what is forwarded so late
-			most += uint64(min(len(p.refusedAt), held)) * 88
-		}
-		r.require(up == p.up.bytes && down <= most && down+spared >= heard, "after turn %d the UE is billed %v, for %d up and %d down", i+1, billed[p.IMSI], p.up.bytes, heard)
+		r.require(up == p.up.bytes && down == taken[p] && down <= most,
+			"after turn %d the UE is billed %v, for %d up and %d down, of which it has heard %d packets", i+1, billed[p.IMSI], p.up.bytes, taken[p], len(p.down.heard))
 		left := r.atHome(p).BalanceBytes
 		r.require(balance == 0 || left == int64(balance-up-down), "after turn %d the UE has %d bytes left, and is billed %v", i+1, left, billed[p.IMSI])
 	}

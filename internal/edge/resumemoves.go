@@ -142,14 +142,10 @@ func codeHandoverOf(c *wire.Codec, conn *connection, clock records.Clock) {
 const markedAgainWithin = 500 * time.Millisecond
 
 // resumeForwarding follows the restoring of a connection. An end marker may have been lost, and its target gNB would wait for it.
-// So may packets that were forwarded through this edge. Those were among the last that it sent, so it does not bill the unproven ones.
 func (e *Edge) resumeForwarding(c *connection) {
 	if r := c.relay; r != nil {
 		for _, t := range r.tunnels {
 			e.tunnels.Put(t.here, c)
-		}
-		if len(r.tunnels) > 0 {
-			e.proxy.WriteOff(e.now, c.phone, &c.gnb.path.Path, c.gnb.path.Asked+1)
 		}
 	}
 	if c.handedOver && !c.released {

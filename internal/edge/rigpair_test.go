@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/mono"
 	"baton/internal/base/udp"
 	"baton/internal/edge"
 	"baton/internal/edge/edgetest"
@@ -32,19 +31,8 @@ type paired struct {
 	sent             int // of the latter
 
 	lastSent pairtest.Output
-	relays   []relay
-	owners   map[int64]*phone  // of each connection that there has been, since a UE may have left one before its handover
 	unbilled map[*phone]uint64 // the most that successors may take off its bill, though it was sent
 }
-
-// relay is a handover whose forwarded packets pass through the edge. A successor may have lost those, and so bills none that is unproven.
-type relay struct {
-	of *phone
-	at mono.Time
-}
-
-// A packet is proven within provenIn, and a relay ends within relayFor.
-const provenIn, relayFor = 25 * ms, 600 * ms
 
 // term is one Edge, and its Output.
 type term struct {
@@ -63,7 +51,7 @@ func newPairedRig(t *testing.T, seed uint64) *rig {
 	r := newRig(t, federation.Access{}, nil)
 	for i, s := range []*site{r.a, r.b} {
 		s.kill()
-		s.pair = &paired{site: s, unbilled: map[*phone]uint64{}, owners: map[int64]*phone{}}
+		s.pair = &paired{site: s, unbilled: map[*phone]uint64{}}
 		s.pair.Pair = pairtest.New(r.World, 2*seed+uint64(i), [2]time.Duration{}, s.pair, r.Fatalf)
 	}
 	r.wait(100 * ms)
@@ -106,21 +94,12 @@ func (p *paired) Begin(m *pairtest.Machine, unsent []pairtest.Output) {
 	}
 }
 
-// allowUnbilled allows for the packets of the one turn that has left, if its mirror was not told so, and for each relay.
+// allowUnbilled allows for the packets of the one turn that has left, if its mirror was not told so.
 func (p *paired) allowUnbilled(s *records.Store) {
-	r := p.site.r
-	for _, relay := range p.relays {
-		for packet, at := range r.onN3 {
-			if r.Now().Sub(relay.at) < relayFor && relay.at.Sub(at).Abs() < provenIn && r.phoneIn([]byte(packet)) == relay.of {
-				p.unbilled[relay.of] += uint64(len(packet))
-			}
-		}
-	}
-	p.relays = nil
 	if last := p.lastSent; s.Get(records.Deliveries, last.Turn) != nil && slices.Equal(s.Get(records.Deliveries, last.Turn), last.Deliveries) {
 		for _, q := range last.Note.([]queued) {
 			if m, _ := gtpu.Parse(q.datagram); q.label[0] != 0 {
-				p.unbilled[r.phoneIn(m.Payload)] += uint64(len(m.Payload))
+				p.unbilled[p.site.r.phoneIn(m.Payload)] += uint64(len(m.Payload))
 			}
 		}
 	}
@@ -144,11 +123,6 @@ func (p *paired) Runs(m *pairtest.Machine, runs bool) {
 func (p *paired) Wake(*pairtest.Machine) { p.site.wake() }
 
 func (p *paired) hearN2(read func()) {
-	for _, ue := range p.site.r.phones {
-		if ue.Connected() {
-			p.owners[ue.AMFID()] = ue
-		}
-	}
 	p.fromGNBs = append(p.fromGNBs, read)
 	p.readN2()
 }
@@ -193,14 +167,7 @@ func (p *paired) endTurn() {
 }
 
 func (t *term) N2(a edge.Association, stream uint16, m n2.Message) {
-	if command, ok := m.(*n2.HandoverCommand); ok && slices.ContainsFunc(command.Forwarding, t.relaysFor) {
-		t.relays = append(t.relays, relay{t.owners[int64(command.AMF)], t.site.r.Now()})
-	}
 	t.toGNBs = append(t.toGNBs, func() { output{t.site}.N2(a, stream, m) })
-}
-
-func (t *term) relaysFor(f n2.SessionForwarding) bool {
-	return f.Tunnel.Addr == t.site.n3 || slices.ContainsFunc(f.DRBs, func(d n2.DRBForwarding) bool { return d.Tunnel.Addr == t.site.n3 })
 }
 
 func (t *term) Abort(a edge.Association) {

@@ -141,9 +141,6 @@ func (e *edgeNode) kill() {
 		c.lose()
 	}
 	e.slate, e.former, e.counted = nil, nil, nil
-	if e.site != nil {
-		e.site.relays = nil
-	}
 }
 
 // killProcess leaves the machine running, and its gNBs keep their UEs. That excuses no unbilled byte, and no lost session.

@@ -30,26 +30,6 @@ type site struct {
 	names  []byte // on its disk
 	copies map[proxy.UE]*ueCopy
 	unread []n2Message // SCTP keeps those for whichever life comes to read them
-	// relays is the handovers whose forwarded packets pass through it. It may lose those with its process, and so bills no unproven ones.
-	relays []relayed
-}
-
-type relayed struct {
-	conn n2.AMFID
-	of   *subscriber
-	at   *tower
-}
-
-// noteRelay follows a Handover Command.
-func (s *site) noteRelay(m *n2.HandoverCommand) {
-	for _, t := range s.towers {
-		for _, of := range s.w.subscribers {
-			u, whole := of.handset.radio.(*nrUE)
-			if whole && len(m.Forwarding) > 0 && !t.gnb.Direct && u.Cell() == t.gnb && u.Connected() && u.AMFID() == int64(m.AMF) {
-				s.relays = append(s.relays, relayed{m.AMF, of, t})
-			}
-		}
-	}
 }
 
 type n2Message struct {
@@ -112,9 +92,6 @@ func (s *site) startWhole(cfg mesh.Config) (err error) {
 	s.proxy.SetWitness(s)
 	s.whole.RecallNames(s.names)
 	s.whole.Retain(s.clock.read(), records.Open(&s.slate))
-	for _, r := range s.relays {
-		r.at.noteRefusal(r.of)
-	}
 	kept := s.whole.Associations()
 	for _, t := range s.towers {
 		if i := slices.Index(kept, t.association); i >= 0 {
@@ -135,10 +112,6 @@ func (s *site) readN2(now mono.Time) {
 	for _, m := range s.unread {
 		s.w.log("edge %v hears %T %v", s.id, m.Message, connectionOf(m.Message))
 		s.whole.N2(now, m.from, m.Message)
-		switch m.Message.(type) {
-		case *n2.UEContextReleaseComplete, *n2.HandoverCancel:
-			s.relays = slices.DeleteFunc(s.relays, func(r relayed) bool { return r.conn == connectionOf(m.Message).AMF })
-		}
 	}
 	s.unread = nil
 }
@@ -162,9 +135,6 @@ func (s *site) checkCount(key [32]byte, count uint32) {
 // N2 implements edge.Output.
 func (s *site) N2(a edge.Association, _ uint16, m n2.Message) {
 	s.w.log("edge %v says %T %v", s.id, m, connectionOf(m))
-	if command, ok := m.(*n2.HandoverCommand); ok {
-		s.noteRelay(command)
-	}
 	coded, err := n2.Encode(m)
 	if err != nil {
 		s.w.fail("crash", "%v", err)

@@ -164,19 +164,15 @@ func (l *life) losses() (count int) {
 // struckWithin is how long after its recorded time a fault may take hold.
 const struckWithin = 50 * time.Millisecond
 
-// takeovers counts the times that a standard UE's edge lost its active member. One that is stopped loses nothing, so that
-// counts only for a UE that leaves meanwhile, whose forwarded packets may come too late.
+// takeovers counts the times that a standard UE's edge lost its active member. One that is stopped hands over, and loses nothing.
 func (l *life) takeovers() (count uint64) {
 	for i := range l.world.faults {
 		f := &l.world.faults[i]
 		strikes := func(r route) bool {
 			member, struck := f.MemberStruck(r.serving.Core())
-			if f.Kind == history.StopEdge && r.Until > f.Until {
-				return false
-			}
 			return struck && member != history.Mirror && r.From <= f.From.Add(struckWithin) && f.From <= r.Until
 		}
-		if l.standard() && slices.ContainsFunc(l.routes(), strikes) {
+		if l.standard() && f.Kind != history.StopEdge && slices.ContainsFunc(l.routes(), strikes) {
 			count++
 		}
 	}

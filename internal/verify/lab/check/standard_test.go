@@ -142,7 +142,7 @@ func TestATakeoverMayLeaveOneDownlinkFrameUnbilled(t *testing.T) {
 	for name, c := range map[string]struct {
 		faults           []fault
 		uplink, native   bool
-		local, leaves    bool
+		local            bool
 		billed, violated uint64 // of 1,000 bytes
 	}{
 		"one frame":           {faults: []fault{lost}, billed: 1000 - frame},
@@ -155,16 +155,12 @@ func TestATakeoverMayLeaveOneDownlinkFrameUnbilled(t *testing.T) {
 		"a native phone":      {faults: []fault{lost}, native: true, billed: 999, violated: 1},
 		"the mirror's fault":  {faults: []fault{{history.LoseEdge, history.Mirror, plane1}}, billed: 999, violated: 1},
 		"a member that stops": {faults: []fault{{history.StopEdge, history.Active, plane1}}, billed: 999, violated: 1},
-		"as the UE leaves":    {faults: []fault{{history.StopEdge, history.Active, plane1}}, leaves: true, billed: 1000 - frame},
 		"another core's edge": {faults: []fault{{history.LoseEdge, history.Active, plane2}}, billed: 999, violated: 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newTale(t)
 			a := s.ue()
 			a.talk(c.uplink, 1000, c.billed)
-			if c.leaves {
-				a.hop(5500)
-			}
 			if c.local {
 				b := s.ue()
 				a.roster().Partner, b.roster().Partner = b.index, a.index
