@@ -56,6 +56,7 @@ type Edge struct {
 	associations map[Association]*association
 	connections  map[n2.AMFID]*connection
 	serials      serials
+	flushed      bool
 	lastSerial   uint64                            // see ids.go
 	tunnels      table.Table[n2.TEID, *connection] // those for uplink, and those for forwarded packets
 	wanted       table.Batch[n2.TEID, *connection]
@@ -171,7 +172,7 @@ func (e *Edge) configure(t *federation.Topology) {
 
 // Flush does what is due, and returns when it must next be called. It must follow each batch of input, and precede the commit.
 func (e *Edge) Flush(now mono.Time) mono.Time {
-	e.now = now
+	e.now, e.flushed = now, true
 	e.hearCore()
 	if !e.proxy.Yields() {
 		e.runTimers()

@@ -116,7 +116,6 @@ var failureStories = []story{
 			r.Await(5*second, "the UE is served", p.Serving)
 			r.wait(3 * second)
 			r.ping(p)
-			r.wait(50 * ms) // for its proof: a gNB that has lost its association is taken for dead
 			r.requireUnbroken(p)
 		}
 		r.a2.connect()

@@ -65,7 +65,9 @@ func (e *Edge) dropAssociation(a *association) {
 	e.records().Delete(records.Association, uint64(a.id))
 	if g := a.gnb; g != nil {
 		g.association = nil
-		e.doubtPath(g)
+		if e.flushed { // or it has ended with the last process, which says nothing of the gNB
+			e.doubtPath(g)
+		}
 		e.dropConnections(g)
 	}
 }

@@ -97,7 +97,6 @@ func (s *site) startWhole(cfg mesh.Config) (err error) {
 		if i := slices.Index(kept, t.association); i >= 0 {
 			kept = slices.Delete(kept, i, i+1)
 		} else {
-			t.rounds = append(t.rounds, round{endedAt: s.w.now}) // the edge takes the gNB for dead
 			t.redial()
 		}
 	}
