@@ -187,22 +187,52 @@ func (l *life) silentAround(f Fault) span {
 	return silent
 }
 
-// lostWithEdge returns the bytes of a run that an edge had just sent to a UE when it lost its memory or its active member.
-func (c *court) lostWithEdge(run *record.Event) (bytes int64) {
+// ueThatTook returns the standard UE that took a run, or nil.
+func (c *court) ueThatTook(run *record.Event) *life {
 	receiver := c.lives[run.Phone]
 	if run.Kind == record.Uplink || run.Text == string(record.Uplink) {
 		if run.Partner == run.Phone {
-			return 0
+			return nil
 		}
 		receiver = c.lives[run.Partner]
 	}
+	if !receiver.Standard {
+		return nil
+	}
+	return receiver
+}
+
+// lostWithEdge returns the bytes of a run that an edge had just sent to a UE when it lost its memory.
+func (c *court) lostWithEdge(run *record.Event) (bytes int64) {
+	receiver := c.ueThatTook(run)
 	for _, f := range c.faults {
-		switch {
-		case !receiver.Standard || !c.carries(f, receiver):
-		case f.Kind == EdgeLost:
+		if receiver != nil && f.Kind == EdgeLost && c.carries(f, receiver) {
 			bytes += within(run, span{f.from - unbilledByEdge, f.from + noteError})
-		case (f.Kind == Takeover || f.Kind == EdgeDown) && (span{run.Since, run.At}).meets(span{f.from - noteError, f.from + noteError}):
-			bytes += wholePackets(run, unbilledByTakeover)
+		}
+	}
+	return bytes
+}
+
+// lostInTakeovers returns the bytes of some runs that successors may take off the bill.
+// A takeover's silence splits a run, so each counts once for a UE's voice and once for its data.
+func (c *court) lostInTakeovers(runs ...*record.Event) (bytes int64) {
+	type flow struct {
+		to    *life
+		voice bool
+	}
+	for _, f := range c.faults {
+		if f.Kind != Takeover && f.Kind != EdgeDown {
+			continue
+		}
+		most := map[flow]int64{}
+		for _, run := range runs {
+			this := flow{c.ueThatTook(run), run.Voice}
+			if this.to != nil && (span{run.Since, run.At}).meets(span{f.from - noteError, f.from + noteError}) && c.carries(f, this.to) {
+				most[this] = max(most[this], wholePackets(run, unbilledByTakeover))
+			}
+		}
+		for _, allowed := range most {
+			bytes += allowed
 		}
 	}
 	return bytes

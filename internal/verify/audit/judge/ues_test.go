@@ -61,7 +61,9 @@ func TestWhatAnEdgesFaultAllows(t *testing.T) {
 	silence := func(st story) { st["down 2"].Since = 4 * s }
 	underbill := func(bytes int64) func(story) { return func(st story) { st["bytes"].Down -= bytes } }
 	underbillFrames := func(bytes int64) func(story) { // of 2 bytes each
-		return func(st story) { st["down 1"].Units, st["bytes"].Down = 50, st["bytes"].Down-bytes }
+		return func(st story) {
+			st["down 1"].Units, st["down 2"].Units, st["bytes"].Down = 50, 50, st["bytes"].Down-bytes
+		}
 	}
 	lose := func(times ...time.Duration) func(story) {
 		return func(st story) {
@@ -94,6 +96,7 @@ func TestWhatAnEdgesFaultAllows(t *testing.T) {
 		"no earlier bytes":                {soundUEs(), underbill(70), "edge_lost a 1002 1003\n", NotUnderbilled.ForUEs(), true},
 		"a frame, for a takeover":         {soundUEs(), underbillFrames(2), "takeover a 1001.5 1003\n", NotUnderbilled.ForUEs(), false},
 		"no more":                         {soundUEs(), underbillFrames(3), "takeover a 1001.5 1003\n", NotUnderbilled.ForUEs(), true},
+		"nor one for each side of it":     {soundUEs(), underbillFrames(3), "takeover a 1002 1003\n", NotUnderbilled.ForUEs(), true},
 		"no byte, for a mirror's fault":   {soundUEs(), underbill(1), "hurt a 1002 1003\n", NotUnderbilled.ForUEs(), true},
 		"no silence, for a takeover":      {soundUEs(), silence, "takeover b 1002 1003\n", CallsSurvive.ForUEs(), true},
 	} {

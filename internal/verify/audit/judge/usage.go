@@ -94,6 +94,7 @@ func (c *court) direction(l *life, end *record.Event, kind record.Kind, billed i
 			}
 		}
 	}
+	under += c.lostInTakeovers(runs...)
 	if kind == record.Downlink {
 		under += c.greetings(l, runs)
 	}
@@ -239,7 +240,7 @@ func (c *court) credit(l *life) {
 			billed += e.Up + e.Down
 		case record.Uplink, record.Downlink, record.Untaken:
 			carried += e.Bytes
-			forgiven += c.lostWithGateway(e, overspentByDeath) + c.lostWithEdge(e)
+			forgiven += c.lostWithGateway(e, overspentByDeath) + c.lostWithEdge(e) + c.lostInTakeovers(e)
 			for _, f := range c.faults {
 				switch {
 				case f.Kind != Crash && f.Kind != Blackout || !c.carries(f, l):
