@@ -20,7 +20,7 @@ bit dated_rightly, no_worse, known_with_lease;
 #define TOLERANCE 1
 
 short now, error, askedAt, told, heard, skew, draft, draftAt, lastWall, events;
-short slack, draftSlack; /* how long the answer took that has corrected a wrong time */
+short slack, draftSlack, skewSlack; /* how long the answer took that has corrected a wrong time */
 bit asked, answered, knows, drafted;
 bit leased; /* the leader's lease. The answer that brings its first also brings the time. */
 
@@ -28,7 +28,7 @@ bit leased; /* the leader's lease. The answer that brings its first also brings 
 #define HOMES (KEPT(R_MONOTONIC) -> now + heard : WALL + heard)
 #define NEAR(a, b, by) ((a) - (b) <= by && (b) - (a) <= by)
 
-inline compare() { when(!NEAR(WALL + skew, HOMES, TOLERANCE), skew = HOMES - WALL); lastWall = WALL }
+inline compare() { when(!NEAR(WALL + skew, HOMES, TOLERANCE), skew = HOMES - WALL); lastWall = WALL; skewSlack = slack }
 
 init {
 	do
@@ -66,7 +66,7 @@ init {
 		!knows && !drafted ->
 		when(KEPT(R_RUN_ON) && !NEAR(WALL, lastWall, PATIENCE), skew = 0);
 		lastWall = WALL;
-		promise(no_worse, skew == 0 || NEAR(WALL + skew, now, (END + TOLERANCE)))
+		promise(no_worse, skew == 0 || NEAR(WALL + skew, now, (skewSlack + PATIENCE + TOLERANCE)))
 	}
 	:: d_step {
 		knows && !drafted ->
