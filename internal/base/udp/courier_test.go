@@ -78,6 +78,20 @@ func TestACourierKeepsTurnsBackForAsLongAsItIsTold(t *testing.T) {
 	}
 }
 
+// An edge's N2 follows so: a gNB must have a UE's last packets before it is told to let the UE go.
+func TestACourierSendsATurnsPacketsBeforeWhatFollowsThem(t *testing.T) {
+	receiver, heard := loopback(t), 0
+	first := NewOutbox(loopback(t), &roomy{make([]byte, outboxRestartsAt)}, nil, func() {})
+	courier := NewCourier(first, loopback(t))
+	defer courier.Close()
+	first.Send(receiver.local, []byte{1})
+	first.Flush()
+	courier.Take(1, func() { heard = len(receiver.Read(0, mono.Now().Add(5*time.Second))) })
+	if courier.Finish(); heard != 1 {
+		t.Error("the packet is still with the courier")
+	}
+}
+
 // roomy is a Memory that cannot grow.
 type roomy struct{ bytes []byte }
 
