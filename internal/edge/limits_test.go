@@ -51,8 +51,8 @@ func TestACutThatEndsWhileTheEdgeIsAwayIsBilledFor700msAtMost(t *testing.T) {
 	t.Run("after", func(t *testing.T) { misbilled(t, -packetsIn(20*ms), 0, cutAndRestart(710*ms)) })
 }
 
-// Bug 892. No verdict reaches the process that has the UE.
-func TestACutJustBeforeAHandoverIsBilledFor700msAtMostIfAnEdgeEnds(t *testing.T) {
+// Bugs 892 and 2051.
+func TestACutJustBeforeAHandoverIsNotBilledThoughAnEdgeEnds(t *testing.T) {
 	for name, end := range map[string]func(r *rig){
 		"the source dies": func(r *rig) { r.a.kill() },
 		"the target restarts": func(r *rig) {
@@ -69,7 +69,7 @@ func TestACutJustBeforeAHandoverIsBilledFor700msAtMostIfAnEdgeEnds(t *testing.T)
 				end(r)
 			}
 		}
-		t.Run(name, func(t *testing.T) { misbilled(t, -packetsIn(20*ms), packetsIn(400*ms), cutAndMove(400*ms)) })
+		t.Run(name, func(t *testing.T) { misbilled(t, -packetsIn(20*ms), 0, cutAndMove(400*ms)) })
 		t.Run(name+" after its path is down", func(t *testing.T) { misbilled(t, -packetsIn(20*ms), 0, cutAndMove(710*ms)) })
 	}
 }
