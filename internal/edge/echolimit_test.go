@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/known"
 	"baton/internal/base/mono"
 	"baton/internal/edge"
 	"baton/internal/model/federation"
@@ -108,6 +109,19 @@ func TestALimitThatIsSetDuringADownloadLeavesNothingUnbilled(t *testing.T) {
 	}
 }
 
+// Such a quota passes the burst by which the edge tells a limit from a cut.
+func TestAGNBThatAnswersAHundredRequestsAMinuteIsServedAndBilledFor(t *testing.T) {
+	known.Bug(t, 2073, withAndWithout(t, func(r *rig, large bool) error {
+		p := r.servedBehind(quota(time.Minute, map[bool]int{false: 20, true: 100}[large])(r))
+		r.trickle(p, 12*second)
+		r.wait(time.Minute)
+		if billed := int(r.finalBills()[p.IMSI][1] / 88); billed != p.down.sent {
+			return fmt.Errorf("of %d packets %d are heard, and %d billed", p.down.sent, len(p.down.heard), billed)
+		}
+		return nil
+	}))
+}
+
 func TestACutBehindALimitIsNotBilled(t *testing.T) {
 	for name, limit := range limitsPerSecond {
 		t.Run(name, func(t *testing.T) {
@@ -160,6 +174,25 @@ func TestAGNBThatReordersItsEchoResponsesIsBilledForAllButACut(t *testing.T) {
 			r.requireExactBills()
 		})
 	}
+}
+
+// Bug 2425. The later answers are still waiting for the lost one when the gNB dies.
+func TestWhatAGNBHasAnsweredForIsBilledThoughItDiesJustAfterALostRequest(t *testing.T) {
+	r := newRig(t, federation.Access{}, nil)
+	p := r.served(r.a1)
+	r.trickle(p, second)
+	r.a1.mute = true
+	r.trickle(p, 20*ms)
+	r.a1.mute = false
+	r.trickle(p, 140*ms)
+	r.wait(30 * ms)
+	r.a1.dead = true
+	r.a.do(func() { r.a.AssociationDown(r.Now(), r.a1.link) })
+	p.Camp(r.b1.GNB)
+	r.sendUp(p, false)
+	r.wait(15 * second)
+	unbilled := len(p.down.heard) - int(r.finalBills()[p.IMSI][1]/88)
+	r.require(unbilled >= 0 && unbilled <= packetsIn(40*ms), "%d packets are heard, and not billed", unbilled)
 }
 
 // Neither is taken for a limit, wherever its losses fall in a trial.

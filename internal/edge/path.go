@@ -349,6 +349,10 @@ func (e *Edge) trustPath(g *gnb) {
 
 // doubtPath follows the end of a gNB's association. Most likely the gNB has ended too.
 func (e *Edge) doubtPath(g *gnb) {
+	for i := range g.path.early { // or the rounds that they prove would be in doubt too
+		g.path.early[i].waitsUntil = e.now
+	}
+	e.settlePath(g)
 	g.path.misses = max(g.path.misses, missesAllowed)
 	e.echo(g)
 	e.setPath(g, true)
