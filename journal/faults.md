@@ -963,3 +963,13 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2405 | An active member that was heard and heard nothing, or that had lost only its core, kept the edge from a sound mirror for as long as that lasted. The deaf one won its claim and never knew. | Fixed: the mirror takes it for silent, and an active member's claim costs one more round trip to the witnesses | `TestTheMirrorTakesOverFromAMemberThatIsDeafOrHasLostItsCore` |
 | 2407 | For 10 s after an edge was killed, the edge of a restored federation could not start at its N2: the keeper of the old sockets had it | Fixed: a keeper that only waits lets go when it is asked | `TestAnotherEdgeGetsN2FromAKeeperThatOnlyWaits` |
 | 2380 | A call's interval that began before its gNB's first packet named no gNB, so a successor billed that interval's unproven frames. Found by reading, within the hour. | Fixed: a path has its gNB's ID from the start | `TestASuccessorBillsNoFrameThatWentToAGNBWhichHadHadNone` |
+| 2420 | [A source's successor left 20 ms of a forwarding UE's downlink unbilled](second-reading-of-the-pair.md#two-changes-that-were-undone) | Fixed | `TestACallOutlivesAKillOfEitherEdgeInMidHandover` |
+| 2421 | [A successor took a gNB for dead if their association had ended with the last process](second-reading-of-the-pair.md#two-changes-that-were-undone) | Fixed | `TestEdgesThatFail` |
+| 2422 | [A takeover can leave over 5 ms unbilled](second-reading-of-the-pair.md#models-and-code) | **Open**, by the code | None |
+| 2423 | [The audit allowed a takeover a packet on each side of its silence](second-reading-of-the-pair.md#changes-that-accept-more) | Fixed | `TestWhatAnEdgesFaultAllows` |
+| 2424 | [A promise of `skews` allowed a slow answer's error in every run](second-reading-of-the-pair.md#changes-that-accept-more) | Fixed | `spec/run skews` |
+| 2425 | [Rounds that a gNB had answered went unbilled if it died just after a lost request](second-reading-of-the-pair.md#two-changes-that-were-undone) | Fixed | `TestWhatAGNBHasAnsweredForIsBilledThoughItDiesJustAfterALostRequest` |
+| 2055 | [A cut of over 10 minutes still lets a UE overdraw](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | `TestAUESpendsNoCreditTwiceThoughItsSourceIsCutOffForOverTenMinutes` |
+| 2073 | [A large quota of Echo Requests is still taken for a cut](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | `TestAGNBThatAnswersAHundredRequestsAMinuteIsServedAndBilledFor` |
+| 891 | [An ID can be another edge's after the federation has passed 63 cores](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open**, by the code | None |
+| 1804 | [Lost data has no line in a history](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | None |
