@@ -39,6 +39,8 @@ They had eight processors of a machine that others kept at a load of 40 to 140, 
 | Seed 64 | 12,000 | 1,245 of 1,260 calls dropped, with the processors full. No promise was broken, and no association lost. |
 | Seed 65 | 8,000 | Passed. The longest silence was 209 ms. |
 | Seed 66 | 12,000 | With calls in intervals, 54 of 1,260 dropped. The longest silences were between two UEs (bug 2204). No promise was broken. |
+| Seed 67 | 12,000 | 59 dropped, and the lab was the limit. No promise was broken. |
+| Seed 9412, on 15 processors | 25,000 | It collapsed in the first storm, and 2,624 of 2,625 dropped. One bill was wrong: bug 2270. |
 
 With 25,000 UEs at rest, a successor's first turn came after 180 to 220 ms, and 956 of 1,000 calls dropped. That led to [its cheap index](resuming-an-edge.md).
 
@@ -49,3 +51,13 @@ With 25,000 UEs at rest, a successor's first turn came after 180 to 220 ms, and 
 | 203 | Time was not judged. UEs waited 15 s after `edge_lost`, as at 204. | Time was not judged. One attach took 15 s. |
 | 204 | UEs waited 15 s after `edge_lost`: the test gNB lost a first message that came before its NG Setup Response. | Passed |
 | 205 | One UE waited 17 s after `edge_lost`, as at 204. | Bug 2269 |
+| 206 | Passed | Two UEs that were switched on 18 ms into the run took 16 s to attach. That fits bug 2205, whose fix this build lacked. |
+
+## Bug 2270: a local call's uplink was 1,408 bytes short
+
+It is open, and was seen in 1 of 32,183 bills. A prepaid UE called another UE of its edge. The receiver's downlink was billed to the byte.
+The sender's uplink matched it, record for record, until the edge's planned restart, and was 1,408 bytes short from then on. So receipts were lost, and the count of downlink was not.
+
+The receiver had been handed over 5 s before. Just 1,408 bytes of its old epoch were booked after that handover, and it heard nothing in the last 2 s before the restart.
+
+One guess, which is untested: the old edge's last state raised both counts, and the successor restored only one. `appendBooks` always writes the count of downlink, but leaves out the saved receipts of a source that has not been heard since the last checkpoint.
