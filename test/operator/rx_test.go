@@ -102,6 +102,14 @@ func TestThePolicyFunctionAnswersRx(t *testing.T) {
 	p.gets(2001, p.Ask(dt.Rx, str, "first"))
 	awaitRelease()
 
+	// Bug 2440: a caller hangs up before the AAR is answered.
+	for i := range 5 {
+		call := fmt.Sprint("cancelled ", i)
+		grant := p.Request(dt.Rx, aar, call, audio(address, relay), dt.Text(avp.FramedIPAddress, string(address.AsSlice())))
+		p.gets(2001, p.ExchangeAfter(grant, p.Request(dt.Rx, str, call)))
+		awaitRelease()
+	}
+
 	// A call outlives the node that granted it, and another can go on with it.
 	grants(p, "second")
 	s.signal(leader, syscall.SIGKILL)

@@ -38,6 +38,7 @@ type Peer struct {
 	outbox                      chan []byte // nil closes the connection, once what is before it has gone
 	unanswered, unansweredBytes atomic.Int64
 	asked                       sync.Map // of chan *Message, by hop-by-hop identifier
+	latest                      sync.Map // of chan struct{}, by Session-Id: closed once its latest request is answered
 
 	closing sync.Once
 	closed  chan struct{}
@@ -146,12 +147,34 @@ func (p *Peer) take(ctx context.Context, m *Message, f *Failure) {
 	default:
 		p.unanswered.Add(1)
 		p.unansweredBytes.Add(size)
+		await, done := p.turnOf(application, m)
 		go func() {
+			await()
+			defer done()
 			with, f := application.Answer(ctx, p, m)
 			p.send(s.answer(m, slices.Concat(application.Always, with), f))
 			p.unanswered.Add(-1)
 			p.unansweredBytes.Add(-size)
 		}()
+	}
+}
+
+// turnOf gives a request its place in its session, as it is read. await returns once those before it are done.
+func (p *Peer) turnOf(application *Application, m *Message) (await, done func()) {
+	if !application.InOrder {
+		return func() {}, func() {}
+	}
+	id, _ := m.Find(avp.SessionID)
+	session, answered := string(id.Data), make(chan struct{})
+	before, waits := p.latest.Swap(session, answered)
+	await = func() {
+		if waits {
+			<-before.(chan struct{})
+		}
+	}
+	return await, func() {
+		p.latest.CompareAndDelete(session, answered)
+		close(answered)
 	}
 }
 

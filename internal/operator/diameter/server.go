@@ -41,6 +41,8 @@ type Application struct {
 	Roles []federation.CSCFRole // that it is offered to
 	// Always is what each of its messages has.
 	Always AVPs
+	// InOrder has each request wait for the answer to the one before it, of the same session and connection.
+	InOrder bool
 	// Answer is called on a goroutine for each request, and must soon return. What it returns includes the result.
 	Answer func(context.Context, *Peer, *Message) (AVPs, *Failure)
 }

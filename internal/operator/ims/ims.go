@@ -55,7 +55,7 @@ func NewServer(cfg Config) *Server {
 			ID: cxApplication, Roles: []federation.CSCFRole{federation.ICSCF, federation.SCSCF}, Answer: h.answer,
 			Always: diameter.AVPs{diameter.Of3GPP(cxApplication), diameter.Number(avp.AuthSessionState, noStateMaintained)},
 		}, {
-			ID: rxApplication, Roles: []federation.CSCFRole{federation.PCSCF}, Answer: p.answer,
+			ID: rxApplication, Roles: []federation.CSCFRole{federation.PCSCF}, Answer: p.answer, InOrder: true,
 			Always: diameter.AVPs{diameter.Number(avp.AuthApplicationID, rxApplication)},
 		}},
 	})

@@ -5,6 +5,7 @@ import (
 	"bufio"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -144,10 +145,13 @@ func (p *Peer) Request(application, command uint32, session string, with ...*AVP
 }
 
 // Exchange sends a request, which the test may have spoiled, and waits for its answer.
-func (p *Peer) Exchange(request []byte) Message {
+func (p *Peer) Exchange(request []byte) Message { return p.ExchangeAfter(nil, request) }
+
+// ExchangeAfter is Exchange with other requests just ahead, whose answers are not awaited.
+func (p *Peer) ExchangeAfter(others, request []byte) Message {
 	answers := make(chan Message, 1)
 	p.asked.Store(uint32(request[12])<<24|uint32(request[13])<<16|uint32(request[14])<<8|uint32(request[15]), answers)
-	_, _ = p.conn.Write(request) // there is then no answer
+	_, _ = p.conn.Write(slices.Concat(others, request)) // there is then no answer
 	select {
 	case m := <-answers:
 		return m
