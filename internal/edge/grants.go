@@ -25,6 +25,8 @@ const (
 	checkGrantsEvery = 5 * time.Second
 	// Only a gNB's refusal refuses a call. After flowPatience with no answer the call goes ahead, on the default flow. UERANSIM never answers.
 	flowPatience = 800 * time.Millisecond
+	// A gNB also refuses while it hands its UE over (TS 38.413 8.2.3.3). So a refusal stands only after movePatience, and the next gNB is asked.
+	movePatience = 300 * time.Millisecond
 )
 
 // grantWatch is what need not last of a UE's grants.
@@ -93,9 +95,11 @@ func (e *Edge) answerIfSettled(u *ue) {
 		return
 	case u.conn == nil || !u.conn.tunnels.active().Has(n):
 	case n != session.SOS && u.conn.refusals.voiceFlow.Has(n): // an emergency call goes on the default flow
-		e.answerOrder(u, peer.VoiceNoRoom)
-		held.Media = session.Media{}
-		e.setGrants(u, u.grants.With(held))
+		if e.now.Sub(u.granted.takenAt) >= movePatience {
+			e.answerOrder(u, peer.VoiceNoRoom)
+			held.Media = session.Media{}
+			e.setGrants(u, u.grants.With(held))
+		}
 		return
 	case u.conn.refusals.voiceFlow.Has(n), e.now.Sub(u.granted.takenAt) >= flowPatience:
 	case u.procedure == modifying, u.sessions[n].filters != u.filtersOf(n):
@@ -219,7 +223,7 @@ func (e *Edge) withFilters(u *ue, n session.Network, want pduSession, m *nas.PDU
 		return m
 	}
 	rule := voiceRule()
-	if had.flows.Has(n2.VoiceFlow) {
+	if had.flows.Has(n2.VoiceFlow) && had.filters != filtersInDoubt {
 		rule.OpCode = ie.OpCode_ModifyReplaceAllPktFilters
 	}
 	if !e.marksCount(n) && want.filters != 0 {

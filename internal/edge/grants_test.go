@@ -1,6 +1,8 @@
 package edge_test
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"strings"
@@ -293,4 +295,53 @@ func TestAGrantIsNotAnsweredByAFlowThatIsBeingRemoved(t *testing.T) {
 	r.a1.Full, r.a1.hearsAt = true, r.Now().Add(400*ms)
 	r.order(p, r.word(1, 0), peer.VoiceDone)
 	r.order(p, r.word(2, rtpPort), peer.VoiceNoRoom)
+}
+
+// Bugs 2442 and 2447.
+func TestCallsThatCrossHandoversGetTheirFlowsAndLeaveNone(t *testing.T) {
+	for seed := range uint64(12) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			r, random := newGrantRig(t, nil), rand.New(rand.NewPCG(seed, 2441))
+			p, cells := r.handset(r.a1), []*cell{r.a1, r.a2, r.b1}
+			for call := range uint64(20) {
+				for _, port := range []uint16{rtpPort, 50000, 0} {
+					to, before := cells[random.IntN(3)], p.Handovers
+					moves := to.GNB != p.Cell()
+					switch at := time.Duration(random.IntN(150)) * ms; {
+					case moves && to != r.b1 && p.Cell() != r.b1.GNB && random.IntN(2) == 0:
+						r.After(at, func() { p.Cell().HandOverXn(p.UE, to.GNB) })
+					case moves:
+						r.After(at, func() { p.Cell().HandOver(p.UE, to.GNB, nr.Completes) })
+					}
+					r.wait(20 * ms)
+					r.order(p, r.word(call+1, port), peer.VoiceDone)
+					r.wait(second)
+					r.require(!moves || p.Handovers > before, "the handover has failed: %v", p)
+					if port != 0 {
+						r.requireFilters(p, port)
+					}
+					r.require(p.IMS.HasVoiceFlow == (port != 0) && slices.Contains(p.FlowsAtGNB(&p.IMS), int64(n2.VoiceFlow)) == (port != 0),
+						"with the port %d it has %+v, and its gNB the flows %v", port, p.IMS, p.FlowsAtGNB(&p.IMS))
+				}
+			}
+			r.requireNoLeak()
+		})
+	}
+}
+
+// Bug 2445. A node that has had no answer withdraws its grant, while the P-CSCF turns to another node.
+func TestANodeThatGivesUpEndsNoGrantOfAnother(t *testing.T) {
+	r := newGrantRig(t, nil)
+	p := r.handset(r.a1)
+	by := func(author, number uint32, port uint16) session.VoiceGrant {
+		g := r.word(1, port)
+		g.Author, g.Number = author, number
+		return g
+	}
+	r.order(p, by(3, 1, rtpPort), peer.VoiceDone)
+	r.order(p, by(1, 2, 0), peer.VoiceDone)
+	r.speak(p, second, false, true)
+	r.order(p, by(5, 1, 0), peer.VoiceDone) // the P-CSCF itself removes the stream, at a third
+	r.awaitNoFlow(p, 100*ms)
 }

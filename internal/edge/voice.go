@@ -78,7 +78,7 @@ func (e *Edge) voiceHeard(u *ue, n session.Network, far session.Address) bool {
 func (e *Edge) keepCall(u *ue) {
 	e.keepGranted(u)
 	for _, n := range []session.Network{session.SOS, session.IMS, session.Internet} { // an emergency has a place in any case
-		if u.sessions[n].flows.Has(n2.VoiceFlow) {
+		if u.sessions[n].flows.Has(n2.VoiceFlow) && e.marksCount(n) {
 			e.voiceHeard(u, n, 0)
 		}
 	}
@@ -124,6 +124,9 @@ func (e *Edge) modifyIfDue(u *ue) {
 func (e *Edge) modify(u *ue, n session.Network, want pduSession) {
 	c, s := u.conn, &u.sessions[n]
 	add, remove := want.flows&^s.flows, s.flows&^want.flows
+	if s.filters == filtersInDoubt {
+		add = want.flows &^ onlyData
+	}
 	command := e.wrapped(uint8(want.id), e.withFilters(u, n, want, modification(want, add, remove)))
 	u.about, u.voice.asked, u.voice.modified = want.id, want, false
 	add &^= c.tunnels[n].flows
@@ -134,6 +137,9 @@ func (e *Edge) modify(u *ue, n session.Network, want pduSession) {
 	c.tunnels[n].flows &^= remove
 	if want.bitsPerS != s.bitsPerS {
 		s.bitsPerS = inDoubt(want.bitsPerS)
+	}
+	if s.flows.Has(n2.VoiceFlow) && (!want.flows.Has(n2.VoiceFlow) || want.filters != s.filters) {
+		s.filters = filtersInDoubt
 	}
 	first := true
 	send := func() {
@@ -154,6 +160,10 @@ func (e *Edge) modify(u *ue, n session.Network, want pduSession) {
 // inDoubt returns what a context says of a rate that the UE has been sent, and may or may not have. It is as good as that rate
 // for a gNB, and equal to neither that nor the one before. So whichever edge has the UE next tells it its plan's rate again.
 func inDoubt(bitsPerS uint64) uint64 { return bitsPerS - 1 }
+
+// filtersInDoubt is the like for a voice flow that the UE has been told to change or remove. No digest is even. If the flow is still wanted,
+// the UE is told to create it, which replaces any that it has (TS 24.501 6.3.2.4).
+const filtersInDoubt = 2
 
 // modifyAfresh forgets what was asked of a connection's last gNB. resume asks again.
 func (e *Edge) modifyAfresh(c *connection) {

@@ -83,10 +83,14 @@ func (l VoiceGrants) Of(call uint64) VoiceGrant {
 	return VoiceGrant{}
 }
 
-// Knows reports whether the list has had a word, or a later one.
+// Knows reports whether the list has had a word, or a later one. A release that follows its author's own words takes back only those:
+// a node that gives up on an order must not end the grant of the next node that the P-CSCF has tried.
 func (l VoiceGrants) Knows(g *VoiceGrant) bool {
 	had := l.Of(g.Call)
-	return had.Author == g.Author && had.Number >= g.Number
+	if had.Author != g.Author {
+		return had.Live() && !g.Live() && g.Number > 1
+	}
+	return had.Number >= g.Number
 }
 
 // With returns the list with a call's word replaced or added. It adds none beside as many live ones as there is room for.
