@@ -196,6 +196,7 @@ func TestTwoStandardUEsCallByNumberThroughKamailioAndAHandover(t *testing.T) {
 
 	n.operate("subscriber", "bar", calleeIMSI)
 	n.requireDiameter(capture)
+	n.requireNewNumber(caller)
 	n.loop.Do(func() { caller.ue.Deregister(false) })
 	var up, down int64
 	eventually(t, func() (exact bool) {
@@ -204,6 +205,29 @@ func TestTwoStandardUEsCallByNumberThroughKamailioAndAHandover(t *testing.T) {
 		return exact
 	}, func() string {
 		return fmt.Sprintf("the caller sent %d bytes and got %d, and is billed %d and %d", caller.up, caller.down, up, down)
+	})
+}
+
+// requireNewNumber gives a phone another number. It must not call under the old one, and must register under the new (bug 2444).
+func (n *imsNetwork) requireNewNumber(h *handset) {
+	const number = "447700900003"
+	n.write("new.csv", fmt.Sprintf("imsi,k,op,msisdn\n%v,%s,%s,%s\n", h.ue.IMSI, imsK, imsOP, number))
+	n.operate("subscriber", "import", "new.csv")
+	var p *process
+	eventually(n.t, func() bool {
+		p = n.sip(h, "dial", calleeNumber, "1") // which is barred, so nothing rings
+		return !p.finish() && strings.Contains(p.output(), "403 Register First")
+	}, func() string { return p.String() })
+	told := false
+	n.loop.Do(func() {
+		h.heard = func(packet []byte) { told = told || bytes.Contains(packet, []byte("tel:+"+number)) }
+	})
+	time.Sleep(3 * time.Second) // for the S-CSCF's timer
+	n.register(h)
+	n.loop.Do(func() {
+		if !told {
+			n.t.Error("it has not registered under its new number")
+		}
 	})
 }
 
