@@ -974,3 +974,12 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2073 | [A large quota of Echo Requests is still taken for a cut](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | `TestAGNBThatAnswersAHundredRequestsAMinuteIsServedAndBilledFor` |
 | 891 | [An ID can be another edge's after the federation has passed 63 cores](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open**, by the code | None |
 | 1804 | [Lost data has no line in a history](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | None |
+| 2440 | Each Rx request had a goroutine of its own, so a session's ran in any order. An STR just behind its AAR got 5002 and the flow stayed for 3 minutes, in 30 tries of 30. Of two AARs the older won, in 20 of 20. | Fixed | `TestThePolicyFunctionAnswersRx` |
+| 2441 | After two quick handovers, every call of a UE was refused for room. The test gNB had sent Handover Required before its own Handover Notify, got Error Indication, and has no timer to end that handover. | Not the product's: no call was refused once each handover awaited the last | None |
+| 2442 | A handover ended the removal of a voice flow that the UE had already made. Its context still had the flow, so the next call was granted with none, and the target held radio for 10 s. | Fixed: the flow is in doubt until the UE answers, as a rate is | `TestCallsThatCrossHandoversGetTheirFlowsAndLeaveNone` |
+| 2443 | An RTR that is owed to an absent S-CSCF is dropped when another takes the subscriber. | A limit, now stated: a row has one S-CSCF, and no call is routed to the former | None |
+| 2444 | With `deploy/kamailio`, a phone with a new number went on calling under the old one, and could not be called even after it had registered again. The P-CSCF hears of no RTR, and the S-CSCF kept the old profile until its timer of 90 s. | Fixed, but for a registration within about 2 s of the RTR. The next holder of an address is still taken for the last, which the guide now says: that needs IPsec or ASR. | `TestTwoStandardUEsCallByNumberThroughKamailioAndAHandover` |
+| 2445 | A node that answered 3004 withdrew its order, and so ended the grant that the P-CSCF had then got from another node: 3 calls of 4, at an edge that was down for 5 s. The model has one author. | Fixed | `TestANodeThatGivesUpEndsNoGrantOfAnother` |
+| 2446 | OpenAirInterface's UE keeps both sessions through a handover, also in a call. Any later PDU Session Resource Modify costs it its radio: the target gNB repeats `reconfigurationWithSync`, and then ignores the preamble. Before a handover, flows come and go with no loss. | OpenAirInterface's; the guide says so | None |
+| 2447 | A gNB refuses a new flow while it hands its UE over, so a call that was dialled during an Xn handover was refused for room. | Fixed: a refusal stands after 300 ms, and the next gNB is asked meanwhile | `TestCallsThatCrossHandoversGetTheirFlowsAndLeaveNone` |
+| 2448 | An unknown AVP of the IETF with the M bit gets no 5001, and a second User-Name no 5009. | A limit, now stated: the server has no dictionary | None |

@@ -38,7 +38,7 @@ func initCommand() *cobra.Command {
 		Use:   "init",
 		Short: "Make a federation: its file, authorities, node credentials and tokens",
 		Example: "  baton init\n  baton init --mcc 310 --mnc 150 --ground 3 --planes 12 --host 10.0.0.1,10.0.0.2,10.0.0.3\n" +
-			"  baton init --dir new --from-backup backup --keys-from old --stopped-at now --pool 10.64.0.0/10",
+			"  baton init --dir new --from-backup backup --keys-from old --stopped-at now --pool 10.192.0.0/10",
 		Args: cobra.NoArgs,
 	}
 	dir := dirFlag(opensBackups(cmd))
