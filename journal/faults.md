@@ -983,3 +983,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2446 | OpenAirInterface's UE keeps both sessions through a handover, also in a call. Any later PDU Session Resource Modify costs it its radio: the target gNB repeats `reconfigurationWithSync`, and then ignores the preamble. Before a handover, flows come and go with no loss. | OpenAirInterface's; the guide says so | None |
 | 2447 | A gNB refuses a new flow while it hands its UE over, so a call that was dialled during an Xn handover was refused for room. | Fixed: a refusal stands after 300 ms, and the next gNB is asked meanwhile | `TestCallsThatCrossHandoversGetTheirFlowsAndLeaveNone` |
 | 2448 | An unknown AVP of the IETF with the M bit gets no 5001, and a second User-Name no 5009. | A limit, now stated: the server has no dictionary | None |
+| 2408 | A retired mirror that was started with its old file could take the edge over, and keep its only member waiting | Fixed: no witness answers it | `TestOnlyAMemberInServiceIsAnswered` |

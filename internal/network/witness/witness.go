@@ -48,7 +48,7 @@ func New(credentials *pki.Credentials, life uint64, out udp.Sender) *Witness {
 func (w *Witness) Receive(now mono.Time, t *federation.Topology, datagram []byte) {
 	var a Answer
 	from, read := w.keys.Open(now, t, datagram, func(n session.NodeID) bool {
-		return t.CoreOfEdge(t.Identity(n)).Shard(0) == w.keys.Self.Shard()
+		return t.IsMember(n) && t.CoreOfEdge(t.Identity(n)).Shard(0) == w.keys.Self.Shard()
 	}, &a.Question)
 	switch {
 	case read:

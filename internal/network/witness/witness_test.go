@@ -109,6 +109,13 @@ func TestOnlyAMemberInServiceIsAnswered(t *testing.T) {
 	if b.ask(member, Question{}) == nil {
 		t.Fatal("the member is not heard")
 	}
+	_, second := b.members()
+	file := b.topology.Clone()
+	file.Cores[b.edge.Core()-1].Shards[0].Nodes[1].Retire = true
+	var err error
+	if b.topology, err = federation.New(file); err != nil || b.ask(second, Question{Begins: true}) != nil {
+		t.Errorf("a member that is retired is heard, or: %v", err)
+	}
 	b.topology = b.topology.WithRevoked([]federation.Credential{{Node: b.topology.NodeName(b.edge), Serial: 1, Revoked: true}})
 	if b.ask(member, Question{}) != nil {
 		t.Error("it is heard once it is revoked")
