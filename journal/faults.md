@@ -984,3 +984,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2447 | A gNB refuses a new flow while it hands its UE over, so a call that was dialled during an Xn handover was refused for room. | Fixed: a refusal stands after 300 ms, and the next gNB is asked meanwhile | `TestCallsThatCrossHandoversGetTheirFlowsAndLeaveNone` |
 | 2448 | An unknown AVP of the IETF with the M bit gets no 5001, and a second User-Name no 5009. | A limit, now stated: the server has no dictionary | None |
 | 2408 | A retired mirror that was started with its old file could take the edge over, and keep its only member waiting | Fixed: no witness answers it | `TestOnlyAMemberInServiceIsAnswered` |
+| 2409 | On a link, 4 in 10 emergency calls were silent for 320 to 445 ms at a takeover. The successor's first turn left ahead of its ARP, so a near core answered the dead member. A call whose checkpoint had no flow held its voice, did not count as a call, and asked again only after 300 ms. | Fixed twice over: ARP goes first, which alone left none of 64 over 85 ms, and such a call asks again after 70 ms. Only the second has a test. | `TestAnEmergencyCallOutlivesATakeoverWhoseFirstAnswerIsLost` |

@@ -411,3 +411,29 @@ func TestACallerWhoOnlyListensKeepsItsDetour(t *testing.T) {
 	r.wait(10 * second)
 	r.reach(p, second)
 }
+
+// Fault 2409. The call is too young to be in its checkpoint, and a router has yet to learn where the edge has gone.
+func TestAnEmergencyCallOutlivesATakeoverWhoseFirstAnswerIsLost(t *testing.T) {
+	r := newEmergencyRig(t, federation.Access{})
+	p := r.served(r.a1)
+	r.restart(second)
+	for range 3 {
+		r.talkFor(p, 500*ms)
+		r.a.kill()
+		r.talkFor(p, 60*ms)
+		r.Drop = func(_, to netip.AddrPort) bool { return to == r.Topology.MeshAddress(r.a.id) }
+		r.a.resume()
+		r.talkFor(p, 20*ms)
+		r.Drop = nil
+	}
+	r.talkFor(p, 500*ms)
+	gap := r.longestGap(p.up)
+	r.require(gap <= 200*ms, "the centre hears nothing for %v", gap)
+}
+
+func (r *rig) talkFor(p *phone, d time.Duration) {
+	for ; d > 0; d -= 20 * ms {
+		r.sendUp(p, true)
+		r.wait(20 * ms)
+	}
+}

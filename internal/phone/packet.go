@@ -110,6 +110,8 @@ func (p *phone) send(ip session.Packet) {
 	case s == nil: // it is held, or the session may have ended unheard
 		if p.state == served {
 			p.expectAnswer(deniedPatience)
+		} else if ip.Voice() {
+			p.hurryHeldCall()
 		}
 	case p.now < p.deafUntil || p.away != 0:
 	case p.state == moving && p.tries > 0:

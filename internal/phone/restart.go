@@ -70,6 +70,15 @@ func (p *phone) speaksUnanswered() bool {
 	return p.inherited && p.node.Shard() == p.servedBy && p.mayReturn() && p.counter <= math.MaxUint32-lastCounters
 }
 
+// hurryHeldCall has a restored phone ask for service as often as a call does. One whose checkpoint has no flow for its voice holds that
+// until it is answered, and so does not count as in a call.
+func (p *phone) hurryHeldCall() {
+	if by := p.now.Add(callResumeRetry); p.state == searching && p.inherited && p.retryAt > by {
+		p.retryAt = by
+		p.wake(by)
+	}
+}
+
 // catchUp takes books that are later than the phone's state.
 func (p *phone) catchUp(books *bookRecord) {
 	p.wallet.catchUp(p.now, books)

@@ -156,11 +156,20 @@ func (g *gate) run() {
 		if leaves || m.Over() != "" {
 			return
 		}
-		if g.courier != nil && !g.lab.Cut() && g.courier.SendNext(m.MayLeave(mono.Now()), g.left) {
+		if g.courier != nil && !g.lab.Cut() && g.sendNext() {
 			g.unsent.Add(-1)
 			due = 0
 		}
 	}
+}
+
+// sendNext lets a turn out, if one may go. ARP goes first, or the answers to a successor's first turn would go to its predecessor.
+func (g *gate) sendNext() bool {
+	upTo := g.member.MayLeave(mono.Now())
+	if upTo > 0 {
+		g.addresses.Answer()
+	}
+	return g.courier.SendNext(upTo, g.left)
 }
 
 // leaves reports whether a member that does not serve, and has been told to end, may do so.

@@ -132,10 +132,7 @@ func (l *loop) send() {
 	}
 	turn := l.records.Turn()
 	l.records.Commit()
-	l.courier.Take(turn, func() {
-		l.addresses.Answer()
-		toGNBs.Send(l.addresses.SendN2)
-	})
+	l.courier.Take(turn, func() { toGNBs.Send(l.addresses.SendN2) })
 	cpu.Stay() // a full loop never waits. Others are woken after this, or they would run in its place.
 	switch {
 	case l.gate != nil:
