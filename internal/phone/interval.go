@@ -75,7 +75,7 @@ func (p *phone) beginInterval() {
 	}
 	iv := &f.interval
 	iv.wanted = false
-	if !p.isUndisturbed() || !p.hasSettledLegs() || !p.hasSettledDownlink() || !p.hasSettledUplink() {
+	if !p.isUndisturbed() || !p.hasSettledLegs() || !p.hasSettledDownlink() || !p.hasSettledUplink() || !p.isStillUndisturbed() {
 		return
 	}
 	room, reports := min(p.wallet.carefreeBytes(), mostRoom), p.usage.quietFor(mostRoom)
@@ -101,7 +101,7 @@ func (p *phone) isUndisturbed() bool {
 	return stays && inContact && allowed && talks && sealed && f.countedUnder == p.epoch && p.exemptionOf(f.interval.far) == session.Charged
 }
 
-// hasSettledLegs reports whether tendLegs and watchCore have nothing to do while the beacons say what they do now.
+// hasSettledLegs reports whether tendLegs has nothing to do while the beacons say what they do now.
 func (p *phone) hasSettledLegs() bool {
 	a, iv := p.monitor.shard(p.node.Shard()), &p.flows.interval
 	iv.down, iv.narrow, iv.watches = a.down, p.keepsToOneReplica(a), p.hasOtherCover()
@@ -217,10 +217,15 @@ func (p *phone) isStillUndisturbed() bool {
 	f, a := p.flows, p.monitor.shard(p.node.Shard())
 	iv, unheard := &f.interval, p.now.Sub(f.voiceTakenAt)
 	legsStay := a.down == iv.down && a.listened(p.now) && p.keepsToOneReplica(a) == iv.narrow
-	mayFlee := iv.watches && (p.missesCore(p.silentSince(a)) || iv.isNew && p.misled(a))
-	coreAnswers := (p.probeAt == 0 || p.now < p.probeAt) && !mayFlee
+	coreAnswers := p.probeAt == 0 || p.now < p.probeAt
 	hears := unheard < suspectAfter || unheard < lastingAfter && p.symptom() == session.SymptomNone
 	return legsStay && coreAnswers && hears && p.now.Sub(f.voiceAt) <= dropsAfter
+}
+
+// mayFlee reports whether watchCore could have anything to do.
+func (p *phone) mayFlee() bool {
+	iv := &p.flows.interval
+	return iv.watches && (iv.isNew || p.missesCore(p.silentSince(p.monitor.shard(p.node.Shard()))))
 }
 
 // takeInInterval takes a fresh record's packet, and reports whether that fits the interval. If not, it has changed nothing.

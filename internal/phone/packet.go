@@ -93,7 +93,9 @@ func (p *phone) send(ip session.Packet) {
 		s := p.number(iv.flow, iv.rating, frame.Voice, session.Charged, ip, true)
 		p.listen()
 		p.transmit(radio.KindPacket, s)
-		p.expect(signalPatience)
+		if p.expect(signalPatience); p.mayFlee() {
+			p.watchCore()
+		}
 		return
 	}
 	if p.endInterval(); p.state == served && p.away == 0 && p.now >= p.deafUntil {

@@ -67,6 +67,7 @@ func (p *phone) paged(from session.NodeID, m *radio.Page) {
 
 // flee begins a search at a core, or with none in cover.
 func (p *phone) flee(to session.CoreID) {
+	p.endInterval()
 	p.leave(Event{})
 	if p.quit {
 		p.withdraw()
