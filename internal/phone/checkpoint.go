@@ -88,7 +88,7 @@ func (p *phone) filterChanged() {
 func (p *phone) stepCheckpoint() {
 	switch r := p.relayed; {
 	case r == nil || p.address == 0:
-	case p.flows != nil && p.flows.interval.wanted && p.framesUntilCheckpoint() < reportAfterFrames: // or it would end the next interval
+	case p.isBetweenIntervals() && p.framesUntilCheckpoint() < reportAfterFrames: // or it would end the next interval
 		p.outdate()
 	case !r.filterDirty:
 	case r.filterRate.Allows(p.now, filterEvery, filterBurst*filterEvery):

@@ -128,7 +128,11 @@ func (p *phone) stepContact() {
 		p.answerSilence()
 	}
 	if p.state == served {
-		p.wake(cmp.Or(p.probeAt, p.heardAt.Add(p.idlePatience())))
+		at := cmp.Or(p.probeAt, p.heardAt.Add(p.idlePatience()))
+		if p.isBetweenIntervals() && p.probedAt == 0 { // its frames are their own clock, and a timer would end the next
+			at = max(at, p.now.Add(p.reportPatience()))
+		}
+		p.wake(at)
 		p.keepWaysOpen()
 	}
 }

@@ -90,6 +90,11 @@ func (p *phone) beginInterval() {
 	p.inInterval = true
 }
 
+// isBetweenIntervals reports whether one is likely to begin in this turn.
+func (p *phone) isBetweenIntervals() bool {
+	return p.relayed != nil && p.flows != nil && p.flows.interval.wanted && p.now.Sub(p.flows.voiceAt) <= pausedAfter
+}
+
 // isUndisturbed reports whether a call is under way, and neither it nor its phone is in any procedure.
 func (p *phone) isUndisturbed() bool {
 	f, profile := p.flows, &p.wallet.profile
