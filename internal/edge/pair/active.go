@@ -58,6 +58,7 @@ type gated struct {
 	stream *stream
 	end    uint64
 	at     mono.Time
+	bills  bool // it has deliveries
 }
 
 type stream struct {
@@ -94,7 +95,7 @@ func (m *Member) Demand() Demand {
 func (m *Member) Post(now mono.Time, f *Frame) {
 	m.advance(now)
 	a := &m.active
-	g := gated{turn: f.turn, at: now}
+	g := gated{turn: f.turn, at: now, bills: len(f.Deliveries) > 0}
 	if s := a.stream; s != nil && s.number == f.stream {
 		if !s.begun {
 			s.add(beginItem, func(b []byte) []byte { return binary.AppendVarint(b, int64(f.clock)) })
@@ -159,11 +160,12 @@ func (m *Member) SureUntil() mono.Time {
 // Left says that a turn's packets have been sent on N3. Flush should follow at once, or a successor would take them off the bill.
 func (m *Member) Left(turn uint64) {
 	a := &m.active
+	isNews := a.yielding
 	for len(a.gate) > 0 && a.gate[0].turn <= turn {
-		a.gate = a.gate[1:]
+		isNews, a.gate = isNews || a.gate[0].bills, a.gate[1:]
 	}
 	a.left = turn
-	if a.stream != nil {
+	if a.stream != nil && isNews {
 		m.link.hurry()
 	}
 }
