@@ -953,7 +953,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2233 | A UE spoke under an edge that the plan had not named, and the plan moved its context to a third while it was being challenged. The fetch waited a second for its next round. | Fixed: the holder tells those who have asked that the UE has left | `TestAFetchFollowsAUEThatThePlanMovesMeanwhile` |
 | 2268 | A UE that lost its radio just as a wrong move was announced was served after 1.4 s, where the audit allows 1 s. Two epochs went unused, which suggests a failed move, and not 2233. | **Not traced.** 370 simulated runs with about that timing took 314 ms at most. | Seed 202 of the audit's `edge_cores`, once, on a busy machine |
 | 2269 | The audit called a UE stranded that sent two packets, 5.6 s apart, and lost both. Its texts went through between them. Many other phones lost uplink when it lost the second, just after a ground node crashed. | **Not traced.** It may be two separate losses. | Seed 205 of the audit's `edge_cores`, once, on a busy machine |
-| 2270 | [A local call's uplink was 1,408 bytes short after a handover and a planned restart](pairs-in-the-lab.md#bug-2270-a-local-calls-uplink-was-1408-bytes-short) | **Open**, narrowed | Seed 9412 of `edge-deaths`, once, on a starved machine |
+| 2270 | [A local call's uplink was 1,408 bytes short after a handover and a planned restart](pairs-in-the-lab.md#bug-2270-a-local-calls-uplink-was-1408-bytes-short) | Fixed: a verdict that comes after it was overdue has a checkpoint taken | `TestASuccessorGoesOnFromAReceiptThatALateVerdictHasProven` |
 | 2203 | The simulation's checker took a shard to keep its quorum for a second after its last commit, and so allowed less than is promised: seed 222 of `TestWholeEdgeSeeds` | Fixed | That seed |
 | 2400 | Both members were stopped, the witnesses restarted, and the former mirror began afresh. When the other came back, its old records outranked those in use, and every UE lost its session. Only the witnesses had known its tenure. | Fixed: a beginning's tenure is at least the date. A wrong clock leaves it as it was. | `TestAMemberThatReturnsWithOldRecordsRefusesNothingAndGivesWay` |
 | 2401 | After a change of a pair's `core`, `baton restart` took the mirror first, and waited for a pairing that only the other's restart allows | Fixed | `TestAPairIsRestartedInFrontOfAnotherCore` |

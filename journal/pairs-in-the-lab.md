@@ -55,9 +55,9 @@ With 25,000 UEs at rest, a successor's first turn came after 180 to 220 ms, and 
 
 ## Bug 2270: a local call's uplink was 1,408 bytes short
 
-It is open, and was seen in 1 of 32,183 bills. A prepaid UE called another UE of its edge. The receiver's downlink was billed to the byte.
+It was seen in 1 of 32,183 bills. A prepaid UE called another UE of its edge. The receiver's downlink was billed to the byte.
 The sender's uplink matched it, record for record, until the edge's planned restart, and was 1,408 bytes short from then on. So receipts were lost, and the count of downlink was not.
 
 The receiver had been handed over 5 s before. Just 1,408 bytes of its old epoch were booked after that handover, and it heard nothing in the last 2 s before the restart.
 
-One guess, which is untested: the old edge's last state raised both counts, and the successor restored only one. `appendBooks` always writes the count of downlink, but leaves out the saved receipts of a source that has not been heard since the last checkpoint.
+**The cause,** found by reading and then reproduced on one phone. When a source's verdict is 2 s late, the target takes a checkpoint that leaves the listed bytes out. If the verdict then proves them, only the books were written again. Those always have the downlink's count, but a saved receipt only if its sender has been heard since the checkpoint. This receiver heard nothing from 39.3 to 45.5 s. So the successor went on from the checkpoint's receipt, and the home keeps the greater reading. Such a verdict now has a checkpoint taken. That the run took this way is inferred from its figures; it was not played again.

@@ -26,12 +26,12 @@ type caller struct {
 	core  *radio.Writer
 	now   mono.Time
 
-	intervals bool // its edge lets it begin them
-	books     []byte
-	steps     []Step
-	tallied   int
-	counter   uint32
-	carried   [][]byte // the packets that it has sent and delivered
+	intervals    bool // its edge lets it begin them
+	state, books []byte
+	steps        []Step
+	tallied      int
+	counter      uint32
+	carried      [][]byte // the packets that it has sent and delivered
 }
 
 // toPhone is a caller's core, as a udp.Sender.
@@ -57,7 +57,8 @@ func (c *caller) Packet(_ mono.Time, _ Index, _ Stamp, _ session.Epoch, ip []byt
 }
 
 func (*caller) Event(mono.Time, Index, Event) {}
-func (*caller) Outdated(Index)                {}
+
+func (c *caller) Outdated(i Index) { c.state = c.beam.Checkpoint(nil, i) }
 
 func (c *caller) Tallied(_ Index, s Step) { c.steps, c.tallied = append(c.steps, s), c.tallied+1 }
 

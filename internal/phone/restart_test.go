@@ -2,8 +2,10 @@ package phone
 
 import (
 	"testing"
+	"time"
 
 	"baton/internal/dataplane/pathtest"
+	"baton/internal/model/federation/federationtest"
 	"baton/internal/model/session"
 	"baton/internal/protocol/frame"
 )
@@ -57,5 +59,36 @@ func TestAStrangersFirstPacketFollowsOneCheckpointThatHasItsFlowAndItsCost(t *te
 	p.stepCheckpoint()
 	if checkpoints != 1 || r.accepted != 1 {
 		t.Errorf("it has taken %d checkpoints and %d packets", checkpoints, r.accepted)
+	}
+}
+
+// Bug 2270: a checkpoint leaves out the bytes of an overdue verdict, and books the saved receipts of a sender that has been silent since.
+func TestASuccessorGoesOnFromAReceiptThatALateVerdictHasProven(t *testing.T) {
+	const size, frames = 88, 16
+	sender, far := session.NewID(federationtest.Ground.Shard(), 2), pathtest.Address(1)
+	c := newCaller(false, 0, far, frame.PhoneIncarnation(sender, 1))
+	p := c.phone
+	c.path.Answers = false
+	for number := range frame.Number(frames) {
+		c.receive(frame.Origin{ID: uint64(sender), Epoch: 1, Credit: 1}, frame.Pack(nil, p.incarnation(), frame.Voice, number+1, pathtest.UDP(far, p.address, 4000, 4000, size, true)))
+	}
+	p.borrowUnproven([]session.Count{p.flows.sources.fromPhones[0].receipts[0].Count})
+	c.now = c.now.Add(2 * time.Second)
+	c.endTurn()
+	c.beam.DoubtVerdict(c.now, 0)
+	c.beam.TakeVerdict(c.now, 0, Verdict{0})
+	p.report()
+	p.counted(p.usage.reports)
+	p.noteBooks()
+	c.endTurn()
+
+	next := newCaller(false, 0, far, 0).beam
+	next.Remove(0)
+	i, err := next.Restore(c.now, Remains{State: c.state, TakenAt: c.now, Books: c.books}, federationtest.Plane.Core())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := next.phone(i).flows.sources.fromPhones[0].receipts[0].Bytes; got != size*frames {
+		t.Errorf("it goes on from %d bytes, and the home has %d", got, size*frames)
 	}
 }

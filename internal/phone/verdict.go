@@ -177,6 +177,9 @@ func (b *Beam) TakeVerdict(now mono.Time, i Index, v Verdict) {
 	p.writeOffParts(lostOf)
 	source.Settled, u.source, u.held = source.Asked, nil, nil
 	p.noteBooks()
+	if source.InDoubt { // its checkpoint lacks those bytes, and books do not have every count that is saved
+		p.outdate()
+	}
 	if p.state == served {
 		p.usage.reportSoon(p)
 	}
