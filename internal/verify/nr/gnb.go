@@ -185,8 +185,9 @@ func (g *GNB) take(b []byte, parsed ngap.Message, malformed error) {
 	g.Heard[nameOf(parsed)]++
 	switch m := parsed.(type) {
 	case *ngap.NGSetupResponse:
+		unannounced := g.dials && !g.Ready && !g.retained // it has told the edge of no UE that has come meanwhile
 		g.Ready, g.overloaded = true, false
-		if g.retained && m.UERetentionInformation == nil {
+		if unannounced || g.retained && m.UERetentionInformation == nil {
 			g.dropAll()
 		}
 	case *ngap.NGSetupFailure:
