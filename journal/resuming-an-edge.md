@@ -37,6 +37,11 @@ So restoring all before any input would take 400 ms, and a UE is restored when s
 
 The aim was a few tens of ms until all calls are carried, and 95 misses it. In the lab, with 1,000 calls on three processors, four pauses of the active member silenced a call for at most 218 ms. The first turn took 81 ms there, because the backlog also named about 1,500 UEs with data. Restoring only calls in that turn was not tried.
 
+### Calls between two UEs of one edge (bug 2204)
+
+At full size only these dropped in a takeover at rest, after 580 to 630 ms. The first guess was the voice numbers that a successor skips, which cost nothing. Their silence is a sum: the outage, a wait for the core, the path through the anchor, which is empty by then, and a turn at each end.
+Any other call's phone learns from its first downlink that it is still served. These had none, and their core's answer came behind the whole backlog. A restored call now speaks at once. Among 625 calls the longest such silence was 350 and 275 ms before, and 224 after that and [intervals](a-calls-interval.md), one run each. Restoring was a quarter of the successor's first 500 ms, and the backlog most of the rest.
+
 ## What went
 
 UE retention, the wait for gNBs that retain, and the wind-down of handovers before an exit. An edge no longer agrees to retention, so the end of an association makes its UEs idle at once.
