@@ -85,4 +85,4 @@ Three runs before and two after also broke `revocation` or `atomic_handover`, in
 The margin is thin. With most of the changes and no slowing, three runs on a busy host stranded 611, 1,154 and 12,741 UEs, though they dropped no call.
 The loop is about 95% busy while it pages, so no other order of work can clear pages much sooner. A call must cost less, or an edge must have several loops.
 
-Two slowed runs after the changes dropped nearly every call, with a silence of 5.0 s. That is as long as the killed leader stays away, so it may be a fault of its own. It was not traced.
+Two slowed runs after the changes dropped nearly every call, with a silence of 5.0 s. That is as long as the killed leader stays away, and was [bug 2206](resuming-an-edge.md#a-slow-edge-kept-its-calls-on-a-dead-replica-bug-2206).

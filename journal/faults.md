@@ -987,3 +987,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2409 | On a link, 4 in 10 emergency calls were silent for 320 to 445 ms at a takeover. The successor's first turn left ahead of its ARP, so a near core answered the dead member. A call whose checkpoint had no flow held its voice, did not count as a call, and asked again only after 300 ms. | Fixed twice over: ARP goes first, which alone left none of 64 over 85 ms, and such a call asks again after 70 ms. Only the second has a test. | `TestAnEmergencyCallOutlivesATakeoverWhoseFirstAnswerIsLost` |
 | 2204 | [After a takeover, a call between two UEs of one edge waited for its core's answer](resuming-an-edge.md#calls-between-two-ues-of-one-edge-bug-2204) | Fixed; it still hears its own delay, which is a limit | `TestASuccessorGoesOnUnseen` |
 | 2205 | A test gNB swallowed a first message while it was being set up, and its UE waited 15 s | Fixed | The audit's schedule `edges` |
+| 2206 | [A slow edge kept its calls on a dead replica](resuming-an-edge.md#a-slow-edge-kept-its-calls-on-a-dead-replica-bug-2206) | Fixed | `TestABeamWithLongTurnsFindsADeadReplicaAndNoLiveOne` |

@@ -42,6 +42,16 @@ The aim was a few tens of ms until all calls are carried, and 95 misses it. In t
 At full size only these dropped in a takeover at rest, after 580 to 630 ms. The first guess was the voice numbers that a successor skips, which cost nothing. Their silence is a sum: the outage, a wait for the core, the path through the anchor, which is empty by then, and a turn at each end.
 Any other call's phone learns from its first downlink that it is still served. These had none, and their core's answer came behind the whole backlog. A restored call now speaks at once. Among 625 calls the longest such silence was 350 and 275 ms before, and 224 after that and [intervals](a-calls-interval.md), one run each. Restoring was a quarter of the successor's first 500 ms, and the backlog most of the rest.
 
+### A slow edge kept its calls on a dead replica (bug 2206)
+
+A leader was killed 4 s after its edge's restart, and over 1,200 calls were silent for the 5 s that it was away. The suspects were the successor's beacons and the calls' intervals. It was neither.
+A replica counts as down once its siblings have been heard for 50 ms with no gap over 30, and those gaps were taken by the loop's own clock. So an edge with longer turns found nothing down, and a call that had found another replica went back to the dead one. They are now taken by when the socket had each datagram.
+
+| a sleep in each turn, with 300 calls | calls dropped, and the longest silence | afterwards |
+|---|---|---|
+| 33 ms | 100, and 531 ms | None, and 179 ms |
+| 55 ms | 100, and 5 s but for a moment | None, and 203 ms |
+
 ## What went
 
 UE retention, the wait for gNBs that retain, and the wind-down of handovers before an exit. An edge no longer agrees to retention, so the end of an association makes its UEs idle at once.

@@ -41,8 +41,6 @@ type env struct {
 	// Scratch space.
 	unpacked [session.MTU]byte
 	note     [frame.MaxHeader + frame.MaxNote]byte
-
-	waited time.Duration // see Beam.ReceiveAfter
 }
 
 func (e *env) clock() mono.Time { return e.now }

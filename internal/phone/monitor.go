@@ -41,6 +41,7 @@ type monitor struct {
 	loads       table.Table[session.NodeID, load]
 	loadedUntil mono.Time // no node's level holds beyond this
 	heartbeat   heartbeat
+	waited      time.Duration // the datagram that is being read, in its socket: see Beam.ReceiveAfter
 }
 
 // monitorLink is all that a monitor needs of its Beam.
@@ -55,6 +56,7 @@ type shardView struct {
 	neededAt, dismissedAt      mono.Time // see listen
 	heardAt, steadySince       mono.Time // of any replica
 	hearsAt                    mono.Time // when any last showed that it hears a phone
+	cameAt, comingSince        mono.Time // the same as heardAt and steadySince, but by when the socket had each datagram
 	// trip is the least round trip of the last second or two, since an answer that met a storm's queue must not slow every call's escape.
 	trip, latestTrip time.Duration
 	timedSince       mono.Time
@@ -68,6 +70,7 @@ type replicaView struct {
 	radio.Beacon                    // its latest, and the cookie of its latest Welcome
 	askedAt               mono.Time // for that Welcome
 	heardAt, hearsAt      mono.Time
+	cameAt                mono.Time // see shardView
 	reroutedAt            mono.Time
 	spokenSince, spokenAt mono.Time     // it has been sent voice without a break
 	quickest              time.Duration // that a beacon has come, by the two clocks
@@ -87,6 +90,8 @@ func (mon *monitor) shard(shard session.ShardID) *shardView {
 	mon.lastShard, mon.lastView = shard, a
 	return a
 }
+
+func (mon *monitor) noteWait(inSocket time.Duration) { mon.waited = inSocket }
 
 // known returns a shard's view, or nil if no phone has had to do with that shard.
 func (mon *monitor) known(shard session.ShardID) *shardView { return mon.shards.Get(shard) }
@@ -212,6 +217,11 @@ func (mon *monitor) hear(now mono.Time, from session.NodeID, hearsAt mono.Time) 
 	if now.Sub(a.heardAt) > steadyGap {
 		a.steadySince = now
 	}
+	came := max(now.Add(-mon.waited), a.cameAt)
+	if came.Sub(a.cameAt) > steadyGap {
+		a.comingSince = came
+	}
+	a.cameAt, s.cameAt = came, came
 	s.heardAt, s.hearsAt = now, max(s.hearsAt, hearsAt)
 	a.heardAt, a.hearsAt = now, max(a.hearsAt, hearsAt)
 	a.down &^= 1 << from.Replica()
@@ -219,9 +229,10 @@ func (mon *monitor) hear(now mono.Time, from session.NodeID, hearsAt mono.Time) 
 		a.down |= 1 << from.Replica()
 	}
 	// The siblings of a full replica have long turns too, so they are seldom heard steadily for all of its patience.
-	steady := now.Sub(a.steadySince) >= beaconPatience
+	// This goes by arrival, since a Beam whose own turns are long reads nothing steadily.
+	steady := came.Sub(a.comingSince) >= beaconPatience
 	for replica := range a.replicas {
-		if steady && now.Sub(max(a.replicas[replica].heardAt, a.dueSince())) >= a.replicas[replica].patience() {
+		if steady && came.Sub(max(a.replicas[replica].cameAt, a.dueSince())) >= a.replicas[replica].patience() {
 			a.down |= 1 << replica
 		}
 	}

@@ -153,3 +153,25 @@ func TestAFullReplicaIsFoundDeadBesideASiblingWithLongTurns(t *testing.T) {
 		}
 	}
 }
+
+// Bug 2206. An edge whose turns took 55 ms kept its calls on a dead replica for as long as that was away.
+func TestABeamWithLongTurnsFindsADeadReplicaAndNoLiveOne(t *testing.T) {
+	const turn = 6 * radio.BeaconEvery
+	c, shard := newCell(true), federationtest.Plane.Shard()
+	welcomed := *c.monitor.replica(federationtest.Plane)
+	c.monitor.shard(shard).replicas = []replicaView{welcomed, welcomed, welcomed}
+	for live := 3; live >= 2; live-- {
+		for range 2 {
+			c.advance(c.now.Add(turn))
+			for waited := turn - radio.BeaconEvery; waited >= 0; waited -= radio.BeaconEvery {
+				for replica := range live {
+					c.monitor.waited = waited
+					c.monitor.takeBeacon(c.now, shard.Node(replica), &radio.Beacon{Cookie: rightCookie, SentAt: c.now.Add(-waited)})
+				}
+			}
+		}
+		if down := c.monitor.shard(shard).down; down != 0b111&^(1<<live-1) {
+			t.Errorf("%d replicas are heard, and those that are down are %b", live, down)
+		}
+	}
+}

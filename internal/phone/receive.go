@@ -44,9 +44,9 @@ func (b *Beam) Receive(now mono.Time, datagram []byte) {
 
 // ReceiveAfter is Receive for a datagram that has waited that long in its socket.
 func (b *Beam) ReceiveAfter(waited time.Duration, now mono.Time, datagram []byte) {
-	b.waited = waited
+	b.monitor.noteWait(waited)
 	b.Receive(now, datagram)
-	b.waited = 0
+	b.monitor.noteWait(0)
 }
 
 // Shedding has Receive drop packets unread for the length of a call, but for those of emergency calls and of phones that are spared.

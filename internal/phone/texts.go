@@ -59,11 +59,11 @@ func (p *phone) textDelivered(from session.NodeID, m *text.Delivery) {
 		p.signal(from, &text.Took{Home: m.Home, Number: t.Highest})
 		return
 	}
-	if p.waited >= text.DeliveryLease { // its letters may have expired
+	if p.monitor.waited >= text.DeliveryLease { // its letters may have expired
 		return
 	}
 	if letters := t.assembly.Add(m); letters != nil { // any that it no longer has have expired
-		t.letters, t.mailbox, t.deliveredAt = letters, m.Home, p.now.Add(-p.waited)
+		t.letters, t.mailbox, t.deliveredAt = letters, m.Home, p.now.Add(-p.monitor.waited)
 	}
 	if len(t.letters) > 0 {
 		p.cfg.Texts.Arrived(p.now, p.index)

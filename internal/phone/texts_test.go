@@ -21,7 +21,7 @@ func TestADeliverysLeaseRunsWhileItWaitsInTheSocket(t *testing.T) {
 	for waited, want := range map[time.Duration]struct{ taken, staleSoon bool }{0: {true, false}, 2 * time.Second: {true, true}, text.DeliveryLease: {}} {
 		b := NewBeam(Config{Topology: federationtest.Small(), Rand: rand.NewChaCha8([32]byte{}), Texts: deafToTexts{}}, &witness{}, &witness{})
 		i := b.Add(SIM{}, 1)
-		b.waited = waited
+		b.monitor.waited = waited
 		b.at(now, i).textDelivered(federationtest.Plane, &text.Delivery{First: 1, Count: 1, Bytes: string(wire.Append(nil, &text.Letter{Number: 1}))})
 		taken := len(b.Letters(i)) > 0
 		if stale := b.DropStaleLetters(now.Add(time.Second), i); taken != want.taken || stale != want.staleSoon {
