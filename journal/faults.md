@@ -988,3 +988,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2204 | [After a takeover, a call between two UEs of one edge waited for its core's answer](resuming-an-edge.md#calls-between-two-ues-of-one-edge-bug-2204) | Fixed; it still hears its own delay, which is a limit | `TestASuccessorGoesOnUnseen` |
 | 2205 | A test gNB swallowed a first message while it was being set up, and its UE waited 15 s | Fixed | The audit's schedule `edges` |
 | 2206 | [A slow edge kept its calls on a dead replica](resuming-an-edge.md#a-slow-edge-kept-its-calls-on-a-dead-replica-bug-2206) | Fixed | `TestABeamWithLongTurnsFindsADeadReplicaAndNoLiveOne` |
+| 2207 | [A fetch that crosses takeovers of both edges can lose its session](resuming-an-edge.md#tests) | **Open** | `TestProceduresThatCrossTakeovers/19507` |
+| 2208 | [A packet that is refused during a takeover can be billed](resuming-an-edge.md#tests) | **Open** | `TestProceduresThatCrossTakeovers/12795` |

@@ -63,3 +63,12 @@ An edge of 0.7.0 left its last counts to its successor, which can no longer read
 `TestASuccessorGoesOnFromEveryTurn` plays 25 procedures. It kills the edge after each turn of each, at once or for 60 ms with that turn's output lost everywhere but on N2. It found bugs 2200 to 2202.
 
 `TestProceduresThatCrossTakeovers` does so at random, and demands that no NAS COUNT is used twice, and no packet delivered or billed twice. Two of its first checks were wrong. A text that came twice, and a session too many, also happened with no takeover, since its UEs lose messages and begin again. One seed of 500 left a packet unbilled, and rightly: its gNB refused the tunnel, and the successor cannot know how much of that round had arrived.
+
+A run of 20,000 seeds takes over an hour of processor time, and was stopped after 7,900. No NAS COUNT was used twice, and no packet came twice. But 116 failed:
+
+| seeds | what happened | state |
+|---|---|---|
+| 108 | One to four packets went unbilled | They pass since the fixes of 2420, 2421 and 2425. |
+| 6, such as 18920 and 19507 | A UE was told to register again, and had the same address. In those two, it had answered a fetch's challenge, and then the holder was taken over once and the asker twice. | Bug 2207, not traced further |
+| 13989 | A UE was paged by both edges for 13 s, and did not answer | The same row; not traced |
+| 12795 | One packet was billed that its gNB had refused. It fits a packet for a connection that was closed in that turn, whose refusal reached the successor: the list of closed tunnels is no record. | Bug 2208 |
