@@ -35,7 +35,11 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 	}
 	for i, d := range batch {
 		memory.Ahead(i, len(batch), 1+proxy.SenderLinks, 2, prefetch)
-		if c := found[i]; drops(i) && e.mayShed(c, d.Data) {
+		if found[i] == nil && d.Waited > patience && e.mayShedUnrestored(d.Data) {
+			shed++
+			continue
+		}
+		if c := found[i]; drops(i) && e.mayShed(&c.tunnels, d.Data) {
 			shed++
 			if c.ue == nil || now >= c.ue.voice.heldUntil { // or it would have been dropped in any case
 				e.budget.current.shed++
@@ -52,14 +56,20 @@ func (e *Edge) FromGNBs(now mono.Time, batch []udp.Datagram, patience time.Durat
 const linksToJudge = 2
 
 // mayShed is false for signalling, for emergency calls, and for forwarded packets, which have been billed.
-func (e *Edge) mayShed(c *connection, datagram []byte) bool {
+func (e *Edge) mayShed(of *tunnels, datagram []byte) bool {
 	m, ok := gtpu.Parse(datagram)
 	packet := session.Packet(m.Payload)
 	if !ok || m.Type != gtpu.GPDU || !packet.Valid() || e.topology.ExemptionOf(packet.Destination()) == session.Emergency {
 		return false
 	}
-	_, isUplink := c.tunnels.find(n2.TEID(m.TEID))
+	_, isUplink := of.find(n2.TEID(m.TEID))
 	return isUplink
+}
+
+// mayShedUnrestored is mayShed for a connection that is still to be restored, which takes as long as to carry many packets.
+func (e *Edge) mayShedUnrestored(datagram []byte) bool {
+	head, ok := e.headOf(e.inherited.tunnels.Get(n2.TEID(gtpu.TEIDOf(datagram))))
+	return ok && e.mayShed(&head.tunnels, datagram)
 }
 
 func (e *Edge) prefetchSender(c *connection, link int) {

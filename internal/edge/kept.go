@@ -15,12 +15,12 @@ import (
 
 // recordHead is the start of a UE's record. A successor reads that of each, to know what names it and when to restore it.
 type recordHead struct {
-	urgent           bool // it comes first, since it is nothing to another edge
+	urgent, inCall   bool // these have the first byte, since they are nothing to another edge
 	name, formerName n2.TMSI
 }
 
 func (h *recordHead) Code(c *wire.Codec) {
-	c.Bool(&h.urgent)
+	c.Flags(&h.urgent, &h.inCall)
 	wire.Int(c, &h.name)
 	wire.Int(c, &h.formerName)
 }
@@ -101,7 +101,7 @@ func (e *Edge) describe(r *record, u *ue) {
 	if u.lastGNB != nil {
 		r.lastGNB = n2.GNBID(u.lastGNB.ID)
 	}
-	r.recordHead = recordHead{r.isUrgent(), u.tmsi, u.formerTMSI}
+	r.recordHead = recordHead{r.isUrgent(), r.isInCall(), u.tmsi, u.formerTMSI}
 }
 
 // recall is the inverse of describe, but for the connection and the handover.

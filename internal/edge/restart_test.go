@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"baton/internal/base/udp"
 	"baton/internal/edge"
 	"baton/internal/model/federation"
 	"baton/internal/protocol/admin"
@@ -154,6 +155,33 @@ var restartStories = []story{
 		hangUp()
 		r.require(r.a.Status().Connected == 3500, "%d UEs are connected", r.a.Status().Connected)
 		r.ping(first)
+	}},
+	{"a call is restored before any input, and no other UE for a packet that is too old to carry", func(r *rig) {
+		crowd := r.provisioned(1000, admin.Subscriber{})
+		for _, p := range crowd {
+			p.SwitchOn(r.a1.GNB)
+		}
+		r.wait(second)
+		hangUp := r.call(crowd[300])
+		r.wait(second)
+		hangUp()
+		r.wait(100 * ms)
+		r.a.kill()
+		r.a.resume()
+		r.require(r.a.Proxy().Unrestored() == 999, "%d are still to be restored", r.a.Proxy().Unrestored())
+		for _, p := range crowd {
+			frame := nr.Uplink(p.Tunnel(), 1, r.packet(p, p.Address, farEnd, 0, false))
+			r.a.FromGNBs(r.Now(), []udp.Datagram{{From: r.Topology.EdgeOf(r.a.id).GNBs[0].Tunnel(), Data: frame, Waited: 3 * patience}}, patience)
+		}
+		r.require(r.a.Proxy().Unrestored() == 999, "stale uplink leaves %d to be restored", r.a.Proxy().Unrestored())
+		r.a.stale = true
+		for _, p := range crowd {
+			r.sendDown(p, p.Address, false)
+		}
+		r.Await(second, "the downlink is dropped", func() bool { return r.a.shed >= 999 })
+		r.require(r.a.Proxy().Unrestored() > 0, "stale downlink has restored them all")
+		r.a.stale = false
+		r.ping(crowd[999])
 	}},
 	{"a call keeps its voice flow, though its core answers before its next frame", func(r *rig) {
 		p := r.served(r.a1)

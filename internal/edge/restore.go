@@ -13,9 +13,9 @@ import (
 	"baton/internal/protocol/peer"
 )
 
-// A successor takes all input at once. It has only its gNBs and an index at first, and restores a UE or a connection when something
-// names it. So every lookup by a name that comes from outside goes through connection, withTunnel or withName. The rest follow in the
-// background, where the proxy paces the UEs that it keeps.
+// A successor takes all input at once. It has only its gNBs, its calls and an index at first, and restores any other UE or connection
+// when something names it. So every lookup by a name that comes from outside goes through connection, withTunnel or withName. The rest
+// follow in the background, where the proxy paces the UEs that it keeps.
 
 // A turn restores so many connections that have no such UE, or first messages. Either takes about half a millisecond.
 const connectionsPerTurn, openingsPerTurn = 32, 1024
@@ -25,7 +25,7 @@ type inheritance struct {
 	remains  bool // something is still to be restored
 	tunnels  table.Table[n2.TEID, n2.AMFID]
 	names    table.Table[n2.TMSI, proxy.Serial]
-	namesake []proxy.Serial // UEs whose names others have too
+	first    []proxy.Serial // UEs that are in calls, or whose names others have too
 	unowned  []n2.AMFID     // connections that serve no UE of the proxy's
 	owned    []n2.AMFID     // and the others
 	openings []uint64
@@ -55,7 +55,7 @@ func (e *Edge) Retain(now mono.Time, s *records.Store) (left int) {
 	e.restoreGNBs()
 	e.restorePlan()
 	e.restoreSearch()
-	for _, serial := range in.namesake {
+	for _, serial := range in.first {
 		e.proxy.Restore(now, serial)
 	}
 	if in.readdressed { // the next Flush forgets the old address
@@ -163,17 +163,23 @@ func (e heir) Expect(serial proxy.Serial, data []byte) (urgent bool) {
 		if has := in.names.At(name); *has == 0 || *has == serial {
 			*has = serial
 		} else {
-			in.namesake = append(in.namesake, serial)
+			in.first = append(in.first, serial)
 		}
 	}
+	if head.inCall {
+		in.first = append(in.first, serial)
+	}
 	return head.urgent
+}
+
+func (r *record) isInCall() bool {
+	return r.conn != 0 && r.context.sessions.where(func(s *pduSession) bool { return s.flows.Has(n2.VoiceFlow) }) != 0
 }
 
 // isUrgent reports whether a UE is in a call, or waits for something that no message of its own will start again.
 func (r *record) isUrgent() bool {
 	x := &r.context
-	inCall := r.conn != 0 && x.sessions.where(func(s *pduSession) bool { return s.flows.Has(n2.VoiceFlow) }) != 0
-	return inCall || r.handover.isUnderWay() || r.paged || r.procedure != noProcedure || x.sms.open || x.shared || x.former != nil
+	return r.isInCall() || r.handover.isUnderWay() || r.paged || r.procedure != noProcedure || x.sms.open || x.shared || x.former != nil
 }
 
 func (e heir) Inherit(now mono.Time, event *proxy.Event) {

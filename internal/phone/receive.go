@@ -58,6 +58,9 @@ func (b *Beam) Shedding(spared func(slot int) bool, call func()) (packets uint64
 	return packets
 }
 
+// Sheds reports whether this is within Shedding.
+func (b *Beam) Sheds() bool { return b.shed != nil }
+
 func (b *Beam) mayShed(p *phone) bool {
 	return p == nil || p.flows == nil || !p.inEmergency() && !b.spared(int(p.index))
 }

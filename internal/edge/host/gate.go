@@ -49,6 +49,7 @@ type gate struct {
 	// For the loop.
 	serves, over chan struct{} // each is closed once that is so
 	tookOver     bool          // may be read after the former
+	invited      bool          // likewise
 	standing     atomic.Pointer[standing]
 	freshUntil   atomic.Int64
 	sureUntil    atomic.Int64
@@ -217,6 +218,7 @@ func (g *gate) show(now mono.Time) {
 		g.takeDocuments()
 	} else if !served {
 		g.tookOver = last != nil && last.role == pair.Mirror
+		g.invited = m.Invited()
 		close(g.serves)
 	}
 	if last == nil || last.role != s.role {

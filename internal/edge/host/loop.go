@@ -106,8 +106,7 @@ func (l *loop) turn(limit mono.Time) {
 	l.fullness.waited(waitsFrom, l.turnedAt, max(notBefore, until), l.waited)
 	l.edge.PacketsTook(now, now.Sub(l.turnedAt))
 	if l.pressure.note(l.turnedAt, now, l.unfinished || l.figures.late > late) || l.figures.shed > shed {
-		l.pressure.prolong(now)
-		l.edge.Proxy().Pressed(now)
+		l.press(now)
 	}
 	if now >= l.reportAt || l.gate != nil && l.gate.standing.Load().differs(l.shown) {
 		l.report(now)
@@ -115,6 +114,11 @@ func (l *loop) turn(limit mono.Time) {
 	l.signal(now, l.figures.late > late)
 	l.send()
 	l.keepNames(now)
+}
+
+func (l *loop) press(now mono.Time) {
+	l.pressure.prolong(now)
+	l.edge.Proxy().Pressed(now)
 }
 
 // send commits a turn, before which nothing of it has left. A loop that has no time to sleep before its next leaves the system calls

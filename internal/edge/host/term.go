@@ -24,6 +24,9 @@ const (
 	// othersPatience is how long it then goes on carrying calls, while the other UEs' counts are saved.
 	othersPatience = time.Second
 	saveEvery      = 100 * time.Millisecond
+	// A successor that takes longRetain over its records has too much traffic to catch up on an outage, so it begins pressed.
+	// A yield is no outage.
+	longRetain = 40 * time.Millisecond
 )
 
 // serve runs the edge from some records until ctx ends, or until the other member has taken over. g is nil if it has no other.
@@ -50,7 +53,11 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	}
 	p.lastNames = nil
 	settings := l.topology.EdgeOf(p.self)
-	left := l.edge.Retain(mono.Now(), store)
+	retainedAt := mono.Now()
+	left := l.edge.Retain(retainedAt, store)
+	if now := mono.Now(); tookOver && !g.invited && now.Sub(retainedAt) >= longRetain {
+		l.press(now)
+	}
 	l.keepDocuments()
 	l.openN2(settings.N2.Port())
 	l.turn(0)

@@ -182,11 +182,13 @@ func (p *Proxy) restoreNext(queue *[]*left) bool {
 	return false
 }
 
-// restoreReceivers precedes the reading of a radio datagram.
+// restoreReceivers precedes the reading of a radio datagram. A packet that is to be shed restores nobody.
 func (p *Proxy) restoreReceivers(datagram []byte) {
 	if r := &p.remains.reader; p.Restoring() && r.Reset(datagram) {
 		for r.Next() {
-			p.restoreSession(r.Session)
+			if r.Kind != radio.KindPacket || !p.beam.Sheds() {
+				p.restoreSession(r.Session)
+			}
 		}
 	}
 }
