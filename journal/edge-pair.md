@@ -70,6 +70,23 @@ The index first took 81 ms. A mirror that outlined each UE as its record changed
 
 Not built: restoring during the 50 ms, in a turn that can be undone, gains 35 ms at most. Keeping each call's phone live at the mirror would gain the rest, and is a second edge.
 
+## The backlog
+
+At full size, as a storm's source, most calls dropped: uplink was silent for 310 ms and downlink for 530. Half the size passed, because its loop had time to catch up. So the loop was made to spin for as long again after each step, at half the size. That showed the same on four processors.
+
+The successor read the outage's packets in order, and restored each UE that they named, data or not. Its first turn took 200 ms. The loop was pressed only after 350 ms, by when uplink had waited 400 ms and was of no use. Longest silences, from one run each:
+
+| the successor | downlink | uplink | between two UEs |
+|---|---|---|---|
+| restores whoever is named | 435 ms | 417 ms | 655 ms |
+| restores its urgent UEs first | 286 | 305 | 630 |
+| and begins pressed | 234, and one call 452 | 377 | 447 |
+| **and restores nobody for a packet that it sheds** | 202 | 219 | 350 |
+
+Only calls come first in the end, since a surge can make every UE urgent. A yield does not begin pressed, since it is to lose no frame.
+
+**Wrong guess.** A mirror's heap is small, so its first turn runs a collection. With 160 MB of ballast it ran none, and took 45 ms for 1,200 calls either way.
+
 ## What the simulation found
 
 `pair/pairtest` plays the members and three witnesses, and strikes before and between the steps of a turn's way out. The rig puts real edges on it.
