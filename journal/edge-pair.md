@@ -83,7 +83,9 @@ The successor read the outage's packets in order, and restored each UE that they
 | and begins pressed | 234, and one call 452 | 377 | 447 |
 | **and restores nobody for a packet that it sheds** | 202 | 219 | 350 |
 
-Only calls come first in the end, since a surge can make every UE urgent. A yield does not begin pressed, since it is to lose no frame.
+Only calls come first in the end, since a surge can make every UE urgent. A yield first did not begin pressed, so as to lose no frame. But a full loop that catches up is pressed within 200 ms anyway, and a small one has no packet that old.
+
+At full size a planned restart then silenced every call for 550 to 640 ms. Once the first copy was quick, its two yields came 0.4 s apart, and the second successor got the first's backlog too. A member now puts off its yield until it has restored its UEs and is not pressed, for 4 s at most.
 
 **Wrong guess.** A mirror's heap is small, so its first turn runs a collection. With 160 MB of ballast it ran none, and took 45 ms for 1,200 calls either way.
 

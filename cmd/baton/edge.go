@@ -71,8 +71,13 @@ func edgeCommand() *cobra.Command {
 			return err
 		}
 		e := host.Edge{State: p.State, Member: p.Node, File: filepath.Join(*dir, federation.FileName), DataDir: p.DataDir, Credentials: p.Credentials, Health: &host.Health{}}
-		e.Listening = func() {
-			time.AfterFunc(prepareHeapAfter, func() { memory.PrepareRoomyHeap(cmd.Context(), memory.LargeHeap) })
+		e.Listening = func(serves bool) {
+			prepare := func() { memory.PrepareRoomyHeap(cmd.Context(), memory.LargeHeap) }
+			if serves {
+				time.AfterFunc(prepareHeapAfter, prepare)
+			} else { // it may be yielded to as soon as it is a mirror
+				prepare()
+			}
 		}
 		node := e.Member
 		name := e.Topology.NodeName(node)

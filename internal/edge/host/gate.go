@@ -49,7 +49,6 @@ type gate struct {
 	// For the loop.
 	serves, over chan struct{} // each is closed once that is so
 	tookOver     bool          // may be read after the former
-	invited      bool          // likewise
 	standing     atomic.Pointer[standing]
 	freshUntil   atomic.Int64
 	sureUntil    atomic.Int64
@@ -98,7 +97,7 @@ func (p *process) runPaired(ctx context.Context) (err error) {
 func (g *gate) live(ctx context.Context) (err error) {
 	if !g.member.Served() {
 		udp.EmptyOutbox(g.outboxMemory)
-		g.listening()
+		g.listening(false)
 	}
 	go g.run()
 	defer context.AfterFunc(ctx, func() { g.tell(&g.leaving) })()
@@ -218,7 +217,6 @@ func (g *gate) show(now mono.Time) {
 		g.takeDocuments()
 	} else if !served {
 		g.tookOver = last != nil && last.role == pair.Mirror
-		g.invited = m.Invited()
 		close(g.serves)
 	}
 	if last == nil || last.role != s.role {

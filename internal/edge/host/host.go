@@ -17,7 +17,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 
 	"baton/internal/base/shm"
@@ -53,9 +52,9 @@ type Edge struct {
 	Credentials  *pki.Credentials
 	Health       *Health
 	Log          *slog.Logger
-	Flight       *flight.Recorder // may be nil
-	Lab          Lab              // nil outside the lab
-	Listening    func()           // is called once, unless it is nil, when it serves or stands by
+	Flight       *flight.Recorder  // may be nil
+	Lab          Lab               // nil outside the lab
+	Listening    func(serves bool) // is called once, unless it is nil: when it serves, or before it stands by
 }
 
 // process is what lasts from one of a member's terms to the next.
@@ -69,7 +68,6 @@ type process struct {
 	latest    atomic.Pointer[federation.Topology]
 	names     *nameStore // or nil
 	lastNames []byte     // of the last process, until they are used
-	listening func()
 
 	recordMemory, seatMemory records.Memory
 	outboxMemory             udp.Memory // or nil
@@ -88,11 +86,6 @@ func (e Edge) Run(ctx context.Context) (err error) {
 	}
 	p := &process{Edge: e, self: e.Credentials.Node, lab: cmp.Or[Lab](e.Lab, noLab{}), parting: addresses.Parting{Awaited: true}, leavesRecords: true, leavesSent: true}
 	p.latest.Store(e.Topology)
-	p.listening = sync.OnceFunc(func() {
-		if e.Listening != nil {
-			e.Listening()
-		}
-	})
 	if err := p.openAddresses(); err != nil {
 		return err
 	}
@@ -121,6 +114,13 @@ func (e Edge) Run(ctx context.Context) (err error) {
 		udp.EmptyOutbox(p.outboxMemory)
 	}
 	return p.serve(ctx, store, nil)
+}
+
+func (p *process) listening(serves bool) {
+	if p.Listening != nil {
+		p.Listening(serves)
+		p.Listening = nil
+	}
 }
 
 func (p *process) openAddresses() (err error) {

@@ -24,8 +24,7 @@ const (
 	// othersPatience is how long it then goes on carrying calls, while the other UEs' counts are saved.
 	othersPatience = time.Second
 	saveEvery      = 100 * time.Millisecond
-	// A successor that takes longRetain over its records has too much traffic to catch up on an outage, so it begins pressed.
-	// A yield is no outage.
+	// A successor that takes longRetain over its records has too much traffic to catch up on its backlog, so it begins pressed.
 	longRetain = 40 * time.Millisecond
 )
 
@@ -55,14 +54,14 @@ func (p *process) serve(ctx context.Context, store *records.Store, g *gate) (err
 	settings := l.topology.EdgeOf(p.self)
 	retainedAt := mono.Now()
 	left := l.edge.Retain(retainedAt, store)
-	if now := mono.Now(); tookOver && !g.invited && now.Sub(retainedAt) >= longRetain {
+	if now := mono.Now(); now.Sub(retainedAt) >= longRetain {
 		l.press(now)
 	}
 	l.keepDocuments()
 	l.openN2(settings.N2.Port())
 	l.turn(0)
 	p.Log.Info("listening", "n2", settings.N2, "n3", settings.N3, "core", settings.Core, "ues", left, "took_over", tookOver, "took", mono.Now().Sub(began).String())
-	p.listening()
+	p.listening(true)
 
 	for ctx.Err() == nil && !l.deposed() {
 		l.turn(mono.Never)

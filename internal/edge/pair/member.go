@@ -94,7 +94,6 @@ type Member struct {
 	over     string        // why, if it is
 	silent   time.Duration // for how long it has run without hearing what it needs of the other
 	claims   bool
-	invited  bool          // by the other's yielding
 	stuck    time.Duration // for how long the witnesses have answered that claim with no verdict
 
 	link   link

@@ -39,7 +39,6 @@ func (m *Member) hearAsMirror(p *status, data []byte, arrivedAt mono.Time) {
 		case p.pairing == id && p.wantsOut:
 			m.release()
 		case p.pairing == id && p.yields, p.role < Resuming:
-			m.invited = p.yields
 			m.claim()
 		case p.pairing == id:
 			m.silent = 0
@@ -125,7 +124,6 @@ func (m *Member) apply(p *status, kind byte, item []byte) bool {
 		if t.id == p.pairing { // or else it is over already
 			m.store.SetClock(r.clock + records.Clock(r.lead))
 			m.seat.terms, m.seat.tenure, m.claims, m.silent = t, p.tenure, false, 0
-			m.invited = false
 			m.seat.save()
 		}
 		return true
@@ -144,9 +142,6 @@ func (m *Member) settleDoubts(left uint64) {
 	}
 	m.store.Commit()
 }
-
-// Invited reports whether a member that has taken over was asked to.
-func (m *Member) Invited() bool { return m.invited }
 
 func (m *Member) watchActive() (next mono.Time) { return m.await(MirrorPatience) }
 
