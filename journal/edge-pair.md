@@ -85,9 +85,9 @@ The successor read the outage's packets in order, and restored each UE that they
 
 Only calls come first in the end, since a surge can make every UE urgent. A yield first did not begin pressed, so as to lose no frame. But a full loop that catches up is pressed within 200 ms anyway, and a small one has no packet that old.
 
-At full size a planned restart then silenced every call for 550 to 640 ms. Once the first copy was quick, its two yields came 0.4 s apart, and the second successor got the first's backlog too. A member now puts off its yield until it has restored its UEs and is not pressed, for 4 s at most.
+A planned restart still silenced every call for 550 to 640 ms. The first guess was two yields in a row, and a member was made to put off its yield. The logs showed only one, to a mirror that was 0.26 s old. An edge prepared its heap a second after it started, so that one restored without huge pages, and then locked its address space while it caught up. The quicker first copy had brought this about. A member that stands by now prepares its heap first. In the slowed lab on a busy machine, the first turn then ended at 243 ms instead of 397.
 
-**Wrong guess.** A mirror's heap is small, so its first turn runs a collection. With 160 MB of ballast it ran none, and took 45 ms for 1,200 calls either way.
+**Wrong guess.** A mirror's live heap is small, so its first turn runs a collection. With 160 MB of ballast it ran none, and took 45 ms for 1,200 calls either way.
 
 ## What the simulation found
 
