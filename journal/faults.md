@@ -991,4 +991,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2207 | [A fetch that crosses takeovers of both edges can lose its session](resuming-an-edge.md#tests) | **Open** | `TestProceduresThatCrossTakeovers/19507` |
 | 2208 | [A packet that is refused during a takeover can be billed](resuming-an-edge.md#tests) | **Open** | `TestProceduresThatCrossTakeovers/12795` |
 | 2142 | [A full edge's successor restored data UEs for its stale backlog, while its calls waited](edge-pair.md#the-backlog) | Fixed | `TestEdgesThatFail` |
+| 2142 | [A full edge's successor restored data UEs for its stale backlog, while its calls waited](edge-pair.md#the-backlog) | Fixed, but `edge-deaths` still drops calls at full size | `TestRestarts` |
 | 2143 | [A planned restart yielded to a mirror whose heap was not prepared](edge-pair.md#the-backlog) | Fixed | None: it shows only in timing, in `edge-deaths` |
