@@ -156,6 +156,25 @@ func TestABarredUEIsNotSentATextThatItsEdgeHolds(t *testing.T) {
 }
 
 var smsStories = []story{
+	{"bug 2460: an SMS does not come again to a UE that acknowledges it in a cut, and deregisters as that ends", func(r *rig) {
+		for _, cut := range []time.Duration{500 * time.Millisecond, second, 1500 * time.Millisecond} {
+			a, b := r.texter(r.b1), r.texter(r.a1)
+			b.Intercept = func(m *sms.Message) bool {
+				if m.Kind == sms.Data && len(b.got) == 0 {
+					r.cutOff(r.a.id)
+				}
+				return false
+			}
+			a.SendText(b.number, "once", "", text.Terms{})
+			r.Await(2*second, "the SMS arrives", func() bool { return len(b.got) > 0 })
+			r.wait(cut)
+			r.Drop = nil
+			b.Deregister(true)
+			r.wait(2 * second)
+			r.switchOn(b.phone, r.a1)
+			r.requireLetters(b, second, b.got[0])
+		}
+	}},
 	{"bug 913: an SMS that a UE rejects is reported, and holds up no other", func(r *rig) {
 		a, b, cause := r.texter(r.a1), r.texter(r.b1), uint8(sms.CauseProtocolError)
 		sent := b.refuse(0, &cause)

@@ -87,10 +87,13 @@ func (p *phone) goodbyeUnanswered() {
 	p.search()
 }
 
-// askToDetach hands over the phone's counts first. The core saves them as it surrenders the session.
+// askToDetach first hands over the phone's counts, and an RP-ACK that has yet to be logged. The core saves them as it surrenders the session.
 func (p *phone) askToDetach() {
 	if p.usage.hasUnsaved() {
 		p.report()
+	}
+	if p.texts != nil && p.texts.unlogged.Partial.Number != 0 {
+		p.signal(p.node, p.texts.unlogged.Signal())
 	}
 	p.signal(p.node, &radio.Leave{Detach: true, Spent: p.provenSpend()})
 }
