@@ -994,3 +994,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2142 | [A full edge's successor restored data UEs for its stale backlog, while its calls waited](edge-pair.md#the-backlog) | Fixed, but `edge-deaths` still drops calls at full size | `TestRestarts` |
 | 2143 | [A planned restart yielded to a mirror whose heap was not prepared](edge-pair.md#the-backlog) | Fixed | None: it shows only in timing, in `edge-deaths` |
 | 2460 | An SMS came again if its UE acknowledged it in a cut, and deregistered as that ended: the goodbye passed the RP-ACK's next repeat, and ended the repeats | Fixed: the RP-ACK goes before each goodbye | `TestSMS` |
+| 2426 | [Calls drop when only the active member loses its core](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | None |

@@ -1,6 +1,6 @@
 # A second reading of the pair, and of what came with it
 
-A model that had written none of them read the changes after c3add71e, with efe5cce8 and 6798d927. All verdicts here are model-labelled.
+A model that had written none of them read the changes from c3add71e to ecfcf133, with efe5cce8 and 6798d927. All verdicts here are model-labelled.
 It went by the diffs of the tests, the checkers and the models, and not by the commits' messages. The measure for bills was the lab's: a takeover may leave 5 ms of each UE's downlink unbilled, rounded up to a packet, and downlink is delivered when a gNB first takes it.
 
 ## Two changes that were undone
@@ -36,6 +36,7 @@ The seed stopped showing it after an unrelated change, so it was traced, and the
 | 9d10355d, 37d701ad, 97c5586c, 6910f844, dddc4c1a, bf752461 | Right. Each follows a wanted change, and checks no less of bills or calls. |
 | 7b8e893c, ff66a72a, b5e0fda5, 092cf97f, 623263c5 | The deleted tests were of deleted code, or have successors. SCTP's patience of 90 s bounds only a hang. |
 | 6798d927 | Right then. Its test still allowed 400 ms of a cut to be billed, which e1df5986 had ended. It now allows none. |
+| 17d8b6e5 | Right. The test gNB had swallowed first messages, and no rule changes. |
 | efe5cce8 | Right. A real edge gives up after the same 10 s. |
 | 952f4bcf | It halved a test's credit without a word. The test passes with either amount. |
 | a996be7c | Right: see below. |
@@ -53,6 +54,8 @@ The seed stopped showing it after an unrelated change, so it was traced, and the
 | 891, the 65th core | **Fails.** An edge sees its range narrow, and could release the connections outside it, or have had a narrower one. It has its row back. |
 | 2055 | **Fails.** The argument lists three choices, and leaves out the one that cores have: hold until the edge is heard or retired. An edge that has lost its memory need not know its sessions to say so to every home. It has its row back, with a test. |
 | 2073 | Holds for a filter that goes by the clock. **Fails** for a large quota, as its own entry says: that depends on how much is asked, so a change of pace would show it. It has its row back, with a test. |
+| A member that loses its core | **Fails.** The 700 ms are a timer's, and calls drop. It has a row (2426). |
+| An SMS behind a cut, after 2460 | Holds, unless a UE's texts are to wait for a plane that may be dead. |
 | 1804 | **Fails.** Packets are numbered, and a core knows what it sent that was never reported. The line is missing, and not impossible. It has its row back. |
 
 ## Models and code
@@ -68,3 +71,4 @@ The seed stopped showing it after an unrelated change, so it was traced, and the
 | `voicegrants` | No counter-example. It has no flow at the gNB or the UE, and no rescue. By the code, a successor answers a repeated order without waiting for its flow. |
 | `skews`, `slices`, `verdicts`, `ratings`, `skips` | No counter-example. `slices` assumes away just the cut of 2055. |
 | 3855eee3 | Right. Each way by which a phone's packets reach another edge sets `sharedEpoch`, and the records have it. |
+| 73a9bc2c | Right. A mirror doubts only turns that had deliveries, and a yield still goes at once. |
