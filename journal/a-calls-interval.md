@@ -51,13 +51,77 @@ The retransmission ring stayed with each phone. One ring for the whole Beam woul
 
 The simulation's test of a killed edge did not notice pages that were deleted too early, nor steps that were replayed twice. `TestSuccessorsBillSteadyCallsExactlyFromTheJournal` does.
 
-## What it gained
+## What each step gained
 
-`BenchmarkCalls/mixed-2500`, without PGO. Each pair of runs was side by side, on a machine with a load of 80.
+All builds are without PGO, on a shared machine with a load of 30 to 90. Compare only within a row or a column of one table.
 
-| µs a call-second | before | intervals |
+`BenchmarkCalls`, with 2,500 calls. The three builds ran side by side. Figures are µs for a call-second: the loop's, and the stream's at both members.
+
+| calls | before | intervals | and the later steps |
+|---|---|---|---|
+| Mixed: 30% prepaid, 10% between UEs | 254 + 112; 237 + 105 | 160 + 40; 172 + 42 | 137 + 29; 114 + 25 |
+| Postpaid | 228 + 80 | 164 + 39 | 160 + 32 |
+| Prepaid | 254 + 161 | 175 + 41 | 153 + 30 |
+| Between UEs | 304 + 154 | 185 + 56 | 160 + 39 |
+| Mixed, 25,000, before the last three steps | 222 + 108 | | 118 + 19 |
+
+The stream has about 2.0 kB for a call-second, where it had 2.3, and 2.7 kB with 25,000 calls, where it had 7.4.
+
+| later step | by itself |
+|---|---|
+| The wallet's tick and the checkpoint fall on a report | 2% of the loop, and 4% of the stream |
+| Intervals begin right after an arrival, and while a call waits to change legs | Not timed. A handover had left about 16 frames each way to be counted one by one. |
+| One look-up of the tunnel, a search of few bundles, one line of the proxy's UE, and no differences of pages or checkpoints | 4 to 14% of the loop, and 13 to 20% of the stream |
+| A silent core is watched from within the interval | In a starved storm, frames that were sent ended 11,000 intervals in 2 s, and then 600 |
+| No probe's timer between intervals | Timers ended 4.0 intervals of a call in a second, and then 2.3 |
+| No word to the mirror of a turn that had no deliveries | Not timed |
+
+**A real pair gains much less than the benchmark.** These count the whole life of both members.
+
+| processor-seconds of the edges | before | intervals | and the later steps |
+|---|---|---|---|
+| 1,200 calls for 8 s, in turn on three processors | 4.8, 5.3 | 4.1, 3.7 | 3.9, 3.5 |
+| `standard-storm`, in turn on 32 quiet ones, with other work on the edge too | 105, 100, 95 | 94, 90, 87, with the first three later steps | |
+
+In that storm the gap's p99.9 fell from 106, 86 and 68 ms to 69, 57 and 52. The goal of a third of 0.7.0's 81 s is far off.
+
+## What it cost
+
+- A successor restores 2,750 calls in about 84 ms, where it took 75 (`BenchmarkTakeover`, one run each). An earlier form, which made a rise of every step and not only of the unsettled ones, took 100.
+- A phone with flows is about 130 bytes larger.
+- Native phones begin no intervals, and their prefetching has one more link. Their crowds took 4.7 and 5.7 s against 4.2 and 5.3, but the nodes took 7 to 8% more in the same runs, so that shows no loss and excludes no small one.
+- Bug 2380.
+
+## What failed
+
+- **Wrong guess: that the loop would fall to a third.** Its time was thought to be cache misses. With huge pages it is mostly instructions, in a long tail. Only the cipher has over 4%.
+- **Wrong guess: that a call would end two intervals a second.** Counters in a storm showed five at rest, and 18 beside a slow core, which was worse than having none. The benchmark's core is never late, so it could not show that.
+- **A mirror that does not answer word of a turn's leaving** would save one of a turn's four datagrams. But the fault test's "both stall" was then silent for 62.6 ms, which is over its bound. [The patch](paths/mirror-skips-a-beats-answer.patch).
+- The prefetch chains, `unwritten` and the books' coding all stay, since data and native phones need them.
+
+## What further seeds found
+
+`TestWholeEdgeSeeds` played seeds 91000 to 91899, with intervals and with none.
+
+| seed | with intervals | with none |
 |---|---|---|
-| The loop | 278, 240 | 164, 173 |
-| The stream, at both members | 137, 126 | 44, 54 |
+| 91163 | 60 bytes of downlink unbilled (2381) | The same |
+| 91176 | 120 bytes (2381) | Passes, with other timing |
+| 91789 | An edge has counts to save at the end (2382) | The same |
 
-Wrong guess: that the loop would fall to a third. Its time was thought to be cache misses, but with huge pages it is mostly instructions, in a long tail with no function above 8%.
+In the first two, just those bytes were written off by `Beam.Verdict` in a hurry, since their path was in doubt. Whether the doubt was wrong, or the checker lacks an excuse, was not traced.
+Seed 109 once left 60 bytes unbilled too, between two steps of this work. It passed once 2420 and 2421 were fixed. Its two runs first differ just after a source is killed behind a handover, which is 2420's case, but they differ from then on, so that is no proof.
+
+## What is left
+
+In a real pair with 1,500 calls, after the first step, `perf` gave 314 µs for a call-second:
+
+| | µs | what could cut it |
+|---|---|---|
+| Frames, in the loop: 42 of prefetching, 13 of the cipher | 143 | A trunk: one seal for a datagram, and a second copy dropped unread |
+| System calls | 66 | They are paid by the turn: about a dozen, and four wake-ups |
+| Reports and checkpoints | 16 | |
+| The books' differences, at both members | 16 | Books that begin an interval could go whole, for 35% more bytes |
+| Reading the clock | 11 | `mono.Now` is a system call, made dozens of times in a turn |
+
+In a storm of 5,000 UEs, system calls were a quarter of the edges' time and packets about a fifth. So the storm's next gains are in turns and procedures.

@@ -995,3 +995,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2143 | [A planned restart yielded to a mirror whose heap was not prepared](edge-pair.md#the-backlog) | Fixed | None: it shows only in timing, in `edge-deaths` |
 | 2460 | An SMS came again if its UE acknowledged it in a cut, and deregistered as that ended: the goodbye passed the RP-ACK's next repeat, and ended the repeats | Fixed: the RP-ACK goes before each goodbye | `TestSMS` |
 | 2426 | [Calls drop when only the active member loses its core](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | None |
+| 2381 | [A hurried verdict wrote off packets that the UE had](a-calls-interval.md#what-further-seeds-found) | **Open** | Seeds 91163 and 91176 of `TestWholeEdgeSeeds` |
+| 2382 | [An edge kept counts unsaved](a-calls-interval.md#what-further-seeds-found) | **Open** | Seed 91789 of `TestWholeEdgeSeeds` |
