@@ -997,3 +997,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2426 | [Calls drop when only the active member loses its core](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | None |
 | 2381 | [A hurried verdict wrote off packets that the UE had](a-calls-interval.md#what-further-seeds-found) | **Open** | Seeds 91163 and 91176 of `TestWholeEdgeSeeds` |
 | 2382 | [An edge kept counts unsaved](a-calls-interval.md#what-further-seeds-found) | **Open** | Seed 91789 of `TestWholeEdgeSeeds` |
+| 2500 | A node that had heard no peer yet said that it was not copying histories, so a peer's disk could be taken too soon | Fixed: only a sound node that has run for 3 s takes a peer's silence for its death | `TestANodeThatHearsNoPeerHasNotCopiedItsHistories` |

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"baton/internal/control/shard"
@@ -18,6 +19,9 @@ const (
 	backfillSlowRetry = time.Second
 )
 
+// peersHeardWithin is how soon after its start a node hears the peers that are up.
+const peersHeardWithin = 3 * time.Second
+
 // openHistory returns nil if the node keeps no subscribers' histories.
 func (n *Node) openHistory(o *Options) shard.History {
 	if o.HistoryBytes == 0 || !o.Topology.Is(n.self.Core(), federation.Ground) {
@@ -29,6 +33,7 @@ func (n *Node) openHistory(o *Options) shard.History {
 		Failed: func(err error) { n.Warn(admin.HistoryStopped, err) },
 	})
 	n.disk.BeforeSnapshot(n.history.Checkpoint)
+	n.backfillSince = time.Now()
 	n.backfill = eventstore.NewBackfill(n.history, n.self.Replica(), o.Topology.Replicas(n.self.Shard()),
 		func(ctx context.Context, replica int, q event.Copy) (any, error) {
 			return n.CallNode(ctx, n.self.Shard().Node(replica), q)
@@ -47,6 +52,19 @@ func (h servedHistory) Backfill() event.Backfill {
 }
 
 func (n *Node) backfills() bool { return n.backfill != nil }
+
+// copiesHistories reports whether a peer that may be up has histories that the node has yet to copy.
+// A peer's silence says that it is down only to a node that is sound itself, and has had time to hear it.
+func (n *Node) copiesHistories(st *admin.NodeStatus) bool {
+	if !n.backfills() {
+		return false
+	}
+	mayBeUp := st.ReplicasUp
+	if time.Since(n.backfillSince) < peersHeardWithin || st.Unsound(n.self.Replica()) != nil {
+		mayBeUp = slices.Repeat([]bool{true}, federation.MaxReplicas)
+	}
+	return n.backfill.Copying(mayBeUp)
+}
 
 // runBackfill copies the histories that the node lacks from its peers, until it stops.
 func (n *Node) runBackfill() {

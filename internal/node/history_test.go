@@ -55,6 +55,24 @@ func TestAHistoryOutlastsEveryDiskBeforeAnUpgradeIsFinalised(t *testing.T) {
 	}
 }
 
+// Bug 2500.
+func TestANodeThatHearsNoPeerHasNotCopiedItsHistories(t *testing.T) {
+	c := newCore(t, 3)
+	o := c.options[0]
+	o.FS, o.HistoryBytes = roomy{o.FS}, 1<<30
+	for _, peer := range c.options[1:] {
+		c.must(peer.Socket.Close())
+	}
+	n, err := node.Start(o)
+	c.must(err)
+	if !n.Status().CopiesHistories {
+		t.Error("it says that it needs no peer's disk")
+	}
+	ended, end := context.WithCancel(c.ctx)
+	end()
+	c.must(n.Wait(ended))
+}
+
 // emptyEachDisk returns what a home then lacks of an event that is in no log, as after a snapshot.
 func emptyEachDisk(t *testing.T, at level.Level) (lost error) {
 	c := newCore(t, 3)

@@ -56,16 +56,17 @@ type Options struct {
 
 // Node is a running node.
 type Node struct {
-	topology atomic.Pointer[federation.Topology]
-	driver   *driver.Driver
-	socket   *udp.Pump
-	disk     *store.Store
-	history  *eventstore.Store    // or nil
-	backfill *eventstore.Backfill // of history
-	calls    sync.Map             // of chan []byte, by call identifier
-	self     session.NodeID
-	serial   uint32 // of its credentials
-	warnings warnings
+	topology      atomic.Pointer[federation.Topology]
+	driver        *driver.Driver
+	socket        *udp.Pump
+	disk          *store.Store
+	history       *eventstore.Store    // or nil
+	backfill      *eventstore.Backfill // of history
+	backfillSince time.Time
+	calls         sync.Map // of chan []byte, by call identifier
+	self          session.NodeID
+	serial        uint32 // of its credentials
+	warnings      warnings
 
 	files  *files
 	tokens *TokenRelay

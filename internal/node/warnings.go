@@ -40,7 +40,6 @@ func (n *Node) describe(st *admin.NodeStatus) {
 	defer w.mu.Unlock()
 	st.Revision = n.Topology().Revision
 	n.tokens.describe(st)
-	st.CopiesHistories = n.backfills() && n.backfill.Copying(st.ReplicasUp)
 	if n.history != nil {
 		st.Counters["history_events_shed"] = n.history.Shed()
 	}
@@ -48,4 +47,5 @@ func (n *Node) describe(st *admin.NodeStatus) {
 	for _, code := range slices.Sorted(maps.Keys(w.texts)) {
 		st.Warnings = append(st.Warnings, admin.Warning{Code: code, Text: w.texts[code]})
 	}
+	st.CopiesHistories = n.copiesHistories(st)
 }

@@ -61,7 +61,7 @@ type NodeStatus struct {
 	LayoutLogged     uint64            `json:"layout_logged,omitempty"`     // the version of the layout in its log
 	LayoutInForce    uint64            `json:"layout_in_force,omitempty"`   // from a leader: the version that every replica which can forward has
 	Draining         bool              `json:"draining"`
-	CopiesHistories  bool              `json:"copies_histories,omitempty"` // a replica that it hears may have subscribers' histories that it lacks
+	CopiesHistories  bool              `json:"copies_histories,omitempty"` // a replica that is not known to be down may have subscribers' histories that it lacks
 	Warnings         []Warning         `json:"warnings"`
 
 	// Sessions, as a serving core.
