@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto"
 	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/cdproto/target"
@@ -71,13 +72,17 @@ func (b *Browser) do(steps ...chromedp.Action[chromedp.Void]) {
 
 func run[T any](b *Browser, action chromedp.Action[T]) T {
 	b.t.Helper()
-	ctx, cancel := context.WithTimeout(b.ctx, patience)
-	defer cancel()
-	result, err := chromedp.Run(ctx, action)
+	result, err := try(b, action)
 	if err != nil {
 		b.t.Fatal(err)
 	}
 	return result
+}
+
+func try[T any](b *Browser, action chromedp.Action[T]) (T, error) {
+	ctx, cancel := context.WithTimeout(b.ctx, patience)
+	defer cancel()
+	return chromedp.Run(ctx, action)
 }
 
 // Click clicks the first element that the selector finds, once it is visible.
@@ -173,16 +178,27 @@ func (b *Browser) Press(key rune, repeat bool) {
 // Eval returns the value of a JavaScript expression, as a string.
 func (b *Browser) Eval(expression string) string {
 	b.t.Helper()
-	return run(b, chromedp.Evaluate[string]("String("+expression+")"))
+	return run(b, evaluate(expression))
 }
 
-// Until waits for the value of an expression to contain some text.
+func evaluate(expression string) chromedp.Action[string] {
+	return chromedp.Evaluate[string]("String(" + expression + ")")
+}
+
+// Until waits for the value of an expression to contain some text. The page may reload meanwhile, which fails the evaluation under way.
 func (b *Browser) Until(expression, want string) {
 	b.t.Helper()
 	deadline := time.Now().Add(patience)
-	for got := b.Eval(expression); !strings.Contains(got, want); got = b.Eval(expression) {
+	for {
+		got, err := try(b, evaluate(expression))
+		if err == nil && strings.Contains(got, want) {
+			return
+		}
+		if _, ofBrowser := errors.AsType[*cdproto.Error](err); err != nil && !ofBrowser { // a script's exception is of another type
+			b.t.Fatal(err)
+		}
 		if time.Now().After(deadline) {
-			b.t.Fatalf("%s is %q, want %q in it; the page logged %q", expression, got, want, b.Logged())
+			b.t.Fatalf("%s is %q (error: %v), want %q in it; the page logged %q", expression, got, err, want, b.Logged())
 		}
 		time.Sleep(50 * time.Millisecond)
 	}
