@@ -36,6 +36,8 @@ type Leases struct {
 	list   []*lease
 	askAt  mono.Time
 	relied bool // on the leader, when it last was time to ask
+
+	standByAt mono.Time // when StandBy is next to ask, or zero after a Tick
 }
 
 type lease struct {
@@ -48,8 +50,16 @@ type lease struct {
 	echo      peer.Echo
 	echoAt    mono.Time // when the request that brought echo was sent
 	eager     bool      // has asked ahead of the timer since it last ran
-	pending   []peer.LeaseAnswer
+	pending   []renewal
 	clock     HomeClock
+	early     map[session.ID]peer.Update // see early.go
+	readTo    stream.Position            // early has had the feed's profiles before this
+}
+
+// renewal waits for its feed, since it arrived at that time.
+type renewal struct {
+	peer.LeaseAnswer
+	at mono.Time
 }
 
 // NewLeases returns no leases. fed gives how much of a home's feed this replica
@@ -89,6 +99,7 @@ func (ls *Leases) Forgotten() bool { return slices.ContainsFunc(ls.list, ls.miss
 // Tick asks for renewals when they are due. Call it only under a forwarding
 // lease: a shard that cannot answer a recall must let its leases run out.
 func (ls *Leases) Tick(now mono.Time) {
+	ls.standByAt = 0
 	ls.passOn(now)
 	relies := ls.renewals.relies(now)
 	if now < ls.askAt && (relies || !ls.relied) {
@@ -101,6 +112,7 @@ func (ls *Leases) Tick(now mono.Time) {
 	for _, l := range ls.list {
 		l.eager = false
 		ls.askTime(now, l)
+		ls.askProfiles(now, l)
 		if !relies {
 			ls.ask(now, l)
 		}
@@ -126,7 +138,7 @@ func (ls *Leases) take(now mono.Time, home session.ShardID, a *peer.LeaseAnswer)
 	l.echo, l.echoAt, l.feedFirst = a.Echo, a.AskedAt, a.Witness[stream.Feed].At
 	switch {
 	case a.Renewed:
-		l.pending = append(l.pending[:min(len(l.pending), maxPendingRenewals-1)], *a)
+		l.pending = append(l.pending[:min(len(l.pending), maxPendingRenewals-1)], renewal{*a, now})
 		ls.Fed(home)
 	case !l.eager && !ls.renewals.relies(now):
 		l.eager = true
@@ -139,9 +151,9 @@ func (ls *Leases) take(now mono.Time, home session.ShardID, a *peer.LeaseAnswer)
 func (ls *Leases) Fed(home session.ShardID) {
 	l := ls.byHome[home]
 	for l != nil && !ls.awaitsTime(l) && len(l.pending) > 0 && l.pending[0].FeedEnd <= ls.fed(home) {
-		renewal := l.pending[0]
-		l.held, l.askedAt, l.end, l.pending = true, renewal.AskedAt, renewal.AskedAt.Add(renewal.Length), l.pending[1:]
-		l.feedEnd = renewal.FeedEnd
+		r := l.pending[0]
+		l.held, l.askedAt, l.end, l.pending = true, r.AskedAt, r.AskedAt.Add(r.Length), l.pending[1:]
+		l.feedEnd = r.FeedEnd
 		ls.extended(home, l.end)
 	}
 }

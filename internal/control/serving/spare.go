@@ -88,8 +88,11 @@ func (s *State) takeUpSpare(e *entry) {
 }
 
 // update takes a profile. After a release the source quotes no newer one: the target may not have it yet.
+// takesUpdates is false for a session that has been given up, and has no spare.
+func (e *entry) takesUpdates() bool { return e.Phase <= Serving || e.Spare != nil }
+
 func (s *State) update(e *entry, f *peer.Update) {
-	if e.Phase > Serving && e.Spare == nil {
+	if !e.takesUpdates() {
 		return
 	}
 	h := e.change()

@@ -60,7 +60,7 @@ func (h holdings) Hold(held *serving.Held) {
 	if !h.s.cfg.Topology.Gone(held.Lessor()) { // an entry may be older than the file
 		h.s.leases.Want(held.Lessor())
 	}
-	h.Edge.Hold(held)
+	h.Edge.Hold(h.s.leases.Amend(held))
 }
 
 func (s *Shard) newMachine() *machine {

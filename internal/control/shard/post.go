@@ -59,6 +59,8 @@ var messages = wire.NewUnion(
 	&peer.EdgeSilent{},
 	&peer.VoiceOrder{},
 	&peer.VoiceAnswer{},
+	&peer.AskProfiles{},
+	&peer.Profiles{},
 )
 
 // passedOn is a message that reached a follower, on its way to the leader.

@@ -87,7 +87,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return m.Lane == stream.Feed && fromGround || m.Lane != stream.Feed && s.ground
 	case *stream.Ack, *peer.ReadyRequest, *peer.Ready:
 		return true
-	case *peer.LeaseRequest:
+	case *peer.LeaseRequest, *peer.AskProfiles:
 		return s.ground
 	case *serving.AskTime:
 		return fromOwn || s.ground && m.Home == s.cfg.Self.Shard()
@@ -97,7 +97,7 @@ func (s *Shard) entitled(from session.NodeID, message wire.Coder) bool {
 		return s.ground && m.Node == from
 	case *peer.Identified, *nodeCall, *nodeReply, *redirected, *home.AskToAttest:
 		return s.ground && fromGround
-	case *peer.LeaseAnswer:
+	case *peer.LeaseAnswer, *peer.Profiles:
 		return fromGround
 	case *peer.Answer:
 		return fromGround || from == s.cfg.Self
@@ -153,6 +153,14 @@ func (s *Shard) takeAsReplica(from session.NodeID, message wire.Coder) bool {
 	case *peer.LeaseAnswer:
 		if s.bearsOut(stream.Holder, from.Shard(), m.Witness) {
 			s.leases.Answer(s.now, from, m)
+		}
+	case *peer.AskProfiles:
+		if feed := s.machine.streams.Find(stream.Key{Peer: from.Shard(), Lane: stream.Feed}); feed != nil {
+			s.post.ToNode(from, m.Answer(feed))
+		}
+	case *peer.Profiles:
+		if s.machine.inStep(from.Shard()) {
+			s.leases.TakeProfiles(from.Shard(), m, s.machine.serving)
 		}
 	case *peer.AskRenewals:
 		s.leases.AskedForRenewals(s.now, from, m)

@@ -24,7 +24,7 @@ func (s *Shard) renewer() session.NodeID {
 
 func isOfLeases(m wire.Coder) bool {
 	switch m.(type) {
-	case *peer.LeaseRequest, *peer.LeaseAnswer, *serving.AskTime, *serving.HomeTime:
+	case *peer.LeaseRequest, *peer.LeaseAnswer, *serving.AskTime, *serving.HomeTime, *peer.AskProfiles, *peer.Profiles:
 		return true
 	}
 	return false

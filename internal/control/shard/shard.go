@@ -235,6 +235,7 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 		s.tickAt = s.now.Add(tickEvery)
 		s.keepTime()
 		s.spreadDocuments()
+		s.leases.ForgetProfiles(s.machine.serving)
 		s.pastCounts.note(s.now, s.machine.answers.count())
 		if s.lead != nil {
 			s.lead.tick()
@@ -255,6 +256,8 @@ func (s *Shard) Flush() (next mono.Time, err error) {
 	if s.now < s.status.ForwardUntil {
 		s.leases.RelyOn(s.now, s.renewer())
 		s.leases.Tick(s.now)
+	} else {
+		s.leases.StandBy(s.now)
 	}
 	s.saveReadings()
 	if s.lead != nil {

@@ -117,6 +117,13 @@ func drop[T any](s []T, n int) []T {
 	}
 }
 
+// Entry returns the entry at a position from First up to End. The caller must not keep it.
+func (o *Outbox) Entry(p Position) []byte {
+	data := o.data[o.start(p):]
+	length, at := binary.Uvarint(data)
+	return data[at:][:length]
+}
+
 // start returns where in data the entry at p begins.
 func (o *Outbox) start(p Position) uint64 {
 	if p == o.first {
@@ -233,6 +240,9 @@ func (s *Set) From(k Key) *Inbox {
 	return s.in[k]
 }
 
+// Find returns an outbox without creating it, or nil.
+func (s *Set) Find(k Key) *Outbox { return s.out[k] }
+
 // End returns the end of an outbox without creating it.
 func (s *Set) End(k Key) Position {
 	if o := s.out[k]; o != nil {
@@ -275,8 +285,7 @@ func (s *Set) Tagged(lane Lane, tag byte) (n int) {
 	const few = 16
 	for _, o := range s.Outboxes {
 		for p := o.first; o.Key.Lane == lane && p < min(o.End(), o.first+few); p++ {
-			entry := o.data[o.start(p):]
-			if length, at := binary.Uvarint(entry); length > 0 && entry[at] == tag {
+			if entry := o.Entry(p); len(entry) > 0 && entry[0] == tag {
 				n++
 			}
 		}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -60,6 +61,35 @@ func TestABarNeedsNoLeaseToRunOut(t *testing.T) {
 		stage(t, "home/"+name, 4, longLease(), barBeside(ground, strike))
 		stage(t, "owner/"+name, 4, longLease(), barBeside(planeA, strike))
 	}
+}
+
+// returnsAsAnotherDies votes one of a shard's nodes out, and lets it return as one of the other two dies. The shard then
+// has a majority, and yet logs nothing for 20 s, while its survivor forwards. It returns the survivor.
+func (s scene) returnsAsAnotherDies(core session.CoreID) *node {
+	nodes := slices.Clone(s.nodesOfCore(core))
+	s.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	heal := s.sever(nodes[:1], s.nodes)
+	s.within(10*second, "a pair", func() bool { return len(nodes[1].status().VotedOut)+len(nodes[2].status().VotedOut) == 2 })
+	nodes[1].kill(diskPowerCut)
+	s.run(10 * ms)
+	heal()
+	return nodes[2]
+}
+
+func TestABarDoesNotWaitForALogThatStandsStill(t *testing.T) {
+	stage(t, "", 6, longLease(), func(s scene) {
+		a := s.onBoardCaller()
+		survivor := s.returnsAsAnotherDies(planeA)
+		s.run(s.between(0, 8*second))
+		applied := survivor.status().Applied
+		s.barInTime(a)
+		s.require(survivor.status().Forwarding && survivor.status().Applied == applied, "the log has not stood still")
+		s.edit(a, admin.Change{Action: admin.Unbar})
+		s.within(5*second, "the unbar", func() bool { return !a.handset.barred })
+		s.within(20*second, "the log", func() bool { return survivor.status().Applied > applied })
+		s.run(2 * second) // the feed now brings both changes, and the checker demands that no version goes back
+		s.require(!a.handset.barred, "the feed has brought the bar back")
+	})
 }
 
 func TestALongLeaseShowsABarThatNeverArrives(t *testing.T) {
