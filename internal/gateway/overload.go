@@ -15,6 +15,10 @@ import (
 func (g *Gateway) Turned(now mono.Time, queue, spare time.Duration) {
 	g.links.Turn.Queue, g.links.Turn.Spare = queue, spare
 	g.gauge.Turned(&g.governor, now, g.links.Turn)
+	g.transit.Count(now, g.links.Turn.FirstLegs)
+	if t, self := g.links.Topology, g.links.Self; t.Core(self.Core()) != nil {
+		g.mesh.SetFull(g.transit.Full(t.Core(self.Core()).Capacity.TransitCalls, t.Replicas(self.Shard())))
+	}
 	g.links.Turn, g.links.Level = triage.Turn{}, g.governor.Level()
 	g.mesh.SetLevel(uint8(g.links.Level))
 }
@@ -31,6 +35,7 @@ func (g *Gateway) sendLegs(p *phone, anchor session.ShardID, f *frame.Frame) boo
 			return false
 		}
 		g.links.Turn.Packets++
+		g.links.CountTransit(f)
 		return g.links.Send(to[f.Leg], f)
 	}
 	if f.Packet.Class != frame.Voice {

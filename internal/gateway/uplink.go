@@ -27,6 +27,7 @@ func (g handler) Frame(_ mono.Time, from session.NodeID, b []byte) {
 // sheds reports whether a phone's frame is dropped for want of room. While there is room, a late one is still worth delivering.
 func (g *Gateway) sheds(f *frame.Frame) bool {
 	g.links.Turn.Packets++
+	g.links.CountTransit(f)
 	_, shed := g.links.Triage(f, g.waited)
 	return shed && g.links.Level != 0
 }

@@ -53,7 +53,8 @@ type Request uint8
 // The requests.
 const (
 	Settled   Request = iota // it is established at this shard, and has changed replicas or paused. It is never refused.
-	Arriving                 // it is new, or has been handed over
+	Arriving                 // it has been handed over, or was refused
+	Dialling                 // it is new, so it adds to its anchor's calls too
 	Reserving                // its source still carries it, so a refusal costs it nothing yet
 )
 
@@ -138,6 +139,8 @@ type Host interface {
 	Replicas(shard session.ShardID) int
 	// Passes returns what is known of the link to an anchor replica.
 	Passes(id session.NodeID) (up, down session.Passage)
+	// Full reports whether an anchor replica, or a gateway node behind it, has no room for a new call.
+	Full(id session.NodeID) bool
 	// Tell sends a sibling a report.
 	Tell(sibling session.NodeID, r *Report)
 	// Thin follows a change in whether a call is thinned, and may be repeated.
@@ -192,6 +195,9 @@ func (b *Book) Admit(now mono.Time, p *Place, why Request, via session.NodeID) V
 		switch {
 		case b.full:
 			b.note(now, 0, flight.BudgetSpent)
+			return Refused
+		case why == Dialling && b.host.Full(via):
+			b.note(now, via, flight.AnchorFull)
 			return Refused
 		case l.full():
 			b.note(now, via, flight.LinkFull)

@@ -55,6 +55,8 @@ func (replica) Thin(session.ID, bool)             {}
 func (replica) TellAge(session.ID, time.Duration) {}
 func (r replica) Displace(id session.ID)          { r.refuse(r.callers[id]) }
 
+func (replica) Full(session.NodeID) bool { return false }
+
 func (r replica) Passes(id session.NodeID) (up, down session.Passage) {
 	room := r.room(r.index)
 	l := r.books[r.index].linkTo(anchor)

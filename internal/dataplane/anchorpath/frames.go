@@ -210,5 +210,6 @@ func invitesCall(f *frame.Frame) bool {
 func (p *Path) count(f *frame.Frame) {
 	if !f.Packet.Note() {
 		p.counts.Add(stats.Anchored)
+		p.links.CountTransit(f)
 	}
 }

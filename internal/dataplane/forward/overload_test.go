@@ -17,6 +17,7 @@ type loneHost struct{ *servingpath.Path }
 
 func (loneHost) Gone(session.NodeID) bool                         { return false }
 func (loneHost) Replicas(session.ShardID) int                     { return 1 }
+func (loneHost) Full(session.NodeID) bool                         { return false }
 func (loneHost) Passes(session.NodeID) (up, down session.Passage) { return up, down }
 func (loneHost) Tell(session.NodeID, *admission.Report)           {}
 

@@ -37,6 +37,13 @@ func (l *Links) Drops(f *frame.Frame, waited time.Duration) bool {
 	return shed
 }
 
+// CountTransit counts a frame that this node passes on as an anchor or a gateway: see triage.Transit.
+func (l *Links) CountTransit(f *frame.Frame) {
+	if f.Leg == 0 && f.Packet.Class == frame.Voice && !f.Packet.Note() {
+		l.Turn.FirstLegs++
+	}
+}
+
 // Drop counts a packet that this node drops unread, for its wait, or for the node's own level.
 func (l *Links) Drop(cause stats.Counter) {
 	l.Counts.Add(cause)

@@ -100,6 +100,8 @@ func (p *Path) admits(b *bearer, replicas session.Replicas, packet *frame.Packet
 	switch {
 	case b.Phase == session.Staged:
 		why = admission.Reserving
+	case packet.Unproved():
+		why = admission.Dialling
 	case p.arrives(b, packet):
 		why = admission.Arriving
 	}

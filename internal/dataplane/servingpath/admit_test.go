@@ -19,6 +19,7 @@ type loneHost struct{ *Path }
 
 func (loneHost) Gone(session.NodeID) bool                         { return false }
 func (loneHost) Replicas(session.ShardID) int                     { return 1 }
+func (loneHost) Full(session.NodeID) bool                         { return false }
 func (loneHost) Passes(session.NodeID) (up, down session.Passage) { return up, down }
 func (loneHost) Tell(session.NodeID, *admission.Report)           {}
 

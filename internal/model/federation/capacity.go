@@ -3,18 +3,23 @@ package federation
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+
+	"baton/internal/model/level"
 )
 
 // MaxCapacity bounds each figure of a Capacity.
 const MaxCapacity = 100_000_000
 
-// Capacity is what the operator knows of a serving core's limits. A figure of zero is not known, and its shards then go by what they measure.
+// Capacity is what the operator knows of a core's limits. A figure of zero is not known, and its shards then go by what they measure.
 type Capacity struct {
 	Calls      int `yaml:"calls,omitempty"`       // the calls that each shard may serve
 	FeederMbit int `yaml:"feeder_mbit,omitempty"` // Mbit/s each way between the core and its anchors, for all its shards
 	RadioMbit  int `yaml:"radio_mbit,omitempty"`  // Mbit/s each way between the core and its phones, for all its shards
 	Datagrams  int `yaml:"datagrams,omitempty"`   // the datagrams a second that each node's network passes each way
+	// TransitCalls is the calls whose first legs each node may carry, as an anchor or a gateway.
+	TransitCalls int `yaml:"transit_calls,omitempty"`
 }
 
 func (c Capacity) String() string {
@@ -28,6 +33,7 @@ func (c Capacity) String() string {
 	add(c.FeederMbit, "%d Mbit/s of feeder")
 	add(c.RadioMbit, "%d Mbit/s of radio")
 	add(c.Datagrams, "%d datagrams a second at each node")
+	add(c.TransitCalls, "%d calls through each node")
 	if parts == nil {
 		return "what it measures"
 	}
@@ -36,12 +42,17 @@ func (c Capacity) String() string {
 
 func (f *File) validateCapacity(c *Core) error {
 	has := c.Capacity
+	figures := []int{has.Calls, has.FeederMbit, has.RadioMbit, has.Datagrams, has.TransitCalls}
 	switch {
 	case has == Capacity{}:
 		return nil
-	case !c.Kind.Serves() && c.Kind != Retired:
-		return errors.New("only a plane or a ground core has a capacity")
-	case min(has.Calls, has.FeederMbit, has.RadioMbit, has.Datagrams) < 0, max(has.Calls, has.FeederMbit, has.RadioMbit, has.Datagrams) > MaxCapacity:
+	case !c.Kind.Serves() && c.Kind != Retired && has != Capacity{TransitCalls: has.TransitCalls}:
+		return errors.New("only a plane or a ground core has a capacity, but for a gateway's transit_calls")
+	case has.TransitCalls != 0 && c.Kind != Ground && c.Kind != Gateway && c.Kind != Retired:
+		return errors.New("only a ground core or a gateway has transit_calls")
+	case has.TransitCalls != 0 && !f.AtLevel(level.V6):
+		return fmt.Errorf("transit_calls needs level %d: run `baton upgrade finalise` first", level.V6)
+	case slices.Min(figures) < 0, slices.Max(figures) > MaxCapacity:
 		return fmt.Errorf("each figure of a capacity must be from 1 to %d", MaxCapacity)
 	}
 	return nil

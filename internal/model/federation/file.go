@@ -102,7 +102,7 @@ type Core struct {
 	SubscribersAt []string       `yaml:"subscribers_at,flow,omitempty"`     // ground: the cores and shards among which `baton apply` is to share this core's subscribers (default: where they are)
 	AddressesAt   []string       `yaml:"addresses_at,flow,omitempty"`       // ground: the cores and shards that are to anchor the addresses of this core's pools (default: where they are)
 	OrbitalPlane  int            `yaml:"orbital_plane,omitempty"`           // plane: where it flies, from 1, in a sky with shells or real satellites (default: the first that is vacant)
-	Capacity      Capacity       `yaml:"capacity,omitempty"`                // plane or ground: the limits by which it admits calls
+	Capacity      Capacity       `yaml:"capacity,omitempty"`                // plane, ground or gateway: the limits by which it admits calls
 	Shards        []Shard        `yaml:"shards,omitempty"`                  // up to 256 groups of replicas, named by their place in the list, from 0
 }
 

@@ -61,6 +61,7 @@ const (
 	NodesBusy   = "deferred, as the nodes are busy"
 	LinkQueued  = "deferred, as the link has a queue"
 	BudgetSpent = "refused, as the budget is spent"
+	AnchorFull  = "refused, as its anchor or a gateway is full"
 	LinkFull    = "refused, as the link is full"
 	Thinned     = "thinned, as the link is short of room"
 	Displaced   = "ended, as one of the newest"

@@ -105,6 +105,7 @@ type Mesh struct {
 	first  int         // the peer that a Flush begins with
 
 	level            uint8 // of overload
+	full             bool
 	ready            bool
 	announced        bool      // the readiness that peers are being told
 	unsureUntil      mono.Time // see longStall

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 )
 
@@ -25,13 +26,26 @@ const (
 // room is what a node says at the end of a report. One that has room for everything says nothing.
 type room struct {
 	level  uint8  // of its own overload, or of its throttle
+	full   bool   // it takes no new call; from level 6
 	passes uint16 // table.passes on its way to the peer; from level 4
 }
 
-const roomSize = 3
+const (
+	roomSize = 3
+	fullBit  = 0x80 // beside the level
+)
+
+// SetFull says whether this node is an anchor or a gateway that has no room for a new call. The mesh only tells the peers that send to it.
+func (m *Mesh) SetFull(full bool) { m.full = full }
+
+// Full reports whether a node that answers last said so.
+func (m *Mesh) Full(id session.NodeID) bool {
+	p := m.peer(id)
+	return p != nil && p.up && p.room.full
+}
 
 func (m *Mesh) roomFor(now mono.Time, p *peer) room {
-	r := room{level: max(m.level, p.table.callsShedBelow(now))}
+	r := room{level: max(m.level, p.table.callsShedBelow(now)), full: m.full && m.chart.topology.AtLevel(level.V6)}
 	passage := p.table.passes(now)
 	if within(now, p.table.copiedAt, outdated) { // faint queues are common, and matter only to a peer that calls are moving to
 		passage = cmp.Or(passage, p.table.faint(now))
@@ -41,11 +55,15 @@ func (m *Mesh) roomFor(now mono.Time, p *peer) room {
 }
 
 func (r room) append(report []byte) []byte {
+	first := r.level
+	if r.full {
+		first |= fullBit
+	}
 	switch {
 	case r.passes != 0:
-		return binary.BigEndian.AppendUint16(append(report, r.level), r.passes)
-	case r.level != 0:
-		return append(report, r.level)
+		return binary.BigEndian.AppendUint16(append(report, first), r.passes)
+	case first != 0:
+		return append(report, first)
 	}
 	return report
 }
@@ -57,8 +75,9 @@ func (p *peer) takeRoom(now mono.Time, s stamp, report []byte) []byte {
 	case 1:
 		said, report = room{level: report[end]}, report[:end]
 	case roomSize:
-		said, report = room{report[end], binary.BigEndian.Uint16(report[end+1:])}, report[:end]
+		said, report = room{level: report[end], passes: binary.BigEndian.Uint16(report[end+1:])}, report[:end]
 	}
+	said.level, said.full = said.level&^fullBit, said.level&fullBit != 0
 	if s == p.latest.stamp {
 		p.room, p.table.peerSheds = said, said.level > 0
 	}

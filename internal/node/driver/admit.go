@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,9 @@ type places struct {
 	rationUntil        mono.Time // see rationBeacons
 	byLot              bool      // the loop has been drowning, and its level has shed established calls since
 
+	transit     triage.Transit // as an anchor
+	transitFull bool           // by that, or by a gateway's
+
 	// The datagrams since countedAt, and their rate before then.
 	received, dataBytes int
 	sentBefore          uint64
@@ -49,6 +53,10 @@ func (l bookHost) TellAge(id session.ID, age time.Duration) { l.path.Serving.Tel
 
 func (l bookHost) Passes(id session.NodeID) (up, down session.Passage) {
 	return l.mesh.Passes(l.now, id)
+}
+
+func (l bookHost) Full(id session.NodeID) bool {
+	return id == l.self && l.places.transitFull || l.mesh.Full(id)
 }
 
 func (l bookHost) Tell(sibling session.NodeID, r *admission.Report) {
@@ -75,6 +83,10 @@ func (l *PacketLoop) tickBook() {
 		Queue: l.pressure.Queue(), Waited: l.pressure.Waited(), DatagramsPerS: p.datagramsPerS,
 	})
 	p.full.Store(p.book.Full())
+	if !l.inOrbit {
+		p.transitFull = p.transit.Full(core.Capacity.TransitCalls, l.replicas) || slices.ContainsFunc(l.path.Topology().GatewaysInService(), l.mesh.Full)
+		l.mesh.SetFull(p.transitFull)
+	}
 	l.rationBeacons()
 	var floor triage.Level
 	if p.book.NeedsSlack(l.now) || p.book.Swamped() {

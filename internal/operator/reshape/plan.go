@@ -270,7 +270,7 @@ func (p *Plan) describe() {
 		case was != nil && !reflect.DeepEqual(from.EdgeOf(c.ID.Shard(0).Node(0)), wish.EdgeOf(c.ID.Shard(0).Node(0))):
 			line("Change the settings of %s. It takes its gNBs at once; restart it for another core or address.", c.Name)
 		}
-		if was := from.Core(c.ID); was != nil && c.Kind.Serves() && was.Capacity != c.Capacity {
+		if was := from.Core(c.ID); was != nil && c.Kind != federation.Retired && was.Capacity != c.Capacity {
 			line("Change the capacity of %s to %v. Calls that it has admitted go on.", c.Name, c.Capacity)
 		}
 	}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -90,6 +91,39 @@ func (s scene) counted(name string) (sum uint64) {
 		sum += n.status().Counters[name]
 	}
 	return sum
+}
+
+func TestAFullAnchorOrGatewayRefusesNewCallsAndKeepsTheRest(t *testing.T) {
+	// Three anchor replicas that may each carry 9 calls admit 18, and so do two gateway nodes that may each carry 18.
+	for kind, most := range map[federation.Kind]int{federation.Ground: 9, federation.Gateway: 18} {
+		l := fourPlanes()
+		l.transit, l.spareGateway = map[federation.Kind]int{kind: most}, true
+		stage(t, fmt.Sprint(kind), 1, l, func(s scene) {
+			const settledCalls, budget = 8, 18
+			phones := s.attachedUnder(planeA, 2*budget)
+			settled, late := phones[:settledCalls], phones[settledCalls:]
+			talks := s.dial(settled)
+			s.run(second)
+			began := s.now
+			for _, a := range late {
+				s.dial([]*subscriber{a})
+				s.run(200 * ms)
+			}
+			full := s.now
+			s.run(3 * second)
+			carried := s.clearCalls(phones, full)
+			s.require(carried >= budget*2/3 && carried <= budget+3, "%d calls are clear", carried)
+			s.handOver(planeB, phones...) // a call that moves is no new one to its anchor
+			s.run(second)
+			s.require(s.clearCalls(settled, began) == settledCalls && s.clearCalls(phones, full) == carried, "a call that was admitted has suffered")
+			before := s.clearCalls(late, full)
+			s.hush(talks...)
+			s.run(4 * second)
+			freed := s.now
+			s.run(2 * second)
+			s.require(s.clearCalls(late, freed) > before, "no call has had the room of those that ended")
+		})
+	}
 }
 
 func TestAStormOntoThinLinksHurtsNoSettledCall(t *testing.T) {

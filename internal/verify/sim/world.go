@@ -35,15 +35,16 @@ type layout struct {
 	keepAlive    time.Duration
 	stretch      float64 // of the delays between cores
 	mnc          string
-	spareGateway bool                // a second gateway node has the same route
-	thirdGateway bool                // and so has a third
-	gatewaySite  bool                // they are all at one site, and so mirror their counts
-	anyIngress   bool                // the data network gives each packet to any gateway node, and not to the first
-	routed       bool                // the data network sends nothing to a gateway node that has withdrawn its route
-	weight       int                 // how many real phones each stands for, or zero if work takes no time: see host.go
-	capacity     federation.Capacity // of the last core
-	destinations bool                // its file lists those of exempt.go
-	sites        int                 // over which the ground shards are spread, or zero for a site to each core
+	spareGateway bool                    // a second gateway node has the same route
+	thirdGateway bool                    // and so has a third
+	gatewaySite  bool                    // they are all at one site, and so mirror their counts
+	anyIngress   bool                    // the data network gives each packet to any gateway node, and not to the first
+	routed       bool                    // the data network sends nothing to a gateway node that has withdrawn its route
+	weight       int                     // how many real phones each stands for, or zero if work takes no time: see host.go
+	capacity     federation.Capacity     // of the last core
+	transit      map[federation.Kind]int // the transit_calls of each core of that kind
+	destinations bool                    // its file lists those of exempt.go
+	sites        int                     // over which the ground shards are spread, or zero for a site to each core
 }
 
 func coreOf(kind federation.Kind, shards, replicas int) federationtest.Core {
@@ -152,6 +153,9 @@ func (w *world) build(l layout) {
 	file := federationtest.File(l.pool, l.cores...)
 	file.MNC, file.Lease = l.mnc, l.lease
 	file.Cores[len(l.cores)-1].Capacity = l.capacity
+	for i := range file.Cores {
+		file.Cores[i].Capacity.TransitCalls = l.transit[file.Cores[i].Kind]
+	}
 	if l.destinations {
 		file.Destinations = destinations
 	}
