@@ -6,7 +6,7 @@
 
 **Cause.** The survivor has pledged not to go on with the third for 20 s. Its partner forwards on that pledge, and may vouch for the survivor's next life.
 
-**It is open.** Each of these fails on paper:
+**The log must wait.** Each of these fails on paper:
 
 | way | why not |
 |---|---|
@@ -35,4 +35,24 @@ A witness outside the shard, such as a home, does not help. B and C could regist
 
 **How narrow it is.** The pair release each other within 80 ms of the third's return, or 130 ms with 20 ms round trips. After any later death the other two went on within 5 s (50 delays, five phases, either partner).
 
-**Test.** `TestAPartnerThatIsOnlyCutOffMayStillVouch` is run 3, and fails with that attempt. `TestThirdStandsInForADeadPartner` holds the wait to 23 s. `TestTheThirdStandsInWithinFiveSeconds` shows the bug, and is marked as known.
+**Test.** `TestAPartnerThatIsOnlyCutOffMayStillVouch` is run 3, and fails with that attempt. `TestThirdStandsInForADeadPartner` holds the wait to 23 s.
+
+## The bar no longer waits
+
+The proof above is about the log. The broken promise was the bar's, and a bar needs no log at the serving shard: its home has committed it, and a profile has a version.
+
+| way | why, or why not |
+|---|---|
+| The survivor stops forwarding when it hears the third and not its partner | The bar would hold, because every call of the shard would drop for 18 s. |
+| The home pushes overdue profiles to every replica | It cannot tell a stalled log from a thin link, and would triple what that link carries. |
+| The survivor reads the feed's batches as they come | A batch is sent once, to one replica, and a window of 16,384 entries ends the stream. |
+| **The replica asks** (`serving/early.go`) | Chosen. A lease's renewal already says how long the feed is. It queues behind the feed, so one that has waited a second at the replica shows that the log is at fault. |
+
+**The first build failed its test in all six seeds,** at the moment when the log moved again. The third then got a forwarding lease, and served under its old lease from the home, before the feed had been sent again. So a replica that does not forward asks too.
+
+This also covers a shard with no majority whose survivor forwards, and a shard that is starved ([89](bug-089-storm-on-one-machine.md)).
+
+**What is left.** The shard still logs nothing for 21 s, so it takes no attach or handover, and a home takes no change. That is the limit that the proof shows. An unbar waits for a stalled anchor's log.
+A release that was proposed just before the stall may commit after it, when the phone has a newer profile than its target said that it had. The target then serves it only once it has that profile too, which it has unless it was cut off from the home meanwhile.
+
+**Test.** `TestABarDoesNotWaitForALogThatStandsStill`.

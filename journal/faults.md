@@ -125,7 +125,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 189 | [The reader of a log could hang or kill a node](bug-189-log-reader-stops-a-node.md) | Fixed | `TestAReaderThatStallsCostsOnlyLines` |
 | 190 | [A silent home held up the others](bug-190-one-home-holds-up-another.md) | Fixed | `TestRequestsForASilentHomeLeaveRoomForTheOthers` |
 | 191 | [A revocation, or an edit in place, stopped a shard](bug-191-commands-that-stop-a-shard.md); [A small addition cost as much as the whole coverage plan](bug-191-restart-replays-small-plans.md) | Fixed | `TestARevocationStopsNoShardUnasked`, `TestASmallAdditionDoesNotRebuildALargePlan` |
-| 192 | [A majority runs, and a bar waits for 21 s](bug-192-pledge-holds-the-third-out.md) | **Open** | `TestAPartnerThatIsOnlyCutOffMayStillVouch` |
+| 192 | [A majority runs, and a bar waits for 21 s](bug-192-pledge-holds-the-third-out.md) | Fixed: the bar passes the log, whose wait is a limit | `TestABarDoesNotWaitForALogThatStandsStill`, `TestAPartnerThatIsOnlyCutOffMayStillVouch` |
 | 193 | [`up` guessed when a shard was new](bug-137-up-founds-an-empty-home.md) | Fixed | `TestAFirstStartMayFollowAPlainOne` |
 | 194 | [`baton phone` ended its own session every second](bug-194-phone-attaches-every-second.md) | Fixed | `TestAPhoneKeepsTheSessionThatFollowsOneThatEnded` |
 | 195 | [A phone with many senders gave up its session, or went deaf](bug-195-a-full-table-of-flows.md) | Fixed | `TestAPhoneWithManySendersKeepsItsEpochAndHearsNewOnes` |

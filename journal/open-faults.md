@@ -66,7 +66,6 @@ An open fault's test is expected to fail. "Only read" means that the code or the
 | 218 | A liar overdraws a prepaid sender | Open, with a test | `TestALiarCannotHaveItsSenderBilledPastItsBalance` |
 | 216 | Two cores serve a phone with two radios | Open, with a test | `TestAPhoneWithTwoRadiosIsServedByOneCore` |
 | 217 | A stalled gateway sends an old epoch's packets | Open, with a test | `TestAGatewayNodeThatHasStalledSendsOutNoEpochBelowItsStandIns`. The fence that a restart of all replicas loses has none. |
-| 192 | A shard with a majority saves nothing for 21 s | Open, with a test | `TestTheThirdStandsInWithinFiveSeconds` |
 | 245 | A call drops if one core stalls just as the other is cut off | Open, with a test | `TestACallSurvivesAStallJustAsTheOtherCoreIsCutOff` |
 | 154, 159 | A top-up's key works again at another shard, and the console lists it at one address | Open, with a test | `TestATopUpsKeyIsRefusedForASubscriberOfAnotherHome`, `TestKnownAnUnansweredTopUpIsListedAtAnAddressThatIsTypedIn` |
 | 304 | A home on mostly old disks gives addresses out again | Open, with a test | `TestAHomeWhoseDisksAreAllOldIssuesNoAddressAgain` |

@@ -192,7 +192,7 @@ func TestNobodyVouchesForAPartnerThatMayHaveGoneOn(t *testing.T) {
 	w.within(t, 5*time.Second, "recover", w.committing())
 }
 
-// Why bug 192 has no fix. The follower sees what it would if the leader had died as the third returned. The leader sees
+// Why the third must wait. The follower sees what it would if the leader had died as the third returned. The leader sees
 // what it would if the third were still dead and the follower had only restarted, so it vouches for the empty disk.
 // The world checks that this loses nothing, which holds only because the follower has not gone on with the third.
 func TestAPartnerThatIsOnlyCutOffMayStillVouch(t *testing.T) {
