@@ -18,8 +18,8 @@ type Capacity struct {
 	FeederMbit int `yaml:"feeder_mbit,omitempty"` // Mbit/s each way between the core and its anchors, for all its shards
 	RadioMbit  int `yaml:"radio_mbit,omitempty"`  // Mbit/s each way between the core and its phones, for all its shards
 	Datagrams  int `yaml:"datagrams,omitempty"`   // the datagrams a second that each node's network passes each way
-	// TransitCalls is the calls whose first legs each node may carry, as an anchor or a gateway.
-	TransitCalls int `yaml:"transit_calls,omitempty"`
+
+	TransitCalls int `yaml:"transit_calls,omitempty"` // ground or gateway: the calls that each node may carry as an anchor or a gateway
 }
 
 func (c Capacity) String() string {
