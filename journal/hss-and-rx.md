@@ -32,6 +32,21 @@ Kamailio sends no answer to an RTR for an identity that it has forgotten. Repeat
 
 An operator's call costs a leader a gob decoder and a place among its 65,536 remembered operations. At 10,000 changes a second those would last for 6 s, and operators' requests would end in doubt. So a node batches, with four calls in flight for each shard, and a lone request does not wait.
 
+## Who has an address now (bug 2444)
+
+With no IPsec, Kamailio's P-CSCF knows a phone by its address. A phone that was given the address of one that had left called under that one's number, and was rung for it, for up to an hour.
+
+| option | why not, or why |
+|---|---|
+| IPsec | The right thing for handsets, but SIPp has none, so nothing here could test it |
+| ASR on an Rx session for signalling | It lives in one node's memory, and comes some time after the address is free |
+| Hold the address until the S-CSCF has had an RTR | An IMS that is down would empty the pool |
+| **End the registration in the log entry that gives up the address** | It is what TS 33.203 Annex T does. LIR is right from that entry on, whenever the RTR arrives. |
+
+Calls to a phone already drew an LIR. Calls from one now do too, by way of the I-CSCF, and the S-CSCF compares the caller's address with its one contact. A restore ends every registration, since it restores no session. A MAR waits for a termination that is under way, so a phone that is switched off and on is not refused.
+
+The other half was a new number that Kamailio 5.6.3 did not take up within 2 s of the RTR. We first tried to hold a REGISTER while the identity had only deleted contacts. But `lookup()` and `term_impu_has_contact()` both found those. So the answer to a challenge waits for up to 3 s whenever the identity is still there, which a refresh pays too.
+
 ## Where a grant lives
 
 | option | why not, or why |

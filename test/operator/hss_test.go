@@ -131,17 +131,6 @@ func (c *cscf) toldToDrop(subscriber, reason int, within time.Duration) dt.Messa
 	}
 }
 
-// registersAgain waits until the HSS has noted that a termination is over.
-func (c *cscf) registersAgain(subscriber int) {
-	eventually(c.site.t, func() error {
-		if a := c.challenge(subscriber); a.Result() != 2001 {
-			return fmt.Errorf("%v", a)
-		}
-		return nil
-	})
-	c.register(subscriber)
-}
-
 var vectorPattern = regexp.MustCompile(`"rand":"(\w+)".*"autn":"(\w+)"`)
 
 func bytesOf(t testing.TB, digits string) [16]byte {
@@ -225,17 +214,17 @@ func TestTheHSSAnswersCx(t *testing.T) {
 	s1.gets(5003, s1.assign(1, registers))
 	i.gets(-5003, i.locate("tel:+"+numberOf(1)))
 	s.ok("subscriber", "unbar", s.imsi(1))
-	s1.registersAgain(1)
+	s1.register(1)
 
 	s.ok("subscriber", "delete", s.imsi(2))
 	s1.toldToDrop(2, 0, 5*time.Second) // which it leaves unanswered, as Kamailio may
 	s.provision(4)
-	s1.registersAgain(2)
+	s1.register(2)
 
 	// The S-CSCF must not go on ringing it for a number that may go to another.
 	s.desk(node).gets(200, "updated", "PUT", "/v1/subscribers/"+s.imsi(3), fmt.Sprintf(`{%s,"msisdn":%q}`, simKeys, numberOf(7)))
 	s1.Answer(s1.toldToDrop(3, 2, 5*time.Second))
-	s1.registersAgain(3)
+	s1.register(3)
 	i.finds(7, "s1")
 }
 
@@ -311,7 +300,7 @@ func TestTheHSSOutlivesItsLeaderAndSharesEachSQNWithNo5GVector(t *testing.T) {
 	scscf.finds(0, "s1")
 }
 
-func TestRegistrationsAndTerminationsOutlastAChangeOfHomesAndARestore(t *testing.T) {
+func TestRegistrationsOutlastAChangeOfHomesAndAreTerminatedByARestore(t *testing.T) {
 	t.Parallel()
 	s := start(t, "--ground", "1", "--planes", "0", "--replicas", "1").withIMS()
 	s.provision(3)
@@ -330,16 +319,16 @@ func TestRegistrationsAndTerminationsOutlastAChangeOfHomesAndARestore(t *testing
 
 	restored := s.restoredFrom(s.backUp())
 	scscf = restored.cscf("s1", node)
-	scscf.finds(0, "s1")
+	scscf.gets(-5003, scscf.locate("tel:+"+numberOf(0))) // its address may go to another
 	var dropped []string
-	for range 2 {
+	for range 3 {
 		select {
 		case m := <-scscf.Requests:
 			dropped = append(dropped, m.All(publicID)[1])
 		case <-time.After(time.Minute):
 		}
 	}
-	if slices.Sort(dropped); !slices.Equal(dropped, []string{"tel:+" + numberOf(1), "tel:+" + numberOf(2)}) {
+	if slices.Sort(dropped); !slices.Equal(dropped, []string{"tel:+" + numberOf(0), "tel:+" + numberOf(1), "tel:+" + numberOf(2)}) {
 		t.Errorf("the S-CSCF is told to drop %q", dropped)
 	}
 }

@@ -110,13 +110,13 @@ func (a *air) gnb(edge int) *nr.GNB {
 type handset struct {
 	*host
 	ue       *nr.UE
+	device   *os.File
 	address  string
 	up, down int64               // bytes
 	heard    func(packet []byte) // unless it is nil, it is told of each packet for the host
 }
 
 func (a *air) handset(on *host, ue *nr.UE, at *nr.GNB) *handset {
-	h := &handset{host: on, ue: ue}
 	request, err := unix.NewIfreq("ims")
 	must(a.t, err)
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
@@ -128,15 +128,8 @@ func (a *air) handset(on *host, ue *nr.UE, at *nr.GNB) *handset {
 	})
 	must(a.t, err)
 	device := os.NewFile(uintptr(fd), "ims")
+	h := &handset{host: on, ue: ue, device: device}
 	context.AfterFunc(a.t.Context(), func() { _ = device.Close() })
-	ue.WantsIMS = true
-	ue.OnPacket = func(packet []byte) {
-		h.down += int64(len(packet))
-		if h.heard != nil {
-			h.heard(packet)
-		}
-		_, _ = device.Write(packet) // or it is lost
-	}
 	go func() {
 		for {
 			packet := make([]byte, 2048)
@@ -147,17 +140,33 @@ func (a *air) handset(on *host, ue *nr.UE, at *nr.GNB) *handset {
 			if packet[0]>>4 == 4 {
 				a.loop.Post(func() {
 					h.up += int64(size)
-					ue.SendOn(&ue.IMS, packet[:size])
+					h.ue.SendOn(&h.ue.IMS, packet[:size])
 				})
 			}
 		}
 	}()
-	a.loop.Do(func() { ue.SwitchOn(at) })
+	a.switchOn(h, ue, at)
+	return h
+}
+
+// switchOn gives a handset a UE, in place of any that has been switched off.
+func (a *air) switchOn(h *handset, ue *nr.UE, at *nr.GNB) {
+	ue.WantsIMS = true
+	ue.OnPacket = func(packet []byte) {
+		h.down += int64(len(packet))
+		if h.heard != nil {
+			h.heard(packet)
+		}
+		_, _ = h.device.Write(packet) // or it is lost
+	}
+	a.loop.Do(func() {
+		h.ue = ue
+		ue.SwitchOn(at)
+	})
 	var mtu uint16
 	a.await("the UE has an IMS session", func() bool {
 		h.address, mtu = ue.IMS.Address.String(), ue.IMS.MTU
 		return ue.ServingOn(&ue.IMS)
 	})
-	on.run("sh", "-ec", fmt.Sprintf("ip address add %s/32 dev ims; ip link set ims up mtu %d; ip route add default dev ims", h.address, mtu))
-	return h
+	h.run("sh", "-ec", fmt.Sprintf("ip address flush dev ims; ip address add %s/32 dev ims; ip link set ims up mtu %d; ip route replace default dev ims", h.address, mtu))
 }

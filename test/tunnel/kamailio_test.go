@@ -87,10 +87,14 @@ func newIMSNetwork(t *testing.T) (_ *imsNetwork, capture *process) {
 	return ims, capture
 }
 
-func (n *imsNetwork) phoneOf(digits string, on *host, at *nr.GNB) *handset {
+func (n *imsNetwork) ueOf(digits string) *nr.UE {
 	id, err := session.ParseIMSI(digits)
 	must(n.t, err)
-	return n.air.handset(on, n.radio.NewUE(id, n.keys), at)
+	return n.radio.NewUE(id, n.keys)
+}
+
+func (n *imsNetwork) phoneOf(digits string, on *host, at *nr.GNB) *handset {
+	return n.air.handset(on, n.ueOf(digits), at)
 }
 
 func (n *imsNetwork) sip(h *handset, args ...string) *process {
@@ -196,7 +200,6 @@ func TestTwoStandardUEsCallByNumberThroughKamailioAndAHandover(t *testing.T) {
 
 	n.operate("subscriber", "bar", calleeIMSI)
 	n.requireDiameter(capture)
-	n.requireNewNumber(caller)
 	n.loop.Do(func() { caller.ue.Deregister(false) })
 	var up, down int64
 	eventually(t, func() (exact bool) {
@@ -208,27 +211,69 @@ func TestTwoStandardUEsCallByNumberThroughKamailioAndAHandover(t *testing.T) {
 	})
 }
 
-// requireNewNumber gives a phone another number. It must not call under the old one, and must register under the new (bug 2444).
-func (n *imsNetwork) requireNewNumber(h *handset) {
-	const number = "447700900003"
-	n.write("new.csv", fmt.Sprintf("imsi,k,op,msisdn\n%v,%s,%s,%s\n", h.ue.IMSI, imsK, imsOP, number))
-	n.operate("subscriber", "import", "new.csv")
-	var p *process
-	eventually(n.t, func() bool {
-		p = n.sip(h, "dial", calleeNumber, "1") // which is barred, so nothing rings
-		return !p.finish() && strings.Contains(p.output(), "403 Register First")
-	}, func() string { return p.String() })
-	told := false
+// Kamailio has no IPsec here, and knows a phone by its address (bug 2444).
+func TestKamailioKnowsWhoHasAnAddressAndANumberNow(t *testing.T) {
+	const nextIMSI, firstNumber, newNumber = "001010000000003", "447700900001", "447700900003"
+	n, _ := newIMSNetwork(t)
+	gnb := n.gnb(0)
+	n.importSIM(nextIMSI, "")
+	phone, other := n.phoneOf(imsi, n.network.handset, gnb), n.phoneOf(calleeIMSI, n.internet, gnb)
+	n.register(phone)
+	n.register(other)
+	rung := map[*handset]string{} // by which identity
 	n.loop.Do(func() {
-		h.heard = func(packet []byte) { told = told || bytes.Contains(packet, []byte("tel:+"+number)) }
-	})
-	time.Sleep(3 * time.Second) // for the S-CSCF's timer
-	n.register(h)
-	n.loop.Do(func() {
-		if !told {
-			n.t.Error("it has not registered under its new number")
+		for _, h := range []*handset{phone, other} {
+			h.heard = func(packet []byte) {
+				if found := regexp.MustCompile(`(?s)INVITE sip:.*P-Asserted-Identity: <sip:\+(\d+)`).FindSubmatch(packet); found != nil {
+					rung[h] = string(found[1])
+				}
+			}
 		}
 	})
+	// calls demands that a call rings a phone under a number, or none if that is empty.
+	calls := func(from *handset, number string, to *handset, as string) {
+		t.Helper()
+		n.loop.Do(func() { clear(rung) })
+		answering := n.sip(to, "answer")
+		to.listens("udp", "5060")
+		dialling := n.sip(from, "dial", number, "0")
+		answered := dialling.finish()
+		_ = answering.cmd.Process.Kill()
+		answering.finish()
+		n.loop.Do(func() {
+			if rung[to] != as || answered != (as != "") {
+				t.Errorf("%s is rung by %q, and not by %q: %v", to.address, rung[to], as, dialling)
+			}
+		})
+	}
+	calls(phone, calleeNumber, other, firstNumber)
+
+	first, address, allocated := phone.ue, phone.address, phone.ue.Address.String()
+	n.loop.Do(func() { first.Deregister(true) })
+	eventually(t, func() bool {
+		return n.core.start(n.baton, "subscriber", "fix-address", nextIMSI, allocated).finish()
+	}, func() string { return "its address is not free" })
+	if n.switchOn(phone, n.ueOf(nextIMSI), gnb); phone.address != address {
+		t.Fatalf("the next phone has %s, and not %s", phone.address, address)
+	}
+	calls(phone, calleeNumber, other, "")
+	calls(other, firstNumber, phone, "")
+
+	// The first phone comes back at another address.
+	back := n.air.handset(newHost(t, n.dir), first, gnb)
+	n.register(back)
+	calls(phone, calleeNumber, other, "")
+	calls(back, calleeNumber, other, firstNumber)
+
+	n.importSIM(imsi, newNumber)
+	calls(back, calleeNumber, other, "")
+	n.register(back)
+	calls(back, calleeNumber, other, newNumber)
+}
+
+func (n *imsNetwork) importSIM(imsi, number string) {
+	n.write("new.csv", fmt.Sprintf("imsi,k,op,msisdn\n%s,%s,%s,%s\n", imsi, imsK, imsOP, number))
+	n.operate("subscriber", "import", "new.csv")
 }
 
 // requireDiameter waits for the answer to RTR, and then demands that tshark finds no fault, and no failure but for want of room.

@@ -157,6 +157,7 @@ func (pv *provisioning) setFixed(sub *subscriber, a session.Address) admin.Outco
 	}
 	sub.fixed = a
 	if l := pv.sessions.Get(sub.latest); old != 0 && (l == nil || l.address != old) {
+		pv.subscribers.terminateIMS(sub)
 		pv.addresses.retire(old, sub.latest)
 	}
 	return admin.Updated

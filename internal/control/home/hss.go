@@ -15,6 +15,7 @@ import (
 // hss is the replicated part of the IMS's HSS: which S-CSCF has each subscriber. Its challenges share the SQN with those of 5G.
 //
 // Invariant: a subscriber that is barred or deleted, or whose keys or number are not those that it registered with, is unassigned or terminating.
+// So is one that has given up an address since, for a P-CSCF may know it by that (TS 33.203 T.4).
 // It stays terminating until that S-CSCF has been told, and cannot register there meanwhile, so the word never ends a later registration.
 type hss struct {
 	*env
@@ -47,14 +48,12 @@ func (t *subscribers) terminateIMS(sub *subscriber) {
 	}
 }
 
-// loadIMS takes the registration from one of a backup's copies. That of the living copy counts, in whichever order they come.
+// loadIMS terminates the registration of one of a backup's copies, since no session is restored. That of the living copy counts, in whichever order they come.
 func (t *subscribers) loadIMS(row Row, in *admin.Saved) {
 	sub := t.at(row)
 	if in.IMS.Assigned() && (!in.Deleted || !sub.ims.Assigned()) {
 		t.setIMS(row, in.IMS)
-		if in.Deleted || sub.barred || in.IMS.NumberKey != in.MSISDN.Key() { // a later copy of another subscriber may have taken the number
-			t.terminateIMS(sub)
-		}
+		t.terminateIMS(sub)
 	}
 }
 

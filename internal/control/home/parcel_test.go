@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"baton/internal/base/wire"
+	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 	"baton/internal/usage/billing"
 )
@@ -211,6 +212,7 @@ func TestASubscribersRowFaresAsTheTableSays(t *testing.T) {
 		fill(reflect.ValueOf(sub).Elem())
 		sub.imsi, sub.realm, sub.fixed = imsi, self.Core(), 0
 		sub.deleted, sub.gone, sub.unlisted = false, false, false
+		sub.ims.State = session.IMSTerminating // as a deletion leaves it
 		f.Plans.store(admin.Plan{Name: "other"})
 		f.subscribers.planChanged(1)
 		f.subscribers.setPlan(sub, 1)

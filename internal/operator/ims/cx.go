@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/fiorix/go-diameter/v4/diam/avp"
 
@@ -294,6 +295,11 @@ func (h *hss) assign(ctx context.Context, from *diameter.Peer, m *diameter.Messa
 func (h *hss) ask(ctx context.Context, from *diameter.Peer, s subscriber, ch admin.IMSChange) (admin.IMSResult, *diameter.Failure) {
 	ch.SCSCF = from.SCSCF()
 	result, err := h.change(ctx, s, ch)
+	// A phone that has just been switched off and on asks while its last registration is being terminated.
+	for err == nil && result.Cause == session.CauseHomeBusy && ch.Action == admin.IMSChallenge {
+		time.Sleep(askEvery / 2)
+		result, err = h.change(ctx, s, ch)
+	}
 	if err != nil {
 		return result, unavailable(err)
 	}

@@ -80,7 +80,7 @@ type IMSTermination struct {
 	IMSI         session.IMSI
 	Row          uint32
 	Registration session.IMSRegistration
-	Barred       bool // or deleted. Otherwise it has other keys or another number, and may register again.
+	Barred       bool // or deleted. Otherwise it has other keys, another number or another address, and may register again.
 }
 
 func (FindIMS) answer() (a IMSProfiles)              { return a }
