@@ -41,11 +41,10 @@ type smsContext struct {
 
 // Code implements wire.Coder.
 func (s *smsContext) Code(c *wire.Codec) {
-	c.Bool(&s.allowed)
-	if !s.allowed {
+	c.Flags(&s.allowed, &s.open)
+	if !s.allowed && !s.open {
 		return
 	}
-	c.Bool(&s.open)
 	wire.Int(c, &s.transaction)
 	wire.Int(c, &s.reference)
 	wire.Int(c, &s.digest)
@@ -157,19 +156,23 @@ func (e *Edge) takeSMSAnswerNote(u *ue, note *smsAnswerNote) {
 }
 
 // submitted takes an RP-DATA. Its RP-ACK waits until the home has committed the part.
+// Only the home knows whether a repeat has been saved, so the edge refuses none for good.
 func (e *Edge) submitted(u *ue, m *sms.Message) {
 	s := &u.sms
 	e.dropRefusedSMS(u)
 	part, cause := sms.ReadSubmit(m.TPDU, time.UnixMilli(e.coreUnixMs()))
 	part.Again = part.Again || part.Digest == s.digest && (s.open || e.repeatsTransaction(s, m))
 	switch {
-	case !s.allowed:
+	case !s.allowed && (!part.Again || u.unauthenticated()):
 		cause = sms.CauseNotSubscribed
 	case cause != 0 || part.Digest == s.digest && e.proxy.HasUnsavedSMS(u.phone):
 	case e.proxy.HasUnsavedSMS(u.phone):
 		cause = sms.CauseCongestion
 	default:
 		cause = causeOf(e.proxy.SendSMS(e.now, u.phone, part))
+	}
+	if part.Again && cause == sms.CauseBarred {
+		return
 	}
 	if cause != 0 {
 		e.counters[SMSRefused]++
@@ -197,7 +200,7 @@ func causeOf(err error) uint8 {
 
 // isFreeForSMS is false in a handover, whose target goes on from the context. An idle UE is paged until it has been given up.
 func (u *ue) isFreeForSMS() bool {
-	return u.sms.allowed && u.hasPhone && u.registered && u.ending == nil && u.procedure == noProcedure && (!u.inHandover() || u.mayBePaged())
+	return u.hasPhone && u.registered && u.ending == nil && u.procedure == noProcedure && (!u.inHandover() || u.mayBePaged())
 }
 
 func (u *ue) hearsSMS() bool {
@@ -211,7 +214,7 @@ func (e *Edge) awaitsAnswer(s *smsContext) bool {
 
 // isDueSMS reports whether a letter waits, for which a UE can now be paged or sent an SMS.
 func (e *Edge) isDueSMS(u *ue) bool {
-	if !u.isFreeForSMS() || u.barred {
+	if !u.sms.allowed || !u.isFreeForSMS() || u.barred {
 		return false
 	}
 	letter := e.proxy.NextLetter(u.phone)

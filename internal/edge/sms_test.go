@@ -374,6 +374,23 @@ var smsStories = []story{
 	}},
 }
 
+// Bug 2630.
+func TestASavedSMSIsNotRefusedAfterAnEmergencyRegistration(t *testing.T) {
+	r := newEmergencyRig(t, federation.Access{})
+	a, b := r.texter(r.a1), r.texter(r.b1)
+	a.Intercept = func(*sms.Message) bool { return true }
+	a.SendText(b.number, "once", "", text.Terms{})
+	r.Await(second, "it arrives", func() bool { return len(b.got) > 0 })
+	a.LosePower()
+	a.Intercept = nil
+	r.dialEmergency(a.phone, r.a1)
+	r.Await(10*second, "it is answered", func() bool { return len(a.answers) > 0 })
+	a.SendText(b.number, "never", "", text.Terms{})
+	r.requireLetters(b, second, "once")
+	r.require(slices.Equal(a.answers, []uint8{0, sms.CauseNotSubscribed}), "it is answered with %v", a.answers)
+	r.requireBilledSMS(1)
+}
+
 // Bugs 999 and 1470. Its plane and that plane's edge are cut off together, so the next edge knows nothing of the first text.
 func TestAUEsTextsKeepTheirOrderAndWaitForNoCutOffCore(t *testing.T) {
 	for name, goOn := range map[string]func(*rig, *texter){
