@@ -179,7 +179,7 @@ func replaceCommand() *cobra.Command {
 				return err
 			}
 			if aside != "" {
-				cmd.PrintErrf("Its old data is in %s; delete that when you like.\n", aside)
+				cmd.PrintErrf("Its old data is in %s. Delete that soon: it keeps the keys of SIMs that are deleted later.\n", aside)
 			}
 			if _, err := m.Up(cmd.Context(), nodes, false); err != nil {
 				return err

@@ -9,6 +9,8 @@ import (
 	"baton/internal/base/memory"
 	"baton/internal/base/table"
 	"baton/internal/model/session"
+	"baton/internal/protocol/admin"
+	"baton/internal/protocol/aka"
 	"baton/internal/usage/balance"
 	"baton/internal/usage/billing"
 )
@@ -190,6 +192,14 @@ func (t *subscribers) setDeleted(sub *subscriber, deleted bool) {
 
 // Erased reports whether some keys have been, since it was last called.
 func (s *State) Erased() bool { return s.subscribers.takeErasure() }
+
+// Offered takes keys that are in the log for erased, unless their subscriber has them.
+func (s *State) Offered(in *admin.Subscriber) {
+	keys := aka.Keys{K: in.K, OPc: in.OPc}
+	if _, sub := s.subscribers.find(in.IMSI); keys != (aka.Keys{}) && (sub == nil || sub.keys() != keys) {
+		s.subscribers.noteErasure()
+	}
+}
 
 func (t *subscribers) noteErasure() { t.erased = true }
 

@@ -20,7 +20,9 @@ func TestASnapshotSoonFollowsTheErasureOfKeys(t *testing.T) {
 		home.replica.Counters(counters)
 		return counters["replica_snapshots_taken"]
 	}
-	for i, request := range []any{put(1), put(2), admin.ChangeSubscribers{Changes: []admin.Change{{IMSI: imsi, Action: admin.Delete}}}} {
+	refused := put(3) // bug 2631
+	refused.Subscribers[0].Terms = 0
+	for i, request := range []any{put(1), put(2), refused, admin.ChangeSubscribers{Changes: []admin.Change{{IMSI: imsi, Action: admin.Delete}}}} {
 		w.ask(home, home.id.Shard(), request)
 		before := snapshots()
 		w.run(6 * time.Second)

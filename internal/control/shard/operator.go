@@ -303,6 +303,7 @@ func (s *Shard) operate(op *operation, unixMs int64) error {
 			s.lead.home.IMSChanged(s.now, ims, answer.(*admin.IMSResults))
 		}
 	}
+	m.noteKeysNotKept(change)
 	m.gobAnswers = gobAnswers{} // no gobOperation follows an operation
 	if s.lead != nil {
 		delete(s.lead.operating, op.id)
