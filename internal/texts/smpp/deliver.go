@@ -91,7 +91,10 @@ func (c *session) take(ctx context.Context, at *cursor) error {
 	}
 	if len(passed) > 0 {
 		if err := c.API.TakeLetters(ctx, c.Application, "0", passed...); err != nil {
-			c.Log.Printf("letters that have passed a refused one stay in the inbox with it: %v", err)
+			c.Log.Printf("letters that have passed a refused one stay in the inbox for now: %v", err)
+			at.takeDue = time.After(retryWait)
+		} else {
+			at.settle(passed)
 		}
 	}
 	if at.taken == at.answered {
@@ -104,7 +107,7 @@ func (c *session) take(ctx context.Context, at *cursor) error {
 	return err
 }
 
-// passed returns, once, the letters that have been answered whole behind one that has not.
+// passed returns the unsettled letters that have been answered whole behind one that has not.
 func (at *cursor) passed() (letters []string) {
 	whole := true
 	for i := range at.queue {
@@ -114,12 +117,19 @@ func (at *cursor) passed() (letters []string) {
 			continue
 		}
 		if whole && d.unsettled {
-			d.unsettled = false
 			letters = append(letters, d.letter)
 		}
 		whole = true
 	}
 	return letters
+}
+
+func (at *cursor) settle(letters []string) {
+	for i := range at.queue {
+		if d := &at.queue[i]; slices.Contains(letters, d.letter) {
+			d.unsettled = false
+		}
+	}
 }
 
 // drain sends the queue. One that the client refuses for now is sent again, and up to a window of later ones may pass it.

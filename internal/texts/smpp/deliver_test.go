@@ -107,3 +107,17 @@ func TestTheHomeHearsOfEachAnswerWithinASecond(t *testing.T) {
 		}
 	})
 }
+
+// Bug 2632. The home would report it as expired.
+func TestALetterThatHasPassedAnotherIsTakenThoughTheFirstRequestFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := &home{taken: make(chan string, 2), letters: []model.Letter{{Number: "1"}, {Number: "2"}}, failures: 1}
+		e := pipes(t, h)(bindReceiver)
+		e.expect(deliverSM, statusOK) // which it leaves unanswered
+		e.send(*e.expect(deliverSM, statusOK).answer(statusOK, nil))
+		time.Sleep(5 * time.Second)
+		if len(h.taken) != 1 || <-h.taken != "0 2" {
+			t.Error("the second is not taken just once")
+		}
+	})
+}

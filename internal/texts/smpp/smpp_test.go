@@ -81,6 +81,7 @@ type home struct {
 	letters  []model.Letter
 	taken    chan string
 	rejected []string
+	failures int  // of TakeLetters, that are yet to come
 	level4   bool // it cannot save a rejection
 }
 
@@ -124,6 +125,10 @@ func (h *home) Inbox(ctx context.Context, _, after string, _ int, wait time.Dura
 }
 
 func (h *home) TakeLetters(_ context.Context, _, through string, also ...string) error {
+	if h.failures > 0 {
+		h.failures--
+		return &client.Error{Status: http.StatusServiceUnavailable}
+	}
 	h.taken <- strings.Join(append([]string{through}, also...), " ")
 	return nil
 }
