@@ -59,6 +59,14 @@ func TestAPhoneHearsOfARestoreByRadio(t *testing.T) {
 	if fetched := strings.Count(n.phone.output(), "by radio"); fetched != 1 {
 		t.Errorf("after its restart the phone fetched %d files for one revision", fetched)
 	}
+
+	// Bug 1561: the restore is given up.
+	n.operate("down")
+	n.core.run("sh", "-ec", "mv federation given-up; mv old federation")
+	n.operate("up")
+	n.phone.says("with address 100.64.", 1)
+	n.operate("add-plane", "plane-5")
+	eventually(t, func() bool { return strings.Contains(heard(), "plane-5") && !strings.Contains(heard(), " 10.64.") }, n.phone.String)
 }
 
 // Bug 1448. With no authority to inherit, the phone is sure to attach before it has the new file.

@@ -20,10 +20,11 @@ import (
 // A phone goes by the public part of the federation file. Later revisions reach it by radio, and so does the file of a restored
 // federation. It also follows its machine's file, since only that can tell it of one that has another authority_key.
 
-// heardFile is beside the phone's federation file, and holds the latest that came by radio.
-const heardFile = "federation.heard.yaml"
-
-func heardPath(file string) string { return filepath.Join(filepath.Dir(file), heardFile) }
+// Two files are beside the phone's federation file: the latest that came by radio, and the last before a restore.
+func heardPath(file string) string { return filepath.Join(filepath.Dir(file), "federation.heard.yaml") }
+func formerPath(file string) string {
+	return filepath.Join(filepath.Dir(file), "federation.former.yaml")
+}
 
 // StartingTopology returns the public part of t, which came from a file, or a later revision that a phone has kept beside that.
 func StartingTopology(t *federation.Topology, file string) (*federation.Topology, error) {
@@ -51,6 +52,7 @@ type fileFollower struct {
 	Phone
 	loop    *tun.Loop
 	fetched chan signed.Document // has room for one
+	strange chan session.Address // likewise: one that the phone has been given, and that is in none of its file's pools
 }
 
 // offer never waits. A file that it drops is fetched again.
@@ -70,6 +72,8 @@ func (f *fileFollower) run(ctx context.Context) {
 			return
 		case d := <-f.fetched:
 			troubles.NotSaved = f.takeFetched(ctx, d)
+		case address := <-f.strange:
+			troubles.NotSaved = f.goBack(address)
 		case <-time.After(federation.RereadEvery):
 			troubles.Rejected = watcher.Check(f.Topology, f.takeFile)
 		}
@@ -113,10 +117,31 @@ func (f *fileFollower) adopt(t *federation.Topology) error {
 	if err := mayFollow(t, f.Topology); err != nil {
 		return err
 	}
+	if restores(t, f.Topology) {
+		if err := f.Topology.Save(formerPath(f.File)); err != nil {
+			f.Log.Printf("it cannot go back if the restore is given up: %v", err)
+		}
+	}
+	f.use(t)
+	return nil
+}
+
+func (f *fileFollower) use(t *federation.Topology) {
 	f.Coverage.Prepare(t)
 	f.Topology = t
 	f.loop.SetTopology(t)
-	return nil
+}
+
+// goBack takes up the file from before a restore, if the phone's address is one of its. A file could be a replay,
+// but only a home that runs can attach a phone, so that restore has been given up.
+func (f *fileFollower) goBack(address session.Address) error {
+	former, _ := federation.Load(formerPath(f.File)) // most phones have none
+	if former == nil || !restores(f.Topology, former) || former.AnchorOf(address) == 0 {
+		return nil
+	}
+	f.Log.Print("the restore has been given up, so it goes back to the federation file that it had before")
+	f.use(former)
+	return former.Save(heardPath(f.File))
 }
 
 // restores reports whether next is a federation that was made from a backup, in place of old. Its SIMs work as they are.
@@ -124,7 +149,7 @@ func restores(next, old *federation.Topology) bool {
 	return next.Generation > old.Generation && next.HomeKey == old.HomeKey && next.MCC == old.MCC && next.MNC == old.MNC
 }
 
-// goesOnUnder reports whether a session with that address can go on when next restores old. A phone may attach to a restored
+// goesOnUnder reports whether a session with that address can go on when next restores old, or the reverse. A phone may attach to a restored
 // federation before it hears of that. The address shows it, since no forerunner's phone holds one of a successor's pools.
 // The session's state may name any core or node of old.
 func goesOnUnder(address session.Address, next, old *federation.Topology) bool {

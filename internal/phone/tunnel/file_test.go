@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"baton/internal/base/known"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
 )
@@ -111,9 +110,4 @@ func TestAFreshBundleTakesAPhoneBackFromARestore(t *testing.T) {
 			t.Errorf("it does not start with generation %d: %v", want.Generation, err)
 		}
 	}
-}
-
-func TestAPhoneGoesBackFromARestoreWithNoNewBundle(t *testing.T) {
-	old, next := forerunnerAndSuccessor(t)
-	known.Bug(t, 1561, mayFollow(old, next))
 }

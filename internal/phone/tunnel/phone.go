@@ -75,6 +75,7 @@ func (p Phone) Run(ctx context.Context) (err error) {
 		h.beam.SetTaking(h.index, device.Lanes[0].Takes())
 	}
 	h.covered.Store(new([]netip.Addr))
+	h.strange = make(chan session.Address, 1)
 	if p.TextsDir != "" {
 		h.texts, err = openTexts(h)
 		if err != nil {
@@ -83,7 +84,7 @@ func (p Phone) Run(ctx context.Context) (err error) {
 		defer func() { err = errors.Join(err, h.texts.close()) }()
 	}
 	h.switchOn()
-	files := &fileFollower{Phone: p, loop: h.loop, fetched: make(chan signed.Document, 1)}
+	files := &fileFollower{Phone: p, loop: h.loop, fetched: make(chan signed.Document, 1), strange: h.strange}
 	h.download = gossip.NewDownload(socket, files.offer)
 	go files.run(running)
 	device.KeepMended(p.Log, func(error) {
@@ -104,7 +105,8 @@ type handset struct {
 	loop     *tun.Loop
 	beam     *phone.Beam
 	download *gossip.Download
-	texts    *texter // may be nil
+	strange  chan session.Address // see fileFollower
+	texts    *texter              // may be nil
 	index    phone.Index
 	fail     func() // ends the loop, after err is set
 	err      error
@@ -171,7 +173,7 @@ func (h *handset) Receive(now mono.Time, d udp.Datagram) {
 }
 
 func (h *handset) SetTopology(t *federation.Topology) {
-	restored := restores(t, h.Topology) && !goesOnUnder(h.address, t, h.Topology)
+	restored := t.Generation != h.Topology.Generation && !goesOnUnder(h.address, t, h.Topology)
 	if restored && h.stopping {
 		return
 	}
@@ -240,6 +242,9 @@ func (h *handset) Event(now mono.Time, _ phone.Index, e phone.Event) {
 	case phone.Attached:
 		h.setAddress(e.Address)
 		h.Log.Printf("attached at %s with address %v on %s, epoch %d", from, e.Address, h.Place.Name, e.Stamp.Epoch)
+		if h.Topology.AnchorOf(e.Address) == 0 && len(h.strange) == 0 {
+			h.strange <- e.Address
+		}
 	case phone.Left:
 		if !e.Renounced { // that follows its leaving
 			h.leftAt = now
