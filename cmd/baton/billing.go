@@ -70,7 +70,7 @@ func (f *feed) repeat(cmd *cobra.Command, every time.Duration, what string, to d
 	for {
 		delivered, failed := f.deliver(ctx, to)
 		if err := deploy.KeepRevocations(f.dir, f.last); err != nil {
-			cmd.PrintErrf("A node has been revoked. Copy the operator's %s here, or the next run will show that node its token: %v\n", federation.FileName, err)
+			cmd.PrintErrf("A node's credentials have been revoked or renewed. Copy the operator's %s here, or the next run will show its token to whoever has the old: %v\n", federation.FileName, err)
 		}
 		if err := say(cmd, "Delivered %s %s.", count(delivered), what); err != nil || every <= 0 {
 			return errors.Join(failed, err)

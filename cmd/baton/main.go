@@ -13,6 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"baton/internal/operator/api/model"
+
 	"baton/internal/base/spool"
 )
 
@@ -53,11 +55,14 @@ func run() int {
 		fmt.Fprintln(os.Stderr, "baton: GODEBUG=fips140=only forbids X25519, ChaCha20-Poly1305 and counted GCM nonces, which the mesh and the radio use; run without it")
 		return 2
 	}
-	switch err := rootCommand().ExecuteContext(ctx); {
+	switch cmd, err := rootCommand().ExecuteContextC(ctx); {
 	case err == nil:
 		return 0
 	case errors.Is(err, errVerdict):
 		return 1
+	case cmd.Flags().Lookup("k") != nil: // a SIM's key may have been given in any place
+		fmt.Fprintln(os.Stderr, "baton:", model.WithoutKeys(err))
+		return 2
 	default:
 		fmt.Fprintln(os.Stderr, "baton:", err)
 		return 2

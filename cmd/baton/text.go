@@ -159,11 +159,18 @@ func textInboxCommand(dir *string) *cobra.Command {
 }
 
 // followDirectory has a client that runs for long go by each later revision of its directory's file, so that it finds nodes which have moved.
+// It asks the nodes too, since nothing else may tell its machine of one that is revoked.
 func followDirectory(ctx context.Context, c *client.Client, dir string) {
-	for ; ctx.Err() == nil; time.Sleep(federation.RereadEvery) {
+	const askNodesEvery = 5 * time.Second
+	for asked := time.Now(); ctx.Err() == nil; time.Sleep(federation.RereadEvery) {
 		_ = deploy.Refresh(dir) // as in connect
 		if t, err := deploy.Load(dir); err == nil && t.IsLaterThan(c.Topology()) {
-			c.SetTopology(t)
+			c.SetTopology(t.WithRevokedIn(c.Topology()))
+		}
+		if time.Since(asked) >= askNodesEvery {
+			c.LearnCredentials(ctx)
+			_ = deploy.KeepRevocations(dir, c.Topology()) // or its next run asks again
+			asked = time.Now()
 		}
 	}
 }

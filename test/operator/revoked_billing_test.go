@@ -1,6 +1,8 @@
 package operator
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,4 +27,23 @@ func TestABillingMachineKeepsTheRevocationsThatItHearsOf(t *testing.T) {
 	if got, want := billing.topology().Credentials, s.topology().Credentials; !slices.Equal(got, want) {
 		t.Errorf("after a renewal its directory has %+v, want %+v", got, want)
 	}
+}
+
+// Bug 2633.
+func TestAnApplicationsMachineHearsOfARevocation(t *testing.T) {
+	t.Parallel()
+	s := start(t, "--ground", "1", "--planes", "1", "--replicas", "1")
+	s.ok("application", "put", "shore", "7000")
+	host := s.outpost()
+	host.env = s.as("shore", "texts").env
+	port := freePorts(t)
+	background(t, host.command("text", "smpp", "shore", "--listen", fmt.Sprint("127.0.0.1:", port), "--password-file", write(t, "secret\n")), port)
+	s.ok("down", "plane-1")
+	s.ok("credentials", "revoke", "plane-1.0.0", "--no-start")
+	eventually(t, func() error {
+		if len(host.topology().Credentials) == 0 {
+			return errors.New("its directory lacks the revocation")
+		}
+		return nil
+	})
 }

@@ -11,13 +11,13 @@ import (
 
 // Credential says which of a node's certificates are good. A node that has no entry has serial zero.
 type Credential struct {
-	Node    string `yaml:"node"`
-	Serial  uint32 `yaml:"serial"`            // certificates with a lower one are refused
-	Revoked bool   `yaml:"revoked,omitempty"` // all are refused, and nothing is sent to the node
+	Node    string `yaml:"node" json:"node"`
+	Serial  uint32 `yaml:"serial" json:"serial"`                       // certificates with a lower one are refused
+	Revoked bool   `yaml:"revoked,omitempty" json:"revoked,omitempty"` // all are refused, and nothing is sent to the node
 	// API says that the serial holds for the API's certificate too. Earlier releases did not renew that.
-	API bool `yaml:"api,omitempty"`
+	API bool `yaml:"api,omitempty" json:"api,omitempty"`
 	// LastRevoked is the Serial of an edge's latest revocation, once a renewal has ended that. See Topology.RevokedAt.
-	LastRevoked uint32 `yaml:"last_revoked,omitempty"`
+	LastRevoked uint32 `yaml:"last_revoked,omitempty" json:"last_revoked,omitempty"`
 }
 
 func (t *Topology) indexCredentials() error {
@@ -126,12 +126,20 @@ func (t *Topology) WithRevokedIn(other *Topology) *Topology {
 
 // WithSerialsIn is WithRevokedIn, and takes the other file's renewals too.
 func (t *Topology) WithSerialsIn(other *Topology) *Topology {
-	for _, c := range other.Credentials {
-		if id, err := t.NodeNamed(c.Node); err == nil && c.Serial > t.credentials[id].Serial && other.Fingerprint() == t.Fingerprint() {
+	if other.Fingerprint() != t.Fingerprint() {
+		return t
+	}
+	return t.WithSerials(other.Credentials)
+}
+
+// WithSerials is WithRevoked, and takes the list's renewals too.
+func (t *Topology) WithSerials(list []Credential) *Topology {
+	for _, c := range list {
+		if id, err := t.NodeNamed(c.Node); err == nil && c.Serial > t.credentials[id].Serial {
 			t = t.withCredential(c)
 		}
 	}
-	return t.WithRevokedIn(other)
+	return t.WithRevoked(list)
 }
 
 func (t *Topology) withCredential(c Credential) *Topology {

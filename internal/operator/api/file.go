@@ -24,6 +24,10 @@ func (s *server) fileRoutes(cfg Config) {
 		func(context.Context, *nothing) (*reply[model.NodeFile], error) {
 			return &reply[model.NodeFile]{model.NodeFile{YAML: string(cfg.FileText())}}, nil
 		})
+	route(s, rule{role: access.Texts}, http.MethodGet, "/v1/node/credentials", "get-node-credentials", "List the nodes whose credentials this node knows to be revoked or renewed",
+		func(context.Context, *nothing) (*reply[model.Credentials], error) {
+			return &reply[model.Credentials]{model.Credentials{Credentials: cfg.Node.Topology().Credentials}}, nil
+		})
 	route(s, monitors, http.MethodPut, "/v1/node/file", "put-node-file", "Give this node a later revision of the federation file, signed by the authority",
 		func(ctx context.Context, in *struct{ Body model.SignedFile }) (*nothing, error) {
 			t, err := signedTopology(cfg, in.Body)

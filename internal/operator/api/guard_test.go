@@ -60,6 +60,8 @@ func TestEveryRouteHasItsRoleItsAuditLineAndItsLimits(t *testing.T) {
 		switch {
 		case strings.HasPrefix(path, "/v1/applications/x/inbox"): // the fixture's token is for another application
 			allowed, fresh, spent = nil, "x", "x/spent"
+		case path == "/v1/node/credentials":
+			allowed = append(allowed, access.Texts)
 		case locates:
 			allowed = append(allowed, access.Places)
 		case slices.Contains([]string{"/healthz", "/readyz", "/", "/console/token"}, path), slices.Contains(console.Patterns(), route):

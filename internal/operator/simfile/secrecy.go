@@ -6,12 +6,11 @@ import (
 	"slices"
 	"strconv"
 	"unicode/utf8"
+
+	"baton/internal/operator/api/model"
 )
 
 // Any cell may hold a key, since columns slip and lines run together. So a message shows a cell only by way of shown.
-
-// keyLike matches a key, or most of one, in any form that parseKeys takes.
-var keyLike = regexp.MustCompile(`[[:xdigit:]]{2}(?:[ :-]?[[:xdigit:]]{2}){11}|[A-Za-z0-9+/]{22}==`)
 
 var uuid = regexp.MustCompile(`^[[:xdigit:]]{8}(-[[:xdigit:]]{4}){3}-[[:xdigit:]]{12}$`)
 
@@ -27,7 +26,7 @@ func shown(cell string) string {
 }
 
 // mayBeKey is for names, which may be long.
-func mayBeKey(name string) bool { return keyLike.MatchString(name) && !uuid.MatchString(name) }
+func mayBeKey(name string) bool { return model.KeyLike.MatchString(name) && !uuid.MatchString(name) }
 
 // hasKeys reports whether cells have a key, or what an export has in its place. They are then no title or comment.
 func hasKeys(cells []string) bool {

@@ -97,6 +97,17 @@ func (c *Client) NodeFile(ctx context.Context, node session.NodeID) (string, err
 	return file.YAML, err
 }
 
+// LearnCredentials has an application's client take every revocation and renewal that a running ground node knows. It asks each once.
+func (c *Client) LearnCredentials(ctx context.Context) {
+	lists, _ := fanout.Try(c.candidates(0), func(node session.NodeID) (list model.Credentials, err error) { // one that is down has no say
+		err = c.send(ctx, node, request{method: http.MethodGet, path: "/v1/node/credentials", answer: &list}, oneNodeLimit)
+		return list, err
+	})
+	for _, list := range lists {
+		c.SetTopology(c.Topology().WithSerials(list.Credentials))
+	}
+}
+
 // OfferFile gives one node, once, a later revision of the federation file.
 func (c *Client) OfferFile(ctx context.Context, node session.NodeID, file model.SignedFile) error {
 	return c.send(ctx, node, request{method: http.MethodPut, path: "/v1/node/file", body: file}, oneNodeLimit)

@@ -78,7 +78,7 @@ func (j NamedSIM) Parse(t *federation.Topology) (s Subscriber, err error) {
 		s.K, s.OPc, errs[4] = ParseKeys(j.K, j.OP, j.OPc)
 	}
 	if err := cmp.Or(errs[:]...); err != nil {
-		return s, err
+		return s, WithoutKeys(err)
 	}
 	return s, s.Check(t)
 }

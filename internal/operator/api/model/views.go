@@ -3,6 +3,7 @@ package model
 import (
 	"time"
 
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 	"baton/internal/protocol/admin"
 )
@@ -168,6 +169,11 @@ type ShardStatus struct {
 // NodeFile is the federation file that a node goes by.
 type NodeFile struct {
 	YAML string `json:"yaml"`
+}
+
+// Credentials is the part of that file which an application's machine needs, to show its token to no revoked node.
+type Credentials struct {
+	Credentials []federation.Credential `json:"credentials"`
 }
 
 // ReplicasUp counts the replicas that a node hears, itself included.
