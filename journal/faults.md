@@ -795,7 +795,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 1563 | [A billing machine that once had a node misses renewals](bug-1563-an-empty-folder-hides-renewals.md) | Fixed | `TestABillingMachineWhoseNodeHasLeftKeepsRenewals` |
 | 1564 | [A replaced SIM texts at a cut-off core](bug-1564-a-replaced-sim-texts-in-a-cut.md) | Fixed, but for 1476 | `TestNoTextGoesOutThatACoreSavedAfterItsSIMWasReplaced` |
 | 1565 | [One burst of DNS questions opens every port to the server's address](bug-1565-a-burst-of-questions-opens-a-host.md) | See its later row | |
-| 1561 | [A restore that is given up strands native phones](bug-1561-a-restore-that-is-given-up.md) | **Open** in part | `TestAFreshBundleTakesAPhoneBackFromARestore` |
+| 1561 | [A restore that is given up strands native phones](bug-1561-a-restore-that-is-given-up.md) | Fixed | `TestAPhoneHearsOfARestoreByRadio` |
 | 1562 | [A deletion and a power cut erased recent histories](bug-1562-a-snapshot-ahead-of-the-histories.md) | Fixed | `TestAHistoryOutlastsAPowerCutAfterASnapshot` |
 | 1640 | [An earlier holder's mark goes with the histories](bug-1640-an-earlier-holder-is-unmarked.md) | See its later row | |
 | 1641 | [After a restore, a text that is out of order fails](bug-1641-a-late-first-segment-after-a-restore.md) | See its later row | |
@@ -978,7 +978,12 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2441 | After two quick handovers, every call of a UE was refused for room. The test gNB had sent Handover Required before its own Handover Notify, got Error Indication, and has no timer to end that handover. | Not the product's: no call was refused once each handover awaited the last | None |
 | 2442 | A handover ended the removal of a voice flow that the UE had already made. Its context still had the flow, so the next call was granted with none, and the target held radio for 10 s. | Fixed: the flow is in doubt until the UE answers, as a rate is | `TestCallsThatCrossHandoversGetTheirFlowsAndLeaveNone` |
 | 2443 | An RTR that is owed to an absent S-CSCF is dropped when another takes the subscriber. | A limit, now stated: a row has one S-CSCF, and no call is routed to the former | None |
-| 2444 | With `deploy/kamailio`, a phone with a new number went on calling under the old one, and could not be called even after it had registered again. The P-CSCF hears of no RTR, and the S-CSCF kept the old profile until its timer of 90 s. | Fixed, but for a registration within about 2 s of the RTR. The next holder of an address is still taken for the last, which the guide now says: that needs IPsec or ASR. | `TestTwoStandardUEsCallByNumberThroughKamailioAndAHandover` |
+| 2630 | A saved SMS got RP-ERROR 50 when its UE repeated it after an emergency registration, and was delivered | Fixed: the home judges every repeat, and a barred UE's gets no answer | `TestASavedSMSIsNotRefusedAfterAnEmergencyRegistration` |
+| 2631 | The keys of a refused PUT stayed in the log until it had grown, and so did those of a repeat that came after a deletion | Fixed: any entry with keys that the home does not hold asks for a snapshot | `TestASnapshotSoonFollowsTheErasureOfKeys` |
+| 2632 | The SMPP server asked only once to take the letters that had passed a refused one, so a delivered text could be reported as expired | Fixed | `TestALetterThatHasPassedAnotherIsTakenThoughTheFirstRequestFails` |
+| 2633 | `text smpp` and `text inbox --follow` learnt of a revocation only from their directory, and went on showing that node their token | Fixed: they ask the nodes every 5 s | `TestAnApplicationsMachineHearsOfARevocation` |
+| 2634 | `subscriber add` and the API quoted a key that was given as an IMSI, a number, a core or a flag: 10 of 13 such mistakes | Fixed | `TestNoErrorShowsAMisplacedKey` |
+| 2444 | [Kamailio took the next holder of an address for the last, and kept an old number](hss-and-rx.md#who-has-an-address-now-bug-2444) | Fixed | `TestKamailioKnowsWhoHasAnAddressAndANumberNow` |
 | 2445 | A node that answered 3004 withdrew its order, and so ended the grant that the P-CSCF had then got from another node: 3 calls of 4, at an edge that was down for 5 s. The model has one author. | Fixed | `TestANodeThatGivesUpEndsNoGrantOfAnother` |
 | 2446 | OpenAirInterface's UE keeps both sessions through a handover, also in a call. Any later PDU Session Resource Modify costs it its radio: the target gNB repeats `reconfigurationWithSync`, and then ignores the preamble. Before a handover, flows come and go with no loss. | OpenAirInterface's; the guide says so | None |
 | 2447 | A gNB refuses a new flow while it hands its UE over, so a call that was dialled during an Xn handover was refused for room. | Fixed: a refusal stands after 300 ms, and the next gNB is asked meanwhile | `TestCallsThatCrossHandoversGetTheirFlowsAndLeaveNone` |
