@@ -54,7 +54,16 @@ A connection that opens before the core has answered has a random ID. Its path s
 
 **What no core can do,** for a second reader. With every disk gone, nothing names the old IDs, and a Path Switch Request names neither its source nor a secret. To refuse until every gNB has set up would let one that is off stop all Xn handovers for good, in every new federation.
 So a gNB that keeps a UE connected for over 15 minutes with no N2, and then hands it over by Xn, meets another's ID with a chance of one in 67,000 for each 1,000 connections.
-The same chance is left for a connection that was opened before the federation passed 63 or 127 cores, and is handed by Xn to the one new edge whose range it lies in.
+
+**After the federation had grown.** A range narrowed at 64 and 128 cores, and a new edge got the half in which older connections lay.
+
+| option | verdict |
+|---|---|
+| Release the connections outside a range when it narrows | An edge that is cut off hears of that late, while the new edge already serves. |
+| A prefix code, with wide ranges for the first 32 cores | It fits only 544 cores in 32 bits, and the later ones need the narrow range's care anyway. |
+| **A fixed 22 bits of serial, below the core's number** | Chosen. It is also less code. 1,023 cores fit in 32 bits. |
+
+The serials now come round 16 times as soon: in 70 minutes at 1,000 connections a second. So a block is 2^16, and the chance that is left above is one in 4,000 for each 1,000 connections.
 
 **Cost.** None. Rescues and roamers' visits now have 24 random bits in a request's number, in place of 32.
 

@@ -972,7 +972,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2425 | [Rounds that a gNB had answered went unbilled if it died just after a lost request](second-reading-of-the-pair.md#two-changes-that-were-undone) | Fixed | `TestWhatAGNBHasAnsweredForIsBilledThoughItDiesJustAfterALostRequest` |
 | 2055 | [A cut of over 10 minutes still lets a UE overdraw](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | `TestAUESpendsNoCreditTwiceThoughItsSourceIsCutOffForOverTenMinutes` |
 | 2073 | [A large quota of Echo Requests is still taken for a cut](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | `TestAGNBThatAnswersAHundredRequestsAMinuteIsServedAndBilledFor` |
-| 891 | [An ID can be another edge's after the federation has passed 63 cores](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open**, by the code | None |
+| 891 | [An ID can be another edge's after the federation has passed 63 cores](bug-891-a-path-switch-took-a-strangers-session.md) | Fixed | `TestAnEdgeOfAGrownFederationGivesOutNoOlderEdgesID` |
 | 1804 | [Lost data has no line in a history](second-reading-of-the-pair.md#bugs-that-were-closed-as-limits) | **Open** | None |
 | 2440 | Each Rx request had a goroutine of its own, so a session's ran in any order. An STR just behind its AAR got 5002 and the flow stayed for 3 minutes, in 30 tries of 30. Of two AARs the older won, in 20 of 20. | Fixed | `TestThePolicyFunctionAnswersRx` |
 | 2441 | After two quick handovers, every call of a UE was refused for room. The test gNB had sent Handover Required before its own Handover Notify, got Error Indication, and has no timer to end that handover. | Not the product's: no call was refused once each handover awaited the last | None |

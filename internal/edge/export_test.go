@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"baton/internal/base/mono"
+	"baton/internal/edge/n2"
 	"baton/internal/edge/records"
+	"baton/internal/model/federation"
 	"baton/internal/model/session"
 )
 
@@ -114,4 +116,9 @@ func (e *Edge) Unfinished() (list []string) {
 	}
 	slices.Sort(list)
 	return list
+}
+
+// IDAfter returns the AMF UE NGAP ID that an edge gives out after a serial.
+func IDAfter(t *federation.Topology, edge session.NodeID, serial uint64) n2.AMFID {
+	return (&Edge{self: edge, topology: t, lastSerial: serial}).newID()
 }

@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -14,28 +13,22 @@ import (
 // All edges are one AMF to their gNBs, so after an Xn handover a gNB may show its edge an AMF UE NGAP ID that another edge gave out, or
 // that this one gave out before its machine restarted. That ID is all that a Path Switch Request says of its UE.
 //
-// Invariant: no two edges give out the same ID. Bit 31 and those below it hold the number of the edge's core, lowest bit first, so an
-// edge's range only narrows as the federation grows. The other bits are a serial. It is kept in the records, and on disk with the names.
-// A process that has only the disk goes on well beyond it. The disk may be lost or old, so the core's log has the serial too, a block ahead.
+// Invariant: no two edges give out the same ID, however the federation grows. An ID holds the number of the edge's core, and a serial:
+//
+//	the core's number: 18 bits | serial: 22 bits
+//
+// Some gNBs keep an ID in 32 of its 40 bits, which is enough up to the 1,023rd core. The serial is kept in the records, and on disk with the
+// names. A process that has only the disk goes on well beyond it. The disk may be lost or old, so the core's log has the serial too, a block ahead.
 const (
-	// leastCoreBits lets a small federation grow with no change of any range.
-	leastCoreBits = 6
-	// leastSerialBits is room for far more connections than an edge can have. Some gNBs keep an ID in 32 of its 40 bits,
-	// so a serial uses those above only in a federation of over a thousand cores.
-	leastSerialBits = 22
+	serialBits = 22
+	allSerials = 1 << serialBits
 	// The serial is written anew after serialsPerWrite. skippedSerials is more than an edge gives out before a write is durable.
 	serialsPerWrite = 1 << 12
-	skippedSerials  = 1 << 17
+	skippedSerials  = 1 << 16
 )
-
-func (e *Edge) lowSerialBits() int {
-	return 32 - max(bits.Len(uint(len(e.topology.Cores))), leastCoreBits)
-}
 
 // newID returns an ID that no connection has.
 func (e *Edge) newID() n2.AMFID {
-	lowBits := e.lowSerialBits()
-	own := uint64(bits.Reverse32(uint32(e.self.Core())))
 	if e.lastSerial == 0 {
 		e.lastSerial, e.names.changed = uint64(e.random()), true
 		e.serials.guessed = e.topology.AtLevel(level.V6)
@@ -43,9 +36,7 @@ func (e *Edge) newID() n2.AMFID {
 	for {
 		e.lastSerial++
 		e.names.changed = e.names.changed || e.lastSerial%serialsPerWrite == 0
-		serial := e.lastSerial % (1 << max(lowBits, leastSerialBits))
-		id := n2.AMFID(serial>>lowBits<<32 | own | serial%(1<<lowBits))
-		if e.connection(id) == nil {
+		if id := n2.AMFID(uint64(e.self.Core())<<serialBits | e.lastSerial%allSerials); e.connection(id) == nil {
 			return id
 		}
 	}
@@ -114,12 +105,9 @@ const (
 // releaseOldIDs ends the connections that have outlasted half of the serials, or seven eighths if they carry a call. The serial would
 // come round to them, and a process that has lost its memory could not pass them over. Their UEs' next packets open new ones.
 func (e *Edge) releaseOldIDs() {
-	lowBits := e.lowSerialBits()
-	all := uint64(1) << max(lowBits, leastSerialBits)
 	isOld := func(c *connection) bool {
-		serial := uint64(c.AMF)>>32<<lowBits | uint64(c.AMF)%(1<<lowBits)
-		age := (e.lastSerial - serial) % all
-		return age >= all/2 && c.ue != nil && !c.ue.inHandover() && (!c.ue.voice.inCall || age >= all/8*7)
+		age := (e.lastSerial - uint64(c.AMF)) % allSerials
+		return age >= allSerials/2 && c.ue != nil && !c.ue.inHandover() && (!c.ue.voice.inCall || age >= allSerials/8*7)
 	}
 	var old []*connection
 	for _, g := range e.gnbs {

@@ -15,6 +15,7 @@ import (
 	"baton/internal/edge/n2"
 	"baton/internal/model/federation"
 	"baton/internal/model/federation/federationtest"
+	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 )
 
@@ -58,6 +59,31 @@ func TestNoIDGivesAUEAnothersSession(t *testing.T) {
 			r.requireOwnDownlink(first, r.served(r.a1))
 		}},
 	}, federation.Access{}, nil)
+}
+
+// Bug 891. The federation grows past 64 cores while a UE is connected. A new edge then tries to give its own UE that one's ID.
+func TestAnEdgeOfAGrownFederationGivesOutNoOlderEdgesID(t *testing.T) {
+	small := rigFile(1, federation.Access{}, federationtest.Other.Core())
+	grown := rigFile(1, federation.Access{}, federationtest.Other.Core())
+	for len(grown.Cores) < 140 {
+		federationtest.AddEdge(&grown, federationtest.Other.Core(), uint32(100+len(grown.Cores)))
+	}
+	given := map[n2.AMFID]session.NodeID{}
+	for _, file := range []federation.File{small, grown} {
+		topology, err := federation.New(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, id := range topology.Edges() {
+			for top := range uint64(256) {
+				made := edge.IDAfter(topology, id, top<<20|1)
+				if other := given[made]; other != 0 && other != id || made >= 1<<32 {
+					t.Fatalf("edge %v gives out %#x, and so has %v", id, made, other)
+				}
+				given[made] = id
+			}
+		}
+	}
 }
 
 // Bug 891. A gNB that has yet to notice its edge's reboot hands a UE over. If the new process guesses, it hits that UE's ID.
@@ -110,7 +136,7 @@ func TestNoConnectionOutlastsTheSerials(t *testing.T) {
 		if inCall {
 			hangUp = r.call(moves)
 		}
-		const serials = 1 << 26
+		const serials = 1 << 22
 		for sixteenths := 1; sixteenths < 16; sixteenths++ {
 			r.a.SkipSerials(serials / 16)
 			r.wait(200 * ms)
@@ -159,7 +185,7 @@ func TestAnEdgeAsksForMoreSerialsBeforeItNeedsThem(t *testing.T) {
 	}
 	last := r.served(r.a1).AMFID()
 	r.killWithItsMachine(func() { r.a.names = nil })
-	const serials = 1 << 26
+	const serials = 1 << 22
 	ahead := (r.served(r.a1).AMFID() - last + serials) % serials
 	r.require(ahead > 0 && ahead <= 2*peer.SerialsPerBlock, "the next process goes on %d beyond the last", ahead)
 }

@@ -5,7 +5,7 @@ import (
 )
 
 // SerialsPerBlock is how many serials of NGAP IDs an edge is given at a time.
-const SerialsPerBlock = 1 << 18
+const SerialsPerBlock = 1 << 16
 
 // AskSerials is an edge's request to the first shard of its own core, for a block of serials that none of its processes has had.
 type AskSerials struct {
