@@ -886,7 +886,7 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2132 | A history called a bundle's used bytes unused, since its line is written before the last of them are billed | The line now says "at most". The exact figure is **open** | |
 | 2074 | A path switch was lost with a killed edge, whose successor took the UE for connected at the source. One packet drew an Error Indication, and was lost. | Open | Seed 237 of `TestUEsAreReachableAfterAnyLoss`, the only one of 600 |
 | 2012 | [A registration hung for 10 s if the home's message with its keys was lost](bug-2012-an-edge-never-got-its-keys.md) | Fixed | `TestARegistrationEndsSoonAfterACutAtAnyOfItsSteps` |
-| 1831 | [An idle UE's context lay at a cut-off plane](bug-1831-an-idle-ue-behind-a-cut-off-plane.md) | **Open**, traced | `TestAnIdleUEIsReachedAfterItHasLeftAPlaneThatIsCutOff` |
+| 1831 | [An idle UE's context lay at a cut-off plane](bug-1831-an-idle-ue-behind-a-cut-off-plane.md) | Fixed | `TestAnIdleUEIsReachedAfterItHasLeftAPlaneThatIsCutOff` |
 | 2013 | [A call that resumed was refused by a shard that had just been replaced](bug-2013-a-call-was-refused-by-a-closed-shard.md) | Fixed | `TestACallResumesAtAShardThatItsPhoneKnowsOnlyAsAnnounced` |
 | 2015 | [A barred UE's address was given out before starved edges had told it](bug-1316-untraced-with-standard-ues.md#more-tries-on-two-processors) | **Open**, seen once | None |
 | 2095 | After about one start in five, in 0.7.0 too, `baton status` called a healthy edge silent, once for 10 s. Its report and its request for the coverage plan are each sent once a second, and each was left out while any bulk message was unacknowledged. On real processes that was the request. In the test, where the edge's heartbeat is in step too, the edge got no plan either. The first guess, to leave one out only while another is unsent, would still starve the request whenever both fall in one turn. | Fixed: both are always sent | `TestAReportAndARequestForThePlanDoNotKeepEachOtherOut` |
@@ -1003,3 +1003,4 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2381 | [A hurried verdict wrote off packets that the UE had](a-calls-interval.md#what-further-seeds-found) | **Open** | Seeds 91163 and 91176 of `TestWholeEdgeSeeds` |
 | 2382 | [An edge kept counts unsaved](a-calls-interval.md#what-further-seeds-found) | **Open** | Seed 91789 of `TestWholeEdgeSeeds` |
 | 2500 | A node that had heard no peer yet said that it was not copying histories, so a peer's disk could be taken too soon | Fixed: only a sound node that has run for 3 s takes a peer's silence for its death | `TestANodeThatHearsNoPeerHasNotCopiedItsHistories` |
+| 2600 | A prepaid UE overdrew by 2 kB across a handover, just after it had sent 7 kB to a phone that then restarted | **Open** | Seed 72 of `TestWholeEdgeSeeds` showed it while 1831 was being fixed |

@@ -33,6 +33,9 @@ func (e *Edge) hearCore() (heard bool) {
 		case event.Kind == proxy.Vector:
 			e.challengeStranger(event.Vector)
 			e.vectorGiven(u, event.Vector)
+			e.vectorGivenForCopy(event.Vector)
+		case event.Kind == proxy.Sought:
+			e.sought(event.Session)
 		case u != nil:
 			e.hear(u, &event)
 		}
@@ -129,10 +132,8 @@ func (e *Edge) profileChanged(u *ue, event *proxy.Event) {
 		return
 	}
 	e.touch(u)
-	if event.Kind == proxy.Attached && u.window.to != 0 {
-		e.proxy.Standby(e.now, u.phone, u.window.to) // the proxy takes none while a commit waits
-	}
 	if event.Kind == proxy.Attached {
+		e.chooseStandby(u) // the proxy takes none while a commit waits
 		u.sessionID, u.attached = event.Session, true
 		e.fetched(u)
 	}

@@ -70,6 +70,7 @@ type Edge struct {
 	dormants     map[session.ID]*dormant
 	dormantNames map[n2.TMSI][]*dormant
 	fetches      map[n2.TMSI][]*fetch
+	keepers      keepers
 	answerers    answerers
 	names        nameList
 	search       search
@@ -153,7 +154,7 @@ func (e *Edge) SetTopology(now mono.Time, t *federation.Topology) {
 }
 
 func (e *Edge) configure(t *federation.Topology) {
-	e.topology, e.plan.moves = t, nil // its windows name edges
+	e.topology, e.plan.moves, e.keepers = t, nil, keepers{} // windows and slots name edges
 	settings := t.EdgeOf(e.self)
 	if settings == nil {
 		e.listGNBs(nil) // retired
@@ -184,6 +185,7 @@ func (e *Edge) Flush(now mono.Time) mono.Time {
 	e.tendSerials()
 	if now >= e.plan.askAt {
 		e.plan.askAt = e.proxy.AskForPlan(now)
+		e.reviewStandbys()
 	}
 	for {
 		e.keepAndSend()

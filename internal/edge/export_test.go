@@ -39,11 +39,17 @@ func (e *Edge) Holds() string {
 	if e.search.pacer.runs() {
 		timers--
 	}
-	counts := [...]int{len(e.connections), e.tunnels.Len(), len(e.byDownlink), len(e.byPhone) + len(e.bySubscriber), len(e.byTMSI), timers, len(e.dormants), len(e.dormantNames), len(e.fetches), e.registering, len(e.residents), e.census.connected, e.census.sessions, len(e.entrance.queue), e.records().Len(records.Dismissed)}
+	due := 0
+	for _, d := range e.dormants {
+		if d.isDue {
+			due++
+		}
+	}
+	counts := [...]int{len(e.connections), e.tunnels.Len(), len(e.byDownlink), len(e.byPhone) + len(e.bySubscriber), len(e.byTMSI), timers, due, len(e.fetches), e.registering, len(e.residents), e.census.connected, e.census.sessions, len(e.entrance.queue), e.records().Len(records.Dismissed)}
 	if counts == [len(counts)]int{} {
 		return ""
 	}
-	return fmt.Sprint("connections, tunnels, downlinks, phones, TMSIs, timers, dormants, their names, fetches, registering, registered and connected UEs, sessions, applicants and dismissed UEs: ", counts)
+	return fmt.Sprint("connections, tunnels, downlinks, phones, TMSIs, timers, copies of UEs that are due, fetches, registering, registered and connected UEs, sessions, applicants and dismissed UEs: ", counts)
 }
 
 // NamesListed counts the UEs' entries of AppendNames.
@@ -71,7 +77,7 @@ func (e *Edge) AgeSerials(d time.Duration) { e.serials.doubtedUntil = e.serials.
 
 // Standby has another edge keep a copy of the edge's one UE, as a plan would.
 func (e *Edge) Standby(now mono.Time, at session.NodeID) {
-	e.proxy.Standby(now, e.residents[0].phone, at)
+	e.proxy.Standby(now, e.residents[0].phone, at, true)
 }
 
 // MakeRoamer has the edge treat its one UE as a partner's subscriber.
@@ -122,3 +128,6 @@ func (e *Edge) Unfinished() (list []string) {
 func IDAfter(t *federation.Topology, edge session.NodeID, serial uint64) n2.AMFID {
 	return (&Edge{self: edge, topology: t, lastSerial: serial}).newID()
 }
+
+// Copies counts the other edges' UEs of which it has one.
+func (e *Edge) Copies() int { return max(len(e.dormants), min(len(e.dormantNames), 1)) }

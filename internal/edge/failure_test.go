@@ -34,7 +34,7 @@ func (r *rig) requireCall(p *phone, limit time.Duration) {
 
 // reboot starts an edge with an empty memory.
 func (r *rig) reboot(s *site) {
-	s.memory = nil
+	s.memory, r.mayKeepCopies = nil, true
 	s.start()
 }
 

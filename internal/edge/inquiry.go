@@ -48,27 +48,53 @@ func (e *Edge) isExpectedAt(u *ue, edge session.NodeID) bool {
 	return (u.departure != nil && u.departure.to == edge) || (u.window.to == edge && e.plan.at(u.window.opensUnixMs) <= e.now)
 }
 
-func (u *ue) inquiryBy(asker session.NodeID) *inquiry {
-	if i := slices.IndexFunc(u.inquiries, func(q *inquiry) bool { return q.asker == asker }); i >= 0 {
-		return u.inquiries[i]
+// inquiries are those about one UE, or one copy.
+type inquiries []*inquiry
+
+func (all inquiries) by(asker session.NodeID) *inquiry {
+	if i := slices.IndexFunc(all, func(q *inquiry) bool { return q.asker == asker }); i >= 0 {
+		return all[i]
+	}
+	return nil
+}
+
+// awaiting returns the one that an answer is for, or nil.
+func (all inquiries) awaiting(asker session.NodeID, note *answerNote) *inquiry {
+	if q := all.by(asker); q != nil && q.conn == note.conn && q.vector != nil && !q.failed {
+		return q
 	}
 	return nil
 }
 
 // inquire starts or goes on with the inquiry for a fetch, and reports whether it may still succeed.
 func (e *Edge) inquire(u *ue, asker session.NodeID, note *fetchNote) bool {
-	q, conn := u.inquiryBy(asker), note.conn
+	if !u.isGivenUp() {
+		return e.challengeAt(asker, note, &u.inquiries, &u.context, u.sessionID)
+	}
+	if u.inquiries.by(asker) == nil { // its next holder will challenge it
+		u.inquiries = append(u.inquiries, &inquiry{asker: asker, conn: note.conn})
+	}
+	return true
+}
+
+// copyAsked returns the edge from which this one has a copy of a stranger, or zero. If the asker cannot reach that edge, it is
+// passed the copy once the SIM has answered there.
+func (e *Edge) copyAsked(asker session.NodeID, note *fetchNote) session.NodeID {
+	d := e.dormantFor(note.name, note.pdu)
+	if d == nil || note.orphaned && !e.challengeAt(asker, note, &d.inquiries, &d.context, d.session) {
+		return 0
+	}
+	return d.holder
+}
+
+func (e *Edge) challengeAt(asker session.NodeID, note *fetchNote, all *inquiries, x *context, id session.ID) bool {
+	q, conn := all.by(asker), note.conn
 	switch {
-	case u.isGivenUp(): // its next holder will challenge it
-		if q == nil {
-			u.inquiries = append(u.inquiries, &inquiry{asker: asker, conn: conn})
-		}
-		return true
-	case u.roamer: // it proves itself by registering afresh
+	case x.roamer, x.unauthenticated(): // it proves itself by registering afresh
 		return false
 	case q == nil:
 		q = &inquiry{}
-		u.inquiries = append(u.inquiries, q)
+		*all = append(*all, q)
 	case q.conn == conn && q.failed:
 		return false
 	case q.conn == conn && q.vector != nil && e.now.Sub(q.at) < proofWait:
@@ -77,24 +103,38 @@ func (e *Edge) inquire(u *ue, asker session.NodeID, note *fetchNote) bool {
 	case e.now.Sub(q.at) < inquiryEvery:
 		return true
 	}
-	*q = inquiry{asker: asker, conn: conn, inUse: u.verifier(note.pdu).ksi, number: uint64(e.random())<<32 | uint64(e.random()), at: e.now}
-	e.proxy.AskVector(e.now, u.sessionID, q.number)
+	*q = inquiry{asker: asker, conn: conn, inUse: x.verifier(note.pdu).ksi, number: uint64(e.random())<<32 | uint64(e.random()), at: e.now}
+	e.proxy.AskVector(e.now, id, q.number)
 	return true
 }
 
 // vectorGiven passes the home's challenge to the edge that asked. u may be nil.
 func (e *Edge) vectorGiven(u *ue, v *peer.Vector) {
-	if u == nil || v.Cause != session.CauseNone {
-		return
-	}
-	for _, q := range u.inquiries {
-		if q.number != v.Number || q.vector != nil {
-			continue
-		}
-		q.vector, q.ksi = v, u.nextKeySet(q.inUse)
+	if u != nil && v.Cause == session.CauseNone && e.passVectorOn(v, u.inquiries, &u.context) {
 		e.touch(u)
-		e.passChallengeOn(q)
 	}
+}
+
+// vectorGivenForCopy does the same for a keeper. The home refuses a copy that the session has outrun.
+func (e *Edge) vectorGivenForCopy(v *peer.Vector) {
+	switch d := e.dormants[v.Held.ID]; {
+	case d == nil:
+	case v.Cause == session.CauseNone:
+		e.passVectorOn(v, d.inquiries, &d.context)
+	default:
+		for _, q := range d.inquiries {
+			q.failed = q.failed || q.number == v.Number
+		}
+	}
+}
+
+func (e *Edge) passVectorOn(v *peer.Vector, all inquiries, x *context) (wanted bool) {
+	i := slices.IndexFunc(all, func(q *inquiry) bool { return q.number == v.Number && q.vector == nil })
+	if i >= 0 {
+		all[i].vector, all[i].ksi = v, x.nextKeySet(all[i].inUse)
+		e.passChallengeOn(all[i])
+	}
+	return i >= 0
 }
 
 func (e *Edge) passChallengeOn(q *inquiry) {
@@ -143,33 +183,39 @@ func (e *Edge) passAnswerOn(f *fetch) {
 
 // inquiryAnswered takes the UE's answer, as the asker heard it.
 func (e *Edge) inquiryAnswered(asker session.NodeID, note *answerNote) {
-	named := e.withName(note.name)
-	i := slices.IndexFunc(named, func(u *ue) bool {
-		q := u.inquiryBy(asker)
-		return u.ending == nil && q != nil && q.conn == note.conn && q.vector != nil && !q.failed
-	})
-	if i < 0 {
-		return
+	for _, u := range e.withName(note.name) {
+		if q := u.inquiries.awaiting(asker, note); u.ending == nil && q != nil {
+			if e.proves(q, &u.context, note) && (!u.isGivenUp() || u.departure.to == asker) { // or it is too late: see tellAskers
+				u.inquiries, u.shared = nil, u.shared || !isProtected(note.pdu)
+				e.touch(u)
+				e.surrender(u, asker, note.conn)
+			}
+			return
+		}
 	}
-	u, isPlain := named[i], !isProtected(note.pdu)
-	q, keys := u.inquiryBy(asker), u.verifier(note.pdu)
-	if isPlain {
-		keys = &u.security
+	for _, d := range e.dormantNames[note.name] {
+		if q := d.inquiries.awaiting(asker, note); q != nil && e.proves(q, &d.context, note) {
+			d.inquiries = nil
+			e.proxy.PassCopy(e.now, d.session, asker)
+		}
+	}
+}
+
+// proves reports whether an answer is the SIM's. A wrong one fails the inquiry.
+func (e *Edge) proves(q *inquiry, x *context, note *answerNote) bool {
+	keys := x.verifier(note.pdu)
+	if !isProtected(note.pdu) {
+		keys = &x.security
 	}
 	if keys == nil {
-		return
+		return false
 	}
-	switch answered, resStar := answerIn(*keys, note.pdu, q.vector); {
-	case !answered, resStar == nil && note.ambiguous:
-	case resStar == nil:
+	answered, resStar := answerIn(*keys, note.pdu, q.vector)
+	if answered && resStar == nil && !note.ambiguous {
 		e.counters[AuthenticationsFailed]++
 		q.failed = true
-	case u.isGivenUp() && u.departure.to != asker: // too late: see tellAskers
-	default:
-		u.inquiries, u.shared = nil, u.shared || isPlain
-		e.touch(u)
-		e.surrender(u, asker, note.conn)
 	}
+	return resStar != nil
 }
 
 // answerIn reports whether a message answers a challenge, and returns its RES* if that is right. A request that has crossed

@@ -13,26 +13,29 @@ import (
 // An idle UE may be under another edge than the one that has its context: while two satellites cover it, or because it has
 // travelled. So an edge pages through others too, and one that hears a stranger asks the others for its context, as a new
 // AMF asks the old (TS 23.502 4.2.2.2.2). It shows the stranger's message, and only an edge that can verify that lets go:
-// see inquiry.go.
+// see inquiry.go. It asks the name's keepers first, which say who has the UE, and all edges only if that leads nowhere.
 
 // fetch is a connection's first message, kept while the other edges are asked who sent it.
 type fetch struct {
-	conn       *connection
-	message    *n2.InitialUEMessage
-	name       n2.TMSI
-	rounds     int
-	silent     []session.NodeID // the edges that have not answered in this round
-	coming     bool             // one has said that it has the UE
-	holder     session.NodeID   // the last that has, since all were asked. Only it is asked again.
-	claimed    bool             // in any round
-	deniedIn   int              // the round in which all had said that they do not, if none has claimed it since; or zero
-	slow       bool             // one that the mesh reaches has left a round unanswered
-	rescue     *rescue          // once none has, and a copy here has verified it
-	refused    bool             // the home has said that this copy is old
-	challenger session.NodeID   // the edge that has challenged it
-	relayed    [16]byte         // the RAND of that challenge
-	challenges int              // how many it has been put, by any edge
-	answer     []byte           // the last message that has been passed on to that edge
+	conn           *connection
+	message        *n2.InitialUEMessage
+	name           n2.TMSI
+	rounds         int
+	silent         []session.NodeID // the edges that have not answered in this round
+	wide           bool             // all edges have been asked
+	keeper, copyOf session.NodeID   // an edge that has a copy of the UE, and the one that it has that from; or zero
+	orphaned       bool             // the latter is out of reach, so the keeper has been asked for its copy
+	coming         bool             // one has said that it has the UE
+	holder         session.NodeID   // the last that has, since all were asked. Only it is asked again.
+	claimed        bool             // in any round
+	deniedIn       int              // the round in which all had said that they do not, if none has claimed it since; or zero
+	slow           bool             // one that the mesh reaches has left a round unanswered
+	rescue         *rescue          // once none has, and a copy here has verified it
+	refused        bool             // the home has said that this copy is old
+	challenger     session.NodeID   // the edge that has challenged it
+	relayed        [16]byte         // the RAND of that challenge
+	challenges     int              // how many it has been put, by any edge
+	answer         []byte           // the last message that has been passed on to that edge
 }
 
 const (
@@ -42,6 +45,8 @@ const (
 	fetchWait    = time.Second
 	fetchRounds  = 12
 	silentRounds = 3
+	// keepersWait is how long the first few edges have to name the one that has the UE.
+	keepersWait = 250 * time.Millisecond
 	// maxFetches bounds the strangers that wait. The connection of any further one is released, and it tries again.
 	maxFetches = 8192
 )
@@ -61,7 +66,24 @@ func (e *Edge) startFetch(c *connection, m *n2.InitialUEMessage, name n2.TMSI) {
 	if u := e.sender(name, m.NAS); u != nil && u.departure != nil && !u.departure.idle {
 		e.neverArrived(u) // so that its target gives it back
 	}
-	e.askAround(c.fetch)
+	e.askFirst(c.fetch)
+}
+
+// askFirst asks only the edges that are likely to know, unless those are all.
+func (e *Edge) askFirst(f *fetch) {
+	if f.silent = e.likelyToKnow(f); len(f.silent) == 0 || len(f.silent) == len(e.topology.Edges())-1 {
+		e.askAround(f)
+		return
+	}
+	e.question(f, f.silent...)
+	e.after(&f.conn.timer, keepersWait, func() {
+		if !f.coming && f.copyOf == 0 && e.dormantFor(f.name, f.message.NAS) == nil {
+			e.askAround(f)
+			return
+		}
+		f.rounds++
+		e.after(&f.conn.timer, fetchWait-keepersWait, func() { e.endRound(f) })
+	})
 }
 
 func (e *Edge) addFetch(f *fetch) {
@@ -71,18 +93,27 @@ func (e *Edge) addFetch(f *fetch) {
 }
 
 func (e *Edge) askAround(f *fetch) {
-	f.holder = 0
+	f.holder, f.wide = 0, true
 	e.ask(f, e.otherEdges())
 }
 
 func (e *Edge) ask(f *fetch, edges []session.NodeID) {
 	e.beginRound(f)
 	f.silent, f.coming = edges, false
-	question := notes.Append(nil, &fetchNote{conn: f.conn.AMF, round: f.rounds, name: f.name, pdu: f.message.NAS})
+	e.question(f, edges...)
+	e.concludeFetch(f)
+}
+
+func (e *Edge) question(f *fetch, edges ...session.NodeID) {
+	question := notes.Append(nil, &fetchNote{conn: f.conn.AMF, round: f.rounds, name: f.name, pdu: f.message.NAS, orphaned: f.orphaned})
 	for _, edge := range edges {
 		e.proxy.Say(e.now, edge, question)
 	}
-	e.concludeFetch(f)
+}
+
+// isLost reports whether an edge has left a fetch unanswered, and is out of reach.
+func (e *Edge) isLost(f *fetch, edge session.NodeID) bool {
+	return slices.Contains(f.silent, edge) && !e.proxy.Mesh().Reachable(edge)
 }
 
 func (e *Edge) beginRound(f *fetch) {
@@ -96,6 +127,10 @@ func (e *Edge) askAgain(f *fetch, someBehind bool) {
 	switch {
 	case f.coming:
 		e.ask(f, []session.NodeID{f.holder})
+	case f.orphaned && f.rescue == nil:
+		e.ask(f, []session.NodeID{f.copyOf, f.keeper})
+	case !f.wide && f.rescue != nil:
+		e.ask(f, f.silent)
 	case someBehind && bits.OnesCount(uint(f.rounds+1)) > 1:
 		e.beginRound(f)
 	case someBehind && f.holder != 0:
@@ -116,7 +151,8 @@ func (e *Edge) endRound(f *fetch) {
 	heldBehind := slices.ContainsFunc(e.dormantNames[f.name], func(d *dormant) bool { return slices.Contains(behind, d.holder) })
 	f.slow = f.slow || len(behind) > 0
 	// An edge that is itself cut off learns nothing from the others' silence, and could give the UE no new session.
-	lives := failed || f.coming || heldBehind || e.startRescue(f) || f.claimed || f.slow || !e.proxy.CanRegister(e.now)
+	f.orphaned = f.keeper != 0 && !f.refused && e.isLost(f, f.copyOf)
+	lives := failed || f.coming || heldBehind || e.startRescue(f) || f.orphaned || f.claimed || f.slow || !e.proxy.CanRegister(e.now)
 	switch {
 	case !failed && (f.rounds < silentRounds || lives && f.rounds < fetchRounds):
 		e.askAgain(f, len(behind) > 0)
@@ -131,7 +167,11 @@ func (e *Edge) endRound(f *fetch) {
 func (e *Edge) heard(from session.NodeID, note wire.Coder) {
 	switch note := note.(type) {
 	case *fetchNote:
-		e.proxy.Say(e.now, from, notes.Append(nil, &holderNote{conn: note.conn, round: note.round, holds: e.fetchAsked(from, note)}))
+		answer := &holderNote{conn: note.conn, round: note.round, holds: e.fetchAsked(from, note)}
+		if !answer.holds {
+			answer.copyOf = e.copyAsked(from, note)
+		}
+		e.proxy.Say(e.now, from, notes.Append(nil, answer))
 	case *challengeNote:
 		if c := e.connection(note.conn); c != nil && c.fetch != nil && !c.fetch.rescue.isUnderWay(e.now) {
 			e.relayChallenge(from, c.fetch, note)
@@ -223,14 +263,30 @@ func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, note *holderNote) {
 		}
 		return
 	}
-	if !note.holds && note.round <= f.deniedIn { // a second denial must answer a question that followed the first
+	if !note.holds && f.deniedIn != 0 && note.round <= f.deniedIn { // a second denial must answer a question that followed the first
 		return
 	}
 	f.silent = slices.DeleteFunc(f.silent, func(n session.NodeID) bool { return n == from })
 	if note.holds {
 		f.coming, f.claimed, f.holder, f.deniedIn = true, true, from, 0
 	}
+	e.noteCopy(f, from, note.copyOf)
 	e.concludeFetch(f)
+}
+
+// noteCopy follows a keeper's word, and asks the edge that it names.
+func (e *Edge) noteCopy(f *fetch, keeper, copyOf session.NodeID) {
+	switch {
+	case copyOf == 0 && keeper == f.keeper:
+		f.keeper, f.copyOf, f.orphaned = 0, 0, false
+	case copyOf == 0 || copyOf == e.self || copyOf == f.copyOf:
+	default:
+		f.keeper, f.copyOf = keeper, copyOf
+		if !f.wide && !f.coming && !slices.Contains(f.silent, copyOf) {
+			f.silent = append(f.silent, copyOf)
+			e.question(f, copyOf)
+		}
+	}
 }
 
 // concludeFetch acts as soon as every other edge has denied having the UE. They must do so twice, since two edges
@@ -238,7 +294,8 @@ func (e *Edge) fetchAnswered(f *fetch, from session.NodeID, note *holderNote) {
 func (e *Edge) concludeFetch(f *fetch) {
 	switch {
 	case len(f.silent) > 0 || f.coming:
-	case f.holder != 0:
+	case f.holder != 0 || !f.wide || f.orphaned:
+		f.orphaned = false
 		e.askAround(f)
 	case e.startRescue(f):
 	case f.deniedIn != 0:

@@ -53,18 +53,20 @@ type idleNote struct {
 
 // fetchNote asks who sent the first message of a connection.
 type fetchNote struct {
-	conn  n2.AMFID
-	round int
-	name  n2.TMSI
-	pdu   []byte
+	conn     n2.AMFID
+	round    int
+	name     n2.TMSI
+	pdu      []byte
+	orphaned bool // the edge that has the UE is out of reach, so a copy is wanted
 }
 
 // holderNote answers it. An edge that holds the UE has begun to move it, or to challenge it.
 type holderNote struct {
-	conn  n2.AMFID
-	round int
-	holds bool
-	left  bool // it answers no question: the UE has gone to a third edge since the last answer
+	conn   n2.AMFID
+	round  int
+	holds  bool
+	left   bool           // it answers no question: the UE has gone to a third edge since the last answer
+	copyOf session.NodeID // the edge from which it has a copy of the UE, or zero
 }
 
 // challengeNote has the edge that asked put a challenge to the stranger.
@@ -96,12 +98,14 @@ func (n *fetchNote) Code(c *wire.Codec) {
 	wire.Int(c, &n.round)
 	wire.Int(c, &n.name)
 	c.Bytes(&n.pdu)
+	c.Bool(&n.orphaned)
 }
 
 func (n *holderNote) Code(c *wire.Codec) {
 	wire.Int(c, &n.conn)
 	wire.Int(c, &n.round)
 	c.Flags(&n.holds, &n.left)
+	wire.Int(c, &n.copyOf)
 }
 
 func (n *challengeNote) Code(c *wire.Codec) {

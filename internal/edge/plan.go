@@ -38,8 +38,9 @@ type plan struct {
 	lines      map[session.NodeID]*line
 	cameAt     map[session.NodeID]mono.Time // when an idle UE last came from each edge
 
-	unswept int // the residents before this index have yet to follow the plan
-	sweep   timer
+	unswept  int // the residents before this index have yet to follow the plan
+	sweep    timer
+	reviewAt mono.Time
 }
 
 // window is when a cell moves, and to which edge. The zero window is none.
@@ -90,6 +91,14 @@ func (e *Edge) planned(told *peer.Coverage) {
 	e.sweep()
 }
 
+// reviewStandbys begins a sweep, if that is due.
+func (e *Edge) reviewStandbys() {
+	if p := &e.plan; e.now >= p.reviewAt && p.unswept == 0 {
+		p.reviewAt, p.unswept = e.now.Add(reviewStandbysEvery), len(e.residents)
+		e.sweep()
+	}
+}
+
 // sweep goes from the last resident to the first. So one that takes the place of another that leaves has been seen already.
 func (e *Edge) sweep() {
 	p := &e.plan
@@ -113,11 +122,12 @@ func (e *Edge) followPlan(u *ue) {
 		}
 	}
 	if next == u.window || !u.hasPhone {
+		e.chooseStandby(u)
 		return
 	}
 	u.window = next
 	e.keep(u)
-	e.proxy.Standby(e.now, u.phone, next.to)
+	e.chooseStandby(u)
 	if u.conn == nil {
 		e.planMove(u, 0)
 	}

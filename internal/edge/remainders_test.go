@@ -18,29 +18,6 @@ func withAndWithout(t *testing.T, story func(r *rig, trigger bool) error) error 
 	return story(newRig(t, federation.Access{}, nil), true)
 }
 
-// Only the cut-off edge has the UE's 5G-TMSI, unless the move has been announced.
-func TestAnIdleUEIsReachedAfterItHasLeftAPlaneThatIsCutOff(t *testing.T) {
-	known.Bug(t, 1831, withAndWithout(t, func(r *rig, unannounced bool) error {
-		p := r.sleepers(1, 7)[0]
-		if !unannounced {
-			r.announce(r.a, r.b, 7, 3*second, 2*second)
-		}
-		r.wait(3 * second)
-		r.cutOffWithCore()
-		r.wait(2 * second)
-		p.Camp(r.b1.GNB)
-		for range 5 {
-			r.wait(second)
-			r.sendDown(p, p.Address, false)
-		}
-		r.wait(100 * ms)
-		if len(p.down.heard) == 0 {
-			return fmt.Errorf("none of %d packets has reached it", p.down.sent)
-		}
-		return nil
-	}))
-}
-
 func TestARescuedUEHasBackWhatItSentToAnotherInVain(t *testing.T) {
 	known.Bug(t, 999, withAndWithout(t, func(r *rig, inVain bool) error {
 		at := r.a1

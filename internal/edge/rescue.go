@@ -78,10 +78,8 @@ func (x *context) nextKeySet(inUse uint8) uint8 {
 
 // copyFor returns the copy from which a stranger could be rescued, or a nil context.
 func (e *Edge) copyFor(f *fetch) (session.ID, *context, session.Service) {
-	for _, d := range e.dormantNames[f.name] {
-		if e.proxy.PrefersDormant(d.session) && d.context.opensWith(f.message.NAS) {
-			return d.session, &d.context, d.service
-		}
+	if d := e.dormantFor(f.name, f.message.NAS); d != nil && (d.isDue || e.isLost(f, d.holder)) {
+		return d.session, &d.context, d.service
 	}
 	if u := e.sender(f.name, f.message.NAS); u != nil {
 		e.touch(u) // its count of challenges may rise
@@ -98,6 +96,7 @@ func (e *Edge) startRescue(f *fetch) bool {
 	}
 	if f.rescue == nil {
 		r := &rescue{session: id, number: e.newRequestNumber(f.conn), service: service, after: *x.verifier(f.message.NAS)}
+		x.challenges += uint8(f.challenges) // other edges' copies have counted those
 		r.ksi = x.nextKeySet(r.after.ksi)
 		r.context = *x
 		r.first = r.after.openFirst(f.message.NAS)

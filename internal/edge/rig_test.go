@@ -44,14 +44,17 @@ type rig struct {
 	network     *nr.Network
 	file        federation.File
 	a, b        *site
+	sites       []*site
 	a1, a2, b1  *cell
 	cells       map[netip.Addr]*cell
 	phones      []*phone
 	onN3        map[string]mono.Time // the downlink packets that edges have sent, and when
 	sealed      map[seal]bool
 	unprovenFor time.Duration // at most, a packet waits for its gNB's answer
-	lastLink    edge.Association
-	capture     *capture // of what the edges send, or nil
+	// mayKeepCopies is set once an edge has lost its records. It cannot withdraw its UEs' copies, so those must expire.
+	mayKeepCopies bool
+	lastLink      edge.Association
+	capture       *capture // of what the edges send, or nil
 }
 
 // phone is a UE, and what has passed between it and the data network.
@@ -170,6 +173,7 @@ func (r *rig) requireNoLeak() {
 	r.wait(second)
 	for _, s := range []*site{r.a, r.b} {
 		r.require(s.Holds() == "", "edge %v still holds %s", s.id, s.Holds())
+		r.require(s.Copies() == 0 || r.mayKeepCopies, "edge %v still has %d copies", s.id, s.Copies())
 		r.require(s.count(edge.CodingFaults)+s.count(edge.DownlinkLost) == 0, "edge %v counts faults of its own: %v", s.id, s.Status().Counters)
 	}
 	for _, c := range []*cell{r.a1, r.a2, r.b1} {

@@ -41,7 +41,7 @@ type cell struct {
 // carry takes a GTP-U datagram to an edge or a gNB.
 func (r *rig) carry(from, to netip.Addr, datagram []byte) {
 	r.After(hop, func() {
-		for _, s := range []*site{r.a, r.b} {
+		for _, s := range r.sites {
 			if s.n3 == to {
 				d := udp.Datagram{From: netip.AddrPortFrom(from, federation.GTPPort), Data: datagram}
 				s.do(func() { s.shed += s.FromGNBs(r.Now(), s.batchOf(d), patience) })

@@ -56,6 +56,7 @@ type queued struct {
 
 func (r *rig) newSite(id session.NodeID) *site {
 	s := &site{r: r, id: id, n3: r.Topology.EdgeOf(id).N3.Addr()}
+	r.sites = append(r.sites, s)
 	s.wake = r.Loop(func() mono.Time {
 		if s.Edge == nil {
 			return mono.Never

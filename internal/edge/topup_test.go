@@ -64,8 +64,13 @@ func TestAUEHasAllItsCreditBackOnceItsOldEdgeIsHeard(t *testing.T) {
 			c.cut(r)
 			r.wait(2 * second)
 			hangUp()
-			p.Camp(r.b1.GNB)
-			r.sendUp(p, false)
+			if c.announced {
+				p.Camp(r.b1.GNB)
+				r.sendUp(p, false)
+			} else {
+				p.LosePower()
+				p.SwitchOn(r.b1.GNB)
+			}
 			r.wait(15 * second)
 			r.require(r.atHome(p).HeldBytes > 0, "nothing is held while its old edge is away")
 			r.Drop = nil

@@ -112,7 +112,7 @@ type ue struct {
 	awaitsDelivery bool // it is in Edge.deliveries
 	pagedForSMS    bool // it has had its turn there, and not yet its SMS
 
-	inquiries []*inquiry
+	inquiries inquiries
 	lentTo    session.NodeID // the target of a handover, while that may be using its context
 
 	// These matter while it is idle.
@@ -333,6 +333,7 @@ func (e *Edge) rename(u *ue) {
 		u.tmsi = n2.TMSI(e.random())
 	}
 	e.byTMSI[u.tmsi], u.renamed = []*ue{u}, true
+	e.chooseStandby(u)
 	e.touch(u)
 }
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"baton/internal/control/home"
+	"baton/internal/model/level"
 	"baton/internal/model/session"
 	"baton/internal/protocol/peer"
 	"baton/internal/protocol/radio"
@@ -19,6 +20,11 @@ func (s *Shard) page(id session.ID) {
 		for i := range t.Cores {
 			if core := session.CoreID(i + 1); core != page.Core {
 				s.pageThrough(core, id, &page)
+			}
+		}
+		if t.AtLevel(level.V6) && t.HasEdgeAt(page.Radio) {
+			for _, edge := range t.Edges() {
+				s.post.toEdge(edge, &peer.Sought{Session: id})
 			}
 		}
 	}

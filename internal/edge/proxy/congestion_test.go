@@ -24,7 +24,7 @@ func TestAHandoverDoesNotWaitBehindCheckpoints(t *testing.T) {
 	f.a.do(func(now mono.Time) {
 		for change := range changes {
 			for _, u := range f.all {
-				f.a.proxy.Standby(now, u.id, f.b.id)
+				f.a.proxy.Standby(now, u.id, f.b.id, true)
 				f.a.proxy.Remember(now, u.id, []byte{byte(change)})
 			}
 		}

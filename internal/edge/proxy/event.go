@@ -46,6 +46,9 @@ const (
 	// DormantDropped has no UE. It says that Session can no longer be rescued.
 	DormantDropped
 
+	// Sought has no UE. It says that packets wait for Session, and that its home has lost its core.
+	Sought
+
 	// Returned says that a target which had the last state never took the UE: see LentTo.
 	Returned
 

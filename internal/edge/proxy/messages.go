@@ -31,7 +31,7 @@ const (
 	maxBacklogBytes = 4 << 20
 )
 
-var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &lastState{}, &hasLastState{}, &verdict{}, &coreSilent{})
+var messages = wire.NewUnion(&prepare{}, &prepared{}, &rejected{}, &frozen{}, &cancel{}, &committed{}, &gone{}, &told{}, &uplink{}, &downlink{}, &standby{}, &lastState{}, &hasLastState{}, &verdict{}, &coreSilent{}, &passedCopy{})
 
 // move names one attempt at a handover.
 type move struct {
@@ -68,6 +68,17 @@ func (m *prepare) Code(c *wire.Codec) {
 
 // standby has a checkpoint and the Data of Remember. With no State it withdraws them.
 type standby struct{ prepare }
+
+// passedCopy is a standby that its keeper passes on.
+type passedCopy struct {
+	standby
+	Holder session.NodeID
+}
+
+func (m *passedCopy) Code(c *wire.Codec) {
+	m.standby.Code(c)
+	wire.Int(c, &m.Holder)
+}
 
 // told has the Data of Tell.
 type told struct {
@@ -182,6 +193,9 @@ func (p *Proxy) fromEdge(from session.NodeID, msg []byte) {
 		return
 	case *standby:
 		p.standbyAsked(from, m)
+		return
+	case *passedCopy:
+		p.standbyAsked(m.Holder, &m.standby)
 		return
 	case *committed:
 		p.committedAt(from, u, m)

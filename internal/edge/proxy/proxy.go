@@ -79,6 +79,9 @@ type ue struct {
 	checkAt     mono.Time      // see checkWithHome
 	standby     attempt        // zero unless another edge is sent its checkpoints
 	data        []byte         // see Remember
+	isDue       bool           // at that edge, by the plan
+	standbyAt   mono.Time      // when that edge is to be sent a change that has waited, or zero
+	stoodByAt   mono.Time      // when it was last sent one
 	standsBy    bool           // the standby edge has been sent a checkpoint
 	owedTo      session.NodeID // the standby edge for which its next checkpoint waits, or zero
 	onceProven  func()         // see afterProof
@@ -415,6 +418,11 @@ func (p *Proxy) fromHome(from session.NodeID, msg []byte) {
 	case *peer.Serials:
 		if from.Core() == p.core {
 			p.events.add(Event{Kind: Serials, Serials: m})
+		}
+	case *peer.Sought:
+		if p.topology.MayHold(from.Shard(), m.Session) {
+			p.restoreDormant(m.Session)
+			p.events.add(Event{Kind: Sought, Session: m.Session})
 		}
 	case *peer.VoiceOrder:
 		p.voiceOrdered(from, m)

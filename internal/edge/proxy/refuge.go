@@ -32,8 +32,16 @@ func (p *Proxy) KeepWayBack(now mono.Time, id UE, until mono.Time) {
 	}
 }
 
+// dueAt returns the core to which the plan moves a UE, or zero.
+func (p *Proxy) dueAt(u *ue) session.CoreID {
+	if !u.isDue {
+		return 0
+	}
+	return p.topology.CoreOfEdge(u.standby.target)
+}
+
 func (p *Proxy) setRefuge(u *ue) {
-	p.beam.SetRefuge(u.id.index(), cmp.Or(p.topology.CoreOfEdge(u.standby.target), u.refuge.core))
+	p.beam.SetRefuge(u.id.index(), cmp.Or(p.dueAt(u), u.refuge.core))
 }
 
 // noteServingCore follows a core's first answer.
@@ -53,7 +61,7 @@ func (p *Proxy) tendRefuge(u *ue) {
 	if r.returnAt == 0 || p.now < r.returnAt || u.phase != resident {
 		return
 	}
-	isDueThere := p.beam.ServingCore(i) == p.topology.CoreOfEdge(u.standby.target)
+	isDueThere := p.beam.ServingCore(i) == p.dueAt(u)
 	if !isDueThere && p.reaches(p.topology.ServingShard(p.core, p.beam.Standing(i).ID)) {
 		r.tries = min(r.tries+1, 8)
 		p.beam.Reselect(p.now, i, p.core)

@@ -38,8 +38,9 @@ func (h *ownHead) Code(c *wire.Codec) {
 // ownRecord is what the proxy and the edge know of a UE.
 type ownRecord struct {
 	ownHead
-	imsi  session.IMSI
-	phase phase // if it is closing and has no data, its session is to end too
+	imsi   session.IMSI
+	phase  phase   // if it is closing and has no data, its session is to end too
+	copyAt attempt // its standby, if that has been sent a checkpoint
 	moveRecord
 }
 
@@ -47,6 +48,7 @@ func (r *ownRecord) Code(c *wire.Codec) {
 	r.ownHead.Code(c)
 	c.Fixed(r.imsi[:])
 	wire.Int(c, &r.phase)
+	r.copyAt.code(c)
 	r.moveRecord.code(c)
 }
 
@@ -59,7 +61,7 @@ func (a *attempt) code(c *wire.Codec) {
 // Call it whenever that changes, before the change is used. A UE with nothing remembered is not restored.
 func (p *Proxy) Remember(now mono.Time, id UE, data []byte) {
 	p.RememberHere(now, id, data)
-	if u := p.at(now, id); u != nil && p.standbyTakes(u) {
+	if u := p.at(now, id); u != nil && !p.gathers(u) && p.standbyTakes(u) {
 		p.sendStandby(u, p.recentCheckpoint(u))
 	}
 }
@@ -92,7 +94,7 @@ func (p *Proxy) keepOwn(u *ue) {
 func (p *Proxy) keepTouched() {
 	for _, u := range p.touched {
 		if u.touched = false; p.find(u.id) != nil {
-			r, c := ownRecord{ownHead{session: u.session, data: u.data}, u.imsi, u.phase, p.describeMove(u)}, wire.Writer(p.record[:0])
+			r, c := ownRecord{ownHead{session: u.session, data: u.data}, u.imsi, u.phase, u.copyAt(), p.describeMove(u)}, wire.Writer(p.record[:0])
 			r.served = (u.phase == registering || u.phase == resident || u.phase == committing) && len(u.data) > 0
 			r.urgent = !r.served || r.isUnderWay()
 			r.Code(&c)

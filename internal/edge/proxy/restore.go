@@ -233,8 +233,12 @@ func (p *Proxy) restore(l *left) {
 		restore = p.restage
 	}
 	u := restore(l, &own)
+	if u != nil {
+		u.standby, u.standsBy = own.copyAt, own.copyAt.target != 0
+	}
 	switch {
 	case u == nil:
+		p.withdraw(own.copyAt)
 		p.wipe(serial)
 		if staged {
 			p.send(own.arrival.source, &rejected{told{move: own.arrival.move}, session.CauseTargetNotReady})

@@ -16,6 +16,9 @@ import (
 const (
 	// dormantFor is how long an edge keeps a checkpoint. It outlasts a satellite's pass.
 	dormantFor = 10 * time.Minute
+	renewAfter = dormantFor / 2
+	// gatherFor is longer than a procedure takes.
+	gatherFor = 200 * time.Millisecond
 	// maxDormant bounds those that it keeps. Past it the oldest is dropped.
 	maxDormant = 1 << 18
 )
@@ -34,11 +37,14 @@ type dormants struct {
 }
 
 // Standby has another edge keep a UE's checkpoint and what the edge Remembers of it, in place of any that does. Zero is none.
-// It lasts for as long as the UE is here, if it is called again within ten minutes. Left follows if that edge rescues the UE.
-// Below level 5, a prepaid UE has no standby while it has less than 64 MiB of credit. Any UE may be served through that edge's core if its own fails.
-func (p *Proxy) Standby(now mono.Time, id UE, edge session.NodeID) {
+// It lasts for as long as the UE is here, if it is called every few minutes. Left follows if that edge rescues the UE.
+// If the UE is due there, it may be served through that edge's core if its own fails.
+func (p *Proxy) Standby(now mono.Time, id UE, edge session.NodeID, isDue bool) {
 	u := p.at(now, id)
 	if u == nil || u.phase != resident || edge == p.self {
+		return
+	}
+	if u.standby.target == edge && u.isDue == isDue && (!u.standsBy || u.stoodByAt != 0 && now.Sub(u.stoodByAt) < renewAfter) {
 		return
 	}
 	if u.standby.target != edge {
@@ -47,8 +53,37 @@ func (p *Proxy) Standby(now mono.Time, id UE, edge session.NodeID) {
 	if u.standby.target == 0 && p.topology.CoreOfEdge(edge) != 0 {
 		u.standby = attempt{edge, move{p.beam.Standing(id.index()).ID, p.random.Uint64() | 1}}
 	}
+	u.isDue = isDue && u.standby.target != 0
 	p.setRefuge(u)
-	p.refreshStandby(u)
+	if !p.gathers(u) {
+		p.refreshStandby(u)
+	}
+}
+
+// gathers reports whether a change waits for others, since no move of its UE is near. A procedure makes several.
+func (p *Proxy) gathers(u *ue) bool {
+	if u.isDue || u.standby.target == 0 {
+		return false
+	}
+	if u.standbyAt == 0 {
+		u.standbyAt = p.wake(u, gatherFor)
+	}
+	return true
+}
+
+func (p *Proxy) tendStandby(u *ue) {
+	if u.standbyAt != 0 && p.now >= u.standbyAt {
+		u.standbyAt = 0
+		p.refreshStandby(u)
+	}
+}
+
+// PassCopy sends another edge a dormant session. Its SIM must just have answered a challenge there.
+func (p *Proxy) PassCopy(now mono.Time, id session.ID, to session.NodeID) {
+	p.now = now
+	if d, _ := p.latestCopy(id); d != nil {
+		p.sendOnce(to, &passedCopy{*d.standby, d.from})
+	}
 }
 
 func (p *Proxy) refreshStandby(u *ue) {
@@ -73,21 +108,34 @@ func (p *Proxy) sendStandby(u *ue, state []byte) {
 	if p.beam.HasUnproven(u.id.index()) {
 		state = p.beam.ProvenCheckpoint(u.id.index())
 	}
-	u.standsBy, u.owedTo = true, 0
+	if !u.standsBy {
+		p.keepOwn(u)
+	}
+	u.standsBy, u.owedTo, u.standbyAt, u.stoodByAt = true, 0, 0, p.now
 	p.sendOnce(u.standby.target, &standby{prepare{u.standby.move, u.imsi, state, u.data}})
 }
 
 func (p *Proxy) endStandby(u *ue) {
-	p.withdraw(u)
-	u.standby = attempt{}
+	if u.standsBy {
+		p.withdraw(u.standby)
+		p.keepOwn(u)
+	}
+	u.standby, u.standsBy, u.isDue = attempt{}, false, false
 }
 
-// withdraw has the standby edge drop the UE's checkpoint, if it has been sent one.
-func (p *Proxy) withdraw(u *ue) {
-	if u.standsBy {
-		p.sendOnce(u.standby.target, &standby{prepare{move: u.standby.move}})
+// copyAt returns a UE's standby if that has been sent a checkpoint, or else zero.
+func (u *ue) copyAt() attempt {
+	if !u.standsBy {
+		return attempt{}
 	}
-	u.standsBy = false
+	return u.standby
+}
+
+// withdraw has a standby edge drop a checkpoint, which has the UE's keys. One that is long away lets that expire.
+func (p *Proxy) withdraw(at attempt) {
+	if at.target != 0 && p.takesRequests(at.target) {
+		p.send(at.target, &standby{prepare{move: at.move}})
+	}
 }
 
 // standbyAsked keeps a checkpoint, or drops the one that its sender has withdrawn.

@@ -89,7 +89,7 @@ func (p *Proxy) makeWay(held *ue, from session.NodeID, epoch session.Epoch) {
 	case held.phase == departed:
 		p.retire(held)
 	case held.phase != resident || p.beam.Standing(held.id.index()).Epoch >= epoch:
-	case held.prepared || len(held.cancelled) > 0 || held.attached && held.standby.target != 0:
+	case held.prepared || len(held.cancelled) > 0 || held.attached && held.isDue:
 		p.emit(held, Event{Kind: Left, Edge: from})
 		p.cancel(held)
 		p.retire(held)

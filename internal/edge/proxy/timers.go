@@ -91,6 +91,7 @@ func (p *Proxy) runTimers() {
 		p.tendVerdict(u)
 		p.watchCore(u)
 		p.tendRefuge(u)
+		p.tendStandby(u)
 		p.repeatLastState(u)
 		if u.deadline != 0 && u.deadline <= p.now {
 			u.deadline = 0

@@ -10,7 +10,7 @@ const FormatEdge = 0x43
 
 var edgeMessages = wire.NewUnion(&Authenticated{}, &AskSecret{}, &Secret{}, &AskCoverage{}, &Coverage{}, &AskVector{}, &Vector{}, &AskRoaming{}, &Roaming{}).
 	Since(5, &RescueSecret{}).
-	Since(6, &AskSerials{}, &Serials{}, &EdgeAlive{}, &VoiceOrder{}, &VoiceAnswer{})
+	Since(6, &AskSerials{}, &Serials{}, &EdgeAlive{}, &VoiceOrder{}, &VoiceAnswer{}, &Sought{})
 
 // EdgeMessage codes one of the messages of this file.
 func EdgeMessage(m wire.Coder) []byte { return edgeMessages.Append([]byte{FormatEdge}, m) }
@@ -87,3 +87,9 @@ func (m *Secret) Code(c *wire.Codec) {
 
 // RescueSecret is a Secret for a rescuer. From its Version on, the profile allows no credit that the UE's old edge may have spent.
 type RescueSecret struct{ Secret }
+
+// Sought tells every edge that packets wait for a session whose core its anchor has lost. One that has a copy of the UE has it paged.
+type Sought struct{ Session session.ID }
+
+// Code implements wire.Coder.
+func (m *Sought) Code(c *wire.Codec) { wire.Int(c, &m.Session) }

@@ -40,7 +40,7 @@ func (c *ueContext) chooseStandby() {
 		if e.core == c.edge.core%session.CoreID(len(w.layout.cores))+1 {
 			c.standby = e
 			c.edge.refuges = append(c.edge.refuges, e.core)
-			c.do(func(p *proxy.Proxy, now mono.Time) { p.Standby(now, c.ue, e.id) })
+			c.do(func(p *proxy.Proxy, now mono.Time) { p.Standby(now, c.ue, e.id, true) })
 			return
 		}
 	}

@@ -1,0 +1,125 @@
+package edge_test
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/free5gc/nas/ie"
+	nas "github.com/free5gc/nas/message"
+
+	"baton/internal/edge"
+	"baton/internal/model/federation"
+	"baton/internal/model/federation/federationtest"
+)
+
+// wideRig has more edges than a stranger is sought at. The others are in front of b's core, and each has one gNB.
+type wideRig struct {
+	*rig
+	others []*cell // b's first
+}
+
+func newWideRig(t *testing.T) wideRig {
+	file := rigFile(1, federation.Access{}, federationtest.Other.Core())
+	for gnb := range uint32(6) {
+		federationtest.AddEdge(&file, federationtest.Other.Core(), 10+gnb)
+	}
+	r := wideRig{rig: newRigOf(t, file, nil)}
+	r.others = []*cell{r.b1}
+	for _, id := range r.Topology.Edges()[2:] {
+		r.others = append(r.others, r.listedCell(r.newSite(id), 0))
+	}
+	r.wait(2 * second)
+	return r
+}
+
+// under returns a gNB whose edge has a copy of the one UE, or one whose edge has none.
+func (r wideRig) under(keeper bool) *cell {
+	r.Helper()
+	r.wait(second)
+	i := slices.IndexFunc(r.others, func(c *cell) bool { return (c.site.Copies() > 0) == keeper })
+	r.require(i >= 0, "no edge has a copy")
+	return r.others[i]
+}
+
+// Bug 1831.
+func TestAnIdleUEIsReachedAfterItHasLeftAPlaneThatIsCutOff(t *testing.T) {
+	for name, c := range map[string]struct{ atKeeper, misdirected, speaks, connected, hours bool }{
+		"under its keeper":                  {atKeeper: true},
+		"under a third edge":                {},
+		"under a third edge, and it speaks": {speaks: true},
+		"announced to another edge":         {misdirected: true},
+		"connected when the cut began":      {connected: true},
+		"long after its last word":          {hours: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newWideRig(t)
+			p := r.sleepers(1, 7)[0]
+			switch {
+			case c.misdirected:
+				r.announce(r.a, r.b, 7, 5*second, 2*second)
+				r.wait(2 * second)
+			case c.connected:
+				r.ping(p)
+			case c.hours:
+				r.wait(11 * 60 * second)
+			}
+			to := r.under(c.atKeeper)
+			r.cutOffWithCore()
+			r.wait(2 * second)
+			if c.connected {
+				r.sleep(p)
+			}
+			p.Camp(to.GNB)
+			if c.speaks {
+				r.sendUp(p, false)
+				r.Await(2*second, "the UE is served", func() bool { return len(p.up.heard) > 0 })
+			}
+			before := len(p.down.heard)
+			for range 5 {
+				r.wait(second)
+				r.sendDown(p, p.Address, false)
+			}
+			r.wait(100 * ms)
+			r.require(len(p.down.heard) > before, "none of %d packets has reached it", p.down.sent)
+			r.Drop = nil
+			r.wait(15 * second)
+			r.ping(p)
+			r.requireUnbroken(p)
+			r.require(r.a.Status().Registered == 0, "its old edge still has it")
+		})
+	}
+}
+
+func TestAKeeperPassesNoCopyToAnEdgeThatHasOnlyTheUEsKeys(t *testing.T) {
+	r := newWideRig(t)
+	p, thief := r.sleepers(1, 7)[0], r.newPhone()
+	at := r.under(false)
+	r.cutOffWithCore()
+	thief.StealContext(p.UE, at.GNB)
+	thief.IgnoresNAS = true
+	thief.Update(false)
+	r.wait(1500 * ms)
+	thief.SendProtected(&nas.AuthRsp{AuthRspParam: &ie.AuthRspParam{Res: make([]byte, 16)}})
+	r.wait(10 * second)
+	r.require(r.under(true).site.count(edge.AuthenticationsFailed) == 1, "the keeper has not judged the thief's answer")
+	r.require(at.site.Copies()+int(at.site.count(edge.Rescues)) == 0, "the thief's edge has been given the copy")
+}
+
+func TestAStrangerIsFoundWithNoWordToMostEdges(t *testing.T) {
+	r := newWideRig(t)
+	p := r.sleepers(1, 7)[0]
+	at := r.under(false)
+	from, asked := r.Topology.Node(at.site.id).Address, map[netip.AddrPort]bool{}
+	r.Drop = func(sender, to netip.AddrPort) bool {
+		if sender == from && slices.ContainsFunc(r.others, func(c *cell) bool { return r.Topology.Node(c.site.id).Address == to }) {
+			asked[to] = true
+		}
+		return false
+	}
+	p.Camp(at.GNB)
+	r.sendUp(p, false)
+	r.Await(150*ms, "the UE is served", func() bool { return len(p.up.heard) > 0 })
+	r.require(len(asked) <= 2, "%d edges were asked, beside its own", len(asked))
+	r.requireUnbroken(p)
+}
