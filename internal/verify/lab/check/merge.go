@@ -107,6 +107,7 @@ func (s *Summary) report() *Report {
 		Anchors:        anchorsOf(s.Run.Cores, s.Anchored),
 		Groups:         map[string]Figures{},
 		Refusals:       s.Refusals,
+		Stranded:       s.Stranded,
 		GapHistogram:   []Bar{},
 		Timeline:       Timeline{s.stepLength().Seconds(), s.Steps, s.marks(), append([]Sample{}, s.Samples...)},
 	}

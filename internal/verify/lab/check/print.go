@@ -133,6 +133,9 @@ func (r *Report) printVerdict(out *printout) {
 			out.row("%s: %s", p.Name, example)
 		}
 	}
+	for _, s := range r.Stranded {
+		out.row("stranded: %s, since %.3f s", s.IMSI, s.SinceS)
+	}
 	if r.Lab.WasTheLimit {
 		out.row("%s", r.labWarning())
 	}

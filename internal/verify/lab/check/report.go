@@ -49,6 +49,7 @@ type Report struct {
 
 	Groups       map[string]Figures `json:"groups"`
 	Refusals     map[string]uint64  `json:"refusals" expect:"-"` // that phones were given, by cause
+	Stranded     []Stranding        `json:"stranded,omitempty"`  // the first few
 	Expect       []Expectation      `json:"expect"`
 	GapHistogram []Bar              `json:"voice_gap_histogram"`
 	Timeline     Timeline           `json:"timeline" expect:"-"`
@@ -118,6 +119,12 @@ type Handovers struct {
 	Completed uint64 `json:"completed"`
 	Resumed   uint64 `json:"resumed"`
 	Stranded  uint64 `json:"stranded"`
+}
+
+// Stranding names a stranded phone, and says when it was last served.
+type Stranding struct {
+	IMSI   string  `json:"imsi"`
+	SinceS float64 `json:"since_s"`
 }
 
 // Calls counts calls. A local call is two phones and one call.

@@ -129,6 +129,7 @@ func (l *life) measureOutages() {
 	for _, end := range []mono.Time{l.world.end, l.world.settled.Add(-clockSpread)} {
 		if p, ok := outages.at(end - 1); ok && p.length() > strandedAfter && l.hadChoice(period{end.Add(-strandedAfter), end}) {
 			l.figures().Handovers.Stranded++
+			l.out.noteStranded(Stranding{l.IMSI.String(), seconds(p.From)})
 			return
 		}
 	}

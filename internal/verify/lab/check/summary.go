@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -30,6 +31,7 @@ type Summary struct {
 	Groups   []figures `json:"groups"`
 	Holdings []holding `json:"holdings"`
 
+	Stranded       []Stranding       `json:"stranded"`
 	Reattached     uint64            `json:"reattached"`
 	Unattached     uint64            `json:"unattached"`
 	Unanswered     uint64            `json:"unanswered"`
@@ -106,6 +108,13 @@ func (s *Summary) noteMove(e *history.Event, w *world) {
 	}
 }
 
+// noteStranded keeps the phones that have been stranded longest.
+func (s *Summary) noteStranded(more ...Stranding) {
+	s.Stranded = append(s.Stranded, more...)
+	slices.SortFunc(s.Stranded, func(a, b Stranding) int { return cmp.Or(cmp.Compare(a.SinceS, b.SinceS), cmp.Compare(a.IMSI, b.IMSI)) })
+	s.Stranded = s.Stranded[:min(len(s.Stranded), maxExamples)]
+}
+
 // markAction puts an action on the timeline, as part of the last mark if that is of the same batch.
 func (s *Summary) markAction(a *history.Action, w *world) {
 	m := Mark{a.Kind.String(), a.Kind.String(), seconds(a.Requested), seconds(min(a.Answered, w.finish))}
@@ -144,6 +153,7 @@ func (s *Summary) merge(o *Summary) error {
 	s.mergeSilences(o)
 	s.Phones += o.Phones
 	s.Holdings = append(s.Holdings, o.Holdings...)
+	s.noteStranded(o.Stranded...)
 	s.Reattached += o.Reattached
 	s.Unattached += o.Unattached
 	s.Unanswered += o.Unanswered
