@@ -96,7 +96,8 @@ func TestACallOutlivesAKillOfEitherEdgeInMidHandover(t *testing.T) {
 			t.Run(fmt.Sprintf("%s, %+v", kind.name, o), func(t *testing.T) {
 				t.Parallel()
 				r := newRig(t, federation.Access{}, nil)
-				taken := map[*phone]uint64{}
+				taken, forwarded := map[*phone]uint64{}, map[*phone]uint64{}
+				r.a1.forwarded = func(packet []byte) { forwarded[r.phoneIn(packet)] += uint64(len(packet)) }
 				for _, c := range []*cell{r.a1, kind.to(r)} {
 					c.Forwards, c.Direct = kind.forwards, kind.direct
 					c.OnDownlink = func(_ *nr.UE, _ uint8, packet []byte) { taken[r.phoneIn(packet)] += uint64(len(packet)) }
@@ -106,7 +107,7 @@ func TestACallOutlivesAKillOfEitherEdgeInMidHandover(t *testing.T) {
 					turn++
 				}
 				r.require(turn > 5, "it takes only %d turns", turn)
-				r.requireBilledAsTaken(taken, o, kind.balance)
+				r.requireBilledAsTaken(taken, forwarded, o, kind.balance)
 				r.requireNoLeak()
 			})
 		}
@@ -170,14 +171,14 @@ func (r *rig) moveThroughAnOutage(kind moveKind, o outage, fatalTurn int) (struc
 	return struck
 }
 
-// requireBilledAsTaken demands that each bill is exactly what gNBs took. The UE has heard all of that, unless an outage met its forwarding.
-func (r *rig) requireBilledAsTaken(taken map[*phone]uint64, o outage, balance uint64) {
+// requireBilledAsTaken demands that each bill is exactly what gNBs took. The UE has heard all of that, but for what was forwarded into an outage.
+func (r *rig) requireBilledAsTaken(taken, forwarded map[*phone]uint64, o outage, balance uint64) {
 	const held = 10 * 88 // by the source's gNB at the command: 40 ms of slow N3, and a round
 	billed := r.finalBills()
 	for i, p := range r.phones {
 		up, down, most := billed[p.IMSI][0], billed[p.IMSI][1], uint64(len(p.down.heard))*88
 		if r.a1.Forwards && !r.a1.Direct && o.lasts > 0 {
-			most += held
+			most += min(forwarded[p], held)
 		}
 		r.require(up == p.up.bytes && down == taken[p] && down <= most,
 			"after turn %d the UE is billed %v, for %d up and %d down, of which it has heard %d packets", i+1, billed[p.IMSI], p.up.bytes, taken[p], len(p.down.heard))

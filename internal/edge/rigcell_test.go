@@ -34,6 +34,8 @@ type cell struct {
 	wakesAt  mono.Time                                 // until then its N3 waits unread
 	hearsAt  mono.Time                                 // until then its N2 does
 
+	forwarded func(packet []byte) // if set, it is shown each packet that the gNB forwards in a handover
+
 	reading      []byte // the packet that it is being given, or nil
 	emptyPackets int    // that it has been sent
 }
@@ -128,6 +130,9 @@ func (l link) N2(_ uint16, b []byte) {
 func (l link) N3(to netip.Addr, datagram []byte) {
 	datagram = slices.Clone(datagram)
 	m, _ := gtpu.Parse(datagram)
+	if l.forwarded != nil && len(l.reading) > 0 && slices.Equal(m.Payload, l.reading) {
+		l.forwarded(m.Payload)
+	}
 	if m.Type == gtpu.ErrorIndication && l.site.r.onN3[string(l.reading)] != 0 {
 		p := l.site.r.phoneIn(l.reading)
 		p.down.bytes -= uint64(len(l.reading))

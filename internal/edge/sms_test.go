@@ -175,6 +175,24 @@ var smsStories = []story{
 			r.requireLetters(b, second, b.got[0])
 		}
 	}},
+	{"a limit: an SMS comes once more, and is billed once, if its UE registers anew while a cut holds its acknowledgement", func(r *rig) {
+		a, b := r.texter(r.b1), r.texter(r.a1)
+		b.Intercept = func(m *sms.Message) bool {
+			if m.Kind == sms.Data && len(b.got) == 0 {
+				r.cutOff(r.a.id)
+			}
+			return false
+		}
+		a.SendText(b.number, "twice", "", text.Terms{})
+		r.Await(2*second, "the SMS arrives", func() bool { return len(b.got) > 0 })
+		b.LosePower()
+		r.switchOn(b.phone, r.b1)
+		r.requireLetters(b, 10*second, b.got[0], b.got[0])
+		r.Drop = nil
+		r.wait(40 * second) // until the old edge has let it go
+		r.requireLetters(b, second, b.got[0], b.got[0])
+		r.requireBilledSMS(1)
+	}},
 	{"bug 913: an SMS that a UE rejects is reported, and holds up no other", func(r *rig) {
 		a, b, cause := r.texter(r.a1), r.texter(r.b1), uint8(sms.CauseProtocolError)
 		sent := b.refuse(0, &cause)

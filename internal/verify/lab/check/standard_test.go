@@ -142,7 +142,7 @@ func TestATakeoverMayLeaveOneDownlinkFrameUnbilled(t *testing.T) {
 	for name, c := range map[string]struct {
 		faults           []fault
 		uplink, native   bool
-		local            bool
+		partner          uint64 // what its partner in a local call is billed
 		billed, violated uint64 // of 1,000 bytes
 	}{
 		"one frame":           {faults: []fault{lost}, billed: 1000 - frame},
@@ -150,8 +150,9 @@ func TestATakeoverMayLeaveOneDownlinkFrameUnbilled(t *testing.T) {
 		"two takeovers":       {faults: []fault{lost, {history.KillEdge, history.BothMembers, plane1}}, billed: 1000 - 2*frame},
 		"a byte too many":     {faults: []fault{lost}, billed: 1001, violated: 1},
 		"uplink":              {faults: []fault{lost}, uplink: true, billed: 999, violated: 1},
-		"a local call":        {faults: []fault{lost}, uplink: true, local: true, billed: 1000 - frame},
-		"a byte more of one":  {faults: []fault{lost}, uplink: true, local: true, billed: 999 - frame, violated: 1},
+		"a local call":        {faults: []fault{lost}, uplink: true, partner: 1000 - frame, billed: 1000 - frame},
+		"only its sender":     {faults: []fault{lost}, uplink: true, partner: 1000, billed: 1000 - frame, violated: 1},
+		"a byte more of one":  {faults: []fault{lost}, uplink: true, partner: 1000 - frame, billed: 999 - frame, violated: 1},
 		"a native phone":      {faults: []fault{lost}, native: true, billed: 999, violated: 1},
 		"the mirror's fault":  {faults: []fault{{history.LoseEdge, history.Mirror, plane1}}, billed: 999, violated: 1},
 		"a member that stops": {faults: []fault{{history.StopEdge, history.Active, plane1}}, billed: 999, violated: 1},
@@ -161,8 +162,9 @@ func TestATakeoverMayLeaveOneDownlinkFrameUnbilled(t *testing.T) {
 			s := newTale(t)
 			a := s.ue()
 			a.talk(c.uplink, 1000, c.billed)
-			if c.local {
+			if c.partner != 0 {
 				b := s.ue()
+				b.talk(false, 1000, c.partner)
 				a.roster().Partner, b.roster().Partner = b.index, a.index
 			}
 			if c.native {

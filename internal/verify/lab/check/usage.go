@@ -11,18 +11,17 @@ import (
 // judgeUsage judges usage_exactly_once: the phone's records, and then its bytes, against the export.
 func (l *life) judgeUsage() {
 	l.judgeRecords()
-	var deliveredUp, deliveredDown uint64
-	for _, e := range l.events {
-		switch e.Kind {
-		case history.Up:
-			deliveredUp += e.VoiceBytes + e.DataBytes
-		case history.Down:
-			deliveredDown += e.VoiceBytes + e.DataBytes
-		}
-	}
 	sentUp, sentDown := l.sentBytes()
-	l.judgeBytes(true, sentUp, deliveredUp, l.account.up)
-	l.judgeBytes(false, sentDown, deliveredDown, l.account.down)
+	l.judgeBytes(true, sentUp, l.delivered(history.Up), l.account.up)
+	l.judgeBytes(false, sentDown, l.delivered(history.Down), l.account.down)
+}
+
+// delivered adds up the bytes of history.Up or history.Down.
+func (l *life) delivered(direction history.Kind) (bytes uint64) {
+	for e := range l.each(direction) {
+		bytes += e.VoiceBytes + e.DataBytes
+	}
+	return bytes
 }
 
 func (l *life) judgeRecords() {
@@ -100,8 +99,8 @@ func (l *life) judgeBytes(uplink bool, sent, delivered, metered uint64) {
 		allowed = l.traffic(uplink, lost)
 		if !uplink {
 			allowed += l.takeovers() * l.wholePackets(false, unbilledPerTakeover)
-		} else if l.partner != nil { // its voice is its partner's downlink, and only the receiver counts it
-			allowed += l.partner.takeovers() * history.VoiceBytes
+		} else if p := l.partner; p != nil { // only the receiver counts a frame, so it is missing from both bills or neither
+			allowed += min(p.takeovers()*history.VoiceBytes, beyond(p.delivered(history.Down), p.account.down))
 		}
 	}
 	if u.UnmeteredBytes+u.UndeliveredBytes > allowed {
