@@ -34,6 +34,9 @@ type connection struct {
 	// settling holds the downlink of a UE that has answered a page, until settleBy at the latest.
 	settling bool
 	settleBy timer
+	// inactive says that its gNB has asked for its release, which waits until releaseAt. Downlink is held meanwhile.
+	inactive  bool
+	releaseAt timer
 
 	refusals refusals
 
@@ -107,11 +110,35 @@ func (e *Edge) unexpected(c *connection, ids n2.IDs) {
 	e.send(c, &n2.ErrorIndication{PartialIDs: n2.PartialIDs{AMF: &ids.AMF, RAN: &ids.RAN}, Cause: n2.NotCompatibleWithState})
 }
 
+// lastPacketWait is how long the release of an inactive UE waits for downlink that is on its way.
+const lastPacketWait = 100 * time.Millisecond
+
+// releaseRequested takes a UE Context Release Request. One for inactivity may have crossed a packet. N2 can overtake N3,
+// and a gNB drops what it has yet to transmit when the command comes, so that packet would be lost, and billed.
+func (e *Edge) releaseRequested(c *connection, cause n2.Cause) {
+	switch u := c.ue; {
+	case cause != n2.UserInactivity || u == nil || u.conn != c:
+		e.release(c, cause)
+	case c.inactive:
+	case u.hasPhone && e.proxy.HasUnproven(u.phone):
+		e.releaseSoon(c)
+		e.steer(u)
+	default:
+		e.release(c, cause)
+	}
+}
+
+func (e *Edge) releaseSoon(c *connection) {
+	c.inactive = true
+	e.after(&c.releaseAt, lastPacketWait, func() { e.release(c, n2.UserInactivity) })
+}
+
 // release has the gNB end a connection (TS 38.413 8.3.3). Its UE is at once without it.
 func (e *Edge) release(c *connection, cause n2.Cause) {
 	e.endFetch(c)
 	e.send(c, &n2.UEContextReleaseCommand{IDs: c.IDs, OnlyAMF: !c.hasRANID, Cause: cause})
-	c.released = true
+	c.released, c.inactive = true, false
+	e.stop(&c.releaseAt)
 	e.awaitRelease(c)
 	e.part(c)
 }
@@ -137,6 +164,7 @@ func (e *Edge) closed(c *connection) {
 	e.endFetch(c)
 	e.stop(&c.timer)
 	e.stop(&c.settleBy)
+	e.stop(&c.releaseAt)
 	e.unkeepConn(c)
 	delete(e.connections, c.AMF)
 	delete(c.gnb.unnamed, c.AMF)

@@ -256,7 +256,7 @@ func (e *Edge) onConnection(c *connection, ids n2.IDs, m n2.Message) {
 		return
 	case *n2.UEContextReleaseRequest:
 		e.name(c, ids.RAN)
-		e.release(c, m.Cause)
+		e.releaseRequested(c, m.Cause)
 		return
 	case *n2.HandoverCancel:
 		e.cancelled(c)

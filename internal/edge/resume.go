@@ -49,6 +49,9 @@ func (e *Edge) resumeConn(u *ue, r *connectionRecord) {
 	if c.settling {
 		e.awaitSettling(c)
 	}
+	if c.inactive {
+		e.releaseSoon(c)
+	}
 }
 
 // checkConn releases a connection that has been restored, if its tunnels no longer stand.

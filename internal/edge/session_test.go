@@ -1,7 +1,9 @@
 package edge_test
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"github.com/free5gc/nas/ie"
 	nas "github.com/free5gc/nas/message"
@@ -126,6 +128,38 @@ var idleStories = []story{
 			r.require(p.TMSI() != name, "it keeps the name that was paged")
 		}
 		r.require(r.a2.Heard["Paging"] == 0, "another gNB pages too")
+		r.requireExactBills()
+	}},
+	{"bug 2680: no packet is lost that crosses the release of an inactive UE, though N2 overtakes N3", func(r *rig) {
+		p := r.served(r.a1)
+		for _, restarts := range []bool{false, true} {
+			for lead := time.Duration(0); lead < 20*ms; lead += 3 * ms {
+				r.ping(p)
+				r.wait(second)
+				r.a1.wakesAt = r.Now().Add(lead + 30*ms)
+				r.sendDown(p, p.Address, false)
+				r.wait(lead)
+				r.a1.Release(p.UE)
+				r.wait(40 * ms)
+				if restarts {
+					r.a.kill()
+					r.a.resume()
+				}
+				r.Await(second, fmt.Sprint("the UE hears a packet that was sent ", lead, " before"), func() bool { return len(p.down.heard) == p.down.sent })
+				r.wait(200 * ms)
+				r.require(lead < 10*ms || !p.Connected(), "the UE is not released")
+			}
+		}
+		r.requireExactBills()
+	}},
+	{"a packet that comes while a release waits for another pages the UE", func(r *rig) {
+		p := r.served(r.a1)
+		r.ping(p)
+		r.a1.Release(p.UE)
+		r.wait(20 * ms)
+		r.sendDown(p, p.Address, false)
+		r.Await(second, "it arrives", func() bool { return len(p.down.heard) == p.down.sent })
+		r.require(p.Pages == 1, "the UE has answered %d pages", p.Pages)
 		r.requireExactBills()
 	}},
 	{"an idle UE's own packet wakes it", func(r *rig) {

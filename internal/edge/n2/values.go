@@ -229,6 +229,7 @@ type Cause struct {
 var (
 	SuccessfulHandover     = Cause{RadioNetwork, uint8(ie.CauseRadioNetworkPresentSuccessfulHandover)}
 	ReleasedByCore         = Cause{RadioNetwork, uint8(ie.CauseRadioNetworkPresentReleaseDueTo5gcGeneratedReason)}
+	UserInactivity         = Cause{RadioNetwork, uint8(ie.CauseRadioNetworkPresentUserInactivity)}
 	HandoverCancelled      = Cause{RadioNetwork, uint8(ie.CauseRadioNetworkPresentHandoverCancelled)}
 	FailureInTarget        = Cause{RadioNetwork, uint8(ie.CauseRadioNetworkPresentHoFailureInTarget5GCNgranNodeOrTargetSystem)}
 	TargetNotAllowed       = Cause{RadioNetwork, uint8(ie.CauseRadioNetworkPresentHoTargetNotAllowed)}

@@ -17,6 +17,9 @@ func (p *Proxy) SetPath(id UE, path *Path) {
 	}
 }
 
+// HasUnproven reports whether a UE has been sent downlink that its gNB has yet to answer for.
+func (p *Proxy) HasUnproven(id UE) bool { return p.find(id) != nil && p.beam.HasUnproven(id.index()) }
+
 // WriteOff takes off one UE's bill, and its senders', what a gNB was sent up to a round and has not answered for.
 func (p *Proxy) WriteOff(now mono.Time, id UE, path *Path, round uint64) {
 	p.now = now
