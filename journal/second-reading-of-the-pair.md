@@ -72,3 +72,16 @@ The seed stopped showing it after an unrelated change, so it was traced, and the
 | `skews`, `slices`, `verdicts`, `ratings`, `skips` | No counter-example. `slices` assumes away just the cut of 2055. |
 | 3855eee3 | Right. Each way by which a phone's packets reach another edge sets `sharedEpoch`, and the records have it. |
 | 73a9bc2c | Right. A mirror doubts only turns that had deliveries, and a yield still goes at once. |
+
+## A reading of that reading's own changes
+
+Another model read these, by their diffs. Its verdicts are model-labelled too.
+
+| commit | verdict |
+|---|---|
+| 0d618684 | The product's change and the deleted excuses are right. **The test of bug 507 was too wide:** after any outage it allowed a bill for ten unheard packets, though the gNB had forwarded fewer or none. It now allows no more than that gNB forwarded for that UE. |
+| 1cdb42be | **Too wide.** Its reason is that both bills lack the same frame, but it excused the sender's alone, and its test had just that case. The sender's bill may now lack only what the receiver's does. |
+| ecfcf133 | The argument holds: the home cannot tell a held acknowledgement from a lost SMS. No test held the limit. One now demands exactly one repeat, and one bill. |
+| 5ad75eeb | Right, and it accepts no more. Its test's edge now takes the checkpoints that a real one does. |
+| cfb1d32c (2408) | Right, and stricter. |
+| eb47f4ec (2409) | Right, and it accepts no more. Only a pair has addresses on a link, so an edge with no gate needs no ARP. The order of ARP and the first turn still has no test. |
