@@ -53,4 +53,26 @@ A trial refuses a host only for a stall of over 300 ms. Real hosts stall for 100
 
 The last row is the case that the monitor is for: a full machine is not a stalled one.
 
+With pairs, 1,200 UEs and `bench/host.py` on nine namespaces, the first host was stopped for 700 ms in its trial. It was left out, a spare took its pod, and the run dropped no call of 120.
+
 `conditional: 3s` was played with 2,000 UEs. All 210 calls dropped, with gaps of up to 4.6 s, which is bug 1826. One bar of 20 took 5.4 s, which fits an edge that tells no UE of its bar during a handover (2265).
+
+## The questions for separate machines
+
+These were written before any such run with pairs. One machine of 32 processors carries two planes, but its hosts do not stall one by one, and its packets cross no network.
+
+| run | question | machines |
+|---|---|---|
+| `standard-pilot` | Does one pair of planes keep its calls when its nodes are a real network apart, and does a pod with two pairs fit 8 processors? It can fail the peak, and cannot pass it. | 3 pods and a spare, of 8 processors; 15 for nodes, of 3 |
+| `standard-peak` | Do 100,000 calls and a million standard UEs change core at once, through three faults, with no drop and a p99.9 within 50 ms? | 60 pods and 4 spares; 191 for nodes, and any spare that is not needed |
+
+The peak is played only if the pilot drops no call, or only void ones. Its answer is the first three runs of one build that are not void, with seeds 65, 66 and so on.
+
+| verdict | rule |
+|---|---|
+| Pass | Every promise and every bound of the scenario held. |
+| Void | Calls dropped, the monitors' stalls account for every drop by [the rule](#the-rule), and only bounds on voice failed. |
+| Fail | Anything else that has a report. A missed p99.9 with no drop is a fail. So is a run that ends before its report, unless a host was lost or too few passed their trial. |
+
+Hosts are left out only by their trial, before the federation starts. The first trial takes 20 s, and any further one 3 s: among 255 hosts, each long one would be likely to refuse another.
+Every run is listed here, and nothing is subtracted.

@@ -1,0 +1,131 @@
+#!/usr/bin/env python3
+"""Plays one host's part in a lab run on many machines. Start it on each, with the same arguments but for --index.
+
+    bench/host.py --names a,b,c,d,e --index 0 --pods 2 --large 3 --work /tmp/run --results results scenarios/standard-pilot.yaml [lab flags]
+
+The first --pods hosts play the phones, and the others run nodes. A host that fails its trial is left out, and the rest begin again,
+so --large hosts at the head of the list must be able to take a pod. One limit ends every process. The first host prints a digest last, and keeps it.
+It exits as the lab does, or with 3 if a limit ended the run.
+"""
+
+import argparse
+import gzip
+import io
+import os
+import re
+import shutil
+import signal
+import subprocess
+import sys
+import tarfile
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+ENDED_BY_LIMIT = 3
+FIRST_PORT = 7400
+FURTHER_TRIAL = "3s"  # of hosts that have passed the first. Among hundreds, each long one would refuse another.
+SICK = re.compile(r"^\s+host \d+ \((\S+)\): ", re.MULTILINE)
+MS = 1_000_000
+
+
+def play(a: argparse.Namespace, flags: list[str], names: list[str], attempt: int, deadline: float, log: Path) -> int:
+    """Runs the lab once among those hosts. Its processes end with it, even if it is killed."""
+    hosts = ",".join(f"{name}={'phones' if i < a.pods else 'nodes'}" for i, name in enumerate(names))
+    command = [a.bin, "lab", "run", *flags, "--out", a.work, "--hosts", hosts, "--host-index", str(names.index(a.own))]
+    # The last attempt's first host may still hold its port.
+    command += ["--port", str(FIRST_PORT + attempt), "--trial", a.trial if attempt == 1 else FURTHER_TRIAL]
+    with log.open("w") as out:
+        lab = subprocess.Popen(command, stdout=out, stderr=subprocess.STDOUT, start_new_session=True)
+        while lab.poll() is None:
+            time.sleep(0.2)
+            stands_still = a.own == names[0] and time.time() - log.stat().st_mtime > a.headway
+            if time.monotonic() < deadline and not stands_still:
+                continue
+            print("no headway" if stands_still else "the limit has come", file=out, flush=True)
+            lab.terminate()  # so that it tells the other hosts
+            try:
+                lab.wait(10)
+            except subprocess.TimeoutExpired:
+                os.killpg(lab.pid, signal.SIGKILL)
+            return ENDED_BY_LIMIT
+    return lab.returncode
+
+
+def troubled_events(events: Path) -> bytes:
+    """The rows of the 200 phones that had the longest silences and waits, if those were over 100 ms."""
+    worst: dict[str, int] = {}
+    for row in gzip.open(events, "rt"):
+        kind, *cells = row.split("\t")
+        if kind in ("heard", "silent", "waited"):
+            longest = max(map(int, cells[3:]), default=0) if kind == "heard" else int(cells[0]) - int(cells[-1])
+            worst[cells[1]] = max(worst.get(cells[1], 0), longest)
+    phones = {p for p in sorted(worst, key=worst.__getitem__)[-200:] if worst[p] > 100 * MS}
+    return "".join(row for row in gzip.open(events, "rt") if row[0] == "#" or row.split("\t")[2].strip() in phones).encode()
+
+
+def findings(work: Path, first: bool) -> Iterator[tuple[str, bytes]]:
+    """What the run has left, the most useful first."""
+
+    def files(*patterns: str) -> Iterator[tuple[str, bytes]]:
+        return ((str(p.relative_to(work)), p.read_bytes()) for pattern in patterns for p in sorted(work.glob(pattern)))
+
+    yield from files("history/run.json", *["report.json", "flight.tsv"] * first)
+    yield from ((name, text[-20_000:]) for name, text in files("logs/*.log"))
+    for totals in work.glob("history/crowd-*/totals.json"):  # only a record that is whole has one
+        yield f"history/{totals.parent.name}/troubled.tsv", troubled_events(totals.with_name("events.tsv.gz"))
+    yield from files("history/crowd-*/totals.json", "profiles/*.cpu.pprof", "history/flight.json", "history/crowd-*/*.gz", "history/*.gz", "history/bills/*")
+
+
+def keep(work: Path, archive: Path, room: int, first: bool) -> None:
+    with tarfile.open(archive, "w:gz") as tar:
+        for name, content in findings(work, first):
+            size = len(gzip.compress(content)) + 200
+            if size <= room:
+                room -= size
+                entry = tarfile.TarInfo(name)
+                entry.size = len(content)
+                tar.addfile(entry, io.BytesIO(content))
+
+
+def main() -> int:
+    p = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter, allow_abbrev=False)
+    p.add_argument("--names", required=True, help="of all the hosts, with commas between")
+    p.add_argument("--index", type=int, required=True, help="this host's place among those, from 0")
+    p.add_argument("--pods", type=int, required=True, help="how many hosts play phones")
+    p.add_argument("--large", type=int, default=0, help="how many could (default: --pods)")
+    p.add_argument("--work", required=True, help="the lab's directory, which is removed afterwards")
+    p.add_argument("--results", type=Path, required=True, help="where the logs and an archive of the findings go")
+    p.add_argument("--keep-kb", type=int, default=100_000, help="the most that the archive may take")
+    p.add_argument("--limit", type=int, default=540, help="seconds for all attempts together")
+    p.add_argument("--headway", type=int, default=180, help="seconds for which the first host may print nothing")
+    p.add_argument("--trial", default="20s")
+    p.add_argument("--bin", default="bin/baton")
+    a, flags = p.parse_known_args()
+    names = a.names.split(",")
+    a.own, large, deadline = names[a.index], set(names[: max(a.large, a.pods)]), time.monotonic() + a.limit
+    a.results.mkdir(parents=True, exist_ok=True)
+
+    for attempt in range(1, len(names)):
+        log = a.results / f"lab-{attempt}.log"
+        status, first = play(a, flags, names, attempt, deadline, log), a.own == names[0]
+        said = log.read_text()
+        sick = SICK.findall(said.partition("failed their trial")[2])
+        names = [name for name in names if name not in sick]
+        if not sick or a.own in sick or len(large.intersection(names)) < a.pods or len(names) <= a.pods:
+            break
+
+    work = Path(a.work)
+    keep(work, a.results / "run.tar.gz", 1000 * a.keep_kb, first)
+    if first:
+        digest = f"{said[-5000:]}attempt {attempt} ended with status {status}, among {len(names)} sound hosts\n"
+        if (work / "report.json").exists():
+            digest += subprocess.run([sys.executable, Path(__file__).with_name("digest.py"), "--read", work], capture_output=True, text=True, check=False).stdout
+        (a.results / "digest.txt").write_text(digest)
+        print(digest, end="")
+    shutil.rmtree(work, ignore_errors=True)
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main())
