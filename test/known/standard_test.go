@@ -10,9 +10,7 @@ import (
 
 func TestKnownTheStandardStormMeetsItsBounds(t *testing.T) {
 	needProcessors(t, 16)
-	for _, paced := range []string{"paced=true", "paced=false"} {
-		t.Run(paced, func(t *testing.T) { known.BugByChance(t, 515, play(t, "standard-storm.yaml", nil, "--set", paced)) })
-	}
+	known.BugByChance(t, 515, play(t, "standard-storm.yaml", nil))
 }
 
 func TestKnownStandardUEsGetThroughABadDay(t *testing.T) {

@@ -1,7 +1,6 @@
 package crowd
 
 import (
-	"slices"
 	"time"
 
 	"baton/internal/base/mono"
@@ -205,7 +204,7 @@ func (c *Crowd) reviewCall(now mono.Time, p int32) {
 	if out.to == history.Nobody {
 		parties = parties[:1]
 	}
-	sending, stopped := c.hasDialled(slices.Max(parties)) && !c.progress.Stopped, false
+	sending, stopped := c.progress.Dialled && !c.progress.Stopped, false
 	for _, party := range parties {
 		sending, stopped = sending && c.handsets[party].present, stopped || c.handsets[party].stopped
 	}

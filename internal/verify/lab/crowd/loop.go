@@ -139,7 +139,6 @@ func (c *Crowd) nextReport(last mono.Time) mono.Time {
 
 func (c *Crowd) report() Progress {
 	p := c.progress
-	p.Dialled = c.hasDialled(int32(len(c.handsets) - 1))
 	if c.standard != nil {
 		p.Moving += c.standard.unproven
 	}

@@ -33,8 +33,6 @@ type standard struct {
 	probes      []int32 // the phones that wait for their first
 	probeAt     mono.Time
 	repeats     []repeat
-	dialled     int32 // the phones before this one have begun their calls
-	dialAt      mono.Time
 }
 
 // takenFrames is the turns of a stream whose packets a gNB has taken.
@@ -179,27 +177,6 @@ func (c *Crowd) Fault(err error) {
 	if c.totals.FirstEdgeFault == "" {
 		c.totals.FirstEdgeFault = err.Error()
 	}
-}
-
-// dialEvery is the time between two UEs' turns to dial, in a paced run. A call begins with signalling.
-const dialEvery = 300 * time.Microsecond
-
-// dialInTurn begins the calls whose turn has come.
-func (c *Crowd) dialInTurn(now mono.Time) {
-	s := c.standard
-	if s == nil || !c.progress.Dialled {
-		return
-	}
-	s.dialAt = max(s.dialAt, now.Add(-history.FrameSpacing))
-	for ; int(s.dialled) < len(c.handsets) && (s.dialAt <= now || !c.plan.Paced); s.dialAt = s.dialAt.Add(dialEvery) {
-		s.dialled++
-		c.reviewCall(now, s.dialled-1)
-	}
-}
-
-// hasDialled reports whether a phone's turn has come.
-func (c *Crowd) hasDialled(p int32) bool {
-	return c.progress.Dialled && (c.standard == nil || p < c.standard.dialled)
 }
 
 // windowClosed has a UE probed.

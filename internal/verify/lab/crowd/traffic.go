@@ -100,7 +100,6 @@ func (c *Crowd) dial(now mono.Time) {
 // speakAtFarEnd hands the gateway what is due from the far ends, and returns when more will be.
 func (c *Crowd) speakAtFarEnd() mono.Time {
 	now := c.clock()
-	c.dialInTurn(now)
 	next := c.probe(now)
 	if c.progress.Dialled && !c.progress.Stopped {
 		next = min(next, c.speak(&c.farEnds, min(now, c.end)))

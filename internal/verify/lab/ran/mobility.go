@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A gNB hands over its UEs in the first handOverWithin of a move's window. In a paced run, those with no voice flow have the first reselectWithin.
-	// So has one that is idle. It reselects, and tells nobody: perhaps before its edge has moved its context, and perhaps after.
+	// A gNB hands over its UEs in the first handOverWithin of a move's window.
+	// An idle one has the first reselectWithin. It reselects, and tells nobody: perhaps before its edge has moved its context, and perhaps after.
 	handOverWithin, reselectWithin = 0.3, 0.9
 	// handOverEvery is how soon a gNB may try again after a handover has failed.
 	handOverEvery = 500 * time.Millisecond
@@ -114,8 +114,7 @@ func (r *RAN) tend(u *ue) {
 	switch {
 	case best != u.cell && (lost || !connected && r.now >= u.reselectAt):
 		r.reselect(u)
-	case best != u.cell && r.now >= u.handOverAt && (u.HasVoiceFlow || !r.Plan.Paced || r.now >= u.reselectAt) &&
-		u.cell.gnb.HandOver(u.UE, best.gnb, nr.Completes):
+	case best != u.cell && r.now >= u.handOverAt && u.cell.gnb.HandOver(u.UE, best.gnb, nr.Completes):
 		u.handOverAt, u.activeAt = r.now.Add(handOverEvery), r.now
 	case r.now.Sub(u.activeAt) > inactiveAfter && u.Settled():
 		u.activeAt = r.now

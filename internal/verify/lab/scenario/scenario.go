@@ -24,7 +24,7 @@ type Scenario struct {
 	Federation  Federation
 	Subscribers int
 	TextsPerS   int // that all the phones together send each other
-	// Paced spreads out what would come at once: standard UEs' dialling, the handovers of those with no call, and the starts of new nodes.
+	// Paced has a reshape's new nodes start in turn, and not at once.
 	Paced    bool
 	Pods     int // see pods.go; zero for none
 	Links    Links
