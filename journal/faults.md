@@ -1003,5 +1003,5 @@ An entry has the finder, the cause, the fix and all its tests. *Open* means that
 | 2381 | [A hurried verdict wrote off packets that the UE had](a-calls-interval.md#what-further-seeds-found) | **Open** | Seeds 91163 and 91176 of `TestWholeEdgeSeeds` |
 | 2382 | [An edge kept counts unsaved](a-calls-interval.md#what-further-seeds-found) | **Open** | Seed 91789 of `TestWholeEdgeSeeds` |
 | 2500 | A node that had heard no peer yet said that it was not copying histories, so a peer's disk could be taken too soon | Fixed: only a sound node that has run for 3 s takes a peer's silence for its death | `TestANodeThatHearsNoPeerHasNotCopiedItsHistories` |
-| 2600 | A prepaid UE overdrew by 2 kB across a handover, just after it had sent 7 kB to a phone that then restarted | **Open** | Seed 72 of `TestWholeEdgeSeeds` showed it while 1831 was being fixed |
+| 2600 | A prepaid UE overdrew by 2 kB. Its receiver was a lying phone in two halves: one denied 5 kB, which the other then admitted | A limit | `TestALiarOverdrawsItsSenderOnlyByWhatItDeniedAndThenAdmits`. The seeds of edges do not yet recognise it. |
 | 2680 | [A packet that crossed the release of an inactive UE was lost and billed, and the lab called that UE stranded](bug-2680-a-packet-crossed-a-release.md) | Fixed: the command waits 100 ms for it | `TestIdleUEs` |
