@@ -26,6 +26,7 @@ import (
 	"baton/internal/phone"
 	"baton/internal/verify/lab/crowd"
 	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/pcscf"
 	"baton/internal/verify/lab/ran"
 	"baton/internal/verify/lab/rig"
 	"baton/internal/verify/lab/scenario"
@@ -110,6 +111,9 @@ func rigCrowd(ctx context.Context, fail context.CancelCauseFunc, cfg *crowd.Conf
 		}
 		n3.IgnoreMarks()
 		cfg.Radio = n3
+		if cfg.Plan.HasIMS() {
+			cfg.PCSCF = pcscf.New(ctx, topology, cfg.Index)
+		}
 		cfg.RAN = func(observer ran.Observer) *ran.RAN {
 			return ran.New(ctx, ran.Config{Plan: cfg.Plan, Crowd: cfg.Index, Topology: topology, N3: n3, Rules: first.Rules}, observer)
 		}

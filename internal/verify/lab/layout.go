@@ -106,7 +106,7 @@ func (r *run) place(t *federation.Topology) map[session.NodeID]int {
 func (r *run) createFederation(ctx context.Context) (*federation.Topology, error) {
 	t := &federation.Topology{File: describeWhole(r.Plan)}
 	ids, port := t.Nodes(), r.Port+1
-	ports := len(ids) + len(r.Plan.Crowds) + edgePorts*len(r.Plan.Edges)
+	ports := len(ids) + len(r.Plan.Crowds) + edgePorts*len(r.Plan.Edges) + len(diameterNodes(r.Plan, t))
 	if t.Bundle == 0 && crowded(len(ids), runtime.NumCPU()*len(r.Hosts)) {
 		t.Bundle = crowdedBundle
 	}
@@ -141,7 +141,7 @@ func (r *run) createFederation(ctx context.Context) (*federation.Topology, error
 	r.addresses, r.phones = addresses, r.placePhones(addresses)
 	addressEdges(r.Plan, t, r.phones)
 	first := describe(r.Plan)
-	first.Bundle = t.Bundle
+	first.Bundle, first.Access.IMS = t.Bundle, describeIMS(r.Plan, t, r.phones, port)
 	addressAsIn(t, &first)
 	made, err := deploy.Create(r.federationDir(), first)
 	if err != nil {

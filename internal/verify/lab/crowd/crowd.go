@@ -14,6 +14,7 @@ import (
 	"baton/internal/network/flight"
 	"baton/internal/phone"
 	"baton/internal/verify/lab/history"
+	"baton/internal/verify/lab/pcscf"
 	"baton/internal/verify/lab/ran"
 	"baton/internal/verify/lab/scenario"
 )
@@ -58,6 +59,8 @@ type Config struct {
 	Alone func(phone.Observer) (Beam, udp.Socket, error)
 	// RAN, if there is one, makes standard UEs, which take the place of that Beam. Radio is then their gNBs' N3.
 	RAN func(ran.Observer) *ran.RAN
+	// PCSCF is for their calls, if any group has `ims: true`.
+	PCSCF *pcscf.PCSCF
 	// Route, if there is one, takes the place of that gateway.
 	Route []RouteNode
 	// Remote, if there is one, does too. Mesh then only wakes its loop.
@@ -79,6 +82,7 @@ type Crowd struct {
 	farEnd     session.Address
 	centre     session.Address // the far end of the phones in emergency
 	emergency  map[int32]bool
+	voiceFlows voiceFlows
 
 	phoneClock phoneClock
 	handsets   []handset
@@ -119,6 +123,7 @@ func New(cfg Config) (*Crowd, error) {
 		centre:     scenario.EmergencyCentre(plan.Crowds[cfg.Index].FarEnds),
 		data:       talkers{listener: history.Nobody, random: rand.New(rand.NewPCG(plan.Seed, uint64(cfg.Index))), missing: map[uint32]underWay{}},
 		stationery: newStationery(),
+		voiceFlows: voiceFlows{pcscf: cfg.PCSCF, of: map[int32]*voiceFlow{}},
 		start:      mono.Never, end: mono.Never,
 		totals:     history.Totals{VoiceDelay: make([]history.Histogram, len(plan.Groups)), Delayed: make([]uint64, len(plan.Groups))},
 		voiceDelay: make([]samples, len(plan.Groups)),

@@ -86,6 +86,7 @@ func (c *Crowd) Event(now mono.Time, p phone.Index, e phone.Event) {
 func (c *Crowd) attached(p int32) {
 	h := &c.handsets[p]
 	h.present = true
+	c.loseFlow(p)
 	if h.rushing {
 		h.rushing = false
 		c.rush.outstanding--
@@ -207,6 +208,11 @@ func (c *Crowd) reviewCall(now mono.Time, p int32) {
 	sending, stopped := c.progress.Dialled && !c.progress.Stopped, false
 	for _, party := range parties {
 		sending, stopped = sending && c.handsets[party].present, stopped || c.handsets[party].stopped
+	}
+	if wanted := sending; c.usesIMS(out) {
+		for _, party := range parties {
+			sending = c.reviewFlow(party, wanted) && sending
+		}
 	}
 	out.sending, in.sending = sending, sending
 

@@ -41,7 +41,7 @@ type packet struct {
 	note
 	source, destination session.Address
 	voice               bool
-	unmarked            bool // it is voice that was carried as data, and so has lost DSCP 46
+	unmarked            bool // it is voice with no DSCP 46: as the IMS sends it, or as it arrives if it was carried as data
 	size                int
 }
 
@@ -62,7 +62,10 @@ func newStationery() *stationery {
 func (s *stationery) write(p *packet) []byte {
 	tos, port := uint32(0), uint32(dataPort)
 	if p.voice {
-		tos, port = expedited, voicePort
+		port = voicePort
+	}
+	if p.voice && !p.unmarked {
+		tos = expedited
 	}
 	// The sums are of the words, since to read back bytes that have just been written stalls the processor.
 	put := func(at int, high, low uint32) uint64 {

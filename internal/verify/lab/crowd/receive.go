@@ -94,10 +94,11 @@ func (c *Crowd) examine(now mono.Time, receiver int32, pkt *packet, readable boo
 		damage = history.WrongPhone
 	case !c.couldHaveSent(pkt):
 		damage = history.Corrupt
-	case pkt.destination != c.addressOf(receiver, pkt.from) || !c.held(pkt.from, receiver, pkt.source):
-		damage = history.WrongAddress
 	default:
-		return true
+		if c.readdress(pkt); pkt.destination == c.addressOf(receiver, pkt.from) && c.held(pkt.from, receiver, pkt.source) {
+			return true
+		}
+		damage = history.WrongAddress
 	}
 	c.log.Add(history.Event{Kind: history.BadPacket, At: now, Phone: receiver, Damage: damage})
 	return false

@@ -100,6 +100,7 @@ func (c *Crowd) dial(now mono.Time) {
 // speakAtFarEnd hands the gateway what is due from the far ends, and returns when more will be.
 func (c *Crowd) speakAtFarEnd() mono.Time {
 	now := c.clock()
+	c.takeGrants(now)
 	next := c.probe(now)
 	if c.progress.Dialled && !c.progress.Stopped {
 		next = min(next, c.speak(&c.farEnds, min(now, c.end)))
@@ -197,6 +198,7 @@ func (c *Crowd) send(now mono.Time, p *packet) {
 	if p.source == 0 || p.destination == 0 {
 		return
 	}
+	p.unmarked = c.readdress(p)
 	if p.to != history.Nobody {
 		c.count(&c.handsets[p.to].down.sent, p)
 	}

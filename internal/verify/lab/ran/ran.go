@@ -187,7 +187,7 @@ func (c *cell) N3(_ netip.Addr, datagram []byte) {
 // Add makes a UE that is switched off.
 func (r *RAN) Add(sim phone.SIM, patch session.Cell) phone.Index {
 	u := &ue{UE: r.network.NewUE(sim.IMSI, aka.Keys{K: sim.K, OPc: sim.OPc}), index: phone.Index(len(r.ues))}
-	u.Patch, u.Home = patch, sim.Home
+	u.Patch, u.Home, u.WantsIMS = patch, sim.Home, r.groupOf(sim.IMSI).IMS
 	u.OnEvent = func(e nr.Event) { r.saw(u, e) }
 	u.OnPacket = func(ip []byte) { r.received(u, ip) }
 	if mean := r.groupOf(sim.IMSI).Conditional; mean > 0 {
@@ -239,9 +239,14 @@ func (r *RAN) SwitchOff(p phone.Index) {
 
 // SendPacket sends an IP packet. An idle UE first asks for service.
 func (r *RAN) SendPacket(now mono.Time, p phone.Index, ip []byte) {
-	if u := r.at(now, p); u.Address.IsValid() {
+	u := r.at(now, p)
+	s := &u.PDUSession
+	if u.WantsIMS && session.Packet(ip).Source().Addr() != u.Address {
+		s = &u.IMS
+	}
+	if s.Address.IsValid() {
 		u.activeAt = now
-		u.Send(ip)
+		u.SendOn(s, ip)
 	}
 }
 

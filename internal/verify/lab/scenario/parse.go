@@ -190,7 +190,7 @@ func (r *reader) group(n *node) Group {
 		"homes": into(&g.Homes, r.homes), "anchor": into(&g.Anchor, r.anchor), "attached": into(&g.Attached, r.flag),
 		"calls": into(&g.Calls, r.share), "local_calls": into(&g.LocalCalls, r.share), "silent": into(&g.Silent, r.share),
 		"data": into(&g.Data, r.share), "data_to_phone": into(&g.DataToPhone, r.share), "prepaid": into(&g.Prepaid, r.share),
-		"access": into(&g.Access, oneOf(r, Native, NR)), "emergency": into(&g.Emergency, r.flag),
+		"access": into(&g.Access, oneOf(r, Native, NR)), "emergency": into(&g.Emergency, r.flag), "ims": into(&g.IMS, r.flag),
 		"batched": func(n *node) { g.Unbatched = !r.flag(n) }, "conditional": into(&g.Conditional, r.duration),
 		"talk": func(n *node) {
 			g.Talk = r.share(n)
@@ -208,6 +208,8 @@ func (r *reader) group(n *node) Group {
 		r.fail(n, "calls, local_calls and silent exclude one another, and add up to more than 100%% in %q", g.Name)
 	case g.Access != NR && (g.Unbatched || g.Conditional > 0):
 		r.fail(n, "`batched` and `conditional` are of gNBs, so %q needs `access: nr`", g.Name)
+	case g.IMS && (g.Access != NR || g.Emergency):
+		r.fail(n, "`ims` is for ordinary calls of standard UEs, so %q needs `access: nr`, and no `emergency`", g.Name)
 	case g.Emergency && g.LocalCalls+g.Data > 0:
 		r.fail(n, "the emergency callers of %q have no credit, and so no data and no local calls", g.Name)
 	case g.Emergency:

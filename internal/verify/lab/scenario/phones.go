@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sort"
 
 	"baton/internal/model/session"
@@ -187,6 +188,14 @@ func (s *Subscriber) Balance() uint64 {
 // EmergencyCentre returns the far end of the emergency callers behind a crowd's route.
 func EmergencyCentre(farEnds netip.Prefix) session.Address {
 	return session.AddressOf(farEnds.Addr()) + 2
+}
+
+// IMSBits is those in which the address of a UE's IMS session differs from its other.
+const IMSBits session.Address = 4 << 24
+
+// HasIMS reports whether any group has such sessions.
+func (s *Scenario) HasIMS() bool {
+	return slices.ContainsFunc(s.Groups, func(g Group) bool { return g.IMS })
 }
 
 // Subscriber returns the n-th of Scenario.Subscribers in IMSI order. The phones are scattered among them.

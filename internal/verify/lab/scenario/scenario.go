@@ -142,6 +142,7 @@ type Group struct {
 	Attached                                 bool
 	Access                                   Access
 	// Of standard UEs:
+	IMS         bool          // they hold an IMS session too, which their calls use
 	Unbatched   bool          // their gNBs send each N3 packet by a system call of its own
 	Conditional time.Duration // about how long each stays after a Handover Command; zero: it leaves at once
 
